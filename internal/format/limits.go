@@ -1,0 +1,30 @@
+package format
+
+// Version is the version of every object in this package.
+const Version = 1
+
+// Limits of the device protocol. Input past a limit is rejected whole.
+const (
+	// MaxBody bounds the plaintext of one edit, so that a revision fits a page.
+	MaxBody = 384 << 10
+	// ChunkSize is the plaintext size of a full attachment or snapshot chunk.
+	ChunkSize = 256 << 10
+	// MaxChunk bounds a stored chunk: ChunkSize plus encryption overhead.
+	MaxChunk = ChunkSize + 256
+	// MaxChunksPerEdit bounds the chunks that one edit names.
+	MaxChunksPerEdit = 2048
+	// MaxChunksPerCheckpoint bounds the chunks that a checkpoint keeps alive.
+	MaxChunksPerCheckpoint = 16384
+	// PageSize is the size at which a sender closes a page of revisions.
+	PageSize = 256 << 10
+	// MaxPaired bounds the devices paired at one time, the paper key aside.
+	MaxPaired = 32
+	// MaxMembers bounds the devices that a vault has ever had.
+	MaxMembers = 1024
+	// MaxTips bounds the open branches of one author's chain.
+	MaxTips = 16
+	// MaxName bounds a device's name, in bytes.
+	MaxName = 64
+	// MaxWant bounds the missing chunks that one envelope asks for.
+	MaxWant = 64
+)

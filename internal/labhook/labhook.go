@@ -1,0 +1,69 @@
+// Package labhook lets the lab watch and crash the real library without adding
+// to its public API. Hooks ride on the context given to Create, Open or Join.
+package labhook
+
+import (
+	"context"
+
+	"keystead.example/keystead/internal/format"
+)
+
+// Ref names a revision.
+type Ref struct {
+	Author format.DeviceID
+	Seq    uint64
+	Hash   format.Hash
+}
+
+// Stored describes a revision that has just become durable.
+type Stored struct {
+	Ref
+	Kind    string // "edit", "admit", "remove", "keep", ...
+	Parents []Ref
+	Chunks  []format.Hash
+	Size    int
+}
+
+// Exchange describes a peer's new statement, received from that peer itself.
+type Exchange struct {
+	Peer    format.DeviceID
+	Counter uint64
+	Via     string // "relay", "mailbox", "direct" or "bundle"
+	Theirs  []Ref  // the peer's frontier
+	Ours    []Ref  // this device's frontier before it merged anything
+}
+
+// Commit is one step of a device, reported after its write is durable and
+// before anything is sent or shown.
+type Commit struct {
+	Revisions []Stored
+	Chunks    []format.Hash
+	Exchanges []Exchange
+	Frontier  []Ref // nil if unchanged
+	// Sizes of the latest statement and of the stored anti-rollback state; 0 if unchanged.
+	StatementBytes, StateBytes int
+}
+
+// Hooks are the lab's handles on one device.
+type Hooks struct {
+	// CheapKDF wraps new keys with a minimal Argon2id cost.
+	CheapKDF bool
+	// OnCommit runs under the vault's lock and must not call the vault.
+	OnCommit func(Commit)
+	// Crash is set by the library. It drops the device's memory, sockets and
+	// files without writing anything more.
+	Crash func()
+}
+
+type key struct{}
+
+// With attaches hooks to ctx.
+func With(ctx context.Context, h *Hooks) context.Context { return context.WithValue(ctx, key{}, h) }
+
+// From returns the hooks attached to ctx, or empty ones.
+func From(ctx context.Context) *Hooks {
+	if h, ok := ctx.Value(key{}).(*Hooks); ok {
+		return h
+	}
+	return &Hooks{}
+}

@@ -1,0 +1,163 @@
+// Package wire is the protocol between a device and one server. A server sees
+// only what is in this package: opaque names, counters and sealed bytes.
+package wire
+
+import (
+	"net/netip"
+	"time"
+)
+
+// Version is the version of the server protocol.
+const Version = 1
+
+// Limits of the server protocol.
+const (
+	// MaxData bounds one envelope: relayed, as a slot's head, or as a part.
+	MaxData = 1 << 20
+	// MaxFrame bounds one encoded message.
+	MaxFrame = 2<<20 + 64<<10
+	// MaxHead bounds a slot's head, which every reader downloads.
+	MaxHead = 128 << 10
+	// MaxSlots bounds the slots of a box and the connections of a channel.
+	MaxSlots = 64
+	// MaxParts bounds the parts of one slot.
+	MaxParts = 256
+	// Retention is how long a mailbox keeps a slot's head and each part.
+	Retention = 7 * 24 * time.Hour
+)
+
+// Name is the opaque name of a relay channel or a mailbox box.
+type Name [32]byte
+
+// Key is an Ed25519 public key: a server's, or a slot's.
+type Key [32]byte
+
+// SlotID is the first eight bytes of a slot's key. A box refuses a second key
+// with the same SlotID.
+type SlotID [8]byte
+
+// PartID names a part within its slot. The writer chooses it.
+type PartID [8]byte
+
+// Incarnation identifies one life of one box. It is unpredictable, and changes
+// with each start of the mailbox process and each time the box is made anew.
+type Incarnation [16]byte
+
+// Message is one frame of the protocol. All messages are passed as pointers.
+type Message interface{ message() }
+
+// Hello opens a connection and joins its one channel. On a mailbox the channel
+// is also the box, and joining it is watching it.
+type Hello struct {
+	Version uint8
+	Channel Name
+	Token   string // for a private server
+}
+
+// Welcome answers Hello.
+type Welcome struct {
+	Version  uint8
+	Observed netip.AddrPort // the client's address as the server sees it
+	Quota    uint32         // bytes of parts that one slot may hold; 0 on a relay
+}
+
+// RefusalCode says why a server refused.
+type RefusalCode uint8
+
+// The reasons for a Refusal.
+const (
+	RefusedBusy RefusalCode = iota + 1
+	RefusedVersion
+	RefusedToken
+	RefusedMalformed
+	RefusedFull // quota, slots or disk; the connection stays open
+	RefusedDraining
+)
+
+// Refusal answers Hello or CheckIn when the server will not serve it.
+type Refusal struct {
+	Code       RefusalCode
+	RetryAfter time.Duration
+}
+
+// Packet carries an envelope through a channel, on relays and mailboxes alike.
+// From a client, Peer is the connection to deliver to, or 0 for all others.
+// From a server, Peer is the connection that sent it. Delivery is best effort.
+type Packet struct {
+	Peer uint32
+	Data []byte
+}
+
+// Ping asks for a Pong.
+type Ping struct{}
+
+// Pong answers Ping.
+type Pong struct{}
+
+// Slot is one device's deposit. Sig is by Key, over the box, Counter and Digest.
+type Slot struct {
+	Key     Key
+	Counter uint64
+	Digest  [32]byte // SHA-256 of Head
+	Sig     [64]byte
+	Head    []byte // empty when expired, or when the reader has it already
+}
+
+// Part is a bulk envelope that readers fetch only if they need it.
+type Part struct {
+	ID   PartID
+	Data []byte
+}
+
+// Position is a slot's counter as a reader knows it.
+type Position struct {
+	Slot    SlotID
+	Counter uint64
+}
+
+// CheckIn writes the sender's slot and reads all others in one round trip.
+// A mailbox answers each CheckIn, in order, with a CheckedIn or a Refusal.
+type CheckIn struct {
+	Slot    Slot
+	Keep    []PartID    // the slot's parts from now on; all others are dropped
+	Upload  []Part      // contents for some of Keep, at most MaxData in all
+	Have    []Position  // slots at or below these counters are left out of the reply
+	Follows Incarnation // echoed in the receipt
+	Notify  bool        // tell watchers
+}
+
+// CheckedIn answers CheckIn once the write is durable. If the slot already held
+// an equal or higher counter nothing is written, and Slots has that slot too.
+type CheckedIn struct {
+	Receipt Receipt
+	Slots   []Slot   // every other slot not ruled out by Have, expired ones too
+	Missing []PartID // those of Keep that the mailbox does not hold
+}
+
+// Notice tells a watcher of another connection's CheckIn that asked for it.
+type Notice struct{ Slot Slot }
+
+// Fetch asks for parts of another slot. A mailbox answers each with one Fetched.
+type Fetch struct {
+	Slot  SlotID
+	Parts []PartID
+}
+
+// Fetched holds a prefix of the parts asked for: at least one, and no more than
+// fit in MaxData. A part that the mailbox does not hold has no Data.
+type Fetched struct {
+	Slot  SlotID
+	Parts []Part
+}
+
+func (*Hello) message()     {}
+func (*Welcome) message()   {}
+func (*Refusal) message()   {}
+func (*Packet) message()    {}
+func (*Ping) message()      {}
+func (*Pong) message()      {}
+func (*CheckIn) message()   {}
+func (*CheckedIn) message() {}
+func (*Notice) message()    {}
+func (*Fetch) message()     {}
+func (*Fetched) message()   {}

@@ -1,0 +1,56 @@
+package keystead
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"time"
+)
+
+// Options say where a device keeps its data and how it may use the network.
+type Options struct {
+	// Dir is the device's folder. It is required.
+	Dir string
+	// StateDir holds the second copy of the head, which exposes a swapped or
+	// restored Dir. It must not be backed up with Dir. The default is under
+	// XDG_STATE_HOME or the platform's equivalent.
+	StateDir string
+	// Network limits what the device contacts.
+	Network Network
+	// AlwaysOn promises peers a regular beacon, so they warn early if it stops.
+	AlwaysOn bool
+	// Logger receives rejections (rate-limited) and path changes, never a secret.
+	// The default discards them.
+	Logger *slog.Logger
+	// Now replaces the wall clock.
+	Now func() time.Time
+}
+
+// Network limits what a device contacts. The zero value uses every path.
+type Network struct {
+	// NoServers ignores the vault's server list: direct links only.
+	NoServers bool
+	// NoDiscovery turns off mDNS on the local network.
+	NoDiscovery bool
+	// NoPunching turns off hole punching. With NoDiscovery, and neither Listen
+	// nor Peers, the device opens no UDP socket and talks to its servers alone.
+	NoPunching bool
+	// Listen is the UDP address for direct links. The default is any free port.
+	Listen string
+	// Peers are fixed UDP addresses of other devices, such as a NAS.
+	Peers []string
+	// Dial replaces the TCP dialer.
+	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
+	// ListenPacket replaces the opening of the UDP socket for direct links.
+	ListenPacket func(network, addr string) (net.PacketConn, error)
+}
+
+// Setup describes a new device.
+type Setup struct {
+	// Name is how the owner's other devices show this one.
+	Name string
+	// Passphrase protects this device's author keys. It need not match other devices'.
+	Passphrase []byte
+	// Servers is the contents of a server list file, or nil for the local network only.
+	Servers []byte
+}

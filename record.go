@@ -1,0 +1,101 @@
+package keystead
+
+import "time"
+
+// Record is one item of the vault.
+type Record struct {
+	ID string `json:"id"`
+	// Path is unique in the vault. If two records are given one path on different
+	// devices, one of them is shown with a suffix.
+	Path string `json:"path"`
+	// Fields holds "password", "username", "url", "notes", "totp" and any others.
+	// List leaves it nil.
+	Fields      map[string]string `json:"fields,omitempty"`
+	Attachments []Attachment      `json:"attachments,omitempty"`
+	Created     time.Time         `json:"created"`
+	Modified    time.Time         `json:"modified"`
+	Archived    bool              `json:"archived,omitempty"`
+	Trashed     bool              `json:"trashed,omitempty"`
+	// Conflicts names the fields that have concurrent values.
+	Conflicts []string `json:"conflicts,omitempty"`
+	// Version is an opaque token for Change.Base.
+	Version string `json:"version,omitempty"`
+}
+
+// Attachment describes a file of a record.
+type Attachment struct {
+	Name string `json:"name"`
+	Size int64  `json:"size"`
+}
+
+// Change edits one record, and creates it if need be.
+type Change struct {
+	Path  string            `json:"path"`
+	Set   map[string]string `json:"set,omitempty"`
+	Unset []string          `json:"unset,omitempty"`
+	// Base is the Version that the owner was looking at. A field that has changed
+	// since then becomes a conflict instead of being overwritten.
+	Base string `json:"base,omitempty"`
+}
+
+// Value is one write to one field.
+type Value struct {
+	ID      string    `json:"id"`
+	Path    string    `json:"path"`
+	Field   string    `json:"field"`
+	Value   string    `json:"value"`
+	Unset   bool      `json:"unset,omitempty"`
+	Device  string    `json:"device"`
+	Time    time.Time `json:"time"`
+	Edit    Edit      `json:"edit"`
+	Current bool      `json:"current"` // the value that is shown
+}
+
+// Conflict lists the concurrent values of one field, the shown one first.
+type Conflict struct {
+	Path   string  `json:"path"`
+	Field  string  `json:"field"`
+	Values []Value `json:"values"`
+}
+
+// LogEntry is one change to one record.
+type LogEntry struct {
+	Edit   Edit      `json:"edit"`
+	Time   time.Time `json:"time"`
+	Device string    `json:"device"`
+	Path   string    `json:"path"`
+	Action string    `json:"action"`
+	Fields []string  `json:"fields,omitempty"`
+}
+
+// Entry is a whole record with its files and past, for moving in and out.
+type Entry struct {
+	Path     string            `json:"path"`
+	Fields   map[string]string `json:"fields"`
+	Files    []File            `json:"files,omitempty"`
+	Created  time.Time         `json:"created,omitzero"`
+	Modified time.Time         `json:"modified,omitzero"`
+	Archived bool              `json:"archived,omitempty"`
+	Trashed  bool              `json:"trashed,omitempty"`
+	History  []Past            `json:"history,omitempty"` // oldest first
+}
+
+// File is an attachment with its contents.
+type File struct {
+	Name string `json:"name"`
+	Data []byte `json:"data"`
+}
+
+// Past is all the fields of a record at an earlier time.
+type Past struct {
+	Time   time.Time         `json:"time"`
+	Fields map[string]string `json:"fields"`
+}
+
+// Imported counts what Import did, or would do.
+type Imported struct {
+	Added      int  `json:"added"`
+	Renamed    int  `json:"renamed"`    // of Added, those whose path was taken
+	Duplicates int  `json:"duplicates"` // already in the vault, so skipped
+	Edit       Edit `json:"edit,omitempty"`
+}
