@@ -1,0 +1,199 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"net/netip"
+	"time"
+)
+
+// Decode decodes exactly one frame. The message's byte slices point into frame.
+// Each message has one valid form: whatever decodes, Append writes back as it was.
+//
+// The exception is a Hello of another version, of which only Version is read.
+func Decode(frame []byte) (Message, error) {
+	h, err := ParseHeader(frame)
+	if err != nil {
+		return nil, err
+	}
+	if h.Size == 0 || len(frame) != h.Size+h.Body {
+		return nil, fmt.Errorf("%w: not exactly one frame", ErrMalformed)
+	}
+	return decodeBody(h.Type, frame[h.Size:])
+}
+
+// DecodePacket decodes the body of a Packet's frame without allocating.
+func DecodePacket(body []byte) (Packet, error) {
+	d := decoder{rest: body}
+	p := d.packet()
+	return p, d.finish(TypePacket)
+}
+
+func decodeBody(t Type, body []byte) (Message, error) {
+	d := decoder{rest: body}
+	m := d.message(t)
+	if err := d.finish(t); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// decoder yields zeros after its first failure, which finish reports.
+type decoder struct {
+	rest   []byte
+	failed bool
+}
+
+func (d *decoder) message(t Type) Message {
+	switch t {
+	case TypeHello:
+		return d.hello()
+	case TypeWelcome:
+		return &Welcome{Version: d.byte(), Observed: d.addrPort(), Quota: uint32(d.uint(math.MaxUint32))}
+	case TypeRefusal:
+		return &Refusal{RefusalCode(d.byte()), time.Duration(d.uint(math.MaxUint32)) * time.Millisecond}
+	case TypePacket:
+		return new(d.packet())
+	case TypePing:
+		return &Ping{}
+	case TypePong:
+		return &Pong{}
+	case TypeCheckIn:
+		return d.checkIn()
+	case TypeCheckedIn:
+		return d.checkedIn()
+	case TypeNotice:
+		return &Notice{d.slot()}
+	case TypeFetch:
+		return &Fetch{d.id(), d.partIDs()}
+	case TypeFetched:
+		return &Fetched{d.id(), d.parts()}
+	}
+	panic("wire: ParseHeader let an unknown type through")
+}
+
+func (d *decoder) hello() *Hello {
+	m := &Hello{Version: d.byte()}
+	if m.Version != Version {
+		d.rest = nil
+		return m
+	}
+	d.fill(m.Channel[:])
+	m.Token = string(d.bytes(MaxToken))
+	return m
+}
+
+func (d *decoder) packet() Packet {
+	peer := uint32(d.uint(math.MaxUint32))
+	d.require(len(d.rest) <= MaxData)
+	return Packet{peer, d.take(len(d.rest))}
+}
+
+func (d *decoder) checkIn() *CheckIn {
+	m := &CheckIn{Slot: d.slot(), Keep: d.partIDs(), Upload: d.parts()}
+	m.Have = list(d, MaxSlots, func() Position { return Position{d.id(), d.uint(math.MaxUint64)} })
+	d.fill(m.Follows[:])
+	m.Notify = d.uint(1) == 1
+	return m
+}
+
+func (d *decoder) checkedIn() *CheckedIn {
+	m := new(CheckedIn)
+	r := &m.Receipt
+	d.fill(r.Box[:])
+	d.fill(r.Incarnation[:])
+	d.fill(r.Follows[:])
+	r.Marks = list(d, MaxSlots, func() Mark { return Mark{d.id(), d.uint(math.MaxUint64), d.id()} })
+	d.fill(r.Sig[:])
+	m.Slots = list(d, MaxSlots, d.slot)
+	m.Missing = d.partIDs()
+	return m
+}
+
+func (d *decoder) slot() (s Slot) {
+	d.fill(s.Key[:])
+	s.Counter = d.uint(math.MaxUint64)
+	d.fill(s.Digest[:])
+	d.fill(s.Sig[:])
+	s.Head = d.bytes(MaxHead)
+	return s
+}
+
+func (d *decoder) partIDs() []PartID {
+	return list(d, MaxParts, func() PartID { return d.id() })
+}
+
+func (d *decoder) parts() []Part {
+	room := MaxData
+	return list(d, MaxParts, func() Part {
+		p := Part{d.id(), d.bytes(room)}
+		room -= len(p.Data)
+		return p
+	})
+}
+
+func (d *decoder) addrPort() netip.AddrPort {
+	b := d.bytes(16)
+	addr, ok := netip.AddrFromSlice(b)
+	d.require(ok || len(b) == 0)
+	return netip.AddrPortFrom(addr, uint16(d.uint(math.MaxUint16)))
+}
+
+func list[T any](d *decoder, limit int, item func() T) []T {
+	n := d.uint(uint64(min(limit, len(d.rest))))
+	if n == 0 {
+		return nil
+	}
+	items := make([]T, n)
+	for i := range items {
+		items[i] = item()
+	}
+	return items
+}
+
+func (d *decoder) require(ok bool) bool {
+	if !ok {
+		d.failed, d.rest = true, nil
+	}
+	return ok
+}
+
+func (d *decoder) take(n int) []byte {
+	if !d.require(n <= len(d.rest)) || n == 0 {
+		return nil
+	}
+	b := d.rest[:n:n]
+	d.rest = d.rest[n:]
+	return b
+}
+
+func (d *decoder) uint(limit uint64) uint64 {
+	n, size := binary.Uvarint(d.rest)
+	if !d.require(size == uvarintLen(n) && n <= limit) {
+		return 0
+	}
+	d.rest = d.rest[size:]
+	return n
+}
+
+func (d *decoder) fill(dst []byte)        { copy(dst, d.take(len(dst))) }
+func (d *decoder) bytes(limit int) []byte { return d.take(int(d.uint(uint64(limit)))) }
+
+func (d *decoder) id() (id [8]byte) {
+	d.fill(id[:])
+	return id
+}
+
+func (d *decoder) byte() byte {
+	var b [1]byte
+	d.fill(b[:])
+	return b[0]
+}
+
+func (d *decoder) finish(t Type) error {
+	if d.failed || len(d.rest) > 0 {
+		return fmt.Errorf("%w: bad body for type %d", ErrMalformed, t)
+	}
+	return nil
+}

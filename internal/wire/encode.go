@@ -1,0 +1,159 @@
+package wire
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+// Append appends m's frame to dst. The caller keeps m within the limits of the
+// protocol: the other end refuses a frame that is not.
+func Append(dst []byte, m Message) []byte {
+	if p, ok := m.(*Packet); ok {
+		dst = slices.Grow(dst, MaxPacketHeader+len(p.Data))
+		return append(AppendPacketHeader(dst, p.Peer, len(p.Data)), p.Data...)
+	}
+	// The first pass only measures, so that dst grows once and nothing moves.
+	measure := encoder{measuring: true}
+	t := measure.body(m)
+	e := encoder{buf: append(slices.Grow(dst, MaxHeader+measure.size), byte(t))}
+	e.count(measure.size)
+	e.body(m)
+	return e.buf
+}
+
+// MaxPacketHeader is the most that AppendPacketHeader appends.
+const MaxPacketHeader = MaxHeader + binary.MaxVarintLen32
+
+// AppendPacketHeader appends all of a Packet's frame but its size bytes of Data.
+func AppendPacketHeader(dst []byte, peer uint32, size int) []byte {
+	dst = binary.AppendUvarint(append(dst, byte(TypePacket)), uint64(uvarintLen(uint64(peer))+size))
+	return binary.AppendUvarint(dst, uint64(peer))
+}
+
+func uvarintLen(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
+
+type encoder struct {
+	buf       []byte
+	size      int
+	measuring bool
+}
+
+func (e *encoder) body(m Message) Type {
+	switch m := m.(type) {
+	case *Hello:
+		e.byte(m.Version)
+		e.raw(m.Channel[:])
+		e.bytes([]byte(m.Token))
+		return TypeHello
+	case *Welcome:
+		e.byte(m.Version)
+		e.bytes(m.Observed.Addr().AsSlice())
+		e.uint(uint64(m.Observed.Port()))
+		e.uint(uint64(m.Quota))
+		return TypeWelcome
+	case *Refusal:
+		e.byte(byte(m.Code))
+		e.uint(uint64(min(max(m.RetryAfter/time.Millisecond, 0), math.MaxUint32)))
+		return TypeRefusal
+	case *Ping:
+		return TypePing
+	case *Pong:
+		return TypePong
+	case *CheckIn:
+		e.checkIn(m)
+		return TypeCheckIn
+	case *CheckedIn:
+		e.checkedIn(m)
+		return TypeCheckedIn
+	case *Notice:
+		e.slot(&m.Slot)
+		return TypeNotice
+	case *Fetch:
+		e.raw(m.Slot[:])
+		e.partIDs(m.Parts)
+		return TypeFetch
+	case *Fetched:
+		e.raw(m.Slot[:])
+		e.parts(m.Parts)
+		return TypeFetched
+	}
+	panic("wire: not a message")
+}
+
+func (e *encoder) checkIn(m *CheckIn) {
+	e.slot(&m.Slot)
+	e.partIDs(m.Keep)
+	e.parts(m.Upload)
+	e.count(len(m.Have))
+	for i := range m.Have {
+		e.raw(m.Have[i].Slot[:])
+		e.uint(m.Have[i].Counter)
+	}
+	e.raw(m.Follows[:])
+	if m.Notify {
+		e.byte(1)
+	} else {
+		e.byte(0)
+	}
+}
+
+func (e *encoder) checkedIn(m *CheckedIn) {
+	r := &m.Receipt
+	e.raw(r.Box[:])
+	e.raw(r.Incarnation[:])
+	e.raw(r.Follows[:])
+	e.count(len(r.Marks))
+	for i := range r.Marks {
+		e.raw(r.Marks[i].Slot[:])
+		e.uint(r.Marks[i].Counter)
+		e.raw(r.Marks[i].Digest[:])
+	}
+	e.raw(r.Sig[:])
+	e.count(len(m.Slots))
+	for i := range m.Slots {
+		e.slot(&m.Slots[i])
+	}
+	e.partIDs(m.Missing)
+}
+
+func (e *encoder) slot(s *Slot) {
+	e.raw(s.Key[:])
+	e.uint(s.Counter)
+	e.raw(s.Digest[:])
+	e.raw(s.Sig[:])
+	e.bytes(s.Head)
+}
+
+func (e *encoder) partIDs(ids []PartID) {
+	e.count(len(ids))
+	for i := range ids {
+		e.raw(ids[i][:])
+	}
+}
+
+func (e *encoder) parts(parts []Part) {
+	e.count(len(parts))
+	for i := range parts {
+		e.raw(parts[i].ID[:])
+		e.bytes(parts[i].Data)
+	}
+}
+
+func (e *encoder) raw(b []byte) {
+	if e.size += len(b); !e.measuring {
+		e.buf = append(e.buf, b...)
+	}
+}
+
+func (e *encoder) uint(n uint64) {
+	if e.size += uvarintLen(n); !e.measuring {
+		e.buf = binary.AppendUvarint(e.buf, n)
+	}
+}
+
+func (e *encoder) byte(b byte)    { e.raw([]byte{b}) }
+func (e *encoder) count(n int)    { e.uint(uint64(n)) }
+func (e *encoder) bytes(b []byte) { e.count(len(b)); e.raw(b) }

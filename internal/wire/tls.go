@@ -1,0 +1,64 @@
+package wire
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+	"time"
+)
+
+// ALPN names the protocol in the TLS handshake, and as a WebSocket subprotocol.
+// Over WebSocket, binary messages carry the same TLS stream, cut anywhere.
+const ALPN = "keystead"
+
+// ErrWrongKey means that a server does not hold the key of its list entry.
+var ErrWrongKey = errors.New("server's key is not the one in the server list")
+
+// baseTLS leaves out post-quantum key exchange, which would triple the size of
+// a handshake to protect envelopes that are sealed already, and session
+// tickets, by which a server could follow a device from network to network.
+func baseTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		NextProtos:                  []string{ALPN},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// ServerTLS returns a server's TLS settings. Its certificate is only a carrier
+// for the key: it has no name and never expires.
+func ServerTLS(key ed25519.PrivateKey) (*tls.Config, error) {
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1),
+		NotBefore:    time.Unix(0, 0),
+		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC),
+	}
+	der, err := x509.CreateCertificate(nil, template, template, key.Public(), key)
+	if err != nil {
+		return nil, fmt.Errorf("making a certificate: %w", err)
+	}
+	config := baseTLS()
+	config.Certificates = []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: key}}
+	return config, nil
+}
+
+// ClientTLS returns TLS settings that accept only the server with this key.
+func ClientTLS(server Key) *tls.Config {
+	config := baseTLS()
+	// crypto/tls still checks that the server holds its certificate's key.
+	config.InsecureSkipVerify = true //nolint:gosec // VerifyConnection pins the key instead.
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+		if !bytes.Equal(key, server[:]) {
+			return ErrWrongKey
+		}
+		return nil
+	}
+	return config
+}
