@@ -1,0 +1,149 @@
+// Package serverlist reads, signs and ranks the list of relays and mailboxes
+// that a vault may use. It does no I/O.
+package serverlist
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"keystead.example/keystead/internal/wire"
+)
+
+// Version is the version of the file format.
+const Version = 1
+
+// Limits of a list. It is stored in the vault's history, so it must stay small.
+const (
+	MaxSize    = 512 << 10
+	MaxServers = 2000 // relays and mailboxes together
+	maxText    = 255  // an address, operator or token
+)
+
+// List is the contents of a servers.json file.
+type List struct {
+	Publisher wire.Key // zero if unsigned
+	Serial    uint64   // rises with each edition; see SerialAt
+	Relays    []wire.Server
+	Mailboxes []wire.Server
+	Signature [64]byte
+}
+
+// SerialAt returns the serial for an edition made at t.
+func SerialAt(t time.Time) uint64 { return uint64(max(t.UnixMilli(), 0)) }
+
+type file struct {
+	Version   int     `json:"version"`
+	Serial    uint64  `json:"serial"`
+	Publisher string  `json:"publisher"`
+	Signature string  `json:"signature"`
+	Relays    []entry `json:"relays"`
+	Mailboxes []entry `json:"mailboxes"`
+}
+
+// Parse reads a list and, if it names a publisher, verifies the signature.
+func Parse(data []byte) (*List, error) {
+	l, err := parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("server list: %w", err)
+	}
+	if l.Signed() && !l.verify() {
+		return nil, ErrSignature
+	}
+	return l, nil
+}
+
+// ParseDraft reads a list that is about to be signed, dropping any earlier
+// publisher and signature, which an edit will have broken.
+func ParseDraft(data []byte) (*List, error) {
+	l, err := parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("server list: %w", err)
+	}
+	l.Publisher, l.Signature = wire.Key{}, [64]byte{}
+	return l, nil
+}
+
+func parse(data []byte) (*List, error) {
+	if len(data) > MaxSize {
+		return nil, fmt.Errorf("larger than %d KiB", MaxSize>>10)
+	}
+	var f file
+	dec := json.NewDecoder(bytes.NewReader(data))
+	dec.DisallowUnknownFields()
+	err := dec.Decode(&f)
+	switch {
+	case f.Version > Version: // before err, since a newer version may add fields
+		return nil, fmt.Errorf("version %d needs a newer keystead", f.Version)
+	case err != nil:
+		return nil, fmt.Errorf("not a valid list: %w", err)
+	case f.Version != Version:
+		return nil, fmt.Errorf(`needs "version": %d`, Version)
+	case len(f.Relays)+len(f.Mailboxes) > MaxServers:
+		return nil, fmt.Errorf("more than %d servers", MaxServers)
+	}
+	if _, err := dec.Token(); !errors.Is(err, io.EOF) {
+		return nil, errors.New("unexpected text after the list")
+	}
+	l := &List{Serial: f.Serial}
+	if f.Publisher != "" || f.Signature != "" {
+		if l.Publisher, err = ParseKey(f.Publisher); err != nil {
+			return nil, fmt.Errorf("publisher: %w", err)
+		}
+		if err := decodeHex(l.Signature[:], f.Signature); err != nil {
+			return nil, fmt.Errorf("signature: %w", err)
+		}
+	}
+	if l.Relays, err = servers(wire.Relay, f.Relays); err != nil {
+		return nil, err
+	}
+	if l.Mailboxes, err = servers(wire.Mailbox, f.Mailboxes); err != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+func servers(role wire.Role, entries []entry) ([]wire.Server, error) {
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	out := make([]wire.Server, len(entries))
+	seen := make(map[wire.Key]int, len(entries))
+	for i, e := range entries {
+		s, err := e.server()
+		if err != nil {
+			return nil, fmt.Errorf("%s %d: %w", role, i+1, err)
+		}
+		if first, dup := seen[s.Key]; dup {
+			return nil, fmt.Errorf("%s %d has the same key as %s %d", role, i+1, role, first)
+		}
+		out[i], seen[s.Key] = s, i+1
+	}
+	return out, nil
+}
+
+// Marshal returns the list as a file, one server to a line.
+func (l *List) Marshal() []byte {
+	b := fmt.Appendf(nil, "{\n  \"version\": %d,\n  \"serial\": %d,\n", Version, l.Serial)
+	if l.Signed() {
+		b = fmt.Appendf(b, "  \"publisher\": \"%x\",\n  \"signature\": \"%x\",\n", l.Publisher, l.Signature)
+	}
+	b = appendServers(append(b, `  "relays": `...), l.Relays)
+	b = appendServers(append(b, ",\n  \"mailboxes\": "...), l.Mailboxes)
+	return append(b, "\n}\n"...)
+}
+
+func appendServers(b []byte, servers []wire.Server) []byte {
+	if len(servers) == 0 {
+		return append(b, "[]"...)
+	}
+	separator := "[\n    "
+	for _, s := range servers {
+		b = append(append(b, separator...), Entry(s)...)
+		separator = ",\n    "
+	}
+	return append(b, "\n  ]"...)
+}
