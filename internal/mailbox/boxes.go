@@ -1,0 +1,143 @@
+// Package mailbox keeps a box for each vault and a slot for each device, and
+// signs a receipt for every check-in.
+//
+// Boxes is the logic. It is given its storage, time and randomness, so it runs
+// unchanged in a simulator. Service puts it on a disk and behind a server.
+package mailbox
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"keystead.example/keystead/internal/wire"
+)
+
+// Limits of a mailbox, beside those of package wire.
+const (
+	// DefaultQuota is how many bytes of parts one slot may hold.
+	DefaultQuota = 16 << 20
+	// MaxBoxHeads bounds the heads of one box together, so that a reply that
+	// carries them all fits wire.MaxFrame.
+	MaxBoxHeads = 2 << 20
+	// BoxLifetime is how long a box outlives its last deposit.
+	BoxLifetime = 400 * 24 * time.Hour
+)
+
+var errStopped = errors.New("mailbox stopped after a failed write")
+
+// Boxes is one life of a mailbox: make a new one for each start, and whenever
+// the store has been restored or swapped.
+//
+// Calls for different boxes may run at once if the store allows it. CheckIn and
+// Expire calls for one box must not overlap; that is what orders its receipts.
+type Boxes struct {
+	store  Store
+	key    ed25519.PrivateKey
+	random io.Reader
+	quota  int
+	secret [32]byte
+	// After a failed write nobody knows what the store will show, and a receipt
+	// for something that later vanished would convict this mailbox.
+	stopped atomic.Bool
+}
+
+// NewBoxes starts a mailbox on store. No two starts may draw the same bytes
+// from random. A quota of zero means DefaultQuota.
+func NewBoxes(store Store, key ed25519.PrivateKey, random io.Reader, quota int) (*Boxes, error) {
+	if quota == 0 {
+		quota = DefaultQuota
+	}
+	b := &Boxes{store: store, key: key, random: random, quota: quota}
+	if _, err := io.ReadFull(random, b.secret[:]); err != nil {
+		return nil, err
+	}
+	version, err := store.Get(versionKey())
+	switch {
+	case err != nil:
+		return nil, err
+	case version == nil:
+		err = store.Apply([]Write{{versionKey(), []byte{storeVersion}}})
+	case !bytes.Equal(version, []byte{storeVersion}):
+		err = fmt.Errorf("the mailbox store has format %d, and this program reads only format %d", version, storeVersion)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return b, nil
+}
+
+// Quota is the figure to announce in wire.Welcome.
+func (b *Boxes) Quota() uint32 { return uint32(b.quota) }
+
+// incarnation is secret until a receipt shows it, so no client can present one
+// to its predecessor and have the two follow each other.
+func (b *Boxes) incarnation(x *index) wire.Incarnation {
+	sum := sha256.Sum256(slices.Concat(b.secret[:], x.nonce[:]))
+	return wire.Incarnation(sum[:])
+}
+
+// load returns a box's index, which has no slots if there is no such box.
+func (b *Boxes) load(box wire.Name) (*index, error) {
+	if b.stopped.Load() {
+		return nil, errStopped
+	}
+	value, err := b.store.Get(indexKey(box))
+	if err != nil || value == nil {
+		return &index{}, err
+	}
+	return decodeIndex(value)
+}
+
+func (b *Boxes) apply(writes []Write) error {
+	err := b.store.Apply(writes)
+	if err != nil {
+		b.stopped.Store(true)
+	}
+	return err
+}
+
+func (b *Boxes) slot(box wire.Name, e *entry, now int64) (wire.Slot, error) {
+	value, err := b.store.Get(slotKey(box, e.id()))
+	if err != nil {
+		return wire.Slot{}, err
+	}
+	if len(value) != slotHeaderSize+e.head.size || [8]byte(value) != e.digest {
+		return wire.Slot{}, errDamaged
+	}
+	s := wire.Slot{Key: e.key, Counter: e.counter, Digest: [32]byte(value), Sig: [64]byte(value[32:])}
+	if e.head.live(now) {
+		s.Head = value[slotHeaderSize:]
+	}
+	return s, nil
+}
+
+// Fetch answers a request for parts. It needs no order with other calls. There
+// is a reply even with an error: what could not be read has no data.
+func (b *Boxes) Fetch(now time.Time, box wire.Name, f *wire.Fetch) (*wire.Fetched, error) {
+	var e entry
+	x, err := b.load(box)
+	if err == nil {
+		if i, ok := x.find(f.Slot); ok {
+			e = x.slots[i]
+		}
+	}
+	reply, size := &wire.Fetched{Slot: f.Slot}, 0
+	for _, id := range f.Parts[:min(len(f.Parts), wire.MaxParts)] {
+		p := wire.Part{ID: id}
+		if err == nil && e.holds(id, now.Unix()) {
+			p.Data, err = b.store.Get(partKey(box, f.Slot, id))
+		}
+		if size += len(p.Data); size > wire.MaxData {
+			break
+		}
+		reply.Parts = append(reply.Parts, p)
+	}
+	return reply, err
+}

@@ -1,0 +1,183 @@
+package mailbox
+
+import (
+	"bytes"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/wire"
+)
+
+// baseHead is the head size that every slot pays for when it is made. An
+// ordinary statement fits, so devices keep checking in when nothing may grow.
+const baseHead = 4 << 10
+
+// Room is what one check-in may add to the store.
+type Room struct {
+	Write  bool // anything at all
+	NewBox bool
+	Head   int // bytes by which the slot's head may grow
+	Parts  int // bytes by which the slot's parts may grow
+}
+
+// Ample is Room that limits nothing.
+func Ample() Room { return Room{true, true, math.MaxInt32, math.MaxInt32} }
+
+// Result is the outcome of a check-in.
+type Result struct {
+	Reply  wire.Message // a *wire.CheckedIn or a *wire.Refusal, always
+	Notice *wire.Notice // for the box's other watchers, or nil
+	Err    error        // the storage failure behind a refusal
+
+	Wrote  bool
+	NewBox bool
+	Grew   int // bytes of Room used; negative if the slot shrank
+}
+
+func refusal(code wire.RefusalCode) *wire.Refusal {
+	if code == wire.RefusedMalformed {
+		return &wire.Refusal{Code: code}
+	}
+	return &wire.Refusal{Code: code, RetryAfter: 5 * time.Second}
+}
+
+func refuse(code wire.RefusalCode) Result { return Result{Reply: refusal(code)} }
+func fail(err error) Result               { return Result{Reply: refusal(wire.RefusedBusy), Err: err} }
+
+func wellFormed(box wire.Name, c *wire.CheckIn) bool {
+	if len(c.Slot.Head) == 0 || len(c.Slot.Head) > wire.MaxHead || len(c.Keep) > wire.MaxParts || len(c.Upload) > wire.MaxParts {
+		return false
+	}
+	size := 0
+	for _, p := range c.Upload {
+		size += len(p.Data)
+	}
+	return size <= wire.MaxData && c.Slot.Verify(box)
+}
+
+// CheckIn writes the sender's slot and reads the others. Everything in the
+// result is durable when it returns.
+func (b *Boxes) CheckIn(now time.Time, box wire.Name, c *wire.CheckIn, room Room) Result {
+	if !wellFormed(box, c) {
+		return refuse(wire.RefusedMalformed)
+	}
+	x, err := b.load(box)
+	if err != nil {
+		return fail(err)
+	}
+	var r Result
+	i, exists := x.find(c.Slot.ID())
+	if exists && x.slots[i].key != c.Slot.Key {
+		return refuse(wire.RefusedFull)
+	}
+	if !exists || c.Slot.Counter > x.slots[i].counter {
+		if r = b.deposit(now.Unix(), box, x, c, room); !r.Wrote {
+			return r
+		}
+	}
+	reply, err := b.read(now.Unix(), box, x, c, !r.Wrote)
+	if err != nil {
+		r.Reply, r.Err = refusal(wire.RefusedBusy), err
+		return r
+	}
+	r.Reply = reply
+	return r
+}
+
+// deposit stores the check-in and updates x, or returns a refusal.
+func (b *Boxes) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, room Room) Result {
+	r := Result{Wrote: true, NewBox: len(x.slots) == 0}
+	i, exists := x.find(c.Slot.ID())
+	r.Grew = max(len(c.Slot.Head), baseHead)
+	if exists {
+		r.Grew -= max(x.slots[i].head.size, baseHead)
+	} else {
+		x.slots = slices.Insert(x.slots, i, entry{key: c.Slot.Key})
+	}
+	e := &x.slots[i]
+	e.counter, e.digest, e.head = c.Slot.Counter, [8]byte(c.Slot.Digest[:]), item{now, len(c.Slot.Head)}
+	writes, err := b.erase(now, box, x)
+	if err != nil {
+		return fail(err)
+	}
+	if !room.Write || r.NewBox && !room.NewBox || r.Grew > room.Head || len(x.slots) > wire.MaxSlots || x.headBytes() > MaxBoxHeads {
+		return refuse(wire.RefusedFull)
+	}
+	if r.NewBox {
+		if _, err := io.ReadFull(b.random, x.nonce[:]); err != nil {
+			return fail(err)
+		}
+	}
+	before := e.partBytes()
+	writes = append(writes, replaceParts(now, box, e, c, before+min(room.Parts, b.quota-before))...)
+	r.Grew += e.partBytes() - before
+	writes = append(writes,
+		Write{slotKey(box, e.id()), slices.Concat(c.Slot.Digest[:], c.Slot.Sig[:], c.Slot.Head)},
+		Write{indexKey(box), x.encode()})
+	if err := b.apply(writes); err != nil {
+		return fail(err)
+	}
+	if c.Notify {
+		r.Notice = &wire.Notice{Slot: c.Slot}
+	}
+	return r
+}
+
+// replaceParts drops the parts that c does not keep, then takes each upload
+// that leaves the slot within limit bytes.
+func replaceParts(now int64, box wire.Name, e *entry, c *wire.CheckIn, limit int) (writes []Write) {
+	e.parts = slices.DeleteFunc(e.parts, func(p part) bool {
+		drop := !slices.Contains(c.Keep, p.id)
+		if drop {
+			writes = append(writes, Write{Key: partKey(box, e.id(), p.id)})
+		}
+		return drop
+	})
+	for _, up := range c.Upload {
+		if len(up.Data) == 0 || !slices.Contains(c.Keep, up.ID) {
+			continue
+		}
+		// The old contents go even if the new do not fit, so that Missing tells
+		// the writer that they were not taken.
+		if i := e.part(up.ID); i >= 0 {
+			e.parts = slices.Delete(e.parts, i, i+1)
+			writes = append(writes, Write{Key: partKey(box, e.id(), up.ID)})
+		}
+		if e.partBytes()+len(up.Data) <= limit {
+			e.parts = append(e.parts, part{up.ID, item{now, len(up.Data)}})
+			writes = append(writes, Write{partKey(box, e.id(), up.ID), bytes.Clone(up.Data)})
+		}
+	}
+	return writes
+}
+
+// read builds the reply to c from x, with the sender's own slot if asked.
+func (b *Boxes) read(now int64, box wire.Name, x *index, c *wire.CheckIn, withOwn bool) (*wire.CheckedIn, error) {
+	reply := &wire.CheckedIn{Receipt: wire.Receipt{
+		Box: box, Incarnation: b.incarnation(x), Follows: c.Follows, Marks: make([]wire.Mark, len(x.slots)),
+	}}
+	for i := range x.slots {
+		e := &x.slots[i]
+		reply.Receipt.Marks[i] = wire.Mark{Slot: e.id(), Counter: e.counter, Digest: e.digest}
+		send := !slices.ContainsFunc(c.Have, func(p wire.Position) bool { return p.Slot == e.id() && p.Counter >= e.counter })
+		if e.key == c.Slot.Key {
+			send = withOwn
+			for _, id := range c.Keep {
+				if !e.holds(id, now) {
+					reply.Missing = append(reply.Missing, id)
+				}
+			}
+		}
+		if send {
+			s, err := b.slot(box, e, now)
+			if err != nil {
+				return nil, err
+			}
+			reply.Slots = append(reply.Slots, s)
+		}
+	}
+	reply.Receipt.Sign(b.key)
+	return reply, nil
+}
