@@ -1,0 +1,46 @@
+package server
+
+import "keystead.example/keystead/internal/wire"
+
+// Handler turns a relay into a mailbox.
+type Handler interface {
+	// Quota is the figure that Welcome announces.
+	Quota() uint32
+	// Serve answers a *wire.CheckIn or a *wire.Fetch, and may keep it. It runs
+	// on a goroutine of its own and may block, as for a group commit. One
+	// connection's requests are served one at a time, so replies are in order.
+	// A nil reply sends nothing. A Refusal other than RefusedFull also ends the
+	// connection.
+	Serve(c Client, request wire.Message) (reply wire.Message)
+}
+
+// Client is a connection that has joined its channel. Its methods never block,
+// and may be called from any goroutine, also after the connection has ended.
+type Client interface {
+	// ID is the connection's Peer number within its channel.
+	ID() uint32
+	// Channel is the channel that it joined, which on a mailbox is its box.
+	Channel() wire.Name
+	// Source is the address that limits are kept by: an IPv4 address or an IPv6 /64.
+	Source() Source
+	// Send queues m for this connection, bypassing its Interceptor.
+	Send(m wire.Message)
+	// Notify queues m for the channel's other connections. One that has no room
+	// for it is closed, so that it comes back and asks.
+	Notify(m wire.Message)
+	// Close ends the connection at once.
+	Close()
+}
+
+// Interceptor stands between one connection and the server, so that a test can
+// make a server misbehave. Each method returns the message to pass on, or nil to
+// drop it, and may keep m but not change it in place. To delay or inject, use
+// Client.Send. The methods are called concurrently and must not block.
+type Interceptor interface {
+	// Inbound sees each message from the client after its Hello.
+	Inbound(m wire.Message) wire.Message
+	// Outbound sees each message to the client, starting with Welcome.
+	Outbound(m wire.Message) wire.Message
+	// Closed is called once, when the connection has ended.
+	Closed()
+}

@@ -1,0 +1,19 @@
+package server
+
+import "net/netip"
+
+// Source is what counts as one address for limits: an IPv4 address, or an IPv6
+// /64. Loopback is the zero Source, which no per-address limit applies to.
+type Source struct{ netip.Prefix }
+
+// SourceOf returns the Source that addr belongs to.
+func SourceOf(addr netip.Addr) Source {
+	addr = addr.Unmap().WithZone("")
+	if addr.IsLoopback() {
+		return Source{}
+	}
+	return Source{netip.PrefixFrom(addr, min(addr.BitLen(), 64)).Masked()}
+}
+
+// Exempt reports whether per-address limits leave s alone.
+func (s Source) Exempt() bool { return !s.IsValid() }
