@@ -1,0 +1,167 @@
+// Package workload reads workload files and derives from each one's seed the
+// whole schedule of a run, so that separate machines agree on it without talking.
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+)
+
+// Settle is how long a run goes on after its edits, faults and lies have stopped.
+const Settle = 30 * time.Second
+
+// Workload is the contents of a workload file. docs/lab.md describes the fields.
+type Workload struct {
+	Name            string          `json:"name"`
+	Description     string          `json:"description,omitempty"`
+	Seed            int64           `json:"seed"`
+	Duration        Duration        `json:"duration"`
+	Vaults          int             `json:"vaults"`
+	DevicesPerVault map[int]float64 `json:"devices_per_vault"`
+	RecordsPerVault Size            `json:"records_per_vault"`
+	RecordBytes     Size            `json:"record_bytes"`
+	Attachments     Attachments     `json:"attachments"`
+	Edits           Edits           `json:"edits"`
+	Presence        Presence        `json:"presence"`
+	DirectFraction  float64         `json:"direct_fraction"`
+	Relays          int             `json:"relays"`
+	Mailboxes       int             `json:"mailboxes"`
+	Malicious       []Malicious     `json:"malicious,omitempty"`
+	Events          []Event         `json:"events,omitempty"`
+}
+
+// Size is a capped log-normal distribution. A Max of zero means always Median.
+type Size struct {
+	Median int `json:"median"`
+	Max    int `json:"max"`
+}
+
+// Attachments says what share of records, and of edits, carry a file.
+type Attachments struct {
+	Fraction    float64 `json:"fraction"`
+	MedianBytes int     `json:"median_bytes"`
+	MaxBytes    int     `json:"max_bytes"`
+}
+
+// Size is the distribution of the files' sizes.
+func (a Attachments) Size() Size { return Size{a.MedianBytes, a.MaxBytes} }
+
+// Edits is the whole fleet's steady load.
+type Edits struct {
+	PerSecond  float64 `json:"per_second"`
+	VaultZipf  float64 `json:"vault_zipf"`
+	RecordZipf float64 `json:"record_zipf"`
+	Mix        Mix     `json:"mix"`
+}
+
+// Mix weighs the kinds of edit. With no weights, every edit is an update.
+type Mix struct {
+	Update float64 `json:"update"`
+	Create float64 `json:"create"`
+	Delete float64 `json:"delete"`
+}
+
+// Presence says when devices want to be online.
+type Presence struct {
+	AlwaysOn    float64  `json:"always_on"`
+	OnlineMean  Duration `json:"online_mean"`
+	OfflineMean Duration `json:"offline_mean"`
+}
+
+// Malicious makes a share of one role's servers lie for a time. An Until of zero means to the end.
+type Malicious struct {
+	Role      Target   `json:"role"`
+	Fraction  float64  `json:"fraction"`
+	Behaviour string   `json:"behaviour"`
+	From      Duration `json:"from,omitempty"`
+	Until     Duration `json:"until,omitempty"`
+}
+
+// Event is something that happens to a share of the nodes.
+type Event struct {
+	At       Duration `json:"at"`
+	Do       Action   `json:"do"`
+	Target   Target   `json:"target,omitempty"`
+	Fraction float64  `json:"fraction,omitempty"`
+	For      Duration `json:"for,omitempty"`
+	By       Duration `json:"by,omitempty"`
+	Count    int      `json:"count,omitempty"`
+}
+
+// Target is a kind of node.
+type Target string
+
+// The kinds of node.
+const (
+	Relays    Target = "relay"
+	Mailboxes Target = "mailbox"
+	Devices   Target = "device"
+)
+
+// Action is what an event does.
+type Action string
+
+// The actions.
+const (
+	Kill           Action = "kill"
+	Pause          Action = "pause"
+	Wipe           Action = "wipe"
+	RestoreOldDisk Action = "restore_old_disk"
+	Offline        Action = "offline"
+	BurstEdits     Action = "burst_edits"
+	PairDevice     Action = "pair_device"
+	RemoveDevice   Action = "remove_device"
+	SkewClock      Action = "skew_clock"
+	AdvanceClock   Action = "advance_clock"
+)
+
+// Duration is a time.Duration that JSON holds as a string such as "90s".
+type Duration time.Duration
+
+// D returns d as a time.Duration.
+func (d Duration) D() time.Duration { return time.Duration(d) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.D().String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	v, err := time.ParseDuration(string(text))
+	*d = Duration(v)
+	return err
+}
+
+// Load reads and checks a workload file.
+func Load(path string) (*Workload, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	w, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return w, nil
+}
+
+// Parse decodes and checks a workload. An unknown field is an error.
+func Parse(data []byte) (*Workload, error) {
+	w := &Workload{RecordBytes: Size{Median: 500}}
+	dec := json.NewDecoder(bytes.NewReader(data))
+	dec.DisallowUnknownFields()
+	if err := dec.Decode(w); err != nil {
+		return nil, err
+	}
+	if _, err := dec.Token(); !errors.Is(err, io.EOF) {
+		return nil, errors.New("text follows the workload")
+	}
+	if err := w.validate(); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
