@@ -63,7 +63,7 @@ func NewBoxes(store Store, key ed25519.PrivateKey, random io.Reader, quota int) 
 	case err != nil:
 		return nil, err
 	case version == nil:
-		err = store.Apply([]Write{{versionKey(), []byte{storeVersion}}})
+		err = store.Apply([]Write{{Key: versionKey(), Value: []byte{storeVersion}}})
 	case !bytes.Equal(version, []byte{storeVersion}):
 		err = fmt.Errorf("the mailbox store has format %d, and this program reads only format %d", version, storeVersion)
 	}

@@ -114,8 +114,8 @@ func (b *Boxes) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, roo
 	writes = append(writes, replaceParts(now, box, e, c, before+min(room.Parts, b.quota-before))...)
 	r.Grew += e.partBytes() - before
 	writes = append(writes,
-		Write{slotKey(box, e.id()), slices.Concat(c.Slot.Digest[:], c.Slot.Sig[:], c.Slot.Head)},
-		Write{indexKey(box), x.encode()})
+		Write{Key: slotKey(box, e.id()), Value: slices.Concat(c.Slot.Digest[:], c.Slot.Sig[:], c.Slot.Head)},
+		Write{Key: indexKey(box), Value: x.encode()})
 	if err := b.apply(writes); err != nil {
 		return fail(err)
 	}
@@ -131,7 +131,7 @@ func replaceParts(now int64, box wire.Name, e *entry, c *wire.CheckIn, limit int
 	e.parts = slices.DeleteFunc(e.parts, func(p part) bool {
 		drop := !slices.Contains(c.Keep, p.id)
 		if drop {
-			writes = append(writes, Write{Key: partKey(box, e.id(), p.id)})
+			writes = append(writes, Write{Key: partKey(box, e.id(), p.id), Frees: p.size})
 		}
 		return drop
 	})
@@ -142,12 +142,12 @@ func replaceParts(now int64, box wire.Name, e *entry, c *wire.CheckIn, limit int
 		// The old contents go even if the new do not fit, so that Missing tells
 		// the writer that they were not taken.
 		if i := e.part(up.ID); i >= 0 {
+			writes = append(writes, Write{Key: partKey(box, e.id(), up.ID), Frees: e.parts[i].size})
 			e.parts = slices.Delete(e.parts, i, i+1)
-			writes = append(writes, Write{Key: partKey(box, e.id(), up.ID)})
 		}
 		if e.partBytes()+len(up.Data) <= limit {
 			e.parts = append(e.parts, part{up.ID, item{now, len(up.Data)}})
-			writes = append(writes, Write{partKey(box, e.id(), up.ID), bytes.Clone(up.Data)})
+			writes = append(writes, Write{Key: partKey(box, e.id(), up.ID), Value: bytes.Clone(up.Data)})
 		}
 	}
 	return writes

@@ -15,7 +15,7 @@ func (b *Boxes) erase(now int64, box wire.Name, x *index) (writes []Write, err e
 		e := &x.slots[i]
 		e.parts = slices.DeleteFunc(e.parts, func(p part) bool {
 			if !p.live(now) {
-				writes = append(writes, Write{Key: partKey(box, e.id(), p.id)})
+				writes = append(writes, Write{Key: partKey(box, e.id(), p.id), Frees: p.size})
 			}
 			return !p.live(now)
 		})
@@ -24,7 +24,7 @@ func (b *Boxes) erase(now int64, box wire.Name, x *index) (writes []Write, err e
 			if err != nil {
 				return nil, err
 			}
-			writes = append(writes, Write{slotKey(box, e.id()), slices.Concat(s.Digest[:], s.Sig[:])})
+			writes = append(writes, Write{Key: slotKey(box, e.id()), Value: slices.Concat(s.Digest[:], s.Sig[:])})
 			e.head.size = 0
 		}
 	}
@@ -71,7 +71,7 @@ func (b *Boxes) Expire(now time.Time, box wire.Name) (bool, error) {
 		}
 		writes = append(writes, Write{Key: indexKey(box)})
 	case restamped || len(writes) > 0:
-		writes = append(writes, Write{indexKey(box), x.encode()})
+		writes = append(writes, Write{Key: indexKey(box), Value: x.encode()})
 	default:
 		return false, nil
 	}

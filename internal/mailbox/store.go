@@ -17,7 +17,10 @@ type Store interface {
 }
 
 // Write sets a key, or deletes it if Value is nil.
-type Write struct{ Key, Value []byte }
+type Write struct {
+	Key, Value []byte
+	Frees      int // for a deletion, the size of the old value if it is known
+}
 
 // MemStore is a Store in memory, for one goroutine. The zero value is empty.
 type MemStore struct{ values map[string][]byte }

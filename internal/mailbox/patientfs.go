@@ -1,0 +1,78 @@
+package mailbox
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const fullDiskRetry = 250 * time.Millisecond
+
+// patientFS waits out a full disk. The mailbox stops writing well before it
+// fills the disk itself, but another program can take the rest at any moment,
+// and Pebble ends the process if it cannot write its log or manifest.
+type patientFS struct {
+	vfs.FS
+	patient atomic.Bool  // unset while the store opens, which should fail, not hang
+	waiting atomic.Int32 // writes now waiting for space
+}
+
+func noSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// retry runs op until there is space for it. A write to a table only pauses and
+// then fails: Pebble survives that, and frees the partial file.
+func (fs *patientFS) retry(name string, op func() error) error {
+	err := op()
+	if !noSpace(err) || !fs.patient.Load() {
+		return err
+	}
+	fs.waiting.Add(1)
+	defer fs.waiting.Add(-1)
+	for noSpace(err) {
+		time.Sleep(fullDiskRetry)
+		if strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob") {
+			break
+		}
+		err = op()
+	}
+	return err
+}
+
+func (fs *patientFS) open(name string, open func() (vfs.File, error)) (vfs.File, error) {
+	f := &patientFile{fs: fs, name: name}
+	if err := fs.retry(name, func() (err error) { f.File, err = open(); return err }); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+func (fs *patientFS) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.open(name, func() (vfs.File, error) { return fs.FS.Create(name, c) })
+}
+
+func (fs *patientFS) ReuseForWrite(old, name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.open(name, func() (vfs.File, error) { return fs.FS.ReuseForWrite(old, name, c) })
+}
+
+func (fs *patientFS) Unwrap() vfs.FS { return fs.FS }
+
+// patientFile does not retry Sync: after a failed fsync the kernel may have
+// dropped the data, and a second one would report success.
+type patientFile struct {
+	vfs.File
+	fs   *patientFS
+	name string
+}
+
+func (f *patientFile) Write(b []byte) (total int, err error) {
+	err = f.fs.retry(f.name, func() error {
+		n, err := f.File.Write(b[total:])
+		total += n
+		return err
+	})
+	return total, err
+}

@@ -1,0 +1,126 @@
+package mailbox
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// diskStore is a Store on Pebble. Concurrent calls of Apply share one fsync.
+type diskStore struct {
+	db      *pebble.DB
+	fs      *patientFS
+	dir     string
+	written atomic.Int64 // bytes applied since usage was last called
+	garbage atomic.Int64 // bytes of parts deleted and perhaps not yet reclaimed
+}
+
+func openDiskStore(fs vfs.FS, dir string, cache int64, report func(error)) (*diskStore, error) {
+	s := &diskStore{fs: &patientFS{FS: fs}, dir: dir}
+	o := &pebble.Options{
+		FS:                 s.fs,
+		Logger:             pebbleLog(report),
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		CacheSize:          cache,
+		// Both the cache and the memtables start small and grow with use.
+		MemTableSize:                16 << 20,
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       24,
+		MaxOpenFiles:                512,
+		EventListener: &pebble.EventListener{
+			// The default ends the process; one bad block should fail only its boxes.
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { report(info.Details) },
+			BackgroundError: report,
+		},
+	}
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // it is all ciphertext
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	db, err := pebble.Open(dir, o)
+	if err != nil {
+		return nil, fmt.Errorf("open the mailbox store in %s: %w", dir, err)
+	}
+	s.db = db
+	s.fs.patient.Store(true)
+	return s, nil
+}
+
+func (s *diskStore) Get(key []byte) ([]byte, error) {
+	value, closer, err := s.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return bytes.Clone(value), closer.Close()
+}
+
+func (s *diskStore) Apply(writes []Write) (err error) {
+	batch := s.db.NewBatch()
+	defer func() { err = errors.Join(err, batch.Close()) }()
+	for _, w := range writes {
+		if w.Value != nil {
+			err = batch.Set(w.Key, w.Value, nil)
+		} else {
+			s.garbage.Add(int64(w.Frees))
+			err = batch.DeleteSized(w.Key, uint32(w.Frees), nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s.written.Add(int64(batch.Len()))
+	return batch.Commit(pebble.Sync)
+}
+
+func (s *diskStore) Keys(from, to []byte, limit int) (keys [][]byte, err error) {
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	if err != nil {
+		return nil, err
+	}
+	for ok := it.First(); ok && len(keys) < limit; ok = it.Next() {
+		keys = append(keys, bytes.Clone(it.Key()))
+	}
+	return keys, it.Close()
+}
+
+// usage measures the store and its disk.
+func (s *diskStore) usage() (usage, error) {
+	s.written.Store(0)
+	m := s.db.Metrics()
+	disk, err := s.fs.GetDiskUsage(s.dir)
+	return usage{
+		used: int64(m.Table.Local.LiveSize + m.BlobFiles.Local.LiveSize + m.WAL.Size),
+		free: int64(disk.AvailBytes),
+		size: int64(disk.TotalBytes),
+	}, err
+}
+
+// reclaim gives the space of deleted parts back now. Pebble otherwise does so
+// as new writes push it to, and a full mailbox takes few of those.
+func (s *diskStore) reclaim(ctx context.Context) error {
+	return s.db.Compact(ctx, []byte("p"), []byte("q"), false)
+}
+
+type pebbleLog func(error)
+
+func (pebbleLog) Infof(string, ...any) {}
+
+func (l pebbleLog) Errorf(format string, args ...any) {
+	l(fmt.Errorf(format, args...))
+}
+
+// Fatalf follows a failed fsync, after which the disk's contents are unknown.
+// The next start reads what is really there, under a new incarnation.
+func (pebbleLog) Fatalf(format string, args ...any) {
+	panic("mailbox store: " + fmt.Sprintf(format, args...))
+}

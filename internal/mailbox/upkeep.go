@@ -1,0 +1,91 @@
+package mailbox
+
+import (
+	"context"
+	"time"
+
+	"keystead.example/keystead/internal/wire"
+)
+
+const (
+	measureEvery = time.Second
+	// The sweep visits sweepStep boxes a second and rests between passes. It
+	// also rests after a start and after the wall clock has jumped, so that a
+	// clock that is wrong for a few minutes deletes nothing.
+	sweepStep = 256
+	sweepRest = 30 * time.Minute
+)
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+func (s *Service) measure() error {
+	u, err := s.store.usage()
+	if err == nil {
+		s.usage.Store(&u)
+	}
+	return err
+}
+
+func (s *Service) watchDisk(ctx context.Context) {
+	wasTight := false
+	for sleep(ctx, measureEvery) {
+		s.report(s.measure())
+		u := s.usage.Load()
+		tight := s.room().Parts < wire.MaxData
+		if tight && !wasTight {
+			s.log.Warn("mailbox is nearly full and takes no more parts", "used", u.used, "limit", s.maxDisk, "free", u.free)
+		}
+		wasTight = tight
+		if garbage := s.store.garbage.Load(); tight && garbage > u.used/20 && s.store.garbage.CompareAndSwap(garbage, 0) {
+			s.background.Go(func() {
+				if err := s.store.reclaim(ctx); ctx.Err() == nil {
+					s.report(err)
+				}
+			})
+		}
+	}
+}
+
+func (s *Service) sweep(ctx context.Context) {
+	var after *wire.Name
+	for pause := sweepRest; ; {
+		// Round(0) drops the monotonic reading, which would hide a jump.
+		expected := s.now().Round(0).Add(pause)
+		if !sleep(ctx, pause) {
+			return
+		}
+		now := s.now().Round(0)
+		if pause = sweepRest; now.Sub(expected).Abs() > time.Hour {
+			continue
+		}
+		if after = s.sweepAfter(now, after); after != nil {
+			pause = time.Second
+		}
+	}
+}
+
+// sweepAfter expires the next few boxes, and returns the last, or nil at the end.
+func (s *Service) sweepAfter(now time.Time, after *wire.Name) *wire.Name {
+	names, err := s.boxes.List(after, sweepStep)
+	s.report(err)
+	for _, box := range names {
+		s.locks.with(box, func() {
+			wrote, err := s.boxes.Expire(now, box)
+			s.report(err)
+			if wrote {
+				s.metrics.swept.Inc()
+			}
+		})
+	}
+	if len(names) < sweepStep {
+		return nil
+	}
+	return &names[len(names)-1]
+}
