@@ -1,0 +1,123 @@
+package records
+
+import (
+	"crypto/cipher"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"keystead.example/keystead/internal/format"
+)
+
+const (
+	fileValueSize = chacha20poly1305.KeySize + hashSize + 8
+	// minPadded is the size that all smaller chunks appear to have.
+	minPadded = 1 << 10
+)
+
+var errChunk = errors.New("the attachment is damaged")
+
+// File is what a record holds of an attachment. The contents are in the chunks.
+type File struct {
+	Key    [chacha20poly1305.KeySize]byte
+	Digest format.Hash // of the contents
+	Size   int64
+	Chunks []format.Hash
+}
+
+func (f File) cell(name string) cell {
+	c := cell{flags: writeChunks, key: string(tagFile) + name, value: string(f.Key[:]) + string(f.Digest[:]) + numberValue(uint64(f.Size))}
+	for _, id := range f.Chunks {
+		c.chunks = append(c.chunks, id[:]...)
+	}
+	return c
+}
+
+// fileOf decodes all of a file but its chunks. A later version may append to the value.
+func fileOf(c cell) (f File) {
+	rest := c.value[copy(f.Key[:], c.value):]
+	f.Size = int64(number(rest[copy(f.Digest[:], rest):]))
+	return f
+}
+
+func validFile(c cell) bool {
+	if len(c.value) < fileValueSize {
+		return false
+	}
+	size := fileOf(c).Size
+	return size >= 0 && size <= MaxFile && int64(len(c.chunks)/hashSize) == (size+format.ChunkSize-1)/format.ChunkSize
+}
+
+func (f File) aead() cipher.AEAD {
+	aead, err := chacha20poly1305.New(f.Key[:])
+	if err != nil {
+		panic(err) // the key has the right size
+	}
+	return aead
+}
+
+// chunkNonce numbers the chunks. A key seals one file only, so none repeats.
+func chunkNonce(i int) []byte {
+	return binary.BigEndian.AppendUint64(make([]byte, chacha20poly1305.NonceSize-8, chacha20poly1305.NonceSize), uint64(i))
+}
+
+// Seal encrypts what r holds under a new key and passes each chunk to store, which may
+// keep it. A chunk's ID is its SHA-256.
+func Seal(r, random io.Reader, store func(chunk []byte) error) (File, error) {
+	var f File
+	if _, err := io.ReadFull(random, f.Key[:]); err != nil {
+		return File{}, err
+	}
+	aead, sum := f.aead(), sha256.New()
+	for {
+		plain, err := io.ReadAll(io.LimitReader(r, format.ChunkSize))
+		if err != nil {
+			return File{}, err
+		}
+		n := len(plain)
+		if f.Size += int64(n); f.Size > MaxFile {
+			return File{}, fmt.Errorf("%w attachment: it is larger than %d MiB", ErrInvalid, MaxFile>>20)
+		}
+		if n > 0 {
+			sum.Write(plain)
+			padded := max(minPadded, 1<<bits.Len(uint(n-1)))
+			chunk := make([]byte, padded, padded+aead.Overhead())
+			copy(chunk, plain)
+			chunk = aead.Seal(chunk[:0], chunkNonce(len(f.Chunks)), chunk, nil)
+			f.Chunks = append(f.Chunks, sha256.Sum256(chunk))
+			if err := store(chunk); err != nil {
+				return File{}, err
+			}
+		}
+		if n < format.ChunkSize {
+			f.Digest = format.Hash(sum.Sum(nil))
+			return f, nil
+		}
+	}
+}
+
+// Open writes the file's contents to w, each chunk after it has been verified.
+func (f File) Open(w io.Writer, load func(id format.Hash) ([]byte, error)) error {
+	aead, left := f.aead(), f.Size
+	var plain []byte
+	for i, id := range f.Chunks {
+		chunk, err := load(id)
+		if err != nil {
+			return err
+		}
+		n := min(left, format.ChunkSize)
+		if plain, err = aead.Open(plain[:0], chunkNonce(i), chunk, nil); err != nil || int64(len(plain)) < n || sha256.Sum256(chunk) != id {
+			return errChunk
+		}
+		if _, err := w.Write(plain[:n]); err != nil {
+			return err
+		}
+		left -= n
+	}
+	return nil
+}

@@ -1,0 +1,269 @@
+package records
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+)
+
+// standing says whether a change takes effect. Of several copies the lowest counts.
+type standing byte
+
+const (
+	applied     standing = iota
+	held                 // until the revision that carried it is lifted
+	quarantined          // for good
+)
+
+// source is the revision that carried some changes.
+type source struct {
+	Origin
+	edit     uint64 // the same for all the bodies of one Draft
+	standing standing
+}
+
+func (a *source) compare(b *source) int {
+	return cmp.Or(cmp.Compare(a.standing, b.standing), a.Author.Compare(b.Author), cmp.Compare(a.Seq, b.Seq), a.Rev.Compare(b.Rev))
+}
+
+// change is up to maxWrites writes to one record. It stays encoded: decoding takes
+// nanoseconds, and a vault in memory is then little larger than on disk.
+type change struct {
+	id changeID
+	// copied says that more than one revision may carry it, so that no floor tells
+	// whether a checkpoint has seen it.
+	copied bool
+	spent  bool   // all its writes are dead
+	dead   uint64 // a bit for each write
+	raw    []byte
+	src    *source
+	next   *change // of the same record, in no set order
+}
+
+// write is one write of a change.
+type write struct {
+	cell
+	of    *change
+	index int
+}
+
+func (w write) bit() uint64 { return 1 << w.index }
+func (w write) dead() bool  { return w.of.dead&w.bit() != 0 }
+
+func (c *change) applied() bool { return c.src.standing == applied }
+
+func (c *change) header() header {
+	r := reader{rest: c.raw}
+	return r.header()
+}
+
+// writes yields the writes in order of key, dead ones too, blank ones not.
+func (c *change) writes() iter.Seq[write] {
+	return func(yield func(write) bool) {
+		r := reader{rest: c.raw}
+		for i := range r.header().count {
+			if w := (write{r.cell(), c, i}); w.flags != writeBlank && !yield(w) {
+				return
+			}
+		}
+	}
+}
+
+func (c *change) find(key string) (write, bool) {
+	for w := range c.writes() {
+		if w.key == key {
+			return w, true
+		}
+	}
+	return write{}, false
+}
+
+// newestFirst orders changes so that each comes before all that its author had seen.
+func newestFirst(a, b *change) int {
+	x, y := a.header(), b.header()
+	return cmp.Or(cmp.Compare(y.clock, x.clock), cmp.Compare(y.time, x.time), bytes.Compare(b.id[:], a.id[:]))
+}
+
+// State is a vault's merged records.
+type State struct {
+	records map[uint64]*record
+	changes map[changeID]*change
+	// waiting lists, for each absent change, the changes that name it.
+	waiting map[changeID][]*change
+	// gone holds the copied changes that a snapshot left out because they were spent.
+	gone map[changeID]struct{}
+	// paths lists the visible records that claim each path, its owner first.
+	paths map[string][]*record
+	clock uint64
+	total tally
+	// owned counts the paths whose owner is not in the trash.
+	owned   int
+	newer   bool
+	scratch []byte
+}
+
+// Load merges checkpoints and the batches that lie above their floors. It fails only
+// if a snapshot is malformed.
+func Load(bases []Base, batches []Batch) (*State, error) {
+	entries, s, err := join(bases)
+	if err != nil {
+		return nil, err
+	}
+	bodies, n := make([]body, len(batches)), len(entries)
+	for i, b := range batches {
+		bodies[i] = s.parse(b)
+		n += len(bodies[i].changes)
+	}
+	s.changes = make(map[changeID]*change, n)
+	for _, c := range entries {
+		s.add(c)
+	}
+	for i, b := range batches {
+		s.addBody(b, bodies[i], func(*record) {})
+	}
+	s.paths = make(map[string][]*record, len(s.records))
+	for _, r := range s.records {
+		s.refresh(r)
+	}
+	return s, nil
+}
+
+// Apply merges one more batch. A malformed one has no effect.
+func (s *State) Apply(b Batch) {
+	var touched []*record
+	s.addBody(b, s.parse(b), func(r *record) {
+		if !r.stale {
+			r.stale, touched = true, append(touched, r)
+		}
+	})
+	for _, r := range touched {
+		s.refresh(r)
+	}
+}
+
+// Newer reports whether a batch was skipped for being in a later format than this
+// version reads. A snapshot would lack that batch, so none should be published.
+func (s *State) Newer() bool { return s.newer }
+
+// Counts returns the number of records outside the trash, of Conflicts and of Held values.
+func (s *State) Counts() (records, conflicts, held int) {
+	t := s.total
+	return int(t.records), int(t.conflicts+t.records) - s.owned, int(t.held)
+}
+
+func (s *State) parse(b Batch) body {
+	s.newer = s.newer || !b.Held && len(b.Body) > 0 && b.Body[0] > version
+	parsed, _ := parseBody(b.Body)
+	return parsed
+}
+
+func (s *State) addBody(b Batch, parsed body, touch func(*record)) {
+	if len(parsed.changes) == 0 {
+		return
+	}
+	src := &source{Origin: b.Origin, edit: derive("keystead edit 1", parsed.salt)}
+	if parsed.kind == bodyQuarantined {
+		src.standing = quarantined
+	} else if b.Held {
+		src.standing = held
+	}
+	for _, raw := range parsed.changes {
+		c := &change{id: hashChange(&s.scratch, parsed.salt, raw), copied: parsed.kind != bodyOriginal, raw: raw, src: src}
+		if r := s.add(c); r != nil {
+			touch(r)
+		}
+	}
+}
+
+// add merges a change, or another copy of one, and returns the record to refresh.
+func (s *State) add(c *change) *record {
+	if _, ok := s.gone[c.id]; ok {
+		return nil
+	}
+	dead := c.dead
+	known := s.changes[c.id]
+	if known != nil {
+		known.copied = known.copied || c.copied || known.src.Origin != c.src.Origin
+		if c.src.compare(known.src) < 0 {
+			known.src = c.src
+		}
+		c = known
+	}
+	h := c.header()
+	r := s.records[h.record]
+	if r == nil {
+		r = &record{id: h.record}
+		s.records[r.id] = r
+	}
+	if known == nil {
+		s.changes[c.id] = c
+		c.next, r.changes, r.live = r.changes, c, append(r.live, c)
+		for p := range h.parentIDs() {
+			if s.changes[p] == nil {
+				s.waiting[p] = append(s.waiting[p], c)
+			}
+		}
+		for _, child := range s.waiting[c.id] {
+			dead |= child.replaces(c)
+		}
+		delete(s.waiting, c.id)
+	}
+	if c.applied() {
+		s.clock = max(s.clock, h.clock)
+		if w, ok := c.find(keyPurge); ok {
+			// A purge does its work at once and need not be remembered.
+			r.erased, dead = max(r.erased, number(w.value)), dead|w.bit()
+		}
+	}
+	c.kill(dead)
+	s.spread(c)
+	return r
+}
+
+func (c *change) kill(mask uint64) {
+	all := c.header().all()
+	c.dead = (c.dead | mask) & all
+	c.spent = c.dead == all
+}
+
+// replaces returns the writes of a parent that c kills. A held write kills nothing
+// until it is dead itself; then it passes on the blow.
+func (c *change) replaces(parent *change) (mask uint64) {
+	if c.header().record != parent.header().record {
+		return 0
+	}
+	keys := make([]string, 0, 8)
+	for w := range c.writes() {
+		if c.applied() || w.dead() {
+			if w.key == keyPurge {
+				return parent.header().all()
+			}
+			keys = append(keys, w.key)
+		}
+	}
+	for w := range parent.writes() {
+		if _, ok := slices.BinarySearch(keys, w.key); ok {
+			mask |= w.bit()
+		}
+	}
+	return mask
+}
+
+// spread kills what c replaces, directly or through held changes.
+func (s *State) spread(c *change) {
+	for todo := []*change{c}; len(todo) > 0; {
+		c, todo = todo[len(todo)-1], todo[:len(todo)-1]
+		for id := range c.header().parentIDs() {
+			p := s.changes[id]
+			if p == nil || p.spent {
+				continue
+			}
+			if mask := c.replaces(p) &^ p.dead; mask != 0 {
+				if p.kill(mask); !p.applied() {
+					todo = append(todo, p)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,319 @@
+package records
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// namelessPath is shown for a record whose every name was purged.
+const namelessPath = "recovered"
+
+// tally is what one record, or all of them, add to the vault's counts.
+type tally struct{ records, conflicts, held, chunks int32 }
+
+func (t *tally) add(o tally, sign int32) {
+	t.records += sign * o.records
+	t.conflicts += sign * o.conflicts
+	t.held += sign * o.held
+	t.chunks += sign * o.chunks
+}
+
+// record is the changes that share a record ID.
+type record struct {
+	id      uint64
+	changes *change   // all of them, linked by next
+	live    []*change // those that are not spent
+	erased  uint64    // dead writes at or below this clock were purged
+	stale   bool      // what follows is yet to be refreshed
+
+	visible, trashed, archived bool
+
+	tally             tally
+	path              string // the path that it claims; see State.name
+	created, modified int64
+}
+
+func (r *record) all() iter.Seq[*change] {
+	return func(yield func(*change) bool) {
+		for c := r.changes; c != nil && yield(c); c = c.next {
+		}
+	}
+}
+
+// remembers reports whether a write is current or part of the record's history.
+func (r *record) remembers(w write) bool {
+	return w.of.applied() && w.key != keyPurge && (!w.dead() || w.of.header().clock > r.erased)
+}
+
+// heads is a record's applied writes that are not dead, by key, the shown one first.
+type heads []write
+
+func (r *record) heads(buf heads) heads {
+	for _, c := range r.live {
+		if c.applied() {
+			buf = c.appendLive(buf)
+		}
+	}
+	if len(r.live) > 1 {
+		slices.SortFunc(buf, func(a, b write) int {
+			if a.key != b.key {
+				return strings.Compare(a.key, b.key)
+			}
+			return shownFirst(a, b)
+		})
+	}
+	return buf
+}
+
+func (c *change) appendLive(buf []write) []write {
+	for w := range c.writes() {
+		if !w.dead() {
+			buf = append(buf, w)
+		}
+	}
+	return buf
+}
+
+// shownFirst orders concurrent writes to one key: a value beats its removal.
+func shownFirst(a, b write) int {
+	return cmp.Or(falseFirst(a.removes(), b.removes()), newestFirst(a.of, b.of))
+}
+
+func falseFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
+}
+
+func (c cell) removes() bool { return c.unset() || c.key == keyState && c.value[0] == stateTrashed }
+
+// same reports whether two writes to one key mean the same to the owner.
+func (c cell) same(o cell) bool {
+	switch {
+	case c.removes() || o.removes() || c.key == keyState:
+		return c.removes() == o.removes()
+	case c.key[0] == tagFile:
+		return fileOf(c).Digest == fileOf(o).Digest
+	}
+	return c.value == o.value
+}
+
+// byKey yields the writes to each key.
+func (h heads) byKey() iter.Seq[heads] {
+	return func(yield func(heads) bool) {
+		for rest := h; len(rest) > 0; {
+			n := 1
+			for n < len(rest) && rest[n].key == rest[0].key {
+				n++
+			}
+			if !yield(rest[:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
+}
+
+// of returns the writes to one key.
+func (h heads) of(key string) heads {
+	i, _ := slices.BinarySearchFunc(h, key, func(w write, key string) int { return strings.Compare(w.key, key) })
+	n := i
+	for n < len(h) && h[n].key == key {
+		n++
+	}
+	return h[i:n]
+}
+
+// has reports whether the key has a value.
+func (h heads) has(key string) bool {
+	of := h.of(key)
+	return len(of) > 0 && !of[0].unset()
+}
+
+// conflicting reports whether the writes to one key leave the owner a choice.
+func (h heads) conflicting() bool {
+	return len(h) > 1 && label(h[0].key) != "" && slices.ContainsFunc(h[1:], func(w write) bool { return !w.same(h[0].cell) })
+}
+
+// notable reports whether a write is something that its author chose to do, rather
+// than bookkeeping or a key from a later version.
+func (c cell) notable() bool {
+	return label(c.key) != "" && (c.key != keyState || c.value[0] != stateEdited)
+}
+
+func discardKey(w write) string {
+	return string(append(append([]byte{tagDiscard}, w.of.id[:]...), byte(w.index)))
+}
+
+// held returns the held writes that the owner has yet to choose or discard.
+func (r *record) held(h heads) (out []write) {
+	for _, c := range r.live {
+		if c.applied() {
+			continue
+		}
+		for w := range c.writes() {
+			if !w.dead() && w.notable() && !h.has(discardKey(w)) {
+				out = append(out, w)
+			}
+		}
+	}
+	return out
+}
+
+// hint returns the path that a write gives its record, if any.
+func (c cell) hint() string {
+	switch c.key {
+	case keyPath:
+		return c.value
+	case keyState:
+		return c.value[1:]
+	}
+	return ""
+}
+
+// claim returns the record's path: its own, or else the best that any write offers.
+func (r *record) claim(h heads) string {
+	if of := h.of(keyPath); len(of) > 0 {
+		return of[0].value
+	}
+	var best write
+	for _, c := range r.live {
+		for w := range c.writes() {
+			if !w.dead() && w.hint() != "" &&
+				(best.of == nil || cmp.Or(falseFirst(best.of.applied(), c.applied()), newestFirst(best.of, c)) > 0) {
+				best = w
+			}
+		}
+	}
+	return cmp.Or(best.hint(), namelessPath)
+}
+
+// summarize recomputes what is cached about a record.
+func (r *record) summarize() {
+	r.live = slices.DeleteFunc(r.live, func(c *change) bool { return c.spent })
+	if cap(r.live) > 4*len(r.live) {
+		r.live = append([]*change(nil), r.live...)
+	}
+	h := r.heads(make(heads, 0, 16))
+	r.stale, r.visible, r.trashed, r.archived = false, false, false, false
+	r.tally, r.created, r.modified = tally{}, maxTime+1, 0
+	for of := range h.byKey() {
+		w := of[0]
+		switch {
+		case w.key == keyState:
+			r.trashed, r.modified = w.removes(), w.of.header().time
+		case w.key == keyArchived:
+			r.archived = !w.unset()
+		case w.key == keyCreated:
+			r.visible = true
+			for _, w := range of {
+				r.created = min(r.created, int64(number(w.value)))
+			}
+		case w.key[0] == tagField || w.key[0] == tagFile:
+			r.visible = r.visible || !w.unset()
+		}
+		if of.conflicting() {
+			r.tally.conflicts++
+		}
+		for _, w := range of {
+			r.tally.chunks += int32(len(w.chunks) / hashSize)
+		}
+	}
+	if r.created > maxTime {
+		r.created = r.modified
+	}
+	r.path, r.tally.held = r.claim(h), int32(len(r.held(h)))
+	if !r.active() {
+		r.tally.conflicts = 0
+		return
+	}
+	r.tally.records = 1
+	if h.nameless() {
+		r.tally.conflicts++
+	}
+}
+
+// nameless reports an edit that has outlived its record's path.
+func (h heads) nameless() bool { return !h.has(keyPath) && h.has(keyState) }
+
+// active reports whether the record exists and is not in the trash.
+func (r *record) active() bool { return r != nil && r.visible && !r.trashed }
+
+// ownerFirst orders the claims to one path: the oldest record, then the rest, then
+// the trash from its top.
+func ownerFirst(a, b *record) int {
+	age := cmp.Compare(a.created, b.created)
+	if a.trashed {
+		age = cmp.Compare(b.modified, a.modified)
+	}
+	return cmp.Or(falseFirst(a.trashed, b.trashed), age, cmp.Compare(a.id, b.id))
+}
+
+// refresh brings the path index and the counts up to date with a record's changes.
+func (s *State) refresh(r *record) {
+	if r.visible {
+		s.reclaim(r, func(claims []*record, i int) []*record { return slices.Delete(claims, i, i+1) })
+	}
+	s.total.add(r.tally, -1)
+	r.summarize()
+	s.total.add(r.tally, 1)
+	if r.visible {
+		s.reclaim(r, func(claims []*record, i int) []*record { return slices.Insert(claims, i, r) })
+	}
+}
+
+// reclaim edits the claims to r's path at r's place among them.
+func (s *State) reclaim(r *record, edit func(claims []*record, i int) []*record) {
+	claims := s.paths[r.path]
+	if len(claims) > 0 && !claims[0].trashed {
+		s.owned--
+	}
+	i, _ := slices.BinarySearchFunc(claims, r, ownerFirst)
+	if claims = edit(claims, i); len(claims) == 0 {
+		delete(s.paths, r.path)
+		return
+	}
+	if s.paths[r.path] = claims; !claims[0].trashed {
+		s.owned++
+	}
+}
+
+func (s *State) owner(path string) *record {
+	if claims := s.paths[path]; len(claims) > 0 {
+		return claims[0]
+	}
+	return nil
+}
+
+// name returns the path that is shown for a record, which no other record has.
+func (s *State) name(r *record) string {
+	if owner := s.owner(r.path); owner == r || owner == nil {
+		return strings.Clone(r.path)
+	}
+	name := fmt.Sprintf("%s~%016x", r.path, r.id)
+	for s.owner(name) != nil {
+		name += "~"
+	}
+	return name
+}
+
+// lookup is the inverse of name, for visible records.
+func (s *State) lookup(path string) *record {
+	if r := s.owner(path); r != nil {
+		return r
+	}
+	trimmed := strings.TrimRight(path, "~")
+	id, err := strconv.ParseUint(trimmed[strings.LastIndexByte(trimmed, '~')+1:], 16, 64)
+	if r := s.records[id]; err == nil && r != nil && r.visible && s.name(r) == path {
+		return r
+	}
+	return nil
+}

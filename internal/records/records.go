@@ -1,0 +1,102 @@
+// Package records merges a vault's edits, field by field, into the records that
+// its owner sees. It does no I/O and has no clock or randomness of its own. A State
+// depends only on the set of batches it was given, never on their order.
+// docs/records.md specifies the rules and the bytes.
+//
+// Only Apply changes a State; all other methods may run at the same time.
+package records
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"keystead.example/keystead/internal/format"
+)
+
+// Limits on what a record holds, in bytes.
+const (
+	// MaxPath bounds a record's path.
+	MaxPath = 1024
+	// MaxName bounds the name of a field or of an attachment.
+	MaxName = 1024
+	// MaxValue bounds a field's value, so that any one write fits a body.
+	MaxValue = 256 << 10
+	// MaxFile bounds an attachment.
+	MaxFile = 100 << 20
+)
+
+// MaxChunks bounds the chunks of a vault's attachments. The rest of what a checkpoint
+// can name is left for history, the snapshot itself and concurrent additions.
+const MaxChunks = format.MaxChunksPerCheckpoint * 3 / 4
+
+// Errors that callers can tell apart with errors.Is.
+var (
+	ErrNotFound = errors.New("not found")
+	ErrExists   = errors.New("already exists")
+	ErrInvalid  = errors.New("invalid")
+)
+
+// Origin says which revision carried a write.
+type Origin struct {
+	Author format.DeviceID
+	Seq    uint64
+	Rev    format.Hash
+	Time   int64 // Unix milliseconds, for people only
+}
+
+// Batch is the plaintext of one edit revision. A State keeps slices of Body.
+type Batch struct {
+	Origin
+	Held bool
+	Body []byte
+}
+
+// Base is a checkpoint to start from. A State keeps slices of Snapshot.
+type Base struct {
+	// Floor is the last sequence number of each author that Snapshot covers.
+	Floor map[format.DeviceID]uint64
+	// Lifted, if not nil, says which held revisions have come to apply since.
+	Lifted   func(author format.DeviceID, seq uint64) bool
+	Snapshot []byte
+}
+
+// Body is the plaintext for one new revision and the chunks that it refers to.
+type Body struct {
+	Data   []byte
+	Chunks []format.Hash
+}
+
+// Draft is one edit. Its bodies must be saved together, in order, or not at all.
+// A Draft with no bodies means that there is nothing to change.
+type Draft struct {
+	Bodies []Body
+	// Purges says that older bodies now hold values that should be erased.
+	Purges bool
+}
+
+// unprintable reports the characters that could break a line or drive a terminal.
+func unprintable(r rune) bool { return unicode.IsControl(r) || r == '\u2028' || r == '\u2029' }
+
+func validName(s string, limit int) bool {
+	if s == "" || len(s) > limit {
+		return false
+	}
+	for i := range len(s) {
+		if s[i] < ' ' || s[i] > '~' {
+			return utf8.ValidString(s) && !strings.ContainsFunc(s, unprintable)
+		}
+	}
+	return true
+}
+
+func checkName(what, s string, limit int) error {
+	if validName(s, limit) {
+		return nil
+	}
+	return fmt.Errorf("%w %s %.60q: it must be 1 to %d bytes of UTF-8 with no control characters", ErrInvalid, what, s, limit)
+}
+
+func notFound(path string) error { return fmt.Errorf("record %q %w", path, ErrNotFound) }

@@ -1,0 +1,258 @@
+package records
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+)
+
+// The history allowance: what a snapshot keeps of values that have been replaced.
+// Imported history is kept besides.
+const (
+	// HistoryDepth is how many old values of one field are kept.
+	HistoryDepth = 10
+	// HistoryBytes is the least room for old values. A vault whose current values take
+	// more than this has as much room again.
+	HistoryBytes = 2 << 20
+	// HistoryChunks bounds the chunks that old attachments keep alive.
+	HistoryChunks = 512
+
+	// entryCost is roughly what a change adds to a snapshot besides its writes.
+	entryCost = 160
+)
+
+var errSnapshot = errors.New("malformed snapshot, or one from a later version")
+
+// sorted returns the changes that keep accepts, in order of ID.
+func (s *State) sorted(keep func(*change) bool) (out []*change) {
+	for _, c := range s.changes {
+		if keep(c) {
+			out = append(out, c)
+		}
+	}
+	slices.SortFunc(out, func(a, b *change) int { return bytes.Compare(a.id[:], b.id[:]) })
+	return out
+}
+
+// allowance picks the dead writes that a snapshot keeps. Every field gets its newest
+// old value before any gets a second, so one busy field cannot crowd out the others.
+func (s *State) allowance() map[*change]uint64 {
+	type candidate struct {
+		write
+		depth int
+	}
+	var (
+		kept       = map[*change]uint64{}
+		depths     = map[string]int{}
+		candidates []candidate
+		size       int
+	)
+	for _, r := range s.records {
+		for _, c := range r.live {
+			size += len(c.raw)
+		}
+		clear(depths)
+		for _, c := range r.history() {
+			imported := c.header().flags&changeImported != 0
+			for w := range c.writes() {
+				switch {
+				case !w.dead() || !r.remembers(w):
+				case imported && len(w.chunks) == 0:
+					kept[c] |= w.bit()
+				case (w.key != keyState || w.notable()) && depths[w.key] < HistoryDepth:
+					candidates = append(candidates, candidate{w, depths[w.key]})
+					depths[w.key]++
+				}
+			}
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		if a.depth != b.depth {
+			return a.depth - b.depth
+		}
+		return cmp.Or(newestFirst(a.of, b.of), a.index-b.index)
+	})
+	room, chunks := max(size, HistoryBytes), HistoryChunks*hashSize
+	for _, w := range candidates {
+		if cost := entryCost + len(w.key) + len(w.value) + len(w.chunks); cost <= room && len(w.chunks) <= chunks {
+			room, chunks = room-cost, chunks-len(w.chunks)
+			kept[w.of] |= w.bit()
+		}
+	}
+	return kept
+}
+
+// Snapshot encodes all that is not dead, and the history allowance. It also returns
+// the attachment chunks that the snapshot refers to.
+func (s *State) Snapshot() (data []byte, chunks []format.Hash) {
+	kept := s.allowance()
+	gone := slices.Collect(maps.Keys(s.gone))
+	changes := s.sorted(func(c *change) bool {
+		keep := !c.spent || kept[c] != 0
+		if !keep && c.copied {
+			gone = append(gone, c.id)
+		}
+		return keep
+	})
+	slices.SortFunc(gone, func(a, b changeID) int { return bytes.Compare(a[:], b[:]) })
+
+	var sources, entries, raw []byte
+	index := map[source]int{}
+	for _, c := range changes {
+		i, ok := index[*c.src]
+		if !ok {
+			i = len(index)
+			index[*c.src], sources = i, c.src.append(sources)
+		}
+		r := reader{rest: c.raw}
+		h := r.header()
+		raw = h.append(raw[:0])
+		for j := range h.count {
+			w := write{r.cell(), c, j}
+			if w.dead() && kept[c]&w.bit() == 0 {
+				w.cell = cell{flags: writeBlank}
+			}
+			raw = w.append(raw)
+			if len(w.chunks) > 0 && (c.applied() || !s.records[h.record].heads(nil).has(discardKey(w))) {
+				chunks = w.appendChunks(chunks)
+			}
+		}
+		entries = binary.AppendUvarint(append(entries, c.id[:]...), uint64(i))
+		entries = binary.AppendUvarint(append(entries, boolByte(c.copied)), c.dead)
+		entries = appendList(entries, raw, 1)
+	}
+
+	data = make([]byte, 0, 64+len(gone)*idSize+len(sources)+len(entries))
+	data = binary.AppendUvarint(append(data, version), s.clock)
+	data = binary.AppendUvarint(data, uint64(len(gone)))
+	for _, id := range gone {
+		data = append(data, id[:]...)
+	}
+	data = append(binary.AppendUvarint(data, uint64(len(index))), sources...)
+	data = append(binary.AppendUvarint(data, uint64(len(changes))), entries...)
+	slices.SortFunc(chunks, format.Hash.Compare)
+	return data, slices.Compact(chunks)
+}
+
+func boolByte(b bool) byte {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func (src *source) append(b []byte) []byte {
+	b = binary.AppendUvarint(append(b, src.Author[:]...), src.Seq)
+	b = binary.AppendVarint(append(b, src.Rev[:]...), src.Time)
+	return append(binary.BigEndian.AppendUint64(b, src.edit), byte(src.standing))
+}
+
+func (r *reader) source() source {
+	author := format.DeviceID(r.take(len(format.DeviceID{})))
+	return source{Origin{author, r.uvarint(), format.Hash(r.take(hashSize)), r.varint()}, r.uint64(), standing(r.byte())}
+}
+
+// LiveDigest hashes all that is not dead, held writes too, and none of the history.
+func (s *State) LiveDigest() format.Hash {
+	sum := sha256.New()
+	b := []byte("keystead live 1")
+	sum.Write(b)
+	for _, c := range s.sorted(func(c *change) bool { return !c.spent }) {
+		// Which copy of a change a device knows depends on its checkpoints.
+		src := *c.src
+		if c.copied {
+			src = source{standing: src.standing}
+		}
+		b = binary.AppendUvarint(src.append(append(b[:0], c.id[:]...)), c.dead)
+		b = c.header().append(b)
+		for w := range c.writes() {
+			if !w.dead() {
+				b = w.append(b)
+			}
+		}
+		sum.Write(b)
+	}
+	return format.Hash(sum.Sum(nil))
+}
+
+// readSnapshot returns a base's changes in order of ID, and notes its clock and the
+// changes that are gone.
+func (s *State) readSnapshot(base Base) ([]change, error) {
+	r := reader{rest: base.Snapshot}
+	v, clock := r.byte(), r.uvarint()
+	if v != version || clock > maxClock {
+		return nil, errSnapshot
+	}
+	s.clock = max(s.clock, clock)
+	for id := range changeIDs(r.list(idSize)) {
+		s.gone[id] = struct{}{}
+	}
+	sources := make([]source, r.count(hashSize))
+	for i := range sources {
+		src := r.source()
+		if r.bad || src.standing > quarantined {
+			return nil, errSnapshot
+		}
+		if src.standing == held && base.Lifted != nil && base.Lifted(src.Author, src.Seq) {
+			src.standing = applied
+		}
+		sources[i] = src
+	}
+	changes := make([]change, r.count(idSize))
+	for i := range changes {
+		id, src, copied, dead, raw := changeID(r.take(idSize)), r.uvarint(), r.byte(), r.uvarint(), r.list(1)
+		blank, ok := checkChange(raw)
+		if !ok || blank&^dead != 0 || src >= uint64(len(sources)) || copied > 1 ||
+			i > 0 && bytes.Compare(changes[i-1].id[:], id[:]) >= 0 {
+			return nil, errSnapshot
+		}
+		changes[i] = change{id: id, copied: copied == 1, dead: dead, raw: raw, src: &sources[src]}
+	}
+	if r.bad || len(r.rest) > 0 {
+		return nil, errSnapshot
+	}
+	return changes, nil
+}
+
+// join returns an empty state and the changes of the bases to add to it: all but
+// those that some base has seen and no longer keeps.
+func join(bases []Base) ([]*change, *State, error) {
+	s := &State{records: map[uint64]*record{}, waiting: map[changeID][]*change{}, gone: map[changeID]struct{}{}}
+	// Bases keep different parts of a change's history, and the first copy stays.
+	bases = slices.Clone(bases)
+	slices.SortStableFunc(bases, func(a, b Base) int { return bytes.Compare(a.Snapshot, b.Snapshot) })
+	lists := make([][]change, len(bases))
+	for i, base := range bases {
+		var err error
+		if lists[i], err = s.readSnapshot(base); err != nil {
+			return nil, nil, err
+		}
+	}
+	dropped := func(c *change, own int) bool {
+		for i, base := range bases {
+			if floor, ok := base.Floor[c.src.Author]; i == own || !ok || floor < c.src.Seq {
+				continue
+			}
+			if _, ok := slices.BinarySearchFunc(lists[i], c.id, func(c change, id changeID) int { return bytes.Compare(c.id[:], id[:]) }); !ok {
+				return true
+			}
+		}
+		return false
+	}
+	var out []*change
+	for i, list := range lists {
+		out = slices.Grow(out, len(list))
+		for j := range list {
+			if c := &list[j]; c.copied || !dropped(c, i) {
+				out = append(out, c)
+			}
+		}
+	}
+	return out, s, nil
+}

@@ -1,0 +1,298 @@
+package records
+
+import (
+	"cmp"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// The names under which values other than fields are listed.
+const (
+	FieldPath     = "@path"
+	FieldState    = "@state"    // "kept" or "deleted"
+	FieldArchived = "@archived" // "yes" or unset
+	FieldPurge    = "@purge"    // only among held values
+	FieldFile     = "@file/"    // followed by the attachment's name
+)
+
+// Record is what the owner sees of a record. Times are in Unix milliseconds.
+type Record struct {
+	ID, Path          string
+	Fields            map[string]string
+	Files             []FileInfo
+	Created, Modified int64
+	Archived, Trashed bool
+	Conflicts         []string
+	Version           string
+}
+
+// FileInfo describes an attachment.
+type FileInfo struct {
+	Name string
+	Size int64
+}
+
+// Value is one write.
+type Value struct {
+	ID, Path, Field, Value string
+	Unset, Current         bool
+	Time                   int64 // when it was written, even if it was imported later
+	Origin                 Origin
+}
+
+// Conflict is the concurrent values of one field, the shown one first.
+type Conflict struct {
+	Path, Field string
+	Values      []Value
+}
+
+// label returns the name under which a key is listed, or "" if it never is.
+func label(key string) string {
+	switch {
+	case key[0] == tagField:
+		return key[1:]
+	case key[0] == tagFile:
+		return FieldFile + key[1:]
+	case key == keyPath:
+		return FieldPath
+	case key == keyState:
+		return FieldState
+	case key == keyArchived:
+		return FieldArchived
+	case key == keyPurge:
+		return FieldPurge
+	}
+	return ""
+}
+
+// handle is a write's ID for people. The writes of one change differ from the first digit.
+func (w write) handle() string {
+	return fmt.Sprintf("%016x", w.number())
+}
+
+func (w write) number() uint64 {
+	return binary.BigEndian.Uint64(w.of.id[:]) + uint64(w.index)*0x9e3779b97f4a7c15
+}
+
+func (w write) show(path string, current bool) Value {
+	v := Value{
+		ID: w.handle(), Path: path, Field: strings.Clone(label(w.key)), Unset: w.unset(), Current: current,
+		Time: w.of.header().time, Origin: w.of.src.Origin,
+	}
+	switch {
+	case w.unset():
+	case w.key == keyState && w.removes():
+		v.Value = "deleted"
+	case w.key == keyState:
+		v.Value = "kept"
+	case w.key == keyArchived || w.key == keyPurge:
+		v.Value = "yes"
+	case w.key[0] == tagFile:
+		f := fileOf(w.cell)
+		v.Value = fmt.Sprintf("%d bytes, SHA-256 %s", f.Size, f.Digest)
+	default:
+		v.Value = strings.Clone(w.value)
+	}
+	return v
+}
+
+func (h heads) fields() map[string]string {
+	fields := map[string]string{}
+	for of := range h.byKey() {
+		if w := of[0]; w.key[0] == tagField && !w.unset() {
+			fields[strings.Clone(w.key[1:])] = strings.Clone(w.value)
+		}
+	}
+	return fields
+}
+
+// summary is a record without its fields and version.
+func (s *State) summary(r *record, h heads) Record {
+	out := Record{
+		ID: fmt.Sprintf("%016x", r.id), Path: s.name(r),
+		Created: r.created, Modified: r.modified, Archived: r.archived, Trashed: r.trashed,
+	}
+	for of := range h.byKey() {
+		if w := of[0]; w.key[0] == tagFile && !w.unset() {
+			out.Files = append(out.Files, FileInfo{strings.Clone(w.key[1:]), fileOf(w.cell).Size})
+		}
+	}
+	for _, c := range s.conflicts(r, h) {
+		out.Conflicts = append(out.Conflicts, c.Field)
+	}
+	return out
+}
+
+// Get returns the record with this path, which may be in the trash.
+func (s *State) Get(path string) (Record, error) {
+	r := s.lookup(path)
+	if r == nil {
+		return Record{}, notFound(path)
+	}
+	h := r.heads(make(heads, 0, 16))
+	out := s.summary(r, h)
+	out.Fields = h.fields()
+	token := binary.BigEndian.AppendUint64(nil, r.id)
+	for _, c := range slices.SortedFunc(slices.Values(r.live), newestFirst) {
+		if c.applied() {
+			token = append(token, c.id[:]...)
+		}
+	}
+	out.Version = base64.RawURLEncoding.EncodeToString(token)
+	return out, nil
+}
+
+// File returns an attachment of the record with this path.
+func (s *State) File(path, name string) (File, error) {
+	r := s.lookup(path)
+	if r == nil {
+		return File{}, notFound(path)
+	}
+	of := r.heads(nil).of(string(tagFile) + name)
+	if len(of) == 0 || of[0].unset() {
+		return File{}, fmt.Errorf("attachment %q of %q %w", name, path, ErrNotFound)
+	}
+	f := fileOf(of[0].cell)
+	f.Chunks = of[0].appendChunks(nil)
+	return f, nil
+}
+
+func (s *State) list(keep func(*record, heads) bool) []Record {
+	out := []Record{}
+	var h heads
+	for _, r := range s.records {
+		if h = r.heads(h[:0]); r.visible && keep(r, h) {
+			out = append(out, s.summary(r, h))
+		}
+	}
+	slices.SortFunc(out, func(a, b Record) int { return strings.Compare(a.Path, b.Path) })
+	return out
+}
+
+// List returns records in order of path, without fields and versions. Those in the
+// trash or the archive are left out unless all is set.
+func (s *State) List(all bool) []Record {
+	return s.list(func(r *record, _ heads) bool { return all || !r.trashed && !r.archived })
+}
+
+// Search lists the records outside the trash that hold every word of the query, in any
+// case, in their path, an attachment's name or a field. It skips the fields "password"
+// and "totp".
+func (s *State) Search(query string) []Record {
+	words := strings.Fields(strings.ToLower(query))
+	return s.list(func(r *record, h heads) bool {
+		parts := []string{r.path}
+		for of := range h.byKey() {
+			switch w := of[0]; {
+			case w.unset() || w.key == "fpassword" || w.key == "ftotp":
+			case w.key[0] == tagField:
+				parts = append(parts, w.value)
+			case w.key[0] == tagFile:
+				parts = append(parts, w.key[1:])
+			}
+		}
+		text := strings.ToLower(strings.Join(parts, "\n"))
+		return !r.trashed && !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
+	})
+}
+
+// history returns the record's applied changes, newest first.
+func (r *record) history() (out []*change) {
+	for c := range r.all() {
+		if c.applied() {
+			out = append(out, c)
+		}
+	}
+	slices.SortFunc(out, newestFirst)
+	return out
+}
+
+// History lists the values of a record's fields and attachments, and the times that it
+// was moved, archived, deleted or restored, newest first.
+func (s *State) History(path string) ([]Value, error) {
+	r := s.lookup(path)
+	if r == nil {
+		return nil, notFound(path)
+	}
+	h := r.heads(nil)
+	var out []Value
+	for _, c := range r.history() {
+		for w := range c.writes() {
+			// The path that a record has had from the start is not news.
+			if r.remembers(w) && w.notable() && (w.key != keyPath || w.dead() || w.flags&writeFirst == 0) {
+				out = append(out, w.show(path, !w.dead() && h.of(w.key)[0].of == c))
+			}
+		}
+	}
+	return out, nil
+}
+
+func (s *State) conflicts(r *record, h heads) (out []Conflict) {
+	clash := r.active() && s.owner(r.path) != r
+	if r.tally.conflicts == 0 && !clash {
+		return nil
+	}
+	path := s.name(r)
+	for of := range h.byKey() {
+		if !of.conflicting() {
+			continue
+		}
+		c := Conflict{Path: path, Field: strings.Clone(label(of[0].key))}
+		for i, w := range of {
+			if !slices.ContainsFunc(of[:i], func(o write) bool { return o.same(w.cell) }) {
+				c.Values = append(c.Values, w.show(path, i == 0))
+			}
+		}
+		out = append(out, c)
+	}
+	// These two have one value. Choosing it keeps the record, under a path of its own.
+	alone := func(key string) {
+		if len(h.of(key)) == 0 {
+			key = h[0].key
+		}
+		v := h.of(key)[0].show(path, true)
+		v.Field, v.Value = FieldPath, strings.Clone(r.path)
+		out = append(out, Conflict{path, FieldPath, []Value{v}})
+	}
+	if h.nameless() {
+		alone(keyState)
+	}
+	if clash {
+		alone(keyPath)
+	}
+	return out
+}
+
+// Conflicts lists what the owner has to choose between, in order of path.
+func (s *State) Conflicts() (out []Conflict) {
+	for _, r := range s.records {
+		if r.tally.conflicts > 0 || r.active() && s.owner(r.path) != r {
+			out = append(out, s.conflicts(r, r.heads(nil))...)
+		}
+	}
+	slices.SortStableFunc(out, func(a, b Conflict) int { return strings.Compare(a.Path, b.Path) })
+	return out
+}
+
+// Held lists the writes that take effect only if the owner chooses them, in order of
+// path and newest first.
+func (s *State) Held() (out []Value) {
+	var some []*record
+	for _, r := range s.records {
+		if r.tally.held > 0 {
+			some = append(some, r)
+		}
+	}
+	slices.SortFunc(some, func(a, b *record) int { return cmp.Or(strings.Compare(a.path, b.path), cmp.Compare(a.id, b.id)) })
+	for _, r := range some {
+		writes := r.held(r.heads(nil))
+		slices.SortStableFunc(writes, func(a, b write) int { return newestFirst(a.of, b.of) })
+		for _, w := range writes {
+			out = append(out, w.show(s.name(r), false))
+		}
+	}
+	return out
+}
