@@ -1,0 +1,92 @@
+package paths
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"keystead.example/keystead/internal/transport"
+	"keystead.example/keystead/internal/wire"
+)
+
+const diagnoseTime = 5 * time.Second
+
+// Check is one line of a diagnosis.
+type Check struct {
+	Name   string
+	OK     bool
+	Detail string
+	Hint   string
+}
+
+// Diagnose dials each wanted server afresh, and says what stands in the way.
+func (m *Manager) Diagnose(ctx context.Context) []Check {
+	ctx, cancel := context.WithTimeout(ctx, diagnoseTime)
+	defer cancel()
+	var servers []wire.Path
+	seen := map[wire.Path]bool{}
+	for _, info := range m.Info() {
+		if path := (wire.Path{Role: info.Path.Role, Server: info.Path.Server}); path.Role != wire.Direct && !seen[path] {
+			seen[path], servers = true, append(servers, path)
+		}
+	}
+	checks := make([]Check, len(servers))
+	var wg sync.WaitGroup
+	for i, path := range servers {
+		wg.Go(func() { checks[i] = m.checkServer(ctx, path) })
+	}
+	wg.Wait()
+	return checks
+}
+
+func (m *Manager) checkServer(ctx context.Context, path wire.Path) Check {
+	check := Check{Name: fmt.Sprintf("%s %s", path.Role, path.Server.Addr)}
+	_, _ = rand.Read(path.Channel[:]) // not the vault's, whose traffic this connection would be sent
+	conn, err := m.dialer.Connect(ctx, path.Server, path.Channel)
+	if err != nil {
+		check.Detail, check.Hint = err.Error(), hint(err)
+		return check
+	}
+	_ = conn.Close()
+	check.OK, check.Detail = true, fmt.Sprintf("answers in %v with the listed key", conn.RTT.Round(10*time.Microsecond))
+	if conn.Proxied {
+		check.Detail += ", through the proxy"
+	}
+	return check
+}
+
+func hint(err error) string {
+	if refused, ok := errors.AsType[*transport.RefusedError](err); ok {
+		switch refused.Code {
+		case wire.RefusedVersion:
+			// No server is older than version 1.
+			return "the server is newer than this device: upgrade keystead here"
+		case wire.RefusedToken:
+			return "this server is private: ask its operator for the token, and put it in the server list"
+		default:
+			return "the device retries by itself, and uses other servers meanwhile"
+		}
+	}
+	var stage transport.Stage
+	if failure, ok := errors.AsType[*transport.Error](err); ok {
+		stage = failure.Stage
+	}
+	_, dns := errors.AsType[*net.DNSError](err)
+	switch {
+	case errors.Is(err, wire.ErrWrongKey):
+		return "the server list is out of date, or this network intercepts TLS; a wss:// address passes through such networks"
+	case stage == transport.StageProxy:
+		return "check HTTPS_PROXY and its password, and that the proxy allows CONNECT to this port"
+	case dns:
+		return "the name does not resolve: check this device's DNS, and the address in the server list"
+	case stage == transport.StageTCP:
+		return "the server is down, or this network blocks the port; if the network needs a proxy, set HTTPS_PROXY"
+	case stage == transport.StageWebSocket:
+		return "check the reverse proxy's certificate, and that it passes WebSocket upgrades to a running server"
+	}
+	return "the server is overloaded or frozen, or something else answers at this address, such as a Wi-Fi sign-in page"
+}

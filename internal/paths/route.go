@@ -1,0 +1,191 @@
+package paths
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"keystead.example/keystead/internal/transport"
+	"keystead.example/keystead/internal/wire"
+)
+
+// route keeps one server path connected. One goroutine dials, reads and
+// delivers its events, which is what keeps them in order.
+type route struct {
+	m      *Manager
+	path   wire.Path
+	cancel context.CancelFunc
+	done   chan struct{}
+	hurry  chan time.Duration // asks for the next dial within this long
+
+	// Guarded by m.mu.
+	session *session
+	err     error
+	retry   backoff
+	dialled time.Time          // when the latest dial began
+	abandon context.CancelFunc // ends that dial
+}
+
+// startRoute needs m.mu.
+func (m *Manager) startRoute(path wire.Path) *route {
+	ctx, cancel := context.WithCancel(m.ctx)
+	r := &route{m: m, path: path, cancel: cancel, done: make(chan struct{}), hurry: make(chan time.Duration, 1)}
+	previous := m.leaving[path]
+	m.wg.Go(func() {
+		if previous != nil {
+			<-previous.done
+		}
+		r.run(ctx)
+		m.mu.Lock()
+		if m.leaving[path] == r {
+			delete(m.leaving, path)
+		}
+		m.mu.Unlock()
+		close(r.done)
+	})
+	return r
+}
+
+// leave ends the route once its last messages have left. It needs m.mu.
+func (r *route) leave() {
+	r.cancel()
+	if s := r.session; s != nil {
+		r.m.wg.Go(func() {
+			ctx, cancel := context.WithTimeout(r.m.ctx, flushTime)
+			defer cancel()
+			s.outbox.Flush(ctx)
+			s.fail(errUnwanted)
+		})
+	}
+}
+
+func (r *route) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		since := time.Now()
+		s, err := r.dial(ctx)
+		if s != nil {
+			r.m.handle(Event{Path: r.path, Up: true, Message: s.conn.Welcome})
+			err = s.receive(ctx, r.deliver)
+			since = time.Now()
+		} else if ctx.Err() != nil {
+			return
+		}
+		delay := r.failed(err)
+		r.m.handle(Event{Path: r.path, Down: true})
+		// A dial that timed out has done its waiting, so the delay counts from its start.
+		r.wait(ctx, retryAfter(err), since.Add(delay))
+	}
+}
+
+func (r *route) deliver(message wire.Message) {
+	r.m.handle(Event{Path: r.path, Message: message})
+}
+
+func (r *route) dial(ctx context.Context) (*session, error) {
+	m := r.m
+	m.mu.Lock()
+	attempt, cancel := context.WithTimeout(ctx, r.retry.dialTimeout())
+	defer cancel()
+	r.dialled, r.abandon = time.Now(), cancel
+	m.mu.Unlock()
+
+	// The handshake needs a large stack, which this long-lived goroutine would keep.
+	var (
+		conn *transport.Conn
+		err  error
+		done = make(chan struct{})
+	)
+	go func() {
+		defer close(done)
+		conn, err = m.dialer.Connect(attempt, r.path.Server, r.path.Channel)
+	}()
+	<-done
+	if err != nil {
+		return nil, err
+	}
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if ctx.Err() != nil {
+		_ = conn.Close()
+		return nil, ctx.Err()
+	}
+	if r.err != nil && m.count(r.path.Role).anyUp == 0 {
+		m.outageEnded(r)
+	}
+	m.log.Debug("path up", "role", r.path.Role.String(), "addr", r.path.Server.Addr)
+	r.session, r.err = newSession(conn), nil
+	return r.session, nil
+}
+
+// failed records the end of a dial or session, and returns the back-off.
+func (r *route) failed(err error) time.Duration {
+	m := r.m
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s, wanted := r.session, !m.closed && m.wanted[r.path] == r
+	r.session, r.err = nil, err
+	if s != nil && time.Since(r.dialled) > stableAfter {
+		r.retry = backoff{}
+		select {
+		case <-r.hurry:
+		default:
+		}
+		if wanted && !errors.Is(err, errDropped) {
+			m.suspectAll(err)
+		}
+	}
+	if wanted && r.retry.failures == 0 {
+		m.log.Info("path down", "role", r.path.Role.String(), "addr", r.path.Server.Addr, "error", err)
+	}
+	c := m.count(r.path.Role)
+	return r.retry.next(c.down, c.roleUp > 0)
+}
+
+// wait sleeps for what the server asked, and then until the next dial is due.
+func (r *route) wait(ctx context.Context, asked time.Duration, due time.Time) {
+	earliest := time.Now().Add(asked)
+	due = due.Add(asked)
+	timer := time.NewTimer(max(time.Until(due), asked))
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+			return
+		case within := <-r.hurry:
+			if sooner := time.Now().Add(jitter(0, within)); sooner.Before(due) && sooner.After(earliest) {
+				due = sooner
+				timer.Reset(time.Until(due))
+			}
+		}
+	}
+}
+
+// redial starts the back-off afresh. It needs m.mu.
+func (r *route) redial(within time.Duration) {
+	r.retry = backoff{}
+	select {
+	case r.hurry <- within:
+	default:
+	}
+}
+
+type census struct{ down, anyUp, roleUp int }
+
+// count needs m.mu.
+func (m *Manager) count(role wire.Role) (c census) {
+	for path, r := range m.wanted {
+		switch {
+		case r.session == nil:
+			c.down++
+		case path.Role == role:
+			c.roleUp++
+			c.anyUp++
+		default:
+			c.anyUp++
+		}
+	}
+	return c
+}

@@ -1,0 +1,207 @@
+package paths
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"keystead.example/keystead/internal/transport"
+	"keystead.example/keystead/internal/wire"
+)
+
+const (
+	// pingAfter is how long a send may be met with silence before a Ping, and
+	// pongWithin how long that Ping may. Both grow with the round trip.
+	pingAfter  = 2 * time.Second
+	pongWithin = 3 * time.Second
+	// A Ping may sit behind up to maxInFlight bytes on a link as slow as slowRate.
+	maxInFlight = 128 << 10
+	slowRate    = 16 << 10
+	// writePiece is how much is written between notes of progress.
+	writePiece = 32 << 10
+	// receiveRate bounds the messages a second that one server can make a
+	// device handle. Honest bulk comes in few, large messages.
+	receiveRate = 2000
+)
+
+var errSilent = errors.New("the server stopped answering")
+
+// session is one connection to a server, and the judge of whether it is alive.
+type session struct {
+	conn   *transport.Conn
+	outbox *transport.Outbox
+
+	mu       sync.Mutex
+	err      error
+	timer    *time.Timer
+	due      time.Time // when timer should fire; zero while the server owes nothing
+	heard    time.Time
+	pinged   bool
+	moved    time.Time // when the Ping was queued, or bulk last made way for it
+	inFlight int       // bytes written since heard
+	reading  bool      // false while Handle holds up the reader, and so any Pong
+}
+
+func newSession(conn *transport.Conn) *session {
+	s := &session{conn: conn, heard: time.Now()}
+	s.outbox = transport.NewOutbox(s, s.fail)
+	s.timer = time.AfterFunc(time.Hour, s.check)
+	s.timer.Stop()
+	return s
+}
+
+func (s *session) send(message wire.Message) { s.outbox.Put(message) }
+
+// fail closes the connection. The first reason is kept.
+func (s *session) fail(err error) {
+	s.mu.Lock()
+	first := s.err == nil
+	if first {
+		s.err = err
+		s.timer.Stop()
+	}
+	s.mu.Unlock()
+	if first {
+		_ = s.conn.Close()
+	}
+}
+
+// receive delivers messages until the connection ends, and says why it did.
+func (s *session) receive(ctx context.Context, deliver func(wire.Message)) error {
+	limit := rate.NewLimiter(receiveRate, receiveRate)
+	var farewell error
+	for {
+		s.setReading(true)
+		message, err := wire.Read(s)
+		if reason := s.setReading(false); reason != nil {
+			return reason
+		}
+		if err != nil {
+			s.fail(err)
+			if farewell != nil {
+				return farewell
+			}
+			return fmt.Errorf("connection lost: %w", err)
+		}
+		if !limit.Allow() {
+			_ = limit.Wait(ctx)
+		}
+		farewell = nil
+		switch message := message.(type) {
+		case *wire.Pong:
+		case *wire.Ping:
+			s.send(&wire.Pong{})
+		case *wire.Refusal:
+			if message.Code != wire.RefusedFull {
+				farewell = &transport.RefusedError{Refusal: *message}
+			}
+			deliver(message)
+		case *wire.Packet, *wire.CheckedIn, *wire.Notice, *wire.Fetched:
+			deliver(message)
+		default:
+			s.fail(fmt.Errorf("%w: unexpected %T", wire.ErrMalformed, message))
+		}
+	}
+}
+
+// setReading returns the reason why the session failed, if it has.
+func (s *session) setReading(reading bool) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.reading = reading; reading && s.pinged {
+		s.moved = time.Now()
+	}
+	return s.err
+}
+
+// Read takes any byte as a sign of life, since a large message may take long.
+func (s *session) Read(p []byte) (int, error) {
+	n, err := s.conn.Read(p)
+	if n > 0 {
+		s.mu.Lock()
+		s.heard, s.pinged, s.inFlight = time.Now(), false, 0
+		if !s.due.IsZero() {
+			s.due = time.Time{}
+			s.timer.Stop()
+		}
+		s.mu.Unlock()
+	}
+	return n, err
+}
+
+// Write starts the clock on an answer.
+func (s *session) Write(p []byte) (written int, err error) {
+	for written < len(p) && err == nil {
+		piece := p[written:min(len(p), written+writePiece)]
+		s.mu.Lock()
+		if s.inFlight += len(piece); s.due.IsZero() {
+			s.arm(pingAfter + 2*s.conn.RTT)
+		}
+		if written > 0 { // a dead connection soon stops taking bulk
+			s.moved = time.Now()
+		}
+		s.mu.Unlock()
+		var n int
+		n, err = s.conn.Write(piece)
+		written += n
+	}
+	return written, err
+}
+
+// arm needs s.mu.
+func (s *session) arm(d time.Duration) {
+	if s.err == nil {
+		s.due = time.Now().Add(d)
+		s.timer.Reset(d)
+	}
+}
+
+// patience needs s.mu.
+func (s *session) patience() time.Duration {
+	return pongWithin + 2*s.conn.RTT + time.Duration(min(s.inFlight, maxInFlight))*time.Second/slowRate
+}
+
+// probe sends a Ping, unless one is outstanding.
+func (s *session) probe() {
+	s.mu.Lock()
+	already := s.pinged
+	if !already {
+		s.pinged, s.moved = true, time.Now()
+		s.arm(s.patience())
+	}
+	s.mu.Unlock()
+	if !already {
+		s.send(&wire.Ping{})
+	}
+}
+
+func (s *session) check() {
+	s.mu.Lock()
+	var act func()
+	late, left := time.Since(s.due), s.patience()-time.Since(s.moved)
+	switch {
+	case s.due.IsZero() || late < 0: // answered or re-armed as the timer fired
+	case !s.pinged:
+		act = s.probe
+	case left > 0:
+		s.arm(left)
+	case !s.reading || late > time.Second: // the Pong may be here, unread
+		s.arm(time.Second)
+	default:
+		act = func() { s.fail(errSilent) }
+	}
+	s.mu.Unlock()
+	if act != nil {
+		act()
+	}
+}
+
+func (s *session) lastHeard() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.heard
+}

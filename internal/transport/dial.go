@@ -1,0 +1,213 @@
+// Package transport makes one connection to one server, directly, through an
+// HTTP proxy or over WebSocket, and queues messages on any byte stream.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"keystead.example/keystead/internal/wire"
+)
+
+// DialFunc opens a TCP connection.
+type DialFunc func(ctx context.Context, network, addr string) (net.Conn, error)
+
+// Dialer connects to servers. The zero value uses the system's network and
+// HTTPS_PROXY, subject to NO_PROXY.
+type Dialer struct {
+	Dial  DialFunc
+	Proxy func(*http.Request) (*url.URL, error)
+}
+
+// Stage is a step of making a connection.
+type Stage string
+
+// The stages, in order.
+const (
+	StageProxy     Stage = "proxy"
+	StageTCP       Stage = "tcp"
+	StageWebSocket Stage = "websocket"
+	StageTLS       Stage = "tls"
+	StageHello     Stage = "hello"
+)
+
+// Error says at which stage a dial failed.
+type Error struct {
+	Stage Stage
+	Err   error
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%s: %v", e.Stage, e.Err) }
+func (e *Error) Unwrap() error { return e.Err }
+
+// RefusedError is a server's refusal of Hello.
+type RefusedError struct{ wire.Refusal }
+
+func (e *RefusedError) Error() string {
+	switch e.Code {
+	case wire.RefusedBusy:
+		return "the server is busy"
+	case wire.RefusedVersion:
+		return fmt.Sprintf("the server does not speak protocol version %d", wire.Version)
+	case wire.RefusedToken:
+		return "the server did not accept the access token"
+	case wire.RefusedFull:
+		return "the server is full"
+	case wire.RefusedDraining:
+		return "the server is shutting down"
+	default:
+		return fmt.Sprintf("the server refused with code %d", e.Code)
+	}
+}
+
+// Conn is a connection that a server has welcomed.
+type Conn struct {
+	*tls.Conn
+	Welcome *wire.Welcome
+	RTT     time.Duration // of Hello
+	Proxied bool
+	socket  net.Conn
+	carrier net.Conn // the socket, or the WebSocket on it
+}
+
+// LocalAddr returns the socket's address.
+func (c *Conn) LocalAddr() net.Addr { return c.socket.LocalAddr() }
+
+// Close closes the socket and never blocks. Frames delimit themselves, so the
+// farewells of TLS and WebSocket would add nothing.
+func (c *Conn) Close() error {
+	err := c.socket.Close()
+	if ws, ok := c.carrier.(*webSocket); ok {
+		go ws.release()
+	}
+	return err
+}
+
+// Connect dials a server, checks its key and joins a channel. Its errors are
+// of type *Error.
+func (d Dialer) Connect(ctx context.Context, server wire.Server, channel wire.Name) (*Conn, error) {
+	target, wsURL, err := endpoint(server.Addr)
+	if err != nil {
+		return nil, &Error{StageTCP, err}
+	}
+	proxy, err := d.proxyFor(target)
+	if err != nil {
+		return nil, &Error{StageProxy, err}
+	}
+	c, stage, first := &Conn{Proxied: proxy != nil}, StageTCP, target
+	if c.Proxied {
+		stage, first = StageProxy, hostPort(proxy)
+	}
+	if c.socket, err = d.dial(ctx, first); err != nil {
+		return nil, &Error{stage, err}
+	}
+	limitUnsent(c.socket)
+	interrupt := context.AfterFunc(ctx, func() { _ = c.socket.Close() })
+
+	c.carrier = c.socket
+	if c.Proxied {
+		err = c.tunnel(ctx, proxy, target)
+	}
+	if err == nil && wsURL != nil {
+		stage, err = StageWebSocket, c.upgrade(ctx, wsURL)
+	}
+	if err == nil {
+		stage, err = c.greet(ctx, server, channel)
+	}
+	if !interrupt() {
+		err = fmt.Errorf("no answer: %w", ctx.Err())
+	}
+	if err != nil {
+		_ = c.Close()
+		return nil, &Error{stage, err}
+	}
+	return c, nil
+}
+
+func (d Dialer) dial(ctx context.Context, addr string) (net.Conn, error) {
+	if d.Dial != nil {
+		return d.Dial(ctx, "tcp", addr)
+	}
+	// Kernel keepalives on five connections would exceed the idle budget.
+	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
+}
+
+// endpoint returns the host:port in a server's address, and its URL if it has one.
+func endpoint(addr string) (string, *url.URL, error) {
+	if !strings.Contains(addr, "://") {
+		return addr, nil, nil
+	}
+	u, err := url.Parse(addr)
+	if err != nil {
+		return "", nil, err
+	}
+	return hostPort(u), u, nil
+}
+
+func hostPort(u *url.URL) string {
+	switch {
+	case u.Port() != "":
+		return u.Host
+	case u.Scheme == "wss" || u.Scheme == "https":
+		return net.JoinHostPort(u.Hostname(), "443")
+	}
+	return net.JoinHostPort(u.Hostname(), "80")
+}
+
+func (c *Conn) greet(ctx context.Context, server wire.Server, channel wire.Name) (Stage, error) {
+	corked := &cork{Conn: c.carrier, on: true}
+	c.Conn = tls.Client(corked, wire.ClientTLS(server.Key))
+	if err := c.HandshakeContext(context.WithoutCancel(ctx)); err != nil {
+		return StageTLS, err
+	}
+	hello := &wire.Hello{Version: wire.Version, Channel: channel, Token: server.Token}
+	if _, err := c.Write(wire.Append(nil, hello)); err != nil {
+		return StageHello, err
+	}
+	start := time.Now()
+	answer, err := wire.Read(c.Conn)
+	c.RTT, corked.on = time.Since(start), false
+	switch answer := answer.(type) {
+	case *wire.Welcome:
+		c.Welcome = answer
+	case *wire.Refusal:
+		err = &RefusedError{*answer}
+	case nil:
+	default:
+		err = errors.New("the server did not answer Hello")
+	}
+	return StageHello, err
+}
+
+// cork holds writes back until the next read, so that Hello shares a packet
+// with the end of the TLS handshake.
+type cork struct {
+	net.Conn
+	on   bool
+	held []byte
+}
+
+func (c *cork) Write(p []byte) (int, error) {
+	if !c.on {
+		return c.Conn.Write(p)
+	}
+	c.held = append(c.held, p...)
+	return len(p), nil
+}
+
+func (c *cork) Read(p []byte) (int, error) {
+	if held := c.held; held != nil {
+		c.held = nil
+		if _, err := c.Conn.Write(held); err != nil {
+			return 0, err
+		}
+	}
+	return c.Conn.Read(p)
+}

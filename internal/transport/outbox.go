@@ -1,0 +1,142 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"keystead.example/keystead/internal/wire"
+)
+
+const (
+	// SmallPacket is the most data in a Packet that overtakes larger ones.
+	SmallPacket = 16 << 10
+	// laneLimit bounds the bytes waiting in each lane.
+	laneLimit = 8 << 20
+)
+
+// ErrBacklog ends a connection that does not take its requests.
+var ErrBacklog = errors.New("the server is not reading requests")
+
+// The lanes, most urgent first. Each keeps its order.
+const (
+	laneSmall = iota
+	laneRequest
+	laneBulk
+	lanes
+)
+
+// Outbox writes messages to a stream without making the sender wait. When idle
+// it holds no goroutine and no buffer.
+type Outbox struct {
+	w    io.Writer
+	fail func(error)
+
+	mu     sync.Mutex
+	frames [lanes][][]byte
+	bytes  [lanes]int
+	idle   chan struct{} // non-nil while writing; closed when done
+	broken bool
+}
+
+// NewOutbox returns an Outbox that calls fail, which must not block, when the
+// stream is no longer usable.
+func NewOutbox(w io.Writer, fail func(error)) *Outbox { return &Outbox{w: w, fail: fail} }
+
+// IsBulk reports whether smaller messages may overtake m.
+func IsBulk(m wire.Message) bool {
+	p, ok := m.(*wire.Packet)
+	return ok && len(p.Data) > SmallPacket
+}
+
+// Put queues a copy of m. A full queue drops a Packet, and fails on a request,
+// since a missing answer would put all later ones out of step.
+func (o *Outbox) Put(m wire.Message) {
+	lane := laneSmall
+	switch m.(type) {
+	case *wire.CheckIn, *wire.Fetch:
+		lane = laneRequest
+	default:
+		if IsBulk(m) {
+			lane = laneBulk
+		}
+	}
+	frame := wire.Append(nil, m)
+
+	o.mu.Lock()
+	full := o.bytes[lane] >= laneLimit
+	if !full && !o.broken {
+		o.bytes[lane] += len(frame)
+		o.frames[lane] = append(o.frames[lane], frame)
+		if o.idle == nil {
+			o.idle = make(chan struct{})
+			go o.write()
+		}
+	}
+	o.mu.Unlock()
+	if full && lane == laneRequest {
+		o.abandon(ErrBacklog)
+	}
+}
+
+func (o *Outbox) abandon(err error) {
+	o.mu.Lock()
+	o.broken, o.frames, o.bytes = true, [lanes][][]byte{}, [lanes]int{}
+	o.mu.Unlock()
+	o.fail(err)
+}
+
+func (o *Outbox) write() {
+	for batch := o.next(); batch != nil; batch = o.next() {
+		if _, err := o.w.Write(batch); err != nil {
+			o.abandon(err)
+		}
+	}
+}
+
+// next takes the most urgent frame and any others that fit in its TLS record.
+func (o *Outbox) next() (batch []byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for lane := range o.frames {
+		for len(o.frames[lane]) > 0 {
+			frame := o.frames[lane][0]
+			switch {
+			case batch == nil:
+				batch = frame
+			case len(batch)+len(frame) > SmallPacket:
+				return batch
+			default:
+				batch = append(batch, frame...)
+			}
+			o.frames[lane][0] = nil
+			o.frames[lane], o.bytes[lane] = o.frames[lane][1:], o.bytes[lane]-len(frame)
+		}
+	}
+	if batch == nil {
+		close(o.idle)
+		o.idle = nil
+	}
+	return batch
+}
+
+// Busy reports whether anything is queued or being written.
+func (o *Outbox) Busy() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.idle != nil
+}
+
+// Flush waits until the stream has taken all that is queued, or ctx ends.
+func (o *Outbox) Flush(ctx context.Context) {
+	o.mu.Lock()
+	idle := o.idle
+	o.mu.Unlock()
+	if idle != nil {
+		select {
+		case <-idle:
+		case <-ctx.Done():
+		}
+	}
+}
