@@ -1,0 +1,223 @@
+package server
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/wire"
+)
+
+// batch gathers the effects of one read, so that each connection is written to
+// once for it. A reader reuses one.
+type batch struct {
+	touched        []*conn
+	cost           int
+	packets, bytes int
+	head           [wire.MaxPacketHeader]byte
+}
+
+func (b *batch) touch(c *conn) {
+	if !slices.Contains(b.touched, c) {
+		b.touched = append(b.touched, c)
+	}
+}
+
+// receive acts on data, which it does not keep. If it returns false the link
+// stops reading until its resume method is called.
+func (c *conn) receive(data []byte, b *batch) (more bool) {
+	c.heard.Store(true)
+	b.cost = len(data)
+	skipped := min(c.skip, len(data))
+	c.skip, data = c.skip-skipped, data[skipped:]
+	if len(c.partial) > 0 {
+		data = c.extend(data)
+	}
+	rest, next, blocked := c.consume(data, b)
+	if len(rest) != len(c.partial) || len(rest) != len(data) {
+		c.keep(bytes.Clone(rest))
+	}
+	if len(rest) > 0 && !c.hasRoom(0, next.Body > chunkSize) {
+		c.giveUp(next)
+	}
+	c.midFrame.Store(len(c.partial) > 0 && !blocked || c.skip > 0)
+
+	for _, to := range b.touched {
+		to.link.flush()
+	}
+	clear(b.touched)
+	c.server.metrics.forwarded(b.packets, b.bytes)
+	b.touched, b.packets, b.bytes = b.touched[:0], 0, 0
+	if wait := c.spend(b.cost); wait > 0 && !blocked {
+		c.server.metrics.throttled.Inc()
+		c.midFrame.Store(false)
+		time.AfterFunc(wait, c.link.resume)
+		return false
+	}
+	return !blocked
+}
+
+// consume handles the whole frames in data. It returns what is left, the header
+// that this starts with, and whether it had to stop at a request.
+func (c *conn) consume(data []byte, b *batch) (rest []byte, next wire.Header, blocked bool) {
+	for len(data) > 0 && !c.closing.Load() {
+		h, err := wire.ParseHeader(data)
+		if err != nil || h.Size > 0 && !c.expects(h.Type) {
+			c.refuseMalformed()
+			break
+		}
+		size := h.Size + h.Body
+		if h.Size == 0 || len(data) < size {
+			return data, h, false
+		}
+		if (h.Type == wire.TypeCheckIn || h.Type == wire.TypeFetch) && c.mustWait() {
+			return data, h, true
+		}
+		if b.cost += frameCost; c.handle(h, data[:size], b) != nil {
+			c.refuseMalformed()
+		}
+		data = data[size:]
+	}
+	return nil, wire.Header{}, false
+}
+
+func (c *conn) refuseMalformed() {
+	c.refuse(wire.RefusedMalformed, c.server.metrics.closed.malformed)
+}
+
+func (c *conn) expects(t wire.Type) bool {
+	if c.channel == nil {
+		return t == wire.TypeHello
+	}
+	return t == wire.TypePacket || t == wire.TypePing ||
+		c.server.handler != nil && (t == wire.TypeCheckIn || t == wire.TypeFetch)
+}
+
+// extend adds data to the unused input, in a buffer at most twice that size.
+func (c *conn) extend(data []byte) []byte {
+	if n := len(c.partial) + len(data); n > cap(c.partial) {
+		h, _ := wire.ParseHeader(c.partial) // consume has checked it
+		c.keep(append(make([]byte, 0, max(n, min(2*n, h.Size+h.Body+len(data)))), c.partial...))
+	}
+	c.partial = append(c.partial, data...)
+	return c.partial
+}
+
+func (c *conn) keep(partial []byte) {
+	if grown := cap(partial) - cap(c.partial); grown != 0 {
+		c.charge(grown)
+	}
+	c.partial = partial
+}
+
+// giveUp drops the unused input for lack of memory.
+func (c *conn) giveUp(next wire.Header) {
+	if next.Type == wire.TypePacket {
+		c.skip = next.Size + next.Body - len(c.partial)
+		c.server.metrics.dropped.memory.Inc()
+	} else {
+		c.refuse(wire.RefusedBusy, c.server.metrics.closed.memory)
+	}
+	c.keep(nil)
+}
+
+// spend counts cost against the byte rates, and returns how long to stop reading.
+func (c *conn) spend(cost int) time.Duration {
+	s := c.server
+	var ahead time.Duration
+	if cost > 0 && c.account != nil {
+		ahead = c.account.bytes.spend(s.now(), int64(cost), s.limits.AddrByteRate)
+	}
+	if cost > 0 && s.limits.ByteRate > 0 {
+		ahead = max(ahead, s.bytes.spend(s.now(), int64(cost), s.limits.ByteRate))
+	}
+	return ahead - byteBurst
+}
+
+func (c *conn) handle(h wire.Header, frame []byte, b *batch) error {
+	if h.Type == wire.TypePacket && c.tap == nil {
+		p, err := wire.DecodePacket(frame[h.Size:])
+		if err == nil {
+			c.forward(p, b)
+		}
+		return err
+	}
+	m, err := wire.Decode(bytes.Clone(frame))
+	if err != nil {
+		return err
+	}
+	if c.tap != nil {
+		m = c.tap.Inbound(m)
+	}
+	switch m := m.(type) {
+	case *wire.Hello:
+		c.hello(m, b)
+	case *wire.Packet:
+		c.forward(*m, b)
+	case *wire.Ping:
+		c.enqueue(c.outbound(&wire.Pong{}))
+		b.touch(c)
+	case *wire.CheckIn:
+		b.cost += requestCost
+		c.startRequest(m, len(frame), c.server.checkIns)
+	case *wire.Fetch:
+		b.cost += requestCost
+		c.startRequest(m, len(frame), c.server.fetches)
+	}
+	return nil
+}
+
+func (c *conn) hello(m *wire.Hello, b *batch) {
+	s := c.server
+	if m.Version != wire.Version {
+		c.refuse(wire.RefusedVersion, s.metrics.refused.version)
+		return
+	}
+	// Tokens are looked up by hash, so that timing says nothing about them.
+	if len(s.tokens) > 0 && !s.tokens[sha256.Sum256([]byte(m.Token))] {
+		c.refuse(wire.RefusedToken, s.metrics.refused.token)
+		return
+	}
+	if evicted := s.hub.join(c, m.Channel); evicted != nil {
+		evicted.refuse(wire.RefusedBusy, s.metrics.closed.channelFull)
+	}
+	s.gate.joined(c)
+	s.metrics.accepted.Inc()
+	welcome := &wire.Welcome{Version: wire.Version, Observed: c.addr}
+	if s.handler != nil {
+		welcome.Quota = s.handler.Quota()
+	}
+	if s.intercept != nil {
+		c.tap = s.intercept(c)
+	}
+	// Nothing may come before Welcome, and nothing sent after the client has
+	// read it may be missed: so join between queueing it and writing it.
+	c.enqueue(c.outbound(welcome))
+	c.joined.Store(true)
+	b.touch(c)
+}
+
+func (c *conn) forward(p wire.Packet, b *batch) {
+	f := outFrame{head: wire.AppendPacketHeader(b.head[:0], c.id, len(p.Data)), body: p.Data}
+	found := false
+	for _, to := range c.channel.list() {
+		if to == c || p.Peer != 0 && p.Peer != to.id || !to.joined.Load() || to.closing.Load() {
+			continue
+		}
+		found = true
+		b.cost += frameCost + len(p.Data)
+		b.touch(to)
+		if to.tap != nil {
+			if m := to.tap.Outbound(&wire.Packet{Peer: c.id, Data: bytes.Clone(p.Data)}); m != nil {
+				to.put(c.id, &outFrame{whole: wire.Append(nil, m)})
+			}
+		} else if to.put(c.id, &f) {
+			b.packets++
+			b.bytes += len(p.Data)
+		}
+	}
+	if !found {
+		c.server.metrics.dropped.noPeer.Inc()
+	}
+}

@@ -1,0 +1,146 @@
+// Package server is a relay: it takes TLS connections within its limits, and
+// forwards packets among those that joined the same channel. With a Handler it
+// is a mailbox too.
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"keystead.example/keystead/internal/wire"
+)
+
+// acceptPause is the wait after a failure to accept, as for lack of descriptors.
+const acceptPause = 50 * time.Millisecond
+
+// Config sets up a Server. Only Key is required.
+type Config struct {
+	Key     ed25519.PrivateKey
+	Handler Handler  // nil for a relay
+	Tokens  []string // if any, a Hello must carry one of them
+	Limits  Limits
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+	// Intercept is called for each connection as it joins, and may return nil.
+	Intercept func(Client) Interceptor
+}
+
+// Server serves connections from any number of listeners.
+type Server struct {
+	tls       *tls.Config
+	handler   Handler
+	tokens    map[[sha256.Size]byte]bool
+	limits    Limits
+	intercept func(Client) Interceptor
+	started   time.Time
+
+	gate    gate
+	hub     hub
+	metrics metrics
+	memory  atomic.Int64
+	bytes   pace
+
+	handshakes, checkIns, fetches chan struct{} // semaphores
+
+	draining context.Context // ends when no more connections are wanted
+	drain    context.CancelFunc
+	workers  sync.WaitGroup
+}
+
+// New returns a server, which the caller must Close.
+func New(config Config) (*Server, error) {
+	tlsConfig, err := wire.ServerTLS(config.Key)
+	if err != nil {
+		return nil, err
+	}
+	limits := config.Limits.withDefaults()
+	s := &Server{
+		tls: tlsConfig, handler: config.Handler, limits: limits, intercept: config.Intercept, started: time.Now(),
+		tokens:     map[[sha256.Size]byte]bool{},
+		gate:       gate{conns: map[*conn]struct{}{}, accounts: map[Source]*account{}, empty: make(chan struct{})},
+		hub:        hub{channels: map[wire.Name]*channel{}},
+		handshakes: make(chan struct{}, limits.Handshakes),
+		checkIns:   make(chan struct{}, maxCheckIns),
+		fetches:    make(chan struct{}, maxFetches),
+	}
+	for _, token := range config.Tokens {
+		s.tokens[sha256.Sum256([]byte(token))] = true
+	}
+	s.draining, s.drain = context.WithCancel(context.Background())
+	s.metrics.register(s, config.Metrics, cmp.Or(config.Logger, slog.New(slog.DiscardHandler)))
+	s.workers.Go(s.sweep)
+	return s, nil
+}
+
+// Serve takes connections from ln, and closes it. It returns nil once the
+// server is shutting down.
+func (s *Server) Serve(ln net.Listener) error {
+	defer context.AfterFunc(s.draining, func() { _ = ln.Close() })()
+	return s.serveStreams(ln)
+}
+
+// Shutdown stops taking connections, answers the requests under way, sends what
+// is queued and tells each client to go elsewhere. When all have left, or ctx
+// ends, it closes the server.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.drain()
+	s.gate.close()
+	for _, c := range s.gate.list(nil) {
+		if c.joined.Load() {
+			c.refuse(wire.RefusedDraining, s.metrics.closed.draining)
+		} else {
+			c.abort(s.metrics.closed.draining)
+		}
+	}
+	select {
+	case <-s.gate.empty:
+	case <-ctx.Done():
+	}
+	return s.Close()
+}
+
+// Close ends every connection at once, and waits for the Handler's calls to return.
+func (s *Server) Close() error {
+	s.drain()
+	s.gate.close()
+	for _, c := range s.gate.list(nil) {
+		c.Close()
+	}
+	<-s.gate.empty
+	s.workers.Wait()
+	return nil
+}
+
+func (s *Server) now() time.Duration { return time.Since(s.started) }
+
+// sweep applies all timeouts in one pass, which spares each connection a timer.
+func (s *Server) sweep() {
+	step := min(s.limits.HandshakeTimeout, s.limits.StallTimeout, s.limits.IdleTimeout) / 4
+	ticker := time.NewTicker(step)
+	defer ticker.Stop()
+	var conns []*conn
+	for {
+		select {
+		case <-s.gate.empty:
+			return
+		case <-ticker.C:
+		}
+		conns = s.gate.list(conns)
+		for _, c := range conns {
+			c.tick(step)
+		}
+		s.shed(conns)
+		clear(conns)
+		s.gate.forget(s.now())
+	}
+}
