@@ -35,7 +35,7 @@ func (c *conn) receive(data []byte, b *batch) (more bool) {
 		data = c.extend(data)
 	}
 	rest, next, blocked := c.consume(data, b)
-	if len(rest) != len(c.partial) || len(rest) != len(data) {
+	if len(rest) != len(c.partial) {
 		c.keep(bytes.Clone(rest))
 	}
 	if len(rest) > 0 && !c.hasRoom(0, next.Body > chunkSize) {

@@ -144,3 +144,11 @@ func (s *Server) sweep() {
 		s.gate.forget(s.now())
 	}
 }
+
+// Listen opens a TCP listener as a server wants it: no keep-alive probes, which
+// would drain a phone's battery, and no multipath state for each connection.
+func Listen(ctx context.Context, addr string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAlive: -1}
+	config.SetMultipathTCP(false)
+	return config.Listen(ctx, "tcp", addr)
+}
