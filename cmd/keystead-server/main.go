@@ -1,0 +1,14 @@
+// Command keystead-server runs a relay, a mailbox or a local cluster of them,
+// and makes server lists.
+package main
+
+import (
+	"os"
+
+	"keystead.example/keystead/internal/servercmd"
+)
+
+// version is set by the linker in a release.
+var version = "dev"
+
+func main() { os.Exit(servercmd.Main(version)) }

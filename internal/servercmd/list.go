@@ -1,0 +1,179 @@
+package servercmd
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead/internal/server"
+	"keystead.example/keystead/internal/serverlist"
+	"keystead.example/keystead/internal/wire"
+)
+
+func listCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "Make, sign and check a server list", Args: cobra.NoArgs, RunE: showHelp}
+	sign := &cobra.Command{
+		Use: "sign FILE --key KEYFILE", Short: "Sign a list as a new edition", Args: cobra.ExactArgs(1), RunE: listSign,
+	}
+	sign.Flags().String("key", "", "the publisher's key `file`, from list keygen")
+	cobra.CheckErr(sign.MarkFlagRequired("key"))
+	cmd.AddCommand(
+		&cobra.Command{
+			Use: "add FILE relay|mailbox", Short: "Add or update servers, given their lines on standard input",
+			Args: cobra.ExactArgs(2), RunE: listAdd,
+		},
+		&cobra.Command{
+			Use: "remove FILE ADDRESS|KEY", Short: "Remove a server", Args: cobra.ExactArgs(2), RunE: listRemove,
+		},
+		&cobra.Command{
+			Use: "keygen KEYFILE", Short: "Make a publisher's key, and print its public half", Args: cobra.ExactArgs(1), RunE: listKeygen,
+		},
+		sign,
+		&cobra.Command{
+			Use: "check FILE", Short: "Check a list's form and signature", Args: cobra.ExactArgs(1),
+			RunE: func(cmd *cobra.Command, args []string) error {
+				data, err := os.ReadFile(args[0])
+				if err != nil {
+					return err
+				}
+				return describe(cmd.OutOrStdout(), data)
+			},
+		},
+	)
+	return cmd
+}
+
+func listAdd(cmd *cobra.Command, args []string) error {
+	path, role := args[0], args[1]
+	list, err := readDraft(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		list = new(serverlist.List)
+	} else if err != nil {
+		return err
+	}
+	servers, ok := map[string]*[]wire.Server{"relay": &list.Relays, "mailbox": &list.Mailboxes}[role]
+	if !ok {
+		return fmt.Errorf("%q is neither relay nor mailbox", role)
+	}
+	input, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), serverlist.MaxSize+1))
+	if err != nil {
+		return err
+	} else if len(input) > serverlist.MaxSize {
+		return fmt.Errorf("a list can have at most %d bytes", serverlist.MaxSize)
+	}
+	added := false
+	for n, line := range strings.Split(string(input), "\n") {
+		if strings.TrimSpace(line) == "" {
+			continue
+		}
+		s, err := serverlist.ParseEntry(line)
+		if err != nil {
+			return fmt.Errorf("line %d: %w", n+1, err)
+		}
+		*servers = append(slices.DeleteFunc(*servers, func(old wire.Server) bool { return old.Key == s.Key }), s)
+		added = true
+	}
+	if !added {
+		return errors.New("no server on standard input\nhint: give the line that the server printed when it started")
+	}
+	return writeList(cmd, path, list)
+}
+
+func listRemove(cmd *cobra.Command, args []string) error {
+	list, err := readDraft(args[0])
+	if err != nil {
+		return err
+	}
+	named := func(s wire.Server) bool { return s.Addr == args[1] || fmt.Sprintf("%x", s.Key) == args[1] }
+	if !slices.ContainsFunc(slices.Concat(list.Relays, list.Mailboxes), named) {
+		return fmt.Errorf("%s has no server %q", args[0], args[1])
+	}
+	list.Relays, list.Mailboxes = slices.DeleteFunc(list.Relays, named), slices.DeleteFunc(list.Mailboxes, named)
+	return writeList(cmd, args[0], list)
+}
+
+func listKeygen(cmd *cobra.Command, args []string) error {
+	if err := server.CreateKey(args[0]); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s exists already", args[0])
+	} else if err != nil {
+		return err
+	}
+	key, err := server.ReadKey(args[0])
+	if err == nil {
+		fmt.Fprintf(cmd.OutOrStdout(), "%x\n", []byte(key[ed25519.SeedSize:]))
+	}
+	return err
+}
+
+func listSign(cmd *cobra.Command, args []string) error {
+	key, err := server.ReadKey(cmd.Flag("key").Value.String())
+	if err != nil {
+		return err
+	}
+	list, err := readDraft(args[0])
+	if err != nil {
+		return err
+	}
+	list.Sign(key, time.Now())
+	return writeList(cmd, args[0], list)
+}
+
+func readDraft(path string) (*serverlist.List, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return serverlist.ParseDraft(data)
+}
+
+// writeList writes only what a device would accept.
+func writeList(cmd *cobra.Command, path string, list *serverlist.List) error {
+	data := list.Marshal()
+	if _, err := serverlist.Parse(data); err != nil {
+		return err
+	}
+	if err := replaceFile(path, data); err != nil {
+		return err
+	}
+	return describe(cmd.OutOrStdout(), data)
+}
+
+func describe(w io.Writer, data []byte) error {
+	list, err := serverlist.Parse(data)
+	if err != nil {
+		return err
+	}
+	signed := "not signed"
+	if list.Signed() {
+		signed = fmt.Sprintf("edition %d, signed by %x", list.Serial, list.Publisher)
+	}
+	_, err = fmt.Fprintf(w, "relays: %d, mailboxes: %d, %s\n", len(list.Relays), len(list.Mailboxes), signed)
+	return err
+}
+
+// replaceFile writes path whole or not at all, and keeps its mode. A new file is
+// its owner's alone, since a list can hold tokens.
+func replaceFile(path string, data []byte) error {
+	f, err := os.CreateTemp(filepath.Dir(path), ".new-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name()) //nolint:errcheck // Gone already, unless writing failed.
+	_, err = f.Write(data)
+	if old, statErr := os.Stat(path); statErr == nil {
+		err = errors.Join(err, f.Chmod(old.Mode()))
+	}
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return os.Rename(f.Name(), path)
+}

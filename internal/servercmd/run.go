@@ -1,0 +1,194 @@
+// Package servercmd is the keystead-server program, as a package so that the
+// lab can run the same servers with a different clock or conscience.
+package servercmd
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/errgroup"
+
+	"keystead.example/keystead/internal/mailbox"
+	"keystead.example/keystead/internal/server"
+	"keystead.example/keystead/internal/serverlist"
+	"keystead.example/keystead/internal/wire"
+)
+
+// MetricsFile, in a server's folder, holds the address of its metrics port.
+const MetricsFile = "metrics.addr"
+
+const defaultDrain = 5 * time.Second
+
+// Options describes one relay or mailbox. Role, Dir and Listen are required.
+type Options struct {
+	Role      wire.Role
+	Dir       string
+	Listen    string
+	Advertise string // the address for the server list, if not Listen
+	Operator  string
+
+	WSListen       string
+	TrustedProxies []netip.Prefix
+	MetricsListen  string // empty for none
+	Tokens         []string
+	Limits         server.Limits
+	Mailbox        mailbox.Config // only its limits are read
+	Drain          time.Duration
+
+	Logger *slog.Logger
+	Ready  func(wire.Server) // called once every port is open
+
+	// For tests and the lab.
+	Now         func() time.Time
+	WrapHandler func(server.Handler, ed25519.PrivateKey) server.Handler
+	Intercept   func(server.Client) server.Interceptor
+}
+
+// Run serves until ctx ends, and then drains.
+func Run(ctx context.Context, o Options) (err error) {
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.Limits.Conns = o.connLimit()
+	key, err := server.LoadKey(o.Dir)
+	if err != nil {
+		return err
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	config := server.Config{Key: key, Tokens: o.Tokens, Limits: o.Limits, Logger: o.Logger, Metrics: registry, Intercept: o.Intercept}
+	if o.Role == wire.Mailbox {
+		c := o.Mailbox
+		c.Dir, c.Key, c.Now, c.Logger, c.Metrics = o.Dir, key, o.Now, o.Logger, registry
+		boxes, openErr := mailbox.Open(c)
+		if openErr != nil {
+			return openErr
+		}
+		defer func() { err = errors.Join(err, boxes.Close()) }()
+		config.Handler = boxes
+	}
+	if o.WrapHandler != nil {
+		config.Handler = o.WrapHandler(config.Handler, key)
+	}
+	srv, err := server.New(config)
+	if err != nil {
+		return err
+	}
+	defer srv.Close()
+	return o.serve(ctx, srv, wire.Key(key[ed25519.SeedSize:]), registry)
+}
+
+func (o *Options) serve(ctx context.Context, srv *server.Server, key wire.Key, registry prometheus.Gatherer) error {
+	ln, err := server.Listen(ctx, o.Listen)
+	if err != nil {
+		return err
+	}
+	defer ln.Close()
+	entry, err := o.entry(ln.Addr(), key)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	started := []any{"role", o.Role.String(), "listen", ln.Addr().String(), "max_connections", o.Limits.Conns}
+	if o.WSListen != "" {
+		ws, err := o.startHTTP(ctx, o.WSListen, o.Limits.Conns, srv.WebSocket(o.TrustedProxies))
+		if err != nil {
+			return err
+		}
+		defer ws.Close()
+		started = append(started, "websocket", ws.Addr)
+	}
+	if o.MetricsListen != "" {
+		const maxScrapers = 16
+		status, err := o.startHTTP(ctx, o.MetricsListen, maxScrapers, statusHandler(ctx, registry))
+		if err != nil {
+			return err
+		}
+		defer status.Close()
+		started = append(started, "metrics", status.Addr)
+		// Not fatal, since a server must start on a full disk.
+		if err := os.WriteFile(filepath.Join(o.Dir, MetricsFile), []byte(status.Addr+"\n"), 0o600); err != nil {
+			o.Logger.Warn("cannot record the metrics address", "error", err)
+		}
+	}
+	group.Go(func() error { return srv.Serve(ln) })
+	o.Logger.Info("listening", started...)
+	if o.Ready != nil {
+		o.Ready(entry)
+	}
+
+	<-ctx.Done()
+	o.Logger.Info("draining")
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), cmp.Or(o.Drain, defaultDrain))
+	defer cancel()
+	return errors.Join(srv.Shutdown(drain), group.Wait())
+}
+
+// entry returns the server's line for the list, which holds no token since
+// standard output often ends up in a log.
+func (o *Options) entry(listening net.Addr, key wire.Key) (wire.Server, error) {
+	addr := cmp.Or(o.Advertise, listening.String())
+	if tcp, ok := listening.(*net.TCPAddr); ok && o.Advertise == "" && tcp.IP.IsUnspecified() {
+		host, err := os.Hostname()
+		if err != nil {
+			return wire.Server{}, err
+		}
+		addr = net.JoinHostPort(host, fmt.Sprint(tcp.Port))
+		o.Logger.Warn("guessing the address that devices should dial; set it with --advertise", "address", addr)
+	}
+	return serverlist.ParseEntry(serverlist.Entry(wire.Server{Addr: addr, Key: key, Operator: o.Operator}))
+}
+
+func (o *Options) startHTTP(ctx context.Context, addr string, maxConns int, handler http.Handler) (*http.Server, error) {
+	ln, err := server.Listen(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	const timeout = 10 * time.Second
+	srv := &http.Server{
+		Addr: ln.Addr().String(), Handler: handler,
+		ReadTimeout: timeout, WriteTimeout: timeout, MaxHeaderBytes: 16 << 10,
+		ErrorLog: slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug),
+	}
+	go func() {
+		if err := srv.Serve(netutil.LimitListener(ln, maxConns)); !errors.Is(err, http.ErrServerClosed) {
+			o.Logger.Error("stopped serving HTTP", "listen", srv.Addr, "error", err)
+		}
+	}()
+	return srv, nil
+}
+
+// statusHandler serves metrics, and a health check that fails once serving ends.
+func statusHandler(serving context.Context, registry prometheus.Gatherer) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		if serving.Err() != nil {
+			http.Error(w, "draining", http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	})
+	return mux
+}
+
+// connLimit keeps connections from taking the descriptors that all else needs.
+func (o *Options) connLimit() int {
+	files, spare := openFileLimit(), 128
+	if o.Role == wire.Mailbox {
+		spare += 1024 // the store's tables
+	}
+	return min(cmp.Or(o.Limits.Conns, server.DefaultLimits().Conns), max(files-spare, files/2))
+}
