@@ -36,8 +36,7 @@ const changeImported = 1
 // A write's flags. Unknown ones are kept and ignored.
 const (
 	writeUnset  = 1
-	writeFirst  = 2 // its author saw no earlier write to the key
-	writeChunks = 4
+	writeChunks = 2
 	writeBlank  = 0x80 // in a snapshot, the place of a forgotten write
 )
 
@@ -177,6 +176,7 @@ func changeIDs(b []byte) iter.Seq[changeID] {
 // cell is what one write says.
 type cell struct {
 	flags      byte
+	prior      uint64 // which parent, from 1, had the value that its author saw; 0 if none
 	key, value string
 	chunks     []byte
 }
@@ -194,7 +194,7 @@ func (r *reader) cell() (c cell) {
 	if c.flags = r.byte(); c.flags == writeBlank {
 		return c
 	}
-	c.key, c.value = r.text(), r.text()
+	c.prior, c.key, c.value = r.uvarint(), r.text(), r.text()
 	if c.flags&writeChunks != 0 {
 		c.chunks = r.list(hashSize)
 	}
@@ -205,7 +205,7 @@ func (c cell) append(b []byte) []byte {
 	if b = append(b, c.flags); c.flags == writeBlank {
 		return b
 	}
-	b = appendList(appendList(b, c.key, 1), c.value, 1)
+	b = appendList(appendList(binary.AppendUvarint(b, c.prior), c.key, 1), c.value, 1)
 	if c.flags&writeChunks != 0 {
 		b = appendList(b, c.chunks, hashSize)
 	}
@@ -251,7 +251,7 @@ func checkChange(raw []byte) (blank uint64, ok bool) {
 			blank |= 1 << i
 			continue
 		}
-		if !c.valid() || c.key <= last {
+		if !c.valid() || c.key <= last || c.prior > uint64(len(h.parents)/idSize) {
 			return 0, false
 		}
 		last, chunks = c.key, chunks+len(c.chunks)/hashSize

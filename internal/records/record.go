@@ -2,7 +2,6 @@ package records
 
 import (
 	"cmp"
-	"fmt"
 	"iter"
 	"slices"
 	"strconv"
@@ -298,7 +297,7 @@ func (s *State) name(r *record) string {
 	if owner := s.owner(r.path); owner == r || owner == nil {
 		return strings.Clone(r.path)
 	}
-	name := fmt.Sprintf("%s~%016x", r.path, r.id)
+	name := r.path + "~" + hexID(r.id)
 	for s.owner(name) != nil {
 		name += "~"
 	}

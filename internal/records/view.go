@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -70,12 +71,10 @@ func label(key string) string {
 
 // handle is a write's ID for people. The writes of one change differ from the first digit.
 func (w write) handle() string {
-	return fmt.Sprintf("%016x", w.number())
+	return hexID(binary.BigEndian.Uint64(w.of.id[:]) + uint64(w.index)*0x9e3779b97f4a7c15)
 }
 
-func (w write) number() uint64 {
-	return binary.BigEndian.Uint64(w.of.id[:]) + uint64(w.index)*0x9e3779b97f4a7c15
-}
+func hexID(n uint64) string { return hex.EncodeToString(binary.BigEndian.AppendUint64(nil, n)) }
 
 func (w write) show(path string, current bool) Value {
 	v := Value{
@@ -112,7 +111,7 @@ func (h heads) fields() map[string]string {
 // summary is a record without its fields and version.
 func (s *State) summary(r *record, h heads) Record {
 	out := Record{
-		ID: fmt.Sprintf("%016x", r.id), Path: s.name(r),
+		ID: hexID(r.id), Path: s.name(r),
 		Created: r.created, Modified: r.modified, Archived: r.archived, Trashed: r.trashed,
 	}
 	for of := range h.byKey() {
@@ -222,7 +221,7 @@ func (s *State) History(path string) ([]Value, error) {
 	for _, c := range r.history() {
 		for w := range c.writes() {
 			// The path that a record has had from the start is not news.
-			if r.remembers(w) && w.notable() && (w.key != keyPath || w.dead() || w.flags&writeFirst == 0) {
+			if r.remembers(w) && w.notable() && (w.key != keyPath || w.dead() || w.prior != 0) {
 				out = append(out, w.show(path, !w.dead() && h.of(w.key)[0].of == c))
 			}
 		}

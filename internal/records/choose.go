@@ -1,0 +1,154 @@
+package records
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+)
+
+// prefixes resolves abbreviated IDs against candidates offered one at a time.
+type prefixes[T comparable] struct {
+	what    string
+	lengths []int
+	found   map[string][]T // at most two each
+}
+
+func newPrefixes[T comparable](what string, ids []string) *prefixes[T] {
+	p := &prefixes[T]{what: what, found: map[string][]T{}}
+	for _, id := range ids {
+		if p.found[id] = nil; id != "" && !slices.Contains(p.lengths, len(id)) {
+			p.lengths = append(p.lengths, len(id))
+		}
+	}
+	return p
+}
+
+func (p *prefixes[T]) offer(id string, v T) {
+	for _, n := range p.lengths {
+		prefix := id[:min(n, len(id))]
+		if found, ok := p.found[prefix]; ok && len(found) < 2 && !slices.Contains(found, v) {
+			p.found[prefix] = append(found, v)
+		}
+	}
+}
+
+func (p *prefixes[T]) resolve() (out []T, err error) {
+	for _, id := range slices.Sorted(maps.Keys(p.found)) {
+		switch len(p.found[id]) {
+		case 0:
+			return nil, fmt.Errorf("%s %q %w", p.what, id, ErrNotFound)
+		case 2:
+			return nil, fmt.Errorf("%w ID: more than one %s starts with %q", ErrInvalid, p.what, id)
+		}
+		out = append(out, p.found[id][0])
+	}
+	return out, nil
+}
+
+// values returns the writes with these IDs for each record, newest first.
+func (s *State) values(ids []string) (map[uint64][]write, error) {
+	type place struct {
+		of    *change
+		index int
+	}
+	p := newPrefixes[place]("value", ids)
+	for _, r := range s.records {
+		for c := range r.all() {
+			for w := range c.writes() {
+				// A conflict may list the mark that an edit leaves, though it is not notable.
+				if (r.remembers(w) || !w.dead()) && w.notable() || r.tally.conflicts > 0 && w.key == keyState && !w.dead() {
+					p.offer(w.handle(), place{c, w.index})
+				}
+			}
+		}
+	}
+	places, err := p.resolve()
+	slices.SortStableFunc(places, func(a, b place) int { return newestFirst(a.of, b.of) })
+	out, seen := map[uint64][]write{}, map[place]bool{}
+	for _, at := range places {
+		for w := range at.of.writes() {
+			if id := at.of.header().record; w.index == at.index && !seen[at] {
+				out[id], seen[at] = append(out[id], w), true
+			}
+		}
+	}
+	return out, err
+}
+
+// Choose drafts making the values with these IDs, or unique prefixes, current. That
+// resolves a conflict, restores from history or accepts a held write. Of several held
+// writes to one field the newest is taken.
+func (s *State) Choose(now int64, random io.Reader, ids ...string) (Draft, error) {
+	return s.draft(now, random, func(e *editor) error {
+		values, err := s.values(ids)
+		if err != nil {
+			return err
+		}
+		for _, id := range slices.Sorted(maps.Keys(values)) {
+			if err := e.choose(s.records[id], values[id]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (e *editor) choose(r *record, chosen []write) error {
+	if slices.ContainsFunc(chosen, func(w write) bool { return w.key == keyPurge }) {
+		e.purge(r)
+		return nil
+	}
+	var writes []staged
+	h, at := r.heads(nil), map[string]int{}
+	for _, w := range chosen {
+		i, again := at[w.key]
+		switch {
+		case !again:
+			i, at[w.key], writes = len(writes), len(writes), append(writes, h.over(w.cell))
+		case w.of.applied() && !w.same(writes[i].cell):
+			return fmt.Errorf("%w choice: two values for %q of %q", ErrInvalid, label(w.key), e.s.name(r))
+		}
+		if !w.of.applied() {
+			writes[i].replaces = append(writes[i].replaces, w.of.id)
+		}
+	}
+	if i, ok := at[keyPath]; ok {
+		writes[i].value = e.freePath(writes[i].value, r)
+	}
+	if _, ok := at[keyState]; !ok && r.trashed {
+		writes = append(writes, h.over(stateCell(stateRestored)))
+	}
+	e.change(r, writes, nil)
+	return nil
+}
+
+// Discard drafts taking held values off the list. No current value is touched.
+func (s *State) Discard(now int64, random io.Reader, ids ...string) (Draft, error) {
+	return s.draft(now, random, func(e *editor) error {
+		values, err := s.values(ids)
+		if err != nil {
+			return err
+		}
+		for _, id := range slices.Sorted(maps.Keys(values)) {
+			r := s.records[id]
+			h := r.heads(nil)
+			var marks []staged
+			for _, w := range values[id] {
+				if w.of.applied() {
+					return fmt.Errorf("%w ID: value %s is not held", ErrInvalid, w.handle())
+				}
+				// Replacing the write would kill what it replaces, so it is only marked.
+				if key := discardKey(w); !h.has(key) {
+					marks = append(marks, h.over(cell{key: key}))
+				}
+			}
+			if len(marks) == int(r.tally.held) && !slices.ContainsFunc(h, func(w write) bool { return w.key[0] != tagDiscard }) {
+				e.purge(r) // nothing else is left of it
+			} else {
+				e.emit(e.header(id, 1), marks, nil)
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,255 @@
+package records
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+)
+
+// Change edits the fields of one record, and creates it if need be.
+type Change struct {
+	Path  string
+	Set   map[string]string
+	Unset []string
+	// Base, if not empty, is the Version that the owner was looking at. Only the values
+	// of that version are replaced, so a field that has changed since is in conflict.
+	Base string
+}
+
+// pending is all that one Put does to one record.
+type pending struct {
+	r     *record
+	token string
+	base  []changeID
+	cells map[string]cell
+}
+
+// Put drafts the changes. Like all the methods that return a Draft, it takes the time
+// in Unix milliseconds, and has no effect until the draft's bodies are applied.
+func (s *State) Put(now int64, random io.Reader, changes ...Change) (Draft, error) {
+	return s.draft(now, random, func(e *editor) error {
+		var order []*pending
+		byID, created := map[uint64]*pending{}, map[string]*record{}
+		for _, c := range changes {
+			r, base, err := e.target(c, created)
+			if err != nil {
+				return err
+			}
+			p := byID[r.id]
+			if p == nil {
+				p = &pending{r, c.Base, base, map[string]cell{}}
+				byID[r.id], order = p, append(order, p)
+			}
+			if p.token != c.Base {
+				return fmt.Errorf("%w edit: two changes to %q start from different versions", ErrInvalid, c.Path)
+			}
+			if err := p.add(c); err != nil {
+				return fmt.Errorf("%q: %w", c.Path, err)
+			}
+		}
+		for _, p := range order {
+			if writes := p.stage(s); len(writes) > 0 || !p.r.visible {
+				e.change(p.r, writes, p.base)
+			}
+		}
+		return nil
+	})
+}
+
+// target returns the record that a change is for, and the changes of its base.
+func (e *editor) target(c Change, created map[string]*record) (r *record, base []changeID, err error) {
+	if c.Base != "" {
+		token, err := base64.RawURLEncoding.DecodeString(c.Base)
+		if err != nil || len(token) < 8+idSize || (len(token)-8)%idSize != 0 {
+			return nil, nil, fmt.Errorf("%w version for %q", ErrInvalid, c.Path)
+		}
+		id, base := binary.BigEndian.Uint64(token), slices.Collect(changeIDs(token[8:]))
+		if r = e.s.records[id]; r != nil && r.visible {
+			return r, base, nil
+		}
+		// It was purged while the owner was typing. What they typed is still saved.
+		return &record{id: id, path: c.Path}, base, checkName("path", c.Path, MaxPath)
+	}
+	if r = e.s.lookup(c.Path); r.active() {
+		return r, nil, nil
+	}
+	if err := checkName("path", c.Path, MaxPath); err != nil {
+		return nil, nil, err
+	}
+	if created[c.Path] == nil {
+		if len(c.Set) == 0 && len(c.Unset) > 0 {
+			return nil, nil, notFound(c.Path)
+		}
+		created[c.Path] = e.create(c.Path)
+	}
+	return created[c.Path], nil, nil
+}
+
+func checkField(name, value string) error {
+	if len(value) > MaxValue {
+		return fmt.Errorf("%w value for %.60q: it is larger than %d KiB; attach it as a file", ErrInvalid, name, MaxValue>>10)
+	}
+	return checkName("field name", name, MaxName)
+}
+
+func (p *pending) add(c Change) error {
+	for _, name := range c.Unset {
+		if err := checkField(name, ""); err != nil {
+			return err
+		}
+		p.cells[string(tagField)+name] = unsetCell(string(tagField) + name)
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.Set)) {
+		if err := checkField(name, c.Set[name]); err != nil {
+			return err
+		}
+		w := fieldCell(name, c.Set[name])
+		p.cells[w.key] = w
+	}
+	return nil
+}
+
+func (p *pending) stage(s *State) (writes []staged) {
+	h := p.r.heads(nil)
+	for _, c := range p.cells {
+		if p.base == nil {
+			if !c.unset() || h.has(c.key) {
+				writes = append(writes, h.over(c))
+			}
+			continue
+		}
+		// A version lists its changes newest first, so the first with the key had it.
+		w, unchanged := staged{cell: c, replaces: p.base, fresh: true}, false
+		for i, id := range p.base {
+			old := s.changes[id]
+			if old == nil {
+				continue
+			}
+			if seen, ok := old.find(c.key); ok {
+				// Only a value that is the base's sole one is known to be what the owner saw.
+				if unchanged = w.fresh && seen.same(c); w.fresh {
+					w.replaces, w.fresh = append([]changeID{p.base[i]}, p.base...), false
+				}
+			}
+		}
+		if !unchanged || !p.r.visible {
+			writes = append(writes, w)
+		}
+	}
+	return writes
+}
+
+// edit drafts the writes that build returns for the record with this path.
+func (s *State) edit(now int64, random io.Reader, path string, build func(*editor, *record, heads) ([]cell, error)) (Draft, error) {
+	return s.draft(now, random, func(e *editor) error {
+		r := s.lookup(path)
+		if r == nil {
+			return notFound(path)
+		}
+		h := r.heads(nil)
+		cells, err := build(e, r, h)
+		if err != nil {
+			return err
+		}
+		var writes []staged
+		for _, c := range cells {
+			writes = append(writes, h.over(c))
+		}
+		e.change(r, writes, nil)
+		return nil
+	})
+}
+
+// InTrash is the error for a path whose record has been deleted.
+func InTrash(path string) error { return fmt.Errorf("%w: it is in the trash", notFound(path)) }
+
+// Move drafts giving a record another path.
+func (s *State) Move(now int64, random io.Reader, from, to string) (Draft, error) {
+	return s.edit(now, random, from, func(_ *editor, r *record, _ heads) ([]cell, error) {
+		if other := s.lookup(to); other.active() && other != r {
+			return nil, fmt.Errorf("record %q %w", to, ErrExists)
+		}
+		return []cell{{key: keyPath, value: to}}, checkName("path", to, MaxPath)
+	})
+}
+
+// Delete drafts moving a record to the trash.
+func (s *State) Delete(now int64, random io.Reader, path string) (Draft, error) {
+	return s.edit(now, random, path, func(_ *editor, r *record, _ heads) ([]cell, error) {
+		if r.trashed {
+			return nil, InTrash(path)
+		}
+		return []cell{stateCell(stateTrashed)}, nil
+	})
+}
+
+// Undelete drafts bringing a record back, with a number after its path if that is taken.
+func (s *State) Undelete(now int64, random io.Reader, path string) (Draft, error) {
+	return s.edit(now, random, path, func(_ *editor, r *record, _ heads) ([]cell, error) {
+		if !r.trashed {
+			return nil, fmt.Errorf("%w in the trash", notFound(path))
+		}
+		return []cell{stateCell(stateRestored)}, nil
+	})
+}
+
+func archivedCell(archived bool) cell {
+	if archived {
+		return cell{key: keyArchived}
+	}
+	return unsetCell(keyArchived)
+}
+
+// Archive drafts moving a record into the archive or out of it.
+func (s *State) Archive(now int64, random io.Reader, path string, archived bool) (Draft, error) {
+	return s.edit(now, random, path, func(*editor, *record, heads) ([]cell, error) {
+		return []cell{archivedCell(archived)}, nil
+	})
+}
+
+// CanAttach returns the error that Attach would give for the path or the name.
+func (s *State) CanAttach(path, name string) error {
+	switch r := s.lookup(path); {
+	case r == nil:
+		return notFound(path)
+	case r.trashed:
+		return InTrash(path)
+	}
+	return checkName("attachment name", name, MaxName)
+}
+
+// Attach drafts adding a file that Seal returned, in place of any with that name.
+func (s *State) Attach(now int64, random io.Reader, path, name string, f File) (Draft, error) {
+	return s.edit(now, random, path, func(*editor, *record, heads) ([]cell, error) {
+		c := f.cell(name)
+		if !validFile(c) {
+			return nil, fmt.Errorf("%w attachment %q: its chunks do not match its size", ErrInvalid, name)
+		}
+		return []cell{c}, s.CanAttach(path, name)
+	})
+}
+
+// Detach drafts removing an attachment.
+func (s *State) Detach(now int64, random io.Reader, path, name string) (Draft, error) {
+	return s.edit(now, random, path, func(*editor, *record, heads) ([]cell, error) {
+		_, err := s.File(path, name)
+		return []cell{unsetCell(string(tagFile) + name)}, err
+	})
+}
+
+// Purge drafts erasing records, in the trash or not, with their history and held writes.
+func (s *State) Purge(now int64, random io.Reader, paths ...string) (Draft, error) {
+	return s.draft(now, random, func(e *editor) error {
+		for _, path := range paths {
+			r := s.lookup(path)
+			if r == nil {
+				return notFound(path)
+			}
+			e.purge(r)
+		}
+		return nil
+	})
+}

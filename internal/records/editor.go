@@ -1,0 +1,244 @@
+package records
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"keystead.example/keystead/internal/format"
+)
+
+const (
+	// changeRoom is the size at which a change is closed; the rest of a body is for parents.
+	changeRoom = MaxValue + 8<<10
+	// maxParents is how many parents fit in that rest.
+	maxParents = (format.MaxBody - changeRoom - 1<<10) / idSize
+	// pathProbes is how many IDs are derived from one path before one is drawn at random.
+	pathProbes = 16
+)
+
+// staged is a write to be made and the changes that it replaces, the one shown first.
+type staged struct {
+	cell
+	replaces []changeID
+	fresh    bool // there was no value to be seen in any of them
+}
+
+// over stages a write that replaces all the current values of its key.
+func (h heads) over(c cell) staged {
+	w := staged{cell: c}
+	for _, old := range h.of(c.key) {
+		w.replaces = append(w.replaces, old.of.id)
+	}
+	w.fresh = len(w.replaces) == 0
+	return w
+}
+
+func fieldCell(name, value string) cell { return cell{key: string(tagField) + name, value: value} }
+func unsetCell(key string) cell         { return cell{flags: writeUnset, key: key} }
+func stateCell(state byte) cell         { return cell{key: keyState, value: string(state)} }
+func createdCell(t int64) cell          { return cell{key: keyCreated, value: numberValue(uint64(t))} }
+
+// editor builds one Draft. It reads the state and leaves it as it is.
+type editor struct {
+	packer
+	s       *State
+	now     int64
+	err     error
+	scratch []byte
+	chunks  int
+	ids     map[uint64]bool // of the records that it creates
+	paths   map[string]int  // that it gives out, with the last number tried after each
+}
+
+func (s *State) editor(now int64) *editor {
+	return &editor{s: s, now: clampTime(now), ids: map[uint64]bool{}, paths: map[string]int{}}
+}
+
+// draft runs build and returns what it wrote.
+func (s *State) draft(now int64, random io.Reader, build func(*editor) error) (Draft, error) {
+	var salt [saltSize]byte
+	if _, err := io.ReadFull(random, salt[:]); err != nil {
+		return Draft{}, err
+	}
+	e := s.editor(now)
+	e.begin(bodyOriginal, salt[:])
+	if err := build(e); err != nil {
+		return Draft{}, err
+	}
+	if e.chunks > 0 && e.chunks+int(s.total.chunks) > MaxChunks {
+		return Draft{}, fmt.Errorf("%w attachment: a vault holds at most %d chunks of up to %d KiB", ErrInvalid, MaxChunks, format.ChunkSize>>10)
+	}
+	if e.err != nil {
+		return Draft{}, e.err
+	}
+	return e.Draft, nil
+}
+
+func (e *editor) salt() []byte { return e.start[2:] }
+
+// header begins a change that comes step ticks after all that the state holds.
+func (e *editor) header(record uint64, step int) header {
+	return header{record: record, clock: min(e.s.clock+uint64(step), maxClock), time: e.now}
+}
+
+// emit encodes writes to distinct keys as one change, or as several if they need more
+// room. It tells made, if not nil, which change has each key.
+func (e *editor) emit(h header, writes []staged, made map[string]changeID) {
+	slices.SortFunc(writes, func(a, b staged) int { return strings.Compare(a.key, b.key) })
+	for len(writes) > 0 {
+		var (
+			cells   []byte
+			parents = map[changeID]uint64{}
+		)
+		h.parents, h.count = nil, 0
+		for _, w := range writes[:min(len(writes), maxWrites)] {
+			if h.count > 0 && len(cells)+len(w.key)+len(w.value)+len(w.chunks)+32 > changeRoom ||
+				h.count > 0 && len(w.chunks) > 0 && len(cells)+len(w.chunks) > format.MaxChunksPerEdit*hashSize {
+				break
+			}
+			for _, id := range w.replaces {
+				if parents[id] == 0 {
+					parents[id], h.parents = uint64(len(parents)+1), append(h.parents, id[:]...)
+				}
+			}
+			if w.prior = 0; !w.fresh {
+				w.prior = parents[w.replaces[0]]
+			}
+			cells, h.count, e.chunks = w.append(cells), h.count+1, e.chunks+len(w.chunks)/hashSize
+		}
+		if len(parents) > maxParents {
+			e.err = fmt.Errorf("%w edit: it would replace more than %d values of one record; purge the record instead", ErrInvalid, maxParents)
+			return
+		}
+		raw := append(h.append(nil), cells...)
+		if _, ok := checkChange(raw); !ok {
+			panic("records: drafted a change that no device would accept")
+		}
+		e.add(raw)
+		if made != nil {
+			id := hashChange(&e.scratch, e.salt(), raw)
+			for _, w := range writes[:h.count] {
+				made[w.key] = id
+			}
+		}
+		writes = writes[h.count:]
+	}
+}
+
+// change writes to a record, which need not exist yet. Unless the writes set its state
+// it also marks the record as edited, which is what beats a concurrent delete, and it
+// gives the record the path and the date that it may lack.
+func (e *editor) change(r *record, writes []staged, base []changeID) {
+	h := r.heads(nil)
+	index := func(key string) int { return slices.IndexFunc(writes, func(w staged) bool { return w.key == key }) }
+	if index(keyState) < 0 && (!r.trashed || base != nil) {
+		w := h.over(stateCell(stateEdited))
+		if base != nil {
+			w.replaces, w.fresh = base, true
+		}
+		writes = append(writes, w)
+	}
+	i := index(keyState)
+	active := i >= 0 && !writes[i].removes()
+	if index(keyPath) < 0 && (!h.has(keyPath) || active && r.trashed) {
+		// A record that comes back does not take the path of one made since.
+		path := r.path
+		if active {
+			path = e.freePath(path, r)
+		}
+		if path != r.path || !h.has(keyPath) {
+			writes = append(writes, r.adopt(h.over(cell{key: keyPath, value: path})))
+		}
+	}
+	if !h.has(keyCreated) {
+		writes = append(writes, r.adopt(h.over(createdCell(e.now))))
+	}
+	if active && index(keyPath) < 0 {
+		writes[i].value = writes[i].value[:1] + r.path
+	}
+	e.emit(e.header(r.id, 1), writes, nil)
+}
+
+// adopt lets a write that names or dates a record settle the held write that did so.
+func (r *record) adopt(w staged) staged {
+	for _, c := range r.live {
+		if old, ok := c.find(w.key); ok && !c.applied() && !old.dead() && (w.key == keyCreated || old.value == r.path) {
+			if w.replaces = append(w.replaces, c.id); w.key == keyCreated {
+				w.value = old.value
+			}
+		}
+	}
+	return w
+}
+
+func (e *editor) taken(path string, self *record) bool {
+	owner := e.s.owner(path)
+	return e.paths[path] > 0 || owner.active() && owner != self
+}
+
+// freePath reserves path for r, or "path (2)" or the like if another record has it.
+func (e *editor) freePath(path string, r *record) string {
+	free := path
+	for e.taken(free, r) {
+		e.paths[path] = max(e.paths[path], 1) + 1
+		free = numbered(path, e.paths[path], MaxPath)
+	}
+	e.paths[free] = 1
+	return free
+}
+
+func numbered(name string, n, limit int) string {
+	suffix := fmt.Sprintf(" (%d)", n)
+	return truncate(name, limit-len(suffix)) + suffix
+}
+
+func truncate(s string, limit int) string {
+	if len(s) <= limit {
+		return s
+	}
+	for !utf8.RuneStart(s[limit]) {
+		limit--
+	}
+	return s[:limit]
+}
+
+func probe(label string, data []byte, n int) uint64 {
+	return derive(label, append(binary.AppendUvarint(nil, uint64(n)), data...))
+}
+
+// create returns a record for a new path. Its ID follows from the path, so that two
+// devices that create one path write to one record and see each other's values.
+func (e *editor) create(path string) *record {
+	for n, seed := 0, []byte(path); ; n++ {
+		if n == pathProbes {
+			seed = append(bytes.Clone(e.salt()), path...)
+		}
+		if id := probe("keystead record 1", seed, n); e.s.records[id] == nil && !e.ids[id] {
+			e.ids[id] = true
+			return &record{id: id, path: path}
+		}
+	}
+}
+
+// purge kills all of a record's writes and erases its history.
+func (e *editor) purge(r *record) {
+	// A delete holds no value. Leaving it out spares the history of a concurrent edit.
+	var through uint64
+	for c := range r.all() {
+		if w, ok := c.find(keyState); !ok || !w.removes() || c.header().count > 1 {
+			through = max(through, c.header().clock)
+		}
+	}
+	for live := range slices.Chunk(slices.SortedFunc(slices.Values(r.live), newestFirst), maxParents) {
+		w := staged{cell: cell{key: keyPurge, value: numberValue(through)}, fresh: true}
+		for _, c := range live {
+			w.replaces = append(w.replaces, c.id)
+		}
+		e.emit(e.header(r.id, 1), []staged{w}, nil)
+	}
+}

@@ -1,0 +1,305 @@
+package records
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Entry is a whole record, for moving in and out. A time of 0 is unknown.
+type Entry struct {
+	Path              string
+	Fields            map[string]string
+	Files             []NamedFile
+	Created, Modified int64
+	Archived, Trashed bool
+	History           []Past // oldest first
+}
+
+// NamedFile is an attachment of an Entry.
+type NamedFile struct {
+	Name string
+	File
+}
+
+// Past is all the fields of a record at an earlier time.
+type Past struct {
+	Time   int64
+	Fields map[string]string
+}
+
+// Outcome is what an import does with one entry.
+type Outcome int
+
+// The outcomes.
+const (
+	Added     Outcome = iota
+	Renamed           // added under another path, because its own was taken
+	Duplicate         // skipped, because the vault has it
+)
+
+// cleanName turns what another program allowed into a valid name.
+func cleanName(name string, limit int) string {
+	if validName(name, limit) {
+		return name
+	}
+	return cmp.Or(truncate(strings.Map(func(r rune) rune {
+		if unprintable(r) {
+			return ' '
+		}
+		return r
+	}, name), limit), "untitled")
+}
+
+// uniqueName returns a valid name that taken does not report.
+func uniqueName(name string, taken func(string) bool) string {
+	name = cleanName(name, MaxName)
+	free := name
+	for n := 2; taken(free); n++ {
+		free = numbered(name, n, MaxName)
+	}
+	return free
+}
+
+func cleanFields(fields map[string]string) (map[string]string, error) {
+	out := make(map[string]string, len(fields))
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		clean := uniqueName(name, func(s string) bool {
+			_, used := out[s]
+			_, reserved := fields[s]
+			return used || reserved && s != name
+		})
+		if err := checkField(clean, fields[name]); err != nil {
+			return nil, err
+		}
+		out[clean] = fields[name]
+	}
+	return out, nil
+}
+
+// clean returns a copy of the entry with valid names. Values are never altered.
+func (in Entry) clean() (out Entry, err error) {
+	out = in
+	out.Path, out.Files, out.History = cleanName(in.Path, MaxPath), slices.Clone(in.Files), slices.Clone(in.History)
+	if out.Fields, err = cleanFields(in.Fields); err != nil {
+		return out, err
+	}
+	for i, past := range in.History {
+		if out.History[i].Fields, err = cleanFields(past.Fields); err != nil {
+			return out, err
+		}
+	}
+	used := map[string]bool{}
+	for i, f := range in.Files {
+		if f.Size > MaxFile {
+			return out, fmt.Errorf("%w attachment %q: it is larger than %d MiB", ErrInvalid, f.Name, MaxFile>>20)
+		}
+		out.Files[i].Name = uniqueName(f.Name, func(s string) bool { return used[s] })
+		used[out.Files[i].Name] = true
+	}
+	slices.SortFunc(out.Files, func(a, b NamedFile) int { return strings.Compare(a.Name, b.Name) })
+	return out, nil
+}
+
+// fingerprint hashes an entry without its dates, which some programs make up on export.
+func (in Entry) fingerprint() []byte {
+	b := append(appendList(nil, in.Path, 1), boolByte(in.Archived), boolByte(in.Trashed))
+	b = binary.AppendUvarint(b, uint64(len(in.Files)))
+	for _, f := range in.Files {
+		b = append(appendList(b, f.Name, 1), f.Digest[:]...)
+	}
+	for _, past := range append([]Past{{Fields: in.Fields}}, in.History...) {
+		b = binary.AppendUvarint(b, uint64(len(past.Fields)))
+		for _, name := range slices.Sorted(maps.Keys(past.Fields)) {
+			b = appendList(appendList(b, name, 1), past.Fields[name], 1)
+		}
+	}
+	sum := sha256.Sum256(b)
+	return sum[:]
+}
+
+// covers reports whether the record makes it needless to import an entry that it equals.
+func (r *record) covers(in Entry) bool { return r != nil && r.visible && (!r.trashed || in.Trashed) }
+
+// place gives a clean entry its record ID and path. The ID follows from the contents, so
+// an entry is known again after it was renamed or edited, or imported on another device.
+func (e *editor) place(in *Entry) (uint64, Outcome) {
+	if r := e.s.lookup(in.Path); r.covers(*in) {
+		h := r.heads(nil)
+		if maps.Equal(h.fields(), in.Fields) && slices.EqualFunc(h.files(), in.Files, func(a, b NamedFile) bool { return a.Name == b.Name && a.Digest == b.Digest }) {
+			return 0, Duplicate
+		}
+	}
+	for n, seed := 0, in.fingerprint(); ; n++ {
+		id := probe("keystead import 1", seed, n)
+		r := e.s.records[id]
+		if e.ids[id] || r.covers(*in) {
+			return 0, Duplicate
+		}
+		if r != nil {
+			continue
+		}
+		e.ids[id] = true
+		if path := in.Path; !in.Trashed {
+			if in.Path = e.freePath(path, nil); in.Path != path {
+				return id, Renamed
+			}
+		}
+		return id, Added
+	}
+}
+
+func (e *editor) plan(entries []Entry, add func(id uint64, in Entry) error) ([]Outcome, error) {
+	outcomes := make([]Outcome, len(entries))
+	for i, entry := range entries {
+		in, err := entry.clean()
+		if err == nil {
+			var id uint64
+			if id, outcomes[i] = e.place(&in); outcomes[i] != Duplicate {
+				err = add(id, in)
+			}
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%q: %w", in.Path, err)
+		}
+	}
+	return outcomes, nil
+}
+
+// PlanImport says what Import would do. Files need only their digest and size.
+func (s *State) PlanImport(entries []Entry) ([]Outcome, error) {
+	return s.editor(0).plan(entries, func(uint64, Entry) error { return nil })
+}
+
+// Import drafts adding the entries that the vault lacks. It never changes a record.
+func (s *State) Import(now int64, random io.Reader, entries []Entry) (d Draft, outcomes []Outcome, err error) {
+	d, err = s.draft(now, random, func(e *editor) error {
+		outcomes, err = e.plan(entries, e.importEntry)
+		return err
+	})
+	return d, outcomes, err
+}
+
+// importEntry writes each past version in turn, and then the present one.
+func (e *editor) importEntry(id uint64, in Entry) error {
+	modified := clampTime(cmp.Or(in.Modified, in.Created, e.now))
+	created := clampTime(cmp.Or(in.Created, modified))
+	var (
+		made   map[string]changeID
+		before map[string]string
+	)
+	if len(in.History) > 0 {
+		made = map[string]changeID{}
+	}
+	for i, past := range append(in.History, Past{modified, in.Fields}) {
+		cells := []cell{stateCell(stateEdited)}
+		if i == 0 {
+			cells = append(cells, cell{key: keyPath, value: in.Path}, createdCell(created))
+		}
+		if i == len(in.History) {
+			if in.Trashed {
+				cells[0] = stateCell(stateTrashed)
+			}
+			if in.Archived {
+				cells = append(cells, archivedCell(true))
+			}
+			for _, f := range in.Files {
+				if cells = append(cells, f.cell(f.Name)); !validFile(cells[len(cells)-1]) {
+					return fmt.Errorf("attachment %q was not stored, because the vault changed meanwhile; import again", f.Name)
+				}
+			}
+		}
+		writes := make([]staged, 0, len(cells)+len(past.Fields))
+		for _, c := range append(cells, difference(before, past.Fields)...) {
+			w := staged{cell: c, fresh: true}
+			if old, ok := made[c.key]; ok {
+				w.replaces, w.fresh = []changeID{old}, false
+			}
+			writes = append(writes, w)
+		}
+		h := e.header(id, 1+i)
+		h.flags, h.time = changeImported, clampTime(cmp.Or(past.Time, created))
+		e.emit(h, writes, made)
+		before = past.Fields
+	}
+	return nil
+}
+
+func difference(before, after map[string]string) (cells []cell) {
+	for name, value := range after {
+		if old, ok := before[name]; !ok || old != value {
+			cells = append(cells, fieldCell(name, value))
+		}
+	}
+	for name := range before {
+		if _, ok := after[name]; !ok {
+			cells = append(cells, unsetCell(string(tagField)+name))
+		}
+	}
+	return cells
+}
+
+func (h heads) files() (files []NamedFile) {
+	for of := range h.byKey() {
+		if w := of[0]; w.key[0] == tagFile && !w.unset() {
+			f := NamedFile{strings.Clone(w.key[1:]), fileOf(w.cell)}
+			f.Chunks = w.appendChunks(nil)
+			files = append(files, f)
+		}
+	}
+	return files
+}
+
+// Export returns every record, the trash too, in order of path. The values that are
+// not shown in a conflict are in the history. Held values are left out.
+func (s *State) Export() []Entry {
+	out := make([]Entry, 0, len(s.records))
+	for _, r := range s.records {
+		if !r.visible {
+			continue
+		}
+		h := r.heads(nil)
+		entry := Entry{s.name(r), h.fields(), h.files(), r.created, r.modified, r.archived, r.trashed, r.versions()}
+		if n := len(entry.History); n > 0 && maps.Equal(entry.History[n-1].Fields, entry.Fields) {
+			entry.History = entry.History[:n-1]
+		}
+		out = append(out, entry)
+	}
+	slices.SortFunc(out, func(a, b Entry) int { return strings.Compare(a.Path, b.Path) })
+	return out
+}
+
+// versions replays what the record remembers, oldest first.
+func (r *record) versions() (out []Past) {
+	var (
+		fields = map[string]string{}
+		last   *change
+	)
+	for _, c := range slices.Backward(r.history()) {
+		h, news := c.header(), false
+		for w := range c.writes() {
+			if !r.remembers(w) {
+				continue
+			}
+			news = news || w.key[0] == tagField || h.flags&changeImported != 0
+			if w.key[0] == tagField && w.unset() {
+				delete(fields, w.key[1:])
+			} else if w.key[0] == tagField {
+				fields[strings.Clone(w.key[1:])] = strings.Clone(w.value)
+			}
+		}
+		if !news {
+			continue
+		}
+		if last != nil && last.src.edit == c.src.edit && last.header().clock == h.clock {
+			out = out[:len(out)-1] // one version, split over several changes
+		}
+		out, last = append(out, Past{h.time, maps.Clone(fields)}), c
+	}
+	return out
+}
