@@ -1,8 +1,21 @@
 // Package importer reads the exports of other password managers, and our own.
+//
+// Each reader takes the values that it understands out of an item, and whatever is
+// left becomes custom fields. So a column or key that a product adds tomorrow is
+// kept, and what is left behind on purpose has to be named in the code.
 package importer
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"keystead.example/keystead"
 )
@@ -30,10 +43,102 @@ type Result struct {
 	Warnings []string
 }
 
-// MaxFile bounds a file, and separately all that it unpacks to.
-const MaxFile = 1 << 30
-
 // Read tells the format of data from its content and reads all of it.
 func Read(data []byte, o Options) (Result, error) {
-	return Result{}, ErrUnknownFormat
+	r := &reader{options: o, room: MaxFile, left: map[string]int{}}
+	if err := r.file(data); err != nil {
+		return Result{}, err
+	}
+	if extra := r.warned - maxWarnings; extra > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("and %d more warnings", extra))
+	}
+	var left []string
+	for _, what := range slices.Sorted(maps.Keys(r.left)) {
+		left = append(left, fmt.Sprintf("%s (%d)", what, r.left[what]))
+	}
+	if left != nil {
+		r.Warnings = append(r.Warnings, "left behind: "+strings.Join(left, ", "))
+	}
+	return r.Result, nil
+}
+
+// reader gathers the result of one Read.
+type reader struct {
+	Result
+	options Options
+	room    int            // bytes that the entries may still take
+	left    map[string]int // what has no place in a vault, counted by kind
+	warned  int
+}
+
+func (r *reader) file(data []byte) error {
+	switch {
+	case len(data) > MaxFile:
+		return errTooBig
+	case bytes.HasPrefix(data, []byte(keepassMagic)):
+		return r.kdbx(data)
+	case bytes.HasPrefix(data, []byte("PK\x03\x04")):
+		return r.zip(data)
+	case bytes.HasPrefix(data, []byte("-----BEGIN PGP")):
+		return errPGP
+	}
+	text, err := decodeText(data)
+	if err != nil {
+		return err
+	}
+	switch start := bytes.TrimSpace(text); {
+	case len(start) == 0:
+		return errors.New("the file is empty")
+	case start[0] == '{':
+		return r.json(text, nil)
+	case start[0] == '<':
+		return r.keepassXML(text)
+	default:
+		return r.csv(text, "")
+	}
+}
+
+// decodeText returns data as UTF-8. It guesses no encoding, since a wrong guess
+// would change a password unseen.
+func decodeText(data []byte) ([]byte, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return nil, fmt.Errorf("reading the text: %w", err)
+	}
+	n := 0
+	for line := range bytes.Lines(text) {
+		n++
+		if !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
+			return nil, fmt.Errorf(`%w: line %d is not UTF-8 text; if a spreadsheet saved it, save it again as "CSV UTF-8"`, ErrUnknownFormat, n)
+		}
+	}
+	return text, nil
+}
+
+func (r *reader) password() ([]byte, error) {
+	if r.options.Password == nil {
+		return nil, errors.New("the file is encrypted, and no password was given")
+	}
+	return r.options.Password()
+}
+
+func (r *reader) warn(format string, args ...any) {
+	if r.warned++; r.warned <= maxWarnings {
+		r.Warnings = append(r.Warnings, fmt.Sprintf(format, args...))
+	}
+}
+
+// leave counts something that was there and has no place in a vault.
+func (r *reader) leave(what string, present bool) {
+	if present {
+		r.left[what]++
+	}
+}
+
+// spend accounts for n bytes of result.
+func (r *reader) spend(n int) error {
+	if r.room -= n; r.room < 0 {
+		return errTooBig
+	}
+	return nil
 }

@@ -1,0 +1,236 @@
+package exporter
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	kp "github.com/tobischo/gokeepasslib/v3"
+	"github.com/tobischo/gokeepasslib/v3/wrappers"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/totp"
+)
+
+// How a record is spelled in KDBX, which the importer undoes.
+const (
+	// KDBXExtraURL starts the names under which KeePassXC keeps further URLs.
+	KDBXExtraURL = "KP2A_URL"
+	// KDBXEscape is put before a field's name where KeePass gives it another meaning.
+	KDBXEscape = "keystead:"
+	// KDBXArchived is the custom data key that marks an archived record.
+	KDBXArchived = KDBXEscape + "archived"
+)
+
+// KDBXFields maps KeePass's standard fields to ours.
+var KDBXFields = map[string]string{"UserName": "username", "Password": "password", "URL": "url", "Notes": "notes"}
+
+// Argon2id as RFC 9106 advises where memory is short, so that a phone can open the file.
+const (
+	kdfMemory = 64 << 20
+	kdfPasses = 3
+	kdfLanes  = 4
+)
+
+const binIcon = 43
+
+// KDBX writes entries as a KeePass database, version 4, encrypted under password.
+func KDBX(w io.Writer, entries []keystead.Entry, password []byte) error {
+	if len(password) == 0 {
+		return errors.New("a KeePass database needs a password")
+	}
+	if err := checkText(entries); err != nil {
+		return err
+	}
+	db := database(entries)
+	db.Credentials = kp.NewPasswordCredentials(string(password))
+	kdf := db.Header.FileHeaders.KdfParameters
+	kdf.UUID, kdf.Memory, kdf.Iterations, kdf.Parallelism = kp.KdfArgon2id, kdfMemory, kdfPasses, kdfLanes
+	if err := db.LockProtectedEntries(); err != nil {
+		return err
+	}
+	var out bytes.Buffer // the library ignores some of a writer's errors
+	if err := kp.NewEncoder(&out).Encode(db); err != nil {
+		return err
+	}
+	_, err := out.WriteTo(w)
+	return err
+}
+
+// KDBXLosses says what KDBX would not carry exactly, in lines that are safe to print.
+func KDBXLosses(entries []keystead.Entry) []string {
+	var losses []string
+	archived, fine := 0, false
+	for _, e := range entries {
+		if e.Archived {
+			archived++
+		}
+		fine = fine || e.Created.Nanosecond() != 0 || e.Modified.Nanosecond() != 0
+		names := slices.AppendSeq([]string{e.Path}, maps.Keys(e.Fields))
+		for _, past := range e.History {
+			names = slices.AppendSeq(names, maps.Keys(past.Fields))
+			fine = fine || past.Time.Nanosecond() != 0
+		}
+		for _, f := range e.Files {
+			names = append(names, f.Name)
+		}
+		if slices.ContainsFunc(names, notXML) {
+			losses = append(losses, fmt.Sprintf("%q: a name holds a character that KDBX cannot store, which is replaced", e.Path))
+		}
+	}
+	if archived > 0 {
+		losses = append(losses, fmt.Sprintf("KeePass has no archive, so it shows archived records (%d) among the others", archived))
+	}
+	if fine {
+		losses = append(losses, "times are cut to whole seconds")
+	}
+	return losses
+}
+
+func notXML(s string) bool {
+	return strings.ContainsFunc(s, func(r rune) bool {
+		return r < ' ' && r != '\t' && r != '\n' || r >= 0x7f && r <= 0x9f || r == 0xfffe || r == 0xffff
+	})
+}
+
+// folder is a group being filled.
+type folder struct {
+	entries []kp.Entry
+	folders map[string]*folder
+}
+
+func (f *folder) at(path []string) *folder {
+	for _, name := range path {
+		if f.folders == nil {
+			f.folders = map[string]*folder{}
+		}
+		if f.folders[name] == nil {
+			f.folders[name] = &folder{}
+		}
+		f = f.folders[name]
+	}
+	return f
+}
+
+func (f *folder) group(name string) kp.Group {
+	g := kp.NewGroup()
+	g.Name, g.Entries, g.IsExpanded = name, f.entries, wrappers.NewBoolWrapper(true)
+	for _, name := range slices.Sorted(maps.Keys(f.folders)) {
+		g.Groups = append(g.Groups, f.folders[name].group(name))
+	}
+	return g
+}
+
+func database(entries []keystead.Entry) *kp.Database {
+	db := kp.NewDatabase(kp.WithDatabaseKDBXVersion40())
+	inner := db.Content.InnerHeader
+	var live, trash folder
+	for _, e := range entries {
+		path := strings.Split(e.Path, "/")
+		path, title := path[:len(path)-1], path[len(path)-1]
+		entry := version(kp.NewUUID(), title, e.Fields, e.Created, e.Modified)
+		var history kp.History
+		for _, past := range e.History {
+			history.Entries = append(history.Entries, version(entry.UUID, title, past.Fields, e.Created, past.Time))
+		}
+		entry.Histories = []kp.History{history}
+		for _, f := range e.Files {
+			entry.Binaries = append(entry.Binaries, kp.NewBinaryReference(f.Name, len(inner.Binaries)))
+			inner.Binaries = append(inner.Binaries, kp.Binary{ID: len(inner.Binaries), Content: f.Data})
+		}
+		if e.Archived {
+			entry.CustomData = []kp.CustomData{{Key: KDBXArchived, Value: "true"}}
+		}
+		top := &live
+		if e.Trashed {
+			top = &trash
+		}
+		f := top.at(path)
+		f.entries = append(f.entries, entry)
+	}
+	root, bin := live.group("Root"), trash.group("Recycle Bin")
+	bin.IconID = binIcon
+	bin.EnableSearching, bin.EnableAutoType = wrappers.NewNullableBoolWrapper(false), wrappers.NewNullableBoolWrapper(false)
+	root.Groups = append(root.Groups, bin)
+	db.Content.Root.Groups = []kp.Group{root}
+
+	meta := db.Content.Meta
+	meta.Generator, meta.DatabaseName = "Keystead", "Keystead"
+	meta.RecycleBinEnabled, meta.RecycleBinUUID = wrappers.NewBoolWrapper(true), bin.UUID
+	meta.MemoryProtection.ProtectPassword = wrappers.NewBoolWrapper(true)
+	meta.HistoryMaxItems, meta.HistoryMaxSize = -1, -1 // or KeePass trims history at the first edit
+	return db
+}
+
+// version spells one version of a record.
+func version(id kp.UUID, title string, fields map[string]string, created, modified time.Time) kp.Entry {
+	e := kp.NewEntry()
+	e.UUID, e.AutoType.Enabled = id, wrappers.NewBoolWrapper(true)
+	e.Times.CreationTime = &wrappers.TimeWrapper{Time: created}
+	e.Times.LastModificationTime = &wrappers.TimeWrapper{Time: modified}
+	rest := maps.Clone(fields)
+	// A protected value is stored as Base64, which also carries what XML cannot.
+	put := func(key, value string, secret bool) {
+		e.Values = append(e.Values, kp.ValueData{Key: key, Value: kp.V{Content: value, Protected: wrappers.NewBoolWrapper(secret || notXML(value))}})
+	}
+	// An empty field stays in rest, since KeePass does not tell it from none.
+	take := func(name string) string {
+		value := rest[name]
+		if value != "" {
+			delete(rest, name)
+		}
+		return value
+	}
+
+	put("Title", title, false)
+	for _, key := range slices.Sorted(maps.Keys(KDBXFields)) {
+		put(key, take(KDBXFields[key]), key == "Password")
+	}
+	for n := 2; fields["url"] != "" && rest["url"+strconv.Itoa(n)] != ""; n++ {
+		put(KDBXExtraURL+"_"+strconv.Itoa(n-1), take("url"+strconv.Itoa(n)), false)
+	}
+	if otp := KDBXOneTimeCode(rest["totp"]); otp != "" {
+		put("otp", otp, true)
+		if otp == rest["totp"] {
+			delete(rest, "totp")
+		}
+	}
+	if !notXML(rest["tags"]) {
+		e.Tags = take("tags")
+	}
+	if t, err := time.Parse(time.RFC3339, rest["expires"]); err == nil && t.Year() > 1 && t.UTC().Format(time.RFC3339) == rest["expires"] {
+		e.Times.Expires, e.Times.ExpiryTime = wrappers.NewBoolWrapper(true), &wrappers.TimeWrapper{Time: t}
+		delete(rest, "expires")
+	}
+	for _, name := range slices.Sorted(maps.Keys(rest)) {
+		put(escape(name), rest[name], true)
+	}
+	return e
+}
+
+func escape(name string) string {
+	if KDBXFields[name] != "" || name == "Title" || name == "otp" || name == "totp" ||
+		strings.HasPrefix(name, KDBXExtraURL) || strings.HasPrefix(name, KDBXEscape) {
+		return KDBXEscape + name
+	}
+	return name
+}
+
+// KDBXOneTimeCode returns what KeePassXC needs in "otp" to give the codes of a totp
+// field, or nothing if the field gives none.
+func KDBXOneTimeCode(field string) string {
+	key, err := totp.Parse(field)
+	if err != nil {
+		return ""
+	}
+	if strings.HasPrefix(field, "otpauth://totp/") {
+		return field
+	}
+	return key.URI("Keystead")
+}

@@ -1,0 +1,164 @@
+package importer
+
+import (
+	"cmp"
+	"path"
+	"strings"
+)
+
+var bitwardenCategories = map[string]string{"1": "", "2": "", "3": "card", "4": "identity", "5": "ssh key"}
+
+// bitwardenExport is what the items of one export refer to.
+type bitwardenExport struct {
+	folders map[string]string // folders and collections, by ID
+	titles  map[string]int    // how many items have each
+	files   *archive
+}
+
+func (r *reader) bitwarden(doc object, files *archive) error {
+	items, err := doc.list("items")
+	if err != nil {
+		return err
+	}
+	export := bitwardenExport{folders: map[string]string{}, titles: map[string]int{}, files: files}
+	for _, folder := range append(doc.children("folders"), doc.children("collections")...) {
+		export.folders[folder.text("id")] = folder.text("name")
+	}
+	delete(export.folders, "")
+	for _, o := range items {
+		title, _ := scalar(o["name"])
+		export.titles[title]++
+	}
+	for _, o := range items {
+		if err := r.finish(r.bitwardenItem(o, export)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reader) bitwardenItem(o object, export bitwardenExport) *item {
+	it := newItem()
+	it.title, it.favorite = o.text("name"), o.flag("favorite")
+	kind := o.text("type")
+	category, known := bitwardenCategories[kind]
+	if it.category = category; !known {
+		it.category = kind
+	}
+	it.Created = it.time("created", o.text("creationDate"))
+	it.Modified = it.time("modified", o.text("revisionDate"))
+	it.Trashed, it.Archived = o.drop("deletedDate"), o.drop("archivedDate")
+
+	login := o.child("login")
+	it.add("username", login.text("username"))
+	it.add("password", login.text("password"))
+	it.add("totp", login.text("totp"))
+	for _, uri := range login.children("uris") {
+		it.add("url", uri.text("uri"))
+		r.leave("autofill settings", uri.drop("match"))
+		uri.drop("uriChecksum")
+	}
+	it.add("notes", o.text("notes"))
+	it.passkeys(login, "fido2Credentials")
+	it.add("honorific", o.child("identity").text("title"))
+	for _, key := range []string{"card", "identity", "sshKey"} {
+		it.lift(o, key)
+	}
+	for _, field := range o.children("fields") {
+		it.custom(field.text("name"), field.text("value"))
+		r.leave("autofill settings", field.drop("linkedId"))
+		field.drop("type")
+	}
+	for _, old := range o.children("passwordHistory") {
+		it.oldPasswords = append(it.oldPasswords, oldPassword{it.time("last used", old.text("lastUsedDate")), old.text("password")})
+	}
+
+	var folders []string
+	for _, id := range append([]string{o.text("folderId")}, o.texts("collectionIds")...) {
+		if name := export.folders[id]; name != "" {
+			folders = append(folders, name)
+		}
+	}
+	if folders != nil {
+		it.folder = splitFolder(folders[0], "/")
+		it.add("collections", strings.Join(folders[1:], ", "))
+	}
+
+	found := export.files.under("attachments/" + o.text("id") + "/")
+	if len(found) == 0 && export.titles[it.title] == 1 {
+		found = export.files.under("attachments/" + it.title + "/")
+	}
+	for _, m := range found {
+		if !m.claimed {
+			m.claimed = true
+			it.attach(path.Base(m.name), m.data)
+		}
+	}
+	if len(o.children("attachments")) > len(found) {
+		it.doubt("it has attachments that the export lacks; Bitwarden's ZIP export holds them")
+	}
+
+	r.leave("autofill settings", login.drop("autofillOnPageLoad"))
+	r.leave("password re-prompts", o.drop("reprompt"))
+	login.drop("passwordRevisionDate") // the time of the newest old password
+	o.child("secureNote").drop("type")
+	o.drop("attachments", "organizationId", "key", "object")
+	it.rest("", o)
+	return it
+}
+
+func (r *reader) bitwardenRow(it *item, row *row) {
+	it.folder = splitFolder(row.take("folder"), "/")
+	if it.folder == nil {
+		first, others, _ := strings.Cut(row.take("collections"), ",")
+		it.folder = splitFolder(first, "/")
+		it.add("collections", others)
+	}
+	it.add("username", row.take("login_username"))
+	it.add("password", row.take("login_password"))
+	it.add("totp", row.take("login_totp"))
+	for _, address := range splitURLs(row.take("login_uri")) {
+		it.add("url", address)
+	}
+	row.login(it)
+	if kind := row.take("type"); kind != "login" && kind != "note" {
+		it.category = kind
+	}
+	it.Archived = row.take("archiveddate") != ""
+	r.leave("password re-prompts", isTrue(row.take("reprompt")))
+
+	// The fields are lines of "name: value", with nothing escaped.
+	text := row.take("fields")
+	fields := splitFields(text, ": ")
+	doubtful := false
+	for _, f := range fields {
+		doubtful = doubtful || f.name == "" || strings.Contains(f.value, ": ") || strings.Contains(f.value, "\n")
+		it.custom(f.name, f.value)
+	}
+	if doubtful {
+		it.doubt("its custom fields can be split in more than one way, so their text is also kept whole in %q", it.custom("fields", text))
+	}
+}
+
+// splitURLs splits addresses that were joined by commas, which an address may also hold.
+func splitURLs(joined string) []string {
+	var out []string
+	start, end, inPath := 0, -1, false
+	for piece := range strings.SplitSeq(joined, ",") {
+		scheme, rest, hasScheme := strings.Cut(strings.TrimPrefix(piece, " "), "://")
+		hasScheme = hasScheme && !strings.ContainsAny(scheme, "/?=&")
+		if end >= 0 && (hasScheme || !inPath) {
+			out = append(out, joined[start:end])
+			start, inPath = end+1, false
+			if strings.HasPrefix(piece, " ") {
+				start++
+			}
+		}
+		end += 1 + len(piece)
+		// A bare "/" ends the usual address; after more than that, a comma is its own.
+		if tail := strings.TrimSuffix(cmp.Or(rest, scheme), "/"); strings.ContainsAny(tail, "/?#") {
+			inPath = true
+		}
+	}
+	return append(out, joined[start:])
+}

@@ -1,0 +1,188 @@
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+// headerRows is how far down the header is looked for.
+const headerRows = 20
+
+// table is a CSV file whose header has been found.
+type table struct {
+	scanner
+	layout layout
+	header []string       // as written
+	column map[string]int // the first with each key
+	above  []int          // the lines above the header that hold text
+}
+
+// key is a column's name as layouts spell it.
+func key(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
+
+// findTable tries each separator that spreadsheets write until a row is a known header.
+func findTable(text string) (*table, error) {
+	for _, comma := range []byte(",;\t|") {
+		t := &table{scanner: scanner{text: text, comma: comma, line: 1}}
+		for n := 0; n < headerRows && t.more(); n++ {
+			cells, line, err := t.next()
+			if err != nil {
+				break
+			}
+			t.header, t.column = cells, map[string]int{}
+			for i, name := range slices.Backward(cells) {
+				t.column[key(name)] = i
+			}
+			if i := slices.IndexFunc(layouts, t.fits); i >= 0 {
+				t.layout = layouts[i]
+				return t, nil
+			}
+			if !blank(cells) && !strings.HasPrefix(cells[0], "sep=") {
+				t.above = append(t.above, line)
+			}
+		}
+	}
+	return nil, fmt.Errorf("%w: no header row names known columns, such as title, url, username and password", ErrUnknownFormat)
+}
+
+func (t *table) fits(l layout) bool {
+	for need := range strings.SplitSeq(l.needs, ",") {
+		if _, ok := t.column[need]; !ok {
+			return false
+		}
+	}
+	if l.only != "" {
+		for name := range t.column {
+			if name != "" && !slices.Contains(strings.Split(l.needs+","+l.only, ","), name) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func blank(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(c string) bool { return strings.TrimSpace(c) != "" })
+}
+
+// csv reads one CSV file. Source starts each warning, if it is one file of several.
+func (r *reader) csv(text []byte, source string) error {
+	if len(text) > maxText {
+		return errTooLong
+	}
+	t, err := findTable(string(text))
+	if err != nil {
+		return err
+	}
+	r.Format = strings.TrimSpace(t.layout.product + " CSV")
+	for _, line := range t.above {
+		r.warn("%sline %d: it is above the header, so it was not imported", source, line)
+	}
+	if t.layout.product == "" {
+		r.warn("%sthe header is not that of a known product, so the columns were taken by their names", source)
+	}
+	for t.more() {
+		cells, line, err := t.next()
+		if err != nil {
+			return err
+		}
+		if blank(cells) || slices.Equal(cells, t.header) { // exports pasted one under another
+			continue
+		}
+		it, row := newItem(), &row{table: t, cells: cells}
+		it.where = source + "line " + strconv.Itoa(line)
+		row.check(it)
+		if t.layout.read(r, it, row); row.skip {
+			continue
+		}
+		for i, cell := range row.cells {
+			it.add(t.name(i), cell)
+		}
+		if err := r.finish(it); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *table) name(column int) string {
+	name := ""
+	if column < len(t.header) {
+		name = strings.TrimSpace(t.header[column])
+	}
+	return cmp.Or(name, "column "+strconv.Itoa(column+1))
+}
+
+// row is a row that is being taken apart; the cells that remain become fields.
+type row struct {
+	*table
+	cells []string
+	skip  bool
+}
+
+// take empties and returns the first of these columns that holds anything.
+func (row *row) take(keys ...string) string {
+	for _, key := range keys {
+		if i, ok := row.column[key]; ok && i < len(row.cells) && row.cells[i] != "" {
+			cell := row.cells[i]
+			row.cells[i] = ""
+			return cell
+		}
+	}
+	return ""
+}
+
+func (row *row) empty() bool { return blank(row.cells) }
+
+// flag takes a yes-or-no column. Any other word stays, to become a field.
+func (row *row) flag(it *item, key string) bool {
+	cell := row.take(key)
+	if !isTrue(cell) && cell != "0" && !strings.EqualFold(cell, "false") && cell != "" {
+		it.doubt("%q is neither true nor false, so it is kept as text", it.custom(key, cell))
+	}
+	return isTrue(cell)
+}
+
+// login takes the columns that most products name alike.
+func (row *row) login(it *item) {
+	if it.title == "" {
+		it.title = row.take("title", "name")
+	}
+	it.add("username", row.take("username"))
+	it.add("password", row.take("password"))
+	it.add("url", row.take("url", "website"))
+	it.add("notes", row.take("notes", "note"))
+	it.add("totp", row.take("totp", "otpauth", "otpurl", "otpsecret"))
+	it.add("tags", row.take("tags"))
+	it.favorite = row.flag(it, "favorite") || it.favorite
+}
+
+// mangled matches what a spreadsheet leaves of a value that it took for a number or a formula.
+var mangled = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^(-?\d([.,]\d+)?E[+-]\d\d+|#(NAME\?|VALUE!|REF!|DIV/0!|NUM!|N/A|ERROR!)|Err:5\d\d|="[^"]*")$`)
+})
+
+// check notes what suggests that a row is not as the product wrote it.
+func (row *row) check(it *item) {
+	width := len(row.header)
+	for width > 0 && row.header[width-1] == "" {
+		width--
+	}
+	if len(row.cells) > width && !blank(row.cells[width:]) {
+		it.doubt("it has more values than the header has columns, so some may be in the wrong field; all are kept")
+	} else if len(row.cells) < width-row.layout.optional {
+		it.doubt("it has %d values where the header has %d columns; the row may be cut short", len(row.cells), width)
+	}
+	for i, cell := range row.cells {
+		if mangled().MatchString(cell) {
+			it.doubt("a spreadsheet seems to have turned %q into a number or a formula; import the product's own export instead", row.name(i))
+		} else if strings.ContainsRune(cell, '\uFFFD') {
+			it.doubt("%q holds a character that an earlier program could not read; import the product's own export instead", row.name(i))
+		}
+	}
+}

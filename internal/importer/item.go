@@ -1,0 +1,249 @@
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net/url"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/totp"
+)
+
+// maxName bounds a path segment and the name of a field or file, leaving room for
+// the number that tells equal names apart.
+const maxName = 200
+
+// item is an entry being read. Add the standard fields first, then the owner's own:
+// the first to claim a name keeps it.
+type item struct {
+	keystead.Entry
+	folder   []string
+	title    string
+	category string
+	favorite bool
+	where    string // "line 4"; the path is used if it is empty
+
+	oldPasswords []oldPassword
+	sections     []string
+	fieldNames   names
+	fileNames    names
+	doubts       []string
+}
+
+type oldPassword struct {
+	time  time.Time
+	value string
+}
+
+func newItem() *item {
+	return &item{Entry: keystead.Entry{Fields: map[string]string{}}, fieldNames: names{}, fileNames: names{}}
+}
+
+// names holds, for each name in use, the last number tried after it.
+type names map[string]int
+
+// claim returns name or, if that is taken, the first free one of numbered(2),
+// numbered(3) and so on.
+func (ns names) claim(name string, numbered func(n string) string) string {
+	free := name
+	for ns[free] > 0 {
+		ns[name]++
+		free = numbered(strconv.Itoa(ns[name]))
+	}
+	ns[free] = 1
+	return free
+}
+
+// add stores a value of a field that the product defines, unless it is empty.
+func (it *item) add(name, value string) {
+	if value != "" {
+		it.custom(name, value)
+	}
+}
+
+// custom stores a field that the owner made, even an empty one, since its name may
+// be all that it has to say. It returns the name used: url, then url2, url3.
+func (it *item) custom(name, value string) string {
+	clean := cmp.Or(cleanName(name), "field")
+	stored := it.fieldNames.claim(clean, func(n string) string {
+		if last := clean[len(clean)-1]; last >= '0' && last <= '9' {
+			return clean + " " + n
+		}
+		return clean + n
+	})
+	it.Fields[stored] = value
+	if trimmed := strings.TrimSpace(name); trimmed != clean && trimmed != "" {
+		it.custom(cleanName("name of "+stored), name)
+	}
+	return stored
+}
+
+// section records which fields stood under a heading.
+func (it *item) section(heading string, fields []string) {
+	if heading != "" && len(fields) > 0 {
+		it.sections = append(it.sections, heading+": "+strings.Join(fields, ", "))
+	}
+}
+
+func (it *item) attach(name string, data []byte) {
+	clean := cmp.Or(segment(name), "file")
+	ext := path.Ext(clean)
+	stored := it.fileNames.claim(clean, func(n string) string { return strings.TrimSuffix(clean, ext) + " (" + n + ")" + ext })
+	if stored != name {
+		it.doubt("an attachment was renamed to %q", stored)
+	}
+	it.Files = append(it.Files, keystead.File{Name: stored, Data: data})
+}
+
+// doubt notes a warning, which must hold no value of the item.
+func (it *item) doubt(format string, args ...any) {
+	it.doubts = append(it.doubts, fmt.Sprintf(format, args...))
+}
+
+// time reads an RFC 3339 or Unix time. Any other spelling could be read in two
+// ways, so it is kept as text in the field name.
+func (it *item) time(name, text string) time.Time {
+	text = strings.TrimSpace(text)
+	t, err := time.Parse(time.RFC3339, text)
+	if n, notNumber := strconv.ParseInt(cmp.Or(text, "0"), 10, 64); notNumber == nil {
+		const year5138 = 1e11 // as seconds; as milliseconds it is 1973
+		switch {
+		case n == 0:
+			return time.Time{}
+		case n > year5138:
+			t, err = time.UnixMilli(n), nil
+		case n > 0:
+			t, err = time.Unix(n, 0), nil
+		}
+	}
+	if t = t.UTC(); err != nil || t.Year() < 0 || t.Year() > 9999 {
+		it.doubt("the date is not as the product writes it (did a spreadsheet change it?), so it is kept as text in %q", it.custom(name, text))
+		return time.Time{}
+	}
+	return t
+}
+
+// finish gives the item its path and adds it to the result.
+func (r *reader) finish(it *item) error {
+	if len(it.folder) > maxDepth {
+		return errTooDeep
+	}
+	it.place()
+	it.add("category", it.category)
+	it.add("sections", strings.Join(it.sections, "\n"))
+	if it.favorite {
+		it.add("favorite", "true")
+	}
+	if code := it.Fields["totp"]; code != "" {
+		if _, err := totp.Parse(code); err != nil {
+			it.doubt("%v; it is kept as it is, but gives no codes", err)
+		}
+	}
+	cost := entryCost + len(it.Path) + weigh(it.Fields)
+	for _, past := range it.History {
+		cost += weigh(past.Fields)
+	}
+	for _, f := range it.Files {
+		cost += fieldCost + len(f.Data)
+	}
+	if err := r.spend(cost); err != nil {
+		return err
+	}
+	// These products keep past passwords only, so the other fields are today's.
+	for _, old := range it.oldPasswords {
+		fields := maps.Clone(it.Fields)
+		fields["password"] = old.value
+		if err := r.spend(weigh(fields)); err != nil {
+			return err
+		}
+		it.History = append(it.History, keystead.Past{Time: old.time, Fields: fields})
+	}
+	slices.SortStableFunc(it.History, func(a, b keystead.Past) int { return a.Time.Compare(b.Time) })
+	for _, doubt := range it.doubts {
+		r.warn("%s: %s", cmp.Or(it.where, strconv.Quote(it.Path)), doubt)
+	}
+	r.Entries = append(r.Entries, it.Entry)
+	return nil
+}
+
+func weigh(fields map[string]string) int {
+	n := 0
+	for name, value := range fields {
+		n += fieldCost + len(name) + len(value)
+	}
+	return n
+}
+
+// place sets the path. A title or folder that it cannot spell exactly is kept in a field.
+func (it *item) place() {
+	var parts []string
+	exact := true
+	for _, name := range it.folder {
+		part := segment(name)
+		if part != "" {
+			parts = append(parts, part)
+		}
+		exact = exact && part == name
+	}
+	if !exact {
+		it.add("folder", strings.Join(it.folder, "/"))
+	}
+	name := it.title
+	if strings.Contains(name, "://") {
+		name = cmp.Or(host(name), name)
+	}
+	name = cmp.Or(segment(name), segment(host(it.Fields["url"])), "untitled")
+	if name != it.title {
+		it.add("title", it.title)
+	}
+	it.Path = strings.Join(append(parts, name), "/")
+}
+
+// host returns the host of a URL, which may lack a scheme, and never its user or password.
+func host(address string) string {
+	if !strings.Contains(address, "://") {
+		address = "//" + address
+	}
+	u, err := url.Parse(strings.TrimSpace(address))
+	if err != nil {
+		return ""
+	}
+	return u.Host
+}
+
+// segment makes a name fit to be one part of a path; it may come out empty.
+func segment(name string) string {
+	name = cleanName(strings.ReplaceAll(name, "/", "-"))
+	if name == "." || name == ".." {
+		return strings.Repeat("_", len(name))
+	}
+	return name
+}
+
+func cleanName(name string) string {
+	name = strings.TrimSpace(strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) {
+			return ' '
+		}
+		return r
+	}, name))
+	if len(name) > maxName {
+		name = strings.TrimSpace(strings.ToValidUTF8(name[:maxName], ""))
+	}
+	return name
+}
+
+// splitFolder splits the name of a nested folder.
+func splitFolder(name, separator string) []string {
+	if name == "" {
+		return nil
+	}
+	return strings.SplitN(name, separator, maxDepth+1)
+}

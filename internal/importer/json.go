@@ -1,0 +1,213 @@
+package importer
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"keystead.example/keystead/internal/exporter"
+)
+
+// json reads a JSON export. Files is the archive that it came in, if any.
+func (r *reader) json(text []byte, files *archive) error {
+	var head struct{ Format, Version json.RawMessage }
+	if err := json.Unmarshal(text, &head); err != nil {
+		return jsonError(text, err)
+	}
+	if string(head.Format) == strconv.Quote(exporter.JSONFormat) {
+		return r.keystead(text, string(head.Version))
+	}
+	if len(text) > maxText {
+		return errTooLong
+	}
+	doc, err := parseObject(text)
+	switch {
+	case err != nil:
+		return jsonError(text, err)
+	case doc["accounts"] != nil:
+		r.Format = "1Password 1PUX"
+		return r.onePassword(doc, files)
+	case doc["vaults"] != nil:
+		r.Format = "Proton Pass " + files.container()
+		return r.proton(doc, files)
+	case doc["encrypted"] == true:
+		r.Format = "Bitwarden password-protected JSON"
+		return r.bitwardenProtected(doc)
+	case doc["items"] != nil && (doc["encrypted"] == false || doc["folders"] != nil || doc["collections"] != nil):
+		r.Format = "Bitwarden " + files.container()
+		return r.bitwarden(doc, files)
+	}
+	return fmt.Errorf("%w: the JSON is not Bitwarden's, 1Password's, Proton Pass's or Keystead's", ErrUnknownFormat)
+}
+
+func (r *reader) keystead(text []byte, version string) error {
+	if version != strconv.Itoa(exporter.JSONVersion) {
+		return fmt.Errorf("this release reads version %d of Keystead's JSON only; upgrade Keystead on this device", exporter.JSONVersion)
+	}
+	var doc exporter.Document
+	d := json.NewDecoder(bytes.NewReader(text))
+	d.DisallowUnknownFields()
+	if err := d.Decode(&doc); err != nil {
+		return jsonError(text, err)
+	}
+	r.Format, r.Entries = "Keystead JSON", doc.Entries
+	return nil
+}
+
+// jsonError says where the text went wrong. The library's messages may quote a value.
+func jsonError(text []byte, err error) error {
+	line := func(offset int64) int { return 1 + bytes.Count(text[:min(int(offset), len(text))], []byte("\n")) }
+	if e, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Errorf("line %d: the JSON is damaged, cut short or nested too deep", line(e.Offset))
+	}
+	if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return fmt.Errorf("line %d: %q has the wrong type", line(e.Offset), e.Field)
+	}
+	if strings.HasPrefix(err.Error(), "json: unknown field") {
+		return err
+	}
+	return errors.New("the JSON holds a date or an attachment that cannot be read")
+}
+
+// object is a JSON object that is being taken apart. Each getter removes the key that
+// it reads, unless the value is of another type, so what remains has not been read.
+type object map[string]any
+
+func parseObject(text []byte) (object, error) {
+	var o object
+	d := json.NewDecoder(bytes.NewReader(text))
+	d.UseNumber() // a card number must not pass through a float
+	return o, d.Decode(&o)
+}
+
+func scalar(v any) (text string, ok bool) {
+	switch v := v.(type) {
+	case nil:
+		return "", true
+	case string:
+		return v, true
+	case json.Number:
+		return v.String(), true
+	case bool:
+		return strconv.FormatBool(v), true
+	}
+	return "", false
+}
+
+func (o object) text(key string) string {
+	text, ok := scalar(o[key])
+	if ok {
+		delete(o, key)
+	}
+	return text
+}
+
+func (o object) flag(key string) bool { return isTrue(o.text(key)) }
+
+// child returns a nested object. It stays in its parent, where what is not taken
+// out of it counts as unread.
+func (o object) child(key string) object {
+	child, _ := o[key].(map[string]any)
+	return child
+}
+
+// children is child for each object of an array.
+func (o object) children(key string) []object {
+	list, _ := o[key].([]any)
+	var out []object
+	for _, v := range list {
+		if child, ok := v.(map[string]any); ok {
+			out = append(out, child)
+		}
+	}
+	return out
+}
+
+// list is children for the arrays that hold the items themselves, where anything
+// else would be lost.
+func (o object) list(key string) ([]object, error) {
+	raw, isArray := o[key].([]any)
+	out := o.children(key)
+	if len(out) != len(raw) || !isArray && o[key] != nil {
+		return nil, fmt.Errorf("%q is not a list of objects", key)
+	}
+	return out, nil
+}
+
+// texts takes the non-empty scalars out of an array.
+func (o object) texts(key string) []string {
+	list, _ := o[key].([]any)
+	var out []string
+	for i, v := range list {
+		if text, _ := scalar(v); text != "" {
+			out, list[i] = append(out, text), nil
+		}
+	}
+	return out
+}
+
+// drop removes keys on purpose, and reports whether any held more than a default.
+func (o object) drop(keys ...string) (held bool) {
+	for _, key := range keys {
+		text, ok := scalar(o[key])
+		held = held || !ok || text != "" && text != "0" && text != "false"
+		delete(o, key)
+	}
+	return held
+}
+
+// rest turns all that is unread in v into fields, named by the keys that lead there.
+func (it *item) rest(name string, v any) { it.flatten(name, v, 0) }
+
+func (it *item) flatten(name string, v any, depth int) {
+	const deepest = 8
+	if o, ok := v.(object); ok {
+		v = map[string]any(o)
+	}
+	if text, ok := scalar(v); ok {
+		it.add(name, text)
+	} else if depth == deepest {
+		it.add(name, compact(v))
+	} else if list, ok := v.([]any); ok {
+		for _, element := range list {
+			it.flatten(name, element, depth+1)
+		}
+	} else if o, ok := v.(map[string]any); ok {
+		for _, key := range slices.Sorted(maps.Keys(o)) {
+			it.flatten(strings.TrimPrefix(cleanName(name)+"."+key, "."), o[key], depth+1)
+		}
+	}
+}
+
+// lift is rest for a nested object whose keys are good field names by themselves.
+func (it *item) lift(o object, key string) {
+	if child := o.child(key); child != nil {
+		it.rest("", child)
+		delete(o, key)
+	}
+}
+
+// passkeys keeps each passkey whole, as the JSON that the product wrote.
+func (it *item) passkeys(o object, key string) {
+	for _, passkey := range o.children(key) {
+		it.doubt("a passkey is kept in the field %q, but Keystead cannot sign in with it", it.custom("passkey", compact(passkey)))
+		clear(passkey)
+	}
+}
+
+func compact(v any) string {
+	text, err := json.Marshal(v)
+	if err != nil {
+		panic(err) // v was parsed from JSON
+	}
+	return string(text)
+}
+
+func isTrue(s string) bool {
+	return s == "1" || strings.EqualFold(s, "true")
+}

@@ -1,0 +1,192 @@
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// onePasswordCategories leaves logins, notes and bare passwords without a category.
+var onePasswordCategories = map[string]string{
+	"001": "", "002": "card", "003": "", "004": "identity", "005": "", "006": "document",
+	"100": "software licence", "101": "bank account", "102": "database", "103": "driving licence",
+	"104": "outdoor licence", "105": "membership", "106": "passport", "107": "reward programme",
+	"108": "social security number", "109": "wireless router", "110": "server", "111": "email account",
+	"112": "api credential", "113": "medical record", "114": "ssh key", "115": "crypto wallet",
+}
+
+func (r *reader) onePassword(doc object, files *archive) error {
+	accounts, err := doc.list("accounts")
+	if err != nil {
+		return err
+	}
+	for _, m := range files.under("export.attributes") {
+		m.claimed = true
+	}
+	for _, account := range accounts {
+		var above []string
+		if len(accounts) > 1 {
+			above = []string{account.child("attrs").text("accountName")}
+		}
+		r.onePasswordIcon(account.child("attrs").text("avatar"), files)
+		vaults, err := account.list("vaults")
+		if err != nil {
+			return err
+		}
+		for _, vault := range vaults {
+			if err := r.onePasswordVault(vault, above, files); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *reader) onePasswordVault(vault object, above []string, files *archive) error {
+	attrs := vault.child("attrs")
+	folder := append(above[:len(above):len(above)], attrs.text("name"))
+	r.onePasswordIcon(attrs.text("avatar"), files)
+	r.leave("vault descriptions", attrs.drop("desc"))
+	items, err := vault.list("items")
+	if err != nil {
+		return err
+	}
+	for _, o := range items {
+		if wrapped := o.child("item"); wrapped != nil { // early exports
+			o = wrapped
+		}
+		it := r.onePasswordItem(o, files)
+		it.folder = folder
+		if err := r.finish(it); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reader) onePasswordIcon(name string, files *archive) {
+	if found := files.under("files/" + name); name != "" && len(found) > 0 {
+		found[0].claimed = true
+		r.leave("icons", true)
+	}
+}
+
+func (r *reader) onePasswordItem(o object, files *archive) *item {
+	it := newItem()
+	overview, details := o.child("overview"), o.child("details")
+	it.title, it.favorite = overview.text("title"), o.drop("favIndex")
+	kind := o.text("categoryUuid")
+	category, known := onePasswordCategories[kind]
+	if it.category = category; !known {
+		it.category = kind
+	}
+	it.Created = it.time("created", o.text("createdAt"))
+	it.Modified = it.time("modified", o.text("updatedAt"))
+	state := o.text("state")
+	it.Archived, it.Trashed = state == "archived", o.flag("trashed") || state == "trashed" || state == "deleted"
+
+	logins := details.children("loginFields")
+	for _, field := range logins {
+		if role := field.text("designation"); role == "username" || role == "password" {
+			it.add(role, field.text("value"))
+		}
+	}
+	it.add("password", details.text("password"))
+	it.add("notes", details.text("notesPlain"))
+	first := overview.text("url")
+	it.add("url", first)
+	for _, link := range overview.children("urls") {
+		name := "url"
+		if address := link.text("url"); address != first && address != "" {
+			name = it.custom("url", address)
+		}
+		if label := link.text("label"); label != "website" {
+			it.add(name+" label", label)
+		}
+		mode := link.text("mode")
+		r.leave("autofill settings", mode != "" && mode != "default")
+	}
+	for _, section := range details.children("sections") {
+		var stored []string
+		for _, field := range section.children("fields") {
+			if name := it.onePasswordField(field, files); name != "" {
+				stored = append(stored, name)
+			}
+		}
+		it.section(section.text("title"), stored)
+		section.drop("name", "hideAddAnotherField")
+	}
+	for _, field := range logins { // the rest of a saved web form
+		it.add(cmp.Or(field.text("name"), field.text("id")), field.text("value"))
+		field.drop("fieldType", "type")
+	}
+	if document := details.child("documentAttributes"); document != nil {
+		it.onePasswordFile(document, files)
+	}
+	for _, old := range details.children("passwordHistory") {
+		it.oldPasswords = append(it.oldPasswords, oldPassword{it.time("last used", old.text("time")), old.text("value")})
+	}
+	it.add("tags", strings.Join(overview.texts("tags"), ","))
+	if details["passkey"] != nil {
+		details["passkey"] = []any{details["passkey"]}
+		it.passkeys(details, "passkey")
+	}
+
+	r.onePasswordIcon(overview.child("icons").child("detail").text("fileId"), files)
+	r.leave("Watchtower settings", overview.drop("watchtowerExclusions"))
+	r.leave("autofill settings", details.drop("htmlForm"))
+	overview.drop("icons", "subtitle", "ainfo", "ps", "pbe", "pgrng") // derived from the fields
+	o.drop("uuid")
+	it.rest("", o)
+	return it
+}
+
+// onePasswordField reads one field of a section, and returns the name it was given.
+// Its value is an object with a single key, which names the type.
+func (it *item) onePasswordField(field object, files *archive) string {
+	name := cmp.Or(field.text("title"), field.text("id"))
+	field.drop("indexAtSource", "guarded", "multiline", "dontGenerate", "inputTraits", "clipboardFilter", "placeholder")
+	value := field.child("value")
+	if len(value) != 1 {
+		if field["value"] != nil {
+			it.rest(name, field["value"])
+			field.drop("value")
+		}
+		return ""
+	}
+	var kind string
+	for kind = range value {
+	}
+	text := value.text(kind)
+	number, notNumber := strconv.ParseInt(text, 10, 64)
+	switch {
+	case kind == "totp" && text != "":
+		stored := it.custom("totp", text)
+		if name != "one-time password" && !strings.HasPrefix(name, "TOTP_") {
+			it.add(stored+" label", name)
+		}
+		return stored
+	case kind == "date" && notNumber == nil:
+		text = time.Unix(number, 0).UTC().Format(time.DateOnly)
+	case kind == "monthYear" && notNumber == nil && len(text) == 6:
+		text = fmt.Sprintf("%s-%s", text[:4], text[4:])
+	case kind == "email":
+		text = cmp.Or(text, value.child(kind).text("email_address"))
+	case kind == "file" && value.child(kind) != nil:
+		it.onePasswordFile(value.child(kind), files)
+	}
+	stored := ""
+	if text != "" {
+		stored = it.custom(name, text)
+	}
+	it.rest(name, value[kind]) // the parts of an address or an SSH key
+	clear(value)
+	return stored
+}
+
+func (it *item) onePasswordFile(o object, files *archive) {
+	it.attachFrom(files, "files/"+cmp.Or(o.text("documentId"), "?"), o.text("fileName"))
+	o.drop("decryptedSize")
+}
