@@ -22,6 +22,7 @@ import (
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
+	"keystead.example/keystead/internal/direct/reflector"
 	"keystead.example/keystead/internal/mailbox"
 	"keystead.example/keystead/internal/server"
 	"keystead.example/keystead/internal/serverlist"
@@ -121,6 +122,14 @@ func (o *Options) serve(ctx context.Context, srv *server.Server, key wire.Key, r
 		// Not fatal, since a server must start on a full disk.
 		if err := os.WriteFile(filepath.Join(o.Dir, MetricsFile), []byte(status.Addr+"\n"), 0o600); err != nil {
 			o.Logger.Warn("cannot record the metrics address", "error", err)
+		}
+	}
+	if o.Role == wire.Relay {
+		if udp, err := net.ListenPacket("udp", ln.Addr().String()); err != nil {
+			o.Logger.Warn("cannot tell devices their public UDP address", "error", err)
+		} else {
+			defer udp.Close()
+			go reflector.Serve(udp)
 		}
 	}
 	group.Go(func() error { return srv.Serve(ln) })

@@ -1,0 +1,124 @@
+package relayload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"keystead.example/keystead/internal/wire"
+)
+
+// herd has every client dial at the same instant, and retry within a second
+// until it is in, while a pair that was there before keeps talking.
+func herd(ctx context.Context, o options) (figures, error) {
+	r, err := startRelay(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	defer r.stop()
+	stopProbe, err := r.probe(o.size)
+	if err != nil {
+		return nil, err
+	}
+	var retries atomic.Int64
+	waits := make([]time.Duration, o.clients)
+	cpu, start := r.cpu(), time.Now()
+	err = parallel(o.clients, o.clients, func(i int) error {
+		for {
+			_, err := r.join(i / 5)
+			if waits[i] = time.Since(start); err == nil || waits[i] > time.Minute {
+				return err
+			}
+			retries.Add(1)
+			time.Sleep(rand.N(time.Second))
+		}
+	})
+	f := figures{"clients": float64(o.clients), "retries": float64(retries.Load())}
+	f.set("cpu_s", r.cpu()-cpu)
+	f.set("peak_rss_mib", r.peakKiB()/1024)
+	f.spread("join", waits)
+	trips, probeErr := stopProbe()
+	f.spread("round_trip", trips)
+	if err := errors.Join(err, probeErr, r.err); err != nil {
+		return nil, err
+	}
+	return f, pingAll(r.clients[2:])
+}
+
+// overload fills a relay to its limit, and then offers it ten times as many
+// connections as fast as it refuses them.
+func overload(ctx context.Context, o options) (figures, error) {
+	r, err := startRelay(ctx, o, "--max-connections", fmt.Sprint(o.clients+2))
+	if err != nil {
+		return nil, err
+	}
+	defer r.stop()
+	if err := parallel(o.clients, 32, func(i int) error { _, err := r.join(i / 5); return err }); err != nil {
+		return nil, err
+	}
+	held := r.clients
+	stopProbe, err := r.probe(o.size)
+	if err != nil {
+		return nil, err
+	}
+	offered := 10 * o.clients
+	f := figures{"clients": float64(o.clients), "offered": float64(offered)}
+	f.set("rss_before_mib", r.rssKiB()/1024)
+	cpu, start := r.cpu(), time.Now()
+	err = parallel(offered, 1000, func(i int) error {
+		if _, err := r.join(i); err == nil {
+			return errors.New("the relay went past its limit")
+		}
+		return nil
+	})
+	f.set("refusals_per_s", float64(offered)/time.Since(start).Seconds())
+	f.set("refusal_cpu_us", (r.cpu()-cpu)/float64(offered)*1e6)
+	f.set("peak_rss_mib", r.peakKiB()/1024)
+	trips, probeErr := stopProbe()
+	f.spread("round_trip", trips)
+	return f, errors.Join(err, probeErr, r.err, pingAll(held))
+}
+
+// probe times a packet's trip to a peer and back, every few milliseconds until stopped.
+func (r *relay) probe(size int) (stop func() ([]time.Duration, error), err error) {
+	pairs, err := r.joinPairs(1)
+	if err != nil {
+		return nil, err
+	}
+	packet, c := &wire.Packet{Data: make([]byte, size)}, pairs[0][0]
+	go bounce(pairs[0][1], wire.Append(nil, packet), new(atomic.Int64))
+	var (
+		stopped atomic.Bool
+		trips   []time.Duration
+		done    = make(chan error, 1)
+	)
+	go func() {
+		var err error
+		for first := true; err == nil && (first || !stopped.Load()); first = false {
+			start := time.Now()
+			if err = c.conn.SetDeadline(start.Add(dialTimeout)); err == nil {
+				_, err = ask[*wire.Packet](c, packet)
+			}
+			trips = append(trips, time.Since(start))
+			time.Sleep(5 * time.Millisecond)
+		}
+		done <- err
+	}()
+	return func() ([]time.Duration, error) {
+		stopped.Store(true)
+		err := <-done
+		return trips, err
+	}, nil
+}
+
+func (f figures) spread(name string, times []time.Duration) {
+	slices.Sort(times)
+	f[name+"_samples"] = float64(len(times))
+	for label, percent := range map[string]int{"p50": 50, "p99": 99, "max": 100} {
+		f.set(name+"_"+label+"_ms", times[(len(times)*percent+99)/100-1].Seconds()*1000)
+	}
+}
