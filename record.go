@@ -1,12 +1,16 @@
 package keystead
 
-import "time"
+import (
+	"time"
+
+	"keystead.example/keystead/internal/records"
+)
 
 // Record is one item of the vault.
 type Record struct {
 	ID string `json:"id"`
 	// Path is unique in the vault. If two records are given one path on different
-	// devices, one of them is shown with a suffix.
+	// devices, or the path of one in the trash is used again, one has a suffix.
 	Path string `json:"path"`
 	// Fields holds "password", "username", "url", "notes", "totp" and any others.
 	// List leaves it nil.
@@ -34,9 +38,19 @@ type Change struct {
 	Set   map[string]string `json:"set,omitempty"`
 	Unset []string          `json:"unset,omitempty"`
 	// Base is the Version that the owner was looking at. A field that has changed
-	// since then becomes a conflict instead of being overwritten.
+	// since then becomes a conflict instead of being overwritten, so Set and Unset
+	// should name only the fields that the owner touched.
 	Base string `json:"base,omitempty"`
 }
+
+// The names under which values other than fields are listed.
+const (
+	FieldPath     = records.FieldPath
+	FieldState    = records.FieldState    // "kept" or "deleted"
+	FieldArchived = records.FieldArchived // "yes" or unset
+	FieldPurge    = records.FieldPurge    // only among held values
+	FieldFile     = records.FieldFile     // followed by the attachment's name
+)
 
 // Value is one write to one field.
 type Value struct {
@@ -52,6 +66,8 @@ type Value struct {
 }
 
 // Conflict lists the concurrent values of one field, the shown one first.
+// A FieldPath conflict with one value is a record whose path another has too, or
+// one that was edited while another device purged it; choosing the value keeps it.
 type Conflict struct {
 	Path   string  `json:"path"`
 	Field  string  `json:"field"`
@@ -64,7 +80,7 @@ type LogEntry struct {
 	Time   time.Time `json:"time"`
 	Device string    `json:"device"`
 	Path   string    `json:"path"`
-	Action string    `json:"action"`
+	Action string    `json:"action"` // create, edit, move, delete, undelete, archive or unarchive
 	Fields []string  `json:"fields,omitempty"`
 }
 

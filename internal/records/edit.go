@@ -121,23 +121,16 @@ func (p *pending) stage(s *State) (writes []staged) {
 			}
 			continue
 		}
-		// A version lists its changes newest first, so the first with the key had it.
-		w, unchanged := staged{cell: c, replaces: p.base, fresh: true}, false
-		for i, id := range p.base {
-			old := s.changes[id]
-			if old == nil {
-				continue
-			}
-			if seen, ok := old.find(c.key); ok {
-				// Only a value that is the base's sole one is known to be what the owner saw.
-				if unchanged = w.fresh && seen.same(c); w.fresh {
-					w.replaces, w.fresh = append([]changeID{p.base[i]}, p.base...), false
+		// A version lists its changes newest first, so the first with the key had its value.
+		w := staged{cell: c, replaces: p.base, fresh: true}
+		for _, id := range p.base {
+			if old := s.changes[id]; old != nil && w.fresh {
+				if _, ok := old.find(c.key); ok {
+					w.replaces, w.fresh = append([]changeID{id}, p.base...), false
 				}
 			}
 		}
-		if !unchanged || !p.r.visible {
-			writes = append(writes, w)
-		}
+		writes = append(writes, w)
 	}
 	return writes
 }

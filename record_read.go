@@ -1,0 +1,130 @@
+package keystead
+
+import (
+	"errors"
+	"time"
+
+	"keystead.example/keystead/internal/records"
+)
+
+// kindError is an error that is also one of this package's sentinels.
+type kindError struct {
+	error
+	kind error
+}
+
+func (e kindError) Unwrap() []error { return []error{e.error, e.kind} }
+
+func publicError(err error) error {
+	switch {
+	case errors.Is(err, records.ErrNotFound):
+		return kindError{err, ErrNotFound}
+	case errors.Is(err, records.ErrExists):
+		return kindError{err, ErrExists}
+	}
+	return err
+}
+
+// query returns what f reads from the vault's records.
+func query[T any](v *Vault, f func(*records.State) (T, error)) (out T, err error) {
+	err = v.read(func(s *records.State) (err error) {
+		out, err = f(s)
+		return err
+	})
+	return out, publicError(err)
+}
+
+// mapped converts a list. The result is never nil, so that it is an array in JSON.
+func mapped[A, B any](in []A, f func(A) B) []B {
+	out := make([]B, len(in))
+	for i, a := range in {
+		out[i] = f(a)
+	}
+	return out
+}
+
+func recordTime(ms int64) time.Time { return time.UnixMilli(ms).UTC() }
+
+func publicRecord(r records.Record) Record {
+	out := Record{
+		ID: r.ID, Path: r.Path, Fields: r.Fields, Created: recordTime(r.Created), Modified: recordTime(r.Modified),
+		Archived: r.Archived, Trashed: r.Trashed, Conflicts: r.Conflicts, Version: r.Version,
+	}
+	for _, f := range r.Files {
+		out.Attachments = append(out.Attachments, Attachment(f))
+	}
+	return out
+}
+
+func (v *Vault) publicValue(x records.Value) Value {
+	return Value{
+		ID: x.ID, Path: x.Path, Field: x.Field, Value: x.Value, Unset: x.Unset, Current: x.Current,
+		Device: v.deviceName(x.Origin.Author), Time: recordTime(x.Time), Edit: Edit(x.Origin.Rev.String()),
+	}
+}
+
+// Get returns the record with this path. One in the trash is not found.
+func (v *Vault) Get(path string) (Record, error) {
+	r, err := v.Inspect(path)
+	if r.Trashed {
+		return Record{}, publicError(records.InTrash(path))
+	}
+	return r, err
+}
+
+// Inspect is Get for any path that List gives, the trash included.
+func (v *Vault) Inspect(path string) (Record, error) {
+	return query(v, func(s *records.State) (Record, error) {
+		r, err := s.Get(path)
+		if err != nil {
+			return Record{}, err
+		}
+		return publicRecord(r), nil
+	})
+}
+
+// List returns records by path, without fields; all includes trash and archive.
+func (v *Vault) List(all bool) ([]Record, error) {
+	return query(v, func(s *records.State) ([]Record, error) { return mapped(s.List(all), publicRecord), nil })
+}
+
+// Search lists the records outside the trash that hold all the words, in any case, in
+// their path, an attachment's name or a field other than "password" and "totp".
+func (v *Vault) Search(words string) ([]Record, error) {
+	return query(v, func(s *records.State) ([]Record, error) { return mapped(s.Search(words), publicRecord), nil })
+}
+
+// History lists a record's values, newest first.
+func (v *Vault) History(path string) ([]Value, error) {
+	return query(v, func(s *records.State) ([]Value, error) {
+		values, err := s.History(path)
+		return mapped(values, v.publicValue), err
+	})
+}
+
+// Conflicts lists the fields that have concurrent values, by path.
+func (v *Vault) Conflicts() ([]Conflict, error) {
+	return query(v, func(s *records.State) ([]Conflict, error) {
+		return mapped(s.Conflicts(), func(c records.Conflict) Conflict {
+			return Conflict{Path: c.Path, Field: c.Field, Values: mapped(c.Values, v.publicValue)}
+		}), nil
+	})
+}
+
+// Held lists the values that are stored but take effect only if they are chosen, such
+// as those that a device wrote after it was removed.
+func (v *Vault) Held() ([]Value, error) {
+	return query(v, func(s *records.State) ([]Value, error) { return mapped(s.Held(), v.publicValue), nil })
+}
+
+// Log lists changes, newest first. A limit of 0 means all that are kept.
+func (v *Vault) Log(limit int) ([]LogEntry, error) {
+	return query(v, func(s *records.State) ([]LogEntry, error) {
+		return mapped(s.Log(limit), func(e records.LogEntry) LogEntry {
+			return LogEntry{
+				Edit: Edit(e.Origin.Rev.String()), Time: recordTime(e.Origin.Time), Device: v.deviceName(e.Origin.Author),
+				Path: e.Path, Action: e.Action, Fields: e.Fields,
+			}
+		}), nil
+	})
+}

@@ -1,0 +1,65 @@
+package keystead
+
+import (
+	"crypto/rand"
+
+	"keystead.example/keystead/internal/records"
+)
+
+// draft saves what f drafts.
+func (v *Vault) draft(f func(s *records.State, now int64) (records.Draft, error)) (Edit, error) {
+	edit, err := v.write(f)
+	return edit, publicError(err)
+}
+
+// Put saves the changes durably, all or none. A path that only a record in the trash
+// has gets a new record. If there is nothing to save, the Edit is empty.
+func (v *Vault) Put(changes ...Change) (Edit, error) {
+	in := mapped(changes, func(c Change) records.Change { return records.Change(c) })
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Put(now, rand.Reader, in...) })
+}
+
+// Move gives a record another path. It fails with ErrExists if that is taken.
+func (v *Vault) Move(from, to string) (Edit, error) {
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Move(now, rand.Reader, from, to) })
+}
+
+// Delete moves a record to the trash.
+func (v *Vault) Delete(path string) (Edit, error) {
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Delete(now, rand.Reader, path) })
+}
+
+// Undelete brings a record back from the trash, as "path (2)" if its path is taken.
+func (v *Vault) Undelete(path string) (Edit, error) {
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Undelete(now, rand.Reader, path) })
+}
+
+// Purge erases records for good, with their history.
+func (v *Vault) Purge(paths ...string) (Edit, error) {
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Purge(now, rand.Reader, paths...) })
+}
+
+// Archive moves a record into the archive or out of it.
+func (v *Vault) Archive(path string, archived bool) (Edit, error) {
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+		return s.Archive(now, rand.Reader, path, archived)
+	})
+}
+
+// Choose makes the values with these IDs (or unique prefixes) current: it resolves a
+// conflict, restores from history, or accepts a held edit.
+func (v *Vault) Choose(ids ...string) (Edit, error) {
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Choose(now, rand.Reader, ids...) })
+}
+
+// Discard drops the held values with these IDs (or unique prefixes).
+func (v *Vault) Discard(ids ...string) (Edit, error) {
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Discard(now, rand.Reader, ids...) })
+}
+
+// Undo reverts edits (or unique prefixes) at once. It leaves alone what has been changed
+// again since, and moves records that the edits created to the trash.
+func (v *Vault) Undo(edits ...Edit) (Edit, error) {
+	ids := mapped(edits, func(e Edit) string { return string(e) })
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Undo(now, rand.Reader, ids...) })
+}
