@@ -22,7 +22,7 @@ func (p *Plan) planEvents() error {
 	for _, i := range order {
 		e, r := p.Events[i], p.random("event", i)
 		if e.Do == AdvanceClock {
-			everyone = append(everyone, Jump{e.At.D(), e.By.D()})
+			everyone = append(everyone, Jump{e.At.D(), e.By.D(), true})
 			p.Hits[i] = len(p.Devices) + len(p.Servers)
 			continue
 		}
@@ -89,7 +89,7 @@ func (p *Plan) apply(e Event, chosen []int, r *rand.Rand) (hits int) {
 				p.Edits = append(p.Edits, Edit{Due: at, Device: i, Burst: true})
 			}
 		case SkewClock:
-			n.Jumps = append(n.Jumps, Jump{at, e.By.D()})
+			n.Jumps = append(n.Jumps, Jump{at, e.By.D(), false})
 		default:
 			n.Faults = append(n.Faults, Fault{span, e.Do, max(0, at-e.By.D())})
 		}

@@ -77,12 +77,16 @@ type Fault struct {
 }
 
 // Jump moves a wall clock.
-type Jump struct{ At, By time.Duration }
+type Jump struct {
+	At, By   time.Duration
+	Everyone bool // all clocks jump together
+}
 
 // Lie is a time in which a server misbehaves.
 type Lie struct {
 	Span
 	Behaviour string
+	OneVictim bool
 }
 
 // Removal has a device remove another.
@@ -236,7 +240,7 @@ func (p *Plan) planLies() error {
 		for _, i := range order {
 			m := p.Malicious[i]
 			pool := p.serversOf(m.Role)
-			lie := Lie{Span{m.From.D(), min(cmp.Or(m.Until, p.Duration), p.Duration).D()}, m.Behaviour}
+			lie := Lie{Span{m.From.D(), min(cmp.Or(m.Until, p.Duration), p.Duration).D()}, m.Behaviour, m.OneVictim}
 			if m.Fraction == 0 || lie.From >= lie.Until || round >= share(m.Fraction, len(pool)) {
 				continue
 			}

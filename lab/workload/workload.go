@@ -80,6 +80,8 @@ type Malicious struct {
 	Behaviour string   `json:"behaviour"`
 	From      Duration `json:"from,omitempty"`
 	Until     Duration `json:"until,omitempty"`
+	// OneVictim makes a stale mailbox deceive one device of each vault instead of all.
+	OneVictim bool `json:"one_victim,omitempty"`
 }
 
 // Event is something that happens to a share of the nodes.
