@@ -41,10 +41,7 @@ func openDiskStore(fs vfs.FS, dir string, cache int64, report func(error)) (*dis
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // it is all ciphertext
-	if err := fs.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	db, err := pebble.Open(dir, o)
+	db, err := pebble.Open(dir, o) // makes dir, and syncs its parents
 	if err != nil {
 		return nil, fmt.Errorf("open the mailbox store in %s: %w", dir, err)
 	}
