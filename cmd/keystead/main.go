@@ -1,0 +1,17 @@
+// Keystead keeps a password vault identical on all of its owner's devices,
+// through servers that it does not trust. Run "keystead help" for its commands.
+package main
+
+import (
+	"context"
+	"os"
+
+	"keystead.example/keystead/internal/cli"
+)
+
+// version is set by the release build.
+var version string
+
+func main() {
+	os.Exit(cli.Main(context.Background(), version))
+}

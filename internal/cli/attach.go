@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/daemon"
+)
+
+func (a *app) attachCmd() *cobra.Command {
+	var name string
+	cmd := a.pathCommand("attach PATH FILE", "Attach a file to a record", 2, 2, func(args []string) error {
+		if args[1] == "-" && name == "" {
+			return usagef("a file from stdin needs --name")
+		}
+		file := daemon.FileName{Path: args[0], Name: cmp.Or(name, filepath.Base(args[1]))}
+		var edit keystead.Edit
+		err := a.streamFile(args[1], "attaching", func(r io.Reader) (err error) {
+			edit, err = stream(a, daemon.Attach, file, daemon.Streams{In: r})
+			return err
+		})
+		return a.reportEdit(edit, err, fmt.Sprintf("attach %q", file.Name), fmt.Sprintf("attached %q to %q", file.Name, file.Path))
+	})
+	cmd.Flags().StringVar(&name, "name", "", "the attachment's name (default: the file's)")
+	return cmd
+}
+
+func (a *app) attachmentCmd() *cobra.Command {
+	var out output
+	get := a.pathCommand("get PATH NAME [FILE]", "Write an attachment to a file or stdout", 2, 3, func(args []string) error {
+		if err := out.choose(args[2:]); err != nil {
+			return err
+		}
+		return download(a, out, daemon.ReadAttachment, daemon.FileName{Path: args[0], Name: args[1]})
+	})
+	out.register(get)
+	ls := a.pathCommand("ls PATH", "List a record's attachments", 1, 1, func(args []string) error {
+		record, err := call(a, daemon.Get, args[0])
+		if err != nil {
+			return err
+		}
+		return list(a, record.Attachments, "no attachments", func(file keystead.Attachment) []string {
+			return []string{file.Name, count(int(file.Size), "byte")}
+		})
+	})
+	rm := a.pathCommand("rm PATH NAME", "Remove an attachment", 2, 2, func(args []string) error {
+		return save(a, daemon.Detach, daemon.FileName{Path: args[0], Name: args[1]},
+			fmt.Sprintf("remove %q", args[1]), fmt.Sprintf("removed %q from %q", args[1], args[0]))
+	})
+	return a.parent("attachment", "List, get or remove attachments", ls, get, rm)
+}

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead/internal/daemon"
+)
+
+func (a *app) daemonCmd() *cobra.Command {
+	var unlock, verbose bool
+	cmd := a.command("daemon", "Stay connected, also while locked, until stopped", 0, 0, func([]string) error {
+		cfg, err := a.config()
+		if err != nil {
+			return err
+		}
+		level := slog.LevelInfo
+		if verbose {
+			level = slog.LevelDebug
+		}
+		cfg.Options.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+		cfg.Options.AlwaysOn = a.settings.alwaysOn
+		var passphrase []byte
+		if unlock {
+			if passphrase, err = a.currentPassphrase(); err != nil {
+				return err
+			}
+		}
+		return daemon.Run(a.ctx, cfg, passphrase)
+	})
+	cmd.Flags().BoolVar(&unlock, "unlock", false, "start unlocked")
+	cmd.Flags().BoolVarP(&verbose, "verbose", "v", false, "log more")
+	a.settings.register(cmd, networkSettings...)
+	a.settings.register(cmd, "always-on", "auto-lock")
+	return cmd
+}
+
+func (a *app) unlockCmd() *cobra.Command {
+	cmd := a.command("unlock", "Let commands use the running daemon without a passphrase", 0, 0, func([]string) error {
+		if err := a.attach(); err != nil {
+			return err
+		}
+		if !a.client.ViaDaemon() {
+			return daemon.ErrNoDaemon
+		}
+		passphrase, err := a.currentPassphrase()
+		if err != nil {
+			return err
+		}
+		in := daemon.Unlocking{Passphrase: passphrase}
+		if a.flags.Changed("auto-lock") {
+			in.AutoLock = &a.settings.autoLock
+		}
+		autoLock, err := call(a, daemon.Unlock, in)
+		if err != nil {
+			return err
+		}
+		a.say("unlocked until `keystead lock`%s", when(autoLock > 0, ", or until unused for "+span(autoLock)))
+		return nil
+	})
+	a.settings.register(cmd, "auto-lock")
+	return cmd
+}
+
+func (a *app) lockCmd() *cobra.Command {
+	return a.command("lock", "Make the running daemon forget its keys; it goes on syncing", 0, 0, func([]string) error {
+		if _, err := ask(a, daemon.Lock); err != nil {
+			return err
+		}
+		a.say("locked%s", when(!a.client.ViaDaemon(), " already: no daemon is running"))
+		return nil
+	})
+}

@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/daemon"
+)
+
+func (a *app) editCmd() *cobra.Command {
+	return a.pathCommand("edit PATH", "Edit or create a record in $VISUAL or $EDITOR", 1, 1, func(args []string) error {
+		path := args[0]
+		record, err := call(a, daemon.Get, path)
+		shown := record.Fields
+		if errors.Is(err, keystead.ErrNotFound) {
+			shown = map[string]string{"username": "", "password": "", "url": ""}
+		} else if err != nil {
+			return err
+		}
+		if err := a.finish(); err != nil { // others may use the vault while the editor is open
+			return err
+		}
+
+		dir, err := os.MkdirTemp(privateTempRoot(), "keystead-edit-")
+		if err != nil {
+			return err
+		}
+		file := filepath.Join(dir, "record.txt")
+		defer os.RemoveAll(dir) //nolint:errcheck // nothing more can be done
+		if err := os.WriteFile(file, []byte("# "+safe(path)+"\n"+formHelp+formatForm(shown)), 0o600); err != nil {
+			return err
+		}
+		for {
+			if err := runEditor(file); err != nil {
+				return fmt.Errorf("nothing was saved: %w", err)
+			}
+			err := a.saveForm(file, path, record, shown)
+			if err == nil || a.ctx.Err() != nil {
+				return err
+			}
+			if !isTerminal(os.Stdin) {
+				return err
+			}
+			a.say("error: %v", err)
+			if answer, _ := a.readAnswer("Edit it again? Otherwise your changes are dropped. [Y/n]"); answer != "" && !agrees(answer) || a.ctx.Err() != nil {
+				return errDeclined
+			}
+		}
+	})
+}
+
+// saveForm saves the fields that differ from those shown, and no others.
+func (a *app) saveForm(file, path string, base keystead.Record, shown map[string]string) error {
+	form, err := a.readFile(file, maxInput)
+	if err != nil {
+		return err
+	}
+	edited, err := parseForm(string(form))
+	if err != nil {
+		return fmt.Errorf("nothing was saved: %w", err)
+	}
+	if len(edited) == 0 {
+		a.say("the form is empty, so nothing was saved")
+		return nil
+	}
+	change := keystead.Change{Path: path, Base: base.Version, Set: maps.Clone(edited)}
+	maps.DeleteFunc(change.Set, func(name, value string) bool {
+		old, had := shown[name]
+		return had && old == value
+	})
+	for _, name := range fieldNames(base.Fields) {
+		if _, kept := edited[name]; !kept {
+			change.Unset = append(change.Unset, name)
+		}
+	}
+	if len(change.Set)+len(change.Unset) == 0 {
+		a.say("nothing changed")
+		return nil
+	}
+	if err := a.put(change); err != nil {
+		return err
+	}
+	if now, err := call(a, daemon.Get, path); err == nil {
+		for _, name := range now.Conflicts {
+			if !slices.Contains(base.Conflicts, name) {
+				a.warn("%s was also changed while you were editing; both values are kept (see `keystead conflicts`)", name)
+			}
+		}
+	}
+	return nil
+}
+
+// privateTempRoot prefers a folder that is in memory, so that no secret reaches a disk.
+func privateTempRoot() string {
+	for _, dir := range []string{os.Getenv("XDG_RUNTIME_DIR"), "/dev/shm"} {
+		if info, err := os.Stat(dir); err == nil && info.IsDir() {
+			return dir
+		}
+	}
+	return os.TempDir()
+}
+
+func runEditor(file string) error {
+	editor := cmp.Or(os.Getenv("VISUAL"), os.Getenv("EDITOR"), defaultEditor)
+	cmd := editorCommand(editor, file)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
+	if err := cmd.Run(); err != nil {
+		return withHint(fmt.Errorf("%s: %w", editor, err), "set EDITOR to an editor that waits until the file is closed")
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/daemon"
+	"keystead.example/keystead/internal/importer"
+)
+
+// The exit codes. Scripts rely on them.
+const (
+	exitError       = 1
+	exitUsage       = 2
+	exitPassphrase  = 3
+	exitLocalOnly   = 4
+	exitAlarm       = 5
+	exitNotFound    = 6
+	exitInterrupted = 130
+)
+
+// failure gives an error an exit code or a hint of its own.
+type failure struct {
+	error
+	code int
+	hint string
+}
+
+func (f failure) Unwrap() error { return f.error }
+
+func usagef(format string, args ...any) error {
+	return failure{error: fmt.Errorf(format, args...), code: exitUsage}
+}
+
+func withHint(err error, format string, args ...any) error {
+	return failure{error: err, hint: fmt.Sprintf(format, args...)}
+}
+
+// exitStatus ends a command that has already said all there is to say.
+type exitStatus int
+
+func (e exitStatus) Error() string { return fmt.Sprintf("exit status %d", int(e)) }
+
+var errDeclined = errors.New("not confirmed, so nothing was done")
+
+// advice is the exit code and the way out for each error that has a general one.
+var advice = []failure{
+	{keystead.ErrPassphrase, exitPassphrase, "each device has its own; if this one's is lost, run `keystead recover --keep-others` with the paper key"},
+	{keystead.ErrLocked, exitPassphrase, "run this in a terminal, set KEYSTEAD_PASSPHRASE_FILE, or `keystead unlock` a running daemon"},
+	{importer.ErrWrongPassword, exitPassphrase, "give the file's own password, and --key-file if it has one"},
+	{keystead.ErrLocalOnly, exitLocalOnly, "they are safe here; let another device sync, then sync again (`keystead doctor` says what is in the way)"},
+	{keystead.ErrNotFound, exitNotFound, ""},
+	{keystead.ErrNoVault, exitError, "run `keystead init` to make one or `keystead join` to pair this device; --dir picks another folder"},
+	{keystead.ErrInUse, exitError, "close the app that has it open, or try again when the other command has finished"},
+	{keystead.ErrDamaged, exitError, "keep this folder; pair again into a new one with `keystead join --dir NEW`, or use `keystead recover --backup FILE --dir NEW`"},
+	{keystead.ErrNotPaired, exitError, "its records are still readable; run `keystead invite` on a paired device and `keystead join` here"},
+	{syscall.ENOSPC, exitError, "free some space and run it again; what was saved earlier is intact"},
+	{daemon.ErrNoDaemon, exitError, "start one with `keystead daemon`"},
+	{daemon.ErrVersion, exitError, "restart the daemon"},
+	{daemon.ErrNotOwner, exitError, "run keystead as the user who owns the folder"},
+	{daemon.ErrSilent, exitError, "resume or restart that process"},
+	{daemon.ErrInterrupted, exitError, "a change is saved whole or not at all; `keystead log` shows which, and the command can be run again"},
+}
+
+// report prints err, then what to try, and returns the exit code.
+func (a *app) report(cmd *cobra.Command, err error) int {
+	if err == nil {
+		return 0
+	}
+	if status, ok := errors.AsType[exitStatus](err); ok {
+		return int(status)
+	}
+	if a.ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		a.say("interrupted")
+		return exitInterrupted
+	}
+	f := failure{code: exitError}
+	for _, known := range advice {
+		if errors.Is(err, known.error) {
+			f = known
+			break
+		}
+	}
+	if own, ok := errors.AsType[failure](err); ok {
+		if own.code == exitUsage {
+			f = failure{code: exitUsage, hint: "see `" + cmd.CommandPath() + " --help`"}
+		}
+		if own.hint != "" {
+			f.hint = own.hint
+		}
+	}
+	a.say("error: %s", strings.Join(strings.Fields(err.Error()), " "))
+	if f.hint != "" {
+		a.say("hint: %s", f.hint)
+	}
+	return f.code
+}

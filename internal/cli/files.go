@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+)
+
+// open opens a file named on the command line; "-" is stdin.
+func (a *app) open(name string) (io.ReadCloser, error) {
+	if name == "-" {
+		return io.NopCloser(a.stdin), nil
+	}
+	return os.Open(name)
+}
+
+func (a *app) readFile(name string, limit int64) ([]byte, error) {
+	return interruptible(a, func() ([]byte, error) {
+		f, err := a.open(name)
+		if err != nil {
+			return nil, err
+		}
+		defer f.Close()
+		data, err := io.ReadAll(io.LimitReader(f, limit+1))
+		if int64(len(data)) > limit {
+			return nil, fmt.Errorf("the input is over %d MiB", limit>>20)
+		}
+		return data, err
+	})
+}
+
+// streamFile hands a named file to use, showing progress under label.
+func (a *app) streamFile(name, label string, use func(io.Reader) error) error {
+	f, err := a.open(name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	p := startProgress(label)
+	defer p.stop()
+	return use(io.TeeReader(f, p))
+}
+
+// output is a file that a command is asked to write; "-" is stdout.
+type output struct {
+	name  string
+	force bool
+}
+
+func (o *output) register(cmd *cobra.Command) {
+	cmd.Flags().StringVarP(&o.name, "output", "o", "", "the `file` to write (default: stdout)")
+	cmd.Flags().BoolVar(&o.force, "force", false, "replace the file if it exists")
+}
+
+// choose takes the file from an optional argument, and refuses early what write would refuse late.
+func (o *output) choose(args []string) error {
+	switch {
+	case len(args) > 0 && o.name != "":
+		return usagef("the file to write is named twice")
+	case len(args) > 0:
+		o.name = args[0]
+	case o.name == "" && isTerminal(os.Stdout):
+		return usagef("name a file to write with --output, or - for the terminal")
+	}
+	if o.name = cmp.Or(o.name, "-"); o.name == "-" {
+		return nil
+	}
+	info, err := os.Lstat(o.name)
+	switch {
+	case err != nil:
+		return nil // writing says what is wrong, if anything is
+	case !info.Mode().IsRegular():
+		return withHint(fmt.Errorf("%s exists and is not a plain file", o.name), "choose another name, or - for standard output")
+	case !o.force:
+		return withHint(fmt.Errorf("%s already exists", o.name), "choose another name, or pass --force to replace it")
+	}
+	return nil
+}
+
+// write makes the file from what fill writes, showing progress under label.
+func (o *output) write(label string, fill func(io.Writer) error) error {
+	if o.name == "-" {
+		return fill(os.Stdout)
+	}
+	p := startProgress(label)
+	defer p.stop()
+	return writePrivate(o.name, o.force, func(w io.Writer) error { return fill(io.MultiWriter(w, p)) })
+}
+
+// writePrivate makes a file that its owner alone can read, whole or not at all.
+func writePrivate(name string, replace bool, fill func(io.Writer) error) error {
+	tmp, err := os.CreateTemp(filepath.Dir(name), ".keystead-*")
+	if err != nil {
+		if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
+			pathErr.Op, pathErr.Path = "create", name
+		}
+		return err
+	}
+	defer os.Remove(tmp.Name()) //nolint:errcheck // it is gone already unless something failed
+	defer tmp.Close()
+	w := bufio.NewWriter(tmp)
+	if err := fill(w); err != nil {
+		return err
+	}
+	if err := errors.Join(w.Flush(), tmp.Sync(), tmp.Close()); err != nil {
+		return err
+	}
+	if !replace {
+		// A hard link would do this in one step, but memory sticks have none.
+		claim, err := os.OpenFile(name, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+		if err != nil {
+			return err
+		}
+		_ = claim.Close() // nothing was written
+	}
+	if err := os.Rename(tmp.Name(), name); err != nil {
+		return err
+	}
+	if dir, err := os.Open(filepath.Dir(name)); err == nil {
+		defer dir.Close()
+		_ = dir.Sync() // not every system can
+	}
+	return nil
+}

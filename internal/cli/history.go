@@ -1,0 +1,222 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/daemon"
+)
+
+// shownValue is a keystead.Value as listed: its text is absent unless revealed.
+type shownValue struct {
+	keystead.Value
+	Text *string `json:"value,omitempty"`
+}
+
+func showValues(values []keystead.Value, reveal bool) []shownValue {
+	shown := make([]shownValue, len(values))
+	for i, v := range values {
+		if shown[i].Value = v; reveal || !isSecret(v.Field) {
+			shown[i].Text = &v.Value
+		}
+	}
+	return shown
+}
+
+func (v shownValue) row() []string {
+	text := hiddenValue
+	if v.Unset {
+		text = "(removed)"
+	} else if v.Text != nil {
+		text = *v.Text
+	}
+	return []string{shortID(v.ID), stamp(v.Time), v.Device, v.Field, text, when(v.Current, "(current)")}
+}
+
+func (v shownValue) rowWithPath() []string { return slices.Insert(v.row(), 3, v.Path) }
+
+func revealFlag(cmd *cobra.Command, reveal *bool) {
+	cmd.Flags().BoolVar(reveal, "reveal", false, "show secrets too")
+}
+
+func (a *app) historyCmd() *cobra.Command {
+	var reveal bool
+	var field string
+	cmd := a.pathCommand("history PATH", "List every value that a record has had, newest first", 1, 1, func(args []string) error {
+		values, err := call(a, daemon.History, args[0])
+		if err != nil {
+			return err
+		}
+		values = slices.DeleteFunc(values, func(v keystead.Value) bool { return field != "" && v.Field != field })
+		return list(a, showValues(values, reveal), "no values", shownValue.row)
+	})
+	revealFlag(cmd, &reveal)
+	fieldFlag(cmd, &field, "")
+	return cmd
+}
+
+func (a *app) restoreCmd() *cobra.Command {
+	return a.pathCommand("restore PATH [ID...]", "Bring a record back from the trash, or values back from its history", 1, many, func(args []string) error {
+		path, ids := args[0], args[1:]
+		what := fmt.Sprintf("restore %q", path)
+		if len(ids) == 0 {
+			return save(a, daemon.Undelete, path, what, fmt.Sprintf("brought %q back from the trash", path))
+		}
+		values, err := call(a, daemon.History, path)
+		if err != nil {
+			return err
+		}
+		for _, id := range ids {
+			if !slices.ContainsFunc(values, func(v keystead.Value) bool { return strings.HasPrefix(v.ID, id) }) {
+				return withHint(fmt.Errorf("value %s of %q: %w", id, path, keystead.ErrNotFound), "`keystead history` lists the IDs")
+			}
+		}
+		return save(a, daemon.Choose, ids, what, fmt.Sprintf("restored %s of %q", count(len(ids), "value"), path))
+	})
+}
+
+func (a *app) conflictsCmd() *cobra.Command {
+	var reveal bool
+	cmd := a.command("conflicts", "List fields that two devices set without seeing each other", 0, 0, func([]string) error {
+		conflicts, err := ask(a, daemon.Conflicts)
+		if err != nil {
+			return err
+		}
+		type shownConflict struct {
+			keystead.Conflict
+			Values []shownValue `json:"values"`
+		}
+		var shown []shownConflict
+		var rows []shownValue
+		for _, c := range conflicts {
+			values := showValues(c.Values, reveal)
+			shown, rows = append(shown, shownConflict{c, values}), append(rows, values...)
+		}
+		if a.json {
+			return a.printJSON(orEmpty(shown))
+		}
+		if len(rows) > 0 {
+			a.say("`keystead resolve ID` keeps that value on every device; the others stay in the history.")
+		}
+		return list(a, rows, "no conflicts", shownValue.rowWithPath)
+	})
+	revealFlag(cmd, &reveal)
+	return cmd
+}
+
+func (a *app) resolveCmd() *cobra.Command {
+	var field, keep string
+	var reveal bool
+	cmd := a.pathCommand("resolve PATH|ID...", "Settle conflicts, by a value's ID or a record's path", 1, many, func(args []string) error {
+		conflicts, err := ask(a, daemon.Conflicts)
+		if err != nil {
+			return err
+		}
+		var ids []string
+		for _, arg := range args {
+			before := len(ids)
+			for _, c := range conflicts {
+				switch {
+				case c.Path == arg && cmp.Or(field, c.Field) == c.Field:
+					id, err := a.pickValue(c, keep, reveal)
+					if err != nil {
+						return err
+					}
+					ids = append(ids, id)
+				case slices.ContainsFunc(c.Values, func(v keystead.Value) bool { return hasID(v, arg) }):
+					ids = append(ids, arg)
+				}
+			}
+			if len(ids) == before {
+				return withHint(fmt.Errorf("a conflict in %q: %w", arg, keystead.ErrNotFound), "`keystead conflicts` lists them")
+			}
+		}
+		return save(a, daemon.Choose, ids, "resolve", "resolved "+count(len(ids), "conflict"))
+	})
+	fieldFlag(cmd, &field, "")
+	revealFlag(cmd, &reveal)
+	cmd.Flags().StringVar(&keep, "keep", "", "keep the value that is \"current\", or from this `device` (default: ask)")
+	return cmd
+}
+
+// minIDPrefix keeps a short path or device name from being taken for an ID.
+const minIDPrefix = 6
+
+func hasID(v keystead.Value, prefix string) bool {
+	return len(prefix) >= minIDPrefix && strings.HasPrefix(v.ID, prefix)
+}
+
+// pickValue returns the ID of the value that keep names, or that the owner picks.
+func (a *app) pickValue(c keystead.Conflict, keep string, reveal bool) (string, error) {
+	if keep == "" && !isTerminal(os.Stdin) {
+		return "", withHint(usagef("say which %s of %q to keep", c.Field, c.Path),
+			"pass --keep DEVICE or --keep current, or give an ID from `keystead conflicts`")
+	}
+	if keep == "" {
+		n := 0
+		writeTable(os.Stderr, showValues(c.Values, reveal), func(v shownValue) []string {
+			n++
+			return append([]string{strconv.Itoa(n) + ")"}, v.row()[1:]...)
+		})
+		answer, err := a.readAnswer(fmt.Sprintf("Keep which %s of %q? [1-%d]", c.Field, c.Path, n))
+		if i, _ := strconv.Atoi(answer); i >= 1 && i <= n {
+			return c.Values[i-1].ID, nil
+		}
+		return "", cmp.Or(err, errDeclined)
+	}
+	matches := slices.DeleteFunc(slices.Clone(c.Values), func(v keystead.Value) bool {
+		return v.Device != keep && !hasID(v, keep) && (keep != "current" || !v.Current)
+	})
+	if len(matches) != 1 {
+		return "", withHint(fmt.Errorf("--keep fits %s of %q", count(len(matches), "value"), c.Path),
+			"give an ID from `keystead conflicts`")
+	}
+	return matches[0].ID, nil
+}
+
+func (a *app) heldCmd() *cobra.Command {
+	var reveal bool
+	cmd := a.command("held", "List edits that a removed device made after its removal", 0, 0, func([]string) error {
+		values, err := ask(a, daemon.Held)
+		if err != nil {
+			return err
+		}
+		if len(values) > 0 && !a.json {
+			a.say("These have no effect unless you run `keystead held accept ID`; `keystead held discard ID` drops them.")
+		}
+		return list(a, showValues(values, reveal), "no held edits", shownValue.rowWithPath)
+	})
+	revealFlag(cmd, &reveal)
+	cmd.AddCommand(
+		a.settleHeldCmd("accept", "accepted", "Apply held edits, signed by this device", daemon.Choose),
+		a.settleHeldCmd("discard", "discarded", "Drop held edits", daemon.Discard))
+	return cmd
+}
+
+func (a *app) settleHeldCmd(verb, done, short string, op daemon.Op[[]string, keystead.Edit]) *cobra.Command {
+	var all bool
+	cmd := a.command(verb+" [ID...]", short, 0, many, func(ids []string) error {
+		if all == (len(ids) > 0) {
+			return usagef("give either IDs or --all")
+		}
+		if all {
+			values, err := ask(a, daemon.Held)
+			if err != nil {
+				return err
+			}
+			for _, v := range values {
+				ids = append(ids, v.ID)
+			}
+		}
+		return save(a, op, ids, verb, done+" "+count(len(ids), "held edit"))
+	})
+	cmd.Flags().BoolVar(&all, "all", false, "every held edit")
+	return cmd
+}

@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/daemon"
+)
+
+// logFilter picks changes by who made them and when.
+type logFilter struct{ device, since string }
+
+func (f *logFilter) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.device, "device", "", "only changes made by this `device`")
+	cmd.Flags().StringVar(&f.since, "since", "", "only changes since this `time`: 90m, 2030-01-31 or \"2030-01-31 18:00:00\"")
+}
+
+func (f logFilter) empty() bool { return f == logFilter{} }
+
+func parseSince(text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	if d, err := time.ParseDuration(text); err == nil {
+		return time.Now().Add(-d), nil
+	}
+	for _, layout := range []string{time.DateOnly, time.DateTime, time.RFC3339} {
+		if t, err := time.ParseInLocation(layout, text, time.Local); err == nil {
+			return t, nil
+		}
+	}
+	return time.Time{}, usagef("--since %q is neither a duration nor a date", text)
+}
+
+// changes returns the newest entries of the log that pass the filter; all of them if limit is 0.
+func (a *app) changes(f logFilter, limit int) ([]keystead.LogEntry, error) {
+	if f.empty() {
+		return call(a, daemon.Log, limit)
+	}
+	since, err := parseSince(f.since)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := call(a, daemon.Log, 0)
+	entries = slices.DeleteFunc(entries, func(e keystead.LogEntry) bool {
+		return e.Time.Before(since) || f.device != "" && e.Device != f.device
+	})
+	if limit > 0 && limit < len(entries) {
+		entries = entries[:limit]
+	}
+	return entries, err
+}
+
+func logRow(e keystead.LogEntry) []string {
+	return []string{shortID(e.Edit), stamp(e.Time), e.Device, e.Action, e.Path, phrases(e.Fields...)}
+}
+
+func (a *app) logCmd() *cobra.Command {
+	var filter logFilter
+	var limit uint
+	cmd := a.command("log", "List changes to the whole vault, newest first", 0, 0, func([]string) error {
+		entries, err := a.changes(filter, int(limit))
+		if err != nil {
+			return err
+		}
+		return list(a, entries, "no changes", logRow)
+	})
+	filter.register(cmd)
+	cmd.Flags().UintVarP(&limit, "limit", "n", 50, "at most this many; 0 lists all")
+	return cmd
+}
+
+func (a *app) undoCmd() *cobra.Command {
+	var filter logFilter
+	var yes bool
+	cmd := a.command("undo [EDIT...]", "Revert changes from the log, by ID or by device and time", 0, many, func(args []string) error {
+		if filter.empty() == (len(args) == 0) {
+			return usagef("give either IDs from `keystead log`, or --device or --since")
+		}
+		var edits []keystead.Edit
+		for _, arg := range args {
+			edits = append(edits, keystead.Edit(arg))
+		}
+		if !filter.empty() {
+			entries, err := a.changes(filter, 0)
+			if err != nil {
+				return err
+			}
+			if len(entries) == 0 {
+				return fmt.Errorf("such a change: %w", keystead.ErrNotFound)
+			}
+			writeTable(os.Stderr, entries, logRow)
+			if err := a.confirm(yes, "Undo %s?", count(len(entries), "change")); err != nil {
+				return err
+			}
+			for _, e := range entries {
+				edits = append(edits, e.Edit)
+			}
+			edits = slices.Compact(edits)
+		}
+		return save(a, daemon.Undo, edits, "undo", "undid "+count(len(edits), "edit"))
+	})
+	filter.register(cmd)
+	yesFlag(cmd, &yes)
+	return cmd
+}
+
+func (a *app) trashed() ([]keystead.Record, error) {
+	records, err := call(a, daemon.List, true)
+	return slices.DeleteFunc(records, func(r keystead.Record) bool { return !r.Trashed }), err
+}
+
+func (a *app) trashCmd() *cobra.Command {
+	cmd := a.command("trash", "List or empty the trash", 0, 0, func([]string) error {
+		records, err := a.trashed()
+		if err != nil {
+			return err
+		}
+		return a.listRecords(records, false, "the trash is empty")
+	})
+	var yes bool
+	empty := a.command("empty", "Purge every record in the trash", 0, 0, func([]string) error {
+		records, err := a.trashed()
+		if err != nil {
+			return err
+		}
+		var paths []string
+		for _, r := range records {
+			paths = append(paths, r.Path)
+		}
+		return a.purge(paths, yes || len(paths) == 0)
+	})
+	yesFlag(empty, &yes)
+	cmd.AddCommand(empty)
+	return cmd
+}
+
+func (a *app) purgeCmd() *cobra.Command {
+	var yes bool
+	cmd := a.pathCommand("purge PATH...", "Erase records and their history for good, on every device", 1, many, func(paths []string) error {
+		return a.purge(paths, yes)
+	})
+	yesFlag(cmd, &yes)
+	return cmd
+}
+
+func (a *app) purge(paths []string, yes bool) error {
+	records := count(len(paths), "record")
+	if err := a.confirm(yes, "Erase %s, history too, on every device? This cannot be undone.", records); err != nil {
+		return err
+	}
+	return save(a, daemon.Purge, paths, "purge", "purged "+records)
+}

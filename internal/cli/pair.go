@@ -1,0 +1,198 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+
+	qrcode "github.com/skip2/go-qrcode"
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/daemon"
+	"keystead.example/keystead/internal/serverlist"
+)
+
+// newDevice is the command line of a command that sets a device up.
+type newDevice struct{ name, servers string }
+
+func (d *newDevice) register(a *app, cmd *cobra.Command, withServers bool) {
+	hostname, _ := os.Hostname() // without one, the library asks for a name
+	cmd.Flags().StringVar(&d.name, "name", hostname, "what your other devices call this one")
+	if withServers {
+		cmd.Flags().StringVar(&d.servers, "servers", "", "server list `file` (default: the local network only)")
+	}
+	a.settings.register(cmd, networkSettings...)
+}
+
+// prepare reads what can be read without asking anything.
+func (d *newDevice) prepare(a *app) (daemon.Config, keystead.Setup, error) {
+	setup := keystead.Setup{Name: d.name}
+	cfg, err := a.config()
+	if err == nil && d.servers != "" {
+		setup.Servers, err = a.readServers(d.servers)
+	}
+	return cfg, setup, err
+}
+
+func (a *app) readServers(name string) ([]byte, error) {
+	data, err := a.readFile(name, maxInput)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := serverlist.Parse(data); err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return data, nil
+}
+
+func (a *app) initCmd() *cobra.Command {
+	var device newDevice
+	cmd := a.command("init", "Make a vault and print its paper key", 0, 0, func([]string) error {
+		cfg, setup, err := device.prepare(a)
+		if err != nil {
+			return err
+		}
+		switch err := a.attach(); {
+		case err == nil:
+			return withHint(fmt.Errorf("there is already a vault in %s", cfg.Options.Dir), "--dir picks another folder")
+		case !errors.Is(err, keystead.ErrNoVault):
+			return err
+		}
+		if setup.Passphrase, err = a.firstPassphrase(); err != nil {
+			return err
+		}
+		vault, paperKey, err := keystead.Create(a.ctx, cfg.Options, setup)
+		if err != nil {
+			return fmt.Errorf("make a vault: %w", err)
+		}
+		// The key is shown before anything else can fail: it cannot be shown again.
+		a.say("Made a vault in %s. This is its paper key, shown only this once:", cfg.Options.Dir)
+		_, printErr := fmt.Println(paperKey)
+		a.say("Write it down and keep it away from your devices: whoever has it can take over the vault.")
+		a.say("To recover you also need the data: any surviving device's folder, or a file from `keystead backup`.")
+		a.say("Next, pair a second device with `keystead invite`; until then every edit is local-only.")
+		if setup.Servers == nil {
+			a.say("With no server list, devices sync on the local network; `keystead servers set FILE` adds one.")
+		}
+		return cmp.Or(printErr, vault.Close(), a.keepSettings(cfg.Options.Dir))
+	})
+	device.register(a, cmd, true)
+	return cmd
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+func (a *app) inviteCmd() *cobra.Command {
+	var yes bool
+	cmd := a.command("invite", "Print a one-time code and wait for a new device to use it", 0, 0, func([]string) error {
+		if err := a.goOnline(daemon.Inviting); err != nil {
+			return err
+		}
+		var refusal error
+		newcomer, err := stream(a, daemon.Invite, daemon.None{}, daemon.Streams{
+			Out: writerFunc(a.showCode),
+			Confirm: func(n keystead.Newcomer) bool {
+				a.say("%q asks to join, with check code %s", n.Name, n.Check)
+				refusal = a.confirm(yes, "Does that device show the same check code?")
+				return refusal == nil
+			},
+		})
+		if err != nil {
+			return fmt.Errorf("invite: %w", cmp.Or(refusal, err))
+		}
+		a.say("paired %q, which now holds the whole vault", newcomer.Name)
+		return nil
+	})
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "admit whichever device has the code, without comparing check codes")
+	a.settings.register(cmd, networkSettings...)
+	return cmd
+}
+
+func (a *app) showCode(code []byte) (int, error) {
+	if _, err := fmt.Printf("%s\n", code); err != nil {
+		return 0, err
+	}
+	if isTerminal(os.Stdout) {
+		if err := writeQR(os.Stdout, string(code)); err != nil {
+			return 0, err
+		}
+	}
+	a.say("On the new device, run `keystead join` with the same --servers file and enter this code.")
+	a.say("It works once, for ten minutes. Waiting...")
+	return len(code), nil
+}
+
+// writeQR draws in white on black whatever the terminal's colours are.
+func writeQR(w io.Writer, text string) error {
+	qr, err := qrcode.New(text, qrcode.Low)
+	if err != nil {
+		return err
+	}
+	for row := range strings.Lines(qr.ToSmallString(false)) {
+		fmt.Fprintf(w, "\x1b[97;40m%s\x1b[0m\n", strings.TrimSuffix(row, "\n"))
+	}
+	return nil
+}
+
+func (a *app) joinCmd() *cobra.Command {
+	var device newDevice
+	cmd := a.command("join", "Pair this device, with a code from `keystead invite`", 0, 0, func([]string) error {
+		cfg, setup, err := device.prepare(a)
+		if err != nil {
+			return err
+		}
+		var code string
+		if isTerminal(os.Stdin) {
+			code, err = a.readAnswer("Code from `keystead invite`:")
+		} else {
+			code, err = a.readLine()
+		}
+		if err != nil {
+			return err
+		}
+		if code = strings.TrimSpace(code); code == "" {
+			return withHint(errors.New("no code was given"), "run `keystead invite` on a paired device, and enter its code here")
+		}
+		if setup.Passphrase, err = a.firstPassphrase(); err != nil {
+			return err
+		}
+		p := startProgress("joining")
+		defer p.stop()
+		p.set("looking for the inviting device")
+		var showCheck sync.Once
+		err = a.replaceDevice(cfg, func() (*keystead.Vault, error) {
+			return keystead.Join(a.ctx, cfg.Options, setup, code, func(step keystead.JoinProgress) {
+				if step.Check != "" {
+					showCheck.Do(func() { p.say("check code %s: the inviting device must show the same", step.Check) })
+					p.set(cmp.Or(when(step.Missing > 0, count(step.Missing, "piece")+" to come"), "waiting for the inviting device"))
+				}
+			})
+		})
+		p.stop()
+		if err != nil {
+			return fmt.Errorf("join: %w", err)
+		}
+		a.say("paired as %q; this device holds the whole vault", setup.Name)
+		return a.keepSettings(cfg.Options.Dir)
+	})
+	device.register(a, cmd, true)
+	return cmd
+}
+
+// replaceDevice runs work that gives the folder a new identity, with no daemon in the way.
+func (a *app) replaceDevice(cfg daemon.Config, work func() (*keystead.Vault, error)) error {
+	return daemon.Alone(a.ctx, cfg, func() error {
+		vault, err := work()
+		if err != nil {
+			return err
+		}
+		return vault.Close()
+	})
+}

@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/daemon"
+	"keystead.example/keystead/internal/exporter"
+	"keystead.example/keystead/internal/importer"
+)
+
+func (a *app) importCmd() *cobra.Command {
+	var dryRun bool
+	var keyFile string
+	cmd := a.command("import FILE", "Add the records from another password manager's export", 1, 1, func(args []string) error {
+		p := startProgress("importing")
+		defer p.stop()
+		file, err := a.readExport(args[0], keyFile)
+		if err != nil {
+			return err
+		}
+		for _, warning := range file.Warnings {
+			p.say("warning: %s", warning)
+		}
+		p.set(count(len(file.Entries), "record"))
+		result, err := call(a, daemon.Import, daemon.Importing{Entries: file.Entries, DryRun: dryRun})
+		p.stop()
+		if err != nil {
+			return fmt.Errorf("import %s: %w", args[0], err)
+		}
+		if result.Edit != "" && !dryRun {
+			a.saved("saved as edit %s", shortID(result.Edit))
+		}
+		if a.json {
+			return a.printJSON(struct {
+				keystead.Imported
+				Format   string   `json:"format"`
+				DryRun   bool     `json:"dry_run"`
+				Warnings []string `json:"warnings"`
+			}{result, file.Format, dryRun, orEmpty(file.Warnings)})
+		}
+		a.line("%s: %s", file.Format, phrases(when(dryRun, "would add ")+when(!dryRun, "added ")+count(result.Added, "record"),
+			when(result.Renamed > 0, fmt.Sprintf("%d of them renamed because the path was taken", result.Renamed)),
+			when(result.Duplicates > 0, fmt.Sprintf("%d already in the vault", result.Duplicates))))
+		return nil
+	})
+	cmd.Long = "Add the records from another password manager's export, whose format is told\nfrom its content. An encrypted file's password is read from a prompt or stdin."
+	cmd.Flags().BoolVarP(&dryRun, "dry-run", "n", false, "only count what would be added")
+	cmd.Flags().StringVar(&keyFile, "key-file", "", "the `file` that a KeePass database needs besides its password")
+	return cmd
+}
+
+func (a *app) readExport(name, keyFile string) (importer.Result, error) {
+	options := importer.Options{Password: func() ([]byte, error) { return a.readSecret("Password of " + name) }}
+	data, err := a.readFile(name, importer.MaxFile)
+	if err == nil && keyFile != "" {
+		options.KeyFile, err = a.readFile(keyFile, importer.MaxFile)
+	}
+	if err != nil {
+		return importer.Result{}, err
+	}
+	result, err := importer.Read(data, options)
+	if err != nil {
+		err = fmt.Errorf("%s: %w", name, err)
+	}
+	return result, err
+}
+
+func (a *app) exportCmd() *cobra.Command {
+	var out output
+	var format string
+	var yes bool
+	cmd := a.command("export [FILE]", "Write every record for another program, as KDBX 4 or JSON", 0, 1, func(args []string) error {
+		if err := out.choose(args); err != nil {
+			return err
+		}
+		if !a.flags.Changed("format") && (a.json || strings.EqualFold(filepath.Ext(out.name), ".json")) {
+			format = "json"
+		}
+		if format != "kdbx" && format != "json" {
+			return usagef("--format is kdbx or json")
+		}
+		entries, err := ask(a, daemon.Export)
+		if err != nil {
+			return fmt.Errorf("export: %w", err)
+		}
+		if err := a.finish(); err != nil {
+			return err
+		}
+		warnings := []string{"a JSON export is not encrypted: whoever can read it has every password"}
+		if format == "kdbx" {
+			warnings = exporter.KDBXLosses(entries)
+		}
+		for _, warning := range warnings {
+			a.warn("%s", warning)
+		}
+		if err := a.confirm(yes || len(warnings) == 0 || !isTerminal(os.Stdin), "Export anyway?"); err != nil {
+			return err
+		}
+		write := func(w io.Writer) error { return exporter.JSON(w, entries) }
+		if format == "kdbx" {
+			password, err := a.chooseSecret("Choose a password for the export")
+			if err != nil {
+				return err
+			}
+			write = func(w io.Writer) error { return exporter.KDBX(w, entries, password) }
+		}
+		if err := out.write("exporting", write); err != nil {
+			return fmt.Errorf("export: %w", err)
+		}
+		a.say("exported %s", count(len(entries), "record"))
+		return nil
+	})
+	cmd.Long = "Write every record for another program. KDBX 4 is encrypted, under a password\nfrom a prompt or stdin. JSON is not encrypted."
+	cmd.Flags().StringVar(&format, "format", "kdbx", "kdbx, or json (implied by a file name that ends in .json)")
+	out.register(cmd)
+	yesFlag(cmd, &yes)
+	return cmd
+}

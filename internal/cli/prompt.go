@@ -1,0 +1,190 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"keystead.example/keystead"
+)
+
+// maxInput bounds a value, a passphrase, a code or a small file, above any limit of the vault's.
+const maxInput = 16 << 20
+
+// interruptible returns what read does, or at once if the command is interrupted.
+func interruptible[T any](a *app, read func() (T, error)) (T, error) {
+	var value T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		value, err = read()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return value, err
+	case <-a.ctx.Done():
+		var none T
+		return none, a.ctx.Err()
+	}
+}
+
+// readHidden prompts on a terminal with echo off.
+func (a *app) readHidden(tty *os.File, prompt string) ([]byte, error) {
+	fd := int(tty.Fd())
+	state, err := term.GetState(fd)
+	if err != nil {
+		return nil, err
+	}
+	prompting.Store(true)
+	defer prompting.Store(false)
+	fmt.Fprint(os.Stderr, safe(prompt)+": ")
+	defer fmt.Fprintln(os.Stderr)
+	defer term.Restore(fd, state) //nolint:errcheck // it matters only after an interrupt, when nothing more can be done
+	return interruptible(a, func() ([]byte, error) { return term.ReadPassword(fd) })
+}
+
+// readHiddenTwice is readHidden for a secret that is being chosen.
+func (a *app) readHiddenTwice(tty *os.File, prompt string) ([]byte, error) {
+	first, err := a.readHidden(tty, prompt)
+	if err != nil {
+		return nil, err
+	}
+	second, err := a.readHidden(tty, "Once more")
+	if err == nil && !bytes.Equal(first, second) {
+		err = errors.New("the two entries differ, so nothing was done")
+	}
+	return first, err
+}
+
+// readSecret reads a secret that exists already: at a prompt, or as one line of stdin.
+func (a *app) readSecret(prompt string) ([]byte, error) {
+	if isTerminal(os.Stdin) {
+		return a.readHidden(os.Stdin, prompt)
+	}
+	line, err := a.readLine()
+	return []byte(line), err
+}
+
+// chooseSecret reads a new secret: twice at a prompt, or as one line of stdin.
+func (a *app) chooseSecret(prompt string) ([]byte, error) {
+	if isTerminal(os.Stdin) {
+		return nonEmpty(a.readHiddenTwice(os.Stdin, prompt))
+	}
+	return nonEmpty(a.readSecret(prompt))
+}
+
+func nonEmpty(secret []byte, err error) ([]byte, error) {
+	if err == nil && len(secret) == 0 {
+		err = errors.New("an empty passphrase protects nothing, so nothing was done")
+	}
+	return secret, err
+}
+
+// readValue reads a field's value: twice at a prompt, or all of stdin less one final newline.
+func (a *app) readValue(prompt string) ([]byte, error) {
+	if isTerminal(os.Stdin) {
+		return a.readHiddenTwice(os.Stdin, prompt)
+	}
+	value, err := a.readFile("-", maxInput)
+	value, ended := bytes.CutSuffix(value, []byte("\n"))
+	if ended && runtime.GOOS == "windows" {
+		value = bytes.TrimSuffix(value, []byte("\r"))
+	}
+	return value, err
+}
+
+// readLine returns the next line of stdin, which is empty at its end.
+func (a *app) readLine() (string, error) {
+	return interruptible(a, func() (string, error) {
+		var line []byte
+		for more := true; more; {
+			part, isPrefix, err := a.stdin.ReadLine()
+			if err != nil && !errors.Is(err, io.EOF) {
+				return "", err
+			}
+			if line, more = append(line, part...), isPrefix; len(line) > maxInput {
+				return "", errors.New("a line of the input is too long")
+			}
+		}
+		return string(line), nil
+	})
+}
+
+// readAnswer prompts for a line that is no secret.
+func (a *app) readAnswer(prompt string) (string, error) {
+	fmt.Fprint(os.Stderr, safe(prompt)+" ")
+	answer, err := a.readLine()
+	if !isTerminal(os.Stdin) {
+		fmt.Fprintln(os.Stderr)
+	}
+	return strings.TrimSpace(answer), err
+}
+
+// confirm fails unless yes is set or the next line of stdin agrees.
+func (a *app) confirm(yes bool, format string, args ...any) error {
+	if yes {
+		return nil
+	}
+	answer, err := a.readAnswer(fmt.Sprintf(format, args...) + " [y/N]")
+	if err == nil && !agrees(answer) {
+		err = withHint(errDeclined, "answer y, or pass --yes")
+	}
+	return err
+}
+
+// currentPassphrase returns this device's passphrase, asking at most once.
+func (a *app) currentPassphrase() (_ []byte, err error) {
+	if a.passphrase == nil {
+		a.passphrase, err = a.findPassphrase(a.readHidden, "Passphrase")
+	}
+	return a.passphrase, err
+}
+
+// firstPassphrase returns the passphrase for a device that is being set up.
+func (a *app) firstPassphrase() ([]byte, error) {
+	passphrase, err := nonEmpty(a.findPassphrase(a.readHiddenTwice, "Choose a passphrase for this device"))
+	if errors.Is(err, keystead.ErrLocked) {
+		err = withHint(errors.New("there is nowhere to ask for a passphrase"), "run this in a terminal, or set KEYSTEAD_PASSPHRASE_FILE")
+	}
+	return passphrase, err
+}
+
+// findPassphrase reads the passphrase file, or else prompts on the controlling
+// terminal, since stdin may be carrying a value.
+func (a *app) findPassphrase(read func(*os.File, string) ([]byte, error), prompt string) ([]byte, error) {
+	if name := os.Getenv(envPassphraseFile); name != "" {
+		data, err := a.readFile(name, maxInput)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", envPassphraseFile, err)
+		}
+		return bytes.TrimSuffix(bytes.TrimSuffix(data, []byte("\n")), []byte("\r")), nil
+	}
+	if os.Getenv(envNoPrompt) != "" {
+		return nil, keystead.ErrLocked
+	}
+	if isTerminal(os.Stdin) {
+		return read(os.Stdin, prompt)
+	}
+	tty, err := os.OpenFile(terminalDevice, os.O_RDWR, 0)
+	if err != nil {
+		return nil, keystead.ErrLocked
+	}
+	defer tty.Close()
+	return read(tty, prompt)
+}
+
+func agrees(answer string) bool {
+	return strings.EqualFold(answer, "y") || strings.EqualFold(answer, "yes")
+}
+
+func yesFlag(cmd *cobra.Command, yes *bool) {
+	cmd.Flags().BoolVarP(yes, "yes", "y", false, "do not ask")
+}

@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/daemon"
+)
+
+func (a *app) backupCmd() *cobra.Command {
+	var out output
+	cmd := a.command("backup [FILE]", "Write the whole vault to a file that only the paper key opens", 0, 1, func(args []string) error {
+		if err := out.choose(args); err != nil {
+			return err
+		}
+		if err := download(a, out, daemon.Backup, daemon.None{}); err != nil {
+			return fmt.Errorf("back up: %w", err)
+		}
+		a.say("backed up; with the paper key, `keystead recover --backup FILE` restores the vault from it")
+		return nil
+	})
+	out.register(cmd)
+	return cmd
+}
+
+// download writes an operation's output stream to out.
+func download[In any](a *app, out output, op daemon.Op[In, daemon.None], in In) error {
+	return out.write("writing "+out.name, func(w io.Writer) error {
+		_, err := stream(a, op, in, daemon.Streams{Out: w})
+		return err
+	})
+}
+
+func (a *app) recoverCmd() *cobra.Command {
+	var (
+		device          newDevice
+		backup          string
+		keepOthers, yes bool
+	)
+	cmd := a.command("recover", "Take the vault back with the paper key", 0, 0, func([]string) error {
+		if backup == "-" {
+			return usagef("--backup needs a file, since stdin carries the paper key")
+		}
+		cfg, setup, err := device.prepare(a)
+		if err != nil {
+			return err
+		}
+		asks := isTerminal(os.Stdin) && !keepOthers
+		if err := a.confirm(yes || !asks, "This removes every other device (--keep-others would not). Go on?"); err != nil {
+			return err
+		}
+		r := keystead.Recovery{Name: setup.Name, KeepOthers: keepOthers}
+		if r.PaperKey, err = a.readPaperKey(); err != nil {
+			return err
+		}
+		if r.Passphrase, err = a.firstPassphrase(); err != nil {
+			return err
+		}
+		err = a.replaceDevice(cfg, func() (vault *keystead.Vault, err error) {
+			if backup == "" {
+				return keystead.Recover(a.ctx, cfg.Options, r, nil)
+			}
+			err = a.streamFile(backup, "reading "+backup, func(file io.Reader) error {
+				vault, err = keystead.Recover(a.ctx, cfg.Options, r, file)
+				return err
+			})
+			return vault, err
+		})
+		if err != nil {
+			return fmt.Errorf("recover: %w", err)
+		}
+		a.say("recovered the vault as %q", r.Name)
+		if keepOthers {
+			a.say("The other devices are still paired; run `keystead sync` to tell them.")
+		} else {
+			a.say("Every other device is removed. Run `keystead sync`, then pair those you still have with `keystead invite`.")
+		}
+		return a.keepSettings(cfg.Options.Dir)
+	})
+	cmd.Long = `Take the vault back with the paper key, read from a prompt or stdin.
+
+It works on this folder's copy, even if its passphrase is lost or the device was
+removed; or, with --backup, on an empty folder. The device gets a new identity
+and a new passphrase.`
+	device.register(a, cmd, false)
+	cmd.Flags().StringVar(&backup, "backup", "", "start from this `file` written by keystead backup")
+	cmd.Flags().BoolVar(&keepOthers, "keep-others", false, "leave the other devices paired, as after a forgotten passphrase")
+	yesFlag(cmd, &yes)
+	return cmd
+}
+
+// readPaperKey takes the words from a prompt, or from stdin on any number of lines.
+func (a *app) readPaperKey() (string, error) {
+	var words []byte
+	var err error
+	if isTerminal(os.Stdin) {
+		words, err = a.readSecret("Paper key")
+	} else {
+		words, err = a.readFile("-", maxInput)
+	}
+	return string(bytes.Join(bytes.Fields(words), []byte(" "))), err
+}
+
+func (a *app) renewCmd() *cobra.Command {
+	var (
+		name         string
+		keepOld, yes bool
+	)
+	cmd := a.command("renew", "Give a restored or cloned device a clean identity", 0, 0, func([]string) error {
+		status, err := ask(a, daemon.Status)
+		if err != nil {
+			return err
+		}
+		if !yes && !a.flags.Changed("keep-old") {
+			a.say("This device gets new keys and keeps every record. Its old identity, %q, is removed unless another machine still uses it.", status.Device)
+			answer, err := a.readAnswer("Was this folder copied from a machine that is still in use? [y/n]")
+			if err != nil {
+				return err
+			}
+			if keepOld = agrees(answer); !keepOld && !strings.EqualFold(answer, "n") && !strings.EqualFold(answer, "no") {
+				return withHint(errDeclined, "pass --keep-old for a clone, or --yes after a restore")
+			}
+		}
+		name = cmp.Or(name, status.Device+when(keepOld, "-2"))
+		passphrase, err := a.currentPassphrase()
+		if err != nil {
+			return err
+		}
+		if _, err := call(a, daemon.Renew, daemon.Renewing{Name: name, Passphrase: passphrase, KeepOld: keepOld}); err != nil {
+			return fmt.Errorf("renew: %w", err)
+		}
+		a.saved("this device is now %q, with new keys", name)
+		return nil
+	})
+	cmd.Flags().StringVar(&name, "name", "", "the new identity's name (default: the old name, with -2 if that stays in use)")
+	cmd.Flags().BoolVar(&keepOld, "keep-old", false, "leave the old identity paired, because another machine still uses it")
+	yesFlag(cmd, &yes)
+	return cmd
+}

@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+func (a *app) runCmd() *cobra.Command {
+	var bindings []string
+	cmd := a.command("run --env NAME[:FIELD]=PATH... [--] COMMAND [ARG...]", "Run a program with secrets in its environment", 1, many, func(args []string) error {
+		program, err := exec.LookPath(args[0])
+		if err != nil {
+			return err
+		}
+		// The program gets the secrets that are named, and not the way to all the others.
+		env := without(os.Environ(), envPassphraseFile)
+		for _, binding := range bindings {
+			target, path, ok := strings.Cut(binding, "=")
+			name, field, _ := strings.Cut(target, ":")
+			if !ok || name == "" {
+				return usagef("--env takes NAME=PATH or NAME:FIELD=PATH")
+			}
+			value, err := a.field(path, cmp.Or(field, defaultField))
+			if err != nil {
+				return err
+			}
+			if strings.ContainsRune(value, 0) {
+				return fmt.Errorf("the value for %s holds a zero byte, which an environment cannot", name)
+			}
+			env = append(without(env, name), name+"="+value)
+		}
+		if err := a.finish(); err != nil {
+			return err
+		}
+		return handOver(program, args, env)
+	})
+	cmd.Example = "  keystead run --env PGUSER:username=db/prod --env PGPASSWORD=db/prod -- psql"
+	cmd.Flags().StringArrayVarP(&bindings, "env", "e", nil, "`NAME[:FIELD]=PATH`: set NAME to that record's password, or FIELD; may be repeated")
+	cmd.Flags().SetInterspersed(false)
+	return cmd
+}
+
+func without(env []string, name string) []string {
+	return slices.DeleteFunc(env, func(entry string) bool { return strings.HasPrefix(entry, name+"=") })
+}

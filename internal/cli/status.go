@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/daemon"
+)
+
+func (a *app) statusCmd() *cobra.Command {
+	var check bool
+	cmd := a.command("status", "Show what this device knows of itself and the others; exit 5 on an alarm", 0, 0, func([]string) error {
+		status, err := ask(a, daemon.Status)
+		if err != nil {
+			return err
+		}
+		a.alarmsShown = true
+		if a.json {
+			err = a.printJSON(struct {
+				keystead.Status
+				Daemon bool `json:"daemon"`
+			}{status, a.client.ViaDaemon()})
+		} else {
+			a.printStatus(status)
+		}
+		switch {
+		case err != nil:
+			return err
+		case len(status.Alarms) > 0:
+			return exitStatus(exitAlarm)
+		case check:
+			return localOnly(status)
+		}
+		return nil
+	})
+	cmd.Flags().BoolVar(&check, "check", false, "also exit 4 if an edit is local-only")
+	return cmd
+}
+
+func (a *app) printStatus(s keystead.Status) {
+	running := "not running"
+	if a.client.ViaDaemon() {
+		running = "running, " + when(!s.Locked, "un") + "locked"
+	}
+	a.line("device:     %s (%s)", s.Device, s.Standing)
+	a.line("daemon:     %s", running)
+	a.line("head:       %s (%s)", s.Fingerprint, shortID(s.Head))
+	a.line("local-only: %s", count(s.LocalOnly, "edit"))
+	a.printChores(s)
+	a.line("")
+	a.printDevices(s)
+	if len(s.Paths) > 0 {
+		a.line("")
+		writeTable(&a.out, s.Paths, func(p keystead.PathInfo) []string {
+			return []string{p.Role, p.Addr, cmp.Or(when(p.Up, "up"), phrases("down", p.Error))}
+		})
+	}
+	for _, f := range slices.Concat(s.Alarms, s.Warnings) {
+		a.line("")
+		writeFinding(&a.out, f)
+	}
+}
+
+// printChores lists what is waiting for the owner or for a peer.
+func (a *app) printChores(s keystead.Status) {
+	if s.Restored {
+		a.line("restored:   this folder is an older copy, and may lack edits until another device has refilled it")
+	}
+	if s.Conflicts > 0 {
+		a.line("conflicts:  %s (see `keystead conflicts`)", count(s.Conflicts, "record"))
+	}
+	if s.Held > 0 {
+		a.line("held:       %s of removed devices (see `keystead held`)", count(s.Held, "edit"))
+	}
+	if s.MissingChunks > 0 {
+		a.line("to come:    %s of attachments", count(s.MissingChunks, "piece"))
+	}
+}
+
+// printDevices lists the other devices, less those whose removal is complete.
+func (a *app) printDevices(s keystead.Status) {
+	peers := slices.DeleteFunc(slices.Clone(s.Devices), func(d keystead.Device) bool {
+		return d.Self || d.State == keystead.Removed && len(d.Pending) == 0
+	})
+	if len(peers) == 0 {
+		a.line("no other device is paired (see `keystead invite`)")
+	}
+	writeTable(&a.out, peers, func(d keystead.Device) []string { return []string{d.Name, describeDevice(d)} })
+}
+
+// describeDevice says how a device stands with this one. It claims agreement
+// only as of the moment that the device provably spoke.
+func describeDevice(d keystead.Device) string {
+	self := when(d.Self, "this device")
+	switch {
+	case d.State == keystead.Removed:
+		return phrases(self, "removed by "+d.RemovedBy,
+			when(len(d.Pending) > 0, "pending: not yet confirmed by "+strings.Join(d.Pending, ", ")))
+	case d.State == keystead.Suspended:
+		return phrases(self, "suspended until another device runs `keystead devices approve`")
+	case d.Self:
+		return self
+	}
+	heard := "never heard from"
+	if d.LastHeard != nil {
+		heard = "last heard"
+		if d.Current && d.Behind == 0 && d.Ahead == 0 {
+			heard = "in step as of"
+		}
+		heard += fmt.Sprintf(" %s (%s ago)", stamp(*d.LastHeard), span(time.Since(*d.LastHeard)))
+	}
+	return phrases(heard,
+		when(d.Behind > 0, "lacks "+count(d.Behind, "change")),
+		when(d.Ahead > 0, "has "+count(d.Ahead, "change")+" not yet here"),
+		"route: "+d.Route,
+		when(d.ClockSkew > 0, "its clock is "+span(d.ClockSkew)+" ahead"),
+		when(d.ClockSkew < 0, "its clock is "+span(d.ClockSkew)+" behind"))
+}

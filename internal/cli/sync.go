@@ -1,0 +1,148 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/daemon"
+)
+
+func (a *app) syncCmd() *cobra.Command {
+	var timeout time.Duration
+	cmd := a.command("sync", "Do one round by every path; exit 0 when no edit is local-only", 0, 0, func([]string) error {
+		if timeout <= 0 {
+			return usagef("--timeout must be more than zero")
+		}
+		if err := a.goOnline(daemon.Syncing); err != nil {
+			return err
+		}
+		p := startProgress("syncing")
+		_, err := call(a, daemon.Sync, time.Now().Add(timeout))
+		p.stop()
+		if errors.Is(err, context.DeadlineExceeded) {
+			a.warn("the round was not over after %v", timeout)
+		} else if err != nil && !errors.Is(err, keystead.ErrLocalOnly) {
+			return fmt.Errorf("sync: %w", err)
+		}
+		status, err := ask(a, daemon.Status)
+		if err != nil {
+			return err
+		}
+		if a.json {
+			err = a.printJSON(status)
+		} else {
+			a.printDevices(status)
+			a.printChores(status)
+		}
+		return errors.Join(err, localOnly(status))
+	})
+	cmd.Flags().DurationVar(&timeout, "timeout", 30*time.Second, "give up after this long")
+	a.settings.register(cmd, networkSettings...)
+	return cmd
+}
+
+// stillLocal is keystead.ErrLocalOnly with a count.
+type stillLocal int
+
+func (n stillLocal) Error() string {
+	return count(int(n), "edit") + " still local-only: no other device has confirmed storing " + when(n == 1, "it") + when(n > 1, "them")
+}
+
+func (stillLocal) Unwrap() error { return keystead.ErrLocalOnly }
+
+func localOnly(status keystead.Status) error {
+	if status.LocalOnly > 0 {
+		return stillLocal(status.LocalOnly)
+	}
+	return nil
+}
+
+// saved reports a change, which is on this disk and nowhere else yet.
+func (a *app) saved(format string, args ...any) {
+	next := "run `keystead sync`"
+	if a.client.ViaDaemon() {
+		next = "the daemon is sending it"
+	}
+	a.say("%s; local-only until another device has it (%s)", fmt.Sprintf(format, args...), next)
+}
+
+func (a *app) doctorCmd() *cobra.Command {
+	var timeout time.Duration
+	cmd := a.command("doctor", "Say why this device is not syncing", 0, 0, func([]string) error {
+		if err := a.goOnline(daemon.Syncing); err != nil {
+			return err
+		}
+		p := startProgress("checking")
+		checks, err := call(a, daemon.Doctor, time.Now().Add(timeout))
+		p.stop()
+		if err != nil {
+			return err
+		}
+		status, err := ask(a, daemon.Status)
+		if err != nil {
+			return err
+		}
+		failed := 0
+		for _, c := range checks {
+			if !c.OK {
+				failed++
+			}
+		}
+		err = list(a, checks, "", func(c keystead.Check) []string {
+			return []string{when(c.OK, "ok") + when(!c.OK, "FAILED"), c.Name, c.Detail + when(c.Hint != "", "; hint: "+c.Hint)}
+		})
+		switch {
+		case err != nil:
+			return err
+		case len(status.Alarms) > 0:
+			return exitStatus(exitAlarm)
+		case failed > 0:
+			return exitStatus(exitError)
+		}
+		return nil
+	})
+	cmd.Flags().DurationVar(&timeout, "timeout", 15*time.Second, "give up after this long")
+	a.settings.register(cmd, networkSettings...)
+	return cmd
+}
+
+func (a *app) bundleCmd() *cobra.Command {
+	var out output
+	var all bool
+	write := a.command("write [FILE]", "Write what the other devices lack to an encrypted file", 0, 1, func(args []string) error {
+		if err := out.choose(args); err != nil {
+			return err
+		}
+		if err := download(a, out, daemon.WriteBundle, all); err != nil {
+			return fmt.Errorf("write a bundle: %w", err)
+		}
+		a.say("written; run `keystead bundle read FILE` on another device, and bring a bundle back to confirm it")
+		return nil
+	})
+	write.Flags().BoolVar(&all, "all", false, "include what the other devices are known to have")
+	out.register(write)
+
+	read := a.command("read FILE", "Verify and take in another device's bundle", 1, 1, func(args []string) error {
+		err := a.streamFile(args[0], "reading "+args[0], func(r io.Reader) error {
+			_, err := stream(a, daemon.ReadBundle, daemon.None{}, daemon.Streams{In: r})
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("read a bundle: %w", err)
+		}
+		status, err := ask(a, daemon.Status)
+		if err != nil {
+			return err
+		}
+		a.line("head: %s", status.Fingerprint)
+		a.printChores(status)
+		return nil
+	})
+	return a.parent("bundle", "Sync by carrying a file, with no network", write, read)
+}

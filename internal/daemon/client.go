@@ -1,0 +1,274 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"time"
+
+	"keystead.example/keystead"
+)
+
+const (
+	// helloTimeout is how long a live process may take to greet another.
+	helloTimeout = 10 * time.Second
+	// queueLimit is how long to queue for a vault whose holder serves nobody.
+	queueLimit = 30 * time.Second
+	// queuePoll is the mean pause between two tries at a vault that is in use.
+	queuePoll = 20 * time.Millisecond
+	// patience is how long to queue before saying so.
+	patience = 2 * time.Second
+	// handOver is the head start that a displaced client gives the next host.
+	handOver = 100 * time.Millisecond
+)
+
+// Config says which vault a process wants, and what for.
+type Config struct {
+	// Options apply if this process becomes the host. Dir must be absolute.
+	Options keystead.Options
+	Role    Role
+	// AutoLock is how long a daemon stays unlocked while unused; zero is for good.
+	AutoLock time.Duration
+	// Passphrase is called, at most once, when a call needs the keys.
+	Passphrase func() ([]byte, error)
+	// Waiting, if set, is called once when another process keeps this one waiting.
+	Waiting func()
+}
+
+func (cfg Config) logger() *slog.Logger {
+	if cfg.Options.Logger != nil {
+		return cfg.Options.Logger
+	}
+	return slog.New(slog.DiscardHandler)
+}
+
+// Client makes calls on a vault, through its host or by becoming it. It finds
+// another host whenever one goes away. It is not safe for concurrent use.
+type Client struct {
+	cfg        Config
+	conn       net.Conn
+	hostRole   Role
+	own        *host // nil if another process is the host
+	passphrase []byte
+}
+
+// NewClient returns a client that will attach at its first call.
+func NewClient(cfg Config) *Client { return &Client{cfg: cfg} }
+
+// Attached reports whether the client has a host.
+func (c *Client) Attached() bool { return c.conn != nil }
+
+// ViaDaemon reports whether the client's latest host was a daemon.
+func (c *Client) ViaDaemon() bool { return c.hostRole == resident }
+
+// Release lets go of the vault until the next call.
+func (c *Client) Release() error {
+	var err error
+	if c.own != nil {
+		err = c.own.close()
+	}
+	if c.conn != nil {
+		_ = c.conn.Close()
+	}
+	c.conn, c.own = nil, nil
+	return err
+}
+
+// Attach finds the vault's host, or becomes it.
+func (c *Client) Attach(ctx context.Context) error {
+	if c.conn != nil {
+		return nil
+	}
+	return queue(ctx, c.cfg, func(conn net.Conn, w welcome) error {
+		if conn != nil && w.Verdict == admitted {
+			c.conn, c.hostRole = conn, w.Role
+			return nil
+		}
+		if conn != nil {
+			_ = conn.Close()
+		}
+		h, err := openHost(ctx, c.cfg)
+		if err != nil {
+			return err
+		}
+		near, far := net.Pipe()
+		go h.serve(far)
+		c.conn, c.hostRole, c.own = near, h.role, h
+		return nil
+	})
+}
+
+// queue calls try until it stops failing with ErrInUse. If a host has admitted
+// this process or is yielding to it, try gets the connection and must close it.
+func queue(ctx context.Context, cfg Config, try func(net.Conn, welcome) error) error {
+	start, told := time.Now(), cfg.Waiting == nil
+	for deadline := start.Add(queueLimit); ; {
+		conn, w, err := knock(ctx, cfg)
+		if err != nil {
+			return err
+		}
+		if w.Verdict == occupied { // by an invitation, which expires
+			_ = conn.Close()
+			deadline = time.Now().Add(queueLimit)
+		} else if err := try(conn, w); !errors.Is(err, keystead.ErrInUse) || time.Now().After(deadline) {
+			return err
+		}
+		if !told && time.Since(start) > patience {
+			told = true
+			cfg.Waiting()
+		}
+		if err := sleep(ctx, rand.N(2*queuePoll)); err != nil {
+			return err
+		}
+	}
+}
+
+// knock greets the vault's host. The connection is nil if there is none.
+func knock(ctx context.Context, cfg Config) (net.Conn, welcome, error) {
+	conn, err := dial(ctx, cfg.Options.Dir)
+	if conn == nil {
+		return nil, welcome{}, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	_ = conn.SetDeadline(time.Now().Add(helloTimeout))
+	var w welcome
+	if err = writeValue(conn, frameHello, hello{protocolVersion, cfg.Role}); err == nil {
+		err = readValue(conn, frameHello, &w)
+	}
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		err = ErrSilent
+	case err != nil:
+		err = ctx.Err() // nil if the host was just leaving
+	case w.Version != protocolVersion:
+		err = ErrVersion
+	default:
+		_ = conn.SetDeadline(time.Time{})
+		return conn, w, nil
+	}
+	_ = conn.Close()
+	return nil, welcome{}, err
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(d):
+		return nil
+	}
+}
+
+// Streams are what a call may read, write and ask while it runs.
+type Streams struct {
+	In      io.Reader
+	Out     io.Writer
+	Confirm func(keystead.Newcomer) bool
+}
+
+// call runs a request to its end, giving the passphrase and changing host as needed.
+func (c *Client) call(ctx context.Context, req request, s Streams, result any) error {
+	for {
+		if err := c.Attach(ctx); err != nil {
+			return err
+		}
+		err := c.exchange(ctx, req, s, result)
+		if errors.Is(err, errUnproven) {
+			if err = c.prove(ctx); err == nil {
+				continue
+			}
+		}
+		if !errors.Is(err, errAgain) {
+			return err
+		}
+		if err := errors.Join(c.Release(), sleep(ctx, handOver)); err != nil {
+			return err
+		}
+	}
+}
+
+// prove gets this session a lease on the keys.
+func (c *Client) prove(ctx context.Context) (err error) {
+	if c.passphrase == nil {
+		if c.passphrase, err = c.cfg.Passphrase(); err != nil {
+			return err
+		}
+	}
+	req, err := lease.request(c.passphrase)
+	if err != nil {
+		return err
+	}
+	defer clear(req.Input)
+	if err = c.exchange(ctx, req, Streams{}, new(None)); errors.Is(err, ErrInterrupted) {
+		return errAgain
+	}
+	return err
+}
+
+// exchange makes one attempt at a request.
+func (c *Client) exchange(ctx context.Context, req request, s Streams, result any) error {
+	conn := c.conn
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	lost := errAgain
+	err := writeValue(conn, frameCall, req)
+	if errors.Is(err, errTooLarge) {
+		return err
+	}
+	for err == nil {
+		var f frame
+		if f, err = readFrame(conn); err != nil {
+			break
+		}
+		switch f.kind {
+		case frameStarted:
+			lost = ErrInterrupted
+		case frameResult:
+			return f.decode(frameResult, result)
+		case frameFailed:
+			failure := new(remoteError)
+			if err := f.decode(frameFailed, failure); err != nil {
+				return err
+			}
+			return failure
+		default:
+			if err := s.answer(conn, f); err != nil {
+				_ = conn.Close() // which fails the call at the host
+				return err
+			}
+		}
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return lost
+}
+
+// answer handles a frame in the middle of a call. It leaves a broken connection
+// for the next read to find.
+func (s Streams) answer(conn net.Conn, f frame) error {
+	switch {
+	case f.kind == frameData && s.Out != nil:
+		_, err := s.Out.Write(f.body)
+		return err
+	case f.kind == frameWant && s.In != nil:
+		chunk := make([]byte, streamChunk)
+		n, err := io.ReadAtLeast(s.In, chunk, 1)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		_ = writeFrame(conn, frameData, chunk[:n])
+	case f.kind == frameConfirm && s.Confirm != nil:
+		var n keystead.Newcomer
+		if err := f.decode(frameConfirm, &n); err != nil {
+			return err
+		}
+		_ = writeValue(conn, frameConfirm, s.Confirm(n))
+	default:
+		return errProtocol
+	}
+	return nil
+}

@@ -1,0 +1,77 @@
+package daemon
+
+import (
+	"context"
+	"io"
+	"net"
+)
+
+// Run keeps the vault open and connected until ctx ends. If passphrase is not
+// nil the vault starts unlocked.
+func Run(ctx context.Context, cfg Config, passphrase []byte) error {
+	cfg.Role = resident
+	for ; ctx.Err() == nil; passphrase = nil {
+		var h *host
+		err := queue(ctx, cfg, func(conn net.Conn, w welcome) (err error) {
+			if conn != nil {
+				_ = conn.Close()
+				if w.Role == resident {
+					return ErrRunning
+				}
+			}
+			h, err = openHost(ctx, cfg)
+			return err
+		})
+		if err == nil {
+			err = h.reside(ctx, passphrase)
+		}
+		if err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	cfg.logger().Info("stopped")
+	return nil
+}
+
+// reside serves until ctx ends, or until the process that it yields to has finished.
+func (h *host) reside(ctx context.Context, passphrase []byte) error {
+	if passphrase != nil {
+		if err := h.keys.share(passphrase, h.autoLock); err != nil {
+			_ = h.close()
+			return err
+		}
+	}
+	h.unlessClosing(h.vault.Connect)
+	h.log.Info("ready", "dir", h.dir, "locked", h.keys.locked())
+	select {
+	case <-ctx.Done():
+	case <-h.closing.Done():
+	}
+	err := h.close()
+	if conn := h.successor; conn != nil {
+		h.log.Info("closed the vault while another command replaces this device's identity")
+		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+		_, _ = io.Copy(io.Discard, conn)
+		_ = conn.Close()
+	}
+	return err
+}
+
+// Alone runs work, which opens the vault itself, with no other process holding
+// it. A daemon steps aside and comes back locked. Work is tried again if it
+// fails with keystead.ErrInUse.
+func Alone(ctx context.Context, cfg Config, work func() error) error {
+	cfg.Role = sole
+	var held []net.Conn
+	defer func() {
+		for _, conn := range held {
+			_ = conn.Close()
+		}
+	}()
+	return queue(ctx, cfg, func(conn net.Conn, _ welcome) error {
+		if conn != nil {
+			held = append(held, conn)
+		}
+		return work()
+	})
+}

@@ -1,0 +1,144 @@
+package daemon
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"net"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// protocolVersion changes whenever a frame or an operation changes its meaning.
+const protocolVersion = 1
+
+const (
+	// maxFrame bounds one frame. The largest are a whole import or export.
+	maxFrame = math.MaxInt32
+	// streamChunk is how much of a stream one frame carries.
+	streamChunk = 256 << 10
+	headerSize  = 5
+)
+
+// A frame is its kind, a 32-bit big-endian length and a body.
+type frame struct {
+	kind frameKind
+	body []byte
+}
+
+type frameKind byte
+
+const (
+	frameHello   frameKind = iota + 1 // either way, first: hello, then welcome
+	frameCall                         // to the host: a request
+	frameStarted                      // from the host: the call is about to run
+	frameResult                       // from the host: the call's result
+	frameFailed                       // from the host: a remoteError
+	frameWant                         // from the host: send more input
+	frameData                         // either way: part of a stream; empty ends the input
+	frameConfirm                      // from the host: a newcomer; back: the owner's answer
+)
+
+type hello struct {
+	Version int
+	Role    Role
+}
+
+type welcome struct {
+	Version int
+	Role    Role
+	Verdict verdict
+}
+
+// A verdict is a host's answer to a hello.
+type verdict int
+
+const (
+	admitted verdict = iota
+	yielding         // the host is closing the vault for this caller
+	occupied         // the caller must wait until the host has finished
+)
+
+type request struct {
+	Op    string
+	Input cbor.RawMessage
+}
+
+// Strings travel as bytes, since a value need not be UTF-8, and nil slices as
+// empty ones, so that no listing is ever printed as null.
+var (
+	encMode = must(cbor.EncOptions{
+		String:        cbor.StringToByteString,
+		NilContainers: cbor.NilContainerAsEmpty,
+		Time:          cbor.TimeRFC3339Nano,
+	}.EncMode())
+	decMode = must(cbor.DecOptions{
+		ByteStringToString:  cbor.ByteStringToStringAllowed,
+		ByteStringToTime:    cbor.ByteStringToTimeAllowed,
+		FieldNameByteString: cbor.FieldNameByteStringAllowed,
+		MaxArrayElements:    math.MaxInt32,
+		MaxMapPairs:         math.MaxInt32,
+	}.DecMode())
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func writeFrame(w io.Writer, kind frameKind, body []byte) error {
+	if len(body) > maxFrame {
+		return errTooLarge
+	}
+	header := binary.BigEndian.AppendUint32([]byte{byte(kind)}, uint32(len(body)))
+	parts := net.Buffers{header}
+	if len(body) > 0 { // an empty write would block on a pipe
+		parts = append(parts, body)
+	}
+	_, err := parts.WriteTo(w)
+	return err
+}
+
+func writeValue(w io.Writer, kind frameKind, v any) error {
+	body, err := encMode.Marshal(v)
+	if err != nil {
+		return err
+	}
+	return writeFrame(w, kind, body)
+}
+
+func readFrame(r io.Reader) (frame, error) {
+	var header [headerSize]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return frame{}, err
+	}
+	size := int64(binary.BigEndian.Uint32(header[1:]))
+	if size > maxFrame {
+		return frame{}, errTooLarge
+	}
+	// Memory follows the bytes that arrive, not the length that is claimed.
+	body := bytes.NewBuffer(make([]byte, 0, min(size, streamChunk)+bytes.MinRead))
+	if _, err := io.CopyN(body, r, size); err != nil {
+		return frame{}, fmt.Errorf("frame cut short: %w", io.ErrUnexpectedEOF)
+	}
+	return frame{frameKind(header[0]), body.Bytes()}, nil
+}
+
+func (f frame) decode(kind frameKind, v any) error {
+	if f.kind != kind {
+		return errProtocol
+	}
+	return decMode.Unmarshal(f.body, v)
+}
+
+func readValue(r io.Reader, kind frameKind, v any) error {
+	f, err := readFrame(r)
+	if err != nil {
+		return err
+	}
+	return f.decode(kind, v)
+}

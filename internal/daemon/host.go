@@ -1,0 +1,187 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"keystead.example/keystead"
+)
+
+// A Role says what a process wants the vault for. A host hands the vault over
+// to a higher role, so that long work and network settings belong to the
+// process that asked for them.
+type Role int
+
+// The roles, lowest first.
+const (
+	Brief    Role = iota // reads or edits, with no network
+	Syncing              // uses the network, and can start again under another host
+	Inviting             // waits for a newcomer, and cannot start again
+	resident             // the daemon
+	sole                 // replaces the device's identity, so nobody else may have the vault open
+)
+
+const (
+	// briefHold is how long a Brief host makes others queue before it serves
+	// them. Quick commands thus never depend on each other's survival.
+	briefHold = time.Second
+	// stallLimit is how long a closing host waits for a client that has stopped
+	// reading or sending a stream.
+	stallLimit = 5 * time.Second
+	// acceptRetry is the pause after a failed accept, as when descriptors run out.
+	acceptRetry = 100 * time.Millisecond
+)
+
+// host has the vault open and runs calls on it.
+type host struct {
+	vault    *keystead.Vault
+	keys     *keyring
+	role     Role
+	dir      string
+	log      *slog.Logger
+	autoLock time.Duration
+
+	closing context.Context // ends when the host takes no more calls
+	stop    context.CancelFunc
+	calls   sync.WaitGroup
+	// close finishes the running calls and closes the vault. Every caller waits for it.
+	close func() error
+
+	mu        sync.Mutex
+	listener  *net.UnixListener
+	conns     map[net.Conn]struct{}
+	successor net.Conn // of the process that the host yielded to
+}
+
+func openHost(ctx context.Context, cfg Config) (*host, error) {
+	vault, err := keystead.Open(ctx, cfg.Options)
+	if err != nil {
+		return nil, err
+	}
+	h := &host{vault: vault, role: cfg.Role, dir: cfg.Options.Dir, log: cfg.logger(), autoLock: cfg.AutoLock, conns: map[net.Conn]struct{}{}}
+	h.keys = &keyring{vault: vault, log: h.log, resident: cfg.Role == resident}
+	h.closing, h.stop = context.WithCancel(context.WithoutCancel(ctx))
+	h.close = sync.OnceValue(h.shutDown)
+
+	// A command can do its own work without the socket; others then queue.
+	switch cfg.Role {
+	case resident:
+		if err := h.listen(); err != nil {
+			return nil, errors.Join(fmt.Errorf("open the control socket: %w", err), h.close())
+		}
+	case Brief:
+		time.AfterFunc(briefHold, func() { _ = h.listen() })
+	default:
+		_ = h.listen()
+	}
+	return h, nil
+}
+
+func (h *host) listen() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.closing.Err() != nil {
+		return nil // too late to matter
+	}
+	l, err := listen(h.dir)
+	if err != nil {
+		return err
+	}
+	h.listener = l
+	go h.accept(l)
+	return nil
+}
+
+func (h *host) accept(l *net.UnixListener) {
+	for h.closing.Err() == nil {
+		conn, err := l.AcceptUnix()
+		if err != nil {
+			time.Sleep(acceptRetry)
+			continue
+		}
+		if err := checkOwner(conn); err != nil {
+			h.log.Warn("refused a control connection from another user")
+			_ = conn.Close()
+			continue
+		}
+		go h.greet(conn)
+	}
+}
+
+// greet answers a hello from another process.
+func (h *host) greet(conn net.Conn) {
+	var guest hello
+	_ = conn.SetDeadline(time.Now().Add(helloTimeout))
+	if readValue(conn, frameHello, &guest) != nil {
+		_ = conn.Close()
+		return
+	}
+	reply := welcome{Version: protocolVersion, Role: h.role}
+	switch {
+	case guest.Version != protocolVersion, guest.Role > h.role && h.role == Inviting:
+		reply.Verdict = occupied
+	case guest.Role > h.role:
+		reply.Verdict = yielding
+	}
+	err := writeValue(conn, frameHello, reply)
+	_ = conn.SetDeadline(time.Time{})
+	switch {
+	case err != nil || reply.Verdict == occupied:
+		_ = conn.Close()
+	case reply.Verdict == yielding:
+		h.yield(conn)
+	default:
+		h.serve(conn)
+	}
+}
+
+// yield closes the vault for the process at the other end of conn. A daemon
+// keeps conn, whose end tells it to come back.
+func (h *host) yield(conn net.Conn) {
+	if h.role != resident || !h.unlessClosing(func() { h.successor = conn; h.stop() }) {
+		_ = conn.Close()
+	}
+	_ = h.close() // the host's own process reports the error
+}
+
+// unlessClosing runs f under the host's lock and reports whether it did.
+func (h *host) unlessClosing(f func()) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.closing.Err() != nil {
+		return false
+	}
+	f()
+	return true
+}
+
+func (h *host) forget(conn net.Conn) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.conns, conn)
+}
+
+func (h *host) shutDown() error {
+	h.mu.Lock()
+	h.stop()
+	if h.listener != nil {
+		// The socket goes before the vault's lock does, or it might be the next host's.
+		_ = os.Remove(filepath.Join(h.dir, socketName))
+		_ = h.listener.Close()
+	}
+	for conn := range h.conns {
+		_ = conn.SetWriteDeadline(time.Now().Add(stallLimit))
+	}
+	h.mu.Unlock()
+
+	h.calls.Wait()
+	h.keys.retire()
+	return h.vault.Close()
+}

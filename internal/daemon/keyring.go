@@ -1,0 +1,164 @@
+package daemon
+
+import (
+	"log/slog"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"keystead.example/keystead"
+)
+
+// idleCheck bounds how long keys stay in memory after the machine wakes from a
+// sleep that outlasted the auto-lock time. Timers do not run during sleep.
+const idleCheck = 30 * time.Second
+
+// keyring decides who may read the vault, and keeps it locked when nobody may.
+//
+// The unlock command opens the vault to every session. A session that brings
+// the passphrase gets a lease, which opens it to that session alone.
+type keyring struct {
+	vault    *keystead.Vault
+	log      *slog.Logger
+	resident bool
+
+	// change is held from unlocking the vault until the reason is recorded, and
+	// while locking it. Hashing a passphrase is slow, so mu is not.
+	change sync.Mutex
+
+	mu        sync.Mutex
+	leases    int
+	shared    bool
+	running   int           // calls that are using the keys
+	idleLimit time.Duration // zero: never lock
+	lastUse   time.Time
+	timer     *time.Timer
+	retired   bool
+}
+
+// unlock checks the passphrase, and runs record under mu if it is right.
+func (k *keyring) unlock(passphrase []byte, record func()) error {
+	defer clear(passphrase)
+	k.change.Lock()
+	defer k.change.Unlock()
+	if err := k.vault.Unlock(passphrase); err != nil {
+		k.trim()
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	record()
+	return nil
+}
+
+// settle runs record under mu, and locks the vault if nobody may read it any more.
+func (k *keyring) settle(record func()) {
+	k.change.Lock()
+	defer k.change.Unlock()
+	k.mu.Lock()
+	record()
+	lock := !k.shared && k.leases == 0 && !k.retired
+	k.mu.Unlock()
+	if lock {
+		k.vault.Lock()
+		k.trim()
+	}
+}
+
+// trim hands the memory of Argon2 and of the records back to the system.
+func (k *keyring) trim() {
+	if k.resident {
+		debug.FreeOSMemory()
+	}
+}
+
+func (k *keyring) lease(passphrase []byte) error {
+	return k.unlock(passphrase, func() { k.leases++ })
+}
+
+func (k *keyring) release() { k.settle(func() { k.leases-- }) }
+
+// share opens the vault to every session until it has gone unused for idleLimit.
+func (k *keyring) share(passphrase []byte, idleLimit time.Duration) error {
+	err := k.unlock(passphrase, func() {
+		k.shared, k.idleLimit, k.lastUse = true, idleLimit, time.Now()
+		k.arm()
+	})
+	if err == nil {
+		k.log.Info("unlocked")
+		k.trim()
+	}
+	return err
+}
+
+func (k *keyring) unshare() {
+	k.settle(func() {
+		k.shared = false
+		k.arm()
+	})
+	k.log.Info("locked")
+}
+
+// retire stops the timer and leaves the last locking to Close.
+func (k *keyring) retire() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.shared, k.retired = false, true
+	k.arm()
+}
+
+// arm sets or clears the auto-lock timer. The caller holds mu.
+func (k *keyring) arm() {
+	if k.timer != nil {
+		k.timer.Stop()
+	}
+	if k.shared && k.idleLimit > 0 {
+		k.timer = time.AfterFunc(min(k.idleLimit-k.idle(), idleCheck), k.autoLock)
+	}
+}
+
+func (k *keyring) autoLock() {
+	k.settle(func() {
+		if k.shared && !k.openToAll() {
+			k.shared = false
+			k.log.Info("locked after going unused", "for", k.idleLimit)
+		}
+		k.arm()
+	})
+}
+
+// idle is the time since the keys were last used, by whichever clock has moved
+// further: one stops during sleep and the other can be set back.
+func (k *keyring) idle() time.Duration {
+	if k.running > 0 {
+		return 0
+	}
+	return max(time.Since(k.lastUse), time.Since(k.lastUse.Round(0)))
+}
+
+func (k *keyring) openToAll() bool {
+	return k.shared && (k.idleLimit == 0 || k.idle() < k.idleLimit)
+}
+
+// locked reports whether a session without a lease would be refused.
+func (k *keyring) locked() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return !k.openToAll()
+}
+
+// use reports whether a session may use the keys. If so, done ends the use.
+func (k *keyring) use(leased bool) (done func(), ok bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !k.openToAll() {
+		return func() {}, leased
+	}
+	k.running++
+	return func() {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.running--
+		k.lastUse = time.Now()
+	}, true
+}

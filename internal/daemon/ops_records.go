@@ -1,0 +1,76 @@
+package daemon
+
+import (
+	"context"
+
+	"keystead.example/keystead"
+)
+
+// The inputs of the operations on records that take more than one value.
+type (
+	// Renaming gives a record a new path.
+	Renaming struct{ From, To string }
+	// Archiving moves a record into or out of the archive.
+	Archiving struct {
+		Path     string
+		Archived bool
+	}
+	// FileName names an attachment.
+	FileName struct{ Path, Name string }
+	// Importing is a batch of records to add, or only to count.
+	Importing struct {
+		Entries []keystead.Entry
+		DryRun  bool
+	}
+)
+
+// Operations on records. Each is the keystead.Vault method of the same name.
+var (
+	Get       = method("get", (*keystead.Vault).Get)
+	Inspect   = method("inspect", (*keystead.Vault).Inspect)
+	List      = method("list", (*keystead.Vault).List)
+	Search    = method("search", (*keystead.Vault).Search)
+	Delete    = method("delete", (*keystead.Vault).Delete)
+	Undelete  = method("undelete", (*keystead.Vault).Undelete)
+	History   = method("history", (*keystead.Vault).History)
+	Log       = method("log", (*keystead.Vault).Log)
+	Put       = batch("put", (*keystead.Vault).Put)
+	Purge     = batch("purge", (*keystead.Vault).Purge)
+	Choose    = batch("choose", (*keystead.Vault).Choose)
+	Discard   = batch("discard", (*keystead.Vault).Discard)
+	Undo      = batch("undo", (*keystead.Vault).Undo)
+	Conflicts = listing("conflicts", (*keystead.Vault).Conflicts)
+	Held      = listing("held", (*keystead.Vault).Held)
+	Export    = listing("export", (*keystead.Vault).Export)
+
+	Move = method("move", func(v *keystead.Vault, in Renaming) (keystead.Edit, error) {
+		return v.Move(in.From, in.To)
+	})
+	Archive = method("archive", func(v *keystead.Vault, in Archiving) (keystead.Edit, error) {
+		return v.Archive(in.Path, in.Archived)
+	})
+	Import = method("import", func(v *keystead.Vault, in Importing) (keystead.Imported, error) {
+		return v.Import(in.Entries, in.DryRun)
+	})
+	Detach = method("detach", func(v *keystead.Vault, in FileName) (keystead.Edit, error) {
+		return v.Detach(in.Path, in.Name)
+	})
+	Attach = define("attach", needsKeys, func(_ context.Context, s *session, in FileName) (keystead.Edit, error) {
+		return s.vault.Attach(in.Path, in.Name, s)
+	})
+	ReadAttachment = define("read-attachment", needsKeys, func(_ context.Context, s *session, in FileName) (None, error) {
+		return None{}, s.vault.ReadAttachment(in.Path, in.Name, s)
+	})
+)
+
+func method[In, Out any](name string, m func(*keystead.Vault, In) (Out, error)) Op[In, Out] {
+	return define(name, needsKeys, func(_ context.Context, s *session, in In) (Out, error) { return m(s.vault, in) })
+}
+
+func batch[In any](name string, m func(*keystead.Vault, ...In) (keystead.Edit, error)) Op[[]In, keystead.Edit] {
+	return method(name, func(v *keystead.Vault, in []In) (keystead.Edit, error) { return m(v, in...) })
+}
+
+func listing[Out any](name string, m func(*keystead.Vault) ([]Out, error)) Op[None, []Out] {
+	return method(name, func(v *keystead.Vault, _ None) ([]Out, error) { return m(v) })
+}

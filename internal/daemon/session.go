@@ -1,0 +1,173 @@
+package daemon
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"keystead.example/keystead"
+)
+
+// session is the host's side of one client. It runs one call at a time, and is
+// that call's input and output stream.
+type session struct {
+	*host
+	conn   net.Conn
+	frames <-chan frame // closed when the client has gone
+
+	leased bool
+
+	input     []byte // received and not yet read
+	inputDone bool
+}
+
+// serve runs a client's calls until it leaves or the host closes.
+func (h *host) serve(conn net.Conn) {
+	defer conn.Close()
+	if !h.unlessClosing(func() { h.conns[conn] = struct{}{} }) {
+		return
+	}
+	defer h.forget(conn)
+
+	// Reading ahead lets a client's departure cancel the call that it waits for.
+	ctx, cancel := context.WithCancel(h.closing)
+	frames, ended := make(chan frame), make(chan struct{})
+	defer close(ended)
+	go func() {
+		defer cancel()
+		defer close(frames)
+		for r := bufio.NewReader(conn); ; {
+			f, err := readFrame(r)
+			if err != nil {
+				return
+			}
+			select {
+			case frames <- f:
+			case <-ended:
+				return
+			}
+		}
+	}()
+
+	s := &session{host: h, conn: conn, frames: frames}
+	for s.next(ctx) {
+	}
+	if s.leased {
+		h.keys.release()
+	}
+}
+
+// next answers one request, and reports whether another may follow.
+func (s *session) next(ctx context.Context) bool {
+	var req request
+	select {
+	case <-ctx.Done():
+		return false
+	case f := <-s.frames:
+		if f.decode(frameCall, &req) != nil {
+			return false
+		}
+	}
+	if !s.unlessClosing(func() { s.calls.Add(1) }) {
+		return false
+	}
+	defer s.calls.Done()
+
+	result, err := s.run(ctx, req)
+	if err != nil {
+		return writeValue(s.writer(), frameFailed, newRemoteError(err)) == nil
+	}
+	return writeValue(s.writer(), frameResult, result) == nil
+}
+
+func (s *session) run(ctx context.Context, req request) (any, error) {
+	op, ok := operations[req.Op]
+	if !ok {
+		return nil, fmt.Errorf("%w: it has no %q", ErrVersion, req.Op)
+	}
+	if op.access == needsKeys {
+		done, ok := s.keys.use(s.leased)
+		if !ok {
+			return nil, errUnproven
+		}
+		defer done()
+	}
+	// Until this frame, a client that loses the host knows that nothing was done.
+	if err := writeFrame(s.writer(), frameStarted, nil); err != nil {
+		return nil, err
+	}
+	s.input, s.inputDone = nil, false
+	return op.run(ctx, s, req.Input)
+}
+
+// writer returns the connection, on which a closing host waits only so long.
+func (s *session) writer() io.Writer {
+	if s.closing.Err() != nil {
+		_ = s.conn.SetWriteDeadline(time.Now().Add(stallLimit))
+	}
+	return s.conn
+}
+
+// receive returns the client's next frame. A client that vanishes is an error,
+// never the end of its input, so half a file is not taken for the whole.
+func (s *session) receive() (frame, error) {
+	closing := s.closing.Done()
+	var stalled <-chan time.Time
+	for {
+		select {
+		case f, ok := <-s.frames:
+			if !ok {
+				return frame{}, io.ErrClosedPipe
+			}
+			return f, nil
+		case <-closing:
+			closing, stalled = nil, time.After(stallLimit)
+		case <-stalled:
+			return frame{}, ErrInterrupted
+		}
+	}
+}
+
+// Read reads the client's input stream.
+func (s *session) Read(p []byte) (int, error) {
+	if len(s.input) == 0 && !s.inputDone {
+		if err := writeFrame(s.writer(), frameWant, nil); err != nil {
+			return 0, err
+		}
+		f, err := s.receive()
+		if err != nil {
+			return 0, err
+		}
+		if f.kind != frameData {
+			return 0, errProtocol
+		}
+		s.input, s.inputDone = f.body, len(f.body) == 0
+	}
+	if s.inputDone {
+		return 0, io.EOF
+	}
+	n := copy(p, s.input)
+	s.input = s.input[n:]
+	return n, nil
+}
+
+// Write writes to the client's output stream.
+func (s *session) Write(p []byte) (int, error) {
+	if err := writeFrame(s.writer(), frameData, p); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// confirm asks the client whether to admit a newcomer. Anything but a yes is a no.
+func (s *session) confirm(n keystead.Newcomer) bool {
+	if writeValue(s.writer(), frameConfirm, n) != nil {
+		return false
+	}
+	var yes bool
+	f, err := s.receive()
+	return err == nil && f.decode(frameConfirm, &yes) == nil && yes
+}

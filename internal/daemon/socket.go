@@ -1,0 +1,84 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+)
+
+const (
+	// socketName is in the vault's folder, so that every process that can name
+	// the folder finds it, whatever its environment.
+	socketName = "control.sock"
+	// maxSocketPath is the shortest limit of any platform: macOS's.
+	maxSocketPath = 103
+)
+
+// atSocket calls use with an address of dir's socket that the kernel accepts.
+func atSocket[T any](dir string, use func(addr string) (T, error)) (T, error) {
+	if path := filepath.Join(dir, socketName); len(path) <= maxSocketPath {
+		return use(path)
+	}
+	alias, release, err := shortAlias(dir)
+	if err != nil {
+		var zero T
+		return zero, err
+	}
+	defer release()
+	return use(filepath.Join(alias, socketName))
+}
+
+// listen opens the control socket. The caller has the vault open, which proves
+// that any socket already there was left by a dead process.
+func listen(dir string) (*net.UnixListener, error) {
+	path := filepath.Join(dir, socketName)
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	l, err := atSocket(dir, func(addr string) (*net.UnixListener, error) {
+		return net.ListenUnix("unix", &net.UnixAddr{Name: addr, Net: "unix"})
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.SetUnlinkOnClose(false) // the address may have been an alias
+	if err := os.Chmod(path, 0o600); err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	return l, nil
+}
+
+// dial connects to dir's host. It returns nil and no error if nobody listens.
+func dial(ctx context.Context, dir string) (net.Conn, error) {
+	conn, err := atSocket(dir, func(addr string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", addr)
+	})
+	if err != nil {
+		return nil, nil // opening the vault gives the better error
+	}
+	if err := checkOwner(conn.(*net.UnixConn)); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
+}
+
+// checkOwner asks the kernel whether the other end runs as this process's user.
+// Both ends check: the client is about to send a passphrase.
+func checkOwner(conn *net.UnixConn) error {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var same bool
+	var askErr error
+	if err := raw.Control(func(fd uintptr) { same, askErr = sameUser(fd) }); err != nil {
+		return err
+	}
+	if askErr != nil || !same {
+		return errors.Join(ErrNotOwner, askErr)
+	}
+	return nil
+}
