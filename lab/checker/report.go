@@ -87,7 +87,7 @@ type Latency struct {
 	Max float64 `json:"max"`
 	// Unfinished of the N never ended, and count as lasting to the end of the run.
 	Unfinished int `json:"unfinished"`
-	// Interrupted waits are not among the N: the lab took one of the devices away first.
+	// Interrupted of the N lost a device or their path first, and count as lasting until then.
 	Interrupted int `json:"interrupted"`
 	// Curve is the cumulative distribution, with more points in the tail.
 	Curve []Point `json:"curve,omitempty"`

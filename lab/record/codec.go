@@ -121,12 +121,12 @@ func (c *codec) uint(v uint64) uint64 {
 
 // count is uint for a length or an index; a reader refuses one past limit.
 func (c *codec) count(n, limit int, otherwise error) int {
-	v := c.uint(uint64(n))              //nolint:gosec // lengths are not negative
-	if c.reading && v > uint64(limit) { //nolint:gosec // likewise
+	v := c.uint(uint64(n))
+	if c.reading && v > uint64(limit) {
 		c.fail(otherwise)
 		return 0
 	}
-	return int(v) //nolint:gosec // at most limit
+	return int(v)
 }
 
 // length counts items of at least a byte each, so the input bounds what is allocated.
@@ -146,7 +146,7 @@ func (c *codec) bytes(b []byte) {
 // scaled codes a number as its signed distance from base, in whole units.
 func scaled[T ~int | ~int32 | ~int64 | ~uint8 | ~uint64](c *codec, v *T, base, unit T) {
 	d := int64(*v/unit - base/unit)
-	u := c.uint(uint64(d<<1 ^ d>>63)) //nolint:gosec // zigzag coding
+	u := c.uint(uint64(d<<1 ^ d>>63))
 	if c.reading {
 		*v = (T(u>>1^-(u&1)) + base/unit) * unit
 	}

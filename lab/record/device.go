@@ -27,8 +27,10 @@ type Removal struct {
 
 // The values of Revision.Kind that matter to the checker. Others are allowed.
 const (
-	EditRevision   = "edit"
-	RemoveRevision = "remove"
+	EditRevision       = "edit"
+	RemoveRevision     = "remove"
+	AdmitRevision      = "admit"
+	CheckpointRevision = "checkpoint"
 )
 
 // Revision is a revision that has become durable.

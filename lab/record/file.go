@@ -189,7 +189,7 @@ func ReadDir(dir string) ([]*File, error) {
 	g.SetLimit(runtime.GOMAXPROCS(0))
 	for i, name := range names {
 		g.Go(func() error {
-			data, err := os.ReadFile(name) //nolint:gosec // the caller chose dir
+			data, err := os.ReadFile(name)
 			if err != nil {
 				return err
 			}

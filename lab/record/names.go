@@ -20,7 +20,7 @@ type Node int32
 const Nobody Node = 0
 
 // DeviceNode names the fleet's device i, counted from 0.
-func DeviceNode(i int) Node { return Node(i + 1) } //nolint:gosec // fleets are far smaller than 2^31
+func DeviceNode(i int) Node { return Node(i + 1) }
 
 // ServerNode names server i, counted from 0 over relays and mailboxes together.
 func ServerNode(i int) Node { return -DeviceNode(i) }

@@ -1,0 +1,346 @@
+// Package checker judges a lab run from its record alone. It imports nothing of
+// the product and shares no merge or membership code with it. docs/checker.md
+// states what each key demands.
+package checker
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"keystead.example/keystead/lab/record"
+)
+
+const (
+	// promise is how long two devices with a delivering path may take.
+	promise = 30 * time.Second
+	// notice is how long the lab may take to record a finding or a rejection.
+	notice = 5 * time.Second
+	// lag bounds the gap between an act, such as reading a status, and the time recorded for it.
+	lag = time.Second
+	// quiet is the end of the settling time, in which no revision may be made.
+	quiet = 5 * time.Second
+	// explainedPerKey bounds the report; all violations are counted.
+	explainedPerKey = 50
+)
+
+// Check judges the files of one run. It fails only if they do not describe a run.
+func Check(files []*record.File) (*Report, error) {
+	w, err := newWorld(files)
+	if err != nil {
+		return nil, err
+	}
+	work := make(chan *vault)
+	tallies := make([]*tally, runtime.GOMAXPROCS(0))
+	var wg sync.WaitGroup
+	for i := range tallies {
+		tallies[i] = newTally(w)
+		wg.Go(func() {
+			for v := range work {
+				v.tally = tallies[i]
+				v.judge()
+			}
+		})
+	}
+	for id, nodes := range w.vaults {
+		work <- &vault{world: w, id: id, nodes: nodes}
+	}
+	close(work)
+	wg.Wait()
+
+	sum := newTally(w)
+	for _, t := range tallies {
+		sum.add(t)
+	}
+	w.checkProcesses(sum)
+	w.checkAnonymousForgeries(sum)
+	return w.report(sum), nil
+}
+
+func (v *vault) judge() {
+	v.replay()
+	v.checkMonotonic()
+	v.checkSaved()
+	v.checkSyncedClaims()
+	v.checkStored()
+	v.checkForgeriesLogged()
+	v.checkForks()
+	v.checkFindings()
+	v.checkCurrentClaims()
+	v.checkPaths()
+	v.checkPairings()
+	v.checkSettled()
+	v.checkContents()
+	v.measureEdits()
+	v.measureWakes()
+}
+
+// world is what all vaults have in common. It is read-only once built.
+type world struct {
+	record.Run
+	end     time.Duration
+	files   []*record.File
+	devices map[record.Node]*node
+	servers map[record.Node]*node
+	vaults  map[int][]*node
+	// general holds the events of no node, and outside the faults of each machine.
+	general []record.Event
+	outside map[int][]machineFault
+}
+
+type machineFault struct {
+	kind string
+	span
+}
+
+// node is a device or a server, as the lab treated it.
+type node struct {
+	id      record.Node
+	machine int
+	vault   int    // devices only
+	late    bool   // devices only
+	role    string // servers only
+	events  []record.Event
+
+	faults    []fault
+	destroyed time.Duration
+	stopped   spans // dead or frozen
+	cutOff    spans // no network, by a fault
+	blind     spans // events may have been lost
+
+	lies    []lie
+	honest  spans    // up, reachable and not lying
+	victims []forged // forgeries sent to this device
+}
+
+type fault struct {
+	kind string
+	by   time.Duration
+	span
+}
+
+type lie struct {
+	behaviour string
+	span
+}
+
+type forged struct {
+	server record.Node
+	span   // in which it was sent
+}
+
+func byTime(a, b record.Event) int { return cmp.Compare(a.At, b.At) }
+
+// each calls f for every event with a body of type T.
+func each[T record.Body](events []record.Event, f func(at time.Duration, body T)) {
+	for _, e := range events {
+		if body, ok := e.Body.(T); ok {
+			f(e.At, body)
+		}
+	}
+}
+
+func newWorld(files []*record.File) (*world, error) {
+	w := &world{files: files, devices: map[record.Node]*node{}, servers: map[record.Node]*node{},
+		vaults: map[int][]*node{}, outside: map[int][]machineFault{}}
+	if err := w.declare(); err != nil {
+		return nil, err
+	}
+	for _, f := range files {
+		if err := w.distribute(f); err != nil {
+			return nil, err
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(w.devices)) {
+		d := w.devices[id]
+		w.vaults[d.vault] = append(w.vaults[d.vault], d)
+	}
+	for _, id := range slices.Sorted(maps.Keys(w.servers)) {
+		w.followServer(w.servers[id])
+	}
+	return w, nil
+}
+
+func (w *world) declare() error {
+	described := false
+	for _, f := range w.files {
+		for _, e := range f.Events {
+			switch b := e.Body.(type) {
+			case *record.Run:
+				w.Run, described = *b, true
+			case *record.Device:
+				w.devices[e.Node] = &node{id: e.Node, machine: b.Machine, vault: b.Vault, late: b.Late}
+			case *record.Server:
+				w.servers[e.Node] = &node{id: e.Node, machine: b.Machine, role: b.Role}
+			case *record.MachineFault:
+				w.outside[b.Machine] = append(w.outside[b.Machine], machineFault{b.Kind, span{e.At, b.Until}})
+			}
+		}
+	}
+	switch {
+	case !described || w.Duration <= 0 || w.Settle < 0:
+		return errors.New("no file describes the run")
+	case len(w.devices) == 0:
+		return errors.New("the record declares no device")
+	}
+	w.end = w.Duration + w.Settle
+	w.Fresh = cmp.Or(w.Fresh, 24*time.Hour)
+	w.LogLimit = cmp.Or(w.LogLimit, 1<<20)
+	return nil
+}
+
+// distribute hands a file's events to their nodes.
+func (w *world) distribute(f *record.File) error {
+	last, watched := always, map[*node]bool{}
+	for _, e := range f.Events {
+		n := cmp.Or(w.devices[e.Node], w.servers[e.Node])
+		switch {
+		case e.Node == record.Nobody:
+			w.general = append(w.general, e)
+		case n == nil:
+			return fmt.Errorf("the record has events of %v, but never declares it", e.Node)
+		default:
+			n.events = append(n.events, e)
+		}
+		switch e.Body.(type) {
+		case *record.Opened, *record.Joining:
+			watched[n] = true
+		case *record.Run, *record.Device, *record.Server, *record.MachineFault, *record.Lie:
+			continue // may be written ahead of time
+		}
+		last = max(last, e.At)
+	}
+	for n := range watched {
+		if f.Cut && n != nil {
+			n.blind = append(n.blind, span{last, never}) // ends at its next Opened
+		}
+	}
+	return nil
+}
+
+// followFaults works out when the lab, or its machine, kept a node from working.
+func (w *world) followFaults(n *node) {
+	slices.SortStableFunc(n.events, byTime)
+	for _, e := range n.events {
+		switch b := e.Body.(type) {
+		case *record.Fault:
+			n.faults = append(n.faults, fault{b.Kind, b.By, span{e.At, never}})
+		case *record.Healed:
+			if i := slices.IndexFunc(n.faults, func(f fault) bool { return f.kind == b.Kind && f.to == never }); i >= 0 {
+				n.faults[i].to = e.At
+			}
+		}
+	}
+	for i, f := range n.faults {
+		if f.to == never {
+			n.faults[i].to = max(w.Duration, f.from)
+		}
+	}
+	all := slices.Clone(n.faults)
+	for _, f := range w.outside[n.machine] {
+		all = append(all, fault{kind: f.kind, span: f.span})
+	}
+	n.destroyed = never
+	for _, f := range all {
+		switch f.kind {
+		case record.Destroy:
+			n.destroyed = min(n.destroyed, f.from)
+			n.stopped = append(n.stopped, span{f.from, never})
+		case record.Kill, record.Wipe, record.Restore:
+			if opened := n.nextOpened(f.from); opened != never {
+				f.to = max(f.to, opened)
+			}
+			n.stopped = append(n.stopped, f.span)
+		case record.Pause:
+			n.stopped = append(n.stopped, f.span)
+		case record.Offline:
+			n.cutOff = append(n.cutOff, f.span)
+		}
+	}
+	n.stopped, n.cutOff = union(n.stopped), union(n.cutOff)
+}
+
+// nextOpened is when the device first opened a store, or began a new one, after t.
+func (n *node) nextOpened(t time.Duration) time.Duration {
+	for _, e := range n.events {
+		switch e.Body.(type) {
+		case *record.Opened, *record.Joining:
+			if e.At > t {
+				return e.At
+			}
+		}
+	}
+	return never
+}
+
+// suffered reports whether one of these faults struck the node by t.
+func (n *node) suffered(t time.Duration, kinds ...string) bool {
+	return slices.ContainsFunc(n.faults, func(f fault) bool { return f.from <= t && slices.Contains(kinds, f.kind) })
+}
+
+func (n *node) lied(t time.Duration) bool { return len(n.lies) > 0 && n.lies[0].from <= t }
+
+func (w *world) followServer(s *node) {
+	w.followFaults(s)
+	var lying spans
+	each(s.events, func(at time.Duration, l *record.Lie) {
+		window := span{at, min(l.Until, w.Duration)}
+		s.lies = append(s.lies, lie{l.Behaviour, window})
+		lying = append(lying, window)
+	})
+	s.honest = union(s.stopped, s.cutOff, lying).not()
+	each(s.events, func(at time.Duration, d *record.Deed) {
+		if victim := w.devices[d.Victim]; d.Forged && victim != nil {
+			victim.victims = append(victim.victims, forged{s.id, span{at - notice, at}})
+		}
+	})
+}
+
+// crashed reports whether a fault from outside ended a machine's processes between from and to.
+func (w *world) crashed(machine int, from, to time.Duration) bool {
+	return slices.ContainsFunc(w.outside[machine], func(f machineFault) bool {
+		return f.from <= to && (f.kind == record.Destroy || f.kind == record.Kill && f.to >= from)
+	})
+}
+
+// checkProcesses judges no_crash, but for missing stores.
+func (w *world) checkProcesses(t *tally) {
+	for _, f := range w.files {
+		t.judged[NoCrash]++
+		last := always
+		for _, e := range f.Events {
+			n := cmp.Or(w.devices[e.Node], w.servers[e.Node], &node{machine: f.Machine})
+			blame := func(what string, args ...any) {
+				who := fmt.Sprint("a process on machine ", n.machine)
+				if n.id != record.Nobody {
+					who = n.id.String()
+				}
+				t.violate(NoCrash, n, e.At, "%s %s", who, fmt.Sprintf(what, args...))
+			}
+			switch b := e.Body.(type) {
+			case *record.Exit:
+				if !w.crashed(n.machine, e.At-lag, e.At+lag) {
+					blame("failed unscripted: %s", b.Reason)
+				}
+			case *record.Usage:
+				if b.FileLimit > 0 && b.Files >= b.FileLimit {
+					blame("used all %d of its descriptors", b.FileLimit)
+				}
+			case *record.Commit, *record.Opened:
+				last = max(last, e.At)
+			}
+		}
+		if !f.Cut {
+			continue
+		}
+		t.gaps = append(t.gaps, fmt.Sprintf("a file of machine %d is cut short after %d events", f.Machine, len(f.Events)))
+		if f.Machine >= 0 && !w.crashed(f.Machine, last-lag, never) {
+			t.violate(NoCrash, nil, max(last, 0), "a process on machine %d ended without closing its record, and no fault explains it", f.Machine)
+		}
+	}
+}

@@ -1,0 +1,231 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+
+	"keystead.example/keystead/lab/record"
+)
+
+// kept reports whether a survivor had a revision on the disk that it ended with.
+func (v *vault) kept(r *revision, whole bool) bool {
+	return slices.ContainsFunc(v.members, func(m *member) bool {
+		if !v.settled(m) || m.final == nil {
+			return false
+		}
+		last := m.disks[len(m.disks)-1]
+		got := v.got(m, r)
+		if whole {
+			got = v.gotWhole(m, r)
+		}
+		if got == never {
+			return false
+		}
+		held := got >= last.at || slices.ContainsFunc(m.states[last.first:], func(s state) bool { return v.covers(s.frontier, r.Ref) })
+		return held && (!whole || got >= last.at || got < last.copied-lag)
+	})
+}
+
+// filesDestroyed reports whether the lab left no survivor with an edit's attachment.
+func (v *vault) filesDestroyed(e *edit) bool {
+	return e.rev != nil && len(e.rev.chunks) > 0 && !v.kept(e.rev, true)
+}
+
+type field struct{ record, name record.Hash }
+
+// ledger is what was written to each record, oldest first.
+type ledger struct {
+	byRecord map[record.Hash][]*edit
+	// unrecorded holds revisions whose edit was lost with a cut file.
+	unrecorded []*revision
+}
+
+// store is one reopened store, indexed.
+type store struct {
+	*member
+	values  map[field]map[record.Hash]record.State
+	deleted map[record.Hash]bool
+}
+
+func newStore(m *member) store {
+	s := store{m, map[field]map[record.Hash]record.State{}, map[record.Hash]bool{}}
+	for _, val := range m.final.Values {
+		f := field{val.Record, val.Field}
+		if s.values[f] == nil {
+			s.values[f] = map[record.Hash]record.State{}
+		}
+		if old, ok := s.values[f][val.Value]; !ok || val.State < old {
+			s.values[f][val.Value] = val.State
+		}
+	}
+	for _, r := range m.final.Deleted {
+		s.deleted[r] = true
+	}
+	return s
+}
+
+// checkContents judges no_loss, and that no value is shown that should not be.
+func (v *vault) checkContents() {
+	l := ledger{byRecord: map[record.Hash][]*edit{}}
+	slices.SortStableFunc(v.edits, func(a, b *edit) int { return cmp.Compare(a.returned, b.returned) })
+	for _, e := range v.edits {
+		l.byRecord[e.Record] = append(l.byRecord[e.Record], e)
+	}
+	for _, r := range v.revisions {
+		if v.partial && r.edit == nil && r.Kind == record.EditRevision && v.unrecorded(r.Ref) {
+			l.unrecorded = append(l.unrecorded, r)
+		}
+	}
+	var stores []store
+	for _, m := range v.members {
+		same := func(s store) bool {
+			return slices.Equal(s.final.Frontier, m.final.Frontier) && slices.Equal(s.final.Values, m.final.Values) &&
+				slices.Equal(s.final.Deleted, m.final.Deleted)
+		}
+		if m.final != nil && v.settled(m) && !slices.ContainsFunc(stores, same) {
+			stores = append(stores, newStore(m))
+		}
+	}
+	for _, s := range stores {
+		v.checkShown(l, s)
+	}
+	for _, e := range v.edits {
+		if e.rev == nil || !v.kept(e.rev, false) {
+			continue
+		}
+		v.judged[NoLoss]++
+		anywhere := false
+		for _, s := range stores {
+			if v.covers(s.final.Frontier, e.rev.Ref) {
+				anywhere = true
+				v.checkEdit(l, s, e)
+			}
+		}
+		if !anywhere {
+			v.blame(NoLoss, e.by, e.returned, "saved %s, which no surviving store has, though the lab left a copy", v.describe(e.rev.Ref))
+		}
+	}
+}
+
+// saw reports whether later's author had e on disk when it made later. An edit
+// that failed may have been stored even so, and is given the benefit of the doubt.
+func (v *vault) saw(later, e *edit) bool {
+	if later.rev == nil {
+		return v.covers(later.by.frontierAt(later.returned), e.rev.Ref) && v.mayHaveStored(later)
+	}
+	if later.by == e.by && later.rev.Seq <= e.rev.Seq {
+		return false // one step may hold several edits
+	}
+	return v.covers(later.rev.seen, e.rev.Ref)
+}
+
+// mayHaveStored reports whether a failed edit's device wrote an edit then that no call returned.
+func (v *vault) mayHaveStored(e *edit) bool {
+	r := v.lastOwn(e.by, record.EditRevision, e.returned)
+	return r != nil && r.edit == nil && r.made >= e.Due
+}
+
+func (v *vault) inStore(s store, e *edit) bool {
+	return e.rev == nil || v.covers(s.final.Frontier, e.rev.Ref)
+}
+
+func writeTo(e *edit, name record.Hash) (record.Write, bool) {
+	i := slices.IndexFunc(e.Writes, func(w record.Write) bool { return w.Field == name })
+	if i < 0 {
+		return record.Write{}, false
+	}
+	return e.Writes[i], true
+}
+
+// replaced reports whether the store applied an edit that saw e, and deleted its
+// record or wrote that field. If sure is set, only overwrites beyond doubt count.
+func (v *vault) replaced(l ledger, s store, e *edit, name record.Hash, sure bool) bool {
+	for _, later := range slices.Backward(l.byRecord[e.Record]) {
+		w, writes := writeTo(later, name)
+		if sure && (!writes || later.rev == nil || later.by.out != never || v.filesDestroyed(later)) || !writes && !later.Delete {
+			continue
+		}
+		if state, ok := s.values[field{e.Record, name}][w.Value]; writes && ok && state == record.Held {
+			continue
+		}
+		if v.inStore(s, later) && v.saw(later, e) {
+			return true
+		}
+	}
+	return !sure && l.doubt(v, e)
+}
+
+// doubt reports whether an edit that the record lacks may have come after e.
+func (l ledger) doubt(v *vault, e *edit) bool {
+	return slices.ContainsFunc(l.unrecorded, func(r *revision) bool { return r.first+v.Tolerance >= e.rev.first })
+}
+
+func (v *vault) checkEdit(l ledger, s store, e *edit) {
+	if e.Delete && !s.deleted[e.Record] && e.by.out == never && len(l.unrecorded) == 0 {
+		beaten := slices.ContainsFunc(l.byRecord[e.Record], func(other *edit) bool {
+			if other.rev == nil {
+				return !other.Delete && v.mayHaveStored(other)
+			}
+			return !other.Delete && v.inStore(s, other) && !v.saw(e, other)
+		})
+		if !beaten {
+			v.blame(NoLoss, s.member, v.end, "still shows record %v, deleted by %s with no edit against it", e.Record, v.describe(e.rev.Ref))
+		}
+	}
+	for _, w := range e.Writes {
+		state, listed := s.values[field{e.Record, w.Field}][w.Value]
+		switch {
+		case !listed && !v.replaced(l, s, e, w.Field, false) && !v.filesDestroyed(e):
+			v.blame(NoLoss, s.member, v.end, "lost the value that %s wrote to record %v at %.3fs: it is not shown, replaced, in conflict or held",
+				v.describe(e.rev.Ref), e.Record, e.returned.Seconds())
+		case !listed || state == record.Held:
+		case e.by.out != never:
+			if !v.mayApply(e) {
+				v.blame(Authentic, s.member, v.end, "applied %s, which no paired device had before that device was removed", v.describe(e.rev.Ref))
+			}
+		case state == record.Shown && v.replaced(l, s, e, w.Field, true):
+			v.blame(NoLoss, s.member, v.end, "shows the value that %s wrote to record %v, though a later edit replaced it", v.describe(e.rev.Ref), e.Record)
+		}
+	}
+}
+
+// mayApply reports whether an edit by a device that is out may take effect: its
+// remover had seen it, or another device had stored it before the removal's time.
+func (v *vault) mayApply(e *edit) bool {
+	if v.partial || v.insideCut(e.rev) {
+		return true
+	}
+	latest, skewed := e.by.out, false
+	for _, r := range v.removals {
+		if r.target == e.by {
+			latest = max(latest, r.at)
+		}
+	}
+	for _, m := range v.members {
+		skewed = skewed || m.suffered(never, record.SkewClock)
+	}
+	return slices.ContainsFunc(v.members, func(m *member) bool {
+		got := v.got(m, e.rev)
+		return m != e.by && got != never && (got <= latest+lag+v.Tolerance || skewed && !v.knowsRemoved(m, e.by, got-1))
+	})
+}
+
+// checkShown finds values that nobody wrote, in fields whose seeded value was overwritten.
+func (v *vault) checkShown(l ledger, s store) {
+	if len(l.unrecorded) > 0 {
+		return
+	}
+	for _, val := range s.final.Values {
+		written, overwritten := false, false
+		for _, e := range slices.Backward(l.byRecord[val.Record]) {
+			w, ok := writeTo(e, val.Field)
+			if written = ok && w.Value == val.Value; written {
+				break
+			}
+			overwritten = overwritten || ok && e.rev != nil && e.by.out == never && v.inStore(s, e) && !v.filesDestroyed(e)
+		}
+		if overwritten && !written {
+			v.blame(Authentic, s.member, v.end, "offers a value in record %v that no edit wrote", val.Record)
+		}
+	}
+}

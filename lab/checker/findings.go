@@ -1,0 +1,224 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/lab/record"
+)
+
+// The kinds of finding, as a device's status spells them.
+const (
+	diverged     = "diverged"
+	equivocation = "equivocation"
+	serverFault  = "server-fault"
+	serverReset  = "server-reset"
+	stale        = "stale"
+	contested    = "contested"
+	restored     = "restored"
+	removed      = "removed"
+)
+
+// clockSlack allows for the lab reading its own clock and a device's at different moments.
+const clockSlack = 100 * time.Millisecond
+
+// fork is what an exchange shows.
+type fork struct {
+	kind   string
+	author record.Hash // who equivocated
+	// hidden is their tip of the other branch, if it is longer than ours: only the
+	// side that is ahead can see an equivocation in the frontiers alone.
+	hidden *record.Ref
+}
+
+func (v *vault) forkIn(x *record.Exchange) (f fork) {
+	if v.contains(x.Ours, x.Theirs) || v.contains(x.Theirs, x.Ours) {
+		return f
+	}
+	for _, theirs := range x.Theirs {
+		for _, ours := range x.Ours {
+			if ours.Author == theirs.Author && !v.covers(x.Ours, theirs) && !v.covers(x.Theirs, ours) {
+				f = fork{kind: equivocation, author: ours.Author}
+				if theirs.Seq > ours.Seq {
+					f.hidden = &theirs
+				}
+				return f
+			}
+		}
+	}
+	return fork{kind: diverged}
+}
+
+// checkForks judges fork_flagged.
+func (v *vault) checkForks() {
+	for _, m := range v.members {
+		open := map[*member]string{} // what the last exchange with each peer showed
+		for _, x := range m.exchanges {
+			peer := v.byKey[x.body.Peer]
+			if peer == nil || x.at < m.ready || x.at >= min(m.out, peer.out) {
+				continue
+			}
+			f, last := v.forkIn(x.body), open[peer]
+			if open[peer] = f.kind; f.kind == "" || f.kind == last {
+				continue
+			}
+			began := max(v.oldestBeyond(x.body.Ours, x.body.Theirs), v.oldestBeyond(x.body.Theirs, x.body.Ours)) - v.Tolerance
+			if f.kind == equivocation {
+				began = v.branches[f.author].at - v.Tolerance
+			}
+			seen := x.at
+			if f.hidden != nil {
+				seen = v.caughtUp(m, x.at, frontier{*f.hidden})
+			}
+			v.demandFlag(m, peer, f, min(began, x.at-lag), seen)
+			if reply := v.replyTo(m, peer, x); reply < min(m.out, peer.out) {
+				v.demandFlag(peer, m, f, min(began, x.at-lag), reply)
+			}
+		}
+	}
+}
+
+// replyTo is when peer first had a statement that m provably made after x.
+func (v *vault) replyTo(m, peer *member, x timed[*record.Exchange]) time.Duration {
+	for _, y := range after(peer.exchanges, x.at-v.Tolerance) {
+		if y.body.Peer == m.key && v.contains(y.body.Theirs, x.body.Ours) && v.contains(y.body.Theirs, x.body.Theirs) {
+			if m.swapped(x.at, y.at) || peer.swapped(always, y.at) && !v.contains(y.body.Ours, x.body.Theirs) {
+				return never
+			}
+			return y.at
+		}
+	}
+	return never
+}
+
+// demandFlag requires m to flag a fork with peer, which began at began and was shown to m at seen.
+func (v *vault) demandFlag(m, peer *member, f fork, began, seen time.Duration) {
+	if seen == never || seen+lag > v.end {
+		return
+	}
+	v.judged[ForkFlagged]++
+	names := peer.key
+	if f.kind == equivocation {
+		names = f.author
+	}
+	for _, found := range between(m.findings, began, seen+notice) {
+		if found.body.Kind == f.kind && slices.Contains(found.body.Devices, names) {
+			return
+		}
+	}
+	// A device that was struck at once may not have had its finding recorded.
+	if m.running.throughout(seen, seen+lag) && !m.blind.touches(began, seen+notice) {
+		v.blame(ForkFlagged, m, seen, "did not flag %q after its exchange with %v", f.kind, peer.id)
+	}
+}
+
+// checkFindings judges that each accusation has a cause.
+func (v *vault) checkFindings() {
+	type accusation struct {
+		kind   string
+		server record.Node
+	}
+	for _, m := range v.members {
+		reported := map[accusation]bool{}
+		for _, f := range m.findings {
+			v.judged[NoFalseAlarm]++
+			a := accusation{f.body.Kind, f.body.Server}
+			if why := v.groundless(m, f.body, f.at+v.Tolerance); why != "" && !reported[a] {
+				reported[a] = true
+				v.blame(NoFalseAlarm, m, f.at, "raised %q, but %s", f.body.Kind, why)
+			}
+		}
+	}
+}
+
+// groundless says why nothing up to t justifies a finding, or returns "".
+func (v *vault) groundless(m *member, f *record.Finding, t time.Duration) string {
+	named := func(guilty func(*member) bool) bool {
+		return slices.ContainsFunc(v.members, func(p *member) bool {
+			unknown := p.key == record.Hash{} && len(p.blind) > 0
+			return (unknown || slices.Contains(f.Devices, p.key) || len(f.Devices) == 0 && p == m) &&
+				(guilty(p) || p.blind.touches(always, t))
+		})
+	}
+	expelled := func(p *member) bool {
+		return p.out <= t || slices.ContainsFunc(v.removals, func(r *removal) bool { return r.key == p.key && r.at <= t })
+	}
+	s := v.servers[f.Server]
+	switch f.Kind {
+	case serverFault, serverReset:
+		switch {
+		case s == nil:
+			return "it names no server of the run"
+		case s.lied(t):
+		case f.Kind == serverFault:
+			return s.id.String() + " had not lied"
+		case s.role != record.Mailbox || !s.suffered(t, record.Wipe, record.Restore) && s.destroyed > t:
+			return s.id.String() + " had neither lost nor hidden any state"
+		}
+	case equivocation:
+		if !named(func(p *member) bool { b, ok := v.branches[p.key]; return ok && b.at <= t }) {
+			return "no device that it names had signed two revisions with one number"
+		}
+	case restored:
+		if !named(func(p *member) bool { return p.suffered(t, record.Restore) }) {
+			return "no device that it names had been rolled back"
+		}
+	case removed:
+		if !expelled(m) && !named(expelled) && !v.partial {
+			return "no device that it names had been removed"
+		}
+	case contested:
+		if !slices.ContainsFunc(v.removals, func(r *removal) bool { return r.at <= t && expelled(r.by) }) && !v.partial {
+			return "no removed device had removed another"
+		}
+	}
+	return ""
+}
+
+// checkCurrentClaims judges each "current with that peer, as of then".
+func (v *vault) checkCurrentClaims() {
+	for _, m := range v.members {
+		reported := map[record.Hash]bool{}
+		for _, c := range m.current {
+			for _, claim := range c.body.Claims {
+				v.judged[NoFalseAlarm]++
+				if why := v.notCurrent(m, claim, c.at); why != "" && !reported[claim.Peer] {
+					reported[claim.Peer] = true
+					v.blame(NoFalseAlarm, m, c.at, "claimed to be current as of %v ago, but %s", claim.Age, why)
+				}
+			}
+		}
+	}
+}
+
+func (v *vault) notCurrent(m *member, claim record.Claim, t time.Duration) string {
+	peer := v.byKey[claim.Peer]
+	if claim.Age > v.Fresh+lag {
+		return "that is not recent"
+	}
+	if peer == nil {
+		return "" // its pairing failed, or its record is lost
+	}
+	heard := t - claim.Age - clockSlack - v.Tolerance
+	for _, f := range slices.Backward(m.faults) {
+		// A clock set back makes what came before the change look younger.
+		if f.kind == record.SkewClock && f.from <= t && heard-f.by.Abs() < f.from {
+			heard -= f.by.Abs()
+		}
+	}
+	if heard <= max(0, m.ready) || peer.blind.touches(heard, t) || m.blind.touches(heard, t) {
+		return ""
+	}
+	switch {
+	case !peer.online.touches(heard-lag, t+v.Tolerance):
+		return peer.id.String() + " had not been online since then"
+	case len(between(m.exchanges, heard, t)) == 0:
+		return "no word had reached it since then"
+	case peer.swapped(heard, t+v.Tolerance):
+		return ""
+	}
+	if r, lacks := v.lacks(m.frontierAt(t), peer.frontierAt(heard)); lacks {
+		return "it lacked " + v.describe(r) + ", which " + peer.id.String() + " held then"
+	}
+	return ""
+}

@@ -1,0 +1,131 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/lab/record"
+)
+
+// measureEdits takes a sample for each edit and each device that should receive it.
+func (v *vault) measureEdits() {
+	shown := map[record.Hash]time.Duration{}
+	for _, m := range v.members {
+		for _, c := range slices.Backward(m.synced) {
+			shown[c.body.Revision] = c.at
+		}
+	}
+	for _, e := range v.edits {
+		v.editsDue++
+		v.step(e.Due).edits++
+		if e.rev == nil {
+			v.failedEdits++
+			continue
+		}
+		v.dueToSaved.wait(e.Due, e.returned, never, never)
+		origin, online := e.by.active.around(e.Due)
+		acknowledgeable := always // until when some peer stayed online with the origin
+		for _, m := range v.members {
+			if m == e.by {
+				continue
+			}
+			got := v.gotWhole(m, e.rev)
+			if v.settled(m) && m.final != nil && (got == never || !v.covers(m.final.Frontier, e.rev.Ref)) &&
+				v.kept(e.rev, true) && !v.superseded(e, m.final.Frontier) {
+				v.undelivered++
+			}
+			if receiver, ok := m.active.around(e.Due); ok && online {
+				until := min(origin.to, receiver.to)
+				acknowledgeable = max(acknowledgeable, until)
+				took := v.toPeer[min(e.Class, record.Attachment)].wait(e.Due, got, until, v.end)
+				if e.Class == record.Single {
+					step := v.step(e.Due)
+					step.took = append(step.took, took)
+				}
+			}
+		}
+		if e.Class == record.Single && acknowledgeable != always {
+			at, ok := shown[e.Revision]
+			if !ok {
+				at = never
+			}
+			v.toSynced.wait(e.Due, at, acknowledgeable, v.end)
+		}
+	}
+}
+
+// measureWakes covers the workload's online periods.
+func (v *vault) measureWakes() {
+	for _, m := range v.members {
+		for i := range v.steps {
+			if _, ok := m.online.around(time.Duration(i) * v.stride); ok {
+				v.steps[i].online++
+			}
+		}
+		for _, w := range m.wakes {
+			if session, ok := m.active.around(w.at); ok && w.at > 0 {
+				v.measureCatchUp(m, w, session)
+				v.measureBytes(m, w, session)
+			}
+		}
+	}
+}
+
+// measureCatchUp times a wake until the device holds what each peer held when
+// last online. A peer's last second is left out, as it may not have been sent.
+func (v *vault) measureCatchUp(m *member, w *wake, session span) {
+	done := w.at
+	for _, peer := range v.members {
+		if peer == m || peer.out <= w.at {
+			continue
+		}
+		for _, s := range slices.Backward(peer.active.within(always, w.at+1)) {
+			asOf := w.at
+			if s.to <= w.at {
+				asOf = s.to - lag
+			}
+			if asOf >= s.from {
+				if f := peer.frontierAt(asOf); !v.onlySeeded(f) {
+					done = max(done, v.caughtUp(m, w.at, f))
+				}
+				break
+			}
+		}
+	}
+	if done > w.at {
+		v.wakeToCurrent.wait(w.at, done, session.to, v.end)
+	}
+}
+
+func (v *vault) measureBytes(m *member, w *wake, session span) {
+	if period, _ := m.present.around(w.at); session.to < period.to || w.wrote || w.bytes == 0 {
+		return // cut short by a fault, or spent partly on uploads
+	}
+	if len(w.fetched) == 0 && w.ended {
+		v.emptyWakes++
+		v.emptyWakeBytes += w.bytes
+	}
+	if slices.ContainsFunc(w.fetched, func(r *revision) bool { return r.first < w.at }) {
+		v.catchUpBytes += w.bytes
+		for _, r := range w.fetched {
+			v.missingBytes += r.Size
+			if r.edit != nil {
+				v.missingBytes += r.edit.AttachedBytes
+			}
+		}
+	}
+}
+
+// measurePathBack times the catch-up when a fault or a lie stops keeping two devices apart.
+func (v *vault) measurePathBack(from, to *member, path span) {
+	for _, m := range []*member{from, to} {
+		if period, _ := m.present.around(path.from); path.from <= 0 || path.from < max(period.from, m.ready)+lag {
+			return // a wake or a pairing, which are measured apart
+		}
+	}
+	if f := from.frontierAt(path.from); !v.onlySeeded(f) {
+		if done := v.caughtUp(to, path.from, f); done > path.from {
+			v.pathBack.wait(path.from, done, path.to, v.end)
+		}
+	}
+}

@@ -1,0 +1,379 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/lab/record"
+)
+
+// vault is one vault's part of the record. Vaults are judged independently.
+type vault struct {
+	*world
+	*tally
+	history
+	id    int
+	nodes []*node
+
+	members  []*member
+	byKey    map[record.Hash]*member
+	edits    []*edit
+	removals []*removal
+	// partial says that some of the vault's events may have been lost.
+	partial bool
+}
+
+type removal struct {
+	by  *member
+	key record.Hash
+	at  time.Duration
+	rev *revision // nil if the record lacks it
+	// target is nil if the removal never reached a device that stayed paired.
+	target *member
+}
+
+func (v *vault) blame(key string, m *member, at time.Duration, what string, args ...any) {
+	v.violate(key, m.node, at, "%v %s", m.id, fmt.Sprintf(what, args...))
+}
+
+// describe names a revision for people.
+func (v *vault) describe(r record.Ref) string {
+	author := "unknown key " + r.Author.String()
+	if m := v.byKey[r.Author]; m != nil {
+		author = m.id.String()
+	}
+	return fmt.Sprintf("revision %d of %s (%v)", r.Seq, author, r.Hash)
+}
+
+// replay turns the devices' events into members, revisions and edits.
+func (v *vault) replay() {
+	v.history = history{map[record.Hash]*revision{}, map[slot][]*revision{}, map[record.Hash]branch{}}
+	v.byKey = map[record.Hash]*member{}
+	for _, n := range v.nodes {
+		v.replayDevice(n)
+	}
+	for _, m := range v.members {
+		v.findOwnRevisions(m)
+	}
+	v.link()
+	for _, e := range v.edits {
+		if e.rev = v.revisions[e.Revision]; e.rev != nil {
+			e.rev.edit = e
+		}
+	}
+	v.applyRemovals()
+	for _, m := range v.members {
+		m.active = m.online.within(m.ready, m.out)
+	}
+}
+
+// player holds what is needed only while reading one device's events.
+type player struct {
+	*vault
+	*member
+	away spans
+	// restore is when the backup that the device will next open was taken, or never.
+	restore time.Duration
+	wake    *wake
+}
+
+func (v *vault) replayDevice(n *node) {
+	v.followFaults(n)
+	first := len(v.members)
+	p := &player{vault: v, restore: never}
+	p.start(n)
+	for _, e := range n.events {
+		p.play(e.At, e.Body)
+	}
+	v.findBlindness(n, v.members[first])
+	for _, m := range v.members[first:] {
+		m.gone = min(m.gone, n.destroyed)
+		m.present = p.away.not()
+		m.running = union(n.stopped, n.blind).not().within(m.asked, m.gone)
+		m.online = m.running.and(m.present).and(n.cutOff.not())
+	}
+}
+
+func (v *vault) findBlindness(n *node, first *member) {
+	for i, s := range n.blind {
+		n.blind[i].to = n.nextOpened(s.from)
+	}
+	if n.nextOpened(always) == never && (!n.late || v.crashed(n.machine, always, never)) {
+		n.blind = spans{{always, never}}
+		first.asked = always
+		v.gaps = append(v.gaps, fmt.Sprintf("machine %d has devices that left no record", n.machine))
+	}
+	n.blind = union(n.blind)
+	v.partial = v.partial || len(n.blind) > 0
+}
+
+func (p *player) start(n *node) {
+	p.member = &member{node: n, asked: always, ready: always, gone: never, out: never,
+		links: map[record.Node]spans{}, stored: map[*revision]time.Duration{}, chunks: map[record.Hash]time.Duration{},
+		disks: []disk{{at: always, copied: always}}}
+	if n.late {
+		p.asked, p.ready = never, never
+	}
+	p.members = append(p.members, p.member)
+}
+
+func (p *player) play(at time.Duration, body record.Body) {
+	m := p.member
+	switch b := body.(type) {
+	case *record.Fault:
+		switch b.Kind {
+		case record.Wipe:
+			m.gone = min(m.gone, at)
+		case record.Restore:
+			p.restore = min(p.restore, b.By)
+		}
+	case *record.Joining:
+		p.join(at, b)
+	case *record.Joined:
+		p.paired(at, b.Key)
+	case *record.Opened:
+		p.open(at, b)
+	case *record.Commit:
+		p.commit(at, b)
+	case *record.Final:
+		p.open(at, &record.Opened{Key: m.key})
+		m.final, m.states = b, append(m.states, state{at, b.Frontier, true})
+	case *record.Presence:
+		p.setPresence(at, b.Online)
+	case *record.Links:
+		p.setLinks(at, b)
+	case *record.Edit:
+		e := &edit{Edit: b, by: m, returned: at}
+		m.edits, p.vault.edits = append(m.edits, e), append(p.vault.edits, e)
+	case *record.Removal:
+		p.removals = append(p.removals, &removal{by: m, key: b.Target, at: at})
+	case *record.Synced:
+		m.synced = append(m.synced, timed[*record.Synced]{at, b})
+	case *record.Current:
+		m.current = append(m.current, timed[*record.Current]{at, b})
+	case *record.Finding:
+		m.findings = append(m.findings, timed[*record.Finding]{at, b})
+		p.forks[b.Kind]++
+		p.name(b.Server, b.Kind, m.id, at)
+	case *record.Rejected:
+		m.rejected = append(m.rejected, timed[*record.Rejected]{at, b})
+		p.rejections += b.Count
+		p.name(b.From, rejected, m.id, at)
+	case *record.Traffic:
+		if p.wake != nil && p.wake.at != never {
+			p.wake.bytes += b.Bytes
+		}
+		if p.counting(m.node, at) {
+			p.bytes += b.Bytes
+		}
+	}
+}
+
+// counting is false for a device's first Traffic, if that closes the set-up.
+func (*player) counting(n *node, at time.Duration) bool {
+	if n.late || at > lag {
+		return true
+	}
+	i := slices.IndexFunc(n.events, func(e record.Event) bool {
+		_, ok := e.Body.(*record.Traffic)
+		return ok
+	})
+	return at > max(n.events[i].At, 0)
+}
+
+func (p *player) join(at time.Duration, b *record.Joining) {
+	if p.gone != never {
+		p.start(p.node)
+		p.asked, p.ready, p.restore = never, never, never
+	}
+	if p.ready == never && len(p.states) > 0 { // a new attempt, with an empty store
+		p.disks = append(p.disks, disk{len(p.states), at, always})
+	}
+	p.asked, p.sponsor = min(p.asked, at), b.Sponsor
+}
+
+func (p *player) paired(at time.Duration, key record.Hash) {
+	p.key, p.byKey[key] = key, p.member
+	p.asked, p.ready = min(p.asked, at), min(p.ready, at)
+}
+
+func (p *player) open(at time.Duration, b *record.Opened) {
+	if b.Key != (record.Hash{}) {
+		p.paired(at, b.Key)
+	}
+	f := b.Frontier
+	if p.restore != never {
+		if f == nil {
+			f = p.frontierAt(p.restore - lag)
+		}
+		p.disks = append(p.disks, disk{len(p.states), at, p.restore})
+		p.restore = never
+	} else if f == nil {
+		return
+	}
+	p.states = append(p.states, state{at, f, true})
+}
+
+func (p *player) commit(at time.Duration, c *record.Commit) {
+	m := p.member
+	if len(c.Revisions) > 0 {
+		m.commits = append(m.commits, timed[*record.Commit]{at, c})
+	}
+	for i := range c.Revisions {
+		r := p.history.add(at, &c.Revisions[i])
+		if _, ok := m.stored[r]; !ok {
+			m.stored[r] = at
+		}
+		if p.wake != nil && r.Author == m.key {
+			p.wake.wrote = true
+		} else if p.wake != nil {
+			p.wake.fetched = append(p.wake.fetched, r)
+		}
+	}
+	for _, chunk := range c.Chunks {
+		if _, ok := m.chunks[chunk]; !ok {
+			m.chunks[chunk] = at
+		}
+	}
+	for i := range c.Exchanges {
+		m.exchanges = append(m.exchanges, timed[*record.Exchange]{at, &c.Exchanges[i]})
+	}
+	if c.Frontier != nil {
+		m.states = append(m.states, state{at: at, frontier: c.Frontier})
+	}
+}
+
+func (p *player) setPresence(at time.Duration, online bool) {
+	p.away = p.away.turn(!online, at)
+	waiting := p.wake != nil && p.wake.at == never
+	switch {
+	case online && waiting:
+		p.wake.at = at
+		p.wakes = append(p.wakes, p.wake)
+	case !online && !waiting:
+		if p.wake != nil {
+			p.wake.ended = true
+		}
+		p.wake = &wake{at: never} // collects offline edits until the next wake
+	}
+}
+
+// setLinks notes the servers that the device wants, and its direct links. An
+// empty list of servers changes nothing: a device that dials nobody is not excused.
+func (p *player) setLinks(at time.Duration, l *record.Links) {
+	now := slices.Clone(l.Want)
+	for _, n := range l.Up {
+		if !slices.Contains(now, n) {
+			now = append(now, n)
+		}
+	}
+	if len(p.home) == 0 || at <= 0 {
+		p.home = l.Want
+	}
+	for n, s := range p.links {
+		if !slices.Contains(now, n) && (n.IsDevice() || len(l.Want) > 0) {
+			p.links[n] = s.turn(false, at)
+		}
+	}
+	for _, n := range now {
+		p.links[n] = p.links[n].turn(true, at)
+	}
+}
+
+// findOwnRevisions marks what a member wrote, as opposed to fetched back after a
+// rollback: a revision under its key that was nowhere else yet.
+func (v *vault) findOwnRevisions(m *member) {
+	for _, c := range m.commits {
+		var own []*revision
+		var chunks []record.Hash
+		for _, stored := range c.body.Revisions {
+			r := v.revisions[stored.Hash]
+			// A pairing that failed never told the lab its key.
+			unnamed := c.at < m.ready && v.byKey[r.Author] == nil
+			if r.author == nil && (r.Author == m.key || unnamed) && c.at <= r.first+v.Tolerance {
+				own, chunks = append(own, r), append(chunks, r.Chunks...)
+			}
+		}
+		for _, r := range own {
+			r.author, r.made, r.chunks, r.seen = m, c.at, chunks, c.body.Frontier
+		}
+	}
+}
+
+// lastOwn is the last revision of a kind that a member wrote by t.
+func (v *vault) lastOwn(m *member, kind string, t time.Duration) *revision {
+	for _, c := range slices.Backward(between(m.commits, always, t)) {
+		for _, stored := range c.body.Revisions {
+			if r := v.revisions[stored.Hash]; r.author == m && r.Kind == kind {
+				return r
+			}
+		}
+	}
+	return nil
+}
+
+// applyRemovals decides who is out. A removal may die with its author's disk, or
+// be refused because its author was itself removed; then its target stays.
+func (v *vault) applyRemovals() {
+	targeted := map[record.Hash]bool{}
+	for _, r := range v.removals {
+		targeted[r.key] = true
+	}
+	for _, r := range v.removals {
+		if r.rev = v.lastOwn(r.by, record.RemoveRevision, r.at); r.rev != nil {
+			r.at = r.rev.made
+		}
+		witnesses, holders := 0, 0
+		for _, m := range v.members {
+			if m.final != nil && !targeted[m.key] {
+				witnesses++
+				if r.rev == nil || v.covers(m.final.Frontier, r.rev.Ref) {
+					holders++
+				}
+			}
+		}
+		if target := v.byKey[r.key]; target != nil && (holders > 0 || witnesses == 0) {
+			r.target, target.out = target, min(target.out, r.at)
+		}
+	}
+	for range v.members { // suspension passes down a chain of sponsors
+		for _, m := range v.members {
+			v.suspend(m)
+		}
+	}
+}
+
+// suspend puts a newcomer out if its sponsor's remover had not seen it admitted.
+func (v *vault) suspend(m *member) {
+	for _, sponsor := range v.members {
+		if sponsor.id != m.sponsor || sponsor.out == never || m.ready == never {
+			continue
+		}
+		admission := v.lastOwn(sponsor, record.AdmitRevision, m.ready+v.Tolerance)
+		unseen, removed := false, false
+		for _, r := range v.removals {
+			if r.target == sponsor {
+				removed = true
+				unseen = unseen || admission == nil || r.rev == nil || !v.covers(r.rev.seen, admission.Ref)
+			}
+		}
+		if unseen || !removed {
+			m.out = min(m.out, sponsor.out)
+		}
+	}
+}
+
+// knowsRemoved reports whether m had a removal of target on its disk at t.
+func (v *vault) knowsRemoved(m, target *member, t time.Duration) bool {
+	return slices.ContainsFunc(v.removals, func(r *removal) bool {
+		return r.key == target.key && r.rev != nil && v.covers(m.frontierAt(t), r.rev.Ref)
+	})
+}
+
+// insideCut reports whether some remover of a revision's author had seen it.
+func (v *vault) insideCut(rev *revision) bool {
+	return slices.ContainsFunc(v.removals, func(r *removal) bool {
+		return r.key == rev.Author && (r.rev == nil || v.covers(r.rev.seen, rev.Ref))
+	})
+}
