@@ -45,7 +45,10 @@ func (b *backoff) next(down int, spare bool) time.Duration {
 	if spare && time.Since(b.since) > spareAfter {
 		return jitter(spareBackoff/2, spareBackoff)
 	}
-	span := min(firstBackoff<<min(b.failures-1, 16), 2*time.Second*time.Duration(max(down, 1)))
+	if b.failures == 1 {
+		return jitter(0, firstBackoff)
+	}
+	span := min(firstBackoff<<min(b.failures-1, 16), 2*time.Second) * time.Duration(max(down, 1))
 	if span <= maxBackoff {
 		return jitter(0, span)
 	}

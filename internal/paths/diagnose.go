@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
+	"keystead.example/keystead/internal/direct"
 	"keystead.example/keystead/internal/transport"
 	"keystead.example/keystead/internal/wire"
 )
@@ -39,8 +41,62 @@ func (m *Manager) Diagnose(ctx context.Context) []Check {
 	for i, path := range servers {
 		wg.Go(func() { checks[i] = m.checkServer(ctx, path) })
 	}
+	udp := m.checkDirect(ctx)
 	wg.Wait()
+	return append(checks, udp...)
+}
+
+// checkDirect fails a check only for what the owner asked for and cannot have.
+// A network that merely forbids punching leaves the relays, which suffice.
+func (m *Manager) checkDirect(ctx context.Context) (checks []Check) {
+	if !m.direct.Enabled() {
+		return []Check{{Name: "direct links", OK: true, Detail: "turned off"}}
+	}
+	reach := m.direct.Observe(ctx)
+	if reach.Local.IsValid() {
+		checks = append(checks, m.checkUDP(reach)...)
+	}
+	for _, info := range m.direct.Info() {
+		check := Check{Name: "direct " + info.Addr, OK: info.Link != 0, Detail: "linked"}
+		switch {
+		case check.OK:
+		case info.Err == nil:
+			check.Detail = "no answer yet"
+		case reach.Local.IsValid():
+			check.Detail, check.Hint = info.Err.Error(), "check that the other device is running, listens on this address, and lets UDP in"
+		default:
+			check.Detail, check.Hint = info.Err.Error(), "choose another address to listen on"
+		}
+		checks = append(checks, check)
+	}
 	return checks
+}
+
+func (m *Manager) checkUDP(reach direct.Reach) (checks []Check) {
+	if !m.config.NoDiscovery {
+		check := Check{Name: "local network", OK: reach.Announced > 0, Detail: fmt.Sprintf("announcing UDP port %d by mDNS", reach.Local.Port())}
+		if !check.OK {
+			check.Detail, check.Hint = "cannot send mDNS on any interface", "allow this program to use the local network, or name a peer's address"
+		}
+		checks = append(checks, check)
+	}
+	if reach.Reflectors == 0 {
+		return checks
+	}
+	check := Check{Name: "hole punching", OK: true}
+	hosts := map[netip.Addr]bool{}
+	for _, addr := range reach.Observed {
+		hosts[addr.Addr()] = true
+	}
+	switch {
+	case len(reach.Observed) == 0:
+		check.Detail = "no relay answers over UDP, so other networks are reached through servers"
+	case len(hosts) < len(reach.Observed):
+		check.Detail = "this NAT changes port for each destination, so only devices with an open port are reached directly"
+	default:
+		check.Detail = fmt.Sprintf("relays see this device at %v", reach.Observed[0])
+	}
+	return append(checks, check)
 }
 
 func (m *Manager) checkServer(ctx context.Context, path wire.Path) Check {

@@ -74,6 +74,7 @@ func (m *Manager) outageEnded(first *route) {
 
 // networkChanged is given the addresses that this machine has lost, if known.
 func (m *Manager) networkChanged(lost []netip.Addr) {
+	m.direct.NetworkChanged()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.closed {

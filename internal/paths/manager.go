@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"keystead.example/keystead/internal/direct"
 	"keystead.example/keystead/internal/transport"
 	"keystead.example/keystead/internal/wire"
 )
@@ -63,6 +64,7 @@ type Manager struct {
 	config Config
 	log    *slog.Logger
 	dialer transport.Dialer
+	direct *direct.Endpoint
 	ctx    context.Context // ends when the Manager stops
 	stop   context.CancelFunc
 	wg     sync.WaitGroup
@@ -87,6 +89,13 @@ func New(config Config) *Manager {
 		interval: minHeartbeat,
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
+	m.direct = direct.New(direct.Config{
+		ListenPacket: config.ListenPacket, Logger: m.log, Listen: config.Listen, Peers: config.Peers,
+		NoDiscovery: config.NoDiscovery, NoPunching: config.NoPunching,
+		Handle: func(e direct.Event) {
+			m.handle(Event{wire.Path{Role: wire.Direct, Link: e.Link}, e.Up, e.Down, e.Message})
+		},
+	})
 	m.mu.Lock()
 	m.heartbeat = time.AfterFunc(m.interval, m.beat)
 	m.mu.Unlock()
@@ -117,20 +126,30 @@ func (m *Manager) Want(paths []wire.Path) {
 
 // Meet sets the secrets by which devices recognise each other for direct links.
 // Only the first is used for hole punching.
-func (m *Manager) Meet(secrets ...[32]byte) {}
+func (m *Manager) Meet(secrets ...[32]byte) { m.direct.Meet(secrets...) }
 
 // Send queues a copy of message, or drops it if the path is down. Packets are
 // best effort, and small ones overtake large ones. Each CheckIn and Fetch is
 // sent in order unless Down follows.
 func (m *Manager) Send(path wire.Path, message wire.Message) {
-	if s := m.session(path); s != nil {
+	packet, isPacket := message.(*wire.Packet)
+	if path.Role == wire.Direct {
+		if isPacket {
+			m.direct.Send(path.Link, packet)
+		}
+	} else if s := m.session(path); s != nil {
 		s.send(message)
+		if isPacket && path.Role == wire.Relay {
+			m.direct.Relayed(len(packet.Data))
+		}
 	}
 }
 
 // Drop closes a path, which is then dialled again after a back-off.
 func (m *Manager) Drop(path wire.Path) {
-	if s := m.session(path); s != nil {
+	if path.Role == wire.Direct {
+		m.direct.Drop(path.Link)
+	} else if s := m.session(path); s != nil {
 		s.fail(errDropped)
 	}
 }
@@ -155,6 +174,9 @@ func (m *Manager) Info() []Info {
 		all = append(all, Info{path, path.Server.Addr, r.session != nil, r.err})
 	}
 	m.mu.Unlock()
+	for _, d := range m.direct.Info() {
+		all = append(all, Info{wire.Path{Role: wire.Direct, Link: d.Link}, d.Addr, d.Link != 0, d.Err})
+	}
 	slices.SortFunc(all, func(a, b Info) int {
 		return cmp.Or(cmp.Compare(a.Path.Role, b.Path.Role), cmp.Compare(a.Addr, b.Addr))
 	})
@@ -166,10 +188,13 @@ func (m *Manager) Info() []Info {
 func (m *Manager) Close() {
 	ctx, cancel := context.WithTimeout(m.ctx, flushTime)
 	defer cancel()
-	for _, s := range m.shut() {
+	sessions := m.shut()
+	m.direct.Flush(ctx)
+	for _, s := range sessions {
 		s.outbox.Flush(ctx)
 	}
 	m.Abort()
+	m.direct.Wait()
 	m.wg.Wait()
 }
 
@@ -177,6 +202,7 @@ func (m *Manager) Close() {
 // to Handle that are under way; a later Close does.
 func (m *Manager) Abort() {
 	m.stop()
+	m.direct.Abort()
 	for _, s := range m.shut() {
 		s.fail(net.ErrClosed)
 	}

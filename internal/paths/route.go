@@ -3,8 +3,10 @@ package paths
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
+	"keystead.example/keystead/internal/direct"
 	"keystead.example/keystead/internal/transport"
 	"keystead.example/keystead/internal/wire"
 )
@@ -64,8 +66,7 @@ func (r *route) run(ctx context.Context) {
 		since := time.Now()
 		s, err := r.dial(ctx)
 		if s != nil {
-			r.m.handle(Event{Path: r.path, Up: true, Message: s.conn.Welcome})
-			err = s.receive(ctx, r.deliver)
+			err = r.serve(ctx, s)
 			since = time.Now()
 		} else if ctx.Err() != nil {
 			return
@@ -77,8 +78,25 @@ func (r *route) run(ctx context.Context) {
 	}
 }
 
-func (r *route) deliver(message wire.Message) {
-	r.m.handle(Event{Path: r.path, Message: message})
+// serve delivers a session's messages, and lends a relay's to hole punching.
+func (r *route) serve(ctx context.Context, s *session) error {
+	m := r.m
+	relay := &direct.Relay{Proxied: s.conn.Proxied, Send: s.send}
+	if !strings.Contains(r.path.Server.Addr, "://") {
+		relay.Reflector = r.path.Server.Addr
+	}
+	if r.path.Role == wire.Relay {
+		m.direct.AddRelay(relay)
+		defer m.direct.RemoveRelay(relay)
+	}
+	m.handle(Event{Path: r.path, Up: true, Message: s.conn.Welcome})
+	return s.receive(ctx, func(message wire.Message) {
+		if packet, ok := message.(*wire.Packet); ok && direct.IsSignal(packet) {
+			m.direct.Signal(relay, packet)
+		} else {
+			m.handle(Event{Path: r.path, Message: message})
+		}
+	})
 }
 
 func (r *route) dial(ctx context.Context) (*session, error) {

@@ -1,0 +1,389 @@
+// Package direct links devices over QUIC.
+//
+// Three things tell an endpoint where another may be: an mDNS announcement, a
+// configured address, and an offer through a relay. All three lead to the same
+// steps. The endpoint knocks there with a small sealed packet, which also opens
+// its NAT; a knock that arrives is answered; the end with the lower node ID
+// dials the address that answered first; and both prove, bound to the TLS
+// session, that they know a meeting secret.
+package direct
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quic-go/quic-go"
+	"golang.org/x/time/rate"
+
+	"keystead.example/keystead/internal/wire"
+)
+
+const (
+	// maxNodes bounds the links, and the endpoints being knocked at.
+	maxNodes = wire.MaxSlots
+	// maxSecrets bounds the knocks and names sent at a time.
+	maxSecrets = 8
+	// searchEvery is how often a device with no relay announces itself and tests
+	// its links, so that two devices meet within 30 s of a network healing.
+	searchEvery = 20 * time.Second
+	// With a relay, a direct link only saves time, and searching is rare.
+	relayedSearchEvery = 30 * time.Minute
+)
+
+// Config says how an Endpoint may use the network.
+type Config struct {
+	ListenPacket func(network, addr string) (net.PacketConn, error) // optional
+	Logger       *slog.Logger
+	Listen       string
+	Peers        []string
+	NoDiscovery  bool
+	NoPunching   bool
+	// Handle is called in order for each link, and may block.
+	Handle func(Event)
+}
+
+// Event is a link's start, its end, or a Packet on it.
+type Event struct {
+	Link     uint64
+	Up, Down bool
+	Message  wire.Message
+}
+
+// Info describes a link or, with Link zero, an address that has none.
+type Info struct {
+	Link uint64
+	Addr string
+	Err  error
+}
+
+// Endpoint is one device's UDP socket and its links. Only Flush, Wait and
+// Observe ever wait.
+type Endpoint struct {
+	config  Config
+	id      nodeID
+	ctx     context.Context
+	stop    context.CancelFunc
+	wg      sync.WaitGroup
+	changed chan struct{} // wakes run
+	knocks  *rate.Limiter
+	peers   []*peer
+	mirror  mirror
+
+	mu        sync.Mutex
+	keys      []*key
+	started   bool
+	socket    *socket // set once, before anything that uses it starts
+	err       error   // why there is no socket
+	links     map[nodeID]*link
+	calls     map[nodeID]*call
+	dialling  map[nodeID]bool
+	barred    map[nodeID]bool
+	expected  map[netip.AddrPort]bool // addresses that have knocked
+	punch     punchState
+	answering bool // an announcement in reply is due
+}
+
+type socket struct {
+	*quic.Transport
+	local     netip.AddrPort
+	discovery *discovery // nil if off
+}
+
+// New returns an Endpoint that opens no socket until Meet.
+func New(config Config) *Endpoint {
+	e := &Endpoint{
+		config: config, id: newNodeID(), changed: make(chan struct{}, 1), knocks: rate.NewLimiter(100, 500),
+		links: map[nodeID]*link{}, calls: map[nodeID]*call{}, dialling: map[nodeID]bool{},
+		barred: map[nodeID]bool{}, expected: map[netip.AddrPort]bool{},
+	}
+	e.ctx, e.stop = context.WithCancel(context.Background())
+	for _, addr := range config.Peers {
+		e.peers = append(e.peers, &peer{addr: addr, changed: make(chan struct{}, 1)})
+	}
+	return e
+}
+
+// Enabled reports whether the configuration leaves any way to make a link.
+func (e *Endpoint) Enabled() bool {
+	return !e.config.NoDiscovery || !e.config.NoPunching || e.config.Listen != "" || len(e.peers) > 0
+}
+
+// Meet sets the meeting secrets, and closes the links that rest on any other.
+func (e *Endpoint) Meet(secrets ...[32]byte) {
+	secrets = secrets[:min(len(secrets), maxSecrets)]
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	same := slices.EqualFunc(e.keys, secrets, func(k *key, s [32]byte) bool { return k.secret == s })
+	if same || !e.Enabled() || e.ctx.Err() != nil {
+		return
+	}
+	e.keys = make([]*key, len(secrets))
+	for i, secret := range secrets {
+		e.keys[i] = newKey(secret)
+	}
+	for _, l := range e.links {
+		if !e.holds(l.key) {
+			l.close(codeLeaving)
+		}
+	}
+	if !e.started {
+		e.started = true
+		e.wg.Go(e.run)
+	}
+	e.searchAgain()
+}
+
+// holds needs e.mu.
+func (e *Endpoint) holds(k *key) bool {
+	return slices.ContainsFunc(e.keys, func(held *key) bool { return held.secret == k.secret })
+}
+
+func (e *Endpoint) currentKeys() []*key {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.keys
+}
+
+// NetworkChanged tests every link and looks for peers afresh.
+func (e *Endpoint) NetworkChanged() {
+	e.mirror.stale.Store(true)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, l := range e.links {
+		l.probe()
+	}
+	e.searchAgain()
+}
+
+// searchAgain needs e.mu.
+func (e *Endpoint) searchAgain() {
+	wake(e.changed)
+	for _, p := range e.peers {
+		wake(p.changed)
+	}
+	e.offerIn(settleTime)
+}
+
+func wake(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// run opens the socket and then announces it, eagerly after each change.
+func (e *Endpoint) run() {
+	var s *socket
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var searched time.Time
+	for round := 0; ; round++ {
+		if s == nil {
+			s = e.open()
+		}
+		select {
+		case <-e.changed: // this round covers it
+			round = 0
+		default:
+		}
+		if s != nil && (round < len(announceGaps)+1 || e.searchDue(searched)) {
+			searched = time.Now()
+			s.discovery.announce(e.currentKeys())
+		}
+		if round < len(announceGaps) {
+			timer.Reset(announceGaps[round])
+		} else {
+			timer.Reset(searchEvery)
+		}
+		select {
+		case <-e.ctx.Done():
+			return
+		case <-e.changed:
+			round = -1
+		case <-timer.C:
+		}
+	}
+}
+
+// searchDue also tests the links when they are all that the device has.
+func (e *Endpoint) searchDue(last time.Time) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if len(e.punch.relays) > 0 {
+		return time.Since(last) > relayedSearchEvery
+	}
+	for _, l := range e.links {
+		l.probeIfQuiet()
+	}
+	return true
+}
+
+// quietQUIC stops quic-go from logging to stderr that the system caps socket
+// buffers, which costs only peak throughput. It has no other switch for this.
+var quietQUIC = sync.OnceFunc(func() { _ = os.Setenv("QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING", "true") })
+
+func (e *Endpoint) open() *socket {
+	s, listener, err := e.listen()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if err != nil {
+		if e.err == nil {
+			e.config.Logger.Warn("no direct links", "error", err)
+		}
+		e.err = err
+		return nil
+	}
+	e.socket, e.err = s, nil
+	e.wg.Go(func() { e.accept(listener) })
+	e.wg.Go(e.readPackets)
+	for i := range e.peers {
+		e.wg.Go(func() { e.seek(i) })
+	}
+	s.discovery.listen(&e.wg, e.heardName)
+	e.wg.Go(func() {
+		<-e.ctx.Done()
+		s.discovery.close()
+		_ = s.Conn.Close()
+		_ = s.Close()
+	})
+	return s
+}
+
+func (e *Endpoint) listen() (*socket, *quic.Listener, error) {
+	quietQUIC()
+	listen, addr := e.config.ListenPacket, e.config.Listen
+	if listen == nil {
+		listen = net.ListenPacket
+	}
+	if addr == "" {
+		addr = ":0"
+	}
+	conn, err := listen("udp", addr)
+	if err != nil {
+		return nil, nil, fmt.Errorf("opening a UDP socket: %w", err)
+	}
+	s := &socket{local: addrPort(conn.LocalAddr()), Transport: &quic.Transport{
+		Conn: conn, ConnContext: e.admit, DisableVersionNegotiationPackets: true,
+	}}
+	// quic-go drops knocks until someone has first asked for one.
+	done, cancel := context.WithCancel(e.ctx)
+	cancel()
+	_, _, _ = s.ReadNonQUICPacket(done, nil)
+	listener, err := s.Listen(calleeTLS(), quicConfig)
+	if err != nil {
+		return nil, nil, errors.Join(err, conn.Close(), s.Close())
+	}
+	if !e.config.NoDiscovery {
+		s.discovery = openDiscovery(e.id, s.local)
+	}
+	return s, listener, nil
+}
+
+func addrPort(addr net.Addr) netip.AddrPort {
+	udp, _ := addr.(*net.UDPAddr)
+	a := udp.AddrPort()
+	return netip.AddrPortFrom(a.Addr().Unmap(), a.Port())
+}
+
+func (e *Endpoint) link(number uint64) *link {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, l := range e.links {
+		if l.number == number {
+			return l
+		}
+	}
+	return nil
+}
+
+// Send queues a copy of packet, or drops it if the link is gone.
+func (e *Endpoint) Send(link uint64, packet *wire.Packet) {
+	if l := e.link(link); l != nil {
+		l.send(packet)
+	}
+}
+
+// Drop closes a link, and ignores the other end for a few seconds.
+func (e *Endpoint) Drop(link uint64) {
+	l := e.link(link)
+	if l == nil {
+		return
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.barred[l.node] = true
+	time.AfterFunc(barTime, func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		delete(e.barred, l.node)
+	})
+	l.close(codeFailed)
+}
+
+// Info lists the links, the configured peers that have none, and the socket if
+// it could not be opened.
+func (e *Endpoint) Info() (all []Info) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.err != nil {
+		return []Info{{Addr: e.config.Listen, Err: e.err}}
+	}
+	for _, l := range e.links {
+		all = append(all, Info{Link: l.number, Addr: l.remote().String()})
+	}
+	for _, p := range e.peers {
+		if !e.linked(p.node) {
+			all = append(all, Info{Addr: p.addr, Err: p.err})
+		}
+	}
+	return all
+}
+
+// linked needs e.mu.
+func (e *Endpoint) linked(node nodeID) bool { return e.links[node] != nil || node == e.id }
+
+// Flush delivers what is queued and says goodbye on every link, until ctx ends.
+func (e *Endpoint) Flush(ctx context.Context) {
+	var wg sync.WaitGroup
+	e.mu.Lock()
+	e.keys = nil // no new links
+	for _, l := range e.links {
+		wg.Go(func() { l.finish(ctx) })
+	}
+	e.mu.Unlock()
+	wg.Wait()
+}
+
+// Abort closes the socket without a word to anyone.
+func (e *Endpoint) Abort() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.stop()
+	if e.punch.timer != nil {
+		e.punch.timer.Stop()
+	}
+	if e.socket != nil {
+		_ = e.socket.Conn.Close() // frees the port before Abort returns
+	}
+}
+
+// Wait returns, after Abort, once Handle will not be called again.
+func (e *Endpoint) Wait() { e.wg.Wait() }
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

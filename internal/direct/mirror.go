@@ -1,0 +1,117 @@
+package direct
+
+import (
+	"context"
+	"crypto/rand"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keystead.example/keystead/internal/direct/reflector"
+)
+
+const (
+	maxReflectors = 3
+	// observeTime bounds the wait for relays' answers, and stragglerTime the wait
+	// for the rest once one has come.
+	observeTime   = 1200 * time.Millisecond
+	stragglerTime = 100 * time.Millisecond
+	askEvery      = 400 * time.Millisecond
+	// observedFor is well within natMemory.
+	observedFor = 10 * time.Second
+)
+
+// mirror knows how the socket looks from outside.
+type mirror struct {
+	stale   atomic.Bool
+	pending sync.Map // reflector.ID to chan<- netip.AddrPort
+
+	mu       sync.Mutex // held for a whole observation, so that callers share it
+	at       time.Time
+	observed []netip.AddrPort
+}
+
+func (m *mirror) answered(id reflector.ID, observed netip.AddrPort) {
+	entry, _ := m.pending.LoadAndDelete(id)
+	if answers, ok := entry.(chan netip.AddrPort); ok {
+		answers <- observed // it has room for every request
+	}
+}
+
+// observe returns the socket's address as each of the relays sees it.
+func (e *Endpoint) observe(ctx context.Context, relays []*Relay) []netip.AddrPort {
+	m := &e.mirror
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.stale.Swap(false) && time.Since(m.at) < observedFor {
+		return m.observed
+	}
+	ctx, cancel := context.WithTimeout(ctx, observeTime)
+	defer cancel()
+	answers, asked := make(chan netip.AddrPort, 2*maxReflectors), 0
+	for _, r := range relays {
+		if r.Reflector != "" && asked < maxReflectors {
+			asked++
+			go e.ask(ctx, r.Reflector, answers)
+		}
+	}
+	m.observed = nil
+	for asked > 0 && ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case addr := <-answers:
+			if m.observed = append(m.observed, addr); len(m.observed) == 1 {
+				time.AfterFunc(stragglerTime, cancel)
+			}
+		}
+	}
+	m.at = time.Now()
+	return m.observed
+}
+
+// ask repeats its requests to one relay until they are answered or ctx ends.
+func (e *Endpoint) ask(ctx context.Context, relay string, answers chan netip.AddrPort) {
+	addrs, _ := resolve(ctx, relay)
+	ids := make([]reflector.ID, len(addrs))
+	for i := range ids {
+		_, _ = rand.Read(ids[i][:])
+		e.mirror.pending.Store(ids[i], answers)
+	}
+	for more := true; more; more = sleep(ctx, askEvery) {
+		for i, id := range ids {
+			if _, unanswered := e.mirror.pending.Load(id); unanswered {
+				e.write(reflector.Request(id), addrs[i])
+			}
+		}
+	}
+	for _, id := range ids {
+		e.mirror.pending.Delete(id)
+	}
+}
+
+// Reach is what an Endpoint can tell about its own network.
+type Reach struct {
+	Local      netip.AddrPort   // invalid if there is no socket
+	Announced  int              // mDNS packets that could be sent
+	Reflectors int              // relays asked for the public address
+	Observed   []netip.AddrPort // their distinct answers
+}
+
+// Observe tests the network now.
+func (e *Endpoint) Observe(ctx context.Context) (reach Reach) {
+	e.mu.Lock()
+	s, keys, relays := e.socket, e.keys, e.usableRelays()
+	e.mu.Unlock()
+	if s == nil {
+		return reach
+	}
+	for _, r := range relays {
+		if r.Reflector != "" {
+			reach.Reflectors++
+		}
+	}
+	e.mirror.stale.Store(true)
+	reach.Local, reach.Announced, reach.Observed = s.local, s.discovery.announce(keys), distinct(e.observe(ctx, relays))
+	return reach
+}

@@ -1,0 +1,209 @@
+package direct
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/time/rate"
+
+	"keystead.example/keystead/internal/transport"
+	"keystead.example/keystead/internal/wire"
+)
+
+const (
+	// signalV1 starts the data of a relayed Packet that is meant for this package.
+	signalV1      = 0xD1
+	maxSignal     = 2048
+	maxCandidates = 8
+	// settleTime passes before the first offer, so a short wake pays for none.
+	settleTime = 2 * time.Second
+	// retryTime passes before the one repeat of an offer that led to no link.
+	retryTime = 10 * time.Second
+	// punchCost is about what it costs to make a link. One that died idle is made
+	// again only once the relays have been sent as much, so that an idle device
+	// neither keeps its NAT open nor punches it anew for each beacon.
+	punchCost = 8 << 10
+)
+
+// IsSignal reports whether a relayed Packet belongs to hole punching.
+func IsSignal(p *wire.Packet) bool { return len(p.Data) > 0 && p.Data[0] == signalV1 }
+
+// Relay is a connection on which offers can travel.
+type Relay struct {
+	// Reflector is the relay's UDP address, or empty if it has none.
+	Reflector string
+	// Proxied means that the owner routes traffic through a proxy, around which
+	// punching would go.
+	Proxied bool
+	Send    func(wire.Message)
+
+	signals *rate.Limiter // a relay can replay them
+}
+
+// punchState is guarded by Endpoint.mu.
+type punchState struct {
+	relays  []*Relay
+	since   time.Time // when the first of them came up
+	timer   *time.Timer
+	due     time.Time // of the next offer; zero if none is planned
+	offered time.Time
+	retried bool // the last offer was the repeat
+	owed    int  // relayed bytes until a link that died idle is worth making again
+}
+
+// signal is an offer to all on a channel, or one endpoint's reply to it.
+type signal struct {
+	_      struct{} `cbor:",toarray"`
+	From   nodeID
+	To     nodeID   // zero in an offer
+	Linked []nodeID // those who need not reply
+	Addrs  []netip.AddrPort
+}
+
+func decodeSignal(b []byte) (s signal, ok bool) {
+	err := cbor.Unmarshal(b, &s)
+	return s, err == nil && len(s.Addrs) <= maxCandidates
+}
+
+func (s signal) packet(k *key, peer uint32) *wire.Packet {
+	return &wire.Packet{Peer: peer, Data: k.seal([]byte{signalV1}, forSignal, must(cbor.Marshal(s)))}
+}
+
+// AddRelay tells the Endpoint of a relay connection, until RemoveRelay.
+func (e *Endpoint) AddRelay(r *Relay) {
+	r.signals = rate.NewLimiter(0.2, maxNodes)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	delay := max(settleTime, retryTime-time.Since(e.punch.offered))
+	if len(e.punch.relays) == 0 {
+		e.punch.since, delay = time.Now(), settleTime
+		e.mirror.stale.Store(true)
+	}
+	e.punch.relays = append(e.punch.relays, r)
+	e.offerIn(delay)
+}
+
+// RemoveRelay undoes AddRelay.
+func (e *Endpoint) RemoveRelay(r *Relay) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.punch.relays = slices.DeleteFunc(e.punch.relays, func(other *Relay) bool { return other == r })
+}
+
+// Relayed counts the bytes of a Packet sent to a relay.
+func (e *Endpoint) Relayed(bytes int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.punch.owed > 0 {
+		if e.punch.owed -= bytes; e.punch.owed <= 0 {
+			e.offerIn(0)
+		}
+	}
+}
+
+// usableRelays needs e.mu.
+func (e *Endpoint) usableRelays() []*Relay {
+	if e.config.NoPunching || e.socket == nil || len(e.keys) == 0 || e.ctx.Err() != nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(e.punch.relays), func(r *Relay) bool { return r.Proxied })
+}
+
+// offerIn plans an offer, unless one is due sooner. It needs e.mu.
+func (e *Endpoint) offerIn(d time.Duration) {
+	p := &e.punch
+	p.retried = false
+	due := time.Now().Add(d)
+	if e.config.NoPunching || len(p.relays) == 0 || e.ctx.Err() != nil || !p.due.IsZero() && p.due.Before(due) {
+		return
+	}
+	if p.due = due; p.timer == nil {
+		p.timer = time.AfterFunc(d, e.offer)
+	} else {
+		p.timer.Reset(d)
+	}
+}
+
+func (e *Endpoint) offer() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.punch.due, e.punch.offered, e.punch.owed = time.Time{}, time.Now(), 0
+	relays := e.usableRelays()
+	if len(relays) == 0 {
+		return
+	}
+	s, key := signal{From: e.id}, e.keys[0]
+	for node := range e.links {
+		s.Linked = append(s.Linked, node)
+	}
+	e.wg.Go(func() {
+		s.Addrs = e.candidates(relays)
+		for _, r := range relays {
+			r.Send(s.packet(key, 0))
+		}
+	})
+}
+
+// Signal handles a Packet from r for which IsSignal holds.
+func (e *Endpoint) Signal(r *Relay, packet *wire.Packet) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	relays := e.usableRelays()
+	if !slices.Contains(relays, r) || len(packet.Data) > maxSignal {
+		return
+	}
+	plain, key := unseal(e.keys[:1], forSignal, packet.Data[1:])
+	s, ok := decodeSignal(plain)
+	if !ok || s.From == e.id || !r.signals.Allow() {
+		return
+	}
+	l := e.links[s.From]
+	switch {
+	case s.To == e.id && l == nil:
+		if e.call(s.From, key, s.Addrs, shortCall) && !e.punch.retried {
+			e.wg.Go(func() { e.retryUnlessLinked(s.From) })
+		}
+	case s.To != nodeID{}:
+	case l != nil && slices.Contains(s.Linked, e.id):
+	case time.Since(e.punch.since) < settleTime: // this end's own offer is coming
+	default:
+		if l != nil {
+			l.probe()
+		}
+		e.wg.Go(func() {
+			r.Send(signal{From: e.id, To: s.From, Addrs: e.candidates(relays)}.packet(key, packet.Peer))
+			e.mu.Lock()
+			defer e.mu.Unlock()
+			e.call(s.From, key, s.Addrs, shortCall)
+		})
+	}
+}
+
+func (e *Endpoint) retryUnlessLinked(node nodeID) {
+	if !sleep(e.ctx, retryTime) {
+		return
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.linked(node) && !e.punch.retried {
+		e.offerIn(0)
+		e.punch.retried = true
+	}
+}
+
+// candidates lists where this endpoint may be reached, public addresses first.
+func (e *Endpoint) candidates(relays []*Relay) []netip.AddrPort {
+	addrs, local := slices.Clone(e.observe(e.ctx, relays)), e.socket.local
+	if !local.Addr().IsUnspecified() {
+		return distinct(append(addrs, local))
+	}
+	// IPv6 first: it needs no NAT to be crossed, and IPv4 is covered above.
+	for _, ip := range slices.Backward(transport.LocalAddrs()) {
+		if ip.IsGlobalUnicast() {
+			addrs = append(addrs, netip.AddrPortFrom(ip, local.Port()))
+		}
+	}
+	return distinct(addrs)
+}

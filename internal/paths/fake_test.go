@@ -1,0 +1,186 @@
+package paths
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keystead.example/keystead/internal/wire"
+)
+
+// fakeServer is a scripted server on in-memory pipes, for tests on a fake clock.
+type fakeServer struct {
+	path wire.Path
+	tls  *tls.Config
+
+	down, silent atomic.Bool
+	refusal      atomic.Pointer[wire.Refusal]
+	dials, pings atomic.Int64
+
+	mu    sync.Mutex
+	conns []*tls.Conn
+}
+
+func (s *fakeServer) serve(conn *tls.Conn) {
+	defer conn.NetConn().Close()
+	for {
+		message, err := wire.Read(conn)
+		if err != nil {
+			return
+		}
+		var reply wire.Message
+		switch message.(type) {
+		case *wire.Hello:
+			reply = &wire.Welcome{Version: wire.Version}
+			if refusal := s.refusal.Load(); refusal != nil {
+				reply = refusal
+			}
+		case *wire.Ping:
+			s.pings.Add(1)
+			reply = &wire.Pong{}
+		}
+		if reply != nil && !s.silent.Load() {
+			_, _ = conn.Write(wire.Append(nil, reply))
+		}
+	}
+}
+
+func (s *fakeServer) push(message wire.Message) error {
+	s.mu.Lock()
+	conn := s.conns[len(s.conns)-1]
+	s.mu.Unlock()
+	_, err := conn.Write(wire.Append(nil, message))
+	return err
+}
+
+func (s *fakeServer) stop() {
+	s.down.Store(true)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, conn := range s.conns {
+		_ = conn.NetConn().Close()
+	}
+	s.conns = nil
+}
+
+type world struct {
+	*Manager
+	servers  []*fakeServer
+	paths    []wire.Path
+	handling sync.Mutex
+	gate     atomic.Pointer[chan struct{}] // blocks Handle while set
+	events   []Event
+}
+
+// inWorld runs f on a fake clock, with a Manager connected to n servers. The
+// first two are relays.
+func inWorld(t *testing.T, n int, f func(*testing.T, *world)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{}
+		for i := range n {
+			public, private, _ := ed25519.GenerateKey(nil)
+			config, _ := wire.ServerTLS(private)
+			path := wire.Path{Role: wire.Mailbox, Server: wire.Server{Addr: fmt.Sprint("127.0.0.1:", i+1), Key: wire.Key(public)}}
+			if i < 2 {
+				path.Role = wire.Relay
+			}
+			w.servers, w.paths = append(w.servers, &fakeServer{path: path, tls: config}), append(w.paths, path)
+		}
+		w.Manager = New(Config{Dial: w.dial, NoDiscovery: true, NoPunching: true, Handle: w.record})
+		defer w.Close()
+		w.Want(w.paths)
+		synctest.Wait()
+		if w.up() != n {
+			t.Fatalf("first dials were not at once: %v", w.Info())
+		}
+		f(t, w)
+	})
+}
+
+func (w *world) dial(_ context.Context, _, addr string) (net.Conn, error) {
+	for _, s := range w.servers {
+		if s.path.Server.Addr != addr {
+			continue
+		}
+		if s.dials.Add(1); s.down.Load() {
+			break
+		}
+		near, far := net.Pipe()
+		conn := tls.Server(far, s.tls)
+		s.mu.Lock()
+		s.conns = append(s.conns, conn)
+		s.mu.Unlock()
+		go s.serve(conn)
+		return near, nil
+	}
+	return nil, errors.New("connection refused")
+}
+
+func (w *world) record(e Event) {
+	if gate := w.gate.Load(); gate != nil {
+		<-*gate
+	}
+	w.handling.Lock()
+	defer w.handling.Unlock()
+	w.events = append(w.events, e)
+}
+
+// block makes Handle wait until the returned function is called.
+func (w *world) block() func() {
+	gate := make(chan struct{})
+	w.gate.Store(&gate)
+	return func() { close(gate) }
+}
+
+// story spells a path's events: Up, Down and message.
+func (w *world) story(path wire.Path) (s string) {
+	synctest.Wait()
+	w.handling.Lock()
+	defer w.handling.Unlock()
+	for _, e := range w.events {
+		switch {
+		case e.Path != path:
+		case e.Up:
+			s += "U"
+		case e.Down:
+			s += "D"
+		default:
+			s += "m"
+		}
+	}
+	return s
+}
+
+func (w *world) up() (n int) {
+	for _, info := range w.Info() {
+		if info.Up {
+			n++
+		}
+	}
+	return n
+}
+
+func (w *world) totals() (dials, pings int64) {
+	for _, s := range w.servers {
+		dials, pings = dials+s.dials.Load(), pings+s.pings.Load()
+	}
+	return dials, pings
+}
+
+func within(t *testing.T, limit time.Duration, what string, done func() bool) {
+	t.Helper()
+	for start := time.Now(); !done(); time.Sleep(50 * time.Millisecond) {
+		if time.Since(start) > limit {
+			t.Fatalf("%s took over %v", what, limit)
+		}
+	}
+}
