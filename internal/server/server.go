@@ -50,7 +50,8 @@ type Server struct {
 	memory  atomic.Int64
 	bytes   pace
 
-	handshakes, checkIns, fetches chan struct{} // semaphores
+	handshakes        handshakes
+	checkIns, fetches chan struct{} // semaphores
 
 	draining context.Context // ends when no more connections are wanted
 	drain    context.CancelFunc
@@ -66,12 +67,11 @@ func New(config Config) (*Server, error) {
 	limits := config.Limits.withDefaults()
 	s := &Server{
 		tls: tlsConfig, handler: config.Handler, limits: limits, intercept: config.Intercept, started: time.Now(),
-		tokens:     map[[sha256.Size]byte]bool{},
-		gate:       gate{conns: map[*conn]struct{}{}, accounts: map[Source]*account{}, empty: make(chan struct{})},
-		hub:        hub{channels: map[wire.Name]*channel{}},
-		handshakes: make(chan struct{}, limits.Handshakes),
-		checkIns:   make(chan struct{}, maxCheckIns),
-		fetches:    make(chan struct{}, maxFetches),
+		tokens:   map[[sha256.Size]byte]bool{},
+		gate:     gate{conns: map[*conn]struct{}{}, accounts: map[Source]*account{}, empty: make(chan struct{})},
+		hub:      hub{channels: map[wire.Name]*channel{}},
+		checkIns: make(chan struct{}, maxCheckIns),
+		fetches:  make(chan struct{}, maxFetches),
 	}
 	for _, token := range config.Tokens {
 		s.tokens[sha256.Sum256([]byte(token))] = true
@@ -82,10 +82,12 @@ func New(config Config) (*Server, error) {
 	return s, nil
 }
 
-// Serve takes connections from ln, and closes it. It returns nil once the
-// server is shutting down.
+// Serve takes connections from ln until the server shuts down, which closes ln.
 func (s *Server) Serve(ln net.Listener) error {
 	defer context.AfterFunc(s.draining, func() { _ = ln.Close() })()
+	if tcp, ok := ln.(*net.TCPListener); ok {
+		return s.serveTCP(tcp)
+	}
 	return s.serveStreams(ln)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -28,7 +29,7 @@ type stream struct {
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
 
-// serveStreams accepts connections until ln fails.
+// serveStreams accepts connections until ln is closed.
 func (s *Server) serveStreams(ln net.Listener) error {
 	for {
 		nc, err := ln.Accept()
@@ -79,19 +80,18 @@ func (st *stream) end() {
 }
 
 func (st *stream) handshake() bool {
-	s := st.conn.server
-	select {
-	case s.handshakes <- struct{}{}:
-		defer func() { <-s.handshakes }()
-	case <-st.ctx.Done():
-		return false
+	place := st.conn.startHandshake()
+	for ; place == nil; place = st.conn.startHandshake() {
+		select {
+		case <-time.After(handshakeRetry + rand.N(handshakeGrace/4)):
+		case <-st.ctx.Done():
+			return false
+		}
 	}
-	if st.tls.Handshake() != nil {
-		st.conn.abort(s.metrics.closed.handshake)
-		return false
-	}
+	err := st.tls.Handshake()
+	st.conn.endHandshake(place, err)
 	st.budget = -1
-	return true
+	return err == nil
 }
 
 // Read is how crypto/tls reads the network.

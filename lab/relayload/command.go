@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,6 +21,7 @@ type options struct {
 	pairs   int
 	size    int
 	period  time.Duration
+	path    []string // the arguments that lead this program to the relayload command
 }
 
 // figures is a measurement's output.
@@ -47,6 +49,7 @@ func Command() *cobra.Command {
 			if min(o.clients, o.pairs, o.size) < 1 {
 				return errors.New("--clients, --pairs and --size must be positive")
 			}
+			o.path = strings.Fields(cmd.Parent().CommandPath())[1:]
 			result, err := measure(cmd.Context(), o)
 			if err != nil {
 				return err
@@ -57,5 +60,8 @@ func Command() *cobra.Command {
 	add("cost", "CPU for a connection and for a message, and memory for an idle connection", cost)
 	add("herd", "Time for all clients to get in when they dial at once", herd)
 	add("overload", "Service to a full relay's clients while ten times as many knock", overload)
+	cmd.AddCommand(&cobra.Command{Use: "probe SERVER", Hidden: true, Args: cobra.ExactArgs(1), RunE: func(cmd *cobra.Command, args []string) error {
+		return probe(args[0], o.size, cmd.InOrStdin(), cmd.OutOrStdout())
+	}})
 	return cmd
 }

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"keystead.example/keystead/internal/wire"
 )
 
 // herd has every client dial at the same instant, and retry within a second
@@ -20,7 +18,7 @@ func herd(ctx context.Context, o options) (figures, error) {
 		return nil, err
 	}
 	defer r.stop()
-	stopProbe, err := r.probe(o.size)
+	stopProbe, err := r.startProbe(ctx, o)
 	if err != nil {
 		return nil, err
 	}
@@ -41,12 +39,10 @@ func herd(ctx context.Context, o options) (figures, error) {
 	f.set("cpu_s", r.cpu()-cpu)
 	f.set("peak_rss_mib", r.peakKiB()/1024)
 	f.spread("join", waits)
-	trips, probeErr := stopProbe()
-	f.spread("round_trip", trips)
-	if err := errors.Join(err, probeErr, r.err); err != nil {
+	if err := errors.Join(err, stopProbe(f), r.err); err != nil {
 		return nil, err
 	}
-	return f, pingAll(r.clients[2:])
+	return f, pingAll(r.clients)
 }
 
 // overload fills a relay to its limit, and then offers it ten times as many
@@ -60,8 +56,7 @@ func overload(ctx context.Context, o options) (figures, error) {
 	if err := parallel(o.clients, 32, func(i int) error { _, err := r.join(i / 5); return err }); err != nil {
 		return nil, err
 	}
-	held := r.clients
-	stopProbe, err := r.probe(o.size)
+	stopProbe, err := r.startProbe(ctx, o)
 	if err != nil {
 		return nil, err
 	}
@@ -78,41 +73,7 @@ func overload(ctx context.Context, o options) (figures, error) {
 	f.set("refusals_per_s", float64(offered)/time.Since(start).Seconds())
 	f.set("refusal_cpu_us", (r.cpu()-cpu)/float64(offered)*1e6)
 	f.set("peak_rss_mib", r.peakKiB()/1024)
-	trips, probeErr := stopProbe()
-	f.spread("round_trip", trips)
-	return f, errors.Join(err, probeErr, r.err, pingAll(held))
-}
-
-// probe times a packet's trip to a peer and back, every few milliseconds until stopped.
-func (r *relay) probe(size int) (stop func() ([]time.Duration, error), err error) {
-	pairs, err := r.joinPairs(1)
-	if err != nil {
-		return nil, err
-	}
-	packet, c := &wire.Packet{Data: make([]byte, size)}, pairs[0][0]
-	go bounce(pairs[0][1], wire.Append(nil, packet), new(atomic.Int64))
-	var (
-		stopped atomic.Bool
-		trips   []time.Duration
-		done    = make(chan error, 1)
-	)
-	go func() {
-		var err error
-		for first := true; err == nil && (first || !stopped.Load()); first = false {
-			start := time.Now()
-			if err = c.conn.SetDeadline(start.Add(dialTimeout)); err == nil {
-				_, err = ask[*wire.Packet](c, packet)
-			}
-			trips = append(trips, time.Since(start))
-			time.Sleep(5 * time.Millisecond)
-		}
-		done <- err
-	}()
-	return func() ([]time.Duration, error) {
-		stopped.Store(true)
-		err := <-done
-		return trips, err
-	}, nil
+	return f, errors.Join(err, stopProbe(f), r.err, pingAll(r.clients))
 }
 
 func (f figures) spread(name string, times []time.Duration) {

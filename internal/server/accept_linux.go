@@ -1,0 +1,123 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxLoops is more than any one server's share of the load needs.
+	maxLoops = 8
+	// acceptsPerTurn keeps a flood of connections from delaying packets.
+	acceptsPerTurn = 32
+)
+
+// acceptor takes connections on the first loop, and deals them out to all.
+type acceptor struct {
+	server   *Server
+	listener syscall.RawConn
+	loops    []*loop
+	dealt    int
+}
+
+// serveTCP runs an event loop for each core. An idle connection then costs no
+// goroutine and no buffer, and a packet is read and written with no hand-over.
+func (s *Server) serveTCP(ln *net.TCPListener) error {
+	raw, err := ln.SyscallConn()
+	if err != nil {
+		return err
+	}
+	a := &acceptor{server: s, listener: raw}
+	for range min(runtime.GOMAXPROCS(0), maxLoops) {
+		l, err := newLoop()
+		if err != nil {
+			return fmt.Errorf("making an event loop: %w", err)
+		}
+		defer l.close()
+		a.loops = append(a.loops, l)
+	}
+	a.loops[0].acceptor = a
+	if err := errors.Join(a.control(a.setOptions), a.control(a.watch)); err != nil && s.draining.Err() == nil {
+		return fmt.Errorf("setting up the listener: %w", err)
+	}
+	var running sync.WaitGroup
+	for _, l := range a.loops {
+		running.Go(l.run)
+	}
+	<-s.gate.empty
+	for _, l := range a.loops {
+		l.post(nil)
+	}
+	running.Wait()
+	return nil
+}
+
+// control calls f with the listener's descriptor, unless that has been closed.
+func (a *acceptor) control(f func(fd int) error) (err error) {
+	if closed := a.listener.Control(func(fd uintptr) { err = f(int(fd)) }); closed != nil {
+		return closed
+	}
+	return err
+}
+
+// setOptions sets what connections inherit, which spares each a system call.
+func (a *acceptor) setOptions(fd int) error {
+	set := func(option, value int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, option, value) }
+	limits := &a.server.limits
+	// These only save work and memory, so a kernel may lack them.
+	_ = set(unix.TCP_DEFER_ACCEPT, int(limits.HandshakeTimeout.Seconds())) // wake for the ClientHello
+	_ = set(unix.TCP_NOTSENT_LOWAT, 4*chunkSize)                           // keep a backlog in the fair queue
+	_ = set(unix.TCP_USER_TIMEOUT, int(2*limits.StallTimeout.Milliseconds()))
+	return set(unix.TCP_NODELAY, 1)
+}
+
+func (a *acceptor) watch(fd int) error {
+	return a.loops[0].watch(unix.EPOLL_CTL_ADD, fd, listenerTag, unix.EPOLLIN)
+}
+
+func (a *acceptor) accept(listener int) error {
+	for range acceptsPerTurn {
+		fd, from, err := unix.Accept4(listener, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+		if errors.Is(err, unix.EAGAIN) {
+			break
+		} else if errors.Is(err, unix.ECONNABORTED) {
+			continue
+		} else if err != nil {
+			a.server.metrics.refused.accept.note(netip.AddrPort{})
+			time.AfterFunc(acceptPause, func() { _ = a.control(a.watch) })
+			return a.loops[0].watch(unix.EPOLL_CTL_DEL, listener, 0, 0)
+		}
+		var s *socket
+		a.server.admit(addrPort(from), func(c *conn) link {
+			a.dealt = (a.dealt + 1) % len(a.loops)
+			s = &socket{conn: c, loop: a.loops[a.dealt], fd: fd}
+			return s
+		})
+		if s == nil {
+			_ = unix.Close(fd) // a reset, since its ClientHello is unread
+		} else if s.loop == a.loops[0] {
+			s.attend()
+		} else {
+			s.loop.post(s)
+		}
+	}
+	return nil
+}
+
+func addrPort(sa unix.Sockaddr) netip.AddrPort {
+	switch sa := sa.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrPortFrom(netip.AddrFrom4(sa.Addr), uint16(sa.Port))
+	case *unix.SockaddrInet6:
+		return netip.AddrPortFrom(netip.AddrFrom16(sa.Addr), uint16(sa.Port))
+	}
+	return netip.AddrPort{}
+}

@@ -1,0 +1,55 @@
+package server
+
+import (
+	"container/list"
+	"sync"
+	"time"
+)
+
+const (
+	// handshakeGrace is how long a handshake keeps its place when others want one.
+	// Without it, a herd from far away would push itself out before any finished.
+	handshakeGrace = 2 * time.Second
+	// handshakeRetry is how soon a connection asks again for a place.
+	handshakeRetry = 20 * time.Millisecond
+)
+
+// handshakes bounds the TLS handshakes under way, each of which holds several
+// times the memory of an open connection.
+type handshakes struct {
+	mu      sync.Mutex
+	started list.List // of *handshake, oldest first
+}
+
+type handshake struct {
+	conn  *conn
+	since time.Duration
+}
+
+// startHandshake returns a place for c, or nil if it must wait. Clients that
+// dawdle lose theirs, so that they cannot keep others out.
+func (c *conn) startHandshake() *list.Element {
+	s := c.server
+	h, now := &s.handshakes, s.now()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.started.Len() >= s.limits.Handshakes {
+		oldest := h.started.Front().Value.(*handshake) //nolint:errcheck // The list holds nothing else.
+		if now-oldest.since < handshakeGrace {
+			return nil
+		}
+		h.started.Remove(h.started.Front())
+		oldest.conn.abort(s.metrics.closed.handshakeTimeout)
+	}
+	return h.started.PushBack(&handshake{c, now})
+}
+
+func (c *conn) endHandshake(place *list.Element, err error) {
+	h := &c.server.handshakes
+	h.mu.Lock()
+	h.started.Remove(place)
+	h.mu.Unlock()
+	if err != nil {
+		c.abort(c.server.metrics.closed.handshake)
+	}
+}

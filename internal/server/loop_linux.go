@@ -1,0 +1,175 @@
+package server
+
+import (
+	"container/list"
+	"errors"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// An event's tag is its socket's descriptor, or one of these.
+const (
+	wakeTag     = -1
+	listenerTag = -2
+)
+
+const (
+	// readSize is the most that is read from one connection in one turn.
+	readSize = 4 * chunkSize
+	// handshakesPerTurn keeps a herd from delaying packets by more than half a millisecond.
+	handshakesPerTurn = 4
+	// workPerYield is how many events a busy loop handles before other goroutines run.
+	workPerYield = 64
+)
+
+// loop serves a share of the connections on one goroutine. Only it reads and
+// closes them; any goroutine may write.
+type loop struct {
+	epoll    int
+	file     *os.File // epoll again, so that waiting parks a goroutine and not a thread
+	acceptor *acceptor
+
+	mu    sync.Mutex
+	wake  int // an eventfd, or -1 once closed
+	inbox []*socket
+
+	sockets map[int32]*socket
+	waiting list.List // of *socket, for a handshake
+	retry   *time.Timer
+	workers []*worker // idle ones
+	stopped bool
+
+	batch  batch
+	cipher [readSize]byte
+	plain  [readSize + 2*chunkSize]byte // with room for a record begun in an earlier read
+}
+
+func newLoop() (*loop, error) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	wake, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(epoll))
+	}
+	l := &loop{epoll: epoll, wake: wake, sockets: map[int32]*socket{}}
+	err = errors.Join(unix.SetNonblock(epoll, true), l.watch(unix.EPOLL_CTL_ADD, wake, wakeTag, unix.EPOLLIN))
+	l.file = os.NewFile(uintptr(epoll), "epoll")
+	l.retry = time.AfterFunc(handshakeRetry, l.signal)
+	// Setting a deadline fails if the runtime could not take the file into its poller.
+	if err := errors.Join(err, l.file.SetDeadline(time.Time{})); err != nil {
+		l.close()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *loop) close() {
+	l.retry.Stop()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, _ = unix.Close(l.wake), l.file.Close()
+	l.wake = -1
+}
+
+func (l *loop) watch(op, fd int, tag int32, events uint32) error {
+	return unix.EpollCtl(l.epoll, op, fd, &unix.EpollEvent{Events: events, Fd: tag})
+}
+
+// post has the loop attend to s, or stop if s is nil.
+func (l *loop) post(s *socket) {
+	l.mu.Lock()
+	l.inbox = append(l.inbox, s)
+	first := len(l.inbox) == 1
+	l.mu.Unlock()
+	if first {
+		l.signal()
+	}
+}
+
+func (l *loop) signal() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.wake >= 0 {
+		_, _ = unix.Write(l.wake, []byte{1, 0, 0, 0, 0, 0, 0, 0}) // fails only if it is signalled already
+	}
+}
+
+func (l *loop) run() {
+	raw, err := l.file.SyscallConn()
+	if err == nil {
+		err = raw.Read(l.turns)
+	}
+	if err != nil {
+		panic("server: event loop: " + err.Error())
+	}
+	for _, w := range l.workers {
+		w.stop()
+	}
+}
+
+// turns works until there is nothing to do, and reports whether the loop has stopped.
+func (l *loop) turns(uintptr) bool {
+	var events [128]unix.EpollEvent
+	for work := 0; !l.stopped; {
+		n := pollNow(l.epoll, events[:])
+		for _, e := range events[:n] {
+			l.handle(e)
+		}
+		started := l.startHandshakes()
+		if n == 0 && started == 0 {
+			return false
+		}
+		if work += n + started*workPerYield/handshakesPerTurn; work >= workPerYield {
+			work = 0
+			runtime.Gosched()
+		}
+	}
+	return true
+}
+
+func (l *loop) handle(e unix.EpollEvent) {
+	switch e.Fd {
+	case listenerTag:
+		_ = l.acceptor.control(l.acceptor.accept) // fails once the listener is closed
+	case wakeTag:
+		l.mu.Lock()
+		_, _ = unix.Read(l.wake, l.cipher[:8])
+		inbox := l.inbox
+		l.inbox = nil
+		l.mu.Unlock()
+		for _, s := range inbox {
+			if s == nil {
+				l.stopped = true
+			} else {
+				s.attend()
+			}
+		}
+	default:
+		// The socket may have been closed since, but its descriptor cannot be
+		// watched again before startHandshakes.
+		if s := l.sockets[e.Fd]; s != nil {
+			s.ready(e.Events)
+		}
+	}
+}
+
+// startHandshakes serves the newest connections first: under a load that it
+// cannot meet, the oldest are those whose clients are about to give up.
+func (l *loop) startHandshakes() (started int) {
+	for ; started < handshakesPerTurn && l.waiting.Len() > 0; started++ {
+		s := l.waiting.Back().Value.(*socket) //nolint:errcheck // The list holds nothing else.
+		place := s.conn.startHandshake()
+		if place == nil {
+			l.retry.Reset(handshakeRetry)
+			break
+		}
+		s.start(place)
+	}
+	return started
+}

@@ -1,0 +1,265 @@
+package server
+
+import (
+	"container/list"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// errNoInput is temporary, so crypto/tls keeps its place and can be called again.
+var errNoInput error = unix.EAGAIN
+
+var errUnread = errors.New("client provokes replies that it does not read")
+
+// socket is the link for a TCP connection on an event loop. To crypto/tls it is
+// a net.Conn that never blocks: it reads what the loop has fetched, and keeps
+// what the kernel will not take yet.
+type socket struct {
+	net.Conn // nil: crypto/tls calls only the methods below
+	conn     *conn
+	loop     *loop
+	tls      *tls.Conn
+
+	// The loop's own.
+	queued *list.Element // in loop.waiting
+	worker *worker       // during the handshake
+	input  []byte
+
+	aborted, resumed atomic.Bool
+
+	flushing sync.Mutex // keeps chunks in order; taken before any other lock
+
+	mu     sync.Mutex
+	fd     int // -1 once closed
+	unsent []byte
+	paused bool
+}
+
+func (s *socket) abort() {
+	if !s.aborted.Swap(true) {
+		s.loop.post(s)
+	}
+}
+
+func (s *socket) resume() {
+	if !s.resumed.Swap(true) {
+		s.loop.post(s)
+	}
+}
+
+// attend is the loop's answer to a new socket, and to abort and resume.
+func (s *socket) attend() {
+	switch {
+	case s.fd < 0:
+	case s.aborted.Load():
+		s.close()
+	case s.tls == nil && s.queued == nil:
+		s.queued = s.loop.waiting.PushBack(s)
+	case s.resumed.Swap(false) && s.conn.receive(nil, &s.loop.batch):
+		s.setPaused(false)
+	}
+}
+
+func (s *socket) start(place *list.Element) {
+	l := s.loop
+	l.waiting.Remove(s.queued)
+	s.queued, s.tls, s.worker = nil, tls.Server(s, s.conn.server.tls), l.takeWorker(s, place)
+	l.sockets[int32(s.fd)] = s
+	if l.watch(unix.EPOLL_CTL_ADD, s.fd, int32(s.fd), unix.EPOLLIN) != nil {
+		s.close()
+		return
+	}
+	s.read()
+}
+
+func (s *socket) ready(events uint32) {
+	if events&(unix.EPOLLERR|unix.EPOLLHUP) != 0 && s.paused {
+		s.close()
+		return
+	}
+	if events&unix.EPOLLOUT != 0 && s.sendUnsent() && s.worker == nil {
+		s.flush()
+	}
+	if events&^unix.EPOLLOUT != 0 && !s.paused {
+		s.read()
+	}
+}
+
+func (s *socket) read() {
+	l := s.loop
+	n, errno := recv(s.fd, l.cipher[:])
+	if errno == unix.EAGAIN {
+		return
+	} else if n == 0 {
+		s.close()
+		return
+	}
+	s.input = l.cipher[:n]
+	if s.worker != nil && !s.shake() {
+		return
+	}
+	var (
+		plain int
+		err   error
+	)
+	for err == nil && plain < len(l.plain) {
+		n, err = s.tls.Read(l.plain[plain:])
+		plain += n
+	}
+	if plain > 0 && !s.conn.receive(l.plain[:plain], &l.batch) {
+		s.setPaused(true)
+	}
+	if err != errNoInput { //nolint:errorlint // crypto/tls passes it on as it is.
+		s.close()
+	}
+}
+
+// shake runs the handshake as far as the input goes, and reports whether it has succeeded.
+func (s *socket) shake() bool {
+	w := s.worker
+	if done, _ := w.next(); !done {
+		return false
+	}
+	s.worker = nil
+	s.conn.endHandshake(w.place, w.err)
+	s.loop.releaseWorker(w)
+	if w.err != nil {
+		s.close()
+	}
+	return w.err == nil
+}
+
+func (s *socket) close() {
+	s.aborted.Store(true)
+	if s.worker != nil {
+		s.input = nil
+		s.shake() // fails, and calls close again
+		return
+	}
+	if s.queued != nil {
+		s.loop.waiting.Remove(s.queued)
+	}
+	if s.tls != nil {
+		// Closing alone would leave it watched while a child process holds a copy.
+		_ = s.loop.watch(unix.EPOLL_CTL_DEL, s.fd, 0, 0)
+		delete(s.loop.sockets, int32(s.fd))
+	}
+	s.mu.Lock()
+	_ = unix.Close(s.fd)
+	s.fd = -1
+	s.setUnsent(nil)
+	s.mu.Unlock()
+	s.conn.ended()
+}
+
+// Read is how crypto/tls gets its input.
+func (s *socket) Read(p []byte) (int, error) {
+	s.conn.chargeTLS(len(p))
+	if w := s.worker; w != nil {
+		for len(s.input) == 0 {
+			if s.aborted.Load() {
+				return 0, net.ErrClosed
+			}
+			w.yield(false)
+		}
+		if w.budget == 0 {
+			return 0, errLongHandshake
+		}
+		p = p[:min(len(p), len(s.input), w.budget)]
+		w.budget -= len(p)
+	} else if len(s.input) == 0 {
+		return 0, errNoInput
+	}
+	n := copy(p, s.input)
+	s.input = s.input[n:]
+	return n, nil
+}
+
+// Write is how crypto/tls sends a record.
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.fd < 0:
+		return 0, net.ErrClosed
+	case len(s.unsent) > 2*chunkSize: // only by key updates, since flush waits
+		s.abort()
+		return 0, errUnread
+	case len(s.unsent) > 0:
+		s.setUnsent(append(s.unsent, p...))
+		return len(p), nil
+	}
+	n, errno := send(s.fd, p)
+	if errno != 0 && errno != unix.EAGAIN {
+		return 0, errno
+	}
+	if n < len(p) {
+		s.setUnsent(append(s.unsent, p[n:]...))
+		s.rewatch()
+	}
+	return len(p), nil
+}
+
+// SetWriteDeadline does nothing, since writes never wait.
+func (s *socket) SetWriteDeadline(time.Time) error { return nil }
+
+func (s *socket) flush() {
+	s.flushing.Lock()
+	defer s.flushing.Unlock()
+	for s.writable() && s.conn.writeChunk(s.tls) {
+	}
+}
+
+func (s *socket) writable() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.unsent) == 0 && s.fd >= 0
+}
+
+// sendUnsent reports whether all of it has gone.
+func (s *socket) sendUnsent() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n, errno := send(s.fd, s.unsent)
+	if errno != 0 && errno != unix.EAGAIN {
+		s.abort()
+	}
+	if n < len(s.unsent) {
+		s.unsent = s.unsent[:copy(s.unsent, s.unsent[n:])]
+		return false
+	}
+	s.setUnsent(nil)
+	s.rewatch()
+	return true
+}
+
+func (s *socket) setUnsent(b []byte) {
+	s.conn.charge(cap(b) - cap(s.unsent))
+	s.unsent = b
+}
+
+func (s *socket) setPaused(paused bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.paused = paused
+	s.rewatch()
+}
+
+func (s *socket) rewatch() {
+	var events uint32
+	if !s.paused {
+		events |= unix.EPOLLIN
+	}
+	if len(s.unsent) > 0 {
+		events |= unix.EPOLLOUT
+	}
+	if s.loop.watch(unix.EPOLL_CTL_MOD, s.fd, int32(s.fd), events) != nil {
+		s.abort()
+	}
+}
