@@ -123,6 +123,9 @@ func (s *Server) Close() error {
 	return nil
 }
 
+// Connections returns how many are open, unfinished handshakes included.
+func (s *Server) Connections() int { return s.gate.count() }
+
 func (s *Server) now() time.Duration { return time.Since(s.started) }
 
 // sweep applies all timeouts in one pass, which spares each connection a timer.

@@ -54,6 +54,8 @@ type Options struct {
 	Ready  func(wire.Server) // called once every port is open
 
 	// For tests and the lab.
+	Key         ed25519.PrivateKey   // instead of the one in Dir
+	Serving     func(*server.Server) // called before Ready
 	Now         func() time.Time
 	WrapHandler func(server.Handler, ed25519.PrivateKey) server.Handler
 	Intercept   func(server.Client) server.Interceptor
@@ -63,7 +65,12 @@ type Options struct {
 func Run(ctx context.Context, o Options) (err error) {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.Limits.Conns = o.connLimit()
-	key, err := server.LoadKey(o.Dir)
+	key := o.Key
+	if key == nil {
+		key, err = server.LoadKey(o.Dir)
+	} else {
+		err = os.MkdirAll(o.Dir, 0o700)
+	}
 	if err != nil {
 		return err
 	}
@@ -88,6 +95,9 @@ func Run(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	defer srv.Close()
+	if o.Serving != nil {
+		o.Serving(srv)
+	}
 	return o.serve(ctx, srv, wire.Key(key[ed25519.SeedSize:]), registry)
 }
 
