@@ -83,11 +83,13 @@ func (v *vault) judge() {
 // world is what all vaults have in common. It is read-only once built.
 type world struct {
 	record.Run
-	end     time.Duration
-	files   []*record.File
-	devices map[record.Node]*node
-	servers map[record.Node]*node
-	vaults  map[int][]*node
+	end time.Duration
+	// advanced is when every clock first jumped ahead.
+	advanced time.Duration
+	files    []*record.File
+	devices  map[record.Node]*node
+	servers  map[record.Node]*node
+	vaults   map[int][]*node
 	// general holds the events of no node, and outside the faults of each machine.
 	general []record.Event
 	outside map[int][]machineFault
@@ -168,6 +170,7 @@ func newWorld(files []*record.File) (*world, error) {
 
 func (w *world) declare() error {
 	described := false
+	w.advanced = never
 	for _, f := range w.files {
 		for _, e := range f.Events {
 			switch b := e.Body.(type) {
@@ -177,6 +180,10 @@ func (w *world) declare() error {
 				w.devices[e.Node] = &node{id: e.Node, machine: b.Machine, vault: b.Vault, late: b.Late}
 			case *record.Server:
 				w.servers[e.Node] = &node{id: e.Node, machine: b.Machine, role: b.Role}
+			case *record.Fault:
+				if b.Kind == record.AdvanceClock {
+					w.advanced = min(w.advanced, e.At)
+				}
 			case *record.MachineFault:
 				w.outside[b.Machine] = append(w.outside[b.Machine], machineFault{b.Kind, span{e.At, b.Until}})
 			}

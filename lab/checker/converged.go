@@ -72,6 +72,8 @@ func (v *vault) checkPaths() {
 			path := union(ways...).and(together)
 			v.together += together.within(0, v.Duration).total().Milliseconds()
 			v.connected += path.within(0, v.Duration).total().Milliseconds()
+			v.checkMailboxes(a, b, reach[i], reach[j])
+			v.checkMailboxes(b, a, reach[j], reach[i])
 			for _, s := range path {
 				for _, pair := range [][2]*member{{a, b}, {b, a}} {
 					v.checkDelivery(pair[0], pair[1], s, attachments)

@@ -52,19 +52,22 @@ func (v *vault) forkIn(x *record.Exchange) (f fork) {
 // checkForks judges fork_flagged.
 func (v *vault) checkForks() {
 	for _, m := range v.members {
-		open := map[*member]string{} // what the last exchange with each peer showed
+		open := map[*member]timed[string]{} // what the last exchange with each peer showed
 		for _, x := range m.exchanges {
 			peer := v.byKey[x.body.Peer]
 			if peer == nil || x.at < m.ready || x.at >= min(m.out, peer.out) {
 				continue
 			}
 			f, last := v.forkIn(x.body), open[peer]
-			if open[peer] = f.kind; f.kind == "" || f.kind == last {
+			if open[peer] = (timed[string]{x.at, f.kind}); f.kind == "" {
 				continue
 			}
 			began := max(v.oldestBeyond(x.body.Ours, x.body.Theirs), v.oldestBeyond(x.body.Theirs, x.body.Ours)) - v.Tolerance
 			if f.kind == equivocation {
 				began = v.branches[f.author].at - v.Tolerance
+			}
+			if last.body == f.kind && began <= last.at {
+				continue // the same fork, not yet merged
 			}
 			seen := x.at
 			if f.hidden != nil {

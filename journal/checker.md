@@ -1,0 +1,38 @@
+# Judging a run from outside
+
+## The problem
+The product's own counters cannot be the evidence that it is right. The checker was written from the brief, the design
+and the library's public declarations, without reading the sync, merge or membership code. It has to judge 20,000
+devices on 1,000 machines, with clocks that disagree and files that go missing, from at most 60 MB.
+
+## The record
+60 MB is 3 KB for each device. Statements outnumber edits by far, and each carries two frontiers.
+
+The lab could have dropped the exchanges that show no fork. They stay, because two rules need them: the second side of
+a fork learns of it from a reply that is already merged, and a claim to be current needs some word to have arrived.
+Instead each hash is written once in a file, as 48 bits, and a frontier is written as its difference from the device's
+last. One function for each event both encodes and decodes, so the directions cannot drift apart. No general encoding
+such as CBOR under zstd was measured: a machine with 20 devices flushes a dozen or so events at a time, which we
+expected to leave a compressor little to work with.
+
+`BenchmarkFullSize` invents such a run: 15 minutes, 45,000 edits, a flush every 5 s. It came to 2.9 million events in
+24.7 MB, 8.5 bytes an event, and took 1.5 s to read and check on a shared 32-core machine. That run is invented, with
+vaults of five and no faults; a real one will be larger.
+
+## Decisions
+- **A path is not a connection.** If only open connections counted, a device that never redials would owe nothing. So a
+  device's first servers count as soon as they are healthy, whether it dials them or not.
+- **An interrupted wait is a sample.** Dropping deliveries whose receiver went offline would drop the slow ones most,
+  since they are the likeliest to be interrupted. They count for as long as they had lasted, and their number is shown.
+- **Ancestry by hash, at the cost of a comparison.** An author with no two revisions of one number is ordered by number.
+  Above a branch the chain is split into lanes, and each revision notes its highest ancestor in each.
+- **No merge is reimplemented.** The checker does not say which concurrent value should be shown. It demands that all
+  devices agree, and that each value is offered or was overwritten by a device that had it.
+- **A lost record excuses only its own devices.** They may have acknowledged or written anything in the lost stretch.
+  The report lists such gaps, and a cut file with no fault to explain it is a crash.
+
+## What the tests found
+Each test tells one story twice, clean and with one detail doctored; the first must pass and the second must fail for
+the stated reason. That caught a wrong guess. To avoid demanding a flag on every exchange of one long fork, the first
+version skipped a forked exchange if the previous one with that peer was forked too. Two separate forks in a row then
+needed only one flag. Now an exchange is skipped only if its fork had begun before the previous exchange.
