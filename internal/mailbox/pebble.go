@@ -5,7 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -19,6 +24,10 @@ type diskStore struct {
 	dir     string
 	written atomic.Int64 // bytes applied since usage was last called
 	garbage atomic.Int64 // bytes of parts deleted and perhaps not yet reclaimed
+
+	committing sync.Mutex
+	mu sync.Mutex
+	gathering *group
 }
 
 func openDiskStore(fs vfs.FS, dir string, cache int64, report func(error)) (*diskStore, error) {
@@ -38,6 +47,9 @@ func openDiskStore(fs vfs.FS, dir string, cache int64, report func(error)) (*dis
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { report(info.Details) },
 			BackgroundError: report,
 		},
+	}
+	if us := knob("X_INTERVAL", 0); us > 0 {
+		o.WALMinSyncInterval = func() time.Duration { return time.Duration(us) * time.Microsecond }
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // it is all ciphertext
@@ -61,7 +73,63 @@ func (s *diskStore) Get(key []byte) ([]byte, error) {
 	return bytes.Clone(value), closer.Close()
 }
 
-func (s *diskStore) Apply(writes []Write) (err error) {
+// group is the writes that share one commit.
+type group struct {
+	writes []Write
+	done   chan struct{}
+	err    error
+}
+
+// Apply joins the group that is gathering, or starts one and commits it.
+//
+// Pebble groups commits by itself, but only those that arrive during an fsync.
+// On one core none do, since the thread in the system call keeps the core.
+func (s *diskStore) Apply(writes []Write) error {
+	if os.Getenv("X_PLAIN") != "" {
+		return s.commit(writes)
+	}
+	s.mu.Lock()
+	g, first := s.gathering, s.gathering == nil
+	if first {
+		g = &group{done: make(chan struct{})}
+		s.gathering = g
+	}
+	g.writes = append(g.writes, writes...)
+	s.mu.Unlock()
+	if !first {
+		<-g.done
+		return g.err
+	}
+
+	s.committing.Lock()
+	defer s.committing.Unlock()
+	// Let requests that are ready to run join. With none, this takes no time.
+	for n, i := 0, 0; i < knob("X_YIELDS", 1); i++ {
+		runtime.Gosched()
+		s.mu.Lock()
+		m := len(g.writes)
+		s.mu.Unlock()
+		if m == n {
+			break
+		}
+		n = m
+	}
+	s.mu.Lock()
+	s.gathering = nil
+	s.mu.Unlock()
+	g.err = s.commit(g.writes)
+	close(g.done)
+	return g.err
+}
+
+func knob(name string, def int) int {
+	if n, err := strconv.Atoi(os.Getenv(name)); err == nil {
+		return n
+	}
+	return def
+}
+
+func (s *diskStore) commit(writes []Write) (err error) {
 	batch := s.db.NewBatch()
 	defer func() { err = errors.Join(err, batch.Close()) }()
 	for _, w := range writes {
