@@ -5,10 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"runtime"
-	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// syncInterval is the least time between two fsyncs. Pebble groups the commits
+// that arrive during one, but on one core none do: the system call keeps the
+// core. A check-in that finds the mailbox idle does not wait.
+const syncInterval = 500 * time.Microsecond
+
 // diskStore is a Store on Pebble. Concurrent calls of Apply share one fsync.
 type diskStore struct {
 	db      *pebble.DB
@@ -24,10 +25,6 @@ type diskStore struct {
 	dir     string
 	written atomic.Int64 // bytes applied since usage was last called
 	garbage atomic.Int64 // bytes of parts deleted and perhaps not yet reclaimed
-
-	committing sync.Mutex
-	mu sync.Mutex
-	gathering *group
 }
 
 func openDiskStore(fs vfs.FS, dir string, cache int64, report func(error)) (*diskStore, error) {
@@ -42,18 +39,16 @@ func openDiskStore(fs vfs.FS, dir string, cache int64, report func(error)) (*dis
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       24,
 		MaxOpenFiles:                512,
+		WALMinSyncInterval:          func() time.Duration { return syncInterval },
 		EventListener: &pebble.EventListener{
 			// The default ends the process; one bad block should fail only its boxes.
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { report(info.Details) },
 			BackgroundError: report,
 		},
 	}
-	if us := knob("X_INTERVAL", 0); us > 0 {
-		o.WALMinSyncInterval = func() time.Duration { return time.Duration(us) * time.Microsecond }
-	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // it is all ciphertext
-	db, err := pebble.Open(dir, o) // makes dir, and syncs its parents
+	db, err := pebble.Open(dir, o)                                                                      // makes dir, and syncs its parents
 	if err != nil {
 		return nil, fmt.Errorf("open the mailbox store in %s: %w", dir, err)
 	}
@@ -73,63 +68,7 @@ func (s *diskStore) Get(key []byte) ([]byte, error) {
 	return bytes.Clone(value), closer.Close()
 }
 
-// group is the writes that share one commit.
-type group struct {
-	writes []Write
-	done   chan struct{}
-	err    error
-}
-
-// Apply joins the group that is gathering, or starts one and commits it.
-//
-// Pebble groups commits by itself, but only those that arrive during an fsync.
-// On one core none do, since the thread in the system call keeps the core.
-func (s *diskStore) Apply(writes []Write) error {
-	if os.Getenv("X_PLAIN") != "" {
-		return s.commit(writes)
-	}
-	s.mu.Lock()
-	g, first := s.gathering, s.gathering == nil
-	if first {
-		g = &group{done: make(chan struct{})}
-		s.gathering = g
-	}
-	g.writes = append(g.writes, writes...)
-	s.mu.Unlock()
-	if !first {
-		<-g.done
-		return g.err
-	}
-
-	s.committing.Lock()
-	defer s.committing.Unlock()
-	// Let requests that are ready to run join. With none, this takes no time.
-	for n, i := 0, 0; i < knob("X_YIELDS", 1); i++ {
-		runtime.Gosched()
-		s.mu.Lock()
-		m := len(g.writes)
-		s.mu.Unlock()
-		if m == n {
-			break
-		}
-		n = m
-	}
-	s.mu.Lock()
-	s.gathering = nil
-	s.mu.Unlock()
-	g.err = s.commit(g.writes)
-	close(g.done)
-	return g.err
-}
-
-func knob(name string, def int) int {
-	if n, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		return n
-	}
-	return def
-}
-
-func (s *diskStore) commit(writes []Write) (err error) {
+func (s *diskStore) Apply(writes []Write) (err error) {
 	batch := s.db.NewBatch()
 	defer func() { err = errors.Join(err, batch.Close()) }()
 	for _, w := range writes {
