@@ -3,8 +3,10 @@ package exporter
 
 import (
 	"encoding/json"
-	"fmt"
+	"errors"
 	"io"
+	"maps"
+	"slices"
 	"unicode/utf8"
 
 	"keystead.example/keystead"
@@ -21,29 +23,57 @@ type Document struct {
 	Format  string           `json:"format"`
 	Version int              `json:"version"`
 	Entries []keystead.Entry `json:"entries"`
+	Raw     []Raw            `json:"raw,omitempty"`
+}
+
+// Raw is the exact bytes of a value that is not UTF-8, which a JSON string cannot hold.
+type Raw struct {
+	Entry   int    `json:"entry"`   // an index into Entries
+	Version int    `json:"version"` // an index into the entry's history; one past it is the present
+	Field   string `json:"field"`
+	Data    []byte `json:"data"`
 }
 
 // JSON writes entries unencrypted, and loses nothing of them.
 func JSON(w io.Writer, entries []keystead.Entry) error {
-	if err := checkText(entries); err != nil {
-		return err
-	}
-	e := json.NewEncoder(w)
-	e.SetEscapeHTML(false)
-	e.SetIndent("", "  ")
-	return e.Encode(Document{JSONFormat, JSONVersion, append([]keystead.Entry{}, entries...)})
-}
-
-// checkText refuses a value that is not text, which either format would alter.
-func checkText(entries []keystead.Entry) error {
-	for _, e := range entries {
-		for _, version := range append([]keystead.Past{{Fields: e.Fields}}, e.History...) {
-			for name, value := range version.Fields {
-				if !utf8.ValidString(value) {
-					return fmt.Errorf("%q of %q is not UTF-8 text, and cannot be exported exactly", name, e.Path)
+	doc := Document{Format: JSONFormat, Version: JSONVersion, Entries: append([]keystead.Entry{}, entries...)}
+	for i, e := range entries {
+		for v, past := range versions(e) {
+			for _, name := range slices.Sorted(maps.Keys(past.Fields)) {
+				if value := past.Fields[name]; !utf8.ValidString(value) {
+					doc.Raw = append(doc.Raw, Raw{i, v, name, []byte(value)})
 				}
 			}
 		}
 	}
+	e := json.NewEncoder(w)
+	e.SetEscapeHTML(false)
+	e.SetIndent("", "  ")
+	return e.Encode(doc)
+}
+
+// Restore puts the Raw values of a decoded document back into its entries.
+func (d Document) Restore() error {
+	for _, raw := range d.Raw {
+		var fields map[string]string
+		if raw.Entry >= 0 && raw.Entry < len(d.Entries) {
+			if e := d.Entries[raw.Entry]; raw.Version == len(e.History) {
+				fields = e.Fields
+			} else if raw.Version >= 0 && raw.Version < len(e.History) {
+				fields = e.History[raw.Version].Fields
+			}
+		}
+		// Entries may have been edited or removed by hand since. Converting to runes
+		// replaces bad bytes just as the encoder did.
+		if text, ok := fields[raw.Field]; !ok || text != string([]rune(string(raw.Data))) {
+			return errors.New(`a value under "raw" matches no field of "entries"`)
+		}
+		fields[raw.Field] = string(raw.Data)
+	}
 	return nil
+}
+
+// versions returns an entry's history and then its present.
+func versions(e keystead.Entry) []keystead.Past {
+	return append(slices.Clip(e.History), keystead.Past{Time: e.Modified, Fields: e.Fields})
 }

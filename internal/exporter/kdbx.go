@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	kp "github.com/tobischo/gokeepasslib/v3"
 	"github.com/tobischo/gokeepasslib/v3/wrappers"
@@ -45,9 +46,6 @@ func KDBX(w io.Writer, entries []keystead.Entry, password []byte) error {
 	if len(password) == 0 {
 		return errors.New("a KeePass database needs a password")
 	}
-	if err := checkText(entries); err != nil {
-		return err
-	}
 	db := database(entries)
 	db.Credentials = kp.NewPasswordCredentials(string(password))
 	kdf := db.Header.FileHeaders.KdfParameters
@@ -71,11 +69,16 @@ func KDBXLosses(entries []keystead.Entry) []string {
 		if e.Archived {
 			archived++
 		}
-		fine = fine || e.Created.Nanosecond() != 0 || e.Modified.Nanosecond() != 0
-		names := slices.AppendSeq([]string{e.Path}, maps.Keys(e.Fields))
-		for _, past := range e.History {
-			names = slices.AppendSeq(names, maps.Keys(past.Fields))
+		fine = fine || e.Created.Nanosecond() != 0
+		names, binary := []string{e.Path}, false
+		for _, past := range versions(e) {
+			for name, value := range past.Fields {
+				names, binary = append(names, name), binary || !utf8.ValidString(value)
+			}
 			fine = fine || past.Time.Nanosecond() != 0
+		}
+		if binary {
+			losses = append(losses, fmt.Sprintf("%q: a value is not UTF-8 text, so KeePass will alter it", e.Path))
 		}
 		for _, f := range e.Files {
 			names = append(names, f.Name)
@@ -94,7 +97,7 @@ func KDBXLosses(entries []keystead.Entry) []string {
 }
 
 func notXML(s string) bool {
-	return strings.ContainsFunc(s, func(r rune) bool {
+	return !utf8.ValidString(s) || strings.ContainsFunc(s, func(r rune) bool {
 		return r < ' ' && r != '\t' && r != '\n' || r >= 0x7f && r <= 0x9f || r == 0xfffe || r == 0xffff
 	})
 }

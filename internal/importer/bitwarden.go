@@ -61,8 +61,8 @@ func (r *reader) bitwardenItem(o object, export bitwardenExport) *item {
 	it.add("notes", o.text("notes"))
 	it.passkeys(login, "fido2Credentials")
 	it.add("honorific", o.child("identity").text("title"))
-	for _, key := range []string{"card", "identity", "sshKey"} {
-		it.lift(o, key)
+	for _, part := range []string{"card", "identity", "sshKey"} {
+		it.lift(o, part)
 	}
 	for _, field := range o.children("fields") {
 		it.custom(field.text("name"), field.text("value"))
@@ -114,14 +114,14 @@ func (r *reader) bitwardenRow(it *item, row *row) {
 		it.folder = splitFolder(first, "/")
 		it.add("collections", others)
 	}
-	it.add("username", row.take("login_username"))
-	it.add("password", row.take("login_password"))
-	it.add("totp", row.take("login_totp"))
-	for _, address := range splitURLs(row.take("login_uri")) {
+	it.add("username", row.take("loginusername"))
+	it.add("password", row.take("loginpassword"))
+	it.add("totp", row.take("logintotp"))
+	for _, address := range splitURLs(row.take("loginuri")) {
 		it.add("url", address)
 	}
 	row.login(it)
-	if kind := row.take("type"); kind != "login" && kind != "note" {
+	if kind := row.take("type"); fold(kind) != "login" && fold(kind) != "note" {
 		it.category = kind
 	}
 	it.Archived = row.take("archiveddate") != ""

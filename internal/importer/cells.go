@@ -12,6 +12,8 @@ type scanner struct {
 	text  string // what is left
 	comma byte
 	line  int // the line that text starts on
+	// spaced says that one space follows each separator, and is no part of the value.
+	spaced bool
 }
 
 func (s *scanner) more() bool { return s.text != "" }
@@ -29,7 +31,9 @@ func (s *scanner) next() (cells []string, line int, err error) {
 		case s.text == "":
 			return cells, line, nil
 		case s.text[0] == s.comma:
-			s.text = s.text[1:]
+			if s.text = s.text[1:]; s.spaced {
+				s.text = strings.TrimPrefix(s.text, " ")
+			}
 		case s.text[0] == '\r' || s.text[0] == '\n':
 			s.text = strings.TrimPrefix(strings.TrimPrefix(s.text, "\r"), "\n")
 			s.line++

@@ -2,12 +2,14 @@ package importer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"unicode"
 )
 
 // headerRows is how far down the header is looked for.
@@ -22,8 +24,15 @@ type table struct {
 	above  []int          // the lines above the header that hold text
 }
 
-// key is a column's name as layouts spell it.
-func key(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
+// fold gives a column's name as layouts spell it: its letters and digits, in lower case.
+func fold(name string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			return unicode.ToLower(r)
+		}
+		return -1
+	}, name)
+}
 
 // findTable tries each separator that spreadsheets write until a row is a known header.
 func findTable(text string) (*table, error) {
@@ -36,10 +45,11 @@ func findTable(text string) (*table, error) {
 			}
 			t.header, t.column = cells, map[string]int{}
 			for i, name := range slices.Backward(cells) {
-				t.column[key(name)] = i
+				t.column[fold(name)] = i
 			}
 			if i := slices.IndexFunc(layouts, t.fits); i >= 0 {
 				t.layout = layouts[i]
+				t.spaced = !slices.ContainsFunc(cells[1:], func(c string) bool { return !strings.HasPrefix(c, " ") })
 				return t, nil
 			}
 			if !blank(cells) && !strings.HasPrefix(cells[0], "sep=") {
@@ -47,10 +57,16 @@ func findTable(text string) (*table, error) {
 			}
 		}
 	}
+	if strings.HasPrefix(text, `"Account","Login Name"`) {
+		return nil, errors.New("KeePass's own CSV leaves out groups and custom fields; import the KDBX file itself")
+	}
 	return nil, fmt.Errorf("%w: no header row names known columns, such as title, url, username and password", ErrUnknownFormat)
 }
 
 func (t *table) fits(l layout) bool {
+	if l.product == "" && t.above != nil { // too weak a sign, further down
+		return false
+	}
 	for need := range strings.SplitSeq(l.needs, ",") {
 		if _, ok := t.column[need]; !ok {
 			return false
@@ -96,6 +112,9 @@ func (r *reader) csv(text []byte, source string) error {
 		}
 		it, row := newItem(), &row{table: t, cells: cells}
 		it.where = source + "line " + strconv.Itoa(line)
+		if t.spaced && len(r.Entries) == 0 {
+			it.doubt("the header has a space after each separator, so one such space is dropped in every row")
+		}
 		row.check(it)
 		if t.layout.read(r, it, row); row.skip {
 			continue

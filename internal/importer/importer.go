@@ -89,6 +89,8 @@ func (r *reader) file(data []byte) error {
 	switch start := bytes.TrimSpace(text); {
 	case len(start) == 0:
 		return errors.New("the file is empty")
+	case start[0] == '{' && bytes.Contains(start, []byte("\n***5642bee8-")): // the line between items
+		return errors.New("this is 1Password's old 1PIF format; export it again as 1PUX or CSV")
 	case start[0] == '{':
 		return r.json(text, nil)
 	case start[0] == '<':

@@ -13,6 +13,7 @@ import (
 	"unicode"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/records"
 	"keystead.example/keystead/internal/totp"
 )
 
@@ -93,6 +94,10 @@ func (it *item) section(heading string, fields []string) {
 }
 
 func (it *item) attach(name string, data []byte) {
+	if len(data) > records.MaxFile {
+		it.doubt("the attachment %q is larger than %d MiB, and is left behind", name, records.MaxFile>>20)
+		return
+	}
 	clean := cmp.Or(segment(name), "file")
 	ext := path.Ext(clean)
 	stored := it.fileNames.claim(clean, func(n string) string { return strings.TrimSuffix(clean, ext) + " (" + n + ")" + ext })
@@ -107,11 +112,17 @@ func (it *item) doubt(format string, args ...any) {
 	it.doubts = append(it.doubts, fmt.Sprintf(format, args...))
 }
 
-// time reads an RFC 3339 or Unix time. Any other spelling could be read in two
-// ways, so it is kept as text in the field name.
+// time reads an ISO 8601 or Unix time; the products all write UTC. Any other spelling
+// could be read in two ways, so it is kept as text in the field name.
 func (it *item) time(name, text string) time.Time {
 	text = strings.TrimSpace(text)
-	t, err := time.Parse(time.RFC3339, text)
+	var t time.Time
+	var err error
+	for _, zone := range []string{"Z07:00", "Z0700", ""} {
+		if t, err = time.Parse("2006-01-02T15:04:05"+zone, strings.Replace(text, " ", "T", 1)); err == nil {
+			break
+		}
+	}
 	if n, notNumber := strconv.ParseInt(cmp.Or(text, "0"), 10, 64); notNumber == nil {
 		const year5138 = 1e11 // as seconds; as milliseconds it is 1973
 		switch {
@@ -146,6 +157,10 @@ func (r *reader) finish(it *item) error {
 			it.doubt("%v; it is kept as it is, but gives no codes", err)
 		}
 	}
+	it.attachLongValues(it.Fields, "")
+	for _, past := range it.History {
+		it.attachLongValues(past.Fields, "earlier ")
+	}
 	cost := entryCost + len(it.Path) + weigh(it.Fields)
 	for _, past := range it.History {
 		cost += weigh(past.Fields)
@@ -157,20 +172,33 @@ func (r *reader) finish(it *item) error {
 		return err
 	}
 	// These products keep past passwords only, so the other fields are today's.
+	slices.SortStableFunc(it.oldPasswords, func(a, b oldPassword) int { return a.time.Compare(b.time) })
 	for _, old := range it.oldPasswords {
 		fields := maps.Clone(it.Fields)
 		fields["password"] = old.value
 		if err := r.spend(weigh(fields)); err != nil {
 			return err
 		}
+		it.attachLongValues(fields, "earlier ")
 		it.History = append(it.History, keystead.Past{Time: old.time, Fields: fields})
 	}
-	slices.SortStableFunc(it.History, func(a, b keystead.Past) int { return a.Time.Compare(b.Time) })
 	for _, doubt := range it.doubts {
 		r.warn("%s: %s", cmp.Or(it.where, strconv.Quote(it.Path)), doubt)
 	}
 	r.Entries = append(r.Entries, it.Entry)
 	return nil
+}
+
+// attachLongValues turns each value that is too long for a field into a file.
+func (it *item) attachLongValues(fields map[string]string, prefix string) {
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		if value := fields[name]; len(value) > records.MaxValue {
+			delete(fields, name)
+			file := segment(prefix+name) + ".txt"
+			it.doubt("%q is longer than %d KiB, so it is attached as %q", name, records.MaxValue>>10, file)
+			it.attach(file, []byte(value))
+		}
+	}
 }
 
 func weigh(fields map[string]string) int {
@@ -184,9 +212,12 @@ func weigh(fields map[string]string) int {
 // place sets the path. A title or folder that it cannot spell exactly is kept in a field.
 func (it *item) place() {
 	var parts []string
-	exact := true
+	exact, room := true, records.MaxPath-maxName-len(" (1000000)")
 	for _, name := range it.folder {
 		part := segment(name)
+		if room -= len(part) + 1; room < 0 {
+			part = ""
+		}
 		if part != "" {
 			parts = append(parts, part)
 		}
@@ -212,7 +243,7 @@ func host(address string) string {
 		address = "//" + address
 	}
 	u, err := url.Parse(strings.TrimSpace(address))
-	if err != nil {
+	if err != nil || strings.HasSuffix(u.Host, ":") {
 		return ""
 	}
 	return u.Host
@@ -229,7 +260,7 @@ func segment(name string) string {
 
 func cleanName(name string) string {
 	name = strings.TrimSpace(strings.Map(func(r rune) rune {
-		if unicode.IsControl(r) {
+		if unicode.In(r, unicode.Cc, unicode.Zl, unicode.Zp) {
 			return ' '
 		}
 		return r

@@ -35,6 +35,9 @@ func (r *reader) json(text []byte, files *archive) error {
 	case doc["vaults"] != nil:
 		r.Format = "Proton Pass " + files.container()
 		return r.proton(doc, files)
+	case doc["AUTHENTIFIANT"] != nil:
+		r.Format = "Dashlane JSON"
+		return r.dashlane(doc)
 	case doc["encrypted"] == true:
 		r.Format = "Bitwarden password-protected JSON"
 		return r.bitwardenProtected(doc)
@@ -42,12 +45,16 @@ func (r *reader) json(text []byte, files *archive) error {
 		r.Format = "Bitwarden " + files.container()
 		return r.bitwarden(doc, files)
 	}
-	return fmt.Errorf("%w: the JSON is not Bitwarden's, 1Password's, Proton Pass's or Keystead's", ErrUnknownFormat)
+	return fmt.Errorf("%w: the JSON holds no list of items or vaults", ErrUnknownFormat)
 }
 
 func (r *reader) keystead(text []byte, version string) error {
 	if version != strconv.Itoa(exporter.JSONVersion) {
 		return fmt.Errorf("this release reads version %d of Keystead's JSON only; upgrade Keystead on this device", exporter.JSONVersion)
+	}
+	// An entry of two bytes takes a hundred once decoded.
+	if err := r.spend(bytes.Count(text, []byte("{")) * 2 * fieldCost); err != nil {
+		return err
 	}
 	var doc exporter.Document
 	d := json.NewDecoder(bytes.NewReader(text))
@@ -56,7 +63,7 @@ func (r *reader) keystead(text []byte, version string) error {
 		return jsonError(text, err)
 	}
 	r.Format, r.Entries = "Keystead JSON", doc.Entries
-	return nil
+	return doc.Restore()
 }
 
 // jsonError says where the text went wrong. The library's messages may quote a value.

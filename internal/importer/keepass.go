@@ -18,6 +18,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/exporter"
+	"keystead.example/keystead/internal/records"
 	"keystead.example/keystead/internal/totp"
 )
 
@@ -85,15 +86,7 @@ func (t keepassTree) group(g *kp.Group, folder []string, trashed bool) error {
 	if len(folder) > maxDepth {
 		return errTooDeep
 	}
-	if g.Notes != "" {
-		it := newItem()
-		it.folder, it.title, it.Trashed = folder, "folder notes", trashed
-		it.add("notes", g.Notes)
-		it.doubt("this record was made to keep the notes of a group")
-		if err := t.finish(it); err != nil {
-			return err
-		}
-	}
+	first := len(t.Entries)
 	t.leave("tags of groups", g.Tags != "")
 	for i := range g.Entries {
 		it, err := t.entry(&g.Entries[i], folder)
@@ -111,12 +104,29 @@ func (t keepassTree) group(g *kp.Group, folder []string, trashed bool) error {
 		if isBin {
 			below = folder
 		}
-		t.leave("empty folders", !isBin && len(child.Entries)+len(child.Groups) == 0 && child.Notes == "")
+		t.leave("empty folders", !isBin && len(child.Entries)+len(child.Groups) == 0)
 		if err := t.group(child, below, trashed || isBin); err != nil {
 			return err
 		}
 	}
+	t.groupNotes(g, t.Entries[first:])
 	return nil
+}
+
+// groupNotes keeps a group's notes in its first entry, since a folder holds no text.
+func (t keepassTree) groupNotes(g *kp.Group, entries []keystead.Entry) {
+	if g.Notes == "" {
+		return
+	}
+	if len(entries) > 0 && len(g.Notes) <= records.MaxValue {
+		name, e := cleanName("notes of "+g.Name), entries[0]
+		if _, taken := e.Fields[name]; !taken {
+			e.Fields[name] = g.Notes
+			t.warn("%q: the notes of its group are kept in the field %q", e.Path, name)
+			return
+		}
+	}
+	t.warn("the notes of the group %q have no entry to go with, and are left behind", g.Name)
 }
 
 func (t keepassTree) entry(e *kp.Entry, folder []string) (*item, error) {
@@ -148,7 +158,7 @@ func (t keepassTree) entry(e *kp.Entry, folder []string) (*item, error) {
 			for _, ref := range old.Binaries {
 				if !attached[ref.Value.ID] {
 					attached[ref.Value.ID] = true
-					it.doubt("the attachment %q is only in an earlier version, and is left behind", ref.Name)
+					it.doubt("a deleted or replaced version of the attachment %q is left behind", ref.Name)
 				}
 			}
 		}

@@ -8,7 +8,7 @@ import (
 // layout is the CSV of one product.
 type layout struct {
 	product  string
-	needs    string // columns that tell it apart, in lower case
+	needs    string // columns that tell it apart, as fold spells them
 	only     string // if set, the only other columns that it may have
 	optional int    // how many of the last columns a row may omit
 	read     func(*reader, *item, *row)
@@ -16,15 +16,15 @@ type layout struct {
 
 // layouts are tried in order, so the most particular come first.
 var layouts = []layout{
-	{product: "Bitwarden", needs: "name,login_username,login_password", read: (*reader).bitwardenRow},
+	{product: "Bitwarden", needs: "name,loginusername,loginpassword", read: (*reader).bitwardenRow},
 	{product: "LastPass", needs: "url,password,extra,grouping", read: (*reader).lastPassRow},
 	{product: "Proton Pass", needs: "type,name,password,note,createtime", read: (*reader).protonRow},
 	{product: "KeePassXC", needs: "group,title,username,password", read: (*reader).keepassRow},
 	{product: "Firefox", needs: "url,username,password,httprealm", read: (*reader).firefoxRow},
 	{product: "Dashlane", needs: "username,username2,title,password", read: (*reader).dashlaneRow},
-	{product: "Dashlane", needs: "type,account_name,cc_number", read: (*reader).dashlaneDetailsRow},
-	{product: "Dashlane", needs: "type,number,name,place_of_issue", read: (*reader).dashlaneDetailsRow},
-	{product: "Dashlane", needs: "type,first_name,item_name", read: (*reader).dashlaneDetailsRow},
+	{product: "Dashlane", needs: "type,accountname,ccnumber", read: (*reader).dashlaneDetailsRow},
+	{product: "Dashlane", needs: "type,number,name,placeofissue", read: (*reader).dashlaneDetailsRow},
+	{product: "Dashlane", needs: "type,firstname,itemname", read: (*reader).dashlaneDetailsRow},
 	{product: "Dashlane", needs: "ssid,passphrase", read: (*reader).dashlaneDetailsRow},
 	{product: "Dashlane", needs: "title,note", only: "category", read: (*reader).dashlaneRow},
 	{product: "1Password", needs: "title,password,archived", read: (*reader).plainRow},
@@ -51,7 +51,7 @@ func (r *reader) keepassRow(it *item, row *row) {
 	}
 	row.login(it)
 	it.Created = it.time("created", row.take("created"))
-	it.Modified = it.time("modified", row.take("last modified"))
+	it.Modified = it.time("modified", row.take("lastmodified"))
 	r.leave("icons", cmp.Or(row.take("icon"), "0") != "0")
 }
 
@@ -61,25 +61,4 @@ func (r *reader) firefoxRow(it *item, row *row) {
 	it.Modified = it.time("modified", row.take("timepasswordchanged"))
 	r.leave("times of last use", row.take("timelastused") != "")
 	row.take("guid")
-}
-
-func (r *reader) dashlaneRow(it *item, row *row) {
-	it.folder = []string{row.take("category")}
-	row.login(it)
-}
-
-// dashlaneDetailsRow reads a payment, an ID, personal details or a Wi-Fi network.
-func (r *reader) dashlaneDetailsRow(it *item, row *row) {
-	kind := row.take("type")
-	it.category = kind
-	it.add("honorific", row.take("title"))
-	it.add("password", row.take("passphrase"))
-	// An ID's name is its holder's, and stays a field.
-	if _, isID := row.column["place_of_issue"]; !isID {
-		it.title = row.take("item_name", "name", "account_name")
-	}
-	ssid := row.take("ssid")
-	it.add("ssid", ssid)
-	it.title = cmp.Or(it.title, ssid, kind)
-	row.login(it)
 }

@@ -1,0 +1,116 @@
+package exporter_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/exporter"
+	"keystead.example/keystead/internal/importer"
+)
+
+const secret = "Δ open sesame"
+
+// anyEntry favours the names and values that KeePass gives a meaning to.
+var anyEntry = rapid.Custom(func(t *rapid.T) keystead.Entry {
+	name := rapid.SampledFrom([]string{
+		"password", "username", "url", "url2", "url3", "url5", "notes", "totp", "totp2", "tags", "expires", "title",
+		"Password", "Title", "URL", "otp", "KP2A_URL_1", "keystead:otp", "keystead:totp", "pin <&> 秘",
+	})
+	value := rapid.OneOf(rapid.String(), rapid.SampledFrom([]string{
+		"", " a\r\nb\x00 ", "\xff\xfe", "GEZDGNBV", "steam://GEZDGNBV", "otpauth://totp/a?secret=GEZDGNBV", "2030-01-02T03:04:05Z",
+	}))
+	fields := rapid.MapOf(name, value)
+	when := func() time.Time { return time.Unix(rapid.Int64Range(0, 4e9).Draw(t, "time"), 0).UTC() }
+	segment := rapid.SampledFrom([]string{"a", "b <&>", "Recycle Bin", "Root", "秘密"})
+	e := keystead.Entry{
+		Path:   strings.Join(rapid.SliceOfN(segment, 1, 4).Draw(t, "path"), "/"),
+		Fields: fields.Draw(t, "fields"), Created: when(), Modified: when(),
+		Archived: rapid.Bool().Draw(t, "archived"), Trashed: rapid.Bool().Draw(t, "trashed"),
+	}
+	for i := range rapid.IntRange(0, 2).Draw(t, "files") {
+		e.Files = append(e.Files, keystead.File{Name: fmt.Sprintf("f%d.bin", i), Data: rapid.SliceOf(rapid.Byte()).Draw(t, "data")})
+	}
+	for range rapid.IntRange(0, 2).Draw(t, "versions") {
+		e.History = append(e.History, keystead.Past{Time: when(), Fields: fields.Draw(t, "past")})
+	}
+	return e
+})
+
+func spell(entries []keystead.Entry) []string {
+	var out []string
+	for _, e := range entries {
+		out = append(out, fmt.Sprintf("%q %q %q %v %v %v %v %q", e.Path, e.Fields, e.Files, e.Created, e.Modified, e.Archived, e.Trashed, e.History))
+	}
+	slices.Sort(out)
+	return out
+}
+
+func read(t *testing.T, file []byte) []keystead.Entry {
+	t.Helper()
+	got, err := importer.Read(file, importer.Options{Password: func() ([]byte, error) { return []byte(secret), nil }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return got.Entries
+}
+
+func same(t *testing.T, got, want []keystead.Entry) {
+	t.Helper()
+	g, w := spell(got), spell(want)
+	if len(g) != len(w) {
+		t.Fatalf("got %d entries, want %d", len(g), len(w))
+	}
+	for i := range w {
+		if g[i] != w[i] {
+			t.Fatalf("\n got %s\nwant %s", g[i], w[i])
+		}
+	}
+}
+
+func TestRoundTrip(t *testing.T) {
+	for _, count := range []int{0, 1000} {
+		var entries []keystead.Entry
+		for seed := range count { // in one file, since each costs a key derivation
+			entries = append(entries, anyEntry.Example(seed))
+		}
+		var asJSON, asKDBX bytes.Buffer
+		if err := exporter.JSON(&asJSON, entries); err != nil || !json.Valid(asJSON.Bytes()) {
+			t.Fatalf("JSON: %v", err)
+		}
+		same(t, read(t, asJSON.Bytes()), entries)
+		if err := exporter.KDBX(&asKDBX, entries, []byte(secret)); err != nil {
+			t.Fatal(err)
+		}
+		same(t, read(t, asKDBX.Bytes()), entries)
+	}
+}
+
+func TestLossesAreNamed(t *testing.T) {
+	if got := exporter.KDBXLosses([]keystead.Entry{{Path: "a", Fields: map[string]string{"password": "\x00"}}}); got != nil {
+		t.Errorf("an exact export loses %q", got)
+	}
+	got := exporter.KDBXLosses([]keystead.Entry{
+		{Path: "a", Fields: map[string]string{"key": "\xff"}, Archived: true},
+		{Path: "b", Files: []keystead.File{{Name: "\uffff"}}, Modified: time.UnixMilli(1)},
+	})
+	for i, want := range []string{`"a": a value is not UTF-8`, `"b": a name holds`, "archived records (1)", "whole seconds"} {
+		if len(got) != 4 || !strings.Contains(got[i], want) {
+			t.Fatalf("got %q, want %q in line %d", got, want, i)
+		}
+	}
+}
+
+func TestKDBXNeedsAPassword(t *testing.T) {
+	var out bytes.Buffer
+	if err := exporter.KDBX(&out, nil, nil); err == nil || out.Len() > 0 {
+		t.Errorf("wrote %d bytes, %v", out.Len(), err)
+	}
+}

@@ -1,0 +1,100 @@
+package importer
+
+import (
+	"archive/zip"
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"strings"
+	"testing"
+
+	kp "github.com/tobischo/gokeepasslib/v3"
+)
+
+// claiming returns an archive whose only file holds "{}" and declares size bytes.
+func claiming(t *testing.T, size uint64) string {
+	var out bytes.Buffer
+	z := zip.NewWriter(&out)
+	w, err := z.CreateRaw(&zip.FileHeader{Name: "data.json", CompressedSize64: 2, UncompressedSize64: size})
+	if err == nil {
+		_, err = w.Write([]byte("{}"))
+	}
+	if err := errors.Join(err, z.Close()); err != nil {
+		t.Fatal(err)
+	}
+	return out.String()
+}
+
+func TestBadInputIsRefusedBeforeAnyPrompt(t *testing.T) {
+	const header = "name,url,username,password\n"
+	bitwarden := func(kdf string) string { return `{"encrypted":true,"passwordProtected":true,` + kdf + `}` }
+	groups := func(n int) string {
+		return "<KeePassFile><Root>" + strings.Repeat("<Group>", n) + strings.Repeat("</Group>", n) + "</Root></KeePassFile>"
+	}
+	// The rounds are a little-endian 6,000 in the header, after their ID and length.
+	slow := strings.Replace(string(database(t, kp.WithDatabaseKDBXVersion3(), unchanged)), "\x06\x08\x00\x70\x17\x00\x00\x00", "\x06\x08\x00\x70\x17\x00\x00\x01", 1)
+	for _, c := range []struct{ input, want string }{
+		{" \n", "empty"},
+		{"HUSH,b\n1,2\n", "no header row"},
+		{header + "a,,,HUSH\xe9\n", `line 2 is not UTF-8`},
+		{header + "\"a\nb\",,,\"HUSH\n", "line 3: a quoted value never ends"},
+		{header + "a,,,\"HUSH\"x\n", "line 2: text follows a closing quote"},
+		{header + strings.Repeat(",", maxColumns), "line 2 has more than"},
+		{"url,password,extra,grouping\n,,," + strings.Repeat(`a\`, 100), "nested more than 64"},
+		{"{\"items\":[\nHUSH]}", "line 2: the JSON is damaged"},
+		{`{"items":` + strings.Repeat("[", 1e6), "nested too deep"},
+		{`{"encrypted":false,"items":["HUSH"]}`, "not a list of objects"},
+		{`{"encrypted":true,"items":[]}`, "account restricted"},
+		{bitwarden(`"kdfType":0,"kdfIterations":1e3`), "out of range"},
+		{bitwarden(`"kdfType":0,"kdfIterations":4000000000`), "out of range"},
+		{bitwarden(`"kdfType":1,"kdfIterations":3,"kdfMemory":65536,"kdfParallelism":4`), "out of range"},
+		{bitwarden(`"kdfType":1,"kdfIterations":9999,"kdfMemory":64,"kdfParallelism":4`), "out of range"},
+		{bitwarden(`"kdfType":1,"kdfIterations":3,"kdfMemory":64,"kdfParallelism":256`), "out of range"},
+		{slow, "out of range"},
+		{`{"format":"keystead","version":2}`, "upgrade Keystead"},
+		{`{"format":"keystead","version":1,"entries":[{"colour":"HUSH"}]}`, "unknown field"},
+		{`{"format":"keystead","version":1,"entries":[{"created":"HUSH"}]}`, "a date or an attachment"},
+		{`{"format":"keystead","version":1,"raw":[{"entry":3}]}`, "matches no field"},
+		{groups(100), "nested more than 64"},
+		{groups(20000), "damaged"},
+		{claiming(t, MaxFile+1), "more than the 1 GiB"},
+		{claiming(t, 1), "damaged"},
+		{"PK\x03\x04HUSH", "cut short"},
+		{"-----BEGIN PGP MESSAGE-----", "PGP"},
+		{keepassMagic + "\x65\xfb\x4b\xb5", "KeePass 1"},
+	} {
+		_, err := Read([]byte(c.input), Options{Password: func() ([]byte, error) { return nil, errors.New("prompted") }})
+		if err == nil || !strings.Contains(err.Error(), c.want) || strings.Contains(err.Error(), "HUSH") {
+			t.Errorf("%.70q: got %v, want %q", c.input, err, c.want)
+		}
+	}
+}
+
+func TestGunzipStopsAtItsLimit(t *testing.T) {
+	var packed bytes.Buffer
+	z := gzip.NewWriter(&packed)
+	if _, err := z.Write(make([]byte, 1000)); errors.Join(err, z.Close()) != nil {
+		t.Fatal(err)
+	}
+	if out, err := gunzip(packed.Bytes(), 1000); err != nil || len(out) != 1000 {
+		t.Errorf("at the limit: %d bytes, %v", len(out), err)
+	}
+	if _, err := gunzip(packed.Bytes(), 999); !errors.Is(err, errTooBig) {
+		t.Errorf("past the limit: %v", err)
+	}
+}
+
+// Each old password repeats the other fields, so a small file could ask for any amount.
+func TestHistoryCannotMultiplyAFile(t *testing.T) {
+	file := `{"encrypted":false,"items":[{"notes":"` + strings.Repeat("x", 200_000) + `","passwordHistory":[{}` + strings.Repeat(",{}", 10_000) + `]}]}`
+	if _, err := Read([]byte(file), Options{}); !errors.Is(err, errTooBig) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestWarningsAreBounded(t *testing.T) {
+	got := mustRead(t, []byte("name,url,username,password\n"+strings.Repeat("a,,,#NAME?\n", maxWarnings+5)), Options{})
+	if len(got.Warnings) != maxWarnings+1 || got.Warnings[maxWarnings] != "and 5 more warnings" {
+		t.Errorf("got %d warnings", len(got.Warnings))
+	}
+}
