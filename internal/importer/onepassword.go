@@ -2,7 +2,7 @@ package importer
 
 import (
 	"cmp"
-	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -46,7 +46,7 @@ func (r *reader) onePassword(doc object, files *archive) error {
 
 func (r *reader) onePasswordVault(vault object, above []string, files *archive) error {
 	attrs := vault.child("attrs")
-	folder := append(above[:len(above):len(above)], attrs.text("name"))
+	folder := append(slices.Clip(above), attrs.text("name"))
 	r.onePasswordIcon(attrs.text("avatar"), files)
 	r.leave("vault descriptions", attrs.drop("desc"))
 	items, err := vault.list("items")
@@ -171,7 +171,7 @@ func (it *item) onePasswordField(field object, files *archive) string {
 	case kind == "date" && notNumber == nil:
 		text = time.Unix(number, 0).UTC().Format(time.DateOnly)
 	case kind == "monthYear" && notNumber == nil && len(text) == 6:
-		text = fmt.Sprintf("%s-%s", text[:4], text[4:])
+		text = text[:4] + "-" + text[4:]
 	case kind == "email":
 		text = cmp.Or(text, value.child(kind).text("email_address"))
 	case kind == "file" && value.child(kind) != nil:

@@ -75,7 +75,7 @@ func (r *reader) zip(data []byte) error {
 	if stray.Files == nil {
 		return nil
 	}
-	stray.doubt("this record was made to keep %d files of the archive that belong to no item", len(stray.Files))
+	stray.doubt("this record was made to keep the files of the archive that belong to no item (%d)", len(stray.Files))
 	return r.finish(stray)
 }
 
