@@ -1,0 +1,118 @@
+// Package host runs one real relay or mailbox, honest or not, as a child process.
+package host
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"keystead.example/keystead/internal/server"
+	"keystead.example/keystead/internal/servercmd"
+	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/lab/child"
+	"keystead.example/keystead/lab/liar"
+	"keystead.example/keystead/lab/workload"
+)
+
+// Role must be passed to child.Main.
+var Role = child.Role{Name: "server", Run: run}
+
+// Spec describes a server. The times of its plan count from Start.
+type Spec struct {
+	workload.Server
+	Listen, Dir string
+	Key         ed25519.PrivateKey // if nil, one is kept in Dir
+	Start       time.Time
+}
+
+// News is what a server tells its parent: once when it listens, then every second.
+type News struct {
+	Entry       *wire.Server `json:",omitempty"` // in the first only
+	Connections int
+	Deeds       []liar.Deed `json:",omitempty"`
+}
+
+// Start returns once the server listens.
+func Start(spec Spec, env ...string) (*child.Process, wire.Server, error) {
+	p, err := Role.Start(spec, env...)
+	if err != nil {
+		return nil, wire.Server{}, err
+	}
+	var first News
+	if err := p.Receive(&first); err != nil {
+		p.Kill()
+		return nil, wire.Server{}, fmt.Errorf("the %s on %s did not start: %w", spec.Role, spec.Listen, p.Wait())
+	}
+	return p, *first.Entry, nil
+}
+
+func run(parent *child.Pipe) error {
+	var spec Spec
+	if err := parent.Receive(&spec); err != nil {
+		return err
+	}
+	ctx := context.Background() // it ends by being killed
+	o := servercmd.Options{Role: wire.Relay, Dir: spec.Dir, Listen: spec.Listen, Key: spec.Key}
+	if spec.Role == workload.Mailboxes {
+		o.Role = wire.Mailbox
+	}
+	o.Now = func() time.Time { return time.Now().Round(0).Add(spec.Offset(time.Since(spec.Start))) }
+	deeds, err := spec.corrupt(ctx, &o)
+	if err != nil {
+		return err
+	}
+	var srv *server.Server
+	o.Serving = func(s *server.Server) { srv = s }
+	o.Ready = func(entry wire.Server) {
+		go func() {
+			for news := (News{Entry: &entry}); parent.Send(news) == nil; {
+				time.Sleep(time.Second)
+				news = News{Connections: srv.Connections(), Deeds: deeds()}
+			}
+		}()
+	}
+	return servercmd.Run(ctx, o)
+}
+
+// corrupt puts a liar in front of the server, if it is ever to lie.
+func (spec *Spec) corrupt(ctx context.Context, o *servercmd.Options) (deeds func() []liar.Deed, err error) {
+	if len(spec.Lies) == 0 {
+		return func() []liar.Deed { return nil }, nil
+	}
+	config := liar.Config{Role: o.Role}
+	if spec.Key != nil {
+		config.Seed = binary.LittleEndian.Uint64(spec.Key)
+	}
+	for _, lie := range spec.Lies {
+		config.Lies = append(config.Lies, liar.Lie{
+			Behaviour: liar.Behaviour(lie.Behaviour), OneVictim: lie.OneVictim,
+			From: spec.Start.Add(lie.From), Until: spec.Start.Add(lie.Until),
+		})
+	}
+	l, err := liar.NewServer(config)
+	if err != nil {
+		return nil, err
+	}
+	if o.Intercept = l.Intercept; o.Role == wire.Mailbox {
+		o.WrapHandler = l.WrapHandler
+	}
+	go l.Run(ctx)
+	return func() []liar.Deed { return total(l.Deeds()) }, nil
+}
+
+// total adds up deeds over channels.
+func total(deeds []liar.Deed) (sums []liar.Deed) {
+	at := map[liar.Behaviour]int{}
+	for _, d := range deeds {
+		i, ok := at[d.Behaviour]
+		if !ok {
+			i, at[d.Behaviour] = len(sums), len(sums)
+			sums = append(sums, liar.Deed{Behaviour: d.Behaviour, First: d.First})
+		}
+		sums[i].Count += d.Count
+		sums[i].Forged += d.Forged
+	}
+	return sums
+}
