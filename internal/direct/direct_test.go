@@ -213,7 +213,7 @@ func TestSilentDeathAndReturn(t *testing.T) {
 	// b still believes in the old link. Events of different links have no order.
 	for old, fresh := true, false; old || !fresh; {
 		e := b.next()
-		old, fresh = old && !(e.Down && e.Link == ba), fresh || e.Up
+		old, fresh = old && e != Event{Link: ba, Down: true}, fresh || e.Up
 	}
 	a.Send(a.up(), &wire.Packet{Data: []byte("again")})
 	if got := string(b.data()); got != "again" {

@@ -48,7 +48,7 @@ func newKey(secret [32]byte) *key {
 }
 
 func (k *key) seal(dst []byte, p purpose, plain []byte) []byte {
-	return k.aead.Seal(dst, nil, plain, []byte(p))
+	return k.aead.Seal(dst, nil, plain, []byte(p)) //nolint:gosec // This AEAD draws its own random nonce.
 }
 
 // unseal returns the contents and the first of keys that opens them, or nil.

@@ -202,7 +202,7 @@ func (e *Endpoint) seek(index int) {
 			addrs, err := resolve(e.ctx, p.addr)
 			for _, addr := range addrs {
 				for _, key := range keys {
-					e.knock(addr, key, knock{peer: uint16(index + 1)}) //nolint:gosec // A short list.
+					e.knock(addr, key, knock{peer: uint16(index + 1)})
 				}
 			}
 			if err == nil && gap > firstGap {
@@ -240,7 +240,7 @@ func resolve(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
 	var addrs []netip.AddrPort
 	for _, ip := range ips {
 		if ip = ip.Unmap(); len(addrs) == 0 || len(addrs) == 1 && addrs[0].Addr().Is4() != ip.Is4() {
-			addrs = append(addrs, netip.AddrPortFrom(ip, uint16(port))) //nolint:gosec // LookupPort checks the range.
+			addrs = append(addrs, netip.AddrPortFrom(ip, uint16(port)))
 		}
 	}
 	return addrs, err

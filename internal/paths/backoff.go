@@ -64,7 +64,7 @@ func (b *backoff) dialTimeout() time.Duration {
 }
 
 func jitter(low, high time.Duration) time.Duration {
-	return low + rand.N(high-low+1) //nolint:gosec // Spreads load; hides nothing.
+	return low + rand.N(high-low+1)
 }
 
 // retryAfter returns the least wait that err calls for.

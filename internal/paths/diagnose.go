@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -43,7 +44,7 @@ func (m *Manager) Diagnose(ctx context.Context) []Check {
 	}
 	udp := m.checkDirect(ctx)
 	wg.Wait()
-	return append(checks, udp...)
+	return slices.Concat(checks, udp)
 }
 
 // checkDirect fails a check only for what the owner asked for and cannot have.

@@ -75,7 +75,7 @@ func (s *session) receive(ctx context.Context, deliver func(wire.Message)) error
 	limit := rate.NewLimiter(receiveRate, receiveRate)
 	var farewell error
 	for {
-		s.setReading(true)
+		_ = s.setReading(true)
 		message, err := wire.Read(s)
 		if reason := s.setReading(false); reason != nil {
 			return reason
