@@ -10,10 +10,11 @@ import (
 
 // An idle device pings one connection at each heartbeat, for about 200 bytes.
 // Heartbeats start close together, and slow down while the network proves that
-// it keeps idle connections.
+// it keeps idle connections. At the slowest, five connections each get their
+// turn within five minutes, after which many NATs forget one.
 const (
 	minHeartbeat = 20 * time.Second
-	maxHeartbeat = 65 * time.Second
+	maxHeartbeat = 58 * time.Second
 )
 
 var errMoved = errors.New("this device's address changed")

@@ -50,10 +50,12 @@ func TestSpareServerIsTriedSlowlyButWithinThePromise(t *testing.T) {
 	})
 }
 
+// The idle budget is 20 kB an hour, of which beacons take about 5.
 func TestIdleHour(t *testing.T) {
+	const pingBytes = 204 // Ping, Pong and a TCP acknowledgement, over IPv4
 	inWorld(t, 5, func(t *testing.T, w *world) {
 		time.Sleep(time.Hour)
-		if dials, pings := w.totals(); dials != 5 || pings > 62 {
+		if dials, pings := w.totals(); dials != 5 || pings*pingBytes > 14000 {
 			t.Errorf("%d dials and %d pings", dials, pings)
 		}
 		for _, s := range w.servers {

@@ -104,6 +104,7 @@ func TestProxyRefusalNamesTheProxyAndNoPassword(t *testing.T) {
 	}
 }
 
+// Run with -benchtime 5000x: a longer run measures only receiveRate.
 func BenchmarkRelayedRoundTrip(b *testing.B) {
 	relay, _ := startRelay(b)
 	path := wire.Path{Role: wire.Relay, Server: relay}

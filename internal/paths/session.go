@@ -25,7 +25,7 @@ const (
 	writePiece = 32 << 10
 	// receiveRate bounds the messages a second that one server can make a
 	// device handle. Honest bulk comes in few, large messages.
-	receiveRate = 2000
+	receiveRate = 10000
 )
 
 var errSilent = errors.New("the server stopped answering")
