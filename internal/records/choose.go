@@ -54,10 +54,11 @@ func (s *State) values(ids []string) (map[uint64][]write, error) {
 	}
 	p := newPrefixes[place]("value", ids)
 	for _, r := range s.records {
+		// A conflict may list a write that is not notable, such as the mark of an edit.
+		conflict := s.inConflict(r)
 		for c := range r.all() {
 			for w := range c.writes() {
-				// A conflict may list the mark that an edit leaves, though it is not notable.
-				if (r.remembers(w) || !w.dead()) && w.notable() || r.tally.conflicts > 0 && w.key == keyState && !w.dead() {
+				if (r.remembers(w) || !w.dead()) && w.notable() || conflict && c.applied() && !w.dead() {
 					p.offer(w.handle(), place{c, w.index})
 				}
 			}

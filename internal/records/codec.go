@@ -49,6 +49,7 @@ const (
 	keyState    = "s"
 	keyArchived = "r"
 	keyCreated  = "c"
+	keyImported = "i" // the fingerprint of the entry that the record was made from
 	keyPurge    = "x"
 )
 
@@ -133,8 +134,13 @@ func (r *reader) list(size int) []byte { return r.take(r.count(size) * size) }
 // text reads counted bytes without copying them. The string must not leave the
 // package uncloned, or it would keep a whole body in memory.
 func (r *reader) text() string {
-	b := r.list(1)
-	return unsafe.String(unsafe.SliceData(b), len(b))
+	var b []byte
+	if rest := r.rest; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) {
+		b, r.rest = rest[1:1+rest[0]], rest[1+rest[0]:] // most are short, and this is most of Load
+	} else {
+		b = r.list(1)
+	}
+	return unsafe.String(unsafe.SliceData(b), len(b)) //nolint:gosec // bodies and snapshots are never written to
 }
 
 func appendList[T string | []byte](b []byte, items T, size int) []byte {
@@ -251,7 +257,7 @@ func checkChange(raw []byte) (blank uint64, ok bool) {
 			blank |= 1 << i
 			continue
 		}
-		if !c.valid() || c.key <= last || c.prior > uint64(len(h.parents)/idSize) {
+		if !c.valid() || c.key <= last || c.key == keyPurge && h.count > 1 || c.prior > uint64(len(h.parents)/idSize) {
 			return 0, false
 		}
 		last, chunks = c.key, chunks+len(c.chunks)/hashSize

@@ -46,13 +46,14 @@ func createdCell(t int64) cell          { return cell{key: keyCreated, value: nu
 // editor builds one Draft. It reads the state and leaves it as it is.
 type editor struct {
 	packer
-	s       *State
-	now     int64
-	err     error
-	scratch []byte
-	chunks  int
-	ids     map[uint64]bool // of the records that it creates
-	paths   map[string]int  // that it gives out, with the last number tried after each
+	s   *State
+	now int64
+	err error
+	// Buffers that each change uses again.
+	scratch, cells, raw []byte
+	chunks              int
+	ids                 map[uint64]bool // of the records that it creates
+	paths               map[string]int  // that it gives out, with the last number tried after each
 }
 
 func (s *State) editor(now int64) *editor {
@@ -91,10 +92,7 @@ func (e *editor) header(record uint64, step int) header {
 func (e *editor) emit(h header, writes []staged, made map[string]changeID) {
 	slices.SortFunc(writes, func(a, b staged) int { return strings.Compare(a.key, b.key) })
 	for len(writes) > 0 {
-		var (
-			cells   []byte
-			parents = map[changeID]uint64{}
-		)
+		cells, parents := e.cells[:0], map[changeID]uint64{}
 		h.parents, h.count = nil, 0
 		for _, w := range writes[:min(len(writes), maxWrites)] {
 			if h.count > 0 && len(cells)+len(w.key)+len(w.value)+len(w.chunks)+32 > changeRoom ||
@@ -115,7 +113,8 @@ func (e *editor) emit(h header, writes []staged, made map[string]changeID) {
 			e.err = fmt.Errorf("%w edit: it would replace more than %d values of one record; purge the record instead", ErrInvalid, maxParents)
 			return
 		}
-		raw := append(h.append(nil), cells...)
+		raw := append(h.append(e.raw[:0]), cells...)
+		e.cells, e.raw = cells, raw
 		if _, ok := checkChange(raw); !ok {
 			panic("records: drafted a change that no device would accept")
 		}

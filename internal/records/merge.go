@@ -79,11 +79,22 @@ func (c *change) find(key string) (write, bool) {
 	return write{}, false
 }
 
+// purge returns the change's purge, which is always a change's only write.
+func (c *change) purge(h header) (write, bool) {
+	if h.count > 1 {
+		return write{}, false
+	}
+	return c.find(keyPurge)
+}
+
 // newestFirst orders changes so that each comes before all that its author had seen.
 func newestFirst(a, b *change) int {
 	x, y := a.header(), b.header()
 	return cmp.Or(cmp.Compare(y.clock, x.clock), cmp.Compare(y.time, x.time), bytes.Compare(b.id[:], a.id[:]))
 }
+
+// typicalRecords bounds the room made for records before it is known how many there are.
+const typicalRecords = 3000
 
 // State is a vault's merged records.
 type State struct {
@@ -98,9 +109,11 @@ type State struct {
 	clock uint64
 	total tally
 	// owned counts the paths whose owner is not in the trash.
-	owned   int
-	newer   bool
+	owned int
+	newer bool
+	// scratch and heads save allocations in Load and Apply.
 	scratch []byte
+	heads   heads
 }
 
 // Load merges checkpoints and the batches that lie above their floors. It fails only
@@ -116,6 +129,7 @@ func Load(bases []Base, batches []Batch) (*State, error) {
 		n += len(bodies[i].changes)
 	}
 	s.changes = make(map[changeID]*change, n)
+	s.records = make(map[uint64]*record, min(n, typicalRecords))
 	for _, c := range entries {
 		s.add(c)
 	}
@@ -211,13 +225,17 @@ func (s *State) add(c *change) *record {
 	}
 	if c.applied() {
 		s.clock = max(s.clock, h.clock)
-		if w, ok := c.find(keyPurge); ok {
+		if w, ok := c.purge(h); ok {
 			// A purge does its work at once and need not be remembered.
 			r.erased, dead = max(r.erased, number(w.value)), dead|w.bit()
 		}
 	}
-	c.kill(dead)
-	s.spread(c)
+	if dead != 0 {
+		c.kill(dead)
+	}
+	if len(h.parents) > 0 {
+		s.spread(c)
+	}
 	return r
 }
 

@@ -196,12 +196,13 @@ func (r *record) claim(h heads) string {
 }
 
 // summarize recomputes what is cached about a record.
-func (r *record) summarize() {
+// It returns buf for the next call.
+func (r *record) summarize(buf heads) heads {
 	r.live = slices.DeleteFunc(r.live, func(c *change) bool { return c.spent })
 	if cap(r.live) > 4*len(r.live) {
 		r.live = append([]*change(nil), r.live...)
 	}
-	h := r.heads(make(heads, 0, 16))
+	h := r.heads(buf[:0])
 	r.stale, r.visible, r.trashed, r.archived = false, false, false, false
 	r.tally, r.created, r.modified = tally{}, maxTime+1, 0
 	for of := range h.byKey() {
@@ -232,12 +233,13 @@ func (r *record) summarize() {
 	r.path, r.tally.held = r.claim(h), int32(len(r.held(h)))
 	if !r.active() {
 		r.tally.conflicts = 0
-		return
+		return h
 	}
 	r.tally.records = 1
 	if h.nameless() {
 		r.tally.conflicts++
 	}
+	return h
 }
 
 // nameless reports an edit that has outlived its record's path.
@@ -262,7 +264,7 @@ func (s *State) refresh(r *record) {
 		s.reclaim(r, func(claims []*record, i int) []*record { return slices.Delete(claims, i, i+1) })
 	}
 	s.total.add(r.tally, -1)
-	r.summarize()
+	s.heads = r.summarize(s.heads)
 	s.total.add(r.tally, 1)
 	if r.visible {
 		s.reclaim(r, func(claims []*record, i int) []*record { return slices.Insert(claims, i, r) })

@@ -223,7 +223,7 @@ func (s *State) readSnapshot(base Base) ([]change, error) {
 // join returns an empty state and the changes of the bases to add to it: all but
 // those that some base has seen and no longer keeps.
 func join(bases []Base) ([]*change, *State, error) {
-	s := &State{records: map[uint64]*record{}, waiting: map[changeID][]*change{}, gone: map[changeID]struct{}{}}
+	s := &State{waiting: map[changeID][]*change{}, gone: map[changeID]struct{}{}}
 	// Bases keep different parts of a change's history, and the first copy stays.
 	bases = slices.Clone(bases)
 	slices.SortStableFunc(bases, func(a, b Base) int { return bytes.Compare(a.Snapshot, b.Snapshot) })

@@ -67,6 +67,13 @@ func uniqueName(name string, taken func(string) bool) string {
 }
 
 func cleanFields(fields map[string]string) (map[string]string, error) {
+	valid := true
+	for name, value := range fields {
+		valid = valid && checkField(name, value) == nil
+	}
+	if valid {
+		return fields, nil
+	}
 	out := make(map[string]string, len(fields))
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
 		clean := uniqueName(name, func(s string) bool {
@@ -107,7 +114,7 @@ func (in Entry) clean() (out Entry, err error) {
 }
 
 // fingerprint hashes an entry without its dates, which some programs make up on export.
-func (in Entry) fingerprint() []byte {
+func (in Entry) fingerprint() string {
 	b := append(appendList(nil, in.Path, 1), boolByte(in.Archived), boolByte(in.Trashed))
 	b = binary.AppendUvarint(b, uint64(len(in.Files)))
 	for _, f := range in.Files {
@@ -120,52 +127,80 @@ func (in Entry) fingerprint() []byte {
 		}
 	}
 	sum := sha256.Sum256(b)
-	return sum[:]
+	return string(sum[:16])
 }
 
 // covers reports whether the record makes it needless to import an entry that it equals.
 func (r *record) covers(in Entry) bool { return r != nil && r.visible && (!r.trashed || in.Trashed) }
 
-// place gives a clean entry its record ID and path. The ID follows from the contents, so
-// an entry is known again after it was renamed or edited, or imported on another device.
-func (e *editor) place(in *Entry) (uint64, Outcome) {
-	if r := e.s.lookup(in.Path); r.covers(*in) {
-		h := r.heads(nil)
-		if maps.Equal(h.fields(), in.Fields) && slices.EqualFunc(h.files(), in.Files, func(a, b NamedFile) bool { return a.Name == b.Name && a.Digest == b.Digest }) {
-			return 0, Duplicate
-		}
+// importer decides where entries go.
+type importer struct {
+	*editor
+	known  map[string]*record // by fingerprint; one outside the trash if there is any
+	probes map[string]int     // the next number to try for each seed of an ID
+}
+
+// duplicate reports whether the vault has a clean entry. Its fingerprint finds it again
+// after it was renamed or edited.
+func (im importer) duplicate(in Entry, fingerprint string) bool {
+	if im.known[fingerprint].covers(in) {
+		return true
 	}
-	for n, seed := 0, in.fingerprint(); ; n++ {
-		id := probe("keystead import 1", seed, n)
-		r := e.s.records[id]
-		if e.ids[id] || r.covers(*in) {
-			return 0, Duplicate
-		}
-		if r != nil {
-			continue
-		}
-		e.ids[id] = true
-		if path := in.Path; !in.Trashed {
-			if in.Path = e.freePath(path, nil); in.Path != path {
-				return id, Renamed
+	r := im.s.lookup(in.Path)
+	if !r.covers(in) {
+		return false
+	}
+	h := r.heads(nil)
+	return maps.Equal(h.fields(), in.Fields) &&
+		slices.EqualFunc(h.files(), in.Files, func(a, b NamedFile) bool { return a.Name == b.Name && a.Digest == b.Digest })
+}
+
+// id returns a new record ID for an entry. It is derived, so that one file imported on
+// two devices makes one set of records; and not from secrets, because IDs are shown.
+func (im importer) id(in Entry) uint64 {
+	seed := appendList(appendList(appendList(nil, in.Path, 1), in.Fields["username"], 1), in.Fields["url"], 1)
+	for n := im.probes[string(seed)]; ; n++ {
+		if id := probe("keystead import 1", seed, n); im.s.records[id] == nil && !im.ids[id] {
+			if im.ids[id] = true; n > 0 {
+				im.probes[string(seed)] = n + 1
 			}
+			return id
 		}
-		return id, Added
 	}
 }
 
-func (e *editor) plan(entries []Entry, add func(id uint64, in Entry) error) ([]Outcome, error) {
-	outcomes := make([]Outcome, len(entries))
-	for i, entry := range entries {
-		in, err := entry.clean()
-		if err == nil {
-			var id uint64
-			if id, outcomes[i] = e.place(&in); outcomes[i] != Duplicate {
-				err = add(id, in)
+// plan calls add for each entry that the vault lacks, cleaned and with a free path.
+func (e *editor) plan(entries []Entry, add func(id uint64, in Entry, fingerprint string) error) ([]Outcome, error) {
+	im := importer{e, make(map[string]*record, len(entries)), map[string]int{}}
+	var h heads
+	for _, r := range e.s.records {
+		h = r.heads(h[:0])
+		for _, w := range h.of(keyImported) {
+			if r.visible && !im.known[w.value].active() {
+				im.known[w.value] = r
 			}
 		}
+	}
+	outcomes, added := make([]Outcome, len(entries)), &record{visible: true}
+	for i, entry := range entries {
+		in, err := entry.clean()
 		if err != nil {
 			return nil, fmt.Errorf("%q: %w", in.Path, err)
+		}
+		fingerprint := in.fingerprint()
+		if im.duplicate(in, fingerprint) {
+			outcomes[i] = Duplicate
+			continue
+		}
+		id, path := im.id(in), in.Path
+		if im.known[fingerprint] = added; !in.Trashed {
+			in.Path = e.freePath(path, nil)
+		}
+		if in.Path != path {
+			outcomes[i] = Renamed
+		}
+		if err := add(id, in, fingerprint); err != nil {
+			return nil, fmt.Errorf("%q: %w", path, err)
 		}
 	}
 	return outcomes, nil
@@ -173,7 +208,7 @@ func (e *editor) plan(entries []Entry, add func(id uint64, in Entry) error) ([]O
 
 // PlanImport says what Import would do. Files need only their digest and size.
 func (s *State) PlanImport(entries []Entry) ([]Outcome, error) {
-	return s.editor(0).plan(entries, func(uint64, Entry) error { return nil })
+	return s.editor(0).plan(entries, func(uint64, Entry, string) error { return nil })
 }
 
 // Import drafts adding the entries that the vault lacks. It never changes a record.
@@ -186,7 +221,7 @@ func (s *State) Import(now int64, random io.Reader, entries []Entry) (d Draft, o
 }
 
 // importEntry writes each past version in turn, and then the present one.
-func (e *editor) importEntry(id uint64, in Entry) error {
+func (e *editor) importEntry(id uint64, in Entry, fingerprint string) error {
 	modified := clampTime(cmp.Or(in.Modified, in.Created, e.now))
 	created := clampTime(cmp.Or(in.Created, modified))
 	var (
@@ -199,7 +234,7 @@ func (e *editor) importEntry(id uint64, in Entry) error {
 	for i, past := range append(in.History, Past{modified, in.Fields}) {
 		cells := []cell{stateCell(stateEdited)}
 		if i == 0 {
-			cells = append(cells, cell{key: keyPath, value: in.Path}, createdCell(created))
+			cells = append(cells, cell{key: keyPath, value: in.Path}, createdCell(created), cell{key: keyImported, value: fingerprint})
 		}
 		if i == len(in.History) {
 			if in.Trashed {
@@ -266,7 +301,7 @@ func (s *State) Export() []Entry {
 		h := r.heads(nil)
 		entry := Entry{s.name(r), h.fields(), h.files(), r.created, r.modified, r.archived, r.trashed, r.versions()}
 		if n := len(entry.History); n > 0 && maps.Equal(entry.History[n-1].Fields, entry.Fields) {
-			entry.History = entry.History[:n-1]
+			entry.History = append([]Past(nil), entry.History[:n-1]...)
 		}
 		out = append(out, entry)
 	}

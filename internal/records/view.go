@@ -229,9 +229,13 @@ func (s *State) History(path string) ([]Value, error) {
 	return out, nil
 }
 
+// clashes reports whether an older record outside the trash has r's path.
+func (s *State) clashes(r *record) bool { return r.active() && s.owner(r.path) != r }
+
+func (s *State) inConflict(r *record) bool { return r.tally.conflicts > 0 || s.clashes(r) }
+
 func (s *State) conflicts(r *record, h heads) (out []Conflict) {
-	clash := r.active() && s.owner(r.path) != r
-	if r.tally.conflicts == 0 && !clash {
+	if !s.inConflict(r) {
 		return nil
 	}
 	path := s.name(r)
@@ -259,7 +263,7 @@ func (s *State) conflicts(r *record, h heads) (out []Conflict) {
 	if h.nameless() {
 		alone(keyState)
 	}
-	if clash {
+	if s.clashes(r) {
 		alone(keyPath)
 	}
 	return out
@@ -268,7 +272,7 @@ func (s *State) conflicts(r *record, h heads) (out []Conflict) {
 // Conflicts lists what the owner has to choose between, in order of path.
 func (s *State) Conflicts() (out []Conflict) {
 	for _, r := range s.records {
-		if r.tally.conflicts > 0 || r.active() && s.owner(r.path) != r {
+		if s.inConflict(r) {
 			out = append(out, s.conflicts(r, r.heads(nil))...)
 		}
 	}

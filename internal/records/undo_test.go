@@ -1,0 +1,82 @@
+package records
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+)
+
+func TestUndoOneAtATimeOrAllAtOnce(t *testing.T) {
+	for _, together := range []bool{false, true} {
+		a, _ := pair(t)
+		edits := []string{
+			a.set("site", "password", "second"),
+			a.set("site", "password", "third"),
+			a.set("site", "notes", "new"),
+			a.save(a.Put(a.now, a.random, Change{Path: "site", Unset: []string{"username"}})),
+			a.save(a.Archive(a.now, a.random, "site", true)),
+			a.save(a.Move(a.now, a.random, "site", "moved")),
+			a.remove("moved"),
+			a.set("made", "password", "1"),
+			a.set("made", "password", "2"),
+		}
+		a.compact()
+		var actions []string
+		for i, entry := range a.Log(len(edits)) {
+			actions = append(actions, entry.Action)
+			equal(t, "edit", entry.Origin.Rev.String(), edits[len(edits)-1-i])
+		}
+		equal(t, "actions", actions, []string{"edit", "create", "delete", "move", "archive", "edit", "edit", "edit", "edit"})
+		if together {
+			a.undo(edits...)
+		} else {
+			for i := range edits {
+				a.undo(edits[len(edits)-1-i][:10])
+			}
+		}
+		a.want("site", "username", "me", "password", "first")
+		equal(t, "paths", paths(a.List(false)), []string{"site"})
+	}
+}
+
+func TestUndoLeavesLaterAndConcurrentWorkAlone(t *testing.T) {
+	a, b := pair(t)
+	edit := a.save(a.Put(a.now, a.random, Change{Path: "site", Set: map[string]string{"username": "oops", "password": "oops", "url": "oops"}}))
+	a.set("site", "username", "later")
+	b.set("site", "password", "concurrent")
+	meet(a, b)
+	a.undo(edit)
+	a.want("site", "username", "later", "password", "concurrent")
+	a.wantCounts(1, 0, 0)
+}
+
+func TestUndoCoversEveryBodyOfAnImport(t *testing.T) {
+	a := newDevice(t, 1)
+	entries := sampleEntries(3000)
+	edit, _ := a.load(entries...)
+	equal(t, "several bodies", len(a.batches) > 1, true)
+	a.compact()
+	for _, entry := range a.Log(0) {
+		equal(t, "edit", entry.Origin.Rev.String(), edit)
+	}
+	a.set(entries[0].Path, "password", "in use")
+	a.undo(edit)
+	equal(t, "paths", paths(a.List(false)), []string{entries[0].Path})
+	a.load(entries...)
+	a.wantCounts(len(entries), 0, 0)
+}
+
+func TestUndoRefusesWhatItCannotRestore(t *testing.T) {
+	a, _ := pair(t)
+	var edits []string
+	for i := range HistoryDepth + 1 {
+		edits = append(edits, a.set("site", "password", fmt.Sprint(i)))
+	}
+	a.compact()
+	if _, err := a.Undo(a.now, a.random, edits...); !errors.Is(err, ErrNotFound) {
+		t.Errorf("past the allowance: %v", err)
+	}
+	if _, err := a.Undo(a.now, a.random, a.purge("site")); !errors.Is(err, ErrInvalid) {
+		t.Errorf("a purge: %v", err)
+	}
+}
