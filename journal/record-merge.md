@@ -1,0 +1,55 @@
+# Merging records
+
+## The problem
+State must follow from the set of edits alone, while three things take edits away or repeat them: held revisions,
+checkpoints that forget, and orphans that are carried a second time. Thousands of vaults also share one lab process,
+so the cost of a record in memory matters. Only the chosen design was built and measured; the other options below were
+rejected on paper, for the reason given.
+
+## Choices
+**Hash links, not version vectors.** A dot (author, sequence number) is smaller than a hash, but a restored device
+reuses dots, and a reissued edit would get a new one and conflict with itself.
+
+**One hash per change, not per field.** A new login has seven writes. Naming a write as (change, key) needs one ID,
+one map entry and one parent list for all of them, and one word says which are dead. Changes stay encoded in memory.
+Twenty-byte IDs put a collision made by a paired device at 2^80; sixteen would have put it at 2^64.
+
+**Record IDs from paths.** Scripts run `set PATH` on two devices. With random IDs that makes two records, and `get`
+on one device then shows a record without the fields written there. Merging such records only in the view makes every
+later edit a write to several. Deriving the ID gives an ordinary field conflict. The price: a record created and
+renamed before another device creates the same path merges with it, under a conflict on the path.
+
+**Discarding marks, it does not replace.** In W1 <- W2 (held), anything that replaces W2 kills W1 too, so a discard
+would have to write W1 again. That copy would conflict with a concurrent edit and bring back a concurrently deleted
+record. A mark touches no current value. The price: the discarded write stays in snapshots until a purge.
+
+**A purge is not remembered.** Tombstones would grow with every purge. They are not needed, because an edit above a
+floor is never in the past of a purge below it, and between checkpoints the floor says who saw what. The exception is
+a change carried twice, whose second copy can arrive at any time. Only those leave their ID behind.
+
+**One logical clock per vault.** A purge erases dead writes up to a clock. With a clock per record, an ID that is
+used again after a checkpoint starts below that mark, and devices still holding the purge would hide its history.
+
+**The allowance goes round by round.** Taking the newest old values first would let one script that rewrites a large
+note push every old password out. Each field's newest old value is taken before any field's second.
+
+## Wrong guesses
+- The first import derived IDs from whole entries, so that two devices importing one file would agree. But listings
+  show IDs, and anyone who knew the title and username could have tested password guesses against one. IDs now come
+  from path, username and URL, and the fingerprint is a hidden key. It costs 21 bytes a record.
+- Undo was to find the replaced value among a change's parents. After a checkpoint the right parent can be gone while
+  another still holds an older value of that key, and undo would restore the wrong password. A write now says which
+  parent it saw (one byte).
+- A record that outlived a purge and also clashed on its path listed a value that could not be chosen. The property
+  tests' random histories found it only after 4,075 runs, far more than the 100 of an ordinary test run.
+
+## Speed
+Loading 3,000 imported records first took 10.1 ms and allocated 6.0 MB (984a743). The profile put a third of it in
+summarizing records, whose scratch list escaped to the heap, and a tenth in searching every change for a purge. One
+reused list, a purge being alone in its change, and a short path for one-byte lengths gave 4.1-4.9 ms and 1.3 MB.
+The machine was shared and the runs were not alternated, so trust the bytes more than the times.
+
+## Can the tests fail?
+Six bugs were planted one at a time, and an ordinary test run caught each: no kill through held writes, no floor rule
+between checkpoints, no IDs kept for changes carried twice, no kill of a parent that arrives late, a snapshot's dead
+marks not merged, and no erasure by a purge.
