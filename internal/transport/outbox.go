@@ -71,7 +71,7 @@ func (o *Outbox) Put(m wire.Message) {
 		o.frames[lane] = append(o.frames[lane], frame)
 		if o.idle == nil {
 			o.idle = make(chan struct{})
-			defer o.write()
+			go o.write()
 		}
 	}
 	o.mu.Unlock()
