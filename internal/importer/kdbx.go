@@ -192,10 +192,41 @@ func parseKDBXContent(data []byte, hasInnerHeader bool) (*kp.DBContent, error) {
 			return nil, errKDBXDamaged
 		}
 	}
+	if err := checkXML(data); err != nil {
+		return nil, err
+	}
 	if xml.Unmarshal(data, content) != nil || content.Root == nil {
 		return nil, errKDBXDamaged
 	}
 	return content, nil
+}
+
+// checkXML bounds the depth and the number of entries before they are built: the
+// library takes seconds to fail at encoding/xml's own limit of depth.
+func checkXML(data []byte) error {
+	const aboveAndBelow = 16 // the elements around the groups
+	d := xml.NewDecoder(bytes.NewReader(data))
+	for depth, room := 0, MaxFile; ; {
+		token, err := d.RawToken()
+		if err != nil {
+			return errKDBXDamaged
+		}
+		switch token := token.(type) {
+		case xml.StartElement:
+			if depth++; depth > maxDepth+aboveAndBelow {
+				return errTooDeep
+			}
+			if token.Name.Local == "Entry" || token.Name.Local == "Group" {
+				if room -= entryCost; room < 0 {
+					return errTooBig
+				}
+			}
+		case xml.EndElement:
+			if depth--; depth <= 0 {
+				return nil
+			}
+		}
+	}
 }
 
 // keepassXML reads KeePass's unencrypted export, which is a database's content.
