@@ -1,0 +1,203 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"io"
+	"net/netip"
+	"os"
+	"reflect"
+	"runtime"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func run(b byte, n int) []byte { return bytes.Repeat([]byte{b}, n) }
+
+func examples() map[string]Message {
+	slot := Slot{Key(run(0xa1, 32)), 300, [32]byte(run(0xd1, 32)), [64]byte(run(0x51, 64)), []byte("head")}
+	slotID, part := SlotID(run(0xa1, 8)), PartID(run(0xb1, 8))
+	return map[string]Message{
+		"hello":        &Hello{Version, Name(run(0xc1, 32)), "tok"},
+		"welcome-ipv4": &Welcome{Version, netip.MustParseAddrPort("192.0.2.1:443"), 1 << 24},
+		"welcome-ipv6": &Welcome{Version, netip.MustParseAddrPort("[2001:db8::1]:1"), 0},
+		"welcome-none": &Welcome{Version: Version},
+		"refusal":      &Refusal{RefusedDraining, time.Second},
+		"packet":       &Packet{129, []byte("hi")},
+		"packet-empty": &Packet{},
+		"ping":         &Ping{},
+		"pong":         &Pong{},
+		"check-in":     &CheckIn{slot, []PartID{part}, []Part{{part, []byte("data")}}, []Position{{slotID, 7}}, Incarnation(run(0xf1, 16)), true},
+		"checked-in": &CheckedIn{
+			Receipt{Name(run(0xc1, 32)), Incarnation(run(0xe1, 16)), Incarnation(run(0xf1, 16)), []Mark{slot.Mark()}, [64]byte(run(0x52, 64))},
+			[]Slot{slot}, []PartID{part},
+		},
+		"notice":  &Notice{slot},
+		"fetch":   &Fetch{slotID, []PartID{part}},
+		"fetched": &Fetched{slotID, []Part{{part, []byte("data")}, {ID: part}}},
+	}
+}
+
+type vector struct {
+	name  string
+	good  bool
+	frame []byte
+}
+
+func vectors(t testing.TB) (all []vector) {
+	text, err := os.ReadFile("testdata/frames.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line := range strings.Lines(string(text)) {
+		if f := strings.Fields(line); len(f) > 0 && f[0] != "#" {
+			frame, err := hex.DecodeString(strings.Join(f[2:], ""))
+			if err != nil {
+				t.Fatal(f[1], err)
+			}
+			all = append(all, vector{f[1], f[0] == "good", frame})
+		}
+	}
+	return all
+}
+
+func TestVectors(t *testing.T) {
+	unpinned := examples()
+	for _, v := range vectors(t) {
+		got, err := Decode(v.frame)
+		if !v.good {
+			if !errors.Is(err, ErrMalformed) {
+				t.Errorf("%s: got %#v, %v", v.name, got, err)
+			}
+			continue
+		}
+		if want := unpinned[v.name]; err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%s: got %#v, %v", v.name, got, err)
+		} else if again := Append([]byte("x"), want); !bytes.Equal(again[1:], v.frame) {
+			t.Errorf("%s: encodes as %x", v.name, again[1:])
+		}
+		delete(unpinned, v.name)
+	}
+	for name := range unpinned {
+		t.Errorf("%s has no vector", name)
+	}
+}
+
+func TestLargestMessagesFitAndLargerDoNot(t *testing.T) {
+	const top = ^uint64(0)
+	slot := Slot{Counter: top, Head: run(1, MaxHead)}
+	ids, parts := make([]PartID, MaxParts), make([]Part, MaxParts)
+	for i := range parts {
+		parts[i].Data = run(2, MaxData/MaxParts)
+	}
+	have, marks, slots := make([]Position, MaxSlots), make([]Mark, MaxSlots), make([]Slot, MaxSlots)
+	for i := range MaxSlots {
+		have[i].Counter, marks[i].Counter, slots[i] = top, top, Slot{Counter: top, Head: run(3, 2<<20/MaxSlots)}
+	}
+	for _, m := range []Message{
+		&Hello{Version: Version, Token: string(run('t', MaxToken))},
+		&Welcome{Version, netip.MustParseAddrPort("[::1]:65535"), ^uint32(0)},
+		&Refusal{RefusedBusy, time.Duration(^uint32(0)) * time.Millisecond},
+		&Packet{^uint32(0), run(1, MaxData)},
+		&CheckIn{Slot: slot, Keep: ids, Upload: parts, Have: have},
+		&CheckedIn{Receipt{Marks: marks}, slots, ids},
+		&Notice{slot}, &Fetch{Parts: ids}, &Fetched{Parts: parts},
+	} {
+		frame := Append(nil, m)
+		if got, err := Read(bytes.NewReader(frame)); err != nil || !reflect.DeepEqual(got, m) || len(frame) > MaxFrame {
+			t.Errorf("largest %T, of %d bytes: %v", m, len(frame), err)
+		}
+	}
+	for i, m := range []Message{
+		&Hello{Version: Version, Token: string(run('t', MaxToken+1))},
+		&Packet{Data: run(1, MaxData+1)},
+		&Notice{Slot{Head: run(1, MaxHead+1)}},
+		&Fetch{Parts: make([]PartID, MaxParts+1)},
+		&CheckIn{Upload: []Part{{Data: run(1, MaxData)}, {Data: run(1, 1)}}},
+		&CheckIn{Have: make([]Position, MaxSlots+1)},
+		&CheckedIn{Slots: make([]Slot, MaxSlots+1)},
+	} {
+		if _, err := Decode(Append(nil, m)); !errors.Is(err, ErrMalformed) {
+			t.Errorf("oversized message %d, a %T: %v", i, m, err)
+		}
+	}
+}
+
+func TestReadSplitsAStreamAndReportsItsEnd(t *testing.T) {
+	var known []Message
+	for _, v := range vectors(t) {
+		if v.good {
+			known = append(known, examples()[v.name])
+		}
+	}
+	packets := rapid.Custom(func(t *rapid.T) Message {
+		return &Packet{rapid.Uint32().Draw(t, "peer"), run(7, rapid.IntRange(1, 70_000).Draw(t, "size"))}
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		sent := rapid.SliceOfN(rapid.OneOf(rapid.SampledFrom(known), packets), 1, 6).Draw(t, "messages")
+		var stream []byte
+		var ends []int
+		for _, m := range sent {
+			stream = Append(stream, m)
+			ends = append(ends, len(stream))
+		}
+		cut := rapid.IntRange(0, len(stream)).Draw(t, "cut")
+		r, at := iotest.HalfReader(bytes.NewReader(stream[:cut])), 0
+		for i := 0; i < len(sent) && ends[i] <= cut; i++ {
+			if got, err := Read(r); err != nil || !reflect.DeepEqual(got, sent[i]) {
+				t.Fatalf("message %d: %v", i, err)
+			}
+			at = ends[i]
+		}
+		want := io.ErrUnexpectedEOF
+		if at == cut {
+			want = io.EOF
+		}
+		if _, err := Read(r); !errors.Is(err, want) {
+			t.Fatalf("got %v, want %v", err, want)
+		}
+	})
+}
+
+func TestReadTakesMemoryOnlyAsBytesArrive(t *testing.T) {
+	start := Append(nil, &Packet{Data: run(0, MaxData)})[:100]
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := Read(bytes.NewReader(start))
+	runtime.ReadMemStats(&after)
+	if used := after.TotalAlloc - before.TotalAlloc; !errors.Is(err, io.ErrUnexpectedEOF) || used > 64<<10 {
+		t.Errorf("100 bytes of a large frame took %d bytes: %v", used, err)
+	}
+}
+
+func TestHelloOfAnotherVersionCanBeRefusedByName(t *testing.T) {
+	m, err := Decode([]byte{byte(TypeHello), 3, 2, 0xff, 0xff})
+	if err != nil || !reflect.DeepEqual(m, &Hello{Version: 2}) {
+		t.Errorf("got %#v, %v", m, err)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, v := range vectors(f) {
+		f.Add(v.frame)
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		m, err := Decode(frame)
+		r := bytes.NewReader(frame)
+		read, readErr := Read(r)
+		if whole := readErr == nil && r.Len() == 0; whole != (err == nil) || whole && !reflect.DeepEqual(m, read) {
+			t.Fatalf("Decode gives %#v, %v; Read gives %#v, %v", m, err, read, readErr)
+		}
+		if hello, ok := m.(*Hello); err != nil || ok && hello.Version != Version {
+			return
+		}
+		if again := Append(nil, m); !bytes.Equal(again, frame) {
+			t.Fatalf("%x encodes again as %x", frame, again)
+		}
+	})
+}
