@@ -90,7 +90,7 @@ func (c *conn) outbound(m wire.Message) wire.Message {
 
 // enqueue queues a message of the server's own, if m is not nil. The caller flushes.
 func (c *conn) enqueue(m wire.Message) {
-	if m != nil && !c.put(fromServer, &outFrame{whole: wire.Append(nil, m)}) {
+	if m != nil && !c.put(fromServer, &outFrame{whole: wire.Append(nil, m)}, nil) {
 		c.refuse(wire.RefusedBusy, c.server.metrics.closed.backlog)
 	}
 }
@@ -99,7 +99,9 @@ func (c *conn) enqueue(m wire.Message) {
 // two borrowed pieces, which are joined only if some queue has to keep them.
 type outFrame struct{ head, body, whole []byte }
 
-func (c *conn) put(from uint32, f *outFrame) bool {
+// put queues f, and reports whether there was room. If nothing was queued before,
+// so that no flush is due, it adds c to b.
+func (c *conn) put(from uint32, f *outFrame, b *batch) bool {
 	head, body := f.head, f.body
 	if f.whole != nil {
 		head, body = nil, f.whole
@@ -115,6 +117,9 @@ func (c *conn) put(from uint32, f *outFrame) bool {
 		return true
 	}
 	before := c.queue.bytes()
+	if before == 0 && b != nil {
+		b.touch(c)
+	}
 	ok := c.queue.copyIn(head, body)
 	if !ok {
 		if f.whole == nil {

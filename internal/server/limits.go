@@ -85,6 +85,9 @@ const (
 	// size, for the work that it causes.
 	frameCost   = 256
 	requestCost = 8 << 10
+	// maxUnpaid is the cost after which rates are checked in the middle of a read,
+	// since one read can hold thousands of packets, each for a whole channel.
+	maxUnpaid = 256 << 10
 
 	// connBurst and byteBurst are how far ahead of its rate a sender may run.
 	connBurst = 20 * time.Second

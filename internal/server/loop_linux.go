@@ -37,7 +37,7 @@ type loop struct {
 	wake  int // an eventfd, or -1 once closed
 	inbox []*socket
 
-	sockets map[int32]*socket
+	sockets []*socket // by descriptor
 	waiting list.List // of *socket, for a handshake
 	retry   *time.Timer
 	workers []*worker // idle ones
@@ -57,7 +57,7 @@ func newLoop() (*loop, error) {
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(epoll))
 	}
-	l := &loop{epoll: epoll, wake: wake, sockets: map[int32]*socket{}}
+	l := &loop{epoll: epoll, wake: wake}
 	err = errors.Join(unix.SetNonblock(epoll, true), l.watch(unix.EPOLL_CTL_ADD, wake, wakeTag, unix.EPOLLIN))
 	l.file = os.NewFile(uintptr(epoll), "epoll")
 	l.retry = time.AfterFunc(handshakeRetry, l.signal)
@@ -121,7 +121,9 @@ func (l *loop) turns(uintptr) bool {
 		for _, e := range events[:n] {
 			l.handle(e)
 		}
+		l.batch.flush()
 		started := l.startHandshakes()
+		l.batch.flush()
 		if n == 0 && started == 0 {
 			return false
 		}

@@ -3,14 +3,13 @@ package server
 import (
 	"bytes"
 	"crypto/sha256"
-	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/wire"
 )
 
-// batch gathers the effects of one read, so that each connection is written to
-// once for it. A reader reuses one.
+// batch gathers the effects of some reads, so that each connection is written to
+// once for them. A reader reuses one.
 type batch struct {
 	touched        []*conn
 	cost           int
@@ -19,13 +18,25 @@ type batch struct {
 }
 
 func (b *batch) touch(c *conn) {
-	if !slices.Contains(b.touched, c) {
+	if n := len(b.touched); n == 0 || b.touched[n-1] != c {
 		b.touched = append(b.touched, c)
 	}
 }
 
-// receive acts on data, which it does not keep. If it returns false the link
-// stops reading until its resume method is called.
+func (b *batch) flush() {
+	if len(b.touched) == 0 {
+		return
+	}
+	b.touched[0].server.metrics.forwarded(b.packets, b.bytes)
+	for _, c := range b.touched {
+		c.link.flush()
+	}
+	clear(b.touched)
+	b.touched, b.packets, b.bytes = b.touched[:0], 0, 0
+}
+
+// receive acts on data, which it does not keep, and leaves the caller to flush b.
+// If it returns false the link stops reading until its resume method is called.
 func (c *conn) receive(data []byte, b *batch) (more bool) {
 	c.heard.Store(true)
 	b.cost = len(data)
@@ -39,27 +50,30 @@ func (c *conn) receive(data []byte, b *batch) (more bool) {
 		c.keep(bytes.Clone(rest))
 	}
 	if len(rest) > 0 && !c.hasRoom(0, next.Body > chunkSize) {
-		c.giveUp(next)
+		c.giveUp(next, blocked)
 	}
-	c.midFrame.Store(len(c.partial) > 0 && !blocked || c.skip > 0)
-
-	for _, to := range b.touched {
-		to.link.flush()
+	if blocked {
+		c.spend(b.cost)
+	} else {
+		blocked = c.throttle(b)
 	}
-	clear(b.touched)
-	c.server.metrics.forwarded(b.packets, b.bytes)
-	b.touched, b.packets, b.bytes = b.touched[:0], 0, 0
-	if wait := c.spend(b.cost); wait > 0 && !blocked {
-		c.server.metrics.throttled.Inc()
-		c.midFrame.Store(false)
-		time.AfterFunc(wait, c.link.resume)
-		return false
-	}
+	c.midFrame.Store(!blocked && (len(c.partial) > 0 || c.skip > 0))
 	return !blocked
 }
 
+// throttle spends b's cost, and reports whether reading must stop. If so, the
+// link is resumed when the rates allow.
+func (c *conn) throttle(b *batch) bool {
+	wait := c.spend(b.cost)
+	if b.cost = 0; wait > 0 {
+		c.server.metrics.throttled.Inc()
+		time.AfterFunc(wait, c.link.resume)
+	}
+	return wait > 0
+}
+
 // consume handles the whole frames in data. It returns what is left, the header
-// that this starts with, and whether it had to stop at a request.
+// that this starts with, and whether it must wait, for a rate or an earlier request.
 func (c *conn) consume(data []byte, b *batch) (rest []byte, next wire.Header, blocked bool) {
 	for len(data) > 0 && !c.closing.Load() {
 		h, err := wire.ParseHeader(data)
@@ -71,7 +85,7 @@ func (c *conn) consume(data []byte, b *batch) (rest []byte, next wire.Header, bl
 		if h.Size == 0 || len(data) < size {
 			return data, h, false
 		}
-		if (h.Type == wire.TypeCheckIn || h.Type == wire.TypeFetch) && c.mustWait() {
+		if b.cost > maxUnpaid && c.throttle(b) || isRequest(h.Type) && c.mustWait() {
 			return data, h, true
 		}
 		if b.cost += frameCost; c.handle(h, data[:size], b) != nil {
@@ -90,9 +104,10 @@ func (c *conn) expects(t wire.Type) bool {
 	if c.channel == nil {
 		return t == wire.TypeHello
 	}
-	return t == wire.TypePacket || t == wire.TypePing ||
-		c.server.handler != nil && (t == wire.TypeCheckIn || t == wire.TypeFetch)
+	return t == wire.TypePacket || t == wire.TypePing || isRequest(t) && c.server.handler != nil
 }
+
+func isRequest(t wire.Type) bool { return t == wire.TypeCheckIn || t == wire.TypeFetch }
 
 // extend adds data to the unused input, in a buffer at most twice that size.
 func (c *conn) extend(data []byte) []byte {
@@ -112,8 +127,8 @@ func (c *conn) keep(partial []byte) {
 }
 
 // giveUp drops the unused input for lack of memory.
-func (c *conn) giveUp(next wire.Header) {
-	if next.Type == wire.TypePacket {
+func (c *conn) giveUp(next wire.Header, whole bool) {
+	if next.Type == wire.TypePacket && !whole {
 		c.skip = next.Size + next.Body - len(c.partial)
 		c.server.metrics.dropped.memory.Inc()
 	} else {
@@ -207,12 +222,11 @@ func (c *conn) forward(p wire.Packet, b *batch) {
 		}
 		found = true
 		b.cost += frameCost + len(p.Data)
-		b.touch(to)
 		if to.tap != nil {
 			if m := to.tap.Outbound(&wire.Packet{Peer: c.id, Data: bytes.Clone(p.Data)}); m != nil {
-				to.put(c.id, &outFrame{whole: wire.Append(nil, m)})
+				to.put(c.id, &outFrame{whole: wire.Append(nil, m)}, b)
 			}
-		} else if to.put(c.id, &f) {
+		} else if to.put(c.id, &f, b) {
 			b.packets++
 			b.bytes += len(p.Data)
 		}

@@ -70,7 +70,8 @@ func (s *socket) start(place *list.Element) {
 	l := s.loop
 	l.waiting.Remove(s.queued)
 	s.queued, s.tls, s.worker = nil, tls.Server(s, s.conn.server.tls), l.takeWorker(s, place)
-	l.sockets[int32(s.fd)] = s
+	l.sockets = append(l.sockets, make([]*socket, max(0, s.fd+1-len(l.sockets)))...)
+	l.sockets[s.fd] = s
 	if l.watch(unix.EPOLL_CTL_ADD, s.fd, int32(s.fd), unix.EPOLLIN) != nil {
 		s.close()
 		return
@@ -148,7 +149,7 @@ func (s *socket) close() {
 	if s.tls != nil {
 		// Closing alone would leave it watched while a child process holds a copy.
 		_ = s.loop.watch(unix.EPOLL_CTL_DEL, s.fd, 0, 0)
-		delete(s.loop.sockets, int32(s.fd))
+		s.loop.sockets[s.fd] = nil
 	}
 	s.mu.Lock()
 	_ = unix.Close(s.fd)

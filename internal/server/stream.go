@@ -129,7 +129,9 @@ func (st *stream) read() {
 func (st *stream) deliver(data []byte) bool {
 	b := batches.Get().(*batch) //nolint:forcetypeassert,errcheck // The pool holds nothing else.
 	defer batches.Put(b)
+	defer b.flush()
 	for ; !st.conn.receive(data, b); data = nil {
+		b.flush()
 		select {
 		case <-st.resumed:
 		case <-st.ctx.Done():

@@ -1,0 +1,264 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/netip"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/wire"
+)
+
+var bulk = &wire.Packet{Data: make([]byte, wire.MaxData)}
+
+func TestFloodLosesOnlyItsOwnPacketsAndDelaysNoOther(t *testing.T) {
+	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
+		r := start(Config{})
+		slow, flood, polite := r.join(1), r.join(1), r.join(1)
+		sent := 0
+		for ; count(r.metrics.dropped.queue) == 0; sent++ {
+			flood.send(&wire.Packet{Peer: 1, Data: bulk.Data})
+			flood.quiet()
+		}
+		if held := r.memory.Load(); held > maxQueue {
+			t.Errorf("holding %d bytes for one reader", held)
+		}
+		polite.send(packet(1, "password"))
+		polite.quiet()
+		after := -1
+		for range sent { // one was dropped, and one is the password
+			if next[*wire.Packet](slow).Peer == 3 || after >= 0 {
+				after++
+			}
+		}
+		if after < 2 {
+			t.Errorf("the small packet overtook %d large ones", after)
+		}
+		slow.quiet()
+	})
+}
+
+func TestShortMemoryDropsBulkAndCarriesPasswords(t *testing.T) {
+	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
+		r := start(Config{Limits: Limits{Memory: 512 << 10, HandshakeTimeout: time.Hour}})
+		a, b := r.join(1), r.join(1)
+		a.send(bulk, packet(0, "password"))
+		b.expect(packet(1, "password"))
+		if n := count(r.metrics.dropped.memory); n != 1 {
+			t.Errorf("%d drops counted", n)
+		}
+	})
+}
+
+func TestShortMemoryShedsWhoeverHoldsMost(t *testing.T) {
+	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
+		r := start(Config{Limits: Limits{Memory: 1300 << 10, HandshakeTimeout: 2 * time.Second}})
+		modest, hog := r.join(1), r.join(2)
+		hog.write(wire.Append(nil, bulk)[:wire.MaxData])
+		hog.expectClosed()
+		modest.quiet()
+		if n := count(r.metrics.closed.memory.counter); n != 1 {
+			t.Errorf("%d closed for memory", n)
+		}
+	})
+}
+
+func TestWatcherThatWouldMissANoticeIsClosed(t *testing.T) {
+	r := newRig(t, "tcp", Config{Handler: handlerFunc(func(c Client, _ wire.Message) wire.Message {
+		c.Notify(&wire.Notice{Slot: wire.Slot{Head: make([]byte, wire.MaxHead)}})
+		return &wire.CheckedIn{}
+	})})
+	watcher, writer := r.join(1), r.join(1)
+	sent := 0
+	for ; count(r.metrics.closed.backlog.counter) == 0; sent++ {
+		writer.send(&wire.CheckIn{})
+		next[*wire.CheckedIn](writer)
+	}
+	for range sent - 1 {
+		next[*wire.Notice](watcher)
+	}
+	watcher.expectRefusal(wire.RefusedBusy)
+}
+
+func TestFullServerRefusesBeforeTheHandshakeAndLogsOnce(t *testing.T) {
+	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
+		log := must(os.CreateTemp(t.TempDir(), ""))
+		defer log.Close()
+		r := start(Config{Limits: Limits{Conns: 2}, Logger: slog.New(slog.NewTextHandler(log, nil))})
+		a, b := r.join(1), r.join(1)
+		for range 20 {
+			r.mustRefuse(r.metrics.refused.conns)
+		}
+		a.send(packet(0, "still served"))
+		b.expect(packet(1, "still served"))
+		_ = a.Close()
+		r.eventually("its place is free", func() bool { return r.Connections() == 1 })
+		r.join(1)
+		if text := string(must(os.ReadFile(log.Name()))); strings.Count(text, "\n") != 1 || !strings.Contains(text, "cause=connections") {
+			t.Errorf("logged %q", text)
+		}
+	})
+}
+
+func TestLimitsForOneAddress(t *testing.T) {
+	r := newRig(t, "websocket", Config{Limits: Limits{AddrConns: 3, AddrHandshakes: 1, AddrConnRate: 1}})
+	for _, r.from = range []string{"2001:db8::1", "2001:db8::2", "2001:db8::3"} {
+		r.join(1)
+	}
+	r.mustRefuse(r.metrics.refused.addrConns)
+
+	r.from = "2001:db8:0:1::1"
+	silent := must(r.dial())
+	r.mustRefuse(r.metrics.refused.addrHandshakes)
+	silent.send(hello(1))
+	if got := next[*wire.Welcome](silent).Observed.Addr().String(); got != r.from {
+		t.Errorf("observed at %s", got)
+	}
+
+	r.from = "192.0.2.1"
+	for admitted := 0; count(r.metrics.refused.addrRate.counter) == 0; admitted++ {
+		if p, err := r.dial(); err == nil {
+			_ = p.Close()
+		} else if admitted < int(connBurst/time.Second) || admitted > 100 {
+			t.Fatalf("refused after %d connections: %v", admitted, err)
+		}
+		r.eventually("it has left", func() bool { return r.Connections() == 4 })
+	}
+
+	r.from = "127.0.0.1"
+	for range 30 {
+		r.join(1)
+	}
+}
+
+func TestByteRateSlowsASenderAndLosesNothing(t *testing.T) {
+	const rate = 1 << 20
+	test := func(t *testing.T, r *rig) {
+		a, b := r.join(1), r.join(1)
+		var stream []byte
+		const packets, size = 1100, 1000
+		for range packets {
+			stream = wire.Append(stream, &wire.Packet{Data: make([]byte, size)})
+		}
+		begin := time.Now()
+		go func() { _, _ = a.Write(stream) }()
+		for range packets {
+			next[*wire.Packet](b)
+		}
+		a.quiet()
+		least := 2*packets*(size+frameCost)*time.Second/rate - byteBurst - 2*maxUnpaid*time.Second/rate
+		if took := time.Since(begin); took < least || count(r.metrics.throttled) == 0 {
+			t.Errorf("took %v, want at least %v", took, least)
+		}
+	}
+	onEveryLink(t, func(t *testing.T, start func(Config) *rig) { test(t, start(Config{Limits: Limits{ByteRate: rate}})) })
+	r := newRig(t, "websocket", Config{Limits: Limits{AddrByteRate: rate}})
+	r.from = "192.0.2.1"
+	test(t, r)
+}
+
+func TestTimeouts(t *testing.T) {
+	const short = 300 * time.Millisecond
+	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
+		r := start(Config{Limits: Limits{HandshakeTimeout: short}})
+		nc := must(r.connect())
+		must(nc.Write([]byte{22}))
+		if _, err := io.ReadAll(nc); errors.Is(err, os.ErrDeadlineExceeded) || count(r.metrics.closed.handshakeTimeout.counter) != 1 {
+			t.Errorf("an unfinished handshake: %v", err)
+		}
+
+		r = start(Config{Limits: Limits{StallTimeout: short}})
+		idle, halfway := r.join(1), r.join(2)
+		halfway.write(wire.Append(nil, packet(0, "cut short"))[:5])
+		halfway.expectClosed()
+		r.join(3) // and never reads
+		for flood := r.join(3); count(r.metrics.dropped.noPeer) == 0; time.Sleep(10 * time.Millisecond) {
+			_, _ = flood.Write(wire.Append(nil, bulk))
+		}
+		idle.quiet()
+
+		r = start(Config{Limits: Limits{IdleTimeout: 3 * short}})
+		pinging, silent := r.join(1), r.join(1)
+		r.eventually("the silent one is closed", func() bool { pinging.quiet(); return r.Connections() == 1 })
+		silent.expectClosed()
+		pinging.quiet()
+	})
+}
+
+func TestDawdlingHandshakesLoseTheirPlace(t *testing.T) {
+	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
+		r := start(Config{Limits: Limits{Handshakes: 2, HandshakeTimeout: time.Hour}})
+		for range 2 {
+			must(must(r.connect()).Write([]byte{22}))
+		}
+		r.eventually("both have a place", func() bool {
+			r.handshakes.mu.Lock()
+			defer r.handshakes.mu.Unlock()
+			return r.handshakes.started.Len() == 2
+		})
+		r.join(1)
+		r.eventually("one has gone", func() bool { return r.Connections() == 2 })
+	})
+}
+
+func TestOtherProtocolsAndEndlessHandshakesAreClosed(t *testing.T) {
+	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
+		r := start(Config{Limits: Limits{HandshakeTimeout: time.Hour}})
+		endless := append([]byte{22, 3, 1, 0x40, 0, 1, 0, 0xff, 0xff}, make([]byte, maxHandshakeBytes)...)
+		for i, input := range [][]byte{[]byte("GET / HTTP/1.1\r\n\r\n"), endless} {
+			must(must(r.connect()).Write(input))
+			r.eventually("it is closed", func() bool { return count(r.metrics.closed.handshake.counter) == i+1 && r.Connections() == 0 })
+		}
+	})
+}
+
+func TestFullChannelDropsItsLongestSilentConnection(t *testing.T) {
+	r := newRig(t, "tcp", Config{Limits: Limits{HandshakeTimeout: time.Hour, StallTimeout: time.Hour}})
+	var peers []*peer
+	for range wire.MaxSlots {
+		peers = append(peers, r.join(1))
+	}
+	for _, c := range r.gate.list(nil) {
+		c.tick(time.Second)
+	}
+	peers[0].quiet()
+	r.join(1).send(packet(0, "new"))
+	peers[1].expectRefusal(wire.RefusedBusy)
+	peers[0].expect(packet(wire.MaxSlots+1, "new"))
+}
+
+func TestForwardedAddressNeedsATrustedProxy(t *testing.T) {
+	trusted := []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}
+	for _, c := range []struct{ remote, header, want string }{
+		{"192.0.2.1:5", "127.0.0.1", "192.0.2.1:5"},
+		{"10.0.0.1:5", "", "10.0.0.1:5"},
+		{"10.0.0.1:5", "127.0.0.1, 192.0.2.1", "192.0.2.1:0"},
+		{"10.0.0.1:5", "127.0.0.1, 192.0.2.1, 10.0.0.2", "192.0.2.1:0"},
+		{"10.0.0.1:5", "127.0.0.1, junk", "10.0.0.1:5"},
+	} {
+		r := &http.Request{RemoteAddr: c.remote, Header: http.Header{"X-Forwarded-For": {c.header}}}
+		if got := clientAddr(r, trusted).String(); got != c.want {
+			t.Errorf("%+v: got %s", c, got)
+		}
+	}
+}
+
+func TestAccountsAreForgottenOncePaidOff(t *testing.T) {
+	s := must(New(Config{Key: testKey}))
+	defer s.Close()
+	c := s.admit(netip.MustParseAddrPort("192.0.2.1:1"), func(*conn) link { return idleLink{} })
+	c.ended()
+	for _, step := range []struct {
+		now  time.Duration
+		want int
+	}{{0, 1}, {s.now() + time.Second, 0}} {
+		if s.gate.forget(step.now); len(s.gate.accounts) != step.want {
+			t.Errorf("%d accounts at %v", len(s.gate.accounts), step.now)
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"bytes"
+	"encoding/binary"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"keystead.example/keystead/internal/wire"
+)
+
+func TestQueueKeepsOrderBoundsAndCount(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var (
+			q      queue
+			stream bytes.Buffer
+			kept   int
+			own    int // frames from the server, which are never displaced
+		)
+		pop := func(chunks int) {
+			for ; chunks > 0 && q.bytes() > 0; chunks-- {
+				ch := q.pop()
+				stream.Write(ch.buf[:ch.n])
+			}
+		}
+		for serial := range rapid.Uint32Range(20, 60).Draw(t, "frames") {
+			from := rapid.Uint32Range(0, 4).Draw(t, "from")
+			data := make([]byte, rapid.SampledFrom([]int{wire.MaxData, 4, 300, chunkSize - 4, chunkSize}).Draw(t, "size"))
+			binary.BigEndian.PutUint32(data, serial+1)
+			frame := wire.Append(nil, &wire.Packet{Peer: from, Data: data})
+			ok, displaced := q.copyIn(frame[:2], frame[2:]), 0
+			if !ok {
+				ok, displaced = q.push(from, frame)
+			}
+			if kept -= displaced; ok {
+				kept++
+			}
+			if ok && from == fromServer {
+				own++
+			}
+			if q.bytes() > maxQueue {
+				t.Fatalf("holds %d bytes", q.bytes())
+			}
+			pop(rapid.IntRange(0, 3).Draw(t, "chunks"))
+		}
+		pop(maxQueue)
+		last := map[uint32]uint32{}
+		for ; stream.Len() > 0; kept-- {
+			p := must(wire.Read(&stream)).(*wire.Packet)
+			serial := binary.BigEndian.Uint32(p.Data)
+			if serial <= last[p.Peer] {
+				t.Fatalf("frame %d after %d", serial, last[p.Peer])
+			}
+			if last[p.Peer] = serial; p.Peer == fromServer {
+				own--
+			}
+		}
+		if kept != 0 || own != 0 || q.lanes != nil || q.current != nil || q.pop() != nil {
+			t.Fatalf("%d frames unaccounted for, %d of them the server's", kept, own)
+		}
+	})
+}
+
+func TestFullQueueMakesRoomAtTheLongestLane(t *testing.T) {
+	var q queue
+	for from := range uint32(3) {
+		for ok := true; ok; {
+			ok, _ = q.push(from+1, make([]byte, 1000))
+		}
+	}
+	for _, l := range q.lanes {
+		if share := maxQueue / 3; l.size < share-3000 || l.size > share+3000 {
+			t.Errorf("sender %d holds %d of %d bytes", l.from, l.size, maxQueue)
+		}
+	}
+	if ok, displaced := q.push(4, make([]byte, 2000)); !ok || displaced == 0 {
+		t.Errorf("a newcomer's packet: queued %v, displacing %d", ok, displaced)
+	}
+}
