@@ -38,6 +38,7 @@ type conn struct {
 	// The reader's own.
 	partial   []byte // input that could not be used yet
 	skip      int    // bytes still to come of a dropped packet
+	waited    bool   // for a rate, and has done nothing since
 	tlsBuffer int
 
 	// For timeouts, so that the paths that carry data read no clock.
@@ -74,8 +75,8 @@ func (c *conn) Send(m wire.Message) {
 
 func (c *conn) Notify(m wire.Message) {
 	for _, to := range c.channel.list() {
-		if to != c && to.joined.Load() {
-			to.enqueue(to.outbound(m))
+		if to != c && to.joined.Load() && !to.closing.Load() {
+			c.spend(to.enqueue(to.outbound(m)))
 			to.link.flush()
 		}
 	}
@@ -88,11 +89,17 @@ func (c *conn) outbound(m wire.Message) wire.Message {
 	return c.tap.Outbound(m)
 }
 
-// enqueue queues a message of the server's own, if m is not nil. The caller flushes.
-func (c *conn) enqueue(m wire.Message) {
-	if m != nil && !c.put(fromServer, &outFrame{whole: wire.Append(nil, m)}, nil) {
+// enqueue queues a message of the server's own, if m is not nil, and returns its
+// size. The caller flushes.
+func (c *conn) enqueue(m wire.Message) int {
+	if m == nil {
+		return 0
+	}
+	frame := wire.Append(nil, m)
+	if !c.put(fromServer, &outFrame{whole: frame}, nil) {
 		c.refuse(wire.RefusedBusy, c.server.metrics.closed.backlog)
 	}
+	return len(frame)
 }
 
 // outFrame is a frame on its way to one queue or many. It is given whole, or in

@@ -34,7 +34,7 @@ func (c *conn) startHandshake() *list.Element {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.started.Len() >= s.limits.Handshakes {
-		oldest := h.started.Front().Value.(*handshake) //nolint:errcheck // The list holds nothing else.
+		oldest := h.started.Front().Value.(*handshake)
 		if now-oldest.since < handshakeGrace {
 			return nil
 		}

@@ -37,6 +37,7 @@ type rig struct {
 }
 
 func onEveryLink(t *testing.T, test func(t *testing.T, start func(Config) *rig)) {
+	t.Parallel()
 	for _, link := range []string{"tcp", "stream", "websocket"} {
 		t.Run(link, func(t *testing.T) {
 			t.Parallel()

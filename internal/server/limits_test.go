@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -160,6 +161,23 @@ func TestByteRateSlowsASenderAndLosesNothing(t *testing.T) {
 	r := newRig(t, "websocket", Config{Limits: Limits{AddrByteRate: rate}})
 	r.from = "192.0.2.1"
 	test(t, r)
+}
+
+func TestRepliesCountAgainstTheByteRate(t *testing.T) {
+	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
+		const rate, fetches = 2 << 20, 7
+		p := start(Config{Limits: Limits{ByteRate: rate}, Handler: handlerFunc(func(Client, wire.Message) wire.Message {
+			return &wire.Fetched{Parts: []wire.Part{{Data: bulk.Data}}}
+		})}).join(1)
+		begin := time.Now()
+		p.send(slices.Repeat([]wire.Message{&wire.Fetch{}}, fetches)...)
+		for range fetches {
+			next[*wire.Fetched](p)
+		}
+		if took, least := time.Since(begin), (fetches-1)*wire.MaxData*time.Second/rate-byteBurst; took < least {
+			t.Errorf("took %v, want at least %v", took, least)
+		}
+	})
 }
 
 func TestTimeouts(t *testing.T) {

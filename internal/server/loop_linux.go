@@ -165,7 +165,7 @@ func (l *loop) handle(e unix.EpollEvent) {
 // cannot meet, the oldest are those whose clients are about to give up.
 func (l *loop) startHandshakes() (started int) {
 	for ; started < handshakesPerTurn && l.waiting.Len() > 0; started++ {
-		s := l.waiting.Back().Value.(*socket) //nolint:errcheck // The list holds nothing else.
+		s := l.waiting.Back().Value.(*socket)
 		place := s.conn.startHandshake()
 		if place == nil {
 			l.retry.Reset(handshakeRetry)

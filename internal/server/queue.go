@@ -17,7 +17,7 @@ type chunk struct {
 var chunks = sync.Pool{New: func() any { return new(chunk) }}
 
 func newChunk() *chunk {
-	ch := chunks.Get().(*chunk) //nolint:forcetypeassert,errcheck // The pool holds nothing else.
+	ch := chunks.Get().(*chunk)
 	ch.n = 0
 	return ch
 }

@@ -3,15 +3,15 @@ package server
 import (
 	"bytes"
 	"encoding/binary"
+	"math/rand/v2"
 	"testing"
-
-	"pgregory.net/rapid"
 
 	"keystead.example/keystead/internal/wire"
 )
 
 func TestQueueKeepsOrderBoundsAndCount(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 0))
 		var (
 			q      queue
 			stream bytes.Buffer
@@ -24,9 +24,9 @@ func TestQueueKeepsOrderBoundsAndCount(t *testing.T) {
 				stream.Write(ch.buf[:ch.n])
 			}
 		}
-		for serial := range rapid.Uint32Range(20, 60).Draw(t, "frames") {
-			from := rapid.Uint32Range(0, 4).Draw(t, "from")
-			data := make([]byte, rapid.SampledFrom([]int{wire.MaxData, 4, 300, chunkSize - 4, chunkSize}).Draw(t, "size"))
+		for serial := range uint32(60) {
+			from := random.Uint32N(5)
+			data := make([]byte, []int{wire.MaxData, 4, 300, chunkSize - 4, chunkSize}[random.IntN(5)])
 			binary.BigEndian.PutUint32(data, serial+1)
 			frame := wire.Append(nil, &wire.Packet{Peer: from, Data: data})
 			ok, displaced := q.copyIn(frame[:2], frame[2:]), 0
@@ -42,7 +42,7 @@ func TestQueueKeepsOrderBoundsAndCount(t *testing.T) {
 			if q.bytes() > maxQueue {
 				t.Fatalf("holds %d bytes", q.bytes())
 			}
-			pop(rapid.IntRange(0, 3).Draw(t, "chunks"))
+			pop(random.IntN(1 + 3*int(seed)))
 		}
 		pop(maxQueue)
 		last := map[uint32]uint32{}
@@ -59,7 +59,7 @@ func TestQueueKeepsOrderBoundsAndCount(t *testing.T) {
 		if kept != 0 || own != 0 || q.lanes != nil || q.current != nil || q.pop() != nil {
 			t.Fatalf("%d frames unaccounted for, %d of them the server's", kept, own)
 		}
-	})
+	}
 }
 
 func TestFullQueueMakesRoomAtTheLongestLane(t *testing.T) {

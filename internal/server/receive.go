@@ -39,7 +39,7 @@ func (b *batch) flush() {
 // If it returns false the link stops reading until its resume method is called.
 func (c *conn) receive(data []byte, b *batch) (more bool) {
 	c.heard.Store(true)
-	b.cost = len(data)
+	b.cost, c.waited = len(data), c.waited && len(data) == 0
 	skipped := min(c.skip, len(data))
 	c.skip, data = c.skip-skipped, data[skipped:]
 	if len(c.partial) > 0 {
@@ -62,14 +62,17 @@ func (c *conn) receive(data []byte, b *batch) (more bool) {
 }
 
 // throttle spends b's cost, and reports whether reading must stop. If so, the
-// link is resumed when the rates allow.
+// link is resumed when the rates allow, and then goes on even if others have
+// run up the debt again.
 func (c *conn) throttle(b *batch) bool {
 	wait := c.spend(b.cost)
-	if b.cost = 0; wait > 0 {
+	stop := wait > 0 && !c.waited
+	if b.cost = 0; stop {
+		c.waited = true
 		c.server.metrics.throttled.Inc()
 		time.AfterFunc(wait, c.link.resume)
 	}
-	return wait > 0
+	return stop
 }
 
 // consume handles the whole frames in data. It returns what is left, the header
@@ -85,10 +88,11 @@ func (c *conn) consume(data []byte, b *batch) (rest []byte, next wire.Header, bl
 		if h.Size == 0 || len(data) < size {
 			return data, h, false
 		}
-		if b.cost > maxUnpaid && c.throttle(b) || isRequest(h.Type) && c.mustWait() {
+		if isRequest(h.Type) && c.mustWait() || (isRequest(h.Type) || b.cost > maxUnpaid) && c.throttle(b) {
 			return data, h, true
 		}
-		if b.cost += frameCost; c.handle(h, data[:size], b) != nil {
+		b.cost, c.waited = b.cost+frameCost, false
+		if c.handle(h, data[:size], b) != nil {
 			c.refuseMalformed()
 		}
 		data = data[size:]
@@ -141,10 +145,10 @@ func (c *conn) giveUp(next wire.Header, whole bool) {
 func (c *conn) spend(cost int) time.Duration {
 	s := c.server
 	var ahead time.Duration
-	if cost > 0 && c.account != nil {
+	if c.account != nil {
 		ahead = c.account.bytes.spend(s.now(), int64(cost), s.limits.AddrByteRate)
 	}
-	if cost > 0 && s.limits.ByteRate > 0 {
+	if s.limits.ByteRate > 0 {
 		ahead = max(ahead, s.bytes.spend(s.now(), int64(cost), s.limits.ByteRate))
 	}
 	return ahead - byteBurst

@@ -32,12 +32,7 @@ func (c *conn) reply(m wire.Message) {
 		c.finish(r)
 		return
 	}
-	if f, ok := m.(*wire.Fetched); ok {
-		for _, p := range f.Parts {
-			c.spend(len(p.Data))
-		}
-	}
-	c.enqueue(m)
+	c.spend(c.enqueue(m))
 }
 
 func (c *conn) setRequest(state requestState) {

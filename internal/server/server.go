@@ -84,6 +84,7 @@ func New(config Config) (*Server, error) {
 
 // Serve takes connections from ln until the server shuts down, which closes ln.
 func (s *Server) Serve(ln net.Listener) error {
+	defer ln.Close()
 	defer context.AfterFunc(s.draining, func() { _ = ln.Close() })()
 	if tcp, ok := ln.(*net.TCPListener); ok {
 		return s.serveTCP(tcp)

@@ -127,7 +127,7 @@ func (st *stream) read() {
 }
 
 func (st *stream) deliver(data []byte) bool {
-	b := batches.Get().(*batch) //nolint:forcetypeassert,errcheck // The pool holds nothing else.
+	b := batches.Get().(*batch)
 	defer batches.Put(b)
 	defer b.flush()
 	for ; !st.conn.receive(data, b); data = nil {

@@ -51,8 +51,8 @@ func ServerTLS(key ed25519.PrivateKey) (*tls.Config, error) {
 // ClientTLS returns TLS settings that accept only the server with this key.
 func ClientTLS(server Key) *tls.Config {
 	config := baseTLS()
-	// crypto/tls still checks that the server holds its certificate's key.
-	config.InsecureSkipVerify = true //nolint:gosec // VerifyConnection pins the key instead.
+	// The pin replaces the chain. crypto/tls still checks that the server holds its certificate's key.
+	config.InsecureSkipVerify = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 		if !bytes.Equal(key, server[:]) {

@@ -20,6 +20,7 @@ type options struct {
 	clients int
 	pairs   int
 	size    int
+	upload  int
 	period  time.Duration
 	path    []string // the arguments that lead this program to the relayload command
 }
@@ -43,6 +44,7 @@ func Command() *cobra.Command {
 	flags.IntVar(&o.clients, "clients", 10000, "connections that the relay holds")
 	flags.IntVar(&o.pairs, "pairs", 200, "pairs of clients that bounce messages")
 	flags.IntVar(&o.size, "size", 300, "`bytes` in a message")
+	flags.IntVar(&o.upload, "upload", 0, "cost: `bytes` that each idle client sends first, in one packet")
 	flags.DurationVar(&o.period, "period", 5*time.Second, "length of each timed part")
 	add := func(use, short string, measure func(context.Context, options) (figures, error)) {
 		cmd.AddCommand(&cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {

@@ -25,7 +25,15 @@ func cost(ctx context.Context, o options) (figures, error) {
 	time.Sleep(o.period * 2 / 5)
 	f, n := figures{"clients": float64(o.clients)}, float64(o.clients)
 	rss, cpu, start := r.rssKiB(), r.cpu(), time.Now()
-	if err := parallel(o.clients, 32, func(i int) error { _, err := r.join(i); return err }); err != nil {
+	upload := wire.Append(nil, &wire.Packet{Data: make([]byte, max(o.upload, 0))})
+	err = parallel(o.clients, 32, func(i int) error {
+		c, err := r.join(i)
+		if err == nil && o.upload > 0 {
+			_, err = c.conn.Write(upload)
+		}
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	cpu = r.cpu() - cpu
