@@ -118,8 +118,9 @@ func (it *item) time(name, text string) time.Time {
 	text = strings.TrimSpace(text)
 	var t time.Time
 	var err error
+	iso := strings.ReplaceAll(strings.Replace(text, " ", "T", 1), "/", "-") // as spreadsheets respell it
 	for _, zone := range []string{"Z07:00", "Z0700", ""} {
-		if t, err = time.Parse("2006-01-02T15:04:05"+zone, strings.Replace(text, " ", "T", 1)); err == nil {
+		if t, err = time.Parse("2006-01-02T15:04:05"+zone, iso); err == nil {
 			break
 		}
 	}
