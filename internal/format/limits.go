@@ -7,6 +7,9 @@ const Version = 1
 const (
 	// MaxBody bounds the plaintext of one edit, so that a revision fits a page.
 	MaxBody = 384 << 10
+	// MaxRevision bounds a whole revision, so that one always fits an envelope
+	// after a page that is nearly full.
+	MaxRevision = 640 << 10
 	// ChunkSize is the plaintext size of a full attachment or snapshot chunk.
 	ChunkSize = 256 << 10
 	// MaxChunk bounds a stored chunk: ChunkSize plus encryption overhead.
@@ -22,9 +25,13 @@ const (
 	// MaxMembers bounds the devices that a vault has ever had.
 	MaxMembers = 1024
 	// MaxTips bounds the open branches of one author's chain.
-	MaxTips = 16
+	MaxTips = 64
 	// MaxName bounds a device's name, in bytes.
 	MaxName = 64
 	// MaxWant bounds the missing chunks that one envelope asks for.
 	MaxWant = 64
+	// MaxBases bounds the checkpoints that a device rests on at one time.
+	MaxBases = 8
+
+	maxAddr = 512
 )

@@ -50,6 +50,8 @@ type Hooks struct {
 	CheapKDF bool
 	// OnCommit runs under the vault's lock and must not call the vault.
 	OnCommit func(Commit)
+	// OnOpen is called once in Open, with all that the store holds.
+	OnOpen func(Commit)
 	// Crash is set by the library. It drops the device's memory, sockets and
 	// files without writing anything more.
 	Crash func()

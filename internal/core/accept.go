@@ -1,0 +1,241 @@
+package core
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/membership"
+)
+
+// Why data is rejected.
+var (
+	errUnknownAuthor = errors.New("a revision by an unknown device")
+	errSignature     = errors.New("a revision with a forged signature")
+	errBody          = errors.New("a revision with an altered body")
+	errUnpinned      = errors.New("a revision that no paired device has signed for")
+	errForeign       = errors.New("the first revision of another vault")
+	errConsent       = errors.New("an admission that the newcomer did not sign")
+	errCrowd         = fmt.Errorf("more than %d devices", format.MaxMembers)
+)
+
+// act is a stored revision of a kind that stands without its ancestors.
+type act struct {
+	*format.Revision
+	pos    uint64
+	stored int64
+}
+
+func byArrival(a, b *act) int { return cmp.Compare(a.pos, b.pos) }
+
+// authentic checks a revision against the keys in roster. It is the only gate
+// between the network and the store, apart from the question of who vouches.
+func (c *Core) authentic(roster *membership.Roster, r *format.Revision) error {
+	author := roster.Get(r.Author)
+	switch {
+	case author == nil:
+		return errUnknownAuthor
+	case !r.SignedBy(author.Identity):
+		return errSignature
+	case r.Kind == format.Genesis && r.Hash != c.self.Vault:
+		return errForeign
+	case r.Kind == format.Admit:
+		return c.welcomes(roster, r.Op)
+	}
+	return nil
+}
+
+// welcomes checks the newcomer of an admission.
+func (c *Core) welcomes(roster *membership.Roster, op *format.Op) error {
+	d, consent := op.Device, op.Consent
+	if len(roster.Members) >= format.MaxMembers {
+		return errCrowd
+	}
+	if !d.Author.Signed(format.ConsentHash(c.self.Vault.Hint(), d.ID(), consent.Token), consent.Sig) {
+		return errConsent
+	}
+	return crypt.CheckKeys(d, c.link)
+}
+
+// admissible checks a revision that a paired sender has delivered.
+func (c *Core) admissible(m *mail, r *format.Revision) error {
+	if err := c.authentic(c.roster, r); err != nil {
+		return err
+	}
+	if !r.Whole() {
+		return errBody
+	}
+	if r.Author != m.sender.ID && !c.roster.Get(r.Author).Paired() && !m.pinned(c.self.Vault) {
+		return errUnpinned
+	}
+	return nil
+}
+
+// holdsAct reports whether an act is stored with its body. A dismissal leaves out
+// the body of a removal.
+func (c *Core) holdsAct(h format.Hash) bool {
+	a := c.acts[h]
+	return a != nil && (a.Kind != format.Remove || a.Whole())
+}
+
+// takeActs stores the acts of a letter from a paired sender.
+func (c *Core) takeActs(m *mail) {
+	for _, r := range m.acts {
+		offered := r.Kind == format.Checkpoint && c.checkpoint(r.Hash) == nil && c.adoptedBy(r.Hash) != nil && !c.underFloor(r.Parents)
+		if !offered && (!r.Kind.IsAct() || c.holdsAct(r.Hash)) {
+			continue
+		}
+		if err := c.admissible(m, r); err != nil {
+			c.reject(m.link, err)
+			continue
+		}
+		m.progress = true
+		if offered {
+			c.storeAct(r)
+			c.takeStock()
+		} else {
+			c.enact(r)
+		}
+	}
+}
+
+// takeRevisions stores the revisions of a letter from a paired sender. One whose
+// parents have not arrived is left for a later letter.
+func (c *Core) takeRevisions(m *mail) {
+	for _, r := range m.revisions {
+		if c.graph.Holds(r.Ref()) {
+			m.repeats = append(slices.DeleteFunc(m.repeats, func(o format.Ref) bool { return o.Author == r.Author }), r.Ref())
+			continue
+		}
+		if !c.graph.HoldsAll(r.Parents) {
+			m.skipped = true
+			continue
+		}
+		err := c.admissible(m, r)
+		if err == nil {
+			err = c.attach(r, false)
+		}
+		if err != nil {
+			c.reject(m.link, err)
+			m.skipped = true
+			continue
+		}
+		m.progress = true
+	}
+}
+
+// attach adds a checked revision, whose parents are held, to the history.
+func (c *Core) attach(r *format.Revision, local bool) error {
+	e := entry{Signed: format.Signed{Header: r.Raw.Header, Sig: r.Raw.Sig}, Size: r.Raw.Size(), Stored: c.wall, Local: local}
+	n := newNode(r, c.state.Pos+1, &e)
+	twin, err := c.graph.Add(n)
+	if err != nil {
+		return err
+	}
+	c.put(Log, posKey(c.nextPos()), format.Encode(&e))
+	if !r.Kind.IsAct() {
+		c.put(Bodies, posKey(n.Pos), nonNil(r.Raw.Body))
+	}
+	c.out.Trace.Revisions = append(c.out.Trace.Revisions, traceNode(n))
+	switch {
+	case r.Kind.IsAct() && !c.holdsAct(r.Hash):
+		c.enact(r)
+	case r.Kind == format.Checkpoint && c.checkpoint(r.Hash) == nil:
+		c.storeAct(r)
+	case r.Kind == format.Edit:
+		c.merge(n, r.Raw.Body)
+	}
+	c.expect(n)
+	if twin != nil {
+		c.equivocated(twin, n)
+	}
+	if local {
+		c.fresh = append(c.fresh, n)
+	}
+	c.advanced()
+	return nil
+}
+
+func (c *Core) storeAct(r *format.Revision) {
+	a := c.acts[r.Hash]
+	if a == nil {
+		a = &act{pos: c.nextPos(), stored: c.wall}
+	}
+	a.Revision = r
+	if r.Kind == format.Checkpoint {
+		c.checkpoints = append(c.checkpoints, a)
+	} else {
+		c.acts[r.Hash] = a
+	}
+	c.chores = true
+	c.put(Acts, posKey(a.pos), format.Encode(&entry{Signed: r.Raw, Stored: a.stored}))
+}
+
+// enact stores checked acts and lets them take effect.
+func (c *Core) enact(acts ...*format.Revision) {
+	if len(acts) == 0 {
+		return
+	}
+	before := c.roster
+	for _, r := range acts {
+		c.storeAct(r)
+	}
+	c.buildRoster()
+	c.rosterChanged()
+	for _, r := range acts {
+		c.announceAct(r)
+	}
+	c.standingChanged(before)
+	c.advanced()
+}
+
+func (c *Core) buildRoster() {
+	acts := make([]*format.Revision, 0, len(c.acts))
+	for _, a := range c.acts {
+		acts = append(acts, a.Revision)
+	}
+	c.roster = membership.Build(acts)
+}
+
+// rosterChanged drops all that was derived from the earlier roster.
+func (c *Core) rosterChanged() {
+	c.records, c.writeKey, c.places = nil, nil, nil
+	c.out.Changed, c.chores = true, true
+	c.openGrants()
+	c.listPeers()
+}
+
+// trial returns the acts of a letter that pass and are authentic, and the roster
+// that they would lead to, without storing anything.
+func (c *Core) trial(m *mail, pass func(*format.Revision) bool) ([]*format.Revision, *membership.Roster) {
+	var acts []*format.Revision
+	roster := c.roster
+	for _, r := range m.acts[:min(len(m.acts), maxTrial)] {
+		if c.acts[r.Hash] != nil || slices.ContainsFunc(acts, func(o *format.Revision) bool { return o.Hash == r.Hash }) ||
+			!r.Kind.IsMembership() || !pass(r) || c.authentic(roster, r) != nil {
+			continue
+		}
+		acts = append(acts, r)
+		roster = membership.Build(append(slices.Clone(roster.Acts), r))
+	}
+	return acts, roster
+}
+
+// maxTrial bounds the work that a stranger's letter can cause.
+const maxTrial = 4 * format.MaxPaired
+
+// introduce stores the admission chain of a sender that is not paired in our view,
+// if that chain makes it paired.
+func (c *Core) introduce(m *mail) {
+	acts, roster := c.trial(m, func(r *format.Revision) bool { return r.Kind != format.Remove && r.Whole() })
+	sender := roster.ByLinkKey(m.key, m.claimed())
+	if !sender.Paired() {
+		return
+	}
+	chain := roster.Chain(sender)
+	c.enact(slices.DeleteFunc(acts, func(r *format.Revision) bool { return !slices.Contains(chain, r) })...)
+	m.sender = c.roster.Get(sender.ID)
+}

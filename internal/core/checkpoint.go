@@ -1,0 +1,262 @@
+package core
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+)
+
+var errCheckpoint = errors.New("a checkpoint that does not match the history")
+
+func snapshotChunks(k *act) []format.Hash { return k.Chunks[:k.Op.Snapshot] }
+
+func (c *Core) checkpoint(h format.Hash) *act {
+	for _, k := range c.checkpoints {
+		if k.Hash == h {
+			return k
+		}
+	}
+	return nil
+}
+
+// bases returns, in a new slice, the checkpoints that stand in for erased history.
+func (c *Core) bases() (bases []*act) {
+	for _, h := range c.state.Bases {
+		if k := c.checkpoint(h); k != nil {
+			bases = append(bases, k)
+		}
+	}
+	return bases
+}
+
+func (c *Core) baseDigests() (digests []format.Digest) {
+	for _, h := range c.state.Bases {
+		digests = append(digests, h.Short())
+	}
+	return digests
+}
+
+func (c *Core) emptyGraph() *history.Graph {
+	var floors [][]format.Ref
+	for _, k := range c.bases() {
+		floors = append(floors, k.Parents)
+	}
+	return history.New(floors...)
+}
+
+func (c *Core) underFloor(frontier []format.Ref) bool {
+	return !slices.ContainsFunc(frontier, func(t format.Ref) bool { return t.Seq > c.graph.Floor(t.Author) })
+}
+
+// reaches reports whether frontier a goes at least as far as b for every author.
+func reaches(a, b []format.Ref) bool {
+	return !slices.ContainsFunc(b, func(t format.Ref) bool { return t.Seq > history.TopOf(a, t.Author) })
+}
+
+// appliedIn returns the last revision of an author that a checkpoint took as applied.
+func appliedIn(k *act, author format.DeviceID) (last format.Ref) {
+	for _, t := range k.Parents {
+		if t.Author == author {
+			last = t
+		}
+	}
+	for _, t := range k.Op.Applied {
+		if t.Author == author && t.Seq < last.Seq {
+			last = t
+		}
+	}
+	return last
+}
+
+// adoptedBy returns the peers that have erased their history to a checkpoint.
+func (c *Core) adoptedBy(h format.Hash) []*peer {
+	return c.peersThat(func(p *peer) bool { return slices.Contains(p.stmt.Bases, h.Short()) })
+}
+
+// awaitingBase reports whether revisions are of no use until a snapshot on its way has arrived.
+func (c *Core) awaitingBase() bool {
+	return c.fetches[chunkLane].source != nil && slices.ContainsFunc(c.checkpoints, func(k *act) bool {
+		return !c.graph.Holds(k.Ref()) && !c.holdsChunks(snapshotChunks(k))
+	})
+}
+
+// checkpointDue reports whether enough has been written since the last checkpoint.
+func (c *Core) checkpointDue() bool {
+	var last uint64
+	for _, k := range c.checkpoints {
+		if n := c.graph.Get(k.Hash); n != nil && !slices.Contains(c.state.Refuted, k.Hash) && c.roster.Get(k.Author).Paired() {
+			last = max(last, n.Pos)
+		}
+	}
+	log := c.graph.Log()
+	i, _ := slices.BinarySearchFunc(log, &history.Node{Pos: last}, history.ByPos)
+	enough := c.cfg.CheckpointEvery
+	if c.records != nil && enough == checkpointEvery {
+		count, _, _ := c.records.Counts()
+		enough = max(enough, count)
+	}
+	return c.state.Purge != 0 || len(log)-i > enough
+}
+
+// writeCheckpoint signs a snapshot of the records at the present frontier.
+func (c *Core) writeCheckpoint() {
+	// Whoever erases history on the strength of it must be able to get every attachment.
+	awaited := func(n *history.Node) bool { return c.roster.Get(n.Author).Paired() }
+	if c.writable() != nil || !c.checkpointDue() || c.state.Restored != 0 || len(c.orphans) > 0 || slices.ContainsFunc(c.incomplete, awaited) {
+		return
+	}
+	if err := c.shareKeys(true); err != nil {
+		c.fail(err)
+		return
+	}
+	state, err := c.Records()
+	if err != nil || c.unreadable > 0 || state.Newer() {
+		return
+	}
+	data, attachments := state.Snapshot()
+	if len(attachments)+len(data)/format.ChunkSize >= format.MaxChunksPerCheckpoint {
+		return
+	}
+	h := format.Header{Kind: format.Checkpoint, Op: new(format.Op)}
+	for piece := range slices.Chunk(data, format.ChunkSize) {
+		chunk := c.PutChunk(c.keys.Seal(c.cfg.Rand, *c.writeKey, c.contentContext("snapshot", c.id), piece))
+		delete(c.staged, chunk)
+		h.Chunks = append(h.Chunks, chunk)
+	}
+	h.Op.Snapshot, h.Chunks = len(h.Chunks), append(h.Chunks, attachments...)
+	for _, m := range c.roster.Members {
+		if !m.Paired() {
+			last := slices.MaxFunc(append([]format.Ref{{Author: m.ID}}, m.Kept...), format.Ref.Compare)
+			h.Op.Applied = append(h.Op.Applied, last)
+		}
+	}
+	c.state.Purge = 0
+	_, err = c.write(c.asSelf(), h, nil)
+	c.fail(err)
+}
+
+// adoptCheckpoints erases history to the newest checkpoint that is safe to rest on.
+func (c *Core) adoptCheckpoints() {
+	for _, k := range slices.Backward(slices.Clone(c.checkpoints)) {
+		if c.checkpoint(k.Hash) == nil || c.underFloor(k.Parents) || slices.Contains(c.state.Refuted, k.Hash) {
+			continue
+		}
+		n, adopters := c.graph.Get(k.Hash), c.adoptedBy(k.Hash)
+		switch {
+		case n == nil && adopters == nil:
+			c.dropCheckpoint(k)
+			c.takeStock()
+		case !c.holdsChunks(snapshotChunks(k)):
+		case n == nil:
+			// The history that it stands for is gone, so there is nothing to check it against.
+			c.adopt(k, false)
+		case adopters != nil || c.ripe(k, n):
+			c.adoptIfSound(k, n, adopters)
+		}
+	}
+}
+
+// ripe reports whether every peer has confirmed a checkpoint, or has had its time.
+func (c *Core) ripe(k *act, n *history.Node) bool {
+	unconfirmed := func(p *peer) bool { return c.behind(p) || !c.graph.Covers(p.frontier, n, history.Proved) }
+	if !c.roster.Get(k.Author).Paired() {
+		return false
+	}
+	if c.since(n.Stored) > checkpointGrace || !slices.ContainsFunc(c.peers, unconfirmed) {
+		return true
+	}
+	c.sooner(&c.choresAt, time.Hour)
+	return false
+}
+
+func (c *Core) adoptIfSound(k *act, n *history.Node, adopters []*peer) {
+	checkable := !slices.ContainsFunc(c.bases(), func(b *act) bool { return !reaches(k.Parents, b.Parents) })
+	switch {
+	case n.Local:
+		c.adopt(k, true)
+	case c.author != nil && checkable:
+		if sound, sure := c.verify(k); sound {
+			c.adopt(k, true)
+		} else if sure {
+			c.state.Refuted = append(c.state.Refuted, k.Hash)
+			c.touch()
+			c.reject(nil, errCheckpoint)
+		}
+	case slices.ContainsFunc(adopters, func(p *peer) bool { return p.ID != k.Author || len(c.peers) == 1 }):
+		// A locked device takes a second member's word, if there is a second.
+		c.adopt(k, false)
+	}
+}
+
+// verify compares a checkpoint with this device's own merge of the history under it.
+func (c *Core) verify(k *act) (sound, sure bool) {
+	outside := map[*history.Node]bool{}
+	for _, n := range c.graph.Lacking(k.Parents, history.Proved) {
+		outside[n] = true
+	}
+	ours, unreadable, err := c.replay(c.bases(), slices.DeleteFunc(slices.Clone(c.graph.Log()), func(n *history.Node) bool { return outside[n] }))
+	if err != nil || unreadable > 0 || ours.Newer() {
+		return false, false
+	}
+	theirs, _, err := c.replay([]*act{k}, nil)
+	if err != nil {
+		return false, !errors.Is(err, crypt.ErrNoKey)
+	}
+	_, attachments := theirs.Snapshot()
+	named := map[format.Hash]bool{}
+	for _, h := range k.Chunks {
+		named[h] = true
+	}
+	return theirs.LiveDigest() == ours.LiveDigest() && !slices.ContainsFunc(attachments, func(h format.Hash) bool { return !named[h] }), true
+}
+
+func (c *Core) dropCheckpoint(k *act) {
+	c.checkpoints = slices.DeleteFunc(c.checkpoints, func(o *act) bool { return o == k })
+	c.state.Refuted = slices.DeleteFunc(c.state.Refuted, func(h format.Hash) bool { return h == k.Hash })
+	c.put(Acts, posKey(k.pos), nil)
+}
+
+// adopt erases the history under a checkpoint.
+func (c *Core) adopt(k *act, verified bool) {
+	kept := slices.DeleteFunc(slices.Clone(c.state.Bases), func(h format.Hash) bool { return reaches(k.Parents, c.checkpoint(h).Parents) })
+	if len(kept) >= format.MaxBases {
+		return
+	}
+	c.rescueOrphans(k)
+	old := c.graph
+	c.state.Bases = append(kept, k.Hash)
+	slices.SortFunc(c.state.Bases, format.Hash.Compare)
+	c.graph = c.emptyGraph()
+	for _, n := range old.Log() {
+		if n.Seq > c.graph.Floor(n.Author) {
+			_, err := c.graph.Add(n)
+			c.fail(err)
+			continue
+		}
+		c.put(Log, posKey(n.Pos), nil)
+		if !n.Kind.IsAct() {
+			c.put(Bodies, posKey(n.Pos), nil)
+		}
+	}
+	if c.state.Joining == nil {
+		c.out.Scrub, c.out.Unverified = true, c.out.Unverified || !verified
+	}
+	for _, o := range slices.Clone(c.checkpoints) {
+		if c.graph.Get(o.Hash) == nil && c.underFloor(o.Parents) && !slices.Contains(c.state.Bases, o.Hash) {
+			c.dropCheckpoint(o)
+		}
+	}
+	if !c.graph.Holds(k.Ref()) {
+		c.fail(c.attach(k.Revision, false))
+	}
+	c.fresh = slices.DeleteFunc(c.fresh, func(n *history.Node) bool { return c.graph.Get(n.Hash) == nil })
+	c.records, c.out.Changed = nil, true
+	c.dropChunks()
+	c.takeStock()
+	c.retryAll()
+	c.advanced()
+}

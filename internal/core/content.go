@@ -1,0 +1,140 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/records"
+)
+
+var errUnreadable = errors.New("an edit that does not decrypt")
+
+// Records returns the merged records. They are valid until the next input.
+func (c *Core) Records() (*records.State, error) {
+	switch {
+	case c.author == nil:
+		return nil, ErrLocked
+	case c.state.Joining != nil:
+		return nil, ErrJoining
+	case c.records == nil:
+		var err error
+		if c.records, c.unreadable, err = c.replay(c.bases(), c.graph.Log()); err != nil {
+			return nil, err
+		}
+	}
+	return c.records, nil
+}
+
+// replay merges checkpoints and the edits among nodes. It also counts the edits of
+// paired devices that it has no key for yet.
+func (c *Core) replay(checkpoints []*act, nodes []*history.Node) (state *records.State, unreadable int, err error) {
+	var bases []records.Base
+	for _, k := range checkpoints {
+		base, err := c.openBase(k)
+		if err != nil {
+			return nil, 0, err
+		}
+		bases = append(bases, base)
+	}
+	applies := c.applier()
+	batches := make([]records.Batch, 0, len(nodes))
+	for _, n := range nodes {
+		if n.Kind != format.Edit {
+			continue
+		}
+		b, err := c.openEdit(n, c.body(n), !applies(n))
+		if err == nil {
+			batches = append(batches, b)
+		} else if errors.Is(err, crypt.ErrNoKey) && c.roster.Get(n.Author).Paired() {
+			unreadable++
+		}
+	}
+	if c.err != nil {
+		return nil, 0, c.err
+	}
+	state, err = records.Load(bases, batches)
+	return state, unreadable, err
+}
+
+// applier returns the test of whether an edit applies, or else is held.
+func (c *Core) applier() func(*history.Node) bool {
+	kept := map[format.DeviceID]history.Cover{}
+	return func(n *history.Node) bool {
+		author := c.roster.Get(n.Author)
+		if author.Paired() {
+			return true
+		}
+		cover, ok := kept[n.Author]
+		if !ok {
+			cover = c.graph.Cover(n.Author, author.Kept, history.Likely)
+			kept[n.Author] = cover
+		}
+		return cover.Has(n)
+	}
+}
+
+func (c *Core) openEdit(n *history.Node, body []byte, held bool) (records.Batch, error) {
+	data, err := c.keys.Open(c.contentContext("body", n.Author), body)
+	return records.Batch{Origin: origin(n), Held: held, Body: data}, err
+}
+
+func origin(n *history.Node) records.Origin {
+	return records.Origin{Author: n.Author, Seq: n.Seq, Rev: n.Hash, Time: n.Time}
+}
+
+// merge brings the records up to date with a new edit, if they are in memory.
+func (c *Core) merge(n *history.Node, body []byte) {
+	c.out.Changed = true
+	switch {
+	case c.records == nil:
+	case c.saving != nil:
+		c.records.Apply(records.Batch{Origin: origin(n), Body: c.saving})
+	case !c.roster.Get(n.Author).Paired():
+		c.records = nil // It may change which earlier edits a cut is known to cover.
+	default:
+		b, err := c.openEdit(n, body, false)
+		if err == nil {
+			c.records.Apply(b)
+		} else if errors.Is(err, crypt.ErrNoKey) {
+			c.unreadable++
+		} else {
+			c.reject(nil, errUnreadable)
+		}
+	}
+}
+
+func (c *Core) openBase(k *act) (records.Base, error) {
+	base := records.Base{Floor: map[format.DeviceID]uint64{}}
+	for _, t := range k.Parents {
+		base.Floor[t.Author] = max(base.Floor[t.Author], t.Seq)
+	}
+	base.Lifted = func(author format.DeviceID, seq uint64) bool {
+		m := c.roster.Get(author)
+		return m != nil && seq > appliedIn(k, author).Seq && (m.Paired() || seq <= history.TopOf(m.Kept, author))
+	}
+	for _, h := range snapshotChunks(k) {
+		data, err := c.keys.Open(c.contentContext("snapshot", k.Author), c.get(Chunks, h[:]))
+		if c.err != nil {
+			return base, c.err
+		}
+		if err != nil {
+			return base, fmt.Errorf("the vault's checkpoint cannot be read: %w", err)
+		}
+		base.Snapshot = append(base.Snapshot, data...)
+	}
+	return base, nil
+}
+
+// countRecords remembers the counts that Status shows while locked.
+func (c *Core) countRecords() {
+	if c.records == nil {
+		return
+	}
+	if _, conflicts, held := c.records.Counts(); conflicts != c.state.Conflicts || held != c.state.Held {
+		c.state.Conflicts, c.state.Held = conflicts, held
+		c.touch()
+	}
+}

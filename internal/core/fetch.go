@@ -1,0 +1,219 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/wire"
+)
+
+// A device fetches from one source at a time, so that it pays for each missing
+// byte once. Revisions and chunks are fetched apart, so that an attachment never
+// delays a password.
+const (
+	revisionLane = iota
+	chunkLane
+)
+
+// source is a way to get what one peer holds: from the peer itself, or from its deposit.
+type source struct {
+	link    *link
+	conn    uint32
+	deposit *deposit
+	fails   [2]int
+	retryAt [2]time.Duration
+}
+
+// maxFails is when a source is given up, until its peer is heard there again.
+const maxFails = 4
+
+type fetch struct {
+	source   *source
+	peer     *peer
+	serial   uint64
+	first    wire.PartID
+	sent     time.Duration
+	deadline time.Duration
+	progress bool
+}
+
+func (c *Core) addSource(p *peer, s *source) {
+	if p == nil {
+		return
+	}
+	for _, o := range p.sources {
+		if o.link == s.link && (o.deposit == nil) == (s.deposit == nil) {
+			// It keeps its wait, so that a liar cannot go first again by repeating itself.
+			o.conn, o.deposit = s.conn, s.deposit
+			o.fails = [2]int{min(o.fails[0], maxFails-1), min(o.fails[1], maxFails-1)}
+			return
+		}
+	}
+	p.sources = append(p.sources, s)
+}
+
+func (c *Core) fetching() bool {
+	return c.fetches[revisionLane].source != nil || c.fetches[chunkLane].source != nil
+}
+
+// fetch keeps one request in flight in each lane while anything is missing.
+func (c *Core) fetch() {
+	if !slices.ContainsFunc(c.peers, c.behind) {
+		c.marks, c.fetches[revisionLane] = nil, fetch{}
+	}
+	if len(c.missing) == 0 {
+		c.fetches[chunkLane] = fetch{}
+	}
+	for lane := range c.fetches {
+		if f := c.fetches[lane]; c.due(f.deadline) {
+			c.slowest = min(max(2*c.slowest, c.patience()), maxPatience)
+			c.finish(lane, f.progress)
+		}
+		if c.fetches[lane].source == nil && c.me().Standing() != removed {
+			c.startFetch(lane)
+		}
+	}
+}
+
+func (c *Core) startFetch(lane int) {
+	var choices []fetch
+	for _, p := range c.peers {
+		if lane == revisionLane && (!c.behind(p) || c.awaitingBase()) || lane == chunkLane && len(c.missing) == 0 {
+			continue
+		}
+		for _, s := range p.sources {
+			if s.fails[lane] < maxFails && (s.retryAt[lane] == 0 || c.due(s.retryAt[lane])) {
+				choices = append(choices, fetch{source: s, peer: p})
+			}
+		}
+	}
+	cost := func(f fetch) int {
+		switch live := c.live(f.peer); {
+		case lane == chunkLane && f.peer.hasGap():
+			return 5
+		case f.source.deposit != nil:
+			return 3
+		case live && f.source.link.Role == wire.Direct:
+			return 1
+		case live:
+			return 2
+		}
+		return 4
+	}
+	slices.SortStableFunc(choices, func(a, b fetch) int {
+		return cmp.Or(a.source.fails[lane]-b.source.fails[lane], cost(a)-cost(b))
+	})
+	for _, f := range choices {
+		if c.request(lane, &f) {
+			f.sent, f.deadline = c.now, c.now+max(c.patience(), c.slowest)
+			c.fetches[lane] = f
+			c.due(f.deadline)
+			return
+		}
+	}
+}
+
+// request asks a source, and reports whether there was anything to ask it for.
+func (c *Core) request(lane int, f *fetch) bool {
+	s := f.source
+	if s.deposit != nil {
+		parts := c.neededParts(s.link, s.deposit, lane)
+		if len(parts) > 0 {
+			f.first = parts[0]
+			c.send(s.link, &wire.Fetch{Slot: s.deposit.slot, Parts: parts})
+		}
+		return len(parts) > 0
+	}
+	purpose := format.Pull
+	if lane == chunkLane {
+		purpose = format.PullChunks
+	}
+	letter := c.enclose(c.ask(purpose), c.urgentActs([]*peer{f.peer}), nil)
+	f.serial = letter.Serial
+	packet := &wire.Packet{Data: c.seal(letter, f.peer.LinkDH)}
+	if s.fails[lane] == 0 {
+		packet.Peer = s.conn // After a failure the peer may be on another connection.
+	}
+	c.send(s.link, packet)
+	return true
+}
+
+// finish ends a lane's request. A source that brought nothing waits its turn.
+func (c *Core) finish(lane int, progress bool) {
+	s := c.fetches[lane].source
+	c.fetches[lane] = fetch{}
+	if progress {
+		s.fails[lane], s.retryAt[lane] = 0, 0
+		return
+	}
+	s.fails[lane]++
+	s.retryAt[lane] = c.now + min(debounce<<s.fails[lane], retryCap)
+	if lane == chunkLane && len(c.missing) > format.MaxWant {
+		// Chunks that nobody has must not hide the others.
+		c.missing = slices.Concat(c.missing[format.MaxWant:], c.missing[:format.MaxWant])
+	}
+}
+
+// answerCame notes part or all of the answer to a lane's request.
+func (c *Core) answerCame(lane int, progress, last bool) {
+	f := &c.fetches[lane]
+	f.progress = f.progress || progress
+	c.slowest = min(max(c.slowest*3/4, 2*(c.now-f.sent)), maxPatience)
+	f.sent, f.deadline = c.now, c.now+max(c.patience(), c.slowest)
+	if last {
+		c.finish(lane, f.progress)
+	}
+}
+
+func (c *Core) takeAnswer(p *peer, m *mail) {
+	for lane, f := range c.fetches {
+		if f.peer == p && f.serial == m.Serial && f.source.deposit == nil {
+			c.answerCame(lane, c.markRepeats(m) || m.progress, m.Purpose == format.Answer)
+		}
+	}
+}
+
+// markRepeats handles a page that held nothing new. That happens when a chain has
+// branched, so that the sender cannot tell from our tips what we hold. It reports
+// whether the next request will say more.
+func (c *Core) markRepeats(m *mail) (marked bool) {
+	if m.progress {
+		return false
+	}
+	for _, r := range m.repeats {
+		i := slices.IndexFunc(c.marks, func(o format.Ref) bool { return o.Author == r.Author })
+		switch {
+		case c.graph.Get(r.Hash) == nil || slices.Contains(c.graph.Tips(r.Author), r):
+		case i < 0:
+			c.marks, marked = append(c.marks, r), true
+		case c.marks[i].Seq < r.Seq:
+			c.marks[i], marked = r, true
+		}
+	}
+	return marked
+}
+
+// retryAll notes that revisions which lacked their parents may have them now.
+func (c *Core) retryAll() {
+	for _, p := range c.peers {
+		for _, s := range p.sources {
+			if s.deposit != nil {
+				clear(s.deposit.tried)
+			}
+			if s.fails[revisionLane] == 1 {
+				s.retryAt[revisionLane] = 0
+			}
+		}
+	}
+}
+
+// progressed notes that a letter brought something new.
+func (c *Core) progressed(m *mail) {
+	c.retryAll()
+	if m.link != nil && m.link.box != nil {
+		// The sender may have no other way to hear our acknowledgement.
+		c.planCheckIn(m.link, 0, true)
+	}
+}

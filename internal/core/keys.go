@@ -1,0 +1,123 @@
+package core
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+)
+
+// Wrapped returns this device's author keys under its passphrase.
+func (c *Core) Wrapped() crypt.Wrapped { return c.self.Wrapped }
+
+// Rewrap stores the author keys under another passphrase.
+func (c *Core) Rewrap(wrapped crypt.Wrapped) {
+	c.self.Wrapped, c.out.Scrub = wrapped, true
+	c.put(Meta, identityKey, format.Encode(&c.self))
+}
+
+// Unlock hands the core this device's author keys.
+func (c *Core) Unlock(author *crypt.Author) {
+	c.unlocked = unlocked{author: author, keys: crypt.Keyring{}}
+	c.openGrants()
+	c.chores, c.out.StatusChanged = true, true
+}
+
+// Lock forgets the author keys and all that they opened.
+func (c *Core) Lock() {
+	c.countRecords()
+	c.unlocked, c.out.StatusChanged = unlocked{}, true
+}
+
+// Author returns the keys given to Unlock, or nil while locked.
+func (c *Core) Author() *crypt.Author { return c.author }
+
+func (c *Core) contentContext(label string, device format.DeviceID) format.Hash {
+	return format.Sum(label, c.self.Vault[:], device[:])
+}
+
+func (c *Core) openGrants() {
+	if c.author != nil {
+		c.openGrantsOf(c.id, c.author)
+	}
+}
+
+// openGrantsOf adds the keys granted to a member. A key proves itself by its ID, so
+// it does not matter who granted it.
+func (c *Core) openGrantsOf(id format.DeviceID, author *crypt.Author) {
+	unknown := func(id format.KeyID) bool { _, ok := c.keys[id]; return !ok }
+	for _, a := range c.roster.Of(format.Keys) {
+		for _, g := range a.Op.Grants {
+			if g.To != id || !slices.ContainsFunc(g.IDs, unknown) {
+				continue
+			}
+			keys, _ := author.Open(c.contentContext("grant", id), g.Sealed)
+			for key := range slices.Chunk(keys, len(crypt.Secret{})) {
+				if len(key) == len(crypt.Secret{}) {
+					c.keys[crypt.Secret(key).ID()] = crypt.Secret(key)
+				}
+			}
+		}
+	}
+}
+
+// shareKeys grants every paired member the content keys that it lacks. With forWriting
+// it also settles on a key that only paired members know, making one if need be.
+func (c *Core) shareKeys(forWriting bool) error {
+	type holding struct {
+		member format.DeviceID
+		key    format.KeyID
+	}
+	granted, safe := map[holding]bool{}, map[format.KeyID]bool{}
+	exposed := map[format.KeyID]bool{}
+	for _, a := range c.roster.Of(format.Keys) {
+		trusted := c.roster.Get(a.Author).Paired()
+		for _, g := range a.Op.Grants {
+			for _, id := range g.IDs {
+				// What an unpaired device sealed may be rubbish, so it is granted again.
+				granted[holding{g.To, id}] = granted[holding{g.To, id}] || trusted
+				exposed[id] = exposed[id] || !trusted || !c.roster.Get(g.To).Paired()
+				safe[id] = !exposed[id]
+			}
+		}
+	}
+	ids := slices.SortedFunc(maps.Keys(c.keys), func(a, b format.KeyID) int { return bytes.Compare(a[:], b[:]) })
+	i := slices.IndexFunc(ids, func(id format.KeyID) bool { return safe[id] })
+	if i < 0 && forWriting {
+		key := crypt.NewSecret(c.cfg.Rand)
+		c.keys[key.ID()] = key
+		i, ids = len(ids), append(ids, key.ID())
+	}
+	op := new(format.Op)
+	for _, m := range c.roster.Members {
+		g := format.Grant{To: m.ID}
+		var keys []byte
+		for _, id := range ids {
+			if key := c.keys[id]; m.Paired() && !granted[holding{m.ID, id}] {
+				g.IDs, keys = append(g.IDs, id), append(keys, key[:]...)
+			}
+		}
+		if keys == nil {
+			continue
+		}
+		var err error
+		if g.Sealed, err = c.cfg.Seal(m.Identity, c.contentContext("grant", m.ID), keys); err != nil {
+			return err
+		}
+		op.Grants = append(op.Grants, g)
+	}
+	if op.Grants != nil {
+		// This device's own grants change no record.
+		merged := c.records
+		if _, err := c.write(c.asSelf(), format.Header{Kind: format.Keys, Op: op}, nil); err != nil {
+			return err
+		}
+		c.records = merged
+	}
+	if i >= 0 {
+		c.writeKey = &ids[i]
+	}
+	return nil
+}

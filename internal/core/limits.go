@@ -1,0 +1,78 @@
+package core
+
+import "time"
+
+const day = 24 * time.Hour
+
+// How many servers a vault uses, and how far down its ranking it goes to find them.
+const (
+	relayCount, relayDepth     = 2, 5
+	mailboxCount, mailboxDepth = 3, 6
+	// oldLists bounds the earlier server lists kept in use for unconfirmed peers.
+	oldLists = 3
+)
+
+// Pacing. These decide when things happen, never what is accepted.
+const (
+	epoch     = time.Hour // keeps the monotonic clock above zero
+	idleWake  = time.Minute
+	clockJump = time.Minute
+	lazySave  = time.Second
+
+	// minPatience is the least wait for an answer before asking elsewhere.
+	minPatience = 100 * time.Millisecond
+	maxPatience = 8 * time.Second
+	// debounce gathers check-ins that no peer is waiting for.
+	debounce = 250 * time.Millisecond
+	// liveFor is how long a peer that spoke is expected to fetch for itself.
+	liveFor = 2 * time.Second
+	// checkInTimeout is extended by a second for each checkInRate bytes uploaded.
+	checkInTimeout = 5 * time.Second
+	checkInRate    = 32 << 10
+	// retryCap keeps every retry inside the promised 30 seconds.
+	retryCap = 10 * time.Second
+	// A lagging peer is poked every retryCap for pokeLagging after the last change, and
+	// a silent one for pokeSilent after waking. Then the gaps double, up to the beacon.
+	pokeLagging = 20 * time.Minute
+	pokeSilent  = 2 * time.Minute
+
+	beacon       = 6 * time.Hour
+	recheckEvery = 10 * time.Minute
+	followFor    = 10 * time.Minute
+	sweepFor     = 30 * time.Second
+	// roundLimit is when a round counts as over even if a path has not answered.
+	roundLimit = 10 * time.Second
+
+	currentFor = 5 * time.Minute
+	staleAfter = 3 * day
+	skewLimit  = 5 * time.Minute
+	// boxMemory is how long a mailbox is held to its last receipt. It may forget an
+	// unused box after 400 days.
+	boxMemory = 300 * day
+	// dismissFor is how long word of its removal waits for a device in the mailboxes.
+	dismissFor = 30 * day
+)
+
+// Sizes.
+const (
+	// inlineLimit bounds revisions that ride along unasked in a greeting or a deposit.
+	inlineLimit = 16 << 10
+	// urgentLimit bounds the removals that do.
+	urgentLimit = 32 << 10
+	// pagesPerPull is how many pages one request is answered with.
+	pagesPerPull = 3
+	uploadLimit  = 768 << 10
+	issuedKept   = 24
+	maxFindings  = 128
+)
+
+// Checkpoints.
+const (
+	// checkpointEvery is the least number of edits between checkpoints. A vault with
+	// more records than this waits for as many edits as it has records.
+	checkpointEvery = 1000
+	// checkpointDelay keeps the making of a checkpoint out of the way of the edit that calls for it.
+	checkpointDelay = 20 * time.Millisecond
+	// checkpointGrace is how long history is kept for a peer that has not confirmed.
+	checkpointGrace = 7 * day
+)

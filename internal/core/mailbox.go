@@ -1,0 +1,327 @@
+package core
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/wire"
+)
+
+type slotID = wire.SlotID
+
+var (
+	errUnasked  = errors.New("a message that was not asked for")
+	errSlot     = errors.New("a deposit with a forged signature or an altered head")
+	errReceipt  = errors.New("a receipt that is forged, or not for this check-in")
+	errWithheld = errors.New("a receipt without the deposits that it lists")
+)
+
+// box is this device's dealings with an open mailbox.
+type box struct {
+	key   ed25519.PrivateKey
+	quota int
+
+	due, reviewAt, uploadAfter time.Duration
+	waiting                    bool // for the first mailbox to answer
+	notify, share              bool
+	inline                     []*history.Node
+
+	sent     *wire.CheckIn // the one in flight
+	sentAt   time.Duration
+	deadline time.Duration
+	before   int  // how many foreign receipts were held when it was sent
+	own      bool // it carries this device's own revisions
+	// held is the slot's parts; nil until the mailbox has said.
+	held map[wire.PartID]bool
+}
+
+func (c *Core) newBox(l *link, welcome *wire.Welcome) *box {
+	b := &box{key: c.link.Seed.SigningKey("slot", l.Channel[:])}
+	if welcome != nil {
+		b.quota = int(min(welcome.Quota, 1<<30))
+	}
+	return b
+}
+
+// offset is added to a device's counters in one box, so that they differ from
+// server to server.
+func (l *link) offset(id format.DeviceID) uint64 {
+	s := l.secret.Derive("slot counter", l.Channel[:], id[:])
+	return uint64(binary.BigEndian.Uint32(s[:]) >> 2)
+}
+
+func (c *Core) boxState(l *link) *boxState {
+	if c.state.Boxes[l.Channel] == nil {
+		c.state.Boxes[l.Channel] = new(boxState)
+	}
+	s := c.state.Boxes[l.Channel]
+	if s.Owners == nil {
+		s.Owners = map[slotID]format.DeviceID{}
+	}
+	return s
+}
+
+func (c *Core) boxBusy(b *box, grace time.Duration) bool {
+	if b.sent != nil {
+		return len(b.sent.Upload) > 0 || !c.due(b.sentAt+grace)
+	}
+	return b.due != 0 || b.reviewAt != 0 && b.reviewAt <= c.now+liveFor
+}
+
+func (c *Core) planCheckIn(l *link, after time.Duration, notify bool) {
+	c.sooner(&l.box.due, after)
+	l.box.notify = l.box.notify || notify
+}
+
+// planFirstCheckIn lets one mailbox answer first, so that the others need not repeat it.
+func (c *Core) planFirstCheckIn(l *link) {
+	b := l.box
+	b.inline = c.unsent()
+	b.waiting = b.inline == nil && c.anyLink(func(o *link) bool {
+		return o != l && o.box != nil && !o.box.waiting && (o.box.sent != nil || o.box.due == c.now)
+	})
+	if b.waiting {
+		c.planCheckIn(l, c.patience(), false)
+	} else {
+		c.planCheckIn(l, 0, false)
+	}
+	b.notify = b.notify || c.state.Restored != 0 || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.stmt.Row(c.id) == nil }) ||
+		len(c.graph.Outside(c.id, c.peerTips(), history.Likely)) > 0
+}
+
+// planCheckIns follows a change to what this device holds. Its own revisions go at once.
+func (c *Core) planCheckIns(fresh []*history.Node) {
+	for _, l := range c.links {
+		switch {
+		case l.box == nil:
+		case len(fresh) > 0:
+			l.box.inline = whole(slices.Concat(l.box.inline, fresh), inlineLimit)
+			l.box.own = true
+			c.planCheckIn(l, 0, true)
+		default:
+			c.planCheckIn(l, debounce, !c.relayUp())
+		}
+	}
+}
+
+// peerMoved notes that a peer now needs something else.
+func (c *Core) peerMoved(p *peer) {
+	if c.pokeAt == 0 && (c.lagging(p) || c.behind(p)) {
+		c.resetPokes()
+	}
+	for _, l := range c.links {
+		if l.box != nil {
+			c.sooner(&l.box.reviewAt, debounce)
+		}
+	}
+}
+
+// checkIns sends the check-ins that are due.
+func (c *Core) checkIns() {
+	c.shareReceipts()
+	for _, l := range c.links {
+		b := l.box
+		if b == nil {
+			continue
+		}
+		if b.sent != nil {
+			if c.due(b.deadline) {
+				c.checkInFailed(l)
+			}
+			continue
+		}
+		soon := func(deadline time.Duration) bool {
+			return c.due(deadline) || c.hurry && deadline != 0 && deadline <= c.now+debounce && !b.waiting && !c.fetching()
+		}
+		if due := soon(b.due); due || soon(b.reviewAt) {
+			c.checkIn(l, due)
+		}
+	}
+}
+
+// checkIn deposits this device's statement, unless that is not due and there is
+// nothing to upload either.
+func (c *Core) checkIn(l *link, due bool) {
+	b := l.box
+	b.reviewAt = 0
+	parts := c.plan(l)
+	uploads := c.chooseUploads(b, parts)
+	if !due && len(uploads) == 0 {
+		return
+	}
+	c.restate = c.restate || c.state.Counter <= l.spent || c.now-c.saidAt > liveFor
+	s := c.statement()
+	b.inline = slices.DeleteFunc(slices.Clone(b.inline), func(n *history.Node) bool { return c.graph.Get(n.Hash) != n })
+	letter := c.enclose(c.letter(format.Tell), c.urgentActs(c.peers), b.inline)
+	letter.Gossip = c.gossipFor(l)
+	if b.share || slices.ContainsFunc(c.peers, c.ahead) {
+		letter.Receipts = slices.DeleteFunc(c.receipts(), func(r format.Receipt) bool { return r.Box == l.Channel })
+	}
+	request := &wire.CheckIn{Have: c.positions(l), Follows: c.follows(l), Notify: b.notify || len(uploads) > 0}
+	for _, p := range parts {
+		request.Keep = append(request.Keep, p.id)
+		upload := slices.Contains(uploads, p)
+		if upload {
+			request.Upload = append(request.Upload, wire.Part{ID: p.id, Data: c.sealPart(p)})
+		}
+		if p.target == nil && (upload || b.held == nil || b.held[p.id]) {
+			letter.Manifest = append(letter.Manifest, p.entry(s))
+		}
+	}
+	request.Slot = wire.NewSlot(b.key, l.Channel, s.Counter+l.offset(c.id), c.seal(letter, linkKeys(c.peers)...))
+	c.send(l, request)
+
+	size := 0
+	for _, p := range request.Upload {
+		size += len(p.Data)
+	}
+	l.spent, l.deposited, b.before = s.Counter, request.Slot.Digest, len(l.foreign)
+	b.own = b.own || len(b.inline) > 0
+	b.sent, b.sentAt, b.deadline = request, c.now, c.now+checkInTimeout+time.Duration(size/checkInRate)*time.Second
+	b.due, b.inline, b.waiting, b.notify, b.share = 0, nil, false, false, false
+	c.due(b.deadline)
+}
+
+// gossipFor returns the statements with news that their authors have not left in this box.
+func (c *Core) gossipFor(l *link) (statements [][]byte) {
+	state := c.boxState(l)
+	for _, p := range c.peers {
+		var deposited uint64
+		for slot, owner := range state.Owners {
+			if owner == p.ID {
+				deposited = max(deposited, state.Receipt.Find(slot).Counter)
+			}
+		}
+		unheard := func(reader *peer) bool {
+			row := reader.stmt.Row(p.ID)
+			return reader != p && (row == nil || row.Echo < p.News)
+		}
+		if p.Statement != nil && l.box.held != nil && !c.live(p) && deposited < p.News+l.offset(p.ID) && slices.ContainsFunc(c.peers, unheard) {
+			statements = append(statements, p.Statement)
+		}
+	}
+	return page(statements, func(s []byte) int { return len(s) }, inlineLimit)
+}
+
+// positions lists the deposits that hold nothing new for this device.
+func (c *Core) positions(l *link) (have []wire.Position) {
+	state := c.boxState(l)
+	for _, mark := range state.Receipt.Marks {
+		owner, known := state.Owners[mark.Slot]
+		switch p := c.peer(owner); {
+		case !known || owner == c.id:
+		case p == nil:
+			have = append(have, wire.Position{Slot: mark.Slot, Counter: mark.Counter})
+		case !c.behind(p) && len(c.missing) == 0 && (p.want != nil || !c.mayWant(p)):
+			have = append(have, wire.Position{Slot: mark.Slot, Counter: p.stmt.Counter + l.offset(p.ID)})
+		}
+	}
+	return have
+}
+
+// mayWant reports whether a peer's letter may ask for more than its statement shows.
+func (c *Core) mayWant(p *peer) bool {
+	return p.hasGap() || !slices.Equal(p.stmt.Bases, c.baseDigests()) || len(c.checkpoints) > len(c.state.Bases) ||
+		slices.ContainsFunc(c.bases(), func(k *act) bool { return len(k.Chunks) > k.Op.Snapshot && c.since(p.Known) < checkpointGrace })
+}
+
+// checkInFailed gives up on a connection. The mailbox counts as failing, so that
+// another stands in for it, until a check-in there succeeds.
+func (c *Core) checkInFailed(l *link) {
+	c.out.Drop = append(c.out.Drop, l.Path)
+	l.failing = true
+	c.lose(l)
+}
+
+func (c *Core) takeCheckedIn(l *link, reply *wire.CheckedIn) {
+	b := l.box
+	sent, receipt := b.sent, &reply.Receipt
+	if sent == nil {
+		c.reject(l, errUnasked)
+		return
+	}
+	if receipt.Box != l.Channel || receipt.Follows != sent.Follows || !receipt.Verify(l.Server.Key) {
+		c.reject(l, errReceipt)
+		c.checkInFailed(l)
+		return
+	}
+	slots, err := shown(l, sent, reply)
+	// The receipt is evidence, whatever came with it.
+	c.examine(l, receipt, err == nil)
+	if err != nil {
+		c.reject(l, err)
+	}
+	b.sent = nil
+	c.takeSlots(l, slots)
+	if err != nil {
+		c.checkInFailed(l)
+		return
+	}
+	if l.box != b {
+		return
+	}
+	l.failing = false
+	if len(sent.Upload) == 0 {
+		l.rtt = c.now - b.sentAt
+	}
+	if b.own {
+		b.own = false
+		c.sooner(&c.shareAt, debounce)
+	}
+	c.noteHeld(b, sent, reply.Missing)
+	for _, o := range c.links {
+		if o.box != nil && o.box.waiting {
+			o.box.due, o.box.waiting = c.now, false
+		}
+	}
+}
+
+// shown returns the genuine slots of a reply, and an error unless they are all that
+// its receipt promises.
+func shown(l *link, sent *wire.CheckIn, reply *wire.CheckedIn) (slots []*wire.Slot, err error) {
+	for i := range reply.Slots {
+		s := &reply.Slots[i]
+		if i >= wire.MaxSlots || reply.Receipt.Find(s.ID()) != s.Mark() || !s.Verify(l.Channel) {
+			err = errSlot
+			continue
+		}
+		slots = append(slots, s)
+	}
+	if err != nil {
+		return slots, err
+	}
+	own := sent.Slot.Mark()
+	if reply.Receipt.Find(own.Slot).Counter < own.Counter {
+		return slots, errReceipt
+	}
+	for _, mark := range reply.Receipt.Marks {
+		had := slices.ContainsFunc(sent.Have, func(p wire.Position) bool { return p.Slot == mark.Slot && p.Counter >= mark.Counter })
+		came := slices.ContainsFunc(slots, func(s *wire.Slot) bool { return s.Mark() == mark && (mark.Slot != own.Slot || s.Key == sent.Slot.Key) })
+		if mark != own && !had && !came {
+			return slots, errWithheld
+		}
+	}
+	return slots, nil
+}
+
+// noteHeld records which parts the mailbox has, and comes back for the rest.
+func (c *Core) noteHeld(b *box, sent *wire.CheckIn, missing []wire.PartID) {
+	b.held = make(map[wire.PartID]bool, len(sent.Keep))
+	for _, id := range sent.Keep {
+		b.held[id] = !slices.Contains(missing, id)
+	}
+	switch {
+	case slices.ContainsFunc(sent.Upload, func(p wire.Part) bool { return !b.held[p.ID] }):
+		b.uploadAfter = c.now + retryCap
+		c.sooner(&b.reviewAt, retryCap)
+	case len(missing) > 0 && len(sent.Upload) > 0 && c.shareAt == 0:
+		c.sooner(&b.reviewAt, 0)
+	case len(missing) > 0:
+		c.sooner(&b.reviewAt, debounce)
+	}
+}

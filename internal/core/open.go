@@ -1,0 +1,194 @@
+package core
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/labhook"
+)
+
+// Open reads a device from its disk, locked and offline.
+func Open(cfg Config) (*Core, error) {
+	c := newCore(cfg)
+	data, err := cfg.Disk.Get(Meta, identityKey)
+	if err != nil {
+		return nil, err
+	}
+	if data == nil {
+		return nil, ErrNoVault
+	}
+	if format.Decode(data, &c.self) != nil || format.Decode(c.get(Meta, stateKey), &c.state) != nil {
+		return nil, ErrDamaged
+	}
+	if err := c.load(); err != nil {
+		return nil, err
+	}
+	if c.me() == nil {
+		return nil, ErrDamaged
+	}
+	c.become(c.self)
+	return c, nil
+}
+
+func (c *Core) scan(t Table, visit func(pos uint64, e *entry, r *format.Revision) error) error {
+	return c.cfg.Disk.Scan(t, func(key, value []byte) error {
+		var e entry
+		if len(key) != 8 || format.Decode(value, &e) != nil {
+			return ErrDamaged
+		}
+		r, err := format.ParseRevision(c.self.Vault, e.Signed)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+		return visit(binary.BigEndian.Uint64(key), &e, r)
+	})
+}
+
+// load reads every table but Meta. Signatures were checked when the data arrived.
+func (c *Core) load() error {
+	c.id = c.self.Device
+	err := c.scan(Acts, func(pos uint64, e *entry, r *format.Revision) error {
+		if a := (&act{r, pos, e.Stored}); r.Kind == format.Checkpoint {
+			c.checkpoints = append(c.checkpoints, a)
+		} else {
+			c.acts[r.Hash] = a
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if c.acts[c.self.Vault] == nil || len(c.bases()) != len(c.state.Bases) {
+		return fmt.Errorf("%w: its first revision or a checkpoint is missing", ErrDamaged)
+	}
+	c.graph = c.emptyGraph()
+	err = errors.Join(
+		c.scan(Log, func(pos uint64, e *entry, r *format.Revision) error {
+			if !c.graph.HoldsAll(r.Parents) || r.Kind.IsAct() && c.acts[r.Hash] == nil {
+				return fmt.Errorf("%w: a revision is missing", ErrDamaged)
+			}
+			_, err := c.graph.Add(newNode(r, pos, e))
+			return err
+		}),
+		c.cfg.Disk.Sizes(Chunks, func(key []byte, size int) {
+			if len(key) == len(format.Hash{}) {
+				c.chunks[format.Hash(key)] = size
+			}
+		}),
+		scanInto(c.cfg.Disk, Findings, &c.findings),
+		scanInto(c.cfg.Disk, Orphans, &c.orphans),
+	)
+	if err != nil {
+		return err
+	}
+	if c.graph.Head() != c.state.Head {
+		return fmt.Errorf("%w: its history does not lead to its head", ErrDamaged)
+	}
+	c.secret = addressSecret(c.acts[c.self.Vault].Revision)
+	c.buildRoster()
+	c.takeStock()
+	return nil
+}
+
+func scanInto[T any](d Disk, t Table, into *[]T) error {
+	return d.Scan(t, func(_, value []byte) error {
+		var v T
+		if format.Decode(value, &v) != nil {
+			return ErrDamaged
+		}
+		*into = append(*into, v)
+		return nil
+	})
+}
+
+func newNode(r *format.Revision, pos uint64, e *entry) *history.Node {
+	return &history.Node{
+		Ref: r.Ref(), Kind: r.Kind, Parents: r.Parents, Chunks: r.Chunks, Time: r.Time,
+		Stored: e.Stored, Pos: pos, Size: e.Size, Local: e.Local,
+	}
+}
+
+// become makes the core speak as the given identity.
+func (c *Core) become(self identity) {
+	c.self, c.id, c.link = self, self.Device, crypt.NewLink(self.Link)
+	c.post = crypt.NewPost(c.link, c.secret)
+	c.opened = c.state.Counter
+	c.rosterChanged()
+}
+
+// adoptIdentity stores new keys and starts a new run of statements under them.
+func (c *Core) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
+	c.state.Counter, c.state.Issued, c.state.Restored, c.state.Swept = 0, nil, 0, c.wall
+	for _, p := range c.state.Peers {
+		*p = peerState{Statement: p.Statement, Arrived: p.Arrived, Known: c.wall}
+	}
+	clear(c.state.Boxes)
+	c.jumpTo, c.said, c.newRound = 0, nil, true
+	c.become(identity{Vault: c.self.Vault, Device: d.Identity.ID(), Link: d.Link.Seed, Wrapped: wrapped})
+	c.put(Meta, identityKey, format.Encode(&c.self))
+	c.Unlock(d.Author)
+	for _, l := range c.links {
+		if l.box != nil {
+			c.out.Drop = append(c.out.Drop, l.Path)
+			c.lose(l)
+		}
+	}
+}
+
+// begin gives an empty core its genesis.
+func (c *Core) begin(genesis *format.Revision) {
+	c.self.Vault, c.secret = genesis.Hash, addressSecret(genesis)
+	c.storeAct(genesis)
+	c.buildRoster()
+	c.fail(c.attach(genesis, false))
+}
+
+// Create starts a vault whose members are d and the paper key. It is unlocked.
+func Create(cfg Config, d *crypt.Device, wrapped crypt.Wrapped, paper *format.Identity, servers []byte) (*Core, error) {
+	c := newCore(cfg)
+	secret := crypt.NewSecret(cfg.Rand)
+	header := format.Header{Kind: format.Genesis, Author: d.Identity.ID(), Seq: 1, Time: c.wall, Op: &format.Op{Device: d.Identity, Paper: paper}}
+	c.begin(format.NewRevision(format.Hash{}, header, secret[:], d.Author.Sign))
+	c.adoptIdentity(d, wrapped)
+	if servers != nil {
+		if err := c.SetServers(servers); err != nil {
+			return nil, err
+		}
+	}
+	return c, c.shareKeys(true)
+}
+
+func traceRefs(refs []format.Ref) []labhook.Ref {
+	out := make([]labhook.Ref, len(refs))
+	for i, r := range refs {
+		out[i] = labhook.Ref{Author: r.Author, Seq: r.Seq, Hash: r.Hash}
+	}
+	return out
+}
+
+func traceNode(n *history.Node) labhook.Stored {
+	return labhook.Stored{
+		Ref:  labhook.Ref{Author: n.Author, Seq: n.Seq, Hash: n.Hash},
+		Kind: n.Kind.String(), Parents: traceRefs(n.Parents), Chunks: n.Chunks, Size: n.Size,
+	}
+}
+
+// Contents describes all that the device holds.
+func (c *Core) Contents() labhook.Commit {
+	all := labhook.Commit{Frontier: traceRefs(c.graph.Frontier())}
+	for _, n := range c.graph.Log() {
+		all.Revisions = append(all.Revisions, traceNode(n))
+	}
+	for h := range c.chunks {
+		if c.holdsChunk(h) {
+			all.Chunks = append(all.Chunks, h)
+		}
+	}
+	slices.SortFunc(all.Chunks, format.Hash.Compare)
+	return all
+}

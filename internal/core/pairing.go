@@ -1,0 +1,89 @@
+package core
+
+import (
+	"errors"
+	"slices"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/wire"
+)
+
+// welcome is what a newcomer needs to find and trust the other members.
+type welcome struct {
+	_        struct{}        `cbor:",toarray"`
+	Acts     []format.Signed // the genesis first
+	Frontier []format.Ref
+}
+
+func welcomeContext(device format.DeviceID) format.Hash { return format.Sum("welcome", device[:]) }
+
+// Welcome returns the message that starts an admitted device, sealed to its keys.
+func (c *Core) Welcome(id format.DeviceID) ([]byte, error) {
+	var acts []*act
+	lists, _ := c.serverLists(1)
+	for _, a := range c.acts {
+		if a.Kind.IsMembership() && c.holdsAct(a.Hash) || a.Kind == format.Evidence || slices.Contains(lists, a.Revision) {
+			acts = append(acts, a)
+		}
+	}
+	slices.SortFunc(acts, byArrival)
+	w := welcome{Frontier: c.graph.Frontier()}
+	for _, a := range acts {
+		w.Acts = append(w.Acts, a.Raw)
+	}
+	data := format.Encode(&w)
+	if len(data) > wire.MaxData-partOverhead {
+		return nil, errors.New("the vault has had too many devices to pair another")
+	}
+	return c.cfg.Seal(c.roster.Get(id).Identity, welcomeContext(id), data)
+}
+
+var errWelcome = errors.New("the inviting device's answer does not match the code")
+
+// Join starts device d from a sponsor's welcome to the vault that the code named. It
+// is unlocked, and refuses to read or write until it has reached the sponsor's frontier.
+func Join(cfg Config, d *crypt.Device, wrapped crypt.Wrapped, hint format.VaultHint, sealed []byte) (*Core, error) {
+	data, err := d.Author.Open(welcomeContext(d.Identity.ID()), sealed)
+	if err != nil {
+		return nil, err
+	}
+	var w welcome
+	if err := format.Decode(data, &w); err != nil {
+		return nil, err
+	}
+	if len(w.Acts) == 0 || len(w.Frontier) == 0 {
+		return nil, errWelcome
+	}
+	genesis, err := format.ParseRevision(format.Hash{}, w.Acts[0])
+	if err != nil {
+		return nil, err
+	}
+	if genesis.Kind != format.Genesis || genesis.Hash.Hint() != hint || !genesis.Whole() || !genesis.SignedBy(genesis.Op.Device) {
+		return nil, errWelcome
+	}
+	acts, err := parseRevisions(genesis.Hash, w.Acts[1:])
+	if err != nil {
+		return nil, err
+	}
+	c := newCore(cfg)
+	c.link, c.state.Joining = d.Link, w.Frontier
+	c.begin(genesis)
+	for _, r := range acts {
+		if err := c.authentic(c.roster, r); err != nil {
+			return nil, err
+		}
+		if !r.Kind.IsAct() || !r.Whole() {
+			return nil, errWelcome
+		}
+		c.storeAct(r)
+		if r.Kind == format.Admit {
+			c.buildRoster()
+		}
+	}
+	if c.buildRoster(); !c.roster.Get(d.Identity.ID()).Paired() {
+		return nil, errWelcome
+	}
+	c.adoptIdentity(d, wrapped)
+	return c, c.err
+}

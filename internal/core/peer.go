@@ -1,0 +1,187 @@
+package core
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/membership"
+)
+
+// peer is another paired device. What it holds comes from its latest statement,
+// never from memory of what was sent to it.
+type peer struct {
+	*membership.Member
+	*peerState
+	stmt     *format.SignedStatement // never nil; zero until one arrives
+	frontier []format.Ref
+
+	want     []format.Hash
+	marks    []format.Ref
+	stranger bool // it has shown that it does not know this device
+	liveAt   time.Duration
+	sources  []*source
+	// request is the latest request served, and indulged when an older one last was.
+	request  [2]uint64
+	indulged time.Duration
+}
+
+// listPeers brings the peers in line with the roster.
+func (c *Core) listPeers() {
+	var peers []*peer
+	for _, m := range c.roster.Members {
+		if !m.Paired() || m.Paper || m.ID == c.id {
+			continue
+		}
+		p := c.peer(m.ID)
+		if p == nil {
+			p = c.newPeer(m.ID)
+		}
+		p.Member = m
+		peers = append(peers, p)
+	}
+	c.peers = peers
+	maps.DeleteFunc(c.state.Peers, func(id format.DeviceID, _ *peerState) bool { return c.peer(id) == nil })
+}
+
+func (c *Core) newPeer(id format.DeviceID) *peer {
+	p := &peer{peerState: c.state.Peers[id], stmt: new(format.SignedStatement)}
+	if p.peerState == nil {
+		// A device that was just admitted is about to fetch for itself.
+		p.peerState, p.liveAt = &peerState{Known: c.wall, Arrived: c.wall}, c.now
+		c.state.Peers[id] = p.peerState
+		for _, b := range c.state.Boxes {
+			maps.DeleteFunc(b.Owners, func(_ slotID, owner format.DeviceID) bool { return owner == format.DeviceID{} })
+		}
+	}
+	if s, err := format.ParseStatement(c.self.Vault, p.Statement); err == nil {
+		p.stmt, p.frontier = s, s.Frontier()
+	}
+	return p
+}
+
+func (c *Core) peer(id format.DeviceID) *peer {
+	for _, p := range c.peers {
+		if p.ID == id {
+			return p
+		}
+	}
+	return nil
+}
+
+func (c *Core) peersThat(pass func(*peer) bool) (peers []*peer) {
+	for _, p := range c.peers {
+		if pass(p) {
+			peers = append(peers, p)
+		}
+	}
+	return peers
+}
+
+func (c *Core) live(p *peer) bool { return p.liveAt != 0 && !c.due(p.liveAt+liveFor) }
+
+// Two different sets of acts are reconciled by the smaller side fetching first.
+func (c *Core) lacksActsOf(p *peer) bool {
+	return p.stmt.Roster != c.roster.Digest && int(p.stmt.Acts) >= len(c.acts)
+}
+
+func (c *Core) hasActsFor(p *peer) bool {
+	return p.stmt.Roster != c.roster.Digest && int(p.stmt.Acts) <= len(c.acts)
+}
+
+// behind reports whether the peer holds revisions that this device lacks.
+func (c *Core) behind(p *peer) bool { return !c.graph.HoldsAll(p.frontier) || c.lacksActsOf(p) }
+
+// ahead reports whether this device holds revisions that the peer lacks.
+func (c *Core) ahead(p *peer) bool { return c.graph.Lead(p.frontier) > 0 || c.hasActsFor(p) }
+
+func (p *peer) hasGap() bool {
+	return slices.ContainsFunc(p.stmt.Rows, func(r format.Row) bool { return r.Gap != 0 })
+}
+
+// lagging reports whether the peer lacks revisions or chunks that this device may have.
+func (c *Core) lagging(p *peer) bool {
+	return c.ahead(p) || slices.ContainsFunc(p.want, c.holdsChunk) ||
+		slices.ContainsFunc(p.stmt.Rows, func(r format.Row) bool { return r.Gap != 0 && r.Gap != c.gap(r.Device) })
+}
+
+// confirmed reports whether the peer's statement shows that it holds an act.
+func (c *Core) confirmed(p *peer, a *format.Revision) bool {
+	if p.stmt.Roster == c.roster.Digest {
+		return true
+	}
+	if n := c.graph.Get(a.Hash); n != nil {
+		return c.graph.Covers(p.frontier, n, history.Likely)
+	}
+	return a.Seq <= min(c.graph.Floor(a.Author), history.TopOf(p.frontier, a.Author))
+}
+
+// acknowledged reports whether a paired peer has signed that it holds n, attachments included.
+func (c *Core) acknowledged(n *history.Node) bool { return c.acknowledger(n.Author)(n) }
+
+func (c *Core) acknowledger(author format.DeviceID) func(*history.Node) bool {
+	type ack struct {
+		cover history.Cover
+		gap   uint64
+	}
+	var acks []ack
+	for _, p := range c.peers {
+		if row := p.stmt.Row(author); row != nil && !p.stmt.Restored {
+			acks = append(acks, ack{c.graph.Cover(author, p.frontier, history.Proved), row.Gap})
+		}
+	}
+	return func(n *history.Node) bool {
+		return slices.ContainsFunc(acks, func(a ack) bool {
+			return a.cover.Has(n) && (len(n.Chunks) == 0 || a.gap == 0 || n.Seq < a.gap)
+		})
+	}
+}
+
+// erasedAlone counts an author's erased revisions that no paired peer has reached.
+func (c *Core) erasedAlone(author format.DeviceID) int {
+	count := c.graph.Erased(author, nil)
+	for _, p := range c.peers {
+		if !p.stmt.Restored {
+			count = min(count, c.graph.Erased(author, p.frontier))
+		}
+	}
+	return count
+}
+
+// LocalOnly counts the edits that no paired peer is known to hold. Besides this
+// device's own, those are the edits of devices that are no longer paired.
+func (c *Core) LocalOnly() int {
+	count := len(c.orphans)
+	for _, author := range c.graph.Authors() {
+		if c.peer(author) != nil {
+			continue
+		}
+		count += c.erasedAlone(author)
+		acknowledged := c.acknowledger(author)
+		for _, n := range c.graph.Chain(author) {
+			if n.Kind == format.Edit && !acknowledged(n) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// Synced reports whether a paired peer has signed that it holds an edit saved on
+// this device, with the revisions saved together with it.
+func (c *Core) Synced(edit format.Hash) bool {
+	n := c.graph.Get(edit)
+	if n == nil {
+		return c.graph.Floor(c.id) > 0 && c.erasedAlone(c.id) == 0 && len(c.orphans) == 0 && c.state.Restored == 0
+	}
+	chain := c.graph.Chain(n.Author)
+	i, _ := slices.BinarySearchFunc(chain, n, history.ByPos)
+	for ; i >= 0 && chain[i].Kind == format.Edit && chain[i].Time == n.Time; i-- {
+		if !c.acknowledged(chain[i]) {
+			return false
+		}
+	}
+	return i < 0 || chain[i] != n
+}

@@ -1,0 +1,193 @@
+package core
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/serverlist"
+	"keystead.example/keystead/internal/wire"
+)
+
+// place is where devices meet: the servers that one secret ranks first in one list,
+// under names made from that secret.
+//
+// Each removal moves the vault to a new place, unknown to the removed device. The
+// first place, home, stays in use too: it is the one place that every member knows,
+// however long it slept and whatever backup it was restored from.
+type place struct {
+	relays, mailboxes []*link
+	// A peer that lacks this act may still be here. It is nil for the current place.
+	until *format.Revision
+	// lasting says that one relay and one mailbox stay in use when no peer does.
+	lasting bool
+}
+
+func addressSecret(r *format.Revision) crypt.Secret { return crypt.Extract(r.Raw.Body, r.Hash[:]) }
+
+// serverLists returns the acts that name a valid list, newest first, and the lists.
+func (c *Core) serverLists(limit int) (acts []*format.Revision, lists []*serverlist.List) {
+	all := c.roster.Of(format.Servers)
+	slices.SortStableFunc(all, func(a, b *format.Revision) int { return cmp.Compare(b.Op.Generation, a.Op.Generation) })
+	for _, a := range all {
+		if len(lists) == limit || !c.roster.Counts(a) {
+			continue
+		}
+		if list, err := serverlist.Parse(a.Raw.Body); err == nil {
+			acts, lists = append(acts, a), append(lists, list)
+		}
+	}
+	return acts, lists
+}
+
+// Servers returns the server list in use, or nil.
+func (c *Core) Servers() *serverlist.List {
+	if _, lists := c.serverLists(1); lists != nil {
+		return lists[0]
+	}
+	return nil
+}
+
+func (c *Core) findPlaces() {
+	removal := c.roster.Latest(format.Remove, (*format.Revision).Whole)
+	secret := c.secret
+	if removal != nil {
+		secret = addressSecret(removal)
+	}
+	if meet := slices.Compact([][32]byte{secret.Derive("direct"), c.secret.Derive("direct")}); !slices.Equal(meet, c.meet) {
+		c.meet, c.out.Moved = meet, true
+	}
+	c.places = []*place{}
+	if c.cfg.NoServers {
+		return
+	}
+	acts, lists := c.serverLists(1 + oldLists)
+	for i, list := range lists {
+		if i == 0 {
+			c.places = append(c.places, c.newPlace(secret, list))
+		}
+		if i == 0 && removal == nil {
+			continue
+		}
+		home := c.newPlace(c.secret, list)
+		if home.until, home.lasting = removal, i == 0; i > 0 {
+			home.until = acts[i-1]
+		}
+		c.places = append(c.places, home)
+	}
+	inUse := map[wire.Name]bool{}
+	for _, p := range c.places {
+		for _, l := range slices.Concat(p.relays, p.mailboxes) {
+			inUse[l.Channel] = true
+		}
+	}
+	maps.DeleteFunc(c.state.Boxes, func(name wire.Name, _ *boxState) bool { return !inUse[name] })
+	for _, l := range slices.Clone(c.links) {
+		if l.Role != wire.Direct && !inUse[l.Channel] {
+			c.out.Moved = true
+			c.lose(l)
+			c.forget(l)
+		}
+	}
+}
+
+func (c *Core) newPlace(secret crypt.Secret, list *serverlist.List) *place {
+	rank := func(role wire.Role, servers []wire.Server, depth int) (links []*link) {
+		// A convicted server is still better than none: it can delay, but not deceive.
+		if honest := slices.DeleteFunc(slices.Clone(servers), func(s wire.Server) bool { return c.shunned(s.Key) }); len(honest) > 0 {
+			servers = honest
+		}
+		for _, path := range Paths(secret, role, servers, depth) {
+			l := c.byPath[path]
+			if l == nil {
+				l = c.addLink(path, secret)
+			}
+			links = append(links, l)
+		}
+		return links
+	}
+	return &place{relays: rank(wire.Relay, list.Relays, relayDepth), mailboxes: rank(wire.Mailbox, list.Mailboxes, mailboxDepth)}
+}
+
+// Paths returns the first servers that a secret ranks, with the channel to use on each.
+func Paths(secret crypt.Secret, role wire.Role, servers []wire.Server, depth int) (paths []wire.Path) {
+	for _, s := range serverlist.Rank(secret.Derive("rank"), servers, depth) {
+		paths = append(paths, wire.Path{Role: role, Server: s, Channel: wire.Name(secret.Derive("channel", s.Key[:], []byte{byte(role)}))})
+	}
+	return paths
+}
+
+// follow goes as deep as a peer says that it had to.
+func (c *Core) follow(reach uint8) {
+	if reach != 0 {
+		c.followed = max(c.followed&0xf0, reach&0xf0) | max(c.followed&0x0f, reach&0x0f)
+		c.followUntil = c.now + followFor
+	}
+}
+
+// sweep visits every rank for a while, in case liars are keeping peers apart.
+func (c *Core) sweep() {
+	c.sweepUntil, c.state.Swept = c.now+sweepFor, c.wall
+	c.touch()
+}
+
+// choosePaths decides which server paths to keep open: in each place, ranks in
+// order until enough of them are not failing.
+func (c *Core) choosePaths() {
+	if c.places == nil && c.online {
+		c.findPlaces()
+	}
+	if c.due(c.followUntil) {
+		c.followUntil, c.followed = 0, 0
+	}
+	if c.due(c.sweepUntil) {
+		c.sweepUntil = 0
+	}
+	var want []*link
+	choose := func(ranked []*link, count int, depth uint8) (reach uint8) {
+		usual := count
+		for i, l := range ranked {
+			if count > 0 && i >= usual {
+				reach = uint8(i + 1)
+			}
+			if count > 0 || i < int(depth) || c.sweepUntil != 0 {
+				want = append(want, l)
+			}
+			if !l.failing {
+				count--
+			}
+		}
+		return reach
+	}
+	for _, p := range c.places {
+		switch {
+		case !c.online:
+		case p.until == nil:
+			c.reach = choose(p.relays, relayCount, c.followed>>4)<<4 | choose(p.mailboxes, mailboxCount, c.followed&0xf)
+		case slices.ContainsFunc(c.peers, func(peer *peer) bool { return !c.confirmed(peer, p.until) }):
+			choose(p.relays, relayCount, 0)
+			choose(p.mailboxes, mailboxCount, 0)
+		case p.lasting:
+			choose(p.relays, 1, 0)
+			choose(p.mailboxes, 1, 0)
+		}
+	}
+	for _, l := range c.links {
+		if wanted := slices.Contains(want, l); wanted != l.wanted {
+			l.wanted, l.since, l.failing, c.out.Moved = wanted, c.now, false, true
+			c.lose(l)
+			c.due(c.now + liveFor)
+		}
+	}
+	if !c.out.Moved || !c.online {
+		return
+	}
+	c.out.Meet = c.meet
+	for _, l := range c.links {
+		if l.wanted {
+			c.out.Want = append(c.out.Want, l.Path)
+		}
+	}
+}

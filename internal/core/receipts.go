@@ -1,0 +1,159 @@
+package core
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/wire"
+)
+
+var errForeignReceipt = errors.New("a peer's receipt with a forged signature")
+
+// foreignReceipt is a peer's receipt that shows more than ours. Our next one must cover it.
+type foreignReceipt struct {
+	wire.Receipt
+	from format.DeviceID
+}
+
+// receipts returns this device's latest receipt from each mailbox in use.
+func (c *Core) receipts() (receipts []format.Receipt) {
+	for _, l := range c.links {
+		if s := c.state.Boxes[l.Channel]; l.wanted && s != nil && s.At != 0 {
+			receipts = append(receipts, s.Receipt)
+		}
+	}
+	return receipts
+}
+
+// shareReceipts passes on, by every path, the receipts for a deposit of new revisions.
+// A mailbox that hides that deposit must then contradict one of them.
+func (c *Core) shareReceipts() {
+	inFlight := c.anyLink(func(l *link) bool { return l.box != nil && l.box.sent != nil })
+	if !c.due(c.shareAt) && (!c.hurry || c.shareAt == 0 || inFlight) {
+		return
+	}
+	c.shareAt = 0
+	if len(c.peers) == 0 {
+		return
+	}
+	c.broadcast(func() []byte { return c.seal(&format.Letter{Receipts: c.receipts()}, linkKeys(c.peers)...) })
+	for _, l := range c.links {
+		if l.box != nil {
+			l.box.share = true
+			c.planCheckIn(l, 0, !c.relayUp() || slices.ContainsFunc(c.peers, c.ahead))
+		}
+	}
+}
+
+// takeReceipt compares a peer's receipt with ours from the same mailbox.
+func (c *Core) takeReceipt(p *peer, via *link, r format.Receipt) {
+	i := slices.IndexFunc(c.links, func(l *link) bool { return l.Role == wire.Mailbox && l.Channel == r.Box })
+	if i < 0 || c.shunned(c.links[i].Server.Key) {
+		return
+	}
+	l := c.links[i]
+	ours := &c.boxState(l).Receipt.Receipt
+	same := ours.Incarnation == r.Incarnation
+	known := slices.ContainsFunc(l.foreign, func(f foreignReceipt) bool { return f.Sig == r.Sig })
+	if known || same && ours.Covers(&r.Receipt) {
+		return
+	}
+	if !r.Verify(l.Server.Key) {
+		c.reject(via, errForeignReceipt)
+		return
+	}
+	if ours.Contradicts(&r.Receipt) {
+		c.convict(l, *ours, r.Receipt)
+		return
+	}
+	if !slices.ContainsFunc(l.foreign, func(f foreignReceipt) bool { return f.from == p.ID }) {
+		l.foreign = append(l.foreign, foreignReceipt{r.Receipt, p.ID})
+	}
+	// A re-check shares no receipts, so it provokes no other.
+	if last := l.rechecked[p.ID]; l.box != nil && c.throttle(&last, recheckEvery) {
+		if l.rechecked == nil {
+			l.rechecked = map[format.DeviceID]time.Duration{}
+		}
+		l.rechecked[p.ID] = last
+		c.planCheckIn(l, debounce, false)
+	}
+}
+
+// follows picks the incarnation to present: a peer's, if it differs from ours.
+func (c *Core) follows(l *link) wire.Incarnation {
+	ours := c.boxState(l).Receipt.Incarnation
+	for _, f := range l.foreign {
+		if f.Incarnation != ours {
+			return f.Incarnation
+		}
+	}
+	return ours
+}
+
+// examine holds a mailbox's new receipt against all earlier ones, and keeps it if
+// the check-in was sound.
+func (c *Core) examine(l *link, r *wire.Receipt, keep bool) {
+	state := c.boxState(l)
+	last := state.Receipt.Receipt
+	earlier := l.foreign[:min(l.box.before, len(l.foreign))]
+	for _, f := range append([]foreignReceipt{{Receipt: last}}, l.foreign...) {
+		if r.Contradicts(&f.Receipt) {
+			c.convict(l, f.Receipt, *r)
+			return
+		}
+	}
+	if !keep {
+		return
+	}
+	lost := func(o *wire.Receipt) bool { return o.Incarnation != r.Incarnation && !r.Covers(o) }
+	if ours := lost(&last) && c.since(state.At) < boxMemory; ours || slices.ContainsFunc(earlier, func(f foreignReceipt) bool { return lost(&f.Receipt) }) {
+		c.find(Finding{Kind: ServerReset, Server: l.Server.Addr})
+		// If it only pretends to have restarted, the peer will get the proof from this receipt.
+		c.sooner(&c.shareAt, 0)
+		if ours {
+			state.Resets++
+		}
+		if state.Resets > 1 {
+			c.convict(l)
+		}
+	}
+	l.foreign = slices.Clone(l.foreign[len(earlier):])
+	state.Receipt, state.At = format.Receipt{Receipt: *r}, c.wall
+	maps.DeleteFunc(state.Owners, func(slot slotID, _ format.DeviceID) bool { return r.Find(slot).Counter == 0 })
+	c.touch()
+}
+
+// convict writes into the history that the vault leaves a mailbox, with the proof if there is one.
+func (c *Core) convict(l *link, receipts ...wire.Receipt) {
+	if c.shunned(l.Server.Key) {
+		return
+	}
+	fault := &format.Fault{Server: l.Server.Key, Addr: l.Server.Addr}
+	for _, r := range receipts {
+		fault.Receipts = append(fault.Receipts, format.Receipt{Receipt: r})
+	}
+	if !c.me().Paired() || c.state.Joining != nil {
+		c.reportFault(fault)
+		return
+	}
+	_, err := c.write(c.asSelf(), format.Header{Kind: format.Evidence, Op: &format.Op{Fault: fault}}, nil)
+	c.fail(err)
+}
+
+func (c *Core) reportFault(f *format.Fault) {
+	if f.Proved() {
+		c.find(Finding{Kind: ServerFault, Server: f.Addr, Proof: (&format.Proof{Fault: f}).Marshal()})
+	} else {
+		c.find(Finding{Kind: ServerReset, Server: f.Addr, Detail: "left"})
+	}
+}
+
+// shunned reports whether the vault has left a server.
+func (c *Core) shunned(server wire.Key) bool {
+	return slices.ContainsFunc(c.roster.Acts, func(a *format.Revision) bool {
+		return a.Kind == format.Evidence && a.Op.Fault.Server == server && (c.roster.Counts(a) || a.Op.Fault.Proved())
+	})
+}

@@ -1,0 +1,262 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/wire"
+)
+
+// session is all that a device forgets when it stops.
+type session struct {
+	online bool
+	links  []*link
+	byPath map[wire.Path]*link
+	places []*place // nil when they must be worked out again
+	meet   [][32]byte
+
+	// A round begins on connecting, waking or a beacon, and asks every path afresh.
+	newRound, roundOver, hurry bool
+	round, greeted             time.Duration
+	roundCounter               uint64
+	opened                     uint64 // the counter when the store was opened
+
+	said     *format.SignedStatement
+	saidAt   time.Duration
+	restate  bool            // said is out of date
+	announce bool            // peers should hear of it
+	fresh    []*history.Node // written here and not sent yet
+	owed     []request
+	seen     [16]crypt.Nonce
+	seenNext int
+	chores   bool
+	choresAt time.Duration
+
+	checkpointAt time.Duration
+
+	fetches [2]fetch
+	serial  uint64
+	marks   []format.Ref
+	slowest time.Duration // a fading memory of how long answers take
+
+	pokeAt, pokeGap, changed time.Duration
+	pokeTurn                 int
+	shareAt                  time.Duration // when to pass on receipts
+	dismissed                map[format.PublicKey]time.Duration
+
+	reach, followed         uint8
+	followUntil, sweepUntil time.Duration
+
+	jumpTo          uint64
+	jumped, jumpGap time.Duration
+}
+
+// link is one path, whether or not it is open.
+type link struct {
+	wire.Path
+	secret crypt.Secret // of its place
+
+	wanted, up bool
+	failing    bool // it could not be reached, or stopped doing its job
+	since      time.Duration
+	rtt        time.Duration
+
+	greetAt, poked time.Duration
+	greetAll       bool
+
+	box       *box     // of an open mailbox
+	spent     uint64   // the last counter deposited there
+	deposited [32]byte // and that deposit's digest
+	foreign   []foreignReceipt
+	rechecked map[format.DeviceID]time.Duration
+}
+
+// SetOnline says whether the driver keeps paths open. Going offline closes all of them.
+func (c *Core) SetOnline(online bool) {
+	c.tick()
+	if online == c.online {
+		return
+	}
+	c.online, c.newRound, c.hurry, c.out.Moved = online, online, false, true
+	for _, l := range slices.Clone(c.links) {
+		c.lose(l)
+		l.failing = false
+	}
+}
+
+// Refresh starts a new round. With hurry, nothing is put off until the round is over.
+func (c *Core) Refresh(hurry bool) { c.newRound, c.hurry = true, c.hurry || hurry }
+
+func (c *Core) startRound() {
+	c.newRound, c.roundOver, c.restate, c.chores = false, false, true, true
+	c.round, c.roundCounter, c.greeted = c.now, c.state.Counter+1, 0
+	c.resetPokes()
+	for _, l := range c.links {
+		if l.up {
+			c.visit(l)
+		}
+	}
+}
+
+// Up says that a path has opened. A direct link has no welcome.
+func (c *Core) Up(path wire.Path, welcome *wire.Welcome) {
+	c.tick()
+	l := c.byPath[path]
+	if path.Role == wire.Direct && l == nil && c.online {
+		l = c.addLink(path, c.secret)
+	} else if l == nil || !l.wanted {
+		return
+	}
+	if l.up {
+		c.lose(l)
+	} else if !l.failing && path.Role != wire.Direct {
+		l.rtt = (c.now - l.since) / 3
+	}
+	l.up, c.out.StatusChanged = true, true
+	if path.Role == wire.Mailbox {
+		l.box = c.newBox(l, welcome)
+	} else {
+		l.failing = false
+	}
+	c.visit(l)
+}
+
+// visit asks an open path for news.
+func (c *Core) visit(l *link) {
+	c.planGreeting(l)
+	if l.box != nil {
+		c.planFirstCheckIn(l)
+	}
+}
+
+// Down says that a path has closed, or could not be opened.
+func (c *Core) Down(path wire.Path) {
+	c.tick()
+	if l := c.byPath[path]; l != nil {
+		l.failing = l.wanted
+		c.lose(l)
+	}
+}
+
+func (c *Core) addLink(path wire.Path, secret crypt.Secret) *link {
+	l := &link{Path: path, secret: secret, spent: c.opened}
+	if c.state.Boxes[path.Channel] != nil || c.said != nil {
+		l.spent = c.state.Counter
+	}
+	c.links, c.byPath[path] = append(c.links, l), l
+	return l
+}
+
+// lose forgets all that depended on a link being open.
+func (c *Core) lose(l *link) {
+	c.out.StatusChanged = c.out.StatusChanged || l.up
+	l.up, l.box, l.greetAt = false, nil, 0
+	for _, p := range c.peers {
+		p.sources = slices.DeleteFunc(p.sources, func(s *source) bool { return s.link == l })
+	}
+	for i, f := range c.fetches {
+		if f.source != nil && f.source.link == l {
+			c.fetches[i] = fetch{}
+		}
+	}
+	if l.Role == wire.Direct {
+		c.forget(l)
+	}
+}
+
+func (c *Core) forget(l *link) {
+	c.links = slices.DeleteFunc(c.links, func(o *link) bool { return o == l })
+	delete(c.byPath, l.Path)
+}
+
+func (c *Core) anyLink(pass func(*link) bool) bool { return slices.ContainsFunc(c.links, pass) }
+
+func (c *Core) relayUp() bool {
+	return c.anyLink(func(l *link) bool { return l.up && l.Role == wire.Relay })
+}
+
+// patience is how long to wait for an answer before also asking elsewhere. It goes
+// by the quickest server, so that a slow one cannot set the pace.
+func (c *Core) patience() time.Duration {
+	var rtt time.Duration
+	for _, l := range c.links {
+		if l.up && l.rtt > 0 && (rtt == 0 || l.rtt < rtt) {
+			rtt = l.rtt
+		}
+	}
+	return min(max(minPatience, 4*rtt), maxPatience)
+}
+
+// answered reports whether a peer has echoed a statement of this round.
+func (c *Core) answered(p *peer) bool { return p.Echoed >= c.roundCounter }
+
+func (c *Core) allAnswered() bool {
+	return !slices.ContainsFunc(c.peers, func(p *peer) bool { return !c.answered(p) })
+}
+
+// Idle reports whether, as of the last Flush, the round is over and nothing more is
+// expected from any path.
+func (c *Core) Idle() bool { return c.roundOver && !c.newRound && !c.busy() }
+
+func (c *Core) busy() bool {
+	anyUp := c.anyLink(func(l *link) bool { return l.up })
+	grace := roundLimit
+	if anyUp {
+		grace = max(liveFor, 2*c.patience())
+	}
+	waiting := func(l *link) bool {
+		if !l.up {
+			return l.wanted && !l.failing && !c.due(l.since+grace)
+		}
+		return l.greetAt != 0 && !c.allAnswered() || l.box != nil && !l.failing && c.boxBusy(l.box, grace)
+	}
+	if c.anyLink(waiting) || c.fetching() || c.shareAt != 0 {
+		return true
+	}
+	if slices.ContainsFunc(c.peers, func(p *peer) bool { return c.lagging(p) && c.live(p) }) {
+		return true
+	}
+	wait := c.patience()
+	if !anyUp {
+		wait = liveFor // for discovery on the local network
+	} else if c.LocalOnly() > 0 {
+		wait *= 5 // for a peer that only a poke will reach
+	}
+	return !c.allAnswered() && !c.due(max(c.round, c.greeted)+wait)
+}
+
+// review ends the round, and starts the next one at the beacon.
+func (c *Core) review() {
+	if c.due(c.round + beacon) {
+		c.newRound, c.wake = true, c.now
+	}
+	if c.hurry && !c.busy() {
+		c.hurry = false
+	}
+	if !c.roundOver && c.busy() && !c.due(c.round+roundLimit) {
+		return
+	}
+	c.roundOver = true
+	if !c.anyLink(func(l *link) bool { return l.up }) || !c.me().Paired() {
+		return
+	}
+	for _, p := range c.peers {
+		silent := c.since(max(p.Heard, p.Known))
+		if c.overdue(p) && !c.raised(Stale, p.ID) {
+			c.find(Finding{Kind: Stale, Devices: []format.DeviceID{p.ID}})
+			c.sweep()
+		} else if silent > beacon && time.Duration(c.wall-c.state.Swept).Abs() > beacon/time.Millisecond {
+			c.sweep()
+		}
+	}
+}
+
+// overdue reports whether a peer has been silent for longer than is ordinary, or
+// than it promised.
+func (c *Core) overdue(p *peer) bool {
+	promised := time.Duration(min(p.stmt.Beacon, 1<<20)) * time.Minute
+	return c.since(max(p.Heard, p.Known)) > staleAfter || promised > 0 && c.since(p.Arrived) > promised*5/2
+}

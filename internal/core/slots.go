@@ -1,0 +1,224 @@
+package core
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/wire"
+)
+
+// deposit is what a peer has left in a mailbox beside its statement.
+type deposit struct {
+	slot     slotID
+	stmt     *format.SignedStatement
+	manifest []format.Entry
+	// A part is done when it has no more to give, and tried when it might after other progress.
+	done, tried map[wire.PartID]bool
+	stuck       bool // a part needed parents that we lack
+}
+
+func (c *Core) takeNotice(l *link, s *wire.Slot) {
+	if !s.Verify(l.Channel) {
+		c.reject(l, errSlot)
+		return
+	}
+	c.takeSlots(l, []*wire.Slot{s})
+}
+
+// takeSlots reads genuine slots as one batch.
+func (c *Core) takeSlots(l *link, slots []*wire.Slot) {
+	own, state := l.box.key[ed25519.SeedSize:], c.boxState(l)
+	var batch []*mail
+	slotOf := map[*mail]slotID{}
+	for _, s := range slots {
+		if bytes.Equal(s.Key[:], own) {
+			c.takeOwnSlot(l, s)
+			continue
+		}
+		if _, known := state.Owners[s.ID()]; !known && state.Receipt.Find(s.ID()).Counter != 0 {
+			state.Owners[s.ID()] = format.DeviceID{}
+		}
+		if len(s.Head) == 0 {
+			continue
+		}
+		if m := c.open(l, 0, s.Head); m != nil && m.Letter == nil {
+			c.leftOut(m, s.ID())
+		} else if m != nil {
+			batch, slotOf[m] = append(batch, m), s.ID()
+		}
+	}
+	for _, group := range c.removalsFirst(batch) {
+		for _, m := range slices.DeleteFunc(group, func(m *mail) bool { return !c.vet(m) }) {
+			p := c.read(m)
+			if p == nil || m.stmt == nil || l.box == nil {
+				continue
+			}
+			if _, listed := state.Owners[slotOf[m]]; listed {
+				state.Owners[slotOf[m]] = p.ID
+			}
+			c.takeManifest(p, m, slotOf[m])
+		}
+	}
+}
+
+// takeOwnSlot handles a deposit under this device's key that the mailbox kept in
+// place of the one sent.
+func (c *Core) takeOwnSlot(l *link, s *wire.Slot) {
+	counter := s.Counter - l.offset(c.id)
+	if c.boxState(l).Receipt.Find(s.ID()) == s.Mark() && counter >= l.spent && s.Digest != l.deposited || counter > c.state.Counter {
+		c.rolledBack(counter)
+	}
+}
+
+func (c *Core) takeManifest(p *peer, m *mail, slot slotID) {
+	d := &deposit{slot: slot, stmt: m.stmt, manifest: m.Manifest, done: map[wire.PartID]bool{}, tried: map[wire.PartID]bool{}}
+	for _, s := range p.sources {
+		if s.link != m.link || s.deposit == nil {
+			continue
+		}
+		if s.deposit.stmt.Counter >= m.stmt.Counter {
+			return
+		}
+		for _, e := range m.Manifest {
+			d.done[e.ID] = s.deposit.done[e.ID]
+		}
+	}
+	c.addSource(p, &source{link: m.link, deposit: d})
+}
+
+// leftOut handles a deposit that is not sealed to this device. Its writer has not
+// heard of us, or has removed us and may have left word.
+func (c *Core) leftOut(m *mail, slot slotID) {
+	if !m.sender.Paired() {
+		return
+	}
+	if p := c.peer(m.sender.ID); p != nil {
+		c.introduceSelf(p)
+		c.send(m.link, &wire.Fetch{Slot: slot, Parts: []wire.PartID{c.dismissalID(m.link, c.id)}})
+	}
+}
+
+// introduceSelf sends this device's admission to a peer that has turned out not to know it.
+func (c *Core) introduceSelf(p *peer) {
+	if p.stranger || !c.me().Paired() {
+		return
+	}
+	p.stranger = true
+	if p.stmt.Row(c.id) != nil {
+		c.newRound = true
+	}
+	for _, l := range c.links {
+		if l.box != nil && c.newRound {
+			l.box.notify = true
+		}
+	}
+}
+
+// removalsFirst splits a batch into groups to be read in turn. A removal goes first
+// if more known peers carry it; senders within one group cannot cut each other off.
+func (c *Core) removalsFirst(batch []*mail) (groups [][]*mail) {
+	support := map[format.Hash][]format.DeviceID{}
+	for _, m := range batch {
+		for _, a := range m.acts {
+			if a.Kind == format.Remove && c.acts[a.Hash] == nil && m.sender.Paired() && !slices.Contains(support[a.Hash], m.sender.ID) {
+				support[a.Hash] = append(support[a.Hash], m.sender.ID)
+			}
+		}
+	}
+	// A letter ranks by its least supported removal, so a thief gains nothing by copying others'.
+	rank := func(m *mail) (least int) {
+		for _, a := range m.acts {
+			if n := len(support[a.Hash]); n > 0 && (least == 0 || n < least) {
+				least = n
+			}
+		}
+		return least
+	}
+	slices.SortStableFunc(batch, func(a, b *mail) int { return rank(b) - rank(a) })
+	for i, m := range batch {
+		if i > 0 && rank(m) > 0 && rank(m) == rank(batch[i-1]) {
+			groups[len(groups)-1] = append(groups[len(groups)-1], m)
+		} else {
+			groups = append(groups, []*mail{m})
+		}
+	}
+	return groups
+}
+
+// neededParts picks the parts of a deposit to fetch next.
+func (c *Core) neededParts(l *link, d *deposit, lane int) []wire.PartID {
+	pick := func(kind format.PartKind, needed func(format.Entry) bool) (ids []wire.PartID) {
+		for _, e := range d.manifest {
+			if e.Kind == kind && !d.done[e.ID] && !d.tried[e.ID] && needed(e) {
+				ids = append(ids, e.ID)
+			}
+		}
+		return ids
+	}
+	if lane == chunkLane {
+		missing, mask := map[wire.PartID]bool{}, l.chunkMask(d.stmt.Roster)
+		for _, h := range c.missing {
+			missing[masked(h, mask)] = true
+		}
+		return pick(format.ChunkPart, func(e format.Entry) bool { return missing[e.ID] })
+	}
+	unknownBase := func(h format.Digest) bool {
+		return !slices.ContainsFunc(c.checkpoints, func(k *act) bool { return k.Hash.Short() == h })
+	}
+	ids := pick(format.ActsPart, func(format.Entry) bool {
+		return d.stmt.Roster != c.roster.Digest || slices.ContainsFunc(d.stmt.Bases, unknownBase)
+	})
+	if len(ids) > 0 || c.graph.HoldsAll(d.stmt.Frontier()) {
+		return ids
+	}
+	ids = pick(format.RevisionsPart, func(e format.Entry) bool {
+		for pair := range slices.Chunk(e.Last, 2) {
+			if len(pair) == 2 && pair[0] < uint64(len(d.stmt.Rows)) && pair[1] > c.graph.Top(d.stmt.Rows[pair[0]].Device) {
+				return true
+			}
+		}
+		return false
+	})
+	branched := slices.ContainsFunc(d.stmt.Frontier(), func(t format.Ref) bool { return !c.graph.Holds(t) && t.Seq <= c.graph.Top(t.Author) })
+	if len(ids) == 0 && (branched || d.stuck) {
+		// Sequence numbers say nothing about the other branch of a chain.
+		ids = pick(format.RevisionsPart, func(format.Entry) bool { return true })
+	}
+	return ids
+}
+
+func (c *Core) takeParts(l *link, reply *wire.Fetched) {
+	var d *deposit
+	for _, p := range c.peers {
+		for _, s := range p.sources {
+			if s.link == l && s.deposit != nil && s.deposit.slot == reply.Slot {
+				d = s.deposit
+			}
+		}
+	}
+	progress := false
+	for _, part := range reply.Parts {
+		var m *mail
+		if len(part.Data) > 0 {
+			m = c.open(l, 0, part.Data)
+		}
+		read := m != nil && c.vet(m)
+		if read {
+			c.read(m)
+			progress = progress || m.progress || c.markRepeats(m)
+		}
+		if d != nil && slices.ContainsFunc(d.manifest, func(e format.Entry) bool { return e.ID == part.ID }) {
+			// A mailbox can answer with another genuine part, so only news proves this one done.
+			d.done[part.ID], d.tried[part.ID] = read && m.progress && !m.skipped, true
+			d.stuck = d.stuck || read && m.skipped
+			progress = progress || read && !m.progress
+		}
+	}
+	for lane, f := range c.fetches {
+		if f.source != nil && f.source.link == l && f.source.deposit != nil && len(reply.Parts) > 0 && reply.Parts[0].ID == f.first {
+			c.answerCame(lane, progress, true)
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package core
+
+import (
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/wire"
+)
+
+var (
+	identityKey = []byte("identity")
+	stateKey    = []byte("state")
+)
+
+// identity is who this device is.
+type identity struct {
+	Vault   format.Hash     `cbor:"1,keyasint"`
+	Device  format.DeviceID `cbor:"2,keyasint"`
+	Link    crypt.Secret    `cbor:"3,keyasint"`
+	Wrapped crypt.Wrapped   `cbor:"4,keyasint"`
+}
+
+// state is the anti-rollback state. Its size follows the number of devices and
+// mailboxes, never the number of edits.
+type state struct {
+	Head    format.Hash                    `cbor:"1,keyasint"`
+	Pos     uint64                         `cbor:"2,keyasint"` // the last position used in the Log and Acts tables
+	Counter uint64                         `cbor:"3,keyasint"`
+	Issued  []issued                       `cbor:"4,keyasint"` // some of this device's statements, ascending
+	Peers   map[format.DeviceID]*peerState `cbor:"5,keyasint"`
+	Boxes   map[wire.Name]*boxState        `cbor:"6,keyasint"`
+	Bases   []format.Hash                  `cbor:"7,keyasint,omitempty"`
+	// Restored is the first counter after a rollback, until a peer has refilled the device.
+	Restored uint64 `cbor:"8,keyasint,omitempty"`
+	// Joining is the sponsor's frontier, until the device has reached it.
+	Joining []format.Ref `cbor:"9,keyasint,omitempty"`
+	// Acked is the position of the newest local edit that a peer is known to have stored.
+	Acked uint64 `cbor:"10,keyasint,omitempty"`
+	// Purge is the position of a purge that no checkpoint has erased yet.
+	Purge uint64 `cbor:"11,keyasint,omitempty"`
+	// Refuted lists stored checkpoints that did not match this device's history.
+	Refuted []format.Hash `cbor:"12,keyasint,omitempty"`
+	Swept   int64         `cbor:"13,keyasint,omitempty"`
+	// The last counts seen unlocked.
+	Conflicts int `cbor:"14,keyasint,omitempty"`
+	Held      int `cbor:"15,keyasint,omitempty"`
+}
+
+type issued struct {
+	_       struct{} `cbor:",toarray"`
+	Counter uint64
+	Digest  format.Digest
+	Time    int64
+}
+
+type peerState struct {
+	Statement []byte `cbor:"1,keyasint,omitempty"`
+	// Arrived is when that statement came, or else when the peer became known.
+	Arrived int64 `cbor:"2,keyasint"`
+	Known   int64 `cbor:"3,keyasint"`
+	// Echoed is the latest of our counters that the peer has echoed, and Heard when we issued it.
+	Echoed uint64 `cbor:"4,keyasint,omitempty"`
+	Heard  int64  `cbor:"5,keyasint,omitempty"`
+	// News is the counter from which its statement is worth passing on, as of NewsAt.
+	News   uint64 `cbor:"6,keyasint,omitempty"`
+	NewsAt int64  `cbor:"7,keyasint,omitempty"`
+	// Diverged is told to the peer until it echoes DivergedAt. Told is the last that it told us.
+	Diverged   uint64 `cbor:"8,keyasint,omitempty"`
+	DivergedAt uint64 `cbor:"9,keyasint,omitempty"`
+	Told       uint64 `cbor:"10,keyasint,omitempty"`
+	Route      string `cbor:"11,keyasint,omitempty"`
+	Skew       int64  `cbor:"12,keyasint,omitempty"`
+}
+
+type boxState struct {
+	Receipt format.Receipt `cbor:"1,keyasint"`
+	At      int64          `cbor:"2,keyasint"`
+	// Owners says whose each slot is; the zero ID marks one that held nothing for us.
+	Owners map[wire.SlotID]format.DeviceID `cbor:"3,keyasint,omitempty"`
+	Resets int                             `cbor:"4,keyasint,omitempty"`
+}
+
+// touch notes a change to state that a crash may lose without harm.
+func (c *Core) touch() { c.sooner(&c.saveAt, lazySave) }
+
+func (c *Core) saveState() {
+	c.countRecords()
+	if head := c.graph.Head(); head != c.state.Head {
+		c.state.Head = head
+		c.out.Trace.Frontier = traceRefs(c.graph.Frontier())
+	}
+	data := format.Encode(&c.state)
+	c.put(Meta, stateKey, data)
+	c.out.Trace.StateBytes = len(data)
+	c.saveAt = 0
+}
+
+// Mark is the second copy of the head, which the driver keeps outside the store.
+type Mark struct {
+	_            struct{} `cbor:",toarray"`
+	Version      uint8
+	Counter, Pos uint64
+	Head         format.Hash
+}
+
+// Mark returns the mark of the state as of the last Flush.
+func (c *Core) Mark() Mark {
+	return Mark{Version: format.Version, Counter: c.state.Counter, Pos: c.state.Pos, Head: c.state.Head}
+}
+
+// Compare checks the store against a mark taken earlier, which it must not be behind.
+func (c *Core) Compare(m Mark) {
+	if m.Counter > c.state.Counter || m.Pos > c.state.Pos || m.Pos == c.state.Pos && m.Head != c.state.Head {
+		c.rolledBack(m.Counter)
+	}
+}

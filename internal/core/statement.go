@@ -1,0 +1,194 @@
+package core
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/labhook"
+)
+
+var errStatement = errors.New("a statement with a forged signature")
+
+// advanced notes that what this device holds has changed.
+func (c *Core) advanced() {
+	c.restate, c.announce, c.out.StatusChanged = true, true, true
+	c.resetPokes()
+}
+
+// statement returns this device's current statement, signing a new one if the last
+// is out of date. Its counter is written with the same Flush that sends it.
+func (c *Core) statement() *format.SignedStatement {
+	if !c.restate && c.said != nil {
+		return c.said
+	}
+	c.state.Counter++
+	s := format.Statement{
+		Device: c.id, Counter: c.state.Counter, Time: c.wall, Restored: c.state.Restored != 0, Reach: c.reach,
+		Acts: uint32(len(c.acts)), Roster: c.roster.Digest, Bases: c.baseDigests(),
+	}
+	if c.cfg.AlwaysOn {
+		s.Beacon = uint32(beacon / time.Minute)
+	}
+	for _, m := range c.roster.Members {
+		row := format.Row{Device: m.ID, Gap: c.gap(m.ID)}
+		for _, t := range c.graph.Tips(m.ID) {
+			row.Tips = append(row.Tips, format.Tip{Seq: t.Seq, Hash: t.Hash})
+		}
+		if p := c.peer(m.ID); p != nil {
+			row.Echo, row.EchoDigest, row.Diverged = p.stmt.Counter, p.stmt.Hash.Short(), p.Diverged
+		} else if row.Tips == nil {
+			continue
+		}
+		s.Rows = append(s.Rows, row)
+	}
+	c.said, c.saidAt, c.restate = format.NewStatement(c.self.Vault, s, c.link.Sign), c.now, false
+	c.remember(issued{Counter: s.Counter, Digest: c.said.Hash.Short(), Time: c.wall})
+	c.saveAt = c.now
+	c.out.Trace.StatementBytes = len(c.said.Raw)
+	return c.said
+}
+
+// remember keeps the newest statements issued, and ever fewer of the older ones.
+func (c *Core) remember(s issued) {
+	kept := append(c.state.Issued, s)
+	if len(kept) > issuedKept {
+		// Drop the one that leaves the smallest hole for its age.
+		hole := func(i int) float64 {
+			return float64(kept[i+1].Counter-kept[i-1].Counter) / float64(s.Counter-kept[i].Counter)
+		}
+		drop := 1
+		for i := 2; i < issuedKept*2/3; i++ {
+			if hole(i) < hole(drop) {
+				drop = i
+			}
+		}
+		kept = slices.Delete(kept, drop, drop+1)
+	}
+	c.state.Issued = kept
+}
+
+// observe takes in a statement. via names the path if it came from its author.
+func (c *Core) observe(l *link, s *format.SignedStatement, via string) {
+	p := c.peer(s.Device)
+	if p == nil || s.Counter <= p.stmt.Counter {
+		return
+	}
+	if !s.SignedBy(p.Identity) {
+		c.reject(l, errStatement)
+		return
+	}
+	frontier := s.Frontier()
+	if via != "" {
+		c.out.Trace.Exchanges = append(c.out.Trace.Exchanges, labhook.Exchange{
+			Peer: p.ID, Counter: s.Counter, Via: via, Theirs: traceRefs(frontier), Ours: traceRefs(c.graph.Frontier()),
+		})
+	}
+	moved := !slices.Equal(frontier, p.frontier) || s.Roster != p.stmt.Roster || s.Restored != p.stmt.Restored || !slices.Equal(s.Bases, p.stmt.Bases)
+	if moved || c.since(p.NewsAt) > time.Hour {
+		p.News, p.NewsAt = s.Counter, c.wall
+	}
+	p.stmt, p.frontier, p.Statement, p.Arrived = s, frontier, s.Raw, c.wall
+	c.out.StatusChanged = true
+	c.touch()
+	if moved {
+		c.chores = c.chores || len(c.checkpoints) > len(c.state.Bases)
+		c.peerMoved(p)
+	}
+	c.follow(s.Reach)
+	if row := s.Row(c.id); row != nil {
+		p.stranger = false
+		c.hearOfSelf(p, row)
+	}
+	if !c.graph.HoldsAll(frontier) && c.graph.Lead(frontier) > 0 {
+		p.Diverged, p.DivergedAt = s.Counter, c.state.Counter+1
+		c.restate, c.announce = true, true
+		c.find(Finding{Kind: Diverged, Devices: []format.DeviceID{p.ID}})
+	}
+}
+
+// hearOfSelf takes in what a peer says about this device.
+func (c *Core) hearOfSelf(p *peer, row *format.Row) {
+	for _, t := range row.Tips {
+		if n := c.graph.Get(t.Hash); n != nil && n.Local {
+			c.state.Acked = max(c.state.Acked, n.Pos)
+		} else if c.state.Restored == 0 && !c.graph.Holds(format.Ref{Author: c.id, Seq: t.Seq, Hash: t.Hash}) {
+			c.rolledBack(row.Echo)
+		}
+	}
+	if row.Diverged != 0 && row.Diverged != p.Told {
+		p.Told = row.Diverged
+		c.find(Finding{Kind: Diverged, Devices: []format.DeviceID{p.ID}})
+	}
+	i, exact := slices.BinarySearchFunc(c.state.Issued, row.Echo, func(s issued, counter uint64) int { return cmp.Compare(s.Counter, counter) })
+	if row.Echo > c.state.Counter || exact && c.state.Issued[i].Digest != row.EchoDigest {
+		c.rolledBack(row.Echo)
+		return
+	}
+	if !exact {
+		i-- // The echoed statement is no older than the one kept before it.
+	}
+	if i < 0 || row.Echo <= p.Echoed {
+		return
+	}
+	p.Echoed, p.Heard = row.Echo, c.state.Issued[i].Time
+	if p.Echoed >= p.DivergedAt {
+		p.Diverged = 0
+	}
+	if c.since(p.Heard) < time.Minute {
+		p.Skew = p.stmt.Time - c.wall
+	}
+	if !c.overdue(p) {
+		c.resolve(Stale, p.ID)
+	}
+}
+
+const (
+	// jumpMargin clears the counters of lost statements that no one has shown yet.
+	jumpMargin = 1000
+	// maxJump stops a lying peer from using up this device's counters.
+	maxJump = 1 << 32
+)
+
+// rolledBack notes that this device once said, or held, more than it knows of.
+func (c *Core) rolledBack(counter uint64) {
+	if counter > c.state.Counter+maxJump {
+		return
+	}
+	c.jumpTo = max(c.jumpTo, counter+jumpMargin, c.state.Counter+jumpMargin)
+	if c.state.Restored == 0 {
+		c.find(Finding{Kind: Restored, Devices: []format.DeviceID{c.id}})
+	}
+	c.state.Restored, c.state.Issued = c.jumpTo+1, nil
+	c.restate, c.out.StatusChanged = true, true
+	c.jump()
+}
+
+// jump moves the counter past what was lost. Two clones would leapfrog for ever, so
+// jumps that follow each other come ever more slowly.
+func (c *Core) jump() {
+	if c.jumpTo == 0 || c.jumped != 0 && !c.due(c.jumped+c.jumpGap) {
+		return
+	}
+	if c.now-c.jumped > 2*c.jumpGap+recheckEvery {
+		c.jumpGap = 0
+	}
+	c.jumped, c.jumpGap = c.now, min(2*c.jumpGap+debounce, recheckEvery)
+	c.state.Counter, c.jumpTo = max(c.state.Counter, c.jumpTo), 0
+	c.state.Restored, c.state.Issued = c.state.Counter+1, nil
+	c.saveAt, c.restate, c.newRound = c.now, true, true
+	c.wake = c.now
+}
+
+// catchUp ends the states that last until the device has reached someone's frontier.
+func (c *Core) catchUp() {
+	c.jump()
+	refilled := func(p *peer) bool { return p.Echoed >= c.state.Restored && !c.behind(p) }
+	if c.state.Restored != 0 && c.jumpTo == 0 && (len(c.peers) == 0 || slices.ContainsFunc(c.peers, refilled)) {
+		c.state.Restored = 0
+		c.touch()
+		c.advanced()
+	}
+}

@@ -1,0 +1,143 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/serverlist"
+)
+
+// writer is who signs a new revision: this device, or during a recovery the paper key.
+type writer struct {
+	id     format.DeviceID
+	link   *crypt.Link
+	author *crypt.Author
+}
+
+func (c *Core) asSelf() writer { return writer{c.id, c.link, c.author} }
+
+// write completes, signs and stores a new revision.
+func (c *Core) write(w writer, h format.Header, body []byte) (*format.Revision, error) {
+	h.Author, h.Seq, h.Time = w.id, c.graph.Top(w.id)+1, c.wall
+	h.Parents = c.graph.Frontier()
+	if tips := c.graph.Tips(w.id); len(tips) == 1 && h.Kind != format.Checkpoint {
+		if last := c.graph.Get(tips[0].Hash); last != nil && last.Local {
+			h.Parents = slices.DeleteFunc(h.Parents, func(t format.Ref) bool {
+				n := c.graph.Get(t.Hash)
+				return n == nil || n.Pos < last.Pos
+			})
+		}
+	}
+	sign := w.link.Sign
+	if !h.ByLinkKey() {
+		sign = w.author.Sign
+	}
+	r := format.NewRevision(c.self.Vault, h, body, sign)
+	// What no peer would accept must not enter this device's chain.
+	if _, err := format.ParseRevision(c.self.Vault, r.Raw); err != nil {
+		return nil, err
+	}
+	return r, c.attach(r, true)
+}
+
+// writable says why this device cannot sign with its author key now.
+func (c *Core) writable() error {
+	c.tick()
+	switch {
+	case c.author == nil:
+		return ErrLocked
+	case !c.me().Paired():
+		return ErrNotPaired
+	case c.state.Joining != nil:
+		return ErrJoining
+	}
+	return c.err
+}
+
+// Save stores a draft as revisions of this device, and returns the hash of the last.
+func (c *Core) Save(draft records.Draft) (last format.Hash, err error) {
+	if err := c.writable(); err != nil || len(draft.Bodies) == 0 {
+		return last, err
+	}
+	if c.writeKey == nil {
+		if err := c.shareKeys(true); err != nil {
+			return last, err
+		}
+	}
+	for _, b := range draft.Bodies {
+		body := c.keys.Seal(c.cfg.Rand, *c.writeKey, c.contentContext("body", c.id), b.Data)
+		c.saving = b.Data
+		r, err := c.write(c.asSelf(), format.Header{Kind: format.Edit, Chunks: b.Chunks}, body)
+		if c.saving = nil; err != nil {
+			// Part of the draft may be in memory, so this core must not be flushed.
+			c.fail(err)
+			return last, err
+		}
+		for _, h := range b.Chunks {
+			delete(c.staged, h)
+		}
+		last = r.Hash
+	}
+	if draft.Purges {
+		c.state.Purge = c.state.Pos
+	}
+	if c.checkpointAt == 0 && c.checkpointDue() {
+		c.checkpointAt = c.now + checkpointDelay
+	}
+	return last, c.err
+}
+
+// SetServers makes a server list the vault's.
+func (c *Core) SetServers(data []byte) error {
+	if err := c.writable(); err != nil {
+		return err
+	}
+	list, err := serverlist.Parse(data)
+	if err != nil {
+		return err
+	}
+	generation := max(list.Serial, 1)
+	if acts, lists := c.serverLists(1); lists != nil {
+		if slices.Equal(lists[0].Marshal(), list.Marshal()) {
+			return nil
+		}
+		if err := list.MayReplace(lists[0]); err != nil {
+			return err
+		}
+		generation = max(generation, acts[0].Op.Generation+1)
+	}
+	if _, err := c.write(c.asSelf(), format.Header{Kind: format.Servers, Op: &format.Op{Generation: generation}}, list.Marshal()); err != nil {
+		return fmt.Errorf("server list: %w", err)
+	}
+	return nil
+}
+
+// doChores does the upkeep that a change, or the passing of time, has made due.
+func (c *Core) doChores() {
+	if c.due(c.choresAt) {
+		c.chores = true
+	}
+	if c.chores {
+		c.choresAt = 0
+		c.adoptCheckpoints()
+		if c.state.Joining != nil && c.graph.HoldsAll(c.state.Joining) {
+			c.state.Joining, c.out.Changed, c.saveAt = nil, true, c.now
+		}
+		c.signKeeps()
+		if c.writable() == nil && !c.fetching() {
+			c.fail(c.shareKeys(false))
+			c.reissueOrphans()
+		} else if c.author != nil && c.fetching() {
+			c.choresAt = c.now + liveFor
+		}
+		c.chores = false
+		c.due(c.choresAt)
+	}
+	if c.due(c.checkpointAt) {
+		c.checkpointAt = 0
+		c.writeCheckpoint()
+	}
+}

@@ -1,0 +1,56 @@
+package crypt
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/bits"
+
+	"keystead.example/keystead/internal/format"
+)
+
+// ErrNoKey says that content is under a key that has not been granted.
+var ErrNoKey = errors.New("its content key has not arrived")
+
+const keyIDSize = len(format.KeyID{})
+
+// ID names a content key and commits to it.
+func (s Secret) ID() format.KeyID {
+	id := s.Derive("content key id")
+	return format.KeyID(id[:keyIDSize])
+}
+
+// Keyring holds the content keys that a device has been granted.
+type Keyring map[format.KeyID]Secret
+
+// padded rounds n up to a multiple of 256, or of between 1/32 and 1/16 of n if
+// that is more, so that a size says little about a password's length.
+func padded(n int) int {
+	step := max(256, 1<<bits.Len(uint(n))>>5)
+	return (n + step - 1) / step * step
+}
+
+// Seal pads and encrypts a body or a piece of a snapshot under the key id.
+func (k Keyring) Seal(rand io.Reader, id format.KeyID, context format.Hash, plaintext []byte) []byte {
+	buf := make([]byte, 4+padded(len(plaintext)))
+	binary.BigEndian.PutUint32(buf, uint32(len(plaintext)))
+	copy(buf[4:], plaintext)
+	dst := append(make([]byte, 0, keyIDSize+nonceSize+len(buf)+tagSize), id[:]...)
+	return k[id].Derive("content").Seal(rand, dst, buf, context[:])
+}
+
+// Open is the inverse of Seal.
+func (k Keyring) Open(context format.Hash, sealed []byte) ([]byte, error) {
+	if len(sealed) < keyIDSize {
+		return nil, ErrOpen
+	}
+	key, ok := k[format.KeyID(sealed)]
+	if !ok {
+		return nil, ErrNoKey
+	}
+	buf, err := key.Derive("content").Open(sealed[keyIDSize:], context[:])
+	if err != nil || len(buf) < 4 || uint64(binary.BigEndian.Uint32(buf)) > uint64(len(buf)-4) {
+		return nil, ErrOpen
+	}
+	return buf[4 : 4+binary.BigEndian.Uint32(buf)], nil
+}

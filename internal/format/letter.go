@@ -1,0 +1,123 @@
+package format
+
+import "keystead.example/keystead/internal/wire"
+
+// Letter is what an envelope holds, on every path. Fields that this release does
+// not know are ignored.
+type Letter struct {
+	Statement []byte   `cbor:"1,keyasint,omitempty"`
+	Gossip    [][]byte `cbor:"2,keyasint,omitempty"` // other devices' statements
+	// Acts may be stored without their ancestors. Among them may be checkpoints
+	// that the sender has erased its history to.
+	Acts      []Signed `cbor:"3,keyasint,omitempty"`
+	Revisions []Signed `cbor:"4,keyasint,omitempty"` // parents first
+	// Pin is the sender's signature on the hashes of Acts and Revisions, when it
+	// did not write them all.
+	Pin      *Signature `cbor:"5,keyasint,omitempty"`
+	Chunks   [][]byte   `cbor:"6,keyasint,omitempty"`
+	Purpose  Purpose    `cbor:"7,keyasint,omitempty"`
+	Serial   uint64     `cbor:"8,keyasint,omitempty"`  // of a request, and of its answer
+	Marks    []Ref      `cbor:"9,keyasint,omitempty"`  // revisions held, when the tips alone mislead
+	Want     []Hash     `cbor:"10,keyasint,omitempty"` // chunks that the sender lacks
+	Receipts []Receipt  `cbor:"11,keyasint,omitempty"`
+	Manifest []Entry    `cbor:"12,keyasint,omitempty"` // the parts beside a mailbox deposit
+}
+
+// Purpose says what the reader of a letter should do.
+type Purpose uint8
+
+// The purposes.
+const (
+	Tell       Purpose = iota // nothing
+	Ask                       // answer with a statement
+	Pull                      // answer with what the sender's statement lacks
+	PullChunks                // answer with the wanted chunks
+	Page                      // part of an answer
+	Answer                    // the end of an answer
+	Dismissal                 // the reader is no longer paired; see Acts
+)
+
+// Receipt is a mailbox's receipt in a compact encoding.
+type Receipt struct{ wire.Receipt }
+
+type receiptArray struct {
+	_                    struct{} `cbor:",toarray"`
+	Box                  wire.Name
+	Incarnation, Follows wire.Incarnation
+	Marks                []markArray
+	Sig                  [64]byte
+}
+
+type markArray struct {
+	_       struct{} `cbor:",toarray"`
+	Slot    wire.SlotID
+	Counter uint64
+	Digest  [8]byte
+}
+
+// MarshalCBOR implements cbor.Marshaler.
+func (r Receipt) MarshalCBOR() ([]byte, error) {
+	a := receiptArray{Box: r.Box, Incarnation: r.Incarnation, Follows: r.Follows, Sig: r.Sig}
+	for _, m := range r.Marks {
+		a.Marks = append(a.Marks, markArray{Slot: m.Slot, Counter: m.Counter, Digest: m.Digest})
+	}
+	return Encode(&a), nil
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (r *Receipt) UnmarshalCBOR(data []byte) error {
+	var a receiptArray
+	if err := Decode(data, &a); err != nil {
+		return err
+	}
+	if len(a.Marks) > wire.MaxSlots {
+		return malformed("receipt")
+	}
+	r.Receipt = wire.Receipt{Box: a.Box, Incarnation: a.Incarnation, Follows: a.Follows, Sig: a.Sig}
+	for _, m := range a.Marks {
+		r.Marks = append(r.Marks, wire.Mark{Slot: m.Slot, Counter: m.Counter, Digest: m.Digest})
+	}
+	return nil
+}
+
+// Entry describes one part of a deposit, so that a reader can tell whether it needs it.
+type Entry struct {
+	_    struct{} `cbor:",toarray"`
+	ID   wire.PartID
+	Kind PartKind
+	// Last holds, for revisions, pairs of a statement row's index and the highest
+	// sequence number of that author in the part.
+	Last []uint64
+}
+
+// PartKind says what a part holds. A chunk's part is named after the chunk.
+type PartKind uint8
+
+// The kinds of part.
+const (
+	ActsPart PartKind = iota
+	RevisionsPart
+	ChunkPart
+)
+
+// ParseLetter decodes an opened envelope.
+func ParseLetter(data []byte) (*Letter, error) {
+	l := new(Letter)
+	if err := Decode(data, l); err != nil {
+		return nil, err
+	}
+	if len(l.Gossip) > 2*MaxPaired || len(l.Want) > MaxWant || len(l.Marks) > MaxMembers ||
+		len(l.Receipts) > wire.MaxSlots || len(l.Manifest) > wire.MaxParts {
+		return nil, malformed("oversized letter")
+	}
+	return l, nil
+}
+
+// PinHash is what Letter.Pin signs.
+func PinHash(vault Hash, revisions []Hash) Hash {
+	all := make([]byte, 0, len(revisions)*len(Hash{}))
+	for _, h := range revisions {
+		all = append(all, h[:]...)
+	}
+	return Sum("pin", vault[:], all)
+}

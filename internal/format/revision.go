@@ -1,0 +1,242 @@
+package format
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"keystead.example/keystead/internal/wire"
+)
+
+// Kind says what a revision does. A kind that this release does not know is
+// stored and passed on, and does nothing.
+type Kind uint8
+
+// The kinds of revision. All from Genesis to Evidence are acts: they are kept
+// for ever, and take effect without their ancestors.
+const (
+	Genesis    Kind = iota + 1 // body: the vault secret
+	Admit                      // adds a device
+	Approve                    // lifts a suspension
+	Remove                     // body: the new address secret
+	Keep                       // applies a removed device's edits past its cut
+	Keys                       // seals content keys to members
+	Servers                    // body: the server list
+	Evidence                   // moves the vault off a server
+	Edit                       // body: encrypted writes to records
+	Checkpoint                 // stands for all of its ancestors
+)
+
+func (k Kind) String() string {
+	names := [...]string{"genesis", "admit", "approve", "remove", "keep", "keys", "servers", "evidence", "edit", "checkpoint"}
+	if k < Genesis || k > Checkpoint {
+		return "unknown"
+	}
+	return names[k-1]
+}
+
+// IsAct reports whether revisions of this kind outlive checkpoints.
+func (k Kind) IsAct() bool { return k >= Genesis && k <= Evidence }
+
+// IsMembership reports whether this kind changes who is paired.
+func (k Kind) IsMembership() bool { return k >= Genesis && k <= Remove }
+
+// Ref names a revision and its place in its author's chain.
+type Ref struct {
+	_      struct{} `cbor:",toarray"`
+	Author DeviceID
+	Seq    uint64
+	Hash   Hash
+}
+
+// Compare orders references by author, then sequence number, then hash.
+func (r Ref) Compare(o Ref) int {
+	return cmp.Or(r.Author.Compare(o.Author), cmp.Compare(r.Seq, o.Seq), r.Hash.Compare(o.Hash))
+}
+
+// MaxCount keeps sequence numbers and counters far from overflow.
+const MaxCount = 1 << 60
+
+// Header is the signed part of a revision.
+type Header struct {
+	_      struct{} `cbor:",toarray"`
+	Kind   Kind
+	Author DeviceID
+	Seq    uint64
+	// Parents are the author's own tips and the other tips that are new to it since
+	// its last revision, in order. A checkpoint lists the whole frontier.
+	Parents []Ref
+	Time    int64 // Unix milliseconds; never used for order
+	Body    Hash  // SHA-256 of the body
+	Chunks  []Hash
+	Op      *Op // nil for an edit
+}
+
+// Op holds the arguments of every kind but Edit.
+type Op struct {
+	Device     *Identity `cbor:"1,keyasint,omitempty"`  // Genesis, Admit
+	Paper      *Identity `cbor:"2,keyasint,omitempty"`  // Genesis
+	Consent    *Consent  `cbor:"3,keyasint,omitempty"`  // Admit
+	Target     *DeviceID `cbor:"4,keyasint,omitempty"`  // Approve
+	Cuts       []Cut     `cbor:"5,keyasint,omitempty"`  // Remove, Keep
+	Generation uint64    `cbor:"6,keyasint,omitempty"`  // Remove, Servers: the highest wins
+	Grants     []Grant   `cbor:"7,keyasint,omitempty"`  // Keys
+	Fault      *Fault    `cbor:"8,keyasint,omitempty"`  // Evidence
+	Snapshot   int       `cbor:"9,keyasint,omitempty"`  // Checkpoint: how many of Chunks are the snapshot
+	Applied    []Ref     `cbor:"10,keyasint,omitempty"` // Checkpoint: how far each unpaired author's edits applied
+}
+
+// Cut is what the signer had seen of one device.
+type Cut struct {
+	_      struct{} `cbor:",toarray"`
+	Device DeviceID
+	Tips   []Ref
+	// Acts are listed by hash, so that they can be judged after the chain is erased.
+	Acts []Hash
+}
+
+// KeyID is the truncated hash of a content key.
+type KeyID [16]byte
+
+// Grant seals content keys to one member.
+type Grant struct {
+	_      struct{} `cbor:",toarray"`
+	To     DeviceID
+	IDs    []KeyID
+	Sealed []byte
+}
+
+// Fault names a mailbox to leave. Two receipts prove that it lied; with none, the
+// signer saw it lose data twice.
+type Fault struct {
+	_        struct{} `cbor:",toarray"`
+	Server   wire.Key
+	Addr     string
+	Receipts []Receipt
+}
+
+// Proved reports whether the receipts convict the server.
+func (f *Fault) Proved() bool {
+	if len(f.Receipts) != 2 {
+		return false
+	}
+	a, b := f.Receipts[0].Receipt, f.Receipts[1].Receipt
+	return a.Contradicts(&b) && a.Verify(f.Server) && b.Verify(f.Server)
+}
+
+// Signed is a revision as it travels and as it is stored.
+type Signed struct {
+	_      struct{} `cbor:",toarray"`
+	Header []byte
+	Sig    Signature
+	Body   []byte
+}
+
+// Size is about the size of the encoding.
+func (s *Signed) Size() int { return len(s.Header) + len(s.Sig) + len(s.Body) + 12 }
+
+// Revision is a decoded revision. Its signature is not yet checked.
+type Revision struct {
+	Header
+	Hash Hash
+	Raw  Signed
+}
+
+// Ref returns the revision's name.
+func (r *Revision) Ref() Ref { return Ref{Author: r.Author, Seq: r.Seq, Hash: r.Hash} }
+
+// Whole reports whether the revision has the body that its header names.
+func (r *Revision) Whole() bool { return sha256.Sum256(r.Raw.Body) == r.Body }
+
+// SignedBy reports whether the right key of author signed the revision.
+func (r *Revision) SignedBy(author *Identity) bool {
+	if r.ByLinkKey() {
+		return author.LinkSign.Signed(r.Hash, r.Raw.Sig)
+	}
+	return author.Author.Signed(r.Hash, r.Raw.Sig)
+}
+
+// ByLinkKey reports whether a locked device may sign this revision.
+func (h *Header) ByLinkKey() bool { return h.Kind == Keep || h.Kind == Evidence }
+
+// RevisionHash is the identity of a header in a vault. The genesis is hashed
+// with a zero vault, and its hash is the vault's ID.
+func RevisionHash(vault Hash, header []byte) Hash { return Sum("revision", vault[:], header) }
+
+// NewRevision completes h for body and signs it.
+func NewRevision(vault Hash, h Header, body []byte, sign func(Hash) Signature) *Revision {
+	h.Body = sha256.Sum256(body)
+	r := &Revision{Header: h, Raw: Signed{Header: encodeVersioned(&h), Body: body}}
+	r.Hash = RevisionHash(vault, r.Raw.Header)
+	r.Raw.Sig = sign(r.Hash)
+	return r
+}
+
+// ParseRevision decodes s and checks its shape, but neither its signature nor its body.
+func ParseRevision(vault Hash, s Signed) (*Revision, error) {
+	r := &Revision{Raw: s}
+	if s.Size() > MaxRevision {
+		return nil, malformed("oversized revision")
+	}
+	if err := decodeVersioned(s.Header, &r.Header); err != nil {
+		return nil, err
+	}
+	if r.Kind == Genesis {
+		vault = Hash{}
+	}
+	r.Hash = RevisionHash(vault, s.Header)
+	var last uint64
+	for _, p := range r.Parents {
+		if p.Seq == 0 || p.Seq > MaxCount {
+			return nil, malformed("parent")
+		}
+		if p.Author == r.Author {
+			last = max(last, p.Seq)
+		}
+	}
+	if r.Seq != last+1 || !ascending(r.Parents, Ref.Compare) {
+		return nil, malformed("sequence number or parents")
+	}
+	if !r.validOp() {
+		return nil, malformed(r.Kind.String() + " revision")
+	}
+	return r, nil
+}
+
+func (h *Header) validOp() bool {
+	op := h.Op
+	switch {
+	case h.Kind == Checkpoint:
+		return op != nil && op.Snapshot > 0 && op.Snapshot <= len(h.Chunks) && len(h.Chunks) <= MaxChunksPerCheckpoint
+	case !h.Kind.IsAct():
+		return len(h.Chunks) <= MaxChunksPerEdit
+	case op == nil || len(h.Chunks) > 0 || op.Generation > MaxCount:
+		return false
+	}
+	valid := func(i *Identity) bool { return i != nil && i.Validate() == nil }
+	switch h.Kind {
+	case Genesis:
+		return valid(op.Device) && valid(op.Paper) && op.Device.ID() == h.Author && len(h.Parents) == 0
+	case Admit:
+		return valid(op.Device) && op.Consent != nil
+	case Approve:
+		return op.Target != nil
+	case Remove, Keep:
+		return len(op.Cuts) > 0 && !slices.ContainsFunc(op.Cuts, func(c Cut) bool {
+			return c.Device == h.Author || slices.ContainsFunc(c.Tips, func(t Ref) bool { return t.Author != c.Device })
+		})
+	case Evidence:
+		return op.Fault != nil && len(op.Fault.Addr) <= maxAddr
+	default:
+		return true
+	}
+}
+
+func ascending[T any](s []T, compare func(T, T) int) bool {
+	for i := 1; i < len(s); i++ {
+		if compare(s[i-1], s[i]) >= 0 {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,102 @@
+package format
+
+import "slices"
+
+// Statement is a device's signed word on what it holds and what it has heard.
+type Statement struct {
+	_        struct{} `cbor:",toarray"`
+	Device   DeviceID
+	Counter  uint64
+	Time     int64  // Unix milliseconds, only to report clock skew
+	Restored bool   // it was rolled back and acknowledges nothing yet
+	Beacon   uint32 // minutes between its promised statements, or 0
+	Reach    uint8  // how deep it has had to go: relays in the high four bits, mailboxes in the low
+	Rows     []Row  // ascending by device
+	Acts     uint32 // how many acts it holds, and their digest
+	Roster   Digest
+	Bases    []Digest // the checkpoints below which it has erased history
+}
+
+// Row is what a statement says about one device.
+type Row struct {
+	_      struct{} `cbor:",toarray"`
+	Device DeviceID
+	Tips   []Tip
+	// Gap is the lowest sequence number with an attachment not yet held, or 0.
+	Gap uint64
+	// Echo and EchoDigest name the latest statement heard from that device.
+	Echo       uint64
+	EchoDigest Digest
+	// Diverged is the counter of that device's statement with which this one's
+	// history diverged, until that device has heard of it. Otherwise 0.
+	Diverged uint64
+}
+
+// Tip is the end of one branch of a chain.
+type Tip struct {
+	_    struct{} `cbor:",toarray"`
+	Seq  uint64
+	Hash Hash
+}
+
+// Row returns the row for a device, or nil.
+func (s *Statement) Row(d DeviceID) *Row {
+	i, ok := slices.BinarySearchFunc(s.Rows, d, func(r Row, d DeviceID) int { return r.Device.Compare(d) })
+	if !ok {
+		return nil
+	}
+	return &s.Rows[i]
+}
+
+// Frontier returns every tip.
+func (s *Statement) Frontier() []Ref {
+	refs := make([]Ref, 0, len(s.Rows))
+	for _, r := range s.Rows {
+		for _, t := range r.Tips {
+			refs = append(refs, Ref{Author: r.Device, Seq: t.Seq, Hash: t.Hash})
+		}
+	}
+	return refs
+}
+
+// SignedStatement is a decoded statement. Its signature is not yet checked.
+type SignedStatement struct {
+	Statement
+	Hash Hash
+	Raw  []byte // the encoding, then the signature
+}
+
+const sigSize = len(Signature{})
+
+// NewStatement signs s.
+func NewStatement(vault Hash, s Statement, sign func(Hash) Signature) *SignedStatement {
+	raw := encodeVersioned(&s)
+	h := Sum("statement", vault[:], raw)
+	sig := sign(h)
+	return &SignedStatement{s, h, append(raw, sig[:]...)}
+}
+
+// ParseStatement decodes raw and checks its shape.
+func ParseStatement(vault Hash, raw []byte) (*SignedStatement, error) {
+	if len(raw) <= sigSize {
+		return nil, malformed("short statement")
+	}
+	text := raw[:len(raw)-sigSize]
+	s := &SignedStatement{Hash: Sum("statement", vault[:], text), Raw: raw}
+	if err := decodeVersioned(text, &s.Statement); err != nil {
+		return nil, err
+	}
+	badRow := func(r Row) bool {
+		return len(r.Tips) > MaxTips || r.Echo > MaxCount || slices.ContainsFunc(r.Tips, func(t Tip) bool { return t.Seq == 0 || t.Seq > MaxCount })
+	}
+	if s.Counter == 0 || s.Counter > MaxCount || len(s.Rows) > MaxMembers || len(s.Bases) > MaxBases || slices.ContainsFunc(s.Rows, badRow) ||
+		!ascending(s.Rows, func(a, b Row) int { return a.Device.Compare(b.Device) }) {
+		return nil, malformed("statement")
+	}
+	return s, nil
+}
+
+// SignedBy reports whether device signed the statement.
+func (s *SignedStatement) SignedBy(device *Identity) bool {
+	return device.LinkSign.Signed(s.Hash, Signature(s.Raw[len(s.Raw)-sigSize:]))
+}

@@ -1,0 +1,227 @@
+// Package membership decides who is paired and which revisions apply, as a pure
+// function of the set of stored acts.
+package membership
+
+import (
+	"cmp"
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+)
+
+// Standing is a device's place in the vault.
+type Standing uint8
+
+// The standings.
+const (
+	Paired Standing = iota
+	Suspended
+	Removed
+)
+
+// Member is a device that some stored act has admitted.
+type Member struct {
+	*format.Identity
+	ID    format.DeviceID
+	Paper bool
+	// Admission introduced its keys, and Voucher is the admission or approval that
+	// makes it admitted, or nil.
+	Admission, Voucher *format.Revision
+	Removals           []*format.Revision
+	// Kept holds the tips up to which its edits apply although it is not paired.
+	Kept []format.Ref
+
+	cuts []format.Cut
+}
+
+// Standing returns the member's standing. Removal is permanent; suspension is not.
+func (m *Member) Standing() Standing {
+	switch {
+	case len(m.Removals) > 0:
+		return Removed
+	case m.Voucher == nil:
+		return Suspended
+	}
+	return Paired
+}
+
+// Paired reports whether m is a member in good standing. m may be nil.
+func (m *Member) Paired() bool { return m != nil && m.Standing() == Paired }
+
+// signedInTime reports whether everyone who removed m had already seen this act of its.
+func (m *Member) signedInTime(act format.Hash) bool {
+	return !slices.ContainsFunc(m.cuts, func(c format.Cut) bool { return !slices.Contains(c.Acts, act) })
+}
+
+// Roster is the membership that a set of acts amounts to.
+type Roster struct {
+	Members []*Member // ascending by ID
+	Paper   *Member
+	Acts    []*format.Revision // ascending by hash
+	Digest  format.Digest
+
+	byID map[format.DeviceID]*Member
+}
+
+// Build computes the roster. The acts must include the genesis, and each must be
+// signed by a device that one of them admits. Their order does not matter.
+func Build(acts []*format.Revision) *Roster {
+	r := &Roster{byID: map[format.DeviceID]*Member{}, Acts: slices.Clone(acts)}
+	slices.SortFunc(r.Acts, func(a, b *format.Revision) int { return a.Hash.Compare(b.Hash) })
+	var hashes []byte
+	for _, a := range r.Acts {
+		hashes = append(hashes, a.Hash[:]...)
+	}
+	r.Digest = format.Sum("roster", hashes).Short()
+	for _, a := range r.Of(format.Genesis) {
+		r.add(a.Op.Device, a).Voucher = a
+		r.Paper = r.add(a.Op.Paper, a)
+		r.Paper.Voucher, r.Paper.Paper = a, true
+	}
+	vouchers := map[*format.Revision]*Member{}
+	for _, a := range r.Of(format.Admit) {
+		vouchers[a] = r.add(a.Op.Device, a)
+	}
+	for _, a := range r.Of(format.Approve) {
+		vouchers[a] = r.byID[*a.Op.Target]
+	}
+	slices.SortFunc(r.Members, func(a, b *Member) int { return a.ID.Compare(b.ID) })
+	for _, a := range r.Of(format.Remove) {
+		for _, c := range a.Op.Cuts {
+			if m := r.byID[c.Device]; m != nil && !m.Paper {
+				m.Removals, m.cuts = append(m.Removals, a), append(m.cuts, c)
+			}
+		}
+	}
+	// The least fixed point: a ring of devices cannot vouch for itself.
+	for grew := true; grew; {
+		grew = false
+		for _, a := range r.Acts {
+			if m := vouchers[a]; m != nil && m.Voucher == nil && r.Counts(a) {
+				m.Voucher, grew = a, true
+			}
+		}
+	}
+	r.applyKeeps()
+	return r
+}
+
+func (r *Roster) add(id *format.Identity, admission *format.Revision) *Member {
+	m := &Member{Identity: id, ID: id.ID(), Admission: admission}
+	if known := r.byID[m.ID]; known != nil {
+		return known
+	}
+	r.byID[m.ID], r.Members = m, append(r.Members, m)
+	return m
+}
+
+// applyKeeps fills in Kept. A suspended device's cuts and keeps apply nothing, so
+// a thief gains nothing by having a puppet remove it generously.
+func (r *Roster) applyKeeps() {
+	covered := map[format.Hash]bool{}
+	extend := func(m *Member, c format.Cut) {
+		m.Kept = append(m.Kept, c.Tips...)
+		for _, h := range c.Acts {
+			covered[h] = true
+		}
+	}
+	for _, m := range r.Members {
+		for i, c := range m.cuts {
+			if m.Voucher != nil && r.byID[m.Removals[i].Author].Voucher != nil {
+				extend(m, c)
+			}
+		}
+	}
+	for keeps, grew := r.Of(format.Keep), true; grew; {
+		grew = false
+		keeps = slices.DeleteFunc(keeps, func(k *format.Revision) bool {
+			if !r.byID[k.Author].Paired() && !covered[k.Hash] {
+				return false
+			}
+			for _, c := range k.Op.Cuts {
+				if m := r.byID[c.Device]; m != nil {
+					extend(m, c)
+				}
+			}
+			grew = true
+			return true
+		})
+	}
+}
+
+// Get returns a member, or nil.
+func (r *Roster) Get(id format.DeviceID) *Member { return r.byID[id] }
+
+// ByLinkKey returns the member that seals envelopes with key, or nil. A device
+// admitted with a copy of another's key must not shadow it, so among several the
+// one that the envelope claims to be, or else a paired one, is chosen.
+func (r *Roster) ByLinkKey(key format.PublicKey, claimed format.DeviceID) (found *Member) {
+	for _, m := range r.Members {
+		if m.LinkDH != key {
+			continue
+		}
+		if m.ID == claimed {
+			return m
+		}
+		if !found.Paired() {
+			found = m
+		}
+	}
+	return found
+}
+
+// Of returns the acts of one kind, in a new slice.
+func (r *Roster) Of(kind format.Kind) (acts []*format.Revision) {
+	for _, a := range r.Acts {
+		if a.Kind == kind {
+			acts = append(acts, a)
+		}
+	}
+	return acts
+}
+
+// Counts reports whether an act's author is admitted and signed it before every
+// removal of that author.
+func (r *Roster) Counts(act *format.Revision) bool {
+	author := r.byID[act.Author]
+	return author.Voucher != nil && author.signedInTime(act.Hash)
+}
+
+// Latest returns the act with the highest generation among those that pass, or nil.
+func (r *Roster) Latest(kind format.Kind, pass func(*format.Revision) bool) *format.Revision {
+	acts := slices.DeleteFunc(r.Of(kind), func(a *format.Revision) bool { return !pass(a) })
+	if len(acts) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(acts, func(a, b *format.Revision) int { return cmp.Compare(a.Op.Generation, b.Op.Generation) })
+}
+
+// Chain returns the acts that show a stranger why m is a member, oldest first,
+// without the genesis.
+func (r *Roster) Chain(m *Member) []*format.Revision {
+	var chain []*format.Revision
+	seen := map[*format.Revision]bool{}
+	var visit func(*Member)
+	visit = func(m *Member) {
+		for _, a := range []*format.Revision{m.Admission, m.Voucher} {
+			if a != nil && a.Kind != format.Genesis && !seen[a] {
+				seen[a] = true
+				visit(r.byID[a.Author])
+				chain = append(chain, a)
+			}
+		}
+	}
+	visit(m)
+	return chain
+}
+
+// Contested returns the removals of m that its remover's own removal contradicts:
+// someone had already cut that remover off.
+func (r *Roster) Contested(m *Member) []*format.Revision {
+	return slices.DeleteFunc(slices.Clone(m.Removals), func(a *format.Revision) bool { return r.byID[a.Author].signedInTime(a.Hash) })
+}
+
+// RemovedBy reports whether remover signed a removal of m.
+func (m *Member) RemovedBy(remover format.DeviceID) bool {
+	return slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return a.Author == remover })
+}
