@@ -268,7 +268,7 @@ func TestAnHonestMailboxIsNeverConvicted(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"a": checkIn, "b": checkIn, "c": checkIn, "d": checkIn, "e": checkIn,
 			"clock": func(t *rapid.T) {
-				now = now.Add(day * rapid.SampledFrom([]time.Duration{-500, -8, 8, 500}).Draw(t, "days"))
+				now = now.Add(rapid.SampledFrom([]time.Duration{-500 * day, -8 * day, 8 * day, 500 * day}).Draw(t, "days"))
 			},
 			"sweep":   func(*rapid.T) { _, _ = b.Expire(now, testBox) },
 			"backup":  func(*rapid.T) { backups = append(backups, store.Clone()) },

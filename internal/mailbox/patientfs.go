@@ -19,9 +19,12 @@ type patientFS struct {
 	vfs.FS
 	patient atomic.Bool  // unset while the store opens, which should fail, not hang
 	waiting atomic.Int32 // writes now waiting for space
+	pacer   pacer
 }
 
 func noSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 // retry runs op until there is space for it. A write to a table only pauses and
 // then fails: Pebble survives that, and frees the partial file.
@@ -34,7 +37,7 @@ func (fs *patientFS) retry(name string, op func() error) error {
 	defer fs.waiting.Add(-1)
 	for noSpace(err) {
 		time.Sleep(fullDiskRetry)
-		if strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob") {
+		if isTable(name) {
 			break
 		}
 		err = op()
@@ -69,6 +72,9 @@ type patientFile struct {
 }
 
 func (f *patientFile) Write(b []byte) (total int, err error) {
+	if isTable(f.name) && f.fs.patient.Load() {
+		f.fs.pacer.wrote(len(b))
+	}
 	err = f.fs.retry(f.name, func() error {
 		n, err := f.File.Write(b[total:])
 		total += n

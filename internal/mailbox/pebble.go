@@ -23,7 +23,6 @@ type diskStore struct {
 	db      *pebble.DB
 	fs      *patientFS
 	dir     string
-	written atomic.Int64 // bytes applied since usage was last called
 	garbage atomic.Int64 // bytes of parts deleted and perhaps not yet reclaimed
 }
 
@@ -82,7 +81,7 @@ func (s *diskStore) Apply(writes []Write) (err error) {
 			return err
 		}
 	}
-	s.written.Add(int64(batch.Len()))
+	s.fs.pacer.deposited.Add(int64(batch.Len()))
 	return batch.Commit(pebble.Sync)
 }
 
@@ -99,11 +98,13 @@ func (s *diskStore) Keys(from, to []byte, limit int) (keys [][]byte, err error) 
 
 // usage measures the store and its disk.
 func (s *diskStore) usage() (usage, error) {
-	s.written.Store(0)
+	p := &s.fs.pacer
+	p.previous.Store(p.deposited.Swap(0))
 	m := s.db.Metrics()
+	p.sublevels.Store(int64(m.Levels[0].Sublevels))
 	disk, err := s.fs.GetDiskUsage(s.dir)
 	return usage{
-		used: int64(m.Table.Local.LiveSize + m.BlobFiles.Local.LiveSize + m.WAL.Size),
+		used: int64(m.Table.Local.LiveSize + m.WAL.Size),
 		free: int64(disk.AvailBytes),
 		size: int64(disk.TotalBytes),
 	}, err

@@ -188,7 +188,7 @@ func (s *Service) room() Room {
 	if s.store.fs.waiting.Load() > 0 {
 		return Room{}
 	}
-	u, since := *s.usage.Load(), s.store.written.Load()
+	u, since := *s.usage.Load(), s.store.fs.pacer.deposited.Load()
 	u.used += since
 	u.free -= since
 	return u.room(s.maxDisk)
