@@ -30,6 +30,7 @@ type socket struct {
 	queued *list.Element // in loop.waiting
 	worker *worker       // during the handshake
 	input  []byte
+	record recordCursor
 
 	aborted, resumed atomic.Bool
 
@@ -172,14 +173,34 @@ func (s *socket) Read(p []byte) (int, error) {
 		if w.budget == 0 {
 			return 0, errLongHandshake
 		}
-		p = p[:min(len(p), len(s.input), w.budget)]
-		w.budget -= len(p)
+		p = p[:min(len(p), w.budget)]
 	} else if len(s.input) == 0 {
 		return 0, errNoInput
 	}
-	n := copy(p, s.input)
+	n := copy(p, s.record.advance(s.input[:min(len(p), len(s.input))]))
 	s.input = s.input[n:]
+	if s.worker != nil {
+		s.worker.budget -= n
+	}
 	return n, nil
+}
+
+// recordCursor follows the boundaries of TLS records. Given input that runs past
+// one, crypto/tls doubles its buffer rather than move the excess, and keeps it.
+type recordCursor struct{ header, left int } // bytes seen of the header; bytes to come of the body
+
+// advance moves over b, up to the end of the current record, and returns that much.
+func (r *recordCursor) advance(b []byte) []byte {
+	const headerSize = 5 // the last two hold the length
+	n := 0
+	for ; r.header < headerSize && n < len(b); r.header, n = r.header+1, n+1 {
+		r.left = (r.left<<8 | int(b[n])) & 0xffff
+	}
+	body := min(r.left, len(b)-n)
+	if r.left -= body; r.header == headerSize && r.left == 0 {
+		r.header = 0
+	}
+	return b[:n+body]
 }
 
 // Write is how crypto/tls sends a record.

@@ -15,6 +15,10 @@ import (
 // Over WebSocket, binary messages carry the same TLS stream, cut anywhere.
 const ALPN = "keystead"
 
+// RecordSize is the most that a client should put in one TLS record. A server
+// keeps a buffer as large as the largest record for as long as the connection lasts.
+const RecordSize = 2000
+
 // ErrWrongKey means that a server does not hold the key of its list entry.
 var ErrWrongKey = errors.New("server's key is not the one in the server list")
 

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"keystead.example/keystead/internal/wire"
 )
 
 type options struct {
@@ -21,6 +23,7 @@ type options struct {
 	pairs   int
 	size    int
 	upload  int
+	record  int
 	period  time.Duration
 	path    []string // the arguments that lead this program to the relayload command
 }
@@ -45,11 +48,12 @@ func Command() *cobra.Command {
 	flags.IntVar(&o.pairs, "pairs", 200, "pairs of clients that bounce messages")
 	flags.IntVar(&o.size, "size", 300, "`bytes` in a message")
 	flags.IntVar(&o.upload, "upload", 0, "cost: `bytes` that each idle client sends first, in one packet")
+	flags.IntVar(&o.record, "record", wire.RecordSize, "cost: `bytes` in each TLS record of that packet")
 	flags.DurationVar(&o.period, "period", 5*time.Second, "length of each timed part")
 	add := func(use, short string, measure func(context.Context, options) (figures, error)) {
 		cmd.AddCommand(&cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
-			if min(o.clients, o.pairs, o.size) < 1 {
-				return errors.New("--clients, --pairs and --size must be positive")
+			if min(o.clients, o.pairs, o.size, o.record) < 1 {
+				return errors.New("--clients, --pairs, --size and --record must be positive")
 			}
 			o.path = strings.Fields(cmd.Parent().CommandPath())[1:]
 			result, err := measure(cmd.Context(), o)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,8 +29,10 @@ func cost(ctx context.Context, o options) (figures, error) {
 	upload := wire.Append(nil, &wire.Packet{Data: make([]byte, max(o.upload, 0))})
 	err = parallel(o.clients, 32, func(i int) error {
 		c, err := r.join(i)
-		if err == nil && o.upload > 0 {
-			_, err = c.conn.Write(upload)
+		for piece := range slices.Chunk(upload, o.record) {
+			if err == nil && o.upload > 0 {
+				_, err = c.conn.Write(piece)
+			}
 		}
 		return err
 	})
