@@ -1,5 +1,5 @@
 // Package servercmd is the keystead-server program, as a package so that the
-// lab can run the same servers with a different clock or conscience.
+// lab can run the same servers with a skewed clock, or make them lie.
 package servercmd
 
 import (
@@ -119,6 +119,9 @@ func (o *Options) serve(ctx context.Context, srv *server.Server, key wire.Key, r
 			return err
 		}
 		defer ws.Close()
+		if len(o.TrustedProxies) == 0 {
+			o.Logger.Warn("without --trusted-proxy, limits cannot tell a proxy's clients apart")
+		}
 		started = append(started, "websocket", ws.Addr)
 	}
 	if o.MetricsListen != "" {
