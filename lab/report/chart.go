@@ -156,7 +156,7 @@ func (r *Report) lanes() (lanes []lane) {
 		if j := slices.IndexFunc(spans, func(o laneSpan) bool { return o.from == s.from && o.until == s.until }); j >= 0 {
 			spans[j].count += s.count
 		} else {
-			lanes[i].spans = append(spans, s)
+			lanes[i].spans = append(lanes[i].spans, s)
 		}
 	}
 	for _, f := range r.Faults {
