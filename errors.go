@@ -1,17 +1,24 @@
 package keystead
 
-import "errors"
+import (
+	"errors"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/store"
+)
 
 // Errors that callers can tell apart with errors.Is.
 var (
-	ErrNoVault    = errors.New("no vault in this folder")
+	ErrNoVault    = core.ErrNoVault
 	ErrExists     = errors.New("already exists")
-	ErrInUse      = errors.New("the vault is open in another process")
-	ErrDamaged    = errors.New("the vault's store is damaged")
+	ErrInUse      = store.ErrInUse
+	ErrDamaged    = core.ErrDamaged
 	ErrPassphrase = errors.New("wrong passphrase")
-	ErrLocked     = errors.New("the vault is locked")
-	ErrNotFound   = errors.New("not found")
-	ErrNotPaired  = errors.New("this device is no longer paired")
-	ErrLocalOnly  = errors.New("some edits are still only on this device")
-	ErrClosed     = errors.New("the vault is closed")
+	ErrLocked     = core.ErrLocked
+	ErrNotFound   = core.ErrNotFound
+	ErrNotPaired  = core.ErrNotPaired
+	// ErrJoining says that a Join was cut short. Connect or Sync completes it.
+	ErrJoining   = core.ErrJoining
+	ErrLocalOnly = errors.New("some edits are still only on this device")
+	ErrClosed    = errors.New("the vault is closed")
 )

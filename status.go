@@ -1,6 +1,16 @@
 package keystead
 
-import "time"
+import (
+	"cmp"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/words"
+)
 
 // Status is what a device knows about itself and its peers.
 type Status struct {
@@ -13,6 +23,10 @@ type Status struct {
 	Standing DeviceState `json:"standing"`
 	// Restored is set from when a rollback is noticed until a peer has refilled the device.
 	Restored bool `json:"restored"`
+	// Joining is set until a new device has received the whole vault.
+	Joining bool `json:"joining,omitempty"`
+	// Fault says why the device cannot write to its disk, if its last try failed.
+	Fault string `json:"fault,omitempty"`
 	// LocalOnly counts this device's edits that no paired peer is known to hold.
 	LocalOnly int `json:"local_only"`
 	// Conflicts and Held count records and edits that await the owner. While the
@@ -58,7 +72,7 @@ type Device struct {
 	Behind int `json:"behind"`
 	Ahead  int `json:"ahead"`
 	// Current says that this device holds all that the peer held at LastHeard, and
-	// that LastHeard is recent.
+	// that LastHeard is within five minutes.
 	Current bool `json:"current"`
 	// Route is "direct", "relay", "mailbox", "bundle" or "none".
 	Route string `json:"route"`
@@ -74,79 +88,89 @@ type PathInfo struct {
 	Error string `json:"error,omitempty"` // why it last failed
 }
 
-// Finding is something that the device noticed about the history, a peer or a server.
-type Finding struct {
-	ID string `json:"id"`
-	// Kind is "diverged", "equivocation", "server-fault", "server-reset" or "stale";
-	// or, about membership, "contested", "restored", "removed" or "membership".
-	Kind string `json:"kind"`
-	// Severity is "info", "warning" or "alarm".
-	Severity  string   `json:"severity"`
-	Devices   []string `json:"devices,omitempty"`
-	DeviceIDs []string `json:"device_ids,omitempty"`
-	Server    string   `json:"server,omitempty"`
-	// What happened, what is still safe, and the command that comes next.
-	What string `json:"what"`
-	Safe string `json:"safe"`
-	Next string `json:"next,omitempty"`
-
-	First        time.Time `json:"first"`
-	Last         time.Time `json:"last"`
-	Count        int       `json:"count"`
-	HasProof     bool      `json:"has_proof"`
-	Acknowledged bool      `json:"acknowledged"`
-	Resolved     bool      `json:"resolved"`
-}
-
-// EventKind says what an Event is about.
-type EventKind string
-
-// The kinds of event.
-const (
-	// Changed: records may have changed, here or on another device.
-	Changed EventKind = "changed"
-	// StatusChanged: Status would now answer differently.
-	StatusChanged EventKind = "status"
-	// Found: a finding was made or repeated.
-	Found EventKind = "finding"
-)
-
-// Event tells an app to look again.
-type Event struct {
-	Kind    EventKind `json:"kind"`
-	Finding *Finding  `json:"finding,omitempty"`
-}
-
 // Edit identifies a saved change, to ask later whether it is synced. It is the
 // hash of the change's last revision, or empty if nothing needed saving.
 type Edit string
 
-// Newcomer is a device that asks to be paired. The owner compares Check on both screens.
-type Newcomer struct {
-	Name  string `json:"name"`
-	Check string `json:"check"`
+const (
+	paired = membership.Paired
+	// fingerprintWords gives a fingerprint 103 bits.
+	fingerprintWords = 8
+)
+
+func deviceState(m *membership.Member) DeviceState {
+	return [...]DeviceState{Paired, Suspended, Removed}[m.Standing()]
 }
 
-// JoinProgress reports on a Join.
-type JoinProgress struct {
-	Check   string // set once the sponsor has answered
-	Missing int    // revisions and chunks still to come
+// Status describes the device and its peers.
+func (v *Vault) Status() (s Status, err error) {
+	err = v.view(func(c *core.Core) error {
+		self, state := c.Roster().Get(c.ID()), c.Status()
+		s = Status{
+			Vault: c.Vault().String(), Device: self.Name, Standing: deviceState(self),
+			Head: state.Head.String(), Fingerprint: words.Show(state.Head[:], fingerprintWords),
+			Locked: state.Locked, Restored: state.Restored, Joining: state.Joining,
+			LocalOnly: state.LocalOnly, Conflicts: state.Conflicts, Held: state.Held, MissingChunks: state.MissingChunks,
+			Alarms: []Finding{}, Warnings: []Finding{}, Devices: mapped(state.Devices, v.device), Paths: v.pathInfo(),
+		}
+		slices.SortStableFunc(s.Devices, func(a, b Device) int { return cmp.Compare(a.Name, b.Name) })
+		if v.fault != nil {
+			s.Fault = v.fault.Error()
+		}
+		for _, f := range c.Findings() {
+			switch severity := f.Kind.Severity(); {
+			case f.Acknowledged || f.Resolved:
+			case severity == core.Alarm:
+				s.Alarms = append(s.Alarms, v.describe(f))
+			case severity == core.Warning:
+				s.Warnings = append(s.Warnings, v.describe(f))
+			}
+		}
+		return nil
+	})
+	return s, err
 }
 
-// Recovery says how to take a vault back with its paper key.
-type Recovery struct {
-	PaperKey   string
-	Name       string
-	Passphrase []byte
-	// KeepOthers leaves the other devices paired, as after a forgotten passphrase.
-	// By default all of them are removed.
-	KeepOthers bool
+func (v *Vault) device(s core.DeviceStatus) Device {
+	d := Device{
+		ID: s.ID.String(), Name: s.Name, Self: s.ID == v.core.ID(), State: deviceState(s.Member), AddedBy: v.deviceName(s.Admission.Author),
+		Behind: s.Behind, Ahead: s.Ahead, Current: s.Current, Route: s.Route, ClockSkew: s.Skew,
+	}
+	if s.Removals != nil {
+		d.RemovedBy = v.deviceName(s.Removals[0].Author)
+	}
+	if s.Pending != nil {
+		d.Pending = mapped(s.Pending, v.deviceName)
+	}
+	if !s.Heard.IsZero() {
+		d.LastHeard = new(s.Heard.UTC())
+	}
+	return d
 }
 
-// Check is one line of a diagnosis.
-type Check struct {
-	Name   string `json:"name"`
-	OK     bool   `json:"ok"`
-	Detail string `json:"detail"`
-	Hint   string `json:"hint,omitempty"`
+func (v *Vault) pathInfo() []PathInfo {
+	all := []PathInfo{}
+	if v.manager == nil {
+		return all
+	}
+	for _, p := range v.manager.Info() {
+		info := PathInfo{Role: p.Path.Role.String(), Addr: p.Addr, Up: p.Up}
+		if p.Err != nil {
+			info.Error = p.Err.Error()
+		}
+		all = append(all, info)
+	}
+	return all
+}
+
+// Synced reports whether another paired device has verified an edit that was saved on
+// this one, and stored it with its attachments. A server's word never counts. It turns
+// false again if that device is removed or rolled back.
+func (v *Vault) Synced(e Edit) (synced bool) {
+	hash, err := hex.DecodeString(string(e))
+	if err != nil || len(hash) != len(format.Hash{}) {
+		return e == ""
+	}
+	_ = v.view(func(c *core.Core) error { synced = c.Synced(format.Hash(hash)); return nil })
+	return synced
 }

@@ -1,0 +1,95 @@
+package keystead
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/frames"
+)
+
+// A backup's first frame seals a fresh key to the paper key. Each later frame is a
+// batch of the store's entries under that key, bound to its place. An empty batch ends it.
+const (
+	backupKind  = "backup"
+	backupBatch = 1 << 20
+)
+
+var backupContext = format.Sum("backup")
+
+// Backup writes the whole vault in a file that only the paper key opens. It works while locked.
+func (v *Vault) Backup(w io.Writer) error {
+	return v.view(func(c *core.Core) error {
+		if c.Joining() {
+			return ErrJoining
+		}
+		return v.backUp(w)
+	})
+}
+
+func (v *Vault) backUp(w io.Writer) error {
+	key := crypt.NewSecret(rand.Reader)
+	sealedKey, err := crypt.SealTo(v.core.Roster().Paper.Identity, backupContext, key[:])
+	if err != nil {
+		return err
+	}
+	return frames.Write(w, backupKind, func(emit func([]byte) error) error {
+		var batch []core.Write
+		var index uint64
+		size := 0
+		flush := func() error {
+			index++
+			frame := key.Seal(rand.Reader, nil, format.Encode(batch), binary.BigEndian.AppendUint64(nil, index))
+			batch, size = nil, 0
+			return emit(frame)
+		}
+		if err := emit(sealedKey); err != nil {
+			return err
+		}
+		err := core.Dump(v.store, func(w core.Write) error {
+			if batch, size = append(batch, w), size+len(w.Value)+64; size < backupBatch {
+				return nil
+			}
+			return flush()
+		})
+		if err == nil && batch != nil {
+			err = flush()
+		}
+		if err != nil {
+			return err
+		}
+		return flush()
+	})
+}
+
+func readBackup(r io.Reader, paper *crypt.Author, commit func([]core.Write) error) error {
+	errAltered := errors.New("the backup is damaged or altered")
+	var key crypt.Secret
+	var index uint64
+	ended := false
+	err := frames.Read(r, backupKind, func(frame []byte) error {
+		if index++; index == 1 {
+			opened, err := paper.Open(backupContext, frame)
+			if err != nil || len(opened) != len(key) {
+				return errors.New("that paper key does not open this backup")
+			}
+			key = crypt.Secret(opened)
+			return nil
+		}
+		var batch []core.Write
+		data, err := key.Open(frame, binary.BigEndian.AppendUint64(nil, index-1))
+		if err != nil || format.Decode(data, &batch) != nil {
+			return errAltered
+		}
+		ended = len(batch) == 0
+		return commit(batch)
+	})
+	if err == nil && !ended {
+		return errAltered
+	}
+	return err
+}

@@ -1,0 +1,35 @@
+package keystead
+
+import (
+	"fmt"
+	"io"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/frames"
+)
+
+const bundleKind = "bundle"
+
+// WriteBundle writes a file that carries a sync to the other devices with no network:
+// all that some peer is not known to hold, or with all everything. Only they can
+// open it. It works while locked.
+func (v *Vault) WriteBundle(w io.Writer, all bool) error {
+	return v.view(func(c *core.Core) error {
+		c.Restate()
+		if err := v.flush(); err != nil {
+			return err
+		}
+		return frames.Write(w, bundleKind, func(emit func([]byte) error) error { return c.Bundle(all, emit) })
+	})
+}
+
+// ReadBundle takes in another device's bundle, checked like anything from a server.
+// It works while locked.
+func (v *Vault) ReadBundle(r io.Reader) error {
+	return frames.Read(r, bundleKind, func(envelope []byte) error {
+		if err := v.do(func(c *core.Core) error { return c.Unbundle(envelope) }); err != nil {
+			return fmt.Errorf("bundle (altered, or of another vault?): %w", err)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,127 @@
+package keystead
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/store"
+	"keystead.example/keystead/internal/words"
+)
+
+// shortID is the fewest digits of a device's ID that name it.
+const shortID = 12
+
+// findDevice resolves the start of an ID, or else a name. A name passes over removed devices.
+func findDevice(c *core.Core, nameOrID string) (format.DeviceID, error) {
+	matching := func(match func(*membership.Member) bool) []*membership.Member {
+		return slices.DeleteFunc(slices.Clone(c.Roster().Members), func(m *membership.Member) bool { return m.Paper || !match(m) })
+	}
+	found := matching(func(m *membership.Member) bool {
+		return len(nameOrID) >= shortID && strings.HasPrefix(m.ID.String(), nameOrID)
+	})
+	if len(found) == 0 {
+		found = matching(func(m *membership.Member) bool { return m.Name == nameOrID && m.Standing() != membership.Removed })
+	}
+	switch len(found) {
+	case 0:
+		return format.DeviceID{}, fmt.Errorf("device %q: %w", nameOrID, ErrNotFound)
+	case 1:
+		return found[0].ID, nil
+	}
+	ids := mapped(found, func(m *membership.Member) string { return m.ID.String() })
+	return format.DeviceID{}, fmt.Errorf("%q names several devices; use an ID: %s", nameOrID, strings.Join(ids, ", "))
+}
+
+func (v *Vault) changeDevice(nameOrID string, change func(*core.Core, format.DeviceID) error) error {
+	return v.do(func(c *core.Core) error {
+		id, err := findDevice(c, nameOrID)
+		if err != nil {
+			return err
+		}
+		return change(c, id)
+	})
+}
+
+// RemoveDevice removes another device for good, and moves the vault to a new content
+// key and new addresses. Status shows the removal as pending until every peer has it.
+func (v *Vault) RemoveDevice(nameOrID string) error {
+	return v.changeDevice(nameOrID, (*core.Core).Remove)
+}
+
+// ApproveDevice lifts the suspension of a device whose sponsor was removed.
+func (v *Vault) ApproveDevice(nameOrID string) error {
+	return v.changeDevice(nameOrID, (*core.Core).Approve)
+}
+
+// Renew gives a restored or cloned device new keys under the same passphrase, and
+// leaves it unlocked. An empty name keeps the old one. The old identity is removed
+// unless keepOld, which is for a clone whose original is still in use.
+func (v *Vault) Renew(name string, passphrase []byte, keepOld bool) error {
+	if err := v.Unlock(passphrase); err != nil {
+		return err
+	}
+	if name == "" {
+		_ = v.view(func(c *core.Core) error { name = v.deviceName(c.ID()); return nil })
+	}
+	d, wrapped, err := v.newDevice(name, passphrase)
+	if err != nil {
+		return err
+	}
+	return v.do(func(c *core.Core) error { return c.Renew(d, wrapped, keepOld) })
+}
+
+// Recovery says how to take a vault back with its paper key.
+type Recovery struct {
+	PaperKey   string
+	Name       string
+	Passphrase []byte
+	// KeepOthers leaves the other devices paired, as after a forgotten passphrase.
+	// By default all of them are removed.
+	KeepOthers bool
+}
+
+// Recover takes a vault back with its paper key, as a new device, unlocked and offline.
+// With no backup it uses the copy in o.Dir and needs no passphrase of that copy. With
+// one, o.Dir must hold no vault.
+func Recover(ctx context.Context, o Options, r Recovery, backup io.Reader) (*Vault, error) {
+	return start(ctx, o, backup != nil, func(v *Vault) error {
+		if backup != nil && v.folder.HasVault() {
+			return errVaultExists
+		}
+		secret, err := words.Decode(r.PaperKey, len(crypt.Secret{}))
+		if err != nil {
+			return fmt.Errorf("paper key: %w", err)
+		}
+		paper := crypt.PaperDevice(crypt.Secret(secret))
+		d, wrapped, err := v.newDevice(r.Name, r.Passphrase)
+		if err != nil {
+			return err
+		}
+		if backup == nil {
+			v.mu.Lock()
+			err := v.load()
+			v.mu.Unlock()
+			if err != nil {
+				return err
+			}
+			return v.do(func(c *core.Core) error { return c.Recover(paper, d, wrapped, r.KeepOthers) })
+		}
+		return v.install(func(disk *store.Store) (*core.Core, error) {
+			if err := readBackup(backup, paper.Author, disk.Commit); err != nil {
+				return nil, err
+			}
+			c, err := core.Open(v.config(disk))
+			if err != nil {
+				return nil, err
+			}
+			return c, c.Recover(paper, d, wrapped, r.KeepOthers)
+		}, nil)
+	})
+}

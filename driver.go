@@ -1,0 +1,223 @@
+package keystead
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/records"
+)
+
+const (
+	// maxBatch bounds the inputs that share one write, so that a flood delays no flush for long.
+	maxBatch = 32
+	// faultPause is how long the device stays offline after its disk has failed it.
+	faultPause = 5 * time.Second
+)
+
+// view runs f on a core that holds nothing which is not yet on disk.
+func (v *Vault) view(f func(*core.Core) error) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if !v.closed && v.inputs > 0 {
+		_ = v.flush()
+	}
+	if v.closed {
+		return ErrClosed
+	}
+	return f(v.core)
+}
+
+// do runs a command, and returns once what it did is durable.
+func (v *Vault) do(f func(*core.Core) error) error {
+	return v.view(func(c *core.Core) error {
+		err := f(c)
+		if flushErr := v.flush(); flushErr != nil {
+			return flushErr
+		}
+		return err
+	})
+}
+
+// input gives the core something from the network, and flushes unless more is waiting.
+func (v *Vault) input(f func()) {
+	v.queued.Add(1)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	last := v.queued.Add(-1) == 0
+	if v.closed {
+		return
+	}
+	f()
+	if v.inputs++; last || v.inputs >= maxBatch {
+		_ = v.flush()
+	}
+}
+
+func (v *Vault) wake() { v.input(v.reconnect) }
+
+// flush is the one place where the core's work becomes real: first on disk, and only
+// then on the network or to the app.
+func (v *Vault) flush() error {
+	v.inputs = 0
+	out, err := v.core.Flush()
+	if err == nil && out.Unverified {
+		err = v.folder.Keep(v.options.Now(), func(f *os.File) error { return v.backUp(f) })
+	}
+	if err == nil && len(out.Writes) > 0 {
+		if err = v.store.Commit(out.Writes); err == nil {
+			v.fault = nil
+		}
+	}
+	if err != nil {
+		return v.recoverFrom(err)
+	}
+	v.act(out)
+	return nil
+}
+
+// act does what follows from an output whose writes are durable.
+func (v *Vault) act(out core.Output) {
+	if t := out.Trace; v.hooks.OnCommit != nil && (len(out.Writes) > 0 || len(t.Exchanges) > 0) {
+		v.hooks.OnCommit(t)
+	}
+	v.transmit(out)
+	if mark := v.core.Mark(); mark != v.mark && len(out.Writes) > 0 {
+		if err := v.marks.Write(v.core.ID(), mark); err != nil && v.mark.Version == 0 {
+			v.options.Logger.Warn("cannot keep the second copy of the head", "error", err)
+		}
+		v.mark = mark
+	}
+	v.publish(out)
+	v.logRejections(out.Rejections)
+	if out.Scrub {
+		if err := v.store.Scrub(); err != nil {
+			v.options.Logger.Warn("cannot rewrite the store without its erased data", "error", err)
+		}
+	}
+	if !v.pausedUntil.IsZero() {
+		out.Wake = min(out.Wake, time.Until(v.pausedUntil))
+	}
+	v.timer.Reset(out.Wake)
+	v.signal()
+}
+
+// recoverFrom forgets all that did not reach the disk, by reading the device anew.
+// Nothing of it was sent or shown.
+func (v *Vault) recoverFrom(cause error) error {
+	v.fault = fmt.Errorf("nothing was saved: %w", cause)
+	v.options.Logger.Error("the store failed", "error", cause)
+	if v.manager != nil {
+		v.manager.Abort()
+		v.manager = nil
+	}
+	v.pausedUntil = time.Now().Add(faultPause)
+	v.timer.Reset(faultPause)
+	defer v.signal()
+	c, err := v.openCore()
+	if err != nil {
+		// The old core holds unwritten changes, and must never be flushed or read again.
+		v.fault, v.closed = fmt.Errorf("%w; and then: %w", v.fault, err), true
+		v.timer.Stop()
+		_, _ = v.store.Close(), v.folder.Unlock()
+		for _, s := range v.subscribers {
+			s.cancel()
+		}
+		return v.fault
+	}
+	if author := v.core.Author(); author != nil && c.ID() == v.core.ID() {
+		c.Unlock(author)
+	}
+	v.core = c
+	v.publish(core.Output{StatusChanged: true})
+	return v.fault
+}
+
+func (v *Vault) signal() {
+	if v.flushed != nil {
+		close(v.flushed)
+		v.flushed = nil
+	}
+}
+
+// await returns once done holds, checking after every flush.
+func (v *Vault) await(ctx context.Context, done func(*core.Core) bool) error {
+	for {
+		var next chan struct{}
+		err := v.view(func(c *core.Core) error {
+			if done(c) {
+				return nil
+			}
+			if v.flushed == nil {
+				v.flushed = make(chan struct{})
+			}
+			next = v.flushed
+			return nil
+		})
+		if next == nil {
+			return err
+		}
+		select {
+		case <-next:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (v *Vault) read(f func(*records.State) error) error {
+	return v.view(func(c *core.Core) error {
+		s, err := c.Records()
+		if err != nil {
+			return err
+		}
+		return f(s)
+	})
+}
+
+func (v *Vault) write(f func(s *records.State, now int64) (records.Draft, error)) (Edit, error) {
+	var last format.Hash
+	err := v.do(func(c *core.Core) error {
+		s, err := c.Records()
+		if err != nil {
+			return err
+		}
+		draft, err := f(s, v.options.Now().UnixMilli())
+		if err == nil {
+			last, err = c.Save(draft)
+		}
+		return err
+	})
+	if err != nil || last == (format.Hash{}) {
+		return "", err
+	}
+	return Edit(last.String()), nil
+}
+
+func (v *Vault) putChunks(chunks [][]byte) error {
+	return v.do(func(c *core.Core) error {
+		for _, chunk := range chunks {
+			c.PutChunk(chunk)
+		}
+		return nil
+	})
+}
+
+func (v *Vault) chunk(id format.Hash) (data []byte, err error) {
+	err = v.view(func(c *core.Core) (err error) {
+		data, err = c.Chunk(id)
+		return err
+	})
+	return data, err
+}
+
+// deviceName must be called under the lock.
+func (v *Vault) deviceName(id format.DeviceID) string {
+	if m := v.core.Roster().Get(id); m != nil {
+		return m.Name
+	}
+	return id.String()
+}

@@ -1,0 +1,143 @@
+package keystead
+
+import (
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/format"
+)
+
+// Finding is something that the device noticed about the history, a peer or a server.
+type Finding struct {
+	ID string `json:"id"`
+	// Kind is "diverged", "equivocation", "server-fault", "server-reset" or "stale";
+	// or, about membership, "contested", "restored", "removed" or "membership".
+	Kind string `json:"kind"`
+	// Severity is "info", "warning" or "alarm".
+	Severity  string   `json:"severity"`
+	Devices   []string `json:"devices,omitempty"`
+	DeviceIDs []string `json:"device_ids,omitempty"`
+	Server    string   `json:"server,omitempty"`
+	// What happened, what is still safe, and the command that comes next.
+	What string `json:"what"`
+	Safe string `json:"safe"`
+	Next string `json:"next,omitempty"`
+
+	First        time.Time `json:"first"`
+	Last         time.Time `json:"last"`
+	Count        int       `json:"count"`
+	HasProof     bool      `json:"has_proof"`
+	Acknowledged bool      `json:"acknowledged"`
+	Resolved     bool      `json:"resolved"`
+}
+
+// Findings lists what the device has noticed, newest first. There is one finding for
+// each kind and subject, and at most 128 in all.
+func (v *Vault) Findings() (all []Finding) {
+	_ = v.view(func(c *core.Core) error { all = mapped(c.Findings(), v.describe); return nil })
+	return all
+}
+
+// Acknowledge silences a finding until it happens again.
+func (v *Vault) Acknowledge(id string) error {
+	return v.do(func(c *core.Core) error { return c.Acknowledge(id) })
+}
+
+const proofType = "KEYSTEAD PROOF"
+
+// Proof exports a finding's proof as text, for VerifyProof. It holds no secret and no record.
+func (v *Vault) Proof(id string) (proof []byte, err error) {
+	err = v.view(func(c *core.Core) error {
+		for _, f := range c.Findings() {
+			if f.ID == id && f.Proof != nil {
+				proof = pem.EncodeToMemory(&pem.Block{Type: proofType, Bytes: f.Proof})
+				return nil
+			}
+		}
+		return fmt.Errorf("a proof for finding %q: %w", id, ErrNotFound)
+	})
+	return proof, err
+}
+
+// VerifyProof checks an exported proof, with no vault and no secret, and says what it proves.
+func VerifyProof(proof []byte) (string, error) {
+	block, _ := pem.Decode(proof)
+	if block == nil || block.Type != proofType {
+		return "", errors.New("this is not a Keystead proof")
+	}
+	p, err := format.VerifyProof(block.Bytes)
+	switch {
+	case err != nil:
+		return "", fmt.Errorf("the proof does not hold: %w", err)
+	case p.Fault != nil:
+		// Only the key is proved. The address is the accuser's word.
+		return fmt.Sprintf("The mailbox with key %x (said to be at %q) signed two receipts that contradict each other.", p.Fault.Server[:], p.Fault.Addr), nil
+	}
+	return fmt.Sprintf("The key of device %q (%s) signed two different revisions for one place in its history.", p.Author.Name, p.Author.ID()), nil
+}
+
+// describe puts a finding into words. It must be called under the lock.
+func (v *Vault) describe(f core.Finding) Finding {
+	out := Finding{
+		ID: f.ID, Kind: string(f.Kind), Severity: [...]string{"info", "warning", "alarm"}[f.Kind.Severity()], Server: f.Server,
+		First: time.UnixMilli(f.First).UTC(), Last: time.UnixMilli(f.Last).UTC(), Count: f.Count,
+		HasProof: f.Proof != nil, Acknowledged: f.Acknowledged, Resolved: f.Resolved,
+	}
+	if f.Kind == core.Diverged {
+		f.Devices = []format.DeviceID{f.Devices[0], v.core.ID()}
+	}
+	var names [2]string
+	for i, id := range f.Devices {
+		out.Devices, out.DeviceIDs = append(out.Devices, v.deviceName(id)), append(out.DeviceIDs, id.String())
+		names[i] = strconv.Quote(out.Devices[i])
+	}
+	out.What, out.Safe, out.Next = wording(f, names[0], names[1])
+	return out
+}
+
+// wording says what happened, what is still safe, and what to do. Commands name a
+// device by its ID, since a name is its owner's text and must not reach a shell.
+func wording(f core.Finding, first, second string) (what, safe, next string) {
+	remove := func(i int) string { return "keystead devices remove " + f.Devices[i].String()[:shortID] }
+	switch f.Kind {
+	case core.Diverged:
+		return "This device and " + first + " each had edits that the other lacked, as after editing offline.",
+			"Both sides' edits are kept and merged.", ""
+	case core.Equivocation:
+		return "The key of " + first + " signed two different histories. That device was restored from a backup or copied, or its key was stolen.",
+			"Both histories are kept, no edit is lost, and the vault stays writable.",
+			"if you restored or copied it, run `keystead renew` there; if not, `" + remove(0) + "`"
+	case core.ServerFault:
+		return "The mailbox at " + strconv.Quote(f.Server) + " showed your devices different histories, and signed both.",
+			"It could only delay edits, never read or change them. All your devices are leaving it.",
+			"`keystead forks export " + f.ID + "` gives the proof for whoever publishes your server list"
+	case core.ServerReset:
+		what = "The mailbox at " + strconv.Quote(f.Server) + " restarted with less than it had signed for."
+		if f.Detail != "" {
+			return what + " It has done so twice.", "Nothing is lost. All your devices are leaving it.", "keystead forks ack " + f.ID
+		}
+		return what, "Nothing is lost: your devices refill it, and leave it if this happens again.", "keystead forks ack " + f.ID
+	case core.Stale:
+		return "Nothing fresh has come from " + first + " for a long time. It may be switched off, or every server may be hiding it.",
+			"Everything on this device is intact, but " + first + " may have edits that have not arrived.",
+			"run `keystead sync` on both, then compare the fingerprints in `keystead status`"
+	case core.Contested:
+		return first + " tried to remove " + second + " although it was being removed itself. One of them may be in a thief's hands.",
+			"No device has been wiped, and the paper key overrules both.",
+			"check `keystead devices`; if it lists a device that you do not hold, run `keystead recover` on one that you do"
+	case core.Restored:
+		return "This device holds less than it once did. Its data was restored from a backup, or copied to a second machine.",
+			"Nothing that it wrote is lost, and the other devices refill it.", "run `keystead sync`, then `keystead renew`"
+	case core.Unpaired:
+		return "This device is no longer paired: it was removed, or the device that paired it was.",
+			"Its records can still be read and exported. It gets no new ones and cannot edit.",
+			"`keystead devices` says who did it; `keystead join` pairs it again, and `keystead recover` overrules a thief"
+	default:
+		verb := map[string]string{"admit": " paired ", "approve": " approved ", "remove": " removed "}[f.Detail]
+		return first + verb + second + ".", "Only a paired device or the paper key can do this.", "if it was not you: `" + remove(0) + "`"
+	}
+}

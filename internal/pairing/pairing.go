@@ -1,0 +1,108 @@
+// Package pairing is the one-time code and the messages by which a newcomer and its
+// sponsor meet through servers that neither trusts. It does no I/O.
+package pairing
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/serverlist"
+	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/words"
+)
+
+// Tag is the first byte of every pairing message of this version.
+const Tag = 0xA1
+
+const (
+	secretSize = 16
+	// checkWords gives the check code 64 bits, too many to match while a code lasts.
+	checkWords = 5
+)
+
+// Code is a one-time secret and the start of the vault's ID. The second keeps someone
+// who has seen the code from leading the newcomer into another vault.
+type Code struct {
+	text   string
+	secret crypt.Secret
+	Vault  format.VaultHint
+}
+
+func code(raw []byte) *Code {
+	return &Code{words.Encode(raw), crypt.Extract(raw, nil), format.VaultHint(raw[secretSize:])}
+}
+
+// NewCode draws a code for a vault.
+func NewCode(rand io.Reader, vault format.VaultHint) *Code {
+	secret := crypt.NewSecret(rand)
+	return code(slices.Concat(secret[:secretSize], vault[:]))
+}
+
+// ParseCode reads a code as a person has typed it.
+func ParseCode(text string) (*Code, error) {
+	raw, err := words.Decode(text, secretSize+len(format.VaultHint{}))
+	if err != nil {
+		return nil, fmt.Errorf("pairing code: %w", err)
+	}
+	return code(raw), nil
+}
+
+// Text returns the code as words.
+func (c *Code) Text() string { return c.text }
+
+// Token ties a newcomer's consent to this code.
+func (c *Code) Token() format.Hash { return format.Hash(c.secret.Derive("pairing token")) }
+
+// Direct is the secret under which the two find each other on a local network.
+func (c *Code) Direct() [32]byte { return c.secret.Derive("pairing direct") }
+
+// Paths returns where the two meet: the first depth relays and mailboxes.
+func (c *Code) Paths(list *serverlist.List, depth int) []wire.Path {
+	if list == nil {
+		return nil
+	}
+	place := c.secret.Derive("pairing place")
+	return slices.Concat(core.Paths(place, wire.Relay, list.Relays, depth), core.Paths(place, wire.Mailbox, list.Mailboxes, depth))
+}
+
+// Check returns the words that the owner compares on both screens.
+func Check(newcomer *format.Identity) string {
+	id := newcomer.ID()
+	return words.Show(id[:], checkWords)
+}
+
+// Message is a newcomer's request, which has Device and Consent, or a sponsor's reply
+// to the device named in To. A reply with neither Welcome nor Refusal means: wait.
+type Message struct {
+	Device  *format.Identity `cbor:"1,keyasint,omitempty"`
+	Consent *format.Consent  `cbor:"2,keyasint,omitempty"`
+	To      *format.DeviceID `cbor:"3,keyasint,omitempty"`
+	Welcome []byte           `cbor:"4,keyasint,omitempty"`
+	Refusal string           `cbor:"5,keyasint,omitempty"`
+}
+
+// Seal encrypts a message under the code.
+func (c *Code) Seal(rand io.Reader, m *Message) *wire.Packet {
+	return &wire.Packet{Data: c.secret.Derive("pairing channel").Seal(rand, []byte{Tag}, format.Encode(m), nil)}
+}
+
+// Open returns the well-formed message in a packet, or nil.
+func (c *Code) Open(message wire.Message) *Message {
+	packet, ok := message.(*wire.Packet)
+	if !ok || len(packet.Data) == 0 || packet.Data[0] != Tag {
+		return nil
+	}
+	m := new(Message)
+	data, err := c.secret.Derive("pairing channel").Open(packet.Data[1:], nil)
+	if err != nil || format.Decode(data, m) != nil {
+		return nil
+	}
+	if m.To == nil && (m.Device == nil || m.Consent == nil || m.Device.Validate() != nil || m.Consent.Token != c.Token()) {
+		return nil
+	}
+	return m
+}

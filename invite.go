@@ -1,0 +1,178 @@
+package keystead
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/pairing"
+	"keystead.example/keystead/internal/paths"
+	"keystead.example/keystead/internal/wire"
+)
+
+const (
+	codeLifetime = 10 * time.Minute
+	// The two sides of a pairing meet on this many relays and as many mailboxes.
+	pairingDepth = 3
+	// requestEvery is how often a newcomer repeats itself.
+	requestEvery = 250 * time.Millisecond
+)
+
+// Newcomer is a device that asks to be paired. The owner compares Check on both screens.
+type Newcomer struct {
+	Name  string `json:"name"`
+	Check string `json:"check"`
+}
+
+// JoinProgress reports on a Join.
+type JoinProgress struct {
+	Check   string // set once the sponsor has answered
+	Missing int    // revisions and chunks still to come
+}
+
+// Invitation is an open offer to pair one device. It ends when Wait returns, or
+// after ten minutes.
+type Invitation struct {
+	// Code is the one-time secret to give to Join on the new device.
+	Code string
+
+	vault   *Vault
+	code    *pairing.Code
+	paths   []wire.Path
+	expiry  *time.Timer
+	expired chan struct{}
+	asked   chan struct{} // closed when request is set
+
+	// Guarded by the vault's lock.
+	request *pairing.Message
+	reply   pairing.Message
+	replied map[wire.Path]time.Time
+}
+
+// Invite opens an invitation. The vault must be unlocked, and stays online until it ends.
+func (v *Vault) Invite() (*Invitation, error) {
+	i := &Invitation{vault: v, expired: make(chan struct{}), asked: make(chan struct{}), replied: map[wire.Path]time.Time{}}
+	err := v.view(func(c *core.Core) error {
+		i.code = pairing.NewCode(rand.Reader, c.Vault().Hint())
+		if i.Code = i.code.Text(); !v.options.Network.NoServers {
+			i.paths = i.code.Paths(c.Servers(), pairingDepth)
+		}
+		return c.CanAdmit("")
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = v.use(func() {
+		v.users++
+		v.invitations = append(v.invitations, i)
+		v.steer()
+	})
+	if err != nil {
+		i.end()
+		return nil, err
+	}
+	i.expiry = time.AfterFunc(codeLifetime, func() { close(i.expired); i.end() })
+	return i, nil
+}
+
+func (i *Invitation) direct() [32]byte { return i.code.Direct() }
+
+func (i *Invitation) end() {
+	v := i.vault
+	_ = v.use(func() {
+		if at := slices.Index(v.invitations, i); at >= 0 {
+			v.invitations = slices.Delete(v.invitations, at, at+1)
+			v.users--
+			v.steer()
+		}
+	})
+}
+
+func isPairing(p *wire.Packet) bool { return p != nil && len(p.Data) > 0 && p.Data[0] == pairing.Tag }
+
+// handle reports whether an event was this invitation's. The first device to ask
+// uses up the code.
+func (i *Invitation) handle(e paths.Event) bool {
+	m := i.code.Open(e.Message)
+	if m == nil || m.To != nil {
+		return slices.Contains(i.paths, e.Path)
+	}
+	id := m.Device.ID()
+	if i.request == nil {
+		i.request, i.reply.To = m, &id
+		close(i.asked)
+	}
+	if time.Since(i.replied[e.Path]) > requestEvery/2 {
+		i.replied[e.Path] = time.Now()
+		reply := &i.reply
+		if id != *reply.To {
+			reply = &pairing.Message{To: &id, Refusal: "another device has used this code"}
+		}
+		i.vault.manager.Send(e.Path, i.code.Seal(rand.Reader, reply))
+	}
+	return true
+}
+
+// answer sends the verdict wherever the newcomer has asked. It must be called under the lock.
+func (i *Invitation) answer(welcome []byte, refusal error) {
+	if i.reply.Welcome = welcome; refusal != nil {
+		i.reply.Refusal = refusal.Error()
+	}
+	packet := i.code.Seal(rand.Reader, &i.reply)
+	for path := range i.replied {
+		if i.vault.manager != nil {
+			i.vault.manager.Send(path, packet)
+		}
+	}
+}
+
+var (
+	errDeclined = errors.New("the pairing was declined")
+	errExpired  = errors.New("the code has expired")
+)
+
+// Wait waits for a device to present the code, asks confirm about it, pairs it, and
+// returns once it holds the whole vault.
+func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (Newcomer, error) {
+	defer i.end()
+	defer i.expiry.Stop()
+	select {
+	case <-i.asked:
+	case <-i.expired:
+		return Newcomer{}, errExpired
+	case <-ctx.Done():
+		return Newcomer{}, ctx.Err()
+	}
+	v, device := i.vault, i.request.Device
+	n := Newcomer{Name: device.Name, Check: pairing.Check(device)}
+	err := v.view(func(c *core.Core) error { return c.CanAdmit(n.Name) })
+	if err == nil && !confirm(n) {
+		err = errDeclined
+	}
+	if err == nil && !i.expiry.Stop() {
+		err = errExpired
+	}
+	if err == nil {
+		err = v.do(func(c *core.Core) error { return c.Admit(device, i.request.Consent) })
+	}
+	var frontier []format.Ref
+	if viewErr := v.view(func(c *core.Core) error {
+		var welcome []byte
+		if frontier = c.Graph().Frontier(); err == nil {
+			welcome, err = c.Welcome(device.ID())
+		}
+		i.answer(welcome, err)
+		return err
+	}); viewErr != nil {
+		return n, viewErr
+	}
+	if err := v.await(ctx, func(c *core.Core) bool { return c.Reached(device.ID(), frontier) }); err != nil {
+		return n, fmt.Errorf("%q is paired, but has not confirmed that it holds the vault: %w", n.Name, err)
+	}
+	return n, nil
+}

@@ -1,0 +1,194 @@
+package keystead
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/pairing"
+	"keystead.example/keystead/internal/paths"
+	"keystead.example/keystead/internal/serverlist"
+	"keystead.example/keystead/internal/store"
+	"keystead.example/keystead/internal/wire"
+)
+
+// sponsorSilence is how long a newcomer waits without any word from its sponsor.
+const sponsorSilence = 30 * time.Second
+
+// Join pairs a new device in o.Dir with the device that showed the code, and returns
+// once it holds the whole vault, unlocked and connected. progress may be nil.
+//
+// If o.Dir holds an earlier device of the same vault, such as a removed one, its
+// passphrase must be the one in s. Its edits that never reached the vault are carried over.
+func Join(ctx context.Context, o Options, s Setup, code string, progress func(JoinProgress)) (*Vault, error) {
+	c, err := pairing.ParseCode(code)
+	if err != nil {
+		return nil, err
+	}
+	var list *serverlist.List
+	if s.Servers != nil && !o.Network.NoServers {
+		if list, err = serverlist.Parse(s.Servers); err != nil {
+			return nil, err
+		}
+	}
+	if progress == nil {
+		progress = func(JoinProgress) {}
+	}
+	return start(ctx, o, true, func(v *Vault) error {
+		j := &joining{vault: v, code: c, list: list, progress: progress}
+		defer j.close()
+		return j.run(ctx, s)
+	})
+}
+
+type joining struct {
+	vault    *Vault
+	code     *pairing.Code
+	list     *serverlist.List
+	progress func(JoinProgress)
+
+	earlier      *core.Core
+	earlierStore *store.Store
+}
+
+func (j *joining) close() {
+	if j.earlierStore != nil {
+		_ = j.earlierStore.Close()
+	}
+}
+
+func (j *joining) run(ctx context.Context, s Setup) error {
+	v := j.vault
+	if err := j.openEarlier(s.Passphrase); err != nil {
+		return err
+	}
+	d, wrapped, err := v.newDevice(s.Name, s.Passphrase)
+	if err != nil {
+		return err
+	}
+	state := JoinProgress{Check: pairing.Check(d.Identity)}
+	j.progress(state)
+	welcome, err := j.ask(ctx, d)
+	if err != nil {
+		return err
+	}
+	err = v.install(func(disk *store.Store) (*core.Core, error) {
+		return core.Join(v.config(disk), d, wrapped, j.code.Vault, welcome)
+	}, j.setEarlierAside)
+	if err != nil {
+		return err
+	}
+	v.Connect()
+	for done := false; !done; j.progress(state) {
+		err := v.await(ctx, func(c *core.Core) bool {
+			// An attachment that no reachable device has must not keep the owner waiting.
+			done = c.Missing() == 0 || !c.Joining() && c.Idle() || v.fault != nil
+			changed := state.Missing != c.Missing()
+			state.Missing = c.Missing()
+			return done || changed
+		})
+		if err != nil {
+			return fmt.Errorf("%w (syncing will complete it): %w", ErrJoining, err)
+		}
+	}
+	return v.do(func(c *core.Core) error {
+		if v.fault != nil || j.earlier == nil {
+			return v.fault
+		}
+		return c.Inherit(j.earlier)
+	})
+}
+
+func (j *joining) openEarlier(passphrase []byte) (err error) {
+	v := j.vault
+	if !v.folder.HasVault() {
+		return nil
+	}
+	if j.earlierStore, err = v.folder.Open(); err != nil {
+		return err
+	}
+	if j.earlier, err = core.Open(v.config(j.earlierStore)); err != nil {
+		return err
+	}
+	if j.earlier.Vault().Hint() != j.code.Vault {
+		return errVaultExists
+	}
+	author, err := unwrap(j.earlier.Wrapped(), passphrase)
+	if err != nil {
+		return err
+	}
+	if j.earlier.Unlock(author); j.list == nil && !v.options.Network.NoServers {
+		j.list = j.earlier.Servers()
+	}
+	return nil
+}
+
+func (j *joining) setEarlierAside() error {
+	if j.earlierStore == nil {
+		return nil
+	}
+	return j.earlierStore.SetAside(j.vault.options.Now())
+}
+
+// ask repeats the request on every path until the sponsor has decided.
+func (j *joining) ask(ctx context.Context, d *crypt.Device) ([]byte, error) {
+	id := d.Identity.ID()
+	request := j.code.Seal(rand.Reader, &pairing.Message{Device: d.Identity, Consent: d.Consent(j.code.Vault, j.code.Token())})
+	var up sync.Map
+	var manager *paths.Manager
+	replies, done := make(chan *pairing.Message), make(chan struct{})
+	config := j.vault.pathsConfig(func(e paths.Event) {
+		switch m := j.code.Open(e.Message); {
+		case e.Up:
+			up.Store(e.Path, nil)
+			manager.Send(e.Path, request)
+		case e.Down:
+			up.Delete(e.Path)
+		case m != nil && m.To != nil && *m.To == id:
+			select {
+			case replies <- m:
+			case <-done:
+			}
+		}
+	})
+	config.NoPunching = true
+	manager = paths.New(config)
+	defer manager.Abort()
+	defer close(done)
+	manager.Want(j.code.Paths(j.list, pairingDepth))
+	manager.Meet(j.code.Direct())
+
+	// The sponsor may connect a moment later than we do, so the first repeats come quickly.
+	gap := requestEvery / 32
+	silence, again := time.NewTimer(sponsorSilence), time.NewTimer(gap)
+	for {
+		select {
+		case m := <-replies:
+			if m.Welcome != nil {
+				return m.Welcome, nil
+			}
+			if m.Refusal != "" {
+				return nil, fmt.Errorf("the inviting device refused: %.200q", m.Refusal)
+			}
+			silence.Reset(sponsorSilence)
+			gap = requestEvery
+		case <-again.C:
+			for path := range up.Range {
+				if path, ok := path.(wire.Path); ok {
+					manager.Send(path, request)
+				}
+			}
+			gap = min(2*gap, requestEvery)
+			again.Reset(gap)
+		case <-silence.C:
+			return nil, errors.New("no answer from the inviting device: it must still be waiting with this code, and share a server list or a local network with this one")
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

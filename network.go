@@ -1,0 +1,182 @@
+package keystead
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/paths"
+	"keystead.example/keystead/internal/wire"
+)
+
+// network is a vault's connections. The device is online while it is connected, or
+// while a Sync, Join or invitation needs it to be.
+type network struct {
+	connected   bool
+	users       int
+	pausedUntil time.Time
+	manager     *paths.Manager
+	want        []wire.Path
+	meet        [][32]byte
+	invitations []*Invitation
+}
+
+func (v *Vault) pathsConfig(handle func(paths.Event)) paths.Config {
+	n := v.options.Network
+	return paths.Config{
+		Dial: n.Dial, ListenPacket: n.ListenPacket, Logger: v.options.Logger, Handle: handle,
+		Listen: n.Listen, Peers: n.Peers, NoDiscovery: n.NoDiscovery, NoPunching: n.NoPunching,
+	}
+}
+
+// reconnect goes online if the device should be.
+func (v *Vault) reconnect() {
+	if time.Now().Before(v.pausedUntil) {
+		return
+	}
+	if v.pausedUntil = (time.Time{}); v.manager != nil || !v.connected && v.users == 0 {
+		return
+	}
+	var manager *paths.Manager
+	manager = paths.New(v.pathsConfig(func(e paths.Event) {
+		v.input(func() {
+			if v.manager == manager {
+				v.handle(e)
+			}
+		})
+	}))
+	v.manager = manager
+	v.core.SetOnline(true)
+}
+
+func (v *Vault) handle(e paths.Event) {
+	if slices.ContainsFunc(v.invitations, func(i *Invitation) bool { return i.handle(e) }) {
+		return
+	}
+	switch packet, _ := e.Message.(*wire.Packet); {
+	case e.Up:
+		welcome, _ := e.Message.(*wire.Welcome)
+		v.core.Up(e.Path, welcome)
+	case e.Down:
+		v.core.Down(e.Path)
+	case e.Path.Role != wire.Direct || !isPairing(packet):
+		v.core.Receive(e.Path, e.Message)
+	}
+}
+
+// use changes who needs the network, and goes online or offline to match.
+func (v *Vault) use(change func()) error {
+	var closing *paths.Manager
+	err := v.view(func(c *core.Core) error {
+		change()
+		if v.reconnect(); !v.connected && v.users == 0 && v.manager != nil {
+			c.Leave()
+			_ = v.flush()
+			if v.closed {
+				return v.fault
+			}
+			closing, v.manager = v.manager, nil
+			v.core.SetOnline(false)
+		}
+		return v.flush()
+	})
+	if closing != nil {
+		closing.Close()
+	}
+	return err
+}
+
+func (v *Vault) release() { _ = v.use(func() { v.users-- }) }
+
+func (v *Vault) transmit(out core.Output) {
+	if v.manager == nil {
+		return
+	}
+	for _, s := range out.Sends {
+		v.manager.Send(s.Path, s.Message)
+	}
+	for _, path := range out.Drop {
+		v.manager.Drop(path)
+	}
+	if out.Moved {
+		v.want, v.meet = out.Want, out.Meet
+		v.steer()
+	}
+}
+
+// steer tells the manager what the core and the open invitations need.
+func (v *Vault) steer() {
+	if v.manager == nil {
+		return
+	}
+	want, meet := slices.Clone(v.want), slices.Clone(v.meet)
+	for _, i := range v.invitations {
+		want, meet = append(want, i.paths...), append(meet, i.direct())
+	}
+	v.manager.Want(want)
+	v.manager.Meet(meet...)
+}
+
+// Connect keeps the device in sync in the background, until Disconnect or Close.
+func (v *Vault) Connect() { _ = v.use(func() { v.connected = true }) }
+
+// Disconnect undoes Connect. Edits are still saved, and stay local-only.
+func (v *Vault) Disconnect() { _ = v.use(func() { v.connected = false }) }
+
+// NetworkChanged tells a connected device that its network has changed, so that it
+// checks every path at once instead of when it next notices.
+func (v *Vault) NetworkChanged() {
+	_ = v.do(func(c *core.Core) error {
+		if v.manager != nil {
+			v.manager.NetworkChanged()
+			c.Refresh(false)
+		}
+		return nil
+	})
+}
+
+// Sync does one round by every path, connecting for as long as that takes or ctx
+// allows. It returns ErrLocalOnly if an edit is then still on this device alone.
+// A nil error does not say that any peer was reached: Status does.
+func (v *Vault) Sync(ctx context.Context) error {
+	defer v.release()
+	if err := v.use(func() { v.users++; v.core.Refresh(true) }); err != nil {
+		return err
+	}
+	err := v.await(ctx, func(c *core.Core) bool { return v.manager == nil || c.Idle() })
+	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return v.view(func(c *core.Core) error {
+		switch {
+		case v.manager == nil:
+			return v.fault
+		case c.Joining():
+			return ErrJoining
+		case c.Roster().Get(c.ID()).Standing() != paired:
+			return ErrNotPaired
+		case c.LocalOnly() > 0:
+			return ErrLocalOnly
+		}
+		return nil
+	})
+}
+
+// SetServers makes a server list file the one that all the vault's devices use. An
+// older list cannot replace a newer one, nor another publisher's a signed one.
+func (v *Vault) SetServers(list []byte) error {
+	return v.do(func(c *core.Core) error { return c.SetServers(list) })
+}
+
+// Servers returns the server list in use, or nil if the vault has none.
+func (v *Vault) Servers() (list []byte, err error) {
+	err = v.view(func(c *core.Core) error {
+		if l := c.Servers(); l != nil {
+			list = l.Marshal()
+		}
+		return nil
+	})
+	return list, err
+}

@@ -1,0 +1,324 @@
+package keystead
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/store"
+	"keystead.example/keystead/internal/words"
+)
+
+// Vault is one device's copy of a vault. Its methods are safe for concurrent use.
+type Vault struct {
+	options Options
+	hooks   *labhook.Hooks
+	folder  *store.Folder
+	marks   store.Marks
+	started time.Time
+
+	queued atomic.Int32 // inputs waiting for mu, so that they can share one write
+	mu     sync.Mutex
+	store  *store.Store
+	core   *core.Core
+	inputs int   // taken in since the last flush
+	fault  error // why the last flush failed
+	closed bool
+	timer  *time.Timer
+	mark   core.Mark
+	// flushed is closed at the next flush.
+	flushed chan struct{}
+
+	network
+	subscribers []*subscriber
+	rejections  rejections
+}
+
+func newVault(ctx context.Context, o Options, create bool) (*Vault, error) {
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	if o.StateDir == "" {
+		var err error
+		if o.StateDir, err = defaultStateDir(); err != nil {
+			return nil, fmt.Errorf("no folder for the second copy of the head (set XDG_STATE_HOME): %w", err)
+		}
+	}
+	folder, err := store.Lock(o.Dir, create)
+	if err != nil {
+		return nil, err
+	}
+	v := &Vault{options: o, hooks: labhook.From(ctx), folder: folder, marks: store.Marks(o.StateDir), started: time.Now()}
+	v.timer = time.AfterFunc(time.Hour, v.wake)
+	v.hooks.Crash = func() { _ = v.shutDown(false) }
+	return v, nil
+}
+
+func defaultStateDir() (string, error) {
+	dir, err := os.Getenv("XDG_STATE_HOME"), error(nil)
+	switch {
+	case filepath.IsAbs(dir):
+	case runtime.GOOS == "windows" || runtime.GOOS == "darwin" || runtime.GOOS == "ios":
+		dir, err = os.UserCacheDir() // which their backups leave out
+	default:
+		dir, err = os.UserHomeDir()
+		dir = filepath.Join(dir, ".local", "state")
+	}
+	return filepath.Join(dir, "keystead"), err
+}
+
+func (v *Vault) config(disk *store.Store) core.Config {
+	return core.Config{
+		Disk: disk, Wall: v.options.Now, Mono: func() time.Duration { return time.Since(v.started) }, Rand: rand.Reader,
+		AlwaysOn: v.options.AlwaysOn, NoServers: v.options.Network.NoServers,
+	}
+}
+
+// start runs the steps that give a new Vault its store and core, and cleans up if one fails.
+func start(ctx context.Context, o Options, create bool, steps func(*Vault) error) (*Vault, error) {
+	v, err := newVault(ctx, o, create)
+	if err != nil {
+		return nil, err
+	}
+	if err := steps(v); err != nil {
+		_ = v.shutDown(v.core != nil)
+		return nil, err
+	}
+	return v, nil
+}
+
+// Open opens the vault in o.Dir, locked and offline.
+func Open(ctx context.Context, o Options) (*Vault, error) {
+	return start(ctx, o, false, func(v *Vault) error {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		if err := v.load(); err != nil {
+			return err
+		}
+		if v.hooks.OnOpen != nil {
+			v.hooks.OnOpen(v.core.Contents())
+		}
+		v.folder.Expire(v.options.Now())
+		// A full disk must not keep the owner from reading.
+		_ = v.flush()
+		return nil
+	})
+}
+
+func (v *Vault) load() (err error) {
+	if v.store, err = v.folder.Open(); err != nil {
+		return err
+	}
+	v.core, err = v.openCore()
+	return err
+}
+
+func (v *Vault) openCore() (*core.Core, error) {
+	c, err := core.Open(v.config(v.store))
+	if errors.Is(err, ErrNoVault) {
+		return nil, fmt.Errorf("%w: it has no keys", ErrDamaged)
+	}
+	if err == nil {
+		v.mark = v.marks.Read(c.ID())
+		c.Compare(v.mark)
+	}
+	return c, err
+}
+
+// install makes the folder's vault from the core that build returns. Nothing is in
+// place until all of it is durable.
+func (v *Vault) install(build func(*store.Store) (*core.Core, error), before func() error) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	var err error
+	if v.store, err = v.folder.Stage(); err != nil {
+		return err
+	}
+	c, err := build(v.store)
+	if err != nil {
+		return err
+	}
+	out, err := c.Flush()
+	if err == nil {
+		err = v.store.Commit(out.Writes)
+	}
+	if err == nil && before != nil {
+		err = before()
+	}
+	if err == nil {
+		err = v.store.Install()
+	}
+	if err != nil {
+		return err
+	}
+	v.core = c
+	v.act(out)
+	return nil
+}
+
+func (v *Vault) wrap(author *crypt.Author, passphrase []byte) (crypt.Wrapped, error) {
+	cost := crypt.DefaultCost
+	if v.hooks.CheapKDF {
+		cost = crypt.CheapCost
+	}
+	if len(passphrase) == 0 {
+		return crypt.Wrapped{}, errors.New("the passphrase is empty")
+	}
+	return author.Wrap(rand.Reader, passphrase, cost), nil
+}
+
+func (v *Vault) newDevice(name string, passphrase []byte) (*crypt.Device, crypt.Wrapped, error) {
+	if err := format.CheckName(name); err != nil {
+		return nil, crypt.Wrapped{}, err
+	}
+	d := crypt.NewDevice(rand.Reader, name)
+	wrapped, err := v.wrap(d.Author, passphrase)
+	return d, wrapped, err
+}
+
+var errVaultExists = fmt.Errorf("a vault %w in this folder", ErrExists)
+
+// Create makes a new vault in o.Dir, unlocked and offline, and returns its paper key.
+// The paper key is shown only this once, and is the only way back if every
+// passphrase or device is lost.
+func Create(ctx context.Context, o Options, s Setup) (v *Vault, paperKey string, err error) {
+	paper := crypt.NewSecret(rand.Reader)
+	v, err = start(ctx, o, true, func(v *Vault) error {
+		if v.folder.HasVault() {
+			return errVaultExists
+		}
+		d, wrapped, err := v.newDevice(s.Name, s.Passphrase)
+		if err != nil {
+			return err
+		}
+		return v.install(func(disk *store.Store) (*core.Core, error) {
+			return core.Create(v.config(disk), d, wrapped, crypt.PaperDevice(paper).Identity, s.Servers)
+		}, nil)
+	})
+	if err != nil {
+		return nil, "", err
+	}
+	return v, words.Encode(paper[:]), nil
+}
+
+// Close sends any acknowledgement still owed, and releases the folder.
+func (v *Vault) Close() error { return v.shutDown(true) }
+
+func (v *Vault) shutDown(clean bool) error {
+	v.mu.Lock()
+	if v.closed {
+		v.mu.Unlock()
+		return nil
+	}
+	if clean {
+		// All that matters is on disk already, so a failure here loses nothing.
+		v.core.Settle()
+		v.core.Leave()
+		_ = v.flush()
+		v.rejections.log(v.options.Logger)
+	}
+	v.closed, v.core = true, nil
+	v.timer.Stop()
+	v.rejections.stop()
+	v.signal()
+	for _, s := range v.subscribers {
+		s.cancel()
+	}
+	manager := v.manager
+	v.manager = nil
+	var err error
+	if v.store != nil {
+		err = v.store.Close()
+	}
+	err = errors.Join(err, v.folder.Unlock())
+	v.mu.Unlock()
+	if manager != nil && clean {
+		manager.Close()
+	} else if manager != nil {
+		manager.Abort()
+	}
+	return err
+}
+
+// unwrap checks a passphrase. The hashing runs outside the lock, so sync goes on.
+func (v *Vault) unwrap(passphrase []byte) (author *crypt.Author, id format.DeviceID, err error) {
+	var wrapped crypt.Wrapped
+	if err := v.view(func(c *core.Core) error { wrapped, id = c.Wrapped(), c.ID(); return nil }); err != nil {
+		return nil, id, err
+	}
+	author, err = unwrap(wrapped, passphrase)
+	return author, id, err
+}
+
+func unwrap(wrapped crypt.Wrapped, passphrase []byte) (*crypt.Author, error) {
+	author, err := wrapped.Unwrap(passphrase)
+	if errors.Is(err, crypt.ErrOpen) {
+		return nil, ErrPassphrase
+	}
+	return author, err
+}
+
+var errRenewed = errors.New("the device's keys were replaced meanwhile: try again")
+
+// Unlock lets the vault read and write records. It checks the passphrase even if the
+// vault is unlocked already.
+func (v *Vault) Unlock(passphrase []byte) error {
+	author, id, err := v.unwrap(passphrase)
+	if err != nil {
+		return err
+	}
+	return v.view(func(c *core.Core) error {
+		if c.ID() != id {
+			return errRenewed
+		}
+		if c.Author() == nil {
+			c.Unlock(author)
+			_ = v.flush()
+		}
+		return nil
+	})
+}
+
+// Lock forgets the keys and records in memory. The device goes on syncing.
+func (v *Vault) Lock() {
+	_ = v.do(func(c *core.Core) error {
+		c.Settle()
+		_ = v.flush()
+		v.core.Lock()
+		return nil
+	})
+}
+
+// ChangePassphrase changes this device's passphrase. Other devices keep theirs.
+func (v *Vault) ChangePassphrase(old, next []byte) error {
+	author, id, err := v.unwrap(old)
+	if err != nil {
+		return err
+	}
+	wrapped, err := v.wrap(author, next)
+	if err != nil {
+		return err
+	}
+	return v.do(func(c *core.Core) error {
+		if c.ID() != id {
+			return errRenewed
+		}
+		c.Rewrap(wrapped)
+		return nil
+	})
+}
