@@ -39,7 +39,8 @@ func usagef(format string, args ...any) error {
 }
 
 func withHint(err error, format string, args ...any) error {
-	return failure{error: err, hint: fmt.Sprintf(format, args...)}
+	inner, _ := errors.AsType[failure](err)
+	return failure{error: err, code: inner.code, hint: fmt.Sprintf(format, args...)}
 }
 
 // exitStatus ends a command that has already said all there is to say.
@@ -60,6 +61,7 @@ var advice = []failure{
 	{keystead.ErrInUse, exitError, "close the app that has it open, or try again when the other command has finished"},
 	{keystead.ErrDamaged, exitError, "keep this folder; pair again into a new one with `keystead join --dir NEW`, or use `keystead recover --backup FILE --dir NEW`"},
 	{keystead.ErrNotPaired, exitError, "its records are still readable; run `keystead invite` on a paired device and `keystead join` here"},
+	{keystead.ErrJoining, exitError, "run `keystead sync` while another device is online"},
 	{syscall.ENOSPC, exitError, "free some space and run it again; what was saved earlier is intact"},
 	{daemon.ErrNoDaemon, exitError, "start one with `keystead daemon`"},
 	{daemon.ErrVersion, exitError, "restart the daemon"},

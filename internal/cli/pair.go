@@ -176,6 +176,9 @@ func (a *app) joinCmd() *cobra.Command {
 			})
 		})
 		p.stop()
+		if errors.Is(err, keystead.ErrJoining) { // the device exists, and its next sync must keep to its settings
+			err = errors.Join(err, a.keepSettings(cfg.Options.Dir))
+		}
 		if err != nil {
 			return fmt.Errorf("join: %w", err)
 		}

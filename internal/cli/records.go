@@ -32,7 +32,7 @@ func fieldNames(fields map[string]string) []string {
 
 // openFields are shown without --reveal, also with a number after them.
 var openFields = []string{
-	"username", "email", "url", "title", "tags", "type",
+	"username", "email", "url", "title", "tags", "category", "favorite", "folder", "expires",
 	keystead.FieldPath, keystead.FieldState, keystead.FieldArchived, keystead.FieldPurge,
 }
 

@@ -22,10 +22,7 @@ func (a *app) statusCmd() *cobra.Command {
 		}
 		a.alarmsShown = true
 		if a.json {
-			err = a.printJSON(struct {
-				keystead.Status
-				Daemon bool `json:"daemon"`
-			}{status, a.client.ViaDaemon()})
+			err = a.printStatusJSON(status)
 		} else {
 			a.printStatus(status)
 		}
@@ -41,6 +38,13 @@ func (a *app) statusCmd() *cobra.Command {
 	})
 	cmd.Flags().BoolVar(&check, "check", false, "also exit 4 if an edit is local-only")
 	return cmd
+}
+
+func (a *app) printStatusJSON(s keystead.Status) error {
+	return a.printJSON(struct {
+		keystead.Status
+		Daemon bool `json:"daemon"`
+	}{s, a.client.ViaDaemon()})
 }
 
 func (a *app) printStatus(s keystead.Status) {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -23,11 +22,13 @@ func (a *app) syncCmd() *cobra.Command {
 			return err
 		}
 		p := startProgress("syncing")
-		_, err := call(a, daemon.Sync, time.Now().Add(timeout))
+		deadline := time.Now().Add(timeout)
+		_, err := call(a, daemon.Sync, deadline)
 		p.stop()
-		if errors.Is(err, context.DeadlineExceeded) {
+		if time.Now().After(deadline) {
 			a.warn("the round was not over after %v", timeout)
-		} else if err != nil && !errors.Is(err, keystead.ErrLocalOnly) {
+		}
+		if err != nil && !errors.Is(err, keystead.ErrLocalOnly) {
 			return fmt.Errorf("sync: %w", err)
 		}
 		status, err := ask(a, daemon.Status)
@@ -35,7 +36,7 @@ func (a *app) syncCmd() *cobra.Command {
 			return err
 		}
 		if a.json {
-			err = a.printJSON(status)
+			err = a.printStatusJSON(status)
 		} else {
 			a.printDevices(status)
 			a.printChores(status)

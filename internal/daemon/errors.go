@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"syscall"
@@ -34,7 +33,7 @@ var knownErrors = []error{
 	keystead.ErrNoVault, keystead.ErrExists, keystead.ErrInUse, keystead.ErrDamaged,
 	keystead.ErrPassphrase, keystead.ErrLocked, keystead.ErrNotFound, keystead.ErrNotPaired,
 	keystead.ErrLocalOnly, keystead.ErrClosed,
-	context.DeadlineExceeded, syscall.ENOSPC,
+	syscall.ENOSPC, keystead.ErrJoining,
 }
 
 // remoteError is an error as the host reported it.

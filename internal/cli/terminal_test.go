@@ -1,0 +1,135 @@
+//go:build linux
+
+package cli_test
+
+import (
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/creack/pty"
+	"golang.org/x/sys/unix"
+)
+
+// terminal is a command with a person in front of it.
+type terminal struct {
+	t   *testing.T
+	cmd *exec.Cmd
+	pty *os.File
+
+	mu     sync.Mutex
+	screen strings.Builder
+}
+
+func startTerminal(t *testing.T, home, script string) *terminal {
+	t.Helper()
+	cmd := exec.Command("sh", "-c", script)
+	cmd.Dir = home
+	cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + home, "KEYSTEAD_NETWORK=servers-only"}
+	f, err := pty.Start(cmd)
+	if err != nil {
+		t.Fatal(err)
+	}
+	term := &terminal{t: t, cmd: cmd, pty: f}
+	t.Cleanup(func() { _, _ = cmd.Process.Kill(), f.Close() })
+	go func() { _, _ = io.Copy(term, f) }()
+	return term
+}
+
+func (term *terminal) Write(p []byte) (int, error) {
+	term.mu.Lock()
+	defer term.mu.Unlock()
+	return term.screen.Write(p)
+}
+
+func (term *terminal) text() string {
+	term.mu.Lock()
+	defer term.mu.Unlock()
+	return term.screen.String()
+}
+
+func (term *terminal) expect(text string) {
+	term.t.Helper()
+	if !poll(func() bool { return strings.Contains(term.text(), text) }) {
+		term.t.Fatalf("no %q on the screen:\n%s", text, term.text())
+	}
+}
+
+func (term *terminal) echoes() bool {
+	state, err := unix.IoctlGetTermios(int(term.pty.Fd()), unix.TCGETS)
+	return err == nil && state.Lflag&unix.ECHO != 0
+}
+
+// secret types at a prompt, once it has turned the echo off.
+func (term *terminal) secret(prompt, keys string) {
+	term.t.Helper()
+	term.expect(prompt)
+	if !poll(func() bool { return !term.echoes() }) {
+		term.t.Fatalf("%q leaves the echo on", prompt)
+	}
+	if _, err := term.pty.WriteString(keys); err != nil {
+		term.t.Fatal(err)
+	}
+}
+
+func (term *terminal) exits(want int) {
+	term.t.Helper()
+	_ = term.cmd.Wait() // judged by its code
+	if got := term.cmd.ProcessState.ExitCode(); got != want {
+		term.t.Fatalf("exit code %d, want %d:\n%s", got, want, term.text())
+	}
+}
+
+func TestTerminal(t *testing.T) {
+	t.Parallel()
+	home := t.TempDir()
+	servers := exec.Command("keystead-server", "cluster", "--relays", "1", "--mailboxes", "1", "--dir", filepath.Join(home, "servers"))
+	if err := servers.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = servers.Process.Signal(unix.SIGTERM), servers.Wait() })
+
+	term := startTerminal(t, home, "until test -e servers/servers.json; do sleep 0.02; done; exec keystead init --name a --servers servers/servers.json")
+	term.secret("Choose a passphrase", "horse\n")
+	term.secret("Once more", "horse\n")
+	term.exits(0)
+	if _, err := os.Stat(filepath.Join(home, ".local/share/keystead/device")); err != nil {
+		t.Errorf("the default folder: %v", err)
+	}
+
+	// With a value on stdin, the passphrase still comes from the terminal.
+	term = startTerminal(t, home, "echo hunter2 | keystead set mail")
+	term.secret("Passphrase", "horse\n")
+	term.exits(0)
+
+	term = startTerminal(t, home, "exec keystead set mail")
+	term.secret("New password for mail", "one\n")
+	term.secret("Once more", "other\n")
+	term.exits(1)
+
+	term = startTerminal(t, home, "exec keystead get mail")
+	term.secret("Passphrase", "horse\n")
+	term.expect("hunter2\r\n")
+	term.exits(0)
+
+	// A command that waits at a prompt holds nobody up, and an interrupt gives the echo back.
+	term = startTerminal(t, home, "exec keystead get mail")
+	term.expect("Passphrase")
+	startTerminal(t, home, "exec keystead status").exits(0)
+	term.secret("Passphrase", "\x03")
+	term.exits(130)
+	if !term.echoes() {
+		t.Error("an interrupt left the echo off")
+	}
+
+	term = startTerminal(t, home, "exec keystead invite")
+	term.secret("Passphrase", "horse\n")
+	term.expect("█▀")
+	term.expect("Waiting")
+
+	startTerminal(t, home, "exec keystead backup").exits(2) // not onto the screen
+}
