@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+)
+
+// Command returns the sim command.
+func Command() *cobra.Command {
+	var first, seed, seeds uint64
+	var shrink, quiet bool
+	cmd := &cobra.Command{
+		Use:   "sim [SCENARIO...]",
+		Short: "Run the sync core on a simulated clock, network and disk, and check the promises",
+		Example: "  keystead-lab sim --seeds 300\n  keystead-lab sim --seed 17\n" +
+			"  keystead-lab sim --seed 17 --shrink > failure.txt\n  keystead-lab sim --seed 17 failure.txt",
+		RunE: func(cmd *cobra.Command, files []string) error {
+			out, single := cmd.OutOrStdout(), cmd.Flags().Changed("seed")
+			scripts := map[string]func(uint64) string{"seed": Script}
+			if len(files) > 0 {
+				clear(scripts)
+			}
+			for _, name := range files {
+				text, err := os.ReadFile(name)
+				if err != nil {
+					return err
+				}
+				scripts[name+", seed"] = func(uint64) string { return string(text) }
+			}
+			if single {
+				first, seeds = seed, 1
+			}
+			var trace io.Writer
+			if single && !quiet && !shrink {
+				trace = out
+			}
+			b := newBatch(out)
+			for _, name := range slices.Sorted(maps.Keys(scripts)) {
+				for s := first; s < first+seeds; s++ {
+					if shrink {
+						fmt.Fprint(out, Shrink(scripts[name](s), s))
+					} else {
+						b.add(fmt.Sprint(name, " ", s), func() Result { return Run(scripts[name](s), s, trace) })
+					}
+				}
+			}
+			if shrink {
+				return nil
+			}
+			return b.finish(quiet || single)
+		},
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var(&seeds, "seeds", 300, "how many seeds to run")
+	flags.Uint64Var(&first, "from", 1, "the first of those seeds")
+	flags.Uint64Var(&seed, "seed", 0, "replay one seed, with a trace")
+	flags.BoolVar(&shrink, "shrink", false, "print the shortest script found that fails as the seed does")
+	flags.BoolVarP(&quiet, "quiet", "q", false, "print only failures and the verdict")
+	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
+	return cmd
+}
+
+// batch runs scripts on all cores and adds up their results.
+type batch struct {
+	out          io.Writer
+	group        errgroup.Group
+	start        time.Time
+	mu           sync.Mutex
+	stats        Stats
+	runs, failed int
+}
+
+func newBatch(out io.Writer) *batch {
+	debug.SetGCPercent(800) // The heap is tiny, so the default collects without pause.
+	b := &batch{out: out, start: time.Now(), stats: Stats{}}
+	b.group.SetLimit(runtime.GOMAXPROCS(0))
+	return b
+}
+
+func (b *batch) add(name string, run func() Result) {
+	b.group.Go(func() error {
+		r := run()
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.runs++
+		for key, n := range r.Stats {
+			if strings.HasPrefix(key, "slowest") {
+				b.stats[key] = max(b.stats[key], n)
+			} else {
+				b.stats[key] += n
+			}
+		}
+		if r.Failure != nil {
+			b.failed++
+			fmt.Fprintf(b.out, "FAIL %s: %v\n", name, r.Failure)
+		}
+		return nil
+	})
+}
+
+func (b *batch) finish(quiet bool) error {
+	err := b.group.Wait()
+	for _, key := range slices.Sorted(maps.Keys(b.stats)) {
+		if !quiet {
+			fmt.Fprintf(b.out, "%12d  %s\n", b.stats[key], key)
+		}
+	}
+	if b.failed > 0 {
+		return fmt.Errorf("%d of %d runs failed", b.failed, b.runs)
+	}
+	fmt.Fprintf(b.out, "%d runs passed in %.1f s\n", b.runs, time.Since(b.start).Seconds())
+	return err
+}
+
+// Shrink drops lines of a script for as long as the same check still fails.
+func Shrink(script string, seed uint64) string {
+	failure := Run(script, seed, nil).Failure
+	if failure == nil {
+		return script
+	}
+	lines := slices.Collect(strings.Lines(script))[:failure.Line]
+	for size, before := 8, 0; size > 1 || len(lines) != before; size = max(size/2, 1) {
+		if size == 1 {
+			before = len(lines)
+		}
+		for i := len(lines) - size; i >= 0; i -= size {
+			if i+size > len(lines) {
+				continue
+			}
+			fewer := slices.Delete(slices.Clone(lines), i, i+size)
+			if f := Run(strings.Join(fewer, ""), seed, nil).Failure; f != nil && f.Check == failure.Check {
+				lines, failure = fewer[:f.Line], f
+			}
+		}
+	}
+	return fmt.Sprintf("# seed %d: %s: %.200q\n%s", seed, failure.Check, failure.Detail, strings.Join(lines, ""))
+}

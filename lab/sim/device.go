@@ -1,0 +1,182 @@
+package sim
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/lab/derand"
+)
+
+var (
+	errStopped = errors.New("the device is not running")
+	errCrashed = errors.New("the device crashed before its write was durable")
+)
+
+// device is one machine, and the driver of its core.
+type device struct {
+	w      *world
+	name   string
+	random *rand.ChaCha8
+	core   *core.Core // nil while stopped
+	id     format.DeviceID
+	disk   *disk
+	mark   core.Mark
+	backup *device // a copy of disk and mark
+
+	skew, slept, sleptAt time.Duration
+	locked, asleep       bool
+	offline, alwaysOn    bool
+	stolen, destroyed    bool
+	cut                  map[*server]bool
+	lan                  int // zero for none
+	fuse                 int // the driver steps left before a crash; zero for never
+
+	routes []*route
+	direct []*conn
+	meet   [][32]byte
+
+	timer    int // tells the latest wake-up from those that it replaced
+	flushing bool
+	forged   []wire.Path // where forgeries came from since the last flush
+	saving   []*write
+	sent     int
+}
+
+func (w *world) newDevice(name string) *device {
+	return &device{w: w, name: name, random: w.stream(name), disk: newDisk(), cut: map[*server]bool{}}
+}
+
+func (d *device) wall() time.Time { return d.w.time().Add(d.skew) }
+
+func (d *device) config() core.Config {
+	return core.Config{
+		Disk: d.disk, Wall: d.wall, Mono: func() time.Duration { return d.w.now - d.slept },
+		Rand: d.random, Seal: derand.Sealer(d.random), AlwaysOn: d.alwaysOn, CheckpointEvery: d.w.checkpoint,
+	}
+}
+
+func (d *device) newKeys(name string) *crypt.Device {
+	keys := crypt.NewDevice(d.random, name)
+	d.w.keys[keys.Identity.ID()] = keys
+	return keys
+}
+
+func (d *device) running() bool { return d.core != nil && !d.asleep }
+
+// start opens the device from its disk.
+func (d *device) start() {
+	if d.core != nil || d.destroyed {
+		return
+	}
+	c := must(core.Open(d.config()))
+	c.Compare(d.mark)
+	if !d.locked {
+		c.Unlock(d.w.keys[c.ID()].Author)
+	}
+	d.run(c)
+}
+
+func (d *device) run(c *core.Core) bool {
+	d.core = c
+	c.SetOnline(true)
+	return d.flush()
+}
+
+// stop drops the device's memory and connections, and writes nothing.
+func (d *device) stop() {
+	d.core, d.asleep, d.flushing, d.forged, d.saving, d.meet = nil, false, false, nil, nil, nil
+	d.timer++
+	d.want(nil)
+	d.w.rewire()
+}
+
+// trips counts one step of the driver, and crashes the device if its fuse has run out.
+func (d *device) trips() bool {
+	if d.fuse == 0 {
+		return false
+	}
+	if d.fuse--; d.fuse > 0 {
+		return false
+	}
+	d.w.logf("%s crashes", d.name)
+	d.w.stats["crashes between driver steps"]++
+	d.stop()
+	timer := d.timer
+	d.w.after(d.w.upTo(time.Second), func() {
+		if d.timer == timer {
+			d.start()
+		}
+	})
+	return true
+}
+
+// input hands the core an event. Events that come close together share a flush.
+func (d *device) input(do func(*core.Core)) {
+	if !d.running() {
+		return
+	}
+	if do(d.core); !d.flushing {
+		d.flushing = true
+		d.flushIn(d.w.upTo(time.Millisecond))
+	}
+}
+
+func (d *device) flushIn(delay time.Duration) {
+	d.timer++
+	timer := d.timer
+	d.w.after(delay, func() {
+		if d.timer == timer && d.running() {
+			d.flush()
+		}
+	})
+}
+
+// command runs one of the owner's commands and makes it durable.
+func (d *device) command(do func(*core.Core) error) error {
+	if !d.running() {
+		return errStopped
+	}
+	err := do(d.core)
+	if !d.flush() {
+		return errCrashed
+	}
+	return err
+}
+
+// flush does what the core asks, and reports whether its writes became durable.
+func (d *device) flush() bool {
+	d.flushing = false
+	out := must(d.core.Flush())
+	d.w.stats["steps"]++
+	if len(out.Writes) > 0 && d.trips() {
+		return false
+	}
+	d.id = d.core.ID()
+	d.w.commit(d, out.Writes)
+	d.w.checkStep(d, &out)
+	if len(out.Writes) > 0 && d.trips() {
+		return true
+	}
+	d.mark = d.core.Mark()
+	for _, s := range out.Sends {
+		if d.trips() {
+			return true
+		}
+		d.send(s.Path, s.Message)
+	}
+	for _, path := range out.Drop {
+		d.drop(path)
+	}
+	if out.Moved {
+		d.meet = out.Meet
+		d.want(out.Want)
+		d.w.rewire()
+	}
+	d.flushIn(out.Wake)
+	return true
+}

@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/records"
+)
+
+// edit saves a draft, and tells the model of it once it is durable. noted may be nil.
+func (d *device) edit(noted *write, draft func(state *records.State, now int64) (records.Draft, error)) error {
+	return d.command(func(c *core.Core) error {
+		state, err := c.Records()
+		if err != nil {
+			return err
+		}
+		made, err := draft(state, d.wall().UnixMilli())
+		if err != nil {
+			return err
+		}
+		hash, err := c.Save(made)
+		if err == nil && noted != nil && len(made.Bodies) > 0 {
+			noted.device, noted.hash, d.saving = d, hash, append(d.saving, noted)
+		}
+		return err
+	})
+}
+
+// splitField reads PATH or PATH.FIELD.
+func splitField(text string) (path, field string) {
+	path, field, ok := strings.Cut(text, ".")
+	if !ok {
+		field = "password"
+	}
+	return path, field
+}
+
+func (d *device) put(target, value string) error {
+	if d.w.values[value] != nil {
+		fail("script", "the value %q has been used before", value)
+	}
+	path, field := splitField(target)
+	noted := &write{path: path, value: value}
+	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
+		noted.replaces = d.w.seen(shown(state, path, field))
+		return state.Put(now, d.random, records.Change{Path: path, Set: map[string]string{field: value}})
+	})
+}
+
+func (d *device) unique() string { return fmt.Sprintf("%s%x", d.name, d.random.Uint64()>>24) }
+
+func (d *device) set(l *line) error { return d.put(l.word(), l.optional(d.unique())) }
+
+// edits makes a number of new records, each of about the size given.
+func (d *device) edits(l *line) (err error) {
+	count, padding := l.number(), strings.Repeat("-", parseSize(l.optional("0")))
+	for ; count > 0 && err == nil; count-- {
+		name := d.unique()
+		err = d.put(name, name+padding)
+	}
+	return err
+}
+
+func (d *device) attach(l *line) error {
+	noted := &write{path: l.word(), value: l.word(), file: make([]byte, l.number())}
+	must(d.random.Read(noted.file))
+	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
+		if err := state.CanAttach(noted.path, noted.value); err != nil {
+			return records.Draft{}, err
+		}
+		f := must(records.Seal(bytes.NewReader(noted.file), d.random, func(chunk []byte) error {
+			d.core.PutChunk(chunk)
+			return nil
+		}))
+		return state.Attach(now, d.random, noted.path, noted.value, f)
+	})
+}
+
+func (d *device) delete(l *line) error {
+	noted := &write{path: l.word()}
+	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
+		noted.replaces = l.seen(shown(state, noted.path, ""))
+		return state.Delete(now, d.random, noted.path)
+	})
+}
+
+func (d *device) purge(l *line) error {
+	noted := &write{path: l.word()}
+	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
+		values := shown(state, noted.path, "")
+		for _, v := range state.Held() {
+			if v.Path == noted.path {
+				values = append(values, v.Value, strings.TrimPrefix(v.Field, records.FieldFile))
+			}
+		}
+		noted.replaces = l.seen(values)
+		return state.Purge(now, d.random, noted.path)
+	})
+}
+
+func (d *device) rename(l *line) error {
+	return d.edit(nil, func(state *records.State, now int64) (records.Draft, error) {
+		return state.Move(now, d.random, l.word(), l.word())
+	})
+}
+
+// choose makes a value current that is held or in conflict.
+func (d *device) choose(l *line) error {
+	value, noted := l.word(), new(write)
+	err := d.edit(nil, func(state *records.State, now int64) (records.Draft, error) {
+		values := state.Held()
+		for _, c := range state.Conflicts() {
+			values = append(values, c.Values...)
+		}
+		for _, v := range values {
+			if v.Value == value {
+				noted.replaces = l.seen(shown(state, v.Path, v.Field))
+				return state.Choose(now, d.random, v.ID)
+			}
+		}
+		return records.Draft{}, errors.New("that value is neither held nor in conflict")
+	})
+	for _, old := range noted.replaces {
+		old.replaced = old.replaced || err == nil && old.value != value
+	}
+	return err
+}

@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/membership"
+)
+
+// expect checks one fact on each of some devices.
+func (l *line) expect() error {
+	devices, name := l.someDevices(), l.word()
+	fact := facts[name]
+	if devices == nil || fact == nil && name != "agree" {
+		fail("script", "unknown device or fact")
+	}
+	return each(l, devices, func(d *device, l *line) error {
+		if !d.running() {
+			fail("script", "%s is not running", d.name)
+		}
+		if name == "agree" {
+			return l.agree(d, devices[0])
+		}
+		got := fact(d, l)
+		if want := strings.Join(l.words, " "); got != want {
+			return fmt.Errorf("%s has %s", d.name, got)
+		}
+		return nil
+	})
+}
+
+// A fact reads its arguments and answers in words, which must be the rest of the line.
+var facts = map[string]func(*device, *line) string{
+	"value": func(d *device, l *line) string {
+		path, field := splitField(l.word())
+		return d.values(path, field)
+	},
+	"record": func(d *device, l *line) string { return d.values(l.word(), "") },
+	"held": func(d *device, _ *line) string {
+		var values []string
+		for _, v := range must(d.core.Records()).Held() {
+			if d.w.values[v.Value] != nil {
+				values = append(values, v.Value)
+			}
+		}
+		return list(values)
+	},
+	"records": func(d *device, _ *line) string {
+		state, err := d.core.Records()
+		if err != nil {
+			return "none"
+		}
+		count, _, _ := state.Counts()
+		return fmt.Sprint(count)
+	},
+	"conflicts":  func(d *device, _ *line) string { return fmt.Sprint(d.core.Status().Conflicts) },
+	"local-only": func(d *device, _ *line) string { return fmt.Sprint(d.core.LocalOnly()) },
+	"missing":    func(d *device, _ *line) string { return fmt.Sprint(d.core.Missing()) },
+	"restored":   func(d *device, _ *line) string { return yes(d.core.Status().Restored) },
+	"erased":     func(d *device, _ *line) string { return yes(len(d.disk.bases()) > 0) },
+	"done":       func(d *device, _ *line) string { return yes(d.core.Idle()) },
+	"paired":     func(d *device, _ *line) string { return d.members(membership.Paired) },
+	"suspended":  func(d *device, _ *line) string { return d.members(membership.Suspended) },
+	"route":      func(d *device, l *line) string { return d.view(l).Route },
+	"current":    func(d *device, l *line) string { return yes(d.view(l).Current) },
+	"skewed":     func(d *device, l *line) string { return yes(d.view(l).Skew != 0) },
+	"pending": func(d *device, l *line) string {
+		var names []string
+		for _, id := range d.view(l).Pending {
+			names = append(names, l.name(id))
+		}
+		return list(names)
+	},
+	"uses": func(d *device, l *line) string {
+		servers := l.someServers()
+		return yes(slices.ContainsFunc(d.routes, func(r *route) bool { return slices.Contains(servers, r.server) }))
+	},
+	"finding": func(d *device, l *line) string { return yes(d.raised(core.Kind(l.word()), l.word(), false)) },
+	// The kinds of warning and alarm that stand.
+	"alarms": func(d *device, _ *line) string {
+		var kinds []string
+		for _, f := range d.core.Findings() {
+			if f.Kind.Severity() > core.Info && !f.Resolved {
+				kinds = append(kinds, string(f.Kind))
+			}
+		}
+		return list(kinds)
+	},
+}
+
+func yes(b bool) string { return map[bool]string{true: "yes", false: "no"}[b] }
+
+func list(words []string) string {
+	if len(words) == 0 {
+		return "none"
+	}
+	slices.Sort(words)
+	return strings.Join(slices.Compact(words), " ")
+}
+
+// values lists what the owner wrote that a record shows.
+func (d *device) values(path, field string) string {
+	state, err := d.core.Records()
+	if errors.Is(err, core.ErrJoining) {
+		return "none"
+	}
+	return list(slices.DeleteFunc(shown(must(state, err), path, field), func(v string) bool { return v == "" || d.w.values[v] == nil }))
+}
+
+func (d *device) members(standing membership.Standing) string {
+	var names []string
+	for _, m := range d.core.Roster().Members {
+		if m.Standing() == standing && !m.Paper {
+			name, _, _ := strings.Cut(m.Name, "-") // without the number of a renewal
+			names = append(names, name)
+		}
+	}
+	return list(names)
+}
+
+// view returns what the device knows of the one that the line names next.
+func (d *device) view(l *line) core.DeviceStatus {
+	other := l.device(l.word())
+	for _, s := range d.core.Status().Devices {
+		if other != nil && s.ID == other.id {
+			return s
+		}
+	}
+	fail("script", "%s does not know that device", d.name)
+	return core.DeviceStatus{}
+}
+
+// raised reports whether the device has a finding about a subject, or with "" about any.
+func (d *device) raised(kind core.Kind, subject string, resolvedToo bool) bool {
+	return slices.ContainsFunc(d.core.Findings(), func(f core.Finding) bool {
+		return f.Kind == kind && (resolvedToo || !f.Resolved) && (subject == "" || slices.Contains(d.w.subjects(f), subject))
+	})
+}

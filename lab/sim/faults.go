@@ -1,0 +1,174 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/mailbox"
+)
+
+var worldCommands = map[string]func(*line) error{
+	"setup":  (*line).setup,
+	"vault":  (*line).vault,
+	"wait":   always(func(l *line) { l.pass(l.duration()) }),
+	"heal":   always(func(l *line) { l.heal() }),
+	"settle": always(func(l *line) { l.settle() }),
+	"idle":   always(func(l *line) { l.idle(parseSize(l.optional(fmt.Sprint(idleBudget)))) }),
+}
+
+func always(do func(*line)) func(*line) error {
+	return func(l *line) error {
+		do(l)
+		return nil
+	}
+}
+
+// simply makes a command of an action that cannot be refused.
+func simply[T any](do func(T, *line)) func(T, *line) error {
+	return func(subject T, l *line) error {
+		do(subject, l)
+		return nil
+	}
+}
+
+var serverCommands = map[string]func(*server, *line) error{
+	"down":     simply(func(s *server, _ *line) { s.down = true }),
+	"up":       simply(func(s *server, _ *line) { s.down = false }),
+	"reboot":   simply(func(s *server, _ *line) { s.restart() }),
+	"truth":    simply(func(s *server, _ *line) { s.truth() }),
+	"snapshot": simply(func(s *server, _ *line) { s.backup = s.store.Clone() }),
+	"rollback": simply(func(s *server, _ *line) {
+		if s.store, s.forgot = new(mailbox.MemStore), true; s.backup != nil {
+			s.store = s.backup.Clone()
+		}
+		s.restart()
+	}),
+	"lie": func(s *server, l *line) error {
+		behaviour := l.word()
+		l.stats["lies: "+behaviour]++
+		if len(l.words) == 0 {
+			return s.lie(behaviour, nil)
+		}
+		return s.lie(behaviour, l.someDevices())
+	},
+}
+
+var deviceCommands = map[string]func(*device, *line) error{
+	"set": (*device).set, "edits": (*device).edits, "attach": (*device).attach,
+	"delete": (*device).delete, "purge": (*device).purge, "rename": (*device).rename, "choose": (*device).choose,
+
+	"pair": (*device).pair, "remove": (*device).remove, "approve": (*device).approve,
+	"renew": (*device).renew, "recover": (*device).recover, "rescue": (*device).rescue, "bundle": (*device).bundle,
+	"forge": (*device).forge,
+
+	"start":   simply(func(d *device, _ *line) { d.start() }),
+	"stop":    simply(func(d *device, _ *line) { d.stop() }),
+	"crash":   simply(func(d *device, l *line) { d.crash(parseSize(l.optional("0"))) }),
+	"destroy": simply(func(d *device, _ *line) { d.destroy() }),
+	"steal":   simply(func(d *device, _ *line) { d.stolen = true }),
+	"sleep":   simply(func(d *device, _ *line) { d.sleep() }),
+	"wake":    simply(func(d *device, _ *line) { d.wake() }),
+	"offline": simply(func(d *device, _ *line) { d.offline = true }),
+	"online":  simply(func(d *device, _ *line) { d.offline = false }),
+	"lan":     simply(func(d *device, l *line) { d.lan = parseSize(l.optional("1")) }),
+	"cut":     simply(func(d *device, l *line) { d.block(l.someServers(), true) }),
+	"mend":    simply(func(d *device, l *line) { d.block(l.someServers(), false) }),
+	"clock":   simply(func(d *device, l *line) { d.skew, l.clocksWrong = l.duration(), true }),
+	"backup":  simply(func(d *device, _ *line) { d.backup = &device{disk: d.disk.clone(), mark: d.mark, id: d.id} }),
+	"nas": simply(func(d *device, _ *line) {
+		d.alwaysOn, d.locked = true, true
+		d.crash(0)
+	}),
+	"restore": (*device).restore,
+	"clone":   (*device).clone,
+	"unlock":  func(d *device, _ *line) error { return d.unlock() },
+	"lock": func(d *device, _ *line) error {
+		d.locked = true
+		return d.command(func(c *core.Core) error { c.Lock(); return nil })
+	},
+	"sync": func(d *device, _ *line) error {
+		return d.command(func(c *core.Core) error { c.Refresh(true); return nil })
+	},
+}
+
+func (l *line) setup() error {
+	for _, word := range l.words {
+		name, value, _ := strings.Cut(word, "=")
+		setting := map[string]*int{"relays": &l.relays, "mailboxes": &l.mailboxes, "quota": &l.quota, "checkpoint": &l.checkpoint}[name]
+		if setting == nil {
+			return fmt.Errorf("unknown setting %q", name)
+		}
+		*setting = parseSize(value)
+	}
+	return nil
+}
+
+// crash restarts the device at once, or after that many more steps of its driver.
+func (d *device) crash(steps int) {
+	if d.fuse = steps; steps == 0 {
+		d.stop()
+		d.start()
+	}
+}
+
+func (d *device) destroy() {
+	d.destroyed = true
+	d.stop()
+}
+
+func (d *device) sleep() {
+	if d.running() && d.flush() && d.running() {
+		d.asleep, d.sleptAt = true, d.w.now
+	}
+}
+
+func (d *device) wake() {
+	if d.asleep {
+		d.asleep, d.slept, d.flushing = false, d.slept+d.w.now-d.sleptAt, false
+		d.input(func(*core.Core) {})
+	}
+}
+
+func (d *device) unlock() error {
+	if !d.locked {
+		return nil
+	}
+	d.locked = false
+	return d.command(func(c *core.Core) error { c.Unlock(d.w.keys[d.id].Author); return nil })
+}
+
+func (d *device) block(servers []*server, blocked bool) {
+	for _, s := range servers {
+		d.cut[s] = blocked
+	}
+}
+
+// restore puts back the vault's folder, or with "disk" the mark outside it too.
+func (d *device) restore(l *line) error {
+	if d.backup == nil || d.destroyed {
+		return errors.New("there is no backup")
+	}
+	d.stop()
+	whole, forgets := l.word() == "disk", d.mark.Pos > d.backup.mark.Pos && d.disk.had.bits.Cmp(&d.backup.disk.had.bits) != 0
+	l.copied[d.backup.id], d.disk, d.fuse = true, d.backup.disk.clone(), 0
+	if whole {
+		d.mark = d.backup.mark
+	}
+	d.start()
+	l.stats["restores"]++
+	if !whole && forgets && !d.raised(core.Restored, "", true) {
+		fail("monotonic", "%s did not notice that its folder was put back", d.name)
+	}
+	return nil
+}
+
+func (d *device) clone(l *line) error {
+	twin := l.newDevice(l.word())
+	twin.disk, twin.mark, twin.id, twin.stolen, twin.offline = d.disk.clone(), d.mark, d.id, d.stolen, d.offline
+	l.copied[d.id], l.devices = true, append(l.devices, twin)
+	twin.start()
+	l.stats["clones"]++
+	return nil
+}

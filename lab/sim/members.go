@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/serverlist"
+	"keystead.example/keystead/internal/wire"
+)
+
+// vault makes the servers and a vault with the devices named, and lets them settle.
+func (l *line) vault() error {
+	list := &serverlist.List{Serial: 1}
+	for i := range l.relays + l.mailboxes {
+		role, entries := wire.Relay, &list.Relays
+		if i >= l.relays {
+			role, entries = wire.Mailbox, &list.Mailboxes
+		}
+		s := l.newServer(role, fmt.Sprintf("s%d.example", i))
+		l.servers, *entries = append(l.servers, s), append(*entries, s.entry)
+	}
+	var listed []byte
+	if l.servers != nil {
+		listed = list.Marshal()
+	}
+	first := l.newDevice(l.word())
+	l.paper, l.devices = crypt.PaperDevice(crypt.NewSecret(first.random)), []*device{first}
+	l.keys[l.paper.Identity.ID()] = l.paper
+	first.run(must(core.Create(first.config(), first.newKeys(first.name), crypt.Wrapped{}, l.paper.Identity, listed)))
+	// Servers are named by their rank at the vault's first address.
+	for role, entries := range map[wire.Role][]wire.Server{wire.Relay: list.Relays, wire.Mailbox: list.Mailboxes} {
+		for rank, path := range core.Paths(l.secret(), role, entries, len(entries)) {
+			i := slices.IndexFunc(l.servers, func(s *server) bool { return s.entry == path.Server })
+			l.servers[i].name = fmt.Sprintf("%.1s%d", role, rank+1)
+		}
+	}
+	if l.servers == nil {
+		first.lan = 1
+	}
+	for len(l.words) > 0 {
+		if err := first.pair(l); err != nil {
+			return err
+		}
+	}
+	l.settle()
+	return nil
+}
+
+// pair admits a new device, which starts on its sponsor's network.
+func (d *device) pair(l *line) error {
+	n := l.newDevice(l.word())
+	keys, hint := n.newKeys(n.name), l.revisions[0].Hash.Hint()
+	var welcome []byte
+	err := d.command(func(c *core.Core) (err error) {
+		if err = c.Admit(keys.Identity, keys.Consent(hint, format.Hash{})); err == nil {
+			welcome, err = c.Welcome(keys.Identity.ID())
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	n.stolen, n.offline, n.lan, l.devices = d.stolen, d.offline, d.lan, append(l.devices, n)
+	n.run(must(core.Join(n.config(), keys, crypt.Wrapped{}, hint, welcome)))
+	return nil
+}
+
+func (d *device) remove(l *line) error {
+	return l.eachDevice(func(o *device, _ *line) error {
+		return d.command(func(c *core.Core) error { return c.Remove(o.id) })
+	})
+}
+
+func (d *device) approve(l *line) error {
+	return l.eachDevice(func(o *device, _ *line) error {
+		return d.command(func(c *core.Core) error { return c.Approve(o.id) })
+	})
+}
+
+func (d *device) nextKeys() *crypt.Device {
+	return d.newKeys(fmt.Sprintf("%s-%d", d.name, len(d.w.keys)))
+}
+
+// renew gives the device new keys. With "keep" its old identity stays paired, for its clone.
+func (d *device) renew(l *line) error {
+	return d.command(func(c *core.Core) error { return c.Renew(d.nextKeys(), crypt.Wrapped{}, l.optional("") == "keep") })
+}
+
+// recover uses the paper key on this device. With "keep" the other devices stay paired.
+func (d *device) recover(l *line) error {
+	err := d.command(func(c *core.Core) error {
+		return c.Recover(l.paper, d.nextKeys(), crypt.Wrapped{}, l.optional("") == "keep")
+	})
+	d.locked = d.locked && err != nil
+	return err
+}
+
+// rescue starts a new device from the paper key and a backup file made of this one's backup.
+func (d *device) rescue(l *line) error {
+	if d.backup == nil {
+		return errors.New("there is no backup")
+	}
+	n := l.newDevice(l.word())
+	n.disk = d.backup.disk.clone()
+	must(0, core.Dump(d.backup.disk, func(w core.Write) error { n.disk.apply(w); return nil }))
+	c := must(core.Open(n.config()))
+	if err := c.Recover(l.paper, n.newKeys(n.name), crypt.Wrapped{}, l.optional("") == "keep"); err != nil {
+		return err
+	}
+	l.devices = append(l.devices, n)
+	n.run(c)
+	return nil
+}
+
+// bundle carries a file from this device to others. With "all" it holds everything.
+func (d *device) bundle(l *line) error {
+	return l.eachDevice(func(reader *device, l *line) error {
+		if err := d.command(func(c *core.Core) error { c.Restate(); return nil }); err != nil {
+			return err
+		}
+		var file [][]byte
+		err := d.command(func(c *core.Core) error {
+			return c.Bundle(l.optional("") == "all", func(envelope []byte) error { file = append(file, envelope); return nil })
+		})
+		for _, envelope := range file {
+			if err == nil {
+				err = reader.command(func(c *core.Core) error { return c.Unbundle(envelope) })
+			}
+		}
+		return err
+	})
+}

@@ -1,0 +1,197 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/big"
+	"slices"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/format"
+)
+
+// set is a set of revisions. It is never changed in place.
+type set struct{ bits big.Int }
+
+func (s set) has(r *revision) bool { return s.bits.Bit(r.index) == 1 }
+
+func (s set) with(r *revision) (out set) {
+	out.bits.SetBit(&s.bits, r.index, 1)
+	return out
+}
+
+func (s set) union(o set) (out set) {
+	out.bits.Or(&s.bits, &o.bits)
+	return out
+}
+
+// revision is one that some device really signed.
+type revision struct {
+	*format.Revision
+	index int
+	past  set // itself and all its ancestors
+}
+
+// model is what really happened, as read from the bytes that reached disks.
+type model struct {
+	revisions []*revision
+	byHeader  map[string]*revision
+	byHash    map[format.Hash]*revision
+	removals  []*revision
+	// What each identity has ever had on a disk.
+	ever       map[format.DeviceID]set
+	everChunks map[heldChunk]bool
+	// forked identities have signed two revisions with one number; copied ones were restored or cloned.
+	forked, copied map[format.DeviceID]bool
+	genuine        map[*byte]bool // the packets that devices sent
+	writes         []*write
+	values         map[string]*write
+	clocksWrong    bool
+}
+
+type heldChunk struct {
+	device format.DeviceID
+	chunk  format.Hash
+}
+
+func newModel() model {
+	return model{
+		byHeader: map[string]*revision{}, byHash: map[format.Hash]*revision{},
+		ever: map[format.DeviceID]set{}, everChunks: map[heldChunk]bool{},
+		forked: map[format.DeviceID]bool{}, copied: map[format.DeviceID]bool{},
+		genuine: map[*byte]bool{}, values: map[string]*write{},
+	}
+}
+
+// holdings is the model's view of one disk. It is restored along with the disk.
+type holdings struct {
+	log   map[string]*revision
+	acts  set
+	floor set // what its checkpoints stand for
+	holds set // its log and its floor
+	had   set // all that it has held
+	early set // those that it stored before anyone had removed their author
+}
+
+func (w *world) label(r *revision) string {
+	return fmt.Sprintf("%s %s#%d (%.6s)", r.Kind, w.name(r.Author), r.Seq, r.Hash)
+}
+
+func removes(r *revision, id format.DeviceID) bool {
+	return slices.ContainsFunc(r.Op.Cuts, func(c format.Cut) bool { return c.Device == id })
+}
+
+// removedIn reports whether some acts include a removal of a device.
+func (w *world) removedIn(acts set, id format.DeviceID) bool {
+	return id != w.paper.Identity.ID() && slices.ContainsFunc(w.removals, func(r *revision) bool { return acts.has(r) && removes(r, id) })
+}
+
+// closure returns a frontier and its ancestors.
+func (w *world) closure(frontier []format.Ref) (all set) {
+	for _, t := range frontier {
+		if r := w.byHash[t.Hash]; r != nil {
+			all = all.union(r.past)
+		}
+	}
+	return all
+}
+
+// identify returns the revision that an entry holds. Only its author's disk may be the first to hold it.
+func (w *world) identify(d *device, e *storedEntry) *revision {
+	if r := w.byHeader[string(e.Signed.Header)]; r != nil {
+		if r.Raw.Sig != e.Signed.Sig {
+			fail("authentic", "%s stored %s with an altered signature", d.name, w.label(r))
+		}
+		return r
+	}
+	r := &revision{Revision: must(format.ParseRevision(d.core.Vault(), e.Signed)), index: len(w.revisions)}
+	if !e.Local && r.index > 0 {
+		fail("authentic", "%s stored %s, which its author never had on disk", d.name, w.label(r))
+	}
+	r.past = w.closure(r.Parents).with(r)
+	if slices.ContainsFunc(w.revisions, func(o *revision) bool { return o.Seq == r.Seq && o.Author == r.Author }) {
+		if w.forked[r.Author] = true; !w.copied[r.Author] && r.Author != w.paper.Identity.ID() {
+			fail("monotonic", "%s signed a second %s", d.name, w.label(r))
+		}
+	}
+	w.revisions, w.byHeader[string(e.Signed.Header)], w.byHash[r.Hash] = append(w.revisions, r), r, r
+	if r.Kind == format.Remove {
+		w.removals = append(w.removals, r)
+	}
+	w.stats["revisions: "+r.Kind.String()]++
+	return r
+}
+
+// commit makes a transaction durable, and checks what it stores and drops.
+func (w *world) commit(d *device, writes []core.Write) {
+	disk, before, moved := d.disk, d.disk.holdings, false
+	for _, write := range writes {
+		disk.apply(write)
+		w.digest.Write(write.Value)
+		key := string(write.Key)
+		switch {
+		case write.Value == nil && write.Table == core.Log:
+			delete(disk.log, key)
+			moved = true
+		case write.Value == nil:
+		case write.Table == core.Log || write.Table == core.Acts:
+			w.store(d, write, &before)
+			moved = true
+		case write.Table == core.Bodies:
+			w.checkBody(d, disk.log[key], write.Value, &before)
+		case write.Table == core.Chunks:
+			w.everChunks[heldChunk{d.id, sha256.Sum256(write.Value)}] = true
+		}
+	}
+	if moved {
+		w.recount(d)
+		w.checkMonotonic(d, before.holds)
+	}
+	for _, saved := range d.saving {
+		w.record(saved)
+	}
+	d.saving = nil
+}
+
+func (w *world) store(d *device, write core.Write, before *holdings) {
+	var e storedEntry
+	r := w.identify(d, must(&e, format.Decode(write.Value, &e)))
+	if !e.Local && !before.acts.has(r) {
+		w.checkVouched(d, r, before)
+	}
+	if write.Table == core.Acts {
+		if d.disk.acts = d.disk.acts.with(r); r.Kind != format.Remove || len(e.Signed.Body) > 0 {
+			w.checkBody(d, r, e.Signed.Body, before)
+		}
+		return
+	}
+	if w.trace != nil {
+		w.logf("%s stores %s", d.name, w.label(r))
+	}
+	d.disk.log[string(write.Key)], d.disk.had = r, d.disk.had.with(r)
+	if !slices.ContainsFunc(w.removals, func(o *revision) bool { return removes(o, r.Author) }) {
+		d.disk.early = d.disk.early.with(r)
+	}
+}
+
+func (w *world) recount(d *device) {
+	disk := d.disk
+	var floor, log set
+	for _, h := range disk.bases() {
+		floor = floor.union(w.closure(w.byHash[h].Parents))
+	}
+	if floor.bits.Cmp(&disk.floor.bits) != 0 {
+		w.logf("%s erases history under %.3x", d.name, disk.bases())
+		w.stats["checkpoints adopted"]++
+	}
+	for _, r := range disk.log {
+		log.bits.SetBit(&log.bits, r.index, 1)
+	}
+	disk.floor, disk.holds = floor, floor.union(log)
+	if _, known := w.ever[d.id]; !known {
+		for h := range disk.tables[core.Chunks] {
+			w.everChunks[heldChunk{d.id, format.Hash([]byte(h))}] = true
+		}
+	}
+	w.ever[d.id] = w.ever[d.id].union(disk.holds).union(disk.acts).union(disk.had)
+}

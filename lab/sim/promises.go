@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/labhook"
+)
+
+// checkStep runs after each step of a device, once its writes are durable.
+func (w *world) checkStep(d *device, out *core.Output) {
+	w.traceStep(d, out)
+	w.checkSynced(d)
+	w.checkHead(d)
+	for _, x := range out.Trace.Exchanges {
+		w.checkFlagged(d, x, out.Findings)
+	}
+	for _, f := range out.Findings {
+		w.stats["findings: "+string(f.Kind)]++
+		w.checkAlarm(d, f)
+	}
+	if len(d.forged) > 0 && len(out.Rejections) == 0 && len(out.Drop) == 0 && !out.Moved {
+		fail("authentic", "%s did not log a forged packet", d.name)
+	}
+	w.stats["forged packets"] += len(d.forged)
+	d.forged = nil
+}
+
+// checkSynced is the first promise: an edit is synced only if another paired device has had it on disk.
+func (w *world) checkSynced(d *device) {
+	alone := 0
+	for _, write := range w.writes {
+		if r := write.revision; write.device == d && r.Author == d.id && d.disk.holds.has(r) && !w.shared(d, r) {
+			if alone++; d.core.Synced(r.Hash) {
+				fail("synced", "%s calls %s synced, but no paired device has stored it", d.name, w.label(r))
+			}
+		}
+	}
+	if alone > 0 && d.core.LocalOnly() == 0 {
+		fail("synced", "%s shows nothing as local-only, but is alone with %d edits", d.name, alone)
+	}
+}
+
+func (w *world) shared(d *device, r *revision) bool {
+	for id, ever := range w.ever {
+		lacks := func(h format.Hash) bool { return !w.everChunks[heldChunk{id, h}] && d.disk.hasChunk(h) }
+		if id != d.id && ever.has(r) && !w.removedIn(d.disk.acts, id) && !slices.ContainsFunc(r.Chunks, lacks) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkVouched is the second promise, with identify and checkBody: a removed device's
+// revision is stored only if it can have come from one that is not removed.
+func (w *world) checkVouched(d *device, r *revision, before *holdings) {
+	if !w.removedIn(before.acts, r.Author) {
+		return
+	}
+	for id, ever := range w.ever {
+		if id != d.id && ever.has(r) && !w.removedIn(before.acts, id) {
+			return
+		}
+	}
+	fail("authentic", "%s stored %s on a removed device's word", d.name, w.label(r))
+}
+
+func (w *world) checkBody(d *device, r *revision, body []byte, before *holdings) {
+	if sha256.Sum256(body) != r.Body {
+		fail("authentic", "%s stored %s with an altered body", d.name, w.label(r))
+	}
+	if r.Kind != format.Edit || r.Author != d.id || w.ever[d.id].has(r) {
+		return
+	}
+	for _, grant := range w.revisions {
+		if grant.Kind != format.Keys || !before.acts.has(grant) {
+			continue
+		}
+		for _, g := range grant.Op.Grants {
+			if w.removedIn(before.acts, g.To) && slices.Contains(g.IDs, format.KeyID(body)) {
+				fail("secret", "%s wrote %s under a key that the removed %s knows", d.name, w.label(r), w.name(g.To))
+			}
+		}
+	}
+}
+
+// checkMonotonic is the third promise. Only one branch of a forked chain may go, under a checkpoint.
+func (w *world) checkMonotonic(d *device, before set) {
+	for _, r := range w.revisions {
+		if before.has(r) && !d.disk.holds.has(r) && (!w.forked[r.Author] || r.Seq > d.core.Graph().Floor(r.Author)) {
+			fail("monotonic", "%s no longer holds %s", d.name, w.label(r))
+		}
+	}
+}
+
+// checkHead holds the head that a device shows against its disk.
+func (w *world) checkHead(d *device) {
+	frontier := d.core.Graph().Frontier()
+	for _, t := range frontier {
+		if r := w.byHash[t.Hash]; r == nil || !d.disk.holds.has(r) {
+			fail("monotonic", "%s shows %s#%d in its head, but a crash would lose it", d.name, w.name(t.Author), t.Seq)
+		}
+	}
+	for _, r := range d.disk.log {
+		if r.Seq > history.TopOf(frontier, r.Author) {
+			fail("monotonic", "the head of %s is behind its disk", d.name)
+		}
+	}
+}
+
+// checkFlagged is the fourth promise: a statement that diverges from the device's history is flagged at once.
+func (w *world) checkFlagged(d *device, x labhook.Exchange, findings []core.Finding) {
+	ours, theirs := refs(x.Ours), refs(x.Theirs)
+	exceeds := func(a, b []format.Ref, visible func(format.Ref) bool) bool {
+		covered := w.closure(b)
+		return slices.ContainsFunc(a, func(t format.Ref) bool {
+			r := w.byHash[t.Hash]
+			return r != nil && !covered.has(r) && t.Seq > d.core.Graph().Floor(t.Author) && visible(t)
+		})
+	}
+	// Only the side that is further along a branched chain can see the branch.
+	if !exceeds(theirs, ours, func(format.Ref) bool { return true }) ||
+		!exceeds(ours, theirs, func(t format.Ref) bool { return history.TopOf(ours, t.Author) >= history.TopOf(theirs, t.Author) }) {
+		return
+	}
+	w.stats["diverged exchanges"]++
+	if !slices.ContainsFunc(findings, func(f core.Finding) bool { return f.Kind == core.Diverged && f.Devices[0] == x.Peer }) {
+		fail("fork", "%s did not flag that its history and that of %s have diverged", d.name, w.name(x.Peer))
+	}
+}
+
+func refs(traced []labhook.Ref) (out []format.Ref) {
+	for _, r := range traced {
+		out = append(out, format.Ref{Author: r.Author, Seq: r.Seq, Hash: r.Hash})
+	}
+	return out
+}
+
+// checkAlarm requires a real cause for every warning and alarm, and a proof where one is due.
+func (w *world) checkAlarm(d *device, f core.Finding) {
+	blamed := func(cause func(*server) bool) bool {
+		return slices.ContainsFunc(w.servers, func(s *server) bool { return s.entry.Addr == f.Server && cause(s) })
+	}
+	caused := true
+	switch f.Kind {
+	case core.ServerFault:
+		caused = blamed(func(s *server) bool { return s.lied })
+	case core.ServerReset:
+		caused = blamed(func(s *server) bool { return s.lied || s.forgot })
+	case core.Equivocation:
+		caused = w.forked[f.Devices[0]]
+	case core.Restored:
+		caused = w.copied[f.Devices[0]]
+	case core.Contested:
+		caused = len(w.removals) > 1
+	case core.Unpaired:
+		caused = len(w.removals) > 0
+	case core.Stale:
+		caused = w.clocksWrong || w.now > day/2
+	}
+	if !caused {
+		fail("false-alarm", "%s raised %s", d.name, w.describe(f))
+	}
+	if f.Kind == core.ServerFault || f.Kind == core.Equivocation {
+		if _, err := format.VerifyProof(f.Proof); err != nil {
+			fail("false-alarm", "%s raised %s without a proof: %v", d.name, w.describe(f), err)
+		}
+	}
+}

@@ -1,0 +1,210 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"keystead.example/keystead/lab/liar"
+)
+
+// author writes the script of one seed. It does not know how the run is going, so
+// each command is a "try".
+type author struct {
+	*rand.Rand
+	strings.Builder
+	devices           []string
+	relays, mailboxes int
+	serial            int
+}
+
+// themes are the kinds of trouble. Each seed has only some, and so goes deeper into those.
+var themes = []func(*author){
+	(*author).crashes, (*author).partitions, (*author).liars, (*author).outages, (*author).files, (*author).deletions,
+	(*author).locks, (*author).clocks, (*author).restores, (*author).clones, (*author).membership, (*author).recoveries,
+	(*author).thieves, (*author).days, (*author).bundles,
+}
+
+// Script returns the script of a seed.
+func Script(seed uint64) string {
+	a := &author{Rand: rand.New(rand.NewPCG(seed, 0))}
+	a.devices = []string{"A", "B", "C", "D", "E"}[:pick(a, 2, 3, 3, 3, 4, 4, 5)]
+	a.relays, a.mailboxes = pick(a, 0, 1, 2, 2, 3), pick(a, 1, 1, 2, 3, 4)
+	fmt.Fprintf(a, "setup relays=%d mailboxes=%d quota=%s checkpoint=%d\n", a.relays, a.mailboxes, pick(a, "0", "0", "48k"), pick(a, 0, 0, 4, 9))
+	fmt.Fprintf(a, "vault %s\n", strings.Join(a.devices, " "))
+	var chosen []func(*author)
+	for _, i := range a.Perm(len(themes))[:1+a.IntN(5)] {
+		chosen = append(chosen, themes[i])
+	}
+	for range 6 + a.IntN(14) {
+		pick(a, chosen...)(a)
+		a.work()
+	}
+	a.WriteString("settle\n")
+	if a.IntN(4) == 0 {
+		a.WriteString("idle\nsettle\n")
+	}
+	return a.String()
+}
+
+func pick[T any](a *author, options ...T) T { return options[a.IntN(len(options))] }
+
+func (a *author) try(words ...any) { a.WriteString("try " + fmt.Sprintln(words...)) }
+func (a *author) device() string   { return pick(a, a.devices...) }
+func (a *author) path() string     { return pick(a, "bank", "mail", "shop", "wifi") }
+
+func (a *author) fresh(prefix string) string {
+	a.serial++
+	return fmt.Sprint(prefix, a.serial)
+}
+
+func (a *author) newDevice() string {
+	a.devices = append(a.devices, a.fresh("N"))
+	return a.devices[len(a.devices)-1]
+}
+
+func (a *author) crowded() bool { return len(a.devices) >= 6 }
+
+func (a *author) mailbox() string { return fmt.Sprint("m", 1+a.IntN(a.mailboxes)) }
+
+func (a *author) servers() string {
+	if a.relays == 0 {
+		return pick(a, a.mailbox(), "servers")
+	}
+	return pick(a, fmt.Sprint("r", 1+a.IntN(a.relays)), a.mailbox(), a.mailbox(), "relays", "relays,"+a.mailbox(), "mailboxes", "servers")
+}
+
+// work is an edit or none, and a pause that is often too short for it to arrive.
+func (a *author) work() {
+	if a.IntN(3) > 0 {
+		a.try("set", a.device(), a.path()+pick(a, "", ".note"), a.fresh("v"))
+	}
+	a.try("wait", pick(a, "0s", "5ms", "30ms", "100ms", "400ms", "2s", "6s"))
+}
+
+func (a *author) crashes() { a.try("crash", a.device(), a.IntN(12)) }
+
+func (a *author) partitions() {
+	switch d := a.device(); a.IntN(6) {
+	case 0:
+		a.try(pick(a, "cut", "cut", "mend"), d, a.servers())
+	case 1:
+		a.try("lan", d+","+a.device(), a.IntN(3))
+	default:
+		a.try(pick(a, "offline", "online", "offline", "online", "stop", "start", "sleep", "wake", "sync"), d)
+	}
+}
+
+func (a *author) liars() {
+	behaviour := pick(a, append(liar.Behaviours(), silent, twins, liar.Stale, liar.SplitView)...)
+	switch a.IntN(5) {
+	case 0:
+		a.try("truth", a.servers())
+	case 1:
+		a.try("lie", a.servers(), behaviour)
+	default:
+		a.try("lie", a.servers(), behaviour, a.device()+","+a.device())
+	}
+}
+
+func (a *author) outages() {
+	if a.IntN(2) == 0 {
+		a.try(pick(a, "snapshot", "rollback"), a.mailbox())
+	} else {
+		a.try(pick(a, "down", "up", "reboot"), a.servers())
+	}
+}
+
+func (a *author) files() {
+	if a.IntN(3) == 0 {
+		a.try("edits", a.device(), 2+a.IntN(8), pick(a, "0", "6k"))
+	} else {
+		a.try("attach", a.device(), a.path(), a.fresh("f"), pick(a, "1k", "1k", "9k", "30k"))
+	}
+}
+
+func (a *author) deletions() { a.try(pick(a, "delete", "delete", "purge"), a.device(), a.path()) }
+func (a *author) locks()     { a.try(pick(a, "lock", "lock", "unlock", "nas"), a.device()) }
+func (a *author) clocks() {
+	a.try("clock", a.device(), pick(a, "-10000d", "-1h", "0s", "3m", "9d", "4000d"))
+}
+func (a *author) bundles() { a.try("bundle", a.device(), a.device(), pick(a, "all", "new")) }
+
+func (a *author) restores() {
+	d := a.device()
+	if a.IntN(3) > 0 {
+		a.try("backup", d)
+		a.try("set", d, a.path(), a.fresh("v"))
+		a.work()
+	}
+	a.try("restore", d, pick(a, "folder", "disk"))
+	a.try("set", pick(a, d, a.device()), a.path(), a.fresh("v"))
+}
+
+func (a *author) clones() {
+	if a.crowded() {
+		return
+	}
+	original, twin := a.device(), a.newDevice()
+	a.try("clone", original, twin)
+	a.try("set", twin, a.path(), a.fresh("v"))
+	a.work()
+	a.try("renew", twin, "keep")
+}
+
+func (a *author) membership() {
+	switch d := a.device(); {
+	case a.IntN(2) == 0 && !a.crowded():
+		a.try("pair", d, a.newDevice())
+	case a.IntN(3) == 0:
+		a.try("approve", d, "all")
+	default:
+		a.try("remove", d, a.device())
+	}
+}
+
+func (a *author) recoveries() {
+	switch d := a.device(); a.IntN(6) {
+	case 0:
+		a.try("recover", d, pick(a, "keep", "keep", "alone"))
+	case 1:
+		a.try("renew", d)
+	case 2:
+		if !a.crowded() {
+			a.try("backup", d)
+			a.work()
+			a.try("rescue", d, a.newDevice(), "keep")
+		}
+	default:
+	}
+}
+
+func (a *author) thieves() {
+	thief := a.devices[1]
+	a.try("steal", thief)
+	switch a.IntN(8) {
+	case 0:
+		a.try("remove", thief, a.device())
+	case 1:
+		a.try("remove", a.device(), thief)
+	case 2:
+		if !a.crowded() {
+			a.try("pair", thief, a.newDevice())
+		}
+	default:
+		a.try("forge", thief, pick(a, slices.Sorted(maps.Keys(forgeries))...), a.device())
+	}
+}
+
+// days lets a long time pass with most devices off, which keeps it cheap.
+func (a *author) days() {
+	a.try("stop", "all")
+	a.try("wait", pick(a, "7h", "2d", "4d", "8d", "60d", "366d"))
+	for _, d := range a.devices {
+		if a.IntN(3) > 0 {
+			a.try("start", d)
+		}
+	}
+}

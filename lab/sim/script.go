@@ -1,0 +1,182 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"keystead.example/keystead/internal/wire"
+)
+
+// Result is how a run went.
+type Result struct {
+	Failure *Failure // nil if every check passed
+	Digest  [32]byte // of every byte stored or sent
+	Stats   Stats
+}
+
+// Run runs a script. The seed picks keys, latencies and the details of lies. trace may be nil.
+func Run(script string, seed uint64, trace io.Writer) (result Result) {
+	w, number := newWorld(seed, trace), 0
+	defer func() {
+		if cause := recover(); cause != nil {
+			failure, ok := cause.(*Failure)
+			if !ok {
+				failure = &Failure{Check: "panic", Detail: fmt.Sprintf("%v\n%s", cause, debug.Stack())}
+			}
+			failure.Line, result.Failure = number, failure
+		}
+		result.Digest, result.Stats = [32]byte(w.digest.Sum(nil)), w.stats
+	}()
+	for text := range strings.Lines(script) {
+		number++
+		text, _, _ = strings.Cut(text, "#")
+		if words := strings.Fields(text); len(words) > 0 {
+			w.logf("== %s", strings.Join(words, " "))
+			if err := w.execute(words); err != nil {
+				fail("expectation", "%s: %v", strings.Join(words, " "), err)
+			}
+		}
+	}
+	return result
+}
+
+// line is the words of a command that are still to be read.
+type line struct {
+	*world
+	words []string
+}
+
+var errNoDevice = errors.New("no such device")
+
+func (w *world) execute(words []string) error {
+	l := &line{w, words}
+	verb := l.word()
+	switch verb {
+	case "try":
+		if err := w.execute(l.words); err != nil {
+			w.logf("refused: %v", err)
+			w.stats["refused commands"]++
+		}
+		return nil
+	case "not":
+		if w.execute(l.words) == nil {
+			return errors.New("it succeeded")
+		}
+		return nil
+	case "within":
+		return w.await(l.duration(), func() error { return w.execute(l.words) })
+	case "repeat":
+		var err error
+		for n := l.number(); n > 0 && err == nil; n-- {
+			for part := range strings.SplitSeq(strings.Join(l.words, " "), ";") {
+				err = errors.Join(err, w.execute(strings.Fields(part)))
+			}
+		}
+		return err
+	case "expect":
+		return l.expect()
+	}
+	defer w.rewire()
+	if do := worldCommands[verb]; do != nil {
+		return do(l)
+	}
+	if do := serverCommands[verb]; do != nil {
+		return each(l, l.someServers(), do)
+	}
+	if do := deviceCommands[verb]; do != nil {
+		return l.eachDevice(do)
+	}
+	fail("script", "unknown command %q", verb)
+	return nil
+}
+
+// each runs a command on several subjects, giving each the rest of the line.
+func each[T any](l *line, subjects []T, do func(T, *line) error) (err error) {
+	for _, s := range subjects {
+		err = errors.Join(err, do(s, &line{l.world, l.words}))
+	}
+	return err
+}
+
+func (l *line) eachDevice(do func(*device, *line) error) error {
+	devices := l.someDevices()
+	if devices == nil {
+		return errNoDevice
+	}
+	return each(l, devices, do)
+}
+
+func (l *line) word() string {
+	if len(l.words) == 0 {
+		fail("script", "a word is missing")
+	}
+	return l.optional("")
+}
+
+func (l *line) optional(fallback string) string {
+	if len(l.words) > 0 {
+		fallback, l.words = l.words[0], l.words[1:]
+	}
+	return fallback
+}
+
+// parseSize reads a number, or one of KiB such as 64k.
+func parseSize(text string) int {
+	if digits, ok := strings.CutSuffix(text, "k"); ok {
+		return parseSize(digits) << 10
+	}
+	return must(strconv.Atoi(text))
+}
+
+func (l *line) number() int { return parseSize(l.word()) }
+
+// duration reads a Go duration, or whole days such as 7d.
+func (l *line) duration() time.Duration {
+	text := l.word()
+	if digits, ok := strings.CutSuffix(text, "d"); ok {
+		return time.Duration(parseSize(digits)) * day
+	}
+	return must(time.ParseDuration(text))
+}
+
+func (w *world) device(name string) *device {
+	for _, d := range w.devices {
+		if d.name == name {
+			return d
+		}
+	}
+	return nil
+}
+
+// someDevices reads a list such as A,B or all. It is nil if one of them does not exist.
+func (l *line) someDevices() (devices []*device) {
+	text := l.word()
+	if text == "all" {
+		return slices.DeleteFunc(slices.Clone(l.devices), func(d *device) bool { return d.destroyed })
+	}
+	for name := range strings.SplitSeq(text, ",") {
+		if devices = append(devices, l.device(name)); l.device(name) == nil {
+			return nil
+		}
+	}
+	return devices
+}
+
+// someServers reads a list such as r1,m2, relays, mailboxes or servers.
+func (l *line) someServers() []*server {
+	names := strings.Split(l.word(), ",")
+	servers := slices.DeleteFunc(slices.Clone(l.servers), func(s *server) bool {
+		group := map[wire.Role]string{wire.Relay: "relays", wire.Mailbox: "mailboxes"}[s.role]
+		return !slices.ContainsFunc(names, func(name string) bool { return name == s.name || name == group || name == "servers" })
+	})
+	if len(servers) == 0 && !slices.Contains(names, "servers") {
+		fail("script", "no such server: %s", names)
+	}
+	return servers
+}

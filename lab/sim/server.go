@@ -1,0 +1,198 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/mailbox"
+	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/lab/liar"
+)
+
+// server is a relay or a mailbox. Mailboxes run the real box logic.
+type server struct {
+	w       *world
+	name    string
+	role    wire.Role
+	entry   wire.Server
+	key     ed25519.PrivateKey
+	random  *rand.ChaCha8
+	latency time.Duration
+	conns   []*conn
+	lastID  uint32
+
+	store, backup *mailbox.MemStore
+	boxes         *mailbox.Boxes
+	receipts      map[wire.Name]wire.Receipt // the latest of each box, for thieves to copy
+
+	down, frozen bool
+	liar         *liar.Liar
+	twin         *mailbox.Boxes // a second life, shown to the victims at the same time
+	victims      []*device
+	faultAt      time.Duration
+	// What the mailbox has done, and may be blamed for.
+	lied, forgot bool
+}
+
+func (w *world) newServer(role wire.Role, host string) *server {
+	s := &server{w: w, role: role, random: w.stream(host), store: new(mailbox.MemStore), receipts: map[wire.Name]wire.Receipt{}}
+	s.key = crypt.NewSecret(s.random).SigningKey("server")
+	s.entry = wire.Server{Addr: host + ":443", Key: wire.Key(s.key[ed25519.SeedSize:])}
+	s.latency = time.Millisecond + w.upTo(40*time.Millisecond)
+	s.restart()
+	return s
+}
+
+func (s *server) newBoxes(store *mailbox.MemStore) *mailbox.Boxes {
+	return must(mailbox.NewBoxes(store, s.key, s.random, s.w.quota))
+}
+
+func (s *server) restart() {
+	s.hangUp()
+	s.boxes = s.newBoxes(s.store)
+}
+
+func (s *server) hangUp() {
+	for _, c := range slices.Clone(s.conns) {
+		c.sever()
+	}
+}
+
+func (c *conn) forLiar() liar.Conn { return liar.Conn{Channel: c.path.Channel, ID: c.id} }
+
+// side is 1 for a victim and 2 for the others. With no victims named the liar chooses.
+func (s *server) side(c *conn) int {
+	switch {
+	case s.victims == nil:
+		return 0
+	case slices.Contains(s.victims, c.device):
+		return 1
+	}
+	return 2
+}
+
+func (s *server) accept(c *conn) *wire.Welcome {
+	s.lastID++
+	c.id, s.conns = s.lastID, append(s.conns, c)
+	if s.liar != nil {
+		s.liar.Open(s.w.time(), c.forLiar(), s.side(c))
+	}
+	if s.role == wire.Relay {
+		return &wire.Welcome{Version: wire.Version}
+	}
+	return &wire.Welcome{Version: wire.Version, Quota: s.boxes.Quota()}
+}
+
+func (s *server) release(c *conn) {
+	s.conns = slices.DeleteFunc(s.conns, func(o *conn) bool { return o == c })
+	if s.liar != nil {
+		s.liar.Close(c.forLiar())
+	}
+}
+
+func (s *server) receive(c *conn, m wire.Message) {
+	if s.frozen {
+		return
+	}
+	boxes, now := s.boxes, s.w.time()
+	if s.twin != nil && s.side(c) == 1 {
+		boxes = s.twin
+	}
+	switch m := m.(type) {
+	case *wire.Packet:
+		s.forward(c, m.Peer, &wire.Packet{Peer: c.id, Data: m.Data})
+	case *wire.Fetch:
+		s.emit(c, must(boxes.Fetch(now, c.path.Channel, m)))
+	case *wire.CheckIn:
+		honest := func(m *wire.CheckIn) wire.Message {
+			r := boxes.CheckIn(now, c.path.Channel, m, mailbox.Ample())
+			if r.Notice != nil {
+				s.forward(c, 0, r.Notice)
+			}
+			if reply, ok := r.Reply.(*wire.CheckedIn); ok {
+				s.receipts[c.path.Channel] = reply.Receipt
+			}
+			return must(r.Reply, r.Err)
+		}
+		if s.liar != nil {
+			s.emit(c, s.liar.CheckIn(now, c.forLiar(), m, honest))
+		} else {
+			s.emit(c, honest(m))
+		}
+	}
+}
+
+func (s *server) forward(from *conn, to uint32, m wire.Message) {
+	for _, c := range s.conns {
+		if c != from && c.path.Channel == from.path.Channel && (to == 0 || to == c.id) && (s.twin == nil || s.side(c) == s.side(from)) {
+			s.emit(c, m)
+		}
+	}
+}
+
+func (s *server) emit(c *conn, m wire.Message) {
+	if s.liar == nil {
+		c.deliver(m)
+	} else {
+		s.carry(s.liar.Outbound(s.w.time(), c.forLiar(), m))
+	}
+}
+
+func (s *server) carry(deliveries []liar.Delivery) {
+	for _, d := range deliveries {
+		if i := slices.IndexFunc(s.conns, func(c *conn) bool { return c.id == d.To.ID }); i >= 0 {
+			c := s.conns[i]
+			s.w.after(d.At.Sub(s.w.time()), func() { c.deliver(d.Message) })
+		}
+	}
+}
+
+// The lies that the simulator adds to those of package liar.
+const (
+	silent = "silent" // accepts connections and never answers
+	twins  = "twins"  // runs two incarnations of each box at once
+)
+
+func (s *server) lie(behaviour string, victims []*device) (err error) {
+	s.truth()
+	s.victims, s.faultAt, s.lied = victims, s.w.now, s.lied || behaviour != silent
+	switch behaviour {
+	case silent:
+		s.frozen = true
+		return nil
+	case twins:
+		s.twin = s.newBoxes(s.store.Clone())
+		return nil
+	}
+	lie := liar.Lie{Behaviour: liar.Behaviour(behaviour), From: s.w.time(), Until: s.w.time().Add(10000 * day), Rate: 8}
+	if s.liar, err = liar.New(liar.Config{Role: s.role, Seed: s.random.Uint64(), Key: s.key, Lies: []liar.Lie{lie}}); err != nil {
+		return err
+	}
+	for _, c := range s.conns {
+		s.liar.Open(s.w.time(), c.forLiar(), s.side(c))
+	}
+	s.inject(s.liar)
+	return nil
+}
+
+// inject sends what a liar makes up unprompted: each second at first, then ever more rarely.
+func (s *server) inject(l *liar.Liar) {
+	if s.liar == l {
+		s.carry(l.Tick(s.w.time()))
+		s.w.after(max(time.Second, (s.w.now-s.faultAt)/10), func() { s.inject(l) })
+	}
+}
+
+// quietFor is how long a lie may last and still end unannounced. Devices stop asking
+// a silent path every few seconds after 20 minutes, so a longer one ends with a hang-up.
+const quietFor = 19 * time.Minute
+
+func (s *server) truth() {
+	if (s.frozen || s.liar != nil || s.twin != nil) && s.w.now-s.faultAt > quietFor {
+		s.hangUp()
+	}
+	s.frozen, s.liar, s.twin, s.victims = false, nil, nil, nil
+}

@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"errors"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/wire"
+)
+
+// thief writes letters by hand with a member's keys. None of them may have any effect.
+type thief struct {
+	*device
+	keys   *crypt.Device
+	victim *device
+}
+
+var forgeries = map[string]func(thief) *format.Letter{
+	// An edit in the victim's name.
+	"signature": func(t thief) *format.Letter {
+		return t.pinned(t.revision(t.victim.id, format.Header{Kind: format.Edit}))
+	},
+	// A removal in the victim's name.
+	"removal": func(t thief) *format.Letter {
+		return t.pinned(t.revision(t.victim.id, format.Header{Kind: format.Remove, Op: &format.Op{Cuts: []format.Cut{{Device: t.id}}}}))
+	},
+	// An edit of its own, with another body than the one signed for.
+	"body": func(t thief) *format.Letter {
+		r := t.revision(t.id, format.Header{Kind: format.Edit})
+		r.Raw.Body = []byte("swapped")
+		return t.pinned(r)
+	},
+	// The admission of a device that has not agreed.
+	"consent": func(t thief) *format.Letter {
+		op := &format.Op{Device: crypt.NewDevice(t.random, "puppet").Identity, Consent: new(format.Consent)}
+		return t.pinned(t.revision(t.id, format.Header{Kind: format.Admit, Op: op}))
+	},
+	// The victim's word that it holds everything there is.
+	"statement": func(t thief) *format.Letter {
+		s := format.Statement{Device: t.victim.id, Counter: 1 << 40}
+		for _, m := range t.core.Roster().Members {
+			row := format.Row{Device: m.ID}
+			for _, r := range t.w.revisions {
+				if r.Author == m.ID {
+					row.Tips = []format.Tip{{Seq: r.Seq, Hash: r.Hash}}
+				}
+			}
+			s.Rows = append(s.Rows, row)
+		}
+		return &format.Letter{Gossip: [][]byte{format.NewStatement(t.core.Vault(), s, t.keys.Link.Sign).Raw}}
+	},
+	// Receipts that contradict those of honest mailboxes.
+	"receipt": func(t thief) *format.Letter {
+		letter := new(format.Letter)
+		for _, r := range t.routes {
+			if receipt, ok := r.server.receipts[r.path.Channel]; ok {
+				receipt.Marks = []wire.Mark{{Counter: 1}}
+				letter.Receipts = append(letter.Receipts, format.Receipt{Receipt: receipt})
+			}
+		}
+		return letter
+	},
+}
+
+func (t thief) revision(author format.DeviceID, h format.Header) *format.Revision {
+	h.Author, h.Seq, h.Parents = author, t.core.Graph().Top(author)+1, t.core.Graph().Frontier()
+	return format.NewRevision(t.core.Vault(), h, []byte("forged"), t.keys.Author.Sign)
+}
+
+func (t thief) pinned(r *format.Revision) *format.Letter {
+	letter := &format.Letter{Pin: new(t.keys.Link.Sign(format.PinHash(t.core.Vault(), []format.Hash{r.Hash})))}
+	if r.Kind.IsAct() {
+		letter.Acts = []format.Signed{r.Raw}
+	} else {
+		letter.Revisions = []format.Signed{r.Raw}
+	}
+	return letter
+}
+
+// forge sends a forgery to every member by every path.
+func (d *device) forge(l *line) error {
+	write, victim := forgeries[l.word()], l.device(l.word())
+	switch {
+	case write == nil:
+		fail("script", "unknown forgery")
+	case !d.running():
+		return errStopped
+	case victim == nil || victim.id == d.id:
+		return errors.New("it needs another device as its victim")
+	}
+	t := thief{d, l.keys[d.id], victim}
+	var readers []format.PublicKey
+	for _, m := range d.core.Roster().Members {
+		readers = append(readers, m.LinkDH)
+	}
+	envelope := crypt.NewPost(t.keys.Link, l.secret()).Seal(d.random, readers, format.Encode(write(t)))
+	for _, c := range d.conns() {
+		d.send(c.path, &wire.Packet{Data: envelope})
+	}
+	l.stats["forgeries by members"]++
+	return nil
+}

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/wire"
+)
+
+func (c *conn) String() string {
+	if c.other != nil {
+		return "lan:" + c.other.device.name
+	}
+	return fmt.Sprintf("%s/%x", c.route.server.name, c.path.Channel[:1])
+}
+
+// subjects names the devices and the server that a finding is about.
+func (w *world) subjects(f core.Finding) (names []string) {
+	for _, id := range f.Devices {
+		names = append(names, w.name(id))
+	}
+	for _, s := range w.servers {
+		if s.entry.Addr == f.Server {
+			names = append(names, s.name)
+		}
+	}
+	return names
+}
+
+func (w *world) describe(f core.Finding) string {
+	return strings.TrimSpace(fmt.Sprint(f.Kind, " ", w.subjects(f), " ", f.Detail))
+}
+
+func (w *world) traceStep(d *device, out *core.Output) {
+	if w.trace == nil {
+		return
+	}
+	for _, f := range out.Findings {
+		w.logf("%s finds %s", d.name, w.describe(f))
+	}
+	for _, r := range out.Rejections {
+		w.logf("%s rejects: %v", d.name, r.Err)
+	}
+}
+
+func (w *world) traceMessage(c *conn, arrow string, m wire.Message) {
+	if w.trace == nil {
+		return
+	}
+	text := fmt.Sprintf("%T", m)
+	switch m := m.(type) {
+	case *wire.Packet:
+		text = w.peek(m.Data)
+	case *wire.Notice:
+		text = "notice " + w.peek(m.Slot.Head)
+	case *wire.CheckIn:
+		text = fmt.Sprintf("check-in keep=%d upload=%d notify=%v %s", len(m.Keep), len(m.Upload), m.Notify, w.peek(m.Slot.Head))
+	case *wire.CheckedIn:
+		text = fmt.Sprintf("checked-in missing=%d", len(m.Missing))
+		for _, s := range m.Slots {
+			text += " | " + w.peek(s.Head)
+		}
+	case *wire.Fetch:
+		text = fmt.Sprintf("fetch %d", len(m.Parts))
+	case *wire.Fetched:
+		text = "fetched"
+		for _, p := range m.Parts {
+			text += " | " + w.peek(p.Data)
+		}
+	}
+	w.logf("%s %s %s %s", c.device.name, arrow, c, text)
+}
+
+// secret is the vault's secret, which every member knows.
+func (w *world) secret() crypt.Secret {
+	genesis := w.revisions[0]
+	return crypt.Extract(genesis.Raw.Body, genesis.Hash[:])
+}
+
+// peek describes an envelope, using every device's keys.
+func (w *world) peek(envelope []byte) string {
+	var text string
+	var readers []string
+	for _, d := range w.devices {
+		keys := w.keys[d.id]
+		if keys == nil {
+			continue
+		}
+		if o, err := crypt.NewPost(keys.Link, w.secret()).Open(envelope); err == nil {
+			text, readers = w.summary(must(format.ParseLetter(o.Letter))), append(readers, d.name)
+		}
+	}
+	if readers == nil {
+		return fmt.Sprintf("%d bytes", len(envelope))
+	}
+	return fmt.Sprintf("for %s: %s", strings.Join(readers, ","), text)
+}
+
+func (w *world) summary(l *format.Letter) string {
+	text := [...]string{"tell", "ask", "pull", "pull-chunks", "page", "answer", "dismissal"}[l.Purpose]
+	if s, err := format.ParseStatement(w.revisions[0].Hash, l.Statement); err == nil {
+		text += fmt.Sprintf(" %s@%d acts=%d%s", w.name(s.Device), s.Counter, s.Acts, w.frontier(s.Frontier()))
+		if s.Restored {
+			text += " restored"
+		}
+		if len(s.Bases) > 0 {
+			text += fmt.Sprintf(" bases=%.3x", s.Bases)
+		}
+	}
+	counts := []int{len(l.Acts), len(l.Revisions), len(l.Chunks), len(l.Want), len(l.Marks), len(l.Gossip), len(l.Receipts), len(l.Manifest)}
+	for i, name := range []string{"acts", "revisions", "chunks", "want", "marks", "gossip", "receipts", "parts"} {
+		if counts[i] > 0 {
+			text += fmt.Sprintf(" +%d %s", counts[i], name)
+		}
+	}
+	return text
+}
+
+func (w *world) frontier(tips []format.Ref) (text string) {
+	for _, t := range tips {
+		text += fmt.Sprintf(" %s#%d", w.name(t.Author), t.Seq)
+	}
+	return text
+}
