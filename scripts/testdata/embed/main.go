@@ -38,6 +38,7 @@ func run(serverList, dir string) error {
 		return err
 	}
 	defer laptop.Close()
+	laptop.Connect() // an invitation keeps it online only until the pairing ends
 	invitation, err := laptop.Invite()
 	if err != nil {
 		return err
