@@ -3,7 +3,7 @@
 ## The problem
 
 People import once and then delete the old vault, so a value that is dropped or changed unseen is lost for good. The
-products add keys and columns without notice: among our 27 sample files, KeePassXC's CSV, LastPass's and Safari's each
+products add keys and columns without notice: among our 26 sample exports, KeePassXC's CSV, LastPass's and Safari's each
 come in two layouts.
 
 ## Take, and keep the rest
