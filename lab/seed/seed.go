@@ -1,0 +1,172 @@
+// Package seed makes the folders of a paired, synced vault without a network. It
+// drives the real core, and gives the same bytes wherever it runs, so machines that
+// each hold some of a vault's devices need not talk to each other.
+package seed
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/store"
+	"keystead.example/keystead/lab/derand"
+)
+
+// disk is a core.Disk in memory.
+type disk [core.NumTables]map[string][]byte
+
+func (d *disk) Get(t core.Table, key []byte) ([]byte, error) { return d[t][string(key)], nil }
+
+func (d *disk) Scan(t core.Table, visit func(key, value []byte) error) error {
+	for _, key := range slices.Sorted(maps.Keys(d[t])) {
+		if err := visit([]byte(key), d[t][key]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *disk) Sizes(t core.Table, visit func(key []byte, size int)) error {
+	return d.Scan(t, func(key, value []byte) error { visit(key, len(value)); return nil })
+}
+
+type device struct {
+	disk
+	*core.Core
+	err error
+}
+
+func (d *device) flush(err error) {
+	if d.err = errors.Join(d.err, err); d.err != nil {
+		return
+	}
+	d.Settle()
+	var out core.Output
+	out, d.err = d.Flush()
+	for _, w := range out.Writes {
+		if d.disk[w.Table] == nil {
+			d.disk[w.Table] = map[string][]byte{}
+		}
+		if d.disk[w.Table][string(w.Key)] = w.Value; w.Value == nil {
+			delete(d.disk[w.Table], string(w.Key))
+		}
+	}
+}
+
+// tell carries a bundle from d to others.
+func (d *device) tell(others ...*device) {
+	d.Restate()
+	d.flush(nil)
+	d.flush(d.Bundle(false, func(envelope []byte) error {
+		for _, o := range others {
+			o.flush(o.Unbundle(envelope))
+		}
+		return nil
+	}))
+}
+
+// Vault makes one device for each name, all holding entries as of the time at, and
+// writes those whose dir is not empty. Their passphrase hashing is cheap.
+func Vault(secret [32]byte, at time.Time, dirs, names []string, passphrase, servers []byte, entries []keystead.Entry) error {
+	random := rand.NewChaCha8(secret)
+	devices := make([]*device, len(names))
+	var founder *device
+	for i, name := range names {
+		d, keys := new(device), crypt.NewDevice(random, name)
+		wrapped := keys.Author.Wrap(random, passphrase, crypt.CheapCost)
+		config := core.Config{
+			Disk: &d.disk, Wall: func() time.Time { return at }, Mono: func() time.Duration { return 0 },
+			Rand: random, Seal: derand.Sealer(random),
+		}
+		if devices[i] = d; i == 0 {
+			founder = d
+			d.Core, d.err = core.Create(config, keys, wrapped, crypt.PaperDevice(crypt.NewSecret(random)).Identity, servers)
+		} else if d.err = founder.Admit(keys.Identity, keys.Consent(founder.Vault().Hint(), format.Hash{})); d.err == nil {
+			var welcome []byte
+			if welcome, d.err = founder.Welcome(keys.Identity.ID()); d.err == nil {
+				d.Core, d.err = core.Join(config, keys, wrapped, founder.Vault().Hint(), welcome)
+			}
+		}
+		if d.flush(nil); d.err != nil {
+			return d.err
+		}
+	}
+	founder.flush(fill(founder.Core, at, random, entries))
+	if others := devices[1:]; len(others) > 0 {
+		// Twice round, so that every device has echoed every other.
+		for range 2 {
+			founder.tell(others...)
+			for _, d := range others {
+				d.tell(founder)
+			}
+		}
+		founder.tell(others...)
+	}
+	for i, d := range devices {
+		for _, f := range d.Findings() {
+			d.flush(d.Acknowledge(f.ID))
+		}
+		if d.err == nil && dirs[i] != "" {
+			d.err = d.write(dirs[i])
+		}
+		if d.err != nil {
+			return fmt.Errorf("seeding %s: %w", names[i], d.err)
+		}
+	}
+	return nil
+}
+
+func fill(c *core.Core, at time.Time, random *rand.ChaCha8, entries []keystead.Entry) error {
+	in := make([]records.Entry, len(entries))
+	for i, e := range entries {
+		in[i] = records.Entry{Path: e.Path, Fields: e.Fields}
+		for _, f := range e.Files {
+			file, err := records.Seal(bytes.NewReader(f.Data), random, func(chunk []byte) error { c.PutChunk(chunk); return nil })
+			if err != nil {
+				return err
+			}
+			in[i].Files = append(in[i].Files, records.NamedFile{Name: f.Name, File: file})
+		}
+	}
+	state, err := c.Records()
+	if err != nil {
+		return err
+	}
+	draft, _, err := state.Import(at.UnixMilli(), random, in)
+	if err != nil {
+		return err
+	}
+	_, err = c.Save(draft)
+	return err
+}
+
+func (d *device) write(dir string) error {
+	var writes []core.Write
+	for t := range core.NumTables {
+		_ = d.Scan(t, func(key, value []byte) error {
+			writes = append(writes, core.Write{Table: t, Key: key, Value: value})
+			return nil
+		})
+	}
+	folder, err := store.Lock(dir, true)
+	if err != nil {
+		return err
+	}
+	s, err := folder.Stage()
+	if err == nil {
+		if err = s.Commit(writes); err == nil {
+			err = s.Install()
+		}
+		err = errors.Join(err, s.Close())
+	}
+	return errors.Join(err, folder.Unlock())
+}
