@@ -42,8 +42,8 @@ func (a *app) unlockCmd() *cobra.Command {
 		if err := a.attach(); err != nil {
 			return err
 		}
-		if !a.client.ViaDaemon() {
-			return daemon.ErrNoDaemon
+		if err := a.client.AwaitDaemon(a.ctx); err != nil {
+			return err
 		}
 		passphrase, err := a.currentPassphrase()
 		if err != nil {

@@ -55,7 +55,7 @@ var advice = []failure{
 	{keystead.ErrPassphrase, exitPassphrase, "each device has its own; if this one's is lost, run `keystead recover --keep-others` with the paper key"},
 	{keystead.ErrLocked, exitPassphrase, "run this in a terminal, set KEYSTEAD_PASSPHRASE_FILE, or `keystead unlock` a running daemon"},
 	{importer.ErrWrongPassword, exitPassphrase, "give the file's own password, and --key-file if it has one"},
-	{keystead.ErrLocalOnly, exitLocalOnly, "they are safe here; let another device sync, then sync again (`keystead doctor` says what is in the way)"},
+	{keystead.ErrLocalOnly, exitLocalOnly, "nothing is lost; let another device sync, then sync again (`keystead doctor` says what is in the way)"},
 	{keystead.ErrNotFound, exitNotFound, ""},
 	{keystead.ErrNoVault, exitError, "run `keystead init` to make one or `keystead join` to pair this device; --dir picks another folder"},
 	{keystead.ErrInUse, exitError, "close the app that has it open, or try again when the other command has finished"},

@@ -102,6 +102,19 @@ func (c *Client) Attach(ctx context.Context) error {
 	})
 }
 
+// AwaitDaemon attaches to a daemon, allowing for one that is only just starting.
+func (c *Client) AwaitDaemon(ctx context.Context) error {
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); {
+		if err := c.Attach(ctx); err != nil || c.ViaDaemon() {
+			return err
+		}
+		if err := errors.Join(c.Release(), sleep(ctx, handOver)); err != nil {
+			return err
+		}
+	}
+	return ErrNoDaemon
+}
+
 // queue calls try until it stops failing with ErrInUse. If a host has admitted
 // this process or is yielding to it, try gets the connection and must close it.
 func queue(ctx context.Context, cfg Config, try func(net.Conn, welcome) error) error {

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 )
@@ -41,7 +42,11 @@ func (h *host) reside(ctx context.Context, passphrase []byte) error {
 			return err
 		}
 	}
-	h.unlessClosing(h.vault.Connect)
+	h.vault.Connect()
+	if err := h.listen(); err != nil {
+		_ = h.close()
+		return fmt.Errorf("open the control socket: %w", err)
+	}
 	h.log.Info("ready", "dir", h.dir, "locked", h.keys.locked())
 	select {
 	case <-ctx.Done():

@@ -58,12 +58,13 @@ func newClient(t *testing.T, cfg Config, role Role, passphrase string) *Client {
 	return c
 }
 
-func newHost(t *testing.T, cfg Config, role Role) *host {
+func newHost(t *testing.T, cfg Config) *host {
 	t.Helper()
-	cfg.Role = role
+	cfg.Role = resident
 	h, err := openHost(t.Context(), cfg)
 	check(t, err, nil)
 	t.Cleanup(func() { check(t, h.close(), nil) })
+	check(t, h.listen(), nil)
 	return h
 }
 
@@ -85,7 +86,7 @@ func waitUntilLocked(t *testing.T, h *host) {
 
 func TestLeaseOpensOneSessionOnly(t *testing.T) {
 	cfg := newVault(t)
-	h := newHost(t, cfg, resident)
+	h := newHost(t, cfg)
 	owner := newClient(t, cfg, Brief, "horse")
 	check(t, get(t, owner), nil)
 
@@ -100,7 +101,7 @@ func TestLeaseOpensOneSessionOnly(t *testing.T) {
 func TestAutoLockDropsTheKeys(t *testing.T) {
 	cfg := newVault(t)
 	cfg.AutoLock = 20 * time.Millisecond
-	h := newHost(t, cfg, resident)
+	h := newHost(t, cfg)
 	_, err := Unlock.Call(t.Context(), newClient(t, cfg, Brief, ""), Unlocking{Passphrase: []byte("horse")})
 	check(t, err, nil)
 	waitUntilLocked(t, h)
@@ -109,7 +110,7 @@ func TestAutoLockDropsTheKeys(t *testing.T) {
 // After a sleep the wall clock has moved on and the timer has not fired.
 func TestAutoLockCountsSleep(t *testing.T) {
 	cfg := newVault(t)
-	h := newHost(t, cfg, resident)
+	h := newHost(t, cfg)
 	check(t, h.keys.share([]byte("horse"), time.Hour), nil)
 	c := newClient(t, cfg, Brief, "")
 	check(t, get(t, c), nil)
@@ -122,7 +123,7 @@ func TestAutoLockCountsSleep(t *testing.T) {
 
 func TestBrokenInputSavesNothing(t *testing.T) {
 	cfg := newVault(t)
-	newHost(t, cfg, resident)
+	newHost(t, cfg)
 	c := newClient(t, cfg, Brief, "horse")
 	broken := errors.New("the disk went away")
 	file := io.MultiReader(bytes.NewReader(make([]byte, 3*streamChunk)), iotest.ErrReader(broken))
@@ -169,12 +170,9 @@ func TestDaemonStepsAsideAndReturnsLocked(t *testing.T) {
 	stopped := make(chan error)
 	go func() { stopped <- Run(ctx, cfg, []byte("horse")) }()
 	viaDaemon := func() *Client {
-		for c := newClient(t, cfg, Brief, ""); ; time.Sleep(queuePoll) {
-			if check(t, c.Attach(ctx), nil); c.ViaDaemon() {
-				return c
-			}
-			check(t, c.Release(), nil)
-		}
+		c := newClient(t, cfg, Brief, "")
+		check(t, c.AwaitDaemon(ctx), nil)
+		return c
 	}
 	check(t, get(t, viaDaemon()), nil)
 

@@ -2,8 +2,6 @@ package daemon
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -72,10 +70,7 @@ func openHost(ctx context.Context, cfg Config) (*host, error) {
 
 	// A command can do its own work without the socket; others then queue.
 	switch cfg.Role {
-	case resident:
-		if err := h.listen(); err != nil {
-			return nil, errors.Join(fmt.Errorf("open the control socket: %w", err), h.close())
-		}
+	case resident: // listens once it is ready
 	case Brief:
 		time.AfterFunc(briefHold, func() { _ = h.listen() })
 	default:

@@ -46,7 +46,7 @@ func TestSocketAdmitsItsOwnerOnly(t *testing.T) {
 		t.Skip("running a process as another user needs root")
 	}
 	cfg := newVault(t)
-	newHost(t, cfg, resident)
+	newHost(t, cfg)
 	dir := cfg.Options.Dir
 	expect := func(want string) {
 		t.Helper()
