@@ -134,6 +134,9 @@ func (d *demo) pair() error {
 	if _, err := d.laptop.ask(request{Call: "create", Servers: d.list, Entries: entries}); err != nil {
 		return err
 	}
+	if err := d.laptop.do("connect"); err != nil {
+		return err
+	}
 	d.sayf("laptop imported %d records with %d attachments", len(entries), d.want.files)
 	for i, newcomer := range d.all[1:] {
 		sponsor, began := d.all[i], time.Now()
@@ -297,7 +300,12 @@ func agree(devices ...*device) (keystead.Status, error) {
 			return last, nil
 		}
 	}
-	return keystead.Status{}, fmt.Errorf("the devices did not agree within %v", patience)
+	err := fmt.Errorf("the devices did not agree within %v", patience)
+	for _, dev := range devices {
+		s, _ := dev.status() // it answered a moment ago
+		err = fmt.Errorf("%w\n%s: head %.16s, %d local-only, %d chunks missing", err, dev.Name, s.Head, s.LocalOnly, s.MissingChunks)
+	}
+	return keystead.Status{}, err
 }
 
 func since(t time.Time) string { return fmt.Sprintf("%.0f ms", time.Since(t).Seconds()*1000) }

@@ -1,0 +1,46 @@
+// Command keystead-lab shows, loads and attacks Keystead: a demo, fleet runs
+// with lying servers and an independent checker, and load tools for one server.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead/lab/child"
+	"keystead.example/keystead/lab/demo"
+	"keystead.example/keystead/lab/fleet"
+	"keystead.example/keystead/lab/mailload"
+	"keystead.example/keystead/lab/relayload"
+	"keystead.example/keystead/lab/sim"
+)
+
+// version is set by the linker in a release.
+var version = "dev"
+
+func main() {
+	child.Main(append(fleet.Roles(), demo.Roles()...)...)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := command().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "error:", err)
+		os.Exit(1)
+	}
+}
+
+func command() *cobra.Command {
+	root := &cobra.Command{
+		Use: "keystead-lab", Short: "Show, load and attack Keystead", Version: version,
+		SilenceUsage: true, SilenceErrors: true,
+	}
+	root.AddCommand(&cobra.Command{
+		Use: "demo", Short: "Show five devices keeping one vault identical through faults", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return demo.Run(cmd.Context(), cmd.OutOrStdout()) },
+	}, runCommand(), shareCommand(), mergeCommand(), traceCommand(), sim.Command(), relayload.Command(), mailload.Command())
+	return root
+}

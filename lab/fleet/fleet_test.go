@@ -1,0 +1,150 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keystead.example/keystead/lab/checker"
+	"keystead.example/keystead/lab/child"
+	"keystead.example/keystead/lab/report"
+	"keystead.example/keystead/lab/workload"
+)
+
+func TestMain(m *testing.M) {
+	child.Main(Roles()...)
+	m.Run()
+}
+
+func parse(t *testing.T, text string) *workload.Workload {
+	t.Helper()
+	w, err := workload.Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func wholeRun(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("a run takes 30 s to settle")
+	}
+	t.Parallel()
+}
+
+func requirePass(t *testing.T, r *report.Report, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := r.Summarize(t.Output()); err != nil || !r.Passed() || r.Undelivered > 0 || r.EditToPeer.N == 0 {
+		t.Fatal("the run failed", err)
+	}
+}
+
+func TestSmallWorkload(t *testing.T) {
+	wholeRun(t)
+	w, err := workload.Load("../../workloads/small.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := Share{Workload: w, Out: t.TempDir()}
+	if err := s.Run(t.Context(), io.Discard); err != nil {
+		t.Fatal(err)
+	}
+	r, err := Merge(s.Out, nil, 0)
+	requirePass(t, r, err)
+	for _, key := range checker.Keys() {
+		if r.Judged[key] == 0 {
+			t.Errorf("nothing was judged under %s", key)
+		}
+	}
+	if _, err := os.Stat(s.data()); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the stores were left behind: %v", err)
+	}
+}
+
+// Three shares run side by side. One is cut short and resumed; later, another's records go missing.
+func TestSharesResumeAndMerge(t *testing.T) {
+	wholeRun(t)
+	w := parse(t, `{"duration": "8s", "vaults": 4, "devices_per_vault": {"3": 1}, "records_per_vault": {"median": 20},
+		"edits": {"per_second": 20}, "direct_fraction": 0.3, "relays": 3, "mailboxes": 3,
+		"events": [{"at": "2s", "do": "offline", "target": "device", "fraction": 0.5, "for": "2s"}]}`)
+	hosts := []string{loopback(), loopback(), loopback()}
+	if hosts[0] == hosts[1] {
+		t.Skip("needs several loopback addresses")
+	}
+	out, start := t.TempDir(), time.Now().Add(5*time.Second)
+	share := func(i int) Share {
+		return Share{Workload: w, Layout: Layout{Hosts: hosts}, Index: i, Start: start, Out: out}
+	}
+	var shares errgroup.Group
+	shares.Go(func() error { return share(0).Run(t.Context(), io.Discard) })
+	shares.Go(func() error { return share(1).Run(t.Context(), io.Discard) })
+	ctx, cancel := context.WithDeadline(t.Context(), start.Add(3*time.Second))
+	defer cancel()
+	victim := share(2)
+	if err := victim.Run(ctx, io.Discard); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("the interrupted share returned %v", err)
+	}
+	time.Sleep(2 * time.Second)
+	victim.Resume = true
+	if err := errors.Join(victim.Run(t.Context(), io.Discard), shares.Wait()); err != nil {
+		t.Fatal(err)
+	}
+
+	crashes := func(faults ...Outside) int {
+		r, err := Merge(out, faults, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return r.Violations[checker.NoCrash]
+	}
+	if crashes() == 0 {
+		t.Error("an unexplained crash passed")
+	}
+	cut := Outside{Machines: []int{2}, Do: "power_loss", At: workload.Duration(3 * time.Second)}
+	r, err := Merge(out, []Outside{cut}, 0)
+	requirePass(t, r, err)
+	if err := os.RemoveAll(filepath.Join(out, "records", "share-1")); err != nil {
+		t.Fatal(err)
+	}
+	if crashes(cut) == 0 || crashes(cut, Outside{Machines: []int{1}, Do: "destroy"}) > 0 {
+		t.Error("a missing share must count as a crash, unless its machine was destroyed")
+	}
+}
+
+func TestRunTooLargeForTheMachineIsRefused(t *testing.T) {
+	s := Share{Out: t.TempDir(), Workload: parse(t, `{"duration": "1s", "vaults": 1000, "devices_per_vault": {"5": 1},
+		"records_per_vault": {"median": 1000000}, "attachments": {"fraction": 1, "median_bytes": 100000000}}`)}
+	if err := s.Run(t.Context(), io.Discard); err == nil || !strings.Contains(err.Error(), "of disk") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestVaultsAreSpreadOverMachines(t *testing.T) {
+	w := parse(t, `{"duration": "1s", "vaults": 50, "devices_per_vault": {"5": 1}, "relays": 4, "mailboxes": 2, "direct_fraction": 1}`)
+	p, err := newPlacement(w, Layout{Hosts: make([]string, 12), ServerHosts: 3, Port: DefaultPort})
+	if err != nil {
+		t.Fatal(err)
+	}
+	taken := map[place]bool{}
+	for _, v := range p.Vaults {
+		machines := map[int]bool{}
+		for _, i := range v.Devices {
+			at := p.devices[i]
+			if at.machine < 3 || machines[at.machine] || taken[at] {
+				t.Fatalf("device %d is misplaced at %v", i, at)
+			}
+			machines[at.machine], taken[at] = true, true
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package fleet
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"net"
+	"strconv"
+
+	"keystead.example/keystead/internal/serverlist"
+	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/lab/workload"
+)
+
+// DefaultPort is the first port that a machine uses, for its servers and then its devices.
+const DefaultPort = 10000
+
+// Layout says which machines a run is spread over. All its shares must be given the same.
+type Layout struct {
+	Hosts []string `json:"hosts"`
+	// ServerHosts is how many of Hosts, from the first, run servers and no
+	// devices. With 0, every machine runs both.
+	ServerHosts int `json:"server_hosts"`
+	Port        int `json:"port"`
+}
+
+// place is where a node runs.
+type place struct{ machine, port int }
+
+// placement is a plan laid out over machines.
+type placement struct {
+	*workload.Plan
+	Layout
+	servers, devices []place
+}
+
+// newPlacement deals nodes to machines in turn, which puts the devices of a
+// vault on different machines. A device that pairs during the run lives with its
+// sponsor, since nothing else could carry the pairing code to it.
+func newPlacement(w *workload.Workload, l Layout) (*placement, error) {
+	plan, err := w.Plan()
+	if err != nil {
+		return nil, err
+	}
+	if l.ServerHosts < 0 || l.ServerHosts >= len(l.Hosts) {
+		return nil, fmt.Errorf("%d hosts, %d of them for servers, leave none for devices", len(l.Hosts), l.ServerHosts)
+	}
+	p := &placement{Plan: plan, Layout: l}
+	used := make([]int, len(l.Hosts)) // one count for TCP and UDP, since a relay takes both
+	for i := range plan.Servers {
+		m := i % len(l.Hosts)
+		if l.ServerHosts > 0 {
+			m = i % l.ServerHosts
+		}
+		p.servers = append(p.servers, place{m, l.Port + used[m]})
+		used[m]++
+	}
+	for i, d := range plan.Devices {
+		m := l.ServerHosts + i%(len(l.Hosts)-l.ServerHosts)
+		if d.Sponsor >= 0 {
+			m = p.devices[d.Sponsor].machine
+		}
+		p.devices = append(p.devices, place{m, l.Port + used[m]})
+		if len(d.Direct) > 0 {
+			used[m]++
+		}
+	}
+	for m := range l.Hosts {
+		if l.Port < 1 || l.Port+used[m] > 1<<16 {
+			return nil, fmt.Errorf("machine %d needs %d ports, which do not fit from port %d", m, used[m], l.Port)
+		}
+	}
+	return p, nil
+}
+
+// alone reports whether the whole run is on one machine.
+func (l Layout) alone() bool { return len(l.Hosts) == 1 }
+
+func (l Layout) addr(at place) string {
+	return net.JoinHostPort(l.Hosts[at.machine], strconv.Itoa(at.port))
+}
+
+// listenAddr stays on loopback if that is where the machine's name points.
+func (l Layout) listenAddr(at place) string {
+	if ip := net.ParseIP(l.Hosts[at.machine]); ip.IsLoopback() {
+		return l.addr(at)
+	}
+	return net.JoinHostPort("0.0.0.0", strconv.Itoa(at.port))
+}
+
+func (p *placement) serverKey(i int) ed25519.PrivateKey {
+	seed := p.Secret("server key", i)
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// serverList gives every server an operator of its own.
+func (p *placement) serverList() []byte {
+	if len(p.Servers) == 0 {
+		return nil
+	}
+	all := make([]wire.Server, len(p.Servers))
+	for i := range all {
+		all[i] = wire.Server{Addr: p.addr(p.servers[i]), Key: wire.Key(p.serverKey(i)[ed25519.SeedSize:])}
+	}
+	return (&serverlist.List{Relays: all[:p.Relays], Mailboxes: all[p.Relays:]}).Marshal()
+}

@@ -1,0 +1,206 @@
+package fleet
+
+import (
+	"context"
+	"encoding/hex"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/lab/record"
+)
+
+// This file turns what a device stores, shows and logs into events of the record.
+
+func short(hexID string) record.Hash {
+	id, _ := hex.DecodeString(hexID) // nonsense gives a hash that matches nothing
+	return record.Short(id)
+}
+
+func ref(r labhook.Ref) record.Ref {
+	return record.Ref{Author: record.Short(r.Author[:]), Seq: r.Seq, Hash: record.Short(r.Hash[:])}
+}
+
+func each[T, U any](in []T, f func(T) U) (out []U) {
+	for _, v := range in {
+		out = append(out, f(v))
+	}
+	return out
+}
+
+func refs(in []labhook.Ref) []record.Ref { return each(in, ref) }
+
+func hashes(in []format.Hash) []record.Hash {
+	return each(in, func(h format.Hash) record.Hash { return record.Short(h[:]) })
+}
+
+func (s *session) key() record.Hash {
+	status, _ := s.Status() // fails only once closed
+	for _, d := range status.Devices {
+		if d.Self {
+			return short(d.ID)
+		}
+	}
+	return record.Hash{}
+}
+
+func (d *device) committed(c labhook.Commit) {
+	d.noteSizes(d.node, c.StatementBytes, c.StateBytes)
+	event := &record.Commit{
+		Revisions: each(c.Revisions, func(r labhook.Stored) record.Revision {
+			return record.Revision{Ref: ref(r.Ref), Kind: r.Kind, Parents: refs(r.Parents), Chunks: hashes(r.Chunks), Size: r.Size}
+		}),
+		Exchanges: each(c.Exchanges, func(e labhook.Exchange) record.Exchange {
+			return record.Exchange{Peer: record.Short(e.Peer[:]), Theirs: refs(e.Theirs), Ours: refs(e.Ours)}
+		}),
+		Chunks: hashes(c.Chunks), Frontier: refs(c.Frontier),
+	}
+	switch {
+	case len(c.Revisions)+len(c.Chunks) > 0:
+		d.log.addDurably(d.node, event)
+	case len(c.Exchanges)+len(c.Frontier) > 0:
+		d.log.add(d.node, event)
+	}
+}
+
+// watch records what the device shows, for as long as the session lasts.
+func (d *device) watch(s *session, events <-chan keystead.Event) {
+	every := min(max(d.End()/6, 5*time.Second), time.Minute)
+	sample := time.NewTimer(rand.N(every))
+	defer sample.Stop()
+	for _, f := range s.Findings() {
+		if !f.Acknowledged { // those of seeding are
+			d.noteFinding(&f)
+		}
+	}
+	d.noteSynced(s)
+	for {
+		select {
+		case <-sample.C:
+			d.noteClaims(s)
+			sample.Reset(every)
+		case e, ok := <-events:
+			switch {
+			case !ok:
+				return
+			case e.Kind == keystead.Found:
+				d.noteFinding(e.Finding)
+			case e.Kind == keystead.StatusChanged:
+				d.noteSynced(s)
+			}
+		}
+	}
+}
+
+func (d *device) noteFinding(f *keystead.Finding) {
+	d.mu.Lock()
+	known := d.findings[f.ID] == f.Count
+	d.findings[f.ID] = f.Count
+	d.mu.Unlock()
+	if !known {
+		d.log.add(d.node, &record.Finding{Kind: f.Kind, Devices: each(f.DeviceIDs, short), Server: d.serverAt[f.Server]})
+	}
+}
+
+// noteSynced records the edits that the device has begun to show as synced.
+func (d *device) noteSynced(s *session) {
+	d.mu.Lock()
+	waiting := slices.Collect(maps.Keys(d.unsynced))
+	d.mu.Unlock()
+	for _, e := range waiting {
+		if !s.Synced(e) {
+			continue
+		}
+		d.mu.Lock()
+		first := d.unsynced[e]
+		delete(d.unsynced, e)
+		d.mu.Unlock()
+		if first {
+			d.log.addDurably(d.node, &record.Synced{Revision: short(string(e))})
+		}
+	}
+}
+
+// recallUnsynced resumes the watch on edits that were saved before the machine lost power.
+func (d *device) recallUnsynced(stored []labhook.Stored) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, r := range stored {
+		if d.past.unsynced[record.Short(r.Hash[:])] {
+			d.unsynced[keystead.Edit(r.Hash.String())] = true
+		}
+	}
+	clear(d.past.unsynced)
+}
+
+func (d *device) noteClaims(s *session) {
+	before := d.plan.Offset(d.log.now())
+	status, err := s.Status()
+	at := d.log.now()
+	if err != nil || d.plan.Offset(at) != before {
+		return
+	}
+	now, event := time.Now().Add(before), &record.Current{}
+	for _, peer := range status.Devices {
+		if peer.Current && !peer.Self {
+			var heard time.Time
+			if peer.LastHeard != nil {
+				heard = *peer.LastHeard
+			}
+			event.Claims = append(event.Claims, record.Claim{Peer: short(peer.ID), Age: now.Round(0).Sub(heard)})
+		}
+	}
+	if len(event.Claims) > 0 {
+		d.log.Append(at, d.node, event)
+	}
+}
+
+// noteLinks records whom the device talks to, if that has changed.
+func (d *device) noteLinks() {
+	if !d.plan.Awake(max(d.log.now(), 0)) && d.sponsoring.Load() == 0 {
+		return
+	}
+	if links := d.net.links(); !slices.Equal(links.Want, d.shownLinks.Want) || !slices.Equal(links.Up, d.shownLinks.Up) {
+		d.shownLinks = links
+		d.log.add(d.node, &links)
+	}
+}
+
+// rejectionLog is the device's log. It keeps the rejections and drops the rest.
+type rejectionLog struct {
+	*device
+	attrs []slog.Attr
+}
+
+func (rejectionLog) Enabled(context.Context, slog.Level) bool { return true }
+func (l rejectionLog) WithGroup(string) slog.Handler          { return l }
+
+func (l rejectionLog) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return rejectionLog{l.device, slices.Concat(l.attrs, attrs)}
+}
+
+func (l rejectionLog) Handle(_ context.Context, line slog.Record) error {
+	if line.Message != "rejected" {
+		return nil
+	}
+	event, size := &record.Rejected{Count: 1}, len(line.Message)
+	line.AddAttrs(l.attrs...)
+	line.Attrs(func(a slog.Attr) bool {
+		size += len(a.String())
+		switch {
+		case a.Key == "path":
+			event.From = l.serverAt[a.Value.String()]
+		case a.Key == "count" && a.Value.Kind() == slog.KindInt64:
+			event.Count = int(a.Value.Int64())
+		}
+		return true
+	})
+	l.logged.Add(int64(size))
+	l.log.add(l.node, event)
+	return nil
+}

@@ -1,0 +1,113 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"runtime"
+	"sync"
+
+	"keystead.example/keystead/lab/report"
+	"keystead.example/keystead/lab/workload"
+)
+
+// What a run needs, as measured on the shipped workloads and rounded up.
+const (
+	filesPerDevice    = 18 // a store and its lock, a UDP socket, and servers when its search is at its widest
+	devicesPerWorker  = 1000
+	memoryPerDevice   = 1 << 20
+	memoryPerProcess  = 24 << 20
+	diskPerDevice     = 192 << 10
+	diskPerRecord     = 150 // besides its fields
+	diskPerEdit       = 1024
+	relaysPerVault    = 2
+	mailboxesPerVault = 3
+)
+
+// resources are bytes of disk and memory, and descriptors for one process.
+type resources struct{ disk, memory, files float64 }
+
+var (
+	unlimited = resources{math.MaxInt32 << 20, math.MaxInt32 << 20, math.MaxInt32}
+	fileLimit = sync.OnceValue(func() float64 { return measureMachine(".").files })
+)
+
+func size(bytes float64) string { return report.Size(int(bytes)) }
+
+// workerCount keeps each worker within the open-file limit, with a tenth to spare.
+func (s *supervisor) workerCount() int {
+	most := max(1, min(devicesPerWorker, int(0.9*fileLimit()/filesPerDevice)))
+	devices := s.count(s.devices)
+	// Several workers also keep one collector's pauses from all devices at once.
+	return max((devices+most-1)/most, min(runtime.GOMAXPROCS(0)/2, (devices+99)/100))
+}
+
+func (s *supervisor) needs() resources {
+	perRecord := s.RecordBytes.Mean() + diskPerRecord + s.Attachments.Fraction*s.Attachments.Size().Mean()
+	edited := make([]float64, len(s.Vaults))
+	var deposits float64
+	for _, e := range s.Edits {
+		edited[s.Devices[e.Device].Vault] += float64(e.Bytes + diskPerEdit)
+		deposits += float64(e.Bytes+diskPerEdit) * mailboxesPerVault
+	}
+	servers := float64(s.count(s.servers))
+	need := resources{
+		disk:   deposits * servers / float64(max(1, len(s.Servers))),
+		memory: (servers + float64(s.workerCount())) * memoryPerProcess,
+	}
+	for i, d := range s.Devices {
+		if s.devices[i].machine != s.share.Index {
+			continue
+		}
+		copies := 1.0
+		for _, f := range d.Faults {
+			if f.Do == workload.RestoreOldDisk {
+				copies++
+			}
+		}
+		need.disk += copies * (diskPerDevice + float64(s.Vaults[d.Vault].Records)*perRecord + edited[d.Vault])
+		need.memory += memoryPerDevice
+	}
+	for i, server := range s.Servers {
+		each, all := relaysPerVault, s.Relays
+		if server.Role == workload.Mailboxes {
+			each, all = mailboxesPerVault, s.Mailboxes
+		}
+		if s.servers[i].machine == s.share.Index {
+			need.files = max(need.files, float64(len(s.Devices)*min(each, all)/all))
+		}
+	}
+	return need
+}
+
+// preflight refuses a share that this machine cannot hold.
+func (s *supervisor) preflight() error {
+	need, have := s.needs(), measureMachine(s.share.data())
+	s.sayf("%s: %d devices and %d servers here; about %s of disk and %s of memory",
+		s.Name, s.count(s.devices), s.count(s.servers), size(need.disk), size(need.memory))
+	var problems []error
+	if need.disk > have.disk {
+		problems = append(problems, fmt.Errorf("the run needs about %s of disk, and %s has %s free", size(need.disk), s.share.data(), size(have.disk)))
+	}
+	if need.memory > have.memory {
+		problems = append(problems, fmt.Errorf("the run needs about %s of memory, and %s is available", size(need.memory), size(have.memory)))
+	}
+	if need.files > have.files {
+		s.sayf("warning: a server would hold about %.0f connections, and may open only %.0f files; it will refuse the rest", need.files, have.files)
+	}
+	if len(problems) > 0 && !s.share.Force {
+		return fmt.Errorf("%w\nhint: use a smaller workload, another --data folder or more machines; --force runs it anyway", errors.Join(problems...))
+	}
+	for _, at := range s.servers {
+		if at.machine != s.share.Index {
+			continue
+		}
+		ln, err := net.Listen("tcp", s.listenAddr(at))
+		if err != nil {
+			return fmt.Errorf("%w\nhint: choose other ports with --port", err)
+		}
+		_ = ln.Close() // only a probe
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+package fleet
+
+import (
+	"context"
+	"time"
+
+	"keystead.example/keystead/lab/record"
+)
+
+// flushEvery is how much of a killed process's record may be lost, claims aside.
+const flushEvery = 5 * time.Second
+
+// recorder writes one process's record.
+type recorder struct {
+	*record.Writer
+	clock
+	// eager is for machines that may lose power.
+	eager bool
+}
+
+func (r *recorder) add(n record.Node, event record.Body) { r.Append(r.now(), n, event) }
+
+// addDurably is for what others will rely on: a save, a stored revision, a
+// claim to be synced or a change to a disk.
+func (r *recorder) addDurably(n record.Node, event record.Body) {
+	r.add(n, event)
+	if r.eager {
+		_ = r.Flush() // Close returns the error again
+	}
+}
+
+func (r *recorder) keepFlushing(ctx context.Context) {
+	for r.wait(ctx, r.now()+flushEvery) {
+		_ = r.Flush() // Close returns the error again
+	}
+}
+
+// past is what a resumed share knows of a node from its earlier records.
+type past struct {
+	last     time.Duration        // of its latest event
+	unsynced map[record.Hash]bool // its saved edits that it had not shown as synced
+	removed  int                  // how many removals it had made
+}
+
+// beginning is before any event.
+const beginning = -time.Duration(1 << 62)
+
+type history map[record.Node]*past
+
+func (h history) of(n record.Node) *past {
+	if h[n] == nil {
+		h[n] = &past{last: beginning, unsynced: map[record.Hash]bool{}}
+	}
+	return h[n]
+}
+
+// readHistory is empty unless the share is resuming.
+func readHistory(s *Share) (history, error) {
+	h := history{}
+	if !s.Resume {
+		return h, nil
+	}
+	files, err := record.ReadDir(s.Records())
+	if err != nil {
+		return nil, err
+	}
+	var synced []record.Event
+	for _, f := range files {
+		for _, e := range f.Events {
+			p := h.of(e.Node)
+			p.last = max(p.last, e.At)
+			switch body := e.Body.(type) {
+			case *record.Edit:
+				p.unsynced[body.Revision] = true
+			case *record.Synced:
+				synced = append(synced, e)
+			case *record.Removal:
+				p.removed++
+			}
+		}
+	}
+	for _, e := range synced {
+		delete(h[e.Node].unsynced, e.Body.(*record.Synced).Revision)
+	}
+	return h, nil
+}

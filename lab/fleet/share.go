@@ -1,0 +1,218 @@
+// Package fleet runs a workload on real processes and records what happens.
+//
+// A run is made of one share for each machine. A share's supervisor starts
+// every server as a process of its own and the devices many to a worker process,
+// each an instance of the real library with its own store and sockets. Shares
+// never talk to each other: all follow the plan that the workload's seed gives.
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"keystead.example/keystead/lab/child"
+	"keystead.example/keystead/lab/host"
+	"keystead.example/keystead/lab/record"
+	"keystead.example/keystead/lab/workload"
+)
+
+// Roles must be passed to child.Main by any program that runs a share.
+func Roles() []child.Role { return []child.Role{host.Role, workerRole} }
+
+// Share is one machine's part of a run.
+type Share struct {
+	Workload *workload.Workload
+	// Layout may be left without Hosts, to run everything on this machine.
+	Layout
+	Index int // this machine's place in Hosts
+	// Start is the run's time zero. On one machine it may be left to the lab.
+	Start time.Time
+	// Out receives the records. Data, by default Out, holds stores during the run.
+	Out, Data string
+	// Resume carries on with the stores and records of a share that was cut short.
+	Resume   bool
+	KeepData bool
+	// Force skips the check that the machine is large enough.
+	Force bool
+}
+
+// Records is the folder that receives the share's records.
+func (s *Share) Records() string {
+	return filepath.Join(s.Out, "records", fmt.Sprint("share-", s.Index))
+}
+
+func (s *Share) data() string {
+	return filepath.Join(cmp.Or(s.Data, s.Out), fmt.Sprint("keystead-lab-data-", s.Index))
+}
+
+func (s *Share) deviceDisk(i int) disk { return disk(filepath.Join(s.data(), deviceName(i))) }
+func (s *Share) serverDisk(i int) disk {
+	return disk(filepath.Join(s.data(), fmt.Sprint("server-", i)))
+}
+
+// manifestFile, among a share's records, says which run they belong to.
+const manifestFile = "share.json"
+
+type manifest struct {
+	Version     int                `json:"version"`
+	Workload    *workload.Workload `json:"workload"`
+	Index       int                `json:"index"`
+	Machines    int                `json:"machines"`
+	ServerHosts int                `json:"server_hosts"`
+	Start       time.Time          `json:"start"`
+	Load        load               `json:"load"`
+	Resumed     []time.Duration    `json:"resumed,omitempty"`
+}
+
+// supervisor runs a share.
+type supervisor struct {
+	*placement
+	share    *Share
+	progress io.Writer
+	log      *recorder
+	history  history
+	resumed  []time.Duration
+	fail     context.CancelCauseFunc
+
+	mu          sync.Mutex
+	load        load
+	workers     []*workerProcess
+	connections map[int]int // by server
+}
+
+// Run carries out the share, and returns once all that it started has ended.
+// It does not judge the run: Merge does.
+func (s Share) Run(ctx context.Context, progress io.Writer) (err error) {
+	sup, err := s.prepare(progress)
+	if err != nil {
+		return err
+	}
+	// An interrupted share of a larger run keeps its stores, to be resumed.
+	defer func() {
+		if !s.KeepData && (err == nil || s.alone()) {
+			err = errors.Join(err, os.RemoveAll(s.data()))
+		}
+	}()
+	ctx, sup.fail = context.WithCancelCause(ctx)
+	defer sup.fail(nil)
+	defer sup.stopWorkers()
+	if err := sup.seed(ctx); err != nil {
+		return err
+	}
+	if s.Start.IsZero() {
+		s.Start = time.Now().Add(warmUp(sup.placement) + time.Second)
+	}
+	if err := sup.writeManifest(); err != nil {
+		return err
+	}
+	w, err := record.Create(s.Records(), s.Index)
+	if err != nil {
+		return err
+	}
+	sup.log = &recorder{Writer: w, clock: newClock(s.Start), eager: !s.alone()}
+	if err := sup.run(ctx); err != nil {
+		return errors.Join(err, w.Flush())
+	}
+	return errors.Join(w.Close(), sup.writeManifest())
+}
+
+// prepare checks the share and makes its folders.
+func (s *Share) prepare(progress io.Writer) (*supervisor, error) {
+	s.Port = cmp.Or(s.Port, DefaultPort)
+	if len(s.Hosts) == 0 {
+		s.Hosts = []string{loopback()}
+	}
+	switch {
+	case s.Index < 0 || s.Index >= len(s.Hosts):
+		return nil, fmt.Errorf("the index must be between 0 and %d", len(s.Hosts)-1)
+	case s.Start.IsZero() && (!s.alone() || s.Resume):
+		return nil, errors.New("a share needs the run's start time")
+	case !s.Start.IsZero() && !s.Resume && time.Since(s.Start) > 0:
+		return nil, errors.New("the start time has passed; resume a share that has run before")
+	}
+	p, err := newPlacement(s.Workload, s.Layout)
+	if err != nil {
+		return nil, err
+	}
+	sup := &supervisor{placement: p, share: s, progress: progress, connections: map[int]int{}}
+	if s.Resume {
+		if err := sup.checkResumable(); err != nil {
+			return nil, err
+		}
+		sup.history, err = readHistory(s)
+		return sup, err
+	}
+	for _, dir := range []string{s.Records(), s.data()} {
+		if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o750)); err != nil {
+			return nil, err
+		}
+	}
+	sup.history = history{}
+	if err := sup.preflight(); err != nil {
+		return nil, errors.Join(err, os.Remove(s.data()))
+	}
+	return sup, nil
+}
+
+func (s *supervisor) manifest() manifest {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return manifest{1, s.share.Workload, s.share.Index, len(s.Hosts), s.ServerHosts, s.share.Start.UTC(), s.load, s.resumed}
+}
+
+func (s *supervisor) writeManifest() error {
+	data, err := json.Marshal(s.manifest())
+	if err != nil {
+		return err
+	}
+	const draft = manifestFile + ".new"
+	if err := (image{draft: data}).write(s.share.Records()); err != nil {
+		return err
+	}
+	return os.Rename(filepath.Join(s.share.Records(), draft), filepath.Join(s.share.Records(), manifestFile))
+}
+
+func (s *supervisor) checkResumable() error {
+	old, err := readManifest(filepath.Join(s.share.Records(), manifestFile))
+	if err != nil {
+		return fmt.Errorf("nothing to resume: %w", err)
+	}
+	if !old.sameRun(s.manifest()) {
+		return errors.New("cannot resume: the records are of another workload, layout or start time")
+	}
+	s.load, s.resumed = old.Load, append(old.Resumed, time.Since(s.share.Start))
+	return nil
+}
+
+// warmUp is how long before the start devices begin to connect.
+func warmUp(p *placement) time.Duration {
+	return 2*time.Second + time.Duration(p.Seeded)*time.Millisecond
+}
+
+func (s *supervisor) run(ctx context.Context) error {
+	if behind := s.log.now() + warmUp(s.placement); !s.share.Resume && behind > 0 {
+		s.load.LateStartS = behind.Seconds()
+	}
+	var background sync.WaitGroup
+	watching, stopWatching := context.WithCancel(ctx)
+	defer background.Wait()
+	defer stopWatching()
+	background.Go(func() { s.log.keepFlushing(watching) })
+	background.Go(func() { s.watch(watching) })
+	for i, at := range s.servers {
+		if at.machine == s.share.Index {
+			background.Go(func() { s.runServer(ctx, i) })
+		}
+	}
+	s.runWorkers(ctx)
+	s.log.wait(ctx, s.End()+serverGrace)
+	return context.Cause(ctx)
+}

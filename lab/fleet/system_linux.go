@@ -1,0 +1,82 @@
+package fleet
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"keystead.example/keystead/lab/record"
+)
+
+// loopback returns an address of its own for this run, so that runs side by side keep their ports apart.
+func loopback() string {
+	return fmt.Sprintf("127.%d.%d.%d", 2+rand.IntN(250), rand.IntN(256), 1+rand.IntN(250))
+}
+
+// dialer spreads loopback connections over source addresses, since the search
+// for a free port slows down long before one address runs out of them.
+func dialer(addr string, device int) *net.Dialer {
+	d := &net.Dialer{KeepAlive: -1}
+	if strings.HasPrefix(addr, "127.") {
+		d.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 1, 0, byte(1+device%250))}
+		d.Control = func(_, _ string, c syscall.RawConn) error {
+			return c.Control(func(fd uintptr) {
+				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) // an optimisation only
+			})
+		}
+	}
+	return d
+}
+
+// measureMachine reads what this machine has to offer. What it cannot read stays unlimited.
+func measureMachine(dir string) resources {
+	r := unlimited
+	var disk unix.Statfs_t
+	if unix.Statfs(dir, &disk) == nil {
+		r.disk = float64(disk.Bavail) * float64(disk.Bsize)
+	}
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil {
+		r.files = float64(limit.Cur)
+	}
+	if fs, err := procfs.NewDefaultFS(); err == nil {
+		if m, err := fs.Meminfo(); err == nil && m.MemAvailableBytes != nil {
+			r.memory = float64(*m.MemAvailableBytes)
+		}
+	}
+	return r
+}
+
+// measureProcess returns nil if the process is gone.
+func measureProcess(pid int) *record.Usage {
+	p, err := procfs.NewProc(pid)
+	if err != nil {
+		return nil
+	}
+	stat, err := p.Stat()
+	if err != nil {
+		return nil
+	}
+	files, _ := p.FileDescriptorsLen() // 0 means unknown
+	return &record.Usage{RSS: stat.ResidentMemory(), CPU: time.Duration(stat.CPUTime() * float64(time.Second)), Files: files}
+}
+
+// measureCPU returns the machine's idle and total processor seconds so far.
+func measureCPU() (idle, total float64) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, 0
+	}
+	stat, err := fs.Stat()
+	if err != nil {
+		return 0, 0
+	}
+	c := stat.CPUTotal
+	return c.Idle + c.Iowait, c.Idle + c.Iowait + c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
+}

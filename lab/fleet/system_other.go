@@ -1,0 +1,17 @@
+//go:build !linux
+
+package fleet
+
+import (
+	"net"
+
+	"keystead.example/keystead/lab/record"
+)
+
+// Elsewhere than on Linux, runs use one loopback address and measure no resources.
+
+func loopback() string                  { return "127.0.0.1" }
+func dialer(string, int) *net.Dialer    { return &net.Dialer{KeepAlive: -1} }
+func measureMachine(string) resources   { return unlimited }
+func measureProcess(int) *record.Usage  { return nil }
+func measureCPU() (idle, total float64) { return 0, 0 }
