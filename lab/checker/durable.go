@@ -51,7 +51,9 @@ func (v *vault) checkSaved() {
 		}
 		last := m.states[len(m.states)-1]
 		for _, r := range v.revisions {
-			if _, ok := m.stored[r]; !ok && r.first >= 0 && v.covers(last.frontier, r.Ref) {
+			// A seeded revision enters the record when a newcomer fetches it.
+			seeded := r.author == nil && v.covers(m.states[0].frontier, r.Ref)
+			if _, ok := m.stored[r]; !ok && !seeded && r.first >= 0 && v.covers(last.frontier, r.Ref) {
 				v.blame(Synced, m, v.got(m, r), "has a frontier that covers %s, which it never stored", v.describe(r.Ref))
 			}
 		}
