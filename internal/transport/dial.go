@@ -73,6 +73,7 @@ type Conn struct {
 	Welcome *wire.Welcome
 	RTT     time.Duration // of Hello
 	Proxied bool
+	cork    *cork
 	socket  net.Conn
 	carrier net.Conn // the socket, or the WebSocket on it
 }
@@ -162,18 +163,18 @@ func hostPort(u *url.URL) string {
 }
 
 func (c *Conn) greet(ctx context.Context, server wire.Server, channel wire.Name) (Stage, error) {
-	corked := &cork{Conn: c.carrier, on: true}
-	c.Conn = tls.Client(corked, wire.ClientTLS(server.Key))
+	c.cork = &cork{Conn: c.carrier, greeting: true}
+	c.Conn = tls.Client(c.cork, wire.ClientTLS(server.Key))
 	if err := c.HandshakeContext(context.WithoutCancel(ctx)); err != nil {
 		return StageTLS, err
 	}
 	hello := &wire.Hello{Version: wire.Version, Channel: channel, Token: server.Token}
-	if _, err := c.Write(wire.Append(nil, hello)); err != nil {
+	if _, err := c.Conn.Write(wire.Append(nil, hello)); err != nil {
 		return StageHello, err
 	}
 	start := time.Now()
 	answer, err := wire.Read(c.Conn)
-	c.RTT, corked.on = time.Since(start), false
+	c.RTT, c.cork.greeting = time.Since(start), false
 	switch answer := answer.(type) {
 	case *wire.Welcome:
 		c.Welcome = answer
@@ -184,30 +185,4 @@ func (c *Conn) greet(ctx context.Context, server wire.Server, channel wire.Name)
 		err = errors.New("the server did not answer Hello")
 	}
 	return StageHello, err
-}
-
-// cork holds writes back until the next read, so that Hello shares a packet
-// with the end of the TLS handshake.
-type cork struct {
-	net.Conn
-	on   bool
-	held []byte
-}
-
-func (c *cork) Write(p []byte) (int, error) {
-	if !c.on {
-		return c.Conn.Write(p)
-	}
-	c.held = append(c.held, p...)
-	return len(p), nil
-}
-
-func (c *cork) Read(p []byte) (int, error) {
-	if held := c.held; held != nil {
-		c.held = nil
-		if _, err := c.Conn.Write(held); err != nil {
-			return 0, err
-		}
-	}
-	return c.Conn.Read(p)
 }

@@ -95,7 +95,7 @@ func (o *Outbox) write() {
 	}
 }
 
-// next takes the most urgent frame and any others that fit in its TLS record.
+// next takes the most urgent frame and any others that fit in one small write.
 func (o *Outbox) next() (batch []byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
