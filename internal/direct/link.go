@@ -176,7 +176,7 @@ func (l *link) probe() {
 // probeIfQuiet tests the link unless it has just been in use.
 func (l *link) probeIfQuiet() {
 	l.mu.Lock()
-	quiet := time.Since(l.heard) > searchEvery/2
+	quiet := time.Since(l.heard) > searchEvery/5 // a skipped round must still end within 30 s
 	l.mu.Unlock()
 	if quiet {
 		l.probe()

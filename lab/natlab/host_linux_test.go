@@ -1,0 +1,197 @@
+package natlab
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// promise is how soon devices that can reach each other must agree.
+const promise = 30 * time.Second
+
+var bin string // holds the programs under test
+
+func TestMain(m *testing.M) {
+	var err error
+	if bin, err = os.MkdirTemp("", "natlab"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(bin)
+	m.Run()
+}
+
+var canIsolate = sync.OnceValue(func() error {
+	const trial = "ip link add name one type veth peer name two && nft add table inet t"
+	if out, err := exec.CommandContext(context.Background(), "unshare", "--net", "sh", "-c", trial).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, bytes.TrimSpace(out))
+	}
+	return nil
+})
+
+var build = sync.OnceValues(func() ([]byte, error) {
+	return exec.CommandContext(context.Background(), "go", "build", "-o", bin, "../../cmd/keystead", "../../cmd/keystead-server").CombinedOutput()
+})
+
+// begin skips the test unless it can make namespaces and has these tools.
+func begin(t *testing.T, tools ...string) {
+	t.Helper()
+	skip := t.Skipf
+	if os.Getenv("KEYSTEAD_NATLAB") == "require" {
+		skip = t.Fatalf
+	} else if testing.Short() {
+		skip("takes a minute, so not with -short")
+	}
+	for _, tool := range append(tools, "unshare", "nsenter", "ip", "nft") {
+		if _, err := exec.LookPath(tool); err != nil {
+			skip("needs %s, which is not installed", tool)
+		}
+	}
+	if err := canIsolate(); err != nil {
+		skip("needs the privilege to make network namespaces (run as root): %v", err)
+	}
+	t.Parallel()
+	if out, err := build(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+}
+
+// host is a network namespace. It has no name and lives as long as the process
+// that holds it, so even a killed test leaves nothing behind.
+type host struct {
+	t   *testing.T
+	pid int
+	dir string
+	env []string
+}
+
+func newHost(t *testing.T) *host {
+	h := &host{t: t, dir: t.TempDir(), env: []string{"PATH=" + bin + ":" + os.Getenv("PATH")}}
+	holder := exec.CommandContext(t.Context(), "sleep", "infinity")
+	holder.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
+	h.check(holder.Start())
+	t.Cleanup(func() { _ = holder.Wait() })
+	h.pid = holder.Process.Pid
+	h.sh("ip link set lo up")
+	h.set("ipv6/conf/default/accept_dad", 0)
+	return h
+}
+
+func (h *host) check(err error) {
+	h.t.Helper()
+	if err != nil {
+		h.t.Fatal(err)
+	}
+}
+
+func (h *host) command(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, "nsenter", append([]string{"--net", "--target", fmt.Sprint(h.pid)}, args...)...)
+	cmd.Dir, cmd.Env, cmd.SysProcAttr = h.dir, h.env, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return cmd
+}
+
+// try runs a program to its end and returns its standard output.
+func (h *host) try(stdin string, args ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(h.t.Context(), 2*promise)
+	defer cancel()
+	var stderr bytes.Buffer
+	cmd := h.command(ctx, args...)
+	cmd.Stdin, cmd.Stderr = strings.NewReader(stdin), &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		err = fmt.Errorf("%v: %w: %s", args, err, &stderr)
+	}
+	return strings.TrimSpace(string(out)), err
+}
+
+func (h *host) run(stdin string, args ...string) string {
+	h.t.Helper()
+	out, err := h.try(stdin, args...)
+	h.check(err)
+	return out
+}
+
+func (h *host) sh(format string, args ...any) {
+	h.t.Helper()
+	h.run("", "sh", "-ec", fmt.Sprintf(format, args...))
+}
+
+func (h *host) nft(rules string) {
+	h.t.Helper()
+	h.run(rules, "nft", "-f", "-")
+}
+
+// set changes one of this namespace's own kernel settings.
+func (h *host) set(name string, value int) {
+	h.t.Helper()
+	h.sh("echo %d > /proc/sys/net/%s", value, name)
+}
+
+func (h *host) write(name, text string) string {
+	h.t.Helper()
+	name = filepath.Join(h.dir, name)
+	h.check(os.WriteFile(name, []byte(text), 0o600))
+	return name
+}
+
+// plug joins two hosts with a cable.
+func (h *host) plug(name string, other *host, otherName string) {
+	h.t.Helper()
+	h.sh("ip link add name %s type veth peer name %s netns %d; ip link set dev %[1]s up", name, otherName, other.pid)
+	other.sh("ip link set dev %s up", otherName)
+}
+
+type process struct {
+	*exec.Cmd
+	stdout *bufio.Scanner
+	wait   func() error
+}
+
+// start runs a program until the test ends, and shows its log if the test fails.
+func (h *host) start(args ...string) *process {
+	h.t.Helper()
+	var stderr bytes.Buffer
+	cmd := h.command(h.t.Context(), args...)
+	cmd.Stderr = &stderr
+	stdout, err := cmd.StdoutPipe()
+	h.check(err)
+	h.check(cmd.Start())
+	p := &process{cmd, bufio.NewScanner(stdout), sync.OnceValue(cmd.Wait)}
+	h.t.Cleanup(func() {
+		if _ = p.wait(); h.t.Failed() {
+			h.t.Logf("%v:\n%s", args, &stderr)
+		}
+	})
+	return p
+}
+
+func (p *process) line() string {
+	p.stdout.Scan()
+	return p.stdout.Text()
+}
+
+func (p *process) kill() {
+	_ = p.Process.Kill()
+	_ = p.wait()
+}
+
+// eventually waits for done, and returns how long that took.
+func eventually(t *testing.T, limit time.Duration, what string, done func() bool) time.Duration {
+	t.Helper()
+	start := time.Now()
+	for !done() {
+		if time.Since(start) > limit {
+			t.Fatalf("%s: not within %v", what, limit)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	return time.Since(start).Round(10 * time.Millisecond)
+}
