@@ -25,7 +25,7 @@ func TestMain(m *testing.M) {
 	if bin, err = os.MkdirTemp("", "natlab"); err != nil {
 		panic(err)
 	}
-	defer os.RemoveAll(bin)
+	defer func() { _ = os.RemoveAll(bin) }()
 	m.Run()
 }
 
