@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"keystead.example/keystead/lab/bench"
 	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/demo"
 	"keystead.example/keystead/lab/fleet"
@@ -23,7 +25,7 @@ import (
 var version = "dev"
 
 func main() {
-	child.Main(append(fleet.Roles(), demo.Roles()...)...)
+	child.Main(slices.Concat(fleet.Roles(), demo.Roles(), bench.Roles())...)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := command().ExecuteContext(ctx)
 	stop()
@@ -41,6 +43,6 @@ func command() *cobra.Command {
 	root.AddCommand(&cobra.Command{
 		Use: "demo", Short: "Show five devices keeping one vault identical through faults", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return demo.Run(cmd.Context(), cmd.OutOrStdout()) },
-	}, runCommand(), shareCommand(), mergeCommand(), traceCommand(), sim.Command(), relayload.Command(), mailload.Command())
+	}, runCommand(), shareCommand(), mergeCommand(), traceCommand(), sim.Command(), bench.Command(), relayload.Command(), mailload.Command())
 	return root
 }

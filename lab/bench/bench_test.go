@@ -1,0 +1,52 @@
+package bench
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"keystead.example/keystead/lab/child"
+)
+
+func TestMain(m *testing.M) {
+	child.Main(Roles()...)
+	os.Exit(m.Run())
+}
+
+func TestEveryBenchmarkRuns(t *testing.T) {
+	for args, want := range map[string]string{
+		"edit --count 5":                  "n 5, p50",
+		"edit --count 5 --fault tamper":   "n 5, p50",
+		"restart --count 1 --outage 10ms": "n 1, p50",
+	} {
+		t.Run(args, func(t *testing.T) {
+			var out strings.Builder
+			cmd := Command()
+			cmd.SetOut(&out)
+			cmd.SetArgs(append(strings.Fields(args), "--records", "20", "--settle", "10ms", "--data", t.TempDir()))
+			if err := cmd.ExecuteContext(t.Context()); err != nil || !strings.Contains(out.String(), want) {
+				t.Fatalf("error %v, output %q, want %q", err, out.String(), want)
+			}
+		})
+	}
+}
+
+func TestAWrongPasswordIsNoticed(t *testing.T) {
+	err := settings{data: t.TempDir(), records: 3}.with(t.Context(), func(r *rig) {
+		r.serve(1, 0)
+		r.found(request{Op: "import"})
+		r.pair()
+		r.change(1)
+		r.verify()
+	})
+	if err == nil || !strings.Contains(err.Error(), "wrong password") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestPercentile(t *testing.T) {
+	values := []int{4, 1, 3, 2}
+	if a, b, c := percentile(values, 50), percentile(values, 51), percentile(values, 99); a != 2 || b != 3 || c != 4 {
+		t.Fatal(a, b, c)
+	}
+}

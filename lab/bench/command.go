@@ -1,0 +1,54 @@
+// Package bench times what a vault's owner waits for. Every device and server is a
+// process of its own, with fsync and all verification on, and every answer is checked.
+package bench
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead/lab/child"
+	"keystead.example/keystead/lab/host"
+)
+
+const deviceCount, relayCount, mailboxCount = 5, 2, 3
+
+type settings struct {
+	data, profile, fault  string
+	records, count        int
+	settle, pause, outage time.Duration
+}
+
+// Roles must be passed to child.Main by any program that runs the benchmarks.
+func Roles() []child.Role { return []child.Role{host.Role, deviceRole} }
+
+// Command returns the bench command.
+func Command() *cobra.Command {
+	root := &cobra.Command{Use: "bench", Short: "Time one vault on real devices and servers"}
+	add := func(name, short string, count int, measure func(context.Context, settings, io.Writer) error) (*cobra.Command, *settings) {
+		s := new(settings)
+		cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
+			if s.records < 1 || s.count < 1 {
+				return errors.New("--records and --count must be at least 1")
+			}
+			return measure(cmd.Context(), *s, cmd.OutOrStdout())
+		}}
+		f := cmd.Flags()
+		f.IntVar(&s.count, "count", count, "`number` of samples")
+		f.IntVar(&s.records, "records", 3000, "`number` of records in the vault")
+		f.StringVar(&s.data, "data", "", "`folder` for the stores, whose disk is part of the result (default: the temporary folder)")
+		f.StringVar(&s.profile, "profile", "", "`folder` for the devices' CPU profiles")
+		f.DurationVar(&s.settle, "settle", 2*time.Second, "how long to leave the devices to fall silent")
+		root.AddCommand(cmd)
+		return cmd, s
+	}
+	cmd, s := add("edit", "Time an edit until all other devices can read it", 1000, measureEdits)
+	cmd.Flags().StringVar(&s.fault, "fault", "none", "what one relay does: none, dead, frozen, or a lie such as withhold, tamper or flood")
+	cmd.Flags().DurationVar(&s.pause, "pause", 0, "wait 1 to 1.5 times this long between edits (default: unevenly, up to 300 ms)")
+	cmd, s = add("restart", "Time a pending edit from the return of the only relay", 20, measureRestart)
+	cmd.Flags().DurationVar(&s.outage, "outage", 5*time.Second, "how long the relay is down")
+	return root
+}

@@ -1,0 +1,256 @@
+package bench
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"time"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/lab/child"
+)
+
+// patience bounds every wait of a device.
+const patience = 5 * time.Minute
+
+var (
+	deviceRole = child.Role{Name: "bench-device", Run: runDevice}
+	passphrase = []byte("only a benchmark")
+)
+
+// deviceSpec is a device process's first message.
+type deviceSpec struct {
+	Dir, Name string
+	Servers   []byte
+	Profile   string // a folder, or empty
+}
+
+// passwords maps paths to the passwords that they should have.
+type passwords map[string]string
+
+type request struct {
+	Op        string
+	Passwords passwords `json:",omitempty"`
+	Text      string    `json:",omitempty"`
+}
+
+// reply times are read by the device itself, from the machine's clock, so that no pipe is timed.
+type reply struct {
+	Start, End time.Time
+	Err        string           `json:",omitempty"`
+	Text       string           `json:",omitempty"`
+	Status     *keystead.Status `json:",omitempty"`
+}
+
+// agent is one real device in a process of its own. It uses the library as an app would.
+type agent struct {
+	deviceSpec
+	hooks      labhook.Hooks
+	vault      *keystead.Vault
+	events     <-chan keystead.Event
+	invitation *keystead.Invitation
+	profile    *os.File
+}
+
+type operation func(*agent, context.Context, request, *reply) error
+
+var operations = map[string]operation{
+	"create": (*agent).create, "open": (*agent).open, "close": (*agent).close,
+	"invite": (*agent).invite, "admit": (*agent).admit, "join": (*agent).join,
+	"import": (*agent).importAll, "put": (*agent).put, "await": (*agent).await,
+	"check": (*agent).check, "status": (*agent).status, "profile": (*agent).toggleProfile,
+	"unlock":     func(a *agent, _ context.Context, _ request, _ *reply) error { return a.vault.Unlock(passphrase) },
+	"sync":       func(a *agent, ctx context.Context, _ request, _ *reply) error { return a.vault.Sync(ctx) },
+	"connect":    func(a *agent, _ context.Context, _ request, _ *reply) error { a.vault.Connect(); return nil },
+	"disconnect": func(a *agent, _ context.Context, _ request, _ *reply) error { a.vault.Disconnect(); return nil },
+}
+
+func runDevice(parent *child.Pipe) error {
+	a := agent{hooks: labhook.Hooks{CheapKDF: true}}
+	if err := parent.Receive(&a.deviceSpec); err != nil {
+		return err
+	}
+	for {
+		var q request
+		if err := parent.Receive(&q); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(labhook.With(context.Background(), &a.hooks), patience)
+		r := reply{Start: time.Now()}
+		if err := operations[q.Op](&a, ctx, q, &r); err != nil {
+			r.Err = fmt.Sprintf("%s on %s: %v", q.Op, a.Name, err)
+		}
+		r.End = time.Now()
+		cancel()
+		if err := parent.Send(r); err != nil {
+			return err
+		}
+	}
+}
+
+func (a *agent) options() keystead.Options {
+	return keystead.Options{
+		Dir: filepath.Join(a.Dir, "vault"), StateDir: filepath.Join(a.Dir, "state"),
+		Network: keystead.Network{NoDiscovery: true, NoPunching: true},
+	}
+}
+
+func (a *agent) setup() keystead.Setup {
+	return keystead.Setup{Name: a.Name, Passphrase: passphrase, Servers: a.Servers}
+}
+
+func (a *agent) adopt(v *keystead.Vault, err error) error {
+	if err == nil {
+		a.vault, a.events = v, v.Events(context.Background())
+	}
+	return err
+}
+
+func (a *agent) create(ctx context.Context, _ request, _ *reply) error {
+	v, _, err := keystead.Create(ctx, a.options(), a.setup())
+	return a.adopt(v, err)
+}
+
+func (a *agent) open(ctx context.Context, _ request, _ *reply) error {
+	return a.adopt(keystead.Open(ctx, a.options()))
+}
+
+func (a *agent) close(context.Context, request, *reply) error { return a.vault.Close() }
+
+func (a *agent) invite(_ context.Context, _ request, r *reply) (err error) {
+	if a.invitation, err = a.vault.Invite(); err == nil {
+		r.Text = a.invitation.Code
+	}
+	return err
+}
+
+func (a *agent) admit(ctx context.Context, _ request, _ *reply) error {
+	_, err := a.invitation.Wait(ctx, func(keystead.Newcomer) bool { return true })
+	return err
+}
+
+// join ends when the given records can be read.
+func (a *agent) join(ctx context.Context, q request, r *reply) error {
+	if err := a.adopt(keystead.Join(ctx, a.options(), a.setup(), q.Text, nil)); err != nil {
+		return err
+	}
+	return a.await(ctx, q, r)
+}
+
+// login gives a record about the 400 bytes of a real one.
+func login(path, password string) map[string]string {
+	noise := sha256.Sum256([]byte(path))
+	return map[string]string{
+		"password": password, "username": fmt.Sprintf("%x@example.org", noise[:6]),
+		"url": fmt.Sprintf("https://%x.example.com/login", noise[6:14]), "notes": fmt.Sprintf("%x %x", noise, noise),
+	}
+}
+
+func (a *agent) importAll(_ context.Context, q request, _ *reply) error {
+	var entries []keystead.Entry
+	for path, password := range q.Passwords {
+		entries = append(entries, keystead.Entry{Path: path, Fields: login(path, password)})
+	}
+	_, err := a.vault.Import(entries, false)
+	return err
+}
+
+// put saves each password as an edit of its own. With Text set, it saves whole logins.
+func (a *agent) put(_ context.Context, q request, _ *reply) error {
+	for path, password := range q.Passwords {
+		set := map[string]string{"password": password}
+		if q.Text != "" {
+			set = login(path, password)
+		}
+		if _, err := a.vault.Put(keystead.Change{Path: path, Set: set}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// until looks again after each event of a kind.
+func (a *agent) until(ctx context.Context, kind keystead.EventKind, holds func() (bool, error)) error {
+	for {
+		if ok, err := holds(); ok || err != nil {
+			return err
+		}
+		for seen := false; !seen; {
+			select {
+			case e, open := <-a.events:
+				seen = e.Kind == kind || !open
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+}
+
+// await ends when the records can be read, which the library allows only once they
+// are verified and on disk. With Text set, it goes online first.
+func (a *agent) await(ctx context.Context, q request, _ *reply) error {
+	if q.Op == "await" && q.Text != "" {
+		a.vault.Connect()
+	}
+	for path, password := range q.Passwords {
+		err := a.until(ctx, keystead.Changed, func() (bool, error) {
+			r, err := a.vault.Get(path)
+			if errors.Is(err, keystead.ErrNotFound) {
+				return false, nil
+			}
+			return r.Fields["password"] == password, err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// check fails unless the vault holds exactly these passwords.
+func (a *agent) check(_ context.Context, q request, _ *reply) error {
+	all, err := a.vault.List(true)
+	if err != nil {
+		return err
+	}
+	if len(all) != len(q.Passwords) {
+		return fmt.Errorf("%d records, want %d", len(all), len(q.Passwords))
+	}
+	for path, password := range q.Passwords {
+		r, err := a.vault.Get(path)
+		if err != nil {
+			return err
+		}
+		if r.Fields["password"] != password || len(r.Conflicts) > 0 {
+			return fmt.Errorf("%s has a wrong password, or a conflict", path)
+		}
+	}
+	return nil
+}
+
+func (a *agent) status(_ context.Context, _ request, r *reply) error {
+	s, err := a.vault.Status()
+	r.Status = &s
+	return err
+}
+
+// toggleProfile starts or ends a CPU profile.
+func (a *agent) toggleProfile(context.Context, request, *reply) (err error) {
+	switch {
+	case a.Profile == "":
+		return nil
+	case a.profile != nil:
+		pprof.StopCPUProfile()
+		err, a.profile = a.profile.Close(), nil
+		return err
+	}
+	if a.profile, err = os.CreateTemp(a.Profile, a.Name+"-*.pprof"); err != nil {
+		return err
+	}
+	return pprof.StartCPUProfile(a.profile)
+}
