@@ -1,0 +1,76 @@
+package keystead_test
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+
+	"keystead.example/keystead"
+)
+
+func check(err error) {
+	if err != nil {
+		log.Panic(err)
+	}
+}
+
+// scratch returns options for a throwaway device that contacts only the given peers.
+func scratch(root, name string, network keystead.Network) keystead.Options {
+	network.NoDiscovery, network.NoPunching = true, true
+	return keystead.Options{Dir: filepath.Join(root, name), StateDir: filepath.Join(root, "state"), Network: network}
+}
+
+func Example() {
+	ctx := context.Background()
+	root, err := os.MkdirTemp("", "keystead")
+	check(err)
+	defer os.RemoveAll(root)
+
+	v, _, err := keystead.Create(ctx, scratch(root, "laptop", keystead.Network{}), keystead.Setup{Name: "laptop", Passphrase: []byte("a long passphrase")})
+	check(err)
+	defer v.Close()
+
+	edit, err := v.Put(keystead.Change{Path: "bank", Set: map[string]string{"password": "hunter2"}})
+	check(err)
+	record, err := v.Get("bank")
+	check(err)
+	fmt.Println(record.Fields["password"], "synced:", v.Synced(edit))
+	// Output: hunter2 synced: false
+}
+
+// Two devices pair over a direct link, and one waits for the other's edit.
+func ExampleJoin() {
+	ctx := context.Background()
+	root, err := os.MkdirTemp("", "keystead")
+	check(err)
+	defer os.RemoveAll(root)
+
+	const address = "127.0.0.1:17443"
+	nas, _, err := keystead.Create(ctx, scratch(root, "nas", keystead.Network{Listen: address}), keystead.Setup{Name: "nas", Passphrase: []byte("one passphrase")})
+	check(err)
+	defer nas.Close()
+	nas.Connect()
+
+	invitation, err := nas.Invite()
+	check(err)
+	// A real app shows n.Name and n.Check, and lets the owner decide.
+	go func() { _, _ = invitation.Wait(ctx, func(n keystead.Newcomer) bool { return n.Name == "phone" }) }()
+
+	options := scratch(root, "phone", keystead.Network{Peers: []string{address}})
+	phone, err := keystead.Join(ctx, options, keystead.Setup{Name: "phone", Passphrase: []byte("another passphrase")}, invitation.Code, nil)
+	check(err)
+	defer phone.Close()
+
+	events := phone.Events(ctx)
+	_, err = nas.Put(keystead.Change{Path: "mail", Set: map[string]string{"password": "swordfish"}})
+	check(err)
+	for range events {
+		if record, err := phone.Get("mail"); err == nil {
+			fmt.Println(record.Fields["password"])
+			break
+		}
+	}
+	// Output: swordfish
+}

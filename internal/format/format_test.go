@@ -1,0 +1,164 @@
+package format_test
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/wire"
+)
+
+var (
+	vault  = format.Hash{1}
+	device = crypt.NewDevice(rand.NewChaCha8([32]byte{}), "laptop")
+	id     = device.Identity.ID()
+)
+
+func edit(body string) *format.Revision {
+	h := format.Header{Kind: format.Edit, Author: id, Seq: 3, Parents: []format.Ref{{Author: id, Seq: 2, Hash: format.Hash{2}}}, Time: 1_800_000_000_000}
+	return format.NewRevision(vault, h, []byte(body), device.Author.Sign)
+}
+
+// statement is that of a five-device vault at its largest.
+func statement() *format.SignedStatement {
+	s := format.Statement{Device: id, Counter: 1 << 30, Time: 1_800_000_000_000, Beacon: 360, Acts: 12, Bases: []format.Digest{{1}}}
+	for i := range byte(5) {
+		s.Rows = append(s.Rows, format.Row{Device: format.DeviceID{i}, Tips: []format.Tip{{Seq: 1 << 30}}, Echo: 1 << 30})
+	}
+	return format.NewStatement(vault, s, device.Link.Sign)
+}
+
+func TestBytesArePinned(t *testing.T) {
+	for _, c := range []struct{ name, got, want string }{
+		{"device ID", id.String(), "@1"},
+		{"header", hex.EncodeToString(edit("a").Raw.Header), "@2"},
+		{"revision hash", edit("a").Hash.String(), "@3"},
+		{"statement hash", statement().Hash.String(), "@4"},
+	} {
+		if c.got != c.want {
+			t.Errorf("%s is %s", c.name, c.got)
+		}
+	}
+}
+
+func TestFiveDeviceStatementIsSmall(t *testing.T) {
+	if size := len(statement().Raw); size >= 512 {
+		t.Errorf("%d bytes", size)
+	}
+}
+
+func TestRevisionIsBoundToItsVaultAndKey(t *testing.T) {
+	r, err := format.ParseRevision(vault, edit("a").Raw)
+	if err != nil || !r.SignedBy(device.Identity) || !r.Whole() {
+		t.Fatalf("a good revision fails: %v", err)
+	}
+	if r, _ := format.ParseRevision(format.Hash{9}, r.Raw); r.SignedBy(device.Identity) {
+		t.Error("it verifies in another vault")
+	}
+	if format.NewRevision(vault, r.Header, r.Raw.Body, device.Link.Sign).SignedBy(device.Identity) {
+		t.Error("a link key can sign an edit")
+	}
+}
+
+func TestMisshapenRevisionsAreRefused(t *testing.T) {
+	other := format.DeviceID{7}
+	for name, h := range map[string]format.Header{
+		"a gap in the chain":     {Kind: format.Edit, Author: id, Seq: 2},
+		"a repeated parent":      {Kind: format.Edit, Author: id, Seq: 1, Parents: []format.Ref{{Author: other, Seq: 1}, {Author: other, Seq: 1}}},
+		"an act with no op":      {Kind: format.Admit, Author: id, Seq: 1},
+		"no consent":             {Kind: format.Admit, Author: id, Seq: 1, Op: &format.Op{Device: device.Identity}},
+		"a removal of oneself":   {Kind: format.Remove, Author: id, Seq: 1, Op: &format.Op{Cuts: []format.Cut{{Device: id}}}},
+		"a snapshot past chunks": {Kind: format.Checkpoint, Author: id, Seq: 1, Op: &format.Op{Snapshot: 1}},
+	} {
+		if _, err := format.ParseRevision(vault, format.NewRevision(vault, h, nil, device.Author.Sign).Raw); !errors.Is(err, format.ErrMalformed) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	newer := edit("a").Raw
+	newer.Header[0]++
+	if _, err := format.ParseRevision(vault, newer); !errors.As(err, new(format.VersionError)) {
+		t.Errorf("a newer version: %v", err)
+	}
+}
+
+func proof(a, b *format.Revision) []byte {
+	return (&format.Proof{Vault: vault, Author: device.Identity, Revisions: []format.Signed{a.Raw, b.Raw}}).Marshal()
+}
+
+func TestProofNeedsTwoDifferentRevisions(t *testing.T) {
+	if _, err := format.VerifyProof(proof(edit("a"), edit("b"))); err != nil {
+		t.Error(err)
+	}
+	forged := edit("b")
+	forged.Raw.Sig[0] ^= 1
+	for _, second := range []*format.Revision{edit("a"), forged} {
+		if _, err := format.VerifyProof(proof(edit("a"), second)); err == nil {
+			t.Error("an honest device is convicted")
+		}
+	}
+}
+
+func FuzzRevision(f *testing.F) {
+	genuine := edit("a")
+	f.Add(genuine.Raw.Header)
+	op := &format.Op{Device: device.Identity, Paper: device.Identity, Consent: new(format.Consent), Cuts: []format.Cut{{}}, Fault: new(format.Fault)}
+	for kind := format.Genesis; kind <= format.Checkpoint; kind++ {
+		f.Add(format.NewRevision(vault, format.Header{Kind: kind, Author: id, Seq: 1, Op: op}, nil, device.Author.Sign).Raw.Header)
+	}
+	f.Fuzz(func(t *testing.T, header []byte) {
+		r, err := format.ParseRevision(vault, format.Signed{Header: header, Sig: genuine.Raw.Sig})
+		if err == nil && r.SignedBy(device.Identity) != bytes.Equal(header, genuine.Raw.Header) {
+			t.Fatal("a signature fits another header")
+		}
+	})
+}
+
+func FuzzStatement(f *testing.F) {
+	genuine := statement().Raw
+	f.Add(genuine)
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		s, err := format.ParseStatement(vault, raw)
+		if err != nil {
+			return
+		}
+		if s.SignedBy(device.Identity) != bytes.Equal(raw, genuine) {
+			t.Fatal("a signature fits another statement")
+		}
+		for _, tip := range s.Frontier() {
+			if s.Row(tip.Author) == nil {
+				t.Fatal("a tip has no row")
+			}
+		}
+	})
+}
+
+func FuzzLetter(f *testing.F) {
+	f.Add(format.Encode(&format.Letter{
+		Statement: statement().Raw, Revisions: []format.Signed{edit("a").Raw}, Want: []format.Hash{{1}},
+		Receipts: []format.Receipt{{Receipt: wire.Receipt{Marks: []wire.Mark{{Counter: 1}}}}}, Manifest: []format.Entry{{Last: []uint64{0, 1}}},
+	}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		l, err := format.ParseLetter(data)
+		if err != nil {
+			return
+		}
+		again, err := format.ParseLetter(format.Encode(l))
+		if err != nil || !bytes.Equal(format.Encode(again), format.Encode(l)) {
+			t.Fatalf("a letter changes when it is encoded again: %v", err)
+		}
+	})
+}
+
+func FuzzProof(f *testing.F) {
+	f.Add(proof(edit("a"), edit("b")))
+	f.Add((&format.Proof{Fault: &format.Fault{Server: wire.Key(device.Identity.LinkSign), Receipts: make([]format.Receipt, 2)}}).Marshal())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if p, err := format.VerifyProof(data); err == nil && p.Fault == nil && (p.Vault != vault || p.Author.ID() != id) {
+			t.Fatal("a proof was made without the key")
+		}
+	})
+}

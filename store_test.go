@@ -1,0 +1,90 @@
+package keystead_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+func TestPassphraseGuardsAndChanges(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("only")
+	w.set(d, "bank", "a secret value")
+	if _, err := keystead.Open(t.Context(), d.options); !errors.Is(err, keystead.ErrInUse) {
+		t.Errorf("a second Open gives %v", err)
+	}
+	w.ok(d.ChangePassphrase(passphrase, []byte("next")))
+	d.Lock()
+	if _, err := d.Get("bank"); !errors.Is(err, keystead.ErrLocked) {
+		t.Errorf("Get while locked gives %v", err)
+	}
+	if err := d.Unlock(passphrase); !errors.Is(err, keystead.ErrPassphrase) {
+		t.Errorf("the old passphrase gives %v", err)
+	}
+	w.ok(d.Unlock([]byte("next")))
+	w.expect(d, "bank", "a secret value")
+	w.ok(d.Close())
+	if file, _ := os.ReadFile(filepath.Join(d.options.Dir, "vault.db")); bytes.Contains(file, []byte("secret value")) || len(file) == 0 {
+		t.Error("the store holds a value in the clear")
+	}
+	if _, _, err := keystead.Create(t.Context(), d.options, w.setup("again")); !errors.Is(err, keystead.ErrExists) {
+		t.Errorf("a second Create gives %v", err)
+	}
+}
+
+// Damage gives an error, or leaves the answers right, or at worst shows as a rollback.
+func TestDamagedStoreNeverGivesAWrongAnswer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("only")
+	const count = 40
+	for i := range count {
+		w.set(d, fmt.Sprint(i), fmt.Sprint("value ", i))
+	}
+	w.ok(d.Close())
+	name := filepath.Join(d.options.Dir, "vault.db")
+	good, err := os.ReadFile(name)
+	w.ok(err)
+	random, refused := rand.New(rand.NewPCG(1, 2)), 0
+	for round := range 200 {
+		bad := bytes.Clone(good)
+		switch at := random.IntN(len(bytes.TrimRight(good, "\x00"))); round % 4 {
+		case 0:
+			bad = bad[:at*min(round, 1)]
+		case 1:
+			clear(bad[at&^4095:][:4096])
+		case 2:
+			bad[at&^4095+random.IntN(64)] ^= 1 << random.IntN(8)
+		default:
+			bad[at] ^= 1 << random.IntN(8)
+		}
+		w.ok(os.WriteFile(name, bad, 0o600))
+		v, err := keystead.Open(t.Context(), d.options)
+		if err == nil {
+			err = v.Unlock(passphrase)
+			for i := 0; i < count && err == nil && found(&device{Vault: v}, "restored") == nil; i++ {
+				var r keystead.Record
+				if r, err = v.Get(fmt.Sprint(i)); err == nil && r.Fields["password"] != fmt.Sprint("value ", i) {
+					t.Fatalf("round %d: record %d reads %q", round, i, r.Fields["password"])
+				}
+			}
+			_ = v.Close()
+		}
+		if err != nil {
+			refused++
+			if !errors.Is(err, keystead.ErrDamaged) {
+				t.Fatalf("round %d: %v", round, err)
+			}
+		}
+	}
+	if refused < 50 {
+		t.Errorf("only %d rounds hit anything", refused)
+	}
+}
