@@ -26,7 +26,7 @@ func Example() {
 	ctx := context.Background()
 	root, err := os.MkdirTemp("", "keystead")
 	check(err)
-	defer os.RemoveAll(root)
+	defer func() { check(os.RemoveAll(root)) }()
 
 	v, _, err := keystead.Create(ctx, scratch(root, "laptop", keystead.Network{}), keystead.Setup{Name: "laptop", Passphrase: []byte("a long passphrase")})
 	check(err)
@@ -45,7 +45,7 @@ func ExampleJoin() {
 	ctx := context.Background()
 	root, err := os.MkdirTemp("", "keystead")
 	check(err)
-	defer os.RemoveAll(root)
+	defer func() { check(os.RemoveAll(root)) }()
 
 	const address = "127.0.0.1:17443"
 	nas, _, err := keystead.Create(ctx, scratch(root, "nas", keystead.Network{Listen: address}), keystead.Setup{Name: "nas", Passphrase: []byte("one passphrase")})

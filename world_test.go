@@ -58,7 +58,7 @@ func (w *world) serve(role wire.Role) wire.Server {
 	go func() { done <- servercmd.Run(w.Context(), options) }()
 	select {
 	case s := <-ready:
-		w.Cleanup(func() { <-done })
+		w.Cleanup(func() { w.ok(<-done) })
 		return s
 	case err := <-done:
 		w.Fatal(err)

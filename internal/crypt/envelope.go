@@ -75,8 +75,8 @@ func (p *Post) Seal(rand io.Reader, readers []format.PublicKey, letter []byte) [
 	bodyAt := stanzasAt + len(readers)*sealedKey
 	e := make([]byte, bodyAt, bodyAt+len(letter)+tagSize)
 	e[0], e[countAt] = format.Version, byte(len(readers))
-	nonce := e[1:senderAt]
-	must(io.ReadFull(rand, nonce))
+	nonce := randomNonce(rand)
+	copy(e[1:], nonce)
 	key := NewSecret(rand)
 	e = key.aead().Seal(e, nonce, letter, nil)
 	sum := sha256.Sum256(e[bodyAt:])

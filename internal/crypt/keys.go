@@ -55,9 +55,13 @@ const (
 
 // Seal appends a random nonce and the encrypted plaintext to dst.
 func (s Secret) Seal(rand io.Reader, dst, plaintext, context []byte) []byte {
-	var nonce [nonceSize]byte
-	must(io.ReadFull(rand, nonce[:]))
-	return s.aead().Seal(append(dst, nonce[:]...), nonce[:], plaintext, context)
+	nonce := randomNonce(rand)
+	return s.aead().Seal(append(dst, nonce...), nonce, plaintext, context)
+}
+
+func randomNonce(rand io.Reader) []byte {
+	s := NewSecret(rand)
+	return s[:nonceSize]
 }
 
 // Open is the inverse of Seal.

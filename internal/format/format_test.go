@@ -34,10 +34,10 @@ func statement() *format.SignedStatement {
 
 func TestBytesArePinned(t *testing.T) {
 	for _, c := range []struct{ name, got, want string }{
-		{"device ID", id.String(), "@1"},
-		{"header", hex.EncodeToString(edit("a").Raw.Header), "@2"},
-		{"revision hash", edit("a").Hash.String(), "@3"},
-		{"statement hash", statement().Hash.String(), "@4"},
+		{"device ID", id.String(), "73dffed396ac270c885e49a35a509c0c"},
+		{"header", hex.EncodeToString(edit("a").Raw.Header), "0188095073dffed396ac270c885e49a35a509c0c0381835073dffed396ac270c885e49a35a509c0c02582002000000000000000000000000000000000000000000000000000000000000001b000001a3185c50005820ca978112ca1bbdcafac231b39a23dc4da786eff8147c4e72b9807785afee48bbf6f6"},
+		{"revision hash", edit("a").Hash.String(), "2ff867b6ffb9e18017a707d0960ab17ddd1c45bd3fc364c4822a8ba26c12a9f0"},
+		{"statement hash", statement().Hash.String(), "0b8cb9938bdf7842aec60024e44af1c5d7dea52cc3031a5d30be1f0530cc4cc8"},
 	} {
 		if c.got != c.want {
 			t.Errorf("%s is %s", c.name, c.got)
