@@ -21,7 +21,8 @@ const (
 
 var backupContext = format.Sum("backup")
 
-// Backup writes the whole vault in a file that only the paper key opens. It works while locked.
+// Backup writes the whole vault in a file that only the paper key opens. It works while
+// locked. The vault waits while w does, so w should be a local file or a buffer.
 func (v *Vault) Backup(w io.Writer) error {
 	return v.view(func(c *core.Core) error {
 		if c.Joining() {
@@ -75,7 +76,7 @@ func readBackup(r io.Reader, paper *crypt.Author, commit func([]core.Write) erro
 		if index++; index == 1 {
 			opened, err := paper.Open(backupContext, frame)
 			if err != nil || len(opened) != len(key) {
-				return errors.New("that paper key does not open this backup")
+				return kindError{errors.New("that paper key does not open this backup"), ErrPassphrase}
 			}
 			key = crypt.Secret(opened)
 			return nil

@@ -12,7 +12,7 @@ const bundleKind = "bundle"
 
 // WriteBundle writes a file that carries a sync to the other devices with no network:
 // all that some peer is not known to hold, or with all everything. Only they can
-// open it. It works while locked.
+// open it. It works while locked. The vault waits while w does.
 func (v *Vault) WriteBundle(w io.Writer, all bool) error {
 	return v.view(func(c *core.Core) error {
 		c.Restate()

@@ -2,6 +2,7 @@ package keystead
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -89,7 +90,7 @@ type Recovery struct {
 
 // Recover takes a vault back with its paper key, as a new device, unlocked and offline.
 // With no backup it uses the copy in o.Dir and needs no passphrase of that copy. With
-// one, o.Dir must hold no vault.
+// one, o.Dir must hold no vault. A wrong paper key is an ErrPassphrase.
 func Recover(ctx context.Context, o Options, r Recovery, backup io.Reader) (*Vault, error) {
 	return start(ctx, o, backup != nil, func(v *Vault) error {
 		if backup != nil && v.folder.HasVault() {
@@ -111,7 +112,11 @@ func Recover(ctx context.Context, o Options, r Recovery, backup io.Reader) (*Vau
 			if err != nil {
 				return err
 			}
-			return v.do(func(c *core.Core) error { return c.Recover(paper, d, wrapped, r.KeepOthers) })
+			err = v.do(func(c *core.Core) error { return c.Recover(paper, d, wrapped, r.KeepOthers) })
+			if errors.Is(err, core.ErrPaperKey) {
+				return kindError{err, ErrPassphrase}
+			}
+			return err
 		}
 		return v.install(func(disk *store.Store) (*core.Core, error) {
 			if err := readBackup(backup, paper.Author, disk.Commit); err != nil {

@@ -2,6 +2,7 @@ package keystead
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -22,11 +23,11 @@ const (
 func (v *Vault) view(f func(*core.Core) error) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if !v.closed && v.inputs > 0 {
+	if v.inputs > 0 {
 		_ = v.flush()
 	}
 	if v.closed {
-		return ErrClosed
+		return errors.Join(ErrClosed, v.fault)
 	}
 	return f(v.core)
 }
@@ -62,6 +63,9 @@ func (v *Vault) wake() { v.input(v.reconnect) }
 // flush is the one place where the core's work becomes real: first on disk, and only
 // then on the network or to the app.
 func (v *Vault) flush() error {
+	if v.closed {
+		return ErrClosed
+	}
 	v.inputs = 0
 	out, err := v.core.Flush()
 	if err == nil && out.Unverified {
@@ -117,15 +121,15 @@ func (v *Vault) recoverFrom(cause error) error {
 	v.pausedUntil = time.Now().Add(faultPause)
 	v.timer.Reset(faultPause)
 	defer v.signal()
-	c, err := v.openCore()
+	var c *core.Core
+	err := v.store.Trim()
+	if err == nil {
+		c, err = v.openCore()
+	}
 	if err != nil {
 		// The old core holds unwritten changes, and must never be flushed or read again.
-		v.fault, v.closed = fmt.Errorf("%w; and then: %w", v.fault, err), true
-		v.timer.Stop()
-		_, _ = v.store.Close(), v.folder.Unlock()
-		for _, s := range v.subscribers {
-			s.cancel()
-		}
+		v.fault = fmt.Errorf("%w; and then: %w", v.fault, err)
+		_ = v.closeFiles()
 		return v.fault
 	}
 	if author := v.core.Author(); author != nil && c.ID() == v.core.ID() {

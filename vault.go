@@ -221,16 +221,28 @@ func (v *Vault) Close() error { return v.shutDown(true) }
 
 func (v *Vault) shutDown(clean bool) error {
 	v.mu.Lock()
-	if v.closed {
-		v.mu.Unlock()
-		return nil
-	}
-	if clean {
+	if clean && !v.closed {
 		// All that matters is on disk already, so a failure here loses nothing.
 		v.core.Settle()
 		v.core.Leave()
 		_ = v.flush()
 		v.rejections.log(v.options.Logger)
+	}
+	manager, err := v.manager, v.closeFiles()
+	v.manager = nil
+	v.mu.Unlock()
+	if manager != nil && clean {
+		manager.Close()
+	} else if manager != nil {
+		manager.Abort()
+	}
+	return err
+}
+
+// closeFiles ends all but the connections. It must be called under the lock.
+func (v *Vault) closeFiles() (err error) {
+	if v.closed {
+		return nil
 	}
 	v.closed, v.core = true, nil
 	v.timer.Stop()
@@ -239,20 +251,10 @@ func (v *Vault) shutDown(clean bool) error {
 	for _, s := range v.subscribers {
 		s.cancel()
 	}
-	manager := v.manager
-	v.manager = nil
-	var err error
 	if v.store != nil {
 		err = v.store.Close()
 	}
-	err = errors.Join(err, v.folder.Unlock())
-	v.mu.Unlock()
-	if manager != nil && clean {
-		manager.Close()
-	} else if manager != nil {
-		manager.Abort()
-	}
-	return err
+	return errors.Join(err, v.folder.Unlock())
 }
 
 // unwrap checks a passphrase. The hashing runs outside the lock, so sync goes on.
@@ -298,9 +300,11 @@ func (v *Vault) Unlock(passphrase []byte) error {
 func (v *Vault) Lock() {
 	_ = v.do(func(c *core.Core) error {
 		c.Settle()
-		_ = v.flush()
+		if _ = v.flush(); v.closed {
+			return ErrClosed
+		}
 		v.core.Lock()
-		return nil
+		return v.store.Trim()
 	})
 }
 
