@@ -48,6 +48,9 @@ type Commit struct {
 type Hooks struct {
 	// CheapKDF wraps new keys with a minimal Argon2id cost.
 	CheapKDF bool
+	// NoSync leaves commits in the page cache, where they survive a kill but not
+	// a power loss. It is for thousands of devices that share one disk.
+	NoSync bool
 	// OnCommit runs under the vault's lock and must not call the vault.
 	OnCommit func(Commit)
 	// OnOpen is called once in Open, with all that the store holds.

@@ -33,6 +33,8 @@ const (
 type Folder struct {
 	dir  string
 	lock *flock.Flock
+	// NoSync is labhook.Hooks.NoSync.
+	NoSync bool
 }
 
 // Lock takes a folder. Unless create is set, it must hold a vault.
@@ -40,7 +42,7 @@ func Lock(dir string, create bool) (*Folder, error) {
 	if dir == "" {
 		return nil, errors.New("no folder was named")
 	}
-	f := &Folder{dir, flock.New(filepath.Join(dir, lockName))}
+	f := &Folder{dir: dir, lock: flock.New(filepath.Join(dir, lockName))}
 	if create {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return nil, err

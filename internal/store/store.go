@@ -49,7 +49,7 @@ func (s *Store) openFile(name string, durable bool) (err error) {
 	s.name = name
 	var file *os.File
 	options := &bolt.Options{
-		Timeout: time.Millisecond, NoSync: !durable, NoGrowSync: !durable, NoStatistics: true,
+		Timeout: time.Millisecond, NoSync: !durable || s.folder.NoSync, NoGrowSync: !durable || s.folder.NoSync, NoStatistics: true,
 		OpenFile: func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
 			file, err = os.OpenFile(name, flag, mode)
 			return file, err
