@@ -1,7 +1,7 @@
 # Noticing dead connections on 20 kB an hour
 
 ## Problem
-A device holds five connections and may spend 20 kB an hour when idle, 5 kB of it on beacons. A frozen server, a NAT that
+A device holds five connections and may spend 20 kB an hour when idle, beacons included. A frozen server, a NAT that
 forgot, or a laptop that slept all leave a socket that looks open.
 
 ## Options
@@ -13,13 +13,20 @@ and its answer make 104.
 | Go's default keepalive, 15 s on each connection | 125 kB | 15 s, if the NAT resets |
 | A Ping on each connection every minute | 61 kB | a minute |
 | One Ping every 25 s, in rotation | 29 kB | 30 s |
-| One kernel probe every 25 s, on one connection | 15 kB, and the other four get none | 30 s, and not through a proxy |
-| **One Ping every 58 s, in rotation** | 13 kB | a minute |
+| One Ping every 58 s, in rotation (8837b76) | 13 kB | a minute |
+| **One kernel probe every 25 s, in rotation** | 16 kB | 28 s |
 
-Only the last fits the budget and looks after all five, so the 30 s is given up for this one case. The common causes cost
-no bytes to notice: a changed address and a sleep are seen locally, a send starts a 2 s clock, and one lost connection
-makes the rest probe. After a connect, a change or a silent loss the interval restarts at 20 s. The first choice was 65 s,
-until we multiplied by five and got more than the 300 s for which many NATs keep a connection.
+The common causes cost no bytes to notice: a changed address and a sleep are seen locally, a send starts a 2 s clock, and
+one lost connection makes the rest probe. What remains is an idle receiver behind a NAT that forgot.
+
+We first built the 58 s Ping, starting at 20 s and slowing down, in the belief that kernel keepalives could not be
+rotated. Its NAT test passed, but only because the devices were young and still pinging fast. After three idle minutes
+`TestIdleTraffic` measured 44 s for an edit to arrive, which breaks the promise of 30.
+
+Linux counts a keepalive's idle time from the last packet, so switching it on for five seconds sends one probe now. The
+same test then measured 23.6 and 24.6 s, and exactly 104 bytes a probe. The kernel answers for a frozen process too, and a
+server drops a client that says nothing for half an hour, so each connection still gets a real Ping every 20 minutes.
+Where the trick is unavailable the Ping is sent every 25 s: the promise outranks the budget.
 
 Three things must not count as silence, and each has a guard: a Pong unread because the core is busy, a timer that fires
 late because the process was starved, and a Ping queued behind bulk on a slow link.

@@ -162,7 +162,7 @@ func (e *Endpoint) Signal(r *Relay, packet *wire.Packet) {
 	l := e.links[s.From]
 	switch {
 	case s.To == e.id && l == nil:
-		if e.call(s.From, key, s.Addrs, shortCall) && !e.punch.retried {
+		if e.call(s.From, key, s.Addrs, shortCall) && !e.punch.retried && !Symmetric(s.Addrs) {
 			e.wg.Go(func() { e.retryUnlessLinked(s.From) })
 		}
 	case s.To != nodeID{}:
@@ -179,6 +179,14 @@ func (e *Endpoint) Signal(r *Relay, packet *wire.Packet) {
 			e.call(s.From, key, s.Addrs, shortCall)
 		})
 	}
+}
+
+// Symmetric reports whether one socket's addresses show a NAT that picks a new
+// port for each destination. A second attempt at punching it would fail too.
+func Symmetric(addrs []netip.AddrPort) bool {
+	return slices.ContainsFunc(addrs, func(a netip.AddrPort) bool {
+		return slices.ContainsFunc(addrs, func(b netip.AddrPort) bool { return a.Addr() == b.Addr() && a != b })
+	})
 }
 
 func (e *Endpoint) retryUnlessLinked(node nodeID) {

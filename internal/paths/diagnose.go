@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -85,14 +84,10 @@ func (m *Manager) checkUDP(reach direct.Reach) (checks []Check) {
 		return checks
 	}
 	check := Check{Name: "hole punching", OK: true}
-	hosts := map[netip.Addr]bool{}
-	for _, addr := range reach.Observed {
-		hosts[addr.Addr()] = true
-	}
 	switch {
 	case len(reach.Observed) == 0:
 		check.Detail = "no relay answers over UDP, so other networks are reached through servers"
-	case len(hosts) < len(reach.Observed):
+	case direct.Symmetric(reach.Observed):
 		check.Detail = "this NAT changes port for each destination, so only devices with an open port are reached directly"
 	default:
 		check.Detail = fmt.Sprintf("relays see this device at %v", reach.Observed[0])

@@ -21,9 +21,9 @@ type fakeServer struct {
 	path wire.Path
 	tls  *tls.Config
 
-	down, silent atomic.Bool
-	refusal      atomic.Pointer[wire.Refusal]
-	dials, pings atomic.Int64
+	down, silent         atomic.Bool
+	refusal              atomic.Pointer[wire.Refusal]
+	dials, pings, nudges atomic.Int64
 
 	mu    sync.Mutex
 	conns []*tls.Conn
@@ -69,6 +69,19 @@ func (s *fakeServer) stop() {
 		_ = conn.NetConn().Close()
 	}
 	s.conns = nil
+}
+
+// socket stands in for the kernel's side of a keepalive.
+type socket struct {
+	net.Conn
+	server *fakeServer
+}
+
+func (s socket) SetKeepAlive(bool) error { return nil }
+
+func (s socket) SetKeepAliveConfig(net.KeepAliveConfig) error {
+	s.server.nudges.Add(1)
+	return nil
 }
 
 type world struct {
@@ -120,7 +133,7 @@ func (w *world) dial(_ context.Context, _, addr string) (net.Conn, error) {
 		s.conns = append(s.conns, conn)
 		s.mu.Unlock()
 		go s.serve(conn)
-		return near, nil
+		return socket{near, s}, nil
 	}
 	return nil, errors.New("connection refused")
 }
@@ -169,11 +182,11 @@ func (w *world) up() (n int) {
 	return n
 }
 
-func (w *world) totals() (dials, pings int64) {
+func (w *world) dials() (n int64) {
 	for _, s := range w.servers {
-		dials, pings = dials+s.dials.Load(), pings+s.pings.Load()
+		n += s.dials.Load()
 	}
-	return dials, pings
+	return n
 }
 
 func within(t *testing.T, limit time.Duration, what string, done func() bool) {

@@ -8,50 +8,39 @@ import (
 	"time"
 )
 
-// An idle device pings one connection at each heartbeat, for about 200 bytes.
-// Heartbeats start close together, and slow down while the network proves that
-// it keeps idle connections. At the slowest, five connections each get their
-// turn within five minutes, after which many NATs forget one.
 const (
-	minHeartbeat = 20 * time.Second
-	maxHeartbeat = 58 * time.Second
+	// At each heartbeat an idle device tests one connection, so that within 30 s
+	// it replaces those that a NAT has forgotten.
+	heartbeat = 25 * time.Second
+	// pingEvery is well within the time for which a server keeps a silent client.
+	pingEvery = 20 * time.Minute
 )
 
 var errMoved = errors.New("this device's address changed")
 
-// beat pings the connection that has been silent longest.
+// beat tests the connection that has gone untested longest.
 func (m *Manager) beat() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.closed {
 		return
 	}
-	var quietest *session
+	m.heartbeat.Reset(heartbeat)
+	var next *session
 	for _, r := range m.wanted {
-		if s := r.session; s != nil && (quietest == nil || s.lastHeard().Before(quietest.lastHeard())) {
-			quietest = s
+		if s := r.session; s != nil && (next == nil || s.lastTested().Before(next.lastTested())) {
+			next = s
 		}
 	}
-	if quietest != nil && time.Since(quietest.lastHeard()) > m.interval/2 {
-		quietest.probe()
+	if next != nil {
+		next.test()
 	}
-	m.interval = min(m.interval+m.interval/8, maxHeartbeat)
-	m.heartbeat.Reset(m.interval)
-}
-
-// quicken needs m.mu.
-func (m *Manager) quicken() {
-	m.interval = minHeartbeat
-	m.heartbeat.Reset(m.interval)
 }
 
 // suspectAll tests the other connections when one is lost, since the cause may
 // be at this end: a NAT that forgot one mapping has often forgotten them all.
 // It needs m.mu.
-func (m *Manager) suspectAll(cause error) {
-	if errors.Is(cause, errSilent) {
-		m.quicken()
-	}
+func (m *Manager) suspectAll() {
 	for _, r := range m.wanted {
 		if s := r.session; s != nil && time.Since(s.lastHeard()) > pingAfter {
 			s.probe()
@@ -81,7 +70,6 @@ func (m *Manager) networkChanged(lost []netip.Addr) {
 	if m.closed {
 		return
 	}
-	m.quicken()
 	for _, r := range m.wanted {
 		r.redial(firstBackoff)
 		switch s := r.session; {

@@ -74,19 +74,17 @@ type Manager struct {
 	wanted    map[wire.Path]*route
 	leaving   map[wire.Path]*route // unwanted, but with events still to deliver
 	heartbeat *time.Timer
-	interval  time.Duration // between heartbeats
-	recovered time.Time     // when an outage of all paths last ended
+	recovered time.Time // when an outage of all paths last ended
 }
 
 // New returns a Manager that contacts nothing until Want or Meet.
 func New(config Config) *Manager {
 	m := &Manager{
-		config:   config,
-		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		dialer:   transport.Dialer{Dial: config.Dial},
-		wanted:   map[wire.Path]*route{},
-		leaving:  map[wire.Path]*route{},
-		interval: minHeartbeat,
+		config:  config,
+		log:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		dialer:  transport.Dialer{Dial: config.Dial},
+		wanted:  map[wire.Path]*route{},
+		leaving: map[wire.Path]*route{},
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.direct = direct.New(direct.Config{
@@ -97,7 +95,7 @@ func New(config Config) *Manager {
 		},
 	})
 	m.mu.Lock()
-	m.heartbeat = time.AfterFunc(m.interval, m.beat)
+	m.heartbeat = time.AfterFunc(heartbeat, m.beat)
 	m.mu.Unlock()
 	watcher.add(m)
 	return m

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -25,7 +26,7 @@ func TestOutage(t *testing.T) {
 					s.stop()
 				}
 				time.Sleep(10 * time.Minute)
-				dials, _ := w.totals()
+				dials := w.dials()
 				if rate := float64(dials) / 600; rate > c.maxRate {
 					t.Errorf("%.2f dials a second", rate)
 				}
@@ -50,18 +51,23 @@ func TestSpareServerIsTriedSlowlyButWithinThePromise(t *testing.T) {
 	})
 }
 
-// The idle budget is 20 kB an hour, of which beacons take about 5.
+// The idle budget is 20 kB an hour, some of which is left for beacons.
 func TestIdleHour(t *testing.T) {
-	const pingBytes = 204 // Ping, Pong and a TCP acknowledgement, over IPv4
+	if runtime.GOOS != "linux" {
+		t.Skip("the budget relies on Linux's keepalive")
+	}
+	const pingBytes, nudgeBytes = 204, 104 // both ways, over IPv4
 	inWorld(t, 5, func(t *testing.T, w *world) {
 		time.Sleep(time.Hour)
-		if dials, pings := w.totals(); dials != 5 || pings*pingBytes > 14000 {
-			t.Errorf("%d dials and %d pings", dials, pings)
-		}
+		var bytes int64
 		for _, s := range w.servers {
-			if s.pings.Load() < 10 {
-				t.Errorf("%s was left out of the rotation", s.path.Server.Addr)
+			pings, nudges := s.pings.Load(), s.nudges.Load()
+			if bytes += pings*pingBytes + nudges*nudgeBytes; s.dials.Load() != 1 || pings < 2 || nudges < 20 {
+				t.Errorf("%s: %d dials, %d pings, %d nudges", s.path.Server.Addr, s.dials.Load(), pings, nudges)
 			}
+		}
+		if bytes > 17000 {
+			t.Errorf("%d bytes", bytes)
 		}
 	})
 }
@@ -134,7 +140,7 @@ func TestDroppedServerGainsNothingByWelcoming(t *testing.T) {
 			w.Drop(w.paths[0])
 			time.Sleep(10 * time.Millisecond)
 		}
-		if dials, _ := w.totals(); dials < 30 || dials > 90 {
+		if dials := w.dials(); dials < 30 || dials > 90 {
 			t.Errorf("%d dials in a minute", dials)
 		}
 	})

@@ -150,7 +150,7 @@ func (r *route) failed(err error) time.Duration {
 		default:
 		}
 		if wanted && !errors.Is(err, errDropped) {
-			m.suspectAll(err)
+			m.suspectAll()
 		}
 	}
 	if wanted && r.retry.failures == 0 {

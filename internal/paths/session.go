@@ -40,6 +40,8 @@ type session struct {
 	timer    *time.Timer
 	due      time.Time // when timer should fire; zero while the server owes nothing
 	heard    time.Time
+	written  time.Time
+	tested   time.Time // by the heartbeat
 	pinged   bool
 	moved    time.Time // when the Ping was queued, or bulk last made way for it
 	inFlight int       // bytes written since heard
@@ -47,7 +49,7 @@ type session struct {
 }
 
 func newSession(conn *transport.Conn) *session {
-	s := &session{conn: conn, heard: time.Now()}
+	s := &session{conn: conn, heard: time.Now(), written: time.Now()}
 	s.outbox = transport.NewOutbox(s, s.fail)
 	s.timer = time.AfterFunc(time.Hour, s.check)
 	s.timer.Stop()
@@ -138,11 +140,12 @@ func (s *session) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
 		piece := p[written:min(len(p), written+writePiece)]
 		s.mu.Lock()
+		s.written = time.Now()
 		if s.inFlight += len(piece); s.due.IsZero() {
 			s.arm(pingAfter + 2*s.conn.RTT)
 		}
 		if written > 0 { // a dead connection soon stops taking bulk
-			s.moved = time.Now()
+			s.moved = s.written
 		}
 		s.mu.Unlock()
 		var n int
@@ -204,4 +207,24 @@ func (s *session) lastHeard() time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.heard
+}
+
+func (s *session) lastTested() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.heard.After(s.tested) {
+		return s.heard
+	}
+	return s.tested
+}
+
+// test checks an idle connection as cheaply as it can.
+func (s *session) test() {
+	s.mu.Lock()
+	s.tested = time.Now()
+	overdue := time.Since(s.written) > pingEvery
+	s.mu.Unlock()
+	if overdue || !s.conn.Nudge() {
+		s.probe()
+	}
 }

@@ -58,8 +58,6 @@ func TestAddressChanges(t *testing.T) {
 	converge(a, b, a, b)
 }
 
-// These devices connected recently, so they still ping every 20 s. TestIdleTraffic
-// measures the slower case of a device that has long been idle.
 func TestNATForgets(t *testing.T) {
 	begin(t, "conntrack")
 	for _, editor := range []string{"a", "b"} { // as b's edit cannot reach a, a must find out alone
@@ -118,7 +116,7 @@ func TestIdleTraffic(t *testing.T) {
 			router.sh("conntrack --flush")
 			devices[0].run("news", "keystead", "set", "later")
 			head := devices[0].status().Head
-			t.Logf("an edit after the NAT forgot: %v", eventually(t, 4*promise, "noticing", func() bool { return a.status().Head == head }))
+			t.Logf("an edit after the NAT forgot: %v", eventually(t, promise, "noticing", func() bool { return a.status().Head == head }))
 			time.Sleep(promise / 3)
 
 			a.daemon.kill()
