@@ -12,6 +12,9 @@ import (
 func (a *app) daemonCmd() *cobra.Command {
 	var unlock, verbose bool
 	cmd := a.command("daemon", "Stay connected, also while locked, until stopped", 0, 0, func([]string) error {
+		if err := wipeFreedMemory(); err != nil {
+			a.warn("passwords may stay in memory after locking: %v", err)
+		}
 		cfg, err := a.config()
 		if err != nil {
 			return err

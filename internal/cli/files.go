@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
+
+	"keystead.example/keystead/internal/daemon"
 )
 
 // open opens a file named on the command line; "-" is stdin.
@@ -92,6 +95,38 @@ func (o *output) write(label string, fill func(io.Writer) error) error {
 	p := startProgress(label)
 	defer p.stop()
 	return writePrivate(o.name, o.force, func(w io.Writer) error { return fill(io.MultiWriter(w, p)) })
+}
+
+// download writes an operation's output stream to out.
+func download[In any](a *app, out output, op daemon.Op[In, daemon.None], in In) error {
+	return out.write("writing "+out.name, func(w io.Writer) error {
+		_, err := stream(a, op, in, daemon.Streams{Out: w})
+		return err
+	})
+}
+
+// downloadSealed is download for an encrypted snapshot, during which the vault
+// stands still. A pipe may be slow, so it is fed from a temporary file.
+func downloadSealed[In any](a *app, out output, op daemon.Op[In, daemon.None], in In) error {
+	if out.name != "-" {
+		return download(a, out, op, in)
+	}
+	spool, err := os.CreateTemp("", "keystead-*")
+	if err != nil {
+		return err
+	}
+	if os.Remove(spool.Name()) != nil { // Windows keeps the name of an open file
+		defer os.Remove(spool.Name()) //nolint:errcheck // nothing more can be done
+	}
+	defer spool.Close()
+	if _, err := stream(a, op, in, daemon.Streams{Out: spool}); err != nil {
+		return err
+	}
+	if err := a.finish(); err != nil {
+		return err
+	}
+	_, err = io.Copy(os.Stdout, io.NewSectionReader(spool, 0, math.MaxInt64))
+	return err
 }
 
 // writePrivate makes a file that its owner alone can read, whole or not at all.

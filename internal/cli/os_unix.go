@@ -3,7 +3,9 @@
 package cli
 
 import (
+	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 )
 
@@ -19,6 +21,22 @@ func editorCommand(editor, file string) *exec.Cmd {
 
 // detached lets a child outlive this command's terminal.
 func detached() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setsid: true} }
+
+// wipeFreedMemory makes the collector overwrite what it frees, since strings
+// cannot be cleared and would outlast a lock. The runtime reads that setting
+// only as it starts, so this starts the program again in the same process.
+func wipeFreedMemory() error {
+	const name, setting = "GODEBUG", "clobberfree="
+	settings := os.Getenv(name)
+	if strings.Contains(settings, setting) {
+		return nil
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return handOver(self, os.Args, append(without(os.Environ(), name), name+"="+setting+"1,"+settings))
+}
 
 // handOver replaces this process with the program, so that signals and the exit status are its own.
 func handOver(program string, args, env []string) error { return syscall.Exec(program, args, env) }

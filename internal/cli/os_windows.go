@@ -28,6 +28,9 @@ func detached() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{CreationFlags: windows.CREATE_NEW_PROCESS_GROUP | windows.CREATE_NO_WINDOW}
 }
 
+// wipeFreedMemory does nothing, since a Windows process cannot start again as itself.
+func wipeFreedMemory() error { return nil }
+
 // handOver runs the program, and ends this command with its exit status.
 func handOver(program string, args, env []string) error {
 	cmd := &exec.Cmd{Path: program, Args: args, Env: env, Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr}

@@ -20,7 +20,7 @@ func (a *app) backupCmd() *cobra.Command {
 		if err := out.choose(args); err != nil {
 			return err
 		}
-		if err := download(a, out, daemon.Backup, daemon.None{}); err != nil {
+		if err := downloadSealed(a, out, daemon.Backup, daemon.None{}); err != nil {
 			return fmt.Errorf("back up: %w", err)
 		}
 		a.say("backed up; with the paper key, `keystead recover --backup FILE` restores the vault from it")
@@ -28,14 +28,6 @@ func (a *app) backupCmd() *cobra.Command {
 	})
 	out.register(cmd)
 	return cmd
-}
-
-// download writes an operation's output stream to out.
-func download[In any](a *app, out output, op daemon.Op[In, daemon.None], in In) error {
-	return out.write("writing "+out.name, func(w io.Writer) error {
-		_, err := stream(a, op, in, daemon.Streams{Out: w})
-		return err
-	})
 }
 
 func (a *app) recoverCmd() *cobra.Command {

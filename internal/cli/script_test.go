@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -49,6 +50,7 @@ func TestMain(m *testing.M) {
 //	daemon DEVICE ARG...                 start its daemon, as DEVICE
 //	pair SPONSOR DEVICE...               invite and join
 //	capture VAR REGEXP                   keep the first group from the last stdout
+//	address VAR                          pick a free UDP address on loopback
 //	tmpfs DIR SIZE                       mount a small disk, where the condition [mount] holds
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
@@ -74,7 +76,7 @@ func TestScripts(t *testing.T) {
 		Cmds: commands(map[string]func(*lab, []string){
 			"on": (*lab).on, "eventually": (*lab).eventually, "start": (*lab).start, "signal": (*lab).signal,
 			"await": (*lab).await, "until": (*lab).until, "cluster": (*lab).cluster, "daemon": (*lab).daemon,
-			"pair": (*lab).pair, "capture": (*lab).capture, "tmpfs": (*lab).tmpfs,
+			"pair": (*lab).pair, "capture": (*lab).capture, "address": (*lab).address, "tmpfs": (*lab).tmpfs,
 		}),
 	})
 }
@@ -286,6 +288,13 @@ func (l *lab) capture(args []string) {
 		l.Fatalf("no match for %s", args[1])
 	}
 	l.Setenv(args[0], match[1])
+}
+
+func (l *lab) address(args []string) {
+	conn, err := net.ListenPacket("udp", "127.0.0.1:0")
+	l.Check(err)
+	defer conn.Close()
+	l.Setenv(args[0], conn.LocalAddr().String())
 }
 
 func (l *lab) tmpfs(args []string) {

@@ -120,7 +120,7 @@ func (a *app) bundleCmd() *cobra.Command {
 		if err := out.choose(args); err != nil {
 			return err
 		}
-		if err := download(a, out, daemon.WriteBundle, all); err != nil {
+		if err := downloadSealed(a, out, daemon.WriteBundle, all); err != nil {
 			return fmt.Errorf("write a bundle: %w", err)
 		}
 		a.say("written; run `keystead bundle read FILE` on another device, and bring a bundle back to confirm it")

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"log/slog"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -68,6 +69,7 @@ func (k *keyring) settle(record func()) {
 // trim hands the memory of Argon2 and of the records back to the system.
 func (k *keyring) trim() {
 	if k.resident {
+		runtime.GC() // pooled buffers, which have held replies, outlive one collection
 		debug.FreeOSMemory()
 	}
 }
