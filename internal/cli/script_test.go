@@ -209,6 +209,9 @@ func (l *lab) until(args []string) {
 		data, _ = os.ReadFile(l.MkAbs(args[1])) // it may not exist yet
 		return pattern(args[0]).Match(data)
 	}) {
+		for name := range l.running {
+			l.Logf("[%s.err]\n%s", name, l.ReadFile(name+".err"))
+		}
 		l.Fatalf("no match in time; %s holds:\n%s", args[1], data)
 	}
 }

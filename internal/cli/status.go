@@ -73,6 +73,12 @@ func (a *app) printStatus(s keystead.Status) {
 
 // printChores lists what is waiting for the owner or for a peer.
 func (a *app) printChores(s keystead.Status) {
+	if s.Fault != "" {
+		a.line("fault:      %s", s.Fault)
+	}
+	if s.Joining {
+		a.line("joining:    this device does not hold the whole vault yet; sync while another device is online")
+	}
 	if s.Restored {
 		a.line("restored:   this folder is an older copy, and may lack edits until another device has refilled it")
 	}
