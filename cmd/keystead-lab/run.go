@@ -28,6 +28,7 @@ func shareFlags(cmd *cobra.Command, s *fleet.Share) {
 	f.IntVar(&s.Port, "port", fleet.DefaultPort, "first `port` for servers and direct links")
 	f.BoolVar(&s.KeepData, "keep-data", false, "leave the stores in place afterwards")
 	f.BoolVar(&s.Force, "force", false, "run even if the machine seems too small")
+	f.BoolVar(&s.Profile, "profile", false, "write cpu.pprof and heap.pprof for one process of devices")
 	require(cmd, "out")
 }
 
@@ -47,6 +48,7 @@ func runCommand() *cobra.Command {
 		},
 	}
 	shareFlags(cmd, &s)
+	cmd.Flags().BoolVar(&s.Fsync, "fsync", false, "have devices fsync even if over 500 share the disk")
 	return cmd
 }
 

@@ -47,7 +47,7 @@ type device struct {
 	session  *session
 	changed  chan struct{}          // closed when session is set
 	unsynced map[keystead.Edit]bool // its edits that it has not yet shown as synced
-	findings map[string]int         // how often each has been recorded
+	findings map[string]repeat      // the last recorded of each
 }
 
 // session is one life of a device's program, from opening to crash or close.
@@ -70,7 +70,7 @@ func (w *worker) newDevice(i int) (*device, error) {
 		faultLog: faultLog{log: w.log, node: node, disk: w.share.deviceDisk(i)},
 		net:      newNetwork(w, i),
 		poke:     make(chan struct{}, 1), changed: make(chan struct{}),
-		unsynced: map[keystead.Edit]bool{}, findings: map[string]int{},
+		unsynced: map[keystead.Edit]bool{}, findings: map[string]repeat{},
 	}
 	for _, peer := range d.plan.Direct {
 		addr, err := w.resolve(w.devices[peer])
@@ -105,7 +105,7 @@ func (d *device) options() keystead.Options {
 
 func (d *device) newSession(ctx context.Context) *session {
 	s := &session{}
-	s.hooks = &labhook.Hooks{CheapKDF: true, OnCommit: d.committed, OnOpen: func(c labhook.Commit) {
+	s.hooks = &labhook.Hooks{CheapKDF: true, NoSync: !d.share.Fsync, OnCommit: d.committed, OnOpen: func(c labhook.Commit) {
 		s.frontier = refs(c.Frontier)
 		d.recallUnsynced(c.Revisions)
 	}}
@@ -258,17 +258,19 @@ func (d *device) reconcile(ctx context.Context, t time.Duration) {
 		d.adopt(s)
 	}
 	awake := d.plan.Awake(max(t, 0)) || d.sponsoring.Load() > 0
+	s := d.session
+	if !awake && s.connected {
+		s.Disconnect() // first, since its last words belong to the time online
+	}
 	if awake == d.asleep || !d.announced {
 		d.asleep, d.announced = !awake, true
 		d.noteTraffic()
 		d.log.add(d.node, &record.Presence{Online: awake})
 	}
-	if s := d.session; awake && !s.connected {
+	if awake && !s.connected {
 		s.Connect()
-	} else if !awake && s.connected {
-		s.Disconnect()
 	}
-	d.session.connected = awake
+	s.connected = awake
 }
 
 // stop ends the device's program, if it runs.

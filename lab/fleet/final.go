@@ -34,7 +34,7 @@ func (d *device) inspect(ctx context.Context) {
 
 func (d *device) readFinal(ctx context.Context) (*record.Final, error) {
 	final := &record.Final{LogSize: int(d.logged.Load())}
-	hooks := &labhook.Hooks{OnOpen: func(c labhook.Commit) { final.Frontier = refs(c.Frontier) }}
+	hooks := &labhook.Hooks{NoSync: true, OnOpen: func(c labhook.Commit) { final.Frontier = refs(c.Frontier) }}
 	v, err := keystead.Open(labhook.With(ctx, hooks), d.options())
 	if err != nil {
 		return nil, err

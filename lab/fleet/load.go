@@ -39,6 +39,7 @@ func (l *lateness) bound(share float64) float64 {
 
 // load is how hard a share's machine worked, from the start until the run settled.
 type load struct {
+	NoFsync    bool     `json:"no_fsync"`
 	SeedingS   float64  `json:"seeding_s"`
 	LateStartS float64  `json:"late_start_s"` // by how much seeding cut into the warm-up
 	Late       lateness `json:"late"`
@@ -67,7 +68,7 @@ func (l *load) observe(busy float64, deviceCPU time.Duration, deviceRSS int) {
 // judgeLoad says whether the lab, and not the product, limited the figures.
 func judgeLoad(shares []manifest) report.Generator {
 	const tolerableMS = 20
-	g := report.Generator{Machines: shares[0].Machines}
+	g := report.Generator{Machines: shares[0].Machines, DeviceFsync: !shares[0].Load.NoFsync}
 	var late lateness
 	var lateStart float64
 	for _, m := range shares {

@@ -97,10 +97,17 @@ func (d *device) watch(s *session, events <-chan keystead.Event) {
 	}
 }
 
+// repeat tells one occurrence of a finding from the next. Counts alone begin again on a restored disk.
+type repeat struct {
+	count int
+	at    int64
+}
+
 func (d *device) noteFinding(f *keystead.Finding) {
 	d.mu.Lock()
-	known := d.findings[f.ID] == f.Count
-	d.findings[f.ID] = f.Count
+	latest := repeat{f.Count, f.Last.UnixMilli()}
+	known := d.findings[f.ID] == latest
+	d.findings[f.ID] = latest
 	d.mu.Unlock()
 	if !known {
 		d.log.add(d.node, &record.Finding{Kind: f.Kind, Devices: each(f.DeviceIDs, short), Server: d.serverAt[f.Server]})

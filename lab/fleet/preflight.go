@@ -14,9 +14,10 @@ import (
 
 // What a run needs, as measured on the shipped workloads and rounded up.
 const (
-	filesPerDevice    = 18 // a store and its lock, a UDP socket, and servers when its search is at its widest
+	filesPerDevice    = 18  // a store and its lock, a UDP socket, and servers when its search is at its widest
+	devicesPerDisk    = 500 // beyond this, devices mostly wait for each other's fsyncs
 	devicesPerWorker  = 1000
-	memoryPerDevice   = 1 << 20
+	memoryPerDevice   = 1200 << 10
 	memoryPerProcess  = 24 << 20
 	diskPerDevice     = 192 << 10
 	diskPerRecord     = 150 // besides its fields
@@ -86,6 +87,9 @@ func (s *supervisor) preflight() error {
 	need, have := s.needs(), measureMachine(s.share.data())
 	s.sayf("%s: %d devices and %d servers here; about %s of disk and %s of memory",
 		s.Name, s.count(s.devices), s.count(s.servers), size(need.disk), size(need.memory))
+	if !s.share.Fsync {
+		s.sayf("so many devices share one disk that they will not fsync; mailboxes will (--fsync overrides)")
+	}
 	var problems []error
 	if need.disk > have.disk {
 		problems = append(problems, fmt.Errorf("the run needs about %s of disk, and %s has %s free", size(need.disk), s.share.data(), size(have.disk)))

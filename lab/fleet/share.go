@@ -42,6 +42,10 @@ type Share struct {
 	KeepData bool
 	// Force skips the check that the machine is large enough.
 	Force bool
+	// Fsync makes devices sync their writes even if very many share the disk.
+	Fsync bool
+	// Profile has one process of devices write cpu.pprof and heap.pprof to Out.
+	Profile bool
 }
 
 // Records is the folder that receives the share's records.
@@ -142,6 +146,7 @@ func (s *Share) prepare(progress io.Writer) (*supervisor, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.Fsync = s.Fsync || !s.alone() || len(p.Devices) <= devicesPerDisk
 	sup := &supervisor{placement: p, share: s, progress: progress, connections: map[int]int{}}
 	if s.Resume {
 		if err := sup.checkResumable(); err != nil {
@@ -155,7 +160,7 @@ func (s *Share) prepare(progress io.Writer) (*supervisor, error) {
 			return nil, err
 		}
 	}
-	sup.history = history{}
+	sup.history, sup.load.NoFsync = history{}, !s.Fsync
 	if err := sup.preflight(); err != nil {
 		return nil, errors.Join(err, os.Remove(s.data()))
 	}

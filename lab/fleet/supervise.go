@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"keystead.example/keystead/lab/child"
@@ -119,9 +120,11 @@ func (s *supervisor) runWorkers(ctx context.Context) {
 }
 
 func (s *supervisor) stopWorkers() {
+	var all sync.WaitGroup
 	for _, w := range s.workers {
-		w.Kill()
+		all.Go(w.Kill)
 	}
+	all.Wait()
 }
 
 func (s *supervisor) measure(p *child.Process) *record.Usage {

@@ -78,6 +78,7 @@ func runWorker(parent *child.Pipe) error {
 	for i, at := range p.servers {
 		w.serverAt[p.addr(at)] = record.ServerNode(i)
 	}
+	w.share.Profile = w.share.Profile && job.Index == job.Of-1
 	var mine []int
 	for i, at := range p.devices {
 		if at.machine == job.Share.Index && p.workerOf(i, job.Of) == job.Index {
@@ -198,6 +199,9 @@ func (w *worker) live(ctx context.Context, devices []*device) {
 	var all sync.WaitGroup
 	defer all.Wait()
 	all.Go(func() { w.watch(active, devices) })
+	if w.share.Profile {
+		all.Go(func() { w.fail(w.profile(active)) })
+	}
 	// Devices connect over the first two thirds of the warm-up, or at once after a power loss.
 	first := max(w.log.now(), -warmUp(w.placement))
 	for n, d := range devices {

@@ -27,10 +27,12 @@ type Report struct {
 // are those of the worst machine.
 type Generator struct {
 	// Bottleneck means that latencies include time spent waiting for the lab's own machines.
-	Bottleneck bool    `json:"bottleneck"`
-	Why        string  `json:"why,omitempty"`
-	Machines   int     `json:"machines"`
-	SeedingS   float64 `json:"seeding_s"`
+	Bottleneck bool   `json:"bottleneck"`
+	Why        string `json:"why,omitempty"`
+	// DeviceFsync is false if devices left their writes in the page cache, because very many shared one disk.
+	DeviceFsync bool    `json:"device_fsync"`
+	Machines    int     `json:"machines"`
+	SeedingS    float64 `json:"seeding_s"`
 	// How late timers fired in the processes that hold devices, rounded up to a power of two.
 	LateP99MS        float64 `json:"late_p99_ms"`
 	LateMaxMS        float64 `json:"late_max_ms"`
@@ -96,6 +98,9 @@ func (r *Report) Summarize(w io.Writer) error {
 	}
 	for _, gap := range r.Gaps {
 		fmt.Fprintln(w, "not judged:", gap)
+	}
+	if !r.Generator.DeviceFsync {
+		fmt.Fprintln(w, "devices did not fsync, so latencies leave that out")
 	}
 	if r.Generator.Bottleneck {
 		fmt.Fprintln(w, "the load generator was a bottleneck:", r.Generator.Why)
