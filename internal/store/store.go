@@ -30,7 +30,12 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-const checksumSize = 4
+const (
+	checksumSize = 4
+	// lockWait outlasts the memory map of a process that was just killed, which keeps
+	// the file locked for a moment after the folder's own lock is free.
+	lockWait = 2 * time.Second
+)
 
 func bucketName(t core.Table) []byte { return []byte{'t', byte('0' + t)} }
 
@@ -49,7 +54,7 @@ func (s *Store) openFile(name string, durable bool) (err error) {
 	s.name = name
 	var file *os.File
 	options := &bolt.Options{
-		Timeout: time.Millisecond, NoSync: !durable || s.folder.NoSync, NoGrowSync: !durable || s.folder.NoSync, NoStatistics: true,
+		Timeout: lockWait, NoSync: !durable || s.folder.NoSync, NoGrowSync: !durable || s.folder.NoSync, NoStatistics: true,
 		OpenFile: func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
 			file, err = os.OpenFile(name, flag, mode)
 			return file, err
