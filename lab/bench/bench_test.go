@@ -17,6 +17,11 @@ func TestEveryBenchmarkRuns(t *testing.T) {
 	for args, want := range map[string]string{
 		"edit --count 5":                  "n 5, p50",
 		"edit --count 5 --fault tamper":   "n 5, p50",
+		"reconnect --count 1":             "n 1, p50",
+		"wake --count 1":                  "at the socket",
+		"join --count 1 --separate":       "n 1, p50",
+		"history --count 150":             "after 150 edits",
+		"attachment --size 2000000":       "n 1, p50",
 		"restart --count 1 --outage 10ms": "n 1, p50",
 	} {
 		t.Run(args, func(t *testing.T) {

@@ -17,9 +17,12 @@ import (
 const deviceCount, relayCount, mailboxCount = 5, 2, 3
 
 type settings struct {
-	data, profile, fault  string
-	records, count        int
-	settle, pause, outage time.Duration
+	data, profile, fault    string
+	records, count          int
+	direct, separate, alone bool
+	keystead                string
+	size                    int64
+	settle, pause, outage   time.Duration
 }
 
 // Roles must be passed to child.Main by any program that runs the benchmarks.
@@ -42,6 +45,7 @@ func Command() *cobra.Command {
 		f.StringVar(&s.data, "data", "", "`folder` for the stores, whose disk is part of the result (default: the temporary folder)")
 		f.StringVar(&s.profile, "profile", "", "`folder` for the devices' CPU profiles")
 		f.DurationVar(&s.settle, "settle", 2*time.Second, "how long to leave the devices to fall silent")
+		f.BoolVar(&s.direct, "direct", false, "also use discovery and direct links; needs a network namespace with only loopback")
 		root.AddCommand(cmd)
 		return cmd, s
 	}
@@ -50,5 +54,16 @@ func Command() *cobra.Command {
 	cmd.Flags().DurationVar(&s.pause, "pause", 0, "wait 1 to 1.5 times this long between edits (default: unevenly, up to 300 ms)")
 	cmd, s = add("restart", "Time a pending edit from the return of the only relay", 20, measureRestart)
 	cmd.Flags().DurationVar(&s.outage, "outage", 5*time.Second, "how long the relay is down")
+	add("reconnect", "Time a device that returns to ten missed edits", 30, measureReconnect)
+	cmd, s = add("wake", "Count the bytes of a wake with nothing new", 3, measureWake)
+	cmd.Flags().BoolVar(&s.alone, "alone", false, "keep the other devices offline")
+	cmd, s = add("join", "Time a fifth device from the pairing code to the whole vault", 10, measureJoin)
+	cmd.Flags().BoolVar(&s.separate, "separate", false, "save each record as an edit of its own, instead of importing them")
+	add("history", "Compare sizes and times after a hundred edits and after --count", 1_000_000, measureHistory)
+	cmd, s = add("attachment", "Time a large attachment, and edits made while it travels", 1, measureAttachment)
+	cmd.Flags().Int64Var(&s.size, "size", 100_000_000, "the attachment's size in `bytes`")
+	cmd, s = add("idle", "Measure five locked daemons; needs a network namespace with only loopback", 1, measureIdle)
+	cmd.Flags().StringVar(&s.keystead, "keystead", "keystead", "the `program` to run")
+	cmd.Flags().DurationVar(&s.pause, "for", time.Hour, "how long each sample lasts")
 	return root
 }

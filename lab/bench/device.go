@@ -5,9 +5,13 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"sync/atomic"
 	"time"
 
 	"keystead.example/keystead"
@@ -28,6 +32,7 @@ type deviceSpec struct {
 	Dir, Name string
 	Servers   []byte
 	Profile   string // a folder, or empty
+	Direct    bool
 }
 
 // passwords maps paths to the passwords that they should have.
@@ -37,6 +42,7 @@ type request struct {
 	Op        string
 	Passwords passwords `json:",omitempty"`
 	Text      string    `json:",omitempty"`
+	Size      int64     `json:",omitempty"`
 }
 
 // reply times are read by the device itself, from the machine's clock, so that no pipe is timed.
@@ -45,6 +51,13 @@ type reply struct {
 	Err        string           `json:",omitempty"`
 	Text       string           `json:",omitempty"`
 	Status     *keystead.Status `json:",omitempty"`
+	meters
+}
+
+// meters are a device's running figures.
+type meters struct {
+	SocketBytes                int64 // to and from servers, TLS included
+	StatementBytes, StateBytes int   // the latest sizes
 }
 
 // agent is one real device in a process of its own. It uses the library as an app would.
@@ -55,6 +68,8 @@ type agent struct {
 	events     <-chan keystead.Event
 	invitation *keystead.Invitation
 	profile    *os.File
+
+	socketBytes, statementBytes, stateBytes atomic.Int64
 }
 
 type operation func(*agent, context.Context, request, *reply) error
@@ -63,6 +78,7 @@ var operations = map[string]operation{
 	"create": (*agent).create, "open": (*agent).open, "close": (*agent).close,
 	"invite": (*agent).invite, "admit": (*agent).admit, "join": (*agent).join,
 	"import": (*agent).importAll, "put": (*agent).put, "await": (*agent).await,
+	"resume": (*agent).resume, "attach": (*agent).attach, "digest": (*agent).digest,
 	"check": (*agent).check, "status": (*agent).status, "profile": (*agent).toggleProfile,
 	"unlock":     func(a *agent, _ context.Context, _ request, _ *reply) error { return a.vault.Unlock(passphrase) },
 	"sync":       func(a *agent, ctx context.Context, _ request, _ *reply) error { return a.vault.Sync(ctx) },
@@ -75,6 +91,12 @@ func runDevice(parent *child.Pipe) error {
 	if err := parent.Receive(&a.deviceSpec); err != nil {
 		return err
 	}
+	a.hooks.OnCommit = func(c labhook.Commit) {
+		if c.StatementBytes > 0 {
+			a.statementBytes.Store(int64(c.StatementBytes))
+			a.stateBytes.Store(int64(c.StateBytes))
+		}
+	}
 	for {
 		var q request
 		if err := parent.Receive(&q); err != nil {
@@ -86,6 +108,7 @@ func runDevice(parent *child.Pipe) error {
 			r.Err = fmt.Sprintf("%s on %s: %v", q.Op, a.Name, err)
 		}
 		r.End = time.Now()
+		r.meters = meters{a.socketBytes.Load(), int(a.statementBytes.Load()), int(a.stateBytes.Load())}
 		cancel()
 		if err := parent.Send(r); err != nil {
 			return err
@@ -96,8 +119,33 @@ func runDevice(parent *child.Pipe) error {
 func (a *agent) options() keystead.Options {
 	return keystead.Options{
 		Dir: filepath.Join(a.Dir, "vault"), StateDir: filepath.Join(a.Dir, "state"),
-		Network: keystead.Network{NoDiscovery: true, NoPunching: true},
+		Network: keystead.Network{NoDiscovery: !a.Direct, NoPunching: !a.Direct, Dial: a.dial},
 	}
+}
+
+func (a *agent) dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	c, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, addr)
+	if tcp, ok := c.(*net.TCPConn); ok {
+		return meteredConn{tcp, &a.socketBytes}, nil
+	}
+	return c, err
+}
+
+type meteredConn struct {
+	*net.TCPConn
+	bytes *atomic.Int64
+}
+
+func (c meteredConn) Read(b []byte) (int, error) {
+	n, err := c.TCPConn.Read(b)
+	c.bytes.Add(int64(n))
+	return n, err
+}
+
+func (c meteredConn) Write(b []byte) (int, error) {
+	n, err := c.TCPConn.Write(b)
+	c.bytes.Add(int64(n))
+	return n, err
 }
 
 func (a *agent) setup() keystead.Setup {
@@ -210,6 +258,33 @@ func (a *agent) await(ctx context.Context, q request, _ *reply) error {
 		}
 	}
 	return nil
+}
+
+// resume starts the device as an app would, and ends when the records can be read.
+func (a *agent) resume(ctx context.Context, q request, r *reply) error {
+	if err := a.open(ctx, q, r); err != nil {
+		return err
+	}
+	a.vault.Connect()
+	if err := a.vault.Unlock(passphrase); err != nil {
+		return err
+	}
+	return a.await(ctx, q, r)
+}
+
+// attach adds random bytes to the first record, and returns their hash.
+func (a *agent) attach(_ context.Context, q request, r *reply) error {
+	sum, noise := sha256.New(), rand.NewChaCha8(sha256.Sum256([]byte(q.Text)))
+	_, err := a.vault.Attach(recordPath(0), q.Text, io.TeeReader(io.LimitReader(noise, q.Size), sum))
+	r.Text = fmt.Sprintf("%x", sum.Sum(nil))
+	return err
+}
+
+func (a *agent) digest(_ context.Context, q request, r *reply) error {
+	sum := sha256.New()
+	err := a.vault.ReadAttachment(recordPath(0), q.Text, sum)
+	r.Text = fmt.Sprintf("%x", sum.Sum(nil))
+	return err
 }
 
 // check fails unless the vault holds exactly these passwords.

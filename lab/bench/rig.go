@@ -38,6 +38,9 @@ type server struct {
 
 // with runs f on a fresh rig, and removes the rig.
 func (s settings) with(ctx context.Context, f func(*rig)) error {
+	if s.direct && !isolated() {
+		return errNotIsolated
+	}
 	dir, err := os.MkdirTemp(s.data, "keystead-bench")
 	if err != nil {
 		return err
@@ -100,7 +103,7 @@ func (r *rig) spawn(i int) {
 	if !r.ok() {
 		return
 	}
-	p, err := deviceRole.Start(deviceSpec{Dir: r.deviceDir(i), Name: fmt.Sprint("device", i), Servers: r.list, Profile: r.profile})
+	p, err := deviceRole.Start(deviceSpec{Dir: r.deviceDir(i), Name: fmt.Sprint("device", i), Servers: r.list, Profile: r.profile, Direct: r.direct})
 	switch r.fail(err); {
 	case err != nil:
 	case i < len(r.devices):

@@ -1,0 +1,76 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+)
+
+var errNotIsolated = errors.New("this needs a network namespace with only loopback\n" +
+	"hint: unshare -rn sh -c 'ip link set lo mtu 1500 up && keystead-lab bench ...'")
+
+func isolated() bool {
+	all, err := net.Interfaces()
+	return err == nil && len(all) == 1 && all[0].Flags&net.FlagLoopback != 0
+}
+
+// numberAfter reads the number that follows a label in a file under /proc.
+func (r *rig) numberAfter(file, label string) (n int64) {
+	data, err := os.ReadFile(file)
+	if err == nil {
+		_, rest, _ := strings.Cut(string(data), label)
+		_, err = fmt.Sscan(rest, &n)
+	}
+	r.fail(err)
+	return n
+}
+
+// ipBytes counts all that has crossed loopback, if nothing else can have.
+func (r *rig) ipBytes() int64 {
+	if !isolated() {
+		return 0
+	}
+	return r.numberAfter("/proc/net/dev", "lo:")
+}
+
+// measureIdle runs the real program, whose own size is part of the result.
+func measureIdle(ctx context.Context, s settings, out io.Writer) error {
+	if !isolated() {
+		return errNotIsolated
+	}
+	return s.with(ctx, func(r *rig) {
+		r.serve(relayCount, mailboxCount)
+		r.standard()
+		r.all("close")
+		var daemons []*exec.Cmd
+		for i := 0; i < deviceCount && r.ok(); i++ {
+			cmd := exec.Command(r.keystead, "daemon", "--dir", filepath.Join(r.deviceDir(i), "vault"))
+			cmd.Env = append(os.Environ(), "XDG_STATE_HOME="+r.dir, "KEYSTEAD_NETWORK=")
+			if !r.direct {
+				cmd.Env = append(cmd.Env, "KEYSTEAD_NETWORK=servers-only")
+			}
+			if r.fail(cmd.Start()); r.err == nil {
+				defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }()
+				daemons = append(daemons, cmd)
+			}
+		}
+		r.sleep(30 * r.settle)
+		for i := 0; i < r.count && r.ok(); i++ {
+			before := r.ipBytes()
+			r.sleep(r.pause)
+			var resident []int64
+			for _, d := range daemons {
+				resident = append(resident, r.numberAfter(fmt.Sprintf("/proc/%d/status", d.Process.Pid), "VmRSS:"))
+			}
+			if bytes := r.ipBytes() - before; r.ok() {
+				fmt.Fprintf(out, "idle for %v: %d IP bytes for each daemon, resident KiB %v\n", r.pause, bytes/deviceCount, resident)
+			}
+		}
+	})
+}
