@@ -59,7 +59,7 @@ WebSockets and other systems need it, and the tests run on both.
 - **Twice DERP at 1 in flight is missed: 1.7 times.** Three quarters of the time is in the kernel: 61% in `sendto`, more
   than half of which is loopback delivering to the client, 9% in `recvfrom` and 4% in `epoll_pwait`. The protocol layer
   is 4%, and most of the rest is `crypto/tls`. Each message already costs one read and one write. Turns of 512 events
-  (median of ten: 111k) and a pass to warm the cache (108k) did no better than turns of 128 (114k), and were dropped.
+  (median of ten: 108k) and a pass to warm the cache (108k) did no better than turns of 128 (114k), and were dropped.
   io_uring was not tried: it would save the entry into the kernel, and not the TCP work.
 - **That idle means small.** `crypto/tls` keeps an input buffer as large as the largest record it has seen, and doubles
   it if input runs past the end of a record. After one 100 kB upload an idle connection took 74 KiB. Feeding it one

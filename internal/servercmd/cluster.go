@@ -40,8 +40,12 @@ func clusterCommand() *cobra.Command {
 			if n := int(relays) + int(mailboxes); n == 0 || n > serverlist.MaxServers {
 				return fmt.Errorf("a cluster has from 1 to %d servers", serverlist.MaxServers)
 			}
-			c.add(wire.Relay, relays)
-			c.add(wire.Mailbox, mailboxes)
+			self, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			c.add(self, wire.Relay, relays)
+			c.add(self, wire.Mailbox, mailboxes)
 			ctx, stop := untilSignal(cmd.Context())
 			defer stop()
 			return c.run(ctx, cmd.OutOrStdout(), cmd.ErrOrStderr())
@@ -61,16 +65,18 @@ type cluster struct {
 
 // member is one server of a cluster.
 type member struct {
-	role  wire.Role
-	dir   string
-	port  net.Listener // holds its port while the others choose theirs
-	entry wire.Server
-	cmd   *exec.Cmd
+	program string
+	role    wire.Role
+	dir     string
+	port    net.Listener // holds its port while the others choose theirs
+	fresh   bool         // its port was chosen in this run, and is in no list yet
+	entry   wire.Server
+	cmd     *exec.Cmd
 }
 
-func (c *cluster) add(role wire.Role, n uint16) {
+func (c *cluster) add(program string, role wire.Role, n uint16) {
 	for i := range n {
-		c.members = append(c.members, &member{role: role, dir: filepath.Join(c.dir, fmt.Sprintf("%s-%d", role, i+1))})
+		c.members = append(c.members, &member{program: program, role: role, dir: filepath.Join(c.dir, fmt.Sprintf("%s-%d", role, i+1))})
 	}
 }
 
@@ -128,11 +134,10 @@ func (c *cluster) choosePorts() error {
 			}
 		}
 	}()
-	var fresh []*member
 	for _, m := range c.members {
 		addr, err := os.ReadFile(m.file("addr"))
 		if errors.Is(err, fs.ErrNotExist) {
-			fresh = append(fresh, m)
+			m.fresh = true
 			continue
 		} else if err != nil {
 			return err
@@ -141,7 +146,10 @@ func (c *cluster) choosePorts() error {
 			return fmt.Errorf("%w\nhint: is this cluster running already? To move the server to a new port, delete %s", err, m.file("addr"))
 		}
 	}
-	for _, m := range fresh {
+	for _, m := range c.members {
+		if !m.fresh {
+			continue
+		}
 		if err := m.choosePort(); err != nil {
 			return err
 		}
@@ -164,19 +172,28 @@ func (m *member) choosePort() (err error) {
 	return err
 }
 
-// start returns once the server listens. It stops when its standard input
-// closes, and so outlives neither ctx nor this process, however that ends.
+// start returns once the server listens. Another program can take a port between
+// its choice and its use, so a new server gets a few tries.
 func (m *member) start(ctx context.Context) error {
-	self, err := os.Executable()
-	if err != nil {
-		return err
+	err := m.launch(ctx)
+	for tries := 3; err != nil && m.fresh && tries > 0 && ctx.Err() == nil; tries-- {
+		if err = m.choosePort(); err == nil {
+			_ = m.port.Close()
+			err = m.launch(ctx)
+		}
 	}
+	return err
+}
+
+// launch starts the server's process. It stops when its standard input closes,
+// and so outlives neither ctx nor this process, however that ends.
+func (m *member) launch(ctx context.Context) error {
 	log, err := os.OpenFile(m.file("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	m.cmd = exec.CommandContext(ctx, self, m.role.String(), "--dir", m.dir, "--listen", m.port.Addr().String(), "--until-stdin-closes")
+	m.cmd = exec.CommandContext(ctx, m.program, m.role.String(), "--dir", m.dir, "--listen", m.port.Addr().String(), "--until-stdin-closes")
 	stdin, err := m.cmd.StdinPipe()
 	if err != nil {
 		return err
@@ -198,7 +215,9 @@ func (m *member) start(ctx context.Context) error {
 	}
 	if err != nil {
 		_, _ = m.cmd.Process.Kill(), m.cmd.Wait()
-		return fmt.Errorf("%s did not start: %w\nhint: see %s", filepath.Base(m.dir), err, m.file("log"))
+		text, _ := os.ReadFile(m.file("log")) // only to quote it
+		lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+		return fmt.Errorf("%s did not start: %w\nhint: %s ends: %s", filepath.Base(m.dir), err, m.file("log"), lines[len(lines)-1])
 	}
 	return nil
 }

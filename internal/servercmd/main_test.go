@@ -103,6 +103,25 @@ func TestHealthMetricsWebSocketAndDrain(t *testing.T) {
 	}
 }
 
+func TestClusterMovesOnlyANewServerOffATakenPort(t *testing.T) {
+	taken := must(server.Listen(t.Context(), "127.0.0.1:0"))
+	defer taken.Close()
+	self := must(exec.LookPath("keystead-server"))
+	m := &member{program: self, role: wire.Relay, dir: t.TempDir(), port: taken}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	if err := m.start(ctx); err == nil || !strings.Contains(err.Error(), taken.Addr().String()) {
+		t.Fatalf("a listed server on a taken port: %v", err)
+	}
+	m.fresh = true
+	must(0, m.start(ctx))
+	if noted := string(must(os.ReadFile(m.file("addr")))); noted != m.entry.Addr+"\n" || m.entry.Addr == taken.Addr().String() {
+		t.Errorf("listening on %s, noted as %s", m.entry.Addr, noted)
+	}
+	stop()
+	m.wait(ctx, io.Discard)
+}
+
 func TestClusterKeepsItsListAndLeavesNoProcess(t *testing.T) {
 	if runtime.GOOS == "windows" {
 		t.Skip("needs signals")
