@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -65,6 +66,9 @@ func (a *app) recoverCmd() *cobra.Command {
 			})
 			return vault, err
 		})
+		if errors.Is(err, keystead.ErrPassphrase) {
+			err = withHint(err, "the paper key is the words that `keystead init` printed for this vault")
+		}
 		if err != nil {
 			return fmt.Errorf("recover: %w", err)
 		}

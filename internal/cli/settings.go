@@ -259,8 +259,8 @@ func (a *app) goOnline(role daemon.Role) error {
 	if err := a.attach(); err != nil {
 		return err
 	}
-	if a.client.ViaDaemon() && len(a.givenSettings()) > 0 {
-		a.warn("the running daemon does this with its own network settings, not with these flags")
+	if !a.client.Hosting() && len(a.givenSettings()) > 0 {
+		a.warn("a running daemon or command has the vault open, so its network settings apply and these flags do not")
 	}
 	return nil
 }

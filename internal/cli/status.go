@@ -25,6 +25,7 @@ func (a *app) statusCmd() *cobra.Command {
 			err = a.printStatusJSON(status)
 		} else {
 			a.printStatus(status)
+			err = a.printMembership()
 		}
 		switch {
 		case err != nil:
@@ -69,6 +70,22 @@ func (a *app) printStatus(s keystead.Status) {
 		a.line("")
 		writeFinding(&a.out, f)
 	}
+}
+
+// recentMembership is how long status repeats a change of membership, whose one
+// announcement may have gone into a script's log.
+const recentMembership = 7 * 24 * time.Hour
+
+func (a *app) printMembership() error {
+	findings, err := ask(a, daemon.Findings)
+	findings = slices.DeleteFunc(findings, func(f keystead.Finding) bool {
+		return !isAnnouncement(f) || time.Since(f.Last) > recentMembership
+	})
+	if len(findings) > 0 {
+		a.line("")
+	}
+	writeTable(&a.out, findings, func(f keystead.Finding) []string { return []string{stamp(f.Last), f.What} })
+	return err
 }
 
 // printChores lists what is waiting for the owner or for a peer.

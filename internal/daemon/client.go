@@ -62,6 +62,9 @@ func NewClient(cfg Config) *Client { return &Client{cfg: cfg} }
 // Attached reports whether the client has a host.
 func (c *Client) Attached() bool { return c.conn != nil }
 
+// Hosting reports whether this process has the vault open itself, with its own options.
+func (c *Client) Hosting() bool { return c.own != nil }
+
 // ViaDaemon reports whether the client's latest host was a daemon.
 func (c *Client) ViaDaemon() bool { return c.hostRole == resident }
 
