@@ -28,7 +28,7 @@ func shareFlags(cmd *cobra.Command, s *fleet.Share) {
 	f.IntVar(&s.Port, "port", fleet.DefaultPort, "first `port` for servers and direct links")
 	f.BoolVar(&s.KeepData, "keep-data", false, "leave the stores in place afterwards")
 	f.BoolVar(&s.Force, "force", false, "run even if the machine seems too small")
-	f.BoolVar(&s.Profile, "profile", false, "write cpu.pprof and heap.pprof for one process of devices")
+	f.BoolVar(&s.Profile, "profile", false, "write CPU and heap profiles of the devices under --out")
 	require(cmd, "out")
 }
 

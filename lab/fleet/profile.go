@@ -3,18 +3,22 @@ package fleet
 import (
 	"bytes"
 	"context"
-	"errors"
+	"fmt"
+	"path/filepath"
 	"runtime/pprof"
 )
 
-// profile writes this process's CPU profile, from the start until edits stop, and its heap profile then.
-func (w *worker) profile(ctx context.Context) error {
+// profile writes this process's CPU profile, over the whole run, and its heap profile at the end.
+func (w *worker) profile(ctx context.Context, n int) error {
 	var cpu, heap bytes.Buffer
 	w.log.wait(ctx, 0)
 	if err := pprof.StartCPUProfile(&cpu); err != nil {
 		return err
 	}
-	w.log.wait(ctx, w.Duration.D())
+	w.log.wait(ctx, w.End())
 	pprof.StopCPUProfile()
-	return errors.Join(pprof.WriteHeapProfile(&heap), image{"cpu.pprof": cpu.Bytes(), "heap.pprof": heap.Bytes()}.write(w.share.Out))
+	if err := pprof.WriteHeapProfile(&heap); err != nil {
+		return err
+	}
+	return image{fmt.Sprint("cpu-", n): cpu.Bytes(), fmt.Sprint("heap-", n): heap.Bytes()}.write(filepath.Join(w.share.Out, "profiles"))
 }

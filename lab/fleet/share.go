@@ -44,7 +44,7 @@ type Share struct {
 	Force bool
 	// Fsync makes devices sync their writes even if very many share the disk.
 	Fsync bool
-	// Profile has one process of devices write cpu.pprof and heap.pprof to Out.
+	// Profile has each process of devices write CPU and heap profiles under Out.
 	Profile bool
 }
 

@@ -50,6 +50,7 @@ const (
 type worker struct {
 	*placement
 	share    *Share
+	number   int
 	list     []byte // the server list
 	serverAt map[string]record.Node
 	local    map[int]*device
@@ -74,11 +75,10 @@ func runWorker(parent *child.Pipe) error {
 	if err != nil {
 		return err
 	}
-	w := &worker{placement: p, share: &job.Share, list: p.serverList(), serverAt: map[string]record.Node{}, local: map[int]*device{}}
+	w := &worker{placement: p, share: &job.Share, number: job.Index, list: p.serverList(), serverAt: map[string]record.Node{}, local: map[int]*device{}}
 	for i, at := range p.servers {
 		w.serverAt[p.addr(at)] = record.ServerNode(i)
 	}
-	w.share.Profile = w.share.Profile && job.Index == job.Of-1
 	var mine []int
 	for i, at := range p.devices {
 		if at.machine == job.Share.Index && p.workerOf(i, job.Of) == job.Index {
@@ -200,7 +200,7 @@ func (w *worker) live(ctx context.Context, devices []*device) {
 	defer all.Wait()
 	all.Go(func() { w.watch(active, devices) })
 	if w.share.Profile {
-		all.Go(func() { w.fail(w.profile(active)) })
+		all.Go(func() { w.fail(w.profile(active, w.number)) })
 	}
 	// Devices connect over the first two thirds of the warm-up, or at once after a power loss.
 	first := max(w.log.now(), -warmUp(w.placement))
