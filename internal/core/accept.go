@@ -84,7 +84,7 @@ func (c *Core) holdsAct(h format.Hash) bool {
 // takeActs stores the acts of a letter from a paired sender.
 func (c *Core) takeActs(m *mail) {
 	for _, r := range m.acts {
-		offered := r.Kind == format.Checkpoint && c.checkpoint(r.Hash) == nil && c.adoptedBy(r.Hash) != nil && !c.underFloor(r.Parents)
+		offered := r.Kind == format.Checkpoint && c.checkpoint(r.Hash) == nil && c.adoptedBy(r.Hash) != nil && !c.spent(&act{Revision: r})
 		if !offered && (!r.Kind.IsAct() || c.holdsAct(r.Hash)) {
 			continue
 		}

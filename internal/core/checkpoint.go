@@ -48,10 +48,6 @@ func (c *Core) emptyGraph() *history.Graph {
 	return history.New(floors...)
 }
 
-func (c *Core) underFloor(frontier []format.Ref) bool {
-	return !slices.ContainsFunc(frontier, func(t format.Ref) bool { return t.Seq > c.graph.Floor(t.Author) })
-}
-
 // reaches reports whether frontier a goes at least as far as b for every author.
 func reaches(a, b []format.Ref) bool {
 	return !slices.ContainsFunc(b, func(t format.Ref) bool { return t.Seq > history.TopOf(a, t.Author) })
@@ -105,8 +101,7 @@ func (c *Core) checkpointDue() bool {
 // writeCheckpoint signs a snapshot of the records at the present frontier.
 func (c *Core) writeCheckpoint() {
 	// Whoever erases history on the strength of it must be able to get every attachment.
-	awaited := func(n *history.Node) bool { return c.roster.Get(n.Author).Paired() }
-	if c.writable() != nil || !c.checkpointDue() || c.state.Restored != 0 || len(c.orphans) > 0 || slices.ContainsFunc(c.incomplete, awaited) {
+	if c.writable() != nil || !c.checkpointDue() || c.state.Restored != 0 || len(c.orphans) > 0 || slices.ContainsFunc(c.incomplete, c.awaited) {
 		return
 	}
 	if err := c.shareKeys(true); err != nil {
@@ -121,7 +116,7 @@ func (c *Core) writeCheckpoint() {
 	if len(attachments)+len(data)/format.ChunkSize >= format.MaxChunksPerCheckpoint {
 		return
 	}
-	h := format.Header{Kind: format.Checkpoint, Op: new(format.Op)}
+	h := format.Header{Kind: format.Checkpoint, Op: &format.Op{Trails: c.trails()}}
 	for piece := range slices.Chunk(data, format.ChunkSize) {
 		chunk := c.PutChunk(c.keys.Seal(c.cfg.Rand, *c.writeKey, c.contentContext("snapshot", c.id), piece))
 		delete(c.staged, chunk)
@@ -142,7 +137,7 @@ func (c *Core) writeCheckpoint() {
 // adoptCheckpoints erases history to the newest checkpoint that is safe to rest on.
 func (c *Core) adoptCheckpoints() {
 	for _, k := range slices.Backward(slices.Clone(c.checkpoints)) {
-		if c.checkpoint(k.Hash) == nil || c.underFloor(k.Parents) || slices.Contains(c.state.Refuted, k.Hash) {
+		if c.checkpoint(k.Hash) == nil || c.spent(k) || slices.Contains(c.state.Refuted, k.Hash) {
 			continue
 		}
 		n, adopters := c.graph.Get(k.Hash), c.adoptedBy(k.Hash)
@@ -154,6 +149,8 @@ func (c *Core) adoptCheckpoints() {
 		case n == nil:
 			// The history that it stands for is gone, so there is nothing to check it against.
 			c.adopt(k, false)
+		case slices.ContainsFunc(c.incomplete, func(e *history.Node) bool { return c.awaited(e) && !k.misses(e.Ref) }):
+			// Once the edit is erased, no statement could say that its attachment is missing.
 		case adopters != nil || c.ripe(k, n):
 			c.adoptIfSound(k, n, adopters)
 		}
@@ -166,15 +163,27 @@ func (c *Core) ripe(k *act, n *history.Node) bool {
 	if !c.roster.Get(k.Author).Paired() {
 		return false
 	}
-	if c.since(n.Stored) > checkpointGrace || !slices.ContainsFunc(c.peers, unconfirmed) {
+	// An edit that exists only here keeps its body, in case it has to be written again.
+	if (c.since(n.Stored) > checkpointGrace || !slices.ContainsFunc(c.peers, unconfirmed)) && (len(c.peers) == 0 || !c.aloneUnder(k)) {
 		return true
 	}
 	c.sooner(&c.choresAt, time.Hour)
 	return false
 }
 
+// aloneUnder reports whether a checkpoint includes an edit of this device's that no peer has acknowledged.
+func (c *Core) aloneUnder(k *act) bool {
+	acknowledged := c.acknowledger(c.id)
+	return slices.ContainsFunc(c.orphans, func(o orphan) bool { return !k.misses(o.Ref) }) || slices.ContainsFunc(c.graph.Chain(c.id), func(n *history.Node) bool {
+		return n.Kind == format.Edit && !acknowledged(n) && !k.misses(n.Ref)
+	})
+}
+
 func (c *Core) adoptIfSound(k *act, n *history.Node, adopters []*peer) {
-	checkable := !slices.ContainsFunc(c.bases(), func(b *act) bool { return !reaches(k.Parents, b.Parents) })
+	checkable := !slices.ContainsFunc(c.bases(), func(b *act) bool { return !k.includes(b) })
+	// Where it hides a branch, heads agree only once everyone has taken its author's word.
+	branches := slices.ContainsFunc(c.bases(), func(b *act) bool { return b.branchesFrom(k) || k.branchesFrom(b) }) ||
+		slices.ContainsFunc(c.graph.Log(), func(n *history.Node) bool { return hidden([]*act{k}, n.Ref) })
 	switch {
 	case n.Local:
 		c.adopt(k, true)
@@ -186,7 +195,7 @@ func (c *Core) adoptIfSound(k *act, n *history.Node, adopters []*peer) {
 			c.touch()
 			c.reject(nil, errCheckpoint)
 		}
-	case slices.ContainsFunc(adopters, func(p *peer) bool { return p.ID != k.Author || len(c.peers) == 1 }):
+	case slices.ContainsFunc(adopters, func(p *peer) bool { return p.ID != k.Author || len(c.peers) == 1 || branches }):
 		// A locked device takes a second member's word, if there is a second.
 		c.adopt(k, false)
 	}
@@ -198,7 +207,7 @@ func (c *Core) verify(k *act) (sound, sure bool) {
 	for _, n := range c.graph.Lacking(k.Parents, history.Proved) {
 		outside[n] = true
 	}
-	ours, unreadable, err := c.replay(c.bases(), slices.DeleteFunc(slices.Clone(c.graph.Log()), func(n *history.Node) bool { return outside[n] }))
+	ours, unreadable, err := c.replay(c.bases(), slices.DeleteFunc(slices.Clone(c.graph.Log()), func(n *history.Node) bool { return outside[n] || k.misses(n.Ref) }))
 	if err != nil || unreadable > 0 || ours.Newer() {
 		return false, false
 	}
@@ -222,13 +231,13 @@ func (c *Core) dropCheckpoint(k *act) {
 
 // adopt erases the history under a checkpoint.
 func (c *Core) adopt(k *act, verified bool) {
-	kept := slices.DeleteFunc(slices.Clone(c.state.Bases), func(h format.Hash) bool { return reaches(k.Parents, c.checkpoint(h).Parents) })
+	kept := slices.DeleteFunc(slices.Clone(c.state.Bases), func(h format.Hash) bool { return k.replaces(c.checkpoint(h)) })
 	if len(kept) >= format.MaxBases {
 		return
 	}
 	c.rescueOrphans(k)
 	old := c.graph
-	c.state.Bases = append(kept, k.Hash)
+	c.state.Bases = slices.Concat(kept, []format.Hash{k.Hash})
 	slices.SortFunc(c.state.Bases, format.Hash.Compare)
 	c.graph = c.emptyGraph()
 	for _, n := range old.Log() {
@@ -246,7 +255,7 @@ func (c *Core) adopt(k *act, verified bool) {
 		c.out.Scrub, c.out.Unverified = true, c.out.Unverified || !verified
 	}
 	for _, o := range slices.Clone(c.checkpoints) {
-		if c.graph.Get(o.Hash) == nil && c.underFloor(o.Parents) && !slices.Contains(c.state.Bases, o.Hash) {
+		if c.graph.Get(o.Hash) == nil && c.spent(o) && !slices.Contains(c.state.Bases, o.Hash) {
 			c.dropCheckpoint(o)
 		}
 	}

@@ -36,8 +36,8 @@ func (c *Core) await(chunks []format.Hash) {
 // expect notes the chunks that a new revision needs.
 func (c *Core) expect(n *history.Node) {
 	if n.Kind == format.Checkpoint {
-		if !c.underFloor(n.Parents) {
-			c.await(snapshotChunks(c.checkpoint(n.Hash)))
+		if k := c.checkpoint(n.Hash); !c.spent(k) {
+			c.await(snapshotChunks(k))
 		}
 	} else if !c.holdsChunks(n.Chunks) {
 		c.await(n.Chunks)
@@ -53,7 +53,7 @@ func (c *Core) takeStock() {
 	}
 	c.missing, c.incomplete = nil, nil
 	for _, k := range c.checkpoints {
-		if !c.underFloor(k.Parents) {
+		if !c.spent(k) {
 			c.await(snapshotChunks(k))
 		}
 	}
@@ -75,6 +75,16 @@ func (c *Core) gap(author format.DeviceID) (seq uint64) {
 		}
 	}
 	return seq
+}
+
+// awaited reports whether an edit's missing chunks can still be expected from its author.
+func (c *Core) awaited(n *history.Node) bool {
+	p := c.peer(n.Author)
+	if p == nil {
+		return false
+	}
+	row := p.stmt.Row(n.Author)
+	return row == nil || row.Gap == 0 || row.Gap > n.Seq
 }
 
 func (c *Core) wantedChunks() []format.Hash { return c.missing[:min(len(c.missing), format.MaxWant)] }
@@ -137,7 +147,7 @@ func (c *Core) dropChunks() {
 		}
 	}
 	for _, k := range c.checkpoints {
-		if !c.underFloor(k.Parents) || slices.Contains(c.state.Bases, k.Hash) {
+		if !c.spent(k) || slices.Contains(c.state.Bases, k.Hash) {
 			name(k.Chunks)
 		}
 	}

@@ -39,7 +39,9 @@ type fetch struct {
 	progress bool
 }
 
-func (c *Core) addSource(p *peer, s *source) {
+// addSource notes a way to a peer. A request is no reason to try it again: two devices
+// that each lack what the other cannot give would ask each other for ever.
+func (c *Core) addSource(m *mail, p *peer, s *source) {
 	if p == nil {
 		return
 	}
@@ -47,7 +49,9 @@ func (c *Core) addSource(p *peer, s *source) {
 		if o.link == s.link && (o.deposit == nil) == (s.deposit == nil) {
 			// It keeps its wait, so that a liar cannot go first again by repeating itself.
 			o.conn, o.deposit = s.conn, s.deposit
-			o.fails = [2]int{min(o.fails[0], maxFails-1), min(o.fails[1], maxFails-1)}
+			if m.Purpose == format.Tell || m.Purpose == format.Ask {
+				o.fails = [2]int{min(o.fails[0], maxFails-1), min(o.fails[1], maxFails-1)}
+			}
 			return
 		}
 	}

@@ -46,7 +46,7 @@ func (c *Core) takePacket(l *link, packet *wire.Packet) {
 	if slices.Contains(c.seen[:], m.nonce) {
 		// A copy by a second path only shows that the path works.
 		if m.Letter != nil && m.sender != nil {
-			c.addSource(c.peer(m.sender.ID), &source{link: l, conn: m.conn})
+			c.addSource(m, c.peer(m.sender.ID), &source{link: l, conn: m.conn})
 		}
 		return
 	}
@@ -68,7 +68,7 @@ func (c *Core) takePacket(l *link, packet *wire.Packet) {
 	if p.stmt.Counter > before || m.progress {
 		p.liveAt = c.now
 	}
-	c.addSource(p, &source{link: l, conn: m.conn})
+	c.addSource(m, p, &source{link: l, conn: m.conn})
 	switch m.Purpose {
 	case format.Ask, format.Pull, format.PullChunks:
 		c.takeRequest(p, m)

@@ -32,6 +32,9 @@ func Open(cfg Config) (*Core, error) {
 		return nil, ErrDamaged
 	}
 	c.become(c.self)
+	if c.state.Restored > c.state.Counter+1 {
+		c.jumpTo = c.state.Restored - 1 // It stopped while waiting to jump.
+	}
 	return c, nil
 }
 

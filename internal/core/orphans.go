@@ -27,13 +27,20 @@ func (c *Core) rescueOrphans(k *act) {
 	for _, author := range c.graph.Authors() {
 		floor := history.TopOf(k.Parents, author)
 		exact := !slices.ContainsFunc(k.Parents, func(t format.Ref) bool { return t.Author == author && !c.graph.Holds(t) })
-		for _, n := range c.graph.Outside(author, k.Parents, history.Proved) {
-			// Across a gap, only the edits that never left this device are in danger.
-			if n.Kind != format.Edit || n.Seq > floor || !exact && (!n.Local || n.Pos <= c.state.Acked && n.Time <= k.Time) {
+		included := c.graph.Cover(author, k.Parents, history.Proved)
+		for _, n := range c.graph.Chain(author) {
+			orphaned, doubtful := !included.Has(n), false
+			if k.traces(n.Ref) {
+				orphaned = k.misses(n.Ref)
+			} else if orphaned && !exact {
+				// Across a gap, only the edits that never left this device are in danger.
+				acked, older := n.Pos <= c.state.Acked, n.Time <= k.Time
+				orphaned, doubtful = n.Local && (!acked || !older), acked || older
+			}
+			if n.Kind != format.Edit || n.Seq > floor || !orphaned {
 				continue
 			}
-			o := orphan{Ref: n.Ref, Time: n.Time, Body: c.body(n), Chunks: n.Chunks, Held: !applies(n)}
-			o.Doubtful = !exact && (n.Time <= k.Time || n.Pos <= c.state.Acked)
+			o := orphan{Ref: n.Ref, Time: n.Time, Body: c.body(n), Chunks: n.Chunks, Held: !applies(n), Doubtful: doubtful}
 			c.orphans = append(c.orphans, o)
 			c.put(Orphans, n.Hash[:], format.Encode(&o))
 		}
@@ -59,15 +66,15 @@ func (c *Core) reissueOrphans() {
 	}
 	for i, draft := range []func(*records.State, []records.Batch) records.Draft{(*records.State).Reissue, (*records.State).Quarantine} {
 		state, err := c.Records()
-		if err == nil {
-			_, err = c.Save(draft(state, batches[i]))
-		}
 		if err != nil {
+			return
+		}
+		if _, err = c.Save(draft(state, batches[i])); err != nil {
 			return
 		}
 	}
 	for _, o := range c.orphans {
 		c.put(Orphans, o.Ref.Hash[:], nil)
 	}
-	c.orphans, c.out.StatusChanged = nil, true
+	c.orphans, c.state.Reissued, c.out.StatusChanged = nil, c.state.Pos, true
 }

@@ -125,16 +125,25 @@ func (c *Core) acknowledger(author format.DeviceID) func(*history.Node) bool {
 	type ack struct {
 		cover history.Cover
 		gap   uint64
+		bases []*act
 	}
 	var acks []ack
 	for _, p := range c.peers {
-		if row := p.stmt.Row(author); row != nil && !p.stmt.Restored {
-			acks = append(acks, ack{c.graph.Cover(author, p.frontier, history.Proved), row.Gap})
+		row := p.stmt.Row(author)
+		if row == nil || p.stmt.Restored {
+			continue
+		}
+		// A peer takes a revision whose parents lie under its floor, even if they are on
+		// a branch that it never had. So its tips do not vouch for what its bases hide.
+		bases := slices.DeleteFunc(slices.Clone(c.checkpoints), func(k *act) bool { return !slices.Contains(p.stmt.Bases, k.Hash.Short()) })
+		unknown := func(t format.Ref) bool { return t.Author == author && !c.graph.Holds(t) }
+		if len(bases) == len(p.stmt.Bases) || !slices.ContainsFunc(p.frontier, unknown) {
+			acks = append(acks, ack{c.graph.Cover(author, p.frontier, history.Proved), row.Gap, bases})
 		}
 	}
 	return func(n *history.Node) bool {
 		return slices.ContainsFunc(acks, func(a ack) bool {
-			return a.cover.Has(n) && (len(n.Chunks) == 0 || a.gap == 0 || n.Seq < a.gap)
+			return a.cover.Has(n) && (len(n.Chunks) == 0 || a.gap == 0 || n.Seq < a.gap) && !hidden(a.bases, n.Ref)
 		})
 	}
 }
@@ -174,7 +183,11 @@ func (c *Core) LocalOnly() int {
 func (c *Core) Synced(edit format.Hash) bool {
 	n := c.graph.Get(edit)
 	if n == nil {
-		return c.graph.Floor(c.id) > 0 && c.erasedAlone(c.id) == 0 && len(c.orphans) == 0 && c.state.Restored == 0
+		// It has been erased, and may live on only in an edit that wrote it again.
+		carrier := func(n *history.Node) bool {
+			return n.Kind == format.Edit && n.Pos <= c.state.Reissued && !c.acknowledged(n)
+		}
+		return !slices.ContainsFunc(c.graph.Chain(c.id), carrier) && c.graph.Floor(c.id) > 0 && c.erasedAlone(c.id) == 0 && len(c.orphans) == 0 && c.state.Restored == 0
 	}
 	chain := c.graph.Chain(n.Author)
 	i, _ := slices.BinarySearchFunc(chain, n, history.ByPos)

@@ -50,8 +50,8 @@ type session struct {
 	reach, followed         uint8
 	followUntil, sweepUntil time.Duration
 
-	jumpTo          uint64
-	jumped, jumpGap time.Duration
+	jumpTo                        uint64
+	jumped, jumpGap, jumpingSince time.Duration
 }
 
 // link is one path, whether or not it is open.
@@ -86,6 +86,10 @@ func (c *Core) SetOnline(online bool) {
 		l.failing = false
 	}
 }
+
+// Leave makes the next Flush send the acknowledgements that were being put off,
+// because the paths are about to close.
+func (c *Core) Leave() { c.hurry = true }
 
 // Refresh starts a new round. With hurry, nothing is put off until the round is over.
 func (c *Core) Refresh(hurry bool) { c.newRound, c.hurry = true, c.hurry || hurry }

@@ -85,19 +85,20 @@ func (c *Core) takeManifest(p *peer, m *mail, slot slotID) {
 			d.done[e.ID] = s.deposit.done[e.ID]
 		}
 	}
-	c.addSource(p, &source{link: m.link, deposit: d})
+	c.addSource(m, p, &source{link: m.link, deposit: d})
 }
 
 // leftOut handles a deposit that is not sealed to this device. Its writer has not
 // heard of us, or has removed us and may have left word.
 func (c *Core) leftOut(m *mail, slot slotID) {
-	if !m.sender.Paired() {
-		return
-	}
-	if p := c.peer(m.sender.ID); p != nil {
+	if m.sender != nil {
+		p := c.peer(m.sender.ID)
+		if p == nil {
+			return
+		}
 		c.introduceSelf(p)
-		c.send(m.link, &wire.Fetch{Slot: slot, Parts: []wire.PartID{c.dismissalID(m.link, c.id)}})
 	}
+	c.send(m.link, &wire.Fetch{Slot: slot, Parts: []wire.PartID{c.dismissalID(m.link, c.id)}})
 }
 
 // introduceSelf sends this device's admission to a peer that has turned out not to know it.

@@ -40,6 +40,8 @@ type state struct {
 	// Refuted lists stored checkpoints that did not match this device's history.
 	Refuted []format.Hash `cbor:"12,keyasint,omitempty"`
 	Swept   int64         `cbor:"13,keyasint,omitempty"`
+	// Reissued is the position up to which local edits may carry orphans.
+	Reissued uint64 `cbor:"16,keyasint,omitempty"`
 	// The last counts seen unlocked.
 	Conflicts int `cbor:"14,keyasint,omitempty"`
 	Held      int `cbor:"15,keyasint,omitempty"`

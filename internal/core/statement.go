@@ -53,7 +53,8 @@ func (c *Core) statement() *format.SignedStatement {
 
 // remember keeps the newest statements issued, and ever fewer of the older ones.
 func (c *Core) remember(s issued) {
-	kept := append(c.state.Issued, s)
+	c.state.Issued = append(c.state.Issued, s)
+	kept := c.state.Issued
 	if len(kept) > issuedKept {
 		// Drop the one that leaves the smallest hole for its age.
 		hole := func(i int) float64 {
@@ -65,9 +66,8 @@ func (c *Core) remember(s issued) {
 				drop = i
 			}
 		}
-		kept = slices.Delete(kept, drop, drop+1)
+		c.state.Issued = slices.Delete(kept, drop, drop+1)
 	}
-	c.state.Issued = kept
 }
 
 // observe takes in a statement. via names the path if it came from its author.
@@ -173,9 +173,13 @@ func (c *Core) jump() {
 		return
 	}
 	if c.now-c.jumped > 2*c.jumpGap+recheckEvery {
-		c.jumpGap = 0
+		c.jumpGap, c.jumpingSince = 0, c.now
 	}
-	c.jumped, c.jumpGap = c.now, min(2*c.jumpGap+debounce, recheckEvery)
+	limit := retryCap
+	if c.now-c.jumpingSince > pokeLagging {
+		limit = beacon
+	}
+	c.jumped, c.jumpGap = c.now, min(2*c.jumpGap+debounce, limit)
 	c.state.Counter, c.jumpTo = max(c.state.Counter, c.jumpTo), 0
 	c.state.Restored, c.state.Issued = c.state.Counter+1, nil
 	c.saveAt, c.restate, c.newRound = c.now, true, true
@@ -187,7 +191,7 @@ func (c *Core) catchUp() {
 	c.jump()
 	refilled := func(p *peer) bool { return p.Echoed >= c.state.Restored && !c.behind(p) }
 	if c.state.Restored != 0 && c.jumpTo == 0 && (len(c.peers) == 0 || slices.ContainsFunc(c.peers, refilled)) {
-		c.state.Restored = 0
+		c.state.Restored, c.chores = 0, true
 		c.touch()
 		c.advanced()
 	}

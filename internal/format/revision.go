@@ -84,6 +84,7 @@ type Op struct {
 	Fault      *Fault    `cbor:"8,keyasint,omitempty"`  // Evidence
 	Snapshot   int       `cbor:"9,keyasint,omitempty"`  // Checkpoint: how many of Chunks are the snapshot
 	Applied    []Ref     `cbor:"10,keyasint,omitempty"` // Checkpoint: how far each unpaired author's edits applied
+	Trails     []Trail   `cbor:"11,keyasint,omitempty"` // Checkpoint: ascending by author
 }
 
 // Cut is what the signer had seen of one device.
@@ -207,7 +208,7 @@ func (h *Header) validOp() bool {
 	op := h.Op
 	switch {
 	case h.Kind == Checkpoint:
-		return op != nil && op.Snapshot > 0 && op.Snapshot <= len(h.Chunks) && len(h.Chunks) <= MaxChunksPerCheckpoint
+		return op != nil && op.Snapshot > 0 && op.Snapshot <= len(h.Chunks) && len(h.Chunks) <= MaxChunksPerCheckpoint && validTrails(op.Trails)
 	case !h.Kind.IsAct():
 		return len(h.Chunks) <= MaxChunksPerEdit
 	case op == nil || len(h.Chunks) > 0 || op.Generation > MaxCount:

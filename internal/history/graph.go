@@ -157,7 +157,8 @@ func (g *Graph) Add(n *Node) (twin *Node, err error) {
 			twin = c.nodes[i]
 		}
 	}
-	c.tips = append(tips, n.Ref)
+	c.tips = tips
+	c.tips = append(c.tips, n.Ref)
 	slices.SortFunc(c.tips, format.Ref.Compare)
 	c.branched = c.branched || len(c.tips) > 1
 	c.nodes = append(c.nodes, n)

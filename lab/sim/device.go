@@ -177,6 +177,8 @@ func (d *device) flush() bool {
 		d.want(out.Want)
 		d.w.rewire()
 	}
-	d.flushIn(out.Wake)
+	if !d.flushing {
+		d.flushIn(out.Wake)
+	}
 	return true
 }

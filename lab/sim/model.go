@@ -29,7 +29,8 @@ func (s set) union(o set) (out set) {
 type revision struct {
 	*format.Revision
 	index int
-	past  set // itself and all its ancestors
+	key   format.KeyID // of an edit
+	past  set          // itself and all its ancestors
 }
 
 // model is what really happened, as read from the bytes that reached disks.

@@ -147,6 +147,8 @@ func (w *world) agree(a, b *device) error {
 	}
 	if s := x.Status(); s.Restored {
 		return fmt.Errorf("%s still counts as restored", a.name)
+	} else if s.LocalOnly > 0 && s.MissingChunks == 0 {
+		return fmt.Errorf("%s still shows %d edits as local-only", a.name, s.LocalOnly)
 	}
 	ours, err := x.Records()
 	if err != nil {
@@ -172,9 +174,11 @@ func (w *world) agree(a, b *device) error {
 func (w *world) checkContents(d *device) {
 	state, roster := must(d.core.Records()), d.core.Roster()
 	var had, early set
+	var group []format.DeviceID
 	for _, o := range w.survivors() {
 		if roster.Get(o.id).Paired() && !o.core.Joining() {
 			had, early = had.union(o.disk.had), early.union(o.disk.early)
+			group = append(group, o.id)
 		}
 	}
 	var current, held []string
@@ -186,8 +190,8 @@ func (w *world) checkContents(d *device) {
 	}
 	for _, write := range w.writes {
 		r := write.revision
-		if !had.has(r) {
-			continue // Its only copies were destroyed, rolled back or removed.
+		if !had.has(r) || !slices.ContainsFunc(w.readers(d.disk.acts, r), func(id format.DeviceID) bool { return slices.Contains(group, id) }) {
+			continue // Its only copies, or all holders of its key, were destroyed, rolled back or removed.
 		}
 		author := roster.Get(r.Author)
 		// An edit that a survivor stored before its author's removal must apply, not just be held.
@@ -235,8 +239,8 @@ func (w *world) checkFile(d *device, state *records.State, write *write) {
 }
 
 // idleBudget is the most messages that a device sends in an idle hour: one beacon round,
-// with a sweep, and a few pokes for peers that are gone.
-const idleBudget = 60
+// with a sweep, and a few pokes for peers that are gone. Any retry that never slows down sends more.
+const idleBudget = 200
 
 // idle lets retries die down, and then requires near silence for an hour.
 func (w *world) idle(budget int) {

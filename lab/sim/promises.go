@@ -75,16 +75,27 @@ func (w *world) checkBody(d *device, r *revision, body []byte, before *holdings)
 	if r.Kind != format.Edit || r.Author != d.id || w.ever[d.id].has(r) {
 		return
 	}
-	for _, grant := range w.revisions {
-		if grant.Kind != format.Keys || !before.acts.has(grant) {
+	r.key = format.KeyID(body)
+	for _, id := range w.readers(before.acts, r) {
+		if w.removedIn(before.acts, id) {
+			fail("secret", "%s wrote %s under a key that the removed %s knows", d.name, w.label(r), w.name(id))
+		}
+	}
+}
+
+// readers returns those to whom some acts grant the key of an edit.
+func (w *world) readers(acts set, edit *revision) (ids []format.DeviceID) {
+	for _, r := range w.revisions {
+		if r.Kind != format.Keys || !acts.has(r) {
 			continue
 		}
-		for _, g := range grant.Op.Grants {
-			if w.removedIn(before.acts, g.To) && slices.Contains(g.IDs, format.KeyID(body)) {
-				fail("secret", "%s wrote %s under a key that the removed %s knows", d.name, w.label(r), w.name(g.To))
+		for _, g := range r.Op.Grants {
+			if slices.Contains(g.IDs, edit.key) {
+				ids = append(ids, g.To)
 			}
 		}
 	}
+	return ids
 }
 
 // checkMonotonic is the third promise. Only one branch of a forked chain may go, under a checkpoint.

@@ -116,7 +116,7 @@ func (w *world) upTo(d time.Duration) time.Duration {
 }
 
 // stormLimit is more events than any ten simulated seconds should hold.
-const stormLimit = 100_000
+const stormLimit = 30_000
 
 // pass lets time go by.
 func (w *world) pass(d time.Duration) {

@@ -1,0 +1,91 @@
+package core
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+)
+
+// A floor is a sequence number, which cannot tell apart the branches of a restored or
+// cloned device's chain. A checkpoint's trails can, for the newest revisions under it.
+
+// trails lists, for each author, the newest revisions that the records now stand on.
+func (c *Core) trails() (trails []format.Trail) {
+	authors := c.graph.Authors()
+	length := min(format.TrailLength, format.MaxTrailSteps/len(authors))
+	for _, author := range authors {
+		t := format.Trail{Author: author, From: 1}
+		for _, k := range c.bases() {
+			old := k.Op.Trail(author)
+			if old == nil {
+				old = &format.Trail{From: history.TopOf(k.Parents, author) + 1}
+			}
+			t.From, t.Steps = max(t.From, old.From), append(t.Steps, old.Steps...)
+		}
+		for _, n := range c.graph.Chain(author) {
+			t.Steps = append(t.Steps, n.Step())
+		}
+		slices.SortFunc(t.Steps, format.Step.Compare)
+		t.Steps = slices.Compact(t.Steps)
+		if extra := len(t.Steps) - length; extra > 0 {
+			t.From, t.Steps = max(t.From, t.Steps[extra-1].Seq+1), t.Steps[extra:]
+		}
+		trails = append(trails, t)
+	}
+	return trails
+}
+
+// traces reports whether a checkpoint can say if it includes a revision.
+func (k *act) traces(r format.Ref) bool {
+	t := k.Op.Trail(r.Author)
+	return t != nil && r.Seq >= t.From
+}
+
+// misses reports whether a checkpoint shows that it does not include a revision.
+func (k *act) misses(r format.Ref) bool {
+	return r.Seq > history.TopOf(k.Parents, r.Author) || k.traces(r) && !k.Op.Trail(r.Author).Has(r.Step())
+}
+
+// hidden reports whether a revision lies under the floor of some checkpoints without being in any.
+func hidden(bases []*act, r format.Ref) (under bool) {
+	for _, k := range bases {
+		if !k.misses(r) {
+			return false
+		}
+		under = under || r.Seq <= history.TopOf(k.Parents, r.Author)
+	}
+	return under
+}
+
+// forkPoint returns the lowest sequence number at which o has a revision of an author
+// that lies under k's floor without being in k, or else the number after that floor.
+func (k *act) forkPoint(o *act, author format.DeviceID) uint64 {
+	floor := history.TopOf(k.Parents, author)
+	if ours, theirs := k.Op.Trail(author), o.Op.Trail(author); ours != nil && theirs != nil {
+		for _, s := range theirs.Steps {
+			if s.Seq >= ours.From && s.Seq <= floor && !ours.Has(s) {
+				return max(s.Seq, 1)
+			}
+		}
+	}
+	return floor + 1
+}
+
+// branchesFrom reports whether o has a branch that k's floor hides.
+func (k *act) branchesFrom(o *act) bool {
+	return slices.ContainsFunc(k.Parents, func(t format.Ref) bool { return k.forkPoint(o, t.Author) <= t.Seq })
+}
+
+// includes reports whether checkpoint k stands for all that o does.
+func (k *act) includes(o *act) bool { return reaches(k.Parents, o.Parents) && !k.branchesFrom(o) }
+
+// replaces orders checkpoints, in the same way on every device.
+func (k *act) replaces(o *act) bool {
+	return k.includes(o) && (k.Hash.Compare(o.Hash) <= 0 || !o.includes(k))
+}
+
+// spent reports whether a checkpoint is one of the bases, or adds nothing to one.
+func (c *Core) spent(k *act) bool {
+	return slices.ContainsFunc(c.bases(), func(b *act) bool { return b.replaces(k) })
+}

@@ -1,0 +1,61 @@
+package format
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+)
+
+// A checkpoint names the newest TrailLength revisions of each author, and at most MaxTrailSteps in all.
+const (
+	TrailLength   = 256
+	MaxTrailSteps = 2048
+)
+
+// Trail lists every revision of one author, from a sequence number up, that a checkpoint includes.
+type Trail struct {
+	_      struct{} `cbor:",toarray"`
+	Author DeviceID
+	From   uint64
+	Steps  []Step // ascending
+}
+
+// Step is a short name for a revision.
+type Step struct {
+	_      struct{} `cbor:",toarray"`
+	Seq    uint64
+	Digest Digest
+}
+
+// Step returns the reference's short form.
+func (r Ref) Step() Step { return Step{Seq: r.Seq, Digest: r.Hash.Short()} }
+
+// Compare orders steps by sequence number, then digest.
+func (s Step) Compare(o Step) int {
+	return cmp.Or(cmp.Compare(s.Seq, o.Seq), bytes.Compare(s.Digest[:], o.Digest[:]))
+}
+
+// Has reports whether the trail lists a step.
+func (t *Trail) Has(s Step) bool {
+	_, ok := slices.BinarySearchFunc(t.Steps, s, Step.Compare)
+	return ok
+}
+
+// Trail returns a checkpoint's trail for an author, or nil.
+func (op *Op) Trail(author DeviceID) *Trail {
+	i, ok := slices.BinarySearchFunc(op.Trails, author, func(t Trail, a DeviceID) int { return t.Author.Compare(a) })
+	if !ok {
+		return nil
+	}
+	return &op.Trails[i]
+}
+
+func validTrails(trails []Trail) bool {
+	steps := 0
+	for _, t := range trails {
+		if steps += len(t.Steps); !ascending(t.Steps, Step.Compare) {
+			return false
+		}
+	}
+	return steps <= MaxTrailSteps && ascending(trails, func(a, b Trail) int { return a.Author.Compare(b.Author) })
+}
