@@ -52,6 +52,7 @@ func TestDamagedStoreNeverGivesAWrongAnswer(t *testing.T) {
 	name := filepath.Join(d.options.Dir, "vault.db")
 	good, err := os.ReadFile(name)
 	w.ok(err)
+	marks := os.DirFS(d.options.StateDir)
 	random, refused := rand.New(rand.NewPCG(1, 2)), 0
 	for round := range 200 {
 		bad := bytes.Clone(good)
@@ -66,6 +67,9 @@ func TestDamagedStoreNeverGivesAWrongAnswer(t *testing.T) {
 			bad[at] ^= 1 << random.IntN(8)
 		}
 		w.ok(os.WriteFile(name, bad, 0o600))
+		// A rollback noticed in one round must not excuse the next.
+		d.options.StateDir = t.TempDir()
+		w.ok(os.CopyFS(d.options.StateDir, marks))
 		v, err := keystead.Open(t.Context(), d.options)
 		if err == nil {
 			err = v.Unlock(passphrase)

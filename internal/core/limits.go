@@ -17,7 +17,9 @@ const (
 	epoch     = time.Hour // keeps the monotonic clock above zero
 	idleWake  = time.Minute
 	clockJump = time.Minute
-	lazySave  = time.Second
+	// An acknowledgement is written within ackSave, and other things heard within lazySave.
+	ackSave  = time.Second
+	lazySave = 5 * time.Minute
 
 	// minPatience is the least wait for an answer before asking elsewhere.
 	minPatience = 100 * time.Millisecond
@@ -62,7 +64,8 @@ const (
 	// pagesPerPull is how many pages one request is answered with.
 	pagesPerPull = 3
 	uploadLimit  = 768 << 10
-	issuedKept   = 24
+	issuedKept   = 16
+	counterLease = 256
 	maxFindings  = 128
 )
 

@@ -154,7 +154,7 @@ func (c *Core) checkIn(l *link, due bool) {
 	if !due && len(uploads) == 0 {
 		return
 	}
-	c.restate = c.restate || c.state.Counter <= l.spent || c.now-c.saidAt > liveFor
+	c.restate = c.restate || c.counter <= l.spent || c.now-c.saidAt > liveFor
 	s := c.statement()
 	b.inline = slices.DeleteFunc(slices.Clone(b.inline), func(n *history.Node) bool { return c.graph.Get(n.Hash) != n })
 	letter := c.enclose(c.letter(format.Tell), c.urgentActs(c.peers), b.inline)

@@ -32,7 +32,7 @@ func Open(cfg Config) (*Core, error) {
 		return nil, ErrDamaged
 	}
 	c.become(c.self)
-	if c.state.Restored > c.state.Counter+1 {
+	if c.state.Restored > c.state.Lease+1 {
 		c.jumpTo = c.state.Restored - 1 // It stopped while waiting to jump.
 	}
 	return c, nil
@@ -120,13 +120,13 @@ func newNode(r *format.Revision, pos uint64, e *entry) *history.Node {
 func (c *Core) become(self identity) {
 	c.self, c.id, c.link = self, self.Device, crypt.NewLink(self.Link)
 	c.post = crypt.NewPost(c.link, c.secret)
-	c.opened = c.state.Counter
+	c.counter = c.state.Lease
 	c.rosterChanged()
 }
 
 // adoptIdentity stores new keys and starts a new run of statements under them.
 func (c *Core) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
-	c.state.Counter, c.state.Issued, c.state.Restored, c.state.Swept = 0, nil, 0, c.wall
+	c.state.Lease, c.state.Issued, c.state.Restored, c.state.Swept = 0, nil, 0, c.wall
 	for _, p := range c.state.Peers {
 		*p = peerState{Statement: p.Statement, Arrived: p.Arrived, Known: c.wall}
 	}

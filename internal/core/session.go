@@ -22,8 +22,8 @@ type session struct {
 	newRound, roundOver, hurry bool
 	round, greeted             time.Duration
 	roundCounter               uint64
-	opened                     uint64 // the counter when the store was opened
 
+	counter  uint64 // no statement has had a higher one
 	said     *format.SignedStatement
 	saidAt   time.Duration
 	restate  bool            // said is out of date
@@ -96,7 +96,7 @@ func (c *Core) Refresh(hurry bool) { c.newRound, c.hurry = true, c.hurry || hurr
 
 func (c *Core) startRound() {
 	c.newRound, c.roundOver, c.restate, c.chores = false, false, true, true
-	c.round, c.roundCounter, c.greeted = c.now, c.state.Counter+1, 0
+	c.round, c.roundCounter, c.greeted = c.now, c.counter+1, 0
 	c.resetPokes()
 	for _, l := range c.links {
 		if l.up {
@@ -146,10 +146,7 @@ func (c *Core) Down(path wire.Path) {
 }
 
 func (c *Core) addLink(path wire.Path, secret crypt.Secret) *link {
-	l := &link{Path: path, secret: secret, spent: c.opened}
-	if c.state.Boxes[path.Channel] != nil || c.said != nil {
-		l.spent = c.state.Counter
-	}
+	l := &link{Path: path, secret: secret, spent: c.counter}
 	c.links, c.byPath[path] = append(c.links, l), l
 	return l
 }

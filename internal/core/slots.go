@@ -67,7 +67,7 @@ func (c *Core) takeSlots(l *link, slots []*wire.Slot) {
 // place of the one sent.
 func (c *Core) takeOwnSlot(l *link, s *wire.Slot) {
 	counter := s.Counter - l.offset(c.id)
-	if c.boxState(l).Receipt.Find(s.ID()) == s.Mark() && counter >= l.spent && s.Digest != l.deposited || counter > c.state.Counter {
+	if c.boxState(l).Receipt.Find(s.ID()) == s.Mark() && counter >= l.spent && s.Digest != l.deposited || counter > c.counter {
 		c.rolledBack(counter)
 	}
 }

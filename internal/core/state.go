@@ -22,13 +22,13 @@ type identity struct {
 // state is the anti-rollback state. Its size follows the number of devices and
 // mailboxes, never the number of edits.
 type state struct {
-	Head    format.Hash                    `cbor:"1,keyasint"`
-	Pos     uint64                         `cbor:"2,keyasint"` // the last position used in the Log and Acts tables
-	Counter uint64                         `cbor:"3,keyasint"`
-	Issued  []issued                       `cbor:"4,keyasint"` // some of this device's statements, ascending
-	Peers   map[format.DeviceID]*peerState `cbor:"5,keyasint"`
-	Boxes   map[wire.Name]*boxState        `cbor:"6,keyasint"`
-	Bases   []format.Hash                  `cbor:"7,keyasint,omitempty"`
+	Head   format.Hash                    `cbor:"1,keyasint"`
+	Pos    uint64                         `cbor:"2,keyasint"` // the last position used in the Log and Acts tables
+	Lease  uint64                         `cbor:"3,keyasint"` // no statement has a higher counter
+	Issued []issued                       `cbor:"4,keyasint"` // this device's latest statements
+	Peers  map[format.DeviceID]*peerState `cbor:"5,keyasint"`
+	Boxes  map[wire.Name]*boxState        `cbor:"6,keyasint"`
+	Bases  []format.Hash                  `cbor:"7,keyasint,omitempty"`
 	// Restored is the first counter after a rollback, until a peer has refilled the device.
 	Restored uint64 `cbor:"8,keyasint,omitempty"`
 	// Joining is the sponsor's frontier, until the device has reached it.
@@ -50,7 +50,6 @@ type state struct {
 type issued struct {
 	_       struct{} `cbor:",toarray"`
 	Counter uint64
-	Digest  format.Digest
 	Time    int64
 }
 
@@ -106,12 +105,12 @@ type Mark struct {
 
 // Mark returns the mark of the state as of the last Flush.
 func (c *Core) Mark() Mark {
-	return Mark{Version: format.Version, Counter: c.state.Counter, Pos: c.state.Pos, Head: c.state.Head}
+	return Mark{Version: format.Version, Counter: c.state.Lease, Pos: c.state.Pos, Head: c.state.Head}
 }
 
 // Compare checks the store against a mark taken earlier, which it must not be behind.
 func (c *Core) Compare(m Mark) {
-	if m.Counter > c.state.Counter || m.Pos > c.state.Pos || m.Pos == c.state.Pos && m.Head != c.state.Head {
+	if m.Counter > c.state.Lease || m.Pos > c.state.Pos || m.Pos == c.state.Pos && m.Head != c.state.Head {
 		c.rolledBack(m.Counter)
 	}
 }

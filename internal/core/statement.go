@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -12,21 +11,26 @@ import (
 
 var errStatement = errors.New("a statement with a forged signature")
 
-// advanced notes that what this device holds has changed.
+// advanced notes that what this device holds has changed. That ends the lease, so
+// that a store rolled back past the change meets counters which it never had.
 func (c *Core) advanced() {
+	c.counter = max(c.counter, c.state.Lease)
 	c.restate, c.announce, c.out.StatusChanged = true, true, true
 	c.resetPokes()
 }
 
 // statement returns this device's current statement, signing a new one if the last
-// is out of date. Its counter is written with the same Flush that sends it.
+// is out of date. Counters are leased from the disk in blocks, so that a statement
+// which only answers or echoes costs no write.
 func (c *Core) statement() *format.SignedStatement {
 	if !c.restate && c.said != nil {
 		return c.said
 	}
-	c.state.Counter++
+	if c.counter++; c.counter > c.state.Lease {
+		c.state.Lease, c.saveAt = c.counter+counterLease-1, c.now
+	}
 	s := format.Statement{
-		Device: c.id, Counter: c.state.Counter, Time: c.wall, Restored: c.state.Restored != 0, Reach: c.reach,
+		Device: c.id, Counter: c.counter, Time: c.wall, Restored: c.state.Restored != 0, Reach: c.reach,
 		Acts: uint32(len(c.acts)), Roster: c.roster.Digest, Bases: c.baseDigests(),
 	}
 	if c.cfg.AlwaysOn {
@@ -38,36 +42,16 @@ func (c *Core) statement() *format.SignedStatement {
 			row.Tips = append(row.Tips, format.Tip{Seq: t.Seq, Hash: t.Hash})
 		}
 		if p := c.peer(m.ID); p != nil {
-			row.Echo, row.EchoDigest, row.Diverged = p.stmt.Counter, p.stmt.Hash.Short(), p.Diverged
+			row.Echo, row.EchoTime, row.Diverged = p.stmt.Counter, p.stmt.Time, p.Diverged
 		} else if row.Tips == nil {
 			continue
 		}
 		s.Rows = append(s.Rows, row)
 	}
 	c.said, c.saidAt, c.restate = format.NewStatement(c.self.Vault, s, c.link.Sign), c.now, false
-	c.remember(issued{Counter: s.Counter, Digest: c.said.Hash.Short(), Time: c.wall})
-	c.saveAt = c.now
+	c.state.Issued = append(c.state.Issued[max(len(c.state.Issued)-issuedKept+1, 0):], issued{Counter: s.Counter, Time: s.Time})
 	c.out.Trace.StatementBytes = len(c.said.Raw)
 	return c.said
-}
-
-// remember keeps the newest statements issued, and ever fewer of the older ones.
-func (c *Core) remember(s issued) {
-	c.state.Issued = append(c.state.Issued, s)
-	kept := c.state.Issued
-	if len(kept) > issuedKept {
-		// Drop the one that leaves the smallest hole for its age.
-		hole := func(i int) float64 {
-			return float64(kept[i+1].Counter-kept[i-1].Counter) / float64(s.Counter-kept[i].Counter)
-		}
-		drop := 1
-		for i := 2; i < issuedKept*2/3; i++ {
-			if hole(i) < hole(drop) {
-				drop = i
-			}
-		}
-		c.state.Issued = slices.Delete(kept, drop, drop+1)
-	}
 }
 
 // observe takes in a statement. via names the path if it came from its author.
@@ -94,6 +78,7 @@ func (c *Core) observe(l *link, s *format.SignedStatement, via string) {
 	c.out.StatusChanged = true
 	c.touch()
 	if moved {
+		c.sooner(&c.saveAt, ackSave)
 		c.chores = c.chores || len(c.checkpoints) > len(c.state.Bases)
 		c.peerMoved(p)
 	}
@@ -103,7 +88,7 @@ func (c *Core) observe(l *link, s *format.SignedStatement, via string) {
 		c.hearOfSelf(p, row)
 	}
 	if !c.graph.HoldsAll(frontier) && c.graph.Lead(frontier) > 0 {
-		p.Diverged, p.DivergedAt = s.Counter, c.state.Counter+1
+		p.Diverged, p.DivergedAt = s.Counter, c.counter+1
 		c.restate, c.announce = true, true
 		c.find(Finding{Kind: Diverged, Devices: []format.DeviceID{p.ID}})
 	}
@@ -122,18 +107,16 @@ func (c *Core) hearOfSelf(p *peer, row *format.Row) {
 		p.Told = row.Diverged
 		c.find(Finding{Kind: Diverged, Devices: []format.DeviceID{p.ID}})
 	}
-	i, exact := slices.BinarySearchFunc(c.state.Issued, row.Echo, func(s issued, counter uint64) int { return cmp.Compare(s.Counter, counter) })
-	if row.Echo > c.state.Counter || exact && c.state.Issued[i].Digest != row.EchoDigest {
+	notOurs := func(s issued) bool { return s.Counter == row.Echo && s.Time != row.EchoTime }
+	if row.Echo > c.counter || slices.ContainsFunc(c.state.Issued, notOurs) {
 		c.rolledBack(row.Echo)
 		return
 	}
-	if !exact {
-		i-- // The echoed statement is no older than the one kept before it.
-	}
-	if i < 0 || row.Echo <= p.Echoed {
+	if row.Echo <= p.Echoed {
 		return
 	}
-	p.Echoed, p.Heard = row.Echo, c.state.Issued[i].Time
+	// An echo carries the time that we signed, so even one of a forgotten statement has its true age.
+	p.Echoed, p.Heard = row.Echo, row.EchoTime
 	if p.Echoed >= p.DivergedAt {
 		p.Diverged = 0
 	}
@@ -147,17 +130,17 @@ func (c *Core) hearOfSelf(p *peer, row *format.Row) {
 
 const (
 	// jumpMargin clears the counters of lost statements that no one has shown yet.
-	jumpMargin = 1000
+	jumpMargin = 1000 * counterLease
 	// maxJump stops a lying peer from using up this device's counters.
 	maxJump = 1 << 32
 )
 
 // rolledBack notes that this device once said, or held, more than it knows of.
 func (c *Core) rolledBack(counter uint64) {
-	if counter > c.state.Counter+maxJump {
+	if counter > c.counter+maxJump {
 		return
 	}
-	c.jumpTo = max(c.jumpTo, counter+jumpMargin, c.state.Counter+jumpMargin)
+	c.jumpTo = max(c.jumpTo, counter+jumpMargin, c.counter+jumpMargin)
 	if c.state.Restored == 0 {
 		c.find(Finding{Kind: Restored, Devices: []format.DeviceID{c.id}})
 	}
@@ -180,8 +163,8 @@ func (c *Core) jump() {
 		limit = beacon
 	}
 	c.jumped, c.jumpGap = c.now, min(2*c.jumpGap+debounce, limit)
-	c.state.Counter, c.jumpTo = max(c.state.Counter, c.jumpTo), 0
-	c.state.Restored, c.state.Issued = c.state.Counter+1, nil
+	c.counter, c.jumpTo = max(c.counter, c.jumpTo), 0
+	c.state.Lease, c.state.Restored, c.state.Issued = max(c.state.Lease, c.counter), c.counter+1, nil
 	c.saveAt, c.restate, c.newRound = c.now, true, true
 	c.wake = c.now
 }
@@ -191,8 +174,7 @@ func (c *Core) catchUp() {
 	c.jump()
 	refilled := func(p *peer) bool { return p.Echoed >= c.state.Restored && !c.behind(p) }
 	if c.state.Restored != 0 && c.jumpTo == 0 && (len(c.peers) == 0 || slices.ContainsFunc(c.peers, refilled)) {
-		c.state.Restored, c.chores = 0, true
-		c.touch()
+		c.state.Restored, c.chores, c.saveAt = 0, true, c.now
 		c.advanced()
 	}
 }

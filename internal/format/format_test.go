@@ -27,7 +27,7 @@ func edit(body string) *format.Revision {
 func statement() *format.SignedStatement {
 	s := format.Statement{Device: id, Counter: 1 << 30, Time: 1_800_000_000_000, Beacon: 360, Acts: 12, Bases: []format.Digest{{1}}}
 	for i := range byte(5) {
-		s.Rows = append(s.Rows, format.Row{Device: format.DeviceID{i}, Tips: []format.Tip{{Seq: 1 << 30}}, Echo: 1 << 30})
+		s.Rows = append(s.Rows, format.Row{Device: format.DeviceID{i}, Tips: []format.Tip{{Seq: 1 << 30}}, Echo: 1 << 30, EchoTime: s.Time})
 	}
 	return format.NewStatement(vault, s, device.Link.Sign)
 }
@@ -37,7 +37,7 @@ func TestBytesArePinned(t *testing.T) {
 		{"device ID", id.String(), "73dffed396ac270c885e49a35a509c0c"},
 		{"header", hex.EncodeToString(edit("a").Raw.Header), "0188095073dffed396ac270c885e49a35a509c0c0381835073dffed396ac270c885e49a35a509c0c02582002000000000000000000000000000000000000000000000000000000000000001b000001a3185c50005820ca978112ca1bbdcafac231b39a23dc4da786eff8147c4e72b9807785afee48bbf6f6"},
 		{"revision hash", edit("a").Hash.String(), "2ff867b6ffb9e18017a707d0960ab17ddd1c45bd3fc364c4822a8ba26c12a9f0"},
-		{"statement hash", statement().Hash.String(), "0b8cb9938bdf7842aec60024e44af1c5d7dea52cc3031a5d30be1f0530cc4cc8"},
+		{"statement hash", statement().Hash.String(), "e37b44fae95d2e143c7786755a81eaa0839b08e782d557594c43c702955801c7"},
 	} {
 		if c.got != c.want {
 			t.Errorf("%s is %s", c.name, c.got)

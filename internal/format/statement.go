@@ -7,7 +7,7 @@ type Statement struct {
 	_        struct{} `cbor:",toarray"`
 	Device   DeviceID
 	Counter  uint64
-	Time     int64  // Unix milliseconds, only to report clock skew
+	Time     int64  // Unix milliseconds; only its signer relies on it
 	Restored bool   // it was rolled back and acknowledges nothing yet
 	Beacon   uint32 // minutes between its promised statements, or 0
 	Reach    uint8  // how deep it has had to go: relays in the high four bits, mailboxes in the low
@@ -24,9 +24,9 @@ type Row struct {
 	Tips   []Tip
 	// Gap is the lowest sequence number with an attachment not yet held, or 0.
 	Gap uint64
-	// Echo and EchoDigest name the latest statement heard from that device.
-	Echo       uint64
-	EchoDigest Digest
+	// Echo and EchoTime are the counter and time of the latest statement heard from that device.
+	Echo     uint64
+	EchoTime int64
 	// Diverged is the counter of that device's statement with which this one's
 	// history diverged, until that device has heard of it. Otherwise 0.
 	Diverged uint64
