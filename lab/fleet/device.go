@@ -30,6 +30,7 @@ type device struct {
 	net      *network
 	past     *past
 
+	attempts   int           // at pairing; for the goroutine that pairs it
 	poke       chan struct{} // asks control to look at the wanted state again
 	sponsoring atomic.Int32  // pairings for which it must stay online
 	shownLinks record.Links  // for the worker's sampler alone

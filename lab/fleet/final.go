@@ -49,7 +49,11 @@ func (d *device) readFinal(ctx context.Context) (*record.Final, error) {
 		return nil, err
 	}
 	r := reading{Vault: v, final: final, attached: d.attached}
-	return final, errors.Join(r.records(d.Vaults[d.plan.Vault].Total), r.undecided())
+	err = errors.Join(r.records(d.Vaults[d.plan.Vault].Total), r.undecided())
+	if errors.Is(err, keystead.ErrJoining) {
+		err = nil // it shows no records, which is judged like any other contents
+	}
+	return final, err
 }
 
 // reading fills in a Final through the library's public API.

@@ -3,6 +3,8 @@ package fleet
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"keystead.example/keystead"
@@ -47,12 +49,12 @@ func (d *device) join(ctx, attempts context.Context) *session {
 	sponsor := d.local[d.plan.Sponsor]
 	sponsor.keepAwake(1)
 	defer sponsor.keepAwake(-1)
-	for due := d.plan.Born; ; due = d.log.now() {
+	for {
 		host := sponsor.running(attempts)
 		if host == nil {
 			return nil
 		}
-		s, err := d.tryJoin(ctx, attempts, host, due)
+		s, err := d.tryJoin(ctx, attempts, host)
 		if err == nil {
 			return s
 		}
@@ -66,7 +68,7 @@ func (d *device) join(ctx, attempts context.Context) *session {
 	}
 }
 
-func (d *device) tryJoin(ctx, attempts context.Context, host *session, due time.Duration) (*session, error) {
+func (d *device) tryJoin(ctx, attempts context.Context, host *session) (*session, error) {
 	release, err := host.unlock()
 	if err != nil {
 		return nil, err
@@ -75,6 +77,11 @@ func (d *device) tryJoin(ctx, attempts context.Context, host *session, due time.
 	if err != nil {
 		release()
 		return nil, err
+	}
+	// An interrupted attempt may have left a member with this device's name.
+	due, name := d.plan.Born, deviceName(d.index)
+	if d.attempts++; d.attempts > 1 || d.past.last > due {
+		due, name = d.log.now(), fmt.Sprintf("%s %x", name, d.log.now().Milliseconds())
 	}
 	d.log.Append(due, d.node, &record.Joining{Sponsor: record.DeviceNode(d.plan.Sponsor)})
 	s := d.newSession(ctx)
@@ -90,7 +97,7 @@ func (d *device) tryJoin(ctx, attempts context.Context, host *session, due time.
 			time.AfterFunc(joinGrace, giveUp)
 		}
 	}()
-	setup := keystead.Setup{Name: deviceName(d.index), Passphrase: passphrase, Servers: d.list}
+	setup := keystead.Setup{Name: name, Passphrase: passphrase, Servers: d.list}
 	if s.Vault, err = keystead.Join(s.ctx, d.options(), setup, invitation.Code, nil); err != nil {
 		return nil, err
 	}
@@ -137,16 +144,17 @@ func (d *device) remove(s *session, name string) error {
 	if err != nil {
 		return err
 	}
+	err = keystead.ErrNotFound
 	for _, target := range status.Devices {
-		if target.Name != name || target.State == keystead.Removed {
+		if first, _, _ := strings.Cut(target.Name, " "); first != name || target.State == keystead.Removed {
 			continue
 		}
-		if err = s.RemoveDevice(target.ID); err == nil {
-			d.log.addDurably(d.node, &record.Removal{Target: short(target.ID)})
+		if err = s.RemoveDevice(target.ID); err != nil {
+			return err
 		}
-		return err
+		d.log.addDurably(d.node, &record.Removal{Target: short(target.ID)})
 	}
-	return keystead.ErrNotFound
+	return err
 }
 
 // unlockToSettle has the owner unlock the device once the run settles, if the

@@ -219,7 +219,7 @@ func (c *conn) Close() error {
 func (n *network) listenPacket(_, addr string) (net.PacketConn, error) {
 	pc, err := net.ListenPacket("udp4", addr)
 	if err != nil {
-		n.log.add(record.DeviceNode(n.index), &record.Exit{Reason: "no socket for direct links: " + err.Error()})
+		n.noteExhaustion(record.DeviceNode(n.index), err)
 		return nil, err
 	}
 	return &packetConn{pc, n}, nil

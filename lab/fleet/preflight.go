@@ -103,15 +103,30 @@ func (s *supervisor) preflight() error {
 	if len(problems) > 0 && !s.share.Force {
 		return fmt.Errorf("%w\nhint: use a smaller workload, another --data folder or more machines; --force runs it anyway", errors.Join(problems...))
 	}
+	if err := s.probePorts(); err != nil {
+		return fmt.Errorf("%w\nhint: choose other ports with --port", err)
+	}
+	return nil
+}
+
+func (s *supervisor) probePorts() error {
 	for _, at := range s.servers {
-		if at.machine != s.share.Index {
-			continue
+		if at.machine == s.share.Index {
+			ln, err := net.Listen("tcp", s.listenAddr(at))
+			if err != nil {
+				return err
+			}
+			_ = ln.Close() // only a probe
 		}
-		ln, err := net.Listen("tcp", s.listenAddr(at))
-		if err != nil {
-			return fmt.Errorf("%w\nhint: choose other ports with --port", err)
+	}
+	for i, at := range s.devices {
+		if at.machine == s.share.Index && len(s.Devices[i].Direct) > 0 {
+			conn, err := net.ListenPacket("udp4", s.listenAddr(at))
+			if err != nil {
+				return err
+			}
+			_ = conn.Close() // likewise
 		}
-		_ = ln.Close() // only a probe
 	}
 	return nil
 }

@@ -259,7 +259,7 @@ func (w *worker) noteSizes(node record.Node, statement, state int) {
 	}
 }
 
-// noteExhaustion records, once, that a dial failed for want of descriptors or ports.
+// noteExhaustion records, once, that a socket could not be had for want of descriptors or ports.
 func (w *worker) noteExhaustion(node record.Node, err error) {
 	if !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) && !errors.Is(err, syscall.EADDRNOTAVAIL) {
 		return

@@ -90,9 +90,9 @@ func (p *pen) to(x, y float64) {
 // curveChart plots latency against percentile, with each further nine given equal room.
 func curveChart(l checker.Latency) chart {
 	c := newChart("", 340, 190, 52)
-	nines := max(1, math.Ceil(math.Log10(float64(l.N))))
+	nines := max(1, math.Log10(float64(l.N)))
 	x := scale(0, nines, c.Left, c.Right)
-	for n, label := range []string{"min", "p90", "p99", "p99.9", "p99.99", "p99.999"} {
+	for n, label := range []string{"min", "p90", "p99", "p99.9", "p99.99"} {
 		if float64(n) <= nines {
 			c.XTicks = append(c.XTicks, tick{x(float64(n)), label})
 		}
