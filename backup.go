@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
@@ -83,7 +84,7 @@ func readBackup(r io.Reader, paper *crypt.Author, commit func([]core.Write) erro
 		}
 		var batch []core.Write
 		data, err := key.Open(frame, binary.BigEndian.AppendUint64(nil, index-1))
-		if err != nil || format.Decode(data, &batch) != nil {
+		if err != nil || format.Decode(data, &batch) != nil || slices.ContainsFunc(batch, func(w core.Write) bool { return !w.InBackup() }) {
 			return errAltered
 		}
 		ended = len(batch) == 0

@@ -122,7 +122,7 @@ func Recover(ctx context.Context, o Options, r Recovery, backup io.Reader) (*Vau
 			if err := readBackup(backup, paper.Author, disk.Commit); err != nil {
 				return nil, err
 			}
-			c, err := core.Open(v.config(disk))
+			c, err := core.OpenBackup(v.config(disk))
 			if err != nil {
 				return nil, err
 			}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/pairing"
 	"keystead.example/keystead/internal/paths"
@@ -58,7 +59,7 @@ type Invitation struct {
 func (v *Vault) Invite() (*Invitation, error) {
 	i := &Invitation{vault: v, expired: make(chan struct{}), asked: make(chan struct{}), replied: map[wire.Path]time.Time{}}
 	err := v.view(func(c *core.Core) error {
-		i.code = pairing.NewCode(rand.Reader, c.Vault().Hint())
+		i.code = pairing.NewCode(crypt.NewSecret(rand.Reader), c.Vault(), c.ID())
 		if i.Code = i.code.Text(); !v.options.Network.NoServers {
 			i.paths = i.code.Paths(c.Servers(), pairingDepth)
 		}
@@ -120,7 +121,7 @@ func (i *Invitation) handle(e paths.Event) bool {
 
 // answer sends the verdict wherever the newcomer has asked. It must be called under the lock.
 func (i *Invitation) answer(welcome []byte, refusal error) {
-	if i.reply.Welcome = welcome; refusal != nil {
+	if i.reply.Welcome, i.reply.Seed = welcome, i.code.Seed; refusal != nil {
 		i.reply.Refusal = refusal.Error()
 	}
 	packet := i.code.Seal(rand.Reader, &i.reply)

@@ -73,12 +73,22 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 	}
 	state := JoinProgress{Check: pairing.Check(d.Identity)}
 	j.progress(state)
-	welcome, err := j.ask(ctx, d)
+	reply, err := j.ask(ctx, d)
 	if err != nil {
 		return err
 	}
 	err = v.install(func(disk *store.Store) (*core.Core, error) {
-		return core.Join(v.config(disk), d, wrapped, j.code.Vault, welcome)
+		c, err := core.Join(v.config(disk), d, wrapped, j.code.Vault, reply.Welcome)
+		if err != nil {
+			return nil, err
+		}
+		if !j.code.MadeBy(reply.Seed, c.Vault(), c.Roster().Get(c.ID()).Admission.Author) {
+			return nil, errors.New("the answer did not come from the device that showed the code: someone else has seen it")
+		}
+		if j.earlier != nil {
+			err = c.Inherit(j.earlier)
+		}
+		return c, err
 	}, j.setEarlierAside)
 	if err != nil {
 		return err
@@ -96,12 +106,7 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 			return fmt.Errorf("%w (syncing will complete it): %w", ErrJoining, err)
 		}
 	}
-	return v.do(func(c *core.Core) error {
-		if v.fault != nil || j.earlier == nil {
-			return v.fault
-		}
-		return c.Inherit(j.earlier)
-	})
+	return v.do(func(*core.Core) error { return v.fault })
 }
 
 func (j *joining) openEarlier(passphrase []byte) (err error) {
@@ -125,7 +130,7 @@ func (j *joining) openEarlier(passphrase []byte) (err error) {
 	if j.earlier.Unlock(author); j.list == nil && !v.options.Network.NoServers {
 		j.list = j.earlier.Servers()
 	}
-	return nil
+	return j.earlier.CanBequeath()
 }
 
 func (j *joining) setEarlierAside() error {
@@ -136,7 +141,7 @@ func (j *joining) setEarlierAside() error {
 }
 
 // ask repeats the request on every path until the sponsor has decided.
-func (j *joining) ask(ctx context.Context, d *crypt.Device) ([]byte, error) {
+func (j *joining) ask(ctx context.Context, d *crypt.Device) (*pairing.Message, error) {
 	id := d.Identity.ID()
 	request := j.code.Seal(rand.Reader, &pairing.Message{Device: d.Identity, Consent: d.Consent(j.code.Vault, j.code.Token())})
 	var up sync.Map
@@ -165,12 +170,12 @@ func (j *joining) ask(ctx context.Context, d *crypt.Device) ([]byte, error) {
 
 	// The sponsor may connect a moment later than we do, so the first repeats come quickly.
 	gap := requestEvery / 32
-	silence, again := time.NewTimer(sponsorSilence), time.NewTimer(gap)
+	expiry, silence, again := time.NewTimer(codeLifetime), time.NewTimer(sponsorSilence), time.NewTimer(gap)
 	for {
 		select {
 		case m := <-replies:
 			if m.Welcome != nil {
-				return m.Welcome, nil
+				return m, nil
 			}
 			if m.Refusal != "" {
 				return nil, fmt.Errorf("the inviting device refused: %.200q", m.Refusal)
@@ -185,6 +190,8 @@ func (j *joining) ask(ctx context.Context, d *crypt.Device) ([]byte, error) {
 			}
 			gap = min(2*gap, requestEvery)
 			again.Reset(gap)
+		case <-expiry.C:
+			return nil, errExpired
 		case <-silence.C:
 			return nil, errors.New("no answer from the inviting device: it must still be waiting with this code, and share a server list or a local network with this one")
 		case <-ctx.Done():

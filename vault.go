@@ -66,6 +66,7 @@ func newVault(ctx context.Context, o Options, create bool) (*Vault, error) {
 	v := &Vault{options: o, hooks: labhook.From(ctx), folder: folder, marks: store.Marks(o.StateDir), started: time.Now()}
 	folder.NoSync = v.hooks.NoSync
 	v.timer = time.AfterFunc(time.Hour, v.wake)
+	v.timer.Stop()
 	v.hooks.Crash = func() { _ = v.shutDown(false) }
 	return v, nil
 }

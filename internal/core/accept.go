@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/wire"
 )
 
 // Why data is rejected.
@@ -19,6 +22,7 @@ var (
 	errUnpinned      = errors.New("a revision that no paired device has signed for")
 	errForeign       = errors.New("the first revision of another vault")
 	errConsent       = errors.New("an admission that the newcomer did not sign")
+	errFarAhead      = errors.New("a revision that is impossibly far ahead")
 	errCrowd         = fmt.Errorf("more than %d devices", format.MaxMembers)
 )
 
@@ -43,21 +47,43 @@ func (c *Core) authentic(roster *membership.Roster, r *format.Revision) error {
 	case r.Kind == format.Genesis && r.Hash != c.self.Vault:
 		return errForeign
 	case r.Kind == format.Admit:
-		return c.welcomes(roster, r.Op)
+		return c.welcomes(roster, r.Author, r.Op)
 	}
 	return nil
 }
 
 // welcomes checks the newcomer of an admission.
-func (c *Core) welcomes(roster *membership.Roster, op *format.Op) error {
+func (c *Core) welcomes(roster *membership.Roster, sponsor format.DeviceID, op *format.Op) error {
 	d, consent := op.Device, op.Consent
-	if len(roster.Members) >= format.MaxMembers {
+	if len(roster.Members) >= format.MaxMembers && sponsor != roster.Paper.ID {
 		return errCrowd
 	}
 	if !d.Author.Signed(format.ConsentHash(c.self.Vault.Hint(), d.ID(), consent.Token), consent.Sig) {
 		return errConsent
 	}
 	return crypt.CheckKeys(d, c.link)
+}
+
+// audit checks acts that come all at once from outside, in the order they were stored.
+func (c *Core) audit(acts []*format.Revision) error {
+	if len(acts) == 0 || acts[0].Kind != format.Genesis || acts[0].Hash != c.self.Vault || !acts[0].Whole() {
+		return errForeign
+	}
+	admissions := acts[:1:1]
+	roster := membership.Build(admissions)
+	for _, r := range acts {
+		if !r.Kind.IsAct() {
+			return format.ErrMalformed
+		}
+		if err := c.authentic(roster, r); err != nil {
+			return err
+		}
+		if r.Kind == format.Admit {
+			admissions = append(admissions, r)
+			roster = membership.Build(admissions)
+		}
+	}
+	return nil
 }
 
 // admissible checks a revision that a paired sender has delivered.
@@ -71,6 +97,13 @@ func (c *Core) admissible(m *mail, r *format.Revision) error {
 	if r.Author != m.sender.ID && !c.roster.Get(r.Author).Paired() && !m.pinned(c.self.Vault) {
 		return errUnpinned
 	}
+	if slices.ContainsFunc(r.Parents, func(t format.Ref) bool { return t.Seq > c.graph.Top(t.Author)+maxJump }) {
+		return errFarAhead
+	}
+	tips := c.graph.Tips(r.Author)
+	if r.Author == m.sender.ID && len(tips) >= format.MaxOwnTips && !slices.ContainsFunc(tips, func(t format.Ref) bool { return slices.Contains(r.Parents, t) }) {
+		return history.ErrTooManyBranches
+	}
 	return nil
 }
 
@@ -83,6 +116,7 @@ func (c *Core) holdsAct(h format.Hash) bool {
 
 // takeActs stores the acts of a letter from a paired sender.
 func (c *Core) takeActs(m *mail) {
+	defer c.enact()
 	for _, r := range m.acts {
 		offered := r.Kind == format.Checkpoint && c.checkpoint(r.Hash) == nil && c.adoptedBy(r.Hash) != nil && !c.spent(&act{Revision: r})
 		if !offered && (!r.Kind.IsAct() || c.holdsAct(r.Hash)) {
@@ -97,7 +131,7 @@ func (c *Core) takeActs(m *mail) {
 			c.storeAct(r)
 			c.takeStock()
 		} else {
-			c.enact(r)
+			c.enactSoon(r)
 		}
 	}
 }
@@ -105,6 +139,7 @@ func (c *Core) takeActs(m *mail) {
 // takeRevisions stores the revisions of a letter from a paired sender. One whose
 // parents have not arrived is left for a later letter.
 func (c *Core) takeRevisions(m *mail) {
+	defer c.enact()
 	for _, r := range m.revisions {
 		if c.graph.Holds(r.Ref()) {
 			m.repeats = append(slices.DeleteFunc(m.repeats, func(o format.Ref) bool { return o.Author == r.Author }), r.Ref())
@@ -142,7 +177,9 @@ func (c *Core) attach(r *format.Revision, local bool) error {
 	c.out.Trace.Revisions = append(c.out.Trace.Revisions, traceNode(n))
 	switch {
 	case r.Kind.IsAct() && !c.holdsAct(r.Hash):
-		c.enact(r)
+		if c.enactSoon(r); local {
+			c.enact()
+		}
 	case r.Kind == format.Checkpoint && c.checkpoint(r.Hash) == nil:
 		c.storeAct(r)
 	case r.Kind == format.Edit:
@@ -174,19 +211,35 @@ func (c *Core) storeAct(r *format.Revision) {
 	c.put(Acts, posKey(a.pos), format.Encode(&entry{Signed: r.Raw, Stored: a.stored}))
 }
 
-// enact stores checked acts and lets them take effect.
+// enactSoon stores a checked act. Only a change of membership decides what else a letter
+// may hold, so other acts take effect together, at the next enact.
+func (c *Core) enactSoon(r *format.Revision) {
+	c.storeAct(r)
+	if c.unenacted = append(c.unenacted, r); r.Kind.IsMembership() {
+		c.enact()
+	}
+}
+
+// enact stores checked acts, and lets them and all that were waiting take effect.
 func (c *Core) enact(acts ...*format.Revision) {
+	for _, r := range acts {
+		c.storeAct(r)
+	}
+	acts, c.unenacted = append(c.unenacted, acts...), nil
 	if len(acts) == 0 {
 		return
 	}
 	before := c.roster
-	for _, r := range acts {
-		c.storeAct(r)
-	}
 	c.buildRoster()
 	c.rosterChanged()
+	faulted := map[wire.Key]bool{}
 	for _, r := range acts {
-		c.announceAct(r)
+		if r.Kind != format.Evidence {
+			c.announceAct(r)
+		} else if f := r.Op.Fault; !faulted[f.Server] && len(faulted) < maxFindings && c.state.Joining == nil {
+			faulted[f.Server] = true
+			c.reportFault(f)
+		}
 	}
 	c.standingChanged(before)
 	c.advanced()
@@ -225,14 +278,24 @@ func (c *Core) trial(m *mail, pass func(*format.Revision) bool) ([]*format.Revis
 }
 
 // maxTrial bounds the work that a stranger's letter can cause.
-const maxTrial = 4 * format.MaxPaired
+const (
+	maxTrial   = 4 * format.MaxPaired
+	cheapTrial = 8
+)
 
 // introduce stores the admission chain of a sender that is not paired in our view,
 // if that chain makes it paired.
 func (c *Core) introduce(m *mail) {
+	// Anyone who was ever a member can make up keys, so after a costly failure a path must wait.
+	if m.link != nil && c.now < m.link.strangersAfter {
+		return
+	}
 	acts, roster := c.trial(m, func(r *format.Revision) bool { return r.Kind != format.Remove && r.Whole() })
 	sender := roster.ByLinkKey(m.key, m.claimed())
 	if !sender.Paired() {
+		if m.link != nil && len(m.acts) > cheapTrial {
+			m.link.strangersAfter = c.now + time.Duration(min(len(m.acts), maxTrial))*10*time.Millisecond
+		}
 		return
 	}
 	chain := roster.Chain(sender)

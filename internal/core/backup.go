@@ -6,14 +6,14 @@ import (
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/history"
-	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/membership"
 )
 
-// Dump visits what a backup holds: the whole store, without this device's keys.
-// Written to an empty disk, it opens as a copy that only Recover can put to use.
+var backupTables = []Table{Meta, Log, Bodies, Acts, Chunks, Orphans}
+
+// Dump visits what a backup holds: the store, without this device's keys and findings.
 func Dump(d Disk, visit func(Write) error) error {
-	for t := range NumTables {
+	for _, t := range backupTables {
 		err := d.Scan(t, func(key, value []byte) error {
 			if t == Meta && slices.Equal(key, identityKey) {
 				var self identity
@@ -31,46 +31,49 @@ func Dump(d Disk, visit func(Write) error) error {
 	return nil
 }
 
-// Inherit carries over the edits of old, this folder's earlier device, that never
-// reached the vault. Both must be unlocked.
-func (c *Core) Inherit(old *Core) error {
-	state, err := c.Records()
+// InBackup reports whether a write is one that Dump could have made.
+func (w Write) InBackup() bool { return slices.Contains(backupTables, w.Table) && w.Value != nil }
+
+// OpenBackup opens a dump that has been written to an empty disk, as a copy that only
+// Recover can put to use. Any past member could have made it, so all is checked anew.
+func OpenBackup(cfg Config) (*Core, error) { return open(cfg, true) }
+
+func (c *Core) auditDisk() error {
+	c.link = crypt.NewLink(c.self.Link)
+	var acts, others []*format.Revision
+	err := errors.Join(
+		c.scan(Acts, func(_ uint64, _ *entry, r *format.Revision) error {
+			if r.Kind == format.Checkpoint {
+				others = append(others, r)
+			} else if acts = append(acts, r); !r.Whole() && r.Kind != format.Remove {
+				return errBody
+			}
+			return nil
+		}),
+		c.scan(Log, func(pos uint64, _ *entry, r *format.Revision) error {
+			if r.Kind.IsAct() {
+				return nil // load finds it among the acts
+			}
+			stored := func(o *format.Revision) bool { return o.Hash == r.Hash }
+			r.Raw.Body = c.get(Bodies, posKey(pos))
+			if !r.Whole() || pos > c.state.Pos || r.Kind == format.Checkpoint && !slices.ContainsFunc(others, stored) {
+				return errBody
+			}
+			r.Raw.Body, others = nil, append(others, r)
+			return nil
+		}),
+	)
+	if err == nil {
+		err = c.audit(acts)
+	}
 	if err != nil {
 		return err
 	}
-	var sure, doubtful []records.Batch
-	for _, n := range old.graph.Log() {
-		if !n.Local || n.Kind != format.Edit || c.graph.Get(n.Hash) != nil || n.Seq <= c.graph.Floor(n.Author) && n.Pos <= old.state.Acked {
-			continue
-		}
-		b, err := old.openEdit(n, old.body(n), false)
-		if errors.Is(err, crypt.ErrNoKey) {
+	roster := membership.Build(acts)
+	for _, r := range others {
+		if err := c.authentic(roster, r); err != nil {
 			return err
 		}
-		if n.Seq <= c.graph.Floor(n.Author) {
-			doubtful = append(doubtful, b)
-		} else {
-			sure = append(sure, b)
-		}
-		c.inheritChunks(old, n)
 	}
-	if old.err != nil {
-		return old.err
-	}
-	if _, err = c.Save(state.Reissue(sure)); err != nil {
-		return err
-	}
-	if state, err = c.Records(); err != nil {
-		return err
-	}
-	_, err = c.Save(state.Quarantine(doubtful))
-	return err
-}
-
-func (c *Core) inheritChunks(old *Core, n *history.Node) {
-	for _, h := range n.Chunks {
-		if data, err := old.Chunk(h); err == nil {
-			c.PutChunk(data)
-		}
-	}
+	return nil
 }

@@ -30,11 +30,7 @@ func (c *Core) Bundle(all bool, emit func(envelope []byte) error) (err error) {
 	var chunks []format.Hash
 	first := c.enclose(c.letter(format.Tell), c.urgentActs(readers), nil)
 	first.Receipts = c.receipts()
-	for _, p := range c.peers {
-		if p.Statement != nil {
-			first.Gossip = append(first.Gossip, p.Statement)
-		}
-	}
+	first.Gossip = c.statementsOf(func(*peer) bool { return true })
 	seal(first)
 	for _, p := range readers {
 		acts, nodes, chunks = append(acts, c.actsFor(p)...), append(nodes, c.lacking(p)...), append(chunks, p.want...)

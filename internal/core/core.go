@@ -104,6 +104,7 @@ type Core struct {
 
 	graph       *history.Graph
 	acts        map[format.Hash]*act
+	unenacted   []*format.Revision
 	checkpoints []*act
 	orphans     []orphan
 	roster      *membership.Roster

@@ -13,19 +13,8 @@ const removed = membership.Removed
 
 // dismissal tells the holder of a link key why this device does not listen to it.
 // It holds the removals that concern it, without their new addresses, and what is
-// needed to check them. target is nil for a stranger.
-func (c *Core) dismissal(key format.PublicKey, target *membership.Member) []byte {
-	var removals []*format.Revision
-	switch {
-	case target != nil && target.Standing() == removed:
-		removals = target.Removals
-	case target != nil:
-		for _, a := range c.roster.Chain(target) {
-			removals = append(removals, c.roster.Get(a.Author).Removals...)
-		}
-	default:
-		removals = c.roster.Of(format.Remove)
-	}
+// needed to check them.
+func (c *Core) dismissal(key format.PublicKey, removals []*format.Revision) []byte {
 	acts := c.roster.Chain(c.me())
 	for _, a := range removals {
 		bare := *a
@@ -46,13 +35,29 @@ func (c *Core) dismiss(m *mail) {
 	if m.sender == nil && m.Letter == nil {
 		return
 	}
-	if len(c.dismissed) >= format.MaxMembers {
-		clear(c.dismissed)
+	// Strangers can make up keys, so they share one allowance.
+	var who format.PublicKey
+	gap, concerned := time.Second, []*membership.Member{m.sender}
+	if m.sender != nil {
+		who, gap = m.key, 5*time.Second
+	} else {
+		concerned = nil
+		for _, a := range m.acts[:min(len(m.acts), maxTrial)] {
+			if sponsor := c.roster.Get(a.Author); a.Kind == format.Admit && sponsor != nil && !slices.Contains(concerned, sponsor) {
+				concerned = append(concerned, sponsor)
+			}
+		}
 	}
-	if last := c.dismissed[m.key]; c.throttle(&last, 5*time.Second) {
-		c.dismissed[m.key] = last
-		c.send(m.link, &wire.Packet{Peer: m.conn, Data: c.dismissal(m.key, m.sender)})
+	last := c.dismissed[who]
+	if !c.throttle(&last, gap) {
+		return
 	}
+	c.dismissed[who] = last
+	var removals []*format.Revision
+	for _, member := range concerned {
+		removals = append(removals, c.roster.Against(member)...)
+	}
+	c.send(m.link, &wire.Packet{Peer: m.conn, Data: c.dismissal(m.key, removals)})
 }
 
 func (c *Core) dismissalID(l *link, target format.DeviceID) wire.PartID {
@@ -102,8 +107,12 @@ func (c *Core) contest(m *mail) {
 			continue
 		}
 		strikes := func(cut format.Cut) bool { return cut.Device == c.id || m.sender.RemovedBy(cut.Device) }
-		f := Finding{Kind: Contested, Devices: []format.DeviceID{m.sender.ID, r.Op.Cuts[0].Device}}
-		if slices.ContainsFunc(r.Op.Cuts, strikes) && c.finding(f.id()) == nil && r.SignedBy(m.sender.Identity) {
+		i := slices.IndexFunc(r.Op.Cuts, strikes)
+		if i < 0 {
+			continue
+		}
+		f := Finding{Kind: Contested, Devices: []format.DeviceID{m.sender.ID, r.Op.Cuts[i].Device}}
+		if c.finding(f.id()) == nil && r.SignedBy(m.sender.Identity) {
 			c.find(f)
 		}
 	}

@@ -66,7 +66,7 @@ type Finding struct {
 }
 
 func (f *Finding) id() string {
-	return format.Sum("finding", format.Encode([]any{f.Kind, f.Devices, f.Server, f.Detail})).String()[:8]
+	return format.Sum("finding", format.Encode([]any{f.Kind, f.Devices, f.Server, f.Detail})).String()[:16]
 }
 
 func (c *Core) finding(id string) *Finding {
@@ -185,8 +185,6 @@ func (c *Core) announceAct(r *format.Revision) {
 		for _, cut := range r.Op.Cuts {
 			change(cut.Device)
 		}
-	case r.Kind == format.Evidence:
-		c.reportFault(r.Op.Fault)
 	}
 }
 

@@ -44,8 +44,8 @@ func (c *Core) openGrants() {
 	}
 }
 
-// openGrantsOf adds the keys granted to a member. A key proves itself by its ID, so
-// it does not matter who granted it.
+// openGrantsOf adds the keys granted to a member. A key proves itself by its ID. One
+// that its grant does not list is left out, or nobody would know who else has it.
 func (c *Core) openGrantsOf(id format.DeviceID, author *crypt.Author) {
 	unknown := func(id format.KeyID) bool { _, ok := c.keys[id]; return !ok }
 	for _, a := range c.roster.Of(format.Keys) {
@@ -55,7 +55,7 @@ func (c *Core) openGrantsOf(id format.DeviceID, author *crypt.Author) {
 			}
 			keys, _ := author.Open(c.contentContext("grant", id), g.Sealed)
 			for key := range slices.Chunk(keys, len(crypt.Secret{})) {
-				if len(key) == len(crypt.Secret{}) {
+				if len(key) == len(crypt.Secret{}) && slices.Contains(g.IDs, crypt.Secret(key).ID()) {
 					c.keys[crypt.Secret(key).ID()] = crypt.Secret(key)
 				}
 			}
@@ -70,27 +70,31 @@ func (c *Core) shareKeys(forWriting bool) error {
 		member format.DeviceID
 		key    format.KeyID
 	}
-	granted, safe := map[holding]bool{}, map[format.KeyID]bool{}
-	exposed := map[format.KeyID]bool{}
+	granted, recent, exposed := map[holding]bool{}, map[format.KeyID]bool{}, map[format.KeyID]bool{}
+	removals := uint64(len(c.roster.Of(format.Remove)))
 	for _, a := range c.roster.Of(format.Keys) {
 		trusted := c.roster.Get(a.Author).Paired()
+		// A removal may arrive ahead of the grant that gave its target an older key.
+		if a.Op.Fresh != nil && trusted && a.Op.Generation >= removals {
+			recent[*a.Op.Fresh] = true
+		}
 		for _, g := range a.Op.Grants {
 			for _, id := range g.IDs {
 				// What an unpaired device sealed may be rubbish, so it is granted again.
 				granted[holding{g.To, id}] = granted[holding{g.To, id}] || trusted
 				exposed[id] = exposed[id] || !trusted || !c.roster.Get(g.To).Paired()
-				safe[id] = !exposed[id]
 			}
 		}
 	}
 	ids := slices.SortedFunc(maps.Keys(c.keys), func(a, b format.KeyID) int { return bytes.Compare(a[:], b[:]) })
-	i := slices.IndexFunc(ids, func(id format.KeyID) bool { return safe[id] })
+	i := slices.IndexFunc(ids, func(id format.KeyID) bool { return recent[id] && !exposed[id] })
+	op := new(format.Op)
 	if i < 0 && forWriting {
 		key := crypt.NewSecret(c.cfg.Rand)
 		c.keys[key.ID()] = key
 		i, ids = len(ids), append(ids, key.ID())
+		op.Fresh, op.Generation = new(key.ID()), removals
 	}
-	op := new(format.Op)
 	for _, m := range c.roster.Members {
 		g := format.Grant{To: m.ID}
 		var keys []byte

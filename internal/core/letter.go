@@ -49,12 +49,31 @@ func page[T any](items []T, size func(T) int, limit int) []T {
 	return items
 }
 
-// whole returns the nodes if all of them fit in limit bytes, and otherwise none.
-func whole(nodes []*history.Node, limit int) []*history.Node {
-	if len(nodes) == 0 || nodes[0].Size > limit || len(page(nodes, nodeSize, limit)) < len(nodes) {
+// within returns the longest prefix of items within limit bytes.
+func within[T any](items []T, size func(T) int, limit int) []T {
+	if len(items) == 0 || size(items[0]) > limit {
 		return nil
 	}
-	return nodes
+	return page(items, size, limit)
+}
+
+// whole returns the nodes if all of them fit in limit bytes, and otherwise none.
+func whole(nodes []*history.Node, limit int) []*history.Node {
+	if fit := within(nodes, nodeSize, limit); len(fit) == len(nodes) {
+		return fit
+	}
+	return nil
+}
+
+// statementsOf returns the latest statements of the peers that pass, as many as can
+// ride along in a letter.
+func (c *Core) statementsOf(pass func(*peer) bool) (statements [][]byte) {
+	for _, p := range c.peers {
+		if p.Statement != nil && len(p.Statement) <= inlineLimit && pass(p) {
+			statements = append(statements, p.Statement)
+		}
+	}
+	return within(statements, func(s []byte) int { return len(s) }, urgentLimit)
 }
 
 // unsent returns this device's revisions that no peer holds, if they are few.
@@ -98,7 +117,7 @@ func (c *Core) urgentActs(readers []*peer) []*format.Revision {
 		add(slices.DeleteFunc(c.roster.Chain(c.roster.Get(a.Author)), func(a *format.Revision) bool { return !unconfirmed(a) })...)
 		add(a)
 	}
-	return acts[:own+len(page(acts[own:], actSize, urgentLimit))]
+	return acts[:own+len(within(acts[own:], actSize, urgentLimit))]
 }
 
 // actsFor returns the acts and checkpoints that a peer may lack and cannot, or
@@ -144,13 +163,13 @@ func (c *Core) lacking(p *peer) []*history.Node {
 }
 
 // gossip returns the statements of other peers that hold news for a reader.
-func (c *Core) gossip(reader *peer) (statements [][]byte) {
-	for _, p := range c.peers {
-		if row := reader.stmt.Row(p.ID); p != reader && p.Statement != nil && !c.live(p) && (row == nil || row.Echo < p.News) {
-			statements = append(statements, p.Statement)
-		}
-	}
-	return statements
+func (c *Core) gossip(reader *peer) [][]byte {
+	return c.statementsOf(func(p *peer) bool { return !c.live(p) && p.newsTo(reader) })
+}
+
+func (p *peer) newsTo(reader *peer) bool {
+	row := reader.stmt.Row(p.ID)
+	return p != reader && (row == nil || row.Echo < p.News)
 }
 
 // pages packs acts, then revisions, into at most limit letters, or all if limit is negative.

@@ -188,24 +188,17 @@ func (c *Core) checkIn(l *link, due bool) {
 }
 
 // gossipFor returns the statements with news that their authors have not left in this box.
-func (c *Core) gossipFor(l *link) (statements [][]byte) {
+func (c *Core) gossipFor(l *link) [][]byte {
 	state := c.boxState(l)
-	for _, p := range c.peers {
+	return c.statementsOf(func(p *peer) bool {
 		var deposited uint64
 		for slot, owner := range state.Owners {
 			if owner == p.ID {
 				deposited = max(deposited, state.Receipt.Find(slot).Counter)
 			}
 		}
-		unheard := func(reader *peer) bool {
-			row := reader.stmt.Row(p.ID)
-			return reader != p && (row == nil || row.Echo < p.News)
-		}
-		if p.Statement != nil && l.box.held != nil && !c.live(p) && deposited < p.News+l.offset(p.ID) && slices.ContainsFunc(c.peers, unheard) {
-			statements = append(statements, p.Statement)
-		}
-	}
-	return page(statements, func(s []byte) int { return len(s) }, inlineLimit)
+		return l.box.held != nil && !c.live(p) && deposited < p.News+l.offset(p.ID) && slices.ContainsFunc(c.peers, p.newsTo)
+	})
 }
 
 // positions lists the deposits that hold nothing new for this device.

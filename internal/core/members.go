@@ -44,7 +44,7 @@ func (c *Core) Admit(device *format.Identity, consent *format.Consent) error {
 
 func (c *Core) admit(w writer, device *format.Identity, consent *format.Consent) error {
 	op := &format.Op{Device: device, Consent: consent}
-	if err := errors.Join(device.Validate(), c.welcomes(c.roster, op)); err != nil {
+	if err := errors.Join(device.Validate(), c.welcomes(c.roster, w.id, op)); err != nil {
 		return err
 	}
 	_, err := c.write(w, format.Header{Kind: format.Admit, Op: op}, nil)
@@ -78,34 +78,60 @@ func (c *Core) Remove(id format.DeviceID) error {
 	case m.Standing() == removed:
 		return errors.New("that device has been removed already")
 	}
-	if err := c.remove(c.asSelf(), id); err != nil {
+	if err := c.remove(c.asSelf(), nil, id); err != nil {
 		return err
 	}
 	m := c.roster.Get(id)
-	c.broadcast(func() []byte { return c.dismissal(m.LinkDH, m) })
+	c.broadcast(func() []byte { return c.dismissal(m.LinkDH, m.Removals) })
 	return c.shareKeys(true)
 }
 
-func (c *Core) remove(w writer, ids ...format.DeviceID) error {
-	op := &format.Op{Generation: 1}
-	if last := c.roster.Latest(format.Remove, (*format.Revision).Whole); last != nil {
-		op.Generation = min(last.Op.Generation+1, format.MaxCount)
-	}
+// remove signs the removal of some devices.
+func (c *Core) remove(w writer, takeover []format.Hash, ids ...format.DeviceID) error {
+	op := &format.Op{After: hashesOf(c.roster.Heads(format.Remove, (*format.Revision).Whole)), Takeover: takeover}
 	for _, id := range ids {
-		op.Cuts = append(op.Cuts, format.Cut{Device: id, Tips: c.graph.Tips(id), Acts: c.actsBy(id, func(*act) bool { return true })})
+		judged := c.actsBy(id, maxCutActs, func(a *act) bool { return a.Kind.IsMembership() || a.Kind == format.Servers })
+		keeps := c.actsBy(id, maxCutKeeps, func(a *act) bool { return a.Kind == format.Keep })
+		op.Cuts = append(op.Cuts, format.Cut{Device: id, Tips: c.graph.Tips(id), Acts: append(judged, keeps...)})
 	}
 	secret := crypt.NewSecret(c.cfg.Rand)
 	_, err := c.write(w, format.Header{Kind: format.Remove, Op: op}, secret[:])
 	return err
 }
 
-func (c *Core) actsBy(id format.DeviceID, pass func(*act) bool) (hashes []format.Hash) {
-	for _, a := range c.roster.Acts {
-		if a.Author == id && pass(c.acts[a.Hash]) {
-			hashes = append(hashes, a.Hash)
-		}
+// However many acts a thief signs, its removal must fit in a revision.
+const (
+	maxCutActs     = 448
+	maxCutKeeps    = 64
+	cutsPerRemoval = 8
+)
+
+func hashesOf(acts []*format.Revision) (hashes []format.Hash) {
+	for _, a := range acts[:min(len(acts), format.MaxMembers)] {
+		hashes = append(hashes, a.Hash)
 	}
 	return hashes
+}
+
+// actsBy lists at most limit of a device's acts: those that a paired device depends
+// on, and then the oldest.
+func (c *Core) actsBy(id format.DeviceID, limit int, pass func(*act) bool) []format.Hash {
+	var needed, others []*act
+	vouchers := map[*format.Revision]bool{}
+	for _, m := range c.roster.Members {
+		vouchers[m.Voucher] = vouchers[m.Voucher] || m.Paired()
+	}
+	for _, r := range c.roster.Acts {
+		switch a := c.acts[r.Hash]; {
+		case a.Author != id || !pass(a):
+		case vouchers[r]:
+			needed = append(needed, a)
+		default:
+			others = append(others, a)
+		}
+	}
+	acts := append(inSendingOrder(needed), inSendingOrder(others)...)
+	return hashesOf(revisionsOf(acts[:min(len(acts), limit)]))
 }
 
 // signKeeps vouches for edits of unpaired devices that this one took in good faith:
@@ -134,14 +160,16 @@ func (c *Core) signKeeps() {
 				cut.Tips = append(cut.Tips, t)
 			}
 		}
-		if cut.Tips != nil {
-			cut.Acts = c.actsBy(m.ID, func(a *act) bool { return a.Kind == format.Keep && inTime(a.pos, a.stored) })
-			op.Cuts = append(op.Cuts, cut)
+		if against := c.roster.Against(m); cut.Tips != nil && len(against) > 0 && len(op.Cuts) < cutsPerRemoval {
+			cut.Acts = c.actsBy(m.ID, maxCutKeeps, func(a *act) bool { return a.Kind == format.Keep && inTime(a.pos, a.stored) })
+			op.Cuts, op.After = append(op.Cuts, cut), append(op.After, against[0].Hash)
 		}
 	}
 	if op.Cuts != nil {
 		_, err := c.write(c.asSelf(), format.Header{Kind: format.Keep, Op: op}, nil)
-		c.fail(err)
+		if c.fail(err); len(op.Cuts) == cutsPerRemoval {
+			c.sooner(&c.choresAt, debounce)
+		}
 	}
 }
 
@@ -165,7 +193,7 @@ func (c *Core) Renew(d *crypt.Device, wrapped crypt.Wrapped, keepOld bool) error
 		return err
 	}
 	if !keepOld {
-		if err := c.remove(c.asSelf(), old); err != nil {
+		if err := c.remove(c.asSelf(), nil, old); err != nil {
 			return err
 		}
 	}
@@ -203,21 +231,34 @@ func (c *Core) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOthers
 	if c.state.Joining != nil {
 		return ErrJoining
 	}
-	var gone []format.DeviceID
+	gone := []format.DeviceID{c.id}
 	for _, m := range c.roster.Members {
-		if !m.Paper && m.Standing() != removed && (m.ID == c.id || !keepOthers) {
+		switch {
+		case m.ID == c.id:
+		case !m.Paper && m.Standing() != removed && !keepOthers:
 			gone = append(gone, m.ID)
-		} else if m.Paired() && m.Name == d.Identity.Name {
+		case m.Paired() && m.Name == d.Identity.Name:
 			return fmt.Errorf("%q: %w", m.Name, ErrNameTaken)
 		}
 	}
+	err := c.takeOver(w, d, wrapped, gone, keepOthers)
+	c.fail(err) // Half a recovery must not be written.
+	return err
+}
+
+func (c *Core) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, gone []format.DeviceID, keepOthers bool) error {
 	c.unlocked = unlocked{keys: crypt.Keyring{}}
-	c.openGrantsOf(w.id, paper.Author)
+	c.openGrantsOf(w.id, w.author)
 	if err := c.succeed(w, d, wrapped); err != nil {
 		return err
 	}
-	if gone != nil {
-		if err := c.remove(w, gone...); err != nil {
+	// A device that an earlier recovery made from the same copy is not known here.
+	var takeover []format.Hash
+	if !keepOthers {
+		takeover = c.actsBy(w.id, format.MaxMembers, func(a *act) bool { return a.Kind == format.Admit })
+	}
+	for some := range slices.Chunk(gone, cutsPerRemoval) {
+		if err := c.remove(w, takeover, some...); err != nil {
 			return err
 		}
 	}

@@ -10,10 +10,13 @@ import (
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/wire"
 )
 
 // Open reads a device from its disk, locked and offline.
-func Open(cfg Config) (*Core, error) {
+func Open(cfg Config) (*Core, error) { return open(cfg, false) }
+
+func open(cfg Config, foreign bool) (*Core, error) {
 	c := newCore(cfg)
 	data, err := cfg.Disk.Get(Meta, identityKey)
 	if err != nil {
@@ -25,10 +28,17 @@ func Open(cfg Config) (*Core, error) {
 	if format.Decode(data, &c.self) != nil || format.Decode(c.get(Meta, stateKey), &c.state) != nil {
 		return nil, ErrDamaged
 	}
+	if foreign {
+		c.state = state{Head: c.state.Head, Pos: c.state.Pos, Bases: c.state.Bases, Joining: c.state.Joining}
+		c.state.Peers, c.state.Boxes = map[format.DeviceID]*peerState{}, map[wire.Name]*boxState{}
+		if err := c.auditDisk(); err != nil {
+			return nil, fmt.Errorf("the backup is not genuine: %w", err)
+		}
+	}
 	if err := c.load(); err != nil {
 		return nil, err
 	}
-	if c.me() == nil {
+	if c.me() == nil || c.me().Paper {
 		return nil, ErrDamaged
 	}
 	c.become(c.self)

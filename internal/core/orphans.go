@@ -20,6 +20,9 @@ type orphan struct {
 	Held   bool          `cbor:"5,keyasint,omitempty"`
 	// Doubtful says that the checkpoint may have seen the edit and forgotten it.
 	Doubtful bool `cbor:"6,keyasint,omitempty"`
+	// Inherited marks an edit of the folder's earlier device, and Delivered one that a peer had acknowledged.
+	Inherited bool `cbor:"7,keyasint,omitempty"`
+	Delivered bool `cbor:"8,keyasint,omitempty"`
 }
 
 func (c *Core) rescueOrphans(k *act) {
@@ -54,7 +57,7 @@ func (c *Core) reissueOrphans() {
 	}
 	var batches [2][]records.Batch
 	for _, o := range c.orphans {
-		b, err := c.openEdit(&history.Node{Ref: o.Ref, Time: o.Time}, o.Body, o.Held)
+		b, err := c.openOrphan(&o)
 		if errors.Is(err, crypt.ErrNoKey) {
 			return
 		}
@@ -69,7 +72,7 @@ func (c *Core) reissueOrphans() {
 		if err != nil {
 			return
 		}
-		if _, err = c.Save(draft(state, batches[i])); err != nil {
+		if _, err = c.save(draft(state, batches[i])); err != nil {
 			return
 		}
 	}

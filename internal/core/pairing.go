@@ -21,10 +21,17 @@ func welcomeContext(device format.DeviceID) format.Hash { return format.Sum("wel
 // Welcome returns the message that starts an admitted device, sealed to its keys.
 func (c *Core) Welcome(id format.DeviceID) ([]byte, error) {
 	var acts []*act
-	lists, _ := c.serverLists(1)
 	for _, a := range c.acts {
-		if a.Kind.IsMembership() && c.holdsAct(a.Hash) || a.Kind == format.Evidence || slices.Contains(lists, a.Revision) {
+		if a.Kind.IsMembership() && c.holdsAct(a.Hash) {
 			acts = append(acts, a)
+		}
+	}
+	if named, lists := c.serverLists(1); lists != nil {
+		acts = append(acts, c.acts[named[0].Hash])
+		for _, s := range lists[0].Mailboxes {
+			if a := c.evidence(s.Key); a != nil {
+				acts = append(acts, c.acts[a.Hash])
+			}
 		}
 	}
 	slices.SortFunc(acts, byArrival)
@@ -59,27 +66,21 @@ func Join(cfg Config, d *crypt.Device, wrapped crypt.Wrapped, hint format.VaultH
 	if err != nil {
 		return nil, err
 	}
-	if genesis.Kind != format.Genesis || genesis.Hash.Hint() != hint || !genesis.Whole() || !genesis.SignedBy(genesis.Op.Device) {
-		return nil, errWelcome
-	}
 	acts, err := parseRevisions(genesis.Hash, w.Acts[1:])
 	if err != nil {
 		return nil, err
 	}
 	c := newCore(cfg)
-	c.link, c.state.Joining = d.Link, w.Frontier
+	c.self.Vault, c.link, c.state.Joining = genesis.Hash, d.Link, w.Frontier
+	if err := c.audit(append([]*format.Revision{genesis}, acts...)); err != nil {
+		return nil, err
+	}
+	if genesis.Hash.Hint() != hint || slices.ContainsFunc(acts, func(r *format.Revision) bool { return !r.Whole() }) {
+		return nil, errWelcome
+	}
 	c.begin(genesis)
 	for _, r := range acts {
-		if err := c.authentic(c.roster, r); err != nil {
-			return nil, err
-		}
-		if !r.Kind.IsAct() || !r.Whole() {
-			return nil, errWelcome
-		}
 		c.storeAct(r)
-		if r.Kind == format.Admit {
-			c.buildRoster()
-		}
 	}
 	if c.buildRoster(); !c.roster.Get(d.Identity.ID()).Paired() {
 		return nil, errWelcome

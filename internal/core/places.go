@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -29,11 +28,12 @@ func addressSecret(r *format.Revision) crypt.Secret { return crypt.Extract(r.Raw
 
 // serverLists returns the acts that name a valid list, newest first, and the lists.
 func (c *Core) serverLists(limit int) (acts []*format.Revision, lists []*serverlist.List) {
-	all := c.roster.Of(format.Servers)
-	slices.SortStableFunc(all, func(a, b *format.Revision) int { return cmp.Compare(b.Op.Generation, a.Op.Generation) })
-	for _, a := range all {
-		if len(lists) == limit || !c.roster.Counts(a) {
-			continue
+	heads := c.roster.Heads(format.Servers, c.roster.Counts)
+	older := slices.DeleteFunc(c.roster.Of(format.Servers), func(a *format.Revision) bool { return !c.roster.Counts(a) || slices.Contains(heads, a) })
+	slices.SortFunc(older, func(a, b *format.Revision) int { return byArrival(c.acts[b.Hash], c.acts[a.Hash]) })
+	for _, a := range append(heads, older...) {
+		if len(lists) == limit {
+			break
 		}
 		if list, err := serverlist.Parse(a.Raw.Body); err == nil {
 			acts, lists = append(acts, a), append(lists, list)
@@ -51,10 +51,10 @@ func (c *Core) Servers() *serverlist.List {
 }
 
 func (c *Core) findPlaces() {
-	removal := c.roster.Latest(format.Remove, (*format.Revision).Whole)
+	var removal *format.Revision
 	secret := c.secret
-	if removal != nil {
-		secret = addressSecret(removal)
+	if heads := c.roster.Heads(format.Remove, (*format.Revision).Whole); len(heads) > 0 {
+		removal, secret = heads[0], addressSecret(heads[0])
 	}
 	if meet := slices.Compact([][32]byte{secret.Derive("direct"), c.secret.Derive("direct")}); !slices.Equal(meet, c.meet) {
 		c.meet, c.out.Moved = meet, true
@@ -96,7 +96,8 @@ func (c *Core) findPlaces() {
 func (c *Core) newPlace(secret crypt.Secret, list *serverlist.List) *place {
 	rank := func(role wire.Role, servers []wire.Server, depth int) (links []*link) {
 		// A convicted server is still better than none: it can delay, but not deceive.
-		if honest := slices.DeleteFunc(slices.Clone(servers), func(s wire.Server) bool { return c.shunned(s.Key) }); len(honest) > 0 {
+		shunned := func(s wire.Server) bool { return role == wire.Mailbox && c.shunned(s.Key) }
+		if honest := slices.DeleteFunc(slices.Clone(servers), shunned); len(honest) > 0 {
 			servers = honest
 		}
 		for _, path := range Paths(secret, role, servers, depth) {

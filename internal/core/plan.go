@@ -201,7 +201,7 @@ func (c *Core) chooseUploads(b *box, parts []*part) (uploads []*part) {
 func (c *Core) sealPart(p *part) []byte {
 	switch {
 	case p.target != nil:
-		return c.dismissal(p.target.LinkDH, p.target)
+		return c.dismissal(p.target.LinkDH, p.target.Removals)
 	case p.kind == format.ChunkPart:
 		return c.seal(c.encloseChunk(new(format.Letter), p.chunk), linkKeys(c.peers)...)
 	}

@@ -143,17 +143,34 @@ func (c *Core) convict(l *link, receipts ...wire.Receipt) {
 	c.fail(err)
 }
 
+// reportFault raises the finding for evidence. The address comes from the server
+// list, since only the key is proved.
 func (c *Core) reportFault(f *format.Fault) {
-	if f.Proved() {
-		c.find(Finding{Kind: ServerFault, Server: f.Addr, Proof: (&format.Proof{Fault: f}).Marshal()})
+	list := c.Servers()
+	if list == nil {
+		return
+	}
+	i := slices.IndexFunc(list.Mailboxes, func(s wire.Server) bool { return s.Key == f.Server })
+	if i < 0 {
+		return
+	}
+	fault := format.Fault{Server: f.Server, Addr: list.Mailboxes[i].Addr, Receipts: f.Receipts}
+	if fault.Proved() {
+		c.find(Finding{Kind: ServerFault, Server: fault.Addr, Proof: (&format.Proof{Fault: &fault}).Marshal()})
 	} else {
-		c.find(Finding{Kind: ServerReset, Server: f.Addr, Detail: "left"})
+		c.find(Finding{Kind: ServerReset, Server: fault.Addr, Detail: "left"})
 	}
 }
 
-// shunned reports whether the vault has left a server.
-func (c *Core) shunned(server wire.Key) bool {
-	return slices.ContainsFunc(c.roster.Acts, func(a *format.Revision) bool {
-		return a.Kind == format.Evidence && a.Op.Fault.Server == server && (c.roster.Counts(a) || a.Op.Fault.Proved())
-	})
+// evidence returns the act for which the vault has left a mailbox, or nil. Without
+// proof, it lasts only while its signer is paired.
+func (c *Core) evidence(server wire.Key) *format.Revision {
+	for _, a := range c.roster.Acts {
+		if a.Kind == format.Evidence && a.Op.Fault.Server == server && (c.roster.Get(a.Author).Paired() || a.Op.Fault.Proved()) {
+			return a
+		}
+	}
+	return nil
 }
+
+func (c *Core) shunned(server wire.Key) bool { return c.evidence(server) != nil }

@@ -66,6 +66,7 @@ type link struct {
 
 	greetAt, poked time.Duration
 	greetAll       bool
+	strangersAfter time.Duration
 
 	box       *box     // of an open mailbox
 	spent     uint64   // the last counter deposited there

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -22,6 +23,14 @@ func (c *Core) asSelf() writer { return writer{c.id, c.link, c.author} }
 // write completes, signs and stores a new revision.
 func (c *Core) write(w writer, h format.Header, body []byte) (*format.Revision, error) {
 	h.Author, h.Seq, h.Time = w.id, c.graph.Top(w.id)+1, c.wall
+	if w.id == c.roster.Paper.ID {
+		// Recoveries are told apart by their times, so the paper key's never go back.
+		for _, a := range c.roster.Acts {
+			if a.Author == w.id {
+				h.Time = max(h.Time, a.Time)
+			}
+		}
+	}
 	h.Parents = c.graph.Frontier()
 	if tips := c.graph.Tips(w.id); len(tips) == 1 && h.Kind != format.Checkpoint {
 		if last := c.graph.Get(tips[0].Hash); last != nil && last.Local {
@@ -58,7 +67,16 @@ func (c *Core) writable() error {
 }
 
 // Save stores a draft as revisions of this device, and returns the hash of the last.
-func (c *Core) Save(draft records.Draft) (last format.Hash, err error) {
+func (c *Core) Save(draft records.Draft) (format.Hash, error) {
+	for _, b := range draft.Bodies {
+		if slices.ContainsFunc(b.Chunks, func(h format.Hash) bool { _, listed := c.chunks[h]; return !listed }) {
+			return format.Hash{}, errors.New("the attachment's contents are no longer on this device")
+		}
+	}
+	return c.save(draft)
+}
+
+func (c *Core) save(draft records.Draft) (last format.Hash, err error) {
 	if err := c.writable(); err != nil || len(draft.Bodies) == 0 {
 		return last, err
 	}
@@ -99,17 +117,17 @@ func (c *Core) SetServers(data []byte) error {
 	if err != nil {
 		return err
 	}
-	generation := max(list.Serial, 1)
 	if acts, lists := c.serverLists(1); lists != nil {
 		if slices.Equal(lists[0].Marshal(), list.Marshal()) {
 			return nil
 		}
-		if err := list.MayReplace(lists[0]); err != nil {
+		// A thief's list must not outlast the recovery that removed the thief.
+		if err := list.MayReplace(lists[0]); err != nil && !c.roster.Get(acts[0].Author).RemovedBy(c.roster.Paper.ID) {
 			return err
 		}
-		generation = max(generation, acts[0].Op.Generation+1)
 	}
-	if _, err := c.write(c.asSelf(), format.Header{Kind: format.Servers, Op: &format.Op{Generation: generation}}, list.Marshal()); err != nil {
+	op := &format.Op{Generation: min(list.Serial, format.MaxCount), After: hashesOf(c.roster.Heads(format.Servers, c.roster.Counts))}
+	if _, err := c.write(c.asSelf(), format.Header{Kind: format.Servers, Op: op}, list.Marshal()); err != nil {
 		return fmt.Errorf("server list: %w", err)
 	}
 	return nil

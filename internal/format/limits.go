@@ -24,8 +24,12 @@ const (
 	MaxPaired = 32
 	// MaxMembers bounds the devices that a vault has ever had.
 	MaxMembers = 1024
-	// MaxTips bounds the open branches of one author's chain.
-	MaxTips = 64
+	// MaxOwnTips bounds the open branches that a device takes from their author. Peers
+	// may each have been shown different ones, so together they may reach MaxTips.
+	MaxOwnTips = 8
+	MaxTips    = 2 * MaxOwnTips * MaxPaired
+	// MaxStatement bounds a statement, which has a row for each device that has written.
+	MaxStatement = 96 << 10
 	// MaxName bounds a device's name, in bytes.
 	MaxName = 64
 	// MaxWant bounds the missing chunks that one envelope asks for.
@@ -33,5 +37,6 @@ const (
 	// MaxBases bounds the checkpoints that a device rests on at one time.
 	MaxBases = 8
 
-	maxAddr = 512
+	maxAddr     = 512
+	maxEvidence = 8 << 10
 )

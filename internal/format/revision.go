@@ -79,12 +79,19 @@ type Op struct {
 	Consent    *Consent  `cbor:"3,keyasint,omitempty"`  // Admit
 	Target     *DeviceID `cbor:"4,keyasint,omitempty"`  // Approve
 	Cuts       []Cut     `cbor:"5,keyasint,omitempty"`  // Remove, Keep
-	Generation uint64    `cbor:"6,keyasint,omitempty"`  // Remove, Servers: the highest wins
+	Generation uint64    `cbor:"6,keyasint,omitempty"`  // Servers: its serial; Keys: how many removals Fresh was made after
 	Grants     []Grant   `cbor:"7,keyasint,omitempty"`  // Keys
 	Fault      *Fault    `cbor:"8,keyasint,omitempty"`  // Evidence
 	Snapshot   int       `cbor:"9,keyasint,omitempty"`  // Checkpoint: how many of Chunks are the snapshot
 	Applied    []Ref     `cbor:"10,keyasint,omitempty"` // Checkpoint: how far each unpaired author's edits applied
 	Trails     []Trail   `cbor:"11,keyasint,omitempty"` // Checkpoint: ascending by author
+	// After lists acts that the signer had seen. Remove and Servers: the latest of their
+	// kind, which this one supersedes. Keep: the removals that it answers.
+	After []Hash `cbor:"12,keyasint,omitempty"`
+	// Fresh is the key that a Keys revision makes, if any.
+	Fresh *KeyID `cbor:"13,keyasint,omitempty"`
+	// Takeover, in a removal by the paper key, voids that key's earlier admissions but these.
+	Takeover []Hash `cbor:"14,keyasint,omitempty"`
 }
 
 // Cut is what the signer had seen of one device.
@@ -198,10 +205,24 @@ func ParseRevision(vault Hash, s Signed) (*Revision, error) {
 	if r.Seq != last+1 || !ascending(r.Parents, Ref.Compare) {
 		return nil, malformed("sequence number or parents")
 	}
-	if !r.validOp() {
+	if !r.validOp() || !r.validSize() {
 		return nil, malformed(r.Kind.String() + " revision")
 	}
 	return r, nil
+}
+
+// validSize keeps acts small, since they are kept for ever and some ride in every deposit.
+func (r *Revision) validSize() bool {
+	switch body := len(r.Raw.Body); r.Kind {
+	case Genesis, Remove:
+		return body == len(Hash{}) || body == 0
+	case Evidence:
+		return body == 0 && len(Encode(r.Op)) <= maxEvidence
+	case Admit, Approve, Keep, Keys, Checkpoint:
+		return body == 0
+	default:
+		return true
+	}
 }
 
 func (h *Header) validOp() bool {

@@ -78,8 +78,8 @@ func NewStatement(vault Hash, s Statement, sign func(Hash) Signature) *SignedSta
 
 // ParseStatement decodes raw and checks its shape.
 func ParseStatement(vault Hash, raw []byte) (*SignedStatement, error) {
-	if len(raw) <= sigSize {
-		return nil, malformed("short statement")
+	if len(raw) <= sigSize || len(raw) > MaxStatement {
+		return nil, malformed("statement of impossible size")
 	}
 	text := raw[:len(raw)-sigSize]
 	s := &SignedStatement{Hash: Sum("statement", vault[:], text), Raw: raw}
@@ -89,7 +89,7 @@ func ParseStatement(vault Hash, raw []byte) (*SignedStatement, error) {
 	badRow := func(r Row) bool {
 		return len(r.Tips) > MaxTips || r.Echo > MaxCount || slices.ContainsFunc(r.Tips, func(t Tip) bool { return t.Seq == 0 || t.Seq > MaxCount })
 	}
-	if s.Counter == 0 || s.Counter > MaxCount || len(s.Rows) > MaxMembers || len(s.Bases) > MaxBases || slices.ContainsFunc(s.Rows, badRow) ||
+	if s.Counter == 0 || s.Counter > MaxCount || len(s.Bases) > MaxBases || slices.ContainsFunc(s.Rows, badRow) ||
 		!ascending(s.Rows, func(a, b Row) int { return a.Device.Compare(b.Device) }) {
 		return nil, malformed("statement")
 	}

@@ -60,7 +60,8 @@ type Roster struct {
 	Acts    []*format.Revision // ascending by hash
 	Digest  format.Digest
 
-	byID map[format.DeviceID]*Member
+	byID      map[format.DeviceID]*Member
+	takeovers []*format.Revision
 }
 
 // Build computes the roster. The acts must include the genesis, and each must be
@@ -87,6 +88,9 @@ func Build(acts []*format.Revision) *Roster {
 	}
 	slices.SortFunc(r.Members, func(a, b *Member) int { return a.ID.Compare(b.ID) })
 	for _, a := range r.Of(format.Remove) {
+		if a.Author == r.Paper.ID && a.Op.Takeover != nil {
+			r.takeovers = append(r.takeovers, a)
+		}
 		for _, c := range a.Op.Cuts {
 			if m := r.byID[c.Device]; m != nil && !m.Paper {
 				m.Removals, m.cuts = append(m.Removals, a), append(m.cuts, c)
@@ -139,7 +143,9 @@ func (r *Roster) applyKeeps() {
 				return false
 			}
 			for _, c := range k.Op.Cuts {
-				if m := r.byID[c.Device]; m != nil {
+				// A keep signed in advance would leave no edit to hold.
+				answers := func(a *format.Revision) bool { return slices.Contains(k.Op.After, a.Hash) }
+				if m := r.byID[c.Device]; m != nil && slices.ContainsFunc(r.Against(m), answers) {
 					extend(m, c)
 				}
 			}
@@ -184,16 +190,40 @@ func (r *Roster) Of(kind format.Kind) (acts []*format.Revision) {
 // removal of that author.
 func (r *Roster) Counts(act *format.Revision) bool {
 	author := r.byID[act.Author]
-	return author.Voucher != nil && author.signedInTime(act.Hash)
+	// Only the paper key's own clock is compared here, and it is trusted.
+	voids := func(t *format.Revision) bool { return t.Time > act.Time && !slices.Contains(t.Op.Takeover, act.Hash) }
+	return author.Voucher != nil && author.signedInTime(act.Hash) && (!author.Paper || !slices.ContainsFunc(r.takeovers, voids))
 }
 
-// Latest returns the act with the highest generation among those that pass, or nil.
-func (r *Roster) Latest(kind format.Kind, pass func(*format.Revision) bool) *format.Revision {
-	acts := slices.DeleteFunc(r.Of(kind), func(a *format.Revision) bool { return !pass(a) })
-	if len(acts) == 0 {
-		return nil
+// Against returns the removals that may explain why m is not paired: its own, or if
+// it is suspended its sponsors'.
+func (r *Roster) Against(m *Member) []*format.Revision {
+	if m.Paper {
+		return r.takeovers
 	}
-	return slices.MaxFunc(acts, func(a, b *format.Revision) int { return cmp.Compare(a.Op.Generation, b.Op.Generation) })
+	if m.Standing() != Suspended {
+		return m.Removals
+	}
+	removals := slices.Clone(r.takeovers)
+	for _, a := range r.Chain(m) {
+		removals = append(removals, r.byID[a.Author].Removals...)
+	}
+	return removals
+}
+
+// Heads returns the acts of one kind that pass and that no other such act supersedes,
+// the one in force first. Naming them is how the next act wins, whatever they claim.
+func (r *Roster) Heads(kind format.Kind, pass func(*format.Revision) bool) []*format.Revision {
+	acts := slices.DeleteFunc(r.Of(kind), func(a *format.Revision) bool { return !pass(a) })
+	superseded := map[format.Hash]bool{}
+	for _, a := range acts {
+		for _, h := range a.Op.After {
+			superseded[h] = true
+		}
+	}
+	acts = slices.DeleteFunc(acts, func(a *format.Revision) bool { return superseded[a.Hash] })
+	slices.SortStableFunc(acts, func(a, b *format.Revision) int { return cmp.Compare(b.Op.Generation, a.Op.Generation) })
+	return acts
 }
 
 // Chain returns the acts that show a stranger why m is a member, oldest first,

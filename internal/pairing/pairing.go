@@ -24,22 +24,31 @@ const (
 	checkWords = 5
 )
 
-// Code is a one-time secret and the start of the vault's ID. The second keeps someone
-// who has seen the code from leading the newcomer into another vault.
+// Code is a one-time secret and the start of the vault's ID. The secret is a hash of
+// the vault, the sponsor and a random seed, which the sponsor reveals with its welcome.
+// So someone who has seen the code cannot lead the newcomer into another vault.
 type Code struct {
 	text   string
 	secret crypt.Secret
 	Vault  format.VaultHint
+	Seed   *crypt.Secret // known to the sponsor alone
 }
 
 func code(raw []byte) *Code {
-	return &Code{words.Encode(raw), crypt.Extract(raw, nil), format.VaultHint(raw[secretSize:])}
+	return &Code{text: words.Encode(raw), secret: crypt.Extract(raw, nil), Vault: format.VaultHint(raw[secretSize:])}
 }
 
-// NewCode draws a code for a vault.
-func NewCode(rand io.Reader, vault format.VaultHint) *Code {
-	secret := crypt.NewSecret(rand)
-	return code(slices.Concat(secret[:secretSize], vault[:]))
+// NewCode makes the code for a random seed.
+func NewCode(seed crypt.Secret, vault format.Hash, sponsor format.DeviceID) *Code {
+	secret, hint := seed.Derive("pairing code", vault[:], sponsor[:]), vault.Hint()
+	c := code(slices.Concat(secret[:secretSize], hint[:]))
+	c.Seed = &seed
+	return c
+}
+
+// MadeBy reports whether this vault and sponsor are those that the code was made for.
+func (c *Code) MadeBy(seed *crypt.Secret, vault format.Hash, sponsor format.DeviceID) bool {
+	return seed != nil && NewCode(*seed, vault, sponsor).secret == c.secret
 }
 
 // ParseCode reads a code as a person has typed it.
@@ -83,6 +92,7 @@ type Message struct {
 	To      *format.DeviceID `cbor:"3,keyasint,omitempty"`
 	Welcome []byte           `cbor:"4,keyasint,omitempty"`
 	Refusal string           `cbor:"5,keyasint,omitempty"`
+	Seed    *crypt.Secret    `cbor:"6,keyasint,omitempty"` // with Welcome
 }
 
 // Seal encrypts a message under the code.

@@ -12,7 +12,7 @@ import (
 
 var (
 	random   = rand.NewChaCha8([32]byte{})
-	shown    = NewCode(random, format.VaultHint{1, 2, 3})
+	shown    = NewCode(crypt.Secret{1}, format.Hash{1, 2, 3}, format.DeviceID{4})
 	newcomer = crypt.NewDevice(random, "phone")
 	request  = &Message{Device: newcomer.Identity, Consent: newcomer.Consent(shown.Vault, shown.Token())}
 )
@@ -26,7 +26,11 @@ func TestOnlyTheCodeOpensARequest(t *testing.T) {
 	if m := shown.Open(packet); m == nil || m.Device.ID() != newcomer.Identity.ID() {
 		t.Errorf("the request opens as %+v", m)
 	}
-	other := NewCode(random, shown.Vault)
+	if !typed.MadeBy(shown.Seed, format.Hash{1, 2, 3}, format.DeviceID{4}) || typed.MadeBy(shown.Seed, format.Hash{1, 2, 3, 31: 1}, format.DeviceID{4}) ||
+		typed.MadeBy(shown.Seed, format.Hash{1, 2, 3}, format.DeviceID{5}) {
+		t.Error("the code does not commit to its vault and sponsor")
+	}
+	other := NewCode(crypt.Secret{2}, format.Hash{1, 2, 3}, format.DeviceID{4})
 	if other.Open(packet) != nil || other.Open(other.Seal(random, request)) != nil {
 		t.Error("a request serves for another code")
 	}

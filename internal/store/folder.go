@@ -126,12 +126,12 @@ func (f *Folder) Expire(now time.Time) (kept []string) {
 	return kept
 }
 
-// Keep sets aside a backup, written by write, unless there is a recent one: a thief
-// who forces two in a row must not push out the good copy.
+// Keep sets aside a backup, written by write, unless there is one from the last day:
+// a thief who forces two in a row must not push out the good copy.
 func (f *Folder) Keep(now time.Time, write func(*os.File) error) error {
 	const suffix = ".backup"
 	for _, name := range f.Expire(now) {
-		if filepath.Ext(name) == suffix {
+		if filepath.Ext(name) == suffix && name > keptName(now.Add(-24*time.Hour), suffix) {
 			return nil
 		}
 	}
