@@ -17,6 +17,7 @@ import (
 	"keystead.example/keystead/lab/demo"
 	"keystead.example/keystead/lab/fleet"
 	"keystead.example/keystead/lab/mailload"
+	"keystead.example/keystead/lab/promises"
 	"keystead.example/keystead/lab/relayload"
 	"keystead.example/keystead/lab/sim"
 )
@@ -43,6 +44,6 @@ func command() *cobra.Command {
 	root.AddCommand(&cobra.Command{
 		Use: "demo", Short: "Show five devices keeping one vault identical through faults", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return demo.Run(cmd.Context(), cmd.OutOrStdout()) },
-	}, runCommand(), shareCommand(), mergeCommand(), traceCommand(), sim.Command(), bench.Command(), relayload.Command(), mailload.Command())
+	}, runCommand(), shareCommand(), mergeCommand(), traceCommand(), sim.Command(), bench.Command(), relayload.Command(), mailload.Command(), promises.Command())
 	return root
 }

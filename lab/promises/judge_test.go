@@ -1,0 +1,173 @@
+package promises
+
+import (
+	"encoding/json"
+	"io"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+)
+
+// story is a short, faultless record that gives every check something to judge.
+type story struct {
+	history
+	named map[string]*call
+	clock time.Duration
+}
+
+func (s *story) add(name, device string, c call) {
+	c.Vault, c.Device, c.Args = "v", device, append(c.Args, name)
+	c.span = s.tick()
+	s.Calls, s.named[name] = append(s.Calls, &c), &c
+}
+
+func (s *story) tick() span {
+	s.clock += 2 * time.Millisecond
+	return span{s.clock, s.clock + time.Millisecond}
+}
+
+func says(t *testing.T, s status) string {
+	t.Helper()
+	data, err := json.Marshal(s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(data)
+}
+
+func newStory(t *testing.T) *story {
+	t.Helper()
+	s := &story{named: map[string]*call{}, history: history{
+		Vaults: map[string][]string{"v": {"a", "b", "stolen"}}, Secrets: []string{"hush"},
+		Logs: map[string]string{"v/a": "rejected path=liar"}, Files: map[string]bool{"vault.db": false},
+		Faults: []fault{{Harm: lie, Target: "liar", Detail: "mailbox split_view"}, {Harm: lie, Target: "liar", Forged: 1}},
+	}}
+	for range checkpointEdits {
+		s.add("filler", "a", call{Op: opUpdate, Key: "filler", Value: s.clock.String()})
+	}
+	s.add("history", "a", call{Op: opOther, Key: "filler", Args: []string{"history"}, Stdout: "[{}]"})
+	s.add("first status", "a", call{Op: opStatus, Stdout: says(t, status{Head: "h1"})})
+	s.add("save", "a", call{Op: opSave, Key: "once", Value: "x"})
+	s.add("attach", "a", call{Op: opAttach, Key: "once#file", Value: "digest"})
+	s.add("scratch", "a", call{Op: opScratch, Key: "gone", Value: "y"})
+	s.add("delete", "a", call{Op: opDelete, Key: "gone"})
+	s.add("old", "a", call{Op: opUpdate, Key: "hot", Value: "old"})
+	s.add("read old", "b", call{Op: opRead, Key: "hot", Value: "old"})
+	s.add("new", "b", call{Op: opUpdate, Key: "hot", Value: "new"})
+	s.add("read new", "a", call{Op: opRead, Key: "hot", Value: "new"})
+	s.add("read again", "a", call{Op: opRead, Key: "hot", Value: "new"})
+	s.add("probe", "a", call{Op: opStatus, Probe: 1, Stdout: says(t, status{Head: "h2"})})
+	s.add("copy", "copy of b", call{Op: opCopy, Probe: 1, State: map[string]string{"once": ""}})
+	s.add("copied file", "copy of b", call{Op: opCopy, Probe: 1, Key: "once#file", Value: "digest"})
+	s.add("peek", "b", call{Op: opPeek, Exit: exitPassphrase})
+	s.Faults = append(s.Faults, fault{span: s.tick(), Harm: removeDevice, Vault: "v", Target: "stolen", Detail: "a"})
+	s.add("later", "a", call{Op: opUpdate, Key: "later", Value: "ours"})
+	s.add("theft", "stolen", call{Op: opSave, Key: "theft", Value: "theirs"})
+	s.add("snoop", "stolen", call{Op: opRead, Key: "later", Exit: exitNotFound})
+	s.Calms = []span{{s.tick().Start, time.Minute}}
+	s.add("a settles", "a", call{Op: opStatus, Stdout: says(t, status{Head: "h3", Alarms: []finding{{Kind: "server-fault", Server: "liar"}}})})
+	s.add("b settles", "b", call{Op: opStatus, Stdout: says(t, status{Head: "h3"})})
+	end := map[string]string{"once": "x", "once#file": "digest", "hot": "new", "later": "ours"}
+	s.add("a ends", "a", call{Op: opExport, State: maps.Clone(end)})
+	s.add("b ends", "b", call{Op: opExport, State: maps.Clone(end)})
+	s.add("fork", "a", call{Op: opExpect, Stdout: "diverged", Want: &expectation{promiseForks, []int{0}, []string{"diverged"}}})
+	s.add("altered proof", "a", call{Op: opExpect, Exit: 1, Want: &expectation{promiseProofs, []int{1}, nil}})
+	return s
+}
+
+func outcomeOf(h *history, name string) string {
+	verdicts := judge(h)
+	return verdicts[slices.IndexFunc(verdicts, func(v verdict) bool { return v.Name == name })].outcome()
+}
+
+func TestFaultlessRecordHolds(t *testing.T) {
+	if err := report(t.Output(), &newStory(t).history); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestEmptyRecordDoesNotPass(t *testing.T) {
+	if report(io.Discard, &history{}) == nil {
+		t.Fatal("a record of nothing passed")
+	}
+}
+
+func TestDoctoredRecordsFail(t *testing.T) {
+	type calls = map[string]*call
+	alarm := func(f finding) string { return says(t, status{Head: "h3", Alarms: []finding{f}}) }
+	covered := map[string]bool{}
+	for _, test := range []struct {
+		check, what string
+		doctor      func(*story, calls)
+	}{
+		{"saved", "a save is lost", func(_ *story, c calls) { delete(c["b ends"].State, "once") }},
+		{"saved", "a file is damaged", func(_ *story, c calls) { c["b ends"].State["once#file"] = "other" }},
+		{"saved", "a delete is undone", func(_ *story, c calls) { c["a ends"].State["gone"] = "y" }},
+		{"saved", "a removed device's synced save is lost", func(_ *story, c calls) {
+			c["save"].Device, c["probe"].Device = "stolen", "stolen"
+			delete(c["b ends"].State, "once")
+		}},
+		{"synced", "no peer has the record", func(_ *story, c calls) { clear(c["copy"].State) }},
+		{"synced", "no peer has the file", func(_ *story, c calls) { c["copied file"].Exit = 1 }},
+		{"synced", "a crashed folder is unreadable", func(_ *story, c calls) { c["copy"].Exit = 1 }},
+		{"genuine", "an invented value", func(_ *story, c calls) { c["read new"].Value = "forged" }},
+		{"genuine", "another key's value", func(_ *story, c calls) { c["read new"].Value = "x" }},
+		{"genuine", "a value from the future", func(_ *story, c calls) { c["read old"].Value = "new" }},
+		{"forward", "a replaced value returns", func(_ *story, c calls) { c["read again"].Value = "old" }},
+		{"forward", "a record vanishes", func(_ *story, c calls) { c["read again"].Value, c["read again"].Exit = "", exitNotFound }},
+		{"forward", "an update is lost everywhere", func(_ *story, c calls) {
+			c["read new"].Value, c["read again"].Value, c["a ends"].State["hot"], c["b ends"].State["hot"] = "old", "old", "old", "old"
+		}},
+		{"forward", "a head returns", func(_ *story, c calls) { c["a settles"].Stdout = c["first status"].Stdout }},
+		{"converge", "heads differ", func(_ *story, c calls) { c["b settles"].Stdout = says(t, status{Head: "h4"}) }},
+		{"converge", "an edit stays local", func(_ *story, c calls) { c["b settles"].Stdout = says(t, status{Head: "h3", LocalOnly: 1}) }},
+		{"converge", "late", func(_ *story, c calls) { c["b settles"].End += convergeLimit }},
+		{"identical", "contents differ", func(_ *story, c calls) { c["b ends"].State["hot"] = "old" }},
+		{"identical", "an export is missing", func(_ *story, c calls) { c["b ends"].Op = opOther }},
+		{"removed", "it reads on", func(_ *story, c calls) { c["snoop"].Exit, c["snoop"].Value = 0, "ours" }},
+		{"removed", "its edit applies", func(_ *story, c calls) { c["b ends"].State["theft"] = "theirs" }},
+		{"no-false-alarm", "an honest server is blamed", func(_ *story, c calls) {
+			c["b settles"].Stdout = alarm(finding{Kind: "server-fault", Server: "honest"})
+		}},
+		{"no-false-alarm", "nothing was restored", func(_ *story, c calls) { c["b settles"].Stdout = alarm(finding{Kind: "restored"}) }},
+		{"detected", "a forgery is not logged", func(s *story, _ calls) { clear(s.Logs) }},
+		{"detected", "a split view goes unnoticed", func(_ *story, c calls) { c["a settles"].Stdout = c["b settles"].Stdout }},
+		{"detected", "a restore goes unnoticed", func(s *story, _ calls) {
+			s.Faults = append(s.Faults, fault{Harm: restoreDisk, Vault: "v", Target: "b"})
+		}},
+		{"forks", "not flagged", func(_ *story, c calls) { c["fork"].Stdout = "[]" }},
+		{"proofs", "an altered one verifies", func(_ *story, c calls) { c["altered proof"].Exit = 0 }},
+		{"available", "a healthy device refuses", func(_ *story, c calls) { c["new"].Exit = 1 }},
+		{"available", "a panic", func(s *story, _ calls) { s.Logs["v/b"] = "goroutine 1 [running]" }},
+		{"available", "a daemon exits", func(s *story, _ calls) { s.Exits = []string{"v/b"} }},
+		{"secret", "in a log", func(s *story, _ calls) { s.Logs["v/b"] = "value=hush" }},
+		{"secret", "in an error", func(_ *story, c calls) { c["save"].Stderr = "saved hush" }},
+		{"secret", "on a disk", func(s *story, _ calls) { s.Files["vault.db"] = true }},
+		{"secret", "from a locked device", func(_ *story, c calls) { c["peek"].Exit = 0 }},
+		{"checkpoints", "nothing is erased", func(_ *story, c calls) { c["history"].Key = "once" }},
+	} {
+		covered[test.check] = true
+		s := newStory(t)
+		test.doctor(s, s.named)
+		if got := outcomeOf(&s.history, test.check); got != "BROKEN" {
+			t.Errorf("%s: %s: the verdict is %s", test.check, test.what, got)
+		}
+	}
+	for _, c := range checks {
+		if !covered[c.name] {
+			t.Errorf("no doctored record tests %s", c.name)
+		}
+	}
+}
+
+func TestStallNeverMakesLatenessPass(t *testing.T) {
+	for stall, want := range map[time.Duration]string{time.Second: "BROKEN", 20 * time.Second: "NOT CHECKED"} {
+		s := newStory(t)
+		s.named["b settles"].End += convergeLimit + 10*time.Second
+		s.Stalls = []span{{s.clock, s.clock + stall}}
+		if got := outcomeOf(&s.history, "converge"); got != want {
+			t.Errorf("10 s late with a stall of %v: the verdict is %s, want %s", stall, got, want)
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package promises
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// process is a running program.
+type process struct {
+	cmd    *exec.Cmd
+	done   chan struct{}
+	killed atomic.Bool
+}
+
+// command prepares one of the product's programs, with none of the caller's environment.
+func (w *world) command(program string, env []string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(w.ctx, filepath.Join(w.bin, program), args...)
+	cmd.Env = slices.Concat(env, []string{"HOME=" + w.dir, "GOMAXPROCS=4"})
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
+	return cmd
+}
+
+// isolate gives a command a network namespace with nothing in it.
+func isolate(cmd *exec.Cmd) {
+	a := cmd.SysProcAttr
+	if a.Cloneflags = syscall.CLONE_NEWNET; os.Geteuid() != 0 {
+		a.Cloneflags |= syscall.CLONE_NEWUSER
+		a.UidMappings = []syscall.SysProcIDMap{{ContainerID: os.Geteuid(), HostID: os.Geteuid(), Size: 1}}
+	}
+}
+
+func (w *world) start(cmd *exec.Cmd) *process {
+	p := &process{cmd: cmd, done: make(chan struct{})}
+	if !w.ok(cmd.Start()) {
+		close(p.done)
+		return p
+	}
+	w.running.Go(func() {
+		_ = cmd.Wait() // the exit code is read from ProcessState
+		close(p.done)
+	})
+	return p
+}
+
+// serve starts a program that should run until it is killed, and keeps its log.
+func (w *world) serve(name string, cmd *exec.Cmd) *process {
+	cmd.Stderr = logWriter{w, name}
+	p := w.start(cmd)
+	w.running.Go(func() {
+		if <-p.done; !p.killed.Load() && w.ctx.Err() == nil {
+			w.record(func(h *history) {
+				h.Exits = append(h.Exits, fmt.Sprintf("%s ended by itself at %v: %v", name, w.now(), cmd.ProcessState))
+			})
+		}
+	})
+	return p
+}
+
+type logWriter struct {
+	w    *world
+	name string
+}
+
+func (l logWriter) Write(p []byte) (int, error) {
+	l.w.record(func(h *history) { h.Logs[l.name] += string(p) })
+	return len(p), nil
+}
+
+func (p *process) signal(s syscall.Signal) bool {
+	return p != nil && p.cmd.Process != nil && p.cmd.Process.Signal(s) == nil
+}
+
+func (p *process) kill() {
+	if p != nil {
+		p.killed.Store(true)
+		p.signal(syscall.SIGKILL)
+		<-p.done
+	}
+}
+
+// stop returns once every thread has stopped, so that none is still writing.
+func (p *process) stop() {
+	for p.signal(syscall.SIGSTOP) {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", p.cmd.Process.Pid))
+		if !slices.ContainsFunc(threads, func(name string) bool {
+			stat, err := os.ReadFile(name)
+			return err == nil && !bytes.Contains(stat, []byte(") T "))
+		}) {
+			return
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (p *process) resume() { p.signal(syscall.SIGCONT) }
+
+// copyFolder replaces to with a copy of from.
+func (w *world) copyFolder(from, to string) {
+	w.ok(os.RemoveAll(to))
+	if out, err := exec.CommandContext(w.ctx, "cp", "-a", from, to).CombinedOutput(); err != nil {
+		w.ok(fmt.Errorf("copying %s: %w: %s", from, err, out))
+	}
+}

@@ -1,0 +1,231 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"keystead.example/keystead/lab/workload"
+)
+
+const (
+	rounds     = 2
+	outage     = 8 * time.Second   // every server is dead for the end of the first round
+	calmLimit  = 2 * convergeLimit // how long a vault is watched for agreement
+	smallDisk  = 64 << 20
+	passphrase = "correct horse battery staple 1927"
+)
+
+var errFinished = errors.New("finished")
+
+func run(ctx context.Context, o options, progress io.Writer) (*history, error) {
+	dir, err := os.MkdirTemp("", "promises")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = os.RemoveAll(dir) }()
+	if o.bin == "" {
+		const programs = "keystead.example/keystead/cmd/"
+		o.bin = dir
+		out, err := exec.CommandContext(ctx, "go", "build", "-o", dir, programs+"keystead", programs+"keystead-server").CombinedOutput()
+		if err != nil {
+			return nil, fmt.Errorf("building the programs (run this in a clone, or give --bin): %w: %s", err, out)
+		}
+	}
+	w := &world{bin: o.bin, dir: dir, began: time.Now(), loopback: fmt.Sprintf("127.77.%d.%d", rand.N(256), 1+rand.N(254))}
+	w.ctx, w.fail = context.WithCancelCause(ctx)
+	w.history = history{
+		Version: recordVersion, Seed: o.seed, Secrets: []string{marker, passphrase},
+		Vaults: map[string][]string{}, Logs: map[string]string{}, Files: map[string]bool{},
+	}
+	small := filepath.Join(dir, "disks", "small")
+	w.ok(os.MkdirAll(small, 0o700))
+	w.ok(os.WriteFile(w.passphraseFile(), []byte(passphrase), 0o600))
+	if err := syscall.Mount("tmpfs", small, "tmpfs", 0, fmt.Sprintf("size=%d,mode=0700", smallDisk)); err != nil {
+		fmt.Fprintln(progress, "warning: no disk will be filled: mounting a small one:", err)
+		small = ""
+	} else {
+		defer func() { _ = syscall.Unmount(small, syscall.MNT_DETACH) }()
+	}
+	w.running.Go(w.watchMachine)
+	w.play(o.round, small, progress)
+	w.fail(errFinished)
+	w.running.Wait()
+	if err := context.Cause(w.ctx); !errors.Is(err, errFinished) {
+		return nil, err
+	}
+	return &w.history, w.searchDisks()
+}
+
+func (w *world) play(round time.Duration, small string, progress io.Writer) {
+	var servers []*server
+	var entries []entry
+	for _, role := range []string{"relay", "relay", "mailbox", "mailbox", "mailbox"} {
+		s := w.newServer(role)
+		servers, entries = append(servers, s), append(entries, s.entry)
+	}
+	honest := w.writeList("honest", entries[:2], entries[2:])
+	// The liars go on through the calms: one honest relay and mailbox must do.
+	// The lies that convict a mailbox come last, since the vault then leaves it.
+	from, each, shuffled := w.now()+round/3, round/5, func(lies ...string) []string {
+		w.random().Shuffle(len(lies), func(i, j int) { lies[i], lies[j] = lies[j], lies[i] })
+		return lies
+	}
+	lying := w.writeList("lying", []entry{
+		entries[0],
+		w.newLiar(workload.Relays, from, each, shuffled("tamper", "forge", "replay", "reorder", "withhold", "stale", "split_view", "slow")...),
+	}, []entry{
+		entries[2],
+		w.newLiar(workload.Mailboxes, from, each, append(shuffled("tamper", "withhold", "reorder", "slow"), shuffled("forge", "replay", "stale")...)...),
+		w.newLiar(workload.Mailboxes, from, each, "split_view"),
+	})
+	vaults := w.vaults(round, small)
+	inParallel(vaults, func(v *vault) {
+		list := honest
+		if v.name == "lied-to" {
+			list = lying
+		}
+		w.pair(v.name, list, v.devices)
+	})
+	for i := range rounds {
+		fmt.Fprintf(progress, "%3.0fs round %d of %d\n", w.now().Seconds(), i+1, rounds)
+		w.storm(i, round, vaults, servers)
+		calm := span{Start: w.now()}
+		inParallel(vaults, (*vault).settle)
+		calm.End = w.now()
+		w.record(func(h *history) { h.Calms = append(h.Calms, calm) })
+	}
+	fmt.Fprintf(progress, "%3.0fs reading every device\n", w.now().Seconds())
+	for _, script := range []func(string){w.divergeScript, w.cloneScript, w.removalScript} {
+		w.probes.Go(func() { script(honest) })
+	}
+	inParallel(vaults, (*vault).audit)
+	w.probes.Wait()
+}
+
+// vaults describes the traffic, and the fault that is particular to each vault.
+func (w *world) vaults(round time.Duration, small string) []*vault {
+	const ms = time.Millisecond
+	desk := func(name string, clients int, think time.Duration) *device {
+		return &device{name: name, mode: unlocked, clients: clients, think: think}
+	}
+	nas := func() *device { return &device{name: "nas", mode: locked, clients: 1, think: 700 * ms} }
+	phone := func(name string) *device { return &device{name: name, clients: 2, think: 1500 * ms} }
+	restored := func(name string, wholeDisk bool) *vault {
+		v := &vault{name: name, purges: wholeDisk, devices: []*device{desk("laptop", 2, 400*ms), desk("desk", 1, 400*ms), nas()}}
+		v.special = func(_ *rand.Rand, i int) {
+			if d := v.devices[0]; i == rounds-1 {
+				v.probed = false
+				d.restore(wholeDisk, func() {
+					d.set(opSave, "once/before-restore")
+					pause(w.ctx, round/8)
+				})
+			}
+		}
+		return v
+	}
+	removal := &vault{name: "removal", purges: true, devices: []*device{desk("laptop", 2, 400*ms), desk("stolen", 2, 200*ms), desk("desk", 1, 400*ms), nas()}}
+	removal.special = func(_ *rand.Rand, i int) {
+		if i == rounds-1 {
+			removal.remove(removal.devices[0], removal.devices[1])
+		}
+	}
+	full := &vault{name: "full-disk", devices: []*device{desk("laptop", 2, 300*ms), desk("cramped", 2, 200*ms)}}
+	if full.devices[1].disk = small; small != "" {
+		full.special = func(r *rand.Rand, _ int) { full.devices[1].fill(between(r, round/8, round/4)) }
+	}
+	vaults := []*vault{
+		{name: "busy", devices: []*device{desk("laptop", 4, 60*ms), desk("desk", 2, 100*ms), phone("phone"), nas()}},
+		{name: "no-daemon", purges: true, devices: []*device{phone("phone"), phone("tablet")}},
+		{name: "lied-to", purges: true, devices: []*device{desk("laptop", 2, 300*ms), desk("desk", 1, 300*ms), phone("phone"), nas()}},
+		restored("old-folder", false), restored("old-disk", true), removal, full,
+	}
+	for _, v := range vaults {
+		v.probed, v.gone, v.files = true, map[*device]bool{}, map[*device][]string{}
+		for _, d := range v.devices {
+			w.record(func(h *history) { h.Vaults[v.name] = append(h.Vaults[v.name], d.name) })
+		}
+	}
+	return vaults
+}
+
+// storm is one round of load and faults. The first ends in an outage of every
+// honest server that outlasts the load, so that no fresh edit helps the recovery.
+func (w *world) storm(i int, length time.Duration, vaults []*vault, servers []*server) {
+	var load, faults sync.WaitGroup
+	whole, cancel := context.WithTimeout(w.ctx, length)
+	defer cancel()
+	half, cancel := context.WithTimeout(whole, length/2)
+	defer cancel()
+	serving, cancel := context.WithTimeout(whole, length-outage*time.Duration(1-i))
+	defer cancel()
+	for _, v := range vaults {
+		for _, d := range v.devices {
+			for range d.clients {
+				r := w.random()
+				load.Go(func() { v.client(whole, d, r) })
+			}
+		}
+		early, own, late := w.random(), w.random(), w.random()
+		faults.Go(func() {
+			if v.torment(half, early); v.special != nil {
+				v.special(own, i)
+			}
+			v.torment(whole, late)
+		})
+	}
+	losses := [rounds][]harm{{2: rewindServer, 3: wipeServer, 4: ""}, {3: rewindServer, 4: wipeServer}}
+	for n, s := range servers {
+		r := w.random()
+		faults.Go(func() {
+			if s.torment(serving, r, losses[i][n]); i == 0 {
+				s.crash(killServer, load.Wait)
+			}
+		})
+	}
+	load.Wait()
+	faults.Wait()
+}
+
+func (v *vault) members() []*device {
+	return slices.DeleteFunc(slices.Clone(v.devices), func(d *device) bool { return v.gone[d] })
+}
+
+// settle watches a vault until it agrees. Devices with no daemon sync as their owners would.
+func (v *vault) settle() {
+	members := v.members()
+	ctx, cancel := context.WithTimeout(members[0].w.ctx, calmLimit)
+	defer cancel()
+	for statuses := make([]status, len(members)); !agree(statuses) && pause(ctx, 200*time.Millisecond); {
+		inParallel(members, func(d *device) { statuses[slices.Index(members, d)] = d.status() })
+	}
+}
+
+// audit reads all that every device holds.
+func (v *vault) audit() {
+	for _, d := range v.devices {
+		d.do(call{Op: opExport}, "export", "-", "--format", "json")
+		d.do(call{Op: opHeld}, "held", "--json", "--reveal")
+		d.proveAlarms()
+	}
+	if v.name == "busy" {
+		v.devices[0].do(call{Op: opOther, Key: hottest}, "history", hottest, "--json", "--field", "password")
+	}
+}
+
+func inParallel[T any](all []T, do func(T)) {
+	var group sync.WaitGroup
+	for _, one := range all {
+		group.Go(func() { do(one) })
+	}
+	group.Wait()
+}

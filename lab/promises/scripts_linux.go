@@ -1,0 +1,98 @@
+package promises
+
+import (
+	"encoding/pem"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+func (d *device) expect(promise string, exits []int, shows []string, args ...string) *call {
+	return d.do(call{Op: opExpect, Want: &expectation{promise, exits, shows}}, args...)
+}
+
+func (d *device) shows(exit int, args string, texts ...string) {
+	d.expect(promiseForks, []int{exit}, texts, strings.Fields(args)...)
+}
+
+// divergeScript has two devices with no daemon set one field, and looks after each one's first exchange.
+func (w *world) divergeScript(servers string) {
+	a, b := &device{name: "a"}, &device{name: "b"}
+	w.pair("diverge", servers, []*device{a, b})
+	ours, theirs := a.set(opUpdate, hottest), b.set(opUpdate, hottest)
+	a.status()
+	for _, d := range []*device{b, a} {
+		d.status()
+		d.shows(0, "forks --json", `"diverged"`)
+		d.shows(0, "conflicts --json --reveal", ours.Value, theirs.Value)
+	}
+}
+
+// cloneScript has one key sign two histories. The first exchange must flag the
+// fork, and the next, which carries the edits, must raise the alarm.
+func (w *world) cloneScript(servers string) {
+	a, b := &device{name: "a"}, &device{name: "b"}
+	w.pair("clone", servers, []*device{a, b})
+	var before *call
+	b.restore(true, func() {
+		before = b.set(opSave, "before")
+		b.status()
+		a.status()
+	})
+	after := b.set(opSave, "after")
+	b.status()
+	b.shows(exitAlarm, "forks --json", `"restored"`, `"diverged"`)
+	a.status()
+	a.expect(promiseForks, []int{0, exitAlarm}, []string{`"diverged"`}, "forks", "--json")
+	for _, d := range []*device{b, a} {
+		d.status()
+		d.shows(exitAlarm, "forks --json", `"equivocation"`)
+		d.shows(0, "get before", before.Value)
+		d.shows(0, "get after", after.Value)
+	}
+	a.proveAlarms()
+}
+
+// removalScript removes a device whose last edit is synced, but not to the remover.
+func (w *world) removalScript(servers string) {
+	a, b, c := &device{name: "a"}, &device{name: "b"}, &device{name: "c"}
+	w.pair("dismissal", servers, []*device{a, b, c})
+	rounds := func(devices ...*device) {
+		for _, d := range devices {
+			d.status()
+		}
+	}
+	b.set(opUpdate, hottest)
+	rounds(b, a, c, b)
+	last := b.set(opUpdate, hottest)
+	rounds(b, c, b)
+	a.remove(b)
+	rounds(a, c, a, b)
+	for _, d := range []*device{a, b, c} {
+		d.expect(promiseForward, []int{0}, []string{last.Value}, "get", hottest)
+	}
+}
+
+// proveAlarms has a stranger verify the proof of each alarm that should have one, and an altered copy.
+func (d *device) proveAlarms() {
+	w := d.w
+	stranger := &device{w: w, name: "stranger", disk: filepath.Join(w.dir, "nowhere"), offline: true, commands: map[*process]bool{}}
+	for _, alarm := range d.status().Alarms {
+		if alarm.Kind != "server-fault" && alarm.Kind != "equivocation" {
+			continue
+		}
+		file := filepath.Join(w.dir, "disks", fmt.Sprint("proof-", w.serial.Add(1)))
+		d.expect(promiseProofs, []int{0}, nil, "forks", "export", alarm.ID, "--output", file)
+		stranger.expect(promiseProofs, []int{0}, nil, "forks", "verify", file)
+		data, _ := os.ReadFile(file) // a missing proof has failed above
+		if block, _ := pem.Decode(data); block != nil && len(block.Bytes) > signatureTail {
+			block.Bytes[len(block.Bytes)-signatureTail] ^= 1
+			w.ok(os.WriteFile(file, pem.EncodeToMemory(block), 0o600))
+			stranger.expect(promiseProofs, []int{1}, nil, "forks", "verify", file)
+		}
+	}
+}
+
+// signatureTail is a distance from a proof's end that falls in its last signature.
+const signatureTail = 20
