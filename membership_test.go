@@ -174,3 +174,24 @@ func TestDeclinedPairingAdmitsNobody(t *testing.T) {
 		t.Errorf("the folder gives %v", err)
 	}
 }
+
+func TestRemovalTakesNothingFromTheDeviceOrItsRecovery(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	all := w.fleet(2)
+	owner, thief := all[0], all[1]
+	thief.Disconnect()
+	w.set(owner, "bank", "unseen by the thief")
+	owner.Disconnect()
+	w.ok(thief.RemoveDevice("d0"))
+	thief.Connect()
+	owner.Connect()
+	w.eventually("the owner hears", func() bool { return w.status(owner).Standing == keystead.Removed })
+	w.expect(owner, "bank", "unseen by the thief")
+	w.ok(owner.Close())
+	var err error
+	owner.Vault, err = keystead.Recover(w.context(owner), owner.options, keystead.Recovery{PaperKey: w.paper, Name: "back", Passphrase: passphrase}, nil)
+	w.ok(err)
+	w.expect(owner, "bank", "unseen by the thief")
+	w.expect(w.pair(owner, w.blank(), "new"), "bank", "unseen by the thief")
+}

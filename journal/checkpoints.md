@@ -37,8 +37,9 @@ edits are dated before the checkpoint, neither rescues them. They remain in the 
 
 An unlocked device merges the same history and compares before it erases. A device across a gap cannot, and a malicious
 member can claim a gap with an empty snapshot. Demanding a second member's word would stall a two-device vault for
-ever. So the device takes the checkpoint, and first leaves a backup that the paper key opens. The *oldest* backup of the
-last 30 days is the one kept, or a thief would do it twice.
+ever. So the device takes the checkpoint, and first leaves a backup that the paper key opens. We first kept only the
+oldest backup of the last 30 days, so that a thief could not push it out by doing it twice. Review pointed out that this
+one may be 29 days stale, so now one a day is kept.
 
 A hard cap that erases despite an unconfirmed peer was dropped: a thief could reach it by flooding, and make his edits
 permanent before his removal arrived. The cost is up to seven days of extra history while a device is away.

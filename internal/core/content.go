@@ -61,10 +61,10 @@ func (c *Core) replay(checkpoints []*act, nodes []*history.Node) (state *records
 
 // applier returns the test of whether an edit applies, or else is held.
 func (c *Core) applier() func(*history.Node) bool {
-	kept := map[format.DeviceID]history.Cover{}
+	kept, roster := map[format.DeviceID]history.Cover{}, c.lastRoster()
 	return func(n *history.Node) bool {
-		author := c.roster.Get(n.Author)
-		if author.Paired() {
+		author := roster.Get(n.Author)
+		if author == nil || author.Paired() || n.Author == c.id {
 			return true
 		}
 		cover, ok := kept[n.Author]

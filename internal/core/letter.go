@@ -81,6 +81,10 @@ func (c *Core) unsent() []*history.Node {
 	if len(c.peers) == 0 {
 		return nil
 	}
+	if c.state.Restored != 0 {
+		// Peers' tips are ahead of ours, but on the branch that was lost.
+		return whole(slices.DeleteFunc(slices.Clone(c.graph.Chain(c.id)), func(n *history.Node) bool { return !n.Local || n.Pos <= c.state.Acked }), inlineLimit)
+	}
 	return whole(c.graph.Outside(c.id, c.peerTips(), history.Likely), inlineLimit)
 }
 

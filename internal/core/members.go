@@ -134,13 +134,28 @@ func (c *Core) actsBy(id format.DeviceID, limit int, pass func(*act) bool) []for
 	return hashesOf(revisionsOf(acts[:min(len(acts), limit)]))
 }
 
+// lastRoster returns the roster by which this device judges edits: the current one, or
+// if it is no longer paired, the one from before. It hears of no keeps after that, and
+// its removal must not take away what it was showing.
+func (c *Core) lastRoster() *membership.Roster {
+	against := c.roster.Against(c.me())
+	if c.me().Paired() || len(against) == 0 {
+		return c.roster
+	}
+	first := slices.MinFunc(against, func(a, b *format.Revision) int { return byArrival(c.acts[a.Hash], c.acts[b.Hash]) })
+	return membership.Build(slices.DeleteFunc(slices.Clone(c.roster.Acts), func(a *format.Revision) bool {
+		return c.acts[a.Hash].pos >= c.acts[first.Hash].pos
+	}))
+}
+
 // signKeeps vouches for edits of unpaired devices that this one took in good faith:
-// those that it had stored before the removal, and those erased into a checkpoint.
-func (c *Core) signKeeps() {
+// those that it had stored before the removal, those erased into a checkpoint, and
+// those in shown.
+func (c *Core) signKeeps(shown map[*history.Node]bool) {
 	if !c.me().Paired() || c.state.Joining != nil {
 		return
 	}
-	op := new(format.Op)
+	var cuts []format.Cut
 	for _, m := range c.roster.Members {
 		if m.Paired() {
 			continue
@@ -150,7 +165,7 @@ func (c *Core) signKeeps() {
 		}
 		cut := format.Cut{Device: m.ID}
 		for _, n := range c.graph.Outside(m.ID, m.Kept, history.Likely) {
-			if n.Kind == format.Edit && inTime(n.Pos, n.Stored) {
+			if n.Kind == format.Edit && (shown[n] || inTime(n.Pos, n.Stored)) {
 				covered := c.graph.Cover(m.ID, []format.Ref{n.Ref}, history.Proved)
 				cut.Tips = append(slices.DeleteFunc(cut.Tips, func(t format.Ref) bool { return covered.Has(c.graph.Get(t.Hash)) }), n.Ref)
 			}
@@ -160,16 +175,18 @@ func (c *Core) signKeeps() {
 				cut.Tips = append(cut.Tips, t)
 			}
 		}
-		if against := c.roster.Against(m); cut.Tips != nil && len(against) > 0 && len(op.Cuts) < cutsPerRemoval {
+		if cut.Tips != nil && len(c.roster.Against(m)) > 0 {
 			cut.Acts = c.actsBy(m.ID, maxCutKeeps, func(a *act) bool { return a.Kind == format.Keep && inTime(a.pos, a.stored) })
-			op.Cuts, op.After = append(op.Cuts, cut), append(op.After, against[0].Hash)
+			cuts = append(cuts, cut)
 		}
 	}
-	if op.Cuts != nil {
-		_, err := c.write(c.asSelf(), format.Header{Kind: format.Keep, Op: op}, nil)
-		if c.fail(err); len(op.Cuts) == cutsPerRemoval {
-			c.sooner(&c.choresAt, debounce)
+	for some := range slices.Chunk(cuts, cutsPerRemoval) {
+		op := &format.Op{Cuts: some}
+		for _, cut := range some {
+			op.After = append(op.After, c.roster.Against(c.roster.Get(cut.Device))[0].Hash)
 		}
+		_, err := c.write(c.asSelf(), format.Header{Kind: format.Keep, Op: op}, nil)
+		c.fail(err)
 	}
 }
 
@@ -247,6 +264,11 @@ func (c *Core) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOthers
 }
 
 func (c *Core) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, gone []format.DeviceID, keepOthers bool) error {
+	// What this copy shows is what the owner is taking back, whatever a thief has cut.
+	shown, applies := map[*history.Node]bool{}, c.applier()
+	for _, n := range c.graph.Log() {
+		shown[n] = applies(n)
+	}
 	c.unlocked = unlocked{keys: crypt.Keyring{}}
 	c.openGrantsOf(w.id, w.author)
 	if err := c.succeed(w, d, wrapped); err != nil {
@@ -262,5 +284,6 @@ func (c *Core) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, gone [
 			return err
 		}
 	}
+	c.signKeeps(shown)
 	return c.shareKeys(true)
 }

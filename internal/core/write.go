@@ -144,7 +144,7 @@ func (c *Core) doChores() {
 		if c.state.Joining != nil && c.graph.HoldsAll(c.state.Joining) {
 			c.state.Joining, c.out.Changed, c.saveAt = nil, true, c.now
 		}
-		c.signKeeps()
+		c.signKeeps(nil)
 		if c.writable() == nil && !c.fetching() {
 			c.fail(c.shareKeys(false))
 			c.reissueOrphans()

@@ -4,6 +4,7 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 
 	"keystead.example/keystead/internal/format"
@@ -12,6 +13,9 @@ import (
 
 // ErrNotForUs says that an intact envelope is addressed to other members.
 var ErrNotForUs = errors.New("addressed to others")
+
+// The version byte is read before anything is authenticated, so it proves nothing.
+var errEnvelopeVersion = fmt.Errorf("%w, or else from a newer release than this one", ErrOpen)
 
 // An envelope is
 //
@@ -104,7 +108,7 @@ func (p *Post) Open(e []byte) (Opened, error) {
 		return Opened{}, ErrOpen
 	}
 	if e[0] != format.Version {
-		return Opened{}, format.VersionError{Got: int(e[0])}
+		return Opened{}, errEnvelopeVersion
 	}
 	nonce, bodyAt := e[1:senderAt], stanzasAt+int(e[countAt])*sealedKey
 	if len(e) < bodyAt {
