@@ -140,6 +140,9 @@ func (c *Core) adoptCheckpoints() {
 		if c.checkpoint(k.Hash) == nil || c.spent(k) || slices.Contains(c.state.Refuted, k.Hash) {
 			continue
 		}
+		if !c.graph.Holds(k.Ref()) && c.graph.HoldsAll(k.Parents) && c.attach(k.Revision, false) != nil {
+			continue // What can be checked against the history is never taken on trust.
+		}
 		n, adopters := c.graph.Get(k.Hash), c.adoptedBy(k.Hash)
 		switch {
 		case n == nil && adopters == nil:

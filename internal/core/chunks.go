@@ -67,12 +67,22 @@ func (c *Core) takeStock() {
 	}
 }
 
+// baseGap stands for a gap under the floor, where no sequence number is left to name.
+const baseGap = format.MaxCount
+
+func (c *Core) lacksBaseChunks() bool {
+	return len(c.missing) > 0 && slices.ContainsFunc(c.bases(), func(k *act) bool { return !c.holdsChunks(k.Chunks) })
+}
+
 // gap returns the lowest sequence number of an author's with a chunk missing, or 0.
 func (c *Core) gap(author format.DeviceID) (seq uint64) {
 	for _, n := range c.incomplete {
 		if n.Author == author && (seq == 0 || n.Seq < seq) {
 			seq = n.Seq
 		}
+	}
+	if seq == 0 && c.lacksBaseChunks() {
+		return baseGap
 	}
 	return seq
 }

@@ -151,10 +151,19 @@ func (c *Core) acknowledger(author format.DeviceID) func(*history.Node) bool {
 // erasedAlone counts an author's erased revisions that no paired peer has reached.
 func (c *Core) erasedAlone(author format.DeviceID) int {
 	count := c.graph.Erased(author, nil)
+	if count == 0 {
+		return 0
+	}
+	bases := c.bases()
 	for _, p := range c.peers {
-		if !p.stmt.Restored {
-			count = min(count, c.graph.Erased(author, p.frontier))
+		if p.stmt.Restored {
+			continue
 		}
+		lacks := c.graph.Erased(author, slices.DeleteFunc(slices.Clone(p.frontier), func(t format.Ref) bool { return hidden(bases, t) }))
+		if author == c.id && slices.ContainsFunc(p.stmt.Rows, func(r format.Row) bool { return r.Gap == baseGap }) && !c.lacksBaseChunks() {
+			lacks = max(lacks, 1)
+		}
+		count = min(count, lacks)
 	}
 	return count
 }
@@ -187,7 +196,8 @@ func (c *Core) Synced(edit format.Hash) bool {
 		carrier := func(n *history.Node) bool {
 			return n.Kind == format.Edit && n.Pos <= c.state.Reissued && !c.acknowledged(n)
 		}
-		return !slices.ContainsFunc(c.graph.Chain(c.id), carrier) && c.graph.Floor(c.id) > 0 && c.erasedAlone(c.id) == 0 && len(c.orphans) == 0 && c.state.Restored == 0
+		return c.graph.Floor(c.id) > 0 && c.erasedAlone(c.id) == 0 && c.state.Restored == 0 &&
+			len(c.orphans) == 0 && !slices.ContainsFunc(c.graph.Chain(c.id), carrier)
 	}
 	chain := c.graph.Chain(n.Author)
 	i, _ := slices.BinarySearchFunc(chain, n, history.ByPos)

@@ -67,6 +67,12 @@ func (c *Core) pokes() {
 		if !l.up || l.box != nil && l != mailboxes[c.pokeTurn%len(mailboxes)] && c.pokeGap < retryCap/4 {
 			continue
 		}
+		if slices.ContainsFunc(peers, func(p *peer) bool { return p.stranger }) {
+			// A poke names no sender, so it earns neither a welcome nor a dismissal.
+			l.greetAll = true
+			c.greet(l)
+			continue
+		}
 		text := []byte{pokeTag}
 		for _, p := range peers {
 			text = append(text, c.pokeName(l, p.ID)...)

@@ -24,7 +24,10 @@ func (c *Core) takeNotice(l *link, s *wire.Slot) {
 		c.reject(l, errSlot)
 		return
 	}
-	c.takeSlots(l, []*wire.Slot{s})
+	// This device's own last deposit, replayed after a restart, would look like a clone's.
+	if !bytes.Equal(s.Key[:], l.box.key[ed25519.SeedSize:]) || s.Counter-l.offset(c.id) > c.counter {
+		c.takeSlots(l, []*wire.Slot{s})
+	}
 }
 
 // takeSlots reads genuine slots as one batch.

@@ -99,17 +99,21 @@ func (c *Core) saveState() {
 type Mark struct {
 	_            struct{} `cbor:",toarray"`
 	Version      uint8
+	Device       format.DeviceID
 	Counter, Pos uint64
 	Head         format.Hash
 }
 
 // Mark returns the mark of the state as of the last Flush.
 func (c *Core) Mark() Mark {
-	return Mark{Version: format.Version, Counter: c.state.Lease, Pos: c.state.Pos, Head: c.state.Head}
+	return Mark{Version: format.Version, Device: c.id, Counter: c.state.Lease, Pos: c.state.Pos, Head: c.state.Head}
 }
 
 // Compare checks the store against a mark taken earlier, which it must not be behind.
 func (c *Core) Compare(m Mark) {
+	if m.Device != c.id {
+		m.Counter = 0 // Each identity counts from zero.
+	}
 	if m.Counter > c.state.Lease || m.Pos > c.state.Pos || m.Pos == c.state.Pos && m.Head != c.state.Head {
 		c.rolledBack(m.Counter)
 	}
