@@ -22,6 +22,7 @@ func Command() *cobra.Command {
 	var shrink, quiet bool
 	cmd := &cobra.Command{
 		Use:   "sim [SCENARIO...]",
+		Args:  cobra.ArbitraryArgs,
 		Short: "Run the sync core on a simulated clock, network and disk, and check the promises",
 		Example: "  keystead-lab sim --seeds 300\n  keystead-lab sim --seed 17\n" +
 			"  keystead-lab sim --seed 17 --shrink > failure.txt\n  keystead-lab sim --seed 17 failure.txt",
@@ -68,6 +69,7 @@ func Command() *cobra.Command {
 	flags.BoolVar(&shrink, "shrink", false, "print the shortest script found that fails as the seed does")
 	flags.BoolVarP(&quiet, "quiet", "q", false, "print only failures and the verdict")
 	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
+	cmd.AddCommand(exhaustCommand())
 	return cmd
 }
 

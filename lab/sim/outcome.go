@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/records"
@@ -129,6 +130,13 @@ func (w *world) converged() error {
 			if err := w.agree(a, b); err != nil {
 				return err
 			}
+			switch s := a.core.Status(); {
+			case s.Joining || b.core.Joining():
+			case s.Restored:
+				return fmt.Errorf("%s still counts as restored", a.name)
+			case s.LocalOnly > 0 && (s.MissingChunks == 0 || len(a.disk.tables[core.Orphans]) > 0):
+				return fmt.Errorf("%s still shows %d edits as local-only", a.name, s.LocalOnly)
+			}
 		}
 	}
 	return nil
@@ -144,11 +152,6 @@ func (w *world) agree(a, b *device) error {
 	}
 	if x.Joining() || y.Joining() || a.locked || b.locked {
 		return nil
-	}
-	if s := x.Status(); s.Restored {
-		return fmt.Errorf("%s still counts as restored", a.name)
-	} else if s.LocalOnly > 0 && s.MissingChunks == 0 {
-		return fmt.Errorf("%s still shows %d edits as local-only", a.name, s.LocalOnly)
 	}
 	ours, err := x.Records()
 	if err != nil {

@@ -33,7 +33,7 @@ func (w *world) checkStep(d *device, out *core.Output) {
 func (w *world) checkSynced(d *device) {
 	alone := 0
 	for _, write := range w.writes {
-		if r := write.revision; write.device == d && r.Author == d.id && d.disk.holds.has(r) && !w.shared(d, r) {
+		if r := write.revision; write.device == d && r.Author == d.id && d.disk.holds.has(r) && !w.shared(d, r) && !w.reissued(d, r) {
 			if alone++; d.core.Synced(r.Hash) {
 				fail("synced", "%s calls %s synced, but no paired device has stored it", d.name, w.label(r))
 			}
@@ -42,6 +42,13 @@ func (w *world) checkSynced(d *device) {
 	if alone > 0 && d.core.LocalOnly() == 0 {
 		fail("synced", "%s shows nothing as local-only, but is alone with %d edits", d.name, alone)
 	}
+}
+
+// reissued reports whether an edit on a branch may have been shared by the core's writing it again.
+func (w *world) reissued(d *device, r *revision) bool {
+	return w.forked[r.Author] && slices.ContainsFunc(w.revisions[r.index:], func(o *revision) bool {
+		return o.Kind == format.Edit && !slices.ContainsFunc(w.writes, func(write *write) bool { return write.revision == o }) && w.shared(d, o)
+	})
 }
 
 func (w *world) shared(d *device, r *revision) bool {

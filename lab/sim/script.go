@@ -18,6 +18,8 @@ type Result struct {
 	Failure *Failure // nil if every check passed
 	Digest  [32]byte // of every byte stored or sent
 	Stats   Stats
+	// Refused is the last line whose "try" was refused, or zero.
+	Refused int
 }
 
 // Run runs a script. The seed picks keys, latencies and the details of lies. trace may be nil.
@@ -38,8 +40,12 @@ func Run(script string, seed uint64, trace io.Writer) (result Result) {
 		text, _, _ = strings.Cut(text, "#")
 		if words := strings.Fields(text); len(words) > 0 {
 			w.logf("== %s", strings.Join(words, " "))
+			refused := w.stats[refusals]
 			if err := w.execute(words); err != nil {
 				fail("expectation", "%s: %v", strings.Join(words, " "), err)
+			}
+			if w.stats[refusals] > refused {
+				result.Refused = number
 			}
 		}
 	}
@@ -52,16 +58,21 @@ type line struct {
 	words []string
 }
 
+const refusals = "refused commands"
+
 var errNoDevice = errors.New("no such device")
 
 func (w *world) execute(words []string) error {
 	l := &line{w, words}
 	verb := l.word()
+	if early := verb == "setup" || verb == "vault"; early != (w.paper == nil) {
+		fail("script", `a script has "setup" if it likes, then one "vault", then the rest`)
+	}
 	switch verb {
 	case "try":
 		if err := w.execute(l.words); err != nil {
 			w.logf("refused: %v", err)
-			w.stats["refused commands"]++
+			w.stats[refusals]++
 		}
 		return nil
 	case "not":
