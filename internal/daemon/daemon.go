@@ -37,7 +37,7 @@ func Run(ctx context.Context, cfg Config, passphrase []byte) error {
 // reside serves until ctx ends, or until the process that it yields to has finished.
 func (h *host) reside(ctx context.Context, passphrase []byte) error {
 	if passphrase != nil {
-		if err := h.keys.share(passphrase, h.autoLock); err != nil {
+		if err := h.keys.share(ctx, passphrase, h.autoLock); err != nil {
 			_ = h.close()
 			return err
 		}

@@ -111,7 +111,7 @@ func TestAutoLockDropsTheKeys(t *testing.T) {
 func TestAutoLockCountsSleep(t *testing.T) {
 	cfg := newVault(t)
 	h := newHost(t, cfg)
-	check(t, h.keys.share([]byte("horse"), time.Hour), nil)
+	check(t, h.keys.share(t.Context(), []byte("horse"), time.Hour), nil)
 	c := newClient(t, cfg, Brief, "")
 	check(t, get(t, c), nil)
 

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"log/slog"
 	"runtime"
 	"runtime/debug"
@@ -38,10 +39,13 @@ type keyring struct {
 }
 
 // unlock checks the passphrase, and runs record under mu if it is right.
-func (k *keyring) unlock(passphrase []byte, record func()) error {
+func (k *keyring) unlock(ctx context.Context, passphrase []byte, record func()) error {
 	defer clear(passphrase)
 	k.change.Lock()
 	defer k.change.Unlock()
+	if ctx.Err() != nil { // a hash now would only delay the closing, and be needed again after it
+		return errAgain
+	}
 	if err := k.vault.Unlock(passphrase); err != nil {
 		k.trim()
 		return err
@@ -74,15 +78,15 @@ func (k *keyring) trim() {
 	}
 }
 
-func (k *keyring) lease(passphrase []byte) error {
-	return k.unlock(passphrase, func() { k.leases++ })
+func (k *keyring) lease(ctx context.Context, passphrase []byte) error {
+	return k.unlock(ctx, passphrase, func() { k.leases++ })
 }
 
 func (k *keyring) release() { k.settle(func() { k.leases-- }) }
 
 // share opens the vault to every session until it has gone unused for idleLimit.
-func (k *keyring) share(passphrase []byte, idleLimit time.Duration) error {
-	err := k.unlock(passphrase, func() {
+func (k *keyring) share(ctx context.Context, passphrase []byte, idleLimit time.Duration) error {
+	err := k.unlock(ctx, passphrase, func() {
 		k.shared, k.idleLimit, k.lastUse = true, idleLimit, time.Now()
 		k.arm()
 	})

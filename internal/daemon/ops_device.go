@@ -28,21 +28,21 @@ type (
 
 // Operations on who may read the vault.
 var (
-	lease = define("lease", worksLocked, func(_ context.Context, s *session, passphrase []byte) (None, error) {
+	lease = define("lease", worksLocked, func(ctx context.Context, s *session, passphrase []byte) (None, error) {
 		if s.leased {
 			return None{}, errProtocol
 		}
-		err := s.keys.lease(passphrase)
+		err := s.keys.lease(ctx, passphrase)
 		s.leased = err == nil
 		return None{}, err
 	})
 	// Unlock opens a daemon to every command of its owner, and returns the auto-lock time.
-	Unlock = define("unlock", worksLocked, func(_ context.Context, s *session, in Unlocking) (time.Duration, error) {
+	Unlock = define("unlock", worksLocked, func(ctx context.Context, s *session, in Unlocking) (time.Duration, error) {
 		if s.role != resident {
 			return 0, ErrNoDaemon
 		}
 		autoLock := *cmp.Or(in.AutoLock, &s.autoLock)
-		return autoLock, s.keys.share(in.Passphrase, autoLock)
+		return autoLock, s.keys.share(ctx, in.Passphrase, autoLock)
 	})
 	// Lock undoes Unlock.
 	Lock = define("lock", worksLocked, func(_ context.Context, s *session, _ None) (None, error) {
