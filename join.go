@@ -93,6 +93,9 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 	if err != nil {
 		return err
 	}
+	if v.hooks.OnJoin != nil {
+		v.hooks.OnJoin(v)
+	}
 	v.Connect()
 	for done := false; !done; j.progress(state) {
 		err := v.await(ctx, func(c *core.Core) bool {

@@ -55,6 +55,8 @@ type Hooks struct {
 	OnCommit func(Commit)
 	// OnOpen is called once in Open, with all that the store holds.
 	OnOpen func(Commit)
+	// OnJoin is given the *keystead.Vault once Join has a store, before it syncs.
+	OnJoin func(vault any)
 	// Crash is set by the library. It drops the device's memory, sockets and
 	// files without writing anything more.
 	Crash func()
