@@ -1,0 +1,57 @@
+package keystead
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/pem"
+	"testing"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/frames"
+)
+
+// FuzzBackup reads arbitrary files, and arbitrary batches that are validly sealed.
+func FuzzBackup(f *testing.F) {
+	paper, key := crypt.PaperDevice(crypt.Secret{1}), crypt.Secret{2}
+	sealedKey, err := crypt.SealTo(paper.Identity, backupContext, key[:])
+	if err != nil {
+		f.Fatal(err)
+	}
+	file := func(batches ...[]byte) []byte {
+		var b bytes.Buffer
+		_ = frames.Write(&b, backupKind, func(emit func([]byte) error) error {
+			_ = emit(sealedKey)
+			for i, batch := range batches {
+				_ = emit(key.Seal(rand.Reader, nil, batch, binary.BigEndian.AppendUint64(nil, uint64(i+1))))
+			}
+			return nil
+		})
+		return b.Bytes()
+	}
+	batch, end := format.Encode([]core.Write{{Table: core.Log, Key: []byte("key"), Value: []byte("value")}}), format.Encode([]core.Write{})
+	f.Add(batch)
+	f.Add(file(batch, end))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		entries := 0
+		count := func(writes []core.Write) error { entries += len(writes); return nil }
+		if readBackup(bytes.NewReader(data), paper.Author, count) == nil && entries != 1 {
+			t.Fatalf("a file that nobody sealed gave %d entries", entries)
+		}
+		entries = 0
+		if readBackup(bytes.NewReader(file(data)), paper.Author, count) == nil && entries > 0 {
+			t.Fatal("a backup without its end was accepted")
+		}
+	})
+}
+
+func FuzzVerifyProof(f *testing.F) {
+	f.Add(pem.EncodeToMemory(&pem.Block{Type: proofType, Bytes: (&format.Proof{Fault: &format.Fault{Receipts: make([]format.Receipt, 2)}}).Marshal()}))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if verdict, err := VerifyProof(text); err == nil {
+			t.Fatalf("unsigned text proves: %s", verdict)
+		}
+	})
+}

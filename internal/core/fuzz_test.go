@@ -1,0 +1,263 @@
+package core_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"maps"
+	mathrand "math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/mailbox"
+	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/wire"
+)
+
+// stage is a vault with a checkpoint, edits above it, a paired peer and a removed one.
+type stage struct {
+	rig                  *rig
+	owner, peer, removed *member
+	puppet               *crypt.Device
+}
+
+func newStage(f *testing.F) *stage {
+	r, d := newRig(f, 3)
+	d[2].put("old")
+	meet(d...)
+	d[0].purge("gone")
+	meet(d...)
+	r.ok(d[0].Remove(d[2].ID()))
+	d[0].put("mine")
+	d[1].put("theirs")
+	meet(d[0], d[1])
+	random := mathrand.NewChaCha8([32]byte{})
+	for range 32 {
+		seed := make([]byte, 300)
+		_, _ = random.Read(seed)
+		f.Add(seed)
+	}
+	return &stage{r, d[0], d[1], d[2], crypt.NewDevice(rand.Reader, "puppet")}
+}
+
+// begin returns a fresh copy of the owner's device.
+func (st *stage) begin(t *testing.T, data []byte) (*script, *member) {
+	r, owner := *st.rig, *st.owner
+	r.TB, owner.rig = t, &r
+	s := &script{rest: data[:min(len(data), 2000)], rig: &r, puppet: st.puppet, refs: owner.Graph().Frontier()}
+	s.devices = []format.DeviceID{st.peer.ID(), owner.ID(), st.removed.ID(), st.puppet.Identity.ID(), r.paper.Identity.ID(), {1}}
+	for _, n := range owner.Graph().Log() {
+		s.refs = append(s.refs, n.Ref)
+	}
+	return s, owner.copy()
+}
+
+// connect opens every path, and returns a relay's and a mailbox's.
+func (m *member) connect() (relay, box wire.Path) {
+	m.SetOnline(true)
+	for _, path := range m.flush().Want {
+		m.Up(path, &wire.Welcome{Quota: mailbox.DefaultQuota})
+		if path.Role == wire.Relay {
+			relay = path
+		} else {
+			box = path
+		}
+	}
+	return relay, box
+}
+
+// step flushes, and checks what must hold whatever came in.
+func (m *member) step(frontier *[]format.Ref) core.Output {
+	m.rig.Helper()
+	out := m.flush()
+	if !m.Graph().HoldsAll(*frontier) {
+		m.rig.Fatal("the head moved backward")
+	}
+	*frontier = m.Graph().Frontier()
+	m.Status()
+	return out
+}
+
+func (m *member) reopens() {
+	m.rig.Helper()
+	m.Settle()
+	m.flush()
+	if again := m.copy(); again.Graph().Head() != m.Graph().Head() || again.Roster().Digest != m.Roster().Digest {
+		m.rig.Fatal("the disk does not hold what the device did")
+	}
+}
+
+// assail sends a thief's letters by every kind of path, among the owner's own doings.
+func assail(s *script, t *thief, owner *member) {
+	relay, box := owner.connect()
+	slotKey, frontier := crypt.Secret{}.SigningKey("slot"), owner.Graph().Frontier()
+	for owner.step(&frontier); len(s.rest) > 0; owner.step(&frontier) {
+		switch s.number(8) {
+		case 0, 1:
+			owner.Receive(relay, &wire.Packet{Data: s.envelope(t, owner, box)})
+		case 2:
+			_ = owner.Unbundle(s.envelope(t, owner, box))
+		case 3:
+			owner.Receive(box, &wire.Notice{Slot: wire.NewSlot(slotKey, box.Channel, 1, s.envelope(t, owner, box))})
+		case 4:
+			part := wire.Part{ID: wire.PartID{byte(s.number(3))}, Data: s.envelope(t, owner, box)}
+			owner.Receive(box, &wire.Fetched{Slot: wire.SlotID(slotKey[32:]), Parts: []wire.Part{part}})
+		case 5:
+			s.rig.elapsed += pick(s, 300*time.Millisecond, 3*time.Second, 8*24*time.Hour)
+		case 6:
+			if state, err := owner.Records(); err == nil {
+				draft, _ := state.Put(0, rand.Reader, records.Change{Path: "new", Set: map[string]string{"n": s.hash().String()}})
+				_, _ = owner.Save(draft)
+			}
+		default:
+			if s.sometimes() {
+				_ = owner.Remove(t.ID())
+			} else if owner.Lock(); !s.sometimes() {
+				owner.Unlock(owner.keys.Author)
+			}
+		}
+	}
+	owner.reopens()
+}
+
+// Whatever a paired device signs, the owner's device survives, and the paper key can
+// take the vault back.
+func FuzzPairedLetters(f *testing.F) {
+	st := newStage(f)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		s, owner := st.begin(t, data)
+		assail(s, steal(st.peer), owner)
+		s.rig.ok(owner.recoverVault())
+		if owner.reopens(); !owner.Roster().Get(owner.ID()).Paired() || owner.Roster().Get(st.peer.ID()).Paired() {
+			t.Fatal("the paper key did not take the vault back")
+		}
+	})
+}
+
+func FuzzRemovedLetters(f *testing.F) {
+	st := newStage(f)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		s, owner := st.begin(t, data)
+		assail(s, steal(st.removed), owner)
+		foreign := func(a *format.Revision) bool {
+			return a.Author != owner.ID() && !slices.Contains(hashes(st.owner), a.Hash)
+		}
+		if id := st.removed.ID(); slices.ContainsFunc(owner.Roster().Acts, foreign) || !slices.Equal(owner.Graph().Tips(id), st.owner.Graph().Tips(id)) {
+			t.Fatal("a removed device's revision was stored")
+		}
+	})
+}
+
+func hashes(m *member) (all []format.Hash) {
+	for _, a := range m.Roster().Acts {
+		all = append(all, a.Hash)
+	}
+	return all
+}
+
+// A mailbox replays, alters and signs anew what it has seen, across restarts of the device.
+func FuzzMailboxReplies(f *testing.F) {
+	st := newStage(f)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		s, owner := st.begin(t, data)
+		_, box := owner.connect()
+		key, frontier := s.rig.servers[box.Server.Key], owner.Graph().Frontier()
+		server, err := mailbox.NewBoxes(&mailbox.MemStore{}, key, rand.Reader, 0)
+		s.rig.ok(err)
+		seen := []wire.Message{&wire.Refusal{Code: wire.RefusedFull}}
+		for len(s.rest) > 0 {
+			for _, send := range owner.step(&frontier).Sends {
+				if request, ok := send.Message.(*wire.CheckIn); ok && send.Path == box {
+					seen = append(seen, &wire.Notice{Slot: request.Slot}, server.CheckIn(s.rig.now(), box.Channel, request, mailbox.Ample()).Reply)
+				}
+			}
+			switch s.number(6) {
+			case 0:
+				s.rig.elapsed += pick(s, 300*time.Millisecond, 6*time.Second, 7*time.Hour)
+			case 1:
+				owner.Up(box, &wire.Welcome{Quota: uint32(s.count())})
+			case 2:
+				owner.reopens()
+				owner = owner.copy()
+				owner.connect()
+			default:
+				message, err := wire.Decode(s.damage(wire.Append(nil, seen[len(seen)-1-s.number(len(seen))])))
+				if reply, ok := message.(*wire.CheckedIn); ok {
+					reply.Receipt.Sign(key)
+				}
+				if err == nil {
+					owner.Receive(box, message)
+				}
+			}
+		}
+		if owner.step(&frontier); len(owner.found(core.Restored)) > 0 || !owner.has("mine") {
+			t.Fatal("a mailbox harmed the device, or made it think that it was restored")
+		}
+	})
+}
+
+// Anyone who has seen a pairing code can seal a welcome to the newcomer.
+func FuzzWelcome(f *testing.F) {
+	st := newStage(f)
+	id, hint := st.puppet.Identity.ID(), st.owner.Vault().Hint()
+	st.rig.ok(st.owner.Admit(st.puppet.Identity, st.puppet.Consent(hint, format.Hash{})))
+	st.owner.flush()
+	sealed, err := st.owner.Welcome(id)
+	st.rig.ok(err)
+	context := format.Sum("welcome", id[:])
+	welcome, err := st.puppet.Author.Open(context, sealed)
+	st.rig.ok(err)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		s, _ := st.begin(t, append([]byte{7}, data...))
+		sealed, err := crypt.SealTo(st.puppet.Identity, context, s.damage(s.damage(welcome)))
+		s.rig.ok(err)
+		n := &member{rig: s.rig, keys: st.puppet, disk: newTables()}
+		if n.Core, err = core.Join(s.rig.config(n.disk), n.keys, crypt.Wrapped{}, hint, sealed); err != nil {
+			return
+		}
+		n.connect()
+		if n.reopens(); n.Vault() != st.owner.Vault() || slices.ContainsFunc(hashes(n), func(h format.Hash) bool { return !slices.Contains(hashes(st.owner), h) }) {
+			t.Fatal("the newcomer stored an act that no member signed")
+		}
+	})
+}
+
+// Anyone who knows the paper key's public half can seal a backup, so its tables are untrusted.
+func FuzzBackupTables(f *testing.F) {
+	st := newStage(f)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		s, owner := st.begin(t, nil)
+		for s.rest = data[:min(len(data), 24)]; len(s.rest) > 0; {
+			table := owner.disk[pick(s, core.Meta, core.Acts, core.Log, core.Bodies, core.Chunks)]
+			if len(table) == 0 {
+				continue
+			}
+			key := pick(s, slices.Sorted(maps.Keys(table))...)
+			value := bytes.Clone(table[key])
+			if s.number(8) == 7 {
+				delete(table, key)
+			} else if at := s.number(256)<<8 | s.number(256); len(value) > 0 {
+				value[at%len(value)] = byte(s.number(256))
+				table[key] = value
+			}
+		}
+		c, err := core.OpenBackup(s.rig.config(owner.disk))
+		if err == nil {
+			err = c.Recover(s.rig.paper, st.puppet, crypt.Wrapped{}, false)
+		}
+		if err != nil {
+			return
+		}
+		c.SetOnline(true)
+		_, _ = c.Flush()
+		c.Status()
+		for _, a := range c.Roster().Acts {
+			if author := c.Roster().Get(a.Author); author == nil || !a.SignedBy(author.Identity) || !a.Whole() && a.Kind != format.Remove {
+				t.Fatalf("a forged %s was taken from a backup", a.Kind)
+			}
+		}
+	})
+}
