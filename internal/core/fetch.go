@@ -81,10 +81,15 @@ func (c *Core) fetch() {
 	}
 }
 
+// mayHaveChunks reports whether some missing chunk is not one that the peer asks for itself.
+func (c *Core) mayHaveChunks(p *peer) bool {
+	return slices.ContainsFunc(c.missing, func(h format.Hash) bool { return !slices.Contains(p.want, h) })
+}
+
 func (c *Core) startFetch(lane int) {
 	var choices []fetch
 	for _, p := range c.peers {
-		if lane == revisionLane && (!c.behind(p) || c.awaitingBase()) || lane == chunkLane && len(c.missing) == 0 {
+		if lane == revisionLane && (!c.behind(p) || c.awaitingBase()) || lane == chunkLane && !c.mayHaveChunks(p) {
 			continue
 		}
 		for _, s := range p.sources {

@@ -20,6 +20,7 @@ type peer struct {
 
 	want     []format.Hash
 	marks    []format.Ref
+	apart    bool // its last statement diverged from this device's history
 	stranger bool // it has shown that it does not know this device
 	liveAt   time.Duration
 	sources  []*source
@@ -160,7 +161,9 @@ func (c *Core) erasedAlone(author format.DeviceID) int {
 			continue
 		}
 		lacks := c.graph.Erased(author, slices.DeleteFunc(slices.Clone(p.frontier), func(t format.Ref) bool { return hidden(bases, t) }))
-		if author == c.id && slices.ContainsFunc(p.stmt.Rows, func(r format.Row) bool { return r.Gap == baseGap }) && !c.lacksBaseChunks() {
+		partial := slices.ContainsFunc(p.stmt.Rows, func(r format.Row) bool { return r.Gap == baseGap }) && !c.lacksBaseChunks()
+		// Once this device's chain may have branched, its numbers prove nothing.
+		if author == c.id && (partial || c.about(Restored, c.id) != nil && len(c.basesFor(p)) > 0) {
 			lacks = max(lacks, 1)
 		}
 		count = min(count, lacks)

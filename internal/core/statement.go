@@ -87,9 +87,11 @@ func (c *Core) observe(l *link, s *format.SignedStatement, via string) {
 		p.stranger = false
 		c.hearOfSelf(p, row)
 	}
-	if !c.graph.HoldsAll(frontier) && c.graph.Lead(frontier) > 0 {
+	known := p.apart && !moved
+	if p.apart = !c.graph.HoldsAll(frontier) && c.graph.Lead(frontier) > 0; p.apart {
 		p.Diverged, p.DivergedAt = s.Counter, c.counter+1
-		c.restate, c.announce = true, true
+		// Two devices that cannot merge yet must not answer each other's word of it for ever.
+		c.restate, c.announce = true, c.announce || !known
 		c.find(Finding{Kind: Diverged, Devices: []format.DeviceID{p.ID}})
 	}
 }
