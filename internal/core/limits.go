@@ -26,6 +26,8 @@ const (
 	maxPatience = 8 * time.Second
 	// debounce gathers check-ins that no peer is waiting for.
 	debounce = 250 * time.Millisecond
+	// headStart is how long an edit travels by relay alone, before mailboxes get it too.
+	headStart = 10 * time.Millisecond
 	// liveFor is how long a peer that spoke is expected to fetch for itself.
 	liveFor = 2 * time.Second
 	// checkInTimeout is extended by a second for each checkInRate bytes uploaded.

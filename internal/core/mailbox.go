@@ -94,17 +94,42 @@ func (c *Core) planFirstCheckIn(l *link) {
 		len(c.graph.Outside(c.id, c.peerTips(), history.Likely)) > 0
 }
 
-// planCheckIns follows a change to what this device holds. Its own revisions go at once.
+// planCheckIns follows a change to what this device holds. Its own revisions go at
+// once, except that edits give the relays a head start.
 func (c *Core) planCheckIns(fresh []*history.Node) {
+	after := time.Duration(0)
+	if len(fresh) > 0 && c.relayUp() && !slices.ContainsFunc(fresh, func(n *history.Node) bool { return n.Kind != format.Edit }) {
+		after = debounce
+		c.sooner(&c.depositAt, headStart)
+	}
 	for _, l := range c.links {
 		switch {
 		case l.box == nil:
 		case len(fresh) > 0:
 			l.box.inline = whole(slices.Concat(l.box.inline, fresh), inlineLimit)
 			l.box.own = true
-			c.planCheckIn(l, 0, true)
+			c.planCheckIn(l, after, after == 0)
 		default:
 			c.planCheckIn(l, debounce, !c.relayUp())
+		}
+	}
+}
+
+// endHeadStart deposits the edits that some peer has not acknowledged in time.
+func (c *Core) endHeadStart() {
+	if c.depositAt == 0 {
+		return
+	}
+	needed := slices.ContainsFunc(c.peers, c.lagging)
+	if needed && !c.hurry && !c.due(c.depositAt) {
+		return
+	}
+	c.depositAt = 0
+	for _, l := range c.links {
+		if l.box != nil && needed {
+			c.planCheckIn(l, 0, true)
+		} else if l.box != nil {
+			l.box.inline = nil
 		}
 	}
 }
@@ -123,6 +148,7 @@ func (c *Core) peerMoved(p *peer) {
 
 // checkIns sends the check-ins that are due.
 func (c *Core) checkIns() {
+	c.endHeadStart()
 	c.shareReceipts()
 	for _, l := range c.links {
 		b := l.box

@@ -44,6 +44,7 @@ type session struct {
 
 	pokeAt, pokeGap, changed time.Duration
 	pokeTurn                 int
+	depositAt                time.Duration // when the relays' head start ends
 	shareAt                  time.Duration // when to pass on receipts
 	dismissed                map[format.PublicKey]time.Duration
 
