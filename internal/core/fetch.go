@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -100,8 +101,6 @@ func (c *Core) startFetch(lane int) {
 	}
 	cost := func(f fetch) int {
 		switch live := c.live(f.peer); {
-		case lane == chunkLane && f.peer.hasGap():
-			return 5
 		case f.source.deposit != nil:
 			return 3
 		case live && f.source.link.Role == wire.Direct:
@@ -111,8 +110,14 @@ func (c *Core) startFetch(lane int) {
 		}
 		return 4
 	}
+	unlikely := map[*peer]int{}
+	for _, p := range c.peers {
+		if lane == chunkLane && len(choices) > 0 && !c.hasChunksFor(p) {
+			unlikely[p] = 1
+		}
+	}
 	slices.SortStableFunc(choices, func(a, b fetch) int {
-		return cmp.Or(a.source.fails[lane]-b.source.fails[lane], cost(a)-cost(b))
+		return cmp.Or(unlikely[a.peer]-unlikely[b.peer], a.source.fails[lane]-b.source.fails[lane], cost(a)-cost(b))
 	})
 	for _, f := range choices {
 		if c.request(lane, &f) {
@@ -122,6 +127,23 @@ func (c *Core) startFetch(lane int) {
 			return
 		}
 	}
+}
+
+// hasChunksFor reports whether a peer's statement shows that it holds a chunk missing here.
+func (c *Core) hasChunksFor(p *peer) bool {
+	holds := func(r format.Ref) bool {
+		row := p.stmt.Row(r.Author)
+		return row != nil && history.TopOf(p.frontier, r.Author) >= r.Seq && (row.Gap == 0 || row.Gap > r.Seq)
+	}
+	return slices.ContainsFunc(c.incomplete, func(n *history.Node) bool { return holds(n.Ref) }) ||
+		slices.ContainsFunc(c.checkpoints, func(k *act) bool {
+			return (k.Author == p.ID || slices.Contains(p.stmt.Bases, k.Hash.Short())) && slices.ContainsFunc(k.Chunks, c.missesChunk)
+		})
+}
+
+func (c *Core) missesChunk(h format.Hash) bool {
+	size, listed := c.chunks[h]
+	return listed && size == 0
 }
 
 // request asks a source, and reports whether there was anything to ask it for.
@@ -221,8 +243,12 @@ func (c *Core) retryAll() {
 // progressed notes that a letter brought something new.
 func (c *Core) progressed(m *mail) {
 	c.retryAll()
+	var hub *link
 	if m.link != nil && m.link.box != nil {
-		// The sender may have no other way to hear our acknowledgement.
-		c.planCheckIn(m.link, 0, true)
+		hub = m.link // The sender may have no other way to hear our acknowledgement.
+	}
+	c.owe(m.sender.ID, hub)
+	for _, r := range m.revisions {
+		c.owe(r.Author, nil)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/wire"
 )
 
 // letter starts a letter with this device's statement and needs.
@@ -167,8 +168,14 @@ func (c *Core) lacking(p *peer) []*history.Node {
 }
 
 // gossip returns the statements of other peers that hold news for a reader.
-func (c *Core) gossip(reader *peer) [][]byte {
-	return c.statementsOf(func(p *peer) bool { return !c.live(p) && p.newsTo(reader) })
+func (c *Core) gossip(reader *peer, l *link) [][]byte {
+	// Those who use the mailboxes leave their statements there themselves.
+	shared := l.Role != wire.Direct && c.anyLink(func(l *link) bool { return l.box != nil })
+	return c.statementsOf(func(p *peer) bool { return !c.live(p) && p.newsTo(reader) && (!shared || p.offServers()) })
+}
+
+func (p *peer) offServers() bool {
+	return p.Route != wire.Relay.String() && p.Route != wire.Mailbox.String()
 }
 
 func (p *peer) newsTo(reader *peer) bool {

@@ -41,6 +41,7 @@ const (
 	pokeSilent  = 2 * time.Minute
 
 	beacon       = 6 * time.Hour
+	shareEvery   = 5 * time.Second
 	recheckEvery = 10 * time.Minute
 	followFor    = 10 * time.Minute
 	sweepFor     = 30 * time.Second
@@ -63,6 +64,8 @@ const (
 	inlineLimit = 16 << 10
 	// urgentLimit bounds the removals that do.
 	urgentLimit = 32 << 10
+	// pushedChunks bounds the attachments that ride along with their edit.
+	pushedChunks = 32 << 10
 	// pagesPerPull is how many pages one request is answered with.
 	pagesPerPull = 3
 	uploadLimit  = 768 << 10

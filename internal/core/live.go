@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -18,12 +19,16 @@ func (c *Core) send(l *link, message wire.Message) {
 	c.out.Sends = append(c.out.Sends, Send{l.Path, message})
 }
 
+// carries reports whether a link is used for what all peers should hear. Mailboxes
+// pass packets too, and stand in while no relay is up.
+func (c *Core) carries(l *link) bool { return l.up && (l.Role != wire.Mailbox || !c.relayUp()) }
+
 // broadcast sends one envelope on every relay and direct link, so that a dead or
 // lying one costs no time.
 func (c *Core) broadcast(envelope func() []byte) {
 	var data []byte
 	for _, l := range c.links {
-		if l.up && l.Role != wire.Mailbox {
+		if c.carries(l) {
 			if data == nil {
 				data = envelope()
 			}
@@ -32,10 +37,45 @@ func (c *Core) broadcast(envelope func() []byte) {
 	}
 }
 
+// leisure is how long news waits that no one is waiting for. Every device tells every
+// other, so it grows with their number.
+func (c *Core) leisure() time.Duration { return debounce * time.Duration(max(1, len(c.peers)/3)) }
+
+// owe notes that a peer is waiting for this device's next statement.
+func (c *Core) owe(id format.DeviceID, l *link) {
+	if p := c.peer(id); p != nil {
+		p.waiting = true
+		if l != nil && !slices.Contains(p.waitingOn, l) {
+			p.waitingOn = append(p.waitingOn, l)
+		}
+	}
+}
+
+// acknowledge sends this device's statement to a peer that is waiting for it.
+func (c *Core) acknowledge(p *peer) {
+	var data []byte
+	for _, l := range c.links {
+		if !c.carries(l) && (!l.up || !slices.Contains(p.waitingOn, l)) {
+			continue
+		}
+		packet := new(wire.Packet)
+		if i := slices.IndexFunc(p.sources, func(s *source) bool { return s.link == l && s.deposit == nil }); i >= 0 {
+			packet.Peer = p.sources[i].conn
+		} else if l.Role == wire.Direct {
+			continue
+		}
+		if data == nil {
+			data = c.seal(c.letter(format.Tell), p.LinkDH)
+		}
+		packet.Data = data
+		c.send(l, packet)
+	}
+}
+
 // takePacket takes in what another device has sent through a channel or a direct link.
 func (c *Core) takePacket(l *link, packet *wire.Packet) {
 	if len(packet.Data) > 0 && packet.Data[0] == pokeTag {
-		c.takePoke(l, packet.Data)
+		c.takePoke(l, packet)
 		return
 	}
 	m := c.open(l, packet.Peer, packet.Data)
@@ -61,12 +101,15 @@ func (c *Core) takePacket(l *link, packet *wire.Packet) {
 		p = c.read(m)
 	} else if !m.sender.Paired() && (m.Letter == nil || m.Purpose != format.Dismissal) {
 		c.dismiss(m)
+	} else if m.unaddressed && m.sender != nil && c.peer(m.sender.ID) != nil {
+		c.introduceSelf(c.peer(m.sender.ID))
 	}
 	if p == nil {
 		return
 	}
 	if p.stmt.Counter > before || m.progress {
 		p.liveAt = c.now
+		p.pokeAt = 0
 	}
 	c.addSource(m, p, &source{link: l, conn: m.conn})
 	switch m.Purpose {
@@ -88,6 +131,8 @@ func (c *Core) takeRequest(p *peer, m *mail) {
 		p.request, p.liveAt = at, c.now
 	} else if !c.throttle(&p.indulged, time.Second) {
 		return
+	} else if at[0] != p.stmt.Counter || !c.live(p) {
+		m.Purpose = format.Ask
 	}
 	if c.said == nil || c.said.Row(p.ID) == nil || c.said.Row(p.ID).Echo != p.stmt.Counter {
 		c.restate = c.restate || m.Purpose == format.Ask
@@ -115,9 +160,14 @@ func (c *Core) greet(l *link) {
 	if len(readers) == 0 && !l.greetAll {
 		return
 	}
+	c.askOn(l, 0, readers)
+}
+
+// askOn sends a fresh statement and asks for the readers' own.
+func (c *Core) askOn(l *link, conn uint32, readers []*peer) {
 	c.restate = c.restate || c.now-c.saidAt > liveFor
 	letter := c.enclose(c.ask(format.Ask), c.urgentActs(readers), c.unsent())
-	c.send(l, &wire.Packet{Data: c.seal(letter, linkKeys(readers)...)})
+	c.send(l, &wire.Packet{Peer: conn, Data: c.seal(letter, linkKeys(readers)...)})
 }
 
 func (c *Core) ask(purpose format.Purpose) *format.Letter {
@@ -127,15 +177,25 @@ func (c *Core) ask(purpose format.Purpose) *format.Letter {
 	return letter
 }
 
-// speak sends what is owed on relays and direct links, edits first.
+// speak sends what is owed on relays and direct links. This device's own revisions go
+// to all at once. Other news goes at once only to those who wait for it.
 func (c *Core) speak() {
-	if c.announce && len(c.peers) > 0 {
-		c.broadcast(func() []byte {
-			return c.seal(c.enclose(c.letter(format.Tell), nil, whole(c.fresh, format.PageSize)), linkKeys(c.peers)...)
-		})
-	}
 	if c.announce {
 		c.planCheckIns(c.fresh)
+		c.sooner(&c.announceAt, c.leisure())
+	}
+	everyone := len(c.fresh) > 0 || c.due(c.announceAt) || c.hurry && c.announceAt != 0 && !c.fetching()
+	if everyone && len(c.peers) > 0 {
+		c.broadcast(func() []byte { return c.seal(c.push(c.fresh), linkKeys(c.peers)...) })
+	}
+	for _, p := range c.peers {
+		if (p.waiting || c.announce && p.Diverged != 0) && (!everyone || p.waitingOn != nil) {
+			c.acknowledge(p)
+		}
+		p.waiting, p.waitingOn = false, nil
+	}
+	if everyone {
+		c.announceAt = 0
 	}
 	c.announce, c.fresh = false, nil
 	for _, l := range c.links {
@@ -151,6 +211,21 @@ func (c *Core) speak() {
 	c.owed = nil
 }
 
+// push returns the letter for new revisions, with their attachments if those are small.
+func (c *Core) push(fresh []*history.Node) *format.Letter {
+	fresh = whole(fresh, format.PageSize)
+	letter, room := c.enclose(c.letter(format.Tell), nil, fresh), pushedChunks
+	for _, n := range fresh {
+		for _, h := range n.Chunks {
+			if size := c.chunks[h]; n.Kind == format.Edit && size > 0 && size <= room {
+				c.encloseChunk(letter, h)
+				room -= size
+			}
+		}
+	}
+	return letter
+}
+
 func (c *Core) answer(r request) {
 	p := r.peer
 	reply := func(letter *format.Letter, last bool) {
@@ -163,7 +238,7 @@ func (c *Core) answer(r request) {
 	switch {
 	case r.Purpose == format.Ask || !c.me().Paired():
 		letter := c.enclose(c.letter(format.Tell), c.urgentActs([]*peer{p}), nil)
-		letter.Gossip = c.gossip(p)
+		letter.Gossip = c.gossip(p, r.link)
 		if c.ahead(p) {
 			letter.Receipts = c.receipts()
 		}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -19,11 +20,12 @@ var (
 // mail is an opened envelope. Its sender's link key is proved, and nothing else yet.
 type mail struct {
 	*format.Letter
-	link   *link // nil for a bundle
-	conn   uint32
-	nonce  crypt.Nonce
-	key    format.PublicKey
-	sender *membership.Member // nil if unknown
+	link        *link // nil for a bundle
+	conn        uint32
+	nonce       crypt.Nonce
+	key         format.PublicKey
+	unaddressed bool               // sealed to nobody: its sender could not tell who poked it
+	sender      *membership.Member // nil if unknown
 
 	stmt            *format.SignedStatement
 	acts, revisions []*format.Revision
@@ -64,7 +66,7 @@ func (m *mail) pinned(vault format.Hash) bool {
 // intact but meant for others, it returns mail without a letter.
 func (c *Core) open(l *link, conn uint32, envelope []byte) *mail {
 	o, err := c.post.Open(envelope)
-	m := &mail{link: l, conn: conn, nonce: o.Nonce, key: o.Sender}
+	m := &mail{link: l, conn: conn, nonce: o.Nonce, key: o.Sender, unaddressed: o.Readers == 0}
 	if errors.Is(err, crypt.ErrNotForUs) {
 		err = nil
 	} else if err == nil {
@@ -142,6 +144,9 @@ func (c *Core) read(m *mail) *peer {
 		return nil
 	}
 	for _, raw := range m.Gossip {
+		if slices.ContainsFunc(c.peers, func(p *peer) bool { return bytes.Equal(p.Statement, raw) }) {
+			continue
+		}
 		if s, err := format.ParseStatement(c.self.Vault, raw); err != nil {
 			c.reject(m.link, err)
 		} else {

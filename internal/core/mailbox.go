@@ -27,7 +27,8 @@ type box struct {
 	quota int
 
 	due, reviewAt, uploadAfter time.Duration
-	waiting                    bool // for the first mailbox to answer
+	waiting                    bool // for the first mailbox to answer, and for what it shows to be fetched
+	waitingSince               time.Duration
 	notify, share              bool
 	inline                     []*history.Node
 
@@ -86,7 +87,8 @@ func (c *Core) planFirstCheckIn(l *link) {
 		return o != l && o.box != nil && !o.box.waiting && (o.box.sent != nil || o.box.due == c.now)
 	})
 	if b.waiting {
-		c.planCheckIn(l, c.patience(), false)
+		b.waitingSince = c.now
+		c.planCheckIn(l, 2*c.patience(), false)
 	} else {
 		c.planCheckIn(l, 0, false)
 	}
@@ -110,7 +112,7 @@ func (c *Core) planCheckIns(fresh []*history.Node) {
 			l.box.own = true
 			c.planCheckIn(l, after, after == 0)
 		default:
-			c.planCheckIn(l, debounce, !c.relayUp())
+			c.planCheckIn(l, 4*c.leisure(), false)
 		}
 	}
 }
@@ -136,12 +138,12 @@ func (c *Core) endHeadStart() {
 
 // peerMoved notes that a peer now needs something else.
 func (c *Core) peerMoved(p *peer) {
-	if c.pokeAt == 0 && (c.lagging(p) || c.behind(p)) {
-		c.resetPokes()
+	if !c.lagging(p) {
+		return
 	}
 	for _, l := range c.links {
 		if l.box != nil {
-			c.sooner(&l.box.reviewAt, debounce)
+			c.sooner(&l.box.reviewAt, c.leisure())
 		}
 	}
 }
@@ -161,8 +163,11 @@ func (c *Core) checkIns() {
 			}
 			continue
 		}
+		if b.waiting && c.lastRead >= b.waitingSince && !c.fetching() {
+			b.due, b.waiting = c.now, false
+		}
 		soon := func(deadline time.Duration) bool {
-			return c.due(deadline) || c.hurry && deadline != 0 && deadline <= c.now+debounce && !b.waiting && !c.fetching()
+			return c.due(deadline) || !b.waiting && c.hurry && deadline != 0 && !c.fetching() && (deadline == b.due || deadline <= c.now+c.leisure())
 		}
 		if due := soon(b.due); due || soon(b.reviewAt) {
 			c.checkIn(l, due)
@@ -188,12 +193,17 @@ func (c *Core) checkIn(l *link, due bool) {
 	if b.share || slices.ContainsFunc(c.peers, c.ahead) {
 		letter.Receipts = slices.DeleteFunc(c.receipts(), func(r format.Receipt) bool { return r.Box == l.Channel })
 	}
-	request := &wire.CheckIn{Have: c.positions(l), Follows: c.follows(l), Notify: b.notify || len(uploads) > 0}
+	request := &wire.CheckIn{Have: c.positions(l), Follows: c.follows(l), Notify: b.notify}
+	// A peer that is fetching from the mailbox just now is waiting for these parts.
+	request.Notify = request.Notify || len(uploads) > 0 && slices.ContainsFunc(c.peers, func(p *peer) bool {
+		return p.Route == wire.Mailbox.String() && c.since(p.Arrived) < retryCap && c.lagging(p)
+	})
 	for _, p := range parts {
 		request.Keep = append(request.Keep, p.id)
 		upload := slices.Contains(uploads, p)
 		if upload {
 			request.Upload = append(request.Upload, wire.Part{ID: p.id, Data: c.sealPart(p)})
+			request.Notify = request.Notify || p.target != nil
 		}
 		if p.target == nil && (upload || b.held == nil || b.held[p.id]) {
 			letter.Manifest = append(letter.Manifest, p.entry(s))
@@ -223,7 +233,7 @@ func (c *Core) gossipFor(l *link) [][]byte {
 				deposited = max(deposited, state.Receipt.Find(slot).Counter)
 			}
 		}
-		return l.box.held != nil && !c.live(p) && deposited < p.News+l.offset(p.ID) && slices.ContainsFunc(c.peers, p.newsTo)
+		return l.box.held != nil && !c.live(p) && p.offServers() && deposited < p.News+l.offset(p.ID) && slices.ContainsFunc(c.peers, p.newsTo)
 	})
 }
 
@@ -290,14 +300,10 @@ func (c *Core) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 	}
 	if b.own {
 		b.own = false
-		c.sooner(&c.shareAt, debounce)
+		c.sooner(&c.shareAt, max(debounce, c.shared+shareEvery-c.now))
 	}
 	c.noteHeld(b, sent, reply.Missing)
-	for _, o := range c.links {
-		if o.box != nil && o.box.waiting {
-			o.box.due, o.box.waiting = c.now, false
-		}
-	}
+	c.lastRead = c.now
 }
 
 // shown returns the genuine slots of a reply, and an error unless they are all that

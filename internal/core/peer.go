@@ -24,6 +24,10 @@ type peer struct {
 	stranger bool // it has shown that it does not know this device
 	liveAt   time.Duration
 	sources  []*source
+	// It is waiting for our statement, on the usual paths and on waitingOn.
+	waiting         bool
+	waitingOn       []*link
+	pokeAt, pokeGap time.Duration
 	// request is the latest request served, and indulged when an older one last was.
 	request  [2]uint64
 	indulged time.Duration

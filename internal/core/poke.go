@@ -8,14 +8,15 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/wire"
 )
 
-// A poke asks some peers to greet. Any message may have been dropped, and only
+// A poke asks some peers to greet its sender. Any message may have been dropped, and only
 // asking again finds that out; a poke does so in a few bytes where a statement takes
 // several hundred. It is
 //
-//	pokeTag | a short tag for each peer | a MAC
+//	pokeTag | a short tag for the sender, then for each peer | a MAC
 const (
 	pokeTag  = 0xB1
 	pokeName = 4
@@ -34,63 +35,103 @@ func (c *Core) pokeMAC(l *link, text []byte) []byte {
 	return mac[:pokeMAC]
 }
 
-func (c *Core) resetPokes() { c.changed, c.pokeGap, c.pokeAt = c.now, 0, 0 }
-
-// pokes asks again, ever more slowly, those peers that have something to catch up on.
-func (c *Core) pokes() {
-	if c.pokeGap == 0 {
-		c.pokeGap = 2 * c.patience()
-		c.pokeAt = c.now + c.pokeGap
+// needsPoke reports whether something is outstanding with a peer, and whether it is
+// urgent: the peer was here a moment ago, or no path is known to work.
+func (c *Core) needsPoke(p *peer) (needed, urgent bool) {
+	silent := c.now-c.round < pokeSilent && !c.answered(p)
+	needed = silent || c.state.Restored != 0 || c.lagging(p) || c.behind(p) || len(c.missing) > 0 && c.hasChunksFor(p)
+	if !needed || p.pokeAt != 0 {
+		return needed, false
 	}
-	if !c.due(c.pokeAt) {
+	ownEdit := len(c.graph.Outside(c.id, p.frontier, history.Likely)) > 0
+	return true, ownEdit || !slices.ContainsFunc(c.peers, c.answered)
+}
+
+// pokes asks again, ever more slowly, those peers with which something is outstanding.
+func (c *Core) pokes() {
+	if c.me().Standing() == removed {
 		return
 	}
-	silent := c.now-c.round < pokeSilent
-	peers := c.peersThat(func(p *peer) bool {
-		return silent && !c.answered(p) || c.lagging(p) || c.behind(p) || c.state.Restored != 0 || len(c.missing) > 0
-	})
 	limit := retryCap
 	if c.now-c.changed > pokeLagging {
 		limit = beacon
 	}
-	c.pokeGap = min(2*c.pokeGap, limit)
-	c.pokeAt = c.now + c.pokeGap
-	if len(peers) == 0 || c.me().Standing() == removed {
-		c.pokeAt = 0
-		return
+	var peers []*peer
+	due := false
+	for _, p := range c.peers {
+		switch needed, urgent := c.needsPoke(p); {
+		case !needed:
+			p.pokeAt = 0
+		case p.pokeAt == 0 && urgent:
+			p.pokeGap = 2 * c.patience()
+			p.pokeAt = c.now + p.pokeGap
+		case p.pokeAt == 0:
+			p.pokeGap = max(retryCap/2, 2*c.leisure())
+			p.pokeAt = c.now + p.pokeGap
+		default:
+			p.pokeAt = min(p.pokeAt, c.now+limit)
+		}
+		due = c.due(p.pokeAt) || due
 	}
-	c.due(c.pokeAt)
-	// Mailboxes pass packets too, and take turns at standing in for relays that lie.
-	mailboxes := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return l.box == nil })
-	c.pokeTurn++
-	for _, l := range c.links {
-		if !l.up || l.box != nil && l != mailboxes[c.pokeTurn%len(mailboxes)] && c.pokeGap < retryCap/4 {
-			continue
+	// Peers that would be due soon share the packet.
+	for _, p := range c.peers {
+		if due && p.pokeAt != 0 && p.pokeAt <= c.now+p.pokeGap/2 {
+			p.pokeGap = min(3*p.pokeGap, limit)
+			p.pokeAt, peers = c.now+p.pokeGap, append(peers, p)
+			c.due(p.pokeAt)
 		}
-		if slices.ContainsFunc(peers, func(p *peer) bool { return p.stranger }) {
-			// A poke names no sender, so it earns neither a welcome nor a dismissal.
-			l.greetAll = true
-			c.greet(l)
-			continue
-		}
-		text := []byte{pokeTag}
-		for _, p := range peers {
-			text = append(text, c.pokeName(l, p.ID)...)
-		}
-		c.send(l, &wire.Packet{Data: append(text, c.pokeMAC(l, text)...)})
+	}
+	if len(peers) > 0 {
+		c.poke(peers)
 	}
 }
 
-func (c *Core) takePoke(l *link, data []byte) {
-	end := len(data) - pokeMAC
-	if end < 1 || end > 1+2*format.MaxPaired*pokeName || !hmac.Equal(data[end:], c.pokeMAC(l, data[:end])) {
+func (c *Core) poke(peers []*peer) {
+	// Mailboxes pass packets too, and stand in for relays that lie, half of them at a time.
+	c.pokeTurn++
+	for i, l := range c.links {
+		if !l.up || l.box != nil && (i+c.pokeTurn)%2 == 0 {
+			continue
+		}
+		text := append([]byte{pokeTag}, c.pokeName(l, c.id)...)
+		var strangers []*peer
+		for _, p := range peers {
+			if p.stranger || p.stmt.Row(c.id) == nil {
+				strangers = append(strangers, p)
+			} else {
+				text = append(text, c.pokeName(l, p.ID)...)
+			}
+		}
+		if len(strangers) > 0 {
+			c.askOn(l, 0, strangers) // They could not tell whose poke it is.
+		}
+		if len(strangers) < len(peers) {
+			c.send(l, &wire.Packet{Data: append(text, c.pokeMAC(l, text)...)})
+		}
+	}
+}
+
+func (c *Core) takePoke(l *link, packet *wire.Packet) {
+	data, end := packet.Data, len(packet.Data)-pokeMAC
+	if end < 1+pokeName || end > 1+2*format.MaxPaired*pokeName || !hmac.Equal(data[end:], c.pokeMAC(l, data[:end])) {
 		c.reject(l, errPoke)
 		return
 	}
 	own := c.pokeName(l, c.id)
-	for name := range slices.Chunk(data[1:end], pokeName) {
-		if bytes.Equal(name, own) && c.throttle(&l.poked, time.Second) {
-			l.greetAt, l.greetAll = c.now, true
+	if !slices.ContainsFunc(slices.Collect(slices.Chunk(data[1+pokeName:end], pokeName)), func(name []byte) bool { return bytes.Equal(name, own) }) {
+		return
+	}
+	// A sender that is no peer of ours gets a greeting that it cannot open, and learns from that.
+	var from format.DeviceID
+	readers := c.peersThat(func(p *peer) bool { return bytes.Equal(c.pokeName(l, p.ID), data[1:][:pokeName]) })
+	if len(readers) > 0 {
+		from = readers[0].ID
+	}
+	if last := l.poked[from]; c.throttle(&last, time.Second) {
+		if l.poked == nil {
+			l.poked = map[format.DeviceID]time.Duration{}
 		}
+		l.poked[from] = last
+		c.askOn(l, packet.Peer, readers)
 	}
 }

@@ -35,7 +35,7 @@ func (c *Core) shareReceipts() {
 	if !c.due(c.shareAt) && (!c.hurry || c.shareAt == 0 || inFlight) {
 		return
 	}
-	c.shareAt = 0
+	c.shareAt, c.shared = 0, c.now
 	if len(c.peers) == 0 {
 		return
 	}
@@ -43,7 +43,7 @@ func (c *Core) shareReceipts() {
 	for _, l := range c.links {
 		if l.box != nil {
 			l.box.share = true
-			c.planCheckIn(l, 0, !c.relayUp() || slices.ContainsFunc(c.peers, c.ahead))
+			c.planCheckIn(l, 0, false)
 		}
 	}
 }
@@ -78,7 +78,7 @@ func (c *Core) takeReceipt(p *peer, via *link, r format.Receipt) {
 			l.rechecked = map[format.DeviceID]time.Duration{}
 		}
 		l.rechecked[p.ID] = last
-		c.planCheckIn(l, debounce, false)
+		c.planCheckIn(l, 4*c.leisure(), false)
 	}
 }
 

@@ -23,17 +23,18 @@ type session struct {
 	round, greeted             time.Duration
 	roundCounter               uint64
 
-	counter  uint64 // no statement has had a higher one
-	said     *format.SignedStatement
-	saidAt   time.Duration
-	restate  bool            // said is out of date
-	announce bool            // peers should hear of it
-	fresh    []*history.Node // written here and not sent yet
-	owed     []request
-	seen     [16]crypt.Nonce
-	seenNext int
-	chores   bool
-	choresAt time.Duration
+	counter    uint64 // no statement has had a higher one
+	said       *format.SignedStatement
+	saidAt     time.Duration
+	restate    bool            // said is out of date
+	announce   bool            // peers should hear of it
+	announceAt time.Duration   // when all will
+	fresh      []*history.Node // written here and not sent yet
+	owed       []request
+	seen       [16]crypt.Nonce
+	seenNext   int
+	chores     bool
+	choresAt   time.Duration
 
 	checkpointAt time.Duration
 
@@ -42,11 +43,12 @@ type session struct {
 	marks   []format.Ref
 	slowest time.Duration // a fading memory of how long answers take
 
-	pokeAt, pokeGap, changed time.Duration
-	pokeTurn                 int
-	depositAt                time.Duration // when the relays' head start ends
-	shareAt                  time.Duration // when to pass on receipts
-	dismissed                map[format.PublicKey]time.Duration
+	changed         time.Duration // when what this device holds last did
+	lastRead        time.Duration // when a mailbox last answered
+	pokeTurn        int
+	depositAt       time.Duration // when the relays' head start ends
+	shareAt, shared time.Duration // when to pass on receipts, and when that was last done
+	dismissed       map[format.PublicKey]time.Duration
 
 	reach, followed         uint8
 	followUntil, sweepUntil time.Duration
@@ -65,7 +67,8 @@ type link struct {
 	since      time.Duration
 	rtt        time.Duration
 
-	greetAt, poked time.Duration
+	greetAt        time.Duration
+	poked          map[format.DeviceID]time.Duration
 	greetAll       bool
 	strangersAfter time.Duration
 
@@ -99,7 +102,10 @@ func (c *Core) Refresh(hurry bool) { c.newRound, c.hurry = true, c.hurry || hurr
 func (c *Core) startRound() {
 	c.newRound, c.roundOver, c.restate, c.chores = false, false, true, true
 	c.round, c.roundCounter, c.greeted = c.now, c.counter+1, 0
-	c.resetPokes()
+	c.changed = c.now
+	for _, p := range c.peers {
+		p.pokeAt = 0
+	}
 	for _, l := range c.links {
 		if l.up {
 			c.visit(l)
@@ -216,7 +222,7 @@ func (c *Core) busy() bool {
 		}
 		return l.greetAt != 0 && !c.allAnswered() || l.box != nil && !l.failing && c.boxBusy(l.box, grace)
 	}
-	if c.anyLink(waiting) || c.fetching() || c.shareAt != 0 {
+	if c.anyLink(waiting) || c.fetching() || c.shareAt != 0 || c.announceAt != 0 {
 		return true
 	}
 	if slices.ContainsFunc(c.peers, func(p *peer) bool { return c.lagging(p) && c.live(p) }) {

@@ -16,7 +16,7 @@ var errStatement = errors.New("a statement with a forged signature")
 func (c *Core) advanced() {
 	c.counter = max(c.counter, c.state.Lease)
 	c.restate, c.announce, c.out.StatusChanged = true, true, true
-	c.resetPokes()
+	c.changed = c.now
 }
 
 // statement returns this device's current statement, signing a new one if the last

@@ -97,9 +97,10 @@ func (p *Post) Seal(rand io.Reader, readers []format.PublicKey, letter []byte) [
 
 // Opened is an envelope's contents.
 type Opened struct {
-	Sender format.PublicKey // proved only if Letter is set
-	Nonce  Nonce
-	Letter []byte
+	Sender  format.PublicKey // proved only if Letter is set
+	Nonce   Nonce
+	Readers int
+	Letter  []byte
 }
 
 // Open checks and decrypts an envelope. With ErrNotForUs it still returns the claimed sender.
@@ -120,7 +121,7 @@ func (p *Post) Open(e []byte) (Opened, error) {
 	if err != nil {
 		return Opened{}, ErrOpen
 	}
-	o := Opened{Sender: format.PublicKey(sender), Nonce: Nonce(nonce)}
+	o := Opened{Sender: format.PublicKey(sender), Nonce: Nonce(nonce), Readers: int(e[countAt])}
 	keys, err := p.pair(o.Sender)
 	if err != nil {
 		return Opened{}, err
