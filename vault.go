@@ -228,6 +228,7 @@ func (v *Vault) shutDown(clean bool) error {
 		v.core.Settle()
 		v.core.Leave()
 		_ = v.flush()
+		_ = v.store.Settle()
 		v.rejections.log(v.options.Logger)
 	}
 	manager, err := v.manager, v.closeFiles()

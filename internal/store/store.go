@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -23,11 +22,13 @@ type Store struct {
 	folder *Folder
 	name   string
 	db     *bolt.DB
+	tail   tail
 }
 
 var (
-	versionKey = []byte("version")
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	versionKey    = []byte("version")
+	generationKey = []byte("generation")
+	castagnoli    = crc32.MakeTable(crc32.Castagnoli)
 )
 
 const (
@@ -114,7 +115,7 @@ func (s *Store) open(name string) error {
 		if version := tx.Bucket(versionKey).Get(versionKey)[0]; version != format.Version {
 			return fmt.Errorf("the vault's store has %w", format.VersionError{Got: int(version)})
 		}
-		return nil
+		return s.findTail(tx)
 	})
 	if err != nil {
 		return errors.Join(err, s.Close())
@@ -122,8 +123,41 @@ func (s *Store) open(name string) error {
 	return nil
 }
 
-// Close closes the store, and deletes it if it was never installed.
+// findTail reads the tail that goes with bbolt's contents, unless it is in memory.
+func (s *Store) findTail(tx *bolt.Tx) (err error) {
+	var generation []byte
+	if stored := tx.Bucket(versionKey).Get(generationKey); stored != nil {
+		if generation, err = checked(generationKey, stored); err != nil {
+			return err
+		}
+	}
+	if s.name != fileName || bytes.Equal(generation, s.tail.generation) {
+		return nil
+	}
+	s.tail.restart(generation)
+	return s.tail.load(s.folder)
+}
+
+// Settle leaves all that is stored in the one file. Nothing is lost if it fails.
+func (s *Store) Settle() error {
+	if s.name != fileName || s.db == nil {
+		return nil
+	}
+	if s.tail.end > 0 {
+		if err := s.fold(nil); err != nil {
+			return err
+		}
+	}
+	s.tail.close()
+	if err := os.Remove(s.folder.path(tailName)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// Close closes the store without writing, and deletes it if it was never installed.
 func (s *Store) Close() error {
+	s.tail.close()
 	if s.db == nil {
 		return nil
 	}
@@ -136,7 +170,7 @@ func (s *Store) Close() error {
 
 // move makes the store durable under another name. It is closed meanwhile, as Windows demands.
 func (s *Store) move(name string) error {
-	if err := s.db.Sync(); err != nil {
+	if err := errors.Join(s.Settle(), s.db.Sync()); err != nil {
 		return err
 	}
 	err := s.db.Close()
@@ -162,6 +196,9 @@ func (s *Store) Scrub() error {
 	if s.name != fileName {
 		return nil
 	}
+	if err := s.Settle(); err != nil {
+		return err
+	}
 	if err := os.Remove(s.folder.path(stagedName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -177,98 +214,4 @@ func (s *Store) Scrub() error {
 	}
 	*s = *next
 	return nil
-}
-
-var errClosed = errors.New("the vault's file is closed")
-
-func (s *Store) view(f func(*bolt.Tx) error) error {
-	if s.db == nil {
-		return errClosed
-	}
-	return guard(func() error { return s.db.View(f) })
-}
-
-func checksum(key, value []byte) uint32 {
-	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, value)
-}
-
-// checked returns a copy of a stored value, if it is intact.
-func checked(key, stored []byte) ([]byte, error) {
-	end := len(stored) - checksumSize
-	if end < 0 || checksum(key, stored[:end]) != binary.BigEndian.Uint32(stored[end:]) {
-		return nil, fmt.Errorf("%w: a checksum does not match", core.ErrDamaged)
-	}
-	return bytes.Clone(stored[:end]), nil
-}
-
-// Get implements core.Disk.
-func (s *Store) Get(t core.Table, key []byte) (value []byte, err error) {
-	err = s.view(func(tx *bolt.Tx) error {
-		if stored := tx.Bucket(bucketName(t)).Get(key); stored != nil {
-			value, err = checked(key, stored)
-		}
-		return err
-	})
-	return value, err
-}
-
-func (s *Store) each(t core.Table, visit func(key, stored []byte) error) error {
-	return s.view(func(tx *bolt.Tx) error {
-		var last []byte
-		return tx.Bucket(bucketName(t)).ForEach(func(key, stored []byte) error {
-			// A damaged page could otherwise lead round in a circle.
-			if last != nil && bytes.Compare(last, key) >= 0 {
-				return fmt.Errorf("%w: its keys are out of order", core.ErrDamaged)
-			}
-			last = key
-			return visit(key, stored)
-		})
-	})
-}
-
-// Scan implements core.Disk.
-func (s *Store) Scan(t core.Table, visit func(key, value []byte) error) error {
-	return s.each(t, func(key, stored []byte) error {
-		value, err := checked(key, stored)
-		if err != nil {
-			return err
-		}
-		return visit(bytes.Clone(key), value)
-	})
-}
-
-// Sizes implements core.Disk.
-func (s *Store) Sizes(t core.Table, visit func(key []byte, size int)) error {
-	return s.each(t, func(key, stored []byte) error {
-		visit(key, len(stored)-checksumSize)
-		return nil
-	})
-}
-
-// Commit makes all the writes or none, and returns once they are durable.
-func (s *Store) Commit(writes []core.Write) error {
-	if s.db == nil {
-		return errClosed
-	}
-	return guard(func() error {
-		return s.db.Update(func(tx *bolt.Tx) error {
-			for _, w := range writes {
-				if err := apply(tx.Bucket(bucketName(w.Table)), w); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	})
-}
-
-func apply(b *bolt.Bucket, w core.Write) error {
-	if w.Value == nil {
-		return b.Delete(w.Key)
-	}
-	if w.Table == core.Log || w.Table == core.Bodies {
-		b.FillPercent = 1 // These are only appended to.
-	}
-	stored := append(make([]byte, 0, len(w.Value)+checksumSize), w.Value...)
-	return b.Put(w.Key, binary.BigEndian.AppendUint32(stored, checksum(w.Key, w.Value)))
 }

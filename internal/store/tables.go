@@ -1,0 +1,203 @@
+package store
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	bolt "go.etcd.io/bbolt"
+
+	"keystead.example/keystead/internal/core"
+)
+
+// bbolt rewrites a value's neighbours whenever it adds one. So a value of this size
+// gets a bucket to itself, where it lies under apartKey.
+const apartSize = 16 << 10
+
+var apartKey = []byte{'v'}
+
+var errClosed = errors.New("the vault's file is closed")
+
+func (s *Store) view(f func(*bolt.Tx) error) error {
+	if s.db == nil {
+		return errClosed
+	}
+	return guard(func() error { return s.db.View(f) })
+}
+
+func checksum(key, value []byte) uint32 {
+	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, value)
+}
+
+// checked returns a copy of a stored value, if it is intact.
+func checked(key, stored []byte) ([]byte, error) {
+	end := len(stored) - checksumSize
+	if end < 0 || checksum(key, stored[:end]) != binary.BigEndian.Uint32(stored[end:]) {
+		return nil, fmt.Errorf("%w: a checksum does not match", core.ErrDamaged)
+	}
+	return bytes.Clone(stored[:end]), nil
+}
+
+// lookUp returns what is stored under a key, or nil.
+func lookUp(b *bolt.Bucket, key []byte) []byte {
+	if stored := b.Get(key); stored != nil {
+		return stored
+	}
+	if own := b.Bucket(key); own != nil {
+		return own.Get(apartKey)
+	}
+	return nil
+}
+
+// Get implements core.Disk.
+func (s *Store) Get(t core.Table, key []byte) (value []byte, err error) {
+	if value, ok := s.tail.values[cell{t, string(key)}]; ok {
+		return bytes.Clone(value), nil
+	}
+	err = s.view(func(tx *bolt.Tx) error {
+		if stored := lookUp(tx.Bucket(bucketName(t)), key); stored != nil {
+			value, err = checked(key, stored)
+		}
+		return err
+	})
+	return value, err
+}
+
+// recent lists the tail's writes to a table, in the order of their keys.
+func (s *Store) recent(t core.Table) (writes []core.Write) {
+	for c, value := range s.tail.values {
+		if c.table == t {
+			writes = append(writes, core.Write{Table: t, Key: []byte(c.key), Value: value})
+		}
+	}
+	slices.SortFunc(writes, func(a, b core.Write) int { return bytes.Compare(a.Key, b.Key) })
+	return writes
+}
+
+// each merges a table's bucket with the tail.
+func (s *Store) each(t core.Table, visit func(key, stored []byte) error) error {
+	return s.view(func(tx *bolt.Tx) error {
+		b, recent := tx.Bucket(bucketName(t)), s.recent(t)
+		cursor := b.Cursor()
+		var last []byte
+		for key, stored := cursor.First(); key != nil || len(recent) > 0; {
+			var err error
+			if len(recent) > 0 && (key == nil || bytes.Compare(recent[0].Key, key) <= 0) {
+				if w := recent[0]; w.Value != nil {
+					err = visit(w.Key, withChecksum(w.Key, w.Value))
+				}
+				recent = recent[1:]
+			} else {
+				// A damaged page could otherwise lead round in a circle.
+				if last != nil && bytes.Compare(last, key) >= 0 {
+					return fmt.Errorf("%w: its keys are out of order", core.ErrDamaged)
+				}
+				if stored == nil {
+					stored = lookUp(b, key)
+				}
+				if _, replaced := s.tail.values[cell{t, string(key)}]; !replaced {
+					err = visit(key, stored)
+				}
+				last = key
+				key, stored = cursor.Next()
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Scan implements core.Disk.
+func (s *Store) Scan(t core.Table, visit func(key, value []byte) error) error {
+	return s.each(t, func(key, stored []byte) error {
+		value, err := checked(key, stored)
+		if err != nil {
+			return err
+		}
+		return visit(bytes.Clone(key), value)
+	})
+}
+
+// Sizes implements core.Disk.
+func (s *Store) Sizes(t core.Table, visit func(key []byte, size int)) error {
+	return s.each(t, func(key, stored []byte) error {
+		visit(key, len(stored)-checksumSize)
+		return nil
+	})
+}
+
+// Commit makes all the writes or none, and returns once they are durable. It keeps their values.
+func (s *Store) Commit(writes []core.Write) error {
+	if s.db != nil && !s.db.NoSync && s.name == fileName && s.tail.append(s.folder, writes) {
+		return nil
+	}
+	return s.fold(writes)
+}
+
+// fold commits the tail, and then the writes, to bbolt.
+func (s *Store) fold(writes []core.Write) error {
+	if s.db == nil {
+		return errClosed
+	}
+	var all []core.Write
+	for t := range core.NumTables {
+		all = append(all, s.recent(t)...)
+	}
+	var generation []byte
+	if s.name == fileName {
+		generation = make([]byte, generationSize)
+		rand.Read(generation)
+	}
+	err := guard(func() error {
+		return s.db.Update(func(tx *bolt.Tx) error {
+			for _, w := range append(all, writes...) {
+				if err := apply(tx.Bucket(bucketName(w.Table)), w); err != nil {
+					return err
+				}
+			}
+			if generation == nil {
+				return nil
+			}
+			return tx.Bucket(versionKey).Put(generationKey, withChecksum(generationKey, generation))
+		})
+	})
+	if err != nil {
+		s.tail.end = tailLimit // The new generation may have reached the disk.
+		return err
+	}
+	s.tail.restart(generation)
+	return nil
+}
+
+func withChecksum(key, value []byte) []byte {
+	stored := append(make([]byte, 0, len(value)+checksumSize), value...)
+	return binary.BigEndian.AppendUint32(stored, checksum(key, value))
+}
+
+func apply(b *bolt.Bucket, w core.Write) (err error) {
+	if w.Table == core.Log || w.Table == core.Bodies {
+		b.FillPercent = 1 // These are only appended to.
+	}
+	if b.Bucket(w.Key) != nil {
+		err = b.DeleteBucket(w.Key)
+	} else if w.Value == nil || len(w.Value) >= apartSize {
+		err = b.Delete(w.Key)
+	}
+	switch {
+	case err != nil || w.Value == nil:
+		return err
+	case len(w.Value) < apartSize:
+		return b.Put(w.Key, withChecksum(w.Key, w.Value))
+	}
+	own, err := b.CreateBucket(w.Key)
+	if err != nil {
+		return err
+	}
+	return own.Put(apartKey, withChecksum(w.Key, w.Value))
+}

@@ -1,0 +1,166 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/format"
+)
+
+// A commit in bbolt takes two flushes and about ten scattered pages. So small commits
+// go to a second file, the tail, in one write and one flush, and are folded into bbolt
+// many at a time. A record of the tail is
+//
+//	CRC-32C of the rest | length of the writes | generation | writes
+//
+// padded to whole blocks, so that a torn write cannot reach an earlier record. Each fold
+// draws a new generation and stores it in bbolt, which voids all records at once. The
+// file is then overwritten from its start, which costs the file system no allocation.
+const (
+	tailName  = "vault.tail"
+	tailBlock = 4 << 10
+	tailLimit = 1 << 20
+	// Larger commits go straight to bbolt.
+	recordLimit = 64 << 10
+
+	generationSize = 8
+	lengthAt       = checksumSize
+	generationAt   = lengthAt + 4
+	writesAt       = generationAt + generationSize
+)
+
+type cell struct {
+	table core.Table
+	key   string
+}
+
+// tail is the commits that bbolt does not hold yet.
+type tail struct {
+	generation []byte // nil in a store that has never been folded into
+	file       *os.File
+	end        int
+	values     map[cell][]byte // nil for a deletion
+}
+
+func wholeBlocks(n int) int { return (n + tailBlock - 1) / tailBlock * tailBlock }
+
+func (t *tail) take(writes []core.Write, size int) {
+	if t.values == nil {
+		t.values = map[cell][]byte{}
+	}
+	for _, w := range writes {
+		t.values[cell{w.Table, string(w.Key)}] = w.Value
+	}
+	t.end += size
+}
+
+func (t *tail) restart(generation []byte) { *t = tail{generation: generation, file: t.file} }
+
+// intact returns the record at the start of data without its padding, or nil.
+func intact(data []byte) []byte {
+	if len(data) < writesAt {
+		return nil
+	}
+	length := binary.BigEndian.Uint32(data[lengthAt:])
+	if length > recordLimit || writesAt+int(length) > len(data) {
+		return nil
+	}
+	record := data[:writesAt+length]
+	if crc32.Checksum(record[lengthAt:], castagnoli) != binary.BigEndian.Uint32(record) {
+		return nil
+	}
+	return record
+}
+
+// replay takes in a file's records. Only the last can have been torn by a crash.
+func (t *tail) replay(data []byte) error {
+	for at := 0; at < len(data); at += tailBlock {
+		record := intact(data[at:])
+		if record == nil {
+			continue
+		}
+		if !bytes.Equal(record[generationAt:writesAt], t.generation) {
+			break
+		}
+		var writes []core.Write
+		if at != t.end || format.Decode(record[writesAt:], &writes) != nil {
+			return fmt.Errorf("%w: a recent change in %s cannot be read", core.ErrDamaged, tailName)
+		}
+		t.take(writes, wholeBlocks(len(record)))
+		at = t.end - tailBlock
+	}
+	return nil
+}
+
+func (t *tail) load(f *Folder) error {
+	data, err := os.ReadFile(f.path(tailName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return t.replay(data)
+}
+
+// record encodes writes, or returns nil if they should go to bbolt.
+func (t *tail) record(writes []core.Write) []byte {
+	size, awaited := 0, false
+	for _, w := range writes {
+		const overhead = 16
+		size, awaited = size+overhead+len(w.Key)+len(w.Value), awaited || w.Table != core.Meta
+	}
+	// Folding early, when no edit waits for it, mostly spares edits a fold.
+	if t.generation == nil || size > recordLimit-writesAt || t.end+wholeBlocks(writesAt+size) > tailLimit || !awaited && t.end > tailLimit/2 {
+		return nil
+	}
+	data := format.Encode(writes)
+	record := make([]byte, wholeBlocks(writesAt+len(data)))
+	binary.BigEndian.PutUint32(record[lengthAt:], uint32(len(data)))
+	copy(record[generationAt:], t.generation)
+	copy(record[writesAt:], data)
+	binary.BigEndian.PutUint32(record, crc32.Checksum(record[lengthAt:writesAt+len(data)], castagnoli))
+	return record
+}
+
+// append reports whether it has made the writes durable.
+func (t *tail) append(f *Folder, writes []core.Write) bool {
+	record := t.record(writes)
+	if record == nil {
+		return false
+	}
+	if err := t.write(f, record); err != nil {
+		t.end = tailLimit // What the file holds is in doubt, until a fold voids it.
+		return false
+	}
+	t.take(writes, len(record))
+	return true
+}
+
+func (t *tail) write(f *Folder, record []byte) (err error) {
+	if t.file == nil {
+		if t.file, err = os.OpenFile(f.path(tailName), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+			return err
+		}
+		if err := syncDir(f.dir); err != nil {
+			t.close()
+			return err
+		}
+	}
+	if _, err := t.file.WriteAt(record, int64(t.end)); err != nil {
+		return err
+	}
+	return syncData(t.file)
+}
+
+func (t *tail) close() {
+	if t.file != nil {
+		_ = t.file.Close() // Every write has been flushed.
+		t.file = nil
+	}
+}
