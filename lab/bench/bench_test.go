@@ -15,7 +15,7 @@ func TestMain(m *testing.M) {
 
 func TestEveryBenchmarkRuns(t *testing.T) {
 	for args, want := range map[string]string{
-		"edit --count 5":                  "n 5, p50",
+		"edit --count 5 --no-relays":      "n 5, p50",
 		"edit --count 5 --fault tamper":   "n 5, p50",
 		"reconnect --count 1":             "n 1, p50",
 		"wake --count 1":                  "at the socket",

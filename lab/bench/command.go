@@ -17,12 +17,12 @@ import (
 const deviceCount, relayCount, mailboxCount = 5, 2, 3
 
 type settings struct {
-	data, profile, fault    string
-	records, count          int
-	direct, separate, alone bool
-	keystead                string
-	size                    int64
-	settle, pause, outage   time.Duration
+	data, profile, fault              string
+	records, count                    int
+	direct, separate, alone, noRelays bool
+	keystead                          string
+	size                              int64
+	settle, pause, outage             time.Duration
 }
 
 // Roles must be passed to child.Main by any program that runs the benchmarks.
@@ -51,6 +51,7 @@ func Command() *cobra.Command {
 	}
 	cmd, s := add("edit", "Time an edit until all other devices can read it", 1000, measureEdits)
 	cmd.Flags().StringVar(&s.fault, "fault", "none", "what one relay does: none, dead, frozen, or a lie such as withhold, tamper or flood")
+	cmd.Flags().BoolVar(&s.noRelays, "no-relays", false, "use mailboxes alone, one of which has the fault")
 	cmd.Flags().DurationVar(&s.pause, "pause", 0, "wait 1 to 1.5 times this long between edits (default: unevenly, up to 300 ms)")
 	cmd, s = add("restart", "Time a pending edit from the return of the only relay", 20, measureRestart)
 	cmd.Flags().DurationVar(&s.outage, "outage", 5*time.Second, "how long the relay is down")

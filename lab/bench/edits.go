@@ -65,24 +65,37 @@ func measureEdits(ctx context.Context, s settings, out io.Writer) error {
 		return fmt.Errorf("--fault must be none, dead, frozen or one of %v", liar.Behaviours())
 	}
 	return s.with(ctx, func(r *rig) {
-		r.serve(relayCount, mailboxCount, lies...)
+		if r.noRelays {
+			r.serve(0, mailboxCount, lies...)
+		} else {
+			r.serve(relayCount, mailboxCount, lies...)
+		}
 		r.standard()
 		r.all("profile")
 		var times sample
+		before := r.socketBytes()
 		for i := 0; i < r.count && r.ok(); i++ {
-			// The fault strikes while devices are using the relay.
+			// The fault strikes while devices are using the server.
 			if i == 0 && r.fault == "dead" {
-				r.relays[0].Kill()
+				r.servers[0].Kill()
 			} else if i == 0 && r.fault == "frozen" {
-				r.fail(r.relays[0].Freeze(true))
+				r.fail(r.servers[0].Freeze(true))
 			}
 			times = append(times, r.timedEdit())
 		}
 		r.all("profile")
 		if r.verify(); r.ok() {
+			fmt.Fprintf(out, "bytes for each edit, of all devices at the socket: %d\n", (r.socketBytes()-before)/int64(r.count))
 			fmt.Fprintf(out, "edit on all %d other devices (fault: %s): %v\n", deviceCount-1, r.fault, times)
 		}
 	})
+}
+
+func (r *rig) socketBytes() (sum int64) {
+	for i := range r.devices {
+		sum += r.do(i, "status").SocketBytes
+	}
+	return sum
 }
 
 // measureRestart has one relay and no mailbox, and saves an edit while the relay is down.
@@ -92,7 +105,7 @@ func measureRestart(ctx context.Context, s settings, out io.Writer) error {
 		r.standard()
 		var times sample
 		for i := 0; i < r.count && r.ok(); i++ {
-			relay, back := r.relays[0], time.Time{}
+			relay, back := r.servers[0], time.Time{}
 			_, end := r.edit(i%deviceCount, relay.Kill, func() {
 				r.sleep(r.outage)
 				back = time.Now()

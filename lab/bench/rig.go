@@ -21,14 +21,13 @@ import (
 // should hold. After its first error its methods do nothing.
 type rig struct {
 	settings
-	ctx       context.Context
-	err       error
-	dir       string
-	list      []byte
-	relays    []*server
-	mailboxes []*server
-	devices   []*child.Process
-	want      passwords
+	ctx     context.Context
+	err     error
+	dir     string
+	list    []byte
+	servers []*server // relays first
+	devices []*child.Process
+	want    passwords
 }
 
 type server struct {
@@ -50,7 +49,7 @@ func (s settings) with(ctx context.Context, f func(*rig)) error {
 	for _, d := range r.devices {
 		d.Kill()
 	}
-	for _, s := range append(r.relays, r.mailboxes...) {
+	for _, s := range r.servers {
 		s.Kill()
 	}
 	return errors.Join(r.err, os.RemoveAll(dir))
@@ -76,21 +75,22 @@ func (r *rig) sleep(d time.Duration) {
 	}
 }
 
-// serve starts the servers. The first relay tells the given lies.
+// serve starts the servers. The first tells the given lies.
 func (r *rig) serve(relays, mailboxes int, lies ...workload.Lie) {
 	var list serverlist.List
 	for i := 0; i < relays+mailboxes && r.ok(); i++ {
 		s := &server{spec: host.Spec{Listen: "127.0.0.1:0", Dir: filepath.Join(r.dir, fmt.Sprint("server", i)), Start: time.Now()}}
-		group, entries := &r.relays, &list.Relays
+		entries := &list.Relays
 		if s.spec.Role = workload.Relays; i >= relays {
-			s.spec.Role, group, entries = workload.Mailboxes, &r.mailboxes, &list.Mailboxes
-		} else if i == 0 {
+			s.spec.Role, entries = workload.Mailboxes, &list.Mailboxes
+		}
+		if i == 0 {
 			s.spec.Lies = lies
 		}
 		p, entry, err := host.Start(s.spec)
 		if r.fail(err); err == nil {
 			s.Process, s.spec.Listen = p, entry.Addr
-			*group, *entries = append(*group, s), append(*entries, entry)
+			r.servers, *entries = append(r.servers, s), append(*entries, entry)
 		}
 	}
 	r.list = list.Marshal()
