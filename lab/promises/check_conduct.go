@@ -15,9 +15,9 @@ func (h *history) caused(c *call, found finding) bool {
 		here, there := f.Vault == c.Vault, found.Server == f.Target
 		switch found.Kind {
 		case "restored":
-			return here && f.Harm == restoreDisk && f.Target == c.Device && c.Life > 0
+			return here && (f.Harm == cloneDevice && (c.Device == f.Target || c.Device == f.Detail) || f.Harm == restoreDisk && f.Target == c.Device && c.Life > 0)
 		case "equivocation":
-			return here && f.Harm == restoreDisk && slices.Contains(found.Devices, f.Target)
+			return here && (f.Harm == restoreDisk || f.Harm == cloneDevice) && slices.Contains(found.Devices, f.Target)
 		case "removed":
 			return here && f.Harm == removeDevice && f.Target == c.Device
 		case "server-fault":

@@ -118,34 +118,35 @@ func agree(statuses []status) bool {
 	})
 }
 
-// settled returns when a vault was first seen to agree in a calm.
-func (h *history) settled(vault string, calm span) (time.Duration, bool) {
+// settled returns when a vault was first seen to agree in a calm, or else its end, and the statuses then.
+func (h *history) settled(vault string, calm span) (time.Duration, []status) {
 	members := h.members(vault, calm.Start)
 	latest := make([]status, len(members))
 	for _, c := range h.find(func(c *call) bool { return c.Vault == vault && c.Start >= calm.Start && c.End <= calm.End }) {
 		s, ok := c.status()
 		if i := slices.Index(members, c.Device); ok && i >= 0 {
 			if latest[i] = s; agree(latest) {
-				return c.End, true
+				return c.End, latest
 			}
 		}
 	}
-	return calm.End, false
+	return calm.End, latest
 }
 
 func checkConverge(h *history, v *verdict) {
 	for _, calm := range h.Calms {
 		took := map[string]time.Duration{}
 		for vault := range h.Vaults {
-			at, ok := h.settled(vault, calm)
+			at, latest := h.settled(vault, calm)
+			ok := agree(latest)
 			took[vault] = (at - calm.Start).Round(10 * time.Millisecond)
 			stalled := h.stalled(span{calm.Start, at})
 			if (!ok || took[vault] > convergeLimit) && stalled > 0 && took[vault]-stalled <= convergeLimit {
 				v.Stalled = append(v.Stalled, vault+" was late, but the machine stood still for "+stalled.String())
 				continue
 			}
-			v.require(ok && took[vault] <= convergeLimit, "%s, %v after healing at %v: agreed %t; the machine stood still for %v",
-				vault, took[vault], calm.Start, ok, stalled)
+			v.require(ok && took[vault] <= convergeLimit, "%s, %v after healing at %v (the machine stood still for %v): %v",
+				vault, took[vault], calm.Start, stalled, latest)
 		}
 		v.note("after healing at %.0fs: %v", calm.Start.Seconds(), took)
 	}

@@ -143,8 +143,14 @@ func (d *device) freeze() (thaw func()) {
 	}
 }
 
+// spare returns a device with no folder yet.
+func (w *world) spare(vault, name string) *device {
+	disk := filepath.Join(w.dir, fmt.Sprint("spare-", w.serial.Add(1)))
+	return &device{w: w, vault: vault, name: name, disk: disk, commands: map[*process]bool{}}
+}
+
 // pair makes a vault on the first device and admits the others.
-func (w *world) pair(vault, servers string, devices []*device) {
+func (w *world) pair(vault, servers string, devices []*device) (paperKey string) {
 	for _, d := range devices {
 		d.w, d.vault, d.commands = w, vault, map[*process]bool{}
 		if d.disk == "" {
@@ -153,7 +159,8 @@ func (w *world) pair(vault, servers string, devices []*device) {
 		w.ok(os.MkdirAll(d.disk, 0o700))
 	}
 	first := devices[0]
-	w.secret(first.must(call{}, "init", "--name", first.name, "--servers", servers).Stdout)
+	paperKey = first.must(call{}, "init", "--name", first.name, "--servers", servers).Stdout
+	w.secret(paperKey)
 	for _, d := range devices[1:] {
 		out, in := io.Pipe()
 		var invite sync.WaitGroup
@@ -172,4 +179,5 @@ func (w *world) pair(vault, servers string, devices []*device) {
 	for _, d := range devices {
 		d.startDaemon()
 	}
+	return paperKey
 }

@@ -89,12 +89,10 @@ func (v *vault) probe(d *device) {
 	v.mu.Unlock()
 	d.do(call{Op: opStatus, Probe: id}, "status", "--json")
 	for i, p := range peers {
-		disk := filepath.Join(w.dir, fmt.Sprint("copy-", id, "-", i))
-		w.copyFolder(p.disk, disk)
+		c := w.spare(v.name, "copy of "+p.name)
+		w.copyFolder(p.disk, c.disk)
 		thaws[i]()
-		copies = append(copies, &device{
-			w: w, vault: v.name, name: "copy of " + p.name, disk: disk, offline: true, commands: map[*process]bool{},
-		})
+		c.offline, copies = true, append(copies, c)
 	}
 	w.probes.Go(func() {
 		for _, c := range copies {

@@ -37,9 +37,11 @@ func (v *verdict) outcome() string {
 
 // The promises that scripts test, through expectations.
 const (
-	promiseForward = "forward"
-	promiseForks   = "forks"
-	promiseProofs  = "proofs"
+	promiseForward  = "forward"
+	promiseConverge = "converge"
+	promiseRecovery = "recovery"
+	promiseForks    = "forks"
+	promiseProofs   = "proofs"
 )
 
 var checks = []struct {
@@ -50,13 +52,14 @@ var checks = []struct {
 	{"synced", "a peer's disk holds every edit that is not counted local-only", checkSynced},
 	{"genuine", "no read returns a value that was not written to that key", checkGenuine},
 	{promiseForward, "no value or head goes back to one that was replaced", checkForward},
-	{"converge", "heads agree, with nothing local-only, within 30 s of healing", checkConverge},
+	{promiseConverge, "heads agree, with nothing local-only, within 30 s of healing", checkConverge},
 	{"identical", "all paired devices end with the same records and files", checkIdentical},
 	{"removed", "a removed device reads no later edit, and its own are not applied", checkRemoved},
 	{"no-false-alarm", "every alarm and warning has a real cause", checkAlarms},
 	{"detected", "forgeries are logged; split views and restores raise their alarms", checkDetected},
 	{promiseForks, "diverged histories are flagged on the first exchange, and both sides kept", nil},
 	{promiseProofs, "proofs verify with no vault, and altered ones do not", nil},
+	{promiseRecovery, "a backup and the paper key bring the vault back, and remove no device if told not to", nil},
 	{"available", "commands work unless their own device is failing, and nothing crashes", checkAvailable},
 	{"secret", "no secret is in a log or on a disk, and a locked device gives none", checkSecret},
 	{"checkpoints", "history stays bounded: the busy vault erased some", checkCheckpoints},
@@ -71,7 +74,7 @@ func judge(h *history) (verdicts []verdict) {
 		for _, step := range h.find(func(s *call) bool { return s.Want != nil && s.Want.Promise == c.name }) {
 			lacks := func(text string) bool { return !strings.Contains(step.Stdout, text) }
 			v.require(slices.Contains(step.Want.Exits, step.Exit) && !slices.ContainsFunc(step.Want.Shows, lacks),
-				"%v: want exit %v showing %q", step, step.Want.Exits, step.Want.Shows)
+				"%v: want exit %v showing %q, got %.120q", step, step.Want.Exits, step.Want.Shows, step.Stdout)
 		}
 		verdicts = append(verdicts, v)
 	}

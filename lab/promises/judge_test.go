@@ -73,6 +73,7 @@ func newStory(t *testing.T) *story {
 	s.add("b ends", "b", call{Op: opExport, State: maps.Clone(end)})
 	s.add("fork", "a", call{Op: opExpect, Stdout: "diverged", Want: &expectation{promiseForks, []int{0}, []string{"diverged"}}})
 	s.add("altered proof", "a", call{Op: opExpect, Exit: 1, Want: &expectation{promiseProofs, []int{1}, nil}})
+	s.add("recovered", "a", call{Op: opExpect, Want: &expectation{promiseRecovery, []int{0}, nil}})
 	return s
 }
 
@@ -138,6 +139,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		}},
 		{"forks", "not flagged", func(_ *story, c calls) { c["fork"].Stdout = "[]" }},
 		{"proofs", "an altered one verifies", func(_ *story, c calls) { c["altered proof"].Exit = 0 }},
+		{"recovery", "it fails", func(_ *story, c calls) { c["recovered"].Exit = 1 }},
 		{"available", "a healthy device refuses", func(_ *story, c calls) { c["new"].Exit = 1 }},
 		{"available", "a panic", func(s *story, _ calls) { s.Logs["v/b"] = "goroutine 1 [running]" }},
 		{"available", "a daemon exits", func(s *story, _ calls) { s.Exits = []string{"v/b"} }},

@@ -6,6 +6,7 @@ package promises
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -67,7 +68,7 @@ const fileSuffix = "#file"
 type expectation struct {
 	Promise string
 	Exits   []int
-	Shows   []string
+	Shows   []string // all are in the output
 }
 
 func (c *call) writes() bool {
@@ -81,6 +82,10 @@ type status struct {
 	MissingChunks int `json:"missing_chunks"`
 	Alarms        []finding
 	Warnings      []finding
+}
+
+func (s status) String() string {
+	return fmt.Sprintf("{head %.8s, %d local-only, %d chunks missing}", s.Head, s.LocalOnly, s.MissingChunks)
 }
 
 type finding struct {
@@ -104,6 +109,7 @@ const (
 	stopDevice   harm = "stop device"
 	fillDisk     harm = "fill disk"
 	restoreDisk  harm = "restore device" // from the copy to the putting back
+	cloneDevice  harm = "clone device"
 	removeDevice harm = "remove device"
 	killServer   harm = "kill server"
 	stopServer   harm = "stop server"
@@ -118,7 +124,7 @@ type fault struct {
 	Harm   harm
 	Vault  string `json:",omitempty"`
 	Target string
-	Detail string `json:",omitempty"` // who removed the device, or which lie was told
+	Detail string `json:",omitempty"` // the remover, the clone, or the lie
 	Forged int    `json:",omitempty"` // messages that a liar altered or invented
 }
 

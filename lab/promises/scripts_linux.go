@@ -25,15 +25,16 @@ func (w *world) divergeScript(servers string) {
 	for _, d := range []*device{b, a} {
 		d.status()
 		d.shows(0, "forks --json", `"diverged"`)
+		d.shows(0, "status --json", `"conflicts": 1,`)
 		d.shows(0, "conflicts --json --reveal", ours.Value, theirs.Value)
 	}
 }
 
-// cloneScript has one key sign two histories. The first exchange must flag the
+// restoreScript has one key sign two histories. The first exchange must flag the
 // fork, and the next, which carries the edits, must raise the alarm.
-func (w *world) cloneScript(servers string) {
+func (w *world) restoreScript(servers string) {
 	a, b := &device{name: "a"}, &device{name: "b"}
-	w.pair("clone", servers, []*device{a, b})
+	w.pair("restore", servers, []*device{a, b})
 	var before *call
 	b.restore(true, func() {
 		before = b.set(opSave, "before")
@@ -58,26 +59,84 @@ func (w *world) cloneScript(servers string) {
 func (w *world) removalScript(servers string) {
 	a, b, c := &device{name: "a"}, &device{name: "b"}, &device{name: "c"}
 	w.pair("dismissal", servers, []*device{a, b, c})
-	rounds := func(devices ...*device) {
-		for _, d := range devices {
-			d.status()
-		}
-	}
 	b.set(opUpdate, hottest)
-	rounds(b, a, c, b)
+	syncEach(b, a, c, b)
 	last := b.set(opUpdate, hottest)
-	rounds(b, c, b)
+	syncEach(b, c, b)
 	a.remove(b)
-	rounds(a, c, a, b)
+	syncEach(a, c, a, b)
 	for _, d := range []*device{a, b, c} {
 		d.expect(promiseForward, []int{0}, []string{last.Value}, "get", hottest)
+	}
+}
+
+// purgeScript has two devices purge without seeing each other, so that their checkpoints cross.
+func (w *world) purgeScript(servers string) {
+	a, b, c := &device{name: "a"}, &device{name: "b"}, &device{name: "c"}
+	w.pair("purges", servers, []*device{a, b, c})
+	for _, path := range []string{"x", "y", "z"} {
+		a.set(opScratch, path)
+	}
+	syncEach(a, b, c, a, b, c)
+	a.must(call{}, "purge", "x", "--yes")
+	a.must(call{}, "purge", "y", "--yes")
+	b.must(call{}, "purge", "z", "--yes")
+	v := &vault{devices: []*device{a, b, c}}
+	for _, d := range v.devices {
+		d.mode = unlocked
+		d.startDaemon()
+	}
+	v.settle(convergeLimit)
+	for _, d := range v.devices {
+		d.expect(promiseConverge, []int{0}, []string{`"missing_chunks": 0,`, a.status().Head}, "status", "--json")
+	}
+}
+
+// cloneScript uses one folder on two machines, which are never online together with their peer.
+func (w *world) cloneScript(servers string) {
+	a, b := &device{name: "a"}, &device{name: "b"}
+	w.pair("clone", servers, []*device{a, b})
+	twin := w.spare(b.vault, "twin")
+	w.copyFolder(b.disk, twin.disk)
+	var edits []*call
+	w.inflict(fault{Harm: cloneDevice, Vault: b.vault, Target: b.name, Detail: twin.name}, func() {
+		edits = []*call{b.set(opSave, "ours"), twin.set(opSave, "theirs")}
+	})
+	for range 5 {
+		syncEach(b, a, twin, a)
+	}
+	for _, d := range []*device{a, b, twin} {
+		for _, edit := range edits {
+			d.expect(promiseConverge, []int{0}, []string{edit.Value}, "get", edit.Key)
+		}
+	}
+}
+
+// recoveryScript recovers from a backup on a new machine, while the device that made it lives on.
+func (w *world) recoveryScript(servers string) {
+	a, b := &device{name: "a"}, &device{name: "b"}
+	paperKey := w.pair("recovery", servers, []*device{a, b})
+	saved, backup := a.set(opSave, "saved"), filepath.Join(w.dir, "disks", "backup")
+	a.must(call{}, "backup", backup)
+	fresh := w.spare(a.vault, "fresh")
+	fresh.must(call{Stdin: paperKey}, "recover", "--name", fresh.name, "--backup", backup, "--keep-others")
+	fresh.expect(promiseRecovery, []int{0}, []string{saved.Value}, "get", saved.Key)
+	for _, d := range []*device{fresh, a, b, fresh, a, b} {
+		d.expect(promiseRecovery, []int{0, exitLocalOnly}, []string{`"standing": "paired"`}, "sync", "--json", "--timeout", "3s")
+	}
+}
+
+func syncEach(devices ...*device) {
+	for _, d := range devices {
+		d.status()
 	}
 }
 
 // proveAlarms has a stranger verify the proof of each alarm that should have one, and an altered copy.
 func (d *device) proveAlarms() {
 	w := d.w
-	stranger := &device{w: w, name: "stranger", disk: filepath.Join(w.dir, "nowhere"), offline: true, commands: map[*process]bool{}}
+	stranger := w.spare("", "stranger")
+	stranger.offline = true
 	for _, alarm := range d.status().Alarms {
 		if alarm.Kind != "server-fault" && alarm.Kind != "equivocation" {
 			continue
