@@ -152,8 +152,6 @@ func (c *Core) adoptCheckpoints() {
 		case n == nil:
 			// The history that it stands for is gone, so there is nothing to check it against.
 			c.adopt(k, false)
-		case slices.ContainsFunc(c.incomplete, func(e *history.Node) bool { return c.awaited(e) && !k.misses(e.Ref) }):
-			// Once the edit is erased, no statement could say that its attachment is missing.
 		case adopters != nil || c.ripe(k, n):
 			c.adoptIfSound(k, n, adopters)
 		}

@@ -106,6 +106,10 @@ func (p *peer) hasGap() bool {
 	return slices.ContainsFunc(p.stmt.Rows, func(r format.Row) bool { return r.Gap != 0 })
 }
 
+func (p *peer) lacksBaseChunks() bool {
+	return slices.ContainsFunc(p.stmt.Rows, func(r format.Row) bool { return r.Gap == baseGap })
+}
+
 // lagging reports whether the peer lacks revisions or chunks that this device may have.
 func (c *Core) lagging(p *peer) bool {
 	return c.ahead(p) || slices.ContainsFunc(p.want, c.holdsChunk) ||
@@ -131,6 +135,8 @@ func (c *Core) acknowledger(author format.DeviceID) func(*history.Node) bool {
 		cover history.Cover
 		gap   uint64
 		bases []*act
+		// partial says that it lacks chunks under its floor, which may be those of any edit there.
+		partial bool
 	}
 	var acks []ack
 	for _, p := range c.peers {
@@ -143,12 +149,14 @@ func (c *Core) acknowledger(author format.DeviceID) func(*history.Node) bool {
 		bases := slices.DeleteFunc(slices.Clone(c.checkpoints), func(k *act) bool { return !slices.Contains(p.stmt.Bases, k.Hash.Short()) })
 		unknown := func(t format.Ref) bool { return t.Author == author && !c.graph.Holds(t) }
 		if len(bases) == len(p.stmt.Bases) || !slices.ContainsFunc(p.frontier, unknown) {
-			acks = append(acks, ack{c.graph.Cover(author, p.frontier, history.Proved), row.Gap, bases})
+			acks = append(acks, ack{c.graph.Cover(author, p.frontier, history.Proved), row.Gap, bases, p.lacksBaseChunks()})
 		}
 	}
 	return func(n *history.Node) bool {
 		return slices.ContainsFunc(acks, func(a ack) bool {
-			return a.cover.Has(n) && (len(n.Chunks) == 0 || a.gap == 0 || n.Seq < a.gap) && !hidden(a.bases, n.Ref)
+			erased := func(k *act) bool { return !k.misses(n.Ref) }
+			lacksChunks := a.gap != 0 && n.Seq >= a.gap || a.partial && (len(a.bases) == 0 || slices.ContainsFunc(a.bases, erased))
+			return a.cover.Has(n) && (len(n.Chunks) == 0 || !lacksChunks) && !hidden(a.bases, n.Ref)
 		})
 	}
 }
@@ -165,9 +173,9 @@ func (c *Core) erasedAlone(author format.DeviceID) int {
 			continue
 		}
 		lacks := c.graph.Erased(author, slices.DeleteFunc(slices.Clone(p.frontier), func(t format.Ref) bool { return hidden(bases, t) }))
-		partial := slices.ContainsFunc(p.stmt.Rows, func(r format.Row) bool { return r.Gap == baseGap }) && !c.lacksBaseChunks()
+		lacksBase := slices.ContainsFunc(bases, func(k *act) bool { return !slices.Contains(p.stmt.Bases, k.Hash.Short()) })
 		// Once this device's chain may have branched, its numbers prove nothing.
-		if author == c.id && (partial || c.about(Restored, c.id) != nil && len(c.basesFor(p)) > 0) {
+		if author == c.id && (p.lacksBaseChunks() && !c.lacksBaseChunks() || lacksBase && c.raised(Restored, c.id)) {
 			lacks = max(lacks, 1)
 		}
 		count = min(count, lacks)

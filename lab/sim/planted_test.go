@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var plant = flag.Bool("plant", false, "build the lab with each planted bug in turn, and require that the simulator catches it")
+
+// planted lists bugs as a piece of a file under internal/ and what replaces it.
+var planted = []struct{ name, file, old, new string }{
+	{"revision signature unchecked", "core/accept.go", "case !r.SignedBy(author.Identity):", "case false:"},
+	{"body hash unchecked", "format/revision.go", "return sha256.Sum256(r.Raw.Body) == r.Body", "return len(r.Raw.Body) > 0 || r.Kind != Remove"},
+	{"statement signature unchecked", "core/statement.go", "if !s.SignedBy(p.Identity) {", "if false {"},
+	{"peer's receipt unchecked", "core/receipts.go", "if !r.Verify(l.Server.Key) {", "if false {"},
+	{"removed device still heard", "core/mail.go", "	switch {\n	case !m.sender.Paired() || m.sender.Paper:",
+		"	if m.sender != nil {\n		c.takeRevisions(m)\n	}\n	switch {\n	case !m.sender.Paired() || m.sender.Paper:"},
+	{"forgery not logged", "core/mail.go", "	if err != nil {\n		c.reject(l, err)\n		return nil", "	if err != nil {\n		return nil"},
+	{"acknowledged before fsync", "core/core.go", "	c.out = Output{}\n	clear(c.pending)\n",
+		"	c.out = Output{}\n	if len(out.Trace.Exchanges) > 0 && len(out.Sends) > 0 {\n		c.out.Writes, out.Writes = out.Writes, nil\n	} else {\n		clear(c.pending)\n	}\n"},
+	{"counter lease not saved", "core/statement.go", "c.state.Lease, c.saveAt = c.counter+counterLease-1, c.now", "_ = counterLease"},
+	{"numbers compared without hashes", "history/cover.go", "if trust == Likely && t.Seq > c.top() {", "if t.Seq >= c.top() {"},
+	{"attachments left out of synced", "core/peer.go", "(len(n.Chunks) == 0 || !lacksChunks)", "(true || lacksChunks)"},
+	{"divergence not flagged", "core/statement.go", "&& c.graph.Lead(frontier) > 0; p.apart {", "&& c.graph.Lead(frontier) > 1; p.apart {"},
+	{"swapped folder not noticed", "core/state.go", "		c.rolledBack(m.Counter)\n", ""},
+	{"restarted mailbox convicted", "wire/receipt.go", "if r.Incarnation == o.Incarnation {", "if true {"},
+	{"old key kept after a removal", "core/keys.go", "return recent[id] && !exposed[id]", "return recent[id] || exposed[id]"},
+	{"no keep signed", "core/write.go", "		c.signKeeps()\n", ""},
+	{"orphans dropped", "core/checkpoint.go", "	c.rescueOrphans(k)\n", ""},
+	{"no retry after silence", "core/core.go", "		c.pokes()\n", ""},
+	{"retries never slow down", "core/poke.go", "		limit = beacon\n", ""},
+}
+
+var failureLine = regexp.MustCompile(`(?m)^FAIL (.*?)(?:, seed)? \d+: line \d+: ([a-z-]+):`)
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if !*plant {
+		t.Skip("takes minutes; run with -plant")
+	}
+	scenarios, _ := filepath.Glob("scenarios/*.txt")
+	for _, bug := range planted {
+		t.Run(bug.name, func(t *testing.T) {
+			lab := buildWith(t, "../../internal/"+bug.file, bug.old, bug.new)
+			seeds, _ := exec.Command(lab, "sim", "-q", "--seeds", "100").Output()
+			files, _ := exec.Command(lab, append([]string{"sim", "-q", "--seeds", "1"}, scenarios...)...).Output()
+			checks, names := map[string]int{}, []string{}
+			for _, m := range failureLine.FindAllStringSubmatch(string(seeds), -1) {
+				checks[m[2]]++
+			}
+			for _, m := range failureLine.FindAllStringSubmatch(string(files), -1) {
+				names = append(names, strings.TrimSuffix(filepath.Base(m[1]), ".txt"))
+			}
+			if len(checks)+len(names) == 0 {
+				t.Fatal("not caught")
+			}
+			var counts []string
+			for _, check := range slices.Sorted(maps.Keys(checks)) {
+				counts = append(counts, fmt.Sprint(checks[check], " ", check))
+			}
+			slices.Sort(names)
+			t.Logf("of 100 seeds: %s; %d scenarios: %s", list(counts), len(names), list(names[:min(len(names), 4)]))
+		})
+	}
+}
+
+// buildWith builds the lab with one change to one file, and leaves the source as it is.
+func buildWith(t *testing.T, file, old, replacement string) (program string) {
+	check := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	file, err := filepath.Abs(file)
+	check(err)
+	source, err := os.ReadFile(file)
+	check(err)
+	if n := strings.Count(string(source), old); n != 1 {
+		t.Fatalf("%s has the text to replace %d times: bring the table up to date", file, n)
+	}
+	dir := t.TempDir()
+	changed, overlay, program := filepath.Join(dir, "changed.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "lab")
+	table, err := json.Marshal(map[string]map[string]string{"Replace": {file: changed}})
+	check(err)
+	check(os.WriteFile(changed, []byte(strings.Replace(string(source), old, replacement, 1)), 0o600))
+	check(os.WriteFile(overlay, table, 0o600))
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, "../../cmd/keystead-lab").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return program
+}
