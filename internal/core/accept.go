@@ -91,7 +91,8 @@ func (c *Core) admissible(m *mail, r *format.Revision) error {
 	if err := c.authentic(c.roster, r); err != nil {
 		return err
 	}
-	if !r.Whole() {
+	// A removal that reached its sender in a dismissal is passed on as it came.
+	if !r.Whole() && (r.Kind != format.Remove || len(r.Raw.Body) > 0 || !slices.Contains(m.acts, r)) {
 		return errBody
 	}
 	if r.Author != m.sender.ID && !c.roster.Get(r.Author).Paired() && !m.pinned(c.self.Vault) {
@@ -119,7 +120,7 @@ func (c *Core) takeActs(m *mail) {
 	defer c.enact()
 	for _, r := range m.acts {
 		offered := r.Kind == format.Checkpoint && c.checkpoint(r.Hash) == nil && c.adoptedBy(r.Hash) != nil && !c.spent(&act{Revision: r})
-		if !offered && (!r.Kind.IsAct() || c.holdsAct(r.Hash)) {
+		if !offered && (!r.Kind.IsAct() || c.holdsAct(r.Hash) || c.acts[r.Hash] != nil && !r.Whole()) {
 			continue
 		}
 		if err := c.admissible(m, r); err != nil {

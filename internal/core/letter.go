@@ -132,7 +132,7 @@ func (c *Core) actsFor(p *peer) []*act {
 	if p.stmt.Roster != c.roster.Digest {
 		for _, a := range c.acts {
 			n := c.graph.Get(a.Hash)
-			if c.holdsAct(a.Hash) && (n == nil || a.Kind.IsMembership() && !c.graph.Covers(p.frontier, n, history.Proved)) {
+			if n == nil || a.Kind.IsMembership() && !c.graph.Covers(p.frontier, n, history.Proved) {
 				acts = append(acts, a)
 			}
 		}

@@ -18,6 +18,9 @@ import (
 // however long it slept and whatever backup it was restored from.
 type place struct {
 	relays, mailboxes []*link
+	// leaving holds convicted mailboxes when few others are left. Peers that have convicted
+	// those others may be nowhere else, so these stay in use until all hold the same acts.
+	leaving []*link
 	// A peer that lacks this act may still be here. It is nil for the current place.
 	until *format.Revision
 	// lasting says that one relay and one mailbox stay in use when no peer does.
@@ -79,7 +82,7 @@ func (c *Core) findPlaces() {
 	}
 	inUse := map[wire.Name]bool{}
 	for _, p := range c.places {
-		for _, l := range slices.Concat(p.relays, p.mailboxes) {
+		for _, l := range slices.Concat(p.relays, p.mailboxes, p.leaving) {
 			inUse[l.Channel] = true
 		}
 	}
@@ -95,11 +98,6 @@ func (c *Core) findPlaces() {
 
 func (c *Core) newPlace(secret crypt.Secret, list *serverlist.List) *place {
 	rank := func(role wire.Role, servers []wire.Server, depth int) (links []*link) {
-		// A convicted server is still better than none: it can delay, but not deceive.
-		shunned := func(s wire.Server) bool { return role == wire.Mailbox && c.shunned(s.Key) }
-		if honest := slices.DeleteFunc(slices.Clone(servers), shunned); len(honest) > 0 {
-			servers = honest
-		}
 		for _, path := range Paths(secret, role, servers, depth) {
 			l := c.byPath[path]
 			if l == nil {
@@ -109,7 +107,15 @@ func (c *Core) newPlace(secret crypt.Secret, list *serverlist.List) *place {
 		}
 		return links
 	}
-	return &place{relays: rank(wire.Relay, list.Relays, relayDepth), mailboxes: rank(wire.Mailbox, list.Mailboxes, mailboxDepth)}
+	honest := slices.DeleteFunc(slices.Clone(list.Mailboxes), func(s wire.Server) bool { return c.shunned(s.Key) })
+	if len(honest) == 0 {
+		honest = list.Mailboxes // A convicted server is still better than none: it can delay, but not deceive.
+	}
+	p := &place{relays: rank(wire.Relay, list.Relays, relayDepth), mailboxes: rank(wire.Mailbox, honest, mailboxDepth)}
+	if len(honest) < mailboxCount {
+		p.leaving = slices.DeleteFunc(rank(wire.Mailbox, list.Mailboxes, mailboxCount), func(l *link) bool { return slices.Contains(p.mailboxes, l) })
+	}
+	return p
 }
 
 // Paths returns the first servers that a secret ranks, with the channel to use on each.
@@ -167,6 +173,9 @@ func (c *Core) choosePaths() {
 		case !c.online:
 		case p.until == nil:
 			c.reach = choose(p.relays, relayCount, c.followed>>4)<<4 | choose(p.mailboxes, mailboxCount, c.followed&0xf)
+			if slices.ContainsFunc(c.peers, func(peer *peer) bool { return peer.stmt.Roster != c.roster.Digest }) {
+				want = append(want, p.leaving...)
+			}
 		case slices.ContainsFunc(c.peers, func(peer *peer) bool { return !c.confirmed(peer, p.until) }):
 			choose(p.relays, relayCount, 0)
 			choose(p.mailboxes, mailboxCount, 0)

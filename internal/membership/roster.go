@@ -72,6 +72,9 @@ func Build(acts []*format.Revision) *Roster {
 	var hashes []byte
 	for _, a := range r.Acts {
 		hashes = append(hashes, a.Hash[:]...)
+		if a.Kind == format.Remove && !a.Whole() {
+			hashes = append(hashes, 0) // so that a peer which has the body sends it
+		}
 	}
 	r.Digest = format.Sum("roster", hashes).Short()
 	for _, a := range r.Of(format.Genesis) {
