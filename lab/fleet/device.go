@@ -123,14 +123,12 @@ func (d *device) open(ctx context.Context) (*session, error) {
 		return nil, err
 	}
 	d.log.Append(at, d.node, &record.Opened{Key: s.key(), Frontier: s.frontier})
+	d.beginWatching(s)
 	return s, nil
 }
 
 // adopt makes s the running program, or notes that none runs.
 func (d *device) adopt(s *session) {
-	if s != nil {
-		go d.watch(s, s.Events(s.ctx))
-	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.session = s

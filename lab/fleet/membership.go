@@ -79,12 +79,18 @@ func (d *device) tryJoin(ctx, attempts context.Context, host *session) (*session
 		return nil, err
 	}
 	// An interrupted attempt may have left a member with this device's name.
-	due, name := d.plan.Born, deviceName(d.index)
-	if d.attempts++; d.attempts > 1 || d.past.last > due {
-		due, name = d.log.now(), fmt.Sprintf("%s %x", name, d.log.now().Milliseconds())
+	name, joining := deviceName(d.index), &record.Joining{Sponsor: record.DeviceNode(d.plan.Sponsor)}
+	if d.attempts++; d.attempts > 1 || d.past.last > d.plan.Born {
+		name = fmt.Sprintf("%s %x", name, d.log.now().Milliseconds())
+	} else {
+		d.log.Append(d.plan.Born, d.node, joining) // when it was due
 	}
-	d.log.Append(due, d.node, &record.Joining{Sponsor: record.DeviceNode(d.plan.Sponsor)})
+	d.log.add(d.node, joining)
 	s := d.newSession(ctx)
+	s.hooks.OnJoin = func(v any) {
+		s.Vault = v.(*keystead.Vault)
+		d.beginWatching(s)
+	}
 	attempt, giveUp := context.WithCancel(attempts)
 	defer giveUp()
 	keepSession := context.AfterFunc(attempt, s.cancel)
@@ -98,7 +104,7 @@ func (d *device) tryJoin(ctx, attempts context.Context, host *session) (*session
 		}
 	}()
 	setup := keystead.Setup{Name: name, Passphrase: passphrase, Servers: d.list}
-	if s.Vault, err = keystead.Join(s.ctx, d.options(), setup, invitation.Code, nil); err != nil {
+	if _, err := keystead.Join(s.ctx, d.options(), setup, invitation.Code, nil); err != nil {
 		return nil, err
 	}
 	if !keepSession() {

@@ -68,7 +68,9 @@ func (d *device) committed(c labhook.Commit) {
 	}
 }
 
-// watch records what the device shows, for as long as the session lasts.
+// beginWatching records what the device shows, for as long as the session lasts.
+func (d *device) beginWatching(s *session) { go d.watch(s, s.Events(s.ctx)) }
+
 func (d *device) watch(s *session, events <-chan keystead.Event) {
 	every := min(max(d.End()/6, 5*time.Second), time.Minute)
 	sample := time.NewTimer(rand.N(every))

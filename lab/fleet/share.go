@@ -199,7 +199,7 @@ func (s *supervisor) checkResumable() error {
 
 // warmUp is how long before the start devices begin to connect.
 func warmUp(p *placement) time.Duration {
-	return 2*time.Second + time.Duration(p.Seeded)*time.Millisecond
+	return 2*time.Second + time.Duration(p.Seeded)*2*time.Millisecond
 }
 
 func (s *supervisor) run(ctx context.Context) error {
