@@ -100,7 +100,7 @@ func (w *world) play(round time.Duration, small string, progress io.Writer) {
 		fmt.Fprintf(progress, "%3.0fs round %d of %d\n", w.now().Seconds(), i+1, rounds)
 		w.storm(i, round, vaults, servers)
 		calm := span{Start: w.now()}
-		inParallel(vaults, func(v *vault) { v.settle(calmLimit) })
+		inParallel(vaults, (*vault).settle)
 		calm.End = w.now()
 		w.record(func(h *history) { h.Calms = append(h.Calms, calm) })
 	}
@@ -203,9 +203,9 @@ func (v *vault) members() []*device {
 }
 
 // settle watches a vault until it agrees. Devices with no daemon sync as their owners would.
-func (v *vault) settle(limit time.Duration) {
+func (v *vault) settle() {
 	members := v.members()
-	ctx, cancel := context.WithTimeout(members[0].w.ctx, limit)
+	ctx, cancel := context.WithTimeout(members[0].w.ctx, calmLimit)
 	defer cancel()
 	for statuses := make([]status, len(members)); !agree(statuses) && pause(ctx, 200*time.Millisecond); {
 		inParallel(members, func(d *device) { statuses[slices.Index(members, d)] = d.status() })

@@ -81,13 +81,10 @@ func (w *world) purgeScript(servers string) {
 	a.must(call{}, "purge", "x", "--yes")
 	a.must(call{}, "purge", "y", "--yes")
 	b.must(call{}, "purge", "z", "--yes")
-	v := &vault{devices: []*device{a, b, c}}
-	for _, d := range v.devices {
-		d.mode = unlocked
-		d.startDaemon()
+	for range 5 {
+		syncEach(a, b, c)
 	}
-	v.settle(convergeLimit)
-	for _, d := range v.devices {
+	for _, d := range []*device{a, b, c} {
 		d.expect(promiseConverge, []int{0}, []string{`"missing_chunks": 0,`, a.status().Head}, "status", "--json")
 	}
 }
