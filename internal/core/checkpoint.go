@@ -181,10 +181,9 @@ func (c *Core) aloneUnder(k *act) bool {
 }
 
 func (c *Core) adoptIfSound(k *act, n *history.Node, adopters []*peer) {
-	checkable := !slices.ContainsFunc(c.bases(), func(b *act) bool { return !k.includes(b) })
+	checkable := !slices.ContainsFunc(c.bases(), func(b *act) bool { return b.branchesFrom(k) || k.branchesFrom(b) })
 	// Where it hides a branch, heads agree only once everyone has taken its author's word.
-	branches := slices.ContainsFunc(c.bases(), func(b *act) bool { return b.branchesFrom(k) || k.branchesFrom(b) }) ||
-		slices.ContainsFunc(c.graph.Log(), func(n *history.Node) bool { return hidden([]*act{k}, n.Ref) })
+	branches := !checkable || slices.ContainsFunc(c.graph.Log(), func(n *history.Node) bool { return hidden([]*act{k}, n.Ref) })
 	switch {
 	case n.Local:
 		c.adopt(k, true)
@@ -212,14 +211,18 @@ func (c *Core) verify(k *act) (sound, sure bool) {
 	if err != nil || unreadable > 0 || ours.Newer() {
 		return false, false
 	}
-	theirs, _, err := c.replay([]*act{k}, nil)
+	// Bases made at the same time as k stay, so it is their union that must match.
+	bases := append(slices.DeleteFunc(c.bases(), k.replaces), k)
+	theirs, _, err := c.replay(bases, nil)
 	if err != nil {
 		return false, !errors.Is(err, crypt.ErrNoKey)
 	}
 	_, attachments := theirs.Snapshot()
 	named := map[format.Hash]bool{}
-	for _, h := range k.Chunks {
-		named[h] = true
+	for _, b := range bases {
+		for _, h := range b.Chunks {
+			named[h] = true
+		}
 	}
 	return theirs.LiveDigest() == ours.LiveDigest() && !slices.ContainsFunc(attachments, func(h format.Hash) bool { return !named[h] }), true
 }

@@ -146,7 +146,7 @@ func (c *Core) acknowledger(author format.DeviceID) func(*history.Node) bool {
 		}
 		// A peer takes a revision whose parents lie under its floor, even if they are on
 		// a branch that it never had. So its tips do not vouch for what its bases hide.
-		bases := slices.DeleteFunc(slices.Clone(c.checkpoints), func(k *act) bool { return !slices.Contains(p.stmt.Bases, k.Hash.Short()) })
+		bases := c.basesOf(p)
 		unknown := func(t format.Ref) bool { return t.Author == author && !c.graph.Holds(t) }
 		if len(bases) == len(p.stmt.Bases) || !slices.ContainsFunc(p.frontier, unknown) {
 			acks = append(acks, ack{c.graph.Cover(author, p.frontier, history.Proved), row.Gap, bases, p.lacksBaseChunks()})
@@ -173,9 +173,9 @@ func (c *Core) erasedAlone(author format.DeviceID) int {
 			continue
 		}
 		lacks := c.graph.Erased(author, slices.DeleteFunc(slices.Clone(p.frontier), func(t format.Ref) bool { return hidden(bases, t) }))
-		lacksBase := slices.ContainsFunc(bases, func(k *act) bool { return !slices.Contains(p.stmt.Bases, k.Hash.Short()) })
+		lacksBase := func(k *act) bool { return !c.holdsHistoryOf(p, k) }
 		// Once this device's chain may have branched, its numbers prove nothing.
-		if author == c.id && (p.lacksBaseChunks() && !c.lacksBaseChunks() || lacksBase && c.raised(Restored, c.id)) {
+		if author == c.id && (p.lacksBaseChunks() && !c.lacksBaseChunks() || c.raised(Restored, c.id) && slices.ContainsFunc(bases, lacksBase)) {
 			lacks = max(lacks, 1)
 		}
 		count = min(count, lacks)

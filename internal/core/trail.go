@@ -85,6 +85,21 @@ func (k *act) replaces(o *act) bool {
 	return k.includes(o) && (k.Hash.Compare(o.Hash) <= 0 || !o.includes(k))
 }
 
+// basesOf returns those of a peer's bases that this device has.
+func (c *Core) basesOf(p *peer) []*act {
+	return slices.DeleteFunc(slices.Clone(c.checkpoints), func(k *act) bool { return !slices.Contains(p.stmt.Bases, k.Hash.Short()) })
+}
+
+// holdsHistoryOf reports whether hashes show that a peer has all that a checkpoint stands for.
+func (c *Core) holdsHistoryOf(p *peer, k *act) bool {
+	bases, n := c.basesOf(p), c.graph.Get(k.Hash)
+	if slices.ContainsFunc(bases, func(b *act) bool { return b.includes(k) }) {
+		return true
+	}
+	return n != nil && c.graph.Covers(p.frontier, n, history.Proved) &&
+		!slices.ContainsFunc(bases, func(b *act) bool { return b.branchesFrom(k) }) && len(bases) == len(p.stmt.Bases)
+}
+
 // spent reports whether a checkpoint is one of the bases, or adds nothing to one.
 func (c *Core) spent(k *act) bool {
 	return slices.ContainsFunc(c.bases(), func(b *act) bool { return b.replaces(k) })

@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/sha256"
 	"slices"
+	"strings"
 
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/format"
@@ -21,6 +22,11 @@ func (w *world) checkStep(d *device, out *core.Output) {
 	for _, f := range out.Findings {
 		w.stats["findings: "+string(f.Kind)]++
 		w.checkAlarm(d, f)
+	}
+	for _, r := range out.Rejections {
+		if strings.Contains(r.Err.Error(), "checkpoint") {
+			w.stats["checkpoints refuted"]++
+		}
 	}
 	if len(d.forged) > 0 && len(out.Rejections) == 0 && len(out.Drop) == 0 && !out.Moved {
 		fail("authentic", "%s did not log a forged packet", d.name)
