@@ -69,32 +69,39 @@ func (d *device) committed(c labhook.Commit) {
 }
 
 // beginWatching records what the device shows, for as long as the session lasts.
-func (d *device) beginWatching(s *session) { go d.watch(s, s.Events(s.ctx)) }
+// Asking for its status waits for the vault's lock, so that has a goroutine of
+// its own, and a busy vault's findings are still timed when they are shown.
+func (d *device) beginWatching(s *session) {
+	events, changed := s.Events(s.ctx), make(chan struct{}, 1)
+	go d.watchStatus(s, changed)
+	go func() {
+		defer close(changed)
+		for e := range events {
+			if e.Kind == keystead.Found {
+				d.noteFinding(e.Finding)
+			} else if e.Kind == keystead.StatusChanged && len(changed) == 0 {
+				changed <- struct{}{}
+			}
+		}
+	}()
+}
 
-func (d *device) watch(s *session, events <-chan keystead.Event) {
-	every := min(max(d.End()/6, 5*time.Second), time.Minute)
-	sample := time.NewTimer(rand.N(every))
-	defer sample.Stop()
+func (d *device) watchStatus(s *session, changed <-chan struct{}) {
 	for _, f := range s.Findings() {
 		if !f.Acknowledged { // those of seeding are
 			d.noteFinding(&f)
 		}
 	}
-	d.noteSynced(s)
-	for {
+	every := min(max(d.End()/6, 5*time.Second), time.Minute)
+	sample := time.NewTimer(rand.N(every))
+	defer sample.Stop()
+	for open := true; open; {
+		d.noteSynced(s)
 		select {
 		case <-sample.C:
 			d.noteClaims(s)
 			sample.Reset(every)
-		case e, ok := <-events:
-			switch {
-			case !ok:
-				return
-			case e.Kind == keystead.Found:
-				d.noteFinding(e.Finding)
-			case e.Kind == keystead.StatusChanged:
-				d.noteSynced(s)
-			}
+		case _, open = <-changed:
 		}
 	}
 }
