@@ -195,3 +195,62 @@ func TestRemovalTakesNothingFromTheDeviceOrItsRecovery(t *testing.T) {
 	w.expect(owner, "bank", "unseen by the thief")
 	w.expect(w.pair(owner, w.blank(), "new"), "bank", "unseen by the thief")
 }
+
+func TestRecoveryFromABackupCanLeaveItsWriterPaired(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	nas, fresh := w.create("nas"), w.blank()
+	var backup bytes.Buffer
+	w.ok(nas.Backup(&backup))
+	var err error
+	fresh.Vault, err = keystead.Recover(w.context(fresh), fresh.options, keystead.Recovery{PaperKey: w.paper, Name: "new", Passphrase: passphrase, KeepOthers: true}, &backup)
+	w.ok(err)
+	w.set(nas, "bank", "after the backup")
+	nas.Connect()
+	fresh.Connect()
+	w.converge(nas, fresh)
+	w.expect(fresh, "bank", "after the backup")
+	w.quiet(nas, fresh)
+}
+
+func TestClonesConvergeThroughAMailboxAlone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 1)
+	all := w.fleet(2)
+	a, b, clone := all[0], all[1], w.blank()
+	a.Disconnect()
+	w.ok(os.CopyFS(clone.options.Dir, os.DirFS(w.snapshot(b))))
+	var err error
+	clone.Vault, err = keystead.Open(w.context(clone), clone.options)
+	w.ok(errors.Join(err, clone.Unlock(passphrase)))
+	w.set(b, "p", "one")
+	w.set(clone, "q", "two")
+	for range 3 {
+		for _, d := range []*device{b, a, clone, a} {
+			_ = d.Sync(t.Context()) // Edits are local-only on the way.
+		}
+	}
+	w.expect(b, "q", "two")
+	w.expect(clone, "p", "one")
+	w.ok(clone.Renew("second", passphrase, true))
+}
+
+func TestLockedDeviceSaysThatItHasNotCountedConflicts(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	a, b := all[0], all[1]
+	a.Disconnect()
+	w.set(a, "bank", "one")
+	w.set(b, "bank", "two")
+	a.Lock()
+	a.Connect()
+	w.converge(a, b)
+	if !w.status(a).Uncounted {
+		t.Error("a locked device vouches for its count")
+	}
+	w.ok(a.Unlock(passphrase))
+	if s := w.status(a); s.Uncounted || s.Conflicts != 1 {
+		t.Errorf("unlocked, it counts %d conflicts", s.Conflicts)
+	}
+}

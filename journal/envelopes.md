@@ -22,12 +22,12 @@ open, now binds all the rest.
 A lying server drops messages and later stops, without closing a socket. The only cure is to ask again, and the promise
 is 30 seconds. A statement costs about 560 B per peer and path; asked every 10 s for a phone that is merely asleep,
 that is 400 kB an hour on two relays. Asking the relay who is present is no good, since it is the suspect. A poke is
-13 B, names the lagging peer, and makes *it* send the statement if it is there. Even so it cannot go on for ever inside
+17 B, names the lagging peer, and makes *it* send the statement if it is there. Even so it cannot go on for ever inside
 20 kB an hour, so it slows after 20 minutes. That is a stated limit of the fifth promise.
 
 ## Deposits without bookkeeping
 
 A slot could hold one blob, rewritten on each edit: with a dead tablet, every edit would upload the whole backlog three
-times. Or it could hold one part per revision: the manifest then grows without bound. Parts are instead blocks of 512,
-64, 8 and 1 log positions, named by their contents. The device recomputes the list at each check-in and the mailbox
+times. Or it could hold one part per revision: the manifest then grows without bound. Parts are instead blocks of 256,
+64, 16, 4 and 1 log positions, named by their contents. The device recomputes the list at each check-in and the mailbox
 says which it lacks, so a crash, an expiry and a wiped mailbox are all the same case.

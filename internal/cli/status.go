@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -16,7 +17,7 @@ import (
 func (a *app) statusCmd() *cobra.Command {
 	var check bool
 	cmd := a.command("status", "Show what this device knows of itself and the others; exit 5 on an alarm", 0, 0, func([]string) error {
-		status, err := ask(a, daemon.Status)
+		status, err := a.status()
 		if err != nil {
 			return err
 		}
@@ -39,6 +40,16 @@ func (a *app) statusCmd() *cobra.Command {
 	})
 	cmd.Flags().BoolVar(&check, "check", false, "also exit 4 if an edit is local-only")
 	return cmd
+}
+
+// status has the conflicts counted first, if that needs no prompt.
+func (a *app) status() (keystead.Status, error) {
+	status, err := ask(a, daemon.Status)
+	if err != nil || !status.Uncounted || os.Getenv(envPassphraseFile) == "" {
+		return status, err
+	}
+	_, _ = ask(a, daemon.Conflicts) // If it fails, the status still says that they are uncounted.
+	return ask(a, daemon.Status)
 }
 
 func (a *app) printStatusJSON(s keystead.Status) error {
@@ -98,6 +109,9 @@ func (a *app) printChores(s keystead.Status) {
 	}
 	if s.Restored {
 		a.line("restored:   this folder is an older copy, and may lack edits until another device has refilled it")
+	}
+	if s.Uncounted {
+		a.line("uncounted:  edits arrived while locked; `keystead conflicts` shows whether any conflict")
 	}
 	if s.Conflicts > 0 {
 		a.line("conflicts:  %s (see `keystead conflicts`)", count(s.Conflicts, "record"))

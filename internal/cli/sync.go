@@ -31,7 +31,7 @@ func (a *app) syncCmd() *cobra.Command {
 		if err != nil && !errors.Is(err, keystead.ErrLocalOnly) {
 			return fmt.Errorf("sync: %w", err)
 		}
-		status, err := ask(a, daemon.Status)
+		status, err := a.status()
 		if err != nil {
 			return err
 		}

@@ -23,6 +23,7 @@ var (
 	errForeign       = errors.New("the first revision of another vault")
 	errConsent       = errors.New("an admission that the newcomer did not sign")
 	errFarAhead      = errors.New("a revision that is impossibly far ahead")
+	errNoProof       = errors.New("evidence whose receipts prove nothing")
 	errCrowd         = fmt.Errorf("more than %d devices", format.MaxMembers)
 )
 
@@ -46,6 +47,8 @@ func (c *Core) authentic(roster *membership.Roster, r *format.Revision) error {
 		return errSignature
 	case r.Kind == format.Genesis && r.Hash != c.self.Vault:
 		return errForeign
+	case r.Kind == format.Evidence && len(r.Op.Fault.Receipts) > 0 && !r.Op.Fault.Proved():
+		return errNoProof
 	case r.Kind == format.Admit:
 		return c.welcomes(roster, r.Author, r.Op)
 	}
@@ -242,6 +245,7 @@ func (c *Core) enact(acts ...*format.Revision) {
 			c.reportFault(f)
 		}
 	}
+	c.state.Uncounted = c.state.Uncounted || slices.ContainsFunc(acts, func(r *format.Revision) bool { return r.Kind != format.Evidence && r.Kind != format.Servers })
 	c.standingChanged(before)
 	c.advanced()
 }

@@ -90,6 +90,7 @@ func (c *Core) merge(n *history.Node, body []byte) {
 	c.out.Changed = true
 	switch {
 	case c.records == nil:
+		c.state.Uncounted = true
 	case c.saving != nil:
 		c.records.Apply(records.Batch{Origin: origin(n), Body: c.saving})
 	case !c.roster.Get(n.Author).Paired():
@@ -138,8 +139,8 @@ func (c *Core) countRecords() {
 	if c.records == nil {
 		return
 	}
-	if _, conflicts, held := c.records.Counts(); conflicts != c.state.Conflicts || held != c.state.Held {
-		c.state.Conflicts, c.state.Held = conflicts, held
+	if _, conflicts, held := c.records.Counts(); conflicts != c.state.Conflicts || held != c.state.Held || c.state.Uncounted {
+		c.state.Conflicts, c.state.Held, c.state.Uncounted = conflicts, held, false
 		c.touch()
 	}
 }

@@ -94,6 +94,7 @@ type Core struct {
 	wall      int64
 
 	self    identity
+	backup  bool // self is the device that wrote a backup, not this one
 	id      format.DeviceID
 	link    *crypt.Link
 	post    *crypt.Post

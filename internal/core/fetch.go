@@ -248,7 +248,4 @@ func (c *Core) progressed(m *mail) {
 		hub = m.link // The sender may have no other way to hear our acknowledgement.
 	}
 	c.owe(m.sender.ID, hub)
-	for _, r := range m.revisions {
-		c.owe(r.Author, nil)
-	}
 }

@@ -105,9 +105,12 @@ func (c *Core) find(found Finding) {
 	} else if f.Kind == ServerFault {
 		return // More evidence against a server that the vault has left is no news.
 	}
+	// Devices that are merging diverge again with each statement, which is not worth a write.
+	repeat := f.Kind == Diverged && f.Count > 0 && !f.Acknowledged && f.Last/60_000 == c.wall/60_000
 	f.Count++
-	f.Last, f.Acknowledged, f.Resolved = c.wall, false, false
-	c.saveFinding(f)
+	if f.Last, f.Acknowledged, f.Resolved = c.wall, false, false; !repeat {
+		c.saveFinding(f)
+	}
 	c.out.Findings = append(c.out.Findings, *f)
 }
 

@@ -61,7 +61,7 @@ func (c *Core) acknowledge(p *peer) {
 		packet := new(wire.Packet)
 		if i := slices.IndexFunc(p.sources, func(s *source) bool { return s.link == l && s.deposit == nil }); i >= 0 {
 			packet.Peer = p.sources[i].conn
-		} else if l.Role == wire.Direct {
+		} else if l.Role == wire.Direct || l.box != nil && !slices.Contains(p.waitingOn, l) {
 			continue
 		}
 		if data == nil {
@@ -109,7 +109,7 @@ func (c *Core) takePacket(l *link, packet *wire.Packet) {
 	}
 	if p.stmt.Counter > before || m.progress {
 		p.liveAt = c.now
-		p.pokeAt = 0
+		c.putOffPoke(p)
 	}
 	c.addSource(m, p, &source{link: l, conn: m.conn})
 	switch m.Purpose {
@@ -131,7 +131,7 @@ func (c *Core) takeRequest(p *peer, m *mail) {
 		p.request, p.liveAt = at, c.now
 	} else if !c.throttle(&p.indulged, time.Second) {
 		return
-	} else if at[0] != p.stmt.Counter || !c.live(p) {
+	} else {
 		m.Purpose = format.Ask
 	}
 	if c.said == nil || c.said.Row(p.ID) == nil || c.said.Row(p.ID).Echo != p.stmt.Counter {
@@ -189,7 +189,7 @@ func (c *Core) speak() {
 		c.broadcast(func() []byte { return c.seal(c.push(c.fresh), linkKeys(c.peers)...) })
 	}
 	for _, p := range c.peers {
-		if (p.waiting || c.announce && p.Diverged != 0) && (!everyone || p.waitingOn != nil) {
+		if p.waiting && (!everyone || p.waitingOn != nil) {
 			c.acknowledge(p)
 		}
 		p.waiting, p.waitingOn = false, nil

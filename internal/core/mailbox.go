@@ -27,8 +27,7 @@ type box struct {
 	quota int
 
 	due, reviewAt, uploadAfter time.Duration
-	waiting                    bool // for the first mailbox to answer, and for what it shows to be fetched
-	waitingSince               time.Duration
+	turnAt                     time.Duration // when it stops waiting for other mailboxes
 	notify, share              bool
 	inline                     []*history.Node
 
@@ -79,19 +78,10 @@ func (c *Core) planCheckIn(l *link, after time.Duration, notify bool) {
 	l.box.notify = l.box.notify || notify
 }
 
-// planFirstCheckIn lets one mailbox answer first, so that the others need not repeat it.
 func (c *Core) planFirstCheckIn(l *link) {
 	b := l.box
 	b.inline = c.unsent()
-	b.waiting = b.inline == nil && c.anyLink(func(o *link) bool {
-		return o != l && o.box != nil && !o.box.waiting && (o.box.sent != nil || o.box.due == c.now)
-	})
-	if b.waiting {
-		b.waitingSince = c.now
-		c.planCheckIn(l, 2*c.patience(), false)
-	} else {
-		c.planCheckIn(l, 0, false)
-	}
+	c.planCheckIn(l, 0, false)
 	b.notify = b.notify || c.state.Restored != 0 || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.stmt.Row(c.id) == nil }) ||
 		len(c.graph.Outside(c.id, c.peerTips(), history.Likely)) > 0
 }
@@ -163,23 +153,33 @@ func (c *Core) checkIns() {
 			}
 			continue
 		}
-		if b.waiting && c.lastRead >= b.waitingSince && !c.fetching() {
-			b.due, b.waiting = c.now, false
-		}
 		soon := func(deadline time.Duration) bool {
-			return c.due(deadline) || !b.waiting && c.hurry && deadline != 0 && !c.fetching() && (deadline == b.due || deadline <= c.now+c.leisure())
+			return c.due(deadline) || c.hurry && deadline != 0 && !c.fetching() && (deadline == b.due || deadline <= c.now+c.leisure())
 		}
-		if due := soon(b.due); due || soon(b.reviewAt) {
+		if due := soon(b.due); (due || soon(b.reviewAt)) && !c.waitsItsTurn(b) {
 			c.checkIn(l, due)
 		}
 	}
+}
+
+// waitsItsTurn holds back a check-in that nobody is waiting for while another mailbox
+// answers, or what it showed is fetched, so that this one need not send the same again.
+func (c *Core) waitsItsTurn(b *box) bool {
+	busy := c.fetching() || c.anyLink(func(l *link) bool { return l.box != nil && l.box.sent != nil })
+	if !busy || b.notify || b.own || c.leaving {
+		return false
+	}
+	if b.turnAt == 0 {
+		b.turnAt = c.now + 2*c.patience()
+	}
+	return !c.due(b.turnAt)
 }
 
 // checkIn deposits this device's statement, unless that is not due and there is
 // nothing to upload either.
 func (c *Core) checkIn(l *link, due bool) {
 	b := l.box
-	b.reviewAt = 0
+	b.reviewAt, b.turnAt = 0, 0
 	parts := c.plan(l)
 	uploads := c.chooseUploads(b, parts)
 	if !due && len(uploads) == 0 {
@@ -219,7 +219,7 @@ func (c *Core) checkIn(l *link, due bool) {
 	l.spent, l.deposited, b.before = s.Counter, request.Slot.Digest, len(l.foreign)
 	b.own = b.own || len(b.inline) > 0
 	b.sent, b.sentAt, b.deadline = request, c.now, c.now+checkInTimeout+time.Duration(size/checkInRate)*time.Second
-	b.due, b.inline, b.waiting, b.notify, b.share = 0, nil, false, false, false
+	b.due, b.inline, b.notify, b.share = 0, nil, false, false
 	c.due(b.deadline)
 }
 
@@ -246,8 +246,14 @@ func (c *Core) positions(l *link) (have []wire.Position) {
 		case !known || owner == c.id:
 		case p == nil:
 			have = append(have, wire.Position{Slot: mark.Slot, Counter: mark.Counter})
-		case !c.behind(p) && len(c.missing) == 0 && (p.want != nil || !c.mayWant(p)):
+		case !c.behind(p) && (len(c.missing) == 0 || !c.hasChunksFor(p)) && (p.want != nil || !c.mayWant(p)):
 			have = append(have, wire.Position{Slot: mark.Slot, Counter: p.stmt.Counter + l.offset(p.ID)})
+		default:
+			for _, s := range p.sources {
+				if s.link == l && s.deposit != nil && s.fails == [2]int{} {
+					have = append(have, wire.Position{Slot: mark.Slot, Counter: s.deposit.stmt.Counter + l.offset(p.ID)})
+				}
+			}
 		}
 	}
 	return have
@@ -302,8 +308,9 @@ func (c *Core) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 		b.own = false
 		c.sooner(&c.shareAt, max(debounce, c.shared+shareEvery-c.now))
 	}
-	c.noteHeld(b, sent, reply.Missing)
-	c.lastRead = c.now
+	if receipt.Find(sent.Slot.ID()) == sent.Slot.Mark() {
+		c.noteHeld(b, sent, reply.Missing)
+	}
 }
 
 // shown returns the genuine slots of a reply, and an error unless they are all that

@@ -101,9 +101,8 @@ func (c *Core) remove(w writer, takeover []format.Hash, ids ...format.DeviceID) 
 
 // However many acts a thief signs, its removal must fit in a revision.
 const (
-	maxCutActs     = 448
-	maxCutKeeps    = 64
-	cutsPerRemoval = 8
+	maxCutKeeps = 64
+	maxCutActs  = format.MaxCutActs - maxCutKeeps
 )
 
 func hashesOf(acts []*format.Revision) (hashes []format.Hash) {
@@ -180,7 +179,7 @@ func (c *Core) signKeeps(shown map[*history.Node]bool) {
 			cuts = append(cuts, cut)
 		}
 	}
-	for some := range slices.Chunk(cuts, cutsPerRemoval) {
+	for some := range slices.Chunk(cuts, format.MaxCuts) {
 		op := &format.Op{Cuts: some}
 		for _, cut := range some {
 			op.After = append(op.After, c.roster.Against(c.roster.Get(cut.Device))[0].Hash)
@@ -196,7 +195,7 @@ func (c *Core) Renew(d *crypt.Device, wrapped crypt.Wrapped, keepOld bool) error
 	if err := c.writable(); err != nil {
 		return err
 	}
-	if c.state.Restored != 0 && len(c.peers) > 0 {
+	if c.state.Restored != 0 && len(c.peers) > 0 && !keepOld {
 		// Its cut would leave out what the device has forgotten, and suspend those it paired since.
 		return errors.New("this device has not been refilled since it was restored: sync with another device first")
 	}
@@ -238,7 +237,7 @@ func (c *Core) succeed(w writer, d *crypt.Device, wrapped crypt.Wrapped) error {
 var ErrPaperKey = errors.New("that is not this vault's paper key")
 
 // Recover has the paper key admit d, which this core becomes, and remove the device
-// that it was. Unless keepOthers, it removes all other devices too.
+// that it was, if it was one. Unless keepOthers, it removes all other devices too.
 func (c *Core) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOthers bool) error {
 	c.tick()
 	w := writer{paper.Identity.ID(), paper.Link, paper.Author}
@@ -248,10 +247,11 @@ func (c *Core) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOthers
 	if c.state.Joining != nil {
 		return ErrJoining
 	}
-	gone := []format.DeviceID{c.id}
+	var gone []format.DeviceID
 	for _, m := range c.roster.Members {
 		switch {
-		case m.ID == c.id:
+		case m.ID == c.id && (!c.backup || !keepOthers):
+			gone = append(gone, m.ID)
 		case !m.Paper && m.Standing() != removed && !keepOthers:
 			gone = append(gone, m.ID)
 		case m.Paired() && m.Name == d.Identity.Name:
@@ -279,7 +279,7 @@ func (c *Core) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, gone [
 	if !keepOthers {
 		takeover = c.actsBy(w.id, format.MaxMembers, func(a *act) bool { return a.Kind == format.Admit })
 	}
-	for some := range slices.Chunk(gone, cutsPerRemoval) {
+	for some := range slices.Chunk(gone, format.MaxCuts) {
 		if err := c.remove(w, takeover, some...); err != nil {
 			return err
 		}

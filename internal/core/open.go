@@ -28,7 +28,7 @@ func open(cfg Config, foreign bool) (*Core, error) {
 	if format.Decode(data, &c.self) != nil || format.Decode(c.get(Meta, stateKey), &c.state) != nil {
 		return nil, ErrDamaged
 	}
-	if foreign {
+	if c.backup = foreign; foreign {
 		c.state = state{Head: c.state.Head, Pos: c.state.Pos, Bases: c.state.Bases, Joining: c.state.Joining}
 		c.state.Peers, c.state.Boxes = map[format.DeviceID]*peerState{}, map[wire.Name]*boxState{}
 		if err := c.auditDisk(); err != nil {

@@ -29,7 +29,7 @@ func (c *Core) Welcome(id format.DeviceID) ([]byte, error) {
 	if named, lists := c.serverLists(1); lists != nil {
 		acts = append(acts, c.acts[named[0].Hash])
 		for _, s := range lists[0].Mailboxes {
-			if a := c.evidence(s.Key); a != nil {
+			if a := c.evidence(s.Key); a != nil && actSize(a) < inlineLimit {
 				acts = append(acts, c.acts[a.Hash])
 			}
 		}

@@ -126,12 +126,14 @@ func Paths(secret crypt.Secret, role wire.Role, servers []wire.Server, depth int
 	return paths
 }
 
-// follow goes as deep as a peer says that it had to.
-func (c *Core) follow(reach uint8) {
-	if reach != 0 {
-		c.followed = max(c.followed&0xf0, reach&0xf0) | max(c.followed&0x0f, reach&0x0f)
-		c.followUntil = c.now + followFor
+// followed returns how deep peers have lately said that they had to go.
+func (c *Core) followed() (relays, mailboxes uint8) {
+	for _, p := range c.peers {
+		if c.since(p.Arrived) < followFor {
+			relays, mailboxes = max(relays, p.stmt.Reach>>4), max(mailboxes, p.stmt.Reach&0xf)
+		}
 	}
+	return relays, mailboxes
 }
 
 // sweep visits every rank for a while, in case liars are keeping peers apart.
@@ -146,9 +148,6 @@ func (c *Core) choosePaths() {
 	if c.places == nil && c.online {
 		c.findPlaces()
 	}
-	if c.due(c.followUntil) {
-		c.followUntil, c.followed = 0, 0
-	}
 	if c.due(c.sweepUntil) {
 		c.sweepUntil = 0
 	}
@@ -156,7 +155,7 @@ func (c *Core) choosePaths() {
 	choose := func(ranked []*link, count int, depth uint8) (reach uint8) {
 		usual := count
 		for i, l := range ranked {
-			if count > 0 && i >= usual {
+			if count > 0 && i >= usual && l.up {
 				reach = uint8(i + 1)
 			}
 			if count > 0 || i < int(depth) || c.sweepUntil != 0 {
@@ -172,7 +171,15 @@ func (c *Core) choosePaths() {
 		switch {
 		case !c.online:
 		case p.until == nil:
-			c.reach = choose(p.relays, relayCount, c.followed>>4)<<4 | choose(p.mailboxes, mailboxCount, c.followed&0xf)
+			relays, mailboxes := c.followed()
+			reach := choose(p.relays, relayCount, relays)<<4 | choose(p.mailboxes, mailboxCount, mailboxes)
+			if reach == 0 && c.reach != 0 && c.said != nil && c.said.Reach != 0 {
+				// Peers that followed can come back.
+				c.restate = true
+				c.sooner(&c.announceAt, c.leisure())
+				c.due(c.announceAt)
+			}
+			c.reach = reach
 			if slices.ContainsFunc(c.peers, func(peer *peer) bool { return peer.stmt.Roster != c.roster.Digest }) {
 				want = append(want, p.leaving...)
 			}

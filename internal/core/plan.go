@@ -17,7 +17,7 @@ type part struct {
 	kind format.PartKind
 	size int
 	rank int  // of the first peer that needs it
-	idle bool // some peer that needs it is not here to fetch it live
+	idle bool // some peer that needs it is unlikely to get it any other way
 
 	acts   []*format.Revision
 	nodes  []*history.Node
@@ -47,7 +47,7 @@ func (c *Core) plan(l *link) []*part {
 	if !c.me().Paired() {
 		return nil
 	}
-	peers := c.peersThat(func(p *peer) bool { return c.lagging(p) || p.stmt.Roster != c.roster.Digest })
+	peers := c.peersThat(func(p *peer) bool { return c.lagging(p) || c.twinLacks(p) != nil || p.stmt.Roster != c.roster.Digest })
 	slices.SortStableFunc(peers, func(a, b *peer) int { return c.graph.Lead(a.frontier) - c.graph.Lead(b.frontier) })
 	var plan []*part
 	room := l.box.quota
@@ -76,6 +76,15 @@ func (c *Core) plan(l *link) []*part {
 	slices.SortFunc(plan[first:], func(a, b *part) int { return history.ByPos(a.nodes[0], b.nodes[0]) })
 	take(c.chunkParts(peers, own, l.chunkMask(c.roster.Digest)), 0, wire.MaxParts)
 	return plan
+}
+
+// twinLacks returns what a peer's clone may lack. The two share a slot and a counter, so
+// the latest statement speaks for only one of them.
+func (c *Core) twinLacks(p *peer) []*history.Node {
+	if p.Twin == nil || c.since(p.TwinAt) > wire.Retention {
+		return nil
+	}
+	return c.graph.Lacking(p.Twin, history.Likely)
 }
 
 func contentID(audience format.Hash, hashes []byte) wire.PartID {
@@ -114,31 +123,32 @@ func (c *Core) revisionParts(peers []*peer, audience format.Hash, limit int) (pa
 	own = make([][]*history.Node, len(peers))
 	for rank, p := range peers {
 		idle := !c.live(p)
-		for _, n := range c.lacking(p) {
-			needs = append(needs, need{n, rank, idle})
+		for _, n := range append(c.lacking(p), c.twinLacks(p)...) {
+			needs = append(needs, need{n, rank, idle && !c.leftToAuthor(n, p)})
 			if n.Local && len(n.Chunks) > 0 {
 				own[rank] = append(own[rank], n)
 			}
 		}
 	}
 	slices.SortStableFunc(needs, func(a, b need) int { return history.ByPos(a.node, b.node) })
+	// A block forms once it is as old as it is long, so a reader fetches at most twice what it lacks.
 	block := func(pos uint64) uint64 {
-		size := uint64(512)
-		for size > 1 && pos/size == (c.state.Pos+1)/size {
-			size /= 8
+		size := uint64(256)
+		for size > 1 && (pos/size+2)*size > c.state.Pos+1 {
+			size /= 4
 		}
 		return pos / size * size
 	}
 	var p *part
 	for i, n := range needs {
 		if i == 0 || needs[i-1].node != n.node {
-			if p == nil || p.rank != n.rank || block(p.nodes[0].Pos) != block(n.node.Pos) || p.size+n.node.Size > limit {
+			if p == nil || block(p.nodes[0].Pos) != block(n.node.Pos) || p.size+n.node.Size > limit {
 				p = &part{kind: format.RevisionsPart, rank: n.rank}
 				parts = append(parts, p)
 			}
 			p.nodes, p.size = append(p.nodes, n.node), p.size+n.node.Size
 		}
-		p.idle = p.idle || n.idle
+		p.idle, p.rank = p.idle || n.idle, min(p.rank, n.rank)
 	}
 	for _, p := range parts {
 		hashes := make([]byte, 0, 8*len(p.nodes))
@@ -149,6 +159,16 @@ func (c *Core) revisionParts(peers []*peer, audience format.Hash, limit int) (pa
 	}
 	slices.SortStableFunc(parts, func(a, b *part) int { return a.rank - b.rank })
 	return parts, own
+}
+
+// leftToAuthor reports whether a revision is so new that its author's deposit will do
+// for now. Most peers will have it before long.
+func (c *Core) leftToAuthor(n *history.Node, reader *peer) bool {
+	if c.hurry || n.Stored > c.wall || c.since(n.Stored) >= retryCap {
+		return false
+	}
+	author := c.peer(n.Author)
+	return author != nil && author != reader && !author.offServers() && !author.stmt.Restored
 }
 
 // chunkParts lists the chunks that peers have asked for, and those that they will.
@@ -187,7 +207,7 @@ func (c *Core) chooseUploads(b *box, parts []*part) (uploads []*part) {
 		fresh := len(p.nodes) > 0 && slices.Contains(b.inline, p.nodes[len(p.nodes)-1]) && p.size <= inlineLimit
 		switch {
 		case b.held[p.id]:
-		case !p.idle || c.now < b.uploadAfter:
+		case !p.idle && !fresh && !c.leaving || c.now < b.uploadAfter:
 			c.sooner(&b.reviewAt, max(liveFor, b.uploadAfter-c.now))
 		case !fresh && (b.held == nil || b.own):
 		case p.size+partOverhead <= room || len(uploads) == 0:

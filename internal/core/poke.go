@@ -47,6 +47,13 @@ func (c *Core) needsPoke(p *peer) (needed, urgent bool) {
 	return true, ownEdit || !slices.ContainsFunc(c.peers, c.answered)
 }
 
+// putOffPoke leaves a peer alone for a while. One that is speaking is probably just busy.
+func (c *Core) putOffPoke(p *peer) {
+	if p.pokeAt == 0 || c.now-c.changed < pokeLagging {
+		p.pokeAt, p.pokeGap = c.now+retryCap/2, retryCap/2
+	}
+}
+
 // pokes asks again, ever more slowly, those peers with which something is outstanding.
 func (c *Core) pokes() {
 	if c.me().Standing() == removed {
@@ -63,11 +70,10 @@ func (c *Core) pokes() {
 		case !needed:
 			p.pokeAt = 0
 		case p.pokeAt == 0 && urgent:
-			p.pokeGap = 2 * c.patience()
+			p.pokeGap = max(2*c.patience(), c.slowest, c.leisure()-debounce)
 			p.pokeAt = c.now + p.pokeGap
 		case p.pokeAt == 0:
-			p.pokeGap = max(retryCap/2, 2*c.leisure())
-			p.pokeAt = c.now + p.pokeGap
+			c.putOffPoke(p)
 		default:
 			p.pokeAt = min(p.pokeAt, c.now+limit)
 		}

@@ -166,7 +166,7 @@ func (c *Core) reportFault(f *format.Fault) {
 // proof, it lasts only while its signer is paired.
 func (c *Core) evidence(server wire.Key) *format.Revision {
 	for _, a := range c.roster.Acts {
-		if a.Kind == format.Evidence && a.Op.Fault.Server == server && (c.roster.Get(a.Author).Paired() || a.Op.Fault.Proved()) {
+		if a.Kind == format.Evidence && a.Op.Fault.Server == server && (c.roster.Get(a.Author).Paired() || len(a.Op.Fault.Receipts) > 0) {
 			return a
 		}
 	}

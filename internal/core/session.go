@@ -19,9 +19,9 @@ type session struct {
 	meet   [][32]byte
 
 	// A round begins on connecting, waking or a beacon, and asks every path afresh.
-	newRound, roundOver, hurry bool
-	round, greeted             time.Duration
-	roundCounter               uint64
+	newRound, roundOver, hurry, leaving bool
+	round, greeted                      time.Duration
+	roundCounter                        uint64
 
 	counter    uint64 // no statement has had a higher one
 	said       *format.SignedStatement
@@ -44,14 +44,13 @@ type session struct {
 	slowest time.Duration // a fading memory of how long answers take
 
 	changed         time.Duration // when what this device holds last did
-	lastRead        time.Duration // when a mailbox last answered
 	pokeTurn        int
 	depositAt       time.Duration // when the relays' head start ends
 	shareAt, shared time.Duration // when to pass on receipts, and when that was last done
 	dismissed       map[format.PublicKey]time.Duration
 
-	reach, followed         uint8
-	followUntil, sweepUntil time.Duration
+	reach      uint8
+	sweepUntil time.Duration
 
 	jumpTo                        uint64
 	jumped, jumpGap, jumpingSince time.Duration
@@ -85,7 +84,7 @@ func (c *Core) SetOnline(online bool) {
 	if online == c.online {
 		return
 	}
-	c.online, c.newRound, c.hurry, c.out.Moved = online, online, false, true
+	c.online, c.newRound, c.hurry, c.leaving, c.out.Moved = online, online, false, false, true
 	for _, l := range slices.Clone(c.links) {
 		c.lose(l)
 		l.failing = false
@@ -94,7 +93,7 @@ func (c *Core) SetOnline(online bool) {
 
 // Leave makes the next Flush send the acknowledgements that were being put off,
 // because the paths are about to close.
-func (c *Core) Leave() { c.hurry = true }
+func (c *Core) Leave() { c.hurry, c.leaving = true, true }
 
 // Refresh starts a new round. With hurry, nothing is put off until the round is over.
 func (c *Core) Refresh(hurry bool) { c.newRound, c.hurry = true, c.hurry || hurry }

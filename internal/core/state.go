@@ -43,8 +43,9 @@ type state struct {
 	// Reissued is the position up to which local edits may carry orphans.
 	Reissued uint64 `cbor:"16,keyasint,omitempty"`
 	// The last counts seen unlocked.
-	Conflicts int `cbor:"14,keyasint,omitempty"`
-	Held      int `cbor:"15,keyasint,omitempty"`
+	Conflicts int  `cbor:"14,keyasint,omitempty"`
+	Held      int  `cbor:"15,keyasint,omitempty"`
+	Uncounted bool `cbor:"17,keyasint,omitempty"` // they may have changed since
 }
 
 type issued struct {
@@ -70,6 +71,9 @@ type peerState struct {
 	Told       uint64 `cbor:"10,keyasint,omitempty"`
 	Route      string `cbor:"11,keyasint,omitempty"`
 	Skew       int64  `cbor:"12,keyasint,omitempty"`
+	// Twin is a frontier of its that a later statement did not contain. It may be a clone's.
+	Twin   []format.Ref `cbor:"13,keyasint,omitempty"`
+	TwinAt int64        `cbor:"14,keyasint,omitempty"`
 }
 
 type boxState struct {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/labhook"
 )
 
@@ -74,6 +75,9 @@ func (c *Core) observe(l *link, s *format.SignedStatement, via string) {
 	if moved || c.since(p.NewsAt) > time.Hour {
 		p.News, p.NewsAt = s.Counter, c.wall
 	}
+	if c.regressed(p.frontier, frontier) {
+		p.Twin, p.TwinAt = p.frontier, c.wall
+	}
 	p.stmt, p.frontier, p.Statement, p.Arrived = s, frontier, s.Raw, c.wall
 	c.out.StatusChanged = true
 	c.touch()
@@ -82,7 +86,6 @@ func (c *Core) observe(l *link, s *format.SignedStatement, via string) {
 		c.chores = c.chores || len(c.checkpoints) > len(c.state.Bases)
 		c.peerMoved(p)
 	}
-	c.follow(s.Reach)
 	if row := s.Row(c.id); row != nil {
 		p.stranger = false
 		c.hearOfSelf(p, row)
@@ -94,6 +97,14 @@ func (c *Core) observe(l *link, s *format.SignedStatement, via string) {
 		c.restate, c.announce = true, c.announce || !known
 		c.find(Finding{Kind: Diverged, Devices: []format.DeviceID{p.ID}})
 	}
+}
+
+// regressed reports whether a device's new frontier is known to lack a tip of its old one.
+func (c *Core) regressed(old, next []format.Ref) bool {
+	return slices.ContainsFunc(old, func(t format.Ref) bool {
+		n := c.graph.Get(t.Hash)
+		return n != nil && !slices.Contains(next, t) && !c.graph.Covers(next, n, history.Likely)
+	})
 }
 
 // hearOfSelf takes in what a peer says about this device.
@@ -118,7 +129,7 @@ func (c *Core) hearOfSelf(p *peer, row *format.Row) {
 		return
 	}
 	// An echo carries the time that we signed, so even one of a forgotten statement has its true age.
-	p.Echoed, p.Heard = row.Echo, row.EchoTime
+	p.Echoed, p.Heard = row.Echo, min(max(row.EchoTime, 0), lastPrintable)
 	if p.Echoed >= p.DivergedAt {
 		p.Diverged = 0
 	}
@@ -131,6 +142,8 @@ func (c *Core) hearOfSelf(p *peer, row *format.Row) {
 }
 
 const (
+	// lastPrintable is in the year 9999. A peer may echo any number.
+	lastPrintable = 253402214400000
 	// jumpMargin clears the counters of lost statements that no one has shown yet.
 	jumpMargin = 1000 * counterLease
 	// maxJump stops a lying peer from using up this device's counters.

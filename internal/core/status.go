@@ -12,6 +12,7 @@ import (
 // Status is what a device knows about itself.
 type Status struct {
 	Head                       format.Hash
+	Uncounted                  bool
 	Locked, Restored, Joining  bool
 	LocalOnly, Conflicts, Held int
 	MissingChunks              int
@@ -38,7 +39,7 @@ func (c *Core) Status() Status {
 	}
 	s := Status{
 		Head: c.graph.Head(), Locked: c.author == nil, Restored: c.state.Restored != 0, Joining: c.state.Joining != nil,
-		LocalOnly: c.LocalOnly(), Conflicts: c.state.Conflicts, Held: c.state.Held, MissingChunks: len(c.missing),
+		LocalOnly: c.LocalOnly(), Conflicts: c.state.Conflicts, Held: c.state.Held, MissingChunks: len(c.missing), Uncounted: c.state.Uncounted,
 	}
 	for _, m := range c.roster.Members {
 		if !m.Paper {

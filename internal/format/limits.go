@@ -30,6 +30,9 @@ const (
 	MaxTips    = 2 * MaxOwnTips * MaxPaired
 	// MaxStatement bounds a statement, which has a row for each device that has written.
 	MaxStatement = 96 << 10
+	// MaxCuts bounds the devices of one removal or keep, and MaxCutActs the acts listed for each.
+	MaxCuts    = 8
+	MaxCutActs = 512
 	// MaxName bounds a device's name, in bytes.
 	MaxName = 64
 	// MaxWant bounds the missing chunks that one envelope asks for.

@@ -244,8 +244,9 @@ func (h *Header) validOp() bool {
 	case Approve:
 		return op.Target != nil
 	case Remove, Keep:
-		return len(op.Cuts) > 0 && !slices.ContainsFunc(op.Cuts, func(c Cut) bool {
-			return c.Device == h.Author || slices.ContainsFunc(c.Tips, func(t Ref) bool { return t.Author != c.Device })
+		fits := len(op.Cuts) > 0 && len(op.Cuts) <= MaxCuts && (h.Kind == Remove || len(op.After) <= MaxCuts)
+		return fits && !slices.ContainsFunc(op.Cuts, func(c Cut) bool {
+			return c.Device == h.Author || len(c.Tips) > MaxTips || len(c.Acts) > MaxCutActs || slices.ContainsFunc(c.Tips, func(t Ref) bool { return t.Author != c.Device })
 		})
 	case Evidence:
 		return op.Fault != nil && len(op.Fault.Addr) <= maxAddr

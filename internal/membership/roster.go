@@ -225,7 +225,10 @@ func (r *Roster) Heads(kind format.Kind, pass func(*format.Revision) bool) []*fo
 		}
 	}
 	acts = slices.DeleteFunc(acts, func(a *format.Revision) bool { return superseded[a.Hash] })
-	slices.SortStableFunc(acts, func(a, b *format.Revision) int { return cmp.Compare(b.Op.Generation, a.Op.Generation) })
+	// A thief can sign more heads than one act can name, so a paired signer goes first.
+	slices.SortStableFunc(acts, func(a, b *format.Revision) int {
+		return cmp.Or(cmp.Compare(r.byID[a.Author].Standing(), r.byID[b.Author].Standing()), cmp.Compare(b.Op.Generation, a.Op.Generation))
+	})
 	return acts
 }
 
