@@ -157,7 +157,7 @@ func (d *device) flush() bool {
 		return false
 	}
 	d.id = d.core.ID()
-	d.w.commit(d, out.Writes)
+	d.w.commit(d, &out)
 	d.w.checkStep(d, &out)
 	if len(out.Writes) > 0 && d.trips() {
 		return true

@@ -45,7 +45,7 @@ func (d *device) put(target, value string) error {
 	path, field := splitField(target)
 	noted := &write{path: path, value: value}
 	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
-		noted.replaces = d.w.seen(shown(state, path, field))
+		noted.replaces, noted.overrides = d.w.seen(shown(state, path, field)), d.w.seen(held(state, path, field))
 		return state.Put(now, d.random, records.Change{Path: path, Set: map[string]string{field: value}})
 	})
 }
@@ -82,7 +82,7 @@ func (d *device) attach(l *line) error {
 func (d *device) delete(l *line) error {
 	noted := &write{path: l.word()}
 	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
-		noted.replaces = l.seen(shown(state, noted.path, ""))
+		noted.replaces, noted.overrides = l.seen(shown(state, noted.path, "")), l.seen(held(state, noted.path, ""))
 		return state.Delete(now, d.random, noted.path)
 	})
 }
@@ -90,13 +90,7 @@ func (d *device) delete(l *line) error {
 func (d *device) purge(l *line) error {
 	noted := &write{path: l.word()}
 	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
-		values := shown(state, noted.path, "")
-		for _, v := range state.Held() {
-			if v.Path == noted.path {
-				values = append(values, v.Value, strings.TrimPrefix(v.Field, records.FieldFile))
-			}
-		}
-		noted.replaces = l.seen(values)
+		noted.replaces = l.seen(append(shown(state, noted.path, ""), held(state, noted.path, "")...))
 		return state.Purge(now, d.random, noted.path)
 	})
 }

@@ -10,12 +10,14 @@ import (
 )
 
 var worldCommands = map[string]func(*line) error{
-	"setup":  (*line).setup,
-	"vault":  (*line).vault,
-	"wait":   always(func(l *line) { l.pass(l.duration()) }),
-	"heal":   always(func(l *line) { l.heal() }),
-	"settle": always(func(l *line) { l.settle() }),
-	"idle":   always(func(l *line) { l.idle(parseSize(l.optional(fmt.Sprint(idleBudget)))) }),
+	"setup": (*line).setup,
+	"vault": (*line).vault,
+	"wait":  always(func(l *line) { l.pass(l.duration()) }),
+	"settle": always(func(l *line) {
+		l.words = append(l.words, "servers")
+		l.settle(l.someServers())
+	}),
+	"idle": always(func(l *line) { l.idle(parseSize(l.optional(fmt.Sprint(idleBudget)))) }),
 }
 
 func always(do func(*line)) func(*line) error {
@@ -61,7 +63,7 @@ var deviceCommands = map[string]func(*device, *line) error{
 
 	"pair": (*device).pair, "remove": (*device).remove, "approve": (*device).approve,
 	"renew": (*device).renew, "recover": (*device).recover, "rescue": (*device).rescue, "bundle": (*device).bundle,
-	"forge": (*device).forge,
+	"forge": (*device).forge, "relist": (*device).relist,
 
 	"start":   simply(func(d *device, _ *line) { d.start() }),
 	"stop":    simply(func(d *device, _ *line) { d.stop() }),

@@ -46,8 +46,21 @@ func (l *line) vault() error {
 			return err
 		}
 	}
-	l.settle()
+	l.settle(l.servers)
 	return nil
+}
+
+// relist makes the servers named the vault's list.
+func (d *device) relist(l *line) error {
+	list := &serverlist.List{Serial: 1}
+	for _, s := range l.someServers() {
+		if s.role == wire.Relay {
+			list.Relays = append(list.Relays, s.entry)
+		} else {
+			list.Mailboxes = append(list.Mailboxes, s.entry)
+		}
+	}
+	return d.command(func(c *core.Core) error { return c.SetServers(list.Marshal()) })
 }
 
 // pair admits a new device, which starts on its sponsor's network.

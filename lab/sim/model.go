@@ -124,9 +124,9 @@ func (w *world) identify(d *device, e *storedEntry) *revision {
 }
 
 // commit makes a transaction durable, and checks what it stores and drops.
-func (w *world) commit(d *device, writes []core.Write) {
-	disk, before, moved := d.disk, d.disk.holdings, false
-	for _, write := range writes {
+func (w *world) commit(d *device, out *core.Output) {
+	disk, before, moved := d.disk, d.disk.holdings, out.Scrub
+	for _, write := range out.Writes {
 		disk.apply(write)
 		w.digest.Write(write.Value)
 		key := string(write.Key)

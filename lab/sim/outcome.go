@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"keystead.example/keystead/internal/core"
@@ -25,14 +26,16 @@ type write struct {
 	file     []byte
 	// replaces is what the owner saw in its place, and all that those had replaced.
 	replaces []*write
-	replaced bool
+	// overrides is what was listed as held in its place, which it may replace too.
+	overrides []*write
+	replaced  bool
 }
 
 func (w *world) record(saved *write) {
 	if saved.revision = w.byHash[saved.hash]; saved.revision == nil {
 		fail("lost-edit", "%s reported an edit as saved that is not on its disk", saved.device.name)
 	}
-	for _, old := range saved.replaces {
+	for _, old := range slices.Concat(saved.replaces, saved.overrides) {
 		old.replaced = true
 	}
 	w.writes, w.values[saved.value] = append(w.writes, saved), saved
@@ -67,6 +70,16 @@ func shown(state *records.State, path, field string) (values []string) {
 	return values
 }
 
+// held is like shown, for the writes that wait for the owner's word. path may be empty too.
+func held(state *records.State, path, field string) (values []string) {
+	for _, v := range state.Held() {
+		if (path == "" || v.Path == path) && (field == "" || v.Field == field) {
+			values = append(values, v.Value, strings.TrimPrefix(v.Field, records.FieldFile))
+		}
+	}
+	return values
+}
+
 func (w *world) seen(values []string) (writes []*write) {
 	for _, value := range values {
 		if old := w.values[value]; old != nil {
@@ -85,9 +98,10 @@ func (w *world) survivors() []*device {
 	return slices.DeleteFunc(slices.Clone(w.devices), func(d *device) bool { return !d.running() || !d.core.Roster().Get(d.id).Paired() })
 }
 
-// heal ends every fault, and runs every device that has an identity to itself.
-func (w *world) heal() {
-	for _, s := range w.servers {
+// heal ends the faults of some servers and of all devices, and runs every device that
+// has an identity to itself.
+func (w *world) heal(servers []*server) {
+	for _, s := range servers {
 		s.down = false
 		s.truth()
 	}
@@ -105,8 +119,8 @@ func (w *world) heal() {
 }
 
 // settle heals the world and checks how it ends.
-func (w *world) settle() {
-	w.heal()
+func (w *world) settle(servers []*server) {
+	w.heal(servers)
 	start := w.now
 	if err := w.await(convergeWithin, w.converged); err != nil {
 		fail("converge", "after %v: %v", convergeWithin, err)
@@ -184,12 +198,9 @@ func (w *world) checkContents(d *device) {
 			group = append(group, o.id)
 		}
 	}
-	var current, held []string
+	var current []string
 	for _, r := range state.List(false) {
 		current = append(current, shown(state, r.Path, "")...)
-	}
-	for _, v := range state.Held() {
-		held = append(held, v.Value, v.Field)
 	}
 	for _, write := range w.writes {
 		r := write.revision
@@ -209,7 +220,7 @@ func (w *world) checkContents(d *device) {
 			w.checkFile(d, state, write)
 		case applies:
 			fail("lost-edit", "%s does not show %s=%.20s of %s", d.name, write.path, write.value, w.label(r))
-		case !slices.Contains(held, write.value) && !slices.Contains(held, records.FieldFile+write.value):
+		case !slices.Contains(held(state, "", ""), write.value):
 			fail("lost-edit", "%s neither shows nor holds %s=%.20s of %s", d.name, write.path, write.value, w.label(r))
 		}
 	}

@@ -18,6 +18,7 @@ var plant = flag.Bool("plant", false, "build the lab with each planted bug in tu
 
 // planted lists bugs as a piece of a file under internal/ and what replaces it.
 var planted = []struct{ name, file, old, new string }{
+	{"none, as a control", "core/core.go", "\npackage core", "\npackage core"},
 	{"revision signature unchecked", "core/accept.go", "case !r.SignedBy(author.Identity):", "case false:"},
 	{"body hash unchecked", "format/revision.go", "return sha256.Sum256(r.Raw.Body) == r.Body", "return len(r.Raw.Body) > 0 || r.Kind != Remove"},
 	{"statement signature unchecked", "core/statement.go", "if !s.SignedBy(p.Identity) {", "if false {"},
@@ -59,8 +60,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			for _, m := range failureLine.FindAllStringSubmatch(string(files), -1) {
 				names = append(names, strings.TrimSuffix(filepath.Base(m[1]), ".txt"))
 			}
-			if len(checks)+len(names) == 0 {
-				t.Fatal("not caught")
+			if caught := len(checks)+len(names) > 0; caught != (bug.old != bug.new) {
+				t.Error("wrong verdict")
 			}
 			var counts []string
 			for _, check := range slices.Sorted(maps.Keys(checks)) {

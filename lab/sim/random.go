@@ -24,7 +24,7 @@ type author struct {
 var themes = []func(*author){
 	(*author).crashes, (*author).partitions, (*author).liars, (*author).outages, (*author).files, (*author).deletions,
 	(*author).locks, (*author).clocks, (*author).restores, (*author).clones, (*author).membership, (*author).recoveries,
-	(*author).thieves, (*author).days, (*author).bundles,
+	(*author).thieves, (*author).days, (*author).bundles, (*author).races, (*author).absences,
 }
 
 // Script returns the script of a seed.
@@ -41,6 +41,9 @@ func Script(seed uint64) string {
 	for range 6 + a.IntN(14) {
 		pick(a, chosen...)(a)
 		a.work()
+	}
+	if a.relays > 0 && a.relays <= 2 && a.IntN(2) == 0 {
+		a.WriteString("settle r1\n") // One honest path is enough.
 	}
 	a.WriteString("settle\n")
 	if a.IntN(4) == 0 {
@@ -165,11 +168,44 @@ func (a *author) membership() {
 	}
 }
 
+// races has a device go on acting after a removal that it has not heard of.
+func (a *author) races() {
+	remover, target := a.device(), a.device()
+	a.try("offline", remover)
+	a.try("set", target, a.path(), a.fresh("v"))
+	a.work()
+	a.try("remove", remover, target)
+	a.try("wait", "1s")
+	a.try("set", target, a.path(), a.fresh("v"))
+	if a.IntN(2) == 0 && !a.crowded() {
+		a.try("pair", target, a.newDevice())
+	}
+	a.work()
+	a.try("online", remover)
+	a.work()
+	a.try("approve", a.device(), "all")
+}
+
+// absences keeps one device away while the others write, delete and erase their history.
+func (a *author) absences() {
+	away := a.device()
+	a.try("offline", away)
+	a.try("set", away, a.path(), a.fresh("v"))
+	a.try("purge", a.device(), a.path())
+	a.try("wait", "2s")
+	a.try("stop", "all")
+	a.try("wait", pick(a, "8d", "366d"))
+	a.try("start", "all")
+	a.work()
+	a.try("online", away)
+}
+
 func (a *author) recoveries() {
 	switch d := a.device(); a.IntN(6) {
 	case 0:
 		a.try("recover", d, pick(a, "keep", "keep", "alone"))
 	case 1:
+		a.try("crash", d, a.IntN(4))
 		a.try("renew", d)
 	case 2:
 		if !a.crowded() {
