@@ -1,0 +1,85 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/wire"
+)
+
+// Every roster is built from all acts, so one that is costly to judge must not be stored.
+func TestCostlyActsAreRefused(t *testing.T) {
+	r, d := newRig(t, 2)
+	receipts := make([]format.Receipt, 2)
+	for i := range receipts {
+		receipts[i].Incarnation, receipts[i].Marks = wire.Incarnation{1}, []wire.Mark{{Slot: wire.SlotID{byte(i)}, Counter: 1}}
+	}
+	unsigned := accusation(r.list.Mailboxes[0])
+	unsigned.Op.Fault.Receipts = receipts
+	keep := format.Header{Kind: format.Keep, Op: &format.Op{Cuts: slices.Repeat([]format.Cut{{Device: d[0].ID()}}, 15000), After: make([]format.Hash, 9000)}}
+	for _, h := range []format.Header{keep, unsigned} {
+		steal(d[1]).send(d[0], steal(d[1]).sign(h, nil))
+		if d[0].Roster().Of(h.Kind) != nil {
+			t.Errorf("the %s act was stored", h.Kind)
+		}
+	}
+}
+
+func TestThiefsRemovalsDoNotPinTheAddress(t *testing.T) {
+	r, d := newRig(t, 2)
+	thief := steal(d[1])
+	var flood []format.Signed
+	for range format.MaxMembers + 1 {
+		op := &format.Op{Cuts: []format.Cut{{Device: format.DeviceID{1}}}, Generation: 1}
+		flood = append(flood, thief.sign(format.Header{Kind: format.Remove, Op: op}, make([]byte, 32)))
+	}
+	thief.send(d[0], flood...)
+	r.ok(d[0].recoverVault())
+	if d[0].Roster().Heads(format.Remove, (*format.Revision).Whole)[0].Author == d[1].ID() {
+		t.Fatal("the vault meets at an address that the thief chose")
+	}
+}
+
+func TestEchoedTimeStaysPrintable(t *testing.T) {
+	_, d := newRig(t, 2)
+	d[0].Restate()
+	d[0].flush()
+	s := format.Statement{Device: d[1].ID(), Counter: 1 << 20, Rows: []format.Row{{Device: d[0].ID(), Echo: d[0].Mark().Counter, EchoTime: 1 << 60}}}
+	d[0].put("ends the lease")
+	d[0].take(steal(d[1]).seal(d[0], &format.Letter{Statement: format.NewStatement(d[1].Vault(), s, d[1].keys.Link.Sign).Raw}))
+	if slices.ContainsFunc(d[0].Status().Devices, func(s core.DeviceStatus) bool { _, err := s.Heard.MarshalJSON(); return err != nil }) {
+		t.Fatal("a peer has made the status impossible to encode")
+	}
+}
+
+func TestReplayedRequestCostsLittle(t *testing.T) {
+	r, d := newRig(t, 2)
+	chunk := d[0].PutChunk(make([]byte, format.ChunkSize))
+	d[0].SetOnline(true)
+	want := d[0].flush().Want
+	relay := want[slices.IndexFunc(want, func(p wire.Path) bool { return p.Role == wire.Relay })]
+	d[0].Up(relay, nil)
+	// What a relay has recorded of an honest download.
+	s := format.NewStatement(d[1].Vault(), format.Statement{Device: d[1].ID(), Counter: 1 << 20}, d[1].keys.Link.Sign)
+	var recorded [][]byte
+	for i := range uint64(20) {
+		recorded = append(recorded, steal(d[1]).seal(d[0], &format.Letter{Purpose: format.PullChunks, Serial: i + 1, Statement: s.Raw, Want: []format.Hash{chunk}}))
+	}
+	play := func() (sent int) {
+		r.elapsed += time.Minute // While a peer is still talking, a repeated request is served.
+		for _, request := range recorded {
+			r.elapsed += time.Second
+			d[0].Receive(relay, &wire.Packet{Data: request})
+			for _, send := range d[0].flush().Sends {
+				sent += len(wire.Append(nil, send.Message))
+			}
+		}
+		return sent
+	}
+	if first, again := play(), play(); first < format.ChunkSize || again > format.ChunkSize {
+		t.Fatalf("the requests were answered with %d bytes, and their replay with %d", first, again)
+	}
+}

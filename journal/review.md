@@ -1,0 +1,106 @@
+# A model's review of the protocol code
+
+This is a review by a model that wrote none of the code. It took about 45 minutes, and is not a security audit.
+
+It held the cryptography, pairing, membership rules, sync core, driver, store and wire decoders against
+`docs/protocol.md`, `security.md`, `server-protocol.md` and `records.md`, starting at commit 65eee4c. The question for
+each attacker was: what can it do that `security.md` does not admit? The importers, the CLI, the daemon and the servers'
+connection handling were fuzzed but not read. The fixes were read a second time, except those for 24, 25 and 27, which
+were only tested.
+
+## What it taught
+
+No flaw turned up in the primitives or their composition: envelopes, passphrase wrapping, attachment sealing, the direct
+handshake, TLS pinning, list signatures and receipt ordering. Most findings share one cause: **what a thief signs
+outlives its removal**. Acts are kept for ever, a locked device may sign two kinds of them, and nothing bounded their
+number, size or cost. Two later changes, `After` and the echo's time, brought new faults of the same sort (24, 25).
+
+The 25 fuzz targets that existed found nothing, because random bytes do not get past a signature. The new ones sign and
+seal what the fuzzer chooses. Their seeds alone reproduced 6 and 7.
+
+## Findings
+
+"Test" means that a test failed on the product first. Those tests are in `internal/core/{hostile,aftermath,fuzz}_test.go`
+and `rejoin_test.go`. "Read" means that only reading found it, and that the review has no test of the fix.
+
+| | Who | Could | Shown by | Fate |
+|---|---|---|---|---|
+| 1 | unlocked thief | plant a key that a grant did not list, which became the write key after `recover` | test | fixed |
+| 2 | locked thief | sign so many acts that its removal fitted no deposit; with about 19,000, no revision | test (4,000 acts) | fixed: cuts are bounded |
+| 3 | locked thief | end pairing for good with two large acts | test | fixed |
+| 4 | locked thief | ban relays and mailboxes for good, and put an honest address on a proof | test | fixed |
+| 5 | nobody | an attachment on one device alone showed as synced once a checkpoint erased its edit | test | fixed |
+| 6 | mailbox | raise a false `restored` alarm by replaying the device's own deposit | test | fixed |
+| 7 | removed device | forge a backup, whose signatures were not checked | test | fixed; it can still swap in an older history with edits of its own |
+| 8 | nobody | an interrupted second `join` lost the folder's local-only edits | test | fixed |
+| 9 | code eavesdropper | lead the newcomer elsewhere, by matching 48 bits that every code shared | read | fixed: the code commits to vault and sponsor |
+| 10 | removed device | push out all findings with `contested` alarms | test | fixed |
+| 11 | unlocked thief | outlast `recover`: pin the server list or address, use up admissions, erase history with a false checkpoint | test (list, checkpoint) | partly fixed; admissions, and checkpoints that cannot be checked, are in `security.md` |
+| 12 | locked thief | split honest devices for good, with different branches for each | test | fixed |
+| 13 | thief of a recovered device | pair itself after a second recovery from the same backup | test | fixed |
+| 14 | relay | keep `join` waiting until a timer crashed it | read | fixed |
+| 15 | nobody | a restored device's checkpoint erased an edit that had been synced | test | fixed |
+| 16 | removed device | read later edits, if its removal arrived ahead of its grant | test | fixed |
+| 17 | locked thief | make honest letters too large, through gossip of its statement | test | fixed |
+| 18 | removed device | jam the first address; know the current one after crossed removals | read | in `security.md` |
+| 19 | removed device | cause costly checks under made-up keys | read | throttled |
+| 20 | locked thief | suppress a finding by colliding with its 32-bit ID | read | fixed: 64 bits |
+| 21 | locked thief | sign keeps ahead of any removal | read | fixed |
+| 22 | nobody | after a disk fault, save an edit whose chunks had been dropped | read | fixed |
+| 23 | relay | make a device upload chunks for ever, by replaying requests | test | fixed, except while that peer is talking |
+| 24 | locked thief | slow every start for good: 4.0 s with eight keeps | test | fixed |
+| 25 | locked thief | make the status impossible to encode | test | fixed |
+| 26 | unlocked thief | end pairing for good with two padded acts | test, not kept | **not fixed**; in `security.md`. The way out is an export to a new vault |
+| 27 | unlocked thief | pin the address with 1,025 removals | test | fixed |
+
+One suspicion was wrong by the time it was tested: that a recovery on a slow clock would void itself. Its test is kept.
+
+Three tests changed after the fixes. The one for 23 now waits a minute before the replay, since a repeated request is
+still served while its peer is talking; without the wait it let one chunk through. The one for 6 now spends a whole
+lease of counters, and fails if the fix is taken out. The one for 17 was rewritten for the new limit on statements.
+
+The review also checked a change to `TestDamagedStoreNeverGivesAWrongAnswer`, which now gives each round a fresh head
+mark. It is stricter: the seed, rounds and assertions are the same, and one noticed rollback no longer excuses the rest.
+
+## Fuzzing
+
+Each target ran with one worker on a shared, busy machine: `go test PACKAGE -run '^$' -fuzz '^NAME$' -fuzztime 10m -parallel 1`.
+No run failed. The new targets ran after the fixes for 1 to 22, and before the rest. `FuzzReplay` arrived late and ran
+for seven minutes only. The core's targets are slow, so their counts are small. A first try of the new targets was stopped
+after a minute, because minimizing took nearly all its time; they need `-fuzzminimizetime 1x`.
+
+| Package | Target | Executions | Commit |
+|---|---|--:|---|
+| root | `FuzzBackup` | 831,549 | 1ccb496 |
+| root | `FuzzVerifyProof` | 1,439,444 | 1ccb496 |
+| internal/cli | `FuzzParseForm` | 1,122,851 | 65eee4c |
+| internal/cli | `FuzzTextIsInert` | 951,572 | 65eee4c |
+| internal/core | `FuzzBackupTables` | 285,457 | 1ccb496 |
+| internal/core | `FuzzMailboxReplies` | 12,201 | 1ccb496 |
+| internal/core | `FuzzPairedLetters` | 48,012 | 1ccb496 |
+| internal/core | `FuzzRemovedLetters` | 95,898 | 1ccb496 |
+| internal/core | `FuzzWelcome` | 240,320 | 1ccb496 |
+| internal/crypt | `FuzzEnvelope` | 15,842,705 | 65eee4c |
+| internal/daemon | `FuzzFrame` | 3,482,535 | 65eee4c |
+| internal/direct | `FuzzDecoders` | 3,101,144 | 65eee4c |
+| internal/format | `FuzzLetter` | 9,584,436 and 12,234,633 | 65eee4c, 1ccb496 |
+| internal/format | `FuzzProof` | 6,201,787 | 65eee4c |
+| internal/format | `FuzzRevision` | 5,807,153 and 12,037,808 | 65eee4c, 1ccb496 |
+| internal/format | `FuzzStatement` | 10,802,594 and 12,226,630 | 65eee4c, 1ccb496 |
+| internal/frames | `FuzzRead` | 10,526,756 | 65eee4c |
+| internal/importer | `FuzzKDBXContent` | 4,461,259 | 65eee4c |
+| internal/importer | `FuzzKDBXHeader` | 3,291,589 | 65eee4c |
+| internal/importer | `FuzzRead` | 1,325,273 | 65eee4c |
+| internal/importer | `FuzzScanner` | 4,719,455 | 65eee4c |
+| internal/mailbox | `FuzzIndex` | 1,601,996 | 65eee4c |
+| internal/pairing | `FuzzMessage` | 7,836,359 and 10,060,566 | 65eee4c, 1ccb496 |
+| internal/records | `FuzzBody` | 297,136 | 65eee4c |
+| internal/records | `FuzzSnapshot` | 2,055,707 | 65eee4c |
+| internal/server | `FuzzReceive` | 1,087,462 | 65eee4c |
+| internal/serverlist | `FuzzParse` | 2,690,226 | 65eee4c |
+| internal/store | `FuzzReplay` | 6,558,093 | ab5f529 |
+| internal/totp | `FuzzParse` | 13,833,077 | 65eee4c |
+| internal/wire | `FuzzDecode` | 4,755,300 | 65eee4c |
+| internal/words | `FuzzDecode` | 6,631,323 | 65eee4c |
+| lab/record | `FuzzRead` | 6,923,719 | 65eee4c |
+| lab/workload | `FuzzParse` | 6,947,120 | 65eee4c |
