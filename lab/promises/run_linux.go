@@ -106,7 +106,8 @@ func (w *world) play(round time.Duration, small string, progress io.Writer) {
 	}
 	fmt.Fprintf(progress, "%3.0fs reading every device\n", w.now().Seconds())
 	for _, script := range []func(string){
-		w.divergeScript, w.restoreScript, w.cloneScript, w.removalScript, w.purgeScript, w.recoveryScript,
+		w.divergeScript, w.restoreScript, w.removalScript, w.purgeScript, w.recoveryScript,
+		w.cloneScript, w.cloneScript, w.cloneScript, w.cloneScript, // its outcome varies from vault to vault
 	} {
 		w.probes.Go(func() { script(honest) })
 	}

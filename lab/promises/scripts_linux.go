@@ -92,7 +92,7 @@ func (w *world) purgeScript(servers string) {
 // cloneScript uses one folder on two machines, which are never online together with their peer.
 func (w *world) cloneScript(servers string) {
 	a, b := &device{name: "a"}, &device{name: "b"}
-	w.pair("clone", servers, []*device{a, b})
+	w.pair(fmt.Sprint("clone-", w.serial.Add(1)), servers, []*device{a, b})
 	twin := w.spare(b.vault, "twin")
 	w.copyFolder(b.disk, twin.disk)
 	var edits []*call
