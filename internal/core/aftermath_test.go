@@ -69,7 +69,6 @@ func TestReplayedRequestCostsLittle(t *testing.T) {
 		recorded = append(recorded, steal(d[1]).seal(d[0], &format.Letter{Purpose: format.PullChunks, Serial: i + 1, Statement: s.Raw, Want: []format.Hash{chunk}}))
 	}
 	play := func() (sent int) {
-		r.elapsed += time.Minute // While a peer is still talking, a repeated request is served.
 		for _, request := range recorded {
 			r.elapsed += time.Second
 			d[0].Receive(relay, &wire.Packet{Data: request})

@@ -87,13 +87,16 @@ func (f *Folder) Stage() (*Store, error) {
 
 // rename moves a file within the folder, durably.
 func (f *Folder) rename(from, to string) error {
-	if err := os.Rename(f.path(from), f.path(to)); err != nil || runtime.GOOS == "windows" {
+	if err := os.Rename(f.path(from), f.path(to)); err != nil {
 		return err
 	}
 	return errors.Join(syncDir(f.dir), syncDir(filepath.Dir(f.dir)))
 }
 
 func syncDir(dir string) error {
+	if runtime.GOOS == "windows" {
+		return nil // It cannot flush a folder.
+	}
 	d, err := os.Open(dir)
 	if errors.Is(err, fs.ErrPermission) {
 		return nil // A parent that we may not read was not made by us.
