@@ -73,9 +73,9 @@ func (c *Core) adoptedBy(h format.Hash) []*peer {
 	return c.peersThat(func(p *peer) bool { return slices.Contains(p.stmt.Bases, h.Short()) })
 }
 
-// awaitingBase reports whether revisions are of no use until a snapshot on its way has arrived.
-func (c *Core) awaitingBase() bool {
-	return c.fetches[chunkLane].source != nil && slices.ContainsFunc(c.checkpoints, func(k *act) bool {
+// awaitingBase reports whether a peer's revisions are of no use until a snapshot on its way has arrived.
+func (c *Core) awaitingBase(p *peer) bool {
+	return c.fetches[chunkLane].source != nil && slices.ContainsFunc(c.basesOf(p), func(k *act) bool {
 		return !c.graph.Holds(k.Ref()) && !c.holdsChunks(snapshotChunks(k))
 	})
 }

@@ -97,6 +97,19 @@ func (c *Core) awaited(n *history.Node) bool {
 	return row == nil || row.Gap == 0 || row.Gap > n.Seq
 }
 
+// chunksToCome counts the missing chunks, but for snapshots of history that this device holds anyway.
+func (c *Core) chunksToCome() int {
+	spare := map[format.Hash]bool{}
+	for _, k := range c.checkpoints {
+		for _, h := range snapshotChunks(k) {
+			if c.missesChunk(h) && c.graph.Get(k.Hash) != nil {
+				spare[h] = true
+			}
+		}
+	}
+	return len(c.missing) - len(spare)
+}
+
 func (c *Core) wantedChunks() []format.Hash { return c.missing[:min(len(c.missing), format.MaxWant)] }
 
 func (c *Core) storeChunk(h format.Hash, data []byte) {

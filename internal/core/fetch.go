@@ -90,7 +90,7 @@ func (c *Core) mayHaveChunks(p *peer) bool {
 func (c *Core) startFetch(lane int) {
 	var choices []fetch
 	for _, p := range c.peers {
-		if lane == revisionLane && (!c.behind(p) || c.awaitingBase()) || lane == chunkLane && !c.mayHaveChunks(p) {
+		if lane == revisionLane && (!c.behind(p) || c.awaitingBase(p)) || lane == chunkLane && !c.mayHaveChunks(p) {
 			continue
 		}
 		for _, s := range p.sources {

@@ -115,7 +115,7 @@ func (c *Core) urgentActs(readers []*peer) []*format.Revision {
 	}
 	own := len(acts)
 	for _, a := range c.roster.Acts {
-		if a.Kind != format.Remove || !unconfirmed(a) || !a.Whole() {
+		if a.Kind != format.Remove || !unconfirmed(a) {
 			continue
 		}
 		// A reader must know the signer to check a removal, and the target to apply it.
@@ -148,9 +148,10 @@ func inSendingOrder(acts []*act) []*act {
 
 // basesFor returns the checkpoints that a peer needs in place of history erased here.
 func (c *Core) basesFor(p *peer) []*act {
+	theirs := c.basesOf(p)
 	return slices.DeleteFunc(c.bases(), func(k *act) bool {
 		n := c.graph.Get(k.Hash)
-		return slices.Contains(p.stmt.Bases, k.Hash.Short()) || n != nil && c.graph.Covers(p.frontier, n, history.Proved)
+		return slices.Contains(p.stmt.Bases, k.Hash.Short()) || n != nil && c.graph.Covers(p.frontier, n, history.Proved) && !hidden(theirs, n.Ref)
 	})
 }
 

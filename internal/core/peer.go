@@ -97,7 +97,9 @@ func (c *Core) hasActsFor(p *peer) bool {
 }
 
 // behind reports whether the peer holds revisions that this device lacks.
-func (c *Core) behind(p *peer) bool { return !c.graph.HoldsAll(p.frontier) || c.lacksActsOf(p) }
+func (c *Core) behind(p *peer) bool {
+	return !c.graph.HoldsAll(p.frontier) || c.lacksActsOf(p) || c.lacksBaseOf(p)
+}
 
 // ahead reports whether this device holds revisions that the peer lacks.
 func (c *Core) ahead(p *peer) bool { return c.graph.Lead(p.frontier) > 0 || c.hasActsFor(p) }
@@ -148,7 +150,7 @@ func (c *Core) acknowledger(author format.DeviceID) func(*history.Node) bool {
 		// a branch that it never had. So its tips do not vouch for what its bases hide.
 		bases := c.basesOf(p)
 		unknown := func(t format.Ref) bool { return t.Author == author && !c.graph.Holds(t) }
-		if len(bases) == len(p.stmt.Bases) || !slices.ContainsFunc(p.frontier, unknown) {
+		if len(bases) == len(p.stmt.Bases) || !c.graph.Branched(author) && !slices.ContainsFunc(p.frontier, unknown) {
 			acks = append(acks, ack{c.graph.Cover(author, p.frontier, history.Proved), row.Gap, bases, p.lacksBaseChunks()})
 		}
 	}

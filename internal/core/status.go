@@ -39,7 +39,7 @@ func (c *Core) Status() Status {
 	}
 	s := Status{
 		Head: c.graph.Head(), Locked: c.author == nil, Restored: c.state.Restored != 0, Joining: c.state.Joining != nil,
-		LocalOnly: c.LocalOnly(), Conflicts: c.state.Conflicts, Held: c.state.Held, MissingChunks: len(c.missing), Uncounted: c.state.Uncounted,
+		LocalOnly: c.LocalOnly(), Conflicts: c.state.Conflicts, Held: c.state.Held, MissingChunks: c.chunksToCome(), Uncounted: c.state.Uncounted,
 	}
 	for _, m := range c.roster.Members {
 		if !m.Paper {
@@ -87,9 +87,9 @@ func (c *Core) route(p *peer) string {
 // Missing counts what a newcomer still has to receive. It is zero once it holds the whole vault.
 func (c *Core) Missing() int {
 	if c.state.Joining != nil {
-		return max(c.graph.Lag(c.state.Joining), 1) + len(c.missing)
+		return max(c.graph.Lag(c.state.Joining), 1) + c.chunksToCome()
 	}
-	return len(c.missing)
+	return c.chunksToCome()
 }
 
 // Joining reports whether the device has yet to reach its sponsor's frontier.

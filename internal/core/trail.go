@@ -90,6 +90,17 @@ func (c *Core) basesOf(p *peer) []*act {
 	return slices.DeleteFunc(slices.Clone(c.checkpoints), func(k *act) bool { return !slices.Contains(p.stmt.Bases, k.Hash.Short()) })
 }
 
+// lacksBaseOf reports whether a peer rests on a checkpoint that the floor here hides. One that
+// is unknown here is otherwise just old: the peer would have dropped it on adopting ours.
+func (c *Core) lacksBaseOf(p *peer) bool {
+	theirs := c.basesOf(p)
+	if len(theirs) == len(p.stmt.Bases) || len(c.state.Bases) == 0 || c.graph.Lead(p.frontier) > 0 {
+		return false
+	}
+	return !slices.Equal(p.frontier, c.graph.Frontier()) ||
+		!slices.ContainsFunc(c.bases(), func(k *act) bool { return !slices.Contains(theirs, k) })
+}
+
 // holdsHistoryOf reports whether hashes show that a peer has all that a checkpoint stands for.
 func (c *Core) holdsHistoryOf(p *peer, k *act) bool {
 	bases, n := c.basesOf(p), c.graph.Get(k.Hash)

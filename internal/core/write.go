@@ -145,10 +145,11 @@ func (c *Core) doChores() {
 			c.state.Joining, c.out.Changed, c.saveAt = nil, true, c.now
 		}
 		c.signKeeps(nil)
-		if c.writable() == nil && !c.fetching() {
+		fetching := c.fetches[revisionLane].source != nil
+		if c.writable() == nil && !fetching {
 			c.fail(c.shareKeys(false))
 			c.reissueOrphans()
-		} else if c.author != nil && c.fetching() {
+		} else if c.author != nil && fetching {
 			c.choresAt = c.now + liveFor
 		}
 		c.chores = false

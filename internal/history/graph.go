@@ -112,6 +112,9 @@ func (g *Graph) Floor(author format.DeviceID) uint64 { return g.peek(author).flo
 // Top returns an author's highest sequence number.
 func (g *Graph) Top(author format.DeviceID) uint64 { return g.peek(author).top() }
 
+// Branched reports whether an author's chain has had two tips since its floor.
+func (g *Graph) Branched(author format.DeviceID) bool { return g.peek(author).branched }
+
 // Tips returns the ends of an author's chain, ascending.
 func (g *Graph) Tips(author format.DeviceID) []format.Ref { return g.peek(author).tips }
 

@@ -87,7 +87,7 @@ var deviceCommands = map[string]func(*device, *line) error{
 	"clone":   (*device).clone,
 	"unlock":  func(d *device, _ *line) error { return d.unlock() },
 	"lock": func(d *device, _ *line) error {
-		d.locked = true
+		d.locked = d.locked || !d.asleep
 		return d.command(func(c *core.Core) error { c.Lock(); return nil })
 	},
 	"sync": func(d *device, _ *line) error {
@@ -134,6 +134,9 @@ func (d *device) wake() {
 }
 
 func (d *device) unlock() error {
+	if d.asleep {
+		return errStopped
+	}
 	if !d.locked {
 		return nil
 	}

@@ -122,10 +122,18 @@ func (w *world) heal(servers []*server) {
 func (w *world) settle(servers []*server) {
 	w.heal(servers)
 	start := w.now
-	if err := w.await(convergeWithin, w.converged); err != nil {
-		fail("converge", "after %v: %v", convergeWithin, err)
-	}
+	w.converge(func(a, b *device) bool {
+		m := b.core.Roster().Get(a.id)
+		return m == nil || m.Paired()
+	})
 	w.stats["slowest convergence, ms"] = max(w.stats["slowest convergence, ms"], int((w.now - start).Milliseconds()))
+	// A device that has missed word of its removal must learn of it when it next speaks.
+	for _, d := range w.survivors() {
+		if slices.ContainsFunc(w.survivors(), func(o *device) bool { return !o.core.Roster().Get(d.id).Paired() }) {
+			d.input(func(c *core.Core) { c.Refresh(false) })
+		}
+	}
+	w.converge(func(_, _ *device) bool { return true })
 	for _, d := range w.survivors() {
 		if !d.core.Joining() {
 			w.checkContents(d)
@@ -133,12 +141,18 @@ func (w *world) settle(servers []*server) {
 	}
 }
 
-// converged is the fifth promise: each survivor agrees with all those that it counts as paired.
-func (w *world) converged() error {
+// converge is the fifth promise: each survivor soon agrees with those that it counts as paired.
+func (w *world) converge(applies func(a, b *device) bool) {
+	if err := w.await(convergeWithin, func() error { return w.converged(applies) }); err != nil {
+		fail("converge", "after %v: %v", convergeWithin, err)
+	}
+}
+
+func (w *world) converged(applies func(a, b *device) bool) error {
 	survivors := w.survivors()
 	for _, a := range survivors {
 		for _, b := range survivors {
-			if a == b || !a.core.Roster().Get(b.id).Paired() {
+			if a == b || !a.core.Roster().Get(b.id).Paired() || !applies(a, b) {
 				continue
 			}
 			if err := w.agree(a, b); err != nil {
