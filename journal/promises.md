@@ -51,7 +51,7 @@ It cannot see a missing `fsync`, since a killed process leaves its writes in the
 | C | With no daemons, a restored device was refilled, and `equivocation` raised, only in the second round. | see below |
 | D | `status` counted 0 conflicts and 0 held edits unless a daemon was unlocked. | fixed for conflicts with a passphrase file; otherwise it says `uncounted` |
 | E | `recover --backup F --keep-others` removed the device that had written F. | fixed |
-| F | After crossed purges (two on one device, one on another), the others wait for ever for a chunk: "to come: 1 piece of attachments". Heads agree and no data is lost. | **open** |
+| F | After crossed purges (two on one device, one on another), the others wait for ever for a chunk: "to come: 1 piece of attachments". Heads agree and no data is lost. | open; fbaa564 then passed the repro once, with no full run since |
 | G | A cloned folder never converged through mailboxes alone, and `renew` refused until it had. | fixed in 4 of 4 vaults |
 | H | A device paired by one that was then removed, unknown to the remover, cannot be approved. | the guide now says to pair it again |
 
