@@ -194,6 +194,8 @@ func (c *Core) adoptIfSound(k *act, n *history.Node, adopters []*peer) {
 			c.state.Refuted = append(c.state.Refuted, k.Hash)
 			c.touch()
 			c.reject(nil, errCheckpoint)
+		} else if branches && adopters != nil {
+			c.adopt(k, false) // The keys to check it may come only in revisions that rest on it.
 		}
 	case slices.ContainsFunc(adopters, func(p *peer) bool { return p.ID != k.Author || len(c.peers) == 1 || branches }):
 		// A locked device takes a second member's word, if there is a second.

@@ -33,7 +33,7 @@ func (c *Core) Records() (*records.State, error) {
 func (c *Core) replay(checkpoints []*act, nodes []*history.Node) (state *records.State, unreadable int, err error) {
 	var bases []records.Base
 	for _, k := range checkpoints {
-		base, err := c.openBase(k, checkpoints)
+		base, err := c.openBase(k)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -107,16 +107,12 @@ func (c *Core) merge(n *history.Node, body []byte) {
 	}
 }
 
-func (c *Core) openBase(k *act, all []*act) (records.Base, error) {
+func (c *Core) openBase(k *act) (records.Base, error) {
 	base := records.Base{Floor: map[format.DeviceID]uint64{}}
 	for _, t := range k.Parents {
-		// The floor says which of the other snapshots' changes this one has seen.
-		floor := history.TopOf(k.Parents, t.Author)
-		for _, o := range all {
-			floor = min(floor, k.forkPoint(o, t.Author)-1)
-		}
-		base.Floor[t.Author] = floor
+		base.Floor[t.Author] = max(base.Floor[t.Author], t.Seq)
 	}
+	base.Misses = func(o records.Origin) bool { return k.misses(format.Ref{Author: o.Author, Seq: o.Seq, Hash: o.Rev}) }
 	base.Lifted = func(author format.DeviceID, seq uint64) bool {
 		m := c.roster.Get(author)
 		return m != nil && seq > appliedIn(k, author).Seq && (m.Paired() || seq <= history.TopOf(m.Kept, author))

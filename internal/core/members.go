@@ -170,8 +170,16 @@ func (c *Core) signKeeps(shown map[*history.Node]bool) {
 			}
 		}
 		for _, k := range c.bases() {
-			if t := appliedIn(k, m.ID); t.Seq > max(history.TopOf(m.Kept, m.ID), history.TopOf(cut.Tips, m.ID)) {
-				cut.Tips = append(cut.Tips, t)
+			last := appliedIn(k, m.ID)
+			if last.Seq > max(history.TopOf(m.Kept, m.ID), history.TopOf(cut.Tips, m.ID)) {
+				cut.Tips = append(cut.Tips, last)
+			}
+			// The highest number does not stand for the other branches of a chain.
+			tips := slices.DeleteFunc(slices.Clone(k.Parents), func(t format.Ref) bool { return t.Author != m.ID })
+			for _, t := range tips {
+				if len(tips) > 1 && slices.Contains(tips, last) && !slices.Contains(m.Kept, t) && !slices.Contains(cut.Tips, t) {
+					cut.Tips = append(cut.Tips, t)
+				}
 			}
 		}
 		if cut.Tips != nil && len(c.roster.Against(m)) > 0 {

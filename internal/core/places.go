@@ -186,6 +186,7 @@ func (c *Core) choosePaths() {
 		case slices.ContainsFunc(c.peers, func(peer *peer) bool { return !c.confirmed(peer, p.until) }):
 			choose(p.relays, relayCount, 0)
 			choose(p.mailboxes, mailboxCount, 0)
+			want = append(want, p.leaving...)
 		case p.lasting:
 			choose(p.relays, 1, 0)
 			choose(p.mailboxes, 1, 0)

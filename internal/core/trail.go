@@ -58,23 +58,12 @@ func hidden(bases []*act, r format.Ref) (under bool) {
 	return under
 }
 
-// forkPoint returns the lowest sequence number at which o has a revision of an author
-// that lies under k's floor without being in k, or else the number after that floor.
-func (k *act) forkPoint(o *act, author format.DeviceID) uint64 {
-	floor := history.TopOf(k.Parents, author)
-	if ours, theirs := k.Op.Trail(author), o.Op.Trail(author); ours != nil && theirs != nil {
-		for _, s := range theirs.Steps {
-			if s.Seq >= ours.From && s.Seq <= floor && !ours.Has(s) {
-				return max(s.Seq, 1)
-			}
-		}
-	}
-	return floor + 1
-}
-
-// branchesFrom reports whether o has a branch that k's floor hides.
+// branchesFrom reports whether o has a revision that lies under k's floor without being in k.
 func (k *act) branchesFrom(o *act) bool {
-	return slices.ContainsFunc(k.Parents, func(t format.Ref) bool { return k.forkPoint(o, t.Author) <= t.Seq })
+	return slices.ContainsFunc(o.Op.Trails, func(theirs format.Trail) bool {
+		ours, floor := k.Op.Trail(theirs.Author), history.TopOf(k.Parents, theirs.Author)
+		return ours != nil && slices.ContainsFunc(theirs.Steps, func(s format.Step) bool { return s.Seq >= ours.From && s.Seq <= floor && !ours.Has(s) })
+	})
 }
 
 // includes reports whether checkpoint k stands for all that o does.

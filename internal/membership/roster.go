@@ -208,7 +208,8 @@ func (r *Roster) Against(m *Member) []*format.Revision {
 		return m.Removals
 	}
 	removals := slices.Clone(r.takeovers)
-	for _, a := range r.Chain(m) {
+	// An approval that came too late is void for the same reason as an admission.
+	for _, a := range append(r.Chain(m), r.Of(format.Approve)...) {
 		removals = append(removals, r.byID[a.Author].Removals...)
 	}
 	return removals

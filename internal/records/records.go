@@ -58,6 +58,8 @@ type Batch struct {
 type Base struct {
 	// Floor is the last sequence number of each author that Snapshot covers.
 	Floor map[format.DeviceID]uint64
+	// Misses, if not nil, names revisions under Floor that are on a branch which Snapshot lacks.
+	Misses func(Origin) bool
 	// Lifted, if not nil, says which held revisions have come to apply since.
 	Lifted   func(author format.DeviceID, seq uint64) bool
 	Snapshot []byte

@@ -19,7 +19,7 @@ import (
 // Command returns the sim command.
 func Command() *cobra.Command {
 	var first, seed, seeds uint64
-	var shrink, quiet bool
+	var shrink, quiet, twice bool
 	cmd := &cobra.Command{
 		Use:   "sim [SCENARIO...]",
 		Args:  cobra.ArbitraryArgs,
@@ -52,7 +52,7 @@ func Command() *cobra.Command {
 					if shrink {
 						fmt.Fprint(out, Shrink(scripts[name](s), s))
 					} else {
-						b.add(fmt.Sprint(name, " ", s), func() Result { return Run(scripts[name](s), s, trace) })
+						b.add(fmt.Sprint(name, " ", s), func() Result { return check(scripts[name](s), s, trace, twice) })
 					}
 				}
 			}
@@ -68,9 +68,18 @@ func Command() *cobra.Command {
 	flags.Uint64Var(&seed, "seed", 0, "replay one seed, with a trace")
 	flags.BoolVar(&shrink, "shrink", false, "print the shortest script found that fails as the seed does")
 	flags.BoolVarP(&quiet, "quiet", "q", false, "print only failures and the verdict")
+	flags.BoolVar(&twice, "twice", false, "run everything twice, and require the same bytes stored and sent")
 	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
 	cmd.AddCommand(exhaustCommand())
 	return cmd
+}
+
+func check(script string, seed uint64, trace io.Writer, twice bool) Result {
+	r := Run(script, seed, trace)
+	if twice && r.Failure == nil && Run(script, seed, nil).Digest != r.Digest {
+		r.Failure = &Failure{Check: "replay", Detail: "a second run stored or sent other bytes"}
+	}
+	return r
 }
 
 // batch runs scripts on all cores and adds up their results.

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/records"
 	"keystead.example/keystead/internal/wire"
 	"keystead.example/keystead/lab/derand"
 )
@@ -44,6 +45,7 @@ type device struct {
 	flushing bool
 	forged   []wire.Path // where forgeries came from since the last flush
 	saving   []*write
+	form     records.Record // open in an editor
 	sent     int
 }
 

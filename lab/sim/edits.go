@@ -50,6 +50,24 @@ func (d *device) put(target, value string) error {
 	})
 }
 
+// open notes the version of a record that the owner is looking at.
+func (d *device) open(l *line) error {
+	return d.edit(nil, func(state *records.State, _ int64) (records.Draft, error) {
+		r, err := state.Get(l.word())
+		d.form = r
+		return records.Draft{}, err
+	})
+}
+
+// save sets a field in the version that open noted.
+func (d *device) save(l *line) error {
+	field, noted := l.word(), &write{path: d.form.Path, value: l.word()}
+	noted.replaces = l.seen([]string{d.form.Fields[field]})
+	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
+		return state.Put(now, d.random, records.Change{Path: d.form.Path, Set: map[string]string{field: noted.value}, Base: d.form.Version})
+	})
+}
+
 func (d *device) unique() string { return fmt.Sprintf("%s%x", d.name, d.random.Uint64()>>24) }
 
 func (d *device) set(l *line) error { return d.put(l.word(), l.optional(d.unique())) }

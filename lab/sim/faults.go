@@ -58,7 +58,7 @@ var serverCommands = map[string]func(*server, *line) error{
 }
 
 var deviceCommands = map[string]func(*device, *line) error{
-	"set": (*device).set, "edits": (*device).edits, "attach": (*device).attach,
+	"set": (*device).set, "edits": (*device).edits, "attach": (*device).attach, "open": (*device).open, "save": (*device).save,
 	"delete": (*device).delete, "purge": (*device).purge, "rename": (*device).rename, "choose": (*device).choose,
 
 	"pair": (*device).pair, "remove": (*device).remove, "approve": (*device).approve,
