@@ -1,0 +1,77 @@
+# A simulator for the sync core, and what it found
+
+**Problem.** The core was written before any of it had run. Its hard cases need a restore, a checkpoint and a partition
+to fall within milliseconds of each other, or a year to pass. Real processes reach few such cases and replay none.
+
+## Choices
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| Random runs and scenarios | one language: a seed writes a script up front, with every command optional | a generator that looks at the state. It wastes fewer commands, but its runs cannot be shrunk by dropping lines. Most failures shrank from 30-90 lines to under 15. |
+| What the checks trust | the bytes written to each disk, and the values that the script set | the core's counters, which were themselves wrong in several of the bugs below |
+| Variety | each seed draws one to five kinds of trouble | all kinds in every seed; not measured |
+| HPKE's own randomness | a seeded sender in `lab/derand`, opened by the standard library | a process-wide seeded reader, which rules out parallel runs |
+| Cryptography | real; verifying signatures is 35% of the CPU | stubs, which would hide a skipped check |
+| Membership orders | whole cores exchanging bundles | `membership.Build` alone, which sorts its input and so cannot depend on order. The order matters in what is *stored*. |
+
+We expected map order to leak into the core's output. No second run has differed in a byte.
+
+## The main finding: a floor cannot see a branch
+
+The first 2,500 seeds gave 139 failures. Most had one cause. A checkpoint erased by sequence number, and a restored or
+cloned device uses numbers twice. Edits on the other branch were lost, or shown as synced because a peer held their
+child, and two checkpoints with equal numbers hid each other.
+
+| Option, weighed on paper | Why not |
+|---|---|
+| Numbers that follow the clock | clones and wrong clocks still collide, and the graph indexes by number |
+| Do not erase while a branch is known | the branch is usually made after the erasure |
+| Keep every erased hash | 8 MB per million edits |
+| **Keep short hashes of each author's newest 256 revisions** | chosen: about 13 bytes each, 2,048 at most |
+
+With these trails, "does this checkpoint include that revision" has the same answer on every device. The change, with
+the first fixes below and one to the simulator, took failures from 139 of 2,500 to 54 of 2,000, and later ones to 4 of 3,000. Two guesses on
+the way were wrong. Refusing to erase while an attachment was still expected left a device waiting for a chunk that the
+others had purged; the statement now reports the gap instead. Lowering both floors to the fork when two bases differ
+revived a purged value; the floor now asks the trail about each revision.
+
+A branch more than 256 revisions under a floor is still judged by clocks and acknowledgements.
+
+## Every core bug found
+
+| Effect | Cause | Fixed in |
+|---|---|---|
+| Lost edit | a checkpoint replaced one on another branch, or hid a branch's edits, by number alone | 76e9453 |
+| Lost edit until the next change | orphans were not written again when a restored device had been refilled | 76e9453 |
+| Wrongly synced | a peer's tip vouched for a parent that lay under that peer's floor | 76e9453, fbaa564 |
+| Wrongly synced | an edit was erased before any peer had it, or before its attachment had left | 76e9453, 227c57a, 86ffb18 |
+| Wrongly synced | a peer's number on another branch counted for erased edits | 8a2c764, 199329b |
+| Purged value back | two bases on different branches | 64e7a2e |
+| One head, different records | a keep named one branch of an erased chain | 64e7a2e |
+| Heads apart for good | a sound checkpoint was refuted, for a branch erased here or a keep yet to come, and never tried again | 199329b, 64e7a2e |
+| Heads apart for good | a base that lay under the reader's floor was never fetched, or needed keys that rested on it | fbaa564, 64e7a2e |
+| Acts apart for good | a removal learned from a dismissal was never passed on after a recovery | 3338926, fbaa564 |
+| Never meet | each device left another mailbox of a short list | 3338926, 64e7a2e |
+| Restored for good | a stop while waiting to jump the counter | 76e9453 |
+| Up to 10 minutes late | the wait between a clone's jumps outlasted the clone | 76e9453 |
+| Stalled | one peer's missing snapshot held up revisions from all | fbaa564 |
+| Never erased | each author of concurrent checkpoints rested on its own alone | 199329b |
+| Never told | a removed device's pokes drew no dismissal; a void approval was not explained | 227c57a, 64e7a2e |
+| False alarm | a crash between new keys and their mark looked like a restore | 227c57a |
+| Storm | two devices that could not merge answered each other's `diverged` at network speed, with a write each time | 8a2c764 |
+| Never silent | devices asked each other for a lost chunk, 10,000 messages an hour; later, each answer restarted the pokes | 76e9453, 8a2c764, ffd6a73 |
+
+Nearly all of the first ten need a restore or a clone beside a checkpoint. Scripts make checkpoints every 4 or 9 edits,
+where the product waits for 1,000 or a purge.
+
+## Where the checks were wrong
+
+- The driver lost a flush when a connection closed during one, so a device seemed to hang.
+- Setting a field also replaces a held value of it. The model had called that a lost edit.
+- An edit that the core had written again, and shared, was counted as not shared.
+- An edit whose key no survivor was ever given cannot be read by them. The model now excuses it.
+- A removed device was required to know within 30 s without speaking. The promise is about paired devices.
+- The idle budget began at 60 messages an hour, a guess. Runs with a dead peer sent up to 138, and the loops above sent
+  over 3,000, so it is 200. Two scenarios require exactly 0.
+
+An early shrink had no bound on a run's work, and two of them grew to 36 and 22 GB.
