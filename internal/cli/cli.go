@@ -21,6 +21,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"keystead.example/keystead"
 	"keystead.example/keystead/internal/daemon"
 )
 
@@ -38,6 +39,7 @@ type app struct {
 	flags    *pflag.FlagSet // of the command that is running
 
 	client     *daemon.Client // nil until the first call
+	folder     string         // the client's
 	role       daemon.Role
 	passphrase []byte
 	// announced is set once this command has dealt with new findings.
@@ -156,9 +158,13 @@ func (a *app) attach() error {
 		if err != nil {
 			return err
 		}
-		a.client = daemon.NewClient(cfg)
+		a.client, a.folder = daemon.NewClient(cfg), cfg.Options.Dir
 	}
-	return a.client.Attach(a.ctx)
+	err := a.client.Attach(a.ctx)
+	if errors.Is(err, keystead.ErrNoVault) {
+		return reword(err, "no vault in %s", a.folder)
+	}
+	return err
 }
 
 // finish shows new findings, lets go of the vault and prints the output so far.

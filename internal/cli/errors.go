@@ -43,6 +43,19 @@ func withHint(err error, format string, args ...any) error {
 	return failure{error: err, code: inner.code, hint: fmt.Sprintf(format, args...)}
 }
 
+// reworded is one of the library's errors in words that suit the command.
+type reworded struct {
+	kind error
+	text string
+}
+
+func (e reworded) Error() string { return e.text }
+func (e reworded) Unwrap() error { return e.kind }
+
+func reword(kind error, format string, args ...any) error {
+	return reworded{kind, fmt.Sprintf(format, args...)}
+}
+
 // exitStatus ends a command that has already said all there is to say.
 type exitStatus int
 

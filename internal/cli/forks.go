@@ -92,7 +92,7 @@ func (a *app) exportProofCmd() *cobra.Command {
 			}
 			i := slices.IndexFunc(findings, func(f keystead.Finding) bool { return f.HasProof })
 			if i < 0 {
-				return fmt.Errorf("a finding with a proof: %w", keystead.ErrNotFound)
+				return reword(keystead.ErrNotFound, "no finding has a proof")
 			}
 			args = []string{findings[i].ID}
 		}

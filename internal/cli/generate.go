@@ -19,13 +19,18 @@ func (a *app) generateCmd() *cobra.Command {
 		field   string
 		clip    clipboard
 	)
-	cmd := a.pathCommand("generate [PATH]", "Make a random password; with a path, save it before printing it", 0, 1, func(args []string) error {
+	cmd := a.pathCommand("generate [PATH]", "Make a random password; with a path, save it first", 0, 1, func(args []string) error {
 		password, err := passgen.Password(options)
 		if a.flags.Changed("words") {
 			password, err = passgen.Passphrase(words, "-")
 		}
 		if err != nil {
 			return usagef("%w", err)
+		}
+		if clip.wanted { // or the old password would be replaced by one that nobody has seen
+			if _, err := findClipboardTool(); err != nil {
+				return err
+			}
 		}
 		if len(args) > 0 {
 			if err := a.put(keystead.Change{Path: args[0], Set: map[string]string{field: password}}); err != nil {

@@ -63,7 +63,7 @@ func (a *app) historyCmd() *cobra.Command {
 }
 
 func (a *app) restoreCmd() *cobra.Command {
-	return a.pathCommand("restore PATH [ID...]", "Bring a record back from the trash, or values back from its history", 1, many, func(args []string) error {
+	return a.pathCommand("restore PATH [ID...]", "Bring back a deleted record, or its earlier values", 1, many, func(args []string) error {
 		path, ids := args[0], args[1:]
 		what := fmt.Sprintf("restore %q", path)
 		if len(ids) == 0 {
@@ -135,7 +135,7 @@ func (a *app) resolveCmd() *cobra.Command {
 				}
 			}
 			if len(ids) == before {
-				return withHint(fmt.Errorf("a conflict in %q: %w", arg, keystead.ErrNotFound), "`keystead conflicts` lists them")
+				return withHint(reword(keystead.ErrNotFound, "%q names no conflict", arg), "`keystead conflicts` lists them")
 			}
 		}
 		return save(a, daemon.Choose, ids, "resolve", "resolved "+count(len(ids), "conflict"))

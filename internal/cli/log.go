@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"fmt"
 	"os"
 	"slices"
 	"time"
@@ -92,7 +91,7 @@ func (a *app) undoCmd() *cobra.Command {
 				return err
 			}
 			if len(entries) == 0 {
-				return fmt.Errorf("such a change: %w", keystead.ErrNotFound)
+				return reword(keystead.ErrNotFound, "no change matches")
 			}
 			writeTable(os.Stderr, entries, logRow)
 			if err := a.confirm(yes, "Undo %s?", count(len(entries), "change")); err != nil {

@@ -123,8 +123,10 @@ func (a *app) showCode(code []byte) (int, error) {
 		if err := writeQR(os.Stdout, string(code)); err != nil {
 			return 0, err
 		}
+		a.say("%s", code) // again, since the picture fills a small window
 	}
-	a.say("On the new device, run `keystead join` with the same --servers file and enter this code.")
+	a.say("On the new device, run `keystead join` and enter this code.")
+	a.say("If `keystead servers` prints a list here, pass that with --servers.")
 	a.say("It works once, for ten minutes. Waiting...")
 	return len(code), nil
 }

@@ -16,7 +16,7 @@ import (
 
 func (a *app) statusCmd() *cobra.Command {
 	var check bool
-	cmd := a.command("status", "Show what this device knows of itself and the others; exit 5 on an alarm", 0, 0, func([]string) error {
+	cmd := a.command("status", "Show how this device and the others stand; exit 5 on an alarm", 0, 0, func([]string) error {
 		status, err := a.status()
 		if err != nil {
 			return err

@@ -48,20 +48,13 @@ func (a *app) syncCmd() *cobra.Command {
 	return cmd
 }
 
-// stillLocal is keystead.ErrLocalOnly with a count.
-type stillLocal int
-
-func (n stillLocal) Error() string {
-	return count(int(n), "edit") + " still local-only: no other device has confirmed storing " + when(n == 1, "it") + when(n > 1, "them")
-}
-
-func (stillLocal) Unwrap() error { return keystead.ErrLocalOnly }
-
 func localOnly(status keystead.Status) error {
-	if status.LocalOnly > 0 {
-		return stillLocal(status.LocalOnly)
+	n := status.LocalOnly
+	if n == 0 {
+		return nil
 	}
-	return nil
+	return reword(keystead.ErrLocalOnly, "%s still local-only: no other device has confirmed storing %s",
+		count(n, "edit"), when(n == 1, "it")+when(n > 1, "them"))
 }
 
 // saved reports a change, which is on this disk and nowhere else yet.
@@ -137,7 +130,7 @@ func (a *app) bundleCmd() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("read a bundle: %w", err)
 		}
-		status, err := ask(a, daemon.Status)
+		status, err := a.status()
 		if err != nil {
 			return err
 		}
