@@ -8,11 +8,12 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"keystead.example/keystead/lab/gauge"
 )
 
 const (
@@ -37,7 +38,7 @@ type result struct {
 type load struct {
 	options
 	fleet   []box
-	mailbox *process
+	mailbox *gauge.Server
 	out     *json.Encoder
 
 	mu    sync.Mutex
@@ -46,7 +47,7 @@ type load struct {
 
 func run(ctx context.Context, o options, command []string, stdout, stderr io.Writer) (err error) {
 	l := &load{options: o, fleet: make([]box, o.boxes), out: json.NewEncoder(stdout)}
-	if err := each(ctx, o.boxes, 16, func(i int) error { l.fleet[i].init(i); return nil }); err != nil {
+	if err := gauge.Each(ctx, o.boxes, 16, func(i int) error { l.fleet[i].init(i); return nil }); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(o.dir, 0o700); err != nil {
@@ -64,10 +65,10 @@ func run(ctx context.Context, o options, command []string, stdout, stderr io.Wri
 	if err := copyDurably(dir, seeded); err != nil {
 		return err
 	}
-	if l.mailbox, err = start(ctx, command, dir, stderr); err != nil {
+	if l.mailbox, err = gauge.StartServer(ctx, command, dir, stderr); err != nil {
 		return err
 	}
-	defer l.mailbox.kill() // which also ends every connection
+	defer l.mailbox.Kill()
 	return l.phases(ctx)
 }
 
@@ -86,7 +87,7 @@ func (l *load) phases(ctx context.Context) error {
 		return err
 	}
 	// A watcher that was sent a wrong notice, or was dropped, fails here.
-	return each(ctx, l.watchers, 64, func(i int) error {
+	return gauge.Each(ctx, l.watchers, 64, func(i int) error {
 		b, slot := l.watcher(i)
 		return b.devices[slot].conn.ping()
 	})
@@ -97,14 +98,14 @@ func (l *load) watcher(i int) (*box, int) { return &l.fleet[i/watchersPerBox], i
 func (l *load) watch(ctx context.Context) error {
 	settled := func() (float64, error) {
 		time.Sleep(l.duration / 4)
-		stat, err := l.mailbox.proc.Stat()
-		return float64(stat.ResidentMemory()) / (1 << 20), err
+		resident := l.mailbox.ResidentMiB()
+		return resident, l.mailbox.Err
 	}
 	before, err := settled()
 	if err != nil {
 		return err
 	}
-	err = each(ctx, l.watchers, 32, func(i int) (err error) {
+	err = gauge.Each(ctx, l.watchers, 32, func(i int) (err error) {
 		b, slot := l.watcher(i)
 		if b.devices[slot].conn, err = dial(ctx, l.mailbox.Server, b); err != nil {
 			return err
@@ -156,7 +157,7 @@ func (l *load) drawer(n int) func() int {
 
 func (l *load) saturate(ctx context.Context) error {
 	end := time.Now().Add(l.duration)
-	return each(ctx, l.concurrency, l.concurrency, func(int) (err error) {
+	return gauge.Each(ctx, l.concurrency, l.concurrency, func(int) (err error) {
 		for draw := l.drawer(l.watchers); err == nil && ctx.Err() == nil && time.Now().Before(end); {
 			err = l.sample(time.Now(), l.held, draw())
 		}
@@ -188,30 +189,25 @@ func (l *load) sample(due time.Time, f func(int) error, i int) error {
 }
 
 func (l *load) timed(phase string, f func() error) error {
-	before, err := l.mailbox.proc.Stat()
-	if err != nil {
-		return err
-	}
 	l.times = nil
-	began := time.Now()
+	before, began := l.mailbox.CPU(), time.Now()
 	if err := f(); err != nil {
 		return err
 	}
 	took := time.Since(began)
-	after, err := l.mailbox.proc.Stat()
-	if err != nil {
-		return err
+	cpu, resident := l.mailbox.CPU()-before, l.mailbox.ResidentMiB()
+	if l.mailbox.Err != nil {
+		return l.mailbox.Err
 	}
-	slices.Sort(l.times)
 	n := len(l.times)
-	ms := func(q float64) float64 { return round(l.times[int(q*float64(n-1))].Seconds() * 1000) }
+	ms := func(p int) float64 { return round(gauge.Percentile(l.times, p).Seconds() * 1000) }
 	const clockTick = 0.01 // the least CPU time that the kernel reports
 	return l.out.Encode(result{
 		Phase: phase, CheckIns: n,
 		PerSecond:    math.Round(float64(n) / took.Seconds()),
-		PerCPUSecond: math.Round(float64(n) / max(after.CPUTime()-before.CPUTime(), clockTick)),
-		P50:          ms(0.5), P99: ms(0.99), Max: ms(1),
-		RSS: round(float64(after.ResidentMemory()) / (1 << 20)),
+		PerCPUSecond: math.Round(float64(n) / max(cpu, clockTick)),
+		P50:          ms(50), P99: ms(99), Max: ms(100),
+		RSS: round(resident),
 	})
 }
 

@@ -67,7 +67,7 @@ func Command() *cobra.Command {
 	add("herd", "Time for all clients to get in when they dial at once", herd)
 	add("overload", "Service to a full relay's clients while ten times as many knock", overload)
 	cmd.AddCommand(&cobra.Command{Use: "probe SERVER", Hidden: true, Args: cobra.ExactArgs(1), RunE: func(cmd *cobra.Command, args []string) error {
-		return probe(args[0], o.size, cmd.InOrStdin(), cmd.OutOrStdout())
+		return probe(cmd.Context(), args[0], o.size, cmd.InOrStdin(), cmd.OutOrStdout())
 	}})
 	return cmd
 }

@@ -9,9 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/lab/gauge"
 )
 
 // cost connects clients 32 at a time, each to a channel of its own, which is
@@ -25,9 +24,9 @@ func cost(ctx context.Context, o options) (figures, error) {
 	defer r.stop()
 	time.Sleep(o.period * 2 / 5)
 	f, n := figures{"clients": float64(o.clients)}, float64(o.clients)
-	rss, cpu, start := r.rssKiB(), r.cpu(), time.Now()
+	rss, cpu, start := r.ResidentMiB(), r.CPU(), time.Now()
 	upload := wire.Append(nil, &wire.Packet{Data: make([]byte, max(o.upload, 0))})
-	err = parallel(o.clients, 32, func(i int) error {
+	err = gauge.Each(ctx, o.clients, 32, func(i int) error {
 		c, err := r.join(i)
 		for piece := range slices.Chunk(upload, o.record) {
 			if err == nil && o.upload > 0 {
@@ -39,16 +38,16 @@ func cost(ctx context.Context, o options) (figures, error) {
 	if err != nil {
 		return nil, err
 	}
-	cpu = r.cpu() - cpu
+	cpu = r.CPU() - cpu
 	f.set("connect_cpu_us", cpu/n*1e6)
 	f.set("connects_per_cpu_s", n/cpu)
 	f.set("connect_busy", cpu/time.Since(start).Seconds())
 	time.Sleep(o.period)
-	f.set("base_rss_mib", rss/1024)
-	f.set("rss_kib_per_client", (r.rssKiB()-rss)/n)
+	f.set("base_rss_mib", rss)
+	f.set("rss_kib_per_client", (r.ResidentMiB()-rss)*1024/n)
 
 	idle := r.clients
-	pairs, err := r.joinPairs(o.pairs)
+	pairs, err := r.joinPairs(ctx, o.pairs)
 	if err != nil {
 		return nil, err
 	}
@@ -69,14 +68,14 @@ func cost(ctx context.Context, o options) (figures, error) {
 			}
 		}
 		time.Sleep(o.period / 5)
-		before, cpu, start := arrived.Load(), r.cpu(), time.Now()
+		before, cpu, start := arrived.Load(), r.CPU(), time.Now()
 		time.Sleep(o.period)
-		messages, cpu := float64(arrived.Load()-before), r.cpu()-cpu
+		messages, cpu := float64(arrived.Load()-before), r.CPU()-cpu
 		f.set(fmt.Sprintf("w%d_msgs_per_cpu_s", window), messages/cpu)
 		f.set(fmt.Sprintf("w%d_busy", window), cpu/time.Since(start).Seconds())
 	}
 	f.set("broken_ends", float64(broken.Load()))
-	return f, errors.Join(r.err, pingAll(idle))
+	return f, errors.Join(r.Err, pingAll(ctx, idle))
 }
 
 // bounce answers each packet with frame, until the connection fails.
@@ -91,23 +90,4 @@ func bounce(c *client, frame []byte, arrived *atomic.Int64) {
 			return
 		}
 	}
-}
-
-// parallel calls f for 0 to n-1 on width goroutines.
-func parallel(n, width int, f func(int) error) error {
-	var (
-		next  atomic.Int64
-		group errgroup.Group
-	)
-	for range width {
-		group.Go(func() error {
-			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
-				if err := f(i); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }

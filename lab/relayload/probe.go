@@ -40,12 +40,12 @@ func (r *relay) startProbe(ctx context.Context, o options) (stop func(f figures)
 
 // probe times a packet's trip to a peer and back every few milliseconds, until
 // stdin ends. It writes one line when it is connected, and one with its figures.
-func probe(server string, size int, stdin io.Reader, stdout io.Writer) error {
+func probe(ctx context.Context, server string, size int, stdin io.Reader, stdout io.Writer) error {
 	entry, err := serverlist.ParseEntry(server)
 	if err != nil {
 		return err
 	}
-	pairs, err := (&relay{entry: entry, tls: wire.ClientTLS(entry.Key)}).joinPairs(1)
+	pairs, err := (&relay{entry: entry, tls: wire.ClientTLS(entry.Key)}).joinPairs(ctx, 1)
 	if err != nil {
 		return err
 	}

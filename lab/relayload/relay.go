@@ -9,14 +9,11 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
-	"keystead.example/keystead/internal/serverlist"
 	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/lab/gauge"
 )
 
 // dialTimeout is how long a client waits to be let in.
@@ -24,14 +21,14 @@ const dialTimeout = 10 * time.Second
 
 // relay is the process under test, and the clients that it holds.
 type relay struct {
-	cmd   *exec.Cmd
+	*gauge.Server // nil in the probe, which only connects
+
 	dir   string
 	entry wire.Server
 	tls   *tls.Config
 
 	mu      sync.Mutex
 	clients []*client
-	err     error // the first failure to read /proc
 }
 
 func startRelay(ctx context.Context, o options, flags ...string) (*relay, error) {
@@ -39,52 +36,21 @@ func startRelay(ctx context.Context, o options, flags ...string) (*relay, error)
 	if err != nil {
 		return nil, err
 	}
-	args := []string{"-c", o.cores, o.server, "relay", "--dir", dir, "--listen", "127.0.0.1:0", "--until-stdin-closes"}
-	r := &relay{dir: dir, cmd: exec.CommandContext(ctx, "taskset", append(args, flags...)...)}
-	r.cmd.Stderr = os.Stderr
-	_, inErr := r.cmd.StdinPipe()
-	stdout, outErr := r.cmd.StdoutPipe()
-	if err := errors.Join(inErr, outErr, r.cmd.Start()); err != nil {
+	command := append([]string{"taskset", "-c", o.cores, o.server, "relay"}, flags...)
+	server, err := gauge.StartServer(ctx, command, dir, os.Stderr)
+	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}
-	line, err := bufio.NewReader(stdout).ReadString('\n')
-	if err == nil {
-		r.entry, err = serverlist.ParseEntry(line)
-	}
-	if err != nil {
-		r.stop()
-		return nil, fmt.Errorf("%s did not start: %w", o.server, err)
-	}
-	r.tls = wire.ClientTLS(r.entry.Key)
-	return r, nil
+	return &relay{Server: server, dir: dir, entry: server.Server, tls: wire.ClientTLS(server.Key)}, nil
 }
 
 func (r *relay) stop() {
-	_, _, _ = r.cmd.Process.Kill(), r.cmd.Wait(), os.RemoveAll(r.dir)
+	r.Kill()
+	_ = os.RemoveAll(r.dir)
 	for _, c := range r.clients {
 		_ = c.conn.NetConn().Close()
 	}
 }
-
-// proc returns the number that is skip fields after label in one of the relay's /proc files.
-func (r *relay) proc(file, label string, skip int) float64 {
-	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", r.cmd.Process.Pid, file))
-	_, after, _ := strings.Cut(string(text), label)
-	if fields := strings.Fields(after); len(fields) > skip {
-		if n, err := strconv.ParseFloat(fields[skip], 64); err == nil {
-			return n
-		}
-	}
-	if r.err == nil {
-		r.err = errors.Join(fmt.Errorf("cannot read the relay's %s", file), err)
-	}
-	return 0
-}
-
-// cpu is user plus system time in seconds.
-func (r *relay) cpu() float64     { return (r.proc("stat", ") ", 11) + r.proc("stat", ") ", 12)) / 100 }
-func (r *relay) rssKiB() float64  { return r.proc("status", "VmRSS:", 0) }
-func (r *relay) peakKiB() float64 { return r.proc("status", "VmHWM:", 0) }
 
 type client struct {
 	conn *tls.Conn
@@ -114,9 +80,9 @@ func (r *relay) join(channel int) (*client, error) {
 	return c, nil
 }
 
-func (r *relay) joinPairs(n int) ([][2]*client, error) {
+func (r *relay) joinPairs(ctx context.Context, n int) ([][2]*client, error) {
 	pairs := make([][2]*client, n)
-	return pairs, parallel(2*n, 2, func(i int) (err error) {
+	return pairs, gauge.Each(ctx, 2*n, 2, func(i int) (err error) {
 		pairs[i/2][i%2], err = r.join(-1 - i/2)
 		return err
 	})
@@ -137,8 +103,8 @@ func ask[Reply wire.Message](c *client, m wire.Message) (reply Reply, err error)
 }
 
 // pingAll fails unless the relay still serves every client.
-func pingAll(clients []*client) error {
-	return parallel(len(clients), 32, func(i int) error {
+func pingAll(ctx context.Context, clients []*client) error {
+	return gauge.Each(ctx, len(clients), 32, func(i int) error {
 		if err := clients[i].conn.SetDeadline(time.Now().Add(dialTimeout)); err != nil {
 			return err
 		}

@@ -2,40 +2,17 @@ package mailload
 
 import (
 	"context"
-	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"slices"
-
-	"github.com/prometheus/procfs"
-	"golang.org/x/sync/errgroup"
 
 	"keystead.example/keystead/internal/mailbox"
 	"keystead.example/keystead/internal/server"
 	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/lab/gauge"
 )
-
-// each calls f(0) to f(n-1), limit at a time, until one fails.
-func each(ctx context.Context, n, limit int, f func(int) error) error {
-	g, running := errgroup.WithContext(ctx)
-	for first := range limit {
-		g.Go(func() error {
-			for i := first; i < n && running.Err() == nil; i += limit {
-				if err := f(i); err != nil {
-					return err
-				}
-			}
-			return ctx.Err()
-		})
-	}
-	return g.Wait()
-}
 
 // seeder stands in for a connection from loopback.
 type seeder struct {
@@ -65,7 +42,7 @@ func seed(ctx context.Context, parent string, boxes []box) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	err = each(ctx, len(boxes)*slotsPerBox, 256, func(i int) error {
+	err = gauge.Each(ctx, len(boxes)*slotsPerBox, 256, func(i int) error {
 		b, slot := &boxes[i%len(boxes)], i/len(boxes)
 		request := &wire.CheckIn{Slot: wire.NewSlot(b.key(slot), b.name(), 1, b.head(slot, 1))}
 		if r, refused := service.Serve(seeder{box: b.name()}, request).(*wire.Refusal); refused {
@@ -94,42 +71,4 @@ func copyDurably(to, from string) error {
 		}
 		return errors.Join(f.Sync(), f.Close())
 	})
-}
-
-// process is the mailbox under test.
-type process struct {
-	wire.Server
-	cmd  *exec.Cmd
-	proc procfs.Proc
-}
-
-func start(ctx context.Context, command []string, dir string, stderr io.Writer) (*process, error) {
-	key, err := server.LoadKey(dir)
-	if err != nil {
-		return nil, err
-	}
-	p := &process{cmd: exec.CommandContext(ctx, command[0], slices.Concat(command[1:], []string{"--listen", "127.0.0.1:0", "--dir", dir})...)}
-	p.Key, p.cmd.Stderr = wire.Key(key[ed25519.SeedSize:]), stderr
-	stdout, err := p.cmd.StdoutPipe()
-	if err != nil {
-		return nil, err
-	}
-	if err := p.cmd.Start(); err != nil {
-		return nil, err
-	}
-	var line struct{ Addr string }
-	if err = json.NewDecoder(stdout).Decode(&line); err == nil {
-		p.Addr = line.Addr
-		p.proc, err = procfs.NewProc(p.cmd.Process.Pid)
-	}
-	if err != nil {
-		p.kill()
-		return nil, fmt.Errorf("the mailbox did not start: %w", err)
-	}
-	return p, nil
-}
-
-func (p *process) kill() {
-	_ = p.cmd.Process.Kill() // it may have ended already
-	_ = p.cmd.Wait()         // reports the kill
 }
