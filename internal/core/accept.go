@@ -144,6 +144,12 @@ func (c *Core) takeActs(m *mail) {
 // parents have not arrived is left for a later letter.
 func (c *Core) takeRevisions(m *mail) {
 	defer c.enact()
+	format.CheckAhead(m.revisions, func(r *format.Revision) *format.Identity {
+		if author := c.roster.Get(r.Author); author != nil && !c.graph.Holds(r.Ref()) {
+			return author.Identity
+		}
+		return nil
+	})
 	for _, r := range m.revisions {
 		if c.graph.Holds(r.Ref()) {
 			m.repeats = append(slices.DeleteFunc(m.repeats, func(o format.Ref) bool { return o.Author == r.Author }), r.Ref())

@@ -162,3 +162,19 @@ func FuzzProof(f *testing.F) {
 		}
 	})
 }
+
+func TestCheckingAheadPassesNoForgery(t *testing.T) {
+	var all []*format.Revision
+	for i := range 100 {
+		if all = append(all, edit("a")); i%7 == 0 {
+			all[i].Raw.Sig[0] ^= 1
+		}
+	}
+	format.CheckAhead(all, func(*format.Revision) *format.Identity { return device.Identity })
+	other := crypt.NewDevice(rand.NewChaCha8([32]byte{1}), "phone").Identity
+	for i, r := range all {
+		if r.SignedBy(device.Identity) != (i%7 != 0) || r.SignedBy(other) {
+			t.Errorf("revision %d is misjudged", i)
+		}
+	}
+}

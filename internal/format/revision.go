@@ -3,7 +3,9 @@ package format
 import (
 	"cmp"
 	"crypto/sha256"
+	"runtime"
 	"slices"
+	"sync"
 
 	"keystead.example/keystead/internal/wire"
 )
@@ -148,6 +150,8 @@ type Revision struct {
 	Header
 	Hash Hash
 	Raw  Signed
+
+	signer *Identity // set by CheckAhead
 }
 
 // Ref returns the revision's name.
@@ -158,10 +162,33 @@ func (r *Revision) Whole() bool { return sha256.Sum256(r.Raw.Body) == r.Body }
 
 // SignedBy reports whether the right key of author signed the revision.
 func (r *Revision) SignedBy(author *Identity) bool {
+	if r.signer != nil && r.signer == author {
+		return true
+	}
 	if r.ByLinkKey() {
 		return author.LinkSign.Signed(r.Hash, r.Raw.Sig)
 	}
 	return author.Author.Signed(r.Hash, r.Raw.Sig)
+}
+
+// CheckAhead checks many signatures on all processors, so that SignedBy need not.
+// author returns nil for a revision that is not worth checking.
+func CheckAhead(revisions []*Revision, author func(*Revision) *Identity) {
+	const leastShare = 16
+	if len(revisions) <= leastShare {
+		return
+	}
+	var checks sync.WaitGroup
+	for share := range slices.Chunk(revisions, max(leastShare, len(revisions)/runtime.GOMAXPROCS(0)+1)) {
+		checks.Go(func() {
+			for _, r := range share {
+				if who := author(r); who != nil && r.SignedBy(who) {
+					r.signer = who
+				}
+			}
+		})
+	}
+	checks.Wait()
 }
 
 // ByLinkKey reports whether a locked device may sign this revision.
