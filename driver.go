@@ -14,7 +14,8 @@ import (
 
 const (
 	// maxBatch bounds the inputs that share one write, so that a flood delays no flush for long.
-	maxBatch = 32
+	maxBatch  = 32
+	tidyAfter = 50 * time.Millisecond
 	// faultPause is how long the device stays offline after its disk has failed it.
 	faultPause = 5 * time.Second
 )
@@ -74,6 +75,7 @@ func (v *Vault) flush() error {
 	if err == nil && len(out.Writes) > 0 {
 		if err = v.store.Commit(out.Writes); err == nil {
 			v.fault = nil
+			v.tidySoon()
 		}
 	}
 	if err != nil {
@@ -81,6 +83,19 @@ func (v *Vault) flush() error {
 	}
 	v.act(out)
 	return nil
+}
+
+// tidySoon leaves the store's upkeep for a pause between commits.
+func (v *Vault) tidySoon() {
+	if !v.store.Crowded() {
+		return
+	}
+	if v.tidy == nil {
+		v.tidy = time.AfterFunc(tidyAfter, func() {
+			_ = v.view(func(*core.Core) error { return v.store.Tidy() })
+		})
+	}
+	v.tidy.Reset(tidyAfter)
 }
 
 // act does what follows from an output whose writes are durable.

@@ -37,6 +37,7 @@ type Vault struct {
 	fault  error // why the last flush failed
 	closed bool
 	timer  *time.Timer
+	tidy   *time.Timer
 	mark   core.Mark
 	// flushed is closed at the next flush.
 	flushed chan struct{}

@@ -107,6 +107,8 @@ func TestStoreFollowsItsModelAcrossCrashes(t *testing.T) {
 			ok(t, s.Scrub())
 		case n == 1:
 			ok(t, s.Settle())
+		case n < 4:
+			ok(t, s.Tidy())
 		case n < 10:
 			ok(t, s.Trim())
 		case n < 40:

@@ -140,6 +140,12 @@ func (s *Store) Commit(writes []core.Write) error {
 	return s.fold(writes)
 }
 
+// Crowded reports whether a call of Tidy would spare a later Commit some waiting.
+func (s *Store) Crowded() bool { return s.tail.end >= tailCrowded }
+
+// Tidy makes room in the tail. Nothing is lost if it fails.
+func (s *Store) Tidy() error { return s.fold(nil) }
+
 // fold commits the tail, and then the writes, to bbolt.
 func (s *Store) fold(writes []core.Write) error {
 	if s.db == nil {

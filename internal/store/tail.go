@@ -26,6 +26,8 @@ const (
 	tailName  = "vault.tail"
 	tailBlock = 4 << 10
 	tailLimit = 1 << 20
+	// A tail of this size is worth folding while nothing waits.
+	tailCrowded = tailLimit / 4
 	// Larger commits go straight to bbolt.
 	recordLimit = 64 << 10
 
@@ -110,13 +112,12 @@ func (t *tail) load(f *Folder) error {
 
 // record encodes writes, or returns nil if they should go to bbolt.
 func (t *tail) record(writes []core.Write) []byte {
-	size, awaited := 0, false
+	size := 0
 	for _, w := range writes {
 		const overhead = 16
-		size, awaited = size+overhead+len(w.Key)+len(w.Value), awaited || w.Table != core.Meta
+		size += overhead + len(w.Key) + len(w.Value)
 	}
-	// Folding early, when no edit waits for it, mostly spares edits a fold.
-	if t.generation == nil || size > recordLimit-writesAt || t.end+wholeBlocks(writesAt+size) > tailLimit || !awaited && t.end > tailLimit/2 {
+	if t.generation == nil || size > recordLimit-writesAt || t.end+wholeBlocks(writesAt+size) > tailLimit {
 		return nil
 	}
 	data := format.Encode(writes)
