@@ -185,9 +185,7 @@ func (c *Core) speak() {
 		c.sooner(&c.announceAt, c.leisure())
 	}
 	everyone := len(c.fresh) > 0 || c.due(c.announceAt) || c.hurry && c.announceAt != 0 && !c.fetching()
-	if len(c.fresh) > 0 && len(c.peers) > 0 && c.relayUp() {
-		c.pushOnce()
-	} else if everyone && len(c.peers) > 0 {
+	if everyone && len(c.peers) > 0 {
 		c.broadcast(func() []byte { return c.seal(c.push(c.fresh), linkKeys(c.peers)...) })
 	}
 	for _, p := range c.peers {
@@ -211,22 +209,6 @@ func (c *Core) speak() {
 		}
 	}
 	c.owed = nil
-}
-
-// pushOnce sends new revisions on one relay, each in turn, and only the statement on the others.
-func (c *Core) pushOnce() {
-	relays := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return !l.up || l.Role != wire.Relay })
-	chosen := relays[c.graph.Top(c.id)%uint64(len(relays))]
-	data := c.seal(c.push(c.fresh), linkKeys(c.peers)...)
-	hint := c.seal(c.letter(format.Tell), linkKeys(c.peers)...)
-	c.send(chosen, &wire.Packet{Data: data})
-	for _, l := range c.links {
-		if l.up && l.Role == wire.Direct {
-			c.send(l, &wire.Packet{Data: data})
-		} else if l != chosen && c.carries(l) {
-			c.send(l, &wire.Packet{Data: hint})
-		}
-	}
 }
 
 // push returns the letter for new revisions, with their attachments if those are small.
