@@ -94,9 +94,6 @@ func (c *Core) planCheckIns(fresh []*history.Node) {
 		after = debounce
 		c.sooner(&c.depositAt, headStart)
 	}
-	if len(fresh) > 0 {
-		c.visitUntil = c.now + liveFor
-	}
 	for _, l := range c.links {
 		switch {
 		case l.box == nil:

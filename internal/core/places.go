@@ -142,26 +142,6 @@ func (c *Core) sweep() {
 	c.touch()
 }
 
-// watchOne leaves out all mailboxes but the first that works, except during a visit.
-func (c *Core) watchOne(want []*link) []*link {
-	if c.pollAt == 0 || c.due(c.pollAt) {
-		c.pollAt, c.visitUntil = c.now+pollEvery, c.now+liveFor
-		c.due(c.pollAt)
-	}
-	if !c.due(c.visitUntil) || c.sweepUntil != 0 {
-		return want
-	}
-	watching := false
-	return slices.DeleteFunc(want, func(l *link) bool {
-		if l.Role != wire.Mailbox {
-			return false
-		}
-		spare := watching && (l.box == nil || !c.boxBusy(l.box, liveFor))
-		watching = watching || !l.failing
-		return spare
-	})
-}
-
 // choosePaths decides which server paths to keep open: in each place, ranks in
 // order until enough of them are not failing.
 func (c *Core) choosePaths() {
@@ -212,7 +192,6 @@ func (c *Core) choosePaths() {
 			choose(p.mailboxes, 1, 0)
 		}
 	}
-	want = c.watchOne(want)
 	for _, l := range c.links {
 		if wanted := slices.Contains(want, l); wanted != l.wanted {
 			l.wanted, l.since, l.failing, c.out.Moved = wanted, c.now, false, true

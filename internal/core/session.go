@@ -49,9 +49,8 @@ type session struct {
 	shareAt, shared time.Duration // when to pass on receipts, and when that was last done
 	dismissed       map[format.PublicKey]time.Duration
 
-	reach              uint8
-	sweepUntil         time.Duration
-	pollAt, visitUntil time.Duration
+	reach      uint8
+	sweepUntil time.Duration
 
 	jumpTo                        uint64
 	jumped, jumpGap, jumpingSince time.Duration
