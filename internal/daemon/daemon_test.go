@@ -26,6 +26,10 @@ func check(t *testing.T, err, want error) {
 	}
 }
 
+func (o Op[In, Out]) Call(ctx context.Context, c *Client, in In) (Out, error) {
+	return o.Stream(ctx, c, in, Streams{})
+}
+
 func giving(passphrase string) func() ([]byte, error) {
 	return func() ([]byte, error) {
 		if passphrase == "" {

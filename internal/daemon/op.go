@@ -37,12 +37,7 @@ func define[In, Out any](name string, a access, run func(context.Context, *sessi
 	return Op[In, Out]{name}
 }
 
-// Call runs the operation on c's vault.
-func (o Op[In, Out]) Call(ctx context.Context, c *Client, in In) (Out, error) {
-	return o.Stream(ctx, c, in, Streams{})
-}
-
-// Stream is Call for an operation that reads, writes or asks while it runs.
+// Stream runs the operation on c's vault. s serves one that reads, writes or asks while it runs.
 func (o Op[In, Out]) Stream(ctx context.Context, c *Client, in In, s Streams) (Out, error) {
 	var out Out
 	req, err := o.request(in)
