@@ -56,7 +56,7 @@ the pauses that adapt, `BenchmarkUpload` takes 290 to 430 MB/s. Blob files look 
 We left them because Pebble marks them experimental, and we have not tested how their space comes back on a full disk.
 
 So the rate is met, and **the p99 is not met on one core at 3,000 a second**. It was 21 ms at 2,000 and 13 ms at 1,000
-(21 ms with boxes drawn evenly). Two cores at 5,000 gave 9 ms and 70 ms. The design expects at most about 260 a second
+(21 ms with boxes drawn evenly). Two cores at 5,000 gave 9 ms and 70 ms. We expect at most about 260 a second
 on each of 40 mailboxes. In a profile at saturation, verifying the slot took 29% of the time, signing the receipt 16%
 and reads of the store 10%.
 

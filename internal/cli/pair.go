@@ -165,9 +165,11 @@ func (a *app) joinCmd() *cobra.Command {
 		if setup.Passphrase, err = a.firstPassphrase(); err != nil {
 			return err
 		}
+		if setup.Servers == nil {
+			a.say("With no --servers, the inviting device must be reachable directly, as on the local network.")
+		}
 		p := startProgress("joining")
 		defer p.stop()
-		p.set("looking for the inviting device")
 		var showCheck sync.Once
 		err = a.replaceDevice(cfg, func() (*keystead.Vault, error) {
 			return keystead.Join(a.ctx, cfg.Options, setup, code, func(step keystead.JoinProgress) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -47,7 +48,11 @@ func openDiskStore(fs vfs.FS, dir string, cache int64, report func(error)) (*dis
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone }) // it is all ciphertext
-	db, err := pebble.Open(dir, o)                                                                      // makes dir, and syncs its parents
+
+	db, err := pebble.Open(dir, o)      // makes dir, and syncs its parents
+	if errors.Is(err, syscall.EAGAIN) { // from its lock
+		err = errors.New("another mailbox is using it")
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open the mailbox store in %s: %w", dir, err)
 	}
