@@ -3,10 +3,8 @@ package cli
 import (
 	"bufio"
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -14,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead/internal/daemon"
+	"keystead.example/keystead/internal/wholefile"
 )
 
 // open opens a file named on the command line; "-" is stdin.
@@ -131,36 +130,29 @@ func downloadSealed[In any](a *app, out output, op daemon.Op[In, daemon.None], i
 
 // writePrivate makes a file that its owner alone can read, whole or not at all.
 func writePrivate(name string, replace bool, fill func(io.Writer) error) error {
-	tmp, err := os.CreateTemp(filepath.Dir(name), ".keystead-*")
-	if err != nil {
-		if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
-			pathErr.Op, pathErr.Path = "create", name
-		}
-		return err
+	place := renameIfFree
+	if replace {
+		place = os.Rename
 	}
-	defer os.Remove(tmp.Name()) //nolint:errcheck // it is gone already unless something failed
-	defer tmp.Close()
-	w := bufio.NewWriter(tmp)
-	if err := fill(w); err != nil {
-		return err
-	}
-	if err := errors.Join(w.Flush(), tmp.Sync(), tmp.Close()); err != nil {
-		return err
-	}
-	if !replace {
-		// A hard link would do this in one step, but memory sticks have none.
-		claim, err := os.OpenFile(name, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
-		if err != nil {
+	err := wholefile.Write(name, place, func(f *os.File) error {
+		w := bufio.NewWriter(f)
+		if err := fill(w); err != nil {
 			return err
 		}
-		_ = claim.Close() // nothing was written
+		return w.Flush()
+	})
+	if err == nil {
+		_ = wholefile.SyncDir(filepath.Dir(name)) // not every file system can
 	}
-	if err := os.Rename(tmp.Name(), name); err != nil {
+	return err
+}
+
+// renameIfFree stands in for a hard link, since memory sticks have none.
+func renameIfFree(from, to string) error {
+	claim, err := os.OpenFile(to, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	if err != nil {
 		return err
 	}
-	if dir, err := os.Open(filepath.Dir(name)); err == nil {
-		defer dir.Close()
-		_ = dir.Sync() // not every system can
-	}
-	return nil
+	_ = claim.Close() // nothing was written
+	return os.Rename(from, to)
 }

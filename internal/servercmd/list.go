@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +15,7 @@ import (
 
 	"keystead.example/keystead/internal/server"
 	"keystead.example/keystead/internal/serverlist"
+	"keystead.example/keystead/internal/wholefile"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -163,17 +163,11 @@ func describe(w io.Writer, data []byte) error {
 // replaceFile writes path whole or not at all, and keeps its mode. A new file is
 // its owner's alone, since a list can hold tokens.
 func replaceFile(path string, data []byte) error {
-	f, err := os.CreateTemp(filepath.Dir(path), ".new-*")
-	if err != nil {
+	return wholefile.Write(path, os.Rename, func(f *os.File) error {
+		_, err := f.Write(data)
+		if old, statErr := os.Stat(path); statErr == nil {
+			err = errors.Join(err, f.Chmod(old.Mode()))
+		}
 		return err
-	}
-	defer os.Remove(f.Name()) //nolint:errcheck // Gone already, unless writing failed.
-	_, err = f.Write(data)
-	if old, statErr := os.Stat(path); statErr == nil {
-		err = errors.Join(err, f.Chmod(old.Mode()))
-	}
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return os.Rename(f.Name(), path)
+	})
 }
