@@ -1,0 +1,68 @@
+package core_test
+
+import (
+	"crypto/rand"
+	"slices"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/wire"
+)
+
+func (m *member) openRelays() []wire.Path {
+	m.SetOnline(true)
+	relays := slices.DeleteFunc(m.flush().Want, func(p wire.Path) bool { return p.Role != wire.Relay })
+	for _, path := range relays {
+		m.Up(path, nil)
+	}
+	m.flush()
+	return relays
+}
+
+// madeUp returns a sender with new keys, as anyone who was ever a member can make.
+func madeUp(former *member) *thief {
+	return steal(&member{Core: former.Core, rig: former.rig, keys: crypt.NewDevice(rand.Reader, "nobody")})
+}
+
+func TestMadeUpKeysShareOneDismissalASecond(t *testing.T) {
+	r, d := newRig(t, 2)
+	r.ok(d[0].Remove(d[1].ID()))
+	relay, answers := d[0].openRelays()[0], 0
+	for range 30 {
+		r.elapsed += 100 * time.Millisecond
+		d[0].Receive(relay, &wire.Packet{Peer: 7, Data: madeUp(d[1]).seal(d[0], new(format.Letter))})
+		for _, s := range d[0].flush().Sends {
+			if packet, ok := s.Message.(*wire.Packet); ok && packet.Peer == 7 {
+				answers++
+			}
+		}
+	}
+	if answers != 3 {
+		t.Fatalf("%d dismissals in three seconds", answers)
+	}
+}
+
+// Whether a real newcomer's admission is read shows whether a path's strangers are checked at all.
+func TestCostlyStrangerPausesOnlyItsOwnPath(t *testing.T) {
+	r, d := newRig(t, 2)
+	relays := d[0].openRelays()
+	introduced := func(name string, path wire.Path) bool {
+		n := d[1].pair(name)
+		admission := n.Roster().Get(n.ID()).Admission
+		d[0].Receive(path, &wire.Packet{Data: steal(n).seal(d[0], &format.Letter{Acts: []format.Signed{admission.Raw}})})
+		return d[0].Roster().Get(n.ID()).Paired()
+	}
+	forged := madeUp(d[1]).sign(format.Header{Kind: format.Approve, Op: &format.Op{Target: new(d[0].ID())}}, nil)
+	d[0].Receive(relays[0], &wire.Packet{Data: madeUp(d[1]).seal(d[0], &format.Letter{Acts: slices.Repeat([]format.Signed{forged}, 128)})})
+	if introduced("at once", relays[0]) {
+		t.Error("strangers are checked again straight after a costly failure")
+	}
+	if !introduced("elsewhere", relays[1]) {
+		t.Error("a failure on one path shuts newcomers out of another")
+	}
+	if r.elapsed += 2 * time.Second; !introduced("later", relays[0]) {
+		t.Error("the path stays shut to newcomers")
+	}
+}
