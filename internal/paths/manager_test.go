@@ -66,7 +66,7 @@ func TestIdleHour(t *testing.T) {
 				t.Errorf("%s: %d dials, %d pings, %d nudges", s.path.Server.Addr, s.dials.Load(), pings, nudges)
 			}
 		}
-		if bytes > 17000 {
+		if bytes > 16200 {
 			t.Errorf("%d bytes", bytes)
 		}
 	})

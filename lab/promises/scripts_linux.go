@@ -30,8 +30,9 @@ func (w *world) divergeScript(servers string) {
 	}
 }
 
-// restoreScript has one key sign two histories. The first exchange must flag the
-// fork, and the next, which carries the edits, must raise the alarm.
+// restoreScript has one key sign two histories. The peer must raise the alarm at its
+// first exchange. The restored device flags the fork at its own, and gets the other
+// history, and so the alarm, at the next.
 func (w *world) restoreScript(servers string) {
 	a, b := &device{name: "a"}, &device{name: "b"}
 	w.pair("restore", servers, []*device{a, b})
@@ -45,7 +46,8 @@ func (w *world) restoreScript(servers string) {
 	b.status()
 	b.shows(exitAlarm, "forks --json", `"restored"`, `"diverged"`)
 	a.status()
-	a.expect(promiseForks, []int{0, exitAlarm}, []string{`"diverged"`}, "forks", "--json")
+	a.shows(exitAlarm, "forks --json", `"diverged"`, `"equivocation"`)
+	a.shows(0, "get after", after.Value)
 	for _, d := range []*device{b, a} {
 		d.status()
 		d.shows(exitAlarm, "forks --json", `"equivocation"`)
