@@ -269,7 +269,7 @@ func (c *Core) adopt(k *act, verified bool) {
 		c.fail(c.attach(k.Revision, false))
 	}
 	c.fresh = slices.DeleteFunc(c.fresh, func(n *history.Node) bool { return c.graph.Get(n.Hash) == nil })
-	c.records, c.out.Changed = nil, true
+	c.records, c.out.Changed, c.state.Uncounted = nil, true, c.state.Uncounted || !verified
 	c.dropChunks()
 	c.takeStock()
 	c.retryAll()

@@ -44,7 +44,8 @@ func (c *Core) statement() *format.SignedStatement {
 		}
 		if p := c.peer(m.ID); p != nil {
 			row.Echo, row.EchoTime, row.Diverged = p.stmt.Counter, p.stmt.Time, p.Diverged
-		} else if row.Tips == nil {
+		} else if row.Tips == nil && (!m.Paper || row.Gap == 0) {
+			// The paper key writes no edits, so its row is always free to carry baseGap.
 			continue
 		}
 		s.Rows = append(s.Rows, row)

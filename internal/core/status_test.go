@@ -1,0 +1,70 @@
+package core_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"slices"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/records"
+)
+
+const attachmentSize = 100 << 10
+
+func (m *member) attach(path, name string) (edit, chunk format.Hash) {
+	m.rig.Helper()
+	file, err := records.Seal(bytes.NewReader(make([]byte, attachmentSize)), rand.Reader, func(chunk []byte) error { m.PutChunk(chunk); return nil })
+	m.rig.ok(err)
+	return m.edit(func(s *records.State, now int64) (records.Draft, error) {
+		return s.Attach(now, rand.Reader, path, name, file)
+	}), file.Chunks[0]
+}
+
+// A row has one gap, which must speak for the chunks under the floor and those above it.
+func TestLaterGapDoesNotHideAnErasedAttachment(t *testing.T) {
+	_, d := newRig(t, 2)
+	d[0].put("file")
+	first, chunk := d[0].attach("file", "first")
+	d[0].purge("other")
+	d[0].attach("file", "second")
+	for range 3 {
+		d[1].take(slices.DeleteFunc(d[0].envelopes(), func(e []byte) bool { return len(e) > attachmentSize })...)
+		d[0].take(d[1].envelopes()...)
+	}
+	if _, err := d[1].Chunk(chunk); err == nil {
+		t.Fatal("the attachment was meant to be withheld")
+	}
+	if d[0].Synced(first) {
+		t.Fatal("an attachment that is on one device alone is shown as synced")
+	}
+	if meet(d...); !d[0].Synced(first) {
+		t.Fatal("the attachment is not shown as synced once it has arrived")
+	}
+}
+
+func TestCheckpointTakenWhileLockedLeavesConflictsUncounted(t *testing.T) {
+	r, d := newRig(t, 3)
+	d[0].put("both")
+	meet(d...)
+	d[2].Status()
+	d[2].Lock()
+	for i, m := range d[:2] {
+		m.edit(func(s *records.State, now int64) (records.Draft, error) {
+			return s.Put(now, rand.Reader, records.Change{Path: "both", Set: map[string]string{"password": "ab"[i:]}})
+		})
+	}
+	meet(d[:2]...)
+	d[0].purge("other")
+	meet(d[:2]...)
+	r.elapsed += 8 * 24 * time.Hour
+	meet(d[:2]...)
+	if d[0].Status().Conflicts != 1 || d[0].Graph().Floor(d[1].ID()) == 0 {
+		t.Fatal("the conflict was meant to lie under a checkpoint")
+	}
+	meet(d...)
+	if s := d[2].Status(); s.Head != d[0].Status().Head || !s.Uncounted {
+		t.Fatalf("the locked device reports %d conflicts as if it had counted them", s.Conflicts)
+	}
+}
