@@ -174,6 +174,9 @@ func (c *Core) takeRequests(p *peer, m *mail) {
 		p.want, p.marks = m.Want, m.Marks
 		c.peerMoved(p)
 	}
+	if len(m.Want) < format.MaxWant && !slices.ContainsFunc(m.Want, c.holdsChunk) {
+		p.Sated = m.stmt.Counter
+	}
 	if !c.live(p) || p.Route == "" || m.link != nil && m.link.Role == wire.Direct {
 		p.Route = m.via()
 	}

@@ -177,12 +177,21 @@ func (c *Core) erasedAlone(author format.DeviceID) int {
 		lacks := c.graph.Erased(author, slices.DeleteFunc(slices.Clone(p.frontier), func(t format.Ref) bool { return hidden(bases, t) }))
 		lacksBase := func(k *act) bool { return !c.holdsHistoryOf(p, k) }
 		// Once this device's chain may have branched, its numbers prove nothing.
-		if author == c.id && (p.lacksBaseChunks() && !c.lacksBaseChunks() || c.raised(Restored, c.id) && slices.ContainsFunc(bases, lacksBase)) {
+		if author == c.id && (c.lacksErasedChunks(p) || c.raised(Restored, c.id) && slices.ContainsFunc(bases, lacksBase)) {
 			lacks = max(lacks, 1)
 		}
 		count = min(count, lacks)
 	}
 	return count
+}
+
+// lacksErasedChunks reports whether a peer may lack an attachment that this device holds
+// for an edit which it has erased.
+func (c *Core) lacksErasedChunks(p *peer) bool {
+	row := p.stmt.Row(c.id)
+	gap := p.lacksBaseChunks() || row != nil && row.Gap != 0 && row.Gap <= c.graph.Floor(c.id)
+	// Where chunks are missing here too, only what the peer asks for tells them apart.
+	return gap && (!c.lacksBaseChunks() || p.Sated < p.News)
 }
 
 // LocalOnly counts the edits that no paired peer is known to hold. Besides this

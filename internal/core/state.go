@@ -74,6 +74,8 @@ type peerState struct {
 	// Twin is a frontier of its that a later statement did not contain. It may be a clone's.
 	Twin   []format.Ref `cbor:"13,keyasint,omitempty"`
 	TwinAt int64        `cbor:"14,keyasint,omitempty"`
+	// Sated is the counter of its last letter that asked for no chunk held here.
+	Sated uint64 `cbor:"15,keyasint,omitempty"`
 }
 
 type boxState struct {

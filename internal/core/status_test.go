@@ -29,10 +29,7 @@ func TestLaterGapDoesNotHideAnErasedAttachment(t *testing.T) {
 	first, chunk := d[0].attach("file", "first")
 	d[0].purge("other")
 	d[0].attach("file", "second")
-	for range 3 {
-		d[1].take(slices.DeleteFunc(d[0].envelopes(), func(e []byte) bool { return len(e) > attachmentSize })...)
-		d[0].take(d[1].envelopes()...)
-	}
+	meetWithoutAttachments(d...)
 	if _, err := d[1].Chunk(chunk); err == nil {
 		t.Fatal("the attachment was meant to be withheld")
 	}
@@ -66,5 +63,60 @@ func TestCheckpointTakenWhileLockedLeavesConflictsUncounted(t *testing.T) {
 	meet(d...)
 	if s := d[2].Status(); s.Head != d[0].Status().Head || !s.Uncounted {
 		t.Fatalf("the locked device reports %d conflicts as if it had counted them", s.Conflicts)
+	}
+}
+
+// meetWithoutAttachments is meet on paths that lose every attachment.
+func meetWithoutAttachments(all ...*member) {
+	for range 3 {
+		for _, from := range all {
+			envelopes := slices.DeleteFunc(from.envelopes(), func(e []byte) bool { return len(e) > attachmentSize })
+			for _, to := range all {
+				to.take(envelopes...)
+			}
+		}
+	}
+}
+
+// One peer has erased to the checkpoint, and the other still names the edit in its gap.
+func TestGapUnderTheFloorIsNotSynced(t *testing.T) {
+	_, d := newRig(t, 3)
+	d[0].put("file")
+	edit, _ := d[0].attach("file", "scan")
+	d[0].purge("other")
+	d[2].Lock()
+	meetWithoutAttachments(d[0], d[2])
+	d[1].take(d[2].envelopes()...)
+	meetWithoutAttachments(d[0], d[1])
+	if d[0].Graph().Get(edit) != nil || d[2].Graph().Get(edit) == nil {
+		t.Fatal("the edit was meant to be erased by its author alone")
+	}
+	if d[0].Synced(edit) || d[0].LocalOnly() == 0 {
+		t.Fatal("an attachment that is on one device alone is shown as synced")
+	}
+	if meet(d...); !d[0].Synced(edit) || d[0].LocalOnly() != 0 {
+		t.Fatal("the attachment is not shown as synced once it has arrived")
+	}
+}
+
+func TestLostAttachmentDoesNotExcuseAnother(t *testing.T) {
+	r, d := newRig(t, 3)
+	d[2].put("file")
+	d[2].attach("file", "lost")
+	meetWithoutAttachments(d...)
+	r.ok(d[0].Remove(d[2].ID()))
+	edit, _ := d[0].attach("file", "scan")
+	d[0].purge("other")
+	meetWithoutAttachments(d[:2]...)
+	if d[0].Graph().Get(edit) != nil {
+		t.Fatal("the edit was meant to be erased")
+	}
+	if d[0].Synced(edit) || d[0].LocalOnly() == 0 {
+		t.Fatal("an attachment that is on one device alone is shown as synced")
+	}
+	meet(d[:2]...)
+	d[0].Settle()
+	if d[0].flush(); !d[0].Synced(edit) || d[0].copy().LocalOnly() != 0 {
+		t.Fatal("the attachment is not shown as synced once it has arrived")
 	}
 }
