@@ -267,7 +267,9 @@ func (c *Core) buildRoster() {
 // rosterChanged drops all that was derived from the earlier roster.
 func (c *Core) rosterChanged() {
 	c.records, c.writeKey, c.places = nil, nil, nil
-	c.state.Refuted = nil // Which edits apply may have changed.
+	if c.author != nil {
+		c.state.Refuted = nil // Which edits apply may have changed. A locked device could not check again.
+	}
 	c.out.Changed, c.chores = true, true
 	c.openGrants()
 	c.listPeers()

@@ -22,7 +22,7 @@ func (c *Core) Rewrap(wrapped crypt.Wrapped) {
 func (c *Core) Unlock(author *crypt.Author) {
 	c.unlocked = unlocked{author: author, keys: crypt.Keyring{}}
 	c.openGrants()
-	c.chores, c.out.StatusChanged = true, true
+	c.chores, c.out.StatusChanged, c.state.Refuted = true, true, nil
 }
 
 // Lock forgets the author keys and all that they opened.

@@ -137,14 +137,23 @@ func (c *Core) actsBy(id format.DeviceID, limit int, pass func(*act) bool) []for
 // if it is no longer paired, the one from before. It hears of no keeps after that, and
 // its removal must not take away what it was showing.
 func (c *Core) lastRoster() *membership.Roster {
-	against := c.roster.Against(c.me())
-	if c.me().Paired() || len(against) == 0 {
+	if c.me().Paired() {
 		return c.roster
 	}
-	first := slices.MinFunc(against, func(a, b *format.Revision) int { return byArrival(c.acts[a.Hash], c.acts[b.Hash]) })
-	return membership.Build(slices.DeleteFunc(slices.Clone(c.roster.Acts), func(a *format.Revision) bool {
-		return c.acts[a.Hash].pos >= c.acts[first.Hash].pos
-	}))
+	before := func(pos uint64) *membership.Roster {
+		return membership.Build(slices.DeleteFunc(slices.Clone(c.roster.Acts), func(a *format.Revision) bool { return c.acts[a.Hash].pos >= pos }))
+	}
+	var against []*act
+	for _, a := range c.roster.Against(c.me()) {
+		against = append(against, c.acts[a.Hash])
+	}
+	// Older removals of its sponsors may have left it paired.
+	for _, a := range inSendingOrder(against) {
+		if m := before(a.pos + 1).Get(c.id); m != nil && !m.Paired() {
+			return before(a.pos)
+		}
+	}
+	return c.roster
 }
 
 // signKeeps vouches for edits of unpaired devices that this one took in good faith:
