@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/mailbox"
 	"keystead.example/keystead/internal/records"
 	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/lab/memdisk"
 )
 
 // stage is a vault with a checkpoint, edits above it, a paired peer and a removed one.
@@ -214,7 +215,7 @@ func FuzzWelcome(f *testing.F) {
 		s, _ := st.begin(t, append([]byte{7}, data...))
 		sealed, err := crypt.SealTo(st.puppet.Identity, context, s.damage(s.damage(welcome)))
 		s.rig.ok(err)
-		n := &member{rig: s.rig, keys: st.puppet, disk: newTables()}
+		n := &member{rig: s.rig, keys: st.puppet, disk: new(memdisk.Tables)}
 		if n.Core, err = core.Join(s.rig.config(n.disk), n.keys, crypt.Wrapped{}, hint, sealed); err != nil {
 			return
 		}

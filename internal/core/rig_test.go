@@ -1,11 +1,9 @@
 package core_test
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -16,43 +14,8 @@ import (
 	"keystead.example/keystead/internal/records"
 	"keystead.example/keystead/internal/serverlist"
 	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/lab/memdisk"
 )
-
-// tables is a disk in memory.
-type tables [core.NumTables]map[string][]byte
-
-func newTables() *tables {
-	d := new(tables)
-	for t := range d {
-		d[t] = map[string][]byte{}
-	}
-	return d
-}
-
-func (d *tables) clone() *tables {
-	c := newTables()
-	for t := range d {
-		maps.Copy(c[t], d[t])
-	}
-	return c
-}
-
-func (d *tables) Get(t core.Table, key []byte) ([]byte, error) {
-	return bytes.Clone(d[t][string(key)]), nil
-}
-
-func (d *tables) Scan(t core.Table, visit func(key, value []byte) error) error {
-	for _, key := range slices.Sorted(maps.Keys(d[t])) {
-		if err := visit([]byte(key), bytes.Clone(d[t][key])); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (d *tables) Sizes(t core.Table, visit func(key []byte, size int)) error {
-	return d.Scan(t, func(key, value []byte) error { visit(key, len(value)); return nil })
-}
 
 // rig is one vault whose devices meet by bundle, so that a test decides who hears what.
 type rig struct {
@@ -68,7 +31,7 @@ type member struct {
 	*core.Core
 	rig  *rig
 	keys *crypt.Device
-	disk *tables
+	disk *memdisk.Tables
 }
 
 func (r *rig) ok(err error) {
@@ -80,7 +43,7 @@ func (r *rig) ok(err error) {
 
 func (r *rig) now() time.Time { return time.Unix(1_800_000_000, 0).Add(r.elapsed) }
 
-func (r *rig) config(disk *tables) core.Config {
+func (r *rig) config(disk *memdisk.Tables) core.Config {
 	return core.Config{Disk: disk, Wall: r.now, Mono: func() time.Duration { return r.elapsed }, Rand: rand.Reader}
 }
 
@@ -95,7 +58,7 @@ func (r *rig) server() wire.Server {
 func newRig(tb testing.TB, n int) (*rig, []*member) {
 	r := &rig{TB: tb, paper: crypt.PaperDevice(crypt.NewSecret(rand.Reader)), servers: map[wire.Key]ed25519.PrivateKey{}}
 	r.list = serverlist.List{Serial: 1, Relays: []wire.Server{r.server(), r.server()}, Mailboxes: []wire.Server{r.server(), r.server()}}
-	first := &member{rig: r, keys: crypt.NewDevice(rand.Reader, "d0"), disk: newTables()}
+	first := &member{rig: r, keys: crypt.NewDevice(rand.Reader, "d0"), disk: new(memdisk.Tables)}
 	var err error
 	first.Core, err = core.Create(r.config(first.disk), first.keys, crypt.Wrapped{}, r.paper.Identity, r.list.Marshal())
 	r.ok(err)
@@ -114,18 +77,14 @@ func (m *member) flush() core.Output {
 	m.rig.Helper()
 	out, err := m.Flush()
 	m.rig.ok(err)
-	for _, w := range out.Writes {
-		if m.disk[w.Table][string(w.Key)] = w.Value; w.Value == nil {
-			delete(m.disk[w.Table], string(w.Key))
-		}
-	}
+	m.disk.Apply(out.Writes...)
 	return out
 }
 
 // copy opens a copy of the device's disk, unlocked.
 func (m *member) copy() *member {
 	m.rig.Helper()
-	c := &member{rig: m.rig, keys: m.keys, disk: m.disk.clone()}
+	c := &member{rig: m.rig, keys: m.keys, disk: m.disk.Clone()}
 	var err error
 	c.Core, err = core.Open(m.rig.config(c.disk))
 	m.rig.ok(err)
@@ -136,7 +95,7 @@ func (m *member) copy() *member {
 func (m *member) pair(name string) *member {
 	r := m.rig
 	r.Helper()
-	n := &member{rig: r, keys: crypt.NewDevice(rand.Reader, name), disk: newTables()}
+	n := &member{rig: r, keys: crypt.NewDevice(rand.Reader, name), disk: new(memdisk.Tables)}
 	r.ok(m.Admit(n.keys.Identity, n.keys.Consent(m.Vault().Hint(), format.Hash{})))
 	m.flush()
 	welcome, err := m.Welcome(n.keys.Identity.ID())

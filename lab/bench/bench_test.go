@@ -48,10 +48,3 @@ func TestAWrongPasswordIsNoticed(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
-
-func TestPercentile(t *testing.T) {
-	values := []int{4, 1, 3, 2}
-	if a, b, c := percentile(values, 50), percentile(values, 51), percentile(values, 99); a != 2 || b != 3 || c != 4 {
-		t.Fatal(a, b, c)
-	}
-}

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"keystead.example/keystead/lab/gauge"
 )
 
 func measureHistory(ctx context.Context, s settings, out io.Writer) error {
@@ -38,7 +40,7 @@ func measureHistory(ctx context.Context, s settings, out io.Writer) error {
 			disk, first := r.diskUse(away), r.pair()
 			if r.verify(); r.ok() {
 				fmt.Fprintf(out, "after %d edits: statement %d B, anti-rollback state %d B, disk %d kB (at most %d), start-up %v, unlock %v, first sync %v\n",
-					edits, sizes.StatementBytes, sizes.StateBytes, disk/1000, peak/1000, rounded(percentile(open, 50)), rounded(percentile(unlock, 50)), rounded(first))
+					edits, sizes.StatementBytes, sizes.StateBytes, disk/1000, peak/1000, rounded(gauge.Percentile(open, 50)), rounded(gauge.Percentile(unlock, 50)), rounded(first))
 			}
 		})
 		if err != nil {

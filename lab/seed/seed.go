@@ -7,9 +7,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"keystead.example/keystead"
@@ -19,28 +17,11 @@ import (
 	"keystead.example/keystead/internal/records"
 	"keystead.example/keystead/internal/store"
 	"keystead.example/keystead/lab/derand"
+	"keystead.example/keystead/lab/memdisk"
 )
 
-// disk is a core.Disk in memory.
-type disk [core.NumTables]map[string][]byte
-
-func (d *disk) Get(t core.Table, key []byte) ([]byte, error) { return d[t][string(key)], nil }
-
-func (d *disk) Scan(t core.Table, visit func(key, value []byte) error) error {
-	for _, key := range slices.Sorted(maps.Keys(d[t])) {
-		if err := visit([]byte(key), d[t][key]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (d *disk) Sizes(t core.Table, visit func(key []byte, size int)) error {
-	return d.Scan(t, func(key, value []byte) error { visit(key, len(value)); return nil })
-}
-
 type device struct {
-	disk
+	disk memdisk.Tables
 	*core.Core
 	err error
 }
@@ -52,14 +33,7 @@ func (d *device) flush(err error) {
 	d.Settle()
 	var out core.Output
 	out, d.err = d.Flush()
-	for _, w := range out.Writes {
-		if d.disk[w.Table] == nil {
-			d.disk[w.Table] = map[string][]byte{}
-		}
-		if d.disk[w.Table][string(w.Key)] = w.Value; w.Value == nil {
-			delete(d.disk[w.Table], string(w.Key))
-		}
-	}
+	d.disk.Apply(out.Writes...)
 }
 
 // tell carries a bundle from d to others.
@@ -152,7 +126,7 @@ func fill(c *core.Core, at time.Time, random *rand.ChaCha8, entries []keystead.E
 func (d *device) write(dir string) error {
 	var writes []core.Write
 	for t := range core.NumTables {
-		_ = d.Scan(t, func(key, value []byte) error {
+		_ = d.disk.Scan(t, func(key, value []byte) error {
 			writes = append(writes, core.Write{Table: t, Key: key, Value: value})
 			return nil
 		})

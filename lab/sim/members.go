@@ -119,7 +119,7 @@ func (d *device) rescue(l *line) error {
 	}
 	n := l.newDevice(l.word())
 	n.disk = d.backup.disk.clone()
-	must(0, core.Dump(d.backup.disk, func(w core.Write) error { n.disk.apply(w); return nil }))
+	must(0, core.Dump(d.backup.disk, func(w core.Write) error { n.disk.Apply(w); return nil }))
 	c := must(core.Open(n.config()))
 	if err := c.Recover(l.paper, n.newKeys(n.name), crypt.Wrapped{}, l.optional("") == "keep"); err != nil {
 		return err

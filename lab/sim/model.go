@@ -127,7 +127,7 @@ func (w *world) identify(d *device, e *storedEntry) *revision {
 func (w *world) commit(d *device, out *core.Output) {
 	disk, before, moved := d.disk, d.disk.holdings, out.Scrub
 	for _, write := range out.Writes {
-		disk.apply(write)
+		disk.Apply(write)
 		w.digest.Write(write.Value)
 		key := string(write.Key)
 		switch {
@@ -190,7 +190,7 @@ func (w *world) recount(d *device) {
 	}
 	disk.floor, disk.holds = floor, floor.union(log)
 	if _, known := w.ever[d.id]; !known {
-		for h := range disk.tables[core.Chunks] {
+		for h := range disk.Tables[core.Chunks] {
 			w.everChunks[heldChunk{d.id, format.Hash([]byte(h))}] = true
 		}
 	}
