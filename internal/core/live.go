@@ -127,8 +127,10 @@ func (c *Core) takeRequest(p *peer, m *mail) {
 	if m.stmt == nil {
 		return
 	}
-	if at := [2]uint64{m.stmt.Counter, m.Serial}; slices.Compare(at[:], p.request[:]) > 0 && at[0] == p.stmt.Counter {
-		p.request, p.liveAt = at, c.now
+	// On a slow path a request is often overtaken by its sender's next statement.
+	at, last := [2]uint64{m.stmt.Counter, m.Serial}, &p.requests[m.Purpose-format.Ask]
+	if slices.Compare(at[:], last[:]) > 0 {
+		*last, p.liveAt = at, c.now
 	} else if !c.throttle(&p.indulged, time.Second) {
 		return
 	} else {

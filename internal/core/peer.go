@@ -28,8 +28,8 @@ type peer struct {
 	waiting         bool
 	waitingOn       []*link
 	pokeAt, pokeGap time.Duration
-	// request is the latest request served, and indulged when an older one last was.
-	request  [2]uint64
+	// requests is the latest request served of each purpose, and indulged when an older one last was.
+	requests [3][2]uint64
 	indulged time.Duration
 }
 
@@ -63,6 +63,7 @@ func (c *Core) newPeer(id format.DeviceID) *peer {
 	}
 	if s, err := format.ParseStatement(c.self.Vault, p.Statement); err == nil {
 		p.stmt, p.frontier = s, s.Frontier()
+		p.requests = [3][2]uint64{{s.Counter}, {s.Counter}, {s.Counter}}
 	}
 	return p
 }

@@ -102,7 +102,7 @@ func (c *Core) actParts(peers []*peer, audience format.Hash, limit int) (parts [
 		p := &part{kind: format.ActsPart, idle: idle, acts: page(acts, actSize, limit)}
 		var hashes []byte
 		for _, a := range p.acts {
-			hashes, p.size = append(hashes, a.Hash[:]...), p.size+actSize(a)
+			hashes, p.size = append(append(hashes, a.Hash[:]...), byte(len(a.Raw.Body))), p.size+actSize(a)
 		}
 		p.id = contentID(format.Sum("acts", audience[:]), hashes)
 		parts, acts = append(parts, p), acts[len(p.acts):]

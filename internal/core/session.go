@@ -84,7 +84,7 @@ func (c *Core) SetOnline(online bool) {
 	if online == c.online {
 		return
 	}
-	c.online, c.newRound, c.hurry, c.leaving, c.out.Moved = online, online, false, false, true
+	c.online, c.newRound, c.hurry, c.leaving, c.out.Moved = online, online, c.hurry && online, false, true
 	for _, l := range slices.Clone(c.links) {
 		c.lose(l)
 		l.failing = false
@@ -241,7 +241,8 @@ func (c *Core) review() {
 	if c.due(c.round + beacon) {
 		c.newRound, c.wake = true, c.now
 	}
-	if c.hurry && !c.busy() {
+	hurried := c.hurry
+	if hurried && !c.busy() {
 		c.hurry = false
 	}
 	if !c.roundOver && c.busy() && !c.due(c.round+roundLimit) {
@@ -249,6 +250,11 @@ func (c *Core) review() {
 	}
 	c.roundOver = true
 	if !c.anyLink(func(l *link) bool { return l.up }) || !c.me().Paired() {
+		return
+	}
+	// Peers that woke at the same moment need time to answer, and when every server is
+	// slow, asking more of them would only add to the load.
+	if !hurried && (!c.due(c.round+roundLimit) || c.patience() > liveFor && !c.due(c.round+pokeSilent)) {
 		return
 	}
 	for _, p := range c.peers {

@@ -95,9 +95,6 @@ func (c *Core) Missing() int {
 // Joining reports whether the device has yet to reach its sponsor's frontier.
 func (c *Core) Joining() bool { return c.state.Joining != nil }
 
-// Fetching reports whether a request for revisions or chunks is in flight.
-func (c *Core) Fetching() bool { return c.fetching() }
-
 // Reached reports whether a peer has said that it holds a frontier, and wants no
 // chunk that this device could give it.
 func (c *Core) Reached(id format.DeviceID, frontier []format.Ref) bool {
