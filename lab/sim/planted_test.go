@@ -35,7 +35,7 @@ var planted = []struct{ name, file, old, new string }{
 	{"swapped folder not noticed", "core/state.go", "		c.rolledBack(m.Counter)\n", ""},
 	{"restarted mailbox convicted", "wire/receipt.go", "if r.Incarnation == o.Incarnation {", "if true {"},
 	{"old key kept after a removal", "core/keys.go", "return recent[id] && !exposed[id]", "return recent[id] || exposed[id]"},
-	{"no keep signed", "core/write.go", "		c.signKeeps()\n", ""},
+	{"no keep signed", "core/write.go", "		c.signKeeps(nil)\n", ""},
 	{"orphans dropped", "core/checkpoint.go", "	c.rescueOrphans(k)\n", ""},
 	{"no retry after silence", "core/core.go", "		c.pokes()\n", ""},
 	{"retries never slow down", "core/poke.go", "		limit = beacon\n", ""},
