@@ -42,7 +42,7 @@ func (c *Core) replay(checkpoints []*act, nodes []*history.Node) (state *records
 	applies := c.applier()
 	batches := make([]records.Batch, 0, len(nodes))
 	for _, n := range nodes {
-		if n.Kind != format.Edit {
+		if n.Kind != format.Edit || needless(checkpoints, n.Carries) {
 			continue
 		}
 		b, err := c.openEdit(n, c.body(n), !applies(n))
@@ -91,6 +91,7 @@ func (c *Core) merge(n *history.Node, body []byte) {
 	switch {
 	case c.records == nil:
 		c.state.Uncounted = true
+	case n.Carries != nil && needless(c.bases(), n.Carries):
 	case c.saving != nil:
 		c.records.Apply(records.Batch{Origin: origin(n), Body: c.saving})
 	case !c.roster.Get(n.Author).Paired():

@@ -73,6 +73,8 @@ func (c *Core) fetch() {
 	}
 	for lane := range c.fetches {
 		if f := c.fetches[lane]; c.due(f.deadline) {
+			l := f.source.link
+			l.slowest, l.stalls = min(2*c.answerTime(l), maxPatience), l.stalls+1
 			c.slowest = min(max(2*c.slowest, c.patience()), maxPatience)
 			c.finish(lane, f.progress)
 		}
@@ -85,6 +87,12 @@ func (c *Core) fetch() {
 // mayHaveChunks reports whether some missing chunk is not one that the peer asks for itself.
 func (c *Core) mayHaveChunks(p *peer) bool {
 	return slices.ContainsFunc(c.missing, func(h format.Hash) bool { return !slices.Contains(p.want, h) })
+}
+
+// answerTime is how long to wait for an answer on a path. Other paths' slowness counts
+// only so far, or a few liars could use up the promised 30 seconds between them.
+func (c *Core) answerTime(l *link) time.Duration {
+	return max(c.patience(), min(c.slowest, liveFor), l.slowest)
 }
 
 func (c *Core) startFetch(lane int) {
@@ -117,11 +125,12 @@ func (c *Core) startFetch(lane int) {
 		}
 	}
 	slices.SortStableFunc(choices, func(a, b fetch) int {
-		return cmp.Or(unlikely[a.peer]-unlikely[b.peer], a.source.fails[lane]-b.source.fails[lane], cost(a)-cost(b))
+		return cmp.Or(unlikely[a.peer]-unlikely[b.peer], a.source.link.stalls-b.source.link.stalls,
+			a.source.fails[lane]-b.source.fails[lane], cost(a)-cost(b))
 	})
 	for _, f := range choices {
 		if c.request(lane, &f) {
-			f.sent, f.deadline = c.now, c.now+max(c.patience(), c.slowest)
+			f.sent, f.deadline = c.now, c.now+c.answerTime(f.source.link)
 			c.fetches[lane] = f
 			c.due(f.deadline)
 			return
@@ -192,7 +201,9 @@ func (c *Core) answerCame(lane int, progress, last bool) {
 	f := &c.fetches[lane]
 	f.progress = f.progress || progress
 	c.slowest = min(max(c.slowest*3/4, 2*(c.now-f.sent)), maxPatience)
-	f.sent, f.deadline = c.now, c.now+max(c.patience(), c.slowest)
+	l := f.source.link
+	l.slowest, l.stalls = min(max(l.slowest*3/4, 2*(c.now-f.sent)), maxPatience), 0
+	f.sent, f.deadline = c.now, c.now+c.answerTime(l)
 	if last {
 		c.finish(lane, f.progress)
 	}

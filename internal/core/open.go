@@ -120,10 +120,14 @@ func scanInto[T any](d Disk, t Table, into *[]T) error {
 }
 
 func newNode(r *format.Revision, pos uint64, e *entry) *history.Node {
-	return &history.Node{
+	n := &history.Node{
 		Ref: r.Ref(), Kind: r.Kind, Parents: r.Parents, Chunks: r.Chunks, Time: r.Time,
 		Stored: e.Stored, Pos: pos, Size: e.Size, Local: e.Local,
 	}
+	if r.Op != nil {
+		n.Carries = r.Op.Carries
+	}
+	return n
 }
 
 // become makes the core speak as the given identity.

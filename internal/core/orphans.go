@@ -55,24 +55,13 @@ func (c *Core) reissueOrphans() {
 	if len(c.orphans) == 0 || c.state.Restored != 0 {
 		return
 	}
-	var batches [2][]records.Batch
 	for _, o := range c.orphans {
-		b, err := c.openOrphan(&o)
-		if errors.Is(err, crypt.ErrNoKey) {
+		if _, err := c.openOrphan(&o); errors.Is(err, crypt.ErrNoKey) {
 			return
-		}
-		if err == nil && o.Doubtful {
-			batches[1] = append(batches[1], b)
-		} else if err == nil {
-			batches[0] = append(batches[0], b)
 		}
 	}
-	for i, draft := range []func(*records.State, []records.Batch) records.Draft{(*records.State).Reissue, (*records.State).Quarantine} {
-		state, err := c.Records()
-		if err != nil {
-			return
-		}
-		if _, err = c.save(draft(state, batches[i])); err != nil {
+	for _, o := range c.orphans {
+		if c.reissue(&o) != nil {
 			return
 		}
 	}
@@ -80,4 +69,27 @@ func (c *Core) reissueOrphans() {
 		c.put(Orphans, o.Ref.Hash[:], nil)
 	}
 	c.orphans, c.state.Reissued, c.out.StatusChanged = nil, c.state.Pos, true
+}
+
+func (c *Core) reissue(o *orphan) error {
+	var op *format.Op
+	if !o.Inherited {
+		op = &format.Op{Carries: new(o.Ref)}
+	}
+	state, err := c.Records()
+	if err != nil || op != nil && needless(c.bases(), op.Carries) {
+		return err
+	}
+	if b, unreadable := c.openOrphan(o); unreadable == nil && o.Doubtful {
+		_, err = c.save(state.Quarantine([]records.Batch{b}), op)
+	} else if unreadable == nil {
+		_, err = c.save(state.Reissue([]records.Batch{b}), op)
+	}
+	return err
+}
+
+// needless reports whether a checkpoint includes an orphan after all. It may have seen
+// the orphan's values purged, so a copy of them must not apply. orphan may be nil.
+func needless(bases []*act, orphan *format.Ref) bool {
+	return orphan != nil && slices.ContainsFunc(bases, func(k *act) bool { return k.traces(*orphan) && !k.misses(*orphan) })
 }

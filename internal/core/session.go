@@ -61,10 +61,11 @@ type link struct {
 	wire.Path
 	secret crypt.Secret // of its place
 
-	wanted, up bool
-	failing    bool // it could not be reached, or stopped doing its job
-	since      time.Duration
-	rtt        time.Duration
+	wanted, up   bool
+	failing      bool // it could not be reached, or stopped doing its job
+	since        time.Duration
+	rtt, slowest time.Duration
+	stalls       int // requests in a row that had no answer
 
 	greetAt        time.Duration
 	poked          map[format.DeviceID]time.Duration

@@ -73,10 +73,10 @@ func (c *Core) Save(draft records.Draft) (format.Hash, error) {
 			return format.Hash{}, errors.New("the attachment's contents are no longer on this device")
 		}
 	}
-	return c.save(draft)
+	return c.save(draft, nil)
 }
 
-func (c *Core) save(draft records.Draft) (last format.Hash, err error) {
+func (c *Core) save(draft records.Draft, op *format.Op) (last format.Hash, err error) {
 	if err := c.writable(); err != nil || len(draft.Bodies) == 0 {
 		return last, err
 	}
@@ -88,7 +88,7 @@ func (c *Core) save(draft records.Draft) (last format.Hash, err error) {
 	for _, b := range draft.Bodies {
 		body := c.keys.Seal(c.cfg.Rand, *c.writeKey, c.contentContext("body", c.id), b.Data)
 		c.saving = b.Data
-		r, err := c.write(c.asSelf(), format.Header{Kind: format.Edit, Chunks: b.Chunks}, body)
+		r, err := c.write(c.asSelf(), format.Header{Kind: format.Edit, Chunks: b.Chunks, Op: op}, body)
 		if c.saving = nil; err != nil {
 			// Part of the draft may be in memory, so this core must not be flushed.
 			c.fail(err)

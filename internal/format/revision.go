@@ -71,10 +71,10 @@ type Header struct {
 	Time    int64 // Unix milliseconds; never used for order
 	Body    Hash  // SHA-256 of the body
 	Chunks  []Hash
-	Op      *Op // nil for an edit
+	Op      *Op // nil for most edits
 }
 
-// Op holds the arguments of every kind but Edit.
+// Op holds the arguments of a revision.
 type Op struct {
 	Device     *Identity `cbor:"1,keyasint,omitempty"`  // Genesis, Admit
 	Paper      *Identity `cbor:"2,keyasint,omitempty"`  // Genesis
@@ -94,6 +94,8 @@ type Op struct {
 	Fresh *KeyID `cbor:"13,keyasint,omitempty"`
 	// Takeover, in a removal by the paper key, voids that key's earlier admissions but these.
 	Takeover []Hash `cbor:"14,keyasint,omitempty"`
+	// Carries is the orphan that an Edit writes again.
+	Carries *Ref `cbor:"15,keyasint,omitempty"`
 }
 
 // Cut is what the signer had seen of one device.

@@ -17,9 +17,10 @@ type Node struct {
 	Kind    format.Kind
 	Parents []format.Ref
 	Chunks  []format.Hash
-	Time    int64  // its author's clock
-	Stored  int64  // this device's clock when it arrived
-	Pos     uint64 // its place in this device's log; parents come first
+	Carries *format.Ref // the orphan that an edit writes again
+	Time    int64       // its author's clock
+	Stored  int64       // this device's clock when it arrived
+	Pos     uint64      // its place in this device's log; parents come first
 	Size    int
 	Local   bool // written on this device
 }
