@@ -17,6 +17,12 @@ type disk string
 
 func (d disk) copyFor(f workload.Fault) string { return fmt.Sprintf("%s.at%d", d, f.Snapshot) }
 
+// removeDisks removes a share's data. With 20,000 stores, doing so one by one is slow.
+func removeDisks(dir string) error {
+	disks, _ := os.ReadDir(dir) // RemoveAll meets the same error
+	return errors.Join(parallel(disks, func(d fs.DirEntry) error { return os.RemoveAll(filepath.Join(dir, d.Name())) }), os.RemoveAll(dir))
+}
+
 // image is a folder's files by name.
 type image map[string][]byte
 

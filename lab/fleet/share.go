@@ -102,7 +102,7 @@ func (s Share) Run(ctx context.Context, progress io.Writer) (err error) {
 	// An interrupted share of a larger run keeps its stores, to be resumed.
 	defer func() {
 		if !s.KeepData && (err == nil || s.alone()) {
-			err = errors.Join(err, os.RemoveAll(s.data()))
+			err = errors.Join(err, removeDisks(s.data()))
 		}
 	}()
 	ctx, sup.fail = context.WithCancelCause(ctx)
