@@ -53,19 +53,13 @@ func reaches(a, b []format.Ref) bool {
 	return !slices.ContainsFunc(b, func(t format.Ref) bool { return t.Seq > history.TopOf(a, t.Author) })
 }
 
-// appliedIn returns the last revision of an author that a checkpoint took as applied.
-func appliedIn(k *act, author format.DeviceID) (last format.Ref) {
-	for _, t := range k.Parents {
-		if t.Author == author {
-			last = t
-		}
+// appliedIn returns the tips up to which a checkpoint took an author's edits as applied.
+func appliedIn(k *act, author format.DeviceID) []format.Ref {
+	tips := k.Parents
+	if slices.ContainsFunc(k.Op.Applied, func(t format.Ref) bool { return t.Author == author }) {
+		tips = k.Op.Applied
 	}
-	for _, t := range k.Op.Applied {
-		if t.Author == author && t.Seq < last.Seq {
-			last = t
-		}
-	}
-	return last
+	return slices.DeleteFunc(slices.Clone(tips), func(t format.Ref) bool { return t.Author != author || t.Seq == 0 })
 }
 
 // adoptedBy returns the peers that have erased their history to a checkpoint.
@@ -125,8 +119,10 @@ func (c *Core) writeCheckpoint() {
 	h.Op.Snapshot, h.Chunks = len(h.Chunks), append(h.Chunks, attachments...)
 	for _, m := range c.roster.Members {
 		if !m.Paired() {
-			last := slices.MaxFunc(append([]format.Ref{{Author: m.ID}}, m.Kept...), format.Ref.Compare)
-			h.Op.Applied = append(h.Op.Applied, last)
+			// The empty reference lists the author even if nothing of its applies.
+			tips := append([]format.Ref{{Author: m.ID}}, m.Kept...)
+			slices.SortFunc(tips, format.Ref.Compare)
+			h.Op.Applied = append(h.Op.Applied, slices.DeleteFunc(slices.Compact(tips), func(t format.Ref) bool { return !c.graph.Holds(t) })...)
 		}
 	}
 	c.state.Purge = 0

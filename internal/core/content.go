@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
@@ -114,9 +115,12 @@ func (c *Core) openBase(k *act) (records.Base, error) {
 		base.Floor[t.Author] = max(base.Floor[t.Author], t.Seq)
 	}
 	base.Misses = func(o records.Origin) bool { return k.misses(format.Ref{Author: o.Author, Seq: o.Seq, Hash: o.Rev}) }
-	base.Lifted = func(author format.DeviceID, seq uint64) bool {
-		m := c.roster.Get(author)
-		return m != nil && seq > appliedIn(k, author).Seq && (m.Paired() || seq <= history.TopOf(m.Kept, author))
+	base.Lifted = func(o records.Origin) bool {
+		m, applied := c.roster.Get(o.Author), appliedIn(k, o.Author)
+		// Only a tip that the checkpoint did not know of can apply what it held.
+		return m != nil && (m.Paired() || slices.ContainsFunc(m.Kept, func(t format.Ref) bool {
+			return !slices.Contains(applied, t) && (t.Hash == o.Rev || t.Seq > o.Seq && !c.onlyExtends(t, applied))
+		}))
 	}
 	for _, h := range snapshotChunks(k) {
 		data, err := c.keys.Open(c.contentContext("snapshot", k.Author), c.get(Chunks, h[:]))
@@ -129,6 +133,17 @@ func (c *Core) openBase(k *act) (records.Base, error) {
 		base.Snapshot = append(base.Snapshot, data...)
 	}
 	return base, nil
+}
+
+// onlyExtends reports whether a stored tip reaches the floor through applied tips alone.
+func (c *Core) onlyExtends(tip format.Ref, applied []format.Ref) bool {
+	cover := c.graph.Cover(tip.Author, []format.Ref{tip}, history.Proved)
+	other := func(p format.Ref) bool {
+		return p.Author == tip.Author && c.graph.Get(p.Hash) == nil && !slices.Contains(applied, p)
+	}
+	return c.graph.Get(tip.Hash) != nil && !slices.ContainsFunc(c.graph.Chain(tip.Author), func(n *history.Node) bool {
+		return cover.Has(n) && slices.ContainsFunc(n.Parents, other)
+	})
 }
 
 // countRecords remembers the counts that Status shows while locked.

@@ -179,14 +179,8 @@ func (c *Core) signKeeps(shown map[*history.Node]bool) {
 			}
 		}
 		for _, k := range c.bases() {
-			last := appliedIn(k, m.ID)
-			if last.Seq > max(history.TopOf(m.Kept, m.ID), history.TopOf(cut.Tips, m.ID)) {
-				cut.Tips = append(cut.Tips, last)
-			}
-			// The highest number does not stand for the other branches of a chain.
-			tips := slices.DeleteFunc(slices.Clone(k.Parents), func(t format.Ref) bool { return t.Author != m.ID })
-			for _, t := range tips {
-				if len(tips) > 1 && slices.Contains(tips, last) && !slices.Contains(m.Kept, t) && !slices.Contains(cut.Tips, t) {
+			for _, t := range appliedIn(k, m.ID) {
+				if !c.leadsTo(slices.Concat(m.Kept, cut.Tips), t) {
 					cut.Tips = append(cut.Tips, t)
 				}
 			}
@@ -204,6 +198,14 @@ func (c *Core) signKeeps(shown map[*history.Node]bool) {
 		_, err := c.write(c.asSelf(), format.Header{Kind: format.Keep, Op: op}, nil)
 		c.fail(err)
 	}
+}
+
+// leadsTo reports whether hashes show that tips contain an erased revision.
+func (c *Core) leadsTo(tips []format.Ref, erased format.Ref) bool {
+	cover := c.graph.Cover(erased.Author, tips, history.Proved)
+	return slices.Contains(tips, erased) || slices.ContainsFunc(c.graph.Chain(erased.Author), func(n *history.Node) bool {
+		return cover.Has(n) && slices.Contains(n.Parents, erased)
+	})
 }
 
 // Renew replaces this device's keys, after a restore or a clone. Unless keepOld, the

@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/format"
 )
 
-func everything(format.DeviceID, uint64) bool { return true }
+func everything(Origin) bool { return true }
 
 // busy returns a device whose history has every kind of write.
 func busy(t tester) *device {

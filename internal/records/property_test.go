@@ -201,7 +201,7 @@ func TestCheckpointsAndTailEqualTheWholeHistory(t *testing.T) {
 			if rapid.Bool().Draw(t, "from an earlier checkpoint") {
 				base = checkpoint(t, cut, checkpoint(t, cut[:len(cut)/2]))
 			}
-			base.Lifted = func(_ format.DeviceID, seq uint64) bool { return seq <= w.cut }
+			base.Lifted = func(o Origin) bool { return o.Seq <= w.cut }
 			bases = append(bases, base)
 		}
 		tail := rapid.Permutation(above(w.all, bases...)).Draw(t, "order")

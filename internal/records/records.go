@@ -61,7 +61,7 @@ type Base struct {
 	// Misses, if not nil, names revisions under Floor that are on a branch which Snapshot lacks.
 	Misses func(Origin) bool
 	// Lifted, if not nil, says which held revisions have come to apply since.
-	Lifted   func(author format.DeviceID, seq uint64) bool
+	Lifted   func(Origin) bool
 	Snapshot []byte
 }
 

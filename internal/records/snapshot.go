@@ -199,7 +199,7 @@ func (s *State) readSnapshot(base Base) ([]change, error) {
 		if r.bad || src.standing > quarantined {
 			return nil, errSnapshot
 		}
-		if src.standing == held && base.Lifted != nil && base.Lifted(src.Author, src.Seq) {
+		if src.standing == held && base.Lifted != nil && base.Lifted(src.Origin) {
 			src.standing = applied
 		}
 		sources[i] = src
