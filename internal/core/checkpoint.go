@@ -145,6 +145,8 @@ func (c *Core) adoptCheckpoints() {
 			c.dropCheckpoint(k)
 			c.takeStock()
 		case !c.holdsChunks(snapshotChunks(k)):
+		case adopters != nil && c.state.Joining == nil && !c.granted(k):
+			// Resting on a snapshot that it cannot open would take away all its records.
 		case n == nil:
 			// The history that it stands for is gone, so there is nothing to check it against.
 			c.adopt(k, false)
@@ -152,6 +154,14 @@ func (c *Core) adoptCheckpoints() {
 			c.adoptIfSound(k, n, adopters)
 		}
 	}
+}
+
+// granted reports whether this device has been given the key of a snapshot that it holds.
+func (c *Core) granted(k *act) bool {
+	chunk := c.get(Chunks, snapshotChunks(k)[0][:])
+	return len(chunk) >= len(format.KeyID{}) && slices.ContainsFunc(c.roster.Of(format.Keys), func(a *format.Revision) bool {
+		return slices.ContainsFunc(a.Op.Grants, func(g format.Grant) bool { return g.To == c.id && slices.Contains(g.IDs, format.KeyID(chunk)) })
+	})
 }
 
 // ripe reports whether every peer has confirmed a checkpoint, or has had its time.

@@ -43,7 +43,7 @@ func (c *Core) dismiss(m *mail) {
 	} else {
 		concerned = nil
 		for _, a := range m.acts[:min(len(m.acts), maxTrial)] {
-			if sponsor := c.roster.Get(a.Author); a.Kind == format.Admit && sponsor != nil && !slices.Contains(concerned, sponsor) {
+			if sponsor := c.roster.Get(a.Author); (a.Kind == format.Admit || a.Kind == format.Approve) && sponsor != nil && !slices.Contains(concerned, sponsor) {
 				concerned = append(concerned, sponsor)
 			}
 		}

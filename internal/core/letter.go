@@ -130,9 +130,11 @@ func (c *Core) urgentActs(readers []*peer) []*format.Revision {
 func (c *Core) actsFor(p *peer) []*act {
 	var acts []*act
 	if p.stmt.Roster != c.roster.Digest {
+		// It may need keys and keeps to check a base that the rest of the history rests on.
+		all := slices.ContainsFunc(c.baseDigests(), func(h format.Digest) bool { return !slices.Contains(p.stmt.Bases, h) })
 		for _, a := range c.acts {
 			n := c.graph.Get(a.Hash)
-			if n == nil || a.Kind.IsMembership() && !c.graph.Covers(p.frontier, n, history.Proved) {
+			if n == nil || (all || a.Kind.IsMembership()) && !c.graph.Covers(p.frontier, n, history.Proved) {
 				acts = append(acts, a)
 			}
 		}

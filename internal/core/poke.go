@@ -39,7 +39,7 @@ func (c *Core) pokeMAC(l *link, text []byte) []byte {
 // urgent: the peer was here a moment ago, or no path is known to work.
 func (c *Core) needsPoke(p *peer) (needed, urgent bool) {
 	silent := c.now-c.round < pokeSilent && !c.answered(p)
-	needed = silent || c.state.Restored != 0 || c.lagging(p) || c.behind(p) || len(c.missing) > 0 && c.hasChunksFor(p)
+	needed = silent || c.state.Restored != 0 || p.stmt.Restored || c.lagging(p) || c.behind(p) || len(c.missing) > 0 && c.hasChunksFor(p)
 	if !needed || p.pokeAt != 0 {
 		return needed, false
 	}

@@ -208,8 +208,12 @@ func (r *Roster) Against(m *Member) []*format.Revision {
 		return m.Removals
 	}
 	removals := slices.Clone(r.takeovers)
-	// An approval that came too late is void for the same reason as an admission.
-	for _, a := range append(r.Chain(m), r.Of(format.Approve)...) {
+	chain := r.Chain(m)
+	// An approval is void if it came too late, or if its signer's own admission did.
+	for _, a := range r.Of(format.Approve) {
+		chain = append(append(chain, a), r.Chain(r.byID[a.Author])...)
+	}
+	for _, a := range chain {
 		removals = append(removals, r.byID[a.Author].Removals...)
 	}
 	return removals

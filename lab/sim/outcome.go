@@ -232,12 +232,18 @@ func (w *world) checkContents(d *device) {
 		case slices.Contains(current, write.value):
 			w.stats["edits found intact"]++
 			w.checkFile(d, state, write)
+		case w.forked[r.Author] && w.deletedAfter(write):
+			// It was being written again when a deletion that descends from it was made.
 		case applies:
 			fail("lost-edit", "%s does not show %s=%.20s of %s", d.name, write.path, write.value, w.label(r))
 		case !slices.Contains(held(state, "", ""), write.value):
 			fail("lost-edit", "%s neither shows nor holds %s=%.20s of %s", d.name, write.path, write.value, w.label(r))
 		}
 	}
+}
+
+func (w *world) deletedAfter(old *write) bool {
+	return slices.ContainsFunc(w.writes, func(o *write) bool { return o.value == "" && o.path == old.path && o.revision.past.has(old.revision) })
 }
 
 func (w *world) checkReplaced(d *device, by *write, current []string) {
