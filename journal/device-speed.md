@@ -22,8 +22,8 @@ one edit, from timestamps in all five processes, showed what the edit waited for
 | `0d8585f` | With acknowledgements sent to the author alone ([chatter](chatter.md)) | 2.89, 3.31, 3.26 | 4.88, 5.42, 5.21 | 5.82, 5.74, 6.12 / 9.00, 8.48, 9.13 |
 | `39a978c` | The tail is folded into bbolt in a pause | 2.97, 3.04, 2.93 | 5.07, 4.78, 4.85 | 5.81, 5.75, 5.09 / 9.19, 8.93, 7.74 |
 
-The first row is of 600 edits a run, before those two commits were rebased, against `98f8af1`, which has the baseline's
-library and more benchmarks. The two were not measured apart. The others are of 1,000 edits. The last two steps lie
+The first row is of 600 edits a run, before those two commits were rebased, against `98f8af1`, which is as untuned as the
+baseline and has more benchmarks. The two were not measured apart. The others are of 1,000 edits. The last two steps lie
 within the spread between runs, so only the first is a proven gain. In all, p50 fell 1.9 times and p99 1.8 times.
 
 **The tail** keeps the order of work: it is flushed before anything is sent. It costs a second file with a format of
@@ -52,8 +52,10 @@ the vault's lock, so the network waits for it.
 
 **An empty wake** costs 21 kB of IP bytes against a target of 16. With no peer online it is 17.5: 10.6 kB in five TLS
 connections with three check-ins, and 6.9 kB of TCP and IP headers. Four peers' greetings and answers add the rest.
-Certificates are minimal already, and there are no tickets. Only fewer connections would reach 16 kB, and those are what
-make a dead or lying server cost no time ([relays](relay-copies.md), [mailboxes](mailbox-watching.md)). Direct links add 34 kB
+Certificates are minimal already, and there are no tickets. We tried fewer connections, by changing `relayCount` and
+`mailboxCount`. The third wake in a row took 23.0 kB as it is, 20.0 with one relay, 16.5 with one mailbox, and 13.7 with
+one of each. Only the last meets the target, and it gives up what
+makes a dead or lying server cost no time ([relays](relay-copies.md), [mailboxes](mailbox-watching.md)). Direct links add 34 kB
 for four QUIC handshakes. Punching waits 2 s so that a short wake is spared them. Discovery on the local network does
 not wait, since a one-off `sync` would miss a peer that has no other path. No change made for speed moved these figures by more than 1 to 2 kB.
 
