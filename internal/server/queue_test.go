@@ -10,7 +10,7 @@ import (
 )
 
 func TestQueueKeepsOrderBoundsAndCount(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var (
 			q      queue
@@ -42,7 +42,7 @@ func TestQueueKeepsOrderBoundsAndCount(t *testing.T) {
 			if q.bytes() > maxQueue {
 				t.Fatalf("holds %d bytes", q.bytes())
 			}
-			pop(random.IntN(1 + 3*int(seed)))
+			pop(random.IntN(1 + 3*int(seed%10)))
 		}
 		pop(maxQueue)
 		last := map[uint32]uint32{}
