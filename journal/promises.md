@@ -60,6 +60,7 @@ Wrong guesses:
 - The first script wanted `equivocation` in the first exchange (C). The promise is that a fork is flagged then, and it
   was, as `diverged`. The script now wants that flag in the first exchange, and the alarm and both edits in the second.
   That asks less than before, so the guide's "refilled at its next sync" is not enforced for devices with no daemon.
+  The peer's alarm has since moved back to its first exchange: see [changed-tests.md](changed-tests.md).
 - The first script for F used daemons and passed by luck; with `sync` alone it failed every time. G also passed once by
   luck, and now runs in four vaults.
 - A first ten-minute suspension was void, because the stopped daemon was ended early, probably by its shell.

@@ -21,7 +21,7 @@ seal what the fuzzer chooses. Their seeds alone reproduced 6 and 7.
 ## Findings
 
 "Test" means that a test failed on the product first. Those tests are in `internal/core/{hostile,aftermath,fuzz}_test.go`
-and `rejoin_test.go`. "Read" means that only reading found it, and that the review has no test of the fix.
+and `rejoin_test.go`. "Read" means that only reading found it, and that the review had no test of the fix. Those for 9 and 19 to 22 were added later.
 
 | | Who | Could | Shown by | Fate |
 |---|---|---|---|---|
@@ -47,7 +47,7 @@ and `rejoin_test.go`. "Read" means that only reading found it, and that the revi
 | 20 | locked thief | suppress a finding by colliding with its 32-bit ID | read | fixed: 64 bits |
 | 21 | locked thief | sign keeps ahead of any removal | read | fixed |
 | 22 | nobody | after a disk fault, save an edit whose chunks had been dropped | read | fixed |
-| 23 | relay | make a device upload chunks for ever, by replaying requests | test | fixed, except while that peer is talking |
+| 23 | relay | make a device upload chunks for ever, by replaying requests | test | fixed |
 | 24 | locked thief | slow every start for good: 4.0 s with eight keeps | test | fixed |
 | 25 | locked thief | make the status impossible to encode | test | fixed |
 | 26 | unlocked thief | end pairing for good with two padded acts | test, not kept | **not fixed**; in `security.md`. The way out is an export to a new vault |
@@ -55,8 +55,8 @@ and `rejoin_test.go`. "Read" means that only reading found it, and that the revi
 
 One suspicion was wrong by the time it was tested: that a recovery on a slow clock would void itself. Its test is kept.
 
-Three tests changed after the fixes. The one for 23 now waits a minute before the replay, since a repeated request is
-still served while its peer is talking; without the wait it let one chunk through. The one for 6 now spends a whole
+Three tests changed after the fixes. The one for 23 waited a minute before the replay, until the product stopped serving
+a repeated request while its peer is talking. The one for 6 now spends a whole
 lease of counters, and fails if the fix is taken out. The one for 17 was rewritten for the new limit on statements.
 
 The review also checked a change to `TestDamagedStoreNeverGivesAWrongAnswer`, which now gives each round a fresh head

@@ -1,0 +1,68 @@
+# A second check of changed tests
+
+When a fault test fails, the system gets fixed. A test that is itself wrong may be replaced only by one as strict, and
+someone else must check that. This is that check, by a model that wrote none of the changes. It read the history of the
+tests, their data, the simulator, the checker, the outside check, the fleet's observers and the workloads, up to 7f426f5.
+No file under `workloads/` changed after its first commit.
+
+## Looser, and tightened again
+
+| Test | Change | Now |
+|---|---|---|
+| `TestIdleHour` | 62 pings (12.6 kB), then 14 kB (dadbb75), then 17 kB and Linux only (69be092) | 16.2 kB; 100 runs gave at most 15,976 bytes. 14 kB cannot come back, because the slower probe broke the 30 s promise. Beacons are not counted, and other systems miss the 20 kB budget, as `networks.md` says |
+| outside check, restored device | `equivocation` on the first exchange became `diverged` | The peer must again raise `equivocation` and show the new edit at its first exchange: 12 of 12 vaults did. The restored device did in 0 of 12, since its peer is offline and has deposited nothing for it. It must still flag the fork at once |
+| `full_disk.txt` | as first committed, only saves of 100 kB and more had to fail | Small saves, which go to the tail, now fill the disk too. Each must be refused or outlive a kill |
+| `TestQueueKeepsOrderBoundsAndCount` | 100 random cases became 10 seeds (43491de) | 100 seeds |
+| `doubtful-rows.txtar` | its only date with dashes and a space became one with slashes (f3aca52) | both |
+
+## Looser in the simulator, without need
+
+The strict forms pass at b7124ba, with seeds 1 to 5,000.
+
+| Check | Change | Strict form |
+|---|---|---|
+| idle budget | 60 messages an hour became 200 (76e9453) | 60 |
+| `kills.txt` | lost its second writer and its checkpoints (86ffb18): 588 crashes and no checkpoint, against 998 and 54. It does check 1,800 edits, against 4 | both files |
+| `trap07-sponsor-dies.txt` | the newcomer is stopped for the nine days (86ffb18) | it runs through them |
+| `reissued` | any later unscripted edit excused a forked author's edit from `synced` (915669c) | only an edit that names it as carried |
+
+## Looser, and left so
+
+| Check | Change | Verdict |
+|---|---|---|
+| simulator, `lost-edit` | skips an edit whose key no survivor was granted (76e9453) | Sound: nobody but the paper key could read it. Used 5 times beside 176,217 intact edits |
+| simulator, `converge` | a removed device need not know of it until it next speaks, and then has 30 s (fbaa564) | Sound: the promise is about paired devices, whose 30 s are unchanged |
+| simulator, `lost-edit` | skips a forked author's edit if a deletion descends from it (b95b68c) | **Not as strict.** The deleting device may never have shown that edit, so this is a limit of the product, not a fault of the check. Seeds 1 to 5,000 do not need it, and the case behind it was not reproduced here |
+| fleet | large one-machine runs may skip devices' fsync (85a60d3) | The report says so. Such a run shows nothing about power loss or the time to flush |
+
+## As strict, or stricter
+
+| Change | Why |
+|---|---|
+| `TestMailboxCannotFrameADeviceAsRestored` spends a whole lease | fails with its fix taken out |
+| `TestLockedThiefsStatementIsNotPassedOn`, rewritten | fails with the limits on gossip taken out. It would not notice a higher `MaxStatement`, which alone does not bring the harm back |
+| `TestReplayedRequestCostsLittle` | its minute's wait is gone again (97a7368) |
+| `TestPurgeErasesAllButAConcurrentEdit`, as first committed | the history keeps a mark of the deletion, but every purged value and chunk must be gone from the snapshot |
+| `records.txt`, as first committed | exact bytes and exit codes throughout. Its earlier form is not in the history |
+| checker: two forks in a row need two flags (d5cebb1) | stricter |
+| checker: a seeded revision is not "never stored" (6ac987b) | only for revisions with no recorded author that the device's first frontier covered |
+| simulator: setting a field may replace a held value (0d8585f) | only values of that field that were listed as held |
+| simulator: `local-only` and `restored` at `settle`, 30,000 events, `settle r1`, a control among the planted bugs | new or stricter |
+| simulator: a lost flush, and locking a sleeping device | faults of its driver |
+| outside check: clones may raise `restored` and `equivocation`; crossed purges without daemons; four cloned vaults | a real cause; the script that failed every time; more tries |
+| fleet: a newcomer still joining at the end, repeated findings, a longer warm-up | judged by its contents; more is recorded; the warm-up only covers seeding |
+| `TestIdleTraffic` (120 s to 30 s), `killed.txt`, `TestDamagedStoreNeverGivesAWrongAnswer`, the importer's depth limit | stricter |
+| pinned format bytes, exit code 3 for a wrong paper key, a warning's wording, renamed calls | follow deliberate changes, and are as exact |
+
+## What reading the late product changes found
+
+Each has a test in `internal/core` that failed first.
+
+| Effect | Cause | Test |
+|---|---|---|
+| An attachment on one device alone showed as synced, in three ways | a later gap hid the one under the floor; a peer that had not erased yet was not asked for its gap; any chunk lost here excused every peer | `status_test.go`, `attachments_test.go` |
+| A removed device's held edits applied, and a recovery kept them | a suspended device went by the roster from before its sponsors' oldest removal | `standing_test.go` |
+| A restart erased history for a refuted checkpoint | opening forgot the refutation, and a locked device cannot check | `standing_test.go` |
+| A locked device vouched for a count of conflicts | adopting a checkpoint did not mark it uncounted | `status_test.go` |
+
+The simulator had passed thousands of seeds with these in place. One smaller thing is open: an attachment that fills the disk part-way leaves it full.
