@@ -119,7 +119,7 @@ func (c *Core) openBase(k *act) (records.Base, error) {
 		m, applied := c.roster.Get(o.Author), appliedIn(k, o.Author)
 		// Only a tip that the checkpoint did not know of can apply what it held.
 		return m != nil && (m.Paired() || slices.ContainsFunc(m.Kept, func(t format.Ref) bool {
-			return !slices.Contains(applied, t) && (t.Hash == o.Rev || t.Seq > o.Seq && !c.onlyExtends(t, applied))
+			return !slices.Contains(applied, t) && (t.Hash == o.Rev || t.Seq > o.Seq && !c.onlyExtends(t, applied, base.Floor[t.Author]))
 		}))
 	}
 	for _, h := range snapshotChunks(k) {
@@ -135,14 +135,15 @@ func (c *Core) openBase(k *act) (records.Base, error) {
 	return base, nil
 }
 
-// onlyExtends reports whether a stored tip reaches the floor through applied tips alone.
-func (c *Core) onlyExtends(tip format.Ref, applied []format.Ref) bool {
+// onlyExtends reports whether a stored tip reaches a checkpoint's floor through applied tips
+// alone. The answer is the same before and after the history under it is erased.
+func (c *Core) onlyExtends(tip format.Ref, applied []format.Ref, floor uint64) bool {
 	cover := c.graph.Cover(tip.Author, []format.Ref{tip}, history.Proved)
 	other := func(p format.Ref) bool {
-		return p.Author == tip.Author && c.graph.Get(p.Hash) == nil && !slices.Contains(applied, p)
+		return p.Author == tip.Author && (p.Seq <= floor || c.graph.Get(p.Hash) == nil) && !slices.Contains(applied, p)
 	}
-	return c.graph.Get(tip.Hash) != nil && !slices.ContainsFunc(c.graph.Chain(tip.Author), func(n *history.Node) bool {
-		return cover.Has(n) && slices.ContainsFunc(n.Parents, other)
+	return tip.Seq > floor && c.graph.Get(tip.Hash) != nil && !slices.ContainsFunc(c.graph.Chain(tip.Author), func(n *history.Node) bool {
+		return n.Seq > floor && cover.Has(n) && slices.ContainsFunc(n.Parents, other)
 	})
 }
 

@@ -60,7 +60,18 @@ func (c *Core) reissueOrphans() {
 			return
 		}
 	}
+	trial, _, err := c.replay(c.bases(), c.graph.Log())
+	if err != nil {
+		return
+	}
 	for _, o := range c.orphans {
+		// What has been purged here may be forgotten elsewhere, where a copy would bring it back.
+		if b, err := c.openOrphan(&o); err == nil && !o.Inherited {
+			before := trial.LiveDigest()
+			if trial.Apply(b); trial.LiveDigest() == before {
+				continue
+			}
+		}
 		if c.reissue(&o) != nil {
 			return
 		}
