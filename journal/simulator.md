@@ -27,7 +27,7 @@ child, and two checkpoints with equal numbers hid each other.
 | Numbers that follow the clock | clones and wrong clocks still collide, and the graph indexes by number |
 | Do not erase while a branch is known | the branch is usually made after the erasure |
 | Keep every erased hash | 8 MB per million edits |
-| **Keep short hashes of each author's newest 256 revisions** | chosen: about 13 bytes each, 2,048 at most |
+| **Keep short hashes of each author's newest 256 revisions** | chosen: about 22 bytes each, 2,048 at most |
 
 With these trails, "does this checkpoint include that revision" has the same answer on every device. The change, with
 the first fixes below and one to the simulator, took failures from 139 of 2,500 to 54 of 2,000, and later ones to 4 of 3,000. Two guesses on

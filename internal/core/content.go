@@ -43,11 +43,12 @@ func (c *Core) replay(checkpoints []*act, nodes []*history.Node) (state *records
 	applies := c.applier()
 	batches := make([]records.Batch, 0, len(nodes))
 	for _, n := range nodes {
-		if n.Kind != format.Edit || needless(checkpoints, n.Carries) {
+		if n.Kind != format.Edit {
 			continue
 		}
 		b, err := c.openEdit(n, c.body(n), !applies(n))
 		if err == nil {
+			b.Repeat = needless(checkpoints, n.Carries)
 			batches = append(batches, b)
 		} else if errors.Is(err, crypt.ErrNoKey) && c.roster.Get(n.Author).Paired() {
 			unreadable++
@@ -93,6 +94,7 @@ func (c *Core) merge(n *history.Node, body []byte) {
 	case c.records == nil:
 		c.state.Uncounted = true
 	case n.Carries != nil && needless(c.bases(), n.Carries):
+		c.records = nil
 	case c.saving != nil:
 		c.records.Apply(records.Batch{Origin: origin(n), Body: c.saving})
 	case !c.roster.Get(n.Author).Paired():
@@ -119,7 +121,7 @@ func (c *Core) openBase(k *act) (records.Base, error) {
 		m, applied := c.roster.Get(o.Author), appliedIn(k, o.Author)
 		// Only a tip that the checkpoint did not know of can apply what it held.
 		return m != nil && (m.Paired() || slices.ContainsFunc(m.Kept, func(t format.Ref) bool {
-			return !slices.Contains(applied, t) && (t.Hash == o.Rev || t.Seq > o.Seq && !c.onlyExtends(t, applied, base.Floor[t.Author]))
+			return !slices.Contains(applied, t) && (t.Hash == o.Rev || t.Seq > o.Seq && !k.apart(t, o.Rev) && !c.onlyExtends(t, applied, base.Floor[t.Author]))
 		}))
 	}
 	for _, h := range snapshotChunks(k) {

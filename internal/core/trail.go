@@ -24,10 +24,14 @@ func (c *Core) trails() (trails []format.Trail) {
 			t.From, t.Steps = max(t.From, old.From), append(t.Steps, old.Steps...)
 		}
 		for _, n := range c.graph.Chain(author) {
-			t.Steps = append(t.Steps, n.Step())
+			step := n.Step()
+			if own := slices.DeleteFunc(slices.Clone(n.Parents), func(p format.Ref) bool { return p.Author != author }); len(own) == 1 {
+				step.Prev = own[0].Hash.Short()
+			}
+			t.Steps = append(t.Steps, step)
 		}
 		slices.SortFunc(t.Steps, format.Step.Compare)
-		t.Steps = slices.Compact(t.Steps)
+		t.Steps = slices.CompactFunc(t.Steps, func(a, b format.Step) bool { return a.Compare(b) == 0 })
 		if extra := len(t.Steps) - length; extra > 0 {
 			t.From, t.Steps = max(t.From, t.Steps[extra-1].Seq+1), t.Steps[extra:]
 		}
@@ -45,6 +49,12 @@ func (k *act) traces(r format.Ref) bool {
 // misses reports whether a checkpoint shows that it does not include a revision.
 func (k *act) misses(r format.Ref) bool {
 	return r.Seq > history.TopOf(k.Parents, r.Author) || k.traces(r) && !k.Op.Trail(r.Author).Has(r.Step())
+}
+
+// apart reports whether a checkpoint shows that a revision is on another branch than a tip of its author's.
+func (k *act) apart(tip format.Ref, revision format.Hash) bool {
+	t := k.Op.Trail(tip.Author)
+	return t != nil && t.Skips(tip.Step(), revision.Short())
 }
 
 // hidden reports whether a revision lies under the floor of some checkpoints without being in any.

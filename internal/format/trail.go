@@ -25,6 +25,8 @@ type Step struct {
 	_      struct{} `cbor:",toarray"`
 	Seq    uint64
 	Digest Digest
+	// Prev is the author's revision before it. It is zero if there are several, or none.
+	Prev Digest
 }
 
 // Step returns the reference's short form.
@@ -39,6 +41,19 @@ func (s Step) Compare(o Step) int {
 func (t *Trail) Has(s Step) bool {
 	_, ok := slices.BinarySearchFunc(t.Steps, s, Step.Compare)
 	return ok
+}
+
+// Skips reports whether the trail shows that the step with a digest is not an ancestor of tip.
+func (t *Trail) Skips(tip Step, digest Digest) bool {
+	at := slices.IndexFunc(t.Steps, func(s Step) bool { return s.Digest == digest })
+	for at >= 0 {
+		i, ok := slices.BinarySearchFunc(t.Steps, tip, Step.Compare)
+		if !ok || tip.Seq <= t.Steps[at].Seq {
+			return ok && i != at
+		}
+		tip = Step{Seq: tip.Seq - 1, Digest: t.Steps[i].Prev}
+	}
+	return false
 }
 
 // Trail returns a checkpoint's trail for an author, or nil.

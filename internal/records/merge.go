@@ -184,6 +184,9 @@ func (s *State) addBody(b Batch, parsed body, touch func(*record)) {
 	}
 	for _, raw := range parsed.changes {
 		c := &change{id: hashChange(&s.scratch, parsed.salt, raw), copied: parsed.kind != bodyOriginal, raw: raw, src: src}
+		if b.Repeat && s.changes[c.id] == nil {
+			continue
+		}
 		if r := s.add(c); r != nil {
 			touch(r)
 		}

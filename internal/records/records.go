@@ -51,7 +51,9 @@ type Origin struct {
 type Batch struct {
 	Origin
 	Held bool
-	Body []byte
+	// Repeat says that a base has seen its changes, so those that are unknown were forgotten and stay so.
+	Repeat bool
+	Body   []byte
 }
 
 // Base is a checkpoint to start from. A State keeps slices of Snapshot.
