@@ -122,7 +122,7 @@ func (d *device) open(ctx context.Context) (*session, error) {
 		s.cancel()
 		return nil, err
 	}
-	d.log.Append(at, d.node, &record.Opened{Key: s.key(), Frontier: s.frontier})
+	d.log.addAt(at, d.node, &record.Opened{Key: s.key(), Frontier: s.frontier})
 	d.beginWatching(s)
 	return s, nil
 }

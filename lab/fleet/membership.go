@@ -83,7 +83,7 @@ func (d *device) tryJoin(ctx, attempts context.Context, host *session) (*session
 	if d.attempts++; d.attempts > 1 || d.past.last > d.plan.Born {
 		name = fmt.Sprintf("%s %x", name, d.log.now().Milliseconds())
 	} else {
-		d.log.Append(d.plan.Born, d.node, joining) // when it was due
+		d.log.addAt(d.plan.Born, d.node, joining) // when it was due
 	}
 	d.log.add(d.node, joining)
 	s := d.newSession(ctx)

@@ -172,7 +172,7 @@ func (d *device) noteClaims(s *session) {
 		}
 	}
 	if len(event.Claims) > 0 {
-		d.log.Append(at, d.node, event)
+		d.log.addAt(at, d.node, event)
 	}
 }
 

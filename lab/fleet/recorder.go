@@ -1,7 +1,11 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"keystead.example/keystead/lab/record"
@@ -10,28 +14,62 @@ import (
 // flushEvery is how much of a killed process's record may be lost, claims aside.
 const flushEvery = 5 * time.Second
 
-// recorder writes one process's record.
+// recorder writes one process's record. Adding an event takes no lock: devices
+// do it under their vault's, and on a busy machine would all queue behind
+// whichever was descheduled while holding ours.
 type recorder struct {
-	*record.Writer
 	clock
 	// eager is for machines that may lose power.
-	eager bool
+	eager  bool
+	latest atomic.Pointer[queued]
+
+	mu  sync.Mutex
+	out *record.Writer
 }
 
-func (r *recorder) add(n record.Node, event record.Body) { r.Append(r.now(), n, event) }
+type queued struct {
+	record.Event
+	earlier *queued
+}
+
+// addAt keeps the event, which must not change afterwards.
+func (r *recorder) addAt(at time.Duration, n record.Node, event record.Body) {
+	q := &queued{record.Event{At: at, Node: n, Body: event}, r.latest.Load()}
+	for !r.latest.CompareAndSwap(q.earlier, q) {
+		q.earlier = r.latest.Load()
+	}
+}
+
+func (r *recorder) add(n record.Node, event record.Body) { r.addAt(r.now(), n, event) }
+
+// flush makes the events so far durable. After an error, every later call fails too.
+func (r *recorder) flush() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var events []*queued
+	for q := r.latest.Swap(nil); q != nil; q = q.earlier {
+		events = append(events, q)
+	}
+	for _, q := range slices.Backward(events) {
+		r.out.Append(q.At, q.Node, q.Body)
+	}
+	return r.out.Flush()
+}
+
+func (r *recorder) close() error { return cmp.Or(r.flush(), r.out.Close()) }
 
 // addDurably is for what others will rely on: a save, a stored revision, a
 // claim to be synced or a change to a disk.
 func (r *recorder) addDurably(n record.Node, event record.Body) {
 	r.add(n, event)
 	if r.eager {
-		_ = r.Flush() // Close returns the error again
+		_ = r.flush() // close returns the error again
 	}
 }
 
 func (r *recorder) keepFlushing(ctx context.Context) {
 	for r.wait(ctx, r.now()+flushEvery) {
-		_ = r.Flush() // Close returns the error again
+		_ = r.flush() // close returns the error again
 	}
 }
 

@@ -121,11 +121,11 @@ func (s Share) Run(ctx context.Context, progress io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	sup.log = &recorder{Writer: w, clock: newClock(s.Start), eager: !s.alone()}
+	sup.log = &recorder{out: w, clock: newClock(s.Start), eager: !s.alone()}
 	if err := sup.run(ctx); err != nil {
-		return errors.Join(err, w.Flush())
+		return errors.Join(err, sup.log.flush())
 	}
-	return errors.Join(w.Close(), sup.writeManifest())
+	return errors.Join(sup.log.close(), sup.writeManifest())
 }
 
 // prepare checks the share and makes its folders.

@@ -59,10 +59,10 @@ type worker struct {
 	abort    context.CancelCauseFunc
 
 	seededCount, edits, inspected atomic.Int64
+	sizes                         atomic.Pointer[record.Sizes] // the largest so far
 
 	tally sync.Mutex
 	late  lateness
-	sizes record.Sizes
 	full  bool // it has run out of descriptors or ports
 }
 
@@ -169,7 +169,7 @@ func (w *worker) run(mine []int) error {
 	if err != nil {
 		return err
 	}
-	w.log = &recorder{Writer: out, clock: newClock(w.share.Start), eager: !w.alone()}
+	w.log = &recorder{out: out, clock: newClock(w.share.Start), eager: !w.alone()}
 	for _, i := range mine {
 		if w.local[i], err = w.newDevice(i); err != nil {
 			return err
@@ -189,7 +189,7 @@ func (w *worker) run(mine []int) error {
 		w.inspected.Add(1)
 		return nil
 	})
-	return out.Close()
+	return w.log.close()
 }
 
 // live runs the devices from the warm-up until the run has settled.
@@ -251,11 +251,10 @@ func (w *worker) noteLate(by time.Duration) {
 }
 
 func (w *worker) noteSizes(node record.Node, statement, state int) {
-	w.tally.Lock()
-	defer w.tally.Unlock()
-	if statement > w.sizes.Statement || state > w.sizes.State {
-		w.sizes = record.Sizes{Statement: max(statement, w.sizes.Statement), State: max(state, w.sizes.State)}
-		w.log.add(node, &w.sizes)
+	if old := cmp.Or(w.sizes.Load(), &record.Sizes{}); statement > old.Statement || state > old.State {
+		sizes := &record.Sizes{Statement: max(statement, old.Statement), State: max(state, old.State)}
+		w.sizes.Store(sizes) // losing a race costs only another event
+		w.log.add(node, sizes)
 	}
 }
 
