@@ -193,7 +193,8 @@ func (s *supervisor) checkResumable() error {
 	if !old.sameRun(s.manifest()) {
 		return errors.New("cannot resume: the records are of another workload, layout or start time")
 	}
-	s.load, s.resumed = old.Load, append(old.Resumed, time.Since(s.share.Start))
+	s.load, s.resumed = old.Load, old.Resumed
+	s.resumed = append(s.resumed, time.Since(s.share.Start))
 	return nil
 }
 
