@@ -72,6 +72,6 @@ where the product waits for 1,000 or a purge.
 - An edit whose key no survivor was ever given cannot be read by them. The model now excuses it.
 - A removed device was required to know within 30 s without speaking. The promise is about paired devices.
 - The idle budget began at 60 messages an hour, a guess. Runs with a dead peer sent up to 138, and the loops above sent
-  over 3,000, so it is 200. Two scenarios require exactly 0.
+  over 3,000, so it was raised to 200. The product has since grown quieter, and it is 60 again. Two scenarios require exactly 0.
 
 An early shrink had no bound on a run's work, and two of them grew to 36 and 22 GB.

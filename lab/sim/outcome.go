@@ -274,7 +274,7 @@ func (w *world) checkFile(d *device, state *records.State, write *write) {
 
 // idleBudget is the most messages that a device sends in an idle hour: one beacon round,
 // with a sweep, and a few pokes for peers that are gone. Any retry that never slows down sends more.
-const idleBudget = 200
+const idleBudget = 60
 
 // idle lets retries die down, and then requires near silence for an hour.
 func (w *world) idle(budget int) {

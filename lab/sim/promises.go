@@ -50,10 +50,10 @@ func (w *world) checkSynced(d *device) {
 	}
 }
 
-// reissued reports whether an edit on a branch may have been shared by the core's writing it again.
+// reissued reports whether an edit on a branch has been shared by the core's writing it again.
 func (w *world) reissued(d *device, r *revision) bool {
 	return w.forked[r.Author] && slices.ContainsFunc(w.revisions[r.index:], func(o *revision) bool {
-		return o.Kind == format.Edit && !slices.ContainsFunc(w.writes, func(write *write) bool { return write.revision == o }) && w.shared(d, o)
+		return o.Op != nil && o.Op.Carries != nil && *o.Op.Carries == r.Ref() && (w.shared(d, o) || w.reissued(d, o))
 	})
 }
 
