@@ -119,10 +119,11 @@ func (c *Core) writeCheckpoint() {
 	h.Op.Snapshot, h.Chunks = len(h.Chunks), append(h.Chunks, attachments...)
 	for _, m := range c.roster.Members {
 		if !m.Paired() {
-			// The empty reference lists the author even if nothing of its applies.
-			tips := append([]format.Ref{{Author: m.ID}}, m.Kept...)
+			tips := slices.DeleteFunc(slices.Clone(m.Kept), func(t format.Ref) bool { return !c.graph.Holds(t) })
 			slices.SortFunc(tips, format.Ref.Compare)
-			h.Op.Applied = append(h.Op.Applied, slices.DeleteFunc(slices.Compact(tips), func(t format.Ref) bool { return !c.graph.Holds(t) })...)
+			tips = slices.Compact(tips)
+			// The empty reference lists the author even if nothing of its applies. A thief's keeps can name any number.
+			h.Op.Applied = append(append(h.Op.Applied, format.Ref{Author: m.ID}), tips[max(len(tips)-format.MaxPaired, 0):]...)
 		}
 	}
 	c.state.Purge = 0

@@ -1,8 +1,10 @@
 package core_test
 
 import (
+	"crypto/rand"
 	"testing"
 
+	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 )
 
@@ -23,5 +25,28 @@ func TestKeepSignedInAdvanceKeepsNothing(t *testing.T) {
 	courier.take(target.envelopes()...)
 	if meet(owner, courier); owner.has("late") || owner.Status().Held == 0 {
 		t.Fatal("an edit made after its device's removal is not held")
+	}
+}
+
+func TestLockedThiefsKeepsDoNotEndCheckpoints(t *testing.T) {
+	r, d := newRig(t, 3)
+	d[2].put("old")
+	meet(d...)
+	r.ok(d[0].Remove(d[2].ID()))
+	d[0].purge("first")
+	meet(d[:2]...)
+	locked := steal(d[1])
+	for range 32 {
+		cut := format.Cut{Device: d[2].ID()}
+		for range format.MaxTips {
+			cut.Tips = append(cut.Tips, format.Ref{Author: cut.Device, Seq: 1, Hash: format.Hash(crypt.NewSecret(rand.Reader))})
+		}
+		op := &format.Op{Cuts: []format.Cut{cut}, After: []format.Hash{d[0].Roster().Of(format.Remove)[0].Hash}}
+		locked.send(d[0], locked.sign(format.Header{Kind: format.Keep, Op: op}, nil))
+	}
+	r.ok(d[0].Remove(d[1].ID()))
+	floor := d[0].Graph().Floor(d[0].ID())
+	if d[0].purge("second"); d[0].Graph().Floor(d[0].ID()) == floor {
+		t.Fatal("no checkpoint was written")
 	}
 }
