@@ -17,7 +17,7 @@ No file under `workloads/` changed after its first commit.
 
 ## Looser in the simulator, without need
 
-The strict forms pass at b7124ba, with seeds 1 to 5,000.
+The strict forms are back. They passed at b7124ba, with seeds 1 to 5,000.
 
 | Check | Change | Strict form |
 |---|---|---|
@@ -63,6 +63,7 @@ Each has a test in `internal/core` that failed first.
 | An attachment on one device alone showed as synced, in three ways | a later gap hid the one under the floor; a peer that had not erased yet was not asked for its gap; any chunk lost here excused every peer | `status_test.go`, `attachments_test.go` |
 | A removed device's held edits applied, and a recovery kept them | a suspended device went by the roster from before its sponsors' oldest removal | `standing_test.go` |
 | A restart erased history for a refuted checkpoint | opening forgot the refutation, and a locked device cannot check | `standing_test.go` |
+| A locked thief could make every later checkpoint too large to write | a checkpoint listed every tip of its keeps | `keeps_test.go` |
 | A locked device vouched for a count of conflicts | adopting a checkpoint did not mark it uncounted | `status_test.go` |
 
 The simulator had passed thousands of seeds with these in place. One smaller thing is open: an attachment that fills the disk part-way leaves it full.
