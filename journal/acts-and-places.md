@@ -1,6 +1,6 @@
 # Membership apart from history, and one address that never moves
 
-These choices were made on paper, by walking the design's twelve traps before any code. The simulator's scenarios
+These choices were made on paper, by walking twelve known traps before any code. The simulator's scenarios (`trap*`)
 test the result; the alternatives were not built.
 
 ## Acts stand without their ancestors
@@ -34,7 +34,7 @@ both, which leaves the tablet alone but keeps new passwords from the thief.
 
 ## Home
 
-**Problem.** A removal moves the vault to new addresses. The design kept a mailbox at each earlier address while a peer
+**Problem.** A removal moves the vault to new addresses. The starting design kept a mailbox at each earlier address while a peer
 was unconfirmed or unheard. But a device restored to before a removal had confirmed it, and phones are nearly always
 unheard, so in practice every address would stay open, one more per removal.
 

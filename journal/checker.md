@@ -1,7 +1,7 @@
 # Judging a run from outside
 
 ## The problem
-The product's own counters cannot be the evidence that it is right. The checker was written from the brief, the design
+The product's own counters cannot be the evidence that it is right. The checker was written from the five promises, the starting design
 and the library's public declarations, without reading the sync, merge or membership code. It has to judge 20,000
 devices on 1,000 machines, with clocks that disagree and files that go missing, from at most 60 MB.
 

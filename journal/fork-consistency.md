@@ -51,9 +51,9 @@ The starting design kept, per peer, the first receipt that it had not echoed. We
 liar can show the writer everything and make its *later* receipts cover the victim's. But the victim's next check-in
 raises its counter again, and is then incomparable with whichever receipt it holds. The latest one is enough.
 
-The design also had a mailbox say that it is behind when shown a receipt ahead of its disk. The device can work that
+It also had a mailbox say that it is behind when shown a receipt ahead of its disk. The device can work that
 out itself, so it presents only a 16-byte incarnation, and the mailbox verifies nothing.
 
-A conviction is a revision, although the design let a link key sign only keeps. As gossip it would have needed its own
+A conviction is a revision, although the starting design let a link key sign only keeps. As gossip it would have needed its own
 acknowledgement, storage and bounds; as a revision it is delivered, stored and agreed on by machinery that exists.
 The cost is that a stolen locked device can move the vault off mailboxes, though never off the last ones.
