@@ -98,6 +98,10 @@ func (c *Core) writeCheckpoint() {
 	if c.writable() != nil || !c.checkpointDue() || c.state.Restored != 0 || len(c.orphans) > 0 || slices.ContainsFunc(c.incomplete, c.awaited) {
 		return
 	}
+	// A snapshot without a branch would forget what was purged on it, and the branch's own checkpoint bring that back.
+	if slices.ContainsFunc(c.checkpoints, c.pendingBranch) {
+		return
+	}
 	if err := c.shareKeys(true); err != nil {
 		c.fail(err)
 		return
@@ -277,6 +281,9 @@ func (c *Core) adopt(k *act, verified bool) {
 	}
 	c.fresh = slices.DeleteFunc(c.fresh, func(n *history.Node) bool { return c.graph.Get(n.Hash) == nil })
 	c.records, c.out.Changed, c.state.Uncounted = nil, true, c.state.Uncounted || !verified
+	if c.state.Purge != 0 {
+		c.sooner(&c.checkpointAt, checkpointDelay)
+	}
 	c.dropChunks()
 	c.takeStock()
 	c.retryAll()

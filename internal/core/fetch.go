@@ -74,7 +74,7 @@ func (c *Core) fetch() {
 	for lane := range c.fetches {
 		if f := c.fetches[lane]; c.due(f.deadline) {
 			l := f.source.link
-			l.slowest, l.stalls = min(2*c.answerTime(l), maxPatience), l.stalls+1
+			l.slowest = min(2*c.answerTime(l), maxPatience)
 			c.slowest = min(max(2*c.slowest, c.patience()), maxPatience)
 			c.finish(lane, f.progress)
 		}
@@ -125,7 +125,7 @@ func (c *Core) startFetch(lane int) {
 		}
 	}
 	slices.SortStableFunc(choices, func(a, b fetch) int {
-		return cmp.Or(unlikely[a.peer]-unlikely[b.peer], a.source.link.stalls-b.source.link.stalls,
+		return cmp.Or(unlikely[a.peer]-unlikely[b.peer], cmp.Compare(a.source.link.failedAt[lane], b.source.link.failedAt[lane]),
 			a.source.fails[lane]-b.source.fails[lane], cost(a)-cost(b))
 	})
 	for _, f := range choices {
@@ -185,10 +185,11 @@ func (c *Core) finish(lane int, progress bool) {
 	s := c.fetches[lane].source
 	c.fetches[lane] = fetch{}
 	if progress {
-		s.fails[lane], s.retryAt[lane] = 0, 0
+		s.fails[lane], s.retryAt[lane], s.link.failedAt[lane] = 0, 0, 0
 		return
 	}
 	s.fails[lane]++
+	s.link.failedAt[lane] = c.now
 	s.retryAt[lane] = c.now + min(debounce<<s.fails[lane], retryCap)
 	if lane == chunkLane && len(c.missing) > format.MaxWant {
 		// Chunks that nobody has must not hide the others.
@@ -202,7 +203,7 @@ func (c *Core) answerCame(lane int, progress, last bool) {
 	f.progress = f.progress || progress
 	c.slowest = min(max(c.slowest*3/4, 2*(c.now-f.sent)), maxPatience)
 	l := f.source.link
-	l.slowest, l.stalls = min(max(l.slowest*3/4, 2*(c.now-f.sent)), maxPatience), 0
+	l.slowest = min(max(l.slowest*3/4, 2*(c.now-f.sent)), maxPatience)
 	f.sent, f.deadline = c.now, c.now+c.answerTime(l)
 	if last {
 		c.finish(lane, f.progress)

@@ -65,7 +65,7 @@ type link struct {
 	failing      bool // it could not be reached, or stopped doing its job
 	since        time.Duration
 	rtt, slowest time.Duration
-	stalls       int // requests in a row that had no answer
+	failedAt     [2]time.Duration // per lane, so that paths which brought nothing take turns
 
 	greetAt        time.Duration
 	poked          map[format.DeviceID]time.Duration

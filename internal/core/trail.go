@@ -110,6 +110,12 @@ func (c *Core) holdsHistoryOf(p *peer, k *act) bool {
 		!slices.ContainsFunc(bases, func(b *act) bool { return b.branchesFrom(k) }) && len(bases) == len(p.stmt.Bases)
 }
 
+// pendingBranch reports whether a checkpoint that may yet be adopted holds a branch that a base hides.
+func (c *Core) pendingBranch(k *act) bool {
+	return !c.spent(k) && !slices.Contains(c.state.Refuted, k.Hash) && c.since(k.stored) < checkpointGrace &&
+		slices.ContainsFunc(c.bases(), func(b *act) bool { return b.branchesFrom(k) })
+}
+
 // spent reports whether a checkpoint is one of the bases, or adds nothing to one.
 func (c *Core) spent(k *act) bool {
 	return slices.ContainsFunc(c.bases(), func(b *act) bool { return b.replaces(k) })
