@@ -60,9 +60,55 @@ A branch more than 256 revisions under a floor is still judged by clocks and ack
 | False alarm | a crash between new keys and their mark looked like a restore | 227c57a |
 | Storm | two devices that could not merge answered each other's `diverged` at network speed, with a write each time | 8a2c764 |
 | Never silent | devices asked each other for a lost chunk, 10,000 messages an hour; later, each answer restarted the pokes | 76e9453, 8a2c764, ffd6a73 |
+| Purged value back | an orphan was written again beside its purge, or a snapshot left out a branch whose checkpoint came later | see "Still open" |
+| All records unreadable | a checkpoint was adopted before its key had been granted | b95b68c |
+| One head, different records | a keep of one branch lifted held edits of another, once erased | each trail step names its parent |
+| Over 30 s beside an honest relay | lying paths were tried in turn at 8 s each; our first fix let one that answered with nothing stay first | paths take turns |
 
 Nearly all of the first ten need a restore or a clone beside a checkpoint. Scripts make checkpoints every 4 or 9 edits,
 where the product waits for 1,000 or a purge.
+
+## Still open
+
+At c448a77, 4 of 15,000 seeds failed, and two of those are fixed. After that, 1 of 8,000 failed.
+
+| Seed | Failure |
+|---|---|
+| 312284 | a purged value comes back. It needs a clone, checkpoints on both of its branches, and a purge between their adoptions. Three such orders are fixed and this one is not. |
+| 313491 | one head and different live digests; not diagnosed |
+| 403460 | 726 messages in an idle hour; not diagnosed |
+
+## Membership orders
+
+At c448a77, `keystead-lab sim membership --depth 4` passed 33,349 orders from four devices, 29,724 from three and 8,129
+from two, with pairings up to four. They found no bug. Depth 5 was started and not finished.
+
+## Planted bugs
+
+At c448a77 all 18 were caught, and the unchanged control passed. Each ran 100 seeds and every scenario.
+
+| Bug | Seeds that failed, by check | Scenarios that failed |
+|---|---|---|
+| Revision signature unchecked | 1 `authentic` | 1 |
+| Body hash unchecked | 6 `authentic` | 1 |
+| Statement signature unchecked | none | 1 |
+| Peer's receipt unchecked | 3 `false-alarm` | 1 |
+| Removed device still heard | 5 `authentic` | 2 |
+| Forgery not logged | 6 `authentic` | 0 |
+| Acknowledged before fsync | 100 `monotonic` | 54 |
+| Counter lease not saved | 50 `false-alarm` | 22 |
+| Numbers compared without hashes | 5 `synced`, 7 `fork` | 5 |
+| Attachments left out of synced | 11 `synced` | 3 |
+| Divergence not flagged | 88 `fork` | 13 |
+| Swapped folder not noticed | 5 `monotonic` | 1 |
+| Restarted mailbox convicted | 10 `false-alarm` | 1 |
+| Old key kept after a removal | 38 `secret` | 6 |
+| No keep signed | 1 `lost-edit`, 2 `converge` | 2 |
+| Orphans dropped | 1 `lost-edit` | 2 |
+| No retry after silence | none | 1 |
+| Retries never slow down | 2 `silence` | 0 |
+
+Two were caught only by a scenario and two only by seeds, so both are needed.
 
 ## Where the checks were wrong
 
@@ -70,6 +116,7 @@ where the product waits for 1,000 or a purge.
 - Setting a field also replaces a held value of it. The model had called that a lost edit.
 - An edit that the core had written again, and shared, was counted as not shared.
 - An edit whose key no survivor was ever given cannot be read by them. The model now excuses it.
+- A value on a branch that a descendant deletion had put in the trash was called lost.
 - A removed device was required to know within 30 s without speaking. The promise is about paired devices.
 - The idle budget began at 60 messages an hour, a guess. Runs with a dead peer sent up to 138, and the loops above sent
   over 3,000, so it was raised to 200. The product has since grown quieter, and it is 60 again. Two scenarios require exactly 0.
