@@ -46,13 +46,24 @@ The strict forms are back. They passed at b7124ba, with seeds 1 to 5,000.
 | `records.txt`, as first committed | exact bytes and exit codes throughout. Its earlier form is not in the history |
 | checker: two forks in a row need two flags (d5cebb1) | stricter |
 | checker: a seeded revision is not "never stored" (6ac987b) | only for revisions with no recorded author that the device's first frontier covered |
-| simulator: setting a field may replace a held value (0d8585f) | only values of that field that were listed as held |
 | simulator: `local-only` and `restored` at `settle`, 30,000 events, `settle r1`, a control among the planted bugs | new or stricter |
 | simulator: a lost flush, and locking a sleeping device | faults of its driver |
 | outside check: clones may raise `restored` and `equivocation`; crossed purges without daemons; four cloned vaults | a real cause; the script that failed every time; more tries |
 | fleet: a newcomer still joining at the end, repeated findings, a longer warm-up | judged by its contents; more is recorded; the warm-up only covers seeding |
 | `TestIdleTraffic` (120 s to 30 s), `killed.txt`, `TestDamagedStoreNeverGivesAWrongAnswer`, the importer's depth limit | stricter |
 | pinned format bytes, exit code 3 for a wrong paper key, a warning's wording, renamed calls | follow deliberate changes, and are as exact |
+
+## The simulator's excuses, checked again
+
+Another model, which wrote none of the changes, reviewed these at 4329743 by reading and with scripts of 20 seeds each.
+It saw no value lost, but two excuses could hide a loss. It changed no check, so both are **open**.
+
+| Excuse | Verdict |
+|---|---|
+| A held value that is overridden (0d8585f) | **Not as strict**, though the first review said so. Any `set` of the field or `delete` of the record ends the check of its held values. Yet after a `set` on a shown record, a `set` on a wholly held one, and a `delete`, the product still held the value in every run. A bug that dropped it would pass. No script here showed the old check to be wrong. Excuse only a held write that the new one descends from, as `records.md` has it |
+| `deletedAfter` (b95b68c) | **Not as strict**, as above. It never looks in the trash, and a purge counts as a deletion, so a value that the deleter never saw could be gone for good. `security.md` lists no such limit. Not reproduced: in four scripts a peer deleted or purged a record before it showed a restored device's edit, and the edit survived. Require the value in the trash, and excuse no purge |
+| A key that no survivor was granted (76e9453) | The old check was wrong: nobody left can read the edit. But the excuse trusts the product's own grants, so it would also cover a grant that was wrongly left out. By reading only |
+| A removed device's 30 s (fbaa564) | The old check was wrong: no server can be made to tell a silent device. Pairs that count each other as paired keep their 30 s. The simulator prompts the removed device, so nothing bounds how long an idle one stays unaware. By reading only |
 
 ## What reading the late product changes found
 
