@@ -70,10 +70,16 @@ where the product waits for 1,000 or a purge.
 
 ## Still open
 
-At c448a77, 4 of 15,000 seeds failed, and two of those are fixed. After that, 1 of 8,000 failed.
+Of seeds 1 to 100,000, 27 failed at 64e7a2e. With those fixed, 6 others fail at 41c06d0: the first six below. Each fix shifts
+the timing of every seed. The last three come from smaller batches. Shrinking 15620 does not finish, and took 11 GB.
 
 | Seed | Failure |
 |---|---|
+| 87491 | an edit is shown as synced that no peer has stored; its script has restores and frequent checkpoints |
+| 97359 | a replaced value comes back; not diagnosed |
+| 55945 | one head and different records; not diagnosed |
+| 57688 | a false `restored` alarm; not diagnosed |
+| 15620, 40580 | 107,959 and 504 messages in an idle hour; not diagnosed |
 | 312284 | a purged value comes back. It needs a clone, checkpoints on both of its branches, and a purge between their adoptions. Three such orders are fixed and this one is not. |
 | 313491 | one head and different live digests; not diagnosed |
 | 403460 | 726 messages in an idle hour; not diagnosed |
