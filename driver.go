@@ -16,7 +16,8 @@ const (
 	// maxBatch bounds the inputs that share one write, so that a flood delays no flush for long.
 	maxBatch  = 32
 	tidyAfter = 50 * time.Millisecond
-	// faultPause is how long the device stays offline after its disk has failed it.
+	// faultPause is how long the device stays offline after its disk has failed it,
+	// unless it is told to Sync.
 	faultPause = 5 * time.Second
 )
 
@@ -28,9 +29,21 @@ func (v *Vault) view(f func(*core.Core) error) error {
 		_ = v.flush()
 	}
 	if v.closed {
-		return errors.Join(ErrClosed, v.fault)
+		return errors.Join(ErrClosed, v.currentFault())
 	}
-	return f(v.core)
+	err := f(v.core)
+	if errors.Is(err, ErrDamaged) {
+		_ = v.flush() // A core that has failed to read one thing refuses all else, until this replaces it.
+	}
+	return err
+}
+
+// currentFault says why the last write failed, if it did.
+func (v *Vault) currentFault() error {
+	if v.faulty {
+		return v.fault
+	}
+	return nil
 }
 
 // do runs a command, and returns once what it did is durable.
@@ -74,7 +87,7 @@ func (v *Vault) flush() error {
 	}
 	if err == nil && len(out.Writes) > 0 {
 		if err = v.store.Commit(out.Writes); err == nil {
-			v.fault = nil
+			v.faulty = false
 			v.tidySoon()
 		}
 	}
@@ -125,9 +138,9 @@ func (v *Vault) act(out core.Output) {
 }
 
 // recoverFrom forgets all that did not reach the disk, by reading the device anew.
-// Nothing of it was sent or shown.
+// Nothing of it was sent or shown. Long work notices by v.core being another.
 func (v *Vault) recoverFrom(cause error) error {
-	v.fault = fmt.Errorf("nothing was saved: %w", cause)
+	v.fault, v.faulty = fmt.Errorf("nothing was saved: %w", cause), true
 	v.options.Logger.Error("the store failed", "error", cause)
 	if v.manager != nil {
 		v.manager.Abort()

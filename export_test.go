@@ -1,6 +1,8 @@
 package keystead
 
 import (
+	"errors"
+
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/pairing"
 )
@@ -20,5 +22,20 @@ func (v *Vault) InviteWith(text string) (*Invitation, error) {
 		i.code, i.paths = seen, seen.Paths(c.Servers(), pairingDepth)
 		v.steer()
 		return nil
+	})
+}
+
+// FailNextWrite takes the store's file away until the vault reads itself anew.
+func (v *Vault) FailNextWrite() {
+	_ = v.view(func(*core.Core) error { return v.store.Close() })
+}
+
+// FailAndRecoverSoon has one write fail and the next succeed, with nothing in between,
+// before any more comes from the network. It must be called under the lock.
+func (v *Vault) FailAndRecoverSoon() {
+	v.manager.Abort()
+	go v.input(func() {
+		_ = v.recoverFrom(errors.New("the disk failed"))
+		v.core.Rewrap(v.core.Wrapped())
 	})
 }

@@ -1,6 +1,7 @@
 package keystead
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -98,18 +99,19 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 	}
 	v.Connect()
 	for done := false; !done; j.progress(state) {
+		var fault error
 		err := v.await(ctx, func(c *core.Core) bool {
 			// An attachment that no reachable device has must not keep the owner waiting.
-			done = c.Missing() == 0 || !c.Joining() && c.Idle() || v.fault != nil
+			done, fault = c.Missing() == 0 || !c.Joining() && c.Idle(), v.fault
 			changed := state.Missing != c.Missing()
 			state.Missing = c.Missing()
-			return done || changed
+			return done || changed || fault != nil
 		})
-		if err != nil {
+		if err = cmp.Or(err, fault); err != nil {
 			return fmt.Errorf("%w (syncing will complete it): %w", ErrJoining, err)
 		}
 	}
-	return v.do(func(*core.Core) error { return v.fault })
+	return nil
 }
 
 func (j *joining) openEarlier(passphrase []byte) (err error) {

@@ -3,6 +3,7 @@ package keystead
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -140,20 +141,26 @@ func (v *Vault) NetworkChanged() {
 
 // Sync does one round by every path, connecting for as long as that takes or ctx
 // allows. It returns ErrLocalOnly if an edit is then still on this device alone.
-// A nil error does not say that any peer was reached: Status does.
+// A nil error does not say that any peer was reached: Status does. A failed write
+// ends the round with its error.
 func (v *Vault) Sync(ctx context.Context) error {
 	defer v.release()
-	if err := v.use(func() { v.users++; v.core.Refresh(true) }); err != nil {
-		return err
+	var began *core.Core
+	err := v.use(func() {
+		v.users++
+		began, v.pausedUntil = v.core, time.Time{}
+		began.Refresh(true)
+	})
+	if err == nil {
+		err = v.await(ctx, func(c *core.Core) bool { return c != began || c.Idle() })
 	}
-	err := v.await(ctx, func(c *core.Core) bool { return v.manager == nil || c.Idle() })
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
 	return v.view(func(c *core.Core) error {
 		switch {
-		case v.manager == nil:
-			return v.fault
+		case c != began:
+			return fmt.Errorf("the round was cut short: %w", v.fault)
 		case c.Joining():
 			return ErrJoining
 		case c.Roster().Get(c.ID()).Standing() != paired:

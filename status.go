@@ -115,7 +115,7 @@ func (v *Vault) Status() (s Status, err error) {
 			Alarms: []Finding{}, Warnings: []Finding{}, Devices: mapped(state.Devices, v.device), Paths: v.pathInfo(),
 		}
 		slices.SortStableFunc(s.Devices, func(a, b Device) int { return cmp.Compare(a.Name, b.Name) })
-		if v.fault != nil {
+		if v.faulty {
 			s.Fault = v.fault.Error()
 		}
 		for _, f := range c.Findings() {

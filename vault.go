@@ -34,7 +34,8 @@ type Vault struct {
 	store  *store.Store
 	core   *core.Core
 	inputs int   // taken in since the last flush
-	fault  error // why the last flush failed
+	fault  error // why the latest write that failed did
+	faulty bool  // no write has succeeded since
 	closed bool
 	timer  *time.Timer
 	tidy   *time.Timer

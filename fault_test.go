@@ -1,0 +1,71 @@
+package keystead_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/labhook"
+)
+
+func (w *world) failASave(d *device) {
+	w.Helper()
+	d.FailNextWrite()
+	if _, err := d.Put(keystead.Change{Path: "refused", Set: map[string]string{"password": "x"}}); err == nil {
+		w.Fatal("the save did not fail")
+	}
+}
+
+func TestSyncAfterAFailedWriteDoesItsRound(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	all := w.fleet(2)
+	w.failASave(all[0])
+	w.set(all[0], "out", "one")
+	w.set(all[1], "in", "two")
+	w.ok(all[0].Sync(w.context(all[0])))
+	w.expect(all[1], "out", "one")
+	w.expect(all[0], "in", "two")
+}
+
+func TestSyncThatAFailedWriteCutsShortSaysSo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	d := all[0]
+	d.Disconnect()
+	w.set(all[1], "in", "two")
+	// The disk fails once the round has begun, and works again before Sync can look.
+	d.hooks.OnCommit = func(labhook.Commit) { d.hooks.OnCommit = nil; d.FailAndRecoverSoon() }
+	if err := d.Sync(w.context(d)); err == nil || !strings.Contains(err.Error(), "cut short") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestOneDamagedAttachmentSpoilsNothingElse(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("only")
+	w.set(d, "mail", "one")
+	const big = 1 << 20
+	for name, size := range map[string]int{"big": big, "small": 10} {
+		_, err := d.Attach("mail", name, bytes.NewReader(make([]byte, size)))
+		w.ok(err)
+	}
+	w.ok(d.Close())
+	name := filepath.Join(d.options.Dir, "vault.db")
+	file, err := os.ReadFile(name)
+	w.ok(err)
+	file[big/2+big/8] ^= 1
+	w.ok(os.WriteFile(name, file, 0o600))
+	w.reopen(d)
+	if err := d.ReadAttachment("mail", "big", new(bytes.Buffer)); !errors.Is(err, keystead.ErrDamaged) {
+		t.Fatalf("got %v", err)
+	}
+	w.ok(d.ReadAttachment("mail", "small", new(bytes.Buffer)))
+	w.set(d, "mail", "two")
+}
