@@ -5,6 +5,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -35,6 +36,8 @@ type Folder struct {
 	lock *flock.Flock
 	// NoSync is labhook.Hooks.NoSync.
 	NoSync bool
+	// flush is syncData, unless a test watches.
+	flush func(*os.File) error
 }
 
 // Lock takes a folder. Unless create is set, it must hold a vault.
@@ -42,7 +45,7 @@ func Lock(dir string, create bool) (*Folder, error) {
 	if dir == "" {
 		return nil, errors.New("no folder was named")
 	}
-	f := &Folder{dir: dir, lock: flock.New(filepath.Join(dir, lockName))}
+	f := &Folder{dir: dir, lock: flock.New(filepath.Join(dir, lockName)), flush: syncData}
 	if create {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return nil, err
@@ -93,6 +96,16 @@ func (f *Folder) rename(from, to string) error {
 	return errors.Join(syncDir(f.dir), syncDir(filepath.Dir(f.dir)))
 }
 
+// flushVault makes durable what the vault's file shows. A commit that was killed, or failed,
+// between its write and its flush can be read and yet not outlast a power cut.
+func (f *Folder) flushVault() error {
+	file, err := os.OpenFile(f.path(fileName), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.flush(file), file.Close())
+}
+
 func syncDir(dir string) error {
 	if runtime.GOOS == "windows" {
 		return nil // It cannot flush a folder.
@@ -138,13 +151,33 @@ func (f *Folder) Keep(now time.Time, write func(*os.File) error) error {
 			return nil
 		}
 	}
+	if err := f.write(keptName(now, suffix), write); err != nil {
+		return fmt.Errorf("keeping a backup: %w", err)
+	}
+	return nil
+}
+
+func (f *Folder) copy(from, to string) error {
+	source, err := os.Open(f.path(from))
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	return f.write(to, func(file *os.File) error {
+		_, err := io.Copy(file, source)
+		return err
+	})
+}
+
+// write makes a file whole and durable, or not at all.
+func (f *Folder) write(name string, fill func(*os.File) error) error {
 	const partial = "backup.new"
 	file, err := os.OpenFile(f.path(partial), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
-		return fmt.Errorf("keeping a backup: %w", errors.Join(err, os.Remove(file.Name())))
+	if err := errors.Join(fill(file), file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return f.rename(partial, keptName(now, suffix))
+	return f.rename(partial, name)
 }

@@ -148,11 +148,7 @@ func (s *Store) Settle() error {
 			return err
 		}
 	}
-	s.tail.close()
-	if err := os.Remove(s.folder.path(tailName)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return s.tail.remove(s.folder)
 }
 
 // Close closes the store without writing, and deletes it if it was never installed.
@@ -168,27 +164,39 @@ func (s *Store) Close() error {
 	return err
 }
 
-// move makes the store durable under another name. It is closed meanwhile, as Windows demands.
-func (s *Store) move(name string) error {
+// seal leaves the store durable in its one file, and closed, as Windows demands of one that is to be renamed.
+func (s *Store) seal() error {
 	if err := errors.Join(s.Settle(), s.db.Sync()); err != nil {
 		return err
 	}
 	err := s.db.Close()
-	if s.db = nil; err == nil {
-		err = s.folder.rename(s.name, name)
-	}
-	if err != nil {
-		return err
-	}
-	return s.open(name)
+	s.db = nil
+	return err
 }
 
-// Install makes a staged store the folder's vault.
-func (s *Store) Install() error { return s.move(fileName) }
+// Install makes a staged store the folder's vault, in place of any other.
+func (s *Store) Install() error {
+	if err := s.seal(); err != nil {
+		return err
+	}
+	if err := s.folder.rename(s.name, fileName); err != nil {
+		return err
+	}
+	return s.open(fileName)
+}
 
-// SetAside renames the vault, so that another can be installed. It stays open, and is
-// deleted after KeptFor.
-func (s *Store) SetAside(now time.Time) error { return s.move(keptName(now, ".db")) }
+// SetAside closes the vault and keeps it for KeptFor under a second name. It remains the
+// folder's vault until another is installed.
+func (s *Store) SetAside(now time.Time) error {
+	if err := s.seal(); err != nil {
+		return err
+	}
+	name := keptName(now, ".db")
+	if os.Link(s.folder.path(fileName), s.folder.path(name)) == nil {
+		return syncDir(s.folder.dir)
+	}
+	return s.folder.copy(fileName, name) // Not every file system has links.
+}
 
 // Scrub rewrites the vault's file, so that deleted data is gone from it and its size
 // follows its contents.

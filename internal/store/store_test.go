@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"keystead.example/keystead/internal/core"
 )
@@ -237,4 +238,52 @@ func BenchmarkCommit(b *testing.B) {
 			{Table: core.Meta, Key: []byte("state"), Value: make([]byte, 3900)},
 		}))
 	}
+}
+
+// A kill between a fold's last write and its flush leaves a generation that a power cut takes back.
+func TestAPowerCutAfterAKilledFoldLosesNothing(t *testing.T) {
+	for name, next := range map[string]func(*Store) model{
+		"commit":  func(s *Store) model { ok(t, s.Commit(put("second"))); return model{}.with(put("second")) },
+		"prepare": func(s *Store) model { s.Prepare(); ok(t, s.Commit(put("second"))); return model{}.with(put("second")) },
+		"settle":  func(s *Store) model { ok(t, s.Settle()); return model{}.with(put("first")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := fresh(t)
+			path := s.folder.path(fileName)
+			ok(t, s.Commit(put("first")))
+			durable, err := os.ReadFile(path)
+			ok(t, err)
+			ok(t, s.Tidy())
+			ok(t, crash(t, s))
+			s.folder.flush = func(file *os.File) (err error) {
+				if file.Name() == path {
+					durable, err = os.ReadFile(path)
+				}
+				return err
+			}
+			want := next(s)
+			ok(t, s.Close())
+			ok(t, os.WriteFile(path, durable, 0o600))
+			ok(t, crash(t, s))
+			want.check(t, s)
+		})
+	}
+}
+
+func TestAVaultSetAsideStaysUntilAnotherIsInstalled(t *testing.T) {
+	s, now := fresh(t), time.Now()
+	ok(t, s.Commit(put("earlier")))
+	ok(t, s.SetAside(now))
+	ok(t, crash(t, s))
+	model{}.with(put("earlier")).check(t, s)
+
+	ok(t, s.SetAside(now)) // The name is taken, so this one is copied.
+	next, err := s.folder.Stage()
+	ok(t, err)
+	defer next.Close()
+	ok(t, next.Commit(put("later")))
+	ok(t, next.Install())
+	model{}.with(put("later")).check(t, next)
+	ok(t, s.open(keptName(now, ".db")))
+	model{}.with(put("earlier")).check(t, s)
 }

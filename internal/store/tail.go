@@ -148,7 +148,23 @@ func (t *tail) append(f *Folder, writes []core.Write) bool {
 	return true
 }
 
-// prepare creates the file in the background, unless it exists. Zeros are no record.
+// openTail opens the file for writing. Its records will overwrite older ones and count only
+// beside their generation, so that is made durable first.
+func openTail(f *Folder) (*os.File, error) {
+	if err := f.flushVault(); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(f.path(tailName), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syncDir(f.dir); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// prepare opens the file in the background, and gives an empty one its first blocks. Zeros are no record.
 func (t *tail) prepare(f *Folder) {
 	if t.file != nil || t.coming != nil {
 		return
@@ -157,13 +173,15 @@ func (t *tail) prepare(f *Folder) {
 	t.coming = coming
 	go func() {
 		defer close(coming)
-		file, err := os.OpenFile(f.path(tailName), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		file, err := openTail(f)
 		if err != nil {
-			return
+			return // The first commit tries again.
 		}
-		if _, err := file.Write(make([]byte, tailStart)); err != nil || syncData(file) != nil || syncDir(f.dir) != nil {
-			_ = file.Close() // The first commit tries again, and reports what is wrong.
-			return
+		if info, err := file.Stat(); err == nil && info.Size() == 0 {
+			if _, err := file.Write(make([]byte, tailStart)); err != nil || f.flush(file) != nil {
+				_ = file.Close()
+				return
+			}
 		}
 		coming <- file
 	}()
@@ -177,18 +195,30 @@ func (t *tail) awaitFile() {
 
 func (t *tail) write(f *Folder, record []byte) (err error) {
 	if t.awaitFile(); t.file == nil {
-		if t.file, err = os.OpenFile(f.path(tailName), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
-			return err
-		}
-		if err := syncDir(f.dir); err != nil {
-			t.close()
+		if t.file, err = openTail(f); err != nil {
 			return err
 		}
 	}
 	if _, err := t.file.WriteAt(record, int64(t.end)); err != nil {
 		return err
 	}
-	return syncData(t.file)
+	return f.flush(t.file)
+}
+
+// remove deletes the file, whose records must be void.
+func (t *tail) remove(f *Folder) error {
+	t.awaitFile()
+	own := t.file != nil
+	t.close()
+	if _, err := os.Lstat(f.path(tailName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if !own { // It may be an earlier process's, as may be the fold that voided it.
+		if err := f.flushVault(); err != nil {
+			return err
+		}
+	}
+	return os.Remove(f.path(tailName))
 }
 
 func (t *tail) close() {
