@@ -42,6 +42,7 @@ type Vault struct {
 	mark   core.Mark
 	// flushed is closed at the next flush.
 	flushed chan struct{}
+	done    chan struct{}
 
 	network
 	subscribers []*subscriber
@@ -66,7 +67,7 @@ func newVault(ctx context.Context, o Options, create bool) (*Vault, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &Vault{options: o, hooks: labhook.From(ctx), folder: folder, marks: store.Marks(o.StateDir), started: time.Now()}
+	v := &Vault{options: o, hooks: labhook.From(ctx), folder: folder, marks: store.Marks(o.StateDir), started: time.Now(), done: make(chan struct{})}
 	folder.NoSync = v.hooks.NoSync
 	v.timer = time.AfterFunc(time.Hour, v.wake)
 	v.timer.Stop()
@@ -230,6 +231,10 @@ func Create(ctx context.Context, o Options, s Setup) (v *Vault, paperKey string,
 // Close sends any acknowledgement still owed, and releases the folder.
 func (v *Vault) Close() error { return v.shutDown(true) }
 
+// Done is closed once the vault is: by Close, or by itself when its store has failed and
+// cannot be read again. Status then says why.
+func (v *Vault) Done() <-chan struct{} { return v.done }
+
 func (v *Vault) shutDown(clean bool) error {
 	v.mu.Lock()
 	if clean && !v.closed {
@@ -257,6 +262,7 @@ func (v *Vault) closeFiles() (err error) {
 		return nil
 	}
 	v.closed, v.core = true, nil
+	close(v.done)
 	v.timer.Stop()
 	v.rejections.stop()
 	v.signal()

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -52,6 +53,11 @@ func (h *host) reside(ctx context.Context, passphrase []byte) error {
 	select {
 	case <-ctx.Done():
 	case <-h.closing.Done():
+	case <-h.vault.Done():
+		// Staying would only pass for a device that syncs.
+		if _, err := h.vault.Status(); h.closing.Err() == nil {
+			return errors.Join(err, h.close())
+		}
 	}
 	err := h.close()
 	if conn := h.successor; conn != nil {
