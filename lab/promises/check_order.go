@@ -119,8 +119,7 @@ func agree(statuses []status) bool {
 }
 
 // settled returns when a vault was first seen to agree in a calm, or else its end, and the statuses then.
-func (h *history) settled(vault string, calm span) (time.Duration, []status) {
-	members := h.members(vault, calm.Start)
+func (h *history) settled(vault string, members []string, calm span) (time.Duration, []status) {
 	latest := make([]status, len(members))
 	for _, c := range h.find(func(c *call) bool { return c.Vault == vault && c.Start >= calm.Start && c.End <= calm.End }) {
 		s, ok := c.status()
@@ -133,20 +132,24 @@ func (h *history) settled(vault string, calm span) (time.Duration, []status) {
 	return calm.End, latest
 }
 
+// inTime requires that something was done by the end of waited, and within the limit.
+func (h *history) inTime(v *verdict, vault string, waited span, done bool, state any) time.Duration {
+	took, stalled := (waited.End - waited.Start).Round(10*time.Millisecond), h.stalled(waited)
+	if (!done || took > convergeLimit) && stalled > 0 && took-stalled <= convergeLimit {
+		v.Stalled = append(v.Stalled, vault+" was late, but the machine stood still for "+stalled.String())
+	} else {
+		v.require(done && took <= convergeLimit, "%s, %v after %v (the machine stood still for %v): %v",
+			vault, took, waited.Start.Round(time.Millisecond), stalled, state)
+	}
+	return took
+}
+
 func checkConverge(h *history, v *verdict) {
 	for _, calm := range h.Calms {
 		took := map[string]time.Duration{}
 		for vault := range h.Vaults {
-			at, latest := h.settled(vault, calm)
-			ok := agree(latest)
-			took[vault] = (at - calm.Start).Round(10 * time.Millisecond)
-			stalled := h.stalled(span{calm.Start, at})
-			if (!ok || took[vault] > convergeLimit) && stalled > 0 && took[vault]-stalled <= convergeLimit {
-				v.Stalled = append(v.Stalled, vault+" was late, but the machine stood still for "+stalled.String())
-				continue
-			}
-			v.require(ok && took[vault] <= convergeLimit, "%s, %v after healing at %v (the machine stood still for %v): %v",
-				vault, took[vault], calm.Start, stalled, latest)
+			at, latest := h.settled(vault, h.members(vault, calm.Start), calm)
+			took[vault] = h.inTime(v, vault, span{calm.Start, at}, agree(latest), latest)
 		}
 		v.note("after healing at %.0fs: %v", calm.Start.Seconds(), took)
 	}

@@ -16,6 +16,7 @@ type options struct {
 	seed     uint64
 	round    time.Duration
 	bin, out string
+	only     []string
 }
 
 // Command returns `keystead-lab promises`.
@@ -24,7 +25,7 @@ func Command() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "promises", Short: "Hold the real programs to the manual's promises while parts fail", Args: cobra.NoArgs,
 		Long: "Run keystead and keystead-server as processes under load and faults, record every command,\n" +
-			"and judge the record. It takes about three minutes and needs Linux, and root for a full disk.",
+			"and judge the record. It takes about four minutes and needs Linux, and root for a full disk.",
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if o.out == "" {
 				if o.out, err = os.MkdirTemp("", "promises"); err != nil {
@@ -54,6 +55,7 @@ func Command() *cobra.Command {
 	cmd.Flags().DurationVar(&o.round, "round", 50*time.Second, "length of each of the two rounds of faults")
 	cmd.Flags().StringVar(&o.bin, "bin", "", "`folder` with the two programs (default: build them from this module)")
 	cmd.Flags().StringVar(&o.out, "out", "", "`folder` for record.json (default: a temporary one)")
+	cmd.Flags().StringSliceVar(&o.only, "only", nil, "run just the scripts of these `checks`, such as copies or deeper, with no load")
 	cmd.AddCommand(&cobra.Command{
 		Use: "judge RECORD", Short: "Judge an earlier run's record again", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

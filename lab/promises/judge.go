@@ -42,6 +42,8 @@ const (
 	promiseRecovery = "recovery"
 	promiseForks    = "forks"
 	promiseProofs   = "proofs"
+	promiseCopies   = "copies"
+	promiseDeeper   = "deeper"
 )
 
 var checks = []struct {
@@ -63,6 +65,8 @@ var checks = []struct {
 	{"available", "commands work unless their own device is failing, and nothing crashes", checkAvailable},
 	{"secret", "no secret is in a log or on a disk, and a locked device gives none", checkSecret},
 	{"checkpoints", "history stays bounded: the busy vault erased some", checkCheckpoints},
+	{promiseCopies, "a folder and its copy, both running, agree with their peer within 30 s, and all raise their alarms", checkCopies},
+	{promiseDeeper, "with no relay, and only liars among the mailboxes in use, others bring agreement within 30 s", checkDeeper},
 }
 
 func judge(h *history) (verdicts []verdict) {
@@ -88,7 +92,7 @@ func (c *call) String() string {
 
 // report prints the verdicts, and fails unless every promise was checked and held.
 func report(w io.Writer, h *history) error {
-	const examples = 8
+	const examples = 24
 	harms := map[harm]int{}
 	for _, f := range h.Faults {
 		harms[f.Harm]++
@@ -102,6 +106,9 @@ func report(w io.Writer, h *history) error {
 		slices.Max(append(h.Loads, 0)), h.stalled(span{End: forever}).Round(time.Millisecond))
 	var failed []string
 	for _, v := range judge(h) {
+		if v.Checked == 0 && len(h.Only) > 0 && !slices.Contains(h.Only, v.Name) {
+			continue
+		}
 		fmt.Fprintf(w, "%-11s %-14s %s (%d cases, %d bad)\n", v.outcome(), v.Name, v.Promise, v.Checked, len(v.Broken))
 		for _, line := range slices.Concat(v.Broken[:min(len(v.Broken), examples)], v.Stalled, v.Notes) {
 			fmt.Fprintf(w, "            %s\n", line)

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"encoding/json"
 	"io"
 	"maps"
@@ -17,7 +18,7 @@ type story struct {
 }
 
 func (s *story) add(name, device string, c call) {
-	c.Vault, c.Device, c.Args = "v", device, append(c.Args, name)
+	c.Vault, c.Device, c.Args = cmp.Or(c.Vault, "v"), device, append(c.Args, name)
 	c.span = s.tick()
 	s.Calls, s.named[name] = append(s.Calls, &c), &c
 }
@@ -74,7 +75,47 @@ func newStory(t *testing.T) *story {
 	s.add("fork", "a", call{Op: opExpect, Stdout: "diverged", Want: &expectation{promiseForks, []int{0}, []string{"diverged"}}})
 	s.add("altered proof", "a", call{Op: opExpect, Exit: 1, Want: &expectation{promiseProofs, []int{1}, nil}})
 	s.add("recovered", "a", call{Op: opExpect, Want: &expectation{promiseRecovery, []int{0}, nil}})
+	s.addCopies(t)
+	s.addLiedTo(t, promiseDeeper)
 	return s
+}
+
+// addTrial has devices agree on one edit in a vault that is named after its check.
+func (s *story) addTrial(t *testing.T, tr trial, alarms ...finding) {
+	t.Helper()
+	tr.Vault = tr.Check
+	s.add(tr.Check+" edit", "b", call{Vault: tr.Vault, Op: opSave, Key: "once", Value: "x"})
+	tr.span = span{s.tick().Start, time.Minute}
+	for i, d := range tr.Devices {
+		shown := status{Head: "h", Alarms: alarms[min(i, len(alarms)):min(i+1, len(alarms))]}
+		s.add(tr.Check+" status "+d, d, call{Vault: tr.Vault, Op: opStatus, Stdout: says(t, shown)})
+		s.add(tr.Check+" export "+d, d, call{Vault: tr.Vault, Op: opExport, State: map[string]string{"once": "x"}})
+	}
+	s.Trials = append(s.Trials, tr)
+}
+
+func (s *story) addCopies(t *testing.T) {
+	t.Helper()
+	s.Faults = append(s.Faults, fault{Harm: cloneDevice, Vault: promiseCopies, Target: "b", Detail: "twin"})
+	s.addTrial(t, trial{Check: promiseCopies, Devices: []string{"a", "b", "twin"}},
+		finding{ID: "1", Kind: "equivocation", Devices: []string{"b"}}, finding{Kind: "restored"}, finding{Kind: "restored"})
+	s.add("export proof", "a", call{Vault: promiseCopies, Op: opExpect, Args: []string{"forks", "export", "1", "--output", "file"}})
+	s.add("verify proof", "stranger", call{Vault: promiseCopies, Op: opExpect, Args: []string{"forks", "verify", "file"}})
+}
+
+// addLiedTo adds a trial whose one liar has the name of its check.
+func (s *story) addLiedTo(t *testing.T, check string) {
+	t.Helper()
+	devices := []string{"a", "b"}
+	for _, d := range devices {
+		s.add(check+" before "+d, d, call{Vault: check, Op: opStatus, Stdout: says(t, status{Head: "g", Paths: []path{{"mailbox", check, true}}})})
+	}
+	s.Faults = append(s.Faults, fault{span: s.tick(), Harm: lie, Target: check, Detail: "mailbox stale"})
+	s.addTrial(t, trial{Check: check, Devices: devices, Lies: map[string]string{check: "stale"}, LiesFrom: s.clock})
+}
+
+func (s *story) forgetFaults(target string) {
+	s.Faults = slices.DeleteFunc(s.Faults, func(f fault) bool { return f.Target == target })
 }
 
 func outcomeOf(h *history, name string) string {
@@ -91,6 +132,17 @@ func TestFaultlessRecordHolds(t *testing.T) {
 func TestEmptyRecordDoesNotPass(t *testing.T) {
 	if report(io.Discard, &history{}) == nil {
 		t.Fatal("a record of nothing passed")
+	}
+}
+
+func TestScriptAloneNeedsCasesForItsOwnCheck(t *testing.T) {
+	s := &story{named: map[string]*call{}, history: history{Only: []string{promiseDeeper}}}
+	if report(io.Discard, &s.history) == nil {
+		t.Error("a script with no cases passed")
+	}
+	s.addLiedTo(t, promiseDeeper)
+	if err := report(t.Output(), &s.history); err != nil {
+		t.Error(err)
 	}
 }
 
@@ -153,6 +205,23 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"secret", "on a disk", func(s *story, _ calls) { s.Files["vault.db"] = true }},
 		{"secret", "from a locked device", func(_ *story, c calls) { c["peek"].Exit = 0 }},
 		{"checkpoints", "nothing is erased", func(_ *story, c calls) { c["history"].Key = "once" }},
+		{"copies", "the copy stays behind", func(_ *story, c calls) {
+			c["copies status twin"].Stdout = alarm(finding{Kind: "restored"})
+		}},
+		{"copies", "an edit is lost", func(_ *story, c calls) { clear(c["copies export twin"].State) }},
+		{"copies", "a device is not read", func(_ *story, c calls) { c["copies export a"].Op = opOther }},
+		{"copies", "the edits come late", func(_ *story, c calls) { c["copies export b"].End += convergeLimit }},
+		{"copies", "the original is silent", func(_ *story, c calls) { c["copies status b"].Stdout = says(t, status{Head: "h"}) }},
+		{"copies", "the copy is silent", func(_ *story, c calls) { c["copies status twin"].Stdout = says(t, status{Head: "h"}) }},
+		{"copies", "the peer is silent", func(_ *story, c calls) { c["copies status a"].Stdout = says(t, status{Head: "h"}) }},
+		{"copies", "the proof is refused", func(_ *story, c calls) { c["verify proof"].Exit = 1 }},
+		{"copies", "the proof is of something else", func(_ *story, c calls) { c["export proof"].Args[2] = "2" }},
+		{"deeper", "heads differ", func(_ *story, c calls) { c["deeper status b"].Stdout = says(t, status{Head: "g"}) }},
+		{"deeper", "late", func(_ *story, c calls) { c["deeper status b"].End += convergeLimit }},
+		{"deeper", "no lie was told", func(s *story, _ calls) { s.forgetFaults("deeper") }},
+		{"deeper", "an honest mailbox was in use", func(_ *story, c calls) {
+			c["deeper before a"].Stdout = says(t, status{Head: "g", Paths: []path{{"mailbox", "deeper", true}, {"mailbox", "honest", true}}})
+		}},
 	} {
 		covered[test.check] = true
 		s := newStory(t)

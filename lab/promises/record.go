@@ -82,6 +82,23 @@ type status struct {
 	MissingChunks int `json:"missing_chunks"`
 	Alarms        []finding
 	Warnings      []finding
+	Paths         []path
+}
+
+// path is a connection to a server.
+type path struct {
+	Role, Addr string
+	Up         bool
+}
+
+// mailboxes returns the addresses of those in use.
+func (s status) mailboxes() (addrs []string) {
+	for _, p := range s.Paths {
+		if p.Role == "mailbox" && p.Up {
+			addrs = append(addrs, p.Addr)
+		}
+	}
+	return addrs
 }
 
 func (s status) String() string {
@@ -128,14 +145,26 @@ type fault struct {
 	Forged int    `json:",omitempty"` // messages that a liar altered or invented
 }
 
+// trial is a script's wait for its vault to agree, from the last edit until it had read every device.
+// Each of the vault's keys is written by one device alone.
+type trial struct {
+	span
+	Check, Vault string
+	Devices      []string
+	Lies         map[string]string `json:",omitempty"` // what each liar was to tell, by address
+	LiesFrom     time.Duration     `json:",omitempty"`
+}
+
 // history is the whole record of a run.
 type history struct {
 	Version int
 	Seed    uint64
+	Only    []string            `json:",omitempty"` // the checks whose scripts ran, if nothing else did
 	Vaults  map[string][]string // the devices of each vault under load
 	Calls   []*call
 	Faults  []fault
-	Calms   []span            // from the end of all faults and edits until the load resumed
+	Calms   []span // from the end of all faults and edits until the load resumed
+	Trials  []trial
 	Logs    map[string]string // of daemons, by vault/device, and of servers, by address
 	Exits   []string          // daemons and servers that ended unbidden
 	Secrets []string

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -25,9 +26,20 @@ const (
 	passphrase = "correct horse battery staple 1927"
 )
 
+// scripts run after the load, or alone. Each has servers of its own, and is named after the check that it feeds.
+var scripts = map[string]func(*world){
+	promiseCopies: (*world).copiesScripts,
+	promiseDeeper: (*world).deeperScripts,
+}
+
 var errFinished = errors.New("finished")
 
 func run(ctx context.Context, o options, progress io.Writer) (*history, error) {
+	for _, name := range o.only {
+		if scripts[name] == nil {
+			return nil, fmt.Errorf("no script is called %q: try %v", name, slices.Sorted(maps.Keys(scripts)))
+		}
+	}
 	dir, err := os.MkdirTemp("", "promises")
 	if err != nil {
 		return nil, err
@@ -44,7 +56,7 @@ func run(ctx context.Context, o options, progress io.Writer) (*history, error) {
 	w := &world{bin: o.bin, dir: dir, began: time.Now(), loopback: fmt.Sprintf("127.77.%d.%d", rand.N(256), 1+rand.N(254))}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	w.history = history{
-		Version: recordVersion, Seed: o.seed, Secrets: []string{marker, passphrase},
+		Version: recordVersion, Seed: o.seed, Only: o.only, Secrets: []string{marker, passphrase},
 		Vaults: map[string][]string{}, Logs: map[string]string{}, Files: map[string]bool{},
 	}
 	small := filepath.Join(dir, "disks", "small")
@@ -57,7 +69,14 @@ func run(ctx context.Context, o options, progress io.Writer) (*history, error) {
 		defer func() { _ = syscall.Unmount(small, syscall.MNT_DETACH) }()
 	}
 	w.running.Go(w.watchMachine)
-	w.play(o.round, small, progress)
+	names := slices.Compact(slices.Sorted(slices.Values(o.only)))
+	if len(names) == 0 {
+		w.play(o.round, small, progress)
+		names = slices.Sorted(maps.Keys(scripts))
+	}
+	fmt.Fprintf(progress, "%3.0fs scripts: %v\n", w.now().Seconds(), names)
+	inParallel(names, func(name string) { scripts[name](w) })
+	w.probes.Wait()
 	w.fail(errFinished)
 	w.running.Wait()
 	if err := context.Cause(w.ctx); !errors.Is(err, errFinished) {
@@ -204,11 +223,13 @@ func (v *vault) members() []*device {
 }
 
 // settle watches a vault until it agrees. Devices with no daemon sync as their owners would.
-func (v *vault) settle() {
-	members := v.members()
+func (v *vault) settle() { watch(v.members(), agree) }
+
+// watch asks devices for their statuses until these are as wanted, or for too long.
+func watch(members []*device, wanted func([]status) bool) {
 	ctx, cancel := context.WithTimeout(members[0].w.ctx, calmLimit)
 	defer cancel()
-	for statuses := make([]status, len(members)); !agree(statuses) && pause(ctx, 200*time.Millisecond); {
+	for statuses := make([]status, len(members)); !wanted(statuses) && pause(ctx, 200*time.Millisecond); {
 		inParallel(members, func(d *device) { statuses[slices.Index(members, d)] = d.status() })
 	}
 }

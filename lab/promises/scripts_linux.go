@@ -134,7 +134,7 @@ func syncEach(devices ...*device) {
 // proveAlarms has a stranger verify the proof of each alarm that should have one, and an altered copy.
 func (d *device) proveAlarms() {
 	w := d.w
-	stranger := w.spare("", "stranger")
+	stranger := w.spare(d.vault, "stranger")
 	stranger.offline = true
 	for _, alarm := range d.status().Alarms {
 		if alarm.Kind != "server-fault" && alarm.Kind != "equivocation" {

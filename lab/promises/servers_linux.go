@@ -96,8 +96,19 @@ func (s *server) torment(ctx context.Context, r *rand.Rand, loss harm) {
 
 // newLiar starts a server that tells its lies in turn, and the last one for ever.
 func (w *world) newLiar(role workload.Target, from, each time.Duration, lies ...string) entry {
-	spec := host.Spec{Listen: w.loopback + ":0", Dir: w.serverFolder(), Start: w.began}
-	spec.Role = role
+	return w.startLiar(host.Spec{Listen: w.loopback + ":0", Dir: w.serverFolder()}, role, from, each, lies...)
+}
+
+// turn puts a liar in a mailbox's place, with its address, key and store. It is honest until from.
+func (s *server) turn(from time.Duration, behaviour string) {
+	s.process.kill()
+	if s.w.startLiar(host.Spec{Listen: s.Addr, Dir: s.dir}, workload.Mailboxes, from, 0, behaviour) != s.entry {
+		s.w.ok(fmt.Errorf("the liar on %s is not the mailbox that it replaced", s.Addr))
+	}
+}
+
+func (w *world) startLiar(spec host.Spec, role workload.Target, from, each time.Duration, lies ...string) entry {
+	spec.Role, spec.Start = role, w.began
 	for i, behaviour := range lies {
 		l := workload.Lie{Behaviour: behaviour}
 		if l.From, l.Until = from, from+each; i == len(lies)-1 {
@@ -128,6 +139,16 @@ func (w *world) newLiar(role workload.Target, from, each time.Duration, lies ...
 		}
 	})
 	return entry{Addr: listed.Addr, Key: fmt.Sprintf("%x", [32]byte(listed.Key))}
+}
+
+// ownServers starts honest servers for one script, and lists them.
+func (w *world) ownServers(relays, mailboxes int) (list string, servers []*server) {
+	var entries []entry
+	for _, role := range append(slices.Repeat([]string{"relay"}, relays), slices.Repeat([]string{"mailbox"}, mailboxes)...) {
+		s := w.newServer(role)
+		servers, entries = append(servers, s), append(entries, s.entry)
+	}
+	return w.writeList(fmt.Sprint("list-", w.serial.Add(1)), entries[:relays], entries[relays:]), servers
 }
 
 func (w *world) writeList(name string, relays, mailboxes []entry) string {
