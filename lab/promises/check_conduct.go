@@ -21,6 +21,9 @@ func (h *history) caused(c *call, found finding) bool {
 			return here && (f.Harm == restoreDisk || f.Harm == cloneDevice) && slices.Contains(found.Devices, f.Target)
 		case "removed":
 			return here && f.Harm == removeDevice && f.Target == c.Device
+		case "contested":
+			back, crossed := h.struck(f.Vault, f.Detail, removeDevice)
+			return here && f.Harm == removeDevice && crossed && back.Detail == f.Target && back.Start <= c.End
 		case "server-fault":
 			return there && f.Harm == lie
 		case "server-reset":

@@ -73,6 +73,9 @@ func (h *history) proved(vault, id string) bool {
 	})
 }
 
+// checkLies leaves the logging of forgeries, and the conviction of a split view, to checkDetected.
+func checkLies(h *history, v *verdict) { h.judgeTrials(v) }
+
 // checkDeeper also requires that the case was the one meant: just before the
 // lies began, no device was using a mailbox that stayed honest.
 func checkDeeper(h *history, v *verdict) {

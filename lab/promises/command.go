@@ -25,7 +25,7 @@ func Command() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "promises", Short: "Hold the real programs to the manual's promises while parts fail", Args: cobra.NoArgs,
 		Long: "Run keystead and keystead-server as processes under load and faults, record every command,\n" +
-			"and judge the record. It takes about four minutes and needs Linux, and root for a full disk.",
+			"and judge the record. It takes about four minutes and needs Linux, and root for the full disks.",
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if o.out == "" {
 				if o.out, err = os.MkdirTemp("", "promises"); err != nil {

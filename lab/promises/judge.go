@@ -37,13 +37,18 @@ func (v *verdict) outcome() string {
 
 // The promises that scripts test, through expectations.
 const (
-	promiseForward  = "forward"
-	promiseConverge = "converge"
-	promiseRecovery = "recovery"
-	promiseForks    = "forks"
-	promiseProofs   = "proofs"
-	promiseCopies   = "copies"
-	promiseDeeper   = "deeper"
+	promiseForward    = "forward"
+	promiseConverge   = "converge"
+	promiseRecovery   = "recovery"
+	promiseForks      = "forks"
+	promiseProofs     = "proofs"
+	promiseCopies     = "copies"
+	promiseDeeper     = "deeper"
+	promiseLies       = "lies"
+	promiseRefused    = "refused"
+	promiseContested  = "contested"
+	promiseBundles    = "bundles"
+	promiseFailedSave = "failed-save"
 )
 
 var checks = []struct {
@@ -67,6 +72,11 @@ var checks = []struct {
 	{"checkpoints", "history stays bounded: the busy vault erased some", checkCheckpoints},
 	{promiseCopies, "a folder and its copy, both running, agree with their peer within 30 s, and all raise their alarms", checkCopies},
 	{promiseDeeper, "with no relay, and only liars among the mailboxes in use, others bring agreement within 30 s", checkDeeper},
+	{promiseLies, "a mailbox really tells each of its lies, and one honest mailbox brings agreement within 30 s", checkLies},
+	{promiseRefused, "no peer applies what a device saves after its removal, by any path", nil},
+	{promiseContested, "crossed removals raise an alarm, and the paper key ends them", nil},
+	{promiseBundles, "bundles alone sync and flag a fork; old ones do nothing, and altered ones are refused", nil},
+	{promiseFailedSave, "a save that fills the disk leaves nothing, and the next sync works", nil},
 }
 
 func judge(h *history) (verdicts []verdict) {

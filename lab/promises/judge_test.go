@@ -77,6 +77,15 @@ func newStory(t *testing.T) *story {
 	s.add("recovered", "a", call{Op: opExpect, Want: &expectation{promiseRecovery, []int{0}, nil}})
 	s.addCopies(t)
 	s.addLiedTo(t, promiseDeeper)
+	s.addLiedTo(t, promiseLies)
+	s.add("refusal", "a", call{Op: opExpect, Exit: exitNotFound, Want: &expectation{promiseRefused, []int{exitNotFound}, nil}})
+	s.add("altered bundle", "a", call{Op: opExpect, Exit: 1, Want: &expectation{promiseBundles, []int{1}, nil}})
+	s.add("next sync", "a", call{Op: opExpect, Want: &expectation{promiseFailedSave, []int{0}, nil}})
+	s.Faults = append(s.Faults, fault{Harm: removeDevice, Vault: "crossed", Target: "y", Detail: "x"}, fault{Harm: removeDevice, Vault: "crossed", Target: "x", Detail: "y"})
+	s.add("contest", "x", call{
+		Vault: "crossed", Op: opStatus, Stdout: says(t, status{Head: "h", Alarms: []finding{{Kind: "contested"}}}),
+		Want: &expectation{promiseContested, []int{0}, []string{"contested"}},
+	})
 	return s
 }
 
@@ -216,6 +225,14 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"copies", "the peer is silent", func(_ *story, c calls) { c["copies status a"].Stdout = says(t, status{Head: "h"}) }},
 		{"copies", "the proof is refused", func(_ *story, c calls) { c["verify proof"].Exit = 1 }},
 		{"copies", "the proof is of something else", func(_ *story, c calls) { c["export proof"].Args[2] = "2" }},
+		{"lies", "one is not told", func(s *story, _ calls) { s.forgetFaults("lies") }},
+		{"lies", "another is told", func(s *story, _ calls) { s.Trials[len(s.Trials)-1].Lies["lies"] = "forge" }},
+		{"lies", "an edit is rolled back", func(_ *story, c calls) { c["lies export a"].State["once"] = "older" }},
+		{"refused", "a peer has the edit", func(_ *story, c calls) { c["refusal"].Exit = 0 }},
+		{"contested", "no alarm", func(_ *story, c calls) { c["contest"].Stdout = says(t, status{Head: "h"}) }},
+		{"no-false-alarm", "one removal is contested", func(s *story, _ calls) { s.forgetFaults("x") }},
+		{"bundles", "an altered one is taken", func(_ *story, c calls) { c["altered bundle"].Exit = 0 }},
+		{"failed-save", "the sync gives up", func(_ *story, c calls) { c["next sync"].Exit = exitLocalOnly }},
 		{"deeper", "heads differ", func(_ *story, c calls) { c["deeper status b"].Stdout = says(t, status{Head: "g"}) }},
 		{"deeper", "late", func(_ *story, c calls) { c["deeper status b"].End += convergeLimit }},
 		{"deeper", "no lie was told", func(s *story, _ calls) { s.forgetFaults("deeper") }},

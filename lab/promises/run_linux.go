@@ -9,10 +9,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"keystead.example/keystead/lab/workload"
@@ -28,8 +26,13 @@ const (
 
 // scripts run after the load, or alone. Each has servers of its own, and is named after the check that it feeds.
 var scripts = map[string]func(*world){
-	promiseCopies: (*world).copiesScripts,
-	promiseDeeper: (*world).deeperScripts,
+	promiseCopies:     (*world).copiesScripts,
+	promiseDeeper:     (*world).deeperScripts,
+	promiseLies:       (*world).liesScripts,
+	promiseRefused:    (*world).refusedScripts,
+	promiseContested:  (*world).contestedScripts,
+	promiseBundles:    (*world).bundlesScript,
+	promiseFailedSave: (*world).failedSaveScript,
 }
 
 var errFinished = errors.New("finished")
@@ -59,15 +62,12 @@ func run(ctx context.Context, o options, progress io.Writer) (*history, error) {
 		Version: recordVersion, Seed: o.seed, Only: o.only, Secrets: []string{marker, passphrase},
 		Vaults: map[string][]string{}, Logs: map[string]string{}, Files: map[string]bool{},
 	}
-	small := filepath.Join(dir, "disks", "small")
-	w.ok(os.MkdirAll(small, 0o700))
 	w.ok(os.WriteFile(w.passphraseFile(), []byte(passphrase), 0o600))
-	if err := syscall.Mount("tmpfs", small, "tmpfs", 0, fmt.Sprintf("size=%d,mode=0700", smallDisk)); err != nil {
+	small, unmount, err := w.mountSmallDisk()
+	if err != nil {
 		fmt.Fprintln(progress, "warning: no disk will be filled: mounting a small one:", err)
-		small = ""
-	} else {
-		defer func() { _ = syscall.Unmount(small, syscall.MNT_DETACH) }()
 	}
+	defer unmount()
 	w.running.Go(w.watchMachine)
 	names := slices.Compact(slices.Sorted(slices.Values(o.only)))
 	if len(names) == 0 {

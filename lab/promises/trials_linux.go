@@ -179,3 +179,29 @@ func (w *world) deeperScript(c deeperCase) {
 
 // liarsReport is long enough for a liar to report what it has done.
 const liarsReport = 2 * time.Second
+
+// liesScripts gives each lie a vault of its own, since a vault leaves a mailbox after some of them.
+func (w *world) liesScripts() {
+	inParallel([]string{"tamper", "forge", "replay", "reorder", "withhold", "stale", "split_view", "slow"}, w.lieScript)
+}
+
+// lieScript has two daemons edit through one honest mailbox and one that starts to lie.
+func (w *world) lieScript(behaviour string) {
+	list, servers := w.ownServers(0, 2)
+	a, b, liar := &device{name: "a"}, &device{name: "b"}, servers[0]
+	w.pair("lies-"+behaviour, list, []*device{a, b})
+	t := trial{Check: promiseLies, Lies: map[string]string{liar.Addr: behaviour}, LiesFrom: w.now() + lead}
+	liar.turn(t.LiesFrom, behaviour)
+	runDaemons(a, b)
+	for w.now() < t.LiesFrom+lead && pause(w.ctx, time.Second) {
+		saveEach(a, b)
+		a.set(opUpdate, hottest)
+		b.get(call{Op: opRead, Key: hottest})
+	}
+	w.try(t, a, b)
+	if behaviour == "split_view" {
+		a.await("server-fault", w.now()+convergeLimit)
+		a.proveAlarms()
+	}
+	pause(w.ctx, liarsReport)
+}

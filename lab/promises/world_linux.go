@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -50,6 +51,16 @@ func (w *world) secret(text string) {
 }
 
 func (w *world) passphraseFile() string { return filepath.Join(w.dir, "passphrase") }
+
+// mountSmallDisk makes a disk that is easily filled, which takes root.
+func (w *world) mountSmallDisk() (dir string, unmount func(), err error) {
+	dir = filepath.Join(w.dir, "disks", fmt.Sprint("small-", w.serial.Add(1)))
+	w.ok(os.MkdirAll(dir, 0o700))
+	if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprintf("size=%d,mode=0700", smallDisk)); err != nil {
+		return "", func() {}, err
+	}
+	return dir, func() { _ = syscall.Unmount(dir, syscall.MNT_DETACH) }, nil
+}
 
 // random returns the seed's next stream. Only the run's main goroutine calls it.
 func (w *world) random() *rand.Rand {
