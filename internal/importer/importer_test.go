@@ -148,3 +148,21 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestOversizedStrayFileIsNamed(t *testing.T) {
+	got := mustRead(t, zipped(t,
+		txtar.File{Name: "data.json", Data: []byte(`{"encrypted": false, "items": []}`)},
+		txtar.File{Name: "film.mp4", Data: make([]byte, records.MaxFile+1)}), Options{})
+	if len(got.Entries) != 0 || len(got.Warnings) != 1 || !strings.Contains(got.Warnings[0], "film.mp4") {
+		t.Errorf("got %d entries and warnings %q", len(got.Entries), got.Warnings)
+	}
+}
+
+func TestAttachmentIsNotTakenFromALongerName(t *testing.T) {
+	got := mustRead(t, zipped(t,
+		txtar.File{Name: "data.json", Data: []byte(`{"vaults": {"v": {"items": [{"files": ["key"]}, {"files": ["key.pub"]}]}}}`)},
+		txtar.File{Name: "files/key.pub", Data: []byte("public")}), Options{})
+	if len(got.Entries[0].Files) != 0 || len(got.Entries[1].Files) != 1 || len(got.Warnings) != 1 || !strings.Contains(got.Warnings[0], `"key" is missing`) {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -136,13 +136,16 @@ func (it *item) time(name, text string) time.Time {
 		}
 	}
 	if n, notNumber := strconv.ParseInt(cmp.Or(text, "0"), 10, 64); notNumber == nil {
-		const year5138 = 1e11 // as seconds; as milliseconds it is 1973
+		const (
+			year1973 = 1e8  // less is a spreadsheet's count of days, or a date such as 20200102
+			year5138 = 1e11 // as seconds; as milliseconds it is 1973
+		)
 		switch {
 		case n == 0:
 			return time.Time{}
 		case n > year5138:
 			t, err = time.UnixMilli(n), nil
-		case n > 0:
+		case n > year1973:
 			t, err = time.Unix(n, 0), nil
 		}
 	}

@@ -1,12 +1,10 @@
 package importer
 
-import (
-	"strings"
-)
+import "strings"
 
 func (r *reader) lastPassRow(it *item, row *row) {
 	it.folder = splitFolder(row.take("grouping"), `\`)
-	it.favorite = isTrue(row.take("fav"))
+	it.favorite = row.flag(it, "fav")
 	address, extra := row.take("url"), row.take("extra")
 	switch address {
 	case "http://sn", "http://": // a note, and a login without an address

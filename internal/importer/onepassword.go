@@ -183,6 +183,6 @@ func (it *item) onePasswordField(field object, files *archive) string {
 }
 
 func (it *item) onePasswordFile(o object, files *archive) {
-	it.attachFrom(files, "files/"+cmp.Or(o.text("documentId"), "?"), o.text("fileName"))
+	it.attachFirst(files.under("files/"+cmp.Or(o.text("documentId"), "?")), o.text("fileName"))
 	o.drop("decryptedSize")
 }

@@ -62,7 +62,7 @@ func (r *reader) protonItem(o object, files *archive) *item {
 	it.protonContent(content)
 	it.protonFields(data.children("extraFields"))
 	for _, name := range o.texts("files") {
-		it.attachFrom(files, "files/"+strings.NewReplacer("/", "_", `\`, "_").Replace(name), name)
+		it.attachFirst(files.named("files/"+strings.NewReplacer("/", "_", `\`, "_").Replace(name)), name)
 	}
 
 	r.leave("autofill settings", data.drop("platformSpecific"))

@@ -46,9 +46,16 @@ func (a *archive) under(prefix string) []*member {
 	return a.files[start : start+count]
 }
 
-// attachFrom attaches, as name, the first file under prefix.
-func (it *item) attachFrom(a *archive, prefix, name string) {
-	found := a.under(prefix)
+// named is under for the one file that has exactly this name.
+func (a *archive) named(name string) []*member {
+	if found := a.under(name); len(found) > 0 && found[0].name == a.rootDir+name {
+		return found[:1]
+	}
+	return nil
+}
+
+// attachFirst attaches, as name, the first of the files that were found for it.
+func (it *item) attachFirst(found []*member, name string) {
 	if len(found) == 0 {
 		it.doubt("the attachment %q is missing from the export", name)
 		return
@@ -73,6 +80,9 @@ func (r *reader) zip(data []byte) error {
 		}
 	}
 	if stray.Files == nil {
+		for _, tooLarge := range stray.doubts {
+			r.warn("%s", tooLarge)
+		}
 		return nil
 	}
 	stray.doubt("this record was made to keep the files of the archive that belong to no item (%d)", len(stray.Files))
