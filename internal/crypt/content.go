@@ -32,13 +32,17 @@ func padded(n int) int {
 	return (n + step - 1) / step * step
 }
 
-// Seal pads and encrypts a body or a piece of a snapshot under the key id.
+// Seal pads and encrypts a body or a piece of a snapshot under the key id, which the ring must hold.
 func (k Keyring) Seal(rand io.Reader, id format.KeyID, context format.Hash, plaintext []byte) []byte {
+	key, ok := k[id]
+	if !ok {
+		panic("crypt: sealing under a key that the ring lacks")
+	}
 	buf := make([]byte, 4+padded(len(plaintext)))
 	binary.BigEndian.PutUint32(buf, uint32(len(plaintext)))
 	copy(buf[4:], plaintext)
 	dst := append(make([]byte, 0, keyIDSize+nonceSize+len(buf)+tagSize), id[:]...)
-	return k[id].Derive("content").Seal(rand, dst, buf, context[:])
+	return key.Derive("content").Seal(rand, dst, buf, context[:])
 }
 
 // Open is the inverse of Seal.

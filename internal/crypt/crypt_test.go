@@ -124,3 +124,12 @@ func FuzzEnvelope(f *testing.F) {
 		}
 	})
 }
+
+func TestNothingIsSealedUnderAMissingKey(t *testing.T) {
+	defer func() {
+		if recover() == nil {
+			t.Error("content was sealed under a key of zeros")
+		}
+	}()
+	Keyring{}.Seal(random, format.KeyID{1}, format.Hash{}, letter)
+}

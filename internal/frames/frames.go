@@ -17,19 +17,25 @@ const MaxFrame = 4 << 20
 
 func magic(kind string) string { return "keystead " + kind + "\n" }
 
-// Write writes a file of the frames that fill emits.
+// Write writes a file of the frames that fill emits, and refuses any that Read would not return.
 func Write(w io.Writer, kind string, fill func(emit func(frame []byte) error) error) error {
 	b := bufio.NewWriter(w)
-	emit := func(frame []byte) error {
+	put := func(frame []byte) error {
 		_, _ = b.Write(binary.BigEndian.AppendUint32(nil, uint32(len(frame))))
 		_, err := b.Write(frame) // which repeats any earlier error
 		return err
+	}
+	emit := func(frame []byte) error {
+		if len(frame) == 0 || len(frame) > MaxFrame {
+			return fmt.Errorf("the %s would be unreadable: it has a frame of %d bytes", kind, len(frame))
+		}
+		return put(frame)
 	}
 	_, _ = b.Write(append([]byte(magic(kind)), format.Version))
 	if err := fill(emit); err != nil {
 		return err
 	}
-	_ = emit(nil)
+	_ = put(nil)
 	return b.Flush()
 }
 

@@ -2,6 +2,7 @@ package frames_test
 
 import (
 	"bytes"
+	"io"
 	"testing"
 
 	"keystead.example/keystead/internal/frames"
@@ -17,4 +18,13 @@ func FuzzRead(f *testing.F) {
 			t.Fatalf("%q was read as %q", data, again.Bytes())
 		}
 	})
+}
+
+func TestWriteRefusesWhatReadWould(t *testing.T) {
+	for size, readable := range map[int]bool{0: false, 1: true, frames.MaxFrame: true, frames.MaxFrame + 1: false} {
+		err := frames.Write(io.Discard, "backup", func(emit func([]byte) error) error { return emit(make([]byte, size)) })
+		if (err == nil) != readable {
+			t.Errorf("a frame of %d bytes gives %v", size, err)
+		}
+	}
 }
