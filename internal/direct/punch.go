@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/time/rate"
 
+	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/transport"
 	"keystead.example/keystead/internal/wire"
 )
@@ -63,12 +63,12 @@ type signal struct {
 }
 
 func decodeSignal(b []byte) (s signal, ok bool) {
-	err := cbor.Unmarshal(b, &s)
+	err := format.Decode(b, &s)
 	return s, err == nil && len(s.Addrs) <= maxCandidates
 }
 
 func (s signal) packet(k *key, peer uint32) *wire.Packet {
-	return &wire.Packet{Peer: peer, Data: k.seal([]byte{signalV1}, forSignal, must(cbor.Marshal(s)))}
+	return &wire.Packet{Peer: peer, Data: k.seal([]byte{signalV1}, forSignal, format.Encode(s))}
 }
 
 // AddRelay tells the Endpoint of a relay connection, until RemoveRelay.
