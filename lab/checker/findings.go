@@ -14,6 +14,7 @@ const (
 	serverFault  = "server-fault"
 	serverReset  = "server-reset"
 	stale        = "stale"
+	disputed     = "disputed"
 	contested    = "contested"
 	restored     = "restored"
 	removed      = "removed"
@@ -21,6 +22,9 @@ const (
 
 // clockSlack allows for the lab reading its own clock and a device's at different moments.
 const clockSlack = 100 * time.Millisecond
+
+// leastTrail is how many of each device's newest revisions a checkpoint is documented to tell apart.
+const leastTrail = 256
 
 // fork is what an exchange shows.
 type fork struct {
@@ -162,6 +166,10 @@ func (v *vault) groundless(m *member, f *record.Finding, t time.Duration) string
 		if !named(func(p *member) bool { b, ok := v.branches[p.key]; return ok && b.at <= t }) {
 			return "no device that it names had signed two revisions with one number"
 		}
+	case disputed:
+		if !v.branchedLongBefore(t) && !v.partial {
+			return "no device lies, and no chain had branched further back than a checkpoint can tell"
+		}
 	case restored:
 		if !named(func(p *member) bool { return p.suffered(t, record.Restore) }) {
 			return "no device that it names had been rolled back"
@@ -176,6 +184,16 @@ func (v *vault) groundless(m *member, f *record.Finding, t time.Duration) string
 		}
 	}
 	return ""
+}
+
+// branchedLongBefore reports whether, by t, some chain had grown by a whole trail since it branched.
+func (v *vault) branchedLongBefore(t time.Duration) bool {
+	for author, b := range v.branches {
+		if b.at <= t && slices.ContainsFunc(v.slots[slot{author, b.seq + leastTrail}], func(r *revision) bool { return r.first <= t }) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkCurrentClaims judges each "current with that peer, as of then".
