@@ -131,7 +131,9 @@ func (d *device) open(ctx context.Context) (*session, error) {
 func (d *device) adopt(s *session) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.session = s
+	if d.session = s; s != nil {
+		d.faultLog.started()
+	}
 	close(d.changed)
 	d.changed = make(chan struct{})
 }

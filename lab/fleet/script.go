@@ -62,7 +62,9 @@ type faultLog struct {
 	log    *recorder
 	node   record.Node
 	disk   disk
-	copied map[time.Duration]time.Duration // by planned time
+	copied map[time.Duration]time.Duration // the moment that each copy shows, by planned time
+	// restored is the moment that the disk shows, from a restore until a program next runs on it.
+	restored *time.Duration
 }
 
 func (l *faultLog) takeCopy(f workload.Fault) error {
@@ -70,6 +72,9 @@ func (l *faultLog) takeCopy(f workload.Fault) error {
 		return nil
 	}
 	at, err := l.disk.snapshot(f, l.log.clock)
+	if l.restored != nil {
+		at = *l.restored
+	}
 	if l.copied == nil {
 		l.copied = map[time.Duration]time.Duration{}
 	}
@@ -89,8 +94,12 @@ func (l *faultLog) struck(f workload.Fault) {
 	event := &record.Fault{Kind: l.kind(f)}
 	if event.Kind == record.Restore {
 		event.By = cmp.Or(l.copied[f.Snapshot], f.Snapshot)
+		l.restored = new(event.By)
 	}
 	l.log.addDurably(l.node, event)
 }
+
+// started notes that a program runs on the disk.
+func (l *faultLog) started() { l.restored = nil }
 
 func (l *faultLog) healed(f workload.Fault) { l.log.add(l.node, &record.Healed{Kind: l.kind(f)}) }

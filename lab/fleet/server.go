@@ -123,6 +123,7 @@ func (r *serverRun) start() error {
 	}
 	r.process, r.frozen, r.heard = p, false, make(chan struct{})
 	r.killed.Store(false)
+	r.faultLog.started()
 	go r.listen(p, r.heard)
 	return nil
 }

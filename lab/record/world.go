@@ -62,7 +62,7 @@ const (
 // is never healed lasts until the run settles.
 type Fault struct {
 	Kind string
-	// By is the clock's offset, or for Restore the run time at which the disk was copied.
+	// By is the clock's offset, or for Restore the run time whose disk comes back.
 	By time.Duration
 }
 
