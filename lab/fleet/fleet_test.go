@@ -72,6 +72,20 @@ func TestSmallWorkload(t *testing.T) {
 	}
 }
 
+// The second restore goes back to a moment at which the first had swapped the disk, but nothing had run on it yet.
+func TestRestoreToWithinARestore(t *testing.T) {
+	wholeRun(t)
+	s := Share{Out: t.TempDir(), Workload: parse(t, `{"duration": "10s", "vaults": 2, "devices_per_vault": {"3": 1},
+		"edits": {"per_second": 20}, "relays": 1, "mailboxes": 1, "events": [
+		{"at": "3s", "do": "restore_old_disk", "target": "device", "fraction": 1, "by": "3s", "for": "4s"},
+		{"at": "9s", "do": "restore_old_disk", "target": "device", "fraction": 1, "by": "4s"}]}`)}
+	if err := s.Run(t.Context(), io.Discard); err != nil {
+		t.Fatal(err)
+	}
+	r, err := Merge(s.Out, nil, 0)
+	requirePass(t, r, err)
+}
+
 // Three shares run side by side. One is cut short and resumed; later, another's records go missing.
 func TestSharesResumeAndMerge(t *testing.T) {
 	wholeRun(t)
@@ -127,6 +141,37 @@ func TestRunTooLargeForTheMachineIsRefused(t *testing.T) {
 		"records_per_vault": {"median": 1000000}, "attachments": {"fraction": 1, "median_bytes": 100000000}}`)}
 	if err := s.Run(t.Context(), io.Discard); err == nil || !strings.Contains(err.Error(), "of disk") {
 		t.Fatalf("got %v", err)
+	}
+}
+
+func TestEntriesWithNoEffectAreNamed(t *testing.T) {
+	s := Share{Out: t.TempDir(), Workload: parse(t, `{"duration": "9s", "vaults": 2, "devices_per_vault": {"1": 1}, "relays": 1,
+		"malicious": [{"role": "relay", "fraction": 1, "behaviour": "slow"}, {"role": "relay", "behaviour": "forge"}],
+		"events": [{"at": "1s", "do": "kill", "target": "relay"}, {"at": "2s", "do": "remove_device"}]}`)}
+	var said strings.Builder
+	if _, err := s.prepare(&said); err != nil {
+		t.Fatal(err)
+	}
+	if got := said.String(); strings.Count(got, "warning:") != 2 || !strings.Contains(got, "events[1]") || !strings.Contains(got, "malicious[1]") {
+		t.Errorf("it said:\n%s", got)
+	}
+}
+
+// The sponsor is down when the pairing is due, and both are wiped before it returns.
+func TestPairingThatNeverBeginsIsASample(t *testing.T) {
+	wholeRun(t)
+	s := Share{Out: t.TempDir(), Workload: parse(t, `{"duration": "4s", "vaults": 1, "devices_per_vault": {"1": 1}, "relays": 1, "events": [
+		{"at": "1s", "do": "kill", "target": "device", "for": "9s"}, {"at": "2s", "do": "pair_device"},
+		{"at": "3s", "do": "wipe", "target": "device", "fraction": 1}]}`)}
+	if err := s.Run(t.Context(), io.Discard); err != nil {
+		t.Fatal(err)
+	}
+	r, err := Merge(s.Out, nil, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.Passed() || r.Pairing.N != 1 || r.Pairing.Interrupted != 1 {
+		t.Errorf("pairings: %+v; violations: %+v", r.Pairing, r.Explained)
 	}
 }
 

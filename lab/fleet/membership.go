@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/lab/record"
 	"keystead.example/keystead/lab/workload"
 )
@@ -49,6 +51,13 @@ func (d *device) join(ctx, attempts context.Context) *session {
 	sponsor := d.local[d.plan.Sponsor]
 	sponsor.keepAwake(1)
 	defer sponsor.keepAwake(-1)
+	full := false
+	defer func() {
+		// A pairing that was never given a code is judged too, unless the vault had no room for it.
+		if d.attempts == 0 && !full {
+			d.log.addAt(d.plan.Born, d.node, d.joining())
+		}
+	}()
 	for {
 		host := sponsor.running(attempts)
 		if host == nil {
@@ -58,7 +67,7 @@ func (d *device) join(ctx, attempts context.Context) *session {
 		if err == nil {
 			return s
 		}
-		if !d.log.wait(attempts, d.log.now()+retryAfter) {
+		if full = host.full(); !d.log.wait(attempts, d.log.now()+retryAfter) {
 			return nil
 		}
 		if s, err := d.open(ctx); err == nil { // it was admitted, and can fetch the rest by itself
@@ -66,6 +75,16 @@ func (d *device) join(ctx, attempts context.Context) *session {
 			return s
 		}
 	}
+}
+
+func (d *device) joining() *record.Joining {
+	return &record.Joining{Sponsor: record.DeviceNode(d.plan.Sponsor)}
+}
+
+// full reports whether the vault has as many paired devices as it may. Interrupted pairings leave some that the plan lacks.
+func (s *session) full() bool {
+	status, _ := s.Status() // fails only once closed
+	return len(slices.DeleteFunc(status.Devices, func(d keystead.Device) bool { return d.State != keystead.Paired })) >= format.MaxPaired
 }
 
 func (d *device) tryJoin(ctx, attempts context.Context, host *session) (*session, error) {
@@ -79,7 +98,7 @@ func (d *device) tryJoin(ctx, attempts context.Context, host *session) (*session
 		return nil, err
 	}
 	// An interrupted attempt may have left a member with this device's name.
-	name, joining := deviceName(d.index), &record.Joining{Sponsor: record.DeviceNode(d.plan.Sponsor)}
+	name, joining := deviceName(d.index), d.joining()
 	if d.attempts++; d.attempts > 1 || d.past.last > d.plan.Born {
 		name = fmt.Sprintf("%s %x", name, d.log.now().Milliseconds())
 	} else {

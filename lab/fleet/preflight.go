@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 
 	"keystead.example/keystead/lab/report"
@@ -89,6 +90,16 @@ func (s *supervisor) preflight() error {
 		s.Name, s.count(s.devices), s.count(s.servers), size(need.disk), size(need.memory))
 	if !s.share.Fsync {
 		s.sayf("so many devices share one disk that they will not fsync; mailboxes will (--fsync overrides)")
+	}
+	for i, hits := range s.Hits {
+		if hits == 0 {
+			s.sayf("warning: events[%d] (%s) has nothing that it can apply to", i, s.Events[i].Do)
+		}
+	}
+	for i, m := range s.Malicious {
+		if !slices.ContainsFunc(s.Servers, func(server workload.Server) bool { return server.Tells(i) }) {
+			s.sayf("warning: no %s tells the lie of malicious[%d] (%s)", m.Role, i, m.Behaviour)
+		}
 	}
 	var problems []error
 	if need.disk > have.disk {

@@ -87,6 +87,7 @@ type Lie struct {
 	Span
 	Behaviour string
 	OneVictim bool
+	Entry     int // its index in Workload.Malicious
 }
 
 // Removal has a device remove another.
@@ -117,6 +118,11 @@ func (n *Node) Down(t time.Duration) bool { return n.Under(t, Kill, Wipe, Restor
 func (d *Device) Awake(t time.Duration) bool {
 	i, _ := slices.BinarySearchFunc(d.Asleep, t, func(s Span, t time.Duration) int { return cmp.Compare(s.Until-1, t) })
 	return i == len(d.Asleep) || !d.Asleep[i].Holds(t)
+}
+
+// Tells reports whether the server was dealt to an entry of Workload.Malicious.
+func (s *Server) Tells(entry int) bool {
+	return slices.ContainsFunc(s.Lies, func(l Lie) bool { return l.Entry == entry })
 }
 
 // End is when the run has settled.
@@ -240,7 +246,7 @@ func (p *Plan) planLies() error {
 		for _, i := range order {
 			m := p.Malicious[i]
 			pool := p.serversOf(m.Role)
-			lie := Lie{Span{m.From.D(), min(cmp.Or(m.Until, p.Duration), p.Duration).D()}, m.Behaviour, m.OneVictim}
+			lie := Lie{Span{m.From.D(), min(cmp.Or(m.Until, p.Duration), p.Duration).D()}, m.Behaviour, m.OneVictim, i}
 			if m.Fraction == 0 || lie.From >= lie.Until || round >= share(m.Fraction, len(pool)) {
 				continue
 			}

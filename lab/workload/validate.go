@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/lab/liar"
 )
 
 // Limits of a workload. Every process of a run holds the whole schedule in memory.
@@ -21,9 +22,6 @@ const (
 	maxDuration    = 30 * 24 * time.Hour
 	maxClockJump   = 100 * 365 * 24 * time.Hour
 )
-
-// Behaviours lists the ways in which a server of either role can lie.
-var Behaviours = []string{"replay", "withhold", "reorder", "tamper", "forge", "split_view", "stale", "slow", "flood"}
 
 // problems collects everything that is wrong with a file, to report it all at once.
 type problems []error
@@ -51,7 +49,7 @@ func (w *Workload) validate() error {
 	for i, m := range w.Malicious {
 		name := fmt.Sprintf("malicious[%d]", i)
 		p.need(m.Role == Relays || m.Role == Mailboxes, "%s: role must be relay or mailbox", name)
-		p.need(slices.Contains(Behaviours, m.Behaviour), "%s: behaviour must be one of %v", name, Behaviours)
+		p.need(slices.Contains(liar.Behaviours(), liar.Behaviour(m.Behaviour)), "%s: behaviour must be one of %v", name, liar.Behaviours())
 		p.fraction(name+": fraction", m.Fraction)
 		p.need(m.From >= 0 && (m.Until == 0 || m.Until > m.From), "%s: from must be at least 0 and before until", name)
 	}

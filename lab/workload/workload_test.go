@@ -34,6 +34,7 @@ func TestBadFilesAreRefused(t *testing.T) {
 		`"edits": {"mix": {"rename": 1}}`:                 `unknown field "rename"`,
 		`"duration": "soon"`:                              "invalid duration",
 		`"duration": 5`:                                   "duration",
+		"\n\n":                                            "line 3",
 		`"vaults": 0`:                                     "vaults must be",
 		`"devices_per_vault": {"33": 1}`:                  "1 to 32 devices",
 		`"direct_fraction": 1.5`:                          "direct_fraction must be",
@@ -113,14 +114,15 @@ func TestDistributions(t *testing.T) {
 
 func TestEveryServerCanLieAtOnce(t *testing.T) {
 	var entries []string
-	for _, b := range Behaviours {
+	behaviours := strings.Fields("replay withhold reorder tamper forge split_view stale slow flood")
+	for _, b := range behaviours {
 		entries = append(entries, `{"role": "relay", "fraction": 0.2, "behaviour": "`+b+`"}`)
 	}
 	told := map[string]bool{}
 	for _, s := range plan(t, `, "malicious": [`+strings.Join(entries, ",")+`]`).Servers[:9] {
 		told[s.Lies[0].Behaviour] = true
 	}
-	if len(told) != len(Behaviours) {
+	if len(told) != len(behaviours) {
 		t.Errorf("nine relays tell only %v", told)
 	}
 }
