@@ -178,12 +178,8 @@ func (d *device) choose(s *session, e *workload.Edit) (string, error) {
 	total := d.Vaults[d.plan.Vault].Total
 	for i := range total {
 		n := (e.Record + i) % total
-		r, err := s.Get(recordPath(n))
-		if err == nil && !r.Trashed {
-			return r.Path, nil
-		}
-		if err != nil && !errors.Is(err, keystead.ErrNotFound) {
-			return "", err
+		if r, err := s.Get(recordPath(n)); !errors.Is(err, keystead.ErrNotFound) {
+			return r.Path, err
 		}
 	}
 	return "", errors.New("the device shows no record to change")

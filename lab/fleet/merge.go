@@ -1,13 +1,13 @@
 package fleet
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"time"
 
@@ -40,7 +40,7 @@ func readManifest(path string) (manifest, error) {
 func (m manifest) sameRun(o manifest) bool {
 	a, _ := json.Marshal(m.Workload) // it was decoded from JSON
 	b, _ := json.Marshal(o.Workload)
-	return reflect.DeepEqual(a, b) && m.Machines == o.Machines && m.ServerHosts == o.ServerHosts && m.Start.Equal(o.Start)
+	return bytes.Equal(a, b) && m.Machines == o.Machines && m.ServerHosts == o.ServerHosts && m.Start.Equal(o.Start)
 }
 
 func readManifests(dir string) ([]manifest, error) {

@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"keystead.example/keystead/internal/wholefile"
 	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/host"
 	"keystead.example/keystead/lab/record"
@@ -174,15 +175,9 @@ func (s *supervisor) manifest() manifest {
 }
 
 func (s *supervisor) writeManifest() error {
-	data, err := json.Marshal(s.manifest())
-	if err != nil {
-		return err
-	}
-	const draft = manifestFile + ".new"
-	if err := (image{draft: data}).write(s.share.Records()); err != nil {
-		return err
-	}
-	return os.Rename(filepath.Join(s.share.Records(), draft), filepath.Join(s.share.Records(), manifestFile))
+	return wholefile.Write(filepath.Join(s.share.Records(), manifestFile), os.Rename, func(f *os.File) error {
+		return json.NewEncoder(f).Encode(s.manifest())
+	})
 }
 
 func (s *supervisor) checkResumable() error {

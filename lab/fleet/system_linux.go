@@ -72,16 +72,22 @@ func measureProcess(pid int) *record.Usage {
 	return &record.Usage{RSS: stat.ResidentMemory(), CPU: time.Duration(stat.CPUTime() * float64(time.Second)), Files: files}
 }
 
-// measureCPU returns the machine's idle and total processor seconds so far.
+// measureCPU returns the idle and total seconds so far of the processors that this process may use.
 func measureCPU() (idle, total float64) {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
 		return 0, 0
 	}
 	stat, err := fs.Stat()
-	if err != nil {
+	var allowed unix.CPUSet
+	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
 		return 0, 0
 	}
-	c := stat.CPUTotal
-	return c.Idle + c.Iowait, c.Idle + c.Iowait + c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
+	for n, c := range stat.CPU {
+		if allowed.IsSet(int(n)) {
+			idle += c.Idle + c.Iowait
+			total += c.Idle + c.Iowait + c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
+		}
+	}
+	return idle, total
 }

@@ -15,10 +15,9 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"keystead.example/keystead"
 	"keystead.example/keystead/lab/child"
+	"keystead.example/keystead/lab/gauge"
 	"keystead.example/keystead/lab/record"
 	"keystead.example/keystead/lab/seed"
 )
@@ -122,14 +121,7 @@ func (w *worker) tell(parent *child.Pipe, s stage) error {
 
 // parallel runs f on each item with a few more goroutines than processors, since some wait for the disk.
 func parallel[T any](items []T, f func(T) error) error {
-	g, failed := errgroup.WithContext(context.Background())
-	g.SetLimit(runtime.GOMAXPROCS(0) + 1)
-	for _, item := range items {
-		if failed.Err() == nil {
-			g.Go(func() error { return f(item) })
-		}
-	}
-	return g.Wait()
+	return gauge.Each(context.Background(), len(items), runtime.GOMAXPROCS(0)+1, func(i int) error { return f(items[i]) })
 }
 
 func (w *worker) seed(mine []int) error {
