@@ -34,13 +34,10 @@ func (c *Core) Records() (*records.State, error) {
 // key it can still expect.
 func (c *Core) replay(checkpoints []*act, nodes []*history.Node) (state *records.State, unreadable int, err error) {
 	var bases []records.Base
+	var opened []*act
 	for _, k := range checkpoints {
-		base, err := c.openBase(k, checkpoints)
-		if err == nil && !c.roster.Get(k.Author).Paired() {
-			err = base.Check()
-		}
-		if err == nil {
-			bases = append(bases, base)
+		if base, err := c.openBase(k, checkpoints); err == nil {
+			bases, opened = append(bases, base), append(opened, k)
 		} else if !c.worthless(k) {
 			return nil, 0, err
 		}
@@ -62,7 +59,15 @@ func (c *Core) replay(checkpoints []*act, nodes []*history.Node) (state *records
 	if c.err != nil {
 		return nil, 0, c.err
 	}
-	state, err = records.Load(bases, batches)
+	if state, err = records.Load(bases, batches); err != nil {
+		var needed []records.Base
+		for i, base := range bases {
+			if base.Check() == nil || !c.worthless(opened[i]) {
+				needed = append(needed, base)
+			}
+		}
+		state, err = records.Load(needed, batches)
+	}
 	return state, unreadable, err
 }
 
