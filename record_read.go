@@ -88,6 +88,11 @@ func (v *Vault) List(all bool) ([]Record, error) {
 	return query(v, func(s *records.State) ([]Record, error) { return mapped(s.List(all), publicRecord), nil })
 }
 
+// Paths returns the paths of the records that List would, several times sooner.
+func (v *Vault) Paths(all bool) ([]string, error) {
+	return query(v, func(s *records.State) ([]string, error) { return s.Paths(all), nil })
+}
+
 // Search lists the records outside the trash that hold all the words, in any case, in
 // their path, an attachment's name or a field other than "password" and "totp".
 func (v *Vault) Search(words string) ([]Record, error) {

@@ -62,12 +62,8 @@ func (a *app) completePath(cmd *cobra.Command, args []string, typed string) ([]s
 	a.flags, a.announced = cmd.Flags(), true
 	var paths []string
 	if status, err := ask(a, daemon.Status); err == nil && !status.Locked {
-		records, _ := call(a, daemon.List, false) // on failure there is nothing to offer
-		for _, r := range records {
-			if strings.HasPrefix(r.Path, typed) && safe(r.Path) == r.Path {
-				paths = append(paths, r.Path)
-			}
-		}
+		paths, _ = call(a, daemon.Paths, false) // on failure there is nothing to offer
+		paths = slices.DeleteFunc(paths, func(path string) bool { return !strings.HasPrefix(path, typed) || safe(path) != path })
 	}
 	return paths, cobra.ShellCompDirectiveNoFileComp
 }
@@ -226,14 +222,20 @@ func inFolder(path, folder string) bool {
 func (a *app) lsCmd() *cobra.Command {
 	var all, long bool
 	cmd := a.pathCommand("ls [FOLDER]", "List records", 0, 1, func(args []string) error {
+		const none = "no records"
+		outside := func(path string) bool { return len(args) > 0 && !inFolder(path, args[0]) }
+		if !long && !a.json {
+			paths, err := call(a, daemon.Paths, all)
+			if err != nil {
+				return err
+			}
+			return list(a, slices.DeleteFunc(paths, outside), none, func(path string) []string { return []string{path} })
+		}
 		records, err := call(a, daemon.List, all)
 		if err != nil {
 			return err
 		}
-		if len(args) > 0 {
-			records = slices.DeleteFunc(records, func(r keystead.Record) bool { return !inFolder(r.Path, args[0]) })
-		}
-		return a.listRecords(records, long, "no records")
+		return a.listRecords(slices.DeleteFunc(records, func(r keystead.Record) bool { return outside(r.Path) }), long, none)
 	})
 	cmd.Aliases = []string{"list"}
 	cmd.Flags().BoolVarP(&all, "all", "a", false, "include the trash and the archive")

@@ -21,6 +21,9 @@ func printable(r rune) bool { return strconv.IsGraphic(r) || r == '\u200c' || r 
 
 // safe spells out whatever in s could move the cursor, start a line or reorder text.
 func safe(s string) string {
+	if !strings.ContainsFunc(s, func(r rune) bool { return r < ' ' || r > '~' }) {
+		return s
+	}
 	var b strings.Builder
 	for len(s) > 0 {
 		r, size := utf8.DecodeRuneInString(s)

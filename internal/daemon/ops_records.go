@@ -29,6 +29,7 @@ var (
 	Get       = method("get", (*keystead.Vault).Get)
 	Inspect   = method("inspect", (*keystead.Vault).Inspect)
 	List      = method("list", (*keystead.Vault).List)
+	Paths     = method("paths", (*keystead.Vault).Paths)
 	Search    = method("search", (*keystead.Vault).Search)
 	Delete    = method("delete", (*keystead.Vault).Delete)
 	Undelete  = method("undelete", (*keystead.Vault).Undelete)

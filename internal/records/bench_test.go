@@ -86,6 +86,7 @@ func BenchmarkWholeVault(b *testing.B) {
 		{"Snapshot", func(d *device, _ []Entry) { d.Snapshot() }},
 		{"LiveDigest", func(d *device, _ []Entry) { d.LiveDigest() }},
 		{"List", func(d *device, _ []Entry) { d.List(true) }},
+		{"Paths", func(d *device, _ []Entry) { d.Paths(true) }},
 		{"Search", func(d *device, _ []Entry) { d.Search("site-00042") }},
 		{"Import", func(d *device, entries []Entry) { newDevice(d.t, 2).load(entries...) }},
 	} {

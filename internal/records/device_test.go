@@ -200,6 +200,11 @@ func present(t tester, s *State) view {
 	v := view{Conflicts: s.Conflicts(), Held: s.Held(), Digest: s.LiveDigest()}
 	v.Counts[0], v.Counts[1], v.Counts[2] = s.Counts()
 	active := 0
+	for _, all := range []bool{true, false} {
+		if got, want := s.Paths(all), paths(s.List(all)); !slices.Equal(got, want) {
+			t.Fatalf("Paths gives %q, and List %q", got, want)
+		}
+	}
 	for _, listed := range s.List(true) {
 		r, err := s.Get(listed.Path)
 		if err != nil || r.ID != listed.ID {

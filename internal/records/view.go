@@ -109,9 +109,9 @@ func (h heads) fields() map[string]string {
 }
 
 // summary is a record without its fields and version.
-func (s *State) summary(r *record, h heads) Record {
+func (s *State) summary(r named, h heads) Record {
 	out := Record{
-		ID: hexID(r.id), Path: s.name(r),
+		ID: hexID(r.id), Path: r.path,
 		Created: r.created, Modified: r.modified, Archived: r.archived, Trashed: r.trashed,
 	}
 	for of := range h.byKey() {
@@ -119,7 +119,7 @@ func (s *State) summary(r *record, h heads) Record {
 			out.Files = append(out.Files, FileInfo{strings.Clone(w.key[1:]), fileOf(w.cell).Size})
 		}
 	}
-	for _, c := range s.conflicts(r, h) {
+	for _, c := range s.conflicts(r.record, h) {
 		out.Conflicts = append(out.Conflicts, c.Field)
 	}
 	return out
@@ -132,7 +132,7 @@ func (s *State) Get(path string) (Record, error) {
 		return Record{}, notFound(path)
 	}
 	h := r.heads(make(heads, 0, 16))
-	out := s.summary(r, h)
+	out := s.summary(named{s.name(r), r}, h)
 	out.Fields = h.fields()
 	token := binary.BigEndian.AppendUint64(nil, r.id)
 	for _, c := range slices.SortedFunc(slices.Values(r.live), newestFirst) {
@@ -159,22 +159,57 @@ func (s *State) File(path, name string) (File, error) {
 	return f, nil
 }
 
-func (s *State) list(keep func(*record, heads) bool) []Record {
-	out := []Record{}
-	var h heads
-	for _, r := range s.records {
-		if h = r.heads(h[:0]); r.visible && keep(r, h) {
-			out = append(out, s.summary(r, h))
+// named is a record and the path that is shown for it.
+type named struct {
+	path string
+	*record
+}
+
+// inOrder returns the visible records that keep accepts, in order of path.
+func (s *State) inOrder(keep func(*record) bool) []named {
+	out := make([]named, 0, len(s.paths))
+	for _, claims := range s.paths {
+		for i, r := range claims {
+			switch {
+			case !keep(r):
+			case i == 0: // This spares the look-up in name, and puts the paths side by side for sorting.
+				out = append(out, named{strings.Clone(r.path), r})
+			default:
+				out = append(out, named{s.name(r), r})
+			}
 		}
 	}
-	slices.SortFunc(out, func(a, b Record) int { return strings.Compare(a.Path, b.Path) })
+	slices.SortFunc(out, func(a, b named) int { return strings.Compare(a.path, b.path) })
 	return out
+}
+
+func (s *State) list(keep func(*record) bool) []Record {
+	found := s.inOrder(keep)
+	out := make([]Record, len(found))
+	var h heads
+	for i, r := range found {
+		h = r.heads(h[:0])
+		out[i] = s.summary(r, h)
+	}
+	return out
+}
+
+func listed(all bool) func(*record) bool {
+	return func(r *record) bool { return all || !r.trashed && !r.archived }
 }
 
 // List returns records in order of path, without fields and versions. Those in the
 // trash or the archive are left out unless all is set.
-func (s *State) List(all bool) []Record {
-	return s.list(func(r *record, _ heads) bool { return all || !r.trashed && !r.archived })
+func (s *State) List(all bool) []Record { return s.list(listed(all)) }
+
+// Paths returns the paths of the records that List would.
+func (s *State) Paths(all bool) []string {
+	found := s.inOrder(listed(all))
+	paths := make([]string, len(found))
+	for i, r := range found {
+		paths[i] = r.path
+	}
+	return paths
 }
 
 // Search lists the records outside the trash that hold every word of the query, in any
@@ -182,7 +217,9 @@ func (s *State) List(all bool) []Record {
 // and "totp".
 func (s *State) Search(query string) []Record {
 	words := strings.Fields(strings.ToLower(query))
-	return s.list(func(r *record, h heads) bool {
+	var h heads
+	return s.list(func(r *record) bool {
+		h = r.heads(h[:0])
 		parts := []string{r.path}
 		for of := range h.byKey() {
 			switch w := of[0]; {
