@@ -1,14 +1,11 @@
 package server
 
 import (
-	"errors"
 	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-var errUnread = errors.New("client provokes replies that it does not read")
 
 // Write is how crypto/tls sends a record.
 func (s *socket) Write(p []byte) (int, error) {
@@ -52,9 +49,6 @@ func (s *socket) send(p []byte) (int, error) {
 	switch {
 	case s.fd < 0:
 		return 0, net.ErrClosed
-	case len(s.unsent) > 2*chunkSize: // only by key updates, since flush waits
-		s.abort()
-		return 0, errUnread
 	case len(s.unsent) > 0:
 		s.setUnsent(append(s.unsent, p...))
 		return len(p), nil

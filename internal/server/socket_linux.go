@@ -29,8 +29,7 @@ type socket struct {
 	// The loop's own.
 	queued *list.Element // in loop.waiting
 	worker *worker       // during the handshake
-	input  []byte
-	record recordCursor
+	intake
 
 	aborted, resumed atomic.Bool
 
@@ -127,7 +126,7 @@ func (s *socket) digest() {
 	)
 	// crypto/tls is given one record at a time, so it has none left when the input is gone.
 	for err == nil && len(s.input) > 0 && plain < len(l.plain) {
-		n, err = s.tls.Read(l.plain[plain:])
+		n, err = s.decrypt(s.tls, l.plain[plain:])
 		plain += n
 	}
 	if plain > 0 && !s.conn.receive(l.plain[:plain], &l.batch) {
@@ -144,7 +143,7 @@ func (s *socket) shake() bool {
 	if done, _ := w.next(); !done {
 		return false
 	}
-	s.worker = nil
+	s.worker, s.shaken = nil, true
 	s.conn.endHandshake(w.place, w.err)
 	s.loop.releaseWorker(w)
 	if w.err != nil {
@@ -180,44 +179,18 @@ func (s *socket) close() {
 // Read is how crypto/tls gets its input.
 func (s *socket) Read(p []byte) (int, error) {
 	s.conn.chargeTLS(len(p))
-	if w := s.worker; w != nil {
-		for len(s.input) == 0 {
-			if s.aborted.Load() {
-				return 0, net.ErrClosed
-			}
-			w.yield(false)
+	if err := s.objection(); err != nil {
+		return 0, err
+	}
+	for len(s.input) == 0 {
+		if s.worker == nil {
+			return 0, errNoInput
+		} else if s.aborted.Load() {
+			return 0, net.ErrClosed
 		}
-		if w.budget == 0 {
-			return 0, errLongHandshake
-		}
-		p = p[:min(len(p), w.budget)]
-	} else if len(s.input) == 0 {
-		return 0, errNoInput
+		s.worker.yield(false)
 	}
-	n := copy(p, s.record.advance(s.input[:min(len(p), len(s.input))]))
-	s.input = s.input[n:]
-	if s.worker != nil {
-		s.worker.budget -= n
-	}
-	return n, nil
-}
-
-// recordCursor follows the boundaries of TLS records. Given input that runs past
-// one, crypto/tls doubles its buffer rather than move the excess, and keeps it.
-type recordCursor struct{ header, left int } // bytes seen of the header; bytes to come of the body
-
-// advance moves over b, up to the end of the current record, and returns that much.
-func (r *recordCursor) advance(b []byte) []byte {
-	const headerSize = 5 // the last two hold the length
-	n := 0
-	for ; r.header < headerSize && n < len(b); r.header, n = r.header+1, n+1 {
-		r.left = (r.left<<8 | int(b[n])) & 0xffff
-	}
-	body := min(r.left, len(b)-n)
-	if r.left -= body; r.header == headerSize && r.left == 0 {
-		r.header = 0
-	}
-	return b[:n+body]
+	return s.feed(p), nil
 }
 
 func (s *socket) setPaused(paused bool) {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -12,8 +13,6 @@ import (
 	"time"
 )
 
-var errLongHandshake = errors.New("handshake too long")
-
 // stream is the link for any net.Conn: one goroutine that reads, and another
 // while there is something to write.
 type stream struct {
@@ -24,7 +23,7 @@ type stream struct {
 	ctx     context.Context // ends with the connection
 	resumed chan struct{}
 	flushes atomic.Int32 // calls of flush that the writer has yet to see to
-	budget  int          // bytes that the handshake may still read; negative after it
+	intake
 }
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
@@ -55,7 +54,7 @@ func (s *Server) serveStreams(ln net.Listener) error {
 func (s *Server) admitStream(addr netip.AddrPort) (st *stream) {
 	s.admit(addr, func(c *conn) link {
 		ctx, stop := context.WithCancel(context.Background())
-		st = &stream{conn: c, stop: stop, ctx: ctx, resumed: make(chan struct{}, 1), budget: maxHandshakeBytes}
+		st = &stream{conn: c, stop: stop, ctx: ctx, resumed: make(chan struct{}, 1)}
 		return st
 	})
 	return st
@@ -90,34 +89,40 @@ func (st *stream) handshake() bool {
 	}
 	err := st.tls.Handshake()
 	st.conn.endHandshake(place, err)
-	st.budget = -1
+	st.shaken = true
 	return err == nil
 }
 
 // Read is how crypto/tls reads the network.
 func (st *stream) Read(p []byte) (int, error) {
 	st.conn.chargeTLS(len(p))
-	if st.budget < 0 {
-		return st.Conn.Read(p)
-	} else if st.budget == 0 {
-		return 0, errLongHandshake
+	if err := st.objection(); err != nil {
+		return 0, err
 	}
-	n, err := st.Conn.Read(p[:min(len(p), st.budget)])
-	st.budget -= n
-	return n, err
+	if len(st.input) > 0 {
+		return st.feed(p), nil
+	}
+	n, err := st.Conn.Read(p)
+	if n == 0 {
+		return 0, err
+	}
+	st.input = p[:n]
+	n = st.feed(p)
+	st.input = bytes.Clone(st.input)
+	return n, nil // a failure comes again with the next read
 }
 
 func (st *stream) read() {
 	defer st.end()
 	small := make([]byte, 512)
 	for {
-		n, err := st.tls.Read(small)
+		n, err := st.decrypt(st.tls, small)
 		if !st.deliver(small[:n]) || err != nil {
 			return
 		}
 		for len(st.conn.partial) > 0 || st.conn.skip > 0 {
 			ch := newChunk()
-			n, err := st.tls.Read(ch.buf[:])
+			n, err := st.decrypt(st.tls, ch.buf[:])
 			ok := st.deliver(ch.buf[:n])
 			if chunks.Put(ch); !ok || err != nil {
 				return

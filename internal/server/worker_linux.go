@@ -14,7 +14,6 @@ const maxIdleWorkers = 64
 type worker struct {
 	socket *socket
 	place  *list.Element
-	budget int // bytes that the handshake may still read
 	err    error
 
 	next  func() (done, ok bool)
@@ -35,7 +34,7 @@ func (l *loop) takeWorker(s *socket, place *list.Element) *worker {
 			}
 		})
 	}
-	w.socket, w.place, w.budget = s, place, maxHandshakeBytes
+	w.socket, w.place = s, place
 	return w
 }
 
