@@ -49,10 +49,11 @@ type conn struct {
 	mu      sync.Mutex
 	queue   queue
 	request requestState
-	waiting bool   // the reader has another request, and wants a resume
-	last    []byte // a Refusal, to write after everything else
-	writing bool   // the link has not come back since take gave it something
-	done    bool   // nothing more will be written
+	gone    chan struct{} // while serving; closed if the connection ends
+	waiting bool          // the reader has another request, and wants a resume
+	last    []byte        // a Refusal, to write after everything else
+	writing bool          // the link has not come back since take gave it something
+	done    bool          // nothing more will be written
 }
 
 type requestState uint8
@@ -224,6 +225,9 @@ func (c *conn) ended() {
 	c.mu.Lock()
 	c.charge(-c.queue.bytes())
 	c.queue, c.done = queue{}, true
+	if c.gone != nil {
+		close(c.gone)
+	}
 	c.mu.Unlock()
 	c.keep(nil)
 	c.memory.Add(-int64(c.tlsBuffer))

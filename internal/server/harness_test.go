@@ -109,8 +109,35 @@ func (r *rig) dial() (*peer, error) {
 	if err != nil {
 		return nil, err
 	}
+	return r.shake(nc)
+}
+
+func (r *rig) shake(nc net.Conn) (*peer, error) {
 	c := tls.Client(nc, wire.ClientTLS(wire.Key(testKey[ed25519.SeedSize:])))
 	return &peer{c, r.t, bufio.NewReader(c)}, c.Handshake()
+}
+
+// gatherer holds writes until Flush, so that they arrive as one.
+type gatherer struct {
+	net.Conn
+	held *bufio.Writer // nil during the handshake
+}
+
+func (g *gatherer) Write(p []byte) (int, error) {
+	if g.held == nil {
+		return g.Conn.Write(p)
+	}
+	return g.held.Write(p)
+}
+
+func (g *gatherer) Flush() error                   { return g.held.Flush() }
+func (*gatherer) SetWriteDeadline(time.Time) error { return nil }
+
+func (r *rig) dialGathering() (*peer, error) {
+	g := &gatherer{Conn: must(r.connect())}
+	p, err := r.shake(g)
+	g.held = bufio.NewWriter(g.Conn)
+	return p, err
 }
 
 func hello(channel byte) *wire.Hello {

@@ -80,6 +80,8 @@ const (
 	// check-ins share one commit; a fetch holds a mebibyte.
 	maxCheckIns = 512
 	maxFetches  = 32
+	// turnsPerChannel is how many of either one channel may have.
+	turnsPerChannel = 4
 
 	// frameCost and requestCost are counted against byte rates beside a frame's
 	// size, for the work that it causes.

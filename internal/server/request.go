@@ -11,18 +11,15 @@ func (c *conn) mustWait() bool {
 	return c.waiting
 }
 
-// startRequest has the handler answer m, of size bytes, once turns has room.
-func (c *conn) startRequest(m wire.Message, size int, turns chan struct{}) {
-	c.setRequest(serving)
+// startRequest has the handler answer m, of size bytes, once it gets a turn.
+func (c *conn) startRequest(m wire.Message, size int, t *turns) {
+	gone := make(chan struct{})
+	c.setRequest(serving, gone)
 	c.charge(size)
 	c.server.workers.Go(func() {
-		turns <- struct{}{}
-		if !c.gone() {
-			c.reply(c.outbound(c.server.handler.Serve(c, m)))
-		}
-		<-turns
+		t.with(c.channel.name, gone, func() { c.reply(c.outbound(c.server.handler.Serve(c, m))) })
 		c.charge(-size)
-		c.setRequest(replying)
+		c.setRequest(replying, nil)
 		c.link.flush()
 	})
 }
@@ -35,14 +32,8 @@ func (c *conn) reply(m wire.Message) {
 	c.spend(c.enqueue(m))
 }
 
-func (c *conn) setRequest(state requestState) {
+func (c *conn) setRequest(state requestState, gone chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.request = state
-}
-
-func (c *conn) gone() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.done
+	c.request, c.gone = state, gone
 }

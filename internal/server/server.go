@@ -51,14 +51,14 @@ type Server struct {
 	bytes   pace
 
 	handshakes        handshakes
-	checkIns, fetches chan struct{} // semaphores
+	checkIns, fetches *turns
 
 	draining context.Context // ends when no more connections are wanted
 	drain    context.CancelFunc
 	workers  sync.WaitGroup
 }
 
-// New returns a server, which the caller must Close.
+// New returns a server, which the caller must Close or Shutdown.
 func New(config Config) (*Server, error) {
 	tlsConfig, err := wire.ServerTLS(config.Key)
 	if err != nil {
@@ -70,8 +70,8 @@ func New(config Config) (*Server, error) {
 		tokens:   map[[sha256.Size]byte]bool{},
 		gate:     gate{conns: map[*conn]struct{}{}, accounts: map[Source]*account{}, empty: make(chan struct{})},
 		hub:      hub{channels: map[wire.Name]*channel{}},
-		checkIns: make(chan struct{}, maxCheckIns),
-		fetches:  make(chan struct{}, maxFetches),
+		checkIns: newTurns(maxCheckIns),
+		fetches:  newTurns(maxFetches),
 	}
 	for _, token := range config.Tokens {
 		s.tokens[sha256.Sum256([]byte(token))] = true
@@ -94,7 +94,8 @@ func (s *Server) Serve(ln net.Listener) error {
 
 // Shutdown stops taking connections, answers the requests under way, sends what
 // is queued and tells each client to go elsewhere. When all have left, or ctx
-// ends, it closes the server.
+// ends, it ends every connection. Unlike Close it does not wait for the Handler,
+// whose writes wait for as long as a disk is full.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.drain()
 	s.gate.close()
@@ -109,19 +110,24 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	case <-s.gate.empty:
 	case <-ctx.Done():
 	}
-	return s.Close()
+	s.endAll()
+	return nil
 }
 
 // Close ends every connection at once, and waits for the Handler's calls to return.
 func (s *Server) Close() error {
+	s.endAll()
+	s.workers.Wait()
+	return nil
+}
+
+func (s *Server) endAll() {
 	s.drain()
 	s.gate.close()
 	for _, c := range s.gate.list(nil) {
 		c.Close()
 	}
 	<-s.gate.empty
-	s.workers.Wait()
-	return nil
 }
 
 // Connections returns how many are open, unfinished handshakes included.

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -181,6 +182,67 @@ func TestDrainAnswersWhatIsUnderWay(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// A mailbox's write waits for as long as its disk is full.
+func TestShutdownDoesNotOutwaitAStuckRequest(t *testing.T) {
+	entered, release := make(chan struct{}), make(chan struct{})
+	defer close(release)
+	r := newRig(t, "tcp", Config{Handler: handlerFunc(func(Client, wire.Message) wire.Message {
+		close(entered)
+		<-release
+		return nil
+	})})
+	p := r.join(1)
+	p.send(&wire.CheckIn{})
+	<-entered
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	var stopped atomic.Bool
+	go func() { stopped.Store(r.Shutdown(ctx) == nil) }()
+	r.eventually("the server has stopped", stopped.Load)
+	p.expectClosed()
+}
+
+func TestPacketsBeforeAFarewellAreForwarded(t *testing.T) {
+	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
+		release := make(chan struct{})
+		r := start(Config{Handler: handlerFunc(func(Client, wire.Message) wire.Message {
+			<-release
+			return nil
+		})})
+		receiver, sender := r.join(1), must(r.dialGathering())
+		sender.send(hello(1), packet(0, "first"), &wire.Fetch{}, &wire.Fetch{}, packet(0, "last"))
+		if err := errors.Join(sender.CloseWrite(), sender.NetConn().(*gatherer).Flush()); err != nil {
+			t.Error(err)
+		}
+		receiver.expect(packet(2, "first"))
+		close(release)
+		receiver.expect(packet(2, "last"))
+		r.eventually("the sender has left", func() bool { return r.Connections() == 1 })
+	})
+}
+
+// One box's requests take an fsync each, in turn.
+func TestOneChannelCannotTakeEveryTurn(t *testing.T) {
+	release := make(chan struct{})
+	defer close(release)
+	r := newRig(t, "tcp", Config{Handler: handlerFunc(func(c Client, _ wire.Message) wire.Message {
+		if c.Channel() == (wire.Name{1}) {
+			<-release
+		}
+		return &wire.CheckedIn{}
+	})})
+	for range maxCheckIns { // a device that gets no answer, and keeps trying
+		p := r.join(1)
+		p.send(&wire.CheckIn{})
+		p.quiet()
+		_ = p.Close()
+		r.eventually("it has left", func() bool { return r.Connections() == 0 })
+	}
+	other := r.join(2)
+	other.send(&wire.CheckIn{})
+	next[*wire.CheckedIn](other)
 }
 
 type censor struct {

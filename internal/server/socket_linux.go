@@ -29,6 +29,7 @@ type socket struct {
 	// The loop's own.
 	queued *list.Element // in loop.waiting
 	worker *worker       // during the handshake
+	ended  bool          // TLS has no more input, and the socket closes once it is resumed
 	intake
 
 	aborted, resumed atomic.Bool
@@ -63,7 +64,11 @@ func (s *socket) attend() {
 	case s.tls == nil && s.queued == nil:
 		s.queued = s.loop.waiting.PushBack(s)
 	case s.resumed.Swap(false) && s.conn.receive(nil, &s.loop.batch):
-		s.setPaused(false)
+		if s.ended {
+			s.close()
+		} else {
+			s.setPaused(false)
+		}
 	}
 }
 
@@ -95,7 +100,7 @@ func (s *socket) ready(events uint32) {
 
 // read fetches input, for the loop to have digested before the turn ends.
 // If the client's side has ended, that may lie behind the input.
-func (s *socket) read(ended bool) {
+func (s *socket) read(hungUp bool) {
 	l := s.loop
 	n, errno := recv(s.fd, l.cipher[l.used:][:readSize])
 	if errno == unix.EAGAIN {
@@ -106,7 +111,7 @@ func (s *socket) read(ended bool) {
 		s.close()
 		return
 	}
-	if ended || n == readSize {
+	if hungUp || n == readSize {
 		s.setPaused(false) // watching anew brings an event for what is left
 	}
 	s.input, l.fetched = l.cipher[l.used:][:n], append(l.fetched, s)
@@ -133,7 +138,9 @@ func (s *socket) digest() {
 		s.setPaused(true)
 	}
 	if err != nil && err != errNoInput || len(s.input) > 0 { //nolint:errorlint // crypto/tls passes it on as it is.
-		s.close()
+		if s.input, s.ended = nil, true; !s.paused {
+			s.close()
+		}
 	}
 }
 

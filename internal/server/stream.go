@@ -102,6 +102,7 @@ func (st *stream) Read(p []byte) (int, error) {
 	if len(st.input) > 0 {
 		return st.feed(p), nil
 	}
+	st.input = nil // or an idle connection would keep its storage
 	n, err := st.Conn.Read(p)
 	if n == 0 {
 		return 0, err

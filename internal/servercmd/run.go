@@ -94,7 +94,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	if err != nil {
 		return err
 	}
-	defer srv.Close()
+	defer func() { _ = srv.Shutdown(ctx) }() // for a failure to start; the mailbox waits for its own requests
 	if o.Serving != nil {
 		o.Serving(srv)
 	}
