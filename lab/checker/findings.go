@@ -30,9 +30,10 @@ const leastTrail = 256
 type fork struct {
 	kind   string
 	author record.Hash // who equivocated
-	// hidden is their tip of the other branch, if it is longer than ours: only the
-	// side that is ahead can see an equivocation in the frontiers alone.
-	hidden *record.Ref
+	theirs record.Ref  // their tip of the other branch
+	// hidden says that the equivocation shows only once that tip is stored. Only the
+	// side that is ahead can see one in the frontiers alone.
+	hidden bool
 }
 
 func (v *vault) forkIn(x *record.Exchange) (f fork) {
@@ -42,11 +43,7 @@ func (v *vault) forkIn(x *record.Exchange) (f fork) {
 	for _, theirs := range x.Theirs {
 		for _, ours := range x.Ours {
 			if ours.Author == theirs.Author && !v.covers(x.Ours, theirs) && !v.covers(x.Theirs, ours) {
-				f = fork{kind: equivocation, author: ours.Author}
-				if theirs.Seq > ours.Seq {
-					f.hidden = &theirs
-				}
-				return f
+				return fork{equivocation, ours.Author, theirs, theirs.Seq > ours.Seq}
 			}
 		}
 	}
@@ -63,6 +60,11 @@ func (v *vault) checkForks() {
 				continue
 			}
 			f, last := v.forkIn(x.body), open[peer]
+			if f.kind == equivocation && peer.swapped(always, x.at) && !v.covers(peer.frontierAt(x.at), f.theirs) {
+				// The statement has outlived its signer's disk, so the revision that would be the proof may be gone.
+				v.demandFlag(m, peer, f, v.branches[f.author].at-v.Tolerance, v.caughtUp(m, x.at, frontier{f.theirs}))
+				f = fork{kind: diverged}
+			}
 			if open[peer] = (timed[string]{x.at, f.kind}); f.kind == "" {
 				continue
 			}
@@ -74,8 +76,8 @@ func (v *vault) checkForks() {
 				continue // the same fork, not yet merged
 			}
 			seen := x.at
-			if f.hidden != nil {
-				seen = v.caughtUp(m, x.at, frontier{*f.hidden})
+			if f.hidden {
+				seen = v.caughtUp(m, x.at, frontier{f.theirs})
 			}
 			v.demandFlag(m, peer, f, min(began, x.at-lag), seen)
 			if reply := v.replyTo(m, peer, x); reply < min(m.out, peer.out) {

@@ -234,8 +234,32 @@ func TestForkFlagged(t *testing.T) {
 	both := func(s *story) (func(), func()) {
 		return func() { s.a.flag(diverged, s.b) }, func() { s.b.flag(diverged, s.a) }
 	}
+	// outlived has c read a's statement of a revision of b's that both have since lost, and that b has replaced.
+	outlived := func(s *story) *toyRevision {
+		lost := rollBack(s, func() *toyRevision { r := s.b.put(); s.a.hear(s.b); return r })
+		old := s.a.frontier()
+		s.a.restart(&record.Fault{Kind: record.Restore}, 0)
+		s.b.put()
+		s.b.spread()
+		s.c.log(&record.Commit{Exchanges: []record.Exchange{{Peer: s.a.key, Theirs: old, Ours: s.c.frontier()}}})
+		return lost
+	}
 	nothing := func() {}
 	run(t, ForkFlagged, []twist{
+		{"a branch that is gone", `device 2 did not flag "diverged"`, func(s *story, bad bool) {
+			outlived(s)
+			s.c.flag(diverged, pick(bad, s.a, s.b))
+		}},
+		{"a branch that comes back", `device 2 did not flag "equivocation"`, func(s *story, bad bool) {
+			lost := outlived(s)
+			s.c.flag(diverged, s.a)
+			s.wait(10 * sec)
+			s.c.held = append(s.c.held, lost)
+			s.c.log(&record.Commit{Revisions: []record.Revision{lost.Revision}, Frontier: s.c.frontier()})
+			s.c.flag(pick(bad, equivocation, diverged), s.b)
+			s.c.put()
+			s.c.spread()
+		}},
 		{"first side silent", "device 0 did not flag", func(s *story, bad bool) { a, b := both(s); meet(s, pick(bad, a, nothing), b) }},
 		{"second side silent", "device 1 did not flag", func(s *story, bad bool) { a, b := both(s); meet(s, a, pick(bad, b, nothing)) }},
 		{"wrong peer", "device 1 did not flag", func(s *story, bad bool) {
