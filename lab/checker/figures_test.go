@@ -111,6 +111,29 @@ func TestWakesAreTimedFromWhenTheyWereDue(t *testing.T) {
 	wantLatency(t, "at settling", got.WakeAtSettlingToCurrent, Latency{N: 1, P50: 2010, Max: 2010})
 }
 
+func TestWakeDoesNotWaitForWhatTheLabDestroyed(t *testing.T) {
+	for name, test := range map[string]struct {
+		harm       func(*toy)
+		unfinished int
+	}{
+		"kept":     {func(*toy) {}, 1},
+		"wiped":    {(*toy).wipe, 0},
+		"restored": {func(d *toy) { d.restart(&record.Fault{Kind: record.Restore}, 0) }, 0},
+	} {
+		s := newStory()
+		s.b.online(false)
+		s.a.put()
+		s.wait(5 * sec)
+		s.a.online(false)
+		test.harm(s.a)
+		s.wait(5 * sec)
+		s.b.online(true)
+		if got := s.check(t).WakeToCurrent; got.N != test.unfinished || got.Unfinished != test.unfinished {
+			t.Errorf("%s: %+v", name, got)
+		}
+	}
+}
+
 func TestServersAndLiars(t *testing.T) {
 	s := newStory()
 	s.lab(relay, &record.Usage{RSS: 9, Connections: 3, CPU: 2 * sec})

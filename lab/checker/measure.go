@@ -86,7 +86,8 @@ func (v *vault) measureCatchUp(m *member, w *wake, session span) {
 }
 
 // currentAt is when, from t on, the device first held what each peer held when
-// last online by t. A peer's last second is left out, as it may not have been sent.
+// last online by t. A peer's last second is left out, as it may not have been sent,
+// and so is what never came because the lab had taken it from that peer by t.
 func (v *vault) currentAt(m *member, t time.Duration) time.Duration {
 	done := t
 	for _, peer := range v.members {
@@ -100,7 +101,9 @@ func (v *vault) currentAt(m *member, t time.Duration) time.Duration {
 			}
 			if asOf >= s.from {
 				if f := peer.frontierAt(asOf); !v.onlySeeded(f) {
-					done = max(done, v.caughtUp(m, t, f))
+					if at := v.caughtUp(m, t, f); at != never || peer.gone > t && !peer.swapped(asOf, t) {
+						done = max(done, at)
+					}
 				}
 				break
 			}
