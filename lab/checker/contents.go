@@ -160,6 +160,23 @@ func (l ledger) doubt(v *vault, e *edit) bool {
 	return slices.ContainsFunc(l.unrecorded, func(r *revision) bool { return r.first+v.Tolerance >= e.rev.first })
 }
 
+// reborn reports whether a path may hold two records. The lab updates only what a device
+// shows, but a deletion that arrives between that look and the save makes the save a new record.
+func (v *vault) reborn(l ledger, path record.Hash) bool {
+	return slices.ContainsFunc(l.byRecord[path], func(e *edit) bool {
+		if e.Delete || e.rev == nil {
+			return false
+		}
+		looked := e.Due
+		if i := slices.Index(e.by.edits, e); i > 0 {
+			looked = max(looked, e.by.edits[i-1].returned)
+		}
+		return slices.ContainsFunc(l.byRecord[path], func(d *edit) bool {
+			return d.Delete && d.rev != nil && d.by != e.by && v.saw(e, d) && v.got(e.by, d.rev) > looked
+		})
+	})
+}
+
 func (v *vault) checkEdit(l ledger, s store, e *edit) {
 	if e.Delete && !s.deleted[e.Record] && e.by.out == never && len(l.unrecorded) == 0 {
 		beaten := slices.ContainsFunc(l.byRecord[e.Record], func(other *edit) bool {
@@ -168,7 +185,7 @@ func (v *vault) checkEdit(l ledger, s store, e *edit) {
 			}
 			return !other.Delete && v.inStore(s, other) && !v.saw(e, other)
 		})
-		if !beaten {
+		if !beaten && !v.reborn(l, e.Record) {
 			v.blame(NoLoss, s.member, v.end, "still shows record %v, deleted by %s with no edit against it", e.Record, v.describe(e.rev.Ref))
 		}
 	}
@@ -183,7 +200,7 @@ func (v *vault) checkEdit(l ledger, s store, e *edit) {
 			if !v.mayApply(e) {
 				v.blame(Authentic, s.member, v.end, "applied %s, which no paired device had before that device was removed", v.describe(e.rev.Ref))
 			}
-		case state == record.Shown && v.replaced(l, s, e, w.Field, true):
+		case state == record.Shown && v.replaced(l, s, e, w.Field, true) && !v.reborn(l, e.Record):
 			v.blame(NoLoss, s.member, v.end, "shows the value that %s wrote to record %v, though a later edit replaced it", v.describe(e.rev.Ref), e.Record)
 		}
 	}

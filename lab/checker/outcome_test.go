@@ -154,6 +154,19 @@ func TestNoLoss(t *testing.T) {
 				f.Values = append(f.Values, pick(bad, nil, []record.Value{{Record: item, Write: old.edit.Writes[0]}})...)
 			})
 		}},
+		{"a second record, with no deletion during the save", "a later edit replaced it", func(s *story, bad bool) {
+			old := s.a.put()
+			s.a.save(&record.Edit{Delete: true})
+			before := s.now
+			s.b.hear(s.a)
+			if r := s.b.put(); !bad {
+				r.edit.Due = before
+			}
+			s.b.spread()
+			s.doctor(func(f *record.Final) {
+				f.Values = append(f.Values, record.Value{Record: item, Write: old.edit.Writes[0]})
+			})
+		}},
 		{"replaced by a held edit", "lost the value", func(s *story, bad bool) {
 			old := s.a.put()
 			s.a.spread()
