@@ -60,7 +60,7 @@ func (v *vault) checkForks() {
 				continue
 			}
 			f, last := v.forkIn(x.body), open[peer]
-			if f.kind == equivocation && peer.swapped(always, x.at) && !v.covers(peer.frontierAt(x.at), f.theirs) {
+			if f.kind == equivocation && !f.hidden && peer.swapped(always, x.at) && !v.covers(peer.frontierAt(x.at), f.theirs) {
 				// The statement has outlived its signer's disk, so the revision that would be the proof may be gone.
 				v.demandFlag(m, peer, f, v.branches[f.author].at-v.Tolerance, v.caughtUp(m, x.at, frontier{f.theirs}))
 				f = fork{kind: diverged}

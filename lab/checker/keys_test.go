@@ -235,9 +235,15 @@ func TestForkFlagged(t *testing.T) {
 		return func() { s.a.flag(diverged, s.b) }, func() { s.b.flag(diverged, s.a) }
 	}
 	// outlived has c read a's statement of a revision of b's that both have since lost, and that b has replaced.
-	outlived := func(s *story) *toyRevision {
-		lost := rollBack(s, func() *toyRevision { r := s.b.put(); s.a.hear(s.b); return r })
+	// If the lost branch is the longer, the statement only seems to be ahead.
+	outlived := func(s *story, longer bool) *toyRevision {
+		lost := s.b.put()
+		if longer {
+			lost = s.b.put()
+		}
+		s.a.hear(s.b)
 		old := s.a.frontier()
+		s.b.restart(&record.Fault{Kind: record.Restore}, 0)
 		s.a.restart(&record.Fault{Kind: record.Restore}, 0)
 		s.b.put()
 		s.b.spread()
@@ -247,11 +253,12 @@ func TestForkFlagged(t *testing.T) {
 	nothing := func() {}
 	run(t, ForkFlagged, []twist{
 		{"a branch that is gone", `device 2 did not flag "diverged"`, func(s *story, bad bool) {
-			outlived(s)
+			outlived(s, false)
 			s.c.flag(diverged, pick(bad, s.a, s.b))
 		}},
+		{"only a longer one hides", `device 2 did not flag "diverged"`, func(s *story, bad bool) { outlived(s, !bad) }},
 		{"a branch that comes back", `device 2 did not flag "equivocation"`, func(s *story, bad bool) {
-			lost := outlived(s)
+			lost := outlived(s, false)
 			s.c.flag(diverged, s.a)
 			s.wait(10 * sec)
 			s.c.held = append(s.c.held, lost)

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -101,6 +102,11 @@ func (m *member) swapped(from, to time.Duration) bool {
 		}
 	}
 	return false
+}
+
+// lostDisk reports whether a wipe or a restore struck between from and to. The next disk may come later.
+func (m *member) lostDisk(from, to time.Duration) bool {
+	return m.gone <= to || slices.ContainsFunc(m.faults, func(f fault) bool { return f.kind == record.Restore && from <= f.from && f.from <= to })
 }
 
 // firstState is when, from t on, the member's frontier first satisfied ok, which
