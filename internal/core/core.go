@@ -197,7 +197,7 @@ func (c *Core) Flush() (Output, error) {
 		}
 	}
 	c.wake = c.now + idleWake
-	if c.newRound {
+	if c.speakUp(); c.newRound {
 		c.startRound()
 	}
 	c.doChores()

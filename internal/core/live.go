@@ -264,7 +264,12 @@ func (c *Core) answer(r request) {
 		c.send(r.link, &wire.Packet{Peer: r.conn, Data: c.seal(letter, p.LinkDH)})
 	case r.Purpose == format.Pull:
 		stale := r.stmt.Row(c.id) == nil || r.stmt.Row(c.id).Echo != c.statement().Counter
-		c.pages(revisionsOf(c.actsFor(p)), c.lacking(p), pagesPerPull, func(letter *format.Letter, last bool) {
+		asker := p
+		if r.stmt.Hash != p.stmt.Hash {
+			// The later statement may be that of a copy, which holds something else.
+			asker = &peer{stmt: r.stmt, frontier: r.stmt.Frontier(), marks: r.Marks}
+		}
+		c.pages(revisionsOf(c.actsFor(asker)), c.lacking(asker), pagesPerPull, func(letter *format.Letter, last bool) {
 			if stale {
 				letter.Statement, letter.Want, letter.Marks, stale = c.statement().Raw, c.wantedChunks(), c.marks, false
 			}

@@ -43,7 +43,7 @@ func open(cfg Config, foreign bool) (*Core, error) {
 	}
 	c.become(c.self)
 	if c.state.Restored > c.state.Lease+1 {
-		c.jumpTo = c.state.Restored - 1 // It stopped while waiting to jump.
+		c.counter = c.state.Restored - 1 // Earlier releases could stop while waiting to leap.
 	}
 	return c, nil
 }
@@ -163,7 +163,7 @@ func (c *Core) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
 		*p = peerState{Statement: p.Statement, Arrived: p.Arrived, Known: c.wall}
 	}
 	clear(c.state.Boxes)
-	c.jumpTo, c.said, c.newRound = 0, nil, true
+	c.rivalry, c.said, c.newRound = rivalry{}, nil, true
 	c.become(identity{Vault: c.self.Vault, Device: d.Identity.ID(), Link: d.Link.Seed, Wrapped: wrapped})
 	c.put(Meta, identityKey, format.Encode(&c.self))
 	c.Unlock(d.Author)

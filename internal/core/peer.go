@@ -24,6 +24,7 @@ type peer struct {
 	asOf     uint64 // the counter of the letter that want and marks came in
 	apart    bool   // its last statement diverged from this device's history
 	stranger bool   // it has shown that it does not know this device
+	refills  bool   // it had heard from this restored device before a copy overtook it
 	// askedBack says that its greeting has been answered with one in this round.
 	askedBack bool
 	liveAt    time.Duration

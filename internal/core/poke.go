@@ -35,13 +35,25 @@ func (c *Core) pokeMAC(l *link, text []byte) []byte {
 	return mac[:pokeMAC]
 }
 
+// outstanding reports whether this device and a peer have yet to agree.
+func (c *Core) outstanding(p *peer) bool {
+	return c.state.Restored != 0 || p.stmt.Restored || c.lagging(p) || c.behind(p) || len(c.missing) > 0 && c.hasChunksFor(p) ||
+		// Its acknowledgement counts for a branched chain only once its bases are known.
+		c.graph.Branched(c.id) && len(c.basesOf(p)) < len(p.stmt.Bases)
+}
+
+// retryLimit is the longest gap between attempts at something that has stood still since then.
+func (c *Core) retryLimit(since time.Duration) time.Duration {
+	if c.now-since > pokeLagging {
+		return beacon
+	}
+	return retryCap
+}
+
 // needsPoke reports whether something is outstanding with a peer, and whether it is urgent.
 // A peer that is merely silent is probably asleep, and will speak when it wakes.
 func (c *Core) needsPoke(p *peer) (needed, urgent bool) {
-	silent := c.now-c.round < pokeSilent && !c.answered(p)
-	needed = silent || c.state.Restored != 0 || p.stmt.Restored || c.lagging(p) || c.behind(p) || len(c.missing) > 0 && c.hasChunksFor(p)
-	// Its acknowledgement counts for a branched chain only once its bases are known.
-	needed = needed || c.graph.Branched(c.id) && len(c.basesOf(p)) < len(p.stmt.Bases)
+	needed = c.now-c.round < pokeSilent && !c.answered(p) || c.outstanding(p)
 	if !needed || p.pokeAt != 0 {
 		return needed, false
 	}
@@ -62,10 +74,7 @@ func (c *Core) pokes() {
 	if c.me().Standing() == removed {
 		return
 	}
-	limit := retryCap
-	if c.now-c.changed > pokeLagging {
-		limit = beacon
-	}
+	limit := c.retryLimit(c.changed)
 	var peers []*peer
 	due := false
 	for _, p := range c.peers {

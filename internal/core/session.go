@@ -60,8 +60,7 @@ type session struct {
 	reach      uint8
 	sweepUntil time.Duration
 
-	jumpTo                        uint64
-	jumped, jumpGap, jumpingSince time.Duration
+	rivalry
 }
 
 // link is one path, whether or not it is open.

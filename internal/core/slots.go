@@ -66,12 +66,14 @@ func (c *Core) takeSlots(l *link, slots []*wire.Slot) {
 	}
 }
 
-// takeOwnSlot handles a deposit under this device's key that the mailbox kept in
-// place of the one sent.
+// takeOwnSlot handles a deposit under this device's key that it did not make, or that the
+// mailbox kept in place of the one sent.
 func (c *Core) takeOwnSlot(l *link, s *wire.Slot) {
 	counter := s.Counter - l.offset(c.id)
-	if c.boxState(l).Receipt.Find(s.ID()) == s.Mark() && counter >= l.spent && s.Digest != l.deposited || counter > c.counter {
+	kept := c.boxState(l).Receipt.Find(s.ID()) == s.Mark() && counter >= l.spent && s.Digest != l.deposited
+	if kept || counter > c.counter {
 		c.rolledBack(counter)
+		c.refused = c.refused || kept && c.overtaken
 	}
 }
 

@@ -126,7 +126,7 @@ func (c *Core) regressed(old, next []format.Ref) bool {
 func (c *Core) hearOfSelf(p *peer, row *format.Row) {
 	// A peer that has a branch unknown here may have taken that one's word for part of ours.
 	foreign := slices.ContainsFunc(row.Tips, func(t format.Tip) bool { return !c.graph.Holds(format.Ref{Author: c.id, Seq: t.Seq, Hash: t.Hash}) })
-	if foreign && c.state.Restored == 0 {
+	if foreign && c.state.Restored == 0 && !c.leapt {
 		c.rolledBack(row.Echo)
 	}
 	for _, t := range row.Tips {
@@ -164,55 +164,5 @@ func (c *Core) echoed(p *peer, counter uint64, signed int64) bool {
 	return true
 }
 
-const (
-	// lastPrintable is in the year 9999. A peer may echo any number.
-	lastPrintable = 253402214400000
-	// jumpMargin clears the counters of lost statements that no one has shown yet.
-	jumpMargin = 1000 * counterLease
-	// maxJump stops a lying peer from using up this device's counters.
-	maxJump = 1 << 32
-)
-
-// rolledBack notes that this device once said, or held, more than it knows of.
-func (c *Core) rolledBack(counter uint64) {
-	if counter > c.counter+maxJump {
-		return
-	}
-	c.jumpTo = max(c.jumpTo, counter+jumpMargin, c.counter+jumpMargin)
-	if c.state.Restored == 0 {
-		c.find(Finding{Kind: Restored, Devices: []format.DeviceID{c.id}})
-	}
-	c.state.Restored, c.state.Issued = c.jumpTo+1, nil
-	c.restate, c.out.StatusChanged = true, true
-	c.jump()
-}
-
-// jump moves the counter past what was lost. Two clones would leapfrog for ever, so
-// jumps that follow each other come ever more slowly.
-func (c *Core) jump() {
-	if c.jumpTo == 0 || c.jumped != 0 && !c.due(c.jumped+c.jumpGap) {
-		return
-	}
-	if c.now-c.jumped > 2*c.jumpGap+recheckEvery {
-		c.jumpGap, c.jumpingSince = 0, c.now
-	}
-	limit := retryCap
-	if c.now-c.jumpingSince > pokeLagging {
-		limit = beacon
-	}
-	c.jumped, c.jumpGap = c.now, min(2*c.jumpGap+debounce, limit)
-	c.counter, c.jumpTo = max(c.counter, c.jumpTo), 0
-	c.state.Lease, c.state.Restored, c.state.Issued = max(c.state.Lease, c.counter), c.counter+1, nil
-	c.saveAt, c.restate, c.newRound = c.now, true, true
-	c.wake = c.now
-}
-
-// catchUp ends the states that last until the device has reached someone's frontier.
-func (c *Core) catchUp() {
-	c.jump()
-	refilled := func(p *peer) bool { return p.Echoed >= c.state.Restored && !c.behind(p) }
-	if c.state.Restored != 0 && c.jumpTo == 0 && (len(c.peers) == 0 || slices.ContainsFunc(c.peers, refilled)) {
-		c.state.Restored, c.chores, c.saveAt = 0, true, c.now
-		c.advanced()
-	}
-}
+// lastPrintable is in the year 9999. A peer may echo any number.
+const lastPrintable = 253402214400000

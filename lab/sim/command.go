@@ -20,7 +20,7 @@ import (
 // Command returns the sim command.
 func Command() *cobra.Command {
 	var first, seed, seeds uint64
-	var shrink, quiet, twice bool
+	var shrink, quiet, twice, copies bool
 	var shrinkFor time.Duration
 	var traitor []string
 	var trail int
@@ -33,6 +33,9 @@ func Command() *cobra.Command {
 		RunE: func(cmd *cobra.Command, files []string) error {
 			ctx, out, single := cmd.Context(), cmd.OutOrStdout(), cmd.Flags().Changed("seed")
 			scripts := map[string]func(uint64) string{"seed": Script}
+			if copies {
+				scripts["seed"] = CopiesScript
+			}
 			if len(traitor) > 0 {
 				lies, err := parseLies(traitor)
 				if err != nil {
@@ -86,10 +89,12 @@ func Command() *cobra.Command {
 	flags.BoolVar(&shrink, "shrink", false, "print the shortest script found that fails as the seed does")
 	flags.DurationVar(&shrinkFor, "shrink-for", 5*time.Minute, "the most time to spend on shrinking a script")
 	flags.StringSliceVar(&traitor, "traitor", nil, "make scripts in which a member tells these lies: statements, checkpoints, or kinds of either")
+	flags.BoolVar(&copies, "copies", false, "make scripts in which copies of a device keep running beside it")
 	flags.IntVar(&trail, "trail", 0, "in random scripts, let a checkpoint name only this many revisions")
 	flags.BoolVarP(&quiet, "quiet", "q", false, "print only failures and the verdict")
 	flags.BoolVar(&twice, "twice", false, "run everything twice, and require the same bytes stored and sent")
 	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
+	cmd.MarkFlagsMutuallyExclusive("copies", "traitor")
 	cmd.AddCommand(exhaustCommand())
 	return cmd
 }

@@ -17,6 +17,10 @@ var worldCommands = map[string]func(*line) error{
 		l.words = append(l.words, "servers")
 		l.settle(l.someServers())
 	}),
+	"meet": always(func(l *line) {
+		l.words = append(l.words, "servers")
+		l.meet(l.someServers())
+	}),
 	"idle": always(func(l *line) { l.idle(parseSize(l.optional(fmt.Sprint(idleBudget)))) }),
 }
 

@@ -17,15 +17,15 @@ func (w *world) survivors() []*device {
 	return slices.DeleteFunc(slices.Clone(w.devices), func(d *device) bool { return !d.running() || !d.core.Roster().Get(d.id).Paired() })
 }
 
-// heal ends the faults of some servers and of all devices, and runs every device that
-// has an identity to itself.
-func (w *world) heal(servers []*server) {
+// heal ends the faults of some servers and of all devices, and runs every device that is
+// not stolen. Without copies, only the first of those that share an identity is left.
+func (w *world) heal(servers []*server, copies bool) {
 	for _, s := range servers {
 		s.down = false
 		s.truth()
 	}
 	for i, d := range w.devices {
-		if d.stolen || slices.ContainsFunc(w.devices[:i], func(o *device) bool { return o.id == d.id && !o.destroyed }) {
+		if d.stolen || !copies && slices.ContainsFunc(w.devices[:i], func(o *device) bool { return o.id == d.id && !o.destroyed }) {
 			d.destroy()
 		}
 		d.offline, d.fuse = false, 0
@@ -42,12 +42,9 @@ func (w *world) settle(servers []*server) {
 	if w.misled(w.allRevisions()) {
 		fail("script", "nothing is promised until each device that has lied is removed")
 	}
-	w.heal(servers)
+	w.heal(servers, false)
 	start := w.now
-	w.converge(func(a, b *device) bool {
-		m := b.core.Roster().Get(a.id)
-		return m == nil || m.Paired()
-	})
+	w.converge(recognises)
 	w.stats["slowest convergence, ms"] = max(w.stats["slowest convergence, ms"], int((w.now - start).Milliseconds()))
 	// A device that has missed word of its removal must learn of it when it next speaks.
 	for _, d := range w.survivors() {
@@ -67,6 +64,21 @@ func (w *world) settle(servers []*server) {
 			w.checkContents(d)
 		}
 	}
+}
+
+// meet heals the world, and requires agreement while every copy of a device runs. Copies
+// hear of each other only through a third device.
+func (w *world) meet(servers []*server) {
+	w.heal(servers, true)
+	start := w.now
+	w.converge(func(a, b *device) bool { return a.id != b.id && recognises(a, b) })
+	w.stats["slowest convergence of copies, ms"] = max(w.stats["slowest convergence of copies, ms"], int((w.now - start).Milliseconds()))
+}
+
+// recognises reports whether b has not heard that a is out.
+func recognises(a, b *device) bool {
+	m := b.core.Roster().Get(a.id)
+	return m == nil || m.Paired()
 }
 
 // converge is the fifth promise: each survivor soon agrees with those that it counts as paired.

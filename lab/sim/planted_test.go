@@ -39,7 +39,7 @@ var planted = []struct{ name, file, old, new string }{
 	{"no keep signed", "core/write.go", "		c.signKeeps(nil)\n", ""},
 	{"orphans dropped", "core/adopt.go", "	c.rescueOrphans(k)\n", ""},
 	{"no retry after silence", "core/core.go", "		c.pokes()\n", ""},
-	{"retries never slow down", "core/poke.go", "		limit = beacon\n", ""},
+	{"retries never slow down", "core/poke.go", "		return beacon\n", ""},
 	{"paper key not granted", "core/keys.go", "m.Paired() && !granted[", "m.Paired() && !m.Paper && !granted["},
 	{"held value dropped by a later one", "records/record.go", "&& !h.has(discardKey(w)) {", "&& !h.has(discardKey(w)) && !h.has(w.key) {"},
 	{"deletion skips the trash", "records/edit.go", "func (s *State) Delete(now int64, random io.Reader, path string) (Draft, error) {\n",

@@ -93,6 +93,33 @@ func TraitorScript(seed uint64, lies []string) string {
 	return a.String()
 }
 
+// CopiesScript returns the script of a seed in which copies of a device keep running beside it.
+func CopiesScript(seed uint64) string {
+	a := &author{Rand: rand.New(rand.NewPCG(seed, 2))}
+	a.devices, a.relays, a.mailboxes = []string{"A", "B", "C", "D"}[:pick(a, 2, 2, 3, 4)], pick(a, 0, 1, 2), pick(a, 1, 2, 3)
+	fmt.Fprintf(a, "setup relays=%d mailboxes=%d quota=%s checkpoint=%d\n", a.relays, a.mailboxes, pick(a, "0", "0", "48k"), pick(a, 0, 4, 9))
+	fmt.Fprintf(a, "vault %s\n", strings.Join(a.devices, " "))
+	others := append(slices.Clone(gentle), (*author).liars, (*author).outages, (*author).restores, (*author).days)
+	chosen := []func(*author){(*author).files, pick(a, others...), pick(a, others...)}
+	for range 1 + a.IntN(2) {
+		original := a.device()
+		a.try(pick(a, "offline", "online"), original)
+		a.try("clone", original, a.newDevice())
+		a.try("online", original)
+		for range 2 + a.IntN(10) {
+			pick(a, chosen...)(a)
+			a.work()
+		}
+		a.WriteString("meet\n")
+	}
+	if a.IntN(3) == 0 {
+		// They must fall silent, and still agree promptly afterwards.
+		fmt.Fprintf(a, "idle\nset %s %s %s\nmeet\n", a.device(), a.path(), a.fresh("v"))
+	}
+	a.WriteString("settle\n")
+	return a.String()
+}
+
 func pick[T any](a *author, options ...T) T { return options[a.IntN(len(options))] }
 
 func (a *author) try(words ...any) { a.WriteString("try " + fmt.Sprintln(words...)) }
