@@ -77,7 +77,7 @@ func VerifyProof(proof []byte) (string, error) {
 		// Only the key is proved. The address is the accuser's word.
 		return fmt.Sprintf("The mailbox with key %x (said to be at %q) signed two receipts that contradict each other.", p.Fault.Server[:], p.Fault.Addr), nil
 	}
-	return fmt.Sprintf("The key of device %q (%s) signed two different revisions for one place in its history.", p.Author.Name, p.Author.ID()), nil
+	return fmt.Sprintf("The key of device %q (%s) signed two revisions that cannot both be in its history.", p.Author.Name, p.Author.ID()), nil
 }
 
 // describe puts a finding into words. It must be called under the lock.
@@ -108,8 +108,11 @@ func wording(f core.Finding, first, second string) (what, safe, next string) {
 		return "This device and " + first + " each had changes that the other lacked, as after editing offline.",
 			"Both sides' edits are kept and merged.", ""
 	case core.Equivocation:
-		return "The key of " + first + " signed two different histories. That device was restored from a backup or copied, or its key was stolen.",
-			"Both histories are kept, no edit is lost, and the vault stays writable.",
+		what = "The key of " + first + " signed two different histories. That device was restored from a backup or copied, or its key was stolen."
+		if f.Proof == nil {
+			what += " Only another device's summary of the first history is left here, so this rests on that device's word."
+		}
+		return what, "Both histories are kept, no edit is lost, and the vault stays writable.",
 			"if you restored or copied it, run `keystead renew` there; if not, `" + remove(0) + "`"
 	case core.ServerFault:
 		return "The mailbox at " + strconv.Quote(f.Server) + " showed your devices different histories, and signed both.",

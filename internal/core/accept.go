@@ -198,7 +198,7 @@ func (c *Core) attach(r *format.Revision, local bool) error {
 		c.merge(n, r.Raw.Body)
 	}
 	c.expect(n)
-	if twin != nil {
+	if twin != nil || n.Seq <= c.graph.Floor(n.Author) {
 		c.equivocated(twin, n)
 	}
 	if local {

@@ -85,6 +85,10 @@ func (c *Core) adoptIfSound(k *act, n *history.Node, adopters []*peer) {
 		case verdict == equal:
 			c.adopt(k, true)
 		case verdict == fuller && k.Op.After != nil:
+			if !resembles && !c.holdsBack(k) && !n.Local {
+				// Either it or what it corrects is false.
+				c.find(Finding{Kind: Disputed, Devices: []format.DeviceID{k.Author}})
+			}
 			c.adopt(k, false)
 		case verdict != unknown:
 			c.refute(k, n, !resembles && !c.holdsBack(k))
@@ -179,7 +183,10 @@ func (c *Core) adopt(k *act, verified bool) {
 	for _, n := range old.Log() {
 		if !c.graph.InBase(n.Ref) {
 			_, err := c.graph.Add(n)
-			c.fail(err)
+			// The checkpoint has another revision with this number.
+			if c.fail(err); n.Seq <= c.graph.Floor(n.Author) && c.about(Equivocation, n.Author) == nil {
+				c.equivocated(nil, n)
+			}
 			continue
 		}
 		c.put(Log, posKey(n.Pos), nil)

@@ -174,7 +174,7 @@ func (c *Core) request(lane int, f *fetch) bool {
 	letter := c.enclose(c.ask(purpose), c.urgentActs([]*peer{f.peer}), nil)
 	f.serial = letter.Serial
 	packet := &wire.Packet{Data: c.seal(letter, f.peer.LinkDH)}
-	if s.fails[lane] == 0 {
+	if s.fails[lane] == 0 && !c.copied(f.peer) {
 		packet.Peer = s.conn // After a failure the peer may be on another connection.
 	}
 	c.send(s.link, packet)
@@ -214,7 +214,9 @@ func (c *Core) answerCame(lane int, progress, last bool) {
 func (c *Core) takeAnswer(p *peer, m *mail) {
 	for lane, f := range c.fetches {
 		if f.peer == p && f.serial == m.Serial && f.source.deposit == nil {
-			c.answerCame(lane, c.markRepeats(m) || m.progress, m.Purpose == format.Answer)
+			// Every copy of a device answers, and only one may have anything.
+			progress := c.markRepeats(m) || m.progress
+			c.answerCame(lane, progress, m.Purpose == format.Answer && (progress || !c.copied(p)))
 		}
 	}
 }

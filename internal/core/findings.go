@@ -159,16 +159,35 @@ func (c *Core) Acknowledge(id string) error {
 	return nil
 }
 
-func (c *Core) equivocated(a, b *history.Node) {
+// equivocated raises the alarm for a revision on a second branch of its author's chain. twin is
+// the other with its number, or nil if that has been erased.
+func (c *Core) equivocated(twin, n *history.Node) {
 	if c.state.Joining != nil {
 		return
 	}
-	f := Finding{Kind: Equivocation, Devices: []format.DeviceID{a.Author}}
-	if c.finding(f.id()) == nil {
-		proof := format.Proof{Vault: c.self.Vault, Author: c.roster.Get(a.Author).Identity, Revisions: []format.Signed{c.header(a), c.header(b)}}
-		f.Proof = proof.Marshal()
+	f := Finding{Kind: Equivocation, Devices: []format.DeviceID{n.Author}}
+	known := c.about(Equivocation, n.Author)
+	if known == nil || known.Proof == nil {
+		f.Proof = c.proveBranch(twin, n)
+	}
+	if known != nil && known.Proof == nil {
+		known.Proof = f.Proof
 	}
 	c.find(f)
+}
+
+// proveBranch returns nil if only another device's checkpoint remains of the other branch.
+func (c *Core) proveBranch(twin, n *history.Node) []byte {
+	var other format.Signed
+	if twin != nil {
+		other = c.header(twin)
+	} else if i := slices.IndexFunc(c.checkpoints, func(k *act) bool { return k.Disowns(n.Ref) }); i >= 0 {
+		other = format.Signed{Header: c.checkpoints[i].Raw.Header, Sig: c.checkpoints[i].Raw.Sig}
+	} else {
+		return nil
+	}
+	proof := format.Proof{Vault: c.self.Vault, Author: c.roster.Get(n.Author).Identity, Revisions: []format.Signed{other, c.header(n)}}
+	return proof.Marshal()
 }
 
 // announceAct tells the owner of a newly stored act. What happened before a device

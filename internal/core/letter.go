@@ -10,7 +10,7 @@ import (
 
 // letter starts a letter with this device's statement and needs.
 func (c *Core) letter(purpose format.Purpose) *format.Letter {
-	return &format.Letter{Purpose: purpose, Statement: c.statement().Raw, Want: c.wantedChunks(), Marks: c.marks}
+	return &format.Letter{Purpose: purpose, Statement: c.statement().Raw, Want: c.wantedChunks(), Marks: c.marks, Copied: c.lately(c.rivalAt)}
 }
 
 // enclose puts acts and revisions in a letter, and signs for those of other authors.

@@ -17,7 +17,7 @@ const (
 	epoch     = time.Hour // keeps the monotonic clock above zero
 	idleWake  = time.Minute
 	clockJump = time.Minute
-	// An acknowledgement is written within ackSave, and other things heard within lazySave.
+	// An acknowledgement or a peer's receipt is written within ackSave, and other things heard within lazySave.
 	ackSave  = time.Second
 	lazySave = 5 * time.Minute
 

@@ -135,6 +135,9 @@ func (c *Core) read(m *mail) *peer {
 		c.takeDismissal(m)
 		return nil
 	}
+	if p := c.peer(m.sender.ID); p != nil && m.Copied {
+		p.copiedAt = c.now
+	}
 	if m.stmt != nil {
 		c.observe(m.link, m.stmt, m.via())
 	}

@@ -108,7 +108,7 @@ func (c *Core) checkIn(l *link, due bool) {
 	for _, p := range request.Upload {
 		size += len(p.Data)
 	}
-	l.spent, l.deposited, b.before = s.Counter, request.Slot.Digest, len(l.foreign)
+	l.spent, l.deposited, b.before = s.Counter, request.Slot.Digest, len(c.boxState(l).Foreign)
 	b.own = b.own || len(b.inline) > 0
 	b.sent, b.sentAt, b.deadline = request, c.now, c.now+checkInTimeout+time.Duration(size/checkInRate)*time.Second
 	b.due, b.inline, b.notify, b.share, b.routine, l.reported = 0, nil, false, false, false, c.changes

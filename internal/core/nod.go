@@ -46,7 +46,7 @@ func (c *Core) nod(r request) bool {
 	row := r.stmt.Row(c.id)
 	switch {
 	case row == nil || row.Echo < c.gistFrom || row.Echo > c.counter || row.EchoTime > c.wall || c.since(row.EchoTime) > nodFor:
-	case r.stmt.Hash != p.stmt.Hash || p.stmt.Restored || p.stranger || p.Diverged != 0 || row.Diverged != 0 || !c.answered(p):
+	case r.stmt.Hash != p.stmt.Hash || p.stmt.Restored || c.lately(c.rivalAt) || p.stranger || p.Diverged != 0 || row.Diverged != 0 || !c.answered(p):
 	case c.lagging(p) || c.behind(p) || len(c.missing) > 0 || c.gossip(p, r.link) != nil || gistOf(c.draft()) != c.gist:
 	default:
 		text := slices.Concat([]byte{nodTag}, c.pokeName(r.link, c.id), c.nodProof(p, c.gist, issued{Counter: p.stmt.Counter, Time: p.stmt.Time}))

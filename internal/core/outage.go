@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,7 +40,7 @@ func (c *Core) turn() time.Duration {
 	if !c.crowded() {
 		return c.returned
 	}
-	return c.returned + turns*time.Duration(c.self.Vault[len(c.self.Vault)-1])/256
+	return c.returned + c.stagger()
 }
 
 // ramp opens the wanted paths one at a time after an outage, best first, and each when the
@@ -81,4 +82,20 @@ func (c *Core) endTrust() {
 	if !c.allAnswered() && c.anyLink(unproved) {
 		c.rampAt, c.sweepUntil = 0, c.now+sweepFor
 	}
+}
+
+// withoutRelays reports whether a place's relays have all been failing for a while. The usual mailboxes
+// are then all that a vault has, and if they lie together, a device that waits for news gets no sign of it.
+func (c *Core) withoutRelays(p *place) bool {
+	if slices.ContainsFunc(p.relays, (*link).works) || !slices.ContainsFunc(p.relays, func(l *link) bool { return l.failing }) {
+		c.relaysLost = 0
+		return false
+	}
+	c.relaysLost = cmp.Or(c.relaysLost, c.now)
+	return c.hurry || c.due(c.relaysLost+spareWait+c.stagger())
+}
+
+// stagger spreads vaults evenly over turns.
+func (c *Core) stagger() time.Duration {
+	return turns * time.Duration(c.self.Vault[len(c.self.Vault)-1]) / 256
 }

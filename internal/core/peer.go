@@ -28,6 +28,7 @@ type peer struct {
 	// askedBack says that its greeting has been answered with one in this round.
 	askedBack bool
 	liveAt    time.Duration
+	copiedAt  time.Duration // when it last said that a copy of it is running
 	sources   []*source
 	// It is waiting for our statement, on the usual paths and on waitingOn.
 	waiting         bool

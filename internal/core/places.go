@@ -191,6 +191,9 @@ func (c *Core) choosePaths() {
 			continue
 		case p.until == nil:
 			relays, mailboxes := c.followed()
+			if c.withoutRelays(p) {
+				mailboxes = max(mailboxes, mailboxCount+1)
+			}
 			reach := choose(p.relays, relayCount, relays)<<4 | choose(p.mailboxes, mailboxCount, mailboxes)
 			if reach == 0 && c.reach != 0 && c.said != nil && c.said.Reach != 0 {
 				// Peers that followed can come back.

@@ -53,7 +53,9 @@ func (c *Core) retryLimit(since time.Duration) time.Duration {
 // needsPoke reports whether something is outstanding with a peer, and whether it is urgent.
 // A peer that is merely silent is probably asleep, and will speak when it wakes.
 func (c *Core) needsPoke(p *peer) (needed, urgent bool) {
-	needed = c.now-c.round < pokeSilent && !c.answered(p) || c.outstanding(p)
+	needed = c.now-c.round < pokeSilent && !c.answered(p) || c.outstanding(p) ||
+		// One copy's acknowledgement says nothing of what the others have missed.
+		c.copied(p) && c.advancedAt != 0 && c.now-c.advancedAt < pokeLagging
 	if !needed || p.pokeAt != 0 {
 		return needed, false
 	}

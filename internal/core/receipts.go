@@ -14,8 +14,8 @@ var errForeignReceipt = errors.New("a peer's receipt with a forged signature")
 
 // foreignReceipt is a peer's receipt that shows more than ours. Our next one must cover it.
 type foreignReceipt struct {
-	wire.Receipt
-	from format.DeviceID
+	Receipt format.Receipt  `cbor:"1,keyasint"`
+	From    format.DeviceID `cbor:"2,keyasint"`
 }
 
 // receipts returns this device's latest receipt from each mailbox in use.
@@ -58,9 +58,10 @@ func (c *Core) takeReceipt(p *peer, via *link, r format.Receipt) {
 		return
 	}
 	l := c.links[i]
-	ours := &c.boxState(l).Receipt.Receipt
+	state := c.boxState(l)
+	ours := &state.Receipt.Receipt
 	same := ours.Incarnation == r.Incarnation
-	known := slices.ContainsFunc(l.foreign, func(f foreignReceipt) bool { return f.Sig == r.Sig })
+	known := slices.ContainsFunc(state.Foreign, func(f foreignReceipt) bool { return f.Receipt.Sig == r.Sig })
 	if known || same && ours.Covers(&r.Receipt) {
 		return
 	}
@@ -72,8 +73,9 @@ func (c *Core) takeReceipt(p *peer, via *link, r format.Receipt) {
 		c.convict(l, *ours, r.Receipt)
 		return
 	}
-	if !slices.ContainsFunc(l.foreign, func(f foreignReceipt) bool { return f.from == p.ID }) {
-		l.foreign = append(l.foreign, foreignReceipt{r.Receipt, p.ID})
+	if !slices.ContainsFunc(state.Foreign, func(f foreignReceipt) bool { return f.From == p.ID }) {
+		state.Foreign = append(state.Foreign, foreignReceipt{r, p.ID})
+		c.sooner(&c.saveAt, ackSave)
 	}
 	// A re-check shares no receipts, so it provokes no other.
 	if last := l.rechecked[p.ID]; l.box != nil && c.throttle(&last, recheckEvery) {
@@ -87,13 +89,13 @@ func (c *Core) takeReceipt(p *peer, via *link, r format.Receipt) {
 
 // follows picks the incarnation to present: a peer's, if it differs from ours.
 func (c *Core) follows(l *link) wire.Incarnation {
-	ours := c.boxState(l).Receipt.Incarnation
-	for _, f := range l.foreign {
-		if f.Incarnation != ours {
-			return f.Incarnation
+	state := c.boxState(l)
+	for _, f := range state.Foreign {
+		if f.Receipt.Incarnation != state.Receipt.Incarnation {
+			return f.Receipt.Incarnation
 		}
 	}
-	return ours
+	return state.Receipt.Incarnation
 }
 
 // examine holds a mailbox's new receipt against all earlier ones, and keeps it if
@@ -101,10 +103,10 @@ func (c *Core) follows(l *link) wire.Incarnation {
 func (c *Core) examine(l *link, r *wire.Receipt, keep bool) {
 	state := c.boxState(l)
 	last := state.Receipt.Receipt
-	earlier := l.foreign[:min(l.box.before, len(l.foreign))]
-	for _, f := range append([]foreignReceipt{{Receipt: last}}, l.foreign...) {
-		if r.Contradicts(&f.Receipt) {
-			c.convict(l, f.Receipt, *r)
+	earlier := state.Foreign[:min(l.box.before, len(state.Foreign))]
+	for _, f := range append([]foreignReceipt{{Receipt: state.Receipt}}, state.Foreign...) {
+		if r.Contradicts(&f.Receipt.Receipt) {
+			c.convict(l, f.Receipt.Receipt, *r)
 			return
 		}
 	}
@@ -114,7 +116,7 @@ func (c *Core) examine(l *link, r *wire.Receipt, keep bool) {
 	lost := func(o *wire.Receipt) bool { return o.Incarnation != r.Incarnation && !r.Covers(o) }
 	ours := lost(&last) && c.since(state.At) < boxMemory
 	// A peer's old receipt can be read again at every check-in, and must not cause another each time.
-	if ours || slices.ContainsFunc(earlier, func(f foreignReceipt) bool { return lost(&f.Receipt) }) && c.throttle(&l.resetSeen, recheckEvery) {
+	if ours || slices.ContainsFunc(earlier, func(f foreignReceipt) bool { return lost(&f.Receipt.Receipt) }) && c.throttle(&l.resetSeen, recheckEvery) {
 		c.find(Finding{Kind: ServerReset, Server: l.Server.Addr})
 		// If it only pretends to have restarted, the peer will get the proof from this receipt.
 		c.sooner(&c.shareAt, 0)
@@ -125,7 +127,7 @@ func (c *Core) examine(l *link, r *wire.Receipt, keep bool) {
 			c.convict(l)
 		}
 	}
-	l.foreign = slices.Clone(l.foreign[len(earlier):])
+	state.Foreign = slices.Clone(state.Foreign[len(earlier):])
 	state.Receipt, state.At = format.Receipt{Receipt: *r}, c.wall
 	maps.DeleteFunc(state.Owners, func(slot slotID, _ format.DeviceID) bool { return r.Find(slot).Counter == 0 })
 	c.touch()

@@ -23,9 +23,10 @@ const (
 
 // rivalry paces a device that another copy keeps overtaking.
 type rivalry struct {
-	leapt     bool // since the device started
-	overtaken bool // and again since it last spoke up
-	refused   bool // a mailbox kept the other's deposit in place of this one's
+	leapt     bool          // since the device started
+	rivalAt   time.Duration // when it last had to leap again
+	overtaken bool          // since it last spoke up
+	refused   bool          // a mailbox kept the other's deposit in place of this one's
 
 	spokeAt, speakGap, stuckSince time.Duration
 	// How often this device's holdings had changed when it last spoke up, and what its peers lacked.
@@ -49,7 +50,22 @@ func (c *Core) rolledBack(counter uint64) {
 		c.counter += firstLeap - laterLeap
 		c.state.Lease, c.state.Restored, c.saveAt, c.out.StatusChanged = c.counter, c.counter+1, c.now, true
 	}
-	c.overtaken, c.newRound, c.leapt = c.leapt, c.newRound || !c.leapt, true
+	if c.leapt {
+		c.overtaken, c.rivalAt = true, c.now
+	} else {
+		c.leapt, c.newRound = true, true
+	}
+}
+
+// lately reports whether a sign of a running copy is recent. One that runs gives a sign at each beacon.
+func (c *Core) lately(sign time.Duration) bool { return sign != 0 && c.now-sign < 2*beacon }
+
+// copied reports whether a peer's latest statement may speak for only one of its copies.
+func (c *Core) copied(p *peer) bool { return c.lately(p.copiedAt) }
+
+// eclipses reports whether a statement from a copy with nothing to give would hide that another has.
+func (c *Core) eclipses(p *peer, s *format.SignedStatement) bool {
+	return c.copied(p) && c.behind(p) && c.since(p.Arrived) < retryCap && !c.behind(&peer{stmt: s, frontier: s.Frontier()})
 }
 
 // refills reports whether a peer has heard from this device since it was rolled back.

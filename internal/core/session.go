@@ -24,7 +24,7 @@ type session struct {
 	rampAt                              time.Duration              // when the next path is opened after an outage, at the latest
 	retrusted                           [wire.Direct]time.Duration // by role
 	round, greeted, returned            time.Duration
-	trustUntil                          time.Duration
+	trustUntil, relaysLost              time.Duration
 	roundCounter                        uint64
 
 	counter    uint64 // no statement has had a higher one
@@ -49,8 +49,9 @@ type session struct {
 	marks   []format.Ref
 	slowest time.Duration // a fading memory of how long answers take
 
-	changed         time.Duration // when what this device holds last did
-	changes         uint64        // and how often
+	advancedAt      time.Duration // when what this device holds last changed
+	changes         uint64        // and how often it has
+	changed         time.Duration // the later of that and the round's start
 	pokeTurn        int
 	reportAt        time.Duration // when the mailboxes hear of what has arrived
 	depositAt       time.Duration // when the relays' head start ends
@@ -87,7 +88,6 @@ type link struct {
 	spent     uint64   // the last counter deposited there
 	deposited [32]byte // and that deposit's digest
 	reported  uint64   // the changes that it told of
-	foreign   []foreignReceipt
 	rechecked map[format.DeviceID]time.Duration
 	resetSeen time.Duration // when a peer's receipt last showed a reset
 }

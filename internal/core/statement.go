@@ -17,7 +17,7 @@ var errStatement = errors.New("a statement with a forged signature")
 func (c *Core) advanced() {
 	c.counter = max(c.counter, c.state.Lease)
 	c.restate, c.announce, c.out.StatusChanged = true, true, true
-	c.changed, c.changes, c.chores = c.now, c.changes+1, c.chores || c.checkpointWaits()
+	c.changed, c.advancedAt, c.changes, c.chores = c.now, c.now, c.changes+1, c.chores || c.checkpointWaits()
 }
 
 // statement returns this device's current statement, signing a new one if the last
@@ -69,7 +69,7 @@ func (c *Core) draft() format.Statement {
 // The envelope is no proof of that: whoever has a copy of this device's keys can seal one.
 func (c *Core) observe(l *link, s *format.SignedStatement, via string) {
 	p := c.peer(s.Device)
-	if p == nil || s.Counter <= p.stmt.Counter {
+	if p == nil || s.Counter <= p.stmt.Counter || c.eclipses(p, s) {
 		return
 	}
 	if !s.SignedBy(p.Identity) {

@@ -102,6 +102,32 @@ func TestProofNeedsTwoDifferentRevisions(t *testing.T) {
 	}
 }
 
+// checkpoint is the device's fifth revision, with a trail of its own chain.
+func checkpoint(from uint64, steps ...format.Step) *format.Revision {
+	h := format.Header{Kind: format.Checkpoint, Author: id, Seq: 5, Parents: []format.Ref{{Author: id, Seq: 4, Hash: format.Hash{4}}}, Chunks: []format.Hash{{1}}}
+	h.Op = &format.Op{Snapshot: 1, Trails: format.Trails{{Author: id, From: from, Steps: steps}}}
+	return format.NewRevision(vault, h, nil, device.Author.Sign)
+}
+
+func TestCheckpointProvesABranchThatItLeavesOut(t *testing.T) {
+	listed := edit("a").Ref().Step()
+	later := format.NewRevision(vault, format.Header{Kind: format.Edit, Author: id, Seq: 6, Parents: []format.Ref{checkpoint(3, listed).Ref()}}, nil, device.Author.Sign)
+	for name, c := range map[string]struct {
+		proof []byte
+		holds bool
+	}{
+		"another branch":       {proof(checkpoint(3, listed), edit("b")), true},
+		"its own branch":       {proof(checkpoint(3, listed), edit("a")), false},
+		"older than the trail": {proof(checkpoint(4), edit("b")), false},
+		"a later revision":     {proof(checkpoint(3, listed), later), false},
+		"itself":               {proof(checkpoint(3, listed), checkpoint(3, listed)), false},
+	} {
+		if _, err := format.VerifyProof(c.proof); (err == nil) != c.holds || errors.Is(err, format.ErrMalformed) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 func FuzzRevision(f *testing.F) {
 	genuine := edit("a")
 	f.Add(genuine.Raw.Header)
@@ -155,6 +181,7 @@ func FuzzLetter(f *testing.F) {
 
 func FuzzProof(f *testing.F) {
 	f.Add(proof(edit("a"), edit("b")))
+	f.Add(proof(checkpoint(3), edit("b")))
 	f.Add((&format.Proof{Fault: &format.Fault{Server: wire.Key(device.Identity.LinkSign), Receipts: make([]format.Receipt, 2)}}).Marshal())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if p, err := format.VerifyProof(data); err == nil && p.Fault == nil && (p.Vault != vault || p.Author.ID() != id) {

@@ -21,6 +21,8 @@ type Letter struct {
 	Want     []Hash     `cbor:"10,keyasint,omitempty"` // chunks that the sender lacks
 	Receipts []Receipt  `cbor:"11,keyasint,omitempty"`
 	Manifest []Entry    `cbor:"12,keyasint,omitempty"` // the parts beside a mailbox deposit
+	// Copied says that another device has lately spoken with the sender's key.
+	Copied bool `cbor:"13,keyasint,omitempty"`
 }
 
 // Purpose says what the reader of a letter should do.

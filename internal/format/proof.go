@@ -9,7 +9,7 @@ import (
 // It holds no record contents.
 type Proof struct {
 	Fault *Fault `cbor:"1,keyasint,omitempty"`
-	// Two revisions that Author signed for one sequence number in Vault.
+	// Two revisions that Author signed in Vault, and that cannot be in one chain.
 	Vault     Hash      `cbor:"2,keyasint,omitzero"`
 	Author    *Identity `cbor:"3,keyasint,omitempty"`
 	Revisions []Signed  `cbor:"4,keyasint,omitempty"`
@@ -33,7 +33,7 @@ func VerifyProof(data []byte) (*Proof, error) {
 	if p.Author == nil || p.Author.Validate() != nil || len(p.Revisions) != 2 {
 		return nil, malformed("proof")
 	}
-	var refs []Ref
+	var pair []*Revision
 	for _, s := range p.Revisions {
 		r, err := ParseRevision(p.Vault, s)
 		if err != nil {
@@ -42,10 +42,19 @@ func VerifyProof(data []byte) (*Proof, error) {
 		if r.Author != p.Author.ID() || !r.SignedBy(p.Author) || r.Kind == Genesis && r.Hash != p.Vault {
 			return nil, errors.New("the device did not sign both revisions")
 		}
-		refs = append(refs, r.Ref())
+		pair = append(pair, r)
 	}
-	if refs[0].Seq != refs[1].Seq || len(slices.Compact(refs)) != 2 {
+	if a, b := pair[0], pair[1]; (a.Seq != b.Seq || a.Hash == b.Hash) && !a.Disowns(b.Ref()) {
 		return nil, errors.New("the two revisions do not contradict each other")
 	}
 	return p, nil
+}
+
+// Disowns reports whether r is a checkpoint whose trail leaves out an earlier revision by its own author.
+func (r *Revision) Disowns(earlier Ref) bool {
+	if r.Kind != Checkpoint || earlier.Author != r.Author || earlier.Seq >= r.Seq || slices.Contains(r.Parents, earlier) {
+		return false
+	}
+	t := r.Op.Trails.Of(r.Author)
+	return t != nil && earlier.Seq >= t.From && !t.Has(earlier.Step())
 }

@@ -74,8 +74,12 @@ func (w *world) replanted(state *records.State, deletion *write) bool {
 // disputable reports whether an author's checkpoint can differ from another device's history:
 // it lied, it may have built on a lie, or a branch is older than the trails.
 func (w *world) disputable(author format.DeviceID) bool {
-	return w.believed != nil || w.trail != 0 && len(w.forked) > 0 ||
-		slices.ContainsFunc(w.falsehoods, func(k *revision) bool { return k.Author == author })
+	return w.believed != nil || w.trail != 0 && len(w.forked) > 0 || w.lied(author)
+}
+
+// lied reports whether a device has signed a false checkpoint.
+func (w *world) lied(author format.DeviceID) bool {
+	return slices.ContainsFunc(w.falsehoods, func(k *revision) bool { return k.Author == author })
 }
 
 // The library's rules for the backups that it leaves in a device's folder.

@@ -134,6 +134,9 @@ func (w *world) identify(d *device, e *storedEntry) *revision {
 			fail("monotonic", "%s signed a second %s", d.name, w.label(r))
 		}
 	}
+	if !w.forked[r.Author] && w.honest(d) && slices.ContainsFunc(w.revisions, func(o *revision) bool { return r.Disowns(o.Ref()) }) {
+		fail("false-alarm", "%s signed %s, which would prove a second branch that it never wrote", d.name, w.label(r))
+	}
 	w.revisions, w.byHeader[string(e.Signed.Header)], w.byHash[r.Hash] = append(w.revisions, r), r, r
 	if r.Kind == format.Remove {
 		w.removals = append(w.removals, r)

@@ -227,6 +227,10 @@ func (w *world) checkAlarm(d *device, f core.Finding, acts set) {
 	blamed := func(cause func(*server) bool) bool {
 		return slices.ContainsFunc(w.servers, func(s *server) bool { return s.entry.Addr == f.Server && cause(s) })
 	}
+	if all := d.core.Findings(); f.Kind == core.Equivocation && f.Proof == nil {
+		// The proof may have come later in the same step.
+		f.Proof = all[slices.IndexFunc(all, func(o core.Finding) bool { return o.ID == f.ID })].Proof
+	}
 	caused := true
 	switch f.Kind {
 	case core.ServerFault:
@@ -234,7 +238,12 @@ func (w *world) checkAlarm(d *device, f core.Finding, acts set) {
 	case core.ServerReset:
 		caused = blamed(func(s *server) bool { return s.lied || s.forgot })
 	case core.Equivocation:
-		caused = w.forked[f.Devices[0]]
+		if f.Proof == nil && w.unprovable(d, f.Devices[0]) {
+			w.stats["equivocations without a proof"]++
+			return
+		}
+		// A false trail can leave out its own author's revisions.
+		caused = w.forked[f.Devices[0]] || w.lied(f.Devices[0])
 	case core.Restored:
 		caused = w.copied[f.Devices[0]] || w.misled(acts) || w.outran(f.Devices[0])
 	case core.Disputed:
@@ -254,4 +263,24 @@ func (w *world) checkAlarm(d *device, f core.Finding, acts set) {
 			fail("false-alarm", "%s raised %s without a proof: %v", d.name, w.describe(f), err)
 		}
 	}
+}
+
+// unprovable reports whether a device knows of an author's second branch only through a checkpoint:
+// it stores no two revisions with one number, and has erased a number that was used twice.
+func (w *world) unprovable(d *device, author format.DeviceID) bool {
+	g, stored, signed := d.core.Graph(), map[uint64]int{}, map[uint64]int{}
+	for _, n := range g.Chain(author) {
+		if stored[n.Seq]++; stored[n.Seq] > 1 {
+			return false
+		}
+	}
+	for _, r := range w.revisions {
+		if r.Author != author || r.Seq > g.Floor(author) {
+			continue
+		}
+		if signed[r.Seq]++; signed[r.Seq] > 1 {
+			return true
+		}
+	}
+	return w.outran(author)
 }

@@ -45,6 +45,15 @@ func TestSeedsPassAndReplay(t *testing.T) {
 	}
 }
 
+func TestRunningCopiesConverge(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		if r := Run(t.Context(), CopiesScript(seed), seed, nil); r.Failure != nil {
+			t.Errorf("%v\nreplay: keystead-lab sim --copies --seed %d", r.Failure, seed)
+		}
+	}
+}
+
 func TestFalseStatementsCostNoEdit(t *testing.T) {
 	t.Parallel()
 	lies, err := parseLies([]string{"statements"})
