@@ -110,7 +110,7 @@ func wording(f core.Finding, first, second string) (what, safe, next string) {
 	case core.Equivocation:
 		what = "The key of " + first + " signed two different histories. That device was restored from a backup or copied, or its key was stolen."
 		if f.Proof == nil {
-			what += " Only another device's summary of the first history is left here, so this rests on that device's word."
+			what += " Only another device's summary of the first history is left here, so there is no proof, and a false summary would look the same."
 		}
 		return what, "Both histories are kept, no edit is lost, and the vault stays writable.",
 			"if you restored or copied it, run `keystead renew` there; if not, `" + remove(0) + "`"

@@ -46,8 +46,23 @@ An independent reader found four faults in these changes, none of which 2,000 ra
 | No check-in when all peers have answered | a device recovered from a backup is no peer yet, and went unheard for six hours | one mailbox at once, the others after 20 s |
 | Trust in the usual servers, and a wait for each | with silent servers, up to 48 of 300 runs took over 30 s | it ends after 10 s |
 
-One cost remains. A device waits 5 s instead of 1 before checking a peer's receipt against the mailbox, and a crash in that
-time loses the chance of a proof until the next edit.
+A device now waits 5 s instead of 1 before checking a peer's receipt against the mailbox. At first a crash in that time lost the
+chance of a proof, so the receipt is stored, within a second (`receipt-survives-crash.txt`: 65 of 100 seeds lost the proof before, none after).
+
+## A fourth mailbox while the relays are down
+
+With every relay down, a vault whose three mailboxes all lied waited for the relays: 40 and 45 s on one machine, 111 and 184 s on
+1,000. The brief allows that, but an honest mailbox was one rank away. The writer can tell that nobody answers. The reader cannot,
+since its peers might as well be asleep, and whatever the writer says goes through the liars.
+
+| Option | Verdict |
+|---|---|
+| The writer alone goes deeper | nobody is there to read |
+| A greeting every 15 s, and deeper ranks when no peer answers | on paper: 5,000 signature checks a second for 20,000 devices, in the middle of the outage, and most vaults have a sleeping peer |
+| All six ranks | on paper: twice the connections on the servers that run out first |
+| **One more rank, spread over 8 s by vault** | chosen: a third more. With 4 liars among 40, 1 vault in 91,390 is stuck, where 1 in 2,470 was |
+
+Two scenarios (`*-mailboxes-without-relays.txt`) failed 100 of 100 seeds before, and none after.
 
 ## Nods
 

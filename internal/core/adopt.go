@@ -174,7 +174,7 @@ func (c *Core) adopt(k *act, verified bool) {
 		return
 	}
 	c.rescueOrphans(k)
-	old := c.graph
+	old, own := c.graph, c.trail(c.id)
 	c.nextPos() // The head may change, and the mark must not show two at one position.
 	c.state.Bases = slices.Concat(kept, []format.Hash{k.Hash})
 	slices.SortFunc(c.state.Bases, format.Hash.Compare)
@@ -183,9 +183,8 @@ func (c *Core) adopt(k *act, verified bool) {
 	for _, n := range old.Log() {
 		if !c.graph.InBase(n.Ref) {
 			_, err := c.graph.Add(n)
-			// The checkpoint has another revision with this number.
 			if c.fail(err); n.Seq <= c.graph.Floor(n.Author) && c.about(Equivocation, n.Author) == nil {
-				c.equivocated(nil, n)
+				c.equivocated(nil, n) // The checkpoint has another revision with this number.
 			}
 			continue
 		}
@@ -194,7 +193,7 @@ func (c *Core) adopt(k *act, verified bool) {
 			c.put(Bodies, posKey(n.Pos), nil)
 		}
 	}
-	if c.state.Joining == nil {
+	if c.guardTrail(own); c.state.Joining == nil {
 		c.out.Scrub, c.out.Unverified = true, c.out.Unverified || !verified
 	}
 	for _, o := range slices.Clone(c.checkpoints) {

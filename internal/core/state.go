@@ -48,6 +48,8 @@ type state struct {
 	Uncounted bool `cbor:"17,keyasint,omitempty"` // they may have changed since
 	// Accused lists the checkpoints that were refuted for more than their held values, until that is reported.
 	Accused []format.Hash `cbor:"19,keyasint,omitempty"`
+	// TrailFrom is the lowest number from which this device can list all its own revisions, if its bases claim a lower one.
+	TrailFrom uint64 `cbor:"20,keyasint,omitempty"`
 	// Layout is stateLayout, or 0 in a store that needs upgrade.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }

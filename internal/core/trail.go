@@ -54,7 +54,24 @@ func (c *Core) trail(author format.DeviceID) format.Trail {
 	}
 	slices.SortStableFunc(t.Steps, format.Step.Compare)
 	t.Steps = slices.CompactFunc(t.Steps, func(a, b format.Step) bool { return a.Compare(b) == 0 })
+	if author == c.id && t.From < c.state.TrailFrom {
+		t.From, t.Steps = c.state.TrailFrom, slices.DeleteFunc(t.Steps, func(s format.Step) bool { return s.Seq < c.state.TrailFrom })
+	}
 	return t
+}
+
+// guardTrail follows a change of bases. A gap in a device's own trail proves that it signed two
+// histories, so it must not repeat one from a false checkpoint: its trail starts after the gap.
+func (c *Core) guardTrail(before format.Trail) {
+	after, from := c.trail(c.id), before.From
+	for _, s := range before.Steps {
+		if s.Seq >= after.From && !after.Has(s) {
+			from = s.Seq + 1
+		}
+	}
+	if from > after.From {
+		c.state.TrailFrom = from
+	}
 }
 
 // apart reports whether a checkpoint shows that a revision is on another branch than a tip of its author's.
