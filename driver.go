@@ -200,14 +200,31 @@ func (v *Vault) await(ctx context.Context, done func(*core.Core) bool) error {
 	}
 }
 
+// read runs f on the records. If they must be merged first, syncing goes on meanwhile.
 func (v *Vault) read(f func(*records.State) error) error {
-	return v.view(func(c *core.Core) error {
+	run := func(c *core.Core) error {
 		s, err := c.Records()
 		if err != nil {
 			return err
 		}
 		return f(s)
+	}
+	var merge func()
+	err := v.view(func(c *core.Core) (err error) {
+		if merge, err = c.BeginRecords(); err != nil {
+			return err
+		} else if merge == nil {
+			return run(c)
+		}
+		v.merging.Add(1)
+		return nil
 	})
+	if merge == nil {
+		return err
+	}
+	merge()
+	v.merging.Done()
+	return v.view(run)
 }
 
 func (v *Vault) write(f func(s *records.State, now int64) (records.Draft, error)) (Edit, error) {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"keystead.example/keystead"
@@ -90,5 +91,32 @@ func TestDamagedStoreNeverGivesAWrongAnswer(t *testing.T) {
 	}
 	if refused < 50 {
 		t.Errorf("only %d rounds hit anything", refused)
+	}
+}
+
+func TestReadsMeetLocksAndIncomingEdits(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	writer, reader := all[0], all[1]
+	for round := range 30 {
+		var busy sync.WaitGroup
+		for range 3 {
+			busy.Go(func() {
+				if paths, err := reader.Paths(true); len(paths) < round && !errors.Is(err, keystead.ErrLocked) {
+					t.Errorf("round %d has %d records: %v", round, len(paths), err)
+				}
+			})
+		}
+		if round%2 == 0 {
+			busy.Go(reader.Lock)
+		}
+		w.set(writer, fmt.Sprint(round), "value")
+		busy.Wait()
+		w.ok(reader.Unlock(passphrase))
+		w.converge(all...)
+		w.expect(reader, fmt.Sprint(round), "value")
+		reader.Lock()
+		w.ok(reader.Unlock(passphrase))
 	}
 }

@@ -43,6 +43,8 @@ type Vault struct {
 	// flushed is closed at the next flush.
 	flushed chan struct{}
 	done    chan struct{}
+	// merging counts the readers that hold plaintext outside mu. It is added to and waited for under mu.
+	merging sync.WaitGroup
 
 	network
 	subscribers []*subscriber
@@ -321,6 +323,7 @@ func (v *Vault) Lock() {
 		if _ = v.flush(); v.closed {
 			return ErrClosed
 		}
+		v.merging.Wait()
 		v.core.Lock()
 		return v.store.Trim()
 	})

@@ -16,30 +16,44 @@ var errUnreadable = errors.New("an edit that does not decrypt")
 
 // Records returns the merged records. They are valid until the next input.
 func (c *Core) Records() (*records.State, error) {
+	if _, err := c.BeginRecords(); err != nil {
+		return nil, err
+	}
+	c.records.Complete()
+	return c.records, nil
+}
+
+// BeginRecords returns most of the work that Records has to do, or nil if that is done or
+// handed out. The work touches nothing of the core's, which may take input meanwhile.
+func (c *Core) BeginRecords() (work func(), err error) {
 	switch {
 	case c.author == nil:
-		return nil, ErrLocked
+		err = ErrLocked
 	case c.state.Joining != nil:
-		return nil, ErrJoining
+		err = ErrJoining
 	case c.records == nil:
-		var err error
-		if c.records, c.unreadable, err = c.replay(c.bases(), c.graph.Log()); err != nil {
-			return nil, err
-		}
+		c.records, work, c.unreadable, err = c.beginReplay(c.bases(), c.graph.Log())
 	}
-	return c.records, nil
+	return work, err
 }
 
 // replay merges checkpoints and the edits among nodes. It also counts the edits whose
 // key it can still expect.
 func (c *Core) replay(checkpoints []*act, nodes []*history.Node) (state *records.State, unreadable int, err error) {
+	if state, _, unreadable, err = c.beginReplay(checkpoints, nodes); err == nil {
+		state.Complete()
+	}
+	return state, unreadable, err
+}
+
+func (c *Core) beginReplay(checkpoints []*act, nodes []*history.Node) (state *records.State, work func(), unreadable int, err error) {
 	var bases []records.Base
 	var opened []*act
 	for _, k := range checkpoints {
 		if base, err := c.openBase(k, checkpoints); err == nil {
 			bases, opened = append(bases, base), append(opened, k)
 		} else if !c.worthless(k) {
-			return nil, 0, err
+			return nil, nil, 0, err
 		}
 	}
 	applies, opener := c.applier(), c.keys.Opener()
@@ -57,18 +71,18 @@ func (c *Core) replay(checkpoints []*act, nodes []*history.Node) (state *records
 		}
 	}
 	if c.err != nil {
-		return nil, 0, c.err
+		return nil, nil, 0, c.err
 	}
-	if state, err = records.Load(bases, batches); err != nil {
+	if state, work, err = records.Begin(bases, batches); err != nil {
 		var needed []records.Base
 		for i, base := range bases {
 			if base.Check() == nil || !c.worthless(opened[i]) {
 				needed = append(needed, base)
 			}
 		}
-		state, err = records.Load(needed, batches)
+		state, work, err = records.Begin(needed, batches)
 	}
-	return state, unreadable, err
+	return state, work, unreadable, err
 }
 
 // worthless reports whether an unreadable checkpoint is one that a thief has left, so
@@ -107,9 +121,9 @@ func origin(n *history.Node) records.Origin {
 // merge brings the records up to date with a new edit, if they are in memory.
 func (c *Core) merge(n *history.Node, body []byte) {
 	c.out.Changed = true
+	c.state.Uncounted = c.state.Uncounted || !c.merged()
 	switch {
 	case c.records == nil:
-		c.state.Uncounted = true
 	case n.Carries != nil && needless(c.bases(), n.Carries):
 		c.records = nil
 	case c.saving != nil:
@@ -172,9 +186,12 @@ func (c *Core) lifter(k *act) func(records.Origin) bool {
 	}
 }
 
+// merged reports whether the records can be read with no more work.
+func (c *Core) merged() bool { return c.records != nil && !c.records.Loading() }
+
 // countRecords remembers the counts that Status shows while locked.
 func (c *Core) countRecords() {
-	if c.records == nil {
+	if !c.merged() {
 		return
 	}
 	if _, conflicts, held := c.records.Counts(); conflicts != c.state.Conflicts || held != c.state.Held || c.state.Uncounted {

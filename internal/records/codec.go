@@ -273,7 +273,11 @@ func parseBody(data []byte) (b body, ok bool) {
 	if len(data) < bodyStart || len(data) > format.MaxBody || data[0] != version || data[1] > bodyQuarantined {
 		return body{}, false
 	}
-	b.kind, b.salt = data[1], data[2:bodyStart]
+	count := 0
+	for r := (reader{rest: data[bodyStart:]}); len(r.rest) > 0 && len(r.list(1)) > 0; {
+		count++
+	}
+	b = body{data[1], data[2:bodyStart], make([][]byte, 0, count)}
 	for r := (reader{rest: data[bodyStart:]}); len(r.rest) > 0; {
 		raw := r.list(1)
 		if blank, ok := checkChange(raw); !ok || blank != 0 {

@@ -38,10 +38,47 @@ func share[T any](items []T, workers int, work func(iter.Seq2[int, T])) {
 // Load merges checkpoints and the batches that lie above their floors. It fails only
 // if a snapshot is malformed.
 func Load(bases []Base, batches []Batch) (*State, error) {
-	entries, s, err := join(bases)
-	if err != nil {
-		return nil, err
+	s, _, err := Begin(bases, batches)
+	if err == nil {
+		s.Complete()
 	}
+	return s, err
+}
+
+// loading is what a State holds between Begin and Complete.
+type loading struct {
+	work   func()
+	merged *State
+	late   []Batch
+}
+
+// Begin does the part of Load that can fail, and that calls the bases' functions. The State
+// looks empty until Complete, but remembers what it is given by Apply. Meanwhile any
+// goroutine may call work, which is most of what Complete would otherwise do.
+func Begin(bases []Base, batches []Batch) (s *State, work func(), err error) {
+	entries, merged, err := join(bases)
+	if err != nil {
+		return nil, nil, err
+	}
+	work = sync.OnceFunc(func() { merged.fill(entries, batches) })
+	return &State{loading: &loading{work: work, merged: merged}}, work, nil
+}
+
+// Loading reports whether the State is waiting for Complete.
+func (s *State) Loading() bool { return s.loading != nil }
+
+// Complete ends what Begin began, if that is still to do.
+func (s *State) Complete() {
+	if l := s.loading; l != nil {
+		l.work()
+		*s = *l.merged
+		for _, b := range l.late {
+			s.Apply(b)
+		}
+	}
+}
+
+func (s *State) fill(entries []*change, batches []Batch) {
 	decoded, n := decodeAll(batches), len(entries)
 	for _, changes := range decoded {
 		n += len(changes)
@@ -69,7 +106,6 @@ func Load(bases []Base, batches []Batch) (*State, error) {
 	for _, r := range all {
 		s.enter(r)
 	}
-	return s, nil
 }
 
 func decodeAll(batches []Batch) [][]change {

@@ -111,10 +111,15 @@ type State struct {
 	// scratch and heads save allocations in Apply.
 	scratch []byte
 	heads   heads
+	loading *loading
 }
 
 // Apply merges one more batch. A malformed one has no effect.
 func (s *State) Apply(b Batch) {
+	if s.Loading() {
+		s.loading.late = append(s.loading.late, b)
+		return
+	}
 	for _, r := range s.addBatch(b, b.decode(&s.scratch), nil) {
 		s.refresh(r)
 	}
