@@ -105,6 +105,7 @@ func (v *Vault) transmit(out core.Output) {
 	if out.Moved {
 		v.want, v.meet = out.Want, out.Meet
 		v.steer()
+		v.core.Prepare() // while dialling
 	}
 }
 

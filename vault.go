@@ -243,6 +243,7 @@ func (v *Vault) shutDown(clean bool) error {
 		// All that matters is on disk already, so a failure here loses nothing.
 		v.core.Settle()
 		v.core.Leave()
+		v.store.Last()
 		_ = v.flush()
 		_ = v.store.Settle()
 		v.rejections.log(v.options.Logger)

@@ -50,6 +50,11 @@ type app struct {
 
 // Main runs the command in os.Args and returns its exit code.
 func Main(ctx context.Context, version string) int {
+	headStart(os.Args[1:])
+	a := &app{version: version, stdin: bufio.NewReader(os.Stdin)}
+	root := make(chan *cobra.Command, 1)
+	go func() { root <- a.root() }() // while signals are set up, which waits for other threads
+
 	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
 		signals = append(signals, syscall.SIGHUP)
@@ -57,13 +62,11 @@ func Main(ctx context.Context, version string) int {
 	ctx, stop := signal.NotifyContext(ctx, signals...)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal kills
-	headStart(os.Args[1:])
-
-	a := &app{ctx: ctx, version: version, stdin: bufio.NewReader(os.Stdin)}
+	a.ctx = ctx
 	if err := daemon.ProtectMemory(); err != nil {
 		a.warn("cannot turn off core dumps: %v", err)
 	}
-	cmd, err := a.root().ExecuteContextC(ctx)
+	cmd, err := (<-root).ExecuteContextC(ctx)
 	if err != nil && a.flags == nil { // the command line was refused before anything ran
 		err = usagef("%w", err)
 	}

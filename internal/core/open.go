@@ -156,6 +156,13 @@ func (c *Core) become(self identity) {
 	c.rosterChanged()
 }
 
+// Prepare derives the keys that letters to peers will need, so that the first need not.
+func (c *Core) Prepare() {
+	for _, p := range c.peers {
+		_, _ = c.post.Shared(p.LinkDH)
+	}
+}
+
 // adoptIdentity stores new keys and starts a new run of statements under them.
 func (c *Core) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
 	c.state.Lease, c.state.Issued, c.state.Restored, c.state.TrailFrom, c.state.Swept = 0, nil, 0, 0, c.wall

@@ -30,6 +30,9 @@ const (
 	// briefHold is how long a Brief host makes others queue before it serves
 	// them. Quick commands thus never depend on each other's survival.
 	briefHold = time.Second
+	// syncHold is the same for a Syncing host, whose round may be over before
+	// a socket is worth making.
+	syncHold = 50 * time.Millisecond
 	// stallLimit is how long a closing host waits for a client that has stopped
 	// reading or sending a stream.
 	stallLimit = 5 * time.Second
@@ -73,6 +76,8 @@ func openHost(ctx context.Context, cfg Config) (*host, error) {
 	case resident: // listens once it is ready
 	case Brief:
 		time.AfterFunc(briefHold, func() { _ = h.listen() })
+	case Syncing:
+		time.AfterFunc(syncHold, func() { _ = h.listen() })
 	default:
 		_ = h.listen()
 	}

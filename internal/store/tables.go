@@ -142,6 +142,9 @@ func (s *Store) Commit(writes []core.Write) error {
 
 func (s *Store) usesTail() bool { return s.db != nil && !s.db.NoSync && s.name == fileName }
 
+// Last says that Settle will follow the next Commit, which then does its folding too.
+func (s *Store) Last() { s.tail.last = true }
+
 // Prepare says that commits are coming, so that the file system's part of the first can be done meanwhile.
 func (s *Store) Prepare() {
 	if s.usesTail() {

@@ -50,6 +50,7 @@ type tail struct {
 	file       *os.File
 	coming     chan *os.File // from prepare; nil if it failed
 	end        int
+	last       bool            // the next commit goes to bbolt
 	values     map[cell][]byte // nil for a deletion
 }
 
@@ -122,7 +123,7 @@ func (t *tail) record(writes []core.Write) []byte {
 		const overhead = 16
 		size += overhead + len(w.Key) + len(w.Value)
 	}
-	if t.generation == nil || size > recordLimit-writesAt || t.end+wholeBlocks(writesAt+size) > tailLimit {
+	if t.generation == nil || t.last || size > recordLimit-writesAt || t.end+wholeBlocks(writesAt+size) > tailLimit {
 		return nil
 	}
 	data := format.Encode(writes)
