@@ -4,12 +4,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -48,18 +50,54 @@ func open(cfg Config, foreign bool) (*Core, error) {
 	return c, nil
 }
 
+// scanned is a stored revision on its way through scan.
+type scanned struct {
+	key, value []byte
+	entry
+	revision *format.Revision
+	err      error
+}
+
+func (s *scanned) decode(vault format.Hash) {
+	if len(s.key) != 8 || format.Decode(s.value, &s.entry) != nil {
+		s.err = ErrDamaged
+	} else if s.revision, s.err = format.ParseRevision(vault, s.Signed); s.err != nil {
+		s.err = fmt.Errorf("%w: %w", ErrDamaged, s.err)
+	}
+}
+
+// scan visits a table's revisions in order. Decoding is most of a start, so a batch of
+// them is decoded on all processors.
 func (c *Core) scan(t Table, visit func(pos uint64, e *entry, r *format.Revision) error) error {
-	return c.cfg.Disk.Scan(t, func(key, value []byte) error {
-		var e entry
-		if len(key) != 8 || format.Decode(value, &e) != nil {
-			return ErrDamaged
+	const batchSize, leastShare = 2048, 64
+	var batch []*scanned
+	drain := func() error {
+		parallel.Share(batch, len(batch)/leastShare, func(share iter.Seq2[int, *scanned]) {
+			for _, s := range share {
+				s.decode(c.self.Vault)
+			}
+		})
+		for _, s := range batch {
+			if s.err != nil {
+				return s.err
+			}
+			if err := visit(binary.BigEndian.Uint64(s.key), &s.entry, s.revision); err != nil {
+				return err
+			}
 		}
-		r, err := format.ParseRevision(c.self.Vault, e.Signed)
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrDamaged, err)
+		batch = batch[:0]
+		return nil
+	}
+	err := c.cfg.Disk.Scan(t, func(key, value []byte) error {
+		if batch = append(batch, &scanned{key: key, value: value}); len(batch) < batchSize {
+			return nil
 		}
-		return visit(binary.BigEndian.Uint64(key), &e, r)
+		return drain()
 	})
+	if err != nil {
+		return err
+	}
+	return drain()
 }
 
 // load reads every table but Meta. Signatures were checked when the data arrived.

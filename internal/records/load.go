@@ -2,10 +2,10 @@ package records
 
 import (
 	"iter"
-	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
+
+	"keystead.example/keystead/internal/parallel"
 )
 
 const (
@@ -14,26 +14,6 @@ const (
 	// Less work than this is not worth waking another processor for.
 	shareBytes, shareRecords = 64 << 10, 256
 )
-
-// share hands out items to at most the given number of goroutines, of which the caller is one.
-func share[T any](items []T, workers int, work func(iter.Seq2[int, T])) {
-	var (
-		taken  atomic.Int64
-		others sync.WaitGroup
-	)
-	next := func(yield func(int, T) bool) {
-		for {
-			if i := int(taken.Add(1)) - 1; i >= len(items) || !yield(i, items[i]) {
-				return
-			}
-		}
-	}
-	for range min(workers, len(items), runtime.GOMAXPROCS(0)) - 1 {
-		others.Go(func() { work(next) })
-	}
-	work(next)
-	others.Wait()
-}
 
 // Load merges checkpoints and the batches that lie above their floors. It fails only
 // if a snapshot is malformed.
@@ -94,7 +74,7 @@ func (s *State) fill(entries []*change, batches []Batch) {
 	}
 
 	shares := slices.Collect(slices.Chunk(all, shareRecords))
-	share(shares, len(shares), func(shares iter.Seq2[int, []*record]) {
+	parallel.Share(shares, len(shares), func(shares iter.Seq2[int, []*record]) {
 		var buf heads
 		for _, records := range shares {
 			for _, r := range records {
@@ -113,7 +93,7 @@ func decodeAll(batches []Batch) [][]change {
 	for _, b := range batches {
 		size += len(b.Body)
 	}
-	share(batches, size/shareBytes, func(batches iter.Seq2[int, Batch]) {
+	parallel.Share(batches, size/shareBytes, func(batches iter.Seq2[int, Batch]) {
 		var scratch []byte
 		for i, b := range batches {
 			decoded[i] = b.decode(&scratch)
