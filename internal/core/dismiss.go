@@ -66,14 +66,14 @@ func (c *Core) dismissalID(l *link, target format.DeviceID) wire.PartID {
 }
 
 // dismissalParts leaves word at home, the one place where they still look, for
-// devices that this one has lately removed.
+// devices that this one has lately removed, or that will not listen to their remover, having removed it.
 func (c *Core) dismissalParts(l *link) (parts []*part) {
 	if l.secret != c.secret {
 		return nil
 	}
 	for _, m := range c.roster.Members {
 		lately := func(a *format.Revision) bool {
-			return (a.Author == c.id || a.Author == c.roster.Paper.ID) && c.since(c.acts[a.Hash].stored) < dismissFor
+			return (a.Author == c.id || a.Author == c.roster.Paper.ID || c.roster.Get(a.Author).RemovedBy(m.ID)) && c.since(c.acts[a.Hash].stored) < dismissFor
 		}
 		if slices.ContainsFunc(m.Removals, lately) {
 			parts = append(parts, &part{id: c.dismissalID(l, m.ID), size: urgentLimit, idle: true, target: m})

@@ -96,12 +96,8 @@ func (c *Core) takeManifest(p *peer, m *mail, slot slotID) {
 // leftOut handles a deposit that is not sealed to this device. Its writer has not
 // heard of us, or has removed us and may have left word.
 func (c *Core) leftOut(m *mail, slot slotID) {
-	if m.sender != nil {
-		p := c.peer(m.sender.ID)
-		if p == nil {
-			return
-		}
-		c.introduceSelf(p)
+	if m.sender != nil && c.peer(m.sender.ID) != nil {
+		c.introduceSelf(c.peer(m.sender.ID))
 	}
 	c.send(m.link, &wire.Fetch{Slot: slot, Parts: []wire.PartID{c.dismissalID(m.link, c.id)}})
 }
