@@ -115,8 +115,9 @@ func (v *vault) backs(peer, origin *member, r *revision, t time.Duration) bool {
 			lost = d.at
 		}
 	}
-	for _, x := range slices.Backward(between(origin.exchanges, lost+v.Tolerance, t-lag)) {
-		if x.body.Peer == peer.key {
+	for _, x := range slices.Backward(between(origin.exchanges, lost+v.Tolerance, t)) {
+		// A slow path may bring its old word late. Bad news alone gets a moment to take effect.
+		if x.body.Peer == peer.key && (x.at <= t-lag || v.covers(x.body.Theirs, r.Ref)) {
 			return v.covers(x.body.Theirs, r.Ref) || origin.swapped(x.at, t)
 		}
 	}

@@ -18,6 +18,7 @@ const (
 	contested    = "contested"
 	restored     = "restored"
 	removed      = "removed"
+	membership   = "membership"
 )
 
 // clockSlack allows for the lab reading its own clock and a device's at different moments.
@@ -177,7 +178,9 @@ func (v *vault) groundless(m *member, f *record.Finding, t time.Duration) string
 			return "no device that it names had been rolled back"
 		}
 	case removed:
-		if !expelled(m) && !named(expelled) && !v.partial {
+		// A newcomer that is suspended before it has finished pairing has no recorded key.
+		orphaned := m.ready == never && slices.ContainsFunc(v.members, func(p *member) bool { return p.id == m.sponsor && expelled(p) })
+		if !expelled(m) && !named(expelled) && !orphaned && !v.partial {
 			return "no device that it names had been removed"
 		}
 	case contested:

@@ -54,6 +54,19 @@ func rollBack(s *story, makeLast func() *toyRevision) *toyRevision {
 func TestSynced(t *testing.T) {
 	const unbacked = "no other paired device"
 	run(t, Synced, []twist{
+		{"an acknowledgement that outlives the disk", unbacked, func(s *story, bad bool) {
+			r := s.a.put()
+			s.b.hear(s.a)
+			late := &record.Commit{Exchanges: []record.Exchange{{Peer: s.b.key, Theirs: s.b.frontier(), Ours: s.a.frontier()}}}
+			s.b.restart(&record.Fault{Kind: record.Restore}, 0)
+			s.a.hear(s.b)
+			if s.wait(2 * sec); !bad {
+				s.a.log(late)
+			}
+			s.a.synced(r)
+			s.wait(sec)
+			s.a.spread()
+		}},
 		{"shown before a peer has it", unbacked, func(s *story, bad bool) {
 			r := s.a.put()
 			s.wait(pick(bad, 0, sec))
@@ -332,6 +345,14 @@ func TestNoFalseAlarm(t *testing.T) {
 			}
 			s.a.flag(disputed, s.b)
 			s.a.spread()
+		}},
+		{"newcomer suspended with no cause", "had been removed", func(s *story, bad bool) {
+			d := s.declare(true)
+			d.log(&record.Joining{Sponsor: pick(bad, s.c, s.b).node})
+			s.a.remove(s.c)
+			s.a.spread()
+			d.flag(removed, d)
+			d.lost = true
 		}},
 		{"wrong device removed", "had been removed", func(s *story, bad bool) {
 			s.a.remove(s.c)

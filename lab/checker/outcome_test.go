@@ -11,6 +11,12 @@ func TestConverged(t *testing.T) {
 	const slow = "with a delivering path"
 	late := func(s *story, by time.Duration) { s.a.put(); s.wait(by); s.a.spread() }
 	run(t, Converged, []twist{
+		{"a removal that nobody took", "ended without", func(s *story, bad bool) {
+			s.a.remove(s.c)
+			s.b.flag(membership, s.a, pick(bad, s.c, s.b))
+			s.a.wipe()
+			s.c.put()
+		}},
 		{"just too slow", slow, func(s *story, bad bool) { late(s, pick(bad, 29*sec+970*ms, 30*sec)) }},
 		{"one slow edit among quick ones", slow, func(s *story, bad bool) {
 			for i := range 20 {

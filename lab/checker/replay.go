@@ -334,12 +334,12 @@ func (v *vault) applyRemovals() {
 		for _, m := range v.members {
 			if m.final != nil && !targeted[m.key] {
 				witnesses++
-				if r.rev == nil || v.covers(m.final.Frontier, r.rev.Ref) {
+				if r.rev == nil || v.covers(m.final.Frontier, r.rev.Ref) || v.announced(m, r) {
 					holders++
 				}
 			}
 		}
-		if target := v.byKey[r.key]; target != nil && (holders > 0 || witnesses == 0) {
+		if target := v.byKey[r.key]; target != nil && (holders > 0 || witnesses == 0 || v.announced(target, r)) {
 			r.target, target.out = target, min(target.out, r.at)
 		}
 	}
@@ -348,6 +348,18 @@ func (v *vault) applyRemovals() {
 			v.suspend(m)
 		}
 	}
+}
+
+// announced reports whether m's last disk took a removal whose signer it still counted as paired.
+// A removal may be stored ahead of its parents, and then no frontier shows it.
+func (v *vault) announced(m *member, r *removal) bool {
+	if target := v.byKey[r.key]; target == nil || m != target && target.sponsor == r.by.id {
+		return false // its admission is announced with the same two names
+	}
+	return slices.ContainsFunc(after(m.findings, r.at-v.Tolerance), func(f timed[*record.Finding]) bool {
+		return f.body.Kind == membership && slices.Equal(f.body.Devices, []record.Hash{r.by.key, r.key}) &&
+			!v.knowsRemoved(m, r.by, f.at-lag) && !m.lostDisk(f.at, never-1)
+	})
 }
 
 // suspend puts a newcomer out if its sponsor's remover had not seen it admitted.
