@@ -193,6 +193,7 @@ func (v *Vault) wrap(author *crypt.Author, passphrase []byte) (crypt.Wrapped, er
 	if len(passphrase) == 0 {
 		return crypt.Wrapped{}, errors.New("the passphrase is empty")
 	}
+	makeRoom(cost)
 	return author.Wrap(rand.Reader, passphrase, cost), nil
 }
 
@@ -289,6 +290,7 @@ func (v *Vault) unwrap(passphrase []byte) (author *crypt.Author, id format.Devic
 }
 
 func unwrap(wrapped crypt.Wrapped, passphrase []byte) (*crypt.Author, error) {
+	makeRoom(wrapped.Cost)
 	author, err := wrapped.Unwrap(passphrase)
 	if errors.Is(err, crypt.ErrOpen) {
 		return nil, ErrPassphrase
