@@ -18,7 +18,7 @@ import (
 // hashing. Handing the memory back takes a collection, so a large heap is left alone.
 func makeRoom(cost crypt.Cost) {
 	const (
-		smallHeap = 16 << 20
+		smallHeap = 64 << 20
 		// slack is for whatever else is allocated before the hashing starts.
 		slack = 2 << 20
 		piece = 2 << 20

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/records"
@@ -33,7 +34,12 @@ func unsealed(e Entry) records.Entry {
 // characters in paths and names become spaces. A dry run only counts.
 func (v *Vault) Import(entries []Entry, dryRun bool) (Imported, error) {
 	in := mapped(entries, unsealed)
-	outcomes, err := query(v, func(s *records.State) ([]records.Outcome, error) { return s.PlanImport(in) })
+	outcomes, err := query(v, func(s *records.State) ([]records.Outcome, error) {
+		if !dryRun && !slices.ContainsFunc(entries, func(e Entry) bool { return len(e.Files) > 0 }) {
+			return nil, nil // Only files must be planned ahead, so as to store none in vain.
+		}
+		return s.PlanImport(in)
+	})
 	var done Imported
 	if err == nil && !dryRun {
 		seal := func(b *chunkBatch) error { return b.sealFiles(entries, in, outcomes) }
@@ -62,7 +68,7 @@ func (v *Vault) Import(entries []Entry, dryRun bool) (Imported, error) {
 // sealFiles stores the files of the entries that will be added, and completes in.
 func (b *chunkBatch) sealFiles(entries []Entry, in []records.Entry, outcomes []records.Outcome) (err error) {
 	for i, e := range entries {
-		if outcomes[i] == records.Duplicate {
+		if len(e.Files) == 0 || outcomes[i] == records.Duplicate {
 			continue
 		}
 		for j, f := range e.Files {

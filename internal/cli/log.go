@@ -109,14 +109,9 @@ func (a *app) undoCmd() *cobra.Command {
 	return cmd
 }
 
-func (a *app) trashed() ([]keystead.Record, error) {
-	records, err := call(a, daemon.List, true)
-	return slices.DeleteFunc(records, func(r keystead.Record) bool { return !r.Trashed }), err
-}
-
 func (a *app) trashCmd() *cobra.Command {
 	cmd := a.command("trash", "List or empty the trash", 0, 0, func([]string) error {
-		records, err := a.trashed()
+		records, err := ask(a, daemon.Trash)
 		if err != nil {
 			return err
 		}
@@ -124,7 +119,7 @@ func (a *app) trashCmd() *cobra.Command {
 	})
 	var yes bool
 	empty := a.command("empty", "Purge every record in the trash", 0, 0, func([]string) error {
-		records, err := a.trashed()
+		records, err := ask(a, daemon.Trash)
 		if err != nil {
 			return err
 		}

@@ -67,16 +67,20 @@ func (a *app) printJSON(v any) error {
 		return err
 	}
 	// JSON leaves some control characters as they are.
-	for _, r := range text.String() {
-		if r == '\n' || printable(r) {
-			a.out.WriteRune(r)
-			continue
+	rest := text.String()
+	for {
+		i := strings.IndexFunc(rest, func(r rune) bool { return (r < ' ' || r > '~') && r != '\n' && !printable(r) })
+		if i < 0 {
+			a.out.WriteString(rest)
+			return nil
 		}
+		a.out.WriteString(rest[:i])
+		r, size := utf8.DecodeRuneInString(rest[i:])
 		for _, unit := range utf16.AppendRune(nil, r) {
 			fmt.Fprintf(&a.out, `\u%04x`, unit)
 		}
+		rest = rest[i+size:]
 	}
-	return nil
 }
 
 // writeTable writes one aligned row for each item.

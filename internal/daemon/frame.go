@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -19,6 +18,8 @@ const (
 	maxFrame = math.MaxInt32
 	// streamChunk is how much of a stream one frame carries.
 	streamChunk = 256 << 10
+	// frameGrowth bounds a frame's buffer, as a multiple of what has arrived.
+	frameGrowth = 16
 	headerSize  = 5
 )
 
@@ -121,11 +122,15 @@ func readFrame(r io.Reader) (frame, error) {
 		return frame{}, errTooLarge
 	}
 	// Memory follows the bytes that arrive, not the length that is claimed.
-	body := bytes.NewBuffer(make([]byte, 0, min(size, streamChunk)+bytes.MinRead))
-	if _, err := io.CopyN(body, r, size); err != nil {
-		return frame{}, fmt.Errorf("frame cut short: %w", io.ErrUnexpectedEOF)
+	var body []byte
+	for have := int64(0); have < size; have = int64(len(body)) {
+		longer := make([]byte, min(size, max(streamChunk, frameGrowth*have)))
+		if _, err := io.ReadFull(r, longer[copy(longer, body):]); err != nil {
+			return frame{}, fmt.Errorf("frame cut short: %w", io.ErrUnexpectedEOF)
+		}
+		body = longer
 	}
-	return frame{frameKind(header[0]), body.Bytes()}, nil
+	return frame{frameKind(header[0]), body}, nil
 }
 
 func (f frame) decode(kind frameKind, v any) error {

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"slices"
 
 	"keystead.example/keystead"
 )
@@ -24,7 +25,7 @@ type (
 	}
 )
 
-// Operations on records. Each is the keystead.Vault method of the same name.
+// Operations on records. All but Trash are the keystead.Vault method of the same name.
 var (
 	Get       = method("get", (*keystead.Vault).Get)
 	Inspect   = method("inspect", (*keystead.Vault).Inspect)
@@ -44,6 +45,10 @@ var (
 	Held      = listing("held", (*keystead.Vault).Held)
 	Export    = listing("export", (*keystead.Vault).Export)
 
+	Trash = listing("trash", func(v *keystead.Vault) ([]keystead.Record, error) {
+		all, err := v.List(true)
+		return slices.DeleteFunc(all, func(r keystead.Record) bool { return !r.Trashed }), err
+	})
 	Move = method("move", func(v *keystead.Vault, in Renaming) (keystead.Edit, error) {
 		return v.Move(in.From, in.To)
 	})

@@ -115,14 +115,17 @@ func (in Entry) clean() (out Entry, err error) {
 
 // fingerprint hashes an entry without its dates, which some programs make up on export.
 func (in Entry) fingerprint() string {
-	b := append(appendList(nil, in.Path, 1), boolByte(in.Archived), boolByte(in.Trashed))
+	b, names := make([]byte, 0, 1024), make([]string, 0, 16)
+	b = append(appendList(b, in.Path, 1), boolByte(in.Archived), boolByte(in.Trashed))
 	b = binary.AppendUvarint(b, uint64(len(in.Files)))
 	for _, f := range in.Files {
 		b = append(appendList(b, f.Name, 1), f.Digest[:]...)
 	}
 	for _, past := range append([]Past{{Fields: in.Fields}}, in.History...) {
 		b = binary.AppendUvarint(b, uint64(len(past.Fields)))
-		for _, name := range slices.Sorted(maps.Keys(past.Fields)) {
+		names = slices.AppendSeq(names[:0], maps.Keys(past.Fields))
+		slices.Sort(names)
+		for _, name := range names {
 			b = appendList(appendList(b, name, 1), past.Fields[name], 1)
 		}
 	}

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/base64"
 	"encoding/binary"
@@ -216,24 +217,27 @@ func (s *State) Paths(all bool) []string {
 // case, in their path, an attachment's name or a field. It skips the fields "password"
 // and "totp".
 func (s *State) Search(query string) []Record {
-	words := strings.Fields(strings.ToLower(query))
-	var h heads
+	words := bytes.Fields(appendLower(nil, query))
+	var (
+		h    heads
+		text []byte
+	)
 	return s.list(func(r *record) bool {
-		h = r.heads(h[:0])
-		parts := []string{r.path}
+		h, text = r.heads(h[:0]), appendLower(text[:0], r.path)
 		for of := range h.byKey() {
 			switch w := of[0]; {
 			case w.unset() || w.key == "fpassword" || w.key == "ftotp":
 			case w.key[0] == tagField:
-				parts = append(parts, w.value)
+				text = appendLower(append(text, '\n'), w.value)
 			case w.key[0] == tagFile:
-				parts = append(parts, w.key[1:])
+				text = appendLower(append(text, '\n'), w.key[1:])
 			}
 		}
-		text := strings.ToLower(strings.Join(parts, "\n"))
-		return !r.trashed && !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
+		return !r.trashed && !slices.ContainsFunc(words, func(word []byte) bool { return !bytes.Contains(text, word) })
 	})
 }
+
+func appendLower(b []byte, s string) []byte { return append(b, strings.ToLower(s)...) }
 
 // history returns the record's applied changes, newest first.
 func (r *record) history() (out []*change) {
