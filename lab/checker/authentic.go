@@ -91,6 +91,16 @@ func (v *vault) checkTips(m *member, seeded map[record.Ref]bool) {
 	}
 }
 
+// nameSenders notes the server that each rejection names.
+func (v *vault) nameSenders() {
+	for _, m := range v.members {
+		for _, r := range m.rejected {
+			removed := slices.ContainsFunc(v.removals, func(o *removal) bool { return o.at <= r.at })
+			v.name(r.body.From, naming{rejected, m.id, r.at, removed})
+		}
+	}
+}
+
 // checkForgeriesLogged judges the forgeries whose victim is known.
 func (v *vault) checkForgeriesLogged() {
 	for _, m := range v.members {

@@ -211,3 +211,21 @@ func TestHonestDevicesPass(t *testing.T) {
 		}
 	})
 }
+
+func TestPassingOnARemovedDevicesDataCatchesNoLiar(t *testing.T) {
+	for _, test := range []struct {
+		removal, forged bool
+		catches         int
+	}{{false, false, 1}, {true, false, 0}, {true, true, 1}} {
+		s := newStory()
+		s.lab(relay, &record.Lie{Behaviour: "slow", Until: 50 * sec})
+		s.lab(relay, &record.Deed{Behaviour: "slow", Count: 1, Forged: test.forged})
+		if test.removal {
+			s.a.remove(s.c)
+		}
+		s.a.log(&record.Rejected{From: relay, Count: 1})
+		if got := s.check(t).Liars[0].Caught; len(got) != test.catches {
+			t.Errorf("%+v: caught %+v", test, got)
+		}
+	}
+}

@@ -63,6 +63,7 @@ func (v *vault) replay() {
 		}
 	}
 	v.applyRemovals()
+	v.nameSenders()
 	for _, m := range v.members {
 		m.active = m.online.within(m.ready, m.out)
 	}
@@ -156,11 +157,10 @@ func (p *player) play(at time.Duration, body record.Body) {
 	case *record.Finding:
 		m.findings = append(m.findings, timed[*record.Finding]{at, b})
 		p.forks[b.Kind]++
-		p.name(b.Server, b.Kind, m.id, at)
+		p.name(b.Server, naming{how: b.Kind, device: m.id, at: at})
 	case *record.Rejected:
 		m.rejected = append(m.rejected, timed[*record.Rejected]{at, b})
 		p.rejections += b.Count
-		p.name(b.From, rejected, m.id, at)
 	case *record.Overdue:
 		if p.wake != nil && p.wake.at == never {
 			p.wake.overdue = b.By

@@ -166,28 +166,29 @@ func (w *world) liars(t *tally) []Liar {
 		slices.SortFunc(named, func(a, b naming) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.device, b.device)) })
 		for i, l := range s.lies {
 			liar := Liar{Server: id.Index(), Role: s.role, Behaviour: l.behaviour, FromS: l.from.Seconds(), UntilS: l.to.Seconds()}
+			forged := false
 			each(s.events, func(at time.Duration, d *record.Deed) {
 				if l.has(at, d) {
-					liar.Deeds += d.Count
+					liar.Deeds, forged = liar.Deeds+d.Count, forged || d.Forged
 				}
 			})
 			window := span{l.from - w.Tolerance, never}
 			if i+1 < len(s.lies) {
 				window.to = max(l.to, s.lies[i+1].from)
 			}
-			liar.Caught = catches(named, window)
+			liar.Caught = catches(named, window, forged)
 			liars = append(liars, liar)
 		}
 	}
 	return liars
 }
 
-func catches(named []naming, window span) []Catch {
+func catches(named []naming, window span, forged bool) []Catch {
 	caught := []Catch{}
 	counted := map[naming]bool{}
 	for _, n := range named {
 		once := naming{how: n.how, device: n.device}
-		if n.at < window.from || n.at >= window.to || counted[once] {
+		if n.at < window.from || n.at >= window.to || counted[once] || n.doubtful && !forged {
 			continue
 		}
 		counted[once] = true

@@ -42,6 +42,8 @@ type naming struct {
 	how    string
 	device record.Node
 	at     time.Duration
+	// doubtful marks a rejection that may be of a removed device's data, which any server passes on.
+	doubtful bool
 }
 
 type step struct {
@@ -66,9 +68,9 @@ func (t *tally) violate(key string, n *node, at time.Duration, what string, args
 	t.violations = append(t.violations, v)
 }
 
-func (t *tally) name(server record.Node, how string, device record.Node, at time.Duration) {
-	if server.IsServer() || server == record.Nobody && how == rejected {
-		t.named[server] = append(t.named[server], naming{how, device, at})
+func (t *tally) name(server record.Node, n naming) {
+	if server.IsServer() || server == record.Nobody && n.how == rejected {
+		t.named[server] = append(t.named[server], n)
 	}
 }
 
