@@ -1,7 +1,6 @@
 package mailbox
 
 import (
-	"bytes"
 	"io"
 	"math"
 	"slices"
@@ -115,7 +114,7 @@ func (b *Boxes) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, roo
 	writes = append(writes, replaceParts(now, box, e, c, before+min(room.Parts, b.quota-before))...)
 	r.Grew += e.partBytes() - before
 	writes = append(writes,
-		Write{Key: slotKey(box, e.id()), Value: slices.Concat(c.Slot.Digest[:], c.Slot.Sig[:], c.Slot.Head)},
+		Write{Key: slotKey(box, e.id()), Value: slices.Concat(c.Slot.Digest[:], c.Slot.Sig[:]), Tail: c.Slot.Head},
 		Write{Key: indexKey(box), Value: x.encode()})
 	if err := b.apply(writes); err != nil {
 		return fail(err)
@@ -148,7 +147,7 @@ func replaceParts(now int64, box wire.Name, e *entry, c *wire.CheckIn, limit int
 		}
 		if e.partBytes()+len(up.Data) <= limit {
 			e.parts = append(e.parts, part{up.ID, item{now, len(up.Data)}})
-			writes = append(writes, Write{Key: partKey(box, e.id(), up.ID), Value: bytes.Clone(up.Data)})
+			writes = append(writes, Write{Key: partKey(box, e.id(), up.ID), Value: up.Data})
 		}
 	}
 	return writes

@@ -52,7 +52,10 @@ func (s *diskStore) Apply(writes []Write) (err error) {
 	for _, w := range writes {
 		s.garbage.Add(int64(w.Frees))
 		if w.Value != nil {
-			err = batch.Set(w.Key, w.Value, nil)
+			op := batch.SetDeferred(len(w.Key), len(w.Value)+len(w.Tail))
+			copy(op.Key, w.Key)
+			copy(op.Value[copy(op.Value, w.Value):], w.Tail)
+			err = op.Finish()
 		} else {
 			err = batch.DeleteSized(w.Key, uint32(w.Frees), nil)
 		}

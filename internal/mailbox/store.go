@@ -10,7 +10,7 @@ type Store interface {
 	// Get returns the value of key, or nil. The caller must not change it.
 	Get(key []byte) ([]byte, error)
 	// Apply makes all the writes or none, and returns once they are durable.
-	// It may keep their values.
+	// It keeps none of their bytes.
 	Apply(writes []Write) error
 	// Keys returns up to limit keys, ascending, from from up to but excluding to.
 	Keys(from, to []byte, limit int) ([][]byte, error)
@@ -19,7 +19,8 @@ type Store interface {
 // Write sets a key, or deletes it if Value is nil.
 type Write struct {
 	Key, Value []byte
-	Frees      int // for a deletion or an erased head, the bytes given up if they are known
+	Tail       []byte // the rest of the value, which spares the caller joining them
+	Frees      int    // for a deletion or an erased head, the bytes given up if they are known
 }
 
 // MemStore is a Store in memory, for one goroutine. The zero value is empty.
@@ -40,7 +41,7 @@ func (m *MemStore) Apply(writes []Write) error {
 		if w.Value == nil {
 			delete(m.values, string(w.Key))
 		} else {
-			m.values[string(w.Key)] = w.Value
+			m.values[string(w.Key)] = slices.Concat(w.Value, w.Tail)
 		}
 	}
 	return nil

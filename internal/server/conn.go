@@ -96,8 +96,14 @@ func (c *conn) enqueue(m wire.Message) int {
 	if m == nil {
 		return 0
 	}
-	frame := wire.Append(nil, m)
-	if !c.put(fromServer, &outFrame{whole: frame}, nil) {
+	scratch := newChunk()
+	defer chunks.Put(scratch)
+	frame := wire.Append(scratch.buf[:0], m)
+	f := outFrame{body: frame}
+	if &frame[0] != &scratch.buf[0] { // it did not fit
+		f = outFrame{whole: frame}
+	}
+	if !c.put(fromServer, &f, nil) {
 		c.refuse(wire.RefusedBusy, c.server.metrics.closed.backlog)
 	}
 	return len(frame)
