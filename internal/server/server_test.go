@@ -89,6 +89,42 @@ func TestManySendersAtOnceLoseNothing(t *testing.T) {
 	})
 }
 
+// Descriptors are reused at once, while other goroutines still write to those who left.
+func TestComingAndGoingDisturbsNobody(t *testing.T) {
+	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
+		r := start(Config{Handler: handlerFunc(func(c Client, m wire.Message) wire.Message {
+			c.Notify(packet(99, string(c.Channel()[0])))
+			return &wire.Fetched{Slot: m.(*wire.Fetch).Slot}
+		})})
+		var visitors sync.WaitGroup
+		for i := range 12 {
+			channel := byte('a' + i%3)
+			request := &wire.Fetch{Slot: wire.SlotID{byte(i)}}
+			visitors.Go(func() {
+				for range 25 {
+					p := r.join(channel)
+					p.send(packet(0, string(channel)), request, request, request)
+					for answers := 0; answers < 2; { // and leaves before the third
+						switch m := next[wire.Message](p).(type) {
+						case *wire.Fetched:
+							if answers++; m.Slot != request.Slot {
+								t.Errorf("got the reply to %x", m.Slot)
+							}
+						default:
+							if string(m.(*wire.Packet).Data) != string(channel) {
+								t.Errorf("got %v in channel %c", m, channel)
+							}
+						}
+					}
+					_ = p.NetConn().Close()
+				}
+			})
+		}
+		visitors.Wait()
+		r.eventually("all have left", func() bool { return r.Connections() == 0 })
+	})
+}
+
 func TestRefusalsSayWhy(t *testing.T) {
 	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
 		r := start(Config{Tokens: []string{"one", "two"}})
