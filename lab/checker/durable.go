@@ -95,7 +95,7 @@ func (v *vault) checkSyncedClaims() {
 // backs reports whether, at t, origin may count on peer's copy of r. A copy that
 // the lab took away still counts until the origin hears of that.
 func (v *vault) backs(peer, origin *member, r *revision, t time.Duration) bool {
-	if v.knowsRemoved(origin, peer, t-lag) {
+	if v.knowsRemoved(origin, peer, t-lag) && v.knowsRemoved(origin, peer, t) { // a restore may have undone it
 		return false
 	}
 	if peer.blind.touches(r.first-v.Tolerance, t+v.Tolerance) {

@@ -67,6 +67,15 @@ func TestSynced(t *testing.T) {
 			s.wait(sec)
 			s.a.spread()
 		}},
+		{"a removal that a restore undid", unbacked, func(s *story, bad bool) {
+			s.a.remove(s.b)
+			s.a.restart(&record.Fault{Kind: pick(bad, record.Restore, record.Kill)}, pick(bad, 0, 1))
+			r := s.a.put()
+			s.b.hear(s.a)
+			s.a.synced(r)
+			s.wait(sec)
+			s.a.spread()
+		}},
 		{"shown before a peer has it", unbacked, func(s *story, bad bool) {
 			r := s.a.put()
 			s.wait(pick(bad, 0, sec))
