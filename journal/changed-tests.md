@@ -175,7 +175,7 @@ A model that wrote none of them read that reviewer's changes, and the changes to
 
 ### Changed by the third reviewer
 
-Nobody else has checked these. After them, 19,877 seeds with `--traitor checkpoints` passed, until the run's time was up.
+The next section checks these. After them, 19,877 seeds with `--traitor checkpoints` passed, until the run's time was up.
 
 | Test | Why it was wrong | Now |
 |---|---|---|
@@ -187,3 +187,56 @@ Nobody else has checked these. After them, 19,877 seeds with `--traitor checkpoi
 
 All 26 planted bugs are caught, one of them new: a nod's proof unchecked. The control passes. One had pointed at moved
 text, and was repaired and run later; the others ran at a9c781c, in two parts because the first reached its time limit.
+
+## A fourth check
+
+A model that wrote none of them read the third reviewer's changes, and ran the simulator with each new excuse taken out or narrowed.
+
+| Change | Verdict |
+|---|---|
+| `lost-edit` flushes first | As strict. The library's reads do flush first, and the disks that are compared can only hold more |
+| `lost-edit` opens a backup again with the others removed | Sound: the value must still be found, by a recovery that the owner can run. Seed 2401 was not rerun without it |
+| `revived` excuses a planted password | Needed: seeds 3329, 4086 and 7146 fail without it. **Wider than needed:** any believed lie that the deletion did not see will do, even one that planted nothing |
+| `false-alarm` excuses invented trails | **Looser**, and wider than it reads: that lie invents every author's trail, so it excuses every device that has written |
+| Two tests for `regress-old-receipt.txt` | Stricter. Each fails again with its half of the fix taken out |
+
+Both excuses can be narrowed: the lie must be the one that planted, and the device that raises `restored` must itself have rested on
+a lie. Those forms passed the four seeds above and traitor seeds 1 to 10,000. Asking the same of a device that an
+invented *parent* outruns failed 93 of those seeds, since a fooled peer passes that lie on.
+
+The old, strict `false-alarm` is possible only with a change to the product. In seed 18136 one lie erases a device's revisions, and a
+second disowns them, so a peer's true tip looks foreign. In a trial, a device that rests on an unpaired author's checkpoint ignored
+unknown tips at or below its floor. With no excuse for trails, that passed seed 18136, traitor seeds 1 to 5,000 and plain seeds 1 to 1,000.
+It was not kept: such a device would notice a real restore in that range only by its counters, and a false alarm is the safer error.
+
+### Tests changed from b13173b to 2733bbc
+
+| Change | Verdict |
+|---|---|
+| Root package, core, format, store, server, daemon, records, importer, fleet; new scenarios | Only additions, and one test moved |
+| outside check: `contested` has a cause | Sound: before, no script crossed removals. It needs both removals, and has a doctored record |
+| outside check: `checkConverge` became `inTime` | The same condition and limit |
+| outside check: with chosen scripts, other checks may have no cases | A full run is as strict, and a chosen script still needs cases of its own |
+| simulator: `meet`, `--copies`, and no revision may disown a true one | New or stricter. `settle` is unchanged |
+| simulator: `equivocation` without a proof | **Looser**, for an alarm that the product did not raise before. Sound where a number was used twice and erased. It also excuses the alarm about an honest device after any believed lie about it: 33 of 2,000 traitor seeds need that |
+| simulator: `equivocation` about a device that signed a false checkpoint | Sound: it accuses only the liar, and its proof must verify |
+| `TestEveryServerCanLieAtOnce` spells out the nine lies | Stricter: it no longer takes its list from the code |
+
+### The fleet's checker, changed by the fourth reviewer
+
+Nobody else has checked these. They come from 18 small workloads and 96 random ones, which restore, wipe and remove far more of a vault
+than the shipped ones. Each has a test. Every row but the last two makes the checker accept something that it used to refuse.
+
+| Check | Why it was wrong | Now |
+|---|---|---|
+| `fork_flagged` | An old statement named a branch that the lab had destroyed, so no proof could exist | `diverged` at once, and `equivocation` if the branch ever arrives. The first form also demanded `diverged` for a longer branch, which frontiers cannot show |
+| `no_loss` | A deletion that arrives between the lab's look and its save makes a second record at one path | On such a path, overwritten and deleted values may show. None may be lost |
+| who is out | A removal stored ahead of its parents is in no frontier | The `membership` finding of its target or of a survivor counts too, unless that device knew the signer was removed |
+| `no_false_alarm` | A newcomer that is suspended while pairing has no recorded key | Its sponsor's removal is a cause |
+| `synced` | A slow relay delivered a restored peer's last acknowledgement under a second before the claim | That word counts. The peer must still have stored the edit |
+| `synced` | A removal that a restore had undone counted for one more second | It must be on the disk at the claim too |
+| `wake_to_current_ms` | Wakes waited for revisions that a lost disk or a removal kept from ever coming: samples of up to 30 s | Those revisions are left out, if they never came |
+| `liars` | A relay that only delayed was "caught" for passing on a removed device's data | Not counted, unless it forged |
+
+The violations that were the product's stay violations. [The lab's page](../docs/lab.md#how-a-run-works) lists three. In the fourth,
+`Synced` said yes for an edit that a restore had destroyed, once the device had erased any history. The simulator asks only about edits that a disk still has.

@@ -125,3 +125,16 @@ from 14,641 (`FuzzMailboxReplies`) to 15.7 million; the new `FuzzPokesAndNods` h
 | internal/words | `FuzzDecode` | 6,631,323 | 65eee4c |
 | lab/record | `FuzzRead` | 6,923,719 | 65eee4c |
 | lab/workload | `FuzzParse` | 6,947,120 | 65eee4c |
+
+## A second reading, after the first release
+
+Another model read `crypt`, `format`, `membership`, `history`, `pairing`, `frames`, `serverlist`, `direct`, `words`, `totp`, the importer
+and the exporter against `protocol.md` and `networks.md`, with the core's rules for accepting, admitting, removing and granting keys. It found
+no flaw in the cryptography or the membership rules. It ran no fuzzer, and did not read the store, the servers or the wire decoders.
+
+| Found | Fate |
+|---|---|
+| Sealing under a key that the ring lacked would have used zeros, and an oversized frame would have failed only on recovery. No caller does either | both now fail at once |
+| Hole-punching signals had a CBOR decoder without the protocol's limits | fixed |
+| The importer dropped a lone oversized file in silence, took an attachment from a longer name, and read `43832` as a date in 1970 | fixed |
+| 14 sample exports, respelled in about 50 ways each | no value was seen lost or changed; what is not understood becomes a field, and a total row a record |
