@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/records"
 )
 
@@ -56,22 +58,21 @@ func (c *Core) beginReplay(checkpoints []*act, nodes []*history.Node) (state *re
 			return nil, nil, 0, err
 		}
 	}
-	applies, opener := c.applier(), c.keys.Opener()
-	batches := make([]records.Batch, 0, len(nodes))
-	for _, n := range nodes {
-		if n.Kind != format.Edit {
-			continue
-		}
-		body := c.own(Bodies, posKey(n.Pos))
-		data, err := opener.OpenInPlace(c.contentContext("body", n.Author), body)
-		if err == nil {
-			batches = append(batches, records.Batch{Origin: origin(n), Held: !applies(n), Repeat: needless(checkpoints, n.Carries), Body: data})
-		} else if errors.Is(err, crypt.ErrNoKey) && (c.roster.Get(n.Author).Paired() || c.expectsKey(body)) {
+	edits := slices.DeleteFunc(slices.Clone(nodes), func(n *history.Node) bool { return n.Kind != format.Edit })
+	bodies := make([]*content, len(edits))
+	for i, n := range edits {
+		bodies[i] = &content{key: posKey(n.Pos), author: n.Author, size: n.Size}
+	}
+	if c.unseal(Bodies, "body", bodies); c.err != nil {
+		return nil, nil, 0, c.err
+	}
+	applies, batches := c.applier(), make([]records.Batch, 0, len(edits))
+	for i, n := range edits {
+		if body := bodies[i]; body.err == nil {
+			batches = append(batches, records.Batch{Origin: origin(n), Held: !applies(n), Repeat: needless(checkpoints, n.Carries), Body: body.data})
+		} else if errors.Is(body.err, crypt.ErrNoKey) && (c.roster.Get(n.Author).Paired() || c.expectsKey(body.data)) {
 			unreadable++
 		}
-	}
-	if c.err != nil {
-		return nil, nil, 0, c.err
 	}
 	if state, work, err = records.Begin(bases, batches); err != nil {
 		var needed []records.Base
@@ -83,6 +84,38 @@ func (c *Core) beginReplay(checkpoints []*act, nodes []*history.Node) (state *re
 		state, work, err = records.Begin(needed, batches)
 	}
 	return state, work, unreadable, err
+}
+
+// content is a stored body or chunk, and what came of opening it.
+type content struct {
+	key    []byte
+	author format.DeviceID
+	size   int
+
+	data         []byte // still sealed if err is crypt.ErrNoKey
+	err, readErr error
+}
+
+// unseal reads and decrypts contents on all processors.
+func (c *Core) unseal(t Table, label string, all []*content) {
+	const leastShare = 128 << 10
+	size := 0
+	for _, x := range all {
+		size += x.size
+	}
+	parallel.Share(all, size/leastShare, func(share iter.Seq2[int, *content]) {
+		opener := c.keys.Opener()
+		for _, x := range share {
+			var plain []byte
+			x.data, x.readErr = c.own(t, x.key)
+			if plain, x.err = opener.OpenInPlace(c.contentContext(label, x.author), x.data); x.err == nil {
+				x.data = plain
+			}
+		}
+	})
+	for _, x := range all {
+		c.fail(x.readErr)
+	}
 }
 
 // worthless reports whether an unreadable checkpoint is one that a thief has left, so
@@ -151,16 +184,19 @@ func (c *Core) openBase(k *act, all []*act) (records.Base, error) {
 		departs := func(other *act) bool { return set.Departs(other.set(), o.Author) }
 		return set.Has(r) && (set.Traces(r) || !slices.ContainsFunc(all, departs))
 	}
-	var pieces [][]byte
+	var chunks []*content
 	for _, h := range snapshotChunks(k) {
-		data, err := c.keys.Opener().OpenInPlace(c.contentContext("snapshot", k.Author), c.own(Chunks, h[:]))
-		if c.err != nil {
-			return base, c.err
+		chunks = append(chunks, &content{key: h[:], author: k.Author, size: c.chunks[h]})
+	}
+	if c.unseal(Chunks, "snapshot", chunks); c.err != nil {
+		return base, c.err
+	}
+	var pieces [][]byte
+	for _, chunk := range chunks {
+		if chunk.err != nil {
+			return base, fmt.Errorf("the vault's checkpoint cannot be read: %w", chunk.err)
 		}
-		if err != nil {
-			return base, fmt.Errorf("the vault's checkpoint cannot be read: %w", err)
-		}
-		pieces = append(pieces, data)
+		pieces = append(pieces, chunk.data)
 	}
 	base.Snapshot = bytes.Join(pieces, nil)
 	return base, nil

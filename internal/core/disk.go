@@ -26,7 +26,7 @@ const (
 
 // Disk reads what earlier Writes have stored. Returned bytes belong to the caller.
 type Disk interface {
-	// Get returns nil for a key that is absent.
+	// Get returns nil for a key that is absent. Calls of it may overlap.
 	Get(t Table, key []byte) ([]byte, error)
 	// Scan and Sizes visit a table in the order of its keys.
 	Scan(t Table, visit func(key, value []byte) error) error
@@ -62,20 +62,21 @@ func (c *Core) get(t Table, key []byte) []byte {
 	if value, ok := c.pending[cell{t, string(key)}]; ok {
 		return value
 	}
-	value, err := c.cfg.Disk.Get(t, key)
-	if err == nil && value == nil {
-		err = fmt.Errorf("%w: an entry is missing", ErrDamaged)
-	}
+	value, err := c.own(t, key)
 	c.fail(err)
 	return value
 }
 
-// own is get for a caller that writes to the value.
-func (c *Core) own(t Table, key []byte) []byte {
+// own is get for a caller that writes to the value. It changes nothing, so calls may overlap.
+func (c *Core) own(t Table, key []byte) ([]byte, error) {
 	if value, ok := c.pending[cell{t, string(key)}]; ok {
-		return bytes.Clone(value)
+		return bytes.Clone(value), nil
 	}
-	return c.get(t, key)
+	value, err := c.cfg.Disk.Get(t, key)
+	if err == nil && value == nil {
+		err = fmt.Errorf("%w: an entry is missing", ErrDamaged)
+	}
+	return value, err
 }
 
 func (c *Core) fail(err error) {
