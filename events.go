@@ -3,7 +3,6 @@ package keystead
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"keystead.example/keystead/internal/core"
 )
@@ -27,47 +26,31 @@ type Event struct {
 	Finding *Finding  `json:"finding,omitempty"`
 }
 
-// subscriber queues events for one reader. Like events merge, so the queue is bounded.
+// subscriber is one reader's queue. Like events merge, so it has room for all that can differ.
 type subscriber struct {
 	cancel context.CancelFunc
-	ready  chan struct{}
-	mu     sync.Mutex
-	queue  []Event
+	events chan Event
 }
 
+// add takes back what is unread, and queues it again with e merged in. It needs the vault's lock.
+// No goroutine stands between it and the reader, since each would wait its turn on a busy machine.
 func (s *subscriber) add(e Event) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	i := slices.IndexFunc(s.queue, func(o Event) bool { return o.Kind == e.Kind && (e.Finding == nil || o.Finding.ID == e.Finding.ID) })
-	if i >= 0 {
-		s.queue[i] = e
-		return
-	}
-	s.queue = append(s.queue, e)
-	select {
-	case s.ready <- struct{}{}:
-	default:
-	}
-}
-
-func (s *subscriber) deliver(ctx context.Context, to chan<- Event) {
-	for {
+	var queue []Event
+	for len(s.events) > 0 {
 		select {
-		case <-s.ready:
-		case <-ctx.Done():
-			return
+		case unread := <-s.events:
+			queue = append(queue, unread)
+		default:
 		}
-		s.mu.Lock()
-		events := s.queue
-		s.queue = nil
-		s.mu.Unlock()
-		for _, e := range events {
-			select {
-			case to <- e:
-			case <-ctx.Done():
-				return
-			}
-		}
+	}
+	if i := slices.IndexFunc(queue, func(o Event) bool { return o.Kind == e.Kind && (e.Finding == nil || o.Finding.ID == e.Finding.ID) }); i >= 0 {
+		queue[i] = e
+	} else if queue = append(queue, e); len(queue) > cap(s.events) {
+		oldest := slices.IndexFunc(queue, func(o Event) bool { return o.Finding != nil })
+		queue = slices.Delete(queue, oldest, oldest+1)
+	}
+	for _, e := range queue {
+		s.events <- e
 	}
 }
 
@@ -75,18 +58,17 @@ func (s *subscriber) deliver(ctx context.Context, to chan<- Event) {
 // channel. A slow reader never holds up the vault: like events merge.
 func (v *Vault) Events(ctx context.Context) <-chan Event {
 	ctx, cancel := context.WithCancel(ctx)
-	s, events := &subscriber{cancel: cancel, ready: make(chan struct{}, 1)}, make(chan Event)
+	s := &subscriber{cancel: cancel, events: make(chan Event, core.MaxFindings+2)}
 	if v.view(func(*core.Core) error { v.subscribers = append(v.subscribers, s); return nil }) != nil {
 		cancel()
 	}
-	go func() {
-		s.deliver(ctx, events)
-		close(events)
+	context.AfterFunc(ctx, func() {
 		v.mu.Lock()
 		defer v.mu.Unlock()
 		v.subscribers = slices.DeleteFunc(v.subscribers, func(o *subscriber) bool { return o == s })
-	}()
-	return events
+		close(s.events)
+	})
+	return s.events
 }
 
 func (v *Vault) publish(out core.Output) {

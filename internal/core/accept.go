@@ -248,7 +248,7 @@ func (c *Core) enact(acts ...*format.Revision) {
 	for _, r := range acts {
 		if r.Kind != format.Evidence {
 			c.announceAct(r)
-		} else if f := r.Op.Fault; !faulted[f.Server] && len(faulted) < maxFindings && c.state.Joining == nil {
+		} else if f := r.Op.Fault; !faulted[f.Server] && len(faulted) < MaxFindings && c.state.Joining == nil {
 			faulted[f.Server] = true
 			c.reportFault(f)
 		}

@@ -117,7 +117,7 @@ func (c *Core) find(found Finding) {
 
 // makeRoom forgets the least important finding when there are too many.
 func (c *Core) makeRoom() {
-	if len(c.findings) < maxFindings {
+	if len(c.findings) < MaxFindings {
 		return
 	}
 	weight := func(f *Finding) int {

@@ -83,7 +83,8 @@ const (
 	uploadLimit  = 768 << 10
 	issuedKept   = 16
 	counterLease = 256
-	maxFindings  = 128
+	// MaxFindings is how many findings a device keeps.
+	MaxFindings = 128
 )
 
 // Checkpoints.
