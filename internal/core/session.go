@@ -98,6 +98,9 @@ func (c *Core) SetOnline(online bool) {
 	if online == c.online {
 		return
 	}
+	if !online && !c.busy() {
+		c.sweepUntil = 0 // Every rank has been asked.
+	}
 	c.rampAt, c.returned, c.trustUntil, c.retrusted = 0, 0, 0, [wire.Direct]time.Duration{}
 	c.online, c.newRound, c.hurry, c.leaving, c.out.Moved = online, online, c.hurry && online, false, true
 	for _, l := range slices.Clone(c.links) {
