@@ -21,10 +21,7 @@ type session struct {
 
 	// A round begins on connecting, waking or a beacon, and asks every path afresh.
 	newRound, roundOver, hurry, leaving bool
-	rampAt                              time.Duration              // when the next path is opened after an outage, at the latest
-	retrusted                           [wire.Direct]time.Duration // by role
-	round, greeted, returned            time.Duration
-	trustUntil, relaysLost              time.Duration
+	round, greeted                      time.Duration
 	roundCounter                        uint64
 
 	counter    uint64 // no statement has had a higher one
@@ -61,6 +58,7 @@ type session struct {
 	reach      uint8
 	sweepUntil time.Duration
 
+	pacing
 	rivalry
 }
 
@@ -101,7 +99,7 @@ func (c *Core) SetOnline(online bool) {
 	if !online && !c.busy() {
 		c.sweepUntil = 0 // Every rank has been asked.
 	}
-	c.rampAt, c.returned, c.trustUntil, c.retrusted = 0, 0, 0, [wire.Direct]time.Duration{}
+	c.pacing = pacing{woke: c.now}
 	c.online, c.newRound, c.hurry, c.leaving, c.out.Moved = online, online, c.hurry && online, false, true
 	for _, l := range slices.Clone(c.links) {
 		c.lose(l)
@@ -304,7 +302,7 @@ func (c *Core) review() {
 			settled = max(settled, l.since)
 		}
 	}
-	if !hurried && !c.due(c.round+pokeSilent) && (!c.due(settled+roundLimit) || c.patience() > liveFor/2 || c.starved() || c.rampAt != 0) {
+	if !hurried && !c.due(c.round+pokeSilent) && (!c.due(settled+roundLimit) || c.patience() > liveFor/2 || c.starved() || c.rampAt != 0 || c.woke != 0) {
 		return
 	}
 	for _, p := range c.peers {
