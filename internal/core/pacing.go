@@ -21,8 +21,8 @@ type pacing struct {
 	relaysLost time.Duration              // since when no relay has worked
 }
 
-// stage opens a wake's best relay and mailbox first, and the others once those have answered
-// or had their time. In a crowd, the others wait longer if these two have reached every peer.
+// stage opens a wake's relays and best mailbox first, and the other mailboxes once that one has
+// answered or had its time. In a crowd they wait longer, above all if every peer has been reached.
 func (c *Core) stage(want []*link) []*link {
 	if c.woke == 0 {
 		return want
@@ -30,13 +30,16 @@ func (c *Core) stage(want []*link) []*link {
 	var quickest time.Duration
 	unanswered := false
 	for _, l := range want {
-		unanswered = unanswered || l.rank == 0 && (!l.up || l.box != nil && l.box.held == nil)
+		unanswered = unanswered || l.Role == wire.Mailbox && l.rank == 0 && (!l.up || l.box.held == nil)
 		if l.rtt > 0 && (quickest == 0 || l.rtt < quickest) {
 			quickest = l.rtt
 		}
 	}
+	if quickest != 0 {
+		c.bestRTT = min(cmp.Or(c.bestRTT, debounce/4), quickest)
+	}
 	var wait time.Duration
-	switch crowd := c.starved() || quickest > debounce; {
+	switch crowd := c.starved() || quickest > max(minPatience/4, 4*c.bestRTT); {
 	case c.hurry || slices.ContainsFunc(want, func(l *link) bool { return l.failing }):
 	case crowd && !unanswered && c.allAgree(c.answered):
 		wait = turns + c.stagger()
@@ -49,7 +52,7 @@ func (c *Core) stage(want []*link) []*link {
 		c.woke = 0
 		return want
 	}
-	return slices.DeleteFunc(want, func(l *link) bool { return l.rank > 0 })
+	return slices.DeleteFunc(want, func(l *link) bool { return l.Role == wire.Mailbox && l.rank > 0 })
 }
 
 // endOutage follows the first connection after none could be made to servers of a role, or to

@@ -44,6 +44,7 @@ type session struct {
 	fetches [2]fetch
 	serial  uint64
 	marks   []format.Ref
+	bestRTT time.Duration // the shortest that a wake has seen
 	slowest time.Duration // a fading memory of how long answers take
 
 	advancedAt      time.Duration // when what this device holds last changed
