@@ -58,7 +58,7 @@ func TestEchoedTimeStaysPrintable(t *testing.T) {
 func TestReplayedRequestCostsLittle(t *testing.T) {
 	r, d := newRig(t, 2)
 	chunk := d[0].PutChunk(make([]byte, format.ChunkSize))
-	d[0].GoOnline()
+	d[0].SetOnline(true)
 	want := d[0].flush().Want
 	relay := want[slices.IndexFunc(want, func(p wire.Path) bool { return p.Role == wire.Relay })]
 	d[0].Up(relay, nil)

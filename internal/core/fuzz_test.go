@@ -58,7 +58,7 @@ func (st *stage) begin(t *testing.T, data []byte) (*script, *member) {
 
 // connect opens every path, and returns a relay's and a mailbox's.
 func (m *member) connect() (relay, box wire.Path) {
-	m.GoOnline()
+	m.SetOnline(true)
 	for _, path := range m.flush().Want {
 		m.Up(path, &wire.Welcome{Quota: mailbox.DefaultQuota})
 		if path.Role == wire.Relay {

@@ -69,7 +69,7 @@ func TestLockedThiefCannotBloatItsRemoval(t *testing.T) {
 	}
 	thief.send(d[0], flood...)
 	r.ok(d[0].Remove(d[2].ID()))
-	d[0].GoOnline()
+	d[0].SetOnline(true)
 	checkIns := 0
 	for _, path := range d[0].flush().Want {
 		d[0].Up(path, &wire.Welcome{Quota: mailbox.DefaultQuota})
@@ -101,7 +101,7 @@ func TestLockedThiefsAccusationsEndWithIt(t *testing.T) {
 	thief := steal(d[1])
 	thief.send(d[0], thief.sign(accusation(r.list.Relays[0]), nil), thief.sign(accusation(r.list.Mailboxes[0]), nil))
 	r.ok(d[0].Remove(d[1].ID()))
-	d[0].GoOnline()
+	d[0].SetOnline(true)
 	want := d[0].flush().Want
 	for _, s := range []wire.Server{r.list.Relays[0], r.list.Mailboxes[0]} {
 		if !slices.ContainsFunc(want, func(p wire.Path) bool { return p.Server == s }) {
@@ -253,7 +253,7 @@ func TestRestoredDevicesCheckpointKeepsItsSyncedEdits(t *testing.T) {
 func TestMailboxCannotFrameADeviceAsRestored(t *testing.T) {
 	r, d := newRig(t, 2)
 	welcome := &wire.Welcome{Quota: mailbox.DefaultQuota}
-	d[0].GoOnline()
+	d[0].SetOnline(true)
 	want := d[0].flush().Want
 	boxes := slices.DeleteFunc(want, func(p wire.Path) bool { return p.Role != wire.Mailbox })
 	liar := boxes[1]
@@ -284,7 +284,7 @@ func TestMailboxCannotFrameADeviceAsRestored(t *testing.T) {
 	d[0].flush()
 
 	again := d[0].copy()
-	again.GoOnline()
+	again.SetOnline(true)
 	again.flush()
 	again.Up(boxes[0], welcome)
 	again.flush()

@@ -79,7 +79,7 @@ func (m *member) hear(path wire.Path, packets ...[]byte) (sent [][]byte) {
 func (m *member) wake() (wire.Path, []byte) {
 	m.SetOnline(false)
 	m.flush()
-	m.GoOnline()
+	m.SetOnline(true)
 	want := m.flush().Want
 	relay := want[slices.IndexFunc(want, func(p wire.Path) bool { return p.Role == wire.Relay })]
 	m.Up(relay, nil)

@@ -8,51 +8,16 @@ import (
 	"keystead.example/keystead/internal/wire"
 )
 
-// When an outage ends, or many devices wake together, all dial at once. This file keeps each
-// one's share of the work small, and lets the crowd go at the pace at which it is served.
+// When an outage ends, every device returns at once. This file keeps each one's share
+// of the work small, and lets the crowd go at the pace at which it is served.
 
-// pacing is where a device stands in opening its paths, since it last went online.
+// pacing is what a device knows of outages since it last went online.
 type pacing struct {
-	woke       time.Duration              // when that was, until all its paths may open
-	returned   time.Duration              // when the last total outage ended
+	returned   time.Duration              // when the last total one ended
 	rampAt     time.Duration              // when the next path is then opened, at the latest
 	trustUntil time.Duration              // how long the usual servers then have
-	retrusted  [wire.Direct]time.Duration // when an outage last ended, by role
+	retrusted  [wire.Direct]time.Duration // when one last ended, by role
 	relaysLost time.Duration              // since when no relay has worked
-}
-
-// stage opens a wake's relays and best mailbox first, and the other mailboxes once that one has
-// answered or had its time. In a crowd they wait longer, above all if every peer has been reached.
-func (c *Core) stage(want []*link) []*link {
-	if c.woke == 0 {
-		return want
-	}
-	var quickest time.Duration
-	unanswered := false
-	for _, l := range want {
-		unanswered = unanswered || l.Role == wire.Mailbox && l.rank == 0 && (!l.up || l.box.held == nil)
-		if l.rtt > 0 && (quickest == 0 || l.rtt < quickest) {
-			quickest = l.rtt
-		}
-	}
-	if quickest != 0 {
-		c.bestRTT = min(cmp.Or(c.bestRTT, debounce/4), quickest)
-	}
-	var wait time.Duration
-	switch crowd := c.starved() || quickest > max(minPatience/4, 4*c.bestRTT); {
-	case c.hurry || slices.ContainsFunc(want, func(l *link) bool { return l.failing }):
-	case crowd && !unanswered && c.allAgree(c.answered):
-		wait = turns + c.stagger()
-	case crowd || unanswered && quickest == 0:
-		wait = rampStep
-	case unanswered:
-		wait = max(minPatience, 7*quickest) // three round trips to dial, and the usual four of patience
-	}
-	if c.due(c.woke + wait) {
-		c.woke = 0
-		return want
-	}
-	return slices.DeleteFunc(want, func(l *link) bool { return l.Role == wire.Mailbox && l.rank > 0 })
 }
 
 // endOutage follows the first connection after none could be made to servers of a role, or to

@@ -213,9 +213,7 @@ func (c *Core) choosePaths() {
 		}
 		want = append(want, c.lingering(p)...)
 	}
-	if c.online {
-		want = c.ramp(c.stage(want))
-	}
+	want = c.ramp(want)
 	for _, l := range c.links {
 		if wanted := slices.Contains(want, l); wanted != l.wanted {
 			l.wanted, l.since, l.failing, c.out.Moved = wanted, c.now, false, true

@@ -21,7 +21,7 @@ type postbox struct {
 }
 
 func newPostbox(owner *member) *postbox {
-	owner.GoOnline()
+	owner.SetOnline(true)
 	want := owner.flush().Want
 	c := &postbox{owner: owner, path: want[slices.IndexFunc(want, func(p wire.Path) bool { return p.Role == wire.Mailbox })]}
 	var err error

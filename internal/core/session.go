@@ -44,7 +44,6 @@ type session struct {
 	fetches [2]fetch
 	serial  uint64
 	marks   []format.Ref
-	bestRTT time.Duration // the shortest that a wake has seen
 	slowest time.Duration // a fading memory of how long answers take
 
 	advancedAt      time.Duration // when what this device holds last changed
@@ -100,7 +99,7 @@ func (c *Core) SetOnline(online bool) {
 	if !online && !c.busy() {
 		c.sweepUntil = 0 // Every rank has been asked.
 	}
-	c.pacing = pacing{woke: c.now}
+	c.pacing = pacing{}
 	c.online, c.newRound, c.hurry, c.leaving, c.out.Moved = online, online, c.hurry && online, false, true
 	for _, l := range slices.Clone(c.links) {
 		c.lose(l)
@@ -303,7 +302,7 @@ func (c *Core) review() {
 			settled = max(settled, l.since)
 		}
 	}
-	if !hurried && !c.due(c.round+pokeSilent) && (!c.due(settled+roundLimit) || c.patience() > liveFor/2 || c.starved() || c.rampAt != 0 || c.woke != 0) {
+	if !hurried && !c.due(c.round+pokeSilent) && (!c.due(settled+roundLimit) || c.patience() > liveFor/2 || c.starved() || c.rampAt != 0) {
 		return
 	}
 	for _, p := range c.peers {

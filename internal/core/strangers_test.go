@@ -12,7 +12,7 @@ import (
 )
 
 func (m *member) openRelays() []wire.Path {
-	m.GoOnline()
+	m.SetOnline(true)
 	relays := slices.DeleteFunc(m.flush().Want, func(p wire.Path) bool { return p.Role != wire.Relay })
 	for _, path := range relays {
 		m.Up(path, nil)
