@@ -120,3 +120,18 @@ func TestLostAttachmentDoesNotExcuseAnother(t *testing.T) {
 		t.Fatal("the attachment is not shown as synced once it has arrived")
 	}
 }
+
+// An app may remember an edit that a restore has taken from the vault.
+func TestEditLostInARestoreIsNotSynced(t *testing.T) {
+	_, d := newRig(t, 2)
+	kept := d[0].put("kept")
+	restored := d[0].copy()
+	lost := d[0].put("lost")
+	restored.purge("other")
+	if meet(restored, d[1]); restored.Graph().Get(kept) != nil || !restored.Synced(kept) {
+		t.Fatal("the earlier edit was meant to be erased, and synced")
+	}
+	if restored.Synced(lost) {
+		t.Fatal("an edit that no device holds is shown as synced")
+	}
+}
