@@ -18,8 +18,9 @@ type betrayal struct {
 	traitors      map[format.DeviceID]uint64 // with the counter of the last lie
 	invented      map[format.Hash]bool
 	inventedSteps map[format.Digest]bool
-	falsehoods    []*revision // the false checkpoints
-	believed      []*revision // those that an honest device has erased its history for
+	planting      map[format.Hash]bool // the snapshots with planted passwords
+	falsehoods    []*revision          // the false checkpoints
+	believed      []*revision          // those that an honest device has erased its history for
 }
 
 func (w *world) honest(d *device) bool { return w.traitors[d.id] == 0 }
@@ -54,11 +55,11 @@ func (w *world) noteBelief(d *device) {
 }
 
 // outran reports whether a false checkpoint that was believed names an invented revision of
-// a device's, as a parent or in a trail.
-func (w *world) outran(id format.DeviceID) bool {
+// a device's: as a parent, or in a trail if that device was itself fooled.
+func (w *world) outran(id format.DeviceID, fooled bool) bool {
 	return slices.ContainsFunc(w.believed, func(k *revision) bool {
 		return slices.ContainsFunc(k.Parents, func(t format.Ref) bool { return t.Author == id && w.invented[t.Hash] }) ||
-			slices.ContainsFunc(k.Op.Trails, func(t format.Trail) bool {
+			fooled && slices.ContainsFunc(k.Op.Trails, func(t format.Trail) bool {
 				return t.Author == id && slices.ContainsFunc(t.Steps, func(s format.Step) bool { return w.inventedSteps[s.Digest] })
 			})
 	})
@@ -68,7 +69,7 @@ func (w *world) outran(id format.DeviceID) bool {
 // Like an edit, one that the deletion did not see brings the whole record back.
 func (w *world) replanted(state *records.State, deletion *write) bool {
 	return slices.Contains(shown(state, deletion.path, ""), plantedValue) &&
-		slices.ContainsFunc(w.believed, func(k *revision) bool { return !deletion.revision.past.has(k) })
+		slices.ContainsFunc(w.believed, func(k *revision) bool { return w.planting[k.Chunks[0]] && !deletion.revision.past.has(k) })
 }
 
 // disputable reports whether an author's checkpoint can differ from another device's history:

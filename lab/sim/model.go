@@ -64,7 +64,7 @@ func newModel() model {
 		ever: map[format.DeviceID]set{}, everChunks: map[heldChunk]bool{},
 		forked: map[format.DeviceID]bool{}, copied: map[format.DeviceID]bool{},
 		genuine: map[uint64]bool{}, values: map[string]*write{},
-		betrayal: betrayal{traitors: map[format.DeviceID]uint64{}, invented: map[format.Hash]bool{}, inventedSteps: map[format.Digest]bool{}},
+		betrayal: betrayal{traitors: map[format.DeviceID]uint64{}, invented: map[format.Hash]bool{}, inventedSteps: map[format.Digest]bool{}, planting: map[format.Hash]bool{}},
 	}
 }
 

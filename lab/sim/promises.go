@@ -245,7 +245,7 @@ func (w *world) checkAlarm(d *device, f core.Finding, acts set) {
 		// A false trail can leave out its own author's revisions.
 		caused = w.forked[f.Devices[0]] || w.lied(f.Devices[0])
 	case core.Restored:
-		caused = w.copied[f.Devices[0]] || w.misled(acts) || w.outran(f.Devices[0])
+		caused = w.copied[f.Devices[0]] || w.misled(acts) || w.outran(f.Devices[0], d.fooled)
 	case core.Disputed:
 		caused = w.disputable(f.Devices[0])
 	case core.Contested:
@@ -282,5 +282,5 @@ func (w *world) unprovable(d *device, author format.DeviceID) bool {
 			return true
 		}
 	}
-	return w.outran(author)
+	return w.outran(author, d.fooled)
 }

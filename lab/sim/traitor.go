@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -214,6 +215,7 @@ func (t *traitor) checkpoint(falsify func(*traitor, *format.Header, []byte) []by
 	snapshot = falsify(t, &h, snapshot)
 	chunk := crypt.Keyring{key.ID(): key}.Seal(t.random, key.ID(), format.Sum("snapshot", vault[:], t.id[:]), snapshot)
 	h.Chunks = append([]format.Hash{sha256.Sum256(chunk)}, attachments...)
+	t.w.planting[h.Chunks[0]] = bytes.Contains(snapshot, []byte(plantedValue))
 	signed := format.NewRevision(vault, h, nil, t.keys.Author.Sign).Raw
 	k := t.w.identify(t.device, &storedEntry{Signed: signed, Local: true})
 	t.w.ever[t.id], t.w.falsehoods = t.w.ever[t.id].with(k), append(t.w.falsehoods, k)
