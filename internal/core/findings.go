@@ -162,8 +162,8 @@ func (c *Core) Acknowledge(id string) error {
 // equivocated raises the alarm for a revision on a second branch of its author's chain. twin is
 // the other with its number, or nil if that has been erased.
 func (c *Core) equivocated(twin, n *history.Node) {
-	if c.state.Joining != nil {
-		return
+	if m := c.roster.Get(n.Author); c.state.Joining != nil && (!m.Paired() || m.Paper) {
+		return // That was dealt with before this device came.
 	}
 	f := Finding{Kind: Equivocation, Devices: []format.DeviceID{n.Author}}
 	known := c.about(Equivocation, n.Author)

@@ -88,3 +88,11 @@ func Join(cfg Config, d *crypt.Device, wrapped crypt.Wrapped, hint format.VaultH
 	c.adoptIdentity(d, wrapped)
 	return c, c.err
 }
+
+// arrived reports whether a newcomer holds all that its sponsor did, or all that is left of it.
+// Any answer from the sponsor is later than the welcome, and shows less only after a restore.
+func (c *Core) arrived() bool {
+	sponsor := c.peer(c.me().Admission.Author)
+	return c.graph.HoldsAll(c.state.Joining) ||
+		sponsor != nil && sponsor.Echoed != 0 && !sponsor.stmt.Restored && len(sponsor.frontier) > 0 && c.graph.HoldsAll(sponsor.frontier)
+}

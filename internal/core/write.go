@@ -141,7 +141,7 @@ func (c *Core) doChores() {
 	if c.chores {
 		c.choresAt = 0
 		c.adoptCheckpoints()
-		if c.state.Joining != nil && c.graph.HoldsAll(c.state.Joining) {
+		if c.state.Joining != nil && c.arrived() {
 			c.state.Joining, c.out.Changed, c.saveAt = nil, true, c.now
 		}
 		c.signKeeps(nil)
