@@ -190,7 +190,7 @@ func (c *Core) speak() {
 		c.planCheckIns(c.fresh)
 		c.sooner(&c.announceAt, c.leisure())
 	}
-	everyone := len(c.fresh) > 0 || c.due(c.announceAt) || c.hurry && c.announceAt != 0 && !c.fetching()
+	everyone := len(c.fresh) > 0 || c.due(c.announceAt) || c.announceAt != 0 && c.hurried()
 	if everyone && len(c.peers) > 0 {
 		c.broadcast(func() []byte { return c.seal(c.push(c.fresh), linkKeys(c.peers)...) })
 	}

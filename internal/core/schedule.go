@@ -57,7 +57,7 @@ func (c *Core) planCheckIns(fresh []*history.Node) {
 // report leaves word in the mailboxes of what has arrived. That can wait while every peer
 // is on a relay and has it too.
 func (c *Core) report() {
-	if c.reportAt == 0 || !c.due(c.reportAt) && (!c.hurry || c.fetching()) {
+	if c.reportAt == 0 || !c.due(c.reportAt) && !c.hurried() {
 		return
 	}
 	if !c.hurry && c.now-c.changed < reportWithin && c.allAgree(c.heardOfChange) {
@@ -147,7 +147,7 @@ func (c *Core) checkIns() {
 			continue
 		}
 		soon := func(deadline time.Duration) bool {
-			return c.due(deadline) || c.hurry && deadline != 0 && !c.fetching() && (deadline == b.due || deadline <= c.now+c.leisure())
+			return c.due(deadline) || c.hurried() && deadline != 0 && (deadline == b.due || deadline <= c.now+c.leisure())
 		}
 		if due := soon(b.due); (due || soon(b.reviewAt)) && !c.waitsItsTurn(b) {
 			c.checkIn(l, due)

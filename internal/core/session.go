@@ -111,6 +111,9 @@ func (c *Core) SetOnline(online bool) {
 // because the paths are about to close.
 func (c *Core) Leave() { c.hurry, c.leaving = true, true }
 
+// hurried reports whether news should go at once. It waits for more that is on its way, unless it is now or never.
+func (c *Core) hurried() bool { return c.hurry && (c.leaving || !c.fetching()) }
+
 // Refresh starts a new round. With hurry, nothing is put off until the round is over.
 func (c *Core) Refresh(hurry bool) { c.newRound, c.hurry = true, c.hurry || hurry }
 

@@ -113,7 +113,10 @@ func (d *device) tryJoin(ctx, attempts context.Context, host *session) (*session
 	attempt, giveUp := context.WithCancel(attempts)
 	defer giveUp()
 	keepSession := context.AfterFunc(attempt, s.cancel)
+	sponsor := d.local[d.plan.Sponsor]
+	sponsor.keepAwake(1) // An open invitation holds it online, also after the newcomer has gone.
 	go func() {
+		defer sponsor.keepAwake(-1)
 		defer release()
 		waiting, stop := context.WithCancel(s.ctx)
 		defer stop()
