@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"io"
 	"net/http"
@@ -179,4 +180,42 @@ func TestClusterKeepsItsListAndLeavesNoProcess(t *testing.T) {
 	}
 	_, _ = cmd.Process.Kill(), cmd.Wait()
 	awaitDown(servers...)
+}
+
+// stuck is a mailbox whose writes wait for a full disk.
+type stuck struct {
+	server.Handler
+	ctx  context.Context
+	stop func()
+}
+
+func (s stuck) Serve(server.Client, wire.Message) wire.Message {
+	s.stop()
+	<-s.ctx.Done()
+	return nil
+}
+
+func TestAStuckRequestDoesNotKeepAMailboxRunning(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	dir, ready, done := t.TempDir(), make(chan wire.Server, 1), make(chan error, 1)
+	go func() {
+		defer close(ready)
+		done <- Run(ctx, Options{
+			Role: wire.Mailbox, Dir: dir, Listen: "127.0.0.1:0", Drain: time.Millisecond,
+			Ready:       func(s wire.Server) { ready <- s },
+			WrapHandler: func(h server.Handler, _ ed25519.PrivateKey) server.Handler { return stuck{h, t.Context(), stop} },
+		})
+	}()
+	c := must(dial(<-ready))
+	join(t, c)
+	must(c.Write(wire.Append(nil, &wire.CheckIn{})))
+	select {
+	case err := <-done:
+		if err != nil {
+			t.Error(err)
+		}
+	case <-time.After(time.Minute):
+		t.Error("the mailbox did not stop")
+	}
 }
