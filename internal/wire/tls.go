@@ -29,7 +29,7 @@ var ErrWrongKey = errors.New("server's key is not the one in the server list")
 func baseTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		CurvePreferences:            []tls.CurveID{tls.CurveP256},
+		CurvePreferences:            []tls.CurveID{tls.X25519},
 		NextProtos:                  []string{ALPN},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
