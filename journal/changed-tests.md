@@ -224,7 +224,7 @@ It was not kept: such a device would notice a real restore in that range only by
 
 ### The fleet's checker, changed by the fourth reviewer
 
-Nobody else has checked these. They come from 18 small workloads and 96 random ones, which restore, wipe and remove far more of a vault
+The next section checks these. They come from 18 small workloads and 96 random ones, which restore, wipe and remove far more of a vault
 than the shipped ones. Each has a test. Every row but the last two makes the checker accept something that it used to refuse.
 
 | Check | Why it was wrong | Now |
@@ -240,3 +240,24 @@ than the shipped ones. Each has a test. Every row but the last two makes the che
 
 The violations that were the product's stay violations. [The lab's page](../docs/lab.md#how-a-run-works) lists three. In the fourth,
 `Synced` said yes for an edit that a restore had destroyed, once the device had erased any history. The simulator asks only about edits that a disk still has.
+
+## A fifth check
+
+A model that wrote none of them read the fourth reviewer's changes to the checker, and the changes to tests from 2733bbc to b090b47.
+Nothing in `lab/promises` changed in that range, and a second reading of its earlier changes agrees with the table above.
+
+| Change | Was the old form wrong? | Is the new one as strict? |
+|---|---|---|
+| checker, `fork_flagged` | Yes: no proof can exist | Yes. It applies only after the signer's disk was swapped, and the proof is still due if the branch arrives |
+| checker, `no_loss` | Yes | **No.** It also passed a deleted record that came back with no edit against it. Now the deletion must have been crossed by an edit, or its author removed |
+| checker, who is out | Yes | It takes the product's own finding as evidence, but only of a removal that the lab made |
+| checker, `no_false_alarm` | Yes | Yes: only before the newcomer is ready, and only if its own sponsor was removed |
+| checker, `synced`, a late acknowledgement | Yes | Yes: it must be the last word heard, and the peer must have stored the edit |
+| checker, `synced`, an undone removal | Yes | Yes: the same wherever frontiers only grow |
+| checker, `wake_to_current_ms` | Yes | **No.** A peer's removal, however much later, dropped the whole wait for it. Now the wait counts until that removal |
+| checker, `liars` | Yes | Stricter |
+| simulator, `replanted` and `outran` | Too wide | Stricter |
+| simulator, `checkAlarm` | Yes, for an alarm that can have no proof | **No.** It excused a missing proof even on a device that rests on the checkpoint which gives one. With that proof taken out of the product, 300 of 300 `--copies` seeds passed. With the excuse closed there, 41 fail, and the product passes 1,000 |
+| fleet, the sponsor kept awake | Yes: the record called a connected device asleep | The checks are the same, and hold for longer. But the fleet does not notice a sponsor that never stops waiting; `leave_test.go` guards the one known cause |
+
+Both tightenings of the checker have a test that fails on the form before. Nobody else has checked these three, and the 96 random workloads were not run again.

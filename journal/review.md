@@ -138,3 +138,38 @@ no flaw in the cryptography or the membership rules. It ran no fuzzer, and did n
 | Hole-punching signals had a CBOR decoder without the protocol's limits | fixed |
 | The importer dropped a lone oversized file in silence, took an attachment from a longer name, and read `43832` as a date in 1970 | fixed |
 | 14 sample exports, respelled in about 50 ways each | no value was seen lost or changed; what is not understood becomes a field, and a total row a record |
+
+## A third reading
+
+Another model read the changes to the core, the formats, the store and the driver from b13173b to b090b47. The first three rows failed a test first.
+
+| Who | Could | Cause | Shown by |
+|---|---|---|---|
+| unlocked thief | after its removal, have an honest device convict itself: `equivocation` with a proof that verifies, and `disputed` | A true checkpoint, padded with steps numbered 2^64-1, passes every check. When the victim later shortens that trail, its start overflows to 0, and the trail leaves out the victim's own revisions. The simulator's liar invents digests, never numbers | `framing_test.go` |
+| locked thief | make a device's backups useless: restored, it never agrees again | False echoes push its counter over 2^32 past the backup's, and a restored device ignored anything that far ahead | `review-counter-pushed-past-backup.txt`, 41 of 50 seeds |
+| nobody | leave a newcomer unable to read, although paired | Its sponsor was lost with an edit that the welcome named, and removing the sponsor did not end the wait | `review-sponsor-lost-while-pairing.txt`, 100 of 100 |
+| unlocked thief | switch trails off for good | A false start, far ahead, was copied into every later checkpoint | reading; the first row's fix covers it |
+| nobody | raise one false `server-reset` | A peer's stored receipt has no age limit, as the device's own has, and a mailbox forgets a box after 400 idle days | reading; the simulator never expires a box |
+| relay | keep a peer counted as copied | A replayed letter renews the 12 hours. It costs pokes, and waits of 10 s | reading |
+| unlocked thief | stop the records' logical clock at 2^62 | Edits still replace each other, but history is then ordered by time alone | reading |
+
+The first fix for the counter climbed by 2^32 at a time. That passed after 300 lies, and failed 6 of 20 seeds after 1,000. A device's own mailbox
+slot is signed by its own key, so it can leap to that at once. With no mailbox it still has to climb.
+
+Scripts that found nothing, at 12 seeds each: two devices with running copies, idle for days; a copy that stops; crossed removals with mailboxes
+alone; joining a sponsor that is restored and locked.
+
+| Package | Read | Not read |
+|---|---|---|
+| `wire` | decoders, receipts and TLS, against `server-protocol.md` | the encoder |
+| `records` | body, snapshot and file decoders against `records.md`; merging and loading | editing, undo, import |
+| `store` | tail, tables and marks, against `protocol.md` | shrinking, most of the folder's code |
+| `mailbox` | index, check-in, fetch, expiry | the service, Pebble, upkeep |
+| `server` | framing, intake, requests, admission, WebSocket, keys | the Linux loop, queues |
+| `paths`, `transport` | manager, routes, sessions, dialling, proxy | back-off, health, outbox |
+| `daemon` | frames, socket, host, sessions, keyring | client, operations |
+| `cli`, `servercmd`, `cmd` | the edit form, git's helper, clipboard, files, `run`, lists, the two products' `main` | all else |
+| `core` | accepting, adopting, trails, statements, peers, receipts, slots, dismissals, orphans, backups | most of fetching, planning, chunks, places, members and keys |
+| root | joining, inviting, backups, bundles, attachments, events | status, devices, doctor, transfer |
+
+No decoder that was read departs from its document.

@@ -160,7 +160,7 @@ func (l ledger) doubt(v *vault, e *edit) bool {
 	return slices.ContainsFunc(l.unrecorded, func(r *revision) bool { return r.first+v.Tolerance >= e.rev.first })
 }
 
-// reborn reports whether a path may hold two records. The lab updates only what a device
+// reborn reports whether a path may show two records. The lab updates only what a device
 // shows, but a deletion that arrives between that look and the save makes the save a new record.
 func (v *vault) reborn(l ledger, path record.Hash) bool {
 	return slices.ContainsFunc(l.byRecord[path], func(e *edit) bool {
@@ -172,8 +172,18 @@ func (v *vault) reborn(l ledger, path record.Hash) bool {
 			looked = max(looked, e.by.edits[i-1].returned)
 		}
 		return slices.ContainsFunc(l.byRecord[path], func(d *edit) bool {
-			return d.Delete && d.rev != nil && d.by != e.by && v.saw(e, d) && v.got(e.by, d.rev) > looked
+			return d.Delete && d.rev != nil && d.by != e.by && v.saw(e, d) && v.got(e.by, d.rev) > looked && v.mayNotHold(l, d)
 		})
+	})
+}
+
+// mayNotHold reports whether a deletion's record may still show: an edit crossed it, or its author was removed.
+func (v *vault) mayNotHold(l ledger, d *edit) bool {
+	return d.by.out != never || len(l.unrecorded) > 0 || slices.ContainsFunc(l.byRecord[d.Record], func(e *edit) bool {
+		if e.rev == nil {
+			return !e.Delete && v.mayHaveStored(e)
+		}
+		return !e.Delete && !v.saw(d, e) && !v.saw(e, d)
 	})
 }
 

@@ -134,6 +134,20 @@ func TestWakeDoesNotWaitForWhatTheLabDestroyed(t *testing.T) {
 	}
 }
 
+func TestWakeWaitsForAPeersEditUntilItsRemoval(t *testing.T) {
+	s := newStory()
+	s.b.online(false)
+	s.a.put()
+	s.wait(5 * sec)
+	s.b.online(true)
+	s.wait(20 * sec)
+	s.c.remove(s.a)
+	s.b.hear(s.c)
+	if got := s.check(t).WakeToCurrent; got.N != 1 || got.Unfinished != 0 || got.Max < 20_000 {
+		t.Errorf("%+v", got)
+	}
+}
+
 func TestServersAndLiars(t *testing.T) {
 	s := newStory()
 	s.lab(relay, &record.Usage{RSS: 9, Connections: 3, CPU: 2 * sec})

@@ -87,7 +87,7 @@ func (v *vault) measureCatchUp(m *member, w *wake, session span) {
 
 // currentAt is when, from t on, the device first held what each peer held when
 // last online by t. A peer's last second is left out, as it may not have been sent,
-// and so is what never came because that peer was removed, or had lost its disk by t.
+// and so is what never came because that peer had lost its disk by t. The peer's removal ends the wait for the rest.
 func (v *vault) currentAt(m *member, t time.Duration) time.Duration {
 	done := t
 	for _, peer := range v.members {
@@ -101,8 +101,10 @@ func (v *vault) currentAt(m *member, t time.Duration) time.Duration {
 			}
 			if asOf >= s.from {
 				if f := peer.frontierAt(asOf); !v.onlySeeded(f) {
-					if at := v.caughtUp(m, t, f); at != never || peer.out == never && !peer.lostDisk(asOf, t) {
+					if at := v.caughtUp(m, t, f); at != never {
 						done = max(done, at)
+					} else if !peer.lostDisk(asOf, t) {
+						done = max(done, peer.out)
 					}
 				}
 				break

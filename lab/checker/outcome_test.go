@@ -122,6 +122,27 @@ func TestConverged(t *testing.T) {
 	})
 }
 
+// secondRecord has the stores show an overwritten value, at a path that b saved to after a had deleted it.
+func secondRecord(s *story, duringSave, crossed bool) {
+	old := s.a.put()
+	if s.a.spread(); crossed {
+		s.c.put()
+	}
+	s.a.save(&record.Edit{Delete: true})
+	before := s.now
+	s.b.hear(s.a)
+	if r := s.b.put(); duringSave {
+		r.edit.Due = before
+	}
+	s.b.spread()
+	s.b.flag(diverged, s.c)
+	s.c.flag(diverged, s.b)
+	s.c.spread()
+	s.doctor(func(f *record.Final) {
+		f.Values = append(f.Values, record.Value{Record: item, Write: old.edit.Writes[0]})
+	})
+}
+
 func TestNoLoss(t *testing.T) {
 	concurrently := func(s *story, first func() *toyRevision) {
 		first()
@@ -160,19 +181,8 @@ func TestNoLoss(t *testing.T) {
 				f.Values = append(f.Values, pick(bad, nil, []record.Value{{Record: item, Write: old.edit.Writes[0]}})...)
 			})
 		}},
-		{"a second record, with no deletion during the save", "a later edit replaced it", func(s *story, bad bool) {
-			old := s.a.put()
-			s.a.save(&record.Edit{Delete: true})
-			before := s.now
-			s.b.hear(s.a)
-			if r := s.b.put(); !bad {
-				r.edit.Due = before
-			}
-			s.b.spread()
-			s.doctor(func(f *record.Final) {
-				f.Values = append(f.Values, record.Value{Record: item, Write: old.edit.Writes[0]})
-			})
-		}},
+		{"a second record, with no deletion during the save", "a later edit replaced it", func(s *story, bad bool) { secondRecord(s, !bad, true) }},
+		{"a second record, with no edit against the deletion", "a later edit replaced it", func(s *story, bad bool) { secondRecord(s, true, !bad) }},
 		{"replaced by a held edit", "lost the value", func(s *story, bad bool) {
 			old := s.a.put()
 			s.a.spread()
