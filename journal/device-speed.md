@@ -121,6 +121,129 @@ Decoding the log on all processors showed none either: 21/26/38 when added to C 
 file is as unproven. It stays because it moves two flushes behind a round trip. Signing the first statement while
 dialling was rejected on paper: a restored device that starts offline would use up counters, by which peers notice a rollback.
 
+## Starting cold, again
+
+A second round of timestamps, against `843bb4e`, found the waits below. All ten processes shared six cores of a busy machine.
+Here and in the next two sections, `843bb4e` was built before its rebase, on `49b5c86`.
+
+| Commit | Wait | Change |
+|---|---|---|
+| `3815df9` | The first read held the vault's lock for 6 ms, while five open connections waited to greet | The merge runs outside the lock, and edits that arrive are queued in it |
+| `414a41f` | Making the control socket, up to 1.4 ms; deriving peers' keys, 0.3; building the commands, 0.4; a last commit before the fold, 0.3 | The socket waits 50 ms; the next two overlap other waits; the last commit is the fold |
+| `839c94c` | Decoding the log, 5 µs an edit | On all processors |
+| `d3bbb91` | Reading and decrypting bodies, which stays under the lock | On all processors |
+
+The first and third had shown nothing before, in runs that scattered more. The unfinished merge is the value of the core's
+`records`, so whatever drops the records drops it too, and `Lock` waits for the reader that runs it.
+
+Medians in ms of `bench sync` and `bench reconnect` with `--count 15 --settle 300ms`, and of `bench join --count 5`. In
+each of three rounds `843bb4e`, `d3bbb91` and git took turns. The later build also has a faster Ed25519 in its servers.
+
+| | `843bb4e` | `d3bbb91` | git | Times sooner than git |
+|---|---|---|---|---|
+| `keystead sync`, on disk | 11.5, 14.3, 13.7 | 11.5, 12.1, 12.3 | 153, 160, 145 | 13.4, 13.2, 11.8 |
+| The whole command | 13.7, 17.2, 16.4 | 13.4, 15.2, 14.6 | the same | 11.4, 10.6, **9.95** |
+| An app's start, until it reads the edits | 17.2, 18.2, 18.6 | 16.4, 15.5, 16.8 | the same | **9.3**, 10.3, **8.6** |
+| `--logged 1500`: on disk | 17.2, 14.9, 15.0 | 11.6, 12.9, 13.3 | the same | 13.2, 12.4, 10.9 |
+| The whole command | 19.7, 17.9, 18.0 | 13.8, 15.6, 16.3 | the same | 11.1, 10.3, **8.9** |
+| An app's start | 24.4, 25.1, 28.1 | 23.6, 24.9, 25.0 | the same | **6.5**, **6.4**, **5.8** |
+| A new device | 40.3, 38.0, 37.3 | 36.3, 40.0, 35.4 | 171, 148, 149 | 4.7, 3.7, 4.2 |
+
+The gain is about a tenth. Most of the distance from the figures published earlier is the machine, since the old build is
+quicker here too. Three earlier rounds, at `c665bb2` and under more load, gave 9.5, 11.1 and 13.0 times for the whole
+command and 9.4, 9.7 and 8.8 for an app. With 30,000 records an app's start went from 47, 47 and 51 ms to 36, 43 and 40.
+The last commit by itself gained 0 to 2 ms in seven runs of eight with a short log, and nothing with 1,500 logged edits.
+
+**An app's start still misses the target.** Of its 16 ms, 5 to 6 pass before `main`, as the benchmark's app is the lab's
+30 MB program; `keystead version` takes 3.5 ms in all. The heap's first collection falls in the read of the bodies, under
+the lock: with `GOGC=400`, which a library should not set, the start took 14.6, 11.8 and 12.2 ms against 17.0, 14.0 and 19.0.
+
+Tried or considered, and not kept:
+
+- Faulting in the command's heap ahead of use, with `madvise` in the foreground, in the background or with huge pages. The
+  whole sync took 13.8-18.7, 13.3-15.5 and 13.7-17.4 ms against 13.3-15.2, in four runs each.
+- Reading the bodies outside the lock, on paper. It needs a read transaction that lives through commits and rewrites of
+  the store, for at most 1.5 ms by the timeline.
+- Keeping the tail file between runs, on paper. A `vault.db` restored alone would bring its void records back to life.
+
+**A new device** was not tuned. It has no one large cost: 7 ms to start and pair, 3 to install, 8 to connect and ask, 13 to
+receive and commit a megabyte, and 4 for the first read. With 3,000 separate edits it took 109 ms in two traced runs, over a quarter of it checking and storing revisions.
+
+## Unlocking, and the other commands
+
+The benchmarks above leave out the passphrase's hashing, which was most of what an owner waits for. Two thirds of its
+processor time were page faults. Argon2 reads each block before writing it, so Linux first maps the zero page, then copies
+it, and interrupts the other lanes. Since `7046f42` the library writes to as much memory beforehand and frees it, and the
+hashing reuses it. That needs a forced collection, so it is skipped above 64 MiB of heap. Peak memory stayed at 83 MiB.
+
+`get` with no daemon, 3,000 records, means of seven in ms:
+
+| Cores | Before | Touched first | And with huge pages |
+|---|---|---|---|
+| 6 | 146, 141, 143 | 59, 58, 57 | 69, 54, 55 |
+| 2 | 201, 200, 174 | 95, 94, 86 | 76, 74, 77 |
+| 1 | 161, 164, 159 | 145, 150, 146 | 111, 130, 122 |
+
+Huge pages were not kept: the advice would stay on a daemon's heap, and could raise its resident size. Interrupts cost
+more in a virtual machine, so the gain may be less on bare hardware.
+
+Whole commands through an unlocked daemon with no peers, in ms, as ranges of three runs in turn, at `843bb4e` and at `c665bb2`.
+The records are those of `scripts/bench-cli`, and the commands were timed in the same way by a script that was not kept.
+
+| Command | 3,000 records: before | after | 30,000: before | after |
+|---|---|---|---|---|
+| `get`, `set`, `show`, `history`, `status`, a 20 kB `attach` | 4-6 | 4-6 | 4-5 | 4-5 |
+| `ls` | 5-7 | 5-6 | 18-20 | 19-23 |
+| `ls --json` | 16-22 | 16-19 | 168-188 | 127-132 |
+| `search`, few matches | 7-10 | 7-9 | 48-50 | 38-46 |
+| `trash` | 9-11 | 6-8 | 52-54 | 25-31 |
+| `import` of a CSV file | 72-80 | 64-77 | 720-823 | 584-685 |
+| `export` as JSON | 65-86 | 67-72 | 642-696 | 564-627 |
+| The same with a 20 MB attachment | 702-801 | 527-630 | 1,224-1,587 | 1,236-1,525 |
+| `export` as KDBX | 223-291 | 241-271 | 1,306-1,415 | 1,094-1,243 |
+| A 20 MB `attach` | 131-159 | 132-134 | 107-109 | 103-109 |
+| `unlock` | 88-139 | 71-171 | 133-154 | 69-87 |
+| `get` with no daemon | 138-148 | 56-69 | 167-198 | 93-123 |
+
+Exports are the slowest that is left. The JSON is built whole in memory, twice, and the KDBX library's Argon2 has the same page faults.
+
+## Measured again
+
+On six cores of a busy machine, at `d3bbb91` unless another commit is named.
+
+`bench edit --count 300 --fault LIE`, p99 in ms, in three rounds. Every p50 was 1.2 to 2.1 ms. Two runs of 21 were over
+twice their round's healthy figure; each lie was within it in the other rounds. A p99 of 300 rests on three edits.
+
+| Healthy | `replay` | `withhold` | `reorder` | `forge` | `split_view` | `stale` | `slow` |
+|---|---|---|---|---|---|---|---|
+| 2.15 | 2.09 | 2.53 | **4.86** | 2.81 | 2.52 | 2.42 | 2.35 |
+| 2.18 | 1.99 | 2.38 | 2.21 | **4.68** | 2.33 | 3.79 | 3.39 |
+| 3.33 | 6.06 | 3.52 | 2.92 | 2.83 | 5.20 | 2.84 | 2.81 |
+
+`bench idle --direct --keystead ./keystead --for 10m --count 6`, at `843bb4e`, in a namespace, over IPv4: 2,496, 2,776,
+2,889, 2,576, 2,916 and 2,649 IP bytes for each daemon, or 16.3 kB in an hour without a beacon. Each held 12.9 to 14.3 MiB.
+
+`go test -v -parallel 10 ./lab/natlab`, three runs, all passed.
+
+| Event | Until it works again |
+|---|---|
+| Daemons start behind NATs that can be punched | direct in 1.9-2.0 s |
+| A direct link dies silently | 10-20 ms, by relay |
+| The device gets a new address | 0.84-0.97 s, where `72bdadd` took 0.5-0.6 |
+| It wakes from sleep, forgotten by its NAT | 0.02-0.89 s |
+| Its NAT forgets it silently: sender; idle receiver | 5.2-5.3 s; 24.9-25.1 s |
+| A NAS named with `--peer` restarts, with no servers | 22.1-22.4 s |
+
+`bench history`, one run on ext4. The sizes are exact and the times rough.
+
+| After | Statement | Anti-rollback state | Disk (most seen) | Start-up | Unlock | First sync |
+|---|---|---|---|---|---|---|
+| 100 edits | 446 B | 3,612 B | 2.2 MB (2.9) | 1.7 ms | 5.1 ms | 47 ms |
+| 1,000,000 edits | 484 B | 3,916 B | 6.3 MB (11.7) | 58 ms | 21 ms | 207 ms |
+
+A run at `839c94c` had a start-up of 51 ms after 100 edits and 10 ms after 20,000. So the 58 ms is probably no cost of
+history, but one 50 ms wait for the lock of the process that the benchmark has [just killed](#found-on-the-way). We did not confirm that.
+
 ## Found on the way
 
 The history benchmark kills a device and opens its folder at once, and got "open in another process". A killed
