@@ -92,7 +92,14 @@ func Join(cfg Config, d *crypt.Device, wrapped crypt.Wrapped, hint format.VaultH
 // arrived reports whether a newcomer holds all that its sponsor did, or all that is left of it.
 // Any answer from the sponsor is later than the welcome, and shows less only after a restore.
 func (c *Core) arrived() bool {
-	sponsor := c.peer(c.me().Admission.Author)
-	return c.graph.HoldsAll(c.state.Joining) ||
-		sponsor != nil && sponsor.Echoed != 0 && !sponsor.stmt.Restored && len(sponsor.frontier) > 0 && c.graph.HoldsAll(sponsor.frontier)
+	level := func(p *peer) bool {
+		return p.Echoed != 0 && !p.stmt.Restored && len(p.frontier) > 0 && c.graph.HoldsAll(p.frontier)
+	}
+	if c.graph.HoldsAll(c.state.Joining) {
+		return true
+	}
+	if sponsor := c.peer(c.me().Admission.Author); sponsor != nil {
+		return level(sponsor)
+	}
+	return slices.ContainsFunc(c.peers, level) // Its sponsor is out, and may have taken the rest with it.
 }

@@ -36,9 +36,7 @@ type rivalry struct {
 
 // rolledBack notes that a statement with this device's key said, or held, more than it knows of.
 func (c *Core) rolledBack(counter uint64) {
-	if counter > c.counter+maxJump {
-		return
-	}
+	counter = min(counter, c.counter+maxJump)
 	if f := c.about(Restored, c.id); !c.leapt && c.state.Restored == 0 || f == nil || f.Acknowledged || f.Resolved {
 		c.find(Finding{Kind: Restored, Devices: []format.DeviceID{c.id}})
 	}

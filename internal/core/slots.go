@@ -72,6 +72,9 @@ func (c *Core) takeOwnSlot(l *link, s *wire.Slot) {
 	counter := s.Counter - l.offset(c.id)
 	kept := c.boxState(l).Receipt.Find(s.ID()) == s.Mark() && counter >= l.spent && s.Digest != l.deposited
 	if kept || counter > c.counter {
+		if counter < format.MaxCount/2 {
+			c.counter = max(c.counter, counter) // Its own key signed this, so no peer's lie needs bounding.
+		}
 		c.rolledBack(counter)
 		c.refused = c.refused || kept && c.overtaken
 	}

@@ -36,10 +36,7 @@ func (c *Core) trails() (trails format.Trails) {
 func (c *Core) trail(author format.DeviceID) format.Trail {
 	t := format.Trail{Author: author, From: 1}
 	for _, k := range c.bases() {
-		old := k.Op.Trails.Of(author)
-		if old == nil {
-			old = &format.Trail{From: history.TopOf(k.Parents, author) + 1}
-		}
+		old := k.set().Trail(author)
 		t.From, t.Steps = max(t.From, old.From), append(t.Steps, old.Steps...)
 	}
 	for _, n := range c.graph.Chain(author) {

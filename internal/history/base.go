@@ -16,6 +16,18 @@ type Base struct {
 	Trails format.Trails
 }
 
+// Trail returns an author's trail up to the base's tips. What a false one claims past them means nothing,
+// and must not pass into later checkpoints.
+func (b Base) Trail(author format.DeviceID) format.Trail {
+	next := TopOf(b.Tips, author) + 1
+	t := b.Trails.Of(author)
+	if t == nil {
+		return format.Trail{Author: author, From: next}
+	}
+	end, _ := slices.BinarySearchFunc(t.Steps, format.Step{Seq: next}, format.Step.Compare)
+	return format.Trail{Author: author, From: min(t.From, next), Steps: t.Steps[:end]}
+}
+
 // Traces reports whether the base knows for certain if it has a revision.
 func (b Base) Traces(r format.Ref) bool {
 	t := b.Trails.Of(r.Author)
@@ -40,7 +52,7 @@ func (b Base) Includes(o Base) bool {
 func (b Base) Lists(o Base) bool {
 	return b.Includes(o) && !slices.ContainsFunc(o.Trails, func(theirs format.Trail) bool {
 		ours := b.Trails.Of(theirs.Author)
-		return ours != nil && slices.ContainsFunc(theirs.Steps, func(s format.Step) bool { return s.Seq >= ours.From && !ours.Has(s) })
+		return ours != nil && slices.ContainsFunc(o.Trail(theirs.Author).Steps, func(s format.Step) bool { return s.Seq >= ours.From && !ours.Has(s) })
 	})
 }
 

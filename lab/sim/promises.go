@@ -266,11 +266,12 @@ func (w *world) checkAlarm(d *device, f core.Finding, acts set) {
 }
 
 // unprovable reports whether a device knows of an author's second branch only through a checkpoint:
-// it stores no two revisions with one number, and has erased a number that was used twice.
+// it stores no two revisions with one number, rests on no checkpoint that disowns one, and has erased a number that was used twice.
 func (w *world) unprovable(d *device, author format.DeviceID) bool {
 	g, stored, signed := d.core.Graph(), map[uint64]int{}, map[uint64]int{}
 	for _, n := range g.Chain(author) {
-		if stored[n.Seq]++; stored[n.Seq] > 1 {
+		disowns := func(h format.Hash) bool { return w.byHash[h].Disowns(n.Ref) }
+		if stored[n.Seq]++; stored[n.Seq] > 1 || slices.ContainsFunc(d.disk.bases(), disowns) {
 			return false
 		}
 	}
