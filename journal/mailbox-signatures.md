@@ -20,10 +20,9 @@ member could make an honest mailbox pass one on and look like a forger. For the 
 `crypto/ed25519`. A test compares the two on points of small and mixed order and on non-canonical encodings, and fails
 under the ZIP 215 rules. Signatures are deterministic, so a fuzz test compares them byte for byte.
 
-The price is a quiet dependency. It has no tagged release, the commit that we pin is from September 2023, and the one
-change that we found since, in November 2025, adds `String` methods. So only servers link it (481446e), which no device
-trusts. Putting `crypto/ed25519` back is a change to `internal/serversig` alone. Its fast code needs AVX2, and we measured
-no other processor.
+**We took it out again.** It has no tagged release, the commit that we pinned is from September 2023, and the one
+change that we found since, in November 2025, adds `String` methods. That is too quiet for code that handles a server's
+key, when `crypto/ed25519` meets the target on this processor. The version with it is 481446e, and the "new" figures below have it.
 
 ## The tail is garbage collection
 We logged flushes, compactions, slow fsyncs, collections and slow check-ins on one clock, at 7,000 a second. Nearly every

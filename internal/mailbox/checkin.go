@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/serversig"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -54,7 +53,7 @@ func wellFormed(box wire.Name, c *wire.CheckIn) bool {
 	for _, p := range c.Upload {
 		size += len(p.Data)
 	}
-	return size <= wire.MaxData && c.Slot.VerifyWith(serversig.Verify, box)
+	return size <= wire.MaxData && c.Slot.Verify(box)
 }
 
 // CheckIn writes the sender's slot and reads the others. Everything in the
@@ -178,6 +177,6 @@ func (b *Boxes) read(now int64, box wire.Name, x *index, c *wire.CheckIn, withOw
 			reply.Slots = append(reply.Slots, s)
 		}
 	}
-	reply.Receipt.SignWith(serversig.Sign, b.key)
+	reply.Receipt.Sign(b.key)
 	return reply, nil
 }

@@ -17,7 +17,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"keystead.example/keystead/internal/serversig"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -65,7 +64,6 @@ func New(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	tlsConfig.Certificates[0].PrivateKey = serversig.Signer(config.Key)
 	limits := config.Limits.withDefaults()
 	s := &Server{
 		tls: tlsConfig, handler: config.Handler, limits: limits, intercept: config.Intercept, started: time.Now(),

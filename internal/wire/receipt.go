@@ -23,14 +23,11 @@ func NewSlot(key ed25519.PrivateKey, box Name, counter uint64, head []byte) Slot
 }
 
 // Verify checks the slot's signature and, if it has a head, that head's digest.
-func (s *Slot) Verify(box Name) bool { return s.VerifyWith(ed25519.Verify, box) }
-
-// VerifyWith is Verify by another implementation of Ed25519.
-func (s *Slot) VerifyWith(verify func(key ed25519.PublicKey, message, sig []byte) bool, box Name) bool {
+func (s *Slot) Verify(box Name) bool {
 	if len(s.Head) > 0 && sha256.Sum256(s.Head) != s.Digest {
 		return false
 	}
-	return verify(s.Key[:], s.signed(box), s.Sig[:])
+	return ed25519.Verify(s.Key[:], s.signed(box), s.Sig[:])
 }
 
 // Mark is one slot's line in a receipt.
@@ -62,12 +59,7 @@ func (r *Receipt) signed() []byte {
 }
 
 // Sign signs the receipt with the mailbox's key.
-func (r *Receipt) Sign(key ed25519.PrivateKey) { r.SignWith(ed25519.Sign, key) }
-
-// SignWith is Sign by another implementation of Ed25519.
-func (r *Receipt) SignWith(sign func(key ed25519.PrivateKey, message []byte) []byte, key ed25519.PrivateKey) {
-	r.Sig = [64]byte(sign(key, r.signed()))
-}
+func (r *Receipt) Sign(key ed25519.PrivateKey) { r.Sig = [64]byte(ed25519.Sign(key, r.signed())) }
 
 // Verify checks that the receipt is well formed and signed by mailbox.
 func (r *Receipt) Verify(mailbox Key) bool {
