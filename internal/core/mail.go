@@ -135,7 +135,7 @@ func (c *Core) read(m *mail) *peer {
 		c.takeDismissal(m)
 		return nil
 	}
-	if p := c.peer(m.sender.ID); p != nil && m.Copied {
+	if p := c.peer(m.sender.ID); p != nil && m.Copied && m.stmt != nil && m.stmt.Counter > p.stmt.Counter {
 		p.copiedAt = c.now
 	}
 	if m.stmt != nil {

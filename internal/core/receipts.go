@@ -16,6 +16,7 @@ var errForeignReceipt = errors.New("a peer's receipt with a forged signature")
 type foreignReceipt struct {
 	Receipt format.Receipt  `cbor:"1,keyasint"`
 	From    format.DeviceID `cbor:"2,keyasint"`
+	At      int64           `cbor:"3,keyasint"`
 }
 
 // receipts returns this device's latest receipt from each mailbox in use.
@@ -74,7 +75,7 @@ func (c *Core) takeReceipt(p *peer, via *link, r format.Receipt) {
 		return
 	}
 	if !slices.ContainsFunc(state.Foreign, func(f foreignReceipt) bool { return f.From == p.ID }) {
-		state.Foreign = append(state.Foreign, foreignReceipt{r, p.ID})
+		state.Foreign = append(state.Foreign, foreignReceipt{r, p.ID, c.wall})
 		c.sooner(&c.saveAt, ackSave)
 	}
 	// A re-check shares no receipts, so it provokes no other.
@@ -102,9 +103,9 @@ func (c *Core) follows(l *link) wire.Incarnation {
 // the check-in was sound.
 func (c *Core) examine(l *link, r *wire.Receipt, keep bool) {
 	state := c.boxState(l)
-	last := state.Receipt.Receipt
+	last := foreignReceipt{Receipt: state.Receipt, At: state.At}
 	earlier := state.Foreign[:min(l.box.before, len(state.Foreign))]
-	for _, f := range append([]foreignReceipt{{Receipt: state.Receipt}}, state.Foreign...) {
+	for _, f := range append([]foreignReceipt{last}, state.Foreign...) {
 		if r.Contradicts(&f.Receipt.Receipt) {
 			c.convict(l, f.Receipt.Receipt, *r)
 			return
@@ -113,10 +114,12 @@ func (c *Core) examine(l *link, r *wire.Receipt, keep bool) {
 	if !keep {
 		return
 	}
-	lost := func(o *wire.Receipt) bool { return o.Incarnation != r.Incarnation && !r.Covers(o) }
-	ours := lost(&last) && c.since(state.At) < boxMemory
+	lost := func(o foreignReceipt) bool {
+		return o.Receipt.Incarnation != r.Incarnation && !r.Covers(&o.Receipt.Receipt) && c.since(o.At) < boxMemory
+	}
+	ours := lost(last)
 	// A peer's old receipt can be read again at every check-in, and must not cause another each time.
-	if ours || slices.ContainsFunc(earlier, func(f foreignReceipt) bool { return lost(&f.Receipt.Receipt) }) && c.throttle(&l.resetSeen, recheckEvery) {
+	if ours || slices.ContainsFunc(earlier, lost) && c.throttle(&l.resetSeen, recheckEvery) {
 		c.find(Finding{Kind: ServerReset, Server: l.Server.Addr})
 		// If it only pretends to have restarted, the peer will get the proof from this receipt.
 		c.sooner(&c.shareAt, 0)
