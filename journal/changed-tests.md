@@ -261,3 +261,16 @@ Nothing in `lab/promises` changed in that range, and a second reading of its ear
 | fleet, the sponsor kept awake | Yes: the record called a connected device asleep | The checks are the same, and hold for longer. But the fleet does not notice a sponsor that never stops waiting; `leave_test.go` guards the one known cause |
 
 Both tightenings of the checker have a test that fails on the form before. Nobody else has checked these three, and the 96 random workloads were not run again.
+
+## A sixth check
+
+A model that wrote none of them read the fifth check's three tightenings, at 6b3acb9. Each is at least as strict as before, and no case was found that it judges wrongly.
+
+| Change | At least as strict? | Still right? |
+|---|---|---|
+| checker, `no_loss`: `mayNotHold` | Yes: it only adds a condition to the excuse | Yes. The first record can show again only if an edit crossed its deletion, the deletion is held, or the record of the run is incomplete, and all three stay excused. Two saves that race one deletion make one new record, since its ID comes from the path |
+| checker, `wake_to_current_ms` | Yes: the one case that changes counted nothing, and now counts until the removal | Yes. That removal is always after the wake, and a peer that is never removed still leaves the wait unfinished |
+| simulator, `unprovable` | Yes: it only adds a way to refuse the excuse | Yes. A stored revision and a base of its author's that disowns it are the two halves of a proof. It asks the product's own `Disowns`; if that said too little, the old excuse would return unnoticed here |
+
+With the two changes to the checker undone, their two tests fail. `keystead-lab sim --copies --seeds 300` passes.
+The proof was not taken out of the product again, and the 96 random workloads were not run.

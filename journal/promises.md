@@ -4,7 +4,7 @@ The simulator and the fleet drive the library, and share its authors' idea of wh
 a model that read the project's goals, the README and the manual, and none of the product's source. It knows only the two
 programs' command lines. From the lab it borrows the process that hosts a lying server.
 
-    go run ./cmd/keystead-lab promises [--seed N] [--out DIR]    # Linux, as root; about 2.5 minutes on 6 cores
+    go run ./cmd/keystead-lab promises [--seed N] [--out DIR] [--only CHECK]    # Linux, as root; about 3 minutes on 8 cores
     go run ./cmd/keystead-lab promises judge DIR/record.json
 
 It exits 0 only if every check had cases and none failed. Without root it fills no disk, and says so; that has not been run.
@@ -12,8 +12,8 @@ It exits 0 only if every check had cases and none failed. Without root it fills 
 ## Method
 
 Seven vaults with 22 devices run two 50 s rounds of load and faults, each followed by a calm. Devices have an unlocked
-daemon, a locked one or none, and up to four clients each. A run has about 13,000 commands, 6,000 acknowledged saves and
-300 faults: SIGKILL and SIGSTOP of daemons, commands and servers, an outage of every honest server, wiped and restored
+daemon, a locked one or none, and up to four clients each. With its scripts, a run has about 22,000 commands, 14,000 acknowledged saves and
+350 faults: SIGKILL and SIGSTOP of daemons, commands and servers, an outage of every honest server, wiped and restored
 mailboxes, a restored folder and disk, a removal, a full disk, and three lying servers. Short scripts follow, for cases
 that random faults seldom reach. The seed fixes the choices, but not their interleaving or the devices' keys.
 
@@ -26,7 +26,7 @@ that random faults seldom reach. The seed fixes the choices, but not their inter
   is "not checked", which also fails the run. No run had a gap over 0.5 s, at load averages up to 216.
 - Two losses are excused: an edit never yet reported synced when its device was removed or its folder replaced, and a
   restored device's edit that ends as held.
-- Unit tests doctor a good record in 39 ways, and each must fail its check.
+- Unit tests doctor a good record in 60 ways, and each must fail its check.
 - No fault here excuses `disputed`, not even a restore or a clone: any such alarm in a recorded status counts as false.
 
 It cannot see a missing `fsync`, since a killed process leaves its writes in the page cache. It uses no direct links.
@@ -46,18 +46,21 @@ It cannot see a missing `fsync`, since a killed process leaves its writes in the
 | 9d49731 | 8 | 13,144 | 3.7 s | F |
 | 4329743 | 1 | 13,754 | 2.5 s | none |
 | cbcdb0d | 1 | 13,367 | 2.9 s | none; I was found beside it, by command |
+| 6b3acb9 | 41 | 22,767 | 9.6 s | none; J was found beside it, by command |
+| 6b3acb9 | 42 | 21,604 | 11.8 s | none |
 
-| | What broke | At cbcdb0d |
+| | What broke | At 6b3acb9 |
 |---|---|---|
 | A | A removed device went back to an old password, although its newer one was synced and current on the others. | fixed |
 | B | A flipped version byte logged advice to upgrade, under a new reason each time. | reported fixed; not checked again |
 | C | With no daemons, a restored device was refilled, and `equivocation` raised, only in the second round. | see below |
 | D | `status` counted 0 conflicts and 0 held edits unless a daemon was unlocked. | fixed for conflicts with a passphrase file; otherwise it says `uncounted` |
 | E | `recover --backup F --keep-others` removed the device that had written F. | fixed |
-| F | After crossed purges (two on one device, one on another), the others wait for ever for a chunk: "to come: 1 piece of attachments". Heads agree and no data is lost. | fixed: its script passed once at fbaa564, and in the last run |
+| F | After crossed purges (two on one device, one on another), the others wait for ever for a chunk: "to come: 1 piece of attachments". Heads agree and no data is lost. | fixed |
 | G | A cloned folder never converged through mailboxes alone, and `renew` refused until it had. | fixed in 4 of 4 vaults |
-| H | A device paired by one that was then removed, unknown to the remover, cannot be approved. | the guide now says to pair it again |
-| I | A copied folder and its original, both with daemons running, did not agree within 30 s. | **open**; see [below](#two-running-copies) |
+| H | A device paired by one that was then removed, unknown to the remover, cannot be approved. | the guide now says to pair it again, which works and keeps its edits |
+| I | A copied folder and its original, both with daemons running, did not agree within 30 s. | fixed ([how](running-copies.md)): 24 of 24 scripted vaults, and 4 of 4 by command |
+| J | A peer flags nothing when a copy branches off more than 8,192 revisions back. They agree, and the copies raise `restored`. | **open**; see [below](#two-running-copies) |
 
 Wrong guesses:
 
@@ -69,108 +72,108 @@ Wrong guesses:
   luck, and now runs in four vaults.
 - A first ten-minute suspension was void, because the stopped daemon was ended early, probably by its shell.
 
-## The last run
+## The last runs
 
-A model that wrote neither the product nor the check, and read none of the product's source, ran it once at cbcdb0d with
-its defaults, as root. It exited 0: 13,367 commands, 6,254 acknowledged saves and 307 faults, at load averages up to 52, with no stall.
+A model that wrote neither the product nor the check, and read none of the product's source, read the judge and the scripts, and
+ran two new seeds once each at 6b3acb9, as root. Both exited 0, with all 22 checks held. The trials by command shared their 8 cores:
+the load average reached 130, with no stall. Each pair of figures is for seeds 41 and 42.
 
-| The README's promise | Verdict of this run | Cases, none bad |
+| The README's promise | Verdict | Cases, none bad |
 |---|---|---|
-| Synced only once a peer has it | held, short of power loss | `synced` 227, with 55 probes at `local_only` 0; `saved` 3,004 |
-| Nothing unsigned is accepted | held for edits | `genuine` 13,776; `removed` 1,391; `detected` 6. Liars altered or invented 791 messages |
-| Never backward | held | `forward` 22,075 |
-| A fork is flagged in the first exchange | held in two scripts | `forks` 15 |
-| Agreement within 30 s | held, but see I | `converge` 41, the slowest in 2.9 s; `identical` 28 |
+| Synced only once a peer has it | held, short of power loss | `synced` 296 and 298, with 89 and 94 probes at `local_only` 0; `saved` 2,984 and 2,776 |
+| Nothing unsigned is accepted | held for edits | `genuine` 17,174 and 16,067; `removed` 1,350 and 1,306; `refused` 21 each; `detected` 9 each |
+| Never backward | held | `forward` 34,280 and 32,483 |
+| A fork is flagged in the first exchange | held in the scripts, but see J | `forks` 15 each; `bundles` 21 each |
+| Agreement within 30 s | held | `converge` 41 each, the slowest in 11.8 s; `copies` 96 each, 3.4 s; `deeper` 40 each, 7.8 s; `lies` 32 each, 0.24 s |
 
-The other checks: `no-false-alarm` 1,945, `proofs` 27, `recovery` 7, `available` 20,983, `secret` 8,255, `checkpoints` 1.
+`disputed` is in neither record. These runs did not show:
 
-A separate script read the record too, for all but the probes and the scripts' expectations. Neither excuse was needed: all
-3,004 acknowledged one-time saves, attachments and deletes were on every remaining device, and nothing was held. No device
-returned to an earlier head or value, and no key ended with a value that its own device had replaced. `disputed` is in no
-output or log. Both lying mailboxes were convicted, the split view 1.0 s after it began. The only rejections logged on
-honest servers' paths were of an unpaired device's letters, in the vault with a removal.
-
-This run did not show:
-
-- **That a removed device's later edits are refused by its peers.** It acknowledged no save after its removal. This was tried by command instead.
-- **A mailbox's forgeries, replays and stale views.** The vault left that liar for tampering, at 49 s, before their turn
-  came. The relay told all eight of its lies.
-- **`equivocation` under load.** Both restored laptops raised `restored`, but no device of their vaults raised
-  `equivocation`, as at 4329743. The check does not ask for it there. The restore script and the four cloned vaults raised it.
+- **A removed device's saves under load.** It acknowledged none after its removal, so only the script `refused` tests that half of `removed`.
+- **`equivocation` under load, reliably.** All four restored laptops raised `restored`, but only one of their vaults raised
+  `equivocation`. The check does not ask for it there. The scripts ask, and got it.
 
 ### By command, at the same commit
 
-These ran beside the check, each in a network namespace with loopback alone. Their scripts are not in the repository.
+Each ran in a network namespace of its own. Their scripts are not in the repository.
 
 | Tried | Result |
 |---|---|
-| The README's demo and "To use it", from a fresh clone, on terminals | worked; the demo took 2.3 s. Discovery was off, so each device was given `listen` and `peer` |
-| `sync` with every server stopped, or frozen | warns, and `paths` shows all five down. It gave no warning with them up |
-| A 60 MiB attachment on a 32 MiB disk, three times, with and without a daemon | each save failed, all but 32 KiB came back, and a 5 MiB one then fitted |
-| A sync straight after that failure, with a daemon | **for about 5 s the daemon has no paths**, and `sync` exits 4 without the warning. The peer had the edits after 5.9 and 6.3 s |
-| A removed device saves before it hears, then syncs and writes a bundle | both peers refuse its edits, the one given the bundle refuses it, and the device reads no later edit |
-| A folder, mailbox store, bundle and backup from 72bdadd | all open. A daemon of each version agreed, over 20 edits and a purge |
+| The README, from a fresh clone: the demo and `go test ./...` | both passed |
+| "To use it", on terminals, in two namespaces joined by a veth pair | worked with no settings: the devices found each other, and an edit crossed each way |
+| A vault written by b13173b: 3,000 records, an attachment, a conflict, a purge, a removal, and a killed daemon's `vault.tail` | the head, export, history, conflicts and trash are identical |
+| Its backup and its bundle | the recovered vault gives the same four listings and the attachment; a lagging device gets the same export from the bundle |
+| Its mailbox stores, under today's servers, with no relay and no peer running | a lagging device caught up, with no warning. Then one old daemon and two new ones agreed |
+| Both relays killed, with six mailboxes listed | a fourth mailbox after 10.5 s; an edit then reached four devices in 0.2 s |
+| Two of four devices remove each other unawares | both are removed, all four raise `contested`, and neither reads a later edit. `recover` on a removed one removes the rest |
+| A sponsor is killed in the middle of a `join`, and restored to before the pairing | `join` finished 1.7 s after the sponsor's return. All three agreed, and raised `equivocation` |
+| The same, but a third device removes the sponsor | `join` finished at once, and the two agreed, with no alarm |
+| A device paired by one that was already removed: `approve` if a peer had heard of it, or else pairing again | both work, and its edit is kept |
 
-Two first attempts were wrong. One froze only the `cluster` process, whose servers are its children and went on serving.
-The other gave up on the peer within the daemon's 5 s pause.
+Smaller things, none of which lost data:
+
+- While `join` waits, `status` on that folder fails after 30 s. [cli.md](../docs/cli.md) says that any other command serves the rest after a second.
+- `status --json` leaves out `joining` when it is false, though cli.md lists it among the keys that stay.
+- A suspended device whose admission the remover had not seen was not told in three rounds of `sync`. It showed itself
+  and its removed sponsor as paired, with no alarm, until it was approved.
+- Around `renew`, the daemon logs honest mailboxes as "dropped for making no progress or sending bad data".
+
+The first attempts at six of these scripts were void by their own faults: five required the key `joining`, and one answered a prompt wrongly.
 
 ### Two running copies
 
 Pair A and B, and copy B's disk. Run daemons on A and B, and make N edits on B. Save one edit on the copy, and start its
-daemon too, with `servers-only`. The harness's clones have no daemons and take turns, so it misses this.
+daemon too, with `servers-only`. At cbcdb0d, 4 of 6 such runs were still apart after 33 s (I). At 6b3acb9:
 
-| Commit | N | Runs still apart after 33 to 40 s |
-|---|---|---|
-| cbcdb0d | 10 | 0 of 1 |
-| cbcdb0d | 1,200 | 1 of 2 |
-| cbcdb0d | 9,500 | 3 of 3, one with a purge on the copy |
-| 72bdadd | 10, 1,200 | 2 of 2 |
+| N | Runs | Slowest agreement | The peer, A | B and the copy |
+|---|---|---|---|---|
+| 10 and 1,200, by `copies` | 24 | 3.4 s | `equivocation`, with a proof | `restored` |
+| 5,000 | 1 | 2.5 s | `equivocation`, with a proof | `restored` and `equivocation` |
+| 9,500: with relays, with none, and with a purge on the copy | 3 | 0.8 s | **no alarm** | `restored` |
 
-The copy's edit stayed local-only, or reached A and not B. At 9,500 the copy stopped about 450 edits short. No edit was
-seen to be lost, or shown as synced that A lacked. B and the copy always raised `restored`. From 1,200 edits on, past a
-checkpoint, nobody raised `equivocation` and A raised no alarm, even in the run that agreed.
+No edit was lost or held. But at 9,500 the peer took the copy's edit in silence (J): in the two runs that looked, `forks` on it was
+empty after 32 s, without even `diverged`. All three raised `equivocation`, with a proof, once both copies had edited again and one had run `renew --keep-old`.
 
-`keystead renew --keep-old` on the copy, which the guide advises, brought agreement within a second in 4 of 4 runs, with both
-sides' edits and with `equivocation` on all three. The cause was not looked for.
+The fourth promise wants both devices to flag a fork, and the guide says that the other devices raise `equivocation`. The limits in
+the README and security.md say that such a copy is told apart by guesswork, but not that the peers may stay silent.
 
 ### Gaps
 
-No run covers:
+Neither the check nor these trials cover:
 
-- Power loss, direct links, bundles, NATs, more than four devices in a vault, or anything that takes days.
+- Power loss, NATs, direct links under faults, more than four devices in a vault, or anything that takes days.
 - Forged membership changes, or an attacker that holds a device's keys: the stolen and removed devices of
   [security.md](../docs/security.md) run the honest program here. Nor the local eavesdropper, or a seen pairing code.
-- A `disputed` alarm with a real cause, or a correction.
-- `stale`, `contested`, the `membership` notice, or "current with a peer". `server-reset` is allowed, and was seen, but is not required.
-- All of a vault's servers lying at once: one honest relay and one honest mailbox remain.
+- A `disputed` alarm with a real cause, a correction, or an `equivocation` without a proof.
+- `stale`, or "current with a peer". `server-reset` is allowed, and was seen, but is not required.
+- Every listed server lying at once: `deeper` leaves honest mailboxes further down the list.
 - The 30 s limit while edits and faults go on. It is timed from the end of both, though liars continue.
 - That each forgery is logged: one logged rejection for a lying server is enough.
-- "Synced" for updates and deletes, or after a restore. A probe looks for new paths and the latest attachment.
+- "Synced" for updates and deletes. A probe looks for new paths and the latest attachment.
 
 ## The promises
 
-A name in `code` is a check of the harness, as of the last run. "Once" means tried by command, between 9c380e8 and ab5f529,
+A name in `code` is a check of the harness, as of the last runs. "Once" means tried by command, between 9c380e8 and ab5f529,
 and not repeated since, unless a commit is named. A "goal" is an aim that the project set itself.
 
 | # | Source | Promise | Verdict | Evidence |
 |---|---|---|---|---|
-| 1 | goal, README | Synced only once a peer has stored it | held | `synced`: 40 to 60 probes a run found `local_only` 0. Power loss not checked |
+| 1 | goal, README | Synced only once a peer has stored it | held | `synced`: about 90 probes a run found `local_only` 0. Power loss not checked |
 | 2 | goal | A local-only edit survives a crash | held | `saved`; once, `strace` showed `fdatasync` before "saved" |
-| 3 | goal, README | Nothing is accepted that a paired device did not sign | held | `genuine`, `removed`; once, an altered bundle. Forged membership changes not checked |
+| 3 | goal, README | Nothing is accepted that a paired device did not sign | held | `genuine`, `removed`, `refused`, `bundles`. Forged membership changes not checked |
 | 4 | goal | Forged or altered data is logged | held | `detected` |
 | 5 | goal, README | A head never moves backward | held after A | `forward` |
-| 6 | goal, README | A fork is flagged on the first exchange | held | `forks`; once each over a direct link and by bundle |
-| 7 | goal, README | One head within 30 s, also beside liars | held after F, **except for I** | `converge`, `identical` |
+| 6 | goal, README | A fork is flagged on the first exchange | held, **except for J** | `forks`, `bundles`; once over a direct link |
+| 7 | goal, README | One head within 30 s, also beside liars | held after F and I | `converge`, `identical`, `copies`, `deeper`, `lies` |
 | 8 | goal | Catch-up is incremental and bounded; 600,000 reconnect | not checked | needs the fleet |
 | 9 | goal, README | A mailbox's split view is proved, and it is left | held | `detected`, `proofs`. Days of lying not checked |
 | 10 | goal | Anti-rollback state stays small | not checked | not visible from outside |
 | 11 | security | Alarms have real causes; offline editing is none | held | `no-false-alarm`; once, six offline devices |
-| 12 | README, guide | A restore or clone raises an alarm, and both sides' edits stay | in part (I) | `detected`, `forks`, `converge`; C. Past a checkpoint the peer may raise no alarm until `renew` |
+| 12 | README, guide | A restore or clone raises an alarm, and both sides' edits stay | in part (J) | `detected`, `forks`, `copies`; C. Beyond 8,192 revisions only the copies raise one |
 | 13 | guide | Proofs verify with no vault and hold no secret | held | `proofs`, `secret` |
 | 14 | README, servers | A wiped or restored mailbox is reported and refilled | held | `saved`; once, a lagging device got all 20 edits |
-| 15 | README, security | A removed device reads no later edit; its own are held | held | `removed`, for reading only in the last run; refusal once at cbcdb0d; once, `held accept`, and an offline edit across a key change |
-| 16 | guide | Removals show as pending; a suspended device can be approved | in part (H) | pending seen once; no approval was reached |
-| 17 | security | Crossed removals raise `contested` | held | once |
+| 15 | README, security | A removed device reads no later edit; its own are held | held | `removed`, `refused`; once, `held accept`, and an offline edit across a key change |
+| 16 | guide | Removals show as pending; a suspended device can be approved | held | once at 6b3acb9, and pairing again (H) |
+| 17 | security | Crossed removals raise `contested` | held | `contested`; once at 6b3acb9 with four devices, where both removals applied |
 | 18 | README, security | `stale` after three days; 7-day retention; a return after 60 days; clock skew | not checked | the programs' clocks cannot be set |
 | 19 | guide | A locked daemon syncs and reads nothing | held | `converge`, `secret` |
 | 20 | servers, security | No secret in a log, or readable on any disk | held | `secret`. Memory not checked |
@@ -186,9 +189,9 @@ and not repeated since, unless a commit is named. A "goal" is an aim that the pr
 | 30 | guide | Paper key and backup, or a surviving folder, recover the vault | held after E | `recovery`; once, from a removed folder; a cut backup is refused |
 | 31 | goal | The last device cannot be removed | held | once |
 | 32 | guide | A pairing code works once; `join` returns with the whole vault | held | once, 3,000 records. Expiry not checked |
-| 33 | guide | Bundles sync, and replaying one does nothing | held | once |
+| 33 | guide | Bundles sync, and replaying one does nothing | held | `bundles` |
 | 34 | goal, networks | Recovery within 30 s of an outage, a suspension or a new address | held | once each: 1.8 s and 0.03 s after ten minutes; 2.1 s |
-| 35 | README, networks | Pairing and sync on a local network, with no server | held | once, two namespaces. NATs and proxies not checked |
+| 35 | README, networks | Pairing and sync on a local network, with no server | held | once at 6b3acb9, two namespaces. NATs and proxies not checked |
 | 36 | networks | `servers-only` opens no UDP socket and contacts nobody else | held | once |
 | 37 | goal | An idle hour stays within a published budget | not checked | [performance.md](../docs/performance.md) now has a budget and the lab's figure; here, 570 idle seconds cost 46 segments and no payload |
 | 38 | networks | A signed list cannot be altered or replaced by an unsigned one | held | once |
@@ -199,12 +202,19 @@ and not repeated since, unless a commit is named. A "goal" is an aim that the pr
 | 43 | cli | `lock`, auto-lock, `passphrase change`; a passphrase opens one command only | held | once |
 | 44 | cli | `show` hides secrets and escapes; `run` and `git-credential` give only what they should | held | once. Clipboard not checked |
 | 45 | records | Oversized values and attachments are refused | held | once |
-| 46 | goal | Releases N and N-1 sync | held | once at cbcdb0d, with 72bdadd. The changelog still says to upgrade all devices together |
-| 47 | README, install | The demo passes; packages, embedding and speed | in part | the demo and "To use it", once at cbcdb0d; the rest not checked |
-| 48 | changelog | Earlier stores, backups, bundles and mailbox stores open | held | once at cbcdb0d |
-| 49 | cli | `sync` warns if it reached no server | in part | once at cbcdb0d; not in a daemon's 5 s pause after a failed write |
-| 50 | guide | A failed attachment's space comes back at once on Linux | held | once at cbcdb0d |
+| 46 | goal | Releases N and N-1 sync | held | once at 6b3acb9, with b13173b. The changelog still says to upgrade all devices together |
+| 47 | README, install | The demo passes; packages, embedding and speed | in part | the demo, the tests and "To use it", once at 6b3acb9; the rest not checked |
+| 48 | changelog | Earlier stores, backups, bundles and mailbox stores open | held | once at 6b3acb9, from b13173b |
+| 49 | cli | `sync` warns if it reached no server | held | once at cbcdb0d; `failed-save` for the sync straight after a failed write |
+| 50 | guide | A failed attachment's space comes back at once on Linux | held | `failed-save`; the space was measured once at cbcdb0d |
 | 51 | security, guide | `disputed` is raised for a false checkpoint, which is corrected, and not otherwise | in part | `no-false-alarm`. A false checkpoint needs a device's keys and another program |
-| 52 | README, security | A copy that branches off over 8,192 revisions back keeps its own new edits | held, after `renew` (I) | once at cbcdb0d, 9,500 edits. The limit's held edits and returning values were not reached |
-| 53 | guide | Every other device announces a newcomer | in part | once at cbcdb0d: a peer listed a `membership` finding; its text was not checked |
+| 52 | README, security | A copy that branches off over 8,192 revisions back keeps its own new edits | held | three times at 6b3acb9, 9,500 edits. The limit's held edits and returning values were not reached |
+| 53 | guide | Every other device announces a newcomer | held | once at 6b3acb9: a peer named both newcomers and their sponsor |
 | 54 | changelog | A full mailbox reclaims expired space; idle devices fall silent | not checked | the programs' clocks cannot be set; traffic is not recorded |
+| 55 | security, protocol | A folder and its running copy get each other's edits through a third device | held | `copies`, with and without relays; four times by command |
+| 56 | security, protocol | A second branch past a checkpoint raises `equivocation`, proved if its author signed the checkpoint | held within the trail (J) | `copies` at 1,200 edits, with the proof verified; once at 6b3acb9 at 5,000. The alarm without a proof was not reached |
+| 57 | protocol | A fourth mailbox is added once every relay has failed for 3 to 11 s | held | once at 6b3acb9; `deeper`, where the three in use all lie |
+| 58 | protocol | After crossed removals a dismissal waits in the mailboxes | held | `contested`, with no daemons |
+| 59 | protocol | A newcomer finishes joining if its sponsor is restored or removed | held | once each at 6b3acb9 |
+| 60 | security | A false trail cannot lead an honest device to convict itself | not checked | needs a device's keys and another program |
+| 61 | cli | A command that runs for over a second serves the others | in part | not `join`, at 6b3acb9 |
