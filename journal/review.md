@@ -149,8 +149,8 @@ Another model read the changes to the core, the formats, the store and the drive
 | locked thief | make a device's backups useless: restored, it never agrees again | False echoes push its counter over 2^32 past the backup's, and a restored device ignored anything that far ahead | `review-counter-pushed-past-backup.txt`, 41 of 50 seeds |
 | nobody | leave a newcomer unable to read, although paired | Its sponsor was lost with an edit that the welcome named, and removing the sponsor did not end the wait | `review-sponsor-lost-while-pairing.txt`, 100 of 100 |
 | unlocked thief | switch trails off for good | A false start, far ahead, was copied into every later checkpoint | reading; the first row's fix covers it |
-| nobody | raise one false `server-reset` | A peer's stored receipt has no age limit, as the device's own has, and a mailbox forgets a box after 400 idle days | reading; the simulator never expires a box |
-| relay | keep a peer counted as copied | A replayed letter renews the 12 hours. It costs pokes, and waits of 10 s | reading |
+| nobody | raise one false `server-reset` | A peer's stored receipt has no age limit, as the device's own has, and a mailbox forgets a box after 400 idle days | reading; since fixed, with `TestStoredReceiptExpires` |
+| relay | keep a peer counted as copied | A replayed letter renews the 12 hours. It costs pokes, and waits of 10 s | reading; since fixed, with no test |
 | unlocked thief | stop the records' logical clock at 2^62 | Edits still replace each other, but history is then ordered by time alone | reading |
 
 The first fix for the counter climbed by 2^32 at a time. That passed after 300 lies, and failed 6 of 20 seeds after 1,000. A device's own mailbox

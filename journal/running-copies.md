@@ -36,6 +36,7 @@ a revision that the same key signed, the two convict it. We built that, and it p
 *any* revision would convict it, and 49 of 8,000 seeds with a lying member failed: a locked device takes a thief's false trail, and copies
 it into its next checkpoint. A thief could have framed an honest device with a proof. We first removed the new proof. Then we saw that a device
 knows its own revisions, and need only start its own trail after any that a new base drops. With that, 12,000 seeds pass.
+A [second reader](review.md#a-third-reading) then found one more way, by a trail padded with the highest numbers, which no seed tries.
 
 Where only another device's checkpoint is left, there is no proof, and the alarm says so. A thief's false trail can raise that one.
 

@@ -64,6 +64,26 @@ since its peers might as well be asleep, and whatever the writer says goes throu
 
 Two scenarios (`*-mailboxes-without-relays.txt`) failed 100 of 100 seeds before, and none after.
 
+## A crowd of wakes
+
+`stale-mailbox` ends with 16,000 devices waking at once, and five forks were once flagged after more than 5 s. We meant to pace wakes as
+returns are paced. These runs had 7,500 devices on 12 cores of a shared machine, one run each, and differ by about a second from noise alone.
+
+| Change | Connections at the peak | Latest flag | Wake to current in the crowd, p99 |
+|---|---|---|---|
+| None | 48,500 | 3.3 s | 6.7 s |
+| Events go straight to their reader, with no goroutine between | 48,600 | 2.2 s | 5.6 s |
+| And a sweep of all ranks ends when the device sleeps (kept, as is the last) | 45,300 | 1.9 s | 5.7 s |
+| And the best relay and mailbox open first, the others waiting up to 3 s (not committed) | 40,700 | 1.2 s | 2.9 s |
+| The same, waiting only seven round trips unless all are slow (199c1bc) | 41,900 | 2.7 s | 4.5 s |
+| Both relays at once, and only mailboxes wait (3ee03d8) | 42,000 | 2.1 s | 4.9 s |
+
+The flags were raised in time. They waited in Go's run queue, once for each goroutine on their way.
+
+**Staging lost.** Its best form halves the crowd's wait, but for the first seconds of every wake a device has one relay, and an
+edit waits if that one is silent (`silent-relay.txt` failed). The forms that protect edits gained little, and mistook a change to a
+more distant server for a crowd. The edit is the main job, so a wake still opens all five paths at once.
+
 ## Nods
 
 Four peers' answers were 5 kB of an empty wake's 21. An answer must prove that it is fresh and that nothing has changed, and
