@@ -82,6 +82,7 @@ Each fix shifts the timing of every seed, so each row is a fresh sample.
 | 49b6caf | 120,000 | 0 | |
 | the same, with a thief's false checkpoints | 20,000 | 0 | |
 | 29536ac | 102,000, and 12,000 with that thief | 0 | |
+| b090b47 | 100,000; 10,000 with [running copies](running-copies.md); 20,000 with a lying member | 0 | a reader then found [three faults](review.md#a-third-reading) |
 
 ## Membership orders
 
