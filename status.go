@@ -24,7 +24,7 @@ type Status struct {
 	// Restored is set from when a rollback is noticed until a peer has refilled the device.
 	Restored bool `json:"restored"`
 	// Joining is set until a new device has received the whole vault.
-	Joining bool `json:"joining,omitempty"`
+	Joining bool `json:"joining"`
 	// Fault says why the device cannot write to its disk, if its last try failed.
 	Fault string `json:"fault,omitempty"`
 	// LocalOnly counts this device's edits that no paired peer is known to hold.

@@ -201,6 +201,10 @@ func (c *Core) attach(r *format.Revision, local bool) error {
 	if twin != nil || n.Seq <= c.graph.Floor(n.Author) {
 		c.equivocated(twin, n)
 	}
+	if r.Op != nil && r.Op.Carries != nil && c.peer(r.Op.Carries.Author) != nil && c.state.Joining == nil {
+		// Its branch was too old for the bases to show.
+		c.find(Finding{Kind: Diverged, Devices: []format.DeviceID{r.Op.Carries.Author}})
+	}
 	if local {
 		c.fresh = append(c.fresh, n)
 	}

@@ -100,7 +100,9 @@ func (c *Core) observe(l *link, s *format.SignedStatement, via string) {
 		c.hearOfSelf(p, row)
 	}
 	known := p.apart && !moved
-	if p.apart = !c.graph.HoldsAll(frontier) && c.graph.Lead(frontier) > 0; p.apart {
+	// A restored peer's own tip may be too old to tell from another branch's.
+	doubtful := s.Restored && slices.ContainsFunc(history.Of(frontier, p.ID), func(t format.Ref) bool { return c.swallowed(c.bases(), t) })
+	if p.apart = doubtful || !c.graph.HoldsAll(frontier) && c.graph.Lead(frontier) > 0; p.apart {
 		p.Diverged, p.DivergedAt = s.Counter, c.counter+1
 		// Two devices that cannot merge yet must not answer each other's word of it for ever.
 		c.restate, c.announce = true, c.announce || !known
