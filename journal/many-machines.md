@@ -97,3 +97,9 @@ It had no violation, and delivered all 15,506 edits that it could judge. Records
 The median was 16 ms higher than on 1,000 machines. Sites were laid out anew and each machine carried 2.4 times the devices, so we cannot
 say whether the product is to blame. The 184 s wait did not recur, though nothing was done about it. Two later commits
 changed only how a device paces its dials when it, or a server, is slow after an outage of all servers.
+
+## No run on the code of 6ceec6f
+
+We tried twice to repeat the full test, on 120 and then 72 one-core machines, which was what the allowance had left. Neither set of machines
+could be started, and the two attempts used up the allowance. So the changes since ab18919 have met no real round trips, and the store's
+two crash windows (3973e98) have met no real power cut. One share of 120, alone on one core, seeded 1.1 GB in under 80 s and held 440 MiB.

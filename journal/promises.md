@@ -60,7 +60,7 @@ It cannot see a missing `fsync`, since a killed process leaves its writes in the
 | G | A cloned folder never converged through mailboxes alone, and `renew` refused until it had. | fixed in 4 of 4 vaults |
 | H | A device paired by one that was then removed, unknown to the remover, cannot be approved. | the guide now says to pair it again, which works and keeps its edits |
 | I | A copied folder and its original, both with daemons running, did not agree within 30 s. | fixed ([how](running-copies.md)): 24 of 24 scripted vaults, and 4 of 4 by command |
-| J | A peer flags nothing when a copy branches off more than 8,192 revisions back. They agree, and the copies raise `restored`. | **open**; see [below](#two-running-copies) |
+| J | A peer flags nothing when a copy branches off more than 8,192 revisions back. They agree, and the copies raise `restored`. | `diverged` since 6ceec6f; see [below](#two-running-copies) |
 
 Wrong guesses:
 
@@ -135,6 +135,11 @@ empty after 32 s, without even `diverged`. All three raised `equivocation`, with
 
 The fourth promise wants both devices to flag a fork, and the guide says that the other devices raise `equivocation`. The limits in
 the README and security.md say that such a copy is told apart by guesswork, but not that the peers may stay silent.
+
+Since 6ceec6f the peer flags `diverged` there, though still no alarm, and the limits say so. The author of that fix ran the 9,500 edits once
+more, and saw the flag; `copy-older-than-trail.txt` failed 100 of 100 seeds before it and passes 300. Of the smaller things above, `joining` is
+now always given, and the manual states the first and third. For the third we tried leaving word in the mailboxes, which did nothing: the remover
+never stores an admission that a removed device signed, so it has no key to seal it to.
 
 ### Gaps
 

@@ -88,7 +88,8 @@ for seven minutes only. The core's targets are slow, so their counts are small. 
 after a minute, because minimizing took nearly all its time; they need `-fuzzminimizetime 1x`.
 
 At 29536ac all 34 targets ran again for ten minutes each, with that flag and a core apiece, and none failed. Executions went
-from 14,641 (`FuzzMailboxReplies`) to 15.7 million; the new `FuzzPokesAndNods` had 220,462. The table is of the earlier runs.
+from 14,641 (`FuzzMailboxReplies`) to 15.7 million; the new `FuzzPokesAndNods` had 220,462. At 6b3acb9 they ran again, sharing 20 busy cores, and none failed:
+8,776 to 17.8 million executions. The table is of the earliest runs.
 
 | Package | Target | Executions | Commit |
 |---|---|--:|---|

@@ -83,6 +83,7 @@ Each fix shifts the timing of every seed, so each row is a fresh sample.
 | the same, with a thief's false checkpoints | 20,000 | 0 | |
 | 29536ac | 102,000, and 12,000 with that thief | 0 | |
 | b090b47 | 100,000; 10,000 with [running copies](running-copies.md); 20,000 with a lying member | 0 | a reader then found [three faults](review.md#a-third-reading) |
+| 6b3acb9 | 100,000; 5,000 with running copies; 12,000 with a lying member | 0 | all 26 planted bugs caught, and the control passes |
 
 ## Membership orders
 
