@@ -139,3 +139,23 @@ All *busy*. The merge is `go test -run xxx -bench . -cpu 2 ./internal/records`, 
 | Making a snapshot | 4.6-5.8 ms | 66-75 ms |
 | Searching | 2.0-2.2 ms | 28-41 ms |
 | Importing, parsing aside | 23-26 ms | 233-264 ms |
+
+## Again at 6ceec6f
+
+b13173b and 6ceec6f in turn, on a family 25 machine of their own, with git and Syncthing after each run of b13173b. The host kept the machine waiting
+for 99 s of processor time in the first new run, 7 and 8 s in the others, and 18 to 35 s in the old ones. Times in ms; a pair is p50 / p99.
+
+| | 6ceec6f | b13173b | Peer |
+|---|---|---|---|
+| 1,000 edits | 10.82 / 33.86; 2.96 / 5.73; 3.37 / 7.14 | 3.45 / 10.23; 3.00 / 9.61; 3.38 / 8.56 | |
+| 30 paced edits | 4.40 / 19.82; 3.75 / 5.16; 4.01 / 4.93 | 3.98 / 13.16; 3.74 / 6.28; 4.13 / 7.57 | Syncthing: 56 / 85; 57 / 148; 73 / 124 |
+| p99, relay dead; frozen | 6.27, 5.11, 6.10; 8.62, 11.44, 5.10 | | |
+| p99, tampering; flooding | 19.55, 7.05, 5.11; 13.82, 16.11, 5.20 | | |
+| Mailboxes only | 4.70 / 15.04; 4.77 / 12.75; 5.12 / 9.68 | | |
+| Reconnect, running, p50 | 11.35; 12.25; 11.99 | 9.86; 10.05; 12.30 | git pull: 211; 206; 200 |
+| From starting an app | 35.2; 35.4; 35.0 | 38.8; 35.5; 40.9 | |
+| `keystead sync`, on disk; whole | 22.0, 22.0, 20.1; 27.7, 27.0, 25.5 | 21.3, 20.1, 21.2; 27.0, 24.7, 27.0 | |
+| Join | 82.8; 78.4; 75.5 | 78.5; 69.7; 78.5 | git clone: 246; 218; 225 |
+| Join, separate edits | 237; 242; 250 | | |
+
+The gain of about a tenth in [starting up](device-speed.md) shows here for an app at best, and not for `keystead sync`.

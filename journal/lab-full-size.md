@@ -73,3 +73,36 @@ margin is not known. The device that stayed behind in `stale-mailbox` did not re
 
 `stale-mailbox` passed once and then failed, with five `fork_flagged` as it settled; the two that we traced came after 5.4 and 6.4 s. That is open. Its crowd is one of wakes, which
 dial all five servers at once; only a return from an outage is paced. Pacing wakes when dials are slow is the next thing to try.
+
+## On two processors
+
+`offline-week` had passed once, so we ran it in turn with an older commit on another 32-core machine, which ran nothing else. It seeded in 16 to 22 s
+where ours takes 9, so it is about half as fast. **Both commits failed there, every time.**
+
+| Commit | `converged` | `fork_flagged` | Seconds over 90% busy | Devices' CPU seconds |
+|---|---|---|---|---|
+| b13173b | 366; 3,125; 274 | 94; 240; 48 | 33; 44; 33 | 1,462; 1,490; 1,357 |
+| 36fe9ac | 1,831; 1,218; 7,069 | 138; 231; 304 | 41; 40; 50 | 1,482; 1,473; 1,635 |
+
+No edit was lost, and the other six keys held. The newer commit is no better, and may be worse; its host also kept it waiting longer in two runs of three.
+On the faster machine (AMD EPYC, family 26) its 300 edits a second take 30 to 40% of all cores after the crowd has gone. At half that speed too little
+is left for the crowd, however it is paced. A profile of the devices was flat: the largest parts were system calls (10%), dials (9%), the lab's own reads
+(8%), allocation (8%) and statements' signatures (5%). So the workload passes only on a fast machine, and passing on a slow one needs fewer messages for each edit.
+
+On the faster machine, with nothing else running but for a minute's builds on two cores:
+
+| Workload | Commit | Violations | Edit to peer, p99 / max | Path back to current, p99 / max |
+|---|---|---|---|---|
+| `offline-week` | near 6b3acb9, with a profile | 0 | 3.8 / 10.4 s | 7.4 / 14.2 s |
+| | 6ceec6f, as are the rest | 0 | 4.3 / 12.8 s | 7.7 / 14.2 s |
+| `stale-mailbox` | | 0 | 12 / 21 ms | 1.7 s, two samples |
+| `total-outage` | | 0 | | 7.6 / 10.6 s |
+| `ordinary-day` | | 0 | 6.6 / 519 ms | 2.0 / 2.0 s |
+| `ordinary-day-10-relays` | | 0 | 13 / 706 ms | 3.6 / 3.6 s |
+| `ordinary-day-1-relay` | | 0 | 3.2 ms / 2.1 s | 2.8 / 2.8 s |
+| `relay-storm` | | 0 | 34 ms / 7.7 s | |
+| `relay-storm-10-relays` | | 0 | 14 / 417 ms | |
+| `relay-storm-1-relay` | | 0 | 5.5 / 34 ms | |
+
+The storms' maxima of 40 and 45 s are gone, as the [fourth mailbox](storms.md#a-fourth-mailbox-while-the-relays-are-down) meant them to be. One wake in `stale-mailbox`
+took 19.6 s, and we did not trace it. We cannot say how much of that workload's pass is [the changes](storms.md#a-crowd-of-wakes) and how much the machine.
