@@ -159,3 +159,15 @@ for 99 s of processor time in the first new run, 7 and 8 s in the others, and 18
 | Join, separate edits | 237; 242; 250 | | |
 
 The gain of about a tenth in [starting up](device-speed.md) shows here for an app at best, and not for `keystead sync`.
+
+The servers, wakes and commands ran on a family 26 machine: the relay, the mailbox and the wakes at once on separate cores, and then both sizes of `bench-cli`
+together. [Performance](../docs/performance.md) has those figures. The relay's runs were, with its peer's in the same round:
+
+| | Keystead | Peer |
+|---|---|---|
+| Connects a second | 6,250; 6,135; 6,623 | strelaysrv: 3,165; 3,145; 3,067 |
+| Thousand messages a second, 1 in flight | 149; 141; 146 | DERP: 93; 95; 103 |
+| 16 in flight | 762; 765; 711 | DERP: 304; 318; 256 |
+
+Connects had been 2.2 to 2.5 times strelaysrv's [an hour earlier](relay-second-reading.md), with an Ed25519 library that we then [took out](mailbox-signatures.md), and on
+b13173b they had been as many. So the ratio lies about 2, on either side.
