@@ -48,6 +48,7 @@ It cannot see a missing `fsync`, since a killed process leaves its writes in the
 | cbcdb0d | 1 | 13,367 | 2.9 s | none; I was found beside it, by command |
 | 6b3acb9 | 41 | 22,767 | 9.6 s | none; J was found beside it, by command |
 | 6b3acb9 | 42 | 21,604 | 11.8 s | none |
+| d7a2d9f | 43 | 23,639 | 3.5 s | none |
 
 | | What broke | At 6b3acb9 |
 |---|---|---|
@@ -60,7 +61,7 @@ It cannot see a missing `fsync`, since a killed process leaves its writes in the
 | G | A cloned folder never converged through mailboxes alone, and `renew` refused until it had. | fixed in 4 of 4 vaults |
 | H | A device paired by one that was then removed, unknown to the remover, cannot be approved. | the guide now says to pair it again, which works and keeps its edits |
 | I | A copied folder and its original, both with daemons running, did not agree within 30 s. | fixed ([how](running-copies.md)): 24 of 24 scripted vaults, and 4 of 4 by command |
-| J | A peer flags nothing when a copy branches off more than 8,192 revisions back. They agree, and the copies raise `restored`. | `diverged` since 6ceec6f; see [below](#two-running-copies) |
+| J | A peer flags nothing when a copy branches off more than 8,192 revisions back. They agree, and the copies raise `restored`. | open then. Since 6ceec6f the peer flags `diverged`, but raises no alarm: 2 of 2 runs, [checked again](#after-the-fix-for-j). See [below](#two-running-copies) |
 
 Wrong guesses:
 
@@ -83,7 +84,7 @@ the load average reached 130, with no stall. Each pair of figures is for seeds 4
 | Synced only once a peer has it | held, short of power loss | `synced` 296 and 298, with 89 and 94 probes at `local_only` 0; `saved` 2,984 and 2,776 |
 | Nothing unsigned is accepted | held for edits | `genuine` 17,174 and 16,067; `removed` 1,350 and 1,306; `refused` 21 each; `detected` 9 each |
 | Never backward | held | `forward` 34,280 and 32,483 |
-| A fork is flagged in the first exchange | held in the scripts, but see J | `forks` 15 each; `bundles` 21 each |
+| A fork is flagged in the first exchange | held in the scripts; J broke it until [6ceec6f](#after-the-fix-for-j) | `forks` 15 each; `bundles` 21 each |
 | Agreement within 30 s | held | `converge` 41 each, the slowest in 11.8 s; `copies` 96 each, 3.4 s; `deeper` 40 each, 7.8 s; `lies` 32 each, 0.24 s |
 
 `disputed` is in neither record. These runs did not show:
@@ -133,13 +134,35 @@ daemon too, with `servers-only`. At cbcdb0d, 4 of 6 such runs were still apart a
 No edit was lost or held. But at 9,500 the peer took the copy's edit in silence (J): in the two runs that looked, `forks` on it was
 empty after 32 s, without even `diverged`. All three raised `equivocation`, with a proof, once both copies had edited again and one had run `renew --keep-old`.
 
-The fourth promise wants both devices to flag a fork, and the guide says that the other devices raise `equivocation`. The limits in
-the README and security.md say that such a copy is told apart by guesswork, but not that the peers may stay silent.
+The fourth promise wants both devices to flag a fork, and the guide said that the other devices raise `equivocation`. The limits in
+the README and security.md said that such a copy is told apart by guesswork, but not that the peers may stay silent.
 
 Since 6ceec6f the peer flags `diverged` there, though still no alarm, and the limits say so. The author of that fix ran the 9,500 edits once
 more, and saw the flag; `copy-older-than-trail.txt` failed 100 of 100 seeds before it and passes 300. Of the smaller things above, `joining` is
 now always given, and the manual states the first and third. For the third we tried leaving word in the mailboxes, which did nothing: the remover
 never stores an admission that a removed device signed, so it has no key to seal it to.
+
+### After the fix for J
+
+Another model, which wrote neither the product nor the check and read none of the product's source, ran seed 43 once at d7a2d9f,
+whose programs are those of 6ceec6f. It exited 0, with all 22 checks held, 14,766 acknowledged saves and no `disputed`.
+`converge` took at most 3.5 s, `copies` 1.9 s and `deeper` 10.0 s. On 12 cores the load average reached 29, with no stall.
+Again the removed device acknowledged no save under load.
+
+It also ran the 9,500 edits twice by command, with no relay, on programs built from 6ceec6f:
+
+| `forks` on the peer was read | Agreement | The peer, A | B and the copy |
+|---|---|---|---|
+| 32 s after agreement | 0.5 s | `diverged`, no alarm | `restored` |
+| before the copy's edit (empty), and straight after agreement | 0.4 s | `diverged`, no alarm | `restored` |
+
+No edit was lost or held, and the three exports were identical. All three raised `equivocation`, with a proof, after further edits and
+`renew --keep-old`. That is what security.md says. Two things remain:
+
+- The peer words the flag "as after editing offline", so its user gets no hint of a copy.
+- The guide says that "only that device raises an alarm". The original, which has the same identity, raises `restored` too.
+
+The variants with relays and with a purge were not repeated, and the harness has no case beyond 8,192 revisions.
 
 ### Gaps
 
@@ -167,13 +190,13 @@ and not repeated since, unless a commit is named. A "goal" is an aim that the pr
 | 3 | goal, README | Nothing is accepted that a paired device did not sign | held | `genuine`, `removed`, `refused`, `bundles`. Forged membership changes not checked |
 | 4 | goal | Forged or altered data is logged | held | `detected` |
 | 5 | goal, README | A head never moves backward | held after A | `forward` |
-| 6 | goal, README | A fork is flagged on the first exchange | held, **except for J** | `forks`, `bundles`; once over a direct link |
+| 6 | goal, README | A fork is flagged on the first exchange | held after J | `forks`, `bundles`; once over a direct link. Twice at 6ceec6f, 9,500 edits: the peer had `diverged`, in one run read 0.4 s after the copy's start |
 | 7 | goal, README | One head within 30 s, also beside liars | held after F and I | `converge`, `identical`, `copies`, `deeper`, `lies` |
 | 8 | goal | Catch-up is incremental and bounded; 600,000 reconnect | not checked | needs the fleet |
 | 9 | goal, README | A mailbox's split view is proved, and it is left | held | `detected`, `proofs`. Days of lying not checked |
 | 10 | goal | Anti-rollback state stays small | not checked | not visible from outside |
 | 11 | security | Alarms have real causes; offline editing is none | held | `no-false-alarm`; once, six offline devices |
-| 12 | README, guide | A restore or clone raises an alarm, and both sides' edits stay | in part (J) | `detected`, `forks`, `copies`; C. Beyond 8,192 revisions only the copies raise one |
+| 12 | README, guide | A restore or clone raises an alarm, and both sides' edits stay | held, within the stated limit (J) | `detected`, `forks`, `copies`; C. Beyond 8,192 revisions only the copy and its original raise one, and the peer flags `diverged`: twice at 6ceec6f |
 | 13 | guide | Proofs verify with no vault and hold no secret | held | `proofs`, `secret` |
 | 14 | README, servers | A wiped or restored mailbox is reported and refilled | held | `saved`; once, a lagging device got all 20 edits |
 | 15 | README, security | A removed device reads no later edit; its own are held | held | `removed`, `refused`; once, `held accept`, and an offline edit across a key change |
@@ -213,7 +236,7 @@ and not repeated since, unless a commit is named. A "goal" is an aim that the pr
 | 49 | cli | `sync` warns if it reached no server | held | once at cbcdb0d; `failed-save` for the sync straight after a failed write |
 | 50 | guide | A failed attachment's space comes back at once on Linux | held | `failed-save`; the space was measured once at cbcdb0d |
 | 51 | security, guide | `disputed` is raised for a false checkpoint, which is corrected, and not otherwise | in part | `no-false-alarm`. A false checkpoint needs a device's keys and another program |
-| 52 | README, security | A copy that branches off over 8,192 revisions back keeps its own new edits | held | three times at 6b3acb9, 9,500 edits. The limit's held edits and returning values were not reached |
+| 52 | README, security | A copy that branches off over 8,192 revisions back keeps its own new edits | held | three times at 6b3acb9 and twice at 6ceec6f, 9,500 edits. The limit's held edits and returning values were not reached |
 | 53 | guide | Every other device announces a newcomer | held | once at 6b3acb9: a peer named both newcomers and their sponsor |
 | 54 | changelog | A full mailbox reclaims expired space; idle devices fall silent | not checked | the programs' clocks cannot be set; traffic is not recorded |
 | 55 | security, protocol | A folder and its running copy get each other's edits through a third device | held | `copies`, with and without relays; four times by command |
