@@ -84,6 +84,7 @@ Each fix shifts the timing of every seed, so each row is a fresh sample.
 | 29536ac | 102,000, and 12,000 with that thief | 0 | |
 | b090b47 | 100,000; 10,000 with [running copies](running-copies.md); 20,000 with a lying member | 0 | a reader then found [three faults](review.md#a-third-reading) |
 | 6b3acb9 | 100,000; 5,000 with running copies; 12,000 with a lying member | 0 | all 26 planted bugs caught, and the control passes |
+| 6ceec6f | 10,000; 2,000 with running copies; 5,000 with a lying member; 33,349 membership orders | 0 | |
 
 ## Membership orders
 

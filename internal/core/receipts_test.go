@@ -85,15 +85,15 @@ func TestDepositThatWantsNothingIsReadOnce(t *testing.T) {
 
 // A mailbox may forget a box that nobody has used for 400 days, whatever it once signed.
 func TestStoredReceiptExpires(t *testing.T) {
-	for days, resets := range map[time.Duration]int{100: 1, 401: 0} {
+	for days, resets := range map[int]int{100: 1, 401: 0} {
 		r, d := newRig(t, 2)
 		box := newPostbox(d[0])
 		old := wire.Receipt{Box: box.path.Channel, Incarnation: wire.Incarnation{1}, Marks: []wire.Mark{{Slot: wire.SlotID{1}, Counter: 1}}}
 		old.Sign(r.servers[box.path.Server.Key])
 		d[0].take(steal(d[1]).seal(d[0], &format.Letter{Receipts: []format.Receipt{{Receipt: old}}}))
-		r.elapsed += days * 24 * time.Hour
+		r.elapsed += time.Duration(days) * 24 * time.Hour
 		if box.open(); box.serve() == nil || len(d[0].found(core.ServerReset)) != resets {
-			t.Errorf("after %d days: %v", int(days), d[0].Findings())
+			t.Errorf("after %d days: %v", days, d[0].Findings())
 		}
 	}
 }
