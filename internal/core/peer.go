@@ -247,8 +247,8 @@ func (c *Core) Synced(edit format.Hash) bool {
 		carrier := func(n *history.Node) bool {
 			return n.Kind == format.Edit && n.Pos <= c.state.Reissued && !c.acknowledged(n)
 		}
-		return c.mayHaveErased(edit) && c.graph.Floor(c.id) > 0 && c.erasedAlone(c.id) == 0 && c.state.Restored == 0 &&
-			len(c.orphans) == 0 && !slices.ContainsFunc(c.graph.Chain(c.id), carrier)
+		return c.graph.Floor(c.id) > 0 && c.erasedAlone(c.id) == 0 && c.state.Restored == 0 &&
+			len(c.orphans) == 0 && !slices.ContainsFunc(c.graph.Chain(c.id), carrier) && c.mayHaveErased(edit)
 	}
 	chain := c.graph.Chain(n.Author)
 	i, _ := slices.BinarySearchFunc(chain, n, history.ByPos)

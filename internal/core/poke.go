@@ -65,7 +65,7 @@ func (c *Core) needsPoke(p *peer) (needed, urgent bool) {
 
 // putOffPoke leaves a peer alone for a while. One that is speaking is probably just busy.
 func (c *Core) putOffPoke(p *peer) {
-	if p.pokeAt == 0 || c.now-c.changed < pokeLagging {
+	if p.pokeAt == 0 || c.now-c.changed() < pokeLagging {
 		p.pokeGap = min(retryCap/2+2*c.patience(), retryCap)
 		p.pokeAt = c.now + p.pokeGap
 	}
@@ -76,7 +76,7 @@ func (c *Core) pokes() {
 	if c.me().Standing() == removed {
 		return
 	}
-	limit := c.retryLimit(c.changed)
+	limit := c.retryLimit(c.changed())
 	var peers []*peer
 	due := false
 	for _, p := range c.peers {

@@ -60,8 +60,8 @@ func (c *Core) report() {
 	if c.reportAt == 0 || !c.due(c.reportAt) && !c.hurried() {
 		return
 	}
-	if !c.hurry && c.now-c.changed < reportWithin && c.allAgree(c.heardOfChange) {
-		c.reportAt = c.changed + reportWithin
+	if !c.hurry && c.now-c.changed() < reportWithin && c.allAgree(c.heardOfChange) {
+		c.reportAt = c.changed() + reportWithin
 		c.due(c.reportAt)
 		return
 	}
@@ -74,7 +74,7 @@ func (c *Core) report() {
 }
 
 // heardOfChange reports whether a peer was here at the time of the last change.
-func (c *Core) heardOfChange(p *peer) bool { return p.liveAt+liveFor >= c.changed }
+func (c *Core) heardOfChange(p *peer) bool { return p.liveAt+liveFor >= c.changed() }
 
 // allAgree reports whether every peer passes, is not reached by mailbox, and holds what this device does.
 func (c *Core) allAgree(pass func(*peer) bool) bool {
@@ -87,7 +87,7 @@ func (c *Core) allAgree(pass func(*peer) bool) bool {
 // themselves, this mailbox was checked lately, and another just now. Only a member that
 // none of them knows can have left news here.
 func (c *Core) superfluous(l *link) bool {
-	if !l.box.routine || c.changed != c.round || len(c.peers) == 0 {
+	if !l.box.routine || c.changed() != c.round || len(c.peers) == 0 {
 		return false
 	}
 	state := c.boxState(l)

@@ -48,7 +48,6 @@ type session struct {
 
 	advancedAt      time.Duration // when what this device holds last changed
 	changes         uint64        // and how often it has
-	changed         time.Duration // the later of that and the round's start
 	pokeTurn        int
 	reportAt        time.Duration // when the mailboxes hear of what has arrived
 	depositAt       time.Duration // when the relays' head start ends
@@ -120,7 +119,6 @@ func (c *Core) Refresh(hurry bool) { c.newRound, c.hurry = true, c.hurry || hurr
 func (c *Core) startRound() {
 	c.newRound, c.roundOver, c.restate, c.chores = false, false, true, true
 	c.round, c.roundCounter, c.greeted = c.now, c.counter+1, 0
-	c.changed = c.now
 	for _, p := range c.peers {
 		p.pokeAt, p.askedBack = 0, false
 	}
@@ -242,6 +240,9 @@ func (c *Core) patience() time.Duration {
 	}
 	return min(max(minPatience, 4*cmp.Or(quickest[0], quickest[1]), 4*c.lag()), maxPatience)
 }
+
+// changed is when what this device holds last changed, or the round began if that is later.
+func (c *Core) changed() time.Duration { return max(c.advancedAt, c.round) }
 
 // answered reports whether a peer has echoed a statement of this round.
 func (c *Core) answered(p *peer) bool { return p.Echoed >= c.roundCounter }

@@ -17,7 +17,7 @@ var errStatement = errors.New("a statement with a forged signature")
 func (c *Core) advanced() {
 	c.counter = max(c.counter, c.state.Lease)
 	c.restate, c.announce, c.out.StatusChanged = true, true, true
-	c.changed, c.advancedAt, c.changes, c.chores = c.now, c.now, c.changes+1, c.chores || c.checkpointWaits()
+	c.advancedAt, c.changes, c.chores = c.now, c.changes+1, c.chores || c.checkpointWaits()
 }
 
 // statement returns this device's current statement, signing a new one if the last

@@ -131,12 +131,11 @@ func (c *Core) swallowed(bases []*act, r format.Ref) (seems bool) {
 // mayHaveErased reports whether a revision that is not stored lies under a base, and was not
 // lost with a restored disk. One older than this device's trail is taken to, unless it knows of a restore.
 func (c *Core) mayHaveErased(revision format.Hash) bool {
-	restored := Finding{Kind: Restored, Devices: []format.DeviceID{c.id}}
 	names := func(t format.Trail) bool {
 		return slices.ContainsFunc(t.Steps, func(s format.Step) bool { return s.Digest == revision.Short() })
 	}
 	return slices.ContainsFunc(c.bases(), func(k *act) bool {
 		own := k.Op.Trails.Of(c.id)
-		return slices.ContainsFunc(k.Op.Trails, names) || (own == nil || own.From > 1) && c.finding(restored.id()) == nil
+		return slices.ContainsFunc(k.Op.Trails, names) || (own == nil || own.From > 1) && c.about(Restored, c.id) == nil
 	})
 }
