@@ -18,7 +18,7 @@ const deviceCount, relayCount, mailboxCount = 5, 2, 3
 
 type settings struct {
 	data, profile, fault              string
-	records, count, logged            int
+	records, count, logged, asleep    int
 	direct, separate, alone, noRelays bool
 	keystead                          string
 	size                              int64
@@ -63,6 +63,8 @@ func Command() *cobra.Command {
 	cmd.Flags().StringVar(&s.keystead, "keystead", "keystead", "the `program` to run")
 	cmd, s = add("wake", "Count the bytes of a wake with nothing new", 3, measureWake)
 	cmd.Flags().BoolVar(&s.alone, "alone", false, "keep the other devices offline")
+	cmd.Flags().IntVar(&s.asleep, "asleep", 0, "`number` of other devices to keep offline")
+	cmd.Flags().DurationVar(&s.pause, "for", 0, "how long the device stays (default: four times --settle)")
 	cmd, s = add("join", "Time a fifth device from the pairing code to the whole vault", 10, measureJoin)
 	cmd.Flags().BoolVar(&s.separate, "separate", false, "save each record as an edit of its own, instead of importing them")
 	add("history", "Compare sizes and times after a hundred edits and after --count", 1_000_000, measureHistory)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -80,7 +81,7 @@ func measureWake(ctx context.Context, s settings, out io.Writer) error {
 			r.timedEdit() // so that every device has a tip
 		}
 		r.sleep(2 * r.settle)
-		for i := 0; i < away && r.alone; i++ {
+		for i := 0; i < away && (r.alone || i < r.asleep); i++ {
 			r.do(i, "disconnect")
 		}
 		r.do(away, "close")
@@ -90,12 +91,13 @@ func measureWake(ctx context.Context, s settings, out io.Writer) error {
 			before := r.ipBytes()
 			r.spawn(away)
 			r.do(away, "resume")
-			r.sleep(4 * r.settle)
+			r.sleep(cmp.Or(r.pause, 4*r.settle))
 			socket = append(socket, r.do(away, "close").SocketBytes)
 			r.sleep(r.settle)
 			ip = append(ip, r.ipBytes()-before)
 		}
 		r.do(away, "resume")
+		r.all("connect")
 		if r.verify(); !r.ok() {
 			return
 		}
