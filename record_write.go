@@ -39,6 +39,14 @@ func (v *Vault) Purge(paths ...string) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Purge(now, rand.Reader, paths...) })
 }
 
+// EmptyTrash purges the records with these IDs, which List gives, if they are still in
+// the trash. Their paths would not do: one may belong to a new record by now.
+func (v *Vault) EmptyTrash(ids ...string) (Edit, error) {
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+		return s.EmptyTrash(now, rand.Reader, ids...)
+	})
+}
+
 // Archive moves a record into the archive or out of it.
 func (v *Vault) Archive(path string, archived bool) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) {

@@ -123,11 +123,14 @@ func (a *app) trashCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var paths []string
+		var ids []string
 		for _, r := range records {
-			paths = append(paths, r.Path)
+			ids = append(ids, r.ID)
 		}
-		return a.purge(paths, yes || len(paths) == 0)
+		if err := a.confirmPurge(yes || len(ids) == 0, count(len(ids), "record")); err != nil {
+			return err
+		}
+		return save(a, daemon.EmptyTrash, ids, "empty the trash", "emptied the trash")
 	})
 	yesFlag(empty, &yes)
 	cmd.AddCommand(empty)
@@ -137,16 +140,16 @@ func (a *app) trashCmd() *cobra.Command {
 func (a *app) purgeCmd() *cobra.Command {
 	var yes bool
 	cmd := a.pathCommand("purge PATH...", "Erase records and their history for good, on every device", 1, many, func(paths []string) error {
-		return a.purge(paths, yes)
+		records := count(len(paths), "record")
+		if err := a.confirmPurge(yes, records); err != nil {
+			return err
+		}
+		return save(a, daemon.Purge, paths, "purge", "purged "+records)
 	})
 	yesFlag(cmd, &yes)
 	return cmd
 }
 
-func (a *app) purge(paths []string, yes bool) error {
-	records := count(len(paths), "record")
-	if err := a.confirm(yes, "Erase %s, history too, on every device? This cannot be undone.", records); err != nil {
-		return err
-	}
-	return save(a, daemon.Purge, paths, "purge", "purged "+records)
+func (a *app) confirmPurge(yes bool, what string) error {
+	return a.confirm(yes, "Erase %s, history too, on every device? This cannot be undone.", what)
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 )
 
 // Change edits the fields of one record, and creates it if need be.
@@ -242,6 +243,22 @@ func (s *State) Purge(now int64, random io.Reader, paths ...string) (Draft, erro
 				return notFound(path)
 			}
 			e.purge(r)
+		}
+		return nil
+	})
+}
+
+// EmptyTrash drafts erasing those of the records with these IDs that are in the trash.
+func (s *State) EmptyTrash(now int64, random io.Reader, ids ...string) (Draft, error) {
+	return s.draft(now, random, func(e *editor) error {
+		for _, text := range ids {
+			id, err := strconv.ParseUint(text, 16, 64)
+			if err != nil {
+				return fmt.Errorf("%w record ID %.60q", ErrInvalid, text)
+			}
+			if r := s.records[id]; r != nil && r.visible && r.trashed {
+				e.purge(r)
+			}
 		}
 		return nil
 	})
