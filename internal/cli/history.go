@@ -73,10 +73,8 @@ func (a *app) restoreCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		for _, id := range ids {
-			if !slices.ContainsFunc(values, func(v keystead.Value) bool { return strings.HasPrefix(v.ID, id) }) {
-				return withHint(fmt.Errorf("value %s of %q: %w", id, path, keystead.ErrNotFound), "`keystead history` lists the IDs")
-			}
+		if _, err := withIDs(values, ids); err != nil {
+			return withHint(fmt.Errorf("%s: %w", what, err), "`keystead history` lists the IDs")
 		}
 		return save(a, daemon.Choose, ids, what, fmt.Sprintf("restored %s of %q", count(len(ids), "value"), path))
 	})
@@ -194,29 +192,62 @@ func (a *app) heldCmd() *cobra.Command {
 		return list(a, showValues(values, reveal), "no held edits", shownValue.rowWithPath)
 	})
 	revealFlag(cmd, &reveal)
-	cmd.AddCommand(
-		a.settleHeldCmd("accept", "accepted", "Apply held edits, signed by this device", daemon.Choose),
-		a.settleHeldCmd("discard", "discarded", "Drop held edits", daemon.Discard))
+	cmd.AddCommand(a.acceptHeldCmd(), a.settleHeldCmd("discard", "Drop held edits", func(ids []string, _ []keystead.Value) error {
+		return save(a, daemon.Discard, ids, "discard", "discarded "+count(len(ids), "held edit"))
+	}))
 	return cmd
 }
 
-func (a *app) settleHeldCmd(verb, done, short string, op daemon.Op[[]string, keystead.Edit]) *cobra.Command {
+func (a *app) acceptHeldCmd() *cobra.Command {
+	var yes bool
+	cmd := a.settleHeldCmd("accept", "Apply held edits, signed by this device", func(ids []string, values []keystead.Value) error {
+		var purged []string
+		for _, v := range values {
+			if v.Field == keystead.FieldPurge {
+				purged = append(purged, strconv.Quote(v.Path))
+			}
+		}
+		if err := a.confirmPurge(yes || purged == nil, phrases(purged...)); err != nil {
+			return err
+		}
+		return save(a, daemon.Choose, ids, "accept", "accepted "+count(len(ids), "held edit"))
+	})
+	yesFlag(cmd, &yes)
+	return cmd
+}
+
+// settleHeldCmd describes a command that acts on held values, given by ID or all at once.
+func (a *app) settleHeldCmd(verb, short string, settle func(ids []string, values []keystead.Value) error) *cobra.Command {
 	var all bool
 	cmd := a.command(verb+" [ID...]", short, 0, many, func(ids []string) error {
 		if all == (len(ids) > 0) {
 			return usagef("give either IDs or --all")
 		}
+		values, err := ask(a, daemon.Held)
+		if err != nil {
+			return err
+		}
 		if all {
-			values, err := ask(a, daemon.Held)
-			if err != nil {
-				return err
-			}
 			for _, v := range values {
 				ids = append(ids, v.ID)
 			}
+		} else if values, err = withIDs(values, ids); err != nil {
+			return withHint(fmt.Errorf("held %w", err), "`keystead held` lists the IDs")
 		}
-		return save(a, op, ids, verb, done+" "+count(len(ids), "held edit"))
+		return settle(ids, values)
 	})
 	cmd.Flags().BoolVar(&all, "all", false, "every held edit")
 	return cmd
+}
+
+// withIDs returns the value that each ID, or start of one, names.
+func withIDs(values []keystead.Value, ids []string) (found []keystead.Value, err error) {
+	for _, id := range ids {
+		i := slices.IndexFunc(values, func(v keystead.Value) bool { return strings.HasPrefix(v.ID, id) })
+		if i < 0 {
+			return nil, fmt.Errorf("value %s: %w", id, keystead.ErrNotFound)
+		}
+		found = append(found, values[i])
+	}
+	return found, nil
 }
