@@ -53,7 +53,7 @@ func (a *app) unlockCmd() *cobra.Command {
 			return err
 		}
 		in := daemon.Unlocking{Passphrase: passphrase}
-		if a.flags.Changed("auto-lock") {
+		if _, given := a.givenSettings()["auto-lock"]; given {
 			in.AutoLock = &a.settings.autoLock
 		}
 		autoLock, err := call(a, daemon.Unlock, in)
