@@ -56,7 +56,7 @@ func (a *app) logins(c credential) ([]keystead.Record, error) {
 			return nil, err
 		}
 		switch {
-		case r.Trashed || !c.fits(r):
+		case r.Archived || !c.fits(r):
 		case inFolder(r.Path, gitFolder):
 			own = append(own, r)
 		default:
@@ -105,10 +105,15 @@ func (a *app) gitStore(c credential, records []keystead.Record) error {
 	}
 	site := url.URL{Scheme: c.protocol, Host: c.host, Path: c.path}
 	parts := []string{gitFolder, when(c.protocol != "https", c.protocol), c.host, c.path, c.username}
-	return a.put(keystead.Change{
-		Path: strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "/"),
-		Set:  map[string]string{"url": site.String(), "username": c.username, "password": c.password},
-	})
+	path := strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "/")
+	if err := a.put(keystead.Change{Path: path, Set: map[string]string{"url": site.String(), "username": c.username, "password": c.password}}); err != nil {
+		return err
+	}
+	r, err := call(a, daemon.Get, path)
+	if err == nil && r.Archived { // or git would never be given it
+		_, err = call(a, daemon.Archive, daemon.Archiving{Path: path})
+	}
+	return err
 }
 
 func (a *app) gitErase(c credential, records []keystead.Record) error {
