@@ -98,7 +98,7 @@ func Recover(ctx context.Context, o Options, r Recovery, backup io.Reader) (*Vau
 		}
 		secret, err := words.Decode(r.PaperKey, len(crypt.Secret{}))
 		if err != nil {
-			return fmt.Errorf("paper key: %w", err)
+			return kindError{fmt.Errorf("paper key: %w", err), ErrPassphrase}
 		}
 		paper := crypt.PaperDevice(crypt.Secret(secret))
 		d, wrapped, err := v.newDevice(r.Name, r.Passphrase)
