@@ -146,6 +146,8 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 	case <-i.asked:
 	case <-i.expired:
 		return Newcomer{}, errExpired
+	case <-i.vault.done:
+		return Newcomer{}, ErrClosed
 	case <-ctx.Done():
 		return Newcomer{}, ctx.Err()
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"keystead.example/keystead"
 )
@@ -34,5 +35,19 @@ func TestJoinRefusesAFalseSponsor(t *testing.T) {
 	}
 	if newcomer.Vault, err = keystead.Open(t.Context(), newcomer.options); !errors.Is(err, keystead.ErrNoVault) {
 		t.Fatalf("opening the newcomer's folder: %v", err)
+	}
+}
+
+func TestInvitationEndsWithItsVault(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	d := w.create("a")
+	invitation, err := d.Invite()
+	w.ok(err)
+	w.ok(d.Close())
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if _, err := invitation.Wait(ctx, nil); !errors.Is(err, keystead.ErrClosed) {
+		t.Fatalf("waiting on a closed vault: %v", err)
 	}
 }
