@@ -18,6 +18,9 @@ import (
 // maxInput bounds a value, a passphrase, a code or a small file, above any limit of the vault's.
 const maxInput = 16 << 20
 
+// terminalLine is the most that Linux passes on of a typed line. It drops the rest unseen.
+const terminalLine = 4095
+
 // interruptible returns what read does, or at once if the command is interrupted.
 func interruptible[T any](a *app, read func() (T, error)) (T, error) {
 	var value T
@@ -91,7 +94,11 @@ func nonEmpty(secret []byte, err error) ([]byte, error) {
 // readValue reads a field's value: twice at a prompt, or all of stdin less one final newline.
 func (a *app) readValue(prompt string) ([]byte, error) {
 	if isTerminal(os.Stdin) {
-		return a.readHiddenTwice(os.Stdin, prompt)
+		value, err := a.readHiddenTwice(os.Stdin, prompt)
+		if err == nil && len(value) == terminalLine {
+			err = withHint(errors.New("the terminal may have cut the value short, so nothing was saved"), "give a long value on stdin, or use `keystead edit`")
+		}
+		return value, err
 	}
 	value, err := a.readFile("-", maxInput)
 	value, ended := bytes.CutSuffix(value, []byte("\n"))

@@ -133,3 +133,15 @@ func TestTerminal(t *testing.T) {
 
 	startTerminal(t, home, "exec keystead backup").exits(2) // not onto the screen
 }
+
+// Linux drops what is typed past 4,095 bytes of a line, the same in both entries.
+func TestTerminalRefusesAValueThatItCut(t *testing.T) {
+	t.Parallel()
+	home := t.TempDir()
+	term := startTerminal(t, home, "echo horse >p; export KEYSTEAD_PASSPHRASE_FILE=p; keystead init --name a; exec keystead set token")
+	long := strings.Repeat("x", 5000) + "\n"
+	term.secret("New password for token", long)
+	term.secret("Once more", long)
+	term.exits(1)
+	term.expect("stdin")
+}
