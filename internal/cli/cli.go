@@ -13,10 +13,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"runtime"
 	"runtime/debug"
-	"syscall"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -46,6 +45,8 @@ type app struct {
 	announced bool
 	// alarmsShown is set by commands whose own output has the alarms.
 	alarmsShown bool
+	// editing is set while an editor has the terminal, and with it Control-C.
+	editing atomic.Bool
 }
 
 // Main runs the command in os.Args and returns its exit code.
@@ -55,14 +56,10 @@ func Main(ctx context.Context, version string) int {
 	root := make(chan *cobra.Command, 1)
 	go func() { root <- a.root() }() // while signals are set up, which waits for other threads
 
-	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
-	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
-		signals = append(signals, syscall.SIGHUP)
-	}
-	ctx, stop := signal.NotifyContext(ctx, signals...)
+	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	context.AfterFunc(ctx, stop) // a second signal kills
 	a.ctx = ctx
+	a.stopOnSignal(stop)
 	if err := daemon.ProtectMemory(); err != nil {
 		a.warn("cannot turn off core dumps: %v", err)
 	}

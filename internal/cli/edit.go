@@ -29,6 +29,7 @@ func (a *app) editCmd() *cobra.Command {
 			return err
 		}
 
+		defer outliveSignals()()
 		dir, err := os.MkdirTemp(privateTempRoot(), "keystead-edit-")
 		if err != nil {
 			return err
@@ -39,7 +40,7 @@ func (a *app) editCmd() *cobra.Command {
 			return err
 		}
 		for {
-			if err := runEditor(file); err != nil {
+			if err := a.runEditor(file); err != nil {
 				return fmt.Errorf("nothing was saved: %w", err)
 			}
 			err := a.saveForm(file, path, record, shown)
@@ -108,11 +109,13 @@ func privateTempRoot() string {
 	return os.TempDir()
 }
 
-func runEditor(file string) error {
+func (a *app) runEditor(file string) error {
+	a.editing.Store(true)
+	defer a.editing.Store(false)
 	editor := cmp.Or(os.Getenv("VISUAL"), os.Getenv("EDITOR"), defaultEditor)
 	cmd := editorCommand(editor, file)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
-	if err := cmd.Run(); err != nil {
+	if _, err := interruptible(a, func() (any, error) { return nil, cmd.Run() }); err != nil {
 		return withHint(fmt.Errorf("%s: %w", editor, err), "set EDITOR to an editor that waits until the file is closed")
 	}
 	return nil
