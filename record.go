@@ -76,12 +76,13 @@ type Conflict struct {
 
 // LogEntry is one change to one record.
 type LogEntry struct {
-	Edit   Edit      `json:"edit"`
-	Time   time.Time `json:"time"`
-	Device string    `json:"device"`
-	Path   string    `json:"path"`
-	Action string    `json:"action"` // create, edit, move, delete, undelete, archive or unarchive
-	Fields []string  `json:"fields,omitempty"`
+	Edit     Edit      `json:"edit"`
+	Time     time.Time `json:"time"`
+	Device   string    `json:"device"`
+	DeviceID string    `json:"device_id"`
+	Path     string    `json:"path"`
+	Action   string    `json:"action"` // create, edit, move, delete, undelete, archive or unarchive
+	Fields   []string  `json:"fields,omitempty"`
 }
 
 // Entry is a whole record with its files and past, for moving in and out.

@@ -127,7 +127,8 @@ func (v *Vault) Log(limit int) ([]LogEntry, error) {
 	return query(v, func(s *records.State) ([]LogEntry, error) {
 		return mapped(s.Log(limit), func(e records.LogEntry) LogEntry {
 			return LogEntry{
-				Edit: Edit(e.Origin.Rev.String()), Time: recordTime(e.Origin.Time), Device: v.deviceName(e.Origin.Author),
+				Edit: Edit(e.Origin.Rev.String()), Time: recordTime(e.Origin.Time),
+				Device: v.deviceName(e.Origin.Author), DeviceID: e.Origin.Author.String(),
 				Path: e.Path, Action: e.Action, Fields: e.Fields,
 			}
 		}), nil

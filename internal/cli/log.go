@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,11 +17,16 @@ import (
 type logFilter struct{ device, since string }
 
 func (f *logFilter) register(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.device, "device", "", "only changes made by this `device`")
+	cmd.Flags().StringVar(&f.device, "device", "", "only changes made by this `device`, by name or ID")
 	cmd.Flags().StringVar(&f.since, "since", "", "only changes since this `time`: 90m, 2030-01-31 or \"2030-01-31 18:00:00\"")
 }
 
 func (f logFilter) empty() bool { return f == logFilter{} }
+
+// names reports whether --device is this device's name or ID.
+func (f logFilter) names(name, id string) bool {
+	return f.device == name || len(f.device) >= shortIDLength && strings.HasPrefix(id, f.device)
+}
 
 func parseSince(text string) (time.Time, error) {
 	if text == "" {
@@ -45,9 +52,18 @@ func (a *app) changes(f logFilter, limit int) ([]keystead.LogEntry, error) {
 	if err != nil {
 		return nil, err
 	}
+	if f.device != "" {
+		status, err := ask(a, daemon.Status)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(status.Devices, func(d keystead.Device) bool { return f.names(d.Name, d.ID) }) {
+			return nil, withHint(fmt.Errorf("device %q: %w", f.device, keystead.ErrNotFound), "`keystead devices` lists them")
+		}
+	}
 	entries, err := call(a, daemon.Log, 0)
 	entries = slices.DeleteFunc(entries, func(e keystead.LogEntry) bool {
-		return e.Time.Before(since) || f.device != "" && e.Device != f.device
+		return e.Time.Before(since) || f.device != "" && !f.names(e.Device, e.DeviceID)
 	})
 	if limit > 0 && limit < len(entries) {
 		entries = entries[:limit]
@@ -100,6 +116,7 @@ func (a *app) undoCmd() *cobra.Command {
 			for _, e := range entries {
 				edits = append(edits, e.Edit)
 			}
+			slices.Sort(edits)
 			edits = slices.Compact(edits)
 		}
 		return save(a, daemon.Undo, edits, "undo", "undid "+count(len(edits), "edit"))

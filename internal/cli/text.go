@@ -117,8 +117,10 @@ func count(n int, noun string) string {
 	return fmt.Sprintf("%d %ss", n, noun)
 }
 
-// shortID is enough of an ID to name it in another command.
-func shortID[T ~string](id T) string { return string(id[:min(len(id), 12)]) }
+// shortIDLength is enough of an ID to name it in another command.
+const shortIDLength = 12
+
+func shortID[T ~string](id T) string { return string(id[:min(len(id), shortIDLength)]) }
 
 func stamp(t time.Time) string { return t.Local().Format(time.DateTime) }
 
