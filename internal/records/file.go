@@ -45,6 +45,12 @@ func fileOf(c cell) (f File) {
 	return f
 }
 
+func wholeFile(c cell) File {
+	f := fileOf(c)
+	f.Chunks = c.appendChunks(nil)
+	return f
+}
+
 func validFile(c cell) bool {
 	if len(c.value) < fileValueSize {
 		return false

@@ -142,6 +142,16 @@ func (h heads) conflicting() bool {
 	return len(h) > 1 && label(h[0].key) != "" && slices.ContainsFunc(h[1:], func(w write) bool { return !w.same(h[0].cell) })
 }
 
+// distinct returns the writes to one key, less those that mean the same as an earlier one.
+func (h heads) distinct() (out heads) {
+	for _, w := range h {
+		if !slices.ContainsFunc(out, func(o write) bool { return o.same(w.cell) }) {
+			out = append(out, w)
+		}
+	}
+	return out
+}
+
 // notable reports whether a write is something that its author chose to do, rather
 // than bookkeeping or a key from a later version.
 func (c cell) notable() bool {

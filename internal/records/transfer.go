@@ -285,16 +285,33 @@ func difference(before, after map[string]string) (cells []cell) {
 func (h heads) files() (files []NamedFile) {
 	for of := range h.byKey() {
 		if w := of[0]; w.key[0] == tagFile && !w.unset() {
-			f := NamedFile{strings.Clone(w.key[1:]), fileOf(w.cell)}
-			f.Chunks = w.appendChunks(nil)
-			files = append(files, f)
+			files = append(files, NamedFile{strings.Clone(w.key[1:]), wholeFile(w.cell)})
+		}
+	}
+	return files
+}
+
+// allFiles is files, and then those that a conflict hides, under numbered names.
+func (h heads) allFiles() []NamedFile {
+	files := h.files()
+	taken := func(name string) bool {
+		return slices.ContainsFunc(files, func(f NamedFile) bool { return f.Name == name })
+	}
+	for of := range h.byKey() {
+		if of[0].key[0] != tagFile {
+			continue
+		}
+		for _, w := range of.distinct()[1:] {
+			if !w.unset() {
+				files = append(files, NamedFile{uniqueName(w.key[1:], taken), wholeFile(w.cell)})
+			}
 		}
 	}
 	return files
 }
 
 // Export returns every record, the trash too, in order of path. The values that are
-// not shown in a conflict are in the history. Held values are left out.
+// not shown in a conflict are in the history, or among the files. Held values are left out.
 func (s *State) Export() []Entry {
 	out := make([]Entry, 0, len(s.records))
 	for _, r := range s.records {
@@ -302,7 +319,7 @@ func (s *State) Export() []Entry {
 			continue
 		}
 		h := r.heads(nil)
-		entry := Entry{s.name(r), h.fields(), h.files(), r.created, r.modified, r.archived, r.trashed, r.versions()}
+		entry := Entry{s.name(r), h.fields(), h.allFiles(), r.created, r.modified, r.archived, r.trashed, r.versions()}
 		if n := len(entry.History); n > 0 && maps.Equal(entry.History[n-1].Fields, entry.Fields) {
 			entry.History = append([]Past(nil), entry.History[:n-1]...)
 		}

@@ -145,3 +145,22 @@ func TestFileLimits(t *testing.T) {
 	_, chunks := a.Snapshot()
 	equal(t, "chunks kept for history", len(chunks), len(largest().Chunks))
 }
+
+func TestExportKeepsBothAttachmentsOfAConflict(t *testing.T) {
+	a, b := pair(t)
+	store := chunkStore{}
+	a.save(a.Attach(a.now, a.random, "site", "scan (2)", store.seal(a, []byte("another"))))
+	a.save(a.Attach(a.now, a.random, "site", "scan", store.seal(a, []byte("hidden"))))
+	b.now += 60_000
+	for range 2 {
+		b.save(b.Attach(b.now, b.random, "site", "scan", store.seal(b, []byte("shown"))))
+	}
+	meet(a, b)
+	got := map[string]string{}
+	for _, f := range a.Export()[0].Files {
+		var data bytes.Buffer
+		equal(t, "error", f.Open(&data, store.load), nil)
+		got[f.Name] = data.String()
+	}
+	equal(t, "files", got, map[string]string{"scan": "shown", "scan (2)": "another", "scan (3)": "hidden"})
+}

@@ -155,9 +155,7 @@ func (s *State) File(path, name string) (File, error) {
 	if len(of) == 0 || of[0].unset() {
 		return File{}, fmt.Errorf("attachment %q of %q %w", name, path, ErrNotFound)
 	}
-	f := fileOf(of[0].cell)
-	f.Chunks = of[0].appendChunks(nil)
-	return f, nil
+	return wholeFile(of[0].cell), nil
 }
 
 // named is a record and the path that is shown for it.
@@ -285,10 +283,8 @@ func (s *State) conflicts(r *record, h heads) (out []Conflict) {
 			continue
 		}
 		c := Conflict{Path: path, Field: strings.Clone(label(of[0].key))}
-		for i, w := range of {
-			if !slices.ContainsFunc(of[:i], func(o write) bool { return o.same(w.cell) }) {
-				c.Values = append(c.Values, w.show(path, i == 0))
-			}
+		for i, w := range of.distinct() {
+			c.Values = append(c.Values, w.show(path, i == 0))
 		}
 		out = append(out, c)
 	}
