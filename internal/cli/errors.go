@@ -77,6 +77,7 @@ var advice = []failure{
 	{keystead.ErrJoining, exitError, "run `keystead sync` while another device is online"},
 	{syscall.ENOSPC, exitError, "free some space and run it again; what was saved earlier is intact"},
 	{daemon.ErrNoDaemon, exitError, "start one with `keystead daemon`"},
+	{daemon.ErrPairing, exitError, "confirm the check code on the inviting device, or interrupt the join; then try again"},
 	{daemon.ErrVersion, exitError, "restart the daemon"},
 	{daemon.ErrNotOwner, exitError, "run keystead as the user who owns the folder"},
 	{daemon.ErrSilent, exitError, "resume or restart that process"},

@@ -14,6 +14,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/daemon"
+	"keystead.example/keystead/internal/pairing"
 	"keystead.example/keystead/internal/serverlist"
 )
 
@@ -162,6 +163,9 @@ func (a *app) joinCmd() *cobra.Command {
 		if code = strings.TrimSpace(code); code == "" {
 			return withHint(errors.New("no code was given"), "run `keystead invite` on a paired device, and enter its code here")
 		}
+		if _, err := pairing.ParseCode(code); err != nil { // before a passphrase is chosen, or a daemon locked, in vain
+			return err
+		}
 		if setup.Passphrase, err = a.firstPassphrase(); err != nil {
 			return err
 		}
@@ -171,8 +175,9 @@ func (a *app) joinCmd() *cobra.Command {
 		p := startProgress("joining")
 		defer p.stop()
 		var showCheck sync.Once
-		err = a.replaceDevice(cfg, func() (*keystead.Vault, error) {
+		err = a.replaceDevice(cfg, func(waiting func()) (*keystead.Vault, error) {
 			return keystead.Join(a.ctx, cfg.Options, setup, code, func(step keystead.JoinProgress) {
+				waiting()
 				if step.Check != "" {
 					showCheck.Do(func() { p.say("check code %s: the inviting device must show the same", step.Check) })
 					p.set(cmp.Or(when(step.Missing > 0, count(step.Missing, "piece")+" to come"), "waiting for the inviting device"))
@@ -194,9 +199,9 @@ func (a *app) joinCmd() *cobra.Command {
 }
 
 // replaceDevice runs work that gives the folder a new identity, with no daemon in the way.
-func (a *app) replaceDevice(cfg daemon.Config, work func() (*keystead.Vault, error)) error {
-	return daemon.Alone(a.ctx, cfg, func() error {
-		vault, err := work()
+func (a *app) replaceDevice(cfg daemon.Config, work func(waiting func()) (*keystead.Vault, error)) error {
+	return daemon.Alone(a.ctx, cfg, func(waiting func()) error {
+		vault, err := work(waiting)
 		if err != nil {
 			return err
 		}

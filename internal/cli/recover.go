@@ -56,7 +56,7 @@ func (a *app) recoverCmd() *cobra.Command {
 		if r.Passphrase, err = a.firstPassphrase(); err != nil {
 			return err
 		}
-		err = a.replaceDevice(cfg, func() (vault *keystead.Vault, err error) {
+		err = a.replaceDevice(cfg, func(func()) (vault *keystead.Vault, err error) {
 			if backup == "" {
 				return keystead.Recover(a.ctx, cfg.Options, r, nil)
 			}

@@ -127,8 +127,12 @@ func queue(ctx context.Context, cfg Config, try func(net.Conn, welcome) error) e
 		if err != nil {
 			return err
 		}
-		if w.Verdict == occupied { // by an invitation, which expires
+		if w.Verdict == occupied { // by either side of a pairing, which expires
 			_ = conn.Close()
+			// A join that needs no person is over in a moment, and only a daemon has time for more.
+			if w.Role == sole && cfg.Role != resident && time.Since(start) > briefHold {
+				return ErrPairing
+			}
 			deadline = time.Now().Add(queueLimit)
 		} else if err := try(conn, w); !errors.Is(err, keystead.ErrInUse) || time.Now().After(deadline) {
 			return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync"
 )
 
 // Run keeps the vault open and connected until ctx ends. If passphrase is not
@@ -72,18 +73,34 @@ func (h *host) reside(ctx context.Context, passphrase []byte) error {
 // Alone runs work, which opens the vault itself, with no other process holding
 // it. A daemon steps aside and comes back locked. Work is tried again if it
 // fails with keystead.ErrInUse.
-func Alone(ctx context.Context, cfg Config, work func() error) error {
+//
+// Work that waits for a sponsor calls pairing once it holds the folder. Other
+// commands then fail with ErrPairing instead of queueing.
+func Alone(ctx context.Context, cfg Config, work func(pairing func()) error) error {
 	cfg.Role = sole
 	var held []net.Conn
+	var listener *net.UnixListener
 	defer func() {
+		// No other process opens the vault while this socket answers, so it is still ours.
+		closeListener(cfg.Options.Dir, listener)
 		for _, conn := range held {
 			_ = conn.Close()
 		}
 	}()
+	pairing := sync.OnceFunc(func() {
+		if listener, _ = listen(cfg.Options.Dir); listener != nil { // without it, others queue
+			go accept(listener, cfg.logger(), turnAway)
+		}
+	})
 	return queue(ctx, cfg, func(conn net.Conn, _ welcome) error {
 		if conn != nil {
 			held = append(held, conn)
 		}
-		return work()
+		return work(pairing)
 	})
+}
+
+func turnAway(conn net.Conn) {
+	defer conn.Close()
+	_, _ = answerHello(conn, sole, func(hello) verdict { return occupied })
 }

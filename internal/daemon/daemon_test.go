@@ -180,7 +180,7 @@ func TestDaemonStepsAsideAndReturnsLocked(t *testing.T) {
 	}
 	check(t, get(t, viaDaemon()), nil)
 
-	check(t, Alone(ctx, cfg, func() error {
+	check(t, Alone(ctx, cfg, func(func()) error {
 		vault, err := keystead.Open(ctx, cfg.Options)
 		if err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 var (
 	ErrRunning     = errors.New("a daemon is already running for this folder")
 	ErrNoDaemon    = errors.New("no daemon is running for this folder")
+	ErrPairing     = errors.New("`keystead join` is pairing this device")
 	ErrVersion     = errors.New("the running daemon is from another version of keystead")
 	ErrNotOwner    = errors.New("the control socket belongs to another user")
 	ErrSilent      = errors.New("the process that has the vault open does not answer")

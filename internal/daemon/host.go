@@ -4,8 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -36,8 +34,6 @@ const (
 	// stallLimit is how long a closing host waits for a client that has stopped
 	// reading or sending a stream.
 	stallLimit = 5 * time.Second
-	// acceptRetry is the pause after a failed accept, as when descriptors run out.
-	acceptRetry = 100 * time.Millisecond
 )
 
 // host has the vault open and runs calls on it.
@@ -95,51 +91,42 @@ func (h *host) listen() error {
 		return err
 	}
 	h.listener = l
-	go h.accept(l)
+	go accept(l, h.log, h.greet)
 	return nil
-}
-
-func (h *host) accept(l *net.UnixListener) {
-	for h.closing.Err() == nil {
-		conn, err := l.AcceptUnix()
-		if err != nil {
-			time.Sleep(acceptRetry)
-			continue
-		}
-		if err := checkOwner(conn); err != nil {
-			h.log.Warn("refused a control connection from another user")
-			_ = conn.Close()
-			continue
-		}
-		go h.greet(conn)
-	}
 }
 
 // greet answers a hello from another process.
 func (h *host) greet(conn net.Conn) {
-	var guest hello
-	_ = conn.SetDeadline(time.Now().Add(helloTimeout))
-	if readValue(conn, frameHello, &guest) != nil {
-		_ = conn.Close()
-		return
-	}
-	reply := welcome{Version: protocolVersion, Role: h.role}
+	v, err := answerHello(conn, h.role, func(guest hello) verdict {
+		switch {
+		case guest.Version != protocolVersion, guest.Role > h.role && h.role == Inviting:
+			return occupied
+		case guest.Role > h.role:
+			return yielding
+		}
+		return admitted
+	})
 	switch {
-	case guest.Version != protocolVersion, guest.Role > h.role && h.role == Inviting:
-		reply.Verdict = occupied
-	case guest.Role > h.role:
-		reply.Verdict = yielding
-	}
-	err := writeValue(conn, frameHello, reply)
-	_ = conn.SetDeadline(time.Time{})
-	switch {
-	case err != nil || reply.Verdict == occupied:
+	case err != nil || v == occupied:
 		_ = conn.Close()
-	case reply.Verdict == yielding:
+	case v == yielding:
 		h.yield(conn)
 	default:
 		h.serve(conn)
 	}
+}
+
+// answerHello reads a guest's hello, and sends it the verdict of judge.
+func answerHello(conn net.Conn, role Role, judge func(hello) verdict) (verdict, error) {
+	_ = conn.SetDeadline(time.Now().Add(helloTimeout))
+	var guest hello
+	if err := readValue(conn, frameHello, &guest); err != nil {
+		return occupied, err
+	}
+	v := judge(guest)
+	err := writeValue(conn, frameHello, welcome{protocolVersion, role, v})
+	_ = conn.SetDeadline(time.Time{})
+	return v, err
 }
 
 // yield closes the vault for the process at the other end of conn. A daemon
@@ -171,11 +158,8 @@ func (h *host) forget(conn net.Conn) {
 func (h *host) shutDown() error {
 	h.mu.Lock()
 	h.stop()
-	if h.listener != nil {
-		// The socket goes before the vault's lock does, or it might be the next host's.
-		_ = os.Remove(filepath.Join(h.dir, socketName))
-		_ = h.listener.Close()
-	}
+	// The socket goes before the vault's lock does, or it might be the next host's.
+	closeListener(h.dir, h.listener)
 	for conn := range h.conns {
 		_ = conn.SetWriteDeadline(time.Now().Add(stallLimit))
 	}

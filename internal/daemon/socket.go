@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	socketName = "control.sock"
 	// maxSocketPath is the shortest limit of any platform: macOS's.
 	maxSocketPath = 103
+	// acceptRetry is the pause after a failed accept, as when descriptors run out.
+	acceptRetry = 100 * time.Millisecond
 )
 
 // atSocket calls use with an address of dir's socket that the kernel accepts.
@@ -49,6 +53,31 @@ func listen(dir string) (*net.UnixListener, error) {
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
+}
+
+// closeListener undoes listen, unless l is nil.
+func closeListener(dir string, l *net.UnixListener) {
+	if l != nil {
+		_ = os.Remove(filepath.Join(dir, socketName))
+		_ = l.Close()
+	}
+}
+
+// accept has greet answer each connection of this user's, until l is closed.
+func accept(l *net.UnixListener, log *slog.Logger, greet func(net.Conn)) {
+	for {
+		switch conn, err := l.AcceptUnix(); {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			time.Sleep(acceptRetry)
+		case checkOwner(conn) != nil:
+			log.Warn("refused a control connection from another user")
+			_ = conn.Close()
+		default:
+			go greet(conn)
+		}
+	}
 }
 
 // dial connects to dir's host. It returns nil and no error if nobody listens.
