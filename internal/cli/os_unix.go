@@ -15,9 +15,9 @@ const (
 )
 
 // editorCommand lets the shell split editor, as git does, but not file. The shell
-// leaves the keyboard's signals to the editor.
+// leaves the terminal's signals to the editor.
 func editorCommand(editor, file string) *exec.Cmd {
-	return exec.Command("sh", "-c", "trap : INT QUIT; "+editor+` "$1"`, "sh", file)
+	return exec.Command("sh", "-c", "trap : HUP INT QUIT; "+editor+` "$1"`, "sh", file)
 }
 
 // detached lets a child outlive this command's terminal.
