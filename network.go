@@ -8,9 +8,14 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/direct"
+	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/paths"
 	"keystead.example/keystead/internal/wire"
 )
+
+// localSearch is how long Sync waits for a link to a peer on the local network.
+const localSearch = 200 * time.Millisecond
 
 // network is a vault's connections. The device is online while it is connected, or
 // while a Sync, Join or invitation needs it to be.
@@ -22,6 +27,9 @@ type network struct {
 	want        []wire.Path
 	meet        [][32]byte
 	invitations []*Invitation
+	self        direct.Tag // as the manager knows it
+	seeker      core.Seeker
+	seekTimer   *time.Timer
 }
 
 func (v *Vault) pathsConfig(handle func(paths.Event)) paths.Config {
@@ -41,14 +49,16 @@ func (v *Vault) reconnect() {
 		return
 	}
 	var manager *paths.Manager
-	manager = paths.New(v.pathsConfig(func(e paths.Event) {
+	config := v.pathsConfig(func(e paths.Event) {
 		v.input(func() {
 			if v.manager == manager {
 				v.handle(e)
 			}
 		})
-	}))
-	v.manager = manager
+	})
+	config.Self = tag(v.core.ID())
+	manager = paths.New(config)
+	v.manager, v.self, v.seeker = manager, config.Self, core.Seeker{}
 	v.core.SetOnline(true)
 	v.store.Prepare()
 }
@@ -102,11 +112,34 @@ func (v *Vault) transmit(out core.Output) {
 	for _, path := range out.Drop {
 		v.manager.Drop(path)
 	}
+	v.seek(false)
 	if out.Moved {
 		v.want, v.meet = out.Want, out.Meet
 		v.steer()
 		v.core.Prepare() // while dialling
 	}
+}
+
+func tag(id format.DeviceID) direct.Tag { return direct.Tag(id[:len(direct.Tag{})]) }
+
+// seek tells the manager with which peers to link, and reports whether there are any.
+// With now, it gives the servers no more time, and searches afresh.
+func (v *Vault) seek(now bool) bool {
+	if v.manager == nil || !v.manager.Searches() {
+		return false
+	}
+	s := v.seeker.Look(v.core, now)
+	if v.self != tag(v.core.ID()) {
+		s.Spared = nil // Peers that seek this device's new ID may spare its old one.
+	}
+	v.manager.Need(direct.Need{Sought: mapped(s.Sought, tag), Spared: mapped(s.Spared, tag), Pressing: s.Pressing, Heard: s.Heard}, now)
+	if v.seekTimer != nil {
+		v.seekTimer.Stop()
+	}
+	if s.Again > 0 {
+		v.seekTimer = time.AfterFunc(s.Again, v.wake)
+	}
+	return len(s.Sought) > 0
 }
 
 // steer tells the manager what the core and the open invitations need.
@@ -153,7 +186,7 @@ func (v *Vault) Sync(ctx context.Context) error {
 		began.Refresh(true)
 	})
 	if err == nil {
-		err = v.await(ctx, func(c *core.Core) bool { return c != began || c.Idle() })
+		err = v.finishRound(ctx, began)
 	}
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return err
@@ -171,6 +204,26 @@ func (v *Vault) Sync(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// finishRound waits for the servers, and then looks on the local network for the peers
+// that they have not brought.
+func (v *Vault) finishRound(ctx context.Context, began *core.Core) error {
+	over := func(c *core.Core) bool { return c != began || c.Idle() }
+	searching := false
+	err := v.await(ctx, over)
+	if err == nil && !v.options.Network.NoDiscovery {
+		err = v.view(func(c *core.Core) error { searching = c == began && v.seek(true); return nil })
+	}
+	if !searching {
+		return err
+	}
+	select {
+	case <-time.After(localSearch):
+		return v.await(ctx, over)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // SetServers makes a server list file the one that all the vault's devices use. An

@@ -27,6 +27,8 @@ type Search struct {
 	Sought, Spared []format.DeviceID
 	// Pressing says that a peer which is sought has lately come to differ, and is not just silent.
 	Pressing bool
+	// Heard says that one has just spoken, so that some path carries its packets.
+	Heard bool
 	// Again is when to look again if nothing happens before, or zero.
 	Again time.Duration
 }
@@ -53,6 +55,7 @@ func (s *Seeker) Look(c *Core, now bool) (search Search) {
 		if s.due[p.ID] = due; due != 0 && due <= c.now {
 			search.Sought = append(search.Sought, p.ID)
 			search.Pressing = search.Pressing || differs && c.now-c.changed() < seekFor
+			search.Heard = search.Heard || c.live(p)
 			continue
 		}
 		search.Spared = append(search.Spared, p.ID)

@@ -57,9 +57,13 @@ func loopback(tb testing.TB) net.PacketConn {
 }
 
 func start(tb testing.TB, conn net.PacketConn, peers ...net.PacketConn) *node {
+	return startAs(tb, Tag{}, conn, peers...)
+}
+
+func startAs(tb testing.TB, self Tag, conn net.PacketConn, peers ...net.PacketConn) *node {
 	n := &node{tb: tb, cable: &cable{PacketConn: conn}, events: make(chan Event)}
 	config := Config{
-		Logger: slog.New(slog.DiscardHandler), NoDiscovery: true,
+		Logger: slog.New(slog.DiscardHandler), NoDiscovery: true, Self: self,
 		ListenPacket: func(string, string) (net.PacketConn, error) { return n.cable, nil },
 		Handle: func(e Event) {
 			select {
@@ -333,7 +337,7 @@ func TestDisabledOpensNoSocket(t *testing.T) {
 
 func TestNamesShareNothing(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		k, id := newKey([32]byte{rapid.Byte().Draw(t, "secret")}), newNodeID()
+		k, id := newKey([32]byte{rapid.Byte().Draw(t, "secret")}), newNodeID(Tag{1, 2, 3, 4})
 		var services []service
 		seen := map[uint64]bool{binary.BigEndian.Uint64(id[:]): true}
 		for range rapid.IntRange(1, maxSecrets).Draw(t, "names") {
@@ -347,7 +351,8 @@ func TestNamesShareNothing(t *testing.T) {
 			}
 			services = append(services, service{name, rapid.Uint16().Draw(t, "port")})
 		}
-		if got := decodeAnnouncement(encodeAnnouncement(services)); !reflect.DeepEqual(got, services) {
+		a := announcement{services, k.seal(nil, forSpared, encodeSpared(id, make([]Tag, rapid.IntRange(0, maxNodes).Draw(t, "spared"))))}
+		if got := decodeAnnouncement(a.encode()); !reflect.DeepEqual(got, a) {
 			t.Fatalf("got %v", got)
 		}
 		if plain, _ := unseal([]*key{k}, forKnock, services[0].name); plain != nil {
@@ -359,17 +364,18 @@ func TestNamesShareNothing(t *testing.T) {
 func FuzzDecoders(f *testing.F) {
 	k := newKey(secretA)
 	f.Add(knock{true, nodeID{1}, nodeID{2}, 3}.encode())
-	f.Add(encodeAnnouncement([]service{{k.seal(nil, forName, make([]byte, 8)), 1}}))
+	f.Add(announcement{[]service{{k.seal(nil, forName, make([]byte, 8)), 1}}, encodeSpared(nodeID{}, nil)}.encode())
 	plain, _ := unseal([]*key{k}, forSignal, signal{Addrs: []netip.AddrPort{netip.MustParseAddrPort("[::1]:1")}}.packet(k, 0).Data[1:])
 	f.Add(plain)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if k, ok := decodeKnock(b); ok && !bytes.Equal(k.encode(), b) {
 			t.Error("a knock has two encodings")
 		}
-		if s, ok := decodeSignal(b); ok && len(s.Addrs) > maxCandidates || len(decodeAnnouncement(b)) > maxSecrets {
+		if s, ok := decodeSignal(b); ok && len(s.Addrs) > maxCandidates || len(decodeAnnouncement(b).services) > maxSecrets {
 			t.Error("past a limit")
 		}
 		reflector.ParseAnswer(b)
+		isSpared(b, nodeID{}, Tag{1})
 	})
 }
 

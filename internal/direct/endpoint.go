@@ -6,6 +6,9 @@
 // its NAT; a knock that arrives is answered; the end with the lower node ID
 // dials the address that answered first; and both prove, bound to the TLS
 // session, that they know a meeting secret.
+//
+// A link costs about 8 kB, so announcements and offers name the devices with
+// which the sender has no need of one.
 package direct
 
 import (
@@ -31,10 +34,10 @@ const (
 	maxNodes = wire.MaxSlots
 	// maxSecrets bounds the knocks and names sent at a time.
 	maxSecrets = 8
-	// searchEvery is how often a device with no relay announces itself and tests
-	// its links, so that two devices meet within 30 s of a network healing.
+	// searchEvery is how often a device with no relay or a pressing need looks for
+	// others, so that two devices meet within 30 s of a network healing.
 	searchEvery = 20 * time.Second
-	// With a relay, a direct link only saves time, and searching is rare.
+	// Otherwise searching is rare.
 	relayedSearchEvery = 30 * time.Minute
 )
 
@@ -42,6 +45,7 @@ const (
 type Config struct {
 	ListenPacket func(network, addr string) (net.PacketConn, error) // optional
 	Logger       *slog.Logger
+	Self         Tag
 	Listen       string
 	Peers        []string
 	NoDiscovery  bool
@@ -89,6 +93,10 @@ type Endpoint struct {
 	expected  map[netip.AddrPort]bool // addresses that have knocked
 	punch     punchState
 	answering bool // an announcement in reply is due
+
+	need       *Need
+	askedUntil time.Time
+	cards      map[Tag]*card
 }
 
 type socket struct {
@@ -100,9 +108,9 @@ type socket struct {
 // New returns an Endpoint that opens no socket until Meet.
 func New(config Config) *Endpoint {
 	e := &Endpoint{
-		config: config, id: newNodeID(), changed: make(chan struct{}, 1), knocks: rate.NewLimiter(100, 500),
+		config: config, id: newNodeID(config.Self), changed: make(chan struct{}, 1), knocks: rate.NewLimiter(100, 500),
 		links: map[nodeID]*link{}, calls: map[nodeID]*call{}, dialling: map[nodeID]bool{},
-		barred: map[nodeID]bool{}, expected: map[netip.AddrPort]bool{},
+		barred: map[nodeID]bool{}, expected: map[netip.AddrPort]bool{}, cards: map[Tag]*card{},
 	}
 	e.ctx, e.stop = context.WithCancel(context.Background())
 	for _, addr := range config.Peers {
@@ -112,9 +120,10 @@ func New(config Config) *Endpoint {
 }
 
 // Enabled reports whether the configuration leaves any way to make a link.
-func (e *Endpoint) Enabled() bool {
-	return !e.config.NoDiscovery || !e.config.NoPunching || e.config.Listen != "" || len(e.peers) > 0
-}
+func (e *Endpoint) Enabled() bool { return e.Searches() || e.config.Listen != "" || len(e.peers) > 0 }
+
+// Searches reports whether it leaves any way to find a device, and so whether the Need matters.
+func (e *Endpoint) Searches() bool { return !e.config.NoDiscovery || !e.config.NoPunching }
 
 // Meet sets the meeting secrets, and closes the links that rest on any other.
 func (e *Endpoint) Meet(secrets ...[32]byte) {
@@ -138,7 +147,7 @@ func (e *Endpoint) Meet(secrets ...[32]byte) {
 		e.started = true
 		e.wg.Go(e.run)
 	}
-	e.searchAgain()
+	e.startAfresh()
 }
 
 // holds needs e.mu.
@@ -160,16 +169,22 @@ func (e *Endpoint) NetworkChanged() {
 	for _, l := range e.links {
 		l.probe()
 	}
+	e.startAfresh()
+}
+
+// startAfresh follows a change of secrets or network. It needs e.mu.
+func (e *Endpoint) startAfresh() {
+	for _, p := range e.peers {
+		wake(p.changed)
+	}
+	e.planCard()
 	e.searchAgain()
 }
 
 // searchAgain needs e.mu.
 func (e *Endpoint) searchAgain() {
 	wake(e.changed)
-	for _, p := range e.peers {
-		wake(p.changed)
-	}
-	e.offerIn(settleTime)
+	e.offerIn(settleTime - time.Since(e.punch.since))
 }
 
 func wake(c chan<- struct{}) {
@@ -179,7 +194,7 @@ func wake(c chan<- struct{}) {
 	}
 }
 
-// run opens the socket and then announces it, eagerly after each change.
+// run opens the socket and then searches, eagerly after each change.
 func (e *Endpoint) run() {
 	var s *socket
 	timer := time.NewTimer(0)
@@ -194,9 +209,12 @@ func (e *Endpoint) run() {
 			round = 0
 		default:
 		}
-		if s != nil && (round < len(announceGaps)+1 || e.searchDue(searched)) {
+		if s != nil && round == 0 {
+			s.discovery.join()
+		}
+		if s != nil && e.search(round, searched) {
 			searched = time.Now()
-			s.discovery.announce(e.currentKeys())
+			e.announce()
 		}
 		if round < len(announceGaps) {
 			timer.Reset(announceGaps[round])
@@ -213,16 +231,27 @@ func (e *Endpoint) run() {
 	}
 }
 
-// searchDue also tests the links when they are all that the device has.
-func (e *Endpoint) searchDue(last time.Time) bool {
+// search does all of one round but the announcement, and reports whether that is due.
+func (e *Endpoint) search(round int, last time.Time) (due bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if len(e.punch.relays) > 0 {
-		return time.Since(last) > relayedSearchEvery
+	switch {
+	case round < len(announceGaps):
+		if round == 0 {
+			e.knockAtCards(true)
+		}
+		return e.seeking()
+	case round == len(announceGaps):
+		// The servers have had their turn, so whoever still seeks this device has a reason.
+		return true
+	case len(e.punch.relays) == 0:
+		for _, l := range e.links {
+			l.probeIfQuiet()
+		}
+	case (e.need == nil || !e.need.Pressing) && time.Since(last) < relayedSearchEvery:
+		return false
 	}
-	for _, l := range e.links {
-		l.probeIfQuiet()
-	}
+	e.knockAtCards(false)
 	return true
 }
 
@@ -242,6 +271,7 @@ func (e *Endpoint) open() *socket {
 		return nil
 	}
 	e.socket, e.err = s, nil
+	e.startAfresh()
 	e.wg.Go(func() { e.accept(listener) })
 	e.wg.Go(e.readPackets)
 	for i := range e.peers {
@@ -282,7 +312,7 @@ func (e *Endpoint) listen() (*socket, *quic.Listener, error) {
 		return nil, nil, errors.Join(err, conn.Close(), s.Close())
 	}
 	if !e.config.NoDiscovery {
-		s.discovery = openDiscovery(e.id, s.local)
+		s.discovery = openDiscovery(s.local)
 	}
 	return s, listener, nil
 }
@@ -367,9 +397,8 @@ func (e *Endpoint) Abort() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.stop()
-	if e.punch.timer != nil {
-		e.punch.timer.Stop()
-	}
+	e.punch.offer.stop()
+	e.punch.card.stop()
 	if e.socket != nil {
 		_ = e.socket.Conn.Close() // frees the port before Abort returns
 	}

@@ -171,6 +171,11 @@ func (e *Endpoint) adopt(l *link) bool {
 	}
 	e.links[l.node] = l
 	delete(e.expected, l.remote())
+	addrs := []netip.AddrPort{l.remote()}
+	if c := e.cards[l.node.tag()]; c != nil && c.node == l.node {
+		addrs = append(addrs, c.addrs...)
+	}
+	e.remember(l.node, l.key, addrs)
 	if c := e.calls[l.node]; c != nil {
 		c.cancel()
 		delete(e.calls, l.node)
@@ -178,7 +183,7 @@ func (e *Endpoint) adopt(l *link) bool {
 	return true
 }
 
-// serve delivers a link's events until it ends, and then seeks another.
+// serve delivers a link's events until it ends, and then seeks another if one is needed.
 func (e *Endpoint) serve(l *link) {
 	e.config.Logger.Debug("path up", "role", "direct", "addr", l.remote())
 	e.config.Handle(Event{Link: l.number, Up: true})
@@ -195,23 +200,11 @@ func (e *Endpoint) serve(l *link) {
 		}
 	}
 	closed, _ := errors.AsType[*quic.ApplicationError](err)
-	if left := closed != nil && closed.ErrorCode == codeLeaving; !left && !e.linked(l.node) {
-		e.replace(l)
+	if left := closed != nil && closed.ErrorCode == codeLeaving; !left && !e.linked(l.node) && !e.spares(l.node.tag()) {
+		e.call(l.node, l.key, []netip.AddrPort{l.remote()})
+		e.mirror.stale.Store(true)
+		e.searchAgain()
 	}
 	e.mu.Unlock()
 	e.config.Handle(Event{Link: l.number, Down: true})
-}
-
-// replace looks for a way around a link that failed. It needs e.mu.
-func (e *Endpoint) replace(l *link) {
-	if l.wasIdle() && len(e.punch.relays) > 0 {
-		// Probably a NAT has forgotten it, and would forget the next one too.
-		e.call(l.node, l.key, []netip.AddrPort{l.remote()}, shortCall)
-		e.punch.owed = punchCost
-		return
-	}
-	e.call(l.node, l.key, []netip.AddrPort{l.remote()}, longCall)
-	e.mirror.stale.Store(true)
-	wake(e.changed)
-	e.offerIn(firstGap)
 }

@@ -9,12 +9,20 @@ import (
 	"crypto/sha256"
 )
 
-// nodeID tells endpoints apart. It is random for each Endpoint and is only ever
-// sent encrypted. It is not a device's identity: envelopes carry that.
+// nodeID tells endpoints apart: a device's Tag, then bytes that are random for each
+// Endpoint. It is only ever sent encrypted, and proves no identity: envelopes do that.
 type nodeID [8]byte
 
-func newNodeID() (id nodeID) {
-	_, _ = rand.Read(id[:])
+func newNodeID(tag Tag) (id nodeID) {
+	_, _ = rand.Read(id[copy(id[:], tag[:]):])
+	return id
+}
+
+func (id nodeID) tag() Tag { return Tag(id[:len(Tag{})]) }
+
+// anyNode stands, in a list of nodes, for all of one device's.
+func anyNode(tag Tag) (id nodeID) {
+	copy(id[:], tag[:])
 	return id
 }
 
@@ -28,6 +36,7 @@ type purpose string
 const (
 	forKnock  purpose = "knock"
 	forName   purpose = "name"
+	forSpared purpose = "spared"
 	forSignal purpose = "signal"
 	forDialer purpose = "dialer"
 	forCallee purpose = "callee"

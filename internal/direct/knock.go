@@ -18,10 +18,8 @@ const (
 	knockSize = 19
 	// Knocks repeat after firstGap, then twice as long each time, up to searchEvery.
 	firstGap = 100 * time.Millisecond
-	// shortCall is long enough for the other end to have begun knocking too.
-	shortCall = 4 * time.Second
-	// longCall is for a link that was lost while in use.
-	longCall = 10 * time.Minute
+	// callTime is long enough for the other end to have begun knocking too.
+	callTime = 4 * time.Second
 	barTime  = 5 * time.Second
 	// maxExpected bounds the addresses from which a QUIC handshake is taken.
 	maxExpected = 256
@@ -55,6 +53,12 @@ func decodeKnock(b []byte) (knock, bool) {
 func (e *Endpoint) knock(addr netip.AddrPort, key *key, k knock) {
 	k.from = e.id
 	e.write(key.seal([]byte{knockV1}, forKnock, k.encode()), addr)
+}
+
+func (e *Endpoint) knockAt(node nodeID, key *key, addrs []netip.AddrPort) {
+	for _, addr := range addrs {
+		e.knock(addr, key, knock{to: node})
+	}
 }
 
 // write ignores errors: most candidate addresses are unreachable.
@@ -124,40 +128,36 @@ func (e *Endpoint) knocked(addr netip.AddrPort, key *key, k knock) []knock {
 type call struct {
 	addrs   []netip.AddrPort
 	started time.Time
-	until   time.Time
 	cancel  context.CancelFunc
 }
 
-// call knocks at addrs until node is linked or the time is up, and reports
+// call knocks at addrs until node is linked or callTime is up, and reports
 // whether that is anything new. It needs e.mu.
-func (e *Endpoint) call(node nodeID, key *key, addrs []netip.AddrPort, span time.Duration) bool {
-	c := &call{addrs: slices.Clone(addrs), started: time.Now(), until: time.Now().Add(span)}
+func (e *Endpoint) call(node nodeID, key *key, addrs []netip.AddrPort) bool {
+	c := &call{addrs: slices.Clone(addrs), started: time.Now()}
 	if old := e.calls[node]; old != nil {
 		known := !slices.ContainsFunc(addrs, func(a netip.AddrPort) bool { return !slices.Contains(old.addrs, a) })
-		if known && time.Since(old.started) < shortCall && !old.until.Add(shortCall).Before(c.until) {
+		if known && time.Since(old.started) < callTime/2 { // its knocks are still close together
 			return false
 		}
 		old.cancel()
 		c.addrs = distinct(append(c.addrs, old.addrs...))
-		if old.until.After(c.until) {
-			c.until = old.until
-		}
 	} else if len(e.calls) >= maxNodes {
 		return false
 	}
 	if e.ctx.Err() != nil {
 		return false
 	}
-	ctx, cancel := context.WithDeadline(e.ctx, c.until)
+	ctx, cancel := context.WithTimeout(e.ctx, callTime)
 	c.cancel, e.calls[node] = cancel, c
 	e.wg.Go(func() {
 		defer cancel()
-		for gap, more := firstGap, true; more; gap = min(2*gap, searchEvery) {
+		for gap, more := firstGap, true; more; gap *= 2 {
 			e.mu.Lock()
 			wanted := e.holds(key) && !e.linked(node)
 			e.mu.Unlock()
-			for i := 0; wanted && i < len(c.addrs); i++ {
-				e.knock(c.addrs[i], key, knock{to: node})
+			if wanted {
+				e.knockAt(node, key, c.addrs)
 			}
 			more = sleep(ctx, gap)
 		}

@@ -28,8 +28,6 @@ const (
 	// dead after deadAfter and three round trips.
 	probeAfter = 400 * time.Millisecond
 	deadAfter  = 1200 * time.Millisecond
-	// natMemory is the least time for which common NATs keep an idle UDP mapping.
-	natMemory = 30 * time.Second
 )
 
 // linkNumbers is shared so that no two links of a process have the same Path.
@@ -154,10 +152,7 @@ func (l *link) look() {
 
 // expect starts the clock on a sign of life. It needs l.mu.
 func (l *link) expect() {
-	heard := l.heard
-	if l.look(); time.Since(heard) > natMemory {
-		l.heard = heard // the packet just counted may be as old as that
-	}
+	l.look()
 	if l.waiting.IsZero() {
 		l.waiting = time.Now()
 		l.timer.Reset(probeAfter)
@@ -181,12 +176,6 @@ func (l *link) probeIfQuiet() {
 	if quiet {
 		l.probe()
 	}
-}
-
-func (l *link) wasIdle() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return time.Since(l.heard) > natMemory
 }
 
 func (l *link) check() {

@@ -1,6 +1,7 @@
 package direct
 
 import (
+	"bytes"
 	"encoding/base32"
 	"errors"
 	"net"
@@ -21,6 +22,9 @@ const (
 	serviceName = "_keystead._udp.local."
 	// nameTTL is short because each name is used once.
 	nameTTL = 10
+	// sparedStep pads the list of spared devices, so that its length says little.
+	sparedStep = 8
+	maxSpared  = 4 * sparedStep
 )
 
 var (
@@ -50,15 +54,14 @@ type family struct {
 // the node ID sealed under a fresh nonce, so no two can be linked without the
 // secret. A nil discovery does nothing.
 type discovery struct {
-	id       nodeID
 	local    netip.AddrPort
 	families []family
 	mu       sync.Mutex // the outgoing interface is a setting of the socket
 }
 
 // openDiscovery does without any family whose socket cannot be opened.
-func openDiscovery(id nodeID, local netip.AddrPort) *discovery {
-	d := &discovery{id: id, local: local}
+func openDiscovery(local netip.AddrPort) *discovery {
+	d := &discovery{local: local}
 	// Go binds a multicast address as the wildcard, shared with other responders.
 	if conn, err := net.ListenUDP("udp4", groupV4); err == nil {
 		options := ipv4.NewPacketConn(conn)
@@ -84,7 +87,7 @@ func (d *discovery) close() {
 	}
 }
 
-func (d *discovery) listen(wg *sync.WaitGroup, heard func(name []byte, addr netip.AddrPort)) {
+func (d *discovery) listen(wg *sync.WaitGroup, heard func(name, spared []byte, addr netip.AddrPort)) {
 	if d == nil {
 		return
 	}
@@ -102,19 +105,19 @@ func (d *discovery) listen(wg *sync.WaitGroup, heard func(name []byte, addr neti
 				if ip.IsUnspecified() { // how Linux sends multicast on loopback
 					ip = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 				}
-				for _, s := range decodeAnnouncement(b[:n]) {
-					heard(s.name, netip.AddrPortFrom(ip, s.port))
+				a := decodeAnnouncement(b[:n])
+				for _, s := range a.services {
+					heard(s.name, a.spared, netip.AddrPortFrom(ip, s.port))
 				}
 			}
 		})
 	}
 }
 
-// announce names each interface explicitly, so it needs no route, and returns
-// how many packets it sent.
-func (d *discovery) announce(keys []*key) (sent int) {
-	if d == nil || len(keys) == 0 {
-		return 0
+// each visits every interface and family in which the endpoint can be reached.
+func (d *discovery) each(visit func(*net.Interface, family)) {
+	if d == nil {
+		return
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -127,22 +130,58 @@ func (d *discovery) announce(keys []*key) (sent int) {
 		}
 		addrs := transport.InterfaceAddrs(ifi)
 		for _, f := range d.families {
-			if !d.serves(f, addrs) {
-				continue
-			}
-			_ = f.options.JoinGroup(ifi, f.group) // fails if it is joined already
-			services := make([]service, len(keys))
-			for i, k := range keys {
-				services[i] = service{k.seal(nil, forName, d.id[:]), d.local.Port()}
-			}
-			if f.options.SetMulticastInterface(ifi) == nil {
-				if _, err := f.conn.WriteTo(encodeAnnouncement(services), f.group); err == nil {
-					sent++
-				}
+			if d.serves(f, addrs) {
+				visit(ifi, f)
 			}
 		}
 	}
+}
+
+func (d *discovery) join() {
+	d.each(func(ifi *net.Interface, f family) { _ = f.options.JoinGroup(ifi, f.group) }) // fails if it is joined already
+}
+
+// announce names each interface explicitly, so it needs no route, and returns
+// how many packets it sent.
+func (e *Endpoint) announce() (sent int) {
+	e.mu.Lock()
+	keys, spared := e.keys, e.spared()
+	e.mu.Unlock()
+	if len(keys) == 0 {
+		return 0
+	}
+	e.socket.discovery.join()
+	e.socket.discovery.each(func(ifi *net.Interface, f family) {
+		a := announcement{spared: keys[0].seal(nil, forSpared, encodeSpared(e.id, spared))}
+		for _, k := range keys {
+			a.services = append(a.services, service{k.seal(nil, forName, e.id[:]), e.socket.local.Port()})
+		}
+		if f.options.SetMulticastInterface(ifi) == nil {
+			if _, err := f.conn.WriteTo(a.encode(), f.group); err == nil {
+				sent++
+			}
+		}
+	})
 	return sent
+}
+
+// encodeSpared pads with the sender's own tag. No device spares its own copies, so that has no effect.
+func encodeSpared(from nodeID, spared []Tag) []byte {
+	b, spared := from[:], spared[:min(len(spared), maxSpared)]
+	for i := 0; i < max(len(spared), 1) || i%sparedStep != 0; i++ {
+		tag := from.tag()
+		if i < len(spared) {
+			tag = spared[i]
+		}
+		b = append(b, tag[:]...)
+	}
+	return b
+}
+
+// isSpared reports whether list is from's, and names tag.
+func isSpared(list []byte, from nodeID, tag Tag) bool {
+	tags, ok := bytes.CutPrefix(list, from[:])
+	return ok && slices.ContainsFunc(slices.Collect(slices.Chunk(tags, len(tag))), func(t []byte) bool { return bytes.Equal(t, tag[:]) })
 }
 
 // serves reports whether the QUIC socket can be reached, in f's family, on an
@@ -154,33 +193,41 @@ func (d *discovery) serves(f family, addrs []netip.Addr) bool {
 	})
 }
 
-// heardName knocks for a newcomer, and announces in turn, so that the newcomer
-// knocks too and opens its own firewall.
-func (e *Endpoint) heardName(name []byte, addr netip.AddrPort) {
+// heardName knocks for a newcomer, unless each spares the other. It announces in
+// turn, so that the newcomer knocks too and opens its own firewall.
+func (e *Endpoint) heardName(name, spared []byte, addr netip.AddrPort) {
 	keys := e.currentKeys()
 	plain, key := unseal(keys, forName, name)
 	if len(plain) != len(e.id) || nodeID(plain) == e.id || !e.knocks.Allow() {
 		return
 	}
 	node := nodeID(plain)
+	list, _ := unseal(keys, forSpared, spared)
 	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.spares(node.tag()) && isSpared(list, node, e.id.tag()) {
+		return
+	}
+	if l := e.links[node]; l != nil {
+		l.probeIfQuiet() // the other end may have given up on it
+		return
+	}
 	fresh := e.calls[node] == nil
-	calling := !e.linked(node) && e.call(node, key, []netip.AddrPort{addr}, shortCall)
+	calling := e.call(node, key, []netip.AddrPort{addr})
 	if calling && fresh && !e.answering {
 		e.answering = true
 		e.wg.Go(func() { e.announceBack(node) })
 	}
-	e.mu.Unlock()
 }
 
 func (e *Endpoint) announceBack(node nodeID) {
 	sleep(e.ctx, firstGap)
 	e.mu.Lock()
-	keys, linked := e.keys, e.linked(node)
+	linked := e.linked(node)
 	e.answering = false
 	e.mu.Unlock()
 	if !linked {
-		e.socket.discovery.announce(keys)
+		e.announce()
 	}
 }
 
@@ -189,11 +236,16 @@ type service struct {
 	port uint16
 }
 
-// encodeAnnouncement makes one SRV record for each service. The hearer takes
+type announcement struct {
+	services []service
+	spared   []byte // sealed
+}
+
+// encode makes one SRV record for each service, and a TXT record. The hearer takes
 // the address from the packet, so no host name is given away.
-func encodeAnnouncement(services []service) []byte {
+func (a announcement) encode() []byte {
 	m := dnsmessage.Message{Header: dnsmessage.Header{Response: true, Authoritative: true}}
-	for _, s := range services {
+	for _, s := range a.services {
 		m.Answers = append(m.Answers, dnsmessage.Resource{
 			Header: dnsmessage.ResourceHeader{
 				Name:  dnsmessage.MustNewName(nameEncoding.EncodeToString(s.name) + "." + serviceName),
@@ -202,17 +254,18 @@ func encodeAnnouncement(services []service) []byte {
 			Body: &dnsmessage.SRVResource{Port: s.port, Target: dnsmessage.MustNewName("keystead.local.")},
 		})
 	}
+	m.Answers = append(m.Answers, dnsmessage.Resource{Header: m.Answers[0].Header, Body: &dnsmessage.TXTResource{TXT: []string{string(a.spared)}}})
 	return must(m.Pack())
 }
 
 // decodeAnnouncement stops at the first record that is not one of ours, which
 // makes other services' traffic cheap to ignore.
-func decodeAnnouncement(packet []byte) (services []service) {
+func decodeAnnouncement(packet []byte) (a announcement) {
 	var p dnsmessage.Parser
 	if header, err := p.Start(packet); err != nil || !header.Response || p.SkipAllQuestions() != nil {
-		return nil
+		return a
 	}
-	for len(services) < maxSecrets {
+	for {
 		header, err := p.AnswerHeader()
 		if err != nil {
 			break
@@ -222,11 +275,17 @@ func decodeAnnouncement(packet []byte) (services []service) {
 		if !ours || err != nil {
 			break
 		}
-		srv, err := p.SRVResource()
-		if err != nil {
+		if header.Type == dnsmessage.TypeTXT {
+			if txt, err := p.TXTResource(); err == nil && len(txt.TXT) == 1 {
+				a.spared = []byte(txt.TXT[0])
+			}
 			break
 		}
-		services = append(services, service{name, srv.Port})
+		srv, err := p.SRVResource()
+		if err != nil || len(a.services) == maxSecrets {
+			break
+		}
+		a.services = append(a.services, service{name, srv.Port})
 	}
-	return services
+	return a
 }

@@ -18,7 +18,7 @@ const (
 	observeTime   = 1200 * time.Millisecond
 	stragglerTime = 100 * time.Millisecond
 	askEvery      = 400 * time.Millisecond
-	// observedFor is well within natMemory.
+	// observedFor is well within the 30 s for which common NATs keep an idle UDP mapping.
 	observedFor = 10 * time.Second
 )
 
@@ -98,10 +98,12 @@ type Reach struct {
 	Observed   []netip.AddrPort // their distinct answers
 }
 
-// Observe tests the network now.
+// Observe tests the network now, and for a while seeks every device.
 func (e *Endpoint) Observe(ctx context.Context) (reach Reach) {
 	e.mu.Lock()
-	s, keys, relays := e.socket, e.keys, e.usableRelays()
+	s, relays := e.socket, e.usableRelays()
+	e.askedUntil = time.Now().Add(askedFor)
+	e.searchAgain()
 	e.mu.Unlock()
 	if s == nil {
 		return reach
@@ -112,6 +114,6 @@ func (e *Endpoint) Observe(ctx context.Context) (reach Reach) {
 		}
 	}
 	e.mirror.stale.Store(true)
-	reach.Local, reach.Announced, reach.Observed = s.local, s.discovery.announce(keys), distinct(e.observe(ctx, relays))
+	reach.Local, reach.Announced, reach.Observed = s.local, e.announce(), distinct(e.observe(ctx, relays))
 	return reach
 }

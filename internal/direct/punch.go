@@ -1,6 +1,7 @@
 package direct
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -21,10 +22,9 @@ const (
 	settleTime = 2 * time.Second
 	// retryTime passes before the one repeat of an offer that led to no link.
 	retryTime = 10 * time.Second
-	// punchCost is about what it costs to make a link. One that died idle is made
-	// again only once the relays have been sent as much, so that an idle device
-	// neither keeps its NAT open nor punches it anew for each beacon.
-	punchCost = 8 << 10
+	// stayTime passes before a device swaps addresses with its peers. One that has moved
+	// is still found within 30 s by a peer that seeks it.
+	stayTime = 20 * time.Second
 )
 
 // IsSignal reports whether a relayed Packet belongs to hole punching.
@@ -44,21 +44,36 @@ type Relay struct {
 
 // punchState is guarded by Endpoint.mu.
 type punchState struct {
-	relays  []*Relay
-	since   time.Time // when the first of them came up
-	timer   *time.Timer
-	due     time.Time // of the next offer; zero if none is planned
-	offered time.Time
-	retried bool // the last offer was the repeat
-	owed    int  // relayed bytes until a link that died idle is worth making again
+	relays      []*Relay
+	since       time.Time // when the first of them came up
+	offer, card alarm
+	due         time.Time // of the next offer; zero if none is planned
+	cardDue     bool
+	offered     time.Time
+	retried     bool // the last offer was the repeat
 }
 
-// signal is an offer to all on a channel, or one endpoint's reply to it.
+// alarm is a timer that is made when it is first set.
+type alarm struct{ timer *time.Timer }
+
+func (a *alarm) set(d time.Duration, f func()) {
+	a.stop()
+	a.timer = time.AfterFunc(d, f)
+}
+
+func (a *alarm) stop() {
+	if a.timer != nil {
+		a.timer.Stop()
+	}
+}
+
+// signal is an offer or a card to all on a channel, or one endpoint's reply. An offer is
+// answered by those who are to link, and a card by all.
 type signal struct {
 	_      struct{} `cbor:",toarray"`
 	From   nodeID
-	To     nodeID   // zero in an offer
-	Linked []nodeID // those who need not reply
+	To     nodeID   // zero in an offer, and From in a card
+	Spared []nodeID // the nodes that the sender is linked with, and anyNode of each device that it spares
 	Addrs  []netip.AddrPort
 }
 
@@ -80,6 +95,7 @@ func (e *Endpoint) AddRelay(r *Relay) {
 	if len(e.punch.relays) == 0 {
 		e.punch.since, delay = time.Now(), settleTime
 		e.mirror.stale.Store(true)
+		e.planCard()
 	}
 	e.punch.relays = append(e.punch.relays, r)
 	e.offerIn(delay)
@@ -90,17 +106,6 @@ func (e *Endpoint) RemoveRelay(r *Relay) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.punch.relays = slices.DeleteFunc(e.punch.relays, func(other *Relay) bool { return other == r })
-}
-
-// Relayed counts the bytes of a Packet sent to a relay.
-func (e *Endpoint) Relayed(bytes int) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.punch.owed > 0 {
-		if e.punch.owed -= bytes; e.punch.owed <= 0 {
-			e.offerIn(0)
-		}
-	}
 }
 
 // usableRelays needs e.mu.
@@ -119,24 +124,40 @@ func (e *Endpoint) offerIn(d time.Duration) {
 	if e.config.NoPunching || len(p.relays) == 0 || e.ctx.Err() != nil || !p.due.IsZero() && p.due.Before(due) {
 		return
 	}
-	if p.due = due; p.timer == nil {
-		p.timer = time.AfterFunc(d, e.offer)
-	} else {
-		p.timer.Reset(d)
-	}
+	p.due = due
+	p.offer.set(d, func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		if p.due = (time.Time{}); e.worthOffering() {
+			p.offered = time.Now()
+			e.broadcast(nodeID{})
+		}
+	})
 }
 
-func (e *Endpoint) offer() {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.punch.due, e.punch.offered, e.punch.owed = time.Time{}, time.Now(), 0
+// planCard needs e.mu.
+func (e *Endpoint) planCard() {
+	if e.config.NoPunching || e.punch.cardDue || e.ctx.Err() != nil {
+		return
+	}
+	e.punch.cardDue = true
+	e.punch.card.set(stayTime, func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.punch.cardDue = false
+		e.broadcast(e.id)
+	})
+}
+
+// broadcast needs e.mu.
+func (e *Endpoint) broadcast(to nodeID) {
 	relays := e.usableRelays()
 	if len(relays) == 0 {
 		return
 	}
-	s, key := signal{From: e.id}, e.keys[0]
-	for node := range e.links {
-		s.Linked = append(s.Linked, node)
+	s, key := signal{From: e.id, To: to, Spared: slices.Collect(maps.Keys(e.links))}, e.keys[0]
+	for _, tag := range e.spared() {
+		s.Spared = append(s.Spared, anyNode(tag))
 	}
 	e.wg.Go(func() {
 		s.Addrs = e.candidates(relays)
@@ -156,27 +177,38 @@ func (e *Endpoint) Signal(r *Relay, packet *wire.Packet) {
 	}
 	plain, key := unseal(e.keys[:1], forSignal, packet.Data[1:])
 	s, ok := decodeSignal(plain)
-	if !ok || s.From == e.id || !r.signals.Allow() {
+	isOffer, isCard := s.To == nodeID{}, s.To == s.From
+	if !ok || s.From == e.id || !isOffer && !isCard && s.To != e.id || !r.signals.Allow() {
 		return
 	}
+	old := e.cards[s.From.tag()]
+	repeat := old != nil && old.node == s.From && time.Since(old.at) < settleTime // by another relay
+	e.remember(s.From, key, s.Addrs)
 	l := e.links[s.From]
+	link := !e.spares(s.From.tag()) || !slices.Contains(s.Spared, anyNode(e.id.tag()))
+	if l != nil && slices.Contains(s.Spared, e.id) {
+		link = false
+	}
 	switch {
-	case s.To == e.id && l == nil:
-		if e.call(s.From, key, s.Addrs, shortCall) && !e.punch.retried && !Symmetric(s.Addrs) {
+	case s.To == e.id:
+		if link && l == nil && e.call(s.From, key, s.Addrs) && !e.punch.retried && !Symmetric(s.Addrs) {
 			e.wg.Go(func() { e.retryUnlessLinked(s.From) })
 		}
-	case s.To != nodeID{}:
-	case l != nil && slices.Contains(s.Linked, e.id):
-	case time.Since(e.punch.since) < settleTime: // this end's own offer is coming
-	default:
-		if l != nil {
+	case link || isCard && !repeat:
+		reply := signal{From: e.id, To: s.From}
+		if !link {
+			reply.Spared = []nodeID{anyNode(s.From.tag())}
+		} else if l != nil {
 			l.probe()
 		}
 		e.wg.Go(func() {
-			r.Send(signal{From: e.id, To: s.From, Addrs: e.candidates(relays)}.packet(key, packet.Peer))
+			reply.Addrs = e.candidates(relays)
+			r.Send(reply.packet(key, packet.Peer))
 			e.mu.Lock()
 			defer e.mu.Unlock()
-			e.call(s.From, key, s.Addrs, shortCall)
+			if link {
+				e.call(s.From, key, s.Addrs)
+			}
 		})
 	}
 }

@@ -31,6 +31,7 @@ type Config struct {
 	ListenPacket func(network, addr string) (net.PacketConn, error)
 	Logger       *slog.Logger
 
+	Self        direct.Tag
 	Listen      string   // UDP address for direct links
 	Peers       []string // fixed UDP addresses of other devices
 	NoDiscovery bool
@@ -88,7 +89,7 @@ func New(config Config) *Manager {
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.direct = direct.New(direct.Config{
-		ListenPacket: config.ListenPacket, Logger: m.log, Listen: config.Listen, Peers: config.Peers,
+		ListenPacket: config.ListenPacket, Logger: m.log, Self: config.Self, Listen: config.Listen, Peers: config.Peers,
 		NoDiscovery: config.NoDiscovery, NoPunching: config.NoPunching,
 		Handle: func(e direct.Event) {
 			m.handle(Event{wire.Path{Role: wire.Direct, Link: e.Link}, e.Up, e.Down, e.Message})
@@ -126,20 +127,23 @@ func (m *Manager) Want(paths []wire.Path) {
 // Only the first is used for hole punching.
 func (m *Manager) Meet(secrets ...[32]byte) { m.direct.Meet(secrets...) }
 
+// Searches reports whether Need has any effect.
+func (m *Manager) Searches() bool { return m.direct.Searches() }
+
+// Need says with which devices to make direct links; until then, with all. With again,
+// it looks for them afresh.
+func (m *Manager) Need(need direct.Need, again bool) { m.direct.SetNeed(need, again) }
+
 // Send queues a copy of message, or drops it if the path is down. Packets are
 // best effort, and small ones overtake large ones. Each CheckIn and Fetch is
 // sent in order unless Down follows.
 func (m *Manager) Send(path wire.Path, message wire.Message) {
-	packet, isPacket := message.(*wire.Packet)
 	if path.Role == wire.Direct {
-		if isPacket {
+		if packet, ok := message.(*wire.Packet); ok {
 			m.direct.Send(path.Link, packet)
 		}
 	} else if s := m.session(path); s != nil {
 		s.send(message)
-		if isPacket && path.Role == wire.Relay {
-			m.direct.Relayed(len(packet.Data))
-		}
 	}
 }
 

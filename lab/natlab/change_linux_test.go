@@ -25,7 +25,7 @@ func punchedPair(t *testing.T) (world *internet, homeA *home, a, b *device) {
 	homeA = world.newHome(portRestricted)
 	a, b = homeA.newDevice("a"), world.newHome(portRestricted).newDevice("b")
 	pair(world.list, a, b)
-	linked(a, b)
+	goDirect(a, b)
 	converge(a, b, a, b)
 	return world, homeA, a, b
 }
@@ -39,7 +39,7 @@ func TestDirectLinkDiesSilently(t *testing.T) {
 	converge(a, b, a, b)
 	routed(a, b, "relay")
 	heal()
-	t.Logf("direct again in %v", linked(a, b))
+	t.Logf("direct again in %v", goDirect(a, b))
 }
 
 // The device that moves makes no edit, so nothing but the move can alert it.
@@ -50,6 +50,7 @@ func TestAddressChanges(t *testing.T) {
 	a.sh("ip link delete dev eth")
 	world.newHome(portRestricted).attach(a.host)
 	t.Logf("converged in %v", converge(a, b, b))
+	a.attach()
 	eventually(t, promise, "a link from the new address", func() bool {
 		links := b.links()
 		return len(links) == 1 && links[0] != before
@@ -84,7 +85,7 @@ func TestSleep(t *testing.T) {
 	time.Sleep(9 * time.Second)
 	a.check(a.daemon.Process.Signal(syscall.SIGCONT))
 	t.Logf("converged in %v", converge(a, b))
-	linked(a, b)
+	goDirect(a, b)
 }
 
 // TestIdleTraffic is a measurement: go test ./lab/natlab -run Idle -v -idle 1h -timeout 0

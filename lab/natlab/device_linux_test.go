@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -104,6 +105,20 @@ func converge(a, b *device, editors ...*device) time.Duration {
 		}
 	}
 	return took
+}
+
+// attach gives a device's peers a reason to link with it: a file to fetch.
+func (d *device) attach() {
+	d.t.Helper()
+	d.run("scanned", "keystead", "set", "papers")
+	d.run("", "keystead", "attach", "papers", d.write(rand.Text(), strings.Repeat("page", 1<<20)))
+}
+
+// goDirect returns how long after an attachment is saved there is a link.
+func goDirect(a, b *device) time.Duration {
+	a.t.Helper()
+	a.attach()
+	return linked(a, b)
 }
 
 // linked waits for one direct link between two devices.

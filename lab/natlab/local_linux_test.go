@@ -95,6 +95,7 @@ func TestModesContactNothingElse(t *testing.T) {
 			fromA, fromB := a.meter([]string{"output"}, c.allowed...), b.meter([]string{"output"}, c.allowed...)
 			pair(world.list, a, b)
 			converge(a, b, a, b)
+			a.attach()
 			_, _ = a.try("", "keystead", "doctor")
 			time.Sleep(3 * time.Second) // until punching would have begun
 			if n := fromA() + fromB(); n > 0 != c.strays {

@@ -29,16 +29,15 @@ func TestMatrix(t *testing.T) {
 				world.startProxy()
 				a, b := world.newHome(x).newDevice("a"), world.newHome(y).newDevice("b")
 				pair(world.list, a, b)
-				start := time.Now()
 				t.Logf("converged in %v", converge(a, b, a, b))
 				if !punchable(x, y) {
+					a.attach()
 					time.Sleep(4 * time.Second) // sync must outlive the attempt to punch
 					converge(a, b, a, b)
 					routed(a, b, "relay")
 					return
 				}
-				linked(a, b)
-				t.Logf("direct after %v", time.Since(start).Round(100*time.Millisecond))
+				t.Logf("direct after %v", goDirect(a, b))
 				converge(a, b, a, b)
 				routed(a, b, "direct")
 				world.stopServers()
@@ -53,7 +52,7 @@ func TestIPv6BehindFirewalls(t *testing.T) {
 	world := newInternet(t).serveAll("[2001:db8::%d]:443")
 	a, b := world.newHome(firewalledV6).newDevice("a"), world.newHome(firewalledV6).newDevice("b")
 	pair(world.list, a, b)
-	linked(a, b)
+	goDirect(a, b)
 	world.stopServers()
 	converge(a, b, a, b)
 }
@@ -67,7 +66,7 @@ func TestSameNATWithoutDiscovery(t *testing.T) {
 	a, b := office.newDevice("a"), office.newDevice("b")
 	a.flags, b.flags = []string{"--no-discovery"}, []string{"--no-discovery"}
 	pair(world.list, a, b)
-	linked(a, b)
+	goDirect(a, b)
 }
 
 func TestConfiguredAddress(t *testing.T) {
