@@ -178,13 +178,14 @@ func (e *Endpoint) startAfresh() {
 		wake(p.changed)
 	}
 	e.planCard()
-	e.searchAgain()
+	wake(e.changed)
+	e.offerIn(settleTime)
 }
 
 // searchAgain needs e.mu.
 func (e *Endpoint) searchAgain() {
 	wake(e.changed)
-	e.offerIn(settleTime - time.Since(e.punch.since))
+	e.offerIn(0)
 }
 
 func wake(c chan<- struct{}) {

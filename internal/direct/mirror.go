@@ -25,7 +25,7 @@ const (
 // mirror knows how the socket looks from outside.
 type mirror struct {
 	stale   atomic.Bool
-	pending sync.Map // reflector.ID to chan<- netip.AddrPort
+	pending sync.Map // reflector.ID to chan netip.AddrPort
 
 	mu       sync.Mutex // held for a whole observation, so that callers share it
 	at       time.Time
@@ -49,44 +49,61 @@ func (e *Endpoint) observe(ctx context.Context, relays []*Relay) []netip.AddrPor
 	}
 	ctx, cancel := context.WithTimeout(ctx, observeTime)
 	defer cancel()
-	answers, asked := make(chan netip.AddrPort, 2*maxReflectors), 0
+	var (
+		wg    sync.WaitGroup
+		mu    sync.Mutex
+		addrs []netip.AddrPort
+	)
+	for _, r := range reflectors(relays) {
+		wg.Go(func() {
+			e.ask(ctx, r, func(addr netip.AddrPort) {
+				mu.Lock()
+				defer mu.Unlock()
+				if addrs = append(addrs, addr); len(addrs) == 1 {
+					time.AfterFunc(stragglerTime, cancel)
+				}
+			})
+		})
+	}
+	wg.Wait()
+	m.at, m.observed = time.Now(), addrs
+	return addrs
+}
+
+func reflectors(relays []*Relay) (addrs []string) {
 	for _, r := range relays {
-		if r.Reflector != "" && asked < maxReflectors {
-			asked++
-			go e.ask(ctx, r.Reflector, answers)
+		if r.Reflector != "" && len(addrs) < maxReflectors {
+			addrs = append(addrs, r.Reflector)
 		}
 	}
-	m.observed = nil
-	for asked > 0 && ctx.Err() == nil {
-		select {
-		case <-ctx.Done():
-		case addr := <-answers:
-			if m.observed = append(m.observed, addr); len(m.observed) == 1 {
-				time.AfterFunc(stragglerTime, cancel)
-			}
-		}
-	}
-	m.at = time.Now()
-	return m.observed
+	return addrs
 }
 
 // ask repeats its requests to one relay until they are answered or ctx ends.
-func (e *Endpoint) ask(ctx context.Context, relay string, answers chan netip.AddrPort) {
+func (e *Endpoint) ask(ctx context.Context, relay string, answered func(netip.AddrPort)) {
 	addrs, _ := resolve(ctx, relay)
-	ids := make([]reflector.ID, len(addrs))
+	ids, answers := make([]reflector.ID, len(addrs)), make(chan netip.AddrPort, len(addrs))
 	for i := range ids {
 		_, _ = rand.Read(ids[i][:])
 		e.mirror.pending.Store(ids[i], answers)
+		defer e.mirror.pending.Delete(ids[i])
 	}
-	for more := true; more; more = sleep(ctx, askEvery) {
-		for i, id := range ids {
-			if _, unanswered := e.mirror.pending.Load(id); unanswered {
-				e.write(reflector.Request(id), addrs[i])
+	again := time.After(0)
+	for left := len(ids); left > 0; {
+		select {
+		case <-ctx.Done():
+			return
+		case addr := <-answers:
+			answered(addr)
+			left--
+		case <-again:
+			again = time.After(askEvery)
+			for i, id := range ids {
+				if _, unanswered := e.mirror.pending.Load(id); unanswered {
+					e.write(reflector.Request(id), addrs[i])
+				}
 			}
 		}
-	}
-	for _, id := range ids {
-		e.mirror.pending.Delete(id)
 	}
 }
 
@@ -108,11 +125,7 @@ func (e *Endpoint) Observe(ctx context.Context) (reach Reach) {
 	if s == nil {
 		return reach
 	}
-	for _, r := range relays {
-		if r.Reflector != "" {
-			reach.Reflectors++
-		}
-	}
+	reach.Reflectors = len(reflectors(relays))
 	e.mirror.stale.Store(true)
 	reach.Local, reach.Announced, reach.Observed = s.local, e.announce(), distinct(e.observe(ctx, relays))
 	return reach

@@ -8,7 +8,7 @@ import (
 
 const (
 	// askedFor is how long after Observe every device is sought. It allows for one repeated offer.
-	askedFor = settleTime + retryTime + callTime
+	askedFor = retryTime + callTime
 	// cardKnocks is how many searches knock at a device's last addresses in vain, while a relay is up.
 	cardKnocks = 30
 )

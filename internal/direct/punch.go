@@ -18,7 +18,7 @@ const (
 	signalV1      = 0xD1
 	maxSignal     = 2048
 	maxCandidates = 8
-	// settleTime passes before the first offer, so a short wake pays for none.
+	// settleTime passes between a change of relays or network and the offer that follows it.
 	settleTime = 2 * time.Second
 	// retryTime passes before the one repeat of an offer that led to no link.
 	retryTime = 10 * time.Second
@@ -45,7 +45,6 @@ type Relay struct {
 // punchState is guarded by Endpoint.mu.
 type punchState struct {
 	relays      []*Relay
-	since       time.Time // when the first of them came up
 	offer, card alarm
 	due         time.Time // of the next offer; zero if none is planned
 	cardDue     bool
@@ -93,7 +92,7 @@ func (e *Endpoint) AddRelay(r *Relay) {
 	defer e.mu.Unlock()
 	delay := max(settleTime, retryTime-time.Since(e.punch.offered))
 	if len(e.punch.relays) == 0 {
-		e.punch.since, delay = time.Now(), settleTime
+		delay = settleTime
 		e.mirror.stale.Store(true)
 		e.planCard()
 	}
