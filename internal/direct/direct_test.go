@@ -389,3 +389,37 @@ func BenchmarkRoundTrip(b *testing.B) {
 		<-x.events
 	}
 }
+
+// A configured address may be this device's own on one network and a peer's on the next.
+func TestOwnAddressIsTriedAgainAfterAMove(t *testing.T) {
+	t.Parallel()
+	socket := loopback(t)
+	laptop := start(t, loopback(t), socket)
+	laptop.Meet(secretA)
+	b := make([]byte, 128)
+	n, from, err := socket.ReadFrom(b)
+	if err != nil {
+		t.Fatal(err)
+	}
+	must(socket.WriteTo(b[:n], from))
+	laptop.quiet(time.Second)
+	nas := start(t, &deaf{socket, time.Now().Add(firstGap)})
+	nas.Meet(secretA)
+	laptop.quiet(2 * firstGap)
+	laptop.NetworkChanged()
+	laptop.up()
+}
+
+// deaf is a socket that discards what has arrived by some time.
+type deaf struct {
+	net.PacketConn
+	until time.Time
+}
+
+func (d *deaf) ReadFrom(p []byte) (int, net.Addr, error) {
+	for {
+		if n, from, err := d.PacketConn.ReadFrom(p); err != nil || time.Now().After(d.until) {
+			return n, from, err
+		}
+	}
+}

@@ -175,6 +175,9 @@ func (e *Endpoint) NetworkChanged() {
 // startAfresh follows a change of secrets or network. It needs e.mu.
 func (e *Endpoint) startAfresh() {
 	for _, p := range e.peers {
+		if p.node == e.id {
+			p.node = nodeID{} // the address may be another device's now
+		}
 		wake(p.changed)
 	}
 	e.planCard()

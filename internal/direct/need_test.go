@@ -78,3 +78,29 @@ func TestSparedListIsPaddedAndBound(t *testing.T) {
 		t.Errorf("%x", list)
 	}
 }
+
+// hearOf gives n the announcement that another node would make, sparing some devices.
+func (n *node) hearOf(other *node, spared ...Tag) {
+	k := newKey(secretA)
+	n.heardName(k.seal(nil, forName, other.id[:]), k.seal(nil, forSpared, encodeSpared(other.id, spared)), addrPort(other.cable.LocalAddr()))
+}
+
+func TestAnnouncementIsAnsweredUnlessSpared(t *testing.T) {
+	t.Parallel()
+	nodes, _ := trio(t)
+	a, b := nodes[0], nodes[1]
+	a.quiet(200 * time.Millisecond)
+	a.hearOf(b, Tag{1}, Tag{3})
+	if a.quiet(500 * time.Millisecond); a.cable.sent.Load() != 0 {
+		t.Error("a spared device knocked")
+	}
+	a.hearOf(b, Tag{3})
+	link := a.up()
+	b.up()
+
+	// The other end has given the link up, and this one must not ignore it for that link's sake.
+	a.quiet(searchEvery/5 + time.Second)
+	b.cable.cut.Store(true)
+	a.hearOf(b, Tag{3})
+	a.down(link)
+}

@@ -200,3 +200,34 @@ func TestWatcherSeesSleepAndLostAddresses(t *testing.T) {
 		t.Error("missed a new address")
 	}
 }
+
+// A server drops a client that says nothing, however much it has passed to it.
+func TestConnectionThatOnlyHearsIsStillPinged(t *testing.T) {
+	inWorld(t, 5, func(t *testing.T, w *world) {
+		for start := time.Now(); time.Since(start) < pingEvery+5*time.Minute; time.Sleep(10 * time.Second) {
+			if err := w.servers[0].push(&wire.Packet{Data: []byte("for another")}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, s := range w.servers {
+			if s.pings.Load() == 0 {
+				t.Errorf("%s was never pinged", s.path.Server.Addr)
+			}
+		}
+	})
+}
+
+func TestNetworkChangeEndsBackoffBeyondRetryAfter(t *testing.T) {
+	inWorld(t, 2, func(t *testing.T, w *world) {
+		s := w.servers[0]
+		s.refusal.Store(&wire.Refusal{Code: wire.RefusedFull, RetryAfter: 20 * time.Second})
+		s.stop()
+		s.down.Store(false)
+		time.Sleep(5 * time.Minute)
+		dials := s.dials.Load()
+		within(t, time.Minute, "a dial", func() bool { return s.dials.Load() > dials })
+		s.refusal.Store(nil)
+		w.NetworkChanged()
+		within(t, 21*time.Second, "recovery", func() bool { return w.up() == 2 })
+	})
+}

@@ -173,7 +173,7 @@ func (r *route) wait(ctx context.Context, asked time.Duration, due time.Time) {
 		case <-timer.C:
 			return
 		case within := <-r.hurry:
-			if sooner := time.Now().Add(jitter(0, within)); sooner.Before(due) && sooner.After(earliest) {
+			if sooner := time.Now().Add(max(time.Until(earliest), 0) + jitter(0, within)); sooner.Before(due) {
 				due = sooner
 				timer.Reset(time.Until(due))
 			}

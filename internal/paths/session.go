@@ -211,20 +211,27 @@ func (s *session) lastHeard() time.Time {
 	return s.heard
 }
 
+// lastTested is zero if the server is owed a Ping, however much has been heard from it.
 func (s *session) lastTested() time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.owesPing() {
+		return time.Time{}
+	}
 	if s.heard.After(s.tested) {
 		return s.heard
 	}
 	return s.tested
 }
 
+// owesPing needs s.mu.
+func (s *session) owesPing() bool { return !s.pinged && time.Since(s.written) > pingEvery }
+
 // test checks an idle connection as cheaply as it can.
 func (s *session) test() {
 	s.mu.Lock()
 	s.tested = time.Now()
-	overdue := time.Since(s.written) > pingEvery
+	overdue := s.owesPing()
 	s.mu.Unlock()
 	if overdue || !s.conn.Nudge() {
 		s.probe()
