@@ -122,7 +122,7 @@ func (v *Vault) transmit(out core.Output) {
 
 func tag(id format.DeviceID) direct.Tag { return direct.Tag(id[:len(direct.Tag{})]) }
 
-// seek tells the manager with which peers to link, and reports whether there are any.
+// seek tells the manager with which peers to link, and reports whether any is unsettled.
 // With now, it gives the servers no more time, and searches afresh.
 func (v *Vault) seek(now bool) bool {
 	if v.manager == nil || !v.manager.Searches() {
@@ -139,7 +139,7 @@ func (v *Vault) seek(now bool) bool {
 	if s.Again > 0 {
 		v.seekTimer = time.AfterFunc(s.Again, v.wake)
 	}
-	return len(s.Sought) > 0
+	return s.Unsettled
 }
 
 // steer tells the manager what the core and the open invitations need.

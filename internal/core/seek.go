@@ -25,7 +25,9 @@ type Seeker struct {
 // Search divides the peers into those to link with and those that the servers suffice for.
 type Search struct {
 	Sought, Spared []format.DeviceID
-	// Pressing says that a peer which is sought has lately come to differ, and is not just silent.
+	// Unsettled says that a peer which is sought is silent or differs, and does not just lack a relay.
+	Unsettled bool
+	// Pressing says that one has lately come to differ, and is not just silent.
 	Pressing bool
 	// Heard says that one has just spoken, so that some path carries its packets.
 	Heard bool
@@ -43,9 +45,9 @@ func (s *Seeker) Look(c *Core, now bool) (search Search) {
 	for _, p := range c.peers {
 		// One copy's word says nothing of the others.
 		differs := c.outstanding(p) || c.copied(p)
-		due := s.due[p.ID]
+		settled, due := c.answered(p) && !differs, s.due[p.ID]
 		switch {
-		case relayed && c.answered(p) && !differs:
+		case relayed && settled:
 			due = 0
 		case now || len(c.missing) > 1 && c.hasChunksFor(p):
 			due = c.now
@@ -54,6 +56,7 @@ func (s *Seeker) Look(c *Core, now bool) (search Search) {
 		}
 		if s.due[p.ID] = due; due != 0 && due <= c.now {
 			search.Sought = append(search.Sought, p.ID)
+			search.Unsettled = search.Unsettled || !settled
 			search.Pressing = search.Pressing || differs && c.now-c.changed() < seekFor
 			search.Heard = search.Heard || c.live(p)
 			continue
