@@ -86,8 +86,8 @@ func (a *app) exportCmd() *cobra.Command {
 		if format != "kdbx" && format != "json" {
 			return usagef("--format is kdbx or json")
 		}
-		entries, err := ask(a, daemon.Export)
-		if err != nil {
+		var entries daemon.Entries
+		if _, err := stream(a, daemon.Export, daemon.None{}, daemon.Streams{Out: &entries}); err != nil {
 			return fmt.Errorf("export: %w", err)
 		}
 		if err := a.finish(); err != nil {

@@ -275,3 +275,38 @@ func TestDaemonStopsWithItsVault(t *testing.T) {
 	defer cancel()
 	check(t, h.reside(ctx, nil), os.ErrNotExist)
 }
+
+type largestWrite struct {
+	Entries
+	largest int
+}
+
+func (w *largestWrite) Write(p []byte) (int, error) {
+	w.largest = max(w.largest, len(p))
+	return w.Entries.Write(p)
+}
+
+// A vault's attachments may come to more than one frame can carry.
+func TestExportSendsAttachmentsApart(t *testing.T) {
+	cfg := newVault(t)
+	c := newClient(t, cfg, Brief, "horse")
+	const size = 1 << 20
+	in := make([]keystead.Entry, 3*exportBatch)
+	for i := range in {
+		if in[i].Path = fmt.Sprintf("%04d", i); i < 3 {
+			in[i].Files = []keystead.File{{Name: "scan", Data: bytes.Repeat([]byte{byte(i)}, size)}}
+		}
+	}
+	_, err := Import.Call(t.Context(), c, Importing{Entries: in})
+	check(t, err, nil)
+	var out largestWrite
+	_, err = Export.Stream(t.Context(), c, None{}, Streams{Out: &out})
+	if err != nil || len(out.Entries) != len(in)+1 || out.largest > 2*size {
+		t.Fatalf("%d entries in frames of up to %d bytes, %v", len(out.Entries), out.largest, err)
+	}
+	for i, want := range in {
+		if got := out.Entries[i]; got.Path != want.Path || fmt.Sprint(got.Files) != fmt.Sprint(want.Files) {
+			t.Fatalf("entry %d is %q, with %d files", i, got.Path, len(got.Files))
+		}
+	}
+}

@@ -14,7 +14,7 @@ import (
 const protocolVersion = 1
 
 const (
-	// maxFrame bounds one frame. The largest are a whole import or export.
+	// maxFrame bounds one frame. The largest is a whole import.
 	maxFrame = math.MaxInt32
 	// streamChunk is how much of a stream one frame carries.
 	streamChunk = 256 << 10

@@ -44,7 +44,6 @@ var (
 	Undo       = batch("undo", (*keystead.Vault).Undo)
 	Conflicts  = listing("conflicts", (*keystead.Vault).Conflicts)
 	Held       = listing("held", (*keystead.Vault).Held)
-	Export     = listing("export", (*keystead.Vault).Export)
 
 	Trash = listing("trash", func(v *keystead.Vault) ([]keystead.Record, error) {
 		all, err := v.List(true)

@@ -2,11 +2,9 @@
 package exporter
 
 import (
-	"encoding/json"
 	"errors"
-	"io"
-	"maps"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"keystead.example/keystead"
@@ -34,22 +32,19 @@ type Raw struct {
 	Data    []byte `json:"data"`
 }
 
-// JSON writes entries unencrypted, and loses nothing of them.
-func JSON(w io.Writer, entries []keystead.Entry) error {
-	doc := Document{Format: JSONFormat, Version: JSONVersion, Entries: append([]keystead.Entry{}, entries...)}
+func rawValues(entries []keystead.Entry) (raw []Raw) {
 	for i, e := range entries {
 		for v, past := range versions(e) {
-			for _, name := range slices.Sorted(maps.Keys(past.Fields)) {
-				if value := past.Fields[name]; !utf8.ValidString(value) {
-					doc.Raw = append(doc.Raw, Raw{i, v, name, []byte(value)})
+			before := len(raw)
+			for name, value := range past.Fields {
+				if !utf8.ValidString(value) {
+					raw = append(raw, Raw{i, v, name, []byte(value)})
 				}
 			}
+			slices.SortFunc(raw[before:], func(a, b Raw) int { return strings.Compare(a.Field, b.Field) })
 		}
 	}
-	e := json.NewEncoder(w)
-	e.SetEscapeHTML(false)
-	e.SetIndent("", "  ")
-	return e.Encode(doc)
+	return raw
 }
 
 // Restore puts the Raw values of a decoded document back into its entries.

@@ -114,3 +114,23 @@ func TestKDBXNeedsAPassword(t *testing.T) {
 		t.Errorf("wrote %d bytes, %v", out.Len(), err)
 	}
 }
+
+// The batches join into the very text that one pass of encoding/json gives.
+func TestJSONIsOneDocument(t *testing.T) {
+	entries := []keystead.Entry{}
+	for _, count := range []int{0, 1, 128, 129, 4096, 4097} {
+		for len(entries) < count {
+			n, decoy := len(entries), map[string]string{"data": "", "notes": "\n          \"data\": \""}
+			entries = append(entries, keystead.Entry{
+				Path: fmt.Sprint("[", n, "]"), Fields: decoy, History: []keystead.Past{{Fields: decoy}},
+				Files: []keystead.File{{Name: "data", Data: fmt.Append(nil, n)}, {Data: []byte{}}}[:n%3],
+			})
+		}
+		var got bytes.Buffer
+		err := exporter.JSON(&got, entries)
+		want, _ := json.MarshalIndent(exporter.Document{Format: "keystead", Version: 1, Entries: entries}, "", "  ")
+		if err != nil || got.String() != string(want)+"\n" {
+			t.Errorf("%d entries: %v, and %d bytes for %d", count, err, got.Len(), len(want)+1)
+		}
+	}
+}

@@ -6,9 +6,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
+
+	"keystead.example/keystead/internal/parallel"
 )
 
 // Entry is a whole record, for moving in and out. A time of 0 is unknown.
@@ -298,7 +301,7 @@ func (h heads) allFiles() []NamedFile {
 		return slices.ContainsFunc(files, func(f NamedFile) bool { return f.Name == name })
 	}
 	for of := range h.byKey() {
-		if of[0].key[0] != tagFile {
+		if len(of) == 1 || of[0].key[0] != tagFile {
 			continue
 		}
 		for _, w := range of.distinct()[1:] {
@@ -313,20 +316,31 @@ func (h heads) allFiles() []NamedFile {
 // Export returns every record, the trash too, in order of path. The values that are
 // not shown in a conflict are in the history, or among the files. Held values are left out.
 func (s *State) Export() []Entry {
-	out := make([]Entry, 0, len(s.records))
-	for _, r := range s.records {
-		if !r.visible {
-			continue
+	all := s.inOrder(listed(true))
+	out := make([]Entry, len(all))
+	shares := slices.Collect(slices.Chunk(all, shareRecords))
+	parallel.Share(shares, len(shares), func(shares iter.Seq2[int, []named]) {
+		var h heads
+		for i, share := range shares {
+			for j, r := range share {
+				h = r.heads(h[:0])
+				out[i*shareRecords+j] = r.entry(h)
+			}
 		}
-		h := r.heads(nil)
-		entry := Entry{s.name(r), h.fields(), h.allFiles(), r.created, r.modified, r.archived, r.trashed, r.versions()}
-		if n := len(entry.History); n > 0 && maps.Equal(entry.History[n-1].Fields, entry.Fields) {
-			entry.History = append([]Past(nil), entry.History[:n-1]...)
-		}
-		out = append(out, entry)
-	}
-	slices.SortFunc(out, func(a, b Entry) int { return strings.Compare(a.Path, b.Path) })
+	})
 	return out
+}
+
+func (r named) entry(h heads) Entry {
+	e := Entry{r.path, h.fields(), h.allFiles(), r.created, r.modified, r.archived, r.trashed, nil}
+	if r.changes.next == nil && r.changes.dead == 0 {
+		return e // as most imported records are, with no past to replay
+	}
+	e.History = r.versions()
+	if n := len(e.History); n > 0 && maps.Equal(e.History[n-1].Fields, e.Fields) {
+		e.History = append([]Past(nil), e.History[:n-1]...)
+	}
+	return e
 }
 
 // versions replays what the record remembers, oldest first.

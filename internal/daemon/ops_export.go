@@ -1,0 +1,38 @@
+package daemon
+
+import (
+	"context"
+
+	"keystead.example/keystead"
+)
+
+// A batch of an export ends at so many entries, or after one with files.
+const exportBatch = 256
+
+// Export writes the vault's entries to an [Entries]. They travel in batches, so that
+// the two ends work at once and no frame has to hold all the attachments.
+var Export = define("export-batches", needsKeys, func(_ context.Context, s *session, _ None) (None, error) {
+	entries, err := s.vault.Export()
+	for len(entries) > 0 && err == nil {
+		n := 1
+		for n < min(len(entries), exportBatch) && len(entries[n-1].Files) == 0 {
+			n++
+		}
+		err = writeValue(s.writer(), frameData, entries[:n])
+		entries = entries[n:]
+	}
+	return None{}, err
+})
+
+// Entries gathers what Export sends.
+type Entries []keystead.Entry
+
+// Write takes one batch.
+func (e *Entries) Write(frame []byte) (int, error) {
+	var batch []keystead.Entry
+	if err := decMode.Unmarshal(frame, &batch); err != nil {
+		return 0, err
+	}
+	*e = append(*e, batch...)
+	return len(frame), nil
+}
