@@ -93,6 +93,22 @@ func TestRoundTrip(t *testing.T) {
 	}
 }
 
+// KeePass has groups and titles, which the importer tidies, and no paths.
+func TestUntidyPathsSurviveKDBX(t *testing.T) {
+	at, fields := time.Unix(1e9, 0).UTC(), map[string]string{"password": "x"}
+	var entries []keystead.Entry
+	for i, path := range []string{"https://a.example/", "/a", " a / b ", "a/../b", ".", strings.Repeat("a", 1024)} {
+		entries = append(entries, keystead.Entry{
+			Path: path, Fields: fields, Created: at, Modified: at, Trashed: i%2 == 0, History: []keystead.Past{{Time: at, Fields: fields}},
+		})
+	}
+	var out bytes.Buffer
+	if err := exporter.KDBX(&out, entries, []byte(secret)); err != nil {
+		t.Fatal(err)
+	}
+	same(t, read(t, out.Bytes()), entries)
+}
+
 func TestLossesAreNamed(t *testing.T) {
 	if got := exporter.KDBXLosses([]keystead.Entry{{Path: "a", Fields: map[string]string{"password": "\x00"}}}); got != nil {
 		t.Errorf("an exact export loses %q", got)

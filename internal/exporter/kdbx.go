@@ -27,6 +27,8 @@ const (
 	KDBXEscape = "keystead:"
 	// KDBXArchived is the custom data key that marks an archived record.
 	KDBXArchived = KDBXEscape + "archived"
+	// KDBXPath is the custom data key of a path that the importer might otherwise tidy.
+	KDBXPath = KDBXEscape + "path"
 )
 
 // KDBXFields maps KeePass's standard fields to ours.
@@ -150,6 +152,9 @@ func database(entries []keystead.Entry) *kp.Database {
 		if e.Archived {
 			entry.CustomData = []kp.CustomData{{Key: KDBXArchived, Value: "true"}}
 		}
+		if untidy(e.Path) {
+			entry.CustomData = append(entry.CustomData, kp.CustomData{Key: KDBXPath, Value: e.Path})
+		}
 		top := &live
 		if e.Trashed {
 			top = &trash
@@ -169,6 +174,13 @@ func database(entries []keystead.Entry) *kp.Database {
 	meta.MemoryProtection.ProtectPassword = wrappers.NewBoolWrapper(true)
 	meta.HistoryMaxItems, meta.HistoryMaxSize = -1, -1 // or KeePass trims history at the first edit
 	return db
+}
+
+func untidy(path string) bool {
+	const long = 200
+	return len(path) > long || slices.ContainsFunc(strings.Split(path, "/"), func(name string) bool {
+		return strings.Trim(name, ".") == "" || strings.TrimSpace(name) != name
+	})
 }
 
 // version spells one version of a record.

@@ -224,8 +224,12 @@ func weigh(fields map[string]string) int {
 	return n
 }
 
-// place sets the path. A title or folder that it cannot spell exactly is kept in a field.
+// place sets the path, unless the export gave one. A title or folder that it cannot
+// spell exactly is kept in a field.
 func (it *item) place() {
+	if it.Path != "" {
+		return
+	}
 	var parts []string
 	exact, room := true, records.MaxPath-maxName-len(" (1000000)")
 	for _, name := range it.folder {

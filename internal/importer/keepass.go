@@ -132,6 +132,18 @@ func (t keepassTree) groupNotes(g *kp.Group, entries []keystead.Entry) {
 func (t keepassTree) entry(e *kp.Entry, folder []string) (*item, error) {
 	it := keepassFields(e)
 	it.folder = folder
+	for _, data := range e.CustomData {
+		switch data.Key {
+		case exporter.KDBXArchived:
+			it.Archived = true
+		case exporter.KDBXPath:
+			if data.Value == strings.Join(append(slices.Clip(folder), it.title), "/") { // not moved or renamed since
+				it.Path = data.Value
+			}
+		default:
+			t.leave("plug-in settings", true)
+		}
+	}
 	if err := t.resolve(it); err != nil {
 		return nil, err
 	}
@@ -149,7 +161,7 @@ func (t keepassTree) entry(e *kp.Entry, folder []string) (*item, error) {
 		for i := range history.Entries {
 			old := &history.Entries[i]
 			past := keepassFields(old)
-			if past.folder = folder; past.title == it.title {
+			if past.folder, past.Path = folder, it.Path; past.title == it.title {
 				past.place()
 			} else {
 				past.add("title", past.title)
@@ -162,10 +174,6 @@ func (t keepassTree) entry(e *kp.Entry, folder []string) (*item, error) {
 				}
 			}
 		}
-	}
-	for _, data := range e.CustomData {
-		it.Archived = it.Archived || data.Key == exporter.KDBXArchived
-		t.leave("plug-in settings", data.Key != exporter.KDBXArchived)
 	}
 	t.leave("icons", e.IconID != 0 || e.CustomIconUUID != kp.UUID{})
 	t.leave("colours", e.ForegroundColor != "" || e.BackgroundColor != "")
