@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,7 +19,7 @@ type logFilter struct{ device, since string }
 
 func (f *logFilter) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.device, "device", "", "only changes made by this `device`, by name or ID")
-	cmd.Flags().StringVar(&f.since, "since", "", "only changes since this `time`: 90m, 2030-01-31 or \"2030-01-31 18:00:00\"")
+	cmd.Flags().StringVar(&f.since, "since", "", "only changes since this `time`: 90m, 7d, 2030-01-31 or \"2030-01-31 18:00:00\"")
 }
 
 func (f logFilter) empty() bool { return f == logFilter{} }
@@ -34,6 +35,9 @@ func parseSince(text string) (time.Time, error) {
 	}
 	if d, err := time.ParseDuration(text); err == nil {
 		return time.Now().Add(-d), nil
+	}
+	if days, err := strconv.ParseUint(strings.TrimSuffix(text, "d"), 10, 16); err == nil && strings.HasSuffix(text, "d") {
+		return time.Now().AddDate(0, 0, -int(days)), nil
 	}
 	for _, layout := range []string{time.DateOnly, time.DateTime, time.RFC3339} {
 		if t, err := time.ParseInLocation(layout, text, time.Local); err == nil {

@@ -96,9 +96,13 @@ func (a *app) inviteCmd() *cobra.Command {
 		if err := a.goOnline(daemon.Inviting); err != nil {
 			return err
 		}
+		servers, err := ask(a, daemon.Servers)
+		if err != nil {
+			return err
+		}
 		var refusal error
 		newcomer, err := stream(a, daemon.Invite, daemon.None{}, daemon.Streams{
-			Out: writerFunc(a.showCode),
+			Out: writerFunc(func(code []byte) (int, error) { return len(code), a.showCode(code, len(servers) > 0) }),
 			Confirm: func(n keystead.Newcomer) bool {
 				a.say("%q asks to join, with check code %s", n.Name, n.Check)
 				refusal = a.confirm(yes, "Does that device show the same check code?")
@@ -116,20 +120,23 @@ func (a *app) inviteCmd() *cobra.Command {
 	return cmd
 }
 
-func (a *app) showCode(code []byte) (int, error) {
+func (a *app) showCode(code []byte, hasServers bool) error {
 	if _, err := fmt.Printf("%s\n", code); err != nil {
-		return 0, err
+		return err
 	}
 	if isTerminal(os.Stdout) {
 		if err := writeQR(os.Stdout, string(code)); err != nil {
-			return 0, err
+			return err
 		}
 		a.say("%s", code) // again, since the picture fills a small window
 	}
-	a.say("On the new device, run `keystead join` and enter this code.")
-	a.say("If `keystead servers` prints a list here, pass that with --servers.")
+	if hasServers {
+		a.say("On the new device, run `keystead join --servers FILE` and enter this code. FILE is what `keystead servers` prints here.")
+	} else {
+		a.say("On the new device, on the same network, run `keystead join` and enter this code.")
+	}
 	a.say("It works once, for ten minutes. Waiting...")
-	return len(code), nil
+	return nil
 }
 
 // writeQR draws in white on black whatever the terminal's colours are.

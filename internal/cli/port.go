@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -66,6 +67,9 @@ func (a *app) readExport(name, keyFile string) (importer.Result, error) {
 		return importer.Result{}, err
 	}
 	result, err := importer.Read(data, options)
+	if name == "-" && errors.Is(err, importer.ErrWrongPassword) {
+		err = withHint(err, "name the file, so that stdin or a prompt can give its password")
+	}
 	if err != nil {
 		err = fmt.Errorf("%s: %w", name, err)
 	}
@@ -80,8 +84,12 @@ func (a *app) exportCmd() *cobra.Command {
 		if err := out.choose(args); err != nil {
 			return err
 		}
-		if !a.flags.Changed("format") && (a.json || strings.EqualFold(filepath.Ext(out.name), ".json")) {
+		switch ext := strings.ToLower(filepath.Ext(out.name)); {
+		case a.flags.Changed("format"):
+		case a.json || ext == ".json":
 			format = "json"
+		case ext == ".csv":
+			return usagef("export writes KDBX or JSON, not CSV")
 		}
 		if format != "kdbx" && format != "json" {
 			return usagef("--format is kdbx or json")
