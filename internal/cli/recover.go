@@ -21,6 +21,13 @@ func (a *app) backupCmd() *cobra.Command {
 		if err := out.choose(args); err != nil {
 			return err
 		}
+		status, err := ask(a, daemon.Status)
+		if err != nil {
+			return err
+		}
+		if status.MissingChunks > 0 || status.Restored {
+			a.warn("this device lacks some %s, and so will the backup; sync, then back up again", cmp.Or(when(status.Restored, "edits"), "attachments"))
+		}
 		if err := downloadSealed(a, out, daemon.Backup, daemon.None{}); err != nil {
 			return fmt.Errorf("back up: %w", err)
 		}
