@@ -1,13 +1,41 @@
 // Package keystead keeps one person's password vault identical on all their devices,
 // through servers that it does not trust.
 //
-// A [Vault] is one device's copy. [Create] starts a vault, [Vault.Invite] and [Join]
-// pair another device, and [Open] opens a copy again. Reading and saving never wait
-// for the network. [Vault.Connect] keeps the copy in sync in the background, and
-// [Vault.Sync] does one round; both work while the vault is locked.
+// A [Vault] is one device's copy. An app starts with these calls:
 //
-// An edit is durable when the method that saves it returns, and local-only until
-// [Vault.Synced] says that another device has verified and stored it. [Vault.Status]
-// says with whom the device is current and as of when, [Vault.Findings] what it has
-// noticed about forks and lying servers, and [Vault.Events] when to look again.
+//	vault, paperKey, err := keystead.Create(ctx, options, setup) // the first time
+//	vault, err := keystead.Open(ctx, options)                    // every later time
+//	defer vault.Close()
+//	vault.Connect() // syncs in the background, also while locked
+//
+//	err = vault.Unlock(passphrase)
+//	edit, err := vault.Put(keystead.Change{Path: "bank", Set: fields})
+//	record, err := vault.Get("bank")
+//
+//	for range vault.Events(ctx) { // something has changed: look again
+//		status, err := vault.Status()
+//	}
+//
+// [Vault.Invite] on one device and [Join] on another pair them.
+//
+// Reading and saving never wait for the network. An edit is durable when the method that
+// saves it returns, and local-only until [Vault.Synced] says that another device has
+// verified and stored it. An app must show the alarms in [Status]: they are how the owner
+// hears of a fork or a lying server.
+//
+// # The rest, by task
+//
+//   - Finding records: [Vault.List], [Vault.Paths], [Vault.Search], [Vault.Inspect].
+//   - Tidying: [Vault.Move], [Vault.Archive], [Vault.Delete], [Vault.Undelete], [Vault.EmptyTrash], [Vault.Purge].
+//   - Attachments: [Vault.Attach], [Vault.ReadAttachment], [Vault.Detach].
+//   - Other values of a field: [Vault.Conflicts], [Vault.History] and [Vault.Held] list them,
+//     [Vault.Choose] takes one, and [Vault.Discard] drops a held one.
+//   - Mistakes in bulk: [Vault.Log], [Vault.Undo].
+//   - Moving in and out: [Vault.Import], [Vault.Export].
+//   - Keys: [Vault.Lock], [Vault.ChangePassphrase].
+//   - The network: [Vault.Sync], [Vault.Disconnect], [Vault.NetworkChanged], [Vault.Servers],
+//     [Vault.SetServers], [Vault.Doctor]; with none, [Vault.WriteBundle] and [Vault.ReadBundle].
+//   - Alarms: [Vault.Findings], [Vault.Acknowledge], [Vault.Proof], [VerifyProof].
+//   - A device lost, copied or failing: [Vault.RemoveDevice], [Vault.ApproveDevice], [Vault.Renew],
+//     [Vault.Backup], [Recover], [Vault.Done].
 package keystead

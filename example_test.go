@@ -2,6 +2,7 @@ package keystead_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -38,6 +39,36 @@ func Example() {
 	check(err)
 	fmt.Println(record.Fields["password"], "synced:", v.Synced(edit))
 	// Output: hunter2 synced: false
+}
+
+// A vault opens locked. It can sync like that, and needs the passphrase only to be read.
+func ExampleOpen() {
+	ctx := context.Background()
+	root, err := os.MkdirTemp("", "keystead")
+	check(err)
+	defer func() { check(os.RemoveAll(root)) }()
+
+	options, passphrase := scratch(root, "laptop", keystead.Network{}), []byte("a long passphrase")
+	v, _, err := keystead.Create(ctx, options, keystead.Setup{Name: "laptop", Passphrase: passphrase})
+	check(err)
+	_, err = v.Put(keystead.Change{Path: "bank", Set: map[string]string{"password": "hunter2"}})
+	check(err)
+	check(v.Close())
+
+	v, err = keystead.Open(ctx, options)
+	check(err)
+	defer v.Close()
+	v.Connect()
+	_, err = v.Get("bank")
+	fmt.Println("locked:", errors.Is(err, keystead.ErrLocked))
+
+	check(v.Unlock(passphrase))
+	record, err := v.Get("bank")
+	check(err)
+	fmt.Println(record.Fields["password"])
+	// Output:
+	// locked: true
+	// hunter2
 }
 
 // Two devices pair over a direct link, and one waits for the other's edit.

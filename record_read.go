@@ -63,7 +63,8 @@ func (v *Vault) publicValue(x records.Value) Value {
 	}
 }
 
-// Get returns the record with this path. One in the trash is not found.
+// Get returns the record with this path. It fails with ErrNotFound if there is none or it
+// is in the trash, and like every method on records with ErrLocked until Unlock.
 func (v *Vault) Get(path string) (Record, error) {
 	r, err := v.Inspect(path)
 	if r.Trashed {

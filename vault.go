@@ -22,6 +22,7 @@ import (
 )
 
 // Vault is one device's copy of a vault. Its methods are safe for concurrent use.
+// The package's comment says which to start with, and lists the others by task.
 type Vault struct {
 	options Options
 	hooks   *labhook.Hooks

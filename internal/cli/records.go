@@ -249,9 +249,6 @@ func (a *app) searchCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		for i := range records {
-			records[i].Fields = nil
-		}
 		return a.listRecords(records, false, "no record matches")
 	})
 }
