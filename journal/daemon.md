@@ -90,5 +90,7 @@ locked daemon's writable memory found no password or address, where the unlocked
 - The socket is in the device's folder. A runtime folder differs between a login session, cron and a service, and they
   would not find each other. A path past the kernel's limit is reached through `/proc/self/fd` or a short symbolic link.
 - Frames are CBOR with strings as bytes, because JSON would alter a value that is not UTF-8.
+- A waiting `join` has no vault to serve, so its socket only turns others away. They first allow it a second, in which
+  a scripted join is over. Waiting for it, as a daemon does, would hang a shell's completion for up to ten minutes.
 - The daemon starts locked even if a passphrase file is in its environment, since that variable is often set for a whole shell.
 - `sync` exits 0 beside an alarm: its code answers only whether an edit is local-only. `status --check` answers both.

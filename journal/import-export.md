@@ -67,6 +67,30 @@ edit one entry and save the whole file, and then compares the others, history an
 in. KeePassXC needs a URI to give one-time codes, so a bare secret is written twice, as a URI and as it was; on import the
 exact form wins only if the URI is unchanged.
 
+## The speed of an export
+
+A profile of a JSON export of 30,000 records showed three steps in a row on one processor: replaying each record's
+history, one CBOR frame for the whole vault, and `encoding/json`, whose indenting pass scans its own output byte by byte.
+That one frame also failed at 2 GiB, less than a vault may hold: with 22 attachments of 100 MB the command said that its
+host had stopped. It now writes them in 11 s.
+
+Records are now read and spelled on every processor, a record of one change is not replayed, and entries cross the socket
+in batches. Whole commands through an unlocked daemon on three cores of a shared machine, with the records of
+`scripts/bench-cli`; in ms, three runs in turn, each the median of five, timed by a script that was not kept:
+
+| | JSON, `02ce64b` | now | KDBX, `02ce64b` | now |
+|---|---|---|---|---|
+| 3,000 records | 63, 55, 49 | 29, 29, 26 | 280, 259, 240 | 261, 242, 223 |
+| 30,000 records | 676, 677, 569 | 210, 239, 187 | 1,293, 1,243, 1,220 | 1,029, 982, 1,028 |
+| 3,000 and a 20 MB attachment | 521, 512, 547 | 206, 190, 160 | 910, 782, 840 | 872, 837, 836 |
+
+The JSON is the same byte for byte. Batches alone made the last row slower (560-736 ms against 465-513), so an
+attachment's Base64 now goes straight to the file, past `encoding/json`.
+
+KDBX gained little. At 30,000 records two thirds of the library's time is its XML encoder and a quarter is gzip, neither
+of which a caller can reach. Going further means writing the container ourselves, which a command that is run once
+when leaving does not repay.
+
 ## Words
 
 Pairing codes and paper keys use the EFF's long list, from go-diceware, which builds it on first use (0.6 ms). BIP-39's
