@@ -94,7 +94,7 @@ func (d *device) wallClock() time.Time {
 func (d *device) options() keystead.Options {
 	o := keystead.Options{
 		Dir: d.faultLog.disk.vault(), StateDir: filepath.Join(string(d.faultLog.disk), "state"),
-		AlwaysOn: d.plan.AlwaysOn, Now: d.wallClock, Logger: slog.New(rejectionLog{device: d}),
+		AlwaysOn: d.plan.AlwaysOn, Now: d.wallClock, Logger: slog.New(deviceLog{device: d}),
 		Network: keystead.Network{NoDiscovery: true, NoPunching: true, Dial: d.net.dial, ListenPacket: d.net.listenPacket},
 	}
 	for addr := range d.net.peers {

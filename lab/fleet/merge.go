@@ -79,7 +79,7 @@ func Merge(dir string, faults []Outside, tolerance time.Duration) (*report.Repor
 	if err != nil {
 		return nil, err
 	}
-	return &report.Report{Report: verdict, Generator: judgeLoad(shares), Workload: shares[0].Workload}, nil
+	return &report.Report{Report: verdict, Liars: report.Explain(verdict.Liars, files), Generator: judgeLoad(shares), Workload: shares[0].Workload}, nil
 }
 
 func readRun(dir string, faults []Outside, tolerance time.Duration) ([]manifest, []*record.File, error) {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"keystead.example/keystead"
@@ -187,36 +188,47 @@ func (d *device) noteLinks() {
 	}
 }
 
-// rejectionLog is the device's log. It keeps the rejections and drops the rest.
-type rejectionLog struct {
+// deviceLog is the device's log. It keeps rejections and dropped servers, and ignores the rest.
+type deviceLog struct {
 	*device
 	attrs []slog.Attr
 }
 
-func (rejectionLog) Enabled(context.Context, slog.Level) bool { return true }
-func (l rejectionLog) WithGroup(string) slog.Handler          { return l }
+func (deviceLog) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelInfo }
+func (l deviceLog) WithGroup(string) slog.Handler                  { return l }
 
-func (l rejectionLog) WithAttrs(attrs []slog.Attr) slog.Handler {
-	return rejectionLog{l.device, slices.Concat(l.attrs, attrs)}
+func (l deviceLog) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return deviceLog{l.device, slices.Concat(l.attrs, attrs)}
 }
 
-func (l rejectionLog) Handle(_ context.Context, line slog.Record) error {
-	if line.Message != "rejected" {
+func (l deviceLog) Handle(_ context.Context, line slog.Record) error {
+	rejected := line.Message == "rejected"
+	if !rejected && line.Message != "path down" {
 		return nil
 	}
-	event, size := &record.Rejected{Count: 1}, len(line.Message)
+	var complaint record.Complaint
+	count, size := 1, len(line.Message)
 	line.AddAttrs(l.attrs...)
 	line.Attrs(func(a slog.Attr) bool {
-		size += len(a.String())
+		text := a.Value.String()
+		size += len(a.Key) + len("=") + len(text)
 		switch {
-		case a.Key == "path":
-			event.From = l.serverAt[a.Value.String()]
+		case a.Key == "path" || a.Key == "addr":
+			complaint.Server = l.serverAt[text]
+		case a.Key == "reason" || a.Key == "error":
+			complaint.Reason = text
 		case a.Key == "count" && a.Value.Kind() == slog.KindInt64:
-			event.Count = int(a.Value.Int64())
+			count = int(a.Value.Int64())
 		}
 		return true
 	})
-	l.logged.Add(int64(size))
-	l.log.add(l.node, event)
+	if rejected {
+		l.logged.Add(int64(size))
+		l.log.add(l.node, &record.Rejected{From: complaint.Server, Count: count})
+	}
+	complaint.Dropped = !rejected && strings.HasPrefix(complaint.Reason, "dropped")
+	if complaint.Server.IsServer() && (rejected || complaint.Dropped) {
+		l.log.add(l.node, &complaint)
+	}
 	return nil
 }

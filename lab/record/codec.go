@@ -40,6 +40,7 @@ const (
 	tagFinal
 	tagSilence
 	tagOverdue
+	tagComplaint
 )
 
 func blank[T any, P interface {
@@ -57,6 +58,7 @@ var blanks = [...]func() Body{
 	tagRemoval: blank[Removal], tagCommit: blank[Commit], tagSizes: blank[Sizes], tagEdit: blank[Edit],
 	tagSynced: blank[Synced], tagCurrent: blank[Current], tagFinding: blank[Finding],
 	tagRejected: blank[Rejected], tagFinal: blank[Final], tagSilence: blank[Silence], tagOverdue: blank[Overdue],
+	tagComplaint: blank[Complaint],
 }
 
 var errDamaged = errors.New("damaged event")

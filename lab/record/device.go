@@ -120,6 +120,14 @@ type Rejected struct {
 	Count int
 }
 
+// Complaint is what the device's log says against a server: why it rejected a
+// delivery, or that it hung up on the server. Only the report reads it.
+type Complaint struct {
+	Server  Node
+	Dropped bool
+	Reason  string
+}
+
 // State is how a final store offers a value.
 type State uint8
 
@@ -224,6 +232,9 @@ func (e *Finding) code(c *codec) {
 
 func (*Rejected) tag() tag        { return tagRejected }
 func (e *Rejected) code(c *codec) { c.node(&e.From); c.int(&e.Count) }
+
+func (*Complaint) tag() tag        { return tagComplaint }
+func (e *Complaint) code(c *codec) { c.node(&e.Server); c.flags(&e.Dropped); c.text(&e.Reason) }
 
 func (*Final) tag() tag { return tagFinal }
 func (e *Final) code(c *codec) {

@@ -20,6 +20,8 @@ import (
 // Report is the contents of report.json.
 type Report struct {
 	*checker.Report
+	// Liars stands in for the checker's shorter account of them.
+	Liars     []Liar             `json:"liars"`
 	Generator Generator          `json:"generator"`
 	Workload  *workload.Workload `json:"workload"`
 }
@@ -101,6 +103,9 @@ func (r *Report) Summarize(w io.Writer) error {
 	}
 	if err := table.Flush(); err != nil {
 		return err
+	}
+	if len(r.Liars) > 0 {
+		fmt.Fprintln(w, "lies:", r.LiesInBrief())
 	}
 	for _, gap := range r.Gaps {
 		fmt.Fprintln(w, "not judged:", gap)

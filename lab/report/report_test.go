@@ -13,7 +13,7 @@ import (
 func write(t *testing.T, verdict *checker.Report) (page string, fields map[string]any) {
 	t.Helper()
 	dir := t.TempDir()
-	if err := (&Report{Report: verdict, Generator: Generator{Bottleneck: true, Why: "busy"}}).Write(dir); err != nil {
+	if err := (&Report{Report: verdict, Liars: Explain(verdict.Liars, nil), Generator: Generator{Bottleneck: true, Why: "busy"}}).Write(dir); err != nil {
 		t.Fatal(err)
 	}
 	html, _ := os.ReadFile(filepath.Join(dir, "report.html"))
@@ -49,7 +49,7 @@ func TestPageShowsLiarsAndKeepsTextAsText(t *testing.T) {
 		Faults:     []checker.Episode{{Kind: "kill", Target: "relay", Count: 3, FromS: 5, UntilS: 9}},
 		Liars:      []checker.Liar{{Server: 7, Role: "mailbox", Behaviour: "stale", UntilS: 60, Caught: []checker.Catch{{How: "server-fault", AtS: 12.5, Device: 3}}}},
 	})
-	for _, want := range []string{"Violations: 1,234", "mailbox 7", "server-fault</code> at 12.50 s by device 3", "relay: kill × 3", "was a bottleneck",
+	for _, want := range []string{"Violations: 1,234", "mailbox 7", "Proved (server-fault) at 12.50 s by device 3", "relay: kill × 3", "was a bottleneck",
 		"did not fsync", "--fsync"} {
 		if !strings.Contains(page, want) {
 			t.Errorf("the page lacks %q", want)
