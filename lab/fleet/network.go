@@ -1,10 +1,10 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -41,18 +41,21 @@ type network struct {
 	offline atomic.Bool
 	thaw    atomic.Pointer[chan struct{}] // nil unless frozen
 
-	mu      sync.Mutex
-	conns   map[*conn]bool
-	severed []net.Conn                    // sockets that the device has lost, and the server not yet
-	seen    map[record.Node]time.Duration // last dial of a server, or packet from a peer
-	dialing map[record.Node]int
+	mu       sync.Mutex
+	conns    map[*conn]bool
+	severed  []net.Conn // sockets that the device has lost, and the server not yet
+	contacts []contact  // by node
+}
+
+// contact is a server or direct peer that the device deals with.
+type contact struct {
+	node         record.Node
+	seen         time.Duration // last dial of a server, or packet from a peer
+	dials, conns int           // under way, and open
 }
 
 func newNetwork(w *worker, device int) *network {
-	return &network{
-		worker: w, index: device, peers: map[netip.AddrPort]record.Node{},
-		conns: map[*conn]bool{}, seen: map[record.Node]time.Duration{}, dialing: map[record.Node]int{},
-	}
+	return &network{worker: w, index: device, peers: map[netip.AddrPort]record.Node{}, conns: map[*conn]bool{}}
 }
 
 func (n *network) freeze(frozen bool) {
@@ -90,11 +93,20 @@ func (n *network) cut(offline bool) {
 	n.severed = nil
 }
 
+// contact needs the lock.
+func (n *network) contact(node record.Node) *contact {
+	i, known := slices.BinarySearchFunc(n.contacts, node, func(c contact, node record.Node) int { return cmp.Compare(c.node, node) })
+	if !known {
+		n.contacts = slices.Insert(n.contacts, i, contact{node: node})
+	}
+	return &n.contacts[i]
+}
+
 func (n *network) note(node record.Node, dials int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.seen[node] = n.log.now()
-	n.dialing[node] += dials
+	c := n.contact(node)
+	c.seen, c.dials = n.log.now(), c.dials+dials
 }
 
 // received counts bytes that are about to be handed to the device, and records the silence that they end.
@@ -149,30 +161,26 @@ func (n *network) dial(ctx context.Context, protocol, addr string) (net.Conn, er
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.conns[c] = true
+	n.contact(node).conns++
 	c.broken.Store(n.offline.Load())
 	return c, nil
 }
 
 // links lists, in order, the servers that the device wants and the nodes that it is connected to.
-func (n *network) links() record.Links {
+// It reuses the memory of into, since every device is asked twice a second.
+func (n *network) links(now time.Duration, into *record.Links) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	want, up := map[record.Node]bool{}, map[record.Node]bool{}
-	for c := range n.conns {
-		want[c.server], up[c.server] = true, true
-	}
-	for node, at := range n.seen {
-		switch {
-		case n.dialing[node] == 0 && n.log.now()-at > linger:
-			delete(n.seen, node)
-			delete(n.dialing, node)
-		case node.IsServer():
-			want[node] = true
-		default:
-			up[node] = true
+	n.contacts = slices.DeleteFunc(n.contacts, func(c contact) bool { return c.dials+c.conns == 0 && now-c.seen > linger })
+	into.Want, into.Up = into.Want[:0], into.Up[:0]
+	for _, c := range n.contacts {
+		if c.node.IsServer() {
+			into.Want = append(into.Want, c.node)
+		}
+		if c.conns > 0 || c.node.IsDevice() {
+			into.Up = append(into.Up, c.node)
 		}
 	}
-	return record.Links{Want: slices.Sorted(maps.Keys(want)), Up: slices.Sorted(maps.Keys(up))}
 }
 
 // conn is a connection to a server.
@@ -223,7 +231,10 @@ func (c *conn) Close() error {
 	c.closed()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	delete(n.conns, c)
+	if n.conns[c] {
+		delete(n.conns, c)
+		n.contact(c.server).conns--
+	}
 	if n.offline.Load() {
 		c.broken.Store(true)
 		n.severed = append(n.severed, c.Conn)

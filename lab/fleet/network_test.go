@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -114,4 +115,22 @@ func TestRestoreBringsBackTheWholeDisk(t *testing.T) {
 	if got, _ := readImage(string(d)); len(got) != 2 || string(got["vault/db"]) != "old" {
 		t.Fatalf("restored %q", got)
 	}
+}
+
+func TestLinksFollowDialsAndConnections(t *testing.T) {
+	n, near, _ := connect(t)
+	server, peer := record.ServerNode(0), record.DeviceNode(1)
+	n.note(peer, 0)
+	var got record.Links
+	expect := func(at time.Duration, want, up []record.Node) {
+		t.Helper()
+		if n.links(n.log.now()+at, &got); !slices.Equal(got.Want, want) || !slices.Equal(got.Up, up) {
+			t.Fatalf("got %v, want %v and %v", got, want, up)
+		}
+	}
+	expect(0, []record.Node{server}, []record.Node{server, peer})
+	expect(2*linger, []record.Node{server}, []record.Node{server})
+	_, _ = near.Close(), near.Close()
+	expect(0, []record.Node{server}, nil)
+	expect(2*linger, nil, nil)
 }

@@ -178,13 +178,13 @@ func (d *device) noteClaims(s *session) {
 }
 
 // noteLinks records whom the device talks to, if that has changed.
-func (d *device) noteLinks() {
-	if !d.plan.Awake(max(d.log.now(), 0)) && d.sponsoring.Load() == 0 {
+func (d *device) noteLinks(now time.Duration, scratch *record.Links) {
+	if !d.plan.Awake(max(now, 0)) && d.sponsoring.Load() == 0 {
 		return
 	}
-	if links := d.net.links(); !slices.Equal(links.Want, d.shownLinks.Want) || !slices.Equal(links.Up, d.shownLinks.Up) {
-		d.shownLinks = links
-		d.log.add(d.node, &links)
+	if d.net.links(now, scratch); !slices.Equal(scratch.Want, d.shownLinks.Want) || !slices.Equal(scratch.Up, d.shownLinks.Up) {
+		d.shownLinks = record.Links{Want: slices.Clone(scratch.Want), Up: slices.Clone(scratch.Up)}
+		d.log.add(d.node, new(d.shownLinks))
 	}
 }
 

@@ -222,16 +222,18 @@ func (w *worker) fail(err error) {
 // watch samples links and traffic, and how late this process's timers fire.
 func (w *worker) watch(ctx context.Context, devices []*device) {
 	const beat, beatsPerSweep = 50 * time.Millisecond, 10
+	var links record.Links
 	for n := 0; ; n++ {
 		due := w.log.now() + beat
 		if !w.log.wait(ctx, due) {
 			return
 		}
+		now := w.log.now()
 		if due >= 0 {
-			w.noteLate(w.log.now() - due)
+			w.noteLate(now - due)
 		}
 		for i := n % beatsPerSweep; i < len(devices); i += beatsPerSweep {
-			devices[i].noteLinks()
+			devices[i].noteLinks(now, &links)
 			if due > time.Second && n/beatsPerSweep%2 == 0 { // not before the set-up's bytes are written off
 				devices[i].sampleTraffic()
 			}
