@@ -219,7 +219,7 @@ func (d *device) perform(steps []step) error {
 		switch s.kind {
 		case takeCopy:
 			if d.plan.Sponsor < 0 || d.paired { // otherwise once it has
-				err = d.faultLog.takeCopy(s.fault)
+				err = d.takeCopy(s.fault)
 			}
 		case strike:
 			if d.faultLog.struck(s.fault); crashes(s.fault) {
@@ -235,6 +235,11 @@ func (d *device) perform(steps []step) error {
 		}
 	}
 	return nil
+}
+
+func (d *device) takeCopy(f workload.Fault) error {
+	paused := d.net.thaw.Load() != nil
+	return d.faultLog.takeCopy(f, func(frozen bool) { d.net.freeze(frozen || paused) })
 }
 
 // reconcile brings the device to the state that the plan gives it at time t.

@@ -1,12 +1,14 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"hash/maphash"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"reflect"
 	"time"
 
 	"keystead.example/keystead/lab/workload"
@@ -23,54 +25,80 @@ func removeDisks(dir string) error {
 	return errors.Join(parallel(disks, func(d fs.DirEntry) error { return os.RemoveAll(filepath.Join(dir, d.Name())) }), os.RemoveAll(dir))
 }
 
-// image is a folder's files by name.
-type image map[string][]byte
-
-func readImage(dir string) (image, error) {
-	files, root := image{}, os.DirFS(dir)
-	err := fs.WalkDir(root, ".", func(name string, e fs.DirEntry, err error) error {
-		if err == nil && e.Type().IsRegular() {
-			files[name], err = fs.ReadFile(root, name)
-		}
-		return err
-	})
-	return files, err
-}
-
-func (files image) write(dir string) error {
-	for name, data := range files {
-		path := filepath.Join(dir, name)
-		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+// eachFile visits the files under dir, by their names within it.
+func eachFile(dir string, flag int, visit func(name string, f *os.File) error) error {
+	return fs.WalkDir(os.DirFS(dir), ".", func(name string, e fs.DirEntry, err error) error {
+		if err != nil || e.IsDir() {
 			return err
 		}
-		// Synced, since a machine may lose power while the copy is its node's only disk.
-		f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		f, err := os.OpenFile(filepath.Join(dir, name), flag, 0)
 		if err != nil {
 			return err
 		}
-		_, err = f.Write(data)
-		if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-			return err
-		}
-	}
-	return os.MkdirAll(dir, 0o700)
+		return errors.Join(visit(name, f), f.Close())
+	})
 }
 
-// snapshot copies the disk as a crash would have left it, and says when. The
-// node may be running: two readings that agree show a state that really existed.
-func (d disk) snapshot(f workload.Fault, c clock) (time.Duration, error) {
-	const tries = 100
-	var last image
-	for range tries {
+func digest(dir string, seed maphash.Seed) (uint64, error) {
+	var h maphash.Hash
+	h.SetSeed(seed)
+	err := eachFile(dir, os.O_RDONLY, func(name string, f *os.File) error {
+		n, err := io.Copy(&h, f)
+		fmt.Fprintln(&h, name, n)
+		return err
+	})
+	return h.Sum64(), err
+}
+
+// replace makes to a copy of from.
+func replace(to, from string) error {
+	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(to, 0o700)); err != nil {
+		return err
+	}
+	return os.CopyFS(to, os.DirFS(from))
+}
+
+// flush is for a copy that may be its node's only disk when the machine loses power.
+func flush(dir string) error {
+	return eachFile(dir, os.O_WRONLY, func(_ string, f *os.File) error { return f.Sync() })
+}
+
+// snapshot copies the disk as a crash would have left it, and says when.
+func (d disk) snapshot(f workload.Fault, c clock, freeze func(bool)) (time.Duration, error) {
+	partial := d.copyFor(f) + ".partial"
+	at, err := d.copyStill(partial, c, freeze)
+	if err == nil {
+		err = flush(partial)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return at, os.Rename(partial, d.copyFor(f))
+}
+
+// copyStill copies until a second reading agrees, which shows a state that really
+// existed. A node that writes too often for that is frozen meanwhile.
+func (d disk) copyStill(to string, c clock, freeze func(bool)) (time.Duration, error) {
+	const tries = 20
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return 0, err
+	}
+	seed := maphash.MakeSeed()
+	for try := range tries {
+		if try == 1 {
+			freeze(true)
+			defer freeze(false)
+		}
+		copyErr := replace(to, string(d))
 		at := c.now()
-		files, err := readImage(string(d))
+		live, liveErr := digest(string(d), seed)
+		copied, err := digest(to, seed)
+		if err = cmp.Or(copyErr, liveErr, err); err == nil && live == copied {
+			return at, nil
+		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) { // files come and go
 			return 0, err
 		}
-		if reflect.DeepEqual(files, last) {
-			return at, files.write(d.copyFor(f))
-		}
-		last = files
 	}
 	return 0, fmt.Errorf("%s never held still to be copied", d)
 }
@@ -86,11 +114,7 @@ func (d disk) strike(f workload.Fault) error {
 	case f.Do == workload.Wipe:
 		return os.RemoveAll(string(d))
 	case f.Do == workload.RestoreOldDisk && d.hasCopy(f):
-		files, err := readImage(d.copyFor(f))
-		if err != nil {
-			return err
-		}
-		return errors.Join(os.RemoveAll(string(d)), files.write(string(d)))
+		return cmp.Or(replace(string(d), d.copyFor(f)), flush(string(d)))
 	}
 	return nil
 }

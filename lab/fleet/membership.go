@@ -41,7 +41,7 @@ func (d *device) finishJoin(s *session) {
 	d.adopt(s)
 	for _, f := range d.plan.Faults {
 		if now := d.log.now(); f.Do == workload.RestoreOldDisk && f.Snapshot <= now && now < f.From {
-			d.fail(d.faultLog.takeCopy(f)) // it had no disk at the planned moment
+			d.fail(d.takeCopy(f)) // it had no disk at the planned moment
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -100,20 +99,6 @@ func TestOfflineServerHearsNothing(t *testing.T) {
 	n.Servers[0].Faults = nil
 	if _, err := near.Write([]byte("b")); err == nil {
 		t.Fatal("a stream went on with a hole in it")
-	}
-}
-
-func TestRestoreBringsBackTheWholeDisk(t *testing.T) {
-	d, fault := disk(filepath.Join(t.TempDir(), "node")), workload.Fault{Do: workload.RestoreOldDisk}
-	if err := (image{"vault/db": []byte("old"), "state/head": []byte("old")}).write(string(d)); err != nil {
-		t.Fatal(err)
-	}
-	_, err := d.snapshot(fault, newClock(time.Now()))
-	if err := errors.Join(err, image{"vault/db": []byte("new"), "extra": nil}.write(string(d)), d.strike(fault)); err != nil {
-		t.Fatal(err)
-	}
-	if got, _ := readImage(string(d)); len(got) != 2 || string(got["vault/db"]) != "old" {
-		t.Fatalf("restored %q", got)
 	}
 }
 

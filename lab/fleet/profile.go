@@ -3,7 +3,9 @@ package fleet
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"runtime/pprof"
 )
@@ -17,8 +19,8 @@ func (w *worker) profile(ctx context.Context, n int) error {
 	}
 	w.log.wait(ctx, w.End())
 	pprof.StopCPUProfile()
-	if err := pprof.WriteHeapProfile(&heap); err != nil {
-		return err
-	}
-	return image{fmt.Sprint("cpu-", n): cpu.Bytes(), fmt.Sprint("heap-", n): heap.Bytes()}.write(filepath.Join(w.share.Out, "profiles"))
+	dir := filepath.Join(w.share.Out, "profiles")
+	return errors.Join(pprof.WriteHeapProfile(&heap), os.MkdirAll(dir, 0o750),
+		os.WriteFile(filepath.Join(dir, fmt.Sprint("cpu-", n)), cpu.Bytes(), 0o600),
+		os.WriteFile(filepath.Join(dir, fmt.Sprint("heap-", n)), heap.Bytes(), 0o600))
 }

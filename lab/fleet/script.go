@@ -67,11 +67,11 @@ type faultLog struct {
 	restored *time.Duration
 }
 
-func (l *faultLog) takeCopy(f workload.Fault) error {
+func (l *faultLog) takeCopy(f workload.Fault, freeze func(bool)) error {
 	if l.disk.hasCopy(f) {
 		return nil
 	}
-	at, err := l.disk.snapshot(f, l.log.clock)
+	at, err := l.disk.snapshot(f, l.log.clock, freeze)
 	if l.restored != nil {
 		at = *l.restored
 	}

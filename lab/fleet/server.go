@@ -78,11 +78,11 @@ func (r *serverRun) follow(ctx context.Context) error {
 func (r *serverRun) perform(s step) error {
 	switch s.kind {
 	case takeCopy:
-		if r.process != nil && !r.frozen && r.plan.Role == workload.Mailboxes {
-			_ = r.process.Freeze(true)    // a busy store never holds still; without this the copy says so
-			defer r.process.Freeze(false) //nolint:errcheck // likewise
-		}
-		return r.faultLog.takeCopy(s.fault)
+		return r.faultLog.takeCopy(s.fault, func(frozen bool) {
+			if r.process != nil && !r.frozen {
+				_ = r.process.Freeze(frozen) // without it the copy may fail, and then says so
+			}
+		})
 	case strike:
 		if r.faultLog.struck(s.fault); crashes(s.fault) {
 			r.stop()
@@ -107,11 +107,13 @@ func (r *serverRun) reconcile(t time.Duration) {
 	}
 }
 
-// processors is a fair number of threads for one of n processes on this machine.
-func processors(n int) string {
+// threads is a fair number for one of n processes on this machine.
+func threads(n int) int {
 	cores := runtime.GOMAXPROCS(0)
-	return fmt.Sprint("GOMAXPROCS=", min(cores, max(2, 2*cores/max(n, 1))))
+	return min(cores, max(2, 2*cores/max(n, 1)))
 }
+
+func processors(n int) string { return fmt.Sprint("GOMAXPROCS=", threads(n)) }
 
 func (r *serverRun) start() error {
 	p, _, err := host.Start(host.Spec{
