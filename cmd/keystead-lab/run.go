@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead/lab/fleet"
+	"keystead.example/keystead/lab/report"
 	"keystead.example/keystead/lab/workload"
 )
 
@@ -139,7 +140,7 @@ func judge(cmd *cobra.Command, records, out string, faults []fleet.Outside, tole
 	if err := errors.Join(r.Write(out), r.Summarize(cmd.OutOrStdout())); err != nil {
 		return err
 	}
-	fmt.Fprintln(cmd.OutOrStdout(), "report:", filepath.Join(out, "report.html"))
+	fmt.Fprintln(cmd.OutOrStdout(), "report:", filepath.Join(out, report.HTMLFile))
 	if !r.Passed() {
 		return fmt.Errorf("the run had %d violations", r.ViolationCount())
 	}

@@ -52,7 +52,7 @@ func digest(dir string, seed maphash.Seed) (uint64, error) {
 
 // replace makes to a copy of from.
 func replace(to, from string) error {
-	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(to, 0o700)); err != nil {
+	if err := empty(to); err != nil {
 		return err
 	}
 	return os.CopyFS(to, os.DirFS(from))

@@ -3,10 +3,13 @@ package fleet
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"net"
 	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 
 	"keystead.example/keystead/lab/report"
@@ -20,6 +23,7 @@ const (
 	devicesPerWorker  = 1000
 	memoryPerDevice   = 1200 << 10
 	memoryPerProcess  = 24 << 20
+	seedingCopies     = 3 // of a vault in memory while it is seeded, besides one for each device
 	diskPerDevice     = 192 << 10
 	diskPerRecord     = 150 // besides its fields
 	diskPerEdit       = 1024
@@ -54,10 +58,8 @@ func (s *supervisor) needs() resources {
 		deposits += float64(e.Bytes+diskPerEdit) * mailboxesPerVault
 	}
 	servers := float64(s.count(s.servers))
-	need := resources{
-		disk:   deposits * servers / float64(max(1, len(s.Servers))),
-		memory: (servers + float64(s.workerCount())) * memoryPerProcess,
-	}
+	need := resources{disk: deposits * servers / float64(max(1, len(s.Servers)))}
+	seeding := make([]float64, len(s.Vaults))
 	for i, d := range s.Devices {
 		if s.devices[i].machine != s.share.Index {
 			continue
@@ -68,9 +70,13 @@ func (s *supervisor) needs() resources {
 				copies++
 			}
 		}
-		need.disk += copies * (diskPerDevice + float64(s.Vaults[d.Vault].Records)*perRecord + edited[d.Vault])
+		v := s.Vaults[d.Vault]
+		seeded := float64(v.Records) * perRecord
+		need.disk += copies * (diskPerDevice + seeded + edited[d.Vault])
 		need.memory += memoryPerDevice
+		seeding[d.Vault] = seeded * float64(v.Seeded+seedingCopies)
 	}
+	need.memory = max(need.memory, s.seedingMemory(seeding)) + (servers+float64(s.workerCount()))*memoryPerProcess
 	for i, server := range s.Servers {
 		each, all := relaysPerVault, s.Relays
 		if server.Role == workload.Mailboxes {
@@ -81,6 +87,27 @@ func (s *supervisor) needs() resources {
 		}
 	}
 	return need
+}
+
+// seedingMemory adds up the largest vaults, as many as are seeded at once.
+func (s *supervisor) seedingMemory(vaults []float64) (sum float64) {
+	slices.Sort(vaults)
+	workers := s.workerCount()
+	for _, bytes := range vaults[max(0, len(vaults)-workers*(threads(workers)+1)):] {
+		sum += bytes
+	}
+	return sum
+}
+
+// containerMemory is the limit that a container's control group sets, which the machine's own figures leave out.
+func containerMemory(cgroups fs.FS) float64 {
+	for _, name := range []string{"memory.max", "memory/memory.limit_in_bytes"} {
+		text, _ := fs.ReadFile(cgroups, name) // neither that nor "max" is a number
+		if limit, err := strconv.ParseFloat(strings.TrimSpace(string(text)), 64); err == nil {
+			return limit
+		}
+	}
+	return unlimited.memory
 }
 
 // preflight refuses a share that this machine cannot hold.

@@ -18,10 +18,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"keystead.example/keystead/internal/wholefile"
 	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/host"
 	"keystead.example/keystead/lab/record"
+	"keystead.example/keystead/lab/report"
 	"keystead.example/keystead/lab/workload"
 )
 
@@ -96,6 +99,11 @@ type supervisor struct {
 // Run carries out the share, and returns once all that it started has ended.
 // It does not judge the run: Merge does.
 func (s Share) Run(ctx context.Context, progress io.Writer) (err error) {
+	release, err := s.claimData()
+	if err != nil {
+		return err
+	}
+	defer release()
 	sup, err := s.prepare(progress)
 	if err != nil {
 		return err
@@ -129,6 +137,20 @@ func (s Share) Run(ctx context.Context, progress io.Writer) (err error) {
 	return errors.Join(sup.log.close(), sup.writeManifest())
 }
 
+// claimData keeps a second run from erasing this one's stores.
+func (s *Share) claimData() (release func(), err error) {
+	if err := os.MkdirAll(filepath.Dir(s.data()), 0o750); err != nil {
+		return nil, err
+	}
+	lock := flock.New(s.data() + ".lock")
+	if ok, err := lock.TryLock(); err != nil {
+		return nil, err
+	} else if !ok {
+		return nil, fmt.Errorf("another run is using %s\nhint: give each run its own --out and --data", s.data())
+	}
+	return func() { _, _ = os.Remove(lock.Path()), lock.Close() }, nil // a file that stays does no harm
+}
+
 // prepare checks the share and makes its folders.
 func (s *Share) prepare(progress io.Writer) (*supervisor, error) {
 	s.Port = cmp.Or(s.Port, DefaultPort)
@@ -156,17 +178,18 @@ func (s *Share) prepare(progress io.Writer) (*supervisor, error) {
 		sup.history, err = readHistory(s)
 		return sup, err
 	}
-	for _, dir := range []string{s.Records(), s.data()} {
-		if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o750)); err != nil {
-			return nil, err
-		}
-	}
 	sup.history, sup.load.NoFsync = history{}, !s.Fsync
+	if err := empty(s.data()); err != nil {
+		return nil, err
+	}
 	if err := sup.preflight(); err != nil {
 		return nil, errors.Join(err, os.Remove(s.data()))
 	}
-	return sup, nil
+	// An earlier run's report would pass for this one's, if this one never gets to write its own.
+	return sup, errors.Join(empty(s.Records()), report.Remove(s.Out))
 }
+
+func empty(dir string) error { return errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)) }
 
 func (s *supervisor) manifest() manifest {
 	s.mu.Lock()

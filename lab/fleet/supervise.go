@@ -73,11 +73,10 @@ func (s *supervisor) listen(w *workerProcess) {
 		if w.Receive(&b) != nil {
 			return
 		}
-		if b.Stage == seeded {
+		if b.Ready {
 			close(w.ready)
 		}
 		s.mu.Lock()
-		b.Stage = max(b.Stage, w.latest.Stage)
 		w.latest = b
 		s.mu.Unlock()
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strings"
 	"syscall"
 	"time"
@@ -55,6 +56,7 @@ func measureMachine(dir string) resources {
 			r.memory = float64(*m.MemAvailableBytes)
 		}
 	}
+	r.memory = min(r.memory, containerMemory(os.DirFS("/sys/fs/cgroup")))
 	return r
 }
 

@@ -30,20 +30,12 @@ type assignment struct {
 	Index, Of int // it has the share's devices whose vault is Index modulo Of
 }
 
-// bulletin is what a worker tells its supervisor, every second and at each stage.
+// bulletin is what a worker tells its supervisor, every second and at the end.
 type bulletin struct {
-	Stage                    stage
+	Ready                    bool // it has seeded, and waits for the start time; said once
 	Seeded, Edits, Inspected int
 	Late                     lateness
 }
-
-type stage int
-
-const (
-	seeding stage = iota
-	seeded
-	finished
-)
 
 // worker is a process that holds many devices.
 type worker struct {
@@ -85,7 +77,7 @@ func runWorker(parent *child.Pipe) error {
 		}
 	}
 	go func() {
-		for w.tell(parent, seeding) == nil {
+		for w.tell(parent, false) == nil {
 			time.Sleep(time.Second)
 		}
 	}()
@@ -97,13 +89,13 @@ func runWorker(parent *child.Pipe) error {
 			return err
 		}
 	}
-	if err := errors.Join(w.tell(parent, seeded), parent.Receive(&w.share.Start)); err != nil {
+	if err := errors.Join(w.tell(parent, true), parent.Receive(&w.share.Start)); err != nil {
 		return err
 	}
 	if err := w.run(mine); err != nil {
 		return err
 	}
-	return w.tell(parent, finished)
+	return w.tell(parent, false)
 }
 
 // workerOf keeps a vault's devices on one machine together, so that it is seeded once.
@@ -112,9 +104,9 @@ func (p *placement) workerOf(device, workers int) int {
 	return int(uint32(p.Devices[device].Vault)*scatter>>8) % workers
 }
 
-func (w *worker) tell(parent *child.Pipe, s stage) error {
+func (w *worker) tell(parent *child.Pipe, ready bool) error {
 	w.tally.Lock()
-	b := bulletin{s, int(w.seededCount.Load()), int(w.edits.Load()), int(w.inspected.Load()), w.late}
+	b := bulletin{ready, int(w.seededCount.Load()), int(w.edits.Load()), int(w.inspected.Load()), w.late}
 	w.tally.Unlock()
 	return parent.Send(b)
 }

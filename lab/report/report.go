@@ -17,6 +17,11 @@ import (
 	"keystead.example/keystead/lab/workload"
 )
 
+// HTMLFile is the page's name in a report's folder.
+const HTMLFile = "report.html"
+
+const jsonFile = "report.json"
+
 // Report is the contents of report.json.
 type Report struct {
 	*checker.Report
@@ -56,8 +61,13 @@ func (r *Report) Write(dir string) error {
 		return err
 	}
 	return errors.Join(
-		os.WriteFile(filepath.Join(dir, "report.json"), append(data, '\n'), 0o600),
-		os.WriteFile(filepath.Join(dir, "report.html"), html.Bytes(), 0o600))
+		os.WriteFile(filepath.Join(dir, jsonFile), append(data, '\n'), 0o600),
+		os.WriteFile(filepath.Join(dir, HTMLFile), html.Bytes(), 0o600))
+}
+
+// Remove deletes what Write put in dir, if anything.
+func Remove(dir string) error {
+	return errors.Join(os.RemoveAll(filepath.Join(dir, jsonFile)), os.RemoveAll(filepath.Join(dir, HTMLFile)))
 }
 
 // measure is one kind of wait.
