@@ -55,10 +55,11 @@ func newPlacement(w *workload.Workload, l Layout) (*placement, error) {
 		used[m]++
 	}
 	for i, d := range plan.Devices {
-		m := l.ServerHosts + i%(len(l.Hosts)-l.ServerHosts)
-		if d.Sponsor >= 0 {
-			m = p.devices[d.Sponsor].machine
+		seeded := i
+		for plan.Devices[seeded].Sponsor >= 0 {
+			seeded = plan.Devices[seeded].Sponsor
 		}
+		m := l.ServerHosts + seeded%(len(l.Hosts)-l.ServerHosts)
 		p.devices = append(p.devices, place{m, l.Port + used[m]})
 		if len(d.Direct) > 0 {
 			used[m]++

@@ -32,6 +32,7 @@ func (p *Plan) planEvents() error {
 		}
 		p.Hits[i] = p.apply(e, chosen, r)
 	}
+	p.replaceLostSponsors()
 	for i := range p.Devices {
 		p.Devices[i].Jumps = append(p.Devices[i].Jumps, everyone...)
 	}
@@ -151,5 +152,19 @@ func (p *Plan) wipe(span Span, chosen []int, r *rand.Rand) {
 			p.Devices[sponsor].Removals = append(p.Devices[sponsor].Removals, Removal{span.Until, i})
 		}
 		p.addDevice(vault, sponsor, span.Until)
+	}
+}
+
+// replaceLostSponsors finds another sponsor where a later event wiped or removed
+// the first before the pairing was due.
+func (p *Plan) replaceLostSponsors() {
+	r := p.random("sponsors", 0)
+	for i := p.Seeded; i < len(p.Devices); i++ {
+		d := &p.Devices[i]
+		if first := &p.Devices[d.Sponsor]; min(first.Wiped, first.Removed) < d.Born {
+			if other := p.agent(i, d.Born, r); other >= 0 {
+				d.Sponsor = other
+			}
+		}
 	}
 }

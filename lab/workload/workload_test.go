@@ -194,3 +194,22 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAWipedDevicePairsAgainThoughItsSponsorIsLostMeanwhile(t *testing.T) {
+	w, err := Parse([]byte(`{"duration": "30s", "vaults": 100, "devices_per_vault": {"8": 1}, "events": [
+		{"at": "1s", "do": "wipe", "target": "device", "fraction": 0.2, "for": "20s"},
+		{"at": "5s", "do": "wipe", "target": "device", "fraction": 0.1, "for": "1s"},
+		{"at": "9s", "do": "remove_device", "fraction": 0.1}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, err := w.Plan()
+	if err != nil || len(p.Devices) < p.Seeded+200 {
+		t.Fatal("too few devices pair again", err)
+	}
+	for i, d := range p.Devices[p.Seeded:] {
+		if sponsor := p.Devices[d.Sponsor]; !sponsor.exists(d.Born) || sponsor.Removed < d.Born {
+			t.Errorf("newcomer %d is due at %v, and its sponsor is gone by then", i, d.Born)
+		}
+	}
+}
