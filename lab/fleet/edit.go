@@ -18,6 +18,9 @@ const (
 	// unlockAhead is how long before an edit its owner unlocks the vault. A
 	// fleet's vaults do not all fit in memory unlocked.
 	unlockAhead = 1500 * time.Millisecond
+	// lastCall is how far into the settling an overdue edit may still begin. The
+	// rest of that time is the devices', to converge in.
+	lastCall = workload.Settle / 2
 	// editMark starts every value and file name that an edit writes, and no seeded one.
 	editMark = "edit-"
 	// passwordBytes is the part of a record's size that is its password.
@@ -61,6 +64,11 @@ func (d *device) makeEdits(ctx context.Context) {
 	for _, i := range d.plan.Edits {
 		e := &d.Edits[i]
 		if d.share.Resume && e.Due < resumed {
+			continue
+		}
+		if d.log.now() > d.Duration.D()+lastCall {
+			d.unmade.Add(1)
+			d.log.add(d.node, &record.Edit{Due: e.Due, Error: "earlier edits took until the run was settling"})
 			continue
 		}
 		if e.Due-d.log.now() > 2*unlockAhead {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -66,6 +67,13 @@ func TestSmallWorkload(t *testing.T) {
 		if r.Judged[key] == 0 {
 			t.Errorf("nothing was judged under %s", key)
 		}
+	}
+	// The report knows of these from the words of the devices' logs alone.
+	dropped := func(l report.Liar) bool {
+		return l.RejectedFor != "" && slices.ContainsFunc(l.Noticed, func(c checker.Catch) bool { return c.How == "dropped" })
+	}
+	if !slices.ContainsFunc(r.Liars, dropped) {
+		t.Errorf("no liar is shown as rejected and dropped: %+v", r.Liars)
 	}
 	if _, err := os.Stat(s.data()); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("the stores were left behind: %v", err)

@@ -43,6 +43,7 @@ type load struct {
 	SeedingS   float64  `json:"seeding_s"`
 	LateStartS float64  `json:"late_start_s"` // by how much seeding cut into the warm-up
 	Late       lateness `json:"late"`
+	Unmade     int      `json:"unmade"` // edits that were given up, since earlier ones took too long
 	Seconds    int      `json:"seconds"`
 	Saturated  int      `json:"saturated"` // seconds
 	Busy       float64  `json:"busy"`      // summed over seconds
@@ -71,9 +72,11 @@ func judgeLoad(shares []manifest) report.Generator {
 	g := report.Generator{Machines: shares[0].Machines, DeviceFsync: !shares[0].Load.NoFsync}
 	var late lateness
 	var lateStart float64
+	var unmade int
 	for _, m := range shares {
 		l := m.Load
 		late.merge(l.Late)
+		unmade += l.Unmade
 		lateStart = max(lateStart, l.LateStartS)
 		g.SeedingS = max(g.SeedingS, l.SeedingS)
 		g.SaturatedS = max(g.SaturatedS, l.Saturated)
@@ -91,6 +94,9 @@ func judgeLoad(shares []manifest) report.Generator {
 	}
 	if lateStart > 1 {
 		reasons = append(reasons, fmt.Sprintf("seeding ended %.0f s after the warm-up should have begun", lateStart))
+	}
+	if unmade > 0 {
+		reasons = append(reasons, fmt.Sprintf("%d edits were never made, since earlier ones took until %.0f s into the settling", unmade, lastCall.Seconds()))
 	}
 	g.Bottleneck, g.Why = len(reasons) > 0, strings.Join(reasons, "; ")
 	return g

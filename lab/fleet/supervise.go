@@ -88,6 +88,7 @@ func (s *supervisor) totals() (sum bulletin) {
 	for _, w := range s.workers {
 		sum.Seeded += w.latest.Seeded
 		sum.Edits += w.latest.Edits
+		sum.Unmade += w.latest.Unmade
 		sum.Inspected += w.latest.Inspected
 		sum.Late.merge(w.latest.Late)
 	}
@@ -115,10 +116,11 @@ func (s *supervisor) runWorkers(ctx context.Context) {
 			return
 		}
 	}
-	late := s.totals().Late
+	totals := s.totals()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.load.Late.merge(late)
+	s.load.Late.merge(totals.Late)
+	s.load.Unmade += totals.Unmade
 }
 
 func (s *supervisor) stopWorkers() {

@@ -32,9 +32,9 @@ type assignment struct {
 
 // bulletin is what a worker tells its supervisor, every second and at the end.
 type bulletin struct {
-	Ready                    bool // it has seeded, and waits for the start time; said once
-	Seeded, Edits, Inspected int
-	Late                     lateness
+	Ready                            bool // it has seeded, and waits for the start time; said once
+	Seeded, Edits, Unmade, Inspected int
+	Late                             lateness
 }
 
 // worker is a process that holds many devices.
@@ -49,8 +49,8 @@ type worker struct {
 	log      *recorder
 	abort    context.CancelCauseFunc
 
-	seededCount, edits, inspected atomic.Int64
-	sizes                         atomic.Pointer[record.Sizes] // the largest so far
+	seededCount, edits, unmade, inspected atomic.Int64
+	sizes                                 atomic.Pointer[record.Sizes] // the largest so far
 
 	tally sync.Mutex
 	late  lateness
@@ -106,7 +106,7 @@ func (p *placement) workerOf(device, workers int) int {
 
 func (w *worker) tell(parent *child.Pipe, ready bool) error {
 	w.tally.Lock()
-	b := bulletin{ready, int(w.seededCount.Load()), int(w.edits.Load()), int(w.inspected.Load()), w.late}
+	b := bulletin{ready, int(w.seededCount.Load()), int(w.edits.Load()), int(w.unmade.Load()), int(w.inspected.Load()), w.late}
 	w.tally.Unlock()
 	return parent.Send(b)
 }

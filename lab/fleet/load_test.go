@@ -1,0 +1,48 @@
+package fleet
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/lab/record"
+)
+
+func TestEditsStopBeforeTheRunEndsAndAreCounted(t *testing.T) {
+	p, err := newPlacement(parse(t, `{"duration": "1s", "vaults": 1, "devices_per_vault": {"1": 1}, "edits": {"per_second": 7}}`),
+		Layout{Hosts: []string{"127.0.0.1"}, Port: DefaultPort})
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := &worker{placement: p, share: &Share{}, history: history{}, log: &recorder{clock: newClock(time.Now().Add(-2*time.Second - lastCall))}}
+	d, err := w.newDevice(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	d.makeEdits(t.Context())
+	failed := 0
+	for q := w.log.latest.Load(); q != nil; q = q.earlier {
+		if strings.Contains(q.Body.(*record.Edit).Error, "settling") {
+			failed++
+		}
+	}
+	g := judgeLoad([]manifest{{Load: load{Unmade: int(w.unmade.Load())}}})
+	if failed != 7 || !g.Bottleneck || !strings.Contains(g.Why, "7 edits were never made") {
+		t.Errorf("%d edits were recorded as not made, and the report says %+v", failed, g)
+	}
+}
+
+func TestOnlyTheLabsOwnTroubleIsABottleneck(t *testing.T) {
+	var calm, late, busy load
+	for range 100 {
+		calm.Late.add(time.Millisecond)
+		late.Late.add(40 * time.Millisecond)
+	}
+	calm.observe(0.8, 0, 0)
+	busy.observe(0.95, 0, 0)
+	for want, l := range map[string]load{"": calm, "timers": late, "busy": busy, "seeding": {LateStartS: 5}} {
+		if g := judgeLoad([]manifest{{Load: l}}); g.Bottleneck != (want != "") || !strings.Contains(g.Why, want) {
+			t.Errorf("want %q, got %+v", want, g)
+		}
+	}
+}
