@@ -144,8 +144,9 @@ func (s *State) Undo(now int64, random io.Reader, edits ...string) (Draft, error
 // undo reverts the given writes to one record.
 func (e *editor) undo(r *record, written heads, undone map[uint64]bool) error {
 	h := r.heads(nil)
-	if written.has(keyCreated) {
-		if !r.trashed && asWritten(h, written) {
+	created := written.has(keyCreated)
+	if created && asWritten(h, written) {
+		if !r.trashed {
 			e.change(r, []staged{h.over(stateCell(stateTrashed))}, nil)
 		}
 		return nil
@@ -153,13 +154,15 @@ func (e *editor) undo(r *record, written heads, undone map[uint64]bool) error {
 	var writes []staged
 	for of := range written.byKey() {
 		w, current := of[0], h.of(of[0].key)
-		if w.dead() && (len(current) == 0 || !current[0].same(w.cell)) {
+		if w.key == keyCreated || w.dead() && (len(current) == 0 || !current[0].same(w.cell)) {
 			continue
 		}
 		back, ok := e.before(r, of, undone)
 		// A concurrent value is better than the one that both replaced.
 		if i := slices.IndexFunc(current, func(o write) bool { return !undone[o.of.src.edit] && !o.same(w.cell) }); i >= 0 {
 			back, ok = current[i].cell, true
+		} else if created { // the record stays, for the sake of what others wrote in it
+			continue
 		}
 		if !ok {
 			return fmt.Errorf("the earlier value of %q in %q was %w: it is no longer kept", label(w.key), e.s.name(r), ErrNotFound)

@@ -80,3 +80,15 @@ func TestUndoRefusesWhatItCannotRestore(t *testing.T) {
 		t.Errorf("a purge: %v", err)
 	}
 }
+
+func TestUndoOfOneOfTwoCreationsKeepsTheOther(t *testing.T) {
+	a, b := pair(t)
+	a.set("bank", "password", "right")
+	b.now += 60_000
+	edit := b.set("bank", "password", "wrong")
+	meet(a, b)
+	a.want("bank", "password", "wrong")
+	a.undo(edit)
+	a.want("bank", "password", "right")
+	a.wantCounts(2, 0, 0)
+}
