@@ -88,7 +88,8 @@ func (d disk) vault() string { return filepath.Join(string(d), "vault") }
 // wallClock is the device's idea of the time.
 func (d *device) wallClock() time.Time {
 	d.net.hold()
-	return time.Now().Round(0).Add(d.plan.Offset(d.log.now()))
+	now := time.Now()
+	return now.Round(0).Add(d.plan.Offset(now.Sub(d.log.start)))
 }
 
 func (d *device) options() keystead.Options {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -200,8 +201,7 @@ func (c *conn) Read(b []byte) (int, error) {
 	}
 	n, err := c.Conn.Read(b)
 	c.network.hold()
-	var timeout net.Error
-	if errors.As(err, &timeout) && timeout.Timeout() && !c.broken.Load() {
+	if errors.Is(err, os.ErrDeadlineExceeded) && !c.broken.Load() {
 		return n, err
 	}
 	if c.broken.Load() || c.network.sitOut(c.open, c.server.Index()) || c.lossy.Load() {

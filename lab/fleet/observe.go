@@ -80,7 +80,7 @@ func (d *device) beginWatching(s *session) {
 		for e := range events {
 			if e.Kind == keystead.Found {
 				d.noteFinding(e.Finding)
-			} else if e.Kind == keystead.StatusChanged && len(changed) == 0 {
+			} else if e.Kind == keystead.StatusChanged && len(changed) == 0 && d.awaitsSync() {
 				changed <- struct{}{}
 			}
 		}
@@ -122,6 +122,14 @@ func (d *device) noteFinding(f *keystead.Finding) {
 	if !known {
 		d.log.add(d.node, &record.Finding{Kind: f.Kind, Devices: each(f.DeviceIDs, short), Server: d.serverAt[f.Server]})
 	}
+}
+
+// awaitsSync reports whether a change of status can matter. An edit that is listed
+// only afterwards is looked at by whoever lists it.
+func (d *device) awaitsSync() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.unsynced) > 0
 }
 
 // noteSynced records the edits that the device has begun to show as synced.
