@@ -4,11 +4,13 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"time"
 )
 
@@ -157,10 +159,7 @@ func Parse(data []byte) (*Workload, error) {
 	dec := json.NewDecoder(bytes.NewReader(data))
 	dec.DisallowUnknownFields()
 	if err := dec.Decode(w); err != nil {
-		if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
-			err = fmt.Errorf("line %d: %w", 1+bytes.Count(data[:max(syntax.Offset-1, 0)], []byte("\n")), err)
-		}
-		return nil, err
+		return nil, explain(err, data)
 	}
 	if _, err := dec.Token(); !errors.Is(err, io.EOF) {
 		return nil, errors.New("text follows the workload")
@@ -169,4 +168,25 @@ func Parse(data []byte) (*Workload, error) {
 		return nil, err
 	}
 	return w, nil
+}
+
+// explain puts a decoding error in the terms of the file.
+func explain(err error, data []byte) error {
+	line := func(offset int64) int {
+		return 1 + bytes.Count(data[:min(max(offset-1, 0), int64(len(data)))], []byte("\n"))
+	}
+	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Errorf("line %d: %w", line(syntax.Offset), err)
+	}
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		want := map[reflect.Kind]string{
+			reflect.Int: "a whole number", reflect.Int64: "a whole number", reflect.Float64: "a number",
+			reflect.String: "a string", reflect.Bool: "true or false", reflect.Slice: "a list",
+		}[wrong.Type.Kind()]
+		if wrong.Type == reflect.TypeFor[Duration]() || wrong.Type == reflect.TypeFor[*Duration]() {
+			want = `a duration such as "90s"`
+		}
+		return fmt.Errorf("line %d: %s takes %s", line(wrong.Offset), cmp.Or(wrong.Field, "a workload"), cmp.Or(want, "an object"))
+	}
+	return err
 }

@@ -213,3 +213,15 @@ func TestAWipedDevicePairsAgainThoughItsSponsorIsLostMeanwhile(t *testing.T) {
 		}
 	}
 }
+
+func TestAValueOfTheWrongTypeIsExplained(t *testing.T) {
+	for text, want := range map[string]string{
+		`{"duration": 5}`:                    `line 1: duration takes a duration such as "90s"`,
+		"{\n\"events\": [{\"count\": 1.5}]}": "line 2: events.count takes a whole number",
+		`{"record_bytes": 500}`:              "line 1: record_bytes takes an object",
+	} {
+		if _, err := Parse([]byte(text)); err == nil || err.Error() != want {
+			t.Errorf("%s: got %v, want %s", text, err, want)
+		}
+	}
+}
