@@ -27,7 +27,11 @@ var version = "dev"
 
 func main() {
 	child.Main(slices.Concat(fleet.Roles(), demo.Roles(), bench.Roles())...)
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	err := command().ExecuteContext(ctx)
 	stop()
 	if err != nil {
