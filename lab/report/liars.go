@@ -27,7 +27,8 @@ type Liar struct {
 	// RejectedFor is the reason that devices logged most often against it.
 	RejectedFor string `json:"rejected_for,omitempty"`
 	// Noticed is what devices did short of accusing it: they "dropped" their
-	// connection to it, or warned that a peer was "stale" while they used it.
+	// connection to it, warned that a peer was "stale" while they used it, or found
+	// a "lost-disk" that was the lab's doing and not the lie's.
 	Noticed []checker.Catch `json:"noticed"`
 	// Deliveries counts pairs of a single edit and a peer, where both devices were connected
 	// to it when the edit was due. Prompt counts those that took at most a second, by any path.
@@ -54,6 +55,7 @@ type fleet struct {
 	vaults  map[int][]*device
 	users   map[record.Node][]*device // by server
 	removed map[record.Hash]bool
+	swapped map[record.Node]time.Duration // when the lab first wiped or restored a server
 }
 
 type device struct {
@@ -72,11 +74,18 @@ type links struct {
 }
 
 func readFleet(files []*record.File) *fleet {
-	f := &fleet{map[record.Node]*device{}, map[int][]*device{}, map[record.Node][]*device{}, map[record.Hash]bool{}}
+	f := &fleet{
+		devices: map[record.Node]*device{}, vaults: map[int][]*device{}, users: map[record.Node][]*device{},
+		removed: map[record.Hash]bool{}, swapped: map[record.Node]time.Duration{},
+	}
 	for _, file := range files {
 		for _, e := range file.Events {
 			if e.Node.IsDevice() {
 				f.note(e)
+			} else if fault, ok := e.Body.(*record.Fault); ok && (fault.Kind == record.Wipe || fault.Kind == record.Restore) {
+				if at, ok := f.swapped[e.Node]; !ok || e.At < at {
+					f.swapped[e.Node] = e.At
+				}
 			}
 		}
 	}
@@ -214,13 +223,29 @@ func (f *fleet) explain(lie checker.Liar) Liar {
 			l.notice(checker.Catch{How: how, AtS: at.Seconds(), Device: d.node.Index(), Devices: 1})
 		}
 	}
-	slices.SortFunc(l.Noticed, earliest)
-	for _, reason := range slices.Sorted(maps.Keys(reasons)) {
-		if reasons[reason] > reasons[l.RejectedFor] {
-			l.RejectedFor = reason
+	l.Caught = []checker.Catch{}
+	for _, c := range lie.Caught {
+		if at, ok := f.swapped[server]; ok && c.How == "server-reset" && at <= seconds(c.AtS) {
+			c.How = "lost-disk"
+			l.notice(c)
+			continue
+		}
+		if l.Caught = append(l.Caught, c); c.How == "rejected" {
+			l.RejectedFor = commonest(reasons)
 		}
 	}
+	slices.SortFunc(l.Noticed, earliest)
 	return l
+}
+
+// commonest passes over a removed device's letters, which honest servers deliver too.
+func commonest(reasons map[string]int) (top string) {
+	for _, reason := range slices.Sorted(maps.Keys(reasons)) {
+		if reasons[reason] > reasons[top] && !strings.Contains(reason, "not paired") {
+			top = reason
+		}
+	}
+	return top
 }
 
 // countDeliveries leaves out removed devices, whose edits are not meant to travel.
@@ -265,6 +290,7 @@ func (Liar) Says(how string) string {
 	return cmp.Or(map[string]string{
 		"server-fault": "Proved (server-fault)",
 		"server-reset": "Reported for losing data (server-reset)",
+		"lost-disk":    "The disk that the lab took from it was missed (server-reset)",
 		"rejected":     "Rejected and logged",
 		"dropped":      "Connection dropped",
 		"stale":        "A stale warning, which blames no server, raised",
