@@ -55,7 +55,7 @@ type fleet struct {
 	vaults  map[int][]*device
 	users   map[record.Node][]*device // by server
 	removed map[record.Hash]bool
-	swapped map[record.Node]time.Duration // when the lab first wiped or restored a server
+	faults  map[record.Node][]record.Event // each server's Faults and Healeds
 }
 
 type device struct {
@@ -76,16 +76,18 @@ type links struct {
 func readFleet(files []*record.File) *fleet {
 	f := &fleet{
 		devices: map[record.Node]*device{}, vaults: map[int][]*device{}, users: map[record.Node][]*device{},
-		removed: map[record.Hash]bool{}, swapped: map[record.Node]time.Duration{},
+		removed: map[record.Hash]bool{}, faults: map[record.Node][]record.Event{},
 	}
 	for _, file := range files {
 		for _, e := range file.Events {
+			switch e.Body.(type) {
+			case *record.Fault, *record.Healed:
+				if e.Node.IsServer() {
+					f.faults[e.Node] = append(f.faults[e.Node], e)
+				}
+			}
 			if e.Node.IsDevice() {
 				f.note(e)
-			} else if fault, ok := e.Body.(*record.Fault); ok && (fault.Kind == record.Wipe || fault.Kind == record.Restore) {
-				if at, ok := f.swapped[e.Node]; !ok || e.At < at {
-					f.swapped[e.Node] = e.At
-				}
 			}
 		}
 	}
@@ -182,6 +184,19 @@ func (d *device) used(server record.Node, from, until time.Duration) bool {
 	return false
 }
 
+// struck reports whether one of these faults of the lab's held a server at any moment from from to until.
+func (f *fleet) struck(server record.Node, from, until time.Duration, kinds ...string) bool {
+	open := 0
+	for _, e := range f.faults[server] {
+		if fault, ok := e.Body.(*record.Fault); ok && e.At <= until && slices.Contains(kinds, fault.Kind) {
+			open++
+		} else if healed, ok := e.Body.(*record.Healed); ok && e.At < from && slices.Contains(kinds, healed.Kind) {
+			open--
+		}
+	}
+	return open > 0
+}
+
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
 func (f *fleet) explain(lie checker.Liar) Liar {
@@ -201,10 +216,10 @@ func (f *fleet) explain(lie checker.Liar) Liar {
 					continue
 				}
 				// A connection can be over before the lab has sampled it.
-				if used = true; body.Dropped {
-					first["dropped"] = e.At
-				} else {
+				if used = true; !body.Dropped {
 					reasons[body.Reason]++
+				} else if !f.struck(server, e.At-aftermath, e.At, record.Pause, record.Offline) {
+					first["dropped"] = e.At
 				}
 			case *record.Finding:
 				if d.used(server, e.At, e.At) {
@@ -223,22 +238,29 @@ func (f *fleet) explain(lie checker.Liar) Liar {
 			l.notice(checker.Catch{How: how, AtS: at.Seconds(), Device: d.node.Index(), Devices: 1})
 		}
 	}
-	l.Caught = []checker.Catch{}
-	for _, c := range lie.Caught {
-		if at, ok := f.swapped[server]; ok && c.How == "server-reset" && at <= seconds(c.AtS) {
-			c.How = "lost-disk"
-			l.notice(c)
-			continue
-		}
-		if l.Caught = append(l.Caught, c); c.How == "rejected" {
-			l.RejectedFor = commonest(reasons)
-		}
-	}
+	f.sift(&l, commonest(reasons))
 	slices.SortFunc(l.Noticed, earliest)
 	return l
 }
 
-// commonest passes over a removed device's letters, which honest servers deliver too.
+// sift leaves in Caught only what the lie brought about. Reason is why devices rejected the server, if they did.
+func (f *fleet) sift(l *Liar, reason string) {
+	named := l.Caught
+	l.Caught = []checker.Catch{}
+	for _, c := range named {
+		switch {
+		case c.How == "server-reset" && f.struck(record.ServerNode(l.Server), 0, seconds(c.AtS), record.Wipe, record.Restore):
+			c.How = "lost-disk"
+			l.notice(c)
+		case c.How != "rejected":
+			l.Caught = append(l.Caught, c)
+		case reason != "":
+			l.Caught, l.RejectedFor = append(l.Caught, c), reason
+		}
+	}
+}
+
+// commonest passes over letters from a removed or unknown device, which honest servers deliver too.
 func commonest(reasons map[string]int) (top string) {
 	for _, reason := range slices.Sorted(maps.Keys(reasons)) {
 		if reasons[reason] > reasons[top] && !strings.Contains(reason, "not paired") {

@@ -40,17 +40,20 @@ func TestLiarsAreExplainedFromTheRecord(t *testing.T) {
 	add(12, 1, &record.Complaint{Server: mailbox, Reason: "withheld"})
 	add(13, 1, &record.Complaint{Server: mailbox, Reason: "a letter from a device that is not paired"})
 	file.Events = append(file.Events, record.Event{At: seconds(11), Node: record.ServerNode(2), Body: &record.Fault{Kind: record.Wipe}})
+	file.Events = append(file.Events, record.Event{At: seconds(18), Node: mailbox, Body: &record.Fault{Kind: record.Pause}})
+	add(19, 0, &record.Complaint{Server: mailbox, Dropped: true})
+	add(12, 0, &record.Complaint{Server: relay, Reason: "a letter from a device that is not paired"})
 	add(12.5, 1, &record.Complaint{Server: mailbox, Dropped: true, Reason: "dropped"})
 
 	lie := func(server int, role string, deeds int, caught ...checker.Catch) checker.Liar {
 		return checker.Liar{Server: server, Role: role, Behaviour: "withhold", FromS: 10, UntilS: 20, Deeds: deeds, Caught: caught}
 	}
-	lies := []checker.Liar{lie(0, "relay", 9, []checker.Catch{}...), lie(1, "mailbox", 1, checker.Catch{How: "rejected", AtS: 12, Device: 1, Devices: 1}),
+	lies := []checker.Liar{lie(0, "relay", 9, checker.Catch{How: "rejected", AtS: 12, Devices: 1}), lie(1, "mailbox", 1, checker.Catch{How: "rejected", AtS: 12, Device: 1, Devices: 1}),
 		lie(2, "mailbox", 0, checker.Catch{How: "server-reset", AtS: 12, Devices: 2})}
 	r := &Report{Report: &checker.Report{}, Liars: Explain(lies, []*record.File{file})}
 	want := []Liar{
-		{Liar: lies[0], UsedBy: 3, Deliveries: 2, Prompt: 1, Noticed: []checker.Catch{{How: "stale", AtS: 16, Device: 0, Devices: 2}}},
-		{Liar: lies[1], UsedBy: 1, RejectedFor: "withheld", Noticed: []checker.Catch{{How: "dropped", AtS: 12.5, Device: 1, Devices: 1}}},
+		{Liar: lie(0, "relay", 9, []checker.Catch{}...), UsedBy: 3, Deliveries: 2, Prompt: 1, Noticed: []checker.Catch{{How: "stale", AtS: 16, Device: 0, Devices: 2}}},
+		{Liar: lies[1], UsedBy: 2, RejectedFor: "withheld", Noticed: []checker.Catch{{How: "dropped", AtS: 12.5, Device: 1, Devices: 1}}},
 		{Liar: lie(2, "mailbox", 0, []checker.Catch{}...), Noticed: []checker.Catch{{How: "lost-disk", AtS: 12, Devices: 2}}},
 	}
 	if !reflect.DeepEqual(r.Liars, want) {
