@@ -9,23 +9,26 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
 
 	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/wholefile"
 )
 
 // ErrInUse says that another process has the folder.
 var ErrInUse = errors.New("the vault is open in another process")
 
 const (
-	fileName   = "vault.db"
-	stagedName = "vault.db.new"
-	lockName   = "lock"
-	keptPrefix = "kept-"
+	fileName    = "vault.db"
+	stagedName  = "vault.db.new"
+	partialName = "backup.new"
+	lockName    = "lock"
+	keptPrefix  = "kept-"
 	// KeptFor is how long a copy that was set aside for safety stays in the folder.
 	KeptFor = 30 * 24 * time.Hour
 )
@@ -36,8 +39,11 @@ type Folder struct {
 	lock *flock.Flock
 	// NoSync is labhook.Hooks.NoSync.
 	NoSync bool
-	// flush is syncData, unless a test watches.
-	flush func(*os.File) error
+	// These are syncData and syncDir, unless a test watches.
+	flush    func(*os.File) error
+	flushDir func(string) error
+	above    []string    // the folders to flush before a first vault is installed
+	named    atomic.Bool // this process has made the vault's name durable
 }
 
 // Lock takes a folder. Unless create is set, it must hold a vault.
@@ -45,8 +51,9 @@ func Lock(dir string, create bool) (*Folder, error) {
 	if dir == "" {
 		return nil, errors.New("no folder was named")
 	}
-	f := &Folder{dir: dir, lock: flock.New(filepath.Join(dir, lockName)), flush: syncData}
+	f := &Folder{dir: dir, lock: flock.New(filepath.Join(dir, lockName)), flush: syncData, flushDir: syncDir}
 	if create {
+		f.above = parentsToFlush(dir)
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return nil, err
 		}
@@ -61,6 +68,21 @@ func Lock(dir string, create bool) (*Folder, error) {
 	return f, nil
 }
 
+// parentsToFlush lists the folders above dir, as far as the first that exists.
+func parentsToFlush(dir string) (parents []string) {
+	if whole, err := filepath.Abs(dir); err == nil {
+		dir = whole
+	}
+	for dir != filepath.Dir(dir) {
+		dir = filepath.Dir(dir)
+		parents = append(parents, dir)
+		if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
+	return parents
+}
+
 // Unlock releases the folder.
 func (f *Folder) Unlock() error { return f.lock.Close() }
 
@@ -72,16 +94,35 @@ func (f *Folder) HasVault() bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// Open opens the folder's vault.
+// discard deletes a file, if there is one.
+func (f *Folder) discard(name string) error {
+	if err := os.Remove(f.path(name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// Open opens the folder's vault, and finishes or clears away what a crash interrupted.
 func (f *Folder) Open() (*Store, error) {
 	s := &Store{folder: f}
-	return s, s.open(fileName)
+	if err := s.open(fileName); err != nil {
+		return s, err
+	}
+	s.secure()
+	// If any of this fails, the vault can still be used and the next Open tries again.
+	_, _ = f.discard(stagedName), f.discard(partialName)
+	if s.unscrubbed {
+		if err := s.Scrub(); s.db == nil {
+			return s, err
+		}
+	}
+	return s, nil
 }
 
 // Stage starts an empty store, which is not durable and not the vault until Install.
 // So a vault file that is empty or has no identity is always damage, never a fresh start.
 func (f *Folder) Stage() (*Store, error) {
-	if err := os.Remove(f.path(stagedName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := f.discard(stagedName); err != nil {
 		return nil, err
 	}
 	s := &Store{folder: f}
@@ -90,34 +131,40 @@ func (f *Folder) Stage() (*Store, error) {
 
 // rename moves a file within the folder, durably.
 func (f *Folder) rename(from, to string) error {
+	for ; len(f.above) > 0; f.above = f.above[1:] {
+		if err := f.flushDir(f.above[0]); err != nil {
+			return err
+		}
+	}
+	f.named.Store(false)
 	if err := os.Rename(f.path(from), f.path(to)); err != nil {
 		return err
 	}
-	return errors.Join(syncDir(f.dir), syncDir(filepath.Dir(f.dir)))
+	return f.flushNames()
 }
 
-// flushVault makes durable what the vault's file shows. A commit that was killed, or failed,
-// between its write and its flush can be read and yet not outlast a power cut.
-func (f *Folder) flushVault() error {
-	file, err := os.OpenFile(f.path(fileName), os.O_WRONLY, 0)
+func (f *Folder) flushNames() error {
+	err := f.flushDir(f.dir)
+	f.named.Store(err == nil)
+	return err
+}
+
+func (f *Folder) flushFile(name string) error {
+	file, err := os.OpenFile(f.path(name), os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
 	return errors.Join(f.flush(file), file.Close())
 }
 
+// syncDir passes over a parent that we may not read, and so did not make, and a file
+// system that cannot flush folders.
 func syncDir(dir string) error {
-	if runtime.GOOS == "windows" {
-		return nil // It cannot flush a folder.
+	err := wholefile.SyncDir(dir)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
 	}
-	d, err := os.Open(dir)
-	if errors.Is(err, fs.ErrPermission) {
-		return nil // A parent that we may not read was not made by us.
-	}
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
+	return err
 }
 
 const keptTime = "20060102T150405.000Z"
@@ -146,8 +193,10 @@ func (f *Folder) Expire(now time.Time) (kept []string) {
 // a thief who forces two in a row must not push out the good copy.
 func (f *Folder) Keep(now time.Time, write func(*os.File) error) error {
 	const suffix = ".backup"
+	// One dated far ahead, by a clock that was wrong, is not from the last day.
+	from, to := keptName(now.Add(-24*time.Hour), suffix), keptName(now.Add(24*time.Hour), suffix)
 	for _, name := range f.Expire(now) {
-		if filepath.Ext(name) == suffix && name > keptName(now.Add(-24*time.Hour), suffix) {
+		if filepath.Ext(name) == suffix && from < name && name < to {
 			return nil
 		}
 	}
@@ -171,13 +220,12 @@ func (f *Folder) copy(from, to string) error {
 
 // write makes a file whole and durable, or not at all.
 func (f *Folder) write(name string, fill func(*os.File) error) error {
-	const partial = "backup.new"
-	file, err := os.OpenFile(f.path(partial), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := os.OpenFile(f.path(partialName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
 	if err := errors.Join(fill(file), file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return f.rename(partial, name)
+	return f.rename(partialName, name)
 }

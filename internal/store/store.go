@@ -23,11 +23,14 @@ type Store struct {
 	name   string
 	db     *bolt.DB
 	tail   tail
+	// unscrubbed says that the file's free pages may hold data that should be gone.
+	unscrubbed bool
 }
 
 var (
 	versionKey    = []byte("version")
 	generationKey = []byte("generation")
+	scrubKey      = []byte("scrub")
 	castagnoli    = crc32.MakeTable(crc32.Castagnoli)
 )
 
@@ -115,12 +118,22 @@ func (s *Store) open(name string) error {
 		if version := tx.Bucket(versionKey).Get(versionKey)[0]; version != format.Version {
 			return fmt.Errorf("the vault's store has %w", format.VersionError{Got: int(version)})
 		}
+		s.unscrubbed = tx.Bucket(versionKey).Get(scrubKey) != nil
 		return s.findTail(tx)
 	})
 	if err != nil {
 		return errors.Join(err, s.Close())
 	}
 	return nil
+}
+
+// secure makes durable what the files show. A commit that was killed between its write and
+// its flush can be read and yet not outlast a power cut, so nothing may be shown from it,
+// written after it, or written over the pages that it freed. A failure leaves the vault readable.
+func (s *Store) secure() {
+	if s.usesTail() && (s.folder.flushFile(fileName) != nil || s.tail.end > 0 && s.folder.flushFile(tailName) != nil) {
+		s.tail.doubt = true
+	}
 }
 
 // findTail reads the tail that goes with bbolt's contents, unless it is in memory.
@@ -134,7 +147,9 @@ func (s *Store) findTail(tx *bolt.Tx) (err error) {
 	if s.name != fileName || bytes.Equal(generation, s.tail.generation) {
 		return nil
 	}
+	doubt := s.tail.doubt // A second flush can succeed without writing what the first dropped.
 	s.tail.restart(generation)
+	s.tail.doubt = doubt
 	return s.tail.load(s.folder)
 }
 
@@ -143,7 +158,7 @@ func (s *Store) Settle() error {
 	if s.name != fileName || s.db == nil {
 		return nil
 	}
-	if s.tail.end > 0 {
+	if s.tail.end > 0 || s.tail.doubt {
 		if err := s.fold(nil); err != nil {
 			return err
 		}
@@ -154,12 +169,12 @@ func (s *Store) Settle() error {
 // Close closes the store without writing, and deletes it if it was never installed.
 func (s *Store) Close() error {
 	s.tail.close()
-	if s.db == nil {
-		return nil
+	var err error
+	if s.db != nil {
+		err = s.db.Close()
 	}
-	err := s.db.Close()
 	if s.db = nil; s.name == stagedName {
-		err = errors.Join(err, os.Remove(s.folder.path(stagedName)))
+		err = errors.Join(err, s.folder.discard(stagedName))
 	}
 	return err
 }
@@ -193,7 +208,7 @@ func (s *Store) SetAside(now time.Time) error {
 	}
 	name := keptName(now, ".db")
 	if os.Link(s.folder.path(fileName), s.folder.path(name)) == nil {
-		return syncDir(s.folder.dir)
+		return s.folder.flushNames()
 	}
 	return s.folder.copy(fileName, name) // Not every file system has links.
 }
@@ -207,14 +222,20 @@ func (s *Store) Scrub() error {
 	if err := s.Settle(); err != nil {
 		return err
 	}
-	if err := os.Remove(s.folder.path(stagedName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := s.folder.discard(stagedName); err != nil {
 		return err
 	}
 	next := &Store{folder: s.folder}
 	if err := next.openFile(stagedName, false); err != nil {
 		return err
 	}
-	if err := guard(func() error { return bolt.Compact(next.db, s.db, 8<<20) }); err != nil {
+	err := guard(func() error {
+		if err := bolt.Compact(next.db, s.db, 8<<20); err != nil {
+			return err
+		}
+		return next.db.Update(func(tx *bolt.Tx) error { return tx.Bucket(versionKey).Delete(scrubKey) })
+	})
+	if err != nil {
 		return errors.Join(err, next.Close())
 	}
 	if err := errors.Join(s.Close(), next.Install()); err != nil {

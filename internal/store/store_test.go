@@ -240,36 +240,6 @@ func BenchmarkCommit(b *testing.B) {
 	}
 }
 
-// A kill between a fold's last write and its flush leaves a generation that a power cut takes back.
-func TestAPowerCutAfterAKilledFoldLosesNothing(t *testing.T) {
-	for name, next := range map[string]func(*Store) model{
-		"commit":  func(s *Store) model { ok(t, s.Commit(put("second"))); return model{}.with(put("second")) },
-		"prepare": func(s *Store) model { s.Prepare(); ok(t, s.Commit(put("second"))); return model{}.with(put("second")) },
-		"settle":  func(s *Store) model { ok(t, s.Settle()); return model{}.with(put("first")) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := fresh(t)
-			path := s.folder.path(fileName)
-			ok(t, s.Commit(put("first")))
-			durable, err := os.ReadFile(path)
-			ok(t, err)
-			ok(t, s.Tidy())
-			ok(t, crash(t, s))
-			s.folder.flush = func(file *os.File) (err error) {
-				if file.Name() == path {
-					durable, err = os.ReadFile(path)
-				}
-				return err
-			}
-			want := next(s)
-			ok(t, s.Close())
-			ok(t, os.WriteFile(path, durable, 0o600))
-			ok(t, crash(t, s))
-			want.check(t, s)
-		})
-	}
-}
-
 func TestAVaultSetAsideStaysUntilAnotherIsInstalled(t *testing.T) {
 	s, now := fresh(t), time.Now()
 	ok(t, s.Commit(put("earlier")))

@@ -145,6 +145,9 @@ func (s *Store) usesTail() bool { return s.db != nil && !s.db.NoSync && s.name =
 // Last says that Settle will follow the next Commit, which then does its folding too.
 func (s *Store) Last() { s.tail.last = true }
 
+// Erasing says that Scrub will follow the next Commit. If a crash comes between, Open does it.
+func (s *Store) Erasing() { s.unscrubbed, s.tail.last = true, true }
+
 // Prepare says that commits are coming, so that the file system's part of the first can be done meanwhile.
 func (s *Store) Prepare() {
 	if s.usesTail() {
@@ -153,7 +156,7 @@ func (s *Store) Prepare() {
 }
 
 // Crowded reports whether a call of Tidy would spare a later Commit some waiting.
-func (s *Store) Crowded() bool { return s.tail.end >= tailCrowded }
+func (s *Store) Crowded() bool { return s.tail.doubt || s.tail.end >= tailCrowded }
 
 // Tidy makes room in the tail. Nothing is lost if it fails.
 func (s *Store) Tidy() error { return s.fold(nil) }
@@ -162,6 +165,12 @@ func (s *Store) Tidy() error { return s.fold(nil) }
 func (s *Store) fold(writes []core.Write) error {
 	if s.db == nil {
 		return errClosed
+	}
+	// A process killed in Scrub leaves a name that a power cut would give back to the old file.
+	if s.usesTail() && !s.folder.named.Load() {
+		if err := s.folder.flushNames(); err != nil {
+			return err
+		}
 	}
 	var all []core.Write
 	for t := range core.NumTables {
@@ -182,11 +191,16 @@ func (s *Store) fold(writes []core.Write) error {
 			if generation == nil {
 				return nil
 			}
+			if s.unscrubbed {
+				if err := tx.Bucket(versionKey).Put(scrubKey, []byte{1}); err != nil {
+					return err
+				}
+			}
 			return tx.Bucket(versionKey).Put(generationKey, withChecksum(generationKey, generation))
 		})
 	})
 	if err != nil {
-		s.tail.end = tailLimit // The new generation may have reached the disk.
+		s.tail.doubt = true // The new generation may have reached the disk.
 		return err
 	}
 	s.tail.restart(generation)

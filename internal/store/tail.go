@@ -50,8 +50,11 @@ type tail struct {
 	file       *os.File
 	coming     chan *os.File // from prepare; nil if it failed
 	end        int
-	last       bool            // the next commit goes to bbolt
-	values     map[cell][]byte // nil for a deletion
+	// doubt says that a write or a flush has failed, so that the disk may not hold what the
+	// files show. Only a fold ends that.
+	doubt  bool
+	last   bool            // the next commit goes to bbolt
+	values map[cell][]byte // nil for a deletion
 }
 
 func wholeBlocks(n int) int { return (n + tailBlock - 1) / tailBlock * tailBlock }
@@ -123,7 +126,7 @@ func (t *tail) record(writes []core.Write) []byte {
 		const overhead = 16
 		size += overhead + len(w.Key) + len(w.Value)
 	}
-	if t.generation == nil || t.last || size > recordLimit-writesAt || t.end+wholeBlocks(writesAt+size) > tailLimit {
+	if t.generation == nil || t.last || t.doubt || size > recordLimit-writesAt || t.end+wholeBlocks(writesAt+size) > tailLimit {
 		return nil
 	}
 	data := format.Encode(writes)
@@ -142,24 +145,20 @@ func (t *tail) append(f *Folder, writes []core.Write) bool {
 		return false
 	}
 	if err := t.write(f, record); err != nil {
-		t.end = tailLimit // What the file holds is in doubt, until a fold voids it.
+		t.doubt = true
 		return false
 	}
 	t.take(writes, len(record))
 	return true
 }
 
-// openTail opens the file for writing. Its records will overwrite older ones and count only
-// beside their generation, so that is made durable first.
+// openTail opens the file for writing, under a durable name.
 func openTail(f *Folder) (*os.File, error) {
-	if err := f.flushVault(); err != nil {
-		return nil, err
-	}
 	file, err := os.OpenFile(f.path(tailName), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	if err := syncDir(f.dir); err != nil {
+	if err := f.flushNames(); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
@@ -208,18 +207,8 @@ func (t *tail) write(f *Folder, record []byte) (err error) {
 
 // remove deletes the file, whose records must be void.
 func (t *tail) remove(f *Folder) error {
-	t.awaitFile()
-	own := t.file != nil
 	t.close()
-	if _, err := os.Lstat(f.path(tailName)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if !own { // It may be an earlier process's, as may be the fold that voided it.
-		if err := f.flushVault(); err != nil {
-			return err
-		}
-	}
-	return os.Remove(f.path(tailName))
+	return f.discard(tailName)
 }
 
 func (t *tail) close() {
