@@ -23,6 +23,8 @@ const (
 	notice = 5 * time.Second
 	// lag bounds the gap between an act, such as reading a status, and the time recorded for it.
 	lag = time.Second
+	// fresh is the documented age up to which a peer's word counts. A record may only lower it.
+	fresh = 5 * time.Minute
 	// quiet is the end of the settling time, in which no revision may be made.
 	quiet = 5 * time.Second
 	// explainedPerKey bounds the report; all violations are counted.
@@ -58,7 +60,7 @@ func Check(files []*record.File) (*Report, error) {
 		sum.add(t)
 	}
 	w.checkProcesses(sum)
-	w.checkAnonymousForgeries(sum)
+	w.checkForgeriesLogged(sum)
 	return w.report(sum), nil
 }
 
@@ -68,8 +70,9 @@ func (v *vault) judge() {
 	v.checkSaved()
 	v.checkSyncedClaims()
 	v.checkStored()
-	v.checkForgeriesLogged()
+	v.countAudience()
 	v.checkForks()
+	v.checkStaleWarned()
 	v.checkFindings()
 	v.checkCurrentClaims()
 	v.checkPaths()
@@ -84,12 +87,14 @@ func (v *vault) judge() {
 type world struct {
 	record.Run
 	end time.Duration
-	// advanced is when every clock first jumped ahead.
-	advanced time.Duration
-	files    []*record.File
-	devices  map[record.Node]*node
-	servers  map[record.Node]*node
-	vaults   map[int][]*node
+	// jumps holds each advance of every clock.
+	jumps   []timed[time.Duration]
+	files   []*record.File
+	devices map[record.Node]*node
+	servers map[record.Node]*node
+	vaults  map[int][]*node
+	// served is when any choice of servers delivers: all relays, or all mailboxes, were up and honest.
+	served spans
 	// general holds the events of no node, and outside the faults of each machine.
 	general []record.Event
 	outside map[int][]machineFault
@@ -122,9 +127,9 @@ type node struct {
 	silent    spans // no byte reached its sockets
 	blind     spans // events may have been lost
 
-	lies    []lie
-	honest  spans    // up, reachable and not lying
-	victims []forged // forgeries sent to this device
+	lies      []lie
+	honest    spans // up, reachable and not lying
+	forgeries []timed[*record.Deed]
 }
 
 type fault struct {
@@ -136,11 +141,6 @@ type fault struct {
 type lie struct {
 	behaviour string
 	span
-}
-
-type forged struct {
-	server record.Node
-	span   // in which it was sent
 }
 
 func byTime(a, b record.Event) int { return cmp.Compare(a.At, b.At) }
@@ -172,12 +172,12 @@ func newWorld(files []*record.File) (*world, error) {
 	for _, id := range slices.Sorted(maps.Keys(w.servers)) {
 		w.followServer(w.servers[id])
 	}
+	w.served = union(w.allHonest(record.Relay), w.allHonest(record.Mailbox))
 	return w, nil
 }
 
 func (w *world) declare() error {
 	described := false
-	w.advanced = never
 	for _, f := range w.files {
 		for _, e := range f.Events {
 			switch b := e.Body.(type) {
@@ -189,7 +189,7 @@ func (w *world) declare() error {
 				w.servers[e.Node] = &node{id: e.Node, machine: b.Machine, role: b.Role}
 			case *record.Fault:
 				if b.Kind == record.AdvanceClock {
-					w.advanced = min(w.advanced, e.At)
+					w.jumps = append(w.jumps, timed[time.Duration]{e.At, b.By})
 				}
 			case *record.MachineFault:
 				w.declareOutside(e.At, b)
@@ -203,7 +203,8 @@ func (w *world) declare() error {
 		return errors.New("the record declares no device")
 	}
 	w.end = w.Duration + w.Settle
-	w.Fresh = cmp.Or(w.Fresh, 24*time.Hour)
+	slices.SortFunc(w.jumps, func(a, b timed[time.Duration]) int { return cmp.Compare(a.at, b.at) })
+	w.Fresh = min(cmp.Or(w.Fresh, fresh), fresh)
 	w.LogLimit = cmp.Or(w.LogLimit, 1<<20)
 	return nil
 }
@@ -332,7 +333,11 @@ func (n *node) nextOpened(t time.Duration) time.Duration {
 
 // suffered reports whether one of these faults struck the node by t.
 func (n *node) suffered(t time.Duration, kinds ...string) bool {
-	return slices.ContainsFunc(n.faults, func(f fault) bool { return f.from <= t && slices.Contains(kinds, f.kind) })
+	return n.sufferedBetween(always, t, kinds...)
+}
+
+func (n *node) sufferedBetween(from, to time.Duration, kinds ...string) bool {
+	return slices.ContainsFunc(n.faults, func(f fault) bool { return from <= f.from && f.from <= to && slices.Contains(kinds, f.kind) })
 }
 
 func (n *node) lied(t time.Duration) bool { return len(n.lies) > 0 && n.lies[0].from <= t }
@@ -347,10 +352,23 @@ func (w *world) followServer(s *node) {
 	})
 	s.honest = union(s.stopped, s.cutOff, lying).not()
 	each(s.events, func(at time.Duration, d *record.Deed) {
-		if victim := w.devices[d.Victim]; d.Forged && victim != nil {
-			victim.victims = append(victim.victims, forged{s.id, span{at - notice, at}})
+		if d.Forged {
+			s.forgeries = append(s.forgeries, timed[*record.Deed]{at, d})
 		}
 	})
+}
+
+func (w *world) allHonest(role string) spans {
+	var failing []spans
+	for _, s := range w.servers {
+		if s.role == role {
+			failing = append(failing, s.honest.not())
+		}
+	}
+	if len(failing) == 0 {
+		return nil
+	}
+	return union(failing...).not()
 }
 
 // crashed reports whether a fault from outside ended a machine's processes between from and to.
@@ -391,7 +409,11 @@ func (w *world) checkProcesses(t *tally) {
 			continue
 		}
 		t.gaps = append(t.gaps, fmt.Sprintf("a file of machine %d is cut short after %d events", f.Machine, len(f.Events)))
-		if f.Machine >= 0 && !w.crashed(f.Machine, last-lag, never) {
+		explained := w.crashed(f.Machine, last-lag, never)
+		for machine := range w.outside { // a file that is cut before its first event names no machine
+			explained = explained || f.Machine < 0 && w.crashed(machine, always, never)
+		}
+		if !explained {
 			t.violate(NoCrash, nil, max(last, 0), "a process on machine %d ended without closing its record, and no fault explains it", f.Machine)
 		}
 	}

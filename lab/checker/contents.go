@@ -72,38 +72,50 @@ func (v *vault) checkContents() {
 		l.byRecord[e.Record] = append(l.byRecord[e.Record], e)
 	}
 	for _, r := range v.revisions {
-		if v.partial && r.edit == nil && r.Kind == record.EditRevision && v.unrecorded(r.Ref) {
+		if r.edit == nil && r.Kind == record.EditRevision && v.unrecorded(r.Ref) {
 			l.unrecorded = append(l.unrecorded, r)
 		}
 	}
 	var stores []store
 	for _, m := range v.members {
 		same := func(s store) bool {
-			return slices.Equal(s.final.Frontier, m.final.Frontier) && slices.Equal(s.final.Values, m.final.Values) &&
-				slices.Equal(s.final.Deleted, m.final.Deleted)
+			return v.settled(s.member) == v.settled(m) && slices.Equal(s.final.Frontier, m.final.Frontier) &&
+				slices.Equal(s.final.Values, m.final.Values) && slices.Equal(s.final.Deleted, m.final.Deleted)
 		}
-		if m.final != nil && v.settled(m) && !slices.ContainsFunc(stores, same) {
+		if m.final != nil && !slices.ContainsFunc(stores, same) {
 			stores = append(stores, newStore(m))
 		}
 	}
 	for _, s := range stores {
-		v.checkShown(l, s)
+		if v.settled(s.member) {
+			v.checkShown(l, s)
+			v.checkDeleted(l, s)
+		}
 	}
 	for _, e := range v.edits {
-		if e.rev == nil || !v.kept(e.rev, false) {
-			continue
+		if e.rev != nil {
+			v.checkKept(l, stores, e)
 		}
-		v.judged[NoLoss]++
-		anywhere := false
-		for _, s := range stores {
-			if v.covers(s.final.Frontier, e.rev.Ref) {
-				anywhere = true
-				v.checkEdit(l, s, e)
+	}
+}
+
+// checkKept looks for an edit in the survivors' stores or, if none ever had it, in those of the other devices.
+func (v *vault) checkKept(l ledger, stores []store, e *edit) {
+	kept, anywhere := v.kept(e.rev, false), false
+	for _, s := range stores {
+		if v.settled(s.member) == kept && v.inStore(s, e) {
+			anywhere = true
+			v.checkValues(l, s, e)
+			if kept {
+				v.checkEffect(l, s, e)
 			}
 		}
-		if !anywhere {
-			v.blame(NoLoss, e.by, e.returned, "saved %s, which no surviving store has, though the lab left a copy", v.describe(e.rev.Ref))
-		}
+	}
+	if kept || anywhere {
+		v.judged[NoLoss]++
+	}
+	if kept && !anywhere {
+		v.blame(NoLoss, e.by, e.returned, "saved %s, which no surviving store has, though the lab left a copy", v.describe(e.rev.Ref))
 	}
 }
 
@@ -148,7 +160,7 @@ func (v *vault) replaced(l ledger, s store, e *edit, name record.Hash, sure bool
 		if state, ok := s.values[field{e.Record, name}][w.Value]; writes && ok && state == record.Held {
 			continue
 		}
-		if v.inStore(s, later) && v.saw(later, e) {
+		if v.inStore(s, later) && v.saw(later, e) && (!v.settled(s.member) || v.mayApply(later)) {
 			return true
 		}
 	}
@@ -187,7 +199,18 @@ func (v *vault) mayNotHold(l ledger, d *edit) bool {
 	})
 }
 
-func (v *vault) checkEdit(l ledger, s store, e *edit) {
+// checkValues judges that each of an edit's values can still be had from a store, or was replaced.
+func (v *vault) checkValues(l ledger, s store, e *edit) {
+	for _, w := range e.Writes {
+		if _, listed := s.values[field{e.Record, w.Field}][w.Value]; !listed && !v.replaced(l, s, e, w.Field, false) && !v.filesDestroyed(e) {
+			v.blame(NoLoss, s.member, v.end, "lost the value that %s wrote to record %v at %.3fs: it is not shown, replaced, in conflict or held",
+				v.describe(e.rev.Ref), e.Record, e.returned.Seconds())
+		}
+	}
+}
+
+// checkEffect judges that an edit does in a survivor's store what it should, and no more.
+func (v *vault) checkEffect(l ledger, s store, e *edit) {
 	if e.Delete && !s.deleted[e.Record] && e.by.out == never && len(l.unrecorded) == 0 {
 		beaten := slices.ContainsFunc(l.byRecord[e.Record], func(other *edit) bool {
 			if other.rev == nil {
@@ -202,39 +225,49 @@ func (v *vault) checkEdit(l ledger, s store, e *edit) {
 	for _, w := range e.Writes {
 		state, listed := s.values[field{e.Record, w.Field}][w.Value]
 		switch {
-		case !listed && !v.replaced(l, s, e, w.Field, false) && !v.filesDestroyed(e):
-			v.blame(NoLoss, s.member, v.end, "lost the value that %s wrote to record %v at %.3fs: it is not shown, replaced, in conflict or held",
-				v.describe(e.rev.Ref), e.Record, e.returned.Seconds())
-		case !listed || state == record.Held:
-		case e.by.out != never:
-			if !v.mayApply(e) {
-				v.blame(Authentic, s.member, v.end, "applied %s, which no paired device had before that device was removed", v.describe(e.rev.Ref))
+		case !listed:
+		case state == record.Held:
+			if !v.expelled(e.by, never-1) && !v.branchedLongBefore(v.end) && !v.blindBy(v.end) {
+				v.blame(NoLoss, s.member, v.end, "holds back %s, though its author is paired", v.describe(e.rev.Ref))
 			}
-		case state == record.Shown && v.replaced(l, s, e, w.Field, true) && !v.reborn(l, e.Record):
-			v.blame(NoLoss, s.member, v.end, "shows the value that %s wrote to record %v, though a later edit replaced it", v.describe(e.rev.Ref), e.Record)
+		case !v.mayApply(e):
+			v.blame(Authentic, s.member, v.end, "applied %s, which no paired device had before that device was removed", v.describe(e.rev.Ref))
+		case v.replaced(l, s, e, w.Field, true) && !v.reborn(l, e.Record):
+			v.blame(NoLoss, s.member, v.end, "offers the value that %s wrote to record %v, though a later edit replaced it", v.describe(e.rev.Ref), e.Record)
 		}
 	}
 }
 
-// mayApply reports whether an edit by a device that is out may take effect: its
-// remover had seen it, or another device had stored it before the removal's time.
+// mayApply reports whether an edit may take effect: its author is paired, its remover had seen it,
+// or another device had stored it before it knew of the removal and, by its clock, before the removal's time.
 func (v *vault) mayApply(e *edit) bool {
-	if v.partial || v.insideCut(e.rev) {
+	if e.by.out == never || e.rev == nil || v.blindBy(v.end) || v.insideCut(e.rev) {
 		return true
 	}
-	latest, skewed := e.by.out, false
+	latest := e.by.out
 	for _, r := range v.removals {
-		if r.target == e.by {
-			latest = max(latest, r.at)
+		if r.target == e.by || r.at == e.by.out {
+			_, ahead := r.by.skew(r.at)
+			latest = max(latest, r.at+ahead)
 		}
-	}
-	for _, m := range v.members {
-		skewed = skewed || m.suffered(never, record.SkewClock)
 	}
 	return slices.ContainsFunc(v.members, func(m *member) bool {
 		got := v.got(m, e.rev)
-		return m != e.by && got != never && (got <= latest+lag+v.Tolerance || skewed && !v.knowsRemoved(m, e.by, got-1))
+		behind, _ := m.skew(got)
+		return m != e.by && got != never && got-behind <= latest+lag+v.Tolerance && !v.knowsRemoved(m, e.by, got-1)
 	})
+}
+
+// checkDeleted finds seeded records that are gone, though no deletion of them may take effect.
+func (v *vault) checkDeleted(l ledger, s store) {
+	for _, id := range s.final.Deleted {
+		edits := l.byRecord[id]
+		deletes := func(e *edit) bool { return e.Delete && v.inStore(s, e) && v.mayApply(e) }
+		// Only a seeded record can be deleted before anything is written to it.
+		if len(edits) > 0 && edits[0].Delete && len(l.unrecorded) == 0 && !slices.ContainsFunc(edits, deletes) {
+			v.blame(Authentic, s.member, v.end, "lacks record %v, which no paired device had deleted", id)
+		}
+	}
 }
 
 // checkShown finds values that nobody wrote, in fields whose seeded value was overwritten.

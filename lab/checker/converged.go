@@ -8,7 +8,7 @@ import (
 	"keystead.example/keystead/lab/record"
 )
 
-// reach is when a member could use each server and direct link. Its first servers
+// reach is when a member could use each server. Its first servers
 // count even if it stops dialling them, until the vault has a reason to move.
 func (v *vault) reach(m *member) map[record.Node]spans {
 	moved := never
@@ -19,12 +19,6 @@ func (v *vault) reach(m *member) map[record.Node]spans {
 	for n, wanted := range m.links {
 		s := v.servers[n]
 		if s == nil {
-			// A direct link ends when the device goes offline, with no event of its own.
-			for _, link := range wanted {
-				if on, ok := m.online.around(link.from); ok {
-					reach[n] = append(reach[n], span{link.from, min(link.to, on.to)})
-				}
-			}
 			continue
 		}
 		if slices.Contains(m.home, n) {
@@ -63,11 +57,12 @@ func (v *vault) checkPaths() {
 	}
 	for i, a := range v.members {
 		for j, b := range v.members[:i] {
-			ways := []spans{reach[i][b.id].and(reach[j][a.id])}
+			ways := []spans{v.served}
+			if len(a.links[b.id]) > 0 && len(b.links[a.id]) > 0 { // a pair that was ever linked may always talk directly
+				ways = append(ways, spans{{always, never}})
+			}
 			for n, usable := range reach[i] {
-				if n.IsServer() {
-					ways = append(ways, usable.and(reach[j][n]))
-				}
+				ways = append(ways, usable.and(reach[j][n]))
 			}
 			together := a.active.and(b.active).within(0, v.end)
 			path := union(ways...).and(together)
@@ -122,7 +117,7 @@ func (v *vault) onlySeeded(f frontier) bool {
 }
 
 // superseded reports whether an attachment no longer matters to a device that
-// holds f: its author is out, or a checkpoint may have erased it after a later edit.
+// holds f: its author is out, or a checkpoint may have erased it after it was overwritten.
 func (v *vault) superseded(e *edit, f frontier) bool {
 	if e.by.out != never && !v.insideCut(e.rev) {
 		return true
@@ -130,7 +125,8 @@ func (v *vault) superseded(e *edit, f frontier) bool {
 	for _, r := range v.revisions {
 		if r.Kind == record.CheckpointRevision && v.covers(r.seen, e.rev.Ref) && v.covers(f, r.Ref) {
 			return slices.ContainsFunc(v.edits, func(later *edit) bool {
-				return later != e && later.Record == e.Record && later.rev != nil && v.covers(later.rev.seen, e.rev.Ref)
+				return later != e && later.Record == e.Record && later.rev != nil && v.saw(later, e) &&
+					slices.ContainsFunc(e.Writes, func(w record.Write) bool { _, ok := writeTo(later, w.Field); return ok })
 			})
 		}
 	}
@@ -147,7 +143,7 @@ func (v *vault) checkPairings() {
 		for _, sponsor := range v.members {
 			if sponsor.id == m.sponsor {
 				for n, usable := range v.reach(sponsor) {
-					if s := v.servers[n]; s != nil && s.role == record.Relay {
+					if v.servers[n].role == record.Relay {
 						chance = union(chance, usable.and(sponsor.active).and(m.online))
 					}
 				}
@@ -171,6 +167,16 @@ func (v *vault) settled(m *member) bool {
 	return m.survives() && !slices.ContainsFunc(v.outside[m.machine], func(f machineFault) bool {
 		return f.kind != record.Slow && f.to > v.Duration+lag
 	})
+}
+
+// destroyedChunks counts the chunks of the edits in f whose attachments the lab left to no survivor.
+func (v *vault) destroyedChunks(f frontier) (n int) {
+	for _, e := range v.edits {
+		if v.filesDestroyed(e) && v.covers(f, e.rev.Ref) {
+			n += len(e.rev.chunks)
+		}
+	}
+	return n
 }
 
 // checkSettled judges the reopened stores against each other.
@@ -200,7 +206,7 @@ func (v *vault) checkSettled() {
 		} else if ours.Contents != theirs.Contents {
 			v.blame(Converged, m, v.end, "ended with the same revisions as %v but other contents", first.id)
 		}
-		if ours.MissingChunks > 0 && !v.partial && !slices.ContainsFunc(v.edits, v.filesDestroyed) {
+		if ours.MissingChunks > 0 && ours.MissingChunks > v.destroyedChunks(ours.Frontier) && !v.blindBy(v.end) {
 			v.blame(Converged, m, v.end, "ended with %d attachment chunks missing", ours.MissingChunks)
 		}
 	}

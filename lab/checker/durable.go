@@ -36,24 +36,25 @@ func (v *vault) checkMonotonic() {
 // checkSaved judges that a saved edit is on its origin's disk, and stays there,
 // and that no frontier vouches for a revision that was never stored.
 func (v *vault) checkSaved() {
-	checkpoints := false
+	var checkpoints []*revision
 	for _, r := range v.revisions {
-		checkpoints = checkpoints || r.Kind == record.CheckpointRevision
+		if r.Kind == record.CheckpointRevision {
+			checkpoints = append(checkpoints, r)
+		}
 	}
 	for _, m := range v.members {
 		for _, e := range m.edits {
-			if e.Revision != (record.Hash{}) {
-				v.checkSavedEdit(e)
-			}
+			v.checkSavedEdit(e)
 		}
-		if checkpoints || m.sponsor != record.Nobody || len(m.blind) > 0 || len(m.states) == 0 {
+		if len(m.blind) > 0 || len(m.states) == 0 {
 			continue
 		}
-		last := m.states[len(m.states)-1]
+		last := m.states[len(m.states)-1].frontier
 		for _, r := range v.revisions {
-			// A seeded revision enters the record when a newcomer fetches it.
-			seeded := r.author == nil && v.covers(m.states[0].frontier, r.Ref)
-			if _, ok := m.stored[r]; !ok && !seeded && r.first >= 0 && v.covers(last.frontier, r.Ref) {
+			if _, ok := m.stored[r]; ok || v.isSeeded(r.Ref) || !v.covers(last, r.Ref) {
+				continue
+			}
+			if !slices.ContainsFunc(checkpoints, func(c *revision) bool { return v.covers(last, c.Ref) && (c == r || v.covers(c.Parents, r.Ref)) }) {
 				v.blame(Synced, m, v.got(m, r), "has a frontier that covers %s, which it never stored", v.describe(r.Ref))
 			}
 		}
@@ -62,6 +63,12 @@ func (v *vault) checkSaved() {
 
 func (v *vault) checkSavedEdit(e *edit) {
 	m := e.by
+	if e.Revision == (record.Hash{}) {
+		if e.Due >= m.ready && m.running.throughout(e.Due, e.returned+lag) && !v.expelled(m, e.returned+v.Tolerance) && !v.blindBy(e.returned) {
+			v.blame(NoLoss, m, e.returned, "refused an edit, though it was paired and running: %s", e.Error)
+		}
+		return
+	}
 	v.judged[Synced]++
 	if e.rev == nil || v.gotWhole(m, e.rev) > e.returned {
 		v.blame(Synced, m, e.returned, "said that edit %v was saved before it was on disk", e.Revision)
@@ -95,7 +102,7 @@ func (v *vault) checkSyncedClaims() {
 // backs reports whether, at t, origin may count on peer's copy of r. A copy that
 // the lab took away still counts until the origin hears of that.
 func (v *vault) backs(peer, origin *member, r *revision, t time.Duration) bool {
-	if v.knowsRemoved(origin, peer, t-lag) && v.knowsRemoved(origin, peer, t) { // a restore may have undone it
+	if v.knowsUnpaired(origin, peer, t-lag) && v.knowsUnpaired(origin, peer, t) { // a restore may have undone it
 		return false
 	}
 	if peer.blind.touches(r.first-v.Tolerance, t+v.Tolerance) {

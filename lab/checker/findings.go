@@ -24,6 +24,9 @@ const (
 // clockSlack allows for the lab reading its own clock and a device's at different moments.
 const clockSlack = 100 * time.Millisecond
 
+// staleAfter is the documented silence that draws a warning.
+const staleAfter = 72 * time.Hour
+
 // leastTrail is how many of each device's newest revisions a checkpoint is documented to tell apart.
 const leastTrail = 256
 
@@ -111,15 +114,52 @@ func (v *vault) demandFlag(m, peer *member, f fork, began, seen time.Duration) {
 	if f.kind == equivocation {
 		names = f.author
 	}
-	for _, found := range between(m.findings, began, seen+notice) {
-		if found.body.Kind == f.kind && slices.Contains(found.body.Devices, names) {
-			return
+	due := seen + notice
+	if !m.running.throughout(seen, seen+lag) {
+		if m.sufferedBetween(seen-lag, seen+lag, record.Kill, record.Wipe, record.Restore) || v.crashed(m.machine, seen, seen+lag) {
+			return // it died before the lab could record its finding
+		}
+		if i := m.stopped.next(seen); i < len(m.stopped) {
+			due = m.stopped[i].to + notice
 		}
 	}
-	// A device that was struck at once may not have had its finding recorded.
-	if m.running.throughout(seen, seen+lag) && !m.blind.touches(began, seen+notice) {
+	if !m.flagged(f.kind, names, began, due) && !m.blind.touches(began, due) {
 		v.blame(ForkFlagged, m, seen, "did not flag %q after its exchange with %v", f.kind, peer.id)
 	}
+}
+
+// checkStaleWarned demands a warning from a device that stays online once a peer has been silent for three days.
+func (v *vault) checkStaleWarned() {
+	for _, m := range v.members {
+		for _, jump := range v.jumps {
+			for _, session := range m.active.within(jump.at, v.end) {
+				due := session.from + promise
+				if due > session.to {
+					continue
+				}
+				for _, peer := range v.members {
+					heard := max(m.ready, peer.ready, 0)
+					if last := peer.audible.within(always, due+v.Tolerance); len(last) > 0 {
+						heard = max(heard, last[len(last)-1].to)
+					}
+					if peer.out <= due || v.jumped(heard+lag, jump.at)-m.drift(due) < staleAfter || m.swapped(always, due) {
+						continue
+					}
+					v.judged[ForkFlagged]++
+					if !m.flagged(stale, peer.key, heard, due) && !v.blindBy(due) {
+						v.blame(ForkFlagged, m, due, "did not flag %q, though %v had been silent for three days", stale, peer.id)
+					}
+				}
+			}
+		}
+	}
+}
+
+// flagged reports whether m made such a finding about that device between from and to.
+func (m *member) flagged(kind string, about record.Hash, from, to time.Duration) bool {
+	return slices.ContainsFunc(between(m.findings, from, to), func(f timed[*record.Finding]) bool {
+		return f.body.Kind == kind && slices.Contains(f.body.Devices, about)
+	})
 }
 
 // checkFindings judges that each accusation has a cause.
@@ -143,15 +183,19 @@ func (v *vault) checkFindings() {
 
 // groundless says why nothing up to t justifies a finding, or returns "".
 func (v *vault) groundless(m *member, f *record.Finding, t time.Duration) string {
-	named := func(guilty func(*member) bool) bool {
-		return slices.ContainsFunc(v.members, func(p *member) bool {
-			unknown := p.key == record.Hash{} && len(p.blind) > 0
-			return (unknown || slices.Contains(f.Devices, p.key) || len(f.Devices) == 0 && p == m) &&
-				(guilty(p) || p.blind.touches(always, t))
+	// onlyNames reports whether every device that the finding names, or else its maker, is guilty.
+	onlyNames := func(guilty func(*member) bool) bool {
+		keys := f.Devices
+		if len(keys) == 0 {
+			keys = []record.Hash{m.key}
+		}
+		return !slices.ContainsFunc(keys, func(key record.Hash) bool {
+			p := v.byKey[key]
+			if p == nil {
+				return !v.unrecorded(record.Ref{Author: key})
+			}
+			return !guilty(p) && !p.blind.touches(always, t)
 		})
-	}
-	expelled := func(p *member) bool {
-		return p.out <= t || slices.ContainsFunc(v.removals, func(r *removal) bool { return r.key == p.key && r.at <= t })
 	}
 	s := v.servers[f.Server]
 	switch f.Kind {
@@ -166,29 +210,39 @@ func (v *vault) groundless(m *member, f *record.Finding, t time.Duration) string
 			return s.id.String() + " had neither lost nor hidden any state"
 		}
 	case equivocation:
-		if !named(func(p *member) bool { b, ok := v.branches[p.key]; return ok && b.at <= t }) {
-			return "no device that it names had signed two revisions with one number"
+		if !onlyNames(func(p *member) bool { b, ok := v.branches[p.key]; return ok && b.at <= t }) {
+			return "a device that it names had not signed two revisions with one number"
 		}
 	case disputed:
-		if !v.branchedLongBefore(t) && !v.partial {
+		if !v.branchedLongBefore(t) && !v.blindBy(t) {
 			return "no device lies, and no chain had branched further back than a checkpoint can tell"
 		}
 	case restored:
-		if !named(func(p *member) bool { return p.suffered(t, record.Restore) }) {
-			return "no device that it names had been rolled back"
+		if !onlyNames(func(p *member) bool { return p.suffered(t, record.Restore) }) {
+			return "a device that it names had not been rolled back"
 		}
 	case removed:
-		// A newcomer that is suspended before it has finished pairing has no recorded key.
-		orphaned := m.ready == never && slices.ContainsFunc(v.members, func(p *member) bool { return p.id == m.sponsor && expelled(p) })
-		if !expelled(m) && !named(expelled) && !orphaned && !v.partial {
-			return "no device that it names had been removed"
+		if !v.expelled(m, t) && !v.blindBy(t) {
+			return "neither it nor its sponsor had been removed"
 		}
 	case contested:
-		if !slices.ContainsFunc(v.removals, func(r *removal) bool { return r.at <= t && expelled(r.by) }) && !v.partial {
+		if !slices.ContainsFunc(v.removals, func(r *removal) bool { return r.at <= t && v.expelled(r.by, t) }) && !v.blindBy(t) {
 			return "no removed device had removed another"
 		}
+	case diverged, stale, membership: // these accuse nobody
+	default:
+		return "no such finding is documented"
 	}
 	return ""
+}
+
+// expelled reports whether, by t, any device had cause to count m as removed or suspended.
+func (v *vault) expelled(m *member, t time.Duration) bool {
+	if m.out <= t || slices.ContainsFunc(v.removals, func(r *removal) bool { return r.key == m.key && r.at <= t }) {
+		return true
+	}
+	// A newcomer that is suspended before it has finished pairing has no recorded key.
+	return m.ready == never && slices.ContainsFunc(v.members, func(p *member) bool { return p.ready != never && m.sponsoredBy(p) && v.expelled(p, t) })
 }
 
 // branchedLongBefore reports whether, by t, some chain had grown by a whole trail since it branched.
@@ -223,17 +277,14 @@ func (v *vault) notCurrent(m *member, claim record.Claim, t time.Duration) strin
 		return "that is not recent"
 	}
 	if peer == nil {
-		return "" // its pairing failed, or its record is lost
-	}
-	heard := t - claim.Age - clockSlack - v.Tolerance
-	for _, f := range slices.Backward(m.faults) {
-		// A clock set back makes what came before the change look younger.
-		if f.kind == record.SkewClock && f.from <= t && heard-f.by.Abs() < f.from {
-			heard -= f.by.Abs()
+		if v.blindBy(t) || slices.ContainsFunc(v.members, func(p *member) bool { return p.asked <= t && p.abandoned(p.asked) }) {
+			return "" // its pairing failed, or its record is lost
 		}
+		return "it names no device of the vault"
 	}
-	if heard <= max(0, m.ready) || peer.blind.touches(heard, t) || m.blind.touches(heard, t) {
-		return ""
+	heard := v.heardAt(m, claim.Age, t)
+	if heard <= 0 || peer.blind.touches(heard, t) || m.blind.touches(heard, t) {
+		return "" // vaults start in sync
 	}
 	switch {
 	case !peer.audible.touches(heard-lag, t+v.Tolerance):
@@ -246,8 +297,11 @@ func (v *vault) notCurrent(m *member, claim record.Claim, t time.Duration) strin
 		return "no byte had reached one of the two since then"
 	case len(between(m.exchanges, heard, t)) == 0:
 		return "no word had reached it since then"
-	case peer.swapped(heard, t+v.Tolerance):
-		return ""
+	}
+	for _, d := range peer.disks[1:] { // the word may have come from a disk that held less
+		if heard <= d.at && d.at <= t+v.Tolerance && v.contains(m.frontierAt(t), peer.frontierAt(d.at)) {
+			return ""
+		}
 	}
 	if r, lacks := v.lacks(m.frontierAt(t), peer.frontierAt(heard)); lacks {
 		return "it lacked " + v.describe(r) + ", which " + peer.id.String() + " held then"

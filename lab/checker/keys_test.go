@@ -120,7 +120,9 @@ func TestSynced(t *testing.T) {
 			s.a.spread()
 		}},
 		{"saved but never stored", "before it was on disk", func(s *story, bad bool) {
-			s.a.log(&record.Edit{Due: s.now, Revision: pick(bad, record.Hash{}, item)})
+			r := s.a.put()
+			s.a.spread()
+			r.edit.Revision = pick(bad, r.Hash, item)
 		}},
 		{"frontier without the revision", "never stored", func(s *story, bad bool) {
 			s.a.put()
@@ -133,11 +135,6 @@ func TestSynced(t *testing.T) {
 }
 
 func TestAuthentic(t *testing.T) {
-	forgery := func(s *story, victim record.Node, from record.Node) {
-		s.lab(relay, &record.Lie{Behaviour: "forge", Until: 50 * sec})
-		s.lab(relay, &record.Deed{Behaviour: "forge", Count: 3, Forged: true, Victim: victim})
-		s.b.log(&record.Rejected{From: from, Count: 3})
-	}
 	run(t, Authentic, []twist{
 		{"unknown author", "no device of the vault had written", func(s *story, bad bool) {
 			s.a.put()
@@ -185,8 +182,6 @@ func TestAuthentic(t *testing.T) {
 			s.a.spread()
 			s.doctor(func(f *record.Final) { f.Values[0].Value = pick(bad, r.Hash, item) })
 		}},
-		{"victim logs nothing", "logged no rejection", func(s *story, bad bool) { forgery(s, pick(bad, s.b, s.a).node, relay) }},
-		{"nobody logs it", "no device logged", func(s *story, bad bool) { forgery(s, record.Nobody, pick(bad, relay, mailbox)) }},
 		{"unbounded log", "past the bound", func(s *story, bad bool) {
 			s.run.LogLimit = 10
 			s.doctor(func(f *record.Final) { f.LogSize = pick(bad, 10, 11) })
@@ -402,8 +397,8 @@ func TestNoFalseAlarm(t *testing.T) {
 			s.b.spread()
 		}},
 		{"current on old word", "not recent", func(s *story, bad bool) {
-			s.run.Fresh = time.Hour
-			s.a.current(s.b, pick(bad, time.Hour, 2*time.Hour))
+			s.run.Fresh = time.Hour // the lab cannot raise the documented limit
+			s.a.current(s.b, pick(bad, 5*time.Minute, 6*time.Minute))
 		}},
 		{"a clock set back", "not been online", func(s *story, bad bool) {
 			s.a.hear(s.b)

@@ -7,49 +7,58 @@ import (
 	"keystead.example/keystead/lab/record"
 )
 
-// smallBacklog is how many bytes of revisions any mailbox is expected to carry for a device.
-const smallBacklog = 64 << 10
+const (
+	// carried is the backlog that a mailbox must carry. Revisions may take half of its 16 MiB
+	// for a device, and half of that is left for envelopes.
+	carried = 4 << 20
+	// retention is how long a mailbox keeps a deposit.
+	retention = 7 * 24 * time.Hour
+)
 
 // checkMailboxes holds devices that need not be online together to the promise:
 // what from wrote and then had 30 s to deposit, to must have after 30 s with that mailbox.
 func (v *vault) checkMailboxes(from, to *member, fromReach, toReach map[record.Node]spans) {
-	if len(from.edits) == 0 || len(v.removals) > 0 || len(from.disks) > 1 || len(to.disks) > 1 {
+	if len(from.edits) == 0 {
 		return
-	}
-	limit := promise + v.Tolerance
-	long := func(s spans) spans {
-		return slices.DeleteFunc(s, func(s span) bool { return s.to-s.from < limit })
 	}
 	for _, n := range from.home {
 		box := v.servers[n]
 		if box == nil || box.role != record.Mailbox {
 			continue
 		}
-		deposits := long(fromReach[n].and(from.active).within(0, v.end))
-		for _, visit := range long(toReach[n].and(to.active).within(0, v.end)) {
-			i := deposits.next(visit.from) - 1
-			if i < 0 || deposits[i].from < to.ready+promise || !box.honest.throughout(deposits[i].from, visit.from) {
-				continue
-			}
-			due := visit.from + limit
-			r := v.lastOwn(from, record.EditRevision, deposits[i].to-limit)
-			if r == nil || v.clockMoved(from, to, box, due) {
-				continue
-			}
-			v.judged[Converged]++
-			if v.got(to, r) > due && v.backlog(to, visit.from) <= smallBacklog {
-				v.blame(Converged, to, due, "still lacked %s after %v with mailbox %v, where its author could leave it", v.describe(r.Ref), promise, n)
-				return
+		// The author cannot leave anything for a newcomer before it has heard of it.
+		for _, deposit := range fromReach[n].and(from.active).within(max(0, to.ready+promise), v.end) {
+			for _, visit := range toReach[n].and(to.active).within(0, v.end) {
+				if r, due := v.owedThrough(box, from, to, deposit, visit); r != nil {
+					v.judged[Converged]++
+					if v.got(to, r) > due && v.backlog(to, due-promise) <= carried {
+						v.blame(Converged, to, due, "still lacked %s after %v with mailbox %v, where its author could leave it", v.describe(r.Ref), promise, n)
+						return
+					}
+				}
 			}
 		}
 	}
 }
 
-// clockMoved reports whether a deposit may have expired early by t.
-func (v *vault) clockMoved(from, to *member, box *node, t time.Duration) bool {
-	return v.advanced <= t || slices.ContainsFunc([]*node{from.node, to.node, box}, func(n *node) bool {
-		return n.suffered(t, record.SkewClock, record.AdvanceClock)
-	})
+// owedThrough is the last edit that from had time to deposit and to had time to fetch, if any, and when it was due.
+func (v *vault) owedThrough(box *node, from, to *member, deposit, visit span) (*revision, time.Duration) {
+	limit := promise + v.Tolerance
+	written := min(deposit.to, visit.to-limit) - limit
+	r := v.lastOwn(from, record.EditRevision, written)
+	if r == nil || written < deposit.from {
+		return nil, never
+	}
+	since := max(r.made, deposit.from)
+	due := max(visit.from, since+limit) + limit
+	moved := slices.ContainsFunc(v.removals, func(o *removal) bool { return o.at <= due })
+	swapped := from.lostDisk(r.made, since+limit) || from.swapped(r.made, since+limit) || to.swapped(always, due)
+	emptied := box.sufferedBetween(r.made, due, record.Wipe, record.Restore) || slices.ContainsFunc(box.lies, func(l lie) bool { return l.from <= due && l.to > r.made })
+	expired := due-r.made+v.jumped(r.made-lag, due)+box.drift(due) >= retention
+	if due > visit.to || moved || swapped || emptied || expired {
+		return nil, never
+	}
+	return r, due
 }
 
 // backlog is the size of the revisions that existed at t and that m lacked.

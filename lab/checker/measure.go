@@ -33,6 +33,7 @@ func (v *vault) measureEdits() {
 			if v.settled(m) && m.final != nil && (got == never || !v.covers(m.final.Frontier, e.rev.Ref)) &&
 				v.kept(e.rev, true) && !v.superseded(e, m.final.Frontier) {
 				v.undelivered++
+				v.blame(Converged, m, v.end, "never got all of %s, though a copy survived", v.describe(e.rev.Ref))
 			}
 			if receiver, ok := m.active.around(e.Due); ok && online {
 				until := min(origin.to, receiver.to)
@@ -82,12 +83,11 @@ func (v *vault) measureCatchUp(m *member, w *wake, session span) {
 		part = &v.wakeAtSettling
 	}
 	part.wait(w.at-w.overdue, done, session.to, v.end)
-	v.wakeToCurrent.wait(w.at-w.overdue, done, session.to, v.end)
 }
 
 // currentAt is when, from t on, the device first held what each peer held when
-// last online by t. A peer's last second is left out, as it may not have been sent,
-// and so is what never came because that peer had lost its disk by t. The peer's removal ends the wait for the rest.
+// last online by t. A peer's last second may not have been sent, so it counts only if it came before that peer was back.
+// What never came because the peer had lost its disk by t is left out. The peer's removal ends the wait for the rest.
 func (v *vault) currentAt(m *member, t time.Duration) time.Duration {
 	done := t
 	for _, peer := range v.members {
@@ -98,6 +98,10 @@ func (v *vault) currentAt(m *member, t time.Duration) time.Duration {
 			asOf := t
 			if s.to <= t {
 				asOf = s.to - lag
+				f := peer.frontierAt(s.to - 1)
+				if at := v.caughtUp(m, t, f); at != never && !peer.active.touches(t, at) && !v.onlySeeded(f) {
+					done = max(done, at)
+				}
 			}
 			if asOf >= s.from {
 				if f := peer.frontierAt(asOf); !v.onlySeeded(f) {

@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"slices"
 	"sort"
 	"time"
 
@@ -106,7 +105,7 @@ func (m *member) swapped(from, to time.Duration) bool {
 
 // lostDisk reports whether a wipe or a restore struck between from and to. The next disk may come later.
 func (m *member) lostDisk(from, to time.Duration) bool {
-	return m.gone <= to || slices.ContainsFunc(m.faults, func(f fault) bool { return f.kind == record.Restore && from <= f.from && f.from <= to })
+	return m.gone <= to || m.sufferedBetween(from, to, record.Restore)
 }
 
 // firstState is when, from t on, the member's frontier first satisfied ok, which
@@ -126,6 +125,16 @@ func (m *member) firstState(t time.Duration, ok func(frontier) bool) time.Durati
 		}
 	}
 	return never
+}
+
+// abandoned reports whether t fell in an attempt at pairing that failed, and so never told the lab its key.
+func (m *member) abandoned(t time.Duration) bool {
+	return t < m.ready && (m.ready == never || m.swapped(t, m.ready))
+}
+
+// sponsoredBy reports whether p was the identity of m's sponsor while m was pairing.
+func (m *member) sponsoredBy(p *member) bool {
+	return p.id == m.sponsor && p.asked <= m.ready && p.gone >= m.asked
 }
 
 // survives reports whether the member is expected to hold the whole vault at the end.

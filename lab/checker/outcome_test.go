@@ -63,6 +63,7 @@ func TestConverged(t *testing.T) {
 				s.lab(record.Nobody, &record.Fault{Kind: record.AdvanceClock, By: 8 * 24 * time.Hour})
 			}
 			s.b.online(true)
+			s.b.flag(stale, s.c)
 			s.now = 100 * sec
 			s.a.online(true)
 			s.c.online(true)
@@ -186,8 +187,7 @@ func TestNoLoss(t *testing.T) {
 		{"replaced by a held edit", "lost the value", func(s *story, bad bool) {
 			old := s.a.put()
 			s.a.spread()
-			s.c.put()
-			s.c.spread()
+			pastTheCut(s, s.c.put)
 			s.doctor(func(f *record.Final) {
 				f.Values[0].State = record.Held
 				f.Values = append(f.Values, pick(bad, []record.Value{{Record: item, Write: old.edit.Writes[0]}}, nil)...)

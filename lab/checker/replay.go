@@ -20,8 +20,7 @@ type vault struct {
 	byKey    map[record.Hash]*member
 	edits    []*edit
 	removals []*removal
-	// partial says that some of the vault's events may have been lost.
-	partial bool
+	seeded   frontier
 }
 
 type removal struct {
@@ -54,6 +53,11 @@ func (v *vault) replay() {
 		v.replayDevice(n)
 	}
 	for _, m := range v.members {
+		if m.sponsor == record.Nobody && len(m.states) > 0 && !v.contains(v.seeded, m.states[0].frontier) {
+			v.seeded = append(v.seeded, m.states[0].frontier...)
+		}
+	}
+	for _, m := range v.members {
 		v.findOwnRevisions(m)
 	}
 	v.link()
@@ -63,7 +67,6 @@ func (v *vault) replay() {
 		}
 	}
 	v.applyRemovals()
-	v.nameSenders()
 	for _, m := range v.members {
 		m.active = m.online.within(m.ready, m.out)
 	}
@@ -107,7 +110,11 @@ func (v *vault) findBlindness(n *node, first *member) {
 		v.gaps = append(v.gaps, fmt.Sprintf("machine %d has devices that left no record", n.machine))
 	}
 	n.blind = union(n.blind)
-	v.partial = v.partial || len(n.blind) > 0
+}
+
+// blindBy reports whether any of the vault's events up to t may have been lost.
+func (v *vault) blindBy(t time.Duration) bool {
+	return slices.ContainsFunc(v.nodes, func(n *node) bool { return n.blind.touches(always, t+v.Tolerance) })
 }
 
 func (p *player) start(n *node) {
@@ -295,8 +302,7 @@ func (v *vault) findOwnRevisions(m *member) {
 		var chunks []record.Hash
 		for _, stored := range c.body.Revisions {
 			r := v.revisions[stored.Hash]
-			// A pairing that failed never told the lab its key.
-			unnamed := c.at < m.ready && v.byKey[r.Author] == nil
+			unnamed := v.byKey[r.Author] == nil && m.abandoned(c.at) && !v.isSeeded(r.Ref)
 			if r.author == nil && (r.Author == m.key || unnamed) && c.at <= r.first+v.Tolerance {
 				own, chunks = append(own, r), append(chunks, r.Chunks...)
 			}
@@ -365,7 +371,7 @@ func (v *vault) announced(m *member, r *removal) bool {
 // suspend puts a newcomer out if its sponsor's remover had not seen it admitted.
 func (v *vault) suspend(m *member) {
 	for _, sponsor := range v.members {
-		if sponsor.id != m.sponsor || sponsor.out == never || m.ready == never {
+		if !m.sponsoredBy(sponsor) || sponsor.out == never || m.ready == never {
 			continue
 		}
 		admission := v.lastOwn(sponsor, record.AdmitRevision, m.ready+v.Tolerance)
@@ -386,6 +392,14 @@ func (v *vault) suspend(m *member) {
 func (v *vault) knowsRemoved(m, target *member, t time.Duration) bool {
 	return slices.ContainsFunc(v.removals, func(r *removal) bool {
 		return r.key == target.key && r.rev != nil && v.covers(m.frontierAt(t), r.rev.Ref)
+	})
+}
+
+// knowsUnpaired also counts a removal of target's sponsor that was signed before target asked to be paired.
+func (v *vault) knowsUnpaired(m, target *member, t time.Duration) bool {
+	return v.knowsRemoved(m, target, t) || slices.ContainsFunc(v.removals, func(r *removal) bool {
+		return r.target != nil && target.sponsoredBy(r.target) && r.at+v.Tolerance < target.asked &&
+			r.rev != nil && v.covers(m.frontierAt(t), r.rev.Ref)
 	})
 }
 

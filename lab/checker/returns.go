@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -23,12 +24,7 @@ type comeback struct {
 }
 
 func (v *vault) measureReturns(m *member, reach map[record.Node]spans) {
-	var ways []spans
-	for n, usable := range reach {
-		if n.IsServer() {
-			ways = append(ways, usable)
-		}
-	}
+	ways := slices.Collect(maps.Values(reach))
 	left := always
 	for _, visit := range union(ways...).and(m.active) {
 		unsent := slices.ContainsFunc(between(m.commits, left-lag, visit.from), func(c timed[*record.Commit]) bool {

@@ -13,6 +13,9 @@ import (
 const sampleLife = 15 * time.Second
 
 func (w *world) report(t *tally) *Report {
+	var wakes samples
+	wakes.add(t.wakeInRun)
+	wakes.add(t.wakeAtSettling)
 	r := &Report{
 		Name: w.Name, DurationS: w.Duration.Seconds(), Vaults: len(w.vaults), Devices: len(w.devices), Servers: len(w.servers),
 		Edits: t.editsDue, FailedEdits: t.failedEdits, Undelivered: t.undelivered, Rejections: t.rejections,
@@ -20,7 +23,7 @@ func (w *world) report(t *tally) *Report {
 
 		EditToPeer: t.toPeer[record.Single].latency(), BurstToPeer: t.toPeer[record.Burst].latency(),
 		AttachmentToPeer: t.toPeer[record.Attachment].latency(), EditToSynced: t.toSynced.latency(),
-		WakeToCurrent: t.wakeToCurrent.latency(), PathBackToCurrent: t.pathBack.latency(),
+		WakeToCurrent: wakes.latency(), PathBackToCurrent: t.pathBack.latency(),
 		WakeInRunToCurrent: t.wakeInRun.latency(), WakeAtSettlingToCurrent: t.wakeAtSettling.latency(),
 		PathSurelyBackToCurrent: t.pathSurelyBack.latency(), Pairing: t.pairing.latency(), DueToSaved: t.dueToSaved.latency(),
 

@@ -23,13 +23,14 @@ type tally struct {
 	gaps       []string
 	forks      map[string]int
 	named      map[record.Node][]naming
+	audiences  map[batch]audience
 	stride     time.Duration
 	steps      []step
 
-	toPeer                                                 [record.Attachment + 1]samples
-	toSynced, wakeToCurrent, pathBack, pairing, dueToSaved samples
-	wakeInRun, wakeAtSettling, pathSurelyBack              samples
-	returns                                                []comeback
+	toPeer                                    [record.Attachment + 1]samples
+	toSynced, pathBack, pairing, dueToSaved   samples
+	wakeInRun, wakeAtSettling, pathSurelyBack samples
+	returns                                   []comeback
 
 	editsDue, failedEdits, undelivered, rejections                          int
 	bytes, emptyPeriods, emptyPeriodBytes, catchUpPeriodBytes, fetchedBytes int
@@ -42,6 +43,7 @@ type naming struct {
 	how    string
 	device record.Node
 	at     time.Duration
+	count  int // of rejections
 	// doubtful marks a rejection that may be of a removed device's data, which any server passes on.
 	doubtful bool
 }
@@ -54,11 +56,12 @@ type step struct {
 func newTally(w *world) *tally {
 	stride := (w.end/maxSteps + time.Second).Truncate(time.Second)
 	return &tally{judged: map[string]int{}, forks: map[string]int{}, named: map[record.Node][]naming{},
-		stride: stride, steps: make([]step, (w.end+stride-1)/stride)}
+		audiences: map[batch]audience{}, stride: stride, steps: make([]step, (w.end+stride-1)/stride)}
 }
 
-func (t *tally) stepAt(at time.Duration) int { return min(int(max(at, 0)/t.stride), len(t.steps)-1) }
-func (t *tally) step(at time.Duration) *step { return &t.steps[t.stepAt(at)] }
+func (t *tally) step(at time.Duration) *step {
+	return &t.steps[min(int(max(at, 0)/t.stride), len(t.steps)-1)]
+}
 
 func (t *tally) violate(key string, n *node, at time.Duration, what string, args ...any) {
 	v := Violation{Key: key, Vault: -1, Device: -1, AtS: max(at, 0).Seconds(), What: fmt.Sprintf(what, args...)}
@@ -86,6 +89,9 @@ func (t *tally) add(o *tally) {
 	for k, n := range o.named {
 		t.named[k] = append(t.named[k], n...)
 	}
+	for k, a := range o.audiences {
+		t.audiences[k] = audience{t.audiences[k].all + a.all, t.audiences[k].steady + a.steady}
+	}
 	for i, s := range o.steps {
 		t.steps[i] = step{t.steps[i].edits + s.edits, t.steps[i].online + s.online, append(t.steps[i].took, s.took...)}
 	}
@@ -93,7 +99,6 @@ func (t *tally) add(o *tally) {
 		t.toPeer[i].add(o.toPeer[i])
 	}
 	t.toSynced.add(o.toSynced)
-	t.wakeToCurrent.add(o.wakeToCurrent)
 	t.wakeInRun.add(o.wakeInRun)
 	t.wakeAtSettling.add(o.wakeAtSettling)
 	t.pathBack.add(o.pathBack)

@@ -1,0 +1,399 @@
+package checker
+
+import (
+	"testing"
+	"time"
+
+	"keystead.example/keystead/lab/record"
+)
+
+// In each story here, the clean record needs an excuse and the doctored one lies just outside it.
+
+// pastTheCut has a remove c, and c write 5 s later. That reaches b before the removal does.
+func pastTheCut(s *story, write func() *toyRevision) {
+	s.a.remove(s.c)
+	s.wait(5 * sec)
+	write()
+	s.b.hear(s.c)
+	s.a.hear(s.b)
+	s.a.flag(diverged, s.b)
+	s.b.hear(s.a)
+	s.b.flag(diverged, s.a)
+}
+
+func (s *story) newcomer(sponsor *toy) *toy {
+	d := s.declare(true)
+	d.log(&record.Joining{Sponsor: sponsor.node})
+	return d
+}
+
+func (d *toy) admit(newcomer *toy) {
+	d.author(record.AdmitRevision)
+	newcomer.hear(d)
+	newcomer.log(&record.Joined{Key: newcomer.key})
+}
+
+func (d *toy) store(r record.Ref, parents ...record.Ref) {
+	d.log(&record.Commit{Revisions: []record.Revision{{Ref: r, Parents: parents}}})
+}
+
+func (s *story) advance(by time.Duration) {
+	s.lab(record.Nobody, &record.Fault{Kind: record.AdvanceClock, By: by})
+}
+
+func TestExcusesOfSynced(t *testing.T) {
+	run(t, Synced, []twist{
+		{"backed by a suspended device", "no other paired device", func(s *story, bad bool) {
+			s.a.remove(s.c)
+			s.b.hear(s.a)
+			s.wait(sec)
+			d := s.newcomer(s.c)
+			s.c.admit(d)
+			r := s.a.put()
+			pick(bad, s.b, d).hear(s.a)
+			s.wait(2 * sec)
+			s.a.synced(r)
+			s.wait(sec)
+			s.b.hear(s.a)
+		}},
+		{"a checkpoint stands only for what came before it", "never stored", func(s *story, bad bool) {
+			s.a.put()
+			s.a.author(record.CheckpointRevision)
+			s.a.put()
+			s.a.put()
+			c := s.b.hear(s.a)
+			c.Revisions = c.Revisions[pick(bad, 1, 3):]
+			s.c.hear(s.a)
+		}},
+		{"a newcomer's frontier", "never stored", func(s *story, bad bool) {
+			d := s.newcomer(s.a)
+			s.a.admit(d)
+			s.a.put()
+			c := d.hear(s.a)
+			c.Revisions = pick(bad, c.Revisions, nil)
+			s.a.spread()
+		}},
+	})
+}
+
+func TestExcusesOfAuthentic(t *testing.T) {
+	const unwritten = "no device of the vault had written"
+	deletion := func(s *story, after bool) {
+		remove := func() *toyRevision { return s.c.save(&record.Edit{Delete: true}) }
+		if after {
+			pastTheCut(s, remove)
+			return
+		}
+		remove()
+		s.c.spread()
+		s.a.remove(s.c)
+		s.b.hear(s.a)
+	}
+	run(t, Authentic, []twist{
+		{"a stranger's revision while pairing", unwritten, func(s *story, bad bool) {
+			d := s.newcomer(s.a)
+			d.store(record.Ref{Author: item, Seq: 1, Hash: item})
+			if d.lost = !bad; bad {
+				s.a.admit(d)
+				s.a.spread()
+			} else {
+				d.wipe()
+			}
+		}},
+		{"a forgery under a seeded number", unwritten, func(s *story, bad bool) {
+			d := s.newcomer(s.a)
+			tip, old := s.a.seeded[0], record.Ref{Author: s.a.key, Seq: 8, Hash: secret}
+			d.store(tip, old)
+			old.Hash = pick(bad, secret, item)
+			d.store(old)
+			s.a.admit(d)
+			s.a.spread()
+		}},
+		{"a seeded number on a seeded device", unwritten, func(s *story, bad bool) {
+			d := s.newcomer(s.a)
+			pick(bad, d, s.b).store(record.Ref{Author: s.a.key, Seq: 3, Hash: item})
+			s.a.admit(d)
+			s.a.spread()
+		}},
+		{"vouched for by another removed device", "after it knew", func(s *story, bad bool) {
+			if s.a.remove(s.c); bad {
+				s.a.remove(s.b)
+			}
+			s.c.author("keys")
+			s.b.hear(s.c)
+			s.a.hear(s.b)
+			s.a.flag(diverged, s.b)
+			s.b.hear(s.a)
+			s.b.flag(diverged, s.a)
+		}},
+		{"a skew that does not explain it", "applied", func(s *story, bad bool) {
+			s.b.log(&record.Fault{Kind: record.SkewClock, By: pick(bad, -time.Hour, time.Hour)})
+			pastTheCut(s, s.c.put)
+		}},
+		{"a skew too small to explain it", "applied", func(s *story, bad bool) {
+			s.a.log(&record.Fault{Kind: record.SkewClock, By: pick(bad, 6*sec, 2*sec)})
+			pastTheCut(s, s.c.put)
+		}},
+		{"a removed device's deletion", "no paired device had deleted", func(s *story, bad bool) { deletion(s, bad) }},
+	})
+	run(t, NoLoss, []twist{{"a value under a removed device's deletion", "lost the value", func(s *story, bad bool) {
+		s.a.put()
+		s.a.spread()
+		deletion(s, bad)
+	}}})
+}
+
+func TestForgeriesAreLogged(t *testing.T) {
+	const says = "devices logged"
+	forge := func(s *story, sent int, from record.Node, logged int) {
+		s.lab(relay, &record.Lie{Behaviour: "forge", Until: 50 * sec})
+		s.wait(10 * sec)
+		s.lab(relay, &record.Deed{Behaviour: "forge", Count: sent, Forged: true})
+		s.b.log(&record.Rejected{From: from, Count: logged})
+	}
+	run(t, Authentic, []twist{
+		{"under the right server", says, func(s *story, bad bool) { forge(s, 3, pick(bad, relay, mailbox), 3) }},
+		{"each of them", says, func(s *story, bad bool) { forge(s, 90, relay, pick(bad, 88, 87)) }},
+		{"though a device left", says, func(s *story, bad bool) {
+			forge(s, 90, relay, pick(bad, 28, 27))
+			s.c.online(false)
+		}},
+		{"whoever is asleep", says, func(s *story, bad bool) {
+			s.c.online(false)
+			forge(s, 90, relay, pick(bad, 88, 87))
+		}},
+	})
+}
+
+func TestExcusesOfForkFlagged(t *testing.T) {
+	run(t, ForkFlagged, []twist{
+		{"a pause only delays the flag", "device 0 did not flag", func(s *story, bad bool) {
+			s.a.put()
+			s.b.put()
+			s.a.hear(s.b)
+			s.a.log(&record.Fault{Kind: record.Pause})
+			s.wait(10 * sec)
+			s.a.log(&record.Healed{Kind: record.Pause})
+			s.a.flag(pick(bad, diverged, stale), s.b)
+			s.a.spread()
+			s.b.flag(diverged, s.a)
+		}},
+		{"three days of silence", `did not flag "stale"`, func(s *story, bad bool) {
+			s.c.online(false)
+			s.wait(5 * sec)
+			s.advance(pick(bad, 71*time.Hour, 72*time.Hour))
+		}},
+		{"a warning about the wrong peer", `device 1 did not flag "stale"`, func(s *story, bad bool) {
+			s.c.online(false)
+			s.wait(5 * sec)
+			s.advance(96 * time.Hour)
+			s.a.flag(stale, s.c)
+			s.b.flag(stale, pick(bad, s.c, s.a))
+		}},
+	})
+}
+
+func TestExcusesOfNoFalseAlarm(t *testing.T) {
+	run(t, NoFalseAlarm, []twist{
+		{"an honest device beside a restored one", "rolled back", func(s *story, bad bool) {
+			s.b.restart(&record.Fault{Kind: record.Restore}, 0)
+			s.b.flag(restored, s.b, pick(bad, s.b, s.c))
+		}},
+		{"another device's removal", "had been removed", func(s *story, bad bool) {
+			s.a.remove(s.c)
+			s.a.spread()
+			pick(bad, s.c, s.b).flag(removed, s.c)
+		}},
+		{"an unknown kind", "documented", func(s *story, bad bool) { s.a.flag(pick(bad, stale, "suspect"), s.b) }},
+		{"current with a stranger", "names no device", func(s *story, bad bool) { s.a.current(pick(bad, s.b, &toy{key: item}), sec) }},
+		{"word from before the days passed", "not been online", func(s *story, bad bool) {
+			s.wait(5 * sec)
+			s.a.hear(s.b)
+			s.b.online(false)
+			s.wait(5 * sec)
+			s.advance(pick(bad, sec, 24*time.Hour))
+			s.wait(5 * sec)
+			s.a.current(s.b, 11*sec)
+		}},
+		{"a clock set back by hours", "not been online", func(s *story, bad bool) {
+			s.b.online(!bad)
+			s.a.log(&record.Fault{Kind: record.SkewClock, By: -2 * time.Hour})
+			s.claim(30*sec, 31*sec)
+		}},
+		{"a clock set forward", "not been online", func(s *story, bad bool) {
+			s.a.hear(s.b)
+			s.b.online(false)
+			s.wait(20 * sec)
+			s.a.log(&record.Fault{Kind: record.SkewClock, By: pick(bad, -20*sec, 20*sec)})
+			s.a.current(s.b, 10*ms)
+		}},
+		{"a newcomer with an absent peer", "not been online", func(s *story, bad bool) {
+			s.b.online(!bad)
+			s.wait(20 * sec)
+			d := s.newcomer(s.a)
+			s.a.admit(d)
+			s.a.spread()
+			d.current(s.b, sec)
+		}},
+		{"a restore that did not take the revision", "held then", func(s *story, bad bool) {
+			s.wait(5 * sec)
+			s.b.put()
+			s.wait(5 * sec)
+			s.b.restart(&record.Fault{Kind: record.Restore, By: pick(bad, 3*sec, 9*sec)}, pick(bad, 0, 1))
+			s.a.hear(s.c)
+			s.a.current(s.b, 3*sec)
+			s.wait(sec)
+			s.b.spread()
+		}},
+	})
+}
+
+// apart has a write and stay for 31 s. Then b comes for 68 s, and gets nothing until a is back.
+func apart(s *story, between func()) {
+	s.b.online(false)
+	s.c.online(false)
+	s.a.put().Size = 1 << 20
+	s.wait(31 * sec)
+	s.a.online(false)
+	between()
+	s.b.online(true)
+	s.now = 100 * sec
+	s.a.online(true)
+	s.c.online(true)
+	s.a.spread()
+}
+
+func TestExcusesOfConverged(t *testing.T) {
+	const slow, boxed = "with a delivering path", "with mailbox"
+	run(t, Converged, []twist{
+		{"a crash empties no mailbox", boxed, func(s *story, bad bool) {
+			apart(s, func() {
+				kind := pick(bad, record.Wipe, record.Kill)
+				s.lab(mailbox, &record.Fault{Kind: kind})
+				s.wait(sec)
+				s.lab(mailbox, &record.Healed{Kind: kind})
+			})
+		}},
+		{"a day expires no deposit", boxed, func(s *story, bad bool) {
+			apart(s, func() {
+				s.lab(mailbox, &record.Fault{Kind: record.SkewClock, By: pick(bad, retention, 24*time.Hour)})
+			})
+		}},
+		{"a later removal excuses nothing", boxed, func(s *story, bad bool) {
+			apart(s, func() {
+				if !bad {
+					s.a.remove(s.c)
+				}
+			})
+			s.a.remove(s.c)
+			s.b.hear(s.a)
+		}},
+		{"a direct link that is not made again", slow, func(s *story, bad bool) {
+			s.outage(90*sec, servers...)
+			s.a.log(&record.Links{Want: servers, Up: []record.Node{s.b.node}})
+			pick(bad, s.c, s.b).log(&record.Links{Want: servers, Up: []record.Node{s.a.node}})
+			s.wait(sec)
+			s.a.log(&record.Links{Want: servers})
+			s.a.put()
+			s.wait(60 * sec)
+			s.a.spread()
+		}},
+		{"no server in common after a removal", slow, func(s *story, bad bool) {
+			s.a.remove(s.c)
+			s.b.hear(s.a)
+			s.a.log(&record.Links{Want: servers[:1]})
+			s.b.log(&record.Links{Want: servers[1:]})
+			s.outage(pick(bad, 90*sec, sec), servers...)
+			s.a.put()
+			s.wait(60 * sec)
+			s.b.hear(s.a)
+		}},
+		{"more chunks missing than were destroyed", "chunks missing", func(s *story, bad bool) {
+			s.a.attach()
+			s.b.hear(s.a).Chunks = nil
+			s.c.hear(s.a).Chunks = nil
+			s.a.wipe()
+			s.doctor(func(f *record.Final) { f.MissingChunks = pick(bad, 1, 2) })
+		}},
+		{"an attachment that only a checkpoint followed", "never got all", func(s *story, bad bool) {
+			s.a.attach()
+			s.a.put().edit.Writes[0].Field = pick(bad, secret, item)
+			s.a.author(record.CheckpointRevision)
+			s.b.hear(s.a).Chunks = nil
+			s.c.hear(s.a)
+		}},
+		{"the removal of a sponsor's earlier identity", "ended without", func(s *story, bad bool) {
+			sponsor := s.c
+			if s.a.remove(s.c); bad {
+				s.c.wipe()
+				s.wait(sec)
+				sponsor = &toy{story: s, node: s.c.node, machine: s.c.machine, key: item, seeded: s.c.seeded}
+				s.devices = append(s.devices, sponsor)
+				sponsor.log(&record.Healed{Kind: record.Wipe})
+				sponsor.log(&record.Joining{Sponsor: s.a.node})
+				s.a.admit(sponsor)
+			}
+			d := s.newcomer(sponsor)
+			d.machine = 3
+			sponsor.admit(d)
+			if bad {
+				s.a.hear(sponsor)
+			}
+			s.a.put()
+			s.b.hear(s.a)
+			sponsor.hear(s.a)
+		}},
+	})
+}
+
+func TestExcusesOfNoLoss(t *testing.T) {
+	run(t, NoLoss, []twist{
+		{"a refused edit", "refused an edit", func(s *story, bad bool) {
+			s.a.remove(s.c)
+			s.a.spread()
+			pick(bad, s.c, s.b).log(&record.Edit{Due: s.now, Error: "no"})
+		}},
+		{"a paired device's edit is held", "holds back", func(s *story, bad bool) {
+			s.a.put()
+			s.a.spread()
+			s.doctor(func(f *record.Final) { f.Values[0].State = pick(bad, record.Shown, record.Held) })
+		}},
+		{"a replaced value stays in conflict", "a later edit replaced it", func(s *story, bad bool) {
+			old := s.a.put()
+			s.a.put()
+			s.a.spread()
+			s.doctor(func(f *record.Final) {
+				f.Values = append(f.Values, pick(bad, nil, []record.Value{{Record: item, Write: old.edit.Writes[0], State: record.Conflicting}})...)
+			})
+		}},
+		{"a removed device's own copy", "lost the value", func(s *story, bad bool) {
+			s.c.put()
+			s.a.remove(s.c)
+			s.b.hear(s.a)
+			s.end()
+			s.c.final.Values = pick(bad, s.c.final.Values, nil)
+		}},
+	})
+}
+
+func TestAnEmptyFileNeedsACrash(t *testing.T) {
+	run(t, NoCrash, []twist{{"no header", "without closing", func(s *story, bad bool) {
+		s.files = append(s.files, &record.File{Machine: -1, Cut: true})
+		s.lab(record.Nobody, &record.MachineFault{Machine: 3, Kind: pick(bad, record.Kill, record.Slow), Until: 5 * sec})
+	}}})
+}
+
+func TestAWakeWaitsForWhatAPeerSentAsItLeft(t *testing.T) {
+	s := newStory()
+	s.b.online(false)
+	s.c.online(false)
+	s.wait(5 * sec)
+	s.a.put()
+	s.wait(100 * ms)
+	s.a.online(false)
+	s.wait(5 * sec)
+	s.b.online(true)
+	s.wait(sec)
+	s.b.hear(s.a)
+	wantLatency(t, "wake", s.check(t).WakeToCurrent, Latency{N: 1, P50: 1010, Max: 1010})
+}
