@@ -75,3 +75,66 @@ device, which hid the lab's own queue. It now runs from when the wake was due. T
 ## What the finer record costs
 Sampling bytes each second, with silences, added 114 kB to the 464 kB of a fiftieth of `many-machines` on one machine.
 That extrapolates to 6 MB on top of the 32 MB of the 1,000-machine run; its small files will compress somewhat worse.
+
+## A second blind reading
+A model that had read the sync core later edited the checker. So another, which had not, first wrote down what each key and
+figure must mean, and then held every rule against that.
+
+It read the brief, the starting design, the specifications of workloads and commands, `README.md`, and in `docs/` the guide,
+`security.md`, `protocol.md`, `records.md` and `lab.md`. After writing its list, it read `docs/checker.md`, this file,
+`changed-tests.md`, the event types and file reader of `lab/record`, and all of `lab/checker` but `scale_test.go`. It opened no Go file of the root,
+`internal`, `cmd`, the simulator, the fleet or the liars, and used `keystead-lab` only as a program.
+
+Each case has a doctored record in `excuses_test.go` that the earlier checker passed.
+
+| Key | It used to pass | Why not |
+|---|---|---|
+| `authentic` | one log entry for a whole lie, such as 243,059 forgeries. The rule for named victims never ran, since no record named one, and is gone | each such delivery must show |
+| | any stranger's revision that a newcomer stored while pairing; any hash under a seeded number | nothing forged is applied |
+| | a removed device's deletion taking effect; a revision that only another removed device had | held, or rejected |
+| | any late edit, if any clock in the vault was ever skewed | only two clocks decide a keep |
+| `synced` | a suspended peer's copy; any gap in a newcomer, or in a vault with a checkpoint | another *paired* device has it on disk |
+| `fork_flagged` | no `stale` warning ever; no flag after a pause | servers cannot stop that warning |
+| `no_false_alarm` | an honest device named beside a guilty one; `removed` on a paired device; unknown kinds | no honest device is accused |
+| | any claim after a skew of hours, about a stranger, or from before a newcomer was ready; old word across `advance_clock` | word is fresh for five minutes |
+| `converged` | no delivery by mailbox, after any clock change, crash of the mailbox or later removal, or over 64 KiB | seven days, fsync and 16 MiB are documented |
+| | a direct link that is not made again; no server in common after a removal | the path existed |
+| | any number of missing chunks once one file was destroyed; a file missing after any later edit and a checkpoint | only the destroyed or overwritten are excused |
+| `no_loss` | refusing every edit; holding every edit; a replaced value in conflict; a removed device losing its own edits | offline devices still edit, and no removal wipes one |
+| `no_crash` | an empty record file with no crash anywhere | |
+
+A lost record now excuses a finding or a stored revision only from the time it was lost.
+
+These excuses stay, since the documents give them:
+
+| Excuse | Source |
+|---|---|
+| A copy that the lab took away backs `synced` until the origin hears | synced is recomputed from peers' statements (`security.md`) |
+| `equivocation` waits for both revisions | it comes with proof (`security.md`), and only the side that is ahead can compare hashes (the design) |
+| A `membership` finding shows that a removal by the lab arrived | acts are stored without their parents (`protocol.md`) |
+| A path may show two records | a path used again after a delete is a new record (`records.md`) |
+| A `split_view` mailbox need not be convicted | some lies may go unproved (`security.md`) |
+
+These rules may ask more than the documents, and are left for another reader:
+
+| Rule | The documents |
+|---|---|
+| A device that is removed while it pairs fails `no_false_alarm` and `converged`, since the record never learns its key | `removed` means "no longer paired", which is true of it |
+| `equivocation` is owed within 5 s of a statement that shows it | the workloads say "first completed exchange"; `lab.md` says that it waits for both revisions |
+| `stale` is owed within 30 s (new) | they give three days, and no time to notice |
+| A paired device's edit may not be held (new) | `protocol.md` says that it applies, but the workloads accept any "held edit" |
+
+**Figures.** `catch_up_bytes_over_missing` is (bytes − an empty wake) / missing, which is the target as worded. `total-outage` has no
+wakes and subtracts an empty reconnection. We suspected that of flattering it: it gives 12.9, and `ordinary-day`'s wakes give 12.1.
+`wake_to_current_ms` left out a peer's last second even when it came on that wake, and now counts it. It has no samples for wakes that lacked
+nothing, so its percentiles are higher than those of all wakes.
+
+The records of the nine full-size workloads pass the new rules. The deliveries judged in `offline-week` rose from 120,024 to 283,054.
+
+Fifty-one small runs, most of them random, showed four faults in the new rules, now mended: a save may also fail because the lab found
+no record, because another deletion came first, or on a newcomer that is not ready; and a starved device leaves a flood unread in
+its socket, which is no delivery. They also showed two faults of the product:
+
+- With every server down and the clocks 96 hours on, no device raised `stale` in 134 s.
+- A remover that was restored to before its removal took the target's other branch, learnt of the removal again, and applied that branch,
+  with an edit made 10 s after the removal. The earlier checker fails this too.

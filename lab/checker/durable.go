@@ -64,7 +64,7 @@ func (v *vault) checkSaved() {
 func (v *vault) checkSavedEdit(e *edit) {
 	m := e.by
 	if e.Revision == (record.Hash{}) {
-		if e.Due >= m.ready && m.running.throughout(e.Due, e.returned+lag) && !v.expelled(m, e.returned+v.Tolerance) && !v.blindBy(e.returned) {
+		if !v.mayRefuse(e) {
 			v.blame(NoLoss, m, e.returned, "refused an edit, though it was paired and running: %s", e.Error)
 		}
 		return
@@ -82,6 +82,24 @@ func (v *vault) checkSavedEdit(e *edit) {
 			return
 		}
 	}
+}
+
+// mayRefuse reports whether a save had a reason to fail.
+func (v *vault) mayRefuse(e *edit) bool {
+	m := e.by
+	if e.Due < m.ready || !m.running.throughout(e.Due, e.returned+lag) || v.expelled(m, e.returned+v.Tolerance) || v.blindBy(e.returned) {
+		return true
+	}
+	forestalled := e.Delete && slices.ContainsFunc(v.edits, func(d *edit) bool {
+		return d.Delete && d.Record == e.Record && d.rev != nil && v.got(m, d.rev) <= e.returned
+	})
+	if forestalled || e.Record == record.Digest("") { // there was no record left to change
+		return true
+	}
+	// A newcomer writes nothing until it has its sponsor's frontier.
+	return slices.ContainsFunc(v.members, func(p *member) bool {
+		return m.sponsoredBy(p) && !v.contains(m.frontierAt(e.Due), p.frontierAt(m.ready))
+	})
 }
 
 // checkSyncedClaims judges that another paired device backs each claim.

@@ -158,6 +158,15 @@ func TestForgeriesAreLogged(t *testing.T) {
 			forge(s, 90, relay, pick(bad, 28, 27))
 			s.c.online(false)
 		}},
+		{"a flood waits in the socket", says, func(s *story, bad bool) {
+			behaviour := pick(bad, flood, "forge")
+			s.lab(relay, &record.Lie{Behaviour: behaviour, Until: 50 * sec})
+			s.wait(10 * sec)
+			s.lab(relay, &record.Deed{Behaviour: behaviour, Count: 90, Forged: true})
+			s.b.log(&record.Rejected{From: relay, Count: 60})
+			s.wait(10 * sec)
+			s.c.online(false)
+		}},
 		{"whoever is asleep", says, func(s *story, bad bool) {
 			s.c.online(false)
 			forge(s, 90, relay, pick(bad, 88, 87))
@@ -182,6 +191,14 @@ func TestExcusesOfForkFlagged(t *testing.T) {
 			s.c.online(false)
 			s.wait(5 * sec)
 			s.advance(pick(bad, 71*time.Hour, 72*time.Hour))
+		}},
+		{"no server answers for days", `device 0 did not flag "stale"`, func(s *story, bad bool) {
+			s.outage(50*sec, servers...)
+			s.wait(5 * sec)
+			s.advance(96 * time.Hour)
+			s.a.flag(stale, s.b, pick(bad, s.c, s.b))
+			s.wait(45 * sec)
+			s.a.log(&record.Silence{For: 50 * sec})
 		}},
 		{"a warning about the wrong peer", `device 1 did not flag "stale"`, func(s *story, bad bool) {
 			s.c.online(false)
@@ -352,6 +369,24 @@ func TestExcusesOfNoLoss(t *testing.T) {
 			s.a.remove(s.c)
 			s.a.spread()
 			pick(bad, s.c, s.b).log(&record.Edit{Due: s.now, Error: "no"})
+		}},
+		{"nothing to change", "refused an edit", func(s *story, bad bool) {
+			s.a.log(&record.Edit{Due: s.now, Record: pick(bad, record.Digest(""), item)})
+		}},
+		{"a deletion that came second", "refused an edit", func(s *story, bad bool) {
+			s.a.save(&record.Edit{Delete: true})
+			s.b.hear(s.a)
+			pick(bad, s.b, s.c).log(&record.Edit{Due: s.now, Record: item, Delete: true})
+			s.c.hear(s.a)
+		}},
+		{"a newcomer short of its sponsor's frontier", "refused an edit", func(s *story, bad bool) {
+			d := s.newcomer(s.a)
+			s.a.author(record.AdmitRevision)
+			if d.log(&record.Joined{Key: d.key}); bad {
+				d.hear(s.a)
+			}
+			d.log(&record.Edit{Due: s.now, Record: item})
+			s.a.spread()
 		}},
 		{"a paired device's edit is held", "holds back", func(s *story, bad bool) {
 			s.a.put()

@@ -133,24 +133,29 @@ func (v *vault) checkStaleWarned() {
 	for _, m := range v.members {
 		for _, jump := range v.jumps {
 			for _, session := range m.active.within(jump.at, v.end) {
-				due := session.from + promise
-				if due > session.to {
-					continue
-				}
-				for _, peer := range v.members {
-					heard := max(m.ready, peer.ready, 0)
-					if last := peer.audible.within(always, due+v.Tolerance); len(last) > 0 {
-						heard = max(heard, last[len(last)-1].to)
-					}
-					if peer.out <= due || v.jumped(heard+lag, jump.at)-m.drift(due) < staleAfter || m.swapped(always, due) {
-						continue
-					}
-					v.judged[ForkFlagged]++
-					if !m.flagged(stale, peer.key, heard, due) && !v.blindBy(due) {
-						v.blame(ForkFlagged, m, due, "did not flag %q, though %v had been silent for three days", stale, peer.id)
-					}
+				if due := session.from + promise; due <= session.to && !m.swapped(always, due) && !v.blindBy(due) {
+					v.demandStale(m, jump.at, due)
 				}
 			}
+		}
+	}
+}
+
+func (v *vault) demandStale(m *member, jumped, due time.Duration) {
+	for _, peer := range v.members {
+		heard := always // the latest that it can have answered
+		if online := peer.audible.within(always, due+v.Tolerance); len(online) > 0 {
+			heard = online[len(online)-1].to
+		}
+		if silence, ok := m.silent.around(due); ok {
+			heard = min(heard, silence.from)
+		}
+		heard = max(heard, m.ready, peer.ready, 0)
+		if peer == m || peer.out <= due || v.jumped(heard+lag, jumped)-m.drift(due) < staleAfter {
+			continue
+		}
+		if v.judged[ForkFlagged]++; !m.flagged(stale, peer.key, heard, due) {
+			v.blame(ForkFlagged, m, due, "did not flag %q, though %v had been silent for three days", stale, peer.id)
 		}
 	}
 }

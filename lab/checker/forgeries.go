@@ -13,6 +13,8 @@ import (
 // strayForgeries is how many of a lie's forgeries may have met a connection that was just closing.
 const strayForgeries = 2
 
+const flood = "flood"
+
 // batch names one count of a server's forgeries.
 type batch struct {
 	server record.Node
@@ -41,7 +43,7 @@ func (v *vault) countAudience() {
 				from, to := d.at-2*lag-v.Tolerance, d.at+lag+v.Tolerance
 				if exposed.touches(from, to) {
 					a := v.audiences[batch{n, i}]
-					if a.all++; steady.throughout(from, to) {
+					if a.all++; steady.throughout(from, to+unread(d.body)) {
 						a.steady++
 					}
 					v.audiences[batch{n, i}] = a
@@ -49,6 +51,14 @@ func (v *vault) countAudience() {
 			}
 		}
 	}
+}
+
+// unread is how long forgeries may wait in a socket. A flood sends more than a device can read.
+func unread(d *record.Deed) time.Duration {
+	if d.Behaviour == flood {
+		return promise
+	}
+	return 0
 }
 
 // checkForgeriesLogged demands a log entry for every forgery of a batch whose whole audience

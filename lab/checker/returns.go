@@ -104,7 +104,7 @@ func (v *vault) disturbed(m *member, window span) bool {
 	}
 	for n, linked := range m.links {
 		if s := v.servers[n]; s != nil && slices.ContainsFunc(s.lies, func(l lie) bool {
-			return l.behaviour == "flood" && linked.within(l.from, l.to).touches(window.from, to)
+			return l.behaviour == flood && linked.within(l.from, l.to).touches(window.from, to)
 		}) {
 			return true
 		}
