@@ -21,6 +21,8 @@ const (
 	// blockSize weighs compaction, which pays by the block, against a read that
 	// misses the cache.
 	blockSize = 16 << 10
+	// maxReclaimStep is the most that is reclaimed at once, where the disk has room for more.
+	maxReclaimStep = 32 * fileSize
 )
 
 func (s *diskStore) options(cache int64, report func(error)) *pebble.Options {

@@ -2,9 +2,11 @@ package mailbox
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -94,8 +96,35 @@ func (s *diskStore) usage() (usage, error) {
 
 // reclaim gives the space of deleted parts and erased heads back now. Pebble
 // otherwise does so as new writes push it to, and a full mailbox takes few of those.
+//
+// It goes a range at a time, since a compaction frees nothing until it has
+// written everything, and a shutdown waits for it.
 func (s *diskStore) reclaim(ctx context.Context) error {
-	return s.db.Compact(ctx, []byte("p"), []byte("t"), false)
+	disk, diskErr := s.fs.GetDiskUsage(s.dir)
+	levels, err := s.db.SSTables()
+	if err := errors.Join(diskErr, err); err != nil {
+		return err
+	}
+	bounds := cut(slices.Concat(levels...), []byte("p"), []byte("t"), min(disk.AvailBytes/4, maxReclaimStep))
+	for i := 1; i < len(bounds) && ctx.Err() == nil; i++ {
+		// A damaged block fails only its own range.
+		err = cmp.Or(err, s.db.Compact(ctx, bounds[i-1], bounds[i], false))
+	}
+	return err
+}
+
+// cut returns ascending keys, from first to last, with about step bytes of tables between each two.
+func cut(tables []pebble.SSTableInfo, first, last []byte, step uint64) [][]byte {
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
+	bounds, size := [][]byte{first}, uint64(0)
+	for i := range tables {
+		key := tables[i].Smallest.UserKey
+		if size >= step && bytes.Compare(bounds[len(bounds)-1], key) < 0 && bytes.Compare(key, last) < 0 {
+			bounds, size = append(bounds, key), 0
+		}
+		size += tables[i].Size
+	}
+	return append(bounds, last)
 }
 
 type pebbleLog func(error)

@@ -119,6 +119,7 @@ func (s *Service) start(c Config) (err error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	s.background.Go(func() { s.watchDisk(ctx) })
+	s.background.Go(func() { s.reclaim(ctx) })
 	s.background.Go(func() { s.sweep(ctx) })
 	return nil
 }

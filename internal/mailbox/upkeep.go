@@ -38,17 +38,25 @@ func (s *Service) watchDisk(ctx context.Context) {
 	for sleep(ctx, measureEvery) {
 		s.report(s.measure())
 		u := s.usage.Load()
-		tight := s.room().Parts < wire.MaxData
+		tight := s.tight()
 		if tight && !wasTight {
 			s.log.Warn("mailbox is nearly full and takes no more parts", "used", u.used, "limit", s.maxDisk, "free", u.free)
 		}
 		wasTight = tight
-		if garbage := s.store.garbage.Load(); tight && garbage > u.used/20 && s.store.garbage.CompareAndSwap(garbage, 0) {
-			s.background.Go(func() {
-				if err := s.store.reclaim(ctx); ctx.Err() == nil {
-					s.report(err)
-				}
-			})
+	}
+}
+
+func (s *Service) tight() bool { return s.room().Parts < wire.MaxData }
+
+// reclaim compacts the store whenever it is nearly full and a twentieth of it is garbage.
+func (s *Service) reclaim(ctx context.Context) {
+	for sleep(ctx, measureEvery) {
+		if !s.tight() || s.store.garbage.Load() <= s.usage.Load().used/20 {
+			continue
+		}
+		s.store.garbage.Store(0)
+		if err := s.store.reclaim(ctx); ctx.Err() == nil {
+			s.report(err)
 		}
 	}
 }
