@@ -79,19 +79,16 @@ func (b *Boxes) Expire(now time.Time, box wire.Name) (bool, error) {
 }
 
 // List returns up to limit boxes, ascending: from the first if after is nil,
-// and otherwise those that follow it.
+// and otherwise those that follow it. With an error, it returns those before the failure.
 func (b *Boxes) List(after *wire.Name, limit int) ([]wire.Name, error) {
 	from := []byte("b")
 	if after != nil {
 		from = append(indexKey(*after), 0)
 	}
 	keys, err := b.store.Keys(from, []byte("c"), limit)
-	if err != nil {
-		return nil, err
-	}
 	names := make([]wire.Name, len(keys))
 	for i, k := range keys {
 		copy(names[i][:], bytes.TrimPrefix(k, []byte("b")))
 	}
-	return names, nil
+	return names, err
 }

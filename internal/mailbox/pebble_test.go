@@ -111,6 +111,17 @@ func TestAFlushThatFindsTheDiskFullLosesNothing(t *testing.T) {
 	}
 }
 
+// damage overwrites a few bytes of the store's one table.
+func damage(t *testing.T, disk vfs.FS, offset int64) {
+	t.Helper()
+	names, err := disk.List("/mailbox/boxes")
+	must(t, err)
+	f, err := disk.OpenReadWrite("/mailbox/boxes/"+names[slices.IndexFunc(names, isTable)], vfs.WriteCategoryUnspecified)
+	must(t, err)
+	_, err = f.WriteAt([]byte("damage"), offset)
+	must(t, errors.Join(err, f.Close()))
+}
+
 func TestADamagedBlockFailsOnlyItsBoxes(t *testing.T) {
 	disk, other, damaged := newDisk(vfs.NewMem()), client{box: testBox}, client{box: wire.Name{2}}
 	s := open(t, disk, Config{})
@@ -118,12 +129,7 @@ func TestADamagedBlockFailsOnlyItsBoxes(t *testing.T) {
 		accepted(t, s.Serve(c, deposit(c.box, 1, 1, 4*blockSize)))
 	}
 	must(t, errors.Join(s.store.db.Flush(), s.Close()))
-	names, err := disk.List("/mailbox/boxes")
-	must(t, err)
-	f, err := disk.OpenReadWrite("/mailbox/boxes/"+names[slices.IndexFunc(names, isTable)], vfs.WriteCategoryUnspecified)
-	must(t, err)
-	_, err = f.WriteAt([]byte("damage"), 6*blockSize) // in the second head, which has a block to itself
-	must(t, errors.Join(err, f.Close()))
+	damage(t, disk, 6*blockSize) // in the second head, which has a block to itself
 
 	s = open(t, disk, Config{})
 	refused(t, s.Serve(damaged, deposit(damaged.box, 2, 1, 10)), wire.RefusedBusy)

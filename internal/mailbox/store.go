@@ -13,6 +13,7 @@ type Store interface {
 	// It keeps none of their bytes.
 	Apply(writes []Write) error
 	// Keys returns up to limit keys, ascending, from from up to but excluding to.
+	// With an error, it returns those that it had read.
 	Keys(from, to []byte, limit int) ([][]byte, error)
 }
 

@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -79,7 +80,7 @@ func (s *Service) sweep(ctx context.Context) {
 	}
 }
 
-// sweepAfter expires the next few boxes, and returns the last, or nil at the end.
+// sweepAfter expires the next few boxes, and returns where to go on, or nil at the end.
 func (s *Service) sweepAfter(now time.Time, after *wire.Name) *wire.Name {
 	names, err := s.boxes.List(after, sweepStep)
 	s.report(err)
@@ -92,8 +93,15 @@ func (s *Service) sweepAfter(now time.Time, after *wire.Name) *wire.Name {
 			}
 		})
 	}
-	if len(names) < sweepStep {
-		return nil
+	last := cmp.Or(after, new(wire.Name))
+	if len(names) > 0 {
+		last = &names[len(names)-1]
 	}
-	return &names[len(names)-1]
+	switch {
+	case len(names) == sweepStep:
+		return last
+	case err != nil && last[0] < 0xff: // feel for the end of a damaged block
+		return &wire.Name{last[0] + 1}
+	}
+	return nil
 }
