@@ -9,9 +9,13 @@ import (
 	"keystead.example/keystead/internal/wire"
 )
 
-// baseHead is the head size that every slot pays for when it is made. An
-// ordinary statement fits, so devices keep checking in when nothing may grow.
-const baseHead = 4 << 10
+const (
+	// baseHead is the head size that every slot pays for when it is made. An
+	// ordinary statement fits, so devices keep checking in when nothing may grow.
+	baseHead = 4 << 10
+	// partOverhead is about what a part's key and its line in the index take.
+	partOverhead = 64
+)
 
 // Room is what one check-in may add to the store.
 type Room struct {
@@ -33,6 +37,7 @@ type Result struct {
 	Wrote  bool
 	NewBox bool
 	Grew   int // bytes of Room used; negative if the slot shrank
+	Index  int // bytes of the box's index, which each deposit writes anew
 }
 
 func refusal(code wire.RefusalCode) *wire.Refusal {
@@ -109,12 +114,13 @@ func (b *Boxes) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, roo
 			return fail(err)
 		}
 	}
-	before := e.partBytes()
+	before, count := e.partBytes(), len(e.parts)
 	writes = append(writes, replaceParts(now, box, e, c, before+min(room.Parts, b.quota-before))...)
-	r.Grew += e.partBytes() - before
+	value := x.encode()
+	r.Grew, r.Index = r.Grew+e.partBytes()-before+(len(e.parts)-count)*partOverhead, len(value)
 	writes = append(writes,
 		Write{Key: slotKey(box, e.id()), Value: slices.Concat(c.Slot.Digest[:], c.Slot.Sig[:]), Tail: c.Slot.Head},
-		Write{Key: indexKey(box), Value: x.encode()})
+		Write{Key: indexKey(box), Value: value})
 	if err := b.apply(writes); err != nil {
 		return fail(err)
 	}

@@ -40,7 +40,7 @@ type Config struct {
 	Cache   int64 // bytes of memory for the store, taken only as it is used
 
 	// What one address may add in a day. Bytes are net growth, and default to a
-	// sixteenth of MaxDisk, so that one address cannot fill it before they expire.
+	// sixteenth of MaxDisk, so that one address needs weeks to fill it.
 	BoxesPerSource int
 	BytesPerSource int64
 
@@ -190,6 +190,7 @@ func (s *Service) checkIn(c server.Client, m *wire.CheckIn) wire.Message {
 	if r.Grew != 0 && !source.Exempt() {
 		s.sources.charge(time.Since(s.started), source, &r)
 	}
+	c.Spend(r.Index)
 	s.report(r.Err)
 	s.metrics.checkedIn(&r, time.Since(s.started)-began)
 	return r.Reply

@@ -67,6 +67,7 @@ const (
 func (c *conn) ID() uint32         { return c.id }
 func (c *conn) Channel() wire.Name { return c.channel.name }
 func (c *conn) Source() Source     { return SourceOf(c.addr.Addr()) }
+func (c *conn) Spend(bytes int)    { c.spend(bytes) }
 func (c *conn) Close()             { c.link.abort() }
 
 func (c *conn) Send(m wire.Message) {

@@ -28,6 +28,8 @@ type Client interface {
 	// Notify queues m for the channel's other connections. One that has no room
 	// for it is closed, so that it comes back and asks.
 	Notify(m wire.Message)
+	// Spend counts work against the byte rates, as if the client had sent that many bytes.
+	Spend(bytes int)
 	// Close ends the connection at once.
 	Close()
 }

@@ -21,6 +21,7 @@ type seeder struct {
 }
 
 func (s seeder) Channel() wire.Name  { return s.box }
+func (seeder) Spend(int)             {}
 func (seeder) Source() server.Source { return server.Source{} }
 
 // seed returns a mailbox's folder in which each slot has counter 1. It checks
