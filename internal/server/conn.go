@@ -39,6 +39,7 @@ type conn struct {
 	partial   []byte // input that could not be used yet
 	skip      int    // bytes still to come of a dropped packet
 	waited    bool   // for a rate, and has done nothing since
+	reads     int    // by crypto/tls, since the last call of receive
 	tlsBuffer int
 
 	// For timeouts, so that the paths that carry data read no clock.

@@ -87,6 +87,10 @@ const (
 	// size, for the work that it causes.
 	frameCost   = 256
 	requestCost = 8 << 10
+	// readCost is counted for each TLS record or piece of one, and framingCost for
+	// each byte of WebSocket headers and pings.
+	readCost    = 64
+	framingCost = 32
 	// maxUnpaid is the cost after which rates are checked in the middle of a read,
 	// since one read can hold thousands of packets, each for a whole channel.
 	maxUnpaid = 256 << 10

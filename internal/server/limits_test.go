@@ -280,3 +280,37 @@ func TestAccountsAreForgottenOncePaidOff(t *testing.T) {
 		}
 	}
 }
+
+func TestTinyRecordsCountAgainstTheByteRate(t *testing.T) {
+	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
+		const rate, overhead = 100_000, 22 // of a TLS record
+		r := start(Config{Limits: Limits{ByteRate: rate}})
+		p := must(r.dialGathering())
+		p.send(hello(1))
+		frame := wire.Append(nil, &wire.Packet{Data: make([]byte, 4*rate/overhead)})
+		go func() {
+			for i := range frame {
+				_, _ = p.Write(frame[i : i+1])
+			}
+			_ = p.NetConn().(*gatherer).Flush()
+		}()
+		r.eventually("reading pauses", func() bool { return count(r.metrics.throttled) > 0 })
+	})
+}
+
+func TestWebSocketFramesWithNoDataCountAgainstTheByteRate(t *testing.T) {
+	const rate = 200_000
+	r := newRig(t, "websocket", Config{Limits: Limits{ByteRate: rate}})
+	p := r.join(1)
+	p.send(&wire.Packet{Data: make([]byte, rate)})
+	if p.quiet(); count(r.metrics.throttled) > 0 {
+		t.Fatal("data was counted as framing")
+	}
+	nc := p.NetConn()
+	go func() {
+		for range 4 * rate / 6 { // the bytes of an empty message
+			_, _ = nc.Write(nil)
+		}
+	}()
+	r.eventually("reading pauses", func() bool { return count(r.metrics.throttled) > 0 })
+}

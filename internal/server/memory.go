@@ -28,8 +28,10 @@ func (c *conn) hasRoom(n int, bulk bool) bool {
 // chargeTLS follows the input buffer of crypto/tls, which grows to the largest
 // record that it has seen and never shrinks, by the size of the reads it makes.
 // An address is not charged, since its devices cannot give the memory back.
+// The read itself counts against the rates, since a record may hold just one byte.
 func (c *conn) chargeTLS(read int) {
 	const usual = 2 << 10
+	c.reads++
 	if more := read - usual - c.tlsBuffer; more > 0 {
 		c.tlsBuffer += more
 		c.memory.Add(int64(more))

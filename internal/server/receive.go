@@ -39,7 +39,7 @@ func (b *batch) flush() {
 // If it returns false the link stops reading until its resume method is called.
 func (c *conn) receive(data []byte, b *batch) (more bool) {
 	c.heard.Store(true)
-	b.cost, c.waited = len(data), c.waited && len(data) == 0
+	b.cost, c.reads, c.waited = len(data)+c.reads*readCost, 0, c.waited && len(data) == 0
 	skipped := min(c.skip, len(data))
 	c.skip, data = c.skip-skipped, data[skipped:]
 	if len(c.partial) > 0 {

@@ -1,10 +1,14 @@
 package server
 
 import (
+	"bufio"
+	"net"
 	"net/http"
 	"net/netip"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -22,13 +26,57 @@ func (s *Server) WebSocket(trusted []netip.Prefix) http.Handler {
 			http.Error(w, "busy", http.StatusServiceUnavailable)
 			return
 		}
-		ws, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{wire.ALPN}})
+		m := &meter{ResponseWriter: w, stream: st}
+		ws, err := websocket.Accept(m, r, &websocket.AcceptOptions{Subprotocols: []string{wire.ALPN}})
 		if err != nil {
 			st.end()
 			return
 		}
-		st.start(websocket.NetConn(st.ctx, ws, websocket.MessageBinary))
+		m.ResponseWriter = nil // or an idle connection would keep its request
+		st.start(counted{websocket.NetConn(st.ctx, ws, websocket.MessageBinary), func(n int) { m.framing.Add(-int64(n)) }})
 	})
+}
+
+// meter holds a WebSocket's own bytes to the rates: those that go in and do not
+// come out as data. Pings and empty frames would otherwise reach no limit.
+type meter struct {
+	http.ResponseWriter
+	stream  *stream
+	framing atomic.Int64 // unpaid for, with the data that is still in buffers
+}
+
+// Hijack is how the WebSocket gets its connection.
+func (m *meter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	nc, buffers, err := http.NewResponseController(m.ResponseWriter).Hijack()
+	return counted{nc, m.pay}, buffers, err
+}
+
+func (m *meter) pay(read int) {
+	const buffered = 2 * chunkSize
+	excess := m.framing.Add(int64(read)) - buffered
+	if excess <= 0 || m.stream.ctx.Err() != nil { // when closing, data too is discarded
+		return
+	}
+	m.framing.Add(-excess)
+	if wait := m.stream.conn.spend(int(excess) * framingCost); wait > 0 {
+		m.stream.conn.server.metrics.throttled.Inc()
+		select {
+		case <-time.After(wait):
+		case <-m.stream.ctx.Done():
+		}
+	}
+}
+
+// counted reports the size of each read.
+type counted struct {
+	net.Conn
+	report func(n int)
+}
+
+func (c counted) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.report(n)
+	return n, err
 }
 
 // clientAddr walks back through the proxies for as long as each is trusted to
