@@ -18,7 +18,7 @@ type Limits struct {
 	AddrConns      int   // connections from one address
 	AddrHandshakes int   // those of them that have not yet said Hello
 	AddrConnRate   int   // new connections a second from one address
-	AddrByteRate   int64 // bytes a second from one address
+	AddrByteRate   int64 // bytes a second from one address, up to three quarters of ByteRate
 
 	HandshakeTimeout time.Duration // from accepting a connection to its Hello
 	StallTimeout     time.Duration // without progress in the middle of a frame, either way
@@ -46,6 +46,10 @@ func DefaultLimits() Limits {
 
 func (l Limits) withDefaults() Limits {
 	d := DefaultLimits()
+	addrRate := cmp.Or(l.AddrByteRate, d.AddrByteRate)
+	if l.ByteRate > 0 {
+		addrRate = min(addrRate, l.ByteRate-l.ByteRate/4)
+	}
 	return Limits{
 		Conns:            cmp.Or(l.Conns, d.Conns),
 		Handshakes:       cmp.Or(l.Handshakes, d.Handshakes),
@@ -54,7 +58,7 @@ func (l Limits) withDefaults() Limits {
 		AddrConns:        cmp.Or(l.AddrConns, d.AddrConns),
 		AddrHandshakes:   cmp.Or(l.AddrHandshakes, d.AddrHandshakes),
 		AddrConnRate:     cmp.Or(l.AddrConnRate, d.AddrConnRate),
-		AddrByteRate:     cmp.Or(l.AddrByteRate, d.AddrByteRate),
+		AddrByteRate:     addrRate,
 		HandshakeTimeout: cmp.Or(l.HandshakeTimeout, d.HandshakeTimeout),
 		StallTimeout:     cmp.Or(l.StallTimeout, d.StallTimeout),
 		IdleTimeout:      cmp.Or(l.IdleTimeout, d.IdleTimeout),

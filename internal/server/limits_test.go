@@ -9,7 +9,10 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keystead.example/keystead/internal/wire"
@@ -313,4 +316,43 @@ func TestWebSocketFramesWithNoDataCountAgainstTheByteRate(t *testing.T) {
 		}
 	}()
 	r.eventually("reading pauses", func() bool { return count(r.metrics.throttled) > 0 })
+}
+
+func TestABusyAddressLeavesOthersTheirShareOfTheRate(t *testing.T) {
+	const rate, conns, period = 10 << 20, 1000, 30 * time.Minute
+	for _, busy := range []int{1, 3} {
+		synctest.Test(t, func(t *testing.T) {
+			s := must(New(Config{Key: testKey, Limits: Limits{ByteRate: rate}}))
+			defer s.Close()
+			var (
+				senders       sync.WaitGroup
+				sent, longest atomic.Int64
+			)
+			send := func(host, cost int, pause time.Duration) {
+				c := s.admit(netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(host)}), 1), func(*conn) link { return idleLink{} })
+				s.gate.joined(c)
+				senders.Go(func() {
+					defer c.ended()
+					for s.now() < period {
+						wait := c.spend(cost)
+						if sent.Add(int64(cost)); host == 0 {
+							longest.Store(max(longest.Load(), int64(wait)))
+						}
+						time.Sleep(max(wait, pause))
+					}
+				})
+			}
+			for i := range conns {
+				send(1+i%busy, maxUnpaid, 0)
+			}
+			send(0, requestCost, time.Second)
+			senders.Wait()
+			if share := float64(sent.Load()) / rate / period.Seconds(); share < 0.7 || share > 1.05 {
+				t.Errorf("%d busy addresses sent %.2f of the rate", busy, share)
+			}
+			if wait := time.Duration(longest.Load()); busy == 1 && wait > 0 {
+				t.Errorf("a check-in from another address waited %v", wait)
+			}
+		})
+	}
 }

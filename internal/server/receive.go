@@ -143,15 +143,21 @@ func (c *conn) giveUp(next wire.Header, whole bool) {
 
 // spend counts cost against the byte rates, and returns how long to stop reading.
 func (c *conn) spend(cost int) time.Duration {
-	s := c.server
-	var ahead time.Duration
+	s, wait := c.server, -byteBurst
 	if c.account != nil {
-		ahead = c.account.bytes.spend(s.now(), int64(cost), s.limits.AddrByteRate)
+		wait += c.account.bytes.spend(s.now(), int64(cost), s.limits.AddrByteRate)
 	}
-	if s.limits.ByteRate > 0 {
-		ahead = max(ahead, s.bytes.spend(s.now(), int64(cost), s.limits.ByteRate))
+	if s.limits.ByteRate == 0 {
+		return wait
 	}
-	return ahead - byteBurst
+	// What an address has overspent counts for all only as it pays that off. Its
+	// many connections could otherwise run up a debt that stops everybody.
+	if wait > 0 {
+		time.AfterFunc(wait, func() { s.bytes.spend(s.now(), int64(cost), s.limits.ByteRate) })
+	} else {
+		s.bytes.spend(s.now(), int64(cost), s.limits.ByteRate)
+	}
+	return max(wait, s.bytes.ahead(s.now())-byteBurst)
 }
 
 func (c *conn) handle(h wire.Header, frame []byte, b *batch) error {
