@@ -1,6 +1,7 @@
 package servercmd
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -79,8 +80,11 @@ func listAdd(cmd *cobra.Command, args []string) error {
 		if err != nil {
 			return fmt.Errorf("line %d: %w", n+1, err)
 		}
-		*servers = append(slices.DeleteFunc(*servers, func(old wire.Server) bool { return old.Key == s.Key }), s)
-		added = true
+		if i := slices.IndexFunc(*servers, func(old wire.Server) bool { return old.Key == s.Key }); i >= 0 {
+			s.Token = cmp.Or(s.Token, (*servers)[i].Token) // no server prints its token
+			*servers = slices.Delete(*servers, i, i+1)
+		}
+		*servers, added = append(*servers, s), true
 	}
 	if !added {
 		return errors.New("no server on standard input\nhint: give the line that the server printed when it started")
