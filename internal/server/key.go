@@ -20,13 +20,32 @@ func LoadKey(dir string) (ed25519.PrivateKey, error) {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := makeDir(filepath.Clean(dir), wholefile.SyncDir); err != nil {
 		return nil, err
 	}
 	if err := CreateKey(path); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
 	return ReadKey(path)
+}
+
+// makeDir makes dir and its parents, and has sync make each new name durable.
+// A power cut could otherwise take the key and all that it had signed for.
+func makeDir(dir string, sync func(dir string) error) error {
+	parent := filepath.Dir(dir)
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := makeDir(parent, sync); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	if err := sync(parent); !errors.Is(err, fs.ErrPermission) { // a folder may take names and not show them
+		return err
+	}
+	return nil
 }
 
 // ReadKey reads an Ed25519 key in PEM-encoded PKCS #8.

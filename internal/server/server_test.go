@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -332,6 +333,18 @@ func TestKeyIsKeptAndNeverReplaced(t *testing.T) {
 	}
 	if _, err := LoadKey(dir); err == nil || string(must(os.ReadFile(path))) != "damaged" {
 		t.Errorf("a damaged key was replaced: %v", err)
+	}
+}
+
+func TestNewFoldersAreDurable(t *testing.T) {
+	top := t.TempDir()
+	var synced []string
+	err := makeDir(filepath.Join(top, "a", "b"), func(dir string) error {
+		synced = append(synced, must(os.ReadDir(dir))[0].Name())
+		return nil
+	})
+	if err != nil || !slices.Equal(synced, []string{"a", "b"}) {
+		t.Errorf("made %q durable: %v", synced, err)
 	}
 }
 
