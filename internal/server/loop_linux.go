@@ -55,7 +55,6 @@ type loop struct {
 	used    int
 	holding []*socket // their output is in held
 	batch   batch
-	ring    *ring
 
 	cipher [3 * readSize]byte
 	plain  [readSize + 2*chunkSize]byte // with room for a record begun in an earlier read
@@ -115,10 +114,6 @@ func (l *loop) signal() {
 }
 
 func (l *loop) run() {
-	if xRing {
-		l.ring = newRing()
-		_ = l.watch(unix.EPOLL_CTL_ADD, int(l.ring.fd), ringTag, unix.EPOLLIN)
-	}
 	raw, err := l.file.SyscallConn()
 	if err == nil {
 		err = raw.Read(l.turns)
@@ -138,11 +133,6 @@ func (l *loop) turns(uintptr) bool {
 		n := pollNow(l.epoll, events[:])
 		for _, e := range events[:n] {
 			l.handle(e)
-		}
-		if xRing {
-			if got := l.harvest(); got > 0 {
-				n++ // a goroutine that is tied to its thread is dear to reschedule
-			}
 		}
 		l.deliver()
 		started := l.startHandshakes()
@@ -171,14 +161,7 @@ func (l *loop) deliver() {
 	}
 	l.batch.flush()
 	for _, s := range l.holding {
-		if xRing && len(s.held) > 0 {
-			l.ring.send(s.fd, s.held)
-			s.held = nil
-		}
 		s.release()
-	}
-	if xRing && l.ring.pending > 0 {
-		l.ring.enter(0)
 	}
 	clear(l.fetched)
 	clear(l.holding)
@@ -187,7 +170,6 @@ func (l *loop) deliver() {
 
 func (l *loop) handle(e unix.EpollEvent) {
 	switch e.Fd {
-	case ringTag:
 	case listenerTag:
 		_ = l.acceptor.control(l.acceptor.accept) // fails once the listener is closed
 	case wakeTag:
@@ -215,7 +197,7 @@ func (l *loop) handle(e unix.EpollEvent) {
 // startHandshakes serves the newest connections first: under a load that it
 // cannot meet, the oldest are those whose clients are about to give up.
 func (l *loop) startHandshakes() (started int) {
-	for ; (started < handshakesPerTurn || xMany && started < 16) && l.waiting.Len() > 0; started++ {
+	for ; started < handshakesPerTurn && l.waiting.Len() > 0; started++ {
 		s := l.waiting.Back().Value.(*socket)
 		place := s.conn.startHandshake()
 		if place == nil {

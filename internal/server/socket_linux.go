@@ -27,10 +27,9 @@ type socket struct {
 	tls      *tls.Conn
 
 	// The loop's own.
-	queued   *list.Element // in loop.waiting
-	worker   *worker       // during the handshake
-	ended    bool          // TLS has no more input, and the socket closes once it is resumed
-	digested int
+	queued *list.Element // in loop.waiting
+	worker *worker       // during the handshake
+	ended  bool          // TLS has no more input, and the socket closes once it is resumed
 	intake
 
 	aborted, resumed atomic.Bool
@@ -122,12 +121,6 @@ func (s *socket) read(hungUp bool) {
 }
 
 func (s *socket) digest() {
-	if l := s.loop; xRing {
-		s.toRing()
-	} else if xFlights && s.worker != nil && len(l.holding) < len(l.held) {
-		s.hold(l.held[len(l.holding)][:0])
-		l.holding = append(l.holding, s)
-	}
 	if s.fd < 0 || s.worker != nil && !s.shake() {
 		return
 	}
