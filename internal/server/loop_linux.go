@@ -34,8 +34,8 @@ const (
 // closes them; any goroutine may write.
 //
 // A turn does one kind of work at a time: all its reads, then all the TLS and
-// forwarding, then all its writes. That costs less than going back and forth
-// between the kernel's code and ours for each message.
+// forwarding, then all its writes, those of handshakes too. That costs less than
+// going back and forth between the kernel's code and ours for each message.
 type loop struct {
 	epoll    int
 	file     *os.File // epoll again, so that waiting parks a goroutine and not a thread
@@ -151,12 +151,14 @@ func (l *loop) turns(uintptr) bool {
 // deliver acts on all that has been read, and writes what comes of it.
 func (l *loop) deliver() {
 	for _, s := range l.fetched {
+		if s.worker != nil {
+			l.hold(s)
+		}
 		s.digest()
 	}
 	for _, c := range l.batch.touched {
-		if s, ok := c.link.(*socket); ok && len(l.holding) < len(l.held) {
-			s.hold(l.held[len(l.holding)][:0])
-			l.holding = append(l.holding, s)
+		if s, ok := c.link.(*socket); ok {
+			l.hold(s)
 		}
 	}
 	l.batch.flush()
@@ -166,6 +168,14 @@ func (l *loop) deliver() {
 	clear(l.fetched)
 	clear(l.holding)
 	l.fetched, l.holding, l.used = l.fetched[:0], l.holding[:0], 0
+}
+
+// hold has s's small writes wait for the end of deliver, if there is a buffer left.
+func (l *loop) hold(s *socket) {
+	if n := len(l.holding); n < len(l.held) {
+		s.hold(l.held[n][:0])
+		l.holding = append(l.holding, s)
+	}
 }
 
 func (l *loop) handle(e unix.EpollEvent) {
