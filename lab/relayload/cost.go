@@ -27,7 +27,7 @@ func cost(ctx context.Context, o options) (figures, error) {
 	rss, cpu, start := r.ResidentMiB(), r.CPU(), time.Now()
 	upload := wire.Append(nil, &wire.Packet{Data: make([]byte, max(o.upload, 0))})
 	err = gauge.Each(ctx, o.clients, 32, func(i int) error {
-		c, err := r.join(i)
+		c, err := r.join(ctx, i)
 		for piece := range slices.Chunk(upload, o.record) {
 			if err == nil && o.upload > 0 {
 				_, err = c.conn.Write(piece)

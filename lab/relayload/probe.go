@@ -45,7 +45,7 @@ func probe(ctx context.Context, server string, size int, stdin io.Reader, stdout
 	if err != nil {
 		return err
 	}
-	pairs, err := (&relay{entry: entry, tls: wire.ClientTLS(entry.Key)}).joinPairs(ctx, 1)
+	pairs, err := (&relay{entry: entry}).joinPairs(ctx, 1)
 	if err != nil {
 		return err
 	}

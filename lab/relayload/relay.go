@@ -7,11 +7,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"sync"
 	"time"
 
+	"keystead.example/keystead/internal/transport"
 	"keystead.example/keystead/internal/wire"
 	"keystead.example/keystead/lab/gauge"
 )
@@ -25,7 +25,6 @@ type relay struct {
 
 	dir   string
 	entry wire.Server
-	tls   *tls.Config
 
 	mu      sync.Mutex
 	clients []*client
@@ -41,7 +40,7 @@ func startRelay(ctx context.Context, o options, flags ...string) (*relay, error)
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}
-	return &relay{Server: server, dir: dir, entry: server.Server, tls: wire.ClientTLS(server.Key)}, nil
+	return &relay{Server: server, dir: dir, entry: server.Server}, nil
 }
 
 func (r *relay) stop() {
@@ -57,23 +56,17 @@ type client struct {
 	in   *bufio.Reader
 }
 
-// join connects to the numbered channel, and returns once welcomed.
-func (r *relay) join(channel int) (*client, error) {
-	deadline := time.Now().Add(dialTimeout)
-	nc, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).Dial("tcp", r.entry.Addr)
+// join connects to the numbered channel as a device does, and returns once welcomed.
+func (r *relay) join(ctx context.Context, channel int) (*client, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	var name wire.Name
+	binary.BigEndian.PutUint64(name[:], uint64(channel))
+	joined, err := transport.Dialer{}.Connect(ctx, r.entry, name)
 	if err != nil {
 		return nil, err
 	}
-	c := &client{conn: tls.Client(nc, r.tls)}
-	c.in = bufio.NewReader(c.conn)
-	hello := &wire.Hello{Version: wire.Version}
-	binary.BigEndian.PutUint64(hello.Channel[:], uint64(channel))
-	if err = nc.SetDeadline(deadline); err == nil {
-		_, err = ask[*wire.Welcome](c, hello)
-	}
-	if err := errors.Join(err, nc.SetDeadline(time.Time{})); err != nil {
-		return nil, errors.Join(err, nc.Close())
-	}
+	c := &client{conn: joined.Conn, in: bufio.NewReader(joined)}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.clients = append(r.clients, c)
@@ -83,7 +76,7 @@ func (r *relay) join(channel int) (*client, error) {
 func (r *relay) joinPairs(ctx context.Context, n int) ([][2]*client, error) {
 	pairs := make([][2]*client, n)
 	return pairs, gauge.Each(ctx, 2*n, 2, func(i int) (err error) {
-		pairs[i/2][i%2], err = r.join(-1 - i/2)
+		pairs[i/2][i%2], err = r.join(ctx, -1 - i/2)
 		return err
 	})
 }
