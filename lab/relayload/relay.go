@@ -76,7 +76,7 @@ func (r *relay) join(ctx context.Context, channel int) (*client, error) {
 func (r *relay) joinPairs(ctx context.Context, n int) ([][2]*client, error) {
 	pairs := make([][2]*client, n)
 	return pairs, gauge.Each(ctx, 2*n, 2, func(i int) (err error) {
-		pairs[i/2][i%2], err = r.join(ctx, -1 - i/2)
+		pairs[i/2][i%2], err = r.join(ctx, -1-i/2)
 		return err
 	})
 }

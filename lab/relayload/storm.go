@@ -28,7 +28,7 @@ func herd(ctx context.Context, o options) (figures, error) {
 	cpu, start := r.CPU(), time.Now()
 	err = gauge.Each(ctx, o.clients, o.clients, func(i int) error {
 		for {
-			_, err := r.join(ctx, i / 5)
+			_, err := r.join(ctx, i/5)
 			if waits[i] = time.Since(start); err == nil || waits[i] > time.Minute {
 				return err
 			}
@@ -54,7 +54,7 @@ func overload(ctx context.Context, o options) (figures, error) {
 		return nil, err
 	}
 	defer r.stop()
-	if err := gauge.Each(ctx, o.clients, 32, func(i int) error { _, err := r.join(ctx, i / 5); return err }); err != nil {
+	if err := gauge.Each(ctx, o.clients, 32, func(i int) error { _, err := r.join(ctx, i/5); return err }); err != nil {
 		return nil, err
 	}
 	stopProbe, err := r.startProbe(ctx, o)
