@@ -20,6 +20,7 @@ type diskStore struct {
 	fs      *patientFS
 	dir     string
 	garbage atomic.Int64 // bytes deleted or erased, and perhaps not yet reclaimed
+	damaged damagedKeys
 }
 
 func openDiskStore(fs vfs.FS, dir string, cache int64, report func(error)) (*diskStore, error) {
@@ -38,7 +39,13 @@ func openDiskStore(fs vfs.FS, dir string, cache int64, report func(error)) (*dis
 }
 
 func (s *diskStore) Get(key []byte) ([]byte, error) {
+	if s.damaged.has(key) {
+		return nil, errDamaged
+	}
 	value, closer, err := s.db.Get(key)
+	if pebble.IsCorruptionError(err) {
+		s.damaged.add(key)
+	}
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	}
@@ -66,6 +73,7 @@ func (s *diskStore) Apply(writes []Write) (err error) {
 		}
 	}
 	s.fs.pacer.deposited.Add(int64(batch.Len()))
+	defer s.damaged.replaced(writes)
 	return batch.Commit(pebble.Sync)
 }
 

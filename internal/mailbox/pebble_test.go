@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -135,6 +136,29 @@ func TestADamagedBlockFailsOnlyItsBoxes(t *testing.T) {
 	refused(t, s.Serve(damaged, deposit(damaged.box, 2, 1, 10)), wire.RefusedBusy)
 	if reply := accepted(t, s.Serve(other, deposit(other.box, 2, 1, 10))); len(reply.Slots[0].Head) != 4*blockSize {
 		t.Fatal("another box lost its head")
+	}
+}
+
+func TestADamagedValueIsNotReadAgainUntilItIsReplaced(t *testing.T) {
+	disk, key := vfs.NewMem(), indexKey(testBox)
+	var reads atomic.Int32
+	s, err := openDiskStore(disk, "/mailbox/boxes", 1<<20, func(err error) {
+		if pebble.IsCorruptionError(err) {
+			reads.Add(1)
+		}
+	})
+	must(t, err)
+	defer func() { must(t, s.db.Close()) }()
+	must(t, errors.Join(s.Apply([]Write{{Key: key, Value: noise(1, 1000)}}), s.db.Flush()))
+	damage(t, disk, 500)
+	for range 3 {
+		if _, err := s.Get(key); err == nil || reads.Load() != 1 {
+			t.Fatalf("the damage was read %d times: %v", reads.Load(), err)
+		}
+	}
+	must(t, s.Apply([]Write{{Key: key, Value: []byte("new")}}))
+	if got, err := s.Get(key); string(got) != "new" {
+		t.Fatalf("got %q, %v", got, err)
 	}
 }
 
