@@ -138,3 +138,72 @@ its socket, which is no delivery. They also showed two faults of the product:
 - With every server down and the clocks 96 hours on, no device raised `stale` in 134 s.
 - A remover that was restored to before its removal took the target's other branch, learnt of the removal again, and applied that branch,
   with an edit made 10 s after the removal. The earlier checker fails this too.
+
+## A third blind reading
+Another model read the second reader's five changed tests, and decided the rules that it left open. It read the brief, the starting
+design, the specification of workloads, `docs/`, `lab/record` and `lab/checker`, and the library's public declarations. It opened no Go file of the
+product, the simulator, the fleet or the liars. A rule stood unless a sound product that follows the documents could fail it.
+
+### When `equivocation` is owed
+The old rule wanted it within 5 s of any statement that showed a second branch no longer than the device's own. That covers three cases.
+
+| Whose chain | Verdict | Why |
+|---|---|---|
+| A third device's | The rule was wrong | The signer could have invented the hash. An alarm on its word would let one device frame another, against `no_false_alarm` |
+| The receiver's own | The rule was wrong | It is still one peer's word, and the design wants this alarm "with proof". That word does mean `restored` (`protocol.md`), which is now demanded |
+| The signer's | **It stands** | The device holds two signatures of one author, with one number and two hashes, or that author's own list of two tips. That is the design's evidence, and "the side that is ahead checks its own hash" |
+
+The third could be argued: the workloads say "first *completed* exchange", and a proof is documented as two revisions. But if the alarm
+waits for a fetch, a server that withholds the revisions leaves the owner with `diverged`, "they are merged", about a device that
+has itself signed for a second history. A product can do better without accusing anyone falsely, so the rule stays. One record of a
+flooded run fails it twice, with alarms 7.5 and 10.2 s after the statement.
+
+Two other options were rejected. Raising the alarm without proof about the receiver's own chain leaves the third-party case. Waiting for both revisions
+in every case gives up the third row. Where the alarm does wait, the wait is bounded: `converged` gives the branch 30 s to arrive.
+
+Four demands are new:
+
+- A fork must be flagged at once, even where the alarm waits.
+- A longer branch no longer hides a plain divergence in the same statement.
+- Every branched author in an exchange needs its alarm, not only the first.
+- So does any device that stores two revisions with one number. A device that got both from a merged peer had owed nothing.
+
+### An edit that could not be read
+A newcomer was admitted by a sponsor that had not heard of a removal. It stored an edit under the new key, could not read it, and
+deleted the record. The record came back, and `no_loss` called that a violation. The rule was wrong: the design says that newcomers may lack
+keys, and had the deletion held, a password that its author never saw would be gone. The old rule would have passed that loss.
+
+The record does not say what a grant holds, only what its author had seen. So there are three answers.
+
+| The newcomer | When | The earlier value |
+|---|---|---|
+| lacked the key | the edit follows a removal, and no grant that it holds follows both that removal and its admission | must stay (new) |
+| had the key | every key that the edit may be under was made for it, or passed on by a device that had it | must go, as before |
+| may have had it | otherwise | either |
+
+A seeded device always has the key. Only a grant that is saved with a removal, an edit or a checkpoint counts as making one. Counting every
+grant would leave two newcomers that were admitted at once in doubt for good.
+
+### Removed while pairing
+The lab removed a newcomer 0.75 s after its admission, and the newcomer raised `removed`, which was true. Both violations came from the record
+learning a key only when pairing ends. The key now counts as the newcomer's if the lab removed it, no other device has or claims it, the newcomer names it, and
+its sponsor announced admitting it. The pairing's 30 s then end at the removal. One that had already had them still fails, and so does a newcomer that never hears.
+
+### Rules that stand
+| Rule | Why |
+|---|---|
+| `stale` within 30 s of being online | The documents allow three days and no more. The lab's clocks are by then past that, in the failing records by a day or more, so 30 s is grace. A device needs no network to read its clock |
+| A paired device's edit is not held | The design defines "held" as a removed device's edit past its cut, and `protocol.md` says that a paired author's applies. Otherwise holding every edit would pass `no_loss` |
+
+The records of the nine full-size workloads pass all these rules.
+
+### The five tests
+| Test | Verdict |
+|---|---|
+| `TestForgeriesAreLogged` | Stricter on every real record, and right. Looser only for a forgery with a named victim, which no liar records |
+| "saved but never stored" | As strict. Neither form tried an edit that is stored after its save returns; one now does |
+| "current on old word" | Stricter, and five minutes is what `security.md` says |
+| "replaced by a held edit" | Right, but **weaker**: its edit could not have applied anyway, so the checker passed its tests with the clause for held edits taken out. A second record now fails then |
+| "never online together" | As strict. Its doctored record gained only a harmless warning |
+
+The clean records of "wrong kind" and "a branch that comes back" gained the alarms that the new demand wants. Their doctored details are the same.

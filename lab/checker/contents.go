@@ -119,7 +119,7 @@ func (v *vault) checkKept(l ledger, stores []store, e *edit) {
 	}
 }
 
-// saw reports whether later's author had e on disk when it made later. An edit
+// saw reports whether later's author had e on disk when it made later, and may have had its key. An edit
 // that failed may have been stored even so, and is given the benefit of the doubt.
 func (v *vault) saw(later, e *edit) bool {
 	if later.rev == nil {
@@ -128,7 +128,12 @@ func (v *vault) saw(later, e *edit) bool {
 	if later.by == e.by && later.rev.Seq <= e.rev.Seq {
 		return false // one step may hold several edits
 	}
-	return v.covers(later.rev.seen, e.rev.Ref)
+	return v.covers(later.rev.seen, e.rev.Ref) && !v.lackedKey(later.rev, e.rev)
+}
+
+// read reports whether later's author saw e, and certainly had its key.
+func (v *vault) read(later, e *edit) bool {
+	return v.saw(later, e) && (later.rev == nil || v.hadKeys(later.rev, e.rev))
 }
 
 // mayHaveStored reports whether a failed edit's device wrote an edit then that no call returned.
@@ -154,7 +159,7 @@ func writeTo(e *edit, name record.Hash) (record.Write, bool) {
 func (v *vault) replaced(l ledger, s store, e *edit, name record.Hash, sure bool) bool {
 	for _, later := range slices.Backward(l.byRecord[e.Record]) {
 		w, writes := writeTo(later, name)
-		if sure && (!writes || later.rev == nil || later.by.out != never || v.filesDestroyed(later)) || !writes && !later.Delete {
+		if sure && (!writes || later.rev == nil || !v.read(later, e) || later.by.out != never || v.filesDestroyed(later)) || !writes && !later.Delete {
 			continue
 		}
 		if state, ok := s.values[field{e.Record, name}][w.Value]; writes && ok && state == record.Held {
@@ -195,7 +200,7 @@ func (v *vault) mayNotHold(l ledger, d *edit) bool {
 		if e.rev == nil {
 			return !e.Delete && v.mayHaveStored(e)
 		}
-		return !e.Delete && !v.saw(d, e) && !v.saw(e, d)
+		return !e.Delete && !v.read(d, e) && !v.read(e, d)
 	})
 }
 
@@ -216,7 +221,7 @@ func (v *vault) checkEffect(l ledger, s store, e *edit) {
 			if other.rev == nil {
 				return !other.Delete && v.mayHaveStored(other)
 			}
-			return !other.Delete && v.inStore(s, other) && !v.saw(e, other)
+			return !other.Delete && v.inStore(s, other) && !v.read(e, other)
 		})
 		if !beaten && !v.reborn(l, e.Record) {
 			v.blame(NoLoss, s.member, v.end, "still shows record %v, deleted by %s with no edit against it", e.Record, v.describe(e.rev.Ref))

@@ -150,13 +150,13 @@ func (v *vault) checkPairings() {
 			}
 		}
 		v.judged[Converged]++
-		chance = chance.within(m.asked, v.end)
+		chance = chance.within(m.asked, min(m.cutShort, v.end))
 		i := slices.IndexFunc(chance, func(s span) bool { return s.to-s.from >= promise })
 		until := v.end
 		if m.ready == never && i >= 0 {
 			v.blame(Converged, m, chance[i].from+promise, "never finished pairing with %v, though a relay was there for %v", m.sponsor, promise)
 		} else if m.ready == never {
-			until = min(m.gone, v.end-1)
+			until = min(m.gone, m.cutShort, v.end-1)
 		}
 		v.pairing.wait(m.asked, m.ready, until, v.end)
 	}

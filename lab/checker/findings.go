@@ -30,104 +30,6 @@ const staleAfter = 72 * time.Hour
 // leastTrail is how many of each device's newest revisions a checkpoint is documented to tell apart.
 const leastTrail = 256
 
-// fork is what an exchange shows.
-type fork struct {
-	kind   string
-	author record.Hash // who equivocated
-	theirs record.Ref  // their tip of the other branch
-	// hidden says that the equivocation shows only once that tip is stored. Only the
-	// side that is ahead can see one in the frontiers alone.
-	hidden bool
-}
-
-func (v *vault) forkIn(x *record.Exchange) (f fork) {
-	if v.contains(x.Ours, x.Theirs) || v.contains(x.Theirs, x.Ours) {
-		return f
-	}
-	for _, theirs := range x.Theirs {
-		for _, ours := range x.Ours {
-			if ours.Author == theirs.Author && !v.covers(x.Ours, theirs) && !v.covers(x.Theirs, ours) {
-				return fork{equivocation, ours.Author, theirs, theirs.Seq > ours.Seq}
-			}
-		}
-	}
-	return fork{kind: diverged}
-}
-
-// checkForks judges fork_flagged.
-func (v *vault) checkForks() {
-	for _, m := range v.members {
-		open := map[*member]timed[string]{} // what the last exchange with each peer showed
-		for _, x := range m.exchanges {
-			peer := v.byKey[x.body.Peer]
-			if peer == nil || x.at < m.ready || x.at >= min(m.out, peer.out) {
-				continue
-			}
-			f, last := v.forkIn(x.body), open[peer]
-			if f.kind == equivocation && !f.hidden && peer.swapped(always, x.at) && !v.covers(peer.frontierAt(x.at), f.theirs) {
-				// The statement has outlived its signer's disk, so the revision that would be the proof may be gone.
-				v.demandFlag(m, peer, f, v.branches[f.author].at-v.Tolerance, v.caughtUp(m, x.at, frontier{f.theirs}))
-				f = fork{kind: diverged}
-			}
-			if open[peer] = (timed[string]{x.at, f.kind}); f.kind == "" {
-				continue
-			}
-			began := max(v.oldestBeyond(x.body.Ours, x.body.Theirs), v.oldestBeyond(x.body.Theirs, x.body.Ours)) - v.Tolerance
-			if f.kind == equivocation {
-				began = v.branches[f.author].at - v.Tolerance
-			}
-			if last.body == f.kind && began <= last.at {
-				continue // the same fork, not yet merged
-			}
-			seen := x.at
-			if f.hidden {
-				seen = v.caughtUp(m, x.at, frontier{f.theirs})
-			}
-			v.demandFlag(m, peer, f, min(began, x.at-lag), seen)
-			if reply := v.replyTo(m, peer, x); reply < min(m.out, peer.out) {
-				v.demandFlag(peer, m, f, min(began, x.at-lag), reply)
-			}
-		}
-	}
-}
-
-// replyTo is when peer first had a statement that m provably made after x.
-func (v *vault) replyTo(m, peer *member, x timed[*record.Exchange]) time.Duration {
-	for _, y := range after(peer.exchanges, x.at-v.Tolerance) {
-		if y.body.Peer == m.key && v.contains(y.body.Theirs, x.body.Ours) && v.contains(y.body.Theirs, x.body.Theirs) {
-			if m.swapped(x.at, y.at) || peer.swapped(always, y.at) && !v.contains(y.body.Ours, x.body.Theirs) {
-				return never
-			}
-			return y.at
-		}
-	}
-	return never
-}
-
-// demandFlag requires m to flag a fork with peer, which began at began and was shown to m at seen.
-func (v *vault) demandFlag(m, peer *member, f fork, began, seen time.Duration) {
-	if seen == never || seen+lag > v.end {
-		return
-	}
-	v.judged[ForkFlagged]++
-	names := peer.key
-	if f.kind == equivocation {
-		names = f.author
-	}
-	due := seen + notice
-	if !m.running.throughout(seen, seen+lag) {
-		if m.sufferedBetween(seen-lag, seen+lag, record.Kill, record.Wipe, record.Restore) || v.crashed(m.machine, seen, seen+lag) {
-			return // it died before the lab could record its finding
-		}
-		if i := m.stopped.next(seen); i < len(m.stopped) {
-			due = m.stopped[i].to + notice
-		}
-	}
-	if !m.flagged(f.kind, names, began, due) && !m.blind.touches(began, due) {
-		v.blame(ForkFlagged, m, seen, "did not flag %q after its exchange with %v", f.kind, peer.id)
-	}
-}
-
 // checkStaleWarned demands a warning from a device that stays online once a peer has been silent for three days.
 func (v *vault) checkStaleWarned() {
 	for _, m := range v.members {
@@ -246,7 +148,10 @@ func (v *vault) expelled(m *member, t time.Duration) bool {
 	if m.out <= t || slices.ContainsFunc(v.removals, func(r *removal) bool { return r.key == m.key && r.at <= t }) {
 		return true
 	}
-	// A newcomer that is suspended before it has finished pairing has no recorded key.
+	// A newcomer that is removed or suspended before it has finished pairing has no recorded key.
+	if m.cutShort <= t && t < m.ready {
+		return true
+	}
 	return m.ready == never && slices.ContainsFunc(v.members, func(p *member) bool { return p.ready != never && m.sponsoredBy(p) && v.expelled(p, t) })
 }
 

@@ -124,6 +124,12 @@ func TestSynced(t *testing.T) {
 			s.a.spread()
 			r.edit.Revision = pick(bad, r.Hash, item)
 		}},
+		{"saved, and stored only later", "before it was on disk", func(s *story, bad bool) {
+			s.a.put()
+			events := s.files[0].Events
+			events[len(events)-1].At -= pick(bad, 0, ms)
+			s.a.spread()
+		}},
 		{"frontier without the revision", "never stored", func(s *story, bad bool) {
 			s.a.put()
 			s.a.put()
@@ -283,6 +289,8 @@ func TestForkFlagged(t *testing.T) {
 			s.c.flag(pick(bad, equivocation, diverged), s.b)
 			s.c.put()
 			s.c.spread()
+			s.a.flag(equivocation, s.b)
+			s.b.flag(equivocation, s.b)
 		}},
 		{"first side silent", "device 0 did not flag", func(s *story, bad bool) { a, b := both(s); meet(s, pick(bad, a, nothing), b) }},
 		{"second side silent", "device 1 did not flag", func(s *story, bad bool) { a, b := both(s); meet(s, a, pick(bad, b, nothing)) }},
@@ -307,6 +315,7 @@ func TestForkFlagged(t *testing.T) {
 			s.a.flag(pick(bad, equivocation, diverged), s.b)
 			s.a.spread()
 			s.b.flag(equivocation, s.b)
+			s.c.flag(equivocation, s.b)
 		}},
 	})
 }

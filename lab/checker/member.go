@@ -16,6 +16,8 @@ type member struct {
 	ready   time.Duration // when it was paired
 	gone    time.Duration // when its disk was wiped or destroyed
 	out     time.Duration // when it was removed or suspended
+	// cutShort is when it was removed before it had finished pairing, and so before the record had its key.
+	cutShort time.Duration
 
 	present spans // by the workload's presence alone
 	running spans

@@ -193,6 +193,21 @@ func TestNoLoss(t *testing.T) {
 				f.Values = append(f.Values, pick(bad, []record.Value{{Record: item, Write: old.edit.Writes[0]}}, nil)...)
 			})
 		}},
+		{"replaced by a held edit that might have applied", "lost the value", func(s *story, bad bool) {
+			old := s.a.put()
+			s.a.spread()
+			s.c.put()
+			s.b.hear(s.c)
+			s.a.remove(s.c)
+			s.a.hear(s.b)
+			s.a.flag(diverged, s.b)
+			s.b.hear(s.a)
+			s.b.flag(diverged, s.a)
+			s.doctor(func(f *record.Final) {
+				f.Values[0].State = record.Held
+				f.Values = append(f.Values, pick(bad, []record.Value{{Record: item, Write: old.edit.Writes[0]}}, nil)...)
+			})
+		}},
 		{"the lab left a copy", "no surviving store", func(s *story, bad bool) {
 			s.a.put()
 			if bad {

@@ -21,6 +21,8 @@ type vault struct {
 	edits    []*edit
 	removals []*removal
 	seeded   frontier
+	grants   []*revision // every revision that makes or passes on content keys
+	passed   map[[2]*revision]bool
 }
 
 type removal struct {
@@ -67,6 +69,7 @@ func (v *vault) replay() {
 		}
 	}
 	v.applyRemovals()
+	v.findGrants()
 	for _, m := range v.members {
 		m.active = m.online.within(m.ready, m.out)
 	}
@@ -118,7 +121,7 @@ func (v *vault) blindBy(t time.Duration) bool {
 }
 
 func (p *player) start(n *node) {
-	p.member = &member{node: n, asked: always, ready: always, gone: never, out: never,
+	p.member = &member{node: n, asked: always, ready: always, gone: never, out: never, cutShort: never,
 		links: map[record.Node]spans{}, stored: map[*revision]time.Duration{}, chunks: map[record.Hash]time.Duration{},
 		disks: []disk{{at: always, copied: always}}}
 	if n.late {
@@ -347,6 +350,8 @@ func (v *vault) applyRemovals() {
 		}
 		if target := v.byKey[r.key]; target != nil && (holders > 0 || witnesses == 0 || v.announced(target, r)) {
 			r.target, target.out = target, min(target.out, r.at)
+		} else if m := v.stillPairing(r); target == nil && m != nil {
+			m.cutShort = min(m.cutShort, r.at)
 		}
 	}
 	for range v.members { // suspension passes down a chain of sponsors
@@ -354,6 +359,30 @@ func (v *vault) applyRemovals() {
 			v.suspend(m)
 		}
 	}
+}
+
+// stillPairing finds the target of a removal among the newcomers that had not finished pairing:
+// the one that says that it has the key, if its sponsor announced admitting that key.
+func (v *vault) stillPairing(r *removal) (target *member) {
+	for _, m := range v.members {
+		admitted := func(p *member) bool {
+			return m.sponsoredBy(p) && slices.ContainsFunc(between(p.findings, m.asked-v.Tolerance, r.at+notice), func(f timed[*record.Finding]) bool {
+				return f.body.Kind == membership && slices.Equal(f.body.Devices, []record.Hash{p.key, r.key})
+			})
+		}
+		if m.flagged(removed, r.key, always, m.ready-1) && slices.ContainsFunc(v.members, admitted) {
+			if target != nil {
+				return nil // a key is one device's
+			}
+			target = m
+		}
+	}
+	return target
+}
+
+// admission is the last admission that sponsor signed before m was ready.
+func (v *vault) admission(m, sponsor *member) *revision {
+	return v.lastOwn(sponsor, record.AdmitRevision, m.ready+v.Tolerance)
 }
 
 // announced reports whether m's last disk took a removal whose signer it still counted as paired.
@@ -374,7 +403,7 @@ func (v *vault) suspend(m *member) {
 		if !m.sponsoredBy(sponsor) || sponsor.out == never || m.ready == never {
 			continue
 		}
-		admission := v.lastOwn(sponsor, record.AdmitRevision, m.ready+v.Tolerance)
+		admission := v.admission(m, sponsor)
 		unseen, removed := false, false
 		for _, r := range v.removals {
 			if r.target == sponsor {
