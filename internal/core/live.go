@@ -25,17 +25,15 @@ func (c *Core) carries(l *link) bool {
 	return l.up && l.visitAt == 0 && (l.Role != wire.Mailbox || !c.relayUp())
 }
 
-// broadcast sends one envelope on every relay and direct link, so that a dead or
-// lying one costs no time.
-func (c *Core) broadcast(envelope func() []byte) {
-	var data []byte
-	for _, l := range c.links {
-		if c.carries(l) {
-			if data == nil {
-				data = envelope()
-			}
-			c.send(l, &wire.Packet{Data: data})
-		}
+// carriers returns the links for what all peers should hear. Using each of them means that a
+// dead or lying one costs no time.
+func (c *Core) carriers() []*link {
+	return slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return !c.carries(l) })
+}
+
+func (c *Core) broadcast(links []*link, envelope []byte) {
+	for _, l := range links {
+		c.send(l, &wire.Packet{Data: envelope})
 	}
 }
 
@@ -92,6 +90,7 @@ func (c *Core) takePacket(l *link, packet *wire.Packet) {
 		// A copy by a second path only shows that the path works.
 		if m.Letter != nil && m.sender != nil {
 			c.addSource(m.Purpose, c.peer(m.sender.ID), &source{link: l, conn: m.conn})
+			c.noteBroadcast(l, c.peer(m.sender.ID), m)
 		}
 		return
 	}
@@ -117,6 +116,7 @@ func (c *Core) takePacket(l *link, packet *wire.Packet) {
 		c.putOffPoke(p)
 	}
 	c.addSource(m.Purpose, p, &source{link: l, conn: m.conn})
+	c.noteBroadcast(l, p, m)
 	switch m.Purpose {
 	case format.Ask, format.Pull, format.PullChunks:
 		c.takeRequest(p, m)
@@ -188,21 +188,14 @@ func (c *Core) ask(purpose format.Purpose) *format.Letter {
 func (c *Core) speak() {
 	if c.announce {
 		c.planCheckIns(c.fresh)
-		c.sooner(&c.announceAt, c.leisure())
 	}
-	everyone := len(c.fresh) > 0 || c.due(c.announceAt) || c.announceAt != 0 && c.hurried()
-	if everyone && len(c.peers) > 0 {
-		c.broadcast(func() []byte { return c.seal(c.push(c.fresh), linkKeys(c.peers)...) })
-	}
+	everyone := c.announceNews()
 	for _, p := range c.peers {
 		if p.waiting && (!everyone || p.waitingOn != nil) {
 			c.acknowledge(p)
 		}
 		p.waiting, p.waitingOn = false, nil
 		c.answerPokes(p)
-	}
-	if everyone {
-		c.announceAt = 0
 	}
 	c.announce, c.fresh = false, nil
 	for _, l := range c.links {

@@ -147,7 +147,7 @@ func (c *Core) read(m *mail) *peer {
 		return nil
 	}
 	for _, raw := range m.Gossip {
-		if slices.ContainsFunc(c.peers, func(p *peer) bool { return bytes.Equal(p.Statement, raw) }) {
+		if c.hasNews(raw) || slices.ContainsFunc(c.peers, func(p *peer) bool { return bytes.Equal(p.Statement, raw) }) {
 			continue
 		}
 		if s, err := format.ParseStatement(c.self.Vault, raw); err != nil {

@@ -27,6 +27,7 @@ type box struct {
 	quota int
 
 	due, reviewAt, uploadAfter time.Duration
+	recheckAt                  time.Duration // when peers' receipts are looked at
 	turnAt                     time.Duration // when it stops waiting for other mailboxes
 	notify, share              bool
 	routine                    bool // only a wake calls for the next check-in

@@ -82,7 +82,7 @@ func (c *Core) Remove(id format.DeviceID) error {
 		return err
 	}
 	m := c.roster.Get(id)
-	c.broadcast(func() []byte { return c.dismissal(m.LinkDH, m.Removals) })
+	c.broadcast(c.carriers(), c.dismissal(m.LinkDH, m.Removals))
 	return c.shareKeys(true)
 }
 

@@ -22,6 +22,7 @@ type peer struct {
 	want     []format.Hash
 	marks    []format.Ref
 	asOf     uint64 // the counter of the letter that want and marks came in
+	passedOn uint64 // its News, as of this device's last roundup
 	apart    bool   // its last statement diverged from this device's history
 	stranger bool   // it has shown that it does not know this device
 	refills  bool   // it had heard from this restored device before a copy overtook it

@@ -197,9 +197,8 @@ func (c *Core) choosePaths() {
 			reach := choose(p.relays, relayCount, relays)<<4 | choose(p.mailboxes, mailboxCount, mailboxes)
 			if reach == 0 && c.reach != 0 && c.said != nil && c.said.Reach != 0 {
 				// Peers that followed can come back.
-				c.restate = true
-				c.sooner(&c.announceAt, c.leisure())
-				c.due(c.announceAt)
+				c.restate, c.newsIn = true, [2][]byte{}
+				c.planAnnouncement()
 			}
 			c.reach = reach
 		case slices.ContainsFunc(c.peers, func(peer *peer) bool { return !c.confirmed(peer, p.until) }):

@@ -34,14 +34,14 @@ func (c *Core) receipts() (receipts []format.Receipt) {
 func (c *Core) shareReceipts() {
 	inFlight := c.anyLink(func(l *link) bool { return l.box != nil && l.box.sent != nil })
 	if !c.due(c.shareAt) && (!c.hurry || c.shareAt == 0 || inFlight) {
+		if c.due(c.roundupAt) || c.leaving {
+			c.roundUp(nil)
+		}
 		return
 	}
 	c.shareAt, c.shared = 0, c.now
-	if len(c.peers) == 0 {
-		return
-	}
-	c.broadcast(func() []byte { return c.seal(&format.Letter{Receipts: c.receipts()}, linkKeys(c.peers)...) })
-	if c.relayUp() && c.allAgree(c.heardOfChange) {
+	c.roundUp(c.receipts())
+	if len(c.peers) == 0 || c.relayUp() && c.allAgree(c.heardOfChange) {
 		return
 	}
 	for _, l := range c.links {
@@ -61,9 +61,8 @@ func (c *Core) takeReceipt(p *peer, via *link, r format.Receipt) {
 	l := c.links[i]
 	state := c.boxState(l)
 	ours := &state.Receipt.Receipt
-	same := ours.Incarnation == r.Incarnation
 	known := slices.ContainsFunc(state.Foreign, func(f foreignReceipt) bool { return f.Receipt.Sig == r.Sig })
-	if known || same && ours.Covers(&r.Receipt) {
+	if known || ours.Incarnation == r.Incarnation && ours.Covers(&r.Receipt) {
 		return
 	}
 	if !r.Verify(l.Server.Key) {
@@ -74,18 +73,64 @@ func (c *Core) takeReceipt(p *peer, via *link, r format.Receipt) {
 		c.convict(l, *ours, r.Receipt)
 		return
 	}
-	if !slices.ContainsFunc(state.Foreign, func(f foreignReceipt) bool { return f.From == p.ID }) {
-		state.Foreign = append(state.Foreign, foreignReceipt{r, p.ID, c.wall})
+	c.keepForeign(l, foreignReceipt{r, p.ID, c.wall})
+	if l.box != nil {
+		c.sooner(&l.box.recheckAt, recheckAfter)
+	}
+}
+
+// recheck plans a check-in if a peer's receipt lists something that the mailbox has not shown
+// here. That check-in shares no receipts, so it provokes no other.
+func (c *Core) recheck(l *link) {
+	if l.box.recheckAt == 0 || !c.hurried() && !c.due(l.box.recheckAt) {
+		return
+	}
+	l.box.recheckAt = 0
+	for _, f := range c.boxState(l).Foreign {
+		if last := l.rechecked[f.From]; c.mayHide(l, f) && c.throttle(&last, recheckEvery) {
+			if l.rechecked == nil {
+				l.rechecked = map[format.DeviceID]time.Duration{}
+			}
+			l.rechecked[f.From] = last
+			c.planCheckIn(l, 0, false)
+		}
+	}
+}
+
+// keepForeign stores a peer's receipt for the next check-in, in place of those that it covers.
+func (c *Core) keepForeign(l *link, f foreignReceipt) {
+	state, awaited := c.boxState(l), 0
+	if l.box != nil && l.box.sent != nil {
+		awaited = min(l.box.before, len(state.Foreign))
+	}
+	rest := slices.DeleteFunc(state.Foreign[awaited:], func(o foreignReceipt) bool {
+		return o.Receipt.Incarnation == f.Receipt.Incarnation && f.Receipt.Covers(&o.Receipt.Receipt)
+	})
+	state.Foreign = state.Foreign[:awaited+len(rest)]
+	if !slices.ContainsFunc(rest, func(o foreignReceipt) bool { return o.From == f.From }) {
+		state.Foreign = append(state.Foreign, f)
 		c.sooner(&c.saveAt, ackSave)
 	}
-	// A re-check shares no receipts, so it provokes no other.
-	if last := l.rechecked[p.ID]; l.box != nil && c.throttle(&last, recheckEvery) {
-		if l.rechecked == nil {
-			l.rechecked = map[format.DeviceID]time.Duration{}
+}
+
+// mayHide reports whether a peer's receipt is for a deposit that the mailbox has not shown to
+// this device, or lists a statement that has not come by any path.
+func (c *Core) mayHide(l *link, f foreignReceipt) bool {
+	state := c.boxState(l)
+	return f.Receipt.Incarnation != state.Receipt.Incarnation || slices.ContainsFunc(f.Receipt.Marks, func(mark wire.Mark) bool {
+		p := c.peer(state.Owners[mark.Slot])
+		switch {
+		case mark.Counter <= state.Receipt.Find(mark.Slot).Counter:
+			return false
+		case p == nil:
+			return true
+		case p.ID != f.From:
+			return mark.Counter > p.stmt.Counter+l.offset(p.ID)
 		}
-		l.rechecked[p.ID] = last
-		c.planCheckIn(l, recheckAfter, false)
-	}
+		return !slices.ContainsFunc(p.sources, func(s *source) bool {
+			return s.link == l && s.deposit != nil && mark.Counter <= s.deposit.stmt.Counter+l.offset(p.ID)
+		})
+	})
 }
 
 // follows picks the incarnation to present: a peer's, if it differs from ours.

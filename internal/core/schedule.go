@@ -15,7 +15,7 @@ func (c *Core) boxBusy(b *box, grace time.Duration) bool {
 	if b.sent != nil {
 		return len(b.sent.Upload) > 0 || !c.due(b.sentAt+grace)
 	}
-	return b.due != 0 || b.reviewAt != 0 && b.reviewAt <= c.now+liveFor
+	return b.due != 0 || b.recheckAt != 0 || b.reviewAt != 0 && b.reviewAt <= c.now+liveFor
 }
 
 func (c *Core) planCheckIn(l *link, after time.Duration, notify bool) {
@@ -49,20 +49,31 @@ func (c *Core) planCheckIns(fresh []*history.Node) {
 		if l.box != nil {
 			l.box.inline = whole(slices.Concat(l.box.inline, fresh), inlineLimit)
 			l.box.own = true
-			c.planCheckIn(l, after, after == 0)
+			c.planCheckIn(l, after, true)
 		}
 	}
 }
 
-// report leaves word in the mailboxes of what has arrived. That can wait while every peer
-// is on a relay and has it too.
+// reportDelay is how long the mailboxes need not hear of what has arrived.
+func (c *Core) reportDelay() time.Duration {
+	switch {
+	case c.roundedUp && c.state.Restored == 0 && !slices.ContainsFunc(c.peers, c.outstanding):
+		return beacon // Everyone has it, and its author knows.
+	case c.roundedUp:
+		return retryCap // Its author has deposited it. By then this device does too.
+	case c.allAgree(c.heardOfChange):
+		return reportWithin
+	}
+	return 0
+}
+
+// report leaves word in the mailboxes of what has arrived.
 func (c *Core) report() {
 	if c.reportAt == 0 || !c.due(c.reportAt) && !c.hurried() {
 		return
 	}
-	if !c.hurry && c.now-c.changed() < reportWithin && c.allAgree(c.heardOfChange) {
-		c.reportAt = c.changed() + reportWithin
-		c.due(c.reportAt)
+	if at := c.changed() + c.reportDelay(); !c.hurry && !c.due(at) {
+		c.reportAt = at
 		return
 	}
 	c.reportAt = 0
@@ -143,7 +154,7 @@ func (c *Core) checkIns() {
 			}
 			continue
 		}
-		if c.superfluous(l) {
+		if c.recheck(l); c.superfluous(l) {
 			continue
 		}
 		soon := func(deadline time.Duration) bool {

@@ -24,20 +24,18 @@ type session struct {
 	round, greeted                      time.Duration
 	roundCounter                        uint64
 
-	counter    uint64 // no statement has had a higher one
-	said       *format.SignedStatement
-	gist       format.Hash // of said, and of each statement from gistFrom on
-	gistFrom   uint64
-	saidAt     time.Duration
-	restate    bool            // said is out of date
-	announce   bool            // peers should hear of it
-	announceAt time.Duration   // when all will
-	fresh      []*history.Node // written here and not sent yet
-	owed       []request
-	seen       [16]crypt.Nonce
-	seenNext   int
-	chores     bool
-	choresAt   time.Duration
+	counter  uint64 // no statement has had a higher one
+	said     *format.SignedStatement
+	gist     format.Hash // of said, and of each statement from gistFrom on
+	gistFrom uint64
+	saidAt   time.Duration
+	restate  bool            // said is out of date
+	fresh    []*history.Node // written here and not sent yet
+	owed     []request
+	seen     [16]crypt.Nonce
+	seenNext int
+	chores   bool
+	choresAt time.Duration
 
 	checkpointAt time.Duration
 
@@ -57,6 +55,7 @@ type session struct {
 	reach      uint8
 	sweepUntil time.Duration
 
+	announcing
 	pacing
 	rivalry
 }
@@ -75,6 +74,9 @@ type link struct {
 	since        time.Duration
 	rtt, slowest time.Duration
 	failedAt     [2]time.Duration // per lane, so that paths which brought nothing take turns
+
+	untold bool  // this device has news that has not gone out here
+	pusher *peer // whose revisions have come here since it last did
 
 	greetAt        time.Duration
 	poked          map[format.DeviceID]time.Duration
@@ -267,7 +269,7 @@ func (c *Core) busy() bool {
 		}
 		return l.visitAt != 0 || l.greetAt != 0 && !c.allAnswered() || l.box != nil && !l.failing && !c.superfluous(l) && c.boxBusy(l.box, grace)
 	}
-	if c.anyLink(waiting) || c.fetching() || c.shareAt != 0 || c.announceAt != 0 || c.reportAt != 0 && c.due(c.reportAt-4*c.leisure()) {
+	if c.anyLink(waiting) || c.fetching() || c.shareAt != 0 || c.announceAt != 0 || c.remindAt != 0 || c.reportAt != 0 && c.due(c.reportAt-4*c.leisure()) {
 		return true
 	}
 	if slices.ContainsFunc(c.peers, func(p *peer) bool { return c.lagging(p) && c.live(p) }) {

@@ -16,7 +16,8 @@ var errStatement = errors.New("a statement with a forged signature")
 // that a store rolled back past the change meets counters which it never had.
 func (c *Core) advanced() {
 	c.counter = max(c.counter, c.state.Lease)
-	c.restate, c.announce, c.out.StatusChanged = true, true, true
+	c.haveNews()
+	c.out.StatusChanged = true
 	c.advancedAt, c.changes, c.chores = c.now, c.changes+1, c.chores || c.checkpointWaits()
 }
 
@@ -36,6 +37,9 @@ func (c *Core) statement() *format.SignedStatement {
 	}
 	c.said, c.saidAt, c.restate = format.NewStatement(c.self.Vault, s, c.link.Sign), c.now, false
 	c.state.Issued = append(c.state.Issued[max(len(c.state.Issued)-issuedKept+1, 0):], issued{Counter: s.Counter, Time: s.Time})
+	if c.newsIn[1] = c.said.Raw; c.newsIn[0] == nil {
+		c.newsIn[0] = c.said.Raw
+	}
 	c.out.Trace.StatementBytes = len(c.said.Raw)
 	return c.said
 }
@@ -105,7 +109,9 @@ func (c *Core) observe(l *link, s *format.SignedStatement, via string) {
 	if p.apart = doubtful || !c.graph.HoldsAll(frontier) && c.graph.Lead(frontier) > 0; p.apart {
 		p.Diverged, p.DivergedAt = s.Counter, c.counter+1
 		// Two devices that cannot merge yet must not answer each other's word of it for ever.
-		c.restate, c.announce = true, c.announce || !known
+		if c.restate = true; !known {
+			c.haveNews()
+		}
 		c.find(Finding{Kind: Diverged, Devices: []format.DeviceID{p.ID}})
 	}
 }
