@@ -41,9 +41,11 @@ const (
 	spareWait = 3 * time.Second
 	// rampStep is the longest that one of them may then hold up the dialling of the next.
 	rampStep = 3 * time.Second
-	// A device in a crowd waits up to turns to begin, and then spareTime to open paths that nobody waits for.
-	turns     = 8 * time.Second
-	spareTime = 20 * time.Second
+	// A device in a crowd waits up to turns to begin. It opens its paths within rampWithin of its
+	// return, or idleGap apart while its vault agrees.
+	turns      = 8 * time.Second
+	rampWithin = 22 * time.Second
+	idleGap    = 6 * time.Second
 	// retryCap keeps every retry inside the promised 30 seconds.
 	retryCap = 10 * time.Second
 	// A lagging peer is poked every retryCap for pokeLagging after the last change, and

@@ -41,7 +41,7 @@ func (c *Core) broadcast(links []*link, envelope []byte) {
 // other, so it grows with their number.
 func (c *Core) leisure() time.Duration {
 	// When all servers are slow, fewer messages help more than earlier ones.
-	return max(debounce*time.Duration(max(1, len(c.peers)/3)), min(c.patience()/2, liveFor))
+	return max(debounce*time.Duration(max(1, len(c.peers)/3)), c.patience()*2/3)
 }
 
 // owe notes that a peer is waiting for this device's next statement.
@@ -191,7 +191,7 @@ func (c *Core) speak() {
 	}
 	everyone := c.announceNews()
 	for _, p := range c.peers {
-		if p.waiting && (!everyone || p.waitingOn != nil) {
+		if p.waiting && (!everyone || p.waitingOn != nil) && !slices.ContainsFunc(c.owed, func(r request) bool { return r.peer == p && r.Purpose == format.Ask && c.crowded() }) {
 			c.acknowledge(p)
 		}
 		p.waiting, p.waitingOn = false, nil

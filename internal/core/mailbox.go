@@ -199,7 +199,7 @@ func (c *Core) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 	}
 	if b.own {
 		b.own = false
-		c.sooner(&c.shareAt, max(debounce, c.shared+shareEvery-c.now))
+		c.sooner(&c.shareAt, max(debounce, c.patience()/2, c.shared+shareEvery-c.now))
 	}
 	if receipt.Find(sent.Slot.ID()) == sent.Slot.Mark() {
 		c.noteHeld(b, sent, reply.Missing)

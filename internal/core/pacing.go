@@ -14,7 +14,7 @@ import (
 // pacing is what a device knows of outages since it last went online.
 type pacing struct {
 	returned   time.Duration              // when the last total one ended
-	rampAt     time.Duration              // when the next path is then opened, at the latest
+	rampAt     time.Duration              // when it last opened a path since, until all are open
 	trustUntil time.Duration              // how long the usual servers then have
 	retrusted  [wire.Direct]time.Duration // when one last ended, by role
 	relaysLost time.Duration              // since when no relay has worked
@@ -30,7 +30,7 @@ func (c *Core) endOutage(role wire.Role, total bool) {
 		}
 	}
 	if total {
-		c.newRound, c.rampAt, c.returned = true, c.now+minPatience, c.now
+		c.newRound, c.rampAt, c.returned = true, c.now, c.now
 	}
 	c.trustUntil = c.now + roundLimit
 }
@@ -65,23 +65,31 @@ func (c *Core) ramp(want []*link) []*link {
 	case i < 0:
 		c.rampAt = 0
 	case !c.due(c.returned+minPatience) || !c.due(c.turn()):
-	case want[i].rank > 0 && c.crowded() && !c.due(c.turn()+spareTime):
-		// The other paths matter only to a vault that the first ones have not brought together.
-		if c.due(c.rampAt) {
-			want[i].released, c.rampAt = !c.allAgree(c.answered), c.now+rampStep*2/3
-			c.due(c.rampAt)
+	case c.crowded() && slices.ContainsFunc(want, func(l *link) bool { return l.released && !l.failing }):
+		if c.due(c.rampAt + c.crowdGap(len(want)-i)) {
+			want[i].released, c.rampAt = true, c.now
+			c.due(c.now + time.Second)
 		}
-	case c.due(c.rampAt) || !c.fetching() && !slices.ContainsFunc(want, working):
-		want[i].released, c.rampAt = true, c.now+rampStep
-		c.due(c.rampAt)
+	case c.due(c.rampAt+rampStep) || !c.fetching() && !slices.ContainsFunc(want, working):
+		want[i].released, c.rampAt = true, c.now
+		c.due(c.now + time.Second)
 	}
 	return slices.DeleteFunc(want, waits)
+}
+
+// crowdGap is how long a device in a crowd waits before it opens another of the paths that are left.
+// They matter most to a vault that the open ones have not brought together.
+func (c *Core) crowdGap(left int) time.Duration {
+	if c.allAgree(c.answered) {
+		return idleGap
+	}
+	return max(time.Second, min(c.patience(), (c.returned+rampWithin-c.rampAt)/time.Duration(left)))
 }
 
 // endTrust bounds the calm after an outage. If by then a peer has not answered, and one of
 // the usual servers has not done its job, all are tried at once.
 func (c *Core) endTrust() {
-	if !c.due(c.trustUntil) || c.starved() {
+	if !c.due(c.trustUntil) || c.starved() || c.crowded() && !c.due(c.returned+rampWithin) {
 		return
 	}
 	c.trustUntil = 0

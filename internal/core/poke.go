@@ -66,17 +66,17 @@ func (c *Core) needsPoke(p *peer) (needed, urgent bool) {
 // putOffPoke leaves a peer alone for a while. One that is speaking is probably just busy.
 func (c *Core) putOffPoke(p *peer) {
 	if p.pokeAt == 0 || c.now-c.changed() < pokeLagging {
-		p.pokeGap = min(retryCap/2+2*c.patience(), retryCap)
+		p.pokeGap = retryCap/2 + 2*min(c.patience(), maxPatience*7/8)
 		p.pokeAt = c.now + p.pokeGap
 	}
 }
 
 // pokes asks again, ever more slowly, those peers with which something is outstanding.
 func (c *Core) pokes() {
-	if c.me().Standing() == removed {
+	if c.me().Standing() == removed || c.rampAt != 0 && c.crowded() { // Each path that opens asks anyway.
 		return
 	}
-	limit := c.retryLimit(c.changed())
+	limit := max(c.retryLimit(c.changed()), 2*c.patience())
 	var peers []*peer
 	due := false
 	for _, p := range c.peers {

@@ -75,7 +75,7 @@ func (c *Core) takeReceipt(p *peer, via *link, r format.Receipt) {
 	}
 	c.keepForeign(l, foreignReceipt{r, p.ID, c.wall})
 	if l.box != nil {
-		c.sooner(&l.box.recheckAt, recheckAfter)
+		c.sooner(&l.box.recheckAt, max(recheckAfter, 2*c.patience()))
 	}
 }
 

@@ -38,8 +38,8 @@ func (c *Core) planFirstCheckIn(l *link) {
 func (c *Core) planCheckIns(fresh []*history.Node) {
 	after := time.Duration(0)
 	if len(fresh) > 0 && c.relayUp() && !slices.ContainsFunc(fresh, func(n *history.Node) bool { return n.Kind != format.Edit }) {
-		after = debounce
-		c.sooner(&c.depositAt, headStart)
+		after = max(debounce, c.patience()/2)
+		c.sooner(&c.depositAt, max(headStart, c.patience()-liveFor))
 	}
 	if len(fresh) == 0 {
 		c.sooner(&c.reportAt, 4*c.leisure())
