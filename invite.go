@@ -96,12 +96,25 @@ func (i *Invitation) end() {
 
 func isPairing(p *wire.Packet) bool { return p != nil && len(p.Data) > 0 && p.Data[0] == pairing.Tag }
 
+var errPairingPacket = errors.New("a pairing message that is forged or altered")
+
+// rejectPairing logs a packet that came by a pairing's server and did not open. It needs the lock.
+func (v *Vault) rejectPairing(e paths.Event) {
+	if _, ok := e.Message.(*wire.Packet); ok && e.Path.Role != wire.Direct {
+		v.logRejections([]core.Rejection{{Path: e.Path, Err: errPairingPacket}})
+	}
+}
+
 // handle reports whether an event was this invitation's. The first device to ask
 // uses up the code.
 func (i *Invitation) handle(e paths.Event) bool {
 	m := i.code.Open(e.Message)
 	if m == nil || m.To != nil {
-		return slices.Contains(i.paths, e.Path)
+		own := slices.Contains(i.paths, e.Path)
+		if own && m == nil {
+			i.vault.rejectPairing(e)
+		}
+		return own
 	}
 	id := m.Device.ID()
 	if i.request == nil {

@@ -159,7 +159,11 @@ func (j *joining) ask(ctx context.Context, d *crypt.Device) (*pairing.Message, e
 			manager.Send(e.Path, request)
 		case e.Down:
 			up.Delete(e.Path)
-		case m != nil && m.To != nil && *m.To == id:
+		case m == nil:
+			j.vault.mu.Lock()
+			defer j.vault.mu.Unlock()
+			j.vault.rejectPairing(e)
+		case m.To != nil && *m.To == id:
 			select {
 			case replies <- m:
 			case <-done:

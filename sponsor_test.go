@@ -3,11 +3,17 @@ package keystead_test
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/pairing"
+	"keystead.example/keystead/internal/serverlist"
+	"keystead.example/keystead/internal/transport"
+	"keystead.example/keystead/internal/wire"
 )
 
 // A stolen device that sees a code could lead the newcomer into its own branch of the vault.
@@ -50,4 +56,47 @@ func TestInvitationEndsWithItsVault(t *testing.T) {
 	if _, err := invitation.Wait(ctx, nil); !errors.Is(err, keystead.ErrClosed) {
 		t.Fatalf("waiting on a closed vault: %v", err)
 	}
+}
+
+// rejectionLog notes whether a pairing message has been logged as rejected.
+type rejectionLog struct{ atomic.Bool }
+
+func (r *rejectionLog) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "msg=rejected") && strings.Contains(string(line), "pairing message") {
+		r.Store(true)
+	}
+	return len(line), nil
+}
+
+func TestBothSidesLogAForgedPairingMessage(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	var logs [2]rejectionLog
+	sponsor, newcomer := w.create("a"), w.blank()
+	sponsor.options.Logger, newcomer.options.Logger = slog.New(slog.NewTextHandler(&logs[0], nil)), slog.New(slog.NewTextHandler(&logs[1], nil))
+	w.reopen(sponsor)
+	invitation, err := sponsor.Invite()
+	w.ok(err)
+	ctx, joined := w.context(newcomer), make(chan error, 1)
+	go func() {
+		var err error
+		newcomer.Vault, err = keystead.Join(ctx, newcomer.options, w.setup("b"), invitation.Code, nil)
+		joined <- err
+	}()
+
+	code, err := pairing.ParseCode(invitation.Code)
+	w.ok(err)
+	list, err := serverlist.Parse(w.list)
+	w.ok(err)
+	path := code.Paths(list, 1)[0]
+	forger, err := transport.Dialer{}.Connect(ctx, path.Server, path.Channel)
+	w.ok(err)
+	defer forger.Close()
+	w.eventually("both log it", func() bool {
+		_, err := forger.Write(wire.Append(nil, &wire.Packet{Data: []byte{pairing.Tag, 1, 2, 3}}))
+		w.ok(err)
+		return logs[0].Load() && logs[1].Load()
+	})
+	_, err = invitation.Wait(ctx, func(keystead.Newcomer) bool { return true })
+	w.ok(errors.Join(err, <-joined))
 }

@@ -192,6 +192,9 @@ func (c *Core) adopt(k *act, verified bool) {
 		if !n.Kind.IsAct() {
 			c.put(Bodies, posKey(n.Pos), nil)
 		}
+		if n.Author == c.id && n.Kind != format.Edit {
+			c.state.Upkeep[n.Author]++
+		}
 	}
 	if c.guardTrail(own); c.state.Joining == nil {
 		c.out.Scrub, c.out.Unverified = true, c.out.Unverified || !verified

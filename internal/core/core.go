@@ -140,7 +140,7 @@ func newCore(cfg Config) *Core {
 		cfg.TrailSteps = format.MaxTrailSteps
 	}
 	c := &Core{cfg: cfg, pending: map[cell][]byte{}, acts: map[format.Hash]*act{}, graph: history.New()}
-	c.state.Peers, c.state.Boxes = map[format.DeviceID]*peerState{}, map[wire.Name]*boxState{}
+	c.state.makeMaps()
 	c.chunks, c.staged = map[format.Hash]int{}, map[format.Hash]bool{}
 	c.byPath, c.dismissed = map[wire.Path]*link{}, map[format.PublicKey]time.Duration{}
 	c.restate, c.chores = true, true

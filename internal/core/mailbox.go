@@ -18,6 +18,7 @@ var (
 	errUnasked  = errors.New("a message that was not asked for")
 	errSlot     = errors.New("a deposit with a forged signature or an altered head")
 	errReceipt  = errors.New("a receipt that is forged, or not for this check-in")
+	errExpired  = errors.New("a deposit that has expired too soon")
 	errWithheld = errors.New("a receipt without the deposits that it lists")
 )
 
@@ -179,6 +180,7 @@ func (c *Core) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 		return
 	}
 	slots, err := shown(l, sent, reply)
+	early := c.expiredEarly(l, slots)
 	// The receipt is evidence, whatever came with it.
 	c.examine(l, receipt, err == nil)
 	if err != nil {
@@ -193,7 +195,9 @@ func (c *Core) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 	if l.box != b {
 		return
 	}
-	l.failing = false
+	if l.failing = early; early {
+		c.reject(l, errExpired)
+	}
 	if len(sent.Upload) == 0 {
 		l.rtt = max(c.now-b.sentAt, l.rtt/2)
 	}
@@ -232,6 +236,15 @@ func shown(l *link, sent *wire.CheckIn, reply *wire.CheckedIn) (slots []*wire.Sl
 		}
 	}
 	return slots, nil
+}
+
+// expiredEarly reports whether a deposit made since a recent check-in is shown as expired. A wrong
+// clock would do that too, so it convicts nobody, but another mailbox stands in.
+func (c *Core) expiredEarly(l *link, slots []*wire.Slot) bool {
+	state := c.boxState(l)
+	return state.At != 0 && state.At <= c.wall && c.since(state.At) < wire.Retention/2 && slices.ContainsFunc(slots, func(s *wire.Slot) bool {
+		return len(s.Head) == 0 && s.Counter > state.Receipt.Find(s.ID()).Counter
+	})
 }
 
 // noteHeld records which parts the mailbox has, and comes back for the rest.

@@ -12,7 +12,6 @@ import (
 	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/parallel"
-	"keystead.example/keystead/internal/wire"
 )
 
 // Open reads a device from its disk, locked and offline.
@@ -32,7 +31,7 @@ func open(cfg Config, foreign bool) (*Core, error) {
 	}
 	if c.backup = foreign; foreign {
 		c.state = state{Layout: c.state.Layout, Head: c.state.Head, Pos: c.state.Pos, Bases: c.state.Bases, Joining: c.state.Joining}
-		c.state.Peers, c.state.Boxes = map[format.DeviceID]*peerState{}, map[wire.Name]*boxState{}
+		c.state.makeMaps()
 		if err := c.auditDisk(); err != nil {
 			return nil, fmt.Errorf("the backup is not genuine: %w", err)
 		}

@@ -228,7 +228,11 @@ func (c *Core) LocalOnly() int {
 		if c.peer(author) != nil {
 			continue
 		}
-		count += c.erasedAlone(author)
+		erased := c.erasedAlone(author)
+		if erased > 0 && erased == c.graph.Erased(author, nil) {
+			erased = max(erased-c.state.Upkeep[author], 1)
+		}
+		count += erased
 		acknowledged := c.acknowledger(author)
 		for _, n := range c.graph.Chain(author) {
 			if n.Kind == format.Edit && !acknowledged(n) {

@@ -97,3 +97,21 @@ func TestStoredReceiptExpires(t *testing.T) {
 		}
 	}
 }
+
+func TestDepositThatExpiresEarlyIsLoggedAndBlamesNobody(t *testing.T) {
+	for days, logged := range map[int]int{1: 1, 8: 0} {
+		r, d := newRig(t, 2)
+		box := newPostbox(d[0])
+		box.open()
+		box.serve()
+		slot := wire.NewSlot(crypt.Secret{}.SigningKey("slot"), box.path.Channel, 1, d[1].envelopes()[0])
+		box.CheckIn(r.now().Add(-8*24*time.Hour), box.path.Channel, &wire.CheckIn{Slot: slot}, mailbox.Ample())
+		r.elapsed += time.Duration(days) * 24 * time.Hour
+		if box.open(); box.serve() == nil {
+			t.Fatal("no check-in")
+		}
+		if out := d[0].flush(); len(out.Rejections) != logged || len(d[0].found(core.ServerFault)) > 0 {
+			t.Errorf("%d days after the last check-in: %v and %v", days, out.Rejections, d[0].Findings())
+		}
+	}
+}

@@ -50,11 +50,17 @@ type state struct {
 	Accused []format.Hash `cbor:"19,keyasint,omitempty"`
 	// TrailFrom is the lowest number from which this device can list all its own revisions, if its bases claim a lower one.
 	TrailFrom uint64 `cbor:"20,keyasint,omitempty"`
+	// Upkeep counts the erased revisions that are not edits, for each identity that this device has had.
+	Upkeep map[format.DeviceID]int `cbor:"21,keyasint,omitempty"`
 	// Layout is stateLayout, or 0 in a store that needs upgrade.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }
 
 const stateLayout = 1
+
+func (s *state) makeMaps() {
+	s.Peers, s.Boxes, s.Upkeep = map[format.DeviceID]*peerState{}, map[wire.Name]*boxState{}, map[format.DeviceID]int{}
+}
 
 type issued struct {
 	_       struct{} `cbor:",toarray"`

@@ -135,3 +135,13 @@ func TestEditLostInARestoreIsNotSynced(t *testing.T) {
 		t.Fatal("an edit that no device holds is shown as synced")
 	}
 }
+
+func TestLoneDeviceCountsOnlyItsEditsAsLocal(t *testing.T) {
+	_, d := newRig(t, 1)
+	for i, path := range []string{"one", "two"} {
+		d[0].purge(path)
+		if got := d[0].copy().LocalOnly(); got != 2*(i+1) || d[0].Graph().Floor(d[0].ID()) == 0 {
+			t.Fatalf("%d edits are local-only after %d were made and erased", got, 2*(i+1))
+		}
+	}
+}
