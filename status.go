@@ -29,13 +29,16 @@ type Status struct {
 	Fault string `json:"fault,omitempty"`
 	// LocalOnly counts this device's edits that no paired peer is known to hold.
 	LocalOnly int `json:"local_only"`
-	// Conflicts and Held count records and edits that await the owner. A locked
+	// Conflicts and Held count records and values that await the owner. A locked
 	// device cannot count them: if edits have arrived since it last could, Uncounted is set.
 	Conflicts int  `json:"conflicts"`
 	Held      int  `json:"held"`
 	Uncounted bool `json:"uncounted"`
 	// MissingChunks counts the attachment chunks that have yet to arrive.
 	MissingChunks int `json:"missing_chunks"`
+	// Unreadable counts stored edits whose key has yet to arrive, so that records may be out of date.
+	// Any unlocked peer that has the key passes it on. It is zero while this device is locked.
+	Unreadable int `json:"unreadable"`
 	// Alarms and Warnings are the open, unacknowledged findings of each severity.
 	Alarms   []Finding `json:"alarms"`
 	Warnings []Finding `json:"warnings"`
@@ -112,7 +115,7 @@ func (v *Vault) Status() (s Status, err error) {
 			Head: state.Head.String(), Fingerprint: words.Show(state.Head[:], fingerprintWords),
 			Locked: state.Locked, Restored: state.Restored, Joining: state.Joining,
 			LocalOnly: state.LocalOnly, Conflicts: state.Conflicts, Held: state.Held, Uncounted: state.Uncounted, MissingChunks: state.MissingChunks,
-			Alarms: []Finding{}, Warnings: []Finding{}, Devices: mapped(state.Devices, v.device), Paths: v.pathInfo(),
+			Unreadable: state.Unreadable, Alarms: []Finding{}, Warnings: []Finding{}, Devices: mapped(state.Devices, v.device), Paths: v.pathInfo(),
 		}
 		slices.SortStableFunc(s.Devices, func(a, b Device) int { return cmp.Compare(a.Name, b.Name) })
 		if v.faulty {

@@ -32,6 +32,7 @@ type act struct {
 	*format.Revision
 	pos    uint64
 	stored int64
+	named  bool // a checkpoint whose trails have been found to name all its ancestors
 }
 
 func byArrival(a, b *act) int { return cmp.Compare(a.pos, b.pos) }

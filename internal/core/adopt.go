@@ -104,11 +104,12 @@ func (c *Core) adoptIfSound(k *act, n *history.Node, adopters []*peer) {
 // namesHistory reports whether a checkpoint's trails leave out none of its ancestors.
 func (c *Core) namesHistory(k *act) bool {
 	set := k.set()
-	for _, author := range c.graph.Authors() {
+	leavesOut := func(author format.DeviceID) bool {
 		cover := c.graph.Cover(author, k.Parents, history.Proved)
-		if slices.ContainsFunc(c.graph.Chain(author), func(n *history.Node) bool { return cover.Has(n) && !set.Has(n.Ref) }) {
-			return false
-		}
+		return slices.ContainsFunc(c.graph.Chain(author), func(n *history.Node) bool { return cover.Has(n) && !set.Has(n.Ref) })
+	}
+	if k.named = k.named || !slices.ContainsFunc(c.graph.Authors(), leavesOut); !k.named {
+		return false
 	}
 	// A correction need not repeat the trails of what it corrects.
 	return k.Op.After != nil || !slices.ContainsFunc(c.bases(), func(b *act) bool {

@@ -135,7 +135,7 @@ func (c *Core) applier() func(*history.Node) bool {
 		}
 		cover, ok := kept[n.Author]
 		if !ok {
-			cover = c.graph.Cover(n.Author, author.Kept, history.Likely)
+			cover = c.graph.Cover(n.Author, author.Kept, history.Proved)
 			kept[n.Author] = cover
 		}
 		return cover.Has(n)
@@ -208,7 +208,7 @@ func (c *Core) lifter(k *act) func(records.Origin) bool {
 	roster, bases, roots := c.lastRoster(), append(c.bases(), k), map[format.DeviceID][]format.Ref{}
 	return func(o records.Origin) bool {
 		m := roster.Get(o.Author)
-		if m == nil || m.Paired() || history.TopOf(m.Kept, m.ID) > c.graph.Top(m.ID) {
+		if m == nil || m.Paired() {
 			return m != nil
 		}
 		if _, ok := roots[m.ID]; !ok {

@@ -50,3 +50,20 @@ func TestLockedThiefsKeepsDoNotEndCheckpoints(t *testing.T) {
 		t.Fatal("no checkpoint was written")
 	}
 }
+
+// The remover had seen a longer branch, which is then lost. Its numbers must not cover another.
+func TestCutWithALostTipCoversOnlyWhatWasStoredInTime(t *testing.T) {
+	r, d := newRig(t, 3)
+	d[1].put("early")
+	meet(d...)
+	restored := d[1].copy()
+	d[1].purge("lost")
+	d[0].take(d[1].envelopes()...)
+	r.ok(d[0].Remove(d[1].ID()))
+	restored.put("late")
+	d[2].take(restored.envelopes()...)
+	d[2].take(steal(d[0]).seal(d[2], &format.Letter{Acts: []format.Signed{d[0].Roster().Of(format.Remove)[0].Raw}}))
+	if !d[2].has("early") || d[2].has("late") || d[2].Status().Held == 0 {
+		t.Fatalf("the edit from before the removal shows: %v; the one from after: %v; %d are held", d[2].has("early"), d[2].has("late"), d[2].Status().Held)
+	}
+}

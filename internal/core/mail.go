@@ -139,7 +139,7 @@ func (c *Core) read(m *mail) *peer {
 		p.copiedAt = c.now
 	}
 	if m.stmt != nil {
-		c.observe(m.link, m.stmt, m.via())
+		c.observe(m.link, m.stmt)
 	}
 	c.takeActs(m)
 	p := c.peer(m.sender.ID)
@@ -153,7 +153,7 @@ func (c *Core) read(m *mail) *peer {
 		if s, err := format.ParseStatement(c.self.Vault, raw); err != nil {
 			c.reject(m.link, err)
 		} else {
-			c.observe(m.link, s, "")
+			c.observe(m.link, s)
 		}
 	}
 	c.takeRevisions(m)

@@ -172,7 +172,7 @@ func (c *Core) signKeeps(shown map[*history.Node]bool) {
 			return m.Voucher != nil && !slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return pos > c.acts[a.Hash].pos || stored > a.Time })
 		}
 		cut := format.Cut{Device: m.ID}
-		for _, n := range c.graph.Outside(m.ID, m.Kept, history.Likely) {
+		for _, n := range c.graph.Outside(m.ID, m.Kept, history.Proved) {
 			if n.Kind == format.Edit && (shown[n] || inTime(n.Pos, n.Stored)) {
 				covered := c.graph.Cover(m.ID, []format.Ref{n.Ref}, history.Proved)
 				cut.Tips = append(slices.DeleteFunc(cut.Tips, func(t format.Ref) bool { return covered.Has(c.graph.Get(t.Hash)) }), n.Ref)

@@ -67,7 +67,7 @@ func (c *Core) takeNod(l *link, conn uint32, p *peer, proof []byte) {
 		}
 		if hmac.Equal(proof, c.nodProof(p, gist, s)) {
 			c.echoed(p, s.Counter, s.Time)
-			c.traceExchange(p, p.stmt.Counter, p.frontier, l.Role.String())
+			c.traceExchange(p, p.stmt.Counter, p.frontier)
 			c.addSource(format.Tell, p, &source{link: l, conn: conn})
 			c.heardOn(p, l.Role.String())
 			p.Arrived, p.liveAt, c.out.StatusChanged = c.wall, c.now, true

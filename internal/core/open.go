@@ -103,7 +103,7 @@ func (c *Core) scan(t Table, visit func(pos uint64, e *entry, r *format.Revision
 func (c *Core) load() error {
 	c.id = c.self.Device
 	err := c.scan(Acts, func(pos uint64, e *entry, r *format.Revision) error {
-		if a := (&act{r, pos, e.Stored}); r.Kind == format.Checkpoint {
+		if a := (&act{Revision: r, pos: pos, stored: e.Stored}); r.Kind == format.Checkpoint {
 			c.checkpoints = append(c.checkpoints, a)
 		} else {
 			c.acts[r.Hash] = a

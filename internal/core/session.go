@@ -296,10 +296,13 @@ func (c *Core) review() {
 	if !c.roundOver && c.busy() && !c.due(c.round+roundLimit) {
 		return
 	}
-	c.roundOver = true
-	if !c.anyLink(func(l *link) bool { return l.up }) || !c.me().Paired() {
-		return
+	if c.roundOver = true; c.me().Paired() {
+		c.mindSilence(hurried)
 	}
+}
+
+// mindSilence warns of overdue peers, and looks on every rank for those that have long been silent.
+func (c *Core) mindSilence(hurried bool) {
 	// Peers that woke at the same moment need time to answer, and when every server is
 	// slow, asking more of them would only add to the load.
 	settled := c.round
@@ -308,15 +311,14 @@ func (c *Core) review() {
 			settled = max(settled, l.since)
 		}
 	}
-	if !hurried && !c.due(c.round+pokeSilent) && (!c.due(settled+roundLimit) || c.patience() > liveFor/2 || c.starved() || c.rampAt != 0) {
-		return
-	}
+	calm := hurried || c.due(c.round+pokeSilent) || c.due(settled+roundLimit) && c.patience() <= liveFor/2 && !c.starved() && c.rampAt == 0
 	for _, p := range c.peers {
-		silent := c.since(max(p.Heard, p.Known))
-		if c.overdue(p) && !c.raised(Stale, p.ID) {
+		if c.overdue(p) && (calm || c.due(c.round+2*roundLimit)) && !c.raised(Stale, p.ID) {
 			c.find(Finding{Kind: Stale, Devices: []format.DeviceID{p.ID}})
-			c.sweep()
-		} else if silent > beacon && time.Duration(c.wall-c.state.Swept).Abs() > beacon/time.Millisecond {
+			c.state.Swept = 0
+		}
+		lately := time.Duration(c.wall-c.state.Swept).Abs() <= beacon/time.Millisecond
+		if calm && !lately && (c.since(max(p.Heard, p.Known)) > beacon || c.overdue(p)) && c.anyLink(func(l *link) bool { return l.up }) {
 			c.sweep()
 		}
 	}

@@ -69,9 +69,9 @@ func (c *Core) draft() format.Statement {
 	return s
 }
 
-// observe takes in a statement. via names the path if it came from its author.
-// The envelope is no proof of that: whoever has a copy of this device's keys can seal one.
-func (c *Core) observe(l *link, s *format.SignedStatement, via string) {
+// observe takes in a statement. Its author's envelope would be no proof of it: whoever has a copy
+// of this device's keys can seal one.
+func (c *Core) observe(l *link, s *format.SignedStatement) {
 	p := c.peer(s.Device)
 	if p == nil || s.Counter <= p.stmt.Counter || c.eclipses(p, s) {
 		return
@@ -81,9 +81,7 @@ func (c *Core) observe(l *link, s *format.SignedStatement, via string) {
 		return
 	}
 	frontier := s.Frontier()
-	if via != "" {
-		c.traceExchange(p, s.Counter, frontier, via)
-	}
+	c.traceExchange(p, s.Counter, frontier)
 	moved := !slices.Equal(frontier, p.frontier) || s.Roster != p.stmt.Roster || s.Restored != p.stmt.Restored || !slices.Equal(s.Bases, p.stmt.Bases)
 	if moved || c.since(p.NewsAt) > time.Hour {
 		p.News, p.NewsAt = s.Counter, c.wall
@@ -116,9 +114,9 @@ func (c *Core) observe(l *link, s *format.SignedStatement, via string) {
 	}
 }
 
-func (c *Core) traceExchange(p *peer, counter uint64, frontier []format.Ref, via string) {
+func (c *Core) traceExchange(p *peer, counter uint64, frontier []format.Ref) {
 	c.out.Trace.Exchanges = append(c.out.Trace.Exchanges, labhook.Exchange{
-		Peer: p.ID, Counter: counter, Via: via, Theirs: traceRefs(frontier), Ours: traceRefs(c.graph.Frontier()),
+		Peer: p.ID, Counter: counter, Theirs: traceRefs(frontier), Ours: traceRefs(c.graph.Frontier()),
 	})
 }
 

@@ -15,7 +15,7 @@ type Status struct {
 	Uncounted                  bool
 	Locked, Restored, Joining  bool
 	LocalOnly, Conflicts, Held int
-	MissingChunks              int
+	MissingChunks, Unreadable  int
 	Devices                    []DeviceStatus
 }
 
@@ -34,11 +34,14 @@ type DeviceStatus struct {
 // Status describes the device. While unlocked it reads the records, to count conflicts.
 func (c *Core) Status() Status {
 	c.tick()
+	unreadable := 0
 	if _, err := c.Records(); err == nil {
 		c.countRecords()
+		unreadable = c.unreadable
 	}
 	s := Status{
-		Head: c.graph.Head(), Locked: c.author == nil, Restored: c.state.Restored != 0, Joining: c.state.Joining != nil,
+		Unreadable: unreadable,
+		Head:       c.graph.Head(), Locked: c.author == nil, Restored: c.state.Restored != 0, Joining: c.state.Joining != nil,
 		LocalOnly: c.LocalOnly(), Conflicts: c.state.Conflicts, Held: c.state.Held, MissingChunks: c.chunksToCome(), Uncounted: c.state.Uncounted,
 	}
 	for _, m := range c.roster.Members {

@@ -145,3 +145,20 @@ func TestLoneDeviceCountsOnlyItsEditsAsLocal(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusCountsEditsWhoseKeyHasNotArrived(t *testing.T) {
+	r, d := newRig(t, 3)
+	r.ok(d[0].Remove(d[2].ID()))
+	d[0].put("new")
+	newcomer := d[1].pair("newcomer")
+	d[1].Lock()
+	d[0].Lock()
+	meet(d[0], d[1], newcomer)
+	if got := newcomer.Status().Unreadable; got != 1 || newcomer.has("new") {
+		t.Fatalf("%d edits are shown as unreadable", got)
+	}
+	d[1].Unlock(d[1].keys.Author)
+	if meet(d[1], newcomer); newcomer.Status().Unreadable != 0 || !newcomer.has("new") {
+		t.Fatal("the edit stays unreadable after a peer was unlocked")
+	}
+}
