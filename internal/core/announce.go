@@ -63,9 +63,9 @@ func (c *Core) announceNews() (everyone bool) {
 }
 
 // leavesTo reports whether an author's roundup will do for this device's news. A copy of the
-// author cannot read it, and learns of the edit from a mailbox or from an announcement.
+// author could not read it.
 func (c *Core) leavesTo(author *peer) bool {
-	return author != nil && !c.ahead(author) && !c.copied(author) && c.anyLink(func(l *link) bool { return l.box != nil })
+	return author != nil && !c.ahead(author) && !c.copied(author) && !c.lately(author.restoredAt)
 }
 
 func (c *Core) awaitsRoundup() bool {

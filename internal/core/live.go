@@ -107,6 +107,8 @@ func (c *Core) takePacket(l *link, packet *wire.Packet) {
 		c.dismiss(m)
 	} else if m.unaddressed && m.sender != nil && c.peer(m.sender.ID) != nil {
 		c.introduceSelf(c.peer(m.sender.ID))
+	} else if m.sender != nil && m.sender.ID == c.id && c.throttle(&c.hintAt, recheckEvery) {
+		c.poke(c.peers) // It is a replay, or a copy's, and the peers know which.
 	}
 	if p == nil {
 		return

@@ -25,6 +25,7 @@ const (
 type rivalry struct {
 	leapt     bool          // since the device started
 	rivalAt   time.Duration // when it last had to leap again
+	hintAt    time.Duration // when it last looked into a letter under its own key
 	overtaken bool          // since it last spoke up
 	refused   bool          // a mailbox kept the other's deposit in place of this one's
 

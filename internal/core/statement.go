@@ -86,6 +86,9 @@ func (c *Core) observe(l *link, s *format.SignedStatement) {
 	if moved || c.since(p.NewsAt) > time.Hour {
 		p.News, p.NewsAt = s.Counter, c.wall
 	}
+	if s.Restored {
+		p.restoredAt = c.now
+	}
 	if c.regressed(p.frontier, frontier) {
 		p.Twin, p.TwinAt = p.frontier, c.wall
 	}

@@ -102,7 +102,8 @@ func (c *Core) lacksBaseOf(p *peer) bool {
 	if len(theirs) == len(p.stmt.Bases) {
 		return false
 	}
-	return !slices.Equal(p.frontier, c.graph.Frontier()) ||
+	// Its acknowledgement of a branched chain counts only once its bases are known.
+	return c.graph.Branched(c.id) || !slices.Equal(p.frontier, c.graph.Frontier()) ||
 		!slices.ContainsFunc(c.bases(), func(k *act) bool { return !slices.Contains(theirs, k) })
 }
 
