@@ -19,6 +19,8 @@ const (
 	// faultPause is how long the device stays offline after its disk has failed it,
 	// unless it is told to Sync.
 	faultPause = 5 * time.Second
+	// clockCheck is how soon an idle device notices that it has slept. Timers stop meanwhile.
+	clockCheck = 10 * time.Second
 )
 
 // view runs f on a core that holds nothing which is not yet on disk.
@@ -133,7 +135,7 @@ func (v *Vault) act(out core.Output) {
 	if !v.pausedUntil.IsZero() {
 		out.Wake = min(out.Wake, time.Until(v.pausedUntil))
 	}
-	v.timer.Reset(out.Wake)
+	v.timer.Reset(min(out.Wake, clockCheck))
 	v.signal()
 }
 

@@ -109,7 +109,9 @@ func wording(f core.Finding, first, second string) (what, safe, next string) {
 			"Both sides' edits are kept and merged.", ""
 	case core.Equivocation:
 		what = "The key of " + first + " signed two different histories. That device was restored from a backup or copied, or its key was stolen."
-		if f.Proof == nil {
+		if f.Proof == nil && f.Confessed {
+			what += " It says so itself; the proof follows once the second history has arrived."
+		} else if f.Proof == nil {
 			what += " Only another device's summary of the first history is left here, so there is no proof, and a false summary would look the same."
 		}
 		return what, "Both histories are kept, no edit is lost, and the vault stays writable.",

@@ -103,11 +103,16 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 		err := v.await(ctx, func(c *core.Core) bool {
 			// An attachment that no reachable device has must not keep the owner waiting.
 			done, fault = c.Missing() == 0 || !c.Joining() && c.Idle(), v.fault
+			if !c.Roster().Get(c.ID()).Paired() {
+				fault = ErrNotPaired
+			}
 			changed := state.Missing != c.Missing()
 			state.Missing = c.Missing()
 			return done || changed || fault != nil
 		})
-		if err = cmp.Or(err, fault); err != nil {
+		if err = cmp.Or(err, fault); errors.Is(err, ErrNotPaired) {
+			return err
+		} else if err != nil {
 			return fmt.Errorf("%w (syncing will complete it): %w", ErrJoining, err)
 		}
 	}

@@ -100,3 +100,17 @@ func TestBothSidesLogAForgedPairingMessage(t *testing.T) {
 	_, err = invitation.Wait(ctx, func(keystead.Newcomer) bool { return true })
 	w.ok(errors.Join(err, <-joined))
 }
+
+func TestJoinEndsIfTheNewcomerIsRemoved(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	sponsor, newcomer := w.create("a"), w.blank()
+	sponsor.Connect()
+	newcomer.hooks.OnJoin = func(any) { w.ok(sponsor.RemoveDevice("b")) }
+	invitation, err := sponsor.Invite()
+	w.ok(err)
+	go func() { _, _ = invitation.Wait(t.Context(), func(keystead.Newcomer) bool { return true }) }()
+	if newcomer.Vault, err = keystead.Join(w.context(newcomer), newcomer.options, w.setup("b"), invitation.Code, nil); !errors.Is(err, keystead.ErrNotPaired) {
+		t.Fatalf("joining ended with: %v", err)
+	}
+}

@@ -202,6 +202,7 @@ func (c *Core) Flush() (Output, error) {
 	}
 	c.doChores()
 	c.catchUp()
+	c.hearConfessions()
 	if c.online {
 		c.speak()
 		c.fetch()
@@ -227,6 +228,9 @@ func (c *Core) Flush() (Output, error) {
 
 // Settle makes the next Flush write all that is only in memory.
 func (c *Core) Settle() {
+	for _, p := range c.peers {
+		p.confessedAt = min(p.confessedAt, c.now)
+	}
 	if c.checkpointAt != 0 {
 		c.checkpointAt = c.now
 	}

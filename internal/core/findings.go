@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/membership"
 )
 
@@ -64,6 +63,8 @@ type Finding struct {
 	Count        int    `cbor:"9,keyasint"`
 	Acknowledged bool   `cbor:"10,keyasint,omitempty"`
 	Resolved     bool   `cbor:"11,keyasint,omitempty"`
+	// Confessed says that an equivocation was first shown by its author's own statement.
+	Confessed bool `cbor:"12,keyasint,omitempty"`
 }
 
 func (f *Finding) id() string {
@@ -157,37 +158,6 @@ func (c *Core) Acknowledge(id string) error {
 	f.Acknowledged = true
 	c.saveFinding(f)
 	return nil
-}
-
-// equivocated raises the alarm for a revision on a second branch of its author's chain. twin is
-// the other with its number, or nil if that has been erased.
-func (c *Core) equivocated(twin, n *history.Node) {
-	if m := c.roster.Get(n.Author); c.state.Joining != nil && (!m.Paired() || m.Paper) {
-		return // That was dealt with before this device came.
-	}
-	f := Finding{Kind: Equivocation, Devices: []format.DeviceID{n.Author}}
-	known := c.about(Equivocation, n.Author)
-	if known == nil || known.Proof == nil {
-		f.Proof = c.proveBranch(twin, n)
-	}
-	if known != nil && known.Proof == nil {
-		known.Proof = f.Proof
-	}
-	c.find(f)
-}
-
-// proveBranch returns nil if only another device's checkpoint remains of the other branch.
-func (c *Core) proveBranch(twin, n *history.Node) []byte {
-	var other format.Signed
-	if twin != nil {
-		other = c.header(twin)
-	} else if i := slices.IndexFunc(c.checkpoints, func(k *act) bool { return k.Disowns(n.Ref) }); i >= 0 {
-		other = format.Signed{Header: c.checkpoints[i].Raw.Header, Sig: c.checkpoints[i].Raw.Sig}
-	} else {
-		return nil
-	}
-	proof := format.Proof{Vault: c.self.Vault, Author: c.roster.Get(n.Author).Identity, Revisions: []format.Signed{other, c.header(n)}}
-	return proof.Marshal()
 }
 
 // announceAct tells the owner of a newly stored act. What happened before a device

@@ -28,6 +28,8 @@ const (
 	lagFor = 4 * time.Second
 	// debounce gathers check-ins that no peer is waiting for.
 	debounce = 250 * time.Millisecond
+	// proofWait is how long an alarm waits for the revisions that prove it.
+	proofWait = 500 * time.Millisecond
 	// headStart is how long an edit travels by relay alone, before mailboxes get it too.
 	headStart = 10 * time.Millisecond
 	// reportWithin is the longest that news which every peer has is kept from the mailboxes.
@@ -61,6 +63,9 @@ const (
 	sweepFor     = 30 * time.Second
 	// roundLimit is when a round counts as over even if a path has not answered.
 	roundLimit = 10 * time.Second
+
+	// staleWait is the longest that peers then have to answer, before an overdue one is reported.
+	staleWait = 15 * time.Second
 
 	currentFor = 5 * time.Minute
 	staleAfter = 3 * day

@@ -27,11 +27,12 @@ type peer struct {
 	stranger bool   // it has shown that it does not know this device
 	refills  bool   // it had heard from this restored device before a copy overtook it
 	// askedBack says that its greeting has been answered with one in this round.
-	askedBack  bool
-	liveAt     time.Duration
-	copiedAt   time.Duration // when it last said that a copy of it is running
-	restoredAt time.Duration // or that it was restored, as a copy does at first
-	sources    []*source
+	askedBack   bool
+	liveAt      time.Duration
+	copiedAt    time.Duration // when it last said that a copy of it is running
+	restoredAt  time.Duration // or that it was restored, as a copy does at first
+	confessedAt time.Duration // when a second branch in its statement raises the alarm
+	sources     []*source
 	// It is waiting for our statement, on the usual paths and on waitingOn.
 	waiting         bool
 	waitingOn       []*link

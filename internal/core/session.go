@@ -313,7 +313,7 @@ func (c *Core) mindSilence(hurried bool) {
 	}
 	calm := hurried || c.due(c.round+pokeSilent) || c.due(settled+roundLimit) && c.patience() <= liveFor/2 && !c.starved() && c.rampAt == 0
 	for _, p := range c.peers {
-		if c.overdue(p) && (calm || c.due(c.round+2*roundLimit)) && !c.raised(Stale, p.ID) {
+		if c.overdue(p) && (calm || c.due(c.round+staleWait)) && !c.raised(Stale, p.ID) {
 			c.find(Finding{Kind: Stale, Devices: []format.DeviceID{p.ID}})
 			c.state.Swept = 0
 		}

@@ -100,6 +100,9 @@ func (c *Core) observe(l *link, s *format.SignedStatement) {
 		c.chores = c.chores || c.checkpointWaits()
 		c.peerMoved(p)
 	}
+	if moved && c.confesses(p) {
+		c.sooner(&p.confessedAt, proofWait)
+	}
 	if row := s.Row(c.id); row != nil {
 		p.stranger = false
 		c.hearOfSelf(p, row)

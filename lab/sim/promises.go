@@ -238,7 +238,7 @@ func (w *world) checkAlarm(d *device, f core.Finding, acts set) {
 	case core.ServerReset:
 		caused = blamed(func(s *server) bool { return s.lied || s.forgot })
 	case core.Equivocation:
-		if f.Proof == nil && w.unprovable(d, f.Devices[0]) {
+		if f.Proof == nil && (w.unprovable(d, f.Devices[0]) || w.confessed(d, f)) {
 			w.stats["equivocations without a proof"]++
 			return
 		}
@@ -265,16 +265,25 @@ func (w *world) checkAlarm(d *device, f core.Finding, acts set) {
 	}
 }
 
-// unprovable reports whether a device knows of an author's second branch only through a checkpoint:
-// it stores no two revisions with one number, rests on no checkpoint that disowns one, and has erased a number that was used twice.
-func (w *world) unprovable(d *device, author format.DeviceID) bool {
-	g, stored, signed := d.core.Graph(), map[uint64]int{}, map[uint64]int{}
-	for _, n := range g.Chain(author) {
+// provable reports whether a device stores two revisions of an author with one number, or rests on a checkpoint that disowns one.
+func (w *world) provable(d *device, author format.DeviceID) bool {
+	stored := map[uint64]int{}
+	for _, n := range d.core.Graph().Chain(author) {
 		disowns := func(h format.Hash) bool { return w.byHash[h].Disowns(n.Ref) }
 		if stored[n.Seq]++; stored[n.Seq] > 1 || slices.ContainsFunc(d.disk.bases(), disowns) {
-			return false
+			return true
 		}
 	}
+	return false
+}
+
+// unprovable reports whether a device knows of an author's second branch only through a checkpoint:
+// it has no proof, and has erased a number that was used twice.
+func (w *world) unprovable(d *device, author format.DeviceID) bool {
+	if w.provable(d, author) {
+		return false
+	}
+	g, signed := d.core.Graph(), map[uint64]int{}
 	for _, r := range w.revisions {
 		if r.Author != author || r.Seq > g.Floor(author) {
 			continue
@@ -284,4 +293,10 @@ func (w *world) unprovable(d *device, author format.DeviceID) bool {
 		}
 	}
 	return w.outran(author, d.fooled)
+}
+
+// confessed reports whether an alarm without a proof can rest on its author's own statement: the
+// author has really signed two histories, or lied, and the device has yet to store both.
+func (w *world) confessed(d *device, f core.Finding) bool {
+	return f.Confessed && (w.forked[f.Devices[0]] || w.lied(f.Devices[0])) && !w.provable(d, f.Devices[0])
 }
