@@ -29,7 +29,7 @@ type Status struct {
 	Fault string `json:"fault,omitempty"`
 	// LocalOnly counts this device's edits that no paired peer is known to hold.
 	LocalOnly int `json:"local_only"`
-	// Conflicts and Held count records and values that await the owner. A locked
+	// Conflicts and Held count records and edited fields that await the owner. A locked
 	// device cannot count them: if edits have arrived since it last could, Uncounted is set.
 	Conflicts int  `json:"conflicts"`
 	Held      int  `json:"held"`

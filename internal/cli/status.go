@@ -117,7 +117,7 @@ func (a *app) printChores(s keystead.Status) {
 		a.line("conflicts:  %s (see `keystead conflicts`)", count(s.Conflicts, "record"))
 	}
 	if s.Held > 0 {
-		a.line("held:       %s of removed devices (see `keystead held`)", count(s.Held, "value"))
+		a.line("held:       %s of removed devices (see `keystead held`)", count(s.Held, "edit"))
 	}
 	if s.Unreadable > 0 {
 		a.line("unreadable: %s, until another device is unlocked and passes on the key", count(s.Unreadable, "edit"))

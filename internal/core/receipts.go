@@ -87,7 +87,7 @@ func (c *Core) recheck(l *link) {
 	}
 	l.box.recheckAt = 0
 	for _, f := range c.boxState(l).Foreign {
-		if last := l.rechecked[f.From]; c.mayHide(l, f) && c.throttle(&last, recheckEvery) {
+		if last := l.rechecked[f.From]; c.mayHide(l, f) && (l.reported != c.changes || c.throttle(&last, recheckEvery)) {
 			if l.rechecked == nil {
 				l.rechecked = map[format.DeviceID]time.Duration{}
 			}
@@ -107,7 +107,8 @@ func (c *Core) keepForeign(l *link, f foreignReceipt) {
 		return o.Receipt.Incarnation == f.Receipt.Incarnation && f.Receipt.Covers(&o.Receipt.Receipt)
 	})
 	state.Foreign = state.Foreign[:awaited+len(rest)]
-	if !slices.ContainsFunc(rest, func(o foreignReceipt) bool { return o.From == f.From }) {
+	ours := func(o foreignReceipt) bool { return o.Receipt.Incarnation == state.Receipt.Incarnation }
+	if !slices.ContainsFunc(rest, func(o foreignReceipt) bool { return o.From == f.From && ours(o) == ours(f) }) {
 		state.Foreign = append(state.Foreign, f)
 		c.sooner(&c.saveAt, ackSave)
 	}

@@ -98,7 +98,7 @@ type boxState struct {
 	// Owners says whose each slot is; the zero ID marks one that held nothing for us.
 	Owners map[wire.SlotID]format.DeviceID `cbor:"3,keyasint,omitempty"`
 	Resets int                             `cbor:"4,keyasint,omitempty"`
-	// Foreign has at most one receipt from each peer, and one more during a check-in.
+	// Foreign has at most two receipts from each peer, of our incarnation and of another, and as many again during a check-in.
 	Foreign []foreignReceipt `cbor:"5,keyasint,omitempty"`
 }
 
