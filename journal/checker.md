@@ -166,7 +166,7 @@ Four demands are new:
 - A fork must be flagged at once, even where the alarm waits.
 - A longer branch no longer hides a plain divergence in the same statement.
 - Every branched author in an exchange needs its alarm, not only the first.
-- So does any device that stores two revisions with one number. A device that got both from a merged peer had owed nothing.
+- So does any device that stores two revisions with one number. A device that got both from a merged peer had owed nothing. This one ends once their author is removed, which is the remedy.
 
 ### An edit that could not be read
 A newcomer was admitted by a sponsor that had not heard of a removal. It stored an edit under the new key, could not read it, and
@@ -177,12 +177,25 @@ The record does not say what a grant holds, only what its author had seen. So th
 
 | The newcomer | When | The earlier value |
 |---|---|---|
-| lacked the key | the edit follows a removal, and no grant that it holds follows both that removal and its admission | must stay (new) |
+| lacked the key | the edit follows a removal, and no grant had been written by a device that may have known of both that removal and its admission | must stay (new) |
 | had the key | every key that the edit may be under was made for it, or passed on by a device that had it | must go, as before |
 | may have had it | otherwise | either |
 
 A seeded device always has the key. Only a grant that is saved with a removal, an edit or a checkpoint counts as making one. Counting every
 grant would leave two newcomers that were admitted at once in doubt for good.
+
+The first form of "lacked the key" asked whether the newcomer *held* a grant whose author's *frontier* had both. Small runs that crowd
+removals and pairings together showed that to be a wrong guess: acts travel ahead of their parents, so a device grants, and uses a grant, before any frontier shows why.
+It now goes by the granter's `membership` findings too.
+
+### Three more faults of the checker
+The same runs failed three older rules, each on behaviour that `protocol.md` lays down. All three changes accept what used to be refused, and each has a doctored record just outside it.
+
+| The record | Why the product was right | Now |
+|---|---|---|
+| A device overwrote or deleted a record while a removed device's edit of it was held there. A keep came later, and that edit showed again (four vaults) | A held value is not shown, so nobody replaced it | Either outcome passes, unless the writer cannot have known of the removal, or had a cut that covers the edit, or followed a device that must have kept it |
+| A remover knew of an admission only as an act without its parents. The checker called the newcomer suspended, and its applied edits forgeries | A cut lists acts by hash, whatever the frontier | The remover's `membership` finding counts, if it came before the removal and on the same disk. The newcomer then owes all that a survivor does |
+| A newcomer was put out before it had fetched its own admission, and its store showed no values | It "neither reads nor writes" until it holds its sponsor's frontier | Other devices' edits are not looked for in that store |
 
 ### Removed while pairing
 The lab removed a newcomer 0.75 s after its admission, and the newcomer raised `removed`, which was true. Both violations came from the record

@@ -82,7 +82,7 @@ func (v *vault) checkContents() {
 			return v.settled(s.member) == v.settled(m) && slices.Equal(s.final.Frontier, m.final.Frontier) &&
 				slices.Equal(s.final.Values, m.final.Values) && slices.Equal(s.final.Deleted, m.final.Deleted)
 		}
-		if m.final != nil && !slices.ContainsFunc(stores, same) {
+		if m.final != nil && !v.neverReadable(m) && !slices.ContainsFunc(stores, same) {
 			stores = append(stores, newStore(m))
 		}
 	}
@@ -97,6 +97,13 @@ func (v *vault) checkContents() {
 			v.checkKept(l, stores, e)
 		}
 	}
+}
+
+// neverReadable reports whether a newcomer was put out before it had fetched its own admission, and so shows nothing.
+func (v *vault) neverReadable(m *member) bool {
+	admission := v.admitted(m)
+	return admission != nil && m.out != never && !v.covers(m.final.Frontier, admission.Ref) &&
+		!slices.ContainsFunc(m.edits, func(e *edit) bool { return e.rev != nil })
 }
 
 // checkKept looks for an edit in the survivors' stores or, if none ever had it, in those of the other devices.
@@ -131,9 +138,9 @@ func (v *vault) saw(later, e *edit) bool {
 	return v.covers(later.rev.seen, e.rev.Ref) && !v.lackedKey(later.rev, e.rev)
 }
 
-// read reports whether later's author saw e, and certainly had its key.
+// read reports whether later's author saw e, certainly had its key, and did not hold it back.
 func (v *vault) read(later, e *edit) bool {
-	return v.saw(later, e) && (later.rev == nil || v.hadKeys(later.rev, e.rev))
+	return v.saw(later, e) && (later.rev == nil || v.hadKeys(later.rev, e.rev) && !v.mayHaveHeld(later.rev, e))
 }
 
 // mayHaveStored reports whether a failed edit's device wrote an edit then that no call returned.

@@ -411,6 +411,47 @@ func TestExcusesOfNoLoss(t *testing.T) {
 	})
 }
 
+// overHeld has a remove c without its last edit, which b has. Then a overwrites it, and the stores keep both values.
+func overHeld(s *story, before func()) {
+	old := s.c.put()
+	s.b.hear(s.c)
+	before()
+	s.a.put()
+	s.b.hear(s.a)
+	s.b.flag(diverged, s.a)
+	s.doctor(func(f *record.Final) {
+		f.Values = append(f.Values, record.Value{Record: item, Write: old.edit.Writes[0], State: record.Conflicting})
+	})
+}
+
+func TestAHeldEditIsNotSeen(t *testing.T) {
+	const says = "a later edit replaced it"
+	fetch := func(s *story) { s.a.hear(s.b); s.a.flag(diverged, s.b) }
+	run(t, NoLoss, []twist{
+		{"unless it is inside the cut", says, func(s *story, bad bool) {
+			overHeld(s, func() {
+				if s.wait(sec); bad {
+					fetch(s)
+				}
+				s.a.remove(s.c)
+				fetch(s)
+			})
+		}},
+		{"or its keep has come", says, func(s *story, bad bool) {
+			overHeld(s, func() {
+				s.wait(sec)
+				s.a.remove(s.c)
+				if fetch(s); bad {
+					s.b.hear(s.a)
+					s.b.flag(diverged, s.a)
+					s.b.author("keep")
+					s.a.hear(s.b)
+				}
+			})
+		}},
+	})
+}
+
 func TestAnEmptyFileNeedsACrash(t *testing.T) {
 	run(t, NoCrash, []twist{{"no header", "without closing", func(s *story, bad bool) {
 		s.files = append(s.files, &record.File{Machine: -1, Cut: true})

@@ -122,21 +122,17 @@ func (v *vault) checkSplit(m, peer *member, s split, t time.Duration) {
 	outlived := peer.swapped(always, t) && !v.covers(peer.frontierAt(t), s.theirs) // that exchange can never complete
 	v.demandAlarm(m, s, t, cause, author == peer.key && !s.hidden() && !outlived)
 	if author == m.key && !s.hidden() {
-		swapped := always
-		for _, d := range m.disks {
-			if d.at <= t {
-				swapped = d.at
-			}
-		}
-		v.demand(m, t, cause+", which had another branch of its own chain", flag{restored, m.key, swapped})
+		v.demand(m, t, cause+", which had another branch of its own chain", flag{restored, m.key, m.diskSince(t)})
 	}
 }
 
 // checkTwinsHeld demands the alarm from each device that stores two revisions with one number, however they came.
+// Removing their author is the remedy, so none is owed after that.
 func (v *vault) checkTwinsHeld() {
 	for author := range v.branches {
 		for _, m := range v.members {
-			if held := v.heldTwins(m, author); m.ready <= held && held < m.out && !v.branchedLongBefore(held) {
+			held, signer := v.heldTwins(m, author), v.byKey[author]
+			if m.ready <= held && held < m.out && signer != nil && !v.expelled(signer, held) && !v.branchedLongBefore(held) {
 				v.demand(m, held, "it stored two revisions of "+author.String()+" with one number", v.alarm(author))
 			}
 		}

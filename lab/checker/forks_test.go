@@ -87,6 +87,13 @@ func TestWhenEquivocationIsOwed(t *testing.T) {
 			s.a.flag(pick(bad, diverged, stale), s.b)
 			joinBranches(s, nil)
 		}},
+		{"both branches, until their author is removed", "stored two revisions", func(s *story, bad bool) {
+			branchOff(s, 1)
+			s.a.hear(s.b)
+			s.a.flag(equivocation, s.b)
+			s.a.remove(pick(bad, s.b, &toy{key: item}))
+			s.c.hear(s.a)
+		}},
 		{"both branches, with no forked exchange", "stored two revisions", func(s *story, bad bool) {
 			branchOff(s, 1)
 			joinBranches(s, pick(bad, nil, s.c))

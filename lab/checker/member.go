@@ -105,6 +105,17 @@ func (m *member) swapped(from, to time.Duration) bool {
 	return false
 }
 
+// diskSince is when the disk that the device had at t was put in.
+func (m *member) diskSince(t time.Duration) time.Duration {
+	since := always
+	for _, d := range m.disks {
+		if d.at <= t {
+			since = d.at
+		}
+	}
+	return since
+}
+
 // lostDisk reports whether a wipe or a restore struck between from and to. The next disk may come later.
 func (m *member) lostDisk(from, to time.Duration) bool {
 	return m.gone <= to || m.sufferedBetween(from, to, record.Restore)

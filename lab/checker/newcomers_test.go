@@ -121,3 +121,52 @@ func TestRemovedWhilePairing(t *testing.T) {
 		{"after it should have finished", "never finished pairing", func(s *story, bad bool) { tell(s, bad, admitted) }},
 	})
 }
+
+func TestActsAheadOfTheirParents(t *testing.T) {
+	run(t, NoLoss, []twist{{"a grant from a device that was only told", "lost the value", func(s *story, bad bool) {
+		s.a.together(func() { s.a.remove(s.c); s.a.author(keysRevision) })
+		s.a.put()
+		s.wait(sec)
+		d := s.newcomer(s.b)
+		s.b.admit(d)
+		s.wait(sec)
+		s.a.flag(membership, s.b, pick(bad, d, s.c))
+		s.a.author(keysRevision)
+		d.hear(s.a)
+		d.flag(diverged, s.a)
+		d.put()
+		d.spread()
+		s.a.flag(diverged, d)
+	}}})
+	run(t, Authentic, []twist{{"an admission that the remover was told of", "applied", func(s *story, bad bool) {
+		d := s.newcomer(s.c)
+		s.c.admit(d)
+		if s.wait(sec); !bad {
+			s.a.flag(membership, s.c, d)
+		}
+		s.a.remove(s.c)
+		s.b.hear(s.a)
+		s.wait(5 * sec)
+		d.hear(s.a)
+		d.flag(diverged, s.a)
+		d.put()
+		d.spread()
+		s.a.flag(diverged, d)
+	}}})
+}
+
+func TestANewcomerThatNeverGotTheVault(t *testing.T) {
+	run(t, NoLoss, []twist{{"shows nothing", "lost the value", func(s *story, bad bool) {
+		s.a.remove(s.c)
+		s.b.hear(s.a)
+		s.c.put()
+		d := s.newcomer(s.c)
+		d.hear(s.c)
+		if s.c.author(record.AdmitRevision); bad {
+			d.hear(s.c)
+		}
+		d.log(&record.Joined{Key: d.key})
+		s.end()
+		d.final.Values = nil
+	}}})
+}

@@ -408,13 +408,19 @@ func (v *vault) suspend(m *member) {
 		for _, r := range v.removals {
 			if r.target == sponsor {
 				removed = true
-				unseen = unseen || admission == nil || r.rev == nil || !v.covers(r.rev.seen, admission.Ref)
+				unseen = unseen || admission == nil || r.rev == nil || !v.sawAdmitted(r, admission, m)
 			}
 		}
 		if unseen || !removed {
 			m.out = min(m.out, sponsor.out)
 		}
 	}
+}
+
+// sawAdmitted reports whether a remover had m's admission on its disk when it signed.
+func (v *vault) sawAdmitted(r *removal, admission *revision, m *member) bool {
+	since := max(admission.made-v.Tolerance, r.by.diskSince(r.at))
+	return v.follows(r.rev, admission) || since <= r.at && r.by.announcedAct(admission, m.key, since, r.at)
 }
 
 // knowsRemoved reports whether m had a removal of target on its disk at t.
