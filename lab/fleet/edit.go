@@ -67,8 +67,7 @@ func (d *device) makeEdits(ctx context.Context) {
 			continue
 		}
 		if d.log.now() > d.Duration.D()+lastCall {
-			d.unmade.Add(1)
-			d.log.add(d.node, &record.Edit{Due: e.Due, Error: "earlier edits took until the run was settling"})
+			d.unmade.Add(1) // and not recorded, since the device was never asked
 			continue
 		}
 		if e.Due-d.log.now() > 2*unlockAhead {

@@ -72,11 +72,10 @@ func judgeLoad(shares []manifest) report.Generator {
 	g := report.Generator{Machines: shares[0].Machines, DeviceFsync: !shares[0].Load.NoFsync}
 	var late lateness
 	var lateStart float64
-	var unmade int
 	for _, m := range shares {
 		l := m.Load
 		late.merge(l.Late)
-		unmade += l.Unmade
+		g.EditsNotMade += l.Unmade
 		lateStart = max(lateStart, l.LateStartS)
 		g.SeedingS = max(g.SeedingS, l.SeedingS)
 		g.SaturatedS = max(g.SaturatedS, l.Saturated)
@@ -95,8 +94,8 @@ func judgeLoad(shares []manifest) report.Generator {
 	if lateStart > 1 {
 		reasons = append(reasons, fmt.Sprintf("seeding ended %.0f s after the warm-up should have begun", lateStart))
 	}
-	if unmade > 0 {
-		reasons = append(reasons, fmt.Sprintf("%d edits were never made, since earlier ones took until %.0f s into the settling", unmade, lastCall.Seconds()))
+	if g.EditsNotMade > 0 {
+		reasons = append(reasons, fmt.Sprintf("%d edits were never made, since earlier ones took until %.0f s into the settling", g.EditsNotMade, lastCall.Seconds()))
 	}
 	g.Bottleneck, g.Why = len(reasons) > 0, strings.Join(reasons, "; ")
 	return g

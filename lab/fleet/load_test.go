@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"keystead.example/keystead/lab/record"
 )
 
 func TestEditsStopBeforeTheRunEndsAndAreCounted(t *testing.T) {
@@ -20,15 +18,12 @@ func TestEditsStopBeforeTheRunEndsAndAreCounted(t *testing.T) {
 		t.Fatal(err)
 	}
 	d.makeEdits(t.Context())
-	failed := 0
-	for q := w.log.latest.Load(); q != nil; q = q.earlier {
-		if strings.Contains(q.Body.(*record.Edit).Error, "settling") {
-			failed++
-		}
+	if q := w.log.latest.Load(); q != nil {
+		t.Errorf("the record has %+v, which the device was never asked to do", q.Body)
 	}
 	g := judgeLoad([]manifest{{Load: load{Unmade: int(w.unmade.Load())}}})
-	if failed != 7 || !g.Bottleneck || !strings.Contains(g.Why, "7 edits were never made") {
-		t.Errorf("%d edits were recorded as not made, and the report says %+v", failed, g)
+	if g.EditsNotMade != 7 || !g.Bottleneck || !strings.Contains(g.Why, "7 edits were never made") {
+		t.Errorf("the report says %+v", g)
 	}
 }
 

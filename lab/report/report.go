@@ -41,6 +41,8 @@ type Generator struct {
 	DeviceFsync bool    `json:"device_fsync"`
 	Machines    int     `json:"machines"`
 	SeedingS    float64 `json:"seeding_s"`
+	// EditsNotMade were given up because earlier ones took too long. They are not among the run's edits.
+	EditsNotMade int `json:"edits_not_made"`
 	// How late timers fired in the processes that hold devices, rounded up to a power of two.
 	LateP99MS        float64 `json:"late_p99_ms"`
 	LateMaxMS        float64 `json:"late_max_ms"`
