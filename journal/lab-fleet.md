@@ -12,7 +12,7 @@ thousand machines with no channel between them, and have faults mean what they s
 | A wiped device | a new device in the plan; the old identity stays paired | that is what a lost phone looks like to its peers |
 | Freezing one device of a thousand in a process | its sockets and its clock block | SIGSTOP would freeze them all |
 | A server offline | every device's sockets drop its traffic, by the plan | needs no firewall and no help from the server, and is silent, as a real outage is |
-| Copying a running device's disk | read it until two readings agree | needs no knowledge of the store, and gives a state that really existed |
+| Copying a running device's disk | copy it until a second reading agrees, freezing the device if the first try fails | needs no knowledge of the store, and gives a state that really existed |
 | Describing the run | `merge` derives it from the plan | a destroyed machine then takes only its own observations with it |
 
 ## One disk cannot fsync for 20,000 devices
@@ -45,9 +45,29 @@ The store has since come to need fewer flushes. We have not repeated the full si
 - **A pairing interrupted after admission** left a member with the newcomer's name, so each retry was refused.
 - **Relays also listen on UDP**, on the ports that devices had been given.
 - **The checker** took seeded revisions, once a newcomer had fetched them, for ones that seeded devices had skipped.
+- **A busy device's disk never held still.** With 180 MB vaults and 60 edits a second, 100 readings never agreed.
+- **A wiped device's sponsor could be lost to a later event**, so that its pairing lasted to the end of the run.
+- **The report credited lies with what the lab had done**: `server-reset` for a wiped mailbox, a drop for a paused one.
+- **Edits that the lab gave up were recorded as failed**, and the checker took them for refusals. They are now only counted.
 
 We also guessed that `nice` would protect a run from other jobs on the machine. It did not: the kernel grouped processes
 by session. Full-size figures need a machine to themselves.
+
+## The lab's own processor time
+
+`offline-week` at a tenth of its size (2,004 devices, 20 servers, 4 cores), with `--profile`, in alternating runs:
+
+| Seconds of CPU in the devices' processes | Before | After |
+|---|---|---|
+| All | 76.1, 75.9, 76.7 | 71.2, 72.9, 71.2 |
+| Sampling links and traffic | 3.0, 2.9, 3.2 | 0.6, 0.7, 0.6 |
+| Unlocking, reading, saving and locking for edits | 8.7, 8.2, 8.8 | 8.1, 8.1, 8.2 |
+| Asking for status | 1.7, 1.4, 1.6 | 1.6, 1.4, 1.3 |
+| Writing the record | 0.3, 0.3, 0.3 | 0.2, 0.2, 0.3 |
+
+We had guessed that reads and recording were the waste. It was two maps built and sorted for every device twice a second.
+The read before an edit is the decryption that the edit would need anyway. Keeping devices unlocked would save some of
+it, but changes the load: an unlocked device merges all that arrives. We did not try it.
 
 ## Records
 
