@@ -81,17 +81,20 @@ func (c *Core) adoptIfSound(k *act, n *history.Node, adopters []*peer) {
 	case !c.namesHistory(k):
 		c.refute(k, n, true)
 	case c.author != nil:
-		switch verdict, resembles := c.verify(k); {
+		verdict, resembles := c.verify(k)
+		// Honest devices may differ in what they hold back.
+		suspect := func() bool { return !resembles && !c.holdsBack(k) }
+		switch {
 		case verdict == equal:
 			c.adopt(k, true)
 		case verdict == fuller && k.Op.After != nil:
-			if !resembles && !c.holdsBack(k) && !n.Local {
+			if suspect() && !n.Local {
 				// Either it or what it corrects is false.
 				c.find(Finding{Kind: Disputed, Devices: []format.DeviceID{k.Author}})
 			}
 			c.adopt(k, false)
 		case verdict != unknown:
-			c.refute(k, n, !resembles && !c.holdsBack(k))
+			c.refute(k, n, suspect())
 		case adopters != nil && branches():
 			c.adopt(k, false) // The keys to check it may come only in revisions that rest on it.
 		}
@@ -176,6 +179,9 @@ func (c *Core) adopt(k *act, verified bool) {
 	}
 	c.rescueOrphans(k)
 	old, own := c.graph, c.trail(c.id)
+	if top := history.TopOf(k.Parents, c.id); top > old.Top(c.id) {
+		c.state.Hearsay = top
+	}
 	c.nextPos() // The head may change, and the mark must not show two at one position.
 	c.state.Bases = slices.Concat(kept, []format.Hash{k.Hash})
 	slices.SortFunc(c.state.Bases, format.Hash.Compare)
@@ -184,7 +190,7 @@ func (c *Core) adopt(k *act, verified bool) {
 	for _, n := range old.Log() {
 		if !c.graph.InBase(n.Ref) {
 			_, err := c.graph.Add(n)
-			if c.fail(err); n.Seq <= c.graph.Floor(n.Author) && c.about(Equivocation, n.Author) == nil {
+			if c.fail(err); n.Seq <= c.graph.Floor(n.Author) && c.addsToAlarm(n) {
 				c.equivocated(nil, n) // The checkpoint has another revision with this number.
 			}
 			continue

@@ -26,6 +26,12 @@ func (c *Core) equivocated(twin, n *history.Node) {
 	c.find(f)
 }
 
+// addsToAlarm reports whether a revision that a base leaves out is the first sign of a second branch, or its first proof.
+func (c *Core) addsToAlarm(n *history.Node) bool {
+	known := c.about(Equivocation, n.Author)
+	return known == nil || known.Proof == nil && c.proveBranch(nil, n) != nil
+}
+
 // proveBranch returns nil if only another device's checkpoint remains of the other branch.
 func (c *Core) proveBranch(twin, n *history.Node) []byte {
 	var other format.Signed
@@ -58,6 +64,10 @@ func (c *Core) confesses(p *peer) bool {
 // since a server can withhold those.
 func (c *Core) hearConfessions() {
 	for _, p := range c.peers {
+		// The statement may have come before the first branch did, or before a restart.
+		if c.compare(p).lacks && !c.raised(Equivocation, p.ID) && c.confesses(p) {
+			c.sooner(&p.confessedAt, proofWait)
+		}
 		if !c.due(p.confessedAt) {
 			continue
 		}

@@ -108,7 +108,7 @@ func (c *Core) writeCheckpoint() {
 	if len(attachments)+len(data)/format.ChunkSize >= format.MaxChunksPerCheckpoint {
 		return
 	}
-	h := format.Header{Kind: format.Checkpoint, Op: &format.Op{Trails: c.trails(), After: after}}
+	h := format.Header{Kind: format.Checkpoint, Op: &format.Op{Trails: c.trails(), After: after, Hearsay: c.state.Hearsay}}
 	for piece := range slices.Chunk(data, format.ChunkSize) {
 		chunk := c.PutChunk(c.keys.Seal(c.cfg.Rand, *c.writeKey, c.contentContext("snapshot", c.id), piece))
 		delete(c.staged, chunk)

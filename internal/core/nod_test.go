@@ -53,11 +53,7 @@ func (t *thief) proof(reader *member, said, echoed format.Statement) []byte {
 // statementIn returns the statement in an envelope for the thief.
 func (t *thief) statementIn(envelope []byte) format.Statement {
 	t.rig.Helper()
-	opened, err := t.post.Open(envelope)
-	t.rig.ok(err)
-	letter, err := format.ParseLetter(opened.Letter)
-	t.rig.ok(err)
-	s, err := format.ParseStatement(t.Vault(), letter.Statement)
+	s, err := format.ParseStatement(t.Vault(), t.letterIn(envelope).Statement)
 	t.rig.ok(err)
 	return s.Statement
 }

@@ -202,7 +202,8 @@ func (c *Core) Prepare() {
 
 // adoptIdentity stores new keys and starts a new run of statements under them.
 func (c *Core) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
-	c.state.Lease, c.state.Issued, c.state.Restored, c.state.TrailFrom, c.state.Swept = 0, nil, 0, 0, c.wall
+	c.state.Lease, c.state.Issued, c.state.Restored, c.state.Swept = 0, nil, 0, c.wall
+	c.state.TrailFrom, c.state.Hearsay = 0, 0
 	for _, p := range c.state.Peers {
 		*p = peerState{Statement: p.Statement, Arrived: p.Arrived, Known: c.wall}
 	}

@@ -231,3 +231,25 @@ func (t *thief) send(to *member, revisions ...format.Signed) {
 		revisions = revisions[n:]
 	}
 }
+
+// letterIn opens an envelope for the thief.
+func (t *thief) letterIn(envelope []byte) *format.Letter {
+	t.rig.Helper()
+	opened, err := t.post.Open(envelope)
+	t.rig.ok(err)
+	letter, err := format.ParseLetter(opened.Letter)
+	t.rig.ok(err)
+	return letter
+}
+
+func (t *thief) revisionsIn(envelopes [][]byte) (all []*format.Revision) {
+	t.rig.Helper()
+	for _, envelope := range envelopes {
+		for _, signed := range t.letterIn(envelope).Revisions {
+			r, err := format.ParseRevision(t.Vault(), signed)
+			t.rig.ok(err)
+			all = append(all, r)
+		}
+	}
+	return all
+}

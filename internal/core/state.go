@@ -50,6 +50,8 @@ type state struct {
 	Accused []format.Hash `cbor:"19,keyasint,omitempty"`
 	// TrailFrom is the lowest number from which this device can list all its own revisions, if its bases claim a lower one.
 	TrailFrom uint64 `cbor:"20,keyasint,omitempty"`
+	// Hearsay is the highest of its own numbers that it knows only from a checkpoint, as after a restore.
+	Hearsay uint64 `cbor:"22,keyasint,omitempty"`
 	// Upkeep counts the erased revisions that are not edits, for each identity that this device has had.
 	Upkeep map[format.DeviceID]int `cbor:"21,keyasint,omitempty"`
 	// Layout is stateLayout, or 0 in a store that needs upgrade.

@@ -63,7 +63,7 @@ func (c *Core) guardTrail(before format.Trail) {
 	after, from := c.trail(c.id), before.From
 	for _, s := range before.Steps {
 		if s.Seq >= after.From && !after.Has(s) {
-			from = s.Seq + 1
+			from = max(from, s.Seq+1)
 		}
 	}
 	if from > after.From {

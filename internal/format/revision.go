@@ -96,6 +96,8 @@ type Op struct {
 	Takeover []Hash `cbor:"14,keyasint,omitempty"`
 	// Carries is the orphan that an Edit writes again.
 	Carries *Ref `cbor:"15,keyasint,omitempty"`
+	// Hearsay is the number up to which a Checkpoint's author has its own trail from another's word.
+	Hearsay uint64 `cbor:"16,keyasint,omitempty"`
 }
 
 // Cut is what the signer had seen of one device.
