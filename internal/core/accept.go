@@ -188,6 +188,10 @@ func (c *Core) attach(r *format.Revision, local bool) error {
 		c.put(Bodies, posKey(n.Pos), nonNil(r.Raw.Body))
 	}
 	c.out.Trace.Revisions = append(c.out.Trace.Revisions, traceNode(n))
+	if !c.roster.Get(r.Author).Paired() {
+		// Whatever its kind, it may be the tip by which a cut covers earlier edits.
+		c.records, c.out.Changed, c.state.Uncounted = nil, true, true
+	}
 	switch {
 	case r.Kind.IsAct() && !c.holdsAct(r.Hash):
 		if c.enactSoon(r); local {

@@ -161,8 +161,6 @@ func (c *Core) merge(n *history.Node, body []byte) {
 		c.records = nil
 	case c.saving != nil:
 		c.records.Apply(records.Batch{Origin: origin(n), Body: c.saving})
-	case !c.roster.Get(n.Author).Paired():
-		c.records = nil // It may change which earlier edits a cut is known to cover.
 	default:
 		b, err := c.openEdit(n, body, false)
 		if err == nil {

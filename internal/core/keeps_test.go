@@ -67,3 +67,22 @@ func TestCutWithALostTipCoversOnlyWhatWasStoredInTime(t *testing.T) {
 		t.Fatalf("the edit from before the removal shows: %v; the one from after: %v; %d are held", d[2].has("early"), d[2].has("late"), d[2].Status().Held)
 	}
 }
+
+// The last revision under a cut need not be an edit, and may come in a page of its own.
+func TestEditsApplyOnceTheTipOfTheirCutArrives(t *testing.T) {
+	r, d := newRig(t, 3)
+	d[1].put("bank")
+	d[1].purge("old")
+	d[0].take(d[1].envelopes()...)
+	r.ok(d[0].Remove(d[1].ID()))
+	backlog := steal(d[2]).revisionsIn(d[1].envelopes())
+	remover := steal(d[0])
+	d[2].take(remover.seal(d[2], &format.Letter{Acts: []format.Signed{d[0].Roster().Of(format.Remove)[0].Raw}}))
+	for i, rev := range backlog {
+		pin := remover.keys.Link.Sign(format.PinHash(remover.Vault(), []format.Hash{rev.Hash}))
+		d[2].take(remover.seal(d[2], &format.Letter{Revisions: []format.Signed{rev.Raw}, Pin: &pin}))
+		if last := i == len(backlog)-1; d[2].has("bank") != last || last && rev.Kind != format.Checkpoint {
+			t.Fatalf("after %d of %d revisions, the last a %v, the edit shows: %v", i+1, len(backlog), rev.Kind, d[2].has("bank"))
+		}
+	}
+}
