@@ -216,7 +216,10 @@ func (c *Core) takeAnswer(p *peer, m *mail) {
 		if f.peer == p && f.serial == m.Serial && f.source.deposit == nil {
 			// Every copy of a device answers, and only one may have anything.
 			progress := c.markRepeats(m) || m.progress
-			c.answerCame(lane, progress, m.Purpose == format.Answer && (progress || !c.copied(p)))
+			// A page with nothing new may be a replay, and buys its path no time.
+			if last := m.Purpose == format.Answer && (progress || !c.copied(p)); last || progress {
+				c.answerCame(lane, progress, last)
+			}
 		}
 	}
 }

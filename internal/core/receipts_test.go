@@ -24,10 +24,14 @@ func newPostbox(owner *member) *postbox {
 	owner.SetOnline(true)
 	want := owner.flush().Want
 	c := &postbox{owner: owner, path: want[slices.IndexFunc(want, func(p wire.Path) bool { return p.Role == wire.Mailbox })]}
-	var err error
-	c.Boxes, err = mailbox.NewBoxes(&mailbox.MemStore{}, owner.rig.servers[c.path.Server.Key], rand.Reader, 0)
-	owner.rig.ok(err)
+	c.Boxes = owner.rig.boxes(c.path)
 	return c
+}
+
+func (r *rig) boxes(path wire.Path) *mailbox.Boxes {
+	boxes, err := mailbox.NewBoxes(&mailbox.MemStore{}, r.servers[path.Server.Key], rand.Reader, 0)
+	r.ok(err)
+	return boxes
 }
 
 func (c *postbox) open() { c.owner.Up(c.path, &wire.Welcome{Quota: mailbox.DefaultQuota}) }

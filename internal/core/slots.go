@@ -203,7 +203,7 @@ func (c *Core) takeParts(l *link, reply *wire.Fetched) {
 			}
 		}
 	}
-	progress := false
+	progress, gained := false, 0
 	for _, part := range reply.Parts {
 		var m *mail
 		if len(part.Data) > 0 {
@@ -213,6 +213,9 @@ func (c *Core) takeParts(l *link, reply *wire.Fetched) {
 		if read {
 			c.read(m)
 			progress = progress || m.progress || c.markRepeats(m)
+			if m.progress {
+				gained += len(part.Data)
+			}
 		}
 		if d != nil && slices.ContainsFunc(d.manifest, func(e format.Entry) bool { return e.ID == part.ID }) {
 			// A mailbox can answer with another genuine part, so only news proves this one done.
@@ -223,7 +226,10 @@ func (c *Core) takeParts(l *link, reply *wire.Fetched) {
 	}
 	for lane, f := range c.fetches {
 		if f.source != nil && f.source.link == l && f.source.deposit != nil && len(reply.Parts) > 0 && reply.Parts[0].ID == f.first {
-			c.answerCame(lane, progress, true)
+			// A mailbox that gives little, and slowly, must not keep the others from their turn.
+			if c.answerCame(lane, progress, true); gained < format.PageSize/2 && c.now-f.sent > c.patience() {
+				l.failedAt[lane] = c.now
+			}
 		}
 	}
 }

@@ -1,0 +1,102 @@
+package core_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/mailbox"
+	"keystead.example/keystead/internal/wire"
+)
+
+// A relay that repeats one page of an answer must not keep a device from asking the other relay.
+func TestReplayedPageHoldsUpNoFetch(t *testing.T) {
+	r, d := newRig(t, 2)
+	peer, reader := steal(d[0]), d[1]
+	relays := reader.openRelays()
+	d[0].put("bank")
+	news := peer.seal(reader, &format.Letter{Statement: steal(reader).letterIn(d[0].envelopes()[0]).Statement})
+	for _, path := range relays {
+		reader.Receive(path, &wire.Packet{Data: news})
+	}
+	var page []byte
+	var old [32][]byte // enough that the page is not remembered
+	for i := range old {
+		old[i] = peer.seal(reader, new(format.Letter))
+	}
+	for began := r.elapsed; r.elapsed-began < 30*time.Second; r.elapsed += 50 * time.Millisecond {
+		for _, s := range reader.flush().Sends {
+			packet, ok := s.Message.(*wire.Packet)
+			if !ok || packet.Data[0] == pokeTag {
+				continue
+			}
+			if letter := peer.letterIn(packet.Data); letter.Purpose == format.Pull && s.Path == relays[1] {
+				if page == nil {
+					t.Fatal("the liar was meant to be asked first")
+				}
+				return
+			} else if letter.Purpose == format.Pull {
+				page = peer.seal(reader, &format.Letter{Purpose: format.Page, Serial: letter.Serial})
+			}
+		}
+		for _, data := range append(old[:], page) {
+			reader.Receive(relays[0], &wire.Packet{Data: data})
+		}
+	}
+	t.Fatal("the honest relay was not asked in 30 s")
+}
+
+// A mailbox that hands over one small part at a time, ever more slowly, must not keep a device from the honest one.
+func TestDrippingMailboxHoldsUpNoFetch(t *testing.T) {
+	r, d := newRig(t, 2)
+	for i := range 300 {
+		d[0].put(fmt.Sprint("site", i))
+	}
+	boxes := map[wire.Path]*mailbox.Boxes{}
+	var paths []wire.Path
+	open := func(m *member) {
+		m.SetOnline(true)
+		paths = slices.DeleteFunc(m.flush().Want, func(p wire.Path) bool { return p.Role != wire.Mailbox })
+		for _, path := range paths {
+			if boxes[path] == nil {
+				boxes[path] = r.boxes(path)
+			}
+			m.Up(path, &wire.Welcome{Quota: mailbox.DefaultQuota})
+		}
+	}
+	var drip *wire.Fetched
+	var dripAt time.Duration
+	delay, drips := 50*time.Millisecond, 0
+	serve := func(m *member, s core.Send) {
+		switch request := s.Message.(type) {
+		case *wire.CheckIn:
+			m.Receive(s.Path, boxes[s.Path].CheckIn(r.now(), s.Path.Channel, request, mailbox.Ample()).Reply)
+		case *wire.Fetch:
+			reply, err := boxes[s.Path].Fetch(r.now(), s.Path.Channel, request)
+			if r.ok(err); s.Path != paths[0] {
+				m.Receive(s.Path, reply)
+				return
+			}
+			reply.Parts, drip, dripAt = reply.Parts[:1], reply, r.elapsed+delay
+			delay, drips = min(delay*3/2, 7*time.Second), drips+1
+		}
+	}
+	for _, m := range d {
+		open(m)
+		for began := r.elapsed; r.elapsed-began < 30*time.Second; r.elapsed += 10 * time.Millisecond {
+			if drip != nil && r.elapsed >= dripAt {
+				m.Receive(paths[0], drip)
+				drip = nil
+			}
+			for _, s := range m.flush().Sends {
+				serve(m, s)
+			}
+		}
+	}
+	if drips == 0 || !d[1].has("site299") {
+		t.Fatalf("after 30 s and %d parts from the liar, the last edit has arrived: %v", drips, d[1].has("site299"))
+	}
+}
