@@ -21,6 +21,7 @@ func (w *world) checkStep(d *device, out *core.Output, acts set) {
 	w.checkHead(d)
 	for _, x := range out.Trace.Exchanges {
 		w.checkFlagged(d, x, out.Findings)
+		w.noteClaim(x)
 		for _, o := range w.devices {
 			if o.id == x.Peer {
 				o.stated = max(o.stated, x.Counter)
@@ -295,8 +296,26 @@ func (w *world) unprovable(d *device, author format.DeviceID) bool {
 	return w.outran(author, d.fooled)
 }
 
-// confessed reports whether an alarm without a proof can rest on its author's own statement: the
-// author has really signed two histories, or lied, and the device has yet to store both.
+// noteClaim records the tips that a device's statement gives for its own chain.
+func (w *world) noteClaim(x labhook.Exchange) {
+	tips := history.Of(refs(x.Theirs), x.Peer)
+	if !slices.ContainsFunc(w.claims[x.Peer], func(o []format.Ref) bool { return slices.Equal(o, tips) }) {
+		w.claims[x.Peer] = append(w.claims[x.Peer], tips)
+	}
+}
+
+// confessed reports whether an alarm without a proof rests on its author's own statement. That names
+// a real revision which the device lacks, beside another tip, or with the number of one that the device stores.
 func (w *world) confessed(d *device, f core.Finding) bool {
-	return f.Confessed && (w.forked[f.Devices[0]] || w.lied(f.Devices[0])) && !w.provable(d, f.Devices[0])
+	author := f.Devices[0]
+	shows := func(tips []format.Ref) bool {
+		return slices.ContainsFunc(tips, func(t format.Ref) bool {
+			r := w.byHash[t.Hash]
+			return r != nil && !d.disk.keeps(r) && slices.ContainsFunc(w.revisions, func(o *revision) bool {
+				apart := o.Author == author && !o.past.has(r) && !r.past.has(o)
+				return apart && (slices.Contains(tips, o.Ref()) || o.Seq == r.Seq && d.disk.holds.has(o))
+			})
+		})
+	}
+	return f.Confessed && w.forked[author] && !w.provable(d, author) && slices.ContainsFunc(w.claims[author], shows)
 }
