@@ -22,7 +22,7 @@ type settings struct {
 	direct, separate, alone, noRelays bool
 	keystead                          string
 	size                              int64
-	settle, pause, outage             time.Duration
+	settle, pause, outage, stay       time.Duration
 }
 
 // Roles must be passed to child.Main by any program that runs the benchmarks.
@@ -64,7 +64,7 @@ func Command() *cobra.Command {
 	cmd, s = add("wake", "Count the bytes of a wake with nothing new", 3, measureWake)
 	cmd.Flags().BoolVar(&s.alone, "alone", false, "keep the other devices offline")
 	cmd.Flags().IntVar(&s.asleep, "asleep", 0, "`number` of other devices to keep offline")
-	cmd.Flags().DurationVar(&s.pause, "for", 0, "how long the device stays (default: four times --settle)")
+	cmd.Flags().DurationVar(&s.stay, "for", 0, "how long the device stays (default: four times --settle)")
 	cmd, s = add("join", "Time a fifth device from the pairing code to the whole vault", 10, measureJoin)
 	cmd.Flags().BoolVar(&s.separate, "separate", false, "save each record as an edit of its own, instead of importing them")
 	add("history", "Compare sizes and times after a hundred edits and after --count", 1_000_000, measureHistory)

@@ -91,7 +91,7 @@ func measureWake(ctx context.Context, s settings, out io.Writer) error {
 			before := r.ipBytes()
 			r.spawn(away)
 			r.do(away, "resume")
-			r.sleep(cmp.Or(r.pause, 4*r.settle))
+			r.sleep(cmp.Or(r.stay, 4*r.settle))
 			socket = append(socket, r.do(away, "close").SocketBytes)
 			r.sleep(r.settle)
 			ip = append(ip, r.ipBytes()-before)
