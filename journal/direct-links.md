@@ -3,7 +3,7 @@
 ## Problem
 Devices find each other by mDNS, by a configured address, or through a relay. Each pair should get one link, strangers
 should learn nothing, and a QUIC handshake is dear: 5 kB of UDP payload (`TestOneLinkThenSilence`), against budgets of
-16 kB for a wake and 20 kB for an idle hour. Only the chosen design was built; the others were rejected on paper.
+16 kB for a wake and 20 kB for an idle hour. Options given without figures were rejected on paper.
 
 ## Knock first
 Dialling QUIC at every candidate from both ends is the obvious way. It sends padded 1,200-byte packets, with
@@ -17,6 +17,48 @@ handshake from an address that has not knocked.
 The certificate is a throwaway. Each end proves the meeting secret with an HMAC over the TLS exporter, so a machine in
 the middle that passes knocks along cannot pass the proof along (`TestProofIsBoundToTheSession`).
 
+## A link only for a reason
+Until `28d841a` every pair that could link did so, and that tripled the bytes of a wake. Both designs ran in turn, three
+times, on two cores of a busy machine: `keystead-lab bench ... --direct` in a namespace. Wakes are in kB of IP traffic,
+of all devices and servers.
+
+| | Always link (`28d841a`) | For a reason (`ac333f6`) | Direct links off |
+|---|---|---|---|
+| `wake`: first | 50.0-55.6 | 19.6-25.3 | 16.1-20.6 |
+| later | 40.1-52.3 | 13.4-17.1 | 13.8-16.4 |
+| `wake --settle 6s --for 8s`: first | 47.4-53.3 | 18.8-25.7 | 15.1-18.5 |
+| later | 43.1-47.8 | 14.8-15.8 | 14.7-16.9 |
+| `wake --asleep 1`: later | 42.8-46.1 | 20.9-22.8 | 20.2-22.1 |
+| `wake --alone`: later | 15.8-15.9 | 14.8-15.0 | 13.6-13.8 |
+| `wake --for 30s`: later | 49.0-51.2 | 21.0-21.5 | 16.2-16.9 (two runs) |
+| `idle --for 10m --count 3`, one run, kB in 30 minutes | 8.16 | 8.23 | |
+| `edit --count 500`, p50 in ms | 4.1, 4.1, 4.8 | 4.9, 4.0, 4.5 | |
+| p99 | 9.9, 7.6, 11.5 | 9.7, 9.1, 11.5 | |
+| `attachment --size 50000000 --count 3`, on all, s | 3.2, 4.4, 4.1 | 3.1, 3.1, 3.4 | |
+| `join --count 3`, ms | 115, 83, 104 | 83, 73, 93 | |
+
+A wake's own UDP is now one announcement of 234 bytes. The first wake is still dearer than with links off. In one trace the
+other four devices' cards fell in a window, but they are over before the first wake with `--settle 6s`, and we did not
+find what is left. With `--for 30s` the first wake, which has all five cards, took 45-57 kB against 50-61.
+
+It is a trade. An edit between two devices on one network now takes the relay's round trip; loopback hides that, and
+we had no way to add delay. When every server withholds it, it arrives in 2.3 s where a standing link took 10 ms. A link
+across NATs is up 100-160 ms after an attachment is saved, by a test that looks every 50 ms.
+
+| Option | Why not |
+|---|---|
+| Link after a device has stayed a while | It moves the cost and saves none for a device that stays. |
+| One switch: link with all if any peer is silent | Some peer is nearly always asleep. Hence tags, and a list of the spared. |
+| List the sought, not the spared | Two devices that do not know each other would not link, nor would one that sends no list. |
+| Announce a digest of the head, and link if it differs | Every edit needs an announcement, and equal heads may still owe an acknowledgement. |
+| Greetings in sealed datagrams, with no QUIC | About 1.1 kB a peer, which is more than the budget has left. |
+| Announce at once on waking | Peers that have been seeking the sleeper would link before the relay had settled it. |
+| An offer as soon as a peer is silent | Built: with one peer asleep, later wakes took 25.6 and 32.7 kB against 20.9 and 24.5 with links off. The card does its job. |
+| No cards | Devices on two networks could not meet once the relays fail, which a standing link allowed. A card costs about 4.5 kB where links cost 33. |
+
+Our first version held back offers for two seconds after a relay connected, as the old one had. An attachment was then
+over before its offer left, and five NAT tests failed.
+
 ## Names without clocks
 The usual rotating name is a keyed hash of the time. Devices here must meet with clocks set to 2001 and 2040, so a name
 is the node ID sealed under a random nonce. The price is that a recorded name can be replayed to test for a vault's
@@ -29,7 +71,7 @@ process start, and 108 ms with both firewalls.
 ## No keepalive
 NATs forget idle UDP in as little as 30 s. A keepalive every 25 s is about 16 kB an hour for each link, and a device has
 four. Punching again whenever a beacon finds the link dead costs 6 kB each time. So an idle link is left to die, and is
-made again once the relays have been sent 8 KiB: never much more is spent on punching than on the traffic it would carry.
+made again at the next reason.
 With no relay up the link is the only path, and it is tested every 20 s.
 
 A link is judged by QUIC's count of received packets, since acknowledgements come however busy the application is. The

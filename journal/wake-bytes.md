@@ -63,6 +63,11 @@ connects for a second of CPU rose by 0.8%, and by 2% with the later changes to t
 connection and its close took 633, 609, 479, 562, 642 and 469 µs before, and 493, 452, 567, 635, 488 and 493 µs after, which
 proves nothing. A third of that time is X25519 and a sixth Ed25519; system calls are under a quarter.
 
+## Direct links
+
+A QUIC link to each of four peers added about 33 kB. They are now [made only for a reason](direct-links.md#a-link-only-for-a-reason),
+and a wake that needs none pays 234 bytes for one announcement.
+
 ## What was left
 
 None of these was built, so the savings are estimates.
