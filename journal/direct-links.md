@@ -30,7 +30,7 @@ of all devices and servers.
 | later | 43.1-47.8 | 14.8-15.8 | 14.7-16.9 |
 | `wake --asleep 1`: later | 42.8-46.1 | 20.9-22.8 | 20.2-22.1 |
 | `wake --alone`: later | 15.8-15.9 | 14.8-15.0 | 13.6-13.8 |
-| `wake --for 30s`: later | 49.0-51.2 | 21.0-21.5 | 16.2-16.9 (two runs) |
+| `wake --for 30s`: later | 49.0-51.2 | 21.0-21.5 | 16.2-16.9 |
 | `idle --for 10m --count 3`, one run, kB in 30 minutes | 8.16 | 8.23 | |
 | `edit --count 500`, p50 in ms | 4.1, 4.1, 4.8 | 4.9, 4.0, 4.5 | |
 | p99 | 9.9, 7.6, 11.5 | 9.7, 9.1, 11.5 | |
