@@ -150,7 +150,7 @@ The old rule wanted it within 5 s of any statement that showed a second branch n
 | Whose chain | Verdict | Why |
 |---|---|---|
 | A third device's | The rule was wrong | The signer could have invented the hash. An alarm on its word would let one device frame another, against `no_false_alarm` |
-| The receiver's own | The rule was wrong | It is still one peer's word, and the design wants this alarm "with proof". That word does mean `restored` (`protocol.md`), which is now demanded |
+| The receiver's own | The rule was wrong | It is still one peer's word, and the design wants this alarm "with proof". That word does mean `restored` (`protocol.md`), which is now demanded, unless the backup already held that finding |
 | The signer's | **It stands** | The device holds two signatures of one author, with one number and two hashes, or that author's own list of two tips. That is the design's evidence, and "the side that is ahead checks its own hash" |
 
 The third could be argued: the workloads say "first *completed* exchange", and a proof is documented as two revisions. But if the alarm
@@ -188,14 +188,19 @@ The first form of "lacked the key" asked whether the newcomer *held* a grant who
 removals and pairings together showed that to be a wrong guess: acts travel ahead of their parents, so a device grants, and uses a grant, before any frontier shows why.
 It now goes by the granter's `membership` findings too.
 
-### Three more faults of the checker
-The same runs failed three older rules, each on behaviour that `protocol.md` lays down. All three changes accept what used to be refused, and each has a doctored record just outside it.
+### Five more faults of the checker
+Those runs and some random ones failed five older rules on sound behaviour. All five changes accept what used to be refused, and each has a doctored record.
 
 | The record | Why the product was right | Now |
 |---|---|---|
 | A device overwrote or deleted a record while a removed device's edit of it was held there. A keep came later, and that edit showed again (four vaults) | A held value is not shown, so nobody replaced it | Either outcome passes, unless the writer cannot have known of the removal, or had a cut that covers the edit, or followed a device that must have kept it |
 | A remover knew of an admission only as an act without its parents. The checker called the newcomer suspended, and its applied edits forgeries | A cut lists acts by hash, whatever the frontier | The remover's `membership` finding counts, if it came before the removal and on the same disk. The newcomer then owes all that a survivor does |
 | A newcomer was put out before it had fetched its own admission, and its store showed no values | It "neither reads nor writes" until it holds its sponsor's frontier | Other devices' edits are not looked for in that store |
+| A suspended device removed a paired one, and only suspended devices took that. The checker put the target out | Paired devices do not listen to a suspended one | A suspended device is no witness to a removal, if a paired one is left |
+| Attaching a file failed, because the record's deletion arrived after the lab had chosen it | The record was gone | Excused if the deletion came during that save |
+
+Mending the fourth showed that "it knew that the signer was removed" had depended on the order of the record. With that mended, one run failed in which every device
+had applied a removal that was signed ten seconds before its signer's own, and arrived after. Such a removal now counts when announced; one signed afterwards still does not.
 
 ### Removed while pairing
 The lab removed a newcomer 0.75 s after its admission, and the newcomer raised `removed`, which was true. Both violations came from the record

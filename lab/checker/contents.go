@@ -191,10 +191,7 @@ func (v *vault) reborn(l ledger, path record.Hash) bool {
 		if e.Delete || e.rev == nil {
 			return false
 		}
-		looked := e.Due
-		if i := slices.Index(e.by.edits, e); i > 0 {
-			looked = max(looked, e.by.edits[i-1].returned)
-		}
+		looked := e.looked()
 		return slices.ContainsFunc(l.byRecord[path], func(d *edit) bool {
 			return d.Delete && d.rev != nil && d.by != e.by && v.saw(e, d) && v.got(e.by, d.rev) > looked && v.mayNotHold(l, d)
 		})

@@ -90,8 +90,9 @@ func (v *vault) mayRefuse(e *edit) bool {
 	if e.Due < m.ready || !m.running.throughout(e.Due, e.returned+lag) || v.expelled(m, e.returned+v.Tolerance) || v.blindBy(e.returned) {
 		return true
 	}
-	forestalled := e.Delete && slices.ContainsFunc(v.edits, func(d *edit) bool {
-		return d.Delete && d.Record == e.Record && d.rev != nil && v.got(m, d.rev) <= e.returned
+	// A file, too, needs a record to go to.
+	forestalled := (e.Delete || e.Class == record.Attachment) && slices.ContainsFunc(v.edits, func(d *edit) bool {
+		return d.Delete && d.Record == e.Record && d.rev != nil && v.got(m, d.rev) <= e.returned && (e.Delete || v.got(m, d.rev) > e.looked())
 	})
 	if forestalled || e.Record == record.Digest("") { // there was no record left to change
 		return true

@@ -339,6 +339,16 @@ func TestExcusesOfConverged(t *testing.T) {
 			s.b.hear(s.a).Chunks = nil
 			s.c.hear(s.a)
 		}},
+		{"a removal that outlives its signer's", "ended without", func(s *story, bad bool) {
+			if !bad {
+				s.c.remove(s.b)
+			}
+			if s.a.remove(s.c); bad {
+				s.c.remove(s.b)
+			}
+			s.wait(5 * sec)
+			s.a.flag(membership, s.c, s.b)
+		}},
 		{"the removal of a sponsor's earlier identity", "ended without", func(s *story, bad bool) {
 			sponsor := s.c
 			if s.a.remove(s.c); bad {
@@ -378,6 +388,12 @@ func TestExcusesOfNoLoss(t *testing.T) {
 			s.b.hear(s.a)
 			pick(bad, s.b, s.c).log(&record.Edit{Due: s.now, Record: item, Delete: true})
 			s.c.hear(s.a)
+		}},
+		{"a file for a record that was just deleted", "refused an edit", func(s *story, bad bool) {
+			s.a.save(&record.Edit{Delete: true})
+			before := s.now
+			s.a.spread()
+			s.b.log(&record.Edit{Due: pick(bad, before, s.now), Record: item, Class: record.Attachment})
 		}},
 		{"a newcomer short of its sponsor's frontier", "refused an edit", func(s *story, bad bool) {
 			d := s.newcomer(s.a)

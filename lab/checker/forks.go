@@ -121,9 +121,17 @@ func (v *vault) checkSplit(m, peer *member, s split, t time.Duration) {
 	author, cause := s.ours.Author, "its exchange with "+peer.id.String()
 	outlived := peer.swapped(always, t) && !v.covers(peer.frontierAt(t), s.theirs) // that exchange can never complete
 	v.demandAlarm(m, s, t, cause, author == peer.key && !s.hidden() && !outlived)
-	if author == m.key && !s.hidden() {
+	if author == m.key && !s.hidden() && !m.backedUpRestored(t) {
 		v.demand(m, t, cause+", which had another branch of its own chain", flag{restored, m.key, m.diskSince(t)})
 	}
+}
+
+// backedUpRestored reports whether the disk that m had at t was a backup with a restored finding already on it.
+func (m *member) backedUpRestored(t time.Duration) bool {
+	since := m.diskSince(t)
+	return slices.ContainsFunc(m.disks, func(d disk) bool {
+		return d.at == since && m.flagged(restored, m.key, m.diskSince(d.copied), d.copied)
+	})
 }
 
 // checkTwinsHeld demands the alarm from each device that stores two revisions with one number, however they came.

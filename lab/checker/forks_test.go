@@ -80,6 +80,16 @@ func TestWhenEquivocationIsOwed(t *testing.T) {
 			s.b.flag(diverged, s.a)
 			joinBranches(s, nil)
 		}},
+		{"a backup may have that finding already", `did not flag "restored"`, func(s *story, bad bool) {
+			branchOff(s, 2)
+			s.wait(2 * sec)
+			s.b.flag(restored, s.b)
+			s.wait(sec)
+			s.b.restart(&record.Fault{Kind: record.Restore, By: s.now - pick(bad, 0, 2*sec)}, 2)
+			s.b.glimpse(s.a)
+			s.b.flag(diverged, s.a)
+			joinBranches(s, nil)
+		}},
 		{"a longer branch hides no other divergence", `device 0 did not flag "diverged"`, func(s *story, bad bool) {
 			branchOff(s, 2)
 			s.a.put()

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -159,6 +160,14 @@ type edit struct {
 	by       *member
 	returned time.Duration
 	rev      *revision // nil if it failed, or was never stored
+}
+
+// looked is the earliest that the lab can have chosen the edit's record among those that the device showed.
+func (e *edit) looked() time.Duration {
+	if i := slices.Index(e.by.edits, e); i > 0 {
+		return max(e.Due, e.by.edits[i-1].returned)
+	}
+	return e.Due
 }
 
 // got is when a member first had a revision on disk, singly or under a checkpoint.

@@ -170,3 +170,16 @@ func TestANewcomerThatNeverGotTheVault(t *testing.T) {
 		d.final.Values = nil
 	}}})
 }
+
+func TestASuspendedDeviceRemovesNobody(t *testing.T) {
+	run(t, Converged, []twist{{"its target still owes a survivor's due", "ended without", func(s *story, bad bool) {
+		s.a.remove(s.c)
+		s.b.hear(s.a)
+		d := s.newcomer(s.c)
+		s.c.admit(d)
+		d.remove(s.b)
+		if s.a.put(); !bad {
+			s.b.hear(s.a)
+		}
+	}}})
+}

@@ -328,30 +328,39 @@ func (v *vault) lastOwn(m *member, kind string, t time.Duration) *revision {
 	return nil
 }
 
-// applyRemovals decides who is out. A removal may die with its author's disk, or
-// be refused because its author was itself removed; then its target stays.
+// applyRemovals decides who is out. A removal may die with its author's disk, or be
+// refused because its author was itself removed or suspended; then its target stays.
 func (v *vault) applyRemovals() {
 	targeted := map[record.Hash]bool{}
 	for _, r := range v.removals {
 		targeted[r.key] = true
-	}
-	for _, r := range v.removals {
 		if r.rev = v.lastOwn(r.by, record.RemoveRevision, r.at); r.rev != nil {
 			r.at = r.rev.made
 		}
-		witnesses, holders := 0, 0
-		for _, m := range v.members {
-			if m.final != nil && !targeted[m.key] {
-				witnesses++
-				if r.rev == nil || v.covers(m.final.Frontier, r.rev.Ref) || v.announced(m, r) {
-					holders++
-				}
-			}
-		}
-		if target := v.byKey[r.key]; target != nil && (holders > 0 || witnesses == 0 || v.announced(target, r)) {
-			r.target, target.out = target, min(target.out, r.at)
-		} else if m := v.stillPairing(r); target == nil && m != nil {
+		if m := v.stillPairing(r); v.byKey[r.key] == nil && m != nil {
 			m.cutShort = min(m.cutShort, r.at)
+		}
+	}
+	witnesses := slices.DeleteFunc(slices.Clone(v.members), func(m *member) bool { return m.final == nil || targeted[m.key] })
+	v.putOut(witnesses)
+	// A suspended device is no witness, if a paired one is left.
+	if paired := slices.DeleteFunc(witnesses, func(m *member) bool { return m.out != never }); len(paired) > 0 {
+		v.putOut(paired)
+	}
+}
+
+// putOut applies the removals that reached their target or a witness, and the suspensions that follow.
+func (v *vault) putOut(witnesses []*member) {
+	for _, m := range v.members {
+		m.out = never
+	}
+	for _, r := range v.removals {
+		holds := func(m *member) bool {
+			return r.rev == nil || v.covers(m.final.Frontier, r.rev.Ref) || v.announced(m, r)
+		}
+		r.target = nil
+		if target := v.byKey[r.key]; target != nil && (len(witnesses) == 0 || slices.ContainsFunc(witnesses, holds) || v.announced(target, r)) {
+			r.target, target.out = target, min(target.out, r.at)
 		}
 	}
 	for range v.members { // suspension passes down a chain of sponsors
@@ -385,15 +394,16 @@ func (v *vault) admission(m, sponsor *member) *revision {
 	return v.lastOwn(sponsor, record.AdmitRevision, m.ready+v.Tolerance)
 }
 
-// announced reports whether m's last disk took a removal whose signer it still counted as paired.
+// announced reports whether m's last disk took a removal whose signer it still counted as paired, or that was signed while it was.
 // A removal may be stored ahead of its parents, and then no frontier shows it.
 func (v *vault) announced(m *member, r *removal) bool {
 	if target := v.byKey[r.key]; target == nil || m != target && target.sponsor == r.by.id {
 		return false // its admission is announced with the same two names
 	}
+	late := slices.ContainsFunc(v.removals, func(o *removal) bool { return o.key == r.by.key && o.at <= r.at+v.Tolerance })
 	return slices.ContainsFunc(after(m.findings, r.at-v.Tolerance), func(f timed[*record.Finding]) bool {
 		return f.body.Kind == membership && slices.Equal(f.body.Devices, []record.Hash{r.by.key, r.key}) &&
-			!v.knowsRemoved(m, r.by, f.at-lag) && !m.lostDisk(f.at, never-1)
+			(!late || !v.knowsRemoved(m, r.by, f.at-lag)) && !m.lostDisk(f.at, never-1)
 	})
 }
 
