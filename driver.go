@@ -119,14 +119,14 @@ func (v *Vault) act(out core.Output) {
 		v.hooks.OnCommit(t)
 	}
 	v.transmit(out)
+	v.publish(out)
+	v.logRejections(out.Rejections)
 	if mark := v.core.Mark(); mark != v.mark && len(out.Writes) > 0 {
 		if err := v.marks.Write(v.core.ID(), mark); err != nil && v.mark.Version == 0 {
 			v.options.Logger.Warn("cannot keep the second copy of the head", "error", err)
 		}
 		v.mark = mark
 	}
-	v.publish(out)
-	v.logRejections(out.Rejections)
 	if out.Scrub {
 		if err := v.store.Scrub(); err != nil {
 			v.options.Logger.Warn("cannot rewrite the store without its erased data", "error", err)
