@@ -74,5 +74,8 @@ it, but changes the load: an unlocked device merges all that arrives. We did not
 A hundredth of `many-machines` (200 devices on 10 shares, 10 servers on 10 more, 13 minutes) left 307 kB: 27 kB for a
 share of 20 devices, 2 to 6 kB for a server's. Extrapolated to 850 and 150 such shares, that is about 24 MB.
 
+With the reasons of rejections recorded too, and with 2 of the 10 servers lying throughout, a share of 20 devices left
+36 to 45 kB. Extrapolated in the same way, that is about 35 MB.
+
 Machines' clock offsets are not estimated. With one exchange of a few messages per pair of machines and round trips of
 40-150 ms, we expected an estimate no better than the clocks.
