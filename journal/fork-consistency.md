@@ -87,3 +87,26 @@ out itself, so it presents only a 16-byte incarnation, and the mailbox verifies 
 A conviction is a revision, although the starting design let a link key sign only keeps. As gossip it would have needed its own
 acknowledgement, storage and bounds; as a revision it is delivered, stored and agreed on by machinery that exists.
 The cost is that a stolen locked device can move the vault off mailboxes, though never off the last ones.
+
+## A cut covers by hashes only
+
+A removal often arrives before the revisions that its cut names. So that the removed device's old passwords would not vanish meanwhile, a tip that was
+not stored covered every lower number. A random lab run then restored both the remover and its target. The tip was lost for good, the target wrote a new
+branch with lower numbers, and those edits applied, one of them written 10 s after the removal.
+
+| Option | Verdict |
+|---|---|
+| Cover by number only what was written before the removal | the thief chooses that time |
+| **Cover only what hashes lead to, and let keeps do the rest** | chosen. A device signs a keep, in the removal's own transaction, for what it had stored in time, so nothing vanishes |
+
+It costs a keep from each device that hears of a removal ahead of its cut. Our first form missed that the tip need not be an edit: the records in memory
+went on holding what it covered. A second reader found that.
+
+## An alarm on the author's own word
+
+`equivocation` waited for both revisions, so a server could put it off for good by withholding one. The checker had always wanted it at the exchange, and we
+had listed the failures as a limit. A reader that had not seen the product split the rule in three ([checker.md](checker.md)): a statement's word about another
+device proves nothing, but its signer's own row does.
+
+That alarm has no portable proof. A false checkpoint can put invented tips in an honest device's statement, and only a reader with the same bases can rule those
+out. It waits half a second, so that it nearly always comes with the two revisions.

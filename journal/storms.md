@@ -89,3 +89,35 @@ more distant server for a crowd. The edit is the main job, so a wake still opens
 Four peers' answers were 5 kB of an empty wake's 21. An answer must prove that it is fresh and that nothing has changed, and
 a MAC under the pair's key does both in 29 bytes, where a statement took 578. Its sender learns nothing new of the greeter,
 though, so after an hour it answers in full. A first wake after a long sleep therefore saves less ([wake-bytes.md](wake-bytes.md)).
+
+## Even pacing
+
+In the first 30 s of `offline-week`'s return, a system-wide profile gave 31% to dials and 27% to the core. Devices made 8.5 connections where 5 are
+needed. A vault that had not agreed opened another path every 2 s, and all 11 ranks after 10 s. Under load no vault had agreed by then.
+
+Every usual path must still be open within 30 s, or a relay that begins to lie could break that promise. So they are now spread over that time: 6 s apart
+while the vault agrees, and within 22 s if it does not. Meanwhile a device does not poke, and news that nobody waits for may wait 5 s instead of 2.
+
+Full size on 16 of 32 cores, one run each. Other work on the other 16 changed their speed by up to 1.4 times, which is more than most rows differ.
+
+| Change, each added to the last | `converged` | `fork_flagged` | Seconds over 90% busy | Connections a device | Packets by relay |
+|---|---|---|---|---|---|
+| None | 4,518 | 187 | 47 | | |
+| [Roundups](roundups.md) | 7,492 and 10,292 | 390 and 541 | 51 and 56 | 8.5 | 103 |
+| Even pacing | 5,938 | 259 | 51 | 7.2 | 95 |
+| Longer waits when slow | 1,055 | 84 | 36 | 7.0 | 72 |
+| The same with later fixes, beside busier neighbours | 4,258 | 368 | 49 | 6.8 | 81 |
+
+On the slower 32-core machine, 89f80d7 **still failed three times of three**: `converged` 3,640, 1,176 and 6, and `fork_flagged` 581, 358 and 69, with
+44, 32 and 28 s over 90% busy. Its host withheld 1,761, 156 and 136 s of processor time. Earlier code had been busy for 33 to 50 s there, on another day.
+
+What is left is the five handshakes and three check-ins of every device, which on that machine are about 27 s of all its cores together with the catching up.
+
+| Not built | Why |
+|---|---|
+| Spread vaults over 16 s instead of 8 | `total-outage` would miss its 10 s on a machine that can meet it, and the devices of a vault have no common measure of the crowd to choose by |
+| Measure Go's run queue as that signal | only the lab puts 1,250 devices in one process |
+| One flush for all packets of one read | about 8% by the profile |
+
+`crowd-then-one-path.txt` guards the 30 s. Its first form made every mailbox slow, so that the only path was a liar's; the old code failed 11 of 20 seeds of it and the
+new 4. The promise does not cover that, so the committed form leaves one mailbox honest.

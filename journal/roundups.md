@@ -1,0 +1,44 @@
+# Who tells whom after an edit
+
+**Problem.** `offline-week` failed on a slow machine, and its profile was flat: nothing above 10%. So we counted messages by the function
+that sent them. With six devices online, one edit took about 24 sends, 80 receptions and 18 check-ins. Only the first 12 sends, the edit and its
+acknowledgements, were the main job.
+
+| Where the rest went | Why it was there |
+|---|---|
+| Each receiver told every other: 10 sends, 50 receptions | or they would take each other for lagging, and poke and upload |
+| Each receiver checked in with three mailboxes, 5 s later | to hold the author's receipts against them |
+| And again after 20 s, unless it just had | so that an author which had gone offline would find the acknowledgement |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Acknowledge to everyone at once | on paper: still 50 receptions, and now on the edit's own path |
+| The author says "all have it" in a few bytes | hearsay. What a peer holds must come from its own signature, or a locked thief could stop devices from sending |
+| **The author passes on the signed acknowledgements, with its receipts** | chosen: 10 receptions that were being made anyway |
+| Compress that letter, whose statements are nearly alike | not built: it would cost more processor time than it saves |
+| Recheck only every ten minutes | a lie would be proved later than before, and the scenarios demand 30 s |
+| **Recheck only if the mailbox has not shown the deposit** | chosen: every deposit of an edit is now announced to watchers, which costs a third of a check-in or less |
+| Put the later check-in off by five minutes | it would only have moved the cost past the end of the lab's run |
+| **Drop it once the roundup shows that the author has the acknowledgement** | chosen |
+
+In the simulator, a second edit in a vault of four went from 12 or more check-ins to 3. The first edit after pairing still draws rechecks,
+since a device does not yet know whose each slot is.
+
+**What it gives up.** A mailbox can announce a deposit and still hide it from check-ins. Its victim then has the news, and the receipt stays
+stored, so the lie is proved at the next wake and not within seconds.
+
+## What went wrong
+
+| Fault | Found by | Fix |
+|---|---|---|
+| Receipts that ride in one mailbox's notice arrive before another mailbox's own notice, and set off rechecks | a trace | decide when the recheck is due, not when the receipt comes |
+| A copy of the author cannot read the roundup, and had relied on everyone's announcements | a scenario, then 1 of 1,000 and 1 of 1,500 `--copies` seeds | no waiting for an author that was lately copied or restored; an envelope under a device's own key makes it ask |
+| A stored receipt, no longer cleared by a recheck, kept out the one that showed a twin | the NAT lab | one of each incarnation is kept |
+| A device claimed to be current on a statement that the lab's hook did not report | the checker, 4 times in one full run | the hook reports passed-on statements too |
+
+## It did not cure the crowd
+
+We expected the workload to pass once edits were cheap. It did not improve at all, because under load the roundup came after everyone had given
+up waiting for it. The waits had to grow with the slowness, and the return had to be paced as well: see [storms.md](storms.md#even-pacing).
