@@ -88,6 +88,9 @@ func (v *Vault) flush() error {
 		err = v.folder.Keep(v.options.Now(), func(f *os.File) error { return v.backUp(f) })
 	}
 	if err == nil && len(out.Writes) > 0 {
+		if out.Scrub {
+			v.store.Erasing()
+		}
 		if err = v.store.Commit(out.Writes); err == nil {
 			v.faulty = false
 			v.tidySoon()

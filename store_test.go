@@ -120,3 +120,24 @@ func TestReadsMeetLocksAndIncomingEdits(t *testing.T) {
 		w.ok(reader.Unlock(passphrase))
 	}
 }
+
+func TestOpenRewritesAStoreThatCouldNotBeRewrittenBefore(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("only")
+	name := filepath.Join(d.options.Dir, "vault.db")
+	w.ok(os.MkdirAll(filepath.Join(name+".new", "in the way"), 0o700))
+	w.ok(d.ChangePassphrase(passphrase, []byte("next")))
+	w.ok(d.Close())
+	w.ok(os.RemoveAll(name + ".new"))
+	w.ok(os.Link(name, name+".old"))
+
+	v, err := keystead.Open(t.Context(), d.options)
+	w.ok(err)
+	w.ok(errors.Join(v.Unlock([]byte("next")), v.Close()))
+	before, err := os.Stat(name + ".old")
+	w.ok(err)
+	if after, err := os.Stat(name); err != nil || os.SameFile(before, after) {
+		t.Errorf("the file that held the keys under the old passphrase is still in use (%v)", err)
+	}
+}
