@@ -43,6 +43,9 @@ type Change struct {
 	Base string `json:"base,omitempty"`
 }
 
+// NoRecord is the Base for a path that was free when the owner looked.
+const NoRecord = records.NoRecord
+
 // The names under which values other than fields are listed.
 const (
 	FieldPath     = records.FieldPath

@@ -72,7 +72,7 @@ func (a *app) saveForm(file, path string, base keystead.Record, shown map[string
 		a.say("the form is empty, so nothing was saved")
 		return nil
 	}
-	change := keystead.Change{Path: path, Base: base.Version, Set: maps.Clone(edited)}
+	change := keystead.Change{Path: path, Base: cmp.Or(base.Version, keystead.NoRecord), Set: maps.Clone(edited)}
 	maps.DeleteFunc(change.Set, func(name, value string) bool {
 		old, had := shown[name]
 		return had && old == value

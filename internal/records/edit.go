@@ -20,6 +20,9 @@ type Change struct {
 	Base string
 }
 
+// NoRecord is the Base of a change whose owner saw no record at its path.
+const NoRecord = "none"
+
 // pending is all that one Put does to one record.
 type pending struct {
 	r     *record
@@ -62,7 +65,7 @@ func (s *State) Put(now int64, random io.Reader, changes ...Change) (Draft, erro
 
 // target returns the record that a change is for, and the changes of its base.
 func (e *editor) target(c Change, created map[string]*record) (r *record, base []changeID, err error) {
-	if c.Base != "" {
+	if c.Base != "" && c.Base != NoRecord {
 		token, err := base64.RawURLEncoding.DecodeString(c.Base)
 		if err != nil || len(token) < 8+idSize || (len(token)-8)%idSize != 0 {
 			return nil, nil, fmt.Errorf("%w version for %q", ErrInvalid, c.Path)
@@ -75,7 +78,10 @@ func (e *editor) target(c Change, created map[string]*record) (r *record, base [
 		return &record{id: id, path: c.Path}, base, checkName("path", c.Path, MaxPath)
 	}
 	if r = e.s.lookup(c.Path); r.active() {
-		return r, nil, nil
+		if c.Base == NoRecord {
+			base = []changeID{}
+		}
+		return r, base, nil
 	}
 	if err := checkName("path", c.Path, MaxPath); err != nil {
 		return nil, nil, err

@@ -40,7 +40,7 @@ func DefaultLimits() Limits {
 
 		HandshakeTimeout: 10 * time.Second,
 		StallTimeout:     time.Minute,
-		IdleTimeout:      30 * time.Minute, // an idle device pings every ten minutes
+		IdleTimeout:      30 * time.Minute, // an idle device pings every twenty minutes
 	}
 }
 
