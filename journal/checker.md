@@ -225,3 +225,29 @@ The records of the nine full-size workloads pass all these rules.
 | "never online together" | As strict. Its doctored record gained only a harmless warning |
 
 The clean records of "wrong kind" and "a branch that comes back" gained the alarms that the new demand wants. Their doctored details are the same.
+
+## A fourth blind reading
+Another model checked the third reading's changes against the brief, the starting design, the specification of workloads and `docs/`, before it
+opened any code of the product. It read `contents.go`, `forks.go`, `sight.go`, `authentic.go`, `forgeries.go`, `converged.go`, and the changed parts of
+`replay.go`, `findings.go` and `durable.go`. Each old rule was wrong. Four of the new ones let a doctored fault through, and are now narrower.
+
+| Excuse | The fault that passed | Now |
+|---|---|---|
+| A removal signed before its signer's own | A device takes it straight from a signer that it knows to be removed, which `protocol.md` forbids. The target was then excused everything | Some other device must have taken it before it knew |
+| An edit that may have been held | A device that has only announced the removal fails to replace a value inside the cut. Whether it knew or not, that value showed | The cut counts, if the device held all of it |
+| Removed while pairing | A newcomer raises `removed` about a key that its sponsor removed, and never admitted. Both acts are announced with the same two names | A sponsor that is the remover must have announced the key earlier |
+| A newcomer that never got the vault | Its store shows some values, and has lost others | Only an empty store is excused |
+
+Each has a doctored record that the wider rule passed. The verdicts on 28 real records are unchanged, among them the ten kept from the third reading.
+
+No fault was found that passes the other five: the wait for both branches, the key that a newcomer lacked, the admission that a remover announced,
+the suspended witness, and the attachment whose record was deleted. The last accepts any error in that window, since the record has only its text.
+
+### A run that starved
+One random workload failed `converged` 226 times, `no_loss` nine times and `authentic` once. Its processors were full for 48 of 54 s, and a
+local save took 2.1 s at the median. Two devices ended with chunks still to fetch, which reads as three lost attachments each, and
+connections to a forging relay closed with its forgeries apparently unread. On four cores with time to spare, the same workload and seed passed, with no edit slower than 2.7 s.
+No rule was changed for it.
+
+An earlier run of it failed only "three or more always need one entry". A relay counted four forgeries just before the record first lists a device as wanting it, and that device's link is never shown as up.
+The record cannot say whether they were read, so that rule may fail a sound device. It stands.

@@ -102,7 +102,7 @@ func (v *vault) checkContents() {
 // neverReadable reports whether a newcomer was put out before it had fetched its own admission, and so shows nothing.
 func (v *vault) neverReadable(m *member) bool {
 	admission := v.admitted(m)
-	return admission != nil && m.out != never && !v.covers(m.final.Frontier, admission.Ref) &&
+	return admission != nil && m.out != never && !v.covers(m.final.Frontier, admission.Ref) && len(m.final.Values) == 0 &&
 		!slices.ContainsFunc(m.edits, func(e *edit) bool { return e.rev != nil })
 }
 

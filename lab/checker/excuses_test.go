@@ -280,6 +280,16 @@ func apart(s *story, between func()) {
 	s.a.spread()
 }
 
+// passOn has a announce c's removal of b, which b may have taken first. Then b is restored to before it, and hears no more.
+func passOn(s *story, taken bool) {
+	if s.wait(sec); taken {
+		s.b.flag(membership, s.c, s.b)
+	}
+	s.wait(5 * sec)
+	s.a.flag(membership, s.c, s.b)
+	s.b.restart(&record.Fault{Kind: record.Restore, By: s.now}, 0)
+}
+
 func TestExcusesOfConverged(t *testing.T) {
 	const slow, boxed = "with a delivering path", "with mailbox"
 	run(t, Converged, []twist{
@@ -346,8 +356,12 @@ func TestExcusesOfConverged(t *testing.T) {
 			if s.a.remove(s.c); bad {
 				s.c.remove(s.b)
 			}
-			s.wait(5 * sec)
-			s.a.flag(membership, s.c, s.b)
+			passOn(s, true)
+		}},
+		{"but not straight from that signer", "ended without", func(s *story, bad bool) {
+			s.c.remove(s.b)
+			s.a.remove(s.c)
+			passOn(s, !bad)
 		}},
 		{"the removal of a sponsor's earlier identity", "ended without", func(s *story, bad bool) {
 			sponsor := s.c
@@ -451,6 +465,22 @@ func TestAHeldEditIsNotSeen(t *testing.T) {
 				}
 				s.a.remove(s.c)
 				fetch(s)
+			})
+		}},
+		{"even of a removal that was only announced", says, func(s *story, bad bool) {
+			old := s.c.put()
+			if s.b.hear(s.c); bad {
+				s.a.hear(s.c)
+			}
+			s.a.remove(s.c)
+			s.b.flag(membership, s.a, s.c)
+			s.b.put()
+			s.a.hear(s.b)
+			s.a.flag(diverged, s.b)
+			s.b.hear(s.a)
+			s.b.flag(diverged, s.a)
+			s.doctor(func(f *record.Final) {
+				f.Values = append(f.Values, record.Value{Record: item, Write: old.edit.Writes[0], State: record.Conflicting})
 			})
 		}},
 		{"or its keep has come", says, func(s *story, bad bool) {

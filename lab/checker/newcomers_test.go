@@ -110,6 +110,17 @@ func TestRemovedWhilePairing(t *testing.T) {
 	admitted := record.Digest("key3")
 	run(t, NoFalseAlarm, []twist{
 		{"a key that its sponsor never admitted", "had been removed", func(s *story, bad bool) { tell(s, false, pick(bad, admitted, item)) }},
+		{"a key that its sponsor only removed", "had been removed", func(s *story, bad bool) {
+			d := s.newcomer(s.a)
+			d.lost = true
+			if s.a.author(record.AdmitRevision); !bad {
+				s.a.flag(membership, s.a, d)
+			}
+			s.a.remove(d)
+			s.a.flag(membership, s.a, d)
+			s.a.spread()
+			d.flag(removed, d)
+		}},
 		{"before the removal", "had been removed", func(s *story, bad bool) {
 			tell(s, false, admitted)
 			d := s.devices[3]
@@ -168,6 +179,18 @@ func TestANewcomerThatNeverGotTheVault(t *testing.T) {
 		d.log(&record.Joined{Key: d.key})
 		s.end()
 		d.final.Values = nil
+	}}, {"or else everything", "lost the value", func(s *story, bad bool) {
+		s.a.remove(s.c)
+		s.b.hear(s.a)
+		s.c.put()
+		d := s.newcomer(s.c)
+		d.hear(s.c)
+		s.c.author(record.AdmitRevision)
+		d.log(&record.Joined{Key: d.key})
+		s.end()
+		if d.final.Values = nil; bad {
+			d.final.Values = []record.Value{{Record: secret}}
+		}
 	}}})
 }
 

@@ -375,9 +375,11 @@ func (v *vault) putOut(witnesses []*member) {
 func (v *vault) stillPairing(r *removal) (target *member) {
 	for _, m := range v.members {
 		admitted := func(p *member) bool {
-			return m.sponsoredBy(p) && slices.ContainsFunc(between(p.findings, m.asked-v.Tolerance, r.at+notice), func(f timed[*record.Finding]) bool {
-				return f.body.Kind == membership && slices.Equal(f.body.Devices, []record.Hash{p.key, r.key})
-			})
+			until := r.at + notice
+			if p == r.by { // it announces the removal with the same two names
+				until = r.at - 1
+			}
+			return m.sponsoredBy(p) && p.announcedAct(p.key, r.key, m.asked-v.Tolerance, until)
 		}
 		if m.flagged(removed, r.key, always, m.ready-1) && slices.ContainsFunc(v.members, admitted) {
 			if target != nil {
@@ -394,16 +396,27 @@ func (v *vault) admission(m, sponsor *member) *revision {
 	return v.lastOwn(sponsor, record.AdmitRevision, m.ready+v.Tolerance)
 }
 
-// announced reports whether m's last disk took a removal whose signer it still counted as paired, or that was signed while it was.
+// announced reports whether m's last disk took a removal whose signer it still counted as paired, or that another device could pass on.
 // A removal may be stored ahead of its parents, and then no frontier shows it.
 func (v *vault) announced(m *member, r *removal) bool {
 	if target := v.byKey[r.key]; target == nil || m != target && target.sponsor == r.by.id {
 		return false // its admission is announced with the same two names
 	}
-	late := slices.ContainsFunc(v.removals, func(o *removal) bool { return o.key == r.by.key && o.at <= r.at+v.Tolerance })
 	return slices.ContainsFunc(after(m.findings, r.at-v.Tolerance), func(f timed[*record.Finding]) bool {
 		return f.body.Kind == membership && slices.Equal(f.body.Devices, []record.Hash{r.by.key, r.key}) &&
-			(!late || !v.knowsRemoved(m, r.by, f.at-lag)) && !m.lostDisk(f.at, never-1)
+			(!v.knowsRemoved(m, r.by, f.at-lag) || v.passedOn(r, f.at)) && !m.lostDisk(f.at, never-1)
+	})
+}
+
+// passedOn reports whether r was signed before its signer's own removal, and by t a device that did not know of that had taken it.
+func (v *vault) passedOn(r *removal, t time.Duration) bool {
+	if slices.ContainsFunc(v.removals, func(o *removal) bool { return o.key == r.by.key && o.at <= r.at+v.Tolerance }) {
+		return false
+	}
+	return slices.ContainsFunc(v.members, func(p *member) bool {
+		return p != r.by && (p.blind.touches(r.at, t) || slices.ContainsFunc(between(p.findings, r.at-v.Tolerance, t+lag), func(f timed[*record.Finding]) bool {
+			return p.announcedAct(r.by.key, r.key, f.at, f.at) && !v.knowsRemoved(p, r.by, f.at-lag)
+		}))
 	})
 }
 
@@ -430,7 +443,7 @@ func (v *vault) suspend(m *member) {
 // sawAdmitted reports whether a remover had m's admission on its disk when it signed.
 func (v *vault) sawAdmitted(r *removal, admission *revision, m *member) bool {
 	since := max(admission.made-v.Tolerance, r.by.diskSince(r.at))
-	return v.follows(r.rev, admission) || since <= r.at && r.by.announcedAct(admission, m.key, since, r.at)
+	return v.follows(r.rev, admission) || since <= r.at && r.by.announcedAct(admission.Author, m.key, since, r.at)
 }
 
 // knowsRemoved reports whether m had a removal of target on its disk at t.

@@ -40,18 +40,18 @@ func (v *vault) follows(r, earlier *revision) bool {
 	return earlier != nil && v.covers(r.seen, earlier.Ref)
 }
 
-// announcedAct reports whether m announced, between from and to, that act admitted or removed that key.
+// announcedAct reports whether m announced, between from and to, that signer admitted or removed that key.
 // An act may be stored ahead of its parents, and then no frontier shows it.
-func (m *member) announcedAct(act *revision, key record.Hash, from, to time.Duration) bool {
+func (m *member) announcedAct(signer, key record.Hash, from, to time.Duration) bool {
 	return slices.ContainsFunc(between(m.findings, from, to), func(f timed[*record.Finding]) bool {
-		return f.body.Kind == membership && slices.Equal(f.body.Devices, []record.Hash{act.Author, key})
+		return f.body.Kind == membership && slices.Equal(f.body.Devices, []record.Hash{signer, key})
 	})
 }
 
 // mayFollow reports whether r's author may have had an act about that key when it wrote r. A welcome brings acts unannounced.
 func (v *vault) mayFollow(r, act *revision, key record.Hash) bool {
 	from := act.made - v.Tolerance
-	return v.follows(r, act) || from <= r.made && (from <= r.author.ready || r.author.announcedAct(act, key, from, r.made+lag))
+	return v.follows(r, act) || from <= r.made && (from <= r.author.ready || r.author.announcedAct(act.Author, key, from, r.made+lag))
 }
 
 // lackedKey reports whether later's author cannot have had the key of edit: that was made after
@@ -82,10 +82,15 @@ func (v *vault) mayHaveHeld(later *revision, e *edit) bool {
 			return false
 		}
 		cut := slices.ContainsFunc(v.removals, func(c *removal) bool {
-			return c.key == e.by.key && v.follows(later, c.rev) && v.follows(c.rev, e.rev)
+			return c.key == e.by.key && v.follows(c.rev, e.rev) && (v.follows(later, c.rev) || c == r && v.reachesCut(later, c))
 		})
 		return !cut && !slices.ContainsFunc(v.members, func(p *member) bool { return v.surelyKept(p, r, e, later) })
 	})
+}
+
+// reachesCut reports whether later's author had all of the removed device's revisions that r's signer had.
+func (v *vault) reachesCut(later *revision, r *removal) bool {
+	return !slices.ContainsFunc(r.rev.seen, func(tip record.Ref) bool { return tip.Author == r.key && !v.covers(later.seen, tip) })
 }
 
 // surelyKept reports whether p had e before the removal r, and later follows something that p wrote once it had r too.
