@@ -46,7 +46,7 @@ var planted = []struct{ name, file, old, new string }{
 		"func (s *State) Delete(now int64, random io.Reader, path string) (Draft, error) {\n	return s.Purge(now, random, path)\n"},
 	{"snapshot unchecked", "core/adopt.go", "case verdict == equal:", "case verdict != unknown:"},
 	{"trails unchecked", "core/adopt.go", "case !c.namesHistory(k):", "case false:"},
-	{"one branch taken for a confession", "core/branches.go", "(len(tips) > 1 || t.Seq <= c.graph.Top(p.ID))", "(len(tips) > 1 || t.Seq <= c.graph.Top(p.ID) || c.copied(p))"},
+	{"one branch taken for a confession", "core/branches.go", "(len(tips) > 1 || t.Seq <= c.graph.Top(p.ID))", "(len(tips) > 1 || t.Seq <= c.graph.Top(p.ID)+1)"},
 	{"no correction", "core/adopt.go", "	c.dispute()\n", ""},
 	{"no backup before an unverified erasure", "core/adopt.go", "c.out.Unverified || !verified", "false"},
 }
