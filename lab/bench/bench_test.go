@@ -36,6 +36,15 @@ func TestEveryBenchmarkRuns(t *testing.T) {
 	}
 }
 
+func TestMoreLoggedEditsThanCanBeMadeAreRefused(t *testing.T) {
+	cmd := Command()
+	cmd.SilenceErrors, cmd.SilenceUsage = true, true
+	cmd.SetArgs([]string{"reconnect", "--count", "1", "--settle", "10ms", "--records", "20", "--logged", "21", "--data", t.TempDir()})
+	if err := cmd.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), "--logged") {
+		t.Fatalf("got %v", err)
+	}
+}
+
 func TestAWrongPasswordIsNoticed(t *testing.T) {
 	err := settings{data: t.TempDir(), records: 3}.with(t.Context(), func(r *rig) {
 		r.serve(1, 0)

@@ -37,6 +37,9 @@ func Command() *cobra.Command {
 			if s.records < 1 || s.count < 1 {
 				return errors.New("--records and --count must be at least 1")
 			}
+			if s.logged > s.records { // each edit is to another record
+				return errors.New("--logged must be at most --records")
+			}
 			return measure(cmd.Context(), *s, cmd.OutOrStdout())
 		}}
 		f := cmd.Flags()

@@ -85,7 +85,7 @@ func measureEdits(ctx context.Context, s settings, out io.Writer) error {
 		}
 		r.all("profile")
 		if r.verify(); r.ok() {
-			fmt.Fprintf(out, "bytes for each edit, of all devices at the socket: %d\n", (r.socketBytes()-before)/int64(r.count))
+			fmt.Fprintf(out, "bytes for each edit, of all devices with servers at the socket: %d\n", (r.socketBytes()-before)/int64(r.count))
 			fmt.Fprintf(out, "edit on all %d other devices (fault: %s): %v\n", deviceCount-1, r.fault, times)
 		}
 	})
