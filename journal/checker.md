@@ -251,3 +251,21 @@ No rule was changed for it.
 
 An earlier run of it failed only "three or more always need one entry". A relay counted four forgeries just before the record first lists a device as wanting it, and that device's link is never shown as up.
 The record cannot say whether they were read, so that rule may fail a sound device. It stands.
+
+## A fifth blind reading
+Five real records were judged from the brief, the specification of workloads and `docs/`, with no sight of the product. Two rules were wrong, and three verdicts stand.
+
+| Record | Verdict |
+|---|---|
+| Every device restored twice; 30 of `converged` in four vaults | The rule. The first restore lost a removal, which came back without its body, so no frontier showed it. The target and the paired devices announced it. The checker forgot that at the second restore, though every backup was 1.5 s newer. It now follows the last disk back through its backups |
+| A relay tampered for 5 s; 261 logged, 323 owed | The rule. `security.md` promises a count every ten seconds. Four of the relay's five devices were killed 8 or 9 s in, and the fifth logged 241 at 10.4 s. A device that dies within 10 s of a batch now owes no count for it. One that sleeps, pauses or loses its network still does |
+| A mailbox flooded; 14,376 logged, 19,904 owed | Stands. No device was killed. The processors were full for 41 s, and devices hung up on that mailbox nine times, probably with forgeries unread. The record cannot show that. Another run of the workload passed |
+| A relay flooded 2,688 times, and one forged four times; nothing logged | The product, both times. Each relay forged only around pairings, and the product did not then log forged pairing messages. In the second, the sponsor's link does show as up, from 3.2 s; a pairing of 90 ms is shorter than the sampling of links |
+
+Two changes were turned down. Counting any device that raises `removed` as out would have let it excuse itself for a removal that no disk kept.
+Excusing a device that hangs up on a flood would let it log almost nothing, by hanging up often.
+
+Of 17 real records, only the first two above changed their verdict.
+
+The test "a removal that outlives its signer's" said that it restored a device to before a removal, but dated the backup after it. It passed only
+because any restore made the checker forget. The backup now has the earlier date.

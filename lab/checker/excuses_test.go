@@ -167,6 +167,23 @@ func TestForgeriesAreLogged(t *testing.T) {
 			s.wait(10 * sec)
 			s.c.online(false)
 		}},
+		{"a count dies with its device", says, func(s *story, bad bool) {
+			forge(s, 90, relay, 28)
+			s.wait(pick(bad, 10*sec, 11*sec))
+			s.c.restart(&record.Fault{Kind: record.Kill}, 0)
+		}},
+		{"but the others' counts do not", says, func(s *story, bad bool) {
+			forge(s, 90, relay, pick(bad, 28, 27))
+			s.wait(5 * sec)
+			s.c.restart(&record.Fault{Kind: record.Kill}, 0)
+		}},
+		{"nor that of a device that lives", says, func(s *story, bad bool) {
+			forge(s, 90, relay, pick(bad, 88, 87))
+			s.wait(5 * sec)
+			s.a.online(false)
+			s.b.log(&record.Fault{Kind: record.Offline})
+			s.c.log(&record.Fault{Kind: record.Pause})
+		}},
 		{"whoever is asleep", says, func(s *story, bad bool) {
 			s.c.online(false)
 			forge(s, 90, relay, pick(bad, 88, 87))
@@ -282,12 +299,26 @@ func apart(s *story, between func()) {
 
 // passOn has a announce c's removal of b, which b may have taken first. Then b is restored to before it, and hears no more.
 func passOn(s *story, taken bool) {
+	copied := s.now
 	if s.wait(sec); taken {
 		s.b.flag(membership, s.c, s.b)
 	}
 	s.wait(5 * sec)
 	s.a.flag(membership, s.c, s.b)
-	s.b.restart(&record.Fault{Kind: record.Restore, By: s.now}, 0)
+	s.b.restart(&record.Fault{Kind: record.Restore, By: copied}, 0)
+}
+
+// announceAndRestore has b announce at 10 s a removal of c that its signer then loses, and restores b to each backup in turn, 10 s apart.
+func announceAndRestore(s *story, backups ...time.Duration) {
+	s.a.remove(s.c)
+	s.now = 10 * sec
+	s.b.flag(membership, s.a, s.c)
+	s.a.wipe()
+	for _, copied := range backups {
+		s.wait(10 * sec)
+		s.b.restart(&record.Fault{Kind: record.Restore, By: copied}, 0)
+	}
+	s.c.put()
 }
 
 func TestExcusesOfConverged(t *testing.T) {
@@ -362,6 +393,12 @@ func TestExcusesOfConverged(t *testing.T) {
 			s.c.remove(s.b)
 			s.a.remove(s.c)
 			passOn(s, !bad)
+		}},
+		{"an announced removal is in a later backup", "ended without", func(s *story, bad bool) {
+			announceAndRestore(s, pick(bad, 12*sec, 9*sec))
+		}},
+		{"but not in a backup of a disk that had lost it", "ended without", func(s *story, bad bool) {
+			announceAndRestore(s, 9*sec, pick(bad, 12*sec, 25*sec))
 		}},
 		{"the removal of a sponsor's earlier identity", "ended without", func(s *story, bad bool) {
 			sponsor := s.c

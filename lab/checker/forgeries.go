@@ -13,6 +13,9 @@ import (
 // strayForgeries is how many of a lie's forgeries may have met a connection that was just closing.
 const strayForgeries = 2
 
+// countEvery is the documented time for which a device may keep a count of rejections in memory.
+const countEvery = 10 * time.Second
+
 const flood = "flood"
 
 // batch names one count of a server's forgeries.
@@ -43,7 +46,7 @@ func (v *vault) countAudience() {
 				from, to := d.at-2*lag-v.Tolerance, d.at+lag+v.Tolerance
 				if exposed.touches(from, to) {
 					a := v.audiences[batch{n, i}]
-					if a.all++; steady.throughout(from, to+unread(d.body)) {
+					if a.all++; steady.throughout(from, to+unread(d.body)) && !v.lostMemory(m, from, to+countEvery) {
 						a.steady++
 					}
 					v.audiences[batch{n, i}] = a
@@ -51,6 +54,11 @@ func (v *vault) countAudience() {
 			}
 		}
 	}
+}
+
+// lostMemory reports whether the device died between from and to. Sleep, a pause or a lost network erases no count.
+func (v *vault) lostMemory(m *member, from, to time.Duration) bool {
+	return m.sufferedBetween(from, to, record.Kill, record.Wipe, record.Restore) || v.crashed(m.machine, from, to)
 }
 
 // unread is how long forgeries may wait in a socket. A flood sends more than a device can read.

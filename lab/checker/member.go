@@ -122,6 +122,17 @@ func (m *member) lostDisk(from, to time.Duration) bool {
 	return m.gone <= to || m.sufferedBetween(from, to, record.Restore)
 }
 
+// keptToEnd reports whether the member's last disk has what it stored at t: it is that disk, or comes from later backups of it.
+func (m *member) keptToEnd(t time.Duration) bool {
+	upTo := never
+	for _, d := range slices.Backward(m.disks) {
+		if t < d.at && d.at <= upTo {
+			upTo = d.copied - lag
+		}
+	}
+	return m.gone == never && t <= upTo
+}
+
 // firstState is when, from t on, the member's frontier first satisfied ok, which
 // must stay true while the frontier grows.
 func (m *member) firstState(t time.Duration, ok func(frontier) bool) time.Duration {

@@ -404,7 +404,7 @@ func (v *vault) announced(m *member, r *removal) bool {
 	}
 	return slices.ContainsFunc(after(m.findings, r.at-v.Tolerance), func(f timed[*record.Finding]) bool {
 		return f.body.Kind == membership && slices.Equal(f.body.Devices, []record.Hash{r.by.key, r.key}) &&
-			(!v.knowsRemoved(m, r.by, f.at-lag) || v.passedOn(r, f.at)) && !m.lostDisk(f.at, never-1)
+			(!v.knowsRemoved(m, r.by, f.at-lag) || v.passedOn(r, f.at)) && m.keptToEnd(f.at)
 	})
 }
 
