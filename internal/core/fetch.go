@@ -126,7 +126,7 @@ func (c *Core) startFetch(lane int) {
 	}
 	slices.SortStableFunc(choices, func(a, b fetch) int {
 		return cmp.Or(unlikely[a.peer]-unlikely[b.peer], cmp.Compare(a.source.link.failedAt[lane], b.source.link.failedAt[lane]),
-			a.source.fails[lane]-b.source.fails[lane], cost(a)-cost(b))
+			a.source.fails[lane]-b.source.fails[lane], cmp.Compare(a.source.link.slowest/time.Second, b.source.link.slowest/time.Second), cost(a)-cost(b))
 	})
 	for _, f := range choices {
 		if c.request(lane, &f) {

@@ -100,3 +100,46 @@ func TestDrippingMailboxHoldsUpNoFetch(t *testing.T) {
 		t.Fatalf("after 30 s and %d parts from the liar, the last edit has arrived: %v", drips, d[1].has("site299"))
 	}
 }
+
+// A relay that delivers true answers, ever more slowly, must not keep a device from the other relay.
+func TestSlowingRelayLosesItsTurn(t *testing.T) {
+	r, d := newRig(t, 2)
+	peer, reader := steal(d[0]), d[1]
+	relays := reader.openRelays()
+	for i := range 100 {
+		d[0].put(fmt.Sprint("site", i))
+	}
+	var revisions []format.Signed
+	for _, e := range d[0].envelopes() {
+		letter := steal(reader).letterIn(e)
+		revisions = append(revisions, letter.Revisions...)
+		for _, path := range relays {
+			reader.Receive(path, &wire.Packet{Data: peer.seal(reader, &format.Letter{Statement: letter.Statement})})
+		}
+	}
+	var answer []byte
+	var answerAt time.Duration
+	delay := 50 * time.Millisecond
+	for began := r.elapsed; r.elapsed-began < 10*time.Second; r.elapsed += 10 * time.Millisecond {
+		if answer != nil && r.elapsed >= answerAt {
+			reader.Receive(relays[0], &wire.Packet{Data: answer})
+			answer = nil
+		}
+		for _, s := range reader.flush().Sends {
+			packet, ok := s.Message.(*wire.Packet)
+			if !ok || packet.Data[0] == pokeTag {
+				continue
+			}
+			if letter := peer.letterIn(packet.Data); letter.Purpose == format.Pull && s.Path == relays[1] {
+				if delay < 200*time.Millisecond {
+					t.Fatal("the liar was meant to keep its turn while it was quick")
+				}
+				return
+			} else if letter.Purpose == format.Pull {
+				answer = peer.seal(reader, &format.Letter{Purpose: format.Answer, Serial: letter.Serial, Revisions: revisions[:1]})
+				revisions, answerAt, delay = revisions[1:], r.elapsed+delay, min(delay*3/2, 7*time.Second)
+			}
+		}
+	}
+	t.Fatal("the honest relay was not asked in 10 s")
+}

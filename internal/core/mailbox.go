@@ -202,7 +202,7 @@ func (c *Core) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 		l.rtt = max(c.now-b.sentAt, l.rtt/2)
 	}
 	if b.own {
-		b.own = false
+		b.own, l.unshared = false, false
 		c.sooner(&c.shareAt, max(debounce, c.patience()/2, c.shared+shareEvery-c.now))
 	}
 	if receipt.Find(sent.Slot.ID()) == sent.Slot.Mark() {

@@ -119,3 +119,24 @@ func TestDepositThatExpiresEarlyIsLoggedAndBlamesNobody(t *testing.T) {
 		}
 	}
 }
+
+// A mailbox must not escape its receipt being passed on by hanging up on an edit's check-in.
+func TestReceiptIsSharedAfterAReconnection(t *testing.T) {
+	r, d := newRig(t, 2)
+	box := newPostbox(d[0])
+	d[0].put("bank")
+	meet(d...)
+	box.open()
+	if box.serve() == nil {
+		t.Fatal("no check-in")
+	}
+	for range 100 {
+		r.elapsed += 100 * time.Millisecond
+		for _, s := range d[0].flush().Sends {
+			if packet, ok := s.Message.(*wire.Packet); ok && packet.Data[0] != pokeTag && steal(d[1]).letterIn(packet.Data).Receipts != nil {
+				return
+			}
+		}
+	}
+	t.Fatal("the receipt was not passed on")
+}

@@ -25,7 +25,7 @@ func (c *Core) planCheckIn(l *link, after time.Duration, notify bool) {
 
 func (c *Core) planFirstCheckIn(l *link) {
 	b := l.box
-	b.inline = c.unsent()
+	b.inline, b.own = c.unsent(), b.own || l.unshared
 	routine := b.due == 0 && l.deposited == [32]byte{}
 	c.planCheckIn(l, 0, false)
 	b.routine = routine
@@ -46,7 +46,7 @@ func (c *Core) planCheckIns(fresh []*history.Node) {
 		return
 	}
 	for _, l := range c.links {
-		if l.box != nil {
+		if l.unshared = l.wanted; l.box != nil {
 			l.box.inline = whole(slices.Concat(l.box.inline, fresh), inlineLimit)
 			l.box.own = true
 			c.planCheckIn(l, after, true)

@@ -87,6 +87,7 @@ type link struct {
 	spent     uint64   // the last counter deposited there
 	deposited [32]byte // and that deposit's digest
 	reported  uint64   // the changes that it told of
+	unshared  bool     // this device has written something since it last had a receipt there
 	rechecked map[format.DeviceID]time.Duration
 	resetSeen time.Duration // when a peer's receipt last showed a reset
 }

@@ -24,13 +24,12 @@ type Stored struct {
 	Size    int
 }
 
-// Exchange describes a peer's new statement, received from that peer itself.
+// Exchange describes a peer's new statement, whether it came from that peer or was passed on.
 type Exchange struct {
 	Peer    format.DeviceID
 	Counter uint64
-	Via     string // "relay", "mailbox", "direct" or "bundle"
-	Theirs  []Ref  // the peer's frontier
-	Ours    []Ref  // this device's frontier before it merged anything
+	Theirs  []Ref // the peer's frontier
+	Ours    []Ref // this device's frontier before it merged anything
 }
 
 // Commit is one step of a device, reported after its write is durable and

@@ -42,7 +42,7 @@ type Revision struct {
 	Size    int
 }
 
-// Exchange is a peer's new statement, received from that peer itself.
+// Exchange is a peer's new statement, whether it came from that peer or was passed on.
 type Exchange struct {
 	Peer         Hash
 	Theirs, Ours []Ref // Ours is from before anything was merged

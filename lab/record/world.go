@@ -14,7 +14,7 @@ type Run struct {
 	Duration, Settle time.Duration
 	// Tolerance bounds the difference between two machines' clocks; 0 on one machine.
 	Tolerance time.Duration
-	// Fresh is the documented age up to which a peer's word counts as recent; 0 means a day.
+	// Fresh is the documented age up to which a peer's word counts as recent; 0 means five minutes.
 	Fresh time.Duration
 	// LogLimit is the documented bound on Final.LogSize, in the same unit; 0 means 1 MiB.
 	LogLimit int

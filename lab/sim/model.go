@@ -46,8 +46,8 @@ type model struct {
 	everChunks map[heldChunk]bool
 	// forked identities have signed two revisions with one number; copied ones were restored or cloned.
 	forked, copied map[format.DeviceID]bool
-	claims         map[format.DeviceID][][]format.Ref // each one's own tips, in the statements that a peer has taken in
-	genuine        map[uint64]bool                    // hashes of the packets that devices sent
+	claims         map[[2]format.DeviceID][][]format.Ref // by reader and signer: the signer's own tips in each statement
+	genuine        map[uint64]bool                       // hashes of the packets that devices sent
 	writes         []*write
 	values         map[string]*write
 	clocksWrong    bool
@@ -64,7 +64,7 @@ func newModel() model {
 		byHeader: map[string]*revision{}, byHash: map[format.Hash]*revision{},
 		ever: map[format.DeviceID]set{}, everChunks: map[heldChunk]bool{},
 		forked: map[format.DeviceID]bool{}, copied: map[format.DeviceID]bool{},
-		claims: map[format.DeviceID][][]format.Ref{}, genuine: map[uint64]bool{}, values: map[string]*write{},
+		claims: map[[2]format.DeviceID][][]format.Ref{}, genuine: map[uint64]bool{}, values: map[string]*write{},
 		betrayal: betrayal{traitors: map[format.DeviceID]uint64{}, invented: map[format.Hash]bool{}, inventedSteps: map[format.Digest]bool{}, planting: map[format.Hash]bool{}},
 	}
 }

@@ -21,7 +21,7 @@ func (w *world) checkStep(d *device, out *core.Output, acts set) {
 	w.checkHead(d)
 	for _, x := range out.Trace.Exchanges {
 		w.checkFlagged(d, x, out.Findings)
-		w.noteClaim(x)
+		w.noteClaim(d, x)
 		for _, o := range w.devices {
 			if o.id == x.Peer {
 				o.stated = max(o.stated, x.Counter)
@@ -297,10 +297,10 @@ func (w *world) unprovable(d *device, author format.DeviceID) bool {
 }
 
 // noteClaim records the tips that a device's statement gives for its own chain.
-func (w *world) noteClaim(x labhook.Exchange) {
-	tips := history.Of(refs(x.Theirs), x.Peer)
-	if !slices.ContainsFunc(w.claims[x.Peer], func(o []format.Ref) bool { return slices.Equal(o, tips) }) {
-		w.claims[x.Peer] = append(w.claims[x.Peer], tips)
+func (w *world) noteClaim(d *device, x labhook.Exchange) {
+	tips, pair := history.Of(refs(x.Theirs), x.Peer), [2]format.DeviceID{d.id, x.Peer}
+	if !slices.ContainsFunc(w.claims[pair], func(o []format.Ref) bool { return slices.Equal(o, tips) }) {
+		w.claims[pair] = append(w.claims[pair], tips)
 	}
 }
 
@@ -317,5 +317,5 @@ func (w *world) confessed(d *device, f core.Finding) bool {
 			})
 		})
 	}
-	return f.Confessed && w.forked[author] && !w.provable(d, author) && slices.ContainsFunc(w.claims[author], shows)
+	return f.Confessed && w.forked[author] && !w.provable(d, author) && slices.ContainsFunc(w.claims[[2]format.DeviceID{d.id, author}], shows)
 }
