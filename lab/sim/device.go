@@ -160,7 +160,10 @@ func (d *device) flush() bool {
 	if len(out.Writes) > 0 && d.trips() {
 		return false
 	}
-	d.id = d.core.ID()
+	if id := d.core.ID(); id != d.id {
+		d.w.inheritClaims(d.id, id)
+		d.id = id
+	}
 	if out.Unverified {
 		d.keep()
 	}

@@ -304,6 +304,15 @@ func (w *world) noteClaim(d *device, x labhook.Exchange) {
 	}
 }
 
+// inheritClaims follows a renewal, after which a device still holds the statements that it read.
+func (w *world) inheritClaims(old, renewed format.DeviceID) {
+	for pair, tips := range maps.Clone(w.claims) {
+		if pair[0] == old {
+			w.claims[[2]format.DeviceID{renewed, pair[1]}] = slices.Clone(tips)
+		}
+	}
+}
+
 // confessed reports whether an alarm without a proof rests on its author's own statement. That names
 // a real revision which the device lacks, beside another tip, or with the number of one that the device stores.
 func (w *world) confessed(d *device, f core.Finding) bool {
