@@ -174,3 +174,58 @@ alone; joining a sponsor that is restored and locked.
 | root | joining, inviting, backups, bundles, attachments, events | status, devices, doctor, transfer |
 
 No decoder that was read departs from its document.
+
+## The rest of the tree
+
+Eight models, none reading its own work, shared out what was left. Tests were left aside. `deadcode` lists nothing.
+
+| Read | Faults fixed | Where they are |
+|---|---|---|
+| `cli`, `daemon`, `records`, `importer`, `exporter`, the small packages and the root | 15 | below |
+| `server`, `mailbox`, `servercmd`, `serverlist`, `wire`, `transport`, `frames` | 8 | [servers-third-reading.md](servers-third-reading.md) |
+| `store` | 9 | [power-cuts.md](power-cuts.md) |
+| `direct`, `paths` | 5 | below |
+| `core`'s fetching, planning, chunks, places, members, keys, trails and receipts, and its changes from fdc6e5c to d22c637; `history`, `membership` | 8 | below |
+| `lab`'s fleet, liars, report, records and their helpers | 7 | a busy disk could not be copied; a wiped device never paired again if its sponsor was lost; runs erased each other's files |
+| `lab/checker`, four times, without sight of the product | | [checker.md](checker.md) |
+| `lab/bench`, `scripts`, `packaging`, `deploy` | 1 | `bench --logged` stopped at the number of records |
+
+**Still read only by their authors:** `lab/powercut`, `core/seek.go`, `core/pacing.go`, the UDP reflector, the checker's figures since their second reading, and
+the parts of `lab/sim` and `lab/promises` that are not checks.
+
+Each of these failed a test first, but for the 2 GiB export, which was shown by hand, and a late UDP socket that made no offer.
+
+| Fault | Test |
+|---|---|
+| `trash empty` erased for good a record that was restored, or made under a reused path, while it asked | `trash_changed.txt` |
+| `held accept` applied a removed device's purge without asking | `held_purge.txt` |
+| A value of over 4,095 bytes pasted at a prompt was saved cut short | `TestTerminalRefusesAValueThatItCut` |
+| Control-C in an editor dropped the edit; a second signal left the record in a temporary file | `editor_signals.txt` |
+| `edit` of a new path overwrote what another device had saved there meanwhile | `merging.txt` |
+| A saved `auto-lock 0` overruled the daemon's flag | `auto_lock_setting.txt` |
+| `undo` left a value in place if two devices had created its path | `TestUndoOfOneOfTwoCreationsKeepsTheOther` |
+| `export` left out a conflict's hidden attachment, and failed above 2 GiB; KDBX changed untidy paths | `TestExportKeepsBothAttachmentsOfAConflict`, `TestUntidyPathsSurviveKDBX` |
+| git was given an archived login; `log --device` took a misspelled name; `backup` was silent about missing attachments | `git_archive.txt`, `log_device.txt`, `backup_incomplete.txt` |
+| A mistyped paper key exited 1; `Invitation.Wait` outlived its vault; commands timed out beside a `join` | `paper_key.txt`, `TestInvitationEndsWithItsVault`, `joining.txt` |
+| A step below a false trail's start lowered the guard, so that a second false checkpoint framed an honest device | `TestStepBelowATrailDoesNotFrameAnHonestDevice` |
+| A restored device repeated a false trail over revisions that it had lost, and so convicted itself | `TestTrailOverLostRevisionsDoesNotFrameARestoredDevice` |
+| Edits stayed held when the tip of their cut was no edit, and came last | `TestEditsApplyOnceTheTipOfTheirCutArrives` |
+| A statement of a second branch raised no alarm if it came before the first, or before a crash | `branches_test.go` |
+| A relay that replayed a page or slowed by steps, or a mailbox that dripped parts, kept a fetch from an honest path | `fetch_test.go` |
+| A mailbox that hung up on an edit's check-in escaped having its receipt passed on | `TestReceiptIsSharedAfterAReconnection` |
+| An address that had once been the device's own was never tried again; a connection that only heard was never pinged | `TestOwnAddressIsTriedAgainAfterAMove`, `TestConnectionThatOnlyHearsIsStillPinged` |
+| A network change kept a server's whole back-off; a stale link hid a peer's announcement | `TestNetworkChangeEndsBackoffBeyondRetryAfter`, `TestAnnouncementIsAnsweredUnlessSpared` |
+
+The proof by a checkpoint's trail has now been able to frame an honest device in four ways, each found by a different look. It is the least trusted part of the protocol.
+
+### Seen and left
+
+- An `export` that is killed leaves a `.keystead-*` file of mode 0600 beside its target, in plain text if that is JSON.
+- `export` holds all attachments in memory, and `import` reads back only 1 GiB.
+- `set` saves an empty input over a password, with a warning. The old value stays in the history.
+- A field that is named like `@path` is shown without `--reveal`.
+- An address that renews its deposits fills a public mailbox in about two weeks, and clients behind one address share its limits.
+- A box with a damaged index is refused for good.
+- A recorded knock, replayed 100 times a second, uses up the limit that all knocks share.
+- A mailbox that is split by copying its folder is reported as reset, without a proof in the first 30 s.
+- No liar of the lab knows its victim, so `authentic` is judged for each lie.
