@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -63,7 +64,7 @@ func rank(seen []sighting) ranking {
 			r[low][high] = s
 		}
 	}
-	slices.SortFunc(seen, func(a, b sighting) int { return int(b.End - a.End) })
+	slices.SortFunc(seen, func(a, b sighting) int { return cmp.Compare(b.End, a.End) })
 	for i, second := range seen {
 		add("", second.value, step{})
 		latest := time.Duration(-1) // what ended before this is ranked through a later sighting

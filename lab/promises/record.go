@@ -5,6 +5,7 @@
 package promises
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -193,7 +194,7 @@ func (h *history) members(vault string, at time.Duration) []string {
 
 // stalled returns how much of s the machine stood still for.
 func (h *history) stalled(s span) (total time.Duration) {
-	stalls := slices.SortedFunc(slices.Values(h.Stalls), func(a, b span) int { return int(a.Start - b.Start) })
+	stalls := slices.SortedFunc(slices.Values(h.Stalls), func(a, b span) int { return cmp.Compare(a.Start, b.Start) })
 	for _, stall := range stalls {
 		if d := stall.overlap(s); d > 0 {
 			total += d
