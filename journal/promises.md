@@ -49,6 +49,8 @@ It cannot see a missing `fsync`, since a killed process leaves its writes in the
 | 6b3acb9 | 41 | 22,767 | 9.6 s | none; J was found beside it, by command |
 | 6b3acb9 | 42 | 21,604 | 11.8 s | none |
 | d7a2d9f | 43 | 23,639 | 3.5 s | none |
+| 1c0eb2a | 51 | 21,856 | 9.2 s | none |
+| 1c0eb2a | 52 | 21,864 | 5.5 s | none |
 
 | | What broke | At 6b3acb9 |
 |---|---|---|
@@ -164,15 +166,50 @@ No edit was lost or held, and the three exports were identical. All three raised
 
 The variants with relays and with a purge were not repeated, and the harness has no case beyond 8,192 revisions.
 
+### After the cuts in traffic
+
+Since 02ce64b, devices check in less and make direct links only for a reason. A model that wrote neither the product nor the check ran
+seeds 51 and 52 once each at 1c0eb2a, as root. It read a few lines of the product, on `stale` and on prompts. Both runs exited 0, with all
+22 checks held. The trials by command shared their 8 cores.
+
+| | Seed 51 | Seed 52 |
+|---|---|---|
+| Acknowledged saves; faults | 13,778; 342 | 13,827; 358 |
+| `saved`; `synced`, and its probes at `local_only` 0 | 2,770; 321, 94 | 2,770; 321, 104 |
+| `genuine`; `forward` | 15,973; 32,524 | 16,157; 32,525 |
+| `removed`, and saves acknowledged after the removal | 1,238, 0 | 1,202, 3 |
+| `no-false-alarm` | 2,667 | 2,499 |
+| Slowest `converge`, `copies`, `deeper` | 9.2, 1.1, 8.9 s | 5.5, 1.1, 9.7 s |
+| Highest load average; stalls | 76; 0.4 s | 65; none |
+
+The judge sorted by `int(a - b)` of two durations, which overflows on 32 bits. After that was fixed, both records were judged again, with the same verdicts.
+
+Each trial by command had a network namespace of its own. Their scripts are not in the repository.
+
+| Tried | Result |
+|---|---|
+| One of three mailboxes shows one of three online devices a stale view; 11 runs: with two relays or none, the victim editing or idle, and in 4 with a daemon and honest servers killed | in every run all three raised `server-fault` for that mailbox alone, with a proof that verified with no vault, and left it. It took 6 to 11 s from the victim's edit, or 6 to 8 s from the first hidden one where that came 20 s later. The exports were identical |
+| A vault last used four days ago, with every server killed or frozen | the daemon raised `stale` in 10.4 s, and `sync` in 2.1 s. It outlasted SIGKILL, and cleared once the peer was back |
+| The same after two days; and after four with 02ce64b | no warning in 35 s, as it should be; and none, which is the bug that was fixed |
+| A vault written by 02ce64b: 3,000 records, an attachment, a conflict, a purge, a removal, and a killed daemon's `vault.tail` | the head, export, history, conflicts and trash are identical. Its backup, bundle and mailbox stores work too |
+| Old and new daemons together, with 8 kills each of a daemon and a server; then each build pairs a device of the other | five identical exports, with all 24 saves and no alarm |
+| Two devices on one network, on the route `relay`; every server is killed, or frozen; then a daemon is killed | they agreed over a direct link each time, in 2.3 s at most |
+| A peer restores one trashed record and saves over another while `trash empty` asks | both stay on both devices, and the third is erased |
+| A peer saves a path that `edit` has open as new | a conflict, with both values |
+| 5,000 bytes at `set`'s prompt; `status` beside `join`; the new exit codes and JSON keys | as the changelog and cli.md say |
+
+For the old vaults, a build with Go's `time.Now` set back wrote the folders, and the unchanged programs opened them.
+Two first attempts were void by their scripts' faults: one gave the liar a wrong role, and one did not answer a second prompt.
+
 ### Gaps
 
 Neither the check nor these trials cover:
 
-- Power loss, NATs, direct links under faults, more than four devices in a vault, or anything that takes days.
+- Power loss, NATs, direct links beyond one local network or beside liars, more than four devices in a vault, or anything that takes days.
 - Forged membership changes, or an attacker that holds a device's keys: the stolen and removed devices of
   [security.md](../docs/security.md) run the honest program here. Nor the local eavesdropper, or a seen pairing code.
 - A `disputed` alarm with a real cause, a correction, or an `equivocation` without a proof.
-- `stale`, or "current with a peer". `server-reset` is allowed, and was seen, but is not required.
+- `stale` for an always-on peer, or "current with a peer". `server-reset` is allowed, and was seen, but is not required.
 - Every listed server lying at once: `deeper` leaves honest mailboxes further down the list.
 - The 30 s limit while edits and faults go on. It is timed from the end of both, though liars continue.
 - That each forgery is logged: one logged rejection for a lying server is enough.
@@ -193,7 +230,7 @@ and not repeated since, unless a commit is named. A "goal" is an aim that the pr
 | 6 | goal, README | A fork is flagged on the first exchange | held after J | `forks`, `bundles`; once over a direct link. Twice at 6ceec6f, 9,500 edits: the peer had `diverged`, in one run read 0.4 s after the copy's start |
 | 7 | goal, README | One head within 30 s, also beside liars | held after F and I | `converge`, `identical`, `copies`, `deeper`, `lies` |
 | 8 | goal | Catch-up is incremental and bounded; 600,000 reconnect | not checked | needs the fleet |
-| 9 | goal, README | A mailbox's split view is proved, and it is left | held | `detected`, `proofs`. Days of lying not checked |
+| 9 | goal, README | A mailbox's split view is proved, and it is left | held | `detected`, `proofs`; a single victim 11 times at 1c0eb2a. Days of lying not checked |
 | 10 | goal | Anti-rollback state stays small | not checked | not visible from outside |
 | 11 | security | Alarms have real causes; offline editing is none | held | `no-false-alarm`; once, six offline devices |
 | 12 | README, guide | A restore or clone raises an alarm, and both sides' edits stay | held, within the stated limit (J) | `detected`, `forks`, `copies`; C. Beyond 8,192 revisions only the copy and its original raise one, and the peer flags `diverged`: twice at 6ceec6f |
@@ -202,7 +239,7 @@ and not repeated since, unless a commit is named. A "goal" is an aim that the pr
 | 15 | README, security | A removed device reads no later edit; its own are held | held | `removed`, `refused`; once, `held accept`, and an offline edit across a key change |
 | 16 | guide | Removals show as pending; a suspended device can be approved | held | once at 6b3acb9, and pairing again (H) |
 | 17 | security | Crossed removals raise `contested` | held | `contested`; once at 6b3acb9 with four devices, where both removals applied |
-| 18 | README, security | `stale` after three days; 7-day retention; a return after 60 days; clock skew | not checked | the programs' clocks cannot be set |
+| 18 | README, security | `stale` after three days; 7-day retention; a return after 60 days; clock skew | in part | `stale` three times at 1c0eb2a, with no server up; the rest not checked |
 | 19 | guide | A locked daemon syncs and reads nothing | held | `converge`, `secret` |
 | 20 | servers, security | No secret in a log, or readable on any disk | held | `secret`. Memory not checked |
 | 21 | cli | Commands work with or without a daemon, and at once | held | `available` |
@@ -230,9 +267,9 @@ and not repeated since, unless a commit is named. A "goal" is an aim that the pr
 | 43 | cli | `lock`, auto-lock, `passphrase change`; a passphrase opens one command only | held | once |
 | 44 | cli | `show` hides secrets and escapes; `run` and `git-credential` give only what they should | held | once. Clipboard not checked |
 | 45 | records | Oversized values and attachments are refused | held | once |
-| 46 | goal | Releases N and N-1 sync | held | once at 6b3acb9, with b13173b. The changelog still says to upgrade all devices together |
+| 46 | goal | Releases N and N-1 sync | held | once at 6b3acb9, with b13173b, and at 1c0eb2a, with 02ce64b. The changelog still says to upgrade all devices together |
 | 47 | README, install | The demo passes; packages, embedding and speed | in part | the demo, the tests and "To use it", once at 6b3acb9; the rest not checked |
-| 48 | changelog | Earlier stores, backups, bundles and mailbox stores open | held | once at 6b3acb9, from b13173b |
+| 48 | changelog | Earlier stores, backups, bundles and mailbox stores open | held | once at 6b3acb9, from b13173b, and at 1c0eb2a, from 02ce64b |
 | 49 | cli | `sync` warns if it reached no server | held | once at cbcdb0d; `failed-save` for the sync straight after a failed write |
 | 50 | guide | A failed attachment's space comes back at once on Linux | held | `failed-save`; the space was measured once at cbcdb0d |
 | 51 | security, guide | `disputed` is raised for a false checkpoint, which is corrected, and not otherwise | in part | `no-false-alarm`. A false checkpoint needs a device's keys and another program |
@@ -245,4 +282,14 @@ and not repeated since, unless a commit is named. A "goal" is an aim that the pr
 | 58 | protocol | After crossed removals a dismissal waits in the mailboxes | held | `contested`, with no daemons |
 | 59 | protocol | A newcomer finishes joining if its sponsor is restored or removed | held | once each at 6b3acb9 |
 | 60 | security | A false trail cannot lead an honest device to convict itself | not checked | needs a device's keys and another program |
-| 61 | cli | A command that runs for over a second serves the others | in part | not `join`, at 6b3acb9 |
+| 61 | cli | A command that runs for over a second serves the others | held as now worded | beside `join`, a command exits 1 after a second and says why: once at 1c0eb2a |
+| 62 | networks | A direct link is made only for a reason, and when the servers fail | held on one network | twice at 1c0eb2a. Addresses swapped across NATs have only the lab's own tests |
+| 63 | changelog | `trash empty` spares what is restored or saved while it asks | held | once at 1c0eb2a |
+| 64 | changelog | `edit` of a new path overwrites nothing; a prompt saves no cut value | held | once each at 1c0eb2a. Signals in an editor not checked |
+| 65 | changelog, security | A removed device's later edits are held, even if its remover's history was lost | not checked | the authors' tests only |
+| 66 | changelog | A kill and then a power cut lose nothing; an interrupted purge is finished | not checked | the authors' tests only |
+| 67 | changelog, protocol | A replaying relay or a dripping mailbox holds up no fetch; an early expiry is logged | in part | `converge` and `lies` include `replay`, `slow` and `withhold`, but aim at neither case |
+| 68 | changelog, protocol | `equivocation` is raised on a statement, before its proof | in part | `no-false-alarm`, `forks` and `copies` do not tell the two stages apart |
+| 69 | security | A mailbox that hides deposits only from check-ins is convicted at the next wake, edit or beacon | not checked | the lab's liars hide the notices too |
+| 70 | changelog, cli | New exit codes; `unreadable` and `device_id` in JSON | held | once at 1c0eb2a. `unreadable` above 0, and `held accept` of a purge, not checked |
+| 71 | changelog, servers | Large exports, KDBX paths, the share of `--max-rate`, reclaiming space, and the other small fixes | not checked | |
