@@ -284,12 +284,12 @@ Each row was checked by a model that had not made the change, and for the checke
 | The checker's excuses were rewritten from the documents, and five of its tests with them (6c982f7) | its last editor had read the core | Four as strict or stricter. "replaced by a held edit" had become **weaker**, and gained a second record |
 | `fork_flagged` waits for both branches unless their author signed the statement; `no_loss` excuses an edit that a later author could not read; seven smaller excuses for removals that cross (6b19ac8, 89f80d7, 07f7a8c) | no sound product could meet the old rules | Each old rule was wrong. **Four excuses let a doctored fault pass**, and were narrowed (b40ae30) |
 | The clean record of "a removal that outlives its signer's" (b40ae30) | it was itself one of those faults | As strict, but a helper dated a backup wrongly and relied on a fault of the checker's |
-| An announced removal survives a restore to a later backup; a device that dies within 10 s owes no count of rejections (6479b13) | real records failed though the product was right | see below |
+| An announced removal survives a restore to a later backup; a device that dies within 10 s owes no count of rejections (6479b13) | real records failed though the product was right | Right. It asks less, and no less than is promised. A device that is restored and never starts again keeps its removal |
 | The simulator accepts `equivocation` without proof on its author's own statement (f7e65e3) | the alarm no longer waits for the revisions | Too wide, twice: it now needs a real second branch in a statement which that same device read |
-| That device keeps what it read when it is renewed | seed 4407 failed on a true alarm | see below |
+| That device keeps what it read when it is renewed | seed 4407 failed on a true alarm | Right, and stricter than before. A clone is still excused by what its twin read |
 | Six tests of the NAT lab attach a file first | a direct link now needs a reason | As strict; five fail without the attachment |
 | `TestAPowerCutAfterAKilledFoldLosesNothing` watches from before the store opens | the flush moved | As strict; it fails without that flush |
-| Three tests of the fleet and the report | moved, reworded and made stricter | see below |
+| Three tests of the fleet and the report | moved, reworded and made stricter | As strict, or stricter |
 
 Two kinds of real record still fail though we believe the product right, and their rules were left alone. In one, flooded devices on full processors hang up
 with forgeries unread. In the other, a device's backup is taken within a second of its own removal, so the checker cannot tell that it still knows.

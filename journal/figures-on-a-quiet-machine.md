@@ -171,3 +171,37 @@ together. [Performance](../docs/performance.md) has those figures. The relay's r
 
 Connects had been 2.2 to 2.5 times strelaysrv's [an hour earlier](relay-second-reading.md), with an Ed25519 library that we then [took out](mailbox-signatures.md), and on
 b13173b they had been as many. So the ratio lies about 2, on either side.
+
+## Again at 1c0eb2a
+
+02ce64b and 1c0eb2a in turn, on a family 25 machine of their own, with git and Syncthing after each run of 02ce64b. The host kept it waiting for under 3 s a run,
+and yet its speed wandered by a third from one minute to the next. Times in ms; a pair is p50 / p99.
+
+| | 1c0eb2a | 02ce64b | Peer |
+|---|---|---|---|
+| 1,000 edits | 4.25 / 7.13; 3.57 / 6.20; 5.30 / 10.54 | | |
+| 30 paced edits | 6.07 / 10.60; 4.22 / 5.24; 6.12 / 8.70 | | Syncthing: 70 / 169; 56 / 99; 87 / 140 |
+| p99, relay dead; frozen | 7.69, 9.03, 6.80; 6.97, 7.28, 6.33 | | |
+| p99, tampering; flooding | 6.12, 9.30, 7.15; 6.00, 8.80, 6.68 | | |
+| Mailboxes only | 4.65 / 6.68; 6.04 / 9.65; 5.26 / 8.08 | | |
+| Reconnect, running, p50 | 12.1; 16.4; 12.2 | 15.8; 11.4; 12.5 | git pull: 217; 238; 205 |
+| From starting an app | 37.2; 48.8; 39.4 | 48.7; 32.4; 36.7 | |
+| `keystead sync`, on disk; whole | 24.0, 27.4, 23.9; 29.3, 34.4, 29.3 | 27.0, 21.4, 22.4; 34.7, 27.5, 28.3 | |
+| Join | 86.5; 113.7; 98.4 | 93.4; 92.2; 75.8 | git clone: 240; 236; 217 |
+| Join, separate edits | 226; 275; 259 | | |
+
+The ranges overlap in every row, but the new medians of `sync` and the join are 7% worse. The store's added flushes could be that; we did not find out.
+
+On another such machine, 3cb9a9c and 02ce64b in turn:
+
+| | 3cb9a9c | 02ce64b, or the peer |
+|---|---|---|
+| 1,000 edits | 3.29 / 6.01; 3.32 / 5.36; 3.05 / 5.29 | 3.63 / 5.67; 3.04 / 4.99; 3.08 / 4.65 |
+| Their kB each | 33.7; 34.3; 34.5 | 28.5; 28.2; 27.9 |
+| 15 paced edits | 4.02 / 5.76; 3.89 / 5.90; 4.61 / 5.98 | 5.09 / 7.74; 4.62 / 6.57; 3.44 / 5.63 |
+| Their kB each | 57.4; 57.9; 58.7 | 59.4; 56.9; 66.8 |
+| Connects a second | 3,546; 3,289; 3,135 | strelaysrv: 1,538; 1,645; 1,541 |
+| Thousand messages a second, 1 in flight | 64.8; 65.3; 57.6 | DERP: 30.1; 32.9; 38.1 |
+| 16 in flight | 400; 453; 348 | DERP: 114; 158; 149 |
+
+So [roundups](roundups.md) save messages and not bytes. Edits in quick succession cost a fifth more bytes, since every deposit is now announced, and their p99 was 6 to 14% worse in each pair.

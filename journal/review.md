@@ -218,6 +218,8 @@ Each of these failed a test first, but for the 2 GiB export, which was shown by 
 
 The proof by a checkpoint's trail has now been able to frame an honest device in four ways, each found by a different look. It is the least trusted part of the protocol.
 
+All 34 fuzz targets then ran for ten minutes each, with no failure: 20 at 3cb9a9c on 12 cores, and the 14 of the core, the formats, the root and the lab at 1c0eb2a on 14.
+
 ### Seen and left
 
 - An `export` that is killed leaves a `.keystead-*` file of mode 0600 beside its target, in plain text if that is JSON.

@@ -27,7 +27,7 @@ In the simulator, a second edit in a vault of four went from 12 or more check-in
 since a device does not yet know whose each slot is.
 
 **What it gives up.** A mailbox can announce a deposit and still hide it from check-ins. Its victim then has the news, and the receipt stays
-stored, so the lie is proved at the next wake and not within seconds.
+stored, so the lie is proved at the next wake and not within seconds. And it saves no bytes: a burst of edits costs a fifth more ([figures](figures-on-a-quiet-machine.md#again-at-1c0eb2a)).
 
 ## What went wrong
 
