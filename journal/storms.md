@@ -111,7 +111,7 @@ Full size on 16 of 32 cores, one run each. Other work on the other 16 changed th
 On the slower 32-core machine, 89f80d7 **still failed three times of three**: `converged` 3,640, 1,176 and 6, and `fork_flagged` 581, 358 and 69, with
 44, 32 and 28 s over 90% busy. Its host withheld 1,761, 156 and 136 s of processor time. Earlier code had been busy for 33 to 50 s there, on another day.
 
-What is left is the five handshakes and three check-ins of every device, which on that machine are about 27 s of all its cores together with the catching up.
+A [paired run](roundups.md#it-saved-no-processor-time) at the end showed no gain from all this, and a worse p99. What is left is the five handshakes and three check-ins of every device, which on the slower machine we estimate at 27 s of all its cores, with the catching up.
 
 | Not built | Why |
 |---|---|
