@@ -106,3 +106,25 @@ On the faster machine, with nothing else running but for a minute's builds on tw
 
 The storms' maxima of 40 and 45 s are gone, as the [fourth mailbox](storms.md#a-fourth-mailbox-while-the-relays-are-down) meant them to be. One wake in `stale-mailbox`
 took 19.6 s, and we did not trace it. We cannot say how much of that workload's pass is [the changes](storms.md#a-crowd-of-wakes) and how much the machine.
+
+## At 1c0eb2a
+
+One run each, with the stricter checker, on the family 26 machine. It ran nothing else but small benchmarks beside the last, and yet was slower than before:
+seeding, which had taken 8 to 9 s, took 12 to 17, and the warm-up used 1.4 to 2 times the processor time.
+
+| Workload | Seeding | Seconds over 90% busy | Violations | Edit to peer, p99 / max | Path back to current, p99 / max |
+|---|---|---|---|---|---|
+| `offline-week` | 16.8 s | 36 | **157 `converged`, 37 `fork_flagged`** | 15.9 / 32.8 s | 24.8 / 38.6 s |
+| The same at 02ce64b, 15 minutes later | 11.4 s | 12 | **1 `fork_flagged`** | 7.3 / 12.4 s | 12.2 / 18.7 s |
+| `stale-mailbox` | 14.9 s | 10 | **1 `fork_flagged`** | 10 / 19 ms | |
+| `total-outage` | 13.9 s | 6 | 0 | | 8.9 / 12.7 s |
+| `ordinary-day` | 12.9 s | 1 | 0 | 14 / 387 ms | 2.9 / 2.9 s |
+| `ordinary-day-10-relays` | 13.2 s | 2 | 0 | 15 / 570 ms | 3.4 / 3.4 s |
+| `ordinary-day-1-relay` | 13.3 s | 2 | 0 | 8.0 / 721 ms | 2.5 / 2.5 s |
+| `relay-storm` | 12.1 s | 3 | 0 | 205 ms / 1.2 s | |
+| `relay-storm-10-relays` | 12.8 s | 1 | 0 | 25 / 460 ms | |
+| `relay-storm-1-relay` | 14.1 s | 0 | 0 | 14 / 133 ms | |
+
+The failures were not rerun. An earlier start of `relay-storm` was stopped in its first minute, to make room for a [paired run](roundups.md#it-saved-no-processor-time). That run
+says that the new code is no cheaper than the old and has a worse p99 in the crowd, so not all of the difference between the first two rows is the machine's.
+The p99 of `relay-storm` had been 34 and 72 ms, and we did not trace the 205. Stored receipts have taken the largest anti-rollback state to 19 kB, in the largest vaults.
