@@ -130,3 +130,10 @@ Two were caught only by a scenario and two only by seeds, so both are needed.
   over 3,000, so it was raised to 200. The product has since grown quieter, and it is 60 again. Two scenarios require exactly 0.
 
 An early shrink had no bound on a run's work, and two of them grew to 36 and 22 GB.
+
+## A planted bug that escaped
+
+At 1c0eb2a the planted bug "nod's proof unchecked" passed the simulator, though five tests of the core fail on it. `replayed-nod.txt` caught it in only 29 of 40 seeds, and
+changed timing had moved its first seed among the others. `replayed-nods-of-many.txt` catches it in 40 of 40. That run of the planted bugs was stopped before half of them had been tried.
+
+At that commit 25,000 random seeds pass, 2,000 with copies, 6,000 with a lying member, and the membership orders to depth 4.
