@@ -134,6 +134,6 @@ An early shrink had no bound on a run's work, and two of them grew to 36 and 22 
 ## A planted bug that escaped
 
 At 1c0eb2a the planted bug "nod's proof unchecked" passed the simulator, though five tests of the core fail on it. `replayed-nod.txt` caught it in only 29 of 40 seeds, and
-changed timing had moved its first seed among the others. `replayed-nods-of-many.txt` catches it in 40 of 40. That run of the planted bugs was stopped before half of them had been tried.
+changed timing had moved its first seed among the others. `replayed-nods-of-many.txt` catches it in 40 of 40. With it, 22 of the 26 planted bugs were tried and caught; the last four, all of checkpoints, were not run.
 
 At that commit 25,000 random seeds pass, 2,000 with copies, 6,000 with a lying member, and the membership orders to depth 4.
