@@ -143,7 +143,7 @@ func downloadSealed[In any](a *app, out output, op daemon.Op[In, daemon.None], i
 func writePrivate(name string, replace bool, fill func(io.Writer) error) error {
 	place := renameIfFree
 	if replace {
-		place = os.Rename
+		place = wholefile.Rename
 	}
 	err := wholefile.Write(name, place, func(f *os.File) error {
 		w := bufio.NewWriter(f)
@@ -165,5 +165,5 @@ func renameIfFree(from, to string) error {
 		return err
 	}
 	_ = claim.Close() // nothing was written
-	return os.Rename(from, to)
+	return wholefile.Rename(from, to)
 }

@@ -2,18 +2,18 @@
 package wholefile
 
 import (
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 )
 
 // Write has fill write a temporary file that only its owner can read, flushes it,
-// and has place give it its name: [os.Rename] replaces a file, and [os.Link] never does.
+// and has place give it its name: [Rename] replaces a file, and [os.Link] never does.
 // The name is durable only after [SyncDir].
 func Write(name string, place func(temporary, name string) error, fill func(*os.File) error) error {
-	f, err := os.CreateTemp(filepath.Dir(name), ".keystead-*")
+	f, err := createPrivate(filepath.Join(filepath.Dir(name), ".keystead-"+rand.Text()))
 	if err != nil {
 		if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
 			pathErr.Op, pathErr.Path = "create", name
@@ -29,16 +29,4 @@ func Write(name string, place func(temporary, name string) error, fill func(*os.
 		return err
 	}
 	return place(f.Name(), name)
-}
-
-// SyncDir makes a folder's names durable, except on Windows, which cannot flush one.
-func SyncDir(dir string) error {
-	if runtime.GOOS == "windows" {
-		return nil
-	}
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }
