@@ -65,9 +65,7 @@ func (k *keyring) settle(record func()) bool {
 	k.mu.Unlock()
 	if lock {
 		k.vault.Lock()
-		if k.trim(); k.resident {
-			unmapProgram()
-		}
+		k.trim()
 	}
 	return lock
 }

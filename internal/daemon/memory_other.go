@@ -10,5 +10,3 @@ func residentBytes() uint64 {
 	metrics.Read(s)
 	return s[0].Value.Uint64() - s[1].Value.Uint64()
 }
-
-func unmapProgram() {}
