@@ -84,6 +84,9 @@ func defaultStateDir() (string, error) {
 	case filepath.IsAbs(dir):
 	case runtime.GOOS == "windows" || runtime.GOOS == "darwin" || runtime.GOOS == "ios":
 		dir, err = os.UserCacheDir() // which their backups leave out
+	case runtime.GOOS == "android" && os.Getenv("HOME") == "":
+		// Go would answer /sdcard, which an app may not write to and other apps may read.
+		err = errors.New("an Android app must set Options.StateDir, to a folder under getNoBackupFilesDir")
 	default:
 		dir, err = os.UserHomeDir()
 		dir = filepath.Join(dir, ".local", "state")
@@ -194,7 +197,6 @@ func (v *Vault) wrap(author *crypt.Author, passphrase []byte) (crypt.Wrapped, er
 	if len(passphrase) == 0 {
 		return crypt.Wrapped{}, errors.New("the passphrase is empty")
 	}
-	makeRoom(cost)
 	return author.Wrap(rand.Reader, passphrase, cost), nil
 }
 
@@ -291,7 +293,6 @@ func (v *Vault) unwrap(passphrase []byte) (author *crypt.Author, id format.Devic
 }
 
 func unwrap(wrapped crypt.Wrapped, passphrase []byte) (*crypt.Author, error) {
-	makeRoom(wrapped.Cost)
 	author, err := wrapped.Unwrap(passphrase)
 	if errors.Is(err, crypt.ErrOpen) {
 		return nil, ErrPassphrase

@@ -23,6 +23,10 @@ var (
 	CheapCost = Cost{Passes: 1, MemoryKiB: 8, Lanes: 1}
 )
 
+// BeforeHashing runs before each hashing of a passphrase. A program that owns its whole heap may
+// replace it at its start, to get memory ready. The library never does.
+var BeforeHashing = func(Cost) {}
+
 // Wrapped is an author seed under a passphrase.
 type Wrapped struct {
 	_      struct{} `cbor:",toarray"`
@@ -32,6 +36,7 @@ type Wrapped struct {
 }
 
 func (w *Wrapped) key(passphrase []byte) Secret {
+	BeforeHashing(w.Cost)
 	// Keyboards differ in how they compose accents.
 	return Secret(argon2.IDKey(norm.NFC.Bytes(passphrase), w.Salt[:], w.Cost.Passes, w.Cost.MemoryKiB, w.Cost.Lanes, 32))
 }

@@ -1,4 +1,4 @@
-package keystead
+package cli
 
 import (
 	"iter"
