@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/frames"
+	"keystead.example/keystead/internal/kv"
 )
 
 // A backup's first frame seals a fresh key to the paper key. Each later frame is a
@@ -40,7 +41,7 @@ func (v *Vault) backUp(w io.Writer) error {
 		return err
 	}
 	return frames.Write(w, backupKind, func(emit func([]byte) error) error {
-		var batch []core.Write
+		var batch []kv.Write
 		var index uint64
 		size := 0
 		flush := func() error {
@@ -52,7 +53,7 @@ func (v *Vault) backUp(w io.Writer) error {
 		if err := emit(sealedKey); err != nil {
 			return err
 		}
-		err := core.Dump(v.store, func(w core.Write) error {
+		err := core.Dump(v.store, func(w kv.Write) error {
 			if batch, size = append(batch, w), size+len(w.Value)+64; size < backupBatch {
 				return nil
 			}
@@ -68,7 +69,7 @@ func (v *Vault) backUp(w io.Writer) error {
 	})
 }
 
-func readBackup(r io.Reader, paper *crypt.Author, commit func([]core.Write) error) error {
+func readBackup(r io.Reader, paper *crypt.Author, commit func([]kv.Write) error) error {
 	errAltered := errors.New("the backup is damaged or altered")
 	var key crypt.Secret
 	var index uint64
@@ -82,9 +83,9 @@ func readBackup(r io.Reader, paper *crypt.Author, commit func([]core.Write) erro
 			key = crypt.Secret(opened)
 			return nil
 		}
-		var batch []core.Write
+		var batch []kv.Write
 		data, err := key.Open(frame, binary.BigEndian.AppendUint64(nil, index-1))
-		if err != nil || format.Decode(data, &batch) != nil || slices.ContainsFunc(batch, func(w core.Write) bool { return !w.InBackup() }) {
+		if err != nil || format.Decode(data, &batch) != nil || slices.ContainsFunc(batch, func(w kv.Write) bool { return !core.InBackup(w) }) {
 			return errAltered
 		}
 		ended = len(batch) == 0

@@ -7,10 +7,10 @@ import (
 	"encoding/pem"
 	"testing"
 
-	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/frames"
+	"keystead.example/keystead/internal/kv"
 )
 
 // FuzzBackup reads arbitrary files, and arbitrary batches that are validly sealed.
@@ -31,12 +31,12 @@ func FuzzBackup(f *testing.F) {
 		})
 		return b.Bytes()
 	}
-	batch, end := format.Encode([]core.Write{{Table: core.Log, Key: []byte("key"), Value: []byte("value")}}), format.Encode([]core.Write{})
+	batch, end := format.Encode([]kv.Write{{Table: kv.Log, Key: []byte("key"), Value: []byte("value")}}), format.Encode([]kv.Write{})
 	f.Add(batch)
 	f.Add(file(batch, end))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		entries := 0
-		count := func(writes []core.Write) error { entries += len(writes); return nil }
+		count := func(writes []kv.Write) error { entries += len(writes); return nil }
 		if readBackup(bytes.NewReader(data), paper.Author, count) == nil && entries != 1 {
 			t.Fatalf("a file that nobody sealed gave %d entries", entries)
 		}

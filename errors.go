@@ -4,15 +4,16 @@ import (
 	"errors"
 
 	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/store"
 )
 
 // Errors that callers can tell apart with errors.Is.
 var (
-	ErrNoVault    = core.ErrNoVault
+	ErrNoVault    = kv.ErrNoVault
 	ErrExists     = errors.New("already exists")
 	ErrInUse      = store.ErrInUse
-	ErrDamaged    = core.ErrDamaged
+	ErrDamaged    = kv.ErrDamaged
 	ErrPassphrase = errors.New("wrong passphrase")
 	ErrLocked     = core.ErrLocked
 	ErrNotFound   = core.ErrNotFound

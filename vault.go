@@ -16,6 +16,7 @@ import (
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/store"
 	"keystead.example/keystead/internal/words"
@@ -40,7 +41,7 @@ type Vault struct {
 	closed bool
 	timer  *time.Timer
 	tidy   *time.Timer
-	mark   core.Mark
+	mark   kv.Mark
 	// flushed is closed at the next flush.
 	flushed chan struct{}
 	done    chan struct{}

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/wire"
 )
@@ -183,9 +184,9 @@ func (c *Core) attach(r *format.Revision, local bool) error {
 		return err
 	}
 	c.changes++
-	c.put(Log, posKey(c.nextPos()), format.Encode(&e))
+	c.put(kv.Log, posKey(c.nextPos()), format.Encode(&e))
 	if !r.Kind.IsAct() {
-		c.put(Bodies, posKey(n.Pos), nonNil(r.Raw.Body))
+		c.put(kv.Bodies, posKey(n.Pos), nonNil(r.Raw.Body))
 	}
 	c.out.Trace.Revisions = append(c.out.Trace.Revisions, traceNode(n))
 	if !c.roster.Get(r.Author).Paired() {
@@ -229,7 +230,7 @@ func (c *Core) storeAct(r *format.Revision) {
 		c.acts[r.Hash] = a
 	}
 	c.chores = true
-	c.put(Acts, posKey(a.pos), format.Encode(&entry{Signed: r.Raw, Stored: a.stored}))
+	c.put(kv.Acts, posKey(a.pos), format.Encode(&entry{Signed: r.Raw, Stored: a.stored}))
 }
 
 // enactSoon stores a checked act. Only a change of membership decides what else a letter

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/records"
 )
 
@@ -28,7 +29,7 @@ func (c *Core) adoptCheckpoints() {
 			c.dropCheckpoint(k)
 			c.takeStock()
 		case !c.holdsChunks(snapshotChunks(k)):
-		case adopters != nil && c.state.Joining == nil && !c.granted(c.id, c.get(Chunks, snapshotChunks(k)[0][:])):
+		case adopters != nil && c.state.Joining == nil && !c.granted(c.id, c.get(kv.Chunks, snapshotChunks(k)[0][:])):
 			// Resting on a snapshot that it cannot open would take away all its records.
 		case n == nil && c.author != nil && c.state.Joining == nil && !c.opens(k):
 		case n == nil:
@@ -168,7 +169,7 @@ func (c *Core) dropCheckpoint(k *act) {
 	c.checkpoints = slices.DeleteFunc(c.checkpoints, func(o *act) bool { return o == k })
 	c.state.Refuted = slices.DeleteFunc(c.state.Refuted, func(h format.Hash) bool { return h == k.Hash })
 	c.state.Accused = slices.DeleteFunc(c.state.Accused, func(h format.Hash) bool { return h == k.Hash })
-	c.put(Acts, posKey(k.pos), nil)
+	c.put(kv.Acts, posKey(k.pos), nil)
 }
 
 // adopt erases the history under a checkpoint.
@@ -195,9 +196,9 @@ func (c *Core) adopt(k *act, verified bool) {
 			}
 			continue
 		}
-		c.put(Log, posKey(n.Pos), nil)
+		c.put(kv.Log, posKey(n.Pos), nil)
 		if !n.Kind.IsAct() {
-			c.put(Bodies, posKey(n.Pos), nil)
+			c.put(kv.Bodies, posKey(n.Pos), nil)
 		}
 		if n.Author == c.id && n.Kind != format.Edit {
 			c.state.Upkeep[n.Author]++

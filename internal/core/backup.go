@@ -6,23 +6,24 @@ import (
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/membership"
 )
 
-var backupTables = []Table{Meta, Log, Bodies, Acts, Chunks, Orphans}
+var backupTables = []kv.Table{kv.Meta, kv.Log, kv.Bodies, kv.Acts, kv.Chunks, kv.Orphans}
 
 // Dump visits what a backup holds: the store, without this device's keys and findings.
-func Dump(d Disk, visit func(Write) error) error {
+func Dump(d kv.Disk, visit func(kv.Write) error) error {
 	for _, t := range backupTables {
 		err := d.Scan(t, func(key, value []byte) error {
-			if t == Meta && slices.Equal(key, identityKey) {
+			if t == kv.Meta && slices.Equal(key, identityKey) {
 				var self identity
 				if format.Decode(value, &self) != nil {
-					return ErrDamaged
+					return kv.ErrDamaged
 				}
 				value = format.Encode(&identity{Vault: self.Vault, Device: self.Device})
 			}
-			return visit(Write{Table: t, Key: key, Value: value})
+			return visit(kv.Write{Table: t, Key: key, Value: value})
 		})
 		if err != nil {
 			return err
@@ -32,7 +33,7 @@ func Dump(d Disk, visit func(Write) error) error {
 }
 
 // InBackup reports whether a write is one that Dump could have made.
-func (w Write) InBackup() bool { return slices.Contains(backupTables, w.Table) && w.Value != nil }
+func InBackup(w kv.Write) bool { return slices.Contains(backupTables, w.Table) && w.Value != nil }
 
 // OpenBackup opens a dump that has been written to an empty disk, as a copy that only
 // Recover can put to use. Any past member could have made it, so all is checked anew.
@@ -42,7 +43,7 @@ func (c *Core) auditDisk() error {
 	c.link = crypt.NewLink(c.self.Link)
 	var acts, others []*format.Revision
 	err := errors.Join(
-		c.scan(Acts, func(_ uint64, _ *entry, r *format.Revision) error {
+		c.scan(kv.Acts, func(_ uint64, _ *entry, r *format.Revision) error {
 			if r.Kind == format.Checkpoint {
 				others = append(others, r)
 			} else if acts = append(acts, r); !r.Whole() && r.Kind != format.Remove {
@@ -50,12 +51,12 @@ func (c *Core) auditDisk() error {
 			}
 			return nil
 		}),
-		c.scan(Log, func(pos uint64, _ *entry, r *format.Revision) error {
+		c.scan(kv.Log, func(pos uint64, _ *entry, r *format.Revision) error {
 			if r.Kind.IsAct() {
 				return nil // load finds it among the acts
 			}
 			stored := func(o *format.Revision) bool { return o.Hash == r.Hash }
-			r.Raw.Body = c.get(Bodies, posKey(pos))
+			r.Raw.Body = c.get(kv.Bodies, posKey(pos))
 			if !r.Whole() || pos > c.state.Pos || r.Kind == format.Checkpoint && !slices.ContainsFunc(others, stored) {
 				return errBody
 			}

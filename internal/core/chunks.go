@@ -10,6 +10,7 @@ import (
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
 )
 
 // stock tracks the chunks of attachments and snapshots.
@@ -119,7 +120,7 @@ func (c *Core) storeChunk(h format.Hash, data []byte) {
 		c.missing = slices.DeleteFunc(c.missing, func(o format.Hash) bool { return o == h })
 	}
 	c.chunks[h] = len(data)
-	c.put(Chunks, h[:], data)
+	c.put(kv.Chunks, h[:], data)
 	c.out.Trace.Chunks = append(c.out.Trace.Chunks, h)
 }
 
@@ -159,7 +160,7 @@ func (c *Core) Chunk(h format.Hash) ([]byte, error) {
 	if !c.holdsChunk(h) {
 		return nil, fmt.Errorf("%w: part of the attachment has not reached this device yet", ErrNotFound)
 	}
-	data := c.get(Chunks, h[:])
+	data := c.get(kv.Chunks, h[:])
 	return data, c.err
 }
 
@@ -180,7 +181,7 @@ func (c *Core) dropChunks() { c.dropUnnamed(maps.Keys(c.chunks)) }
 func (c *Core) dropUnnamed(among iter.Seq[format.Hash]) {
 	for _, h := range c.unnamed(among) {
 		delete(c.chunks, h)
-		c.put(Chunks, h[:], nil)
+		c.put(kv.Chunks, h[:], nil)
 	}
 }
 

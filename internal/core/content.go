@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/records"
 )
@@ -63,7 +64,7 @@ func (c *Core) beginReplay(checkpoints []*act, nodes []*history.Node) (state *re
 	for i, n := range edits {
 		bodies[i] = &content{key: posKey(n.Pos), author: n.Author, size: n.Size}
 	}
-	if c.unseal(Bodies, "body", bodies); c.err != nil {
+	if c.unseal(kv.Bodies, "body", bodies); c.err != nil {
 		return nil, nil, 0, c.err
 	}
 	applies, batches := c.applier(), make([]records.Batch, 0, len(edits))
@@ -97,7 +98,7 @@ type content struct {
 }
 
 // unseal reads and decrypts contents on all processors.
-func (c *Core) unseal(t Table, label string, all []*content) {
+func (c *Core) unseal(t kv.Table, label string, all []*content) {
 	const leastShare = 128 << 10
 	size := 0
 	for _, x := range all {
@@ -121,7 +122,7 @@ func (c *Core) unseal(t Table, label string, all []*content) {
 // worthless reports whether an unreadable checkpoint is one that a thief has left, so
 // that the vault must go on without it.
 func (c *Core) worthless(k *act) bool {
-	awaited := func(h format.Hash) bool { return c.expectsKey(c.get(Chunks, h[:])) }
+	awaited := func(h format.Hash) bool { return c.expectsKey(c.get(kv.Chunks, h[:])) }
 	return c.err == nil && !c.roster.Get(k.Author).Paired() && !slices.ContainsFunc(snapshotChunks(k), awaited)
 }
 
@@ -186,7 +187,7 @@ func (c *Core) openBase(k *act, all []*act) (records.Base, error) {
 	for _, h := range snapshotChunks(k) {
 		chunks = append(chunks, &content{key: h[:], author: k.Author, size: c.chunks[h]})
 	}
-	if c.unseal(Chunks, "snapshot", chunks); c.err != nil {
+	if c.unseal(kv.Chunks, "snapshot", chunks); c.err != nil {
 		return base, c.err
 	}
 	var pieces [][]byte

@@ -17,6 +17,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/records"
@@ -25,8 +26,6 @@ import (
 
 // Errors that callers can tell apart.
 var (
-	ErrNoVault   = errors.New("no vault in this folder")
-	ErrDamaged   = errors.New("the vault's store is damaged")
 	ErrLocked    = errors.New("the vault is locked")
 	ErrNotPaired = errors.New("this device is no longer paired")
 	ErrJoining   = errors.New("this device has not received the whole vault yet")
@@ -35,7 +34,7 @@ var (
 
 // Config is everything that a Core takes from outside.
 type Config struct {
-	Disk Disk
+	Disk kv.Disk
 	// Wall is the time of day, which may be wrong or jump. Mono never goes back.
 	Wall func() time.Time
 	Mono func() time.Duration
@@ -67,7 +66,7 @@ type Output struct {
 	// Unverified says that Writes erase history on other members' word alone, so a
 	// backup of the disk as it stands is worth keeping.
 	Unverified bool
-	Writes     []Write
+	Writes     []kv.Write
 	// Scrub says that Writes replace data that should not linger in free space.
 	Scrub bool
 	Sends []Send

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/membership"
 )
 
@@ -93,7 +94,7 @@ func (c *Core) raised(kind Kind, device format.DeviceID) bool {
 }
 
 func (c *Core) saveFinding(f *Finding) {
-	c.put(Findings, []byte(f.ID), format.Encode(f))
+	c.put(kv.Findings, []byte(f.ID), format.Encode(f))
 	c.out.StatusChanged = true
 }
 
@@ -129,7 +130,7 @@ func (c *Core) makeRoom() {
 	}
 	least := slices.MinFunc(c.findings, func(a, b *Finding) int { return cmp.Or(weight(a)-weight(b), cmp.Compare(a.Last, b.Last)) })
 	c.findings = slices.DeleteFunc(c.findings, func(f *Finding) bool { return f == least })
-	c.put(Findings, []byte(least.ID), nil)
+	c.put(kv.Findings, []byte(least.ID), nil)
 }
 
 func (c *Core) resolve(kind Kind, device format.DeviceID) {

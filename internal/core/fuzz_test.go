@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/mailbox"
 	"keystead.example/keystead/internal/records"
 	"keystead.example/keystead/internal/wire"
@@ -232,7 +233,7 @@ func FuzzBackupTables(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s, owner := st.begin(t, nil)
 		for s.rest = data[:min(len(data), 24)]; len(s.rest) > 0; {
-			table := owner.disk[pick(s, core.Meta, core.Acts, core.Log, core.Bodies, core.Chunks)]
+			table := owner.disk[pick(s, kv.Meta, kv.Acts, kv.Log, kv.Bodies, kv.Chunks)]
 			if len(table) == 0 {
 				continue
 			}

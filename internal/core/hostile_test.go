@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/mailbox"
 	"keystead.example/keystead/internal/records"
 	"keystead.example/keystead/internal/wire"
@@ -24,7 +25,7 @@ func (m *member) lastKeyID(edit format.Hash) format.KeyID {
 	for i, p := 7, m.Graph().Get(edit).Pos; i >= 0; i, p = i-1, p>>8 {
 		pos[i] = byte(p)
 	}
-	return format.KeyID(m.disk[core.Bodies][string(pos[:])])
+	return format.KeyID(m.disk[kv.Bodies][string(pos[:])])
 }
 
 func TestThiefCannotPlantTheNextContentKey(t *testing.T) {

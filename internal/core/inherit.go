@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/records"
 )
 
@@ -42,7 +43,7 @@ func (c *Core) Inherit(old *Core) error {
 		}
 		o.Body, o.Inherited = keys.Seal(c.cfg.Rand, id, o.Ref.Hash, b.Body), true
 		c.orphans = append(c.orphans, o)
-		c.put(Orphans, o.Ref.Hash[:], format.Encode(&o))
+		c.put(kv.Orphans, o.Ref.Hash[:], format.Encode(&o))
 		for _, h := range o.Chunks {
 			if data, err := old.Chunk(h); err == nil && !c.holdsChunk(h) {
 				c.storeChunk(h, data)

@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 )
 
 // Wrapped returns this device's author keys under its passphrase.
@@ -15,7 +16,7 @@ func (c *Core) Wrapped() crypt.Wrapped { return c.self.Wrapped }
 // Rewrap stores the author keys under another passphrase.
 func (c *Core) Rewrap(wrapped crypt.Wrapped) {
 	c.self.Wrapped, c.out.Scrub = wrapped, true
-	c.put(Meta, identityKey, format.Encode(&c.self))
+	c.put(kv.Meta, identityKey, format.Encode(&c.self))
 }
 
 // Unlock hands the core this device's author keys.

@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -32,7 +33,7 @@ func (c *Core) enclose(letter *format.Letter, acts []*format.Revision, nodes []*
 }
 
 func (c *Core) encloseChunk(letter *format.Letter, h format.Hash) *format.Letter {
-	letter.Chunks = append(letter.Chunks, c.get(Chunks, h[:]))
+	letter.Chunks = append(letter.Chunks, c.get(kv.Chunks, h[:]))
 	return letter
 }
 

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/parallel"
 )
@@ -19,15 +20,15 @@ func Open(cfg Config) (*Core, error) { return open(cfg, false) }
 
 func open(cfg Config, foreign bool) (*Core, error) {
 	c := newCore(cfg)
-	data, err := cfg.Disk.Get(Meta, identityKey)
+	data, err := cfg.Disk.Get(kv.Meta, identityKey)
 	if err != nil {
 		return nil, err
 	}
 	if data == nil {
-		return nil, ErrNoVault
+		return nil, kv.ErrNoVault
 	}
-	if format.Decode(data, &c.self) != nil || format.Decode(c.get(Meta, stateKey), &c.state) != nil {
-		return nil, ErrDamaged
+	if format.Decode(data, &c.self) != nil || format.Decode(c.get(kv.Meta, stateKey), &c.state) != nil {
+		return nil, kv.ErrDamaged
 	}
 	if c.backup = foreign; foreign {
 		c.state = state{Layout: c.state.Layout, Head: c.state.Head, Pos: c.state.Pos, Bases: c.state.Bases, Joining: c.state.Joining}
@@ -40,7 +41,7 @@ func open(cfg Config, foreign bool) (*Core, error) {
 		return nil, err
 	}
 	if c.me() == nil || c.me().Paper {
-		return nil, ErrDamaged
+		return nil, kv.ErrDamaged
 	}
 	c.become(c.self)
 	if c.state.Restored > c.state.Lease+1 {
@@ -59,15 +60,15 @@ type scanned struct {
 
 func (s *scanned) decode(vault format.Hash) {
 	if len(s.key) != 8 || format.Decode(s.value, &s.entry) != nil {
-		s.err = ErrDamaged
+		s.err = kv.ErrDamaged
 	} else if s.revision, s.err = format.ParseRevision(vault, s.Signed); s.err != nil {
-		s.err = fmt.Errorf("%w: %w", ErrDamaged, s.err)
+		s.err = fmt.Errorf("%w: %w", kv.ErrDamaged, s.err)
 	}
 }
 
 // scan visits a table's revisions in order. Decoding is most of a start, so a batch of
 // them is decoded on all processors.
-func (c *Core) scan(t Table, visit func(pos uint64, e *entry, r *format.Revision) error) error {
+func (c *Core) scan(t kv.Table, visit func(pos uint64, e *entry, r *format.Revision) error) error {
 	const batchSize, leastShare = 2048, 64
 	var batch []*scanned
 	drain := func() error {
@@ -102,7 +103,7 @@ func (c *Core) scan(t Table, visit func(pos uint64, e *entry, r *format.Revision
 // load reads every table but Meta. Signatures were checked when the data arrived.
 func (c *Core) load() error {
 	c.id = c.self.Device
-	err := c.scan(Acts, func(pos uint64, e *entry, r *format.Revision) error {
+	err := c.scan(kv.Acts, func(pos uint64, e *entry, r *format.Revision) error {
 		if a := (&act{Revision: r, pos: pos, stored: e.Stored}); r.Kind == format.Checkpoint {
 			c.checkpoints = append(c.checkpoints, a)
 		} else {
@@ -114,26 +115,26 @@ func (c *Core) load() error {
 		return err
 	}
 	if c.acts[c.self.Vault] == nil || len(c.bases()) != len(c.state.Bases) {
-		return fmt.Errorf("%w: its first revision or a checkpoint is missing", ErrDamaged)
+		return fmt.Errorf("%w: its first revision or a checkpoint is missing", kv.ErrDamaged)
 	}
 	c.graph = c.emptyGraph()
 	err = errors.Join(
-		c.scan(Log, func(pos uint64, e *entry, r *format.Revision) error {
+		c.scan(kv.Log, func(pos uint64, e *entry, r *format.Revision) error {
 			// A parent under the floor may be on a branch that an earlier base swallowed.
 			missing := func(p format.Ref) bool { return p.Seq > c.graph.Floor(p.Author) && !c.graph.Holds(p) }
 			if slices.ContainsFunc(r.Parents, missing) || r.Kind.IsAct() && c.acts[r.Hash] == nil {
-				return fmt.Errorf("%w: a revision is missing", ErrDamaged)
+				return fmt.Errorf("%w: a revision is missing", kv.ErrDamaged)
 			}
 			_, err := c.graph.Add(newNode(r, pos, e))
 			return err
 		}),
-		c.cfg.Disk.Sizes(Chunks, func(key []byte, size int) {
+		c.cfg.Disk.Sizes(kv.Chunks, func(key []byte, size int) {
 			if len(key) == len(format.Hash{}) {
 				c.chunks[format.Hash(key)] = size
 			}
 		}),
-		scanInto(c.cfg.Disk, Findings, &c.findings),
-		scanInto(c.cfg.Disk, Orphans, &c.orphans),
+		scanInto(c.cfg.Disk, kv.Findings, &c.findings),
+		scanInto(c.cfg.Disk, kv.Orphans, &c.orphans),
 	)
 	if err != nil {
 		return err
@@ -142,7 +143,7 @@ func (c *Core) load() error {
 		c.upgrade()
 	}
 	if c.graph.Head() != c.state.Head {
-		return fmt.Errorf("%w: its history does not lead to its head", ErrDamaged)
+		return fmt.Errorf("%w: its history does not lead to its head", kv.ErrDamaged)
 	}
 	c.secret = addressSecret(c.acts[c.self.Vault].Revision)
 	c.buildRoster()
@@ -163,11 +164,11 @@ func (c *Core) upgrade() {
 	}
 }
 
-func scanInto[T any](d Disk, t Table, into *[]T) error {
+func scanInto[T any](d kv.Disk, t kv.Table, into *[]T) error {
 	return d.Scan(t, func(_, value []byte) error {
 		var v T
 		if format.Decode(value, &v) != nil {
-			return ErrDamaged
+			return kv.ErrDamaged
 		}
 		*into = append(*into, v)
 		return nil
@@ -210,7 +211,7 @@ func (c *Core) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
 	clear(c.state.Boxes)
 	c.rivalry, c.said, c.newRound = rivalry{}, nil, true
 	c.become(identity{Vault: c.self.Vault, Device: d.Identity.ID(), Link: d.Link.Seed, Wrapped: wrapped})
-	c.put(Meta, identityKey, format.Encode(&c.self))
+	c.put(kv.Meta, identityKey, format.Encode(&c.self))
 	c.Unlock(d.Author)
 	for _, l := range c.links {
 		if l.box != nil {

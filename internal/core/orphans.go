@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/records"
 )
 
@@ -48,7 +49,7 @@ func (c *Core) rescueOrphans(k *act) {
 			}
 			o := orphan{Ref: n.Ref, Time: n.Time, Body: c.body(n), Chunks: n.Chunks, Held: !applies(n), Doubtful: doubtful}
 			c.orphans = append(c.orphans, o)
-			c.put(Orphans, n.Hash[:], format.Encode(&o))
+			c.put(kv.Orphans, n.Hash[:], format.Encode(&o))
 		}
 	}
 }
@@ -80,7 +81,7 @@ func (c *Core) reissueOrphans() {
 		}
 	}
 	for _, o := range c.orphans {
-		c.put(Orphans, o.Ref.Hash[:], nil)
+		c.put(kv.Orphans, o.Ref.Hash[:], nil)
 	}
 	c.orphans, c.state.Reissued, c.out.StatusChanged = nil, c.state.Pos, true
 }

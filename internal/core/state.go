@@ -3,6 +3,7 @@ package core
 import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -114,27 +115,18 @@ func (c *Core) saveState() {
 		c.out.Trace.Frontier = traceRefs(c.graph.Frontier())
 	}
 	data := format.Encode(&c.state)
-	c.put(Meta, stateKey, data)
+	c.put(kv.Meta, stateKey, data)
 	c.out.Trace.StateBytes = len(data)
 	c.saveAt = 0
 }
 
-// Mark is the second copy of the head, which the driver keeps outside the store.
-type Mark struct {
-	_            struct{} `cbor:",toarray"`
-	Version      uint8
-	Device       format.DeviceID
-	Counter, Pos uint64
-	Head         format.Hash
-}
-
 // Mark returns the mark of the state as of the last Flush.
-func (c *Core) Mark() Mark {
-	return Mark{Version: format.Version, Device: c.id, Counter: c.state.Lease, Pos: c.state.Pos, Head: c.state.Head}
+func (c *Core) Mark() kv.Mark {
+	return kv.Mark{Version: kv.MarkVersion, Device: c.id, Counter: c.state.Lease, Pos: c.state.Pos, Head: c.state.Head}
 }
 
 // Compare checks the store against a mark taken earlier, which it must not be behind.
-func (c *Core) Compare(m Mark) {
+func (c *Core) Compare(m kv.Mark) {
 	if m.Device != c.id {
 		m.Counter = 0 // Each identity counts from zero.
 	}

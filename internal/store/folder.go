@@ -16,7 +16,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/wholefile"
 )
 
@@ -58,7 +58,7 @@ func Lock(dir string, create bool) (*Folder, error) {
 			return nil, err
 		}
 	} else if !f.HasVault() {
-		return nil, core.ErrNoVault
+		return nil, kv.ErrNoVault
 	}
 	if ok, err := f.lock.TryLock(); err != nil {
 		return nil, err

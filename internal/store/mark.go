@@ -7,8 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 )
 
 // Marks is the folder of second copies of the head, one file for each device. They
@@ -20,20 +20,20 @@ func (m Marks) path(device format.DeviceID) string {
 }
 
 // Read returns a device's mark, or a zero one.
-func (m Marks) Read(device format.DeviceID) (mark core.Mark) {
+func (m Marks) Read(device format.DeviceID) (mark kv.Mark) {
 	data, _ := os.ReadFile(m.path(device))
 	end := len(data) - checksumSize
 	if end < 0 || checksum(nil, data[:end]) != binary.BigEndian.Uint32(data[end:]) {
 		return mark
 	}
-	if _, err := binary.Decode(data[:end], binary.BigEndian, &mark); err != nil || mark.Version != format.Version {
-		return core.Mark{}
+	if _, err := binary.Decode(data[:end], binary.BigEndian, &mark); err != nil || mark.Version != kv.MarkVersion {
+		return kv.Mark{}
 	}
 	return mark
 }
 
 // Write replaces a device's mark.
-func (m Marks) Write(device format.DeviceID, mark core.Mark) error {
+func (m Marks) Write(device format.DeviceID, mark kv.Mark) error {
 	data, err := binary.Append(nil, binary.BigEndian, &mark)
 	if err != nil {
 		return err

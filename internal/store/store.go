@@ -13,11 +13,11 @@ import (
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
-	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 )
 
-// Store is a device's disk. It implements core.Disk.
+// Store is a device's disk. It implements kv.Disk.
 type Store struct {
 	folder *Folder
 	name   string
@@ -41,14 +41,14 @@ const (
 	lockWait = 2 * time.Second
 )
 
-func bucketName(t core.Table) []byte { return []byte{'t', byte('0' + t)} }
+func bucketName(t kv.Table) []byte { return []byte{'t', byte('0' + t)} }
 
 // guard turns bbolt's panics, and faults in its memory map, into ErrDamaged.
 func guard(f func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if r := recover(); r != nil {
-			err = fmt.Errorf("%w: a page cannot be read", core.ErrDamaged)
+			err = fmt.Errorf("%w: a page cannot be read", kv.ErrDamaged)
 		}
 	}()
 	return f()
@@ -72,12 +72,12 @@ func (s *Store) openFile(name string, durable bool) (err error) {
 	switch {
 	case err == nil:
 		s.db.AllocSize = 1 << 20
-	case errors.Is(err, core.ErrDamaged):
+	case errors.Is(err, kv.ErrDamaged):
 		release(file)
 	case errors.Is(err, bolterrors.ErrTimeout):
 		err = ErrInUse
 	case durable && !errors.As(err, &pathError):
-		err = fmt.Errorf("%w: %w", core.ErrDamaged, err)
+		err = fmt.Errorf("%w: %w", kv.ErrDamaged, err)
 	}
 	return err
 }
@@ -87,7 +87,7 @@ func (s *Store) create(name string) error {
 		return err
 	}
 	err := s.db.Update(func(tx *bolt.Tx) error {
-		for t := range core.NumTables {
+		for t := range kv.NumTables {
 			if _, err := tx.CreateBucket(bucketName(t)); err != nil {
 				return err
 			}
@@ -109,7 +109,7 @@ func (s *Store) open(name string) error {
 	if info, err := os.Stat(s.folder.path(name)); err != nil {
 		return err
 	} else if info.Size() == 0 {
-		return fmt.Errorf("%w: %s is empty", core.ErrDamaged, name)
+		return fmt.Errorf("%w: %s is empty", kv.ErrDamaged, name)
 	}
 	if err := s.openFile(name, true); err != nil {
 		return err

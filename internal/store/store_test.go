@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/kv"
 )
 
 type model map[cell][]byte
 
-func (m model) with(writes []core.Write) model {
+func (m model) with(writes []kv.Write) model {
 	next := maps.Clone(m)
 	for _, w := range writes {
 		if next[cell{w.Table, string(w.Key)}] = w.Value; w.Value == nil {
@@ -54,7 +54,7 @@ func crash(t testing.TB, s *Store) error {
 func (m model) check(t *testing.T, s *Store) {
 	t.Helper()
 	got := model{}
-	for table := range core.NumTables {
+	for table := range kv.NumTables {
 		var keys []string
 		ok(t, s.Scan(table, func(key, value []byte) error {
 			got[cell{table, string(key)}], keys = value, append(keys, string(key))
@@ -83,9 +83,9 @@ func (m model) check(t *testing.T, s *Store) {
 
 const keyCount = 6
 
-func someWrites(random *rand.Rand, sizes ...int) (writes []core.Write) {
+func someWrites(random *rand.Rand, sizes ...int) (writes []kv.Write) {
 	for range 1 + random.IntN(3) {
-		w := core.Write{Table: core.Table(random.IntN(3)), Key: []byte{byte(random.IntN(keyCount))}}
+		w := kv.Write{Table: kv.Table(random.IntN(3)), Key: []byte{byte(random.IntN(keyCount))}}
 		if size := sizes[random.IntN(len(sizes))]; size >= 0 {
 			w.Value = bytes.Repeat([]byte{byte(random.Uint32())}, size)
 		}
@@ -173,12 +173,12 @@ func TestATornCommitIsAllOrNothing(t *testing.T) {
 	}
 }
 
-func (t *tail) recordOf(writes []core.Write) []byte {
+func (t *tail) recordOf(writes []kv.Write) []byte {
 	return (&tail{generation: t.generation}).record(writes)
 }
 
-func put(value string) []core.Write {
-	return []core.Write{{Table: core.Bodies, Key: []byte{0}, Value: []byte(value)}}
+func put(value string) []kv.Write {
+	return []kv.Write{{Table: kv.Bodies, Key: []byte{0}, Value: []byte(value)}}
 }
 
 func TestDamageInsideTheTailIsNoCrash(t *testing.T) {
@@ -189,7 +189,7 @@ func TestDamageInsideTheTailIsNoCrash(t *testing.T) {
 	ok(t, err)
 	data[writesAt] ^= 1
 	ok(t, os.WriteFile(s.folder.path(tailName), data, 0o600))
-	if err := crash(t, s); !errors.Is(err, core.ErrDamaged) {
+	if err := crash(t, s); !errors.Is(err, kv.ErrDamaged) {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -223,7 +223,7 @@ func FuzzReplay(f *testing.F) {
 	f.Add((&tail{generation: generation}).record(put("value")))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		got := tail{generation: generation}
-		if err := got.replay(data); err != nil && !errors.Is(err, core.ErrDamaged) || got.end > wholeBlocks(len(data)) {
+		if err := got.replay(data); err != nil && !errors.Is(err, kv.ErrDamaged) || got.end > wholeBlocks(len(data)) {
 			t.Fatal(err, got.end)
 		}
 	})
@@ -233,9 +233,9 @@ func BenchmarkCommit(b *testing.B) {
 	s := fresh(b)
 	for i := 0; b.Loop(); i++ {
 		key := []byte{byte(i >> 16), byte(i >> 8), byte(i)}
-		ok(b, s.Commit([]core.Write{
-			{Table: core.Log, Key: key, Value: make([]byte, 300)}, {Table: core.Bodies, Key: key, Value: make([]byte, 300)},
-			{Table: core.Meta, Key: []byte("state"), Value: make([]byte, 3900)},
+		ok(b, s.Commit([]kv.Write{
+			{Table: kv.Log, Key: key, Value: make([]byte, 300)}, {Table: kv.Bodies, Key: key, Value: make([]byte, 300)},
+			{Table: kv.Meta, Key: []byte("state"), Value: make([]byte, 3900)},
 		}))
 	}
 }

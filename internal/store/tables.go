@@ -11,7 +11,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 
-	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/kv"
 )
 
 // bbolt rewrites a value's neighbours whenever it adds one. So a value of this size
@@ -37,7 +37,7 @@ func checksum(key, value []byte) uint32 {
 func checked(key, stored []byte) ([]byte, error) {
 	end := len(stored) - checksumSize
 	if end < 0 || checksum(key, stored[:end]) != binary.BigEndian.Uint32(stored[end:]) {
-		return nil, fmt.Errorf("%w: a checksum does not match", core.ErrDamaged)
+		return nil, fmt.Errorf("%w: a checksum does not match", kv.ErrDamaged)
 	}
 	return bytes.Clone(stored[:end]), nil
 }
@@ -53,8 +53,8 @@ func lookUp(b *bolt.Bucket, key []byte) []byte {
 	return nil
 }
 
-// Get implements core.Disk.
-func (s *Store) Get(t core.Table, key []byte) (value []byte, err error) {
+// Get implements kv.Disk.
+func (s *Store) Get(t kv.Table, key []byte) (value []byte, err error) {
 	if value, ok := s.tail.values[cell{t, string(key)}]; ok {
 		return bytes.Clone(value), nil
 	}
@@ -68,18 +68,18 @@ func (s *Store) Get(t core.Table, key []byte) (value []byte, err error) {
 }
 
 // recent lists the tail's writes to a table, in the order of their keys.
-func (s *Store) recent(t core.Table) (writes []core.Write) {
+func (s *Store) recent(t kv.Table) (writes []kv.Write) {
 	for c, value := range s.tail.values {
 		if c.table == t {
-			writes = append(writes, core.Write{Table: t, Key: []byte(c.key), Value: value})
+			writes = append(writes, kv.Write{Table: t, Key: []byte(c.key), Value: value})
 		}
 	}
-	slices.SortFunc(writes, func(a, b core.Write) int { return bytes.Compare(a.Key, b.Key) })
+	slices.SortFunc(writes, func(a, b kv.Write) int { return bytes.Compare(a.Key, b.Key) })
 	return writes
 }
 
 // each merges a table's bucket with the tail.
-func (s *Store) each(t core.Table, visit func(key, stored []byte) error) error {
+func (s *Store) each(t kv.Table, visit func(key, stored []byte) error) error {
 	return s.view(func(tx *bolt.Tx) error {
 		b, recent := tx.Bucket(bucketName(t)), s.recent(t)
 		cursor := b.Cursor()
@@ -94,7 +94,7 @@ func (s *Store) each(t core.Table, visit func(key, stored []byte) error) error {
 			} else {
 				// A damaged page could otherwise lead round in a circle.
 				if last != nil && bytes.Compare(last, key) >= 0 {
-					return fmt.Errorf("%w: its keys are out of order", core.ErrDamaged)
+					return fmt.Errorf("%w: its keys are out of order", kv.ErrDamaged)
 				}
 				if stored == nil {
 					stored = lookUp(b, key)
@@ -113,8 +113,8 @@ func (s *Store) each(t core.Table, visit func(key, stored []byte) error) error {
 	})
 }
 
-// Scan implements core.Disk.
-func (s *Store) Scan(t core.Table, visit func(key, value []byte) error) error {
+// Scan implements kv.Disk.
+func (s *Store) Scan(t kv.Table, visit func(key, value []byte) error) error {
 	return s.each(t, func(key, stored []byte) error {
 		value, err := checked(key, stored)
 		if err != nil {
@@ -124,8 +124,8 @@ func (s *Store) Scan(t core.Table, visit func(key, value []byte) error) error {
 	})
 }
 
-// Sizes implements core.Disk.
-func (s *Store) Sizes(t core.Table, visit func(key []byte, size int)) error {
+// Sizes implements kv.Disk.
+func (s *Store) Sizes(t kv.Table, visit func(key []byte, size int)) error {
 	return s.each(t, func(key, stored []byte) error {
 		visit(key, len(stored)-checksumSize)
 		return nil
@@ -133,7 +133,7 @@ func (s *Store) Sizes(t core.Table, visit func(key []byte, size int)) error {
 }
 
 // Commit makes all the writes or none, and returns once they are durable. It keeps their values.
-func (s *Store) Commit(writes []core.Write) error {
+func (s *Store) Commit(writes []kv.Write) error {
 	if s.usesTail() && s.tail.append(s.folder, writes) {
 		return nil
 	}
@@ -162,7 +162,7 @@ func (s *Store) Crowded() bool { return s.tail.doubt || s.tail.end >= tailCrowde
 func (s *Store) Tidy() error { return s.fold(nil) }
 
 // fold commits the tail, and then the writes, to bbolt.
-func (s *Store) fold(writes []core.Write) error {
+func (s *Store) fold(writes []kv.Write) error {
 	if s.db == nil {
 		return errClosed
 	}
@@ -172,8 +172,8 @@ func (s *Store) fold(writes []core.Write) error {
 			return err
 		}
 	}
-	var all []core.Write
-	for t := range core.NumTables {
+	var all []kv.Write
+	for t := range kv.NumTables {
 		all = append(all, s.recent(t)...)
 	}
 	var generation []byte
@@ -212,8 +212,8 @@ func withChecksum(key, value []byte) []byte {
 	return binary.BigEndian.AppendUint32(stored, checksum(key, value))
 }
 
-func apply(b *bolt.Bucket, w core.Write) (err error) {
-	if w.Table == core.Log || w.Table == core.Bodies {
+func apply(b *bolt.Bucket, w kv.Write) (err error) {
+	if w.Table == kv.Log || w.Table == kv.Bodies {
 		b.FillPercent = 1 // These are only appended to.
 	}
 	if b.Bucket(w.Key) != nil {

@@ -9,8 +9,8 @@ import (
 	"io/fs"
 	"os"
 
-	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 )
 
 // A commit in bbolt takes two flushes and about ten scattered pages. So small commits
@@ -40,7 +40,7 @@ const (
 )
 
 type cell struct {
-	table core.Table
+	table kv.Table
 	key   string
 }
 
@@ -59,7 +59,7 @@ type tail struct {
 
 func wholeBlocks(n int) int { return (n + tailBlock - 1) / tailBlock * tailBlock }
 
-func (t *tail) take(writes []core.Write, size int) {
+func (t *tail) take(writes []kv.Write, size int) {
 	if t.values == nil {
 		t.values = map[cell][]byte{}
 	}
@@ -99,9 +99,9 @@ func (t *tail) replay(data []byte) error {
 		if !bytes.Equal(record[generationAt:writesAt], t.generation) {
 			break
 		}
-		var writes []core.Write
+		var writes []kv.Write
 		if at != t.end || format.Decode(record[writesAt:], &writes) != nil {
-			return fmt.Errorf("%w: a recent change in %s cannot be read", core.ErrDamaged, tailName)
+			return fmt.Errorf("%w: a recent change in %s cannot be read", kv.ErrDamaged, tailName)
 		}
 		t.take(writes, wholeBlocks(len(record)))
 		at = t.end - tailBlock
@@ -120,7 +120,7 @@ func (t *tail) load(f *Folder) error {
 }
 
 // record encodes writes, or returns nil if they should go to bbolt.
-func (t *tail) record(writes []core.Write) []byte {
+func (t *tail) record(writes []kv.Write) []byte {
 	size := 0
 	for _, w := range writes {
 		const overhead = 16
@@ -139,7 +139,7 @@ func (t *tail) record(writes []core.Write) []byte {
 }
 
 // append reports whether it has made the writes durable.
-func (t *tail) append(f *Folder, writes []core.Write) bool {
+func (t *tail) append(f *Folder, writes []kv.Write) bool {
 	record := t.record(writes)
 	if record == nil {
 		return false

@@ -6,11 +6,11 @@ import (
 	"maps"
 	"slices"
 
-	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/kv"
 )
 
-// Tables is a core.Disk. Its zero value is empty.
-type Tables [core.NumTables]map[string][]byte
+// Tables is a kv.Disk. Its zero value is empty.
+type Tables [kv.NumTables]map[string][]byte
 
 // Clone returns an independent copy.
 func (d *Tables) Clone() *Tables {
@@ -22,7 +22,7 @@ func (d *Tables) Clone() *Tables {
 }
 
 // Apply carries out writes.
-func (d *Tables) Apply(writes ...core.Write) {
+func (d *Tables) Apply(writes ...kv.Write) {
 	for _, w := range writes {
 		if d[w.Table] == nil {
 			d[w.Table] = map[string][]byte{}
@@ -35,11 +35,11 @@ func (d *Tables) Apply(writes ...core.Write) {
 	}
 }
 
-func (d *Tables) Get(t core.Table, key []byte) ([]byte, error) {
+func (d *Tables) Get(t kv.Table, key []byte) ([]byte, error) {
 	return bytes.Clone(d[t][string(key)]), nil
 }
 
-func (d *Tables) Scan(t core.Table, visit func(key, value []byte) error) error {
+func (d *Tables) Scan(t kv.Table, visit func(key, value []byte) error) error {
 	for _, key := range slices.Sorted(maps.Keys(d[t])) {
 		if err := visit([]byte(key), bytes.Clone(d[t][key])); err != nil {
 			return err
@@ -48,6 +48,6 @@ func (d *Tables) Scan(t core.Table, visit func(key, value []byte) error) error {
 	return nil
 }
 
-func (d *Tables) Sizes(t core.Table, visit func(key []byte, size int)) error {
+func (d *Tables) Sizes(t kv.Table, visit func(key []byte, size int)) error {
 	return d.Scan(t, func(key, value []byte) error { visit(key, len(value)); return nil })
 }

@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/records"
 	"keystead.example/keystead/internal/store"
 	"keystead.example/keystead/lab/derand"
@@ -124,10 +125,10 @@ func fill(c *core.Core, at time.Time, random *rand.ChaCha8, entries []keystead.E
 }
 
 func (d *device) write(dir string) error {
-	var writes []core.Write
-	for t := range core.NumTables {
+	var writes []kv.Write
+	for t := range kv.NumTables {
 		_ = d.disk.Scan(t, func(key, value []byte) error {
-			writes = append(writes, core.Write{Table: t, Key: key, Value: value})
+			writes = append(writes, kv.Write{Table: t, Key: key, Value: value})
 			return nil
 		})
 	}

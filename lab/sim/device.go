@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/records"
 	"keystead.example/keystead/internal/wire"
 	"keystead.example/keystead/lab/derand"
@@ -26,7 +27,7 @@ type device struct {
 	core   *core.Core // nil while stopped
 	id     format.DeviceID
 	disk   *disk
-	mark   core.Mark
+	mark   kv.Mark
 	backup *device // a copy of disk and mark
 
 	skew, slept, sleptAt time.Duration

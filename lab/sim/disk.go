@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/records"
 	"keystead.example/keystead/lab/memdisk"
 )
@@ -27,7 +27,7 @@ func (d *disk) clone() *disk {
 	return &c
 }
 
-func (d *disk) hasChunk(h format.Hash) bool { return d.Tables[core.Chunks][string(h[:])] != nil }
+func (d *disk) hasChunk(h format.Hash) bool { return d.Tables[kv.Chunks][string(h[:])] != nil }
 
 // The model reads the stored bytes itself, so what follows repeats the core's layout.
 
@@ -43,7 +43,7 @@ func (d *disk) bases() []format.Hash {
 	var state struct {
 		Bases []format.Hash `cbor:"7,keyasint"`
 	}
-	return must(&state, format.Decode(d.Tables[core.Meta]["state"], &state)).Bases
+	return must(&state, format.Decode(d.Tables[kv.Meta]["state"], &state)).Bases
 }
 
 type changeID [20]byte

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/serverlist"
 	"keystead.example/keystead/internal/wire"
 )
@@ -124,7 +125,7 @@ func (d *device) rescue(l *line) error {
 	}
 	n := l.newDevice(l.word())
 	n.disk = d.backup.disk.clone()
-	must(0, core.Dump(d.backup.disk, func(w core.Write) error { n.disk.Apply(w); return nil }))
+	must(0, core.Dump(d.backup.disk, func(w kv.Write) error { n.disk.Apply(w); return nil }))
 	c := must(core.Open(n.config()))
 	if err := c.Recover(l.paper, n.newKeys(n.name), crypt.Wrapped{}, l.optional("") == "keep"); err != nil {
 		return err

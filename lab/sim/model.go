@@ -9,6 +9,7 @@ import (
 
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 )
 
 // set is a set of revisions. It is never changed in place.
@@ -154,16 +155,16 @@ func (w *world) commit(d *device, out *core.Output) {
 		w.digest.Write(write.Value)
 		key := string(write.Key)
 		switch {
-		case write.Value == nil && write.Table == core.Log:
+		case write.Value == nil && write.Table == kv.Log:
 			delete(disk.log, key)
 			moved = true
 		case write.Value == nil:
-		case write.Table == core.Log || write.Table == core.Acts:
+		case write.Table == kv.Log || write.Table == kv.Acts:
 			w.store(d, write, &before)
 			moved = true
-		case write.Table == core.Bodies:
+		case write.Table == kv.Bodies:
 			w.checkBody(d, disk.log[key], write.Value, &before)
-		case write.Table == core.Chunks:
+		case write.Table == kv.Chunks:
 			w.everChunks[heldChunk{d.id, sha256.Sum256(write.Value)}] = true
 		}
 	}
@@ -179,13 +180,13 @@ func (w *world) commit(d *device, out *core.Output) {
 	d.saving = nil
 }
 
-func (w *world) store(d *device, write core.Write, before *holdings) {
+func (w *world) store(d *device, write kv.Write, before *holdings) {
 	var e storedEntry
 	r := w.identify(d, must(&e, format.Decode(write.Value, &e)))
 	if !e.Local && !before.acts.has(r) {
 		w.checkVouched(d, r, before)
 	}
-	if write.Table == core.Acts {
+	if write.Table == kv.Acts {
 		if d.disk.acts = d.disk.acts.with(r); r.Kind != format.Remove || len(e.Signed.Body) > 0 {
 			w.checkBody(d, r, e.Signed.Body, before)
 		}
@@ -215,7 +216,7 @@ func (w *world) recount(d *device) {
 	}
 	disk.floor, disk.holds, disk.durable = floor, floor.union(log), disk.durable.union(log)
 	if _, known := w.ever[d.id]; !known {
-		for h := range disk.Tables[core.Chunks] {
+		for h := range disk.Tables[kv.Chunks] {
 			w.everChunks[heldChunk{d.id, format.Hash([]byte(h))}] = true
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 )
 
 // convergeWithin is the fifth promise.
@@ -102,7 +103,7 @@ func (w *world) converged(applies func(a, b *device) bool) error {
 			case s.Joining || b.core.Joining():
 			case s.Restored:
 				return fmt.Errorf("%s still counts as restored", a.name)
-			case s.LocalOnly > 0 && (s.MissingChunks == 0 || len(a.disk.Tables[core.Orphans]) > 0):
+			case s.LocalOnly > 0 && (s.MissingChunks == 0 || len(a.disk.Tables[kv.Orphans]) > 0):
 				return fmt.Errorf("%s still shows %d edits as local-only", a.name, s.LocalOnly)
 			}
 		}
