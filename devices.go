@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/store"
 	"keystead.example/keystead/internal/words"
 )
@@ -28,7 +29,9 @@ func findDevice(c *core.Core, nameOrID string) (format.DeviceID, error) {
 		return len(nameOrID) >= shortID && strings.HasPrefix(m.ID.String(), nameOrID)
 	})
 	if len(found) == 0 {
-		found = matching(func(m *membership.Member) bool { return m.Name == nameOrID && m.Standing() != membership.Removed })
+		found = matching(func(m *membership.Member) bool {
+			return names.Same(m.Name, nameOrID) && m.Standing() != membership.Removed
+		})
 	}
 	switch len(found) {
 	case 0:

@@ -26,7 +26,8 @@
 // # The rest, by task
 //
 //   - Finding records: [Vault.List], [Vault.Paths], [Vault.Search], [Vault.Inspect].
-//   - Tidying: [Vault.Move], [Vault.Archive], [Vault.Delete], [Vault.Undelete], [Vault.EmptyTrash], [Vault.Purge].
+//   - Tidying: [Vault.Move], [Vault.Archive], [Vault.Delete], [Vault.Undelete], [Vault.EmptyTrash], [Vault.Purge],
+//     [Vault.MoveFolder], [Vault.DeleteFolder].
 //   - Attachments: [Vault.Attach], [Vault.ReadAttachment], [Vault.Detach].
 //   - Other values of a field: [Vault.Conflicts], [Vault.History] and [Vault.Held] list them,
 //     [Vault.Choose] takes one, and [Vault.Discard] drops a held one.

@@ -1,8 +1,10 @@
 package keystead
 
 import (
+	"maps"
 	"time"
 
+	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/records"
 )
 
@@ -24,6 +26,12 @@ type Record struct {
 	Conflicts []string `json:"conflicts,omitempty"`
 	// Version is an opaque token for Change.Base.
 	Version string `json:"version,omitempty"`
+}
+
+// FieldName returns the key under which Fields holds a field that someone typed. The two differ if
+// they spell an accented letter in different ways, which look alike.
+func (r Record) FieldName(typed string) (name string, ok bool) {
+	return names.Find(typed, maps.Keys(r.Fields))
 }
 
 // Attachment describes a file of a record.

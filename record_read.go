@@ -94,8 +94,8 @@ func (v *Vault) Paths(all bool) ([]string, error) {
 	return query(v, func(s *records.State) ([]string, error) { return s.Paths(all), nil })
 }
 
-// Search lists the records outside the trash that hold all the words, in any case, in
-// their path, an attachment's name or a field other than "password" and "totp".
+// Search lists the records outside the trash that hold all the words, whatever their case and
+// accents, in their path, an attachment's name or a field other than "password" and "totp".
 func (v *Vault) Search(words string) ([]Record, error) {
 	return query(v, func(s *records.State) ([]Record, error) { return mapped(s.Search(words), publicRecord), nil })
 }

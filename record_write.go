@@ -24,6 +24,21 @@ func (v *Vault) Move(from, to string) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Move(now, rand.Reader, from, to) })
 }
 
+// MoveFolder moves, in one edit, every record under a folder to the same place under another, or to
+// the top if that is "". The trash stays. If any new path is taken, it fails with ErrExists.
+func (v *Vault) MoveFolder(from, to string) (Edit, error) {
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+		return s.MoveFolder(now, rand.Reader, from, to)
+	})
+}
+
+// DeleteFolder moves, in one edit, every record under a folder to the trash.
+func (v *Vault) DeleteFolder(folder string) (Edit, error) {
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+		return s.DeleteFolder(now, rand.Reader, folder)
+	})
+}
+
 // Delete moves a record to the trash.
 func (v *Vault) Delete(path string) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Delete(now, rand.Reader, path) })

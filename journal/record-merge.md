@@ -14,10 +14,25 @@ reuses dots, and a reissued edit would get a new one and conflict with itself.
 one map entry and one parent list for all of them, and one word says which are dead. Changes stay encoded in memory.
 Twenty-byte IDs put a collision made by a paired device at 2^80; sixteen would have put it at 2^64.
 
-**Record IDs from paths.** Scripts run `set PATH` on two devices. With random IDs that makes two records, and `get`
-on one device then shows a record without the fields written there. Merging such records only in the view makes every
-later edit a write to several. Deriving the ID gives an ordinary field conflict. The price: a record created and
-renamed before another device creates the same path merges with it, under a conflict on the path.
+**Half of a record's ID comes from its path, and half is random.** Two things are wanted. Scripts run `set PATH` on two
+devices, and should get one record with a field conflict. People make a login under a scratch name and rename it, and
+should get two records.
+- *Wholly random IDs* fail the first: `get` on one device shows a record without the fields written there.
+- *Wholly derived IDs* were built first, and failed the second. The price was thought small, but `set new; mv new bank` on a
+  laptop and `set new; mv new shop` on a phone left one record, with the bank's URL and the shop's password.
+- *A new ID at the first move* would cut a record off from its history, and from concurrent edits to its old ID.
+- *Splitting one ID by following parent links* cannot work after a checkpoint, which forgets the links.
+- *Writing each edit to both records* doubles their history and attachments for ever.
+
+So such records, called twins, are joined in the view while neither has moved, and an edit to the joined record writes a key
+that ties them. The bytes keep their layout, and an ID from an earlier release has the same first half, so it is a twin too.
+Every edit repeats the tie, because the first one may turn out to be held. A purge names every tied ID, even one that the
+purging device has forgotten, because another device may still have its history. What remains: if a device edits the
+joined record while another renames its twin, they stay one record, with conflicts.
+
+**Spellings are joined in the index, not rewritten.** Migrating stored paths to NFC would be an edit made by every device at
+once, and would have to choose between two records that an earlier release kept apart. The path index is keyed by NFC
+instead, and an exact spelling wins, so that no script starts to read another record's password.
 
 **Discarding marks, it does not replace.** In W1 <- W2 (held), anything that replaces W2 kills W1 too, so a discard
 would have to write W1 again. That copy would conflict with a concurrent edit and bring back a concurrently deleted

@@ -9,7 +9,7 @@ import (
 
 // The inputs of the operations on records that take more than one value.
 type (
-	// Renaming gives a record a new path.
+	// Renaming gives a record or a folder a new path.
 	Renaming struct{ From, To string }
 	// Archiving moves a record into or out of the archive.
 	Archiving struct {
@@ -52,7 +52,11 @@ var (
 	Move = method("move", func(v *keystead.Vault, in Renaming) (keystead.Edit, error) {
 		return v.Move(in.From, in.To)
 	})
-	Archive = method("archive", func(v *keystead.Vault, in Archiving) (keystead.Edit, error) {
+	MoveFolder = method("move-folder", func(v *keystead.Vault, in Renaming) (keystead.Edit, error) {
+		return v.MoveFolder(in.From, in.To)
+	})
+	DeleteFolder = method("delete-folder", (*keystead.Vault).DeleteFolder)
+	Archive      = method("archive", func(v *keystead.Vault, in Archiving) (keystead.Edit, error) {
 		return v.Archive(in.Path, in.Archived)
 	})
 	Import = method("import", func(v *keystead.Vault, in Importing) (keystead.Imported, error) {

@@ -53,7 +53,7 @@ func (s *State) values(ids []string) (map[uint64][]write, error) {
 		index int
 	}
 	p := newPrefixes[place]("value", ids)
-	for _, r := range s.records {
+	for r := range s.allShown() {
 		// A conflict may list a write that is not notable, such as the mark of an edit.
 		conflict := s.inConflict(r)
 		for c := range r.all() {
@@ -69,7 +69,7 @@ func (s *State) values(ids []string) (map[uint64][]write, error) {
 	out, seen := map[uint64][]write{}, map[place]bool{}
 	for _, at := range places {
 		for w := range at.of.writes() {
-			if id := at.of.header().record; w.index == at.index && !seen[at] {
+			if id := s.shown(at.of.header().record).id; w.index == at.index && !seen[at] {
 				out[id], seen[at] = append(out[id], w), true
 			}
 		}
@@ -87,7 +87,7 @@ func (s *State) Choose(now int64, random io.Reader, ids ...string) (Draft, error
 			return err
 		}
 		for _, id := range slices.Sorted(maps.Keys(values)) {
-			if err := e.choose(s.records[id], values[id]); err != nil {
+			if err := e.choose(s.shown(id), values[id]); err != nil {
 				return err
 			}
 		}
@@ -132,7 +132,7 @@ func (s *State) Discard(now int64, random io.Reader, ids ...string) (Draft, erro
 			return err
 		}
 		for _, id := range slices.Sorted(maps.Keys(values)) {
-			r := s.records[id]
+			r := s.shown(id)
 			h := r.heads(nil)
 			var marks []staged
 			for _, w := range values[id] {

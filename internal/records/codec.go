@@ -45,6 +45,7 @@ const (
 	tagField    = 'f' // followed by the field's name
 	tagFile     = 'a' // followed by the attachment's name
 	tagDiscard  = 'd' // followed by a held write's change ID and index
+	tagTie      = 'j' // followed by the ID of a twin that is one record with this
 	keyPath     = "p"
 	keyState    = "s"
 	keyArchived = "r"

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+
+	"keystead.example/keystead/internal/names"
 )
 
 // Change edits the fields of one record, and creates it if need be.
@@ -65,17 +67,24 @@ func (s *State) Put(now int64, random io.Reader, changes ...Change) (Draft, erro
 
 // target returns the record that a change is for, and the changes of its base.
 func (e *editor) target(c Change, created map[string]*record) (r *record, base []changeID, err error) {
+	path := names.Normal(c.Path)
 	if c.Base != "" && c.Base != NoRecord {
 		token, err := base64.RawURLEncoding.DecodeString(c.Base)
 		if err != nil || len(token) < 8+idSize || (len(token)-8)%idSize != 0 {
 			return nil, nil, fmt.Errorf("%w version for %q", ErrInvalid, c.Path)
 		}
 		id, base := binary.BigEndian.Uint64(token), slices.Collect(changeIDs(token[8:]))
-		if r = e.s.records[id]; r != nil && r.visible {
+		r = e.s.shown(id)
+		// A twin that has gone its own way since keeps its values.
+		base = slices.DeleteFunc(base, func(id changeID) bool {
+			c := e.s.changes[id]
+			return c != nil && e.s.shown(c.header().record) != r
+		})
+		if r != nil && r.visible {
 			return r, base, nil
 		}
 		// It was purged while the owner was typing. What they typed is still saved.
-		return &record{id: id, path: c.Path}, base, checkName("path", c.Path, MaxPath)
+		return &record{id: id, path: path}, base, checkName("path", path, MaxPath)
 	}
 	if r = e.s.lookup(c.Path); r.active() {
 		if c.Base == NoRecord {
@@ -83,16 +92,16 @@ func (e *editor) target(c Change, created map[string]*record) (r *record, base [
 		}
 		return r, base, nil
 	}
-	if err := checkName("path", c.Path, MaxPath); err != nil {
+	if err := checkName("path", path, MaxPath); err != nil {
 		return nil, nil, err
 	}
-	if created[c.Path] == nil {
+	if created[path] == nil {
 		if len(c.Set) == 0 && len(c.Unset) > 0 {
 			return nil, nil, notFound(c.Path)
 		}
-		created[c.Path] = e.create(c.Path)
+		created[path] = e.create(path)
 	}
-	return created[c.Path], nil, nil
+	return created[path], nil, nil
 }
 
 func checkField(name, value string) error {
@@ -103,18 +112,24 @@ func checkField(name, value string) error {
 }
 
 func (p *pending) add(c Change) error {
+	h := p.r.heads(nil)
 	for _, name := range c.Unset {
-		if err := checkField(name, ""); err != nil {
+		key := h.keyFor(tagField, name)
+		if err := checkField(key[1:], ""); err != nil {
 			return err
 		}
-		p.cells[string(tagField)+name] = unsetCell(string(tagField) + name)
+		p.cells[key] = unsetCell(key)
 	}
+	set := map[string]bool{}
 	for _, name := range slices.Sorted(maps.Keys(c.Set)) {
-		if err := checkField(name, c.Set[name]); err != nil {
+		key := h.keyFor(tagField, name)
+		if err := checkField(key[1:], c.Set[name]); err != nil {
 			return err
 		}
-		w := fieldCell(name, c.Set[name])
-		p.cells[w.key] = w
+		if set[key] {
+			return fmt.Errorf("%w edit: the field %.60q is given twice, in spellings that look alike", ErrInvalid, name)
+		}
+		p.cells[key], set[key] = fieldCell(key[1:], c.Set[name]), true
 	}
 	return nil
 }
@@ -170,8 +185,9 @@ func InTrash(path string) error { return fmt.Errorf("%w: it is in the trash", no
 func (s *State) Move(now int64, random io.Reader, from, to string) (Draft, error) {
 	return s.edit(now, random, from, func(_ *editor, r *record, _ heads) ([]cell, error) {
 		if other := s.lookup(to); other.active() && other != r {
-			return nil, fmt.Errorf("record %q %w", to, ErrExists)
+			return nil, exists(to)
 		}
+		to = names.Normal(to)
 		return []cell{{key: keyPath, value: to}}, checkName("path", to, MaxPath)
 	})
 }
@@ -218,13 +234,13 @@ func (s *State) CanAttach(path, name string) error {
 	case r.trashed:
 		return InTrash(path)
 	}
-	return checkName("attachment name", name, MaxName)
+	return checkName("attachment name", names.Normal(name), MaxName)
 }
 
 // Attach drafts adding a file that Seal returned, in place of any with that name.
 func (s *State) Attach(now int64, random io.Reader, path, name string, f File) (Draft, error) {
-	return s.edit(now, random, path, func(*editor, *record, heads) ([]cell, error) {
-		c := f.cell(name)
+	return s.edit(now, random, path, func(_ *editor, _ *record, h heads) ([]cell, error) {
+		c := f.cell(h.keyFor(tagFile, name)[1:])
 		if !validFile(c) {
 			return nil, fmt.Errorf("%w attachment %q: its chunks do not match its size", ErrInvalid, name)
 		}
@@ -234,9 +250,9 @@ func (s *State) Attach(now int64, random io.Reader, path, name string, f File) (
 
 // Detach drafts removing an attachment.
 func (s *State) Detach(now int64, random io.Reader, path, name string) (Draft, error) {
-	return s.edit(now, random, path, func(*editor, *record, heads) ([]cell, error) {
+	return s.edit(now, random, path, func(_ *editor, _ *record, h heads) ([]cell, error) {
 		_, err := s.File(path, name)
-		return []cell{unsetCell(string(tagFile) + name)}, err
+		return []cell{unsetCell(h.keyFor(tagFile, name))}, err
 	})
 }
 
@@ -262,7 +278,7 @@ func (s *State) EmptyTrash(now int64, random io.Reader, ids ...string) (Draft, e
 			if err != nil {
 				return fmt.Errorf("%w record ID %.60q", ErrInvalid, text)
 			}
-			if r := s.records[id]; r != nil && r.visible && r.trashed {
+			if r := s.shown(id); r != nil && r.visible && r.trashed {
 				e.purge(r)
 			}
 		}

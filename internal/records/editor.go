@@ -1,7 +1,6 @@
 package records
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -10,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/names"
 )
 
 const (
@@ -17,7 +17,7 @@ const (
 	changeRoom = MaxValue + 8<<10
 	// maxParents is how many parents fit in that rest.
 	maxParents = (format.MaxBody - changeRoom - 1<<10) / idSize
-	// pathProbes is how many IDs are derived from one path before one is drawn at random.
+	// pathProbes is how many families are derived from one path before one is drawn at random.
 	pathProbes = 16
 )
 
@@ -131,7 +131,7 @@ func (e *editor) emit(h header, writes []staged, made map[string]changeID) {
 
 // change writes to a record, which need not exist yet. Unless the writes set its state
 // it also marks the record as edited, which is what beats a concurrent delete, and it
-// gives the record the path and the date that it may lack.
+// gives the record the path and the date that it may lack, and ties it to its twins.
 func (e *editor) change(r *record, writes []staged, base []changeID) {
 	h := r.heads(nil)
 	index := func(key string) int { return slices.IndexFunc(writes, func(w staged) bool { return w.key == key }) }
@@ -157,6 +157,9 @@ func (e *editor) change(r *record, writes []staged, base []changeID) {
 	if !h.has(keyCreated) {
 		writes = append(writes, r.adopt(h.over(createdCell(e.now))))
 	}
+	for _, id := range r.ties(h) {
+		writes = append(writes, h.over(tieCell(id)))
+	}
 	if active && index(keyPath) < 0 {
 		writes[i].value = writes[i].value[:1] + r.path
 	}
@@ -177,17 +180,17 @@ func (r *record) adopt(w staged) staged {
 
 func (e *editor) taken(path string, self *record) bool {
 	owner := e.s.owner(path)
-	return e.paths[path] > 0 || owner.active() && owner != self
+	return e.paths[names.Normal(path)] > 0 || owner.active() && owner != self
 }
 
 // freePath reserves path for r, or "path (2)" or the like if another record has it.
 func (e *editor) freePath(path string, r *record) string {
-	free := path
+	free, normal := path, names.Normal(path)
 	for e.taken(free, r) {
-		e.paths[path] = max(e.paths[path], 1) + 1
-		free = numbered(path, e.paths[path], MaxPath)
+		e.paths[normal] = max(e.paths[normal], 1) + 1
+		free = numbered(path, e.paths[normal], MaxPath)
 	}
-	e.paths[free] = 1
+	e.paths[names.Normal(free)] = 1
 	return free
 }
 
@@ -210,14 +213,16 @@ func probe(label string, data []byte, n int) uint64 {
 	return derive(label, append(binary.AppendUvarint(nil, uint64(n)), data...))
 }
 
-// create returns a record for a new path. Its ID follows from the path, so that two
-// devices that create one path write to one record and see each other's values.
+// create returns a record for a new path. Its family follows from the path, so that two devices
+// that create one path make twins and see each other's values. The rest of its ID is random.
 func (e *editor) create(path string) *record {
+	own := uint32(derive("keystead twin 1", e.salt()))
 	for n, seed := 0, []byte(path); ; n++ {
 		if n == pathProbes {
-			seed = append(bytes.Clone(e.salt()), path...)
+			seed = append(slices.Clone(e.salt()), path...)
 		}
-		if id := probe("keystead record 1", seed, n); e.s.records[id] == nil && !e.ids[id] {
+		f := familyOf(probe("keystead record 1", seed, n))
+		if id := uint64(f)<<32 | uint64(own); e.s.families[f] == nil && !e.ids[id] {
 			e.ids[id] = true
 			return &record{id: id, path: path}
 		}
@@ -233,11 +238,19 @@ func (e *editor) purge(r *record) {
 			through = max(through, c.header().clock)
 		}
 	}
-	for live := range slices.Chunk(slices.SortedFunc(slices.Values(r.live), newestFirst), maxParents) {
-		w := staged{cell: cell{key: keyPurge, value: numberValue(through)}, fresh: true}
-		for _, c := range live {
-			w.replaces = append(w.replaces, c.id)
+	// A twin that this device has forgotten may still have history on another.
+	for _, id := range append(r.ties(r.heads(nil)), r.id) {
+		var live []changeID
+		for _, c := range slices.SortedFunc(slices.Values(r.live), newestFirst) {
+			if c.header().record == id {
+				live = append(live, c.id)
+			}
 		}
-		e.emit(e.header(r.id, 1), []staged{w}, nil)
+		for first := true; first || len(live) > 0; first = false {
+			n := min(len(live), maxParents)
+			w := staged{cell: cell{key: keyPurge, value: numberValue(through)}, replaces: live[:n], fresh: true}
+			e.emit(e.header(id, 1), []staged{w}, nil)
+			live = live[n:]
+		}
 	}
 }

@@ -96,12 +96,14 @@ func newestFirst(a, b *change) int {
 // State is a vault's merged records.
 type State struct {
 	records map[uint64]*record
-	changes map[changeID]*change
+	// families holds one record of each family; the rest are its siblings.
+	families map[family]*record
+	changes  map[changeID]*change
 	// waiting lists, for each absent change, the changes that name it.
 	waiting map[changeID][]*change
 	// gone holds the copied changes that a snapshot left out because they were spent.
 	gone map[changeID]struct{}
-	// paths lists the visible records that claim each path, its owner first.
+	// paths lists the visible records that claim each path, in its normal spelling, its owner first.
 	paths map[string][]*record
 	clock uint64
 	total tally
@@ -121,7 +123,9 @@ func (s *State) Apply(b Batch) {
 		return
 	}
 	for _, r := range s.addBatch(b, b.decode(&s.scratch), nil) {
-		s.refresh(r)
+		if r.stale { // or else it was refreshed with its family
+			s.refresh(r)
+		}
 	}
 }
 
@@ -191,8 +195,7 @@ func (s *State) add(c *change) *record {
 	h := c.header()
 	r := s.records[h.record]
 	if r == nil {
-		r = &record{id: h.record}
-		s.records[r.id] = r
+		r = s.newRecord(h.record)
 	}
 	if known == nil {
 		s.changes[c.id] = c
@@ -232,7 +235,7 @@ func (c *change) kill(mask uint64) {
 // replaces returns the writes of a parent that c kills. A held write kills nothing
 // until it is dead itself; then it passes on the blow.
 func (c *change) replaces(parent *change) (mask uint64) {
-	if c.header().record != parent.header().record {
+	if familyOf(c.header().record) != familyOf(parent.header().record) {
 		return 0
 	}
 	keys := make([]string, 0, 8)

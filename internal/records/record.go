@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -21,13 +20,17 @@ func (t *tally) add(o tally, sign int32) {
 	t.chunks += sign * o.chunks
 }
 
-// record is the changes that share a record ID.
+// record is the changes that share a record ID, or else stands for several such twins.
 type record struct {
 	id      uint64
 	changes *change   // all of them, linked by next
 	live    []*change // those that are not spent
 	erased  uint64    // dead writes at or below this clock were purged
 	stale   bool      // what follows is yet to be refreshed
+
+	sibling *record   // the next of its family
+	shown   *record   // what the owner sees: this record, or one that stands for it and its twins
+	twins   []*record // those that it stands for; it then has no changes of its own
 
 	visible, trashed, archived bool
 
@@ -38,6 +41,13 @@ type record struct {
 
 func (r *record) all() iter.Seq[*change] {
 	return func(yield func(*change) bool) {
+		for _, twin := range r.twins {
+			for c := twin.changes; c != nil; c = c.next {
+				if !yield(c) {
+					return
+				}
+			}
+		}
 		for c := r.changes; c != nil && yield(c); c = c.next {
 		}
 	}
@@ -45,7 +55,14 @@ func (r *record) all() iter.Seq[*change] {
 
 // remembers reports whether a write is current or part of the record's history.
 func (r *record) remembers(w write) bool {
-	return w.of.applied() && w.key != keyPurge && (!w.dead() || w.of.header().clock > r.erased)
+	if !w.of.applied() || w.key == keyPurge {
+		return false
+	}
+	if !w.dead() {
+		return true
+	}
+	h := w.of.header()
+	return h.clock > r.twin(h.record).erased
 }
 
 // heads is a record's applied writes that are not dead, by key, the shown one first.
@@ -266,70 +283,4 @@ func ownerFirst(a, b *record) int {
 		age = cmp.Compare(b.modified, a.modified)
 	}
 	return cmp.Or(falseFirst(a.trashed, b.trashed), age, cmp.Compare(a.id, b.id))
-}
-
-// refresh brings the path index and the counts up to date with a record's changes.
-func (s *State) refresh(r *record) {
-	if r.visible {
-		s.reclaim(r, func(claims []*record, i int) []*record { return slices.Delete(claims, i, i+1) })
-	}
-	s.total.add(r.tally, -1)
-	s.heads = r.summarize(s.heads)
-	s.enter(r)
-}
-
-// enter adds a summarized record to the path index and the counts.
-func (s *State) enter(r *record) {
-	s.total.add(r.tally, 1)
-	if r.visible {
-		s.reclaim(r, func(claims []*record, i int) []*record { return slices.Insert(claims, i, r) })
-	}
-}
-
-// reclaim edits the claims to r's path at r's place among them.
-func (s *State) reclaim(r *record, edit func(claims []*record, i int) []*record) {
-	claims := s.paths[r.path]
-	if len(claims) > 0 && !claims[0].trashed {
-		s.owned--
-	}
-	i, _ := slices.BinarySearchFunc(claims, r, ownerFirst)
-	if claims = edit(claims, i); len(claims) == 0 {
-		delete(s.paths, r.path)
-		return
-	}
-	if s.paths[r.path] = claims; !claims[0].trashed {
-		s.owned++
-	}
-}
-
-func (s *State) owner(path string) *record {
-	if claims := s.paths[path]; len(claims) > 0 {
-		return claims[0]
-	}
-	return nil
-}
-
-// name returns the path that is shown for a record, which no other record has.
-func (s *State) name(r *record) string {
-	if owner := s.owner(r.path); owner == r || owner == nil {
-		return strings.Clone(r.path)
-	}
-	name := r.path + "~" + hexID(r.id)
-	for s.owner(name) != nil {
-		name += "~"
-	}
-	return name
-}
-
-// lookup is the inverse of name, for visible records.
-func (s *State) lookup(path string) *record {
-	if r := s.owner(path); r != nil {
-		return r
-	}
-	trimmed := strings.TrimRight(path, "~")
-	id, err := strconv.ParseUint(trimmed[strings.LastIndexByte(trimmed, '~')+1:], 16, 64)
-	if r := s.records[id]; err == nil && r != nil && r.visible && s.name(r) == path {
-		return r
-	}
-	return nil
 }

@@ -101,4 +101,6 @@ func checkName(what, s string, limit int) error {
 	return fmt.Errorf("%w %s %.60q: it must be 1 to %d bytes of UTF-8 with no control characters", ErrInvalid, what, s, limit)
 }
 
+func exists(path string) error { return fmt.Errorf("record %q %w", path, ErrExists) }
+
 func notFound(path string) error { return fmt.Errorf("record %q %w", path, ErrNotFound) }

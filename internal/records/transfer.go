@@ -179,7 +179,7 @@ func (im importer) id(in Entry) uint64 {
 func (e *editor) plan(entries []Entry, add func(id uint64, in Entry, fingerprint string) error) ([]Outcome, error) {
 	im := importer{e, make(map[string]*record, len(entries)), map[string]int{}}
 	var h heads
-	for _, r := range e.s.records {
+	for r := range e.s.allShown() {
 		h = r.heads(h[:0])
 		for _, w := range h.of(keyImported) {
 			if r.visible && !im.known[w.value].active() {
@@ -333,7 +333,7 @@ func (s *State) Export() []Entry {
 
 func (r named) entry(h heads) Entry {
 	e := Entry{r.path, h.fields(), h.allFiles(), r.created, r.modified, r.archived, r.trashed, nil}
-	if r.changes.next == nil && r.changes.dead == 0 {
+	if r.twins == nil && r.changes.next == nil && r.changes.dead == 0 {
 		return e // as most imported records are, with no past to replay
 	}
 	e.History = r.versions()

@@ -37,6 +37,7 @@ func (s *State) Log(limit int) (out []LogEntry) {
 		if last[edit] == nil || c.src.compare(last[edit]) > 0 {
 			last[edit] = c.src
 		}
+		h.record = s.shown(h.record).id
 		it := byKey[key{edit, h.record}]
 		if it == nil {
 			it = &item{header: h}
@@ -53,7 +54,7 @@ func (s *State) Log(limit int) (out []LogEntry) {
 		if limit > 0 && len(out) == limit {
 			break
 		}
-		r := s.records[it.header.record]
+		r := s.shown(it.header.record)
 		if action, fields := describe(r.written(it.changes)); r.visible && action != "" {
 			out = append(out, LogEntry{last[it.changes[0].src.edit].Origin, s.name(r), action, fields})
 		}
@@ -124,11 +125,11 @@ func (s *State) Undo(now int64, random io.Reader, edits ...string) (Draft, error
 			if _, ok := c.find(keyPurge); ok {
 				return fmt.Errorf("%w undo: a purge cannot be undone", ErrInvalid)
 			}
-			id := c.header().record
+			id := s.shown(c.header().record).id
 			byRecord[id] = append(byRecord[id], c)
 		}
 		for _, id := range slices.Sorted(maps.Keys(byRecord)) {
-			if r := s.records[id]; r.visible {
+			if r := s.shown(id); r.visible {
 				if err := e.undo(r, r.written(byRecord[id]), undone); err != nil {
 					return err
 				}

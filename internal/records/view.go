@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"keystead.example/keystead/internal/names"
 )
 
 // The names under which values other than fields are listed.
@@ -151,7 +153,8 @@ func (s *State) File(path, name string) (File, error) {
 	if r == nil {
 		return File{}, notFound(path)
 	}
-	of := r.heads(nil).of(string(tagFile) + name)
+	h := r.heads(nil)
+	of := h.of(h.keyFor(tagFile, name))
 	if len(of) == 0 || of[0].unset() {
 		return File{}, fmt.Errorf("attachment %q of %q %w", name, path, ErrNotFound)
 	}
@@ -211,31 +214,31 @@ func (s *State) Paths(all bool) []string {
 	return paths
 }
 
-// Search lists the records outside the trash that hold every word of the query, in any
-// case, in their path, an attachment's name or a field. It skips the fields "password"
-// and "totp".
+// Search lists the records outside the trash that hold every word of the query, whatever
+// its case and accents, in their path, an attachment's name or a field. It skips the fields
+// "password" and "totp".
 func (s *State) Search(query string) []Record {
-	words := bytes.Fields(appendLower(nil, query))
+	words := bytes.Fields(appendFolded(nil, query))
 	var (
 		h    heads
 		text []byte
 	)
 	return s.list(func(r *record) bool {
-		h, text = r.heads(h[:0]), appendLower(text[:0], r.path)
+		h, text = r.heads(h[:0]), appendFolded(text[:0], r.path)
 		for of := range h.byKey() {
 			switch w := of[0]; {
 			case w.unset() || w.key == "fpassword" || w.key == "ftotp":
 			case w.key[0] == tagField:
-				text = appendLower(append(text, '\n'), w.value)
+				text = appendFolded(append(text, '\n'), w.value)
 			case w.key[0] == tagFile:
-				text = appendLower(append(text, '\n'), w.key[1:])
+				text = appendFolded(append(text, '\n'), w.key[1:])
 			}
 		}
 		return !r.trashed && !slices.ContainsFunc(words, func(word []byte) bool { return !bytes.Contains(text, word) })
 	})
 }
 
-func appendLower(b []byte, s string) []byte { return append(b, strings.ToLower(s)...) }
+func appendFolded(b []byte, s string) []byte { return append(b, names.Fold(s)...) }
 
 // history returns the record's applied changes, newest first.
 func (r *record) history() (out []*change) {
@@ -308,7 +311,7 @@ func (s *State) conflicts(r *record, h heads) (out []Conflict) {
 
 // Conflicts lists what the owner has to choose between, in order of path.
 func (s *State) Conflicts() (out []Conflict) {
-	for _, r := range s.records {
+	for r := range s.allShown() {
 		if s.inConflict(r) {
 			out = append(out, s.conflicts(r, r.heads(nil))...)
 		}
@@ -321,7 +324,7 @@ func (s *State) Conflicts() (out []Conflict) {
 // path and newest first.
 func (s *State) Held() (out []Value) {
 	var some []*record
-	for _, r := range s.records {
+	for r := range s.allShown() {
 		if r.tally.held > 0 {
 			some = append(some, r)
 		}
