@@ -55,20 +55,20 @@ Resident memory after locking, in the order in which it was found:
 | the store's memory map | 17.9 MiB | the library releases it on locking |
 | pooled encoder buffers, which outlive one collection | 3.4 MiB | collect twice |
 | the runtime's own tables, sized by the peak heap and the cores | 5-11 MiB, over a live heap of 1 MiB | none |
-| the program's file, shared with every command | 11-13 MiB | unmap it on locking |
+| the program's file, shared with every command | 11-13 MiB | none: unmapping it was tried, and dropped |
 
-Without the last remedy a daemon that had been unlocked stayed above the goal of 20 MiB. Nearly all of the program's file
-was mapped, most of it only for starting and unlocking. On Linux the daemon now drops the read-only file mappings in which
-it has no page of its own; one that the loader has relocated would lose its changes. **That lowers the resident size and
-frees nothing by itself**: the pages stay in the page cache, which the kernel could reclaim before too. Memory that is the
-daemon's own did not fall, and is 9 to 13 MiB after locking. `GOMAXPROCS=8` gave 10.7 MiB of it against 12.6, in one run; we kept the cores.
+Nearly all of the program's file is mapped, most of it only for starting and unlocking. For three releases the daemon dropped
+those pages on locking, which took it from above the goal of 20 MiB to 12.5-15.7. **That lowered the resident size and freed
+nothing**: the pages stayed in the page cache, which the kernel could reclaim before too. So it is gone. Without it a daemon that has
+been unlocked holds 19.6 MiB at 3,000 records and 21.9 at 30,000 (one run, six cores), of which 6.7 and 9.1 are its own.
+On 32 cores its own were 9 to 13 MiB. `GOMAXPROCS=8` gave 10.7 MiB against 12.6, in one run; we kept the cores.
 
 A locked daemon also grew, to 31 MiB, by taking in edits. So it looks every 3 s, and in a pause above 18 MiB it collects
-and unmaps the store and the program. Below that it is left alone, since the next edit must fault those pages in again;
+and unmaps the store. Below that it is left alone, since the next edit must fault those pages in again;
 that cost was not measured. The first trigger was 4 MiB of allocation, checked every 5 s. It left 21.5 MiB two seconds
 after 100 edits, and put no bound on the size.
 
-Resident MiB from `scripts/bench-cli`, but with a plain `go build` and `GOMAXPROCS=32` on four cores, beside `72bdadd`:
+Resident MiB from `scripts/bench-cli`, but with a plain `go build` and `GOMAXPROCS=32` on four cores, beside `72bdadd`, while the program was still unmapped:
 
 | Records | Build | 2 s after locking | 10 s after a peer's 100 edits | 10 s after its import |
 |---|---|---|---|---|

@@ -173,8 +173,9 @@ receive and commit a megabyte, and 4 for the first read. With 3,000 separate edi
 
 The benchmarks above leave out the passphrase's hashing, which was most of what an owner waits for. Two thirds of its
 processor time were page faults. Argon2 reads each block before writing it, so Linux first maps the zero page, then copies
-it, and interrupts the other lanes. Since `7046f42` the library writes to as much memory beforehand and frees it, and the
-hashing reuses it. That needs a forced collection, so it is skipped above 64 MiB of heap. Peak memory stayed at 83 MiB.
+it, and interrupts the other lanes. Since `7046f42` as much memory is written to beforehand and freed, and the
+hashing reuses it. That needs a forced collection, which a library has no business making in an app's process. So only the
+`keystead` command does it, and not above 64 MiB of heap. Peak memory stayed at 83 MiB.
 
 `get` with no daemon, 3,000 records, means of seven in ms:
 
