@@ -17,6 +17,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/store"
 )
 
 func check(t *testing.T, err, want error) {
@@ -264,16 +265,14 @@ func TestDaemonStopsWithItsVault(t *testing.T) {
 	cfg.Role = resident
 	h, err := openHost(t.Context(), cfg)
 	check(t, err, nil)
-	// Locking opens the store anew, and so does the failure of the write that follows.
-	check(t, os.Remove(filepath.Join(cfg.Options.Dir, "vault.db")), nil)
-	h.vault.Lock()
 	check(t, h.vault.Unlock([]byte("horse")), nil)
+	check(t, os.Remove(filepath.Join(cfg.Options.Dir, "vault.db")), nil)
 	if _, err := h.vault.Put(keystead.Change{Path: "new", Set: map[string]string{"password": "x"}}); err == nil {
 		t.Fatal("the save did not fail")
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	check(t, h.reside(ctx, nil), os.ErrNotExist)
+	check(t, h.reside(ctx, nil), store.ErrReplaced)
 }
 
 type largestWrite struct {

@@ -20,9 +20,6 @@ import (
 	"keystead.example/keystead/internal/wholefile"
 )
 
-// ErrInUse says that another process has the folder.
-var ErrInUse = errors.New("the vault is open in another process")
-
 const (
 	fileName    = "vault.db"
 	stagedName  = "vault.db.new"
@@ -37,6 +34,11 @@ const (
 type Folder struct {
 	dir  string
 	lock *flock.Flock
+	// locked is the lock's file. It is nil in a read-only folder where none can be made, and then
+	// bbolt's own lock keeps writers out.
+	locked fs.FileInfo
+	// Space measures the folder's disk.
+	Space func(dir string) Space
 	// NoSync is labhook.Hooks.NoSync.
 	NoSync bool
 	// These are syncData and syncDir, unless a test watches.
@@ -51,28 +53,35 @@ func Lock(dir string, create bool) (*Folder, error) {
 	if dir == "" {
 		return nil, errors.New("no folder was named")
 	}
-	f := &Folder{dir: dir, lock: flock.New(filepath.Join(dir, lockName)), flush: syncData, flushDir: syncDir}
+	dir, err := filepath.Abs(dir) // The program may change its working folder later.
+	if err != nil {
+		return nil, err
+	}
+	f := &Folder{dir: dir, lock: flock.New(filepath.Join(dir, lockName)), Space: diskSpace, flush: syncData, flushDir: syncDir}
 	if create {
 		f.above = parentsToFlush(dir)
-		if err := os.MkdirAll(dir, 0o700); err != nil {
+		if err := wholefile.MakeDir(dir); err != nil {
 			return nil, err
 		}
 	} else if !f.HasVault() {
 		return nil, kv.ErrNoVault
 	}
-	if ok, err := f.lock.TryLock(); err != nil {
-		return nil, err
-	} else if !ok {
+	switch ok, err := f.lock.TryLock(); {
+	case refusesWrites(err) && !create:
+		return f, nil
+	case err != nil:
+		return nil, explainLock(err)
+	case !ok:
 		return nil, ErrInUse
+	}
+	if f.locked, err = f.lock.Stat(); err != nil {
+		return nil, errors.Join(err, f.Unlock())
 	}
 	return f, nil
 }
 
 // parentsToFlush lists the folders above dir, as far as the first that exists.
 func parentsToFlush(dir string) (parents []string) {
-	if whole, err := filepath.Abs(dir); err == nil {
-		dir = whole
-	}
 	for dir != filepath.Dir(dir) {
 		dir = filepath.Dir(dir)
 		parents = append(parents, dir)
@@ -109,6 +118,9 @@ func (f *Folder) Open() (*Store, error) {
 		return s, err
 	}
 	s.secure()
+	if s.ReadOnly() {
+		return s, nil
+	}
 	// If any of this fails, the vault can still be used and the next Open tries again.
 	_, _ = f.discard(stagedName), f.discard(partialName)
 	if s.unscrubbed {
@@ -137,7 +149,7 @@ func (f *Folder) rename(from, to string) error {
 		}
 	}
 	f.named.Store(false)
-	if err := os.Rename(f.path(from), f.path(to)); err != nil {
+	if err := wholefile.Rename(f.path(from), f.path(to)); err != nil {
 		return err
 	}
 	return f.flushNames()

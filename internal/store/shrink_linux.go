@@ -11,11 +11,10 @@ import (
 // Shrink gives the file's unused pages back to the disk. Unlike Scrub it needs no room
 // for a copy, so it works on a full disk.
 func (s *Store) Shrink() error {
-	file, err := os.OpenFile(s.folder.path(s.name), os.O_WRONLY, 0)
-	if err != nil {
+	if err := s.beforeWriting(); err != nil {
 		return err
 	}
-	defer file.Close()
+	file := s.db.file // bbolt makes no use of its offset.
 	return s.view(func(tx *bolt.Tx) error {
 		// Holes are passed over: on tmpfs, reading one through the memory map fills it.
 		for end := int64(0); ; {

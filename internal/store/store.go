@@ -2,16 +2,15 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
 	"os"
-	"runtime/debug"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
@@ -21,10 +20,12 @@ import (
 type Store struct {
 	folder *Folder
 	name   string
-	db     *bolt.DB
+	db     *boltFile // nil while closed
 	tail   tail
 	// unscrubbed says that the file's free pages may hold data that should be gone.
 	unscrubbed bool
+	// replaced is what Check has found.
+	replaced error
 }
 
 var (
@@ -34,59 +35,53 @@ var (
 	castagnoli    = crc32.MakeTable(crc32.Castagnoli)
 )
 
-const (
-	checksumSize = 4
-	// lockWait outlasts the memory map of a process that was just killed, which keeps
-	// the file locked for a moment after the folder's own lock is free.
-	lockWait = 2 * time.Second
-)
+const checksumSize = 4
 
 func bucketName(t kv.Table) []byte { return []byte{'t', byte('0' + t)} }
 
-// guard turns bbolt's panics, and faults in its memory map, into ErrDamaged.
-func guard(f func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if r := recover(); r != nil {
-			err = fmt.Errorf("%w: a page cannot be read", kv.ErrDamaged)
-		}
-	}()
-	return f()
+// ReadOnly reports whether the vault's file could be opened only for reading.
+func (s *Store) ReadOnly() bool { return s.db != nil && s.db.IsReadOnly() }
+
+// writable returns what stands in the way of a write.
+func (s *Store) writable() error {
+	switch {
+	case s.replaced != nil:
+		return s.replaced
+	case s.db == nil:
+		return errClosed
+	case s.ReadOnly():
+		return ErrReadOnly
+	}
+	return nil
 }
 
-func (s *Store) openFile(name string, durable bool) (err error) {
+// beforeWriting keeps this process from writing to files that are no longer its own.
+func (s *Store) beforeWriting() error { return cmp.Or(s.Check(), s.writable()) }
+
+// openNew makes an empty file, which nothing flushes until it is sealed.
+func (s *Store) openNew(name string) (err error) {
 	s.name = name
-	var file *os.File
-	options := &bolt.Options{
-		Timeout: lockWait, NoSync: !durable || s.folder.NoSync, NoGrowSync: !durable || s.folder.NoSync, NoStatistics: true,
-		OpenFile: func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
-			file, err = os.OpenFile(name, flag, mode)
-			return file, err
-		},
+	s.db, err = openBolt(s.folder.path(name), os.O_RDWR|os.O_CREATE, true)
+	return err
+}
+
+// openExisting opens a file for writing if it may, and otherwise for reading.
+func (s *Store) openExisting(name string) (err error) {
+	s.name = name
+	if s.folder.locked != nil {
+		if s.db, err = openBolt(s.folder.path(name), os.O_RDWR, s.folder.NoSync); !refusesWrites(err) {
+			return err
+		}
 	}
-	err = guard(func() (err error) {
-		s.db, err = bolt.Open(s.folder.path(name), 0o600, options)
-		return err
-	})
-	var pathError *fs.PathError
-	switch {
-	case err == nil:
-		s.db.AllocSize = 1 << 20
-	case errors.Is(err, kv.ErrDamaged):
-		release(file)
-	case errors.Is(err, bolterrors.ErrTimeout):
-		err = ErrInUse
-	case durable && !errors.As(err, &pathError):
-		err = fmt.Errorf("%w: %w", kv.ErrDamaged, err)
-	}
+	s.db, err = openBolt(s.folder.path(name), os.O_RDONLY, s.folder.NoSync)
 	return err
 }
 
 func (s *Store) create(name string) error {
-	if err := s.openFile(name, false); err != nil {
+	if err := s.openNew(name); err != nil {
 		return err
 	}
-	err := s.db.Update(func(tx *bolt.Tx) error {
+	err := s.db.update(func(tx *bolt.Tx) error {
 		for t := range kv.NumTables {
 			if _, err := tx.CreateBucket(bucketName(t)); err != nil {
 				return err
@@ -105,13 +100,7 @@ func (s *Store) create(name string) error {
 }
 
 func (s *Store) open(name string) error {
-	// bbolt would start afresh in an empty file.
-	if info, err := os.Stat(s.folder.path(name)); err != nil {
-		return err
-	} else if info.Size() == 0 {
-		return fmt.Errorf("%w: %s is empty", kv.ErrDamaged, name)
-	}
-	if err := s.openFile(name, true); err != nil {
+	if err := s.openExisting(name); err != nil {
 		return err
 	}
 	err := s.view(func(tx *bolt.Tx) error {
@@ -125,6 +114,19 @@ func (s *Store) open(name string) error {
 		return errors.Join(err, s.Close())
 	}
 	return nil
+}
+
+// reopen opens the vault's file, which this process has just closed with the given stamp.
+func (s *Store) reopen(left stamp) error {
+	switch err := s.open(fileName); {
+	case errors.Is(err, fs.ErrNotExist):
+		s.replaced = replaced(fileName, "removed")
+	case err != nil:
+		return err
+	case s.db.stamp != left:
+		s.replaced = errors.Join(replaced(fileName, "replaced"), s.Close())
+	}
+	return s.replaced
 }
 
 // secure makes durable what the files show. A commit that was killed between its write and
@@ -158,6 +160,9 @@ func (s *Store) Settle() error {
 	if s.name != fileName || s.db == nil {
 		return nil
 	}
+	if err := s.beforeWriting(); err != nil {
+		return err
+	}
 	if s.tail.end > 0 || s.tail.doubt {
 		if err := s.fold(nil); err != nil {
 			return err
@@ -171,7 +176,7 @@ func (s *Store) Close() error {
 	s.tail.close()
 	var err error
 	if s.db != nil {
-		err = s.db.Close()
+		err = s.db.close()
 	}
 	if s.db = nil; s.name == stagedName {
 		err = errors.Join(err, s.folder.discard(stagedName))
@@ -181,23 +186,27 @@ func (s *Store) Close() error {
 
 // seal leaves the store durable in its one file, and closed, as Windows demands of one that is to be renamed.
 func (s *Store) seal() error {
+	if err := s.beforeWriting(); err != nil {
+		return err
+	}
 	if err := errors.Join(s.Settle(), s.db.Sync()); err != nil {
 		return err
 	}
-	err := s.db.Close()
+	err := s.db.close()
 	s.db = nil
 	return err
 }
 
 // Install makes a staged store the folder's vault, in place of any other.
 func (s *Store) Install() error {
+	staged := s.db
 	if err := s.seal(); err != nil {
 		return err
 	}
 	if err := s.folder.rename(s.name, fileName); err != nil {
 		return err
 	}
-	return s.open(fileName)
+	return s.reopen(staged.stamp)
 }
 
 // SetAside closes the vault and keeps it for KeptFor under a second name. It remains the
@@ -219,23 +228,24 @@ func (s *Store) Scrub() error {
 	if s.name != fileName {
 		return nil
 	}
-	if err := s.Settle(); err != nil {
+	if err := cmp.Or(s.writable(), s.Settle()); err != nil {
 		return err
 	}
 	if err := s.folder.discard(stagedName); err != nil {
 		return err
 	}
 	next := &Store{folder: s.folder}
-	if err := next.openFile(stagedName, false); err != nil {
+	if err := next.openNew(stagedName); err != nil {
 		return err
 	}
 	err := guard(func() error {
-		if err := bolt.Compact(next.db, s.db, 8<<20); err != nil {
+		if err := bolt.Compact(next.db.DB, s.db.DB, 8<<20); err != nil {
 			return err
 		}
-		return next.db.Update(func(tx *bolt.Tx) error { return tx.Bucket(versionKey).Delete(scrubKey) })
+		return next.db.update(func(tx *bolt.Tx) error { return tx.Bucket(versionKey).Delete(scrubKey) })
 	})
-	if err != nil {
+	// Copying takes a while, and what another program has put here meanwhile must not be lost to it.
+	if err := cmp.Or(s.Check(), err); err != nil {
 		return errors.Join(err, next.Close())
 	}
 	if err := errors.Join(s.Close(), next.Install()); err != nil {

@@ -26,7 +26,7 @@ func (s *Store) view(f func(*bolt.Tx) error) error {
 	if s.db == nil {
 		return errClosed
 	}
-	return guard(func() error { return s.db.View(f) })
+	return s.db.view(f)
 }
 
 func checksum(key, value []byte) uint32 {
@@ -132,12 +132,24 @@ func (s *Store) Sizes(t kv.Table, visit func(key []byte, size int)) error {
 	})
 }
 
-// Commit makes all the writes or none, and returns once they are durable. It keeps their values.
+// Commit makes all the writes or none, and returns once they are durable where the next Open
+// will look. It keeps their values. After an error none is made, unless it is ErrMaybeSaved.
 func (s *Store) Commit(writes []kv.Write) error {
-	if s.usesTail() && s.tail.append(s.folder, writes) {
-		return nil
+	if err := s.beforeWriting(); err != nil {
+		return err
 	}
-	return s.fold(writes)
+	durable, visible := false, false
+	if s.usesTail() {
+		durable, visible = s.tail.append(s.folder, writes)
+	}
+	if !durable {
+		if err := s.fold(writes); err != nil && visible {
+			return maybeSaved(err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return maybeSaved(s.Check())
 }
 
 func (s *Store) usesTail() bool { return s.db != nil && !s.db.NoSync && s.name == fileName }
@@ -150,7 +162,7 @@ func (s *Store) Erasing() { s.unscrubbed, s.tail.last = true, true }
 
 // Prepare says that commits are coming, so that the file system's part of the first can be done meanwhile.
 func (s *Store) Prepare() {
-	if s.usesTail() {
+	if s.usesTail() && s.writable() == nil {
 		s.tail.prepare(s.folder)
 	}
 }
@@ -159,12 +171,17 @@ func (s *Store) Prepare() {
 func (s *Store) Crowded() bool { return s.tail.doubt || s.tail.end >= tailCrowded }
 
 // Tidy makes room in the tail. Nothing is lost if it fails.
-func (s *Store) Tidy() error { return s.fold(nil) }
+func (s *Store) Tidy() error {
+	if err := s.Check(); err != nil {
+		return err
+	}
+	return s.fold(nil)
+}
 
 // fold commits the tail, and then the writes, to bbolt.
 func (s *Store) fold(writes []kv.Write) error {
-	if s.db == nil {
-		return errClosed
+	if err := s.writable(); err != nil {
+		return err
 	}
 	// A process killed in Scrub leaves a name that a power cut would give back to the old file.
 	if s.usesTail() && !s.folder.named.Load() {
@@ -181,23 +198,21 @@ func (s *Store) fold(writes []kv.Write) error {
 		generation = make([]byte, generationSize)
 		rand.Read(generation)
 	}
-	err := guard(func() error {
-		return s.db.Update(func(tx *bolt.Tx) error {
-			for _, w := range append(all, writes...) {
-				if err := apply(tx.Bucket(bucketName(w.Table)), w); err != nil {
-					return err
-				}
+	err := s.db.update(func(tx *bolt.Tx) error {
+		for _, w := range append(all, writes...) {
+			if err := apply(tx.Bucket(bucketName(w.Table)), w); err != nil {
+				return err
 			}
-			if generation == nil {
-				return nil
+		}
+		if generation == nil {
+			return nil
+		}
+		if s.unscrubbed {
+			if err := tx.Bucket(versionKey).Put(scrubKey, []byte{1}); err != nil {
+				return err
 			}
-			if s.unscrubbed {
-				if err := tx.Bucket(versionKey).Put(scrubKey, []byte{1}); err != nil {
-					return err
-				}
-			}
-			return tx.Bucket(versionKey).Put(generationKey, withChecksum(generationKey, generation))
-		})
+		}
+		return tx.Bucket(versionKey).Put(generationKey, withChecksum(generationKey, generation))
 	})
 	if err != nil {
 		s.tail.doubt = true // The new generation may have reached the disk.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"os"
 
@@ -44,12 +45,21 @@ type cell struct {
 	key   string
 }
 
+// header is the start of a record, up to its writes.
+type header [writesAt]byte
+
+func (h header) length() uint32 { return binary.BigEndian.Uint32(h[lengthAt:]) }
+
+// size is that of the whole record, without its padding.
+func (h header) size() int { return writesAt + int(h.length()) }
+
 // tail is the commits that bbolt does not hold yet.
 type tail struct {
 	generation []byte // nil in a store that has never been folded into
 	file       *os.File
 	coming     chan *os.File // from prepare; nil if it failed
 	end        int
+	lastHeader header // of the record that ends at end
 	// doubt says that a write or a flush has failed, so that the disk may not hold what the
 	// files show. Only a fold ends that.
 	doubt  bool
@@ -59,14 +69,15 @@ type tail struct {
 
 func wholeBlocks(n int) int { return (n + tailBlock - 1) / tailBlock * tailBlock }
 
-func (t *tail) take(writes []kv.Write, size int) {
+func (t *tail) take(writes []kv.Write, record []byte) {
 	if t.values == nil {
 		t.values = map[cell][]byte{}
 	}
 	for _, w := range writes {
 		t.values[cell{w.Table, string(w.Key)}] = w.Value
 	}
-	t.end += size
+	t.end += wholeBlocks(len(record))
+	t.lastHeader = header(record)
 }
 
 func (t *tail) restart(generation []byte) {
@@ -78,15 +89,31 @@ func intact(data []byte) []byte {
 	if len(data) < writesAt {
 		return nil
 	}
-	length := binary.BigEndian.Uint32(data[lengthAt:])
-	if length > recordLimit || writesAt+int(length) > len(data) {
+	h := header(data)
+	if h.length() > recordLimit || h.size() > len(data) {
 		return nil
 	}
-	record := data[:writesAt+length]
+	record := data[:h.size()]
 	if crc32.Checksum(record[lengthAt:], castagnoli) != binary.BigEndian.Uint32(record) {
 		return nil
 	}
 	return record
+}
+
+// recordAt returns the record at an offset of the file, if one of this generation is intact there.
+func (t *tail) recordAt(file *os.File, at int) ([]byte, error) {
+	var h header
+	_, err := file.ReadAt(h[:], int64(at))
+	if err == nil && bytes.Equal(h[generationAt:], t.generation) && h.length() <= recordLimit {
+		data := make([]byte, h.size())
+		if _, err = file.ReadAt(data, int64(at)); err == nil {
+			return intact(data), nil
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil, nil
+	}
+	return nil, err
 }
 
 // replay takes in a file's records. Only the last can have been torn by a crash.
@@ -103,7 +130,7 @@ func (t *tail) replay(data []byte) error {
 		if at != t.end || format.Decode(record[writesAt:], &writes) != nil {
 			return fmt.Errorf("%w: a recent change in %s cannot be read", kv.ErrDamaged, tailName)
 		}
-		t.take(writes, wholeBlocks(len(record)))
+		t.take(writes, record)
 		at = t.end - tailBlock
 	}
 	return nil
@@ -138,23 +165,26 @@ func (t *tail) record(writes []kv.Write) []byte {
 	return record
 }
 
-// append reports whether it has made the writes durable.
-func (t *tail) append(f *Folder, writes []kv.Write) bool {
+// append reports whether it has made the writes durable, and whether the next Open may find them.
+func (t *tail) append(f *Folder, writes []kv.Write) (durable, visible bool) {
 	record := t.record(writes)
 	if record == nil {
-		return false
+		return false, false
 	}
-	if err := t.write(f, record); err != nil {
-		t.doubt = true
-		return false
+	if t.write(f, record) == nil {
+		t.take(writes, record)
+		return true, true
 	}
-	t.take(writes, len(record))
-	return true
+	if t.doubt = true; t.file == nil {
+		return false, false
+	}
+	found, err := t.recordAt(t.file, t.end)
+	return false, found != nil || err != nil
 }
 
 // openTail opens the file for writing, under a durable name.
 func openTail(f *Folder) (*os.File, error) {
-	file, err := os.OpenFile(f.path(tailName), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(f.path(tailName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}

@@ -1,12 +1,22 @@
 package store
 
+import "errors"
+
 // Trim gives back the memory in which the file is mapped, by opening it again.
 func (s *Store) Trim() error {
 	if s.name != fileName {
 		return nil
 	}
+	// Opening it again is also the cure for any other failure.
+	if err := s.Check(); errors.Is(err, ErrReplaced) {
+		return err
+	}
+	held := s.db
 	if err := s.Close(); err != nil {
 		return err
 	}
-	return s.open(fileName)
+	if held == nil {
+		return s.open(fileName)
+	}
+	return s.reopen(held.stamp)
 }

@@ -1,0 +1,14 @@
+//go:build linux || darwin || freebsd
+
+package store
+
+import "golang.org/x/sys/unix"
+
+func diskSpace(dir string) Space {
+	var disk unix.Statfs_t
+	if unix.Statfs(dir, &disk) != nil {
+		return Space{}
+	}
+	block := int64(disk.Bsize) //nolint:unconvert // Its type differs between systems.
+	return Space{Free: int64(disk.Bavail) * block, Total: int64(disk.Blocks) * block}
+}

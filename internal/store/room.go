@@ -1,0 +1,75 @@
+package store
+
+import (
+	"math"
+	"math/bits"
+	"runtime"
+
+	bolt "go.etcd.io/bbolt"
+)
+
+const (
+	// maxMap is the largest file that bbolt can map into this build's memory.
+	maxMap = min(math.MaxInt, 1<<48)
+	// A 32-bit program seldom finds the addresses for a map above 1 GiB, since the next size is 2 GiB.
+	// Bulk data stops short of that, so that records can go on growing.
+	maxBulkFile32 = 1<<30 - 128<<20
+	// Bulk data leaves a twentieth of the disk free, within these bounds, for records and other programs.
+	reserveShare               = 20
+	leastReserve, largeReserve = 8 << 20, 256 << 20
+	// bbolt's map doubles up to this size, and then grows by it.
+	mapStep = 1 << 30
+)
+
+// Space is a disk's size in bytes, and how much of it this user may still fill. It is zero if unknown.
+type Space struct{ Free, Total int64 }
+
+// Room returns how many more bytes of attachments the store should take. It leaves enough of
+// the disk, and of what this build can map, for records to go on being saved.
+func (s *Store) Room() int64 {
+	if s.writable() != nil {
+		return 0
+	}
+	m := measures{disk: s.folder.Space(s.folder.dir), addressBits: bits.UintSize}
+	if s.db.view(func(tx *bolt.Tx) error { m.used = tx.Size(); return nil }) != nil {
+		return 0
+	}
+	if runtime.GOOS == "windows" {
+		m.allotted = s.db.info.Size()
+	}
+	return m.room()
+}
+
+// measures are what the room for bulk data depends on.
+type measures struct {
+	disk        Space
+	addressBits int
+	// used is where the last page in use ends.
+	used int64
+	// allotted is the file's size, where the file takes as much of the disk as its whole map. Elsewhere it is zero.
+	allotted int64
+}
+
+func (m measures) room() int64 {
+	room := m.diskRoom()
+	if m.addressBits == 32 {
+		room = min(room, maxBulkFile32-m.used)
+	}
+	return max(room, 0)
+}
+
+func (m measures) diskRoom() int64 {
+	if m.disk.Total == 0 {
+		return math.MaxInt64
+	}
+	spare := m.disk.Free - min(max(m.disk.Total/reserveShare, leastReserve), largeReserve)
+	if m.allotted == 0 {
+		return spare
+	}
+	// Only whole steps of growth count, and records need room of their own before the next.
+	size := m.allotted
+	for size+min(size, mapStep) <= m.allotted+spare {
+		size += min(size, mapStep)
+	}
+	return size - m.used - leastReserve
+}
