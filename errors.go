@@ -20,6 +20,8 @@ var (
 	ErrNotPaired  = core.ErrNotPaired
 	// ErrJoining says that a Join was cut short. Connect or Sync completes it.
 	ErrJoining   = core.ErrJoining
-	ErrLocalOnly = errors.New("some edits are still only on this device")
+	ErrLocalOnly = errors.New("some edits are still local-only, on this device alone")
+	ErrUnreached = errors.New("no mailbox and no other device answered")
+	ErrBehind    = errors.New("this device is behind")
 	ErrClosed    = errors.New("the vault is closed")
 )

@@ -1,9 +1,6 @@
 package keystead
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,9 +10,6 @@ import (
 	"keystead.example/keystead/internal/paths"
 	"keystead.example/keystead/internal/wire"
 )
-
-// localSearch is how long Sync waits for a link to a peer on the local network.
-const localSearch = 200 * time.Millisecond
 
 // network is a vault's connections. The device is online while it is connected, or
 // while a Sync, Join or invitation needs it to be.
@@ -30,6 +24,7 @@ type network struct {
 	self        direct.Tag // as the manager knows it
 	seeker      core.Seeker
 	seekTimer   *time.Timer
+	checkIns    uint64 // how many a mailbox has answered
 }
 
 func (v *Vault) pathsConfig(handle func(paths.Event)) paths.Config {
@@ -66,6 +61,9 @@ func (v *Vault) reconnect() {
 func (v *Vault) handle(e paths.Event) {
 	if slices.ContainsFunc(v.invitations, func(i *Invitation) bool { return i.handle(e) }) {
 		return
+	}
+	if _, ok := e.Message.(*wire.CheckedIn); ok && e.Path.Role == wire.Mailbox {
+		v.checkIns++
 	}
 	switch packet, _ := e.Message.(*wire.Packet); {
 	case e.Up:
@@ -171,59 +169,6 @@ func (v *Vault) NetworkChanged() {
 		}
 		return nil
 	})
-}
-
-// Sync does one round by every path, connecting for as long as that takes or ctx
-// allows. It returns ErrLocalOnly if an edit is then still on this device alone.
-// A nil error does not say that any peer was reached: Status does. A failed write
-// ends the round with its error.
-func (v *Vault) Sync(ctx context.Context) error {
-	defer v.release()
-	var began *core.Core
-	err := v.use(func() {
-		v.users++
-		began, v.pausedUntil = v.core, time.Time{}
-		began.Refresh(true)
-	})
-	if err == nil {
-		err = v.finishRound(ctx, began)
-	}
-	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
-		return err
-	}
-	return v.view(func(c *core.Core) error {
-		switch {
-		case c != began:
-			return fmt.Errorf("the round was cut short: %w", v.fault)
-		case c.Joining():
-			return ErrJoining
-		case c.Roster().Get(c.ID()).Standing() != paired:
-			return ErrNotPaired
-		case c.LocalOnly() > 0:
-			return ErrLocalOnly
-		}
-		return nil
-	})
-}
-
-// finishRound waits for the servers, and then looks on the local network for the peers
-// that they have not brought.
-func (v *Vault) finishRound(ctx context.Context, began *core.Core) error {
-	over := func(c *core.Core) bool { return c != began || c.Idle() }
-	searching := false
-	err := v.await(ctx, over)
-	if err == nil && !v.options.Network.NoDiscovery {
-		err = v.view(func(c *core.Core) error { searching = c == began && v.seek(true); return nil })
-	}
-	if !searching {
-		return err
-	}
-	select {
-	case <-time.After(localSearch):
-		return v.await(ctx, over)
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // SetServers makes a server list file the one that all the vault's devices use. An

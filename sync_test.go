@@ -72,6 +72,22 @@ func TestEditIsLocalOnlyUntilAPeerHasIt(t *testing.T) {
 	}
 }
 
+func TestSyncThatReachesNobodyIsNoSuccess(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	a, b := all[0], all[1]
+	w.ok(a.Sync(t.Context()))
+	b.Disconnect()
+	if err := a.Sync(t.Context()); !errors.Is(err, keystead.ErrUnreached) || errors.Is(err, keystead.ErrLocalOnly) {
+		t.Errorf("with only an empty relay in reach, Sync returned %v", err)
+	}
+	w.set(a, "bank", "one")
+	if err := a.Sync(t.Context()); !errors.Is(err, keystead.ErrUnreached) || !errors.Is(err, keystead.ErrLocalOnly) {
+		t.Errorf("with an edit besides, Sync returned %v", err)
+	}
+}
+
 func TestBacklogLargerThanTheQuotaCrossesAMailbox(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 0, 1)
@@ -85,7 +101,9 @@ func TestBacklogLargerThanTheQuotaCrossesAMailbox(t *testing.T) {
 	w.ok(err)
 	rounds := 0
 	for ; a.Sync(t.Context()) != nil && rounds < 10; rounds++ {
-		w.ok(b.Sync(t.Context()))
+		if err := b.Sync(t.Context()); errors.Is(err, keystead.ErrBehind) != (rounds < 2) || err != nil && rounds == 2 {
+			t.Errorf("in round %d of 3, the receiver's Sync returned %v", rounds+1, err)
+		}
 		w.expect(b, "big", "one")
 	}
 	w.expectFile(b, "big", file)

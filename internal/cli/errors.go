@@ -22,6 +22,7 @@ const (
 	exitLocalOnly   = 4
 	exitAlarm       = 5
 	exitNotFound    = 6
+	exitNotCurrent  = 7
 	exitInterrupted = 130
 )
 
@@ -69,6 +70,8 @@ var advice = []failure{
 	{keystead.ErrLocked, exitPassphrase, "run this in a terminal, set KEYSTEAD_PASSPHRASE_FILE, or `keystead unlock` a running daemon"},
 	{importer.ErrWrongPassword, exitPassphrase, "give the file's own password, and --key-file if it has one"},
 	{keystead.ErrLocalOnly, exitLocalOnly, "nothing is lost; let another device sync, then sync again (`keystead doctor` says what is in the way)"},
+	{keystead.ErrUnreached, exitNotCurrent, "edits made elsewhere may be missing here; `keystead doctor` says what is in the way"},
+	{keystead.ErrBehind, exitNotCurrent, "sync again, with a longer --timeout on a slow link, or while the other devices are online"},
 	{keystead.ErrNotFound, exitNotFound, ""},
 	{keystead.ErrNoVault, exitError, "run `keystead init` to make one or `keystead join` to pair this device; --dir picks another folder"},
 	{keystead.ErrInUse, exitError, "close the app that has it open, or try again when the other command has finished"},

@@ -16,7 +16,7 @@ import (
 
 func (a *app) syncCmd() *cobra.Command {
 	var timeout time.Duration
-	cmd := a.command("sync", "Do one round by every path; exit 0 when no edit is local-only", 0, 0, func([]string) error {
+	cmd := a.command("sync", "Do one round by every path; exit 0 when this device is in step", 0, 0, func([]string) error {
 		if timeout <= 0 {
 			return usagef("--timeout must be more than zero")
 		}
@@ -26,13 +26,13 @@ func (a *app) syncCmd() *cobra.Command {
 		go words.List() // for the head's fingerprint
 		p := startProgress("syncing")
 		deadline := time.Now().Add(timeout)
-		_, err := call(a, daemon.Sync, deadline)
+		_, verdict := call(a, daemon.Sync, deadline)
 		p.stop()
 		if time.Now().After(deadline) {
 			a.warn("the round was not over after %v", timeout)
 		}
-		if err != nil && !errors.Is(err, keystead.ErrLocalOnly) {
-			return fmt.Errorf("sync: %w", err)
+		if verdict != nil && !fellShort(verdict) {
+			return fmt.Errorf("sync: %w", verdict)
 		}
 		status, err := a.status()
 		if err != nil {
@@ -45,11 +45,27 @@ func (a *app) syncCmd() *cobra.Command {
 			a.printDevices(status)
 			a.printChores(status)
 		}
-		return errors.Join(err, localOnly(status))
+		return errors.Join(err, shortfall(verdict, status))
 	})
 	cmd.Flags().DurationVar(&timeout, "timeout", 30*time.Second, "give up after this long")
 	a.settings.register(cmd, networkSettings...)
 	return cmd
+}
+
+// fellShort reports whether a round's error is only that it left the device out of step.
+func fellShort(verdict error) bool {
+	return errors.Is(verdict, keystead.ErrLocalOnly) || errors.Is(verdict, keystead.ErrUnreached) || errors.Is(verdict, keystead.ErrBehind)
+}
+
+// shortfall returns a round's verdict as of a status taken just after it.
+func shortfall(verdict error, status keystead.Status) error {
+	if errors.Is(verdict, keystead.ErrUnreached) || errors.Is(verdict, keystead.ErrBehind) {
+		return verdict
+	}
+	if status.LocalOnly == 0 && status.Unreadable > 0 { // which the round could not tell if it ran locked
+		return fmt.Errorf("%w: it lacks the key to %s", keystead.ErrBehind, count(status.Unreadable, "edit"))
+	}
+	return localOnly(status)
 }
 
 // warnIfUnreached keeps a round that reached no server from passing for one with no news.

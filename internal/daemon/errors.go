@@ -35,6 +35,7 @@ var knownErrors = []error{
 	keystead.ErrPassphrase, keystead.ErrLocked, keystead.ErrNotFound, keystead.ErrNotPaired,
 	keystead.ErrLocalOnly, keystead.ErrClosed,
 	syscall.ENOSPC, keystead.ErrJoining,
+	keystead.ErrUnreached, keystead.ErrBehind,
 }
 
 // remoteError is an error as the host reported it.

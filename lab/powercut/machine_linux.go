@@ -168,7 +168,7 @@ func (m *machine) startServers(ctx context.Context) error {
 }
 
 // Exit codes of keystead.
-const wrongPassphrase, localOnly, alarm, notFound = 3, 4, 5, 6
+const wrongPassphrase, localOnly, alarm, notFound, notCurrent = 3, 4, 5, 6, 7
 
 // exitError is a command that ran and failed.
 type exitError struct {

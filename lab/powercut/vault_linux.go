@@ -151,7 +151,7 @@ func (v *vault) sync(ctx context.Context, m *machine, _ *rand.Rand) error {
 	for {
 		// It exits 1 if the command that serves it is killed.
 		_, err := m.run(ctx, onDevice(nil, "sync", "--timeout", "2s"))
-		if code := exitCode(err); err != nil && code != localOnly && code != 1 {
+		if code := exitCode(err); err != nil && code != localOnly && code != notCurrent && code != 1 {
 			return err
 		}
 		if err := pause(ctx, time.Second); err != nil {
@@ -337,7 +337,7 @@ func (v *vault) converge(ctx context.Context, m *machine) error {
 	}
 	defer peer.Close()
 	for {
-		if _, err := m.run(ctx, onDevice(nil, "sync")); err != nil {
+		if _, err := m.run(ctx, onDevice(nil, "sync")); err != nil && exitCode(err) != notCurrent {
 			return err
 		}
 		ours, err := status(ctx, m, "device")

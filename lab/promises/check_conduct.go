@@ -97,7 +97,7 @@ func (h *history) excused(c *call) bool {
 }
 
 func checkAvailable(h *history, v *verdict) {
-	usual := map[op][]int{opRead: {exitNotFound}, opPeek: {exitPassphrase}, opStatus: {exitLocalOnly, exitAlarm}}
+	usual := map[op][]int{opRead: {exitNotFound}, opPeek: {exitPassphrase}, opStatus: {exitLocalOnly, exitAlarm, exitNotCurrent}}
 	for _, c := range h.Calls {
 		if c.Want == nil && c.Op != opCopy {
 			// A record can arrive before its attachment does.

@@ -42,6 +42,7 @@ const (
 	exitLocalOnly  = 4
 	exitAlarm      = 5
 	exitNotFound   = 6
+	exitNotCurrent = 7
 )
 
 // call is one run of the keystead command.

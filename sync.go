@@ -1,0 +1,129 @@
+package keystead
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"keystead.example/keystead/internal/core"
+)
+
+// localSearch is how long Sync waits for a link to a peer on the local network.
+const localSearch = 200 * time.Millisecond
+
+// round is how things stood when a Sync began.
+type round struct {
+	core     *core.Core
+	began    time.Time
+	checkIns uint64
+}
+
+// Sync does one round by every path, connecting for as long as that takes or ctx allows.
+// Its error then matches each of these that holds:
+//
+//   - ErrLocalOnly: an edit is still on this device alone.
+//   - ErrUnreached: no mailbox and no other device answered. A device with no peers and no servers has nobody to reach.
+//   - ErrBehind: the device knows of changes or attachments that it lacks or cannot read yet.
+//
+// A failed write ends the round with its error.
+func (v *Vault) Sync(ctx context.Context) error {
+	defer v.release()
+	var r round
+	err := v.use(func() {
+		v.users++
+		r, v.pausedUntil = round{v.core, v.options.Now().Truncate(time.Millisecond), v.checkIns}, time.Time{}
+		r.core.Refresh(true)
+	})
+	if err == nil {
+		err = v.finishRound(ctx, r.core)
+	}
+	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return v.view(func(c *core.Core) error {
+		switch {
+		case c != r.core:
+			return fmt.Errorf("the round was cut short: %w", v.fault)
+		case c.Joining():
+			return ErrJoining
+		case c.Roster().Get(c.ID()).Standing() != paired:
+			return ErrNotPaired
+		}
+		return v.verdict(r)
+	})
+}
+
+// verdict says in which ways a round fell short. It needs the lock.
+func (v *Vault) verdict(r round) error {
+	status := v.core.Status()
+	peers := slices.DeleteFunc(status.Devices, func(d core.DeviceStatus) bool { return d.ID == v.core.ID() || !d.Paired() })
+	hasServers := v.core.Servers() != nil && !v.options.Network.NoServers
+	var shortfalls []error
+	if status.LocalOnly > 0 {
+		shortfalls = append(shortfalls, ErrLocalOnly)
+	}
+	// An open connection is not enough: a relay holds nothing, and a dead network may look open.
+	reached := v.checkIns > r.checkIns || slices.ContainsFunc(peers, r.heard)
+	if !reached && (len(peers) > 0 || hasServers) {
+		shortfalls = append(shortfalls, ErrUnreached)
+	}
+	if lacks := r.lacks(status, peers); len(lacks) > 0 {
+		shortfalls = append(shortfalls, fmt.Errorf("%w: it lacks %s", ErrBehind, strings.Join(lacks, ", and ")))
+	}
+	if len(shortfalls) == 0 {
+		return nil
+	}
+	return sentence(shortfalls)
+}
+
+// sentence is several errors on one line.
+type sentence []error
+
+func (s sentence) Error() string   { return strings.Join(mapped(s, error.Error), "; ") }
+func (s sentence) Unwrap() []error { return s }
+
+// heard reports whether a peer has provably spoken during the round.
+func (r round) heard(peer core.DeviceStatus) bool { return !peer.Heard.Before(r.began) }
+
+// lacks names what the device knows that it has yet to receive.
+func (r round) lacks(status core.Status, peers []core.DeviceStatus) (what []string) {
+	if status.Restored {
+		what = append(what, "what it held before it was restored")
+	}
+	for _, peer := range peers {
+		// Ahead does not count a change of membership, but Current does.
+		if peer.Ahead > 0 || r.heard(peer) && !peer.Current && !status.Restored {
+			what = append(what, fmt.Sprintf("changes that %q has", peer.Name))
+		}
+	}
+	if status.MissingChunks > 0 {
+		what = append(what, "parts of attachments")
+	}
+	if status.Unreadable > 0 {
+		what = append(what, "the key to some edits")
+	}
+	return what
+}
+
+// finishRound waits for the servers, and then looks on the local network for the peers
+// that they have not brought.
+func (v *Vault) finishRound(ctx context.Context, began *core.Core) error {
+	over := func(c *core.Core) bool { return c != began || c.Idle() }
+	searching := false
+	err := v.await(ctx, over)
+	if err == nil && !v.options.Network.NoDiscovery {
+		err = v.view(func(c *core.Core) error { searching = c == began && v.seek(true); return nil })
+	}
+	if !searching {
+		return err
+	}
+	select {
+	case <-time.After(localSearch):
+		return v.await(ctx, over)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
