@@ -36,6 +36,7 @@ type network struct {
 	*worker
 	index int
 	peers map[netip.AddrPort]record.Node // those it may talk to directly
+	link  *link
 
 	bytes   atomic.Int64
 	heard   atomic.Int64 // the run time of the last byte received, or 0 before the first
@@ -56,7 +57,10 @@ type contact struct {
 }
 
 func newNetwork(w *worker, device int) *network {
-	return &network{worker: w, index: device, peers: map[netip.AddrPort]record.Node{}, conns: map[*conn]bool{}}
+	return &network{
+		worker: w, index: device, link: newLink(w.Devices[device].Link),
+		peers: map[netip.AddrPort]record.Node{}, conns: map[*conn]bool{},
+	}
 }
 
 func (n *network) freeze(frozen bool) {
@@ -157,7 +161,7 @@ func (n *network) dial(ctx context.Context, protocol, addr string) (net.Conn, er
 		n.noteExhaustion(record.DeviceNode(n.index), err)
 		return nil, err
 	}
-	c := &conn{Conn: raw, network: n, server: node}
+	c := &conn{Conn: n.link.shape(raw), network: n, server: node}
 	c.open, c.closed = context.WithCancel(context.Background())
 	n.mu.Lock()
 	defer n.mu.Unlock()

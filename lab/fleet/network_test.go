@@ -22,7 +22,7 @@ func connect(t *testing.T, faults ...workload.Fault) (n *network, near, far net.
 	}
 	defer ln.Close()
 	n = newNetwork(&worker{
-		placement: &placement{Plan: &workload.Plan{Servers: []workload.Server{{}}}},
+		placement: &placement{Plan: &workload.Plan{Servers: []workload.Server{{}}, Devices: []workload.Device{{}}}},
 		serverAt:  map[string]record.Node{ln.Addr().String(): record.ServerNode(0)},
 		log:       &recorder{clock: newClock(time.Now())},
 	}, 0)

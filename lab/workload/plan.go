@@ -44,9 +44,10 @@ type Device struct {
 	Node
 	Vault    int
 	AlwaysOn bool
-	Asleep   []Span // when it does not want to be online
-	Direct   []int  // the devices it may talk to directly
-	Edits    []int  // indexes into Plan.Edits
+	Asleep   []Span     // when it does not want to be online
+	Direct   []int      // the devices it may talk to directly
+	Link     *LinkClass // nil for one next to the servers
+	Edits    []int      // indexes into Plan.Edits
 	Removals []Removal
 
 	// Sponsor pairs this device at Born; it is -1 for a seeded device.
@@ -144,6 +145,7 @@ func (w *Workload) Plan() (*Plan, error) {
 		}
 	}
 	p.planDirect()
+	p.planLinks()
 	p.planEdits()
 	return p, nil
 }

@@ -46,6 +46,7 @@ func (w *Workload) validate() error {
 	p.need(w.Duration > 0 && w.Duration.D() <= maxDuration, "duration must be above 0 and at most %v", maxDuration)
 	w.validateFleet(&p)
 	w.validateLoad(&p)
+	w.validateLinks(&p)
 	for i, m := range w.Malicious {
 		name := fmt.Sprintf("malicious[%d]", i)
 		p.need(m.Role == Relays || m.Role == Mailboxes, "%s: role must be relay or mailbox", name)

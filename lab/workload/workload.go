@@ -31,6 +31,7 @@ type Workload struct {
 	Edits           Edits           `json:"edits"`
 	Presence        Presence        `json:"presence"`
 	DirectFraction  float64         `json:"direct_fraction"`
+	Links           []LinkClass     `json:"links,omitempty"`
 	Relays          int             `json:"relays"`
 	Mailboxes       int             `json:"mailboxes"`
 	Malicious       []Malicious     `json:"malicious,omitempty"`
