@@ -47,7 +47,7 @@ type Error struct {
 func (e *Error) Error() string { return fmt.Sprintf("%s: %v", e.Stage, e.Err) }
 func (e *Error) Unwrap() error { return e.Err }
 
-// RefusedError is a server's refusal of Hello.
+// RefusedError is a server's refusal of Hello, or of a request.
 type RefusedError struct{ wire.Refusal }
 
 func (e *RefusedError) Error() string {
@@ -59,9 +59,11 @@ func (e *RefusedError) Error() string {
 	case wire.RefusedToken:
 		return "the server did not accept the access token"
 	case wire.RefusedFull:
-		return "the server is full"
+		return "the mailbox refuses deposits: " + e.Limit.String()
 	case wire.RefusedDraining:
 		return "the server is shutting down"
+	case wire.RefusedStorage:
+		return "the mailbox's store has failed or lost data"
 	default:
 		return fmt.Sprintf("the server refused with code %d", e.Code)
 	}
@@ -171,6 +173,7 @@ func (c *Conn) greet(ctx context.Context, server wire.Server, channel wire.Name)
 	c.cork = &cork{Conn: c.carrier, greeting: true}
 	c.Conn = tls.Client(c.cork, wire.ClientTLS(server.Key))
 	if err := c.HandshakeContext(context.WithoutCancel(ctx)); err != nil {
+		_ = c.cork.release() // the alert, which tells the operator of a wrongly listed key
 		return StageTLS, err
 	}
 	hello := &wire.Hello{Version: wire.Version, Channel: channel, Token: server.Token}

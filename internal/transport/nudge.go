@@ -8,10 +8,10 @@ import (
 
 // Nudge has the kernel test an idle connection now, for half the bytes of a
 // Ping. If three probes a second apart go unanswered, reads fail. It tests the
-// network but not the server's process, and reports false where it cannot even
-// do that: past a proxy, or on a kernel that would not probe at once.
+// network as far as the server or its reverse proxy, but not the server's process.
+// It reports false where it cannot: past this network's own proxy, or on a kernel that would not probe at once.
 func (c *Conn) Nudge() bool {
-	socket, ok := c.carrier.(interface {
+	socket, ok := c.socket.(interface {
 		SetKeepAliveConfig(net.KeepAliveConfig) error
 		SetKeepAlive(bool) error
 	})

@@ -27,7 +27,8 @@ func examples() map[string]Message {
 		"welcome-ipv4": &Welcome{Version, netip.MustParseAddrPort("192.0.2.1:443"), 1 << 24},
 		"welcome-ipv6": &Welcome{Version, netip.MustParseAddrPort("[2001:db8::1]:1"), 0},
 		"welcome-none": &Welcome{Version: Version},
-		"refusal":      &Refusal{RefusedDraining, time.Second},
+		"refusal":      &Refusal{RefusedDraining, time.Second, 0},
+		"refusal-full": &Refusal{RefusedFull, time.Second, LimitAddressBytes},
 		"packet":       &Packet{129, []byte("hi")},
 		"packet-empty": &Packet{},
 		"ping":         &Ping{},
@@ -35,7 +36,7 @@ func examples() map[string]Message {
 		"check-in":     &CheckIn{slot, []PartID{part}, []Part{{part, []byte("data")}}, []Position{{slotID, 7}}, Incarnation(run(0xf1, 16)), true},
 		"checked-in": &CheckedIn{
 			Receipt{Name(run(0xc1, 32)), Incarnation(run(0xe1, 16)), Incarnation(run(0xf1, 16)), []Mark{slot.Mark()}, [64]byte(run(0x52, 64))},
-			[]Slot{slot}, []PartID{part},
+			[]Slot{slot}, []PartID{part}, 0,
 		},
 		"notice":  &Notice{slot},
 		"fetch":   &Fetch{slotID, []PartID{part}},
@@ -102,10 +103,10 @@ func TestLargestMessagesFitAndLargerDoNot(t *testing.T) {
 	for _, m := range []Message{
 		&Hello{Version: Version, Token: string(run('t', MaxToken))},
 		&Welcome{Version, netip.MustParseAddrPort("[::1]:65535"), ^uint32(0)},
-		&Refusal{RefusedBusy, time.Duration(^uint32(0)) * time.Millisecond},
+		&Refusal{RefusedBusy, time.Duration(^uint32(0)) * time.Millisecond, LimitBox},
 		&Packet{^uint32(0), run(1, MaxData)},
 		&CheckIn{Slot: slot, Keep: ids, Upload: parts, Have: have},
-		&CheckedIn{Receipt{Marks: marks}, slots, ids},
+		&CheckedIn{Receipt{Marks: marks}, slots, ids, LimitQuota},
 		&Notice{slot}, &Fetch{Parts: ids}, &Fetched{Parts: parts},
 	} {
 		frame := Append(nil, m)

@@ -52,7 +52,7 @@ func (d *decoder) message(t Type) Message {
 	case TypeWelcome:
 		return &Welcome{Version: d.byte(), Observed: d.addrPort(), Quota: uint32(d.uint(math.MaxUint32))}
 	case TypeRefusal:
-		return &Refusal{RefusalCode(d.byte()), time.Duration(d.uint(math.MaxUint32)) * time.Millisecond}
+		return &Refusal{RefusalCode(d.byte()), time.Duration(d.uint(math.MaxUint32)) * time.Millisecond, d.limit()}
 	case TypePacket:
 		return new(d.packet())
 	case TypePing:
@@ -107,8 +107,18 @@ func (d *decoder) checkedIn() *CheckedIn {
 	r.Marks = list(d, MaxSlots, func() Mark { return Mark{d.id(), d.uint(math.MaxUint64), d.id()} })
 	d.fill(r.Sig[:])
 	m.Slots = list(d, MaxSlots, d.slot)
-	m.Missing = d.partIDs()
+	m.Missing, m.Limit = d.partIDs(), d.limit()
 	return m
+}
+
+// limit reads a body's last byte, which is left out when it would be zero.
+func (d *decoder) limit() Limit {
+	if len(d.rest) == 0 {
+		return 0
+	}
+	l := Limit(d.byte())
+	d.require(l != 0)
+	return l
 }
 
 func (d *decoder) slot() (s Slot) {

@@ -57,6 +57,7 @@ func (e *encoder) body(m Message) Type {
 	case *Refusal:
 		e.byte(byte(m.Code))
 		e.uint(uint64(min(max(m.RetryAfter/time.Millisecond, 0), math.MaxUint32)))
+		e.limit(m.Limit)
 		return TypeRefusal
 	case *Ping:
 		return TypePing
@@ -117,6 +118,13 @@ func (e *encoder) checkedIn(m *CheckedIn) {
 		e.slot(&m.Slots[i])
 	}
 	e.partIDs(m.Missing)
+	e.limit(m.Limit)
+}
+
+func (e *encoder) limit(l Limit) {
+	if l != 0 {
+		e.byte(byte(l))
+	}
 }
 
 func (e *encoder) slot(s *Slot) {

@@ -61,25 +61,6 @@ type Welcome struct {
 	Quota    uint32         // bytes of parts that one slot may hold; 0 on a relay
 }
 
-// RefusalCode says why a server refused.
-type RefusalCode uint8
-
-// The reasons for a Refusal.
-const (
-	RefusedBusy RefusalCode = iota + 1
-	RefusedVersion
-	RefusedToken
-	RefusedMalformed
-	RefusedFull // quota, slots or disk; the connection stays open
-	RefusedDraining
-)
-
-// Refusal answers Hello or CheckIn when the server will not serve it.
-type Refusal struct {
-	Code       RefusalCode
-	RetryAfter time.Duration
-}
-
 // Packet carries an envelope through a channel, on relays and mailboxes alike.
 // From a client, Peer is the connection to deliver to, or 0 for all others.
 // From a server, Peer is the connection that sent it. Delivery is best effort.
@@ -132,12 +113,13 @@ type CheckedIn struct {
 	Receipt Receipt
 	Slots   []Slot   // every other slot not ruled out by Have, expired ones too
 	Missing []PartID // those of Keep that the mailbox does not hold
+	Limit   Limit    // why some of Upload was not taken
 }
 
 // Notice tells a watcher of another connection's CheckIn that asked for it.
 type Notice struct{ Slot Slot }
 
-// Fetch asks for parts of another slot. A mailbox answers each with one Fetched.
+// Fetch asks for parts of another slot. A mailbox answers each with a Fetched or a Refusal.
 type Fetch struct {
 	Slot  SlotID
 	Parts []PartID

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/asn1"
 	"errors"
 	"fmt"
@@ -29,7 +30,7 @@ var ErrWrongKey = errors.New("server's key is not the one in the server list")
 func baseTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		CurvePreferences:            []tls.CurveID{tls.X25519},
+		CurvePreferences:            []tls.CurveID{tls.X25519, tls.CurveP256}, // P-256 only where FIPS mode forbids the first
 		NextProtos:                  []string{ALPN},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
@@ -37,7 +38,7 @@ func baseTLS() *tls.Config {
 }
 
 // ServerTLS returns a server's TLS settings. Its certificate is only a carrier
-// for the key: it has no name and never expires.
+// for the key: it names no host and never expires.
 func ServerTLS(key ed25519.PrivateKey) (*tls.Config, error) {
 	der, err := certificate(key)
 	if err != nil {
@@ -53,6 +54,7 @@ func ServerTLS(key ed25519.PrivateKey) (*tls.Config, error) {
 func certificate(key ed25519.PrivateKey) ([]byte, error) {
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(1),
+		Subject:      pkix.Name{CommonName: "k"}, // RFC 5280 requires an issuer, and some parsers insist
 		NotBefore:    time.Unix(0, 0),
 		NotAfter:     time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC),
 	}

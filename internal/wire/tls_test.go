@@ -3,8 +3,10 @@ package wire
 import (
 	"crypto/ed25519"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
+	"slices"
 	"testing"
 )
 
@@ -63,5 +65,24 @@ func TestTLSIsSmallAndPinned(t *testing.T) {
 	impostor.Certificates = []tls.Certificate{{Certificate: config.Certificates[0].Certificate, PrivateKey: other}}
 	if _, err := shake(t, impostor, Key(key[32:])); err == nil {
 		t.Error("a copied certificate was accepted without its private key")
+	}
+}
+
+func TestAClientWithoutX25519IsServedAndTheCertificateHasAnIssuer(t *testing.T) {
+	key := ed25519.NewKeyFromSeed(run(1, 32))
+	config, err := ServerTLS(key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if cert, err := x509.ParseCertificate(config.Certificates[0].Certificate[0]); err != nil || len(cert.Issuer.Names) == 0 {
+		t.Errorf("no issuer: %v", err)
+	}
+	near, far := net.Pipe()
+	defer near.Close()
+	go func() { _ = tls.Server(far, config).Handshake() }()
+	client := ClientTLS(Key(key[32:]))
+	client.CurvePreferences = slices.DeleteFunc(client.CurvePreferences, func(c tls.CurveID) bool { return c == tls.X25519 })
+	if err := tls.Client(near, client).Handshake(); err != nil || len(client.CurvePreferences) == 0 {
+		t.Errorf("with the curves of FIPS mode, %v: %v", client.CurvePreferences, err)
 	}
 }

@@ -1,0 +1,53 @@
+package wire
+
+import "time"
+
+// Refusal answers Hello, CheckIn or Fetch when the server will not serve it.
+type Refusal struct {
+	Code       RefusalCode
+	RetryAfter time.Duration
+	Limit      Limit // with RefusedFull, the limit that was met
+}
+
+// RefusalCode says why a server refused.
+type RefusalCode uint8
+
+// The reasons for a Refusal.
+const (
+	RefusedBusy RefusalCode = iota + 1
+	RefusedVersion
+	RefusedToken
+	RefusedMalformed
+	RefusedFull // a Limit was met; the connection stays open
+	RefusedDraining
+	RefusedStorage // the mailbox's store failed, or lost this box
+)
+
+// Limit names what kept a mailbox from taking a deposit, or a part of one. Zero is none.
+type Limit uint8
+
+// The limits.
+const (
+	LimitDisk         Limit = iota + 1 // the disk, or the size allowed to the store
+	LimitAddressBytes                  // what one network address may add in a day
+	LimitAddressBoxes                  // the boxes that one network address may make in a day
+	LimitQuota                         // the parts of one slot
+	LimitBox                           // the slots or heads of one box
+)
+
+// String says what is wrong with a mailbox that has met the limit.
+func (l Limit) String() string {
+	switch l {
+	case LimitDisk:
+		return "its disk or store is full"
+	case LimitAddressBytes:
+		return "this network address has used up its daily quota of bytes"
+	case LimitAddressBoxes:
+		return "this network address has used up its daily quota of new vaults"
+	case LimitQuota:
+		return "this device has used up its quota"
+	case LimitBox:
+		return "this vault's box is full"
+	}
+	return "it is full"
+}
