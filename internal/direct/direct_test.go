@@ -277,7 +277,7 @@ func TestDropBacksOff(t *testing.T) {
 // joinChannel stands in for a relay, and returns the count of signals it carried.
 func joinChannel(t *testing.T, proxied bool, nodes ...*node) *atomic.Int64 {
 	udp, signals := loopback(t), new(atomic.Int64)
-	go reflector.Serve(udp)
+	go reflector.Serve(udp.(*net.UDPConn))
 	relays := make([]*Relay, len(nodes))
 	for from := range nodes {
 		relays[from] = &Relay{Reflector: udp.LocalAddr().String(), Proxied: proxied, Send: func(m wire.Message) {

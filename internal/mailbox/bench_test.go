@@ -35,7 +35,7 @@ func BenchmarkUpload(b *testing.B) {
 func BenchmarkChurn(b *testing.B) {
 	const slots, head, index, batch = 750_000, slotHeaderSize + 800, 16 + 5*entrySize, 1000
 	for b.Loop() {
-		s, err := openDiskStore(vfs.Default, b.TempDir(), DefaultCache, func(err error) { b.Error(err) })
+		s, err := openDiskStore(&patientFS{FS: vfs.Default}, b.TempDir(), DefaultCache, func(err error) { b.Error(err) })
 		must(b, err)
 		s.fs.pacer.off.Store(true)
 		value, random := noise(0, head), rand.New(rand.NewPCG(0, 0))

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -65,7 +66,7 @@ func NewBoxes(store Store, key ed25519.PrivateKey, random io.Reader, quota int) 
 	case version == nil:
 		err = store.Apply([]Write{{Key: versionKey(), Value: []byte{storeVersion}}})
 	case !bytes.Equal(version, []byte{storeVersion}):
-		err = fmt.Errorf("the mailbox store has format %d, and this program reads only format %d", version, storeVersion)
+		err = fmt.Errorf("%w: it has format %d, and this program reads format %d", errFormat, version, storeVersion)
 	}
 	if err != nil {
 		return nil, err
@@ -109,7 +110,7 @@ func (b *Boxes) slot(box wire.Name, e *entry, now int64) (wire.Slot, error) {
 		return wire.Slot{}, err
 	}
 	if len(value) != slotHeaderSize+e.head.size || [8]byte(value) != e.digest {
-		return wire.Slot{}, errDamaged
+		return wire.Slot{}, errDamagedBox
 	}
 	s := wire.Slot{Key: e.key, Counter: e.counter, Digest: [32]byte(value), Sig: [64]byte(value[32:])}
 	if e.head.live(now) {
@@ -118,26 +119,50 @@ func (b *Boxes) slot(box wire.Name, e *entry, now int64) (wire.Slot, error) {
 	return s, nil
 }
 
-// Fetch answers a request for parts. It needs no order with other calls. There
-// is a reply even with an error: what could not be read has no data.
+// Fetch answers a request for parts. It needs no order with other calls, but one
+// that overlaps a write to the same box may fail as if the box were damaged.
 func (b *Boxes) Fetch(now time.Time, box wire.Name, f *wire.Fetch) (*wire.Fetched, error) {
 	var e entry
 	x, err := b.load(box)
-	if err == nil {
-		if i, ok := x.find(f.Slot); ok {
-			e = x.slots[i]
-		}
+	if err != nil {
+		return nil, err
+	}
+	if i, ok := x.find(f.Slot); ok {
+		e = x.slots[i]
 	}
 	reply, size := &wire.Fetched{Slot: f.Slot}, 0
 	for _, id := range f.Parts[:min(len(f.Parts), wire.MaxParts)] {
 		p := wire.Part{ID: id}
-		if err == nil && e.holds(id, now.Unix()) {
-			p.Data, err = b.store.Get(partKey(box, f.Slot, id))
+		if e.holds(id, now.Unix()) {
+			if p.Data, err = b.store.Get(partKey(box, f.Slot, id)); err != nil {
+				return nil, err
+			}
+			if len(p.Data) != e.parts[e.part(id)].size {
+				return nil, errDamagedBox
+			}
 		}
 		if size += len(p.Data); size > wire.MaxData {
 			break
 		}
 		reply.Parts = append(reply.Parts, p)
 	}
-	return reply, err
+	return reply, nil
+}
+
+// Discard deletes a box without reading its index, which may be damaged. A box
+// that is made again has a new incarnation. It must not overlap a CheckIn for the box.
+func (b *Boxes) Discard(box wire.Name) error {
+	writes := []Write{{Key: indexKey(box)}}
+	for _, kind := range []string{"p", "s"} {
+		prefix := slices.Concat([]byte(kind), box[:])
+		end := slices.Concat(prefix, bytes.Repeat([]byte{0xff}, len(wire.SlotID{})+len(wire.PartID{})+1))
+		keys, err := b.store.Keys(prefix, end, math.MaxInt)
+		if err != nil {
+			return err
+		}
+		for _, key := range keys {
+			writes = append(writes, Write{Key: key})
+		}
+	}
+	return b.apply(writes)
 }

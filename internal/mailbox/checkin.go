@@ -23,16 +23,34 @@ type Room struct {
 	NewBox bool
 	Head   int // bytes by which the slot's head may grow
 	Parts  int // bytes by which the slot's parts may grow
+
+	// Whether NewBox, or the bytes, are set by the allowance of the sender's address and not by the disk.
+	AddressBoxes, AddressBytes bool
+}
+
+func (r Room) boxLimit() wire.Limit {
+	if r.AddressBoxes {
+		return wire.LimitAddressBoxes
+	}
+	return wire.LimitDisk
+}
+
+func (r Room) byteLimit() wire.Limit {
+	if r.AddressBytes {
+		return wire.LimitAddressBytes
+	}
+	return wire.LimitDisk
 }
 
 // Ample is Room that limits nothing.
-func Ample() Room { return Room{true, true, math.MaxInt32, math.MaxInt32} }
+func Ample() Room { return Room{Write: true, NewBox: true, Head: math.MaxInt32, Parts: math.MaxInt32} }
 
 // Result is the outcome of a check-in.
 type Result struct {
 	Reply  wire.Message // a *wire.CheckedIn or a *wire.Refusal, always
 	Notice *wire.Notice // for the box's other watchers, or nil
 	Err    error        // the storage failure behind a refusal
+	Limit  wire.Limit   // what kept out the deposit, or some of its parts
 
 	Wrote  bool
 	NewBox bool
@@ -48,7 +66,13 @@ func refusal(code wire.RefusalCode) *wire.Refusal {
 }
 
 func refuse(code wire.RefusalCode) Result { return Result{Reply: refusal(code)} }
-func fail(err error) Result               { return Result{Reply: refusal(wire.RefusedBusy), Err: err} }
+func fail(err error) Result               { return Result{Reply: refusal(wire.RefusedStorage), Err: err} }
+
+func full(limit wire.Limit) Result {
+	reply := refusal(wire.RefusedFull)
+	reply.Limit = limit
+	return Result{Reply: reply, Limit: limit}
+}
 
 func wellFormed(box wire.Name, c *wire.CheckIn) bool {
 	if len(c.Slot.Head) == 0 || len(c.Slot.Head) > wire.MaxHead || len(c.Keep) > wire.MaxParts || len(c.Upload) > wire.MaxParts {
@@ -74,7 +98,7 @@ func (b *Boxes) CheckIn(now time.Time, box wire.Name, c *wire.CheckIn, room Room
 	var r Result
 	i, exists := x.find(c.Slot.ID())
 	if exists && x.slots[i].key != c.Slot.Key {
-		return refuse(wire.RefusedFull)
+		return full(wire.LimitBox)
 	}
 	if !exists || c.Slot.Counter > x.slots[i].counter {
 		if r = b.deposit(now.Unix(), box, x, c, room); !r.Wrote {
@@ -83,10 +107,10 @@ func (b *Boxes) CheckIn(now time.Time, box wire.Name, c *wire.CheckIn, room Room
 	}
 	reply, err := b.read(now.Unix(), box, x, c, !r.Wrote)
 	if err != nil {
-		r.Reply, r.Err = refusal(wire.RefusedBusy), err
+		r.Reply, r.Err = refusal(wire.RefusedStorage), err
 		return r
 	}
-	r.Reply = reply
+	r.Reply, reply.Limit = reply, r.Limit
 	return r
 }
 
@@ -106,8 +130,15 @@ func (b *Boxes) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, roo
 	if err != nil {
 		return fail(err)
 	}
-	if !room.Write || r.NewBox && !room.NewBox || r.Grew > room.Head || len(x.slots) > wire.MaxSlots || x.headBytes() > MaxBoxHeads {
-		return refuse(wire.RefusedFull)
+	switch {
+	case !room.Write:
+		return full(wire.LimitDisk)
+	case r.NewBox && !room.NewBox:
+		return full(room.boxLimit())
+	case r.Grew > room.Head:
+		return full(room.byteLimit())
+	case len(x.slots) > wire.MaxSlots || x.headBytes() > MaxBoxHeads:
+		return full(wire.LimitBox)
 	}
 	if r.NewBox {
 		if _, err := io.ReadFull(b.random, x.nonce[:]); err != nil {
@@ -115,7 +146,14 @@ func (b *Boxes) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, roo
 		}
 	}
 	before, count := e.partBytes(), len(e.parts)
-	writes = append(writes, replaceParts(now, box, e, c, before+min(room.Parts, b.quota-before))...)
+	allowed, limit := b.quota, wire.LimitQuota
+	if room.Parts < b.quota-before {
+		allowed, limit = before+room.Parts, room.byteLimit()
+	}
+	partWrites, turnedAway := replaceParts(now, box, e, c, allowed)
+	if writes = append(writes, partWrites...); turnedAway {
+		r.Limit = limit
+	}
 	value := x.encode()
 	r.Grew, r.Index = r.Grew+e.partBytes()-before+(len(e.parts)-count)*partOverhead, len(value)
 	writes = append(writes,
@@ -132,7 +170,7 @@ func (b *Boxes) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, roo
 
 // replaceParts drops the parts that c does not keep, then takes each upload
 // that leaves the slot within limit bytes.
-func replaceParts(now int64, box wire.Name, e *entry, c *wire.CheckIn, limit int) (writes []Write) {
+func replaceParts(now int64, box wire.Name, e *entry, c *wire.CheckIn, limit int) (writes []Write, turnedAway bool) {
 	e.parts = slices.DeleteFunc(e.parts, func(p part) bool {
 		drop := !slices.Contains(c.Keep, p.id)
 		if drop {
@@ -153,9 +191,11 @@ func replaceParts(now int64, box wire.Name, e *entry, c *wire.CheckIn, limit int
 		if e.partBytes()+len(up.Data) <= limit {
 			e.parts = append(e.parts, part{up.ID, item{now, len(up.Data)}})
 			writes = append(writes, Write{Key: partKey(box, e.id(), up.ID), Value: up.Data})
+		} else {
+			turnedAway = true
 		}
 	}
-	return writes
+	return writes, turnedAway
 }
 
 // read builds the reply to c from x, with the sender's own slot if asked.

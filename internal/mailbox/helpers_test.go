@@ -78,4 +78,9 @@ type client struct {
 func (c client) Channel() wire.Name    { return c.box }
 func (c client) Source() server.Source { return c.source }
 func (c client) Spend(int)             {}
-func (c client) Notify(m wire.Message) { c.notify(m) }
+
+func (c client) Notify(m wire.Message) {
+	if c.notify != nil {
+		c.notify(m)
+	}
+}

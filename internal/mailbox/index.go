@@ -3,7 +3,6 @@ package mailbox
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"slices"
 	"time"
 
@@ -27,8 +26,6 @@ const (
 	partSize       = 8 + 8 + 4
 	slotHeaderSize = 32 + 64
 )
-
-var errDamaged = errors.New("damaged box in the mailbox store")
 
 func versionKey() []byte            { return []byte("v") }
 func indexKey(box wire.Name) []byte { return slices.Concat([]byte("b"), box[:]) }
@@ -125,17 +122,17 @@ func (x *index) encode() []byte {
 
 func decodeIndex(b []byte) (*index, error) {
 	if len(b) < 16 {
-		return nil, errDamaged
+		return nil, errDamagedBox
 	}
 	x := &index{nonce: [16]byte(b), slots: make([]entry, 0, min(len(b)/entrySize, wire.MaxSlots))}
 	for b = b[16:]; len(b) > 0; {
 		if len(b) < entrySize {
-			return nil, errDamaged
+			return nil, errDamagedBox
 		}
 		e := entry{key: wire.Key(b), counter: binary.BigEndian.Uint64(b[32:]), digest: [8]byte(b[40:]), head: decodeItem(b[48:])}
 		parts := int(binary.BigEndian.Uint16(b[60:]))
 		if b = b[entrySize:]; len(b) < parts*partSize {
-			return nil, errDamaged
+			return nil, errDamagedBox
 		}
 		for range parts {
 			e.parts = append(e.parts, part{wire.PartID(b), decodeItem(b[8:])})

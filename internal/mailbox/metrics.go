@@ -42,12 +42,15 @@ func newMetrics(s *Service, r prometheus.Registerer) (*metrics, error) {
 		}),
 	}
 	gauge("store_bytes", "Size of the store.", func() int64 { return s.usage.Load().used })
-	gauge("store_limit_bytes", "Limit on the size of the store.", func() int64 { return s.maxDisk })
+	gauge("store_limit_bytes", "Limit on the size of the store.", func() int64 { return s.config.MaxDisk })
 	gauge("disk_free_bytes", "Free space on the store's disk.", func() int64 { return s.usage.Load().free })
 	gauge("room_bytes", "Room for parts, up to 2 GiB; 0 means that parts and new boxes are refused.", func() int64 { return int64(s.room().Parts) })
 	all = append(all, checkIns, m.seconds, prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: prefix + "storage_errors_total", Help: "Failed reads and writes of the store."},
 		func() float64 { return float64(s.failures.Load()) }))
+	all = append(all, prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: prefix + "store_resets_total", Help: "Damaged stores that were set aside."},
+		func() float64 { return float64(s.resets.Load()) }))
 	if r == nil {
 		return m, nil
 	}

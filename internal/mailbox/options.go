@@ -28,7 +28,7 @@ const (
 func (s *diskStore) options(cache int64, report func(error)) *pebble.Options {
 	o := &pebble.Options{
 		FS:                 s.fs,
-		Logger:             pebbleLog(report),
+		Logger:             pebbleLog{report, s.halt},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          cache,
 		// Both the cache and the memtables start small and grow with use.
@@ -40,9 +40,8 @@ func (s *diskStore) options(cache int64, report func(error)) *pebble.Options {
 		MaxOpenFiles:                512,
 		WALMinSyncInterval:          func() time.Duration { return syncInterval },
 		EventListener: &pebble.EventListener{
-			// The default ends the process; one bad block should fail only its boxes.
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { report(info.Details) },
-			BackgroundError: report,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.stop(info.Details) },
+			BackgroundError: func(err error) { s.backgroundFailed(err, report) },
 		},
 	}
 	for level := range o.TargetFileSizes {

@@ -2,9 +2,11 @@ package mailbox
 
 import (
 	"errors"
+	"fmt"
+	"io"
+	"os"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,9 +22,9 @@ type patientFS struct {
 	patient atomic.Bool  // unset while the store opens, which should fail, not hang
 	waiting atomic.Int32 // writes now waiting for space
 	pacer   pacer
+	commits progress
+	store   atomic.Pointer[diskStore] // the latest to be opened
 }
-
-func noSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
@@ -69,6 +71,36 @@ func (fs *patientFS) Remove(name string) error {
 		fs.pacer.removing()
 	}
 	return fs.FS.Remove(name)
+}
+
+func (fs *patientFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return storeFolder{dir, fs.store.Load()}, nil
+}
+
+// storeFolder keeps a failed flush of a folder from Pebble, which would panic where nothing can catch it.
+type storeFolder struct {
+	vfs.File
+	store *diskStore
+}
+
+func (f storeFolder) Sync() error {
+	if err := f.File.Sync(); err != nil {
+		f.store.halt(err)
+	}
+	return nil
+}
+
+// Lock tells a lock that is taken, which has no one error on all systems, from one that cannot be made.
+func (fs *patientFS) Lock(name string) (io.Closer, error) {
+	lock, err := fs.FS.Lock(name)
+	if _, cannotCreate := errors.AsType[*os.PathError](err); err != nil && !cannotCreate {
+		err = fmt.Errorf("%w (%w)", errInUse, err)
+	}
+	return lock, err
 }
 
 func (fs *patientFS) Unwrap() vfs.FS { return fs.FS }

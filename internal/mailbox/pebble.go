@@ -8,10 +8,9 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // diskStore is a Store on Pebble. Concurrent calls of Apply share one fsync.
@@ -20,37 +19,99 @@ type diskStore struct {
 	fs      *patientFS
 	dir     string
 	garbage atomic.Int64 // bytes deleted or erased, and perhaps not yet reclaimed
-	damaged damagedKeys
+
+	// broken ends, with a cause, when the store is damaged or cannot write. It never recovers.
+	broken context.Context
+	stop   context.CancelCauseFunc
 }
 
-func openDiskStore(fs vfs.FS, dir string, cache int64, report func(error)) (*diskStore, error) {
-	s := &diskStore{fs: &patientFS{FS: fs}, dir: dir}
-	o := s.options(cache, report)
-	db, err := pebble.Open(dir, o)      // makes dir, and syncs its parents
-	if errors.Is(err, syscall.EAGAIN) { // from its lock
-		err = errors.New("another mailbox is using it")
+func newDiskStore(fs *patientFS, dir string) *diskStore {
+	s := &diskStore{fs: fs, dir: dir}
+	s.broken, s.stop = context.WithCancelCause(context.Background())
+	fs.store.Store(s)
+	return s
+}
+
+// openDiskStore makes dir if need be. Report is given the failures that the store survives.
+func openDiskStore(fs *patientFS, dir string, cache int64, report func(error)) (*diskStore, error) {
+	s, opened := newDiskStore(fs, dir), make(chan error, 1)
+	fs.patient.Store(false)
+	// Pebble's Open does not return for as long as it cannot flush the log that it has replayed.
+	go func() {
+		var err error
+		defer func() { opened <- err }()
+		defer catch(&err)
+		s.db, err = pebble.Open(dir, s.options(cache, report))
+	}()
+	var err error
+	select {
+	case err = <-opened:
+	case <-s.broken.Done():
+		if cause := context.Cause(s.broken); !isDamage(cause) {
+			return nil, cause
+		}
+		select { // Damage found this early is healed like any other, once Open has returned.
+		case err = <-opened:
+		case <-time.After(closeWithin):
+			return nil, fmt.Errorf("%w: %w", errLogWrite, context.Cause(s.broken))
+		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open the mailbox store in %s: %w", dir, err)
+		return nil, err
 	}
-	s.db = db
-	s.fs.patient.Store(true)
+	fs.patient.Store(true)
 	return s, nil
 }
 
+// catch turns a panic of Pebble's into an error. It has those for some bad files and failed writes.
+func catch(err *error) {
+	switch p := recover().(type) {
+	case nil:
+	case error:
+		*err = p
+	default:
+		*err = fmt.Errorf("%v", p)
+	}
+}
+
+func (s *diskStore) close() (err error) {
+	defer catch(&err)
+	return s.db.Close()
+}
+
+// halt ends the store's life after a write that Pebble cannot do without. It never returns, or
+// a commit that failed would seem durable. The mailbox exits without waiting for its caller.
+func (s *diskStore) halt(err error) {
+	s.stop(fmt.Errorf("%w: %w", errLogWrite, err))
+	select {}
+}
+
+// checked passes on the error of a read, and ends the store's life if that shows damage.
+func (s *diskStore) checked(err error) error {
+	if err != nil && isDamage(err) {
+		s.stop(err)
+	}
+	return err
+}
+
+// backgroundFailed hears of a flush or compaction that failed, which Pebble retries at once
+// and for ever. Only a full disk is worth waiting out, and patientFS has paused for that.
+func (s *diskStore) backgroundFailed(err error, report func(error)) {
+	if noSpace(err) && s.fs.patient.Load() {
+		report(err)
+		return
+	}
+	s.stop(err)
+	time.Sleep(fullDiskRetry)
+}
+
 func (s *diskStore) Get(key []byte) ([]byte, error) {
-	if s.damaged.has(key) {
-		return nil, errDamaged
-	}
 	value, closer, err := s.db.Get(key)
-	if pebble.IsCorruptionError(err) {
-		s.damaged.add(key)
-	}
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	}
 	if err != nil {
-		return nil, err
+		return nil, s.checked(err)
 	}
 	return bytes.Clone(value), closer.Close()
 }
@@ -73,19 +134,29 @@ func (s *diskStore) Apply(writes []Write) (err error) {
 		}
 	}
 	s.fs.pacer.deposited.Add(int64(batch.Len()))
-	defer s.damaged.replaced(writes)
+	if err = s.commit(batch); err != nil {
+		err = fmt.Errorf("%w: %w", errLogWrite, err)
+		s.stop(err)
+	}
+	return err
+}
+
+func (s *diskStore) commit(batch *pebble.Batch) (err error) {
+	s.fs.commits.start()
+	defer s.fs.commits.finish()
+	defer catch(&err)
 	return batch.Commit(pebble.Sync)
 }
 
 func (s *diskStore) Keys(from, to []byte, limit int) (keys [][]byte, err error) {
 	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
 	if err != nil {
-		return nil, err
+		return nil, s.checked(err)
 	}
 	for ok := it.First(); ok && len(keys) < limit; ok = it.Next() {
 		keys = append(keys, bytes.Clone(it.Key()))
 	}
-	return keys, it.Close()
+	return keys, s.checked(it.Close())
 }
 
 // usage measures the store and its disk.
@@ -99,7 +170,7 @@ func (s *diskStore) usage() (usage, error) {
 		used: int64(m.Table.Local.LiveSize + m.WAL.Size),
 		free: int64(disk.AvailBytes),
 		size: int64(disk.TotalBytes),
-	}, err
+	}, s.checked(err) // as when the folder has been deleted
 }
 
 // reclaim gives the space of deleted parts and erased heads back now. Pebble
@@ -115,7 +186,6 @@ func (s *diskStore) reclaim(ctx context.Context) error {
 	}
 	bounds := cut(slices.Concat(levels...), []byte("p"), []byte("t"), min(disk.AvailBytes/4, maxReclaimStep))
 	for i := 1; i < len(bounds) && ctx.Err() == nil; i++ {
-		// A damaged block fails only its own range.
 		err = cmp.Or(err, s.db.Compact(ctx, bounds[i-1], bounds[i], false))
 	}
 	return err
@@ -135,16 +205,19 @@ func cut(tables []pebble.SSTableInfo, first, last []byte, step uint64) [][]byte 
 	return append(bounds, last)
 }
 
-type pebbleLog func(error)
+type pebbleLog struct{ report, halt func(error) }
 
 func (pebbleLog) Infof(string, ...any) {}
 
-func (l pebbleLog) Errorf(format string, args ...any) {
-	l(fmt.Errorf(format, args...))
-}
+func (l pebbleLog) Errorf(format string, args ...any) { l.report(fmt.Errorf(format, args...)) }
 
-// Fatalf follows a failed fsync, after which the disk's contents are unknown.
-// The next start reads what is really there, under a new incarnation.
-func (pebbleLog) Fatalf(format string, args ...any) {
-	panic("mailbox store: " + fmt.Sprintf(format, args...))
+// Fatalf follows a failed write or fsync of the log or manifest. It must not return.
+func (l pebbleLog) Fatalf(format string, args ...any) {
+	err := fmt.Errorf(format, args...)
+	for _, arg := range args {
+		if cause, ok := arg.(error); ok {
+			err = cause
+		}
+	}
+	l.halt(err)
 }

@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -26,7 +24,7 @@ func must(t testing.TB, err error) {
 
 func openStore(t testing.TB, fs vfs.FS, report func(error)) *diskStore {
 	t.Helper()
-	s, err := openDiskStore(fs, "/boxes", 1<<20, report)
+	s, err := openDiskStore(&patientFS{FS: fs}, "/boxes", 1<<20, report)
 	must(t, err)
 	s.fs.pacer.off.Store(true)
 	return s
@@ -109,56 +107,6 @@ func TestAFlushThatFindsTheDiskFullLosesNothing(t *testing.T) {
 	must(t, s.db.Close())
 	if !reported.Load() {
 		t.Error("the failure was not reported")
-	}
-}
-
-// damage overwrites a few bytes of the store's one table.
-func damage(t *testing.T, disk vfs.FS, offset int64) {
-	t.Helper()
-	names, err := disk.List("/mailbox/boxes")
-	must(t, err)
-	f, err := disk.OpenReadWrite("/mailbox/boxes/"+names[slices.IndexFunc(names, isTable)], vfs.WriteCategoryUnspecified)
-	must(t, err)
-	_, err = f.WriteAt([]byte("damage"), offset)
-	must(t, errors.Join(err, f.Close()))
-}
-
-func TestADamagedBlockFailsOnlyItsBoxes(t *testing.T) {
-	disk, other, damaged := newDisk(vfs.NewMem()), client{box: testBox}, client{box: wire.Name{2}}
-	s := open(t, disk, Config{})
-	for _, c := range []client{damaged, other} {
-		accepted(t, s.Serve(c, deposit(c.box, 1, 1, 4*blockSize)))
-	}
-	must(t, errors.Join(s.store.db.Flush(), s.Close()))
-	damage(t, disk, 6*blockSize) // in the second head, which has a block to itself
-
-	s = open(t, disk, Config{})
-	refused(t, s.Serve(damaged, deposit(damaged.box, 2, 1, 10)), wire.RefusedBusy)
-	if reply := accepted(t, s.Serve(other, deposit(other.box, 2, 1, 10))); len(reply.Slots[0].Head) != 4*blockSize {
-		t.Fatal("another box lost its head")
-	}
-}
-
-func TestADamagedValueIsNotReadAgainUntilItIsReplaced(t *testing.T) {
-	disk, key := vfs.NewMem(), indexKey(testBox)
-	var reads atomic.Int32
-	s, err := openDiskStore(disk, "/mailbox/boxes", 1<<20, func(err error) {
-		if pebble.IsCorruptionError(err) {
-			reads.Add(1)
-		}
-	})
-	must(t, err)
-	defer func() { must(t, s.db.Close()) }()
-	must(t, errors.Join(s.Apply([]Write{{Key: key, Value: noise(1, 1000)}}), s.db.Flush()))
-	damage(t, disk, 500)
-	for range 3 {
-		if _, err := s.Get(key); err == nil || reads.Load() != 1 {
-			t.Fatalf("the damage was read %d times: %v", reads.Load(), err)
-		}
-	}
-	must(t, s.Apply([]Write{{Key: key, Value: []byte("new")}}))
-	if got, err := s.Get(key); string(got) != "new" {
-		t.Fatalf("got %q, %v", got, err)
 	}
 }
 

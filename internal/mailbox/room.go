@@ -59,9 +59,11 @@ func (a *allowances) limit(now time.Duration, addr server.Source, room Room) Roo
 	a.mu.Lock()
 	_, c := a.settle(now, addr)
 	a.mu.Unlock()
-	room.NewBox = room.NewBox && c.boxes+1 <= a.boxes
-	room.Head = min(room.Head, clampRoom(int64(a.bytes-c.bytes)))
-	room.Parts = min(room.Parts, clampRoom(int64(a.bytes*3/4-c.bytes)))
+	head, parts := clampRoom(int64(a.bytes-c.bytes)), clampRoom(int64(a.bytes*3/4-c.bytes))
+	room.AddressBoxes = room.NewBox && c.boxes+1 > a.boxes
+	room.AddressBytes = parts < room.Parts
+	room.NewBox = room.NewBox && !room.AddressBoxes
+	room.Head, room.Parts = min(room.Head, head), min(room.Parts, parts)
 	return room
 }
 

@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
-	"fmt"
 	"hash/maphash"
+	"io"
 	"log/slog"
 	"math"
 	"path/filepath"
@@ -30,9 +29,12 @@ const (
 	DefaultBoxesPerSource = 5000
 )
 
+// StoreDir is the store's folder within Config.Dir.
+const StoreDir = "boxes"
+
 // Config describes a mailbox. Only Dir and Key are required.
 type Config struct {
-	Dir string // the store goes in its subdirectory "boxes"
+	Dir string // it must exist; the store goes in its subdirectory StoreDir
 	Key ed25519.PrivateKey
 
 	Quota   int   // bytes of parts in one slot
@@ -44,6 +46,10 @@ type Config struct {
 	BoxesPerSource int
 	BytesPerSource int64
 
+	// Emptied is called when a damaged store has been replaced by an empty one.
+	// Connected devices must be told, or they would not refill it for hours.
+	Emptied func()
+
 	Now     func() time.Time // the wall clock
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -53,113 +59,116 @@ type Config struct {
 
 // Service is a mailbox on disk. It implements server.Handler.
 type Service struct {
-	boxes   *Boxes
-	store   *diskStore
+	config  Config // with its defaults filled in
+	dir     string // of the store
+	disk    *patientFS
+	lock    io.Closer // keeps a second mailbox out, also between two lives
+	aside   aside
 	locks   boxLocks
 	sources allowances
 	usage   atomic.Pointer[usage]
-	maxDisk int64
-	now     func() time.Time
 	started time.Time
-	metrics *metrics
 
-	log      *slog.Logger
-	logLimit rate.Sometimes
-	failures atomic.Int64
-
+	// The present life.
 	open       sync.RWMutex // read-held while a request uses the store
-	closed     bool
-	stop       context.CancelFunc
-	background sync.WaitGroup
+	store      *diskStore   // nil once the last life has ended
+	boxes      *Boxes
+	stopUpkeep context.CancelFunc
+	upkeep     sync.WaitGroup
+
+	healing atomic.Bool
+	alive   context.Context // ends, with a cause, when the mailbox fails
+	fail    context.CancelCauseFunc
+	closing chan struct{}
+	close   func() error
+
+	metrics          *metrics
+	failures, resets atomic.Int64
+	log              *slog.Logger
+	failureLog       rate.Sometimes
+	refusalLogs      [wire.LimitBox + 1]rate.Sometimes
 }
 
 // Open opens or creates a mailbox, and begins a new incarnation of every box.
+// It sets a damaged store aside. Its errors say how to put them right.
 func Open(c Config) (*Service, error) {
 	if c.Quota < 0 || c.Quota > math.MaxInt32 || c.MaxDisk < 0 || c.Cache < 0 || c.BoxesPerSource < 0 || c.BytesPerSource < 0 {
 		return nil, errors.New("mailbox limits must not be negative, and the quota must be under 2 GiB")
 	}
-	if c.Now == nil {
-		c.Now = time.Now
-	}
-	s := &Service{
-		locks:    boxLocks{held: map[wire.Name]*boxLock{}},
-		maxDisk:  cmp.Or(c.MaxDisk, DefaultMaxDisk),
-		now:      c.Now,
-		started:  time.Now(),
-		log:      cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
-		logLimit: rate.Sometimes{First: 10, Interval: time.Minute},
-	}
-	s.sources = allowances{
-		boxes:    float64(cmp.Or(c.BoxesPerSource, DefaultBoxesPerSource)),
-		bytes:    float64(cmp.Or(c.BytesPerSource, s.maxDisk/16)),
-		seed:     maphash.MakeSeed(),
-		accounts: map[uint16]account{},
-	}
+	s := newService(c)
 	var err error
-	s.store, err = openDiskStore(cmp.Or(c.fs, vfs.Default), filepath.Join(c.Dir, "boxes"), cmp.Or(c.Cache, DefaultCache), s.report)
-	if err != nil {
+	if s.metrics, err = newMetrics(s, c.Metrics); err != nil {
 		return nil, err
 	}
-	if err := s.start(c); err != nil {
-		return nil, errors.Join(fmt.Errorf("start the mailbox in %s: %w", c.Dir, err), s.store.db.Close())
+	if s.lock, err = s.disk.Lock(s.dir + ".lock"); err != nil {
+		return nil, withRepair(err, s.dir)
 	}
+	s.aside.measure()
+	if err := s.begin(); err != nil {
+		return nil, errors.Join(withRepair(err, s.dir), s.lock.Close())
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- s.supervise() }()
+	s.close = sync.OnceValue(func() error {
+		close(s.closing)
+		return <-ended
+	})
 	return s, nil
 }
 
-func (s *Service) start(c Config) (err error) {
-	if s.boxes, err = NewBoxes(s.store, c.Key, rand.Reader, c.Quota); err != nil {
-		return err
+func newService(c Config) *Service {
+	c.Quota, c.MaxDisk, c.Cache = cmp.Or(c.Quota, DefaultQuota), cmp.Or(c.MaxDisk, DefaultMaxDisk), cmp.Or(c.Cache, DefaultCache)
+	if c.Now == nil {
+		c.Now = time.Now
 	}
-	if err := s.measure(); err != nil {
-		return err
+	disk, dir := &patientFS{FS: cmp.Or(c.fs, vfs.Default)}, filepath.Join(c.Dir, StoreDir)
+	s := &Service{
+		config:  c,
+		dir:     dir,
+		disk:    disk,
+		aside:   aside{fs: disk.FS, dir: dir + ".damaged"},
+		locks:   boxLocks{held: map[wire.Name]*boxLock{}},
+		started: time.Now(),
+		sources: allowances{
+			boxes:    float64(cmp.Or(c.BoxesPerSource, DefaultBoxesPerSource)),
+			bytes:    float64(cmp.Or(c.BytesPerSource, c.MaxDisk/16)),
+			seed:     maphash.MakeSeed(),
+			accounts: map[uint16]account{},
+		},
+		closing:    make(chan struct{}),
+		log:        cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
+		failureLog: rate.Sometimes{First: 10, Interval: time.Minute},
 	}
-	if s.metrics, err = newMetrics(s, c.Metrics); err != nil {
-		return err
+	for i := range s.refusalLogs {
+		s.refusalLogs[i].Interval = time.Minute
 	}
-	ctx, stop := context.WithCancel(context.Background())
-	s.stop = stop
-	s.background.Go(func() { s.watchDisk(ctx) })
-	s.background.Go(func() { s.reclaim(ctx) })
-	s.background.Go(func() { s.sweep(ctx) })
-	return nil
+	s.usage.Store(new(usage))
+	s.alive, s.fail = context.WithCancelCause(context.Background())
+	return s
 }
 
-// Close waits for requests in progress and closes the store.
-func (s *Service) Close() error {
-	s.stop()
-	if s.store.fs.waiting.Load() > 0 {
-		return errors.New("the mailbox's disk is full, so its store was left open; all that it signed for is on disk")
-	}
-	s.store.fs.pacer.off.Store(true)
-	s.background.Wait()
-	s.open.Lock()
-	defer s.open.Unlock()
-	if s.closed {
-		return nil
-	}
-	s.closed = true
-	return s.store.db.Close()
-}
+// Close waits a few seconds for requests in progress, and closes the store.
+func (s *Service) Close() error { return s.close() }
 
 // Quota implements server.Handler.
-func (s *Service) Quota() uint32 { return s.boxes.Quota() }
+func (s *Service) Quota() uint32 { return uint32(s.config.Quota) }
 
 // Serve implements server.Handler.
 func (s *Service) Serve(c server.Client, request wire.Message) wire.Message {
 	growStack(0)
 	s.open.RLock()
 	defer s.open.RUnlock()
-	if s.closed {
+	switch {
+	case s.store == nil:
 		return refusal(wire.RefusedDraining)
+	case s.store.broken.Err() != nil:
+		return refusal(wire.RefusedStorage)
 	}
 	switch m := request.(type) {
 	case *wire.CheckIn:
 		return s.checkIn(c, m)
 	case *wire.Fetch:
-		reply, err := s.boxes.Fetch(s.now(), c.Channel(), m)
-		s.report(err)
-		s.metrics.fetched(reply)
-		return reply
+		return s.fetch(c, m)
 	}
 	return refusal(wire.RefusedMalformed)
 }
@@ -183,34 +192,80 @@ func (s *Service) checkIn(c server.Client, m *wire.CheckIn) wire.Message {
 		if !source.Exempt() {
 			room = s.sources.limit(time.Since(s.started), source, room)
 		}
-		if r = s.boxes.CheckIn(s.now(), box, m, room); r.Notice != nil {
+		if r = s.boxes.CheckIn(s.config.Now(), box, m, room); r.Notice != nil {
 			c.Notify(r.Notice)
 		}
+		s.mend(box, r.Err, c)
 	})
 	if r.Grew != 0 && !source.Exempt() {
 		s.sources.charge(time.Since(s.started), source, &r)
 	}
 	c.Spend(r.Index)
-	s.report(r.Err)
+	s.logRefusal(source, r.Limit)
 	s.metrics.checkedIn(&r, time.Since(s.started)-began)
 	return r.Reply
 }
 
+func (s *Service) fetch(c server.Client, m *wire.Fetch) wire.Message {
+	box := c.Channel()
+	reply, err := s.boxes.Fetch(s.config.Now(), box, m)
+	if err != nil {
+		// Without the lock, a part that has just been replaced looks like damage.
+		s.locks.with(box, func() {
+			reply, err = s.boxes.Fetch(s.config.Now(), box, m)
+			s.mend(box, err, c)
+		})
+	}
+	if err != nil {
+		return refusal(wire.RefusedStorage)
+	}
+	s.metrics.fetched(reply)
+	return reply
+}
+
+// mend reports the failure of a call for a box, if there is one, and discards the box if it
+// is damaged. The caller holds the box's lock. The box's devices other than c, which may be
+// nil, are told to come back and refill it.
+func (s *Service) mend(box wire.Name, err error, c server.Client) {
+	s.report(err)
+	if !errors.Is(err, errDamagedBox) || !s.room().Write {
+		return
+	}
+	s.report(s.boxes.Discard(box))
+	if c != nil {
+		c.Notify(refusal(wire.RefusedStorage))
+	}
+}
+
 // room is what the disk allows now.
 func (s *Service) room() Room {
-	if s.store.fs.waiting.Load() > 0 {
+	if s.disk.waiting.Load() > 0 {
 		return Room{}
 	}
-	u, since := *s.usage.Load(), s.store.fs.pacer.deposited.Load()
+	u, since := *s.usage.Load(), s.disk.pacer.deposited.Load()
 	u.used += since
 	u.free -= since
-	return u.room(s.maxDisk)
+	return u.room(s.config.MaxDisk)
 }
 
 // report counts and logs a storage failure, if there is one.
 func (s *Service) report(err error) {
 	if err != nil {
 		s.failures.Add(1)
-		s.logLimit.Do(func() { s.log.Error("mailbox storage failed", "error", err) })
+		s.failureLog.Do(func() { s.log.Error("mailbox storage failed", "error", err) })
 	}
+}
+
+// logRefusal logs each limit once a minute, with the flag that would raise it.
+func (s *Service) logRefusal(source server.Source, limit wire.Limit) {
+	if limit == 0 {
+		return
+	}
+	s.refusalLogs[limit].Do(func() {
+		flag := map[wire.Limit]string{
+			wire.LimitDisk: "--max-disk", wire.LimitAddressBytes: "--address-disk",
+			wire.LimitAddressBoxes: "--address-boxes", wire.LimitQuota: "--quota",
+		}[limit]
+		s.log.Warn("refused a deposit", "cause", limit.String(), "flag", cmp.Or(flag, "none"), "client", source.String())
+	})
 }

@@ -2,6 +2,7 @@ package mailbox
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"strings"
@@ -67,10 +68,19 @@ func (f testFile) SyncData() error {
 	return f.File.SyncData()
 }
 
-func open(t *testing.T, disk *testDisk, c Config) *Service {
+func tryOpen(t *testing.T, disk vfs.FS, c Config) (*Service, error) {
 	t.Helper()
 	c.Dir, c.Key, c.fs = "/mailbox", serverKey, disk
-	s, err := Open(c)
+	must(t, disk.MkdirAll(c.Dir, 0o700))
+	root, err := disk.OpenDir("/")
+	must(t, err)
+	must(t, errors.Join(root.Sync(), root.Close()))
+	return Open(c)
+}
+
+func open(t *testing.T, disk vfs.FS, c Config) *Service {
+	t.Helper()
+	s, err := tryOpen(t, disk, c)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -177,12 +187,16 @@ func TestAFillingDiskDegradesInSteps(t *testing.T) {
 	}
 
 	leave(maxReserve / 2)
+	if err := s.Health(); !errors.Is(err, errFull) {
+		t.Fatalf("health on a full disk: %v", err)
+	}
 	refused(t, s.Serve(c, deposit(testBox, 2, 2, 10)), wire.RefusedFull)
 	if reply := accepted(t, s.Serve(c, first)); len(reply.Slots) != 2 || !fetchesPart(s, first) {
 		t.Fatal("a full disk stopped reads")
 	}
 
 	leave(50 << 30)
+	must(t, s.Health())
 	accepted(t, s.Serve(c, deposit(testBox, 2, 2, 10)))
 	families, err := metrics.Gather()
 	if err != nil {

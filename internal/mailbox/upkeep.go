@@ -1,7 +1,6 @@
 package mailbox
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -36,15 +35,32 @@ func (s *Service) measure() error {
 
 func (s *Service) watchDisk(ctx context.Context) {
 	wasTight := false
-	for sleep(ctx, measureEvery) {
+	for {
+		s.tidyAside()
 		s.report(s.measure())
-		u := s.usage.Load()
-		tight := s.tight()
-		if tight && !wasTight {
-			s.log.Warn("mailbox is nearly full and takes no more parts", "used", u.used, "limit", s.maxDisk, "free", u.free)
+		u, tight := s.usage.Load(), s.tight()
+		sizes := []any{"used", u.used, "limit", s.config.MaxDisk, "free", u.free}
+		switch {
+		case tight && !wasTight:
+			s.log.Warn("the mailbox is full or nearly so, and refuses bulk data", sizes...)
+		case wasTight && !tight:
+			s.log.Info("the mailbox has room again", sizes...)
 		}
-		wasTight = tight
+		if wasTight = tight; !sleep(ctx, measureEvery) {
+			return
+		}
 	}
+}
+
+// tidyAside lets a damaged store stay only while it and the live one together leave room.
+func (s *Service) tidyAside() {
+	size := s.aside.size.Load()
+	if size == 0 {
+		return
+	}
+	disk, err := s.disk.GetDiskUsage(s.config.Dir)
+	both := usage{used: s.usage.Load().used + size, free: int64(disk.AvailBytes), size: int64(disk.TotalBytes)}
+	s.report(s.aside.tidy(err != nil || both.room(s.config.MaxDisk).Parts < wire.MaxData))
 }
 
 func (s *Service) tight() bool { return s.room().Parts < wire.MaxData }
@@ -66,11 +82,11 @@ func (s *Service) sweep(ctx context.Context) {
 	var after *wire.Name
 	for pause := sweepRest; ; {
 		// Round(0) drops the monotonic reading, which would hide a jump.
-		expected := s.now().Round(0).Add(pause)
+		expected := s.config.Now().Round(0).Add(pause)
 		if !sleep(ctx, pause) {
 			return
 		}
-		now := s.now().Round(0)
+		now := s.config.Now().Round(0)
 		if pause = sweepRest; now.Sub(expected).Abs() > time.Hour {
 			continue
 		}
@@ -87,21 +103,14 @@ func (s *Service) sweepAfter(now time.Time, after *wire.Name) *wire.Name {
 	for _, box := range names {
 		s.locks.with(box, func() {
 			wrote, err := s.boxes.Expire(now, box)
-			s.report(err)
+			s.mend(box, err, nil)
 			if wrote {
 				s.metrics.swept.Inc()
 			}
 		})
 	}
-	last := cmp.Or(after, new(wire.Name))
-	if len(names) > 0 {
-		last = &names[len(names)-1]
+	if len(names) < sweepStep {
+		return nil
 	}
-	switch {
-	case len(names) == sweepStep:
-		return last
-	case err != nil && last[0] < 0xff: // feel for the end of a damaged block
-		return &wire.Name{last[0] + 1}
-	}
-	return nil
+	return &names[len(names)-1]
 }

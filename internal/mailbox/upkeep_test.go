@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,7 +45,7 @@ func TestReclaimingNeedsLittleFreeSpace(t *testing.T) {
 	const boxes, size = 2048, 16 << 10
 	disk := &smallDisk{MemFS: vfs.NewMem()}
 	disk.size.Store(1 << 30)
-	s := &diskStore{fs: &patientFS{FS: disk}, dir: "/boxes"}
+	s := newDiskStore(&patientFS{FS: disk}, "/boxes")
 	s.fs.pacer.off.Store(true)
 	o := s.options(1<<20, func(err error) { t.Error(err) })
 	o.LBaseMaxBytes, o.DisableAutomaticCompactions = 512<<10, true
@@ -73,34 +72,6 @@ func TestReclaimingNeedsLittleFreeSpace(t *testing.T) {
 	for i, w := range deposits {
 		if got, err := s.Get(w.Key); err != nil || bytes.Equal(got, w.Value) == (i%8 == 0) {
 			t.Fatalf("part %d has %d bytes: %v", i, len(got), err)
-		}
-	}
-}
-
-func TestTheSweepGoesPastADamagedBlock(t *testing.T) {
-	const boxes = 1024 // whose indexes fill eight blocks
-	disk, config := newDisk(vfs.NewMem()), Config{Now: func() time.Time { return epoch }}
-	name := func(i int) wire.Name { return wire.Name{byte(i / 32), byte(i % 32)} }
-	s := open(t, disk, config)
-	for i := range boxes {
-		accepted(t, s.Serve(client{box: name(i)}, deposit(name(i), 1, 1, 10)))
-	}
-	must(t, errors.Join(s.store.db.Flush(), s.Close()))
-	damage(t, disk, blockSize*3/2)
-
-	s = open(t, disk, config)
-	for after := s.sweepAfter(epoch.Add(8*day), nil); after != nil; {
-		after = s.sweepAfter(epoch.Add(8*day), after)
-	}
-	if s.failures.Load() == 0 {
-		t.Error("the damage was not reported")
-	}
-	for i := range boxes {
-		if i >= boxes/8 && i < boxes/3 { // in the second block, or with the same first byte
-			continue
-		}
-		if x, err := s.boxes.load(name(i)); err != nil || x.headBytes() > 0 {
-			t.Fatalf("box %d keeps its expired head: %v", i, err)
 		}
 	}
 }

@@ -197,7 +197,7 @@ func (c *conn) take() (ch *chunk, last bool) {
 // which can overtake the reason.
 func (c *conn) refuse(code wire.RefusalCode, why *cause) {
 	m := &wire.Refusal{Code: code}
-	if code == wire.RefusedBusy || code == wire.RefusedDraining {
+	if code == wire.RefusedBusy || code == wire.RefusedDraining || code == wire.RefusedStorage {
 		m.RetryAfter = retryAfter
 	}
 	if c.finish(m) {

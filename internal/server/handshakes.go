@@ -2,6 +2,9 @@ package server
 
 import (
 	"container/list"
+	"crypto/tls"
+	"errors"
+	"net"
 	"sync"
 	"time"
 )
@@ -49,7 +52,18 @@ func (c *conn) endHandshake(place *list.Element, err error) {
 	h.mu.Lock()
 	h.started.Remove(place)
 	h.mu.Unlock()
-	if err != nil {
+	switch {
+	case err == nil:
+	case rejectsKey(err):
+		c.abort(c.server.metrics.closed.wrongKey)
+	default:
 		c.abort(c.server.metrics.closed.handshake)
 	}
+}
+
+// rejectsKey reports whether a client ended the handshake because its list has another key for this address.
+func rejectsKey(err error) bool {
+	const badCertificate = tls.AlertError(42)
+	alert, ok := errors.AsType[*net.OpError](err) // crypto/tls does not export the type of a received alert
+	return ok && alert.Op == "remote error" && alert.Err.Error() == badCertificate.Error()
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
@@ -89,7 +90,7 @@ type peer struct {
 // connect stops short of the TLS handshake.
 func (r *rig) connect() (nc net.Conn, err error) {
 	if r.ws {
-		options := &websocket.DialOptions{HTTPHeader: http.Header{"X-Forwarded-For": {r.from}}}
+		options := &websocket.DialOptions{HTTPHeader: http.Header{"X-Forwarded-For": {cmp.Or(r.from, "127.0.0.1")}}}
 		ws, _, err := websocket.Dial(r.t.Context(), r.addr, options) //nolint:bodyclose // Dial closes it.
 		if err != nil {
 			return nil, err

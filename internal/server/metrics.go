@@ -34,6 +34,7 @@ type metrics struct {
 	closed struct {
 		handshake, handshakeTimeout, idle, stalled        *cause
 		malformed, memory, backlog, channelFull, draining *cause
+		wrongKey, notMailbox, storeReset                  *cause
 	}
 }
 
@@ -86,6 +87,7 @@ func (m *metrics) register(s *Server, registry prometheus.Registerer, logger *sl
 	causes(byCause("closed_total", "Connections that the server ended."), "closed a connection", map[string]**cause{
 		"handshake_failed": &c.handshake, "handshake_timeout": &c.handshakeTimeout, "idle": &c.idle,
 		"stalled": &c.stalled, "malformed": &c.malformed, "memory": &c.memory, "backlog": &c.backlog,
-		"channel_full": &c.channelFull, "draining": &c.draining,
+		"channel_full": &c.channelFull, "draining": &c.draining, "store_reset": &c.storeReset,
+		"listed_with_wrong_key": &c.wrongKey, "relay_listed_as_mailbox": &c.notMailbox,
 	})
 }

@@ -80,6 +80,10 @@ func (c *conn) throttle(b *batch) bool {
 func (c *conn) consume(data []byte, b *batch) (rest []byte, next wire.Header, blocked bool) {
 	for len(data) > 0 && !c.closing.Load() {
 		h, err := wire.ParseHeader(data)
+		if err == nil && isRequest(h.Type) && c.channel != nil && c.server.handler == nil {
+			c.refuse(wire.RefusedMalformed, c.server.metrics.closed.notMailbox)
+			break
+		}
 		if err != nil || h.Size > 0 && !c.expects(h.Type) {
 			c.refuseMalformed()
 			break
@@ -108,7 +112,7 @@ func (c *conn) expects(t wire.Type) bool {
 	if c.channel == nil {
 		return t == wire.TypeHello
 	}
-	return t == wire.TypePacket || t == wire.TypePing || isRequest(t) && c.server.handler != nil
+	return t == wire.TypePacket || t == wire.TypePing || isRequest(t)
 }
 
 func isRequest(t wire.Type) bool { return t == wire.TypeCheckIn || t == wire.TypeFetch }

@@ -43,6 +43,7 @@ type Server struct {
 	limits    Limits
 	intercept func(Client) Interceptor
 	started   time.Time
+	log       *slog.Logger
 
 	gate    gate
 	hub     hub
@@ -67,6 +68,7 @@ func New(config Config) (*Server, error) {
 	limits := config.Limits.withDefaults()
 	s := &Server{
 		tls: tlsConfig, handler: config.Handler, limits: limits, intercept: config.Intercept, started: time.Now(),
+		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		tokens:   map[[sha256.Size]byte]bool{},
 		gate:     gate{conns: map[*conn]struct{}{}, accounts: map[Source]*account{}, empty: make(chan struct{})},
 		hub:      hub{channels: map[wire.Name]*channel{}},
@@ -77,7 +79,7 @@ func New(config Config) (*Server, error) {
 		s.tokens[sha256.Sum256([]byte(token))] = true
 	}
 	s.draining, s.drain = context.WithCancel(context.Background())
-	s.metrics.register(s, config.Metrics, cmp.Or(config.Logger, slog.New(slog.DiscardHandler)))
+	s.metrics.register(s, config.Metrics, s.log)
 	s.workers.Go(s.sweep)
 	return s, nil
 }
@@ -112,6 +114,15 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	}
 	s.endAll()
 	return nil
+}
+
+// Recall ends every connection with a refusal, and goes on taking new ones. Devices check in as they come back.
+func (s *Server) Recall() {
+	for _, c := range s.gate.list(nil) {
+		if c.joined.Load() {
+			c.refuse(wire.RefusedStorage, s.metrics.closed.storeReset)
+		}
+	}
 }
 
 // Close ends every connection at once, and waits for the Handler's calls to return.

@@ -15,5 +15,12 @@ func SourceOf(addr netip.Addr) Source {
 	return Source{netip.PrefixFrom(addr, min(addr.BitLen(), 64)).Masked()}
 }
 
+func (s Source) String() string {
+	if s.Exempt() {
+		return "loopback"
+	}
+	return s.Prefix.String()
+}
+
 // Exempt reports whether per-address limits leave s alone.
 func (s Source) Exempt() bool { return !s.IsValid() }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+	"golang.org/x/time/rate"
 
 	"keystead.example/keystead/internal/wire"
 )
@@ -19,8 +20,16 @@ import (
 // on any path. The TLS stream runs inside binary messages, so the proxy learns
 // no more than the network does. X-Forwarded-For is believed only from trusted.
 func (s *Server) WebSocket(trusted []netip.Prefix) http.Handler {
+	warning := rate.Sometimes{Interval: time.Minute}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		st := s.admitStream(clientAddr(r, trusted))
+		addr := clientAddr(r, trusted)
+		if forwarded := addr.Port() == 0; !forwarded && len(trusted) > 0 {
+			warning.Do(func() {
+				s.log.Warn("limits cannot tell this proxy's clients apart: it is not a --trusted-proxy, or sent no usable X-Forwarded-For",
+					"proxy", addr.Addr())
+			})
+		}
+		st := s.admitStream(addr)
 		if st == nil {
 			w.Header().Set("Connection", "close")
 			http.Error(w, "busy", http.StatusServiceUnavailable)
@@ -80,16 +89,26 @@ func (c counted) Read(p []byte) (int, error) {
 }
 
 // clientAddr walks back through the proxies for as long as each is trusted to
-// name the one before. A forwarded address has no port.
+// name the one before. A forwarded address is returned with port 0.
 func clientAddr(r *http.Request, trusted []netip.Prefix) netip.AddrPort {
 	addr, _ := netip.ParseAddrPort(r.RemoteAddr)
 	hops := strings.Split(strings.Join(r.Header.Values("X-Forwarded-For"), ","), ",")
 	for _, hop := range slices.Backward(hops) {
-		before, err := netip.ParseAddr(strings.TrimSpace(hop))
+		before, err := parseHop(strings.TrimSpace(hop))
 		if err != nil || !slices.ContainsFunc(trusted, func(p netip.Prefix) bool { return p.Contains(addr.Addr().Unmap()) }) {
 			break
 		}
 		addr = netip.AddrPortFrom(before, 0)
 	}
 	return addr
+}
+
+// parseHop reads one address of X-Forwarded-For. Proxies write it bare or with
+// a port, and put an IPv6 address in brackets or not.
+func parseHop(hop string) (netip.Addr, error) {
+	addr, err := netip.ParseAddr(strings.Trim(hop, "[]"))
+	if colon := strings.LastIndexByte(hop, ':'); err != nil && colon >= 0 {
+		return netip.ParseAddr(strings.Trim(hop[:colon], "[]"))
+	}
+	return addr, err
 }

@@ -42,7 +42,7 @@ func listCommand() *cobra.Command {
 		&cobra.Command{
 			Use: "check FILE", Short: "Check a list's form and signature", Args: cobra.ExactArgs(1),
 			RunE: func(cmd *cobra.Command, args []string) error {
-				data, err := os.ReadFile(args[0])
+				data, err := readList(args[0])
 				if err != nil {
 					return err
 				}
@@ -131,8 +131,18 @@ func listSign(cmd *cobra.Command, args []string) error {
 	return writeList(cmd, args[0], list)
 }
 
+// readList reads just enough of an oversized file for the parser to refuse it.
+func readList(path string) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(io.LimitReader(f, serverlist.MaxSize+1))
+}
+
 func readDraft(path string) (*serverlist.List, error) {
-	data, err := os.ReadFile(path)
+	data, err := readList(path)
 	if err != nil {
 		return nil, err
 	}

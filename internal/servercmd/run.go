@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -67,7 +68,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	o.Limits.Conns = o.connLimit()
 	key := o.Key
 	if key == nil {
-		key, err = server.LoadKey(o.Dir)
+		key, err = server.LoadKey(o.Dir, mailbox.StoreDir)
 	} else {
 		err = os.MkdirAll(o.Dir, 0o700)
 	}
@@ -77,15 +78,26 @@ func Run(ctx context.Context, o Options) (err error) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	config := server.Config{Key: key, Tokens: o.Tokens, Limits: o.Limits, Logger: o.Logger, Metrics: registry, Intercept: o.Intercept}
+	var serving atomic.Pointer[server.Server]
+	health := func() error { return nil }
 	if o.Role == wire.Mailbox {
 		c := o.Mailbox
+		c.Emptied = func() {
+			if srv := serving.Load(); srv != nil {
+				srv.Recall()
+			}
+		}
 		c.Dir, c.Key, c.Now, c.Logger, c.Metrics = o.Dir, key, o.Now, o.Logger, registry
 		boxes, openErr := mailbox.Open(c)
 		if openErr != nil {
 			return openErr
 		}
 		defer func() { err = errors.Join(err, boxes.Close()) }()
-		config.Handler = boxes
+		config.Handler, health = boxes, boxes.Health
+		var stop context.CancelFunc
+		ctx, stop = context.WithCancel(ctx)
+		defer stop()
+		defer context.AfterFunc(boxes.Alive(), stop)() // Close says why
 	}
 	if o.WrapHandler != nil {
 		config.Handler = o.WrapHandler(config.Handler, key)
@@ -95,13 +107,14 @@ func Run(ctx context.Context, o Options) (err error) {
 		return err
 	}
 	defer func() { _ = srv.Shutdown(ctx) }() // for a failure to start; the mailbox waits for its own requests
+	serving.Store(srv)
 	if o.Serving != nil {
 		o.Serving(srv)
 	}
-	return o.serve(ctx, srv, wire.Key(key[ed25519.SeedSize:]), registry)
+	return o.serve(ctx, srv, wire.Key(key[ed25519.SeedSize:]), registry, health)
 }
 
-func (o *Options) serve(ctx context.Context, srv *server.Server, key wire.Key, registry prometheus.Gatherer) error {
+func (o *Options) serve(ctx context.Context, srv *server.Server, key wire.Key, registry prometheus.Gatherer, health func() error) error {
 	ln, err := server.Listen(ctx, o.Listen)
 	if err != nil {
 		return err
@@ -126,7 +139,7 @@ func (o *Options) serve(ctx context.Context, srv *server.Server, key wire.Key, r
 	}
 	if o.MetricsListen != "" {
 		const maxScrapers = 16
-		status, err := o.startHTTP(ctx, o.MetricsListen, maxScrapers, statusHandler(ctx, registry))
+		status, err := o.startHTTP(ctx, o.MetricsListen, maxScrapers, statusHandler(ctx, registry, health))
 		if err != nil {
 			return err
 		}
@@ -142,7 +155,7 @@ func (o *Options) serve(ctx context.Context, srv *server.Server, key wire.Key, r
 			o.Logger.Warn("cannot tell devices their public UDP address", "error", err)
 		} else {
 			defer udp.Close()
-			go reflector.Serve(udp)
+			go reflector.Serve(udp.(*net.UDPConn))
 		}
 	}
 	group.Go(func() error { return srv.Serve(ln) })
@@ -192,13 +205,17 @@ func (o *Options) startHTTP(ctx context.Context, addr string, maxConns int, hand
 	return srv, nil
 }
 
-// statusHandler serves metrics, and a health check that fails once serving ends.
-func statusHandler(serving context.Context, registry prometheus.Gatherer) http.Handler {
+// statusHandler serves metrics, and a health check that fails while health does and once serving ends.
+func statusHandler(serving context.Context, registry prometheus.Gatherer, health func() error) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
-		if serving.Err() != nil {
-			http.Error(w, "draining", http.StatusServiceUnavailable)
+		err := health()
+		if err == nil && serving.Err() != nil {
+			err = errors.New("draining")
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ok")

@@ -153,7 +153,7 @@ func readTokens(path string) ([]string, error) {
 		return nil, err
 	}
 	var tokens []string
-	for i, line := range strings.Split(string(text), "\n") {
+	for i, line := range strings.Split(strings.TrimPrefix(string(text), "\ufeff"), "\n") {
 		if token := strings.TrimSpace(line); len(token) > wire.MaxToken {
 			return nil, fmt.Errorf("%s:%d: a token can have at most %d bytes", path, i+1, wire.MaxToken)
 		} else if token != "" && token[0] != '#' {

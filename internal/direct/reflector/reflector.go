@@ -12,6 +12,8 @@ import (
 	"net"
 	"net/netip"
 
+	"golang.org/x/net/ipv4"
+	"golang.org/x/net/ipv6"
 	"golang.org/x/time/rate"
 )
 
@@ -45,21 +47,44 @@ func ParseAnswer(b []byte) (id ID, observed netip.AddrPort, ok bool) {
 }
 
 // Serve answers requests until conn is closed.
-func Serve(conn net.PacketConn) {
+func Serve(conn *net.UDPConn) {
+	// Either fails for a socket of the other family, or on a system that cannot tell. The system then picks the source.
+	_ = ipv4.NewPacketConn(conn).SetControlMessage(ipv4.FlagDst, true)
+	_ = ipv6.NewPacketConn(conn).SetControlMessage(ipv6.FlagDst, true)
 	limit := rate.NewLimiter(maxRate, maxRate)
-	b := make([]byte, size+1)
+	b, control := make([]byte, size+1), append(ipv4.NewControlMessage(ipv4.FlagDst), ipv6.NewControlMessage(ipv6.FlagDst)...)
 	for {
-		n, from, err := conn.ReadFrom(b)
+		n, controlSize, _, from, err := conn.ReadMsgUDPAddrPort(b, control)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		udp, ok := from.(*net.UDPAddr)
-		if err != nil || !ok || n != size || b[0] != kindRequest || b[1] != version || !limit.Allow() {
+		if err != nil || n != size || b[0] != kindRequest || b[1] != version || !limit.Allow() {
 			continue
 		}
 		b[0] = kindAnswer
-		copy(b[14:], udp.IP.To16())
-		binary.BigEndian.PutUint16(b[30:], udp.AddrPort().Port())
-		_, _ = conn.WriteTo(b[:size], from) // the device asks again
+		*(*[16]byte)(b[14:]) = from.Addr().As16()
+		binary.BigEndian.PutUint16(b[30:], from.Port())
+		_, _, _ = conn.WriteMsgUDPAddrPort(b[:size], answerFrom(control[:controlSize]), from) // the device asks again
 	}
+}
+
+// answerFrom turns a request's control message into one that sends from the address that was
+// asked. On a machine with several, the system may pick another, and a NAT would drop that.
+func answerFrom(control []byte) []byte {
+	var (
+		v4 ipv4.ControlMessage
+		v6 ipv6.ControlMessage
+	)
+	_, _ = v4.Parse(control), v6.Parse(control)
+	asked := v4.Dst
+	if asked == nil {
+		asked = v6.Dst
+	}
+	switch {
+	case asked == nil:
+		return nil
+	case asked.To4() != nil:
+		return (&ipv4.ControlMessage{Src: asked}).Marshal()
+	}
+	return (&ipv6.ControlMessage{Src: asked}).Marshal()
 }
