@@ -33,7 +33,10 @@ func Entry(s wire.Server) string {
 // ParseEntry reads a line that Entry wrote.
 func ParseEntry(line string) (wire.Server, error) {
 	var e entry
-	if err := json.Unmarshal([]byte(line), &e); err != nil {
+	if err := json.Unmarshal([]byte(strings.TrimPrefix(line, byteOrderMark)), &e); err != nil {
+		if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+			err = errors.New(expected(mismatch))
+		}
 		return wire.Server{}, fmt.Errorf("not a server's line: %w", err)
 	}
 	return e.server()

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"time"
 
 	"keystead.example/keystead/internal/wire"
@@ -22,6 +23,9 @@ const (
 	MaxServers = 2000 // relays and mailboxes together
 	maxText    = 255  // an address, operator or token
 )
+
+// byteOrderMark starts the files of some Windows programs.
+const byteOrderMark = "\ufeff"
 
 // List is the contents of a servers.json file.
 type List struct {
@@ -71,6 +75,11 @@ func parse(data []byte) (*List, error) {
 	if len(data) > MaxSize {
 		return nil, fmt.Errorf("larger than %d KiB", MaxSize>>10)
 	}
+	if bytes.HasPrefix(data, []byte{0xff, 0xfe}) || bytes.HasPrefix(data, []byte{0xfe, 0xff}) {
+		return nil, errors.New("the file is in UTF-16; save it as UTF-8")
+	}
+	data = bytes.TrimPrefix(data, []byte(byteOrderMark))
+	text := source(data)
 	var f file
 	dec := json.NewDecoder(bytes.NewReader(data))
 	dec.DisallowUnknownFields()
@@ -79,48 +88,48 @@ func parse(data []byte) (*List, error) {
 	case f.Version > Version: // before err, since a newer version may add fields
 		return nil, fmt.Errorf("version %d needs a newer keystead", f.Version)
 	case err != nil:
-		return nil, fmt.Errorf("not a valid list: %w", err)
+		return nil, text.explain(err)
 	case f.Version != Version:
-		return nil, fmt.Errorf(`needs "version": %d`, Version)
+		return nil, text.errorIn(fmt.Errorf(`needs "version": %d`, Version), "version")
 	case len(f.Relays)+len(f.Mailboxes) > MaxServers:
 		return nil, fmt.Errorf("more than %d servers", MaxServers)
 	}
 	if _, err := dec.Token(); !errors.Is(err, io.EOF) {
-		return nil, errors.New("unexpected text after the list")
+		return nil, text.errorAt(dec.InputOffset(), errors.New("unexpected text after the list"))
 	}
 	l := &List{Serial: f.Serial}
 	if f.Publisher != "" || f.Signature != "" {
 		if l.Publisher, err = ParseKey(f.Publisher); err != nil {
-			return nil, fmt.Errorf("publisher: %w", err)
+			return nil, text.errorIn(fmt.Errorf("publisher: %w", err), "publisher")
 		}
 		if err := decodeHex(l.Signature[:], f.Signature); err != nil {
-			return nil, fmt.Errorf("signature: %w", err)
+			return nil, text.errorIn(fmt.Errorf("signature: %w", err), "signature")
 		}
 	}
-	if l.Relays, err = servers(wire.Relay, f.Relays); err != nil {
+	if l.Relays, err = text.servers("relays", wire.Relay, f.Relays); err != nil {
 		return nil, err
 	}
-	if l.Mailboxes, err = servers(wire.Mailbox, f.Mailboxes); err != nil {
+	if l.Mailboxes, err = text.servers("mailboxes", wire.Mailbox, f.Mailboxes); err != nil {
 		return nil, err
 	}
 	return l, nil
 }
 
-func servers(role wire.Role, entries []entry) ([]wire.Server, error) {
+func (s source) servers(field string, role wire.Role, entries []entry) ([]wire.Server, error) {
 	if len(entries) == 0 {
 		return nil, nil
 	}
 	out := make([]wire.Server, len(entries))
 	seen := make(map[wire.Key]int, len(entries))
 	for i, e := range entries {
-		s, err := e.server()
+		server, err := e.server()
 		if err != nil {
-			return nil, fmt.Errorf("%s %d: %w", role, i+1, err)
+			return nil, s.errorIn(fmt.Errorf("%s %d: %w", role, i+1, err), field, strconv.Itoa(i))
 		}
-		if first, dup := seen[s.Key]; dup {
-			return nil, fmt.Errorf("%s %d has the same key as %s %d", role, i+1, role, first)
+		if first, dup := seen[server.Key]; dup {
+			return nil, s.errorIn(fmt.Errorf("%s %d has the same key as %s %d", role, i+1, role, first), field, strconv.Itoa(i))
 		}
-		out[i], seen[s.Key] = s, i+1
+		out[i], seen[server.Key] = server, i+1
 	}
 	return out, nil
 }

@@ -170,3 +170,34 @@ func BenchmarkParseAndRank(b *testing.B) {
 		Rank([32]byte{1}, l.Mailboxes, 6)
 	}
 }
+
+func TestErrorsGiveTheLineAndNoGoTypes(t *testing.T) {
+	good := strings.Join([]string{
+		`{`, `"version": 1,`, `"serial": 5,`, `"relays": [`,
+		`{"addr":"a:1","key":"` + strings.Repeat("ab", 32) + `"},`,
+		`{"addr":"b:1","key":"` + strings.Repeat("cd", 32) + `"}`,
+		`],`, `"mailboxes": []`, `}`, ``,
+	}, "\r\n")
+	if _, err := Parse([]byte(byteOrderMark + good)); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct{ old, new, want string }{
+		{`5,`, `5`, "line 4: not a valid list: invalid character"},
+		{`5,`, `"5",`, `line 3: not a valid list: "serial" must be a whole number`},
+		{`"b:1"`, `7443`, `line 6: not a valid list: "addr" must be text`},
+		{`"b:1"`, `"b` + "\n", `line 6: not a valid list: invalid character`},
+		{`"b:1"`, `"b"`, "line 6: relay 2: addr"},
+		{`"addr":"b:1"`, `"serial":1`, `line 6: unknown field "serial"`},
+		{`"mailboxes"`, `"addr"`, `line 8: unknown field "addr"`},
+		{`[]`, `{}`, `line 8: not a valid list: "mailboxes" must be a list`},
+		{`[]`, `["a:1"]`, `line 8: not a valid list: each of the "mailboxes" must be an object`},
+		{"[]\r\n}", `[]`, "line 8: not a valid list: the text ends too soon"},
+		{good, `[]`, "line 1: not a valid list: the whole must be an object"},
+		{`{`, "\xff\xfe{", "UTF-16"},
+	} {
+		_, err := Parse([]byte(strings.Replace(good, c.old, c.new, 1)))
+		if err == nil || !strings.Contains(err.Error(), c.want) || strings.Contains(err.Error(), "json:") {
+			t.Errorf("with %s: got %v, want %s", c.new, err, c.want)
+		}
+	}
+}
