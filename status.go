@@ -89,7 +89,7 @@ type PathInfo struct {
 	Role  string `json:"role"` // "relay", "mailbox" or "direct"
 	Addr  string `json:"addr"`
 	Up    bool   `json:"up"`
-	Error string `json:"error,omitempty"` // why it last failed
+	Error string `json:"error,omitempty"` // why it is down, or what the server refuses although it is up
 }
 
 // Edit identifies a saved change, to ask later whether it is synced. It is the

@@ -5,9 +5,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"keystead.example/keystead/internal/direct"
@@ -30,20 +32,36 @@ func (m *Manager) Diagnose(ctx context.Context) []Check {
 	ctx, cancel := context.WithTimeout(ctx, diagnoseTime)
 	defer cancel()
 	var servers []wire.Path
-	seen := map[wire.Path]bool{}
+	troubles := m.troubles()
 	for _, info := range m.Info() {
-		if path := (wire.Path{Role: info.Path.Role, Server: info.Path.Server}); path.Role != wire.Direct && !seen[path] {
-			seen[path], servers = true, append(servers, path)
+		if path := serverOf(info.Path); path.Role != wire.Direct && !slices.Contains(servers, path) {
+			servers = append(servers, path)
 		}
 	}
 	checks := make([]Check, len(servers))
 	var wg sync.WaitGroup
 	for i, path := range servers {
-		wg.Go(func() { checks[i] = m.checkServer(ctx, path) })
+		wg.Go(func() { checks[i] = m.checkServer(ctx, path, troubles[path]) })
 	}
 	udp := m.checkDirect(ctx)
 	wg.Wait()
 	return slices.Concat(checks, udp)
+}
+
+// serverOf leaves out a path's channel.
+func serverOf(path wire.Path) wire.Path { return wire.Path{Role: path.Role, Server: path.Server} }
+
+// troubles returns what each server has said is wrong, on any of its channels.
+func (m *Manager) troubles() map[wire.Path]trouble {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	all := map[wire.Path]trouble{}
+	for path, r := range m.wanted {
+		if r.trouble.err != nil {
+			all[serverOf(path)] = r.trouble
+		}
+	}
+	return all
 }
 
 // checkDirect fails a check only for what the owner asked for and cannot have.
@@ -95,20 +113,35 @@ func (m *Manager) checkUDP(reach direct.Reach) (checks []Check) {
 	return append(checks, check)
 }
 
-func (m *Manager) checkServer(ctx context.Context, path wire.Path) Check {
+func (m *Manager) checkServer(ctx context.Context, path wire.Path, said trouble) Check {
 	check := Check{Name: fmt.Sprintf("%s %s", path.Role, path.Server.Addr)}
 	_, _ = rand.Read(path.Channel[:]) // not the vault's, whose traffic this connection would be sent
 	conn, err := m.dialer.Connect(ctx, path.Server, path.Channel)
 	if err != nil {
-		check.Detail, check.Hint = err.Error(), hint(err)
+		check.Detail, check.Hint = said.explain(err).Error(), hint(err)
 		return check
 	}
 	_ = conn.Close()
+	if said.hear(path.Role, conn.Welcome); said.err != nil {
+		check.Detail, check.Hint = said.err.Error(), hint(said.err)
+		return check
+	}
 	check.OK, check.Detail = true, fmt.Sprintf("answers in %v with the listed key", conn.RTT.Round(10*time.Microsecond))
 	if conn.Proxied {
 		check.Detail += ", through the proxy"
 	}
+	if path.Role == wire.Relay && conn.Welcome.Quota != 0 {
+		check.Detail += "; it is a mailbox listed as a relay, so it forwards but cannot help with hole punching"
+	}
 	return check
+}
+
+func limitHint(limit wire.Limit) string {
+	step := "ask its operator for more room, or list another mailbox"
+	if limit == wire.LimitAddressBytes || limit == wire.LimitAddressBoxes {
+		step = "the quota comes back over a day"
+	}
+	return "nothing is lost, and devices that are online together still sync; " + step
 }
 
 func hint(err error) string {
@@ -119,9 +152,14 @@ func hint(err error) string {
 			return "the server is newer than this device: upgrade keystead here"
 		case wire.RefusedToken:
 			return "this server is private: ask its operator for the token, and put it in the server list"
+		case wire.RefusedFull:
+			return limitHint(refused.Limit)
 		default:
 			return "the device retries by itself, and uses other servers meanwhile"
 		}
+	}
+	if refused, ok := errors.AsType[*bulkRefused](err); ok {
+		return limitHint(refused.limit)
 	}
 	var stage transport.Stage
 	if failure, ok := errors.AsType[*transport.Error](err); ok {
@@ -129,6 +167,8 @@ func hint(err error) string {
 	}
 	_, dns := errors.AsType[*net.DNSError](err)
 	switch {
+	case errors.Is(err, errNotMailbox):
+		return "move it to the relays of the server list, and run `keystead servers set`"
 	case errors.Is(err, wire.ErrWrongKey):
 		return "the server list is out of date, or this network intercepts TLS; a wss:// address passes through such networks"
 	case stage == transport.StageProxy:
@@ -138,7 +178,11 @@ func hint(err error) string {
 	case stage == transport.StageTCP:
 		return "the server is down, or this network blocks the port; if the network needs a proxy, set HTTPS_PROXY"
 	case stage == transport.StageWebSocket:
-		return "check the reverse proxy's certificate, and that it passes WebSocket upgrades to a running server"
+		return "check the reverse proxy's certificate, and that it passes WebSocket upgrades to a running server that is not full"
+	case stage == transport.StageTLS && hungUp(err):
+		return "the server hung up at once, as it does when it is full or this address is over its limits; or something else answers here"
 	}
 	return "the server is overloaded or frozen, or something else answers at this address, such as a Wi-Fi sign-in page"
 }
+
+func hungUp(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) }

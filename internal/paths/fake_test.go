@@ -24,6 +24,8 @@ type fakeServer struct {
 	down, silent         atomic.Bool
 	refusal              atomic.Pointer[wire.Refusal]
 	dials, pings, nudges atomic.Int64
+	quota                atomic.Uint32
+	idleLimit            atomic.Int64 // after which it hangs up, as a proxy would
 
 	mu    sync.Mutex
 	conns []*tls.Conn
@@ -32,6 +34,9 @@ type fakeServer struct {
 func (s *fakeServer) serve(conn *tls.Conn) {
 	defer conn.NetConn().Close()
 	for {
+		if limit := time.Duration(s.idleLimit.Load()); limit != 0 {
+			_ = conn.SetReadDeadline(time.Now().Add(limit))
+		}
 		message, err := wire.Read(conn)
 		if err != nil {
 			return
@@ -39,7 +44,7 @@ func (s *fakeServer) serve(conn *tls.Conn) {
 		var reply wire.Message
 		switch message.(type) {
 		case *wire.Hello:
-			reply = &wire.Welcome{Version: wire.Version}
+			reply = &wire.Welcome{Version: wire.Version, Quota: s.quota.Load()}
 			if refusal := s.refusal.Load(); refusal != nil {
 				reply = refusal
 			}
@@ -107,6 +112,9 @@ func inWorld(t *testing.T, n int, f func(*testing.T, *world)) {
 				path.Role = wire.Relay
 			}
 			w.servers, w.paths = append(w.servers, &fakeServer{path: path, tls: config}), append(w.paths, path)
+			if path.Role == wire.Mailbox {
+				w.servers[i].quota.Store(1 << 20)
+			}
 		}
 		w.Manager = New(Config{Dial: w.dial, NoDiscovery: true, NoPunching: true, Handle: w.record})
 		defer w.Close()

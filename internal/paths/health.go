@@ -18,7 +18,7 @@ const (
 
 var errMoved = errors.New("this device's address changed")
 
-// beat tests the connection that has gone untested longest.
+// beat tests the connection that has gone untested longest, of those that get no regular Pings.
 func (m *Manager) beat() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -28,7 +28,11 @@ func (m *Manager) beat() {
 	m.heartbeat.Reset(heartbeat)
 	var next *session
 	for _, r := range m.wanted {
-		if s := r.session; s != nil && (next == nil || s.lastTested().Before(next.lastTested())) {
+		s := r.session
+		if s == nil || r.idle.pingAfter() != 0 && !s.pingOverdue() {
+			continue
+		}
+		if next == nil || s.lastTested().Before(next.lastTested()) {
 			next = s
 		}
 	}

@@ -57,7 +57,7 @@ type Info struct {
 	Path wire.Path
 	Addr string
 	Up   bool
-	Err  error // why it is down; nil before its first dial has ended
+	Err  error // why it is down, or what it refuses while up; nil before its first dial has ended
 }
 
 // Manager keeps one device's paths. Only Close and Diagnose ever wait.
@@ -173,7 +173,7 @@ func (m *Manager) Info() []Info {
 	var all []Info
 	m.mu.Lock()
 	for path, r := range m.wanted {
-		all = append(all, Info{path, path.Server.Addr, r.session != nil, r.err})
+		all = append(all, Info{path, path.Server.Addr, r.session != nil, r.trouble.explain(r.err)})
 	}
 	m.mu.Unlock()
 	for _, d := range m.direct.Info() {

@@ -23,6 +23,8 @@ type route struct {
 	// Guarded by m.mu.
 	session *session
 	err     error
+	trouble trouble
+	idle    idleLimit
 	retry   backoff
 	dialled time.Time          // when the latest dial began
 	abandon context.CancelFunc // ends that dial
@@ -89,14 +91,30 @@ func (r *route) serve(ctx context.Context, s *session) error {
 		m.direct.AddRelay(relay)
 		defer m.direct.RemoveRelay(relay)
 	}
+	r.hear(s.conn.Welcome)
+	r.keepOpen(s)
 	m.handle(Event{Path: r.path, Up: true, Message: s.conn.Welcome})
 	return s.receive(ctx, func(message wire.Message) {
-		if packet, ok := message.(*wire.Packet); ok && direct.IsSignal(packet) {
+		switch packet, ok := message.(*wire.Packet); {
+		case !ok:
+			r.hear(message)
+		case direct.IsSignal(packet):
 			m.direct.Signal(relay, packet)
-		} else {
-			m.handle(Event{Path: r.path, Message: message})
+			return
 		}
+		m.handle(Event{Path: r.path, Message: message})
 	})
+}
+
+// hear keeps track of what the server says is wrong, and logs each new kind of it.
+func (r *route) hear(message wire.Message) {
+	r.m.mu.Lock()
+	defer r.m.mu.Unlock()
+	before := r.trouble.err
+	r.trouble.hear(r.path.Role, message)
+	if now := r.trouble.err; now != nil && (before == nil || before.Error() != now.Error()) {
+		r.m.log.Info("server does not serve", "role", r.path.Role.String(), "addr", r.path.Server.Addr, "error", now)
+	}
 }
 
 func (r *route) dial(ctx context.Context) (*session, error) {
@@ -143,6 +161,9 @@ func (r *route) failed(err error) time.Duration {
 	defer m.mu.Unlock()
 	s, wanted := r.session, !m.closed && m.wanted[r.path] == r
 	r.session, r.err = nil, err
+	if errors.Is(err, errLost) {
+		r.idle.closedAfter(time.Since(s.lastHeard()))
+	}
 	if s != nil && time.Since(r.dialled) > stableAfter {
 		r.retry = backoff{}
 		select {
@@ -154,7 +175,7 @@ func (r *route) failed(err error) time.Duration {
 		}
 	}
 	if wanted && r.retry.failures == 0 {
-		m.log.Info("path down", "role", r.path.Role.String(), "addr", r.path.Server.Addr, "error", err)
+		m.log.Info("path down", "role", r.path.Role.String(), "addr", r.path.Server.Addr, "error", r.trouble.explain(err))
 	}
 	c := m.count(r.path.Role)
 	return r.retry.next(c.down, c.roleUp > 0, errors.Is(err, errDropped))

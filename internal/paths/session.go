@@ -29,7 +29,10 @@ const (
 	receiveRate = 10000
 )
 
-var errSilent = errors.New("the server stopped answering")
+var (
+	errSilent = errors.New("the server stopped answering")
+	errLost   = errors.New("connection lost")
+)
 
 // session is one connection to a server, and the judge of whether it is alive.
 type session struct {
@@ -88,7 +91,7 @@ func (s *session) receive(ctx context.Context, deliver func(wire.Message)) error
 			if farewell != nil {
 				return farewell
 			}
-			return fmt.Errorf("connection lost: %w", err)
+			return fmt.Errorf("%w: %w", errLost, err)
 		}
 		if !limit.Allow() {
 			_ = limit.Wait(ctx)
@@ -223,6 +226,8 @@ func (s *session) lastTested() time.Time {
 	}
 	return s.tested
 }
+
+func (s *session) pingOverdue() bool { return s.lastTested().IsZero() }
 
 // owesPing needs s.mu.
 func (s *session) owesPing() bool { return !s.pinged && time.Since(s.written) > pingEvery }
