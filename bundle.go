@@ -1,6 +1,7 @@
 package keystead
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -26,10 +27,16 @@ func (v *Vault) WriteBundle(w io.Writer, all bool) error {
 // ReadBundle takes in another device's bundle, checked like anything from a server.
 // It works while locked.
 func (v *Vault) ReadBundle(r io.Reader) error {
+	began := false
 	return frames.Read(r, bundleKind, func(envelope []byte) error {
-		if err := v.do(func(c *core.Core) error { return c.Unbundle(envelope) }); err != nil {
-			return fmt.Errorf("bundle (altered, or of another vault?): %w", err)
+		var refusal error
+		err := v.do(func(c *core.Core) error { refusal = c.Unbundle(envelope); return nil })
+		if unsaved, ok := errors.AsType[unsavedError](err); ok && began {
+			return fmt.Errorf("only part of the bundle was saved: %w", unsaved.cause)
 		}
-		return nil
+		if began = true; err == nil && refusal != nil {
+			return fmt.Errorf("bundle (altered, or of another vault?): %w", refusal)
+		}
+		return err
 	})
 }

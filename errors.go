@@ -24,4 +24,21 @@ var (
 	ErrUnreached = errors.New("no mailbox and no other device answered")
 	ErrBehind    = errors.New("this device is behind")
 	ErrClosed    = errors.New("the vault is closed")
+
+	// ErrMaybeSaved says that the disk failed so late in a save that the change may yet appear.
+	// After any other error it does not. If the change was of the passphrase, keep both.
+	ErrMaybeSaved = store.ErrMaybeSaved
+	// ErrReplaced says that another program, such as a file-sync tool, has replaced or removed the
+	// files of an open vault. The vault closes itself.
+	ErrReplaced = store.ErrReplaced
+	// ErrReadOnly refuses a change in a folder that can only be read. Reading, Export and Backup work there.
+	ErrReadOnly = store.ErrReadOnly
+	// ErrNoLocks says that the folder is on a file system that cannot keep a second process out.
+	ErrNoLocks = store.ErrNoLocks
 )
+
+// unsavedError is the failure of a write that has left no trace.
+type unsavedError struct{ cause error }
+
+func (e unsavedError) Error() string { return "nothing was saved: " + e.cause.Error() }
+func (e unsavedError) Unwrap() error { return e.cause }

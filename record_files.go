@@ -33,10 +33,14 @@ func (b *chunkBatch) seal(r io.Reader) (records.File, error) {
 
 func (b *chunkBatch) flush() error {
 	chunks := b.chunks
+	size := int64(b.size)
 	if b.chunks, b.size = nil, 0; len(chunks) == 0 {
 		return nil
 	}
 	return b.v.do(func(c *core.Core) error {
+		if err := b.v.store.CanMap(size); err != nil {
+			return err
+		}
 		for _, chunk := range chunks {
 			b.stored = append(b.stored, c.PutChunk(chunk))
 		}

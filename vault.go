@@ -73,6 +73,9 @@ func newVault(ctx context.Context, o Options, create bool) (*Vault, error) {
 	}
 	v := &Vault{options: o, hooks: labhook.From(ctx), folder: folder, marks: store.Marks(o.StateDir), started: time.Now(), done: make(chan struct{})}
 	folder.NoSync = v.hooks.NoSync
+	if space := v.hooks.DiskSpace; space != nil {
+		folder.Space = func(string) (s store.Space) { s.Free, s.Total = space(); return s }
+	}
 	v.timer = time.AfterFunc(time.Hour, v.wake)
 	v.timer.Stop()
 	v.hooks.Crash = func() { _ = v.shutDown(false) }
@@ -239,21 +242,25 @@ func Create(ctx context.Context, o Options, s Setup) (v *Vault, paperKey string,
 func (v *Vault) Close() error { return v.shutDown(true) }
 
 // Done is closed once the vault is: by Close, or by itself when its store has failed and
-// cannot be read again. Status then says why.
+// cannot be read again, or has been replaced. Status then says why.
 func (v *Vault) Done() <-chan struct{} { return v.done }
 
 func (v *Vault) shutDown(clean bool) error {
 	v.mu.Lock()
+	var replaced error
 	if clean && !v.closed {
-		// All that matters is on disk already, so a failure here loses nothing.
+		// All that matters is on disk already, so a failure here loses nothing, unless the files are gone.
 		v.core.Settle()
 		v.core.Leave()
 		v.store.Last()
 		_ = v.flush()
 		_ = v.store.Settle()
+		if err := v.store.Check(); errors.Is(err, ErrReplaced) {
+			replaced = err
+		}
 		v.rejections.log(v.options.Logger)
 	}
-	manager, err := v.manager, v.closeFiles()
+	manager, err := v.manager, errors.Join(replaced, v.closeFiles())
 	v.manager = nil
 	v.mu.Unlock()
 	if manager != nil && clean {
@@ -336,6 +343,7 @@ func (v *Vault) Lock() {
 }
 
 // ChangePassphrase changes this device's passphrase. Other devices keep theirs.
+// After ErrMaybeSaved either passphrase may be the one that works, also after a restart.
 func (v *Vault) ChangePassphrase(old, next []byte) error {
 	author, id, err := v.unwrap(old)
 	if err != nil {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -49,6 +50,15 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 	return cmd
 }
 
+// passphraseFailure words a change that failed, and may have taken effect all the same.
+func passphraseFailure(cause error) error {
+	err := fmt.Errorf("change the passphrase: %w", cause)
+	if errors.Is(err, keystead.ErrMaybeSaved) || errors.Is(err, daemon.ErrInterrupted) {
+		return withHint(err, "keep both passphrases: either may be the one that works, also after a restart, until a change succeeds")
+	}
+	return err
+}
+
 func (a *app) passphraseCmd() *cobra.Command {
 	change := a.command("change", "Change this device's passphrase; the new one comes from a prompt or stdin", 0, 0, func([]string) error {
 		if err := a.attach(); err != nil {
@@ -63,7 +73,7 @@ func (a *app) passphraseCmd() *cobra.Command {
 			return err
 		}
 		if _, err := call(a, daemon.ChangePassphrase, daemon.Rekeying{Old: old, New: next}); err != nil {
-			return fmt.Errorf("change the passphrase: %w", err)
+			return passphraseFailure(err)
 		}
 		a.say("changed, on this device only; earlier copies of its folder still open with the old passphrase")
 		return nil

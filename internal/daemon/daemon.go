@@ -47,8 +47,9 @@ func (h *host) reside(ctx context.Context, passphrase []byte) error {
 	h.vault.Connect()
 	if err := h.listen(); err != nil {
 		_ = h.close()
-		return fmt.Errorf("open the control socket: %w", err)
+		return fmt.Errorf("%w: %w", ErrNoSocket, err)
 	}
+	go h.keepSocket()
 	go h.keys.rest(h.closing)
 	h.log.Info("ready", "dir", h.dir, "locked", h.keys.locked())
 	select {
@@ -79,10 +80,9 @@ func (h *host) reside(ctx context.Context, passphrase []byte) error {
 func Alone(ctx context.Context, cfg Config, work func(pairing func()) error) error {
 	cfg.Role = sole
 	var held []net.Conn
-	var listener *net.UnixListener
+	var listener *socket
 	defer func() {
-		// No other process opens the vault while this socket answers, so it is still ours.
-		closeListener(cfg.Options.Dir, listener)
+		listener.remove()
 		for _, conn := range held {
 			_ = conn.Close()
 		}

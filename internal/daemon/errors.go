@@ -15,6 +15,7 @@ var (
 	ErrPairing     = errors.New("`keystead join` is pairing this device")
 	ErrVersion     = errors.New("the running daemon is from another version of keystead")
 	ErrNotOwner    = errors.New("the control socket belongs to another user")
+	ErrNoSocket    = errors.New("the daemon cannot make its control socket in the vault's folder")
 	ErrSilent      = errors.New("the process that has the vault open does not answer")
 	ErrInterrupted = errors.New("the process that had the vault open stopped before it answered")
 )
@@ -36,6 +37,7 @@ var knownErrors = []error{
 	keystead.ErrLocalOnly, keystead.ErrClosed,
 	syscall.ENOSPC, keystead.ErrJoining,
 	keystead.ErrUnreached, keystead.ErrBehind,
+	keystead.ErrMaybeSaved, keystead.ErrReplaced, keystead.ErrReadOnly,
 }
 
 // remoteError is an error as the host reported it.

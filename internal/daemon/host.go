@@ -34,6 +34,8 @@ const (
 	// stallLimit is how long a closing host waits for a client that has stopped
 	// reading or sending a stream.
 	stallLimit = 5 * time.Second
+	// socketCheck is how often a daemon looks whether its socket is still there.
+	socketCheck = 3 * time.Second
 )
 
 // host has the vault open and runs calls on it.
@@ -52,7 +54,7 @@ type host struct {
 	close func() error
 
 	mu        sync.Mutex
-	listener  *net.UnixListener
+	listener  *socket
 	conns     map[net.Conn]struct{}
 	successor net.Conn // of the process that the host yielded to
 }
@@ -86,6 +88,8 @@ func (h *host) listen() error {
 	if h.closing.Err() != nil {
 		return nil // too late to matter
 	}
+	h.listener.remove()
+	h.listener = nil
 	l, err := listen(h.dir)
 	if err != nil {
 		return err
@@ -93,6 +97,28 @@ func (h *host) listen() error {
 	h.listener = l
 	go accept(l, h.log, h.greet)
 	return nil
+}
+
+// keepSocket makes the socket anew whenever another program has removed it, until the host closes.
+// Without one, every command would find the vault in use.
+func (h *host) keepSocket() {
+	for sleep(h.closing, socketCheck) == nil {
+		h.mendSocket()
+	}
+}
+
+func (h *host) mendSocket() {
+	lost := false
+	if h.unlessClosing(func() { lost = h.listener == nil || !h.listener.inPlace() }); !lost {
+		return
+	}
+	// If the whole folder has been swapped, the vault closes itself here, and the socket is for the next host.
+	if _, err := h.vault.Status(); err != nil {
+		return
+	}
+	if err := h.listen(); err != nil {
+		h.log.Warn("the control socket is gone, and cannot be made again", "error", err)
+	}
 }
 
 // greet answers a hello from another process.
@@ -159,7 +185,7 @@ func (h *host) shutDown() error {
 	h.mu.Lock()
 	h.stop()
 	// The socket goes before the vault's lock does, or it might be the next host's.
-	closeListener(h.dir, h.listener)
+	h.listener.remove()
 	for conn := range h.conns {
 		_ = conn.SetWriteDeadline(time.Now().Add(stallLimit))
 	}

@@ -35,9 +35,16 @@ func atSocket[T any](dir string, use func(addr string) (T, error)) (T, error) {
 	return use(filepath.Join(alias, socketName))
 }
 
+// socket is a control socket that this process listens on.
+type socket struct {
+	*net.UnixListener
+	path string
+	made fs.FileInfo
+}
+
 // listen opens the control socket. The caller has the vault open, which proves
 // that any socket already there was left by a dead process.
-func listen(dir string) (*net.UnixListener, error) {
+func listen(dir string) (*socket, error) {
 	path := filepath.Join(dir, socketName)
 	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -49,22 +56,32 @@ func listen(dir string) (*net.UnixListener, error) {
 		return nil, err
 	}
 	l.SetUnlinkOnClose(false) // the address may have been an alias
-	if err := os.Chmod(path, 0o600); err != nil {
+	made, err := os.Lstat(path)
+	if err := errors.Join(err, os.Chmod(path, 0o600)); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
-	return l, nil
+	return &socket{l, path, made}, nil
 }
 
-// closeListener undoes listen, unless l is nil.
-func closeListener(dir string, l *net.UnixListener) {
-	if l != nil {
-		_ = os.Remove(filepath.Join(dir, socketName))
-		_ = l.Close()
+// inPlace reports whether the socket's name still leads to it.
+func (s *socket) inPlace() bool {
+	named, err := os.Lstat(s.path)
+	return err == nil && os.SameFile(named, s.made)
+}
+
+// remove undoes listen, unless s is nil. In a folder that was swapped, the name may be another host's.
+func (s *socket) remove() {
+	if s == nil {
+		return
 	}
+	if s.inPlace() {
+		_ = os.Remove(s.path)
+	}
+	_ = s.Close()
 }
 
 // accept has greet answer each connection of this user's, until l is closed.
-func accept(l *net.UnixListener, log *slog.Logger, greet func(net.Conn)) {
+func accept(l *socket, log *slog.Logger, greet func(net.Conn)) {
 	for {
 		switch conn, err := l.AcceptUnix(); {
 		case errors.Is(err, net.ErrClosed):

@@ -50,6 +50,8 @@ type Hooks struct {
 	// NoSync leaves commits in the page cache, where they survive a kill but not
 	// a power loss. It is for thousands of devices that share one disk.
 	NoSync bool
+	// DiskSpace replaces the measuring of the disk, in bytes.
+	DiskSpace func() (free, total int64)
 	// OnCommit runs under the vault's lock and must not call the vault.
 	OnCommit func(Commit)
 	// OnOpen is called once in Open, with all that the store holds.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"math"
 	"math/bits"
 	"runtime"
@@ -30,14 +31,27 @@ func (s *Store) Room() int64 {
 	if s.writable() != nil {
 		return 0
 	}
-	m := measures{disk: s.folder.Space(s.folder.dir), addressBits: bits.UintSize}
-	if s.db.view(func(tx *bolt.Tx) error { m.used = tx.Size(); return nil }) != nil {
-		return 0
-	}
-	if runtime.GOOS == "windows" {
-		m.allotted = s.db.info.Size()
-	}
+	m := s.measure()
+	m.disk = s.folder.Space(s.folder.dir)
 	return m.room()
+}
+
+// CanMap refuses bulk data that this build could not map beside the records.
+func (s *Store) CanMap(size int64) error {
+	if s.writable() == nil && size > s.measure().room() {
+		return errors.New("a 32-bit program has no room for more attachments in this vault")
+	}
+	return nil
+}
+
+// measure leaves the disk unknown.
+func (s *Store) measure() measures {
+	m := measures{addressBits: bits.UintSize, used: s.db.info.Size()}
+	if runtime.GOOS == "windows" {
+		m.allotted = m.used
+	}
+	_ = s.db.view(func(tx *bolt.Tx) error { m.used = tx.Size(); return nil }) // The file's size is a safe guess.
+	return m
 }
 
 // measures are what the room for bulk data depends on.

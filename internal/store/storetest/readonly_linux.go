@@ -17,7 +17,7 @@ func ReadOnly(t *testing.T, dir string) {
 	for _, e := range entries {
 		err = errors.Join(err, os.Chmod(filepath.Join(dir, e.Name()), 0o400))
 	}
-	t.Cleanup(func() { _ = os.Chmod(dir, 0o700) }) //nolint:gosec // It is a folder, and must be removed.
+	t.Cleanup(func() { _ = os.Chmod(dir, 0o700) })                              //nolint:gosec // It is a folder, and must be removed.
 	if err := errors.Join(err, os.Chmod(dir, 0o500), obeyModes()); err != nil { //nolint:gosec // It is a folder.
 		t.Fatal(err)
 	}

@@ -1,0 +1,63 @@
+//go:build unix
+
+package keystead_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+// replaceWithCopy does to a file or a folder what a file-sync tool does. The bytes stay the same.
+func (w *world) replaceWithCopy(path string) {
+	w.Helper()
+	if data, err := os.ReadFile(path); err == nil {
+		w.ok(errors.Join(os.WriteFile(path+".tmp", data, 0o600), os.Rename(path+".tmp", path)))
+	} else {
+		w.ok(errors.Join(os.CopyFS(path+".tmp", os.DirFS(path)), os.Rename(path, path+".old"), os.Rename(path+".tmp", path)))
+	}
+}
+
+func isClosed(d *device) bool {
+	select {
+	case <-d.Done():
+		return true
+	default:
+		return false
+	}
+}
+
+func TestADeviceWhoseFilesWereReplacedAcknowledgesNothing(t *testing.T) {
+	for _, name := range []string{"vault.db", "vault.tail", "lock", "."} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 0)
+			all := w.fleet(2)
+			writer, d := all[0], all[1]
+			w.replaceWithCopy(filepath.Join(d.options.Dir, name))
+			edit := w.set(writer, "bank", "one")
+			w.eventually("the device closes itself", func() bool { return isClosed(d) })
+			if _, err := d.Status(); !errors.Is(err, keystead.ErrReplaced) || writer.Synced(edit) {
+				t.Fatalf("its status is %v, and synced is %t", err, writer.Synced(edit))
+			}
+			w.reopen(d)
+			d.Connect()
+			w.converge(all...)
+			w.expect(d, "bank", "one")
+		})
+	}
+}
+
+func TestCloseSaysThatEarlierSavesWentWithTheFiles(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("only")
+	w.set(d, "bank", "one")
+	w.ok(os.RemoveAll(d.options.Dir))
+	if err := d.Close(); !errors.Is(err, keystead.ErrReplaced) {
+		t.Fatalf("got %v", err)
+	}
+}
