@@ -9,11 +9,12 @@ import (
 
 // Options say where a device keeps its data and how it may use the network.
 type Options struct {
-	// Dir is the device's folder. It is required.
+	// Dir is the device's folder. It is required, and must not be shared with
+	// another machine or with a file-sync tool.
 	Dir string
 	// StateDir holds the second copy of the head, which exposes a swapped or
 	// restored Dir. It must not be backed up with Dir. The default is under
-	// XDG_STATE_HOME or the platform's equivalent.
+	// XDG_STATE_HOME or the platform's equivalent. An Android app must set it.
 	StateDir string
 	// Network limits what the device contacts.
 	Network Network
