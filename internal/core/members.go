@@ -81,9 +81,12 @@ func (c *Core) Remove(id format.DeviceID) error {
 	if err := c.remove(c.asSelf(), nil, id); err != nil {
 		return err
 	}
+	if err := c.shareKeys(true); err != nil {
+		return err
+	}
 	m := c.roster.Get(id)
 	c.broadcast(c.carriers(), c.dismissal(m.LinkDH, m.Removals))
-	return c.shareKeys(true)
+	return nil
 }
 
 // remove signs the removal of some devices.

@@ -58,7 +58,7 @@ func (s *Seeker) Look(c *Core, now bool) (search Search) {
 			search.Sought = append(search.Sought, p.ID)
 			search.Unsettled = search.Unsettled || !settled
 			search.Pressing = search.Pressing || differs && c.now-c.changed() < seekFor
-			search.Heard = search.Heard || c.live(p)
+			search.Heard = search.Heard || p.liveAt != 0 && c.now < p.liveAt+liveFor
 			continue
 		}
 		search.Spared = append(search.Spared, p.ID)

@@ -256,7 +256,11 @@ func (c *Core) allAnswered() bool {
 
 // Idle reports whether, as of the last Flush, the round is over and nothing more is
 // expected from any path.
-func (c *Core) Idle() bool { return c.roundOver && !c.newRound && !c.busy() }
+func (c *Core) Idle() bool {
+	// The driver has armed its timer already, and an earlier one would look like lateness.
+	defer func(wake time.Duration) { c.wake = wake }(c.wake)
+	return c.roundOver && !c.newRound && !c.busy()
+}
 
 func (c *Core) busy() bool {
 	anyUp := c.anyLink(func(l *link) bool { return l.up })
