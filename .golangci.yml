@@ -14,6 +14,7 @@ linters:
     - depguard
     - durationcheck
     - errorlint
+    - forbidigo
     - gocheckcompilerdirectives
     - gocritic
     - gosec
@@ -36,6 +37,45 @@ linters:
               desc: lying servers and the simulator must not ship in the product
             - pkg: math/rand$
               desc: use crypto/rand, or math/rand/v2 for jitter
+        # Imports point down only. docs/architecture.md shows the layers.
+        safety:
+          files:
+            - "!$test"
+            - "**/internal/{replica,legacy,history,membership,records,format,crypt,kv}/*.go"
+          list-mode: lax
+          allow:
+            - keystead.example/keystead/internal/crypt
+            - keystead.example/keystead/internal/format
+            - keystead.example/keystead/internal/history
+            - keystead.example/keystead/internal/kv
+            - keystead.example/keystead/internal/labhook
+            - keystead.example/keystead/internal/legacy
+            - keystead.example/keystead/internal/membership
+            - keystead.example/keystead/internal/parallel
+            - keystead.example/keystead/internal/records
+            - keystead.example/keystead/internal/serverlist
+            - keystead.example/keystead/internal/wire
+          deny:
+            - pkg: keystead.example/keystead
+              desc: the promises must not rest on scheduling, a disk or a network
+            - pkg: net
+              desc: the promises must not rest on a network
+            - pkg: os
+              desc: the promises must not rest on a disk
+        machine:
+          files: ["!$test", "**/internal/{store,paths,transport,direct}/*.go"]
+          deny:
+            - pkg: keystead.example/keystead/internal/core
+              desc: disks and connections know nothing of the sync logic
+            - pkg: keystead.example/keystead/internal/replica
+              desc: disks and connections know nothing of the sync logic
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^time\.(Now|Since|Until|Sleep|After|AfterFunc|NewTimer|NewTicker|Tick)$
+          msg: what is accepted, stored and signed has no clock or timer of its own
+        - pattern: ^wire\.Path$
+          msg: what is accepted, stored and signed must not depend on a path
     errcheck:
       exclude-functions:
         - fmt.Fprint
@@ -68,6 +108,10 @@ linters:
       # Only a Close that ends a write can lose data, and those are checked.
       - linters: [errcheck]
         source: '^\s*defer .*\.Close\(\)'
+      - linters: [forbidigo]
+        path-except: ^internal/(replica|legacy|history|membership|records|format|kv)/
+      - linters: [forbidigo]
+        path: _test\.go$
       # Test fixtures use loose file modes and weak parameters on purpose.
       - linters: [gosec]
         path: _test\.go$

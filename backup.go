@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/frames"
 	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/replica"
 )
 
 // A backup's first frame seals a fresh key to the paper key. Each later frame is a
@@ -53,7 +54,7 @@ func (v *Vault) backUp(w io.Writer) error {
 		if err := emit(sealedKey); err != nil {
 			return err
 		}
-		err := core.Dump(v.store, func(w kv.Write) error {
+		err := replica.Dump(v.store, func(w kv.Write) error {
 			if batch, size = append(batch, w), size+len(w.Value)+64; size < backupBatch {
 				return nil
 			}
@@ -85,7 +86,7 @@ func readBackup(r io.Reader, paper *crypt.Author, commit func([]kv.Write) error)
 		}
 		var batch []kv.Write
 		data, err := key.Open(frame, binary.BigEndian.AppendUint64(nil, index-1))
-		if err != nil || format.Decode(data, &batch) != nil || slices.ContainsFunc(batch, func(w kv.Write) bool { return !core.InBackup(w) }) {
+		if err != nil || format.Decode(data, &batch) != nil || slices.ContainsFunc(batch, func(w kv.Write) bool { return !replica.InBackup(w) }) {
 			return errAltered
 		}
 		ended = len(batch) == 0

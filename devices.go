@@ -13,6 +13,7 @@ import (
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/names"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/store"
 	"keystead.example/keystead/internal/words"
 )
@@ -116,7 +117,7 @@ func Recover(ctx context.Context, o Options, r Recovery, backup io.Reader) (*Vau
 				return err
 			}
 			err = v.do(func(c *core.Core) error { return c.Recover(paper, d, wrapped, r.KeepOthers) })
-			if errors.Is(err, core.ErrPaperKey) {
+			if errors.Is(err, replica.ErrPaperKey) {
 				return kindError{err, ErrPassphrase}
 			}
 			return err

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/replica"
 )
 
 const (
@@ -169,7 +170,7 @@ func (v *Vault) recoverFrom(cause error) error {
 		c.Unlock(author)
 	}
 	v.core = c
-	v.publish(core.Output{StatusChanged: true})
+	v.publish(core.Output{Transaction: replica.Transaction{StatusChanged: true}})
 	return v.fault
 }
 

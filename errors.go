@@ -3,8 +3,8 @@ package keystead
 import (
 	"errors"
 
-	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/store"
 )
 
@@ -15,11 +15,11 @@ var (
 	ErrInUse      = store.ErrInUse
 	ErrDamaged    = kv.ErrDamaged
 	ErrPassphrase = errors.New("wrong passphrase")
-	ErrLocked     = core.ErrLocked
-	ErrNotFound   = core.ErrNotFound
-	ErrNotPaired  = core.ErrNotPaired
+	ErrLocked     = replica.ErrLocked
+	ErrNotFound   = replica.ErrNotFound
+	ErrNotPaired  = replica.ErrNotPaired
 	// ErrJoining says that a Join was cut short. Connect or Sync completes it.
-	ErrJoining   = core.ErrJoining
+	ErrJoining   = replica.ErrJoining
 	ErrLocalOnly = errors.New("some edits are still local-only, on this device alone")
 	ErrUnreached = errors.New("no mailbox and no other device answered")
 	ErrBehind    = errors.New("this device is behind")

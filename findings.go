@@ -9,6 +9,7 @@ import (
 
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
 )
 
 // Finding is something that the device noticed about the history, a peer or a server.
@@ -81,13 +82,13 @@ func VerifyProof(proof []byte) (string, error) {
 }
 
 // describe puts a finding into words. It must be called under the lock.
-func (v *Vault) describe(f core.Finding) Finding {
+func (v *Vault) describe(f replica.Finding) Finding {
 	out := Finding{
 		ID: f.ID, Kind: string(f.Kind), Severity: [...]string{"info", "warning", "alarm"}[f.Kind.Severity()], Server: f.Server,
 		First: time.UnixMilli(f.First).UTC(), Last: time.UnixMilli(f.Last).UTC(), Count: f.Count,
 		HasProof: f.Proof != nil, Acknowledged: f.Acknowledged, Resolved: f.Resolved,
 	}
-	if f.Kind == core.Diverged {
+	if f.Kind == replica.Diverged {
 		f.Devices = []format.DeviceID{f.Devices[0], v.core.ID()}
 	}
 	var names [2]string
@@ -101,13 +102,13 @@ func (v *Vault) describe(f core.Finding) Finding {
 
 // wording says what happened, what is still safe, and what to do. Commands name a
 // device by its ID, since a name is its owner's text and must not reach a shell.
-func wording(f core.Finding, first, second string) (what, safe, next string) {
+func wording(f replica.Finding, first, second string) (what, safe, next string) {
 	remove := func(i int) string { return "keystead devices remove " + f.Devices[i].String()[:shortID] }
 	switch f.Kind {
-	case core.Diverged:
+	case replica.Diverged:
 		return "This device and " + first + " each had changes that the other lacked, as after editing offline.",
 			"Both sides' edits are kept and merged.", ""
-	case core.Equivocation:
+	case replica.Equivocation:
 		what = "The key of " + first + " signed two different histories. That device was restored from a backup or copied, or its key was stolen."
 		if f.Proof == nil && f.Confessed {
 			what += " It says so itself; the proof follows once the second history has arrived."
@@ -116,32 +117,32 @@ func wording(f core.Finding, first, second string) (what, safe, next string) {
 		}
 		return what, "Both histories are kept, no edit is lost, and the vault stays writable.",
 			"if you restored or copied it, run `keystead renew` there; if not, `" + remove(0) + "`"
-	case core.ServerFault:
+	case replica.ServerFault:
 		return "The mailbox at " + strconv.Quote(f.Server) + " showed your devices different histories, and signed both.",
 			"It could only delay edits, never read or change them. All your devices are leaving it.",
 			"`keystead forks export " + f.ID + "` gives the proof for whoever publishes your server list"
-	case core.ServerReset:
+	case replica.ServerReset:
 		what = "The mailbox at " + strconv.Quote(f.Server) + " restarted with less than it had signed for."
 		if f.Detail != "" {
 			return what + " It has done so twice.", "Nothing is lost. All your devices are leaving it.", "keystead forks ack " + f.ID
 		}
 		return what, "Nothing is lost: your devices refill it, and leave it if this happens again.", "keystead forks ack " + f.ID
-	case core.Stale:
+	case replica.Stale:
 		return "Nothing fresh has come from " + first + " for a long time. It may be switched off, or every server may be hiding it.",
 			"Everything on this device is intact, but " + first + " may have edits that have not arrived.",
 			"run `keystead sync` on both, then compare the fingerprints in `keystead status`"
-	case core.Contested:
+	case replica.Contested:
 		return first + " tried to remove " + second + " although it was being removed itself. One of them may be in a thief's hands.",
 			"No device has been wiped, and the paper key overrules both.",
 			"check `keystead devices`; if it lists a device that you do not hold, run `keystead recover` on one that you do"
-	case core.Disputed:
+	case replica.Disputed:
 		return first + " signed a summary of the vault that does not match this device's history. That device is in other hands or was misled by one that is, or it was restored from a very old backup.",
 			"Nothing on this device is lost. Once unlocked it corrects the others, and any value that only they had is listed as held.",
 			"`keystead held`; if it is not in your hands, `" + remove(0) + "`"
-	case core.Restored:
+	case replica.Restored:
 		return "This device holds less than it once did. Its data was restored from a backup, or copied to a second machine.",
 			"Nothing that it wrote is lost, and the other devices refill it.", "run `keystead sync`, then `keystead renew`"
-	case core.Unpaired:
+	case replica.Unpaired:
 		return "This device is no longer paired: it was removed, or the device that paired it was.",
 			"Its records can still be read and exported. It gets no new ones and cannot edit.",
 			"`keystead devices` says who did it; `keystead join` pairs it again, and `keystead recover` overrules a thief"

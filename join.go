@@ -87,7 +87,7 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 			return nil, errors.New("the answer did not come from the device that showed the code: someone else has seen it")
 		}
 		if j.earlier != nil {
-			err = c.Inherit(j.earlier)
+			err = c.Inherit(j.earlier.Replica)
 		}
 		return c, err
 	}, j.setEarlierAside)

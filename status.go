@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/words"
 )
 
@@ -124,9 +125,9 @@ func (v *Vault) Status() (s Status, err error) {
 		for _, f := range c.Findings() {
 			switch severity := f.Kind.Severity(); {
 			case f.Acknowledged || f.Resolved:
-			case severity == core.Alarm:
+			case severity == replica.Alarm:
 				s.Alarms = append(s.Alarms, v.describe(f))
-			case severity == core.Warning:
+			case severity == replica.Warning:
 				s.Warnings = append(s.Warnings, v.describe(f))
 			}
 		}
@@ -135,7 +136,7 @@ func (v *Vault) Status() (s Status, err error) {
 	return s, err
 }
 
-func (v *Vault) device(s core.DeviceStatus) Device {
+func (v *Vault) device(s replica.DeviceStatus) Device {
 	d := Device{
 		ID: s.ID.String(), Name: s.Name, Self: s.ID == v.core.ID(), State: deviceState(s.Member), AddedBy: v.deviceName(s.Admission.Author),
 		Behind: s.Behind, Ahead: s.Ahead, Current: s.Current, Route: s.Route, ClockSkew: s.Skew,

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/replica"
 )
 
 // localSearch is how long Sync waits for a link to a peer on the local network.
@@ -59,7 +60,7 @@ func (v *Vault) Sync(ctx context.Context) error {
 // verdict says in which ways a round fell short. It needs the lock.
 func (v *Vault) verdict(r round) error {
 	status := v.core.Status()
-	peers := slices.DeleteFunc(status.Devices, func(d core.DeviceStatus) bool { return d.ID == v.core.ID() || !d.Paired() })
+	peers := slices.DeleteFunc(status.Devices, func(d replica.DeviceStatus) bool { return d.ID == v.core.ID() || !d.Paired() })
 	hasServers := v.core.Servers() != nil && !v.options.Network.NoServers
 	var shortfalls []error
 	if status.LocalOnly > 0 {
@@ -86,10 +87,10 @@ func (s sentence) Error() string   { return strings.Join(mapped(s, error.Error),
 func (s sentence) Unwrap() []error { return s }
 
 // heard reports whether a peer has provably spoken during the round.
-func (r round) heard(peer core.DeviceStatus) bool { return !peer.Heard.Before(r.began) }
+func (r round) heard(peer replica.DeviceStatus) bool { return !peer.Heard.Before(r.began) }
 
 // lacks names what the device knows that it has yet to receive.
-func (r round) lacks(status core.Status, peers []core.DeviceStatus) (what []string) {
+func (r round) lacks(status replica.Status, peers []replica.DeviceStatus) (what []string) {
 	if status.Restored {
 		what = append(what, "what it held before it was restored")
 	}

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -50,7 +50,7 @@ func TestEchoedTimeStaysPrintable(t *testing.T) {
 	s := format.Statement{Device: d[1].ID(), Counter: 1 << 20, Rows: []format.Row{{Device: d[0].ID(), Echo: d[0].Mark().Counter, EchoTime: 1 << 60}}}
 	d[0].put("ends the lease")
 	d[0].take(steal(d[1]).seal(d[0], &format.Letter{Statement: format.NewStatement(d[1].Vault(), s, d[1].keys.Link.Sign).Raw}))
-	if slices.ContainsFunc(d[0].Status().Devices, func(s core.DeviceStatus) bool { _, err := s.Heard.MarshalJSON(); return err != nil }) {
+	if slices.ContainsFunc(d[0].Status().Devices, func(s replica.DeviceStatus) bool { _, err := s.Heard.MarshalJSON(); return err != nil }) {
 		t.Fatal("a peer has made the status impossible to encode")
 	}
 }

@@ -25,7 +25,7 @@ type announcing struct {
 
 // haveNews notes that peers should hear this device's next statement.
 func (c *Core) haveNews() {
-	c.restate, c.announce, c.newsIn, c.roundedUp = true, true, [2][]byte{}, false
+	c.announce, c.newsIn, c.roundedUp = true, [2][]byte{}, false
 }
 
 // announceNews sends new revisions at once, and other news when it is due. It reports whether
@@ -51,7 +51,7 @@ func (c *Core) announceNews() (everyone bool) {
 		}
 	}
 	if len(now) > 0 && len(c.peers) > 0 {
-		c.broadcast(now, c.seal(c.push(c.fresh), linkKeys(c.peers)...))
+		c.broadcast(now, c.Seal(c.push(c.fresh), linkKeys(c.peers)...))
 	}
 	if c.awaitsRoundup() {
 		c.sooner(&c.remindAt, 2*c.leisure()+3*debounce)
@@ -90,7 +90,7 @@ func (c *Core) roundUp(receipts []format.Receipt) {
 		}
 	}
 	if c.roundupAt = 0; len(c.peers) > 0 && (letter.Gossip != nil || receipts != nil) {
-		c.broadcast(c.carriers(), c.seal(letter, linkKeys(c.peers)...))
+		c.broadcast(c.carriers(), c.Seal(letter, linkKeys(c.peers)...))
 	}
 }
 
@@ -99,10 +99,10 @@ func (c *Core) noteBroadcast(l *link, p *peer, m *mail) {
 	if p == nil || m.Purpose != format.Tell {
 		return
 	}
-	if len(m.revisions) > 0 {
+	if len(m.Revisions) > 0 {
 		l.pusher = p
 	}
-	if m.stmt == nil && slices.ContainsFunc(m.Gossip, c.hasNews) && c.leavesTo(p) {
+	if m.Stated == nil && slices.ContainsFunc(m.Gossip, c.hasNews) && c.leavesTo(p) {
 		l.untold, l.pusher = false, nil
 		c.roundedUp = c.roundedUp || l.Role != wire.Mailbox
 		if !c.awaitsRoundup() {

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"testing"
 
-	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/replica"
 )
 
 // Whatever happens while the records are being merged, they end as those of a device that starts afterwards.
@@ -61,7 +61,7 @@ func TestLockingDuringAMergeKeepsNoRecords(t *testing.T) {
 	r.ok(err)
 	reader.Lock()
 	work()
-	if _, err := reader.Records(); !errors.Is(err, core.ErrLocked) {
+	if _, err := reader.Records(); !errors.Is(err, replica.ErrLocked) {
 		t.Errorf("Records gives %v", err)
 	}
 }

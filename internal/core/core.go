@@ -1,4 +1,4 @@
-// Package core is one device's side of the protocol, with no I/O, clock or
+// Package core schedules a replica's dealings with peers and servers, with no I/O, clock or
 // randomness of its own. A driver feeds it messages and commands, then calls
 // Flush, makes the returned writes durable, and only then sends anything.
 //
@@ -10,26 +10,14 @@
 package core
 
 import (
-	"errors"
 	"io"
 	"time"
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/kv"
-	"keystead.example/keystead/internal/labhook"
-	"keystead.example/keystead/internal/membership"
-	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
-)
-
-// Errors that callers can tell apart.
-var (
-	ErrLocked    = errors.New("the vault is locked")
-	ErrNotPaired = errors.New("this device is no longer paired")
-	ErrJoining   = errors.New("this device has not received the whole vault yet")
-	ErrNotFound  = records.ErrNotFound
 )
 
 // Config is everything that a Core takes from outside.
@@ -63,12 +51,7 @@ type Rejection struct {
 
 // Output is what the driver must do, in the order of its fields.
 type Output struct {
-	// Unverified says that Writes erase history on other members' word alone, so a
-	// backup of the disk as it stands is worth keeping.
-	Unverified bool
-	Writes     []kv.Write
-	// Scrub says that Writes replace data that should not linger in free space.
-	Scrub bool
+	replica.Transaction
 	Sends []Send
 	Drop  []wire.Path
 	// If Moved, Want lists the server paths to keep open and Meet the secrets of direct links.
@@ -76,85 +59,69 @@ type Output struct {
 	Want  []wire.Path
 	Meet  [][32]byte
 	// Wake is how soon Flush must be called again.
-	Wake time.Duration
-
-	Changed, StatusChanged bool
-	Findings               []Finding
-	Rejections             []Rejection
-	Trace                  labhook.Commit
+	Wake       time.Duration
+	Rejections []Rejection
 }
 
-// Core is one device's copy of one vault.
+// Core is a replica, and this device's plans for sending and fetching.
 type Core struct {
+	*replica.Replica
 	cfg Config
 	out Output
-	err error // the first failed read
 
 	// Time is read once per input. Deadlines are on the monotonic clock, where zero means none.
 	now, wake               time.Duration
 	late, lateAt, starvedAt time.Duration
 	wall                    int64
+	saveAt                  time.Duration // when changes to state that nothing waits for are written
 
-	self    identity
-	backup  bool // self is the device that wrote a backup, not this one
-	id      format.DeviceID
-	link    *crypt.Link
-	post    *crypt.Post
-	secret  crypt.Secret
-	state   state
-	pending map[cell][]byte
-	saveAt  time.Duration // when changes to state that nothing waits for are written
-
-	graph       *history.Graph
-	acts        map[format.Hash]*act
-	unenacted   []*format.Revision
-	checkpoints []*act
-	orphans     []orphan
-	roster      *membership.Roster
-	peers       []*peer
-	findings    []*Finding
-	stock
+	peers []*peer
 	session
-	unlocked
 }
 
-// unlocked is what only the passphrase releases.
-type unlocked struct {
-	author     *crypt.Author
-	keys       crypt.Keyring
-	writeKey   *format.KeyID
-	records    *records.State // nil until needed
-	saving     []byte         // the plaintext of the edit being saved
-	unreadable int            // edits of paired devices whose key has not arrived
-}
-
-func newCore(cfg Config) *Core {
-	if cfg.Seal == nil {
-		cfg.Seal = crypt.SealTo
-	}
-	if cfg.CheckpointEvery == 0 {
-		cfg.CheckpointEvery = checkpointEvery
-	}
-	if cfg.TrailSteps == 0 {
-		cfg.TrailSteps = format.MaxTrailSteps
-	}
-	c := &Core{cfg: cfg, pending: map[cell][]byte{}, acts: map[format.Hash]*act{}, graph: history.New()}
-	c.state.makeMaps()
-	c.chunks, c.staged = map[format.Hash]int{}, map[format.Hash]bool{}
+// start returns a core whose replica has been filled.
+func start(cfg Config, fill func(*replica.Replica) error) (*Core, error) {
+	c := &Core{cfg: cfg}
 	c.byPath, c.dismissed = map[wire.Path]*link{}, map[format.PublicKey]time.Duration{}
-	c.restate, c.chores = true, true
-	c.tick()
-	return c
+	inner := replica.Config{
+		Disk: cfg.Disk, Wall: c.readClocks, Rand: cfg.Rand, Observer: observer{c}, Seal: cfg.Seal,
+		CheckpointEvery: cfg.CheckpointEvery, TrailSteps: cfg.TrailSteps,
+	}
+	if cfg.AlwaysOn {
+		inner.Beacon = beacon
+	}
+	c.Replica = replica.New(inner)
+	if err := fill(c.Replica); err != nil {
+		return nil, err
+	}
+	return c, nil
 }
 
-// tick reads the clocks. A jump between them is a sleep or a change of date, after
-// which nothing heard earlier is recent.
-func (c *Core) tick() {
+// Open reads a device from its disk, locked and offline.
+func Open(cfg Config) (*Core, error) { return start(cfg, (*replica.Replica).Load) }
+
+// OpenBackup opens a backup as replica.LoadBackup does.
+func OpenBackup(cfg Config) (*Core, error) { return start(cfg, (*replica.Replica).LoadBackup) }
+
+// Create starts a vault as replica.Create does.
+func Create(cfg Config, d *crypt.Device, wrapped crypt.Wrapped, paper *format.Identity, servers []byte) (*Core, error) {
+	return start(cfg, func(r *replica.Replica) error { return r.Create(d, wrapped, paper, servers) })
+}
+
+// Join starts a newcomer as replica.Join does.
+func Join(cfg Config, d *crypt.Device, wrapped crypt.Wrapped, hint format.VaultHint, welcome []byte) (*Core, error) {
+	return start(cfg, func(r *replica.Replica) error { return r.Join(d, wrapped, hint, welcome) })
+}
+
+// readClocks returns the time of day. A jump between the two clocks is a sleep or a change of
+// date, after which nothing heard earlier is recent.
+func (c *Core) readClocks() int64 {
 	now, wall := c.cfg.Mono()+epoch, c.cfg.Wall().UnixMilli()
 	if c.now != 0 && (time.Duration(wall-c.wall)*time.Millisecond-(now-c.now)).Abs() > clockJump {
 		c.newRound = true
 	}
 	c.now, c.wall = now, wall
+	return wall
 }
 
 // lag is how far behind its timers this device has lately run. What seems slow to a
@@ -181,15 +148,9 @@ func (c *Core) sooner(deadline *time.Duration, d time.Duration) {
 	}
 }
 
-// since returns how long ago a time of day was, and is never negative.
-func (c *Core) since(wall int64) time.Duration {
-	const century = 100 * 365 * 24 * 3600 * 1000
-	return time.Duration(min(max(c.wall-wall, 0), century)) * time.Millisecond
-}
-
 // Flush finishes the work that inputs have left, and hands over what must be done.
 func (c *Core) Flush() (Output, error) {
-	c.tick()
+	c.Tick()
 	if late := c.now - c.wake; c.wake != 0 && c.online && late > c.lag() {
 		if c.late, c.lateAt = min(late, liveFor), c.now; late > debounce {
 			c.starvedAt = c.now
@@ -199,8 +160,8 @@ func (c *Core) Flush() (Output, error) {
 	if c.speakUp(); c.newRound {
 		c.startRound()
 	}
-	c.doChores()
-	c.catchUp()
+	c.doUpkeep()
+	c.CatchUp()
 	c.hearConfessions()
 	if c.online {
 		c.speak()
@@ -212,17 +173,20 @@ func (c *Core) Flush() (Output, error) {
 		c.announce, c.fresh = false, nil
 	}
 	c.choosePaths()
-	if len(c.out.Writes) > 0 || c.due(c.saveAt) {
-		c.saveState()
+	changes, err := c.Commit(!c.MustWrite() && c.due(c.saveAt))
+	if len(changes.Writes) > 0 {
+		c.saveAt = 0
 	}
-	if c.chores {
+	if c.UpkeepDue() {
 		c.wake = c.now
 	}
 	out := c.out
-	out.Wake = c.wake - c.now
-	c.out = Output{}
-	clear(c.pending)
-	return out, c.err
+	changes.StatusChanged = changes.StatusChanged || out.StatusChanged
+	out.Transaction, out.Wake, c.out = changes, c.wake-c.now, Output{}
+	for _, fault := range changes.Faults {
+		out.Rejections = append(out.Rejections, Rejection{Err: fault})
+	}
+	return out, err
 }
 
 // Settle makes the next Flush write all that is only in memory.
@@ -245,17 +209,3 @@ func (c *Core) reject(l *link, err error) {
 	}
 	c.out.Rejections = append(c.out.Rejections, r)
 }
-
-// Vault returns the vault's ID.
-func (c *Core) Vault() format.Hash { return c.self.Vault }
-
-// ID returns this device's ID.
-func (c *Core) ID() format.DeviceID { return c.id }
-
-// Roster returns the current membership. It is never changed in place.
-func (c *Core) Roster() *membership.Roster { return c.roster }
-
-// Graph returns the stored history, for reading.
-func (c *Core) Graph() *history.Graph { return c.graph }
-
-func (c *Core) me() *membership.Member { return c.roster.Get(c.id) }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -66,9 +66,10 @@ func (c *Core) fetching() bool {
 // fetch keeps one request in flight in each lane while anything is missing.
 func (c *Core) fetch() {
 	if !slices.ContainsFunc(c.peers, c.behind) {
-		c.marks, c.fetches[revisionLane] = nil, fetch{}
+		c.DropHints()
+		c.fetches[revisionLane] = fetch{}
 	}
-	if len(c.missing) == 0 {
+	if len(c.MissingChunks()) == 0 {
 		c.fetches[chunkLane] = fetch{}
 	}
 	for lane := range c.fetches {
@@ -78,15 +79,10 @@ func (c *Core) fetch() {
 			c.slowest = min(max(2*c.slowest, c.patience()), maxPatience)
 			c.finish(lane, f.progress)
 		}
-		if c.fetches[lane].source == nil && c.me().Standing() != removed {
+		if c.fetches[lane].source == nil && c.Self().Standing() != membership.Removed {
 			c.startFetch(lane)
 		}
 	}
-}
-
-// mayHaveChunks reports whether some missing chunk is not one that the peer asks for itself.
-func (c *Core) mayHaveChunks(p *peer) bool {
-	return slices.ContainsFunc(c.missing, func(h format.Hash) bool { return !slices.Contains(p.want, h) })
 }
 
 // answerTime is how long to wait for an answer on a path. Other paths' slowness counts
@@ -98,7 +94,7 @@ func (c *Core) answerTime(l *link) time.Duration {
 func (c *Core) startFetch(lane int) {
 	var choices []fetch
 	for _, p := range c.peers {
-		if lane == revisionLane && (!c.behind(p) || c.awaitingBase(p)) || lane == chunkLane && !c.mayHaveChunks(p) {
+		if lane == revisionLane && (!c.behind(p) || c.fetches[chunkLane].source != nil && c.AwaitsSnapshotOf(p.Peer)) || lane == chunkLane && !c.MayHaveChunks(p.Peer) {
 			continue
 		}
 		for _, s := range p.sources {
@@ -120,7 +116,7 @@ func (c *Core) startFetch(lane int) {
 	}
 	unlikely := map[*peer]int{}
 	for _, p := range c.peers {
-		if lane == chunkLane && len(choices) > 0 && !c.hasChunksFor(p) {
+		if lane == chunkLane && len(choices) > 0 && !c.HasChunksFor(p.Peer) {
 			unlikely[p] = 1
 		}
 	}
@@ -138,24 +134,6 @@ func (c *Core) startFetch(lane int) {
 	}
 }
 
-// hasChunksFor reports whether a peer's statement shows that it holds a chunk missing here.
-func (c *Core) hasChunksFor(p *peer) bool {
-	holds := func(r format.Ref) bool {
-		row := p.stmt.Row(r.Author)
-		return row != nil && history.TopOf(p.frontier, r.Author) >= r.Seq && (row.Gap == 0 || row.Gap > r.Seq)
-	}
-	offered := func(h format.Hash) bool { return c.missesChunk(h) && !slices.Contains(p.want, h) }
-	return slices.ContainsFunc(c.incomplete, func(n *history.Node) bool { return holds(n.Ref) }) ||
-		slices.ContainsFunc(c.checkpoints, func(k *act) bool {
-			return (k.Author == p.ID || slices.Contains(p.stmt.Bases, k.Hash.Short())) && slices.ContainsFunc(k.Chunks, offered)
-		})
-}
-
-func (c *Core) missesChunk(h format.Hash) bool {
-	size, listed := c.chunks[h]
-	return listed && size == 0
-}
-
 // request asks a source, and reports whether there was anything to ask it for.
 func (c *Core) request(lane int, f *fetch) bool {
 	s := f.source
@@ -171,9 +149,9 @@ func (c *Core) request(lane int, f *fetch) bool {
 	if lane == chunkLane {
 		purpose = format.PullChunks
 	}
-	letter := c.enclose(c.ask(purpose), c.urgentActs([]*peer{f.peer}), nil)
+	letter := c.Enclose(c.ask(purpose), c.UrgentActs(facts([]*peer{f.peer})), nil)
 	f.serial = letter.Serial
-	packet := &wire.Packet{Data: c.seal(letter, f.peer.LinkDH)}
+	packet := &wire.Packet{Data: c.Seal(letter, f.peer.LinkDH)}
 	if s.fails[lane] == 0 && !c.copied(f.peer) {
 		packet.Peer = s.conn // After a failure the peer may be on another connection.
 	}
@@ -192,9 +170,8 @@ func (c *Core) finish(lane int, progress bool) {
 	s.fails[lane]++
 	s.link.failedAt[lane] = c.now
 	s.retryAt[lane] = c.now + min(debounce<<s.fails[lane], retryCap)
-	if lane == chunkLane && len(c.missing) > format.MaxWant {
-		// Chunks that nobody has must not hide the others.
-		c.missing = slices.Concat(c.missing[format.MaxWant:], c.missing[:format.MaxWant])
+	if lane == chunkLane {
+		c.RotateWants()
 	}
 }
 
@@ -215,46 +192,13 @@ func (c *Core) takeAnswer(p *peer, m *mail) {
 	for lane, f := range c.fetches {
 		if f.peer == p && f.serial == m.Serial && f.source.deposit == nil {
 			// Every copy of a device answers, and only one may have anything.
-			progress := c.markRepeats(m) || m.progress
+			progress := c.NoteRepeats(m.Mail) || m.Progress
 			// A page with nothing new may be a replay, and buys its path no time.
 			if last := m.Purpose == format.Answer && (progress || !c.copied(p)); last || progress {
 				c.answerCame(lane, progress, last)
 			}
 		}
 	}
-}
-
-// markRepeats handles a page that held nothing new. That happens when a chain has
-// branched, so that the sender cannot tell from our tips what we hold. It reports
-// whether the next request will say more.
-func (c *Core) markRepeats(m *mail) (marked bool) {
-	if m.progress {
-		return false
-	}
-	marked = m.marked
-	for _, r := range m.repeats {
-		i := slices.IndexFunc(c.marks, func(o format.Ref) bool { return o.Author == r.Author })
-		switch {
-		case c.graph.Get(r.Hash) == nil || slices.Contains(c.graph.Tips(r.Author), r):
-		case i < 0:
-			c.marks, marked = append(c.marks, r), true
-		case c.marks[i].Seq < r.Seq:
-			c.marks[i], marked = r, true
-		}
-	}
-	return marked
-}
-
-// markBranches marks the chains in which a missing parent lies below this device's tip. Its
-// sender has taken that tip to lead to it, and two such devices would wait for each other.
-func (c *Core) markBranches(parents []format.Ref) (marked bool) {
-	for _, p := range parents {
-		known := func(m format.Ref) bool { return m.Author == p.Author }
-		if !c.graph.Holds(p) && p.Seq <= c.graph.Top(p.Author) && !slices.ContainsFunc(c.marks, known) {
-			c.marks, marked = append(c.marks, format.Ref{Author: p.Author}), true
-		}
-	}
-	return marked
 }
 
 // retryAll notes that revisions which lacked their parents may have them now.
@@ -275,12 +219,12 @@ func (c *Core) retryAll() {
 func (c *Core) progressed(m *mail) {
 	c.retryAll()
 	// Part-way through catching up, one acknowledgement at the end does for all.
-	if m.Purpose == format.Answer && slices.ContainsFunc(c.peers, func(p *peer) bool { return p.ID != m.sender.ID && c.live(p) && c.behind(p) }) {
+	if m.Purpose == format.Answer && slices.ContainsFunc(c.peers, func(p *peer) bool { return p.ID != m.Sender.ID && c.live(p) && c.behind(p) }) {
 		return
 	}
 	var hub *link
 	if m.link != nil && m.link.box != nil {
 		hub = m.link // The sender may have no other way to hear our acknowledgement.
 	}
-	c.owe(m.sender.ID, hub)
+	c.owe(m.Sender.ID, hub)
 }

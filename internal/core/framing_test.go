@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/replica"
 )
 
 // checkpoint signs a true snapshot of a device's records at its frontier, and returns it with its chunk.
@@ -126,7 +126,7 @@ func TestPaddedTrailDoesNotFrameAnHonestDevice(t *testing.T) {
 	owner.purge("mail")
 	meet(owner, other)
 	for _, m := range []*member{owner, other} {
-		for _, f := range slices.Concat(m.found(core.Equivocation), m.found(core.Disputed)) {
+		for _, f := range slices.Concat(m.found(replica.Equivocation), m.found(replica.Disputed)) {
 			if f.Devices[0] != stolen.ID() {
 				_, err := format.VerifyProof(f.Proof)
 				t.Errorf("%v about an honest device; its proof verifies: %v", f.Kind, err == nil)
@@ -152,7 +152,7 @@ func TestBranchPastHearsayIsStillProved(t *testing.T) {
 	clone.put("second")
 	d[2].take(clone.envelopes()...)
 	d[2].take(restored.envelopes()...)
-	found := d[2].found(core.Equivocation)
+	found := d[2].found(replica.Equivocation)
 	if len(found) != 1 {
 		t.Fatal(found)
 	}

@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/mailbox"
 	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 	"keystead.example/keystead/lab/memdisk"
 )
@@ -195,7 +196,7 @@ func FuzzMailboxReplies(f *testing.F) {
 				}
 			}
 		}
-		if owner.step(&frontier); len(owner.found(core.Restored)) > 0 || !owner.has("mine") {
+		if owner.step(&frontier); len(owner.found(replica.Restored)) > 0 || !owner.has("mine") {
 			t.Fatal("a mailbox harmed the device, or made it think that it was restored")
 		}
 	})

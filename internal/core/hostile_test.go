@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/mailbox"
 	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -122,7 +122,7 @@ func TestLockedThiefCannotFrameAMailbox(t *testing.T) {
 	}
 	thief := steal(d[1])
 	thief.send(d[0], thief.sign(h, nil))
-	if slices.ContainsFunc(d[0].found(core.ServerFault), func(f core.Finding) bool { return f.Server == honest.Addr }) {
+	if slices.ContainsFunc(d[0].found(replica.ServerFault), func(f replica.Finding) bool { return f.Server == honest.Addr }) {
 		t.Fatal("an honest mailbox is named in an alarm with proof")
 	}
 }
@@ -152,7 +152,7 @@ func TestRemovedDeviceCannotFloodFindings(t *testing.T) {
 		cuts := []format.Cut{{Device: format.DeviceID{i}}, {Device: d[0].ID()}}
 		thief.send(d[0], thief.sign(format.Header{Kind: format.Remove, Op: &format.Op{Cuts: cuts}}, make([]byte, 32)))
 	}
-	if n := len(d[0].found(core.Contested)); n != 1 {
+	if n := len(d[0].found(replica.Contested)); n != 1 {
 		t.Fatalf("%d contested findings, want 1", n)
 	}
 }
@@ -292,7 +292,7 @@ func TestMailboxCannotFrameADeviceAsRestored(t *testing.T) {
 	again.Up(liar, welcome)
 	again.flush()
 	again.Receive(liar, &wire.Notice{Slot: last})
-	if again.flush(); len(again.found(core.Restored)) > 0 {
+	if again.flush(); len(again.found(replica.Restored)) > 0 {
 		t.Fatal("a replayed deposit raised the restored alarm")
 	}
 }

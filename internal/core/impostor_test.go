@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
 )
 
 // Both ends can derive an envelope's key, so a copy of a device's locked folder can seal to
@@ -38,7 +38,7 @@ func TestNoNodHidesAClone(t *testing.T) {
 	n.b.hear(n.relay, greeting)
 	n.elapsed += 3 * time.Second
 	_, greeting = second.wake()
-	if second.hear(n.relay, n.b.hear(n.relay, greeting)...); len(second.found(core.Restored)) == 0 {
+	if second.hear(n.relay, n.b.hear(n.relay, greeting)...); len(second.found(replica.Restored)) == 0 {
 		t.Fatal("the answer to a clone's greeting did not show it that it is one")
 	}
 }

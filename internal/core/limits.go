@@ -12,7 +12,7 @@ const (
 	oldLists = 3
 )
 
-// Pacing. These decide when things happen, never what is accepted.
+// Pacing.
 const (
 	epoch     = time.Hour // keeps the monotonic clock above zero
 	idleWake  = time.Minute
@@ -67,40 +67,22 @@ const (
 	// staleWait is the longest that peers then have to answer, before an overdue one is reported.
 	staleWait = 15 * time.Second
 
-	currentFor = 5 * time.Minute
-	staleAfter = 3 * day
-	skewLimit  = 5 * time.Minute
 	// boxMemory is how long a mailbox is held to its last receipt. It may forget an
 	// unused box after 400 days.
 	boxMemory = 300 * day
-	// dismissFor is how long word of its removal waits for a device in the mailboxes.
-	dismissFor = 30 * day
 )
 
 // Sizes.
 const (
-	// inlineLimit bounds revisions that ride along unasked in a greeting or a deposit.
-	inlineLimit = 16 << 10
-	// urgentLimit bounds the removals that do.
-	urgentLimit = 32 << 10
 	// pushedChunks bounds the attachments that ride along with their edit.
 	pushedChunks = 32 << 10
 	// pagesPerPull is how many pages one request is answered with.
 	pagesPerPull = 3
 	uploadLimit  = 768 << 10
-	issuedKept   = 16
-	counterLease = 256
-	// MaxFindings is how many findings a device keeps.
-	MaxFindings = 128
 )
 
 // Checkpoints.
 const (
-	// checkpointEvery is the least number of edits between checkpoints. A vault with
-	// more records than this waits for as many edits as it has records.
-	checkpointEvery = 1000
 	// checkpointDelay keeps the making of a checkpoint out of the way of the edit that calls for it.
 	checkpointDelay = 20 * time.Millisecond
-	// checkpointGrace is how long history is kept for a peer that has not confirmed.
-	checkpointGrace = 7 * day
 )

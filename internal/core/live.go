@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -68,7 +69,7 @@ func (c *Core) acknowledge(p *peer) {
 			continue
 		}
 		if data == nil {
-			data = c.seal(c.letter(format.Tell), p.LinkDH)
+			data = c.Seal(c.letter(format.Tell), p.LinkDH)
 		}
 		packet.Data = data
 		c.send(l, packet)
@@ -86,34 +87,34 @@ func (c *Core) takePacket(l *link, packet *wire.Packet) {
 		return
 	}
 	var p *peer
-	if slices.Contains(c.seen[:], m.nonce) {
+	if slices.Contains(c.seen[:], m.Nonce) {
 		// A copy by a second path only shows that the path works.
-		if m.Letter != nil && m.sender != nil {
-			c.addSource(m.Purpose, c.peer(m.sender.ID), &source{link: l, conn: m.conn})
-			c.noteBroadcast(l, c.peer(m.sender.ID), m)
+		if m.Letter != nil && m.Sender != nil {
+			c.addSource(m.Purpose, c.peer(m.Sender.ID), &source{link: l, conn: m.conn})
+			c.noteBroadcast(l, c.peer(m.Sender.ID), m)
 		}
 		return
 	}
-	c.seen[c.seenNext], c.seenNext = m.nonce, (c.seenNext+1)%len(c.seen)
+	c.seen[c.seenNext], c.seenNext = m.Nonce, (c.seenNext+1)%len(c.seen)
 	var before uint64
-	if m.sender != nil {
-		if known := c.peer(m.sender.ID); known != nil {
-			before = known.stmt.Counter
+	if m.Sender != nil {
+		if known := c.peer(m.Sender.ID); known != nil {
+			before = known.Stated.Counter
 		}
 	}
 	if c.vet(m) {
 		p = c.read(m)
-	} else if !m.sender.Paired() && (m.Letter == nil || m.Purpose != format.Dismissal) {
+	} else if !m.Sender.Paired() && (m.Letter == nil || m.Purpose != format.Dismissal) {
 		c.dismiss(m)
-	} else if m.unaddressed && m.sender != nil && c.peer(m.sender.ID) != nil {
-		c.introduceSelf(c.peer(m.sender.ID))
-	} else if m.sender != nil && m.sender.ID == c.id && c.throttle(&c.hintAt, recheckEvery) {
+	} else if m.Unaddressed && m.Sender != nil && c.peer(m.Sender.ID) != nil {
+		c.introduceSelf(c.peer(m.Sender.ID))
+	} else if m.Sender != nil && m.Sender.ID == c.ID() && c.throttle(&c.hintAt, recheckEvery) {
 		c.poke(c.peers) // It is a replay, or a copy's, and the peers know which.
 	}
 	if p == nil {
 		return
 	}
-	if p.stmt.Counter > before || m.progress {
+	if p.Stated.Counter > before || m.Progress {
 		p.liveAt = c.now
 		c.putOffPoke(p)
 	}
@@ -131,11 +132,11 @@ func (c *Core) takePacket(l *link, packet *wire.Packet) {
 // takeRequest queues an answer. An old request may be a replay, or come from a
 // device that was rolled back and must be told so; it is answered sparingly.
 func (c *Core) takeRequest(p *peer, m *mail) {
-	if m.stmt == nil {
+	if m.Stated == nil {
 		return
 	}
 	// On a slow path a request is often overtaken by its sender's next statement.
-	at, last := [2]uint64{m.stmt.Counter, m.Serial}, &p.requests[m.Purpose-format.Ask]
+	at, last := [2]uint64{m.Stated.Counter, m.Serial}, &p.requests[m.Purpose-format.Ask]
 	if slices.Compare(at[:], last[:]) > 0 {
 		*last, p.liveAt = at, c.now
 	} else if !c.throttle(&p.indulged, time.Second) {
@@ -173,9 +174,11 @@ func (c *Core) greet(l *link) {
 
 // askOn sends a fresh statement and asks for the readers' own.
 func (c *Core) askOn(l *link, conn uint32, readers []*peer) {
-	c.restate = c.restate || c.now-c.saidAt > liveFor
-	letter := c.enclose(c.ask(format.Ask), c.urgentActs(readers), c.unsent())
-	c.send(l, &wire.Packet{Peer: conn, Data: c.seal(letter, linkKeys(readers)...)})
+	if c.now-c.saidAt > liveFor {
+		c.Outdate()
+	}
+	letter := c.Enclose(c.ask(format.Ask), c.UrgentActs(facts(readers)), c.Unsent())
+	c.send(l, &wire.Packet{Peer: conn, Data: c.Seal(letter, linkKeys(readers)...)})
 }
 
 func (c *Core) ask(purpose format.Purpose) *format.Letter {
@@ -218,12 +221,12 @@ func (c *Core) speak() {
 
 // push returns the letter for new revisions, with their attachments if those are small.
 func (c *Core) push(fresh []*history.Node) *format.Letter {
-	fresh = whole(fresh, format.PageSize)
-	letter, room := c.enclose(c.letter(format.Tell), nil, fresh), pushedChunks
+	fresh = replica.Whole(fresh, format.PageSize)
+	letter, room := c.Enclose(c.letter(format.Tell), nil, fresh), pushedChunks
 	for _, n := range fresh {
 		for _, h := range n.Chunks {
-			if size := c.chunks[h]; n.Kind == format.Edit && size > 0 && size <= room {
-				c.encloseChunk(letter, h)
+			if size := c.ChunkSize(h); n.Kind == format.Edit && size > 0 && size <= room {
+				c.EncloseChunk(letter, h)
 				room -= size
 			}
 		}
@@ -238,15 +241,15 @@ func (c *Core) answer(r request) {
 		if last {
 			letter.Purpose = format.Answer
 		}
-		c.send(r.link, &wire.Packet{Peer: r.conn, Data: c.seal(letter, p.LinkDH)})
+		c.send(r.link, &wire.Packet{Peer: r.conn, Data: c.Seal(letter, p.LinkDH)})
 	}
 	switch {
-	case r.Purpose == format.Ask && c.me().Paired() && c.nod(r):
-	case r.Purpose == format.Ask || !c.me().Paired():
-		if c.said == nil || c.said.Row(p.ID) == nil || c.said.Row(p.ID).Echo != p.stmt.Counter {
-			c.restate = true
+	case r.Purpose == format.Ask && c.Self().Paired() && c.nod(r):
+	case r.Purpose == format.Ask || !c.Self().Paired():
+		if c.LastStatement() == nil || c.LastStatement().Row(p.ID) == nil || c.LastStatement().Row(p.ID).Echo != p.Stated.Counter {
+			c.Outdate()
 		}
-		letter := c.enclose(c.letter(format.Tell), c.urgentActs([]*peer{p}), nil)
+		letter := c.Enclose(c.letter(format.Tell), c.UrgentActs(facts([]*peer{p})), nil)
 		// A peer that has only just come has missed this device's own greeting.
 		if !c.answered(p) && !p.askedBack {
 			c.serial++
@@ -256,17 +259,17 @@ func (c *Core) answer(r request) {
 		if c.ahead(p) {
 			letter.Receipts = c.receipts()
 		}
-		c.send(r.link, &wire.Packet{Peer: r.conn, Data: c.seal(letter, p.LinkDH)})
+		c.send(r.link, &wire.Packet{Peer: r.conn, Data: c.Seal(letter, p.LinkDH)})
 	case r.Purpose == format.Pull:
-		stale := r.stmt.Row(c.id) == nil || r.stmt.Row(c.id).Echo != c.statement().Counter
-		asker := p
-		if r.stmt.Hash != p.stmt.Hash {
+		stale := r.Stated.Row(c.ID()) == nil || r.Stated.Row(c.ID()).Echo != c.Statement().Counter
+		asker := p.Peer
+		if r.Stated.Hash != p.Stated.Hash {
 			// The later statement may be that of a copy, which holds something else.
-			asker = &peer{stmt: r.stmt, frontier: r.stmt.Frontier(), marks: r.Marks}
+			asker = replica.Asker(r.Stated, r.Marks)
 		}
-		c.pages(revisionsOf(c.actsFor(asker)), c.lacking(asker), pagesPerPull, func(letter *format.Letter, last bool) {
+		c.Paginate(c.ActsFor(asker), c.RevisionsFor(asker), pagesPerPull, func(letter *format.Letter, last bool) {
 			if stale {
-				letter.Statement, letter.Want, letter.Marks, stale = c.statement().Raw, c.wantedChunks(), c.marks, false
+				letter.Statement, letter.Want, letter.Marks, stale = c.Statement().Raw, c.WantedChunks(), c.Hints(), false
 			}
 			reply(letter, last)
 		})
@@ -276,11 +279,11 @@ func (c *Core) answer(r request) {
 }
 
 func (c *Core) answerChunks(want []format.Hash, reply func(*format.Letter, bool)) {
-	held := slices.DeleteFunc(slices.Clone(want), func(h format.Hash) bool { return !c.holdsChunk(h) })
+	held := slices.DeleteFunc(slices.Clone(want), func(h format.Hash) bool { return !c.HoldsChunk(h) })
 	for pages := 1; ; pages++ {
 		letter := new(format.Letter)
-		for _, h := range page(held, func(h format.Hash) int { return c.chunks[h] }, format.MaxChunk) {
-			c.encloseChunk(letter, h)
+		for _, h := range replica.Page(held, func(h format.Hash) int { return c.ChunkSize(h) }, format.MaxChunk) {
+			c.EncloseChunk(letter, h)
 			held = held[1:]
 		}
 		last := len(held) == 0 || pages == pagesPerPull

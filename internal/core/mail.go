@@ -1,46 +1,80 @@
 package core
 
 import (
-	"bytes"
-	"errors"
-	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 )
 
-var (
-	errUnpaired = errors.New("a letter from a device that is not paired")
-	errImpostor = errors.New("a letter with another device's statement")
-)
-
-// mail is an opened envelope. Its sender's link key is proved, and nothing else yet.
+// mail is a letter and the way by which it came.
 type mail struct {
-	*format.Letter
-	link        *link // nil for a bundle
-	conn        uint32
-	nonce       crypt.Nonce
-	key         format.PublicKey
-	unaddressed bool               // sealed to nobody: its sender could not tell who poked it
-	sender      *membership.Member // nil if unknown
-
-	stmt            *format.SignedStatement
-	acts, revisions []*format.Revision
-	pin             *bool
-
-	// What came of it.
-	progress, skipped, marked bool
-	repeats                   []format.Ref // per author, the last revision that was held already
+	*replica.Mail
+	link *link // nil for a bundle
+	conn uint32
 }
 
-func (m *mail) claimed() (id format.DeviceID) {
-	if m.stmt != nil {
-		id = m.stmt.Device
+// open returns nil, and logs it, if an envelope is not genuine.
+func (c *Core) open(l *link, conn uint32, envelope []byte) *mail {
+	m, err := c.Open(envelope)
+	if err != nil {
+		c.reject(l, err)
+		return nil
 	}
-	return id
+	m.Ignore = func(p *replica.Peer, s *format.SignedStatement) bool { return c.eclipses(c.peer(p.ID), s) }
+	return &mail{m, l, conn}
+}
+
+func (c *Core) logRefused(m *mail) {
+	for _, err := range m.Refused {
+		c.reject(m.link, err)
+	}
+	m.Refused = nil
+}
+
+// vet decides whether to listen to the sender of a letter.
+func (c *Core) vet(m *mail) bool {
+	defer c.logRefused(m)
+	heard := c.Vet(m.Mail, m.link == nil || c.now >= m.link.strangersAfter)
+	// Anyone who was ever a member can make up keys, so after a costly failure a path must wait.
+	const cheapTrial = 8
+	if m.link != nil && m.Wasted > cheapTrial {
+		m.link.strangersAfter = c.now + time.Duration(m.Wasted)*10*time.Millisecond
+	}
+	return heard
+}
+
+// read takes in a vetted letter, and returns its sender if that is still a peer.
+func (c *Core) read(m *mail) *peer {
+	defer c.logRefused(m)
+	if m.Purpose == format.Dismissal {
+		c.Take(m.Mail)
+		if p := c.peer(m.Sender.ID); p != nil && c.Self().Paired() {
+			c.introduceSelf(p) // It has only mistaken this device for a stranger.
+		}
+		return nil
+	}
+	p := c.peer(m.Sender.ID)
+	if p != nil && m.Copied && m.Stated != nil && m.Stated.Counter > p.Stated.Counter {
+		p.copiedAt = c.now
+	}
+	if c.Take(m.Mail) == nil {
+		return nil
+	}
+	if m.Stated != nil && m.Stated.Counter == p.Stated.Counter {
+		if c.TakeWants(p.Peer, m.Mail) {
+			c.peerMoved(p)
+		}
+		c.heardOn(p, m.via())
+	}
+	for _, r := range m.Receipts {
+		c.takeReceipt(p, m.link, r)
+	}
+	if m.Progress {
+		c.progressed(m)
+	}
+	return c.peer(p.ID)
 }
 
 func (m *mail) via() string {
@@ -48,140 +82,6 @@ func (m *mail) via() string {
 		return "bundle"
 	}
 	return m.link.Role.String()
-}
-
-// pinned reports whether the sender has signed for the letter's revisions.
-func (m *mail) pinned(vault format.Hash) bool {
-	if m.pin == nil {
-		var hashes []format.Hash
-		for _, r := range slices.Concat(m.acts, m.revisions) {
-			hashes = append(hashes, r.Hash)
-		}
-		m.pin = new(m.Pin != nil && m.sender.LinkSign.Signed(format.PinHash(vault, hashes), *m.Pin))
-	}
-	return *m.pin
-}
-
-// open decrypts and decodes an envelope, and logs it if that fails. For one that is
-// intact but meant for others, it returns mail without a letter.
-func (c *Core) open(l *link, conn uint32, envelope []byte) *mail {
-	o, err := c.post.Open(envelope)
-	m := &mail{link: l, conn: conn, nonce: o.Nonce, key: o.Sender, unaddressed: o.Readers == 0}
-	if errors.Is(err, crypt.ErrNotForUs) {
-		err = nil
-	} else if err == nil {
-		err = m.parse(c.self.Vault, o.Letter)
-	}
-	if err != nil {
-		c.reject(l, err)
-		return nil
-	}
-	m.sender = c.roster.ByLinkKey(m.key, m.claimed())
-	return m
-}
-
-func (m *mail) parse(vault format.Hash, data []byte) (err error) {
-	if m.Letter, err = format.ParseLetter(data); err != nil {
-		return err
-	}
-	if m.Statement != nil {
-		if m.stmt, err = format.ParseStatement(vault, m.Statement); err != nil {
-			return err
-		}
-	}
-	if m.acts, err = parseRevisions(vault, m.Acts); err != nil {
-		return err
-	}
-	m.revisions, err = parseRevisions(vault, m.Revisions)
-	return err
-}
-
-func parseRevisions(vault format.Hash, signed []format.Signed) ([]*format.Revision, error) {
-	revisions := make([]*format.Revision, len(signed))
-	for i, s := range signed {
-		r, err := format.ParseRevision(vault, s)
-		if err != nil {
-			return nil, err
-		}
-		revisions[i] = r
-	}
-	return revisions, nil
-}
-
-// vet decides whether to listen to the sender of a letter.
-func (c *Core) vet(m *mail) bool {
-	m.sender = c.roster.ByLinkKey(m.key, m.claimed())
-	if m.Letter == nil || m.sender != nil && m.sender.ID == c.id {
-		return false
-	}
-	if !m.sender.Paired() {
-		c.introduce(m)
-	}
-	switch {
-	case !m.sender.Paired() || m.sender.Paper:
-		c.reject(m.link, errUnpaired)
-		c.contest(m)
-		return false
-	case m.stmt != nil && m.stmt.Device != m.sender.ID:
-		c.reject(m.link, errImpostor)
-		return false
-	}
-	return true
-}
-
-// read takes in a vetted letter, and returns its sender if that is still a peer.
-func (c *Core) read(m *mail) *peer {
-	if m.Purpose == format.Dismissal {
-		c.takeDismissal(m)
-		return nil
-	}
-	if p := c.peer(m.sender.ID); p != nil && m.Copied && m.stmt != nil && m.stmt.Counter > p.stmt.Counter {
-		p.copiedAt = c.now
-	}
-	if m.stmt != nil {
-		c.observe(m.link, m.stmt)
-	}
-	c.takeActs(m)
-	p := c.peer(m.sender.ID)
-	if p == nil {
-		return nil
-	}
-	for _, raw := range m.Gossip {
-		if c.hasNews(raw) || slices.ContainsFunc(c.peers, func(p *peer) bool { return bytes.Equal(p.Statement, raw) }) {
-			continue
-		}
-		if s, err := format.ParseStatement(c.self.Vault, raw); err != nil {
-			c.reject(m.link, err)
-		} else {
-			c.observe(m.link, s)
-		}
-	}
-	c.takeRevisions(m)
-	c.takeChunks(m)
-	if m.stmt != nil && m.stmt.Counter == p.stmt.Counter {
-		c.takeRequests(p, m)
-	}
-	for _, r := range m.Receipts {
-		c.takeReceipt(p, m.link, r)
-	}
-	if m.progress {
-		c.progressed(m)
-	}
-	c.chores = c.chores || c.state.Joining != nil
-	return c.peer(p.ID)
-}
-
-// takeRequests notes what a peer's latest letter says beyond its statement.
-func (c *Core) takeRequests(p *peer, m *mail) {
-	p.asOf = m.stmt.Counter
-	if !slices.Equal(p.want, m.Want) || !slices.Equal(p.marks, m.Marks) {
-		p.want, p.marks = m.Want, m.Marks
-		c.peerMoved(p)
-	}
-	if len(m.Want) < format.MaxWant && !slices.ContainsFunc(m.Want, c.holdsChunk) {
-		p.Sated = m.stmt.Counter
-	}
-	c.heardOn(p, m.via())
 }
 
 func (c *Core) heardOn(p *peer, via string) {
@@ -192,7 +92,7 @@ func (c *Core) heardOn(p *peer, via string) {
 
 // Receive takes in a message from a path.
 func (c *Core) Receive(path wire.Path, message wire.Message) {
-	c.tick()
+	c.Tick()
 	l := c.byPath[path]
 	if l == nil || !l.up {
 		return
@@ -217,11 +117,6 @@ func (c *Core) Receive(path wire.Path, message wire.Message) {
 	default:
 		c.reject(l, errUnasked)
 	}
-}
-
-// seal closes a letter for some readers.
-func (c *Core) seal(letter *format.Letter, readers ...format.PublicKey) []byte {
-	return c.post.Seal(c.cfg.Rand, readers, format.Encode(letter))
 }
 
 func linkKeys(peers []*peer) []format.PublicKey {

@@ -9,6 +9,7 @@ import (
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -44,7 +45,7 @@ type box struct {
 }
 
 func (c *Core) newBox(l *link, welcome *wire.Welcome) *box {
-	b := &box{key: c.link.Seed.SigningKey("slot", l.Channel[:])}
+	b := &box{key: c.SlotKey(l.Channel)}
 	if welcome != nil {
 		b.quota = int(min(welcome.Quota, 1<<30))
 	}
@@ -58,17 +59,6 @@ func (l *link) offset(id format.DeviceID) uint64 {
 	return uint64(binary.BigEndian.Uint32(s[:]) >> 2)
 }
 
-func (c *Core) boxState(l *link) *boxState {
-	if c.state.Boxes[l.Channel] == nil {
-		c.state.Boxes[l.Channel] = new(boxState)
-	}
-	s := c.state.Boxes[l.Channel]
-	if s.Owners == nil {
-		s.Owners = map[slotID]format.DeviceID{}
-	}
-	return s
-}
-
 // checkIn deposits this device's statement, unless that is not due and there is
 // nothing to upload either.
 func (c *Core) checkIn(l *link, due bool) {
@@ -79,10 +69,12 @@ func (c *Core) checkIn(l *link, due bool) {
 	if !due && len(uploads) == 0 {
 		return
 	}
-	c.restate = c.restate || c.counter <= l.spent || c.now-c.saidAt > liveFor
-	s := c.statement()
-	b.inline = slices.DeleteFunc(slices.Clone(b.inline), func(n *history.Node) bool { return c.graph.Get(n.Hash) != n })
-	letter := c.enclose(c.letter(format.Tell), c.urgentActs(c.peers), b.inline)
+	if c.Counter() <= l.spent || c.now-c.saidAt > liveFor {
+		c.Outdate()
+	}
+	s := c.Statement()
+	b.inline = slices.DeleteFunc(slices.Clone(b.inline), func(n *history.Node) bool { return c.Graph().Get(n.Hash) != n })
+	letter := c.Enclose(c.letter(format.Tell), c.UrgentActs(c.Peers()), b.inline)
 	letter.Gossip = c.gossipFor(l)
 	if b.share || slices.ContainsFunc(c.peers, c.ahead) {
 		letter.Receipts = slices.DeleteFunc(c.receipts(), func(r format.Receipt) bool { return r.Box == l.Channel })
@@ -90,7 +82,7 @@ func (c *Core) checkIn(l *link, due bool) {
 	request := &wire.CheckIn{Have: c.positions(l), Follows: c.follows(l), Notify: b.notify}
 	// A peer that is fetching from the mailbox just now is waiting for these parts.
 	request.Notify = request.Notify || len(uploads) > 0 && slices.ContainsFunc(c.peers, func(p *peer) bool {
-		return p.Route == wire.Mailbox.String() && c.since(p.Arrived) < retryCap && c.lagging(p)
+		return p.Route == wire.Mailbox.String() && c.Since(p.Arrived) < retryCap && c.lagging(p)
 	})
 	for _, p := range parts {
 		request.Keep = append(request.Keep, p.id)
@@ -103,7 +95,7 @@ func (c *Core) checkIn(l *link, due bool) {
 			letter.Manifest = append(letter.Manifest, p.entry(s))
 		}
 	}
-	request.Slot = wire.NewSlot(b.key, l.Channel, s.Counter+l.offset(c.id), c.seal(letter, linkKeys(c.peers)...))
+	request.Slot = wire.NewSlot(b.key, l.Channel, s.Counter+l.offset(c.ID()), c.Seal(letter, linkKeys(c.peers)...))
 	c.send(l, request)
 
 	size := 0
@@ -113,7 +105,7 @@ func (c *Core) checkIn(l *link, due bool) {
 	l.spent, l.deposited, b.before = s.Counter, request.Slot.Digest, len(c.boxState(l).Foreign)
 	b.own = b.own || len(b.inline) > 0
 	b.sent, b.sentAt, b.deadline = request, c.now, c.now+checkInTimeout+time.Duration(size/checkInRate)*time.Second
-	b.due, b.inline, b.notify, b.share, b.routine, l.reported = 0, nil, false, false, false, c.changes
+	b.due, b.inline, b.notify, b.share, b.routine, l.reported = 0, nil, false, false, false, c.Changes()
 	c.due(b.deadline)
 }
 
@@ -137,26 +129,20 @@ func (c *Core) positions(l *link) (have []wire.Position) {
 	for _, mark := range state.Receipt.Marks {
 		owner, known := state.Owners[mark.Slot]
 		switch p := c.peer(owner); {
-		case !known || owner == c.id:
+		case !known || owner == c.ID():
 		case p == nil:
 			have = append(have, wire.Position{Slot: mark.Slot, Counter: mark.Counter})
-		case !c.behind(p) && (len(c.missing) == 0 || !c.hasChunksFor(p)) && (p.asOf == p.stmt.Counter || !c.mayWant(p)):
-			have = append(have, wire.Position{Slot: mark.Slot, Counter: p.stmt.Counter + l.offset(p.ID)})
+		case !c.behind(p) && (len(c.MissingChunks()) == 0 || !c.HasChunksFor(p.Peer)) && (p.AsOf == p.Stated.Counter || !c.MayWant(p.Peer)):
+			have = append(have, wire.Position{Slot: mark.Slot, Counter: p.Stated.Counter + l.offset(p.ID)})
 		default:
 			for _, s := range p.sources {
 				if s.link == l && s.deposit != nil && s.fails == [2]int{} {
-					have = append(have, wire.Position{Slot: mark.Slot, Counter: s.deposit.stmt.Counter + l.offset(p.ID)})
+					have = append(have, wire.Position{Slot: mark.Slot, Counter: s.deposit.Stated.Counter + l.offset(p.ID)})
 				}
 			}
 		}
 	}
 	return have
-}
-
-// mayWant reports whether a peer's letter may ask for more than its statement shows.
-func (c *Core) mayWant(p *peer) bool {
-	return p.hasGap() || !slices.Equal(p.stmt.Bases, c.baseDigests()) || c.checkpointWaits() ||
-		slices.ContainsFunc(c.bases(), func(k *act) bool { return len(k.Chunks) > k.Op.Snapshot && c.since(p.Known) < checkpointGrace })
 }
 
 // checkInFailed gives up on a connection. The mailbox counts as failing, so that
@@ -242,7 +228,7 @@ func shown(l *link, sent *wire.CheckIn, reply *wire.CheckedIn) (slots []*wire.Sl
 // clock would do that too, so it convicts nobody, but another mailbox stands in.
 func (c *Core) expiredEarly(l *link, slots []*wire.Slot) bool {
 	state := c.boxState(l)
-	return state.At != 0 && state.At <= c.wall && c.since(state.At) < wire.Retention/2 && slices.ContainsFunc(slots, func(s *wire.Slot) bool {
+	return state.At != 0 && state.At <= c.wall && c.Since(state.At) < wire.Retention/2 && slices.ContainsFunc(slots, func(s *wire.Slot) bool {
 		return len(s.Head) == 0 && s.Counter > state.Receipt.Find(s.ID()).Counter
 	})
 }
@@ -263,3 +249,5 @@ func (c *Core) noteHeld(b *box, sent *wire.CheckIn, missing []wire.PartID) {
 		c.sooner(&b.reviewAt, debounce)
 	}
 }
+
+func (c *Core) boxState(l *link) *replica.Box { return c.Box(l.Channel) }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -31,8 +32,8 @@ func gistOf(s format.Statement) format.Hash {
 	return format.Sum("gist", format.Encode(&s))
 }
 
-func (c *Core) nodProof(p *peer, gist format.Hash, echo issued) []byte {
-	shared, err := c.post.Shared(p.LinkDH)
+func (c *Core) nodProof(p *peer, gist format.Hash, echo replica.Issued) []byte {
+	shared, err := c.PairSecret(p.Peer)
 	if err != nil {
 		return nil
 	}
@@ -43,13 +44,13 @@ func (c *Core) nodProof(p *peer, gist format.Hash, echo issued) []byte {
 // nod answers a greeting with one, and reports whether that was enough.
 func (c *Core) nod(r request) bool {
 	p := r.peer
-	row := r.stmt.Row(c.id)
+	row := r.Stated.Row(c.ID())
 	switch {
-	case row == nil || row.Echo < c.gistFrom || row.Echo > c.counter || row.EchoTime > c.wall || c.since(row.EchoTime) > nodFor:
-	case r.stmt.Hash != p.stmt.Hash || p.stmt.Restored || c.lately(c.rivalAt) || p.stranger || p.Diverged != 0 || row.Diverged != 0 || !c.answered(p):
-	case c.lagging(p) || c.behind(p) || len(c.missing) > 0 || c.gossip(p, r.link) != nil || gistOf(c.draft()) != c.gist:
+	case row == nil || row.Echo < c.gistFrom || row.Echo > c.Counter() || row.EchoTime > c.wall || c.Since(row.EchoTime) > nodFor:
+	case r.Stated.Hash != p.Stated.Hash || p.Stated.Restored || c.lately(c.rivalAt) || p.Stranger || p.Diverged != 0 || row.Diverged != 0 || !c.answered(p):
+	case c.lagging(p) || c.behind(p) || len(c.MissingChunks()) > 0 || c.gossip(p, r.link) != nil || gistOf(c.Draft()) != c.gist:
 	default:
-		text := slices.Concat([]byte{nodTag}, c.pokeName(r.link, c.id), c.nodProof(p, c.gist, issued{Counter: p.stmt.Counter, Time: p.stmt.Time}))
+		text := slices.Concat([]byte{nodTag}, c.pokeName(r.link, c.ID()), c.nodProof(p, c.gist, replica.Issued{Counter: p.Stated.Counter, Time: p.Stated.Time}))
 		c.send(r.link, &wire.Packet{Peer: r.conn, Data: append(text, c.pokeMAC(r.link, text)...)})
 		return true
 	}
@@ -60,18 +61,16 @@ func (c *Core) takeNod(l *link, conn uint32, p *peer, proof []byte) {
 	if p == nil || p.Statement == nil {
 		return
 	}
-	gist := gistOf(p.stmt.Statement)
-	for _, s := range slices.Backward(c.state.Issued) {
+	gist := gistOf(p.Stated.Statement)
+	for _, s := range slices.Backward(c.Recent()) {
 		if s.Counter <= p.Echoed || len(proof) != nodProof {
 			return
 		}
 		if hmac.Equal(proof, c.nodProof(p, gist, s)) {
-			c.echoed(p, s.Counter, s.Time)
-			c.traceExchange(p, p.stmt.Counter, p.frontier)
+			c.Unchanged(p.Peer, s)
 			c.addSource(format.Tell, p, &source{link: l, conn: conn})
 			c.heardOn(p, l.Role.String())
-			p.Arrived, p.liveAt, c.out.StatusChanged = c.wall, c.now, true
-			c.touch()
+			p.liveAt = c.now
 			return
 		}
 	}

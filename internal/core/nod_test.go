@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -82,9 +82,9 @@ func (m *member) wake() (wire.Path, []byte) {
 	return relay, m.hear(relay)[0]
 }
 
-func (m *member) about(o *member) core.DeviceStatus {
+func (m *member) about(o *member) replica.DeviceStatus {
 	all := m.Status().Devices
-	return all[slices.IndexFunc(all, func(d core.DeviceStatus) bool { return d.ID == o.ID() })]
+	return all[slices.IndexFunc(all, func(d replica.DeviceStatus) bool { return d.ID == o.ID() })]
 }
 
 // nodding is a vault in which a has been away for ten minutes, and b has nodded to its greeting.

@@ -114,5 +114,5 @@ func (c *Core) withoutRelays(p *place) bool {
 
 // stagger spreads vaults evenly over turns.
 func (c *Core) stagger() time.Duration {
-	return turns * time.Duration(c.self.Vault[len(c.self.Vault)-1]) / 256
+	return turns * time.Duration(c.Vault()[len(c.Vault())-1]) / 256
 }

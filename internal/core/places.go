@@ -1,7 +1,6 @@
 package core
 
 import (
-	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/crypt"
@@ -27,46 +26,16 @@ type place struct {
 	lasting bool
 }
 
-func addressSecret(r *format.Revision) crypt.Secret { return crypt.Extract(r.Raw.Body, r.Hash[:]) }
-
-// serverLists returns the acts that name a valid list, newest first, and the lists.
-func (c *Core) serverLists(limit int) (acts []*format.Revision, lists []*serverlist.List) {
-	heads := c.roster.Heads(format.Servers, c.roster.Counts)
-	older := slices.DeleteFunc(c.roster.Of(format.Servers), func(a *format.Revision) bool { return !c.roster.Counts(a) || slices.Contains(heads, a) })
-	slices.SortFunc(older, func(a, b *format.Revision) int { return byArrival(c.acts[b.Hash], c.acts[a.Hash]) })
-	for _, a := range append(heads, older...) {
-		if len(lists) == limit {
-			break
-		}
-		if list, err := serverlist.Parse(a.Raw.Body); err == nil {
-			acts, lists = append(acts, a), append(lists, list)
-		}
-	}
-	return acts, lists
-}
-
-// Servers returns the server list in use, or nil.
-func (c *Core) Servers() *serverlist.List {
-	if _, lists := c.serverLists(1); lists != nil {
-		return lists[0]
-	}
-	return nil
-}
-
 func (c *Core) findPlaces() {
-	var removal *format.Revision
-	secret := c.secret
-	if heads := c.roster.Heads(format.Remove, (*format.Revision).Whole); len(heads) > 0 {
-		removal, secret = heads[0], addressSecret(heads[0])
-	}
-	if meet := slices.Compact([][32]byte{secret.Derive("direct"), c.secret.Derive("direct")}); !slices.Equal(meet, c.meet) {
+	secret, removal := c.Rendezvous()
+	if meet := slices.Compact([][32]byte{secret.Derive("direct"), c.HomeSecret().Derive("direct")}); !slices.Equal(meet, c.meet) {
 		c.meet, c.out.Moved = meet, true
 	}
 	c.places = []*place{}
 	if c.cfg.NoServers {
 		return
 	}
-	acts, lists := c.serverLists(1 + oldLists)
+	acts, lists := c.ServerLists(1 + oldLists)
 	for i, list := range lists {
 		if i == 0 {
 			c.places = append(c.places, c.newPlace(secret, list))
@@ -74,7 +43,7 @@ func (c *Core) findPlaces() {
 		if i == 0 && removal == nil {
 			continue
 		}
-		home := c.newPlace(c.secret, list)
+		home := c.newPlace(c.HomeSecret(), list)
 		if home.until, home.lasting = removal, i == 0; i > 0 {
 			home.until = acts[i-1]
 		}
@@ -86,7 +55,7 @@ func (c *Core) findPlaces() {
 			inUse[l.Channel] = true
 		}
 	}
-	maps.DeleteFunc(c.state.Boxes, func(name wire.Name, _ *boxState) bool { return !inUse[name] })
+	c.KeepBoxes(inUse)
 	for _, l := range slices.Clone(c.links) {
 		if l.Role != wire.Direct && !inUse[l.Channel] {
 			c.out.Moved = true
@@ -107,10 +76,10 @@ func (c *Core) newPlace(secret crypt.Secret, list *serverlist.List) *place {
 		}
 		return links
 	}
-	honest := slices.DeleteFunc(slices.Clone(list.Mailboxes), func(s wire.Server) bool { return c.shunned(s.Key) })
+	honest := slices.DeleteFunc(slices.Clone(list.Mailboxes), func(s wire.Server) bool { return c.Convicted(s.Key) })
 	p := &place{relays: rank(wire.Relay, list.Relays, relayDepth), few: len(honest) < mailboxCount}
 	if len(honest) < len(list.Mailboxes) {
-		p.left = slices.DeleteFunc(rank(wire.Mailbox, list.Mailboxes, mailboxDepth), func(l *link) bool { return !c.shunned(l.Server.Key) })
+		p.left = slices.DeleteFunc(rank(wire.Mailbox, list.Mailboxes, mailboxDepth), func(l *link) bool { return !c.Convicted(l.Server.Key) })
 	}
 	if len(honest) == 0 {
 		honest = list.Mailboxes // A convicted server is still better than none: it can delay, but not deceive.
@@ -122,7 +91,7 @@ func (c *Core) newPlace(secret crypt.Secret, list *serverlist.List) *place {
 // lingering returns the convicted mailboxes to keep in use, since a peer that knows of other
 // convictions, or has shut this device out, may be nowhere else.
 func (c *Core) lingering(p *place) []*link {
-	if slices.ContainsFunc(c.peers, func(peer *peer) bool { return peer.stmt.Roster != c.roster.Digest && (p.few || peer.stranger) }) {
+	if slices.ContainsFunc(c.peers, func(peer *peer) bool { return peer.Stated.Roster != c.Roster().Digest && (p.few || peer.Stranger) }) {
 		return p.left
 	}
 	return nil
@@ -139,8 +108,8 @@ func Paths(secret crypt.Secret, role wire.Role, servers []wire.Server, depth int
 // followed returns how deep peers have lately said that they had to go.
 func (c *Core) followed() (relays, mailboxes uint8) {
 	for _, p := range c.peers {
-		if c.since(p.Arrived) < followFor {
-			relays, mailboxes = max(relays, p.stmt.Reach>>4), max(mailboxes, p.stmt.Reach&0xf)
+		if c.Since(p.Arrived) < followFor {
+			relays, mailboxes = max(relays, p.Stated.Reach>>4), max(mailboxes, p.Stated.Reach&0xf)
 		}
 	}
 	return relays, mailboxes
@@ -148,8 +117,9 @@ func (c *Core) followed() (relays, mailboxes uint8) {
 
 // sweep visits every rank for a while, in case liars are keeping peers apart.
 func (c *Core) sweep() {
-	c.sweepUntil, c.state.Swept = c.now+sweepFor, c.wall
-	c.touch()
+	c.sweepUntil = c.now + sweepFor
+	c.SetSwept(c.wall)
+	c.Touch()
 }
 
 // choosePaths decides which server paths to keep open: in each place, ranks in
@@ -195,13 +165,14 @@ func (c *Core) choosePaths() {
 				mailboxes = max(mailboxes, mailboxCount+1)
 			}
 			reach := choose(p.relays, relayCount, relays)<<4 | choose(p.mailboxes, mailboxCount, mailboxes)
-			if reach == 0 && c.reach != 0 && c.said != nil && c.said.Reach != 0 {
+			if reach == 0 && c.Reach != 0 && c.LastStatement() != nil && c.LastStatement().Reach != 0 {
 				// Peers that followed can come back.
-				c.restate, c.newsIn = true, [2][]byte{}
+				c.Outdate()
+				c.newsIn = [2][]byte{}
 				c.planAnnouncement()
 			}
-			c.reach = reach
-		case slices.ContainsFunc(c.peers, func(peer *peer) bool { return !c.confirmed(peer, p.until) }):
+			c.Reach = reach
+		case slices.ContainsFunc(c.peers, func(peer *peer) bool { return !c.Confirmed(peer.Peer, p.until) }):
 			choose(p.relays, relayCount, 0)
 			choose(p.mailboxes, mailboxCount, 0)
 		case p.lasting:

@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -25,9 +26,6 @@ type part struct {
 	target *membership.Member // of a dismissal
 }
 
-// partOverhead covers a part's envelope, at the most readers.
-const partOverhead = 4 << 10
-
 // chunkMask turns a chunk's hash into the ID of its part. It changes with the
 // writer's roster, so that a new member gets the chunk sealed anew.
 func (l *link) chunkMask(roster format.Digest) wire.PartID {
@@ -44,19 +42,21 @@ func masked(h format.Hash, mask wire.PartID) (id wire.PartID) {
 // The peer that lacks least is served first, and revisions get half the room at
 // most, so that no backlog crowds out today's edit or its attachment.
 func (c *Core) plan(l *link) []*part {
-	if !c.me().Paired() {
+	if !c.Self().Paired() {
 		return nil
 	}
-	peers := c.peersThat(func(p *peer) bool { return c.lagging(p) || c.twinLacks(p) != nil || p.stmt.Roster != c.roster.Digest })
-	slices.SortStableFunc(peers, func(a, b *peer) int { return c.graph.Lead(a.frontier) - c.graph.Lead(b.frontier) })
+	peers := c.peersThat(func(p *peer) bool {
+		return c.lagging(p) || c.RevisionsForCopyOf(p.Peer) != nil || p.Stated.Roster != c.Roster().Digest
+	})
+	slices.SortStableFunc(peers, func(a, b *peer) int { return c.Graph().Lead(a.Frontier) - c.Graph().Lead(b.Frontier) })
 	var plan []*part
 	room := l.box.quota
 	take := func(parts []*part, floor, count int) {
 		for i, p := range parts {
-			if left := room - p.size - partOverhead; len(plan) >= count || left < 0 || left < floor && i > 0 {
+			if left := room - p.size - replica.PartOverhead; len(plan) >= count || left < 0 || left < floor && i > 0 {
 				return
 			}
-			plan, room = append(plan, p), room-p.size-partOverhead
+			plan, room = append(plan, p), room-p.size-replica.PartOverhead
 		}
 	}
 	take(c.dismissalParts(l), 0, wire.MaxParts/8)
@@ -74,17 +74,8 @@ func (c *Core) plan(l *link) []*part {
 	revisions, own := c.revisionParts(peers, audience, limit)
 	take(revisions, l.box.quota/2, wire.MaxParts/2)
 	slices.SortFunc(plan[first:], func(a, b *part) int { return history.ByPos(a.nodes[0], b.nodes[0]) })
-	take(c.chunkParts(peers, own, l.chunkMask(c.roster.Digest)), 0, wire.MaxParts)
+	take(c.chunkParts(peers, own, l.chunkMask(c.Roster().Digest)), 0, wire.MaxParts)
 	return plan
-}
-
-// twinLacks returns what a peer's clone may lack. The two share a slot and a counter, so
-// the latest statement speaks for only one of them.
-func (c *Core) twinLacks(p *peer) []*history.Node {
-	if p.Twin == nil || c.since(p.TwinAt) > wire.Retention {
-		return nil
-	}
-	return c.graph.Lacking(p.Twin, history.Likely)
 }
 
 func contentID(audience format.Hash, hashes []byte) wire.PartID {
@@ -92,17 +83,15 @@ func contentID(audience format.Hash, hashes []byte) wire.PartID {
 }
 
 func (c *Core) actParts(peers []*peer, audience format.Hash, limit int) (parts []*part) {
-	var all []*act
 	idle := false
 	for _, p := range peers {
-		acts := c.actsFor(p)
-		all, idle = append(all, acts...), idle || len(acts) > 0 && !c.live(p)
+		idle = idle || len(c.ActsFor(p.Peer)) > 0 && !c.live(p)
 	}
-	for acts := revisionsOf(inSendingOrder(all)); len(acts) > 0; {
-		p := &part{kind: format.ActsPart, idle: idle, acts: page(acts, actSize, limit)}
+	for acts := c.ActsFor(facts(peers)...); len(acts) > 0; {
+		p := &part{kind: format.ActsPart, idle: idle, acts: replica.Page(acts, replica.ActSize, limit)}
 		var hashes []byte
 		for _, a := range p.acts {
-			hashes, p.size = append(append(hashes, a.Hash[:]...), byte(len(a.Raw.Body))), p.size+actSize(a)
+			hashes, p.size = append(append(hashes, a.Hash[:]...), byte(len(a.Raw.Body))), p.size+replica.ActSize(a)
 		}
 		p.id = contentID(format.Sum("acts", audience[:]), hashes)
 		parts, acts = append(parts, p), acts[len(p.acts):]
@@ -123,7 +112,7 @@ func (c *Core) revisionParts(peers []*peer, audience format.Hash, limit int) (pa
 	own = make([][]*history.Node, len(peers))
 	for rank, p := range peers {
 		idle := !c.live(p)
-		for _, n := range append(c.lacking(p), c.twinLacks(p)...) {
+		for _, n := range append(c.RevisionsFor(p.Peer), c.RevisionsForCopyOf(p.Peer)...) {
 			needs = append(needs, need{n, rank, idle && !c.leftToAuthor(n, p)})
 			if n.Local && len(n.Chunks) > 0 {
 				own[rank] = append(own[rank], n)
@@ -134,7 +123,7 @@ func (c *Core) revisionParts(peers []*peer, audience format.Hash, limit int) (pa
 	// A block forms once it is as old as it is long, so a reader fetches at most twice what it lacks.
 	block := func(pos uint64) uint64 {
 		size := uint64(256)
-		for size > 1 && (pos/size+2)*size > c.state.Pos+1 {
+		for size > 1 && (pos/size+2)*size > c.Position()+1 {
 			size /= 4
 		}
 		return pos / size * size
@@ -164,22 +153,20 @@ func (c *Core) revisionParts(peers []*peer, audience format.Hash, limit int) (pa
 // leftToAuthor reports whether a revision is so new that its author's deposit will do
 // for now. Most peers will have it before long.
 func (c *Core) leftToAuthor(n *history.Node, reader *peer) bool {
-	if c.hurry || n.Stored > c.wall || c.since(n.Stored) >= retryCap {
+	if c.hurry || n.Stored > c.wall || c.Since(n.Stored) >= retryCap {
 		return false
 	}
 	author := c.peer(n.Author)
-	return author != nil && author != reader && !author.offServers() && !author.stmt.Restored
+	return author != nil && author != reader && !author.offServers() && !author.Stated.Restored
 }
 
 // chunkParts lists the chunks that peers have asked for, and those that they will.
 func (c *Core) chunkParts(peers []*peer, own [][]*history.Node, mask wire.PartID) (parts []*part) {
 	listed := map[format.Hash]*part{}
 	for rank, p := range peers {
-		chunks := slices.Clone(p.want)
-		for _, k := range c.basesFor(p) {
-			if p.want == nil {
-				chunks = append(chunks, snapshotChunks(k)...)
-			}
+		chunks := slices.Clone(p.Wants)
+		if p.Wants == nil {
+			chunks, _ = c.CheckpointChunksFor(p.Peer)
 		}
 		for _, n := range own[rank] {
 			if n.Kind == format.Edit {
@@ -187,8 +174,8 @@ func (c *Core) chunkParts(peers []*peer, own [][]*history.Node, mask wire.PartID
 			}
 		}
 		for _, h := range chunks {
-			if listed[h] == nil && c.holdsChunk(h) && len(parts) < wire.MaxParts {
-				listed[h] = &part{id: masked(h, mask), kind: format.ChunkPart, size: c.chunks[h], chunk: h}
+			if listed[h] == nil && c.HoldsChunk(h) && len(parts) < wire.MaxParts {
+				listed[h] = &part{id: masked(h, mask), kind: format.ChunkPart, size: c.ChunkSize(h), chunk: h}
 				parts = append(parts, listed[h])
 			}
 			if part := listed[h]; part != nil && !c.live(p) {
@@ -204,14 +191,14 @@ func (c *Core) chooseUploads(b *box, parts []*part) (uploads []*part) {
 	room := uploadLimit
 	for _, p := range parts {
 		// Before the mailbox has said what it holds, only new revisions are sure to be missing.
-		fresh := len(p.nodes) > 0 && slices.Contains(b.inline, p.nodes[len(p.nodes)-1]) && p.size <= inlineLimit
+		fresh := len(p.nodes) > 0 && slices.Contains(b.inline, p.nodes[len(p.nodes)-1]) && p.size <= replica.InlineLimit
 		switch {
 		case b.held[p.id]:
 		case !p.idle && !fresh && !c.leaving || c.now < b.uploadAfter:
 			c.sooner(&b.reviewAt, max(liveFor, b.uploadAfter-c.now))
 		case !fresh && (b.held == nil || b.own):
-		case p.size+partOverhead <= room || len(uploads) == 0:
-			uploads, room = append(uploads, p), room-p.size-partOverhead
+		case p.size+replica.PartOverhead <= room || len(uploads) == 0:
+			uploads, room = append(uploads, p), room-p.size-replica.PartOverhead
 		}
 	}
 	c.due(b.reviewAt)
@@ -221,11 +208,11 @@ func (c *Core) chooseUploads(b *box, parts []*part) (uploads []*part) {
 func (c *Core) sealPart(p *part) []byte {
 	switch {
 	case p.target != nil:
-		return c.dismissal(p.target.LinkDH, p.target.Removals)
+		return c.Dismissal(p.target.LinkDH, p.target.Removals)
 	case p.kind == format.ChunkPart:
-		return c.seal(c.encloseChunk(new(format.Letter), p.chunk), linkKeys(c.peers)...)
+		return c.Seal(c.EncloseChunk(new(format.Letter), p.chunk), linkKeys(c.peers)...)
 	}
-	return c.seal(c.enclose(new(format.Letter), p.acts, p.nodes), linkKeys(c.peers)...)
+	return c.Seal(c.Enclose(new(format.Letter), p.acts, p.nodes), linkKeys(c.peers)...)
 }
 
 func (p *part) entry(s *format.SignedStatement) format.Entry {

@@ -9,6 +9,7 @@ import (
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -26,20 +27,18 @@ const (
 var errPoke = errors.New("a forged poke")
 
 func (c *Core) pokeName(l *link, id format.DeviceID) []byte {
-	name := c.secret.Derive("poke name", l.Channel[:], id[:])
+	name := c.HomeSecret().Derive("poke name", l.Channel[:], id[:])
 	return name[:pokeName]
 }
 
 func (c *Core) pokeMAC(l *link, text []byte) []byte {
-	mac := c.secret.Derive("poke", l.Channel[:], text)
+	mac := c.HomeSecret().Derive("poke", l.Channel[:], text)
 	return mac[:pokeMAC]
 }
 
 // outstanding reports whether this device and a peer have yet to agree.
 func (c *Core) outstanding(p *peer) bool {
-	return c.state.Restored != 0 || p.stmt.Restored || c.lagging(p) || c.behind(p) || len(c.missing) > 0 && c.hasChunksFor(p) ||
-		// Its acknowledgement counts for a branched chain only once its bases are known.
-		c.graph.Branched(c.id) && len(c.basesOf(p)) < len(p.stmt.Bases)
+	return c.IsRestored() || p.Stated.Restored || c.lagging(p) || c.behind(p) || len(c.MissingChunks()) > 0 && c.HasChunksFor(p.Peer) || c.BasesUnknown(p.Peer)
 }
 
 // retryLimit is the longest gap between attempts at something that has stood still since then.
@@ -59,7 +58,7 @@ func (c *Core) needsPoke(p *peer) (needed, urgent bool) {
 	if !needed || p.pokeAt != 0 {
 		return needed, false
 	}
-	ownEdit := len(c.graph.Outside(c.id, p.frontier, history.Likely)) > 0
+	ownEdit := len(c.Graph().Outside(c.ID(), p.Frontier, history.Likely)) > 0
 	return true, ownEdit && (c.hurry || c.answered(p) && c.now-c.round > retryCap)
 }
 
@@ -73,7 +72,7 @@ func (c *Core) putOffPoke(p *peer) {
 
 // pokes asks again, ever more slowly, those peers with which something is outstanding.
 func (c *Core) pokes() {
-	if c.me().Standing() == removed || c.rampAt != 0 && c.crowded() { // Each path that opens asks anyway.
+	if c.Self().Standing() == membership.Removed || c.rampAt != 0 && c.crowded() { // Each path that opens asks anyway.
 		return
 	}
 	limit := max(c.retryLimit(c.changed()), 2*c.patience())
@@ -113,10 +112,10 @@ func (c *Core) poke(peers []*peer) {
 		if !l.up || l.box != nil && (i+c.pokeTurn)%2 == 0 {
 			continue
 		}
-		text := append([]byte{pokeTag}, c.pokeName(l, c.id)...)
+		text := append([]byte{pokeTag}, c.pokeName(l, c.ID())...)
 		var strangers []*peer
 		for _, p := range peers {
-			if p.stranger || p.stmt.Row(c.id) == nil {
+			if p.Stranger || p.Stated.Row(c.ID()) == nil {
 				strangers = append(strangers, p)
 			} else {
 				text = append(text, c.pokeName(l, p.ID)...)
@@ -148,7 +147,7 @@ func (c *Core) takePoke(l *link, packet *wire.Packet) {
 		c.takeNod(l, packet.Peer, p, data[1+pokeName:end])
 		return
 	}
-	own := c.pokeName(l, c.id)
+	own := c.pokeName(l, c.ID())
 	if !slices.ContainsFunc(slices.Collect(slices.Chunk(data[1+pokeName:end], pokeName)), func(name []byte) bool { return bytes.Equal(name, own) }) {
 		return
 	}

@@ -7,23 +7,17 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 )
 
 var errForeignReceipt = errors.New("a peer's receipt with a forged signature")
 
-// foreignReceipt is a peer's receipt that shows more than ours. Our next one must cover it.
-type foreignReceipt struct {
-	Receipt format.Receipt  `cbor:"1,keyasint"`
-	From    format.DeviceID `cbor:"2,keyasint"`
-	At      int64           `cbor:"3,keyasint"`
-}
-
 // receipts returns this device's latest receipt from each mailbox in use.
 func (c *Core) receipts() (receipts []format.Receipt) {
 	for _, l := range c.links {
-		if s := c.state.Boxes[l.Channel]; l.wanted && s != nil && s.At != 0 {
-			receipts = append(receipts, s.Receipt)
+		if r, ok := c.LastReceipt(l.Channel); l.wanted && ok {
+			receipts = append(receipts, r)
 		}
 	}
 	return receipts
@@ -55,13 +49,13 @@ func (c *Core) shareReceipts() {
 // takeReceipt compares a peer's receipt with ours from the same mailbox.
 func (c *Core) takeReceipt(p *peer, via *link, r format.Receipt) {
 	i := slices.IndexFunc(c.links, func(l *link) bool { return l.Role == wire.Mailbox && l.Channel == r.Box })
-	if i < 0 || c.shunned(c.links[i].Server.Key) {
+	if i < 0 || c.Convicted(c.links[i].Server.Key) {
 		return
 	}
 	l := c.links[i]
 	state := c.boxState(l)
 	ours := &state.Receipt.Receipt
-	known := slices.ContainsFunc(state.Foreign, func(f foreignReceipt) bool { return f.Receipt.Sig == r.Sig })
+	known := slices.ContainsFunc(state.Foreign, func(f replica.ForeignReceipt) bool { return f.Receipt.Sig == r.Sig })
 	if known || ours.Incarnation == r.Incarnation && ours.Covers(&r.Receipt) {
 		return
 	}
@@ -70,10 +64,10 @@ func (c *Core) takeReceipt(p *peer, via *link, r format.Receipt) {
 		return
 	}
 	if ours.Contradicts(&r.Receipt) {
-		c.convict(l, *ours, r.Receipt)
+		c.Convict(l.Server, *ours, r.Receipt)
 		return
 	}
-	c.keepForeign(l, foreignReceipt{r, p.ID, c.wall})
+	c.keepForeign(l, replica.ForeignReceipt{Receipt: r, From: p.ID, At: c.wall})
 	if l.box != nil {
 		c.sooner(&l.box.recheckAt, max(recheckAfter, 2*c.patience()))
 	}
@@ -87,7 +81,7 @@ func (c *Core) recheck(l *link) {
 	}
 	l.box.recheckAt = 0
 	for _, f := range c.boxState(l).Foreign {
-		if last := l.rechecked[f.From]; c.mayHide(l, f) && (l.reported != c.changes || c.throttle(&last, recheckEvery)) {
+		if last := l.rechecked[f.From]; c.mayHide(l, f) && (l.reported != c.Changes() || c.throttle(&last, recheckEvery)) {
 			if l.rechecked == nil {
 				l.rechecked = map[format.DeviceID]time.Duration{}
 			}
@@ -98,17 +92,17 @@ func (c *Core) recheck(l *link) {
 }
 
 // keepForeign stores a peer's receipt for the next check-in, in place of those that it covers.
-func (c *Core) keepForeign(l *link, f foreignReceipt) {
+func (c *Core) keepForeign(l *link, f replica.ForeignReceipt) {
 	state, awaited := c.boxState(l), 0
 	if l.box != nil && l.box.sent != nil {
 		awaited = min(l.box.before, len(state.Foreign))
 	}
-	rest := slices.DeleteFunc(state.Foreign[awaited:], func(o foreignReceipt) bool {
+	rest := slices.DeleteFunc(state.Foreign[awaited:], func(o replica.ForeignReceipt) bool {
 		return o.Receipt.Incarnation == f.Receipt.Incarnation && f.Receipt.Covers(&o.Receipt.Receipt)
 	})
 	state.Foreign = state.Foreign[:awaited+len(rest)]
-	ours := func(o foreignReceipt) bool { return o.Receipt.Incarnation == state.Receipt.Incarnation }
-	if !slices.ContainsFunc(rest, func(o foreignReceipt) bool { return o.From == f.From && ours(o) == ours(f) }) {
+	ours := func(o replica.ForeignReceipt) bool { return o.Receipt.Incarnation == state.Receipt.Incarnation }
+	if !slices.ContainsFunc(rest, func(o replica.ForeignReceipt) bool { return o.From == f.From && ours(o) == ours(f) }) {
 		state.Foreign = append(state.Foreign, f)
 		c.sooner(&c.saveAt, ackSave)
 	}
@@ -116,7 +110,7 @@ func (c *Core) keepForeign(l *link, f foreignReceipt) {
 
 // mayHide reports whether a peer's receipt is for a deposit that the mailbox has not shown to
 // this device, or lists a statement that has not come by any path.
-func (c *Core) mayHide(l *link, f foreignReceipt) bool {
+func (c *Core) mayHide(l *link, f replica.ForeignReceipt) bool {
 	state := c.boxState(l)
 	return f.Receipt.Incarnation != state.Receipt.Incarnation || slices.ContainsFunc(f.Receipt.Marks, func(mark wire.Mark) bool {
 		p := c.peer(state.Owners[mark.Slot])
@@ -126,10 +120,10 @@ func (c *Core) mayHide(l *link, f foreignReceipt) bool {
 		case p == nil:
 			return true
 		case p.ID != f.From:
-			return mark.Counter > p.stmt.Counter+l.offset(p.ID)
+			return mark.Counter > p.Stated.Counter+l.offset(p.ID)
 		}
 		return !slices.ContainsFunc(p.sources, func(s *source) bool {
-			return s.link == l && s.deposit != nil && mark.Counter <= s.deposit.stmt.Counter+l.offset(p.ID)
+			return s.link == l && s.deposit != nil && mark.Counter <= s.deposit.Stated.Counter+l.offset(p.ID)
 		})
 	})
 }
@@ -149,84 +143,35 @@ func (c *Core) follows(l *link) wire.Incarnation {
 // the check-in was sound.
 func (c *Core) examine(l *link, r *wire.Receipt, keep bool) {
 	state := c.boxState(l)
-	last := foreignReceipt{Receipt: state.Receipt, At: state.At}
+	last := replica.ForeignReceipt{Receipt: state.Receipt, At: state.At}
 	earlier := state.Foreign[:min(l.box.before, len(state.Foreign))]
-	for _, f := range append([]foreignReceipt{last}, state.Foreign...) {
+	for _, f := range append([]replica.ForeignReceipt{last}, state.Foreign...) {
 		if r.Contradicts(&f.Receipt.Receipt) {
-			c.convict(l, f.Receipt.Receipt, *r)
+			c.Convict(l.Server, f.Receipt.Receipt, *r)
 			return
 		}
 	}
 	if !keep {
 		return
 	}
-	lost := func(o foreignReceipt) bool {
-		return o.Receipt.Incarnation != r.Incarnation && !r.Covers(&o.Receipt.Receipt) && c.since(o.At) < boxMemory
+	lost := func(o replica.ForeignReceipt) bool {
+		return o.Receipt.Incarnation != r.Incarnation && !r.Covers(&o.Receipt.Receipt) && c.Since(o.At) < boxMemory
 	}
 	ours := lost(last)
 	// A peer's old receipt can be read again at every check-in, and must not cause another each time.
 	if ours || slices.ContainsFunc(earlier, lost) && c.throttle(&l.resetSeen, recheckEvery) {
-		c.find(Finding{Kind: ServerReset, Server: l.Server.Addr})
+		c.Report(replica.Finding{Kind: replica.ServerReset, Server: l.Server.Addr})
 		// If it only pretends to have restarted, the peer will get the proof from this receipt.
 		c.sooner(&c.shareAt, 0)
 		if ours {
 			state.Resets++
 		}
 		if state.Resets > 1 {
-			c.convict(l)
+			c.Convict(l.Server)
 		}
 	}
 	state.Foreign = slices.Clone(state.Foreign[len(earlier):])
 	state.Receipt, state.At = format.Receipt{Receipt: *r}, c.wall
 	maps.DeleteFunc(state.Owners, func(slot slotID, _ format.DeviceID) bool { return r.Find(slot).Counter == 0 })
-	c.touch()
+	c.Touch()
 }
-
-// convict writes into the history that the vault leaves a mailbox, with the proof if there is one.
-func (c *Core) convict(l *link, receipts ...wire.Receipt) {
-	if c.shunned(l.Server.Key) {
-		return
-	}
-	fault := &format.Fault{Server: l.Server.Key, Addr: l.Server.Addr}
-	for _, r := range receipts {
-		fault.Receipts = append(fault.Receipts, format.Receipt{Receipt: r})
-	}
-	if !c.me().Paired() || c.state.Joining != nil {
-		c.reportFault(fault)
-		return
-	}
-	_, err := c.write(c.asSelf(), format.Header{Kind: format.Evidence, Op: &format.Op{Fault: fault}}, nil)
-	c.fail(err)
-}
-
-// reportFault raises the finding for evidence. The address comes from the server
-// list, since only the key is proved.
-func (c *Core) reportFault(f *format.Fault) {
-	list := c.Servers()
-	if list == nil {
-		return
-	}
-	i := slices.IndexFunc(list.Mailboxes, func(s wire.Server) bool { return s.Key == f.Server })
-	if i < 0 {
-		return
-	}
-	fault := format.Fault{Server: f.Server, Addr: list.Mailboxes[i].Addr, Receipts: f.Receipts}
-	if fault.Proved() {
-		c.find(Finding{Kind: ServerFault, Server: fault.Addr, Proof: (&format.Proof{Fault: &fault}).Marshal()})
-	} else {
-		c.find(Finding{Kind: ServerReset, Server: fault.Addr, Detail: "left"})
-	}
-}
-
-// evidence returns the act for which the vault has left a mailbox, or nil. Without
-// proof, it lasts only while its signer is paired.
-func (c *Core) evidence(server wire.Key) *format.Revision {
-	for _, a := range c.roster.Acts {
-		if a.Kind == format.Evidence && a.Op.Fault.Server == server && (c.roster.Get(a.Author).Paired() || len(a.Op.Fault.Receipts) > 0) {
-			return a
-		}
-	}
-	return nil
-}
-
-func (c *Core) shunned(server wire.Key) bool { return c.evidence(server) != nil }

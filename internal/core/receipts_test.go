@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/mailbox"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -64,7 +64,7 @@ func TestOldReceiptSetsOffNoEndlessCheckIns(t *testing.T) {
 		}
 	}
 	// The first, the one that finds the reset, and the one that tells of it.
-	if checkIns > 3 || len(d[0].found(core.ServerReset)) != 1 {
+	if checkIns > 3 || len(d[0].found(replica.ServerReset)) != 1 {
 		t.Fatalf("%d check-ins in a minute, and the findings %v", checkIns, d[0].Findings())
 	}
 }
@@ -96,7 +96,7 @@ func TestStoredReceiptExpires(t *testing.T) {
 		old.Sign(r.servers[box.path.Server.Key])
 		d[0].take(steal(d[1]).seal(d[0], &format.Letter{Receipts: []format.Receipt{{Receipt: old}}}))
 		r.elapsed += time.Duration(days) * 24 * time.Hour
-		if box.open(); box.serve() == nil || len(d[0].found(core.ServerReset)) != resets {
+		if box.open(); box.serve() == nil || len(d[0].found(replica.ServerReset)) != resets {
 			t.Errorf("after %d days: %v", days, d[0].Findings())
 		}
 	}
@@ -114,7 +114,7 @@ func TestDepositThatExpiresEarlyIsLoggedAndBlamesNobody(t *testing.T) {
 		if box.open(); box.serve() == nil {
 			t.Fatal("no check-in")
 		}
-		if out := d[0].flush(); len(out.Rejections) != logged || len(d[0].found(core.ServerFault)) > 0 {
+		if out := d[0].flush(); len(out.Rejections) != logged || len(d[0].found(replica.ServerFault)) > 0 {
 			t.Errorf("%d days after the last check-in: %v and %v", days, out.Rejections, d[0].Findings())
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/serverlist"
 	"keystead.example/keystead/internal/wire"
 	"keystead.example/keystead/lab/memdisk"
@@ -180,8 +181,8 @@ func (m *member) has(path string) bool {
 	return err == nil
 }
 
-func (m *member) found(kind core.Kind) []core.Finding {
-	return slices.DeleteFunc(m.Findings(), func(f core.Finding) bool { return f.Kind != kind })
+func (m *member) found(kind replica.Kind) []replica.Finding {
+	return slices.DeleteFunc(m.Findings(), func(f replica.Finding) bool { return f.Kind != kind })
 }
 
 // thief holds a device's keys and signs whatever it likes.

@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -25,12 +26,12 @@ func (c *Core) planCheckIn(l *link, after time.Duration, notify bool) {
 
 func (c *Core) planFirstCheckIn(l *link) {
 	b := l.box
-	b.inline, b.own = c.unsent(), b.own || l.unshared
+	b.inline, b.own = c.Unsent(), b.own || l.unshared
 	routine := b.due == 0 && l.deposited == [32]byte{}
 	c.planCheckIn(l, 0, false)
 	b.routine = routine
-	b.notify = b.notify || c.state.Restored != 0 || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.stmt.Row(c.id) == nil }) ||
-		len(c.graph.Outside(c.id, c.peerTips(), history.Likely)) > 0
+	b.notify = b.notify || c.IsRestored() || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.Stated.Row(c.ID()) == nil }) ||
+		len(c.Graph().Outside(c.ID(), c.PeerTips(), history.Likely)) > 0
 }
 
 // planCheckIns follows a change to what this device holds. Its own revisions go at
@@ -47,7 +48,7 @@ func (c *Core) planCheckIns(fresh []*history.Node) {
 	}
 	for _, l := range c.links {
 		if l.unshared = l.wanted; l.box != nil {
-			l.box.inline = whole(slices.Concat(l.box.inline, fresh), inlineLimit)
+			l.box.inline = replica.Whole(slices.Concat(l.box.inline, fresh), replica.InlineLimit)
 			l.box.own = true
 			c.planCheckIn(l, after, true)
 		}
@@ -57,7 +58,7 @@ func (c *Core) planCheckIns(fresh []*history.Node) {
 // reportDelay is how long the mailboxes need not hear of what has arrived.
 func (c *Core) reportDelay() time.Duration {
 	switch {
-	case c.roundedUp && c.state.Restored == 0 && !slices.ContainsFunc(c.peers, c.outstanding):
+	case c.roundedUp && !c.IsRestored() && !slices.ContainsFunc(c.peers, c.outstanding):
 		return beacon // Everyone has it, and its author knows.
 	case c.roundedUp:
 		return retryCap // Its author has deposited it. By then this device does too.
@@ -78,7 +79,7 @@ func (c *Core) report() {
 	}
 	c.reportAt = 0
 	for _, l := range c.links {
-		if l.box != nil && l.reported != c.changes {
+		if l.box != nil && l.reported != c.Changes() {
 			c.planCheckIn(l, 0, false)
 		}
 	}
@@ -89,8 +90,8 @@ func (c *Core) heardOfChange(p *peer) bool { return p.liveAt+liveFor >= c.change
 
 // allAgree reports whether every peer passes, is not reached by mailbox, and holds what this device does.
 func (c *Core) allAgree(pass func(*peer) bool) bool {
-	return c.state.Restored == 0 && !slices.ContainsFunc(c.peers, func(p *peer) bool {
-		return !pass(p) || p.Route == wire.Mailbox.String() || p.stmt.Restored || c.lagging(p) || c.behind(p)
+	return !c.IsRestored() && !slices.ContainsFunc(c.peers, func(p *peer) bool {
+		return !pass(p) || p.Route == wire.Mailbox.String() || p.Stated.Restored || c.lagging(p) || c.behind(p)
 	})
 }
 
@@ -103,7 +104,7 @@ func (c *Core) superfluous(l *link) bool {
 	}
 	state := c.boxState(l)
 	checked := func(o *link) bool { return o.box != nil && o.box.held != nil }
-	return state.At <= c.wall && c.since(state.At) < nodFor && c.anyLink(checked) && c.allAgree(c.answered) && !c.due(c.round+reportWithin)
+	return state.At <= c.wall && c.Since(state.At) < nodFor && c.anyLink(checked) && c.allAgree(c.answered) && !c.due(c.round+reportWithin)
 }
 
 // endHeadStart deposits the edits that some peer has not acknowledged in time.

@@ -49,7 +49,7 @@ func (s *Seeker) Look(c *Core, now bool) (search Search) {
 		switch {
 		case relayed && settled:
 			due = 0
-		case now || len(c.missing) > 1 && c.hasChunksFor(p):
+		case now || len(c.MissingChunks()) > 1 && c.HasChunksFor(p.Peer):
 			due = c.now
 		case due == 0:
 			due = c.now + seekAfter + min(c.leisure(), seekAfter)

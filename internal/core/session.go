@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -24,35 +25,28 @@ type session struct {
 	round, greeted                      time.Duration
 	roundCounter                        uint64
 
-	counter  uint64 // no statement has had a higher one
-	said     *format.SignedStatement
-	gist     format.Hash // of said, and of each statement from gistFrom on
+	gist     format.Hash // of the latest statement, and of each statement from gistFrom on
 	gistFrom uint64
 	saidAt   time.Duration
-	restate  bool            // said is out of date
 	fresh    []*history.Node // written here and not sent yet
 	owed     []request
 	seen     [16]crypt.Nonce
 	seenNext int
-	chores   bool
-	choresAt time.Duration
+	upkeepAt time.Duration
 
 	checkpointAt time.Duration
 
 	fetches [2]fetch
 	serial  uint64
-	marks   []format.Ref
 	slowest time.Duration // a fading memory of how long answers take
 
 	advancedAt      time.Duration // when what this device holds last changed
-	changes         uint64        // and how often it has
 	pokeTurn        int
 	reportAt        time.Duration // when the mailboxes hear of what has arrived
 	depositAt       time.Duration // when the relays' head start ends
 	shareAt, shared time.Duration // when to pass on receipts, and when that was last done
 	dismissed       map[format.PublicKey]time.Duration
 
-	reach      uint8
 	sweepUntil time.Duration
 
 	announcing
@@ -94,7 +88,7 @@ type link struct {
 
 // SetOnline says whether the driver keeps paths open. Going offline closes all of them.
 func (c *Core) SetOnline(online bool) {
-	c.tick()
+	c.Tick()
 	if online == c.online {
 		return
 	}
@@ -120,8 +114,10 @@ func (c *Core) hurried() bool { return c.hurry && (c.leaving || !c.fetching()) }
 func (c *Core) Refresh(hurry bool) { c.newRound, c.hurry = true, c.hurry || hurry }
 
 func (c *Core) startRound() {
-	c.newRound, c.roundOver, c.restate, c.chores = false, false, true, true
-	c.round, c.roundCounter, c.greeted = c.now, c.counter+1, 0
+	c.newRound, c.roundOver = false, false
+	c.Outdate()
+	c.RequestUpkeep()
+	c.round, c.roundCounter, c.greeted = c.now, c.Counter()+1, 0
 	for _, p := range c.peers {
 		p.pokeAt, p.askedBack = 0, false
 	}
@@ -134,10 +130,10 @@ func (c *Core) startRound() {
 
 // Up says that a path has opened. A direct link has no welcome.
 func (c *Core) Up(path wire.Path, welcome *wire.Welcome) {
-	c.tick()
+	c.Tick()
 	l := c.byPath[path]
 	if path.Role == wire.Direct && l == nil && c.online {
-		l = c.addLink(path, c.secret)
+		l = c.addLink(path, c.HomeSecret())
 	} else if l == nil || !l.wanted {
 		return
 	}
@@ -182,7 +178,7 @@ func (c *Core) visit(l *link) {
 
 // Down says that a path has closed, or could not be opened.
 func (c *Core) Down(path wire.Path) {
-	c.tick()
+	c.Tick()
 	if l := c.byPath[path]; l != nil {
 		l.failing = l.wanted
 		c.lose(l)
@@ -190,7 +186,7 @@ func (c *Core) Down(path wire.Path) {
 }
 
 func (c *Core) addLink(path wire.Path, secret crypt.Secret) *link {
-	l := &link{Path: path, secret: secret, spent: c.counter}
+	l := &link{Path: path, secret: secret, spent: c.Counter()}
 	c.links, c.byPath[path] = append(c.links, l), l
 	return l
 }
@@ -301,7 +297,7 @@ func (c *Core) review() {
 	if !c.roundOver && c.busy() && !c.due(c.round+roundLimit) {
 		return
 	}
-	if c.roundOver = true; c.me().Paired() {
+	if c.roundOver = true; c.Self().Paired() {
 		c.mindSilence(hurried)
 	}
 }
@@ -318,20 +314,13 @@ func (c *Core) mindSilence(hurried bool) {
 	}
 	calm := hurried || c.due(c.round+pokeSilent) || c.due(settled+roundLimit) && c.patience() <= liveFor/2 && !c.starved() && c.rampAt == 0
 	for _, p := range c.peers {
-		if c.overdue(p) && (calm || c.due(c.round+staleWait)) && !c.raised(Stale, p.ID) {
-			c.find(Finding{Kind: Stale, Devices: []format.DeviceID{p.ID}})
-			c.state.Swept = 0
+		if c.Overdue(p.Peer) && (calm || c.due(c.round+staleWait)) && !c.Raised(replica.Stale, p.ID) {
+			c.Report(replica.Finding{Kind: replica.Stale, Devices: []format.DeviceID{p.ID}})
+			c.SetSwept(0)
 		}
-		lately := time.Duration(c.wall-c.state.Swept).Abs() <= beacon/time.Millisecond
-		if calm && !lately && (c.since(max(p.Heard, p.Known)) > beacon || c.overdue(p)) && c.anyLink(func(l *link) bool { return l.up }) {
+		lately := time.Duration(c.wall-c.Swept()).Abs() <= beacon/time.Millisecond
+		if calm && !lately && (c.Since(max(p.Heard, p.Known)) > beacon || c.Overdue(p.Peer)) && c.anyLink(func(l *link) bool { return l.up }) {
 			c.sweep()
 		}
 	}
-}
-
-// overdue reports whether a peer has been silent for longer than is ordinary, or
-// than it promised.
-func (c *Core) overdue(p *peer) bool {
-	promised := time.Duration(min(p.stmt.Beacon, 1<<20)) * time.Minute
-	return c.since(max(p.Heard, p.Known)) > staleAfter || promised > 0 && c.since(p.Arrived) > promised*5/2
 }

@@ -6,13 +6,14 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 )
 
 // deposit is what a peer has left in a mailbox beside its statement.
 type deposit struct {
 	slot     slotID
-	stmt     *format.SignedStatement
+	Stated   *format.SignedStatement
 	manifest []format.Entry
 	// A part is done when it has no more to give, and tried when it might after other progress.
 	done, tried map[wire.PartID]bool
@@ -25,7 +26,7 @@ func (c *Core) takeNotice(l *link, s *wire.Slot) {
 		return
 	}
 	// This device's own last deposit, replayed after a restart, would look like a clone's.
-	if !bytes.Equal(s.Key[:], l.box.key[ed25519.SeedSize:]) || s.Counter-l.offset(c.id) > c.counter {
+	if !bytes.Equal(s.Key[:], l.box.key[ed25519.SeedSize:]) || s.Counter-l.offset(c.ID()) > c.Counter() {
 		c.takeSlots(l, []*wire.Slot{s})
 	}
 }
@@ -33,8 +34,8 @@ func (c *Core) takeNotice(l *link, s *wire.Slot) {
 // takeSlots reads genuine slots as one batch.
 func (c *Core) takeSlots(l *link, slots []*wire.Slot) {
 	own, state := l.box.key[ed25519.SeedSize:], c.boxState(l)
-	var batch []*mail
-	slotOf := map[*mail]slotID{}
+	var batch []*replica.Mail
+	slotOf := map[*replica.Mail]slotID{}
 	for _, s := range slots {
 		if bytes.Equal(s.Key[:], own) {
 			c.takeOwnSlot(l, s)
@@ -49,19 +50,20 @@ func (c *Core) takeSlots(l *link, slots []*wire.Slot) {
 		if m := c.open(l, 0, s.Head); m != nil && m.Letter == nil {
 			c.leftOut(m, s.ID())
 		} else if m != nil {
-			batch, slotOf[m] = append(batch, m), s.ID()
+			batch, slotOf[m.Mail] = append(batch, m.Mail), s.ID()
 		}
 	}
-	for _, group := range c.removalsFirst(batch) {
-		for _, m := range slices.DeleteFunc(group, func(m *mail) bool { return !c.vet(m) }) {
+	for _, group := range c.RemovalsFirst(batch) {
+		for _, opened := range slices.DeleteFunc(group, func(m *replica.Mail) bool { return !c.vet(&mail{Mail: m, link: l}) }) {
+			m := &mail{Mail: opened, link: l}
 			p := c.read(m)
-			if p == nil || m.stmt == nil || l.box == nil {
+			if p == nil || m.Stated == nil || l.box == nil {
 				continue
 			}
-			if _, listed := state.Owners[slotOf[m]]; listed {
-				state.Owners[slotOf[m]] = p.ID
+			if _, listed := state.Owners[slotOf[opened]]; listed {
+				state.Owners[slotOf[opened]] = p.ID
 			}
-			c.takeManifest(p, m, slotOf[m])
+			c.takeManifest(p, m, slotOf[opened])
 		}
 	}
 }
@@ -69,24 +71,21 @@ func (c *Core) takeSlots(l *link, slots []*wire.Slot) {
 // takeOwnSlot handles a deposit under this device's key that it did not make, or that the
 // mailbox kept in place of the one sent.
 func (c *Core) takeOwnSlot(l *link, s *wire.Slot) {
-	counter := s.Counter - l.offset(c.id)
+	counter := s.Counter - l.offset(c.ID())
 	kept := c.boxState(l).Receipt.Find(s.ID()) == s.Mark() && counter >= l.spent && s.Digest != l.deposited
-	if kept || counter > c.counter {
-		if counter < format.MaxCount/2 {
-			c.counter = max(c.counter, counter) // Its own key signed this, so no peer's lie needs bounding.
-		}
-		c.rolledBack(counter)
+	if kept || counter > c.Counter() {
+		c.Outrun(counter)
 		c.refused = c.refused || kept && c.overtaken
 	}
 }
 
 func (c *Core) takeManifest(p *peer, m *mail, slot slotID) {
-	d := &deposit{slot: slot, stmt: m.stmt, manifest: m.Manifest, done: map[wire.PartID]bool{}, tried: map[wire.PartID]bool{}}
+	d := &deposit{slot: slot, Stated: m.Stated, manifest: m.Manifest, done: map[wire.PartID]bool{}, tried: map[wire.PartID]bool{}}
 	for _, s := range p.sources {
 		if s.link != m.link || s.deposit == nil {
 			continue
 		}
-		if s.deposit.stmt.Counter >= m.stmt.Counter {
+		if s.deposit.Stated.Counter >= m.Stated.Counter {
 			return
 		}
 		for _, e := range m.Manifest {
@@ -99,19 +98,19 @@ func (c *Core) takeManifest(p *peer, m *mail, slot slotID) {
 // leftOut handles a deposit that is not sealed to this device. Its writer has not
 // heard of us, or has removed us and may have left word.
 func (c *Core) leftOut(m *mail, slot slotID) {
-	if m.sender != nil && c.peer(m.sender.ID) != nil {
-		c.introduceSelf(c.peer(m.sender.ID))
+	if m.Sender != nil && c.peer(m.Sender.ID) != nil {
+		c.introduceSelf(c.peer(m.Sender.ID))
 	}
-	c.send(m.link, &wire.Fetch{Slot: slot, Parts: []wire.PartID{c.dismissalID(m.link, c.id)}})
+	c.send(m.link, &wire.Fetch{Slot: slot, Parts: []wire.PartID{c.dismissalID(m.link, c.ID())}})
 }
 
 // introduceSelf sends this device's admission to a peer that has turned out not to know it.
 func (c *Core) introduceSelf(p *peer) {
-	if p.stranger || !c.me().Paired() {
+	if p.Stranger || !c.Self().Paired() {
 		return
 	}
-	p.stranger = true
-	if p.stmt.Row(c.id) != nil {
+	p.Stranger = true
+	if p.Stated.Row(c.ID()) != nil {
 		c.newRound = true
 	}
 	for _, l := range c.links {
@@ -119,37 +118,6 @@ func (c *Core) introduceSelf(p *peer) {
 			l.box.notify = true
 		}
 	}
-}
-
-// removalsFirst splits a batch into groups to be read in turn. A removal goes first
-// if more known peers carry it; senders within one group cannot cut each other off.
-func (c *Core) removalsFirst(batch []*mail) (groups [][]*mail) {
-	support := map[format.Hash][]format.DeviceID{}
-	for _, m := range batch {
-		for _, a := range m.acts {
-			if a.Kind == format.Remove && c.acts[a.Hash] == nil && m.sender.Paired() && !slices.Contains(support[a.Hash], m.sender.ID) {
-				support[a.Hash] = append(support[a.Hash], m.sender.ID)
-			}
-		}
-	}
-	// A letter ranks by its least supported removal, so a thief gains nothing by copying others'.
-	rank := func(m *mail) (least int) {
-		for _, a := range m.acts {
-			if n := len(support[a.Hash]); n > 0 && (least == 0 || n < least) {
-				least = n
-			}
-		}
-		return least
-	}
-	slices.SortStableFunc(batch, func(a, b *mail) int { return rank(b) - rank(a) })
-	for i, m := range batch {
-		if i > 0 && rank(m) > 0 && rank(m) == rank(batch[i-1]) {
-			groups[len(groups)-1] = append(groups[len(groups)-1], m)
-		} else {
-			groups = append(groups, []*mail{m})
-		}
-	}
-	return groups
 }
 
 // neededParts picks the parts of a deposit to fetch next.
@@ -163,30 +131,25 @@ func (c *Core) neededParts(l *link, d *deposit, lane int) []wire.PartID {
 		return ids
 	}
 	if lane == chunkLane {
-		missing, mask := map[wire.PartID]bool{}, l.chunkMask(d.stmt.Roster)
-		for _, h := range c.missing {
+		missing, mask := map[wire.PartID]bool{}, l.chunkMask(d.Stated.Roster)
+		for _, h := range c.MissingChunks() {
 			missing[masked(h, mask)] = true
 		}
 		return pick(format.ChunkPart, func(e format.Entry) bool { return missing[e.ID] })
 	}
-	unknownBase := func(h format.Digest) bool {
-		return !slices.ContainsFunc(c.checkpoints, func(k *act) bool { return k.Hash.Short() == h })
-	}
-	ids := pick(format.ActsPart, func(format.Entry) bool {
-		return d.stmt.Roster != c.roster.Digest || slices.ContainsFunc(d.stmt.Bases, unknownBase)
-	})
-	if len(ids) > 0 || c.graph.HoldsAll(d.stmt.Frontier()) {
+	ids := pick(format.ActsPart, func(format.Entry) bool { return c.MayLackActsOf(d.Stated) })
+	if len(ids) > 0 || c.Graph().HoldsAll(d.Stated.Frontier()) {
 		return ids
 	}
 	ids = pick(format.RevisionsPart, func(e format.Entry) bool {
 		for pair := range slices.Chunk(e.Last, 2) {
-			if len(pair) == 2 && pair[0] < uint64(len(d.stmt.Rows)) && pair[1] > c.graph.Top(d.stmt.Rows[pair[0]].Device) {
+			if len(pair) == 2 && pair[0] < uint64(len(d.Stated.Rows)) && pair[1] > c.Graph().Top(d.Stated.Rows[pair[0]].Device) {
 				return true
 			}
 		}
 		return false
 	})
-	branched := slices.ContainsFunc(d.stmt.Frontier(), func(t format.Ref) bool { return !c.graph.Holds(t) && t.Seq <= c.graph.Top(t.Author) })
+	branched := slices.ContainsFunc(d.Stated.Frontier(), func(t format.Ref) bool { return !c.Graph().Holds(t) && t.Seq <= c.Graph().Top(t.Author) })
 	if len(ids) == 0 && (branched || d.stuck) {
 		// Sequence numbers say nothing about the other branch of a chain.
 		ids = pick(format.RevisionsPart, func(format.Entry) bool { return true })
@@ -212,16 +175,16 @@ func (c *Core) takeParts(l *link, reply *wire.Fetched) {
 		read := m != nil && c.vet(m)
 		if read {
 			c.read(m)
-			progress = progress || m.progress || c.markRepeats(m)
-			if m.progress {
+			progress = progress || m.Progress || c.NoteRepeats(m.Mail)
+			if m.Progress {
 				gained += len(part.Data)
 			}
 		}
 		if d != nil && slices.ContainsFunc(d.manifest, func(e format.Entry) bool { return e.ID == part.ID }) {
 			// A mailbox can answer with another genuine part, so only news proves this one done.
-			d.done[part.ID], d.tried[part.ID] = read && m.progress && !m.skipped, true
-			d.stuck = d.stuck || read && m.skipped
-			progress = progress || read && !m.progress
+			d.done[part.ID], d.tried[part.ID] = read && m.Progress && !m.Skipped, true
+			d.stuck = d.stuck || read && m.Skipped
+			progress = progress || read && !m.Progress
 		}
 	}
 	for lane, f := range c.fetches {

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/replica"
 )
 
 // What docs/security.md concedes to a member that lies. Every other check stands.
@@ -123,7 +124,7 @@ func (w *world) backedUp(value string, skipped bool) bool {
 // open recovers from a backup of a disk, away from the world, and returns all the values in it.
 func (w *world) open(from *disk, keepOthers bool) []string {
 	d := w.newDevice("rescuer")
-	must(0, core.Dump(from, func(write kv.Write) error { d.disk.Apply(write); return nil }))
+	must(0, replica.Dump(from, func(write kv.Write) error { d.disk.Apply(write); return nil }))
 	c := must(core.OpenBackup(d.config()))
 	must(0, c.Recover(w.paper, crypt.NewDevice(d.random, d.name), crypt.Wrapped{}, keepOthers))
 	state, err := c.Records()

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/replica"
 )
 
 // expect checks one fact on each of some devices.
@@ -79,12 +79,12 @@ var facts = map[string]func(*device, *line) string{
 		servers := l.someServers()
 		return yes(slices.ContainsFunc(d.routes, func(r *route) bool { return slices.Contains(servers, r.server) }))
 	},
-	"finding": func(d *device, l *line) string { return yes(d.raised(core.Kind(l.word()), l.word(), false)) },
+	"finding": func(d *device, l *line) string { return yes(d.raised(replica.Kind(l.word()), l.word(), false)) },
 	// The kinds of warning and alarm that stand.
 	"alarms": func(d *device, _ *line) string {
 		var kinds []string
 		for _, f := range d.core.Findings() {
-			if f.Kind.Severity() > core.Info && !f.Resolved {
+			if f.Kind.Severity() > replica.Info && !f.Resolved {
 				kinds = append(kinds, string(f.Kind))
 			}
 		}
@@ -105,7 +105,7 @@ func list(words []string) string {
 // values lists what the owner wrote that a record shows.
 func (d *device) values(path, field string) string {
 	state, err := d.core.Records()
-	if errors.Is(err, core.ErrJoining) {
+	if errors.Is(err, replica.ErrJoining) {
 		return "none"
 	}
 	return list(slices.DeleteFunc(shown(must(state, err), path, field), func(v string) bool { return v == "" || d.w.values[v] == nil }))
@@ -123,7 +123,7 @@ func (d *device) members(standing membership.Standing) string {
 }
 
 // view returns what the device knows of the one that the line names next.
-func (d *device) view(l *line) core.DeviceStatus {
+func (d *device) view(l *line) replica.DeviceStatus {
 	other := l.device(l.word())
 	for _, s := range d.core.Status().Devices {
 		if other != nil && s.ID == other.id {
@@ -131,12 +131,12 @@ func (d *device) view(l *line) core.DeviceStatus {
 		}
 	}
 	fail("script", "%s does not know that device", d.name)
-	return core.DeviceStatus{}
+	return replica.DeviceStatus{}
 }
 
 // raised reports whether the device has a finding about a subject, or with "" about any.
-func (d *device) raised(kind core.Kind, subject string, resolvedToo bool) bool {
-	return slices.ContainsFunc(d.core.Findings(), func(f core.Finding) bool {
+func (d *device) raised(kind replica.Kind, subject string, resolvedToo bool) bool {
+	return slices.ContainsFunc(d.core.Findings(), func(f replica.Finding) bool {
 		return f.Kind == kind && (resolvedToo || !f.Resolved) && (subject == "" || slices.Contains(d.w.subjects(f), subject))
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/mailbox"
+	"keystead.example/keystead/internal/replica"
 )
 
 var worldCommands = map[string]func(*line) error{
@@ -167,7 +168,7 @@ func (d *device) restore(l *line) error {
 	}
 	d.start()
 	l.stats["restores"]++
-	if !whole && forgets && !d.raised(core.Restored, "", true) {
+	if !whole && forgets && !d.raised(replica.Restored, "", true) {
 		fail("monotonic", "%s did not notice that its folder was put back", d.name)
 	}
 	return nil

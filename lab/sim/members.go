@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/serverlist"
 	"keystead.example/keystead/internal/wire"
 )
@@ -50,7 +51,7 @@ func (l *line) vault() error {
 	l.settle(l.servers)
 	return l.await(convergeWithin, func() error {
 		if slices.ContainsFunc(l.devices, func(d *device) bool { return d.core.Joining() }) {
-			return core.ErrJoining
+			return replica.ErrJoining
 		}
 		return nil
 	})
@@ -125,7 +126,7 @@ func (d *device) rescue(l *line) error {
 	}
 	n := l.newDevice(l.word())
 	n.disk = d.backup.disk.clone()
-	must(0, core.Dump(d.backup.disk, func(w kv.Write) error { n.disk.Apply(w); return nil }))
+	must(0, replica.Dump(d.backup.disk, func(w kv.Write) error { n.disk.Apply(w); return nil }))
 	c := must(core.Open(n.config()))
 	if err := c.Recover(l.paper, n.newKeys(n.name), crypt.Wrapped{}, l.optional("") == "keep"); err != nil {
 		return err

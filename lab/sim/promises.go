@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/replica"
 )
 
 // checkStep runs after each step of a device, once its writes are durable. It held acts before the step.
@@ -196,7 +197,7 @@ func (w *world) checkHead(d *device) {
 }
 
 // checkFlagged is the fourth promise: a statement that diverges from the device's history is flagged at once.
-func (w *world) checkFlagged(d *device, x labhook.Exchange, findings []core.Finding) {
+func (w *world) checkFlagged(d *device, x labhook.Exchange, findings []replica.Finding) {
 	ours, theirs := refs(x.Ours), refs(x.Theirs)
 	exceeds := func(a, b []format.Ref, visible func(format.Ref) bool) bool {
 		covered := w.closure(b)
@@ -211,7 +212,7 @@ func (w *world) checkFlagged(d *device, x labhook.Exchange, findings []core.Find
 		return
 	}
 	w.stats["diverged exchanges"]++
-	if !slices.ContainsFunc(findings, func(f core.Finding) bool { return f.Kind == core.Diverged && f.Devices[0] == x.Peer }) {
+	if !slices.ContainsFunc(findings, func(f replica.Finding) bool { return f.Kind == replica.Diverged && f.Devices[0] == x.Peer }) {
 		fail("fork", "%s did not flag that its history and that of %s have diverged", d.name, w.name(x.Peer))
 	}
 }
@@ -224,42 +225,42 @@ func refs(traced []labhook.Ref) (out []format.Ref) {
 }
 
 // checkAlarm requires a real cause for every warning and alarm, and a proof where one is due.
-func (w *world) checkAlarm(d *device, f core.Finding, acts set) {
+func (w *world) checkAlarm(d *device, f replica.Finding, acts set) {
 	blamed := func(cause func(*server) bool) bool {
 		return slices.ContainsFunc(w.servers, func(s *server) bool { return s.entry.Addr == f.Server && cause(s) })
 	}
-	if all := d.core.Findings(); f.Kind == core.Equivocation && f.Proof == nil {
+	if all := d.core.Findings(); f.Kind == replica.Equivocation && f.Proof == nil {
 		// The proof may have come later in the same step.
-		f.Proof = all[slices.IndexFunc(all, func(o core.Finding) bool { return o.ID == f.ID })].Proof
+		f.Proof = all[slices.IndexFunc(all, func(o replica.Finding) bool { return o.ID == f.ID })].Proof
 	}
 	caused := true
 	switch f.Kind {
-	case core.ServerFault:
+	case replica.ServerFault:
 		caused = blamed(func(s *server) bool { return s.lied })
-	case core.ServerReset:
+	case replica.ServerReset:
 		caused = blamed(func(s *server) bool { return s.lied || s.forgot })
-	case core.Equivocation:
+	case replica.Equivocation:
 		if f.Proof == nil && (w.unprovable(d, f.Devices[0]) || w.confessed(d, f)) {
 			w.stats["equivocations without a proof"]++
 			return
 		}
 		// A false trail can leave out its own author's revisions.
 		caused = w.forked[f.Devices[0]] || w.lied(f.Devices[0])
-	case core.Restored:
+	case replica.Restored:
 		caused = w.copied[f.Devices[0]] || w.misled(acts) || w.outran(f.Devices[0], d.fooled)
-	case core.Disputed:
+	case replica.Disputed:
 		caused = w.disputable(f.Devices[0])
-	case core.Contested:
+	case replica.Contested:
 		caused = len(w.removals) > 1
-	case core.Unpaired:
+	case replica.Unpaired:
 		caused = len(w.removals) > 0
-	case core.Stale:
+	case replica.Stale:
 		caused = w.clocksWrong || w.now > day/2
 	}
 	if !caused {
 		fail("false-alarm", "%s raised %s", d.name, w.describe(f))
 	}
-	if f.Kind == core.ServerFault || f.Kind == core.Equivocation {
+	if f.Kind == replica.ServerFault || f.Kind == replica.Equivocation {
 		if _, err := format.VerifyProof(f.Proof); err != nil {
 			fail("false-alarm", "%s raised %s without a proof: %v", d.name, w.describe(f), err)
 		}
@@ -315,7 +316,7 @@ func (w *world) inheritClaims(old, renewed format.DeviceID) {
 
 // confessed reports whether an alarm without a proof rests on its author's own statement. That names
 // a real revision which the device lacks, beside another tip, or with the number of one that the device stores.
-func (w *world) confessed(d *device, f core.Finding) bool {
+func (w *world) confessed(d *device, f replica.Finding) bool {
 	author := f.Devices[0]
 	shows := func(tips []format.Ref) bool {
 		return slices.ContainsFunc(tips, func(t format.Ref) bool {

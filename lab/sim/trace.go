@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -18,7 +19,7 @@ func (c *conn) String() string {
 }
 
 // subjects names the devices and the server that a finding is about.
-func (w *world) subjects(f core.Finding) (names []string) {
+func (w *world) subjects(f replica.Finding) (names []string) {
 	for _, id := range f.Devices {
 		names = append(names, w.name(id))
 	}
@@ -30,7 +31,7 @@ func (w *world) subjects(f core.Finding) (names []string) {
 	return names
 }
 
-func (w *world) describe(f core.Finding) string {
+func (w *world) describe(f replica.Finding) string {
 	return strings.TrimSpace(fmt.Sprint(f.Kind, " ", w.subjects(f), " ", f.Detail))
 }
 

@@ -1,4 +1,4 @@
-package core
+package replica
 
 import (
 	"cmp"
@@ -72,8 +72,8 @@ func (f *Finding) id() string {
 	return format.Sum("finding", format.Encode([]any{f.Kind, f.Devices, f.Server, f.Detail})).String()[:16]
 }
 
-func (c *Core) finding(id string) *Finding {
-	for _, f := range c.findings {
+func (r *Replica) finding(id string) *Finding {
+	for _, f := range r.findings {
 		if f.ID == id {
 			return f
 		}
@@ -81,45 +81,45 @@ func (c *Core) finding(id string) *Finding {
 	return nil
 }
 
-func (c *Core) about(kind Kind, device format.DeviceID) *Finding {
-	if len(c.findings) == 0 {
+func (r *Replica) about(kind Kind, device format.DeviceID) *Finding {
+	if len(r.findings) == 0 {
 		return nil
 	}
-	return c.finding((&Finding{Kind: kind, Devices: []format.DeviceID{device}}).id())
+	return r.finding((&Finding{Kind: kind, Devices: []format.DeviceID{device}}).id())
 }
 
-func (c *Core) raised(kind Kind, device format.DeviceID) bool {
-	f := c.about(kind, device)
+func (r *Replica) Raised(kind Kind, device format.DeviceID) bool {
+	f := r.about(kind, device)
 	return f != nil && !f.Resolved
 }
 
-func (c *Core) saveFinding(f *Finding) {
-	c.put(kv.Findings, []byte(f.ID), format.Encode(f))
-	c.out.StatusChanged = true
+func (r *Replica) saveFinding(f *Finding) {
+	r.put(kv.Findings, []byte(f.ID), format.Encode(f))
+	r.out.StatusChanged = true
 }
 
-func (c *Core) find(found Finding) {
+func (r *Replica) Report(found Finding) {
 	found.ID = found.id()
-	f := c.finding(found.ID)
+	f := r.finding(found.ID)
 	if f == nil {
-		c.makeRoom()
-		found.First, f = c.wall, &found
-		c.findings = append(c.findings, f)
+		r.makeRoom()
+		found.First, f = r.wall, &found
+		r.findings = append(r.findings, f)
 	} else if f.Kind == ServerFault {
 		return // More evidence against a server that the vault has left is no news.
 	}
 	// Devices that are merging diverge again with each statement, which is not worth a write.
-	repeat := f.Kind == Diverged && f.Count > 0 && !f.Acknowledged && f.Last/60_000 == c.wall/60_000
+	repeat := f.Kind == Diverged && f.Count > 0 && !f.Acknowledged && f.Last/60_000 == r.wall/60_000
 	f.Count++
-	if f.Last, f.Acknowledged, f.Resolved = c.wall, false, false; !repeat {
-		c.saveFinding(f)
+	if f.Last, f.Acknowledged, f.Resolved = r.wall, false, false; !repeat {
+		r.saveFinding(f)
 	}
-	c.out.Findings = append(c.out.Findings, *f)
+	r.out.Findings = append(r.out.Findings, *f)
 }
 
 // makeRoom forgets the least important finding when there are too many.
-func (c *Core) makeRoom() {
-	if len(c.findings) < MaxFindings {
+func (r *Replica) makeRoom() {
+	if len(r.findings) < MaxFindings {
 		return
 	}
 	weight := func(f *Finding) int {
@@ -128,22 +128,22 @@ func (c *Core) makeRoom() {
 		}
 		return 2*int(f.Kind.Severity()) + 3
 	}
-	least := slices.MinFunc(c.findings, func(a, b *Finding) int { return cmp.Or(weight(a)-weight(b), cmp.Compare(a.Last, b.Last)) })
-	c.findings = slices.DeleteFunc(c.findings, func(f *Finding) bool { return f == least })
-	c.put(kv.Findings, []byte(least.ID), nil)
+	least := slices.MinFunc(r.findings, func(a, b *Finding) int { return cmp.Or(weight(a)-weight(b), cmp.Compare(a.Last, b.Last)) })
+	r.findings = slices.DeleteFunc(r.findings, func(f *Finding) bool { return f == least })
+	r.put(kv.Findings, []byte(least.ID), nil)
 }
 
-func (c *Core) resolve(kind Kind, device format.DeviceID) {
-	if f := c.about(kind, device); f != nil && !f.Resolved {
+func (r *Replica) resolve(kind Kind, device format.DeviceID) {
+	if f := r.about(kind, device); f != nil && !f.Resolved {
 		f.Resolved = true
-		c.saveFinding(f)
+		r.saveFinding(f)
 	}
 }
 
 // Findings returns every finding, newest first.
-func (c *Core) Findings() []Finding {
-	all := make([]Finding, len(c.findings))
-	for i, f := range c.findings {
+func (r *Replica) Findings() []Finding {
+	all := make([]Finding, len(r.findings))
+	for i, f := range r.findings {
 		all[i] = *f
 	}
 	slices.SortFunc(all, func(a, b Finding) int { return cmp.Or(cmp.Compare(b.Last, a.Last), cmp.Compare(a.ID, b.ID)) })
@@ -151,58 +151,58 @@ func (c *Core) Findings() []Finding {
 }
 
 // Acknowledge silences a finding until it recurs.
-func (c *Core) Acknowledge(id string) error {
-	f := c.finding(id)
+func (r *Replica) Acknowledge(id string) error {
+	f := r.finding(id)
 	if f == nil {
 		return fmt.Errorf("finding %q: %w", id, ErrNotFound)
 	}
 	f.Acknowledged = true
-	c.saveFinding(f)
+	r.saveFinding(f)
 	return nil
 }
 
 // announceAct tells the owner of a newly stored act. What happened before a device
 // joined is not news to it.
-func (c *Core) announceAct(r *format.Revision) {
+func (r *Replica) announceAct(rev *format.Revision) {
 	change := func(target format.DeviceID) {
-		if c.roster.Get(target) != nil {
-			c.find(Finding{Kind: Membership, Devices: []format.DeviceID{r.Author, target}, Detail: r.Kind.String()})
+		if r.roster.Get(target) != nil {
+			r.Report(Finding{Kind: Membership, Devices: []format.DeviceID{rev.Author, target}, Detail: rev.Kind.String()})
 		}
 	}
 	switch {
-	case c.state.Joining != nil:
-	case r.Kind == format.Admit:
-		change(r.Op.Device.ID())
-	case r.Kind == format.Approve:
-		change(*r.Op.Target)
-	case r.Kind == format.Remove:
-		for _, cut := range r.Op.Cuts {
+	case r.state.Joining != nil:
+	case rev.Kind == format.Admit:
+		change(rev.Op.Device.ID())
+	case rev.Kind == format.Approve:
+		change(*rev.Op.Target)
+	case rev.Kind == format.Remove:
+		for _, cut := range rev.Op.Cuts {
 			change(cut.Device)
 		}
 	}
 }
 
 // standingChanged raises the alarms that a new roster calls for, and ends those that it settles.
-func (c *Core) standingChanged(before *membership.Roster) {
-	for _, m := range c.roster.Members {
+func (r *Replica) standingChanged(before *membership.Roster) {
+	for _, m := range r.roster.Members {
 		if m.Standing() == removed {
-			c.resolve(Stale, m.ID)
-			c.resolve(Equivocation, m.ID)
-			c.resolve(Disputed, m.ID)
+			r.resolve(Stale, m.ID)
+			r.resolve(Equivocation, m.ID)
+			r.resolve(Disputed, m.ID)
 		}
-		for _, a := range c.roster.Contested(m) {
+		for _, a := range r.roster.Contested(m) {
 			f := Finding{Kind: Contested, Devices: []format.DeviceID{a.Author, m.ID}}
-			if (m.ID == c.id || c.roster.Get(a.Author).RemovedBy(m.ID)) && c.state.Joining == nil && c.finding(f.id()) == nil {
-				c.find(f)
+			if (m.ID == r.id || r.roster.Get(a.Author).RemovedBy(m.ID)) && r.state.Joining == nil && r.finding(f.id()) == nil {
+				r.Report(f)
 			}
 		}
 	}
-	switch was, is := before.Get(c.id), c.me(); {
+	switch was, is := before.Get(r.id), r.Self(); {
 	case was == nil || was.Standing() == is.Standing():
 	case is.Paired():
-		c.resolve(Unpaired, c.id)
-		c.newRound = true
+		r.resolve(Unpaired, r.id)
+		r.cfg.Observer.Readmitted()
 	default:
-		c.find(Finding{Kind: Unpaired, Devices: []format.DeviceID{c.id}})
+		r.Report(Finding{Kind: Unpaired, Devices: []format.DeviceID{r.id}})
 	}
 }

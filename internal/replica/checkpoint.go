@@ -1,4 +1,4 @@
-package core
+package replica
 
 import (
 	"slices"
@@ -9,8 +9,8 @@ import (
 
 func snapshotChunks(k *act) []format.Hash { return k.Chunks[:k.Op.Snapshot] }
 
-func (c *Core) checkpoint(h format.Hash) *act {
-	for _, k := range c.checkpoints {
+func (r *Replica) checkpoint(h format.Hash) *act {
+	for _, k := range r.checkpoints {
 		if k.Hash == h {
 			return k
 		}
@@ -19,9 +19,9 @@ func (c *Core) checkpoint(h format.Hash) *act {
 }
 
 // bases returns, in a new slice, the checkpoints that stand in for erased history.
-func (c *Core) bases() (bases []*act) {
-	for _, h := range c.state.Bases {
-		if k := c.checkpoint(h); k != nil {
+func (r *Replica) bases() (bases []*act) {
+	for _, h := range r.state.Bases {
+		if k := r.checkpoint(h); k != nil {
 			bases = append(bases, k)
 		}
 	}
@@ -29,18 +29,18 @@ func (c *Core) bases() (bases []*act) {
 }
 
 // checkpointWaits reports whether a stored checkpoint is not a base.
-func (c *Core) checkpointWaits() bool { return len(c.checkpoints) > len(c.state.Bases) }
+func (r *Replica) checkpointWaits() bool { return len(r.checkpoints) > len(r.state.Bases) }
 
-func (c *Core) baseDigests() (digests []format.Digest) {
-	for _, h := range c.state.Bases {
+func (r *Replica) baseDigests() (digests []format.Digest) {
+	for _, h := range r.state.Bases {
 		digests = append(digests, h.Short())
 	}
 	return digests
 }
 
-func (c *Core) emptyGraph() *history.Graph {
+func (r *Replica) emptyGraph() *history.Graph {
 	var sets []history.Base
-	for _, k := range c.bases() {
+	for _, k := range r.bases() {
 		sets = append(sets, k.set())
 	}
 	return history.New(sets...)
@@ -61,70 +61,70 @@ func appliedIn(k *act, author format.DeviceID) []format.Ref {
 }
 
 // adoptedBy returns the peers that have erased their history to a checkpoint.
-func (c *Core) adoptedBy(h format.Hash) []*peer {
-	return c.peersThat(func(p *peer) bool { return slices.Contains(p.stmt.Bases, h.Short()) })
-}
-
-// awaitingBase reports whether a peer's revisions are of no use until a snapshot on its way has arrived.
-func (c *Core) awaitingBase(p *peer) bool {
-	return c.fetches[chunkLane].source != nil && slices.ContainsFunc(c.basesOf(p), func(k *act) bool {
-		return !c.graph.Holds(k.Ref()) && !c.holdsChunks(snapshotChunks(k))
-	})
+func (r *Replica) adoptedBy(h format.Hash) []*Peer {
+	return r.peersThat(func(p *Peer) bool { return slices.Contains(p.Stated.Bases, h.Short()) })
 }
 
 // checkpointDue reports whether enough has been written since the last checkpoint.
-func (c *Core) checkpointDue() bool {
+func (r *Replica) checkpointDue() bool {
 	var last uint64
-	for _, k := range c.checkpoints {
-		if n := c.graph.Get(k.Hash); n != nil && !slices.Contains(c.state.Refuted, k.Hash) && c.roster.Get(k.Author).Paired() {
+	for _, k := range r.checkpoints {
+		if n := r.graph.Get(k.Hash); n != nil && !slices.Contains(r.state.Refuted, k.Hash) && r.roster.Get(k.Author).Paired() {
 			last = max(last, n.Pos)
 		}
 	}
-	log := c.graph.Log()
+	log := r.graph.Log()
 	i, _ := slices.BinarySearchFunc(log, &history.Node{Pos: last}, history.ByPos)
-	enough := c.cfg.CheckpointEvery
-	if c.records != nil && enough == checkpointEvery {
-		count, _, _ := c.records.Counts()
+	enough := r.cfg.CheckpointEvery
+	if r.records != nil && enough == checkpointEvery {
+		count, _, _ := r.records.Counts()
 		enough = max(enough, count)
 	}
-	return c.state.Purge != 0 || len(log)-i > enough
+	return r.state.Purge != 0 || len(log)-i > enough
 }
 
-// writeCheckpoint signs a snapshot of the records at the present frontier.
-func (c *Core) writeCheckpoint() {
+// WriteCheckpoint signs a snapshot of the records at the present frontier.
+func (r *Replica) WriteCheckpoint() {
 	// Whoever erases history on the strength of it must be able to get every attachment.
-	if c.writable() != nil || !c.checkpointDue() || c.state.Restored != 0 || len(c.orphans) > 0 || slices.ContainsFunc(c.incomplete, c.awaited) {
+	if r.writable() != nil || !r.checkpointDue() || r.state.Restored != 0 || len(r.orphans) > 0 || slices.ContainsFunc(r.incomplete, r.awaited) {
 		return
 	}
-	if err := c.shareKeys(true); err != nil {
-		c.fail(err)
+	if err := r.shareKeys(true); err != nil {
+		r.fail(err)
 		return
 	}
-	state, after, err := c.corrected()
-	if err != nil || c.unreadable > 0 || state.Newer() {
+	state, after, err := r.corrected()
+	if err != nil || r.unreadable > 0 || state.Newer() {
 		return
 	}
 	data, attachments := state.Snapshot()
 	if len(attachments)+len(data)/format.ChunkSize >= format.MaxChunksPerCheckpoint {
 		return
 	}
-	h := format.Header{Kind: format.Checkpoint, Op: &format.Op{Trails: c.trails(), After: after, Hearsay: c.state.Hearsay}}
+	h := format.Header{Kind: format.Checkpoint, Op: &format.Op{Trails: r.trails(), After: after, Hearsay: r.state.Hearsay}}
 	for piece := range slices.Chunk(data, format.ChunkSize) {
-		chunk := c.PutChunk(c.keys.Seal(c.cfg.Rand, *c.writeKey, c.contentContext("snapshot", c.id), piece))
-		delete(c.staged, chunk)
+		chunk := r.PutChunk(r.keys.Seal(r.cfg.Rand, *r.writeKey, r.contentContext("snapshot", r.id), piece))
+		delete(r.staged, chunk)
 		h.Chunks = append(h.Chunks, chunk)
 	}
 	h.Op.Snapshot, h.Chunks = len(h.Chunks), append(h.Chunks, attachments...)
-	for _, m := range c.roster.Members {
+	for _, m := range r.roster.Members {
 		if !m.Paired() {
-			tips := slices.DeleteFunc(slices.Clone(m.Kept), func(t format.Ref) bool { return !c.graph.Holds(t) })
+			tips := slices.DeleteFunc(slices.Clone(m.Kept), func(t format.Ref) bool { return !r.graph.Holds(t) })
 			slices.SortFunc(tips, format.Ref.Compare)
 			tips = slices.Compact(tips)
 			// The empty reference lists the author even if nothing of its applies. A thief's keeps can name any number.
 			h.Op.Applied = append(append(h.Op.Applied, format.Ref{Author: m.ID}), tips[max(len(tips)-format.MaxPaired, 0):]...)
 		}
 	}
-	c.state.Purge = 0
-	_, err = c.write(c.asSelf(), h, nil)
-	c.fail(err)
+	r.state.Purge = 0
+	_, err = r.write(r.asSelf(), h, nil)
+	r.fail(err)
+}
+
+// AwaitsSnapshotOf reports whether a peer's revisions are of no use until a snapshot has arrived.
+func (r *Replica) AwaitsSnapshotOf(p *Peer) bool {
+	return slices.ContainsFunc(r.basesOf(p), func(k *act) bool {
+		return !r.graph.Holds(k.Ref()) && !r.holdsChunks(snapshotChunks(k))
+	})
 }

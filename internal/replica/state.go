@@ -1,4 +1,4 @@
-package core
+package replica
 
 import (
 	"keystead.example/keystead/internal/crypt"
@@ -26,9 +26,9 @@ type state struct {
 	Head   format.Hash                    `cbor:"1,keyasint"`
 	Pos    uint64                         `cbor:"2,keyasint"` // the last position used in the Log and Acts tables
 	Lease  uint64                         `cbor:"3,keyasint"` // no statement has a higher counter
-	Issued []issued                       `cbor:"4,keyasint"` // this device's latest statements
+	Issued []Issued                       `cbor:"4,keyasint"` // this device's latest statements
 	Peers  map[format.DeviceID]*peerState `cbor:"5,keyasint"`
-	Boxes  map[wire.Name]*boxState        `cbor:"6,keyasint"`
+	Boxes  map[wire.Name]*Box             `cbor:"6,keyasint"`
 	Bases  []format.Hash                  `cbor:"7,keyasint,omitempty"`
 	// Restored is the first counter after a rollback, until a peer has refilled the device.
 	Restored uint64 `cbor:"8,keyasint,omitempty"`
@@ -62,10 +62,10 @@ type state struct {
 const stateLayout = 1
 
 func (s *state) makeMaps() {
-	s.Peers, s.Boxes, s.Upkeep = map[format.DeviceID]*peerState{}, map[wire.Name]*boxState{}, map[format.DeviceID]int{}
+	s.Peers, s.Boxes, s.Upkeep = map[format.DeviceID]*peerState{}, map[wire.Name]*Box{}, map[format.DeviceID]int{}
 }
 
-type issued struct {
+type Issued struct {
 	_       struct{} `cbor:",toarray"`
 	Counter uint64
 	Time    int64
@@ -95,42 +95,17 @@ type peerState struct {
 	Sated uint64 `cbor:"15,keyasint,omitempty"`
 }
 
-type boxState struct {
-	Receipt format.Receipt `cbor:"1,keyasint"`
-	At      int64          `cbor:"2,keyasint"`
-	// Owners says whose each slot is; the zero ID marks one that held nothing for us.
-	Owners map[wire.SlotID]format.DeviceID `cbor:"3,keyasint,omitempty"`
-	Resets int                             `cbor:"4,keyasint,omitempty"`
-	// Foreign has at most two receipts from each peer, of our incarnation and of another, and as many again during a check-in.
-	Foreign []foreignReceipt `cbor:"5,keyasint,omitempty"`
-}
-
-// touch notes a change to state that a crash may lose without harm.
-func (c *Core) touch() { c.sooner(&c.saveAt, lazySave) }
-
-func (c *Core) saveState() {
-	c.countRecords()
-	if head := c.graph.Head(); head != c.state.Head {
-		c.state.Head = head
-		c.out.Trace.Frontier = traceRefs(c.graph.Frontier())
+func (r *Replica) saveState() {
+	r.countRecords()
+	if head := r.graph.Head(); head != r.state.Head {
+		r.state.Head = head
+		r.out.Trace.Frontier = traceRefs(r.graph.Frontier())
 	}
-	data := format.Encode(&c.state)
-	c.put(kv.Meta, stateKey, data)
-	c.out.Trace.StateBytes = len(data)
-	c.saveAt = 0
+	data := format.Encode(&r.state)
+	r.put(kv.Meta, stateKey, data)
+	r.out.Trace.StateBytes = len(data)
+	r.mustSave = false
 }
 
-// Mark returns the mark of the state as of the last Flush.
-func (c *Core) Mark() kv.Mark {
-	return kv.Mark{Version: kv.MarkVersion, Device: c.id, Counter: c.state.Lease, Pos: c.state.Pos, Head: c.state.Head}
-}
-
-// Compare checks the store against a mark taken earlier, which it must not be behind.
-func (c *Core) Compare(m kv.Mark) {
-	if m.Device != c.id {
-		m.Counter = 0 // Each identity counts from zero.
-	}
-	if m.Counter > c.state.Lease || m.Pos > c.state.Pos || m.Pos == c.state.Pos && m.Head != c.state.Head {
-		c.rolledBack(m.Counter)
-	}
-}
+// Touch notes a change to state that a crash may lose without harm.
+func (r *Replica) Touch() { r.cfg.Observer.Unsaved(false) }

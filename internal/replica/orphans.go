@@ -1,4 +1,4 @@
-package core
+package replica
 
 import (
 	"errors"
@@ -28,77 +28,77 @@ type orphan struct {
 
 // delivered reports whether a peer has stored a local edit. One that has this identity's
 // revisions may have taken those of the folder's earlier one for erased.
-func (c *Core) delivered(n *history.Node) bool { return n.Author == c.id && n.Pos <= c.state.Acked }
+func (r *Replica) delivered(n *history.Node) bool { return n.Author == r.id && n.Pos <= r.state.Acked }
 
-func (c *Core) rescueOrphans(k *act) {
-	applies, set := c.applier(), k.set()
-	for _, author := range c.graph.Authors() {
-		exact := !slices.ContainsFunc(k.Parents, func(t format.Ref) bool { return t.Author == author && !c.graph.Holds(t) })
-		included := c.graph.Cover(author, k.Parents, history.Proved)
-		for _, n := range c.graph.Chain(author) {
+func (r *Replica) rescueOrphans(k *act) {
+	applies, set := r.applier(), k.set()
+	for _, author := range r.graph.Authors() {
+		exact := !slices.ContainsFunc(k.Parents, func(t format.Ref) bool { return t.Author == author && !r.graph.Holds(t) })
+		included := r.graph.Cover(author, k.Parents, history.Proved)
+		for _, n := range r.graph.Chain(author) {
 			if n.Kind != format.Edit || !set.Has(n.Ref) || included.Has(n) || !exact && set.Traces(n.Ref) {
 				continue
 			}
 			doubtful := false
 			if !exact {
 				// Across a gap, only the edits that never left this device are in danger.
-				acked, older := c.delivered(n), n.Time <= k.Time
+				acked, older := r.delivered(n), n.Time <= k.Time
 				if doubtful = acked || older; !n.Local || acked && older {
 					continue
 				}
 			}
-			o := orphan{Ref: n.Ref, Time: n.Time, Body: c.body(n), Chunks: n.Chunks, Held: !applies(n), Doubtful: doubtful}
-			c.orphans = append(c.orphans, o)
-			c.put(kv.Orphans, n.Hash[:], format.Encode(&o))
+			o := orphan{Ref: n.Ref, Time: n.Time, Body: r.body(n), Chunks: n.Chunks, Held: !applies(n), Doubtful: doubtful}
+			r.orphans = append(r.orphans, o)
+			r.put(kv.Orphans, n.Hash[:], format.Encode(&o))
 		}
 	}
 }
 
 // reissueOrphans writes the orphans again: as edits, or if doubtful as held edits.
-func (c *Core) reissueOrphans() {
-	if len(c.orphans) == 0 || c.state.Restored != 0 {
+func (r *Replica) reissueOrphans() {
+	if len(r.orphans) == 0 || r.state.Restored != 0 {
 		return
 	}
-	for _, o := range c.orphans {
-		if _, err := c.openOrphan(&o); errors.Is(err, crypt.ErrNoKey) {
+	for _, o := range r.orphans {
+		if _, err := r.openOrphan(&o); errors.Is(err, crypt.ErrNoKey) {
 			return
 		}
 	}
-	trial, _, err := c.replay(c.bases(), c.graph.Log())
+	trial, _, err := r.replay(r.bases(), r.graph.Log())
 	if err != nil {
 		return
 	}
-	for _, o := range c.orphans {
+	for _, o := range r.orphans {
 		// What has been purged here may be forgotten elsewhere, where a copy would bring it back.
-		if b, err := c.openOrphan(&o); err == nil && !o.Inherited {
+		if b, err := r.openOrphan(&o); err == nil && !o.Inherited {
 			before := trial.LiveDigest()
 			if trial.Apply(b); trial.LiveDigest() == before {
 				continue
 			}
 		}
-		if c.reissue(&o) != nil {
+		if r.reissue(&o) != nil {
 			return
 		}
 	}
-	for _, o := range c.orphans {
-		c.put(kv.Orphans, o.Ref.Hash[:], nil)
+	for _, o := range r.orphans {
+		r.put(kv.Orphans, o.Ref.Hash[:], nil)
 	}
-	c.orphans, c.state.Reissued, c.out.StatusChanged = nil, c.state.Pos, true
+	r.orphans, r.state.Reissued, r.out.StatusChanged = nil, r.state.Pos, true
 }
 
-func (c *Core) reissue(o *orphan) error {
+func (r *Replica) reissue(o *orphan) error {
 	var op *format.Op
 	if !o.Inherited {
 		op = &format.Op{Carries: new(o.Ref)}
 	}
-	state, err := c.Records()
-	if err != nil || op != nil && needless(c.bases(), op.Carries) {
+	state, err := r.Records()
+	if err != nil || op != nil && needless(r.bases(), op.Carries) {
 		return err
 	}
-	if b, unreadable := c.openOrphan(o); unreadable == nil && o.Doubtful {
-		_, err = c.save(state.Quarantine([]records.Batch{b}), op)
+	if b, unreadable := r.openOrphan(o); unreadable == nil && o.Doubtful {
+		_, err = r.save(state.Quarantine([]records.Batch{b}), op)
 	} else if unreadable == nil {
-		_, err = c.save(state.Reissue([]records.Batch{b}), op)
+		_, err = r.save(state.Reissue([]records.Batch{b}), op)
 	}
 	return err
 }

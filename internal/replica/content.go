@@ -1,4 +1,4 @@
-package core
+package replica
 
 import (
 	"bytes"
@@ -18,44 +18,44 @@ import (
 var errUnreadable = errors.New("an edit that does not decrypt")
 
 // Records returns the merged records. They are valid until the next input.
-func (c *Core) Records() (*records.State, error) {
-	if _, err := c.BeginRecords(); err != nil {
+func (r *Replica) Records() (*records.State, error) {
+	if _, err := r.BeginRecords(); err != nil {
 		return nil, err
 	}
-	c.records.Complete()
-	return c.records, nil
+	r.records.Complete()
+	return r.records, nil
 }
 
 // BeginRecords returns most of the work that Records has to do, or nil if that is done or
 // handed out. The work touches nothing of the core's, which may take input meanwhile.
-func (c *Core) BeginRecords() (work func(), err error) {
+func (r *Replica) BeginRecords() (work func(), err error) {
 	switch {
-	case c.author == nil:
+	case r.author == nil:
 		err = ErrLocked
-	case c.state.Joining != nil:
+	case r.state.Joining != nil:
 		err = ErrJoining
-	case c.records == nil:
-		c.records, work, c.unreadable, err = c.beginReplay(c.bases(), c.graph.Log())
+	case r.records == nil:
+		r.records, work, r.unreadable, err = r.beginReplay(r.bases(), r.graph.Log())
 	}
 	return work, err
 }
 
 // replay merges checkpoints and the edits among nodes. It also counts the edits whose
 // key it can still expect.
-func (c *Core) replay(checkpoints []*act, nodes []*history.Node) (state *records.State, unreadable int, err error) {
-	if state, _, unreadable, err = c.beginReplay(checkpoints, nodes); err == nil {
+func (r *Replica) replay(checkpoints []*act, nodes []*history.Node) (state *records.State, unreadable int, err error) {
+	if state, _, unreadable, err = r.beginReplay(checkpoints, nodes); err == nil {
 		state.Complete()
 	}
 	return state, unreadable, err
 }
 
-func (c *Core) beginReplay(checkpoints []*act, nodes []*history.Node) (state *records.State, work func(), unreadable int, err error) {
+func (r *Replica) beginReplay(checkpoints []*act, nodes []*history.Node) (state *records.State, work func(), unreadable int, err error) {
 	var bases []records.Base
 	var opened []*act
 	for _, k := range checkpoints {
-		if base, err := c.openBase(k, checkpoints); err == nil {
+		if base, err := r.openBase(k, checkpoints); err == nil {
 			bases, opened = append(bases, base), append(opened, k)
-		} else if !c.worthless(k) {
+		} else if !r.worthless(k) {
 			return nil, nil, 0, err
 		}
 	}
@@ -64,21 +64,21 @@ func (c *Core) beginReplay(checkpoints []*act, nodes []*history.Node) (state *re
 	for i, n := range edits {
 		bodies[i] = &content{key: posKey(n.Pos), author: n.Author, size: n.Size}
 	}
-	if c.unseal(kv.Bodies, "body", bodies); c.err != nil {
-		return nil, nil, 0, c.err
+	if r.unseal(kv.Bodies, "body", bodies); r.err != nil {
+		return nil, nil, 0, r.err
 	}
-	applies, batches := c.applier(), make([]records.Batch, 0, len(edits))
+	applies, batches := r.applier(), make([]records.Batch, 0, len(edits))
 	for i, n := range edits {
 		if body := bodies[i]; body.err == nil {
 			batches = append(batches, records.Batch{Origin: origin(n), Held: !applies(n), Repeat: needless(checkpoints, n.Carries), Body: body.data})
-		} else if errors.Is(body.err, crypt.ErrNoKey) && (c.roster.Get(n.Author).Paired() || c.expectsKey(body.data)) {
+		} else if errors.Is(body.err, crypt.ErrNoKey) && (r.roster.Get(n.Author).Paired() || r.expectsKey(body.data)) {
 			unreadable++
 		}
 	}
 	if state, work, err = records.Begin(bases, batches); err != nil {
 		var needed []records.Base
 		for i, base := range bases {
-			if base.Check() == nil || !c.worthless(opened[i]) {
+			if base.Check() == nil || !r.worthless(opened[i]) {
 				needed = append(needed, base)
 			}
 		}
@@ -98,53 +98,36 @@ type content struct {
 }
 
 // unseal reads and decrypts contents on all processors.
-func (c *Core) unseal(t kv.Table, label string, all []*content) {
+func (r *Replica) unseal(t kv.Table, label string, all []*content) {
 	const leastShare = 128 << 10
 	size := 0
 	for _, x := range all {
 		size += x.size
 	}
 	parallel.Share(all, size/leastShare, func(share iter.Seq2[int, *content]) {
-		opener := c.keys.Opener()
+		opener := r.keys.Opener()
 		for _, x := range share {
 			var plain []byte
-			x.data, x.readErr = c.own(t, x.key)
-			if plain, x.err = opener.OpenInPlace(c.contentContext(label, x.author), x.data); x.err == nil {
+			x.data, x.readErr = r.own(t, x.key)
+			if plain, x.err = opener.OpenInPlace(r.contentContext(label, x.author), x.data); x.err == nil {
 				x.data = plain
 			}
 		}
 	})
 	for _, x := range all {
-		c.fail(x.readErr)
+		r.fail(x.readErr)
 	}
 }
 
 // worthless reports whether an unreadable checkpoint is one that a thief has left, so
 // that the vault must go on without it.
-func (c *Core) worthless(k *act) bool {
-	awaited := func(h format.Hash) bool { return c.expectsKey(c.get(kv.Chunks, h[:])) }
-	return c.err == nil && !c.roster.Get(k.Author).Paired() && !slices.ContainsFunc(snapshotChunks(k), awaited)
+func (r *Replica) worthless(k *act) bool {
+	awaited := func(h format.Hash) bool { return r.expectsKey(r.get(kv.Chunks, h[:])) }
+	return r.err == nil && !r.roster.Get(k.Author).Paired() && !slices.ContainsFunc(snapshotChunks(k), awaited)
 }
 
-// applier returns the test of whether an edit applies, or else is held.
-func (c *Core) applier() func(*history.Node) bool {
-	kept, roster := map[format.DeviceID]history.Cover{}, c.lastRoster()
-	return func(n *history.Node) bool {
-		author := roster.Get(n.Author)
-		if author == nil || author.Paired() || n.Author == c.id {
-			return true
-		}
-		cover, ok := kept[n.Author]
-		if !ok {
-			cover = c.graph.Cover(n.Author, author.Kept, history.Proved)
-			kept[n.Author] = cover
-		}
-		return cover.Has(n)
-	}
-}
-
-func (c *Core) openEdit(n *history.Node, body []byte, held bool) (records.Batch, error) {
-	data, err := c.keys.Open(c.contentContext("body", n.Author), body)
+func (r *Replica) openEdit(n *history.Node, body []byte, held bool) (records.Batch, error) {
+	data, err := r.keys.Open(r.contentContext("body", n.Author), body)
 	return records.Batch{Origin: origin(n), Held: held, Body: data}, err
 }
 
@@ -153,42 +136,42 @@ func origin(n *history.Node) records.Origin {
 }
 
 // merge brings the records up to date with a new edit, if they are in memory.
-func (c *Core) merge(n *history.Node, body []byte) {
-	c.out.Changed = true
-	c.state.Uncounted = c.state.Uncounted || !c.merged()
+func (r *Replica) merge(n *history.Node, body []byte) {
+	r.out.Changed = true
+	r.state.Uncounted = r.state.Uncounted || !r.merged()
 	switch {
-	case c.records == nil:
-	case n.Carries != nil && needless(c.bases(), n.Carries):
-		c.records = nil
-	case c.saving != nil:
-		c.records.Apply(records.Batch{Origin: origin(n), Body: c.saving})
+	case r.records == nil:
+	case n.Carries != nil && needless(r.bases(), n.Carries):
+		r.records = nil
+	case r.saving != nil:
+		r.records.Apply(records.Batch{Origin: origin(n), Body: r.saving})
 	default:
-		b, err := c.openEdit(n, body, false)
+		b, err := r.openEdit(n, body, false)
 		if err == nil {
-			c.records.Apply(b)
+			r.records.Apply(b)
 		} else if errors.Is(err, crypt.ErrNoKey) {
-			c.unreadable++
+			r.unreadable++
 		} else {
-			c.reject(nil, errUnreadable)
+			r.reject(errUnreadable)
 		}
 	}
 }
 
 // openBase decrypts k, one of all the checkpoints that are to be merged.
-func (c *Core) openBase(k *act, all []*act) (records.Base, error) {
-	base := records.Base{Lifted: c.lifter(k)}
+func (r *Replica) openBase(k *act, all []*act) (records.Base, error) {
+	base := records.Base{Lifted: r.lifter(k)}
 	base.Saw = func(o records.Origin) bool {
-		set, r := k.set(), format.Ref{Author: o.Author, Seq: o.Seq, Hash: o.Rev}
+		set, ref := k.set(), format.Ref{Author: o.Author, Seq: o.Seq, Hash: o.Rev}
 		// Of two long branches, neither base can tell which old changes they share. Keeping them loses nothing.
 		departs := func(other *act) bool { return set.Departs(other.set(), o.Author) }
-		return set.Has(r) && (set.Traces(r) || !slices.ContainsFunc(all, departs))
+		return set.Has(ref) && (set.Traces(ref) || !slices.ContainsFunc(all, departs))
 	}
 	var chunks []*content
 	for _, h := range snapshotChunks(k) {
-		chunks = append(chunks, &content{key: h[:], author: k.Author, size: c.chunks[h]})
+		chunks = append(chunks, &content{key: h[:], author: k.Author, size: r.chunks[h]})
 	}
-	if c.unseal(kv.Chunks, "snapshot", chunks); c.err != nil {
-		return base, c.err
+	if r.unseal(kv.Chunks, "snapshot", chunks); r.err != nil {
+		return base, r.err
 	}
 	var pieces [][]byte
 	for _, chunk := range chunks {
@@ -203,8 +186,8 @@ func (c *Core) openBase(k *act, all []*act) (records.Base, error) {
 
 // lifter returns the test of whether an edit that a checkpoint held has come to apply. Its
 // answer is that which applier gave before the edit was erased.
-func (c *Core) lifter(k *act) func(records.Origin) bool {
-	roster, bases, roots := c.lastRoster(), append(c.bases(), k), map[format.DeviceID][]format.Ref{}
+func (r *Replica) lifter(k *act) func(records.Origin) bool {
+	roster, bases, roots := r.lastRoster(), append(r.bases(), k), map[format.DeviceID][]format.Ref{}
 	return func(o records.Origin) bool {
 		m := roster.Get(o.Author)
 		if m == nil || m.Paired() {
@@ -213,7 +196,7 @@ func (c *Core) lifter(k *act) func(records.Origin) bool {
 		if _, ok := roots[m.ID]; !ok {
 			// Only a tip that the checkpoint did not know of can apply what it held.
 			applied := appliedIn(k, m.ID)
-			roots[m.ID] = slices.DeleteFunc(c.graph.Roots(m.ID, m.Kept, k.set()), func(t format.Ref) bool { return slices.Contains(applied, t) })
+			roots[m.ID] = slices.DeleteFunc(r.graph.Roots(m.ID, m.Kept, k.set()), func(t format.Ref) bool { return slices.Contains(applied, t) })
 		}
 		return slices.ContainsFunc(roots[m.ID], func(t format.Ref) bool {
 			return t.Hash == o.Rev || t.Seq > o.Seq && !slices.ContainsFunc(bases, func(b *act) bool { return b.apart(t, o.Rev) })
@@ -222,15 +205,15 @@ func (c *Core) lifter(k *act) func(records.Origin) bool {
 }
 
 // merged reports whether the records can be read with no more work.
-func (c *Core) merged() bool { return c.records != nil && !c.records.Loading() }
+func (r *Replica) merged() bool { return r.records != nil && !r.records.Loading() }
 
 // countRecords remembers the counts that Status shows while locked.
-func (c *Core) countRecords() {
-	if !c.merged() {
+func (r *Replica) countRecords() {
+	if !r.merged() {
 		return
 	}
-	if _, conflicts, held := c.records.Counts(); conflicts != c.state.Conflicts || held != c.state.Held || c.state.Uncounted {
-		c.state.Conflicts, c.state.Held, c.state.Uncounted = conflicts, held, false
-		c.touch()
+	if _, conflicts, held := r.records.Counts(); conflicts != r.state.Conflicts || held != r.state.Held || r.state.Uncounted {
+		r.state.Conflicts, r.state.Held, r.state.Uncounted = conflicts, held, false
+		r.Touch()
 	}
 }

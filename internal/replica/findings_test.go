@@ -1,21 +1,20 @@
-package core
+package replica
 
 import (
 	"fmt"
 	"testing"
-	"time"
 )
 
 // Evidence against a server is reported once, so a finding that shared its ID would be lost.
 func TestFindingsThatShare32BitsStayApart(t *testing.T) {
-	c := newCore(Config{Wall: time.Now, Mono: func() time.Duration { return 0 }})
+	c := New(Config{Wall: func() int64 { return 1 }})
 	seen := map[string]Finding{}
 	for i := 0; len(c.findings) == 0; i++ {
 		f := Finding{Kind: ServerFault, Server: fmt.Sprint("s", i)}
 		prefix := f.id()[:8]
 		if earlier, collides := seen[prefix]; collides {
-			c.find(earlier)
-			c.find(f)
+			c.Report(earlier)
+			c.Report(f)
 		}
 		seen[prefix] = f
 	}

@@ -1,4 +1,4 @@
-package core
+package replica
 
 import (
 	"errors"
@@ -19,87 +19,86 @@ type welcome struct {
 func welcomeContext(device format.DeviceID) format.Hash { return format.Sum("welcome", device[:]) }
 
 // Welcome returns the message that starts an admitted device, sealed to its keys.
-func (c *Core) Welcome(id format.DeviceID) ([]byte, error) {
+func (r *Replica) Welcome(id format.DeviceID) ([]byte, error) {
 	var acts []*act
-	for _, a := range c.acts {
-		if a.Kind.IsMembership() && c.holdsAct(a.Hash) {
+	for _, a := range r.acts {
+		if a.Kind.IsMembership() && r.holdsAct(a.Hash) {
 			acts = append(acts, a)
 		}
 	}
-	if named, lists := c.serverLists(1); lists != nil {
-		acts = append(acts, c.acts[named[0].Hash])
+	if named, lists := r.ServerLists(1); lists != nil {
+		acts = append(acts, r.acts[named[0].Hash])
 		for _, s := range lists[0].Mailboxes {
-			if a := c.evidence(s.Key); a != nil && actSize(a) < inlineLimit {
-				acts = append(acts, c.acts[a.Hash])
+			if a := r.evidence(s.Key); a != nil && ActSize(a) < InlineLimit {
+				acts = append(acts, r.acts[a.Hash])
 			}
 		}
 	}
 	slices.SortFunc(acts, byArrival)
-	w := welcome{Frontier: c.graph.Frontier()}
+	w := welcome{Frontier: r.graph.Frontier()}
 	for _, a := range acts {
 		w.Acts = append(w.Acts, a.Raw)
 	}
 	data := format.Encode(&w)
-	if len(data) > wire.MaxData-partOverhead {
+	if len(data) > wire.MaxData-PartOverhead {
 		return nil, errors.New("the vault has had too many devices to pair another")
 	}
-	return c.cfg.Seal(c.roster.Get(id).Identity, welcomeContext(id), data)
+	return r.cfg.Seal(r.roster.Get(id).Identity, welcomeContext(id), data)
 }
 
 var errWelcome = errors.New("the inviting device's answer does not match the code")
 
 // Join starts device d from a sponsor's welcome to the vault that the code named. It
 // is unlocked, and refuses to read or write until it has reached the sponsor's frontier.
-func Join(cfg Config, d *crypt.Device, wrapped crypt.Wrapped, hint format.VaultHint, sealed []byte) (*Core, error) {
+func (r *Replica) Join(d *crypt.Device, wrapped crypt.Wrapped, hint format.VaultHint, sealed []byte) error {
 	data, err := d.Author.Open(welcomeContext(d.Identity.ID()), sealed)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var w welcome
 	if err := format.Decode(data, &w); err != nil {
-		return nil, err
+		return err
 	}
 	if len(w.Acts) == 0 || len(w.Frontier) == 0 {
-		return nil, errWelcome
+		return errWelcome
 	}
 	genesis, err := format.ParseRevision(format.Hash{}, w.Acts[0])
 	if err != nil {
-		return nil, err
+		return err
 	}
 	acts, err := parseRevisions(genesis.Hash, w.Acts[1:])
 	if err != nil {
-		return nil, err
+		return err
 	}
-	c := newCore(cfg)
-	c.self.Vault, c.link, c.state.Joining = genesis.Hash, d.Link, w.Frontier
-	if err := c.audit(append([]*format.Revision{genesis}, acts...)); err != nil {
-		return nil, err
+	r.self.Vault, r.link, r.state.Joining = genesis.Hash, d.Link, w.Frontier
+	if err := r.audit(append([]*format.Revision{genesis}, acts...)); err != nil {
+		return err
 	}
-	if genesis.Hash.Hint() != hint || slices.ContainsFunc(acts, func(r *format.Revision) bool { return !r.Whole() }) {
-		return nil, errWelcome
+	if genesis.Hash.Hint() != hint || slices.ContainsFunc(acts, func(rev *format.Revision) bool { return !rev.Whole() }) {
+		return errWelcome
 	}
-	c.begin(genesis)
-	for _, r := range acts {
-		c.storeAct(r)
+	r.begin(genesis)
+	for _, rev := range acts {
+		r.storeAct(rev)
 	}
-	if c.buildRoster(); !c.roster.Get(d.Identity.ID()).Paired() {
-		return nil, errWelcome
+	if r.buildRoster(); !r.roster.Get(d.Identity.ID()).Paired() {
+		return errWelcome
 	}
-	c.adoptIdentity(d, wrapped)
-	return c, c.err
+	r.adoptIdentity(d, wrapped)
+	return r.err
 }
 
 // arrived reports whether a newcomer holds all that its sponsor did, or all that is left of it.
 // Any answer from the sponsor is later than the welcome, and shows less only after a restore.
-func (c *Core) arrived() bool {
-	level := func(p *peer) bool {
-		return p.Echoed != 0 && !p.stmt.Restored && len(p.frontier) > 0 && c.graph.HoldsAll(p.frontier)
+func (r *Replica) arrived() bool {
+	level := func(p *Peer) bool {
+		return p.Echoed != 0 && !p.Stated.Restored && len(p.Frontier) > 0 && r.graph.HoldsAll(p.Frontier)
 	}
-	if c.graph.HoldsAll(c.state.Joining) {
+	if r.graph.HoldsAll(r.state.Joining) {
 		return true
 	}
-	if sponsor := c.peer(c.me().Admission.Author); sponsor != nil {
+	if sponsor := r.peer(r.Self().Admission.Author); sponsor != nil {
 		return level(sponsor)
 	}
-	return slices.ContainsFunc(c.peers, level) // Its sponsor is out, and may have taken the rest with it.
+	return slices.ContainsFunc(r.peers, level) // Its sponsor is out, and may have taken the rest with it.
 }

@@ -1,4 +1,4 @@
-package core
+package replica
 
 import (
 	"errors"
@@ -35,44 +35,44 @@ func Dump(d kv.Disk, visit func(kv.Write) error) error {
 // InBackup reports whether a write is one that Dump could have made.
 func InBackup(w kv.Write) bool { return slices.Contains(backupTables, w.Table) && w.Value != nil }
 
-// OpenBackup opens a dump that has been written to an empty disk, as a copy that only
+// LoadBackup reads a dump that has been written to an empty disk, as a copy that only
 // Recover can put to use. Any past member could have made it, so all is checked anew.
-func OpenBackup(cfg Config) (*Core, error) { return open(cfg, true) }
+func (r *Replica) LoadBackup() error { return r.loadAs(true) }
 
-func (c *Core) auditDisk() error {
-	c.link = crypt.NewLink(c.self.Link)
+func (r *Replica) auditDisk() error {
+	r.link = crypt.NewLink(r.self.Link)
 	var acts, others []*format.Revision
 	err := errors.Join(
-		c.scan(kv.Acts, func(_ uint64, _ *entry, r *format.Revision) error {
-			if r.Kind == format.Checkpoint {
-				others = append(others, r)
-			} else if acts = append(acts, r); !r.Whole() && r.Kind != format.Remove {
+		r.scan(kv.Acts, func(_ uint64, _ *entry, rev *format.Revision) error {
+			if rev.Kind == format.Checkpoint {
+				others = append(others, rev)
+			} else if acts = append(acts, rev); !rev.Whole() && rev.Kind != format.Remove {
 				return errBody
 			}
 			return nil
 		}),
-		c.scan(kv.Log, func(pos uint64, _ *entry, r *format.Revision) error {
-			if r.Kind.IsAct() {
+		r.scan(kv.Log, func(pos uint64, _ *entry, rev *format.Revision) error {
+			if rev.Kind.IsAct() {
 				return nil // load finds it among the acts
 			}
-			stored := func(o *format.Revision) bool { return o.Hash == r.Hash }
-			r.Raw.Body = c.get(kv.Bodies, posKey(pos))
-			if !r.Whole() || pos > c.state.Pos || r.Kind == format.Checkpoint && !slices.ContainsFunc(others, stored) {
+			stored := func(o *format.Revision) bool { return o.Hash == rev.Hash }
+			rev.Raw.Body = r.get(kv.Bodies, posKey(pos))
+			if !rev.Whole() || pos > r.state.Pos || rev.Kind == format.Checkpoint && !slices.ContainsFunc(others, stored) {
 				return errBody
 			}
-			r.Raw.Body, others = nil, append(others, r)
+			rev.Raw.Body, others = nil, append(others, rev)
 			return nil
 		}),
 	)
 	if err == nil {
-		err = c.audit(acts)
+		err = r.audit(acts)
 	}
 	if err != nil {
 		return err
 	}
 	roster := membership.Build(acts)
-	for _, r := range others {
-		if err := c.authentic(roster, r); err != nil {
+	for _, rev := range others {
+		if err := r.authentic(roster, rev); err != nil {
 			return err
 		}
 	}

@@ -1,4 +1,4 @@
-package core
+package replica
 
 import (
 	"bytes"
@@ -17,41 +17,41 @@ type cell struct {
 
 func posKey(pos uint64) []byte { return binary.BigEndian.AppendUint64(nil, pos) }
 
-func (c *Core) nextPos() uint64 {
-	c.state.Pos++
-	return c.state.Pos
+func (r *Replica) nextPos() uint64 {
+	r.state.Pos++
+	return r.state.Pos
 }
 
-func (c *Core) put(t kv.Table, key, value []byte) {
-	c.out.Writes = append(c.out.Writes, kv.Write{Table: t, Key: key, Value: value})
-	c.pending[cell{t, string(key)}] = value
+func (r *Replica) put(t kv.Table, key, value []byte) {
+	r.out.Writes = append(r.out.Writes, kv.Write{Table: t, Key: key, Value: value})
+	r.pending[cell{t, string(key)}] = value
 }
 
 // get reads a key that must exist. A failure is kept for Flush to report.
-func (c *Core) get(t kv.Table, key []byte) []byte {
-	if value, ok := c.pending[cell{t, string(key)}]; ok {
+func (r *Replica) get(t kv.Table, key []byte) []byte {
+	if value, ok := r.pending[cell{t, string(key)}]; ok {
 		return value
 	}
-	value, err := c.own(t, key)
-	c.fail(err)
+	value, err := r.own(t, key)
+	r.fail(err)
 	return value
 }
 
 // own is get for a caller that writes to the value. It changes nothing, so calls may overlap.
-func (c *Core) own(t kv.Table, key []byte) ([]byte, error) {
-	if value, ok := c.pending[cell{t, string(key)}]; ok {
+func (r *Replica) own(t kv.Table, key []byte) ([]byte, error) {
+	if value, ok := r.pending[cell{t, string(key)}]; ok {
 		return bytes.Clone(value), nil
 	}
-	value, err := c.cfg.Disk.Get(t, key)
+	value, err := r.cfg.Disk.Get(t, key)
 	if err == nil && value == nil {
 		err = fmt.Errorf("%w: an entry is missing", kv.ErrDamaged)
 	}
 	return value, err
 }
 
-func (c *Core) fail(err error) {
-	if c.err == nil {
-		c.err = err
+func (r *Replica) fail(err error) {
+	if r.err == nil {
+		r.err = err
 	}
 }
 
@@ -65,23 +65,23 @@ type entry struct {
 }
 
 // header reads a stored revision without its body.
-func (c *Core) header(n *history.Node) format.Signed {
+func (r *Replica) header(n *history.Node) format.Signed {
 	var e entry
-	if data := c.get(kv.Log, posKey(n.Pos)); data != nil && format.Decode(data, &e) != nil {
-		c.fail(kv.ErrDamaged)
+	if data := r.get(kv.Log, posKey(n.Pos)); data != nil && format.Decode(data, &e) != nil {
+		r.fail(kv.ErrDamaged)
 	}
 	return e.Signed
 }
 
-func (c *Core) body(n *history.Node) []byte { return c.get(kv.Bodies, posKey(n.Pos)) }
+func (r *Replica) body(n *history.Node) []byte { return r.get(kv.Bodies, posKey(n.Pos)) }
 
 // signed reads a whole stored revision.
-func (c *Core) signed(n *history.Node) format.Signed {
+func (r *Replica) signed(n *history.Node) format.Signed {
 	if n.Kind.IsAct() {
-		return c.acts[n.Hash].Raw
+		return r.acts[n.Hash].Raw
 	}
-	s := c.header(n)
-	s.Body = c.body(n)
+	s := r.header(n)
+	s.Body = r.body(n)
 	return s
 }
 

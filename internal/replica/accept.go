@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/membership"
+)
+
+// Why data is rejected.
+var (
+	errUnknownAuthor = errors.New("a revision by an unknown device")
+	errSignature     = errors.New("a revision with a forged signature")
+	errBody          = errors.New("a revision with an altered body")
+	errUnpinned      = errors.New("a revision that no paired device has signed for")
+	errForeign       = errors.New("the first revision of another vault")
+	errConsent       = errors.New("an admission that the newcomer did not sign")
+	errFarAhead      = errors.New("a revision that is impossibly far ahead")
+	errNoProof       = errors.New("evidence whose receipts prove nothing")
+	errCrowd         = fmt.Errorf("more than %d devices", format.MaxMembers)
+)
+
+// authentic checks a revision against the keys in roster. It is the only gate
+// between the network and the store, apart from the question of who vouches.
+func (r *Replica) authentic(roster *membership.Roster, rev *format.Revision) error {
+	author := roster.Get(rev.Author)
+	switch {
+	case author == nil:
+		return errUnknownAuthor
+	case !rev.SignedBy(author.Identity):
+		return errSignature
+	case rev.Kind == format.Genesis && rev.Hash != r.self.Vault:
+		return errForeign
+	case rev.Kind == format.Evidence && len(rev.Op.Fault.Receipts) > 0 && !rev.Op.Fault.Proved():
+		return errNoProof
+	case rev.Kind == format.Admit:
+		return r.welcomes(roster, rev.Author, rev.Op)
+	}
+	return nil
+}
+
+// welcomes checks the newcomer of an admission.
+func (r *Replica) welcomes(roster *membership.Roster, sponsor format.DeviceID, op *format.Op) error {
+	d, consent := op.Device, op.Consent
+	if len(roster.Members) >= format.MaxMembers && sponsor != roster.Paper.ID {
+		return errCrowd
+	}
+	if !d.Author.Signed(format.ConsentHash(r.self.Vault.Hint(), d.ID(), consent.Token), consent.Sig) {
+		return errConsent
+	}
+	return crypt.CheckKeys(d, r.link)
+}
+
+// audit checks acts that come all at once from outside, in the order they were stored.
+func (r *Replica) audit(acts []*format.Revision) error {
+	if len(acts) == 0 || acts[0].Kind != format.Genesis || acts[0].Hash != r.self.Vault || !acts[0].Whole() {
+		return errForeign
+	}
+	admissions := acts[:1:1]
+	roster := membership.Build(admissions)
+	for _, rev := range acts {
+		if !rev.Kind.IsAct() {
+			return format.ErrMalformed
+		}
+		if err := r.authentic(roster, rev); err != nil {
+			return err
+		}
+		if rev.Kind == format.Admit {
+			admissions = append(admissions, rev)
+			roster = membership.Build(admissions)
+		}
+	}
+	return nil
+}
+
+// admissible checks a revision that a paired sender has delivered.
+func (r *Replica) admissible(m *Mail, rev *format.Revision) error {
+	if err := r.authentic(r.roster, rev); err != nil {
+		return err
+	}
+	// A removal that reached its sender in a dismissal is passed on as it came.
+	if !rev.Whole() && (rev.Kind != format.Remove || len(rev.Raw.Body) > 0 || !slices.Contains(m.acts, rev)) {
+		return errBody
+	}
+	if rev.Author != m.Sender.ID && !r.roster.Get(rev.Author).Paired() && !m.pinned(r.self.Vault) {
+		return errUnpinned
+	}
+	if slices.ContainsFunc(rev.Parents, func(t format.Ref) bool { return t.Seq > r.graph.Top(t.Author)+maxJump }) {
+		return errFarAhead
+	}
+	// Each peer may have been shown other branches, and all of them must fit.
+	tips, share := r.graph.Tips(rev.Author), format.MaxTips/(2*max(len(r.peers)+1, 4))
+	if rev.Author == m.Sender.ID && len(tips) >= share && !slices.ContainsFunc(tips, func(t format.Ref) bool { return slices.Contains(rev.Parents, t) }) {
+		return history.ErrTooManyBranches
+	}
+	return nil
+}
+
+// takeActs stores the acts of a letter from a paired sender.
+func (r *Replica) takeActs(m *Mail) {
+	defer r.enact()
+	for _, rev := range m.acts {
+		offered := rev.Kind == format.Checkpoint && r.checkpoint(rev.Hash) == nil && r.adoptedBy(rev.Hash) != nil && !r.spent(&act{Revision: rev})
+		if !offered && (!rev.Kind.IsAct() || r.holdsAct(rev.Hash) || r.acts[rev.Hash] != nil && !rev.Whole()) {
+			continue
+		}
+		if err := r.admissible(m, rev); err != nil {
+			m.refuse(err)
+			continue
+		}
+		m.Progress = true
+		if offered {
+			r.storeAct(rev)
+			r.takeStock()
+		} else {
+			r.enactSoon(rev)
+		}
+	}
+}
+
+// takeRevisions stores the revisions of a letter from a paired sender. One whose
+// parents have not arrived is left for a later letter.
+func (r *Replica) takeRevisions(m *Mail) {
+	defer r.enact()
+	format.CheckAhead(m.revisions, func(rev *format.Revision) *format.Identity {
+		if author := r.roster.Get(rev.Author); author != nil && !r.graph.Holds(rev.Ref()) {
+			return author.Identity
+		}
+		return nil
+	})
+	for _, rev := range m.revisions {
+		if r.graph.Holds(rev.Ref()) {
+			m.repeats = append(slices.DeleteFunc(m.repeats, func(o format.Ref) bool { return o.Author == rev.Author }), rev.Ref())
+			continue
+		}
+		if !r.graph.HoldsAll(rev.Parents) {
+			m.Skipped, m.marked = true, r.markBranches(rev.Parents) || m.marked
+			continue
+		}
+		err := r.admissible(m, rev)
+		if err == nil {
+			err = r.attach(rev, false)
+		}
+		if err != nil {
+			m.refuse(err)
+			m.Skipped = true
+			continue
+		}
+		m.Progress = true
+	}
+}
+
+// attach adds a checked revision, whose parents are held, to the history.
+func (r *Replica) attach(rev *format.Revision, local bool) error {
+	e := entry{Signed: format.Signed{Header: rev.Raw.Header, Sig: rev.Raw.Sig}, Size: rev.Raw.Size(), Stored: r.wall, Local: local}
+	n := newNode(rev, r.state.Pos+1, &e)
+	twin, err := r.graph.Add(n)
+	if err != nil {
+		return err
+	}
+	r.changes++
+	r.put(kv.Log, posKey(r.nextPos()), format.Encode(&e))
+	if !rev.Kind.IsAct() {
+		r.put(kv.Bodies, posKey(n.Pos), nonNil(rev.Raw.Body))
+	}
+	r.out.Trace.Revisions = append(r.out.Trace.Revisions, traceNode(n))
+	if !r.roster.Get(rev.Author).Paired() {
+		// Whatever its kind, it may be the tip by which a cut covers earlier edits.
+		r.records, r.out.Changed, r.state.Uncounted = nil, true, true
+	}
+	switch {
+	case rev.Kind.IsAct() && !r.holdsAct(rev.Hash):
+		if r.enactSoon(rev); local {
+			r.enact()
+		}
+	case rev.Kind == format.Checkpoint && r.checkpoint(rev.Hash) == nil:
+		r.storeAct(rev)
+	case rev.Kind == format.Edit:
+		r.merge(n, rev.Raw.Body)
+	}
+	r.expect(n)
+	if twin != nil || n.Seq <= r.graph.Floor(n.Author) {
+		r.equivocated(twin, n)
+	}
+	if rev.Op != nil && rev.Op.Carries != nil && r.peer(rev.Op.Carries.Author) != nil && r.state.Joining == nil {
+		// Its branch was too old for the bases to show.
+		r.Report(Finding{Kind: Diverged, Devices: []format.DeviceID{rev.Op.Carries.Author}})
+	}
+	if local {
+		r.cfg.Observer.Wrote(n)
+	}
+	r.advanced()
+	return nil
+}

@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/wire"
+)
+
+// act is a stored revision of a kind that stands without its ancestors.
+type act struct {
+	*format.Revision
+	pos    uint64
+	stored int64
+	named  bool // a checkpoint whose trails have been found to name all its ancestors
+}
+
+func byArrival(a, b *act) int { return cmp.Compare(a.pos, b.pos) }
+
+// holdsAct reports whether an act is stored with its body. A dismissal leaves out
+// the body of a removal.
+func (r *Replica) holdsAct(h format.Hash) bool {
+	a := r.acts[h]
+	return a != nil && (a.Kind != format.Remove || a.Whole())
+}
+
+func (r *Replica) storeAct(rev *format.Revision) {
+	a := r.acts[rev.Hash]
+	if a == nil {
+		a = &act{pos: r.nextPos(), stored: r.wall}
+	}
+	a.Revision = rev
+	if rev.Kind == format.Checkpoint {
+		r.checkpoints = append(r.checkpoints, a)
+	} else {
+		r.acts[rev.Hash] = a
+	}
+	r.chores = true
+	r.put(kv.Acts, posKey(a.pos), format.Encode(&entry{Signed: rev.Raw, Stored: a.stored}))
+}
+
+// enactSoon stores a checked act. Only a change of membership decides what else a letter
+// may hold, so other acts take effect together, at the next enact.
+func (r *Replica) enactSoon(rev *format.Revision) {
+	r.storeAct(rev)
+	if r.unenacted = append(r.unenacted, rev); rev.Kind.IsMembership() {
+		r.enact()
+	}
+}
+
+// enact stores checked acts, and lets them and all that were waiting take effect.
+func (r *Replica) enact(acts ...*format.Revision) {
+	for _, rev := range acts {
+		r.storeAct(rev)
+	}
+	acts, r.unenacted = append(r.unenacted, acts...), nil
+	if len(acts) == 0 {
+		return
+	}
+	before := r.roster
+	r.buildRoster()
+	r.rosterChanged()
+	faulted := map[wire.Key]bool{}
+	for _, rev := range acts {
+		if rev.Kind != format.Evidence {
+			r.announceAct(rev)
+		} else if f := rev.Op.Fault; !faulted[f.Server] && len(faulted) < MaxFindings && r.state.Joining == nil {
+			faulted[f.Server] = true
+			r.reportFault(f)
+		}
+	}
+	r.state.Uncounted = r.state.Uncounted || slices.ContainsFunc(acts, func(rev *format.Revision) bool { return rev.Kind != format.Evidence && rev.Kind != format.Servers })
+	r.standingChanged(before)
+	r.advanced()
+}
+
+func (r *Replica) buildRoster() {
+	acts := make([]*format.Revision, 0, len(r.acts))
+	for _, a := range r.acts {
+		acts = append(acts, a.Revision)
+	}
+	r.roster = membership.Build(acts)
+}
+
+// rosterChanged drops all that was derived from the earlier roster.
+func (r *Replica) rosterChanged() {
+	r.records, r.writeKey = nil, nil
+	if r.author != nil {
+		r.state.Refuted = nil // Which edits apply may have changed. A locked device could not check again.
+	}
+	r.out.Changed, r.chores = true, true
+	r.openGrants()
+	r.listPeers()
+}

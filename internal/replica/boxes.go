@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"maps"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/wire"
+)
+
+type Box struct {
+	Receipt format.Receipt `cbor:"1,keyasint"`
+	At      int64          `cbor:"2,keyasint"`
+	// Owners says whose each slot is; the zero ID marks one that held nothing for us.
+	Owners map[wire.SlotID]format.DeviceID `cbor:"3,keyasint,omitempty"`
+	Resets int                             `cbor:"4,keyasint,omitempty"`
+	// Foreign has at most two receipts from each peer, of our incarnation and of another, and as many again during a check-in.
+	Foreign []ForeignReceipt `cbor:"5,keyasint,omitempty"`
+}
+
+// ForeignReceipt is a peer's receipt that shows more than ours. Our next one must cover it.
+type ForeignReceipt struct {
+	Receipt format.Receipt  `cbor:"1,keyasint"`
+	From    format.DeviceID `cbor:"2,keyasint"`
+	At      int64           `cbor:"3,keyasint"`
+}
+
+// Box returns what is remembered of a mailbox. The caller may change it, and then calls Touch.
+func (r *Replica) Box(name wire.Name) *Box {
+	if r.state.Boxes[name] == nil {
+		r.state.Boxes[name] = new(Box)
+	}
+	s := r.state.Boxes[name]
+	if s.Owners == nil {
+		s.Owners = map[wire.SlotID]format.DeviceID{}
+	}
+	return s
+}
+
+// LastReceipt returns this device's latest receipt from a mailbox, if it has one.
+func (r *Replica) LastReceipt(name wire.Name) (format.Receipt, bool) {
+	if s := r.state.Boxes[name]; s != nil && s.At != 0 {
+		return s.Receipt, true
+	}
+	return format.Receipt{}, false
+}
+
+// KeepBoxes forgets the mailboxes that are not in use.
+func (r *Replica) KeepBoxes(inUse map[wire.Name]bool) {
+	maps.DeleteFunc(r.state.Boxes, func(name wire.Name, _ *Box) bool { return !inUse[name] })
+}
+
+// Swept returns when this device last tried every rank of server, or 0.
+func (r *Replica) Swept() int64 { return r.state.Swept }
+
+// SetSwept changes what Swept returns.
+func (r *Replica) SetSwept(wall int64) { r.state.Swept = wall }

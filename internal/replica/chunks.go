@@ -1,0 +1,221 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
+)
+
+// stock tracks the chunks of attachments and snapshots.
+type stock struct {
+	chunks     map[format.Hash]int  // sizes; zero for one that is missing
+	staged     map[format.Hash]bool // stored for an edit that is not saved yet
+	missing    []format.Hash        // in the order to ask for them
+	incomplete []*history.Node      // edits with a chunk missing
+}
+
+func (r *Replica) HoldsChunk(h format.Hash) bool { return r.chunks[h] > 0 }
+
+func (r *Replica) holdsChunks(chunks []format.Hash) bool {
+	return !slices.ContainsFunc(chunks, func(h format.Hash) bool { return !r.HoldsChunk(h) })
+}
+
+func (r *Replica) await(chunks []format.Hash) {
+	for _, h := range chunks {
+		if _, listed := r.chunks[h]; !listed {
+			r.chunks[h] = 0
+			r.missing = append(r.missing, h)
+		}
+	}
+}
+
+// expect notes the chunks that a new revision needs.
+func (r *Replica) expect(n *history.Node) {
+	if n.Kind == format.Checkpoint {
+		if k := r.checkpoint(n.Hash); !r.spent(k) {
+			r.await(snapshotChunks(k))
+		}
+	} else if !r.holdsChunks(n.Chunks) {
+		r.await(n.Chunks)
+		r.incomplete = append(r.incomplete, n)
+	}
+}
+
+// takeStock works out afresh which chunks are missing: snapshots first, since
+// records wait for them.
+func (r *Replica) takeStock() {
+	for _, h := range r.missing {
+		delete(r.chunks, h)
+	}
+	r.missing, r.incomplete = nil, nil
+	for _, k := range r.checkpoints {
+		if !r.spent(k) {
+			r.await(snapshotChunks(k))
+		}
+	}
+	for _, n := range r.graph.Log() {
+		if n.Kind != format.Checkpoint {
+			r.expect(n)
+		}
+	}
+	for _, k := range r.bases() {
+		r.await(k.Chunks)
+	}
+}
+
+// baseGap stands for a gap under the floor, where no sequence number is left to name.
+const baseGap = format.MaxCount
+
+func (r *Replica) lacksBaseChunks() bool {
+	return len(r.missing) > 0 && slices.ContainsFunc(r.bases(), func(k *act) bool { return !r.holdsChunks(k.Chunks) })
+}
+
+// gap returns the lowest sequence number of an author's with a chunk missing, or 0.
+func (r *Replica) gap(author format.DeviceID) (seq uint64) {
+	for _, n := range r.incomplete {
+		if n.Author == author && (seq == 0 || n.Seq < seq) {
+			seq = n.Seq
+		}
+	}
+	if seq == 0 && r.lacksBaseChunks() {
+		return baseGap
+	}
+	return seq
+}
+
+// awaited reports whether an edit's missing chunks can still be expected from its author.
+func (r *Replica) awaited(n *history.Node) bool {
+	p := r.peer(n.Author)
+	if p == nil {
+		return false
+	}
+	row := p.Stated.Row(n.Author)
+	return row == nil || row.Gap == 0 || row.Gap > n.Seq
+}
+
+// chunksToCome counts the missing chunks, but for snapshots of history that this device holds anyway.
+func (r *Replica) chunksToCome() int {
+	spare := map[format.Hash]bool{}
+	for _, k := range r.checkpoints {
+		for _, h := range snapshotChunks(k) {
+			if r.missesChunk(h) && r.graph.Get(k.Hash) != nil {
+				spare[h] = true
+			}
+		}
+	}
+	return len(r.missing) - len(spare)
+}
+
+func (r *Replica) WantedChunks() []format.Hash {
+	return r.missing[:min(len(r.missing), format.MaxWant)]
+}
+
+func (r *Replica) storeChunk(h format.Hash, data []byte) {
+	if _, awaited := r.chunks[h]; awaited {
+		r.missing = slices.DeleteFunc(r.missing, func(o format.Hash) bool { return o == h })
+	}
+	r.chunks[h] = len(data)
+	r.put(kv.Chunks, h[:], data)
+	r.out.Trace.Chunks = append(r.out.Trace.Chunks, h)
+}
+
+// takeChunks stores those chunks of a letter that a stored revision names.
+func (r *Replica) takeChunks(m *Mail) {
+	stored := false
+	for _, data := range m.Chunks {
+		if len(data) == 0 || len(data) > format.MaxChunk {
+			m.refuse(errors.New("a chunk of impossible size"))
+			continue
+		}
+		h := sha256.Sum256(data)
+		if size, awaited := r.chunks[h]; awaited && size == 0 {
+			r.storeChunk(h, data)
+			stored = true
+		}
+	}
+	if stored {
+		r.incomplete = slices.DeleteFunc(r.incomplete, func(n *history.Node) bool { return r.holdsChunks(n.Chunks) })
+		m.Progress, r.chores, r.out.Changed = true, true, true
+		r.advanced()
+	}
+}
+
+// PutChunk stores a chunk for an edit that is about to be saved.
+func (r *Replica) PutChunk(data []byte) format.Hash {
+	h := sha256.Sum256(data)
+	r.staged[h] = true
+	if !r.HoldsChunk(h) {
+		r.storeChunk(h, data)
+	}
+	return h
+}
+
+// Chunk returns a stored chunk.
+func (r *Replica) Chunk(h format.Hash) ([]byte, error) {
+	if !r.HoldsChunk(h) {
+		return nil, fmt.Errorf("%w: part of the attachment has not reached this device yet", ErrNotFound)
+	}
+	data := r.get(kv.Chunks, h[:])
+	return data, r.err
+}
+
+// Abandon erases chunks that were stored for an edit which was then not saved.
+func (r *Replica) Abandon(chunks []format.Hash) {
+	for _, h := range chunks {
+		delete(r.staged, h)
+	}
+	r.dropUnnamed(slices.Values(chunks))
+}
+
+// Strays lists the stored chunks that nothing names, such as a kill leaves part-way through an attachment.
+func (r *Replica) Strays() []format.Hash { return r.unnamed(maps.Keys(r.chunks)) }
+
+// dropChunks erases the chunks that nothing names any more.
+func (r *Replica) dropChunks() { r.dropUnnamed(maps.Keys(r.chunks)) }
+
+func (r *Replica) dropUnnamed(among iter.Seq[format.Hash]) {
+	for _, h := range r.unnamed(among) {
+		delete(r.chunks, h)
+		r.put(kv.Chunks, h[:], nil)
+	}
+}
+
+func (r *Replica) unnamed(among iter.Seq[format.Hash]) []format.Hash {
+	named := map[format.Hash]bool{}
+	name := func(chunks []format.Hash) {
+		for _, h := range chunks {
+			named[h] = true
+		}
+	}
+	for _, k := range r.checkpoints {
+		if !r.spent(k) || slices.Contains(r.state.Bases, k.Hash) {
+			name(k.Chunks)
+		}
+	}
+	for _, n := range r.graph.Log() {
+		if n.Kind != format.Checkpoint {
+			name(n.Chunks)
+		}
+	}
+	for _, o := range r.orphans {
+		name(o.Chunks)
+	}
+	var unnamed []format.Hash
+	for h := range among {
+		if r.HoldsChunk(h) && !named[h] && !r.staged[h] {
+			unnamed = append(unnamed, h)
+		}
+	}
+	slices.SortFunc(unnamed, format.Hash.Compare)
+	return unnamed
+}
+
+// ChunkSize returns the size of a stored chunk, or 0.
+func (r *Replica) ChunkSize(h format.Hash) int { return r.chunks[h] }

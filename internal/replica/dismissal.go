@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/membership"
+)
+
+const removed = membership.Removed
+
+// Dismissal tells the holder of a link key why this device does not listen to it.
+// It holds the removals that concern it, without their new addresses, and what is
+// needed to check them.
+func (r *Replica) Dismissal(key format.PublicKey, removals []*format.Revision) []byte {
+	acts := r.roster.Chain(r.Self())
+	for _, a := range removals {
+		bare := *a
+		bare.Raw.Body = nil
+		acts = append(append(acts, r.roster.Chain(r.roster.Get(a.Author))...), &bare)
+	}
+	seen := map[format.Hash]bool{}
+	acts = slices.DeleteFunc(acts, func(a *format.Revision) bool {
+		defer func() { seen[a.Hash] = true }()
+		return seen[a.Hash]
+	})
+	return r.Seal(r.Enclose(&format.Letter{Purpose: format.Dismissal}, Page(acts, ActSize, UrgentLimit), nil), key)
+}
+
+// takeDismissal reads a dismissal from a peer. Its removals lack their bodies, so
+// they are stored only if they do end this device's membership.
+func (r *Replica) takeDismissal(m *Mail) {
+	acts, roster := r.trial(m, func(rev *format.Revision) bool {
+		return (rev.Whole() || rev.Kind == format.Remove && len(rev.Raw.Body) == 0) && (rev.Author == m.Sender.ID || m.pinned(r.self.Vault))
+	})
+	if !roster.Get(r.id).Paired() {
+		r.enact(acts...)
+	}
+}
+
+// contest looks in a letter from a removed device for a removal that contradicts
+// ours. Such a removal is reported and not stored.
+func (r *Replica) contest(m *Mail) {
+	if m.Sender == nil || m.Sender.Standing() != removed {
+		return
+	}
+	offered := slices.Concat(m.acts, m.revisions)
+	for _, rev := range offered[:min(len(offered), maxTrial)] {
+		if rev.Kind != format.Remove || rev.Author != m.Sender.ID || r.acts[rev.Hash] != nil {
+			continue
+		}
+		strikes := func(cut format.Cut) bool { return cut.Device == r.id || m.Sender.RemovedBy(cut.Device) }
+		i := slices.IndexFunc(rev.Op.Cuts, strikes)
+		if i < 0 {
+			continue
+		}
+		f := Finding{Kind: Contested, Devices: []format.DeviceID{m.Sender.ID, rev.Op.Cuts[i].Device}}
+		if r.finding(f.id()) == nil && rev.SignedBy(m.Sender.Identity) {
+			r.Report(f)
+		}
+	}
+}
+
+// RemovalsFirst splits a batch into groups to be read in turn. A removal goes first
+// if more known peers carry it; senders within one group cannot cut each other off.
+func (r *Replica) RemovalsFirst(batch []*Mail) (groups [][]*Mail) {
+	support := map[format.Hash][]format.DeviceID{}
+	for _, m := range batch {
+		for _, a := range m.acts {
+			if a.Kind == format.Remove && r.acts[a.Hash] == nil && m.Sender.Paired() && !slices.Contains(support[a.Hash], m.Sender.ID) {
+				support[a.Hash] = append(support[a.Hash], m.Sender.ID)
+			}
+		}
+	}
+	// A letter ranks by its least supported removal, so a thief gains nothing by copying others'.
+	rank := func(m *Mail) (least int) {
+		for _, a := range m.acts {
+			if n := len(support[a.Hash]); n > 0 && (least == 0 || n < least) {
+				least = n
+			}
+		}
+		return least
+	}
+	slices.SortStableFunc(batch, func(a, b *Mail) int { return rank(b) - rank(a) })
+	for i, m := range batch {
+		if i > 0 && rank(m) > 0 && rank(m) == rank(batch[i-1]) {
+			groups[len(groups)-1] = append(groups[len(groups)-1], m)
+		} else {
+			groups = append(groups, []*Mail{m})
+		}
+	}
+	return groups
+}
+
+// RemovalsAgainst returns the removals that explain why the sender of a letter is not paired.
+func (r *Replica) RemovalsAgainst(m *Mail) (removals []*format.Revision) {
+	concerned := []*membership.Member{m.Sender}
+	if m.Sender == nil {
+		concerned = nil
+		for _, a := range m.acts[:min(len(m.acts), maxTrial)] {
+			vouches := a.Kind == format.Admit || a.Kind == format.Approve
+			if sponsor := r.roster.Get(a.Author); vouches && sponsor != nil && !slices.Contains(concerned, sponsor) {
+				concerned = append(concerned, sponsor)
+			}
+		}
+	}
+	for _, member := range concerned {
+		removals = append(removals, r.roster.Against(member)...)
+	}
+	return removals
+}
+
+// Dismissed returns the devices for which this one leaves word of their removal: those that it or the
+// paper key has lately removed, and those that will not listen to their remover, having removed it.
+func (r *Replica) Dismissed() (members []*membership.Member) {
+	for _, m := range r.roster.Members {
+		lately := func(a *format.Revision) bool {
+			ours := a.Author == r.id || a.Author == r.roster.Paper.ID || r.roster.Get(a.Author).RemovedBy(m.ID)
+			return ours && r.Since(r.acts[a.Hash].stored) < dismissFor
+		}
+		if slices.ContainsFunc(m.Removals, lately) {
+			members = append(members, m)
+		}
+	}
+	return members
+}

@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
+)
+
+// adoptIdentity stores new keys and starts a new run of statements under them.
+func (r *Replica) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
+	r.state.Lease, r.state.Issued, r.state.Restored, r.state.Swept = 0, nil, 0, r.wall
+	r.state.TrailFrom, r.state.Hearsay = 0, 0
+	for _, p := range r.state.Peers {
+		*p = peerState{Statement: p.Statement, Arrived: p.Arrived, Known: r.wall}
+	}
+	clear(r.state.Boxes)
+	r.leapt, r.said = false, nil
+	r.become(identity{Vault: r.self.Vault, Device: d.Identity.ID(), Link: d.Link.Seed, Wrapped: wrapped})
+	r.put(kv.Meta, identityKey, format.Encode(&r.self))
+	r.Unlock(d.Author)
+	r.cfg.Observer.Renewed()
+}
+
+// begin gives an empty core its genesis.
+func (r *Replica) begin(genesis *format.Revision) {
+	r.self.Vault, r.secret, r.state.Layout = genesis.Hash, addressSecret(genesis), stateLayout
+	r.storeAct(genesis)
+	r.buildRoster()
+	r.fail(r.attach(genesis, false))
+}
+
+// Create starts a vault whose members are d and the paper key. It is unlocked.
+func (r *Replica) Create(d *crypt.Device, wrapped crypt.Wrapped, paper *format.Identity, servers []byte) error {
+	secret := crypt.NewSecret(r.cfg.Rand)
+	header := format.Header{Kind: format.Genesis, Author: d.Identity.ID(), Seq: 1, Time: r.wall, Op: &format.Op{Device: d.Identity, Paper: paper}}
+	r.begin(format.NewRevision(format.Hash{}, header, secret[:], d.Author.Sign))
+	r.adoptIdentity(d, wrapped)
+	if servers != nil {
+		if err := r.SetServers(servers); err != nil {
+			return err
+		}
+	}
+	return r.shareKeys(true)
+}
+
+// become makes the core speak as the given identity.
+func (r *Replica) become(self identity) {
+	r.self, r.id, r.link = self, self.Device, crypt.NewLink(self.Link)
+	r.post = crypt.NewPost(r.link, r.secret)
+	r.counter = r.state.Lease
+	r.rosterChanged()
+}
+
+// Prepare derives the keys that letters to peers will need, so that the first need not.
+func (r *Replica) Prepare() {
+	for _, p := range r.peers {
+		_, _ = r.post.Shared(p.LinkDH)
+	}
+}
+
+// Renew replaces this device's keys, after a restore or a clone. Unless keepOld, the
+// old identity is removed.
+func (r *Replica) Renew(d *crypt.Device, wrapped crypt.Wrapped, keepOld bool) error {
+	if err := r.writable(); err != nil {
+		return err
+	}
+	if r.state.Restored != 0 && len(r.peers) > 0 && !keepOld {
+		// Its cut would leave out what the device has forgotten, and suspend those it paired since.
+		return errors.New("this device has not been refilled since it was restored: sync with another device first")
+	}
+	if keepOld || d.Identity.Name != r.Self().Name {
+		if err := r.CanAdmit(d.Identity.Name); err != nil {
+			return err
+		}
+	}
+	old := r.id
+	if err := r.succeed(r.asSelf(), d, wrapped); err != nil {
+		return err
+	}
+	if !keepOld {
+		if err := r.remove(r.asSelf(), nil, old); err != nil {
+			return err
+		}
+	}
+	return r.shareKeys(true)
+}
+
+// succeed has w admit d, which this core then becomes. The content keys carry over.
+func (r *Replica) succeed(w writer, d *crypt.Device, wrapped crypt.Wrapped) error {
+	if err := r.admit(w, d.Identity, d.Consent(r.self.Vault.Hint(), format.Hash{})); err != nil {
+		return err
+	}
+	for _, f := range r.findings {
+		if f.Kind == Restored || f.Kind == Unpaired || f.Kind == Contested && w.id != r.id {
+			f.Resolved = true
+			r.saveFinding(f)
+		}
+	}
+	keys := r.keys
+	r.adoptIdentity(d, wrapped)
+	r.keys, r.out.Scrub = keys, true
+	return nil
+}
+
+// ErrPaperKey refuses a paper key of another vault.
+var ErrPaperKey = errors.New("that is not this vault's paper key")
+
+// Recover has the paper key admit d, which this core becomes, and remove the device
+// that it was, if it was one. Unless keepOthers, it removes all other devices too.
+func (r *Replica) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOthers bool) error {
+	r.Tick()
+	w := writer{paper.Identity.ID(), paper.Link, paper.Author}
+	if w.id != r.roster.Paper.ID {
+		return ErrPaperKey
+	}
+	if r.state.Joining != nil {
+		return ErrJoining
+	}
+	var gone []format.DeviceID
+	for _, m := range r.roster.Members {
+		switch {
+		case m.ID == r.id && (!r.backup || !keepOthers):
+			gone = append(gone, m.ID)
+		case !m.Paper && m.Standing() != removed && !keepOthers:
+			gone = append(gone, m.ID)
+		case m.Paired() && m.Name == d.Identity.Name:
+			return fmt.Errorf("%q: %w", m.Name, ErrNameTaken)
+		}
+	}
+	err := r.takeOver(w, d, wrapped, gone, keepOthers)
+	r.fail(err) // Half a recovery must not be written.
+	return err
+}
+
+func (r *Replica) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, gone []format.DeviceID, keepOthers bool) error {
+	// What this copy shows is what the owner is taking back, whatever a thief has cut.
+	shown, applies := map[*history.Node]bool{}, r.applier()
+	for _, n := range r.graph.Log() {
+		shown[n] = applies(n)
+	}
+	r.unlocked = unlocked{keys: crypt.Keyring{}}
+	r.openGrantsOf(w.id, w.author)
+	if err := r.succeed(w, d, wrapped); err != nil {
+		return err
+	}
+	// A device that an earlier recovery made from the same copy is not known here.
+	var takeover []format.Hash
+	if !keepOthers {
+		takeover = r.actsBy(w.id, format.MaxMembers, func(a *act) bool { return a.Kind == format.Admit })
+	}
+	for some := range slices.Chunk(gone, format.MaxCuts) {
+		if err := r.remove(w, takeover, some...); err != nil {
+			return err
+		}
+	}
+	r.signKeeps(shown)
+	return r.shareKeys(true)
+}

@@ -1,0 +1,45 @@
+package replica
+
+import "time"
+
+const day = 24 * time.Hour
+
+// What a device tells its owner about its peers.
+const (
+	// currentFor is how long an echo shows that this device is up to date with a peer.
+	currentFor = 5 * time.Minute
+	// staleAfter is how long a peer may be silent without a warning.
+	staleAfter = 3 * day
+	// skewLimit is the least difference between clocks that is reported.
+	skewLimit = 5 * time.Minute
+	// MaxFindings is how many findings a device keeps.
+	MaxFindings = 128
+)
+
+// Sizes of what rides along in a letter.
+const (
+	// InlineLimit bounds revisions that ride along unasked in a greeting or a deposit.
+	InlineLimit = 16 << 10
+	// UrgentLimit bounds the removals that do.
+	UrgentLimit = 32 << 10
+	// PartOverhead covers an envelope, at the most readers.
+	PartOverhead = 4 << 10
+)
+
+const (
+	// issuedKept is how many of its own statements a device can recognise in an echo.
+	issuedKept = 16
+	// counterLease is how many statements one write to the disk allows.
+	counterLease = 256
+	// dismissFor is how long word of its removal waits for a device in the mailboxes.
+	dismissFor = 30 * day
+)
+
+// Checkpoints.
+const (
+	// checkpointEvery is the least number of edits between checkpoints. A vault with
+	// more records than this waits for as many edits as it has records.
+	checkpointEvery = 1000
+	// checkpointGrace is how long history is kept for a peer that has not confirmed.
+	checkpointGrace = 7 * day
+)

@@ -1,0 +1,214 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/membership"
+)
+
+var (
+	errUnpaired = errors.New("a letter from a device that is not paired")
+	errImpostor = errors.New("a letter with another device's statement")
+)
+
+// Mail is an opened envelope. Its sender's link key is proved, and nothing else yet.
+type Mail struct {
+	*format.Letter // nil if the envelope is intact but meant for others
+	Nonce          crypt.Nonce
+	Key            format.PublicKey
+	Unaddressed    bool               // sealed to nobody: its sender could not tell who poked it
+	Sender         *membership.Member // nil if unknown
+	Stated         *format.SignedStatement
+	// Ignore, if set, picks statements to leave unread. That can only delay their news.
+	Ignore func(*Peer, *format.SignedStatement) bool
+
+	// Progress says that the letter brought something new, and Skipped that it had revisions which could not be stored.
+	Progress, Skipped bool
+	// Wasted counts the acts that were tried in vain, to learn who an unknown sender is.
+	Wasted int
+	// Refused lists what was rejected. It holds no secret.
+	Refused []error
+
+	acts, revisions []*format.Revision
+	pin             *bool
+	vetted, marked  bool
+	repeats         []format.Ref // per author, the last revision that was held already
+}
+
+func (m *Mail) refuse(err error) { m.Refused = append(m.Refused, err) }
+
+func (m *Mail) claimed() (id format.DeviceID) {
+	if m.Stated != nil {
+		id = m.Stated.Device
+	}
+	return id
+}
+
+// pinned reports whether the sender has signed for the letter's revisions.
+func (m *Mail) pinned(vault format.Hash) bool {
+	if m.pin == nil {
+		var hashes []format.Hash
+		for _, r := range slices.Concat(m.acts, m.revisions) {
+			hashes = append(hashes, r.Hash)
+		}
+		m.pin = new(m.Pin != nil && m.Sender.LinkSign.Signed(format.PinHash(vault, hashes), *m.Pin))
+	}
+	return *m.pin
+}
+
+// Open decrypts and decodes an envelope.
+func (r *Replica) Open(envelope []byte) (*Mail, error) {
+	o, err := r.post.Open(envelope)
+	m := &Mail{Nonce: o.Nonce, Key: o.Sender, Unaddressed: o.Readers == 0}
+	if errors.Is(err, crypt.ErrNotForUs) {
+		err = nil
+	} else if err == nil {
+		err = m.parse(r.self.Vault, o.Letter)
+	}
+	if err != nil {
+		return nil, err
+	}
+	m.Sender = r.roster.ByLinkKey(m.Key, m.claimed())
+	return m, nil
+}
+
+func (m *Mail) parse(vault format.Hash, data []byte) (err error) {
+	if m.Letter, err = format.ParseLetter(data); err != nil {
+		return err
+	}
+	if m.Statement != nil {
+		if m.Stated, err = format.ParseStatement(vault, m.Statement); err != nil {
+			return err
+		}
+	}
+	if m.acts, err = parseRevisions(vault, m.Acts); err != nil {
+		return err
+	}
+	m.revisions, err = parseRevisions(vault, m.Revisions)
+	return err
+}
+
+func parseRevisions(vault format.Hash, signed []format.Signed) ([]*format.Revision, error) {
+	revisions := make([]*format.Revision, len(signed))
+	for i, s := range signed {
+		r, err := format.ParseRevision(vault, s)
+		if err != nil {
+			return nil, err
+		}
+		revisions[i] = r
+	}
+	return revisions, nil
+}
+
+// Vet decides whether to listen to the sender of a letter. With strangers, the admissions in the
+// letter may make an unknown sender paired; checking them costs signatures.
+func (r *Replica) Vet(m *Mail, strangers bool) bool {
+	m.Sender = r.roster.ByLinkKey(m.Key, m.claimed())
+	if m.Letter == nil || m.Sender != nil && m.Sender.ID == r.id {
+		return false
+	}
+	if !m.Sender.Paired() && strangers {
+		r.introduce(m)
+	}
+	switch {
+	case !m.Sender.Paired() || m.Sender.Paper:
+		m.refuse(errUnpaired)
+		r.contest(m)
+	case m.Stated != nil && m.Stated.Device != m.Sender.ID:
+		m.refuse(errImpostor)
+	default:
+		m.vetted = true
+	}
+	return m.vetted
+}
+
+// Take stores what a letter that passed Vet holds, and returns its sender if that is still a peer.
+func (r *Replica) Take(m *Mail) *Peer {
+	if !m.vetted {
+		panic("replica: a letter was taken without being vetted")
+	}
+	if m.Purpose == format.Dismissal {
+		r.takeDismissal(m)
+		return nil
+	}
+	if m.Stated != nil {
+		r.observe(m, m.Stated)
+	}
+	r.takeActs(m)
+	p := r.peer(m.Sender.ID)
+	if p == nil {
+		return nil
+	}
+	r.takeGossip(m)
+	r.takeRevisions(m)
+	r.takeChunks(m)
+	r.chores = r.chores || r.state.Joining != nil
+	return p
+}
+
+func (r *Replica) takeGossip(m *Mail) {
+	for _, raw := range m.Gossip {
+		if slices.ContainsFunc(r.peers, func(p *Peer) bool { return bytes.Equal(p.Statement, raw) }) {
+			continue
+		}
+		if s, err := format.ParseStatement(r.self.Vault, raw); err != nil {
+			m.refuse(err)
+		} else {
+			r.observe(m, s)
+		}
+	}
+}
+
+// TakeWants notes what a peer's latest letter asks for, and reports whether that has changed.
+func (r *Replica) TakeWants(p *Peer, m *Mail) (changed bool) {
+	changed = !slices.Equal(p.Wants, m.Want) || !slices.Equal(p.Hints, m.Marks)
+	if p.AsOf = m.Stated.Counter; changed {
+		p.Wants, p.Hints = m.Want, m.Marks
+	}
+	if len(m.Want) < format.MaxWant && !slices.ContainsFunc(m.Want, r.HoldsChunk) {
+		p.Sated = m.Stated.Counter
+	}
+	return changed
+}
+
+// Seal closes a letter for some readers.
+func (r *Replica) Seal(letter *format.Letter, readers ...format.PublicKey) []byte {
+	return r.post.Seal(r.cfg.Rand, readers, format.Encode(letter))
+}
+
+// trial returns the acts of a letter that pass and are authentic, and the roster
+// that they would lead to, without storing anything.
+func (r *Replica) trial(m *Mail, pass func(*format.Revision) bool) ([]*format.Revision, *membership.Roster) {
+	var acts []*format.Revision
+	roster := r.roster
+	for _, rev := range m.acts[:min(len(m.acts), maxTrial)] {
+		if r.acts[rev.Hash] != nil || slices.ContainsFunc(acts, func(o *format.Revision) bool { return o.Hash == rev.Hash }) ||
+			!rev.Kind.IsMembership() || !pass(rev) || r.authentic(roster, rev) != nil {
+			continue
+		}
+		acts = append(acts, rev)
+		roster = membership.Build(append(slices.Clone(roster.Acts), rev))
+	}
+	return acts, roster
+}
+
+// maxTrial bounds the work that a stranger's letter can cause.
+const maxTrial = 4 * format.MaxPaired
+
+// introduce stores the admission chain of a sender that is not paired in our view,
+// if that chain makes it paired.
+func (r *Replica) introduce(m *Mail) {
+	acts, roster := r.trial(m, func(rev *format.Revision) bool { return rev.Kind != format.Remove && rev.Whole() })
+	sender := roster.ByLinkKey(m.Key, m.claimed())
+	if !sender.Paired() {
+		m.Wasted = min(len(m.acts), maxTrial)
+		return
+	}
+	chain := roster.Chain(sender)
+	r.enact(slices.DeleteFunc(acts, func(rev *format.Revision) bool { return !slices.Contains(chain, rev) })...)
+	m.Sender = r.roster.Get(sender.ID)
+}

@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/membership"
+)
+
+// ErrNameTaken refuses a device whose name a paired one has.
+var ErrNameTaken = errors.New("a paired device has that name already")
+
+// CanAdmit says why a device with this name could not be admitted now.
+func (r *Replica) CanAdmit(name string) error {
+	if err := r.writable(); err != nil {
+		return err
+	}
+	if len(r.peers)+1 >= format.MaxPaired {
+		return fmt.Errorf("a vault has at most %d paired devices", format.MaxPaired)
+	}
+	if slices.ContainsFunc(r.roster.Members, func(m *membership.Member) bool { return m.Paired() && m.Name == name }) {
+		return fmt.Errorf("%q: %w", name, ErrNameTaken)
+	}
+	return nil
+}
+
+// Admit adds a device and grants it the content keys.
+func (r *Replica) Admit(device *format.Identity, consent *format.Consent) error {
+	if err := r.CanAdmit(device.Name); err != nil {
+		return err
+	}
+	if r.roster.Get(device.ID()) != nil {
+		return errors.New("that device has been a member before")
+	}
+	if err := r.admit(r.asSelf(), device, consent); err != nil {
+		return err
+	}
+	return r.shareKeys(false)
+}
+
+func (r *Replica) admit(w writer, device *format.Identity, consent *format.Consent) error {
+	op := &format.Op{Device: device, Consent: consent}
+	if err := errors.Join(device.Validate(), r.welcomes(r.roster, w.id, op)); err != nil {
+		return err
+	}
+	_, err := r.write(w, format.Header{Kind: format.Admit, Op: op}, nil)
+	return err
+}
+
+// Approve lifts a device's suspension.
+func (r *Replica) Approve(id format.DeviceID) error {
+	if err := r.writable(); err != nil {
+		return err
+	}
+	if m := r.roster.Get(id); m == nil || m.Standing() != membership.Suspended {
+		return errors.New("that device is not suspended")
+	}
+	if _, err := r.write(r.asSelf(), format.Header{Kind: format.Approve, Op: &format.Op{Target: &id}}, nil); err != nil {
+		return err
+	}
+	return r.shareKeys(false)
+}
+
+// Remove removes another device for good, and moves the vault to new keys and addresses.
+func (r *Replica) Remove(id format.DeviceID) error {
+	if err := r.writable(); err != nil {
+		return err
+	}
+	switch m := r.roster.Get(id); {
+	case m == nil || m.Paper:
+		return fmt.Errorf("device: %w", ErrNotFound)
+	case id == r.id:
+		return errors.New("a device cannot remove itself: do it from another one")
+	case m.Standing() == removed:
+		return errors.New("that device has been removed already")
+	}
+	if err := r.remove(r.asSelf(), nil, id); err != nil {
+		return err
+	}
+	return r.shareKeys(true)
+}
+
+// remove signs the removal of some devices.
+func (r *Replica) remove(w writer, takeover []format.Hash, ids ...format.DeviceID) error {
+	op := &format.Op{After: hashesOf(r.roster.Heads(format.Remove, (*format.Revision).Whole)), Takeover: takeover}
+	for _, id := range ids {
+		judged := r.actsBy(id, maxCutActs, func(a *act) bool { return a.Kind.IsMembership() || a.Kind == format.Servers })
+		keeps := r.actsBy(id, maxCutKeeps, func(a *act) bool { return a.Kind == format.Keep })
+		op.Cuts = append(op.Cuts, format.Cut{Device: id, Tips: r.graph.Tips(id), Acts: append(judged, keeps...)})
+	}
+	secret := crypt.NewSecret(r.cfg.Rand)
+	_, err := r.write(w, format.Header{Kind: format.Remove, Op: op}, secret[:])
+	return err
+}
+
+// However many acts a thief signs, its removal must fit in a revision.
+const (
+	maxCutKeeps = 64
+	maxCutActs  = format.MaxCutActs - maxCutKeeps
+)
+
+func hashesOf(acts []*format.Revision) (hashes []format.Hash) {
+	for _, a := range acts[:min(len(acts), format.MaxMembers)] {
+		hashes = append(hashes, a.Hash)
+	}
+	return hashes
+}
+
+// actsBy lists at most limit of a device's acts: those that a paired device depends
+// on, and then the oldest.
+func (r *Replica) actsBy(id format.DeviceID, limit int, pass func(*act) bool) []format.Hash {
+	var needed, others []*act
+	vouchers := map[*format.Revision]bool{}
+	for _, m := range r.roster.Members {
+		vouchers[m.Voucher] = vouchers[m.Voucher] || m.Paired()
+	}
+	for _, rev := range r.roster.Acts {
+		switch a := r.acts[rev.Hash]; {
+		case a.Author != id || !pass(a):
+		case vouchers[rev]:
+			needed = append(needed, a)
+		default:
+			others = append(others, a)
+		}
+	}
+	acts := append(inSendingOrder(needed), inSendingOrder(others)...)
+	return hashesOf(revisionsOf(acts[:min(len(acts), limit)]))
+}

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+)
+
+// This file works out what this device lacks, and who may have it.
+
+// MayHaveChunks reports whether some missing chunk is not one that the peer asks for itself.
+func (r *Replica) MayHaveChunks(p *Peer) bool {
+	return slices.ContainsFunc(r.missing, func(h format.Hash) bool { return !slices.Contains(p.Wants, h) })
+}
+
+// HasChunksFor reports whether a peer's statement shows that it holds a chunk missing here.
+func (r *Replica) HasChunksFor(p *Peer) bool {
+	holds := func(ref format.Ref) bool {
+		row := p.Stated.Row(ref.Author)
+		return row != nil && history.TopOf(p.Frontier, ref.Author) >= ref.Seq && (row.Gap == 0 || row.Gap > ref.Seq)
+	}
+	offered := func(h format.Hash) bool { return r.missesChunk(h) && !slices.Contains(p.Wants, h) }
+	return slices.ContainsFunc(r.incomplete, func(n *history.Node) bool { return holds(n.Ref) }) ||
+		slices.ContainsFunc(r.checkpoints, func(k *act) bool {
+			return (k.Author == p.ID || slices.Contains(p.Stated.Bases, k.Hash.Short())) && slices.ContainsFunc(k.Chunks, offered)
+		})
+}
+
+func (r *Replica) missesChunk(h format.Hash) bool {
+	size, listed := r.chunks[h]
+	return listed && size == 0
+}
+
+// NoteRepeats handles a page that held nothing new. That happens when a chain has
+// branched, so that the sender cannot tell from our tips what we hold. It reports
+// whether the next request will say more.
+func (r *Replica) NoteRepeats(m *Mail) (marked bool) {
+	if m.Progress {
+		return false
+	}
+	marked = m.marked
+	for _, ref := range m.repeats {
+		i := slices.IndexFunc(r.hints, func(o format.Ref) bool { return o.Author == ref.Author })
+		switch {
+		case r.graph.Get(ref.Hash) == nil || slices.Contains(r.graph.Tips(ref.Author), ref):
+		case i < 0:
+			r.hints, marked = append(r.hints, ref), true
+		case r.hints[i].Seq < ref.Seq:
+			r.hints[i], marked = ref, true
+		}
+	}
+	return marked
+}
+
+// markBranches marks the chains in which a missing parent lies below this device's tip. Its
+// sender has taken that tip to lead to it, and two such devices would wait for each other.
+func (r *Replica) markBranches(parents []format.Ref) (marked bool) {
+	for _, p := range parents {
+		known := func(m format.Ref) bool { return m.Author == p.Author }
+		if !r.graph.Holds(p) && p.Seq <= r.graph.Top(p.Author) && !slices.ContainsFunc(r.hints, known) {
+			r.hints, marked = append(r.hints, format.Ref{Author: p.Author}), true
+		}
+	}
+	return marked
+}
+
+// Hints names, for each chain whose tips mislead a sender, a revision that is held here or none.
+func (r *Replica) Hints() []format.Ref { return r.hints }
+
+// DropHints forgets the hints, once no peer has more revisions.
+func (r *Replica) DropHints() { r.hints = nil }
+
+// MissingChunks lists the chunks that this device lacks, in the order to ask for them.
+func (r *Replica) MissingChunks() []format.Hash { return r.missing }
+
+// RotateWants asks for other chunks first, so that those which nobody has do not hide the rest.
+func (r *Replica) RotateWants() {
+	if len(r.missing) > format.MaxWant {
+		r.missing = slices.Concat(r.missing[format.MaxWant:], r.missing[:format.MaxWant])
+	}
+}
+
+// MayLackActsOf reports whether whoever made a statement may have acts or checkpoints that are not stored here.
+func (r *Replica) MayLackActsOf(s *format.SignedStatement) bool {
+	return s.Roster != r.roster.Digest || slices.ContainsFunc(s.Bases, func(h format.Digest) bool {
+		return !slices.ContainsFunc(r.checkpoints, func(k *act) bool { return k.Hash.Short() == h })
+	})
+}

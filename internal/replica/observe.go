@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+)
+
+var errStatement = errors.New("a statement with a forged signature")
+
+// observe takes in a statement. Its author's envelope would be no proof of it: whoever has a copy
+// of this device's keys can seal one.
+func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
+	p := r.peer(s.Device)
+	if p == nil || s.Counter <= p.Stated.Counter || m.Ignore != nil && m.Ignore(p, s) {
+		return
+	}
+	if !s.SignedBy(p.Identity) {
+		m.refuse(errStatement)
+		return
+	}
+	frontier := s.Frontier()
+	r.traceExchange(p, s.Counter, frontier)
+	moved := !slices.Equal(frontier, p.Frontier) || s.Roster != p.Stated.Roster || s.Restored != p.Stated.Restored || !slices.Equal(s.Bases, p.Stated.Bases)
+	if moved || r.Since(p.NewsAt) > time.Hour {
+		p.News, p.NewsAt = s.Counter, r.wall
+	}
+	if r.regressed(p.Frontier, frontier) {
+		p.Twin, p.TwinAt = p.Frontier, r.wall
+	}
+	p.Stated, p.Frontier, p.Statement, p.Arrived = s, frontier, s.Raw, r.wall
+	r.out.StatusChanged = true
+	r.chores = r.chores || moved && r.checkpointWaits()
+	r.cfg.Observer.Unsaved(moved)
+	r.cfg.Observer.Heard(p, moved)
+	if row := s.Row(r.id); row != nil {
+		p.Stranger = false
+		r.hearOfSelf(p, row)
+	}
+	known := p.apart && !moved
+	// A restored peer's own tip may be too old to tell from another branch's.
+	doubtful := s.Restored && slices.ContainsFunc(history.Of(frontier, p.ID), func(t format.Ref) bool { return r.swallowed(r.bases(), t) })
+	if p.apart = doubtful || !r.graph.HoldsAll(frontier) && r.graph.Lead(frontier) > 0; p.apart {
+		p.Diverged, p.DivergedAt = s.Counter, r.counter+1
+		// Two devices that cannot merge yet must not answer each other's word of it for ever.
+		if r.restate = true; !known {
+			r.cfg.Observer.Diverged()
+		}
+		r.Report(Finding{Kind: Diverged, Devices: []format.DeviceID{p.ID}})
+	}
+}
+
+// regressed reports whether a device's new frontier is known to lack a tip of its old one.
+func (r *Replica) regressed(old, next []format.Ref) bool {
+	return slices.ContainsFunc(old, func(t format.Ref) bool {
+		n := r.graph.Get(t.Hash)
+		return n != nil && !slices.Contains(next, t) && !r.graph.Covers(next, n, history.Likely)
+	})
+}
+
+// hearOfSelf takes in what a peer says about this device.
+func (r *Replica) hearOfSelf(p *Peer, row *format.Row) {
+	// A peer that has a branch unknown here may have taken that one's word for part of ours.
+	foreign := slices.ContainsFunc(row.Tips, func(t format.Tip) bool { return !r.graph.Holds(format.Ref{Author: r.id, Seq: t.Seq, Hash: t.Hash}) })
+	if foreign && r.state.Restored == 0 && !r.leapt {
+		r.rolledBack(row.Echo)
+	}
+	for _, t := range row.Tips {
+		if n := r.graph.Get(t.Hash); n != nil && n.Local && !foreign {
+			r.state.Acked = max(r.state.Acked, n.Pos)
+		}
+	}
+	if row.Diverged != 0 && row.Diverged != p.Told {
+		p.Told = row.Diverged
+		r.Report(Finding{Kind: Diverged, Devices: []format.DeviceID{p.ID}})
+	}
+	notOurs := func(s Issued) bool { return s.Counter == row.Echo && s.Time != row.EchoTime }
+	if row.Echo > r.counter || slices.ContainsFunc(r.state.Issued, notOurs) {
+		r.rolledBack(row.Echo)
+		return
+	}
+	if r.echoed(p, row.Echo, row.EchoTime) && r.Since(p.Heard) < time.Minute {
+		p.Skew = p.Stated.Time - r.wall
+	}
+}
+
+// echoed notes that a peer has heard a statement of this device's, and reports whether that
+// is news. An echo carries the time that we signed, so even one of a forgotten statement has its true age.
+func (r *Replica) echoed(p *Peer, counter uint64, signed int64) bool {
+	if counter <= p.Echoed {
+		return false
+	}
+	p.Echoed, p.Heard = counter, min(max(signed, 0), lastPrintable)
+	r.cfg.Observer.Echoed(p)
+	if p.Echoed >= p.DivergedAt {
+		p.Diverged = 0
+	}
+	if !r.Overdue(p) {
+		r.resolve(Stale, p.ID)
+	}
+	return true
+}
+
+// lastPrintable is in the year 9999. A peer may echo any number.
+const lastPrintable = 253402214400000
+
+// Unchanged takes a peer's word, proved by the caller, that it has heard a statement of this
+// device's, and that its own latest one still holds.
+func (r *Replica) Unchanged(p *Peer, heard Issued) {
+	r.echoed(p, heard.Counter, heard.Time)
+	r.traceExchange(p, p.Stated.Counter, p.Frontier)
+	p.Arrived, r.out.StatusChanged = r.wall, true
+	r.Touch()
+}

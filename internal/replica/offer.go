@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/wire"
+)
+
+// This file works out what a peer lacks. It says nothing of when, or by which path, that is sent.
+
+// Unsent returns this device's revisions that no peer holds, if they are few.
+func (r *Replica) Unsent() []*history.Node {
+	if len(r.peers) == 0 {
+		return nil
+	}
+	if r.state.Restored != 0 {
+		// Peers' tips are ahead of ours, but on the branch that was lost.
+		return Whole(slices.DeleteFunc(slices.Clone(r.graph.Chain(r.id)), func(n *history.Node) bool { return !n.Local || n.Pos <= r.state.Acked }), InlineLimit)
+	}
+	return Whole(r.graph.Outside(r.id, r.PeerTips(), history.Likely), InlineLimit)
+}
+
+func (r *Replica) PeerTips() (tips []format.Ref) {
+	for _, p := range r.peers {
+		tips = append(tips, p.Frontier...)
+	}
+	return tips
+}
+
+// UrgentActs returns what some readers must learn before all else: who this device
+// is, and who has been removed.
+func (r *Replica) UrgentActs(readers []*Peer) []*format.Revision {
+	var acts []*format.Revision
+	add := func(more ...*format.Revision) {
+		for _, a := range more {
+			if !slices.Contains(acts, a) {
+				acts = append(acts, a)
+			}
+		}
+	}
+	unconfirmed := func(a *format.Revision) bool {
+		return slices.ContainsFunc(readers, func(p *Peer) bool { return p.Stranger || !r.Confirmed(p, a) })
+	}
+	if slices.ContainsFunc(readers, func(p *Peer) bool { return p.Stranger || p.Stated.Row(r.id) == nil }) {
+		add(r.roster.Chain(r.Self())...)
+	}
+	own := len(acts)
+	for _, a := range r.roster.Acts {
+		if a.Kind != format.Remove || !unconfirmed(a) {
+			continue
+		}
+		// A reader must know the signer to check a removal, and the target to apply it.
+		add(slices.DeleteFunc(r.roster.Chain(r.roster.Get(a.Author)), func(a *format.Revision) bool { return !unconfirmed(a) })...)
+		add(a)
+	}
+	return acts[:own+len(Within(acts[own:], ActSize, UrgentLimit))]
+}
+
+// actsFor returns the acts and checkpoints that a peer may lack and cannot, or
+// should not, wait to receive in the order of history.
+func (r *Replica) actsFor(p *Peer) []*act {
+	var acts []*act
+	if p.Stated.Roster != r.roster.Digest {
+		// It may need keys and keeps to check a base that the rest of the history rests on.
+		all := slices.ContainsFunc(r.baseDigests(), func(h format.Digest) bool { return !slices.Contains(p.Stated.Bases, h) })
+		for _, a := range r.acts {
+			n := r.graph.Get(a.Hash)
+			if n == nil || (all || a.Kind.IsMembership()) && !r.graph.Covers(p.Frontier, n, history.Proved) {
+				acts = append(acts, a)
+			}
+		}
+	}
+	return inSendingOrder(append(acts, r.basesFor(p)...))
+}
+
+// inSendingOrder sorts acts so that each follows the admission of its author, and drops repeats.
+func inSendingOrder(acts []*act) []*act {
+	slices.SortFunc(acts, byArrival)
+	return slices.Compact(acts)
+}
+
+// basesFor returns the checkpoints that a peer needs in place of history erased here.
+func (r *Replica) basesFor(p *Peer) []*act {
+	theirs := r.basesOf(p)
+	return slices.DeleteFunc(r.bases(), func(k *act) bool {
+		n := r.graph.Get(k.Hash)
+		return slices.Contains(p.Stated.Bases, k.Hash.Short()) || n != nil && r.graph.Covers(p.Frontier, n, history.Proved) && !r.swallowed(theirs, n.Ref)
+	})
+}
+
+func revisionsOf(acts []*act) []*format.Revision {
+	revisions := make([]*format.Revision, len(acts))
+	for i, a := range acts {
+		revisions[i] = a.Revision
+	}
+	return revisions
+}
+
+// RevisionsFor returns the revisions that a peer lacks, parents first. Where it has marked a
+// chain as branched, a tip that is unknown here vouches for nothing.
+func (r *Replica) RevisionsFor(p *Peer) []*history.Node {
+	misleads := func(t format.Ref) bool {
+		return !r.graph.Holds(t) && slices.ContainsFunc(p.Hints, func(m format.Ref) bool { return m.Author == t.Author })
+	}
+	return r.graph.Lacking(slices.DeleteFunc(slices.Concat(p.Frontier, p.Hints), misleads), history.Likely)
+}
+
+// RevisionsForCopyOf returns what a peer's clone may lack. The two share a slot and a counter, so
+// the latest statement speaks for only one of them.
+func (r *Replica) RevisionsForCopyOf(p *Peer) []*history.Node {
+	if p.Twin == nil || r.Since(p.TwinAt) > wire.Retention {
+		return nil
+	}
+	return r.graph.Lacking(p.Twin, history.Likely)
+}
+
+// ActsFor returns the acts and checkpoints that some peers may lack and cannot, or should not, wait to
+// receive in the order of history. Each follows the admission of its author.
+func (r *Replica) ActsFor(peers ...*Peer) []*format.Revision {
+	var all []*act
+	for _, p := range peers {
+		all = append(all, r.actsFor(p)...)
+	}
+	return revisionsOf(inSendingOrder(all))
+}
+
+// CheckpointChunksFor returns the chunks of the checkpoints that ActsFor gives a peer: first those without
+// which the rest of the history is of no use to it, and then the attachments.
+func (r *Replica) CheckpointChunksFor(p *Peer) (essential, attachments []format.Hash) {
+	for _, k := range r.basesFor(p) {
+		essential, attachments = append(essential, snapshotChunks(k)...), append(attachments, k.Chunks[k.Op.Snapshot:]...)
+	}
+	return essential, attachments
+}
+
+// MayWant reports whether a peer's letter may ask for more than its statement shows.
+func (r *Replica) MayWant(p *Peer) bool {
+	return p.hasGap() || !slices.Equal(p.Stated.Bases, r.baseDigests()) || r.checkpointWaits() ||
+		slices.ContainsFunc(r.bases(), func(k *act) bool { return len(k.Chunks) > k.Op.Snapshot && r.Since(p.Known) < checkpointGrace })
+}

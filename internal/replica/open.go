@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/parallel"
+)
+
+// Load reads a device from its disk, locked.
+func (r *Replica) Load() error { return r.loadAs(false) }
+
+func (r *Replica) loadAs(foreign bool) error {
+	data, err := r.cfg.Disk.Get(kv.Meta, identityKey)
+	if err != nil {
+		return err
+	}
+	if data == nil {
+		return kv.ErrNoVault
+	}
+	if format.Decode(data, &r.self) != nil || format.Decode(r.get(kv.Meta, stateKey), &r.state) != nil {
+		return kv.ErrDamaged
+	}
+	if r.backup = foreign; foreign {
+		r.state = state{Layout: r.state.Layout, Head: r.state.Head, Pos: r.state.Pos, Bases: r.state.Bases, Joining: r.state.Joining}
+		r.state.makeMaps()
+		if err := r.auditDisk(); err != nil {
+			return fmt.Errorf("the backup is not genuine: %w", err)
+		}
+	}
+	if err := r.load(); err != nil {
+		return err
+	}
+	if r.Self() == nil || r.Self().Paper {
+		return kv.ErrDamaged
+	}
+	r.become(r.self)
+	if r.state.Restored > r.state.Lease+1 {
+		r.counter = r.state.Restored - 1 // Earlier releases could stop while waiting to leap.
+	}
+	return nil
+}
+
+// scanned is a stored revision on its way through scan.
+type scanned struct {
+	key, value []byte
+	entry
+	revision *format.Revision
+	err      error
+}
+
+func (s *scanned) decode(vault format.Hash) {
+	if len(s.key) != 8 || format.Decode(s.value, &s.entry) != nil {
+		s.err = kv.ErrDamaged
+	} else if s.revision, s.err = format.ParseRevision(vault, s.Signed); s.err != nil {
+		s.err = fmt.Errorf("%w: %w", kv.ErrDamaged, s.err)
+	}
+}
+
+// scan visits a table's revisions in order. Decoding is most of a start, so a batch of
+// them is decoded on all processors.
+func (r *Replica) scan(t kv.Table, visit func(pos uint64, e *entry, rev *format.Revision) error) error {
+	const batchSize, leastShare = 2048, 64
+	var batch []*scanned
+	drain := func() error {
+		parallel.Share(batch, len(batch)/leastShare, func(share iter.Seq2[int, *scanned]) {
+			for _, s := range share {
+				s.decode(r.self.Vault)
+			}
+		})
+		for _, s := range batch {
+			if s.err != nil {
+				return s.err
+			}
+			if err := visit(binary.BigEndian.Uint64(s.key), &s.entry, s.revision); err != nil {
+				return err
+			}
+		}
+		batch = batch[:0]
+		return nil
+	}
+	err := r.cfg.Disk.Scan(t, func(key, value []byte) error {
+		if batch = append(batch, &scanned{key: key, value: value}); len(batch) < batchSize {
+			return nil
+		}
+		return drain()
+	})
+	if err != nil {
+		return err
+	}
+	return drain()
+}
+
+// load reads every table but Meta. Signatures were checked when the data arrived.
+func (r *Replica) load() error {
+	r.id = r.self.Device
+	err := r.scan(kv.Acts, func(pos uint64, e *entry, rev *format.Revision) error {
+		if a := (&act{Revision: rev, pos: pos, stored: e.Stored}); rev.Kind == format.Checkpoint {
+			r.checkpoints = append(r.checkpoints, a)
+		} else {
+			r.acts[rev.Hash] = a
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if r.acts[r.self.Vault] == nil || len(r.bases()) != len(r.state.Bases) {
+		return fmt.Errorf("%w: its first revision or a checkpoint is missing", kv.ErrDamaged)
+	}
+	r.graph = r.emptyGraph()
+	err = errors.Join(
+		r.scan(kv.Log, func(pos uint64, e *entry, rev *format.Revision) error {
+			// A parent under the floor may be on a branch that an earlier base swallowed.
+			missing := func(p format.Ref) bool { return p.Seq > r.graph.Floor(p.Author) && !r.graph.Holds(p) }
+			if slices.ContainsFunc(rev.Parents, missing) || rev.Kind.IsAct() && r.acts[rev.Hash] == nil {
+				return fmt.Errorf("%w: a revision is missing", kv.ErrDamaged)
+			}
+			_, err := r.graph.Add(newNode(rev, pos, e))
+			return err
+		}),
+		r.cfg.Disk.Sizes(kv.Chunks, func(key []byte, size int) {
+			if len(key) == len(format.Hash{}) {
+				r.chunks[format.Hash(key)] = size
+			}
+		}),
+		scanInto(r.cfg.Disk, kv.Findings, &r.findings),
+		scanInto(r.cfg.Disk, kv.Orphans, &r.orphans),
+	)
+	if err != nil {
+		return err
+	}
+	if r.state.Layout == 0 {
+		r.upgrade()
+	}
+	if r.graph.Head() != r.state.Head {
+		return fmt.Errorf("%w: its history does not lead to its head", kv.ErrDamaged)
+	}
+	r.secret = addressSecret(r.acts[r.self.Vault].Revision)
+	r.buildRoster()
+	r.takeStock()
+	return nil
+}
+
+// upgrade reads a store in which a base erased other branches under its floor too.
+func (r *Replica) upgrade() {
+	r.state.Layout = stateLayout
+	if len(r.state.Bases) > 1 && r.graph.Head() != r.state.Head {
+		r.state.Head = r.graph.Head()
+		r.nextPos()
+	}
+	// Peers cannot take a revision whose parent is gone, but can take a checkpoint that has it.
+	if slices.ContainsFunc(r.graph.Log(), func(n *history.Node) bool { return !r.graph.HoldsAll(n.Parents) }) {
+		r.state.Purge = r.state.Pos
+	}
+}
+
+func scanInto[T any](d kv.Disk, t kv.Table, into *[]T) error {
+	return d.Scan(t, func(_, value []byte) error {
+		var v T
+		if format.Decode(value, &v) != nil {
+			return kv.ErrDamaged
+		}
+		*into = append(*into, v)
+		return nil
+	})
+}
+
+func newNode(r *format.Revision, pos uint64, e *entry) *history.Node {
+	n := &history.Node{
+		Ref: r.Ref(), Kind: r.Kind, Parents: r.Parents, Chunks: r.Chunks, Time: r.Time,
+		Stored: e.Stored, Pos: pos, Size: e.Size, Local: e.Local,
+	}
+	if r.Op != nil {
+		n.Carries = r.Op.Carries
+	}
+	return n
+}

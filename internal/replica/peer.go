@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/wire"
+)
+
+// Peer is another paired device. What it holds comes from its latest statement,
+// never from memory of what was sent to it.
+type Peer struct {
+	*membership.Member
+	*peerState
+	Stated   *format.SignedStatement // never nil; zero until one arrives
+	Frontier []format.Ref
+
+	// Wants are the chunks that it lacks. Hints name, for each chain whose tips mislead, a revision
+	// that it holds or none. Both came in the letter whose counter is AsOf.
+	Wants []format.Hash
+	Hints []format.Ref
+	AsOf  uint64
+	// Stranger says that it has shown that it does not know this device.
+	Stranger bool
+
+	standing standing
+	apart    bool // its last statement diverged from this device's history
+	refills  bool // it had heard from this restored device before a copy overtook it
+}
+
+// Asker stands for whoever made a statement, which may be one of several copies of a peer.
+func Asker(s *format.SignedStatement, hints []format.Ref) *Peer {
+	return &Peer{Stated: s, Frontier: s.Frontier(), Hints: hints}
+}
+
+// Peers returns the other paired devices, in order of ID. The caller must not change the slice.
+func (r *Replica) Peers() []*Peer { return r.peers }
+
+// listPeers brings the peers in line with the roster.
+func (r *Replica) listPeers() {
+	var peers, admitted []*Peer
+	for _, m := range r.roster.Members {
+		if !m.Paired() || m.Paper || m.ID == r.id {
+			continue
+		}
+		p := r.peer(m.ID)
+		if p == nil {
+			known := r.state.Peers[m.ID] != nil
+			if p = r.newPeer(m.ID); !known {
+				admitted = append(admitted, p)
+			}
+		}
+		p.Member = m
+		peers = append(peers, p)
+	}
+	r.peers = peers
+	maps.DeleteFunc(r.state.Peers, func(id format.DeviceID, _ *peerState) bool { return r.peer(id) == nil })
+	r.cfg.Observer.RosterChanged(admitted)
+}
+
+func (r *Replica) newPeer(id format.DeviceID) *Peer {
+	p := &Peer{peerState: r.state.Peers[id], Stated: new(format.SignedStatement)}
+	if p.peerState == nil {
+		p.peerState = &peerState{Known: r.wall, Arrived: r.wall}
+		r.state.Peers[id] = p.peerState
+		for _, b := range r.state.Boxes {
+			maps.DeleteFunc(b.Owners, func(_ wire.SlotID, owner format.DeviceID) bool { return owner == format.DeviceID{} })
+		}
+	}
+	if s, err := format.ParseStatement(r.self.Vault, p.Statement); err == nil {
+		p.Stated, p.Frontier = s, s.Frontier()
+	}
+	return p
+}
+
+func (r *Replica) peer(id format.DeviceID) *Peer {
+	for _, p := range r.peers {
+		if p.ID == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// Two different sets of acts are reconciled by the smaller side fetching first.
+func (r *Replica) lacksActsOf(p *Peer) bool {
+	return p.Stated.Roster != r.roster.Digest && int(p.Stated.Acts) >= len(r.acts)
+}
+
+func (r *Replica) hasActsFor(p *Peer) bool {
+	return p.Stated.Roster != r.roster.Digest && int(p.Stated.Acts) <= len(r.acts)
+}
+
+// standing is how a peer's history compares with this device's, as of a statement and a change here.
+type standing struct {
+	Stated        *format.SignedStatement
+	changes       uint64
+	lacks, excess bool
+}
+
+// compare is asked for many times in each Flush, so it remembers its answer.
+func (r *Replica) compare(p *Peer) *standing {
+	s := &p.standing
+	if s.Stated != p.Stated || s.changes != r.changes {
+		*s = standing{p.Stated, r.changes, !r.graph.HoldsAll(p.Frontier), r.graph.Lead(p.Frontier) > 0}
+	}
+	return s
+}
+
+// MustFetchFrom reports whether the peer holds revisions that this device lacks.
+func (r *Replica) MustFetchFrom(p *Peer) bool {
+	return r.compare(p).lacks || r.lacksActsOf(p) || r.lacksBaseOf(p)
+}
+
+// HasRevisionsFor reports whether this device holds revisions that the peer lacks.
+func (r *Replica) HasRevisionsFor(p *Peer) bool {
+	return r.compare(p).excess || r.hasActsFor(p) || p.Hints != nil && r.RevisionsFor(p) != nil
+}
+
+func (p *Peer) hasGap() bool {
+	return slices.ContainsFunc(p.Stated.Rows, func(r format.Row) bool { return r.Gap != 0 })
+}
+
+func (p *Peer) lacksBaseChunks() bool {
+	return slices.ContainsFunc(p.Stated.Rows, func(r format.Row) bool { return r.Gap == baseGap })
+}
+
+// HasAnythingFor reports whether the peer lacks revisions or chunks that this device may have.
+func (r *Replica) HasAnythingFor(p *Peer) bool {
+	return r.HasRevisionsFor(p) || slices.ContainsFunc(p.Wants, r.HoldsChunk) ||
+		slices.ContainsFunc(p.Stated.Rows, func(row format.Row) bool { return row.Gap != 0 && row.Gap != r.gap(row.Device) })
+}
+
+// Confirmed reports whether the peer's statement shows that it holds an act.
+func (r *Replica) Confirmed(p *Peer, a *format.Revision) bool {
+	if p.Stated.Roster == r.roster.Digest {
+		return true
+	}
+	if n := r.graph.Get(a.Hash); n != nil {
+		return r.graph.Covers(p.Frontier, n, history.Likely)
+	}
+	return a.Seq <= min(r.graph.Floor(a.Author), history.TopOf(p.Frontier, a.Author))
+}
+
+func (r *Replica) peersThat(pass func(*Peer) bool) (peers []*Peer) {
+	for _, p := range r.peers {
+		if pass(p) {
+			peers = append(peers, p)
+		}
+	}
+	return peers
+}
+
+// Overdue reports whether a peer has been silent for longer than is ordinary, or
+// than it promised.
+func (r *Replica) Overdue(p *Peer) bool {
+	promised := time.Duration(min(p.Stated.Beacon, 1<<20)) * time.Minute
+	return r.Since(max(p.Heard, p.Known)) > staleAfter || promised > 0 && r.Since(p.Arrived) > promised*5/2
+}
+
+// BasesUnknown reports whether a peer's acknowledgement does not count until its checkpoints have arrived.
+func (r *Replica) BasesUnknown(p *Peer) bool {
+	return r.graph.Branched(r.id) && len(r.basesOf(p)) < len(p.Stated.Bases)
+}

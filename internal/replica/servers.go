@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/serverlist"
+	"keystead.example/keystead/internal/wire"
+)
+
+func addressSecret(r *format.Revision) crypt.Secret { return crypt.Extract(r.Raw.Body, r.Hash[:]) }
+
+// ServerLists returns the acts that name a valid list, newest first, and the lists.
+func (r *Replica) ServerLists(limit int) (acts []*format.Revision, lists []*serverlist.List) {
+	heads := r.roster.Heads(format.Servers, r.roster.Counts)
+	older := slices.DeleteFunc(r.roster.Of(format.Servers), func(a *format.Revision) bool { return !r.roster.Counts(a) || slices.Contains(heads, a) })
+	slices.SortFunc(older, func(a, b *format.Revision) int { return byArrival(r.acts[b.Hash], r.acts[a.Hash]) })
+	for _, a := range append(heads, older...) {
+		if len(lists) == limit {
+			break
+		}
+		if list, err := serverlist.Parse(a.Raw.Body); err == nil {
+			acts, lists = append(acts, a), append(lists, list)
+		}
+	}
+	return acts, lists
+}
+
+// Servers returns the server list in use, or nil.
+func (r *Replica) Servers() *serverlist.List {
+	if _, lists := r.ServerLists(1); lists != nil {
+		return lists[0]
+	}
+	return nil
+}
+
+// SetServers makes a server list the vault's.
+func (r *Replica) SetServers(data []byte) error {
+	if err := r.writable(); err != nil {
+		return err
+	}
+	list, err := serverlist.Parse(data)
+	if err != nil {
+		return err
+	}
+	if acts, lists := r.ServerLists(1); lists != nil {
+		if slices.Equal(lists[0].Marshal(), list.Marshal()) {
+			return nil
+		}
+		// A thief's list must not outlast the recovery that removed the thief.
+		if err := list.MayReplace(lists[0]); err != nil && !r.roster.Get(acts[0].Author).RemovedBy(r.roster.Paper.ID) {
+			return err
+		}
+	}
+	op := &format.Op{Generation: min(list.Serial, format.MaxCount), After: hashesOf(r.roster.Heads(format.Servers, r.roster.Counts))}
+	if _, err := r.write(r.asSelf(), format.Header{Kind: format.Servers, Op: op}, list.Marshal()); err != nil {
+		return fmt.Errorf("server list: %w", err)
+	}
+	return nil
+}
+
+// Convict writes into the history that the vault leaves a mailbox, with the proof if there is one.
+func (r *Replica) Convict(server wire.Server, receipts ...wire.Receipt) {
+	if r.Convicted(server.Key) {
+		return
+	}
+	fault := &format.Fault{Server: server.Key, Addr: server.Addr}
+	for _, rev := range receipts {
+		fault.Receipts = append(fault.Receipts, format.Receipt{Receipt: rev})
+	}
+	if !r.Self().Paired() || r.state.Joining != nil {
+		r.reportFault(fault)
+		return
+	}
+	_, err := r.write(r.asSelf(), format.Header{Kind: format.Evidence, Op: &format.Op{Fault: fault}}, nil)
+	r.fail(err)
+}
+
+// reportFault raises the finding for evidence. The address comes from the server
+// list, since only the key is proved.
+func (r *Replica) reportFault(f *format.Fault) {
+	list := r.Servers()
+	if list == nil {
+		return
+	}
+	i := slices.IndexFunc(list.Mailboxes, func(s wire.Server) bool { return s.Key == f.Server })
+	if i < 0 {
+		return
+	}
+	fault := format.Fault{Server: f.Server, Addr: list.Mailboxes[i].Addr, Receipts: f.Receipts}
+	if fault.Proved() {
+		r.Report(Finding{Kind: ServerFault, Server: fault.Addr, Proof: (&format.Proof{Fault: &fault}).Marshal()})
+	} else {
+		r.Report(Finding{Kind: ServerReset, Server: fault.Addr, Detail: "left"})
+	}
+}
+
+// evidence returns the act for which the vault has left a mailbox, or nil. Without
+// proof, it lasts only while its signer is paired.
+func (r *Replica) evidence(server wire.Key) *format.Revision {
+	for _, a := range r.roster.Acts {
+		if a.Kind == format.Evidence && a.Op.Fault.Server == server && (r.roster.Get(a.Author).Paired() || len(a.Op.Fault.Receipts) > 0) {
+			return a
+		}
+	}
+	return nil
+}
+
+func (r *Replica) Convicted(server wire.Key) bool { return r.evidence(server) != nil }
+
+// Rendezvous returns the secret from which the vault's current addresses follow, and the removal that
+// chose it. Without a removal it is HomeSecret.
+func (r *Replica) Rendezvous() (crypt.Secret, *format.Revision) {
+	if heads := r.roster.Heads(format.Remove, (*format.Revision).Whole); len(heads) > 0 {
+		return addressSecret(heads[0]), heads[0]
+	}
+	return r.secret, nil
+}

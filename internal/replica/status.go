@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/membership"
+)
+
+// Status is what a device knows about itself.
+type Status struct {
+	Head                       format.Hash
+	Uncounted                  bool
+	Locked, Restored, Joining  bool
+	LocalOnly, Conflicts, Held int
+	MissingChunks, Unreadable  int
+	Devices                    []DeviceStatus
+}
+
+// DeviceStatus is what a device knows about one member.
+type DeviceStatus struct {
+	*membership.Member
+	// Pending lists the peers that have not confirmed its removal.
+	Pending       []format.DeviceID
+	Heard         time.Time // zero if never
+	Behind, Ahead int
+	Current       bool
+	Route         string
+	Skew          time.Duration
+}
+
+// Status describes the device. While unlocked it reads the records, to count conflicts.
+func (r *Replica) Status() Status {
+	r.Tick()
+	unreadable := 0
+	if _, err := r.Records(); err == nil {
+		r.countRecords()
+		unreadable = r.unreadable
+	}
+	s := Status{
+		Unreadable: unreadable,
+		Head:       r.graph.Head(), Locked: r.author == nil, Restored: r.state.Restored != 0, Joining: r.state.Joining != nil,
+		LocalOnly: r.LocalOnly(), Conflicts: r.state.Conflicts, Held: r.state.Held, MissingChunks: r.chunksToCome(), Uncounted: r.state.Uncounted,
+	}
+	for _, m := range r.roster.Members {
+		if !m.Paper {
+			s.Devices = append(s.Devices, r.deviceStatus(m))
+		}
+	}
+	return s
+}
+
+func (r *Replica) deviceStatus(m *membership.Member) DeviceStatus {
+	d := DeviceStatus{Member: m, Route: "none"}
+	for _, p := range r.peers {
+		if m.Removals != nil && !slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return r.Confirmed(p, a) }) {
+			d.Pending = append(d.Pending, p.ID)
+		}
+	}
+	p := r.peer(m.ID)
+	if p == nil {
+		return d
+	}
+	d.Behind, d.Ahead = r.graph.Lead(p.Frontier), r.graph.Lag(p.Frontier)
+	if p.Echoed != 0 {
+		d.Heard = time.UnixMilli(p.Heard)
+		d.Current = p.Heard <= r.wall && r.Since(p.Heard) < currentFor && !r.MustFetchFrom(p) && r.state.Restored == 0 && r.Self().Paired()
+	}
+	if skew := time.Duration(min(max(p.Skew, -1<<42), 1<<42)) * time.Millisecond; skew.Abs() > skewLimit {
+		d.Skew = skew
+	}
+	return d
+}
+
+// Missing counts what a newcomer still has to receive. It is zero once it holds the whole vault.
+func (r *Replica) Missing() int {
+	if r.state.Joining != nil {
+		return max(r.graph.Lag(r.state.Joining), 1) + r.chunksToCome()
+	}
+	return r.chunksToCome()
+}
+
+// Joining reports whether the device has yet to reach its sponsor's frontier.
+func (r *Replica) Joining() bool { return r.state.Joining != nil }
+
+// Reached reports whether a peer has said that it holds a frontier, and wants no
+// chunk that this device could give it.
+func (r *Replica) Reached(id format.DeviceID, frontier []format.Ref) bool {
+	p := r.peer(id)
+	return p != nil && reaches(p.Frontier, frontier) && !slices.ContainsFunc(p.Wants, r.HoldsChunk)
+}
