@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"keystead.example/keystead/internal/core"
@@ -77,30 +76,15 @@ func (v *Vault) input(f func()) {
 
 func (v *Vault) wake() { v.input(v.reconnect) }
 
-// flush is the one place where the core's work becomes real: first on disk, and only
-// then on the network or to the app.
+// flush makes the core's work real.
 func (v *Vault) flush() error {
 	if v.closed {
 		return ErrClosed
 	}
 	v.inputs = 0
-	out, err := v.core.Flush()
-	if err == nil && out.Unverified {
-		err = v.folder.Keep(v.options.Now(), func(f *os.File) error { return v.backUp(f) })
-	}
-	if err == nil && len(out.Writes) > 0 {
-		if out.Scrub {
-			v.store.Erasing()
-		}
-		if err = v.store.Commit(out.Writes); err == nil {
-			v.faulty = false
-			v.tidySoon()
-		}
-	}
-	if err != nil {
+	if err := v.core.Step(machine{v}); err != nil {
 		return v.recoverFrom(err)
 	}
-	v.act(out)
 	return nil
 }
 
@@ -115,32 +99,6 @@ func (v *Vault) tidySoon() {
 		})
 	}
 	v.tidy.Reset(tidyAfter)
-}
-
-// act does what follows from an output whose writes are durable.
-func (v *Vault) act(out core.Output) {
-	if t := out.Trace; v.hooks.OnCommit != nil && (len(out.Writes) > 0 || len(t.Exchanges) > 0) {
-		v.hooks.OnCommit(t)
-	}
-	v.transmit(out)
-	v.publish(out)
-	v.logRejections(out.Rejections)
-	if mark := v.core.Mark(); mark != v.mark && len(out.Writes) > 0 {
-		if err := v.marks.Write(v.core.ID(), mark); err != nil && v.mark.Version == 0 {
-			v.options.Logger.Warn("cannot keep the second copy of the head", "error", err)
-		}
-		v.mark = mark
-	}
-	if out.Scrub {
-		if err := v.store.Scrub(); err != nil {
-			v.options.Logger.Warn("cannot rewrite the store without its erased data", "error", err)
-		}
-	}
-	if !v.pausedUntil.IsZero() {
-		out.Wake = min(out.Wake, time.Until(v.pausedUntil))
-	}
-	v.timer.Reset(min(out.Wake, clockCheck))
-	v.signal()
 }
 
 // recoverFrom forgets all that did not reach the disk, by reading the device anew.

@@ -100,15 +100,10 @@ func (v *Vault) use(change func()) error {
 
 func (v *Vault) release() { _ = v.use(func() { v.users-- }) }
 
-func (v *Vault) transmit(out core.Output) {
+// follow opens and closes paths as an output asks.
+func (v *Vault) follow(out *core.Output) {
 	if v.manager == nil {
 		return
-	}
-	for _, s := range out.Sends {
-		v.manager.Send(s.Path, s.Message)
-	}
-	for _, path := range out.Drop {
-		v.manager.Drop(path)
 	}
 	v.seek(false)
 	if out.Moved {

@@ -16,7 +16,6 @@ import (
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/store"
 	"keystead.example/keystead/internal/words"
@@ -31,17 +30,17 @@ type Vault struct {
 	marks   store.Marks
 	started time.Time
 
-	queued atomic.Int32 // inputs waiting for mu, so that they can share one write
-	mu     sync.Mutex
-	store  *store.Store
-	core   *core.Core
-	inputs int   // taken in since the last flush
-	fault  error // why the latest write that failed did
-	faulty bool  // no write has succeeded since
-	closed bool
-	timer  *time.Timer
-	tidy   *time.Timer
-	mark   kv.Mark
+	queued     atomic.Int32 // inputs waiting for mu, so that they can share one write
+	mu         sync.Mutex
+	store      *store.Store
+	core       *core.Core
+	inputs     int   // taken in since the last flush
+	fault      error // why the latest write that failed did
+	faulty     bool  // no write has succeeded since
+	closed     bool
+	timer      *time.Timer
+	tidy       *time.Timer
+	markFailed bool // the second copy of the head could not be written, and that has been logged
 	// flushed is closed at the next flush.
 	flushed chan struct{}
 	done    chan struct{}
@@ -156,8 +155,7 @@ func (v *Vault) openCore() (*core.Core, error) {
 		return nil, fmt.Errorf("%w: it has no keys", ErrDamaged)
 	}
 	if err == nil {
-		v.mark = v.marks.Read(c.ID())
-		c.Compare(v.mark)
+		c.CheckMark(machine{v})
 	}
 	return c, err
 }
@@ -175,22 +173,7 @@ func (v *Vault) install(build func(*store.Store) (*core.Core, error), before fun
 	if err != nil {
 		return err
 	}
-	out, err := c.Flush()
-	if err == nil {
-		err = v.store.Commit(out.Writes)
-	}
-	if err == nil && before != nil {
-		err = before()
-	}
-	if err == nil {
-		err = v.store.Install()
-	}
-	if err != nil {
-		return err
-	}
-	v.core = c
-	v.act(out)
-	return nil
+	return c.Step(installer{machine{v}, c, before})
 }
 
 func (v *Vault) wrap(author *crypt.Author, passphrase []byte) (crypt.Wrapped, error) {

@@ -75,6 +75,7 @@ type Core struct {
 	wall                    int64
 	saveAt                  time.Duration // when changes to state that nothing waits for are written
 
+	mark  kv.Mark // as last read or written
 	peers []*peer
 	session
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -27,8 +28,9 @@ type device struct {
 	core   *core.Core // nil while stopped
 	id     format.DeviceID
 	disk   *disk
-	mark   kv.Mark
-	backup *device // a copy of disk and mark
+	mark   kv.Mark                     // the latest of marks
+	marks  map[format.DeviceID]kv.Mark // never changed in place
+	backup *device                     // a copy of disk and mark
 
 	skew, slept, sleptAt time.Duration
 	locked, asleep       bool
@@ -79,7 +81,7 @@ func (d *device) start() {
 		return
 	}
 	c := must(core.Open(d.config()))
-	c.Compare(d.mark)
+	c.CheckMark(d)
 	if !d.locked {
 		c.Unlock(d.w.keys[c.ID()].Author)
 	}
@@ -156,10 +158,21 @@ func (d *device) command(do func(*core.Core) error) error {
 // flush does what the core asks, and reports whether its writes became durable.
 func (d *device) flush() bool {
 	d.flushing = false
-	out := must(d.core.Flush())
+	err := d.core.Step(d)
+	if !errors.Is(err, errCrashed) {
+		must(0, err)
+	}
+	return err == nil
+}
+
+// alive counts one step of the driver, and reports whether the device has survived it.
+func (d *device) alive() bool { return d.core != nil && !d.trips() }
+
+// Commit implements core.Driver, as do the methods below.
+func (d *device) Commit(out *core.Output) error {
 	d.w.stats["steps"]++
-	if len(out.Writes) > 0 && d.trips() {
-		return false
+	if len(out.Writes) > 0 && !d.alive() {
+		return errCrashed
 	}
 	if id := d.core.ID(); id != d.id {
 		d.w.inheritClaims(d.id, id)
@@ -169,20 +182,22 @@ func (d *device) flush() bool {
 		d.keep()
 	}
 	acts := d.disk.acts
-	d.w.commit(d, &out)
-	d.w.checkStep(d, &out, acts)
-	if len(out.Writes) > 0 && d.trips() {
-		return true
+	d.w.commit(d, out)
+	d.w.checkStep(d, out, acts)
+	return nil
+}
+
+func (d *device) Send(path wire.Path, m wire.Message) {
+	if d.alive() {
+		d.send(path, m)
 	}
-	d.mark = d.core.Mark()
-	for _, s := range out.Sends {
-		if d.trips() {
-			return true
-		}
-		d.send(s.Path, s.Message)
-	}
-	for _, path := range out.Drop {
-		d.drop(path)
+}
+
+func (d *device) Drop(path wire.Path) { d.drop(path) }
+
+func (d *device) Report(out *core.Output) {
+	if d.core == nil {
+		return
 	}
 	if out.Moved {
 		d.meet = out.Meet
@@ -192,5 +207,16 @@ func (d *device) flush() bool {
 	if !d.flushing {
 		d.flushIn(out.Wake)
 	}
-	return true
+}
+
+func (d *device) ReadMark(id format.DeviceID) kv.Mark { return d.marks[id] }
+
+func (d *device) WriteMark(id format.DeviceID, mark kv.Mark) {
+	if !d.alive() {
+		return
+	}
+	marks := map[format.DeviceID]kv.Mark{}
+	maps.Copy(marks, d.marks)
+	marks[id] = mark
+	d.mark, d.marks = mark, marks
 }

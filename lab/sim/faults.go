@@ -83,7 +83,9 @@ var deviceCommands = map[string]func(*device, *line) error{
 	"cut":     simply(func(d *device, l *line) { d.block(l.someServers(), true) }),
 	"mend":    simply(func(d *device, l *line) { d.block(l.someServers(), false) }),
 	"clock":   simply(func(d *device, l *line) { d.skew, l.clocksWrong = l.duration(), true }),
-	"backup":  simply(func(d *device, _ *line) { d.backup = &device{disk: d.disk.clone(), mark: d.mark, id: d.id} }),
+	"backup": simply(func(d *device, _ *line) {
+		d.backup = &device{disk: d.disk.clone(), mark: d.mark, marks: d.marks, id: d.id}
+	}),
 	"nas": simply(func(d *device, _ *line) {
 		d.alwaysOn, d.locked = true, true
 		d.crash(0)
@@ -164,7 +166,7 @@ func (d *device) restore(l *line) error {
 	whole, forgets := l.word() == "disk", d.mark.Pos > d.backup.mark.Pos && d.disk.had.bits.Cmp(&d.backup.disk.had.bits) != 0
 	l.copied[d.backup.id], d.disk, d.fuse = true, d.backup.disk.clone(), 0
 	if whole {
-		d.mark = d.backup.mark
+		d.mark, d.marks = d.backup.mark, d.backup.marks
 	}
 	d.start()
 	l.stats["restores"]++
@@ -177,6 +179,7 @@ func (d *device) restore(l *line) error {
 func (d *device) clone(l *line) error {
 	twin := l.newDevice(l.word())
 	twin.disk, twin.mark, twin.id, twin.stolen, twin.offline = d.disk.clone(), d.mark, d.id, d.stolen, d.offline
+	twin.marks = d.marks
 	l.copied[d.id], l.devices = true, append(l.devices, twin)
 	twin.start()
 	l.stats["clones"]++

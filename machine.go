@@ -1,0 +1,100 @@
+package keystead
+
+import (
+	"os"
+	"time"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/wire"
+)
+
+// machine is the core.Driver of a real device. Its methods run under the vault's lock.
+type machine struct{ *Vault }
+
+func (v machine) Commit(out *core.Output) error {
+	if out.Unverified {
+		if err := v.folder.Keep(v.options.Now(), func(f *os.File) error { return v.backUp(f) }); err != nil {
+			return err
+		}
+	}
+	if len(out.Writes) > 0 {
+		if out.Scrub {
+			v.store.Erasing()
+		}
+		if err := v.store.Commit(out.Writes); err != nil {
+			return err
+		}
+		v.faulty = false
+		v.tidySoon()
+	}
+	v.trace(out)
+	return nil
+}
+
+func (v machine) trace(out *core.Output) {
+	if t := out.Trace; v.hooks.OnCommit != nil && (len(out.Writes) > 0 || len(t.Exchanges) > 0) {
+		v.hooks.OnCommit(t)
+	}
+}
+
+func (v machine) Send(path wire.Path, message wire.Message) {
+	if v.manager != nil {
+		v.manager.Send(path, message)
+	}
+}
+
+func (v machine) Drop(path wire.Path) {
+	if v.manager != nil {
+		v.manager.Drop(path)
+	}
+}
+
+func (v machine) Report(out *core.Output) {
+	v.follow(out)
+	v.publish(*out)
+	v.logRejections(out.Rejections)
+	if out.Scrub {
+		if err := v.store.Scrub(); err != nil {
+			v.options.Logger.Warn("cannot rewrite the store without its erased data", "error", err)
+		}
+	}
+	wake := min(out.Wake, clockCheck)
+	if !v.pausedUntil.IsZero() {
+		wake = min(wake, time.Until(v.pausedUntil))
+	}
+	v.timer.Reset(wake)
+	v.signal()
+}
+
+func (v machine) ReadMark(id format.DeviceID) kv.Mark { return v.marks.Read(id) }
+
+func (v machine) WriteMark(id format.DeviceID, mark kv.Mark) {
+	if err := v.marks.Write(id, mark); err != nil && !v.markFailed {
+		v.markFailed = true
+		v.options.Logger.Warn("cannot keep the second copy of the head", "error", err)
+	}
+}
+
+// installer is the driver of a new core's first step, which puts its staged store in place.
+type installer struct {
+	machine
+	first  *core.Core
+	before func() error // runs once the store is durable, just before it replaces an earlier one; may be nil
+}
+
+func (i installer) Commit(out *core.Output) error {
+	err := i.store.Commit(out.Writes)
+	if err == nil && i.before != nil {
+		err = i.before()
+	}
+	if err == nil {
+		err = i.store.Install()
+	}
+	if err == nil {
+		i.core = i.first
+		i.trace(out)
+	}
+	return err
+}
