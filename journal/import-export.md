@@ -1,5 +1,8 @@
 # Importing without losing anything
 
+Every value arrives as the other product showed it, or a warning names the record. Readers take what they know and keep
+the rest as fields. A format is recognised by what its items hold. KDBX is read by our own code and written by a library.
+
 ## The problem
 
 People import once and then delete the old vault, so a value that is dropped or changed unseen is lost for good. The
@@ -13,7 +16,8 @@ that. An item is parsed into a generic object or row; each getter removes what i
 custom fields. To lose something, the code has to name it, and most such places count it for a closing warning. An
 unknown item type or a new column thus arrives complete, with plainer names.
 
-The cost is memory and time. Reading alone, one run each, on a 32-core AMD EPYC that was busy with other work, with a
+The cost is memory and time. Reading alone, with KDBX still read through a library,
+one run each, on a 32-core AMD EPYC that was busy with other work, with a
 user name, password and URL per entry:
 
 | Entries | Chrome CSV | Bitwarden JSON | KDBX 4 (with Argon2id, 64 MiB) |
@@ -46,17 +50,23 @@ A row of totals or units under the header is imported as a record. It cannot be 
 
 ## KDBX
 
-gokeepasslib does the cryptography. Reading its source showed what it leaves to the caller:
+gokeepasslib still writes our exports, but we read the container ourselves (`internal/kdbx`), over the standard
+library's and x/crypto's ciphers. We first read through the library, and worked around it three times:
 
-- It derives the key at whatever cost the header asks. Decoding once without credentials stops after the header, so we
-  check the costs there, before prompting.
-- It inflates without a limit. Its key derivation is private, so the choices were to write the container again or to
-  stop it early. We do the second: when it has read the last byte, a hook clears the header's compression flag, so it
-  decrypts, fails to parse, and leaves us the bytes. A 1.2 MB file that inflates to 1.2 GiB is refused in 0.32 s and 79
-  MiB. This leans on the library's order of work; if that changes, every KDBX test fails.
-- We guessed that `encoding/xml`'s limit of 10,000 levels was guard enough. It is safe but took 6 s to fail, as the
-  library wraps the error again at each level. A first pass over the tokens now refuses at once. An uncompressed database
-  still goes to the library's parser directly, after its password has been checked.
+- It derives the key at whatever cost the header asks, so we decoded once without credentials to check the costs.
+- It inflates without a limit, so a hook cleared the header's compression flag after the last byte was read.
+- It took 6 s to fail at `encoding/xml`'s limit of 10,000 levels, so a first pass over the tokens refused sooner.
+
+Then a new database from kdbxweb was called damaged, for an empty `<MasterKeyChanged/>` that we never look at. Reading
+KeePassXC's source beside the library's showed more of the kind: attachments inside the entry (KDBX 2), IDs of
+attachments that are not numbers, key files with a lower-case hash. Mending the XML on its way to the library would have
+been a fourth workaround, and would not have reached the header or the key file. In our reader every leaf of the XML is
+text, and is parsed only where it is used. It also checks the header hash of KDBX 3, without which one flipped bit in the
+stream key garbles every password of a file that still opens.
+
+The tests write their own odd files. So that this writer and the reader cannot share a mistake, keepassxc-cli must open
+each file too. Argon2 version 1.0 is still refused: KeePassXC has it through the C library, the Go libraries that we use
+do not, and we write no primitives.
 
 Our first version made a record of each group's notes. Two samples then had one entry more than KeePassXC shows, and a
 count that does not match is the first thing that someone who is moving checks. The notes now go with the group's first
@@ -66,6 +76,31 @@ For export, opening the file proves little, since KeePassXC skips what it does n
 edit one entry and save the whole file, and then compares the others, history and attachments included, with what went
 in. KeePassXC needs a URI to give one-time codes, so a bare secret is written twice, as a URI and as it was; on import the
 exact form wins only if the URI is unchanged.
+
+## What the other product showed
+
+**Detection.** We used to tell JSON by its top-level keys. Enpass has `items` and `folders` as Bitwarden does, so its
+logins arrived without passwords, and Blur's `accounts` was read as an empty 1Password export. Both were reported as
+successes. Now at least half of the items must have the product's shape. Requiring all would let one odd item disown an
+export; requiring one would let it make one.
+
+**Placeholders** are filled in for a whole value or not at all, since half a password looks like a password. KeePassXC
+shows a dangling reference as nothing; we keep the text, which at least says what was meant. On export we only warn.
+Moving the value behind `{S:name}` looked like an escape, as one KeePassXC source that we read does not expand the
+result, but another does. Our own exports are told by their generator's name and read literally, so `a{URL}b`
+comes back, from earlier releases' files too.
+
+**LastPass's entities** depend on which of its programs wrote the file, and the file does not say. Keeping them and warning
+left a password that is almost surely wrong, as a generated one rarely holds `&amp;`. So we decode unless a bare `&`
+proves the file plain, keep the other form, and warn either way.
+
+**Bitwarden's ZIP** numbers repeated titles among the items that have attachments, without recording which those are. Giving
+the folder to the first such item would be right half the time, and put someone's recovery codes on another account the
+other half. An unsure folder goes to `unclaimed files`, and each possible owner is named.
+
+**One-time codes.** A URI goes to KeePassXC unchanged only if it matches a narrow pattern, and is otherwise respelled.
+Respelling all would be simpler, but would drop the label and add a field to every ordinary record. KeePassXC prefers
+`TOTP Seed` to `otp`, so a seed left by an import is exported under another name.
 
 ## The speed of an export
 

@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/daemon"
 	"keystead.example/keystead/internal/exporter"
 	"keystead.example/keystead/internal/importer"
+	"keystead.example/keystead/internal/kdbx"
 )
 
 func (a *app) importCmd() *cobra.Command {
@@ -59,9 +60,9 @@ func (a *app) importCmd() *cobra.Command {
 
 func (a *app) readExport(name, keyFile string) (importer.Result, error) {
 	options := importer.Options{Password: func() ([]byte, error) { return a.readSecret("Password of " + name) }}
-	data, err := a.readFile(name, importer.MaxFile)
+	data, err := a.loadFile(name, func(r io.Reader) ([]byte, error) { return importer.Load(r, sizeOf(name)) })
 	if err == nil && keyFile != "" {
-		options.KeyFile, err = a.readFile(keyFile, importer.MaxFile)
+		options.KeyFile, err = a.loadFile(keyFile, kdbx.ReadKeyFile)
 	}
 	if err != nil {
 		return importer.Result{}, err
@@ -74,6 +75,34 @@ func (a *app) readExport(name, keyFile string) (importer.Result, error) {
 		err = fmt.Errorf("%s: %w", name, err)
 	}
 	return result, err
+}
+
+// loadFile is readFile for a reader that sets its own limit.
+func (a *app) loadFile(name string, load func(io.Reader) ([]byte, error)) ([]byte, error) {
+	return interruptible(a, func() ([]byte, error) {
+		f, err := a.open(name)
+		if err != nil {
+			return nil, err
+		}
+		defer f.Close()
+		data, err := load(f)
+		if _, named := errors.AsType[*os.PathError](err); err != nil && !named {
+			err = fmt.Errorf("%s: %w", name, err)
+		}
+		return data, err
+	})
+}
+
+// sizeOf returns the length of a file named on the command line, or 0 if it has none, as a pipe has not.
+func sizeOf(name string) int64 {
+	info, err := os.Stat(name)
+	if name == "-" {
+		info, err = os.Stdin.Stat()
+	}
+	if err != nil || !info.Mode().IsRegular() {
+		return 0
+	}
+	return info.Size()
 }
 
 func (a *app) exportCmd() *cobra.Command {

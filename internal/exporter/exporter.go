@@ -2,7 +2,7 @@
 package exporter
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -49,7 +49,7 @@ func rawValues(entries []keystead.Entry) (raw []Raw) {
 
 // Restore puts the Raw values of a decoded document back into its entries.
 func (d Document) Restore() error {
-	for _, raw := range d.Raw {
+	for n, raw := range d.Raw {
 		var fields map[string]string
 		if raw.Entry >= 0 && raw.Entry < len(d.Entries) {
 			if e := d.Entries[raw.Entry]; raw.Version == len(e.History) {
@@ -61,7 +61,7 @@ func (d Document) Restore() error {
 		// Entries may have been edited or removed by hand since. Converting to runes
 		// replaces bad bytes just as the encoder did.
 		if text, ok := fields[raw.Field]; !ok || text != string([]rune(string(raw.Data))) {
-			return errors.New(`a value under "raw" matches no field of "entries"`)
+			return fmt.Errorf(`value %d under "raw" matches no field of "entries"`, n+1)
 		}
 		fields[raw.Field] = string(raw.Data)
 	}

@@ -26,6 +26,7 @@ var anyEntry = rapid.Custom(func(t *rapid.T) keystead.Entry {
 	})
 	value := rapid.OneOf(rapid.String(), rapid.SampledFrom([]string{
 		"", " a\r\nb\x00 ", "\xff\xfe", "GEZDGNBV", "steam://GEZDGNBV", "otpauth://totp/a?secret=GEZDGNBV", "2030-01-02T03:04:05Z",
+		"a{URL}b", "{REF:P@T:a}", "otpauth://totp/#?Secret=GEZDGNBV",
 	}))
 	fields := rapid.MapOf(name, value)
 	when := func() time.Time { return time.Unix(rapid.Int64Range(0, 4e9).Draw(t, "time"), 0).UTC() }
@@ -119,6 +120,19 @@ func TestLossesAreNamed(t *testing.T) {
 	})
 	for i, want := range []string{`"a": a value is not UTF-8`, `"b": a name holds`, "archived records (1)", "whole seconds"} {
 		if len(got) != 4 || !strings.Contains(got[i], want) {
+			t.Fatalf("got %q, want %q in line %d", got, want, i)
+		}
+	}
+}
+
+func TestWhatKeePassShowsOtherwiseIsNamed(t *testing.T) {
+	got := exporter.KDBXLosses([]keystead.Entry{
+		{Path: "a", Fields: map[string]string{"password": "HUSH{url}", "notes": "{harmless}", "auto-type": "{USERNAME}"}},
+		{Path: "b/{S:x}"},
+		{Path: "c", Fields: map[string]string{"totp": "otpauth://totp/?secret=GEZDGNBV&digits=10"}},
+	})
+	for i, want := range []string{`"a": KeePass takes the part of "password"`, `"b/{S:x}": KeePass takes the part of its title`, `"c": KeePassXC`} {
+		if len(got) != 3 || !strings.HasPrefix(got[i], want) || strings.Contains(got[i], "HUSH") {
 			t.Fatalf("got %q, want %q in line %d", got, want, i)
 		}
 	}

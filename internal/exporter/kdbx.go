@@ -3,7 +3,6 @@ package exporter
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"github.com/tobischo/gokeepasslib/v3/wrappers"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/totp"
 )
 
 // How a record is spelled in KDBX, which the importer undoes.
@@ -29,6 +27,10 @@ const (
 	KDBXArchived = KDBXEscape + "archived"
 	// KDBXPath is the custom data key of a path that the importer might otherwise tidy.
 	KDBXPath = KDBXEscape + "path"
+	// KDBXGenerator names the program that made the file.
+	KDBXGenerator = "Keystead"
+	// KDBXWritten ends the name of a field that keeps a placeholder which the importer filled in.
+	KDBXWritten = " reference"
 )
 
 // KDBXFields maps KeePass's standard fields to ours.
@@ -61,41 +63,6 @@ func KDBX(w io.Writer, entries []keystead.Entry, password []byte) error {
 	}
 	_, err := out.WriteTo(w)
 	return err
-}
-
-// KDBXLosses says what KDBX would not carry exactly, in lines that are safe to print.
-func KDBXLosses(entries []keystead.Entry) []string {
-	var losses []string
-	archived, fine := 0, false
-	for _, e := range entries {
-		if e.Archived {
-			archived++
-		}
-		fine = fine || e.Created.Nanosecond() != 0
-		names, binary := []string{e.Path}, false
-		for _, past := range versions(e) {
-			for name, value := range past.Fields {
-				names, binary = append(names, name), binary || !utf8.ValidString(value)
-			}
-			fine = fine || past.Time.Nanosecond() != 0
-		}
-		if binary {
-			losses = append(losses, fmt.Sprintf("%q: a value is not UTF-8 text, so KeePass will alter it", e.Path))
-		}
-		for _, f := range e.Files {
-			names = append(names, f.Name)
-		}
-		if slices.ContainsFunc(names, notXML) {
-			losses = append(losses, fmt.Sprintf("%q: a name holds a character that KDBX cannot store, which is replaced", e.Path))
-		}
-	}
-	if archived > 0 {
-		losses = append(losses, fmt.Sprintf("KeePass has no archive, so it shows archived records (%d) among the others", archived))
-	}
-	if fine {
-		losses = append(losses, "times are cut to whole seconds")
-	}
-	return losses
 }
 
 func notXML(s string) bool {
@@ -169,7 +136,7 @@ func database(entries []keystead.Entry) *kp.Database {
 	db.Content.Root.Groups = []kp.Group{root}
 
 	meta := db.Content.Meta
-	meta.Generator, meta.DatabaseName = "Keystead", "Keystead"
+	meta.Generator, meta.DatabaseName = KDBXGenerator, "Keystead"
 	meta.RecycleBinEnabled, meta.RecycleBinUUID = wrappers.NewBoolWrapper(true), bin.UUID
 	meta.MemoryProtection.ProtectPassword = wrappers.NewBoolWrapper(true)
 	meta.HistoryMaxItems, meta.HistoryMaxSize = -1, -1 // or KeePass trims history at the first edit
@@ -229,23 +196,14 @@ func version(id kp.UUID, title string, fields map[string]string, created, modifi
 	return e
 }
 
+// reserved names, beside the standard fields. KeePassXC would prefer a "TOTP Seed" that an
+// import left in the record to the key that the record has now.
+var reserved = []string{"Title", "otp", "totp", "TOTP Seed", "TOTP Settings"}
+
 func escape(name string) string {
-	if KDBXFields[name] != "" || name == "Title" || name == "otp" || name == "totp" ||
+	if KDBXFields[name] != "" || slices.Contains(reserved, name) ||
 		strings.HasPrefix(name, KDBXExtraURL) || strings.HasPrefix(name, KDBXEscape) {
 		return KDBXEscape + name
 	}
 	return name
-}
-
-// KDBXOneTimeCode returns what KeePassXC needs in "otp" to give the codes of a totp
-// field, or nothing if the field gives none.
-func KDBXOneTimeCode(field string) string {
-	key, err := totp.Parse(field)
-	if err != nil {
-		return ""
-	}
-	if strings.HasPrefix(field, "otpauth://totp/") {
-		return field
-	}
-	return key.URI("Keystead")
 }

@@ -2,16 +2,37 @@ package importer
 
 import (
 	"cmp"
-	"path"
+	"encoding/json"
 	"strings"
 )
 
-var bitwardenCategories = categories{"1": "", "2": "", "3": "card", "4": "identity", "5": "ssh key"}
+var bitwardenCategories = categories{
+	"1": "", "2": "", "3": "card", "4": "identity", "5": "ssh key", "6": "bank account", "7": "driving licence", "8": "passport",
+}
+
+func isBitwarden(doc object) bool {
+	if doc["encrypted"] == false {
+		return hasBitwardenItems(doc)
+	}
+	early := doc.has("folders") || doc.has("collections") // before exports could be encrypted
+	return early && len(doc.children("items")) > 0 && hasBitwardenItems(doc)
+}
+
+func isEncryptedBitwarden(doc object) bool {
+	marked := doc.has("encKeyValidation_DO_NOT_EDIT") || doc.has("passwordProtected")
+	return doc["encrypted"] == true && (marked || hasBitwardenItems(doc))
+}
+
+func hasBitwardenItems(doc object) bool {
+	return doc["items"] != nil && mostly(doc.children("items"), func(o object) bool {
+		kind, numbered := o["type"].(json.Number)
+		return numbered && o.has("name") && (kind != "1" || o.has("login"))
+	})
+}
 
 // bitwardenExport is what the items of one export refer to.
 type bitwardenExport struct {
 	folders map[string]string // folders and collections, by ID
-	titles  map[string]int    // how many items have each
 	files   *archive
 }
 
@@ -20,24 +41,25 @@ func (r *reader) bitwarden(doc object, files *archive) error {
 	if err != nil {
 		return err
 	}
-	export := bitwardenExport{folders: map[string]string{}, titles: map[string]int{}, files: files}
+	if files == nil { // the items do not say which of them have any
+		r.warn("Bitwarden's JSON export holds no attachments; if the vault has any, import its ZIP export instead")
+	}
+	export := bitwardenExport{folders: map[string]string{}, files: files}
 	for _, folder := range append(doc.children("folders"), doc.children("collections")...) {
 		export.folders[folder.text("id")] = folder.text("name")
 	}
 	delete(export.folders, "")
-	for _, o := range items {
-		title, _ := scalar(o["name"])
-		export.titles[title]++
-	}
-	for _, o := range items {
-		if err := r.finish(r.bitwardenItem(o, export)); err != nil {
+	attachments := bitwardenFolders(items, files)
+	for i, o := range items {
+		if err := r.finish(r.bitwardenItem(o, export, attachments[i])); err != nil {
 			return err
 		}
 	}
+	r.unread(doc, "items", "folders", "collections")
 	return nil
 }
 
-func (r *reader) bitwardenItem(o object, export bitwardenExport) *item {
+func (r *reader) bitwardenItem(o object, export bitwardenExport, attachments bitwardenFolder) *item {
 	it := newItem()
 	it.title, it.favorite = o.text("name"), o.flag("favorite")
 	it.category = bitwardenCategories.name(o.text("type"))
@@ -57,16 +79,18 @@ func (r *reader) bitwardenItem(o object, export bitwardenExport) *item {
 	it.add("notes", o.text("notes"))
 	it.passkeys(login, "fido2Credentials")
 	it.add("honorific", o.child("identity").text("title"))
-	for _, part := range []string{"card", "identity", "sshKey"} {
+	for _, part := range []string{"card", "identity", "sshKey", "bankAccount", "driversLicense", "passport"} {
 		it.lift(o, part)
 	}
 	for _, field := range o.children("fields") {
-		it.custom(field.text("name"), field.text("value"))
-		r.leave("autofill settings", field.drop("linkedId"))
+		stored := it.custom(field.text("name"), field.text("value"))
+		if field.drop("linkedId") {
+			it.doubt("%q only told Bitwarden where to fill in another of its fields, so it is empty", stored)
+		}
 		field.drop("type")
 	}
 	for _, old := range o.children("passwordHistory") {
-		it.oldPasswords = append(it.oldPasswords, oldPassword{it.time("last used", old.text("lastUsedDate")), old.text("password")})
+		it.oldValues = append(it.oldValues, oldValue{"password", it.time("last used", old.text("lastUsedDate")), old.text("password")})
 	}
 
 	var folders []string
@@ -80,17 +104,7 @@ func (r *reader) bitwardenItem(o object, export bitwardenExport) *item {
 		it.add("collections", strings.Join(folders[1:], ", "))
 	}
 
-	found := export.files.under("attachments/" + o.text("id") + "/")
-	if len(found) == 0 && export.titles[it.title] == 1 {
-		found = export.files.under("attachments/" + it.title + "/")
-	}
-	for _, m := range found {
-		if !m.claimed {
-			m.claimed = true
-			it.attach(path.Base(m.name), m.data)
-		}
-	}
-	if len(o.children("attachments")) > len(found) {
+	if len(o.children("attachments")) > it.bitwardenAttach(attachments, export.files) && !attachments.unsure {
 		it.doubt("it has attachments that the export lacks; Bitwarden's ZIP export holds them")
 	}
 
@@ -98,7 +112,7 @@ func (r *reader) bitwardenItem(o object, export bitwardenExport) *item {
 	r.leave("password re-prompts", o.drop("reprompt"))
 	login.drop("passwordRevisionDate") // the time of the newest old password
 	o.child("secureNote").drop("type")
-	o.drop("attachments", "organizationId", "key", "object")
+	o.drop("id", "attachments", "organizationId", "key", "object")
 	it.rest("", o)
 	return it
 }

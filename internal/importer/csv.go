@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"regexp"
 	"slices"
 	"strconv"
@@ -22,7 +23,24 @@ type table struct {
 	header []string       // as written
 	column map[string]int // the first with each key
 	above  []int          // the lines above the header that hold text
+	// bareAmpersand is hasBareAmpersand for the whole file.
+	bareAmpersand func() bool
 }
+
+// rows goes through the rows below the header without moving on, as far as they can be split.
+func (t *table) rows() iter.Seq[*row] {
+	return func(yield func(*row) bool) {
+		for ahead := t.scanner; ahead.more(); {
+			cells, _, err := ahead.next()
+			if err != nil || t.isRecord(cells) && !yield(&row{table: t, cells: cells}) {
+				return
+			}
+		}
+	}
+}
+
+// isRecord is false for an empty row, and for the header of an export pasted under another.
+func (t *table) isRecord(cells []string) bool { return !blank(cells) && !slices.Equal(cells, t.header) }
 
 // fold gives a column's name as layouts spell it: its letters and digits, in lower case.
 func fold(name string) string {
@@ -38,6 +56,7 @@ func fold(name string) string {
 func findTable(text string) (*table, error) {
 	for _, comma := range []byte(",;\t|") {
 		t := &table{scanner: scanner{text: text, comma: comma, line: 1}}
+		t.bareAmpersand = sync.OnceValue(func() bool { return hasBareAmpersand(text) })
 		for n := 0; n < headerRows && t.more(); n++ {
 			cells, line, err := t.next()
 			if err != nil {
@@ -60,7 +79,8 @@ func findTable(text string) (*table, error) {
 	if strings.HasPrefix(text, `"Account","Login Name"`) {
 		return nil, errors.New("KeePass's own CSV leaves out groups and custom fields; import the KDBX file itself")
 	}
-	return nil, fmt.Errorf("%w: no header row names known columns, such as title, url, username and password", ErrUnknownFormat)
+	return nil, fmt.Errorf("%w: no header row names known columns, such as title, url, username and password; "+
+		"if the program can export JSON or KDBX, try that", ErrUnknownFormat)
 }
 
 func (t *table) fits(l layout) bool {
@@ -79,7 +99,7 @@ func (t *table) fits(l layout) bool {
 			}
 		}
 	}
-	return true
+	return l.confirm == nil || l.confirm(t)
 }
 
 func blank(cells []string) bool {
@@ -99,6 +119,9 @@ func (r *reader) csv(text []byte, source string) error {
 	for _, line := range t.above {
 		r.warn("%sline %d: it is above the header, so it was not imported", source, line)
 	}
+	if t.layout.lacks != "" {
+		r.warn("%s%s", source, t.layout.lacks)
+	}
 	if t.layout.product == "" {
 		r.warn("%sthe header is not that of a known product, so the columns were taken by their names", source)
 	}
@@ -107,7 +130,7 @@ func (r *reader) csv(text []byte, source string) error {
 		if err != nil {
 			return err
 		}
-		if blank(cells) || slices.Equal(cells, t.header) { // exports pasted one under another
+		if !t.isRecord(cells) {
 			continue
 		}
 		it, row := newItem(), &row{table: t, cells: cells}
@@ -191,6 +214,9 @@ func (row *row) check(it *item) {
 	width := len(row.header)
 	for width > 0 && row.header[width-1] == "" {
 		width--
+	}
+	if row.layout.ragged {
+		width = len(row.cells)
 	}
 	if len(row.cells) > width && !blank(row.cells[width:]) {
 		it.doubt("it has more values than the header has columns, so some may be in the wrong field; all are kept")

@@ -7,6 +7,7 @@ package importer
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/kdbx"
 )
 
 // Errors that a caller can act on.
@@ -30,7 +32,7 @@ var (
 type Options struct {
 	// Password is called at most once, and only if the file is encrypted.
 	Password func() ([]byte, error)
-	// KeyFile is the contents of a KeePass key file.
+	// KeyFile is the contents of a KeePass key file, or nil.
 	KeyFile []byte
 }
 
@@ -75,9 +77,9 @@ func (r *reader) file(data []byte) error {
 	switch {
 	case len(data) > MaxFile:
 		return errTooBig
-	case bytes.HasPrefix(data, []byte(keepassMagic)):
+	case bytes.HasPrefix(data, []byte(kdbx.Magic)):
 		return r.kdbx(data)
-	case bytes.HasPrefix(data, []byte("PK\x03\x04")):
+	case bytes.HasPrefix(data, []byte(zipMagic)):
 		return r.zip(data)
 	case bytes.HasPrefix(data, []byte("-----BEGIN PGP")):
 		return errPGP
@@ -91,7 +93,7 @@ func (r *reader) file(data []byte) error {
 		return errors.New("the file is empty")
 	case start[0] == '{' && bytes.Contains(start, []byte("\n***5642bee8-")): // the line between items
 		return errors.New("this is 1Password's old 1PIF format; export it again as 1PUX or CSV")
-	case start[0] == '{':
+	case start[0] == '{', start[0] == '[' && json.Valid(start):
 		return r.json(text, nil)
 	case start[0] == '<':
 		return r.keepassXML(text)

@@ -160,7 +160,8 @@ func TestOversizedStrayFileIsNamed(t *testing.T) {
 
 func TestAttachmentIsNotTakenFromALongerName(t *testing.T) {
 	got := mustRead(t, zipped(t,
-		txtar.File{Name: "data.json", Data: []byte(`{"vaults": {"v": {"items": [{"files": ["key"]}, {"files": ["key.pub"]}]}}}`)},
+		txtar.File{Name: "data.json", Data: []byte(`{"vaults": {"v": {"items": [
+			{"data": {"metadata": {}}, "files": ["key"]}, {"data": {"metadata": {}}, "files": ["key.pub"]}]}}}`)},
 		txtar.File{Name: "files/key.pub", Data: []byte("public")}), Options{})
 	if len(got.Entries[0].Files) != 0 || len(got.Entries[1].Files) != 1 || len(got.Warnings) != 1 || !strings.Contains(got.Warnings[0], `"key" is missing`) {
 		t.Errorf("got %+v", got)

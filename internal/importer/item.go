@@ -29,16 +29,18 @@ type item struct {
 	title    string
 	category string
 	favorite bool
-	where    string // "line 4"; the path is used if it is empty
+	where    string // "line 4", if the format has lines
 
-	oldPasswords []oldPassword
-	sections     []string
-	fieldNames   names
-	fileNames    names
-	doubts       []string
+	oldValues  []oldValue
+	sections   []string
+	fieldNames names
+	fileNames  names
+	doubts     []string
 }
 
-type oldPassword struct {
+// oldValue is what one field held earlier.
+type oldValue struct {
+	field string
 	time  time.Time
 	value string
 }
@@ -106,7 +108,7 @@ func (it *item) section(heading string, fields []string) {
 
 func (it *item) attach(name string, data []byte) {
 	if len(data) > records.MaxFile {
-		it.doubt("the attachment %q is larger than %d MiB, and is left behind", name, records.MaxFile>>20)
+		it.leaveLarge(name)
 		return
 	}
 	clean := cmp.Or(segment(name), "file")
@@ -116,6 +118,10 @@ func (it *item) attach(name string, data []byte) {
 		it.doubt("an attachment was renamed to %q", stored)
 	}
 	it.Files = append(it.Files, keystead.File{Name: stored, Data: data})
+}
+
+func (it *item) leaveLarge(name string) {
+	it.doubt("the attachment %q is larger than %d MiB, and is left behind", name, records.MaxFile>>20)
 }
 
 // doubt notes a warning, which must hold no value of the item.
@@ -172,6 +178,7 @@ func (r *reader) finish(it *item) error {
 			it.doubt("%v; it is kept as it is, but gives no codes", err)
 		}
 	}
+	it.checkPasskey()
 	it.attachLongValues(it.Fields, "")
 	for _, past := range it.History {
 		it.attachLongValues(past.Fields, "earlier ")
@@ -186,11 +193,11 @@ func (r *reader) finish(it *item) error {
 	if err := r.spend(cost); err != nil {
 		return err
 	}
-	// These products keep past passwords only, so the other fields are today's.
-	slices.SortStableFunc(it.oldPasswords, func(a, b oldPassword) int { return a.time.Compare(b.time) })
-	for _, old := range it.oldPasswords {
+	// These products keep the past of single fields, so the other fields are today's.
+	slices.SortStableFunc(it.oldValues, func(a, b oldValue) int { return a.time.Compare(b.time) })
+	for _, old := range it.oldValues {
 		fields := maps.Clone(it.Fields)
-		fields["password"] = old.value
+		fields[old.field] = old.value
 		if err := r.spend(weigh(fields)); err != nil {
 			return err
 		}
@@ -198,10 +205,32 @@ func (r *reader) finish(it *item) error {
 		it.History = append(it.History, keystead.Past{Time: old.time, Fields: fields})
 	}
 	for _, doubt := range it.doubts {
-		r.warn("%s: %s", cmp.Or(it.where, strconv.Quote(it.Path)), doubt)
+		r.warn("%s: %s", it.name(), doubt)
 	}
 	r.Entries = append(r.Entries, it.Entry)
 	return nil
+}
+
+// name tells the owner which record a warning is about.
+func (it *item) name() string {
+	if it.where == "" {
+		return strconv.Quote(it.Path)
+	}
+	return fmt.Sprintf("%s (%q)", it.where, it.Path)
+}
+
+// checkPasskey goes by the names of the fields, so that it also notices a passkey that came
+// as custom fields, as KeePassXC's do, or under a key that a product adds later.
+func (it *item) checkPasskey() {
+	var names []string
+	for name, value := range it.Fields {
+		if value != "" && strings.Contains(strings.ToLower(name), "passkey") {
+			names = append(names, name)
+		}
+	}
+	if names != nil {
+		it.doubt("a passkey is kept in the field %q, but Keystead cannot sign in with it", slices.Min(names))
+	}
 }
 
 // attachLongValues turns each value that is too long for a field into a file.

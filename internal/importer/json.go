@@ -3,83 +3,11 @@ package importer
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
-
-	"keystead.example/keystead/internal/exporter"
 )
-
-// json reads a JSON export. Files is the archive that it came in, if any.
-func (r *reader) json(text []byte, files *archive) error {
-	var head struct{ Format, Version json.RawMessage }
-	if err := json.Unmarshal(text, &head); err != nil {
-		return jsonError(text, err)
-	}
-	if string(head.Format) == strconv.Quote(exporter.JSONFormat) {
-		return r.keystead(text, string(head.Version))
-	}
-	if len(text) > maxText {
-		return errTooLong
-	}
-	doc, err := parseObject(text)
-	switch {
-	case err != nil:
-		return jsonError(text, err)
-	case doc["accounts"] != nil:
-		r.Format = "1Password 1PUX"
-		return r.onePassword(doc, files)
-	case doc["vaults"] != nil:
-		r.Format = "Proton Pass " + files.container()
-		return r.proton(doc, files)
-	case doc["AUTHENTIFIANT"] != nil:
-		r.Format = "Dashlane JSON"
-		return r.dashlane(doc)
-	case doc["encrypted"] == true:
-		r.Format = "Bitwarden password-protected JSON"
-		return r.bitwardenProtected(doc)
-	case doc["items"] != nil && (doc["encrypted"] == false || doc["folders"] != nil || doc["collections"] != nil):
-		r.Format = "Bitwarden " + files.container()
-		return r.bitwarden(doc, files)
-	}
-	return fmt.Errorf("%w: the JSON holds no list of items or vaults", ErrUnknownFormat)
-}
-
-func (r *reader) keystead(text []byte, version string) error {
-	if version != strconv.Itoa(exporter.JSONVersion) {
-		return fmt.Errorf("this release reads version %d of Keystead's JSON only; upgrade Keystead on this device", exporter.JSONVersion)
-	}
-	// An entry of two bytes takes a hundred once decoded.
-	if err := r.spend(bytes.Count(text, []byte("{")) * 2 * fieldCost); err != nil {
-		return err
-	}
-	var doc exporter.Document
-	d := json.NewDecoder(bytes.NewReader(text))
-	d.DisallowUnknownFields()
-	if err := d.Decode(&doc); err != nil {
-		return jsonError(text, err)
-	}
-	r.Format, r.Entries = "Keystead JSON", doc.Entries
-	return doc.Restore()
-}
-
-// jsonError says where the text went wrong. The library's messages may quote a value.
-func jsonError(text []byte, err error) error {
-	line := func(offset int64) int { return 1 + bytes.Count(text[:min(int(offset), len(text))], []byte("\n")) }
-	if e, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return fmt.Errorf("line %d: the JSON is damaged, cut short or nested too deep", line(e.Offset))
-	}
-	if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		return fmt.Errorf("line %d: %q has the wrong type", line(e.Offset), e.Field)
-	}
-	if strings.HasPrefix(err.Error(), "json: unknown field") {
-		return err
-	}
-	return errors.New("the JSON holds a date or an attachment that cannot be read")
-}
 
 // object is a JSON object that is being taken apart. Each getter removes the key that
 // it reads, unless the value is of another type, so what remains has not been read.
@@ -114,6 +42,20 @@ func (o object) text(key string) string {
 	return text
 }
 
+// peek is text that leaves the key in place.
+func (o object) peek(key string) string {
+	text, _ := scalar(o[key])
+	return text
+}
+
+// has reports whether all the keys are there, if only with null.
+func (o object) has(keys ...string) bool {
+	return !slices.ContainsFunc(keys, func(key string) bool {
+		_, found := o[key]
+		return !found
+	})
+}
+
 func (o object) flag(key string) bool { return isTrue(o.text(key)) }
 
 // child returns a nested object. It stays in its parent, where what is not taken
@@ -141,7 +83,7 @@ func (o object) list(key string) ([]object, error) {
 	raw, isArray := o[key].([]any)
 	out := o.children(key)
 	if len(out) != len(raw) || !isArray && o[key] != nil {
-		return nil, fmt.Errorf("%q is not a list of objects", key)
+		return nil, notAList(key)
 	}
 	return out, nil
 }
@@ -202,7 +144,7 @@ func (it *item) lift(o object, key string) {
 // passkeys keeps each passkey whole, as the JSON that the product wrote.
 func (it *item) passkeys(o object, key string) {
 	for _, passkey := range o.children(key) {
-		it.doubt("a passkey is kept in the field %q, but Keystead cannot sign in with it", it.custom("passkey", compact(passkey)))
+		it.add("passkey", compact(passkey))
 		clear(passkey)
 	}
 }

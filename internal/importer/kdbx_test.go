@@ -7,6 +7,8 @@ import (
 
 	kp "github.com/tobischo/gokeepasslib/v3"
 	"github.com/tobischo/gokeepasslib/v3/wrappers"
+
+	"keystead.example/keystead/internal/kdbx"
 )
 
 // database returns a file with one entry, which has the password "hush" and the attachment "data".
@@ -24,6 +26,8 @@ func database(t testing.TB, version kp.DatabaseOption, change func(*kp.Database)
 	}
 	return out.Bytes()
 }
+
+const kdbxMagic = kdbx.Magic + "\x67\xfb\x4b\xb5"
 
 func unchanged(*kp.Database) {}
 
@@ -52,7 +56,7 @@ func TestKDBXKeysAndCompression(t *testing.T) {
 			if _, err := Read(data, password("wrong")); !errors.Is(err, ErrWrongPassword) {
 				t.Errorf("%s, %s, wrong password: %v", got.Format, name, err)
 			}
-			if _, err := Read(data[:len(data)-100], o); !errors.Is(err, errKDBXDamaged) {
+			if _, err := Read(data[:len(data)-100], o); !errors.Is(err, kdbx.ErrDamaged) {
 				t.Errorf("%s, %s, cut short: %v", got.Format, name, err)
 			}
 		}
@@ -66,22 +70,6 @@ func FuzzKDBXHeader(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if _, err := Read(append([]byte(kdbxMagic), data[min(len(data), len(kdbxMagic)):]...), Options{}); err == nil {
 			t.Error("a database opened without a key")
-		}
-	})
-}
-
-// Mutations never get past a database's MAC, so its content is fuzzed in the clear.
-func FuzzKDBXContent(f *testing.F) {
-	f.Add([]byte("\x01\x04\x00\x00\x00\x03\x00\x00\x00\x03\x02\x00\x00\x00\x00x\x00\x00\x00\x00\x00" +
-		`<KeePassFile><Root><Group><Entry><Binary><Key>f</Key><Value Ref="0"/></Binary></Entry></Group></Root></KeePassFile>`))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		content, err := parseKDBXContent(data, true)
-		if err != nil {
-			return
-		}
-		r := &reader{room: MaxFile, left: map[string]int{}}
-		if err := r.keepass(&kp.Database{Content: content}); err == nil && len(r.Entries) > bytes.Count(data, []byte("Entry")) {
-			t.Errorf("%d entries were made up", len(r.Entries))
 		}
 	})
 }

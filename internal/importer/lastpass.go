@@ -3,6 +3,7 @@ package importer
 import "strings"
 
 func (r *reader) lastPassRow(it *item, row *row) {
+	row.undoEntities(it)
 	it.folder = splitFolder(row.take("grouping"), `\`)
 	it.favorite = row.flag(it, "fav")
 	address, extra := row.take("url"), row.take("extra")
@@ -17,9 +18,6 @@ func (r *reader) lastPassRow(it *item, row *row) {
 		it.add("url", address)
 	}
 	row.login(it)
-	if strings.Contains(it.Fields["password"], "&amp;") {
-		it.doubt(`the password holds "&amp;", which LastPass's web export sometimes writes for "&"; it is kept as it is`)
-	}
 	if address != "http://sn" || !strings.HasPrefix(extra, "NoteType:") {
 		it.add("notes", extra)
 		return

@@ -1,7 +1,7 @@
 package importer
 
 import (
-	"cmp"
+	"slices"
 	"strings"
 )
 
@@ -11,15 +11,23 @@ type layout struct {
 	needs    string // columns that tell it apart, as fold spells them
 	only     string // if set, the only other columns that it may have
 	optional int    // how many of the last columns a row may omit
-	read     func(*reader, *item, *row)
+	ragged   bool   // its rows have any width
+	lacks    string // a warning of what the product leaves out of it
+	// confirm, if set, looks at the rows too, where other products have the same columns.
+	confirm func(*table) bool
+	read    func(*reader, *item, *row)
 }
 
 // layouts are tried in order, so the most particular come first.
 var layouts = []layout{
-	{product: "Bitwarden", needs: "name,loginusername,loginpassword", read: (*reader).bitwardenRow},
+	{product: "Bitwarden", needs: "name,loginusername,loginpassword", read: (*reader).bitwardenRow,
+		lacks: "Bitwarden's CSV export holds no cards, identities, passkeys or attachments; its ZIP export does"},
 	{product: "LastPass", needs: "url,password,extra,grouping", read: (*reader).lastPassRow},
 	{product: "Proton Pass", needs: "type,name,password,note,createtime", read: (*reader).protonRow},
-	{product: "KeePassXC", needs: "group,title,username,password", read: (*reader).keepassRow},
+	{product: "KeePassXC", needs: "group,title,username,password,icon,lastmodified", read: (*reader).keepassRow},
+	{product: "KeePassXC", needs: "group,title,username,password,url", confirm: (*table).hasOneRoot, read: (*reader).keepassRow},
+	{product: "Enpass", needs: "title,field,value,note", only: "note", ragged: true,
+		confirm: func(t *table) bool { return t.column["title"] == 0 }, read: (*reader).enpassRow},
 	{product: "Firefox", needs: "url,username,password,httprealm", read: (*reader).firefoxRow},
 	{product: "Dashlane", needs: "username,username2,title,password", read: (*reader).dashlaneRow},
 	{product: "Dashlane", needs: "type,accountname,ccnumber", read: (*reader).dashlaneDetailsRow},
@@ -27,32 +35,71 @@ var layouts = []layout{
 	{product: "Dashlane", needs: "type,firstname,itemname", read: (*reader).dashlaneDetailsRow},
 	{product: "Dashlane", needs: "ssid,passphrase", read: (*reader).dashlaneDetailsRow},
 	{product: "Dashlane", needs: "title,note", only: "category", read: (*reader).dashlaneRow},
-	{product: "1Password", needs: "title,password,archived", read: (*reader).plainRow},
+	{product: "1Password", needs: "title,password,otpauth,archived", read: (*reader).plainRow},
 	{product: "Safari", needs: "title,url,username,password", only: "notes,otpauth", read: (*reader).plainRow},
 	{product: "Chrome", needs: "name,url,username,password", only: "note", optional: 1, read: (*reader).plainRow},
-	{needs: "password,username", read: (*reader).plainRow},
-	{needs: "password,title", read: (*reader).plainRow},
-	{needs: "password,url", read: (*reader).plainRow},
+	{needs: "password,username", confirm: (*table).hasHeader, read: (*reader).unknownRow},
+	{needs: "password,title", confirm: (*table).hasHeader, read: (*reader).unknownRow},
+	{needs: "password,url", confirm: (*table).hasHeader, read: (*reader).unknownRow},
+}
+
+// commonNames gives our names for the labels, as fold spells them, that mean the same in any product.
+var commonNames = map[string]string{
+	"username": "username", "user": "username", "login": "username", "userid": "username", "loginname": "username",
+	"password": "password",
+	"url":      "url", "website": "url", "siteurl": "url", "hostname": "url",
+	"totp": "totp", "otp": "totp", "twofasecret": "totp",
+}
+
+// hasHeader reports whether the first row names columns. Some products write no header, and
+// rows of a title and then pairs of label and value, which also hold the word "Password".
+func (t *table) hasHeader() bool {
+	for i, cell := range t.header {
+		name := fold(cell)
+		if known := commonNames[name] != "" || name == "title" || name == "name"; known && i%2 == 0 {
+			return true
+		}
+	}
+	if slices.ContainsFunc(t.header, func(cell string) bool { return strings.Contains(cell, "://") }) {
+		return false
+	}
+	rows := 0
+	for row := range t.rows() {
+		rows++
+		repeated := 0
+		for i, cell := range row.cells[:min(len(row.cells), len(t.header))] {
+			if cell != "" && cell == t.header[i] {
+				repeated++
+			}
+		}
+		if repeated > 1 { // one could be the password "password"
+			return false
+		}
+	}
+	return rows > 0
+}
+
+// unknownRow reads the CSV of a product that has no layout of its own.
+func (r *reader) unknownRow(it *item, row *row) {
+	r.plainRow(it, row)
+	if it.folder == nil {
+		it.folder = splitFolder(row.take("group"), "/")
+	}
+	if it.title == "" {
+		it.title = row.take("label", "entryname", "nickname")
+	}
+	for i, cell := range row.cells {
+		if name := commonNames[fold(row.name(i))]; name != "" && it.Fields[name] == "" {
+			it.add(name, cell)
+			row.cells[i] = ""
+		}
+	}
 }
 
 func (r *reader) plainRow(it *item, row *row) {
 	it.folder = splitFolder(row.take("folder"), "/")
 	row.login(it)
 	it.Archived = row.flag(it, "archived")
-}
-
-func (r *reader) keepassRow(it *item, row *row) {
-	// The first part is the root group, whatever the owner calls it.
-	root, below, _ := strings.Cut(row.take("group"), "/")
-	r.leave("names of root groups", root != "Root" && root != "")
-	it.folder = splitFolder(below, "/")
-	if it.folder != nil && it.folder[0] == "Recycle Bin" {
-		it.folder, it.Trashed = it.folder[1:], true
-	}
-	row.login(it)
-	it.Created = it.time("created", row.take("created"))
-	it.Modified = it.time("modified", row.take("lastmodified"))
-	r.leave("icons", cmp.Or(row.take("icon"), "0") != "0")
 }
 
 func (r *reader) firefoxRow(it *item, row *row) {

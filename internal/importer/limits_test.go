@@ -3,12 +3,13 @@ package importer
 import (
 	"archive/zip"
 	"bytes"
-	"compress/gzip"
 	"errors"
 	"strings"
 	"testing"
 
 	kp "github.com/tobischo/gokeepasslib/v3"
+
+	"keystead.example/keystead/internal/kdbx"
 )
 
 // claiming returns an archive whose only file holds "{}" and declares size bytes.
@@ -53,7 +54,7 @@ func TestBadInputIsRefusedBeforeAnyPrompt(t *testing.T) {
 		{slow, "out of range"},
 		{`{"format":"keystead","version":2}`, "upgrade Keystead"},
 		{`{"format":"keystead","version":1,"entries":[{"colour":"HUSH"}]}`, "unknown field"},
-		{`{"format":"keystead","version":1,"entries":[{"created":"HUSH"}]}`, "a date or an attachment"},
+		{`{"format":"keystead","version":1,"entries":[{"created":"HUSH"}]}`, `line 1: "created" is not a time`},
 		{`{"format":"keystead","version":1,"raw":[{"entry":3}]}`, "matches no field"},
 		{groups(maxDepth + 2), "nested more than 64"},
 		{groups(20000), "nested more than 64"},
@@ -61,7 +62,7 @@ func TestBadInputIsRefusedBeforeAnyPrompt(t *testing.T) {
 		{claiming(t, 1), "damaged"},
 		{"PK\x03\x04HUSH", "cut short"},
 		{"-----BEGIN PGP MESSAGE-----", "PGP"},
-		{keepassMagic + "\x65\xfb\x4b\xb5", "KeePass 1"},
+		{kdbx.Magic + "\x65\xfb\x4b\xb5", "KeePass 1"},
 	} {
 		_, err := Read([]byte(c.input), Options{Password: func() ([]byte, error) { return nil, errors.New("prompted") }})
 		if err == nil || !strings.Contains(err.Error(), c.want) || strings.Contains(err.Error(), "HUSH") {
@@ -70,23 +71,9 @@ func TestBadInputIsRefusedBeforeAnyPrompt(t *testing.T) {
 	}
 }
 
-func TestGunzipStopsAtItsLimit(t *testing.T) {
-	var packed bytes.Buffer
-	z := gzip.NewWriter(&packed)
-	if _, err := z.Write(make([]byte, 1000)); errors.Join(err, z.Close()) != nil {
-		t.Fatal(err)
-	}
-	if out, err := gunzip(packed.Bytes(), 1000); err != nil || len(out) != 1000 {
-		t.Errorf("at the limit: %d bytes, %v", len(out), err)
-	}
-	if _, err := gunzip(packed.Bytes(), 999); !errors.Is(err, errTooBig) {
-		t.Errorf("past the limit: %v", err)
-	}
-}
-
 // Each old password repeats the other fields, so a small file could ask for any amount.
 func TestHistoryCannotMultiplyAFile(t *testing.T) {
-	file := `{"encrypted":false,"items":[{"notes":"` + strings.Repeat("x", 200_000) + `","passwordHistory":[{}` + strings.Repeat(",{}", 10_000) + `]}]}`
+	file := `{"encrypted":false,"items":[{"type":2,"name":"","notes":"` + strings.Repeat("x", 200_000) + `","passwordHistory":[{}` + strings.Repeat(",{}", 10_000) + `]}]}`
 	if _, err := Read([]byte(file), Options{}); !errors.Is(err, errTooBig) {
 		t.Errorf("got %v", err)
 	}

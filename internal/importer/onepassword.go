@@ -17,6 +17,11 @@ var onePasswordCategories = categories{
 	"112": "api credential", "113": "medical record", "114": "ssh key", "115": "crypto wallet",
 }
 
+func isOnePassword(doc object) bool {
+	accounts := doc.children("accounts")
+	return len(accounts) > 0 && mostly(accounts, func(o object) bool { return o.child("attrs") != nil && o.has("vaults") })
+}
+
 func (r *reader) onePassword(doc object, files *archive) error {
 	accounts, err := doc.list("accounts")
 	if err != nil {
@@ -49,6 +54,7 @@ func (r *reader) onePasswordVault(vault object, above []string, files *archive) 
 	folder := append(slices.Clip(above), attrs.text("name"))
 	r.onePasswordIcon(attrs.text("avatar"), files)
 	r.leave("vault descriptions", attrs.drop("desc"))
+	r.unread(vault, "attrs", "items")
 	items, err := vault.list("items")
 	if err != nil {
 		return err
@@ -122,7 +128,7 @@ func (r *reader) onePasswordItem(o object, files *archive) *item {
 		it.onePasswordFile(document, files)
 	}
 	for _, old := range details.children("passwordHistory") {
-		it.oldPasswords = append(it.oldPasswords, oldPassword{it.time("last used", old.text("time")), old.text("value")})
+		it.oldValues = append(it.oldValues, oldValue{"password", it.time("last used", old.text("time")), old.text("value")})
 	}
 	it.add("tags", strings.Join(overview.texts("tags"), ","))
 	if details["passkey"] != nil {
@@ -170,6 +176,8 @@ func (it *item) onePasswordField(field object, files *archive) string {
 		text = text[:4] + "-" + text[4:]
 	case kind == "email":
 		text = cmp.Or(text, value.child(kind).text("email_address"))
+	case kind == "reference" && text != "":
+		it.doubt("%q links to another item, and holds only 1Password's ID for it", name)
 	case kind == "file" && value.child(kind) != nil:
 		it.onePasswordFile(value.child(kind), files)
 	}

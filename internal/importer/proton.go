@@ -3,7 +3,6 @@ package importer
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -11,32 +10,53 @@ import (
 
 const protonTrashed = "2"
 
-var protonCategories = categories{"login": "", "note": "", "creditCard": "card", "sshKey": "ssh key"}
+var (
+	protonCategories = categories{"login": "", "note": "", "creditCard": "card", "sshKey": "ssh key"}
+	// protonChoices spells the keys whose values are numbered. 0 is "unspecified".
+	protonChoices = map[string]categories{
+		"cardType": {"0": "", "1": "Other", "2": "Visa", "3": "Mastercard", "4": "American Express"},
+		"security": {"0": "", "1": "WPA", "2": "WPA2", "3": "WPA3", "4": "WEP"},
+	}
+	// protonURLNames keeps out of "url" what is not a site to sign in to, by its autofill mode.
+	protonURLNames = map[string]string{"2": "never fill on", "4": "fill on pattern", "5": "fill on pattern"}
+)
+
+func isProton(doc object) bool {
+	vaults := doc.child("vaults")
+	var items []object
+	for id := range vaults {
+		if !vaults.child(id).has("items") {
+			return false
+		}
+		items = append(items, vaults.child(id).children("items")...)
+	}
+	return vaults != nil && mostly(items, func(o object) bool { return o.child("data").has("metadata") })
+}
 
 func (r *reader) proton(doc object, files *archive) error {
 	vaults := doc.child("vaults")
-	if vaults == nil {
-		return ErrUnknownFormat
-	}
 	for _, id := range slices.Sorted(maps.Keys(vaults)) {
 		vault := vaults.child(id)
-		if vault == nil {
-			return errors.New("a vault of the export is not an object")
-		}
 		items, err := vault.list("items")
 		if err != nil {
 			return err
 		}
-		folder := []string{vault.text("name")}
+		name, folders := vault.text("name"), folderTree{}
+		for _, f := range vault.children("folders") {
+			folders.add(f.text("folderId"), f.text("name"), f.text("parentFolderId"))
+		}
+		r.unread(vault, "items", "folders", "display")
 		r.leave("vault descriptions", vault.drop("description"))
 		for _, o := range items {
+			folder := o.text("folderId")
 			it := r.protonItem(o, files)
-			it.folder = folder
+			it.folder = append([]string{name}, folders.path(it, folder)...)
 			if err := r.finish(it); err != nil {
 				return err
 			}
 		}
 	}
+	r.unread(doc, "vaults")
 	return nil
 }
 
@@ -54,9 +74,7 @@ func (r *reader) protonItem(o object, files *archive) *item {
 	it.add("email", o.text("aliasEmail"))
 	it.add("password", content.text("password"))
 	it.add("totp", content.text("totpUri"))
-	for _, address := range content.texts("urls") {
-		it.add("url", address)
-	}
+	r.protonURLs(it, content.texts("urls"), content.children("autofillUrls"))
 	it.add("notes", metadata.text("note"))
 	it.passkeys(content, "passkeys")
 	it.protonContent(content)
@@ -72,6 +90,28 @@ func (r *reader) protonItem(o object, files *archive) *item {
 	return it
 }
 
+// protonURLs reads a login's addresses. Rules are all of them, each with an autofill mode;
+// plain repeats those of the default mode, and is all that an older export has.
+func (r *reader) protonURLs(it *item, plain []string, rules []object) {
+	listed := map[string]bool{}
+	for _, address := range plain {
+		it.add("url", address)
+		listed[address] = true
+	}
+	for _, rule := range rules {
+		address, mode := rule.text("url"), rule.text("mode")
+		if name, special := protonURLNames[mode]; special {
+			it.add(name, address)
+			continue
+		}
+		r.leave("autofill settings", cmp.Or(mode, "0") != "0")
+		if !listed[address] {
+			it.add("url", address)
+			listed[address] = true
+		}
+	}
+}
+
 // protonUser keeps both, and signs in with the address where there is no user name.
 func (it *item) protonUser(username, email string) {
 	it.add("username", cmp.Or(username, email))
@@ -80,8 +120,10 @@ func (it *item) protonUser(username, email string) {
 
 // protonContent reads what is particular to a card, an identity or a custom item.
 func (it *item) protonContent(content object) {
-	if content["cardType"] == json.Number("0") { // unspecified
-		content.drop("cardType")
+	for key, choices := range protonChoices {
+		if number, ok := content[key].(json.Number); ok {
+			content[key] = choices.name(number.String())
+		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(content)) {
 		it.add(key, content.text(key))
@@ -123,9 +165,12 @@ func (r *reader) protonRow(it *item, row *row) {
 	if kind == "login" {
 		it.protonUser(row.take("username"), row.take("email"))
 	}
-	for address := range strings.SplitSeq(row.take("url"), ", ") {
-		it.add("url", address)
+	rules := row.take("autofillurls")
+	parsed, err := parseObject([]byte(`{"rules":` + cmp.Or(rules, "null") + "}"))
+	if _, notRules := parsed.list("rules"); err != nil || notRules != nil {
+		it.add("autofillUrls", rules)
 	}
+	r.protonURLs(it, strings.Split(row.take("url"), ", "), parsed.children("rules"))
 	// A card or an identity is written as JSON in the note.
 	note := row.take("note")
 	content, err := parseObject([]byte(note))

@@ -11,6 +11,12 @@ import (
 	"strings"
 )
 
+const (
+	zipMagic = "PK\x03\x04"
+	// unclaimedTitle names the record that keeps the files which belong to no item.
+	unclaimedTitle = "unclaimed files"
+)
+
 // archive holds the files of a ZIP export. A nil archive holds none.
 type archive struct {
 	files   []*member // by name
@@ -21,6 +27,15 @@ type member struct {
 	name    string
 	data    []byte
 	claimed bool
+	// tooLarge says that it was not unpacked, being past the limits for both text and attachments.
+	tooLarge bool
+}
+
+func (m *member) text() ([]byte, error) {
+	if m.tooLarge {
+		return nil, errTooLong
+	}
+	return decodeText(m.data)
 }
 
 func (a *archive) container() string {
@@ -60,8 +75,15 @@ func (it *item) attachFirst(found []*member, name string) {
 		it.doubt("the attachment %q is missing from the export", name)
 		return
 	}
-	found[0].claimed = true
-	it.attach(name, found[0].data)
+	it.attachMember(found[0], name)
+}
+
+func (it *item) attachMember(m *member, name string) {
+	if m.claimed = true; m.tooLarge {
+		it.leaveLarge(name)
+	} else {
+		it.attach(name, m.data)
+	}
 }
 
 func (r *reader) zip(data []byte) error {
@@ -73,10 +95,10 @@ func (r *reader) zip(data []byte) error {
 		return err
 	}
 	stray := newItem()
-	stray.title = "unclaimed files"
+	stray.title = unclaimedTitle
 	for _, m := range a.files {
 		if !m.claimed {
-			stray.attach(segment(strings.TrimPrefix(m.name, a.rootDir)), m.data)
+			stray.attachMember(m, segment(strings.TrimPrefix(m.name, a.rootDir)))
 		}
 	}
 	if stray.Files == nil {
@@ -100,11 +122,14 @@ func (r *reader) archived(a *archive) error {
 		switch base {
 		case "export.data", "data.json":
 			a.rootDir, m.claimed = dir, true
-			text, err := decodeText(m.data)
+			text, err := m.text()
+			if err == nil {
+				err = r.json(text, a)
+			}
 			if err != nil {
 				return fmt.Errorf("%q: %w", m.name, err)
 			}
-			return r.json(text, a)
+			return nil
 		case "data.pgp":
 			return errPGP
 		case "[Content_Types].xml", "mimetype":
@@ -116,7 +141,7 @@ func (r *reader) archived(a *archive) error {
 			continue
 		}
 		m.claimed = true
-		text, err := decodeText(m.data)
+		text, err := m.text()
 		if err == nil && len(bytes.TrimSpace(text)) > 0 {
 			err = r.csv(text, fmt.Sprintf("%q, ", m.name))
 		}
@@ -134,7 +159,7 @@ func (r *reader) archived(a *archive) error {
 func unzip(data []byte) (*archive, error) {
 	z, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
 	if err != nil && !errors.Is(err, zip.ErrInsecurePath) { // no name is used as a path on disk
-		return nil, fmt.Errorf("the archive is damaged or cut short: %w", err)
+		return nil, errors.New("the archive is damaged or cut short")
 	}
 	if len(z.File) > maxFiles {
 		return nil, fmt.Errorf("the archive holds more than %d files", maxFiles)
@@ -157,11 +182,15 @@ func unzip(data []byte) (*archive, error) {
 		if f.Flags&1 != 0 {
 			return nil, errors.New("the archive is encrypted; unpack it and import what is in it")
 		}
-		content, err := unzipFile(f)
-		if err != nil {
-			return nil, fmt.Errorf("%q in the archive is damaged: %w", name, err)
+		m := &member{name: name, tooLarge: f.UncompressedSize64 > maxText}
+		if a.files = append(a.files, m); m.tooLarge {
+			continue
 		}
-		a.files = append(a.files, &member{name: name, data: content})
+		if m.data, err = unzipFile(f); errors.Is(err, zip.ErrAlgorithm) {
+			return nil, errors.New("the archive was packed again in an unusual way; import the product's own export")
+		} else if err != nil {
+			return nil, fmt.Errorf("%q in the archive is damaged", name)
+		}
 	}
 	slices.SortStableFunc(a.files, func(x, y *member) int { return strings.Compare(x.name, y.name) })
 	return a, nil

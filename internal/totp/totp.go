@@ -106,6 +106,9 @@ func fromParams(p url.Values) (Key, error) {
 	return k, nil
 }
 
+// Digits is the length of the key's codes.
+func (k Key) Digits() int { return k.digits }
+
 // Code returns the code that is valid at t, and how long it stays valid.
 func (k Key) Code(t time.Time) (code string, left time.Duration) {
 	step := t.Unix() / k.period

@@ -1,0 +1,90 @@
+package importer
+
+import (
+	"cmp"
+	"encoding/base32"
+	"encoding/base64"
+	"encoding/hex"
+	"net/url"
+	"strings"
+
+	"keystead.example/keystead/internal/exporter"
+	"keystead.example/keystead/internal/kdbx"
+	"keystead.example/keystead/internal/totp"
+)
+
+// keepassTOTP sets "totp" from whichever of four conventions the entry follows. What it
+// is converted from stays among the fields. Ours says that Keystead made the file.
+func (it *item) keepassTOTP(e *kdbx.Entry, ours bool) {
+	otp := e.Get("otp")
+	if exact, ok := e.Lookup(exporter.KDBXEscape + "totp"); ok && exporter.KDBXOneTimeCode(exact) == otp {
+		return // our own export, unchanged: the exact value follows as a field
+	}
+	key := otp
+	if keeOtp, _ := url.ParseQuery(otp); keeOtp.Has("key") && !strings.Contains(otp, "://") { // whatever parses is enough
+		it.add("otp", otp)
+		key = it.keeOtpURI(keeOtp)
+	}
+	if seed := e.Get("TOTP Seed"); seed != "" {
+		settings := append(strings.SplitN(e.Get("TOTP Settings"), ";", 3), "")
+		seeded := it.totpURI(seed, settings[0], settings[1], "")
+		if key == "" {
+			key = seeded
+		} else if !ours && e.Get("TOTP Settings") != "" && !sameCodes(key, seeded) {
+			it.add("totp", seeded) // KeePassXC prefers it
+			it.doubt("it has two different one-time-code keys; the one that KeePassXC does not use is in %q", it.custom("totp", key))
+			return
+		}
+	} else if otp == "" {
+		key = it.totpURI(timeOtpSecret(e), e.Get("TimeOtp-Period"), e.Get("TimeOtp-Length"), e.Get("TimeOtp-Algorithm"))
+	}
+	it.add("totp", key)
+}
+
+func (it *item) keeOtpURI(p url.Values) string {
+	timed := !strings.EqualFold(p.Get("type"), "hotp")
+	if !timed || !strings.EqualFold(cmp.Or(p.Get("encoding"), "base32"), "base32") {
+		it.doubt(`the KeeOtp key in "otp" is counter-based or not Base32; it is kept as it is, but gives no codes`)
+		return ""
+	}
+	return it.totpURI(p.Get("key"), p.Get("step"), p.Get("size"), p.Get("otpHashMode"))
+}
+
+// totpURI spells a key that came in parts, or returns nothing if they make none.
+func (it *item) totpURI(secret, period, digits, algorithm string) string {
+	if secret == "" {
+		return ""
+	}
+	params := url.Values{"secret": {secret}, "period": {period}, "digits": {digits}, "algorithm": {algorithm}}
+	if digits == "S" {
+		params.Set("encoder", "steam")
+	}
+	key, err := totp.Parse("otpauth://totp/?" + params.Encode())
+	if err != nil {
+		it.doubt("%v; it is kept as it is, but gives no codes", err)
+		return ""
+	}
+	return key.URI(it.title)
+}
+
+func sameCodes(a, b string) bool {
+	keyA, errA := totp.Parse(a)
+	keyB, errB := totp.Parse(b)
+	return errA == nil && errB == nil && keyA.URI("") == keyB.URI("")
+}
+
+// timeOtpSecret returns KeePass's own secret, in Base32.
+func timeOtpSecret(e *kdbx.Entry) string {
+	const name = "TimeOtp-Secret"
+	raw := []byte(e.Get(name))
+	var err error
+	if text := e.Get(name + "-Hex"); text != "" {
+		raw, err = hex.DecodeString(strings.ReplaceAll(text, " ", ""))
+	} else if text := e.Get(name + "-Base64"); text != "" {
+		raw, err = base64.StdEncoding.DecodeString(text)
+	}
+	if err != nil {
+		return "?" // not Base32 either, so it is reported
+	}
+	return cmp.Or(e.Get(name+"-Base32"), base32.StdEncoding.EncodeToString(raw))
+}
