@@ -150,13 +150,20 @@ func (r *reader) enpassRow(it *item, row *row) {
 	it.title = row.take("title")
 	pairs := row.cells[1:]
 	row.cells = nil
+	if n := len(pairs); n > 0 && n%2 == 0 && pairs[n-1] == "" { // a separator ends the line
+		pairs = pairs[:n-1]
+	}
 	if len(pairs)%2 == 1 {
 		it.add("notes", pairs[len(pairs)-1])
 	} else {
 		it.doubt("its labels and values do not pair up, so some may be in the wrong field")
 	}
 	for ; len(pairs) >= 2; pairs = pairs[2:] {
-		label := pairs[0]
-		it.add(cmp.Or(commonNames[fold(label)], label), pairs[1])
+		label, value := pairs[0], pairs[1]
+		if name := commonNames[fold(label)]; name != "" {
+			it.add(name, value)
+		} else if label+value != "" { // in a row that a spreadsheet padded, the label may be the note
+			it.custom(label, value)
+		}
 	}
 }

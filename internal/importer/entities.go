@@ -41,7 +41,7 @@ func (row *row) undoEntities(it *item) {
 		if decoded == cell {
 			continue
 		}
-		name := row.name(i)
+		name := strings.ToLower(row.name(i))
 		if row.bareAmpersand() {
 			it.doubt("%q holds what may be an HTML entity; the file does not use them throughout, so it is kept as it is", name)
 			continue

@@ -104,7 +104,9 @@ func (o object) texts(key string) []string {
 func (o object) drop(keys ...string) (held bool) {
 	for _, key := range keys {
 		text, ok := scalar(o[key])
-		held = held || !ok || text != "" && text != "0" && text != "false"
+		number, notNumber := strconv.ParseFloat(text, 64)
+		isDefault := text == "" || text == "false" || notNumber == nil && number == 0
+		held = held || !ok || !isDefault
 		delete(o, key)
 	}
 	return held
