@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/base64"
@@ -10,20 +11,52 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os"
+	"strings"
+
+	"golang.org/x/net/http/httpproxy"
 )
 
 const maxProxyAnswer = 32 << 10
 
+// errProxyURL does not quote the URL, which may hold a password.
+var errProxyURL = errors.New("HTTPS_PROXY is not a URL like http://user:password@host:port; " +
+	"in the user and password, write % as %25, # as %23, / as %2F, ? as %3F, \\ as %5C and a space as %20")
+
+// proxyFor returns the proxy through which to reach a host:port, or nil if it is to be dialled directly.
 func (d Dialer) proxyFor(target string) (*url.URL, error) {
-	lookup := d.Proxy
-	if lookup == nil {
-		lookup = http.ProxyFromEnvironment
+	site := &url.URL{Scheme: "https", Host: target}
+	if d.Proxy != nil {
+		return d.Proxy(&http.Request{URL: site})
 	}
-	proxy, err := lookup(&http.Request{URL: &url.URL{Scheme: "https", Host: target}})
-	switch {
-	case err != nil: // its text may quote the proxy's password
-		return nil, errors.New("HTTPS_PROXY is not a valid URL")
-	case proxy != nil && proxy.Scheme != "http" && proxy.Scheme != "https":
+	setting := cmp.Or(os.Getenv("HTTPS_PROXY"), os.Getenv("https_proxy"))
+	if setting == "" || exemptFromProxy(site) {
+		return nil, nil
+	}
+	return parseProxy(setting)
+}
+
+// exemptFromProxy applies NO_PROXY and the exception for loopback. The library is given a stand-in
+// for the proxy, because it takes a URL that it cannot parse to mean that there is none.
+func exemptFromProxy(site *url.URL) bool {
+	rules := httpproxy.Config{HTTPSProxy: "http://proxy.invalid", NoProxy: cmp.Or(os.Getenv("NO_PROXY"), os.Getenv("no_proxy"))}
+	proxy, err := rules.ProxyFunc()(site)
+	return proxy == nil && err == nil
+}
+
+func parseProxy(setting string) (*url.URL, error) {
+	if !strings.Contains(setting, "://") {
+		setting = "http://" + setting
+	}
+	proxy, err := url.Parse(setting)
+	if err != nil || proxy.Hostname() == "" {
+		return nil, errProxyURL
+	}
+	// These characters end the host, so in a password they would make a host of the user's name.
+	if strings.Trim(proxy.Path, "/") != "" || strings.ContainsAny(setting, "?#") {
+		return nil, errProxyURL
+	}
+	if proxy.Scheme != "http" && proxy.Scheme != "https" {
 		return nil, errors.New("HTTPS_PROXY must be an http:// or https:// URL")
 	}
 	return proxy, nil
