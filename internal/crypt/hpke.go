@@ -1,9 +1,13 @@
 package crypt
 
 import (
+	"cmp"
 	"crypto/ecdh"
 	"crypto/hpke"
+	"errors"
 	"fmt"
+
+	"filippo.io/edwards25519"
 
 	"keystead.example/keystead/internal/format"
 )
@@ -30,8 +34,8 @@ func (a *Author) Open(context format.Hash, sealed []byte) ([]byte, error) {
 	return plaintext, nil
 }
 
-// CheckKeys says why nothing could be sealed to this identity. One such member
-// would otherwise stop every other from writing.
+// CheckKeys says why nothing could be sealed to this identity, or why its signatures would prove
+// nothing. One member of the first kind would otherwise stop every other from writing.
 func CheckKeys(id *format.Identity, link *Link) error {
 	key, err := hpke.MLKEM768X25519().NewPublicKey(id.KEM)
 	if err == nil {
@@ -40,10 +44,20 @@ func CheckKeys(id *format.Identity, link *Link) error {
 	if err == nil {
 		_, err = link.shared(id.LinkDH)
 	}
-	if err != nil {
+	if err = cmp.Or(err, checkSigningKey(id.Author), checkSigningKey(id.LinkSign)); err != nil {
 		return fmt.Errorf("unusable device key: %w", err)
 	}
 	return nil
+}
+
+// checkSigningKey refuses a point of small order. ed25519.Verify does not, though for such a key
+// anyone can make a signature, so its holder could deny all that it had signed.
+func checkSigningKey(key format.PublicKey) error {
+	point, err := new(edwards25519.Point).SetBytes(key[:])
+	if err == nil && point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
+		return errors.New("a signing key of small order")
+	}
+	return err
 }
 
 func (l *Link) shared(peer format.PublicKey) ([]byte, error) {
