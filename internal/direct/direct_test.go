@@ -173,7 +173,7 @@ func TestStrangersGetNoAnswer(t *testing.T) {
 	if nas.cable.sent.Load() != 0 || stranger.cable.sent.Load() == 0 {
 		t.Error("want knocks and no answer")
 	}
-	if _, err := stranger.socket.Dial(t.Context(), socket.LocalAddr(), dialerTLS(), quicConfig); err == nil {
+	if _, err := stranger.socket.Load().Dial(t.Context(), socket.LocalAddr(), dialerTLS(), quicConfig); err == nil {
 		t.Error("a handshake was taken without a knock")
 	}
 }

@@ -13,17 +13,14 @@ package direct
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/quic-go/quic-go"
 	"golang.org/x/time/rate"
 
 	"keystead.example/keystead/internal/wire"
@@ -80,12 +77,12 @@ type Endpoint struct {
 	knocks  *rate.Limiter
 	peers   []*peer
 	mirror  mirror
+	socket  atomic.Pointer[socket] // nil while there is none; set under mu
 
 	mu        sync.Mutex
 	keys      []*key
 	started   bool
-	socket    *socket // set once, before anything that uses it starts
-	err       error   // why there is no socket
+	err       error // why there is no socket
 	links     map[nodeID]*link
 	calls     map[nodeID]*call
 	dialling  map[nodeID]bool
@@ -97,12 +94,6 @@ type Endpoint struct {
 	need       *Need
 	askedUntil time.Time
 	cards      map[Tag]*card
-}
-
-type socket struct {
-	*quic.Transport
-	local     netip.AddrPort
-	discovery *discovery // nil if off
 }
 
 // New returns an Endpoint that opens no socket until Meet.
@@ -145,7 +136,7 @@ func (e *Endpoint) Meet(secrets ...[32]byte) {
 	}
 	if !e.started {
 		e.started = true
-		e.wg.Go(e.run)
+		e.wg.Go(e.keepSocket)
 	}
 	e.startAfresh()
 }
@@ -198,25 +189,21 @@ func wake(c chan<- struct{}) {
 	}
 }
 
-// run opens the socket and then searches, eagerly after each change.
-func (e *Endpoint) run() {
-	var s *socket
+// run searches for as long as the socket works, eagerly after each change.
+func (e *Endpoint) run(s *socket) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var searched time.Time
 	for round := 0; ; round++ {
-		if s == nil {
-			s = e.open()
-		}
 		select {
 		case <-e.changed: // this round covers it
 			round = 0
 		default:
 		}
-		if s != nil && round == 0 {
+		if round == 0 {
 			s.discovery.join()
 		}
-		if s != nil && e.search(round, searched) {
+		if e.search(round, searched) {
 			searched = time.Now()
 			e.announce()
 		}
@@ -226,7 +213,7 @@ func (e *Endpoint) run() {
 			timer.Reset(searchEvery)
 		}
 		select {
-		case <-e.ctx.Done():
+		case <-s.ctx.Done():
 			return
 		case <-e.changed:
 			round = -1
@@ -257,74 +244,6 @@ func (e *Endpoint) search(round int, last time.Time) (due bool) {
 	}
 	e.knockAtCards(false)
 	return true
-}
-
-// quietQUIC stops quic-go from logging to stderr that the system caps socket
-// buffers, which costs only peak throughput. It has no other switch for this.
-var quietQUIC = sync.OnceFunc(func() { _ = os.Setenv("QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING", "true") })
-
-func (e *Endpoint) open() *socket {
-	s, listener, err := e.listen()
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if err != nil {
-		if e.err == nil {
-			e.config.Logger.Warn("no direct links", "error", err)
-		}
-		e.err = err
-		return nil
-	}
-	e.socket, e.err = s, nil
-	e.startAfresh()
-	e.wg.Go(func() { e.accept(listener) })
-	e.wg.Go(e.readPackets)
-	for i := range e.peers {
-		e.wg.Go(func() { e.seek(i) })
-	}
-	s.discovery.listen(&e.wg, e.heardName)
-	e.wg.Go(func() {
-		<-e.ctx.Done()
-		s.discovery.close()
-		_ = s.Conn.Close()
-		_ = s.Close()
-	})
-	return s
-}
-
-func (e *Endpoint) listen() (*socket, *quic.Listener, error) {
-	quietQUIC()
-	listen, addr := e.config.ListenPacket, e.config.Listen
-	if listen == nil {
-		listen = net.ListenPacket
-	}
-	if addr == "" {
-		addr = ":0"
-	}
-	conn, err := listen("udp", addr)
-	if err != nil {
-		return nil, nil, fmt.Errorf("opening a UDP socket: %w", err)
-	}
-	s := &socket{local: addrPort(conn.LocalAddr()), Transport: &quic.Transport{
-		Conn: conn, ConnContext: e.admit, DisableVersionNegotiationPackets: true,
-	}}
-	// quic-go drops knocks until someone has first asked for one.
-	done, cancel := context.WithCancel(e.ctx)
-	cancel()
-	_, _, _ = s.ReadNonQUICPacket(done, nil)
-	listener, err := s.Listen(calleeTLS(), quicConfig)
-	if err != nil {
-		return nil, nil, errors.Join(err, conn.Close(), s.Close())
-	}
-	if !e.config.NoDiscovery {
-		s.discovery = openDiscovery(s.local)
-	}
-	return s, listener, nil
-}
-
-func addrPort(addr net.Addr) netip.AddrPort {
-	udp, _ := addr.(*net.UDPAddr)
-	a := udp.AddrPort()
-	return netip.AddrPortFrom(a.Addr().Unmap(), a.Port())
 }
 
 func (e *Endpoint) link(number uint64) *link {
@@ -363,7 +282,7 @@ func (e *Endpoint) Drop(link uint64) {
 }
 
 // Info lists the links, the configured peers that have none, and the socket if
-// it could not be opened.
+// it could not be opened or has failed.
 func (e *Endpoint) Info() (all []Info) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -403,8 +322,8 @@ func (e *Endpoint) Abort() {
 	e.stop()
 	e.punch.offer.stop()
 	e.punch.card.stop()
-	if e.socket != nil {
-		_ = e.socket.Conn.Close() // frees the port before Abort returns
+	if s := e.socket.Load(); s != nil {
+		_ = s.Conn.Close() // frees the port before Abort returns
 	}
 }
 

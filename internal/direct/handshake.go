@@ -67,11 +67,11 @@ func (e *Endpoint) admit(ctx context.Context, client *quic.ClientInfo) (context.
 	return ctx, nil
 }
 
-func (e *Endpoint) accept(listener *quic.Listener) {
+func (e *Endpoint) accept(s *socket) error {
 	for {
-		conn, err := listener.Accept(e.ctx)
+		conn, err := s.listener.Accept(s.ctx)
 		if err != nil {
-			return
+			return err
 		}
 		e.wg.Go(func() {
 			l, err := e.greet(conn, nil)
@@ -85,11 +85,7 @@ func (e *Endpoint) accept(listener *quic.Listener) {
 }
 
 func (e *Endpoint) dial(node nodeID, addr netip.AddrPort, key *key) {
-	var l *link
-	conn, err := e.socket.Dial(e.ctx, net.UDPAddrFromAddrPort(addr), dialerTLS(), quicConfig)
-	if err == nil {
-		l, err = e.greet(conn, key)
-	}
+	l, err := e.connect(addr, key)
 	adopted := err == nil && e.adopt(l)
 	e.mu.Lock()
 	delete(e.dialling, node)
@@ -99,6 +95,18 @@ func (e *Endpoint) dial(node nodeID, addr netip.AddrPort, key *key) {
 	} else {
 		e.config.Logger.Debug("direct link failed", "addr", addr, "error", err)
 	}
+}
+
+func (e *Endpoint) connect(addr netip.AddrPort, key *key) (*link, error) {
+	s := e.socket.Load()
+	if s == nil {
+		return nil, net.ErrClosed
+	}
+	conn, err := s.Dial(s.ctx, net.UDPAddrFromAddrPort(addr), dialerTLS(), quicConfig)
+	if err != nil {
+		return nil, err
+	}
+	return e.greet(conn, key)
 }
 
 // greet exchanges proofs. The dialler passes the key that its knock was answered

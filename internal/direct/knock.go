@@ -63,16 +63,18 @@ func (e *Endpoint) knockAt(node nodeID, key *key, addrs []netip.AddrPort) {
 
 // write ignores errors: most candidate addresses are unreachable.
 func (e *Endpoint) write(packet []byte, addr netip.AddrPort) {
-	_, _ = e.socket.WriteTo(packet, net.UDPAddrFromAddrPort(addr))
+	if s := e.socket.Load(); s != nil {
+		_, _ = s.WriteTo(packet, net.UDPAddrFromAddrPort(addr))
+	}
 }
 
 // readPackets handles all that reaches the socket and is not QUIC.
-func (e *Endpoint) readPackets() {
+func (e *Endpoint) readPackets(s *socket) error {
 	b := make([]byte, 128)
 	for {
-		n, from, err := e.socket.ReadNonQUICPacket(e.ctx, b)
+		n, from, err := s.ReadNonQUICPacket(s.ctx, b)
 		if err != nil {
-			return
+			return err
 		}
 		if id, observed, ok := reflector.ParseAnswer(b[:n]); ok {
 			e.mirror.answered(id, observed)
@@ -191,7 +193,7 @@ type peer struct {
 }
 
 // seek knocks at a configured address whenever it has no link.
-func (e *Endpoint) seek(index int) {
+func (e *Endpoint) seek(ctx context.Context, index int) {
 	p := e.peers[index]
 	for gap := firstGap; ; gap = min(2*gap, searchEvery) {
 		e.mu.Lock()
@@ -199,7 +201,7 @@ func (e *Endpoint) seek(index int) {
 		e.mu.Unlock()
 		var retry <-chan time.Time
 		if !linked {
-			addrs, err := resolve(e.ctx, p.addr)
+			addrs, err := resolve(ctx, p.addr)
 			for _, addr := range addrs {
 				for _, key := range keys {
 					e.knock(addr, key, knock{peer: uint16(index + 1)})
@@ -214,7 +216,7 @@ func (e *Endpoint) seek(index int) {
 			retry = time.After(gap)
 		}
 		select {
-		case <-e.ctx.Done():
+		case <-ctx.Done():
 			return
 		case <-retry:
 		case <-p.changed:

@@ -118,7 +118,7 @@ type Reach struct {
 // Observe tests the network now, and for a while seeks every device.
 func (e *Endpoint) Observe(ctx context.Context) (reach Reach) {
 	e.mu.Lock()
-	s, relays := e.socket, e.usableRelays()
+	s, relays := e.socket.Load(), e.usableRelays()
 	e.askedUntil = time.Now().Add(askedFor)
 	e.searchAgain()
 	e.mu.Unlock()

@@ -109,7 +109,7 @@ func (e *Endpoint) RemoveRelay(r *Relay) {
 
 // usableRelays needs e.mu.
 func (e *Endpoint) usableRelays() []*Relay {
-	if e.config.NoPunching || e.socket == nil || len(e.keys) == 0 || e.ctx.Err() != nil {
+	if e.config.NoPunching || e.socket.Load() == nil || len(e.keys) == 0 || e.ctx.Err() != nil {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(e.punch.relays), func(r *Relay) bool { return r.Proxied })
@@ -234,7 +234,11 @@ func (e *Endpoint) retryUnlessLinked(node nodeID) {
 
 // candidates lists where this endpoint may be reached, public addresses first.
 func (e *Endpoint) candidates(relays []*Relay) []netip.AddrPort {
-	addrs, local := slices.Clone(e.observe(e.ctx, relays)), e.socket.local
+	s := e.socket.Load()
+	if s == nil {
+		return nil
+	}
+	addrs, local := slices.Clone(e.observe(e.ctx, relays)), s.local
 	if !local.Addr().IsUnspecified() {
 		return distinct(append(addrs, local))
 	}
