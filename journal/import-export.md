@@ -64,6 +64,9 @@ been a fourth workaround, and would not have reached the header or the key file.
 text, and is parsed only where it is used. It also checks the header hash of KDBX 3, without which one flipped bit in the
 stream key garbles every password of a file that still opens.
 
+Reading our export of 100,000 logins took 6.0, 6.9 and 5.8 s (455 MiB), against 8.3, 8.9 and 8.8 s (487 to 585 MiB)
+through the library, run in turn on a busy machine.
+
 The tests write their own odd files. So that this writer and the reader cannot share a mistake, keepassxc-cli must open
 each file too. Argon2 version 1.0 is still refused: KeePassXC has it through the C library, the Go libraries that we use
 do not, and we write no primitives.
