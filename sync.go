@@ -18,7 +18,6 @@ const localSearch = 200 * time.Millisecond
 // round is how things stood when a Sync began.
 type round struct {
 	core     *core.Core
-	began    time.Time
 	checkIns uint64
 }
 
@@ -35,7 +34,7 @@ func (v *Vault) Sync(ctx context.Context) error {
 	var r round
 	err := v.use(func() {
 		v.users++
-		r, v.pausedUntil = round{v.core, v.options.Now().Truncate(time.Millisecond), v.checkIns}, time.Time{}
+		r, v.pausedUntil = round{v.core, v.checkIns}, time.Time{}
 		r.core.Refresh(true)
 	})
 	if err == nil {
@@ -87,7 +86,7 @@ func (s sentence) Error() string   { return strings.Join(mapped(s, error.Error),
 func (s sentence) Unwrap() []error { return s }
 
 // heard reports whether a peer has provably spoken during the round.
-func (r round) heard(peer replica.DeviceStatus) bool { return !peer.Heard.Before(r.began) }
+func (r round) heard(peer replica.DeviceStatus) bool { return r.core.Answered(peer.ID) }
 
 // lacks names what the device knows that it has yet to receive.
 func (r round) lacks(status replica.Status, peers []replica.DeviceStatus) (what []string) {
