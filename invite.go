@@ -11,8 +11,10 @@ import (
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/pairing"
 	"keystead.example/keystead/internal/paths"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -150,6 +152,18 @@ var (
 	errExpired  = errors.New("the code has expired")
 )
 
+// canAdmit is CanAdmit for a name in any spelling. It tells the newcomer the way out, since a taken
+// name is what a device that was wiped meets. The old device is never removed unasked: it may be in use.
+func canAdmit(c *core.Core, name string) error {
+	for _, m := range c.Roster().Members {
+		if m.Paired() && !m.Paper && names.Same(m.Name, name) {
+			return fmt.Errorf("%w: join with another --name, or, if that device is gone or wiped, "+
+				"first run `keystead devices remove %.*s` on a paired one", replica.ErrNameTaken, shortID, m.ID.String())
+		}
+	}
+	return c.CanAdmit(name)
+}
+
 // Wait waits for a device to present the code, asks confirm about it, pairs it, and
 // returns once it holds the whole vault.
 func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (Newcomer, error) {
@@ -166,7 +180,7 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 	}
 	v, device := i.vault, i.request.Device
 	n := Newcomer{Name: device.Name, Check: pairing.Check(device)}
-	err := v.view(func(c *core.Core) error { return c.CanAdmit(n.Name) })
+	err := v.view(func(c *core.Core) error { return canAdmit(c, n.Name) })
 	if err == nil && !confirm(n) {
 		err = errDeclined
 	}

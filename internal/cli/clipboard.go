@@ -25,6 +25,8 @@ func (c *clipboard) register(cmd *cobra.Command) {
 	cmd.Flags().DurationVar(&c.keep, "clear-after", 45*time.Second, "with --clip, clear the clipboard after this long")
 }
 
+const waylandCopy = "wl-copy"
+
 // clipboardTool is the system's own programs for reaching its clipboard.
 type clipboardTool struct{ copy, paste []string }
 
@@ -40,7 +42,7 @@ func findClipboardTool() (clipboardTool, error) {
 	add(runtime.GOOS == "windows",
 		"powershell -NoProfile -Command [Console]::InputEncoding=[Text.UTF8Encoding]::new();Set-Clipboard([Console]::In.ReadToEnd())",
 		"powershell -NoProfile -Command [Console]::OutputEncoding=[Text.UTF8Encoding]::new();[Console]::Write([string](Get-Clipboard -Raw))")
-	add(os.Getenv("WAYLAND_DISPLAY") != "", "wl-copy", "wl-paste --no-newline")
+	add(os.Getenv("WAYLAND_DISPLAY") != "", waylandCopy+" --type text/plain", "wl-paste --no-newline")
 	add(x11, "xclip -selection clipboard", "xclip -selection clipboard -out")
 	add(x11, "xsel --clipboard --input", "xsel --clipboard --output")
 	for _, tool := range tools {
@@ -51,8 +53,16 @@ func findClipboardTool() (clipboardTool, error) {
 	return clipboardTool{}, withHint(errors.New("there is no clipboard here"), "on a desktop, install wl-clipboard, xclip or xsel")
 }
 
+// hasPrivateWayland reports whether wl-copy is of version 2.3 or later. That added both --sensitive, which
+// asks clipboard managers to keep no copy, and the use of TMPDIR for the file that holds what is copied.
+func hasPrivateWayland() bool {
+	help, _ := exec.Command(waylandCopy, "--help").Output()
+	return bytes.Contains(help, []byte("--sensitive"))
+}
+
 func (t clipboardTool) set(text string) error {
 	cmd := exec.Command(t.copy[0], t.copy[1:]...)
+	cmd.Env = append(os.Environ(), "TMPDIR="+privateTempRoot())
 	cmd.Stdin = strings.NewReader(text)
 	if err := cmd.Run(); err != nil {
 		return fmt.Errorf("%s: %w", t.copy[0], err)
@@ -69,6 +79,13 @@ func (a *app) deliver(c clipboard, secret string) error {
 	tool, err := findClipboardTool()
 	if err != nil {
 		return err
+	}
+	switch {
+	case tool.copy[0] != waylandCopy:
+	case hasPrivateWayland():
+		tool.copy = append(tool.copy, "--sensitive")
+	case !isInMemory("/tmp"):
+		a.warn("this wl-copy passes the secret through a file in /tmp, which is on disk; wl-clipboard 2.3 does not")
 	}
 	if err := tool.set(secret); err != nil {
 		return err

@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/daemon"
@@ -64,7 +66,7 @@ func (a *app) saveForm(file, path string, base keystead.Record, shown map[string
 	if err != nil {
 		return err
 	}
-	edited, err := parseForm(string(form))
+	edited, err := parseForm(string(asUTF8(form)))
 	if err != nil {
 		return fmt.Errorf("nothing was saved: %w", err)
 	}
@@ -101,12 +103,20 @@ func (a *app) saveForm(file, path string, base keystead.Record, shown map[string
 
 // privateTempRoot prefers a folder that is in memory, so that no secret reaches a disk.
 func privateTempRoot() string {
-	for _, dir := range []string{os.Getenv("XDG_RUNTIME_DIR"), "/dev/shm"} {
-		if info, err := os.Stat(dir); err == nil && info.IsDir() {
-			return dir
-		}
+	dirs := []string{os.Getenv("XDG_RUNTIME_DIR"), "/dev/shm"}
+	if i := slices.IndexFunc(dirs, isInMemory); i >= 0 {
+		return dirs[i]
+	}
+	if info, err := os.Stat(dirs[0]); err == nil && info.IsDir() {
+		return dirs[0]
 	}
 	return os.TempDir()
+}
+
+// asUTF8 undoes a byte order mark, or UTF-16 that starts with one, as Windows editors may save a file.
+func asUTF8(saved []byte) []byte {
+	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), saved) // it replaces what it cannot decode
+	return text
 }
 
 func (a *app) runEditor(file string) error {

@@ -86,7 +86,7 @@ func parseField(line string) (name, value string, err error) {
 		name, value, ok = strings.Cut(line, ":")
 		name = strings.TrimSpace(name)
 	}
-	if !ok {
+	if !ok || name == "" && line[0] != '"' {
 		return "", "", errors.New("expected name: value")
 	}
 	if value = strings.TrimSpace(value); strings.HasPrefix(value, `"`) {

@@ -2,10 +2,13 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,18 +16,30 @@ import (
 	"keystead.example/keystead/internal/daemon"
 )
 
-// gitFolder holds the records that git has stored. Git may change no others.
-const gitFolder = "git"
+const (
+	// gitFolder holds the records that git has stored. Git may change no others.
+	gitFolder = "git"
+	// gitRefusals is the record that lists which of those others a host has refused. Each of its
+	// fields is named by a record's ID, and holds the version of it that was tried.
+	gitRefusals = gitFolder + "/refused logins"
+
+	// These attributes of a token are kept in fields of the same names.
+	gitExpiry       = "password_expiry_utc"
+	gitRefreshToken = "oauth_refresh_token"
+)
 
 // credential is git's description of a login: see git-credential(1).
-type credential struct{ protocol, host, path, username, password string }
+type credential struct{ protocol, host, path, username, password, expiry, refreshToken string }
 
 func (a *app) readCredential() (credential, error) {
 	attrs := map[string]string{}
 	for {
 		line, err := a.readLine()
 		if line == "" {
-			return credential{attrs["protocol"], attrs["host"], attrs["path"], attrs["username"], attrs["password"]}, err
+			return credential{
+				attrs["protocol"], attrs["host"], attrs["path"],
+				attrs["username"], attrs["password"], attrs[gitExpiry], attrs[gitRefreshToken],
+			}, err
 		}
 		name, value, _ := strings.Cut(line, "=")
 		attrs[name] = value
@@ -64,6 +79,15 @@ func (a *app) logins(c credential) ([]keystead.Record, error) {
 		}
 	}
 	slices.SortStableFunc(own, func(x, y keystead.Record) int { return cmp.Compare(len(y.Fields["url"]), len(x.Fields["url"])) })
+	// Git asks the owner only if no helper answers. A host that refuses one web password
+	// is likely to refuse them all, so none is offered until that record changes.
+	refusals, err := call(a, daemon.Get, gitRefusals)
+	if err != nil && !errors.Is(err, keystead.ErrNotFound) {
+		return nil, err
+	}
+	if slices.ContainsFunc(others, func(r keystead.Record) bool { return refusals.Fields[r.ID] == r.Version }) {
+		return own, nil
+	}
 	return append(own, others...), nil
 }
 
@@ -84,29 +108,55 @@ func (a *app) gitCredentialCmd() *cobra.Command {
 	return cmd
 }
 
+func hasExpired(r keystead.Record) bool {
+	expiry, err := strconv.ParseInt(r.Fields[gitExpiry], 10, 64)
+	return err == nil && expiry > 0 && expiry < time.Now().Unix()
+}
+
 func (a *app) gitGet(_ credential, records []keystead.Record) error {
 	if len(records) == 0 {
 		return nil
 	}
-	r := records[0]
-	if strings.ContainsAny(r.Fields["username"]+r.Fields["password"], "\x00\r\n") {
-		return fmt.Errorf("%q holds a line break, which git would take for another attribute", r.Path)
+	r, attrs := records[0], []string{"username", "password", gitExpiry, gitRefreshToken}
+	if hasExpired(r) { // Git before 2.40 would send it. A later helper may use the refresh token.
+		attrs = []string{"username", gitRefreshToken}
 	}
-	if username := r.Fields["username"]; username != "" {
-		fmt.Fprintf(&a.out, "username=%s\n", username)
+	var answer strings.Builder
+	for _, name := range attrs {
+		value := r.Fields[name]
+		if strings.ContainsAny(value, "\x00\r\n") {
+			return fmt.Errorf("%q holds a line break, which git would take for another attribute", r.Path)
+		}
+		if value != "" {
+			fmt.Fprintf(&answer, "%s=%s\n", name, value)
+		}
 	}
-	fmt.Fprintf(&a.out, "password=%s\n", r.Fields["password"])
+	a.out.WriteString(answer.String())
 	return nil
 }
 
+// isIn reports whether a record holds all that git says of a login. Git stores it after every use.
+func (c credential) isIn(r keystead.Record) bool {
+	holds := func(field, value string) bool { return value == "" || value == r.Fields[field] }
+	return !hasExpired(r) && holds("password", c.password) && holds(gitExpiry, c.expiry) && holds(gitRefreshToken, c.refreshToken)
+}
+
 func (a *app) gitStore(c credential, records []keystead.Record) error {
-	if c.password == "" || slices.ContainsFunc(records, func(r keystead.Record) bool { return r.Fields["password"] == c.password }) {
+	if c.password == "" || slices.ContainsFunc(records, c.isIn) {
 		return nil
 	}
 	site := url.URL{Scheme: c.protocol, Host: c.host, Path: c.path}
 	parts := []string{gitFolder, when(c.protocol != "https", c.protocol), c.host, c.path, c.username}
 	path := strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "/")
-	if err := a.put(keystead.Change{Path: path, Set: map[string]string{"url": site.String(), "username": c.username, "password": c.password}}); err != nil {
+	change := keystead.Change{Path: path, Set: map[string]string{"url": site.String(), "username": c.username, "password": c.password}}
+	for field, value := range map[string]string{gitExpiry: c.expiry, gitRefreshToken: c.refreshToken} {
+		if value == "" { // what the record has belongs to the last password
+			change.Unset = append(change.Unset, field)
+		} else {
+			change.Set[field] = value
+		}
+	}
+	if err := a.put(change); err != nil {
 		return err
 	}
 	r, err := call(a, daemon.Get, path)
@@ -118,10 +168,17 @@ func (a *app) gitStore(c credential, records []keystead.Record) error {
 
 func (a *app) gitErase(c credential, records []keystead.Record) error {
 	for _, r := range records {
-		if inFolder(r.Path, gitFolder) && (c.password == "" || c.password == r.Fields["password"]) {
-			if err := a.trash(r.Path); err != nil {
-				return err
-			}
+		var err error
+		switch {
+		case c.password != "" && c.password != r.Fields["password"]:
+		case inFolder(r.Path, gitFolder):
+			err = a.trash(r.Path)
+		default:
+			a.say("keystead: %s refused the password in %q. That record is unchanged, and git will ask you next time.", c.host, r.Path)
+			_, err = call(a, daemon.Put, []keystead.Change{{Path: gitRefusals, Set: map[string]string{r.ID: r.Version}}})
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

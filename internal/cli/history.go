@@ -12,6 +12,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/daemon"
+	"keystead.example/keystead/internal/names"
 )
 
 // shownValue is a keystead.Value as listed: its text is absent unless revealed.
@@ -54,7 +55,7 @@ func (a *app) historyCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		values = slices.DeleteFunc(values, func(v keystead.Value) bool { return field != "" && v.Field != field })
+		values = slices.DeleteFunc(values, func(v keystead.Value) bool { return field != "" && !names.Same(v.Field, field) })
 		return list(a, showValues(values, reveal), "no values", shownValue.row)
 	})
 	revealFlag(cmd, &reveal)
@@ -122,7 +123,7 @@ func (a *app) resolveCmd() *cobra.Command {
 			before := len(ids)
 			for _, c := range conflicts {
 				switch {
-				case c.Path == arg && cmp.Or(field, c.Field) == c.Field:
+				case names.Same(c.Path, arg) && names.Same(cmp.Or(field, c.Field), c.Field):
 					id, err := a.pickValue(c, keep, reveal)
 					if err != nil {
 						return err
@@ -170,7 +171,7 @@ func (a *app) pickValue(c keystead.Conflict, keep string, reveal bool) (string, 
 		return "", cmp.Or(err, errDeclined)
 	}
 	matches := slices.DeleteFunc(slices.Clone(c.Values), func(v keystead.Value) bool {
-		return v.Device != keep && !hasID(v, keep) && (keep != "current" || !v.Current)
+		return !names.Same(v.Device, keep) && !hasID(v, keep) && (keep != "current" || !v.Current)
 	})
 	if len(matches) != 1 {
 		return "", withHint(fmt.Errorf("--keep fits %s of %q", count(len(matches), "value"), c.Path),

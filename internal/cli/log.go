@@ -12,6 +12,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/daemon"
+	"keystead.example/keystead/internal/names"
 )
 
 // logFilter picks changes by who made them and when.
@@ -26,7 +27,7 @@ func (f logFilter) empty() bool { return f == logFilter{} }
 
 // names reports whether --device is this device's name or ID.
 func (f logFilter) names(name, id string) bool {
-	return f.device == name || len(f.device) >= shortIDLength && strings.HasPrefix(id, f.device)
+	return names.Same(f.device, name) || len(f.device) >= shortIDLength && strings.HasPrefix(id, f.device)
 }
 
 func parseSince(text string) (time.Time, error) {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -91,7 +91,7 @@ func nonEmpty(secret []byte, err error) ([]byte, error) {
 	return secret, err
 }
 
-// readValue reads a field's value: twice at a prompt, or all of stdin less one final newline.
+// readValue reads a field's value: twice at a prompt, or all of stdin less one final line ending.
 func (a *app) readValue(prompt string) ([]byte, error) {
 	if isTerminal(os.Stdin) {
 		value, err := a.readHiddenTwice(os.Stdin, prompt)
@@ -101,9 +101,15 @@ func (a *app) readValue(prompt string) ([]byte, error) {
 		return value, err
 	}
 	value, err := a.readFile("-", maxInput)
-	value, ended := bytes.CutSuffix(value, []byte("\n"))
-	if ended && runtime.GOOS == "windows" {
-		value = bytes.TrimSuffix(value, []byte("\r"))
+	if line, ended := bytes.CutSuffix(value, []byte("\n")); ended {
+		value = bytes.TrimSuffix(line, []byte("\r"))
+	} else if bytes.HasSuffix(value, []byte("\r")) {
+		a.warn("the value ends in a carriage return, which is kept")
+	}
+	if utf8.Valid(value) { // Windows programs may put a byte order mark before text
+		value = bytes.TrimPrefix(value, []byte("\ufeff"))
+	} else if bytes.HasPrefix(value, []byte("\xff\xfe")) {
+		a.warn("the value looks like UTF-16 text, and is kept byte for byte; to store the text, give it as UTF-8")
 	}
 	return value, err
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/daemon"
+	"keystead.example/keystead/internal/names"
 )
 
 const (
@@ -45,13 +47,35 @@ func isSecret(field string) bool {
 func (a *app) pathCommand(use, short string, least, most int, run func(args []string) error) *cobra.Command {
 	cmd := a.command(use, short, least, most, func(args []string) error {
 		err := run(args)
-		if _, hinted := errors.AsType[failure](err); !hinted && errors.Is(err, keystead.ErrNotFound) {
-			err = withHint(err, "`keystead search TEXT` finds records, and `keystead ls --all` includes the trash")
+		if len(args) > 0 {
+			err = a.explainMiss(err, args[0])
 		}
 		return err
 	})
 	cmd.ValidArgsFunction = a.completePath
 	return cmd
+}
+
+// explainMiss gives a hint to an error that may be due to a mistyped path.
+func (a *app) explainMiss(err error, path string) error {
+	if _, hinted := errors.AsType[failure](err); hinted || !errors.Is(err, keystead.ErrNotFound) {
+		return err
+	}
+	const general = "`keystead search TEXT` finds records, and `keystead ls --all` includes the trash"
+	return withHint(err, "%s", cmp.Or(a.suggestion(path), general))
+}
+
+// suggestion asks whether a near name was meant, if there is one and the typed path does not exist.
+func (a *app) suggestion(typed string) string {
+	if _, err := call(a, daemon.Inspect, typed); !errors.Is(err, keystead.ErrNotFound) {
+		return ""
+	}
+	paths, _ := a.tree() // on failure there is nothing to suggest
+	near := names.Near(typed, paths)
+	for i, path := range near {
+		near[i] = strconv.Quote(path)
+	}
+	return when(len(near) > 0, "did you mean "+strings.Join(near, " or ")+"?")
 }
 
 // completePath offers paths if a daemon is unlocked. It never asks for a passphrase.
@@ -63,7 +87,9 @@ func (a *app) completePath(cmd *cobra.Command, args []string, typed string) ([]s
 	var paths []string
 	if status, err := ask(a, daemon.Status); err == nil && !status.Locked {
 		paths, _ = call(a, daemon.Paths, false) // on failure there is nothing to offer
-		paths = slices.DeleteFunc(paths, func(path string) bool { return !strings.HasPrefix(path, typed) || safe(path) != path })
+		paths = slices.DeleteFunc(paths, func(path string) bool {
+			return !strings.HasPrefix(names.Normal(path), names.Normal(typed)) || safe(path) != path
+		})
 	}
 	return paths, cobra.ShellCompDirectiveNoFileComp
 }
@@ -98,18 +124,36 @@ func (a *app) put(change keystead.Change) error {
 
 func (a *app) setCmd() *cobra.Command {
 	var field string
+	var allowEmpty bool
 	cmd := a.pathCommand("set PATH", "Save a value, read from a prompt or stdin", 1, 1, func(args []string) error {
 		value, err := a.readValue(fmt.Sprintf("New %s for %s", field, args[0]))
 		if err != nil {
 			return err
 		}
-		if len(value) == 0 {
+		if len(value) == 0 && !allowEmpty {
+			if err := a.refuseToBlank(args[0], field); err != nil {
+				return err
+			}
 			a.warn("the value is empty")
 		}
 		return a.put(keystead.Change{Path: args[0], Set: map[string]string{field: string(value)}})
 	})
 	fieldFlag(cmd, &field, defaultField)
+	cmd.Flags().BoolVar(&allowEmpty, "allow-empty", false, "let an empty value replace one that is not")
 	return cmd
+}
+
+// refuseToBlank fails if the field has a value. Empty input is more often a failed command before the pipe than a wish.
+func (a *app) refuseToBlank(path, field string) error {
+	record, err := call(a, daemon.Get, path)
+	if name, ok := record.FieldName(field); ok && record.Fields[name] != "" {
+		return withHint(fmt.Errorf("the value is empty, so the %s of %q was left as it is", field, path),
+			"pass --allow-empty to blank it, or remove it with `keystead rm PATH --field NAME`")
+	}
+	if errors.Is(err, keystead.ErrNotFound) {
+		return nil
+	}
+	return err
 }
 
 // field returns one value of a record.
@@ -118,15 +162,15 @@ func (a *app) field(path, field string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	value, ok := record.Fields[field]
+	name, ok := record.FieldName(field)
 	if !ok {
 		return "", withHint(fmt.Errorf("field %q of %q: %w", field, path, keystead.ErrNotFound),
 			"its fields are: %s", cmp.Or(phrases(fieldNames(record.Fields)...), "none"))
 	}
-	if slices.Contains(record.Conflicts, field) {
+	if slices.Contains(record.Conflicts, name) {
 		a.warn("%q has another %s from another device (see `keystead conflicts`)", path, field)
 	}
-	return value, nil
+	return record.Fields[name], nil
 }
 
 func (a *app) getCmd() *cobra.Command {
@@ -151,8 +195,8 @@ func (a *app) showCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		names, hidden := fieldNames(record.Fields), []string{}
-		for _, name := range names {
+		fields, hidden := fieldNames(record.Fields), []string{}
+		for _, name := range fields {
 			if !reveal && isSecret(name) {
 				hidden = append(hidden, name)
 				delete(record.Fields, name)
@@ -167,7 +211,7 @@ func (a *app) showCmd() *cobra.Command {
 				Conflicts   []string              `json:"conflicts"`
 			}{record, mapOrEmpty(record.Fields), hidden, orEmpty(record.Attachments), orEmpty(record.Conflicts)})
 		}
-		a.printRecord(record, names)
+		a.printRecord(record, fields)
 		return nil
 	})
 	revealFlag(cmd, &reveal)
@@ -182,10 +226,10 @@ func mapOrEmpty(m map[string]string) map[string]string {
 }
 
 // printRecord lays out the named fields, as hidden if the record lacks them.
-func (a *app) printRecord(r keystead.Record, names []string) {
+func (a *app) printRecord(r keystead.Record, fields []string) {
 	a.line("%s", r.Path)
 	var rows [][]string
-	for _, name := range names {
+	for _, name := range fields {
 		value, shown := r.Fields[name]
 		label := name + when(slices.Contains(r.Conflicts, name), " (conflict)") + ":"
 		for line := range strings.SplitSeq(value+when(!shown, hiddenValue), "\n") {
@@ -216,7 +260,8 @@ func (a *app) listRecords(records []keystead.Record, long bool, none string) err
 
 // inFolder reports whether path is folder itself or lies under it.
 func inFolder(path, folder string) bool {
-	return strings.HasPrefix(path+"/", strings.TrimSuffix(folder, "/")+"/")
+	_, inside := names.InFolder(path+"/", folder)
+	return inside
 }
 
 func (a *app) lsCmd() *cobra.Command {
@@ -245,43 +290,17 @@ func (a *app) lsCmd() *cobra.Command {
 
 func (a *app) searchCmd() *cobra.Command {
 	return a.command("search TEXT...", "Find records", 1, many, func(args []string) error {
-		records, err := call(a, daemon.Search, strings.Join(args, " "))
+		query := strings.Join(args, " ")
+		records, err := call(a, daemon.Search, query)
 		if err != nil {
 			return err
 		}
-		return a.listRecords(records, false, "no record matches")
-	})
-}
-
-func (a *app) mvCmd() *cobra.Command {
-	return a.pathCommand("mv FROM TO", "Rename a record", 2, 2, func(args []string) error {
-		return save(a, daemon.Move, daemon.Renaming{From: args[0], To: args[1]},
-			fmt.Sprintf("move %q", args[0]), fmt.Sprintf("moved %q to %q", args[0], args[1]))
-	})
-}
-
-func (a *app) trash(path string) error {
-	return save(a, daemon.Delete, path, fmt.Sprintf("remove %q", path), fmt.Sprintf("moved %q to the trash", path))
-}
-
-func (a *app) rmCmd() *cobra.Command {
-	var field string
-	cmd := a.pathCommand("rm PATH...", "Move records to the trash, or remove one field", 1, many, func(paths []string) error {
-		for _, path := range paths {
-			var err error
-			if !a.flags.Changed("field") {
-				err = a.trash(path)
-			} else if _, err = a.field(path, field); err == nil {
-				err = a.put(keystead.Change{Path: path, Unset: []string{field}})
-			}
-			if err != nil {
-				return err
-			}
+		none := "no record matches"
+		if len(records) == 0 && !a.json {
+			none = strings.TrimSuffix(none+"; "+a.suggestion(query), "; ")
 		}
-		return nil
+		return a.listRecords(records, false, none)
 	})
-	fieldFlag(cmd, &field, "")
-	return cmd
 }
 
 func (a *app) archiveCmd() *cobra.Command {

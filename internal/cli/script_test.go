@@ -125,7 +125,7 @@ func (l *lab) program(name string, args ...string) *exec.Cmd {
 	cmd := exec.Command(name, args...)
 	cmd.Dir, cmd.SysProcAttr = l.MkAbs("."), &syscall.SysProcAttr{Setsid: true}
 	for _, name := range []string{
-		"PATH", "HOME", "TMPDIR", "XDG_RUNTIME_DIR", "EDITOR", "DISPLAY", "GOCOVERDIR", "GORACE",
+		"PATH", "HOME", "TMPDIR", "XDG_RUNTIME_DIR", "EDITOR", "DISPLAY", "WAYLAND_DISPLAY", "GOCOVERDIR", "GORACE",
 		"KEYSTEAD_PASSPHRASE_FILE", "KEYSTEAD_NETWORK",
 	} {
 		cmd.Env = append(cmd.Env, name+"="+l.Getenv(name))

@@ -2,11 +2,8 @@ package cli
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"maps"
 	"net"
 	"os"
@@ -31,11 +28,12 @@ const (
 	envNetwork        = "KEYSTEAD_NETWORK"
 )
 
-const (
-	settingsName    = "settings.json"
-	settingsVersion = 1
-	defaultAutoLock = 15 * time.Minute
-)
+const defaultAutoLock = 15 * time.Minute
+
+// valueForms says how to write a setting, for each of pflag's types.
+var valueForms = map[string]string{
+	"bool": "true or false", "duration": "a length of time, such as 90s, 15m or 1h", "stringSlice": "a list with commas between",
+}
 
 // networkSettings are taken by every command that uses the network.
 var networkSettings = []string{"no-discovery", "no-punching", "no-servers", "servers-only", "listen", "peer"}
@@ -83,8 +81,8 @@ func (s *settings) fill(values map[string]string) error {
 			return fmt.Errorf("unknown setting %q", name)
 		}
 		if !flag.Changed {
-			if err := s.set.Set(name, value); err != nil {
-				return err
+			if s.set.Set(name, value) != nil { // its error is in Go's terms
+				return fmt.Errorf("%s must be %s, not %q", name, valueForms[flag.Value.Type()], value)
 			}
 		}
 	}
@@ -129,51 +127,6 @@ func parseSettings(text string) map[string]string {
 		values[name] = value
 	}
 	return values
-}
-
-type settingsFile struct {
-	Version  int               `json:"version"`
-	Settings map[string]string `json:"settings"`
-}
-
-// readSettings fails on a file that it cannot follow, since the defaults would
-// contact more than the owner allowed.
-func readSettings(dir string) (map[string]string, error) {
-	name := filepath.Join(dir, settingsName)
-	data, err := os.ReadFile(name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return map[string]string{}, nil
-	} else if err != nil {
-		return nil, err
-	}
-	var file settingsFile
-	if err = json.Unmarshal(data, &file); err == nil && (file.Version != settingsVersion || file.Settings == nil) {
-		err = errors.New("unknown version")
-	}
-	if err == nil {
-		err = new(settings).fill(file.Settings)
-	}
-	if err != nil {
-		return nil, withHint(fmt.Errorf("%s: %w", name, err), "correct the file, or delete it and use `keystead config set`")
-	}
-	return file.Settings, nil
-}
-
-func updateSettings(dir string, change func(saved map[string]string)) error {
-	saved, err := readSettings(dir)
-	if err != nil {
-		return err
-	}
-	change(saved)
-	var trial settings
-	if err := cmp.Or(trial.fill(saved), trial.check()); err != nil {
-		return usagef("%w", err)
-	}
-	return writePrivate(filepath.Join(dir, settingsName), true, func(w io.Writer) error {
-		enc := json.NewEncoder(w)
-		enc.SetIndent("", "  ")
-		return enc.Encode(settingsFile{settingsVersion, saved})
-	})
 }
 
 // givenSettings returns the settings on the command line.
