@@ -36,14 +36,15 @@ var errStopped = errors.New("mailbox stopped after a failed write")
 // Boxes is one life of a mailbox: make a new one for each start, and whenever
 // the store has been restored or swapped.
 //
-// Calls for different boxes may run at once if the store allows it. CheckIn and
-// Expire calls for one box must not overlap; that is what orders its receipts.
+// Calls for different boxes may run at once if the store allows it. CheckIn, Read,
+// Upload and Expire calls for one box must not overlap; that is what orders its receipts.
 type Boxes struct {
 	store  Store
 	key    ed25519.PrivateKey
 	random io.Reader
 	quota  int
 	secret [32]byte
+	latest atomic.Int64 // the time in the latest receipt
 	// After a failed write nobody knows what the store will show, and a receipt
 	// for something that later vanished would convict this mailbox.
 	stopped atomic.Bool
@@ -63,7 +64,7 @@ func NewBoxes(store Store, key ed25519.PrivateKey, random io.Reader, quota int) 
 	switch {
 	case err != nil:
 		return nil, err
-	case version == nil:
+	case version == nil || bytes.Equal(version, []byte{1}):
 		err = store.Apply([]Write{{Key: versionKey(), Value: []byte{storeVersion}}})
 	case !bytes.Equal(version, []byte{storeVersion}):
 		err = fmt.Errorf("%w: it has format %d, and this program reads format %d", errFormat, version, storeVersion)
@@ -122,29 +123,34 @@ func (b *Boxes) slot(box wire.Name, e *entry, now int64) (wire.Slot, error) {
 // Fetch answers a request for parts. It needs no order with other calls, but one
 // that overlaps a write to the same box may fail as if the box were damaged.
 func (b *Boxes) Fetch(now time.Time, box wire.Name, f *wire.Fetch) (*wire.Fetched, error) {
-	var e entry
 	x, err := b.load(box)
 	if err != nil {
 		return nil, err
 	}
-	if i, ok := x.find(f.Slot); ok {
-		e = x.slots[i]
-	}
-	reply, size := &wire.Fetched{Slot: f.Slot}, 0
+	e := x.entry(f.Slot)
+	var parts []part
+	size := 0
 	for _, id := range f.Parts[:min(len(f.Parts), wire.MaxParts)] {
-		p := wire.Part{ID: id}
-		if e.holds(id, now.Unix()) {
-			if p.Data, err = b.store.Get(partKey(box, f.Slot, id)); err != nil {
-				return nil, err
-			}
-			if len(p.Data) != e.parts[e.part(id)].size {
-				return nil, errDamagedBox
-			}
+		p := e.held(id, now.Unix())
+		if p.size > wire.MaxData {
+			p.size = 0 // It can be fetched only in ranges.
 		}
-		if size += len(p.Data); size > wire.MaxData {
+		if size += p.size; size > wire.MaxData {
 			break
 		}
-		reply.Parts = append(reply.Parts, p)
+		parts = append(parts, p)
+	}
+	return b.readParts(box, f.Slot, parts)
+}
+
+func (b *Boxes) readParts(box wire.Name, slot wire.SlotID, parts []part) (*wire.Fetched, error) {
+	reply := &wire.Fetched{Slot: slot}
+	for _, p := range parts {
+		data, err := b.readPart(box, slot, p, 0, p.size)
+		if err != nil {
+			return nil, err
+		}
+		reply.Parts = append(reply.Parts, wire.Part{ID: p.id, Data: data})
 	}
 	return reply, nil
 }

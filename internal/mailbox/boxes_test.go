@@ -18,7 +18,7 @@ func TestCheckInReadsWhatTheSenderLacks(t *testing.T) {
 	b := newTestBoxes(t, &MemStore{}, 0)
 	first, second := deposit(testBox, 1, 5, 100), deposit(testBox, 2, 1, 100)
 	first.Notify = true
-	if r := b.CheckIn(epoch, testBox, first, Ample()); r.Notice == nil || !reflect.DeepEqual(r.Notice.Slot, first.Slot) {
+	if r := b.CheckIn(epoch, testBox, first, Ample()); !reflect.DeepEqual(r.Notice, &wire.Notice{Slot: first.Slot}) {
 		t.Fatalf("notice = %+v", r.Notice)
 	}
 	second.Have, second.Follows = []wire.Position{{Slot: first.Slot.ID(), Counter: 4}}, wire.Incarnation{9}
@@ -232,7 +232,7 @@ func TestAnHonestMailboxIsNeverConvicted(t *testing.T) {
 			backups  = []*MemStore{{}}
 			now      = epoch
 			b        *Boxes
-			receipts []wire.Receipt
+			receipts []*wire.Receipt
 		)
 		restart := func(disk *MemStore) {
 			var err error
@@ -242,15 +242,21 @@ func TestAnHonestMailboxIsNeverConvicted(t *testing.T) {
 			}
 		}
 		restart(store.MemStore)
-		checkIn := func(t *rapid.T) {
+		request := func(t *rapid.T) {
 			c := deposit(testBox, rapid.IntRange(0, 2).Draw(t, "device"), rapid.Uint64Range(0, 8).Draw(t, "counter"),
 				rapid.IntRange(1, 2).Draw(t, "head"), newPart(rapid.IntRange(0, 2).Draw(t, "part"), 30))
-			if len(receipts) > 0 {
+			probe := wire.NewProbe([16]byte{byte(len(receipts))}, receipts...)
+			if c.Nonce = probe.Nonce(); len(receipts) > 0 {
 				c.Follows = rapid.SampledFrom(receipts).Draw(t, "follows").Incarnation
 			}
-			room := rapid.SampledFrom([]Room{Ample(), Ample(), Ample(), {Write: true}, {}}).Draw(t, "room")
-			reply, ok := b.CheckIn(now, testBox, c, room).Reply.(*wire.CheckedIn)
-			if !ok {
+			var reply *wire.CheckedIn
+			if rapid.Bool().Draw(t, "read only") {
+				reply, _ = b.Read(now, testBox, c.Read())
+			} else {
+				room := rapid.SampledFrom([]Room{Ample(), Ample(), Ample(), {Write: true}, {}}).Draw(t, "room")
+				reply, _ = b.CheckIn(now, testBox, c, room).Reply.(*wire.CheckedIn)
+			}
+			if reply == nil {
 				return
 			}
 			for _, s := range reply.Slots {
@@ -259,14 +265,15 @@ func TestAnHonestMailboxIsNeverConvicted(t *testing.T) {
 				}
 			}
 			for _, old := range receipts {
-				if reply.Receipt.Contradicts(&old) || old.Incarnation == reply.Receipt.Incarnation && !reply.Receipt.Covers(&old) {
+				convicts := reply.Receipt.Contradicts(old) || probe.ShowsStale(old, &reply.Receipt)
+				if convicts || old.Incarnation == reply.Receipt.Incarnation && !reply.Receipt.Covers(old) {
 					t.Fatalf("%+v does not follow %+v", reply.Receipt, old)
 				}
 			}
-			receipts = append(receipts, reply.Receipt)
+			receipts = append(receipts, &reply.Receipt)
 		}
 		t.Repeat(map[string]func(*rapid.T){
-			"a": checkIn, "b": checkIn, "c": checkIn, "d": checkIn, "e": checkIn,
+			"a": request, "b": request, "c": request, "d": request, "e": request, "f": request, "g": request,
 			"clock": func(t *rapid.T) {
 				now = now.Add(rapid.SampledFrom([]time.Duration{-500 * day, -8 * day, 8 * day, 500 * day}).Draw(t, "days"))
 			},

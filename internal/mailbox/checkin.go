@@ -45,10 +45,10 @@ func (r Room) byteLimit() wire.Limit {
 // Ample is Room that limits nothing.
 func Ample() Room { return Room{Write: true, NewBox: true, Head: math.MaxInt32, Parts: math.MaxInt32} }
 
-// Result is the outcome of a check-in.
+// Result is the outcome of a check-in or an upload.
 type Result struct {
-	Reply  wire.Message // a *wire.CheckedIn or a *wire.Refusal, always
-	Notice *wire.Notice // for the box's other watchers, or nil
+	Reply  wire.Message // its answer or a *wire.Refusal, always
+	Notice wire.Message // for the box's other watchers, or nil
 	Err    error        // the storage failure behind a refusal
 	Limit  wire.Limit   // what kept out the deposit, or some of its parts
 
@@ -105,10 +105,21 @@ func (b *Boxes) CheckIn(now time.Time, box wire.Name, c *wire.CheckIn, room Room
 			return r
 		}
 	}
-	reply, err := b.read(now.Unix(), box, x, c, !r.Wrote)
+	// The sender is shown its own slot only if that is not the one that it sent.
+	request := c.Read()
+	request.Have = slices.DeleteFunc(slices.Clone(c.Have), func(p wire.Position) bool { return p.Slot == request.Own })
+	if r.Wrote {
+		request.Have = append(request.Have, wire.Position{Slot: request.Own, Counter: c.Slot.Counter})
+	}
+	reply, err := b.show(now, box, x, request)
 	if err != nil {
 		r.Reply, r.Err = refusal(wire.RefusedStorage), err
 		return r
+	}
+	for _, id := range c.Keep {
+		if x.entry(request.Own).held(id, now.Unix()).size == 0 {
+			reply.Missing = append(reply.Missing, id)
+		}
 	}
 	r.Reply, reply.Limit = reply, r.Limit
 	return r
@@ -146,10 +157,7 @@ func (b *Boxes) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, roo
 		}
 	}
 	before, count := e.partBytes(), len(e.parts)
-	allowed, limit := b.quota, wire.LimitQuota
-	if room.Parts < b.quota-before {
-		allowed, limit = before+room.Parts, room.byteLimit()
-	}
+	allowed, limit := b.roomForParts(e, room)
 	partWrites, turnedAway := replaceParts(now, box, e, c, allowed)
 	if writes = append(writes, partWrites...); turnedAway {
 		r.Limit = limit
@@ -162,10 +170,20 @@ func (b *Boxes) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, roo
 	if err := b.apply(writes); err != nil {
 		return fail(err)
 	}
-	if c.Notify {
+	if c.Notify && c.Brief {
+		r.Notice = &wire.Changed{Position: wire.Position{Slot: e.id(), Counter: e.counter}}
+	} else if c.Notify {
 		r.Notice = &wire.Notice{Slot: c.Slot}
 	}
 	return r
+}
+
+// roomForParts returns how many bytes of parts the slot may come to hold, and the limit that says so.
+func (b *Boxes) roomForParts(e *entry, room Room) (int, wire.Limit) {
+	if held := e.partBytes(); room.Parts < b.quota-held {
+		return held + room.Parts, room.byteLimit()
+	}
+	return b.quota, wire.LimitQuota
 }
 
 // replaceParts drops the parts that c does not keep, then takes each upload
@@ -174,7 +192,7 @@ func replaceParts(now int64, box wire.Name, e *entry, c *wire.CheckIn, limit int
 	e.parts = slices.DeleteFunc(e.parts, func(p part) bool {
 		drop := !slices.Contains(c.Keep, p.id)
 		if drop {
-			writes = append(writes, Write{Key: partKey(box, e.id(), p.id), Frees: p.size})
+			writes = append(writes, p.deletions(box, e.id())...)
 		}
 		return drop
 	})
@@ -185,44 +203,19 @@ func replaceParts(now int64, box wire.Name, e *entry, c *wire.CheckIn, limit int
 		// The old contents go even if the new do not fit, so that Missing tells
 		// the writer that they were not taken.
 		if i := e.part(up.ID); i >= 0 {
-			writes = append(writes, Write{Key: partKey(box, e.id(), up.ID), Frees: e.parts[i].size})
+			writes = append(writes, e.parts[i].deletions(box, e.id())...)
 			e.parts = slices.Delete(e.parts, i, i+1)
 		}
 		if e.partBytes()+len(up.Data) <= limit {
-			e.parts = append(e.parts, part{up.ID, item{now, len(up.Data)}})
+			p := part{id: up.ID, item: item{now, len(up.Data)}}
+			if p.size <= wire.MaxBacklogPart {
+				p.counter = e.counter
+			}
+			e.parts = append(e.parts, p)
 			writes = append(writes, Write{Key: partKey(box, e.id(), up.ID), Value: up.Data})
 		} else {
 			turnedAway = true
 		}
 	}
 	return writes, turnedAway
-}
-
-// read builds the reply to c from x, with the sender's own slot if asked.
-func (b *Boxes) read(now int64, box wire.Name, x *index, c *wire.CheckIn, withOwn bool) (*wire.CheckedIn, error) {
-	reply := &wire.CheckedIn{Receipt: wire.Receipt{
-		Box: box, Incarnation: b.incarnation(x), Follows: c.Follows, Marks: make([]wire.Mark, len(x.slots)),
-	}}
-	for i := range x.slots {
-		e := &x.slots[i]
-		reply.Receipt.Marks[i] = wire.Mark{Slot: e.id(), Counter: e.counter, Digest: e.digest}
-		send := !slices.ContainsFunc(c.Have, func(p wire.Position) bool { return p.Slot == e.id() && p.Counter >= e.counter })
-		if e.key == c.Slot.Key {
-			send = withOwn
-			for _, id := range c.Keep {
-				if !e.holds(id, now) {
-					reply.Missing = append(reply.Missing, id)
-				}
-			}
-		}
-		if send {
-			s, err := b.slot(box, e, now)
-			if err != nil {
-				return nil, err
-			}
-			reply.Slots = append(reply.Slots, s)
-		}
-	}
-	reply.Receipt.Sign(b.key)
-	return reply, nil
 }

@@ -15,7 +15,7 @@ func (b *Boxes) erase(now int64, box wire.Name, x *index) (writes []Write, err e
 		e := &x.slots[i]
 		e.parts = slices.DeleteFunc(e.parts, func(p part) bool {
 			if !p.live(now) {
-				writes = append(writes, Write{Key: partKey(box, e.id(), p.id), Frees: p.size})
+				writes = append(writes, p.deletions(box, e.id())...)
 			}
 			return !p.live(now)
 		})

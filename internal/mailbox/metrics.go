@@ -11,6 +11,7 @@ import (
 type metrics struct {
 	written, unchanged, full, malformed, failed prometheus.Counter
 	newBoxes, missing, fetchedBytes, swept      prometheus.Counter
+	reads, uploadedBytes                        prometheus.Counter
 	seconds                                     prometheus.Histogram
 }
 
@@ -27,15 +28,17 @@ func newMetrics(s *Service, r prometheus.Registerer) (*metrics, error) {
 	}
 	checkIns := prometheus.NewCounterVec(prometheus.CounterOpts{Name: prefix + "checkins_total", Help: "Check-ins, by result."}, []string{"result"})
 	m := &metrics{
-		written:      checkIns.WithLabelValues("written"),
-		unchanged:    checkIns.WithLabelValues("unchanged"),
-		full:         checkIns.WithLabelValues("full"),
-		malformed:    checkIns.WithLabelValues("malformed"),
-		failed:       checkIns.WithLabelValues("failed"),
-		newBoxes:     counter("boxes_created_total", "Boxes created."),
-		missing:      counter("parts_missing_total", "Parts that a writer was told are not held."),
-		fetchedBytes: counter("fetched_bytes_total", "Bytes of parts sent to readers."),
-		swept:        counter("boxes_swept_total", "Boxes that the expiry sweep trimmed or deleted."),
+		written:       checkIns.WithLabelValues("written"),
+		unchanged:     checkIns.WithLabelValues("unchanged"),
+		full:          checkIns.WithLabelValues("full"),
+		malformed:     checkIns.WithLabelValues("malformed"),
+		failed:        checkIns.WithLabelValues("failed"),
+		newBoxes:      counter("boxes_created_total", "Boxes created."),
+		missing:       counter("parts_missing_total", "Parts that a writer was told are not held."),
+		fetchedBytes:  counter("fetched_bytes_total", "Bytes of parts sent to readers."),
+		reads:         counter("reads_total", "Reads of a box, which write nothing."),
+		uploadedBytes: counter("uploaded_bytes_total", "Bytes of parts taken in ranges."),
+		swept:         counter("boxes_swept_total", "Boxes that the expiry sweep trimmed or deleted."),
 		seconds: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "checkin_seconds", Help: "Time to answer a check-in, fsync included.",
 			Buckets: prometheus.ExponentialBuckets(250e-6, 2, 14),
@@ -87,8 +90,13 @@ func (m *metrics) checkedIn(r *Result, took time.Duration) {
 	}
 }
 
-func (m *metrics) fetched(f *wire.Fetched) {
-	for _, p := range f.Parts {
-		m.fetchedBytes.Add(float64(len(p.Data)))
+func (m *metrics) fetched(reply wire.Message) {
+	switch reply := reply.(type) {
+	case *wire.Range:
+		m.fetchedBytes.Add(float64(len(reply.Data)))
+	case *wire.Fetched:
+		for _, p := range reply.Parts {
+			m.fetchedBytes.Add(float64(len(p.Data)))
+		}
 	}
 }

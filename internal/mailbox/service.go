@@ -166,9 +166,23 @@ func (s *Service) Serve(c server.Client, request wire.Message) wire.Message {
 	}
 	switch m := request.(type) {
 	case *wire.CheckIn:
-		return s.checkIn(c, m)
+		began := time.Since(s.started)
+		r := s.write(c, func(room Room) Result { return s.boxes.CheckIn(s.config.Now(), c.Channel(), m, room) })
+		s.metrics.checkedIn(&r, time.Since(s.started)-began)
+		return r.Reply
+	case *wire.Upload:
+		r := s.write(c, func(room Room) Result { return s.boxes.Upload(s.config.Now(), c.Channel(), m, room) })
+		if r.Wrote {
+			s.metrics.uploadedBytes.Add(float64(len(m.Data)))
+		}
+		return r.Reply
+	case *wire.ReadBox:
+		s.metrics.reads.Inc()
+		return s.locked(c, func() (wire.Message, error) { return s.boxes.Read(s.config.Now(), c.Channel(), m) })
 	case *wire.Fetch:
-		return s.fetch(c, m)
+		return s.fetch(c, func() (wire.Message, error) { return s.boxes.Fetch(s.config.Now(), c.Channel(), m) })
+	case *wire.FetchRange:
+		return s.fetch(c, func() (wire.Message, error) { return s.boxes.FetchRange(s.config.Now(), c.Channel(), m) })
 	}
 	return refusal(wire.RefusedMalformed)
 }
@@ -182,9 +196,9 @@ func growStack(i int) byte {
 	return frame[i]
 }
 
-func (s *Service) checkIn(c server.Client, m *wire.CheckIn) wire.Message {
-	box, source, began := c.Channel(), c.Source(), time.Since(s.started)
-	var r Result
+// write makes a change to c's box, within the room that c has.
+func (s *Service) write(c server.Client, change func(Room) Result) (r Result) {
+	box, source := c.Channel(), c.Source()
 	// The lock is held until the write is durable, so no reply for this box, not
 	// even one that writes nothing, can show what a crash might still undo.
 	s.locks.with(box, func() {
@@ -192,7 +206,7 @@ func (s *Service) checkIn(c server.Client, m *wire.CheckIn) wire.Message {
 		if !source.Exempt() {
 			room = s.sources.limit(time.Since(s.started), source, room)
 		}
-		if r = s.boxes.CheckIn(s.config.Now(), box, m, room); r.Notice != nil {
+		if r = change(room); r.Notice != nil {
 			c.Notify(r.Notice)
 		}
 		s.mend(box, r.Err, c)
@@ -202,22 +216,26 @@ func (s *Service) checkIn(c server.Client, m *wire.CheckIn) wire.Message {
 	}
 	c.Spend(r.Index)
 	s.logRefusal(source, r.Limit)
-	s.metrics.checkedIn(&r, time.Since(s.started)-began)
-	return r.Reply
+	return r
 }
 
-func (s *Service) fetch(c server.Client, m *wire.Fetch) wire.Message {
-	box := c.Channel()
-	reply, err := s.boxes.Fetch(s.config.Now(), box, m)
-	if err != nil {
-		// Without the lock, a part that has just been replaced looks like damage.
-		s.locks.with(box, func() {
-			reply, err = s.boxes.Fetch(s.config.Now(), box, m)
-			s.mend(box, err, c)
-		})
-	}
-	if err != nil {
-		return refusal(wire.RefusedStorage)
+// locked answers while no write to c's box is under way.
+func (s *Service) locked(c server.Client, answer func() (wire.Message, error)) (reply wire.Message) {
+	s.locks.with(c.Channel(), func() {
+		var err error
+		if reply, err = answer(); err != nil {
+			reply = refusal(wire.RefusedStorage)
+		}
+		s.mend(c.Channel(), err, c)
+	})
+	return reply
+}
+
+// fetch answers without waiting for a write, if it can. It signs nothing, so it may.
+func (s *Service) fetch(c server.Client, answer func() (wire.Message, error)) wire.Message {
+	reply, err := answer()
+	if err != nil { // Without the lock, a part that has just been changed looks like damage.
+		reply = s.locked(c, answer)
 	}
 	s.metrics.fetched(reply)
 	return reply

@@ -124,10 +124,13 @@ func TestEverythingReleasedSurvivesAPowerCut(t *testing.T) {
 	for device := range 6 {
 		wg.Go(func() {
 			for counter := uint64(1); !done.Load(); counter++ {
-				request := probe
+				var request wire.Message = probe
 				if device%2 == 1 {
-					request = deposit(testBox, device, counter, 500)
-					request.Notify = true
+					c := deposit(testBox, device, counter, 500)
+					c.Notify, c.Nonce = true, wire.Nonce{1}
+					request = c
+				} else if device > 0 {
+					request = &wire.ReadBox{Nonce: wire.Nonce{1}}
 				}
 				reply := s.Serve(c, request).(*wire.CheckedIn)
 				mu.Lock()

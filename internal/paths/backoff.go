@@ -3,6 +3,7 @@ package paths
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/transport"
@@ -67,14 +68,17 @@ func jitter(low, high time.Duration) time.Duration {
 	return low + rand.N(high-low+1)
 }
 
+// lastingRefusals are those that only a person can put right.
+var lastingRefusals = []wire.RefusalCode{wire.RefusedVersion, wire.RefusedOutdated, wire.RefusedToken}
+
 // retryAfter returns the least wait that err calls for.
 func retryAfter(err error) time.Duration {
 	refused, ok := errors.AsType[*transport.RefusedError](err)
 	switch {
 	case !ok:
 		return 0
-	case refused.RetryAfter == 0 && (refused.Code == wire.RefusedVersion || refused.Code == wire.RefusedToken):
-		return spareBackoff / 2 // only a person can put these right
+	case refused.RetryAfter == 0 && slices.Contains(lastingRefusals, refused.Code):
+		return spareBackoff / 2
 	}
 	return min(refused.RetryAfter, maxRetryAfter)
 }

@@ -148,7 +148,8 @@ func hint(err error) string {
 	if refused, ok := errors.AsType[*transport.RefusedError](err); ok {
 		switch refused.Code {
 		case wire.RefusedVersion:
-			// No server is older than version 1.
+			return "the server is older than this device: ask its operator to upgrade it, or list another"
+		case wire.RefusedOutdated:
 			return "the server is newer than this device: upgrade keystead here"
 		case wire.RefusedToken:
 			return "this server is private: ask its operator for the token, and put it in the server list"

@@ -12,6 +12,8 @@ const (
 	// At each heartbeat an idle device tests one connection, so that within 30 s
 	// it replaces those that a NAT has forgotten.
 	heartbeat = 25 * time.Second
+	// busyBeat is the bytes between heartbeats that can have built a queue on a slow link.
+	busyBeat = 2 * slowRate
 	// pingEvery is well within the time for which a server keeps a silent client.
 	pingEvery = 20 * time.Minute
 )
@@ -36,8 +38,10 @@ func (m *Manager) beat() {
 			next = s
 		}
 	}
-	if next != nil {
-		next.test()
+	carried := m.carried.Load()
+	busy := carried-m.beatAt > busyBeat
+	if m.beatAt = carried; next != nil {
+		next.test(busy)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keystead.example/keystead/internal/direct"
@@ -41,6 +42,10 @@ type Config struct {
 	// may block, which stops that path's reads, and it owns the message. It may
 	// call any method of the Manager but Close.
 	Handle func(Event)
+	// Opening, if set, is called as Handle is, once a server has proved its key and
+	// a round trip before Up. Send works from then on, and what is sent during the
+	// call leaves with Hello. Up or Down follows.
+	Opening func(path wire.Path, roundTrip time.Duration)
 }
 
 // Event is one of three things. Up carries the *wire.Welcome, or nil on a
@@ -62,19 +67,21 @@ type Info struct {
 
 // Manager keeps one device's paths. Only Close and Diagnose ever wait.
 type Manager struct {
-	config Config
-	log    *slog.Logger
-	dialer transport.Dialer
-	direct *direct.Endpoint
-	ctx    context.Context // ends when the Manager stops
-	stop   context.CancelFunc
-	wg     sync.WaitGroup
+	config  Config
+	log     *slog.Logger
+	dialer  transport.Dialer
+	direct  *direct.Endpoint
+	ctx     context.Context // ends when the Manager stops
+	stop    context.CancelFunc
+	wg      sync.WaitGroup
+	carried atomic.Int64 // bytes of all sessions, which share the device's link
 
 	mu        sync.Mutex
 	closed    bool
 	wanted    map[wire.Path]*route
 	leaving   map[wire.Path]*route // unwanted, but with events still to deliver
 	heartbeat *time.Timer
+	beatAt    int64     // carried, at the last heartbeat
 	recovered time.Time // when an outage of all paths last ended
 }
 
@@ -135,8 +142,8 @@ func (m *Manager) Searches() bool { return m.direct.Searches() }
 func (m *Manager) Need(need direct.Need, again bool) { m.direct.SetNeed(need, again) }
 
 // Send queues a copy of message, or drops it if the path is down. Packets are
-// best effort, and small ones overtake large ones. Each CheckIn and Fetch is
-// sent in order unless Down follows.
+// best effort, and small ones overtake large ones. Each request is sent unless
+// Down follows, in order, except that all else overtakes an Upload.
 func (m *Manager) Send(path wire.Path, message wire.Message) {
 	if path.Role == wire.Direct {
 		if packet, ok := message.(*wire.Packet); ok {
@@ -160,7 +167,7 @@ func (m *Manager) session(path wire.Path) *session {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if r := m.wanted[path]; r != nil {
-		return r.session
+		return cmp.Or(r.session, r.opening)
 	}
 	return nil
 }

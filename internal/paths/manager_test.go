@@ -176,7 +176,7 @@ func TestDiagnose(t *testing.T) {
 		w.servers[1].down.Store(true)
 		w.servers[2].silent.Store(true)
 		w.servers[3].tls = w.servers[0].tls
-		w.servers[4].refusal.Store(&wire.Refusal{Code: wire.RefusedVersion})
+		w.servers[4].refusal.Store(&wire.Refusal{Code: wire.RefusedOutdated})
 		w.servers[5].refusal.Store(&wire.Refusal{Code: wire.RefusedToken})
 		checks := w.Diagnose(t.Context())
 		for i, want := range []string{"listed key", "blocks the port", "frozen", "out of date", "upgrade keystead here", "token", "turned off"} {

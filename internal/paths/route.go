@@ -1,6 +1,7 @@
 package paths
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -22,6 +23,7 @@ type route struct {
 
 	// Guarded by m.mu.
 	session *session
+	opening *session // one that the server has yet to welcome
 	err     error
 	trouble trouble
 	idle    idleLimit
@@ -67,10 +69,10 @@ func (r *route) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		since := time.Now()
 		s, err := r.dial(ctx)
-		if s != nil {
+		if err == nil {
 			err = r.serve(ctx, s)
 			since = time.Now()
-		} else if ctx.Err() != nil {
+		} else if s == nil && ctx.Err() != nil {
 			return
 		}
 		delay := r.failed(err)
@@ -117,6 +119,7 @@ func (r *route) hear(message wire.Message) {
 	}
 }
 
+// dial returns a session if Opening was due, even with an error.
 func (r *route) dial(ctx context.Context) (*session, error) {
 	m := r.m
 	m.mu.Lock()
@@ -133,25 +136,44 @@ func (r *route) dial(ctx context.Context) (*session, error) {
 	)
 	go func() {
 		defer close(done)
-		conn, err = m.dialer.Connect(attempt, r.path.Server, r.path.Channel)
+		conn, err = m.dialer.Open(attempt, r.path.Server)
 	}()
 	<-done
 	if err != nil {
 		return nil, err
 	}
 
+	s := newSession(conn, &m.carried)
+	err = r.join(attempt, s)
+
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if ctx.Err() != nil {
-		_ = conn.Close()
-		return nil, ctx.Err()
+	r.opening = nil
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		s.fail(err)
+		return s, err
 	}
 	if r.err != nil && m.count(r.path.Role).roleUp == 0 {
 		m.outageEnded(r)
 	}
 	m.log.Debug("path up", "role", r.path.Role.String(), "addr", r.path.Server.Addr)
-	r.session, r.err = newSession(conn), nil
-	return r.session, nil
+	r.session, r.err = s, nil
+	return s, nil
+}
+
+// join sends Hello with the device's first messages, and waits for Welcome.
+func (r *route) join(ctx context.Context, s *session) error {
+	m := r.m
+	s.outbox.Gather(func() {
+		s.send(transport.Hello(r.path.Server, r.path.Channel))
+		m.mu.Lock()
+		r.opening = s
+		m.mu.Unlock()
+		if m.config.Opening != nil && m.ctx.Err() == nil {
+			m.config.Opening(r.path, s.conn.RTT)
+		}
+	})
+	return s.conn.AwaitWelcome(ctx, s)
 }
 
 // failed records the end of a dial or session, and returns the back-off.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,12 +19,17 @@ const (
 	// pongWithin how long that Ping may. Both grow with the round trip.
 	pingAfter  = 2 * time.Second
 	pongWithin = 3 * time.Second
-	// A Ping may sit behind up to maxInFlight bytes on a link as slow as slowRate.
-	maxInFlight = 128 << 10
-	slowRate    = 16 << 10
-	replySize   = 4 << 10
+	// A Ping may sit behind up to maxQueued bytes, of this connection and the
+	// device's others, on a link as slow as slowRate: 64 kbit/s, less headers.
+	maxQueued = 96 << 10
+	slowRate  = 7 << 10
+	// A link that carries fastLink bytes while a Ping is out is not what holds it up.
+	fastLink  = 512 << 10
+	replySize = 4 << 10
+	// callSize is a message so small that testing the connection would cost as much again.
+	callSize = 256
 	// writePiece is how much is written between notes of progress.
-	writePiece = 32 << 10
+	writePiece = 16 << 10
 	// receiveRate bounds the messages a second that one server can make a
 	// device handle. Honest bulk comes in few, large messages.
 	receiveRate = 10000
@@ -36,24 +42,28 @@ var (
 
 // session is one connection to a server, and the judge of whether it is alive.
 type session struct {
-	conn   *transport.Conn
-	outbox *transport.Outbox
+	conn    *transport.Conn
+	outbox  *transport.Outbox
+	carried *atomic.Int64 // by all of the device's sessions
 
-	mu       sync.Mutex
-	err      error
-	timer    *time.Timer
-	due      time.Time // when timer should fire; zero while the server owes nothing
-	heard    time.Time
-	written  time.Time
-	tested   time.Time // by the heartbeat
-	pinged   bool
-	moved    time.Time // when the Ping was queued, or bulk last made way for it
-	inFlight int       // bytes written since heard
-	reading  bool      // false while Handle holds up the reader, and so any Pong
+	mu        sync.Mutex
+	err       error
+	timer     *time.Timer
+	due       time.Time // when timer should fire; zero while the server owes nothing
+	heard     time.Time
+	written   time.Time
+	tested    time.Time // by the heartbeat
+	pinged    bool
+	onlyCalls bool               // since the timer was armed, nothing larger than callSize has been written
+	moved     time.Time          // when the Ping was queued, or bulk last made way for it
+	carriedAt int64              // carried, when the Ping was queued
+	progress  transport.Progress // when last looked at
+	inFlight  int                // bytes written since heard
+	reading   bool               // false while Handle holds up the reader, and so any Pong
 }
 
-func newSession(conn *transport.Conn) *session {
-	s := &session{conn: conn, heard: time.Now(), written: time.Now()}
+func newSession(conn *transport.Conn, carried *atomic.Int64) *session {
+	s := &session{conn: conn, carried: carried, heard: time.Now(), written: time.Now()}
 	s.outbox = transport.NewOutbox(s, s.fail)
 	s.timer = time.AfterFunc(time.Hour, s.check)
 	s.timer.Stop()
@@ -106,7 +116,7 @@ func (s *session) receive(ctx context.Context, deliver func(wire.Message)) error
 				farewell = &transport.RefusedError{Refusal: *message}
 			}
 			deliver(message)
-		case *wire.Packet, *wire.CheckedIn, *wire.Notice, *wire.Fetched:
+		case *wire.Packet, *wire.CheckedIn, *wire.Notice, *wire.Changed, *wire.Fetched, *wire.Range, *wire.Uploaded:
 			deliver(message)
 		default:
 			s.fail(fmt.Errorf("%w: unexpected %T", wire.ErrMalformed, message))
@@ -128,6 +138,7 @@ func (s *session) setReading(reading bool) error {
 func (s *session) Read(p []byte) (int, error) {
 	n, err := s.conn.Read(p)
 	if n > 0 {
+		s.carried.Add(int64(n))
 		s.mu.Lock()
 		s.heard, s.pinged, s.inFlight = time.Now(), false, 0
 		if !s.due.IsZero() {
@@ -148,7 +159,9 @@ func (s *session) Write(p []byte) (written int, err error) {
 		// A small reply to something just heard needs no proof that the connection lives.
 		if s.inFlight += len(piece); s.due.IsZero() && (s.inFlight > replySize || s.written.Sub(s.heard) > pingAfter/2) {
 			s.arm(pingAfter + 2*s.conn.RTT)
+			s.onlyCalls = true
 		}
+		s.onlyCalls = s.onlyCalls && len(piece) <= callSize
 		if written > 0 { // a dead connection soon stops taking bulk
 			s.moved = s.written
 		}
@@ -156,6 +169,7 @@ func (s *session) Write(p []byte) (written int, err error) {
 		var n int
 		n, err = s.conn.Write(piece)
 		written += n
+		s.carried.Add(int64(n))
 	}
 	return written, err
 }
@@ -170,7 +184,26 @@ func (s *session) arm(d time.Duration) {
 
 // patience needs s.mu.
 func (s *session) patience() time.Duration {
-	return pongWithin + 2*s.conn.RTT + time.Duration(min(s.inFlight, maxInFlight))*time.Second/slowRate
+	queued := int64(s.inFlight)
+	if meanwhile := s.carried.Load() - s.carriedAt; meanwhile < fastLink {
+		queued += meanwhile
+	}
+	return pongWithin + 2*s.conn.RTT + time.Duration(min(queued, maxQueued))*time.Second/slowRate
+}
+
+// moving reports whether the kernel has seen progress that reads and writes do not
+// show yet: a part of a TLS record, or its own backlog draining. It needs s.mu.
+func (s *session) moving() bool {
+	last := s.progress
+	s.progress = s.conn.Progress()
+	return s.progress.Received > last.Received || s.progress.Pending && s.progress.Acked > last.Acked
+}
+
+// callArrived reports whether all that is unanswered is a call for an absent peer, which
+// has reached the server's machine. It needs s.mu.
+func (s *session) callArrived() bool {
+	p := s.conn.Progress()
+	return s.onlyCalls && p.Acked > 0 && !p.Pending
 }
 
 // probe sends a Ping, unless one is outstanding.
@@ -179,6 +212,7 @@ func (s *session) probe() {
 	already := s.pinged
 	if !already {
 		s.pinged, s.moved = true, time.Now()
+		s.carriedAt, s.progress = s.carried.Load(), s.conn.Progress()
 		s.arm(s.patience())
 	}
 	s.mu.Unlock()
@@ -193,12 +227,17 @@ func (s *session) check() {
 	late, left := time.Since(s.due), s.patience()-time.Since(s.moved)
 	switch {
 	case s.due.IsZero() || late < 0: // answered or re-armed as the timer fired
+	case !s.pinged && s.callArrived():
+		s.due, s.inFlight = time.Time{}, 0
 	case !s.pinged:
 		act = s.probe
 	case left > 0:
 		s.arm(left)
 	case !s.reading || late > time.Second: // the Pong may be here, unread
 		s.arm(time.Second)
+	case s.moving():
+		s.moved = time.Now()
+		s.arm(s.patience())
 	default:
 		act = func() { s.fail(errSilent) }
 	}
@@ -232,13 +271,14 @@ func (s *session) pingOverdue() bool { return s.lastTested().IsZero() }
 // owesPing needs s.mu.
 func (s *session) owesPing() bool { return !s.pinged && time.Since(s.written) > pingEvery }
 
-// test checks an idle connection as cheaply as it can.
-func (s *session) test() {
+// test checks an idle connection as cheaply as it can. The kernel's test is too
+// hasty for a link that is busy.
+func (s *session) test(busy bool) {
 	s.mu.Lock()
 	s.tested = time.Now()
 	overdue := s.owesPing()
 	s.mu.Unlock()
-	if overdue || !s.conn.Nudge() {
+	if overdue || busy || !s.conn.Nudge() {
 		s.probe()
 	}
 }

@@ -40,13 +40,22 @@ func (t *trouble) hear(role wire.Role, message wire.Message) {
 		if !errors.Is(t.err, errNotMailbox) {
 			t.set(&transport.RefusedError{Refusal: *m})
 		}
+	case *wire.Uploaded:
+		t.deposited(m.Limit, true)
 	case *wire.CheckedIn:
-		_, bulk := errors.AsType[*bulkRefused](t.err)
-		if m.Limit != 0 {
-			t.set(&bulkRefused{m.Limit})
-		} else if !bulk || len(m.Missing) == 0 {
-			t.set(nil)
+		if !m.ReadOnly {
+			t.deposited(m.Limit, len(m.Missing) == 0)
 		}
+	}
+}
+
+// deposited takes note of the answer to a write. Whole says that no part is left waiting for room.
+func (t *trouble) deposited(limit wire.Limit, whole bool) {
+	_, bulk := errors.AsType[*bulkRefused](t.err)
+	if limit != 0 {
+		t.set(&bulkRefused{limit})
+	} else if !bulk || whole {
+		t.set(nil)
 	}
 }
 

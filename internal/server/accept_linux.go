@@ -74,7 +74,7 @@ func (a *acceptor) setOptions(fd int) error {
 	limits := &a.server.limits
 	// These only save work and memory, so a kernel may lack them.
 	_ = set(unix.TCP_DEFER_ACCEPT, int(limits.HandshakeTimeout.Seconds())) // wake for the ClientHello
-	_ = set(unix.TCP_NOTSENT_LOWAT, 4*chunkSize)                           // keep a backlog in the fair queue
+	_ = set(unix.TCP_NOTSENT_LOWAT, chunkSize)                             // keep a backlog in the fair queue
 	_ = set(unix.TCP_QUICKACK, 0)                                          // the answer to ClientHello acknowledges it
 	_ = set(unix.TCP_USER_TIMEOUT, int(2*limits.StallTimeout.Milliseconds()))
 	return set(unix.TCP_NODELAY, 1)

@@ -6,7 +6,7 @@ import "keystead.example/keystead/internal/wire"
 type Handler interface {
 	// Quota is the figure that Welcome announces.
 	Quota() uint32
-	// Serve answers a *wire.CheckIn or a *wire.Fetch, and may keep it. It runs
+	// Serve answers one of the requests of package wire, and may keep it. It runs
 	// on a goroutine of its own and may block, as for a group commit. One
 	// connection's requests are served one at a time, so replies are in order.
 	// A nil reply sends nothing. A Refusal other than RefusedFull also ends the

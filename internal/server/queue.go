@@ -3,6 +3,8 @@ package server
 import (
 	"slices"
 	"sync"
+
+	"keystead.example/keystead/internal/wire"
 )
 
 // fromServer is the lane of the server's own messages, which are never dropped.
@@ -30,7 +32,8 @@ func (ch *chunk) add(b []byte) (rest []byte) {
 
 // queue holds the frames that wait for one connection. While the connection
 // keeps up they are copied straight into one chunk. Past that, each sender has
-// a lane, and lanes take turns frame by frame. An empty queue holds no memory.
+// a lane, and lanes take turns frame by frame. Within a lane, small packets go
+// first. An empty queue holds no memory.
 type queue struct {
 	ready   *chunk // older than everything in lanes
 	current []byte // the rest of the frame that is being written
@@ -42,6 +45,7 @@ type lane struct {
 	from   uint32
 	size   int
 	frames [][]byte
+	small  int // how many of them, at the front, are small packets
 }
 
 func cost(frame []byte) int { return len(frame) + frameOverhead }
@@ -108,8 +112,19 @@ func (q *queue) push(from uint32, frame []byte) (ok bool, displaced int) {
 		q.lanes = append(q.lanes, lane{from: from})
 		l = &q.lanes[len(q.lanes)-1]
 	}
-	l.frames, l.size = append(l.frames, frame), want
+	at := len(l.frames)
+	if from != fromServer && isSmall(frame) {
+		at = l.small
+		l.small++
+	}
+	l.frames, l.size = slices.Insert(l.frames, at, frame), want
 	return true, displaced
+}
+
+func isSmall(packet []byte) bool {
+	h, _ := wire.ParseHeader(packet) // The server has made this frame.
+	p, _ := wire.DecodePacket(packet[h.Size:])
+	return len(p.Data) <= wire.SmallPacket
 }
 
 func (q *queue) longest() (longest *lane) {
@@ -125,6 +140,7 @@ func (q *queue) dropNewest(l *lane) {
 	last := len(l.frames) - 1
 	l.size -= cost(l.frames[last])
 	l.frames = slices.Delete(l.frames, last, last+1)
+	l.small = min(l.small, last)
 	q.lanes = slices.DeleteFunc(q.lanes, func(l lane) bool { return l.size == 0 })
 }
 
@@ -150,7 +166,7 @@ func (q *queue) nextFrame() {
 	l := q.lanes[0]
 	q.current, q.size = l.frames[0], cost(l.frames[0])
 	l.frames[0] = nil
-	l.frames, l.size = l.frames[1:], l.size-q.size
+	l.frames, l.size, l.small = l.frames[1:], l.size-q.size, max(l.small-1, 0)
 	if q.lanes = slices.Delete(q.lanes, 0, 1); l.size > 0 {
 		q.lanes = append(q.lanes, l)
 	} else if len(q.lanes) == 0 {

@@ -45,14 +45,18 @@ func TestQueueKeepsOrderBoundsAndCount(t *testing.T) {
 			pop(random.IntN(1 + 3*int(seed%10)))
 		}
 		pop(maxQueue)
-		last := map[uint32]uint32{}
+		last, lastLarge := map[uint32]uint32{}, map[uint32]uint32{}
 		for ; stream.Len() > 0; kept-- {
 			p := must(wire.Read(&stream)).(*wire.Packet)
 			serial := binary.BigEndian.Uint32(p.Data)
-			if serial <= last[p.Peer] {
+			mayBeOvertaken := p.Peer != fromServer && len(p.Data) > wire.SmallPacket
+			if serial <= lastLarge[p.Peer] || serial <= last[p.Peer] && !mayBeOvertaken {
 				t.Fatalf("frame %d after %d", serial, last[p.Peer])
 			}
-			if last[p.Peer] = serial; p.Peer == fromServer {
+			if mayBeOvertaken {
+				lastLarge[p.Peer] = serial
+			}
+			if last[p.Peer] = max(last[p.Peer], serial); p.Peer == fromServer {
 				own--
 			}
 		}
@@ -76,5 +80,28 @@ func TestFullQueueMakesRoomAtTheLongestLane(t *testing.T) {
 	}
 	if ok, displaced := q.push(4, make([]byte, 2000)); !ok || displaced == 0 {
 		t.Errorf("a newcomer's packet: queued %v, displacing %d", ok, displaced)
+	}
+}
+
+func TestSmallPacketWaitsOnlyForTheFrameBeingWritten(t *testing.T) {
+	var q queue
+	var stream bytes.Buffer
+	push := func(size int) { q.push(1, wire.Append(nil, &wire.Packet{Data: make([]byte, size)})) }
+	pop := func() {
+		ch := q.pop()
+		stream.Write(ch.buf[:ch.n])
+	}
+	push(chunkSize)
+	push(wire.SmallPacket + 1)
+	pop()
+	push(wire.SmallPacket)
+	push(1)
+	for q.bytes() > 0 {
+		pop()
+	}
+	for _, want := range []int{chunkSize, wire.SmallPacket, 1, wire.SmallPacket + 1} {
+		if got := len(must(wire.Read(&stream)).(*wire.Packet).Data); got != want {
+			t.Errorf("got %d bytes, want %d", got, want)
+		}
 	}
 }

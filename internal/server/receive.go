@@ -80,7 +80,7 @@ func (c *conn) throttle(b *batch) bool {
 func (c *conn) consume(data []byte, b *batch) (rest []byte, next wire.Header, blocked bool) {
 	for len(data) > 0 && !c.closing.Load() {
 		h, err := wire.ParseHeader(data)
-		if err == nil && isRequest(h.Type) && c.channel != nil && c.server.handler == nil {
+		if err == nil && h.Type.IsRequest() && c.channel != nil && c.server.handler == nil {
 			c.refuse(wire.RefusedMalformed, c.server.metrics.closed.notMailbox)
 			break
 		}
@@ -92,7 +92,7 @@ func (c *conn) consume(data []byte, b *batch) (rest []byte, next wire.Header, bl
 		if h.Size == 0 || len(data) < size {
 			return data, h, false
 		}
-		if isRequest(h.Type) && c.mustWait() || (isRequest(h.Type) || b.cost > maxUnpaid) && c.throttle(b) {
+		if h.Type.IsRequest() && c.mustWait() || (h.Type.IsRequest() || b.cost > maxUnpaid) && c.throttle(b) {
 			return data, h, true
 		}
 		b.cost, c.waited = b.cost+frameCost, false
@@ -112,10 +112,8 @@ func (c *conn) expects(t wire.Type) bool {
 	if c.channel == nil {
 		return t == wire.TypeHello
 	}
-	return t == wire.TypePacket || t == wire.TypePing || isRequest(t)
+	return t == wire.TypePacket || t == wire.TypePing || t.IsRequest()
 }
-
-func isRequest(t wire.Type) bool { return t == wire.TypeCheckIn || t == wire.TypeFetch }
 
 // extend adds data to the unused input, in a buffer at most twice that size.
 func (c *conn) extend(data []byte) []byte {
@@ -187,10 +185,10 @@ func (c *conn) handle(h wire.Header, frame []byte, b *batch) error {
 	case *wire.Ping:
 		c.enqueue(c.outbound(&wire.Pong{}))
 		b.touch(c)
-	case *wire.CheckIn:
+	case *wire.CheckIn, *wire.ReadBox, *wire.Upload: // These may wait for a commit.
 		b.cost += requestCost
 		c.startRequest(m, len(frame), c.server.checkIns)
-	case *wire.Fetch:
+	case *wire.Fetch, *wire.FetchRange:
 		b.cost += requestCost
 		c.startRequest(m, len(frame), c.server.fetches)
 	}
@@ -200,7 +198,12 @@ func (c *conn) handle(h wire.Header, frame []byte, b *batch) error {
 func (c *conn) hello(m *wire.Hello, b *batch) {
 	s := c.server
 	if m.Version != wire.Version {
-		c.refuse(wire.RefusedVersion, s.metrics.refused.version)
+		// Version 1 knows no other code for this, and takes it to mean that it must be upgraded.
+		why := s.metrics.refused.oldClient
+		if m.Version > wire.Version {
+			why = s.metrics.refused.version
+		}
+		c.refuse(wire.RefusedVersion, why)
 		return
 	}
 	// Tokens are looked up by hash, so that timing says nothing about them.

@@ -51,8 +51,14 @@ func TestFramesArriveWholeAndInOrderHoweverTheyAreCut(t *testing.T) {
 				a.write(stream[:n])
 				stream = stream[n:]
 			}
-			for i, want := range sent {
-				if got := next[*wire.Packet](b); got.Peer != 1 || !bytes.Equal(got.Data, want.Data) {
+			for len(sent) > 0 {
+				// The next is the oldest, or else the oldest of the small ones.
+				got, i := next[*wire.Packet](b), 0
+				if !bytes.Equal(got.Data, sent[0].Data) {
+					i = max(0, slices.IndexFunc(sent, func(p *wire.Packet) bool { return len(p.Data) <= wire.SmallPacket }))
+				}
+				want := sent[i]
+				if sent = slices.Delete(sent, i, i+1); got.Peer != 1 || !bytes.Equal(got.Data, want.Data) {
 					t.Fatalf("packet %d of %d bytes came as %d others", i, len(want.Data), len(got.Data))
 				}
 			}
@@ -137,7 +143,8 @@ func TestRefusalsSayWhy(t *testing.T) {
 		}{
 			{nil, wire.Append(nil, hello(1)), wire.RefusedToken},
 			{nil, wire.Append(nil, &wire.Hello{Version: wire.Version, Token: "on"}), wire.RefusedToken},
-			{nil, wire.Append(nil, &wire.Hello{Version: 2}), wire.RefusedVersion},
+			{nil, wire.Append(nil, &wire.Hello{Version: 1}), wire.RefusedVersion},
+			{nil, wire.Append(nil, &wire.Hello{Version: wire.Version + 1}), wire.RefusedVersion},
 			{nil, nil, wire.RefusedMalformed},
 			{good, good, wire.RefusedMalformed},
 			{good, []byte{99}, wire.RefusedMalformed},

@@ -11,7 +11,7 @@ import (
 // Write sends p as small TLS records in one write to the socket. A server keeps
 // a buffer the size of the largest record for as long as the connection lasts.
 func (c *Conn) Write(p []byte) (int, error) {
-	if len(p) <= wire.RecordSize {
+	if len(p) <= wire.RecordSize && !c.cork.holds() {
 		return c.Conn.Write(p)
 	}
 	c.cork.hold(len(p) + len(p)/32)
@@ -29,13 +29,19 @@ func (c *Conn) Write(p []byte) (int, error) {
 // cork sits under TLS and gathers its records into fewer writes.
 type cork struct {
 	net.Conn
-	// greeting holds every write until the next read, so that Hello shares a
-	// packet with the end of the handshake.
-	greeting bool
+	// handshaking holds every write until the next read. The last of them is
+	// left for Conn.Write, so that Hello shares its packet.
+	handshaking bool
 
 	mu   sync.Mutex // TLS also writes while reading, to answer a key update
 	on   bool
 	held []byte
+}
+
+func (c *cork) holds() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.held) > 0
 }
 
 func (c *cork) hold(size int) {
@@ -57,7 +63,7 @@ func (c *cork) release() (err error) {
 func (c *cork) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.on && !c.greeting {
+	if !c.on && !c.handshaking {
 		return c.Conn.Write(p)
 	}
 	c.held = append(c.held, p...)
@@ -65,7 +71,7 @@ func (c *cork) Write(p []byte) (int, error) {
 }
 
 func (c *cork) Read(p []byte) (int, error) {
-	if c.greeting {
+	if c.handshaking {
 		if err := c.release(); err != nil {
 			return 0, err
 		}

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -55,7 +56,9 @@ func (e *RefusedError) Error() string {
 	case wire.RefusedBusy:
 		return "the server is busy"
 	case wire.RefusedVersion:
-		return fmt.Sprintf("the server does not speak protocol version %d", wire.Version)
+		return fmt.Sprintf("the server is too old for protocol version %d: upgrade keystead-server there", wire.Version)
+	case wire.RefusedOutdated:
+		return fmt.Sprintf("the server no longer speaks protocol version %d: upgrade Keystead on this device", wire.Version)
 	case wire.RefusedToken:
 		return "the server did not accept the access token"
 	case wire.RefusedFull:
@@ -69,11 +72,11 @@ func (e *RefusedError) Error() string {
 	}
 }
 
-// Conn is a connection that a server has welcomed.
+// Conn is a connection to a server that has proved its key.
 type Conn struct {
 	*tls.Conn
-	Welcome *wire.Welcome
-	RTT     time.Duration // of Hello
+	Welcome *wire.Welcome // nil until AwaitWelcome has succeeded
+	RTT     time.Duration // of the TLS handshake
 	Proxied bool
 	cork    *cork
 	socket  net.Conn
@@ -96,6 +99,27 @@ func (c *Conn) Close() error {
 // Connect dials a server, checks its key and joins a channel. Its errors are
 // of type *Error.
 func (d Dialer) Connect(ctx context.Context, server wire.Server, channel wire.Name) (*Conn, error) {
+	c, err := d.Open(ctx, server)
+	if err != nil {
+		return nil, err
+	}
+	// A failure shows in the read that follows, and a refusal there says more.
+	_, _ = c.Write(wire.Append(nil, Hello(server, channel)))
+	if err := c.AwaitWelcome(ctx, c); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Hello returns the first message of a connection.
+func Hello(server wire.Server, channel wire.Name) *wire.Hello {
+	return &wire.Hello{Version: wire.Version, Channel: channel, Token: server.Token}
+}
+
+// Open dials a server and checks its key. The caller then writes Hello, and
+// whatever else is ready, which leaves with the end of the handshake. Its errors
+// are of type *Error.
+func (d Dialer) Open(ctx context.Context, server wire.Server) (*Conn, error) {
 	target, wsURL, err := endpoint(server.Addr)
 	if err != nil {
 		return nil, &Error{StageTCP, err}
@@ -122,7 +146,7 @@ func (d Dialer) Connect(ctx context.Context, server wire.Server, channel wire.Na
 		stage, err = StageWebSocket, c.upgrade(ctx, wsURL)
 	}
 	if err == nil {
-		stage, err = c.greet(ctx, server, channel)
+		stage, err = StageTLS, c.handshake(ctx, server.Key)
 	}
 	if !interrupt() {
 		err = fmt.Errorf("no answer: %w", ctx.Err())
@@ -169,20 +193,23 @@ func hostPort(u *url.URL) string {
 	return net.JoinHostPort(u.Hostname(), "80")
 }
 
-func (c *Conn) greet(ctx context.Context, server wire.Server, channel wire.Name) (Stage, error) {
-	c.cork = &cork{Conn: c.carrier, greeting: true}
-	c.Conn = tls.Client(c.cork, wire.ClientTLS(server.Key))
-	if err := c.HandshakeContext(context.WithoutCancel(ctx)); err != nil {
-		_ = c.cork.release() // the alert, which tells the operator of a wrongly listed key
-		return StageTLS, err
-	}
-	hello := &wire.Hello{Version: wire.Version, Channel: channel, Token: server.Token}
-	if _, err := c.Conn.Write(wire.Append(nil, hello)); err != nil {
-		return StageHello, err
-	}
+func (c *Conn) handshake(ctx context.Context, key wire.Key) error {
+	c.cork = &cork{Conn: c.carrier, handshaking: true}
+	c.Conn = tls.Client(c.cork, wire.ClientTLS(key))
 	start := time.Now()
-	answer, err := wire.Read(c.Conn)
-	c.RTT, c.cork.greeting = time.Since(start), false
+	err := c.HandshakeContext(context.WithoutCancel(ctx))
+	c.RTT, c.cork.handshaking = time.Since(start), false
+	if err != nil {
+		_ = c.cork.release() // the alert, which tells the operator of a wrongly listed key
+	}
+	return err
+}
+
+// AwaitWelcome reads the answer to Hello through r, which is c or wraps it.
+// On failure it closes c, and returns an *Error.
+func (c *Conn) AwaitWelcome(ctx context.Context, r io.Reader) error {
+	interrupt := context.AfterFunc(ctx, func() { _ = c.socket.Close() })
+	answer, err := wire.Read(r)
 	switch answer := answer.(type) {
 	case *wire.Welcome:
 		c.Welcome = answer
@@ -192,5 +219,12 @@ func (c *Conn) greet(ctx context.Context, server wire.Server, channel wire.Name)
 	default:
 		err = errors.New("the server did not answer Hello")
 	}
-	return StageHello, err
+	if !interrupt() {
+		err = fmt.Errorf("no answer: %w", ctx.Err())
+	}
+	if err != nil {
+		_ = c.Close()
+		return &Error{StageHello, err}
+	}
+	return nil
 }

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// SmallPacket is the most data in a Packet that overtakes larger ones.
-	SmallPacket = 16 << 10
+	// batchSize bounds the frames that are gathered into one write.
+	batchSize = 16 << 10
 	// laneLimit bounds the bytes waiting in each lane.
 	laneLimit = 8 << 20
 )
@@ -23,6 +23,7 @@ var ErrBacklog = errors.New("the server is not reading requests")
 const (
 	laneSmall = iota
 	laneRequest
+	laneUpload
 	laneBulk
 	lanes
 )
@@ -47,7 +48,7 @@ func NewOutbox(w io.Writer, fail func(error)) *Outbox { return &Outbox{w: w, fai
 // IsBulk reports whether smaller messages may overtake m.
 func IsBulk(m wire.Message) bool {
 	p, ok := m.(*wire.Packet)
-	return ok && len(p.Data) > SmallPacket
+	return ok && len(p.Data) > wire.SmallPacket
 }
 
 // Put queues a copy of m. A full queue drops a Packet, and fails on a request,
@@ -55,8 +56,10 @@ func IsBulk(m wire.Message) bool {
 func (o *Outbox) Put(m wire.Message) {
 	lane := laneSmall
 	switch m.(type) {
-	case *wire.CheckIn, *wire.Fetch:
+	case *wire.CheckIn, *wire.ReadBox, *wire.Fetch, *wire.FetchRange:
 		lane = laneRequest
+	case *wire.Upload:
+		lane = laneUpload
 	default:
 		if IsBulk(m) {
 			lane = laneBulk
@@ -75,9 +78,19 @@ func (o *Outbox) Put(m wire.Message) {
 		}
 	}
 	o.mu.Unlock()
-	if full && lane == laneRequest {
+	if full && (lane == laneRequest || lane == laneUpload) {
 		o.abandon(ErrBacklog)
 	}
+}
+
+// Gather runs f on an Outbox that has had no message yet, and writes nothing
+// until it returns, so that what is put meanwhile can share a packet.
+func (o *Outbox) Gather(f func()) {
+	o.mu.Lock()
+	o.idle = make(chan struct{})
+	o.mu.Unlock()
+	f()
+	go o.write()
 }
 
 func (o *Outbox) abandon(err error) {
@@ -105,7 +118,7 @@ func (o *Outbox) next() (batch []byte) {
 			switch {
 			case batch == nil:
 				batch = frame
-			case len(batch)+len(frame) > SmallPacket:
+			case len(batch)+len(frame) > batchSize:
 				return batch
 			default:
 				batch = append(batch, frame...)

@@ -10,7 +10,8 @@ import (
 )
 
 // limitUnsent keeps the backlog in the Outbox, where a small message can
-// overtake it, and not in megabytes of socket buffer. Failure costs only that.
+// overtake it, and not in the socket's buffer. What is left there takes
+// two seconds at 64 kbit/s. Failure costs only that.
 func limitUnsent(conn net.Conn) {
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
@@ -18,7 +19,7 @@ func limitUnsent(conn net.Conn) {
 	}
 	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 64<<10)
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 16<<10)
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -22,6 +23,8 @@ func run(b byte, n int) []byte { return bytes.Repeat([]byte{b}, n) }
 func examples() map[string]Message {
 	slot := Slot{Key(run(0xa1, 32)), 300, [32]byte(run(0xd1, 32)), [64]byte(run(0x51, 64)), []byte("head")}
 	slotID, part := SlotID(run(0xa1, 8)), PartID(run(0xb1, 8))
+	have, follows := []Position{{slotID, 7}}, Incarnation(run(0xf1, 16))
+	nonce, sig := Nonce(run(0x91, 32)), [64]byte(run(0x52, 64))
 	return map[string]Message{
 		"hello":        &Hello{Version, Name(run(0xc1, 32)), "tok"},
 		"welcome-ipv4": &Welcome{Version, netip.MustParseAddrPort("192.0.2.1:443"), 1 << 24},
@@ -33,14 +36,21 @@ func examples() map[string]Message {
 		"packet-empty": &Packet{},
 		"ping":         &Ping{},
 		"pong":         &Pong{},
-		"check-in":     &CheckIn{slot, []PartID{part}, []Part{{part, []byte("data")}}, []Position{{slotID, 7}}, Incarnation(run(0xf1, 16)), true},
+		"check-in":     &CheckIn{slot, []PartID{part}, []Part{{part, []byte("data")}}, have, follows, nonce, 300, true, false},
 		"checked-in": &CheckedIn{
-			Receipt{Name(run(0xc1, 32)), Incarnation(run(0xe1, 16)), Incarnation(run(0xf1, 16)), []Mark{slot.Mark()}, [64]byte(run(0x52, 64))},
-			[]Slot{slot}, []PartID{part}, 0,
+			Receipt{Name(run(0xc1, 32)), Incarnation(run(0xe1, 16)), follows, nonce, 1000, []Mark{slot.Mark()}, sig},
+			[]Slot{slot}, []Fetched{{slotID, []Part{{part, []byte("data")}}}}, []Extent{{part, 4}}, []PartID{part}, false, 0,
 		},
-		"notice":  &Notice{slot},
-		"fetch":   &Fetch{slotID, []PartID{part}},
-		"fetched": &Fetched{slotID, []Part{{part, []byte("data")}, {ID: part}}},
+		"read-box":      &ReadBox{slotID, have, follows, nonce, 300},
+		"changed":       &Changed{have[0]},
+		"upload":        &Upload{slotID, part, 8192, sig, []byte("data")},
+		"uploaded":      &Uploaded{Extent{part, 8196}, 0},
+		"uploaded-full": &Uploaded{Extent{part, 8192}, LimitQuota},
+		"fetch-range":   &FetchRange{slotID, part, 8192, 16384},
+		"range":         &Range{slotID, part, 8192, 8196, []byte("data")},
+		"notice":        &Notice{slot},
+		"fetch":         &Fetch{slotID, []PartID{part}},
+		"fetched":       &Fetched{slotID, []Part{{part, []byte("data")}, {ID: part}}},
 	}
 }
 
@@ -91,6 +101,7 @@ func TestVectors(t *testing.T) {
 
 func TestLargestMessagesFitAndLargerDoNot(t *testing.T) {
 	const top = ^uint64(0)
+	full, backlog := Extent{Size: MaxPart}, []Fetched{{Parts: []Part{{Data: run(1, MaxBacklog)}}}}
 	slot := Slot{Counter: top, Head: run(1, MaxHead)}
 	ids, parts := make([]PartID, MaxParts), make([]Part, MaxParts)
 	for i := range parts {
@@ -106,7 +117,9 @@ func TestLargestMessagesFitAndLargerDoNot(t *testing.T) {
 		&Refusal{RefusedBusy, time.Duration(^uint32(0)) * time.Millisecond, LimitBox},
 		&Packet{^uint32(0), run(1, MaxData)},
 		&CheckIn{Slot: slot, Keep: ids, Upload: parts, Have: have},
-		&CheckedIn{Receipt{Marks: marks}, slots, ids, LimitQuota},
+		&CheckedIn{Receipt{Time: top, Marks: marks}, slots, backlog, slices.Repeat([]Extent{full}, MaxParts), ids, true, LimitQuota},
+		&Changed{have[0]}, &ReadBox{Have: have, Backlog: MaxBacklog}, &Upload{Offset: MaxPart, Data: run(1, MaxData)}, &Uploaded{full, LimitBox},
+		&FetchRange{Offset: MaxPart, Length: MaxData}, &Range{Offset: MaxPart, Size: MaxPart, Data: run(1, MaxData)},
 		&Notice{slot}, &Fetch{Parts: ids}, &Fetched{Parts: parts},
 	} {
 		frame := Append(nil, m)
@@ -121,6 +134,8 @@ func TestLargestMessagesFitAndLargerDoNot(t *testing.T) {
 		&Fetch{Parts: make([]PartID, MaxParts+1)},
 		&CheckIn{Upload: []Part{{Data: run(1, MaxData)}, {Data: run(1, 1)}}},
 		&CheckIn{Have: make([]Position, MaxSlots+1)},
+		&Upload{Offset: MaxPart + 1},
+		&FetchRange{Length: MaxData + 1},
 		&CheckedIn{Slots: make([]Slot, MaxSlots+1)},
 	} {
 		if _, err := Decode(Append(nil, m)); !errors.Is(err, ErrMalformed) {
@@ -177,8 +192,8 @@ func TestReadTakesMemoryOnlyAsBytesArrive(t *testing.T) {
 }
 
 func TestHelloOfAnotherVersionCanBeRefusedByName(t *testing.T) {
-	m, err := Decode([]byte{byte(TypeHello), 3, 2, 0xff, 0xff})
-	if err != nil || !reflect.DeepEqual(m, &Hello{Version: 2}) {
+	m, err := Decode([]byte{byte(TypeHello), 3, Version + 1, 0xff, 0xff})
+	if err != nil || !reflect.DeepEqual(m, &Hello{Version: Version + 1}) {
 		t.Errorf("got %#v, %v", m, err)
 	}
 }

@@ -68,7 +68,26 @@ func (d *decoder) message(t Type) Message {
 	case TypeFetch:
 		return &Fetch{d.id(), d.partIDs()}
 	case TypeFetched:
-		return &Fetched{d.id(), d.parts()}
+		return new(d.fetched())
+	case TypeReadBox:
+		m := &ReadBox{Own: d.id(), Have: d.positions()}
+		d.fill(m.Follows[:])
+		d.fill(m.Nonce[:])
+		m.Backlog = uint32(d.uint(MaxBacklog))
+		return m
+	case TypeUpload:
+		m := &Upload{Slot: d.id(), Part: d.id(), Offset: d.offset()}
+		d.fill(m.Sig[:])
+		m.Data = d.bytes(MaxData)
+		return m
+	case TypeUploaded:
+		return &Uploaded{d.extent(), d.limit()}
+	case TypeFetchRange:
+		return &FetchRange{d.id(), d.id(), d.offset(), uint32(d.uint(MaxData))}
+	case TypeChanged:
+		return &Changed{d.position()}
+	case TypeRange:
+		return &Range{d.id(), d.id(), d.offset(), d.offset(), d.bytes(MaxData)}
 	}
 	panic("wire: ParseHeader let an unknown type through")
 }
@@ -91,10 +110,10 @@ func (d *decoder) packet() Packet {
 }
 
 func (d *decoder) checkIn() *CheckIn {
-	m := &CheckIn{Slot: d.slot(), Keep: d.partIDs(), Upload: d.parts()}
-	m.Have = list(d, MaxSlots, func() Position { return Position{d.id(), d.uint(math.MaxUint64)} })
+	m := &CheckIn{Slot: d.slot(), Keep: d.partIDs(), Upload: d.parts(), Have: d.positions()}
 	d.fill(m.Follows[:])
-	m.Notify = d.uint(1) == 1
+	d.fill(m.Nonce[:])
+	m.Backlog, m.Notify, m.Brief = uint32(d.uint(MaxBacklog)), d.flag(), d.flag()
 	return m
 }
 
@@ -104,10 +123,14 @@ func (d *decoder) checkedIn() *CheckedIn {
 	d.fill(r.Box[:])
 	d.fill(r.Incarnation[:])
 	d.fill(r.Follows[:])
+	d.fill(r.Nonce[:])
+	r.Time = d.uint(math.MaxUint64)
 	r.Marks = list(d, MaxSlots, func() Mark { return Mark{d.id(), d.uint(math.MaxUint64), d.id()} })
 	d.fill(r.Sig[:])
 	m.Slots = list(d, MaxSlots, d.slot)
-	m.Missing, m.Limit = d.partIDs(), d.limit()
+	m.Backlog = list(d, MaxSlots, d.fetched)
+	m.Held = list(d, MaxParts, d.extent)
+	m.Missing, m.ReadOnly, m.Limit = d.partIDs(), d.flag(), d.limit()
 	return m
 }
 
@@ -120,6 +143,13 @@ func (d *decoder) limit() Limit {
 	d.require(l != 0)
 	return l
 }
+
+func (d *decoder) positions() []Position { return list(d, MaxSlots, d.position) }
+func (d *decoder) position() Position    { return Position{d.id(), d.uint(math.MaxUint64)} }
+func (d *decoder) fetched() Fetched      { return Fetched{d.id(), d.parts()} }
+func (d *decoder) flag() bool            { return d.uint(1) == 1 }
+func (d *decoder) offset() uint32        { return uint32(d.uint(MaxPart)) }
+func (d *decoder) extent() Extent        { return Extent{d.id(), d.offset()} }
 
 func (d *decoder) slot() (s Slot) {
 	d.fill(s.Key[:])

@@ -77,9 +77,36 @@ func (e *encoder) body(m Message) Type {
 		e.partIDs(m.Parts)
 		return TypeFetch
 	case *Fetched:
-		e.raw(m.Slot[:])
-		e.parts(m.Parts)
+		e.fetched(m)
 		return TypeFetched
+	case *ReadBox:
+		e.raw(m.Own[:])
+		e.positions(m.Have)
+		e.raw(m.Follows[:])
+		e.raw(m.Nonce[:])
+		e.uint(uint64(m.Backlog))
+		return TypeReadBox
+	case *Upload:
+		e.place(m.Slot, m.Part, m.Offset)
+		e.raw(m.Sig[:])
+		e.bytes(m.Data)
+		return TypeUpload
+	case *Uploaded:
+		e.extent(m.Extent)
+		e.limit(m.Limit)
+		return TypeUploaded
+	case *FetchRange:
+		e.place(m.Slot, m.Part, m.Offset)
+		e.uint(uint64(m.Length))
+		return TypeFetchRange
+	case *Range:
+		e.place(m.Slot, m.Part, m.Offset)
+		e.uint(uint64(m.Size))
+		e.bytes(m.Data)
+		return TypeRange
+	case *Changed:
+		e.position(m.Position)
+		return TypeChanged
 	}
 	panic("wire: not a message")
 }
@@ -88,17 +115,12 @@ func (e *encoder) checkIn(m *CheckIn) {
 	e.slot(&m.Slot)
 	e.partIDs(m.Keep)
 	e.parts(m.Upload)
-	e.count(len(m.Have))
-	for i := range m.Have {
-		e.raw(m.Have[i].Slot[:])
-		e.uint(m.Have[i].Counter)
-	}
+	e.positions(m.Have)
 	e.raw(m.Follows[:])
-	if m.Notify {
-		e.byte(1)
-	} else {
-		e.byte(0)
-	}
+	e.raw(m.Nonce[:])
+	e.uint(uint64(m.Backlog))
+	e.flag(m.Notify)
+	e.flag(m.Brief)
 }
 
 func (e *encoder) checkedIn(m *CheckedIn) {
@@ -106,6 +128,8 @@ func (e *encoder) checkedIn(m *CheckedIn) {
 	e.raw(r.Box[:])
 	e.raw(r.Incarnation[:])
 	e.raw(r.Follows[:])
+	e.raw(r.Nonce[:])
+	e.uint(r.Time)
 	e.count(len(r.Marks))
 	for i := range r.Marks {
 		e.raw(r.Marks[i].Slot[:])
@@ -117,14 +141,59 @@ func (e *encoder) checkedIn(m *CheckedIn) {
 	for i := range m.Slots {
 		e.slot(&m.Slots[i])
 	}
+	e.count(len(m.Backlog))
+	for i := range m.Backlog {
+		e.fetched(&m.Backlog[i])
+	}
+	e.count(len(m.Held))
+	for _, x := range m.Held {
+		e.extent(x)
+	}
 	e.partIDs(m.Missing)
+	e.flag(m.ReadOnly)
 	e.limit(m.Limit)
+}
+
+func (e *encoder) flag(set bool) {
+	if set {
+		e.byte(1)
+	} else {
+		e.byte(0)
+	}
 }
 
 func (e *encoder) limit(l Limit) {
 	if l != 0 {
 		e.byte(byte(l))
 	}
+}
+
+func (e *encoder) positions(have []Position) {
+	e.count(len(have))
+	for _, p := range have {
+		e.position(p)
+	}
+}
+
+func (e *encoder) position(p Position) {
+	e.raw(p.Slot[:])
+	e.uint(p.Counter)
+}
+
+func (e *encoder) fetched(m *Fetched) {
+	e.raw(m.Slot[:])
+	e.parts(m.Parts)
+}
+
+func (e *encoder) place(slot SlotID, part PartID, offset uint32) {
+	e.raw(slot[:])
+	e.raw(part[:])
+	e.uint(uint64(offset))
+}
+
+func (e *encoder) extent(x Extent) {
+	e.raw(x.Part[:])
+	e.uint(uint64(x.Size))
 }
 
 func (e *encoder) slot(s *Slot) {

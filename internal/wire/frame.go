@@ -23,7 +23,18 @@ const (
 	TypeNotice
 	TypeFetch
 	TypeFetched
+	TypeReadBox
+	TypeUpload
+	TypeUploaded
+	TypeFetchRange
+	TypeRange
+	TypeChanged
 )
+
+// IsRequest reports whether frames of this type ask a mailbox for an answer.
+func (t Type) IsRequest() bool {
+	return t == TypeCheckIn || t == TypeReadBox || t == TypeUpload || t == TypeFetch || t == TypeFetchRange
+}
 
 const (
 	// MaxHeader is the longest that a frame's type and length can be.
@@ -39,17 +50,23 @@ var ErrMalformed = errors.New("malformed frame")
 
 // maxBody lets a reader refuse an oversized frame from its header alone.
 var maxBody = [...]int{
-	TypeHello:     maxHello,
-	TypeWelcome:   32,
-	TypeRefusal:   8,
-	TypePacket:    binary.MaxVarintLen32 + MaxData,
-	TypePing:      0,
-	TypePong:      0,
-	TypeCheckIn:   MaxData + MaxHead + 16<<10,
-	TypeCheckedIn: MaxFrame - MaxHeader,
-	TypeNotice:    MaxHead + 256,
-	TypeFetch:     16 + 8*MaxParts,
-	TypeFetched:   MaxData + 16 + 12*MaxParts,
+	TypeHello:      maxHello,
+	TypeWelcome:    32,
+	TypeRefusal:    8,
+	TypePacket:     binary.MaxVarintLen32 + MaxData,
+	TypePing:       0,
+	TypePong:       0,
+	TypeCheckIn:    MaxData + MaxHead + 16<<10,
+	TypeCheckedIn:  MaxFrame - MaxHeader,
+	TypeNotice:     MaxHead + 256,
+	TypeFetch:      16 + 8*MaxParts,
+	TypeFetched:    MaxData + 16 + 12*MaxParts,
+	TypeReadBox:    64 + 18*MaxSlots,
+	TypeUpload:     MaxData + 96,
+	TypeUploaded:   16,
+	TypeFetchRange: 32,
+	TypeRange:      MaxData + 32,
+	TypeChanged:    18,
 }
 
 // Header is the start of a frame.
@@ -66,7 +83,7 @@ func ParseHeader(b []byte) (Header, error) {
 		return Header{}, nil
 	}
 	t := Type(b[0])
-	if t < TypeHello || t > TypeFetched {
+	if t < TypeHello || int(t) >= len(maxBody) {
 		return Header{}, fmt.Errorf("%w: unknown type %d", ErrMalformed, t)
 	}
 	n, size := binary.Uvarint(b[1:min(len(b), MaxHeader)])

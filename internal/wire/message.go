@@ -8,7 +8,7 @@ import (
 )
 
 // Version is the version of the server protocol.
-const Version = 1
+const Version = 2
 
 // Limits of the server protocol.
 const (
@@ -16,8 +16,12 @@ const (
 	MaxData = 1 << 20
 	// MaxFrame bounds one encoded message.
 	MaxFrame = 2<<20 + 64<<10
+	// SmallPacket is the most data in a Packet that overtakes larger ones.
+	SmallPacket = 6 << 10
 	// MaxHead bounds a slot's head, which every reader downloads.
 	MaxHead = 128 << 10
+	// MaxBacklog bounds the parts that come unasked in a CheckedIn, and MaxBacklogPart each of them.
+	MaxBacklog, MaxBacklogPart = 32 << 10, 16 << 10
 	// MaxSlots bounds the slots of a box and the connections of a channel.
 	MaxSlots = 64
 	// MaxParts bounds the parts of one slot.
@@ -104,20 +108,62 @@ type CheckIn struct {
 	Upload  []Part      // contents for some of Keep, at most MaxData in all
 	Have    []Position  // slots at or below these counters are left out of the reply
 	Follows Incarnation // echoed in the receipt
+	Nonce   Nonce       // likewise
+	Backlog uint32      // as in ReadBox
 	Notify  bool        // tell watchers
+	Brief   bool        // by Changed, and not by Notice
 }
 
-// CheckedIn answers CheckIn once the write is durable. If the slot already held
-// an equal or higher counter nothing is written, and Slots has that slot too.
+// ReadBox asks for the box's slots and a receipt, and writes nothing. A mailbox
+// answers with a CheckedIn, which shows only what is durable.
+type ReadBox struct {
+	Own     SlotID      // the slot whose parts to list
+	Have    []Position  // slots at or below these counters are left out of the reply
+	Follows Incarnation // echoed in the receipt
+	Nonce   Nonce       // likewise
+	Backlog uint32      // room in the reply for small parts that are newer than Have
+}
+
+// Read returns the half of the check-in that only reads.
+func (c *CheckIn) Read() *ReadBox {
+	return &ReadBox{Own: c.Slot.ID(), Have: c.Have, Follows: c.Follows, Nonce: c.Nonce, Backlog: c.Backlog}
+}
+
+// Had returns the counter that Have gives for a slot, and whether it gives one.
+func (r *ReadBox) Had(slot SlotID) (counter uint64, listed bool) {
+	for _, p := range r.Have {
+		if p.Slot == slot {
+			counter, listed = max(counter, p.Counter), true
+		}
+	}
+	return counter, listed
+}
+
+// Has reports whether Have rules out a slot with this counter.
+func (r *ReadBox) Has(slot SlotID, counter uint64) bool {
+	had, listed := r.Had(slot)
+	return listed && had >= counter
+}
+
+// CheckedIn answers ReadBox, or CheckIn once the write is durable. If the slot already
+// held an equal or higher counter nothing is written, and Slots has that slot too.
 type CheckedIn struct {
 	Receipt Receipt
-	Slots   []Slot   // every other slot not ruled out by Have, expired ones too
-	Missing []PartID // those of Keep that the mailbox does not hold
-	Limit   Limit    // why some of Upload was not taken
+	Slots   []Slot // every other slot not ruled out by Have, expired ones too
+	// Backlog has, for some of Slots, every small part that a check-in has brought since
+	// the counter in Have. It saves a round trip, and promises nothing.
+	Backlog  []Fetched
+	Held     []Extent // the parts of the sender's slot
+	Missing  []PartID // those of Keep that the mailbox does not hold
+	ReadOnly bool     // it answers a ReadBox
+	Limit    Limit    // why some of Upload was not taken
 }
 
 // Notice tells a watcher of another connection's CheckIn that asked for it.
 type Notice struct{ Slot Slot }
+
+// Changed is a short notice. It is unsigned, and so only a reason to read the box.
+type Changed struct{ Position }
 
 // Fetch asks for parts of another slot. A mailbox answers each with a Fetched or a Refusal.
 type Fetch struct {
@@ -132,14 +178,20 @@ type Fetched struct {
 	Parts []Part
 }
 
-func (*Hello) message()     {}
-func (*Welcome) message()   {}
-func (*Refusal) message()   {}
-func (*Packet) message()    {}
-func (*Ping) message()      {}
-func (*Pong) message()      {}
-func (*CheckIn) message()   {}
-func (*CheckedIn) message() {}
-func (*Notice) message()    {}
-func (*Fetch) message()     {}
-func (*Fetched) message()   {}
+func (*Hello) message()      {}
+func (*Welcome) message()    {}
+func (*Refusal) message()    {}
+func (*Packet) message()     {}
+func (*Ping) message()       {}
+func (*Pong) message()       {}
+func (*CheckIn) message()    {}
+func (*CheckedIn) message()  {}
+func (*Notice) message()     {}
+func (*Fetch) message()      {}
+func (*Fetched) message()    {}
+func (*ReadBox) message()    {}
+func (*Upload) message()     {}
+func (*Uploaded) message()   {}
+func (*FetchRange) message() {}
+func (*Range) message()      {}
+func (*Changed) message()    {}

@@ -45,12 +45,24 @@ type Receipt struct {
 	Box         Name
 	Incarnation Incarnation
 	Follows     Incarnation // the incarnation that the client presented, or zero
+	Nonce       Nonce       // the one that the client sent
+	Time        uint64      // Unix milliseconds, which never go back within an incarnation
 	Marks       []Mark      // every slot, expired ones too, ascending by Slot
 	Sig         [64]byte
 }
 
+// Dated reports whether the receipt has a nonce or a time. Those of version 1,
+// which live on in proofs, have neither.
+func (r *Receipt) Dated() bool { return r.Time != 0 || r.Nonce != Nonce{} }
+
 func (r *Receipt) signed() []byte {
-	b := append(make([]byte, 0, 96+24*len(r.Marks)), "keystead v1 receipt\x00"...)
+	b := make([]byte, 0, 128+24*len(r.Marks))
+	if r.Dated() {
+		b = append(append(b, "keystead v2 receipt\x00"...), r.Nonce[:]...)
+		b = binary.BigEndian.AppendUint64(b, r.Time)
+	} else {
+		b = append(b, "keystead v1 receipt\x00"...)
+	}
 	b = append(append(append(b, r.Box[:]...), r.Incarnation[:]...), r.Follows[:]...)
 	for _, m := range r.Marks {
 		b = append(binary.BigEndian.AppendUint64(append(b, m.Slot[:]...), m.Counter), m.Digest[:]...)
@@ -92,14 +104,19 @@ func (r *Receipt) Covers(o *Receipt) bool {
 }
 
 // Contradicts reports whether no honest mailbox could have signed both receipts:
-// within one incarnation neither covers the other, or each of two incarnations
+// within one incarnation neither can be the later, or each of two incarnations
 // was alive after the other began.
 func (r *Receipt) Contradicts(o *Receipt) bool {
 	if r.Box != o.Box {
 		return false
 	}
 	if r.Incarnation == o.Incarnation {
-		return !r.Covers(o) && !o.Covers(r)
+		return !r.mayComeAfter(o) && !o.mayComeAfter(r)
 	}
 	return r.Follows == o.Incarnation && o.Follows == r.Incarnation
+}
+
+func (r *Receipt) mayComeAfter(o *Receipt) bool {
+	earlier := r.Time != 0 && r.Time < o.Time
+	return !earlier && r.Covers(o)
 }

@@ -2,7 +2,7 @@ package wire
 
 import "time"
 
-// Refusal answers Hello, CheckIn or Fetch when the server will not serve it.
+// Refusal answers Hello or a request when the server will not serve it.
 type Refusal struct {
 	Code       RefusalCode
 	RetryAfter time.Duration
@@ -14,13 +14,14 @@ type RefusalCode uint8
 
 // The reasons for a Refusal.
 const (
-	RefusedBusy RefusalCode = iota + 1
-	RefusedVersion
+	RefusedBusy    RefusalCode = iota + 1
+	RefusedVersion             // the server does not know the version in Hello
 	RefusedToken
 	RefusedMalformed
 	RefusedFull // a Limit was met; the connection stays open
 	RefusedDraining
-	RefusedStorage // the mailbox's store failed, or lost this box
+	RefusedStorage  // the mailbox's store failed, or lost this box
+	RefusedOutdated // the server knows the version in Hello, and no longer serves it
 )
 
 // Limit names what kept a mailbox from taking a deposit, or a part of one. Zero is none.

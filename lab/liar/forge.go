@@ -45,6 +45,14 @@ func (l *Liar) tamper(m wire.Message) wire.Message {
 		}
 	case *wire.Notice:
 		return &wire.Notice{Slot: l.tamperSlot(m.Slot)}
+	case *wire.Changed:
+		return l.forgeChange(m)
+	case *wire.Range:
+		if len(m.Data) > 0 {
+			lied := *m
+			lied.Data = l.flip(m.Data)
+			return &lied
+		}
 	case *wire.Fetched:
 		if slices.ContainsFunc(m.Parts, func(p wire.Part) bool { return len(p.Data) > 0 }) {
 			lied := &wire.Fetched{Slot: m.Slot}
@@ -59,6 +67,10 @@ func (l *Liar) tamper(m wire.Message) wire.Message {
 			lied.Slots = nil
 			for _, s := range m.Slots {
 				show(&lied, l.tamperSlot(s))
+			}
+			lied.Backlog = slices.Clone(m.Backlog)
+			for i := range lied.Backlog {
+				lied.Backlog[i] = *l.tamper(&m.Backlog[i]).(*wire.Fetched)
 			}
 			lied.Receipt.Sign(l.config.Key)
 			return &lied
@@ -96,11 +108,18 @@ func (l *Liar) forgeSlot(box wire.Name, model *wire.Slot) wire.Slot {
 	return wire.Slot{Key: model.Key, Counter: model.Counter + 1 + l.random.Uint64N(1000), Digest: sha256.Sum256(head), Sig: model.Sig, Head: head}
 }
 
+// forgeChange announces a deposit that nobody has made.
+func (l *Liar) forgeChange(model *wire.Changed) *wire.Changed {
+	return &wire.Changed{Position: wire.Position{Slot: model.Slot, Counter: model.Counter + 1 + l.random.Uint64N(1000)}}
+}
+
 // forge invents a message like model, which may be nil.
 func (l *Liar) forge(ch *channel, name wire.Name, model wire.Message) wire.Message {
 	switch m := model.(type) {
 	case *wire.Notice:
 		return &wire.Notice{Slot: l.forgeSlot(name, &m.Slot)}
+	case *wire.Changed:
+		return l.forgeChange(m)
 	case *wire.Packet:
 		return &wire.Packet{Peer: m.Peer, Data: l.forgeEnvelope(m.Data)}
 	}

@@ -24,7 +24,7 @@ type Behaviour string
 // The behaviours. Every liar greets its clients and answers pings at once.
 const (
 	// Replay sends old packets and notices again, and answers half of all
-	// check-ins with an earlier reply.
+	// check-ins and reads with an earlier reply.
 	Replay Behaviour = "replay"
 	// Withhold drops packets, notices and parts. Receipts stay true, but other
 	// slots are left out of replies or, in half of all boxes, shown as expired.
@@ -57,7 +57,7 @@ type Lie struct {
 	Behaviour   Behaviour
 	From, Until time.Time
 	// OneVictim makes a Stale mailbox lie only to the first device of each box
-	// that checks in during the lie.
+	// that reads or checks in during the lie.
 	OneVictim bool
 	// Rate is a Flood's messages a second over all connections; 0 means 4,000.
 	Rate int
@@ -119,7 +119,7 @@ type conn struct {
 	Conn
 	opened time.Time
 	side   int
-	slot   *wire.SlotID // nil until it has checked in
+	slot   *wire.SlotID // nil until it has checked in or read
 }
 
 type channel struct {
@@ -128,7 +128,6 @@ type channel struct {
 	old     []wire.Message
 	replies map[wire.SlotID]*wire.CheckedIn
 	sides   map[wire.SlotID]int
-	latest  map[wire.SlotID]wire.Slot
 	view    view
 }
 
@@ -206,7 +205,6 @@ func (l *Liar) channel(name wire.Name) *channel {
 			trait:   l.random.Uint64(),
 			replies: map[wire.SlotID]*wire.CheckedIn{},
 			sides:   map[wire.SlotID]int{},
-			latest:  map[wire.SlotID]wire.Slot{},
 		}
 		l.channels[name] = ch
 	}

@@ -87,8 +87,11 @@ func (w *world) packet(sender, to uint32) (*wire.Packet, []Delivery) {
 func (w *world) checkIn(device uint32) (truth, told *wire.CheckedIn) {
 	w.count++
 	request := &wire.CheckIn{Slot: wire.NewSlot(key(device), box, w.count, payload(device, w.count)), Notify: true}
-	reply := w.liar.CheckIn(w.now, Conn{box, device}, request, func(m *wire.CheckIn) wire.Message {
-		r := w.boxes.CheckIn(w.now, box, m, mailbox.Ample())
+	reply := w.liar.Serve(w.now, Conn{box, device}, request, func(m wire.Message) wire.Message {
+		if _, ok := m.(*wire.ReadBox); ok {
+			return w.honestRead(m)
+		}
+		r := w.boxes.CheckIn(w.now, box, m.(*wire.CheckIn), mailbox.Ample())
 		for other := uint32(1); other <= 4; other++ {
 			if other != device {
 				w.send(other, r.Notice)
@@ -98,6 +101,14 @@ func (w *world) checkIn(device uint32) (truth, told *wire.CheckedIn) {
 		return truth
 	})
 	return truth, w.send(device, reply)[0].Message.(*wire.CheckedIn)
+}
+
+func (w *world) honestRead(m wire.Message) wire.Message {
+	reply, err := w.boxes.Read(w.now, box, m.(*wire.ReadBox))
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return reply
 }
 
 // round has every device speak to every other, and returns what all were sent.
@@ -274,5 +285,24 @@ func TestWhatAMailboxDoesToAReply(t *testing.T) {
 func TestUnknownBehaviour(t *testing.T) {
 	if _, err := New(Config{Lies: []Lie{{Behaviour: "sulk"}}}); err == nil {
 		t.Fatal("no error")
+	}
+}
+
+func TestAStaleReadIsExposedByAProbeEvenIfBackdated(t *testing.T) {
+	for trait := range uint64(2) {
+		w := newWorld(t, wire.Mailbox, Lie{Behaviour: Stale}, 1, 2).begin()
+		w.liar.channel(box).trait = trait
+		read := func(device uint32, nonce wire.Nonce) *wire.Receipt {
+			w.now = w.now.Add(time.Second)
+			request := &wire.ReadBox{Own: wire.SlotID(key(device)[ed25519.SeedSize:]), Nonce: nonce}
+			return &w.liar.Serve(w.now, Conn{box, device}, request, w.honestRead).(*wire.CheckedIn).Receipt
+		}
+		w.checkIn(2)
+		peers := read(2, wire.Nonce{1})
+		probe := wire.NewProbe([16]byte{7}, peers)
+		stale := read(1, probe.Nonce())
+		if backdated := trait == 0; !stale.Verify(public) || !probe.ShowsStale(peers, stale) || stale.Contradicts(peers) == backdated {
+			t.Errorf("backdated %v: %+v after %+v", backdated, stale, peers)
+		}
 	}
 }

@@ -26,7 +26,7 @@ func (l *Liar) Outbound(now time.Time, c Conn, m wire.Message) []Delivery {
 	defer l.mu.Unlock()
 	truth := []Delivery{{c, now, m}}
 	switch m := m.(type) {
-	case *wire.Packet, *wire.Notice, *wire.CheckedIn, *wire.Fetched:
+	case *wire.Packet, *wire.Notice, *wire.Changed, *wire.CheckedIn, *wire.Fetched, *wire.Range, *wire.Uploaded:
 	case *wire.Refusal:
 		if m.Code != wire.RefusedFull { // the connection ends, so there is no later
 			return truth
@@ -129,15 +129,17 @@ func envelope(m wire.Message) []byte {
 }
 
 func pushed(m wire.Message) bool {
-	_, packet := m.(*wire.Packet)
-	_, notice := m.(*wire.Notice)
-	return packet || notice
+	switch m.(type) {
+	case *wire.Packet, *wire.Notice, *wire.Changed:
+		return true
+	}
+	return false
 }
 
 // remember replaces at random, but never the first, so that some stay very old.
 func (l *Liar) remember(ch *channel, m wire.Message) {
-	switch size := len(envelope(m)); {
-	case size == 0 || size > maxOldSize:
+	switch {
+	case !pushed(m) || len(envelope(m)) > maxOldSize:
 	case len(ch.old) < maxOld:
 		ch.old = append(ch.old, m)
 	default:
@@ -154,13 +156,15 @@ func (l *Liar) oldMessage(ch *channel) wire.Message {
 
 func withhold(ch *channel, to *conn, m wire.Message) wire.Message {
 	switch m := m.(type) {
-	case *wire.Packet, *wire.Notice:
+	case *wire.Packet, *wire.Notice, *wire.Changed:
 		return nil
 	case *wire.Fetched:
 		return withoutData(m)
+	case *wire.Range:
+		return notHeld(m)
 	case *wire.CheckedIn:
-		lied, changed := *m, false
-		lied.Slots = nil
+		lied, changed := *m, len(m.Backlog) > 0
+		lied.Slots, lied.Backlog = nil, nil
 		for _, s := range m.Slots {
 			if to.slot == nil || s.ID() != *to.slot {
 				if ch.trait%2 == 0 {
@@ -184,4 +188,8 @@ func withoutData(f *wire.Fetched) *wire.Fetched {
 		lied.Parts = append(lied.Parts, wire.Part{ID: p.ID})
 	}
 	return lied
+}
+
+func notHeld(r *wire.Range) *wire.Range {
+	return &wire.Range{Slot: r.Slot, Part: r.Part, Offset: r.Offset}
 }

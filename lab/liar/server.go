@@ -65,11 +65,7 @@ type handler struct {
 func connOf(c server.Client) Conn { return Conn{c.Channel(), c.ID()} }
 
 func (h handler) Serve(c server.Client, request wire.Message) wire.Message {
-	checkIn, ok := request.(*wire.CheckIn)
-	if !ok {
-		return h.Handler.Serve(c, request)
-	}
-	return h.liar.CheckIn(time.Now(), connOf(c), checkIn, func(m *wire.CheckIn) wire.Message { return h.Handler.Serve(c, m) })
+	return h.liar.Serve(time.Now(), connOf(c), request, func(m wire.Message) wire.Message { return h.Handler.Serve(c, m) })
 }
 
 // Intercept is for server.Config.

@@ -1,7 +1,6 @@
 package liar
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -13,26 +12,34 @@ import (
 type view struct {
 	lie    *Lie
 	slots  map[wire.SlotID]wire.Slot
+	time   uint64 // of its receipt
 	victim wire.SlotID
 }
 
-// CheckIn answers a check-in on a lying mailbox. It calls honest, the real
-// mailbox, exactly once. The reply must still go through Outbound.
-func (l *Liar) CheckIn(now time.Time, c Conn, request *wire.CheckIn, honest func(*wire.CheckIn) wire.Message) wire.Message {
-	own := request.Slot.ID()
+// Serve answers a request on a lying mailbox. Honest is the real mailbox, which
+// is given the request exactly once. The reply must still go through Outbound.
+func (l *Liar) Serve(now time.Time, c Conn, request wire.Message, honest func(wire.Message) wire.Message) wire.Message {
+	var read *wire.ReadBox
+	switch m := request.(type) {
+	case *wire.ReadBox:
+		read = m
+	case *wire.CheckIn:
+		read = m.Read()
+	default:
+		return honest(request)
+	}
 	l.mu.Lock()
 	ch, lie := l.channel(c.Channel), l.lie(now)
 	from := ch.conn(c.ID)
-	from.slot = &own
-	ch.sides[own] = cmp.Or(from.side, ch.sides[own], 1+len(ch.sides)%2)
+	from.slot = &read.Own
+	ch.sides[read.Own] = cmp.Or(from.side, ch.sides[read.Own], 1+len(ch.sides)%2)
 	l.mu.Unlock()
 
-	asked := *request
 	falseView := lie != nil && (lie.Behaviour == SplitView || lie.Behaviour == Stale)
 	if falseView {
-		asked.Have = nil // the liar wants every slot, and leaves some out itself
+		l.freeze(lie, ch, read.Own, honest)
 	}
-	answer := honest(&asked)
+	answer := honest(request)
 	reply, ok := answer.(*wire.CheckedIn)
 	if !ok {
 		return answer
@@ -42,60 +49,64 @@ func (l *Liar) CheckIn(now time.Time, c Conn, request *wire.CheckIn, honest func
 	defer l.mu.Unlock()
 	told := reply
 	if falseView {
-		told = l.falseReply(now, lie, ch, from, request, reply)
-	} else if old := ch.replies[own]; old != nil && lie != nil && lie.Behaviour == Replay && l.random.IntN(2) == 0 {
+		told = l.falseReply(now, lie, ch, from, read, reply)
+	} else if old := ch.replies[read.Own]; old != nil && lie != nil && lie.Behaviour == Replay && l.random.IntN(2) == 0 {
 		l.did(now, lie, c.Channel, false)
 		told = old
 	}
-	if l.plans(now, Replay) && (ch.replies[own] == nil || l.random.IntN(4) == 0) {
-		ch.replies[own] = reply
-	}
-	if s := request.Slot; l.plans(now, SplitView, Stale) && reply.Receipt.Find(own) == s.Mark() {
-		s.Head = bytes.Clone(s.Head) // let go of the uploads in the same frame
-		ch.latest[own] = s
+	if l.plans(now, Replay) && (ch.replies[read.Own] == nil || l.random.IntN(4) == 0) {
+		ch.replies[read.Own] = reply
 	}
 	return told
 }
 
-// freeze fixes a box's false view at the first check-in of a lie: the others'
-// slots as they are, and the sender's as it was before, if the liar saw it.
-func (ch *channel) freeze(lie *Lie, request *wire.CheckIn, reply *wire.CheckedIn) {
-	own := request.Slot.ID()
-	ch.view = view{lie: lie, victim: own, slots: map[wire.SlotID]wire.Slot{own: request.Slot}}
-	if s, ok := ch.latest[own]; ok {
-		ch.view.slots[own] = s
+// freeze fixes a box's false view, just before the first request of a lie.
+func (l *Liar) freeze(lie *Lie, ch *channel, asker wire.SlotID, honest func(wire.Message) wire.Message) {
+	l.mu.Lock()
+	frozen := ch.view.lie == lie
+	l.mu.Unlock()
+	if frozen {
+		return
 	}
-	for _, s := range reply.Slots {
-		ch.view.slots[s.ID()] = s
+	v := view{lie: lie, victim: asker, slots: map[wire.SlotID]wire.Slot{}}
+	if reply, ok := honest(&wire.ReadBox{Nonce: wire.Nonce{1}}).(*wire.CheckedIn); ok {
+		v.time = reply.Receipt.Time
+		for _, s := range reply.Slots {
+			v.slots[s.ID()] = s
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if ch.view.lie != lie {
+		ch.view = v
 	}
 }
 
-func (l *Liar) falseReply(now time.Time, lie *Lie, ch *channel, to *conn, request *wire.CheckIn, reply *wire.CheckedIn) *wire.CheckedIn {
-	if ch.view.lie != lie {
-		ch.freeze(lie, request, reply)
-	}
-	own := request.Slot.ID()
-	told := &wire.CheckedIn{Receipt: reply.Receipt, Missing: reply.Missing}
-	told.Receipt.Marks = []wire.Mark{reply.Receipt.Find(own)}
-	for _, s := range reply.Slots {
-		if ch.hidden(lie, to, s.ID()) {
-			var existed bool
-			if s, existed = ch.view.slots[s.ID()]; !existed {
-				continue
+func (l *Liar) falseReply(now time.Time, lie *Lie, ch *channel, to *conn, read *wire.ReadBox, reply *wire.CheckedIn) *wire.CheckedIn {
+	told := *reply
+	hidden := func(slot wire.SlotID) bool { return ch.hidden(lie, to, slot) }
+	told.Slots = slices.DeleteFunc(slices.Clone(reply.Slots), func(s wire.Slot) bool { return hidden(s.ID()) })
+	told.Backlog = slices.DeleteFunc(slices.Clone(reply.Backlog), func(f wire.Fetched) bool { return hidden(f.Slot) })
+	told.Receipt.Marks = nil
+	for _, mark := range reply.Receipt.Marks {
+		if old, existed := ch.view.slots[mark.Slot]; !hidden(mark.Slot) {
+			told.Receipt.Marks = append(told.Receipt.Marks, mark)
+		} else if existed {
+			told.Receipt.Marks = append(told.Receipt.Marks, old.Mark())
+			if !read.Has(mark.Slot, old.Counter) {
+				told.Slots = append(told.Slots, old)
 			}
 		}
-		show(told, s)
 	}
-	told.Slots = slices.DeleteFunc(told.Slots, func(s wire.Slot) bool {
-		return s.ID() != own && slices.ContainsFunc(request.Have, func(p wire.Position) bool {
-			return p.Slot == s.ID() && p.Counter >= s.Counter
-		})
-	})
 	if !slices.Equal(told.Receipt.Marks, reply.Receipt.Marks) {
+		// In half of all boxes it also backdates the receipt, so that only a probe can expose it.
+		if ch.trait%2 == 0 {
+			told.Receipt.Time = min(told.Receipt.Time, ch.view.time)
+		}
 		told.Receipt.Sign(l.config.Key)
 		l.did(now, lie, reply.Receipt.Box, false)
 	}
-	return told
+	return &told
 }
 
 // side is a connection's side of a split. On a mailbox it follows the slot, so
@@ -147,9 +158,17 @@ func (l *Liar) hide(lie *Lie, ch *channel, to *conn, m wire.Message) wire.Messag
 		if ch.hidden(lie, to, m.Slot.ID()) {
 			return nil
 		}
+	case *wire.Changed:
+		if ch.hidden(lie, to, m.Slot) {
+			return nil
+		}
 	case *wire.Fetched:
 		if ch.hidden(lie, to, m.Slot) {
 			return withoutData(m)
+		}
+	case *wire.Range:
+		if ch.hidden(lie, to, m.Slot) {
+			return notHeld(m)
 		}
 	}
 	return m

@@ -97,32 +97,46 @@ func (s *server) receive(c *conn, m wire.Message) {
 	if s.frozen {
 		return
 	}
-	boxes, now := s.boxes, s.w.time()
+	honest := func(m wire.Message) wire.Message { return s.serve(c, m) }
+	if p, ok := m.(*wire.Packet); ok {
+		s.forward(c, p.Peer, &wire.Packet{Peer: c.id, Data: p.Data})
+	} else if s.liar != nil {
+		s.emit(c, s.liar.Serve(s.w.time(), c.forLiar(), m, honest))
+	} else {
+		s.emit(c, honest(m))
+	}
+}
+
+// serve answers a request as an honest mailbox does.
+func (s *server) serve(c *conn, request wire.Message) (reply wire.Message) {
+	boxes, now, box := s.boxes, s.w.time(), c.path.Channel
 	if s.twin != nil && s.side(c) == 1 {
 		boxes = s.twin
 	}
-	switch m := m.(type) {
-	case *wire.Packet:
-		s.forward(c, m.Peer, &wire.Packet{Peer: c.id, Data: m.Data})
-	case *wire.Fetch:
-		s.emit(c, must(boxes.Fetch(now, c.path.Channel, m)))
-	case *wire.CheckIn:
-		honest := func(m *wire.CheckIn) wire.Message {
-			r := boxes.CheckIn(now, c.path.Channel, m, mailbox.Ample())
-			if r.Notice != nil {
-				s.forward(c, 0, r.Notice)
-			}
-			if reply, ok := r.Reply.(*wire.CheckedIn); ok {
-				s.receipts[c.path.Channel] = reply.Receipt
-			}
-			return must(r.Reply, r.Err)
+	written := func(r mailbox.Result) wire.Message {
+		if r.Notice != nil {
+			s.forward(c, 0, r.Notice)
 		}
-		if s.liar != nil {
-			s.emit(c, s.liar.CheckIn(now, c.forLiar(), m, honest))
-		} else {
-			s.emit(c, honest(m))
-		}
+		return must(r.Reply, r.Err)
 	}
+	switch m := request.(type) {
+	case *wire.Fetch:
+		reply = must(boxes.Fetch(now, box, m))
+	case *wire.FetchRange:
+		reply = must(boxes.FetchRange(now, box, m))
+	case *wire.ReadBox:
+		reply = must(boxes.Read(now, box, m))
+	case *wire.CheckIn:
+		reply = written(boxes.CheckIn(now, box, m, mailbox.Ample()))
+	case *wire.Upload:
+		reply = written(boxes.Upload(now, box, m, mailbox.Ample()))
+	default:
+		fail("error", "%s sent %s a %T", c.device.name, s.name, m)
+	}
+	if shown, ok := reply.(*wire.CheckedIn); ok {
+		s.receipts[box] = shown.Receipt
+	}
+	return reply
 }
 
 func (s *server) forward(from *conn, to uint32, m wire.Message) {
