@@ -40,10 +40,13 @@ func (v *Vault) view(f func(*core.Core) error) error {
 	return err
 }
 
-// currentFault says why the last write failed, if it did.
+// currentFault says why the last write failed, if it did, or why the next one will.
 func (v *Vault) currentFault() error {
 	if v.faulty {
 		return v.fault
+	}
+	if v.store != nil && v.store.ReadOnly() {
+		return ErrReadOnly
 	}
 	return nil
 }
@@ -102,9 +105,10 @@ func (v *Vault) tidySoon() {
 }
 
 // recoverFrom forgets all that did not reach the disk, by reading the device anew.
-// Nothing of it was sent or shown. Long work notices by v.core being another.
+// Nothing of it was sent or shown. If the files have been replaced, the vault closes.
+// Long work notices by v.core being another.
 func (v *Vault) recoverFrom(cause error) error {
-	v.fault, v.faulty = fmt.Errorf("nothing was saved: %w", cause), true
+	v.fault, v.faulty = cause, true
 	v.options.Logger.Error("the store failed", "error", cause)
 	if v.manager != nil {
 		v.manager.Abort()
@@ -120,7 +124,9 @@ func (v *Vault) recoverFrom(cause error) error {
 	}
 	if err != nil {
 		// The old core holds unwritten changes, and must never be flushed or read again.
-		v.fault = fmt.Errorf("%w; and then: %w", v.fault, err)
+		if !errors.Is(v.fault, err) {
+			v.fault = fmt.Errorf("%w; and then: %w", v.fault, err)
+		}
 		_ = v.closeFiles()
 		return v.fault
 	}

@@ -3,6 +3,7 @@ package keystead_test
 import (
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -68,4 +69,31 @@ func TestOneDamagedAttachmentSpoilsNothingElse(t *testing.T) {
 	}
 	w.ok(d.ReadAttachment("mail", "small", new(bytes.Buffer)))
 	w.set(d, "mail", "two")
+}
+
+// hookedReader calls itself when it is reached, and is empty.
+type hookedReader func()
+
+func (r hookedReader) Read([]byte) (int, error) {
+	r()
+	return 0, io.EOF
+}
+
+func TestABundleThatIsPartlySavedSaysSo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	from, to := all[0], all[1]
+	to.Disconnect()
+	w.set(from, "bank", "one")
+	_, err := from.Attach("bank", "file", bytes.NewReader(noise(4<<20)))
+	w.ok(err)
+	var bundle bytes.Buffer
+	w.ok(from.WriteBundle(&bundle, false))
+	half := bytes.NewReader(bundle.Next(bundle.Len() / 2))
+	err = to.ReadBundle(io.MultiReader(half, hookedReader(to.FailNextWrite), &bundle))
+	if err == nil || !strings.HasPrefix(err.Error(), "only part of the bundle was saved") {
+		t.Fatalf("got %v", err)
+	}
+	w.expect(to, "bank", "one")
 }

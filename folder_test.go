@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"keystead.example/keystead"
@@ -59,5 +60,40 @@ func TestCloseSaysThatEarlierSavesWentWithTheFiles(t *testing.T) {
 	w.ok(os.RemoveAll(d.options.Dir))
 	if err := d.Close(); !errors.Is(err, keystead.ErrReplaced) {
 		t.Fatalf("got %v", err)
+	}
+}
+
+// An exact copy of the tail shows only once it lacks a commit, which is then rescued from memory.
+func TestASaveThatMayAppearIsNotCalledUnsaved(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("only")
+	w.set(d, "bank", "zero")
+	w.set(d, "bank", "one")
+	w.replaceWithCopy(filepath.Join(d.options.Dir, "vault.tail"))
+	_, err := d.Put(keystead.Change{Path: "bank", Set: map[string]string{"password": "two"}})
+	if !errors.Is(err, keystead.ErrMaybeSaved) || strings.Contains(err.Error(), "nothing was saved") {
+		t.Fatalf("got %v", err)
+	}
+	w.reopen(d)
+	w.expect(d, "bank", "two")
+}
+
+func TestWhatWritesNothingNoticesReplacedFilesToo(t *testing.T) {
+	t.Parallel()
+	for name, use := range map[string]func(*device) error{
+		"status": func(d *device) error { _, err := d.Status(); return err },
+		"the same value": func(d *device) error {
+			_, err := d.Put(keystead.Change{Path: "bank", Set: map[string]string{"password": "one"}})
+			return err
+		},
+	} {
+		w := newWorld(t, 0, 0)
+		d := w.create("only")
+		w.set(d, "bank", "one")
+		w.ok(os.RemoveAll(d.options.Dir))
+		if err := use(d); !errors.Is(err, keystead.ErrReplaced) || !isClosed(d) {
+			t.Errorf("%s gives %v", name, err)
+		}
 	}
 }

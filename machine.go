@@ -1,6 +1,7 @@
 package keystead
 
 import (
+	"errors"
 	"os"
 	"time"
 
@@ -14,22 +15,33 @@ import (
 type machine struct{ *Vault }
 
 func (v machine) Commit(out *core.Output) error {
+	var err error
+	if len(out.Writes) == 0 {
+		// What is sent or shown next rests on earlier writes, which must still be there.
+		err = v.store.Check()
+	} else if err = v.save(out); err != nil && !errors.Is(err, ErrMaybeSaved) {
+		err = unsavedError{err}
+	}
+	if err == nil {
+		v.trace(out)
+	}
+	return err
+}
+
+func (v machine) save(out *core.Output) error {
 	if out.Unverified {
 		if err := v.folder.Keep(v.options.Now(), func(f *os.File) error { return v.backUp(f) }); err != nil {
 			return err
 		}
 	}
-	if len(out.Writes) > 0 {
-		if out.Scrub {
-			v.store.Erasing()
-		}
-		if err := v.store.Commit(out.Writes); err != nil {
-			return err
-		}
-		v.faulty = false
-		v.tidySoon()
+	if out.Scrub {
+		v.store.Erasing()
 	}
-	v.trace(out)
+	if err := v.store.Commit(out.Writes); err != nil {
+		return err
+	}
+	v.faulty = false
+	v.tidySoon()
 	return nil
 }
 
