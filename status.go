@@ -26,7 +26,7 @@ type Status struct {
 	Restored bool `json:"restored"`
 	// Joining is set until a new device has received the whole vault.
 	Joining bool `json:"joining"`
-	// Fault says why the device cannot write to its disk, if its last try failed.
+	// Fault says why the device cannot write to its disk, if its last try failed or the folder is read-only.
 	Fault string `json:"fault,omitempty"`
 	// LocalOnly counts this device's edits that no paired peer is known to hold.
 	LocalOnly int `json:"local_only"`
@@ -37,6 +37,9 @@ type Status struct {
 	Uncounted bool `json:"uncounted"`
 	// MissingChunks counts the attachment chunks that have yet to arrive.
 	MissingChunks int `json:"missing_chunks"`
+	// NoRoom says that those chunks wait, because the disk is nearly full or a 32-bit build can map
+	// no more. Records go on syncing, and the chunks follow by themselves once there is room.
+	NoRoom bool `json:"no_room"`
 	// Unreadable counts stored edits whose key has yet to arrive, so that records may be out of date.
 	// Any unlocked peer that has the key passes it on. It is zero while this device is locked.
 	Unreadable int `json:"unreadable"`
@@ -110,6 +113,9 @@ func deviceState(m *membership.Member) DeviceState {
 // Status describes the device and its peers.
 func (v *Vault) Status() (s Status, err error) {
 	err = v.view(func(c *core.Core) error {
+		if err := v.store.Check(); err != nil {
+			return v.recoverFrom(err)
+		}
 		self, state := c.Roster().Get(c.ID()), c.Status()
 		s = Status{
 			Vault: c.Vault().String(), Device: self.Name, Standing: deviceState(self),
@@ -119,9 +125,10 @@ func (v *Vault) Status() (s Status, err error) {
 			Unreadable: state.Unreadable, Alarms: []Finding{}, Warnings: []Finding{}, Devices: mapped(state.Devices, v.device), Paths: v.pathInfo(),
 		}
 		slices.SortStableFunc(s.Devices, func(a, b Device) int { return cmp.Compare(a.Name, b.Name) })
-		if v.faulty {
-			s.Fault = v.fault.Error()
+		if fault := v.currentFault(); fault != nil {
+			s.Fault = fault.Error()
 		}
+		s.NoRoom = c.WaitsForRoom()
 		for _, f := range c.Findings() {
 			switch severity := f.Kind.Severity(); {
 			case f.Acknowledged || f.Resolved:

@@ -100,7 +100,7 @@ func defaultStateDir() (string, error) {
 func (v *Vault) config(disk *store.Store) core.Config {
 	return core.Config{
 		Disk: disk, Wall: v.options.Now, Mono: func() time.Duration { return time.Since(v.started) }, Rand: rand.Reader,
-		AlwaysOn: v.options.AlwaysOn, NoServers: v.options.Network.NoServers,
+		Room: disk.Room, AlwaysOn: v.options.AlwaysOn, NoServers: v.options.Network.NoServers,
 	}
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"math/bits"
 	"os"
 	"slices"
 	"strings"
@@ -124,6 +125,10 @@ func (a *app) printChores(s keystead.Status) {
 	}
 	if s.MissingChunks > 0 {
 		a.line("to come:    %s of attachments", count(s.MissingChunks, "piece"))
+	}
+	if s.NoRoom {
+		a.line("no room:    attachments wait until there is more free disk space%s; passwords go on syncing",
+			when(bits.UintSize == 32, " (a 32-bit program holds at most 896 MiB)"))
 	}
 }
 

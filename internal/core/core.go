@@ -23,6 +23,8 @@ import (
 // Config is everything that a Core takes from outside.
 type Config struct {
 	Disk kv.Disk
+	// Room says how many more bytes of attachments the disk should take. If it is nil, there is no limit.
+	Room func() int64
 	// Wall is the time of day, which may be wrong or jump. Mono never goes back.
 	Wall func() time.Time
 	Mono func() time.Duration
@@ -77,6 +79,8 @@ type Core struct {
 
 	mark  kv.Mark // as last read or written
 	peers []*peer
+	// lackedRoom is whether attachments waited for room at the last Flush.
+	lackedRoom bool
 	session
 }
 
@@ -85,7 +89,7 @@ func start(cfg Config, fill func(*replica.Replica) error) (*Core, error) {
 	c := &Core{cfg: cfg}
 	c.byPath, c.dismissed = map[wire.Path]*link{}, map[format.PublicKey]time.Duration{}
 	inner := replica.Config{
-		Disk: cfg.Disk, Wall: c.readClocks, Rand: cfg.Rand, Observer: observer{c}, Seal: cfg.Seal,
+		Disk: cfg.Disk, Room: cfg.Room, Wall: c.readClocks, Rand: cfg.Rand, Observer: observer{c}, Seal: cfg.Seal,
 		CheckpointEvery: cfg.CheckpointEvery, TrailSteps: cfg.TrailSteps,
 	}
 	if cfg.AlwaysOn {
@@ -158,6 +162,7 @@ func (c *Core) Flush() (Output, error) {
 		}
 	}
 	c.wake = c.now + idleWake
+	c.watchRoom()
 	if c.speakUp(); c.newRound {
 		c.startRound()
 	}

@@ -114,7 +114,7 @@ func (r *Replica) chunksToCome() int {
 }
 
 func (r *Replica) WantedChunks() []format.Hash {
-	return r.missing[:min(len(r.missing), format.MaxWant)]
+	return r.wantList()
 }
 
 func (r *Replica) storeChunk(h format.Hash, data []byte) {
@@ -135,7 +135,7 @@ func (r *Replica) takeChunks(m *Mail) {
 			continue
 		}
 		h := sha256.Sum256(data)
-		if size, awaited := r.chunks[h]; awaited && size == 0 {
+		if size, awaited := r.chunks[h]; awaited && size == 0 && r.takeRoom(h, len(data)) {
 			r.storeChunk(h, data)
 			stored = true
 		}

@@ -169,7 +169,7 @@ func (r *Replica) TakeWants(p *Peer, m *Mail) (changed bool) {
 	if p.AsOf = m.Stated.Counter; changed {
 		p.Wants, p.Hints = m.Want, m.Marks
 	}
-	if len(m.Want) < format.MaxWant && !slices.ContainsFunc(m.Want, r.HoldsChunk) {
+	if listsAll(m.Want) && !slices.ContainsFunc(m.Want, r.HoldsChunk) {
 		p.Sated = m.Stated.Counter
 	}
 	return changed

@@ -11,7 +11,7 @@ import (
 
 // MayHaveChunks reports whether some missing chunk is not one that the peer asks for itself.
 func (r *Replica) MayHaveChunks(p *Peer) bool {
-	return slices.ContainsFunc(r.missing, func(h format.Hash) bool { return !slices.Contains(p.Wants, h) })
+	return slices.ContainsFunc(r.MissingChunks(), func(h format.Hash) bool { return !slices.Contains(p.Wants, h) })
 }
 
 // HasChunksFor reports whether a peer's statement shows that it holds a chunk missing here.
@@ -71,8 +71,8 @@ func (r *Replica) Hints() []format.Ref { return r.hints }
 // DropHints forgets the hints, once no peer has more revisions.
 func (r *Replica) DropHints() { r.hints = nil }
 
-// MissingChunks lists the chunks that this device lacks, in the order to ask for them.
-func (r *Replica) MissingChunks() []format.Hash { return r.missing }
+// MissingChunks lists the chunks that this device lacks and has room for, in the order to ask for them.
+func (r *Replica) MissingChunks() []format.Hash { return r.missingThatFit() }
 
 // RotateWants asks for other chunks first, so that those which nobody has do not hide the rest.
 func (r *Replica) RotateWants() {

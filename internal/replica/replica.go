@@ -35,6 +35,8 @@ var (
 // Config is everything that a Replica takes from outside.
 type Config struct {
 	Disk kv.Disk
+	// Room says how many more bytes of attachments the disk should take. If it is nil, there is no limit.
+	Room func() int64
 	// Wall is the time of day in Unix milliseconds, which may be wrong or jump.
 	Wall     func() int64
 	Rand     io.Reader
@@ -101,8 +103,9 @@ type Replica struct {
 	peers       []*Peer
 	hints       []format.Ref
 	findings    []*Finding
-	chores      bool // Upkeep is due
-	waiting     bool // a checkpoint waits for its time
+	chores      bool   // Upkeep is due
+	waiting     bool   // a checkpoint waits for its time
+	room        *int64 // what this transaction has left for attachments; nil until measured
 	stock
 	unlocked
 }
@@ -154,7 +157,7 @@ func (r *Replica) Commit(all bool) (Transaction, error) {
 		r.saveState()
 	}
 	out := r.out
-	r.out = Transaction{}
+	r.out, r.room = Transaction{}, nil
 	clear(r.pending)
 	return out, r.err
 }

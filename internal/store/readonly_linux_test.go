@@ -29,8 +29,8 @@ func TestAReadOnlyFolderIsReadAndLeftAlone(t *testing.T) {
 		}
 		ok(t, errors.Join(s.Trim(), s.Check()))
 		model{}.with(put("in the tail")).check(t, s)
-		if s.Room() != 0 || !files.areIn(t, dir) {
-			t.Error("the folder has room, or has changed")
+		if !files.areIn(t, dir) {
+			t.Error("the folder has changed")
 		}
 	}
 }

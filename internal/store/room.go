@@ -29,7 +29,7 @@ type Space struct{ Free, Total int64 }
 // the disk, and of what this build can map, for records to go on being saved.
 func (s *Store) Room() int64 {
 	if s.writable() != nil {
-		return 0
+		return math.MaxInt64 // A commit will then fail with the true reason.
 	}
 	m := s.measure()
 	m.disk = s.folder.Space(s.folder.dir)

@@ -246,7 +246,8 @@ func (s *Store) Scrub() error {
 	})
 	// Copying takes a while, and what another program has put here meanwhile must not be lost to it.
 	if err := cmp.Or(s.Check(), err); err != nil {
-		return errors.Join(err, next.Close())
+		// With no room for a copy, the space of what was erased can still be given back.
+		return errors.Join(err, next.Close(), s.Shrink())
 	}
 	if err := errors.Join(s.Close(), next.Install()); err != nil {
 		return errors.Join(err, next.Close(), s.open(fileName))
