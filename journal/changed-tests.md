@@ -293,3 +293,9 @@ Each row was checked by a model that had not made the change, and for the checke
 
 Two kinds of real record still fail though we believe the product right, and their rules were left alone. In one, flooded devices on full processors hang up
 with forgeries unread. In the other, a device's backup is taken within a second of its own removal, so the checker cannot tell that it still knows.
+
+## The store's checks of its own files
+
+| Change | Why | The next reader's verdict |
+|---|---|---|
+| `TestDaemonStopsWithItsVault` unlocks before it removes `vault.db`, and expects `ErrReplaced` in place of "no such file" | the vault now closes at its first step after the removal, so it cannot be locked and unlocked in between | Not read yet |

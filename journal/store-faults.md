@@ -53,5 +53,8 @@ disk, from 8 to 256 MiB. Those bounds are a judgement, not a measurement. Free p
 holes, or too scattered for a chunk. Snapshots are exempt, since records wait for them. An attachment that the owner adds on the
 device itself may still use the reserve, and gives its space back if it fails.
 
+Our first version simply left those chunks out of what a letter asks for. But an author that has erased an edit takes a peer that asks for
+nothing to hold its attachment, and showed it as synced. So a list that is cut short for lack of room ends with a hash of zeros.
+
 A 32-bit build stops at 896 MiB, for the owner's attachments too. Past 1 GiB bbolt maps 2 GiB at once, which a 386 build was seen to fail at.
 On Windows the file grows to the size of its map, so only whole steps count. That code is compiled, and has not been run there.
