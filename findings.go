@@ -15,7 +15,7 @@ import (
 // Finding is something that the device noticed about the history, a peer or a server.
 type Finding struct {
 	ID string `json:"id"`
-	// Kind is "diverged", "equivocation", "server-fault", "server-reset", "stale" or "disputed";
+	// Kind is "diverged", "equivocation", "server-fault", "server-reset", "server-refusal", "stale" or "disputed";
 	// or, about membership, "contested", "restored", "removed" or "membership".
 	Kind string `json:"kind"`
 	// Severity is "info", "warning" or "alarm".
@@ -122,11 +122,16 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 			"It could only delay edits, never read or change them. All your devices are leaving it.",
 			"`keystead forks export " + f.ID + "` gives the proof for whoever publishes your server list"
 	case replica.ServerReset:
-		what = "The mailbox at " + strconv.Quote(f.Server) + " restarted with less than it had signed for."
+		what = "The mailbox at " + strconv.Quote(f.Server) + " restarted with less than it had signed for, as after a restore or a disk fault."
 		if f.Detail != "" {
-			return what + " It has done so twice.", "Nothing is lost. All your devices are leaving it.", "keystead forks ack " + f.ID
+			return what + " It has done so more than once.",
+				"Nothing is lost: your devices refill it, and this one uses another mailbox beside it for a week.", "keystead forks ack " + f.ID
 		}
-		return what, "Nothing is lost: your devices refill it, and leave it if this happens again.", "keystead forks ack " + f.ID
+		return what, "Nothing is lost: your devices refill it.", "keystead forks ack " + f.ID
+	case replica.ServerRefusal:
+		return "The mailbox at " + strconv.Quote(f.Server) + " refused some of this device's data: " + f.Detail + ".",
+			"Nothing is lost. This device tries again, and devices that are online together still sync.",
+			"if it lasts, ask the mailbox's operator for more room, or list another mailbox"
 	case replica.Stale:
 		return "Nothing fresh has come from " + first + " for a long time. It may be switched off, or every server may be hiding it.",
 			"Everything on this device is intact, but " + first + " may have edits that have not arrived.",

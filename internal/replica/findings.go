@@ -15,16 +15,17 @@ type Kind string
 
 // The kinds of finding.
 const (
-	Diverged     Kind = "diverged"
-	Equivocation Kind = "equivocation"
-	ServerFault  Kind = "server-fault"
-	ServerReset  Kind = "server-reset"
-	Stale        Kind = "stale"
-	Contested    Kind = "contested"
-	Disputed     Kind = "disputed"
-	Restored     Kind = "restored"
-	Unpaired     Kind = "removed"
-	Membership   Kind = "membership"
+	Diverged      Kind = "diverged"
+	Equivocation  Kind = "equivocation"
+	ServerFault   Kind = "server-fault"
+	ServerReset   Kind = "server-reset"
+	ServerRefusal Kind = "server-refusal"
+	Stale         Kind = "stale"
+	Contested     Kind = "contested"
+	Disputed      Kind = "disputed"
+	Restored      Kind = "restored"
+	Unpaired      Kind = "removed"
+	Membership    Kind = "membership"
 )
 
 // Severity says how much a finding matters.
@@ -42,7 +43,7 @@ func (k Kind) Severity() Severity {
 	switch k {
 	case Diverged, Membership:
 		return Info
-	case Stale, ServerReset:
+	case Stale, ServerReset, ServerRefusal:
 		return Warning
 	default:
 		return Alarm
@@ -56,7 +57,7 @@ type Finding struct {
 	// For Membership and Contested, Devices are the signer and then the target.
 	Devices []format.DeviceID `cbor:"3,keyasint,omitempty"`
 	Server  string            `cbor:"4,keyasint,omitempty"`
-	// Detail is the kind of a membership change, or "left" for a server reset twice.
+	// Detail is the kind of a membership change, the limit behind a refusal, or resetAgain.
 	Detail       string `cbor:"5,keyasint,omitempty"`
 	Proof        []byte `cbor:"6,keyasint,omitempty"`
 	First        int64  `cbor:"7,keyasint"`

@@ -61,8 +61,13 @@ func (r *Replica) SetServers(data []byte) error {
 	return nil
 }
 
-// Convict writes into the history that the vault leaves a mailbox, with the proof if there is one.
+// Convict writes into the history that the vault leaves a mailbox, with the receipts that prove
+// it a liar. Without any, it only distrusts the mailbox.
 func (r *Replica) Convict(server wire.Server, receipts ...wire.Receipt) {
+	if len(receipts) == 0 {
+		r.Distrust(server)
+		return
+	}
 	if r.Convicted(server.Key) {
 		return
 	}
@@ -92,22 +97,21 @@ func (r *Replica) reportFault(f *format.Fault) {
 	fault := format.Fault{Server: f.Server, Addr: list.Mailboxes[i].Addr, Receipts: f.Receipts}
 	if fault.Proved() {
 		r.Report(Finding{Kind: ServerFault, Server: fault.Addr, Proof: (&format.Proof{Fault: &fault}).Marshal()})
-	} else {
-		r.Report(Finding{Kind: ServerReset, Server: fault.Addr, Detail: "left"})
 	}
 }
 
-// evidence returns the act for which the vault has left a mailbox, or nil. Without
-// proof, it lasts only while its signer is paired.
+// evidence returns the act for which the vault has left a mailbox, or nil. Receipts are checked
+// on the way in. Evidence without any, which earlier releases wrote, is only a device's word.
 func (r *Replica) evidence(server wire.Key) *format.Revision {
 	for _, a := range r.roster.Acts {
-		if a.Kind == format.Evidence && a.Op.Fault.Server == server && (r.roster.Get(a.Author).Paired() || len(a.Op.Fault.Receipts) > 0) {
+		if a.Kind == format.Evidence && a.Op.Fault.Server == server && len(a.Op.Fault.Receipts) > 0 {
 			return a
 		}
 	}
 	return nil
 }
 
+// Convicted reports whether the history holds proof that a mailbox has lied.
 func (r *Replica) Convicted(server wire.Key) bool { return r.evidence(server) != nil }
 
 // Rendezvous returns the secret from which the vault's current addresses follow, and the removal that

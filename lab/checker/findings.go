@@ -9,16 +9,17 @@ import (
 
 // The kinds of finding, as a device's status spells them.
 const (
-	diverged     = "diverged"
-	equivocation = "equivocation"
-	serverFault  = "server-fault"
-	serverReset  = "server-reset"
-	stale        = "stale"
-	disputed     = "disputed"
-	contested    = "contested"
-	restored     = "restored"
-	removed      = "removed"
-	membership   = "membership"
+	diverged      = "diverged"
+	equivocation  = "equivocation"
+	serverFault   = "server-fault"
+	serverReset   = "server-reset"
+	serverRefusal = "server-refusal"
+	stale         = "stale"
+	disputed      = "disputed"
+	contested     = "contested"
+	restored      = "restored"
+	removed       = "removed"
+	membership    = "membership"
 )
 
 // clockSlack allows for the lab reading its own clock and a device's at different moments.
@@ -136,7 +137,7 @@ func (v *vault) groundless(m *member, f *record.Finding, t time.Duration) string
 		if !slices.ContainsFunc(v.removals, func(r *removal) bool { return r.at <= t && v.expelled(r.by, t) }) && !v.blindBy(t) {
 			return "no removed device had removed another"
 		}
-	case diverged, stale, membership: // these accuse nobody
+	case diverged, stale, membership, serverRefusal: // these accuse nobody
 	default:
 		return "no such finding is documented"
 	}
