@@ -64,6 +64,10 @@ summarizing records, whose scratch list escaped to the heap, and a tenth in sear
 reused list, a purge being alone in its change, and a short path for one-byte lengths gave 4.1-4.9 ms and 1.3 MB.
 The machine was shared and the runs were not alternated, so trust the bytes more than the times.
 
+Twins and spellings made loading a snapshot of 3,000 records slower: 7.0-7.5 ms against 6.0-6.1 ms, in three alternated
+runs on a shared machine, and 420 bytes of heap a record against 347. The profile puts 11% of a load in the map of families,
+which grows as it is filled, and 4% in checking each path's spelling.
+
 ## Can the tests fail?
 Six bugs were planted one at a time, and an ordinary test run caught each: no kill through held writes, no floor rule
 between checkpoints, no IDs kept for changes carried twice, no kill of a parent that arrives late, a snapshot's dead
