@@ -36,11 +36,16 @@ type loading struct {
 // looks empty until Complete, but remembers what it is given by Apply. Meanwhile any
 // goroutine may call work, which is most of what Complete would otherwise do.
 func Begin(bases []Base, batches []Batch) (s *State, work func(), err error) {
+	bases, suspects := splitSuspects(bases)
 	entries, merged, err := join(bases)
 	if err != nil {
 		return nil, nil, err
 	}
-	work = sync.OnceFunc(func() { merged.fill(entries, batches) })
+	extras, err := readSuspects(suspects, bases)
+	if err != nil {
+		return nil, nil, err
+	}
+	work = sync.OnceFunc(func() { merged.fill(entries, batches, extras) })
 	return &State{loading: &loading{work: work, merged: merged}}, work, nil
 }
 
@@ -58,7 +63,8 @@ func (s *State) Complete() {
 	}
 }
 
-func (s *State) fill(entries []*change, batches []Batch) {
+// fill merges entries and batches, and then those of extras that are still unknown.
+func (s *State) fill(entries []*change, batches []Batch, extras []*change) {
 	decoded, n := decodeAll(batches), len(entries)
 	for _, changes := range decoded {
 		n += len(changes)
@@ -71,6 +77,11 @@ func (s *State) fill(entries []*change, batches []Batch) {
 	}
 	for i, b := range batches {
 		all = s.addBatch(b, decoded[i], all)
+	}
+	for _, c := range extras {
+		if s.changes[c.id] == nil {
+			all = touch(all, s.add(c))
+		}
 	}
 
 	shares := slices.Collect(slices.Chunk(all, shareRecords))

@@ -146,7 +146,7 @@ func (b Batch) decode(scratch *[]byte) []change {
 		return nil
 	}
 	src := &source{Origin: b.Origin, edit: derive("keystead edit 1", parsed.salt)}
-	if parsed.kind == bodyQuarantined {
+	if parsed.kind == bodyQuarantined || b.Doubted {
 		src.standing = quarantined
 	} else if b.Held {
 		src.standing = held

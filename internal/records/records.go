@@ -53,13 +53,19 @@ type Batch struct {
 	Held bool
 	// Repeat says that a base has seen its changes, so those that are unknown were forgotten and stay so.
 	Repeat bool
-	Body   []byte
+	// Doubted says that a base may have seen and forgotten its changes, so they are held for good.
+	Doubted bool
+	Body    []byte
 }
 
 // Base is a checkpoint to start from. A State keeps slices of Snapshot.
 type Base struct {
 	// Saw, if not nil, reports whether Snapshot was made with knowledge of a revision.
 	Saw func(Origin) bool
+	// Doubts, if not nil, reports whether it may have been, where Saw cannot tell.
+	Doubts func(Origin) bool
+	// Suspect, if not nil, says that Snapshot may have applied what does not apply.
+	Suspect *Suspicion
 	// Lifted, if not nil, says which held revisions have come to apply since.
 	Lifted   func(Origin) bool
 	Snapshot []byte

@@ -246,6 +246,7 @@ func join(bases []Base) ([]*change, *State, error) {
 			return nil, nil, err
 		}
 	}
+	holdDoubted(bases, lists)
 	dropped := func(c *change, own int) bool {
 		for i, base := range bases {
 			if i == own || base.Saw == nil || !base.Saw(c.src.Origin) {

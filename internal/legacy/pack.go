@@ -1,0 +1,171 @@
+package legacy
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"iter"
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+)
+
+// Seal is the version-1 revisions that one device has packed.
+type Seal struct {
+	// Revisions ascend by reference. Only edits have their bodies.
+	Revisions []*format.Revision
+	// Bases are those of them that are checkpoints to which the device had erased its history.
+	Bases []*format.Revision
+	// Vouched says that the seal's signer is paired, or signed it before its removal.
+	Vouched bool
+}
+
+// item is one revision in a pack.
+type item struct {
+	_      struct{} `cbor:",toarray"`
+	Signed format.Signed
+	Base   bool
+}
+
+const (
+	// packChunk is small, since devices whose histories differ only at the end share all chunks but the last.
+	packChunk  = 64 << 10
+	lengthSize = 4
+	maxItem    = format.MaxRevision + 64
+)
+
+// Pack encodes the seal as chunks. Each author's revisions start a new chunk, so that devices
+// with the same history of an author make the same chunks of it.
+func (s *Seal) Pack() (chunks [][]byte) {
+	all := slices.Concat(s.Revisions, s.Bases)
+	slices.SortFunc(all, byRef)
+	all = slices.CompactFunc(all, same)
+	var stream []byte
+	for i, rev := range all {
+		it := item{Signed: rev.Raw, Base: slices.ContainsFunc(s.Bases, func(k *format.Revision) bool { return same(k, rev) })}
+		if rev.Kind != format.Edit {
+			it.Signed.Body = nil
+		}
+		data := format.Encode(&it)
+		stream = append(binary.BigEndian.AppendUint32(stream, uint32(len(data))), data...)
+		if i == len(all)-1 || all[i+1].Author != rev.Author {
+			chunks, stream = slices.AppendSeq(chunks, slices.Chunk(stream, packChunk)), nil
+		}
+	}
+	return chunks
+}
+
+func byRef(a, b *format.Revision) int { return a.Ref().Compare(b.Ref()) }
+
+func same(a, b *format.Revision) bool { return a.Hash == b.Hash }
+
+// Attachments lists, once each, the chunks that the seal's edits and bases name: snapshots first.
+func (s *Seal) Attachments() (chunks []format.Hash) {
+	for _, k := range s.Bases {
+		chunks = append(chunks, SnapshotOf(k)...)
+	}
+	for _, rev := range s.Revisions {
+		if rev.Kind == format.Edit {
+			chunks = append(chunks, rev.Chunks...)
+		}
+	}
+	for _, k := range s.Bases {
+		chunks = append(chunks, k.Chunks...)
+	}
+	listed := map[format.Hash]bool{}
+	return slices.DeleteFunc(chunks, func(h format.Hash) bool {
+		defer func() { listed[h] = true }()
+		return listed[h]
+	})
+}
+
+// SnapshotOf returns the chunks of a version-1 checkpoint's snapshot.
+func SnapshotOf(k *format.Revision) []format.Hash { return k.Chunks[:k.Op.Snapshot] }
+
+// Why a seal cannot be read.
+var (
+	ErrUnknownAuthor = errors.New("a seal with a revision by an unknown device")
+	errPack          = errors.New("a seal that is not a list of signed version-1 revisions")
+)
+
+// Reader unpacks the seals of one vault. It checks each revision once, however many seals have it.
+type Reader struct {
+	Vault format.Hash
+	// Identity returns a member's keys, or nil.
+	Identity func(format.DeviceID) *format.Identity
+
+	checked map[format.Hash]*format.Revision // by the hash of the item
+}
+
+// Unpack is the inverse of Pack. It checks every signature, unless this device packed the seal itself.
+func (r *Reader) Unpack(chunks iter.Seq[[]byte], own bool) (*Seal, error) {
+	if r.checked == nil {
+		r.checked = map[format.Hash]*format.Revision{}
+	}
+	s := new(Seal)
+	var stream []byte
+	for chunk := range chunks {
+		for stream = append(stream, chunk...); len(stream) >= lengthSize; {
+			size := binary.BigEndian.Uint32(stream)
+			if size > maxItem {
+				return nil, errPack
+			}
+			end := lengthSize + int(size)
+			if len(stream) < end {
+				break
+			}
+			if err := r.take(s, stream[lengthSize:end], own); err != nil {
+				return nil, err
+			}
+			stream = stream[end:]
+		}
+	}
+	if len(stream) > 0 {
+		return nil, errPack
+	}
+	return s, nil
+}
+
+func (r *Reader) take(s *Seal, data []byte, own bool) error {
+	var it item
+	if err := format.Decode(data, &it); err != nil {
+		return err
+	}
+	sum := format.Hash(sha256.Sum256(data))
+	rev := r.checked[sum]
+	if rev == nil {
+		var err error
+		if rev, err = r.check(it.Signed, own); err != nil {
+			return err
+		}
+		r.checked[sum] = rev
+	}
+	// The order keeps a thief from filling memory with copies of one genuine revision.
+	if n := len(s.Revisions); n > 0 && byRef(s.Revisions[n-1], rev) >= 0 || it.Base && rev.Kind != format.Checkpoint {
+		return errPack
+	}
+	if s.Revisions = append(s.Revisions, rev); it.Base {
+		s.Bases = append(s.Bases, rev)
+	}
+	return nil
+}
+
+func (r *Reader) check(signed format.Signed, own bool) (*format.Revision, error) {
+	rev, err := format.ParseRevision(r.Vault, signed)
+	if err != nil || own {
+		return rev, err
+	}
+	author := r.Identity(rev.Author)
+	switch {
+	case !IsOld(rev), rev.Kind == format.Edit && !rev.Whole(), rev.Kind != format.Edit && len(signed.Body) > 0:
+		return nil, errPack
+	case author == nil:
+		return nil, ErrUnknownAuthor
+	case !rev.SignedBy(author):
+		return nil, errPack
+	}
+	return rev, nil
+}
+
+// IsOld reports whether a revision is of version 1.
+func IsOld(rev *format.Revision) bool { return rev.Raw.Header[0] == 1 }
