@@ -16,6 +16,7 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/signature"
 )
 
 // ErrOpen says that sealed bytes were altered, or sealed under another key.
@@ -94,7 +95,7 @@ type signer struct{ key ed25519.PrivateKey }
 
 // Sign signs a labelled hash.
 func (s signer) Sign(h format.Hash) format.Signature {
-	return format.Signature(ed25519.Sign(s.key, h[:]))
+	return signature.Make(s.key, h[:])
 }
 
 func (s signer) public() format.PublicKey { return format.PublicKey(s.key[ed25519.SeedSize:]) }

@@ -1,11 +1,12 @@
 package format
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"keystead.example/keystead/internal/signature"
 )
 
 // kemKeySize is the size of an ML-KEM-768 + X25519 public key.
@@ -18,7 +19,7 @@ type PublicKey [32]byte
 type Signature [64]byte
 
 // Signed reports whether sig is this key's signature of h.
-func (k PublicKey) Signed(h Hash, sig Signature) bool { return ed25519.Verify(k[:], h[:], sig[:]) }
+func (k PublicKey) Signed(h Hash, sig Signature) bool { return signature.Check(k, h[:], sig) }
 
 // Identity is a device's name and public keys.
 type Identity struct {

@@ -29,44 +29,78 @@ const (
 	longDial  = 16 * time.Second
 )
 
-// backoff counts one path's failures in a row.
-type backoff struct {
+// How soon a path that is down is dialled, at the latest, once there is new hope.
+const (
+	AfterNetworkChange = firstBackoff
+	AfterOutage        = 2 * firstBackoff
+)
+
+// Backoff counts one path's failures in a row. It reads no clock, so the simulator runs it too.
+type Backoff struct {
 	failures int
 	since    time.Time
 }
 
-// next counts a failure and returns the delay before the next dial. Each of
-// the device's down paths waits as many seconds on average as there are of
-// them, which makes one dial a second in all, until maxBackoff forbids it.
-func (b *backoff) next(down int, spare, dropped bool) time.Duration {
-	if b.failures == 0 {
-		b.since = time.Now()
-	}
-	b.failures++
-	if spare && (time.Since(b.since) > spareAfter || dropped && b.failures > 1) {
-		return jitter(spareBackoff/2, spareBackoff)
-	}
-	if b.failures == 1 {
-		return jitter(0, firstBackoff)
-	}
-	span := min(firstBackoff<<min(b.failures-1, 16), 2*time.Second) * time.Duration(max(down, 1))
-	if span <= maxBackoff {
-		return jitter(0, span)
-	}
-	return jitter(min(span-maxBackoff, maxBackoff-time.Second), maxBackoff)
+// Failure is the end of a dial or of a connection.
+type Failure struct {
+	At      time.Time
+	Down    int  // how many of the device's paths are down
+	Spare   bool // another path of the same role is up
+	Dropped bool // the device gave up on the server
 }
 
-// dialTimeout now and then allows for a very slow network or resolver.
-func (b *backoff) dialTimeout() time.Duration {
+// Next counts a failure and returns the delay before the next dial. Each of
+// the device's down paths waits as many seconds on average as there are of
+// them, which makes one dial a second in all, until maxBackoff forbids it.
+// upTo draws a random time from zero to its argument.
+func (b *Backoff) Next(f Failure, upTo func(time.Duration) time.Duration) time.Duration {
+	if b.failures == 0 {
+		b.since = f.At
+	}
+	b.failures++
+	if f.Spare && (f.At.Sub(b.since) > spareAfter || f.Dropped && b.failures > 1) {
+		return spareBackoff/2 + upTo(spareBackoff/2)
+	}
+	if b.failures == 1 {
+		return upTo(firstBackoff)
+	}
+	span := min(firstBackoff<<min(b.failures-1, 16), 2*time.Second) * time.Duration(max(f.Down, 1))
+	if span <= maxBackoff {
+		return upTo(span)
+	}
+	least := min(span-maxBackoff, maxBackoff-time.Second)
+	return least + upTo(maxBackoff-least)
+}
+
+// Lasted starts afresh if a connection was stable, counted from its dial, and reports whether it was.
+func (b *Backoff) Lasted(d time.Duration) bool {
+	if d > stableAfter {
+		*b = Backoff{}
+	}
+	return d > stableAfter
+}
+
+// Outage tells a role's first path that comes back from one that is merely flapping.
+type Outage struct{ ended time.Time }
+
+// Ends reports whether the device's other paths should now be hurried.
+func (o *Outage) Ends(now time.Time) bool {
+	if now.Sub(o.ended) < spareAfter {
+		return false
+	}
+	o.ended = now
+	return true
+}
+
+// DialTimeout now and then allows for a very slow network or resolver.
+func (b *Backoff) DialTimeout() time.Duration {
 	if b.failures%4 == 2 {
 		return longDial
 	}
 	return shortDial
 }
 
-func jitter(low, high time.Duration) time.Duration {
-	return low + rand.N(high-low+1)
-}
+func upTo(d time.Duration) time.Duration { return rand.N(d + 1) }
 
 // lastingRefusals are those that only a person can put right.
 var lastingRefusals = []wire.RefusalCode{wire.RefusedVersion, wire.RefusedOutdated, wire.RefusedToken}

@@ -59,13 +59,12 @@ func (m *Manager) suspectAll() {
 // outageEnded hurries the other paths when the first of a role has come back, unless
 // that one is merely flapping. It needs m.mu.
 func (m *Manager) outageEnded(first *route) {
-	if time.Since(m.recovered) < spareAfter {
+	if !m.outage.Ends(time.Now()) {
 		return
 	}
-	m.recovered = time.Now()
 	for _, r := range m.wanted {
 		if r != first {
-			r.redial(2 * firstBackoff)
+			r.redial(AfterOutage)
 		}
 	}
 }
@@ -79,7 +78,7 @@ func (m *Manager) networkChanged(lost []netip.Addr) {
 		return
 	}
 	for _, r := range m.wanted {
-		r.redial(firstBackoff)
+		r.redial(AfterNetworkChange)
 		switch s := r.session; {
 		case s == nil:
 			if r.abandon != nil && time.Since(r.dialled) > pingAfter {

@@ -81,8 +81,8 @@ type Manager struct {
 	wanted    map[wire.Path]*route
 	leaving   map[wire.Path]*route // unwanted, but with events still to deliver
 	heartbeat *time.Timer
-	beatAt    int64     // carried, at the last heartbeat
-	recovered time.Time // when an outage of all paths last ended
+	beatAt    int64 // carried, at the last heartbeat
+	outage    Outage
 }
 
 // New returns a Manager that contacts nothing until Want or Meet.

@@ -27,7 +27,7 @@ type route struct {
 	err     error
 	trouble trouble
 	idle    idleLimit
-	retry   backoff
+	retry   Backoff
 	dialled time.Time          // when the latest dial began
 	abandon context.CancelFunc // ends that dial
 }
@@ -123,7 +123,7 @@ func (r *route) hear(message wire.Message) {
 func (r *route) dial(ctx context.Context) (*session, error) {
 	m := r.m
 	m.mu.Lock()
-	attempt, cancel := context.WithTimeout(ctx, r.retry.dialTimeout())
+	attempt, cancel := context.WithTimeout(ctx, r.retry.DialTimeout())
 	defer cancel()
 	r.dialled, r.abandon = time.Now(), cancel
 	m.mu.Unlock()
@@ -186,8 +186,7 @@ func (r *route) failed(err error) time.Duration {
 	if errors.Is(err, errLost) {
 		r.idle.closedAfter(time.Since(s.lastHeard()))
 	}
-	if s != nil && time.Since(r.dialled) > stableAfter {
-		r.retry = backoff{}
+	if s != nil && r.retry.Lasted(time.Since(r.dialled)) {
 		select {
 		case <-r.hurry:
 		default:
@@ -200,7 +199,7 @@ func (r *route) failed(err error) time.Duration {
 		m.log.Info("path down", "role", r.path.Role.String(), "addr", r.path.Server.Addr, "error", r.trouble.explain(err))
 	}
 	c := m.count(r.path.Role)
-	return r.retry.next(c.down, c.roleUp > 0, errors.Is(err, errDropped))
+	return r.retry.Next(Failure{time.Now(), c.down, c.roleUp > 0, errors.Is(err, errDropped)}, upTo)
 }
 
 // wait sleeps for what the server asked, and then until the next dial is due.
@@ -216,7 +215,7 @@ func (r *route) wait(ctx context.Context, asked time.Duration, due time.Time) {
 		case <-timer.C:
 			return
 		case within := <-r.hurry:
-			if sooner := time.Now().Add(max(time.Until(earliest), 0) + jitter(0, within)); sooner.Before(due) {
+			if sooner := time.Now().Add(max(time.Until(earliest), 0) + upTo(within)); sooner.Before(due) {
 				due = sooner
 				timer.Reset(time.Until(due))
 			}
@@ -226,7 +225,7 @@ func (r *route) wait(ctx context.Context, asked time.Duration, due time.Time) {
 
 // redial starts the back-off afresh. It needs m.mu.
 func (r *route) redial(within time.Duration) {
-	r.retry = backoff{}
+	r.retry = Backoff{}
 	select {
 	case r.hurry <- within:
 	default:

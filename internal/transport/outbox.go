@@ -51,21 +51,24 @@ func IsBulk(m wire.Message) bool {
 	return ok && len(p.Data) > wire.SmallPacket
 }
 
+// LaneOf ranks a message: it overtakes those of a higher lane.
+func LaneOf(m wire.Message) int {
+	switch m.(type) {
+	case *wire.CheckIn, *wire.ReadBox, *wire.Fetch, *wire.FetchRange:
+		return laneRequest
+	case *wire.Upload:
+		return laneUpload
+	}
+	if IsBulk(m) {
+		return laneBulk
+	}
+	return laneSmall
+}
+
 // Put queues a copy of m. A full queue drops a Packet, and fails on a request,
 // since a missing answer would put all later ones out of step.
 func (o *Outbox) Put(m wire.Message) {
-	lane := laneSmall
-	switch m.(type) {
-	case *wire.CheckIn, *wire.ReadBox, *wire.Fetch, *wire.FetchRange:
-		lane = laneRequest
-	case *wire.Upload:
-		lane = laneUpload
-	default:
-		if IsBulk(m) {
-			lane = laneBulk
-		}
-	}
-	frame := wire.Append(nil, m)
+	lane, frame := LaneOf(m), wire.Append(nil, m)
 
 	o.mu.Lock()
 	full := o.bytes[lane] >= laneLimit

@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+
+	"keystead.example/keystead/internal/signature"
 )
 
 // MaxPart bounds a part that is uploaded in ranges.
@@ -52,7 +54,7 @@ type Range struct {
 // NewUpload signs data as the range of a part that starts at offset.
 func NewUpload(key ed25519.PrivateKey, box Name, part PartID, offset int, data []byte) *Upload {
 	u := &Upload{Slot: SlotID(key[ed25519.SeedSize:]), Part: part, Offset: uint32(offset), Data: data}
-	u.Sig = [64]byte(ed25519.Sign(key, u.signed(box)))
+	u.Sig = signature.Make(key, u.signed(box))
 	return u
 }
 
@@ -67,5 +69,5 @@ func (u *Upload) Verify(box Name, key Key) bool {
 	if len(u.Data) == 0 || len(u.Data) > MaxData || int64(u.Offset)+int64(len(u.Data)) > MaxPart {
 		return false
 	}
-	return ed25519.Verify(key[:], u.signed(box), u.Sig[:])
+	return signature.Check(key, u.signed(box), u.Sig)
 }

@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+
+	"keystead.example/keystead/internal/signature"
 )
 
 // ID returns the slot's short name.
@@ -18,7 +20,7 @@ func (s *Slot) signed(box Name) []byte {
 // NewSlot signs head as the deposit with the given counter.
 func NewSlot(key ed25519.PrivateKey, box Name, counter uint64, head []byte) Slot {
 	s := Slot{Key: Key(key[ed25519.SeedSize:]), Counter: counter, Digest: sha256.Sum256(head), Head: head}
-	s.Sig = [64]byte(ed25519.Sign(key, s.signed(box)))
+	s.Sig = signature.Make(key, s.signed(box))
 	return s
 }
 
@@ -27,7 +29,7 @@ func (s *Slot) Verify(box Name) bool {
 	if len(s.Head) > 0 && sha256.Sum256(s.Head) != s.Digest {
 		return false
 	}
-	return ed25519.Verify(s.Key[:], s.signed(box), s.Sig[:])
+	return signature.Check(s.Key, s.signed(box), s.Sig)
 }
 
 // Mark is one slot's line in a receipt.
@@ -71,7 +73,7 @@ func (r *Receipt) signed() []byte {
 }
 
 // Sign signs the receipt with the mailbox's key.
-func (r *Receipt) Sign(key ed25519.PrivateKey) { r.Sig = [64]byte(ed25519.Sign(key, r.signed())) }
+func (r *Receipt) Sign(key ed25519.PrivateKey) { r.Sig = signature.Make(key, r.signed()) }
 
 // Verify checks that the receipt is well formed and signed by mailbox.
 func (r *Receipt) Verify(mailbox Key) bool {
@@ -80,7 +82,7 @@ func (r *Receipt) Verify(mailbox Key) bool {
 			return false
 		}
 	}
-	return len(r.Marks) <= MaxSlots && r.Incarnation != Incarnation{} && ed25519.Verify(mailbox[:], r.signed(), r.Sig[:])
+	return len(r.Marks) <= MaxSlots && r.Incarnation != Incarnation{} && signature.Check(mailbox, r.signed(), r.Sig)
 }
 
 // Find returns the slot's line, or a zero Mark.

@@ -20,7 +20,7 @@ import (
 // Command returns the sim command.
 func Command() *cobra.Command {
 	var first, seed, seeds uint64
-	var shrink, quiet, twice, copies bool
+	var shrink, quiet, twice, copies, phones bool
 	var shrinkFor time.Duration
 	var traitor []string
 	var trail int
@@ -35,6 +35,9 @@ func Command() *cobra.Command {
 			scripts := map[string]func(uint64) string{"seed": Script}
 			if copies {
 				scripts["seed"] = CopiesScript
+			}
+			if phones {
+				scripts["seed"] = PhonesScript
 			}
 			if len(traitor) > 0 {
 				lies, err := parseLies(traitor)
@@ -90,11 +93,12 @@ func Command() *cobra.Command {
 	flags.DurationVar(&shrinkFor, "shrink-for", 5*time.Minute, "the most time to spend on shrinking a script")
 	flags.StringSliceVar(&traitor, "traitor", nil, "make scripts in which a member tells these lies: statements, checkpoints, or kinds of either")
 	flags.BoolVar(&copies, "copies", false, "make scripts in which copies of a device keep running beside it")
+	flags.BoolVar(&phones, "phones", false, "make scripts of slow links, short wakes and busy processors")
 	flags.IntVar(&trail, "trail", 0, "in random scripts, let a checkpoint name only this many revisions")
 	flags.BoolVarP(&quiet, "quiet", "q", false, "print only failures and the verdict")
 	flags.BoolVar(&twice, "twice", false, "run everything twice, and require the same bytes stored and sent")
 	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
-	cmd.MarkFlagsMutuallyExclusive("copies", "traitor")
+	cmd.MarkFlagsMutuallyExclusive("copies", "phones", "traitor")
 	cmd.AddCommand(exhaustCommand())
 	return cmd
 }

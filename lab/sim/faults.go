@@ -80,6 +80,8 @@ var deviceCommands = map[string]func(*device, *line) error{
 	"offline": simply(func(d *device, _ *line) { d.offline = true }),
 	"online":  simply(func(d *device, _ *line) { d.offline = false }),
 	"lan":     simply(func(d *device, l *line) { d.lan = parseSize(l.optional("1")) }),
+	"link":    simply((*device).shape),
+	"cpu":     simply(func(d *device, l *line) { d.hardware().cost = l.duration() }),
 	"cut":     simply(func(d *device, l *line) { d.block(l.someServers(), true) }),
 	"mend":    simply(func(d *device, l *line) { d.block(l.someServers(), false) }),
 	"clock":   simply(func(d *device, l *line) { d.skew, l.clocksWrong = l.duration(), true }),
@@ -105,7 +107,10 @@ var deviceCommands = map[string]func(*device, *line) error{
 func (l *line) setup() error {
 	for _, word := range l.words {
 		name, value, _ := strings.Cut(word, "=")
-		setting := map[string]*int{"relays": &l.relays, "mailboxes": &l.mailboxes, "quota": &l.quota, "checkpoint": &l.checkpoint, "trail": &l.trail}[name]
+		setting := map[string]*int{
+			"relays": &l.relays, "mailboxes": &l.mailboxes, "quota": &l.quota, "checkpoint": &l.checkpoint, "trail": &l.trail,
+			"latency": &l.latency,
+		}[name]
 		if setting == nil {
 			return fmt.Errorf("unknown setting %q", name)
 		}

@@ -150,6 +150,7 @@ func (w *world) identify(d *device, e *storedEntry) *revision {
 // commit makes a transaction durable, and checks what it stores and drops.
 func (w *world) commit(d *device, out *core.Output) {
 	disk, before, moved, known := d.disk, d.disk.holdings, out.Scrub, len(w.revisions)
+	w.stats["device commits"] += min(len(out.Writes), 1)
 	for _, write := range out.Writes {
 		disk.Apply(write)
 		w.digest.Write(write.Value)

@@ -6,27 +6,11 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/transport"
 	"keystead.example/keystead/internal/wire"
 )
 
-// The redial delays of package paths.
-const (
-	firstBackoff = 250 * time.Millisecond
-	maxBackoff   = 9 * time.Second
-)
-
 var packetSeed = maphash.MakeSeed()
-
-// route is a server path that a device wants open.
-type route struct {
-	path     wire.Path
-	server   *server
-	conn     *conn
-	unwanted bool
-	parked   bool // its dials fail, so none is simulated until the network changes
-	backoff  time.Duration
-	since    time.Duration
-}
 
 // conn is an ordered, reliable connection to a server, or one end of a direct link.
 type conn struct {
@@ -36,54 +20,47 @@ type conn struct {
 	id     uint32
 	other  *conn
 
-	closed, severed bool // what is on its way up still arrives unless it is severed
-	upAt, downAt    time.Duration
+	up, down         flow
+	joined, welcomed bool           // Hello has reached the server, and Welcome the device
+	closed, severed  bool           // what is on its way up still arrives unless it is severed
+	dropped          bool           // by the core
+	dripped          []wire.Message // held back by its server
 }
 
-// inOrder runs do after a trip's latency, but not before what went earlier.
-func (c *conn) inOrder(last *time.Duration, do func()) {
-	w, latency := c.device.w, time.Millisecond
-	if c.route != nil {
-		latency = c.route.server.latency
-	}
-	*last = max(*last, w.now+latency+w.upTo(latency))
-	w.after(*last-w.now, do)
-}
-
-func (d *device) reaches(s *server) bool { return !d.offline && !d.asleep && !s.down && !d.cut[s] }
-
-func (d *device) want(paths []wire.Path) {
-	d.routes = slices.DeleteFunc(d.routes, func(r *route) bool {
-		if r.unwanted = !slices.Contains(paths, r.path); r.unwanted && r.conn != nil {
-			r.conn.close()
-		}
-		return r.unwanted
-	})
-	for _, path := range paths {
-		if !slices.ContainsFunc(d.routes, func(r *route) bool { return r.path == path }) {
-			i := slices.IndexFunc(d.w.servers, func(s *server) bool { return s.entry == path.Server })
-			r := &route{path: path, server: d.w.servers[i]}
-			d.routes = append(d.routes, r)
-			d.dial(r, 0)
-		}
+// newConn is given the latencies beyond the device's own link.
+func (d *device) newConn(path wire.Path, up, down time.Duration) *conn {
+	const serverRecordSize = 16 << 10
+	h := d.hardware()
+	return &conn{
+		device: d, path: path,
+		up:   flow{w: d.w, pipe: &h.up, back: &h.down, latency: up, recordSize: wire.RecordSize, window: firstWindow},
+		down: flow{w: d.w, pipe: &h.down, back: &h.up, latency: down, recordSize: serverRecordSize, window: firstWindow},
 	}
 }
 
-func (d *device) dial(r *route, delay time.Duration) {
-	d.w.after(delay+6*r.server.latency, func() {
-		switch r.since = d.w.now; {
-		case r.unwanted:
-		case !d.reaches(r.server):
-			r.parked = true
-			d.input(func(c *core.Core) { c.Down(r.path) })
-		default:
-			r.conn = &conn{device: d, path: r.path, route: r}
-			welcome := r.server.accept(r.conn)
-			d.w.logf("%s connects to %s", d.name, r.conn)
-			d.input(func(c *core.Core) { c.Up(r.path, welcome) })
-		}
+// connect follows the TLS handshake.
+func (d *device) connect(r *route, roundTrip time.Duration) {
+	c := d.newConn(r.path, r.server.latency, r.server.latency)
+	c.route, r.conn = r, c
+	welcome := r.server.accept(c)
+	d.w.logf("%s connects to %s", d.name, c)
+	c.up.send(transport.Hello(r.path.Server, r.path.Channel), func() {
+		c.joined = true
+		c.down.send(welcome, func() {
+			c.handle(0, func(k *core.Core) {
+				d.cameUp(r)
+				c.welcomed = true
+				welcomed(k, r.path, welcome)
+			})
+		})
 	})
+	d.input(func(k *core.Core) { opening(k, r.path, roundTrip) })
 }
+
+// opening and welcomed tell the core what the library's driver does.
+func opening(*core.Core, wire.Path, time.Duration) {}
+
+func welcomed(c *core.Core, path wire.Path, welcome *wire.Welcome) { c.Up(path, welcome) }
 
 // close ends a connection, tells the core, and redials if the path is still wanted.
 func (c *conn) close() {
@@ -91,6 +68,8 @@ func (c *conn) close() {
 		return
 	}
 	c.closed = true
+	c.up.abandon(unsentLimit)
+	c.down.abandon(0)
 	d, r := c.device, c.route
 	d.w.logf("%s loses %s", d.name, c)
 	if d.core != nil {
@@ -103,11 +82,7 @@ func (c *conn) close() {
 		return
 	}
 	r.server.release(c)
-	if d.w.now-r.since > 10*time.Second {
-		r.backoff = 0
-	}
-	r.conn, r.backoff = nil, min(2*r.backoff+firstBackoff, maxBackoff)
-	d.dial(r, r.backoff/2+d.w.upTo(r.backoff/2))
+	d.lost(r, c.dropped)
 }
 
 func (c *conn) sever() {
@@ -136,6 +111,7 @@ func (d *device) conn(path wire.Path) *conn {
 
 func (d *device) drop(path wire.Path) {
 	if c := d.conn(path); c != nil {
+		c.dropped = true
 		c.close()
 	}
 }
@@ -146,6 +122,7 @@ func (d *device) send(path wire.Path, m wire.Message) {
 		return
 	}
 	d.sent++
+	d.spend(1)
 	d.w.stats["messages"]++
 	d.w.traceMessage(c, "->", m)
 	switch m := m.(type) {
@@ -155,12 +132,10 @@ func (d *device) send(path wire.Path, m wire.Message) {
 	case *wire.CheckIn:
 		d.w.digest.Write(m.Slot.Digest[:])
 	}
-	if c.other != nil {
-		c.other.deliver(m)
-		return
-	}
-	c.inOrder(&c.upAt, func() {
-		if !c.severed {
+	c.up.send(m, func() {
+		if c.other != nil {
+			c.other.deliver(m)
+		} else if !c.severed {
 			c.route.server.receive(c, m)
 		}
 	})
@@ -168,16 +143,19 @@ func (d *device) send(path wire.Path, m wire.Message) {
 
 // deliver carries a message down to the connection's device.
 func (c *conn) deliver(m wire.Message) {
-	c.inOrder(&c.downAt, func() {
-		if c.closed {
-			return
-		}
-		d := c.device
-		d.w.traceMessage(c, "<-", m)
-		if p, ok := m.(*wire.Packet); ok && !d.w.genuine[maphash.Bytes(packetSeed, p.Data)] {
-			d.forged = append(d.forged, c.path)
-		}
-		d.input(func(k *core.Core) { k.Receive(c.path, m) })
+	if c.closed || c.route != nil && !c.joined {
+		return
+	}
+	c.down.send(m, func() {
+		c.handle(1+len(wire.Append(nil, m))/bytesPerMessage, func(k *core.Core) {
+			d := c.device
+			d.w.stats["messages received"]++
+			d.w.traceMessage(c, "<-", m)
+			if p, ok := m.(*wire.Packet); ok && !d.w.genuine[maphash.Bytes(packetSeed, p.Data)] {
+				d.forged = append(d.forged, c.path)
+			}
+			k.Receive(c.path, m)
+		})
 	})
 }
 
@@ -185,12 +163,7 @@ func (c *conn) deliver(m wire.Message) {
 func (w *world) rewire() {
 	for i, d := range w.devices {
 		for _, r := range d.routes {
-			if r.conn != nil && !d.reaches(r.server) {
-				r.conn.sever()
-			} else if r.parked && d.reaches(r.server) {
-				r.parked = false
-				d.dial(r, w.upTo(min(w.now-r.since+firstBackoff, maxBackoff)))
-			}
+			d.reroute(r)
 		}
 		for _, o := range w.devices[:i] {
 			near := d.lan != 0 && d.lan == o.lan && d.running() && o.running() && !d.offline && !o.offline &&
@@ -207,7 +180,7 @@ func (w *world) rewire() {
 func (w *world) link(a, b *device) {
 	w.links++
 	path := wire.Path{Role: wire.Direct, Link: w.links}
-	ends := []*conn{{device: a, path: path}, {device: b, path: path}}
+	ends := []*conn{a.newConn(path, 0, time.Millisecond), b.newConn(path, 0, time.Millisecond)}
 	for i, c := range ends {
 		c.other, c.device.direct = ends[1-i], append(c.device.direct, c)
 		c.device.input(func(k *core.Core) { k.Up(path, nil) })

@@ -29,7 +29,7 @@ func (w *world) heal(servers []*server, copies bool) {
 		if d.stolen || !copies && slices.ContainsFunc(w.devices[:i], func(o *device) bool { return o.id == d.id && !o.destroyed }) {
 			d.destroy()
 		}
-		d.offline, d.fuse = false, 0
+		d.offline, d.fuse, d.hardware().cost = false, 0, 0
 		clear(d.cut)
 		d.wake()
 		d.start()
@@ -84,8 +84,9 @@ func recognises(a, b *device) bool {
 
 // converge is the fifth promise: each survivor soon agrees with those that it counts as paired.
 func (w *world) converge(applies func(a, b *device) bool) {
-	if err := w.await(convergeWithin, func() error { return w.converged(applies) }); err != nil {
-		fail("converge", "after %v: %v", convergeWithin, err)
+	limit := convergeWithin + w.transferTime()
+	if err := w.await(limit, func() error { return w.converged(applies) }); err != nil {
+		fail("converge", "after %v: %v", limit, err)
 	}
 }
 

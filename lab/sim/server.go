@@ -29,6 +29,7 @@ type server struct {
 	receipts      map[wire.Name]wire.Receipt // the latest of each box, for thieves to copy
 
 	down, frozen bool
+	dripping     bool
 	liar         *liar.Liar
 	twin         *mailbox.Boxes // a second life, shown to the victims at the same time
 	victims      []*device
@@ -41,7 +42,7 @@ func (w *world) newServer(role wire.Role, host string) *server {
 	s := &server{w: w, role: role, random: w.stream(host), store: new(mailbox.MemStore), receipts: map[wire.Name]wire.Receipt{}}
 	s.key = crypt.NewSecret(s.random).SigningKey("server")
 	s.entry = wire.Server{Addr: host + ":443", Key: wire.Key(s.key[ed25519.SeedSize:])}
-	s.latency = time.Millisecond + w.upTo(40*time.Millisecond)
+	s.latency = time.Millisecond + w.upTo(time.Duration(w.latency)*time.Millisecond)
 	s.restart()
 	return s
 }
@@ -114,6 +115,9 @@ func (s *server) serve(c *conn, request wire.Message) (reply wire.Message) {
 		boxes = s.twin
 	}
 	written := func(r mailbox.Result) wire.Message {
+		if r.Wrote {
+			s.w.stats["mailbox commits"]++
+		}
 		if r.Notice != nil {
 			s.forward(c, 0, r.Notice)
 		}
@@ -148,7 +152,9 @@ func (s *server) forward(from *conn, to uint32, m wire.Message) {
 }
 
 func (s *server) emit(c *conn, m wire.Message) {
-	if s.liar == nil {
+	if s.dripping {
+		c.drip(m)
+	} else if s.liar == nil {
 		c.deliver(m)
 	} else {
 		s.carry(s.liar.Outbound(s.w.time(), c.forLiar(), m))
@@ -167,15 +173,19 @@ func (s *server) carry(deliveries []liar.Delivery) {
 // The lies that the simulator adds to those of package liar.
 const (
 	silent = "silent" // accepts connections and never answers
+	drip   = "drip"   // sends everything, at a kilobyte a second
 	twins  = "twins"  // runs two incarnations of each box at once
 )
 
 func (s *server) lie(behaviour string, victims []*device) (err error) {
 	s.truth()
-	s.victims, s.faultAt, s.lied = victims, s.w.now, s.lied || behaviour != silent
+	s.victims, s.faultAt, s.lied = victims, s.w.now, s.lied || behaviour != silent && behaviour != drip
 	switch behaviour {
 	case silent:
 		s.frozen = true
+		return nil
+	case drip:
+		s.dripping = true
 		return nil
 	case twins:
 		s.twin = s.newBoxes(s.store.Clone())
@@ -205,8 +215,38 @@ func (s *server) inject(l *liar.Liar) {
 const quietFor = 19 * time.Minute
 
 func (s *server) truth() {
-	if (s.frozen || s.liar != nil || s.twin != nil) && s.w.now-s.faultAt > quietFor {
+	if (s.frozen || s.dripping || s.liar != nil || s.twin != nil) && s.w.now-s.faultAt > quietFor {
 		s.hangUp()
 	}
-	s.frozen, s.liar, s.twin, s.victims = false, nil, nil, nil
+	for _, c := range s.conns {
+		c.dripAll()
+	}
+	s.frozen, s.dripping, s.liar, s.twin, s.victims = false, false, nil, nil, nil
+}
+
+// drip delivers m once all before it, and then it, have had a millisecond for each byte.
+func (c *conn) drip(m wire.Message) {
+	if c.dripped = append(c.dripped, m); len(c.dripped) == 1 {
+		c.dripNext()
+	}
+}
+
+func (c *conn) dripNext() {
+	m := c.dripped[0]
+	c.device.w.after(time.Duration(len(wire.Append(nil, m)))*time.Millisecond, func() {
+		if c.closed || len(c.dripped) == 0 || c.dripped[0] != m {
+			return
+		}
+		c.deliver(m)
+		if c.dripped = c.dripped[1:]; len(c.dripped) > 0 {
+			c.dripNext()
+		}
+	})
+}
+
+func (c *conn) dripAll() {
+	for _, m := range c.dripped {
+		c.deliver(m)
+	}
+	c.dripped = nil
 }

@@ -60,19 +60,38 @@ func (w *world) traceMessage(c *conn, arrow string, m wire.Message) {
 	case *wire.CheckIn:
 		text = fmt.Sprintf("check-in keep=%d upload=%d notify=%v %s", len(m.Keep), len(m.Upload), m.Notify, w.peek(m.Slot.Head))
 	case *wire.CheckedIn:
-		text = fmt.Sprintf("checked-in missing=%d", len(m.Missing))
+		text = fmt.Sprintf("checked-in held=%d", len(m.Held))
 		for _, s := range m.Slots {
 			text += " | " + w.peek(s.Head)
 		}
+		for _, f := range m.Backlog {
+			text += " | backlog" + w.peekParts(f.Parts)
+		}
+	case *wire.ReadBox:
+		text = "read"
+	case *wire.Changed:
+		text = fmt.Sprintf("changed %.2x", m.Slot)
+	case *wire.Upload:
+		text = fmt.Sprintf("upload %.2x %d+%d", m.Part, m.Offset, len(m.Data))
+	case *wire.Uploaded:
+		text = fmt.Sprintf("uploaded %.2x size=%d limit=%d", m.Part, m.Size, m.Limit)
+	case *wire.FetchRange:
+		text = fmt.Sprintf("fetch %.2x %d+%d", m.Part, m.Offset, m.Length)
+	case *wire.Range:
+		text = fmt.Sprintf("range %.2x %d+%d of %d", m.Part, m.Offset, len(m.Data), m.Size)
 	case *wire.Fetch:
 		text = fmt.Sprintf("fetch %d", len(m.Parts))
 	case *wire.Fetched:
-		text = "fetched"
-		for _, p := range m.Parts {
-			text += " | " + w.peek(p.Data)
-		}
+		text = "fetched" + w.peekParts(m.Parts)
 	}
 	w.logf("%s %s %s %s", c.device.name, arrow, c, text)
+}
+
+func (w *world) peekParts(parts []wire.Part) (text string) {
+	for _, p := range parts {
+		text += " | " + w.peek(p.Data)
+	}
+	return text
 }
 
 // secret is the vault's secret, which every member knows.

@@ -77,25 +77,26 @@ type world struct {
 	digest hash.Hash // of every byte stored or sent
 
 	settings
-	devices []*device
-	servers []*server
-	links   uint64
-	keys    map[format.DeviceID]*crypt.Device
-	paper   *crypt.Device
+	devices  []*device
+	servers  []*server
+	links    uint64
+	hardware map[*device]*hardware
+	keys     map[format.DeviceID]*crypt.Device
+	paper    *crypt.Device
 	model
 	stats Stats
 }
 
 // settings are those of the setup command.
-type settings struct{ relays, mailboxes, quota, checkpoint, trail int }
+type settings struct{ relays, mailboxes, quota, checkpoint, trail, latency int }
 
 // Stats counts what runs did, to show that the checks had something to check.
 type Stats map[string]int
 
 func newWorld(ctx context.Context, seed, budget uint64, trace io.Writer) *world {
 	w := &world{
-		ctx: ctx, seed: seed, budget: budget, trace: trace, digest: sha256.New(), settings: settings{relays: 3, mailboxes: 4},
-		keys: map[format.DeviceID]*crypt.Device{}, model: newModel(), stats: Stats{},
+		ctx: ctx, seed: seed, budget: budget, trace: trace, digest: sha256.New(), settings: settings{relays: 3, mailboxes: 4, latency: 40},
+		keys: map[format.DeviceID]*crypt.Device{}, model: newModel(), stats: Stats{}, hardware: map[*device]*hardware{},
 	}
 	w.random = rand.New(w.stream("network"))
 	return w

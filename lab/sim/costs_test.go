@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/signature"
+)
+
+// figures are what one situation cost. Bytes are those of IP, as package sim estimates them.
+type figures map[string]float64
+
+var columns = []string{
+	"seconds", "round trips", "all kB", "B's kB", "sent", "received", "handshakes", "signed", "verified",
+	"device fsyncs", "mailbox fsyncs", "wakes", "state kB",
+}
+
+// situation is a script in three parts. Counting starts after the first. After the second,
+// time runs until every running device has everything. The third is counted but not timed.
+type situation struct {
+	name                  string
+	before, action, after string
+	wakes                 bool // B is awake for only ten seconds at a time
+	limits                figures
+}
+
+const (
+	servers = "setup relays=2 mailboxes=3 latency=0\n"
+	rest    = "wait 10m\n"
+	// backlog is 1.1 MB of records. Plain TCP takes 36 s and 1,160 kB for that at 256 kbit/s.
+	backlog = "edits %s 70 15k\n"
+)
+
+func vaultOf(devices int) string {
+	names := strings.Split("A B C D E F", " ")
+	for len(names) < devices {
+		names = append(names, fmt.Sprint("N", len(names)))
+	}
+	return "vault " + strings.Join(names[:devices], " ") + "\n" + rest
+}
+
+var situations = []situation{
+	{
+		name:   "wake by relay",
+		before: "setup relays=2 mailboxes=0 latency=0\n" + vaultOf(2) + "stop B\nedits A 10\nwait 1m\nlink B 600ms",
+		action: "start B", after: "wait 10s",
+	},
+	{
+		name:   "wake by mailbox",
+		before: servers + vaultOf(2) + "stop B\nrepeat 10 edits A 1 ; wait 1s\nwait 1m\nstop A\nlink B 600ms",
+		action: "start B", after: "wait 10s",
+	},
+	{
+		name:   "backlog down",
+		before: servers + vaultOf(2) + "stop B\n" + fmt.Sprintf(backlog, "A") + "wait 1m\nstop A\nlink B 150ms 256",
+		action: "start B", after: "wait 10s",
+	},
+	{
+		name:   "backlog down in wakes",
+		before: servers + vaultOf(2) + "stop B\n" + fmt.Sprintf(backlog, "A") + "wait 1m\nstop A\nlink B 150ms 256",
+		wakes:  true,
+	},
+	{
+		name:   "backlog up",
+		before: servers + vaultOf(2) + "link B 150ms 256",
+		action: fmt.Sprintf(backlog, "B"), after: "wait 10s",
+	},
+	{
+		name:   "backlog up to the absent",
+		before: servers + vaultOf(2) + "stop A\nwait 1m\nlink B 150ms 256",
+		action: fmt.Sprintf(backlog, "B") + "wait 54s\nstop B\nstart A",
+	},
+	{
+		name:   "password behind attachment",
+		before: servers + vaultOf(2) + "set A bank\nwait 1m\nlink B 150ms 256",
+		action: "attach A bank file 2000000\nwait 10s\nset A mail one\nwithin 5s expect B value mail one",
+	},
+	{
+		name:   "attachment to four",
+		before: servers + vaultOf(5) + "set B bank\nwait 1m\nlink B 150ms 1000",
+		action: "attach B bank file 3000000", after: "wait 1m",
+	},
+	{name: "edit, 5 of 5", before: servers + vaultOf(5), action: "edits A 1 300", after: "wait 25s"},
+	{name: "edit, 32 of 32", before: servers + vaultOf(32), action: "edits A 1 300", after: "wait 25s"},
+	{name: "edit, 2 of 5", before: servers + vaultOf(5) + "stop C,D,E\nwait 40s", action: "edits A 1 300", after: "wait 3m"},
+	{
+		name:   "six return",
+		before: servers + vaultOf(6) + "offline all\nedits all 2 300\nwait 5s\nstop all\nonline all\nwait 1h",
+		action: "start all", after: "wait 25s",
+	},
+	{
+		name:   "empty wake",
+		before: servers + vaultOf(5) + "stop B\nwait 1h\nstart B\nwait 10s\nstop B\nwait 1m",
+		action: "start B", after: "wait 10s",
+	},
+	{
+		name:   "six return, overloaded",
+		before: servers + vaultOf(6) + "offline all\nedits all 2 300\nwait 5s\nstop all\nonline all\nwait 1h\ncpu all 200ms",
+		action: "start all", after: "wait 1m",
+	},
+}
+
+// TestCosts holds each situation to its limits, and with -v prints what it cost. It must not run
+// in parallel with other tests, since signatures are counted for the whole process.
+// COSTS_TRACE=1 prints every message that is counted.
+func TestCosts(t *testing.T) {
+	table := fmt.Sprintf("\n%-27s%s\n", "", strings.Join(columns, "  "))
+	for _, s := range situations {
+		t.Run(s.name, func(t *testing.T) {
+			got, err := s.measure(t)
+			if err != nil && s.limits != nil {
+				t.Error(err)
+			}
+			table += fmt.Sprintf("%-25s", s.name)
+			for _, name := range columns {
+				table += fmt.Sprintf("%*.*f", len(name)+2, decimals(got[name]), got[name])
+				if limit, ok := s.limits[name]; ok && got[name] > limit {
+					t.Errorf("%s: %.1f, and the limit is %v", name, got[name], limit)
+				}
+			}
+			if table += "\n"; err != nil {
+				table += fmt.Sprintf("    %v\n", err)
+			}
+		})
+	}
+	t.Log(table)
+}
+
+func decimals(f float64) int {
+	if f >= 100 || f == math.Trunc(f) {
+		return 0
+	}
+	return 1
+}
+
+func (s situation) measure(t *testing.T) (figures, error) {
+	w := newWorld(t.Context(), 1, maxEvents, nil)
+	if r := w.run(s.before); r.Failure != nil {
+		t.Fatal(r.Failure)
+	}
+	if os.Getenv("COSTS_TRACE") != "" {
+		w.trace = t.Output()
+	}
+	start, before := w.now, w.counts()
+	failure := w.run(s.action).Failure
+	wakes := 0
+	for ; s.wakes && wakes < 20 && (wakes == 0 || !w.level(w.device("B"))); wakes++ {
+		failure = w.run("wait 1m\nstart B\nwait 10s\nstop B").Failure
+	}
+	for w.now-start < 10*time.Minute && failure == nil && !s.wakes && !w.level(w.survivors()...) {
+		failure = w.run(fmt.Sprint("wait ", max((w.now-start)/200, time.Millisecond))).Failure
+	}
+	took, level := w.now-start, w.level(append(w.survivors(), w.device("B"))...)
+	if failure == nil {
+		failure = w.run(s.after).Failure
+	}
+
+	got := w.counts()
+	for name := range got {
+		got[name] -= before[name]
+	}
+	if got["wakes"] = float64(wakes); !s.wakes {
+		got["seconds"] = took.Seconds()
+	}
+	if delay := w.device("B").hardware().up.delay; delay != 0 {
+		got["round trips"] = got["seconds"] / (2*delay + 3*time.Millisecond).Seconds()
+	}
+	got["state kB"] = float64(len(w.device("B").disk.Tables[kv.Meta]["state"])) / 1000
+	switch {
+	case failure != nil:
+		return got, failure
+	case !level:
+		return got, fmt.Errorf("not done after %v", took)
+	}
+	return got, nil
+}
+
+// level reports whether the devices have every revision and chunk on disk.
+func (w *world) level(devices ...*device) bool {
+	return !slices.ContainsFunc(devices, func(d *device) bool {
+		lacks := func(r *revision) bool { return !d.disk.holds.has(r) && !d.disk.acts.has(r) }
+		return slices.ContainsFunc(w.revisions, func(r *revision) bool {
+			return lacks(r) || slices.ContainsFunc(r.Chunks, func(h format.Hash) bool { return !d.disk.hasChunk(h) })
+		})
+	})
+}
+
+func (w *world) counts() figures {
+	signed, verified := signature.Counts()
+	h := w.device("B").hardware()
+	counts := figures{
+		"all kB": float64(w.stats["bytes"]) / 1000, "B's kB": float64(h.up.bytes+h.down.bytes) / 1000,
+		"signed": float64(signed), "verified": float64(verified),
+	}
+	for name, stat := range map[string]string{
+		"sent": "messages", "received": "messages received", "handshakes": "handshakes",
+		"device fsyncs": "device commits", "mailbox fsyncs": "mailbox commits",
+	} {
+		counts[name] = float64(w.stats[stat])
+	}
+	return counts
+}

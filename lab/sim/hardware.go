@@ -1,0 +1,123 @@
+package sim
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/paths"
+)
+
+// hardware is a device's link and processor. They outlast its program.
+type hardware struct {
+	up, down pipe
+	outage   paths.Outage
+
+	cost     time.Duration // of handling one message; zero for an infinitely fast processor
+	busyTill time.Duration
+	queued   int // inputs that wait for the processor
+}
+
+// What other work costs, in messages.
+const (
+	handshakeCost   = 4
+	bytesPerMessage = 32 << 10
+)
+
+func (d *device) hardware() *hardware {
+	if d.w.hardware[d] == nil {
+		d.w.hardware[d] = new(hardware)
+	}
+	return d.w.hardware[d]
+}
+
+// shape reads "[ROUND-TRIP [KBIT[/UP-KBIT] [LOSS%]]]". What is left out is not limited.
+func (d *device) shape(l *line) {
+	const bytesPerKbit = 125
+	h := d.hardware()
+	delay := must(time.ParseDuration(l.optional("0s"))) / 2
+	down, up, differ := strings.Cut(l.optional("0"), "/")
+	if !differ {
+		up = down
+	}
+	loss := must(strconv.ParseFloat(strings.TrimSuffix(l.optional("0"), "%"), 64)) / 100
+	h.up.rate, h.up.delay, h.up.loss = parseSize(up)*bytesPerKbit, delay, loss
+	h.down.rate, h.down.delay, h.down.loss = parseSize(down)*bytesPerKbit, delay, loss
+	if valid := delay >= 0 && h.up.rate >= 0 && h.down.rate >= 0 && loss >= 0 && loss <= 0.05; !valid {
+		fail("script", "a link has no negative delay or rate, and loses at most 5%% of its packets")
+	}
+}
+
+// spend keeps the processor busy for some messages' worth.
+func (d *device) spend(messages int) {
+	h := d.hardware()
+	h.busyTill = max(h.busyTill, d.w.now) + time.Duration(messages)*h.cost
+}
+
+// process runs do once the processor has come to it, and spent some messages' worth on it.
+// Timers do not wait their turn, so they fire while the answer is still queued.
+func (d *device) process(messages int, do func()) {
+	h := d.hardware()
+	if h.cost == 0 && h.queued == 0 {
+		do()
+		return
+	}
+	d.spend(messages)
+	h.queued++
+	d.w.after(h.busyTill-d.w.now, func() {
+		h.queued--
+		do()
+	})
+}
+
+// handle gives the core an event of a connection, in its turn.
+func (c *conn) handle(messages int, do func(*core.Core)) {
+	c.device.process(messages, func() {
+		if !c.closed {
+			c.device.input(do)
+		}
+	})
+}
+
+// transferTime is what the fifth promise adds on slow links: the time for all that some
+// survivor lacks to go up one link and down another, at half as much again as the bytes need.
+func (w *world) transferTime() time.Duration {
+	var up, down time.Duration
+	size := w.unevenBytes() * 3 / 2
+	for _, d := range w.survivors() {
+		h := d.hardware()
+		up, down = max(up, h.up.timeFor(size)), max(down, h.down.timeFor(size))
+	}
+	return up + down
+}
+
+// unevenBytes is the size of the revisions and chunks that some survivors hold and others do not.
+func (w *world) unevenBytes() (size int) {
+	survivors := w.survivors()
+	uneven := func(holds func(*disk) bool) bool {
+		count := 0
+		for _, d := range survivors {
+			if holds(d.disk) {
+				count++
+			}
+		}
+		return count > 0 && count < len(survivors)
+	}
+	for _, r := range w.revisions {
+		if uneven(func(d *disk) bool { return d.holds.has(r) || d.acts.has(r) }) {
+			size += r.Raw.Size()
+		}
+	}
+	seen := map[string]bool{}
+	for _, d := range survivors {
+		for key, chunk := range d.disk.Tables[kv.Chunks] {
+			if !seen[key] && uneven(func(d *disk) bool { return d.Tables[kv.Chunks][key] != nil }) {
+				size += len(chunk)
+			}
+			seen[key] = true
+		}
+	}
+	return size
+}

@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/paths"
+	"keystead.example/keystead/internal/wire"
+)
+
+// After parkAfter of failed dials, no more are simulated until one would succeed.
+// Days of them would be most of a run's events.
+const parkAfter = 20 * time.Second
+
+// route is a server path that a device wants open. It is redialled by the rules of package paths.
+type route struct {
+	path   wire.Path
+	server *server
+	conn   *conn
+
+	backoff         paths.Backoff
+	attempt         int           // tells the latest planned dial from those that it replaced
+	due             time.Duration // of that dial; zero once it has begun
+	dialled, failed time.Duration // when the latest dial began, and the first of those that have failed in a row
+	failing         bool
+	parked, slept   bool
+	unwanted        bool
+}
+
+func (r *route) up() bool { return r.conn != nil && r.conn.welcomed }
+
+func (d *device) reaches(s *server) bool { return !d.offline && !d.asleep && !s.down && !d.cut[s] }
+
+func (d *device) want(wanted []wire.Path) {
+	var left []*route
+	d.routes = slices.DeleteFunc(d.routes, func(r *route) bool {
+		if r.unwanted = !slices.Contains(wanted, r.path); r.unwanted && r.conn != nil {
+			left = append(left, r)
+		}
+		return r.unwanted
+	})
+	for _, r := range left {
+		r.conn.close()
+	}
+	for _, path := range wanted {
+		if !slices.ContainsFunc(d.routes, func(r *route) bool { return r.path == path }) {
+			i := slices.IndexFunc(d.w.servers, func(s *server) bool { return s.entry == path.Server })
+			r := &route{path: path, server: d.w.servers[i]}
+			d.routes = append(d.routes, r)
+			d.dialIn(r, 0)
+		}
+	}
+}
+
+// dialIn plans the route's next dial.
+func (d *device) dialIn(r *route, delay time.Duration) {
+	r.attempt++
+	r.due, r.parked = d.w.now+delay, false
+	attempt := r.attempt
+	d.w.after(delay, func() {
+		if r.attempt == attempt && !r.unwanted {
+			d.dial(r)
+		}
+	})
+}
+
+// dial takes two round trips, for TCP and TLS, behind whatever is queued on the link.
+func (d *device) dial(r *route) {
+	w, h := d.w, d.hardware()
+	r.due, r.dialled = 0, w.now
+	roundTrip := 3*r.server.latency + h.up.trip(w.now) + h.down.trip(w.now)
+	limit := r.backoff.DialTimeout()
+	w.after(min(2*roundTrip, limit), func() {
+		if !d.reaches(r.server) {
+			d.dialFailed(r)
+			return
+		}
+		h.up.bytes += connectionBytes / 2
+		h.down.bytes += connectionBytes / 2
+		w.stats["bytes"] += connectionBytes
+		w.stats["handshakes"]++
+		d.process(handshakeCost, func() {
+			if w.now-r.dialled >= limit || !d.reaches(r.server) {
+				d.dialFailed(r)
+			} else if !r.unwanted {
+				d.connect(r, roundTrip)
+			}
+		})
+	})
+}
+
+func (d *device) dialFailed(r *route) {
+	if r.unwanted {
+		return
+	}
+	d.input(func(c *core.Core) { c.Down(r.path) })
+	if !r.failing {
+		r.failing, r.failed = true, d.w.now
+	}
+	// A dial that timed out has done its waiting, so the delay counts from its start.
+	r.due = r.dialled + d.nextBackoff(r, r.dialled, false)
+	if r.parked = !d.reaches(r.server) && d.w.now-r.failed > parkAfter; !r.parked {
+		d.dialIn(r, max(r.due-d.w.now, 0))
+	}
+}
+
+// lost plans the dial that follows the end of a connection.
+func (d *device) lost(r *route, dropped bool) {
+	if r.conn = nil; r.unwanted {
+		return
+	}
+	r.backoff.Lasted(d.w.now - r.dialled)
+	r.failing, r.failed = true, d.w.now
+	d.dialIn(r, d.nextBackoff(r, d.w.now, dropped))
+}
+
+func (d *device) nextBackoff(r *route, at time.Duration, dropped bool) time.Duration {
+	f := paths.Failure{At: epoch.Add(at), Dropped: dropped, Spare: d.roleUp(r.path.Role)}
+	for _, o := range d.routes {
+		if !o.up() {
+			f.Down++
+		}
+	}
+	return r.backoff.Next(f, d.w.upTo)
+}
+
+func (d *device) roleUp(role wire.Role) bool {
+	return slices.ContainsFunc(d.routes, func(r *route) bool { return r.up() && r.path.Role == role })
+}
+
+// unpark goes through the last minutes of the dials that were left out, to find the next.
+func (d *device) unpark(r *route) {
+	due := max(r.due, d.w.now-2*time.Minute)
+	for due < d.w.now {
+		due += d.nextBackoff(r, due, false)
+	}
+	r.failed = d.w.now
+	d.dialIn(r, due-d.w.now)
+}
+
+// hurry starts the route's back-off afresh, and brings its next dial forward.
+func (d *device) hurry(r *route, within time.Duration) {
+	r.backoff, r.failed = paths.Backoff{}, d.w.now
+	if delay := d.w.upTo(within); r.parked || r.due > d.w.now+delay {
+		d.dialIn(r, delay)
+	}
+}
+
+// cameUp hurries the other routes if this one ends an outage.
+func (d *device) cameUp(r *route) {
+	if r.failing && !d.roleUp(r.path.Role) && d.hardware().outage.Ends(d.w.time()) {
+		for _, o := range d.routes {
+			if o != r {
+				d.hurry(o, paths.AfterOutage)
+			}
+		}
+	}
+	r.failing = false
+}
+
+// reroute brings a route in line with whether the device can reach its server.
+func (d *device) reroute(r *route) {
+	woke := r.slept && !d.asleep
+	switch r.slept = d.asleep; {
+	case r.conn != nil && !d.reaches(r.server):
+		r.conn.sever()
+	case woke:
+		d.hurry(r, paths.AfterNetworkChange)
+	case r.parked && d.reaches(r.server):
+		d.unpark(r)
+	}
+}
