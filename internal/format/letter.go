@@ -39,49 +39,6 @@ const (
 	Dismissal                 // the reader is no longer paired; see Acts
 )
 
-// Receipt is a mailbox's receipt in a compact encoding.
-type Receipt struct{ wire.Receipt }
-
-type receiptArray struct {
-	_                    struct{} `cbor:",toarray"`
-	Box                  wire.Name
-	Incarnation, Follows wire.Incarnation
-	Marks                []markArray
-	Sig                  [64]byte
-}
-
-type markArray struct {
-	_       struct{} `cbor:",toarray"`
-	Slot    wire.SlotID
-	Counter uint64
-	Digest  [8]byte
-}
-
-// MarshalCBOR implements cbor.Marshaler.
-func (r Receipt) MarshalCBOR() ([]byte, error) {
-	a := receiptArray{Box: r.Box, Incarnation: r.Incarnation, Follows: r.Follows, Sig: r.Sig}
-	for _, m := range r.Marks {
-		a.Marks = append(a.Marks, markArray{Slot: m.Slot, Counter: m.Counter, Digest: m.Digest})
-	}
-	return Encode(&a), nil
-}
-
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (r *Receipt) UnmarshalCBOR(data []byte) error {
-	var a receiptArray
-	if err := Decode(data, &a); err != nil {
-		return err
-	}
-	if len(a.Marks) > wire.MaxSlots {
-		return malformed("receipt")
-	}
-	r.Receipt = wire.Receipt{Box: a.Box, Incarnation: a.Incarnation, Follows: a.Follows, Sig: a.Sig}
-	for _, m := range a.Marks {
-		r.Marks = append(r.Marks, wire.Mark{Slot: m.Slot, Counter: m.Counter, Digest: m.Digest})
-	}
-	return nil
-}
-
 // Entry describes one part of a deposit, so that a reader can tell whether it needs it.
 type Entry struct {
 	_    struct{} `cbor:",toarray"`

@@ -39,5 +39,5 @@ const (
 	MaxBases = 8
 
 	maxAddr     = 512
-	maxEvidence = 8 << 10
+	maxEvidence = 16 << 10 // two receipts of full boxes, and the largest probe
 )

@@ -134,8 +134,8 @@ func (f *Fault) Proved() bool {
 	if len(f.Receipts) != 2 {
 		return false
 	}
-	a, b := f.Receipts[0].Receipt, f.Receipts[1].Receipt
-	return a.Contradicts(&b) && a.Verify(f.Server) && b.Verify(f.Server)
+	a, b := f.Receipts[0], f.Receipts[1]
+	return (a.Convicts(&b) || b.Convicts(&a)) && a.Verify(f.Server) && b.Verify(f.Server)
 }
 
 // Signed is a revision as it travels and as it is stored.

@@ -43,10 +43,10 @@ func TestConnectionsShareTheLinkAndItsQueue(t *testing.T) {
 }
 
 func TestANewConnectionStartsSlowly(t *testing.T) {
-	for size, roundTrips := range map[int]time.Duration{14_000: 0, 15_000: 1, 43_000: 1, 100_000: 2} {
+	for size, seconds := range map[int]float64{14_000: 0.5, 15_000: 1.5, 43_000: 1.5, 100_000: 2.5} {
 		w, a, _ := onLink(t, "1s")
 		at := a.down.arrival(size)
-		if w.pass(time.Minute); *at != (2*roundTrips+1)*time.Second/2 {
+		if w.pass(time.Minute); at.Seconds() != seconds {
 			t.Errorf("%d bytes took %v", size, *at)
 		}
 	}
