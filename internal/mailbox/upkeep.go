@@ -36,8 +36,6 @@ func (s *Service) measure() error {
 func (s *Service) watchDisk(ctx context.Context) {
 	wasTight := false
 	for {
-		s.tidyAside()
-		s.report(s.measure())
 		u, tight := s.usage.Load(), s.tight()
 		sizes := []any{"used", u.used, "limit", s.config.MaxDisk, "free", u.free}
 		switch {
@@ -49,6 +47,8 @@ func (s *Service) watchDisk(ctx context.Context) {
 		if wasTight = tight; !sleep(ctx, measureEvery) {
 			return
 		}
+		s.tidyAside()
+		s.report(s.measure())
 	}
 }
 
