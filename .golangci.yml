@@ -51,6 +51,7 @@ linters:
             - keystead.example/keystead/internal/labhook
             - keystead.example/keystead/internal/legacy
             - keystead.example/keystead/internal/membership
+            - keystead.example/keystead/internal/names
             - keystead.example/keystead/internal/parallel
             - keystead.example/keystead/internal/records
             - keystead.example/keystead/internal/serverlist

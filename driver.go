@@ -1,6 +1,7 @@
 package keystead
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -226,8 +227,5 @@ func (v *Vault) chunk(id format.Hash) (data []byte, err error) {
 
 // deviceName must be called under the lock.
 func (v *Vault) deviceName(id format.DeviceID) string {
-	if m := v.core.Roster().Get(id); m != nil {
-		return m.Name
-	}
-	return id.String()
+	return cmp.Or(v.core.NameOf(id), id.String())
 }

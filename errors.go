@@ -25,6 +25,10 @@ var (
 	ErrBehind    = errors.New("this device is behind")
 	ErrClosed    = errors.New("the vault is closed")
 
+	// ErrListOrder refuses a server list that is older than the vault's, or is not from its publisher.
+	// ReplaceServers adopts such a list.
+	ErrListOrder = replica.ErrListOrder
+
 	// ErrMaybeSaved says that the disk failed so late in a save that the change may yet appear.
 	// After any other error it does not. If the change was of the passphrase, keep both.
 	ErrMaybeSaved = store.ErrMaybeSaved

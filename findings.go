@@ -96,6 +96,9 @@ func (v *Vault) describe(f replica.Finding) Finding {
 		out.Devices, out.DeviceIDs = append(out.Devices, v.deviceName(id)), append(out.DeviceIDs, id.String())
 		names[i] = strconv.Quote(out.Devices[i])
 	}
+	if f.Detail == format.HandOver.String() {
+		names[1] = fmt.Sprint(handedOver(v.core, f.Devices[0]))
+	}
 	out.What, out.Safe, out.Next = wording(f, names[0], names[1])
 	return out
 }
@@ -152,7 +155,14 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 			"Its records can still be read and exported. It gets no new ones and cannot edit.",
 			"`keystead devices` says who did it; `keystead join` pairs it again, and `keystead recover` overrules a thief"
 	default:
-		verb := map[string]string{"admit": " paired ", "approve": " approved ", "remove": " removed "}[f.Detail]
-		return first + verb + second + ".", "Only a paired device or the paper key can do this.", "if it was not you: `" + remove(0) + "`"
+		what = first + map[string]string{
+			"admit": " paired ", "approve": " approved ", "remove": " removed ", "hand-over": " was paired again, and brought ",
+			"servers": " changed the server list", "publisher": " changed the server list to one from another publisher",
+		}[f.Detail] + second + "."
+		next = "if it was not you: `" + remove(0) + "`"
+		if f.Detail == "servers" || f.Detail == "publisher" {
+			next += ", then `keystead servers set FILE`"
+		}
+		return what, "Only a paired device or the paper key can do this.", next
 	}
 }

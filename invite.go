@@ -30,12 +30,18 @@ const (
 type Newcomer struct {
 	Name  string `json:"name"`
 	Check string `json:"check"`
+	// Returning says that its folder has been in the vault before, and will hand over the edits that the vault lacks.
+	Returning bool `json:"returning,omitempty"`
+	// Brought is what it did hand over. It is set when Wait returns.
+	Brought *HandOver `json:"brought,omitempty"`
 }
 
 // JoinProgress reports on a Join.
 type JoinProgress struct {
 	Check   string // set once the sponsor has answered
 	Missing int    // revisions and chunks still to come
+	// Brought is set in the last report, if the folder has been in the vault before.
+	Brought *HandOver
 }
 
 // Invitation is an open offer to pair one device. It ends when Wait returns, or
@@ -179,7 +185,7 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 		return Newcomer{}, ctx.Err()
 	}
 	v, device := i.vault, i.request.Device
-	n := Newcomer{Name: device.Name, Check: pairing.Check(device)}
+	n := Newcomer{Name: device.Name, Check: pairing.Check(device), Returning: i.request.Returning}
 	err := v.view(func(c *core.Core) error { return canAdmit(c, n.Name) })
 	if err == nil && !confirm(n) {
 		err = errDeclined
@@ -203,6 +209,9 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 	}
 	if err := v.await(ctx, func(c *core.Core) bool { return c.Reached(device.ID(), frontier) }); err != nil {
 		return n, fmt.Errorf("%q is paired, but has not confirmed that it holds the vault: %w", n.Name, err)
+	}
+	if n.Returning {
+		n.Brought = v.awaitHandOver(ctx, device.ID(), func(c *core.Core) bool { return c.HoldsHandOver(device.ID()) })
 	}
 	return n, nil
 }

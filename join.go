@@ -25,7 +25,8 @@ const sponsorSilence = 30 * time.Second
 // once it holds the whole vault, unlocked and connected. progress may be nil.
 //
 // If o.Dir holds an earlier device of the same vault, such as a removed one, its
-// passphrase must be the one in s. Its edits that never reached the vault are carried over.
+// passphrase must be the one in s. It hands over every edit that the vault lacks, whoever wrote it.
+// Those that a removed device may have made are held: see JoinProgress.Brought and Vault.Held.
 func Join(ctx context.Context, o Options, s Setup, code string, progress func(JoinProgress)) (*Vault, error) {
 	c, err := pairing.ParseCode(code)
 	if err != nil {
@@ -87,7 +88,7 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 			return nil, errors.New("the answer did not come from the device that showed the code: someone else has seen it")
 		}
 		if j.earlier != nil {
-			err = c.Inherit(j.earlier.Replica)
+			err = c.Inherit(j.earlier.Replica, disk.Commit)
 		}
 		return c, err
 	}, j.setEarlierAside)
@@ -115,6 +116,13 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 		} else if err != nil {
 			return fmt.Errorf("%w (syncing will complete it): %w", ErrJoining, err)
 		}
+	}
+	if j.earlier != nil {
+		// The sponsor waits for the edits, and this process may end as soon as Join returns.
+		state.Brought = v.awaitHandOver(ctx, d.Identity.ID(), func(c *core.Core) bool {
+			return c.Reached(c.Self().Admission.Author, c.Graph().Tips(c.ID()))
+		})
+		j.progress(state)
 	}
 	return nil
 }
@@ -153,7 +161,7 @@ func (j *joining) setEarlierAside() error {
 // ask repeats the request on every path until the sponsor has decided.
 func (j *joining) ask(ctx context.Context, d *crypt.Device) (*pairing.Message, error) {
 	id := d.Identity.ID()
-	request := j.code.Seal(rand.Reader, &pairing.Message{Device: d.Identity, Consent: d.Consent(j.code.Vault, j.code.Token())})
+	request := j.code.Seal(rand.Reader, &pairing.Message{Device: d.Identity, Consent: d.Consent(j.code.Vault, j.code.Token()), Returning: j.earlier != nil})
 	var up sync.Map
 	var manager *paths.Manager
 	replies, done := make(chan *pairing.Message), make(chan struct{})

@@ -58,6 +58,7 @@ func TestRemovedDeviceIsShutOutAndCanJoinAgain(t *testing.T) {
 	w.pair(b, lost, "d2")
 	w.converge(all...)
 	w.expect(lost, "bank", "new")
+	w.acceptAll(a) // A removed device may have been a thief's, so its edit waits for the owner.
 	w.expect(a, "late", "mine")
 }
 

@@ -24,9 +24,19 @@ type Record struct {
 	Trashed     bool              `json:"trashed,omitempty"`
 	// Conflicts names the fields that have concurrent values.
 	Conflicts []string `json:"conflicts,omitempty"`
+	// Held names the fields that have a held value, which may be newer than the one in Fields.
+	Held []string `json:"held,omitempty"`
+	// Unreadable and NewerFormat are as in Status: edits that this device stores and cannot read.
+	// Any of them may have changed this record. List leaves them zero.
+	Unreadable  int `json:"unreadable,omitempty"`
+	NewerFormat int `json:"newer_format,omitempty"`
 	// Version is an opaque token for Change.Base.
 	Version string `json:"version,omitempty"`
 }
+
+// MayBeOutdated reports whether this device stores an edit that may have a newer value than the
+// record shows. An app should say so wherever it shows or fills in the record.
+func (r Record) MayBeOutdated() bool { return len(r.Held)+r.Unreadable+r.NewerFormat > 0 }
 
 // FieldName returns the key under which Fields holds a field that someone typed. The two differ if
 // they spell an accented letter in different ways, which look alike.
@@ -65,15 +75,16 @@ const (
 
 // Value is one write to one field.
 type Value struct {
-	ID      string    `json:"id"`
-	Path    string    `json:"path"`
-	Field   string    `json:"field"`
-	Value   string    `json:"value"`
-	Unset   bool      `json:"unset,omitempty"`
-	Device  string    `json:"device"`
-	Time    time.Time `json:"time"`
-	Edit    Edit      `json:"edit"`
-	Current bool      `json:"current"` // the value that is shown
+	ID       string    `json:"id"`
+	Path     string    `json:"path"`
+	Field    string    `json:"field"`
+	Value    string    `json:"value"`
+	Unset    bool      `json:"unset,omitempty"`
+	Device   string    `json:"device"`
+	DeviceID string    `json:"device_id"`
+	Time     time.Time `json:"time"`
+	Edit     Edit      `json:"edit"`
+	Current  bool      `json:"current"` // the value that is shown
 }
 
 // Conflict lists the concurrent values of one field, the shown one first.

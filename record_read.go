@@ -2,6 +2,7 @@ package keystead
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"keystead.example/keystead/internal/records"
@@ -48,7 +49,7 @@ func recordTime(ms int64) time.Time { return time.UnixMilli(ms).UTC() }
 func publicRecord(r records.Record) Record {
 	out := Record{
 		ID: r.ID, Path: r.Path, Fields: r.Fields, Created: recordTime(r.Created), Modified: recordTime(r.Modified),
-		Archived: r.Archived, Trashed: r.Trashed, Conflicts: r.Conflicts, Version: r.Version,
+		Archived: r.Archived, Trashed: r.Trashed, Conflicts: r.Conflicts, Held: r.Held, Version: r.Version,
 	}
 	for _, f := range r.Files {
 		out.Attachments = append(out.Attachments, Attachment(f))
@@ -59,7 +60,7 @@ func publicRecord(r records.Record) Record {
 func (v *Vault) publicValue(x records.Value) Value {
 	return Value{
 		ID: x.ID, Path: x.Path, Field: x.Field, Value: x.Value, Unset: x.Unset, Current: x.Current,
-		Device: v.deviceName(x.Origin.Author), Time: recordTime(x.Time), Edit: Edit(x.Origin.Rev.String()),
+		Device: v.deviceName(x.Writer), DeviceID: x.Writer.String(), Time: recordTime(x.Time), Edit: Edit(x.Origin.Rev.String()),
 	}
 }
 
@@ -68,7 +69,7 @@ func (v *Vault) publicValue(x records.Value) Value {
 func (v *Vault) Get(path string) (Record, error) {
 	r, err := v.Inspect(path)
 	if r.Trashed {
-		return Record{}, publicError(records.InTrash(path))
+		return Record{}, unlessShown(publicError(records.InTrash(path)), r)
 	}
 	return r, err
 }
@@ -76,12 +77,28 @@ func (v *Vault) Get(path string) (Record, error) {
 // Inspect is Get for any path that List gives, the trash included.
 func (v *Vault) Inspect(path string) (Record, error) {
 	return query(v, func(s *records.State) (Record, error) {
-		r, err := s.Get(path)
-		if err != nil {
-			return Record{}, err
+		found, err := s.Get(path)
+		r, unread := publicRecord(found), v.core.Unread()
+		r.Unreadable, r.NewerFormat = unread.Unreadable, unread.Newer
+		if err == nil {
+			return r, nil
 		}
-		return publicRecord(r), nil
+		if s.HeldAt(path) {
+			r.Held = []string{FieldPath}
+		}
+		return Record{}, unlessShown(err, r)
 	})
+}
+
+// unlessShown adds to the error for a missing record that an edit which is not shown may have it.
+func unlessShown(err error, r Record) error {
+	switch {
+	case len(r.Held) > 0:
+		return fmt.Errorf("%w, but a held edit has values for it", err)
+	case r.MayBeOutdated():
+		return fmt.Errorf("%w, but this device cannot read %s yet", err, counted(r.Unreadable+r.NewerFormat, "edit"))
+	}
+	return err
 }
 
 // List returns records by path, without fields; all includes trash and archive.

@@ -70,9 +70,15 @@ func (v *Vault) Archive(path string, archived bool) (Edit, error) {
 }
 
 // Choose makes the values with these IDs (or unique prefixes) current: it resolves a
-// conflict, restores from history, or accepts a held edit.
+// conflict, restores from history, or puts a held value in the place of whatever is shown.
 func (v *Vault) Choose(ids ...string) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Choose(now, rand.Reader, ids...) })
+}
+
+// Accept applies the held values with these IDs (or unique prefixes). Each replaces only what its
+// author had seen, so a value that was saved meanwhile is not overwritten: the two conflict.
+func (v *Vault) Accept(ids ...string) (Edit, error) {
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Accept(now, rand.Reader, ids...) })
 }
 
 // Discard drops the held values with these IDs (or unique prefixes).

@@ -32,5 +32,21 @@ func TestInterruptedRejoinKeepsLocalEdits(t *testing.T) {
 	w.ok(phone.Unlock(passphrase))
 	phone.Connect()
 	w.converge(owner, phone)
+	w.acceptAll(owner)
 	w.expect(owner, "only here", "one")
+}
+
+// acceptAll accepts the held values, of which there must be some.
+func (w *world) acceptAll(d *device) {
+	w.Helper()
+	held, err := d.Held()
+	if w.ok(err); len(held) == 0 {
+		w.Fatal("nothing is held")
+	}
+	var ids []string
+	for _, v := range held {
+		ids = append(ids, v.ID)
+	}
+	_, err = d.Accept(ids...)
+	w.ok(err)
 }

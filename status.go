@@ -31,7 +31,8 @@ type Status struct {
 	// LocalOnly counts this device's edits that no paired peer is known to hold.
 	LocalOnly int `json:"local_only"`
 	// Conflicts and Held count records and edited fields that await the owner. A locked
-	// device cannot count them: if edits have arrived since it last could, Uncounted is set.
+	// device cannot count them: if edits have arrived since it last could, Uncounted is set,
+	// and Held counts the edits that may have a held field.
 	Conflicts int  `json:"conflicts"`
 	Held      int  `json:"held"`
 	Uncounted bool `json:"uncounted"`
@@ -41,8 +42,10 @@ type Status struct {
 	// no more. Records go on syncing, and the chunks follow by themselves once there is room.
 	NoRoom bool `json:"no_room"`
 	// Unreadable counts stored edits whose key has yet to arrive, so that records may be out of date.
-	// Any unlocked peer that has the key passes it on. It is zero while this device is locked.
+	// Any unlocked peer that has the key passes it on.
 	Unreadable int `json:"unreadable"`
+	// NewerFormat counts stored edits that only a later release can read.
+	NewerFormat int `json:"newer_format"`
 	// Alarms and Warnings are the open, unacknowledged findings of each severity.
 	Alarms   []Finding `json:"alarms"`
 	Warnings []Finding `json:"warnings"`
@@ -122,7 +125,8 @@ func (v *Vault) Status() (s Status, err error) {
 			Head: state.Head.String(), Fingerprint: words.Show(state.Head[:], fingerprintWords),
 			Locked: state.Locked, Restored: state.Restored, Joining: state.Joining,
 			LocalOnly: state.LocalOnly, Conflicts: state.Conflicts, Held: state.Held, Uncounted: state.Uncounted, MissingChunks: state.MissingChunks,
-			Unreadable: state.Unreadable, Alarms: []Finding{}, Warnings: []Finding{}, Devices: mapped(state.Devices, v.device), Paths: v.pathInfo(),
+			Unreadable: state.Unreadable, NewerFormat: state.Newer,
+			Alarms: []Finding{}, Warnings: []Finding{}, Devices: mapped(state.Devices, v.device), Paths: v.pathInfo(),
 		}
 		slices.SortStableFunc(s.Devices, func(a, b Device) int { return cmp.Compare(a.Name, b.Name) })
 		if fault := v.currentFault(); fault != nil {

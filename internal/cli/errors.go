@@ -62,7 +62,10 @@ type exitStatus int
 
 func (e exitStatus) Error() string { return fmt.Sprintf("exit status %d", int(e)) }
 
-var errDeclined = errors.New("not confirmed, so nothing was done")
+var (
+	errDeclined = errors.New("not confirmed, so nothing was done")
+	errUnshown  = errors.New("some stored edits are not shown")
+)
 
 // advice is the exit code and the way out for each error that has a general one.
 var advice = []failure{
@@ -72,7 +75,9 @@ var advice = []failure{
 	{keystead.ErrLocalOnly, exitLocalOnly, "nothing is lost; let another device sync, then sync again (`keystead doctor` says what is in the way)"},
 	{keystead.ErrUnreached, exitNotCurrent, "edits made elsewhere may be missing here; `keystead doctor` says what is in the way"},
 	{keystead.ErrBehind, exitNotCurrent, "sync again, with a longer --timeout on a slow link, or while the other devices are online"},
+	{errUnshown, exitNotCurrent, ""},
 	{keystead.ErrNotFound, exitNotFound, ""},
+	{keystead.ErrListOrder, exitError, "if you trust this list, or did not choose the present one, pass --yes"},
 	{keystead.ErrNoVault, exitError, "run `keystead init` to make one or `keystead join` to pair this device; --dir picks another folder"},
 	{keystead.ErrInUse, exitError, "close the app that has it open, or try again when the other command has finished"},
 	{keystead.ErrReplaced, exitError, "keep the folder out of file-sync tools and shares, and give each machine its own with `keystead join`; `keystead log` shows what this one holds"},

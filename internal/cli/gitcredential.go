@@ -115,8 +115,13 @@ func hasExpired(r keystead.Record) bool {
 
 func (a *app) gitGet(_ credential, records []keystead.Record) error {
 	if len(records) == 0 {
+		// The login may be in an edit that is not shown.
+		if status, err := ask(a, daemon.Status); err == nil && unshown(status) != nil {
+			a.warn("%v", unshown(status))
+		}
 		return nil
 	}
+	a.warnOfNewer(records[0])
 	r, attrs := records[0], []string{"username", "password", gitExpiry, gitRefreshToken}
 	if hasExpired(r) { // Git before 2.40 would send it. A later helper may use the refresh token.
 		attrs = []string{"username", gitRefreshToken}

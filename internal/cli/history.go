@@ -180,67 +180,6 @@ func (a *app) pickValue(c keystead.Conflict, keep string, reveal bool) (string, 
 	return matches[0].ID, nil
 }
 
-func (a *app) heldCmd() *cobra.Command {
-	var reveal bool
-	cmd := a.command("held", "List edits that a removed device made after its removal", 0, 0, func([]string) error {
-		values, err := ask(a, daemon.Held)
-		if err != nil {
-			return err
-		}
-		if len(values) > 0 && !a.json {
-			a.say("These have no effect unless you run `keystead held accept ID`; `keystead held discard ID` drops them.")
-		}
-		return list(a, showValues(values, reveal), "no held edits", shownValue.rowWithPath)
-	})
-	revealFlag(cmd, &reveal)
-	cmd.AddCommand(a.acceptHeldCmd(), a.settleHeldCmd("discard", "Drop held edits", func(ids []string, _ []keystead.Value) error {
-		return save(a, daemon.Discard, ids, "discard", "discarded "+count(len(ids), "held edit"))
-	}))
-	return cmd
-}
-
-func (a *app) acceptHeldCmd() *cobra.Command {
-	var yes bool
-	cmd := a.settleHeldCmd("accept", "Apply held edits, signed by this device", func(ids []string, values []keystead.Value) error {
-		var purged []string
-		for _, v := range values {
-			if v.Field == keystead.FieldPurge {
-				purged = append(purged, strconv.Quote(v.Path))
-			}
-		}
-		if err := a.confirmPurge(yes || purged == nil, phrases(purged...)); err != nil {
-			return err
-		}
-		return save(a, daemon.Choose, ids, "accept", "accepted "+count(len(ids), "held edit"))
-	})
-	yesFlag(cmd, &yes)
-	return cmd
-}
-
-// settleHeldCmd describes a command that acts on held values, given by ID or all at once.
-func (a *app) settleHeldCmd(verb, short string, settle func(ids []string, values []keystead.Value) error) *cobra.Command {
-	var all bool
-	cmd := a.command(verb+" [ID...]", short, 0, many, func(ids []string) error {
-		if all == (len(ids) > 0) {
-			return usagef("give either IDs or --all")
-		}
-		values, err := ask(a, daemon.Held)
-		if err != nil {
-			return err
-		}
-		if all {
-			for _, v := range values {
-				ids = append(ids, v.ID)
-			}
-		} else if values, err = withIDs(values, ids); err != nil {
-			return withHint(fmt.Errorf("held %w", err), "`keystead held` lists the IDs")
-		}
-		return settle(ids, values)
-	})
-	cmd.Flags().BoolVar(&all, "all", false, "every held edit")
-	return cmd
-}
-
 // withIDs returns the value that each ID, or start of one, names.
 func withIDs(values []keystead.Value, ids []string) (found []keystead.Value, err error) {
 	for _, id := range ids {

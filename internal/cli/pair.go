@@ -105,6 +105,9 @@ func (a *app) inviteCmd() *cobra.Command {
 			Out: writerFunc(func(code []byte) (int, error) { return len(code), a.showCode(code, len(servers) > 0) }),
 			Confirm: func(n keystead.Newcomer) bool {
 				a.say("%q asks to join, with check code %s", n.Name, n.Check)
+				if n.Returning {
+					a.say("Its folder has been in this vault before, and brings any edits that the vault lacks.")
+				}
 				refusal = a.confirm(yes, "Does that device show the same check code?")
 				return refusal == nil
 			},
@@ -113,7 +116,10 @@ func (a *app) inviteCmd() *cobra.Command {
 			return fmt.Errorf("invite: %w", cmp.Or(refusal, err))
 		}
 		a.say("paired %q, which now holds the whole vault", newcomer.Name)
-		return nil
+		if a.sayBrought("it", newcomer.Brought); yes || newcomer.Brought == nil {
+			return nil
+		}
+		return a.offerHeld(newcomer.Brought)
 	})
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "admit whichever device has the code, without comparing check codes")
 	a.settings.register(cmd, networkSettings...)
@@ -182,9 +188,11 @@ func (a *app) joinCmd() *cobra.Command {
 		p := startProgress("joining")
 		defer p.stop()
 		var showCheck sync.Once
+		var brought *keystead.HandOver
 		err = a.replaceDevice(cfg, func(waiting func()) (*keystead.Vault, error) {
 			return keystead.Join(a.ctx, cfg.Options, setup, code, func(step keystead.JoinProgress) {
 				waiting()
+				brought = step.Brought
 				if step.Check != "" {
 					showCheck.Do(func() { p.say("check code %s: the inviting device must show the same", step.Check) })
 					p.set(cmp.Or(when(step.Missing > 0, count(step.Missing, "piece")+" to come"), "waiting for the inviting device"))
@@ -199,6 +207,7 @@ func (a *app) joinCmd() *cobra.Command {
 			return fmt.Errorf("join: %w", err)
 		}
 		a.say("paired as %q; this device holds the whole vault", setup.Name)
+		a.sayBrought("this folder", brought)
 		return a.keepSettings(cfg.Options.Dir)
 	})
 	device.register(a, cmd, true)

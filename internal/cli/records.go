@@ -162,6 +162,7 @@ func (a *app) field(path, field string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	a.warnOfNewer(record)
 	name, ok := record.FieldName(field)
 	if !ok {
 		return "", withHint(fmt.Errorf("field %q of %q: %w", field, path, keystead.ErrNotFound),
@@ -195,6 +196,7 @@ func (a *app) showCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		a.warnOfNewer(record)
 		fields, hidden := fieldNames(record.Fields), []string{}
 		for _, name := range fields {
 			if !reveal && isSecret(name) {
@@ -245,7 +247,8 @@ func (a *app) printRecord(r keystead.Record, fields []string) {
 }
 
 func recordMarks(r keystead.Record) string {
-	return phrases(when(r.Trashed, "in the trash"), when(r.Archived, "archived"), when(len(r.Conflicts) > 0, "conflict"))
+	return phrases(when(r.Trashed, "in the trash"), when(r.Archived, "archived"), when(len(r.Conflicts) > 0, "conflict"),
+		when(len(r.Held) > 0, "held edit"))
 }
 
 // listRecords prints bare paths unless long is set, so that scripts can read them.

@@ -35,11 +35,11 @@ func (a *app) statusCmd() *cobra.Command {
 		case len(status.Alarms) > 0:
 			return exitStatus(exitAlarm)
 		case check:
-			return localOnly(status)
+			return cmp.Or(localOnly(status), unshown(status))
 		}
 		return nil
 	})
-	cmd.Flags().BoolVar(&check, "check", false, "also exit 4 if an edit is local-only")
+	cmd.Flags().BoolVar(&check, "check", false, "also exit 4 if an edit is local-only, or 7 if one is held or cannot be read")
 	return cmd
 }
 
@@ -122,6 +122,9 @@ func (a *app) printChores(s keystead.Status) {
 	}
 	if s.Unreadable > 0 {
 		a.line("unreadable: %s, until another device is unlocked and passes on the key", count(s.Unreadable, "edit"))
+	}
+	if s.NewerFormat > 0 {
+		a.line("too new:    %s, until Keystead is upgraded on this device", count(s.NewerFormat, "edit"))
 	}
 	if s.MissingChunks > 0 {
 		a.line("to come:    %s of attachments", count(s.MissingChunks, "piece"))

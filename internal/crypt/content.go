@@ -45,6 +45,15 @@ func (k Keyring) Seal(rand io.Reader, id format.KeyID, context format.Hash, plai
 	return key.Derive("content").Seal(rand, dst, buf, context[:])
 }
 
+// Fits reports whether the ring has the key that some content is sealed under.
+func (k Keyring) Fits(sealed []byte) bool {
+	if len(sealed) < keyIDSize {
+		return false
+	}
+	_, ok := k[format.KeyID(sealed)]
+	return ok
+}
+
 // Open is the inverse of Seal.
 func (k Keyring) Open(context format.Hash, sealed []byte) ([]byte, error) {
 	return k.Opener().OpenInPlace(context, bytes.Clone(sealed))

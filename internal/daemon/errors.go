@@ -38,6 +38,7 @@ var knownErrors = []error{
 	syscall.ENOSPC, keystead.ErrJoining,
 	keystead.ErrUnreached, keystead.ErrBehind,
 	keystead.ErrMaybeSaved, keystead.ErrReplaced, keystead.ErrReadOnly,
+	keystead.ErrListOrder,
 }
 
 // remoteError is an error as the host reported it.

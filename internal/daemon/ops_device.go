@@ -60,10 +60,11 @@ var (
 
 // Operations on membership and servers.
 var (
-	RemoveDevice  = action("remove-device", needsKeys, (*keystead.Vault).RemoveDevice)
-	ApproveDevice = action("approve-device", needsKeys, (*keystead.Vault).ApproveDevice)
-	SetServers    = action("set-servers", needsKeys, (*keystead.Vault).SetServers)
-	Servers       = define("servers", worksLocked, func(_ context.Context, s *session, _ None) ([]byte, error) {
+	RemoveDevice   = action("remove-device", needsKeys, (*keystead.Vault).RemoveDevice)
+	ApproveDevice  = action("approve-device", needsKeys, (*keystead.Vault).ApproveDevice)
+	SetServers     = action("set-servers", needsKeys, (*keystead.Vault).SetServers)
+	ReplaceServers = action("replace-servers", needsKeys, (*keystead.Vault).ReplaceServers)
+	Servers        = define("servers", worksLocked, func(_ context.Context, s *session, _ None) ([]byte, error) {
 		return s.vault.Servers()
 	})
 	Renew = define("renew", needsKeys, func(_ context.Context, s *session, in Renewing) (None, error) {

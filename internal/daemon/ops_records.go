@@ -40,6 +40,7 @@ var (
 	Purge      = batch("purge", (*keystead.Vault).Purge)
 	EmptyTrash = batch("empty-trash", (*keystead.Vault).EmptyTrash)
 	Choose     = batch("choose", (*keystead.Vault).Choose)
+	Accept     = batch("accept", (*keystead.Vault).Accept)
 	Discard    = batch("discard", (*keystead.Vault).Discard)
 	Undo       = batch("undo", (*keystead.Vault).Undo)
 	Conflicts  = listing("conflicts", (*keystead.Vault).Conflicts)

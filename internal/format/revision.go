@@ -32,13 +32,13 @@ const (
 func (k Kind) String() string {
 	names := [...]string{"genesis", "admit", "approve", "remove", "keep", "keys", "servers", "evidence", "edit", "checkpoint"}
 	if k < Genesis || k > Checkpoint {
-		return "unknown"
+		return cmp.Or(map[Kind]string{HandOver: "hand-over", Settle: "settle"}[k], "unknown")
 	}
 	return names[k-1]
 }
 
 // IsAct reports whether revisions of this kind outlive checkpoints.
-func (k Kind) IsAct() bool { return k >= Genesis && k <= Evidence }
+func (k Kind) IsAct() bool { return k >= Genesis && k <= Evidence || k == HandOver || k == Settle }
 
 // IsMembership reports whether this kind changes who is paired.
 func (k Kind) IsMembership() bool { return k >= Genesis && k <= Remove }
@@ -98,6 +98,13 @@ type Op struct {
 	Carries *Ref `cbor:"15,keyasint,omitempty"`
 	// Hearsay is the number up to which a Checkpoint's author has its own trail from another's word.
 	Hearsay uint64 `cbor:"16,keyasint,omitempty"`
+
+	// Original is the revision of which an Edit is a copy, handed over by a store that was paired again.
+	Original *Ref      `cbor:"30,keyasint,omitempty"`
+	Brought  []Brought `cbor:"31,keyasint,omitempty"` // HandOver
+	Settled  []Ref     `cbor:"32,keyasint,omitempty"` // Settle: tips of unpaired authors. After lists hand-overs.
+	// BodyVersion is the version of an Edit's plaintext if that is above 1, for a locked device to see.
+	BodyVersion uint8 `cbor:"33,keyasint,omitempty"`
 }
 
 // Cut is what the signer had seen of one device.
@@ -249,7 +256,7 @@ func (r *Revision) validSize() bool {
 		return body == len(Hash{}) || body == 0
 	case Evidence:
 		return body == 0 && len(Encode(r.Op)) <= maxEvidence
-	case Admit, Approve, Keep, Keys, Checkpoint:
+	case Admit, Approve, Keep, Keys, Checkpoint, HandOver, Settle:
 		return body == 0
 	default:
 		return true
@@ -279,6 +286,10 @@ func (h *Header) validOp() bool {
 		return fits && !slices.ContainsFunc(op.Cuts, func(c Cut) bool {
 			return c.Device == h.Author || len(c.Tips) > MaxTips || len(c.Acts) > MaxCutActs || slices.ContainsFunc(c.Tips, func(t Ref) bool { return t.Author != c.Device })
 		})
+	case HandOver:
+		return validHandOver(op)
+	case Settle:
+		return validSettle(op)
 	case Evidence:
 		return op.Fault != nil && len(op.Fault.Addr) <= maxAddr
 	default:

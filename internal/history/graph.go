@@ -23,6 +23,9 @@ type Node struct {
 	Pos     uint64      // its place in this device's log; parents come first
 	Size    int
 	Local   bool // written on this device
+
+	Original    *format.Ref // of an edit that is a copy
+	BodyVersion uint8
 }
 
 type chain struct {

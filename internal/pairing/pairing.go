@@ -93,6 +93,8 @@ type Message struct {
 	Welcome []byte           `cbor:"4,keyasint,omitempty"`
 	Refusal string           `cbor:"5,keyasint,omitempty"`
 	Seed    *crypt.Secret    `cbor:"6,keyasint,omitempty"` // with Welcome
+	// Returning, in a request, says that the newcomer's folder has been in the vault before.
+	Returning bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Seal encrypts a message under the code.

@@ -28,6 +28,9 @@ const (
 	bodyOriginal = iota
 	bodyReissued
 	bodyQuarantined
+	// A bare body copies changes out of a snapshot. That has no salts, so each change states its ID.
+	bodyBare
+	bodyBareQuarantined
 )
 
 // changeImported, in a change's flags, exempts it from the history allowance.
@@ -266,12 +269,34 @@ func checkChange(raw []byte) (blank uint64, ok bool) {
 type body struct {
 	kind    byte
 	salt    []byte
-	changes [][]byte
+	changes [][]byte // in a bare body, each starts with its ID
+}
+
+func isBare(kind byte) bool        { return kind >= bodyBare }
+func isQuarantined(kind byte) bool { return kind == bodyQuarantined || kind == bodyBareQuarantined }
+
+// valid checks one of the body's changes. Only a bare one may have blank writes.
+func (b body) valid(item []byte) bool {
+	if isBare(b.kind) {
+		_, ok := checkChange(item[min(len(item), idSize):])
+		return ok
+	}
+	blank, ok := checkChange(item)
+	return ok && blank == 0
+}
+
+// change decodes one of the body's changes.
+func (b body) change(scratch *[]byte, item []byte) change {
+	if !isBare(b.kind) {
+		return change{id: hashChange(scratch, b.salt, item), copied: b.kind != bodyOriginal, raw: item}
+	}
+	blank, _ := checkChange(item[idSize:])
+	return change{id: changeID(item), copied: true, bare: true, dead: blank, raw: item[idSize:]}
 }
 
 // parseBody accepts a body whole or not at all.
 func parseBody(data []byte) (b body, ok bool) {
-	if len(data) < bodyStart || len(data) > format.MaxBody || data[0] != version || data[1] > bodyQuarantined {
+	if len(data) < bodyStart || len(data) > format.MaxBody || data[0] != version || data[1] > bodyBareQuarantined {
 		return body{}, false
 	}
 	count := 0
@@ -281,7 +306,7 @@ func parseBody(data []byte) (b body, ok bool) {
 	b = body{data[1], data[2:bodyStart], make([][]byte, 0, count)}
 	for r := (reader{rest: data[bodyStart:]}); len(r.rest) > 0; {
 		raw := r.list(1)
-		if blank, ok := checkChange(raw); !ok || blank != 0 {
+		if !b.valid(raw) {
 			return body{}, false
 		}
 		b.changes = append(b.changes, raw)
@@ -300,11 +325,16 @@ func (p *packer) begin(kind byte, salt []byte) {
 	copy(p.start[2:], salt)
 }
 
+// add appends a change, which in a bare body starts with its ID.
 func (p *packer) add(raw []byte) {
 	var chunks []format.Hash
-	for w := range (&change{raw: raw}).writes() {
+	c := change{raw: raw}
+	if isBare(p.start[1]) {
+		c.raw = raw[idSize:]
+	}
+	for w := range c.writes() {
 		chunks = w.appendChunks(chunks)
-		p.Purges = p.Purges || w.key == keyPurge && p.start[1] != bodyQuarantined
+		p.Purges = p.Purges || w.key == keyPurge && !isQuarantined(p.start[1])
 	}
 	var b *Body
 	if n := len(p.Bodies); n > 0 {

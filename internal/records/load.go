@@ -41,6 +41,10 @@ func Begin(bases []Base, batches []Batch) (s *State, work func(), err error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	batches = slices.Clone(batches)
+	for i, b := range batches {
+		batches[i].seen = slices.ContainsFunc(bases, func(base Base) bool { return base.sawOriginal(b.Original) })
+	}
 	extras, err := readSuspects(suspects, bases)
 	if err != nil {
 		return nil, nil, err
@@ -75,8 +79,18 @@ func (s *State) fill(entries []*change, batches []Batch, extras []*change) {
 	for _, c := range entries {
 		all = touch(all, s.add(c))
 	}
+	var bare []int
 	for i, b := range batches {
-		all = s.addBatch(b, decoded[i], all)
+		if len(decoded[i]) > 0 && decoded[i][0].bare {
+			bare = append(bare, i)
+		} else {
+			all = s.addBatch(b, decoded[i], all)
+		}
+	}
+	// The first copy of a change stays, so those that cannot prove their IDs come last, in a set order.
+	slices.SortFunc(bare, func(i, j int) int { return decoded[i][0].src.compare(decoded[j][0].src) })
+	for _, i := range bare {
+		all = s.addBatch(batches[i], decoded[i], all)
 	}
 	for _, c := range extras {
 		if s.changes[c.id] == nil {

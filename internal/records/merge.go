@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+
+	"keystead.example/keystead/internal/format"
 )
 
 // standing says whether a change takes effect. Of several copies the lowest counts.
@@ -21,6 +23,16 @@ type source struct {
 	Origin
 	edit     uint64 // the same for all the bodies of one Draft
 	standing standing
+	original format.Ref // the revision that it is a copy of, or zero
+}
+
+// seenBy reports whether a base was made with knowledge of the revision, or of its original.
+func (a *source) seenBy(base Base) bool {
+	return base.Saw != nil && base.Saw(a.Origin) || base.sawOriginal(a.original)
+}
+
+func (b Base) sawOriginal(ref format.Ref) bool {
+	return b.Saw != nil && ref.Seq != 0 && b.Saw(Origin{Author: ref.Author, Seq: ref.Seq, Rev: ref.Hash})
 }
 
 func (a *source) compare(b *source) int {
@@ -34,6 +46,7 @@ type change struct {
 	// copied says that more than one revision may carry it, so that no floor tells
 	// whether a checkpoint has seen it.
 	copied bool
+	bare   bool   // its ID is the word of a bare body, not a hash
 	spent  bool   // all its writes are dead
 	dead   uint64 // a bit for each write
 	raw    []byte
@@ -109,7 +122,9 @@ type State struct {
 	total tally
 	// owned counts the paths whose owner is not in the trash.
 	owned int
-	newer bool
+	newer int
+	// unordered says that the result of Apply has depended on the order of the batches.
+	unordered bool
 	// scratch and heads save allocations in Apply.
 	scratch []byte
 	heads   heads
@@ -122,7 +137,12 @@ func (s *State) Apply(b Batch) {
 		s.loading.late = append(s.loading.late, b)
 		return
 	}
-	for _, r := range s.addBatch(b, b.decode(&s.scratch), nil) {
+	changes := b.decode(&s.scratch)
+	for _, c := range changes {
+		known := s.changes[c.id]
+		s.unordered = s.unordered || known != nil && known.bare
+	}
+	for _, r := range s.addBatch(b, changes, nil) {
 		if r.stale { // or else it was refreshed with its family
 			s.refresh(r)
 		}
@@ -131,7 +151,14 @@ func (s *State) Apply(b Batch) {
 
 // Newer reports whether a batch was skipped for being in a later format than this
 // version reads. A snapshot would lack that batch, so none should be published.
-func (s *State) Newer() bool { return s.newer }
+func (s *State) Newer() bool { return s.newer > 0 }
+
+// NewerCount returns how many batches were skipped for that reason.
+func (s *State) NewerCount() int { return s.newer }
+
+// Unordered reports whether Apply has met a change that only a bare body had brought. Load
+// ranks the copies of such a change, which Apply cannot, so the State must be loaded anew.
+func (s *State) Unordered() bool { return s.unordered }
 
 // Counts returns the number of records outside the trash, of Conflicts and of Held values.
 func (s *State) Counts() (records, conflicts, held int) {
@@ -145,24 +172,31 @@ func (b Batch) decode(scratch *[]byte) []change {
 	if !ok {
 		return nil
 	}
-	src := &source{Origin: b.Origin, edit: derive("keystead edit 1", parsed.salt)}
-	if parsed.kind == bodyQuarantined || b.Doubted {
+	src := &source{Origin: b.Origin, edit: derive("keystead edit 1", parsed.salt), original: b.Original}
+	if isQuarantined(parsed.kind) || b.Doubted {
 		src.standing = quarantined
 	} else if b.Held {
 		src.standing = held
 	}
 	changes := make([]change, len(parsed.changes))
 	for i, raw := range parsed.changes {
-		changes[i] = change{id: hashChange(scratch, parsed.salt, raw), copied: parsed.kind != bodyOriginal, raw: raw, src: src}
+		changes[i] = parsed.change(scratch, raw)
+		if changes[i].src = src; b.Held && changes[i].bare {
+			// A removed device must not be able to give its words the ID of another's change.
+			changes[i].id = hashChange(scratch, parsed.salt, raw)
+		}
 	}
 	return changes
 }
 
 // addBatch merges a batch's decoded changes, and appends to stale the records to refresh.
 func (s *State) addBatch(b Batch, changes []change, stale []*record) []*record {
-	s.newer = s.newer || !b.Held && len(b.Body) > 0 && b.Body[0] > version
+	if !b.Held && IsNewer(b.Body) {
+		s.newer++
+	}
 	for i := range changes {
-		if c := &changes[i]; !b.Repeat || s.changes[c.id] != nil {
+		// What a base saw and does not keep was replaced or purged, and a copy must not bring it back.
+		if c := &changes[i]; !b.Repeat && !b.seen || s.changes[c.id] != nil {
 			stale = touch(stale, s.add(c))
 		}
 	}
@@ -186,6 +220,9 @@ func (s *State) add(c *change) *record {
 	dead := c.dead
 	known := s.changes[c.id]
 	if known != nil {
+		if c.bare {
+			dead = 0 // Nothing proves that its blanks stand for this change's writes.
+		}
 		known.copied = known.copied || c.copied || known.src.Origin != c.src.Origin
 		if c.src.compare(known.src) < 0 {
 			known.src = c.src

@@ -55,8 +55,15 @@ type Batch struct {
 	Repeat bool
 	// Doubted says that a base may have seen and forgotten its changes, so they are held for good.
 	Doubted bool
-	Body    []byte
+	// Original is the revision of which it is a copy, or zero.
+	Original format.Ref
+	Body     []byte
+
+	seen bool // a base was made with knowledge of Original
 }
+
+// Version is the latest format of bodies that this release reads.
+const Version = version
 
 // Base is a checkpoint to start from. A State keeps slices of Snapshot.
 type Base struct {

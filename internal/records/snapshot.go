@@ -159,12 +159,12 @@ func boolByte(b bool) byte {
 func (src *source) append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, src.Author[:]...), src.Seq)
 	b = binary.AppendVarint(append(b, src.Rev[:]...), src.Time)
-	return append(binary.BigEndian.AppendUint64(b, src.edit), byte(src.standing))
+	return src.appendStanding(binary.BigEndian.AppendUint64(b, src.edit))
 }
 
 func (r *reader) source() source {
 	author := format.DeviceID(r.take(len(format.DeviceID{})))
-	return source{Origin{author, r.uvarint(), format.Hash(r.take(hashSize)), r.varint()}, r.uint64(), standing(r.byte())}
+	return r.standing(source{Origin: Origin{author, r.uvarint(), format.Hash(r.take(hashSize)), r.varint()}, edit: r.uint64()})
 }
 
 // LiveDigest hashes all that is not dead, held writes too, and none of the history.
@@ -249,7 +249,7 @@ func join(bases []Base) ([]*change, *State, error) {
 	holdDoubted(bases, lists)
 	dropped := func(c *change, own int) bool {
 		for i, base := range bases {
-			if i == own || base.Saw == nil || !base.Saw(c.src.Origin) {
+			if i == own || !c.src.seenBy(base) {
 				continue
 			}
 			if _, ok := slices.BinarySearchFunc(lists[i], c.id, func(c change, id changeID) int { return bytes.Compare(c.id[:], id[:]) }); !ok {
@@ -262,7 +262,7 @@ func join(bases []Base) ([]*change, *State, error) {
 	for i, list := range lists {
 		out = slices.Grow(out, len(list))
 		for j := range list {
-			if c := &list[j]; c.copied || !dropped(c, i) {
+			if c := &list[j]; !dropped(c, i) {
 				out = append(out, c)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/names"
 )
 
@@ -30,6 +31,7 @@ type Record struct {
 	Created, Modified int64
 	Archived, Trashed bool
 	Conflicts         []string
+	Held              []string // the fields that have a held value
 	Version           string
 }
 
@@ -45,6 +47,8 @@ type Value struct {
 	Unset, Current         bool
 	Time                   int64 // when it was written, even if it was imported later
 	Origin                 Origin
+	// Writer is Origin's author, or if the value is a held copy, the author of its original.
+	Writer format.DeviceID
 }
 
 // Conflict is the concurrent values of one field, the shown one first.
@@ -82,7 +86,7 @@ func hexID(n uint64) string { return hex.EncodeToString(binary.BigEndian.AppendU
 func (w write) show(path string, current bool) Value {
 	v := Value{
 		ID: w.handle(), Path: path, Field: strings.Clone(label(w.key)), Unset: w.unset(), Current: current,
-		Time: w.of.header().time, Origin: w.of.src.Origin,
+		Time: w.of.header().time, Origin: w.of.src.Origin, Writer: w.of.writer(),
 	}
 	switch {
 	case w.unset():
@@ -125,6 +129,7 @@ func (s *State) summary(r named, h heads) Record {
 	for _, c := range s.conflicts(r.record, h) {
 		out.Conflicts = append(out.Conflicts, c.Field)
 	}
+	out.Held = r.heldFields(h)
 	return out
 }
 

@@ -65,7 +65,9 @@ func (r *Replica) enact(acts ...*format.Revision) {
 	r.rosterChanged()
 	faulted := map[wire.Key]bool{}
 	for _, rev := range acts {
-		if rev.Kind != format.Evidence {
+		if rev.Kind == format.Settle && rev.Author != r.id && r.roster.Counts(rev) {
+			r.state.Held = 0 // The last count is out of date, and unsettled knows better.
+		} else if rev.Kind != format.Evidence {
 			r.announceAct(rev)
 		} else if f := rev.Op.Fault; !faulted[f.Server] && len(faulted) < MaxFindings && r.state.Joining == nil {
 			faulted[f.Server] = true

@@ -86,7 +86,7 @@ func (r *Replica) checkpointDue() bool {
 // WriteCheckpoint signs a snapshot of the records at the present frontier.
 func (r *Replica) WriteCheckpoint() {
 	// Whoever erases history on the strength of it must be able to get every attachment.
-	if r.writable() != nil || !r.checkpointDue() || r.state.Restored != 0 || len(r.orphans) > 0 || slices.ContainsFunc(r.incomplete, r.awaited) {
+	if r.writable() != nil || !r.checkpointDue() || r.state.Restored != 0 || r.HandingOver() || slices.ContainsFunc(r.incomplete, r.awaited) {
 		return
 	}
 	if err := r.shareKeys(true); err != nil {

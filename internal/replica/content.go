@@ -22,7 +22,10 @@ func (r *Replica) Records() (*records.State, error) {
 	if _, err := r.BeginRecords(); err != nil {
 		return nil, err
 	}
-	r.records.Complete()
+	if r.records.Complete(); r.records.Unordered() {
+		r.records = nil
+		return r.Records()
+	}
 	return r.records, nil
 }
 
@@ -70,7 +73,9 @@ func (r *Replica) beginReplay(checkpoints []*act, nodes []*history.Node) (state 
 	applies, batches := r.applier(), make([]records.Batch, 0, len(edits))
 	for i, n := range edits {
 		if body := bodies[i]; body.err == nil {
-			batches = append(batches, records.Batch{Origin: origin(n), Held: !applies(n), Repeat: needless(checkpoints, n.Carries), Body: body.data})
+			b := batch(n, !applies(n), body.data)
+			b.Repeat = needless(checkpoints, n.Carries)
+			batches = append(batches, b)
 		} else if errors.Is(body.err, crypt.ErrNoKey) && (r.roster.Get(n.Author).Paired() || r.expectsKey(body.data)) {
 			unreadable++
 		}
@@ -128,7 +133,15 @@ func (r *Replica) worthless(k *act) bool {
 
 func (r *Replica) openEdit(n *history.Node, body []byte, held bool) (records.Batch, error) {
 	data, err := r.keys.Open(r.contentContext("body", n.Author), body)
-	return records.Batch{Origin: origin(n), Held: held, Body: data}, err
+	return batch(n, held, data), err
+}
+
+func batch(n *history.Node, held bool, plaintext []byte) records.Batch {
+	b := records.Batch{Origin: origin(n), Held: held, Body: plaintext}
+	if n.Original != nil {
+		b.Original = *n.Original
+	}
+	return b
 }
 
 func origin(n *history.Node) records.Origin {
@@ -143,8 +156,10 @@ func (r *Replica) merge(n *history.Node, body []byte) {
 	case r.records == nil:
 	case n.Carries != nil && needless(r.bases(), n.Carries):
 		r.records = nil
+	case n.Original != nil && r.graph.Holds(*n.Original):
+		r.records = nil // Only a replay asks whether a snapshot has seen the original.
 	case r.saving != nil:
-		r.records.Apply(records.Batch{Origin: origin(n), Body: r.saving})
+		r.records.Apply(batch(n, false, r.saving))
 	default:
 		b, err := r.openEdit(n, body, false)
 		if err == nil {
@@ -205,12 +220,18 @@ func (r *Replica) lifter(k *act) func(records.Origin) bool {
 }
 
 // merged reports whether the records can be read with no more work.
-func (r *Replica) merged() bool { return r.records != nil && !r.records.Loading() }
+func (r *Replica) merged() bool {
+	return r.records != nil && !r.records.Loading() && !r.records.Unordered()
+}
 
 // countRecords remembers the counts that Status shows while locked.
 func (r *Replica) countRecords() {
 	if !r.merged() {
 		return
+	}
+	if newer := r.records.NewerCount(); newer != r.state.Newer {
+		r.state.Newer = newer
+		r.Touch()
 	}
 	if _, conflicts, held := r.records.Counts(); conflicts != r.state.Conflicts || held != r.state.Held || r.state.Uncounted {
 		r.state.Conflicts, r.state.Held, r.state.Uncounted = conflicts, held, false

@@ -174,6 +174,10 @@ func (r *Replica) announceAct(rev *format.Revision) {
 	case r.state.Joining != nil:
 	case rev.Kind == format.Admit:
 		change(rev.Op.Device.ID())
+	case rev.Kind == format.Servers:
+		r.announceServers(rev)
+	case rev.Kind == format.HandOver && len(rev.Op.Brought) > 0:
+		r.Report(Finding{Kind: Membership, Devices: []format.DeviceID{rev.Author}, Detail: rev.Kind.String()})
 	case rev.Kind == format.Approve:
 		change(*rev.Op.Target)
 	case rev.Kind == format.Remove:

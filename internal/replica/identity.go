@@ -78,6 +78,10 @@ func (r *Replica) Renew(d *crypt.Device, wrapped crypt.Wrapped, keepOld bool) er
 			return err
 		}
 	}
+	// What waits to be handed over is sealed to the keys that are about to go.
+	if r.handOver(r.asSelf()); r.HandingOver() {
+		return errors.New("this device has not finished pairing: sync with another device first")
+	}
 	old := r.id
 	if err := r.succeed(r.asSelf(), d, wrapped); err != nil {
 		return err
@@ -159,5 +163,6 @@ func (r *Replica) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, gon
 		}
 	}
 	r.signKeeps(shown)
+	r.handOver(w)
 	return r.shareKeys(true)
 }

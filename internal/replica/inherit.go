@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"crypto/sha256"
 	"errors"
+	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/crypt"
@@ -11,70 +13,205 @@ import (
 	"keystead.example/keystead/internal/records"
 )
 
-// CanBequeath says why a successor in this folder could not inherit this device's edits.
+// estate is what decides the fate of the orphans from one earlier store. It has to be noted at
+// once, since that store is set aside before the newcomer knows what the vault holds.
+type estate struct {
+	// Lineage is the store's device, and then each that it was renewed from.
+	Lineage []format.DeviceID `cbor:"1,keyasint"`
+	// RemovedBy lists the signers of the removals of its device that the store had heard of.
+	RemovedBy []format.DeviceID `cbor:"2,keyasint,omitempty"`
+	// Recoveries lists the paper key's removals that are part of its history.
+	Recoveries []format.Hash `cbor:"3,keyasint,omitempty"`
+	// Summarizers are the signers of the snapshots that it rested on.
+	Summarizers []format.DeviceID `cbor:"4,keyasint,omitempty"`
+	// Unproved says that its keys are not those of the device that it claims to be.
+	Unproved bool `cbor:"5,keyasint,omitempty"`
+	// Names are those of the devices that it knew.
+	Names map[format.DeviceID]string `cbor:"6,keyasint,omitempty"`
+	// Keys seals its content keys to the newcomer and to the paper key, until they are handed over.
+	Keys []format.Grant `cbor:"7,keyasint,omitempty"`
+}
+
+// CanBequeath says why a successor in this folder could not hand over all that this store holds.
 func (r *Replica) CanBequeath() error {
-	if r.graph.Floor(r.id) > 0 && r.state.Acked == 0 && r.erasedAlone(r.id) > 0 {
-		return errors.New("this folder holds old edits that no other device has: export them, and join in a new folder")
+	if state, err := r.Records(); err == nil && state.Newer() {
+		return errors.New("this folder holds edits that were written by a later release: upgrade Keystead here first")
 	}
-	return nil
+	return r.err
 }
 
-// heirloomKey protects inherited edits until they are written again. The content keys
-// of the earlier device may be known to no one else.
-func (r *Replica) heirloomKey() (crypt.Keyring, format.KeyID) {
-	key := r.author.Seed.Derive("inherited edits")
-	return crypt.Keyring{key.ID(): key}, key.ID()
-}
-
-// Inherit takes over, as orphans, the edits written on old, this folder's earlier device.
-// Those that turn out not to be in the vault are written again. Both must be unlocked.
-func (r *Replica) Inherit(old *Replica) error {
-	orphans := slices.Clone(old.orphans)
+// Inherit sets aside all that old, this folder's earlier store, holds: once this device has the whole
+// vault, it hands over what the vault lacks. Both must be unlocked. Attachments go straight to commit,
+// since they may not fit in memory. It writes to this device's disk, which is not in place yet.
+func (r *Replica) Inherit(old *Replica, commit func([]kv.Write) error) error {
+	keys := old.inheritedKeys(old.asSelf())
+	spare := crypt.NewSecret(r.cfg.Rand)
+	keys[spare.ID()] = spare
+	reseal := func(o *orphan, plaintext []byte) {
+		o.Body = keys.Seal(r.cfg.Rand, spare.ID(), r.contentContext("body", o.Ref.Author), plaintext)
+	}
+	var all []orphan
+	for _, o := range old.orphans {
+		if data, err := old.openOrphan(&o, keys); o.Inherited && err == nil {
+			o.Resealed = true
+			reseal(&o, data)
+		}
+		if o.Store == nil {
+			o.Store = &old.id
+		}
+		if o.Waiting = false; o.Estate != nil {
+			o.Estate = new(*o.Estate)
+			o.Estate.Keys = nil
+		}
+		all = append(all, o)
+	}
 	for _, n := range old.graph.Log() {
-		if n.Local && n.Kind == format.Edit {
-			orphans = append(orphans, orphan{Ref: n.Ref, Time: n.Time, Body: old.body(n), Chunks: n.Chunks, Delivered: old.delivered(n)})
+		if n.Kind == format.Edit || n.Kind.IsAct() {
+			all = append(all, old.orphanOf(n))
 		}
 	}
-	keys, id := r.heirloomKey()
-	for _, o := range orphans {
-		b, err := old.decryptOrphan(o)
-		if err != nil {
-			return errors.Join(old.err, err)
+	for _, b := range old.erasedValues() {
+		o := orphan{
+			Ref: format.Ref{Author: b.Author, Seq: b.Seq, Hash: b.Rev}, Time: b.Time, Chunks: records.ChunksOf(b.Body),
+			Held: b.Held, Store: &old.id, Source: fromSnapshot,
 		}
-		o.Body, o.Inherited = keys.Seal(r.cfg.Rand, id, o.Ref.Hash, b.Body), true
+		if b.Original.Seq != 0 {
+			o.Original = &b.Original
+		}
+		reseal(&o, b.Body)
+		all = append(all, o)
+	}
+	e := old.estate()
+	var err error
+	if e.Keys, err = r.sealKeys(keys); err != nil {
+		return err
+	}
+	for i, o := range append(all, orphan{Store: &old.id, Estate: e, Source: fromStore}) {
+		o.Place = uint64(i) + 1
 		r.orphans = append(r.orphans, o)
-		r.put(kv.Orphans, o.Ref.Hash[:], format.Encode(&o))
-		for _, h := range o.Chunks {
-			if data, err := old.Chunk(h); err == nil && !r.HoldsChunk(h) {
-				r.storeChunk(h, data)
+		r.put(kv.Orphans, o.key(), format.Encode(&o))
+	}
+	return errors.Join(r.inheritChunks(old, commit), old.err)
+}
+
+func (r *Replica) orphanOf(n *history.Node) orphan {
+	s := r.signed(n)
+	o := orphan{Ref: n.Ref, Time: n.Time, Body: s.Body, Chunks: n.Chunks, Store: &r.id, Original: n.Original, Source: fromEdit}
+	if n.Kind.IsAct() {
+		o.Source = fromAct
+	}
+	// Whoever has had the store could have written anything to it.
+	if rev, err := format.ParseRevision(r.self.Vault, s); err == nil && rev.Whole() && r.authentic(r.roster, rev) == nil {
+		o.Signed = &format.Signed{Header: s.Header, Sig: s.Sig}
+	}
+	return o
+}
+
+// erasedValues returns the values that are alive in the snapshots, and whose revisions are no longer stored.
+// Later edits are left out of this, or one that will be held could hide the value that it replaced.
+func (r *Replica) erasedValues() []records.Batch {
+	state, _, err := r.replay(r.bases(), nil)
+	if err != nil {
+		return nil // The store never showed what it cannot read.
+	}
+	return slices.DeleteFunc(state.Bare(), func(b records.Batch) bool { return r.graph.Get(b.Rev) != nil })
+}
+
+func (r *Replica) estate() *estate {
+	self, challenge := r.Self(), format.Sum("own key")
+	e := &estate{Names: map[format.DeviceID]string{}, Unproved: !self.Author.Signed(challenge, r.author.Sign(challenge))}
+	for m := self; !slices.Contains(e.Lineage, m.ID); m = r.roster.Get(m.Admission.Author) {
+		if e.Lineage = append(e.Lineage, m.ID); !r.renewed(m.Admission) {
+			break
+		}
+	}
+	for _, a := range self.Removals {
+		e.RemovedBy = append(e.RemovedBy, a.Author)
+	}
+	for _, a := range r.roster.Of(format.Remove) {
+		if a.Author == r.roster.Paper.ID && r.graph.Holds(a.Ref()) {
+			e.Recoveries = append(e.Recoveries, a.Hash)
+		}
+	}
+	for _, k := range r.bases() {
+		e.Summarizers = append(e.Summarizers, k.Author)
+	}
+	for _, m := range r.roster.Members {
+		e.Names[m.ID] = m.Name
+	}
+	return e
+}
+
+// renewed reports whether an admission gave its signer's own store new keys. Only a pairing has a code, and so a token.
+func (r *Replica) renewed(admission *format.Revision) bool {
+	return admission.Kind == format.Admit && admission.Op.Consent.Token == format.Hash{} && admission.Author != r.roster.Paper.ID
+}
+
+var inheritedKeysContext = format.Sum("inherited keys")
+
+// sealKeys seals keys to this device, and to the paper key in case it is recovered before they are handed over.
+func (r *Replica) sealKeys(keys crypt.Keyring) (grants []format.Grant, err error) {
+	var plain []byte
+	for _, id := range sortedKeyIDs(keys) {
+		key := keys[id]
+		plain = append(plain, key[:]...)
+	}
+	for _, to := range []format.DeviceID{r.id, r.roster.Paper.ID} {
+		sealed, err := r.cfg.Seal(r.roster.Get(to).Identity, inheritedKeysContext, plain)
+		if err != nil {
+			return nil, err
+		}
+		grants = append(grants, format.Grant{To: to, Sealed: sealed})
+	}
+	return grants, nil
+}
+
+// inheritedKeys returns, in a new ring, this device's content keys and those that estates seal to w.
+func (r *Replica) inheritedKeys(w writer) crypt.Keyring {
+	keys := maps.Clone(r.keys)
+	for _, o := range r.orphans {
+		if o.Estate == nil {
+			continue
+		}
+		for _, g := range o.Estate.Keys {
+			if g.To == w.id {
+				plain, _ := w.author.Open(inheritedKeysContext, g.Sealed)
+				for key := range slices.Chunk(plain, len(crypt.Secret{})) {
+					keys[crypt.Secret(key).ID()] = crypt.Secret(key)
+				}
 			}
 		}
 	}
-	return old.err
+	return keys
 }
 
-func (r *Replica) decryptOrphan(o orphan) (records.Batch, error) {
-	n := &history.Node{Ref: o.Ref, Time: o.Time}
-	if !o.Inherited {
-		return r.openEdit(n, o.Body, o.Held)
-	}
-	keys, _ := r.heirloomKey()
-	data, err := keys.Open(o.Ref.Hash, o.Body)
-	if err != nil {
-		err = crypt.ErrOpen // No grant will ever bring this key.
-	}
-	return records.Batch{Origin: origin(n), Held: o.Held, Body: data}, err
-}
-
-var errInVault = errors.New("the edit is in the vault already")
-
-// openOrphan decrypts an orphan that is to be written again, and settles whether it is doubtful.
-func (r *Replica) openOrphan(o *orphan) (records.Batch, error) {
-	if o.Inherited && r.graph.Holds(o.Ref) {
-		if o.Delivered || r.graph.Get(o.Ref.Hash) != nil {
-			return records.Batch{}, errInVault
+// inheritChunks copies the orphans' attachments. Those of edits that the vault has need not be fetched then.
+func (r *Replica) inheritChunks(old *Replica, commit func([]kv.Write) error) error {
+	const batchChunks = 32
+	var batch []kv.Write
+	for _, o := range r.orphans {
+		for _, h := range o.Chunks {
+			if r.HoldsChunk(h) || !old.HoldsChunk(h) {
+				continue
+			}
+			data, err := old.Chunk(h)
+			if err != nil {
+				return err
+			}
+			if sha256.Sum256(data) != h {
+				continue
+			}
+			r.chunks[h], r.out.Trace.Chunks = len(data), append(r.out.Trace.Chunks, h)
+			if batch = append(batch, kv.Write{Table: kv.Chunks, Key: h[:], Value: data}); len(batch) == batchChunks {
+				if err := commit(batch); err != nil {
+					return err
+				}
+				batch = nil
+			}
 		}
-		o.Doubtful = true
 	}
-	return r.decryptOrphan(*o)
+	if batch == nil {
+		return nil
+	}
+	return commit(batch)
 }

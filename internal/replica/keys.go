@@ -87,7 +87,7 @@ func (r *Replica) shareKeys(forWriting bool) error {
 			}
 		}
 	}
-	ids := slices.SortedFunc(maps.Keys(r.keys), func(a, b format.KeyID) int { return bytes.Compare(a[:], b[:]) })
+	ids := sortedKeyIDs(r.keys)
 	i := slices.IndexFunc(ids, func(id format.KeyID) bool { return recent[id] && !exposed[id] })
 	op := new(format.Op)
 	if i < 0 && forWriting {
@@ -125,6 +125,10 @@ func (r *Replica) shareKeys(forWriting bool) error {
 		r.writeKey = &ids[i]
 	}
 	return nil
+}
+
+func sortedKeyIDs(keys crypt.Keyring) []format.KeyID {
+	return slices.SortedFunc(maps.Keys(keys), func(a, b format.KeyID) int { return bytes.Compare(a[:], b[:]) })
 }
 
 // granted reports whether a device has been given the key of some encrypted content.

@@ -179,6 +179,7 @@ func newNode(r *format.Revision, pos uint64, e *entry) *history.Node {
 	}
 	if r.Op != nil {
 		n.Carries = r.Op.Carries
+		n.Original, n.BodyVersion = r.Op.Original, r.Op.BodyVersion
 	}
 	return n
 }

@@ -1,29 +1,83 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/kv"
-	"keystead.example/keystead/internal/records"
 )
 
-// orphan is an edit that a base seems to have and does not: its author was restored or
-// cloned, and used the same sequence numbers again, further back than the base's trail goes.
+// orphan is an entry of the Orphans table: something from this folder's earlier store that the
+// vault may lack. It is a revision, the values that a snapshot kept of one, or an estate.
 type orphan struct {
-	Ref    format.Ref    `cbor:"1,keyasint"`
-	Time   int64         `cbor:"2,keyasint"`
+	Ref  format.Ref `cbor:"1,keyasint"`
+	Time int64      `cbor:"2,keyasint"`
+	// Body is sealed as its author would, unless it is an act's.
 	Body   []byte        `cbor:"3,keyasint"`
 	Chunks []format.Hash `cbor:"4,keyasint,omitempty"`
 	Held   bool          `cbor:"5,keyasint,omitempty"`
-	// Doubtful says that the checkpoint may have seen the edit and forgotten it.
+
+	// Only format version 1 wrote these three. It also kept here the edits that a checkpoint only seemed
+	// to have. Doubtful says that the checkpoint may have seen the edit and forgotten it.
 	Doubtful bool `cbor:"6,keyasint,omitempty"`
 	// Inherited marks an edit of the folder's earlier device, and Delivered one that a peer had acknowledged.
 	Inherited bool `cbor:"7,keyasint,omitempty"`
 	Delivered bool `cbor:"8,keyasint,omitempty"`
+	// Resealed says that an Inherited edit is no longer under the key that version 1 derived for it.
+	Resealed bool `cbor:"9,keyasint,omitempty"`
+
+	// Place is its key in the table, parents first. Version 1 used the hash.
+	Place uint64 `cbor:"10,keyasint,omitempty"`
+	// Store is the device whose estate it is part of.
+	Store  *format.DeviceID `cbor:"11,keyasint,omitempty"`
+	Estate *estate          `cbor:"12,keyasint,omitempty"`
+	// Source says where the store had it.
+	Source source `cbor:"13,keyasint,omitempty"`
+	// Signed is the revision without its body, if its signature holds.
+	Signed *format.Signed `cbor:"14,keyasint,omitempty"`
+	// Original is set if it is a copy itself.
+	Original *format.Ref `cbor:"15,keyasint,omitempty"`
+	// Waiting says that all else has been handed over, and its key has not arrived.
+	Waiting bool `cbor:"16,keyasint,omitempty"`
+}
+
+// source is the kind of an orphan.
+type source uint8
+
+const (
+	fromVersion1 source = iota
+	fromEdit
+	fromAct
+	fromSnapshot
+	fromStore // an estate
+)
+
+func (o *orphan) key() []byte {
+	if o.Place == 0 {
+		return o.Ref.Hash[:]
+	}
+	return posKey(o.Place)
+}
+
+func (o *orphan) isEdit() bool { return o.Source != fromAct && o.Source != fromStore }
+
+// original returns the revision that first had an orphan's changes.
+func (o *orphan) original() format.Ref {
+	if o.Original != nil {
+		return *o.Original
+	}
+	return o.Ref
+}
+
+// openOrphan decrypts an edit.
+func (r *Replica) openOrphan(o *orphan, keys crypt.Keyring) ([]byte, error) {
+	if o.Inherited && !o.Resealed {
+		key := r.author.Seed.Derive("inherited edits")
+		return crypt.Keyring{key.ID(): key}.Open(o.Ref.Hash, o.Body)
+	}
+	return keys.Open(r.contentContext("body", o.Ref.Author), o.Body)
 }
 
 // delivered reports whether a peer has stored a local edit. One that has this identity's
@@ -52,55 +106,6 @@ func (r *Replica) rescueOrphans(k *act) {
 			r.put(kv.Orphans, n.Hash[:], format.Encode(&o))
 		}
 	}
-}
-
-// reissueOrphans writes the orphans again: as edits, or if doubtful as held edits.
-func (r *Replica) reissueOrphans() {
-	if len(r.orphans) == 0 || r.state.Restored != 0 {
-		return
-	}
-	for _, o := range r.orphans {
-		if _, err := r.openOrphan(&o); errors.Is(err, crypt.ErrNoKey) {
-			return
-		}
-	}
-	trial, _, err := r.replay(r.bases(), r.graph.Log())
-	if err != nil {
-		return
-	}
-	for _, o := range r.orphans {
-		// What has been purged here may be forgotten elsewhere, where a copy would bring it back.
-		if b, err := r.openOrphan(&o); err == nil && !o.Inherited {
-			before := trial.LiveDigest()
-			if trial.Apply(b); trial.LiveDigest() == before {
-				continue
-			}
-		}
-		if r.reissue(&o) != nil {
-			return
-		}
-	}
-	for _, o := range r.orphans {
-		r.put(kv.Orphans, o.Ref.Hash[:], nil)
-	}
-	r.orphans, r.state.Reissued, r.out.StatusChanged = nil, r.state.Pos, true
-}
-
-func (r *Replica) reissue(o *orphan) error {
-	var op *format.Op
-	if !o.Inherited {
-		op = &format.Op{Carries: new(o.Ref)}
-	}
-	state, err := r.Records()
-	if err != nil || op != nil && needless(r.bases(), op.Carries) {
-		return err
-	}
-	if b, unreadable := r.openOrphan(o); unreadable == nil && o.Doubtful {
-		_, err = r.save(state.Quarantine([]records.Batch{b}), op)
-	} else if unreadable == nil {
-		_, err = r.save(state.Reissue([]records.Batch{b}), op)
-	}
-	return err
 }
 
 // needless reports whether a checkpoint includes an orphan after all. It may have seen

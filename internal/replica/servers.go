@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/serverlist"
 	"keystead.example/keystead/internal/wire"
 )
@@ -36,8 +38,16 @@ func (r *Replica) Servers() *serverlist.List {
 	return nil
 }
 
-// SetServers makes a server list the vault's.
-func (r *Replica) SetServers(data []byte) error {
+// ErrListOrder refuses a server list that does not follow from the vault's.
+var ErrListOrder = errors.New("it does not follow the vault's list")
+
+// SetServers makes a server list the vault's, if it follows from the present one.
+func (r *Replica) SetServers(data []byte) error { return r.setServers(data, false) }
+
+// ReplaceServers makes any server list the vault's. A publisher is the owner's choice, never the other way round.
+func (r *Replica) ReplaceServers(data []byte) error { return r.setServers(data, true) }
+
+func (r *Replica) setServers(data []byte, overrule bool) error {
 	if err := r.writable(); err != nil {
 		return err
 	}
@@ -49,9 +59,9 @@ func (r *Replica) SetServers(data []byte) error {
 		if slices.Equal(lists[0].Marshal(), list.Marshal()) {
 			return nil
 		}
-		// A thief's list must not outlast the recovery that removed the thief.
-		if err := list.MayReplace(lists[0]); err != nil && !r.roster.Get(acts[0].Author).RemovedBy(r.roster.Paper.ID) {
-			return err
+		// A list that a thief may have set binds nobody.
+		if err := list.MayReplace(lists[0]); err != nil && !overrule && !r.ousted(r.roster.Get(acts[0].Author)) {
+			return fmt.Errorf("%w: %w", ErrListOrder, err)
 		}
 	}
 	op := &format.Op{Generation: min(list.Serial, format.MaxCount), After: hashesOf(r.roster.Heads(format.Servers, r.roster.Counts))}
@@ -59,6 +69,32 @@ func (r *Replica) SetServers(data []byte) error {
 		return fmt.Errorf("server list: %w", err)
 	}
 	return nil
+}
+
+// ousted reports whether a device was removed other than by renewing itself.
+func (r *Replica) ousted(m *membership.Member) bool {
+	return slices.ContainsFunc(m.Removals, func(a *format.Revision) bool {
+		admission := r.roster.Get(a.Author).Admission
+		return admission.Author != m.ID || !r.renewed(admission)
+	})
+}
+
+// announceServers tells the owner of a new server list, and whether it has another publisher than those that it replaces.
+func (r *Replica) announceServers(rev *format.Revision) {
+	list, err := serverlist.Parse(rev.Raw.Body)
+	if err != nil || !r.roster.Counts(rev) || len(r.roster.Members) <= 2 { // the first device and the paper key
+		return
+	}
+	detail := "servers"
+	for _, a := range r.roster.Of(format.Servers) {
+		if !slices.Contains(rev.Op.After, a.Hash) {
+			continue
+		}
+		if old, err := serverlist.Parse(a.Raw.Body); err == nil && old.Publisher != list.Publisher {
+			detail = "publisher"
+		}
+	}
+	r.Report(Finding{Kind: Membership, Devices: []format.DeviceID{rev.Author}, Detail: detail})
 }
 
 // Convict writes into the history that the vault leaves a mailbox, with the receipts that prove

@@ -47,6 +47,7 @@ type state struct {
 	Conflicts int  `cbor:"14,keyasint,omitempty"`
 	Held      int  `cbor:"15,keyasint,omitempty"`
 	Uncounted bool `cbor:"17,keyasint,omitempty"` // they may have changed since
+	Newer     int  `cbor:"30,keyasint,omitempty"` // edits in a later format
 	// Accused lists the checkpoints that were refuted for more than their held values, until that is reported.
 	Accused []format.Hash `cbor:"19,keyasint,omitempty"`
 	// TrailFrom is the lowest number from which this device can list all its own revisions, if its bases claim a lower one.

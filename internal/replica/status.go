@@ -14,8 +14,9 @@ type Status struct {
 	Uncounted                  bool
 	Locked, Restored, Joining  bool
 	LocalOnly, Conflicts, Held int
-	MissingChunks, Unreadable  int
-	Devices                    []DeviceStatus
+	MissingChunks              int
+	Unread
+	Devices []DeviceStatus
 }
 
 // DeviceStatus is what a device knows about one member.
@@ -33,15 +34,13 @@ type DeviceStatus struct {
 // Status describes the device. While unlocked it reads the records, to count conflicts.
 func (r *Replica) Status() Status {
 	r.Tick()
-	unreadable := 0
 	if _, err := r.Records(); err == nil {
 		r.countRecords()
-		unreadable = r.unreadable
 	}
 	s := Status{
-		Unreadable: unreadable,
-		Head:       r.graph.Head(), Locked: r.author == nil, Restored: r.state.Restored != 0, Joining: r.state.Joining != nil,
-		LocalOnly: r.LocalOnly(), Conflicts: r.state.Conflicts, Held: r.state.Held, MissingChunks: r.chunksToCome(), Uncounted: r.state.Uncounted,
+		Unread: r.Unread(),
+		Head:   r.graph.Head(), Locked: r.author == nil, Restored: r.state.Restored != 0, Joining: r.state.Joining != nil,
+		LocalOnly: r.LocalOnly(), Conflicts: r.state.Conflicts, Held: r.held(), MissingChunks: r.chunksToCome(), Uncounted: r.state.Uncounted,
 	}
 	for _, m := range r.roster.Members {
 		if !m.Paper {

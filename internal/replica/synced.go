@@ -72,7 +72,7 @@ func (r *Replica) lacksErasedChunks(p *Peer) bool {
 // LocalOnly counts the edits that no paired peer is known to hold. Besides this
 // device's own, those are the edits of devices that are no longer paired.
 func (r *Replica) LocalOnly() int {
-	count := len(r.orphans)
+	count := r.toHandOver()
 	for _, author := range r.graph.Authors() {
 		if r.peer(author) != nil {
 			continue
@@ -102,7 +102,7 @@ func (r *Replica) Synced(edit format.Hash) bool {
 			return n.Kind == format.Edit && n.Pos <= r.state.Reissued && !r.acknowledged(n)
 		}
 		return r.graph.Floor(r.id) > 0 && r.erasedAlone(r.id) == 0 && r.state.Restored == 0 &&
-			len(r.orphans) == 0 && !slices.ContainsFunc(r.graph.Chain(r.id), carrier) && r.mayHaveErased(edit)
+			r.toHandOver() == 0 && !slices.ContainsFunc(r.graph.Chain(r.id), carrier) && r.mayHaveErased(edit)
 	}
 	chain := r.graph.Chain(n.Author)
 	i, _ := slices.BinarySearchFunc(chain, n, history.ByPos)

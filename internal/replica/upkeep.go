@@ -18,7 +18,8 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	r.signKeeps(nil)
 	if r.writable() == nil && !fetching {
 		r.fail(r.shareKeys(false))
-		r.reissueOrphans()
+		r.handOver(r.asSelf())
+		r.signSettle()
 		if r.state.Purge != 0 {
 			r.cfg.Observer.CheckpointDue()
 		}

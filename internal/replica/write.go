@@ -83,6 +83,10 @@ func (r *Replica) save(draft records.Draft, op *format.Op) (last format.Hash, er
 			return last, err
 		}
 	}
+	if r.merged() {
+		_, _, held := r.records.Counts()
+		r.chores = r.chores || held > 0 // This may settle the last of them.
+	}
 	for _, b := range draft.Bodies {
 		body := r.keys.Seal(r.cfg.Rand, *r.writeKey, r.contentContext("body", r.id), b.Data)
 		r.saving = b.Data

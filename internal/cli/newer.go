@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"keystead.example/keystead"
+)
+
+// warnOfNewer says that this device may store a newer value of a record than the one that it shows.
+func (a *app) warnOfNewer(r keystead.Record) {
+	if len(r.Held) > 0 {
+		a.warn("%q may have a newer value: an edit to its %s is held (see `keystead held`)", r.Path, phrases(r.Held...))
+	}
+	if unread := unreadEdits(r.Unreadable, r.NewerFormat); unread != "" {
+		a.warn("%q may have a newer value: %s", r.Path, unread)
+	}
+}
+
+// unreadEdits puts into words the edits that a device stores and cannot read, or returns "".
+func unreadEdits(unreadable, newerFormat int) string {
+	return phrases(
+		when(unreadable > 0, count(unreadable, "edit")+" cannot be read until another device is unlocked and passes on the key"),
+		when(newerFormat > 0, count(newerFormat, "edit")+" cannot be read until Keystead is upgraded on this device"))
+}
+
+// unshown fails if the device stores edits that its records do not show.
+func unshown(s keystead.Status) error {
+	text := phrases(when(s.Held > 0, count(s.Held, "edit")+" held (see `keystead held`)"), unreadEdits(s.Unreadable, s.NewerFormat))
+	if text == "" {
+		return nil
+	}
+	return reword(errUnshown, "some records may have newer values than they show: %s", text)
+}

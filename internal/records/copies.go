@@ -1,0 +1,178 @@
+package records
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+)
+
+// A store that is paired again hands over the edits that the vault lacks as copies: new bodies
+// whose changes keep their IDs and their parents. A copy and its original are then one change.
+
+// maxAncestors bounds the parents that a bare change gains. It is well above the history allowance.
+const maxAncestors = 64
+
+// Bare returns what is alive in s as bare bodies, one batch or more for each revision. That is
+// how values are handed over whose revisions have been erased.
+func (s *State) Bare() (batches []Batch) {
+	bySource := map[source][]*change{}
+	for _, c := range s.sorted(func(c *change) bool { return !c.spent }) {
+		bySource[*c.src] = append(bySource[*c.src], c)
+	}
+	for _, src := range slices.SortedFunc(maps.Keys(bySource), func(a, b source) int { return a.compare(&b) }) {
+		var p packer
+		p.begin(bodyBare, binary.BigEndian.AppendUint64(nil, src.edit))
+		for _, c := range bySource[src] {
+			p.add(s.appendBare(slices.Clone(c.id[:]), c))
+		}
+		for _, b := range p.Bodies {
+			batches = append(batches, Batch{Origin: src.Origin, Held: src.standing != applied, Original: src.original, Body: b.Data})
+		}
+	}
+	return batches
+}
+
+// appendBare encodes a change without its dead writes. The changes between it and the values that
+// the vault has are not handed over, so it names its earlier ancestors as parents too.
+func (s *State) appendBare(b []byte, c *change) []byte {
+	r := reader{rest: c.raw}
+	h := r.header()
+	parents := slices.Collect(h.parentIDs())
+	h.parents = slices.Clone(h.parents)
+	for _, id := range s.ancestors(c, maxAncestors) {
+		fits := len(c.raw)+len(h.parents) < changeRoom
+		if old := s.changes[id]; fits && !slices.Contains(parents, id) && (old == nil || !c.rivals(old)) {
+			h.parents = append(h.parents, id[:]...)
+		}
+	}
+	b = h.append(b)
+	for i := range h.count {
+		w := write{r.cell(), c, i}
+		if w.dead() {
+			w.cell = cell{flags: writeBlank}
+		}
+		b = w.append(b)
+	}
+	return b
+}
+
+// ancestors returns the IDs that can be reached from c through the changes that s knows, nearest first.
+func (s *State) ancestors(c *change, limit int) []changeID {
+	found, seen := []changeID{c.id}, map[changeID]bool{c.id: true}
+	for i := 0; i < len(found) && len(found) <= limit; i++ {
+		if known := s.changes[found[i]]; known != nil {
+			for id := range known.header().parentIDs() {
+				if !seen[id] {
+					found, seen[id] = append(found, id), true
+				}
+			}
+		}
+	}
+	return found[1:min(len(found), limit+1)]
+}
+
+// rivals reports whether two changes both have a live write to some key.
+func (c *change) rivals(other *change) bool {
+	return slices.ContainsFunc(c.appendLive(nil), func(w write) bool {
+		theirs, ok := other.find(w.key)
+		return ok && !theirs.dead()
+	})
+}
+
+// ChunksOf returns the attachment chunks that a body refers to.
+func ChunksOf(data []byte) (chunks []format.Hash) {
+	for _, c := range (Batch{Body: data}).decode(new([]byte)) {
+		for w := range c.writes() {
+			chunks = w.appendChunks(chunks)
+		}
+	}
+	return chunks
+}
+
+// Copying says what becomes of a body that is handed over.
+type Copying struct {
+	// Hold makes its writes wait for the owner's word.
+	Hold bool
+	// Had says that the vault has had the original, so a change that it lacks now was replaced or purged.
+	Had bool
+}
+
+// Copy drafts a copy of those changes of a body that s lacks, or that it holds and should apply.
+// It also reports whether the copy is held, as that of a held copy always is.
+func (s *State) Copy(data []byte, how Copying) (draft Draft, isHeld bool) {
+	b, _ := parseBody(data)
+	isHeld = how.Hold || isQuarantined(b.kind)
+	var p packer
+	p.begin(copyKind(isBare(b.kind), isHeld), b.salt)
+	var scratch []byte
+	for _, item := range b.changes {
+		c := b.change(&scratch, item)
+		if known := s.changes[c.id]; known == nil && !how.Had && !s.outlived(&c) || known != nil && !isHeld && s.awaitsOwner(known) {
+			p.add(item)
+		}
+	}
+	return p.Draft, isHeld
+}
+
+func copyKind(bare, hold bool) byte {
+	switch {
+	case bare && hold:
+		return bodyBareQuarantined
+	case bare:
+		return bodyBare
+	case hold:
+		return bodyQuarantined
+	}
+	return bodyReissued
+}
+
+// outlived reports whether a change that s lacks has been replaced or purged all the same.
+func (s *State) outlived(c *change) bool {
+	dead := c.dead
+	for _, child := range s.waiting[c.id] {
+		dead |= child.replaces(c)
+	}
+	_, gone := s.gone[c.id]
+	return gone || dead == c.header().all()
+}
+
+// awaitsOwner reports whether a change has a held write that the owner has yet to accept or discard.
+func (s *State) awaitsOwner(c *change) bool {
+	r := s.shown(c.header().record)
+	return !c.applied() && slices.ContainsFunc(r.held(r.heads(nil)), func(w write) bool { return w.of == c })
+}
+
+// writer returns the device to which a change is put down. Only a held copy may name another
+// than its signer, or a thief could hide edits from whoever undoes a device's work.
+func (c *change) writer() format.DeviceID {
+	if c.applied() || c.src.original.Seq == 0 {
+		return c.src.Author
+	}
+	return c.src.original.Author
+}
+
+// sourceIsCopy, in a snapshot's byte for a standing, says that the original's name follows.
+const sourceIsCopy = 0x80
+
+func (a *source) appendStanding(b []byte) []byte {
+	if a.original.Seq == 0 {
+		return append(b, byte(a.standing))
+	}
+	b = append(append(b, byte(a.standing)|sourceIsCopy), a.original.Author[:]...)
+	return append(binary.AppendUvarint(b, a.original.Seq), a.original.Hash[:]...)
+}
+
+// standing reads what appendStanding wrote into src.
+func (r *reader) standing(src source) source {
+	b := r.byte()
+	if src.standing = standing(b &^ sourceIsCopy); b&sourceIsCopy != 0 {
+		author := format.DeviceID(r.take(len(format.DeviceID{})))
+		src.original = format.Ref{Author: author, Seq: r.uvarint(), Hash: format.Hash(r.take(hashSize))}
+	}
+	return src
+}
+
+// IsNewer reports whether a body is in a later format than this release reads.
+func IsNewer(data []byte) bool { return len(data) > 0 && data[0] > version }

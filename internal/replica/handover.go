@@ -1,0 +1,294 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/records"
+)
+
+// hasRevision reports whether the vault has a revision, stored or erased.
+func (r *Replica) hasRevision(ref format.Ref) bool { return r.graph.Holds(ref) }
+
+// HandingOver reports whether this device has yet to hand over what its folder's earlier store held.
+func (r *Replica) HandingOver() bool {
+	return slices.ContainsFunc(r.orphans, func(o orphan) bool { return !o.Waiting })
+}
+
+// toHandOver counts the edits that may be in no other store, and are not in this one's history yet.
+func (r *Replica) toHandOver() (count int) {
+	for _, o := range r.orphans {
+		if !o.Waiting && o.isEdit() {
+			count++
+		}
+	}
+	return count
+}
+
+// HandedOver returns what a device brought when it was paired, or false if it has not said.
+func (r *Replica) HandedOver(id format.DeviceID) (brought []format.Brought, ok bool) {
+	for _, a := range r.roster.Of(format.HandOver) {
+		if a.Author == id {
+			brought, ok = append(brought, a.Op.Brought...), true
+		}
+	}
+	return brought, ok
+}
+
+// HoldsHandOver reports whether every edit that a device's hand-overs count is stored.
+func (r *Replica) HoldsHandOver(id format.DeviceID) bool {
+	return !slices.ContainsFunc(r.roster.Of(format.HandOver), func(a *format.Revision) bool { return a.Author == id && !r.graph.Holds(a.Ref()) })
+}
+
+// handOver gives the vault what the orphans have and it lacks. All of it is one transaction with
+// dropping them, so a crash leaves either the orphans or their copies. w opens the estates' keys.
+func (r *Replica) handOver(w writer) {
+	readable := func(o orphan) bool { return !o.Waiting || o.isEdit() && r.keys.Fits(o.Body) }
+	if r.writable() != nil || r.state.Restored != 0 || !slices.ContainsFunc(r.orphans, readable) {
+		return
+	}
+	if _, err := r.Records(); err != nil {
+		return
+	}
+	h := handing{Replica: r, keys: r.inheritedKeys(w), estates: map[format.DeviceID]*estate{}, brought: map[format.DeviceID]*format.Brought{}}
+	for _, o := range r.orphans {
+		if o.Estate != nil {
+			h.estates[*o.Store] = o.Estate
+		}
+	}
+	h.attachOriginals()
+	if r.writable() != nil {
+		return // One of them has unpaired this device.
+	}
+	h.takeKeys()
+	err := r.shareKeys(false)
+	if err == nil {
+		err = h.copyAll()
+	}
+	r.fail(err) // Half a hand-over must not be written.
+}
+
+// handing is the work of one handOver.
+type handing struct {
+	*Replica
+	keys    crypt.Keyring // this device's and the estates'
+	estates map[format.DeviceID]*estate
+	brought map[format.DeviceID]*format.Brought
+}
+
+func (h *handing) estateOf(o *orphan) *estate {
+	if o.Store != nil && h.estates[*o.Store] != nil {
+		return h.estates[*o.Store]
+	}
+	return &estate{Lineage: []format.DeviceID{h.id}}
+}
+
+// removedByAnother reports whether a device was removed other than by a store's renewing itself.
+func (e *estate) removedByAnother(m *membership.Member) bool {
+	return m != nil && slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return !slices.Contains(e.Lineage, a.Author) })
+}
+
+// lost reports whether another device or the paper key removed a store, so that a thief may have had it.
+func (h *handing) lost(e *estate) bool {
+	if e.Unproved || slices.ContainsFunc(e.RemovedBy, func(id format.DeviceID) bool { return h.roster.Get(id).Paired() }) {
+		return true
+	}
+	// Renewing does not undo a removal, so the question goes back to the last identity that the vault admitted.
+	for _, id := range e.Lineage {
+		m := h.roster.Get(id)
+		if e.removedByAnother(m) {
+			return true
+		}
+		if m != nil && m.Voucher != nil {
+			return false
+		}
+	}
+	// A recovery removes every device, those that it had not heard of too.
+	return slices.ContainsFunc(h.roster.Of(format.Remove), func(a *format.Revision) bool {
+		return a.Op.Takeover != nil && a.Author == h.roster.Paper.ID && !slices.Contains(e.Recoveries, a.Hash)
+	})
+}
+
+// trusts reports whether what a device signed applies when it comes from an estate.
+func (h *handing) trusts(e *estate, author format.DeviceID) bool {
+	if slices.Contains(e.Lineage, author) {
+		return !h.lost(e) && !e.removedByAnother(h.roster.Get(author))
+	}
+	return h.roster.Get(author).Paired()
+}
+
+// applies reports whether an orphan takes effect, or else is held.
+func (h *handing) applies(o *orphan) bool {
+	e := h.estateOf(o)
+	switch {
+	case o.Held || o.Doubtful:
+		return false
+	case o.Source == fromVersion1:
+		author := h.roster.Get(o.Ref.Author)
+		return !o.Inherited || !h.hasRevision(o.Ref) && (author == nil || author.Removals == nil)
+	case o.Source == fromSnapshot:
+		// Only the snapshots' signers, and the store, say who wrote it.
+		distrusted := func(id format.DeviceID) bool { return !h.trusts(e, id) }
+		return !h.lost(e) && h.trusts(e, o.Ref.Author) && !slices.ContainsFunc(e.Summarizers, distrusted)
+	}
+	return o.Signed != nil && h.trusts(e, o.Ref.Author)
+}
+
+// attachOriginals stores, as they are, the revisions of paired devices whose parents the vault has. A
+// removal that is still on its way then judges them like any other. The store's own acts stay out.
+func (h *handing) attachOriginals() {
+	defer h.enact()
+	for i := range h.orphans {
+		o := &h.orphans[i]
+		if o.Signed == nil || h.hasRevision(o.Ref) || !h.roster.Get(o.Ref.Author).Paired() || !h.applies(o) {
+			continue
+		}
+		rev, err := format.ParseRevision(h.self.Vault, format.Signed{Header: o.Signed.Header, Sig: o.Signed.Sig, Body: o.Body})
+		if err != nil || !h.graph.HoldsAll(rev.Parents) || h.authentic(h.roster, rev) != nil {
+			continue
+		}
+		if ownAct := !o.isEdit() && slices.Contains(h.estateOf(o).Lineage, rev.Author); ownAct && rev.Kind != format.Keys {
+			continue
+		}
+		if h.attach(rev, false) == nil && o.isEdit() {
+			h.count(o, false)
+		}
+	}
+}
+
+// takeKeys keeps those of the estates' keys that the vault's acts name. Copies need no others.
+func (h *handing) takeKeys() {
+	for _, a := range h.roster.Of(format.Keys) {
+		for _, g := range a.Op.Grants {
+			for _, id := range g.IDs {
+				_, known := h.Replica.keys[id]
+				if key, ok := h.keys[id]; ok && !known {
+					h.Replica.keys[id], h.records = key, nil
+				}
+			}
+		}
+	}
+}
+
+// copyAll writes the copies, says what came, and drops the orphans. One whose key neither the
+// store nor the vault has goes on waiting for it.
+func (h *handing) copyAll() error {
+	announce := slices.ContainsFunc(h.orphans, func(o orphan) bool { return o.Estate != nil && !o.Waiting })
+	state, err := h.Records()
+	if err != nil {
+		return err
+	}
+	// All are drafted before any is saved, since saving one may call for merging the records anew.
+	var copies []copied
+	waiting := map[*orphan]bool{}
+	for i := range h.orphans {
+		o := &h.orphans[i]
+		if !o.isEdit() || h.needsNoCopy(o) {
+			continue
+		}
+		data, err := h.openOrphan(o, h.keys)
+		if waiting[o] = errors.Is(err, crypt.ErrNoKey); err == nil {
+			copies = append(copies, h.copy(state, o, data))
+		}
+	}
+	for _, c := range copies {
+		if _, err := h.save(c.draft, c.op); err != nil {
+			return err
+		}
+	}
+	h.dropOrphans(waiting)
+	if !announce && len(h.brought) == 0 {
+		return nil
+	}
+	op := new(format.Op)
+	for _, id := range slices.SortedFunc(maps.Keys(h.brought), format.DeviceID.Compare) {
+		op.Brought = append(op.Brought, *h.brought[id])
+	}
+	op.Brought = op.Brought[:min(len(op.Brought), format.MaxMembers)]
+	_, err = h.write(h.asSelf(), format.Header{Kind: format.HandOver, Op: op}, nil)
+	return err
+}
+
+// needsNoCopy reports whether the vault has an orphan, and would gain nothing by a copy.
+func (h *handing) needsNoCopy(o *orphan) bool {
+	if o.Source == fromVersion1 {
+		return o.Inherited && h.hasRevision(o.Ref) && (o.Delivered || h.graph.Get(o.Ref.Hash) != nil)
+	}
+	// The vault may be holding an edit only because its author was suspended.
+	return h.hasRevision(o.Ref) && (h.roster.Get(o.Ref.Author).Paired() || !h.applies(o))
+}
+
+// copied is a copy that is yet to be saved. Its draft may be empty.
+type copied struct {
+	draft records.Draft
+	op    *format.Op
+}
+
+func (h *handing) copy(state *records.State, o *orphan, data []byte) (c copied) {
+	how := records.Copying{Hold: !h.applies(o)}
+	if o.Source != fromVersion1 { // of which the vault may only seem to have the original
+		c.op = &format.Op{Original: new(o.original())}
+		how.Had = h.hasRevision(o.Ref) || h.hasRevision(o.original())
+	}
+	var held bool
+	if c.draft, held = state.Copy(data, how); len(c.draft.Bodies) > 0 {
+		h.count(o, held)
+	}
+	return c
+}
+
+func (h *handing) count(o *orphan, held bool) {
+	author := o.original().Author
+	b := h.brought[author]
+	if b == nil {
+		b = &format.Brought{Author: author, Name: cmp.Or(h.NameOf(author), h.estateOf(o).Names[author], "unknown")}
+		h.brought[author] = b
+	}
+	if b.Edits++; held {
+		b.Held++
+	}
+}
+
+// NameOf returns the name of a member, or of an author of edits that were handed over, or "".
+func (r *Replica) NameOf(id format.DeviceID) string {
+	if m := r.roster.Get(id); m != nil {
+		return m.Name
+	}
+	for _, a := range r.roster.Of(format.HandOver) {
+		if i := slices.IndexFunc(a.Op.Brought, func(b format.Brought) bool { return b.Author == id }); i >= 0 {
+			return a.Op.Brought[i].Name
+		}
+	}
+	return ""
+}
+
+// dropOrphans erases all but the waiting orphans and their estates, which lose their keys.
+func (h *handing) dropOrphans(waiting map[*orphan]bool) {
+	needed := map[*estate]bool{}
+	for o, waits := range waiting {
+		if waits {
+			needed[h.estateOf(o)] = true
+		}
+	}
+	var kept []orphan
+	for i, o := range h.orphans {
+		if !waiting[&h.orphans[i]] && !needed[o.Estate] {
+			h.put(kv.Orphans, o.key(), nil)
+			continue
+		}
+		if o.Estate != nil {
+			o.Estate.Keys = nil
+		}
+		o.Waiting = true
+		kept = append(kept, o)
+		h.put(kv.Orphans, o.key(), format.Encode(&o))
+	}
+	h.orphans, h.out.StatusChanged, h.out.Scrub = kept, true, true
+	h.dropChunks()
+}

@@ -1,0 +1,145 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/records"
+)
+
+// A device may store a newer value than it shows: one that is held, or that it cannot read. The
+// owner must hear of it even from a locked device, which has only headers and acts to go by.
+
+// Unread counts the stored edits that this device cannot read, so that any record may be out of date.
+type Unread struct {
+	// Unreadable counts those whose key has not arrived, and Newer those in a later format.
+	Unreadable, Newer int
+}
+
+// Unread is exact once Records has been called, and otherwise goes by headers.
+func (r *Replica) Unread() Unread {
+	if r.merged() {
+		return Unread{r.unreadable, r.records.NewerCount()}
+	}
+	var u Unread
+	applies, lacksKey := r.applier(), r.lacksExpectedKey()
+	for _, n := range r.graph.Log() {
+		switch {
+		case n.Kind != format.Edit:
+		case n.BodyVersion > records.Version && applies(n):
+			u.Newer++
+		case lacksKey && r.expectsKey(r.body(n)):
+			u.Unreadable++
+		}
+	}
+	if lacksKey && slices.ContainsFunc(r.bases(), r.awaitsKey) {
+		u.Unreadable++
+	}
+	u.Newer = max(u.Newer, r.state.Newer)
+	return u
+}
+
+// lacksExpectedKey reports whether a peer has a content key that this device lacks. It spares reading bodies.
+func (r *Replica) lacksExpectedKey() bool {
+	own, theirs := map[format.KeyID]bool{}, []format.KeyID{}
+	for _, a := range r.roster.Of(format.Keys) {
+		for _, g := range a.Op.Grants {
+			for _, id := range g.IDs {
+				if g.To == r.id {
+					own[id] = true
+				} else if r.peer(g.To) != nil {
+					theirs = append(theirs, id)
+				}
+			}
+		}
+	}
+	return slices.ContainsFunc(theirs, func(id format.KeyID) bool { return !own[id] })
+}
+
+// awaitsKey reports whether a peer has yet to pass on a key of a checkpoint's snapshot.
+func (r *Replica) awaitsKey(k *act) bool {
+	return slices.ContainsFunc(snapshotChunks(k), func(h format.Hash) bool {
+		data, err := r.Chunk(h)
+		return err == nil && r.expectsKey(data)
+	})
+}
+
+// held counts the held values, or while they cannot be counted, the edits that may have some.
+func (r *Replica) held() int {
+	if !r.state.Uncounted {
+		return r.state.Held
+	}
+	count, _ := r.unsettled()
+	return max(count, r.state.Held)
+}
+
+// unsettled counts the edits that do not apply and that no Settle act answers, and returns the act that would.
+func (r *Replica) unsettled() (count int, settle *format.Op) {
+	var tips []format.Ref
+	answered := map[format.Hash]bool{}
+	for _, a := range r.roster.Of(format.Settle) {
+		if r.roster.Counts(a) {
+			tips = append(tips, a.Op.Settled...)
+			for _, h := range a.Op.After {
+				answered[h] = true
+			}
+		}
+	}
+	settle = new(format.Op)
+	for _, a := range r.roster.Of(format.HandOver) {
+		held := 0
+		for _, b := range a.Op.Brought {
+			held += int(b.Held)
+		}
+		if held == 0 || answered[a.Hash] {
+			continue
+		}
+		// The act can arrive ahead of the copies that it counts, and must not be answered without them.
+		if count += held; r.graph.Holds(a.Ref()) && len(settle.After) < format.MaxMembers {
+			settle.After = append(settle.After, a.Hash)
+		}
+	}
+	for _, m := range r.lastRoster().Members {
+		if m.Paired() || m.ID == r.id {
+			continue
+		}
+		late := r.editsPast(m.ID, slices.Concat(m.Kept, history.Of(tips, m.ID)))
+		if count += late; late > 0 {
+			settle.Settled = append(settle.Settled, r.graph.Tips(m.ID)...)
+		}
+	}
+	settle.Settled = settle.Settled[:min(len(settle.Settled), format.MaxMembers)]
+	return count, settle
+}
+
+// editsPast counts an author's edits that do not lead to some tips. An erased branch counts as one.
+func (r *Replica) editsPast(author format.DeviceID, tips []format.Ref) (count int) {
+	for _, n := range r.graph.Outside(author, tips, history.Proved) {
+		if n.Kind == format.Edit {
+			count++
+		}
+	}
+	for _, t := range r.graph.ErasedTips(author) {
+		if !r.leadsTo(tips, t) {
+			count++
+		}
+	}
+	return count
+}
+
+// signSettle tells locked devices that nothing is held any more, if they would think otherwise.
+func (r *Replica) signSettle() {
+	_, settle := r.unsettled()
+	if settle.After == nil && settle.Settled == nil || r.writable() != nil {
+		return
+	}
+	state, err := r.Records()
+	if err != nil || r.unreadable > 0 || state.Newer() {
+		return
+	}
+	if _, _, held := state.Counts(); held == 0 {
+		_, err := r.write(r.asSelf(), format.Header{Kind: format.Settle, Op: settle}, nil)
+		r.fail(err)
+	}
+}
