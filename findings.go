@@ -118,8 +118,8 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 		} else if f.Proof == nil {
 			what += " Only another device's summary of the first history is left here, so there is no proof, and a false summary would look the same."
 		}
-		return what, "Both histories are kept, no edit is lost, and the vault stays writable.",
-			"if you restored or copied it, run `keystead renew` there; if not, `" + remove(0) + "`"
+		return what, "Every edit that reaches this device is kept, from either history, and the vault stays writable.",
+			"if you restored it, run `keystead renew` there; if you copied it, `keystead renew --keep-old` on the copy; if neither, `" + remove(0) + "`"
 	case replica.ServerFault:
 		return "The mailbox at " + strconv.Quote(f.Server) + " showed your devices different histories, and signed both.",
 			"It could only delay edits, never read or change them. All your devices are leaving it.",
@@ -128,12 +128,12 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 		what = "The mailbox at " + strconv.Quote(f.Server) + " restarted with less than it had signed for, as after a restore or a disk fault."
 		if f.Detail != "" {
 			return what + " It has done so more than once.",
-				"Nothing is lost: your devices refill it, and this one uses another mailbox beside it for a week.", "keystead forks ack " + f.ID
+				"Your devices keep their own copies and refill it, and this one uses another mailbox beside it for a week.", "keystead forks ack " + f.ID
 		}
-		return what, "Nothing is lost: your devices refill it.", "keystead forks ack " + f.ID
+		return what, "Your devices keep their own copies, and refill it.", "keystead forks ack " + f.ID
 	case replica.ServerRefusal:
 		return "The mailbox at " + strconv.Quote(f.Server) + " refused some of this device's data: " + f.Detail + ".",
-			"Nothing is lost. This device tries again, and devices that are online together still sync.",
+			"This device keeps that data and tries again, and devices that are online together still sync.",
 			"if it lasts, ask the mailbox's operator for more room, or list another mailbox"
 	case replica.Stale:
 		return "Nothing fresh has come from " + first + " for a long time. It may be switched off, or every server may be hiding it.",
@@ -149,7 +149,8 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 			"`keystead held`; if it is not in your hands, `" + remove(0) + "`"
 	case replica.Restored:
 		return "This device holds less than it once did. Its data was restored from a backup, or copied to a second machine.",
-			"Nothing that it wrote is lost, and the other devices refill it.", "run `keystead sync`, then `keystead renew`"
+			"Edits that had reached another device come back from it. Any that had not are missing here, so keep every other copy of this folder.",
+			"run `keystead sync`, then `keystead renew`; on a copy whose original is still in use, `keystead renew --keep-old`"
 	case replica.Unpaired:
 		return "This device is no longer paired: it was removed, or the device that paired it was.",
 			"Its records can still be read and exported. It gets no new ones and cannot edit.",

@@ -3,6 +3,7 @@ package keystead
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"time"
 
 	"keystead.example/keystead/internal/core"
@@ -83,9 +84,32 @@ func (v machine) Report(out *core.Output) {
 func (v machine) ReadMark(id format.DeviceID) kv.Mark { return v.marks.Read(id) }
 
 func (v machine) WriteMark(id format.DeviceID, mark kv.Mark) {
-	if err := v.marks.Write(id, mark); err != nil && !v.markFailed {
+	err := v.marks.Write(id, mark)
+	if err == nil && mark.Device != v.tenant {
+		v.tenant, err = mark.Device, v.marks.Write(v.folderID(v.core), mark)
+	}
+	if err != nil && !v.markFailed {
 		v.markFailed = true
 		v.options.Logger.Warn("cannot keep the second copy of the head", "error", err)
+	}
+}
+
+// folderID names this vault in this folder among the marks. That mark says which device the folder last
+// held, and so outlasts a change of identity that the new store has no part in, such as pairing again.
+func (v *Vault) folderID(c *core.Core) format.DeviceID {
+	path, err := filepath.Abs(v.options.Dir)
+	if err != nil {
+		path = v.options.Dir
+	}
+	vault := c.Vault()
+	sum := format.Sum("folder", vault[:], []byte(path))
+	return format.DeviceID(sum[:])
+}
+
+func (v *Vault) checkTenant(c *core.Core) {
+	if last := v.marks.Read(v.folderID(c)); last != (kv.Mark{}) {
+		v.tenant = last.Device
+		c.CompareTenant(last.Device)
 	}
 }
 

@@ -40,7 +40,8 @@ type Vault struct {
 	closed     bool
 	timer      *time.Timer
 	tidy       *time.Timer
-	markFailed bool // the second copy of the head could not be written, and that has been logged
+	tenant     format.DeviceID // the device that the marks name as this folder's
+	markFailed bool            // the second copy of the head could not be written, and that has been logged
 	// flushed is closed at the next flush.
 	flushed chan struct{}
 	done    chan struct{}
@@ -156,6 +157,7 @@ func (v *Vault) openCore() (*core.Core, error) {
 	}
 	if err == nil {
 		c.CheckMark(machine{v})
+		v.checkTenant(c)
 	}
 	return c, err
 }

@@ -92,6 +92,10 @@ type Op struct {
 	After []Hash `cbor:"12,keyasint,omitempty"`
 	// Fresh is the key that a Keys revision makes, if any.
 	Fresh *KeyID `cbor:"13,keyasint,omitempty"`
+	// Earlier seals older content keys under Fresh, so that a grant of Fresh gives them too.
+	Earlier *SealedKeys `cbor:"51,keyasint,omitempty"`
+	// Renewal marks an Admit whose signer becomes the new device. No statement that it signed has a higher counter.
+	Renewal uint64 `cbor:"50,keyasint,omitempty"`
 	// Takeover, in a removal by the paper key, voids that key's earlier admissions but these.
 	Takeover []Hash `cbor:"14,keyasint,omitempty"`
 	// Carries is the orphan that an Edit writes again.

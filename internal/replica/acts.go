@@ -65,6 +65,9 @@ func (r *Replica) enact(acts ...*format.Revision) {
 	r.rosterChanged()
 	faulted := map[wire.Key]bool{}
 	for _, rev := range acts {
+		if isRenewal(rev) {
+			r.noteRenewal(rev)
+		}
 		if rev.Kind == format.Settle && rev.Author != r.id && r.roster.Counts(rev) {
 			r.state.Held = 0 // The last count is out of date, and unsettled knows better.
 		} else if rev.Kind != format.Evidence {
@@ -96,4 +99,5 @@ func (r *Replica) rosterChanged() {
 	r.out.Changed, r.chores = true, true
 	r.openGrants()
 	r.listPeers()
+	r.startWatching()
 }

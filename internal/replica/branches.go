@@ -12,6 +12,9 @@ import (
 // equivocated raises the alarm for a revision on a second branch of its author's chain. twin is
 // the other with its number, or nil if that has been erased.
 func (r *Replica) equivocated(twin, n *history.Node) {
+	if r.forkExplained(n.Author, nil) {
+		return
+	}
 	if m := r.roster.Get(n.Author); r.state.Joining != nil && (!m.Paired() || m.Paper) {
 		return // That was dealt with before this device came.
 	}
@@ -57,7 +60,8 @@ func (r *Replica) ShowsBranch(p *Peer) bool {
 		floor = max(floor, history.TopOf(k.Parents, p.ID))
 	}
 	tips := slices.DeleteFunc(history.Of(p.Frontier, p.ID), func(t format.Ref) bool { return t.Seq <= floor })
-	return slices.ContainsFunc(tips, func(t format.Ref) bool { return !r.graph.Holds(t) && (len(tips) > 1 || t.Seq <= r.graph.Top(p.ID)) })
+	return slices.ContainsFunc(tips, func(t format.Ref) bool { return !r.graph.Holds(t) && (len(tips) > 1 || t.Seq <= r.graph.Top(p.ID)) }) &&
+		!r.forkExplained(p.ID, tips)
 }
 
 // UnreportedBranch reports whether a peer's statement shows a second branch for which no alarm stands.

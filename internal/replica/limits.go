@@ -29,6 +29,8 @@ const (
 const (
 	// issuedKept is how many of its own statements a device can recognise in an echo.
 	issuedKept = 16
+	// maxJump bounds how far a number that a thief has signed can move one of this device's.
+	maxJump = 1 << 32
 	// counterLease is how many statements one write to the disk allows.
 	counterLease = 256
 	// dismissFor is how long word of its removal waits for a device in the mailboxes.

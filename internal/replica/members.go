@@ -35,15 +35,23 @@ func (r *Replica) Admit(device *format.Identity, consent *format.Consent) error 
 	if r.roster.Get(device.ID()) != nil {
 		return errors.New("that device has been a member before")
 	}
-	if err := r.admit(r.asSelf(), device, consent); err != nil {
+	if err := r.signAdmission(r.asSelf(), &format.Op{Device: device, Consent: consent}); err != nil {
 		return err
 	}
 	return r.shareKeys(false)
 }
 
+// admit has w admit the device that this replica is about to become.
 func (r *Replica) admit(w writer, device *format.Identity, consent *format.Consent) error {
 	op := &format.Op{Device: device, Consent: consent}
-	if err := errors.Join(device.Validate(), r.welcomes(r.roster, w.id, op)); err != nil {
+	if w.id == r.id {
+		op.Renewal = max(r.counter, r.state.Lease, 1)
+	}
+	return r.signAdmission(w, op)
+}
+
+func (r *Replica) signAdmission(w writer, op *format.Op) error {
+	if err := errors.Join(op.Device.Validate(), r.welcomes(r.roster, w.id, op)); err != nil {
 		return err
 	}
 	_, err := r.write(w, format.Header{Kind: format.Admit, Op: op}, nil)

@@ -61,13 +61,10 @@ func (r *Replica) regressed(old, next []format.Ref) bool {
 	})
 }
 
-// hearOfSelf takes in what a peer says about this device.
+// hearOfSelf takes in what a peer says about this device. A tip that is unknown here is only a reason to fetch.
 func (r *Replica) hearOfSelf(p *Peer, row *format.Row) {
 	// A peer that has a branch unknown here may have taken that one's word for part of ours.
 	foreign := slices.ContainsFunc(row.Tips, func(t format.Tip) bool { return !r.graph.Holds(format.Ref{Author: r.id, Seq: t.Seq, Hash: t.Hash}) })
-	if foreign && r.state.Restored == 0 && !r.leapt {
-		r.rolledBack(row.Echo)
-	}
 	for _, t := range row.Tips {
 		if n := r.graph.Get(t.Hash); n != nil && n.Local && !foreign {
 			r.state.Acked = max(r.state.Acked, n.Pos)
@@ -79,7 +76,7 @@ func (r *Replica) hearOfSelf(p *Peer, row *format.Row) {
 	}
 	notOurs := func(s Issued) bool { return s.Counter == row.Echo && s.Time != row.EchoTime }
 	if row.Echo > r.counter || slices.ContainsFunc(r.state.Issued, notOurs) {
-		r.rolledBack(row.Echo)
+		r.metCounter(row.Echo)
 		return
 	}
 	if r.echoed(p, row.Echo, row.EchoTime) && r.Since(p.Heard) < time.Minute {

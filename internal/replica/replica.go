@@ -9,7 +9,6 @@
 package replica
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"io"
 	"time"
@@ -21,7 +20,6 @@ import (
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/records"
-	"keystead.example/keystead/internal/wire"
 )
 
 // Errors that callers can tell apart.
@@ -92,6 +90,7 @@ type Replica struct {
 	said    *format.SignedStatement
 	restate bool // said is out of date
 	leapt   bool // its counter has had to leap since the device started
+	copyWatch
 
 	graph       *history.Graph
 	changes     uint64 // counts changes to what is held
@@ -193,8 +192,3 @@ func (r *Replica) HomeSecret() crypt.Secret { return r.secret }
 
 // PairSecret returns the secret that only this device and a peer share.
 func (r *Replica) PairSecret(p *Peer) (crypt.Secret, error) { return r.post.Shared(p.LinkDH) }
-
-// SlotKey returns the key that signs this device's deposits in one box.
-func (r *Replica) SlotKey(box wire.Name) ed25519.PrivateKey {
-	return r.link.Seed.SigningKey("slot", box[:])
-}

@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"crypto/ed25519"
+	"math"
 	"slices"
 
+	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/wire"
 )
 
 // Peers and mailboxes heed only the highest counter under a device's key. A device that meets
@@ -17,17 +21,36 @@ const (
 	firstLeap = 1000 * counterLease
 	// laterLeap is short, or a busy pair of copies would leave a third more than maxJump behind.
 	laterLeap = 4 * counterLease
-	// maxJump stops a lying peer from using up this device's counters.
-	maxJump = 1 << 32
+	// slotLanes is how many slots of one mailbox the copies of a device can spread over.
+	slotLanes = 4
 )
 
-// rolledBack notes that a statement with this device's key said, or held, more than it knows of.
+// metCounter notes a counter that this device's key is proved to have signed, in a statement that it did not make.
+func (r *Replica) metCounter(counter uint64) {
+	if counter <= r.renewedUpTo() {
+		r.pass(counter)
+		r.cfg.Observer.RolledBack(false)
+		return
+	}
+	r.suspect(counter)
+	r.rolledBack(counter)
+}
+
+// pass makes the next statement's counter higher than another copy's.
+func (r *Replica) pass(counter uint64) {
+	// Whoever has a copy of the key can sign any number, and must not use them all up.
+	if counter >= format.MaxCount/2 {
+		counter = min(counter, r.counter+maxJump)
+	}
+	r.counter, r.state.Issued, r.restate = max(r.counter, counter)+laterLeap, nil, true
+}
+
+// rolledBack notes that this device's key has said, or written, more than the device knows of.
 func (r *Replica) rolledBack(counter uint64) {
-	counter = min(counter, r.counter+maxJump)
 	if f := r.about(Restored, r.id); !r.leapt && r.state.Restored == 0 || f == nil || f.Acknowledged || f.Resolved {
 		r.Report(Finding{Kind: Restored, Devices: []format.DeviceID{r.id}})
 	}
-	r.counter, r.state.Issued, r.restate = max(r.counter, counter)+laterLeap, nil, true
+	r.pass(counter)
 	if !r.leapt || r.state.Restored != 0 {
 		for _, p := range r.peers {
 			p.refills = r.leapt && r.refills(p)
@@ -35,6 +58,7 @@ func (r *Replica) rolledBack(counter uint64) {
 		r.counter += firstLeap - laterLeap
 		r.state.Lease, r.state.Restored, r.mustSave, r.out.StatusChanged = r.counter, r.counter+1, true, true
 	}
+	r.state.Copy.Leap = r.counter
 	r.cfg.Observer.RolledBack(r.leapt)
 	r.leapt = true
 }
@@ -53,10 +77,20 @@ func (r *Replica) CatchUp() {
 
 // Outrun notes a counter that this device's own key has signed, in a deposit that it did not make.
 func (r *Replica) Outrun(counter uint64) {
-	if counter < format.MaxCount/2 {
-		r.counter = max(r.counter, counter) // No peer's lie needs bounding here.
+	if signs := &r.state.Copy; signs.Leap != 0 && counter >= signs.Leap && counter > r.renewedUpTo() {
+		// The other copy is running. In one slot, whichever wrote last would hide the other's edits.
+		dice := crypt.NewSecret(r.cfg.Rand)
+		signs.Lane, r.mustSave = (signs.Lane+1+dice[0]%(slotLanes-1))%slotLanes, true
 	}
-	r.rolledBack(counter)
+	r.metCounter(counter)
+}
+
+// SlotKey returns the key that signs this device's deposits in one box. Outrun may change it.
+func (r *Replica) SlotKey(box wire.Name) ed25519.PrivateKey {
+	if lane := r.state.Copy.Lane; lane != 0 {
+		return r.link.Seed.SigningKey("slot", box[:], []byte{lane})
+	}
+	return r.link.Seed.SigningKey("slot", box[:])
 }
 
 // IsRestored reports whether the device was rolled back, and no peer has refilled it yet.
@@ -69,10 +103,25 @@ func (r *Replica) Mark() kv.Mark {
 
 // Compare checks the store against a mark taken earlier, which it must not be behind.
 func (r *Replica) Compare(m kv.Mark) {
-	if m.Device != r.id {
-		m.Counter = 0 // Each identity counts from zero.
+	switch {
+	case m == kv.Mark{}:
+	case m.Device != r.id:
+		r.swappedBack(0) // It has been succeeded, and each identity counts from zero.
+	case m.Counter > r.state.Lease || m.Pos > r.state.Pos || m.Pos == r.state.Pos && m.Head != r.state.Head:
+		r.swappedBack(m.Counter)
 	}
-	if m.Counter > r.state.Lease || m.Pos > r.state.Pos || m.Pos == r.state.Pos && m.Head != r.state.Head {
-		r.rolledBack(m.Counter)
+}
+
+// CompareTenant checks the store against the device that last used its folder. A store made in
+// that one's place, by renewing, recovering or pairing again, knows of it; an older one does not.
+func (r *Replica) CompareTenant(last format.DeviceID) {
+	if r.roster.Get(last) == nil && r.state.Joining == nil {
+		r.swappedBack(0)
 	}
+}
+
+// swappedBack raises an alarm that no other copy's renewal can explain.
+func (r *Replica) swappedBack(counter uint64) {
+	r.suspect(math.MaxUint64)
+	r.rolledBack(counter)
 }

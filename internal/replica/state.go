@@ -56,6 +56,8 @@ type state struct {
 	Hearsay uint64 `cbor:"22,keyasint,omitempty"`
 	// Upkeep counts the erased revisions that are not edits, for each identity that this device has had.
 	Upkeep map[format.DeviceID]int `cbor:"21,keyasint,omitempty"`
+	// Copy is what the device has met of another copy of itself.
+	Copy copySigns `cbor:"50,keyasint,omitzero"`
 	// Layout is stateLayout, or 0 in a store that needs upgrade.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }

@@ -9,6 +9,8 @@ import (
 // advanced notes that what this device holds has changed. That ends the lease, so
 // that a store rolled back past the change meets counters which it never had.
 func (r *Replica) advanced() {
+	r.watchOwnChain()
+	r.closeBranches()
 	r.counter = max(r.counter, r.state.Lease)
 	r.changes++
 	r.restate, r.out.StatusChanged = true, true
