@@ -26,6 +26,7 @@ type write struct {
 	replacedBy []*write
 	trashes    bool     // a deletion that is not a purge
 	alongside  []string // the values that were held when it was made
+	accepted   bool     // it was held, and the owner accepted it
 	rejected   bool     // the owner chose another value in its place
 }
 
@@ -128,7 +129,7 @@ func (w *world) checkContents(d *device) {
 			group, keys = append(group, o.id), append(keys, w.keysOf(d.disk.acts, o.id)...)
 		}
 	}
-	reached = w.withCarried(reached.union(had))
+	reached = w.withOriginals(w.withCarried(reached.union(had)))
 	current, trash := everything(state)
 	for _, write := range w.writes {
 		r := write.revision

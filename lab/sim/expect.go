@@ -57,6 +57,7 @@ var facts = map[string]func(*device, *line) string{
 		return fmt.Sprint(count)
 	},
 	"conflicts":  func(d *device, _ *line) string { return fmt.Sprint(d.core.Status().Conflicts) },
+	"warns":      func(d *device, _ *line) string { return yes(warns(d.core)) },
 	"local-only": func(d *device, _ *line) string { return fmt.Sprint(d.core.LocalOnly()) },
 	"missing":    func(d *device, _ *line) string { return fmt.Sprint(d.core.Missing()) },
 	"restored":   func(d *device, _ *line) string { return yes(d.core.Status().Restored) },
@@ -68,6 +69,15 @@ var facts = map[string]func(*device, *line) string{
 	"route":      func(d *device, l *line) string { return d.view(l).Route },
 	"current":    func(d *device, l *line) string { return yes(d.view(l).Current) },
 	"skewed":     func(d *device, l *line) string { return yes(d.view(l).Skew != 0) },
+	// What another device handed over, as AUTHOR:EDITS:HELD.
+	"brought": func(d *device, l *line) string {
+		var counts []string
+		brought, _ := d.core.HandedOver(d.view(l).ID)
+		for _, b := range brought {
+			counts = append(counts, fmt.Sprintf("%s:%d:%d", baseName(b.Name), b.Edits, b.Held))
+		}
+		return list(counts)
+	},
 	"pending": func(d *device, l *line) string {
 		var names []string
 		for _, id := range d.view(l).Pending {
@@ -115,11 +125,16 @@ func (d *device) members(standing membership.Standing) string {
 	var names []string
 	for _, m := range d.core.Roster().Members {
 		if m.Standing() == standing && !m.Paper {
-			name, _, _ := strings.Cut(m.Name, "-") // without the number of a renewal
-			names = append(names, name)
+			names = append(names, baseName(m.Name))
 		}
 	}
 	return list(names)
+}
+
+// baseName returns a member's name without the number of a renewal.
+func baseName(name string) string {
+	base, _, _ := strings.Cut(name, "-")
+	return base
 }
 
 // view returns what the device knows of the one that the line names next.

@@ -66,7 +66,9 @@ var deviceCommands = map[string]func(*device, *line) error{
 	"set": (*device).set, "edits": (*device).edits, "attach": (*device).attach, "open": (*device).open, "save": (*device).save,
 	"delete": (*device).delete, "purge": (*device).purge, "rename": (*device).rename, "choose": (*device).choose,
 
-	"pair": (*device).pair, "remove": (*device).remove, "approve": (*device).approve,
+	"accept": settleHeld(true), "discard": settleHeld(false),
+
+	"rejoin": (*device).rejoin, "pair": (*device).pair, "remove": (*device).remove, "approve": (*device).approve,
 	"renew": (*device).renew, "recover": (*device).recover, "rescue": (*device).rescue, "bundle": (*device).bundle,
 	"forge": (*device).forge, "betray": (*device).betray, "relist": (*device).relist,
 

@@ -74,19 +74,26 @@ func (d *device) relist(l *line) error {
 func (d *device) pair(l *line) error {
 	n := l.newDevice(l.word())
 	keys, hint := n.newKeys(n.name), l.revisions[0].Hash.Hint()
-	var welcome []byte
-	err := d.command(func(c *core.Core) (err error) {
-		if err = c.Admit(keys.Identity, keys.Consent(hint, format.Hash{})); err == nil {
-			welcome, err = c.Welcome(keys.Identity.ID())
-		}
-		return err
-	})
+	welcome, err := d.admit(keys)
 	if err != nil {
 		return err
 	}
 	n.stolen, n.offline, n.lan, l.devices = d.stolen, d.offline, d.lan, append(l.devices, n)
 	n.run(must(core.Join(n.config(), keys, crypt.Wrapped{}, hint, welcome)))
 	return nil
+}
+
+// pairingToken stands for a pairing code's. A renewal has none.
+var pairingToken = format.Hash{1}
+
+func (d *device) admit(keys *crypt.Device) (welcome []byte, err error) {
+	err = d.command(func(c *core.Core) (err error) {
+		if err = c.Admit(keys.Identity, keys.Consent(c.Vault().Hint(), pairingToken)); err == nil {
+			welcome, err = c.Welcome(keys.Identity.ID())
+		}
+		return err
+	})
+	return welcome, err
 }
 
 func (d *device) remove(l *line) error {

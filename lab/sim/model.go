@@ -51,6 +51,7 @@ type model struct {
 	genuine        map[uint64]bool                       // hashes of the packets that devices sent
 	writes         []*write
 	values         map[string]*write
+	homecomings    []homecoming
 	clocksWrong    bool
 	betrayal
 }

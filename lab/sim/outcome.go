@@ -63,6 +63,7 @@ func (w *world) settle(servers []*server) {
 	for _, d := range w.survivors() {
 		if !d.core.Joining() {
 			w.checkContents(d)
+			w.checkHandOvers(d)
 		}
 	}
 }

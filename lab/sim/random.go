@@ -24,7 +24,7 @@ type author struct {
 var themes = []func(*author){
 	(*author).crashes, (*author).partitions, (*author).liars, (*author).outages, (*author).files, (*author).deletions,
 	(*author).locks, (*author).clocks, (*author).restores, (*author).clones, (*author).membership, (*author).recoveries,
-	(*author).thieves, (*author).days, (*author).bundles, (*author).races, (*author).absences,
+	(*author).thieves, (*author).days, (*author).bundles, (*author).races, (*author).absences, (*author).returns,
 }
 
 // Script returns the script of a seed.
@@ -266,6 +266,28 @@ func (a *author) absences() {
 	a.try("start", "all")
 	a.work()
 	a.try("online", away)
+}
+
+// returns pairs a folder again that has edits which the others lack, often after its removal.
+func (a *author) returns() {
+	sponsor, away := a.device(), a.device()
+	if a.IntN(2) == 0 {
+		a.try("offline", sponsor)
+		a.work()
+	}
+	a.try("offline", away)
+	a.try(pick(a, "set", "set", "delete", "purge"), away, a.path(), a.fresh("v"))
+	if a.IntN(3) > 0 {
+		a.try("remove", sponsor, away)
+	}
+	a.try("online", sponsor)
+	a.work()
+	a.try(pick(a, "set", "purge"), a.device(), a.path(), a.fresh("v"))
+	a.try("set", away, a.path(), a.fresh("v"))
+	if a.IntN(3) == 0 {
+		a.try("crash", away, 1+a.IntN(30))
+	}
+	a.try("rejoin", sponsor, away)
 }
 
 func (a *author) recoveries() {

@@ -1,0 +1,45 @@
+//go:build linux
+
+package cli_test
+
+import (
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestSponsorIsAskedAboutHeldEdits(t *testing.T) {
+	t.Parallel()
+	home := t.TempDir()
+	servers := exec.Command("keystead-server", "cluster", "--relays", "1", "--mailboxes", "1", "--dir", filepath.Join(home, "servers"))
+	if err := servers.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = servers.Process.Signal(unix.SIGTERM), servers.Wait() })
+	const prelude = `set -e; export KEYSTEAD_PASSPHRASE_FILE=p
+		laptop() { keystead --dir laptop "$@"; }; phone() { keystead --dir phone "$@"; }
+		join() { until test -s code; do sleep 0.02; done; phone join --name phone --servers servers/servers.json <code; rm code; }
+		`
+	startTerminal(t, home, prelude+`echo horse >p; until test -e servers/servers.json; do sleep 0.02; done
+		laptop init --name laptop --servers servers/servers.json; echo old | laptop set bank; echo kept | laptop set mail
+		laptop invite --yes >code & join; wait
+		laptop devices remove phone --yes; echo new | phone set bank; phone purge mail --yes`).exits(0)
+
+	sponsor := startTerminal(t, home, prelude+`laptop invite >code; echo "bank=$(laptop get bank) mail=$(laptop get mail)."`)
+	newcomer := startTerminal(t, home, prelude+"join")
+	for _, step := range [][2]string{{"same check code?", "y\n"}, {`Accept these from "phone"?`, "y\n"}, {`Erase "mail"`, "n\n"}} {
+		sponsor.expect(step[0])
+		if _, err := sponsor.pty.WriteString(step[1]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	sponsor.expect("bank=new mail=kept.")
+	sponsor.exits(0)
+	newcomer.exits(0)
+	if !regexp.MustCompile(`phone +bank +password +\*+`).MatchString(sponsor.text()) {
+		t.Errorf("the edits were not listed, with their secrets hidden:\n%s", sponsor.text())
+	}
+}
