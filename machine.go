@@ -2,7 +2,6 @@ package keystead
 
 import (
 	"errors"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -30,8 +29,8 @@ func (v machine) Commit(out *core.Output) error {
 }
 
 func (v machine) save(out *core.Output) error {
-	if out.Unverified {
-		if err := v.folder.Keep(v.options.Now(), func(f *os.File) error { return v.backUp(f) }); err != nil {
+	for _, file := range out.Attic {
+		if err := v.folder.AddToAttic(file.Name, file.Data); err != nil {
 			return err
 		}
 	}
@@ -68,6 +67,9 @@ func (v machine) Report(out *core.Output) {
 	v.follow(out)
 	v.publish(*out)
 	v.logRejections(out.Rejections)
+	if len(out.Expired) > 0 {
+		v.clearAttic(out.Expired)
+	}
 	if out.Scrub {
 		if err := v.store.Scrub(); err != nil {
 			v.options.Logger.Warn("cannot rewrite the store without its erased data", "error", err)

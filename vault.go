@@ -131,7 +131,7 @@ func Open(ctx context.Context, o Options) (*Vault, error) {
 		if v.hooks.OnOpen != nil {
 			v.hooks.OnOpen(v.core.Contents())
 		}
-		v.folder.Expire(v.options.Now())
+		v.clearAttic(nil)
 		// A full disk must not keep the owner from reading.
 		_ = v.flush()
 		return nil

@@ -35,8 +35,8 @@ type Config struct {
 	AlwaysOn, NoServers bool
 	// CheckpointEvery replaces the least number of edits between checkpoints.
 	CheckpointEvery int
-	// TrailSteps replaces format.MaxTrailSteps with a lower number.
-	TrailSteps int
+	// SpineSpan replaces history.Span.
+	SpineSpan uint64
 }
 
 // Send is a message to put on a path.
@@ -90,7 +90,7 @@ func start(cfg Config, fill func(*replica.Replica) error) (*Core, error) {
 	c.byPath, c.dismissed = map[wire.Path]*link{}, map[format.PublicKey]time.Duration{}
 	inner := replica.Config{
 		Disk: cfg.Disk, Room: cfg.Room, Wall: c.readClocks, Rand: cfg.Rand, Observer: observer{c}, Seal: cfg.Seal,
-		CheckpointEvery: cfg.CheckpointEvery, TrailSteps: cfg.TrailSteps,
+		CheckpointEvery: cfg.CheckpointEvery, SpineSpan: cfg.SpineSpan,
 	}
 	if cfg.AlwaysOn {
 		inner.Beacon = beacon

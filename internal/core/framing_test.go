@@ -4,10 +4,8 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
-	"math"
 	"slices"
 	"testing"
-	"time"
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
@@ -15,8 +13,8 @@ import (
 	"keystead.example/keystead/internal/replica"
 )
 
-// checkpoint signs a true snapshot of a device's records at its frontier, and returns it with its chunk.
-func (t *thief) checkpoint(of *member, op format.Op) (format.Signed, []byte) {
+// impose offers a victim, as the thief's base, a true snapshot whose spine has some more links than the thief holds.
+func (t *thief) impose(victim *member, more ...format.Link) {
 	vault, id := t.Vault(), t.ID()
 	var key crypt.Secret
 	for _, r := range t.Roster().Of(format.Keys) {
@@ -26,137 +24,99 @@ func (t *thief) checkpoint(of *member, op format.Op) (format.Signed, []byte) {
 			key = crypt.Secret(plain)
 		}
 	}
-	state, err := of.Records()
+	state, err := t.Records()
 	t.rig.ok(err)
 	snapshot, _ := state.Snapshot()
-	chunk := crypt.Keyring{key.ID(): key}.Seal(rand.Reader, key.ID(), format.Sum("snapshot", vault[:], id[:]), snapshot)
-	op.Snapshot = 1
-	return t.sign(format.Header{Kind: format.Checkpoint, Parents: of.Graph().Frontier(), Chunks: []format.Hash{sha256.Sum256(chunk)}, Op: &op}, nil), chunk
-}
+	chunks := [][]byte{crypt.Keyring{key.ID(): key}.Seal(rand.Reader, key.ID(), format.Sum("piece", vault[:]), snapshot)}
 
-// impose has a victim rest on a checkpoint of some device's history, with a false trail for the victim.
-func (t *thief) impose(victim, of *member, from uint64, steps ...format.Step) {
-	t.rig.Helper()
-	k, chunk := t.checkpoint(of, format.Op{After: []format.Hash{{1}}, Trails: format.Trails{{Author: victim.ID(), From: from, Steps: steps}}})
-	s := format.Statement{Device: t.ID(), Counter: t.tips[0].Seq << 20, Bases: []format.Digest{t.tips[0].Hash.Short()}}
-	statement := format.NewStatement(t.Vault(), s, t.keys.Link.Sign).Raw
-	victim.take(t.seal(victim, &format.Letter{Statement: statement, Acts: []format.Signed{k}, Chunks: [][]byte{chunk}}))
-	if log := victim.Graph().Log(); len(log) != 1 || log[0].Ref != t.tips[0] {
-		t.rig.Fatal("the checkpoint was meant to be adopted")
-	}
-}
-
-// framed has a device sign a checkpoint, and reports whether that disowns a revision that it really wrote.
-func (m *member) framed(reader *member, wrote []*history.Node) bool {
-	m.rig.Helper()
-	m.purge("mail")
-	signed := false
-	for _, r := range steal(reader).revisionsIn(m.envelopes()) {
-		if slices.ContainsFunc(wrote, func(n *history.Node) bool { return r.Disowns(n.Ref) }) {
-			return true
+	g, signatures := history.New(nil), map[format.Hash]format.Signature{}
+	for _, n := range t.Graph().Log() {
+		var signed format.Signed
+		if !n.Kind.IsAct() {
+			t.rig.ok(format.Decode(t.ChunkData(n.Hash), &signed))
 		}
-		signed = signed || r.Kind == format.Checkpoint && r.Author == m.ID()
+		signatures[n.Hash] = signed.Sig
+		t.rig.ok(g.Add(&history.Node{Link: n.Link}))
 	}
-	if !signed {
-		m.rig.Fatal("it signed no checkpoint")
+	for _, a := range t.Roster().Acts {
+		signatures[a.Hash] = a.Raw.Sig
 	}
-	return false
+	for _, l := range more {
+		signatures[l.Hash] = t.keys.Author.Sign(l.Hash)
+		t.rig.ok(g.Add(&history.Node{Link: l}))
+	}
+	h := format.Header{Kind: format.Checkpoint, Parents: g.Frontier(), Op: &format.Op{Snapshot: 1, Keys: []format.KeyID{key.ID()}}}
+	h.Op.Spine = len(g.Spine(h.Parents, history.Span, func(_ history.Block, data []byte) { chunks = append(chunks, data) }))
+	for _, chunk := range chunks {
+		h.Chunks = append(h.Chunks, sha256.Sum256(chunk))
+	}
+	for _, tip := range h.Parents {
+		h.Op.Signatures = append(h.Op.Signatures, signatures[tip.Hash])
+	}
+	k := t.sign(h, nil)
+	s := format.Statement{Device: id, Counter: t.tips[0].Seq << 20, Bases: []format.Digest{t.tips[0].Hash.Short()}}
+	statement := format.NewStatement(vault, s, t.keys.Link.Sign).Raw
+	victim.take(t.seal(victim, &format.Letter{Statement: statement, Acts: []format.Signed{k}, Chunks: chunks}))
 }
 
-// The first trail starts late but lists an early step. The second starts early and lists nothing.
-func TestStepBelowATrailDoesNotFrameAnHonestDevice(t *testing.T) {
-	_, d := newRig(t, 3)
-	owner, stolen := d[0], steal(d[1])
-	owner.put("bank")
-	wrote := owner.Graph().Chain(owner.ID())
-	stolen.impose(owner, owner, format.MaxCount, format.Step{Seq: 1})
-	stolen.impose(owner, owner, 1)
-	if owner.framed(d[2], wrote) {
-		t.Fatal("an honest device signed the proof of a second branch")
-	}
+func invented(author format.DeviceID, previous []format.Ref) format.Link {
+	return format.NewLink(author, format.Imprint{byte(format.Edit), 1}, previous)
 }
 
-// A restored device cannot check what a trail says of the revisions that it has lost.
-func TestTrailOverLostRevisionsDoesNotFrameARestoredDevice(t *testing.T) {
+func TestASpineCannotFrameAnotherDevice(t *testing.T) {
 	_, d := newRig(t, 3)
-	restored := d[0].copy()
-	var steps []format.Step
-	for _, n := range restored.Graph().Chain(restored.ID()) {
-		steps = append(steps, n.Step())
-	}
-	d[0].put("lost")
 	d[0].put("bank")
-	steal(d[1]).impose(restored, d[0], 1, steps...)
-	if restored.copy().framed(d[2], d[0].Graph().Chain(d[0].ID())) {
-		t.Fatal("a device that wrote one history signed the proof of a second")
+	meet(d...)
+	stolen, head := steal(d[1]), d[2].Graph().Head()
+	chain := d[0].Graph().Chain(d[0].ID())
+	stolen.impose(d[2], invented(d[0].ID(), chain[len(chain)-1].Previous))
+	if d[2].Graph().Head() != head || len(d[2].found(replica.Equivocation)) > 0 {
+		t.Fatal("a revision that its author never signed was taken in")
+	}
+	if found := d[2].found(replica.Disputed); len(found) != 1 || found[0].Devices[0] != stolen.ID() {
+		t.Fatalf("the false spine was not reported: %v", found)
 	}
 }
 
-// padCheckpoint sends a true checkpoint, but for a full trail of steps with the highest number under the victim's name.
-func (t *thief) padCheckpoint(victim *member) {
-	var trails format.Trails
-	for _, author := range t.Graph().Authors() {
-		trail := format.Trail{Author: author, From: 1}
-		for _, n := range t.Graph().Chain(author) {
-			trail.Steps = append(trail.Steps, n.Step())
-		}
-		trails = append(trails, trail)
-	}
-	padded := trails.Of(victim.ID())
-	for i := range format.MaxTrailSteps - len(t.Graph().Log()) {
-		padded.Steps = append(padded.Steps, format.Step{Seq: math.MaxUint64, Digest: format.Digest{byte(i >> 8), byte(i)}})
-	}
-	k, chunk := t.checkpoint(t.member, format.Op{Trails: trails})
-	victim.take(t.seal(victim, &format.Letter{Revisions: []format.Signed{k}, Chunks: [][]byte{chunk}}))
-}
-
-func TestPaddedTrailDoesNotFrameAnHonestDevice(t *testing.T) {
-	r, all := newRig(t, 3)
-	owner, stolen, other := all[0], all[1], all[2]
-	owner.put("bank")
-	meet(all...)
-	steal(stolen).padCheckpoint(owner)
-	meet(all...)
-	r.ok(owner.Remove(stolen.ID()))
-	owner.flush()
-	for i := range 20 {
-		other.put(fmt.Sprint("site", i))
-	}
-	meet(owner, other)
-	owner.purge("mail")
-	meet(owner, other)
-	for _, m := range []*member{owner, other} {
-		for _, f := range slices.Concat(m.found(replica.Equivocation), m.found(replica.Disputed)) {
-			if f.Devices[0] != stolen.ID() {
-				_, err := format.VerifyProof(f.Proof)
-				t.Errorf("%v about an honest device; its proof verifies: %v", f.Kind, err == nil)
-			}
-		}
-	}
-}
-
-// A checkpoint proves nothing about the numbers that its author knows by hearsay, but does about later ones.
-func TestBranchPastHearsayIsStillProved(t *testing.T) {
+// The same offer passes when the thief has only its own chain to sign for, so the refusal above is for the forgery.
+func TestATrueSpineCrossesAGap(t *testing.T) {
 	_, d := newRig(t, 3)
-	restored, clone := d[0].copy(), d[0].copy()
-	d[0].put("lost")
-	var steps []format.Step
-	for _, n := range d[0].Graph().Chain(d[0].ID()) {
-		steps = append(steps, n.Step())
+	d[0].put("bank")
+	meet(d...)
+	stolen := steal(d[1])
+	hidden := invented(stolen.ID(), stolen.tips)
+	stolen.impose(d[2], hidden)
+	if !d[2].Graph().Holds(hidden.Ref) || !d[2].has("bank") || len(d[2].found(replica.Disputed)) > 0 {
+		t.Fatal("the checkpoint was not taken")
 	}
-	steal(d[1].copy()).impose(restored, d[0], 1, steps...)
-	restored.purge("mail")
-	restored.rig.elapsed += 8 * 24 * time.Hour
-	meet(restored, d[1])
-	clone.put("first")
-	clone.put("second")
-	d[2].take(clone.envelopes()...)
-	d[2].take(restored.envelopes()...)
+	if d[2].Graph().Get(d[0].Graph().Tips(d[0].ID())[0].Hash) == nil {
+		t.Fatal("history was erased on a peer's word")
+	}
+}
+
+func TestABranchFromBeforeTheErasedHistoryIsProved(t *testing.T) {
+	_, d := newRig(t, 3)
+	clone := d[0].copy()
+	for i := range 30 {
+		d[0].put(fmt.Sprint("site", i))
+	}
+	d[0].purge("mail")
+	meet(d...)
+	if len(d[2].Graph().Log()) != 1 {
+		t.Fatal("the history was meant to be erased")
+	}
+	clone.put("bank")
+	meet(clone, d[2])
 	found := d[2].found(replica.Equivocation)
-	if len(found) != 1 {
-		t.Fatal(found)
+	if len(found) != 1 || !d[2].has("bank") {
+		t.Fatalf("found %v; the copy's edit applies: %t", found, d[2].has("bank"))
 	}
-	if _, err := format.VerifyProof(found[0].Proof); err != nil {
+	proof, err := format.VerifyProof(found[0].Proof)
+	if err != nil || proof.Author.ID() != clone.ID() {
 		t.Fatal(err)
+	}
+	proof.Branches[1] = proof.Branches[0]
+	if _, err := format.VerifyProof(proof.Marshal()); err == nil {
+		t.Fatal("one branch, shown twice, passes for a proof")
 	}
 }

@@ -38,7 +38,7 @@ func (c *Core) pokeMAC(l *link, text []byte) []byte {
 
 // outstanding reports whether this device and a peer have yet to agree.
 func (c *Core) outstanding(p *peer) bool {
-	return c.IsRestored() || p.Stated.Restored || c.lagging(p) || c.behind(p) || len(c.MissingChunks()) > 0 && c.HasChunksFor(p.Peer) || c.BasesUnknown(p.Peer)
+	return c.IsRestored() || p.Stated.Restored || c.lagging(p) || c.behind(p) || len(c.MissingChunks()) > 0 && c.HasChunksFor(p.Peer)
 }
 
 // retryLimit is the longest gap between attempts at something that has stood still since then.

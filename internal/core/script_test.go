@@ -133,7 +133,10 @@ func (s *script) revision(t *thief, victim *member) format.Signed {
 	signed := t.sign(h, body)
 	s.refs = append(s.refs, t.tips[0])
 	if header := s.damage(signed.Header); !slices.Equal(header, signed.Header) {
-		signed.Header, signed.Sig = header, t.keys.Author.Sign(format.RevisionHash(t.Vault(), header))
+		signed.Header = header
+		if r, err := format.ParseRevision(t.Vault(), signed); err == nil {
+			signed.Sig = t.keys.Author.Sign(r.Hash)
+		}
 	}
 	return signed
 }

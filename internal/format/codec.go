@@ -64,12 +64,12 @@ func (e VersionError) Error() string {
 	return fmt.Sprintf("format version %d, but this release reads version %d: upgrade the side with the lower number", e.Got, Version)
 }
 
-// decodeVersioned decodes an object that starts with its version byte.
-func decodeVersioned(data []byte, v any) error {
+// decodeVersioned decodes an object that starts with its version byte, which must be oldest or later.
+func decodeVersioned(data []byte, oldest byte, v any) error {
 	if len(data) == 0 {
 		return ErrMalformed
 	}
-	if data[0] != Version {
+	if data[0] < oldest || data[0] > Version {
 		return VersionError{int(data[0])}
 	}
 	return Decode(data[1:], v)

@@ -1,7 +1,7 @@
 package format
 
-// Version is the version of every object in this package.
-const Version = 1
+// Version is the version of every object that this package writes. Stored objects of version 1 are still read.
+const Version = 2
 
 // Limits of the device protocol. Input past a limit is rejected whole.
 const (
@@ -35,8 +35,8 @@ const (
 	MaxName = 64
 	// MaxWant bounds the missing chunks that one envelope asks for.
 	MaxWant = 64
-	// MaxBases bounds the checkpoints that a device rests on at one time.
-	MaxBases = 8
+	// MaxBases bounds each list of checkpoints in a statement.
+	MaxBases = 2 * MaxPaired
 
 	maxAddr     = 512
 	maxEvidence = 16 << 10 // two receipts of full boxes, and the largest probe

@@ -86,9 +86,10 @@ type Op struct {
 	Fault      *Fault    `cbor:"8,keyasint,omitempty"`  // Evidence
 	Snapshot   int       `cbor:"9,keyasint,omitempty"`  // Checkpoint: how many of Chunks are the snapshot
 	Applied    []Ref     `cbor:"10,keyasint,omitempty"` // Checkpoint: how far each unpaired author's edits applied
-	Trails     Trails    `cbor:"11,keyasint,omitempty"` // Checkpoint: ascending by author
+	Trails     Trails    `cbor:"11,keyasint,omitempty"` // Checkpoint of version 1: ascending by author
 	// After lists acts that the signer had seen. Remove and Servers: the latest of their
-	// kind, which this one supersedes. Keep: the removals that it answers.
+	// kind, which this one supersedes. Keep: the removals that it answers. Checkpoint: the false
+	// ones that it replaces.
 	After []Hash `cbor:"12,keyasint,omitempty"`
 	// Fresh is the key that a Keys revision makes, if any.
 	Fresh *KeyID `cbor:"13,keyasint,omitempty"`
@@ -98,10 +99,18 @@ type Op struct {
 	Renewal uint64 `cbor:"50,keyasint,omitempty"`
 	// Takeover, in a removal by the paper key, voids that key's earlier admissions but these.
 	Takeover []Hash `cbor:"14,keyasint,omitempty"`
-	// Carries is the orphan that an Edit writes again.
+	// Carries is the edit that an Edit of version 1 writes again.
 	Carries *Ref `cbor:"15,keyasint,omitempty"`
-	// Hearsay is the number up to which a Checkpoint's author has its own trail from another's word.
+	// Hearsay is the number up to which the author of a Checkpoint of version 1 has its own trail from another's word.
 	Hearsay uint64 `cbor:"16,keyasint,omitempty"`
+	// Spine is how many of a Checkpoint's chunks, after the snapshot's, are its spine. The rest are attachments.
+	Spine int `cbor:"17,keyasint,omitempty"`
+	// Signatures are those of a Checkpoint's parents, in their order.
+	Signatures []Signature `cbor:"18,keyasint,omitempty"`
+	// Keys lists the content keys that open a Checkpoint's snapshot.
+	Keys []KeyID `cbor:"19,keyasint,omitempty"`
+	// Late marks a Keep for what its signer stored only after the removal, and has erased the history under.
+	Late bool `cbor:"40,keyasint,omitempty"`
 
 	// Original is the revision of which an Edit is a copy, handed over by a store that was paired again.
 	Original *Ref      `cbor:"30,keyasint,omitempty"`
@@ -163,14 +172,32 @@ func (s *Signed) Size() int { return len(s.Header) + len(s.Sig) + len(s.Body) + 
 // Revision is a decoded revision. Its signature is not yet checked.
 type Revision struct {
 	Header
-	Hash Hash
-	Raw  Signed
+	Version uint8
+	Hash    Hash
+	Imprint Imprint // zero in version 1
+	Raw     Signed
 
 	signer *Identity // set by CheckAhead
 }
 
 // Ref returns the revision's name.
 func (r *Revision) Ref() Ref { return Ref{Author: r.Author, Seq: r.Seq, Hash: r.Hash} }
+
+// Link returns what is kept for ever of a revision of version 2.
+func (r *Revision) Link() Link { return Link{Ref: r.Ref(), Imprint: r.Imprint, Previous: r.previous()} }
+
+// previous returns the parents that are by the same author. Parents ascend, so those stand together.
+func (h *Header) previous() []Ref {
+	first := slices.IndexFunc(h.Parents, func(p Ref) bool { return p.Author == h.Author })
+	if first < 0 {
+		return nil
+	}
+	end := first + 1
+	for end < len(h.Parents) && h.Parents[end].Author == h.Author {
+		end++
+	}
+	return h.Parents[first:end:end]
+}
 
 // Whole reports whether the revision has the body that its header names.
 func (r *Revision) Whole() bool { return sha256.Sum256(r.Raw.Body) == r.Body }
@@ -180,10 +207,15 @@ func (r *Revision) SignedBy(author *Identity) bool {
 	if r.signer != nil && r.signer == author {
 		return true
 	}
-	if r.ByLinkKey() {
-		return author.LinkSign.Signed(r.Hash, r.Raw.Sig)
+	return author.KeyFor(r.Kind).Signed(r.Hash, r.Raw.Sig)
+}
+
+// KeyFor returns the key that signs a kind of revision.
+func (i *Identity) KeyFor(kind Kind) PublicKey {
+	if (&Header{Kind: kind}).ByLinkKey() {
+		return i.LinkSign
 	}
-	return author.Author.Signed(r.Hash, r.Raw.Sig)
+	return i.Author
 }
 
 // CheckAhead checks many signatures on all processors, so that SignedBy need not.
@@ -209,15 +241,24 @@ func CheckAhead(revisions []*Revision, author func(*Revision) *Identity) {
 // ByLinkKey reports whether a locked device may sign this revision.
 func (h *Header) ByLinkKey() bool { return h.Kind == Keep || h.Kind == Evidence }
 
-// RevisionHash is the identity of a header in a vault. The genesis is hashed
-// with a zero vault, and its hash is the vault's ID.
-func RevisionHash(vault Hash, header []byte) Hash { return Sum("revision", vault[:], header) }
+// identify works out the revision's hash. The genesis is hashed with a zero vault, and its hash is the vault's ID.
+func (r *Revision) identify(vault Hash) {
+	if r.Kind == Genesis {
+		vault = Hash{}
+	}
+	if r.Version = r.Raw.Header[0]; r.Version == 1 {
+		r.Hash = Sum("revision", vault[:], r.Raw.Header)
+		return
+	}
+	r.Imprint = imprint(vault, r.Kind, r.Raw.Header)
+	r.Hash = NewLink(r.Author, r.Imprint, r.previous()).Hash
+}
 
 // NewRevision completes h for body and signs it.
 func NewRevision(vault Hash, h Header, body []byte, sign func(Hash) Signature) *Revision {
 	h.Body = sha256.Sum256(body)
 	r := &Revision{Header: h, Raw: Signed{Header: encodeVersioned(&h), Body: body}}
-	r.Hash = RevisionHash(vault, r.Raw.Header)
+	r.identify(vault)
 	r.Raw.Sig = sign(r.Hash)
 	return r
 }
@@ -228,13 +269,10 @@ func ParseRevision(vault Hash, s Signed) (*Revision, error) {
 	if s.Size() > MaxRevision {
 		return nil, malformed("oversized revision")
 	}
-	if err := decodeVersioned(s.Header, &r.Header); err != nil {
+	if err := decodeVersioned(s.Header, 1, &r.Header); err != nil {
 		return nil, err
 	}
-	if r.Kind == Genesis {
-		vault = Hash{}
-	}
-	r.Hash = RevisionHash(vault, s.Header)
+	r.identify(vault)
 	var last uint64
 	for _, p := range r.Parents {
 		if p.Seq == 0 || p.Seq > MaxCount {
@@ -244,10 +282,10 @@ func ParseRevision(vault Hash, s Signed) (*Revision, error) {
 			last = max(last, p.Seq)
 		}
 	}
-	if r.Seq != last+1 || !ascending(r.Parents, Ref.Compare) {
+	if r.Seq != last+1 || !ascending(r.Parents, Ref.Compare) || len(r.previous()) > MaxTips {
 		return nil, malformed("sequence number or parents")
 	}
-	if !r.validOp() || !r.validSize() {
+	if !r.validOp() || !r.validSize() || r.Kind == Checkpoint && !r.validCheckpoint() {
 		return nil, malformed(r.Kind.String() + " revision")
 	}
 	return r, nil
@@ -267,11 +305,22 @@ func (r *Revision) validSize() bool {
 	}
 }
 
+func (r *Revision) validCheckpoint() bool {
+	op := r.Op
+	if op == nil || op.Snapshot <= 0 || op.Snapshot > len(r.Chunks) || len(r.Chunks) > MaxChunksPerCheckpoint {
+		return false
+	}
+	if r.Version == 1 {
+		return validTrails(op.Trails)
+	}
+	return op.Spine > 0 && op.Spine <= len(r.Chunks)-op.Snapshot && len(op.Signatures) == len(r.Parents)
+}
+
 func (h *Header) validOp() bool {
 	op := h.Op
 	switch {
 	case h.Kind == Checkpoint:
-		return op != nil && op.Snapshot > 0 && op.Snapshot <= len(h.Chunks) && len(h.Chunks) <= MaxChunksPerCheckpoint && validTrails(op.Trails)
+		return true
 	case !h.Kind.IsAct():
 		return len(h.Chunks) <= MaxChunksPerEdit
 	case op == nil || len(h.Chunks) > 0 || op.Generation > MaxCount:

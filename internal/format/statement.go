@@ -14,7 +14,11 @@ type Statement struct {
 	Rows     []Row  // ascending by device
 	Acts     uint32 // how many acts it holds, and their digest
 	Roster   Digest
-	Bases    []Digest // the checkpoints below which it has erased history
+	Bases    []Digest // the checkpoints that stand in for history which it does not store
+	Uses     []Digest // the checkpoints that its records start from
+	// Holes is empty, or a digest of the edits that it holds only as links and no usable checkpoint includes.
+	Holes []byte
+	Reads uint8 // the highest version that it reads
 }
 
 // Row is what a statement says about one device.
@@ -24,6 +28,8 @@ type Row struct {
 	Tips   []Tip
 	// Gap is the lowest sequence number with an attachment not yet held, or 0.
 	Gap uint64
+	// Hole is the highest sequence number among the statement's Holes, or 0.
+	Hole uint64
 	// Echo and EchoTime are the counter and time of the latest statement heard from that device.
 	Echo     uint64
 	EchoTime int64
@@ -83,13 +89,14 @@ func ParseStatement(vault Hash, raw []byte) (*SignedStatement, error) {
 	}
 	text := raw[:len(raw)-sigSize]
 	s := &SignedStatement{Hash: Sum("statement", vault[:], text), Raw: raw}
-	if err := decodeVersioned(text, &s.Statement); err != nil {
+	if err := decodeVersioned(text, Version, &s.Statement); err != nil {
 		return nil, err
 	}
 	badRow := func(r Row) bool {
 		return len(r.Tips) > MaxTips || r.Echo > MaxCount || slices.ContainsFunc(r.Tips, func(t Tip) bool { return t.Seq == 0 || t.Seq > MaxCount })
 	}
-	if s.Counter == 0 || s.Counter > MaxCount || len(s.Bases) > MaxBases || slices.ContainsFunc(s.Rows, badRow) ||
+	oversized := len(s.Bases) > MaxBases || len(s.Uses) > MaxBases || len(s.Holes) > len(Digest{})
+	if s.Counter == 0 || s.Counter > MaxCount || oversized || slices.ContainsFunc(s.Rows, badRow) ||
 		!ascending(s.Rows, func(a, b Row) int { return a.Device.Compare(b.Device) }) {
 		return nil, malformed("statement")
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
@@ -18,51 +19,58 @@ const (
 	Likely Trust = true
 )
 
-// Cover is the part of one author's chain that some tips contain.
+// Cover is the part of one author's chain that some tips contain. It is valid until the graph changes.
 type Cover struct {
-	upTo uint64
-	set  map[*Node]bool // for a branched chain
+	chain *chain
+	// upTo bounds the numbers covered in every strand, and reach those in each of several.
+	upTo  uint64
+	reach map[*strand]uint64
 }
 
+func (c Cover) end(s *strand) uint64 { return min(max(c.upTo, c.reach[s]), s.last) }
+
 // Has reports whether the cover includes n, which must be by the cover's author.
-func (c Cover) Has(n *Node) bool { return n.Seq <= c.upTo || c.set[n] }
+func (c Cover) Has(n *Node) bool { return n.Seq <= c.end(n.strand) }
+
+// HasRef is Has for a revision that may be held only as a link, or not at all.
+func (c Cover) HasRef(r format.Ref) bool {
+	if c.reach == nil && r.Seq > c.upTo {
+		return false
+	}
+	s := c.chain.locate(r)
+	return s != nil && r.Seq <= c.end(s)
+}
 
 // Cover finds which of an author's revisions are, or lead to, one of tips.
 // Tips of other authors are ignored.
 func (g *Graph) Cover(author format.DeviceID, tips []format.Ref, trust Trust) Cover {
 	c := g.peek(author)
-	var cover Cover
-	var walk []*Node
+	cover := Cover{chain: c}
+	var todo []place
 	for _, t := range tips {
 		if t.Author != author {
 			continue
 		}
-		switch n := g.nodes[t.Hash]; {
-		case n == nil || n.Ref != t:
-			if trust == Likely && t.Seq > c.top() {
-				return Cover{upTo: t.Seq}
-			}
-		case c.branched:
-			walk = append(walk, n)
+		switch s := c.locate(t); {
+		case s == nil && trust == Likely && t.Seq > c.top():
+			return Cover{chain: c, upTo: t.Seq}
+		case s == nil:
+		case len(c.strands) == 1:
+			cover.upTo = max(cover.upTo, t.Seq)
 		default:
-			cover.upTo = max(cover.upTo, n.Seq)
+			todo = append(todo, place{s, t.Seq})
 		}
 	}
-	if len(walk) > 0 {
-		cover.set = map[*Node]bool{}
+	if todo != nil {
+		cover.reach = map[*strand]uint64{}
 	}
-	for len(walk) > 0 {
-		n := walk[len(walk)-1]
-		walk = walk[:len(walk)-1]
-		if cover.set[n] {
-			continue
+	for len(todo) > 0 {
+		p := todo[len(todo)-1]
+		todo = todo[:len(todo)-1]
+		if cover.reach[p.strand] == 0 {
+			todo = append(todo, p.strand.from...)
 		}
-		cover.set[n] = true
-		for _, p := range n.Parents {
-			if parent := g.nodes[p.Hash]; parent != nil && parent.Author == author {
-				walk = append(walk, parent)
-			}
-		}
+		cover.reach[p.strand] = max(cover.reach[p.strand], p.seq)
 	}
 	return cover
 }
@@ -72,39 +80,71 @@ func (g *Graph) Covers(tips []format.Ref, n *Node, trust Trust) bool {
 	return g.Cover(n.Author, tips, trust).Has(n)
 }
 
-// Roots returns where tips lead into the erased part of an author's chain, or would if
-// the graph rested on one more base.
-func (g *Graph) Roots(author format.DeviceID, tips []format.Ref, more Base) (roots []format.Ref) {
-	add := func(refs []format.Ref) {
-		for _, r := range refs {
-			if r.Author == author && (g.InBase(r) || more.Has(r)) && !slices.Contains(roots, r) {
-				roots = append(roots, r)
-			}
-		}
-	}
-	add(tips)
-	c, cover := g.peek(author), g.Cover(author, tips, Proved)
-	for _, n := range c.nodes {
-		if cover.Has(n) && !more.Has(n.Ref) {
-			if add(n.Parents); !c.branched {
-				break
-			}
-		}
-	}
-	return roots
+// Set is the revisions that some tips are proved to contain. It is valid until the graph changes.
+type Set struct {
+	graph  *Graph
+	tips   []format.Ref
+	covers map[format.DeviceID]Cover
 }
 
-// Outside returns the revisions of one author that tips do not contain, parents
-// first. The caller must not change the result.
+// Under returns the set that some tips contain.
+func (g *Graph) Under(tips []format.Ref) Set { return Set{g, tips, map[format.DeviceID]Cover{}} }
+
+// Has reports whether a revision is in the set.
+func (s Set) Has(r format.Ref) bool {
+	cover, ok := s.covers[r.Author]
+	if !ok {
+		cover = s.graph.Cover(r.Author, s.tips, Proved)
+		s.covers[r.Author] = cover
+	}
+	return cover.HasRef(r)
+}
+
+// Between yields the links of an author that upper contains and lower does not.
+func (g *Graph) Between(author format.DeviceID, lower, upper []format.Ref) iter.Seq[format.Link] {
+	return func(yield func(format.Link) bool) {
+		c, from, to := g.peek(author), g.Cover(author, lower, Proved), g.Cover(author, upper, Proved)
+		for _, s := range c.strands {
+			for l := range c.links(s, from.end(s)+1, to.end(s)) {
+				if !yield(l) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// EditsOutside counts the edits of an author, whole or only links, that tips are not proved to contain.
+func (g *Graph) EditsOutside(author format.DeviceID, tips []format.Ref) (count int) {
+	c, cover := g.peek(author), g.Cover(author, tips, Proved)
+	for _, s := range c.strands {
+		first := cover.end(s) + 1
+		for _, p := range s.piecesIn(first, s.last) {
+			switch {
+			case p.link != nil:
+				count += countEdits([]format.Link{*p.link})
+			case first <= p.first:
+				count += p.block.Edits
+			default:
+				count += countEdits(slices.Collect(c.links(s, first, p.block.Last)))
+			}
+		}
+	}
+	return count
+}
+
+// Outside returns the stored revisions of one author that tips do not contain, in order
+// of number. The caller must not change the result.
 func (g *Graph) Outside(author format.DeviceID, tips []format.Ref, trust Trust) []*Node {
 	c, cover := g.peek(author), g.Cover(author, tips, trust)
-	if c.branched {
+	if cover.reach != nil {
 		return slices.DeleteFunc(slices.Clone(c.nodes), cover.Has)
 	}
-	return c.nodes[min(max(cover.upTo, c.floor)-c.floor, uint64(len(c.nodes))):]
+	i, _ := slices.BinarySearchFunc(c.nodes, cover.upTo+1, func(n *Node, seq uint64) int { return cmp.Compare(n.Seq, seq) })
+	return c.nodes[i:]
 }
 
-// Lacking returns every stored revision that a frontier does not contain, parents first.
+// Lacking returns every stored revision that a frontier does not contain, in the log's order.
 func (g *Graph) Lacking(frontier []format.Ref, trust Trust) []*Node {
 	var nodes []*Node
 	for _, a := range g.authors {
@@ -114,12 +154,14 @@ func (g *Graph) Lacking(frontier []format.Ref, trust Trust) []*Node {
 	return nodes
 }
 
-// ByPos orders nodes as the log does.
-func ByPos(a, b *Node) int { return cmp.Compare(a.Pos, b.Pos) }
-
 // Of returns an author's references among some.
-func Of(refs []format.Ref, author format.DeviceID) []format.Ref {
-	return slices.DeleteFunc(slices.Clone(refs), func(r format.Ref) bool { return r.Author != author })
+func Of(refs []format.Ref, author format.DeviceID) (own []format.Ref) {
+	for _, r := range refs {
+		if r.Author == author {
+			own = append(own, r)
+		}
+	}
+	return own
 }
 
 // TopOf returns the highest sequence number that a frontier has for an author.
@@ -132,16 +174,13 @@ func TopOf(frontier []format.Ref, author format.DeviceID) (top uint64) {
 	return top
 }
 
-// Erased counts the revisions under the floor that a frontier has not reached.
-func (g *Graph) Erased(author format.DeviceID, frontier []format.Ref) int {
-	floor := g.Floor(author)
-	return int(floor - min(floor, TopOf(frontier, author)))
-}
-
-// Lead counts the revisions that the graph holds and a frontier lacks.
+// Lead counts the revisions that the graph holds and a frontier is likely to lack.
 func (g *Graph) Lead(frontier []format.Ref) (count int) {
 	for _, a := range g.authors {
-		count += len(g.Outside(a, frontier, Likely)) + g.Erased(a, frontier)
+		cover := g.Cover(a, frontier, Likely)
+		for _, s := range cover.chain.strands {
+			count += int(s.last - max(cover.end(s), s.first-1))
+		}
 	}
 	return count
 }
@@ -155,4 +194,17 @@ func (g *Graph) Lag(frontier []format.Ref) (count int) {
 		}
 	}
 	return count
+}
+
+// Ends returns those of some held revisions that lead to none of the others.
+func (g *Graph) Ends(refs []format.Ref) []format.Ref {
+	var previous []format.Ref
+	for i, r := range refs {
+		// References ascend, so only one after another by the same author can follow any.
+		if i > 0 && refs[i-1].Author == r.Author {
+			link, _ := g.Link(r)
+			previous = append(previous, link.Previous...)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(refs), g.Under(previous).Has)
 }

@@ -26,6 +26,7 @@ const (
 	Chunks
 	Findings
 	Orphans
+	Checkpoints
 	NumTables
 )
 

@@ -19,12 +19,12 @@ type Suspicion struct {
 	Unvouched bool
 }
 
-func findChange(list []change, id changeID) *change {
-	i, ok := slices.BinarySearchFunc(list, id, func(c change, id changeID) int { return bytes.Compare(c.id[:], id[:]) })
+func findChange(list []*change, id changeID) *change {
+	i, ok := slices.BinarySearchFunc(list, id, func(c *change, id changeID) int { return bytes.Compare(c.id[:], id[:]) })
 	if !ok {
 		return nil
 	}
-	return &list[i]
+	return list[i]
 }
 
 // withhold lowers the standing of one change, and not of those that share its source.
@@ -35,7 +35,7 @@ func (c *change) withhold(to standing) {
 }
 
 // holdDoubted holds for good the changes that some base may have seen and forgotten. lists has each base's changes.
-func holdDoubted(bases []Base, lists [][]change) {
+func holdDoubted(bases []Base, lists [][]*change) {
 	for i, base := range bases {
 		if base.Doubts == nil {
 			continue
@@ -50,7 +50,7 @@ func holdDoubted(bases []Base, lists [][]change) {
 		}
 		for j, list := range lists {
 			for k := range list {
-				if c := &list[k]; j != i && !c.copied && doubts(c) {
+				if c := list[k]; j != i && !c.copied && doubts(c) {
 					c.withhold(quarantined)
 				}
 			}
@@ -71,7 +71,7 @@ func readSuspects(suspects, trusted []Base) (out []*change, err error) {
 		}
 		suspect.Suspect.undo(list)
 		for i := range list {
-			c := &list[i]
+			c := list[i]
 			if slices.ContainsFunc(trusted, func(b Base) bool { return b.Saw != nil && b.Saw(c.src.Origin) }) {
 				continue
 			}
@@ -89,9 +89,9 @@ func readSuspects(suspects, trusted []Base) (out []*change, err error) {
 
 // undo holds the changes that do not apply, and brings back what they replaced.
 // Merging kills again whatever a change that does apply has replaced.
-func (s *Suspicion) undo(list []change) {
+func (s *Suspicion) undo(list []*change) {
 	for i := range list {
-		c := &list[i]
+		c := list[i]
 		if c.applied() && !s.Unvouched && !s.Held(c.src.Origin) {
 			continue
 		}

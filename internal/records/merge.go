@@ -100,6 +100,11 @@ func (c *change) purge(h header) (write, bool) {
 	return c.find(keyPurge)
 }
 
+func (c *change) isPurge() bool {
+	_, is := c.purge(c.header())
+	return is
+}
+
 // newestFirst orders changes so that each comes before all that its author had seen.
 func newestFirst(a, b *change) int {
 	x, y := a.header(), b.header()
@@ -195,6 +200,9 @@ func (s *State) addBatch(b Batch, changes []change, stale []*record) []*record {
 		s.newer++
 	}
 	for i := range changes {
+		if b.WithoutPurges && changes[i].isPurge() {
+			continue
+		}
 		// What a base saw and does not keep was replaced or purged, and a copy must not bring it back.
 		if c := &changes[i]; !b.Repeat && !b.seen || s.changes[c.id] != nil {
 			stale = touch(stale, s.add(c))

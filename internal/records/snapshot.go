@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
@@ -45,7 +44,7 @@ func (s *State) sorted(keep func(*change) bool) (out []*change) {
 			out = append(out, c)
 		}
 	}
-	slices.SortFunc(out, func(a, b *change) int { return bytes.Compare(a.id[:], b.id[:]) })
+	slices.SortFunc(out, byID)
 	return out
 }
 
@@ -97,65 +96,6 @@ func (s *State) allowance() map[*change]uint64 {
 	return kept
 }
 
-// Snapshot encodes all that is not dead, and the history allowance. It also returns
-// the attachment chunks that the snapshot refers to.
-func (s *State) Snapshot() (data []byte, chunks []format.Hash) {
-	kept := s.allowance()
-	gone := slices.Collect(maps.Keys(s.gone))
-	changes := s.sorted(func(c *change) bool {
-		keep := !c.spent || kept[c] != 0
-		if !keep && c.copied {
-			gone = append(gone, c.id)
-		}
-		return keep
-	})
-	slices.SortFunc(gone, func(a, b changeID) int { return bytes.Compare(a[:], b[:]) })
-
-	var sources, entries, raw []byte
-	index := map[source]int{}
-	for _, c := range changes {
-		i, ok := index[*c.src]
-		if !ok {
-			i = len(index)
-			index[*c.src], sources = i, c.src.append(sources)
-		}
-		r := reader{rest: c.raw}
-		h := r.header()
-		raw = h.append(raw[:0])
-		for j := range h.count {
-			w := write{r.cell(), c, j}
-			if w.dead() && kept[c]&w.bit() == 0 {
-				w.cell = cell{flags: writeBlank}
-			}
-			raw = w.append(raw)
-			if len(w.chunks) > 0 && (c.applied() || !s.records[h.record].heads(nil).has(discardKey(w))) {
-				chunks = w.appendChunks(chunks)
-			}
-		}
-		entries = binary.AppendUvarint(append(entries, c.id[:]...), uint64(i))
-		entries = binary.AppendUvarint(append(entries, boolByte(c.copied)), c.dead)
-		entries = appendList(entries, raw, 1)
-	}
-
-	data = make([]byte, 0, 64+len(gone)*idSize+len(sources)+len(entries))
-	data = binary.AppendUvarint(append(data, version), s.clock)
-	data = binary.AppendUvarint(data, uint64(len(gone)))
-	for _, id := range gone {
-		data = append(data, id[:]...)
-	}
-	data = append(binary.AppendUvarint(data, uint64(len(index))), sources...)
-	data = append(binary.AppendUvarint(data, uint64(len(changes))), entries...)
-	slices.SortFunc(chunks, format.Hash.Compare)
-	return data, slices.Compact(chunks)
-}
-
-func boolByte(b bool) byte {
-	if b {
-		return 1
-	}
-	return 0
-}
-
 func (src *source) append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, src.Author[:]...), src.Seq)
 	b = binary.AppendVarint(append(b, src.Rev[:]...), src.Time)
@@ -169,10 +109,19 @@ func (r *reader) source() source {
 
 // LiveDigest hashes all that is not dead, held writes too, and none of the history.
 func (s *State) LiveDigest() format.Hash {
+	return s.digest(func(c *change) bool { return !c.spent })
+}
+
+// AppliedDigest is LiveDigest without the held writes, which not every device may have received.
+func (s *State) AppliedDigest() format.Hash {
+	return s.digest(func(c *change) bool { return !c.spent && c.applied() })
+}
+
+func (s *State) digest(include func(*change) bool) format.Hash {
 	sum := sha256.New()
 	b := []byte("keystead live 1")
 	sum.Write(b)
-	for _, c := range s.sorted(func(c *change) bool { return !c.spent }) {
+	for _, c := range s.sorted(include) {
 		// Which copy of a change a device knows depends on its checkpoints.
 		src := *c.src
 		if c.copied {
@@ -192,8 +141,30 @@ func (s *State) LiveDigest() format.Hash {
 
 // readSnapshot returns a base's changes in order of ID, and notes its clock and the
 // changes that are gone.
-func (s *State) readSnapshot(base Base) ([]change, error) {
+func (s *State) readSnapshot(base Base) ([]*change, error) {
 	r := reader{rest: base.Snapshot}
+	var changes []*change
+	for more := true; more; more = len(r.rest) > 0 {
+		piece, err := s.readPiece(&r, base)
+		if err != nil {
+			return nil, err
+		}
+		for i := range piece {
+			changes = append(changes, &piece[i])
+		}
+	}
+	slices.SortFunc(changes, byID)
+	for i := 1; i < len(changes); i++ {
+		if changes[i-1].id == changes[i].id {
+			return nil, errSnapshot
+		}
+	}
+	return changes, nil
+}
+
+func byID(a, b *change) int { return bytes.Compare(a.id[:], b.id[:]) }
+
+func (s *State) readPiece(r *reader, base Base) ([]change, error) {
 	v, clock := r.byte(), r.uvarint()
 	if v > version && !r.bad {
 		return nil, ErrNewer
@@ -226,7 +197,7 @@ func (s *State) readSnapshot(base Base) ([]change, error) {
 		}
 		changes[i] = change{id: id, copied: copied == 1, dead: dead, raw: raw, src: &sources[src]}
 	}
-	if r.bad || len(r.rest) > 0 {
+	if r.bad {
 		return nil, errSnapshot
 	}
 	return changes, nil
@@ -239,7 +210,7 @@ func join(bases []Base) ([]*change, *State, error) {
 	// Bases keep different parts of a change's history, and the first copy stays.
 	bases = slices.Clone(bases)
 	slices.SortStableFunc(bases, func(a, b Base) int { return bytes.Compare(a.Snapshot, b.Snapshot) })
-	lists := make([][]change, len(bases))
+	lists := make([][]*change, len(bases))
 	for i, base := range bases {
 		var err error
 		if lists[i], err = s.readSnapshot(base); err != nil {
@@ -252,7 +223,7 @@ func join(bases []Base) ([]*change, *State, error) {
 			if i == own || !c.src.seenBy(base) {
 				continue
 			}
-			if _, ok := slices.BinarySearchFunc(lists[i], c.id, func(c change, id changeID) int { return bytes.Compare(c.id[:], id[:]) }); !ok {
+			if _, ok := slices.BinarySearchFunc(lists[i], c, byID); !ok {
 				return true
 			}
 		}
@@ -261,8 +232,8 @@ func join(bases []Base) ([]*change, *State, error) {
 	var out []*change
 	for i, list := range lists {
 		out = slices.Grow(out, len(list))
-		for j := range list {
-			if c := &list[j]; !dropped(c, i) {
+		for _, c := range list {
+			if !dropped(c, i) {
 				out = append(out, c)
 			}
 		}

@@ -22,6 +22,7 @@ var (
 	errConsent       = errors.New("an admission that the newcomer did not sign")
 	errFarAhead      = errors.New("a revision that is impossibly far ahead")
 	errNoProof       = errors.New("evidence whose receipts prove nothing")
+	errOldVersion    = errors.New("a revision of version 1 where none can be")
 	errCrowd         = fmt.Errorf("more than %d devices", format.MaxMembers)
 )
 
@@ -83,6 +84,10 @@ func (r *Replica) admissible(m *Mail, rev *format.Revision) error {
 	if err := r.authentic(r.roster, rev); err != nil {
 		return err
 	}
+	// Only acts of version 1 still stand by themselves, and only in a vault that began with that version.
+	if rev.Version < format.Version && (r.acts[r.self.Vault].Version > rev.Version || !rev.Kind.IsAct() || !slices.Contains(m.acts, rev)) {
+		return errOldVersion
+	}
 	// A removal that reached its sender in a dismissal is passed on as it came.
 	if !rev.Whole() && (rev.Kind != format.Remove || len(rev.Raw.Body) > 0 || !slices.Contains(m.acts, rev)) {
 		return errBody
@@ -105,7 +110,7 @@ func (r *Replica) admissible(m *Mail, rev *format.Revision) error {
 func (r *Replica) takeActs(m *Mail) {
 	defer r.enact()
 	for _, rev := range m.acts {
-		offered := rev.Kind == format.Checkpoint && r.checkpoint(rev.Hash) == nil && r.adoptedBy(rev.Hash) != nil && !r.spent(&act{Revision: rev})
+		offered := rev.Kind == format.Checkpoint && r.checkpoint(rev.Hash) == nil && r.offered(rev.Hash) && !r.graph.Holds(rev.Ref())
 		if !offered && (!rev.Kind.IsAct() || r.holdsAct(rev.Hash) || r.acts[rev.Hash] != nil && !rev.Whole()) {
 			continue
 		}
@@ -115,8 +120,7 @@ func (r *Replica) takeActs(m *Mail) {
 		}
 		m.Progress = true
 		if offered {
-			r.storeAct(rev)
-			r.takeStock()
+			r.storeCheckpoint(rev)
 		} else {
 			r.enactSoon(rev)
 		}
@@ -127,18 +131,21 @@ func (r *Replica) takeActs(m *Mail) {
 // parents have not arrived is left for a later letter.
 func (r *Replica) takeRevisions(m *Mail) {
 	defer r.enact()
-	format.CheckAhead(m.revisions, func(rev *format.Revision) *format.Identity {
-		if author := r.roster.Get(rev.Author); author != nil && !r.graph.Holds(rev.Ref()) {
-			return author.Identity
-		}
-		return nil
-	})
+	r.review() // A checkpoint that came with them may hold their parents.
+	authors := map[*format.Revision]*format.Identity{}
 	for _, rev := range m.revisions {
-		if r.graph.Holds(rev.Ref()) {
+		if author := r.roster.Get(rev.Author); author != nil && !r.graph.Holds(rev.Ref()) {
+			authors[rev] = author.Identity
+		}
+	}
+	format.CheckAhead(m.revisions, func(rev *format.Revision) *format.Identity { return authors[rev] })
+	for _, rev := range m.revisions {
+		held := r.graph.Holds(rev.Ref())
+		if held && !r.isHole(rev) {
 			m.repeats = append(slices.DeleteFunc(m.repeats, func(o format.Ref) bool { return o.Author == rev.Author }), rev.Ref())
 			continue
 		}
-		if !r.graph.HoldsAll(rev.Parents) {
+		if !held && !r.graph.HoldsAll(rev.Parents) {
 			m.Skipped, m.marked = true, r.markBranches(rev.Parents) || m.marked
 			continue
 		}
@@ -155,12 +162,12 @@ func (r *Replica) takeRevisions(m *Mail) {
 	}
 }
 
-// attach adds a checked revision, whose parents are held, to the history.
+// attach adds a checked revision, whose parents are held or which is a hole, to the history.
 func (r *Replica) attach(rev *format.Revision, local bool) error {
 	e := entry{Signed: format.Signed{Header: rev.Raw.Header, Sig: rev.Raw.Sig}, Size: rev.Raw.Size(), Stored: r.wall, Local: local}
 	n := newNode(rev, r.state.Pos+1, &e)
-	twin, err := r.graph.Add(n)
-	if err != nil {
+	hole, top := r.graph.Holds(n.Ref), r.graph.Top(n.Author)
+	if err := r.graph.Add(n); err != nil {
 		return err
 	}
 	r.changes++
@@ -169,27 +176,27 @@ func (r *Replica) attach(rev *format.Revision, local bool) error {
 		r.put(kv.Bodies, posKey(n.Pos), nonNil(rev.Raw.Body))
 	}
 	r.out.Trace.Revisions = append(r.out.Trace.Revisions, traceNode(n))
-	if !r.roster.Get(rev.Author).Paired() {
+	if hole || !r.roster.Get(rev.Author).Paired() {
 		// Whatever its kind, it may be the tip by which a cut covers earlier edits.
-		r.records, r.out.Changed, r.state.Uncounted = nil, true, true
+		r.records, r.out.Changed, r.state.Uncounted, r.unreviewed = nil, true, true, true
 	}
+	// It may be the last parent that a checkpoint was waiting for.
+	r.unreviewed = r.unreviewed || slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return k.Spine == nil })
 	switch {
 	case rev.Kind.IsAct() && !r.holdsAct(rev.Hash):
 		if r.enactSoon(rev); local {
 			r.enact()
 		}
 	case rev.Kind == format.Checkpoint && r.checkpoint(rev.Hash) == nil:
-		r.storeAct(rev)
+		if k := r.storeCheckpoint(rev); local {
+			k.Verdict = accepted
+		}
 	case rev.Kind == format.Edit:
 		r.merge(n, rev.Raw.Body)
 	}
 	r.expect(n)
-	if twin != nil || n.Seq <= r.graph.Floor(n.Author) {
-		r.equivocated(twin, n)
-	}
-	if rev.Op != nil && rev.Op.Carries != nil && r.peer(rev.Op.Carries.Author) != nil && r.state.Joining == nil {
-		// Its branch was too old for the bases to show.
-		r.Report(Finding{Kind: Diverged, Devices: []format.DeviceID{rev.Op.Carries.Author}})
+	if !hole && n.Seq <= top {
+		r.equivocated(n.Author)
 	}
 	if local {
 		r.cfg.Observer.Wrote(n)

@@ -15,7 +15,6 @@ type act struct {
 	*format.Revision
 	pos    uint64
 	stored int64
-	named  bool // a checkpoint whose trails have been found to name all its ancestors
 }
 
 func byArrival(a, b *act) int { return cmp.Compare(a.pos, b.pos) }
@@ -33,11 +32,7 @@ func (r *Replica) storeAct(rev *format.Revision) {
 		a = &act{pos: r.nextPos(), stored: r.wall}
 	}
 	a.Revision = rev
-	if rev.Kind == format.Checkpoint {
-		r.checkpoints = append(r.checkpoints, a)
-	} else {
-		r.acts[rev.Hash] = a
-	}
+	r.acts[rev.Hash] = a
 	r.chores = true
 	r.put(kv.Acts, posKey(a.pos), format.Encode(&entry{Signed: rev.Raw, Stored: a.stored}))
 }
@@ -93,9 +88,7 @@ func (r *Replica) buildRoster() {
 // rosterChanged drops all that was derived from the earlier roster.
 func (r *Replica) rosterChanged() {
 	r.records, r.writeKey = nil, nil
-	if r.author != nil {
-		r.state.Refuted = nil // Which edits apply may have changed. A locked device could not check again.
-	}
+	r.retryChecks()
 	r.out.Changed, r.chores = true, true
 	r.openGrants()
 	r.listPeers()

@@ -6,11 +6,12 @@ import (
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/membership"
 )
 
-var backupTables = []kv.Table{kv.Meta, kv.Log, kv.Bodies, kv.Acts, kv.Chunks, kv.Orphans}
+var backupTables = []kv.Table{kv.Meta, kv.Log, kv.Bodies, kv.Acts, kv.Chunks, kv.Orphans, kv.Checkpoints}
 
 // Dump visits what a backup holds: the store, without this device's keys and findings.
 func Dump(d kv.Disk, visit func(kv.Write) error) error {
@@ -44,9 +45,7 @@ func (r *Replica) auditDisk() error {
 	var acts, others []*format.Revision
 	err := errors.Join(
 		r.scan(kv.Acts, func(_ uint64, _ *entry, rev *format.Revision) error {
-			if rev.Kind == format.Checkpoint {
-				others = append(others, rev)
-			} else if acts = append(acts, rev); !rev.Whole() && rev.Kind != format.Remove {
+			if acts = append(acts, rev); !rev.Whole() && rev.Kind != format.Remove {
 				return errBody
 			}
 			return nil
@@ -55,9 +54,8 @@ func (r *Replica) auditDisk() error {
 			if rev.Kind.IsAct() {
 				return nil // load finds it among the acts
 			}
-			stored := func(o *format.Revision) bool { return o.Hash == rev.Hash }
 			rev.Raw.Body = r.get(kv.Bodies, posKey(pos))
-			if !rev.Whole() || pos > r.state.Pos || rev.Kind == format.Checkpoint && !slices.ContainsFunc(others, stored) {
+			if !rev.Whole() || pos > r.state.Pos || rev.Version < format.Version {
 				return errBody
 			}
 			rev.Raw.Body, others = nil, append(others, rev)
@@ -71,10 +69,36 @@ func (r *Replica) auditDisk() error {
 		return err
 	}
 	roster := membership.Build(acts)
+	for _, k := range r.checkpoints {
+		others = append(others, k.Revision)
+	}
 	for _, rev := range others {
 		if err := r.authentic(roster, rev); err != nil {
 			return err
 		}
+	}
+	return r.auditCheckpoints(roster)
+}
+
+// auditCheckpoints proves the spines again, since what a backup says of them is its writer's word.
+func (r *Replica) auditCheckpoints(roster *membership.Roster) error {
+	r.roster = roster
+	var proved []history.Spine
+	for _, k := range r.checkpoints {
+		proved = append(proved, k.Spine)
+		k.Spine, k.Age = nil, 0
+	}
+	for i, k := range r.checkpoints {
+		if proved[i] == nil && !k.Base {
+			continue
+		}
+		spine, links, err := history.ReadSpine(k.Parents, r.cfg.SpineSpan, k.spineChunks(), r.readChunk)
+		unknown := func(t format.Ref) bool { return roster.Get(t.Author) == nil }
+		if err != nil || !slices.Equal(spine, proved[i]) || slices.ContainsFunc(k.Parents, unknown) || !r.parentsSigned(k, links) {
+			return history.ErrFalseSpine
+		}
+		k.Spine = spine
+		r.saveCheckpoint(k)
 	}
 	return nil
 }

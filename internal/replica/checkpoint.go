@@ -1,15 +1,64 @@
 package replica
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
 )
 
-func snapshotChunks(k *act) []format.Hash { return k.Chunks[:k.Op.Snapshot] }
+// A checkpoint stands for a set of revisions: its parents, and all that their authors wrote before them.
+// Its spine proves which those are, and its snapshot says what records they amount to.
+//
+// A device does three separate things with one. It attaches it to the history (review.go), uses it as the
+// start of its records (review.go, content.go), and much later erases what it stands for (erase.go).
 
-func (r *Replica) checkpoint(h format.Hash) *act {
+// checkpoint is a stored checkpoint, and what this device has made of it.
+type checkpoint struct {
+	*act
+	checkpointState
+	// tried says that it could not be checked with the keys at hand.
+	tried bool
+}
+
+type checkpointState struct {
+	Age int64 `cbor:"3,keyasint"` // the store's, when it arrived
+	// Spine is nil until it has been proved.
+	Spine history.Spine `cbor:"4,keyasint,omitempty"`
+	// Base says that the graph needs its spine, because some of its set is not stored.
+	Base bool `cbor:"5,keyasint,omitempty"`
+	// Erased says that this device has erased its set, and cannot go back on it.
+	Erased  bool    `cbor:"6,keyasint,omitempty"`
+	Verdict verdict `cbor:"7,keyasint,omitempty"`
+}
+
+// storedCheckpoint is a value of the Checkpoints table.
+type storedCheckpoint struct {
+	Signed format.Signed `cbor:"1,keyasint"`
+	Stored int64         `cbor:"2,keyasint"`
+	checkpointState
+}
+
+func (k *checkpoint) snapshotChunks() []format.Hash { return k.Chunks[:k.Op.Snapshot] }
+func (k *checkpoint) spineChunks() []format.Hash    { return k.essentialChunks()[k.Op.Snapshot:] }
+func (k *checkpoint) attachments() []format.Hash    { return k.Chunks[k.Op.Snapshot+k.Op.Spine:] }
+
+// essentialChunks are those that a device needs before it can do without the checkpoint's set.
+func (k *checkpoint) essentialChunks() []format.Hash {
+	return slices.Clip(k.Chunks[:k.Op.Snapshot+k.Op.Spine])
+}
+
+// applied returns the tips up to which the checkpoint took an author's edits as applied, and not as held.
+func (k *checkpoint) applied(author format.DeviceID) []format.Ref {
+	if listed := history.Of(k.Op.Applied, author); listed != nil {
+		return slices.DeleteFunc(listed, func(t format.Ref) bool { return t.Seq == 0 })
+	}
+	return history.Of(k.Parents, author)
+}
+
+func (r *Replica) checkpoint(h format.Hash) *checkpoint {
 	for _, k := range r.checkpoints {
 		if k.Hash == h {
 			return k
@@ -18,113 +67,133 @@ func (r *Replica) checkpoint(h format.Hash) *act {
 	return nil
 }
 
-// bases returns, in a new slice, the checkpoints that stand in for erased history.
-func (r *Replica) bases() (bases []*act) {
-	for _, h := range r.state.Bases {
-		if k := r.checkpoint(h); k != nil {
-			bases = append(bases, k)
+func (r *Replica) checkpointsThat(pass func(*checkpoint) bool) (some []*checkpoint) {
+	for _, k := range r.checkpoints {
+		if pass(k) {
+			some = append(some, k)
 		}
 	}
-	return bases
+	return some
 }
 
-// checkpointWaits reports whether a stored checkpoint is not a base.
-func (r *Replica) checkpointWaits() bool { return len(r.checkpoints) > len(r.state.Bases) }
+// bases returns the checkpoints that stand in for history which is not stored.
+func (r *Replica) bases() []*checkpoint {
+	return r.checkpointsThat(func(k *checkpoint) bool { return k.Base })
+}
 
-func (r *Replica) baseDigests() (digests []format.Digest) {
-	for _, h := range r.state.Bases {
-		digests = append(digests, h.Short())
+// basesOf returns those of a peer's bases that this device has.
+func (r *Replica) basesOf(p *Peer) []*checkpoint {
+	return r.checkpointsThat(func(k *checkpoint) bool { return slices.Contains(p.Stated.Bases, k.Hash.Short()) })
+}
+
+// offered reports whether a checkpoint is a base of some peer's.
+func (r *Replica) offered(h format.Hash) bool {
+	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return slices.Contains(p.Stated.Bases, h.Short()) })
+}
+
+// checkpointWaits reports whether a checkpoint is stored that the device has not erased to.
+func (r *Replica) checkpointWaits() bool {
+	return slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return !k.Erased })
+}
+
+// digestsOf names checkpoints for a statement, which has room only for the newest.
+func digestsOf(checkpoints []*checkpoint) (digests []format.Digest) {
+	for _, k := range checkpoints[max(len(checkpoints)-format.MaxBases, 0):] {
+		digests = append(digests, k.Hash.Short())
 	}
+	slices.SortFunc(digests, func(a, b format.Digest) int { return slices.Compare(a[:], b[:]) })
 	return digests
 }
 
-func (r *Replica) emptyGraph() *history.Graph {
-	var sets []history.Base
-	for _, k := range r.bases() {
-		sets = append(sets, k.set())
+// setOf returns the revisions that some proved checkpoints stand for.
+func (r *Replica) setOf(checkpoints ...*checkpoint) history.Set {
+	return r.graph.Under(parentsOf(checkpoints))
+}
+
+func parentsOf(checkpoints []*checkpoint) (parents []format.Ref) {
+	for _, k := range checkpoints {
+		parents = append(parents, k.Parents...)
 	}
-	return history.New(sets...)
+	return parents
 }
 
-// reaches reports whether frontier a goes at least as far as b for every author.
-func reaches(a, b []format.Ref) bool {
-	return !slices.ContainsFunc(b, func(t format.Ref) bool { return t.Seq > history.TopOf(a, t.Author) })
-}
-
-// appliedIn returns the tips up to which a checkpoint took an author's edits as applied.
-func appliedIn(k *act, author format.DeviceID) []format.Ref {
-	tips := k.Parents
-	if slices.ContainsFunc(k.Op.Applied, func(t format.Ref) bool { return t.Author == author }) {
-		tips = k.Op.Applied
+// supersedes reports whether a proved checkpoint stands for another, and for all that the other does.
+func (r *Replica) supersedes(k, earlier *checkpoint) bool {
+	if earlier.Seq > history.TopOf(k.Parents, earlier.Author) {
+		return false
 	}
-	return slices.DeleteFunc(slices.Clone(tips), func(t format.Ref) bool { return t.Author != author || t.Seq == 0 })
+	set := r.setOf(k)
+	return set.Has(earlier.Ref()) && !slices.ContainsFunc(earlier.Parents, func(t format.Ref) bool { return !set.Has(t) })
 }
 
-// adoptedBy returns the peers that have erased their history to a checkpoint.
-func (r *Replica) adoptedBy(h format.Hash) []*Peer {
-	return r.peersThat(func(p *Peer) bool { return slices.Contains(p.Stated.Bases, h.Short()) })
+func (r *Replica) supersededBy(some []*checkpoint, k *checkpoint) bool {
+	return slices.ContainsFunc(some, func(later *checkpoint) bool { return r.supersedes(later, k) })
 }
 
-// checkpointDue reports whether enough has been written since the last checkpoint.
-func (r *Replica) checkpointDue() bool {
-	var last uint64
-	for _, k := range r.checkpoints {
-		if n := r.graph.Get(k.Hash); n != nil && !slices.Contains(r.state.Refuted, k.Hash) && r.roster.Get(k.Author).Paired() {
-			last = max(last, n.Pos)
+// latest returns those of some checkpoints that none of the others supersedes.
+func (r *Replica) latest(some []*checkpoint) []*checkpoint {
+	var latest []*checkpoint
+	// Most are superseded by the newest, so going backwards keeps this linear.
+	for _, k := range slices.Backward(some) {
+		if !r.supersededBy(latest, k) {
+			latest = slices.DeleteFunc(latest, func(other *checkpoint) bool { return r.supersedes(k, other) })
+			latest = slices.Insert(latest, 0, k)
 		}
 	}
-	log := r.graph.Log()
-	i, _ := slices.BinarySearchFunc(log, &history.Node{Pos: last}, history.ByPos)
-	enough := r.cfg.CheckpointEvery
-	if r.records != nil && enough == checkpointEvery {
-		count, _, _ := r.records.Counts()
-		enough = max(enough, count)
-	}
-	return r.state.Purge != 0 || len(log)-i > enough
+	return latest
 }
 
-// WriteCheckpoint signs a snapshot of the records at the present frontier.
-func (r *Replica) WriteCheckpoint() {
-	// Whoever erases history on the strength of it must be able to get every attachment.
-	if r.writable() != nil || !r.checkpointDue() || r.state.Restored != 0 || r.HandingOver() || slices.ContainsFunc(r.incomplete, r.awaited) {
-		return
-	}
-	if err := r.shareKeys(true); err != nil {
-		r.fail(err)
-		return
-	}
-	state, after, err := r.corrected()
-	if err != nil || r.unreadable > 0 || state.Newer() {
-		return
-	}
-	data, attachments := state.Snapshot()
-	if len(attachments)+len(data)/format.ChunkSize >= format.MaxChunksPerCheckpoint {
-		return
-	}
-	h := format.Header{Kind: format.Checkpoint, Op: &format.Op{Trails: r.trails(), After: after, Hearsay: r.state.Hearsay}}
-	for piece := range slices.Chunk(data, format.ChunkSize) {
-		chunk := r.PutChunk(r.keys.Seal(r.cfg.Rand, *r.writeKey, r.contentContext("snapshot", r.id), piece))
-		delete(r.staged, chunk)
-		h.Chunks = append(h.Chunks, chunk)
-	}
-	h.Op.Snapshot, h.Chunks = len(h.Chunks), append(h.Chunks, attachments...)
-	for _, m := range r.roster.Members {
-		if !m.Paired() {
-			tips := slices.DeleteFunc(slices.Clone(m.Kept), func(t format.Ref) bool { return !r.graph.Holds(t) })
-			slices.SortFunc(tips, format.Ref.Compare)
-			tips = slices.Compact(tips)
-			// The empty reference lists the author even if nothing of its applies. A thief's keeps can name any number.
-			h.Op.Applied = append(append(h.Op.Applied, format.Ref{Author: m.ID}), tips[max(len(tips)-format.MaxPaired, 0):]...)
+func (r *Replica) storeCheckpoint(rev *format.Revision) *checkpoint {
+	k := &checkpoint{act: &act{Revision: rev, pos: r.nextPos(), stored: r.wall}}
+	k.Age = r.state.Age
+	r.checkpoints = append(r.checkpoints, k)
+	r.saveCheckpoint(k)
+	r.unreviewed, r.chores = true, true
+	return k
+}
+
+func (r *Replica) saveCheckpoint(k *checkpoint) {
+	r.put(kv.Checkpoints, posKey(k.pos), format.Encode(&storedCheckpoint{k.Raw, k.stored, k.checkpointState}))
+}
+
+func (r *Replica) dropCheckpoint(k *checkpoint) {
+	r.checkpoints = slices.DeleteFunc(r.checkpoints, func(other *checkpoint) bool { return other == k })
+	r.put(kv.Checkpoints, posKey(k.pos), nil)
+}
+
+func (r *Replica) loadCheckpoints() error {
+	return r.cfg.Disk.Scan(kv.Checkpoints, func(key, value []byte) error {
+		var stored storedCheckpoint
+		if len(key) != 8 || format.Decode(value, &stored) != nil {
+			return kv.ErrDamaged
 		}
-	}
-	r.state.Purge = 0
-	_, err = r.write(r.asSelf(), h, nil)
-	r.fail(err)
-}
-
-// AwaitsSnapshotOf reports whether a peer's revisions are of no use until a snapshot has arrived.
-func (r *Replica) AwaitsSnapshotOf(p *Peer) bool {
-	return slices.ContainsFunc(r.basesOf(p), func(k *act) bool {
-		return !r.graph.Holds(k.Ref()) && !r.holdsChunks(snapshotChunks(k))
+		rev, err := format.ParseRevision(r.self.Vault, stored.Signed)
+		if err != nil || rev.Kind != format.Checkpoint || rev.Version < format.Version {
+			return kv.ErrDamaged
+		}
+		a := &act{Revision: rev, pos: binary.BigEndian.Uint64(key), stored: stored.Stored}
+		r.checkpoints = append(r.checkpoints, &checkpoint{act: a, checkpointState: stored.checkpointState})
+		return nil
 	})
+}
+
+func (r *Replica) readChunk(h format.Hash) []byte { return r.get(kv.Chunks, h[:]) }
+
+// emptyGraph returns a graph of the bases' spines.
+func (r *Replica) emptyGraph() *history.Graph {
+	var spines []history.Spine
+	for _, k := range r.bases() {
+		spines = append(spines, k.Spine)
+	}
+	return history.New(r.readChunk, spines...)
+}
+
+// rebuildGraph follows a change of bases, and keeps the given nodes.
+func (r *Replica) rebuildGraph(nodes []*history.Node) {
+	r.graph = r.emptyGraph()
+	for _, n := range nodes {
+		r.fail(r.graph.Add(n))
+	}
+	r.changes++
+	r.cfg.Observer.Rebased()
 }

@@ -21,10 +21,10 @@ type stock struct {
 	incomplete []*history.Node      // edits with a chunk missing
 }
 
-func (r *Replica) HoldsChunk(h format.Hash) bool { return r.chunks[h] > 0 }
+func (r *Replica) hasChunk(h format.Hash) bool { return r.chunks[h] > 0 }
 
-func (r *Replica) holdsChunks(chunks []format.Hash) bool {
-	return !slices.ContainsFunc(chunks, func(h format.Hash) bool { return !r.HoldsChunk(h) })
+func (r *Replica) hasChunks(chunks []format.Hash) bool {
+	return !slices.ContainsFunc(chunks, func(h format.Hash) bool { return !r.hasChunk(h) })
 }
 
 func (r *Replica) await(chunks []format.Hash) {
@@ -36,13 +36,9 @@ func (r *Replica) await(chunks []format.Hash) {
 	}
 }
 
-// expect notes the chunks that a new revision needs.
+// expect notes the attachments that a new revision needs.
 func (r *Replica) expect(n *history.Node) {
-	if n.Kind == format.Checkpoint {
-		if k := r.checkpoint(n.Hash); !r.spent(k) {
-			r.await(snapshotChunks(k))
-		}
-	} else if !r.holdsChunks(n.Chunks) {
+	if n.Kind != format.Checkpoint && !r.hasChunks(n.Chunks) {
 		r.await(n.Chunks)
 		r.incomplete = append(r.incomplete, n)
 	}
@@ -55,26 +51,39 @@ func (r *Replica) takeStock() {
 		delete(r.chunks, h)
 	}
 	r.missing, r.incomplete = nil, nil
+	applies := r.applier()
 	for _, k := range r.checkpoints {
-		if !r.spent(k) {
-			r.await(snapshotChunks(k))
+		switch {
+		case k.Verdict == refuted || r.hasChunks(k.essentialChunks()):
+		case k.Spine == nil:
+			r.await(k.essentialChunks())
+		case r.checkpointApplies(k, applies) && !r.supersededBy(r.active, k):
+			r.await(k.snapshotChunks())
 		}
 	}
+	r.await(r.holes.wanted)
 	for _, n := range r.graph.Log() {
-		if n.Kind != format.Checkpoint {
-			r.expect(n)
+		r.expect(n)
+	}
+	for _, k := range r.checkpoints {
+		if r.standsIn(k) {
+			r.await(k.attachments())
 		}
 	}
-	for _, k := range r.bases() {
-		r.await(k.Chunks)
-	}
+}
+
+// standsIn reports whether a checkpoint may name attachments that no stored edit does.
+func (r *Replica) standsIn(k *checkpoint) bool {
+	return k.Base || slices.Contains(r.active, k) && r.unusableBases() != nil
 }
 
 // baseGap stands for a gap under the floor, where no sequence number is left to name.
 const baseGap = format.MaxCount
 
 func (r *Replica) lacksBaseChunks() bool {
-	return len(r.missing) > 0 && slices.ContainsFunc(r.bases(), func(k *act) bool { return !r.holdsChunks(k.Chunks) })
+	return len(r.missing) > 0 && slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
+		return r.standsIn(k) && !r.hasChunks(k.attachments())
+	})
 }
 
 // gap returns the lowest sequence number of an author's with a chunk missing, or 0.
@@ -104,8 +113,8 @@ func (r *Replica) awaited(n *history.Node) bool {
 func (r *Replica) chunksToCome() int {
 	spare := map[format.Hash]bool{}
 	for _, k := range r.checkpoints {
-		for _, h := range snapshotChunks(k) {
-			if r.missesChunk(h) && r.graph.Get(k.Hash) != nil {
+		for _, h := range k.snapshotChunks() {
+			if r.missesChunk(h) && k.Spine != nil && r.holes.digest == nil {
 				spare[h] = true
 			}
 		}
@@ -130,18 +139,23 @@ func (r *Replica) storeChunk(h format.Hash, data []byte) {
 func (r *Replica) takeChunks(m *Mail) {
 	stored := false
 	for _, data := range m.Chunks {
-		if len(data) == 0 || len(data) > format.MaxChunk {
+		if r.fillHole(m, data) {
+			stored = true
+			continue
+		}
+		if len(data) == 0 || len(data) > format.MaxRevision {
 			m.refuse(errors.New("a chunk of impossible size"))
 			continue
 		}
 		h := sha256.Sum256(data)
-		if size, awaited := r.chunks[h]; awaited && size == 0 && r.takeRoom(h, len(data)) {
+		if size, awaited := r.chunks[h]; awaited && size == 0 && len(data) <= format.MaxChunk && r.takeRoom(h, len(data)) {
 			r.storeChunk(h, data)
+			r.unreviewed = r.unreviewed || r.inSnapshot(h)
 			stored = true
 		}
 	}
 	if stored {
-		r.incomplete = slices.DeleteFunc(r.incomplete, func(n *history.Node) bool { return r.holdsChunks(n.Chunks) })
+		r.incomplete = slices.DeleteFunc(r.incomplete, func(n *history.Node) bool { return r.hasChunks(n.Chunks) })
 		m.Progress, r.chores, r.out.Changed = true, true, true
 		r.advanced()
 	}
@@ -151,7 +165,7 @@ func (r *Replica) takeChunks(m *Mail) {
 func (r *Replica) PutChunk(data []byte) format.Hash {
 	h := sha256.Sum256(data)
 	r.staged[h] = true
-	if !r.HoldsChunk(h) {
+	if !r.hasChunk(h) {
 		r.storeChunk(h, data)
 	}
 	return h
@@ -159,7 +173,7 @@ func (r *Replica) PutChunk(data []byte) format.Hash {
 
 // Chunk returns a stored chunk.
 func (r *Replica) Chunk(h format.Hash) ([]byte, error) {
-	if !r.HoldsChunk(h) {
+	if !r.hasChunk(h) {
 		return nil, fmt.Errorf("%w: part of the attachment has not reached this device yet", ErrNotFound)
 	}
 	data := r.get(kv.Chunks, h[:])
@@ -187,7 +201,19 @@ func (r *Replica) dropUnnamed(among iter.Seq[format.Hash]) {
 	}
 }
 
+// unnamed returns those of some stored chunks that nothing needs any more.
 func (r *Replica) unnamed(among iter.Seq[format.Hash]) []format.Hash {
+	inAttic := map[format.Hash]bool{}
+	for _, e := range r.attic {
+		for _, h := range e.Attachments {
+			inAttic[h] = true
+		}
+	}
+	return slices.DeleteFunc(r.unused(among), func(h format.Hash) bool { return inAttic[h] })
+}
+
+// unused returns those of some stored chunks that nothing but the attic may need.
+func (r *Replica) unused(among iter.Seq[format.Hash]) []format.Hash {
 	named := map[format.Hash]bool{}
 	name := func(chunks []format.Hash) {
 		for _, h := range chunks {
@@ -195,9 +221,7 @@ func (r *Replica) unnamed(among iter.Seq[format.Hash]) []format.Hash {
 		}
 	}
 	for _, k := range r.checkpoints {
-		if !r.spent(k) || slices.Contains(r.state.Bases, k.Hash) {
-			name(k.Chunks)
-		}
+		name(k.Chunks)
 	}
 	for _, n := range r.graph.Log() {
 		if n.Kind != format.Checkpoint {
@@ -207,15 +231,42 @@ func (r *Replica) unnamed(among iter.Seq[format.Hash]) []format.Hash {
 	for _, o := range r.orphans {
 		name(o.Chunks)
 	}
-	var unnamed []format.Hash
+	var unused []format.Hash
 	for h := range among {
-		if r.HoldsChunk(h) && !named[h] && !r.staged[h] {
-			unnamed = append(unnamed, h)
+		if r.hasChunk(h) && !named[h] && !r.staged[h] {
+			unused = append(unused, h)
 		}
 	}
-	slices.SortFunc(unnamed, format.Hash.Compare)
-	return unnamed
+	slices.SortFunc(unused, format.Hash.Compare)
+	return slices.Compact(unused)
 }
 
-// ChunkSize returns the size of a stored chunk, or 0.
-func (r *Replica) ChunkSize(h format.Hash) int { return r.chunks[h] }
+// A peer asks for a revision that is one of its holes as it would for a chunk, so the
+// next three methods also take the hash of a stored edit or checkpoint.
+
+// HoldsChunk reports whether this device can give a peer something that it wants.
+func (r *Replica) HoldsChunk(h format.Hash) bool { return r.hasChunk(h) || r.givesWhole(h) }
+
+// ChunkSize returns the length of ChunkData, or 0.
+func (r *Replica) ChunkSize(h format.Hash) int {
+	if r.givesWhole(h) {
+		return len(r.ChunkData(h))
+	}
+	return r.chunks[h]
+}
+
+// ChunkData returns what a peer wants, which this device must hold.
+func (r *Replica) ChunkData(h format.Hash) []byte {
+	switch k := r.checkpoint(h); {
+	case !r.givesWhole(h):
+		return r.readChunk(h)
+	case k != nil:
+		return format.Encode(&k.Raw)
+	}
+	return format.Encode(r.signed(r.graph.Get(h)))
+}
+
+func (r *Replica) givesWhole(h format.Hash) bool {
+	n := r.graph.Get(h)
+	return n != nil && !n.Kind.IsAct() || r.checkpoint(h) != nil
+}

@@ -37,73 +37,79 @@ func (r *Replica) BeginRecords() (work func(), err error) {
 		err = ErrLocked
 	case r.state.Joining != nil:
 		err = ErrJoining
-	case r.records == nil:
-		r.records, work, r.unreadable, err = r.beginReplay(r.bases(), r.graph.Log())
+	default:
+		if r.review(); r.records == nil {
+			work, err = r.beginRecords()
+		}
 	}
 	return work, err
 }
 
-// replay merges checkpoints and the edits among nodes. It also counts the edits whose
-// key it can still expect.
-func (r *Replica) replay(checkpoints []*act, nodes []*history.Node) (state *records.State, unreadable int, err error) {
-	if state, _, unreadable, err = r.beginReplay(checkpoints, nodes); err == nil {
+// beginRecords merges the active checkpoints, and the edits outside them.
+func (r *Replica) beginRecords() (work func(), err error) {
+	edits := slices.DeleteFunc(r.graph.Lacking(parentsOf(r.active), history.Proved), func(n *history.Node) bool { return n.Kind != format.Edit })
+	r.records, work, r.unreadable, err = r.beginReplay(r.active, edits, r.applier())
+	if err != nil || r.holes.digest == nil {
+		return work, err
+	}
+	r.records.Complete()
+	r.salvage(r.records)
+	return nil, r.err
+}
+
+// replay merges checkpoints and edits. It also counts the edits whose key it can still expect.
+func (r *Replica) replay(checkpoints []*checkpoint, edits []*history.Node, applies func(format.Ref) bool) (state *records.State, unreadable int, err error) {
+	if state, _, unreadable, err = r.beginReplay(checkpoints, edits, applies); err == nil {
 		state.Complete()
 	}
 	return state, unreadable, err
 }
 
-func (r *Replica) beginReplay(checkpoints []*act, nodes []*history.Node) (state *records.State, work func(), unreadable int, err error) {
+func (r *Replica) beginReplay(checkpoints []*checkpoint, edits []*history.Node, applies func(format.Ref) bool) (state *records.State, work func(), unreadable int, err error) {
 	var bases []records.Base
-	var opened []*act
 	for _, k := range checkpoints {
-		if base, err := r.openBase(k, checkpoints); err == nil {
-			bases, opened = append(bases, base), append(opened, k)
-		} else if !r.worthless(k) {
+		snapshot, err := r.openSnapshot(k)
+		if err != nil {
 			return nil, nil, 0, err
 		}
+		set := r.setOf(k)
+		bases = append(bases, records.Base{
+			Snapshot: snapshot,
+			Saw:      func(o records.Origin) bool { return set.Has(refOf(o)) },
+			Lifted:   func(o records.Origin) bool { return applies(refOf(o)) },
+		})
 	}
-	edits := slices.DeleteFunc(slices.Clone(nodes), func(n *history.Node) bool { return n.Kind != format.Edit })
 	bodies := make([]*content, len(edits))
 	for i, n := range edits {
-		bodies[i] = &content{key: posKey(n.Pos), author: n.Author, size: n.Size}
+		bodies[i] = &content{key: posKey(n.Pos), context: r.contentContext("body", n.Author), size: n.Size}
 	}
-	if r.unseal(kv.Bodies, "body", bodies); r.err != nil {
+	if r.unseal(kv.Bodies, bodies); r.err != nil {
 		return nil, nil, 0, r.err
 	}
-	applies, batches := r.applier(), make([]records.Batch, 0, len(edits))
+	batches := make([]records.Batch, 0, len(edits))
 	for i, n := range edits {
 		if body := bodies[i]; body.err == nil {
-			b := batch(n, !applies(n), body.data)
-			b.Repeat = needless(checkpoints, n.Carries)
-			batches = append(batches, b)
+			batches = append(batches, batch(n, !applies(n.Ref), body.data))
 		} else if errors.Is(body.err, crypt.ErrNoKey) && (r.roster.Get(n.Author).Paired() || r.expectsKey(body.data)) {
 			unreadable++
 		}
 	}
-	if state, work, err = records.Begin(bases, batches); err != nil {
-		var needed []records.Base
-		for i, base := range bases {
-			if base.Check() == nil || !r.worthless(opened[i]) {
-				needed = append(needed, base)
-			}
-		}
-		state, work, err = records.Begin(needed, batches)
-	}
+	state, work, err = records.Begin(bases, batches)
 	return state, work, unreadable, err
 }
 
 // content is a stored body or chunk, and what came of opening it.
 type content struct {
-	key    []byte
-	author format.DeviceID
-	size   int
+	key     []byte
+	context format.Hash
+	size    int
 
 	data         []byte // still sealed if err is crypt.ErrNoKey
 	err, readErr error
 }
 
 // unseal reads and decrypts contents on all processors.
-func (r *Replica) unseal(t kv.Table, label string, all []*content) {
+func (r *Replica) unseal(t kv.Table, all []*content) {
 	const leastShare = 128 << 10
 	size := 0
 	for _, x := range all {
@@ -114,7 +120,7 @@ func (r *Replica) unseal(t kv.Table, label string, all []*content) {
 		for _, x := range share {
 			var plain []byte
 			x.data, x.readErr = r.own(t, x.key)
-			if plain, x.err = opener.OpenInPlace(r.contentContext(label, x.author), x.data); x.err == nil {
+			if plain, x.err = opener.OpenInPlace(x.context, x.data); x.err == nil {
 				x.data = plain
 			}
 		}
@@ -122,13 +128,6 @@ func (r *Replica) unseal(t kv.Table, label string, all []*content) {
 	for _, x := range all {
 		r.fail(x.readErr)
 	}
-}
-
-// worthless reports whether an unreadable checkpoint is one that a thief has left, so
-// that the vault must go on without it.
-func (r *Replica) worthless(k *act) bool {
-	awaited := func(h format.Hash) bool { return r.expectsKey(r.get(kv.Chunks, h[:])) }
-	return r.err == nil && !r.roster.Get(k.Author).Paired() && !slices.ContainsFunc(snapshotChunks(k), awaited)
 }
 
 func (r *Replica) openEdit(n *history.Node, body []byte, held bool) (records.Batch, error) {
@@ -148,14 +147,14 @@ func origin(n *history.Node) records.Origin {
 	return records.Origin{Author: n.Author, Seq: n.Seq, Rev: n.Hash, Time: n.Time}
 }
 
+func refOf(o records.Origin) format.Ref { return format.Ref{Author: o.Author, Seq: o.Seq, Hash: o.Rev} }
+
 // merge brings the records up to date with a new edit, if they are in memory.
 func (r *Replica) merge(n *history.Node, body []byte) {
 	r.out.Changed = true
 	r.state.Uncounted = r.state.Uncounted || !r.merged()
 	switch {
 	case r.records == nil:
-	case n.Carries != nil && needless(r.bases(), n.Carries):
-		r.records = nil
 	case n.Original != nil && r.graph.Holds(*n.Original):
 		r.records = nil // Only a replay asks whether a snapshot has seen the original.
 	case r.saving != nil:
@@ -172,51 +171,24 @@ func (r *Replica) merge(n *history.Node, body []byte) {
 	}
 }
 
-// openBase decrypts k, one of all the checkpoints that are to be merged.
-func (r *Replica) openBase(k *act, all []*act) (records.Base, error) {
-	base := records.Base{Lifted: r.lifter(k)}
-	base.Saw = func(o records.Origin) bool {
-		set, ref := k.set(), format.Ref{Author: o.Author, Seq: o.Seq, Hash: o.Rev}
-		// Of two long branches, neither base can tell which old changes they share. Keeping them loses nothing.
-		departs := func(other *act) bool { return set.Departs(other.set(), o.Author) }
-		return set.Has(ref) && (set.Traces(ref) || !slices.ContainsFunc(all, departs))
-	}
+func (r *Replica) snapshotContext() format.Hash { return format.Sum("piece", r.self.Vault[:]) }
+
+func (r *Replica) openSnapshot(k *checkpoint) ([]byte, error) {
 	var chunks []*content
-	for _, h := range snapshotChunks(k) {
-		chunks = append(chunks, &content{key: h[:], author: k.Author, size: r.chunks[h]})
+	for _, h := range k.snapshotChunks() {
+		chunks = append(chunks, &content{key: h[:], context: r.snapshotContext(), size: r.chunks[h]})
 	}
-	if r.unseal(kv.Chunks, "snapshot", chunks); r.err != nil {
-		return base, r.err
+	if r.unseal(kv.Chunks, chunks); r.err != nil {
+		return nil, r.err
 	}
 	var pieces [][]byte
 	for _, chunk := range chunks {
 		if chunk.err != nil {
-			return base, fmt.Errorf("the vault's checkpoint cannot be read: %w", chunk.err)
+			return nil, fmt.Errorf("the vault's checkpoint cannot be read: %w", chunk.err)
 		}
 		pieces = append(pieces, chunk.data)
 	}
-	base.Snapshot = bytes.Join(pieces, nil)
-	return base, nil
-}
-
-// lifter returns the test of whether an edit that a checkpoint held has come to apply. Its
-// answer is that which applier gave before the edit was erased.
-func (r *Replica) lifter(k *act) func(records.Origin) bool {
-	roster, bases, roots := r.lastRoster(), append(r.bases(), k), map[format.DeviceID][]format.Ref{}
-	return func(o records.Origin) bool {
-		m := roster.Get(o.Author)
-		if m == nil || m.Paired() {
-			return m != nil
-		}
-		if _, ok := roots[m.ID]; !ok {
-			// Only a tip that the checkpoint did not know of can apply what it held.
-			applied := appliedIn(k, m.ID)
-			roots[m.ID] = slices.DeleteFunc(r.graph.Roots(m.ID, m.Kept, k.set()), func(t format.Ref) bool { return slices.Contains(applied, t) })
-		}
-		return slices.ContainsFunc(roots[m.ID], func(t format.Ref) bool {
-			return t.Hash == o.Rev || t.Seq > o.Seq && !slices.ContainsFunc(bases, func(b *act) bool { return b.apart(t, o.Rev) })
-		})
-	}
+	return bytes.Join(pieces, nil), nil
 }
 
 // merged reports whether the records can be read with no more work.

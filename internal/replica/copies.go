@@ -86,7 +86,7 @@ func (r *Replica) watchOwnChain() {
 		if n := r.graph.Get(t.Hash); slices.Contains(known, t) || n == nil || n.Local {
 			continue
 		}
-		superseded := func(old format.Ref) bool { return r.leadsTo([]format.Ref{t}, old) }
+		superseded := func(old format.Ref) bool { return r.graph.Under([]format.Ref{t}).Has(old) }
 		signs.Tips = append(slices.DeleteFunc(signs.Tips, superseded), t)
 		if !r.leftByCopy(t) {
 			r.metRevision()
@@ -109,7 +109,7 @@ func (r *Replica) leftByCopy(t format.Ref) bool {
 		if !r.graph.Holds(a.Ref()) {
 			return t.Seq < a.Seq
 		}
-		return r.leadsTo([]format.Ref{a.Ref()}, t)
+		return r.graph.Under([]format.Ref{a.Ref()}).Has(t)
 	})
 }
 

@@ -3,7 +3,6 @@ package replica
 import (
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
-	"keystead.example/keystead/internal/kv"
 )
 
 // Enclose puts acts and revisions in a letter, and signs for those of other authors.
@@ -25,7 +24,7 @@ func (r *Replica) Enclose(letter *format.Letter, acts []*format.Revision, nodes 
 }
 
 func (r *Replica) EncloseChunk(letter *format.Letter, h format.Hash) *format.Letter {
-	letter.Chunks = append(letter.Chunks, r.get(kv.Chunks, h[:]))
+	letter.Chunks = append(letter.Chunks, r.ChunkData(h))
 	return letter
 }
 

@@ -28,6 +28,10 @@ const (
 	Membership    Kind = "membership"
 )
 
+// LateKeep is the Detail of a Contested finding whose first device had erased its history to
+// a checkpoint with what the second wrote after its removal, so that this applies after all.
+const LateKeep = "keep"
+
 // Severity says how much a finding matters.
 type Severity uint8
 
@@ -180,6 +184,12 @@ func (r *Replica) announceAct(rev *format.Revision) {
 		r.Report(Finding{Kind: Membership, Devices: []format.DeviceID{rev.Author}, Detail: rev.Kind.String()})
 	case rev.Kind == format.Approve:
 		change(*rev.Op.Target)
+	case rev.Kind == format.Keep && rev.Op.Late:
+		for _, cut := range rev.Op.Cuts {
+			if target := r.roster.Get(cut.Device); target != nil && !target.Paired() && r.roster.Get(rev.Author).Paired() {
+				r.Report(Finding{Kind: Contested, Devices: []format.DeviceID{rev.Author, cut.Device}, Detail: LateKeep})
+			}
+		}
 	case rev.Kind == format.Remove:
 		for _, cut := range rev.Op.Cuts {
 			change(cut.Device)

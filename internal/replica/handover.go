@@ -14,7 +14,9 @@ import (
 )
 
 // hasRevision reports whether the vault has a revision, stored or erased.
-func (r *Replica) hasRevision(ref format.Ref) bool { return r.graph.Holds(ref) }
+func (r *Replica) hasRevision(ref format.Ref) bool {
+	return r.graph.Holds(ref) && r.holes.edits[ref.Hash] != ref
+}
 
 // HandingOver reports whether this device has yet to hand over what its folder's earlier store held.
 func (r *Replica) HandingOver() bool {
@@ -146,7 +148,7 @@ func (h *handing) attachOriginals() {
 	defer h.enact()
 	for i := range h.orphans {
 		o := &h.orphans[i]
-		if o.Signed == nil || h.hasRevision(o.Ref) || !h.roster.Get(o.Ref.Author).Paired() || !h.applies(o) {
+		if o.Signed == nil || h.graph.Holds(o.Ref) || !h.roster.Get(o.Ref.Author).Paired() || !h.applies(o) {
 			continue
 		}
 		rev, err := format.ParseRevision(h.self.Vault, format.Signed{Header: o.Signed.Header, Sig: o.Signed.Sig, Body: o.Body})

@@ -7,14 +7,12 @@ import (
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/kv"
 )
 
 // adoptIdentity stores new keys and starts a new run of statements under them.
 func (r *Replica) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
 	r.state.Lease, r.state.Issued, r.state.Restored, r.state.Swept = 0, nil, 0, r.wall
-	r.state.TrailFrom, r.state.Hearsay = 0, 0
 	for _, p := range r.state.Peers {
 		*p = peerState{Statement: p.Statement, Arrived: p.Arrived, Known: r.wall}
 	}
@@ -143,9 +141,13 @@ func (r *Replica) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOth
 
 func (r *Replica) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, gone []format.DeviceID, keepOthers bool) error {
 	// What this copy shows is what the owner is taking back, whatever a thief has cut.
-	shown, applies := map[*history.Node]bool{}, r.applier()
+	r.review()
+	shown, applies := map[format.Ref]bool{}, r.applier()
 	for _, n := range r.graph.Log() {
-		shown[n] = applies(n)
+		shown[n.Ref] = n.Kind == format.Edit && applies(n.Ref)
+	}
+	for _, k := range r.checkpoints {
+		shown[k.Ref()] = k.Spine != nil && k.Verdict != refuted && r.checkpointApplies(k, applies)
 	}
 	r.unlocked = unlocked{keys: crypt.Keyring{}}
 	r.openGrantsOf(w.id, w.author)
@@ -162,7 +164,7 @@ func (r *Replica) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, gon
 			return err
 		}
 	}
-	r.signKeeps(shown)
+	r.signKeeps(func(ref format.Ref) bool { return shown[ref] })
 	r.handOver(w)
 	return r.shareKeys(true)
 }

@@ -44,6 +44,7 @@ func (r *Replica) CanBequeath() error {
 // vault, it hands over what the vault lacks. Both must be unlocked. Attachments go straight to commit,
 // since they may not fit in memory. It writes to this device's disk, which is not in place yet.
 func (r *Replica) Inherit(old *Replica, commit func([]kv.Write) error) error {
+	old.review()
 	keys := old.inheritedKeys(old.asSelf())
 	spare := crypt.NewSecret(r.cfg.Rand)
 	keys[spare.ID()] = spare
@@ -110,11 +111,20 @@ func (r *Replica) orphanOf(n *history.Node) orphan {
 // erasedValues returns the values that are alive in the snapshots, and whose revisions are no longer stored.
 // Later edits are left out of this, or one that will be held could hide the value that it replaced.
 func (r *Replica) erasedValues() []records.Batch {
-	state, _, err := r.replay(r.bases(), nil)
+	state, _, err := r.replay(r.usableBases(), nil, r.applier())
 	if err != nil {
 		return nil // The store never showed what it cannot read.
 	}
+	r.salvage(state)
 	return slices.DeleteFunc(state.Bare(), func(b records.Batch) bool { return r.graph.Get(b.Rev) != nil })
+}
+
+// usableBases returns the checkpoints that have the values of edits which are not stored.
+func (r *Replica) usableBases() []*checkpoint {
+	if r.unusableBases() != nil {
+		return r.active
+	}
+	return r.latest(r.bases())
 }
 
 func (r *Replica) estate() *estate {
@@ -133,7 +143,7 @@ func (r *Replica) estate() *estate {
 			e.Recoveries = append(e.Recoveries, a.Hash)
 		}
 	}
-	for _, k := range r.bases() {
+	for _, k := range r.usableBases() {
 		e.Summarizers = append(e.Summarizers, k.Author)
 	}
 	for _, m := range r.roster.Members {
@@ -191,7 +201,7 @@ func (r *Replica) inheritChunks(old *Replica, commit func([]kv.Write) error) err
 	var batch []kv.Write
 	for _, o := range r.orphans {
 		for _, h := range o.Chunks {
-			if r.HoldsChunk(h) || !old.HoldsChunk(h) {
+			if r.hasChunk(h) || !old.hasChunk(h) {
 				continue
 			}
 			data, err := old.Chunk(h)

@@ -31,47 +31,79 @@ func (r *Replica) lastRoster() *membership.Roster {
 	return r.roster
 }
 
-// signKeeps vouches for edits of unpaired devices that this one took in good faith:
-// those that it had stored before the removal, those erased into a checkpoint, and
-// those in shown.
-func (r *Replica) signKeeps(shown map[*history.Node]bool) {
+// signKeeps vouches for what unpaired devices wrote and this one took in good faith: what it had
+// stored before the removal, what it has erased the history under, and what is in shown.
+func (r *Replica) signKeeps(shown func(format.Ref) bool) {
 	if !r.Self().Paired() || r.state.Joining != nil {
 		return
 	}
-	var cuts []format.Cut
+	var timely, late []format.Cut
 	for _, m := range r.roster.Members {
 		if m.Paired() {
 			continue
 		}
-		inTime := func(pos uint64, stored int64) bool {
-			return m.Voucher != nil && !slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return pos > r.acts[a.Hash].pos || stored > a.Time })
+		tips, lateTips := r.tipsToKeep(m, shown)
+		if tips == nil && lateTips == nil || len(r.roster.Against(m)) == 0 {
+			continue
 		}
-		cut := format.Cut{Device: m.ID}
-		for _, n := range r.graph.Outside(m.ID, m.Kept, history.Proved) {
-			if n.Kind == format.Edit && (shown[n] || inTime(n.Pos, n.Stored)) {
-				covered := r.graph.Cover(m.ID, []format.Ref{n.Ref}, history.Proved)
-				cut.Tips = append(slices.DeleteFunc(cut.Tips, func(t format.Ref) bool { return covered.Has(r.graph.Get(t.Hash)) }), n.Ref)
-			}
+		keeps := r.actsBy(m.ID, maxCutKeeps, func(a *act) bool { return a.Kind == format.Keep && r.inTime(m, a.pos, a.stored) })
+		if tips != nil {
+			timely = append(timely, format.Cut{Device: m.ID, Tips: tips, Acts: keeps})
 		}
-		for _, k := range r.bases() {
-			tips := appliedIn(k, m.ID)
-			// What it held only for a suspension that has since ended applied until the removal.
-			if m.Voucher != nil && !slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return k.pos > r.acts[a.Hash].pos || k.set().Has(a.Ref()) }) {
-				tips = history.Of(k.Parents, m.ID)
-			}
-			for _, t := range tips {
-				if !r.leadsTo(slices.Concat(m.Kept, cut.Tips), t) {
-					cut.Tips = append(cut.Tips, t)
-				}
-			}
-		}
-		if cut.Tips != nil && len(r.roster.Against(m)) > 0 {
-			cut.Acts = r.actsBy(m.ID, maxCutKeeps, func(a *act) bool { return a.Kind == format.Keep && inTime(a.pos, a.stored) })
-			cuts = append(cuts, cut)
+		if lateTips != nil {
+			late = append(late, format.Cut{Device: m.ID, Tips: lateTips})
 		}
 	}
+	r.writeKeeps(timely, false)
+	r.writeKeeps(late, true)
+}
+
+// inTime reports whether something of m's was stored before each of its removals was made, and before it arrived.
+func (r *Replica) inTime(m *membership.Member, pos uint64, stored int64) bool {
+	return m.Voucher != nil && !slices.ContainsFunc(m.Removals, func(a *format.Revision) bool {
+		return pos > r.acts[a.Hash].pos || stored > a.Time
+	})
+}
+
+// tipsToKeep returns what signKeeps has yet to vouch for of one device's. The late tips are those
+// for which the only reason is that this device has erased the history to fall back on.
+func (r *Replica) tipsToKeep(m *membership.Member, shown func(format.Ref) bool) (tips, late []format.Ref) {
+	for _, n := range r.graph.Outside(m.ID, m.Kept, history.Proved) {
+		content := n.Kind == format.Edit || n.Kind == format.Checkpoint
+		if content && (shown != nil && shown(n.Ref) || r.inTime(m, n.Pos, n.Stored)) {
+			tips = append(tips, n.Ref)
+		}
+	}
+	for _, k := range r.bases() {
+		timely := r.inTime(m, k.pos, k.stored) || shown != nil && shown(k.Ref())
+		vouched := k.applied(m.ID)
+		if m.Removals != nil && r.inTime(m, k.pos, k.stored) {
+			// What it held only for a suspension that has since ended applied until the removal.
+			vouched = history.Of(k.Parents, m.ID)
+		}
+		if !r.editBetween(m.ID, slices.Concat(m.Kept, tips), vouched) {
+			vouched = nil
+		}
+		if k.Author == m.ID && !r.graph.Under(slices.Concat(m.Kept, tips)).Has(k.Ref()) && r.graph.Holds(k.Ref()) {
+			vouched = append(vouched, k.Ref())
+		}
+		if timely {
+			tips = append(tips, vouched...)
+		} else if k.Erased && k.Verdict != refuted {
+			late = append(late, vouched...)
+		}
+	}
+	ends := func(refs []format.Ref) []format.Ref {
+		slices.SortFunc(refs, format.Ref.Compare)
+		refs = r.graph.Ends(slices.Compact(refs))
+		return refs[:min(len(refs), format.MaxTips)]
+	}
+	return ends(tips), ends(late)
+}
+
+func (r *Replica) writeKeeps(cuts []format.Cut, late bool) {
 	for some := range slices.Chunk(cuts, format.MaxCuts) {
-		op := &format.Op{Cuts: some}
+		op := &format.Op{Cuts: some, Late: late}
 		for _, cut := range some {
 			op.After = append(op.After, r.roster.Against(r.roster.Get(cut.Device))[0].Hash)
 		}
@@ -80,19 +112,19 @@ func (r *Replica) signKeeps(shown map[*history.Node]bool) {
 	}
 }
 
-// applier returns the test of whether an edit applies, or else is held.
-func (r *Replica) applier() func(*history.Node) bool {
+// applier returns the test of whether an edit applies, or else is held. It is valid until the graph changes.
+func (r *Replica) applier() func(format.Ref) bool {
 	kept, roster := map[format.DeviceID]history.Cover{}, r.lastRoster()
-	return func(n *history.Node) bool {
-		author := roster.Get(n.Author)
-		if author == nil || author.Paired() || n.Author == r.id {
+	return func(edit format.Ref) bool {
+		author := roster.Get(edit.Author)
+		if author == nil || author.Paired() || edit.Author == r.id {
 			return true
 		}
-		cover, ok := kept[n.Author]
+		cover, ok := kept[edit.Author]
 		if !ok {
-			cover = r.graph.Cover(n.Author, author.Kept, history.Proved)
-			kept[n.Author] = cover
+			cover = r.graph.Cover(edit.Author, author.Kept, history.Proved)
+			kept[edit.Author] = cover
 		}
-		return cover.Has(n)
+		return cover.HasRef(edit)
 	}
 }

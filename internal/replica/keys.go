@@ -23,13 +23,15 @@ func (r *Replica) Rewrap(wrapped crypt.Wrapped) {
 func (r *Replica) Unlock(author *crypt.Author) {
 	r.unlocked = unlocked{author: author, keys: crypt.Keyring{}}
 	r.openGrants()
-	r.chores, r.out.StatusChanged, r.state.Refuted = true, true, nil
+	r.retryChecks()
+	r.chores, r.out.StatusChanged = true, true
 }
 
 // Lock forgets the author keys and all that they opened.
 func (r *Replica) Lock() {
 	r.countRecords()
 	r.unlocked, r.out.StatusChanged = unlocked{}, true
+	r.retryChecks()
 }
 
 // Author returns the keys given to Unlock, or nil while locked.
@@ -142,4 +144,15 @@ func (r *Replica) granted(to format.DeviceID, content []byte) bool {
 // expectsKey reports whether a peer has yet to pass on the key of some content.
 func (r *Replica) expectsKey(content []byte) bool {
 	return !r.granted(r.id, content) && slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.granted(p.ID, content) })
+}
+
+// hasKeys reports whether this device has some content keys, or while locked, whether it was granted them.
+func (r *Replica) hasKeys(ids []format.KeyID) bool {
+	return !slices.ContainsFunc(ids, func(id format.KeyID) bool {
+		if r.author == nil {
+			return !r.granted(r.id, id[:])
+		}
+		_, ok := r.keys[id]
+		return !ok
+	})
 }

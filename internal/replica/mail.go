@@ -145,7 +145,9 @@ func (r *Replica) Take(m *Mail) *Peer {
 	}
 	r.takeGossip(m)
 	r.takeRevisions(m)
+	r.review()
 	r.takeChunks(m)
+	r.review()
 	r.chores = r.chores || r.state.Joining != nil
 	return p
 }

@@ -22,8 +22,10 @@ func (r *Replica) HasChunksFor(p *Peer) bool {
 	}
 	offered := func(h format.Hash) bool { return r.missesChunk(h) && !slices.Contains(p.Wants, h) }
 	return slices.ContainsFunc(r.incomplete, func(n *history.Node) bool { return holds(n.Ref) }) ||
-		slices.ContainsFunc(r.checkpoints, func(k *act) bool {
-			return (k.Author == p.ID || slices.Contains(p.Stated.Bases, k.Hash.Short())) && slices.ContainsFunc(k.Chunks, offered)
+		slices.ContainsFunc(r.holes.wanted, offered) ||
+		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
+			listed := slices.Contains(p.Stated.Bases, k.Hash.Short()) || slices.Contains(p.Stated.Uses, k.Hash.Short())
+			return (k.Author == p.ID || listed) && slices.ContainsFunc(k.Chunks, offered)
 		})
 }
 
@@ -83,7 +85,7 @@ func (r *Replica) RotateWants() {
 
 // MayLackActsOf reports whether whoever made a statement may have acts or checkpoints that are not stored here.
 func (r *Replica) MayLackActsOf(s *format.SignedStatement) bool {
-	return s.Roster != r.roster.Digest || slices.ContainsFunc(s.Bases, func(h format.Digest) bool {
-		return !slices.ContainsFunc(r.checkpoints, func(k *act) bool { return k.Hash.Short() == h })
+	return s.Roster != r.roster.Digest || !r.graph.HoldsAll(s.Frontier()) && slices.ContainsFunc(s.Bases, func(h format.Digest) bool {
+		return !slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return k.Hash.Short() == h })
 	})
 }

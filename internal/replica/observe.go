@@ -24,7 +24,8 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 	}
 	frontier := s.Frontier()
 	r.traceExchange(p, s.Counter, frontier)
-	moved := !slices.Equal(frontier, p.Frontier) || s.Roster != p.Stated.Roster || s.Restored != p.Stated.Restored || !slices.Equal(s.Bases, p.Stated.Bases)
+	moved := !slices.Equal(frontier, p.Frontier) || s.Roster != p.Stated.Roster || s.Restored != p.Stated.Restored ||
+		!slices.Equal(s.Bases, p.Stated.Bases) || !slices.Equal(s.Uses, p.Stated.Uses) || !slices.Equal(s.Holes, p.Stated.Holes)
 	if moved || r.Since(p.NewsAt) > time.Hour {
 		p.News, p.NewsAt = s.Counter, r.wall
 	}
@@ -34,6 +35,8 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 	p.Stated, p.Frontier, p.Statement, p.Arrived = s, frontier, s.Raw, r.wall
 	r.out.StatusChanged = true
 	r.chores = r.chores || moved && r.checkpointWaits()
+	// A checkpoint that no peer offers any more may never come whole.
+	r.unreviewed = r.unreviewed || moved && slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return k.Spine == nil })
 	r.cfg.Observer.Unsaved(moved)
 	r.cfg.Observer.Heard(p, moved)
 	if row := s.Row(r.id); row != nil {
@@ -41,9 +44,7 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 		r.hearOfSelf(p, row)
 	}
 	known := p.apart && !moved
-	// A restored peer's own tip may be too old to tell from another branch's.
-	doubtful := s.Restored && slices.ContainsFunc(history.Of(frontier, p.ID), func(t format.Ref) bool { return r.swallowed(r.bases(), t) })
-	if p.apart = doubtful || !r.graph.HoldsAll(frontier) && r.graph.Lead(frontier) > 0; p.apart {
+	if p.apart = !r.graph.HoldsAll(frontier) && r.graph.Lead(frontier) > 0; p.apart {
 		p.Diverged, p.DivergedAt = s.Counter, r.counter+1
 		// Two devices that cannot merge yet must not answer each other's word of it for ever.
 		if r.restate = true; !known {
@@ -56,8 +57,7 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 // regressed reports whether a device's new frontier is known to lack a tip of its old one.
 func (r *Replica) regressed(old, next []format.Ref) bool {
 	return slices.ContainsFunc(old, func(t format.Ref) bool {
-		n := r.graph.Get(t.Hash)
-		return n != nil && !slices.Contains(next, t) && !r.graph.Covers(next, n, history.Likely)
+		return !slices.Contains(next, t) && r.graph.Holds(t) && !r.graph.Cover(t.Author, next, history.Likely).HasRef(t)
 	})
 }
 

@@ -64,7 +64,7 @@ func (r *Replica) actsFor(p *Peer) []*act {
 	var acts []*act
 	if p.Stated.Roster != r.roster.Digest {
 		// It may need keys and keeps to check a base that the rest of the history rests on.
-		all := slices.ContainsFunc(r.baseDigests(), func(h format.Digest) bool { return !slices.Contains(p.Stated.Bases, h) })
+		all := len(r.basesFor(p)) > 0
 		for _, a := range r.acts {
 			n := r.graph.Get(a.Hash)
 			if n == nil || (all || a.Kind.IsMembership()) && !r.graph.Covers(p.Frontier, n, history.Proved) {
@@ -72,7 +72,10 @@ func (r *Replica) actsFor(p *Peer) []*act {
 			}
 		}
 	}
-	return inSendingOrder(append(acts, r.basesFor(p)...))
+	for _, k := range r.basesFor(p) {
+		acts = append(acts, k.act)
+	}
+	return inSendingOrder(acts)
 }
 
 // inSendingOrder sorts acts so that each follows the admission of its author, and drops repeats.
@@ -81,12 +84,10 @@ func inSendingOrder(acts []*act) []*act {
 	return slices.Compact(acts)
 }
 
-// basesFor returns the checkpoints that a peer needs in place of history erased here.
-func (r *Replica) basesFor(p *Peer) []*act {
-	theirs := r.basesOf(p)
-	return slices.DeleteFunc(r.bases(), func(k *act) bool {
-		n := r.graph.Get(k.Hash)
-		return slices.Contains(p.Stated.Bases, k.Hash.Short()) || n != nil && r.graph.Covers(p.Frontier, n, history.Proved) && !r.swallowed(theirs, n.Ref)
+// basesFor returns the checkpoints that a peer needs in place of history that is not stored here.
+func (r *Replica) basesFor(p *Peer) []*checkpoint {
+	return r.checkpointsThat(func(k *checkpoint) bool {
+		return k.Base && !slices.Contains(p.Stated.Bases, k.Hash.Short()) && !r.graph.Under(p.Frontier).Has(k.Ref())
 	})
 }
 
@@ -130,13 +131,16 @@ func (r *Replica) ActsFor(peers ...*Peer) []*format.Revision {
 // which the rest of the history is of no use to it, and then the attachments.
 func (r *Replica) CheckpointChunksFor(p *Peer) (essential, attachments []format.Hash) {
 	for _, k := range r.basesFor(p) {
-		essential, attachments = append(essential, snapshotChunks(k)...), append(attachments, k.Chunks[k.Op.Snapshot:]...)
+		essential, attachments = append(essential, k.essentialChunks()...), append(attachments, k.attachments()...)
 	}
 	return essential, attachments
 }
 
 // MayWant reports whether a peer's letter may ask for more than its statement shows.
 func (r *Replica) MayWant(p *Peer) bool {
-	return p.hasGap() || !slices.Equal(p.Stated.Bases, r.baseDigests()) || r.checkpointWaits() ||
-		slices.ContainsFunc(r.bases(), func(k *act) bool { return len(k.Chunks) > k.Op.Snapshot && r.Since(p.Known) < checkpointGrace })
+	if p.hasGap() || p.Stated.Holes != nil || !slices.Equal(p.Stated.Uses, digestsOf(r.active)) {
+		return true
+	}
+	hasAttachments := func(k *checkpoint) bool { return k.Base && len(k.attachments()) > 0 }
+	return r.Since(p.Known) < checkpointGrace && slices.ContainsFunc(r.checkpoints, hasAttachments)
 }

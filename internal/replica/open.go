@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
@@ -27,8 +26,16 @@ func (r *Replica) loadAs(foreign bool) error {
 	if format.Decode(data, &r.self) != nil || format.Decode(r.get(kv.Meta, stateKey), &r.state) != nil {
 		return kv.ErrDamaged
 	}
+	if r.state.Layout != stateLayout {
+		return format.VersionError{Got: max(int(r.state.Layout), 1)}
+	}
+	r.savedAge = r.state.Age
+	r.growOlder()
+	if err := r.loadCheckpoints(); err != nil {
+		return err
+	}
 	if r.backup = foreign; foreign {
-		r.state = state{Layout: r.state.Layout, Head: r.state.Head, Pos: r.state.Pos, Bases: r.state.Bases, Joining: r.state.Joining}
+		r.state = state{Layout: r.state.Layout, Head: r.state.Head, Pos: r.state.Pos, Joining: r.state.Joining}
 		r.state.makeMaps()
 		if err := r.auditDisk(); err != nil {
 			return fmt.Errorf("the backup is not genuine: %w", err)
@@ -41,9 +48,7 @@ func (r *Replica) loadAs(foreign bool) error {
 		return kv.ErrDamaged
 	}
 	r.become(r.self)
-	if r.state.Restored > r.state.Lease+1 {
-		r.counter = r.state.Restored - 1 // Earlier releases could stop while waiting to leap.
-	}
+	r.chooseCheckpoints()
 	return nil
 }
 
@@ -101,29 +106,22 @@ func (r *Replica) scan(t kv.Table, visit func(pos uint64, e *entry, rev *format.
 func (r *Replica) load() error {
 	r.id = r.self.Device
 	err := r.scan(kv.Acts, func(pos uint64, e *entry, rev *format.Revision) error {
-		if a := (&act{Revision: rev, pos: pos, stored: e.Stored}); rev.Kind == format.Checkpoint {
-			r.checkpoints = append(r.checkpoints, a)
-		} else {
-			r.acts[rev.Hash] = a
-		}
+		r.acts[rev.Hash] = &act{Revision: rev, pos: pos, stored: e.Stored}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	if r.acts[r.self.Vault] == nil || len(r.bases()) != len(r.state.Bases) {
-		return fmt.Errorf("%w: its first revision or a checkpoint is missing", kv.ErrDamaged)
+	if r.acts[r.self.Vault] == nil {
+		return fmt.Errorf("%w: its first revision is missing", kv.ErrDamaged)
 	}
 	r.graph = r.emptyGraph()
 	err = errors.Join(
 		r.scan(kv.Log, func(pos uint64, e *entry, rev *format.Revision) error {
-			// A parent under the floor may be on a branch that an earlier base swallowed.
-			missing := func(p format.Ref) bool { return p.Seq > r.graph.Floor(p.Author) && !r.graph.Holds(p) }
-			if slices.ContainsFunc(rev.Parents, missing) || rev.Kind.IsAct() && r.acts[rev.Hash] == nil {
+			if rev.Kind.IsAct() && r.acts[rev.Hash] == nil || r.graph.Add(newNode(rev, pos, e)) != nil {
 				return fmt.Errorf("%w: a revision is missing", kv.ErrDamaged)
 			}
-			_, err := r.graph.Add(newNode(rev, pos, e))
-			return err
+			return nil
 		}),
 		r.cfg.Disk.Sizes(kv.Chunks, func(key []byte, size int) {
 			if len(key) == len(format.Hash{}) {
@@ -132,33 +130,18 @@ func (r *Replica) load() error {
 		}),
 		scanInto(r.cfg.Disk, kv.Findings, &r.findings),
 		scanInto(r.cfg.Disk, kv.Orphans, &r.orphans),
+		r.loadAttic(),
+		r.err,
 	)
 	if err != nil {
 		return err
-	}
-	if r.state.Layout == 0 {
-		r.upgrade()
 	}
 	if r.graph.Head() != r.state.Head {
 		return fmt.Errorf("%w: its history does not lead to its head", kv.ErrDamaged)
 	}
 	r.secret = addressSecret(r.acts[r.self.Vault].Revision)
 	r.buildRoster()
-	r.takeStock()
 	return nil
-}
-
-// upgrade reads a store in which a base erased other branches under its floor too.
-func (r *Replica) upgrade() {
-	r.state.Layout = stateLayout
-	if len(r.state.Bases) > 1 && r.graph.Head() != r.state.Head {
-		r.state.Head = r.graph.Head()
-		r.nextPos()
-	}
-	// Peers cannot take a revision whose parent is gone, but can take a checkpoint that has it.
-	if slices.ContainsFunc(r.graph.Log(), func(n *history.Node) bool { return !r.graph.HoldsAll(n.Parents) }) {
-		r.state.Purge = r.state.Pos
-	}
 }
 
 func scanInto[T any](d kv.Disk, t kv.Table, into *[]T) error {
@@ -174,11 +157,10 @@ func scanInto[T any](d kv.Disk, t kv.Table, into *[]T) error {
 
 func newNode(r *format.Revision, pos uint64, e *entry) *history.Node {
 	n := &history.Node{
-		Ref: r.Ref(), Kind: r.Kind, Parents: r.Parents, Chunks: r.Chunks, Time: r.Time,
+		Link: r.Link(), Kind: r.Kind, Parents: r.Parents, Chunks: r.Chunks, Time: r.Time,
 		Stored: e.Stored, Pos: pos, Size: e.Size, Local: e.Local,
 	}
 	if r.Op != nil {
-		n.Carries = r.Op.Carries
 		n.Original, n.BodyVersion = r.Op.Original, r.Op.BodyVersion
 	}
 	return n

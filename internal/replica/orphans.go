@@ -1,12 +1,8 @@
 package replica
 
 import (
-	"slices"
-
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/history"
-	"keystead.example/keystead/internal/kv"
 )
 
 // orphan is an entry of the Orphans table: something from this folder's earlier store that the
@@ -78,41 +74,4 @@ func (r *Replica) openOrphan(o *orphan, keys crypt.Keyring) ([]byte, error) {
 		return crypt.Keyring{key.ID(): key}.Open(o.Ref.Hash, o.Body)
 	}
 	return keys.Open(r.contentContext("body", o.Ref.Author), o.Body)
-}
-
-// delivered reports whether a peer has stored a local edit. One that has this identity's
-// revisions may have taken those of the folder's earlier one for erased.
-func (r *Replica) delivered(n *history.Node) bool { return n.Author == r.id && n.Pos <= r.state.Acked }
-
-func (r *Replica) rescueOrphans(k *act) {
-	applies, set := r.applier(), k.set()
-	for _, author := range r.graph.Authors() {
-		exact := !slices.ContainsFunc(k.Parents, func(t format.Ref) bool { return t.Author == author && !r.graph.Holds(t) })
-		included := r.graph.Cover(author, k.Parents, history.Proved)
-		for _, n := range r.graph.Chain(author) {
-			if n.Kind != format.Edit || !set.Has(n.Ref) || included.Has(n) || !exact && set.Traces(n.Ref) {
-				continue
-			}
-			doubtful := false
-			if !exact {
-				// Across a gap, only the edits that never left this device are in danger.
-				acked, older := r.delivered(n), n.Time <= k.Time
-				if doubtful = acked || older; !n.Local || acked && older {
-					continue
-				}
-			}
-			o := orphan{Ref: n.Ref, Time: n.Time, Body: r.body(n), Chunks: n.Chunks, Held: !applies(n), Doubtful: doubtful}
-			r.orphans = append(r.orphans, o)
-			r.put(kv.Orphans, n.Hash[:], format.Encode(&o))
-		}
-	}
-}
-
-// needless reports whether a checkpoint includes an orphan after all. It may have seen
-// the orphan's values purged, so a copy of them must not apply. orphan may be nil.
-func needless(bases []*act, orphan *format.Ref) bool {
-	names := func(k *act) bool { return k.set().Names(*orphan) }
-	// A base that only seems to have it would take it away from the one that does.
-	seems := func(k *act) bool { return k.set().Has(*orphan) && !names(k) }
-	return orphan != nil && slices.ContainsFunc(bases, names) && !slices.ContainsFunc(bases, seems)
 }

@@ -113,7 +113,7 @@ func (r *Replica) compare(p *Peer) *standing {
 
 // MustFetchFrom reports whether the peer holds revisions that this device lacks.
 func (r *Replica) MustFetchFrom(p *Peer) bool {
-	return r.compare(p).lacks || r.lacksActsOf(p) || r.lacksBaseOf(p)
+	return r.compare(p).lacks || r.lacksActsOf(p)
 }
 
 // HasRevisionsFor reports whether this device holds revisions that the peer lacks.
@@ -140,10 +140,7 @@ func (r *Replica) Confirmed(p *Peer, a *format.Revision) bool {
 	if p.Stated.Roster == r.roster.Digest {
 		return true
 	}
-	if n := r.graph.Get(a.Hash); n != nil {
-		return r.graph.Covers(p.Frontier, n, history.Likely)
-	}
-	return a.Seq <= min(r.graph.Floor(a.Author), history.TopOf(p.Frontier, a.Author))
+	return r.graph.Cover(a.Author, p.Frontier, history.Likely).HasRef(a.Ref())
 }
 
 func (r *Replica) peersThat(pass func(*Peer) bool) (peers []*Peer) {
@@ -160,9 +157,4 @@ func (r *Replica) peersThat(pass func(*Peer) bool) (peers []*Peer) {
 func (r *Replica) Overdue(p *Peer) bool {
 	promised := time.Duration(min(p.Stated.Beacon, 1<<20)) * time.Minute
 	return r.Since(max(p.Heard, p.Known)) > staleAfter || promised > 0 && r.Since(p.Arrived) > promised*5/2
-}
-
-// BasesUnknown reports whether a peer's acknowledgement does not count until its checkpoints have arrived.
-func (r *Replica) BasesUnknown(p *Peer) bool {
-	return r.graph.Branched(r.id) && len(r.basesOf(p)) < len(p.Stated.Bases)
 }

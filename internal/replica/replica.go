@@ -45,16 +45,16 @@ type Config struct {
 	Beacon time.Duration
 	// CheckpointEvery replaces the least number of edits between checkpoints.
 	CheckpointEvery int
-	// TrailSteps replaces format.MaxTrailSteps with a lower number.
-	TrailSteps int
+	// SpineSpan replaces history.Span. All devices of a vault must have the same.
+	SpineSpan uint64
 }
 
 // Transaction is what has changed since the last Commit.
 type Transaction struct {
-	// Unverified says that Writes erase history on other members' word alone, so a
-	// backup of the disk as it stands is worth keeping.
-	Unverified bool
-	Writes     []kv.Write
+	// Attic must be durable before Writes are. The attic's files in Expired are deleted after them.
+	Attic   []AtticFile
+	Writes  []kv.Write
+	Expired []string
 	// Scrub says that Writes replace data that should not linger in free space.
 	Scrub bool
 
@@ -96,7 +96,6 @@ type Replica struct {
 	changes     uint64 // counts changes to what is held
 	acts        map[format.Hash]*act
 	unenacted   []*format.Revision
-	checkpoints []*act
 	orphans     []orphan
 	roster      *membership.Roster
 	peers       []*Peer
@@ -105,6 +104,15 @@ type Replica struct {
 	chores      bool   // Upkeep is due
 	waiting     bool   // a checkpoint waits for its time
 	room        *int64 // what this transaction has left for attachments; nil until measured
+	wasInformed bool   // at the last Upkeep
+
+	checkpoints    []*checkpoint // in order of arrival
+	usable, active []*checkpoint // the records start from the active ones
+	holes          holes
+	unreviewed     bool // something has changed on which those depend
+	attic          []atticEntry
+	savedAge       int64
+
 	stock
 	unlocked
 }
@@ -127,10 +135,10 @@ func New(cfg Config) *Replica {
 	if cfg.CheckpointEvery == 0 {
 		cfg.CheckpointEvery = checkpointEvery
 	}
-	if cfg.TrailSteps == 0 {
-		cfg.TrailSteps = format.MaxTrailSteps
+	if cfg.SpineSpan == 0 {
+		cfg.SpineSpan = history.Span
 	}
-	r := &Replica{cfg: cfg, pending: map[cell][]byte{}, acts: map[format.Hash]*act{}, graph: history.New()}
+	r := &Replica{cfg: cfg, pending: map[cell][]byte{}, acts: map[format.Hash]*act{}, graph: history.New(nil)}
 	r.state.makeMaps()
 	r.chunks, r.staged = map[format.Hash]int{}, map[format.Hash]bool{}
 	r.restate, r.chores = true, true
@@ -139,7 +147,10 @@ func New(cfg Config) *Replica {
 }
 
 // Tick reads the time of day. The owner's commands do so by themselves.
-func (r *Replica) Tick() { r.wall = r.cfg.Wall() }
+func (r *Replica) Tick() {
+	r.wall = r.cfg.Wall()
+	r.growOlder()
+}
 
 // Since returns how long ago a time of day was, and is never negative.
 func (r *Replica) Since(wall int64) time.Duration {
@@ -152,6 +163,8 @@ func (r *Replica) MustWrite() bool { return r.mustSave || len(r.out.Writes) > 0 
 
 // Commit hands over what has changed. With all, that includes what the Observer was told is Unsaved.
 func (r *Replica) Commit(all bool) (Transaction, error) {
+	r.review()
+	r.graph.Release()
 	if all || r.MustWrite() {
 		r.saveState()
 	}

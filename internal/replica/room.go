@@ -24,7 +24,8 @@ func (r *Replica) roomLeft() int64 {
 func (r *Replica) chunksThatFit() int64 { return r.roomLeft() / format.MaxChunk }
 
 func (r *Replica) inSnapshot(h format.Hash) bool {
-	return slices.ContainsFunc(r.checkpoints, func(k *act) bool { return slices.Contains(snapshotChunks(k), h) })
+	return slices.Contains(r.holes.wanted, h) ||
+		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return slices.Contains(k.essentialChunks(), h) })
 }
 
 func (r *Replica) missingThatFit() []format.Hash {

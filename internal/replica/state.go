@@ -29,7 +29,6 @@ type state struct {
 	Issued []Issued                       `cbor:"4,keyasint"` // this device's latest statements
 	Peers  map[format.DeviceID]*peerState `cbor:"5,keyasint"`
 	Boxes  map[wire.Name]*Box             `cbor:"6,keyasint"`
-	Bases  []format.Hash                  `cbor:"7,keyasint,omitempty"`
 	// Restored is the first counter after a rollback, until a peer has refilled the device.
 	Restored uint64 `cbor:"8,keyasint,omitempty"`
 	// Joining is the sponsor's frontier, until the device has reached it.
@@ -38,34 +37,25 @@ type state struct {
 	Acked uint64 `cbor:"10,keyasint,omitempty"`
 	// Purge is the position of a purge, or of something else, that calls for a checkpoint.
 	Purge uint64 `cbor:"11,keyasint,omitempty"`
-	// Refuted lists stored checkpoints that did not match this device's history.
-	Refuted []format.Hash `cbor:"12,keyasint,omitempty"`
-	Swept   int64         `cbor:"13,keyasint,omitempty"`
-	// Reissued is the position up to which local edits may carry orphans.
-	Reissued uint64 `cbor:"16,keyasint,omitempty"`
+	Swept int64  `cbor:"13,keyasint,omitempty"`
 	// The last counts seen unlocked.
 	Conflicts int  `cbor:"14,keyasint,omitempty"`
 	Held      int  `cbor:"15,keyasint,omitempty"`
 	Uncounted bool `cbor:"17,keyasint,omitempty"` // they may have changed since
 	Newer     int  `cbor:"30,keyasint,omitempty"` // edits in a later format
-	// Accused lists the checkpoints that were refuted for more than their held values, until that is reported.
-	Accused []format.Hash `cbor:"19,keyasint,omitempty"`
-	// TrailFrom is the lowest number from which this device can list all its own revisions, if its bases claim a lower one.
-	TrailFrom uint64 `cbor:"20,keyasint,omitempty"`
-	// Hearsay is the highest of its own numbers that it knows only from a checkpoint, as after a restore.
-	Hearsay uint64 `cbor:"22,keyasint,omitempty"`
-	// Upkeep counts the erased revisions that are not edits, for each identity that this device has had.
-	Upkeep map[format.DeviceID]int `cbor:"21,keyasint,omitempty"`
+	// Age is the store's as of the time of day AgedAt.
+	Age    int64 `cbor:"23,keyasint,omitempty"`
+	AgedAt int64 `cbor:"24,keyasint,omitempty"`
 	// Copy is what the device has met of another copy of itself.
 	Copy copySigns `cbor:"50,keyasint,omitzero"`
-	// Layout is stateLayout, or 0 in a store that needs upgrade.
+	// Layout is stateLayout. Earlier layouts also used the keys 7, 12, 16 and 19 to 22.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }
 
-const stateLayout = 1
+const stateLayout = 2
 
 func (s *state) makeMaps() {
-	s.Peers, s.Boxes, s.Upkeep = map[format.DeviceID]*peerState{}, map[wire.Name]*Box{}, map[format.DeviceID]int{}
+	s.Peers, s.Boxes = map[format.DeviceID]*peerState{}, map[wire.Name]*Box{}
 }
 
 type Issued struct {
@@ -107,7 +97,7 @@ func (r *Replica) saveState() {
 	data := format.Encode(&r.state)
 	r.put(kv.Meta, stateKey, data)
 	r.out.Trace.StateBytes = len(data)
-	r.mustSave = false
+	r.mustSave, r.savedAge = false, r.state.Age
 }
 
 // Touch notes a change to state that a crash may lose without harm.

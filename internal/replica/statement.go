@@ -22,6 +22,7 @@ func (r *Replica) advanced() {
 // is out of date. Counters are leased from the disk in blocks, so that a statement
 // which only answers or echoes costs no write.
 func (r *Replica) Statement() *format.SignedStatement {
+	r.review()
 	if !r.restate && r.said != nil {
 		return r.said
 	}
@@ -40,11 +41,12 @@ func (r *Replica) Statement() *format.SignedStatement {
 func (r *Replica) Draft() format.Statement {
 	s := format.Statement{
 		Device: r.id, Counter: r.counter, Time: r.wall, Restored: r.state.Restored != 0, Reach: r.Reach,
-		Acts: uint32(len(r.acts)), Roster: r.roster.Digest, Bases: r.baseDigests(),
+		Acts: uint32(len(r.acts)), Roster: r.roster.Digest,
+		Bases: digestsOf(r.bases()), Uses: digestsOf(r.active), Holes: r.holes.digest, Reads: format.Version,
 	}
 	s.Beacon = uint32(r.cfg.Beacon / time.Minute)
 	for _, m := range r.roster.Members {
-		row := format.Row{Device: m.ID, Gap: r.gap(m.ID)}
+		row := format.Row{Device: m.ID, Gap: r.gap(m.ID), Hole: r.holes.highest[m.ID]}
 		for _, t := range r.graph.Tips(m.ID) {
 			row.Tips = append(row.Tips, format.Tip{Seq: t.Seq, Hash: t.Hash})
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/membership"
 )
 
@@ -87,5 +88,6 @@ func (r *Replica) Joining() bool { return r.state.Joining != nil }
 // chunk that this device could give it.
 func (r *Replica) Reached(id format.DeviceID, frontier []format.Ref) bool {
 	p := r.peer(id)
-	return p != nil && reaches(p.Frontier, frontier) && !slices.ContainsFunc(p.Wants, r.HoldsChunk)
+	unreached := func(t format.Ref) bool { return t.Seq > history.TopOf(p.Frontier, t.Author) }
+	return p != nil && !slices.ContainsFunc(frontier, unreached) && !slices.ContainsFunc(p.Wants, r.HoldsChunk)
 }

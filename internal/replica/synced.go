@@ -7,66 +7,79 @@ import (
 	"keystead.example/keystead/internal/history"
 )
 
-// acknowledged reports whether a paired peer has signed that it holds n, attachments included.
-func (r *Replica) acknowledged(n *history.Node) bool { return r.acknowledger(n.Author)(n) }
-
+// acknowledger returns the test of whether a paired peer has signed that it holds a stored
+// revision of one author's, attachments included.
 func (r *Replica) acknowledger(author format.DeviceID) func(*history.Node) bool {
 	type ack struct {
+		peer  *Peer
+		row   *format.Row
 		cover history.Cover
-		gap   uint64
-		bases []*act
-		// partial says that it lacks chunks under its floor, which may be those of any edit there.
-		partial bool
 	}
 	var acks []ack
 	for _, p := range r.peers {
-		row := p.Stated.Row(author)
-		if row == nil || p.Stated.Restored {
-			continue
-		}
-		// A peer's tips do not vouch for what its bases have swallowed.
-		bases := r.basesOf(p)
-		unknown := func(t format.Ref) bool { return t.Author == author && !r.graph.Holds(t) }
-		if len(bases) == len(p.Stated.Bases) || !r.graph.Branched(author) && !slices.ContainsFunc(p.Frontier, unknown) {
-			acks = append(acks, ack{r.graph.Cover(author, p.Frontier, history.Proved), row.Gap, bases, p.lacksBaseChunks()})
+		if row := p.Stated.Row(author); row != nil && !p.Stated.Restored {
+			acks = append(acks, ack{p, row, r.graph.Cover(author, p.Frontier, history.Proved)})
 		}
 	}
 	return func(n *history.Node) bool {
 		return slices.ContainsFunc(acks, func(a ack) bool {
-			erased := func(k *act) bool { return k.set().Has(n.Ref) }
-			lacksChunks := a.gap != 0 && n.Seq >= a.gap || a.partial && (len(a.bases) == 0 || slices.ContainsFunc(a.bases, erased))
-			return a.cover.Has(n) && (len(n.Chunks) == 0 || !lacksChunks) && !r.swallowed(a.bases, n.Ref)
+			return a.cover.Has(n) && n.Seq > a.row.Hole && (len(n.Chunks) == 0 || !r.mayLackChunks(a.peer, a.row, n))
 		})
 	}
 }
 
-// erasedAlone counts an author's erased revisions that no paired peer has reached.
-func (r *Replica) erasedAlone(author format.DeviceID) int {
-	count := r.graph.Erased(author, nil)
-	if count == 0 {
-		return 0
+// mayLackChunks reports whether a peer that holds an edit may lack its attachments.
+func (r *Replica) mayLackChunks(p *Peer, row *format.Row, n *history.Node) bool {
+	if row.Gap != 0 && n.Seq >= row.Gap {
+		return true
 	}
-	for _, p := range r.peers {
-		if p.Stated.Restored {
-			continue
-		}
-		lacks := r.graph.Erased(author, p.Frontier)
-		unproved := func(t format.Ref) bool { return !r.leadsTo(p.Frontier, t) || r.swallowed(r.basesOf(p), t) }
-		if slices.ContainsFunc(r.graph.ErasedTips(author), unproved) || author == r.id && r.lacksErasedChunks(p) {
-			lacks = max(lacks, 1)
-		}
-		count = min(count, lacks)
+	if !p.lacksBaseChunks() {
+		return false
 	}
-	return count
+	// They may be those of any edit under its bases.
+	bases := r.basesOf(p)
+	unproved := len(bases) < len(p.Stated.Bases) || slices.ContainsFunc(bases, func(k *checkpoint) bool { return k.Spine == nil })
+	return unproved || r.setOf(bases...).Has(n.Ref)
 }
 
-// lacksErasedChunks reports whether a peer may lack an attachment that this device holds
+// vouchingTips returns the tips of the peers whose word counts for an author's erased edits.
+func (r *Replica) vouchingTips(author format.DeviceID, pass func(*Peer) bool) (tips []format.Ref) {
+	for _, p := range r.peers {
+		if row := p.Stated.Row(author); row != nil && row.Hole == 0 && !p.Stated.Restored && pass(p) {
+			tips = append(tips, history.Of(p.Frontier, author)...)
+		}
+	}
+	return tips
+}
+
+// erasedAlone counts an author's edits that are not stored whole, and that no paired peer is known to hold.
+func (r *Replica) erasedAlone(author format.DeviceID) int {
+	if r.graph.Floor(author) == 0 {
+		return 0
+	}
+	outside := func(tips []format.Ref) int {
+		count := r.graph.EditsOutside(author, tips)
+		for _, n := range r.graph.Outside(author, tips, history.Proved) {
+			if n.Kind == format.Edit {
+				count--
+			}
+		}
+		return count
+	}
+	if count := outside(r.vouchingTips(author, func(*Peer) bool { return true })); count > 0 || author != r.id {
+		return count
+	}
+	// Which of them had attachments is no longer known.
+	return min(outside(r.vouchingTips(author, r.hasErasedChunks)), 1)
+}
+
+// hasErasedChunks reports whether a peer is known to lack no attachment that this device holds
 // for an edit which it has erased.
-func (r *Replica) lacksErasedChunks(p *Peer) bool {
+func (r *Replica) hasErasedChunks(p *Peer) bool {
 	row := p.Stated.Row(r.id)
 	gap := p.lacksBaseChunks() || row != nil && row.Gap != 0 && row.Gap <= r.graph.Floor(r.id)
 	// Where chunks are missing here too, only what the peer asks for tells them apart.
-	return gap && (!r.lacksBaseChunks() || p.Sated < p.News)
+	return !gap || r.lacksBaseChunks() && p.Sated >= p.News
 }
 
 // LocalOnly counts the edits that no paired peer is known to hold. Besides this
@@ -77,11 +90,7 @@ func (r *Replica) LocalOnly() int {
 		if r.peer(author) != nil {
 			continue
 		}
-		erased := r.erasedAlone(author)
-		if erased > 0 && erased == r.graph.Erased(author, nil) {
-			erased = max(erased-r.state.Upkeep[author], 1)
-		}
-		count += erased
+		count += r.erasedAlone(author)
 		acknowledged := r.acknowledger(author)
 		for _, n := range r.graph.Chain(author) {
 			if n.Kind == format.Edit && !acknowledged(n) {
@@ -97,19 +106,27 @@ func (r *Replica) LocalOnly() int {
 func (r *Replica) Synced(edit format.Hash) bool {
 	n := r.graph.Get(edit)
 	if n == nil {
-		// It has been erased, and may live on only in an edit that wrote it again.
-		carrier := func(n *history.Node) bool {
-			return n.Kind == format.Edit && n.Pos <= r.state.Reissued && !r.acknowledged(n)
-		}
-		return r.graph.Floor(r.id) > 0 && r.erasedAlone(r.id) == 0 && r.state.Restored == 0 &&
-			r.toHandOver() == 0 && !slices.ContainsFunc(r.graph.Chain(r.id), carrier) && r.mayHaveErased(edit)
+		return r.erasedAndSynced(edit)
 	}
-	chain := r.graph.Chain(n.Author)
-	i, _ := slices.BinarySearchFunc(chain, n, history.ByPos)
+	chain, acknowledged := r.graph.Chain(n.Author), r.acknowledger(n.Author)
+	i, _ := slices.BinarySearchFunc(chain, n, func(a, b *history.Node) int { return a.Compare(b.Ref) })
 	for ; i >= 0 && chain[i].Kind == format.Edit && chain[i].Time == n.Time; i-- {
-		if !r.acknowledged(chain[i]) {
+		if !acknowledged(chain[i]) {
 			return false
 		}
 	}
-	return i < 0 || chain[i] != n
+	return n.Kind == format.Edit
+}
+
+// erasedAndSynced looks for an edit among the links that peers vouch for. It may be by an earlier identity of this device's.
+func (r *Replica) erasedAndSynced(edit format.Hash) bool {
+	for _, author := range r.graph.Authors() {
+		if r.graph.Floor(author) == 0 {
+			continue
+		}
+		if l, ok := r.graph.Find(author, edit); ok {
+			return l.Imprint.Kind() == format.Edit && r.graph.Under(r.vouchingTips(author, r.hasErasedChunks)).Has(l.Ref)
+		}
+	}
+	return false
 }

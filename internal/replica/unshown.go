@@ -13,28 +13,25 @@ import (
 
 // Unread counts the stored edits that this device cannot read, so that any record may be out of date.
 type Unread struct {
-	// Unreadable counts those whose key has not arrived, and Newer those in a later format.
+	// Unreadable counts those whose key or contents have not arrived, and Newer those in a later format.
 	Unreadable, Newer int
 }
 
 // Unread is exact once Records has been called, and otherwise goes by headers.
 func (r *Replica) Unread() Unread {
 	if r.merged() {
-		return Unread{r.unreadable, r.records.NewerCount()}
+		return Unread{r.unreadable + len(r.holes.edits), r.records.NewerCount()}
 	}
-	var u Unread
+	u := Unread{Unreadable: len(r.holes.edits)}
 	applies, lacksKey := r.applier(), r.lacksExpectedKey()
 	for _, n := range r.graph.Log() {
 		switch {
 		case n.Kind != format.Edit:
-		case n.BodyVersion > records.Version && applies(n):
+		case n.BodyVersion > records.Version && applies(n.Ref):
 			u.Newer++
 		case lacksKey && r.expectsKey(r.body(n)):
 			u.Unreadable++
 		}
-	}
-	if lacksKey && slices.ContainsFunc(r.bases(), r.awaitsKey) {
-		u.Unreadable++
 	}
 	u.Newer = max(u.Newer, r.state.Newer)
 	return u
@@ -55,14 +52,6 @@ func (r *Replica) lacksExpectedKey() bool {
 		}
 	}
 	return slices.ContainsFunc(theirs, func(id format.KeyID) bool { return !own[id] })
-}
-
-// awaitsKey reports whether a peer has yet to pass on a key of a checkpoint's snapshot.
-func (r *Replica) awaitsKey(k *act) bool {
-	return slices.ContainsFunc(snapshotChunks(k), func(h format.Hash) bool {
-		data, err := r.Chunk(h)
-		return err == nil && r.expectsKey(data)
-	})
 }
 
 // held counts the held values, or while they cannot be counted, the edits that may have some.
@@ -104,28 +93,13 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 		if m.Paired() || m.ID == r.id {
 			continue
 		}
-		late := r.editsPast(m.ID, slices.Concat(m.Kept, history.Of(tips, m.ID)))
+		late := r.graph.EditsOutside(m.ID, slices.Concat(m.Kept, history.Of(tips, m.ID)))
 		if count += late; late > 0 {
 			settle.Settled = append(settle.Settled, r.graph.Tips(m.ID)...)
 		}
 	}
 	settle.Settled = settle.Settled[:min(len(settle.Settled), format.MaxMembers)]
 	return count, settle
-}
-
-// editsPast counts an author's edits that do not lead to some tips. An erased branch counts as one.
-func (r *Replica) editsPast(author format.DeviceID, tips []format.Ref) (count int) {
-	for _, n := range r.graph.Outside(author, tips, history.Proved) {
-		if n.Kind == format.Edit {
-			count++
-		}
-	}
-	for _, t := range r.graph.ErasedTips(author) {
-		if !r.leadsTo(tips, t) {
-			count++
-		}
-	}
-	return count
 }
 
 // signSettle tells locked devices that nothing is held any more, if they would think otherwise.

@@ -1,7 +1,17 @@
 package replica
 
+import "slices"
+
 // UpkeepDue reports whether something has changed that may call for Upkeep.
-func (r *Replica) UpkeepDue() bool { return r.chores }
+func (r *Replica) UpkeepDue() bool { return r.chores || r.readyForUpkeep() != r.wasInformed }
+
+// readyForUpkeep reports whether the device has heard enough to erase history or write a checkpoint, if either is waiting.
+func (r *Replica) readyForUpkeep() bool {
+	if r.author != nil && r.longEnough() {
+		return r.informed() && !slices.ContainsFunc(r.peers, r.MustFetchFrom)
+	}
+	return r.checkpointWaits() && r.informed()
+}
 
 // RequestUpkeep makes Upkeep due, as the passing of time does.
 func (r *Replica) RequestUpkeep() { r.chores = true }
@@ -11,19 +21,25 @@ func (r *Replica) RequestUpkeep() { r.chores = true }
 // whether something waits only for time to pass.
 func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	r.waiting = false
-	r.adoptCheckpoints()
+	r.review()
 	if r.state.Joining != nil && r.arrived() {
 		r.state.Joining, r.out.Changed, r.mustSave = nil, true, true
 	}
 	r.signKeeps(nil)
+	r.review()
+	r.eraseHistory()
+	r.expireAttic()
+	if r.waiting {
+		r.keepAge()
+	}
 	if r.writable() == nil && !fetching {
 		r.fail(r.shareKeys(false))
 		r.handOver(r.asSelf())
 		r.signSettle()
-		if r.state.Purge != 0 {
+		if r.checkpointDue() {
 			r.cfg.Observer.CheckpointDue()
 		}
 	}
-	r.chores = false
+	r.chores, r.wasInformed = false, r.readyForUpkeep()
 	return r.waiting
 }

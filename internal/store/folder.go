@@ -4,7 +4,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -199,23 +198,6 @@ func (f *Folder) Expire(now time.Time) (kept []string) {
 		}
 	}
 	return kept
-}
-
-// Keep sets aside a backup, written by write, unless there is one from the last day:
-// a thief who forces two in a row must not push out the good copy.
-func (f *Folder) Keep(now time.Time, write func(*os.File) error) error {
-	const suffix = ".backup"
-	// One dated far ahead, by a clock that was wrong, is not from the last day.
-	from, to := keptName(now.Add(-24*time.Hour), suffix), keptName(now.Add(24*time.Hour), suffix)
-	for _, name := range f.Expire(now) {
-		if filepath.Ext(name) == suffix && from < name && name < to {
-			return nil
-		}
-	}
-	if err := f.write(keptName(now, suffix), write); err != nil {
-		return fmt.Errorf("keeping a backup: %w", err)
-	}
-	return nil
 }
 
 func (f *Folder) copy(from, to string) error {

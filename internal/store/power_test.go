@@ -9,7 +9,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 )
 
 func read(t *testing.T, s *Store, name string) []byte {
@@ -201,20 +200,6 @@ func TestOpenClearsAwayUnfinishedCopies(t *testing.T) {
 	for _, name := range names {
 		if _, err := os.Stat(s.folder.path(name)); err == nil {
 			t.Errorf("%s is still there", name)
-		}
-	}
-}
-
-func TestOnlyABackupOfTheLastDayStandsInForANewOne(t *testing.T) {
-	folder, now := fresh(t).folder, time.Now()
-	for _, step := range []struct {
-		after time.Duration
-		want  bool
-	}{{365 * 24 * time.Hour, true}, {0, true}, {23 * time.Hour, false}, {-time.Minute, false}, {25 * time.Hour, true}} {
-		written := false
-		ok(t, folder.Keep(now.Add(step.after), func(*os.File) error { written = true; return nil }))
-		if written != step.want {
-			t.Errorf("after %v, written is %t", step.after, written)
 		}
 	}
 }

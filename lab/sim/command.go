@@ -23,7 +23,7 @@ func Command() *cobra.Command {
 	var shrink, quiet, twice, copies, phones bool
 	var shrinkFor time.Duration
 	var traitor []string
-	var trail int
+	var checkpoint int
 	cmd := &cobra.Command{
 		Use:   "sim [SCENARIO...]",
 		Args:  cobra.ArbitraryArgs,
@@ -46,8 +46,11 @@ func Command() *cobra.Command {
 				}
 				scripts["seed"] = func(seed uint64) string { return TraitorScript(seed, lies) }
 			}
-			if random := scripts["seed"]; trail != 0 {
-				scripts["seed"] = func(seed uint64) string { return fmt.Sprintf("setup trail=%d\n%s", trail, random(seed)) }
+			if random := scripts["seed"]; checkpoint != 0 {
+				scripts["seed"] = func(seed uint64) string {
+					setup, rest, _ := strings.Cut(random(seed), "\n")
+					return fmt.Sprintf("%s checkpoint=%d\n%s", setup, checkpoint, rest)
+				}
 			}
 			if len(files) > 0 {
 				clear(scripts)
@@ -94,7 +97,7 @@ func Command() *cobra.Command {
 	flags.StringSliceVar(&traitor, "traitor", nil, "make scripts in which a member tells these lies: statements, checkpoints, or kinds of either")
 	flags.BoolVar(&copies, "copies", false, "make scripts in which copies of a device keep running beside it")
 	flags.BoolVar(&phones, "phones", false, "make scripts of slow links, short wakes and busy processors")
-	flags.IntVar(&trail, "trail", 0, "in random scripts, let a checkpoint name only this many revisions")
+	flags.IntVar(&checkpoint, "checkpoint", 0, "in random scripts, write a checkpoint after this many revisions")
 	flags.BoolVarP(&quiet, "quiet", "q", false, "print only failures and the verdict")
 	flags.BoolVar(&twice, "twice", false, "run everything twice, and require the same bytes stored and sent")
 	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")

@@ -129,7 +129,7 @@ func (w *world) checkContents(d *device) {
 			group, keys = append(group, o.id), append(keys, w.keysOf(d.disk.acts, o.id)...)
 		}
 	}
-	reached = w.withOriginals(w.withCarried(reached.union(had)))
+	reached = w.withOriginals(reached.union(had))
 	current, trash := everything(state)
 	for _, write := range w.writes {
 		r := write.revision
@@ -142,7 +142,7 @@ func (w *world) checkContents(d *device) {
 		}
 		author := roster.Get(r.Author)
 		// An edit that a survivor stored before its author's removal must apply, not just be held.
-		applies := !w.untraced(r) && !w.forfeit(r) && (author.Paired() || author.Standing() == membership.Removed && author.Voucher != nil && early.has(r) && !w.clocksWrong)
+		applies := !w.forfeit(r) && (author.Paired() || author.Standing() == membership.Removed && author.Voucher != nil && early.has(r) && !w.clocksWrong)
 		if applies {
 			w.checkReplaced(d, state, write, current)
 		}
@@ -153,10 +153,8 @@ func (w *world) checkContents(d *device) {
 			w.checkFile(d, state, write)
 		case slices.Contains(trash, write.value) && w.deleted(write):
 			w.stats["edits found in the trash"]++
-		case w.forfeit(r) && w.backedUp(write.value, false):
-			w.stats["edits found in a backup"]++
-		case w.forfeit(r) && w.backedUp(write.value, true):
-			w.stats["edits destroyed after the day's backup"]++
+		case w.forfeit(r) && w.recoverable(write.value):
+			w.stats["edits found with the paper key"]++
 		case applies:
 			fail("lost-edit", "%s does not show %s=%.20s of %s", d.name, write.path, write.value, w.label(r))
 		case !slices.Contains(held(state, "", ""), write.value):
@@ -165,29 +163,17 @@ func (w *world) checkContents(d *device) {
 	}
 }
 
-// withCarried adds to some revisions the edits that they write again.
-func (w *world) withCarried(some set) set {
-	for _, r := range slices.Backward(w.revisions) {
-		if some.has(r) && r.Op != nil && r.Op.Carries != nil && w.byHash[r.Op.Carries.Hash] != nil {
-			some = some.with(w.byHash[r.Op.Carries.Hash])
-		}
-	}
-	return some
-}
-
 // replacedIn reports whether some revisions overwrite or purge a value that their author had seen.
 func (old *write) replacedIn(some set) bool {
 	return old.rejected || slices.ContainsFunc(old.replacedBy, func(by *write) bool { return !by.trashes && some.has(by.revision) })
 }
 
-// deleted reports whether a value belongs in the trash. One on a branch may have been on
-// its way to being written again when a deletion that descends from it was made. One that
-// was held then, and has been lifted since, goes with a record that was built on it.
+// deleted reports whether a value belongs in the trash. One that
+// was held when a deletion was made, and has been lifted since, goes with a record that was built on it.
 func (w *world) deleted(old *write) bool {
 	return slices.ContainsFunc(w.writes, func(o *write) bool {
 		builtOn := func(by *write) bool { return by.names(old) && o.revision.past.has(by.revision) }
-		return o.trashes && (slices.Contains(o.replaces, old) || slices.Contains(o.alongside, old.value) && slices.ContainsFunc(w.writes, builtOn) ||
-			w.untraced(old.revision) && o.path == old.path && o.revision.past.has(old.revision))
+		return o.trashes && (slices.Contains(o.replaces, old) || slices.Contains(o.alongside, old.value) && slices.ContainsFunc(w.writes, builtOn))
 	})
 }
 

@@ -63,7 +63,7 @@ func (d *device) wall() time.Time { return d.w.time().Add(d.skew) }
 func (d *device) config() core.Config {
 	return core.Config{
 		Disk: d.disk, Wall: d.wall, Mono: func() time.Duration { return d.w.now - d.slept },
-		Rand: d.random, Seal: derand.Sealer(d.random), AlwaysOn: d.alwaysOn, CheckpointEvery: d.w.checkpoint, TrailSteps: d.w.trail,
+		Rand: d.random, Seal: derand.Sealer(d.random), AlwaysOn: d.alwaysOn, CheckpointEvery: d.w.checkpoint, SpineSpan: uint64(d.w.span),
 	}
 }
 
@@ -178,9 +178,7 @@ func (d *device) Commit(out *core.Output) error {
 		d.w.inheritClaims(d.id, id)
 		d.id = id
 	}
-	if out.Unverified {
-		d.keep()
-	}
+	d.disk.updateAttic(out)
 	acts := d.disk.acts
 	d.w.commit(d, out)
 	d.w.checkStep(d, out, acts)

@@ -6,9 +6,11 @@ import (
 	"maps"
 	"slices"
 
+	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/lab/memdisk"
 )
 
@@ -16,7 +18,7 @@ import (
 type disk struct {
 	memdisk.Tables
 	holdings
-	kept []*kept
+	attic []replica.AtticFile // never changed in place
 }
 
 func newDisk() *disk { return &disk{holdings: holdings{log: map[string]*revision{}}} }
@@ -39,11 +41,34 @@ type storedEntry struct {
 	Local  bool
 }
 
-func (d *disk) bases() []format.Hash {
-	var state struct {
-		Bases []format.Hash `cbor:"7,keyasint"`
+// storedCheckpoint is what a device has made of a checkpoint.
+type storedCheckpoint struct {
+	Signed  format.Signed `cbor:"1,keyasint"`
+	Base    bool          `cbor:"5,keyasint"`
+	Erased  bool          `cbor:"6,keyasint"`
+	Verdict int           `cbor:"7,keyasint"`
+}
+
+const accepted = 1
+
+func (w *world) checkpointsOn(d *disk, pass func(storedCheckpoint) bool) (checkpoints []*revision) {
+	must(0, d.Scan(kv.Checkpoints, func(_, value []byte) error {
+		var k storedCheckpoint
+		if pass(*must(&k, format.Decode(value, &k))) {
+			checkpoints = append(checkpoints, w.byHeader[string(k.Signed.Header)])
+		}
+		return nil
+	}))
+	return checkpoints
+}
+
+func isBase(k storedCheckpoint) bool   { return k.Base }
+func isErased(k storedCheckpoint) bool { return k.Erased }
+
+func (d *disk) updateAttic(out *core.Output) {
+	if out.Attic != nil || out.Expired != nil {
+		d.attic = slices.DeleteFunc(slices.Concat(d.attic, out.Attic), func(f replica.AtticFile) bool { return slices.Contains(out.Expired, f.Name) })
 	}
-	return must(&state, format.Decode(d.Tables[kv.Meta]["state"], &state)).Bases
 }
 
 type changeID [20]byte

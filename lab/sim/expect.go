@@ -61,7 +61,7 @@ var facts = map[string]func(*device, *line) string{
 	"local-only": func(d *device, _ *line) string { return fmt.Sprint(d.core.LocalOnly()) },
 	"missing":    func(d *device, _ *line) string { return fmt.Sprint(d.core.Missing()) },
 	"restored":   func(d *device, _ *line) string { return yes(d.core.Status().Restored) },
-	"erased":     func(d *device, _ *line) string { return yes(len(d.disk.bases()) > 0) },
+	"erased":     func(d *device, _ *line) string { return yes(d.w.checkpointsOn(d.disk, isErased) != nil) },
 	"fooled":     func(d *device, _ *line) string { return yes(d.fooled) },
 	"done":       func(d *device, _ *line) string { return yes(d.core.Idle()) },
 	"paired":     func(d *device, _ *line) string { return d.members(membership.Paired) },

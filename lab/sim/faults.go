@@ -110,8 +110,8 @@ func (l *line) setup() error {
 	for _, word := range l.words {
 		name, value, _ := strings.Cut(word, "=")
 		setting := map[string]*int{
-			"relays": &l.relays, "mailboxes": &l.mailboxes, "quota": &l.quota, "checkpoint": &l.checkpoint, "trail": &l.trail,
-			"latency": &l.latency,
+			"relays": &l.relays, "mailboxes": &l.mailboxes, "quota": &l.quota, "checkpoint": &l.checkpoint, "latency": &l.latency,
+			"span": &l.span, "trail": &l.span,
 		}[name]
 		if setting == nil {
 			return fmt.Errorf("unknown setting %q", name)

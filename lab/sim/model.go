@@ -3,7 +3,6 @@ package sim
 import (
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"math/big"
 	"slices"
 
@@ -67,7 +66,7 @@ func newModel() model {
 		ever: map[format.DeviceID]set{}, everChunks: map[heldChunk]bool{},
 		forked: map[format.DeviceID]bool{}, copied: map[format.DeviceID]bool{},
 		claims: map[[2]format.DeviceID][][]format.Ref{}, genuine: map[uint64]bool{}, values: map[string]*write{},
-		betrayal: betrayal{traitors: map[format.DeviceID]uint64{}, invented: map[format.Hash]bool{}, inventedSteps: map[format.Digest]bool{}, planting: map[format.Hash]bool{}},
+		betrayal: betrayal{traitors: map[format.DeviceID]uint64{}, invented: map[format.Hash]bool{}, planting: map[format.Hash]bool{}},
 	}
 }
 
@@ -80,13 +79,6 @@ type holdings struct {
 	had     set // all that it has held
 	durable set // those that outlasted the transaction that stored them
 	early   set // those that it stored before anyone had removed their author
-	robbed  set // those that it erased for a false checkpoint which did not descend from them
-}
-
-// keeps reports whether a disk holds a revision's contents. A later checkpoint may descend
-// from one that it was robbed of, but cannot bring that back.
-func (h *holdings) keeps(r *revision) bool {
-	return h.holds.has(r) && (!h.robbed.has(r) || slices.Contains(slices.Collect(maps.Values(h.log)), r))
 }
 
 func (w *world) label(r *revision) string {
@@ -137,9 +129,6 @@ func (w *world) identify(d *device, e *storedEntry) *revision {
 			fail("monotonic", "%s signed a second %s", d.name, w.label(r))
 		}
 	}
-	if !w.forked[r.Author] && w.honest(d) && slices.ContainsFunc(w.revisions, func(o *revision) bool { return r.Disowns(o.Ref()) }) {
-		fail("false-alarm", "%s signed %s, which would prove a second branch that it never wrote", d.name, w.label(r))
-	}
 	w.revisions, w.byHeader[string(e.Signed.Header)], w.byHash[r.Hash] = append(w.revisions, r), r, r
 	if r.Kind == format.Remove {
 		w.removals = append(w.removals, r)
@@ -159,6 +148,9 @@ func (w *world) commit(d *device, out *core.Output) {
 		switch {
 		case write.Value == nil && write.Table == kv.Log:
 			delete(disk.log, key)
+			moved = true
+		case write.Table == kv.Checkpoints:
+			w.storeCheckpoint(d, write)
 			moved = true
 		case write.Value == nil:
 		case write.Table == kv.Log || write.Table == kv.Acts:
@@ -203,14 +195,21 @@ func (w *world) store(d *device, write kv.Write, before *holdings) {
 	}
 }
 
+func (w *world) storeCheckpoint(d *device, write kv.Write) {
+	if write.Value != nil {
+		var k storedCheckpoint
+		w.identify(d, &storedEntry{Signed: must(&k, format.Decode(write.Value, &k)).Signed})
+	}
+}
+
 func (w *world) recount(d *device) {
 	disk := d.disk
 	var floor, log set
-	for _, h := range disk.bases() {
-		floor = floor.union(w.closure(w.byHash[h].Parents))
+	for _, k := range w.checkpointsOn(disk, isBase) {
+		floor = floor.union(w.closure(k.Parents))
 	}
 	if floor.bits.Cmp(&disk.floor.bits) != 0 {
-		w.logf("%s erases history under %.3x", d.name, disk.bases())
+		w.logf("%s has other bases", d.name)
 		w.stats["checkpoints adopted"]++
 	}
 	for _, r := range disk.log {

@@ -52,7 +52,7 @@ func (w *world) checkSynced(d *device) {
 	}
 	alone := 0
 	for _, write := range w.writes {
-		if r := write.revision; write.device == d && r.Author == d.id && d.disk.keeps(r) && !w.safe(d, write) {
+		if r := write.revision; write.device == d && r.Author == d.id && d.disk.holds.has(r) && !w.shared(d, r) {
 			if alone++; d.core.Synced(r.Hash) {
 				fail("synced", "%s calls %s synced, but no paired device has stored it", d.name, w.label(r))
 			}
@@ -61,25 +61,6 @@ func (w *world) checkSynced(d *device) {
 	if alone > 0 && d.core.LocalOnly() == 0 {
 		fail("synced", "%s shows nothing as local-only, but is alone with %d edits", d.name, alone)
 	}
-}
-
-// safe reports whether a peer has had an edit or its copy. An edit that a checkpoint swallowed
-// needs no copy once a peer has had one that overwrites or purges it.
-func (w *world) safe(d *device, edit *write) bool {
-	r := edit.revision
-	return w.shared(d, r) || w.reissued(d, r) || (w.untraced(r) || w.forfeit(r)) && d.core.Graph().Get(r.Hash) == nil &&
-		slices.ContainsFunc(edit.replacedBy, func(by *write) bool { return !by.trashes && w.safe(d, by) })
-}
-
-// untraced reports whether a revision may be on a branch that is older than a checkpoint's
-// trail. No script is long enough for that, unless it shortens the trails.
-func (w *world) untraced(r *revision) bool { return w.trail != 0 && w.forked[r.Author] }
-
-// reissued reports whether an edit that a checkpoint swallowed has been shared by the core's writing it again.
-func (w *world) reissued(d *device, r *revision) bool {
-	return (w.untraced(r) || w.forfeit(r)) && slices.ContainsFunc(w.revisions[r.index:], func(o *revision) bool {
-		return o.Op != nil && o.Op.Carries != nil && *o.Op.Carries == r.Ref() && (w.shared(d, o) || w.reissued(d, o))
-	})
 }
 
 func (w *world) shared(d *device, r *revision) bool {
@@ -165,18 +146,14 @@ func (w *world) keysOf(acts set, id format.DeviceID) (keys []format.KeyID) {
 	return keys
 }
 
-// checkMonotonic is the third promise. Only a branch too old for a checkpoint's trail may go,
-// or what a false checkpoint covers.
+// checkMonotonic is the third promise.
 func (w *world) checkMonotonic(d *device, before set) {
 	for _, r := range w.revisions {
-		if !before.has(r) || d.disk.holds.has(r) {
-			continue
-		}
-		if !w.untraced(r) && !w.forfeit(r) || r.Seq > d.core.Graph().Floor(r.Author) {
+		if before.has(r) && !d.disk.holds.has(r) {
 			fail("monotonic", "%s no longer holds %s", d.name, w.label(r))
 		}
-		if w.forfeit(r) {
-			d.disk.robbed = d.disk.robbed.with(r)
+		if d.core.Graph().Holds(r.Ref()) != d.disk.holds.has(r) {
+			fail("exact", "%s is wrong about whether it holds %s", d.name, w.label(r))
 		}
 	}
 }
@@ -185,7 +162,7 @@ func (w *world) checkMonotonic(d *device, before set) {
 func (w *world) checkHead(d *device) {
 	frontier := d.core.Graph().Frontier()
 	for _, t := range frontier {
-		if r := w.byHash[t.Hash]; r == nil && !w.invented[t.Hash] || r != nil && !d.disk.holds.has(r) {
+		if r := w.byHash[t.Hash]; r == nil || !d.disk.holds.has(r) {
 			fail("monotonic", "%s shows %s#%d in its head, but a crash would lose it", d.name, w.name(t.Author), t.Seq)
 		}
 	}
@@ -203,7 +180,7 @@ func (w *world) checkFlagged(d *device, x labhook.Exchange, findings []replica.F
 		covered := w.closure(b)
 		return slices.ContainsFunc(a, func(t format.Ref) bool {
 			r := w.byHash[t.Hash]
-			return r != nil && !covered.has(r) && !d.core.Graph().InBase(t) && visible(t)
+			return r != nil && !covered.has(r) && visible(t)
 		})
 	}
 	// Only the side that is further along a branched chain can see the branch.
@@ -240,18 +217,17 @@ func (w *world) checkAlarm(d *device, f replica.Finding, acts set) {
 	case replica.ServerReset:
 		caused = blamed(func(s *server) bool { return s.lied || s.forgot })
 	case replica.Equivocation:
-		if f.Proof == nil && (w.unprovable(d, f.Devices[0]) || w.confessed(d, f)) {
+		if f.Proof == nil && w.confessed(d, f) {
 			w.stats["equivocations without a proof"]++
 			return
 		}
-		// A false trail can leave out its own author's revisions.
-		caused = w.forked[f.Devices[0]] || w.lied(f.Devices[0])
+		caused = w.forked[f.Devices[0]]
 	case replica.Restored:
-		caused = w.copied[f.Devices[0]] || w.misled(acts) || w.outran(f.Devices[0], d.fooled)
+		caused = w.copied[f.Devices[0]] || w.misled(acts)
 	case replica.Disputed:
 		caused = w.disputable(f.Devices[0])
 	case replica.Contested:
-		caused = len(w.removals) > 1
+		caused = len(w.removals) > 1 || f.Detail == replica.LateKeep && len(w.removals) > 0
 	case replica.Unpaired:
 		caused = len(w.removals) > 0
 	case replica.Stale:
@@ -267,34 +243,17 @@ func (w *world) checkAlarm(d *device, f replica.Finding, acts set) {
 	}
 }
 
-// provable reports whether a device stores two revisions of an author with one number, or rests on a checkpoint that disowns one.
+// provable reports whether a device holds two revisions of an author with one number.
 func (w *world) provable(d *device, author format.DeviceID) bool {
-	stored := map[uint64]int{}
-	for _, n := range d.core.Graph().Chain(author) {
-		disowns := func(h format.Hash) bool { return w.byHash[h].Disowns(n.Ref) }
-		if stored[n.Seq]++; stored[n.Seq] > 1 || slices.ContainsFunc(d.disk.bases(), disowns) {
-			return true
+	held := map[uint64]int{}
+	for _, r := range w.revisions {
+		if r.Author == author && d.disk.holds.has(r) {
+			if held[r.Seq]++; held[r.Seq] > 1 {
+				return true
+			}
 		}
 	}
 	return false
-}
-
-// unprovable reports whether a device knows of an author's second branch only through a checkpoint:
-// it has no proof, and has erased a number that was used twice.
-func (w *world) unprovable(d *device, author format.DeviceID) bool {
-	if w.provable(d, author) {
-		return false
-	}
-	g, signed := d.core.Graph(), map[uint64]int{}
-	for _, r := range w.revisions {
-		if r.Author != author || r.Seq > g.Floor(author) {
-			continue
-		}
-		if signed[r.Seq]++; signed[r.Seq] > 1 {
-			return true
-		}
-	}
-	return w.outran(author, d.fooled)
 }
 
 // noteClaim records the tips that a device's statement gives for its own chain.
@@ -321,7 +280,7 @@ func (w *world) confessed(d *device, f replica.Finding) bool {
 	shows := func(tips []format.Ref) bool {
 		return slices.ContainsFunc(tips, func(t format.Ref) bool {
 			r := w.byHash[t.Hash]
-			return r != nil && !d.disk.keeps(r) && slices.ContainsFunc(w.revisions, func(o *revision) bool {
+			return r != nil && !d.disk.holds.has(r) && slices.ContainsFunc(w.revisions, func(o *revision) bool {
 				apart := o.Author == author && !o.past.has(r) && !r.past.has(o)
 				return apart && (slices.Contains(tips, o.Ref()) || o.Seq == r.Seq && d.disk.holds.has(o))
 			})

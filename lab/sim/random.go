@@ -33,6 +33,7 @@ func Script(seed uint64) string {
 	a.devices = []string{"A", "B", "C", "D", "E"}[:pick(a, 2, 3, 3, 3, 4, 4, 5)]
 	a.relays, a.mailboxes = pick(a, 0, 1, 2, 2, 3), pick(a, 1, 1, 2, 3, 4)
 	fmt.Fprintf(a, "setup relays=%d mailboxes=%d quota=%s checkpoint=%d\n", a.relays, a.mailboxes, pick(a, "0", "0", "48k"), pick(a, 0, 0, 4, 9))
+	fmt.Fprintf(a, "setup span=%d\n", []int{0, 3, 8}[seed%3])
 	fmt.Fprintf(a, "vault %s\n", strings.Join(a.devices, " "))
 	var chosen []func(*author)
 	for _, i := range a.Perm(len(themes))[:1+a.IntN(5)] {
@@ -264,6 +265,13 @@ func (a *author) absences() {
 	a.try("stop", "all")
 	a.try("wait", pick(a, "8d", "366d"))
 	a.try("start", "all")
+	// However long a device was off, that counts as one of the seven days.
+	for range pick(a, 0, 7, 7) {
+		a.try("stop", "all")
+		a.try("wait", "25h")
+		a.try("start", "all")
+		a.try("wait", "2s")
+	}
 	a.work()
 	a.try("online", away)
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/records"
 )
 
@@ -21,6 +23,8 @@ type traitor struct {
 	statement format.Statement
 	tips      []format.Ref
 	letter    format.Letter
+	// spine is that of the checkpoint being made.
+	spine [][]byte
 }
 
 // falseStatements need only the keys of a locked device.
@@ -38,6 +42,7 @@ var falseStatements = map[string]func(*traitor){
 				t.statement.Bases = append(t.statement.Bases, r.Hash.Short())
 			}
 		}
+		t.statement.Uses = t.statement.Bases
 	},
 	// It rests on a checkpoint that nobody wrote.
 	"unknown-base": func(t *traitor) { t.statement.Bases = []format.Digest{t.inventHash().Short()} },
@@ -78,36 +83,37 @@ var falseCheckpoints = map[string]func(t *traitor, h *format.Header, snapshot []
 		snapshot, _ = state.Snapshot()
 		return snapshot
 	},
-	// The snapshot is true, but the trails put all of history on another branch.
-	"trails": func(t *traitor, h *format.Header, snapshot []byte) []byte {
-		for _, trail := range h.Op.Trails {
-			for i := range trail.Steps {
-				trail.Steps[i].Digest = t.inventHash().Short()
-				t.w.inventedSteps[trail.Steps[i].Digest] = true
-			}
-			slices.SortFunc(trail.Steps, format.Step.Compare)
-		}
+	// The snapshot is true, but the spine puts another's history on another branch.
+	"spine": func(t *traitor, _ *format.Header, snapshot []byte) []byte {
+		i := t.w.random.IntN(len(t.spine))
+		links := must(format.UnpackLinks(t.spine[i]))
+		t.spine[i] = format.PackLinks([]format.Link{t.inventLink(links[0].Author, links[0].Previous)})
 		return snapshot
 	},
-	// It is empty, and stands for history that nobody wrote, so nobody can check it.
+	// It is empty, and stands for history that nobody wrote, with a spine to match.
 	"ahead": func(t *traitor, h *format.Header, _ []byte) []byte {
-		h.Parents, h.Op.Trails = t.inventTips(), nil
+		t.extend(h, func(author format.DeviceID) bool { return author != t.id })
+		return emptySnapshot()
+	},
+	// It is empty, and stands for an edit of its own that it shows to nobody, so nobody can check it.
+	"gap": func(t *traitor, h *format.Header, _ []byte) []byte {
+		t.extend(h, func(author format.DeviceID) bool { return author == t.id })
 		return emptySnapshot()
 	},
 	// The same, in a version that no release has.
 	"newer": func(t *traitor, h *format.Header, _ []byte) []byte {
-		h.Parents, h.Op.Trails = t.inventTips(), nil
+		t.extend(h, func(author format.DeviceID) bool { return author == t.id })
 		return []byte{2, 0}
 	},
 	// Its snapshot never comes.
 	"absent": func(*traitor, *format.Header, []byte) []byte { return nil },
 }
 
-// asCorrection ends the name of a false checkpoint that claims to correct the earlier ones.
+// asCorrection ends the name of a false checkpoint that claims to replace the earlier ones.
 const asCorrection = "-correction"
 
 func init() {
-	for _, kind := range []string{"wrong", "trails", "absent"} {
+	for _, kind := range []string{"wrong", "spine", "absent"} {
 		falseCheckpoints[kind+asCorrection] = func(t *traitor, h *format.Header, snapshot []byte) []byte {
 			h.Op.After = []format.Hash{t.inventHash()}
 			for _, r := range t.w.revisions {
@@ -169,20 +175,62 @@ func (t *traitor) inventTips() []format.Ref {
 	return tips
 }
 
-// trails lists the revisions under its frontier, as an honest checkpoint would.
-func (t *traitor) trails() (trails []format.Trail) {
+func (t *traitor) inventLink(author format.DeviceID, previous []format.Ref) format.Link {
+	imprint, random := format.Imprint{byte(format.Edit)}, t.inventHash()
+	copy(imprint[1:], random[:])
+	return format.NewLink(author, imprint, previous)
+}
+
+// linksUnder returns the true links under its frontier.
+func (t *traitor) linksUnder() (links []format.Link) {
 	under := t.w.closure(t.tips)
-	for _, m := range t.core.Roster().Members {
-		trail := format.Trail{Author: m.ID, From: 1}
-		for _, r := range t.w.revisions {
-			if r.Author == m.ID && under.has(r) {
-				trail.Steps = append(trail.Steps, r.Ref().Step())
-			}
+	for _, r := range t.w.revisions {
+		if under.has(r) && r.Version > 1 {
+			links = append(links, r.Link())
 		}
-		slices.SortFunc(trail.Steps, format.Step.Compare)
-		trails = append(trails, trail)
 	}
-	return trails
+	return links
+}
+
+// cover makes a checkpoint stand for some links, with the signatures that there are.
+func (t *traitor) cover(h *format.Header, links []format.Link) {
+	g := history.New(nil)
+	for _, l := range links {
+		must(0, g.Add(&history.Node{Link: l}))
+	}
+	h.Parents, h.Seq, h.Op.Signatures, t.spine = g.Frontier(), g.Top(t.id)+1, nil, nil
+	for _, tip := range h.Parents {
+		sig := t.keys.Author.Sign(tip.Hash)
+		if r := t.w.byHash[tip.Hash]; r != nil {
+			sig = r.Raw.Sig
+		}
+		h.Op.Signatures = append(h.Op.Signatures, sig)
+	}
+	g.Spine(h.Parents, uint64(cmp.Or(t.w.span, history.Span)), func(_ history.Block, data []byte) { t.spine = append(t.spine, data) })
+}
+
+// extend makes a checkpoint stand for one more edit by each author that passes. Only its own can it sign.
+func (t *traitor) extend(h *format.Header, pass func(format.DeviceID) bool) {
+	links := t.linksUnder()
+	for _, m := range t.core.Roster().Members {
+		switch own := history.Of(t.tips, m.ID); {
+		case !pass(m.ID) || m.Paper:
+		case m.ID == t.id:
+			hidden := format.Header{Kind: format.Edit, Author: t.id, Seq: history.TopOf(own, t.id) + 1, Parents: t.tips, Time: h.Time}
+			links = append(links, t.sign(hidden, []byte("hidden")).Link())
+		default:
+			links = append(links, t.inventLink(m.ID, own))
+		}
+	}
+	t.cover(h, links)
+}
+
+// sign signs a revision that the device's own core knows nothing of.
+func (t *traitor) sign(h format.Header, body []byte) *revision {
+	signed := format.NewRevision(t.core.Vault(), h, body, t.keys.Author.Sign).Raw
+	r := t.w.identify(t.device, &storedEntry{Signed: signed, Local: true})
+	t.w.ever[t.id] = t.w.ever[t.id].with(r)
+	return r
 }
 
 // contentKey returns the last key that it was granted.
@@ -208,23 +256,24 @@ func (t *traitor) checkpoint(falsify func(*traitor, *format.Header, []byte) []by
 	}
 	vault, key := t.core.Vault(), t.contentKey()
 	snapshot, attachments := state.Snapshot()
-	h := format.Header{
-		Kind: format.Checkpoint, Author: t.id, Seq: t.core.Graph().Top(t.id) + 1, Parents: t.tips,
-		Time: t.statement.Time, Op: &format.Op{Snapshot: 1, Trails: t.trails()},
-	}
+	h := format.Header{Kind: format.Checkpoint, Author: t.id, Time: t.statement.Time, Op: &format.Op{Snapshot: 1, Keys: []format.KeyID{key.ID()}}}
+	t.cover(&h, t.linksUnder())
 	snapshot = falsify(t, &h, snapshot)
-	chunk := crypt.Keyring{key.ID(): key}.Seal(t.random, key.ID(), format.Sum("snapshot", vault[:], t.id[:]), snapshot)
-	h.Chunks = append([]format.Hash{sha256.Sum256(chunk)}, attachments...)
+	chunks := append([][]byte{crypt.Keyring{key.ID(): key}.Seal(t.random, key.ID(), format.Sum("piece", vault[:]), snapshot)}, t.spine...)
+	for _, chunk := range chunks {
+		h.Chunks = append(h.Chunks, sha256.Sum256(chunk))
+	}
+	h.Op.Spine, h.Chunks = len(t.spine), append(h.Chunks, attachments...)
 	t.w.planting[h.Chunks[0]] = bytes.Contains(snapshot, []byte(plantedValue))
-	signed := format.NewRevision(vault, h, nil, t.keys.Author.Sign).Raw
-	k := t.w.identify(t.device, &storedEntry{Signed: signed, Local: true})
-	t.w.ever[t.id], t.w.falsehoods = t.w.ever[t.id].with(k), append(t.w.falsehoods, k)
+	k := t.sign(h, nil)
+	t.w.falsehoods = append(t.w.falsehoods, k)
 
 	t.tips = append(slices.DeleteFunc(slices.Clone(h.Parents), func(p format.Ref) bool { return p.Author == t.id }), k.Ref())
 	t.statement.Bases = []format.Digest{k.Hash.Short()}
-	t.letter = format.Letter{Acts: []format.Signed{signed}, Revisions: []format.Signed{signed}}
+	t.statement.Uses = t.statement.Bases
+	t.letter = format.Letter{Acts: []format.Signed{k.Raw}, Revisions: []format.Signed{k.Raw}}
 	if snapshot != nil {
-		t.letter.Chunks = [][]byte{chunk}
+		t.letter.Chunks = chunks
 	}
 	return nil
 }
@@ -248,9 +297,7 @@ func (d *device) betray(l *line) error {
 	for _, m := range roster.Members {
 		t.statement.Rows = append(t.statement.Rows, format.Row{Device: m.ID})
 	}
-	for _, h := range d.disk.bases() {
-		t.statement.Bases = append(t.statement.Bases, h.Short())
-	}
+	t.statement.Bases, t.statement.Uses, t.statement.Reads = d.core.Draft().Bases, d.core.Draft().Uses, format.Version
 	if falsify == nil {
 		falseStatements[kind](t)
 	} else if err := t.checkpoint(falsify); err != nil {

@@ -88,7 +88,7 @@ type world struct {
 }
 
 // settings are those of the setup command.
-type settings struct{ relays, mailboxes, quota, checkpoint, trail, latency int }
+type settings struct{ relays, mailboxes, quota, checkpoint, span, latency int }
 
 // Stats counts what runs did, to show that the checks had something to check.
 type Stats map[string]int

@@ -1,0 +1,157 @@
+package records
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+)
+
+// PieceSize is the size past which a snapshot's piece is split in two, by the next bit of its records'
+// IDs. A vault that would need more than about maxPieces has larger ones.
+const (
+	PieceSize = 48 << 10
+	maxPieces = 1024
+)
+
+// Snapshot encodes all that is not dead, and the history allowance. It also returns
+// the attachment chunks that the snapshot refers to.
+func (s *State) Snapshot() (data []byte, chunks []format.Hash) {
+	pieces, chunks := s.Pieces()
+	return bytes.Join(pieces, nil), chunks
+}
+
+// entry is a change as a snapshot keeps it.
+type entry struct {
+	*change
+	record uint64
+	kept   []byte // raw, with the forgotten writes blank
+}
+
+// Pieces is Snapshot in parts, each for a range of record IDs. A part stays the same,
+// byte for byte, for as long as its records do.
+func (s *State) Pieces() (pieces [][]byte, chunks []format.Hash) {
+	kept := s.allowance()
+	gone := slices.Collect(maps.Keys(s.gone))
+	changes := s.sorted(func(c *change) bool {
+		keep := !c.spent || kept[c] != 0
+		if !keep && c.copied {
+			gone = append(gone, c.id)
+		}
+		return keep
+	})
+	slices.SortFunc(gone, func(a, b changeID) int { return bytes.Compare(a[:], b[:]) })
+
+	entries := make([]entry, len(changes))
+	for i, c := range changes {
+		entries[i] = entry{c, c.header().record, c.without(c.dead &^ kept[c])}
+	}
+	limit := PieceSize
+	for total := sizeOf(entries); total/limit > maxPieces; {
+		limit *= 2
+	}
+	groups := split(entries, limit, 63)
+	if len(groups) <= 1 {
+		return [][]byte{encodePiece(s.clock, gone, entries)}, s.attachments(kept)
+	}
+	// The clock moves with every edit, so it has a piece to itself.
+	pieces = [][]byte{encodePiece(s.clock, gone, nil)}
+	for _, group := range groups {
+		pieces = append(pieces, encodePiece(0, nil, group))
+	}
+	return pieces, s.attachments(kept)
+}
+
+// Attachments returns the chunks that Snapshot would.
+func (s *State) Attachments() []format.Hash { return s.attachments(s.allowance()) }
+
+func (s *State) attachments(kept map[*change]uint64) (chunks []format.Hash) {
+	for _, c := range s.changes {
+		for w := range c.writes() {
+			remains := !w.dead() || kept[c]&w.bit() != 0
+			if remains && len(w.chunks) > 0 && (c.applied() || !s.discarded(w)) {
+				chunks = w.appendChunks(chunks)
+			}
+		}
+	}
+	slices.SortFunc(chunks, format.Hash.Compare)
+	return slices.Compact(chunks)
+}
+
+func (s *State) discarded(w write) bool {
+	return s.records[w.of.header().record].heads(nil).has(discardKey(w))
+}
+
+// without returns a change's bytes with some of its writes blank.
+func (c *change) without(writes uint64) []byte {
+	if writes == 0 {
+		return c.raw
+	}
+	r := reader{rest: c.raw}
+	h := r.header()
+	raw := h.append(nil)
+	for i := range h.count {
+		w := write{r.cell(), c, i}
+		if writes&w.bit() != 0 {
+			w.cell = cell{flags: writeBlank}
+		}
+		raw = w.append(raw)
+	}
+	return raw
+}
+
+func sizeOf(entries []entry) (size int) {
+	const overhead = 64 // its ID, and a share of a source
+	for _, e := range entries {
+		size += overhead + len(e.kept)
+	}
+	return size
+}
+
+// split divides entries by the bits of their record IDs, from bit downwards, and keeps their order.
+func split(entries []entry, limit, bit int) [][]entry {
+	if len(entries) == 0 {
+		return nil
+	}
+	if bit < 0 || sizeOf(entries) <= limit {
+		return [][]entry{entries}
+	}
+	var halves [2][]entry
+	for _, e := range entries {
+		half := e.record >> bit & 1
+		halves[half] = append(halves[half], e)
+	}
+	return append(split(halves[0], limit, bit-1), split(halves[1], limit, bit-1)...)
+}
+
+func encodePiece(clock uint64, gone []changeID, entries []entry) []byte {
+	var sources, body []byte
+	index := map[source]int{}
+	for _, e := range entries {
+		i, ok := index[*e.src]
+		if !ok {
+			i = len(index)
+			index[*e.src], sources = i, e.src.append(sources)
+		}
+		body = binary.AppendUvarint(append(body, e.id[:]...), uint64(i))
+		body = binary.AppendUvarint(append(body, boolByte(e.copied)), e.dead)
+		body = appendList(body, e.kept, 1)
+	}
+	data := make([]byte, 0, 64+len(gone)*idSize+len(sources)+len(body))
+	data = binary.AppendUvarint(append(data, version), clock)
+	data = binary.AppendUvarint(data, uint64(len(gone)))
+	for _, id := range gone {
+		data = append(data, id[:]...)
+	}
+	data = append(binary.AppendUvarint(data, uint64(len(index))), sources...)
+	return append(binary.AppendUvarint(data, uint64(len(entries))), body...)
+}
+
+func boolByte(b bool) byte {
+	if b {
+		return 1
+	}
+	return 0
+}

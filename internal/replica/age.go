@@ -1,0 +1,25 @@
+package replica
+
+import "time"
+
+// A store's age is the time that it has lived through, in milliseconds. A restart, a sleep or a step of the
+// clock counts for a day at most, so that a wrong date cannot make it erase history early.
+
+func (r *Replica) growOlder() {
+	if r.state.AgedAt != 0 {
+		r.state.Age += min(r.Since(r.state.AgedAt), day).Milliseconds()
+	}
+	r.state.AgedAt = r.wall
+}
+
+// ageOf returns how long ago the store had some age.
+func (r *Replica) ageOf(then int64) time.Duration {
+	return time.Duration(r.state.Age-then) * time.Millisecond
+}
+
+// keepAge saves the age often enough that a crash does not set it back.
+func (r *Replica) keepAge() {
+	if r.ageOf(r.savedAge) > day/2 {
+		r.mustSave = true
+	}
+}

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
+)
+
+// Erasing is the one step that a later removal cannot undo. So a device erases only when every peer uses
+// the checkpoint too, or after seven days of its own, and never because a peer has.
+
+// eraseHistory erases to the newest checkpoints that are ripe.
+func (r *Replica) eraseHistory() {
+	for _, k := range slices.Backward(slices.Clone(r.usable)) {
+		if !k.Erased && r.checkpoint(k.Hash) != nil && r.ripe(k) {
+			r.eraseTo(k)
+		}
+	}
+}
+
+func (r *Replica) ripe(k *checkpoint) bool {
+	if r.state.Joining != nil || !r.Self().Paired() {
+		return false
+	}
+	// A locked device cannot check a snapshot, but can see that another has found it false.
+	if slices.ContainsFunc(r.usable, func(later *checkpoint) bool { return slices.Contains(later.Op.After, k.Hash) }) {
+		return false
+	}
+	if !k.Base && len(r.bases()) >= format.MaxBases && !r.supersedesABase(k) {
+		return false
+	}
+	confirmed := !slices.ContainsFunc(r.peers, func(p *Peer) bool { return !r.uses(p, k) })
+	overdue := r.ageOf(k.Age) > checkpointGrace && r.informed()
+	if !confirmed && !overdue {
+		r.waiting = true
+		return false
+	}
+	// If this device were removed now, its checkpoint would be void, and only the edits themselves could be held.
+	return len(r.peers) == 0 || !r.aloneUnder(k)
+}
+
+func (r *Replica) supersedesABase(k *checkpoint) bool {
+	return slices.ContainsFunc(r.bases(), func(base *checkpoint) bool { return r.supersedes(k, base) })
+}
+
+// uses reports whether a peer's records start from a checkpoint, or from a usable one that supersedes it,
+// and the peer knows of no act that could change that here.
+func (r *Replica) uses(p *Peer, k *checkpoint) bool {
+	return !r.lacksActsOf(p) && slices.ContainsFunc(r.usable, func(used *checkpoint) bool {
+		return slices.Contains(p.Stated.Uses, used.Hash.Short()) && (used == k || r.supersedes(used, k))
+	})
+}
+
+// informed reports whether this device has just read a mailbox or heard from a peer, and lacks no act that it knows of.
+func (r *Replica) informed() bool {
+	const recently = 10 * time.Minute
+	recent := func(wall int64) bool { return wall <= r.wall && r.Since(wall) < recently }
+	heard := len(r.peers) == 0 || slices.ContainsFunc(r.peers, func(p *Peer) bool { return p.Statement != nil && recent(p.Arrived) })
+	for _, box := range r.state.Boxes {
+		heard = heard || recent(box.At)
+	}
+	return heard && !slices.ContainsFunc(r.peers, r.lacksActsOf)
+}
+
+// aloneUnder reports whether a checkpoint includes an edit of this device's that no peer has acknowledged.
+func (r *Replica) aloneUnder(k *checkpoint) bool {
+	acknowledged, cover := r.acknowledger(r.id), r.graph.Cover(r.id, k.Parents, history.Proved)
+	return slices.ContainsFunc(r.graph.Chain(r.id), func(n *history.Node) bool {
+		return n.Kind == format.Edit && cover.Has(n) && !acknowledged(n)
+	})
+}
+
+// eraseTo moves to the attic what a checkpoint stands for, and the checkpoints that it supersedes.
+func (r *Replica) eraseTo(k *checkpoint) {
+	set, superseded := r.setOf(k), r.checkpointsThat(func(earlier *checkpoint) bool { return r.supersedes(k, earlier) })
+	var kept []*history.Node
+	var erased erasure
+	for _, n := range r.graph.Log() {
+		switch {
+		case !set.Has(n.Ref):
+			kept = append(kept, n)
+		case n.Kind.IsAct():
+			r.put(kv.Log, posKey(n.Pos), nil) // The act itself stays.
+		default:
+			r.erase(&erased, kv.Log, posKey(n.Pos))
+			r.erase(&erased, kv.Bodies, posKey(n.Pos))
+			if n.Kind == format.Edit {
+				erased.attachments = append(erased.attachments, n.Chunks...)
+			}
+		}
+	}
+	var pieces []format.Hash
+	for _, earlier := range superseded {
+		erased.add(kv.Checkpoints, posKey(earlier.pos), r.get(kv.Checkpoints, posKey(earlier.pos)))
+		pieces, erased.attachments = append(pieces, earlier.snapshotChunks()...), append(erased.attachments, earlier.attachments()...)
+		r.dropCheckpoint(earlier)
+	}
+	k.Base, k.Erased = true, true
+	r.saveCheckpoint(k)
+	r.rebuildGraph(kept)
+	for _, h := range r.unnamed(slices.Values(pieces)) {
+		erased.add(kv.Chunks, h[:], r.readChunk(h))
+	}
+	r.storeInAttic(&erased)
+	r.dropChunks()
+	r.out.Scrub, r.unreviewed = true, true
+	r.advanced()
+	r.review()
+}

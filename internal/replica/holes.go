@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/records"
+)
+
+// A device that crossed a gap holds some revisions only as links. If that checkpoint stops being usable, as when
+// its author turns out to have been removed, those are holes: the head stays, but their contents are missing.
+// The device acknowledges none of them, warns on reads, and asks for each by its hash, as it would for a chunk.
+
+// holes is the revisions that are not stored, and that no usable checkpoint includes.
+type holes struct {
+	wanted  []format.Hash // edits and checkpoints
+	edits   map[format.Hash]format.Ref
+	highest map[format.DeviceID]uint64 // among the edits
+	digest  []byte                     // of the edits; nil if there are none
+}
+
+func (r *Replica) findHoles() {
+	r.holes = holes{}
+	unusable := r.unusableBases()
+	if unusable == nil {
+		return
+	}
+	found := holes{edits: map[format.Hash]format.Ref{}, highest: map[format.DeviceID]uint64{}}
+	covered, linked := parentsOf(r.active), parentsOf(unusable)
+	var hashes []format.Hash
+	for _, author := range r.graph.Authors() {
+		for l := range r.graph.Between(author, covered, linked) {
+			switch kind := l.Imprint.Kind(); {
+			case r.graph.Get(l.Hash) != nil:
+			case kind == format.Checkpoint && r.checkpoint(l.Hash) == nil:
+				found.wanted = append(found.wanted, l.Hash)
+			case kind == format.Edit:
+				found.wanted, hashes = append(found.wanted, l.Hash), append(hashes, l.Hash)
+				found.edits[l.Hash], found.highest[author] = l.Ref, max(found.highest[author], l.Seq)
+			}
+		}
+	}
+	if hashes != nil {
+		slices.SortFunc(hashes, format.Hash.Compare)
+		digest := format.Sum("holes", format.Encode(hashes)).Short()
+		found.digest = digest[:]
+	}
+	r.holes = found
+}
+
+func (r *Replica) unusableBases() []*checkpoint {
+	return r.checkpointsThat(func(k *checkpoint) bool { return k.Base && !slices.Contains(r.usable, k) })
+}
+
+// isHole reports whether a revision that the graph holds is wanted whole.
+func (r *Replica) isHole(rev *format.Revision) bool {
+	return r.holes.wanted != nil && r.missesChunk(rev.Hash) && r.graph.Get(rev.Hash) == nil
+}
+
+// fillHole stores a revision that has come in place of a chunk, and reports whether it was wanted.
+func (r *Replica) fillHole(m *Mail, data []byte) bool {
+	var signed format.Signed
+	if r.holes.wanted == nil || format.Decode(data, &signed) != nil {
+		return false
+	}
+	rev, err := format.ParseRevision(r.self.Vault, signed)
+	if err != nil || !r.graph.Holds(rev.Ref()) || !r.isHole(rev) {
+		return false
+	}
+	// Its hash is in the history already, so it needs nobody to vouch for it.
+	if err = r.authentic(r.roster, rev); err == nil && !rev.Whole() {
+		err = errBody
+	}
+	if err == nil {
+		err = r.attach(rev, false)
+	}
+	if err != nil {
+		m.refuse(err)
+	}
+	return err == nil
+}
+
+// holesAreForGood reports whether every peer has said that it holds the same history, with the same holes.
+func (r *Replica) holesAreForGood() bool {
+	frontier := r.graph.Frontier()
+	return !slices.ContainsFunc(r.peers, func(p *Peer) bool {
+		return p.Stated.Roster != r.roster.Digest || !slices.Equal(p.Frontier, frontier) || !slices.Equal(p.Stated.Holes, r.holes.digest)
+	})
+}
+
+// salvage lists as held what the unusable bases say of the holes. Nothing else may be left of those edits.
+func (r *Replica) salvage(state *records.State) {
+	inHole := func(o records.Origin) bool { return r.holes.edits[o.Rev] == refOf(o) }
+	for _, k := range r.unusableBases() {
+		if theirs, _, err := r.replay([]*checkpoint{k}, nil, r.applier()); err == nil {
+			state.Salvage(theirs, inHole)
+		}
+	}
+}

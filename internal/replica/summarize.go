@@ -1,0 +1,180 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/records"
+)
+
+// This file writes checkpoints.
+
+// checkpointDue reports whether this device should write a checkpoint, if it is unlocked.
+func (r *Replica) checkpointDue() bool {
+	return r.state.Purge != 0 || r.needsRepair() || r.longEnough() && r.myTurn()
+}
+
+// needsRepair reports whether a checkpoint will never be usable, and none supersedes it. It
+// may have been written for a purge, and peers that use it show other records.
+func (r *Replica) needsRepair() bool {
+	if len(r.usable) == len(r.checkpoints) {
+		return false
+	}
+	applies := r.applier()
+	return slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
+		if slices.Contains(r.usable, k) || !r.graph.Holds(k.Ref()) || !r.graph.HoldsAll(k.Parents) || r.supersededBy(r.active, k) {
+			return false
+		}
+		return k.Base || k.Verdict == refuted || !r.checkpointApplies(k, applies) || !r.roster.Get(k.Author).Paired()
+	})
+}
+
+// sinceCheckpoint returns how many revisions have come since the last usable checkpoint, and how many call for another.
+func (r *Replica) sinceCheckpoint() (count, enough int) {
+	var last history.Node
+	for _, k := range r.active {
+		if n := r.graph.Get(k.Hash); n != nil {
+			last.Pos = max(last.Pos, n.Pos)
+		}
+	}
+	i, _ := slices.BinarySearchFunc(r.graph.Log(), &last, history.ByPos)
+	enough = r.cfg.CheckpointEvery
+	if r.records != nil && enough == checkpointEvery {
+		live, _, _ := r.records.Counts()
+		enough = max(enough, live)
+	}
+	return len(r.graph.Log()) - i, enough
+}
+
+func (r *Replica) longEnough() bool {
+	count, enough := r.sinceCheckpoint()
+	return count > enough
+}
+
+// myTurn makes one device write a checkpoint that is due by size, and not each that passes the threshold
+// while they are apart. It is the one that wrote last, once it has heard from the others and lacks nothing.
+func (r *Replica) myTurn() bool {
+	const overdue = 4 // A device that never hears from anyone must still bound its history.
+	if count, enough := r.sinceCheckpoint(); count > overdue*enough {
+		return r.graph.Log()[len(r.graph.Log())-1].Local
+	}
+	own := r.graph.Chain(r.id)
+	if len(own) == 0 || !r.informed() {
+		return false
+	}
+	mine := own[len(own)-1]
+	return !slices.ContainsFunc(r.peers, func(p *Peer) bool {
+		theirs := r.graph.Chain(p.ID)
+		if r.MustFetchFrom(p) || len(theirs) == 0 {
+			return r.MustFetchFrom(p)
+		}
+		// Clocks order only revisions that were written apart.
+		last := theirs[len(theirs)-1]
+		wroteAfterSeeing := last.Pos > mine.Pos && slices.Contains(last.Parents, mine.Ref)
+		return wroteAfterSeeing || last.Pos > mine.Pos && cmp.Or(cmp.Compare(last.Time, mine.Time), last.Hash.Compare(mine.Hash)) > 0
+	})
+}
+
+// WriteCheckpoint signs a snapshot of the records at the present frontier, if one is due and can be made.
+func (r *Replica) WriteCheckpoint() {
+	r.review()
+	// Whoever erases history on the strength of it must be able to get every attachment.
+	if r.writable() != nil || !r.checkpointDue() || r.state.Restored != 0 || r.HandingOver() || slices.ContainsFunc(r.incomplete, r.awaited) {
+		return
+	}
+	if r.holes.digest != nil && !r.holesAreForGood() {
+		return
+	}
+	if err := r.shareKeys(true); err != nil {
+		r.fail(err)
+		return
+	}
+	state, err := r.Records()
+	// How long is long enough depends on the number of records, which is known only now.
+	if err != nil || r.unreadable > 0 || state.Newer() || !r.checkpointDue() {
+		return
+	}
+	h, chunks := r.draftCheckpoint(state)
+	if len(h.Chunks) > format.MaxChunksPerCheckpoint || len(format.Encode(&h)) > format.MaxRevision-PartOverhead {
+		return
+	}
+	for _, id := range h.Chunks[:h.Op.Snapshot] {
+		if !r.hasChunk(id) {
+			r.storeChunk(id, chunks[id])
+		}
+	}
+	r.state.Purge = 0
+	_, err = r.write(r.asSelf(), h, nil)
+	r.fail(err)
+	r.review()
+}
+
+// draftCheckpoint returns a checkpoint's header, and the chunks of its snapshot that are new.
+func (r *Replica) draftCheckpoint(state *records.State) (format.Header, map[format.Hash][]byte) {
+	op, frontier := new(format.Op), r.graph.Frontier()
+	h := format.Header{Kind: format.Checkpoint, Parents: frontier, Op: op}
+	pieces, attachments := state.Pieces()
+	sealed, made := r.sealedPieces(), map[format.Hash][]byte{}
+	for _, piece := range pieces {
+		for part := range slices.Chunk(piece, format.ChunkSize) {
+			chunk, ok := sealed[sha256.Sum256(part)]
+			if !ok {
+				data := r.keys.Seal(r.cfg.Rand, *r.writeKey, r.snapshotContext(), part)
+				chunk = sealedPiece{sha256.Sum256(data), *r.writeKey}
+				made[chunk.id] = data
+			}
+			h.Chunks, op.Keys = append(h.Chunks, chunk.id), append(op.Keys, chunk.key)
+		}
+	}
+	slices.SortFunc(op.Keys, func(a, b format.KeyID) int { return bytes.Compare(a[:], b[:]) })
+	spine := r.graph.Spine(frontier, r.cfg.SpineSpan, func(history.Block, []byte) {})
+	op.Snapshot, op.Spine, op.Keys = len(h.Chunks), len(spine), slices.Compact(op.Keys)
+	h.Chunks = slices.Concat(h.Chunks, spine.Chunks(), attachments)
+	for _, t := range frontier {
+		sig, _ := r.signatureOf(t)
+		op.Signatures = append(op.Signatures, sig)
+	}
+	op.Applied = r.appliedTips(frontier)
+	for _, k := range r.checkpoints {
+		if k.Verdict == refuted && r.graph.Holds(k.Ref()) && !r.supersededBy(r.active, k) {
+			op.After = append(op.After, k.Hash)
+		}
+	}
+	return h, made
+}
+
+type sealedPiece struct {
+	id  format.Hash
+	key format.KeyID
+}
+
+// sealedPieces lists the chunks of the snapshots in use, by the hash of their plaintext. Peers have them already.
+func (r *Replica) sealedPieces() map[format.Hash]sealedPiece {
+	sealed := map[format.Hash]sealedPiece{}
+	for _, k := range r.active {
+		for _, id := range k.snapshotChunks() {
+			data := r.readChunk(id)
+			if plain, err := r.keys.Open(r.snapshotContext(), data); err == nil {
+				sealed[sha256.Sum256(plain)] = sealedPiece{id, format.KeyID(data)}
+			}
+		}
+	}
+	return sealed
+}
+
+// appliedTips lists, for each author of whom some edits are held, an empty reference and the tips of those that apply.
+func (r *Replica) appliedTips(frontier []format.Ref) (tips []format.Ref) {
+	for _, m := range r.roster.Members {
+		if m.Paired() || !r.editBetween(m.ID, m.Kept, frontier) {
+			continue
+		}
+		kept := slices.DeleteFunc(slices.Clone(m.Kept), func(t format.Ref) bool { return !r.graph.Holds(t) })
+		slices.SortFunc(kept, format.Ref.Compare)
+		tips = append(append(tips, format.Ref{Author: m.ID}), r.graph.Ends(slices.Compact(kept))...)
+	}
+	return tips
+}

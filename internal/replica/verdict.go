@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/records"
+)
+
+// An unlocked device that holds all that a checkpoint stands for merges it again. Honest devices cannot
+// differ, so on a mismatch it raises the alarm, goes on without that checkpoint, and writes one that supersedes it.
+
+// verdict is what this device has found a checkpoint to be.
+type verdict uint8
+
+const (
+	unchecked verdict = iota
+	accepted          // it matches the history, or there is nothing left to compare it with
+	refuted
+)
+
+var errCheckpoint = errors.New("a checkpoint that does not match the history")
+
+func (r *Replica) refute(k *checkpoint, accuse bool) {
+	k.Verdict, r.chores = refuted, true
+	r.saveCheckpoint(k)
+	r.reject(errCheckpoint)
+	if accuse {
+		r.Report(Finding{Kind: Disputed, Devices: []format.DeviceID{k.Author}})
+	}
+}
+
+// retryChecks follows a change to the keys at hand, or to which edits apply.
+func (r *Replica) retryChecks() {
+	for _, k := range r.checkpoints {
+		k.tried, r.unreviewed = false, true
+	}
+}
+
+// check gives a verdict on a checkpoint, unless a key is missing. r.usable must have those that came before it.
+func (r *Replica) check(k *checkpoint) {
+	applies := r.appliedBy(k).Has
+	theirs, _, err := r.replay([]*checkpoint{k}, nil, applies)
+	if r.err != nil {
+		return
+	}
+	if err != nil || !namesAttachments(k, theirs) {
+		r.refute(k, true)
+		return
+	}
+	inputs, edits, whole := r.inputsOf(k)
+	if whole {
+		ours, unreadable, err := r.replay(inputs, edits, applies)
+		if k.tried = err != nil || unreadable > 0 || ours.Newer(); k.tried {
+			return
+		}
+		switch {
+		case ours.AppliedDigest() == theirs.AppliedDigest():
+		case k.Op.After == nil:
+			r.refute(k, !r.mayRestOnFalsehood(k))
+			return
+		case !r.mayRestOnFalsehood(k):
+			// Either it or what it replaces is false. Replacing a replacement could go on for ever.
+			r.Report(Finding{Kind: Disputed, Devices: []format.DeviceID{k.Author}})
+		}
+	}
+	k.Verdict = accepted
+	r.saveCheckpoint(k)
+}
+
+// namesAttachments reports whether a checkpoint keeps alive every chunk that its snapshot needs.
+func namesAttachments(k *checkpoint, snapshot *records.State) bool {
+	return !slices.ContainsFunc(snapshot.Attachments(), func(h format.Hash) bool {
+		_, named := slices.BinarySearchFunc(k.attachments(), h, format.Hash.Compare)
+		return !named
+	})
+}
+
+// appliedBy returns the revisions that a checkpoint took as applied.
+func (r *Replica) appliedBy(k *checkpoint) history.Set {
+	unlisted := slices.DeleteFunc(slices.Clone(k.Parents), func(t format.Ref) bool {
+		return slices.ContainsFunc(k.Op.Applied, func(listed format.Ref) bool { return listed.Author == t.Author })
+	})
+	return r.graph.Under(append(unlisted, k.Op.Applied...))
+}
+
+// inputsOf returns the checkpoints and edits from which this device can merge a checkpoint's set, and whether they are all of it.
+func (r *Replica) inputsOf(k *checkpoint) (inputs []*checkpoint, edits []*history.Node, whole bool) {
+	inputs = r.latest(slices.DeleteFunc(slices.Clone(r.usable), func(earlier *checkpoint) bool {
+		appliedMore := func(t format.Ref) bool {
+			return r.editBetween(t.Author, k.applied(t.Author), earlier.applied(t.Author))
+		}
+		return slices.Contains(k.Op.After, earlier.Hash) || !r.supersedes(k, earlier) || slices.ContainsFunc(earlier.Parents, appliedMore)
+	}))
+	covered := parentsOf(inputs)
+	for _, author := range r.graph.Authors() {
+		for l := range r.graph.Between(author, covered, k.Parents) {
+			if l.Imprint.Kind() != format.Edit {
+				continue
+			}
+			n := r.graph.Get(l.Hash)
+			if n == nil {
+				return nil, nil, false
+			}
+			edits = append(edits, n)
+		}
+	}
+	return inputs, edits, true
+}
+
+// mayRestOnFalsehood reports whether a checkpoint's author may honestly have built on one that is false,
+// or have had to go on without some edits. Then a mismatch is no news, and not that author's fault.
+func (r *Replica) mayRestOnFalsehood(k *checkpoint) bool {
+	set, applies := r.setOf(k), r.applier()
+	return slices.ContainsFunc(r.checkpoints, func(earlier *checkpoint) bool {
+		if !set.Has(earlier.Ref()) || slices.Contains(k.Op.After, earlier.Hash) {
+			return false
+		}
+		return earlier.Verdict == refuted || earlier.Spine != nil && !r.checkpointApplies(earlier, applies)
+	})
+}

@@ -1,0 +1,46 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// The attic is the files in a vault's folder that hold erased history, sealed to the paper key.
+const atticPrefix = "attic-"
+
+// AddToAttic makes an attic file whole and durable.
+func (f *Folder) AddToAttic(name string, data []byte) error {
+	return f.write(atticPrefix+name, func(file *os.File) error {
+		_, err := file.Write(data)
+		return err
+	})
+}
+
+// Attic lists the names of the attic's files, oldest first.
+func (f *Folder) Attic() (names []string, err error) {
+	entries, err := os.ReadDir(f.dir)
+	for _, e := range entries {
+		if name, ok := strings.CutPrefix(e.Name(), atticPrefix); ok {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
+// ReadAttic returns the contents of an attic file.
+func (f *Folder) ReadAttic(name string) ([]byte, error) {
+	return os.ReadFile(f.path(atticPrefix + filepath.Base(name)))
+}
+
+// RemoveFromAttic deletes attic files, if they are there.
+func (f *Folder) RemoveFromAttic(names ...string) (err error) {
+	for _, name := range names {
+		if e := os.Remove(f.path(atticPrefix + filepath.Base(name))); !errors.Is(e, fs.ErrNotExist) {
+			err = errors.Join(err, e)
+		}
+	}
+	return err
+}
