@@ -125,15 +125,19 @@ func (h *handing) trusts(e *estate, author format.DeviceID) bool {
 	return h.roster.Get(author).Paired()
 }
 
-// applies reports whether an orphan takes effect, or else is held.
+// applies reports whether an orphan's copy takes effect, or else is held.
 func (h *handing) applies(o *orphan) bool {
 	e := h.estateOf(o)
+	stillPaired := slices.ContainsFunc(e.Lineage, func(id format.DeviceID) bool { return h.roster.Get(id).Paired() })
 	switch {
 	case o.Held || o.Doubtful:
 		return false
 	case o.Source == fromVersion1:
 		author := h.roster.Get(o.Ref.Author)
 		return !o.Inherited || !h.hasRevision(o.Ref) && (author == nil || author.Removals == nil)
+	case stillPaired && slices.Contains(e.Lineage, o.Ref.Author):
+		// Its removal may be on its way. That would hold the original, but has no say over a copy.
+		return false
 	case o.Source == fromSnapshot:
 		// Only the snapshots' signers, and the store, say who wrote it.
 		distrusted := func(id format.DeviceID) bool { return !h.trusts(e, id) }
@@ -143,19 +147,21 @@ func (h *handing) applies(o *orphan) bool {
 }
 
 // attachOriginals stores, as they are, the revisions of paired devices whose parents the vault has. A
-// removal that is still on its way then judges them like any other. The store's own acts stay out.
+// removal that is still on its way then judges them like any other. The store's own decisions on
+// members and servers stay out, and so does all that descends from them.
 func (h *handing) attachOriginals() {
 	defer h.enact()
 	for i := range h.orphans {
 		o := &h.orphans[i]
-		if o.Signed == nil || h.graph.Holds(o.Ref) || !h.roster.Get(o.Ref.Author).Paired() || !h.applies(o) {
+		if o.Signed == nil || h.graph.Holds(o.Ref) || !h.roster.Get(o.Ref.Author).Paired() || !h.trusts(h.estateOf(o), o.Ref.Author) {
 			continue
 		}
 		rev, err := format.ParseRevision(h.self.Vault, format.Signed{Header: o.Signed.Header, Sig: o.Signed.Sig, Body: o.Body})
 		if err != nil || !h.graph.HoldsAll(rev.Parents) || h.authentic(h.roster, rev) != nil {
 			continue
 		}
-		if ownAct := !o.isEdit() && slices.Contains(h.estateOf(o).Lineage, rev.Author); ownAct && rev.Kind != format.Keys {
+		harmless := slices.Contains([]format.Kind{format.Edit, format.Keys, format.Evidence, format.HandOver}, rev.Kind)
+		if !harmless && slices.Contains(h.estateOf(o).Lineage, rev.Author) {
 			continue
 		}
 		if h.attach(rev, false) == nil && o.isEdit() {
