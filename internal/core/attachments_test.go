@@ -41,8 +41,10 @@ func withholdAttachments(t *testing.T, random *rand.Rand) {
 		case op == 6:
 			d[i] = m.copy()
 		case op == 7:
-			r.elapsed += 8 * 24 * time.Hour
-			m.flush()
+			for range 8 {
+				r.elapsed += 24 * time.Hour
+				m.flush()
+			}
 		case op == 8 && unreadable == nil && len(d) > 2 && i < len(d)-1 && step%3 == 0:
 			r.ok(m.Remove(d[len(d)-1].ID()))
 			d = d[:len(d)-1]

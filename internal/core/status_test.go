@@ -55,8 +55,10 @@ func TestCheckpointTakenWhileLockedLeavesConflictsUncounted(t *testing.T) {
 	meet(d[:2]...)
 	d[0].purge("other")
 	meet(d[:2]...)
-	r.elapsed += 8 * 24 * time.Hour
-	meet(d[:2]...)
+	for range 8 {
+		r.elapsed += 24 * time.Hour
+		meet(d[:2]...)
+	}
 	if d[0].Status().Conflicts != 1 || d[0].Graph().Floor(d[1].ID()) == 0 {
 		t.Fatal("the conflict was meant to lie under a checkpoint")
 	}

@@ -35,9 +35,10 @@ func statement() *format.SignedStatement {
 func TestBytesArePinned(t *testing.T) {
 	for _, c := range []struct{ name, got, want string }{
 		{"device ID", id.String(), "73dffed396ac270c885e49a35a509c0c"},
-		{"header", hex.EncodeToString(edit("a").Raw.Header), "0188095073dffed396ac270c885e49a35a509c0c0381835073dffed396ac270c885e49a35a509c0c02582002000000000000000000000000000000000000000000000000000000000000001b000001a3185c50005820ca978112ca1bbdcafac231b39a23dc4da786eff8147c4e72b9807785afee48bbf6f6"},
-		{"revision hash", edit("a").Hash.String(), "2ff867b6ffb9e18017a707d0960ab17ddd1c45bd3fc364c4822a8ba26c12a9f0"},
-		{"statement hash", statement().Hash.String(), "e37b44fae95d2e143c7786755a81eaa0839b08e782d557594c43c702955801c7"},
+		{"header", hex.EncodeToString(edit("a").Raw.Header), "0288095073dffed396ac270c885e49a35a509c0c0381835073dffed396ac270c885e49a35a509c0c02582002000000000000000000000000000000000000000000000000000000000000001b000001a3185c50005820ca978112ca1bbdcafac231b39a23dc4da786eff8147c4e72b9807785afee48bbf6f6"},
+		{"revision hash", edit("a").Hash.String(), "74883d7c18c57f8505deac92349c5257b1254957598be533b166b7e1c7b9b6b3"},
+		{"revision hash of version 1", first(edit("a")).Hash.String(), "2ff867b6ffb9e18017a707d0960ab17ddd1c45bd3fc364c4822a8ba26c12a9f0"},
+		{"statement hash", statement().Hash.String(), "5e00c9f085fa60f8c5699bb152af770ac1e26a5643f46071575b4523bf90657a"},
 	} {
 		if c.got != c.want {
 			t.Errorf("%s is %s", c.name, c.got)
@@ -85,19 +86,63 @@ func TestMisshapenRevisionsAreRefused(t *testing.T) {
 	}
 }
 
+// first returns a revision as version 1 signed it.
+func first(r *format.Revision) *format.Revision {
+	signed := r.Raw
+	signed.Header = append([]byte{1}, signed.Header[1:]...)
+	r, err := format.ParseRevision(vault, signed)
+	if err != nil {
+		panic(err)
+	}
+	r.Raw.Sig = device.Author.Sign(r.Hash)
+	return r
+}
+
+// proof returns a proof of version 1.
 func proof(a, b *format.Revision) []byte {
-	return (&format.Proof{Vault: vault, Author: device.Identity, Revisions: []format.Signed{a.Raw, b.Raw}}).Marshal()
+	data := (&format.Proof{Vault: vault, Author: device.Identity, Revisions: []format.Signed{a.Raw, b.Raw}}).Marshal()
+	return append([]byte{1}, data[1:]...)
+}
+
+func branches(a, b *format.Revision) []byte {
+	p := format.Proof{Vault: vault, Author: device.Identity}
+	for _, r := range []*format.Revision{a, b} {
+		p.Branches = append(p.Branches, format.Branch{Links: format.PackLinks([]format.Link{r.Link()}), Sig: r.Raw.Sig})
+	}
+	return p.Marshal()
 }
 
 func TestProofNeedsTwoDifferentRevisions(t *testing.T) {
-	if _, err := format.VerifyProof(proof(edit("a"), edit("b"))); err != nil {
-		t.Error(err)
+	for version, c := range map[int]struct {
+		edit  func(string) *format.Revision
+		proof func(a, b *format.Revision) []byte
+	}{1: {func(body string) *format.Revision { return first(edit(body)) }, proof}, 2: {edit, branches}} {
+		if _, err := format.VerifyProof(c.proof(c.edit("a"), c.edit("b"))); err != nil {
+			t.Errorf("version %d: %v", version, err)
+		}
+		forged := c.edit("b")
+		forged.Raw.Sig[0] ^= 1
+		for _, second := range []*format.Revision{c.edit("a"), forged} {
+			if _, err := format.VerifyProof(c.proof(c.edit("a"), second)); err == nil {
+				t.Errorf("version %d: an honest device is convicted", version)
+			}
+		}
 	}
-	forged := edit("b")
-	forged.Raw.Sig[0] ^= 1
-	for _, second := range []*format.Revision{edit("a"), forged} {
-		if _, err := format.VerifyProof(proof(edit("a"), second)); err == nil {
-			t.Error("an honest device is convicted")
+	// A device's chain starts again in version 2, so one number in each version is no fork.
+	if _, err := format.VerifyProof(proof(first(edit("a")), edit("b"))); err == nil {
+		t.Error("an upgraded device is convicted")
+	}
+}
+
+func TestABranchMustLeadToItsSignature(t *testing.T) {
+	signed := format.NewRevision(vault, format.Header{Kind: format.Edit, Author: id, Seq: 4, Parents: []format.Ref{edit("a").Ref()}}, nil, device.Author.Sign)
+	for start, holds := range map[string]bool{"a": true, "invented": false} {
+		p := format.Proof{Author: device.Identity, Branches: []format.Branch{
+			{Links: format.PackLinks([]format.Link{edit(start).Link(), signed.Link()}), Sig: signed.Raw.Sig},
+			{Links: format.PackLinks([]format.Link{edit("b").Link()}), Sig: edit("b").Raw.Sig},
+		}}
+		if _, err := format.VerifyProof(p.Marshal()); (err == nil) != holds {
+			t.Errorf("from %q: %v", start, err)
 		}
 	}
 }
@@ -106,12 +151,13 @@ func TestProofNeedsTwoDifferentRevisions(t *testing.T) {
 func checkpoint(from uint64, steps ...format.Step) *format.Revision {
 	h := format.Header{Kind: format.Checkpoint, Author: id, Seq: 5, Parents: []format.Ref{{Author: id, Seq: 4, Hash: format.Hash{4}}}, Chunks: []format.Hash{{1}}}
 	h.Op = &format.Op{Snapshot: 1, Trails: format.Trails{{Author: id, From: from, Steps: steps}}}
-	return format.NewRevision(vault, h, nil, device.Author.Sign)
+	return first(format.NewRevision(vault, h, nil, device.Author.Sign))
 }
 
 func TestCheckpointProvesABranchThatItLeavesOut(t *testing.T) {
+	edit := func(body string) *format.Revision { return first(edit(body)) }
 	listed := edit("a").Ref().Step()
-	later := format.NewRevision(vault, format.Header{Kind: format.Edit, Author: id, Seq: 6, Parents: []format.Ref{checkpoint(3, listed).Ref()}}, nil, device.Author.Sign)
+	later := first(format.NewRevision(vault, format.Header{Kind: format.Edit, Author: id, Seq: 6, Parents: []format.Ref{checkpoint(3, listed).Ref()}}, nil, device.Author.Sign))
 	for name, c := range map[string]struct {
 		proof []byte
 		holds bool

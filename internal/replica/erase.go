@@ -65,12 +65,10 @@ func (r *Replica) informed() bool {
 	return heard && !slices.ContainsFunc(r.peers, r.lacksActsOf)
 }
 
-// aloneUnder reports whether a checkpoint includes an edit of this device's that no peer has acknowledged.
+// aloneUnder reports whether a checkpoint includes an edit of this device's that no peer holds. Its attachments
+// do not matter here, since the checkpoint keeps those.
 func (r *Replica) aloneUnder(k *checkpoint) bool {
-	acknowledged, cover := r.acknowledger(r.id), r.graph.Cover(r.id, k.Parents, history.Proved)
-	return slices.ContainsFunc(r.graph.Chain(r.id), func(n *history.Node) bool {
-		return n.Kind == format.Edit && cover.Has(n) && !acknowledged(n)
-	})
+	return r.editBetween(r.id, r.vouchingTips(r.id, func(*Peer) bool { return true }), k.Parents)
 }
 
 // eraseTo moves to the attic what a checkpoint stands for, and the checkpoints that it supersedes.
