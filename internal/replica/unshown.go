@@ -81,11 +81,12 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 		for _, b := range a.Op.Brought {
 			held += int(b.Held)
 		}
-		if held == 0 || answered[a.Hash] {
+		// The act can arrive ahead of the copies that it counts, and must not be answered without them.
+		arrived := r.graph.Holds(a.Ref())
+		if held == 0 || answered[a.Hash] || !arrived && !r.roster.Get(a.Author).Paired() {
 			continue
 		}
-		// The act can arrive ahead of the copies that it counts, and must not be answered without them.
-		if count += held; r.graph.Holds(a.Ref()) && len(settle.After) < format.MaxMembers {
+		if count += held; arrived && len(settle.After) < format.MaxMembers {
 			settle.After = append(settle.After, a.Hash)
 		}
 	}
