@@ -48,6 +48,26 @@ func parseSince(text string) (time.Time, error) {
 	return time.Time{}, usagef("--since %q is neither a duration nor a date", text)
 }
 
+// devicesOf returns the IDs of the devices that --device names, or none if it is not given.
+func (a *app) devicesOf(f logFilter) (ids []string, err error) {
+	if f.device == "" {
+		return nil, nil
+	}
+	status, err := ask(a, daemon.Status)
+	if err != nil {
+		return nil, err
+	}
+	for _, d := range status.Devices {
+		if f.names(d.Name, d.ID) {
+			ids = append(ids, d.ID)
+		}
+	}
+	if ids == nil {
+		return nil, withHint(fmt.Errorf("device %q: %w", f.device, keystead.ErrNotFound), "`keystead devices` lists them")
+	}
+	return ids, nil
+}
+
 // changes returns the newest entries of the log that pass the filter; all of them if limit is 0.
 func (a *app) changes(f logFilter, limit int) ([]keystead.LogEntry, error) {
 	if f.empty() {
@@ -57,14 +77,8 @@ func (a *app) changes(f logFilter, limit int) ([]keystead.LogEntry, error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.device != "" {
-		status, err := ask(a, daemon.Status)
-		if err != nil {
-			return nil, err
-		}
-		if !slices.ContainsFunc(status.Devices, func(d keystead.Device) bool { return f.names(d.Name, d.ID) }) {
-			return nil, withHint(fmt.Errorf("device %q: %w", f.device, keystead.ErrNotFound), "`keystead devices` lists them")
-		}
+	if _, err := a.devicesOf(f); err != nil {
+		return nil, err
 	}
 	entries, err := call(a, daemon.Log, 0)
 	entries = slices.DeleteFunc(entries, func(e keystead.LogEntry) bool {
@@ -97,8 +111,11 @@ func (a *app) logCmd() *cobra.Command {
 
 func (a *app) undoCmd() *cobra.Command {
 	var filter logFilter
-	var yes bool
+	var yes, paper bool
 	cmd := a.command("undo [EDIT...]", "Revert changes from the log, by ID or by device and time", 0, many, func(args []string) error {
+		if paper {
+			return a.unpurge(args, filter, yes)
+		}
 		if filter.empty() == (len(args) == 0) {
 			return usagef("give either IDs from `keystead log`, or --device or --since")
 		}
@@ -126,6 +143,12 @@ func (a *app) undoCmd() *cobra.Command {
 		}
 		return save(a, daemon.Undo, edits, "undo", "undid "+count(len(edits), "edit"))
 	})
+	cmd.Long = `Revert changes from the log, by ID or by device and time.
+
+With --paper, bring back records that were purged in the last 30 days, or those of
+them whose paths are given. The paper key is read from a prompt or stdin. With
+--since, they come back as they were before that time.`
+	cmd.Flags().BoolVar(&paper, "paper", false, "bring back purged records with the paper key")
 	filter.register(cmd)
 	yesFlag(cmd, &yes)
 	return cmd
@@ -157,21 +180,4 @@ func (a *app) trashCmd() *cobra.Command {
 	yesFlag(empty, &yes)
 	cmd.AddCommand(empty)
 	return cmd
-}
-
-func (a *app) purgeCmd() *cobra.Command {
-	var yes bool
-	cmd := a.pathCommand("purge PATH...", "Erase records and their history for good, on every device", 1, many, func(paths []string) error {
-		records := count(len(paths), "record")
-		if err := a.confirmPurge(yes, records); err != nil {
-			return err
-		}
-		return save(a, daemon.Purge, paths, "purge", "purged "+records)
-	})
-	yesFlag(cmd, &yes)
-	return cmd
-}
-
-func (a *app) confirmPurge(yes bool, what string) error {
-	return a.confirm(yes, "Erase %s, history too, on every device? This cannot be undone.", what)
 }

@@ -73,11 +73,8 @@ func (a *app) recoverCmd() *cobra.Command {
 			})
 			return vault, err
 		})
-		if errors.Is(err, keystead.ErrPassphrase) {
-			err = withHint(err, "the paper key is the words that `keystead init` printed for this vault")
-		}
 		if err != nil {
-			return fmt.Errorf("recover: %w", err)
+			return fmt.Errorf("recover: %w", hintPaperKey(err))
 		}
 		a.say("recovered the vault as %q", r.Name)
 		if keepOthers {
@@ -97,6 +94,13 @@ and a new passphrase.`
 	cmd.Flags().BoolVar(&keepOthers, "keep-others", false, "leave the other devices paired, as after a forgotten passphrase")
 	yesFlag(cmd, &yes)
 	return cmd
+}
+
+func hintPaperKey(err error) error {
+	if errors.Is(err, keystead.ErrPassphrase) {
+		return withHint(err, "the paper key is the words that `keystead init` printed for this vault")
+	}
+	return err
 }
 
 // readPaperKey takes the words from a prompt, or from stdin on any number of lines.

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/bits"
 	"os"
 	"slices"
@@ -56,8 +57,15 @@ func (a *app) status() (keystead.Status, error) {
 func (a *app) printStatusJSON(s keystead.Status) error {
 	return a.printJSON(struct {
 		keystead.Status
-		Daemon bool `json:"daemon"`
-	}{s, a.client.ViaDaemon()})
+		Daemon     bool `json:"daemon"`
+		ErasedDays int  `json:"erased_days"`
+	}{s, a.client.ViaDaemon(), a.erasedDays()})
+}
+
+// erasedDays returns for how many more days the paper key can bring back something erased.
+func (a *app) erasedDays() int {
+	left, _ := ask(a, daemon.ErasedFor) // The status has just been read the same way.
+	return int(math.Ceil(left.Hours() / 24))
 }
 
 func (a *app) printStatus(s keystead.Status) {
@@ -70,6 +78,9 @@ func (a *app) printStatus(s keystead.Status) {
 	a.line("head:       %s (%s)", s.Fingerprint, shortID(s.Head))
 	a.line("local-only: %s", count(s.LocalOnly, "edit"))
 	a.printChores(s)
+	if days := a.erasedDays(); days > 0 {
+		a.line("erased:     old and purged values stay here for %s more, sealed to the paper key (`keystead undo --paper`, `keystead purge --now`)", count(days, "day"))
+	}
 	a.line("")
 	a.printDevices(s)
 	if len(s.Paths) > 0 {

@@ -12,7 +12,7 @@ import (
 // PieceSize is the size past which a snapshot's piece is split in two, by the next bit of its records'
 // IDs. A vault that would need more than about maxPieces has larger ones.
 const (
-	PieceSize = 48 << 10
+	PieceSize = 24 << 10
 	maxPieces = 1024
 )
 

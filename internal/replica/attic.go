@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -25,7 +26,11 @@ type AtticFile struct {
 
 const atticTime = "20060102T150405Z"
 
-var atticKey = []byte("attic")
+var (
+	atticKey = []byte("attic")
+	// finalKey holds the log's position when the owner last made purges final.
+	finalKey = []byte("final")
+)
 
 // atticEntry is what the store remembers of an AtticFile.
 type atticEntry struct {
@@ -122,8 +127,22 @@ func (r *Replica) AtticLasts() time.Duration {
 	return max(AtticFor-r.ageOf(r.attic[len(r.attic)-1].Age), time.Minute)
 }
 
-// EmptyAttic makes all erasures on this device final.
-func (r *Replica) EmptyAttic() { r.dropFromAttic(len(r.attic)) }
+// EmptyAttic makes all purges so far final on this device, also those whose history it has yet to erase.
+func (r *Replica) EmptyAttic() {
+	r.dropFromAttic(len(r.attic))
+	r.put(kv.Meta, finalKey, posKey(r.state.Pos))
+}
+
+// isFinal returns the test of whether what is stored at a position must not go to the attic.
+func (r *Replica) isFinal() func(pos uint64) bool {
+	upTo, ok := r.pending[cell{kv.Meta, string(finalKey)}]
+	if !ok {
+		var err error
+		upTo, err = r.cfg.Disk.Get(kv.Meta, finalKey)
+		r.fail(err)
+	}
+	return func(pos uint64) bool { return bytes.Compare(posKey(pos), upTo) <= 0 }
+}
 
 func (r *Replica) expireAttic() {
 	expired := 0

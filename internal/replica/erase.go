@@ -76,12 +76,16 @@ func (r *Replica) eraseTo(k *checkpoint) {
 	set, superseded := r.setOf(k), r.checkpointsThat(func(earlier *checkpoint) bool { return r.supersedes(k, earlier) })
 	var kept []*history.Node
 	var erased erasure
+	final := r.isFinal()
 	for _, n := range r.graph.Log() {
 		switch {
 		case !set.Has(n.Ref):
 			kept = append(kept, n)
 		case n.Kind.IsAct():
 			r.put(kv.Log, posKey(n.Pos), nil) // The act itself stays.
+		case final(n.Pos):
+			r.put(kv.Log, posKey(n.Pos), nil)
+			r.put(kv.Bodies, posKey(n.Pos), nil)
 		default:
 			r.erase(&erased, kv.Log, posKey(n.Pos))
 			r.erase(&erased, kv.Bodies, posKey(n.Pos))
@@ -92,8 +96,10 @@ func (r *Replica) eraseTo(k *checkpoint) {
 	}
 	var pieces []format.Hash
 	for _, earlier := range superseded {
-		erased.add(kv.Checkpoints, posKey(earlier.pos), r.get(kv.Checkpoints, posKey(earlier.pos)))
-		pieces, erased.attachments = append(pieces, earlier.snapshotChunks()...), append(erased.attachments, earlier.attachments()...)
+		if !final(earlier.pos) {
+			erased.add(kv.Checkpoints, posKey(earlier.pos), r.get(kv.Checkpoints, posKey(earlier.pos)))
+			pieces, erased.attachments = append(pieces, earlier.snapshotChunks()...), append(erased.attachments, earlier.attachments()...)
+		}
 		r.dropCheckpoint(earlier)
 	}
 	k.Base, k.Erased = true, true

@@ -44,3 +44,14 @@ func (f *Folder) RemoveFromAttic(names ...string) (err error) {
 	}
 	return err
 }
+
+// RemoveKept deletes the earlier stores and backups that have been set aside, however young.
+func (f *Folder) RemoveKept() error {
+	entries, err := os.ReadDir(f.dir)
+	for _, e := range entries {
+		if strings.HasPrefix(e.Name(), keptPrefix) {
+			err = errors.Join(err, os.Remove(f.path(e.Name())))
+		}
+	}
+	return err
+}

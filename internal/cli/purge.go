@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/daemon"
+)
+
+func (a *app) purgeCmd() *cobra.Command {
+	var yes, now bool
+	cmd := a.pathCommand("purge [PATH...]", "Erase records and their history, on every device", 0, many, func(paths []string) error {
+		if len(paths) == 0 && !now {
+			return usagef("give the paths to purge, or --now")
+		}
+		if len(paths) > 0 {
+			records := count(len(paths), "record")
+			if err := a.confirmPurge(yes, records); err != nil {
+				return err
+			}
+			if err := save(a, daemon.Purge, paths, "purge", "purged "+records); err != nil {
+				return err
+			}
+		}
+		if !now {
+			a.say("for 30 days, `keystead undo --paper` can undo this with the paper key; `keystead purge --now` ends that on one device")
+			return nil
+		}
+		if err := a.confirm(yes, "Make every purge so far final on this device? Not even the paper key can undo one here then."); err != nil {
+			return err
+		}
+		if _, err := ask(a, daemon.ForgetPurged); err != nil {
+			return fmt.Errorf("purge: %w", err)
+		}
+		a.say("purges so far are final here; other devices keep a sealed copy for 30 days, unless you run `keystead purge --now` there too")
+		return nil
+	})
+	cmd.Long = `Erase records and their history, on every device.
+
+They leave every listing at once. A device erases them from its disk once all
+devices have the purge, or after seven days. So that a thief's purge can be
+undone, it then keeps a copy for 30 days that only the paper key opens.`
+	cmd.Flags().BoolVar(&now, "now", false, "also destroy this device's sealed copy of all that has been purged")
+	yesFlag(cmd, &yes)
+	return cmd
+}
+
+func (a *app) confirmPurge(yes bool, what string) error {
+	return a.confirm(yes, "Erase %s, history too, on every device? Only the paper key can undo this, for 30 days.", what)
+}
+
+// unpurge is `undo --paper`.
+func (a *app) unpurge(paths []string, filter logFilter, yes bool) (err error) {
+	u := keystead.Unpurging{DryRun: true}
+	if len(paths) > 0 {
+		u.Paths = paths
+	}
+	if filter.device != "" && filter.since == "" {
+		return usagef("with --paper, --device needs --since")
+	}
+	if u.Since, err = parseSince(filter.since); err != nil {
+		return err
+	}
+	if u.Devices, err = a.devicesOf(filter); err != nil {
+		return err
+	}
+	if u.PaperKey, err = a.readPaperKey(); err != nil {
+		return err
+	}
+	found, err := call(a, daemon.Unpurge, u)
+	if err != nil {
+		return fmt.Errorf("undo: %w", hintPaperKey(err))
+	}
+	if len(found.Paths) == 0 {
+		return withHint(reword(keystead.ErrNotFound, "this device has no purged record to bring back"), "another of your devices may have it")
+	}
+	writeTable(os.Stderr, found.Paths, func(path string) []string { return []string{path} })
+	if err := a.confirm(yes, "Bring back %s?", count(len(found.Paths), "record")); err != nil {
+		return err
+	}
+	for _, path := range found.Incomplete {
+		a.warn("an attachment of %q never reached this device, and stays lost", path)
+	}
+	u.Paths, u.DryRun = found.Paths, false
+	done, err := call(a, daemon.Unpurge, u)
+	return a.reportEdit(done.Edit, err, "undo", "brought back "+count(len(done.Paths), "record"))
+}

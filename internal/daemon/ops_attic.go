@@ -1,0 +1,19 @@
+package daemon
+
+import (
+	"context"
+	"time"
+
+	"keystead.example/keystead"
+)
+
+// Operations on what has been purged.
+var (
+	Unpurge   = method("unpurge", (*keystead.Vault).Unpurge)
+	ErasedFor = define("erased-for", worksLocked, func(_ context.Context, s *session, _ None) (time.Duration, error) {
+		return s.vault.ErasedFor()
+	})
+	ForgetPurged = define("forget-purged", needsKeys, func(_ context.Context, s *session, _ None) (None, error) {
+		return None{}, s.vault.ForgetPurged()
+	})
+)
