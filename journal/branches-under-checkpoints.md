@@ -1,5 +1,7 @@
 # A checkpoint is a set, not a number
 
+**Decision.** Replaced by [exact-history.md](exact-history.md). What follows is how version 1 worked, and why.
+
 **Problem.** Nine simulated histories failed: an edit wrongly shown as synced, purged values back, one head with different
 records, a false alarm, and endless chatter. We had fixed 27 like them one at a time, and each fix brought others. Traced
 side by side, five had one cause.

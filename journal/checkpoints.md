@@ -1,5 +1,7 @@
 # Erasing history without stranding anyone
 
+**Decision.** Replaced by [exact-history.md](exact-history.md). What follows is how version 1 worked, and why.
+
 **Problem.** Start-up, disk and a first sync must follow the vault's size, not its age. A device that was away for a
 year, or restored from before the erasure, must still catch up and keep its edits, and nothing deleted may come back.
 The options were weighed on paper; the figures for the chosen one are in docs/performance.md.

@@ -1,0 +1,64 @@
+# Exact history
+
+**Decision.** A revision's hash is computed from a 21-byte imprint and its author's previous hashes, and devices keep the imprints
+for ever. What a checkpoint covers is therefore recomputed, not believed. A device uses a checkpoint at once, erases to it much
+later, and moves what it erases to an attic. [docs/history.md](../docs/history.md) has the rules. This replaces the trails, orphans and
+corrections of [checkpoints.md](checkpoints.md) and [branches-under-checkpoints.md](branches-under-checkpoints.md).
+
+## The problem, and how we knew
+
+Version 1 named a checkpoint's newest 8,192 revisions, and took older ones to be covered by their number. With default settings and
+the real programs, a review showed three results of that:
+
+- A laptop restored from a backup 8,400 edits old changed a password, which was shown as synced. It then vanished from every device.
+- With a purge on the copy, the purged value came back everywhere.
+- A device erased because one peer had. A removed phone could thus feed a dormant tablet a checkpoint, and the tablet's keep
+  made the thief's edits and purge apply on the remover.
+
+The simulator passed, because its checks excused forked authors whenever trails were short. Trails were also hearsay: we had
+closed four ways to frame a device through its own trail, one at a time.
+
+## Options
+
+Sizes are arithmetic from the encodings, for a million revisions.
+
+| Option | Exact | Can be faked | Kept for ever | Verdict |
+|---|---|---|---|---|
+| Longer trails | among honest devices | yes | 16 MB | keeps corrections and framing |
+| Every header | yes | no | 283 MB, and each checkpoint's header | a newcomer would download it all |
+| Spine, 20 bytes | yes | no | 20 MB | cannot tell an edit from an act |
+| **Spine, kind and 20 bytes** | yes | no | 21 MB | chosen |
+
+The kind byte was not in the design. Three rules need it: a checkpoint stays usable if only acts lie past a cut; only edits count
+as holes; and erased revisions that are not edits are not local-only, for which version 1 kept a counter for each identity.
+
+## Where the build left the design
+
+- **Spine chunks are never sent to a device that holds the set.** Cut by number and encoded in one way only, they come out the same on every
+  device. Sending the last chunk of each author with each checkpoint would have cost up to 43 kB an author.
+- **No list of inputs.** The design has a checker recompute a checkpoint from the inputs that it names. A liar would name one that never
+  arrives. The checker uses its own earlier checkpoints and edits instead, and compares only the values that apply.
+- **Pieces do not name who sealed them.** The checkpoint's signature covers each chunk's hash, so the author adds nothing as associated data.
+- **A hole is fetched as a chunk,** by its hash. The exchange needed no new message, and knows nothing of holes.
+- **A statement gives the highest hole, not the lowest.** With the lowest, one hole that nobody can fill would have stopped acknowledgements of all later edits.
+- **What an unusable snapshot says of a hole is listed as held.** The model dropped it. But a newcomer that acknowledged an edit by
+  crossing a gap may be its last holder, and that edit was shown as synced.
+- **The attic is files, not a table.** Each erasure rewrites the store to scrub it, so a table would have made that quadratic.
+- **Turns go to the device that wrote last.** Staggered thresholds do not work: after a merge the count passes several at once.
+
+## Wrong guesses
+
+- We let a device count a peer as confirming any checkpoint that the peer's own supersedes. Two unlocked devices then each replaced a
+  false checkpoint, and a locked one found only the false one confirmed by both, and erased to it. The scenario
+  `false-checkpoint-refuted` caught that. A checkpoint that a replacement names is now never erased to.
+- We kept version 1's rule that an edit must be acknowledged, attachments included, before its author erases it. Once a peer's erasing no
+  longer counted, a peer with a full disk held up a purge for ever. Only the revision has to be on a peer.
+- Pieces of up to 48 KiB made a purge and three syncs cost a phone 151 kB on a 1 Mbit/s link. At 24 KiB it was 71 kB. That is one run
+  each, with version 1's transfers.
+
+## What it costs
+
+A proof of a fork carries the links from the fork up to a signature, 21 bytes each: 176 kB for a branch 8,400 revisions old. A
+signature in each spine chunk would bound that, but an author can sign one hash in several ways, and the chunks would then differ between devices.
+
+A phone that is used once a week takes seven weeks to erase without an absent peer, since each sleep counts as a day.
