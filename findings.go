@@ -113,10 +113,8 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 			"Both sides' edits are kept and merged.", ""
 	case replica.Equivocation:
 		what = "The key of " + first + " signed two different histories. That device was restored from a backup or copied, or its key was stolen."
-		if f.Proof == nil && f.Confessed {
+		if f.Proof == nil {
 			what += " It says so itself; the proof follows once the second history has arrived."
-		} else if f.Proof == nil {
-			what += " Only another device's summary of the first history is left here, so there is no proof, and a false summary would look the same."
 		}
 		return what, "Every edit that reaches this device is kept, from either history, and the vault stays writable.",
 			"if you restored it, run `keystead renew` there; if you copied it, `keystead renew --keep-old` on the copy; if neither, `" + remove(0) + "`"
@@ -140,13 +138,18 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 			"Everything on this device is intact, but " + first + " may have edits that have not arrived.",
 			"run `keystead sync` on both, then compare the fingerprints in `keystead status`"
 	case replica.Contested:
+		if f.Detail == replica.LateKeep {
+			return first + " had erased its history before it heard that " + second + " was removed, so edits that " + second + " made after its removal may apply.",
+				"What they replaced is in each record's history, and the paper key brings back what they purged.",
+				"check `keystead log --device " + f.Devices[1].String()[:shortID] + "`, then use `keystead undo` and `keystead undo --paper`"
+		}
 		return first + " tried to remove " + second + " although it was being removed itself. One of them may be in a thief's hands.",
 			"No device has been wiped, and the paper key overrules both.",
 			"check `keystead devices`; if it lists a device that you do not hold, run `keystead recover` on one that you do"
 	case replica.Disputed:
-		return first + " signed a summary of the vault that does not match this device's history. That device is in other hands or was misled by one that is, or it was restored from a very old backup.",
-			"Nothing on this device is lost. Once unlocked it corrects the others, and any value that only they had is listed as held.",
-			"`keystead held`; if it is not in your hands, `" + remove(0) + "`"
+		return first + " signed a summary of the vault that does not match this device's history. That device is in other hands or was misled by one that is.",
+			"This device has erased nothing that the paper key cannot bring back for 30 days. Once unlocked, it corrects the others where it can.",
+			"if it is not in your hands, `" + remove(0) + "`; then `keystead undo --paper` lists any record that it hid"
 	case replica.Restored:
 		return "This device holds less than it once did. Its data was restored from a backup, or copied to a second machine.",
 			"Edits that had reached another device come back from it. Any that had not are missing here, so keep every other copy of this folder.",
