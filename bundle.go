@@ -1,6 +1,7 @@
 package keystead
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -28,7 +29,7 @@ func (v *Vault) WriteBundle(w io.Writer, all bool) error {
 // It works while locked.
 func (v *Vault) ReadBundle(r io.Reader) error {
 	began := false
-	return frames.Read(r, bundleKind, func(envelope []byte) error {
+	err := frames.Read(r, bundleKind, func(envelope []byte) error {
 		var refusal error
 		err := v.do(func(c *core.Core) error { refusal = c.Unbundle(envelope); return nil })
 		if unsaved, ok := errors.AsType[unsavedError](err); ok && began {
@@ -39,4 +40,6 @@ func (v *Vault) ReadBundle(r io.Reader) error {
 		}
 		return err
 	})
+	// A bundle of version 1 may end without an attachment that its edits were waiting for.
+	return cmp.Or(err, v.do((*core.Core).FinishOldLetters))
 }

@@ -15,7 +15,7 @@ import (
 // Finding is something that the device noticed about the history, a peer or a server.
 type Finding struct {
 	ID string `json:"id"`
-	// Kind is "diverged", "equivocation", "server-fault", "server-reset", "server-refusal", "stale" or "disputed";
+	// Kind is "diverged", "equivocation", "server-fault", "server-reset", "server-refusal", "stale", "outdated" or "disputed";
 	// or, about membership, "contested", "restored", "removed" or "membership".
 	Kind string `json:"kind"`
 	// Severity is "info", "warning" or "alarm".
@@ -137,6 +137,8 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 		return "Nothing fresh has come from " + first + " for a long time. It may be switched off, or every server may be hiding it.",
 			"Everything on this device is intact, but " + first + " may have edits that have not arrived.",
 			"run `keystead sync` on both, then compare the fingerprints in `keystead status`"
+	case replica.Outdated:
+		return outdatedWording(f, first, second, remove)
 	case replica.Contested:
 		if f.Detail == replica.LateKeep {
 			return first + " had erased its history before it heard that " + second + " was removed, so edits that " + second + " made after its removal may apply.",

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -167,13 +168,34 @@ func (r *release) same(got, name string) {
 	}
 }
 
+// sameStanding is same for all that an upgrade does not change. It gives the device a new
+// head, and a warning for each peer that has yet to be upgraded.
+func (r *release) sameStanding(d *device, name string) {
+	r.Helper()
+	head, warning := regexp.MustCompile(`(?m)^head .*\n`), regexp.MustCompile(`(?m)^finding \w+ outdated \[(\w+)\].*\n`)
+	got, want := r.standing(d), string(r.file("expected/"+name+".standing"))
+	var warned, peers []string
+	for _, match := range warning.FindAllStringSubmatch(got, -1) {
+		warned = append(warned, match[1])
+	}
+	if slices.Contains(releasePaired, name) {
+		peers = slices.DeleteFunc(slices.Sorted(slices.Values(releasePaired)), func(peer string) bool { return peer == name })
+	}
+	if slices.Sort(warned); !slices.Equal(warned, peers) {
+		r.Errorf("%s says to upgrade %v, want %v", name, warned, peers)
+	}
+	if got = warning.ReplaceAllString(got, ""); head.ReplaceAllString(got, "") != head.ReplaceAllString(want, "") {
+		r.Errorf("%s stands now as:\n%s\nThe release read:\n%s", name, got, want)
+	}
+}
+
 func TestReleaseFoldersOpenWhole(t *testing.T) {
 	for _, name := range append([]string{"lost"}, releasePaired...) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := unpackRelease(t, time.Hour)
 			d := r.open(name)
-			r.same(r.standing(d), name+".standing")
+			r.sameStanding(d, name)
 			r.ok(d.Unlock(passphrase))
 			r.same(r.contents(d), name+".contents")
 			r.reopen(d) // What this version has stored over it must read the same.

@@ -85,6 +85,9 @@ type Device struct {
 	// Current says that this device holds all that the peer held at LastHeard, and
 	// that LastHeard is within five minutes.
 	Current bool `json:"current"`
+	// NotUpgraded says that the peer may still run a release of format version 1, which
+	// reads nothing that this one writes, removals included.
+	NotUpgraded bool `json:"not_upgraded,omitempty"`
 	// Route is "direct", "relay", "mailbox", "bundle" or "none".
 	Route string `json:"route"`
 	// ClockSkew is how far the peer's clock is ahead, when that is over five minutes either way.
@@ -150,7 +153,7 @@ func (v *Vault) Status() (s Status, err error) {
 func (v *Vault) device(s replica.DeviceStatus) Device {
 	d := Device{
 		ID: s.ID.String(), Name: s.Name, Self: s.ID == v.core.ID(), State: deviceState(s.Member), AddedBy: v.deviceName(s.Admission.Author),
-		Behind: s.Behind, Ahead: s.Ahead, Current: s.Current, Route: s.Route, ClockSkew: s.Skew,
+		Behind: s.Behind, Ahead: s.Ahead, Current: s.Current, NotUpgraded: s.NotUpgraded, Route: s.Route, ClockSkew: s.Skew,
 	}
 	if s.Removals != nil {
 		d.RemovedBy = v.deviceName(s.Removals[0].Author)

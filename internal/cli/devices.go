@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -44,10 +46,25 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 		a.saved("removed %q", args[0])
 		a.say("The removal is pending until every other device has confirmed it; `keystead status` names those that have not.")
 		a.say("The removed device keeps what it already held. If it was stolen, change those passwords.")
+		a.warnUnprotected()
 		return nil
 	})
 	yesFlag(cmd, &yes)
 	return cmd
+}
+
+// warnUnprotected names the devices that cannot read a removal. The removal is saved even if this fails.
+func (a *app) warnUnprotected() {
+	status, _ := ask(a, daemon.Status)
+	var names []string
+	for _, d := range status.Devices {
+		if d.NotUpgraded {
+			names = append(names, strconv.Quote(d.Name))
+		}
+	}
+	if names != nil {
+		a.say("Unprotected until upgraded: %s. The removed device can still read and change what they hold.", strings.Join(names, ", "))
+	}
 }
 
 // passphraseFailure words a change that failed, and may have taken effect all the same.

@@ -109,6 +109,7 @@ type Opened struct {
 	Sender  format.PublicKey // proved only if Letter is set
 	Nonce   Nonce
 	Readers int
+	Version uint8 // not authenticated
 	Letter  []byte
 }
 
@@ -117,7 +118,7 @@ func (p *Post) Open(e []byte) (Opened, error) {
 	if len(e) < stanzasAt || len(e) > wire.MaxData {
 		return Opened{}, ErrOpen
 	}
-	if e[0] != format.Version {
+	if e[0] == 0 || e[0] > format.Version {
 		return Opened{}, errEnvelopeVersion
 	}
 	nonce, bodyAt := e[1:senderAt], stanzasAt+int(e[countAt])*sealedKey
@@ -130,7 +131,7 @@ func (p *Post) Open(e []byte) (Opened, error) {
 	if err != nil {
 		return Opened{}, ErrOpen
 	}
-	o := Opened{Sender: format.PublicKey(sender), Nonce: Nonce(nonce), Readers: int(e[countAt])}
+	o := Opened{Sender: format.PublicKey(sender), Nonce: Nonce(nonce), Readers: int(e[countAt]), Version: e[0]}
 	keys, err := p.pair(o.Sender)
 	if err != nil {
 		return Opened{}, err

@@ -32,7 +32,7 @@ const (
 func (k Kind) String() string {
 	names := [...]string{"genesis", "admit", "approve", "remove", "keep", "keys", "servers", "evidence", "edit", "checkpoint"}
 	if k < Genesis || k > Checkpoint {
-		return cmp.Or(map[Kind]string{HandOver: "hand-over", Settle: "settle"}[k], "unknown")
+		return cmp.Or(map[Kind]string{Seal: "seal", HandOver: "hand-over", Settle: "settle"}[k], "unknown")
 	}
 	return names[k-1]
 }
@@ -109,6 +109,10 @@ type Op struct {
 	Signatures []Signature `cbor:"18,keyasint,omitempty"`
 	// Keys lists the content keys that open a Checkpoint's snapshot.
 	Keys []KeyID `cbor:"19,keyasint,omitempty"`
+	// Packed is how many of a Seal's chunks are its pack. The next Snapshot are the snapshots of its bases.
+	Packed int `cbor:"20,keyasint,omitempty"`
+	// Summary is how many of a Checkpoint's snapshot chunks, at their end, say what it has seen of version 1.
+	Summary int `cbor:"21,keyasint,omitempty"`
 	// Late marks a Keep for what its signer stored only after the removal, and has erased the history under.
 	Late bool `cbor:"40,keyasint,omitempty"`
 
@@ -239,7 +243,7 @@ func CheckAhead(revisions []*Revision, author func(*Revision) *Identity) {
 }
 
 // ByLinkKey reports whether a locked device may sign this revision.
-func (h *Header) ByLinkKey() bool { return h.Kind == Keep || h.Kind == Evidence }
+func (h *Header) ByLinkKey() bool { return h.Kind == Keep || h.Kind == Evidence || h.Kind == Seal }
 
 // identify works out the revision's hash. The genesis is hashed with a zero vault, and its hash is the vault's ID.
 func (r *Revision) identify(vault Hash) {
@@ -298,7 +302,7 @@ func (r *Revision) validSize() bool {
 		return body == len(Hash{}) || body == 0
 	case Evidence:
 		return body == 0 && len(Encode(r.Op)) <= maxEvidence
-	case Admit, Approve, Keep, Keys, Checkpoint, HandOver, Settle:
+	case Admit, Approve, Keep, Keys, Checkpoint, Seal, HandOver, Settle:
 		return body == 0
 	default:
 		return true
@@ -313,6 +317,9 @@ func (r *Revision) validCheckpoint() bool {
 	if r.Version == 1 {
 		return validTrails(op.Trails)
 	}
+	if op.Summary < 0 || op.Summary >= op.Snapshot {
+		return false
+	}
 	return op.Spine > 0 && op.Spine <= len(r.Chunks)-op.Snapshot && len(op.Signatures) == len(r.Parents)
 }
 
@@ -321,6 +328,8 @@ func (h *Header) validOp() bool {
 	switch {
 	case h.Kind == Checkpoint:
 		return true
+	case h.Kind == Seal:
+		return h.validSeal()
 	case !h.Kind.IsAct():
 		return len(h.Chunks) <= MaxChunksPerEdit
 	case op == nil || len(h.Chunks) > 0 || op.Generation > MaxCount:

@@ -57,7 +57,7 @@ func Read(r io.Reader, kind string, take func(frame []byte) error) error {
 		return fmt.Errorf("this is not a Keystead %s", kind)
 	case err != nil:
 		return err
-	case head[len(want)] != format.Version:
+	case head[len(want)] == 0 || head[len(want)] > format.Version:
 		return fmt.Errorf("the %s has %w", kind, format.VersionError{Got: int(head[len(want)])})
 	}
 	for {

@@ -14,7 +14,9 @@ func FuzzRead(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var again bytes.Buffer
 		err := frames.Write(&again, "bundle", func(emit func([]byte) error) error { return frames.Read(bytes.NewReader(data), "bundle", emit) })
-		if err == nil && !bytes.HasPrefix(data, again.Bytes()) {
+		// A file of version 1 is written again with today's number.
+		today := bytes.Replace(data, []byte("bundle\n\x01"), []byte("bundle\n\x02"), 1)
+		if err == nil && !bytes.HasPrefix(data, again.Bytes()) && !bytes.HasPrefix(today, again.Bytes()) {
 			t.Fatalf("%q was read as %q", data, again.Bytes())
 		}
 	})

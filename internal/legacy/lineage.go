@@ -11,6 +11,9 @@ import (
 	"keystead.example/keystead/internal/format"
 )
 
+// Version is the version that this package reads.
+const Version = 1
+
 // name is all that a version-1 checkpoint keeps of an erased revision.
 type name struct {
 	author format.DeviceID
@@ -42,11 +45,13 @@ func (n name) compare(o name) int {
 // Lineage is what is known of the ancestry of version-1 revisions.
 type Lineage struct {
 	parents map[name][]name // empty for a revision whose parents are unknown
+	// edits are the revisions that are known to be edits, and the tips that stand for erased ones.
+	edits map[name]bool
 }
 
 // Trace gathers what seals and summaries show. Signed headers go before the word of a checkpoint.
 func Trace(seals []*Seal, summaries []*Summary) *Lineage {
-	l := &Lineage{map[name][]name{}}
+	l := &Lineage{map[name][]name{}, map[name]bool{}}
 	for _, s := range seals {
 		for _, rev := range s.Revisions {
 			l.Add(rev)
@@ -55,6 +60,9 @@ func Trace(seals []*Seal, summaries []*Summary) *Lineage {
 	for _, s := range summaries {
 		for n, parents := range s.parents {
 			l.learn(n, parents)
+		}
+		for _, n := range s.marked(merged) {
+			l.edits[n] = true
 		}
 	}
 	for _, s := range seals {
@@ -66,11 +74,19 @@ func Trace(seals []*Seal, summaries []*Summary) *Lineage {
 }
 
 // Add notes a revision's parents.
-func (l *Lineage) Add(rev *format.Revision) { l.learn(nameOf(rev.Ref()), namesOf(rev.Parents)) }
+func (l *Lineage) Add(rev *format.Revision) {
+	l.learn(nameOf(rev.Ref()), namesOf(rev.Parents))
+	if rev.Kind == format.Edit {
+		l.edits[nameOf(rev.Ref())] = true
+	}
+}
 
 // AddBase notes a checkpoint, and the revisions that it names.
 func (l *Lineage) AddBase(k *format.Revision) {
 	l.Add(k)
+	for _, tip := range k.Parents {
+		l.edits[nameOf(tip)] = true
+	}
 	for n, parents := range summarize(k).parents {
 		l.learn(n, parents)
 	}
@@ -86,6 +102,27 @@ func (l *Lineage) learn(n name, parents []name) {
 func (l *Lineage) Knows(r format.Ref) bool {
 	_, ok := l.parents[nameOf(r)]
 	return ok
+}
+
+// Names is Knows for a revision of which only the hash is known.
+func (l *Lineage) Names(h format.Hash) bool {
+	for n := range l.parents {
+		if n.digest == h.Short() {
+			return true
+		}
+	}
+	return false
+}
+
+// Edits returns an author's edits, ascending. Those that are erased count as one for each branch.
+func (l *Lineage) Edits(author format.DeviceID) (edits []format.Ref) {
+	for n := range l.edits {
+		if n.author == author {
+			edits = append(edits, n.ref())
+		}
+	}
+	slices.SortFunc(edits, format.Ref.Compare)
+	return edits
 }
 
 // Tips returns an author's revisions that none of its others is known to follow, ascending.

@@ -88,8 +88,21 @@ func gather(seals []*Seal, pick func(*Seal) []*format.Revision) (all []*format.R
 	return slices.CompactFunc(all, same)
 }
 
+// BasesIn and EditsIn return those of some seals, in order and once each.
+func BasesIn(seals []*Seal) []*format.Revision {
+	return gather(seals, func(s *Seal) []*format.Revision { return s.Bases })
+}
+
+func EditsIn(seals []*Seal) []*format.Revision {
+	return slices.DeleteFunc(revisionsIn(seals), func(rev *format.Revision) bool { return rev.Kind != format.Edit })
+}
+
+func revisionsIn(seals []*Seal) []*format.Revision {
+	return gather(seals, func(s *Seal) []*format.Revision { return s.Revisions })
+}
+
 func (m *Merged) addBases(in Sources, lineage *Lineage) {
-	all := gather(in.Seals, func(s *Seal) []*format.Revision { return s.Bases })
+	all := BasesIn(in.Seals)
 	sights := map[*format.Revision]*sight{}
 	for _, k := range all {
 		sights[k] = lineage.sight(summarize(k))
@@ -130,25 +143,19 @@ func (m *Merged) addBases(in Sources, lineage *Lineage) {
 
 // trusts reports whether a checkpoint applies as an edit would, and all that it took as applied still does.
 func (m *Merged) trusts(k *format.Revision) bool {
-	for author, cover := range m.covers {
-		if slices.ContainsFunc(AppliedIn(k, author), func(tip format.Ref) bool { return !cover.Has(tip) }) {
-			return false
-		}
-	}
-	return m.signedInTime(k.Ref())
+	return m.signedInTime(k.Ref()) && !slices.ContainsFunc(Applied(k), func(tip format.Ref) bool { return !m.signedInTime(tip) })
 }
 
-// AppliedIn returns the tips up to which a version-1 checkpoint took an author's edits as applied.
-func AppliedIn(k *format.Revision, author format.DeviceID) []format.Ref {
-	tips := k.Parents
-	if slices.ContainsFunc(k.Op.Applied, func(t format.Ref) bool { return t.Author == author }) {
-		tips = k.Op.Applied
-	}
-	return slices.DeleteFunc(slices.Clone(tips), func(t format.Ref) bool { return t.Author != author || t.Seq == 0 })
+// Applied returns the tips up to which a version-1 checkpoint took edits as applied.
+func Applied(k *format.Revision) []format.Ref {
+	unlisted := slices.DeleteFunc(slices.Clone(k.Parents), func(tip format.Ref) bool {
+		return slices.ContainsFunc(k.Op.Applied, func(listed format.Ref) bool { return listed.Author == tip.Author })
+	})
+	return slices.DeleteFunc(append(unlisted, k.Op.Applied...), func(tip format.Ref) bool { return tip.Seq == 0 })
 }
 
 func (m *Merged) addEdits(in Sources) {
-	for _, rev := range gather(in.Seals, func(s *Seal) []*format.Revision { return s.Revisions }) {
+	for _, rev := range revisionsIn(in.Seals) {
 		ref := rev.Ref()
 		if rev.Kind == format.Checkpoint {
 			isBase := func(s *Seal) bool {
@@ -170,7 +177,7 @@ func (m *Merged) addEdits(in Sources) {
 		m.Batches = append(m.Batches, records.Batch{
 			Origin: records.Origin{Author: rev.Author, Seq: rev.Seq, Rev: rev.Hash, Time: rev.Time},
 			Held:   !m.signedInTime(ref), Body: body,
-			Doubted: slices.ContainsFunc(m.sights, func(s *sight) bool { return m.doubts(s, ref) }),
+			Doubted: m.Doubts(ref),
 			// It writes an earlier edit again, which a snapshot may have seen purged.
 			Repeat: rev.Op != nil && rev.Op.Carries != nil && m.Seen(*rev.Op.Carries),
 		})
@@ -181,6 +188,14 @@ func (m *Merged) addEdits(in Sources) {
 // Seen reports whether one of the snapshots has merged a revision for certain.
 func (m *Merged) Seen(r format.Ref) bool {
 	return slices.ContainsFunc(m.sights, func(s *sight) bool { return s.names(r) })
+}
+
+// Has reports whether a revision is merged, from a snapshot or from a seal.
+func (m *Merged) Has(r format.Ref) bool { return m.Seen(r) || m.Summary.marks[nameOf(r)]&merged != 0 }
+
+// Doubts reports whether one of the snapshots may have merged a revision, and cannot tell.
+func (m *Merged) Doubts(r format.Ref) bool {
+	return slices.ContainsFunc(m.sights, func(s *sight) bool { return m.doubts(s, r) })
 }
 
 // Extend tells the base of a version-2 checkpoint what it has seen and lifted of version 1.

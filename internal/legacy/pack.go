@@ -16,7 +16,8 @@ type Seal struct {
 	Revisions []*format.Revision
 	// Bases are those of them that are checkpoints to which the device had erased its history.
 	Bases []*format.Revision
-	// Vouched says that the seal's signer is paired, or signed it before its removal.
+	// Signer is the revision that names the pack. Vouched says that it applies, as an edit would.
+	Signer  format.Ref
 	Vouched bool
 }
 
@@ -59,24 +60,47 @@ func byRef(a, b *format.Revision) int { return a.Ref().Compare(b.Ref()) }
 
 func same(a, b *format.Revision) bool { return a.Hash == b.Hash }
 
-// Attachments lists, once each, the chunks that the seal's edits and bases name: snapshots first.
-func (s *Seal) Attachments() (chunks []format.Hash) {
-	for _, k := range s.Bases {
+// Snapshots lists the chunks of the bases' snapshots, in the order of the pack.
+func (s *Seal) Snapshots() (chunks []format.Hash) {
+	for _, k := range slices.SortedFunc(slices.Values(s.Bases), byRef) {
 		chunks = append(chunks, SnapshotOf(k)...)
 	}
+	return chunks
+}
+
+// Attachments lists, once each, the other chunks that the edits and bases name.
+func (s *Seal) Attachments() (chunks []format.Hash) {
 	for _, rev := range s.Revisions {
 		if rev.Kind == format.Edit {
 			chunks = append(chunks, rev.Chunks...)
 		}
 	}
 	for _, k := range s.Bases {
-		chunks = append(chunks, k.Chunks...)
+		chunks = append(chunks, k.Chunks[k.Op.Snapshot:]...)
 	}
-	listed := map[format.Hash]bool{}
-	return slices.DeleteFunc(chunks, func(h format.Hash) bool {
-		defer func() { listed[h] = true }()
-		return listed[h]
-	})
+	slices.SortFunc(chunks, format.Hash.Compare)
+	return slices.Compact(chunks)
+}
+
+// Contents lists the edits and checkpoints, and the tips that the bases took as applied.
+func (s *Seal) Contents() (refs []format.Ref) {
+	for _, rev := range s.Revisions {
+		if rev.Kind == format.Edit || rev.Kind == format.Checkpoint {
+			refs = append(refs, rev.Ref())
+		}
+	}
+	for _, k := range s.Bases {
+		refs = append(refs, Applied(k)...)
+	}
+	return refs
+}
+
+// Size is about the size of the pack.
+func (s *Seal) Size() (size int) {
+	for _, rev := range s.Revisions {
+		size += rev.Raw.Size()
+	}
+	return size
 }
 
 // SnapshotOf returns the chunks of a version-1 checkpoint's snapshot.
@@ -94,13 +118,13 @@ type Reader struct {
 	// Identity returns a member's keys, or nil.
 	Identity func(format.DeviceID) *format.Identity
 
-	checked map[format.Hash]*format.Revision // by the hash of the item
+	checked map[format.Hash]bool // by the hash of the item
 }
 
 // Unpack is the inverse of Pack. It checks every signature, unless this device packed the seal itself.
 func (r *Reader) Unpack(chunks iter.Seq[[]byte], own bool) (*Seal, error) {
 	if r.checked == nil {
-		r.checked = map[format.Hash]*format.Revision{}
+		r.checked = map[format.Hash]bool{}
 	}
 	s := new(Seal)
 	var stream []byte
@@ -132,14 +156,14 @@ func (r *Reader) take(s *Seal, data []byte, own bool) error {
 		return err
 	}
 	sum := format.Hash(sha256.Sum256(data))
-	rev := r.checked[sum]
-	if rev == nil {
-		var err error
-		if rev, err = r.check(it.Signed, own); err != nil {
-			return err
-		}
-		r.checked[sum] = rev
+	rev, err := format.ParseRevision(r.Vault, it.Signed)
+	if err == nil && !own && !r.checked[sum] {
+		err = r.check(rev)
 	}
+	if err != nil {
+		return err
+	}
+	r.checked[sum] = true
 	// The order keeps a thief from filling memory with copies of one genuine revision.
 	if n := len(s.Revisions); n > 0 && byRef(s.Revisions[n-1], rev) >= 0 || it.Base && rev.Kind != format.Checkpoint {
 		return errPack
@@ -150,22 +174,15 @@ func (r *Reader) take(s *Seal, data []byte, own bool) error {
 	return nil
 }
 
-func (r *Reader) check(signed format.Signed, own bool) (*format.Revision, error) {
-	rev, err := format.ParseRevision(r.Vault, signed)
-	if err != nil || own {
-		return rev, err
-	}
+func (r *Reader) check(rev *format.Revision) error {
 	author := r.Identity(rev.Author)
 	switch {
-	case !IsOld(rev), rev.Kind == format.Edit && !rev.Whole(), rev.Kind != format.Edit && len(signed.Body) > 0:
-		return nil, errPack
+	case rev.Version != Version, rev.Kind == format.Edit && !rev.Whole(), rev.Kind != format.Edit && len(rev.Raw.Body) > 0:
+		return errPack
 	case author == nil:
-		return nil, ErrUnknownAuthor
+		return ErrUnknownAuthor
 	case !rev.SignedBy(author):
-		return nil, errPack
+		return errPack
 	}
-	return rev, nil
+	return nil
 }
-
-// IsOld reports whether a revision is of version 1.
-func IsOld(rev *format.Revision) bool { return rev.Raw.Header[0] == 1 }

@@ -83,7 +83,7 @@ func (s *Summary) Applied(author format.DeviceID) []format.Ref {
 		return s.Cuts[i].Tips
 	}
 	seen := slices.DeleteFunc(s.marked(merged|covered|doubted), func(n name) bool { return n.author != author })
-	return (&Lineage{s.parents}).tipsOf(seen)
+	return (&Lineage{parents: s.parents}).tipsOf(seen)
 }
 
 // The encoding of a Summary. An author's steps are split into runs, since the decoder bounds a list's length.

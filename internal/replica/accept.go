@@ -35,6 +35,8 @@ func (r *Replica) authentic(roster *membership.Roster, rev *format.Revision) err
 		return errUnknownAuthor
 	case !rev.SignedBy(author.Identity):
 		return errSignature
+	case rev.Version < roster.Paper.Admission.Version:
+		return errOldVersion
 	case rev.Kind == format.Genesis && rev.Hash != r.self.Vault:
 		return errForeign
 	case rev.Kind == format.Evidence && len(rev.Op.Fault.Receipts) > 0 && !rev.Op.Fault.Proved():
@@ -81,12 +83,21 @@ func (r *Replica) audit(acts []*format.Revision) error {
 
 // admissible checks a revision that a paired sender has delivered.
 func (r *Replica) admissible(m *Mail, rev *format.Revision) error {
+	// Only acts of version 1 still stand by themselves.
+	if rev.Version < format.Version && (!rev.Kind.IsAct() || !slices.Contains(m.acts, rev)) {
+		return errOldVersion
+	}
+	err := r.delivered(m, rev)
+	if err == nil && rev.Kind == format.Seal && !r.graph.Holds(rev.Ref()) {
+		err = r.checkSeal(rev.Author)
+	}
+	return err
+}
+
+// delivered is the part of admissible that holds for every version.
+func (r *Replica) delivered(m *Mail, rev *format.Revision) error {
 	if err := r.authentic(r.roster, rev); err != nil {
 		return err
-	}
-	// Only acts of version 1 still stand by themselves, and only in a vault that began with that version.
-	if rev.Version < format.Version && (r.acts[r.self.Vault].Version > rev.Version || !rev.Kind.IsAct() || !slices.Contains(m.acts, rev)) {
-		return errOldVersion
 	}
 	// A removal that reached its sender in a dismissal is passed on as it came.
 	if !rev.Whole() && (rev.Kind != format.Remove || len(rev.Raw.Body) > 0 || !slices.Contains(m.acts, rev)) {
@@ -164,6 +175,9 @@ func (r *Replica) takeRevisions(m *Mail) {
 
 // attach adds a checked revision, whose parents are held or which is a hole, to the history.
 func (r *Replica) attach(rev *format.Revision, local bool) error {
+	if rev.Version < format.Version {
+		return nil // Its genesis is all of version 1 that comes here, and stays outside the graph.
+	}
 	e := entry{Signed: format.Signed{Header: rev.Raw.Header, Sig: rev.Raw.Sig}, Size: rev.Raw.Size(), Stored: r.wall, Local: local}
 	n := newNode(rev, r.state.Pos+1, &e)
 	hole, top := r.graph.Holds(n.Ref), r.graph.Top(n.Author)
@@ -191,6 +205,8 @@ func (r *Replica) attach(rev *format.Revision, local bool) error {
 		if k := r.storeCheckpoint(rev); local {
 			k.Verdict = accepted
 		}
+	case rev.Kind == format.Seal:
+		r.sealsChanged()
 	case rev.Kind == format.Edit:
 		r.merge(n, rev.Raw.Body)
 	}

@@ -11,7 +11,7 @@ import (
 
 // equivocated raises the alarm for an author of whom two revisions with one number are held.
 func (r *Replica) equivocated(author format.DeviceID) {
-	if r.forkExplained(author, nil) {
+	if r.forkExplained(author, nil) || r.onlySealedTwice(author) {
 		return
 	}
 	if m := r.roster.Get(author); r.state.Joining != nil && (!m.Paired() || m.Paper) {
@@ -49,7 +49,7 @@ func (r *Replica) proveBranch(author format.DeviceID) []byte {
 // ShowsBranch reports whether a peer's statement has a branch of its own chain that has not arrived.
 // Its word counts against nobody else.
 func (r *Replica) ShowsBranch(p *Peer) bool {
-	tips := history.Of(p.Frontier, p.ID)
+	tips := slices.DeleteFunc(history.Of(p.Frontier, p.ID), r.isFirstSeal)
 	branches := func(t format.Ref) bool { return !r.graph.Holds(t) && (len(tips) > 1 || t.Seq <= r.graph.Top(p.ID)) }
 	return slices.ContainsFunc(tips, branches) && !r.forkExplained(p.ID, tips)
 }

@@ -149,7 +149,9 @@ func (r *Replica) takeChunks(m *Mail) {
 		}
 		h := sha256.Sum256(data)
 		if size, awaited := r.chunks[h]; awaited && size == 0 && len(data) <= format.MaxChunk && r.takeRoom(h, len(data)) {
-			r.storeChunk(h, data)
+			if r.storeChunk(h, data); r.inSeal(h) {
+				r.sealsChanged()
+			}
 			r.unreviewed = r.unreviewed || r.inSnapshot(h)
 			stored = true
 		}

@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/legacy"
 	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/records"
 )
@@ -47,36 +48,50 @@ func (r *Replica) BeginRecords() (work func(), err error) {
 
 // beginRecords merges the active checkpoints, and the edits outside them.
 func (r *Replica) beginRecords() (work func(), err error) {
-	edits := slices.DeleteFunc(r.graph.Lacking(parentsOf(r.active), history.Proved), func(n *history.Node) bool { return n.Kind != format.Edit })
-	r.records, work, r.unreadable, err = r.beginReplay(r.active, edits, r.applier())
+	begun, err := r.beginReplay(r.active, r.graph.Lacking(parentsOf(r.active), history.Proved), r.judgeNow())
+	r.records, r.unreadable, r.old.merged = begun.state, begun.unreadable, begun.old
 	if err != nil || r.holes.digest == nil {
-		return work, err
+		return begun.work, err
 	}
 	r.records.Complete()
 	r.salvage(r.records)
 	return nil, r.err
 }
 
-// replay merges checkpoints and edits. It also counts the edits whose key it can still expect.
-func (r *Replica) replay(checkpoints []*checkpoint, edits []*history.Node, applies func(format.Ref) bool) (state *records.State, unreadable int, err error) {
-	if state, _, unreadable, err = r.beginReplay(checkpoints, edits, applies); err == nil {
-		state.Complete()
-	}
-	return state, unreadable, err
+// replay merges checkpoints, and the edits and seals among nodes. It also counts those that it can still expect to read.
+func (r *Replica) replay(checkpoints []*checkpoint, nodes []*history.Node, applies func(format.Ref) bool) (*records.State, int, error) {
+	return r.replayAs(checkpoints, nodes, judge{applies, r.oldCuts()})
 }
 
-func (r *Replica) beginReplay(checkpoints []*checkpoint, edits []*history.Node, applies func(format.Ref) bool) (state *records.State, work func(), unreadable int, err error) {
+func (r *Replica) replayAs(checkpoints []*checkpoint, nodes []*history.Node, by judge) (*records.State, int, error) {
+	begun, err := r.beginReplay(checkpoints, nodes, by)
+	if err == nil {
+		begun.state.Complete()
+	}
+	return begun.state, begun.unreadable, err
+}
+
+// replaying is a replay that lacks only its work.
+type replaying struct {
+	state      *records.State
+	work       func()
+	unreadable int
+	old        *legacy.Merged // nil in a vault that version 2 made
+}
+
+func (r *Replica) beginReplay(checkpoints []*checkpoint, nodes []*history.Node, by judge) (out replaying, err error) {
+	edits := slices.DeleteFunc(slices.Clone(nodes), func(n *history.Node) bool { return n.Kind != format.Edit })
 	var bases []records.Base
 	for _, k := range checkpoints {
 		snapshot, err := r.openSnapshot(k)
 		if err != nil {
-			return nil, nil, 0, err
+			return replaying{}, err
 		}
 		set := r.setOf(k)
 		bases = append(bases, records.Base{
 			Snapshot: snapshot,
 			Saw:      func(o records.Origin) bool { return set.Has(refOf(o)) },
-			Lifted:   func(o records.Origin) bool { return applies(refOf(o)) },
+			Lifted:   func(o records.Origin) bool { return by.applies(refOf(o)) },
 		})
 	}
 	bodies := make([]*content, len(edits))
@@ -84,18 +99,26 @@ func (r *Replica) beginReplay(checkpoints []*checkpoint, edits []*history.Node, 
 		bodies[i] = &content{key: posKey(n.Pos), context: r.contentContext("body", n.Author), size: n.Size}
 	}
 	if r.unseal(kv.Bodies, bodies); r.err != nil {
-		return nil, nil, 0, r.err
+		return replaying{}, r.err
 	}
 	batches := make([]records.Batch, 0, len(edits))
 	for i, n := range edits {
 		if body := bodies[i]; body.err == nil {
-			batches = append(batches, batch(n, !applies(n.Ref), body.data))
+			batches = append(batches, batch(n, !by.applies(n.Ref), body.data))
 		} else if errors.Is(body.err, crypt.ErrNoKey) && (r.roster.Get(n.Author).Paired() || r.expectsKey(body.data)) {
-			unreadable++
+			out.unreadable++
 		}
 	}
-	state, work, err = records.Begin(bases, batches)
-	return state, work, unreadable, err
+	if r.beganOld() {
+		old, unreadable := r.mergeOld(checkpoints, bases, nodes, by)
+		if r.err != nil {
+			return replaying{}, r.err
+		}
+		out.old, out.unreadable = old, out.unreadable+unreadable
+		bases, batches = append(bases, old.Bases...), append(batches, old.Batches...)
+	}
+	out.state, out.work, err = records.Begin(bases, batches)
+	return out, err
 }
 
 // content is a stored body or chunk, and what came of opening it.
@@ -175,7 +198,7 @@ func (r *Replica) snapshotContext() format.Hash { return format.Sum("piece", r.s
 
 func (r *Replica) openSnapshot(k *checkpoint) ([]byte, error) {
 	var chunks []*content
-	for _, h := range k.snapshotChunks() {
+	for _, h := range k.pieces() {
 		chunks = append(chunks, &content{key: h[:], context: r.snapshotContext(), size: r.chunks[h]})
 	}
 	if r.unseal(kv.Chunks, chunks); r.err != nil {

@@ -22,7 +22,7 @@ func (r *Replica) eraseHistory() {
 }
 
 func (r *Replica) ripe(k *checkpoint) bool {
-	if r.state.Joining != nil || !r.Self().Paired() {
+	if r.state.Joining != nil || r.outdated() || !r.Self().Paired() {
 		return false
 	}
 	// A locked device cannot check a snapshot, but can see that another has found it false.
@@ -75,6 +75,7 @@ func (r *Replica) aloneUnder(k *checkpoint) bool {
 func (r *Replica) eraseTo(k *checkpoint) {
 	set, superseded := r.setOf(k), r.checkpointsThat(func(earlier *checkpoint) bool { return r.supersedes(k, earlier) })
 	var kept []*history.Node
+	sealed := r.sealsIn(set)
 	var erased erasure
 	final := r.isFinal()
 	for _, n := range r.graph.Log() {
@@ -94,7 +95,7 @@ func (r *Replica) eraseTo(k *checkpoint) {
 			}
 		}
 	}
-	var pieces []format.Hash
+	pieces := r.eraseSeals(&erased, sealed)
 	for _, earlier := range superseded {
 		if !final(earlier.pos) {
 			erased.add(kv.Checkpoints, posKey(earlier.pos), r.get(kv.Checkpoints, posKey(earlier.pos)))

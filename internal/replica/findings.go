@@ -21,6 +21,7 @@ const (
 	ServerReset   Kind = "server-reset"
 	ServerRefusal Kind = "server-refusal"
 	Stale         Kind = "stale"
+	Outdated      Kind = "outdated"
 	Contested     Kind = "contested"
 	Disputed      Kind = "disputed"
 	Restored      Kind = "restored"
@@ -47,7 +48,7 @@ func (k Kind) Severity() Severity {
 	switch k {
 	case Diverged, Membership:
 		return Info
-	case Stale, ServerReset, ServerRefusal:
+	case Stale, Outdated, ServerReset, ServerRefusal:
 		return Warning
 	default:
 		return Alarm
@@ -58,6 +59,7 @@ func (k Kind) Severity() Severity {
 type Finding struct {
 	ID   string `cbor:"1,keyasint"`
 	Kind Kind   `cbor:"2,keyasint"`
+	// For Outdated, Devices are the one to upgrade and then, if that is this one, the one that is ahead.
 	// For Membership and Contested, Devices are the signer and then the target.
 	Devices []format.DeviceID `cbor:"3,keyasint,omitempty"`
 	Server  string            `cbor:"4,keyasint,omitempty"`

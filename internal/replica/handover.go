@@ -15,7 +15,7 @@ import (
 
 // hasRevision reports whether the vault has a revision, stored or erased.
 func (r *Replica) hasRevision(ref format.Ref) bool {
-	return r.graph.Holds(ref) && r.holes.edits[ref.Hash] != ref
+	return r.graph.Holds(ref) && r.holes.edits[ref.Hash] != ref || r.hasOld(ref)
 }
 
 // HandingOver reports whether this device has yet to hand over what its folder's earlier store held.
@@ -157,7 +157,7 @@ func (h *handing) attachOriginals() {
 			continue
 		}
 		rev, err := format.ParseRevision(h.self.Vault, format.Signed{Header: o.Signed.Header, Sig: o.Signed.Sig, Body: o.Body})
-		if err != nil || !h.graph.HoldsAll(rev.Parents) || h.authentic(h.roster, rev) != nil {
+		if err != nil || rev.Version < format.Version || !h.graph.HoldsAll(rev.Parents) || h.authentic(h.roster, rev) != nil {
 			continue
 		}
 		harmless := slices.Contains([]format.Kind{format.Edit, format.Keys, format.Evidence, format.HandOver}, rev.Kind)
@@ -226,7 +226,7 @@ func (h *handing) copyAll() error {
 // needsNoCopy reports whether the vault has an orphan, and would gain nothing by a copy.
 func (h *handing) needsNoCopy(o *orphan) bool {
 	if o.Source == fromVersion1 {
-		return o.Inherited && h.hasRevision(o.Ref) && (o.Delivered || h.graph.Get(o.Ref.Hash) != nil)
+		return h.hasOld(o.Ref) || o.Inherited && h.hasRevision(o.Ref) && (o.Delivered || h.graph.Get(o.Ref.Hash) != nil)
 	}
 	// The vault may be holding an edit only because its author was suspended.
 	return h.hasRevision(o.Ref) && (h.roster.Get(o.Ref.Author).Paired() || !h.applies(o))
@@ -239,7 +239,7 @@ type copied struct {
 }
 
 func (h *handing) copy(state *records.State, o *orphan, data []byte) (c copied) {
-	how := records.Copying{Hold: !h.applies(o)}
+	how := records.Copying{Hold: !h.applies(o) || o.Source != fromVersion1 && h.doubtsOld(o.original())}
 	if o.Source != fromVersion1 { // of which the vault may only seem to have the original
 		c.op = &format.Op{Original: new(o.original())}
 		how.Had = h.hasRevision(o.Ref) || h.hasRevision(o.original())

@@ -34,7 +34,7 @@ func (r *Replica) findHoles() {
 			case r.graph.Get(l.Hash) != nil:
 			case kind == format.Checkpoint && r.checkpoint(l.Hash) == nil:
 				found.wanted = append(found.wanted, l.Hash)
-			case kind == format.Edit:
+			case kind.HasValues():
 				found.wanted, hashes = append(found.wanted, l.Hash), append(hashes, l.Hash)
 				found.edits[l.Hash], found.highest[author] = l.Ref, max(found.highest[author], l.Seq)
 			}
@@ -90,7 +90,7 @@ func (r *Replica) holesAreForGood() bool {
 
 // salvage lists as held what the unusable bases say of the holes. Nothing else may be left of those edits.
 func (r *Replica) salvage(state *records.State) {
-	inHole := func(o records.Origin) bool { return r.holes.edits[o.Rev] == refOf(o) }
+	inHole := func(o records.Origin) bool { return r.holes.edits[o.Rev] == refOf(o) || r.mayBeInSealHole(refOf(o)) }
 	for _, k := range r.unusableBases() {
 		if theirs, _, err := r.replay([]*checkpoint{k}, nil, r.applier()); err == nil {
 			state.Salvage(theirs, inHole)

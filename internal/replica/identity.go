@@ -14,7 +14,7 @@ import (
 func (r *Replica) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
 	r.state.Lease, r.state.Issued, r.state.Restored, r.state.Swept = 0, nil, 0, r.wall
 	for _, p := range r.state.Peers {
-		*p = peerState{Statement: p.Statement, Arrived: p.Arrived, Known: r.wall}
+		*p = peerState{Statement: p.Statement, Arrived: p.Arrived, Known: r.wall, OldEdits: p.OldEdits, OldActs: p.OldActs, Wrote: p.Wrote}
 	}
 	clear(r.state.Boxes)
 	r.leapt, r.said = false, nil
@@ -144,16 +144,18 @@ func (r *Replica) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, gon
 	r.review()
 	shown, applies := map[format.Ref]bool{}, r.applier()
 	for _, n := range r.graph.Log() {
-		shown[n.Ref] = n.Kind == format.Edit && applies(n.Ref)
+		shown[n.Ref] = n.Kind.HasValues() && applies(n.Ref)
 	}
 	for _, k := range r.checkpoints {
 		shown[k.Ref()] = k.Spine != nil && k.Verdict != refuted && r.checkpointApplies(k, applies)
 	}
+	oldShown := r.oldShown()
 	r.unlocked = unlocked{keys: crypt.Keyring{}}
 	r.openGrantsOf(w.id, w.author)
 	if err := r.succeed(w, d, wrapped); err != nil {
 		return err
 	}
+	r.sealBackup()
 	// A device that an earlier recovery made from the same copy is not known here.
 	var takeover []format.Hash
 	if !keepOthers {
@@ -164,7 +166,7 @@ func (r *Replica) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, gon
 			return err
 		}
 	}
-	r.signKeeps(func(ref format.Ref) bool { return shown[ref] })
+	r.signKeeps(func(ref format.Ref) bool { return shown[ref] || oldShown(ref) })
 	r.handOver(w)
 	return r.shareKeys(true)
 }

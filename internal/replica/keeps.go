@@ -69,7 +69,7 @@ func (r *Replica) inTime(m *membership.Member, pos uint64, stored int64) bool {
 // for which the only reason is that this device has erased the history to fall back on.
 func (r *Replica) tipsToKeep(m *membership.Member, shown func(format.Ref) bool) (tips, late []format.Ref) {
 	for _, n := range r.graph.Outside(m.ID, m.Kept, history.Proved) {
-		content := n.Kind == format.Edit || n.Kind == format.Checkpoint
+		content := n.Kind.HasValues() || n.Kind == format.Checkpoint
 		if content && (shown != nil && shown(n.Ref) || r.inTime(m, n.Pos, n.Stored)) {
 			tips = append(tips, n.Ref)
 		}
@@ -93,12 +93,13 @@ func (r *Replica) tipsToKeep(m *membership.Member, shown func(format.Ref) bool) 
 			late = append(late, vouched...)
 		}
 	}
-	ends := func(refs []format.Ref) []format.Ref {
+	ends := func(refs, old []format.Ref) []format.Ref {
 		slices.SortFunc(refs, format.Ref.Compare)
-		refs = r.graph.Ends(slices.Compact(refs))
+		refs = append(r.graph.Ends(slices.Compact(refs)), old...)
 		return refs[:min(len(refs), format.MaxTips)]
 	}
-	return ends(tips), ends(late)
+	oldTips, oldLate := r.oldTipsToKeep(m, shown)
+	return ends(tips, oldTips), ends(late, oldLate)
 }
 
 func (r *Replica) writeKeeps(cuts []format.Cut, late bool) {

@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/legacy"
 	"keystead.example/keystead/internal/membership"
 )
 
@@ -36,7 +37,9 @@ type Mail struct {
 	acts, revisions []*format.Revision
 	pin             *bool
 	vetted, marked  bool
-	repeats         []format.Ref // per author, the last revision that was held already
+	old             legacy.Letter // zero unless it is of version 1
+	later           uint8         // the version of what it has that this release cannot read, or 0
+	repeats         []format.Ref  // per author, the last revision that was held already
 }
 
 func (m *Mail) refuse(err error) { m.Refused = append(m.Refused, err) }
@@ -67,7 +70,7 @@ func (r *Replica) Open(envelope []byte) (*Mail, error) {
 	if errors.Is(err, crypt.ErrNotForUs) {
 		err = nil
 	} else if err == nil {
-		err = m.parse(r.self.Vault, o.Letter)
+		err = m.parse(r.self.Vault, o.Version, o.Letter)
 	}
 	if err != nil {
 		return nil, err
@@ -76,10 +79,17 @@ func (r *Replica) Open(envelope []byte) (*Mail, error) {
 	return m, nil
 }
 
-func (m *Mail) parse(vault format.Hash, data []byte) (err error) {
-	if m.Letter, err = format.ParseLetter(data); err != nil {
+func (m *Mail) parse(vault format.Hash, version uint8, data []byte) (err error) {
+	if version == legacy.Version {
+		m.old, err = legacy.ParseLetter(data)
+		m.Letter = m.old.Letter
+	} else {
+		m.Letter, err = format.ParseLetter(data)
+	}
+	if err != nil {
 		return err
 	}
+	m.setAsideLater()
 	if m.Statement != nil {
 		if m.Stated, err = format.ParseStatement(vault, m.Statement); err != nil {
 			return err
@@ -135,6 +145,10 @@ func (r *Replica) Take(m *Mail) *Peer {
 		r.takeDismissal(m)
 		return nil
 	}
+	if m.old.Letter != nil {
+		r.takeOld(m)
+		return nil
+	}
 	if m.Stated != nil {
 		r.observe(m, m.Stated)
 	}
@@ -143,12 +157,14 @@ func (r *Replica) Take(m *Mail) *Peer {
 	if p == nil {
 		return nil
 	}
+	r.noteLater(p, m.later)
 	r.takeGossip(m)
 	r.takeRevisions(m)
 	r.review()
 	r.takeChunks(m)
 	r.review()
 	r.chores = r.chores || r.state.Joining != nil
+	r.noteVersions()
 	return p
 }
 

@@ -97,7 +97,7 @@ func (r *Replica) remove(w writer, takeover []format.Hash, ids ...format.DeviceI
 	for _, id := range ids {
 		judged := r.actsBy(id, maxCutActs, func(a *act) bool { return a.Kind.IsMembership() || a.Kind == format.Servers })
 		keeps := r.actsBy(id, maxCutKeeps, func(a *act) bool { return a.Kind == format.Keep })
-		op.Cuts = append(op.Cuts, format.Cut{Device: id, Tips: r.graph.Tips(id), Acts: append(judged, keeps...)})
+		op.Cuts = append(op.Cuts, format.Cut{Device: id, Tips: r.tipsToCut(id), Acts: append(judged, keeps...)})
 	}
 	secret := crypt.NewSecret(r.cfg.Rand)
 	_, err := r.write(w, format.Header{Kind: format.Remove, Op: op}, secret[:])

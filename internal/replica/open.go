@@ -26,9 +26,16 @@ func (r *Replica) loadAs(foreign bool) error {
 	if format.Decode(data, &r.self) != nil || format.Decode(r.get(kv.Meta, stateKey), &r.state) != nil {
 		return kv.ErrDamaged
 	}
-	if r.state.Layout != stateLayout {
-		return format.VersionError{Got: max(int(r.state.Layout), 1)}
+	switch {
+	case r.state.Layout > stateLayout:
+		return format.VersionError{Got: int(r.state.Layout)}
+	case r.state.Layout < stateLayout:
+		return r.loadOld(foreign)
 	}
+	return r.loadTables(foreign)
+}
+
+func (r *Replica) loadTables(foreign bool) error {
 	r.savedAge = r.state.Age
 	r.growOlder()
 	if err := r.loadCheckpoints(); err != nil {

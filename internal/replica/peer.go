@@ -140,6 +140,9 @@ func (r *Replica) Confirmed(p *Peer, a *format.Revision) bool {
 	if p.Stated.Roster == r.roster.Digest {
 		return true
 	}
+	if a.Version < format.Version {
+		return r.acts[a.Hash].pos <= p.OldActs
+	}
 	return r.graph.Cover(a.Author, p.Frontier, history.Likely).HasRef(a.Ref())
 }
 

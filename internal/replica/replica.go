@@ -113,6 +113,7 @@ type Replica struct {
 	attic          []atticEntry
 	savedAge       int64
 
+	old oldHistory
 	stock
 	unlocked
 }

@@ -55,7 +55,7 @@ func (r *Replica) chooseCheckpoints() {
 
 // checkpointApplies reports whether a checkpoint would apply if it were an edit, and all that it took as applied does.
 func (r *Replica) checkpointApplies(k *checkpoint, applies func(format.Ref) bool) bool {
-	if !applies(k.Ref()) {
+	if !applies(k.Ref()) || !r.oldStillApplies(k) {
 		return false
 	}
 	return !slices.ContainsFunc(r.lastRoster().Members, func(m *membership.Member) bool {
@@ -66,7 +66,7 @@ func (r *Replica) checkpointApplies(k *checkpoint, applies func(format.Ref) bool
 // editBetween reports whether upper contains an edit of an author's that lower does not.
 func (r *Replica) editBetween(author format.DeviceID, lower, upper []format.Ref) bool {
 	for l := range r.graph.Between(author, lower, upper) {
-		if l.Imprint.Kind() == format.Edit {
+		if l.Imprint.Kind().HasValues() {
 			return true
 		}
 	}

@@ -103,11 +103,15 @@ func (r *Replica) Mark() kv.Mark {
 
 // Compare checks the store against a mark taken earlier, which it must not be behind.
 func (r *Replica) Compare(m kv.Mark) {
+	own := r.Mark()
+	if r.old.mark != nil {
+		own = *r.old.mark
+	}
 	switch {
 	case m == kv.Mark{}:
 	case m.Device != r.id:
 		r.swappedBack(0) // It has been succeeded, and each identity counts from zero.
-	case m.Counter > r.state.Lease || m.Pos > r.state.Pos || m.Pos == r.state.Pos && m.Head != r.state.Head:
+	case m.Counter > own.Counter || m.Pos > own.Pos || m.Pos == own.Pos && m.Head != own.Head:
 		r.swappedBack(m.Counter)
 	}
 }

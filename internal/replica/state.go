@@ -48,6 +48,9 @@ type state struct {
 	AgedAt int64 `cbor:"24,keyasint,omitempty"`
 	// Copy is what the device has met of another copy of itself.
 	Copy copySigns `cbor:"50,keyasint,omitzero"`
+	// OwnSeal is the seal with which the store was upgraded. OldEdits counts the edits in it that a peer must acknowledge.
+	OwnSeal  *format.Ref `cbor:"60,keyasint,omitempty"`
+	OldEdits int         `cbor:"61,keyasint,omitempty"`
 	// Layout is stateLayout. Earlier layouts also used the keys 7, 12, 16 and 19 to 22.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }
@@ -86,6 +89,11 @@ type peerState struct {
 	TwinAt int64        `cbor:"14,keyasint,omitempty"`
 	// Sated is the counter of its last letter that asked for no chunk held here.
 	Sated uint64 `cbor:"15,keyasint,omitempty"`
+	// OldEdits is how many of the store's it had acknowledged. It has the acts of version 1 up to the position OldActs.
+	OldEdits int    `cbor:"60,keyasint,omitempty"`
+	OldActs  uint64 `cbor:"61,keyasint,omitempty"`
+	// Wrote is the latest version that it has written, if this release could not read that.
+	Wrote uint8 `cbor:"62,keyasint,omitempty"`
 }
 
 func (r *Replica) saveState() {

@@ -28,6 +28,7 @@ type DeviceStatus struct {
 	Heard         time.Time // zero if never
 	Behind, Ahead int
 	Current       bool
+	NotUpgraded   bool
 	Route         string
 	Skew          time.Duration
 }
@@ -63,9 +64,10 @@ func (r *Replica) deviceStatus(m *membership.Member) DeviceStatus {
 		return d
 	}
 	d.Behind, d.Ahead = r.graph.Lead(p.Frontier), r.graph.Lag(p.Frontier)
-	if p.Echoed != 0 {
+	if d.NotUpgraded = r.NotUpgraded(p); p.Echoed != 0 {
 		d.Heard = time.UnixMilli(p.Heard)
 		d.Current = p.Heard <= r.wall && r.Since(p.Heard) < currentFor && !r.MustFetchFrom(p) && r.state.Restored == 0 && r.Self().Paired()
+		d.Current = d.Current && p.Statement != nil && !r.outdated()
 	}
 	if skew := time.Duration(min(max(p.Skew, -1<<42), 1<<42)) * time.Millisecond; skew.Abs() > skewLimit {
 		d.Skew = skew

@@ -15,7 +15,7 @@ import (
 
 // checkpointDue reports whether this device should write a checkpoint, if it is unlocked.
 func (r *Replica) checkpointDue() bool {
-	return r.state.Purge != 0 || r.needsRepair() || r.longEnough() && r.myTurn()
+	return r.state.Purge != 0 || r.needsRepair() || r.oldErasureDue() || r.longEnough() && r.myTurn()
 }
 
 // needsRepair reports whether a checkpoint will never be usable, and none supersedes it. It
@@ -83,7 +83,7 @@ func (r *Replica) myTurn() bool {
 func (r *Replica) WriteCheckpoint() {
 	r.review()
 	// Whoever erases history on the strength of it must be able to get every attachment.
-	if r.writable() != nil || !r.checkpointDue() || r.state.Restored != 0 || r.HandingOver() || slices.ContainsFunc(r.incomplete, r.awaited) {
+	if r.writable() != nil || r.outdated() || !r.checkpointDue() || r.state.Restored != 0 || r.HandingOver() || slices.ContainsFunc(r.incomplete, r.awaited) {
 		return
 	}
 	if r.holes.digest != nil && !r.holesAreForGood() {
@@ -130,6 +130,7 @@ func (r *Replica) draftCheckpoint(state *records.State) (format.Header, map[form
 			h.Chunks, op.Keys = append(h.Chunks, chunk.id), append(op.Keys, chunk.key)
 		}
 	}
+	r.addSummary(&h, made)
 	slices.SortFunc(op.Keys, func(a, b format.KeyID) int { return bytes.Compare(a[:], b[:]) })
 	spine := r.graph.Spine(frontier, r.cfg.SpineSpan, func(history.Block, []byte) {})
 	op.Snapshot, op.Spine, op.Keys = len(h.Chunks), len(spine), slices.Compact(op.Keys)

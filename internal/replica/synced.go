@@ -85,7 +85,7 @@ func (r *Replica) hasErasedChunks(p *Peer) bool {
 // LocalOnly counts the edits that no paired peer is known to hold. Besides this
 // device's own, those are the edits of devices that are no longer paired.
 func (r *Replica) LocalOnly() int {
-	count := r.toHandOver()
+	count := r.toHandOver() + r.oldLocalOnly()
 	for _, author := range r.graph.Authors() {
 		if r.peer(author) != nil {
 			continue
@@ -106,7 +106,7 @@ func (r *Replica) LocalOnly() int {
 func (r *Replica) Synced(edit format.Hash) bool {
 	n := r.graph.Get(edit)
 	if n == nil {
-		return r.erasedAndSynced(edit)
+		return r.erasedAndSynced(edit) || r.oldSynced(edit)
 	}
 	chain, acknowledged := r.graph.Chain(n.Author), r.acknowledger(n.Author)
 	i, _ := slices.BinarySearchFunc(chain, n, func(a, b *history.Node) int { return a.Compare(b.Ref) })

@@ -16,6 +16,7 @@ import (
 type past struct {
 	checkpoints []*checkpoint
 	edits       []*format.Revision
+	seals       []*format.Revision
 	pieces      map[format.Hash][]byte // those that are in the attic
 }
 
@@ -34,7 +35,7 @@ func (r *Replica) PastRecords(paper *crypt.Device, attic [][]byte, leave func(re
 		return nil, err
 	}
 	var batches []records.Batch
-	applies := r.applier()
+	applies, oldSnapshots := r.pastOfSeals(p)
 	for _, rev := range p.edits {
 		o := records.Origin{Author: rev.Author, Seq: rev.Seq, Rev: rev.Hash, Time: rev.Time}
 		if body, err := r.keys.Open(r.contentContext("body", rev.Author), rev.Raw.Body); err == nil && (leave == nil || !leave(o)) {
@@ -44,6 +45,11 @@ func (r *Replica) PastRecords(paper *crypt.Device, attic [][]byte, leave func(re
 	return func(yield func(*records.State) bool) {
 		if state, err := records.Load(nil, batches); err == nil && !yield(state) {
 			return
+		}
+		for _, snapshot := range oldSnapshots {
+			if state, err := records.Load([]records.Base{{Snapshot: snapshot}}, batches); err == nil && !yield(state) {
+				return
+			}
 		}
 		for _, k := range p.checkpoints {
 			set := r.setOf(k)
@@ -103,6 +109,9 @@ func (r *Replica) addToPast(p *past, signed format.Signed) {
 	if rev.Kind == format.Edit {
 		p.edits = append(p.edits, rev)
 	}
+	if rev.Kind == format.Seal {
+		p.seals = append(p.seals, rev)
+	}
 	known := func(k *checkpoint) bool { return k.Hash == rev.Hash }
 	if rev.Kind == format.Checkpoint && !slices.ContainsFunc(p.checkpoints, known) {
 		p.checkpoints = append(p.checkpoints, &checkpoint{act: &act{Revision: rev}})
@@ -112,7 +121,7 @@ func (r *Replica) addToPast(p *past, signed format.Signed) {
 // pastSnapshot returns nil if a piece is missing or does not open.
 func (r *Replica) pastSnapshot(p *past, k *checkpoint) []byte {
 	var pieces [][]byte
-	for _, h := range k.snapshotChunks() {
+	for _, h := range k.pieces() {
 		sealed := p.pieces[h]
 		if r.hasChunk(h) {
 			sealed = r.readChunk(h)

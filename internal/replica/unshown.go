@@ -19,10 +19,11 @@ type Unread struct {
 
 // Unread is exact once Records has been called, and otherwise goes by headers.
 func (r *Replica) Unread() Unread {
+	later := len(r.peersThat(wroteLater)) // Each has written at least one thing.
 	if r.merged() {
-		return Unread{r.unreadable + len(r.holes.edits), r.records.NewerCount()}
+		return Unread{r.unreadable + len(r.holes.edits), r.records.NewerCount() + later}
 	}
-	u := Unread{Unreadable: len(r.holes.edits)}
+	u := Unread{Unreadable: len(r.holes.edits) + r.awaitedSeals()}
 	applies, lacksKey := r.applier(), r.lacksExpectedKey()
 	for _, n := range r.graph.Log() {
 		switch {
@@ -33,7 +34,7 @@ func (r *Replica) Unread() Unread {
 			u.Unreadable++
 		}
 	}
-	u.Newer = max(u.Newer, r.state.Newer)
+	u.Newer = max(u.Newer, r.state.Newer) + later
 	return u
 }
 
@@ -98,6 +99,8 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 		if count += late; late > 0 {
 			settle.Settled = append(settle.Settled, r.graph.Tips(m.ID)...)
 		}
+		old := r.oldUnsettled(m, tips)
+		count, settle.Settled = count+len(old), append(settle.Settled, r.oldEnds(old)...)
 	}
 	settle.Settled = settle.Settled[:min(len(settle.Settled), format.MaxMembers)]
 	return count, settle

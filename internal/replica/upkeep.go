@@ -7,7 +7,7 @@ func (r *Replica) UpkeepDue() bool { return r.chores || r.readyForUpkeep() != r.
 
 // readyForUpkeep reports whether the device has heard enough to erase history or write a checkpoint, if either is waiting.
 func (r *Replica) readyForUpkeep() bool {
-	if r.author != nil && r.longEnough() {
+	if r.author != nil && (r.longEnough() || r.oldErasable()) {
 		return r.informed() && !slices.ContainsFunc(r.peers, r.MustFetchFrom)
 	}
 	return r.checkpointWaits() && r.informed()
@@ -22,9 +22,10 @@ func (r *Replica) RequestUpkeep() { r.chores = true }
 func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	r.waiting = false
 	r.review()
-	if r.state.Joining != nil && r.arrived() {
+	if r.state.Joining != nil && r.arrived() && r.awaitedSeals() == 0 {
 		r.state.Joining, r.out.Changed, r.mustSave = nil, true, true
 	}
+	r.noteVersions()
 	r.signKeeps(nil)
 	r.review()
 	r.eraseHistory()

@@ -41,8 +41,8 @@ func (r *Replica) retryChecks() {
 
 // check gives a verdict on a checkpoint, unless a key is missing. r.usable must have those that came before it.
 func (r *Replica) check(k *checkpoint) {
-	applies := r.appliedBy(k).Has
-	theirs, _, err := r.replay([]*checkpoint{k}, nil, applies)
+	by := judge{r.appliedBy(k).Has, r.summaryOf(k).Cuts}
+	theirs, _, err := r.replayAs([]*checkpoint{k}, nil, by)
 	if r.err != nil {
 		return
 	}
@@ -52,7 +52,7 @@ func (r *Replica) check(k *checkpoint) {
 	}
 	inputs, edits, whole := r.inputsOf(k)
 	if whole {
-		ours, unreadable, err := r.replay(inputs, edits, applies)
+		ours, unreadable, err := r.replayAs(inputs, edits, by)
 		if k.tried = err != nil || unreadable > 0 || ours.Newer(); k.tried {
 			return
 		}
@@ -97,7 +97,7 @@ func (r *Replica) inputsOf(k *checkpoint) (inputs []*checkpoint, edits []*histor
 	covered := parentsOf(inputs)
 	for _, author := range r.graph.Authors() {
 		for l := range r.graph.Between(author, covered, k.Parents) {
-			if l.Imprint.Kind() != format.Edit {
+			if !l.Imprint.Kind().HasValues() {
 				continue
 			}
 			n := r.graph.Get(l.Hash)

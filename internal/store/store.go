@@ -24,6 +24,8 @@ type Store struct {
 	tail   tail
 	// unscrubbed says that the file's free pages may hold data that should be gone.
 	unscrubbed bool
+	// old says that the file is of an earlier version. The first Commit raises that, so an earlier release refuses it.
+	old bool
 	// replaced is what Check has found.
 	replaced error
 }
@@ -81,32 +83,39 @@ func (s *Store) create(name string) error {
 	if err := s.openNew(name); err != nil {
 		return err
 	}
-	err := s.db.update(func(tx *bolt.Tx) error {
-		for t := range kv.NumTables {
-			if _, err := tx.CreateBucket(bucketName(t)); err != nil {
-				return err
-			}
-		}
-		versions, err := tx.CreateBucket(versionKey)
-		if err != nil {
-			return err
-		}
-		return versions.Put(versionKey, []byte{format.Version})
-	})
-	if err != nil {
+	if err := s.db.update(layOut); err != nil {
 		return errors.Join(err, s.Close())
 	}
 	return nil
 }
+
+// layOut gives a new file, or one of an earlier version, this version's tables and number.
+func layOut(tx *bolt.Tx) error {
+	for t := range kv.NumTables {
+		if _, err := tx.CreateBucketIfNotExists(bucketName(t)); err != nil {
+			return err
+		}
+	}
+	versions, err := tx.CreateBucketIfNotExists(versionKey)
+	if err != nil {
+		return err
+	}
+	return versions.Put(versionKey, []byte{format.Version})
+}
+
+// lacks reports whether a table is one that the file's earlier version did not have.
+func (s *Store) lacks(t kv.Table) bool { return s.old && t > kv.Orphans }
 
 func (s *Store) open(name string) error {
 	if err := s.openExisting(name); err != nil {
 		return err
 	}
 	err := s.view(func(tx *bolt.Tx) error {
-		if version := tx.Bucket(versionKey).Get(versionKey)[0]; version != format.Version {
+		version := tx.Bucket(versionKey).Get(versionKey)[0]
+		if version == 0 || version > format.Version {
 			return fmt.Errorf("the vault's store has %w", format.VersionError{Got: int(version)})
 		}
+		s.old = version < format.Version
 		s.unscrubbed = tx.Bucket(versionKey).Get(scrubKey) != nil
 		return s.findTail(tx)
 	})

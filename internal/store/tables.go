@@ -55,7 +55,7 @@ func lookUp(b *bolt.Bucket, key []byte) []byte {
 
 // Get implements kv.Disk.
 func (s *Store) Get(t kv.Table, key []byte) (value []byte, err error) {
-	if value, ok := s.tail.values[cell{t, string(key)}]; ok {
+	if value, ok := s.tail.values[cell{t, string(key)}]; ok || s.lacks(t) {
 		return bytes.Clone(value), nil
 	}
 	err = s.view(func(tx *bolt.Tx) error {
@@ -80,6 +80,9 @@ func (s *Store) recent(t kv.Table) (writes []kv.Write) {
 
 // each merges a table's bucket with the tail.
 func (s *Store) each(t kv.Table, visit func(key, stored []byte) error) error {
+	if s.lacks(t) {
+		return nil
+	}
 	return s.view(func(tx *bolt.Tx) error {
 		b, recent := tx.Bucket(bucketName(t)), s.recent(t)
 		cursor := b.Cursor()
@@ -139,7 +142,7 @@ func (s *Store) Commit(writes []kv.Write) error {
 		return err
 	}
 	durable, visible := false, false
-	if s.usesTail() {
+	if s.usesTail() && !s.old {
 		durable, visible = s.tail.append(s.folder, writes)
 	}
 	if !durable {
@@ -198,7 +201,13 @@ func (s *Store) fold(writes []kv.Write) error {
 		generation = make([]byte, generationSize)
 		rand.Read(generation)
 	}
+	upgrades := s.old && len(writes) > 0
 	err := s.db.update(func(tx *bolt.Tx) error {
+		if upgrades {
+			if err := layOut(tx); err != nil {
+				return err
+			}
+		}
 		for _, w := range append(all, writes...) {
 			if err := apply(tx.Bucket(bucketName(w.Table)), w); err != nil {
 				return err
@@ -218,6 +227,7 @@ func (s *Store) fold(writes []kv.Write) error {
 		s.tail.doubt = true // The new generation may have reached the disk.
 		return err
 	}
+	s.old = s.old && !upgrades
 	s.tail.restart(generation)
 	return nil
 }

@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/legacy"
+	"keystead.example/keystead/internal/membership"
+)
+
+// Cuts and keeps name revisions of both versions among their tips. This file does for those of
+// version 1 what the graph does for the rest.
+
+// traced is the version-1 history that the device holds, without bodies. It needs no content key.
+type traced struct {
+	sources []format.Hash // the seals and checkpoints that it was read from
+	roster  *membership.Roster
+
+	*legacy.Lineage
+	// brought has the edits and checkpoints of each seal, and the tips that its bases took as applied.
+	brought   map[format.Hash][]format.Ref
+	summaries map[format.Hash]*legacy.Summary
+	arrivals  []arrival
+}
+
+func (r *Replica) lineage() *traced {
+	nodes := slices.DeleteFunc(sealsAmong(r.graph.Log()), func(n *history.Node) bool { return !r.hasChunks(r.chunksOfSeal(n).essential) })
+	checkpoints := r.checkpointsThat(func(k *checkpoint) bool { return k.Verdict != refuted && r.hasChunks(k.summaryChunks()) })
+	var sources []format.Hash
+	for _, n := range nodes {
+		sources = append(sources, n.Hash)
+	}
+	for _, k := range checkpoints {
+		sources = append(sources, k.Hash)
+	}
+	if t := r.old.traced; t != nil && t.roster == r.roster && slices.Equal(t.sources, sources) {
+		return t
+	}
+	t := &traced{
+		sources: sources, roster: r.roster, arrivals: r.readArrivals(),
+		brought: map[format.Hash][]format.Ref{}, summaries: map[format.Hash]*legacy.Summary{},
+	}
+	seals, _ := r.unpack(nodes, r.applier())
+	for _, s := range seals {
+		t.brought[s.Signer.Hash] = s.Contents()
+	}
+	var summaries []*legacy.Summary
+	for _, k := range checkpoints {
+		t.summaries[k.Hash] = r.summaryOf(k)
+		summaries = append(summaries, t.summaries[k.Hash])
+	}
+	t.Lineage, r.old.traced = legacy.Trace(seals, summaries), t
+	return t
+}
+
+// judge says which edits apply.
+type judge struct {
+	applies func(format.Ref) bool
+	oldCuts []format.Cut // as in legacy.Sources
+}
+
+// judgeNow judges by the acts that the device holds.
+func (r *Replica) judgeNow() judge { return judge{r.applier(), r.oldCuts()} }
+
+func (r *Replica) oldCuts() (cuts []format.Cut) {
+	if !r.beganOld() {
+		return nil
+	}
+	for _, m := range r.lastRoster().Members {
+		if !m.Paired() && m.ID != r.id && r.admittedOld(m.ID) {
+			cuts = append(cuts, format.Cut{Device: m.ID, Tips: r.oldEnds(slices.DeleteFunc(slices.Clone(m.Kept), r.graph.Holds))})
+		}
+	}
+	return cuts
+}
+
+// oldEnds returns those of one author's revisions that lead to none of the others, or the highest if they are too many for a cut.
+func (r *Replica) oldEnds(refs []format.Ref) []format.Ref {
+	if len(refs) > 1 {
+		refs = r.lineage().Highest(refs)
+	}
+	return refs[max(len(refs)-format.MaxTips, 0):]
+}
+
+// tipsToCut returns all that this device has of another.
+func (r *Replica) tipsToCut(id format.DeviceID) []format.Ref {
+	tips := r.graph.Tips(id)
+	if r.admittedOld(id) {
+		tips = slices.Concat(tips, r.lineage().Tips(id))
+	}
+	return tips[:min(len(tips), format.MaxTips)]
+}
+
+// oldPast returns those of some revisions that are a member's, and that no cut, keep or further tip covers.
+func (r *Replica) oldPast(m *membership.Member, refs []format.Ref, further ...format.Ref) []format.Ref {
+	cover := r.lineage().Cover(slices.Concat(m.Kept, further))
+	return slices.DeleteFunc(history.Of(refs, m.ID), cover.Has)
+}
+
+// oldStillApplies reports whether all of version 1 that a checkpoint took as applied does.
+func (r *Replica) oldStillApplies(k *checkpoint) bool {
+	if k.Op.Summary == 0 {
+		return true
+	}
+	return !slices.ContainsFunc(r.oldCuts(), func(cut format.Cut) bool {
+		s := r.lineage().summaries[k.Hash]
+		return s != nil && len(r.oldPast(r.lastRoster().Get(cut.Device), s.Applied(cut.Device))) > 0
+	})
+}
+
+// oldTipsToKeep is tipsToKeep for version 1.
+func (r *Replica) oldTipsToKeep(m *membership.Member, shown func(format.Ref) bool) (tips, late []format.Ref) {
+	if !r.admittedOld(m.ID) {
+		return nil, nil
+	}
+	t := r.lineage()
+	for _, a := range t.arrivals {
+		if a.Ref.Author == m.ID && r.inTime(m, a.Pos, a.Stored) {
+			tips = append(tips, a.Ref)
+		}
+	}
+	take := func(refs []format.Ref, timely bool) {
+		for _, ref := range history.Of(refs, m.ID) {
+			if timely || shown != nil && shown(ref) {
+				tips = append(tips, ref)
+			}
+		}
+	}
+	for _, n := range sealsAmong(r.graph.Log()) {
+		take(t.brought[n.Hash], r.inTime(m, n.Pos, n.Stored))
+	}
+	for _, k := range r.bases() {
+		if s := t.summaries[k.Hash]; s != nil {
+			if take(s.Applied(m.ID), r.inTime(m, k.pos, k.stored)); k.Erased {
+				late = append(late, s.Applied(m.ID)...)
+			}
+		}
+	}
+	return r.oldEnds(r.oldPast(m, tips)), r.oldEnds(r.oldPast(m, late, tips...))
+}
+
+// oldShown returns the test of whether an edit of version 1 applies, by the acts that the device holds now.
+func (r *Replica) oldShown() func(format.Ref) bool {
+	cuts, covers := r.oldCuts(), map[format.DeviceID]legacy.Ancestry{}
+	return func(ref format.Ref) bool {
+		i := slices.IndexFunc(cuts, func(cut format.Cut) bool { return cut.Device == ref.Author })
+		if _, ok := covers[ref.Author]; i >= 0 && !ok {
+			covers[ref.Author] = r.lineage().Cover(cuts[i].Tips)
+		}
+		return !r.graph.Holds(ref) && (i < 0 || covers[ref.Author].Has(ref))
+	}
+}
+
+// oldUnsettled returns an unpaired member's edits of version 1 that do not apply, and that no settled tip covers.
+func (r *Replica) oldUnsettled(m *membership.Member, settled []format.Ref) []format.Ref {
+	if !r.admittedOld(m.ID) {
+		return nil
+	}
+	return r.oldPast(m, r.lineage().Edits(m.ID), settled...)
+}

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/legacy"
+)
+
+// This file takes what version 1 wrote out of a store: into the attic, back from it, or to a successor.
+
+func (r *Replica) oldErasable() bool {
+	return r.records != nil && r.old.merged != nil && r.old.merged.Erasable
+}
+
+// oldErasureDue reports whether a checkpoint is needed to erase what version 1 had purged. A device
+// that may be about to hear of one waits, so that they do not all write it.
+func (r *Replica) oldErasureDue() bool {
+	return r.oldErasable() && r.informed() && !slices.ContainsFunc(r.peers, r.MustFetchFrom)
+}
+
+// sealsIn returns the chunks of the stored seals in a set.
+func (r *Replica) sealsIn(set history.Set) (all []sealChunks) {
+	for _, n := range sealsAmong(r.graph.Log()) {
+		if set.Has(n.Ref) {
+			all = append(all, r.chunksOfSeal(n))
+		}
+	}
+	return all
+}
+
+// eraseSeals adds the attachments of some seals to an erasure, and returns the chunks that must move to the attic.
+func (r *Replica) eraseSeals(e *erasure, seals []sealChunks) (moved []format.Hash) {
+	for _, chunks := range seals {
+		moved, e.attachments = append(moved, chunks.essential...), append(e.attachments, chunks.attachments...)
+	}
+	return moved
+}
+
+// pastOfSeals adds the edits of the seals to a past. It returns the test of whether an edit of either
+// version applies, and the snapshots of the seals.
+func (r *Replica) pastOfSeals(p *past) (applies func(format.Ref) bool, snapshots [][]byte) {
+	chunk := func(h format.Hash) []byte {
+		if r.hasChunk(h) {
+			return r.readChunk(h)
+		}
+		return p.pieces[h]
+	}
+	var packs [][]format.Hash
+	for _, rev := range p.seals {
+		packs = append(packs, rev.Chunks[:rev.Op.Packed])
+	}
+	for _, n := range sealsAmong(r.graph.Log()) {
+		packs = append(packs, r.chunksOfSeal(n).pack)
+	}
+	var seals []*legacy.Seal
+	for _, pack := range packs {
+		if seal, err := r.sealReader().Unpack(contentsOf(pack, chunk), false); err == nil {
+			seals = append(seals, seal)
+		}
+	}
+	p.edits = append(p.edits, legacy.EditsIn(seals)...)
+	for _, k := range legacy.BasesIn(seals) {
+		if snapshot, _ := r.openOld(r.keys.Opener(), k, chunk); snapshot != nil {
+			snapshots = append(snapshots, snapshot)
+		}
+	}
+	newApplies, oldApplies := r.applier(), r.oldShown()
+	return func(ref format.Ref) bool { return oldApplies(ref) || r.graph.Holds(ref) && newApplies(ref) }, snapshots
+}
+
+// sealedOrphans returns what the seals outside the bases have: their edits, and the signers of their snapshots.
+func (r *Replica) sealedOrphans() (edits []orphan, summarizers []format.DeviceID) {
+	seals, _ := r.unpack(r.sealsOutside(r.usableBases()), r.applier())
+	for _, rev := range legacy.EditsIn(seals) {
+		o := orphan{Ref: rev.Ref(), Time: rev.Time, Body: rev.Raw.Body, Chunks: rev.Chunks, Store: &r.id, Source: fromEdit}
+		if rev.Whole() && r.authentic(r.roster, rev) == nil {
+			o.Signed = &format.Signed{Header: rev.Raw.Header, Sig: rev.Raw.Sig}
+		}
+		edits = append(edits, o)
+	}
+	for _, k := range legacy.BasesIn(seals) {
+		summarizers = append(summarizers, k.Author)
+	}
+	return edits, summarizers
+}
+
+func (r *Replica) sealsOutside(checkpoints []*checkpoint) []*history.Node {
+	return sealsAmong(r.graph.Lacking(parentsOf(checkpoints), history.Proved))
+}

@@ -1,0 +1,291 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"iter"
+	"slices"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/legacy"
+	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/records"
+)
+
+// This file writes seals, and merges what they hold of version 1 into the records.
+
+// oldHistory is what a replica remembers of version 1. In a vault that version 2 made, it stays empty.
+type oldHistory struct {
+	// loose is what has been read of version 1, and is not in a seal yet.
+	loose legacy.Seal
+	// mark is the store's before its upgrade, if that has just been made.
+	mark *kv.Mark
+	// merged is what went into the records.
+	merged *legacy.Merged
+
+	reader  *legacy.Reader
+	seals   map[format.Hash]sealChunks
+	members map[format.DeviceID]bool // those that version 1 admitted, as of roster
+	roster  *membership.Roster
+	traced  *traced
+}
+
+// sealChunks are a seal's chunks. The records wait for the essential ones: the pack and the snapshots.
+type sealChunks struct{ pack, essential, attachments []format.Hash }
+
+// beganOld reports whether version 1 made the vault.
+func (r *Replica) beganOld() bool { return r.acts[r.self.Vault].Version == legacy.Version }
+
+// admittedOld reports whether version 1 admitted a device. No other can have written anything of that version.
+func (r *Replica) admittedOld(id format.DeviceID) bool {
+	if r.old.roster != r.roster {
+		r.old.roster, r.old.members = r.roster, map[format.DeviceID]bool{}
+		for _, a := range r.roster.Acts {
+			if a.Version == legacy.Version && (a.Kind == format.Genesis || a.Kind == format.Admit) {
+				r.old.members[a.Op.Device.ID()], r.old.members[r.roster.Paper.ID] = true, true
+			}
+		}
+	}
+	return r.old.members[id]
+}
+
+var errSeal = errors.New("a seal where no more can be")
+
+// checkSeal says why a device may not sign one more seal.
+func (r *Replica) checkSeal(signer format.DeviceID) error {
+	count := 0
+	for l := range r.graph.Between(signer, nil, r.graph.Tips(signer)) {
+		if l.Imprint.Kind() == format.Seal {
+			count++
+		}
+	}
+	if !r.beganOld() || count >= format.MaxSeals {
+		return errSeal
+	}
+	return nil
+}
+
+// sealLoose signs what is loose, if anything is, and returns the last seal.
+func (r *Replica) sealLoose() (last *format.Ref) {
+	loose := r.old.loose
+	r.old.loose = legacy.Seal{}
+	var chunks []format.Hash
+	for _, data := range loose.Pack() {
+		chunks = append(chunks, r.PutChunk(data))
+	}
+	op := &format.Op{Packed: len(chunks), Snapshot: len(loose.Snapshots())}
+	chunks = slices.Concat(chunks, loose.Snapshots(), loose.Attachments())
+	// Attachments that do not fit go into seals of their own.
+	for some := range slices.Chunk(chunks, format.MaxChunksPerCheckpoint) {
+		rev, err := r.write(r.asSelf(), format.Header{Kind: format.Seal, Chunks: some, Op: op}, nil)
+		if r.fail(err); err != nil {
+			return nil
+		}
+		last, op = new(rev.Ref()), new(format.Op)
+	}
+	for _, h := range chunks {
+		delete(r.staged, h)
+	}
+	return last
+}
+
+func sealsAmong(nodes []*history.Node) (seals []*history.Node) {
+	for _, n := range nodes {
+		if n.Kind == format.Seal {
+			seals = append(seals, n)
+		}
+	}
+	return seals
+}
+
+func (r *Replica) chunksOfSeal(n *history.Node) sealChunks {
+	chunks, ok := r.old.seals[n.Hash]
+	if ok {
+		return chunks
+	}
+	rev, err := format.ParseRevision(r.self.Vault, r.header(n))
+	if r.fail(err); err != nil {
+		return chunks
+	}
+	if r.old.seals == nil {
+		r.old.seals = map[format.Hash]sealChunks{}
+	}
+	essential := rev.Op.Packed + rev.Op.Snapshot
+	r.old.seals[n.Hash] = sealChunks{n.Chunks[:rev.Op.Packed], n.Chunks[:essential], n.Chunks[essential:]}
+	return r.old.seals[n.Hash]
+}
+
+// inSeal reports whether a missing chunk is one that the records wait for.
+func (r *Replica) inSeal(h format.Hash) bool {
+	return slices.ContainsFunc(r.incomplete, func(n *history.Node) bool {
+		return n.Kind == format.Seal && slices.Contains(r.chunksOfSeal(n).essential, h)
+	})
+}
+
+// sealsChanged follows the arrival of a seal, or of one of its chunks.
+func (r *Replica) sealsChanged() {
+	r.records, r.out.Changed, r.state.Uncounted, r.chores = nil, true, true, true
+	r.retryChecks()
+}
+
+// awaitsSeal reports whether a seal's revisions have yet to arrive, and some peer may have them.
+func (r *Replica) awaitsSeal(n *history.Node) bool {
+	mayHave := func(p *Peer) bool {
+		row := p.Stated.Row(n.Author)
+		return p.ID == n.Author || row != nil && (row.Gap == 0 || row.Gap > n.Seq)
+	}
+	return !r.hasChunks(r.chunksOfSeal(n).essential) && slices.ContainsFunc(r.peers, mayHave)
+}
+
+// awaitedSeals counts the seals that the records lack for want of their chunks.
+func (r *Replica) awaitedSeals() (count int) {
+	for _, n := range sealsAmong(r.incomplete) {
+		if r.awaitsSeal(n) && !r.setOf(r.active...).Has(n.Ref) {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *Replica) sealReader() *legacy.Reader {
+	if r.old.reader == nil {
+		r.old.reader = &legacy.Reader{Vault: r.self.Vault, Identity: func(id format.DeviceID) *format.Identity {
+			if !r.admittedOld(id) {
+				return nil
+			}
+			return r.roster.Get(id).Identity
+		}}
+	}
+	return r.old.reader
+}
+
+// unpack returns the contents of those seals that are whole and genuine, and counts those that may yet be.
+func (r *Replica) unpack(nodes []*history.Node, applies func(format.Ref) bool) (seals []*legacy.Seal, awaited int) {
+	for _, n := range nodes {
+		chunks := r.chunksOfSeal(n)
+		if !r.hasChunks(chunks.essential) {
+			if r.awaitsSeal(n) {
+				awaited++
+			}
+			continue
+		}
+		seal, err := r.sealReader().Unpack(contentsOf(chunks.pack, r.readChunk), n.Local && !r.backup)
+		otherActs := func(p *Peer) bool { return p.Statement != nil && p.Stated.Roster != r.roster.Digest }
+		switch {
+		case errors.Is(err, legacy.ErrUnknownAuthor) && slices.ContainsFunc(r.peers, otherActs):
+			awaited++
+		case err == nil && slices.Equal(seal.Snapshots(), chunks.essential[len(chunks.pack):]):
+			seal.Signer, seal.Vouched = n.Ref, applies(n.Ref)
+			seals = append(seals, seal)
+		}
+	}
+	return seals, awaited
+}
+
+func contentsOf(chunks []format.Hash, read func(format.Hash) []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, h := range chunks {
+			if !yield(read(h)) {
+				return
+			}
+		}
+	}
+}
+
+// A checkpoint's snapshot chunks are its encrypted pieces, and then its summary of version 1, if any.
+func (k *checkpoint) pieces() []format.Hash        { return k.Chunks[:k.Op.Snapshot-k.Op.Summary] }
+func (k *checkpoint) summaryChunks() []format.Hash { return k.snapshotChunks()[len(k.pieces()):] }
+
+// summaryOf returns what a checkpoint has seen of version 1. One that does not say has seen nothing.
+func (r *Replica) summaryOf(k *checkpoint) *legacy.Summary {
+	if r.hasChunks(k.summaryChunks()) {
+		if s, err := legacy.ParseSummary(bytes.Join(slices.Collect(contentsOf(k.summaryChunks(), r.readChunk)), nil)); err == nil {
+			return s
+		}
+	}
+	return new(legacy.Summary)
+}
+
+// mergeOld works out what the seals among nodes add to some checkpoints, whose bases it extends.
+// It also counts the seals and edits that it can still expect to read.
+func (r *Replica) mergeOld(checkpoints []*checkpoint, bases []records.Base, nodes []*history.Node, by judge) (*legacy.Merged, int) {
+	seals, unreadable := r.unpack(sealsAmong(nodes), by.applies)
+	in := legacy.Sources{Seals: seals, Cuts: by.oldCuts, IsNew: r.graph.Holds}
+	for _, k := range checkpoints {
+		in.Summaries = append(in.Summaries, r.summaryOf(k))
+	}
+	opener := r.keys.Opener()
+	in.Open = func(rev *format.Revision) []byte {
+		plain, lacksKey := r.openOld(opener, rev, r.readChunk)
+		if lacksKey {
+			unreadable++
+		}
+		return plain
+	}
+	merged := legacy.Merge(in)
+	for i := range checkpoints {
+		merged.Extend(&bases[i], i)
+	}
+	return merged, unreadable
+}
+
+// openOld decrypts an edit or a snapshot of version 1, or else says whether its key can still be expected.
+func (r *Replica) openOld(opener *crypt.Opener, rev *format.Revision, chunk func(format.Hash) []byte) (plain []byte, lacksKey bool) {
+	label, parts := "body", slices.Values([][]byte{rev.Raw.Body})
+	if rev.Kind == format.Checkpoint {
+		label, parts = "snapshot", contentsOf(legacy.SnapshotOf(rev), chunk)
+	}
+	for sealed := range parts {
+		part, err := opener.OpenInPlace(r.contentContext(label, rev.Author), bytes.Clone(sealed))
+		if err != nil {
+			return nil, errors.Is(err, crypt.ErrNoKey) && (r.roster.Get(rev.Author).Paired() || r.expectsKey(sealed))
+		}
+		plain = append(plain, part...)
+	}
+	return plain, false
+}
+
+// hasOld reports whether the records have merged an edit of version 1, and doubtsOld whether they cannot tell.
+func (r *Replica) hasOld(ref format.Ref) bool { return r.old.merged != nil && r.old.merged.Has(ref) }
+
+func (r *Replica) doubtsOld(ref format.Ref) bool {
+	return r.old.merged != nil && r.old.merged.Doubts(ref) && !r.hasOld(ref)
+}
+
+// mayBeInSealHole reports whether a revision is of version 1, and may be in a seal that is held only as a link.
+func (r *Replica) mayBeInSealHole(ref format.Ref) bool {
+	if !r.beganOld() || r.graph.Holds(ref) || r.hasOld(ref) {
+		return false
+	}
+	for _, hole := range r.holes.edits {
+		if link, _ := r.graph.Link(hole); link.Imprint.Kind() == format.Seal {
+			return true
+		}
+	}
+	return false
+}
+
+// isFirstSeal reports whether a revision is the one with which a device was upgraded. A folder
+// that is put back as it was before its upgrade signs that again, with no edit.
+func (r *Replica) isFirstSeal(ref format.Ref) bool { return ref.Seq == 1 && r.admittedOld(ref.Author) }
+
+func (r *Replica) onlySealedTwice(author format.DeviceID) bool {
+	twins := r.graph.Twins(author)
+	return len(twins) > 0 && r.isFirstSeal(twins[0])
+}
+
+// addSummary adds to a draft checkpoint, after its snapshot, what the records have seen of version 1.
+func (r *Replica) addSummary(h *format.Header, made map[format.Hash][]byte) {
+	if !r.beganOld() {
+		return
+	}
+	for data := range slices.Chunk(r.old.merged.Summary.Marshal(), format.ChunkSize) {
+		id := sha256.Sum256(data)
+		made[id], h.Chunks = data, append(h.Chunks, id)
+		h.Op.Summary++
+	}
+}

@@ -1,0 +1,210 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/legacy"
+)
+
+// This file upgrades a store of version 1, locked and in one transaction. Its acts stay where they
+// are. Its edits and checkpoints go into a seal, the first revision of the device's new chain.
+
+// oldStore is the history of a version-1 store, between being read and being sealed.
+type oldStore struct {
+	legacy.Seal
+	legacy.State
+	arrivals []arrival
+}
+
+// arrival says when a revision of version 1 was stored. A removal that comes later keeps those that were in time.
+type arrival struct {
+	_      struct{} `cbor:",toarray"`
+	Ref    format.Ref
+	Pos    uint64
+	Stored int64
+}
+
+// arrivalsKey names one of the lists of arrivals, which are split since the decoder bounds a list's length.
+func arrivalsKey(i int) []byte { return fmt.Appendf(nil, "arrivals %d", i) }
+
+const arrivalsPerKey = 4096
+
+// takeOldHistory reads and deletes all that version 2 does not keep in its tables. The rest then loads as usual.
+func (r *Replica) takeOldHistory() (*oldStore, error) {
+	old, acts := new(oldStore), map[format.Hash]bool{}
+	if format.Decode(r.get(kv.Meta, stateKey), &old.State) != nil {
+		return nil, kv.ErrDamaged
+	}
+	err := errors.Join(
+		r.scan(kv.Acts, func(pos uint64, e *entry, rev *format.Revision) error {
+			if acts[rev.Hash] = true; rev.Kind != format.Checkpoint {
+				return nil
+			}
+			r.put(kv.Acts, posKey(pos), nil)
+			if slices.Contains(old.State.Bases, rev.Hash) {
+				old.Seal.Bases = append(old.Seal.Bases, rev)
+				for _, tip := range legacy.Applied(rev) {
+					old.arrivals = append(old.arrivals, arrival{Ref: tip, Pos: pos, Stored: e.Stored})
+				}
+			}
+			return nil
+		}),
+		r.scan(kv.Log, func(pos uint64, e *entry, rev *format.Revision) error {
+			if rev.Version != legacy.Version || rev.Kind.IsAct() && !acts[rev.Hash] {
+				return fmt.Errorf("%w: a revision is missing", kv.ErrDamaged)
+			}
+			if rev.Kind == format.Edit {
+				rev.Raw.Body = r.get(kv.Bodies, posKey(pos))
+			}
+			if rev.Kind == format.Edit || rev.Kind == format.Checkpoint {
+				old.arrivals = append(old.arrivals, arrival{Ref: rev.Ref(), Pos: pos, Stored: e.Stored})
+			}
+			old.Revisions = append(old.Revisions, rev)
+			r.put(kv.Log, posKey(pos), nil)
+			r.put(kv.Bodies, posKey(pos), nil)
+			return nil
+		}),
+		r.err,
+	)
+	if err != nil {
+		return nil, err
+	}
+	if len(old.Seal.Bases) != len(old.State.Bases) || !old.Intact(old.Head) {
+		return nil, fmt.Errorf("%w: its history does not lead to its head", kv.ErrDamaged)
+	}
+	r.old.mark = new(r.Mark())
+	r.state.Layout, r.state.Head = stateLayout, r.graph.Head()
+	return old, nil
+}
+
+// withoutDeleted is a disk as it will be once the pending deletions are made.
+type withoutDeleted struct {
+	kv.Disk
+	pending map[cell][]byte
+}
+
+func (d withoutDeleted) Scan(t kv.Table, visit func(key, value []byte) error) error {
+	return d.Disk.Scan(t, func(key, value []byte) error {
+		if next, ok := d.pending[cell{t, string(key)}]; ok && next == nil {
+			return nil
+		}
+		return visit(key, value)
+	})
+}
+
+// loadOld loads a store of version 1, and upgrades it.
+func (r *Replica) loadOld(foreign bool) error {
+	old, err := r.takeOldHistory()
+	if err != nil {
+		return err
+	}
+	statements := map[format.DeviceID]*legacy.Statement{}
+	for id, p := range r.state.Peers {
+		statements[id] = legacy.ParseStatement(p.Statement)
+		*p = peerState{Arrived: p.Arrived, Known: p.Known, Echoed: p.Echoed, Heard: p.Heard}
+	}
+	disk := r.cfg.Disk
+	r.cfg.Disk = withoutDeleted{disk, r.pending}
+	err = r.loadTables(foreign)
+	if r.cfg.Disk = disk; err != nil {
+		return err
+	}
+	for i, some := range slices.Collect(slices.Chunk(old.arrivals, arrivalsPerKey)) {
+		r.put(kv.Meta, arrivalsKey(i), format.Encode(some))
+	}
+	r.old.loose = old.Seal
+	if foreign {
+		// A backup has no key to sign with, so its history waits for the device that recovers from it.
+		if _, err := r.sealReader().Unpack(slices.Values(old.Pack()), false); err != nil {
+			return fmt.Errorf("the backup is not genuine: %w", err)
+		}
+		return nil
+	}
+	uncounted := r.state.Uncounted
+	r.noteAcknowledgements(old, statements)
+	r.state.OwnSeal = r.sealLoose()
+	r.state.Uncounted = uncounted
+	r.dropChunks()
+	r.noteVersions()
+	return r.err
+}
+
+// noteAcknowledgements keeps what the peers' last statements of version 1 said that they hold.
+func (r *Replica) noteAcknowledgements(old *oldStore, statements map[format.DeviceID]*legacy.Statement) {
+	lineage := legacy.Trace([]*legacy.Seal{&old.Seal}, nil)
+	lacks := func(s *legacy.Statement) (count int) {
+		for _, m := range r.roster.Members {
+			if r.peer(m.ID) == nil && !m.Paper {
+				count += s.Lacks(&old.Seal, lineage, m.ID, old.Upkeep[m.ID])
+			}
+		}
+		return count
+	}
+	r.state.OldEdits = lacks(new(legacy.Statement))
+	for _, p := range r.peers {
+		s := statements[p.ID]
+		if s == nil {
+			continue
+		}
+		p.OldEdits, p.OldActs = max(r.state.OldEdits-lacks(s), 0), r.state.Pos
+		for _, a := range r.acts {
+			if s.Roster != r.roster.Digest && !s.Reaches(a.Ref()) {
+				p.OldActs = min(p.OldActs, a.pos-1)
+			}
+		}
+	}
+}
+
+// oldLocalOnly counts the edits of version 1 that no peer had before the upgrade, until one has this device's seal.
+func (r *Replica) oldLocalOnly() int {
+	count := r.state.OldEdits
+	for _, p := range r.peers {
+		count = min(count, r.state.OldEdits-p.OldEdits)
+	}
+	if count == 0 || r.sealAcknowledged() {
+		return 0
+	}
+	return count
+}
+
+func (r *Replica) sealAcknowledged() bool {
+	seal := *r.state.OwnSeal
+	if n := r.graph.Get(seal.Hash); n != nil {
+		return r.acknowledger(n.Author)(n)
+	}
+	return r.graph.Under(r.vouchingTips(seal.Author, r.hasErasedChunks)).Has(seal)
+}
+
+// oldSynced is Synced for an edit of version 1. While any of those is local-only, none counts as synced.
+func (r *Replica) oldSynced(edit format.Hash) bool {
+	return r.state.OwnSeal != nil && r.oldLocalOnly() == 0 && r.state.Restored == 0 && r.toHandOver() == 0 && r.lineage().Names(edit)
+}
+
+func (r *Replica) readArrivals() (all []arrival) {
+	for i := 0; ; i++ {
+		data, pending := r.pending[cell{kv.Meta, string(arrivalsKey(i))}]
+		if !pending {
+			var err error
+			data, err = r.cfg.Disk.Get(kv.Meta, arrivalsKey(i))
+			r.fail(err)
+		}
+		var some []arrival
+		if data == nil || format.Decode(data, &some) != nil {
+			return all
+		}
+		all = append(all, some...)
+	}
+}
+
+// sealBackup has the device that recovers from a backup of version 1 sign its seal.
+func (r *Replica) sealBackup() {
+	if r.backup && r.old.mark != nil {
+		r.state.OldEdits = max(len(legacy.EditsIn([]*legacy.Seal{&r.old.loose})), 1)
+		r.state.OwnSeal = r.sealLoose()
+		r.dropChunks()
+	}
+}

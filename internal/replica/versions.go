@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+)
+
+// This file says which device must be upgraded: a peer that still runs version 1, or this one.
+
+// NotUpgraded reports whether a peer has run version 1, and nothing shows that it has been upgraded.
+// Such a device reads nothing that this one writes, removals included.
+func (r *Replica) NotUpgraded(p *Peer) bool {
+	return p.Statement == nil && r.admittedOld(p.ID) && r.graph.Top(p.ID) == 0 && p.Wrote == 0
+}
+
+func wroteLater(p *Peer) bool { return p.Wrote > format.Version }
+
+// outdated reports whether a peer has written what this release cannot read. Anything may then be
+// out of date here, so the device is current with nobody, erases nothing and writes no checkpoint.
+func (r *Replica) outdated() bool { return slices.ContainsFunc(r.peers, wroteLater) }
+
+// setAsideLater takes out of a letter what this release cannot read. The rest, such as a removal, still counts.
+func (m *Mail) setAsideLater() {
+	later := func(s format.Signed) bool {
+		m.later = max(m.later, format.LaterVersion(s.Header))
+		return format.LaterVersion(s.Header) != 0
+	}
+	m.Acts, m.Revisions = slices.DeleteFunc(m.Acts, later), slices.DeleteFunc(m.Revisions, later)
+	if version := format.LaterVersion(m.Statement); version != 0 {
+		m.later, m.Statement = max(m.later, version), nil
+	}
+}
+
+// noteLater notes the version that a peer's letter had. Its envelope proves that it is the peer's.
+func (r *Replica) noteLater(p *Peer, version uint8) {
+	if version > p.Wrote {
+		p.Wrote, r.mustSave, r.out.Changed = version, true, true
+		r.noteVersions()
+	}
+}
+
+// noteVersions raises the warnings that name a device to upgrade, and ends those that no longer hold.
+func (r *Replica) noteVersions() {
+	var standing []string
+	for _, p := range r.peers {
+		if r.beganOld() && p.Stated.Roster == r.roster.Digest {
+			p.OldActs = r.state.Pos
+		}
+		f := Finding{Kind: Outdated, Devices: []format.DeviceID{p.ID}}
+		if wroteLater(p) {
+			f.Devices = []format.DeviceID{r.id, p.ID}
+		} else if !r.NotUpgraded(p) || r.state.Joining != nil || !r.Self().Paired() {
+			continue
+		}
+		if known := r.finding(f.id()); known == nil || known.Resolved {
+			r.Report(f)
+		}
+		standing = append(standing, f.id())
+	}
+	for _, f := range r.findings {
+		if f.Kind == Outdated && !f.Resolved && !slices.Contains(standing, f.ID) {
+			f.Resolved = true
+			r.saveFinding(f)
+		}
+	}
+}

@@ -1,0 +1,255 @@
+//go:build unix
+
+package upgrade
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+// releases are the commits that stored format version 1.
+var releases = []string{"72bdadd", "29536ac", "f97c062"}
+
+// programs has, for each release and for today, a function that builds its programs once and returns their folder.
+var programs = map[string]func() (string, error){}
+
+const today = "today"
+
+var errNoHistory = errors.New("this checkout lacks the git history")
+
+func TestMain(m *testing.M) {
+	dir, err := os.MkdirTemp("", "keystead-upgrade")
+	if err != nil {
+		panic(err)
+	}
+	for _, release := range append(releases, today) {
+		programs[release] = sync.OnceValues(func() (string, error) { return build(release, filepath.Join(dir, release)) })
+	}
+	m.Run()
+	_ = os.RemoveAll(dir)
+}
+
+func build(release, dir string) (string, error) {
+	source := "../.."
+	if release != today {
+		source = dir + "-source"
+		archive, err := exec.Command("git", "-C", "../..", "archive", release).Output()
+		if err != nil {
+			return "", fmt.Errorf("%w: %w", errNoHistory, err)
+		}
+		unpack := exec.Command("tar", "-x", "-C", source)
+		unpack.Stdin = bytes.NewReader(archive)
+		if err := errors.Join(os.Mkdir(source, 0o700), unpack.Run()); err != nil {
+			return "", err
+		}
+	}
+	compile := exec.Command("go", "build", "-C", source, "-trimpath", "-o", dir+"/", "./cmd/keystead", "./cmd/keystead-server")
+	if out, err := compile.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building %s: %w\n%s", release, err, out)
+	}
+	return dir, nil
+}
+
+// vault is some devices and their servers, which all start on one earlier release.
+type vault struct {
+	*testing.T
+	dir, release, paperKey string
+	stopServers            func()
+}
+
+func (v *vault) ok(err error) {
+	v.Helper()
+	if err != nil {
+		v.Fatal(err)
+	}
+}
+
+func (v *vault) path(name string) string { return filepath.Join(v.dir, name) }
+
+func (v *vault) program(release, name string) string {
+	dir, err := programs[release]()
+	if errors.Is(err, errNoHistory) {
+		v.Skip(err)
+	}
+	v.ok(err)
+	return filepath.Join(dir, name)
+}
+
+// newVault has the first device make a vault and pair the others.
+func newVault(t *testing.T, release string, names ...string) (*vault, []*device) {
+	t.Parallel()
+	v := &vault{T: t, dir: t.TempDir(), release: release, stopServers: func() {}}
+	v.ok(os.WriteFile(v.path("passphrase"), []byte("correct horse"), 0o600))
+	v.serve(release)
+	devices := []*device{v.device(names[0], release)}
+	v.paperKey = devices[0].must("", "init", "--name", names[0], "--servers", v.path("servers/servers.json"), "--servers-only")
+	for _, name := range names[1:] {
+		devices = append(devices, devices[0].pair(v.device(name, release)))
+	}
+	rounds(devices...)
+	return v, devices
+}
+
+// serve replaces the servers with those of a release, on the same ports and stores.
+func (v *vault) serve(release string) {
+	v.stopServers()
+	cmd := exec.Command(v.program(release, "keystead-server"), "cluster", "--relays", "1", "--mailboxes", "1", "--dir", v.path("servers"))
+	v.firstLine(cmd)
+	v.stopServers = sync.OnceFunc(func() { _, _ = cmd.Process.Signal(syscall.SIGTERM), cmd.Wait() })
+	v.Cleanup(v.stopServers)
+}
+
+// firstLine starts a command, and waits for it to print a line.
+func (v *vault) firstLine(cmd *exec.Cmd) string {
+	v.Helper()
+	out, err := cmd.StdoutPipe()
+	v.ok(err)
+	v.ok(cmd.Start())
+	line, err := bufio.NewReader(out).ReadString('\n')
+	v.ok(err)
+	return line
+}
+
+type device struct {
+	*vault
+	name, release string
+	locked        bool
+}
+
+func (v *vault) device(name, release string) *device {
+	return &device{vault: v, name: name, release: release}
+}
+
+func (d *device) upgrade() { d.release = today }
+
+func (d *device) command(args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(d.Context(), d.program(d.release, "keystead"), args...)
+	home := d.path(d.name)
+	cmd.Env = []string{"HOME=" + home, "KEYSTEAD_DIR=" + home + "/vault", "XDG_STATE_HOME=" + home + "/state", "KEYSTEAD_NO_PROMPT=1"}
+	if !d.locked {
+		cmd.Env = append(cmd.Env, "KEYSTEAD_PASSPHRASE_FILE="+d.path("passphrase"))
+	}
+	return cmd
+}
+
+func (d *device) run(input string, args ...string) (stdout, stderr string, err error) {
+	var out, said strings.Builder
+	cmd := d.command(args...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(input), &out, &said
+	err = cmd.Run()
+	return out.String(), said.String(), err
+}
+
+func (d *device) must(input string, args ...string) string {
+	d.Helper()
+	out, said, err := d.run(input, args...)
+	if err != nil {
+		d.Fatalf("%s (%s): %v: %v\n%s", d.name, d.release, args, err, said)
+	}
+	return out
+}
+
+func (d *device) ask(into any, args ...string) {
+	d.Helper()
+	out, said, _ := d.run("", append(args, "--json")...)
+	if err := json.Unmarshal([]byte(out), into); err != nil {
+		d.Fatalf("%s (%s): %v: %v\n%s", d.name, d.release, args, err, said)
+	}
+}
+
+func (d *device) pair(newcomer *device) *device {
+	d.Helper()
+	invite := d.command("invite", "--yes", "--servers-only")
+	newcomer.must(d.firstLine(invite), "join", "--name", newcomer.name, "--servers", d.path("servers/servers.json"), "--servers-only")
+	d.ok(invite.Wait())
+	return newcomer
+}
+
+func (d *device) set(path, value string) { d.Helper(); d.must(value, "set", path) }
+
+func (d *device) purge(path string) { d.Helper(); d.must("", "purge", path, "--yes") }
+
+// sync ignores its result, which says only whether some peer has answered yet.
+func (d *device) sync() { _, _, _ = d.run("", "sync", "--servers-only") }
+
+func rounds(devices ...*device) {
+	for range 3 {
+		for _, d := range devices {
+			d.sync()
+		}
+	}
+}
+
+// carry takes a bundle of everything to another device.
+func (d *device) carry(to *device) error {
+	d.Helper()
+	d.must("", "bundle", "write", "--all", "--force", d.path("bundle"))
+	if _, said, err := to.run("", "bundle", "read", d.path("bundle")); err != nil {
+		return errors.New(said)
+	}
+	return nil
+}
+
+// status is asked without the passphrase.
+func (d *device) status() (s keystead.Status) {
+	d.Helper()
+	locked := *d
+	locked.locked = true
+	locked.ask(&s, "status")
+	return s
+}
+
+func (d *device) peer(name string) keystead.Device {
+	all := d.status().Devices
+	return all[slices.IndexFunc(all, func(p keystead.Device) bool { return p.Name == name })]
+}
+
+// outdated lists the devices that this one says must be upgraded.
+func (d *device) outdated() (names []string) {
+	for _, f := range d.status().Warnings {
+		if f.Kind == "outdated" {
+			names = append(names, f.Devices[0])
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// passwords returns the password of each record.
+func (d *device) passwords() map[string]string {
+	d.Helper()
+	var export struct{ Entries []keystead.Entry }
+	d.ok(json.Unmarshal([]byte(d.must("", "export", "--format", "json", "--yes")), &export))
+	passwords := map[string]string{}
+	for _, e := range export.Entries {
+		passwords[e.Path] = e.Fields["password"]
+	}
+	return passwords
+}
+
+// held lists the passwords that are held.
+func (d *device) held() (passwords []string) {
+	d.Helper()
+	var values []keystead.Value
+	d.ask(&values, "held", "--reveal")
+	for _, v := range values {
+		if v.Field == "password" {
+			passwords = append(passwords, v.Value)
+		}
+	}
+	slices.Sort(passwords)
+	return passwords
+}
