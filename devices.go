@@ -110,6 +110,7 @@ func Recover(ctx context.Context, o Options, r Recovery, backup io.Reader) (*Vau
 			return err
 		}
 		if backup == nil {
+			v.guard.Optional = true // The paper key must work after the keystore is lost.
 			v.mu.Lock()
 			err := v.load()
 			v.mu.Unlock()

@@ -15,6 +15,8 @@ type Check struct {
 	OK     bool   `json:"ok"`
 	Detail string `json:"detail"`
 	Hint   string `json:"hint,omitempty"`
+	// Remedy is Hint for a program. It is set if OK is not.
+	Remedy Remedy `json:"remedy,omitempty"`
 }
 
 // Doctor tries a round of sync and every path, and says what stands in the way.
@@ -26,11 +28,13 @@ func (v *Vault) Doctor(ctx context.Context) []Check {
 	_ = v.Sync(round) // What went wrong shows in the status.
 	s, err := v.Status()
 	if err != nil {
-		return []Check{{Name: "store", Detail: err.Error()}}
+		return []Check{{Name: "store", Detail: err.Error(), Remedy: RemedyCheckDisk}}
 	}
 	checks := []Check{
-		verdict("store", s.Fault == "", "readable and writable", s.Fault, "free some disk space; if the store is damaged, pair again in a new folder"),
-		verdict("membership", s.Standing == Paired, "this device is paired", "this device is "+string(s.Standing), "see `keystead devices`"),
+		verdict("store", s.Fault == "", "readable and writable", s.Fault,
+			"free some disk space; if the store is damaged, pair again in a new folder", RemedyCheckDisk),
+		verdict("membership", s.Standing == Paired, "this device is paired", "this device is "+string(s.Standing),
+			"see `keystead devices`", RemedyJoin),
 	}
 	var manager *paths.Manager
 	hasServers := false
@@ -39,7 +43,7 @@ func (v *Vault) Doctor(ctx context.Context) []Check {
 		checks = append(checks, Check{Name: "servers", OK: true, Detail: "none in use: devices sync only when they can reach each other directly"})
 	}
 	if manager != nil {
-		checks = append(checks, mapped(manager.Diagnose(ctx), func(c paths.Check) Check { return Check(c) })...)
+		checks = append(checks, mapped(manager.Diagnose(ctx), pathCheck)...)
 	}
 	peers := 0
 	for _, d := range s.Devices {
@@ -49,19 +53,29 @@ func (v *Vault) Doctor(ctx context.Context) []Check {
 		}
 	}
 	if peers == 0 {
-		checks = append(checks, Check{Name: "peers", Detail: "no other device is paired, so every edit is local-only", Hint: "keystead invite"})
+		checks = append(checks, Check{
+			Name: "peers", Detail: "no other device is paired, so every edit is local-only", Hint: "keystead invite", Remedy: RemedyInvite,
+		})
 	}
 	for _, f := range append(s.Alarms, s.Warnings...) {
-		checks = append(checks, Check{Name: f.Kind, Detail: f.What, Hint: f.Next})
+		checks = append(checks, Check{Name: f.Kind, Detail: f.What, Hint: f.Next, Remedy: f.Remedy})
 	}
 	return checks
 }
 
-func verdict(name string, ok bool, good, bad, hint string) Check {
+func pathCheck(c paths.Check) Check {
+	check := Check{Name: c.Name, OK: c.OK, Detail: c.Detail, Hint: c.Hint}
+	if !c.OK {
+		check.Remedy = RemedyCheckNetwork
+	}
+	return check
+}
+
+func verdict(name string, ok bool, good, bad, hint string, remedy Remedy) Check {
 	if ok {
 		return Check{Name: name, OK: true, Detail: good}
 	}
-	return Check{Name: name, Detail: bad, Hint: hint}
+	return Check{Name: name, Detail: bad, Hint: hint, Remedy: remedy}
 }
 
 func peerChecks(d Device) []Check {
@@ -70,11 +84,12 @@ func peerChecks(d Device) []Check {
 		heard = "last answered at " + d.LastHeard.Local().Format(time.DateTime)
 	}
 	detail := fmt.Sprintf("%s (route: %s); it lacks %d revisions, and has %d that this device lacks", heard, d.Route, d.Behind, d.Ahead)
-	checks := []Check{verdict("peer "+d.Name, d.Behind == 0 && d.Ahead == 0 && d.LastHeard != nil, detail, detail, "run `keystead sync` or the daemon there")}
+	checks := []Check{verdict("peer "+d.Name, d.Behind == 0 && d.Ahead == 0 && d.LastHeard != nil, detail, detail,
+		"run `keystead sync` or the daemon there", RemedySync)}
 	if d.ClockSkew != 0 {
 		checks = append(checks, Check{
 			Name: "clock of " + d.Name, Detail: fmt.Sprintf("differs from this device's by %s", d.ClockSkew.Round(time.Minute)),
-			Hint: "sync works anyway, but dates in the history will be wrong",
+			Hint: "sync works anyway, but dates in the history will be wrong", Remedy: RemedySetClock,
 		})
 	}
 	return checks

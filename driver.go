@@ -55,6 +55,7 @@ func (v *Vault) currentFault() error {
 // do runs a command, and returns once what it did is durable.
 func (v *Vault) do(f func(*core.Core) error) error {
 	return v.view(func(c *core.Core) error {
+		c.WatchRecords()
 		err := f(c)
 		if flushErr := v.flush(); flushErr != nil {
 			return flushErr
@@ -72,6 +73,9 @@ func (v *Vault) input(f func()) {
 	if v.closed {
 		return
 	}
+	if v.inputs == 0 {
+		v.core.WatchRecords()
+	}
 	f()
 	if v.inputs++; last || v.inputs >= maxBatch {
 		_ = v.flush()
@@ -84,6 +88,9 @@ func (v *Vault) wake() { v.input(v.reconnect) }
 func (v *Vault) flush() error {
 	if v.closed {
 		return ErrClosed
+	}
+	if v.store == nil {
+		return ErrReadOnly // It is a Reader's.
 	}
 	v.inputs = 0
 	if err := v.core.Step(machine{v}); err != nil {
@@ -205,6 +212,7 @@ func (v *Vault) write(f func(s *records.State, now int64) (records.Draft, error)
 		if err != nil {
 			return err
 		}
+		c.WatchRecords()
 		draft, err := f(s, v.options.Now().UnixMilli())
 		if err == nil {
 			last, err = c.Save(draft)
@@ -219,7 +227,9 @@ func (v *Vault) write(f func(s *records.State, now int64) (records.Draft, error)
 
 func (v *Vault) chunk(id format.Hash) (data []byte, err error) {
 	err = v.view(func(c *core.Core) (err error) {
-		data, err = c.Chunk(id)
+		if data, err = c.Chunk(id); errors.Is(err, ErrNotFound) {
+			return kindError{err, ErrIncomplete}
+		}
 		return err
 	})
 	return data, err

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/records"
 	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/store"
 )
@@ -24,6 +25,22 @@ var (
 	ErrUnreached = errors.New("no mailbox and no other device answered")
 	ErrBehind    = errors.New("this device is behind")
 	ErrClosed    = errors.New("the vault is closed")
+
+	// ErrInvalid refuses an argument, such as a path, a name or a pairing code.
+	ErrInvalid = records.ErrInvalid
+	// ErrIncomplete says that an attachment has not wholly arrived yet. Such an error is an ErrNotFound too.
+	ErrIncomplete = errors.New("an attachment has not arrived yet")
+	// ErrKeystore says that the link key is wrapped, and that Options.Keystore is missing or has failed.
+	// If its key is gone for good, Join or Recover in the same folder keeps all that the folder holds.
+	ErrKeystore = replica.ErrKeystore
+	// ErrChanged says that a Reader needs data that the app has erased since. Open another.
+	ErrChanged = store.ErrChanged
+
+	// These end a pairing. All but ErrNoAnswer reach both sides.
+	ErrNoAnswer  = errors.New("no answer from the inviting device")
+	ErrNameTaken = replica.ErrNameTaken
+	ErrDeclined  = errors.New("the pairing was declined")
+	ErrExpired   = errors.New("the code has expired")
 
 	// ErrListOrder refuses a server list that is older than the vault's, or is not from its publisher.
 	// ReplaceServers adopts such a list.

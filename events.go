@@ -25,6 +25,29 @@ const (
 type Event struct {
 	Kind    EventKind `json:"kind"`
 	Finding *Finding  `json:"finding,omitempty"`
+	// Records is set for Changed.
+	Records *ChangedRecords `json:"records,omitempty"`
+}
+
+// ChangedRecords says where to look after a Changed event.
+type ChangedRecords struct {
+	// Paths lists, in order, where a record has come, gone or changed. A move names both paths.
+	Paths []string `json:"paths,omitempty"`
+	// All says that any record may have changed, and Paths is then empty. It is set while the vault is
+	// locked, after a change of membership or a checkpoint, and in place of over a thousand paths.
+	All bool `json:"all,omitempty"`
+}
+
+const maxChangedPaths = 1000
+
+// mergeChanges returns a new value, since a reader may hold either.
+func mergeChanges(a, b ChangedRecords) *ChangedRecords {
+	paths := slices.Concat(a.Paths, b.Paths)
+	slices.Sort(paths)
+	if paths = slices.Compact(paths); a.All || b.All || len(paths) > maxChangedPaths {
+		return &ChangedRecords{All: true}
+	}
+	return &ChangedRecords{Paths: paths}
 }
 
 // subscriber is one reader's queue. Like events merge, so it has room for all that can differ.
@@ -45,6 +68,9 @@ func (s *subscriber) add(e Event) {
 		}
 	}
 	if i := slices.IndexFunc(queue, func(o Event) bool { return o.Kind == e.Kind && (e.Finding == nil || o.Finding.ID == e.Finding.ID) }); i >= 0 {
+		if e.Records != nil {
+			e.Records = mergeChanges(*queue[i].Records, *e.Records)
+		}
 		queue[i] = e
 	} else if queue = append(queue, e); len(queue) > cap(s.events) {
 		oldest := slices.IndexFunc(queue, func(o Event) bool { return o.Finding != nil })
@@ -78,9 +104,14 @@ func (v *Vault) publish(out core.Output) {
 			v.options.Logger.Warn("finding", "kind", f.Kind, "id", f.ID, "what", v.describe(f).What)
 		}
 	}
+	var changed ChangedRecords
+	if out.Changed {
+		paths, known := v.core.TakeChangedPaths()
+		changed = ChangedRecords{Paths: paths, All: !known}
+	}
 	for _, s := range v.subscribers {
 		if out.Changed {
-			s.add(Event{Kind: Changed})
+			s.add(Event{Kind: Changed, Records: mergeChanges(changed, ChangedRecords{})})
 		}
 		for _, f := range out.Findings {
 			s.add(Event{Kind: Found, Finding: new(v.describe(f))})

@@ -27,6 +27,8 @@ type Finding struct {
 	What string `json:"what"`
 	Safe string `json:"safe"`
 	Next string `json:"next,omitempty"`
+	// Remedy is Next for a program.
+	Remedy Remedy `json:"remedy,omitempty"`
 
 	First        time.Time `json:"first"`
 	Last         time.Time `json:"last"`
@@ -86,7 +88,7 @@ func (v *Vault) describe(f replica.Finding) Finding {
 	out := Finding{
 		ID: f.ID, Kind: string(f.Kind), Severity: [...]string{"info", "warning", "alarm"}[f.Kind.Severity()], Server: f.Server,
 		First: time.UnixMilli(f.First).UTC(), Last: time.UnixMilli(f.Last).UTC(), Count: f.Count,
-		HasProof: f.Proof != nil, Acknowledged: f.Acknowledged, Resolved: f.Resolved,
+		HasProof: f.Proof != nil, Acknowledged: f.Acknowledged, Resolved: f.Resolved, Remedy: remedies[f.Kind],
 	}
 	if f.Kind == replica.Diverged {
 		f.Devices = []format.DeviceID{f.Devices[0], v.core.ID()}

@@ -38,17 +38,21 @@ type Newcomer struct {
 
 // JoinProgress reports on a Join.
 type JoinProgress struct {
-	Check   string // set once the sponsor has answered
+	Check   string // set from the first report, before the sponsor has answered
 	Missing int    // revisions and chunks still to come
 	// Brought is set in the last report, if the folder has been in the vault before.
 	Brought *HandOver
 }
 
-// Invitation is an open offer to pair one device. It ends when Wait returns, or
-// after ten minutes.
+// Invitation is an open offer to pair one device. It ends when Wait returns, at Close,
+// or after ten minutes.
 type Invitation struct {
-	// Code is the one-time secret to give to Join on the new device.
+	// Code is the one-time secret to give to Join on the new device, as a QR code or by pasting.
+	// It names the servers at which the two meet, so that the new device needs no server list.
 	Code string
+	// Words is the start of Code, and short enough to type. With only that, the new device needs
+	// the server list, or to be on the same local network.
+	Words string
 
 	vault   *Vault
 	code    *pairing.Code
@@ -68,9 +72,11 @@ func (v *Vault) Invite() (*Invitation, error) {
 	i := &Invitation{vault: v, expired: make(chan struct{}), asked: make(chan struct{}), replied: map[wire.Path]time.Time{}}
 	err := v.view(func(c *core.Core) error {
 		i.code = pairing.NewCode(crypt.NewSecret(rand.Reader), c.Vault(), c.ID())
-		if i.Code = i.code.Text(); !v.options.Network.NoServers {
+		if !v.options.Network.NoServers {
 			i.paths = i.code.Paths(c.Servers(), pairingDepth)
 		}
+		i.code.NameServers(i.paths)
+		i.Code, i.Words = i.code.Text(), i.code.Words()
 		return c.CanAdmit("")
 	})
 	if err != nil {
@@ -85,8 +91,20 @@ func (v *Vault) Invite() (*Invitation, error) {
 		i.end()
 		return nil, err
 	}
-	i.expiry = time.AfterFunc(codeLifetime, func() { close(i.expired); i.end() })
+	i.expiry = time.AfterFunc(codeLifetime, i.expire)
 	return i, nil
+}
+
+// Close withdraws the code, unless its device has been confirmed already. Wait then fails with ErrExpired.
+func (i *Invitation) Close() {
+	if i.expiry.Stop() {
+		i.expire()
+	}
+}
+
+func (i *Invitation) expire() {
+	close(i.expired)
+	i.end()
 }
 
 func (i *Invitation) direct() [32]byte { return i.code.Direct() }
@@ -133,7 +151,7 @@ func (i *Invitation) handle(e paths.Event) bool {
 		i.replied[e.Path] = time.Now()
 		reply := &i.reply
 		if id != *reply.To {
-			reply = &pairing.Message{To: &id, Refusal: "another device has used this code"}
+			reply = &pairing.Message{To: &id, Refusal: "another device has used this code", Reason: ErrorCode(ErrExpired)}
 		}
 		i.vault.manager.Send(e.Path, i.code.Seal(rand.Reader, reply))
 	}
@@ -143,7 +161,7 @@ func (i *Invitation) handle(e paths.Event) bool {
 // answer sends the verdict wherever the newcomer has asked. It must be called under the lock.
 func (i *Invitation) answer(welcome []byte, refusal error) {
 	if i.reply.Welcome, i.reply.Seed = welcome, i.code.Seed; refusal != nil {
-		i.reply.Refusal = refusal.Error()
+		i.reply.Refusal, i.reply.Reason = refusal.Error(), ErrorCode(refusal)
 	}
 	packet := i.code.Seal(rand.Reader, &i.reply)
 	for path := range i.replied {
@@ -152,11 +170,6 @@ func (i *Invitation) answer(welcome []byte, refusal error) {
 		}
 	}
 }
-
-var (
-	errDeclined = errors.New("the pairing was declined")
-	errExpired  = errors.New("the code has expired")
-)
 
 // canAdmit is CanAdmit for a name in any spelling. It tells the newcomer the way out, since a taken
 // name is what a device that was wiped meets. The old device is never removed unasked: it may be in use.
@@ -178,7 +191,7 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 	select {
 	case <-i.asked:
 	case <-i.expired:
-		return Newcomer{}, errExpired
+		return Newcomer{}, ErrExpired
 	case <-i.vault.done:
 		return Newcomer{}, ErrClosed
 	case <-ctx.Done():
@@ -188,10 +201,10 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 	n := Newcomer{Name: device.Name, Check: pairing.Check(device), Returning: i.request.Returning}
 	err := v.view(func(c *core.Core) error { return canAdmit(c, n.Name) })
 	if err == nil && !confirm(n) {
-		err = errDeclined
+		err = ErrDeclined
 	}
 	if err == nil && !i.expiry.Stop() {
-		err = errExpired
+		err = ErrExpired
 	}
 	if err == nil {
 		err = v.do(func(c *core.Core) error { return c.Admit(device, i.request.Consent) })

@@ -30,7 +30,7 @@ const sponsorSilence = 30 * time.Second
 func Join(ctx context.Context, o Options, s Setup, code string, progress func(JoinProgress)) (*Vault, error) {
 	c, err := pairing.ParseCode(code)
 	if err != nil {
-		return nil, err
+		return nil, kindError{err, ErrInvalid}
 	}
 	var list *serverlist.List
 	if s.Servers != nil && !o.Network.NoServers {
@@ -132,6 +132,7 @@ func (j *joining) openEarlier(passphrase []byte) (err error) {
 	if !v.folder.HasVault() {
 		return nil
 	}
+	v.guard.Optional = true // What the folder holds must outlast the loss of its keystore.
 	if j.earlierStore, err = v.folder.Open(); err != nil {
 		return err
 	}
@@ -187,7 +188,9 @@ func (j *joining) ask(ctx context.Context, d *crypt.Device) (*pairing.Message, e
 	manager = paths.New(config)
 	defer manager.Abort()
 	defer close(done)
-	manager.Want(j.code.Paths(j.list, pairingDepth))
+	if !j.vault.options.Network.NoServers {
+		manager.Want(j.code.NewcomerPaths(j.list, pairingDepth))
+	}
 	manager.Meet(j.code.Direct())
 
 	// The sponsor may connect a moment later than we do, so the first repeats come quickly.
@@ -200,7 +203,7 @@ func (j *joining) ask(ctx context.Context, d *crypt.Device) (*pairing.Message, e
 				return m, nil
 			}
 			if m.Refusal != "" {
-				return nil, fmt.Errorf("the inviting device refused: %.200q", m.Refusal)
+				return nil, refusal(m)
 			}
 			silence.Reset(sponsorSilence)
 			gap = requestEvery
@@ -213,11 +216,25 @@ func (j *joining) ask(ctx context.Context, d *crypt.Device) (*pairing.Message, e
 			gap = min(2*gap, requestEvery)
 			again.Reset(gap)
 		case <-expiry.C:
-			return nil, errExpired
+			return nil, ErrExpired
 		case <-silence.C:
-			return nil, errors.New("no answer from the inviting device: it must still be waiting with this code, and share a server list or a local network with this one")
+			return nil, errNoSponsor
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
+}
+
+var errNoSponsor = kindError{errors.New("no answer from the inviting device: it must still be waiting with this code, " +
+	"and share a server or a local network with this one"), ErrNoAnswer}
+
+// refusal turns a sponsor's refusal into the error that the sponsor had, if a newcomer can act on that.
+func refusal(m *pairing.Message) error {
+	err := fmt.Errorf("the inviting device refused: %.200q", m.Refusal)
+	for _, kind := range []error{ErrDeclined, ErrExpired, ErrNameTaken} {
+		if m.Reason == ErrorCode(kind) {
+			return kindError{err, kind}
+		}
+	}
+	return err
 }

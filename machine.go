@@ -37,12 +37,20 @@ func (v machine) save(out *core.Output) error {
 	if out.Scrub {
 		v.store.Erasing()
 	}
-	if err := v.store.Commit(out.Writes); err != nil {
+	if err := v.storeWrites(out.Writes); err != nil {
 		return err
 	}
 	v.faulty = false
 	v.tidySoon()
 	return nil
+}
+
+func (v machine) storeWrites(writes []kv.Write) error {
+	writes, err := v.guard.Writes(writes)
+	if err != nil {
+		return err
+	}
+	return v.store.Commit(writes)
 }
 
 func (v machine) trace(out *core.Output) {
@@ -123,7 +131,7 @@ type installer struct {
 }
 
 func (i installer) Commit(out *core.Output) error {
-	err := i.store.Commit(out.Writes)
+	err := i.storeWrites(out.Writes)
 	if err == nil && i.before != nil {
 		err = i.before()
 	}

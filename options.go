@@ -18,6 +18,9 @@ type Options struct {
 	StateDir string
 	// Network limits what the device contacts.
 	Network Network
+	// Keystore, if set, wraps the link key. A folder that has once been opened with one
+	// needs it from then on, except for OpenReader, Recover and Join.
+	Keystore Keystore
 	// AlwaysOn promises peers a regular beacon, so they warn early if it stops.
 	AlwaysOn bool
 	// Logger receives rejections (rate-limited) and path changes, never a secret.
@@ -53,5 +56,6 @@ type Setup struct {
 	// Passphrase protects this device's author keys. It need not match other devices'.
 	Passphrase []byte
 	// Servers is the contents of a server list file, or nil for the local network only.
+	// Join needs none if its code names servers.
 	Servers []byte
 }

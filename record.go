@@ -30,6 +30,8 @@ type Record struct {
 	// Any of them may have changed this record. List leaves them zero.
 	Unreadable  int `json:"unreadable,omitempty"`
 	NewerFormat int `json:"newer_format,omitempty"`
+	// Sync says whether another device holds the record as it is shown.
+	Sync SyncState `json:"sync"`
 	// Version is an opaque token for Change.Base.
 	Version string `json:"version,omitempty"`
 }

@@ -105,7 +105,7 @@ func (v *Vault) Detach(path, name string) (Edit, error) {
 }
 
 // ReadAttachment writes an attachment's contents to w. If they have not all arrived
-// from another device yet, it stops part-way with ErrNotFound.
+// from another device yet, it stops part-way with ErrIncomplete.
 func (v *Vault) ReadAttachment(path, name string, w io.Writer) error {
 	f, err := query(v, func(s *records.State) (records.File, error) { return s.File(path, name) })
 	if err != nil {

@@ -46,10 +46,21 @@ func mapped[A, B any](in []A, f func(A) B) []B {
 
 func recordTime(ms int64) time.Time { return time.UnixMilli(ms).UTC() }
 
-func publicRecord(r records.Record) Record {
+// publicRecords must be called under the lock.
+func (v *Vault) publicRecords(all ...records.Record) []Record {
+	localOnly := v.core.LocalOnlyTest()
+	return mapped(all, func(r records.Record) Record {
+		if localOnly(r.Path) {
+			return publicRecord(r, RecordLocalOnly)
+		}
+		return publicRecord(r, RecordSynced)
+	})
+}
+
+func publicRecord(r records.Record, sync SyncState) Record {
 	out := Record{
 		ID: r.ID, Path: r.Path, Fields: r.Fields, Created: recordTime(r.Created), Modified: recordTime(r.Modified),
-		Archived: r.Archived, Trashed: r.Trashed, Conflicts: r.Conflicts, Held: r.Held, Version: r.Version,
+		Archived: r.Archived, Trashed: r.Trashed, Conflicts: r.Conflicts, Held: r.Held, Version: r.Version, Sync: sync,
 	}
 	for _, f := range r.Files {
 		out.Attachments = append(out.Attachments, Attachment(f))
@@ -78,7 +89,7 @@ func (v *Vault) Get(path string) (Record, error) {
 func (v *Vault) Inspect(path string) (Record, error) {
 	return query(v, func(s *records.State) (Record, error) {
 		found, err := s.Get(path)
-		r, unread := publicRecord(found), v.core.Unread()
+		r, unread := v.publicRecords(found)[0], v.core.Unread()
 		r.Unreadable, r.NewerFormat = unread.Unreadable, unread.Newer
 		if err == nil {
 			return r, nil
@@ -103,7 +114,7 @@ func unlessShown(err error, r Record) error {
 
 // List returns records by path, without fields; all includes trash and archive.
 func (v *Vault) List(all bool) ([]Record, error) {
-	return query(v, func(s *records.State) ([]Record, error) { return mapped(s.List(all), publicRecord), nil })
+	return query(v, func(s *records.State) ([]Record, error) { return v.publicRecords(s.List(all)...), nil })
 }
 
 // Paths returns the paths of the records that List would, several times sooner.
@@ -114,7 +125,7 @@ func (v *Vault) Paths(all bool) ([]string, error) {
 // Search lists the records outside the trash that hold all the words, whatever their case and
 // accents, in their path, an attachment's name or a field other than "password" and "totp".
 func (v *Vault) Search(words string) ([]Record, error) {
-	return query(v, func(s *records.State) ([]Record, error) { return mapped(s.Search(words), publicRecord), nil })
+	return query(v, func(s *records.State) ([]Record, error) { return v.publicRecords(s.Search(words)...), nil })
 }
 
 // History lists a record's values, newest first.

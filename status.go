@@ -2,12 +2,10 @@ package keystead
 
 import (
 	"cmp"
-	"encoding/hex"
 	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/words"
@@ -88,7 +86,7 @@ type Device struct {
 	// NotUpgraded says that the peer may still run a release of format version 1, which
 	// reads nothing that this one writes, removals included.
 	NotUpgraded bool `json:"not_upgraded,omitempty"`
-	// Route is "direct", "relay", "mailbox", "bundle" or "none".
+	// Route is "direct", "relay", "mailbox", "bundle", "push" or "none".
 	Route string `json:"route"`
 	// ClockSkew is how far the peer's clock is ahead, when that is over five minutes either way.
 	ClockSkew time.Duration `json:"clock_skew_ns,omitempty"`
@@ -180,16 +178,4 @@ func (v *Vault) pathInfo() []PathInfo {
 		all = append(all, info)
 	}
 	return all
-}
-
-// Synced reports whether another paired device has verified an edit that was saved on
-// this one, and stored it with its attachments. A server's word never counts. It turns
-// false again if that device is removed or rolled back.
-func (v *Vault) Synced(e Edit) (synced bool) {
-	hash, err := hex.DecodeString(string(e))
-	if err != nil || len(hash) != len(format.Hash{}) {
-		return e == ""
-	}
-	_ = v.view(func(c *core.Core) error { synced = c.Synced(format.Hash(hash)); return nil })
-	return synced
 }

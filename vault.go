@@ -16,7 +16,9 @@ import (
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/store"
 	"keystead.example/keystead/internal/words"
 )
@@ -28,6 +30,7 @@ type Vault struct {
 	hooks   *labhook.Hooks
 	folder  *store.Folder
 	marks   store.Marks
+	guard   replica.LinkGuard
 	started time.Time
 
 	queued     atomic.Int32 // inputs waiting for mu, so that they can share one write
@@ -55,23 +58,16 @@ type Vault struct {
 
 func newVault(ctx context.Context, o Options, create bool) (*Vault, error) {
 	crypt.Warm()
-	if o.Now == nil {
-		o.Now = time.Now
-	}
-	if o.Logger == nil {
-		o.Logger = slog.New(slog.DiscardHandler)
-	}
-	if o.StateDir == "" {
-		var err error
-		if o.StateDir, err = defaultStateDir(); err != nil {
-			return nil, fmt.Errorf("no folder for the second copy of the head (set XDG_STATE_HOME): %w", err)
-		}
+	o, err := o.withDefaults()
+	if err != nil {
+		return nil, err
 	}
 	folder, err := store.Lock(o.Dir, create)
 	if err != nil {
 		return nil, err
 	}
 	v := &Vault{options: o, hooks: labhook.From(ctx), folder: folder, marks: store.Marks(o.StateDir), started: time.Now(), done: make(chan struct{})}
+	v.guard.Keystore = o.Keystore
 	folder.NoSync = v.hooks.NoSync
 	if space := v.hooks.DiskSpace; space != nil {
 		folder.Space = func(string) (s store.Space) { s.Free, s.Total = space(); return s }
@@ -80,6 +76,21 @@ func newVault(ctx context.Context, o Options, create bool) (*Vault, error) {
 	v.timer.Stop()
 	v.hooks.Crash = func() { _ = v.shutDown(false) }
 	return v, nil
+}
+
+func (o Options) withDefaults() (_ Options, err error) {
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	if o.StateDir == "" {
+		if o.StateDir, err = defaultStateDir(); err != nil {
+			return o, fmt.Errorf("no folder for the second copy of the head (set XDG_STATE_HOME): %w", err)
+		}
+	}
+	return o, nil
 }
 
 func defaultStateDir() (string, error) {
@@ -99,9 +110,15 @@ func defaultStateDir() (string, error) {
 }
 
 func (v *Vault) config(disk *store.Store) core.Config {
+	config := v.configFor(disk)
+	config.Room = disk.Room
+	return config
+}
+
+func (v *Vault) configFor(disk kv.Disk) core.Config {
 	return core.Config{
-		Disk: disk, Wall: v.options.Now, Mono: func() time.Duration { return time.Since(v.started) }, Rand: rand.Reader,
-		Room: disk.Room, AlwaysOn: v.options.AlwaysOn, NoServers: v.options.Network.NoServers,
+		Disk: v.guard.Disk(disk), Wall: v.options.Now, Mono: func() time.Duration { return time.Since(v.started) }, Rand: rand.Reader,
+		AlwaysOn: v.options.AlwaysOn, NoServers: v.options.Network.NoServers,
 	}
 }
 
@@ -115,10 +132,13 @@ func start(ctx context.Context, o Options, create bool, steps func(*Vault) error
 		_ = v.shutDown(v.core != nil)
 		return nil, err
 	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.guard.Optional = false
 	return v, nil
 }
 
-// Open opens the vault in o.Dir, locked and offline.
+// Open opens the vault in o.Dir, locked and offline. It waits for no network, and ctx does not interrupt it.
 func Open(ctx context.Context, o Options) (*Vault, error) {
 	var strays []format.Hash
 	v, err := start(ctx, o, false, func(v *Vault) error {
@@ -132,8 +152,13 @@ func Open(ctx context.Context, o Options) (*Vault, error) {
 			v.hooks.OnOpen(v.core.Contents())
 		}
 		v.clearAttic(nil)
+		if !v.store.ReadOnly() {
+			v.guard.Adopt(v.core.Replica)
+		}
 		// A full disk must not keep the owner from reading.
-		_ = v.flush()
+		if err := v.flush(); errors.Is(err, ErrKeystore) {
+			return err
+		}
 		return nil
 	})
 	if err == nil {
@@ -184,14 +209,14 @@ func (v *Vault) wrap(author *crypt.Author, passphrase []byte) (crypt.Wrapped, er
 		cost = crypt.CheapCost
 	}
 	if len(passphrase) == 0 {
-		return crypt.Wrapped{}, errors.New("the passphrase is empty")
+		return crypt.Wrapped{}, kindError{errors.New("the passphrase is empty"), ErrInvalid}
 	}
 	return author.Wrap(rand.Reader, passphrase, cost), nil
 }
 
 func (v *Vault) newDevice(name string, passphrase []byte) (*crypt.Device, crypt.Wrapped, error) {
 	if err := format.CheckName(name); err != nil {
-		return nil, crypt.Wrapped{}, err
+		return nil, crypt.Wrapped{}, kindError{err, ErrInvalid}
 	}
 	d := crypt.NewDevice(rand.Reader, name)
 	wrapped, err := v.wrap(d.Author, passphrase)
@@ -306,10 +331,7 @@ func (v *Vault) Unlock(passphrase []byte) error {
 		if c.ID() != id {
 			return errRenewed
 		}
-		if c.Author() == nil {
-			c.Unlock(author)
-			_ = v.flush()
-		}
+		v.unlockAs(author)
 		return nil
 	})
 }

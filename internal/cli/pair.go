@@ -96,13 +96,9 @@ func (a *app) inviteCmd() *cobra.Command {
 		if err := a.goOnline(daemon.Inviting); err != nil {
 			return err
 		}
-		servers, err := ask(a, daemon.Servers)
-		if err != nil {
-			return err
-		}
 		var refusal error
 		newcomer, err := stream(a, daemon.Invite, daemon.None{}, daemon.Streams{
-			Out: writerFunc(func(code []byte) (int, error) { return len(code), a.showCode(code, len(servers) > 0) }),
+			Out: writerFunc(func(code []byte) (int, error) { return len(code), a.showCode(string(code)) }),
 			Confirm: func(n keystead.Newcomer) bool {
 				a.say("%q asks to join, with check code %s", n.Name, n.Check)
 				if n.Returning {
@@ -126,18 +122,23 @@ func (a *app) inviteCmd() *cobra.Command {
 	return cmd
 }
 
-func (a *app) showCode(code []byte, hasServers bool) error {
-	if _, err := fmt.Printf("%s\n", code); err != nil {
+func (a *app) showCode(text string) error {
+	code, err := pairing.ParseCode(text)
+	if err != nil {
+		return err
+	}
+	if _, err := fmt.Println(text); err != nil {
 		return err
 	}
 	if isTerminal(os.Stdout) {
-		if err := writeQR(os.Stdout, string(code)); err != nil {
+		if err := writeQR(os.Stdout, text); err != nil {
 			return err
 		}
-		a.say("%s", code) // again, since the picture fills a small window
+		a.say("%s", text) // again, since the picture fills a small window
 	}
-	if hasServers {
-		a.say("On the new device, run `keystead join --servers FILE` and enter this code. FILE is what `keystead servers` prints here.")
+	if code.NamesServers() {
+		a.say("On the new device, scan this code, or run `keystead join` and paste it.")
+		a.say("On the same network it is enough to type the words before the @.")
 	} else {
 		a.say("On the new device, on the same network, run `keystead join` and enter this code.")
 	}
@@ -176,14 +177,15 @@ func (a *app) joinCmd() *cobra.Command {
 		if code = strings.TrimSpace(code); code == "" {
 			return withHint(errors.New("no code was given"), "run `keystead invite` on a paired device, and enter its code here")
 		}
-		if _, err := pairing.ParseCode(code); err != nil { // before a passphrase is chosen, or a daemon locked, in vain
+		parsed, err := pairing.ParseCode(code) // before a passphrase is chosen, or a daemon locked, in vain
+		if err != nil {
 			return err
 		}
 		if setup.Passphrase, err = a.firstPassphrase(); err != nil {
 			return err
 		}
-		if setup.Servers == nil {
-			a.say("With no --servers, the inviting device must be reachable directly, as on the local network.")
+		if setup.Servers == nil && !parsed.NamesServers() {
+			a.say("With no --servers and none in the code, the inviting device must be reachable directly, as on the local network.")
 		}
 		p := startProgress("joining")
 		defer p.stop()

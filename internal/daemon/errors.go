@@ -39,6 +39,8 @@ var knownErrors = []error{
 	keystead.ErrUnreached, keystead.ErrBehind,
 	keystead.ErrMaybeSaved, keystead.ErrReplaced, keystead.ErrReadOnly,
 	keystead.ErrListOrder,
+	keystead.ErrInvalid, keystead.ErrIncomplete, keystead.ErrKeystore,
+	keystead.ErrNameTaken, keystead.ErrDeclined, keystead.ErrExpired,
 }
 
 // remoteError is an error as the host reported it.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
@@ -28,14 +29,15 @@ const (
 // the vault, the sponsor and a random seed, which the sponsor reveals with its welcome.
 // So someone who has seen the code cannot lead the newcomer into another vault.
 type Code struct {
-	text   string
-	secret crypt.Secret
-	Vault  format.VaultHint
-	Seed   *crypt.Secret // known to the sponsor alone
+	words   string
+	servers []namedServer
+	secret  crypt.Secret
+	Vault   format.VaultHint
+	Seed    *crypt.Secret // known to the sponsor alone
 }
 
 func code(raw []byte) *Code {
-	return &Code{text: words.Encode(raw), secret: crypt.Extract(raw, nil), Vault: format.VaultHint(raw[secretSize:])}
+	return &Code{words: words.Encode(raw), secret: crypt.Extract(raw, nil), Vault: format.VaultHint(raw[secretSize:])}
 }
 
 // NewCode makes the code for a random seed.
@@ -51,17 +53,21 @@ func (c *Code) MadeBy(seed *crypt.Secret, vault format.Hash, sponsor format.Devi
 	return seed != nil && NewCode(*seed, vault, sponsor).secret == c.secret
 }
 
-// ParseCode reads a code as a person has typed it.
+// ParseCode reads a code as a person has typed, pasted or scanned it.
 func ParseCode(text string) (*Code, error) {
-	raw, err := words.Decode(text, secretSize+len(format.VaultHint{}))
+	typed, servers, whole := strings.Cut(text, serversMark)
+	raw, err := words.Decode(typed, secretSize+len(format.VaultHint{}))
 	if err != nil {
 		return nil, fmt.Errorf("pairing code: %w", err)
 	}
-	return code(raw), nil
+	c := code(raw)
+	if whole {
+		if err := c.parseServers(servers); err != nil {
+			return nil, fmt.Errorf("pairing code: %w", err)
+		}
+	}
+	return c, nil
 }
-
-// Text returns the code as words.
-func (c *Code) Text() string { return c.text }
 
 // Token ties a newcomer's consent to this code.
 func (c *Code) Token() format.Hash { return format.Hash(c.secret.Derive("pairing token")) }
@@ -93,6 +99,8 @@ type Message struct {
 	Welcome []byte           `cbor:"4,keyasint,omitempty"`
 	Refusal string           `cbor:"5,keyasint,omitempty"`
 	Seed    *crypt.Secret    `cbor:"6,keyasint,omitempty"` // with Welcome
+	// Reason is the Refusal for a program: the code of the sponsor's error.
+	Reason string `cbor:"40,keyasint,omitempty"`
 	// Returning, in a request, says that the newcomer's folder has been in the vault before.
 	Returning bool `cbor:"7,keyasint,omitempty"`
 }

@@ -63,6 +63,8 @@ func (r *record) setShown(as *record) {
 // reclaim edits the claims to r's path at r's place among them.
 func (s *State) reclaim(r *record, edit func(claims []*record, i int) []*record) {
 	path := names.Normal(r.path)
+	s.noteClaims(path)
+	defer s.noteClaims(path)
 	claims := s.paths[path]
 	if len(claims) > 0 && !claims[0].trashed {
 		s.owned--

@@ -134,6 +134,8 @@ type State struct {
 	scratch []byte
 	heads   heads
 	loading *loading
+	// watched is the paths that have changed; nil until Watch.
+	watched map[string]struct{}
 }
 
 // Apply merges one more batch. A malformed one has no effect.

@@ -17,6 +17,9 @@ var backupTables = []kv.Table{kv.Meta, kv.Log, kv.Bodies, kv.Acts, kv.Chunks, kv
 func Dump(d kv.Disk, visit func(kv.Write) error) error {
 	for _, t := range backupTables {
 		err := d.Scan(t, func(key, value []byte) error {
+			if t == kv.Meta && slices.Equal(key, keyedAuthorKey) {
+				return nil
+			}
 			if t == kv.Meta && slices.Equal(key, identityKey) {
 				var self identity
 				if format.Decode(value, &self) != nil {

@@ -20,6 +20,7 @@ func (r *Replica) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
 	r.leapt, r.said = false, nil
 	r.become(identity{Vault: r.self.Vault, Device: d.Identity.ID(), Link: d.Link.Seed, Wrapped: wrapped})
 	r.put(kv.Meta, identityKey, format.Encode(&r.self))
+	r.RemoveUnlockKey()
 	r.Unlock(d.Author)
 	r.cfg.Observer.Renewed()
 }

@@ -94,6 +94,10 @@ func openBolt(path string, flag int, noSync bool) (*boltFile, error) {
 		return nil, b.explain(err)
 	}
 	b.AllocSize = 1 << 20
+	if flag != os.O_RDONLY {
+		// That still keeps out a second writer, and lets a Snapshot in. If it fails, only they are refused.
+		_ = shareLock(file)
+	}
 	if b.stamp, err = b.readStamp(); err != nil {
 		return nil, errors.Join(err, b.close())
 	}

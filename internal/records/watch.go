@@ -1,0 +1,41 @@
+package records
+
+import (
+	"maps"
+	"slices"
+)
+
+// Watch starts noting which paths Apply changes, unless that has begun already.
+func (s *State) Watch() {
+	if s.watched == nil {
+		s.watched = map[string]struct{}{}
+	}
+}
+
+// TakeChanged returns, in order, the paths at which a record has come, gone or changed since the last
+// call. If the state was not being watched, known is false.
+func (s *State) TakeChanged() (paths []string, known bool) {
+	paths = slices.Sorted(maps.Keys(s.watched))
+	clear(s.watched)
+	return paths, s.watched != nil
+}
+
+// noteClaims notes the shown paths of the records that claim a path, which is in its normal spelling.
+func (s *State) noteClaims(path string) {
+	if s.watched == nil {
+		return
+	}
+	for _, claim := range s.paths[path] {
+		s.watched[s.name(claim)] = struct{}{}
+	}
+}
+
+// Origins lists the revisions that hold the current values of the record with this path.
+func (s *State) Origins(path string) (all []Origin) {
+	if r := s.lookup(path); r != nil {
+		for _, w := range r.heads(nil) {
+			all = append(all, w.of.src.Origin)
+		}
+	}
+	return slices.Compact(all)
+}

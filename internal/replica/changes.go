@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/records"
+)
+
+// WatchRecords has the merged records, if they are in memory, note which of them change from now on.
+func (r *Replica) WatchRecords() {
+	if r.merged() {
+		r.records.Watch()
+	}
+}
+
+// TakeChangedPaths returns the paths of the records that have changed since WatchRecords or the last
+// call. They are not known while locked, nor once the records have had to be merged anew.
+func (r *Replica) TakeChangedPaths() (paths []string, known bool) {
+	if !r.merged() {
+		return nil, false
+	}
+	return r.records.TakeChanged()
+}
+
+// LocalOnlyTest returns a test of whether the record at a path has a value that may be on this
+// device alone. The records must be merged, and the test holds until the next input.
+func (r *Replica) LocalOnlyTest() func(path string) bool {
+	if r.LocalOnly() == 0 {
+		return func(string) bool { return false }
+	}
+	answers, erased := map[format.Hash]bool{}, map[format.DeviceID]int{}
+	for _, author := range r.graph.Authors() {
+		erased[author] = r.erasedAlone(author)
+	}
+	alone := func(o records.Origin) bool {
+		// Looking an erased edit up is slow, and there is seldom need.
+		if r.peer(o.Author) != nil || r.graph.Get(o.Rev) == nil && erased[o.Author] == 0 {
+			return false
+		}
+		if _, ok := answers[o.Rev]; !ok {
+			answers[o.Rev] = !r.Synced(o.Rev)
+		}
+		return answers[o.Rev]
+	}
+	return func(path string) bool { return slices.ContainsFunc(r.records.Origins(path), alone) }
+}

@@ -1,0 +1,115 @@
+package keystead_test
+
+import (
+	"bytes"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+func (w *world) reader(d *device, key []byte) *keystead.Reader {
+	w.Helper()
+	r, err := keystead.OpenReader(w.Context(), keystead.Options{Dir: d.options.Dir, StateDir: d.options.StateDir})
+	w.ok(err)
+	w.ok(r.UnlockWithKey(key))
+	return r
+}
+
+func TestAReaderSeesWhatTheOpenVaultHasSaved(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("phone")
+	d.options.Keystore = newChip()
+	w.reopen(d)
+	key, err := d.NewUnlockKey()
+	w.ok(err)
+	w.set(d, "bank", "one")
+	file := bytes.Repeat([]byte("scan"), 100_000)
+	_, err = d.Attach("bank", "card", bytes.NewReader(file))
+	w.ok(err)
+
+	r := w.reader(d, key)
+	if r.Outdated() {
+		t.Fatal("a new reader is outdated")
+	}
+	w.set(d, "bank", "two")
+	var read bytes.Buffer
+	w.ok(r.ReadAttachment("bank", "card", &read))
+	if bank, _ := r.Get("bank"); bank.Fields["password"] != "one" || !r.Outdated() || !bytes.Equal(read.Bytes(), file) {
+		t.Fatalf("the reader shows %+v, outdated: %v", bank, r.Outdated())
+	}
+	if bank, _ := w.reader(d, key).Get("bank"); bank.Fields["password"] != "two" {
+		t.Fatalf("a later reader shows %+v", bank)
+	}
+	_, err = keystead.Open(w.context(d), d.options)
+	w.is(err, keystead.ErrInUse)
+	w.reopen(d)
+	r.Close()
+	_, err = r.Get("bank")
+	w.is(err, keystead.ErrClosed)
+}
+
+// The writer uses the tail, folds it, grows the file, writes checkpoints, and replaces and reopens the file.
+func TestAReaderNeverSeesHalfAnEditOrAnOlderOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("phone")
+	key, err := d.NewUnlockKey()
+	w.ok(err)
+	var saved atomic.Int64
+	save := func(n int) error {
+		set := map[string]string{"password": strconv.Itoa(n), "notes": strings.Repeat("x", n%7*8000)}
+		_, err := d.Put(keystead.Change{Path: "a", Set: set}, keystead.Change{Path: "b", Set: set}, keystead.Change{Path: "junk", Set: set})
+		if saved.Store(int64(n)); err == nil && n%20 == 0 {
+			_, err = d.Purge("junk")
+			d.Lock()
+			if err == nil {
+				err = d.UnlockWithKey(key)
+			}
+		}
+		return err
+	}
+	w.ok(save(1))
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	const edits = 200
+	writer.Go(func() {
+		defer saved.Store(edits)
+		for n := 2; n <= edits && !t.Failed(); n++ {
+			if err := save(n); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	for least := int64(0); least < edits; {
+		least = saved.Load()
+		r := w.reader(d, key)
+		a, errA := r.Get("a")
+		b, errB := r.Get("b")
+		n, _ := strconv.ParseInt(a.Fields["password"], 10, 64)
+		if n < least || a.Fields["password"] != b.Fields["password"] || len(r.Findings()) > 0 {
+			t.Fatalf("after edit %d: read %d (%v) and %s (%v), with findings %v", least, n, errA, b.Fields["password"], errB, r.Findings())
+		}
+	}
+}
+
+func TestAReaderNoticesASwappedFolder(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d, old := w.create("phone"), w.blank()
+	key, err := d.NewUnlockKey()
+	w.ok(err)
+	w.ok(d.Close())
+	w.ok(os.CopyFS(old.options.Dir, os.DirFS(d.options.Dir)))
+	w.reopen(d)
+	w.set(d, "bank", "new")
+	old.options.StateDir = d.options.StateDir
+	if all := w.reader(old, key).Findings(); len(all) != 1 || all[0].Remedy != keystead.RemedyRenew {
+		t.Fatalf("the findings are %+v", all)
+	}
+}
