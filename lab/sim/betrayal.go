@@ -11,11 +11,11 @@ import (
 
 // betrayal is the model's record of those lies.
 type betrayal struct {
-	traitors   map[format.DeviceID]uint64 // with the counter of the last lie
-	invented   map[format.Hash]bool
-	planting   map[format.Hash]bool // the snapshots with planted passwords
-	falsehoods []*revision          // the false checkpoints
-	believed   []*revision          // those that an honest device could not check, or could no longer go back on
+	traitors      map[format.DeviceID]uint64 // with the counter of the last lie
+	invented      map[format.Hash]bool
+	planting      map[format.Hash]bool // the snapshots with planted passwords
+	falsehoods    set                  // the false checkpoints
+	erasedToFalse set                  // those that an honest device has erased its history to
 }
 
 func (w *world) honest(d *device) bool { return w.traitors[d.id] == 0 }
@@ -31,40 +31,51 @@ func (w *world) misled(acts set) bool {
 	return false
 }
 
-// forfeit reports whether a revision lies under a false checkpoint that was believed.
-func (w *world) forfeit(r *revision) bool {
-	return slices.ContainsFunc(w.believed, func(k *revision) bool { return k.past.has(r) })
+// forfeit returns the revisions under the false checkpoints that a device's records rest on. Each of those must
+// apply: only a member that could as well have purged everything can hide edits.
+func (w *world) forfeit(d *device) set {
+	falsehoods := w.falsehoodsIn(d.disk.used)
+	for k := range w.in(falsehoods.minus(w.applied(d.disk.holds, d.disk.acts))) {
+		fail("believed", "the records of %s rest on the false %s, which came after its author's removal", d.name, w.label(k))
+	}
+	// A locked device cannot see that a snapshot is no snapshot at all, and may have erased to it.
+	return w.under(falsehoods).union(w.under(w.erasedToFalse).intersect(w.omitted(d.disk, d.id, d.disk.used)))
 }
 
-// noteBelief runs when a device's bases may have changed.
-func (w *world) noteBelief(d *device) {
-	for _, k := range w.checkpointsOn(d.disk, func(k storedCheckpoint) bool { return k.Base || k.Verdict == accepted }) {
-		if !w.honest(d) || !slices.Contains(w.falsehoods, k) {
+// checkBelief requires that a device accepts a false checkpoint only if it lacks the means to check it, or if
+// that claims to replace another: refusing replacements could go on for ever.
+func (w *world) checkBelief(d *device, before *holdings) {
+	w.erasedToFalse = w.erasedToFalse.union(d.disk.erased.intersect(w.falsehoods))
+	for k := range w.in(d.disk.accepted.union(d.disk.bases).intersect(w.falsehoods)) {
+		if before.accepted.has(k) {
 			continue
 		}
-		if d.fooled = true; !slices.Contains(w.believed, k) {
-			w.believed = append(w.believed, k)
-			w.stats["false checkpoints believed"]++
+		edits := w.edits.intersect(k.past)
+		if k.contradicts && k.Op.After == nil && d.disk.accepted.has(k) && edits.minus(before.whole).empty() && before.used.empty() {
+			fail("believed", "%s accepted the false %s, and had all that it stands for", d.name, w.label(k))
+		}
+		if !d.fooled {
+			d.fooled = true
+			w.stats["devices that believed a false checkpoint"]++
 		}
 	}
 }
 
 // replanted reports whether a deleted record shows a password that a false checkpoint planted.
 // Like an edit, one that the deletion did not see brings the whole record back.
-func (w *world) replanted(state *records.State, deletion *write) bool {
+func (w *world) replanted(d *device, state *records.State, deletion *write) bool {
 	return slices.Contains(shown(state, deletion.path, ""), plantedValue) &&
-		slices.ContainsFunc(w.believed, func(k *revision) bool { return w.planting[k.Chunks[0]] && !deletion.revision.past.has(k) })
+		slices.ContainsFunc(slices.Collect(w.in(w.falsehoodsIn(d.disk.used))), func(k *revision) bool {
+			return w.planting[k.Chunks[0]] && !deletion.revision.past.has(k)
+		})
 }
 
-// disputable reports whether an author's checkpoint can differ from another device's history:
-// it lied, or it may have built on a lie.
-func (w *world) disputable(author format.DeviceID) bool {
-	return w.believed != nil || w.lied(author)
-}
-
-// lied reports whether a device has signed a false checkpoint.
-func (w *world) lied(author format.DeviceID) bool {
-	return slices.ContainsFunc(w.falsehoods, func(k *revision) bool { return k.Author == author })
+// disputable reports whether a device has a checkpoint of an author's that is false or was made from a false
+// one, or has itself accepted one. It cannot then tell which of two is the true one.
+func (w *world) disputable(d *device, author format.DeviceID) bool {
+	return slices.ContainsFunc(w.revisions, func(k *revision) bool {
+		return k.Kind == format.Checkpoint && k.Author == author && (!k.rests.empty() || !w.falsehoodsIn(w.used[d.id]).intersect(k.past).empty())
+	})
 }
 
 // recoverable reports whether the paper key finds a value in what a survivor has stored or erased.
@@ -72,7 +83,7 @@ func (w *world) recoverable(value string) bool {
 	for _, d := range w.survivors() {
 		var attic [][]byte
 		for _, file := range d.disk.attic {
-			attic = append(attic, file.Data)
+			attic = append(attic, file.data)
 		}
 		for state := range must(d.core.PastRecords(w.paper, attic, nil)) {
 			if current, trash := everything(state); slices.Contains(slices.Concat(current, trash, held(state, "", "")), value) {

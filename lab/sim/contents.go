@@ -119,21 +119,22 @@ func (w *world) seen(values []string) (writes []*write) {
 // checkContents requires that no edit is lost, and that nothing replaced or deleted is back.
 func (w *world) checkContents(d *device) {
 	state, roster := must(d.core.Records()), d.core.Roster()
-	var had, durable, early, reached set
+	var had, early, reached set
 	var group []format.DeviceID
 	var keys []format.KeyID
 	for _, o := range w.survivors() {
 		if roster.Get(o.id).Paired() && !o.core.Joining() {
 			had, early, reached = had.union(o.disk.had), early.union(o.disk.early), reached.union(o.disk.holds)
-			durable = durable.union(o.disk.durable)
 			group, keys = append(group, o.id), append(keys, w.keysOf(d.disk.acts, o.id)...)
 		}
 	}
 	reached = w.withOriginals(reached.union(had))
 	current, trash := everything(state)
+	forfeit, omitted := w.forfeit(d), w.omitted(d.disk, d.id, d.disk.used)
 	for _, write := range w.writes {
 		r := write.revision
-		if !had.has(r) || w.forfeit(r) && !durable.has(r) {
+		// An edit that reached a survivor only inside a snapshot counts too, unless a liar may have made that.
+		if !had.has(r) && (!d.disk.holds.has(r) || !w.falsehoods.empty()) {
 			continue // Its only copies were destroyed, rolled back or removed.
 		}
 		if !slices.Contains(keys, r.key) && !slices.ContainsFunc(r.owed, func(id format.DeviceID) bool { return slices.Contains(group, id) }) {
@@ -142,7 +143,8 @@ func (w *world) checkContents(d *device) {
 		}
 		author := roster.Get(r.Author)
 		// An edit that a survivor stored before its author's removal must apply, not just be held.
-		applies := !w.forfeit(r) && (author.Paired() || author.Standing() == membership.Removed && author.Voucher != nil && early.has(r) && !w.clocksWrong)
+		salvaged := omitted.has(r) && !had.has(r)
+		applies := !forfeit.has(r) && !salvaged && (author.Paired() || author.Standing() == membership.Removed && author.Voucher != nil && early.has(r) && !w.clocksWrong)
 		if applies {
 			w.checkReplaced(d, state, write, current)
 		}
@@ -150,15 +152,17 @@ func (w *world) checkContents(d *device) {
 		case write.value == "" || write.replacedIn(reached):
 		case slices.Contains(current, write.value):
 			w.stats["edits found intact"]++
-			w.checkFile(d, state, write)
+			w.checkFile(d, state, write, forfeit)
 		case slices.Contains(trash, write.value) && w.deleted(write):
 			w.stats["edits found in the trash"]++
-		case w.forfeit(r) && w.recoverable(write.value):
+		case forfeit.has(r) && w.recoverable(write.value):
 			w.stats["edits found with the paper key"]++
 		case applies:
 			fail("lost-edit", "%s does not show %s=%.20s of %s", d.name, write.path, write.value, w.label(r))
 		case !slices.Contains(held(state, "", ""), write.value):
 			fail("lost-edit", "%s neither shows nor holds %s=%.20s of %s", d.name, write.path, write.value, w.label(r))
+		case salvaged:
+			w.stats["edits found salvaged"]++
 		}
 	}
 }
@@ -180,7 +184,7 @@ func (w *world) deleted(old *write) bool {
 func (w *world) checkReplaced(d *device, state *records.State, by *write, current []string) {
 	// An edit that a deletion did not see brings the whole record back.
 	unseen := func(o *write) bool { return o.path == by.path && o != by && !slices.Contains(by.replaces, o) }
-	if by.value == "" && (slices.ContainsFunc(w.writes, unseen) || w.replanted(state, by)) {
+	if by.value == "" && (slices.ContainsFunc(w.writes, unseen) || w.replanted(d, state, by)) {
 		return
 	}
 	for _, old := range w.writes {
@@ -190,14 +194,14 @@ func (w *world) checkReplaced(d *device, state *records.State, by *write, curren
 	}
 }
 
-func (w *world) checkFile(d *device, state *records.State, write *write) {
+func (w *world) checkFile(d *device, state *records.State, write *write, forfeit set) {
 	f, err := state.File(write.path, write.value)
 	if write.file == nil || err != nil {
 		return
 	}
 	var contents bytes.Buffer
 	err = f.Open(&contents, d.core.Chunk)
-	mine := write.device == d && !w.forfeit(write.revision) && d.disk.had.has(write.revision) && !w.copied[write.revision.Author]
+	mine := write.device == d && !forfeit.has(write.revision) && d.disk.had.has(write.revision) && !w.copied[write.revision.Author]
 	if err == nil && !bytes.Equal(contents.Bytes(), write.file) || err != nil && mine {
 		fail("lost-edit", "%s cannot read the file %s: %v", d.name, write.value, err)
 	}

@@ -37,6 +37,7 @@ type device struct {
 	offline, alwaysOn    bool
 	stolen, destroyed    bool
 	fooled               bool // it has at some time rested on a false checkpoint
+	joining, uninspected bool // as of its last commit
 	cut                  map[*server]bool
 	lan                  int // zero for none
 	fuse                 int // the driver steps left before a crash; zero for never
@@ -178,7 +179,6 @@ func (d *device) Commit(out *core.Output) error {
 		d.w.inheritClaims(d.id, id)
 		d.id = id
 	}
-	d.disk.updateAttic(out)
 	acts := d.disk.acts
 	d.w.commit(d, out)
 	d.w.checkStep(d, out, acts)

@@ -6,11 +6,9 @@ import (
 	"maps"
 	"slices"
 
-	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/records"
-	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/lab/memdisk"
 )
 
@@ -18,7 +16,6 @@ import (
 type disk struct {
 	memdisk.Tables
 	holdings
-	attic []replica.AtticFile // never changed in place
 }
 
 func newDisk() *disk { return &disk{holdings: holdings{log: map[string]*revision{}}} }
@@ -51,23 +48,26 @@ type storedCheckpoint struct {
 
 const accepted = 1
 
-func (w *world) checkpointsOn(d *disk, pass func(storedCheckpoint) bool) (checkpoints []*revision) {
-	must(0, d.Scan(kv.Checkpoints, func(_, value []byte) error {
-		var k storedCheckpoint
-		if pass(*must(&k, format.Decode(value, &k))) {
-			checkpoints = append(checkpoints, w.byHeader[string(k.Signed.Header)])
-		}
-		return nil
-	}))
-	return checkpoints
+func (w *world) checkpointIn(value []byte) *revision {
+	var k storedCheckpoint
+	return w.byHeader[string(must(&k, format.Decode(value, &k)).Signed.Header)]
 }
 
-func isBase(k storedCheckpoint) bool   { return k.Base }
-func isErased(k storedCheckpoint) bool { return k.Erased }
-
-func (d *disk) updateAttic(out *core.Output) {
-	if out.Attic != nil || out.Expired != nil {
-		d.attic = slices.DeleteFunc(slices.Concat(d.attic, out.Attic), func(f replica.AtticFile) bool { return slices.Contains(out.Expired, f.Name) })
+func (w *world) readCheckpoints(d *disk) {
+	d.checkpoints, d.bases, d.erased, d.accepted = set{}, set{}, set{}, set{}
+	for _, value := range d.Tables[kv.Checkpoints] {
+		var stored storedCheckpoint
+		k := w.byHeader[string(must(&stored, format.Decode(value, &stored)).Signed.Header)]
+		d.checkpoints = d.checkpoints.with(k)
+		if stored.Base {
+			d.bases = d.bases.with(k)
+		}
+		if stored.Erased {
+			d.erased = d.erased.with(k)
+		}
+		if stored.Verdict == accepted {
+			d.accepted = d.accepted.with(k)
+		}
 	}
 }
 

@@ -3,28 +3,16 @@ package sim
 import (
 	"crypto/sha256"
 	"fmt"
-	"math/big"
 	"slices"
+	"time"
 
 	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/membership"
 )
-
-// set is a set of revisions. It is never changed in place.
-type set struct{ bits big.Int }
-
-func (s set) has(r *revision) bool { return s.bits.Bit(r.index) == 1 }
-
-func (s set) with(r *revision) (out set) {
-	out.bits.SetBit(&s.bits, r.index, 1)
-	return out
-}
-
-func (s set) union(o set) (out set) {
-	out.bits.Or(&s.bits, &o.bits)
-	return out
-}
 
 // revision is one that some device really signed.
 type revision struct {
@@ -33,6 +21,11 @@ type revision struct {
 	key   format.KeyID      // of an edit
 	owed  []format.DeviceID // that key: the members that were paired in its author's view
 	past  set               // itself and all its ancestors
+
+	sealed, plain []byte // an edit's body
+	omits         set    // of a checkpoint: the edits under it whose contents its author did not have
+	rests         set    // of a checkpoint: the false ones that it is, or was made from
+	contradicts   bool   // of a false checkpoint: its snapshot has other values than the history
 }
 
 // model is what really happened, as read from the bytes that reached disks.
@@ -45,13 +38,19 @@ type model struct {
 	ever       map[format.DeviceID]set
 	everChunks map[heldChunk]bool
 	// forked identities have signed two revisions with one number; copied ones were restored or cloned.
-	forked, copied map[format.DeviceID]bool
-	claims         map[[2]format.DeviceID][][]format.Ref // by reader and signer: the signer's own tips in each statement
-	genuine        map[uint64]bool                       // hashes of the packets that devices sent
-	writes         []*write
-	values         map[string]*write
-	homecomings    []homecoming
-	clocksWrong    bool
+	forked, copied   map[format.DeviceID]bool
+	claims           map[[2]format.DeviceID][][]format.Ref // by reader and signer: the signer's own tips in each statement
+	genuine          map[uint64]bool                       // hashes of the packets that devices sent
+	writes           []*write
+	values           map[string]*write
+	homecomings      []homecoming
+	clocksWrong      bool
+	edits, lateKeeps set
+	branches         int                           // how many revisions have started one
+	used             map[format.DeviceID]set       // the checkpoints that each identity has ever used
+	rosters          map[string]*membership.Roster // by their acts
+	sightings        map[premises]sighting
+	keyring          crypt.Keyring
 	betrayal
 }
 
@@ -66,19 +65,29 @@ func newModel() model {
 		ever: map[format.DeviceID]set{}, everChunks: map[heldChunk]bool{},
 		forked: map[format.DeviceID]bool{}, copied: map[format.DeviceID]bool{},
 		claims: map[[2]format.DeviceID][][]format.Ref{}, genuine: map[uint64]bool{}, values: map[string]*write{},
+		used: map[format.DeviceID]set{}, rosters: map[string]*membership.Roster{}, sightings: map[premises]sighting{}, keyring: crypt.Keyring{},
 		betrayal: betrayal{traitors: map[format.DeviceID]uint64{}, invented: map[format.Hash]bool{}, planting: map[format.Hash]bool{}},
 	}
 }
 
 // holdings is the model's view of one disk. It is restored along with the disk.
 type holdings struct {
-	log     map[string]*revision
-	acts    set
-	floor   set // what its checkpoints stand for
-	holds   set // its log and its floor
-	had     set // all that it has held
-	durable set // those that outlasted the transaction that stored them
-	early   set // those that it stored before anyone had removed their author
+	log   map[string]*revision
+	acts  set
+	floor set // what its checkpoints stand for
+	holds set // its log and its floor
+	had   set // all that it has held
+	early set // those that it stored before anyone had removed their author
+	whole set // its log
+
+	// Its stored checkpoints: all, those that it needs the spines of, has erased to, has found no fault in, and starts from.
+	checkpoints, bases, erased, accepted, used set
+	holes                                      set
+
+	moments []moment // never changed in place, nor is attic
+	attic   []atticFile
+	age     time.Duration
+	agedAt  time.Time
 }
 
 func (w *world) label(r *revision) string {
@@ -129,6 +138,12 @@ func (w *world) identify(d *device, e *storedEntry) *revision {
 			fail("monotonic", "%s signed a second %s", d.name, w.label(r))
 		}
 	}
+	if w.startsBranch(r) {
+		w.branches++
+	}
+	if r.Kind == format.Edit {
+		w.edits = w.edits.with(r)
+	}
 	w.revisions, w.byHeader[string(e.Signed.Header)], w.byHash[r.Hash] = append(w.revisions, r), r, r
 	if r.Kind == format.Remove {
 		w.removals = append(w.removals, r)
@@ -137,8 +152,17 @@ func (w *world) identify(d *device, e *storedEntry) *revision {
 	return r
 }
 
+// startsBranch reports whether another revision already follows what a new one follows of its author's.
+func (w *world) startsBranch(r *revision) bool {
+	return w.forked[r.Author] && slices.ContainsFunc(w.revisions, func(o *revision) bool {
+		return o.Author == r.Author && slices.Equal(history.Of(o.Parents, o.Author), history.Of(r.Parents, r.Author))
+	})
+}
+
 // commit makes a transaction durable, and checks what it stores and drops.
 func (w *world) commit(d *device, out *core.Output) {
+	d.disk.growOlder(d.wall())
+	w.checkAttic(d, out)
 	disk, before, moved, known := d.disk, d.disk.holdings, out.Scrub, len(w.revisions)
 	w.stats["device commits"] += min(len(out.Writes), 1)
 	for _, write := range out.Writes {
@@ -160,13 +184,27 @@ func (w *world) commit(d *device, out *core.Output) {
 			w.checkBody(d, disk.log[key], write.Value, &before)
 		case write.Table == kv.Chunks:
 			w.everChunks[heldChunk{d.id, sha256.Sum256(write.Value)}] = true
+			d.uninspected = true
 		}
 	}
 	if moved {
 		w.recount(d)
-		w.noteBelief(d)
 		w.checkMonotonic(d, before.holds)
 	}
+	for _, r := range w.revisions[known:] {
+		if r.Kind == format.Checkpoint {
+			w.noteCheckpoint(d, &before, r)
+		}
+	}
+	if w.noteUse(d, &before); moved && w.honest(d) {
+		w.checkBelief(d, &before)
+		w.checkErasure(d, &before)
+		w.checkKeeps(d, &before, w.revisions[known:])
+		w.checkLateKeepsAlarm(d, &before, d.joining || d.core.Joining())
+		w.checkForkProved(d, &before)
+	}
+	d.uninspected, d.joining = d.uninspected || moved || d.joining != d.core.Joining(), d.core.Joining()
+	w.checkSizes(d, out.Trace.StatementBytes, out.Trace.StateBytes)
 	w.checkGranted(d, w.revisions[known:])
 	for _, saved := range d.saving {
 		w.record(saved)
@@ -204,10 +242,9 @@ func (w *world) storeCheckpoint(d *device, write kv.Write) {
 
 func (w *world) recount(d *device) {
 	disk := d.disk
-	var floor, log set
-	for _, k := range w.checkpointsOn(disk, isBase) {
-		floor = floor.union(w.closure(k.Parents))
-	}
+	var log set
+	w.readCheckpoints(disk)
+	floor := w.under(disk.bases)
 	if floor.bits.Cmp(&disk.floor.bits) != 0 {
 		w.logf("%s has other bases", d.name)
 		w.stats["checkpoints adopted"]++
@@ -215,7 +252,8 @@ func (w *world) recount(d *device) {
 	for _, r := range disk.log {
 		log.bits.SetBit(&log.bits, r.index, 1)
 	}
-	disk.floor, disk.holds, disk.durable = floor, floor.union(log), disk.durable.union(log)
+	disk.floor, disk.holds, disk.whole = floor, floor.union(log), log
+	disk.moments = append(slices.Clip(disk.moments), moment{d.wall(), disk.age, disk.holds, disk.acts, disk.checkpoints})
 	if _, known := w.ever[d.id]; !known {
 		for h := range disk.Tables[kv.Chunks] {
 			w.everChunks[heldChunk{d.id, format.Hash([]byte(h))}] = true

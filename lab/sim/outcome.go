@@ -62,6 +62,7 @@ func (w *world) settle(servers []*server) {
 	}
 	for _, d := range w.survivors() {
 		if !d.core.Joining() {
+			w.checkRecords(d, d.core)
 			w.checkContents(d)
 			w.checkHandOvers(d)
 		}

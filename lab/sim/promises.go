@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"maps"
 	"slices"
@@ -91,10 +92,10 @@ func (w *world) checkBody(d *device, r *revision, body []byte, before *holdings)
 	if sha256.Sum256(body) != r.Body {
 		fail("authentic", "%s stored %s with an altered body", d.name, w.label(r))
 	}
-	if r.Kind != format.Edit || r.Author != d.id || w.ever[d.id].has(r) {
+	if r.Kind != format.Edit || r.sealed != nil {
 		return
 	}
-	r.key = format.KeyID(body)
+	r.key, r.sealed = format.KeyID(body), bytes.Clone(body)
 	for _, id := range slices.SortedFunc(maps.Keys(w.keys), format.DeviceID.Compare) {
 		if w.removedIn(before.acts, id) && slices.Contains(w.keysOf(before.acts, id), r.key) {
 			fail("secret", "%s wrote %s under a key that the removed %s knows", d.name, w.label(r), w.name(id))
@@ -225,9 +226,9 @@ func (w *world) checkAlarm(d *device, f replica.Finding, acts set) {
 	case replica.Restored:
 		caused = w.copied[f.Devices[0]] || w.misled(acts)
 	case replica.Disputed:
-		caused = w.disputable(f.Devices[0])
+		caused = w.disputable(d, f.Devices[0])
 	case replica.Contested:
-		caused = len(w.removals) > 1 || f.Detail == replica.LateKeep && len(w.removals) > 0
+		caused = len(w.removals) > 1 && f.Detail != replica.LateKeep || f.Detail == replica.LateKeep && w.keptLate(f.Devices[0])
 	case replica.Unpaired:
 		caused = len(w.removals) > 0
 	case replica.Stale:

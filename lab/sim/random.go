@@ -39,6 +39,9 @@ func Script(seed uint64) string {
 	for _, i := range a.Perm(len(themes))[:1+a.IntN(5)] {
 		chosen = append(chosen, themes[i])
 	}
+	if a.IntN(2) == 0 {
+		chosen = append(chosen[:min(len(chosen), 3)], pick(a, erasures...), pick(a, erasures...))
+	}
 	for range 6 + a.IntN(14) {
 		pick(a, chosen...)(a)
 		a.work()
@@ -72,7 +75,7 @@ func TraitorScript(seed uint64, lies []string) string {
 			a.try("stop B")
 		}
 	}
-	chosen := []func(*author){betray, pick(a, gentle...), pick(a, gentle...)}
+	chosen := []func(*author){betray, pick(a, gentle...), pick(a, gentle...), pick(a, (*author).islands, (*author).weeks, betray)}
 	run := func(rounds int) {
 		for range rounds {
 			a.work()
@@ -80,7 +83,11 @@ func TraitorScript(seed uint64, lies []string) string {
 		}
 	}
 	run(4 + a.IntN(10))
-	a.WriteString("crash A\nunlock A\nremove A B\n")
+	if len(a.devices) > 2 && a.IntN(2) == 0 {
+		a.dupes(betray)
+	} else {
+		a.WriteString(removeTraitor)
+	}
 	run(a.IntN(4))
 	// The survivors must agree, and then have a vault that works.
 	a.WriteString("settle\n")
@@ -100,7 +107,7 @@ func CopiesScript(seed uint64) string {
 	a.devices, a.relays, a.mailboxes = []string{"A", "B", "C", "D"}[:pick(a, 2, 2, 3, 4)], pick(a, 0, 1, 2), pick(a, 1, 2, 3)
 	fmt.Fprintf(a, "setup relays=%d mailboxes=%d quota=%s checkpoint=%d\n", a.relays, a.mailboxes, pick(a, "0", "0", "48k"), pick(a, 0, 4, 9))
 	fmt.Fprintf(a, "vault %s\n", strings.Join(a.devices, " "))
-	others := append(slices.Clone(gentle), (*author).liars, (*author).outages, (*author).restores, (*author).days)
+	others := append(slices.Clone(gentle), (*author).liars, (*author).outages, (*author).restores, (*author).days, (*author).islands, (*author).weeks)
 	chosen := []func(*author){(*author).files, pick(a, others...), pick(a, others...)}
 	for range 1 + a.IntN(2) {
 		original := a.device()

@@ -50,7 +50,7 @@ func (w *world) run(script string) (result Result) {
 			if err := w.execute(words); err != nil {
 				fail("expectation", "%s: %v", strings.Join(words, " "), err)
 			}
-			if w.stats[refusals] > refused {
+			if w.inspect(); w.stats[refusals] > refused {
 				result.Refused = number
 			}
 		}

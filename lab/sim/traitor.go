@@ -255,10 +255,10 @@ func (t *traitor) checkpoint(falsify func(*traitor, *format.Header, []byte) []by
 		return err
 	}
 	vault, key := t.core.Vault(), t.contentKey()
-	snapshot, attachments := state.Snapshot()
+	truth, attachments := state.Snapshot()
 	h := format.Header{Kind: format.Checkpoint, Author: t.id, Time: t.statement.Time, Op: &format.Op{Snapshot: 1, Keys: []format.KeyID{key.ID()}}}
 	t.cover(&h, t.linksUnder())
-	snapshot = falsify(t, &h, snapshot)
+	snapshot := falsify(t, &h, truth)
 	chunks := append([][]byte{crypt.Keyring{key.ID(): key}.Seal(t.random, key.ID(), format.Sum("piece", vault[:]), snapshot)}, t.spine...)
 	for _, chunk := range chunks {
 		h.Chunks = append(h.Chunks, sha256.Sum256(chunk))
@@ -266,7 +266,7 @@ func (t *traitor) checkpoint(falsify func(*traitor, *format.Header, []byte) []by
 	h.Op.Spine, h.Chunks = len(t.spine), append(h.Chunks, attachments...)
 	t.w.planting[h.Chunks[0]] = bytes.Contains(snapshot, []byte(plantedValue))
 	k := t.sign(h, nil)
-	t.w.falsehoods = append(t.w.falsehoods, k)
+	t.w.falsehoods, k.rests, k.contradicts = t.w.falsehoods.with(k), t.w.falsehoodsIn(t.disk.used).with(k), !bytes.Equal(snapshot, truth) && len(state.Paths(true)) > 0
 
 	t.tips = append(slices.DeleteFunc(slices.Clone(h.Parents), func(p format.Ref) bool { return p.Author == t.id }), k.Ref())
 	t.statement.Bases = []format.Digest{k.Hash.Short()}

@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
+)
+
+// This file checks when a device erases history, and that the paper key can bring all of it back.
+
+const (
+	erasesAfter = 7 * day
+	atticLasts  = 30 * day
+	// ageSlack allows for a device's reading its clock a little before its commit.
+	ageSlack = time.Second
+)
+
+// moment is what a disk held after one transaction.
+type moment struct {
+	wall                     time.Time
+	age                      time.Duration
+	holds, acts, checkpoints set
+}
+
+// atticFile is one erasure.
+type atticFile struct {
+	name        string
+	data        []byte
+	age         time.Duration
+	attachments []format.Hash
+}
+
+// growOlder counts the time that a disk has lived through. A stop or a step of the clock is a day at most.
+func (h *holdings) growOlder(wall time.Time) {
+	if !h.agedAt.IsZero() {
+		h.age += min(max(wall.Sub(h.agedAt), 0), day)
+	}
+	h.agedAt = wall
+}
+
+// checkErasure requires that each paired peer has used a checkpoint, or else that it has been stored for seven days.
+func (w *world) checkErasure(d *device, before *holdings) {
+	for k := range w.in(d.disk.erased.minus(before.erased)) {
+		waitsFor := ""
+		for _, m := range w.rosterOf(d.disk.acts).Members {
+			used := w.used[m.ID]
+			if m.Paired() && !m.Paper && m.ID != d.id && w.traitors[m.ID] == 0 && !used.has(k) && !w.under(used).has(k) {
+				waitsFor = m.Name
+			}
+		}
+		first := slices.IndexFunc(d.disk.moments, func(m moment) bool { return m.checkpoints.has(k) })
+		switch waited := d.disk.age - d.disk.moments[first].age; {
+		case waitsFor == "":
+			w.stats["erasures that all peers confirmed"]++
+		case waited+ageSlack >= erasesAfter:
+			w.stats["erasures after seven days"]++
+		default:
+			fail("erasure", "%s erased to %s after %v, without %s", d.name, w.label(k), waited, waitsFor)
+		}
+		if d.locked {
+			w.stats["erasures while locked"]++
+		}
+	}
+}
+
+// checkAttic runs before a transaction is applied. All history that it deletes must be in its attic files.
+func (w *world) checkAttic(d *device, out *core.Output) {
+	var saved []kv.Write
+	for _, file := range out.Attic {
+		erased := w.openAttic(d, file.Data)
+		kept := atticFile{name: file.Name, data: file.Data, age: d.disk.age, attachments: w.attachmentsIn(erased)}
+		saved, d.disk.attic = append(saved, erased...), append(slices.Clip(d.disk.attic), kept)
+	}
+	for _, name := range out.Expired {
+		d.disk.attic = slices.DeleteFunc(slices.Clone(d.disk.attic), func(f atticFile) bool {
+			if f.name == name && d.disk.age-f.age+ageSlack < atticLasts {
+				fail("attic", "%s deleted erased history after %v", d.name, d.disk.age-f.age)
+			}
+			return f.name == name
+		})
+		w.stats["attic files expired"]++
+	}
+	for _, write := range out.Writes {
+		value := d.disk.Tables[write.Table][string(write.Key)]
+		if write.Value != nil || value == nil {
+			continue
+		}
+		if write.Table == kv.Chunks && d.disk.atticNeeds(format.Hash(write.Key)) {
+			fail("attic", "%s deleted an attachment of the history in its attic", d.name)
+		}
+		if !w.isHistory(d.disk, write, value) {
+			continue
+		}
+		// A checkpoint's entry may have been rewritten in this transaction.
+		same := func(s kv.Write) bool {
+			return s.Table == write.Table && bytes.Equal(s.Key, write.Key) && (s.Table == kv.Checkpoints || bytes.Equal(s.Value, value))
+		}
+		if !slices.ContainsFunc(saved, same) {
+			fail("attic", "%s erased %x of table %d, and it is not in the attic", d.name, write.Key, write.Table)
+		}
+		w.stats["erased entries found in the attic"]++
+	}
+}
+
+// isHistory reports whether a stored value is an edit, a checkpoint that the disk holds, or a piece of its snapshot.
+func (w *world) isHistory(disk *disk, at kv.Write, value []byte) bool {
+	switch at.Table {
+	case kv.Log:
+		return !disk.log[string(at.Key)].Kind.IsAct()
+	case kv.Bodies:
+		return true
+	case kv.Checkpoints:
+		return disk.holds.has(w.checkpointIn(value))
+	case kv.Chunks:
+		for k := range w.in(disk.checkpoints) {
+			if disk.holds.has(k) && slices.Contains(k.Chunks[:k.Op.Snapshot], format.Hash(at.Key)) {
+				return true
+			}
+		}
+	default:
+	}
+	return false
+}
+
+func (d *disk) atticNeeds(chunk format.Hash) bool {
+	return slices.ContainsFunc(d.attic, func(f atticFile) bool { return slices.Contains(f.attachments, chunk) })
+}
+
+func (w *world) attachmentsIn(erased []kv.Write) (chunks []format.Hash) {
+	for _, write := range erased {
+		if write.Table == kv.Checkpoints {
+			if k := w.checkpointIn(write.Value); k != nil {
+				chunks = append(chunks, k.Chunks[k.Op.Snapshot+k.Op.Spine:]...)
+			}
+		}
+		if write.Table != kv.Log {
+			continue
+		}
+		var e storedEntry
+		// One that was written and erased in a single transaction is new to the model.
+		if r := w.byHeader[string(must(&e, format.Decode(write.Value, &e)).Signed.Header)]; r != nil && r.Kind == format.Edit {
+			chunks = append(chunks, r.Chunks...)
+		}
+	}
+	return chunks
+}
+
+// openAttic opens an attic file with the paper key.
+func (w *world) openAttic(d *device, file []byte) (erased []kv.Write) {
+	var sealed [][]byte
+	vault := d.core.Vault()
+	for _, data := range *must(&sealed, format.Decode(file[1:], &sealed)) {
+		var part []kv.Write
+		must(0, format.Decode(must(w.paper.Author.Open(format.Sum("attic", vault[:]), data)), &part))
+		erased = append(erased, part...)
+	}
+	return erased
+}

@@ -1,0 +1,186 @@
+package sim
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/records"
+)
+
+// This file holds a device's records against a merge of the whole history, which knows nothing of checkpoints.
+
+// premises are all that a device's records may depend on.
+type premises struct{ holds, acts, used, omitted string }
+
+// sighting is the records first seen on some premises.
+type sighting struct {
+	device string
+	digest format.Hash
+}
+
+// inspect checks the records on each disk that has changed. It opens the disk apart from the
+// device, since reading a running one would change what it does.
+func (w *world) inspect() {
+	for _, d := range w.devices {
+		if !d.uninspected || !w.honest(d) {
+			continue
+		}
+		d.uninspected = false
+		cfg := d.config()
+		cfg.Rand = w.stream("inspector")
+		c := must(core.Open(cfg))
+		lockedWarns := warns(c)
+		c.Unlock(w.keys[c.ID()].Author)
+		if mustWarn := w.checkRecords(d, c); mustWarn && !lockedWarns {
+			fail("warning", "%s, when locked, does not say that it stores values which it does not show", d.name)
+		}
+	}
+}
+
+// checkRecords checks the records that c finds on a device's disk, and reports whether the owner must be warned of others.
+func (w *world) checkRecords(d *device, c *core.Core) (mustWarn bool) {
+	disk := d.disk
+	if c.Joining() || !w.rosterOf(disk.acts).Get(c.ID()).Paired() {
+		return false
+	}
+	state := must(c.Records())
+	used := w.usedIn(c.Draft(), disk)
+	holes, omitted := w.holes(disk, used), w.omitted(disk, c.ID(), used)
+	if holes.empty() {
+		w.checkSameRecords(d, premises{disk.holds.key(), disk.acts.key(), used.key(), omitted.key()}, state)
+	}
+	applied := w.applied(disk.holds, disk.acts)
+	// What has been erased cannot be judged again. The device answers for that with a late keep.
+	if w.falsehoodsIn(used).empty() && !w.awaitsKeep(disk, used, applied) {
+		merged := w.edits.intersect(disk.holds).minus(omitted)
+		w.checkReplay(d, state, w.replay(merged, applied), omitted.empty())
+		w.checkPurges(d, state, merged.intersect(applied))
+	}
+	_, _, heldCount := state.Counts()
+	if mustWarn = heldCount > 0 || !holes.empty(); mustWarn && !warns(c) {
+		fail("warning", "%s does not say that it stores values which it does not show", d.name)
+	}
+	return mustWarn && used.key() == disk.used.key()
+}
+
+// awaitsKeep reports whether a disk has erased to a checkpoint that took as applied an edit which no longer does.
+func (w *world) awaitsKeep(disk *disk, used, applied set) bool {
+	for k := range w.in(used.intersect(disk.erased)) {
+		if !w.edits.intersect(w.takenAsApplied(k)).minus(applied).empty() {
+			w.stats["records not replayed for want of a keep"]++
+			return true
+		}
+	}
+	return false
+}
+
+func (w *world) takenAsApplied(k *revision) (taken set) {
+	for r := range w.in(w.closure(k.Parents)) {
+		listed := slices.DeleteFunc(slices.Clone(k.Op.Applied), func(t format.Ref) bool { return t.Author != r.Author })
+		if len(listed) == 0 || w.closure(listed).has(r) {
+			taken = taken.with(r)
+		}
+	}
+	return taken
+}
+
+func (w *world) checkSameRecords(d *device, s premises, state *records.State) {
+	first, seen := w.sightings[s]
+	switch digest := state.LiveDigest(); {
+	case !seen:
+		w.sightings[s] = sighting{d.name, digest}
+	case first.digest != digest:
+		fail("same-records", "%s has other records than %s had with the same history, acts and checkpoints", d.name, first.device)
+	default:
+		w.stats["records equal to another's"]++
+	}
+}
+
+// checkReplay compares held values too if whole. Otherwise some of those were salvaged from a snapshot.
+func (w *world) checkReplay(d *device, state, replayed *records.State, whole bool) {
+	if state.AppliedDigest() != replayed.AppliedDigest() || whole && state.LiveDigest() != replayed.LiveDigest() {
+		fail("replay", "%s has %s, but the whole history gives %s", d.name, summary(state), summary(replayed))
+	}
+	w.stats["records equal to a replay"]++
+}
+
+func summary(state *records.State) string {
+	current, trash := everything(state)
+	short := func(values []string) string {
+		for i, v := range values {
+			values[i] = v[:min(len(v), 12)]
+		}
+		return "[" + list(slices.DeleteFunc(values, func(v string) bool { return v == "" })) + "]"
+	}
+	return short(current) + ", in the trash " + short(trash) + ", held " + short(held(state, "", ""))
+}
+
+// replay merges some edits from their bodies alone.
+func (w *world) replay(edits, applied set) *records.State {
+	var batches []records.Batch
+	for r := range w.in(edits) {
+		b := records.Batch{Origin: records.Origin{Author: r.Author, Seq: r.Seq, Rev: r.Hash, Time: r.Time}, Held: !applied.has(r)}
+		if r.Op != nil && r.Op.Original != nil {
+			b.Original = *r.Op.Original
+		}
+		if b.Body = w.plaintext(r); b.Body != nil {
+			batches = append(batches, b)
+		}
+	}
+	return must(records.Load(nil, batches))
+}
+
+// plaintext opens an edit with the key from any grant. It is nil for one that no disk has had.
+func (w *world) plaintext(r *revision) []byte {
+	if r.plain != nil || r.sealed == nil {
+		return r.plain
+	}
+	vault := w.revisions[0].Hash
+	for _, a := range w.revisions {
+		if _, known := w.keyring[r.key]; known || a.Kind != format.Keys {
+			continue
+		}
+		if i := slices.IndexFunc(a.Op.Grants, func(g format.Grant) bool { return slices.Contains(g.IDs, r.key) }); i >= 0 {
+			g := a.Op.Grants[i]
+			keys := must(w.keys[g.To].Author.Open(format.Sum("grant", vault[:], g.To[:]), g.Sealed))
+			for key := range slices.Chunk(keys, len(crypt.Secret{})) {
+				w.keyring[crypt.Secret(key).ID()] = crypt.Secret(key)
+			}
+		}
+	}
+	r.plain = must(w.keyring.Open(format.Sum("body", vault[:], r.Author[:]), r.sealed))
+	return r.plain
+}
+
+// checkPurges requires that what a purge removed is nowhere: not shown, in the trash, held, or in a record's history.
+func (w *world) checkPurges(d *device, state *records.State, applied set) {
+	var found []string
+	for _, purge := range w.writes {
+		if purge.value != "" || purge.trashes || !applied.has(purge.revision) {
+			continue
+		}
+		if found == nil {
+			found = anywhere(state)
+		}
+		for _, old := range purge.replaces {
+			if slices.Contains(found, old.value) {
+				fail("purged", "%s has %s=%.20s, which %s purged", d.name, old.path, old.value, w.label(purge.revision))
+			}
+			w.stats["purged values found gone"]++
+		}
+	}
+}
+
+func anywhere(state *records.State) []string {
+	current, trash := everything(state)
+	values := slices.Concat(current, trash, held(state, "", ""))
+	for _, path := range state.Paths(true) {
+		history, _ := state.History(path)
+		for _, v := range history {
+			values = append(values, v.Value)
+		}
+	}
+	return values
+}
