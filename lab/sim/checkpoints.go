@@ -111,16 +111,8 @@ func (w *world) checkForkProved(d *device, before *holdings) {
 		if !w.forked[r.Author] || r.Author == w.paper.Identity.ID() || !w.rosterOf(d.disk.acts).Get(r.Author).Paired() {
 			continue
 		}
-		var twins, renewed set
-		for o := range w.in(d.disk.holds.union(d.disk.acts)) {
-			if o.Author == r.Author && o.Kind == format.Admit && o.Op.Renewal != 0 {
-				renewed = renewed.union(o.past)
-			}
-			if o.Author == r.Author && o.Seq == r.Seq && d.disk.holds.has(o) {
-				twins = twins.with(o)
-			}
-		}
-		if twins.minus(renewed).count() < 2 || !renewed.minus(d.disk.holds).empty() {
+		twins := w.twinsOn(d.disk, r)
+		if twins.count() < 2 {
 			continue
 		}
 		proves := func(f replica.Finding) bool {
@@ -133,6 +125,23 @@ func (w *world) checkForkProved(d *device, before *holdings) {
 		w.stats["forks proved"]++
 		w.countOldBranch(before, twins)
 	}
+}
+
+// twinsOn returns the revisions on a disk with the author and number of r, but for those that a renewal accounts for.
+func (w *world) twinsOn(disk *disk, r *revision) (twins set) {
+	var renewed set
+	for o := range w.in(disk.holds.union(disk.acts)) {
+		if o.Author == r.Author && o.Kind == format.Admit && o.Op.Renewal != 0 {
+			renewed = renewed.union(o.past)
+		}
+		if o.Author == r.Author && o.Seq == r.Seq && disk.holds.has(o) {
+			twins = twins.with(o)
+		}
+	}
+	if !renewed.minus(disk.holds).empty() {
+		return set{} // Nothing can be told while such a branch is arriving.
+	}
+	return twins.minus(renewed)
 }
 
 func (w *world) countOldBranch(before *holdings, twins set) {

@@ -100,7 +100,7 @@ func removes(r *revision, id format.DeviceID) bool {
 
 // removedIn reports whether some acts include a removal of a device.
 func (w *world) removedIn(acts set, id format.DeviceID) bool {
-	return id != w.paper.Identity.ID() && slices.ContainsFunc(w.removals, func(r *revision) bool { return acts.has(r) && removes(r, id) })
+	return slices.ContainsFunc(w.removals, func(r *revision) bool { return acts.has(r) && removes(r, id) }) && id != w.paper.Identity.ID()
 }
 
 func (w *world) allRevisions() (all set) {

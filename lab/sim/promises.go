@@ -52,8 +52,18 @@ func (w *world) checkSynced(d *device) {
 		return
 	}
 	alone := 0
+	var elsewhere set
+	for id, ever := range w.ever {
+		if id != d.id && !w.removedIn(d.disk.acts, id) {
+			elsewhere = elsewhere.union(ever)
+		}
+	}
 	for _, write := range w.writes {
-		if r := write.revision; write.device == d && r.Author == d.id && d.disk.holds.has(r) && !w.shared(d, r) {
+		r := write.revision
+		if write.device != d || r.Chunks == nil && elsewhere.has(r) {
+			continue
+		}
+		if r.Author == d.id && d.disk.holds.has(r) && !w.shared(d, r) {
 			if alone++; d.core.Synced(r.Hash) {
 				fail("synced", "%s calls %s synced, but no paired device has stored it", d.name, w.label(r))
 			}
@@ -244,17 +254,9 @@ func (w *world) checkAlarm(d *device, f replica.Finding, acts set) {
 	}
 }
 
-// provable reports whether a device holds two revisions of an author with one number.
+// provable reports whether a device holds a fork of an author's that calls for a proof.
 func (w *world) provable(d *device, author format.DeviceID) bool {
-	held := map[uint64]int{}
-	for _, r := range w.revisions {
-		if r.Author == author && d.disk.holds.has(r) {
-			if held[r.Seq]++; held[r.Seq] > 1 {
-				return true
-			}
-		}
-	}
-	return false
+	return slices.ContainsFunc(w.revisions, func(r *revision) bool { return r.Author == author && w.twinsOn(d.disk, r).count() > 1 })
 }
 
 // noteClaim records the tips that a device's statement gives for its own chain.

@@ -18,6 +18,7 @@ type author struct {
 	devices           []string
 	relays, mailboxes int
 	serial            int
+	steady            bool // devices keep their identities
 }
 
 // themes are the kinds of trouble. Each seed has only some, and so goes deeper into those.
@@ -62,7 +63,7 @@ var gentle = []func(*author){(*author).crashes, (*author).partitions, (*author).
 // TraitorScript returns the script of a seed in which the device B lies until it is removed, and after.
 // lies are the kinds to choose from.
 func TraitorScript(seed uint64, lies []string) string {
-	a := &author{Rand: rand.New(rand.NewPCG(seed, 1))}
+	a := &author{Rand: rand.New(rand.NewPCG(seed, 1)), steady: true}
 	a.devices, a.relays, a.mailboxes = []string{"A", "B", "C", "D"}[:pick(a, 2, 3, 3, 4)], pick(a, 0, 1, 2), pick(a, 1, 2)
 	fmt.Fprintf(a, "setup relays=%d mailboxes=%d checkpoint=%d\n", a.relays, a.mailboxes, pick(a, 0, 0, 4, 9))
 	fmt.Fprintf(a, "vault %s\n", strings.Join(a.devices, " "))
@@ -103,7 +104,7 @@ func TraitorScript(seed uint64, lies []string) string {
 
 // CopiesScript returns the script of a seed in which copies of a device keep running beside it.
 func CopiesScript(seed uint64) string {
-	a := &author{Rand: rand.New(rand.NewPCG(seed, 2))}
+	a := &author{Rand: rand.New(rand.NewPCG(seed, 2)), steady: true}
 	a.devices, a.relays, a.mailboxes = []string{"A", "B", "C", "D"}[:pick(a, 2, 2, 3, 4)], pick(a, 0, 1, 2), pick(a, 1, 2, 3)
 	fmt.Fprintf(a, "setup relays=%d mailboxes=%d quota=%s checkpoint=%d\n", a.relays, a.mailboxes, pick(a, "0", "0", "48k"), pick(a, 0, 4, 9))
 	fmt.Fprintf(a, "vault %s\n", strings.Join(a.devices, " "))

@@ -34,15 +34,19 @@ func (a *author) others(but string) string {
 
 // interlude is often nothing, and otherwise what an owner may do to one device at an awkward time.
 func (a *author) interlude(d string) {
-	switch a.IntN(16) {
-	case 0, 1:
-		a.try("lock", d)
-	case 2:
+	kind := a.IntN(16)
+	if a.steady && kind < 3 {
+		return
+	}
+	switch kind {
+	case 0:
 		a.try("renew", d)
-	case 3:
+	case 1:
 		a.try("recover", d, "keep")
-	case 4:
+	case 2:
 		a.try("rejoin", a.device(), d)
+	case 3, 4:
+		a.try("lock", d)
 	case 5:
 		a.try("attach", d, a.path(), a.fresh("f"), "9k")
 	case 6:

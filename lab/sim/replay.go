@@ -34,7 +34,7 @@ func (w *world) inspect() {
 		lockedWarns := warns(c)
 		c.Unlock(w.keys[c.ID()].Author)
 		if mustWarn := w.checkRecords(d, c); mustWarn && !lockedWarns {
-			fail("warning", "%s, when locked, does not say that it stores values which it does not show", d.name)
+			fail("warning", "%s, when locked, does not say that it stores values which it does not show: %s", d.name, summary(must(c.Records())))
 		}
 	}
 }
