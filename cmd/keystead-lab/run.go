@@ -29,7 +29,7 @@ func shareFlags(cmd *cobra.Command, s *fleet.Share) {
 	f.IntVar(&s.Port, "port", fleet.DefaultPort, "first `port` for servers and direct links")
 	f.BoolVar(&s.KeepData, "keep-data", false, "leave the stores in place afterwards")
 	f.BoolVar(&s.Force, "force", false, "run even if the machine seems too small")
-	f.BoolVar(&s.Profile, "profile", false, "write CPU and heap profiles of the devices under --out")
+	f.BoolVar(&s.Profile, "profile", false, "write profiles of the devices and servers under --out")
 	require(cmd, "out")
 }
 
@@ -81,6 +81,8 @@ func shareCommand() *cobra.Command {
 	f.StringVar(&hosts, "hosts", "", "`file` with the name or address of each machine, one to a line")
 	f.IntVar(&s.Index, "index", 0, "this machine's line in that file, from 0")
 	f.IntVar(&s.ServerHosts, "server-hosts", 0, "how many machines, from the first, run servers and no devices (default: all run both)")
+	f.IntVar(&s.MailboxHosts, "mailbox-hosts", 0, "how many of those, from the last, run the mailboxes and no relays (default: all run both)")
+	f.BoolVar(&s.WholeVaults, "whole-vaults", false, "keep each vault's devices on one machine, which seeds faster")
 	f.StringVar(&start, "start", "", "the run's start `time`, in RFC 3339 or seconds since 1970; leave time to seed")
 	f.BoolVar(&s.Resume, "resume", false, "carry on after this machine crashed or lost power")
 	require(cmd, "hosts", "index", "start")
@@ -116,7 +118,7 @@ func mergeCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.StringVar(&out, "out", "", "`folder` for the report")
 	f.StringVar(&faultFile, "faults", "", "JSON `file` of the faults that struck whole machines")
-	f.DurationVar(&tolerance, "tolerance", 100*time.Millisecond, "the most by which two machines' clocks differ")
+	f.DurationVar(&tolerance, "tolerance", 0, "the most by which two machines' clocks differ once corrected (default: as measured)")
 	require(cmd, "out")
 	return cmd
 }

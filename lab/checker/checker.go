@@ -50,7 +50,7 @@ func Check(files []*record.File) (*Report, error) {
 		})
 	}
 	for id, nodes := range w.vaults {
-		work <- &vault{world: w, id: id, nodes: nodes}
+		work <- newVault(w, id, nodes)
 	}
 	close(work)
 	wg.Wait()
@@ -70,9 +70,11 @@ func (v *vault) judge() {
 	v.checkSaved()
 	v.checkSyncedClaims()
 	v.checkStored()
-	v.countAudience()
-	v.checkForks()
-	v.checkStaleWarned()
+	if !v.brief() { // these need every exchange and connection
+		v.countAudience()
+		v.checkForks()
+		v.checkStaleWarned()
+	}
 	v.checkFindings()
 	v.checkCurrentClaims()
 	v.checkPaths()
@@ -81,7 +83,11 @@ func (v *vault) judge() {
 	v.checkContents()
 	v.measureEdits()
 	v.measureWakes()
+	v.measureReconnections()
 }
+
+// brief reports whether the record holds only what the vault's devices saved, stored and showed.
+func (v *vault) brief() bool { return v.nodes[0].brief }
 
 // world is what all vaults have in common. It is read-only once built.
 type world struct {
@@ -95,6 +101,12 @@ type world struct {
 	vaults  map[int][]*node
 	// served is when any choice of servers delivers: all relays, or all mailboxes, were up and honest.
 	served spans
+	// possible is when some server was up and honest, whether or not any device used it.
+	possible spans
+	// running is when any server of a role could be reached.
+	running map[string]spans
+	// briefVaults counts the vaults that are not recorded in full.
+	briefVaults int
 	// general holds the events of no node, and outside the faults of each machine.
 	general []record.Event
 	outside map[int][]machineFault
@@ -116,6 +128,7 @@ type node struct {
 	machine int
 	vault   int    // devices only
 	late    bool   // devices only
+	brief   bool   // devices only
 	role    string // servers only
 	events  []record.Event
 
@@ -167,10 +180,16 @@ func newWorld(files []*record.File) (*world, error) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(w.devices)) {
 		d := w.devices[id]
-		w.vaults[d.vault] = append(w.vaults[d.vault], d)
+		if w.vaults[d.vault] = append(w.vaults[d.vault], d); d.brief && len(w.vaults[d.vault]) == 1 {
+			w.briefVaults++
+		}
 	}
+	w.running = map[string]spans{}
 	for _, id := range slices.Sorted(maps.Keys(w.servers)) {
-		w.followServer(w.servers[id])
+		s := w.servers[id]
+		w.followServer(s)
+		w.possible = union(w.possible, s.honest)
+		w.running[s.role] = union(w.running[s.role], union(s.stopped, s.cutOff).not())
 	}
 	w.served = union(w.allHonest(record.Relay), w.allHonest(record.Mailbox))
 	return w, nil
@@ -184,7 +203,7 @@ func (w *world) declare() error {
 			case *record.Run:
 				w.Run, described = *b, true
 			case *record.Device:
-				w.devices[e.Node] = &node{id: e.Node, machine: b.Machine, vault: b.Vault, late: b.Late}
+				w.devices[e.Node] = &node{id: e.Node, machine: b.Machine, vault: b.Vault, late: b.Late, brief: b.Brief}
 			case *record.Server:
 				w.servers[e.Node] = &node{id: e.Node, machine: b.Machine, role: b.Role}
 			case *record.Fault:

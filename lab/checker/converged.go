@@ -21,6 +21,9 @@ func (v *vault) reach(m *member) map[record.Node]spans {
 		if s == nil {
 			continue
 		}
+		if m.brief {
+			wanted = nil // its record does not say when it left a server
+		}
 		if slices.Contains(m.home, n) {
 			wanted = union(wanted, spans{{always, min(moved, v.firstAccused(s))}})
 		}
@@ -46,8 +49,9 @@ func (v *vault) firstAccused(s *node) time.Duration {
 func (v *vault) checkPaths() {
 	reach := make([]map[record.Node]spans, len(v.members))
 	for i, m := range v.members {
-		reach[i] = v.reach(m)
-		v.measureReturns(m, reach[i])
+		if reach[i] = v.reach(m); !m.brief {
+			v.measureReturns(m, reach[i])
+		}
 	}
 	var attachments []*revision
 	for _, e := range v.edits {
@@ -58,7 +62,7 @@ func (v *vault) checkPaths() {
 	for i, a := range v.members {
 		for j, b := range v.members[:i] {
 			ways := []spans{v.served}
-			if len(a.links[b.id]) > 0 && len(b.links[a.id]) > 0 { // a pair that was ever linked may always talk directly
+			if a.linkedTo(b) {
 				ways = append(ways, spans{{always, never}})
 			}
 			for n, usable := range reach[i] {
@@ -80,9 +84,14 @@ func (v *vault) checkPaths() {
 	}
 }
 
+// linkedTo reports whether two devices ever had a direct link. Such a pair may always talk directly.
+func (m *member) linkedTo(peer *member) bool {
+	return len(m.links[peer.id]) > 0 && len(peer.links[m.id]) > 0
+}
+
 // checkDelivery requires that what from holds during a path reaches to in time.
 func (v *vault) checkDelivery(from, to *member, path span, attachments []*revision) {
-	limit := promise + v.Tolerance
+	limit := promise + v.world.Tolerance
 	if path.from+limit > path.to {
 		return
 	}

@@ -57,10 +57,21 @@ func (v *vault) demandStale(m *member, jumped, due time.Duration) {
 		if peer == m || peer.out <= due || v.jumped(heard+lag, jumped)-m.drift(due) < staleAfter {
 			continue
 		}
-		if v.judged[ForkFlagged]++; !m.flagged(stale, peer.key, heard, due) {
+		if v.judged[ForkFlagged]++; !m.flagged(stale, peer.key, v.standsSince(m, peer, heard, due), due) {
 			v.blame(ForkFlagged, m, due, "did not flag %q, though %v had been silent for three days", stale, peer.id)
 		}
 	}
+}
+
+// standsSince is the time from which a stale warning about a peer, silent since heard, still stands at due.
+// A peer may be online and unheard, so a warning can be older than its silence. Only its recent word withdraws one.
+func (v *vault) standsSince(m, peer *member, heard, due time.Duration) time.Duration {
+	for _, x := range slices.Backward(between(m.exchanges, always, due)) {
+		if x.body.Peer == peer.key && v.jumped(heard+lag, x.at-lag)-m.drift(due) < staleAfter {
+			return min(x.at, heard)
+		}
+	}
+	return always
 }
 
 // flagged reports whether m made such a finding about that device between from and to.
@@ -81,7 +92,7 @@ func (v *vault) checkFindings() {
 		for _, f := range m.findings {
 			v.judged[NoFalseAlarm]++
 			a := accusation{f.body.Kind, f.body.Server}
-			if why := v.groundless(m, f.body, f.at+v.Tolerance); why != "" && !reported[a] {
+			if why := v.groundless(m, f.body, f.at+v.world.Tolerance); why != "" && !reported[a] {
 				reported[a] = true
 				v.blame(NoFalseAlarm, m, f.at, "raised %q, but %s", f.body.Kind, why)
 			}
@@ -173,7 +184,7 @@ func (v *vault) checkCurrentClaims() {
 		for _, c := range m.current {
 			for _, claim := range c.body.Claims {
 				v.judged[NoFalseAlarm]++
-				if why := v.notCurrent(m, claim, c.at); why != "" && !reported[claim.Peer] {
+				if why := v.notCurrent(m, claim, c); why != "" && !reported[claim.Peer] {
 					reported[claim.Peer] = true
 					v.blame(NoFalseAlarm, m, c.at, "claimed to be current as of %v ago, but %s", claim.Age, why)
 				}
@@ -182,9 +193,9 @@ func (v *vault) checkCurrentClaims() {
 	}
 }
 
-func (v *vault) notCurrent(m *member, claim record.Claim, t time.Duration) string {
-	peer := v.byKey[claim.Peer]
-	if claim.Age > v.Fresh+lag {
+func (v *vault) notCurrent(m *member, claim record.Claim, sample timed[*record.Current]) string {
+	peer, t := v.byKey[claim.Peer], sample.at
+	if claim.Age-sample.body.Took > v.Fresh+lag {
 		return "that is not recent"
 	}
 	if peer == nil {

@@ -43,7 +43,7 @@ func (v *vault) countAudience() {
 			exposed := linked.and(union(m.present, m.stopped, m.cutOff))
 			steady := linked.and(m.active).and(union(s.stopped, s.cutOff).not())
 			for i, d := range s.forgeries {
-				from, to := d.at-2*lag-v.Tolerance, d.at+lag+v.Tolerance
+				from, to := d.at-2*lag-v.world.Tolerance, d.at+lag+v.world.Tolerance
 				if exposed.touches(from, to) {
 					a := v.audiences[batch{n, i}]
 					if a.all++; steady.throughout(from, to+unread(d.body)) && !v.lostMemory(m, from, to+countEvery) {
@@ -71,7 +71,13 @@ func unread(d *record.Deed) time.Duration {
 
 // checkForgeriesLogged demands a log entry for every forgery of a batch whose whole audience
 // stayed. Of any other batch, it demands half of the share that falls to those who stayed.
+// If some vaults are recorded in brief, the audience is only a sample, and so never known to be whole.
 func (w *world) checkForgeriesLogged(t *tally) {
+	loggedInBrief := map[record.Node][]naming{}
+	each(w.general, func(at time.Duration, r *record.Rejected) {
+		loggedInBrief[r.From] = append(loggedInBrief[r.From], naming{how: rejected, at: at, count: r.Count})
+		t.rejections += r.Count
+	})
 	for _, s := range w.servers {
 		for _, l := range s.lies {
 			sent, owed, logged := 0, 0.0, 0
@@ -80,7 +86,7 @@ func (w *world) checkForgeriesLogged(t *tally) {
 					continue
 				}
 				sent += d.body.Count
-				if a := t.audiences[batch{s.id, i}]; a.all > 0 && a.steady == a.all {
+				if a := t.audiences[batch{s.id, i}]; a.all > 0 && a.steady == a.all && w.briefVaults == 0 {
 					owed += float64(d.body.Count)
 				} else {
 					owed += float64(d.body.Count) * ratio(a.steady, 2*a.all)
@@ -89,7 +95,7 @@ func (w *world) checkForgeriesLogged(t *tally) {
 			if sent <= strayForgeries {
 				continue
 			}
-			for _, n := range slices.Concat(t.named[s.id], t.named[record.Nobody]) {
+			for _, n := range slices.Concat(t.named[s.id], t.named[record.Nobody], loggedInBrief[s.id], loggedInBrief[record.Nobody]) {
 				if n.how == rejected && n.at >= l.from-w.Tolerance && n.at <= l.to+promise {
 					logged += n.count
 				}

@@ -43,7 +43,7 @@ func (v *vault) checkMailboxes(from, to *member, fromReach, toReach map[record.N
 
 // owedThrough is the last edit that from had time to deposit and to had time to fetch, if any, and when it was due.
 func (v *vault) owedThrough(box *node, from, to *member, deposit, visit span) (*revision, time.Duration) {
-	limit := promise + v.Tolerance
+	limit := promise + v.world.Tolerance
 	written := min(deposit.to, visit.to-limit) - limit
 	r := v.lastOwn(from, record.EditRevision, written)
 	if r == nil || written < deposit.from {

@@ -16,7 +16,9 @@ func (v *vault) measureEdits() {
 		}
 	}
 	for _, e := range v.edits {
-		v.editsDue++
+		if v.editsDue++; !v.brief() {
+			v.editsMetered++
+		}
 		v.step(e.Due).edits++
 		if e.rev == nil {
 			v.failedEdits++
@@ -38,7 +40,7 @@ func (v *vault) measureEdits() {
 			if receiver, ok := m.active.around(e.Due); ok && online {
 				until := min(origin.to, receiver.to)
 				acknowledgeable = max(acknowledgeable, until)
-				took := v.toPeer[min(e.Class, record.Attachment)].wait(e.Due, got, until, v.end)
+				took := v.toPeer[min(e.Class, record.Attachment)].waitOn(v.possibleFor(e.by, m), e.Due, got, until, v.end)
 				if e.Class == record.Single {
 					step := v.step(e.Due)
 					step.took = append(step.took, took)
@@ -50,7 +52,42 @@ func (v *vault) measureEdits() {
 			if !ok {
 				at = never
 			}
-			v.toSynced.wait(e.Due, at, acknowledgeable, v.end)
+			v.toSynced.waitOn(v.possibleFor(e.by, v.members...), e.Due, at, acknowledgeable, v.end)
+		}
+	}
+}
+
+// possibleFor is when m could have reached one of peers, by any honest server or directly.
+func (v *vault) possibleFor(m *member, peers ...*member) spans {
+	if slices.ContainsFunc(peers, m.linkedTo) {
+		return spans{{always, never}}
+	}
+	return v.possible
+}
+
+// measureReconnections times every device that is online when a role's first server is back,
+// until it has a connection to that role that lasts: a refusal is an answer too.
+func (v *vault) measureReconnections() {
+	for role, series := range map[string]*samples{record.Relay: &v.relayBack, record.Mailbox: &v.mailboxBack} {
+		for _, m := range v.members {
+			var connected spans
+			for _, c := range m.connections {
+				if c.body.Role == role {
+					connected = connected.turn(c.body.Up, c.at)
+				}
+			}
+			connected = slices.DeleteFunc(connected, func(s span) bool { return s.to-s.from < lag })
+			for _, back := range v.running[role] {
+				session, online := m.active.around(back.from)
+				if !online || back.from <= 0 || back.from >= v.end {
+					continue
+				}
+				done := never
+				if i := connected.next(back.from); i < len(connected) {
+					done = connected[i].from
+				}
+				series.wait(back.from, done, min(session.to, back.to), v.end)
+			}
 		}
 	}
 }
@@ -79,10 +116,10 @@ func (v *vault) measureCatchUp(m *member, w *wake, session span) {
 		return
 	}
 	part := &v.wakeInRun
-	if w.at >= v.Duration {
+	if w.at >= v.Duration-v.Spread {
 		part = &v.wakeAtSettling
 	}
-	part.wait(w.at-w.overdue, done, session.to, v.end)
+	part.waitOn(v.possibleFor(m, v.members...), w.at-w.overdue, done, session.to, v.end)
 }
 
 // currentAt is when, from t on, the device first held what each peer held when

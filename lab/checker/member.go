@@ -29,20 +29,21 @@ type member struct {
 	home    []record.Node // the servers that it first dialled
 
 	// states is every frontier that it held. A new disk starts at each of disks.
-	states    []state
-	disks     []disk
-	stored    map[*revision]time.Duration // the first time
-	chunks    map[record.Hash]time.Duration
-	commits   []timed[*record.Commit]
-	exchanges []timed[*record.Exchange]
-	findings  []timed[*record.Finding]
-	synced    []timed[*record.Synced]
-	current   []timed[*record.Current]
-	rejected  []timed[*record.Rejected]
-	edits     []*edit
-	wakes     []*wake
-	traffic   []timed[int] // bytes since the last
-	final     *record.Final
+	states      []state
+	disks       []disk
+	stored      map[*revision]time.Duration // the first time
+	chunks      map[record.Hash]time.Duration
+	commits     []timed[*record.Commit]
+	exchanges   []timed[*record.Exchange]
+	findings    []timed[*record.Finding]
+	synced      []timed[*record.Synced]
+	current     []timed[*record.Current]
+	rejected    []timed[*record.Rejected]
+	connections []timed[*record.Connected]
+	edits       []*edit
+	wakes       []*wake
+	traffic     []timed[int] // bytes since the last
+	final       *record.Final
 }
 
 type timed[T any] struct {

@@ -15,6 +15,8 @@ type vault struct {
 	history
 	id    int
 	nodes []*node
+	// Tolerance bounds the difference between the clocks of two of its devices. The world's covers servers too.
+	Tolerance time.Duration
 
 	members  []*member
 	byKey    map[record.Hash]*member
@@ -23,6 +25,14 @@ type vault struct {
 	seeded   frontier
 	grants   []*revision // every revision that makes or passes on content keys
 	passed   map[[2]*revision]bool
+}
+
+func newVault(w *world, id int, nodes []*node) *vault {
+	v := &vault{world: w, id: id, nodes: nodes}
+	if slices.ContainsFunc(nodes, func(n *node) bool { return n.machine != nodes[0].machine }) {
+		v.Tolerance = w.Tolerance
+	}
+	return v
 }
 
 type removal struct {
@@ -155,6 +165,8 @@ func (p *player) play(at time.Duration, body record.Body) {
 		p.setPresence(at, b.Online)
 	case *record.Links:
 		p.setLinks(at, b)
+	case *record.Connected:
+		m.connections = append(m.connections, timed[*record.Connected]{at, b})
 	case *record.Edit:
 		e := &edit{Edit: b, by: m, returned: at}
 		m.edits, p.vault.edits = append(m.edits, e), append(p.vault.edits, e)

@@ -23,9 +23,11 @@ type Report struct {
 	Name      string  `json:"name"`
 	DurationS float64 `json:"duration_s"`
 	Vaults    int     `json:"vaults"`
-	Devices   int     `json:"devices"`
-	Servers   int     `json:"servers"`
-	Edits     int     `json:"edits"`
+	// VaultsInFull had every step recorded. The rest were recorded in brief.
+	VaultsInFull int `json:"vaults_in_full"`
+	Devices      int `json:"devices"`
+	Servers      int `json:"servers"`
+	Edits        int `json:"edits"`
 	// FailedEdits were refused, or interrupted by a crash.
 	FailedEdits int `json:"failed_edits"`
 
@@ -52,6 +54,11 @@ type Report struct {
 	PathSurelyBackToCurrent Latency `json:"path_surely_back_to_current_ms"`
 	// DueToSaved is the part of each edit's latency spent before its save returned.
 	DueToSaved Latency `json:"due_to_saved_ms"`
+	// From the end of an outage of every relay, or every mailbox, until a device is connected to one.
+	RelayBackToConnected   Latency `json:"relay_back_to_connected_ms"`
+	MailboxBackToConnected Latency `json:"mailbox_back_to_connected_ms"`
+	// Phases is empty unless the run had such an outage.
+	Phases []Phase `json:"phases,omitempty"`
 
 	Undelivered             int     `json:"undelivered"`
 	UnreachableShare        float64 `json:"unreachable_share"`
@@ -105,6 +112,20 @@ type Latency struct {
 	Interrupted int `json:"interrupted"`
 	// Curve is the cumulative distribution, with more points in the tail.
 	Curve []Point `json:"curve,omitempty"`
+	// WithoutPath holds, whole, the waits that spanned a time in which no delivery was possible.
+	WithoutPath *Latency `json:"without_path,omitempty"`
+}
+
+// Phase holds the waits that began between two changes in which roles had a server running.
+type Phase struct {
+	FromS  float64 `json:"from_s"`
+	UntilS float64 `json:"until_s"`
+	// Down lists the roles of which every server was down.
+	Down                   []string `json:"down"`
+	EditToPeer             Latency  `json:"edit_to_peer_ms"`
+	PathBackToCurrent      Latency  `json:"path_back_to_current_ms"`
+	RelayBackToConnected   Latency  `json:"relay_back_to_connected_ms"`
+	MailboxBackToConnected Latency  `json:"mailbox_back_to_connected_ms"`
 }
 
 // Point says that Share of the samples took at most MS.
@@ -144,7 +165,7 @@ type Resources struct {
 }
 
 // Moment is one step of the timeline. Latencies are edit_to_peer_ms of the edits
-// due in the step; connections are summed over the servers of a role.
+// due in the step; connections and busy cores are summed over the servers of a role.
 type Moment struct {
 	AtS                float64 `json:"at_s"`
 	Edits              int     `json:"edits"`
@@ -155,6 +176,8 @@ type Moment struct {
 	Online             int     `json:"online"`
 	RelayConnections   int     `json:"relay_connections"`
 	MailboxConnections int     `json:"mailbox_connections"`
+	RelayCores         float64 `json:"relay_cores"`
+	MailboxCores       float64 `json:"mailbox_cores"`
 }
 
 // Episode is one kind of fault that struck Count targets within a second.

@@ -27,8 +27,11 @@ func (w *world) report(t *tally) *Report {
 		WakeInRunToCurrent: t.wakeInRun.latency(), WakeAtSettlingToCurrent: t.wakeAtSettling.latency(),
 		PathSurelyBackToCurrent: t.pathSurelyBack.latency(), Pairing: t.pairing.latency(), DueToSaved: t.dueToSaved.latency(),
 
+		RelayBackToConnected: t.relayBack.latency(), MailboxBackToConnected: t.mailboxBack.latency(),
+		Phases: w.phases(t), VaultsInFull: len(w.vaults) - w.briefVaults,
+
 		UnreachableShare:       ratio(t.together-t.connected, t.together),
-		BytesPerEdit:           int(ratio(t.bytes, t.editsDue)),
+		BytesPerEdit:           int(ratio(t.bytes, t.editsMetered)),
 		BytesPerEmptyPeriod:    int(ratio(t.emptyPeriodBytes, t.emptyPeriods)),
 		PeriodBytesOverFetched: ratio(t.catchUpPeriodBytes, t.fetchedBytes),
 
@@ -96,7 +99,7 @@ func (w *world) resources(role string) (r Resources) {
 func (w *world) timeline(t *tally) []Moment {
 	moments := make([]Moment, len(t.steps))
 	for i, s := range t.steps {
-		l := (&samples{took: s.took}).latency()
+		l := distribution(s.took)
 		moments[i] = Moment{AtS: (time.Duration(i) * t.stride).Seconds(), Edits: s.edits, Online: s.online,
 			Deliveries: l.N, P50: l.P50, P99: l.P99, Max: l.Max}
 	}
@@ -115,12 +118,23 @@ func (w *world) timeline(t *tally) []Moment {
 			}
 			if s.role == record.Relay {
 				moments[i].RelayConnections += last.body.Connections
+				moments[i].RelayCores += coresUsed(recent)
 			} else {
 				moments[i].MailboxConnections += last.body.Connections
+				moments[i].MailboxCores += coresUsed(recent)
 			}
 		}
 	}
 	return moments
+}
+
+// coresUsed is a process's share of a core between its last two samples.
+func coresUsed(usage []timed[*record.Usage]) float64 {
+	if len(usage) < 2 {
+		return 0
+	}
+	before, last := usage[len(usage)-2], usage[len(usage)-1]
+	return ratio(int64(max(last.body.CPU-before.body.CPU, 0)), int64(last.at-before.at))
 }
 
 func (w *world) episodes() []Episode {

@@ -3,8 +3,6 @@ package checker
 import (
 	"cmp"
 	"fmt"
-	"math"
-	"slices"
 	"time"
 
 	"keystead.example/keystead/lab/record"
@@ -30,9 +28,10 @@ type tally struct {
 	toPeer                                    [record.Attachment + 1]samples
 	toSynced, pathBack, pairing, dueToSaved   samples
 	wakeInRun, wakeAtSettling, pathSurelyBack samples
+	relayBack, mailboxBack                    samples
 	returns                                   []comeback
 
-	editsDue, failedEdits, undelivered, rejections                          int
+	editsDue, editsMetered, failedEdits, undelivered, rejections            int
 	bytes, emptyPeriods, emptyPeriodBytes, catchUpPeriodBytes, fetchedBytes int
 	// Milliseconds in which pairs were both online, and in which they also had a path.
 	together, connected int64
@@ -103,10 +102,13 @@ func (t *tally) add(o *tally) {
 	t.wakeAtSettling.add(o.wakeAtSettling)
 	t.pathBack.add(o.pathBack)
 	t.pathSurelyBack.add(o.pathSurelyBack)
+	t.relayBack.add(o.relayBack)
+	t.mailboxBack.add(o.mailboxBack)
 	t.returns = append(t.returns, o.returns...)
 	t.pairing.add(o.pairing)
 	t.dueToSaved.add(o.dueToSaved)
 	t.editsDue += o.editsDue
+	t.editsMetered += o.editsMetered
 	t.failedEdits += o.failedEdits
 	t.undelivered += o.undelivered
 	t.rejections += o.rejections
@@ -117,50 +119,6 @@ func (t *tally) add(o *tally) {
 	t.fetchedBytes += o.fetchedBytes
 	t.together += o.together
 	t.connected += o.connected
-}
-
-type samples struct {
-	took                    []time.Duration
-	unfinished, interrupted int
-}
-
-// wait records a wait from from to done. One that was overtaken by until, or by
-// the end of the run, is still a sample: it counts for as long as it had lasted.
-func (s *samples) wait(from, done, until, end time.Duration) time.Duration {
-	switch {
-	case done <= min(until, end):
-	case until < end:
-		s.interrupted++
-	default:
-		s.unfinished++
-	}
-	took := max(min(done, until, end)-from, 0)
-	s.took = append(s.took, took)
-	return took
-}
-
-func (s *samples) add(o samples) {
-	*s = samples{append(s.took, o.took...), s.unfinished + o.unfinished, s.interrupted + o.interrupted}
-}
-
-func (s *samples) latency() Latency {
-	l := Latency{N: len(s.took), Unfinished: s.unfinished, Interrupted: s.interrupted}
-	if l.N == 0 {
-		return l
-	}
-	slices.Sort(s.took)
-	l.P50, l.P90, l.P99, l.Max = s.rank(0.5), s.rank(0.9), s.rank(0.99), s.rank(1)
-	for _, share := range []float64{0.01, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.85, 0.9, 0.93, 0.95, 0.97,
-		0.98, 0.99, 0.995, 0.998, 0.999, 0.9995, 0.9999, 1} {
-		l.Curve = append(l.Curve, Point{share, s.rank(share)})
-	}
-	return l
-}
-
-// rank is the nearest-rank percentile of sorted samples, in milliseconds.
-func (s *samples) rank(share float64) float64 {
-	i := int(math.Ceil(share*float64(len(s.took))-1e-9)) - 1
-	return float64(s.took[max(i, 0)].Microseconds()) / 1000
 }
 
 func earliest(a, b Violation) int {

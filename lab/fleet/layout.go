@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/serverlist"
 	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/lab/record"
 	"keystead.example/keystead/lab/workload"
 )
 
@@ -20,7 +21,11 @@ type Layout struct {
 	// ServerHosts is how many of Hosts, from the first, run servers and no
 	// devices. With 0, every machine runs both.
 	ServerHosts int `json:"server_hosts"`
-	Port        int `json:"port"`
+	// MailboxHosts is how many of those, from the last, run the mailboxes and no relays. With 0, each runs both.
+	MailboxHosts int `json:"mailbox_hosts"`
+	// WholeVaults keeps each vault's devices on one machine, which then seeds it alone.
+	WholeVaults bool `json:"whole_vaults"`
+	Port        int  `json:"port"`
 }
 
 // place is where a node runs.
@@ -31,10 +36,11 @@ type placement struct {
 	*workload.Plan
 	Layout
 	servers, devices []place
+	timekeeper       place // answers the other machines' questions about the time
 }
 
 // newPlacement deals nodes to machines in turn, which puts the devices of a
-// vault on different machines. A device that pairs during the run lives with its
+// vault on different machines, unless the layout keeps vaults whole. A device that pairs during the run lives with its
 // sponsor, since nothing else could carry the pairing code to it.
 func newPlacement(w *workload.Workload, l Layout) (*placement, error) {
 	plan, err := w.Plan()
@@ -44,13 +50,13 @@ func newPlacement(w *workload.Workload, l Layout) (*placement, error) {
 	if l.ServerHosts < 0 || l.ServerHosts >= len(l.Hosts) {
 		return nil, fmt.Errorf("%d hosts, %d of them for servers, leave none for devices", len(l.Hosts), l.ServerHosts)
 	}
+	if l.MailboxHosts < 0 || l.MailboxHosts > 0 && l.MailboxHosts >= l.ServerHosts {
+		return nil, fmt.Errorf("%d hosts for servers, %d of them for mailboxes, leave none for relays", l.ServerHosts, l.MailboxHosts)
+	}
 	p := &placement{Plan: plan, Layout: l}
 	used := make([]int, len(l.Hosts)) // one count for TCP and UDP, since a relay takes both
 	for i := range plan.Servers {
-		m := i % len(l.Hosts)
-		if l.ServerHosts > 0 {
-			m = i % l.ServerHosts
-		}
+		m := p.serverMachine(i)
 		p.servers = append(p.servers, place{m, l.Port + used[m]})
 		used[m]++
 	}
@@ -59,18 +65,40 @@ func newPlacement(w *workload.Workload, l Layout) (*placement, error) {
 		for plan.Devices[seeded].Sponsor >= 0 {
 			seeded = plan.Devices[seeded].Sponsor
 		}
-		m := l.ServerHosts + seeded%(len(l.Hosts)-l.ServerHosts)
+		turn := seeded
+		if l.WholeVaults {
+			turn = d.Vault
+		}
+		m := l.ServerHosts + turn%(len(l.Hosts)-l.ServerHosts)
 		p.devices = append(p.devices, place{m, l.Port + used[m]})
 		if len(d.Direct) > 0 {
 			used[m]++
 		}
 	}
+	p.timekeeper = place{0, l.Port + used[0]}
+	used[0]++
 	for m := range l.Hosts {
 		if l.Port < 1 || l.Port+used[m] > 1<<16 {
 			return nil, fmt.Errorf("machine %d needs %d ports, which do not fit from port %d", m, used[m], l.Port)
 		}
 	}
 	return p, nil
+}
+
+func (p *placement) serverMachine(server int) int {
+	relayHosts := p.ServerHosts - p.MailboxHosts
+	switch {
+	case p.ServerHosts == 0:
+		return server % len(p.Hosts)
+	case p.MailboxHosts > 0 && server >= p.Relays:
+		return relayHosts + (server-p.Relays)%p.MailboxHosts
+	}
+	return server % relayHosts
+}
+
+// brief reports whether a node is a device whose vault is not recorded in full.
+func (p *placement) brief(n record.Node) bool {
+	return n.IsDevice() && p.Vaults[p.Devices[n.Index()].Vault].Brief
 }
 
 // alone reports whether the whole run is on one machine.

@@ -78,6 +78,10 @@ func judgeLoad(shares []manifest) report.Generator {
 		g.EditsNotMade += l.Unmade
 		lateStart = max(lateStart, l.LateStartS)
 		g.SeedingS = max(g.SeedingS, l.SeedingS)
+		if m.Index < m.ServerHosts {
+			g.ServerSaturatedS = max(g.ServerSaturatedS, l.Saturated)
+			continue
+		}
 		g.SaturatedS = max(g.SaturatedS, l.Saturated)
 		g.BusyShare = max(g.BusyShare, l.Busy/float64(max(1, l.Seconds)))
 		g.DeviceCPUSeconds += l.DeviceCPUS

@@ -2,12 +2,14 @@ package fleet
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"time"
 
@@ -40,7 +42,12 @@ func readManifest(path string) (manifest, error) {
 func (m manifest) sameRun(o manifest) bool {
 	a, _ := json.Marshal(m.Workload) // it was decoded from JSON
 	b, _ := json.Marshal(o.Workload)
-	return bytes.Equal(a, b) && m.Machines == o.Machines && m.ServerHosts == o.ServerHosts && m.Start.Equal(o.Start)
+	return bytes.Equal(a, b) && reflect.DeepEqual(m.layout(), o.layout()) && m.Start.Equal(o.Start)
+}
+
+// layout has no addresses, which judging does not need.
+func (m manifest) layout() Layout {
+	return Layout{Hosts: make([]string, m.Machines), ServerHosts: m.ServerHosts, MailboxHosts: m.MailboxHosts, WholeVaults: m.WholeVaults, Port: 1}
 }
 
 func readManifests(dir string) ([]manifest, error) {
@@ -67,38 +74,60 @@ func readManifests(dir string) ([]manifest, error) {
 	return shares, err
 }
 
-// Merge judges the records of all shares under dir, at any depth. Tolerance
-// bounds the difference between two machines' clocks. A share that is missing
-// counts as a crash unless one of the faults destroyed its machine.
+// Merge judges the records of all shares under dir, at any depth, once their times are corrected by each
+// machine's measured clock. Tolerance bounds the error that is left between two machines; zero takes the
+// measurement's own bound. A share that is missing counts as a crash unless one of the faults destroyed its machine.
 func Merge(dir string, faults []Outside, tolerance time.Duration) (*report.Report, error) {
-	shares, files, err := readRun(dir, faults, tolerance)
+	run, err := readRun(dir, faults, tolerance)
 	if err != nil {
 		return nil, err
 	}
-	verdict, err := checker.Check(files)
+	verdict, err := checker.Check(run.files)
 	if err != nil {
 		return nil, err
 	}
-	return &report.Report{Report: verdict, Liars: report.Explain(verdict.Liars, files), Generator: judgeLoad(shares), Workload: shares[0].Workload}, nil
+	r := &report.Report{
+		Report: verdict, Liars: report.Explain(verdict.Liars, run.files),
+		Generator: judgeLoad(run.shares), Workload: run.shares[0].Workload,
+	}
+	if run.shares[0].Machines > 1 {
+		r.Clocks = &report.Clocks{SpreadMS: run.clocks.Spread().Seconds() * 1000, ToleranceMS: run.tolerance.Seconds() * 1000}
+	}
+	for _, m := range run.shares {
+		if m.Index > 0 && run.clocks[m.Index] == nil {
+			r.Gaps = append(r.Gaps, fmt.Sprintf("machine %d never reached machine 0, so its clock is not corrected", m.Index))
+		}
+	}
+	return r, nil
 }
 
-func readRun(dir string, faults []Outside, tolerance time.Duration) ([]manifest, []*record.File, error) {
-	shares, err := readManifests(dir)
-	if err != nil {
-		return nil, nil, err
+// recorded is all that a run left, on one clock.
+type recorded struct {
+	shares    []manifest
+	files     []*record.File
+	clocks    record.Clocks
+	tolerance time.Duration
+}
+
+func readRun(dir string, faults []Outside, tolerance time.Duration) (run recorded, err error) {
+	if run.shares, err = readManifests(dir); err != nil {
+		return run, err
 	}
-	world, err := describe(shares, faults, tolerance)
-	if err != nil {
-		return nil, nil, err
+	if run.files, err = record.ReadDir(dir); err != nil {
+		return run, err
 	}
-	files, err := record.ReadDir(dir)
-	return shares, append(files, world), err
+	run.clocks = record.Align(run.files)
+	if run.shares[0].Machines > 1 {
+		run.tolerance = cmp.Or(tolerance, run.clocks.Tolerance())
+	}
+	world, err := run.describe(faults)
+	run.files = append(run.files, world)
+	return run, err
 }
 
 // describe makes the part of the record that follows from the plan, and so needs no machine to survive.
-func describe(shares []manifest, faults []Outside, tolerance time.Duration) (*record.File, error) {
-	run := shares[0]
-	p, err := newPlacement(run.Workload, Layout{Hosts: make([]string, run.Machines), ServerHosts: run.ServerHosts, Port: 1})
+func (r recorded) describe(faults []Outside) (*record.File, error) {
+	p, err := newPlacement(r.shares[0].Workload, r.shares[0].layout())
 	if err != nil {
 		return nil, err
 	}
@@ -106,21 +135,23 @@ func describe(shares []manifest, faults []Outside, tolerance time.Duration) (*re
 	add := func(at time.Duration, n record.Node, body record.Body) {
 		file.Events = append(file.Events, record.Event{At: at, Node: n, Body: body})
 	}
-	if p.alone() {
-		tolerance = 0
-	}
 	const setUp = -24 * time.Hour
 	const fresh = 5 * time.Minute // for how long a peer's word counts as current
-	add(setUp, record.Nobody, &record.Run{Name: p.Name, Duration: p.Duration.D(), Settle: workload.Settle, Tolerance: tolerance, Fresh: fresh})
+	add(setUp, record.Nobody, &record.Run{
+		Name: p.Name, Duration: p.Duration.D(), Settle: workload.Settle,
+		Tolerance: r.tolerance, Spread: r.clocks.Spread(), Fresh: fresh,
+	})
 	for i, d := range p.Devices {
-		add(setUp, record.DeviceNode(i), &record.Device{Vault: d.Vault, Machine: p.devices[i].machine, Late: d.Sponsor >= 0})
-		describeJumps(record.DeviceNode(i), d.Jumps, add)
+		node, machine := record.DeviceNode(i), p.devices[i].machine
+		add(setUp, node, &record.Device{Vault: d.Vault, Machine: machine, Late: d.Sponsor >= 0, Brief: p.brief(node)})
+		describeJumps(node, d.Jumps, r.clocks[machine], add)
 	}
 	for i, s := range p.Servers {
 		add(setUp, record.ServerNode(i), &record.Server{Role: string(s.Role), Machine: p.servers[i].machine})
-		describeJumps(record.ServerNode(i), s.Jumps, add)
+		clock := r.clocks[p.servers[i].machine]
+		describeJumps(record.ServerNode(i), s.Jumps, clock, add)
 		for _, lie := range s.Lies {
-			add(lie.From, record.ServerNode(i), &record.Lie{Behaviour: lie.Behaviour, Until: lie.Until})
+			add(clock.Correct(lie.From), record.ServerNode(i), &record.Lie{Behaviour: lie.Behaviour, Until: clock.Correct(lie.Until)})
 		}
 	}
 	for _, e := range p.Events {
@@ -128,14 +159,14 @@ func describe(shares []manifest, faults []Outside, tolerance time.Duration) (*re
 			add(e.At.D(), record.Nobody, &record.Fault{Kind: record.AdvanceClock, By: e.By.D()})
 		}
 	}
-	return file, describeMachines(shares, faults, p.End(), add)
+	return file, r.describeMachines(faults, p.End(), add)
 }
 
-func describeMachines(shares []manifest, faults []Outside, end time.Duration, add func(time.Duration, record.Node, record.Body)) error {
-	run := shares[0]
+func (r recorded) describeMachines(faults []Outside, end time.Duration, add func(time.Duration, record.Node, record.Body)) error {
+	run := r.shares[0]
 	accounted, resumed := make([]bool, run.Machines), make([][]time.Duration, run.Machines)
-	for _, m := range shares {
-		accounted[m.Index], resumed[m.Index] = true, m.Resumed
+	for _, m := range r.shares {
+		accounted[m.Index], resumed[m.Index] = true, each(m.Resumed, r.clocks[m.Index].Correct)
 	}
 	for i, f := range faults {
 		at, event, err := f.event(run.Start)
@@ -168,10 +199,10 @@ func describeMachines(shares []manifest, faults []Outside, end time.Duration, ad
 	return nil
 }
 
-func describeJumps(n record.Node, jumps []workload.Jump, add func(time.Duration, record.Node, record.Body)) {
+func describeJumps(n record.Node, jumps []workload.Jump, clock record.Offsets, add func(time.Duration, record.Node, record.Body)) {
 	for _, j := range jumps {
 		if !j.Everyone {
-			add(j.At, n, &record.Fault{Kind: record.SkewClock, By: j.By})
+			add(clock.Correct(j.At), n, &record.Fault{Kind: record.SkewClock, By: j.By})
 		}
 	}
 }

@@ -45,8 +45,9 @@ type network struct {
 
 	mu       sync.Mutex
 	conns    map[*conn]bool
-	severed  []net.Conn // sockets that the device has lost, and the server not yet
-	contacts []contact  // by node
+	severed  []net.Conn              // sockets that the device has lost, and the server not yet
+	contacts []contact               // by node
+	answered map[workload.Target]int // open connections, by role, on which a server has answered
 }
 
 // contact is a server or direct peer that the device deals with.
@@ -59,7 +60,7 @@ type contact struct {
 func newNetwork(w *worker, device int) *network {
 	return &network{
 		worker: w, index: device, link: newLink(w.Devices[device].Link),
-		peers: map[netip.AddrPort]record.Node{}, conns: map[*conn]bool{},
+		peers: map[netip.AddrPort]record.Node{}, conns: map[*conn]bool{}, answered: map[workload.Target]int{},
 	}
 }
 
@@ -191,12 +192,14 @@ func (n *network) links(now time.Duration, into *record.Links) {
 // conn is a connection to a server.
 type conn struct {
 	net.Conn
-	network *network
-	server  record.Node
-	open    context.Context
-	closed  context.CancelFunc
-	broken  atomic.Bool // the device went offline
-	lossy   atomic.Bool // data was dropped while the server was offline
+	network  *network
+	server   record.Node
+	open     context.Context
+	closed   context.CancelFunc
+	broken   atomic.Bool // the device went offline
+	lossy    atomic.Bool // data was dropped while the server was offline
+	writes   atomic.Int64
+	answered atomic.Bool // data came after TLS's handshake
 }
 
 func (c *conn) Read(b []byte) (int, error) {
@@ -211,8 +214,29 @@ func (c *conn) Read(b []byte) (int, error) {
 	if c.broken.Load() || c.network.sitOut(c.open, c.server.Index()) || c.lossy.Load() {
 		return 0, errNoNetwork
 	}
-	c.network.received(n)
+	// The first write opens TLS, and the second ends its handshake.
+	if c.network.received(n); n > 0 && c.writes.Load() > 1 && !c.answered.Load() {
+		c.noteAnswer()
+	}
 	return n, err
+}
+
+func (c *conn) noteAnswer() {
+	n := c.network
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.conns[c] && !c.answered.Swap(true) {
+		n.countAnswered(c.server, 1)
+	}
+}
+
+// countAnswered records when the device gains its first connection to a role, or loses its last. It needs the lock.
+func (n *network) countAnswered(server record.Node, change int) {
+	role := n.Servers[server.Index()].Role
+	was := n.answered[role] > 0
+	if n.answered[role] += change; was != (n.answered[role] > 0) && n.log.now() < n.End() {
+		n.log.add(record.DeviceNode(n.index), &record.Connected{Role: string(role), Up: !was})
+	}
 }
 
 func (c *conn) Write(b []byte) (int, error) {
@@ -225,6 +249,7 @@ func (c *conn) Write(b []byte) (int, error) {
 	if c.broken.Load() || c.lossy.Load() {
 		return 0, errNoNetwork
 	}
+	c.writes.Add(1)
 	n, err := c.Conn.Write(b)
 	c.network.bytes.Add(int64(n))
 	return n, err
@@ -238,6 +263,9 @@ func (c *conn) Close() error {
 	if n.conns[c] {
 		delete(n.conns, c)
 		n.contact(c.server).conns--
+		if c.answered.Load() {
+			n.countAnswered(c.server, -1)
+		}
 	}
 	if n.offline.Load() {
 		c.broken.Store(true)

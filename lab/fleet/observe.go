@@ -164,13 +164,17 @@ func (d *device) recallUnsynced(stored []labhook.Stored) {
 }
 
 func (d *device) noteClaims(s *session) {
-	before := d.plan.Offset(d.log.now())
+	if d.brief(d.node) {
+		return
+	}
+	asked := d.log.now()
+	before := d.plan.Offset(asked)
 	status, err := s.Status()
 	at := d.log.now()
 	if err != nil || d.plan.Offset(at) != before {
 		return
 	}
-	now, event := time.Now().Add(before), &record.Current{}
+	now, event := time.Now().Add(before), &record.Current{Took: at - asked}
 	for _, peer := range status.Devices {
 		if peer.Current && !peer.Self {
 			var heard time.Time
@@ -188,6 +192,10 @@ func (d *device) noteClaims(s *session) {
 // noteLinks records whom the device talks to, if that has changed.
 func (d *device) noteLinks(now time.Duration, scratch *record.Links) {
 	if !d.plan.Awake(max(now, 0)) && d.sponsoring.Load() == 0 {
+		return
+	}
+	// A record in brief names only the servers that the device starts the run with.
+	if d.brief(d.node) && (now < -time.Second || len(d.shownLinks.Want) > 0) {
 		return
 	}
 	if d.net.links(now, scratch); !slices.Equal(scratch.Want, d.shownLinks.Want) || !slices.Equal(scratch.Up, d.shownLinks.Up) {
@@ -232,7 +240,9 @@ func (l deviceLog) Handle(_ context.Context, line slog.Record) error {
 	})
 	if rejected {
 		l.logged.Add(int64(size))
-		l.log.add(l.node, &record.Rejected{From: complaint.Server, Count: count})
+		if l.log.add(l.node, &record.Rejected{From: complaint.Server, Count: count}); l.brief(l.node) {
+			l.poolRejections(complaint.Server, count)
+		}
 	}
 	complaint.Dropped = !rejected && strings.HasPrefix(complaint.Reason, "dropped")
 	if complaint.Server.IsServer() && (rejected || complaint.Dropped) {

@@ -10,6 +10,14 @@ import (
 	"runtime/pprof"
 )
 
+// profileName is where a server that starts now writes its CPU profile, if it is to.
+func (r *serverRun) profileName() string {
+	if !r.share.Profile {
+		return ""
+	}
+	return filepath.Join(r.share.Out, "profiles", fmt.Sprintf("%s-%d-at%.0f", r.plan.Role, r.index, r.log.now().Seconds()))
+}
+
 // profile writes this process's CPU profile, over the whole run, and its heap profile at the end.
 func (w *worker) profile(ctx context.Context, n int) error {
 	var cpu, heap bytes.Buffer

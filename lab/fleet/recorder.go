@@ -20,7 +20,9 @@ const flushEvery = 5 * time.Second
 type recorder struct {
 	clock
 	// eager is for machines that may lose power.
-	eager  bool
+	eager bool
+	// brief tells the nodes whose events are abridged. It may be nil.
+	brief  func(record.Node) bool
 	latest atomic.Pointer[queued]
 
 	mu  sync.Mutex
@@ -34,11 +36,18 @@ type queued struct {
 
 // addAt keeps the event, which must not change afterwards.
 func (r *recorder) addAt(at time.Duration, n record.Node, event record.Body) {
+	if r.abridges(n) {
+		if event = record.Abridge(event); event == nil {
+			return
+		}
+	}
 	q := &queued{record.Event{At: at, Node: n, Body: event}, r.latest.Load()}
 	for !r.latest.CompareAndSwap(q.earlier, q) {
 		q.earlier = r.latest.Load()
 	}
 }
+
+func (r *recorder) abridges(n record.Node) bool { return r.brief != nil && r.brief(n) }
 
 func (r *recorder) add(n record.Node, event record.Body) { r.addAt(r.now(), n, event) }
 
@@ -59,10 +68,10 @@ func (r *recorder) flush() error {
 func (r *recorder) close() error { return cmp.Or(r.flush(), r.out.Close()) }
 
 // addDurably is for what others will rely on: a save, a stored revision, a
-// claim to be synced or a change to a disk.
+// claim to be synced or a change to a disk. A record in brief does not wait for the disk.
 func (r *recorder) addDurably(n record.Node, event record.Body) {
 	r.add(n, event)
-	if r.eager {
+	if r.eager && !r.abridges(n) {
 		_ = r.flush() // close returns the error again
 	}
 }

@@ -113,13 +113,24 @@ func threads(n int) int {
 	return min(cores, max(2, 2*cores/max(n, 1)))
 }
 
-func processors(n int) string { return fmt.Sprint("GOMAXPROCS=", threads(n)) }
+func processors(n int) string { return fmt.Sprint("GOMAXPROCS=", n) }
+
+// cores keeps a server on a machine for servers to what the capacity plan gives it: one core, or two for a mailbox.
+func (r *serverRun) cores() int {
+	switch {
+	case r.ServerHosts == 0:
+		return threads(r.count(r.servers))
+	case r.plan.Role == workload.Mailboxes:
+		return min(2, runtime.GOMAXPROCS(0))
+	}
+	return 1
+}
 
 func (r *serverRun) start() error {
 	p, _, err := host.Start(host.Spec{
 		Server: *r.plan, Listen: r.listenAddr(r.servers[r.index]), Dir: string(r.faultLog.disk),
-		Key: r.serverKey(r.index), Start: r.share.Start,
-	}, processors(r.count(r.servers)))
+		Key: r.serverKey(r.index), Start: r.share.Start, Profile: r.profileName(),
+	}, processors(r.cores()))
 	if err != nil {
 		return err
 	}

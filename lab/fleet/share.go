@@ -3,7 +3,7 @@
 // A run is made of one share for each machine. A share's supervisor starts
 // every server as a process of its own and the devices many to a worker process,
 // each an instance of the real library with its own store and sockets. Shares
-// never talk to each other: all follow the plan that the workload's seed gives.
+// ask each other only for the time: all follow the plan that the workload's seed gives.
 package fleet
 
 import (
@@ -48,7 +48,7 @@ type Share struct {
 	Force bool
 	// Fsync makes devices sync their writes even if very many share the disk.
 	Fsync bool
-	// Profile has each process of devices write CPU and heap profiles under Out.
+	// Profile has each process write profiles under Out.
 	Profile bool
 }
 
@@ -70,14 +70,16 @@ func (s *Share) serverDisk(i int) disk {
 const manifestFile = "share.json"
 
 type manifest struct {
-	Version     int                `json:"version"`
-	Workload    *workload.Workload `json:"workload"`
-	Index       int                `json:"index"`
-	Machines    int                `json:"machines"`
-	ServerHosts int                `json:"server_hosts"`
-	Start       time.Time          `json:"start"`
-	Load        load               `json:"load"`
-	Resumed     []time.Duration    `json:"resumed,omitempty"`
+	Version      int                `json:"version"`
+	Workload     *workload.Workload `json:"workload"`
+	Index        int                `json:"index"`
+	Machines     int                `json:"machines"`
+	ServerHosts  int                `json:"server_hosts"`
+	MailboxHosts int                `json:"mailbox_hosts,omitempty"`
+	WholeVaults  bool               `json:"whole_vaults,omitempty"`
+	Start        time.Time          `json:"start"`
+	Load         load               `json:"load"`
+	Resumed      []time.Duration    `json:"resumed,omitempty"`
 }
 
 // supervisor runs a share.
@@ -194,7 +196,7 @@ func empty(dir string) error { return errors.Join(os.RemoveAll(dir), os.MkdirAll
 func (s *supervisor) manifest() manifest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return manifest{1, s.share.Workload, s.share.Index, len(s.Hosts), s.ServerHosts, s.share.Start.UTC(), s.load, s.resumed}
+	return manifest{1, s.share.Workload, s.share.Index, len(s.Hosts), s.ServerHosts, s.MailboxHosts, s.WholeVaults, s.share.Start.UTC(), s.load, s.resumed}
 }
 
 func (s *supervisor) writeManifest() error {
@@ -216,9 +218,10 @@ func (s *supervisor) checkResumable() error {
 	return nil
 }
 
-// warmUp is how long before the start devices begin to connect.
+// warmUp is how long before the start devices begin to connect. Many machines share that work.
 func warmUp(p *placement) time.Duration {
-	return 2*time.Second + time.Duration(p.Seeded)*2*time.Millisecond
+	all := time.Duration(p.Seeded) * 2 * time.Millisecond
+	return 2*time.Second + max(min(all, time.Minute), all/time.Duration(len(p.Hosts)-p.ServerHosts))
 }
 
 func (s *supervisor) run(ctx context.Context) error {
@@ -231,6 +234,13 @@ func (s *supervisor) run(ctx context.Context) error {
 	defer stopWatching()
 	background.Go(func() { s.log.keepFlushing(watching) })
 	background.Go(func() { s.watch(watching) })
+	if !s.alone() {
+		background.Go(func() {
+			if err := s.compareClocks(watching); err != nil {
+				s.fail(fmt.Errorf("comparing clocks: %w", err))
+			}
+		})
+	}
 	for i, at := range s.servers {
 		if at.machine == s.share.Index {
 			background.Go(func() { s.runServer(ctx, i) })

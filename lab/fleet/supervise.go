@@ -36,7 +36,7 @@ func (s *supervisor) seed(ctx context.Context) error {
 	// Thousands of devices share each collector, so it gets what memory the machine can spare.
 	limit := max(s.needs().memory, measureMachine(s.share.data()).memory/2) / float64(max(n, 1))
 	for i := range n {
-		p, err := workerRole.Start(assignment{*s.share, i, n}, processors(n), "GOGC=300", fmt.Sprintf("GOMEMLIMIT=%.0f", limit),
+		p, err := workerRole.Start(assignment{*s.share, i, n}, processors(threads(n)), "GOGC=300", fmt.Sprintf("GOMEMLIMIT=%.0f", limit),
 			"QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING=true")
 		if err != nil {
 			return err

@@ -14,12 +14,12 @@ import (
 // Trace prints, in order of time, all that the records under dir hold about one
 // vault's devices, and the faults and lies of the servers that they used.
 func Trace(w io.Writer, dir string, vault int) error {
-	_, files, err := readRun(dir, nil, 0)
+	run, err := readRun(dir, nil, 0)
 	if err != nil {
 		return err
 	}
 	var all []record.Event
-	for _, f := range files {
+	for _, f := range run.files {
 		all = append(all, f.Events...)
 	}
 	slices.SortStableFunc(all, func(a, b record.Event) int { return cmp.Compare(a.At, b.At) })
@@ -40,9 +40,10 @@ func Trace(w io.Writer, dir string, vault int) error {
 	out := bufio.NewWriter(w)
 	for _, e := range all {
 		switch e.Body.(type) {
-		case *record.Usage, *record.Deed, *record.Device:
+		case *record.Usage, *record.Deed, *record.Device, *record.Clock:
 		default:
-			if involved[e.Node] || e.Node == record.Nobody {
+			_, pooled := e.Body.(*record.Rejected) // by no node, it counts for other vaults
+			if involved[e.Node] || e.Node == record.Nobody && !pooled {
 				kind := strings.TrimPrefix(fmt.Sprintf("%T", e.Body), "*record.")
 				fmt.Fprintf(out, "%.4f %v %s %s\n", e.At.Seconds(), e.Node, kind, fmt.Sprintf("%v", e.Body)[1:])
 			}

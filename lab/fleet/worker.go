@@ -55,6 +55,8 @@ type worker struct {
 	tally sync.Mutex
 	late  lateness
 	full  bool // it has run out of descriptors or ports
+	// rejected counts, by server, what the devices that are recorded in brief have logged since the last sweep.
+	rejected map[record.Node]int
 }
 
 func runWorker(parent *child.Pipe) error {
@@ -66,7 +68,10 @@ func runWorker(parent *child.Pipe) error {
 	if err != nil {
 		return err
 	}
-	w := &worker{placement: p, share: &job.Share, number: job.Index, list: p.serverList(), serverAt: map[string]record.Node{}, local: map[int]*device{}}
+	w := &worker{
+		placement: p, share: &job.Share, number: job.Index, list: p.serverList(),
+		serverAt: map[string]record.Node{}, local: map[int]*device{}, rejected: map[record.Node]int{},
+	}
 	for i, at := range p.servers {
 		w.serverAt[p.addr(at)] = record.ServerNode(i)
 	}
@@ -153,7 +158,7 @@ func (w *worker) run(mine []int) error {
 	if err != nil {
 		return err
 	}
-	w.log = &recorder{out: out, clock: newClock(w.share.Start), eager: !w.alone()}
+	w.log = &recorder{out: out, clock: newClock(w.share.Start), eager: !w.alone(), brief: w.brief}
 	for _, i := range mine {
 		if w.local[i], err = w.newDevice(i); err != nil {
 			return err
@@ -165,6 +170,7 @@ func (w *worker) run(mine []int) error {
 	w.abort = abort
 	go w.log.keepFlushing(ctx)
 	w.live(ctx, devices)
+	w.noteRejections()
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
@@ -224,6 +230,9 @@ func (w *worker) watch(ctx context.Context, devices []*device) {
 		if due >= 0 {
 			w.noteLate(now - due)
 		}
+		if n%(2*beatsPerSweep) == 0 {
+			w.noteRejections()
+		}
 		for i := n % beatsPerSweep; i < len(devices); i += beatsPerSweep {
 			devices[i].noteLinks(now, &links)
 			if due > time.Second && n/beatsPerSweep%2 == 0 { // not before the set-up's bytes are written off
@@ -231,6 +240,22 @@ func (w *worker) watch(ctx context.Context, devices []*device) {
 			}
 		}
 	}
+}
+
+// poolRejections counts for a device that is recorded in brief.
+func (w *worker) poolRejections(from record.Node, count int) {
+	w.tally.Lock()
+	defer w.tally.Unlock()
+	w.rejected[from] += count
+}
+
+func (w *worker) noteRejections() {
+	w.tally.Lock()
+	defer w.tally.Unlock()
+	for from, count := range w.rejected {
+		w.log.add(record.Nobody, &record.Rejected{From: from, Count: count})
+	}
+	clear(w.rejected)
 }
 
 func (w *worker) noteLate(by time.Duration) {

@@ -2,10 +2,15 @@
 package host
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
 	"time"
 
 	"keystead.example/keystead/internal/server"
@@ -25,6 +30,7 @@ type Spec struct {
 	Listen, Dir string
 	Key         ed25519.PrivateKey // if nil, one is kept in Dir
 	Start       time.Time
+	Profile     string // if set, the file for a CPU profile of the server's first seconds
 }
 
 // News is what a server tells its parent: once when it listens, then every second.
@@ -63,6 +69,13 @@ func run(parent *child.Pipe) error {
 	if err != nil {
 		return err
 	}
+	if spec.Profile != "" {
+		go func() {
+			if err := profile(spec.Profile); err != nil {
+				fmt.Fprintln(os.Stderr, "no profile:", err)
+			}
+		}()
+	}
 	var srv *server.Server
 	o.Serving = func(s *server.Server) { srv = s }
 	o.Ready = func(entry wire.Server) {
@@ -74,6 +87,17 @@ func run(parent *child.Pipe) error {
 		}()
 	}
 	return servercmd.Run(ctx, o)
+}
+
+// profile covers the time in which devices return to a server that has just started.
+func profile(name string) error {
+	var cpu bytes.Buffer
+	if err := errors.Join(os.MkdirAll(filepath.Dir(name), 0o750), pprof.StartCPUProfile(&cpu)); err != nil {
+		return err
+	}
+	time.Sleep(25 * time.Second)
+	pprof.StopCPUProfile()
+	return os.WriteFile(name, cpu.Bytes(), 0o600)
 }
 
 // corrupt puts a liar in front of the server, if it is ever to lie.

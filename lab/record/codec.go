@@ -41,6 +41,8 @@ const (
 	tagSilence
 	tagOverdue
 	tagComplaint
+	tagClock
+	tagConnected
 )
 
 func blank[T any, P interface {
@@ -58,7 +60,7 @@ var blanks = [...]func() Body{
 	tagRemoval: blank[Removal], tagCommit: blank[Commit], tagSizes: blank[Sizes], tagEdit: blank[Edit],
 	tagSynced: blank[Synced], tagCurrent: blank[Current], tagFinding: blank[Finding],
 	tagRejected: blank[Rejected], tagFinal: blank[Final], tagSilence: blank[Silence], tagOverdue: blank[Overdue],
-	tagComplaint: blank[Complaint],
+	tagComplaint: blank[Complaint], tagClock: blank[Clock], tagConnected: blank[Connected],
 }
 
 var errDamaged = errors.New("damaged event")

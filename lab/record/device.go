@@ -104,7 +104,11 @@ type Claim struct {
 
 // Current samples the peers that Status shows as current; about once a minute is
 // enough. Take the event's time and the device's clock together, after Status returns.
-type Current struct{ Claims []Claim }
+type Current struct {
+	Claims []Claim
+	// Took is how long the call lasted. The device may have answered at its very start.
+	Took time.Duration
+}
 
 // Finding is a finding that was made or repeated.
 type Finding struct {
@@ -114,7 +118,8 @@ type Finding struct {
 }
 
 // Rejected counts deliveries that the device logged as rejected since its last
-// Rejected for that source. Up to a second's worth may be merged.
+// Rejected for that source. Up to a second's worth may be merged. With Nobody as
+// its Node, it counts for all of a process's devices that are recorded in brief.
 type Rejected struct {
 	From  Node // the server or peer that delivered them, or Nobody if the log does not say
 	Count int
@@ -221,6 +226,7 @@ func (e *Synced) code(c *codec) { c.hash(&e.Revision) }
 func (*Current) tag() tag { return tagCurrent }
 func (e *Current) code(c *codec) {
 	list(c, &e.Claims, func(cl *Claim) { c.key(&cl.Peer); scaled(c, &cl.Age, 0, time.Millisecond) })
+	scaled(c, &e.Took, 0, time.Millisecond)
 }
 
 func (*Finding) tag() tag { return tagFinding }

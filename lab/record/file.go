@@ -23,7 +23,7 @@ const Ext = ".ksrec"
 // A file is this line and one zstd stream: the machine's number, events, tagEnd.
 const (
 	magic   = "keystead-lab record "
-	header  = magic + "1\n"
+	header  = magic + "2\n"
 	window  = 1 << 20
 	maxSize = 1 << 30 // of one file's events, decompressed
 )

@@ -124,7 +124,7 @@ func TestLongLists(t *testing.T) {
 func TestRefusesWhatIsNoRecord(t *testing.T) {
 	good, _ := write(t, []Event{{Body: &Exit{Reason: "some reason"}}})
 	flipped := bytes.Replace(good, []byte("some"), []byte("same"), 1)
-	for name, data := range map[string][]byte{"other file": []byte("{}"), "other version": []byte(magic + "2\n"), "altered": flipped} {
+	for name, data := range map[string][]byte{"other file": []byte("{}"), "other version": []byte(magic + "1\n"), "altered": flipped} {
 		if _, err := Read(data); err == nil {
 			t.Errorf("%s: no error", name)
 		}

@@ -14,6 +14,8 @@ type Run struct {
 	Duration, Settle time.Duration
 	// Tolerance bounds the difference between two machines' clocks; 0 on one machine.
 	Tolerance time.Duration
+	// Spread bounds how early or late any machine followed the schedule; 0 on one machine.
+	Spread time.Duration
 	// Fresh is the documented age up to which a peer's word counts as recent; 0 means five minutes.
 	Fresh time.Duration
 	// LogLimit is the documented bound on Final.LogSize, in the same unit; 0 means 1 MiB.
@@ -26,6 +28,8 @@ type Device struct {
 	Vault, Machine int
 	// Late marks a device that is not seeded and first appears by Joining.
 	Late bool
+	// Brief marks a device of a vault that is recorded in brief: see Abridge.
+	Brief bool
 }
 
 // The roles of a server.
@@ -106,6 +110,17 @@ type Deed struct {
 // going offline needs none.
 type Links struct{ Want, Up []Node }
 
+// Connected (device) says that the device now has, or no longer has, a connection
+// to a server of one role that has answered its first request.
+type Connected struct {
+	Role string
+	Up   bool
+}
+
+// Clock (Nobody) is one comparison of the file's machine's clock with the run's
+// reference clock, which reads Offset more, give or take half of RoundTrip.
+type Clock struct{ Offset, RoundTrip time.Duration }
+
 // Traffic (device) counts bytes at the socket, both ways, since its last Traffic.
 // Write it at time zero (set-up, which is ignored), after each second with more
 // than a keep-alive, before disconnecting, just before each Presence, and at the end.
@@ -133,12 +148,12 @@ type Exit struct{ Reason string }
 func (*Run) tag() tag { return tagRun }
 func (e *Run) code(c *codec) {
 	c.text(&e.Name)
-	c.duration(&e.Duration, &e.Settle, &e.Tolerance, &e.Fresh)
+	c.duration(&e.Duration, &e.Settle, &e.Tolerance, &e.Spread, &e.Fresh)
 	c.int(&e.LogLimit)
 }
 
 func (*Device) tag() tag        { return tagDevice }
-func (e *Device) code(c *codec) { c.int(&e.Vault, &e.Machine); c.flags(&e.Late) }
+func (e *Device) code(c *codec) { c.int(&e.Vault, &e.Machine); c.flags(&e.Late, &e.Brief) }
 
 func (*Server) tag() tag        { return tagServer }
 func (e *Server) code(c *codec) { c.text(&e.Role); c.int(&e.Machine) }
@@ -176,6 +191,12 @@ func (e *Links) code(c *codec) {
 	changes(c, &e.Up, e.Want, c.node)
 	c.last.want = slices.Clone(e.Want)
 }
+
+func (*Connected) tag() tag        { return tagConnected }
+func (e *Connected) code(c *codec) { c.text(&e.Role); c.flags(&e.Up) }
+
+func (*Clock) tag() tag        { return tagClock }
+func (e *Clock) code(c *codec) { c.duration(&e.Offset, &e.RoundTrip) }
 
 func (*Traffic) tag() tag        { return tagTraffic }
 func (e *Traffic) code(c *codec) { c.int(&e.Bytes) }

@@ -78,6 +78,7 @@ func readFleet(files []*record.File) *fleet {
 		devices: map[record.Node]*device{}, vaults: map[int][]*device{}, users: map[record.Node][]*device{},
 		removed: map[record.Hash]bool{}, faults: map[record.Node][]record.Event{},
 	}
+	brief := briefDevices(files)
 	for _, file := range files {
 		for _, e := range file.Events {
 			switch e.Body.(type) {
@@ -86,7 +87,7 @@ func readFleet(files []*record.File) *fleet {
 					f.faults[e.Node] = append(f.faults[e.Node], e)
 				}
 			}
-			if e.Node.IsDevice() {
+			if e.Node.IsDevice() && !brief[e.Node] {
 				f.note(e)
 			}
 		}
@@ -105,6 +106,19 @@ func readFleet(files []*record.File) *fleet {
 		}
 	}
 	return f
+}
+
+// briefDevices are those whose record does not say what they were connected to.
+func briefDevices(files []*record.File) map[record.Node]bool {
+	brief := map[record.Node]bool{}
+	for _, file := range files {
+		for _, e := range file.Events {
+			if d, ok := e.Body.(*record.Device); ok && d.Brief {
+				brief[e.Node] = true
+			}
+		}
+	}
+	return brief
 }
 
 func (f *fleet) addUser(d *device, nodes ...record.Node) {

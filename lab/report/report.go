@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"text/tabwriter"
 
 	"keystead.example/keystead/lab/checker"
@@ -28,7 +29,16 @@ type Report struct {
 	// Liars stands in for the checker's shorter account of them.
 	Liars     []Liar             `json:"liars"`
 	Generator Generator          `json:"generator"`
+	Clocks    *Clocks            `json:"clocks,omitempty"` // nil on one machine
 	Workload  *workload.Workload `json:"workload"`
+}
+
+// Clocks says how far the machines' clocks were apart.
+type Clocks struct {
+	// SpreadMS is the largest measured offset from the first machine's clock. Every time is corrected by its machine's.
+	SpreadMS float64 `json:"spread_ms"`
+	// ToleranceMS is what the checker allowed between two machines after that.
+	ToleranceMS float64 `json:"tolerance_ms"`
 }
 
 // Generator says how hard the lab itself had to work. Figures that are not sums
@@ -44,10 +54,12 @@ type Generator struct {
 	// EditsNotMade were given up because earlier ones took too long. They are not among the run's edits.
 	EditsNotMade int `json:"edits_not_made"`
 	// How late timers fired in the processes that hold devices, rounded up to a power of two.
-	LateP99MS        float64 `json:"late_p99_ms"`
-	LateMaxMS        float64 `json:"late_max_ms"`
-	BusyShare        float64 `json:"busy_share"`
-	SaturatedS       int     `json:"saturated_s"`
+	LateP99MS  float64 `json:"late_p99_ms"`
+	LateMaxMS  float64 `json:"late_max_ms"`
+	BusyShare  float64 `json:"busy_share"`
+	SaturatedS int     `json:"saturated_s"`
+	// ServerSaturatedS is SaturatedS for the machines that run only servers, whose work is the product's own.
+	ServerSaturatedS int     `json:"server_saturated_s"`
 	DeviceCPUSeconds float64 `json:"device_cpu_seconds"`
 	DeviceRSSBytes   int     `json:"device_rss_bytes"`
 }
@@ -89,9 +101,32 @@ func (r *Report) measures() (list []measure) {
 		{"Wake to current, during the run", r.WakeInRunToCurrent}, {"Wake to current, at settling", r.WakeAtSettlingToCurrent},
 		{back, r.PathBackToCurrent}, {"Path certainly back to current", surely}, {"Burst to peer", r.BurstToPeer},
 		{"Attachment to peer", r.AttachmentToPeer}, {"Pairing", r.Pairing}, {"Due to saved", r.DueToSaved},
+		{"Relays back to connected", r.RelayBackToConnected}, {"Mailboxes back to connected", r.MailboxBackToConnected},
 	} {
 		if m.N > 0 {
 			list = append(list, m)
+		}
+		if m.WithoutPath != nil {
+			list = append(list, measure{m.Title + ", across a time with no possible path", *m.WithoutPath})
+		}
+	}
+	return list
+}
+
+// phaseMeasures lists the waits of each phase.
+func (r *Report) phaseMeasures() (list []measure) {
+	for _, p := range r.Phases {
+		when := fmt.Sprintf("%.0f to %.0f s", p.FromS, p.UntilS)
+		if len(p.Down) > 0 {
+			when += ", no " + strings.Join(p.Down, " or ")
+		}
+		for _, m := range []measure{
+			{"edit to peer", p.EditToPeer}, {"path back to current", p.PathBackToCurrent},
+			{"relays back to connected", p.RelayBackToConnected}, {"mailboxes back to connected", p.MailboxBackToConnected},
+		} {
+			if m.N > 0 {
+				list = append(list, measure{when + ": " + m.Title, m.Latency})
+			}
 		}
 	}
 	return list
@@ -110,7 +145,7 @@ func (r *Report) Summarize(w io.Writer) error {
 	fmt.Fprintf(w, "%q: %d devices, %d servers, %d edits, %d undelivered\n", r.Name, r.Devices, r.Servers, r.Edits, r.Undelivered)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\tsamples\tp50\tp99\tmax")
-	for _, m := range r.measures() {
+	for _, m := range append(r.measures(), r.phaseMeasures()...) {
 		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", m.Title, m.N, millis(m.P50), millis(m.P99), millis(m.Max))
 	}
 	if err := table.Flush(); err != nil {
@@ -118,6 +153,12 @@ func (r *Report) Summarize(w io.Writer) error {
 	}
 	if len(r.Liars) > 0 {
 		fmt.Fprintln(w, "lies:", r.LiesInBrief())
+	}
+	if r.VaultsInFull < r.Vaults {
+		fmt.Fprintf(w, "%d of %d vaults were recorded in full, and the rest in brief\n", r.VaultsInFull, r.Vaults)
+	}
+	if c := r.Clocks; c != nil {
+		fmt.Fprintf(w, "clocks were up to %s from the first machine's; once corrected, they are held to %s\n", millis(c.SpreadMS), millis(c.ToleranceMS))
 	}
 	for _, gap := range r.Gaps {
 		fmt.Fprintln(w, "not judged:", gap)

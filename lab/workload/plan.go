@@ -28,9 +28,10 @@ type Plan struct {
 // Vault is one owner's vault.
 type Vault struct {
 	Devices []int
-	Seeded  int // the first Seeded of Devices start paired
-	Records int // seeded records
-	Total   int // Records, and those that edits create
+	Seeded  int  // the first Seeded of Devices start paired
+	Records int  // seeded records
+	Total   int  // Records, and those that edits create
+	Brief   bool // it is not among those recorded in full
 }
 
 // Node is what devices and servers have in common.
@@ -144,6 +145,7 @@ func (w *Workload) Plan() (*Plan, error) {
 			return nil, err
 		}
 	}
+	p.planSample()
 	p.planDirect()
 	p.planLinks()
 	p.planEdits()
@@ -174,6 +176,14 @@ func (p *Plan) planVaults() {
 		}
 	}
 	p.Seeded = len(p.Devices)
+}
+
+// planSample draws the vaults that are recorded in full.
+func (p *Plan) planSample() {
+	order := p.random("sample", 0).Perm(len(p.Vaults))
+	for _, v := range order[share(cmp.Or(p.RecordedInFull, 1), len(order)):] {
+		p.Vaults[v].Brief = true
+	}
 }
 
 func (p *Plan) addDevice(vault, sponsor int, born time.Duration) {

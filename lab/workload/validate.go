@@ -76,6 +76,7 @@ func (w *Workload) validateFleet(p *problems) {
 	p.size("attachments", w.Attachments.Size(), maxAttachment)
 	p.fraction("attachments.fraction", w.Attachments.Fraction)
 	p.fraction("direct_fraction", w.DirectFraction)
+	p.fraction("recorded_in_full", w.RecordedInFull)
 }
 
 func (w *Workload) validateLoad(p *problems) {

@@ -36,6 +36,8 @@ type Workload struct {
 	Mailboxes       int             `json:"mailboxes"`
 	Malicious       []Malicious     `json:"malicious,omitempty"`
 	Events          []Event         `json:"events,omitempty"`
+	// RecordedInFull is the share of vaults whose every step is recorded. Zero means all.
+	RecordedInFull float64 `json:"recorded_in_full,omitempty"`
 }
 
 // Size is a capped log-normal distribution. A Max of zero means always Median.
