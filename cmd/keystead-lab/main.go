@@ -48,6 +48,7 @@ func command() *cobra.Command {
 	root.AddCommand(&cobra.Command{
 		Use: "demo", Short: "Show five devices keeping one vault identical through faults", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return demo.Run(cmd.Context(), cmd.OutOrStdout()) },
-	}, runCommand(), shareCommand(), mergeCommand(), traceCommand(), sim.Command(), bench.Command(), relayload.Command(), mailload.Command(), promises.Command())
+	}, runCommand(), randomCommand(), shareCommand(), mergeCommand(), traceCommand(),
+		sim.Command(), bench.Command(), relayload.Command(), mailload.Command(), promises.Command())
 	return root
 }

@@ -23,7 +23,8 @@ const (
 	devicesPerWorker  = 1000
 	memoryPerDevice   = 1200 << 10
 	memoryPerProcess  = 24 << 20
-	seedingCopies     = 3 // of a vault in memory while it is seeded, besides one for each device
+	seedingCopies     = 6         // of a vault's fields in memory while it is seeded
+	seedingBuffers    = 128 << 20 // for its attachments, of which only a few are in memory at a time
 	diskPerDevice     = 192 << 10
 	diskPerRecord     = 150 // besides its fields
 	diskPerEdit       = 1024
@@ -74,7 +75,8 @@ func (s *supervisor) needs() resources {
 		seeded := float64(v.Records) * perRecord
 		need.disk += copies * (diskPerDevice + seeded + edited[d.Vault])
 		need.memory += memoryPerDevice
-		seeding[d.Vault] = seeded * float64(v.Seeded+seedingCopies)
+		fields := float64(v.Records) * (s.RecordBytes.Mean() + diskPerRecord)
+		seeding[d.Vault] = seedingCopies*fields + min(seedingCopies*(seeded-fields), seedingBuffers)
 	}
 	need.memory = max(need.memory, s.seedingMemory(seeding)) + (servers+float64(s.workerCount()))*memoryPerProcess
 	for i, server := range s.Servers {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -140,17 +141,19 @@ func (w *worker) seed(mine []int) error {
 	})
 }
 
-func (w *worker) entries(vault int) []keystead.Entry {
-	source := rand.NewChaCha8(w.Secret("entries", vault))
-	contents := w.Contents(vault)
-	entries := make([]keystead.Entry, len(contents))
-	for i, c := range contents {
-		entries[i] = keystead.Entry{Path: recordPath(i), Fields: randomFields(source, "", c.Bytes)}
-		if c.Attached {
-			entries[i].Files = []keystead.File{{Name: "scan", Data: randomBytes(source, c.Attachment)}}
+func (w *worker) entries(vault int) iter.Seq[keystead.Entry] {
+	return func(yield func(keystead.Entry) bool) {
+		source := rand.NewChaCha8(w.Secret("entries", vault))
+		for i, c := range w.Contents(vault) {
+			entry := keystead.Entry{Path: recordPath(i), Fields: randomFields(source, "", c.Bytes)}
+			if c.Attached {
+				entry.Files = []keystead.File{{Name: "scan", Data: randomBytes(source, c.Attachment)}}
+			}
+			if !yield(entry) {
+				return
+			}
 		}
 	}
-	return entries
 }
 
 func (w *worker) run(mine []int) error {

@@ -55,7 +55,8 @@ type load = func(context.Context, *machine, *rand.Rand) error
 
 func newVault(dir, root string, servers *serverlist.List) (*vault, error) {
 	dirs := []string{filepath.Join(root, "device"), filepath.Join(dir, "peer")}
-	err := seed.Vault([32]byte{}, time.Now(), dirs, []string{"device", "peer"}, []byte(firstPassphrase), servers.Marshal(), nil)
+	err := seed.Vault([32]byte{}, time.Now(), dirs, []string{"device", "peer"}, []byte(firstPassphrase), servers.Marshal(),
+		slices.Values([]keystead.Entry{}))
 	return &vault{dir: dir, values: map[item]*value{}, counts: map[string]int{}}, err
 }
 

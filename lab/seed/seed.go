@@ -5,9 +5,13 @@ package seed
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"keystead.example/keystead"
@@ -18,11 +22,13 @@ import (
 	"keystead.example/keystead/internal/records"
 	"keystead.example/keystead/internal/store"
 	"keystead.example/keystead/lab/derand"
-	"keystead.example/keystead/lab/memdisk"
 )
 
+// batchBytes is how much is imported, or written to a store, at a time.
+const batchBytes = 16 << 20
+
 type device struct {
-	disk memdisk.Tables
+	disk disk
 	*core.Core
 	err error
 }
@@ -33,8 +39,9 @@ func (d *device) flush(err error) {
 	}
 	d.Settle()
 	var out core.Output
-	out, d.err = d.Flush()
-	d.disk.Apply(out.Writes...)
+	if out, d.err = d.Flush(); d.err == nil {
+		d.err = d.disk.apply(out.Writes)
+	}
 }
 
 // tell carries a bundle from d to others.
@@ -50,13 +57,16 @@ func (d *device) tell(others ...*device) {
 }
 
 // Vault makes one device for each name, all holding entries as of the time at, and
-// writes those whose dir is not empty. Their passphrase hashing is cheap.
-func Vault(secret [32]byte, at time.Time, dirs, names []string, passphrase, servers []byte, entries []keystead.Entry) error {
+// writes those whose dir is not empty. Their passphrase hashing is cheap. Memory holds the
+// records' fields, as an unlocked device's does, but only a few attachments at a time.
+func Vault(secret [32]byte, at time.Time, dirs, names []string, passphrase, servers []byte, entries iter.Seq[keystead.Entry]) (err error) {
+	values := &pool{dir: filepath.Dir(slices.Max(dirs)), values: map[[sha256.Size]byte]value{}}
+	defer func() { err = errors.Join(err, values.close()) }()
 	random := rand.NewChaCha8(secret)
 	devices := make([]*device, len(names))
 	var founder *device
 	for i, name := range names {
-		d, keys := new(device), crypt.NewDevice(random, name)
+		d, keys := &device{disk: disk{pool: values}}, crypt.NewDevice(random, name)
 		wrapped := keys.Author.Wrap(random, passphrase, crypt.CheapCost)
 		config := core.Config{
 			Disk: &d.disk, Wall: func() time.Time { return at }, Mono: func() time.Duration { return 0 },
@@ -75,7 +85,15 @@ func Vault(secret [32]byte, at time.Time, dirs, names []string, passphrase, serv
 			return d.err
 		}
 	}
-	founder.flush(fill(founder.Core, at, random, entries))
+	var batch []keystead.Entry
+	size := 0
+	for e := range entries {
+		if batch, size = append(batch, e), size+sizeOf(e); size >= batchBytes {
+			founder.flush(fill(founder.Core, at, random, batch))
+			batch, size = nil, 0
+		}
+	}
+	founder.flush(fill(founder.Core, at, random, batch))
 	if others := devices[1:]; len(others) > 0 {
 		// Twice round, so that every device has echoed every other.
 		for range 2 {
@@ -98,6 +116,16 @@ func Vault(secret [32]byte, at time.Time, dirs, names []string, passphrase, serv
 		}
 	}
 	return nil
+}
+
+func sizeOf(e keystead.Entry) (size int) {
+	for _, value := range e.Fields {
+		size += len(value)
+	}
+	for _, f := range e.Files {
+		size += len(f.Data)
+	}
+	return size
 }
 
 func fill(c *core.Core, at time.Time, random *rand.ChaCha8, entries []keystead.Entry) error {
@@ -125,23 +153,35 @@ func fill(c *core.Core, at time.Time, random *rand.ChaCha8, entries []keystead.E
 }
 
 func (d *device) write(dir string) error {
-	var writes []kv.Write
-	for t := range kv.NumTables {
-		_ = d.disk.Scan(t, func(key, value []byte) error {
-			writes = append(writes, kv.Write{Table: t, Key: key, Value: value})
-			return nil
-		})
-	}
 	folder, err := store.Lock(dir, true)
 	if err != nil {
 		return err
 	}
 	s, err := folder.Stage()
 	if err == nil {
-		if err = s.Commit(writes); err == nil {
+		if err = d.copyTo(s); err == nil {
 			err = s.Install()
 		}
 		err = errors.Join(err, s.Close())
 	}
 	return errors.Join(err, folder.Unlock())
+}
+
+func (d *device) copyTo(s *store.Store) error {
+	var batch []kv.Write
+	size := 0
+	for t := range kv.NumTables {
+		err := d.disk.Scan(t, func(key, value []byte) (err error) {
+			if size >= batchBytes {
+				err = s.Commit(batch)
+				batch, size = nil, 0
+			}
+			batch, size = append(batch, kv.Write{Table: t, Key: key, Value: value}), size+len(value)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return s.Commit(batch)
 }

@@ -1,7 +1,13 @@
 package seed_test
 
 import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,7 +21,7 @@ func TestSharesSeededApartAgree(t *testing.T) {
 	for i := range names {
 		dirs := make([]string, len(names))
 		dirs[i] = filepath.Join(t.TempDir(), "vault")
-		if err := seed.Vault([32]byte{1}, at, dirs, names, []byte("p"), nil, entries); err != nil {
+		if err := seed.Vault([32]byte{1}, at, dirs, names, []byte("p"), nil, slices.Values(entries)); err != nil {
 			t.Fatal(err)
 		}
 		v, err := keystead.Open(t.Context(), keystead.Options{Dir: dirs[i], StateDir: t.TempDir()})
@@ -39,5 +45,44 @@ func TestSharesSeededApartAgree(t *testing.T) {
 	}
 	if len(heads) != 1 {
 		t.Errorf("heads differ: %v", heads)
+	}
+}
+
+// Three devices hold 160 MiB each. The heap is measured as the entries are drawn, and the last one read back.
+func TestLargeVaultIsNotHeldInMemory(t *testing.T) {
+	const files, fileSize, allowed = 40, 4 << 20, 80 << 20
+	data, peak := make([]byte, fileSize), uint64(0)
+	entries := func(yield func(keystead.Entry) bool) {
+		source := rand.NewChaCha8([32]byte{})
+		for i := range files {
+			var memory runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&memory)
+			peak = max(peak, memory.HeapAlloc)
+			_, _ = source.Read(data)
+			yield(keystead.Entry{Path: fmt.Sprint("scan", i), Files: []keystead.File{{Name: "f", Data: bytes.Clone(data)}}})
+		}
+	}
+	dir := filepath.Join(t.TempDir(), "vault")
+	if err := seed.Vault([32]byte{}, time.Now(), []string{"", "", dir}, []string{"a", "b", "c"}, []byte("p"), nil, entries); err != nil {
+		t.Fatal(err)
+	}
+	if peak > allowed {
+		t.Errorf("the heap reached %d MiB", peak>>20)
+	}
+	if left, _ := os.ReadDir(filepath.Dir(dir)); len(left) != 1 {
+		t.Errorf("seeding left %v", left)
+	}
+	v, err := keystead.Open(t.Context(), keystead.Options{Dir: dir, StateDir: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer v.Close()
+	var read bytes.Buffer
+	if err := v.Unlock([]byte("p")); err != nil {
+		t.Fatal(err)
+	}
+	if err := v.ReadAttachment(fmt.Sprint("scan", files-1), "f", &read); err != nil || !bytes.Equal(read.Bytes(), data) {
+		t.Errorf("read %d bytes back: %v", read.Len(), err)
 	}
 }
