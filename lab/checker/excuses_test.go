@@ -217,6 +217,21 @@ func TestExcusesOfForkFlagged(t *testing.T) {
 			s.wait(45 * sec)
 			s.a.log(&record.Silence{For: 50 * sec})
 		}},
+		{"a warning that stands from before the peer left", `device 0 did not flag "stale"`, func(s *story, bad bool) {
+			s.advance(96 * time.Hour)
+			s.wait(5 * sec)
+			s.a.flag(stale, s.c) // c is online, but unheard
+			if bad {
+				s.a.hear(s.c)
+			}
+			s.wait(sec)
+			s.c.online(false)
+			s.wait(5 * sec)
+			s.advance(96 * time.Hour)
+			s.b.flag(stale, s.c)
+			s.wait(5 * sec)
+			s.a.hear(s.c) // passed on, and too old to withdraw the warning
+		}},
 		{"a warning about the wrong peer", `device 1 did not flag "stale"`, func(s *story, bad bool) {
 			s.c.online(false)
 			s.wait(5 * sec)
@@ -239,6 +254,10 @@ func TestExcusesOfNoFalseAlarm(t *testing.T) {
 			pick(bad, s.c, s.b).flag(removed, s.c)
 		}},
 		{"an unknown kind", "documented", func(s *story, bad bool) { s.a.flag(pick(bad, stale, "suspect"), s.b) }},
+		{"a status that was long in returning", "not recent", func(s *story, bad bool) {
+			claims := []record.Claim{{Peer: s.b.key, Age: 5*time.Minute + 2*sec}}
+			s.a.log(&record.Current{Claims: claims, Took: pick(bad, 3*sec, 0)})
+		}},
 		{"current with a stranger", "names no device", func(s *story, bad bool) { s.a.current(pick(bad, s.b, &toy{key: item}), sec) }},
 		{"word from before the days passed", "not been online", func(s *story, bad bool) {
 			s.wait(5 * sec)

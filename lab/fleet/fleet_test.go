@@ -201,3 +201,29 @@ func TestVaultsAreSpreadOverMachines(t *testing.T) {
 		}
 	}
 }
+
+func TestRolesAndWholeVaultsGetTheirOwnMachines(t *testing.T) {
+	w := parse(t, `{"duration": "1s", "vaults": 50, "devices_per_vault": {"5": 1}, "relays": 7, "mailboxes": 5, "recorded_in_full": 0.1}`)
+	p, err := newPlacement(w, Layout{Hosts: make([]string, 12), ServerHosts: 5, MailboxHosts: 2, WholeVaults: true, Port: DefaultPort})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, at := range p.servers {
+		if at.machine >= 5 || (at.machine >= 3) != (p.Servers[i].Role == workload.Mailboxes) || at == p.timekeeper {
+			t.Errorf("server %d is misplaced at %v", i, at)
+		}
+	}
+	inFull := 0
+	for _, v := range p.Vaults {
+		elsewhere := func(i int) bool { return p.devices[i].machine != p.devices[v.Devices[0]].machine }
+		if slices.ContainsFunc(v.Devices, elsewhere) {
+			t.Errorf("%+v is spread", v)
+		}
+		if !v.Brief {
+			inFull++
+		}
+	}
+	if inFull != 5 {
+		t.Errorf("%d vaults are recorded in full", inFull)
+	}
+}

@@ -13,15 +13,20 @@ import (
 
 const tiny = `{"duration": "1s", "vaults": 1, "devices_per_vault": {"1": 1}}`
 
-func TestSeedingLargeVaultsCountsAsMemory(t *testing.T) {
-	s := Share{Out: t.TempDir(), Force: true, Workload: parse(t, `{"duration": "1s", "vaults": 1, "devices_per_vault": {"20": 1},
-		"records_per_vault": {"median": 10}, "attachments": {"fraction": 1, "median_bytes": 20000000}}`)}
-	sup, err := s.prepare(io.Discard)
-	if err != nil {
-		t.Fatal(err)
+func TestSeedingHoldsFieldsInMemoryButNotAttachments(t *testing.T) {
+	need := func(contents string) float64 {
+		w := parse(t, `{"duration": "1s", "vaults": 1, "devices_per_vault": {"20": 1}, `+contents+`}`)
+		sup, err := (&Share{Out: t.TempDir(), Force: true, Workload: w}).prepare(io.Discard)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return sup.needs().memory
 	}
-	if got := sup.needs().memory; got < 20*10*20e6 {
-		t.Errorf("20 copies of 200 MB are said to need %s", size(got))
+	if got := need(`"records_per_vault": {"median": 100000}, "record_bytes": {"median": 2000}`); got < 1e9 {
+		t.Errorf("200 MB of fields are said to need %s", size(got))
+	}
+	if got := need(`"records_per_vault": {"median": 100}, "attachments": {"fraction": 1, "median_bytes": 20000000}`); got > 1e9 {
+		t.Errorf("2 GB of attachments are said to need %s", size(got))
 	}
 }
 
