@@ -49,9 +49,21 @@ func (r *Replica) proveBranch(author format.DeviceID) []byte {
 // ShowsBranch reports whether a peer's statement has a branch of its own chain that has not arrived.
 // Its word counts against nobody else.
 func (r *Replica) ShowsBranch(p *Peer) bool {
-	tips := slices.DeleteFunc(history.Of(p.Frontier, p.ID), r.isFirstSeal)
-	branches := func(t format.Ref) bool { return !r.graph.Holds(t) && (len(tips) > 1 || t.Seq <= r.graph.Top(p.ID)) }
-	return slices.ContainsFunc(tips, branches) && !r.forkExplained(p.ID, tips)
+	return r.showBranch(p.ID, history.Of(p.Frontier, p.ID)) || r.showBranch(p.ID, p.confessed)
+}
+
+func (r *Replica) showBranch(author format.DeviceID, tips []format.Ref) bool {
+	tips = slices.DeleteFunc(slices.Clone(tips), r.isFirstSeal)
+	branches := func(t format.Ref) bool { return !r.graph.Holds(t) && (len(tips) > 1 || t.Seq <= r.graph.Top(author)) }
+	return slices.ContainsFunc(tips, branches) && !r.forkExplained(author, tips)
+}
+
+// rememberBranch keeps what a statement showed, before the next replaces it. Once the
+// second branch has outgrown the first, statements of it only seem to be ahead.
+func (r *Replica) rememberBranch(p *Peer) {
+	if tips := history.Of(p.Frontier, p.ID); r.showBranch(p.ID, tips) && !r.Raised(Equivocation, p.ID) {
+		p.confessed = tips
+	}
 }
 
 // UnreportedBranch reports whether a peer's statement shows a second branch for which no alarm stands.
@@ -64,4 +76,5 @@ func (r *Replica) ReportBranch(p *Peer) {
 	if r.ShowsBranch(p) {
 		r.Report(Finding{Kind: Equivocation, Devices: []format.DeviceID{p.ID}, Confessed: true})
 	}
+	p.confessed = nil
 }

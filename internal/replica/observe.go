@@ -32,6 +32,7 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 	if r.regressed(p.Frontier, frontier) {
 		p.Twin, p.TwinAt = p.Frontier, r.wall
 	}
+	r.rememberBranch(p)
 	p.Stated, p.Frontier, p.Statement, p.Arrived = s, frontier, s.Raw, r.wall
 	r.out.StatusChanged = true
 	r.chores = r.chores || moved && r.checkpointWaits()

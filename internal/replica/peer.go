@@ -27,6 +27,9 @@ type Peer struct {
 	// Stranger says that it has shown that it does not know this device.
 	Stranger bool
 
+	// confessed holds its own tips from an earlier statement that showed a second branch, until that is reported.
+	confessed []format.Ref
+
 	standing standing
 	apart    bool // its last statement diverged from this device's history
 	refills  bool // it had heard from this restored device before a copy overtook it
