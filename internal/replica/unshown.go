@@ -113,7 +113,7 @@ func (r *Replica) signSettle() {
 		return
 	}
 	state, err := r.Records()
-	if err != nil || r.unreadable > 0 || state.Newer() {
+	if err != nil || r.Unread() != (Unread{}) {
 		return
 	}
 	if _, _, held := state.Counts(); held == 0 {
