@@ -115,6 +115,8 @@ type Op struct {
 	Summary int `cbor:"21,keyasint,omitempty"`
 	// Late marks a Keep for what its signer stored only after the removal, and has erased the history under.
 	Late bool `cbor:"40,keyasint,omitempty"`
+	// Salvaged marks a Checkpoint that may hold values of edits which were lost, for a locked device to see.
+	Salvaged bool `cbor:"41,keyasint,omitempty"`
 
 	// Original is the revision of which an Edit is a copy, handed over by a store that was paired again.
 	Original *Ref      `cbor:"30,keyasint,omitempty"`

@@ -1,25 +1,49 @@
 package records
 
+import "slices"
+
 // Salvage adds, as held for good, the live writes of other that s does not know and whose origin passes.
-// other is a snapshot that cannot be trusted, so nothing in it replaces or kills a write of s.
-func (s *State) Salvage(other *State, pass func(Origin) bool) {
+// other is a snapshot that cannot be trusted, so nothing in it kills a write of s. But whoever has replaced
+// or purged a salvaged write did so in place of what it had replaced, and that blow is passed on.
+func (s *State) Salvage(other *State, saw, pass func(Origin) bool) {
 	for _, c := range other.sorted(func(c *change) bool { return !c.spent && pass(c.src.Origin) }) {
 		if s.changes[c.id] != nil {
 			continue
 		}
 		src := *c.src
 		src.standing = quarantined
-		if r := s.add(&change{id: c.id, dead: c.dead, raw: c.detached(), src: &src}); r != nil {
+		raw := c.withParents(s.replacedIn(other, c, saw))
+		if r := s.add(&change{id: c.id, dead: c.dead, raw: raw, src: &src}); r != nil {
 			s.refresh(r)
 		}
 	}
 }
 
-// detached returns a change's bytes without its parents and its dead writes.
-func (c *change) detached() []byte {
+// replacedIn lists the changes of s with a write that other has seen, and that by stands in place of
+// there. by's own parents will not do, since the changes in between may be lost.
+func (s *State) replacedIn(other *State, by *change, saw func(Origin) bool) (ids []byte) {
+	r := s.records[by.header().record]
+	if r == nil {
+		return nil
+	}
+	for _, c := range slices.SortedFunc(slices.Values(r.live), byID) {
+		theirs := other.changes[c.id]
+		for w := range c.writes() {
+			later, ok := by.find(w.key)
+			if ok && !later.dead() && !w.dead() && saw(c.src.Origin) && (theirs == nil || theirs.dead&w.bit() != 0) {
+				ids = append(ids, c.id[:]...)
+				break
+			}
+		}
+	}
+	return ids
+}
+
+// withParents returns a change's bytes with other parents, and without its dead writes.
+func (c *change) withParents(ids []byte) []byte {
 	r := reader{rest: c.without(c.dead)}
 	h := r.header()
-	h.parents = nil
+	h.parents = ids
 	raw := h.append(nil)
 	for range h.count {
 		w := r.cell()

@@ -128,7 +128,9 @@ func (r *Replica) noteRenewal(a *format.Revision) {
 }
 
 // closeBranches ends the alarms that renewals account for, once their branches have arrived.
+// It raises those that had to wait for them.
 func (r *Replica) closeBranches() {
+	var unexplained []format.DeviceID
 	r.renewals = slices.DeleteFunc(r.renewals, func(a *format.Revision) bool {
 		if r.roster.Get(a.Author).Standing() == removed {
 			return true // Its removal has ended them.
@@ -138,12 +140,17 @@ func (r *Replica) closeBranches() {
 		}
 		if len(r.openTips(r.graph.Tips(a.Author))) <= 1 {
 			r.withdraw(Equivocation, a.Author)
+		} else {
+			unexplained = append(unexplained, a.Author)
 		}
 		if a.Author == r.id {
 			r.judgeSigns()
 		}
 		return true
 	})
+	for _, author := range unexplained {
+		r.equivocated(author)
+	}
 }
 
 // judgeSigns ends `restored` if renewals account for all that raised it, and raises it for what they leave out.

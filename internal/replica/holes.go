@@ -93,7 +93,8 @@ func (r *Replica) salvage(state *records.State) {
 	inHole := func(o records.Origin) bool { return r.holes.edits[o.Rev] == refOf(o) || r.mayBeInSealHole(refOf(o)) }
 	for _, k := range r.unusableBases() {
 		if theirs, _, err := r.replay([]*checkpoint{k}, nil, r.applier()); err == nil {
-			state.Salvage(theirs, inHole)
+			set := r.setOf(k)
+			state.Salvage(theirs, func(o records.Origin) bool { return set.Has(refOf(o)) }, inHole)
 		}
 	}
 }

@@ -81,7 +81,7 @@ func (r *Replica) tipsToKeep(m *membership.Member, shown func(format.Ref) bool) 
 			// What it held only for a suspension that has since ended applied until the removal.
 			vouched = history.Of(k.Parents, m.ID)
 		}
-		if !r.editBetween(m.ID, slices.Concat(m.Kept, tips), vouched) {
+		if !r.contentBetween(m.ID, slices.Concat(m.Kept, tips), vouched) {
 			vouched = nil
 		}
 		if k.Author == m.ID && !r.graph.Under(slices.Concat(m.Kept, tips)).Has(k.Ref()) && r.graph.Holds(k.Ref()) {

@@ -59,14 +59,23 @@ func (r *Replica) checkpointApplies(k *checkpoint, applies func(format.Ref) bool
 		return false
 	}
 	return !slices.ContainsFunc(r.lastRoster().Members, func(m *membership.Member) bool {
-		return !m.Paired() && m.ID != r.id && r.editBetween(m.ID, m.Kept, k.applied(m.ID))
+		return !m.Paired() && m.ID != r.id && r.contentBetween(m.ID, m.Kept, k.applied(m.ID))
 	})
 }
 
 // editBetween reports whether upper contains an edit of an author's that lower does not.
 func (r *Replica) editBetween(author format.DeviceID, lower, upper []format.Ref) bool {
+	return r.anyBetween(author, lower, upper, format.Kind.HasValues)
+}
+
+// contentBetween is editBetween for checkpoints too, since a false one changes records as an edit does.
+func (r *Replica) contentBetween(author format.DeviceID, lower, upper []format.Ref) bool {
+	return r.anyBetween(author, lower, upper, func(k format.Kind) bool { return k.HasValues() || k == format.Checkpoint })
+}
+
+func (r *Replica) anyBetween(author format.DeviceID, lower, upper []format.Ref, pass func(format.Kind) bool) bool {
 	for l := range r.graph.Between(author, lower, upper) {
-		if l.Imprint.Kind().HasValues() {
+		if pass(l.Imprint.Kind()) {
 			return true
 		}
 	}

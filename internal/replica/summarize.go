@@ -140,6 +140,9 @@ func (r *Replica) draftCheckpoint(state *records.State) (format.Header, map[form
 		op.Signatures = append(op.Signatures, sig)
 	}
 	op.Applied = r.appliedTips(frontier)
+	if _, _, held := state.Counts(); held > 0 {
+		op.Salvaged = r.holes.digest != nil || slices.ContainsFunc(r.active, func(k *checkpoint) bool { return k.Op.Salvaged })
+	}
 	for _, k := range r.checkpoints {
 		if k.Verdict == refuted && r.graph.Holds(k.Ref()) && !r.supersededBy(r.active, k) {
 			op.After = append(op.After, k.Hash)
@@ -167,10 +170,10 @@ func (r *Replica) sealedPieces() map[format.Hash]sealedPiece {
 	return sealed
 }
 
-// appliedTips lists, for each author of whom some edits are held, an empty reference and the tips of those that apply.
+// appliedTips lists, for each author of whom some edits or checkpoints do not apply, an empty reference and the tips of those that apply.
 func (r *Replica) appliedTips(frontier []format.Ref) (tips []format.Ref) {
 	for _, m := range r.roster.Members {
-		if m.Paired() || !r.editBetween(m.ID, m.Kept, frontier) {
+		if m.Paired() || !r.contentBetween(m.ID, m.Kept, frontier) {
 			continue
 		}
 		kept := slices.DeleteFunc(slices.Clone(m.Kept), func(t format.Ref) bool { return !r.graph.Holds(t) })

@@ -102,6 +102,12 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 		old := r.oldUnsettled(m, tips)
 		count, settle.Settled = count+len(old), append(settle.Settled, r.oldEnds(old)...)
 	}
+	// Salvaged values stay held even if their edits have come to apply.
+	for _, k := range r.active {
+		if k.Op.Salvaged && !answered[k.Hash] && len(settle.After) < format.MaxMembers {
+			count, settle.After = max(count, 1), append(settle.After, k.Hash)
+		}
+	}
 	settle.Settled = settle.Settled[:min(len(settle.Settled), format.MaxMembers)]
 	return count, settle
 }

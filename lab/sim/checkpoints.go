@@ -112,6 +112,9 @@ func (w *world) checkForkProved(d *device, before *holdings) {
 			continue
 		}
 		twins := w.twinsOn(d.disk, r)
+		if r.Kind == format.Admit && w.provable(d, r.Author) && !d.raised(replica.Equivocation, w.name(r.Author), true) {
+			fail("fork", "%s raises no alarm for a fork that %s does not account for", d.name, w.label(r))
+		}
 		if twins.count() < 2 {
 			continue
 		}

@@ -157,6 +157,8 @@ func (w *world) checkContents(d *device) {
 			w.stats["edits found in the trash"]++
 		case forfeit.has(r) && w.recoverable(write.value):
 			w.stats["edits found with the paper key"]++
+		case forfeit.has(r) && w.expired.has(r):
+			w.stats["edits hidden for longer than the attic lasts"]++
 		case applies:
 			fail("lost-edit", "%s does not show %s=%.20s of %s", d.name, write.path, write.value, w.label(r))
 		case !slices.Contains(held(state, "", ""), write.value):

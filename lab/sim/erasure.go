@@ -31,6 +31,7 @@ type atticFile struct {
 	name        string
 	data        []byte
 	age         time.Duration
+	edits       set
 	attachments []format.Hash
 }
 
@@ -72,15 +73,20 @@ func (w *world) checkAttic(d *device, out *core.Output) {
 	var saved []kv.Write
 	for _, file := range out.Attic {
 		erased := w.openAttic(d, file.Data)
-		kept := atticFile{name: file.Name, data: file.Data, age: d.disk.age, attachments: w.attachmentsIn(erased)}
+		kept := atticFile{name: file.Name, data: file.Data, age: d.disk.age}
+		kept.edits, kept.attachments = w.contentsOf(erased)
 		saved, d.disk.attic = append(saved, erased...), append(slices.Clip(d.disk.attic), kept)
 	}
 	for _, name := range out.Expired {
 		d.disk.attic = slices.DeleteFunc(slices.Clone(d.disk.attic), func(f atticFile) bool {
-			if f.name == name && d.disk.age-f.age+ageSlack < atticLasts {
+			if f.name != name {
+				return false
+			}
+			if d.disk.age-f.age+ageSlack < atticLasts {
 				fail("attic", "%s deleted erased history after %v", d.name, d.disk.age-f.age)
 			}
-			return f.name == name
+			w.expired = w.expired.union(f.edits)
+			return true
 		})
 		w.stats["attic files expired"]++
 	}
@@ -130,11 +136,11 @@ func (d *disk) atticNeeds(chunk format.Hash) bool {
 	return slices.ContainsFunc(d.attic, func(f atticFile) bool { return slices.Contains(f.attachments, chunk) })
 }
 
-func (w *world) attachmentsIn(erased []kv.Write) (chunks []format.Hash) {
+func (w *world) contentsOf(erased []kv.Write) (edits set, chunks []format.Hash) {
 	for _, write := range erased {
 		if write.Table == kv.Checkpoints {
 			if k := w.checkpointIn(write.Value); k != nil {
-				chunks = append(chunks, k.Chunks[k.Op.Snapshot+k.Op.Spine:]...)
+				edits, chunks = edits.union(k.past), append(chunks, k.Chunks[k.Op.Snapshot+k.Op.Spine:]...)
 			}
 		}
 		if write.Table != kv.Log {
@@ -143,10 +149,10 @@ func (w *world) attachmentsIn(erased []kv.Write) (chunks []format.Hash) {
 		var e storedEntry
 		// One that was written and erased in a single transaction is new to the model.
 		if r := w.byHeader[string(must(&e, format.Decode(write.Value, &e)).Signed.Header)]; r != nil && r.Kind == format.Edit {
-			chunks = append(chunks, r.Chunks...)
+			edits, chunks = edits.with(r), append(chunks, r.Chunks...)
 		}
 	}
-	return chunks
+	return edits, chunks
 }
 
 // openAttic opens an attic file with the paper key.

@@ -45,6 +45,7 @@ type model struct {
 	values           map[string]*write
 	homecomings      []homecoming
 	clocksWrong      bool
+	expired          set // the edits that some attic has kept for its whole time
 	edits, lateKeeps set
 	branches         int                           // how many revisions have started one
 	used             map[format.DeviceID]set       // the checkpoints that each identity has ever used

@@ -75,8 +75,13 @@ func (w *world) checkSynced(d *device) {
 }
 
 func (w *world) shared(d *device, r *revision) bool {
+	// An attachment that has been purged stays on disk only for the attic's sake.
+	needed := func(h format.Hash) bool {
+		names := func(k *revision) bool { return slices.Contains(k.Chunks, h) }
+		return d.disk.hasChunk(h) && (d.disk.whole.has(r) || slices.ContainsFunc(slices.Collect(w.in(d.disk.checkpoints)), names))
+	}
 	for id, ever := range w.ever {
-		lacks := func(h format.Hash) bool { return !w.everChunks[heldChunk{id, h}] && d.disk.hasChunk(h) }
+		lacks := func(h format.Hash) bool { return !w.everChunks[heldChunk{id, h}] && needed(h) }
 		if id != d.id && ever.has(r) && !w.removedIn(d.disk.acts, id) && !slices.ContainsFunc(r.Chunks, lacks) {
 			return true
 		}

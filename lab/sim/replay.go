@@ -55,7 +55,7 @@ func (w *world) checkRecords(d *device, c *core.Core) (mustWarn bool) {
 	// What has been erased cannot be judged again. The device answers for that with a late keep.
 	if w.falsehoodsIn(used).empty() && !w.awaitsKeep(disk, used, applied) {
 		merged := w.edits.intersect(disk.holds).minus(omitted)
-		w.checkReplay(d, state, w.replay(merged, applied), omitted.empty())
+		w.checkReplay(d, state, merged, applied, omitted)
 		w.checkPurges(d, state, merged.intersect(applied))
 	}
 	_, _, heldCount := state.Counts()
@@ -98,12 +98,29 @@ func (w *world) checkSameRecords(d *device, s premises, state *records.State) {
 	}
 }
 
-// checkReplay compares held values too if whole. Otherwise some of those were salvaged from a snapshot.
-func (w *world) checkReplay(d *device, state, replayed *records.State, whole bool) {
-	if state.AppliedDigest() != replayed.AppliedDigest() || whole && state.LiveDigest() != replayed.LiveDigest() {
+func (w *world) checkReplay(d *device, state *records.State, merged, applied, omitted set) {
+	replayed := w.replay(merged, applied)
+	same := state.LiveDigest() == replayed.LiveDigest()
+	if !omitted.empty() {
+		// Of a lost edit there may be a salvaged copy, which is held. Whatever replaces that replaces its parents too.
+		ours, most := w.ownersValues(state), w.ownersValues(replayed)
+		least := w.ownersValues(w.replay(merged.union(omitted), applied.minus(omitted)))
+		same = ours.minus(most).empty() && least.minus(ours).empty()
+	}
+	if !same {
 		fail("replay", "%s has %s, but the whole history gives %s", d.name, summary(state), summary(replayed))
 	}
 	w.stats["records equal to a replay"]++
+}
+
+// ownersValues returns the edits whose values are shown or in the trash.
+func (w *world) ownersValues(state *records.State) (edits set) {
+	for _, value := range slices.Concat(everything(state)) {
+		if write := w.values[value]; value != "" && write != nil {
+			edits = edits.with(write.revision)
+		}
+	}
+	return edits
 }
 
 func summary(state *records.State) string {
