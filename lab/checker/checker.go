@@ -126,10 +126,11 @@ type machineFault struct {
 type node struct {
 	id      record.Node
 	machine int
-	vault   int    // devices only
-	late    bool   // devices only
-	brief   bool   // devices only
-	role    string // servers only
+	vault   int           // devices only
+	late    bool          // devices only
+	brief   bool          // devices only
+	direct  []record.Node // the devices that it was allowed to reach directly
+	role    string        // servers only
 	events  []record.Event
 
 	faults    []fault
@@ -203,7 +204,7 @@ func (w *world) declare() error {
 			case *record.Run:
 				w.Run, described = *b, true
 			case *record.Device:
-				w.devices[e.Node] = &node{id: e.Node, machine: b.Machine, vault: b.Vault, late: b.Late, brief: b.Brief}
+				w.devices[e.Node] = &node{id: e.Node, machine: b.Machine, vault: b.Vault, late: b.Late, brief: b.Brief, direct: b.Direct}
 			case *record.Server:
 				w.servers[e.Node] = &node{id: e.Node, machine: b.Machine, role: b.Role}
 			case *record.Fault:

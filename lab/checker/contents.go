@@ -8,8 +8,10 @@ import (
 )
 
 // kept reports whether a survivor had a revision on the disk that it ended with.
-func (v *vault) kept(r *revision, whole bool) bool {
-	return slices.ContainsFunc(v.members, func(m *member) bool {
+func (v *vault) kept(r *revision, whole bool) bool { return v.keptBy(v.members, r, whole) }
+
+func (v *vault) keptBy(members []*member, r *revision, whole bool) bool {
+	return slices.ContainsFunc(members, func(m *member) bool {
 		if !v.settled(m) || m.final == nil {
 			return false
 		}

@@ -89,6 +89,27 @@ func (m *member) linkedTo(peer *member) bool {
 	return len(m.links[peer.id]) > 0 && len(peer.links[m.id]) > 0
 }
 
+func (m *member) mayLinkTo(peer *member) bool {
+	return m.linkedTo(peer) || slices.Contains(m.direct, peer.id)
+}
+
+// island lists the devices that m could possibly agree with, in the vault's order. That is all of them,
+// unless the run has no server: then it is those that a chain of survivors may link to it.
+func (v *vault) island(m *member) []*member {
+	if len(v.servers) > 0 {
+		return v.members
+	}
+	reached := []*member{m}
+	for i := 0; i < len(reached); i++ {
+		for _, p := range v.members {
+			if v.settled(p) && reached[i].mayLinkTo(p) && !slices.Contains(reached, p) {
+				reached = append(reached, p)
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(v.members), func(p *member) bool { return !slices.Contains(reached, p) })
+}
+
 // checkDelivery requires that what from holds during a path reaches to in time.
 func (v *vault) checkDelivery(from, to *member, path span, attachments []*revision) {
 	limit := promise + v.world.Tolerance
@@ -190,7 +211,6 @@ func (v *vault) destroyedChunks(f frontier) (n int) {
 
 // checkSettled judges the reopened stores against each other.
 func (v *vault) checkSettled() {
-	var first *member
 	for _, m := range v.members {
 		if m.final == nil {
 			if m.ready != never && m.gone == never && !v.crashed(m.machine, v.end, never) {
@@ -202,9 +222,8 @@ func (v *vault) checkSettled() {
 			continue
 		}
 		v.judged[Converged]++
-		if first == nil {
-			first = m
-		}
+		island := v.island(m)
+		first := island[slices.IndexFunc(island, func(p *member) bool { return v.settled(p) && p.final != nil })]
 		ours, theirs := m.final, first.final
 		if r, lacks := v.lacks(ours.Frontier, theirs.Frontier); lacks {
 			v.blame(Converged, m, v.end, "ended without %s, which %v has", v.describe(r), first.id)

@@ -134,3 +134,14 @@ func TestMeasuredClocksRestoreCauseAndEffect(t *testing.T) {
 		wantLatency(t, "single", r.EditToPeer, Latency{N: 2, P50: 11, Max: 21})
 	}
 }
+
+func TestWithoutServersOnlyDevicesThatMayBeLinkedMustAgree(t *testing.T) {
+	run(t, Converged, []twist{{"through a third", "device 2 never got", func(s *story, bad bool) {
+		s.files[4].Events = slices.DeleteFunc(s.files[4].Events, func(e record.Event) bool { return e.Node.IsServer() })
+		s.lab(s.a.node, &record.Device{Direct: []record.Node{s.b.node}})
+		s.lab(s.b.node, &record.Device{Machine: 1, Direct: pick(bad, []record.Node{s.a.node}, []record.Node{s.a.node, s.c.node})})
+		s.lab(s.c.node, &record.Device{Machine: 2, Direct: pick(bad, nil, []record.Node{s.b.node})})
+		s.a.put()
+		s.b.hear(s.a)
+	}}})
+}

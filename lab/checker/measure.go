@@ -33,7 +33,7 @@ func (v *vault) measureEdits() {
 			}
 			got := v.gotWhole(m, e.rev)
 			if v.settled(m) && m.final != nil && (got == never || !v.covers(m.final.Frontier, e.rev.Ref)) &&
-				v.kept(e.rev, true) && !v.superseded(e, m.final.Frontier) {
+				v.keptBy(v.island(m), e.rev, true) && !v.superseded(e, m.final.Frontier) {
 				v.undelivered++
 				v.blame(Converged, m, v.end, "never got all of %s, though a copy survived", v.describe(e.rev.Ref))
 			}
@@ -59,7 +59,7 @@ func (v *vault) measureEdits() {
 
 // possibleFor is when m could have reached one of peers, by any honest server or directly.
 func (v *vault) possibleFor(m *member, peers ...*member) spans {
-	if slices.ContainsFunc(peers, m.linkedTo) {
+	if slices.ContainsFunc(peers, m.mayLinkTo) {
 		return spans{{always, never}}
 	}
 	return v.possible

@@ -143,7 +143,9 @@ func (r recorded) describe(faults []Outside) (*record.File, error) {
 	})
 	for i, d := range p.Devices {
 		node, machine := record.DeviceNode(i), p.devices[i].machine
-		add(setUp, node, &record.Device{Vault: d.Vault, Machine: machine, Late: d.Sponsor >= 0, Brief: p.brief(node)})
+		add(setUp, node, &record.Device{
+			Vault: d.Vault, Machine: machine, Late: d.Sponsor >= 0, Brief: p.brief(node), Direct: each(d.Direct, record.DeviceNode),
+		})
 		describeJumps(node, d.Jumps, r.clocks[machine], add)
 	}
 	for i, s := range p.Servers {

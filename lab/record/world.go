@@ -30,6 +30,8 @@ type Device struct {
 	Late bool
 	// Brief marks a device of a vault that is recorded in brief: see Abridge.
 	Brief bool
+	// Direct lists the devices that the lab lets it reach without a server.
+	Direct []Node
 }
 
 // The roles of a server.
@@ -152,8 +154,12 @@ func (e *Run) code(c *codec) {
 	c.int(&e.LogLimit)
 }
 
-func (*Device) tag() tag        { return tagDevice }
-func (e *Device) code(c *codec) { c.int(&e.Vault, &e.Machine); c.flags(&e.Late, &e.Brief) }
+func (*Device) tag() tag { return tagDevice }
+func (e *Device) code(c *codec) {
+	c.int(&e.Vault, &e.Machine)
+	c.flags(&e.Late, &e.Brief)
+	list(c, &e.Direct, c.node)
+}
 
 func (*Server) tag() tag        { return tagServer }
 func (e *Server) code(c *codec) { c.text(&e.Role); c.int(&e.Machine) }
