@@ -7,10 +7,10 @@ import (
 	"keystead.example/keystead/internal/labhook"
 )
 
-// HoldsEdits reports whether the store has an edit that no checkpoint has erased.
+// HoldsEdits reports whether the store has an edit or a seal that no checkpoint has erased.
 func (v *Vault) HoldsEdits() (holds bool) {
 	_ = v.view(func(c *core.Core) error {
-		holds = slices.ContainsFunc(c.Contents().Revisions, func(s labhook.Stored) bool { return s.Kind == "edit" })
+		holds = slices.ContainsFunc(c.Contents().Revisions, func(s labhook.Stored) bool { return s.Kind == "edit" || s.Kind == "seal" })
 		return nil
 	})
 	return holds

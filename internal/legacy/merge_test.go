@@ -265,3 +265,17 @@ func FuzzSummary(f *testing.F) {
 		(&upgraded{past: u.past, seals: []*Seal{devices[1].seal()}, snapshot: u.snapshot, summary: data}).checkpoint()
 	})
 }
+
+func FuzzLetter(f *testing.F) {
+	statement := slices.Concat([]byte{Version}, format.Encode(&Statement{Rows: []row{{Tips: []format.Tip{{Seq: 1}}}}}), make([]byte, 64))
+	f.Add(format.Encode(&letterMap{Statement: statement, Manifest: []part{{}}, Acts: []format.Signed{{Header: []byte{Version}}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		l, err := ParseLetter(data)
+		if err != nil {
+			return
+		}
+		if l.Statement != nil || slices.ContainsFunc(l.Acts, func(s format.Signed) bool { return s.Header[0] != Version }) {
+			t.Error("it passes on a statement, or an act of another version")
+		}
+	})
+}
