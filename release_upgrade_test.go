@@ -3,7 +3,11 @@ package keystead_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -177,3 +181,78 @@ func TestAnUpgradedVaultIsBackedUpAndRecovered(t *testing.T) {
 	r.ok(err)
 	r.same(r.contents(d), "desk.contents")
 }
+
+// carry takes a bundle of everything to another device, which may refuse it if either has been removed.
+func (r *release) carry(from, to *device) {
+	var bundle bytes.Buffer
+	if from != to && from.WriteBundle(&bundle, true) == nil {
+		_ = to.ReadBundle(&bundle)
+	}
+}
+
+// The stored folders upgrade in a random order, among edits, purges, locks, days that pass and one removal.
+func TestRandomUpgradesOfTheStoredFolders(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(upgradeSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r, random := unpackRelease(t, time.Hour), rand.New(rand.NewPCG(seed, 1))
+			var passed atomic.Int64
+			clock := r.now
+			r.now = func() time.Time { return clock().Add(time.Duration(passed.Load())) }
+			devices := map[string]*device{}
+			upgraded := func(name string) *device {
+				if devices[name] == nil {
+					devices[name] = r.upgrade(name)
+				}
+				return devices[name]
+			}
+			want := map[string]string{"bank": "third", "archive/old": "archived", "phone": "before its removal", "desk/after": "another"}
+			purgeable, gone := slices.Sorted(maps.Keys(want)), []string{"purged/early", "purged/late"}
+			want["only/tail"], want["only/mailbox"] = "unflushed", "deposited"
+			survivors := releasePaired
+
+			for step := range 30 {
+				// The later a folder is in the list, the later it tends to be upgraded.
+				among := survivors[:min(2+step/8, len(survivors))]
+				d, other := upgraded(among[random.IntN(len(among))]), upgraded(among[random.IntN(len(among))])
+				switch roll := random.IntN(12); {
+				case roll < 2 && r.status(d).Device != "tablet":
+					path := fmt.Sprint("new/", step)
+					want[path] = path
+					r.set(d, path, path)
+				case roll < 4 && len(purgeable) > 0 && r.status(d).Device == "laptop":
+					_, err := d.Purge(purgeable[0])
+					r.ok(err)
+					delete(want, purgeable[0])
+					gone, purgeable = append(gone, purgeable[0]), purgeable[1:]
+				case roll == 4:
+					passed.Add(int64(4 * 24 * time.Hour))
+				case roll == 5 && len(survivors) == 4 && r.status(d).Device != "tablet":
+					r.ok(d.RemoveDevice("tablet"))
+					survivors = survivors[:3]
+				default:
+					r.carry(d, other)
+				}
+			}
+
+			var all []*device
+			for _, name := range survivors {
+				all = append(all, upgraded(name))
+			}
+			r.run(wire.Relay)
+			r.converge(connect(all...)...)
+			for _, d := range all {
+				for path, password := range want {
+					r.expect(d, path, password)
+				}
+				for _, path := range gone {
+					r.expectGone(d, path)
+				}
+			}
+			r.expectNoNewAlarm(all...)
+		})
+	}
+}
+
+const upgradeSeeds = 12

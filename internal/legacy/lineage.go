@@ -47,23 +47,20 @@ type Lineage struct {
 	parents map[name][]name // empty for a revision whose parents are unknown
 	// edits are the revisions that are known to be edits, and the tips that stand for erased ones.
 	edits map[name]bool
+	// unnamed is the highest of the snapshots' for each author, as in Summary.
+	unnamed map[format.DeviceID]uint64
 }
 
 // Trace gathers what seals and summaries show. Signed headers go before the word of a checkpoint.
 func Trace(seals []*Seal, summaries []*Summary) *Lineage {
-	l := &Lineage{map[name][]name{}, map[name]bool{}}
+	l := &Lineage{map[name][]name{}, map[name]bool{}, map[format.DeviceID]uint64{}}
 	for _, s := range seals {
 		for _, rev := range s.Revisions {
 			l.Add(rev)
 		}
 	}
 	for _, s := range summaries {
-		for n, parents := range s.parents {
-			l.learn(n, parents)
-		}
-		for _, n := range s.marked(merged) {
-			l.edits[n] = true
-		}
+		l.addSummary(s)
 	}
 	for _, s := range seals {
 		for _, k := range s.Bases {
@@ -87,10 +84,23 @@ func (l *Lineage) AddBase(k *format.Revision) {
 	for _, tip := range k.Parents {
 		l.edits[nameOf(tip)] = true
 	}
-	for n, parents := range summarize(k).parents {
+	l.addSummary(Summarize(k))
+}
+
+func (l *Lineage) addSummary(s *Summary) {
+	for n, parents := range s.parents {
 		l.learn(n, parents)
 	}
+	for _, n := range s.marked(merged) {
+		l.edits[n] = true
+	}
+	for author, seq := range s.unnamed {
+		l.unnamed[author] = max(l.unnamed[author], seq)
+	}
 }
+
+// TooOld reports whether a revision's number is below those that some snapshot names.
+func (l *Lineage) TooOld(r format.Ref) bool { return r.Seq < l.unnamed[r.Author] }
 
 func (l *Lineage) learn(n name, parents []name) {
 	if len(l.parents[n]) == 0 {

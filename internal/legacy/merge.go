@@ -105,7 +105,7 @@ func (m *Merged) addBases(in Sources, lineage *Lineage) {
 	all := BasesIn(in.Seals)
 	sights := map[*format.Revision]*sight{}
 	for _, k := range all {
-		sights[k] = lineage.sight(summarize(k))
+		sights[k] = lineage.sight(Summarize(k))
 	}
 	// A checkpoint is tried after those that may include it, and trusted ones go first.
 	slices.SortStableFunc(all, func(a, b *format.Revision) int { return len(sights[b].certain.has) - len(sights[a].certain.has) })

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/records"
 )
 
 // mark says what a snapshot has made of a revision.
@@ -32,8 +33,8 @@ func newSummary() *Summary {
 	return &Summary{parents: map[name][]name{}, marks: map[name]mark{}, unnamed: map[format.DeviceID]uint64{}}
 }
 
-// summarize reads the parents and trails of a version-1 checkpoint.
-func summarize(k *format.Revision) *Summary {
+// Summarize reads the parents and trails of a version-1 checkpoint.
+func Summarize(k *format.Revision) *Summary {
 	s := newSummary()
 	for _, tip := range k.Parents {
 		s.parents[nameOf(tip)], s.marks[nameOf(tip)] = nil, covered
@@ -75,6 +76,11 @@ func (s *Summary) marked(m mark) (names []name) {
 		}
 	}
 	return names
+}
+
+// Names reports whether the summary itself lists a revision as seen.
+func (s *Summary) Names(o records.Origin) bool {
+	return s.marks[nameOf(refOf(o))]&(merged|covered) != 0
 }
 
 // Applied returns the tips up to which the snapshot took an author's edits as applied.

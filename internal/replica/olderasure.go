@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/legacy"
+	"keystead.example/keystead/internal/records"
 )
 
 // This file takes what version 1 wrote out of a store: into the attic, back from it, or to a successor.
@@ -39,14 +41,9 @@ func (r *Replica) eraseSeals(e *erasure, seals []sealChunks) (moved []format.Has
 }
 
 // pastOfSeals adds the edits of the seals to a past. It returns the test of whether an edit of either
-// version applies, and the snapshots of the seals.
-func (r *Replica) pastOfSeals(p *past) (applies func(format.Ref) bool, snapshots [][]byte) {
-	chunk := func(h format.Hash) []byte {
-		if r.hasChunk(h) {
-			return r.readChunk(h)
-		}
-		return p.pieces[h]
-	}
+// version applies, and the snapshots of the seals, oldest first.
+func (r *Replica) pastOfSeals(p *past) (applies func(format.Ref) bool, snapshots []records.Base) {
+	chunk := r.pastChunks(p)
 	var packs [][]format.Hash
 	for _, rev := range p.seals {
 		packs = append(packs, rev.Chunks[:rev.Op.Packed])
@@ -61,13 +58,35 @@ func (r *Replica) pastOfSeals(p *past) (applies func(format.Ref) bool, snapshots
 		}
 	}
 	p.edits = append(p.edits, legacy.EditsIn(seals)...)
-	for _, k := range legacy.BasesIn(seals) {
+	bases := legacy.BasesIn(seals)
+	slices.SortStableFunc(bases, func(a, b *format.Revision) int { return cmp.Compare(a.Time, b.Time) })
+	for _, k := range bases {
 		if snapshot, _ := r.openOld(r.keys.Opener(), k, chunk); snapshot != nil {
-			snapshots = append(snapshots, snapshot)
+			snapshots = append(snapshots, records.Base{Snapshot: snapshot, Saw: legacy.Summarize(k).Names})
 		}
 	}
 	newApplies, oldApplies := r.applier(), r.oldShown()
 	return func(ref format.Ref) bool { return oldApplies(ref) || r.graph.Holds(ref) && newApplies(ref) }, snapshots
+}
+
+func (r *Replica) pastChunks(p *past) func(format.Hash) []byte {
+	return func(h format.Hash) []byte {
+		if r.hasChunk(h) {
+			return r.readChunk(h)
+		}
+		return p.pieces[h]
+	}
+}
+
+// pastBase returns a checkpoint of a past, with what it has seen of version 1.
+func (r *Replica) pastBase(p *past, k *checkpoint) records.Base {
+	return records.Base{Snapshot: r.pastSnapshot(p, k), Saw: readSummary(k, r.pastChunks(p)).Names}
+}
+
+// loadAfter merges a snapshot and the batches that it has not seen.
+func loadAfter(base records.Base, batches []records.Batch) (*records.State, error) {
+	seen := func(b records.Batch) bool { return base.Saw(b.Origin) }
+	return records.Load([]records.Base{base}, slices.DeleteFunc(slices.Clone(batches), seen))
 }
 
 // sealedOrphans returns what the seals outside the bases have: their edits, and the signers of their snapshots.

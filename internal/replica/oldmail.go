@@ -67,8 +67,10 @@ func (r *Replica) gatherOld(m *Mail) {
 	loose := &r.old.loose
 	sealed, gathered := r.lineage(), legacy.Trace([]*legacy.Seal{loose}, nil)
 	unknown := func(ref format.Ref) bool { return !sealed.Knows(ref) && !gathered.Knows(ref) }
+	// A server can replay any old letter, and what a snapshot may have forgotten would come back as held.
+	news := func(rev *format.Revision) bool { return unknown(rev.Ref()) && !sealed.TooOld(rev.Ref()) }
 	for _, k := range m.acts {
-		bridgesGap := k.Kind == format.Checkpoint && slices.ContainsFunc(k.Parents, unknown)
+		bridgesGap := k.Kind == format.Checkpoint && news(k) && slices.ContainsFunc(k.Parents, unknown)
 		if bridgesGap && len(loose.Bases) < format.MaxBases && r.genuineOld(m, k) {
 			loose.Bases = append(loose.Bases, k)
 			gathered.AddBase(k)
@@ -77,7 +79,7 @@ func (r *Replica) gatherOld(m *Mail) {
 	for _, rev := range m.revisions {
 		switch {
 		case !unknown(rev.Ref()):
-		case slices.ContainsFunc(rev.Parents, unknown):
+		case !news(rev) || slices.ContainsFunc(rev.Parents, unknown):
 			m.Skipped = true
 		case r.genuineOld(m, rev):
 			loose.Revisions = append(loose.Revisions, rev)

@@ -202,12 +202,18 @@ func (k *checkpoint) summaryChunks() []format.Hash { return k.snapshotChunks()[l
 
 // summaryOf returns what a checkpoint has seen of version 1. One that does not say has seen nothing.
 func (r *Replica) summaryOf(k *checkpoint) *legacy.Summary {
-	if r.hasChunks(k.summaryChunks()) {
-		if s, err := legacy.ParseSummary(bytes.Join(slices.Collect(contentsOf(k.summaryChunks(), r.readChunk)), nil)); err == nil {
-			return s
-		}
+	if !r.hasChunks(k.summaryChunks()) {
+		return new(legacy.Summary)
 	}
-	return new(legacy.Summary)
+	return readSummary(k, r.readChunk)
+}
+
+func readSummary(k *checkpoint, chunk func(format.Hash) []byte) *legacy.Summary {
+	s, err := legacy.ParseSummary(bytes.Join(slices.Collect(contentsOf(k.summaryChunks(), chunk)), nil))
+	if err != nil {
+		return new(legacy.Summary)
+	}
+	return s
 }
 
 // mergeOld works out what the seals among nodes add to some checkpoints, whose bases it extends.
@@ -267,6 +273,13 @@ func (r *Replica) mayBeInSealHole(ref format.Ref) bool {
 		}
 	}
 	return false
+}
+
+// oldMayDiffer reports whether honest devices may merge a checkpoint's set differently. What is in doubt
+// depends on which seals an earlier checkpoint had, and the author may have merged with it or without.
+func (r *Replica) oldMayDiffer(k *checkpoint) bool {
+	set := r.setOf(k)
+	return len(r.sealsIn(set)) > 0 && slices.ContainsFunc(r.checkpoints, func(earlier *checkpoint) bool { return set.Has(earlier.Ref()) })
 }
 
 // isFirstSeal reports whether a revision is the one with which a device was upgraded. A folder

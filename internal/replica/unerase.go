@@ -47,14 +47,14 @@ func (r *Replica) PastRecords(paper *crypt.Device, attic [][]byte, leave func(re
 			return
 		}
 		for _, snapshot := range oldSnapshots {
-			if state, err := records.Load([]records.Base{{Snapshot: snapshot}}, batches); err == nil && !yield(state) {
+			if state, err := loadAfter(snapshot, batches); err == nil && !yield(state) {
 				return
 			}
 		}
 		for _, k := range p.checkpoints {
 			set := r.setOf(k)
 			later := slices.DeleteFunc(slices.Clone(batches), func(b records.Batch) bool { return set.Has(refOf(b.Origin)) })
-			if state, err := records.Load([]records.Base{{Snapshot: r.pastSnapshot(p, k)}}, later); err == nil && !yield(state) {
+			if state, err := loadAfter(r.pastBase(p, k), later); err == nil && !yield(state) {
 				return
 			}
 		}

@@ -57,7 +57,7 @@ func (r *Replica) check(k *checkpoint) {
 			return
 		}
 		switch {
-		case ours.AppliedDigest() == theirs.AppliedDigest():
+		case ours.AppliedDigest() == theirs.AppliedDigest() || r.oldMayDiffer(k):
 		case k.Op.After == nil:
 			r.refute(k, !r.mayRestOnFalsehood(k))
 			return

@@ -185,19 +185,30 @@ func (d *device) purge(path string) { d.Helper(); d.must("", "purge", path, "--y
 // sync ignores its result, which says only whether some peer has answered yet.
 func (d *device) sync() { _, _, _ = d.run("", "sync", "--servers-only") }
 
+// withoutPassphrase spares the hashing, which is most of what these tests cost.
+func (d *device) withoutPassphrase() *device {
+	locked := *d
+	locked.locked = true
+	return &locked
+}
+
+// rounds syncs each device three times, and lets it use its passphrase the second time.
 func rounds(devices ...*device) {
-	for range 3 {
+	for round := range 3 {
 		for _, d := range devices {
+			if round != 1 {
+				d = d.withoutPassphrase()
+			}
 			d.sync()
 		}
 	}
 }
 
-// carry takes a bundle of everything to another device.
+// carry takes a bundle of everything to another device. Both are locked.
 func (d *device) carry(to *device) error {
 	d.Helper()
-	d.must("", "bundle", "write", "--all", "--force", d.path("bundle"))
-	if _, said, err := to.run("", "bundle", "read", d.path("bundle")); err != nil {
+	d.withoutPassphrase().must("", "bundle", "write", "--all", "--force", d.path("bundle"))
+	if _, said, err := to.withoutPassphrase().run("", "bundle", "read", d.path("bundle")); err != nil {
 		return errors.New(said)
 	}
 	return nil
@@ -206,9 +217,7 @@ func (d *device) carry(to *device) error {
 // status is asked without the passphrase.
 func (d *device) status() (s keystead.Status) {
 	d.Helper()
-	locked := *d
-	locked.locked = true
-	locked.ask(&s, "status")
+	d.withoutPassphrase().ask(&s, "status")
 	return s
 }
 

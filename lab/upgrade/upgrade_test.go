@@ -88,6 +88,9 @@ func TestOneDeviceAtATime(t *testing.T) {
 			t.Errorf("%d edits are local-only after the upgrade, want 1", n)
 		}
 		laptop.expect(want)
+		if _, said, err := v.device("laptop", release).run("", "ls"); err == nil || !strings.Contains(said, "upgrade") {
+			t.Errorf("the earlier release says of the upgraded folder: %v\n%s", err, said)
+		}
 		laptop.expectOutdated("desk", "nas", "phone", "tablet")
 		set(laptop, "bank", "new side")
 		purge(laptop, "purged/new-side")
@@ -178,9 +181,7 @@ func TestOldBundlesAndBackupsOpenAfterTheUpgrade(t *testing.T) {
 		laptop.purge("purged")
 		laptop.set("mail", "in the log")
 		laptop.must("", "backup", v.path("backup"))
-		desk.locked = true
 		v.ok(laptop.carry(desk))
-		desk.locked = false
 		desk.expect(map[string]string{"bank": "in the snapshot", "mail": "in the log", "desk": "new side"})
 		desk.expectOutdated("laptop")
 		if desk.peer("phone").State != "removed" {
