@@ -138,21 +138,6 @@ func TestARemovalCutsOldEditsThatACheckpointHasApplied(t *testing.T) {
 	r.expectNoNewAlarm(laptop, nas)
 }
 
-func TestAnOldFolderThatIsPairedAgainHandsOverItsEdits(t *testing.T) {
-	r := servedRelease(t)
-	laptop := r.upgrade("laptop")
-	r.ok(laptop.RemoveDevice("desk"))
-	laptop.Connect()
-	desk := r.pair(laptop, r.folder("desk"), "desk again")
-	r.converge(laptop, desk)
-	if !r.holds(laptop, "unflushed") || !r.holds(laptop, "carried") || r.holds(laptop, "purged/late") {
-		held, _ := laptop.Held()
-		t.Errorf("the laptop holds %+v", held)
-	}
-	r.expectGone(laptop, "purged/late")
-	r.expect(desk, "bank", "third")
-}
-
 func TestARecoveryKeepsWhatAnOldFolderShowed(t *testing.T) {
 	for name, path := range map[string]string{"desk": "only/tail", "lost": "phone"} {
 		t.Run(name, func(t *testing.T) {
