@@ -20,6 +20,7 @@ const (
 	FindingDisputed      = "disputed"
 	FindingRestored      = "restored"
 	FindingRemoved       = "removed"
+	FindingOutdated      = "outdated"
 	FindingMembership    = "membership"
 )
 
@@ -84,6 +85,8 @@ const (
 	RemedyCheckNetwork Remedy = "check-network"
 	// RemedyCheckDisk: free some space, or make the folder writable.
 	RemedyCheckDisk Remedy = "check-disk"
+	// RemedyUpgrade: that device needs a newer release. It may be this one.
+	RemedyUpgrade Remedy = "upgrade"
 	// RemedySetClock: one of the two devices has the wrong time.
 	RemedySetClock Remedy = "set-clock"
 )
@@ -98,6 +101,7 @@ var remedies = map[replica.Kind]Remedy{
 	FindingDisputed:      RemedyReviewHeld,
 	FindingRestored:      RemedyRenew,
 	FindingRemoved:       RemedyJoin,
+	FindingOutdated:      RemedyUpgrade,
 	FindingMembership:    RemedyConfirmOrRemove,
 }
 

@@ -74,6 +74,7 @@ func (v machine) Drop(path wire.Path) {
 func (v machine) Report(out *core.Output) {
 	v.follow(out)
 	v.publish(*out)
+	v.armPusher()
 	v.logRejections(out.Rejections)
 	if len(out.Expired) > 0 {
 		v.clearAttic(out.Expired)

@@ -32,12 +32,17 @@ type Options struct {
 
 // Network limits what a device contacts. The zero value uses every path.
 type Network struct {
-	// NoServers ignores the vault's server list: direct links only.
+	// NoServers ignores the vault's server list, and sends no push: direct links only.
 	NoServers bool
+	// NoPush contacts no push service, so that sleeping phones get this device's edits when they next sync.
+	NoPush bool
+	// PushServers allows push services that are not on the public internet behind https, each by its
+	// scheme, host and port, such as "http://10.0.0.5:8080". No other device can add to it.
+	PushServers []string
 	// NoDiscovery turns off mDNS on the local network.
 	NoDiscovery bool
 	// NoPunching turns off hole punching. With NoDiscovery, and neither Listen
-	// nor Peers, the device opens no UDP socket and talks to its servers alone.
+	// nor Peers, the device opens no UDP socket and talks only to servers and push services.
 	NoPunching bool
 	// Listen is the UDP address for direct links. The default is any free port.
 	Listen string

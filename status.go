@@ -88,6 +88,11 @@ type Device struct {
 	NotUpgraded bool `json:"not_upgraded,omitempty"`
 	// Route is "direct", "relay", "mailbox", "bundle", "push" or "none".
 	Route string `json:"route"`
+	// Push says whether the device can be woken, and PushService through which service. PushError
+	// says why this device's last push to it failed, if it did.
+	Push        PushState `json:"push,omitempty"`
+	PushService string    `json:"push_service,omitempty"`
+	PushError   string    `json:"push_error,omitempty"`
 	// ClockSkew is how far the peer's clock is ahead, when that is over five minutes either way.
 	ClockSkew time.Duration `json:"clock_skew_ns,omitempty"`
 }
@@ -153,6 +158,7 @@ func (v *Vault) device(s replica.DeviceStatus) Device {
 		ID: s.ID.String(), Name: s.Name, Self: s.ID == v.core.ID(), State: deviceState(s.Member), AddedBy: v.deviceName(s.Admission.Author),
 		Behind: s.Behind, Ahead: s.Ahead, Current: s.Current, NotUpgraded: s.NotUpgraded, Route: s.Route, ClockSkew: s.Skew,
 	}
+	v.describePush(&d, s.ID)
 	if s.Removals != nil {
 		d.RemovedBy = v.deviceName(s.Removals[0].Author)
 	}

@@ -40,6 +40,9 @@ func (v *Vault) Sync(ctx context.Context) error {
 	if err == nil {
 		err = v.finishRound(ctx, r.core)
 	}
+	if err == nil {
+		v.wakePeers(ctx)
+	}
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}

@@ -52,6 +52,7 @@ type Vault struct {
 	merging sync.WaitGroup
 
 	network
+	pusher      pusher
 	subscribers []*subscriber
 	rejections  rejections
 }
@@ -67,6 +68,9 @@ func newVault(ctx context.Context, o Options, create bool) (*Vault, error) {
 		return nil, err
 	}
 	v := &Vault{options: o, hooks: labhook.From(ctx), folder: folder, marks: store.Marks(o.StateDir), started: time.Now(), done: make(chan struct{})}
+	if err := v.startPusher(); err != nil {
+		return nil, errors.Join(err, folder.Unlock())
+	}
 	v.guard.Keystore = o.Keystore
 	folder.NoSync = v.hooks.NoSync
 	if space := v.hooks.DiskSpace; space != nil {
@@ -248,8 +252,11 @@ func Create(ctx context.Context, o Options, s Setup) (v *Vault, paperKey string,
 	return v, words.Encode(paper[:]), nil
 }
 
-// Close sends any acknowledgement still owed, and releases the folder.
-func (v *Vault) Close() error { return v.shutDown(true) }
+// Close sends any acknowledgement or push still owed, and releases the folder.
+func (v *Vault) Close() error {
+	v.finishPushes(context.Background())
+	return v.shutDown(true)
+}
 
 // Done is closed once the vault is: by Close, or by itself when its store has failed and
 // cannot be read again, or has been replaced. Status then says why.
@@ -290,6 +297,7 @@ func (v *Vault) closeFiles() (err error) {
 	close(v.done)
 	v.timer.Stop()
 	v.rejections.stop()
+	v.pusher.stop()
 	v.signal()
 	for _, s := range v.subscribers {
 		s.cancel()

@@ -32,13 +32,15 @@ const (
 func (k Kind) String() string {
 	names := [...]string{"genesis", "admit", "approve", "remove", "keep", "keys", "servers", "evidence", "edit", "checkpoint"}
 	if k < Genesis || k > Checkpoint {
-		return cmp.Or(map[Kind]string{Seal: "seal", HandOver: "hand-over", Settle: "settle"}[k], "unknown")
+		return cmp.Or(map[Kind]string{Seal: "seal", HandOver: "hand-over", Settle: "settle", Subscribe: "subscribe"}[k], "unknown")
 	}
 	return names[k-1]
 }
 
 // IsAct reports whether revisions of this kind outlive checkpoints.
-func (k Kind) IsAct() bool { return k >= Genesis && k <= Evidence || k == HandOver || k == Settle }
+func (k Kind) IsAct() bool {
+	return k >= Genesis && k <= Evidence || k == HandOver || k == Settle || k == Subscribe
+}
 
 // IsMembership reports whether this kind changes who is paired.
 func (k Kind) IsMembership() bool { return k >= Genesis && k <= Remove }
@@ -245,7 +247,9 @@ func CheckAhead(revisions []*Revision, author func(*Revision) *Identity) {
 }
 
 // ByLinkKey reports whether a locked device may sign this revision.
-func (h *Header) ByLinkKey() bool { return h.Kind == Keep || h.Kind == Evidence || h.Kind == Seal }
+func (h *Header) ByLinkKey() bool {
+	return h.Kind == Keep || h.Kind == Evidence || h.Kind == Seal || h.Kind == Subscribe
+}
 
 // identify works out the revision's hash. The genesis is hashed with a zero vault, and its hash is the vault's ID.
 func (r *Revision) identify(vault Hash) {
@@ -304,6 +308,8 @@ func (r *Revision) validSize() bool {
 		return body == len(Hash{}) || body == 0
 	case Evidence:
 		return body == 0 && len(Encode(r.Op)) <= maxEvidence
+	case Subscribe:
+		return body <= MaxSubscription && len(Encode(r.Op)) <= maxSubscribeOp
 	case Admit, Approve, Keep, Keys, Checkpoint, Seal, HandOver, Settle:
 		return body == 0
 	default:

@@ -65,6 +65,9 @@ func newTransport(dial DialFunc) *http.Transport {
 	}
 }
 
+// Allows reports whether a subscription is at one of the private services.
+func (c *Client) Allows(s *Subscription) bool { return slices.Contains(c.allowed, s.Service()) }
+
 // Close closes the connections that are not in use.
 func (c *Client) Close() {
 	c.public.CloseIdleConnections()
@@ -148,7 +151,7 @@ func (c *Client) Post(ctx context.Context, to *Subscription, topic string, body 
 		return Result{Verdict: Refused, Err: err}
 	}
 	transport := c.public
-	if slices.Contains(c.allowed, origin(request.URL)) {
+	if c.Allows(to) {
 		transport = c.private
 	} else if request.URL.Scheme != "https" {
 		return Result{Verdict: Refused, Err: fmt.Errorf("%w (it has no https)", ErrNotPublic)}

@@ -35,9 +35,8 @@ const (
 	BodySize = 2900
 	// MaxMessage is the most that such a body holds.
 	MaxMessage = BodySize - bodyOverhead
-	// SmallBodySize and MaxSmallMessage are the same for a service that refuses BodySize, although it must not.
-	SmallBodySize   = 400
-	MaxSmallMessage = SmallBodySize - bodyOverhead
+	// smallBodySize is for a service that refuses BodySize, although it must not.
+	smallBodySize = 400
 )
 
 // ErrDecrypt says that a body was altered, or encrypted to other keys.

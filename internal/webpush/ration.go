@@ -86,3 +86,14 @@ func (r *Ration) Note(now time.Time, news uint64, result Result) {
 	r.Failures++
 	r.Silence, r.Trouble = max(now.Sub(r.Last), 0)+min(max(wait, result.RetryAfter), longestSilence), result.Err.Error()
 }
+
+// BodySize returns the size for the next body.
+func (r *Ration) BodySize() int {
+	if r.Small {
+		return smallBodySize
+	}
+	return BodySize
+}
+
+// MaxMessage returns the most that the next body holds.
+func (r *Ration) MaxMessage() int { return r.BodySize() - bodyOverhead }
