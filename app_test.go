@@ -149,3 +149,19 @@ func TestErrorsAndChecksHaveCodes(t *testing.T) {
 		t.Errorf("the last check is %+v", last)
 	}
 }
+
+func TestEachPeersVersionIsShownAndRemembered(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	all := w.fleet(2)
+	for _, version := range []string{"Acme 2.1", "Acme 2.2"} {
+		all[1].options.Version = version
+		w.reopen(all[1])
+		all[0].Connect()
+		w.ok(all[1].WaitSynced(w.context(all[1]), w.set(all[1], "bank", version)))
+		w.reopen(all[0])
+		if peer := w.status(all[0]).Devices[1]; peer.Version != version || peer.Format != 2 {
+			t.Fatalf("the peer is %+v, want %s", peer, version)
+		}
+	}
+}

@@ -21,6 +21,9 @@ type Options struct {
 	// Keystore, if set, wraps the link key. A folder that has once been opened with one
 	// needs it from then on, except for OpenReader, Recover and Join.
 	Keystore Keystore
+	// Version names this program and its version to the other devices, such as "Acme 2.1". It is at most
+	// 64 bytes of printable text, and goes into every message, so keep it short.
+	Version string
 	// AlwaysOn promises peers a regular beacon, so they warn early if it stops.
 	AlwaysOn bool
 	// Logger receives rejections (rate-limited) and path changes, never a secret.
@@ -34,7 +37,8 @@ type Options struct {
 type Network struct {
 	// NoServers ignores the vault's server list, and sends no push: direct links only.
 	NoServers bool
-	// NoPush contacts no push service, so that sleeping phones get this device's edits when they next sync.
+	// NoPush contacts no push service but those in PushServers. Sleeping phones then get this
+	// device's edits when they next sync.
 	NoPush bool
 	// PushServers allows push services that are not on the public internet behind https, each by its
 	// scheme, host and port, such as "http://10.0.0.5:8080". No other device can add to it.

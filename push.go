@@ -112,12 +112,12 @@ func pushState(c *core.Core, id format.DeviceID) PushState {
 // changed says that something new is on disk, and may be true beside an error. A message that is forged
 // or altered is an ErrInvalid, and uses no network. Other errors are those of Sync, less ErrLocalOnly.
 func (v *Vault) ReceivePush(ctx context.Context, message []byte) (changed bool, err error) {
-	return wake(ctx, func(ctx context.Context, changed *atomic.Bool) error { return v.receivePush(ctx, message, changed) })
+	return wake(ctx, message, v.receivePush)
 }
 
 // ReceivePush is Open, Vault.ReceivePush and Close, all by ctx's deadline, for a process that a push has started.
 func ReceivePush(ctx context.Context, o Options, message []byte) (changed bool, err error) {
-	return wake(ctx, func(ctx context.Context, changed *atomic.Bool) error {
+	return wake(ctx, message, func(ctx context.Context, message []byte, changed *atomic.Bool) error {
 		v, err := Open(ctx, o)
 		if err != nil {
 			return err
@@ -127,7 +127,8 @@ func ReceivePush(ctx context.Context, o Options, message []byte) (changed bool, 
 }
 
 // wake has work end before ctx does, and does not wait for it beyond that. A system kills an app that overstays.
-func wake(ctx context.Context, work func(context.Context, *atomic.Bool) error) (bool, error) {
+func wake(ctx context.Context, message []byte, work func(context.Context, []byte, *atomic.Bool) error) (bool, error) {
+	message = bytes.Clone(message) // The work may outlast the call.
 	allowed := longestWake
 	if deadline, ok := ctx.Deadline(); ok {
 		allowed = max(time.Until(deadline)-leaveTime, time.Until(deadline)/2)
@@ -137,7 +138,7 @@ func wake(ctx context.Context, work func(context.Context, *atomic.Bool) error) (
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, allowed)
 		defer cancel()
-		done <- work(ctx, &changed)
+		done <- work(ctx, message, &changed)
 	}()
 	select {
 	case err := <-done:
@@ -152,7 +153,7 @@ func (v *Vault) receivePush(ctx context.Context, message []byte, changed *atomic
 	var sender format.DeviceID
 	err := v.do(func(c *core.Core) (err error) {
 		before = c.Graph().Head()
-		if sender, err = c.TakePush(decryptPush(c, bytes.Clone(message))); err != nil {
+		if sender, err = c.TakePush(decryptPush(c, message)); err != nil {
 			return kindError{fmt.Errorf("pushed message: %w", err), ErrInvalid}
 		}
 		return nil

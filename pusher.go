@@ -123,13 +123,13 @@ type duePush struct {
 
 // plannedPushes lists what is to be pushed. With hurry, nothing waits for an answer or for more news.
 func (v *Vault) plannedPushes(hurry bool) (plan []duePush) {
-	if v.manager == nil || v.options.Network.NoServers || v.options.Network.NoPush {
+	if v.manager == nil || v.options.Network.NoServers {
 		return nil
 	}
 	now, targets := v.options.Now(), v.pushTargets()
 	for _, peer := range v.core.Peers() {
 		t := targets[peer.ID]
-		if t == nil {
+		if t == nil || v.options.Network.NoPush && !v.pusher.client.Allows(t.Subscription) {
 			continue
 		}
 		news := v.core.NewsFor(peer)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/words"
@@ -83,6 +84,10 @@ type Device struct {
 	// Current says that this device holds all that the peer held at LastHeard, and
 	// that LastHeard is within five minutes.
 	Current bool `json:"current"`
+	// Version is the Options.Version that the device last gave, or empty. Format is the highest format
+	// version that it has said it reads, or 0.
+	Version string `json:"version,omitempty"`
+	Format  int    `json:"format,omitempty"`
 	// NotUpgraded says that the peer may still run a release of format version 1, which
 	// reads nothing that this one writes, removals included.
 	NotUpgraded bool `json:"not_upgraded,omitempty"`
@@ -157,6 +162,9 @@ func (v *Vault) device(s replica.DeviceStatus) Device {
 	d := Device{
 		ID: s.ID.String(), Name: s.Name, Self: s.ID == v.core.ID(), State: deviceState(s.Member), AddedBy: v.deviceName(s.Admission.Author),
 		Behind: s.Behind, Ahead: s.Ahead, Current: s.Current, NotUpgraded: s.NotUpgraded, Route: s.Route, ClockSkew: s.Skew,
+	}
+	if d.Version, d.Format = s.Release, int(s.Reads); d.Self {
+		d.Version, d.Format = v.options.Version, format.Version
 	}
 	v.describePush(&d, s.ID)
 	if s.Removals != nil {

@@ -83,6 +83,9 @@ func newVault(ctx context.Context, o Options, create bool) (*Vault, error) {
 }
 
 func (o Options) withDefaults() (_ Options, err error) {
+	if o.Version != "" && format.CheckName(o.Version) != nil {
+		return o, fmt.Errorf("%w version: it must be at most %d bytes of printable text", ErrInvalid, format.MaxName)
+	}
 	if o.Now == nil {
 		o.Now = time.Now
 	}
@@ -185,6 +188,7 @@ func (v *Vault) openCore() (*core.Core, error) {
 		return nil, fmt.Errorf("%w: it has no keys", ErrDamaged)
 	}
 	if err == nil {
+		c.Release = v.options.Version
 		c.CheckMark(machine{v})
 		v.checkTenant(c)
 	}
@@ -204,6 +208,7 @@ func (v *Vault) install(build func(*store.Store) (*core.Core, error), before fun
 	if err != nil {
 		return err
 	}
+	c.Release = v.options.Version
 	return c.Step(installer{machine{v}, c, before})
 }
 

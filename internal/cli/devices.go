@@ -20,7 +20,7 @@ func (a *app) devicesCmd() *cobra.Command {
 			return err
 		}
 		return list(a, status.Devices, "", func(d keystead.Device) []string {
-			return []string{d.Name, shortID(d.ID), when(d.AddedBy != "", "added by "+d.AddedBy), describeDevice(d)}
+			return []string{d.Name, shortID(d.ID), when(d.AddedBy != "", "added by "+d.AddedBy), describeDevice(d), d.Version}
 		})
 	})
 	cmd.AddCommand(a.removeDeviceCmd(),

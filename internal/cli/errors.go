@@ -83,6 +83,7 @@ var advice = []failure{
 	{keystead.ErrReplaced, exitError, "keep the folder out of file-sync tools and shares, and give each machine its own with `keystead join`; `keystead log` shows what this one holds"},
 	{keystead.ErrMaybeSaved, exitError, "the disk may be full or failing; once it works, `keystead log` shows whether the change is there, and the command can be run again"},
 	{keystead.ErrReadOnly, exitError, "records can be read, exported and backed up here; to change or sync them, make the folder writable or move it to a disk that is"},
+	{keystead.ErrKeystore, exitError, "use that app; if its key is lost, `keystead join` or `keystead recover` in this folder keeps all that it holds"},
 	{keystead.ErrNoLocks, exitError, "move the folder to a local disk, and name it with --dir"},
 	{keystead.ErrDamaged, exitError, "keep this folder; pair again into a new one with `keystead join --dir NEW`, or use `keystead recover --backup FILE --dir NEW`"},
 	{keystead.ErrNotPaired, exitError, "its records are still readable; run `keystead invite` on a paired device and `keystead join` here"},

@@ -18,6 +18,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/daemon"
+	"keystead.example/keystead/internal/webpush"
 )
 
 // The environment that keystead reads.
@@ -36,7 +37,7 @@ var valueForms = map[string]string{
 }
 
 // networkSettings are taken by every command that uses the network.
-var networkSettings = []string{"no-discovery", "no-punching", "no-servers", "servers-only", "listen", "peer"}
+var networkSettings = []string{"no-discovery", "no-punching", "no-servers", "servers-only", "listen", "peer", "no-push", "push-server"}
 
 // settings are this device's own choices. Each has one name, as a flag, in
 // KEYSTEAD_NETWORK and in the settings file, and the first of those wins.
@@ -61,6 +62,8 @@ func (s *settings) flags() *pflag.FlagSet {
 	s.set.BoolVar(&s.serversOnly, "servers-only", false, "contact the vault's own servers and nothing else")
 	s.set.StringVar(&s.network.Listen, "listen", "", "UDP `address` for direct links (default: any free port)")
 	s.set.StringSliceVar(&s.network.Peers, "peer", nil, "fixed UDP `address` of another device; may be repeated")
+	s.set.BoolVar(&s.network.NoPush, "no-push", false, "wake no phone, except through a --push-server")
+	s.set.StringSliceVar(&s.network.PushServers, "push-server", nil, "allow the private push server at this `URL`; may be repeated")
 	s.set.BoolVar(&s.alwaysOn, "always-on", false, "promise the other devices a regular beacon, so they warn early if it stops")
 	s.set.DurationVar(&s.autoLock, "auto-lock", defaultAutoLock, "lock the daemon after this long unused; 0 never does")
 	return s.set
@@ -98,6 +101,11 @@ func (s *settings) check() error {
 	if s.autoLock < 0 {
 		return errors.New("auto-lock cannot be negative")
 	}
+	for _, server := range n.PushServers {
+		if _, err := webpush.ParseService(server); err != nil {
+			return err
+		}
+	}
 	for _, addr := range append([]string{cmp.Or(n.Listen, ":0")}, n.Peers...) {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			return err
@@ -121,7 +129,7 @@ func parseSettings(text string) map[string]string {
 		if !ok {
 			value = "true"
 		}
-		if earlier, ok := values[name]; ok && name == "peer" {
+		if earlier, ok := values[name]; ok && (name == "peer" || name == "push-server") {
 			value = earlier + "," + value
 		}
 		values[name] = value
@@ -195,10 +203,10 @@ func (a *app) config() (daemon.Config, error) {
 	}
 	network := s.network
 	if s.serversOnly {
-		network.NoDiscovery, network.NoPunching = true, true
+		network.NoDiscovery, network.NoPunching, network.NoPush = true, true, true
 	}
 	return daemon.Config{
-		Options:    keystead.Options{Dir: dir, Network: network},
+		Options:    keystead.Options{Dir: dir, Network: network, Version: fmt.Sprintf("keystead %.40s", a.versionText())},
 		Role:       a.role,
 		AutoLock:   s.autoLock,
 		Passphrase: a.currentPassphrase,

@@ -182,6 +182,7 @@ func describeDevice(d keystead.Device) string {
 		when(d.Behind > 0, "lacks "+count(d.Behind, "change")),
 		when(d.Ahead > 0, "has "+count(d.Ahead, "change")+" not yet here"),
 		"route: "+d.Route,
+		when(d.PushError != "", "cannot be woken through "+d.PushService+": "+d.PushError),
 		when(d.ClockSkew > 0, "its clock is "+span(d.ClockSkew)+" ahead"),
 		when(d.ClockSkew < 0, "its clock is "+span(d.ClockSkew)+" behind"))
 }

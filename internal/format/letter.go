@@ -5,6 +5,9 @@ import "keystead.example/keystead/internal/wire"
 // Letter is what an envelope holds, on every path. Fields that this release does
 // not know are ignored.
 type Letter struct {
+	// Release names the sender's program and its version.
+	Release string `cbor:"40,keyasint,omitempty"`
+
 	Statement []byte   `cbor:"1,keyasint,omitempty"`
 	Gossip    [][]byte `cbor:"2,keyasint,omitempty"` // other devices' statements
 	// Acts may be stored without their ancestors. Among them may be checkpoints

@@ -158,6 +158,7 @@ func (r *Replica) Take(m *Mail) *Peer {
 		return nil
 	}
 	r.noteLater(p, m.later)
+	r.noteRelease(p, m)
 	r.takeGossip(m)
 	r.takeRevisions(m)
 	r.review()
@@ -195,6 +196,7 @@ func (r *Replica) TakeWants(p *Peer, m *Mail) (changed bool) {
 
 // Seal closes a letter for some readers.
 func (r *Replica) Seal(letter *format.Letter, readers ...format.PublicKey) []byte {
+	letter.Release = r.Release
 	return r.post.Seal(r.cfg.Rand, readers, format.Encode(letter))
 }
 

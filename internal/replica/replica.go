@@ -70,6 +70,8 @@ type Transaction struct {
 type Replica struct {
 	// Reach goes into statements: how far down the ranks of servers the device has had to go.
 	Reach uint8
+	// Release goes into letters: the name and version of the program.
+	Release string
 
 	cfg  Config
 	out  Transaction

@@ -68,6 +68,9 @@ type Issued struct {
 }
 
 type peerState struct {
+	// Release is the program that it last said it runs.
+	Release string `cbor:"70,keyasint,omitempty"`
+
 	Statement []byte `cbor:"1,keyasint,omitempty"`
 	// Arrived is when that statement came, or else when the peer became known.
 	Arrived int64 `cbor:"2,keyasint"`

@@ -30,6 +30,8 @@ type DeviceStatus struct {
 	Current       bool
 	NotUpgraded   bool
 	Route         string
+	Release       string
+	Reads         uint8
 	Skew          time.Duration
 }
 
@@ -63,6 +65,7 @@ func (r *Replica) deviceStatus(m *membership.Member) DeviceStatus {
 	if p == nil {
 		return d
 	}
+	d.Release, d.Reads = p.Release, p.Stated.Reads
 	d.Behind, d.Ahead = r.graph.Lead(p.Frontier), r.graph.Lag(p.Frontier)
 	if d.NotUpgraded = r.NotUpgraded(p); p.Echoed != 0 {
 		d.Heard = time.UnixMilli(p.Heard)
