@@ -30,12 +30,13 @@
 //     [Vault.MoveFolder], [Vault.DeleteFolder].
 //   - Attachments: [Vault.Attach], [Vault.ReadAttachment], [Vault.Detach].
 //   - Other values of a field: [Vault.Conflicts], [Vault.History] and [Vault.Held] list them,
-//     [Vault.Choose] takes one, and [Vault.Discard] drops a held one.
+//     [Vault.Choose] takes one, and [Vault.Accept] and [Vault.Discard] settle a held one.
+//     [Record.MayBeOutdated] says when a record has such a value, or one that cannot be read yet.
 //   - Mistakes in bulk: [Vault.Log], [Vault.Undo].
 //   - Moving in and out: [Vault.Import], [Vault.Export].
 //   - Keys: [Vault.Lock], [Vault.ChangePassphrase].
 //   - The network: [Vault.Sync], [Vault.Disconnect], [Vault.NetworkChanged], [Vault.Servers],
-//     [Vault.SetServers], [Vault.Doctor]; with none, [Vault.WriteBundle] and [Vault.ReadBundle].
+//     [Vault.SetServers], [Vault.ReplaceServers], [Vault.Doctor]; with none, [Vault.WriteBundle] and [Vault.ReadBundle].
 //   - Alarms: [Vault.Findings], [Vault.Acknowledge], [Vault.Proof], [VerifyProof].
 //   - A device lost, copied or failing: [Vault.RemoveDevice], [Vault.ApproveDevice], [Vault.Renew],
 //     [Vault.Backup], [Recover], [Vault.Done].

@@ -23,6 +23,15 @@ func (d *device) handOver(how Copying, batches ...Batch) {
 	d.State = load(d.t, d.batches)
 }
 
+// copies drafts a copy of each batch.
+func (s *State) copies(how Copying, batches ...Batch) (all Draft) {
+	for _, b := range batches {
+		draft, _ := s.Copy(b.Body, how)
+		all.Bodies = append(all.Bodies, draft.Bodies...)
+	}
+	return all
+}
+
 func (d *device) accept(values ...Value) { d.save(d.Accept(d.now, d.random, idsOf(values)...)) }
 
 // pairOf returns two devices that both have the record "bank".

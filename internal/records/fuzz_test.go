@@ -78,7 +78,7 @@ func FuzzBody(f *testing.F) {
 }
 
 func (s *State) carried(orphan Batch) (out []Batch) {
-	for _, b := range s.Reissue([]Batch{orphan}).Bodies {
+	for _, b := range s.copies(Copying{}, orphan).Bodies {
 		out = append(out, Batch{Body: b.Data})
 	}
 	return out

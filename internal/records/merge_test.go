@@ -240,20 +240,21 @@ func TestHeldPurgeErasesNothing(t *testing.T) {
 	a.wantCounts(0, 0, 0)
 }
 
-func TestDoubtfulAndHeldOrphansNeverApply(t *testing.T) {
-	for _, doubtful := range []bool{true, false} {
+func TestHeldCopiesAndTheirCopiesNeverApply(t *testing.T) {
+	for _, heldBefore := range []bool{true, false} {
 		a, b := pair(t)
 		b.set("site", "password", "orphan")
-		if doubtful {
-			a.save(a.Quarantine(b.batches), nil)
+		if heldBefore {
+			first, _ := a.Copy(b.batches[len(b.batches)-1].Body, Copying{Hold: true})
+			a.save(a.copies(Copying{}, Batch{Body: first.Bodies[0].Data}), nil)
 		} else {
-			a.save(a.Reissue(hold(b.batches, b.id, 0)), nil)
+			a.save(a.copies(Copying{Hold: true}, b.batches...), nil)
 		}
 		base := checkpoint(t, a.batches)
 		base.Lifted = everything
 		a.State = load(t, nil, base)
 		a.want("site", "username", "me", "password", "first")
-		equal(t, "bodies a second time", len(a.Quarantine(b.batches).Bodies), 0)
+		equal(t, "bodies a second time", len(a.copies(Copying{Hold: true}, b.batches...).Bodies), 0)
 		a.choose(a.Held()...)
 		a.want("site", "username", "me", "password", "orphan")
 		a.wantCounts(1, 0, 0)

@@ -212,7 +212,7 @@ func TestCheckpointsAndTailEqualTheWholeHistory(t *testing.T) {
 	})
 }
 
-func TestReissueBringsBackWhatACheckpointMissed(t *testing.T) {
+func TestCopiesBringBackWhatACheckpointMissed(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := newWorld(t)
 		w.all = hold(w.all, format.DeviceID{}, 0)
@@ -222,14 +222,14 @@ func TestReissueBringsBackWhatACheckpointMissed(t *testing.T) {
 		a, b := newDevice(t, 7), newDevice(t, 8)
 		for _, d := range []*device{a, b} {
 			d.State = load(t, nil, base)
-			d.save(d.Reissue(orphans), nil)
+			d.save(d.copies(Copying{}, orphans...), nil)
 			equal(t, "records", present(t, d.State).Records, present(t, load(t, w.all)).Records)
 		}
 		// The second copy arrives after the first has been replaced and compacted away.
 		a.save(a.Purge(a.now, a.random, paths(a.List(true))...))
 		later := checkpoint(t, a.batches, base)
 		equal(t, "revived", paths(load(t, b.batches, later).List(true)), []string(nil))
-		equal(t, "bodies reissued again", len(load(t, nil, later).Reissue(orphans).Bodies), 0)
+		equal(t, "bodies reissued again", len(load(t, nil, later).copies(Copying{}, orphans...).Bodies), 0)
 	})
 }
 
