@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
@@ -54,7 +55,7 @@ func (v *Vault) backUp(w io.Writer) error {
 		if err := emit(sealedKey); err != nil {
 			return err
 		}
-		err := replica.Dump(v.store, func(w kv.Write) error {
+		err := v.core.DumpSigned(func(w kv.Write) error {
 			if batch, size = append(batch, w), size+len(w.Value)+64; size < backupBatch {
 				return nil
 			}
@@ -96,4 +97,24 @@ func readBackup(r io.Reader, paper *crypt.Author, commit func([]kv.Write) error)
 		return errAltered
 	}
 	return err
+}
+
+// BackupOrigin says where a backup came from. A device that has since been removed can still write one, with
+// an older history and edits of its own, so the owner should know the device and the date.
+type BackupOrigin struct {
+	// Signed is false for a backup of an earlier release, whose origin cannot be told.
+	Signed bool
+	// Device wrote it, and AddedBy had paired that device.
+	Device, DeviceID, AddedBy string
+	// Time is by that device's clock.
+	Time time.Time
+}
+
+func originOf(backup *core.Core) (BackupOrigin, error) {
+	signer, at, err := backup.BackupSigner()
+	if signer == nil {
+		return BackupOrigin{}, err
+	}
+	sponsor := backup.Roster().Get(signer.Admission.Author)
+	return BackupOrigin{Signed: true, Device: signer.Name, DeviceID: signer.ID.String(), AddedBy: sponsor.Name, Time: time.UnixMilli(at).UTC()}, nil
 }

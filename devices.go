@@ -90,6 +90,8 @@ type Recovery struct {
 	// KeepOthers leaves the other devices paired, as after a forgotten passphrase.
 	// By default all of them are removed.
 	KeepOthers bool
+	// CheckBackup, if set, is told where a backup came from before anything is made of it. An error ends the recovery.
+	CheckBackup func(BackupOrigin) error
 }
 
 // Recover takes a vault back with its paper key, as a new device, unlocked and offline.
@@ -128,6 +130,13 @@ func Recover(ctx context.Context, o Options, r Recovery, backup io.Reader) (*Vau
 				return nil, err
 			}
 			c, err := core.OpenBackup(v.config(disk))
+			if err != nil {
+				return nil, err
+			}
+			origin, err := originOf(c)
+			if err == nil && r.CheckBackup != nil {
+				err = r.CheckBackup(origin)
+			}
 			if err != nil {
 				return nil, err
 			}

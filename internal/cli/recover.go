@@ -57,6 +57,10 @@ func (a *app) recoverCmd() *cobra.Command {
 			return err
 		}
 		r := keystead.Recovery{Name: setup.Name, KeepOthers: keepOthers}
+		r.CheckBackup = func(origin keystead.BackupOrigin) error {
+			a.sayOrigin(origin)
+			return a.confirm(yes || !isTerminal(os.Stdin), "Is that the backup that you expect?")
+		}
 		if r.PaperKey, err = a.readPaperKey(); err != nil {
 			return err
 		}
@@ -104,6 +108,14 @@ func hintPaperKey(err error) error {
 }
 
 // readPaperKey takes the words from a prompt, or from stdin on any number of lines.
+func (a *app) sayOrigin(o keystead.BackupOrigin) {
+	if !o.Signed {
+		a.warn("this backup is not signed: it is from an earlier release, or a device that you removed has replaced it")
+		return
+	}
+	a.say("This backup was signed by %q (%.12s, added by %q) on %s.", o.Device, o.DeviceID, o.AddedBy, o.Time.Local().Format("2006-01-02 15:04"))
+}
+
 func (a *app) readPaperKey() (string, error) {
 	var words []byte
 	var err error

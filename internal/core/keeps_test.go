@@ -14,11 +14,11 @@ func TestKeepSignedInAdvanceKeepsNothing(t *testing.T) {
 	r.ok(owner.Remove(d[4].ID()))
 	meet(d[:4]...)
 	locked, cuts := steal(d[3]), []format.Cut{{Device: target.ID(), Tips: []format.Ref{{Author: target.ID(), Seq: format.MaxCount}}}}
-	for _, after := range [][]format.Hash{nil, {owner.Roster().Of(format.Remove)[0].Hash}} {
+	for _, after := range [][]format.Hash{{owner.Roster().Of(format.Remove)[0].Hash}, nil} {
 		locked.send(owner, locked.sign(format.Header{Kind: format.Keep, Op: &format.Op{Cuts: cuts, After: after}}, nil))
 	}
-	if len(owner.Roster().Of(format.Keep)) != 2 {
-		t.Fatal("the keeps were meant to be stored")
+	if len(owner.Roster().Of(format.Keep)) != 1 {
+		t.Fatal("the keep that names a removal was meant to be stored, and the other refused")
 	}
 	r.ok(owner.Remove(target.ID()))
 	target.put("late")

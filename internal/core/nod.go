@@ -25,7 +25,7 @@ const (
 
 // gistOf hashes what a statement says, apart from when and to whom.
 func gistOf(s format.Statement) format.Hash {
-	s.Counter, s.Time, s.Rows = 0, 0, slices.Clone(s.Rows)
+	s.Counter, s.Time, s.Stamp, s.Rows = 0, 0, 0, slices.Clone(s.Rows)
 	for i, r := range s.Rows {
 		s.Rows[i] = format.Row{Device: r.Device, Tips: r.Tips, Gap: r.Gap}
 	}

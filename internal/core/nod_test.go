@@ -39,9 +39,9 @@ func (t *thief) poke(path wire.Path, tag byte, from format.DeviceID, rest []byte
 
 // proof returns the proof with which the thief would nod to reader, had it made the statement said.
 func (t *thief) proof(reader *member, said, echoed format.Statement) []byte {
-	said.Counter, said.Time, said.Rows = 0, 0, slices.Clone(said.Rows)
+	said.Counter, said.Time, said.Stamp, said.Rows = 0, 0, 0, slices.Clone(said.Rows)
 	for i := range said.Rows {
-		said.Rows[i].Echo, said.Rows[i].EchoTime, said.Rows[i].Diverged = 0, 0, 0
+		said.Rows[i].Echo, said.Rows[i].EchoTime, said.Rows[i].EchoStamp, said.Rows[i].Diverged = 0, 0, 0, 0
 	}
 	gist := format.Sum("gist", format.Encode(&said))
 	shared, err := t.post.Shared(reader.keys.Identity.LinkDH)

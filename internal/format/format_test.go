@@ -27,8 +27,12 @@ func edit(body string) *format.Revision {
 func statement() *format.SignedStatement {
 	s := format.Statement{Device: id, Counter: 1 << 30, Time: 1_800_000_000_000, Beacon: 360, Acts: 12, Bases: []format.Digest{{1}}}
 	for i := range byte(5) {
-		s.Rows = append(s.Rows, format.Row{Device: format.DeviceID{i}, Tips: []format.Tip{{Seq: 1 << 30}}, Echo: 1 << 30, EchoTime: s.Time})
+		s.Rows = append(s.Rows, format.Row{Device: format.DeviceID{i}, Tips: []format.Tip{{Seq: 1 << 30}}})
+		if row := &s.Rows[i]; i > 0 { // A device does not echo itself.
+			row.Echo, row.EchoTime, row.EchoStamp = 1<<30, s.Time-1<<31, 1<<31
+		}
 	}
+	s.Stamp = 1 << 31
 	return format.NewStatement(vault, s, device.Link.Sign)
 }
 
@@ -38,7 +42,7 @@ func TestBytesArePinned(t *testing.T) {
 		{"header", hex.EncodeToString(edit("a").Raw.Header), "0288095073dffed396ac270c885e49a35a509c0c0381835073dffed396ac270c885e49a35a509c0c02582002000000000000000000000000000000000000000000000000000000000000001b000001a3185c50005820ca978112ca1bbdcafac231b39a23dc4da786eff8147c4e72b9807785afee48bbf6f6"},
 		{"revision hash", edit("a").Hash.String(), "74883d7c18c57f8505deac92349c5257b1254957598be533b166b7e1c7b9b6b3"},
 		{"revision hash of version 1", first(edit("a")).Hash.String(), "2ff867b6ffb9e18017a707d0960ab17ddd1c45bd3fc364c4822a8ba26c12a9f0"},
-		{"statement hash", statement().Hash.String(), "5e00c9f085fa60f8c5699bb152af770ac1e26a5643f46071575b4523bf90657a"},
+		{"statement hash", statement().Hash.String(), "c55cefbc115d06159d59696b4ece377e16dac359549ab3f426b0160a504eada0"},
 	} {
 		if c.got != c.want {
 			t.Errorf("%s is %s", c.name, c.got)

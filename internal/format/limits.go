@@ -23,14 +23,14 @@ const (
 	// MaxPaired bounds the devices paired at one time, the paper key aside.
 	MaxPaired = 32
 	// MaxMembers bounds the devices that a vault has ever had.
-	MaxMembers = 1024
+	MaxMembers = 4096
 	// MaxTips bounds the open branches of one author.
 	MaxTips = 512
 	// MaxStatement bounds a statement, which has a row for each device that has written.
 	MaxStatement = 96 << 10
 	// MaxCuts bounds the devices of one removal or keep, and MaxCutActs the acts listed for each.
 	MaxCuts    = 8
-	MaxCutActs = 512
+	MaxCutActs = MaxMembers + 512
 	// MaxName bounds a device's name, in bytes.
 	MaxName = 64
 	// MaxWant bounds the missing chunks that one envelope asks for.

@@ -1,6 +1,9 @@
 package format
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Statement is a device's signed word on what it holds and what it has heard.
 type Statement struct {
@@ -8,14 +11,17 @@ type Statement struct {
 	Device   DeviceID
 	Counter  uint64
 	Time     int64  // Unix milliseconds; only its signer relies on it
+	Stamp    uint32 // lets its signer, and nobody else, check an echo of Counter and Time
 	Restored bool   // it was rolled back and acknowledges nothing yet
 	Beacon   uint32 // minutes between its promised statements, or 0
 	Reach    uint8  // how deep it has had to go: relays in the high four bits, mailboxes in the low
 	Rows     []Row  // ascending by device
-	Acts     uint32 // how many acts it holds, and their digest
-	Roster   Digest
-	Bases    []Digest // the checkpoints that stand in for history which it does not store
-	Uses     []Digest // the checkpoints that its records start from
+	// Retired is empty, or a digest of the rows that are left out because removals imply them.
+	Retired []byte
+	Acts    uint32 // how many acts it holds, and their digest
+	Roster  Digest
+	Bases   []Digest // the checkpoints that stand in for history which it does not store
+	Uses    []Digest // the checkpoints that its records start from
 	// Holes is empty, or a digest of the edits that it holds only as links and no usable checkpoint includes.
 	Holes []byte
 	Reads uint8 // the highest version that it reads
@@ -30,9 +36,10 @@ type Row struct {
 	Gap uint64
 	// Hole is the highest sequence number among the statement's Holes, or 0.
 	Hole uint64
-	// Echo and EchoTime are the counter and time of the latest statement heard from that device.
-	Echo     uint64
-	EchoTime int64
+	// Echo, EchoTime and EchoStamp repeat the latest statement heard from that device.
+	Echo      uint64
+	EchoTime  int64
+	EchoStamp uint32
 	// Diverged is the counter of that device's statement with which this one's
 	// history diverged, until that device has heard of it. Otherwise 0.
 	Diverged uint64
@@ -46,18 +53,23 @@ type Tip struct {
 }
 
 // Row returns the row for a device, or nil.
-func (s *Statement) Row(d DeviceID) *Row {
-	i, ok := slices.BinarySearchFunc(s.Rows, d, func(r Row, d DeviceID) int { return r.Device.Compare(d) })
+func (s *Statement) Row(d DeviceID) *Row { return findRow(s.Rows, d) }
+
+func findRow(rows []Row, d DeviceID) *Row {
+	i, ok := slices.BinarySearchFunc(rows, d, func(r Row, d DeviceID) int { return r.Device.Compare(d) })
 	if !ok {
 		return nil
 	}
-	return &s.Rows[i]
+	return &rows[i]
 }
 
-// Frontier returns every tip.
-func (s *Statement) Frontier() []Ref {
-	refs := make([]Ref, 0, len(s.Rows))
-	for _, r := range s.Rows {
+// Frontier returns the tips that the statement gives.
+func (s *Statement) Frontier() []Ref { return TipsOf(s.Rows) }
+
+// TipsOf returns the tips in some rows.
+func TipsOf(rows []Row) []Ref {
+	refs := make([]Ref, 0, len(rows))
+	for _, r := range rows {
 		for _, t := range r.Tips {
 			refs = append(refs, Ref{Author: r.Device, Seq: t.Seq, Hash: t.Hash})
 		}
@@ -70,16 +82,45 @@ type SignedStatement struct {
 	Statement
 	Hash Hash
 	Raw  []byte // the encoding, then the signature
+	// Implied is what its reader has worked out of the rows that it leaves out, ascending by device.
+	Implied []Row
+}
+
+// Row returns the row for a device, given or implied, or nil.
+func (s *SignedStatement) Row(d DeviceID) *Row {
+	return cmp.Or(s.Statement.Row(d), findRow(s.Implied, d))
+}
+
+// Frontier returns every tip, given or implied.
+func (s *SignedStatement) Frontier() []Ref {
+	if len(s.Implied) == 0 {
+		return s.Statement.Frontier()
+	}
+	tips := TipsOf(slices.Concat(s.Rows, s.Implied))
+	slices.SortStableFunc(tips, func(a, b Ref) int { return a.Author.Compare(b.Author) })
+	return tips
 }
 
 const sigSize = len(Signature{})
 
+// flipEchoTimes turns each echo's time into its age, which is shorter to encode, or back. Sums wrap.
+func (s *Statement) flipEchoTimes() {
+	for i := range s.Rows {
+		if row := &s.Rows[i]; row.Echo != 0 {
+			row.EchoTime = s.Time - row.EchoTime
+		}
+	}
+}
+
 // NewStatement signs s.
 func NewStatement(vault Hash, s Statement, sign func(Hash) Signature) *SignedStatement {
-	raw := encodeVersioned(&s)
+	sent := s
+	sent.Rows = slices.Clone(s.Rows)
+	sent.flipEchoTimes()
+	raw := encodeVersioned(&sent)
 	h := Sum("statement", vault[:], raw)
 	sig := sign(h)
-	return &SignedStatement{s, h, append(raw, sig[:]...)}
+	return &SignedStatement{Statement: s, Hash: h, Raw: append(raw, sig[:]...)}
 }
 
 // ParseStatement decodes raw and checks its shape.
@@ -92,10 +133,11 @@ func ParseStatement(vault Hash, raw []byte) (*SignedStatement, error) {
 	if err := decodeVersioned(text, Version, &s.Statement); err != nil {
 		return nil, err
 	}
+	s.flipEchoTimes()
 	badRow := func(r Row) bool {
 		return len(r.Tips) > MaxTips || r.Echo > MaxCount || slices.ContainsFunc(r.Tips, func(t Tip) bool { return t.Seq == 0 || t.Seq > MaxCount })
 	}
-	oversized := len(s.Bases) > MaxBases || len(s.Uses) > MaxBases || len(s.Holes) > len(Digest{})
+	oversized := len(s.Bases) > MaxBases || len(s.Uses) > MaxBases || max(len(s.Holes), len(s.Retired)) > len(Digest{})
 	if s.Counter == 0 || s.Counter > MaxCount || oversized || slices.ContainsFunc(s.Rows, badRow) ||
 		!ascending(s.Rows, func(a, b Row) int { return a.Device.Compare(b.Device) }) {
 		return nil, malformed("statement")

@@ -4,6 +4,7 @@ package membership
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
@@ -32,6 +33,8 @@ type Member struct {
 	Kept []format.Ref
 
 	cuts []format.Cut
+	// listed says, for an act, how many of the cuts list it, from the first to the first that does not.
+	listed map[format.Hash]int
 }
 
 // Standing returns the member's standing. Removal is permanent; suspension is not.
@@ -50,8 +53,23 @@ func (m *Member) Paired() bool { return m != nil && m.Standing() == Paired }
 
 // signedInTime reports whether everyone who removed m had already seen this act of its.
 func (m *Member) signedInTime(act format.Hash) bool {
-	return !slices.ContainsFunc(m.cuts, func(c format.Cut) bool { return !slices.Contains(c.Acts, act) })
+	return m.listed[act] == len(m.cuts)
 }
+
+func (m *Member) addRemoval(removal *format.Revision, c format.Cut) {
+	if m.listed == nil && len(c.Acts) > 0 {
+		m.listed = make(map[format.Hash]int, len(c.Acts))
+	}
+	for _, h := range c.Acts {
+		if m.listed[h] == len(m.cuts) { // so that a repeat counts once
+			m.listed[h]++
+		}
+	}
+	m.Removals, m.cuts = append(m.Removals, removal), append(m.cuts, c)
+}
+
+// Cut returns what the first of Removals had seen of the member, which must be removed.
+func (m *Member) Cut() format.Cut { return m.cuts[0] }
 
 // Roster is the membership that a set of acts amounts to.
 type Roster struct {
@@ -61,65 +79,108 @@ type Roster struct {
 	Digest  format.Digest
 
 	byID      map[format.DeviceID]*Member
+	byKind    map[format.Kind][]*format.Revision
+	ids       map[*format.Identity]format.DeviceID
 	takeovers []*format.Revision
 }
 
-// Build computes the roster. The acts must include the genesis, and each must be
-// signed by a device that one of them admits. Their order does not matter.
-func Build(acts []*format.Revision) *Roster {
-	r := &Roster{byID: map[format.DeviceID]*Member{}, Acts: slices.Clone(acts)}
+// Build computes the roster. The acts must include the genesis, and each must be signed by a device that
+// one of them admits, or that is vouched for: such a device counts as a founder. Their order does not matter.
+func Build(acts []*format.Revision, vouched ...*format.Identity) *Roster {
+	return (*Roster)(nil).Rebuild(acts, vouched...)
+}
+
+// Rebuild is Build, but need not hash again the identities that r has. r may be nil.
+func (r *Roster) Rebuild(acts []*format.Revision, vouched ...*format.Identity) *Roster {
+	next := &Roster{byID: map[format.DeviceID]*Member{}, Acts: slices.Clone(acts), ids: map[*format.Identity]format.DeviceID{}}
+	if r != nil {
+		next.ids = maps.Clone(r.ids)
+	}
+	next.build(vouched)
+	return next
+}
+
+func (r *Roster) build(vouched []*format.Identity) {
 	slices.SortFunc(r.Acts, func(a, b *format.Revision) int { return a.Hash.Compare(b.Hash) })
-	var hashes []byte
+	r.byKind = map[format.Kind][]*format.Revision{}
+	hashes := make([]byte, 0, len(r.Acts)*len(format.Hash{}))
 	for _, a := range r.Acts {
-		hashes = append(hashes, a.Hash[:]...)
+		r.byKind[a.Kind], hashes = append(r.byKind[a.Kind], a), append(hashes, a.Hash[:]...)
 		if a.Kind == format.Remove && !a.Whole() {
 			hashes = append(hashes, 0) // so that a peer which has the body sends it
 		}
 	}
 	r.Digest = format.Sum("roster", hashes).Short()
-	for _, a := range r.Of(format.Genesis) {
-		r.add(a.Op.Device, a).Voucher = a
-		r.Paper = r.add(a.Op.Paper, a)
-		r.Paper.Voucher, r.Paper.Paper = a, true
-	}
-	vouchers := map[*format.Revision]*Member{}
-	for _, a := range r.Of(format.Admit) {
-		vouchers[a] = r.add(a.Op.Device, a)
-	}
-	for _, a := range r.Of(format.Approve) {
-		vouchers[a] = r.byID[*a.Op.Target]
-	}
-	slices.SortFunc(r.Members, func(a, b *Member) int { return a.ID.Compare(b.ID) })
+	founders := r.addMembers(vouched)
 	for _, a := range r.Of(format.Remove) {
 		if a.Author == r.Paper.ID && a.Op.Takeover != nil {
 			r.takeovers = append(r.takeovers, a)
 		}
 		for _, c := range a.Op.Cuts {
 			if m := r.byID[c.Device]; m != nil && !m.Paper {
-				m.Removals, m.cuts = append(m.Removals, a), append(m.cuts, c)
+				m.addRemoval(a, c)
 			}
 		}
 	}
-	// The least fixed point: a ring of devices cannot vouch for itself.
-	for grew := true; grew; {
-		grew = false
-		for _, a := range r.Acts {
-			if m := vouchers[a]; m != nil && m.Voucher == nil && r.Counts(a) {
-				m.Voucher, grew = a, true
-			}
-		}
-	}
+	r.admit(founders)
 	r.applyKeeps()
-	return r
 }
 
-func (r *Roster) add(id *format.Identity, admission *format.Revision) *Member {
-	m := &Member{Identity: id, ID: id.ID(), Admission: admission}
-	if known := r.byID[m.ID]; known != nil {
+// addMembers lists every device, and returns those that need nobody to vouch for them.
+func (r *Roster) addMembers(vouched []*format.Identity) (founders []*Member) {
+	genesis := r.byKind[format.Genesis][0]
+	founders = []*Member{r.add(genesis.Op.Device, genesis), r.add(genesis.Op.Paper, genesis)}
+	r.Paper = founders[1]
+	r.Paper.Paper = true
+	for _, a := range r.byKind[format.Admit] {
+		r.add(a.Op.Device, a)
+	}
+	for _, id := range vouched {
+		founders = append(founders, r.add(id, genesis))
+	}
+	for _, m := range founders {
+		m.Voucher = genesis
+	}
+	slices.SortFunc(r.Members, func(a, b *Member) int { return a.ID.Compare(b.ID) })
+	return founders
+}
+
+func (r *Roster) add(identity *format.Identity, admission *format.Revision) *Member {
+	id, hashed := r.ids[identity]
+	if !hashed {
+		id = identity.ID()
+		r.ids[identity] = id
+	}
+	if known := r.byID[id]; known != nil {
 		return known
 	}
-	r.byID[m.ID], r.Members = m, append(r.Members, m)
+	m := &Member{Identity: identity, ID: id, Admission: admission}
+	r.byID[id], r.Members = m, append(r.Members, m)
 	return m
+}
+
+// admit fills in Voucher, outwards from the founders: a ring of devices cannot vouch for itself,
+// and each member gets its shortest chain.
+func (r *Roster) admit(admitted []*Member) {
+	signed := map[format.DeviceID][]*format.Revision{}
+	for _, a := range slices.Concat(r.byKind[format.Admit], r.byKind[format.Approve]) {
+		signed[a.Author] = append(signed[a.Author], a)
+	}
+	for i := 0; i < len(admitted); i++ {
+		for _, a := range signed[admitted[i].ID] {
+			if m := r.target(a); m != nil && m.Voucher == nil && r.Counts(a) {
+				m.Voucher, admitted = a, append(admitted, m)
+			}
+		}
+	}
+}
+
+// target returns the member that an admission or approval is for, or nil.
+func (r *Roster) target(a *format.Revision) *Member {
+	if a.Kind == format.Approve {
+		return r.byID[*a.Op.Target]
+	}
+	return r.byID[r.ids[a.Op.Device]]
 }
 
 // applyKeeps fills in Kept. A suspended device's cuts and keeps apply nothing, so
@@ -180,14 +241,7 @@ func (r *Roster) ByLinkKey(key format.PublicKey, claimed format.DeviceID) (found
 }
 
 // Of returns the acts of one kind, in a new slice.
-func (r *Roster) Of(kind format.Kind) (acts []*format.Revision) {
-	for _, a := range r.Acts {
-		if a.Kind == kind {
-			acts = append(acts, a)
-		}
-	}
-	return acts
-}
+func (r *Roster) Of(kind format.Kind) []*format.Revision { return slices.Clone(r.byKind[kind]) }
 
 // Counts reports whether an act's author is admitted and signed it before every
 // removal of that author.
@@ -240,13 +294,21 @@ func (r *Roster) Heads(kind format.Kind, pass func(*format.Revision) bool) []*fo
 // Chain returns the acts that show a stranger why m is a member, oldest first,
 // without the genesis.
 func (r *Roster) Chain(m *Member) []*format.Revision {
+	return r.ChainSince(m, func(*format.Revision) bool { return false })
+}
+
+// ChainSince is the end of Chain. It asks stop about each act, the latest first, and leaves
+// out one at which it stops, with all that lead to that one alone.
+func (r *Roster) ChainSince(m *Member, stop func(*format.Revision) bool) []*format.Revision {
 	var chain []*format.Revision
 	seen := map[*format.Revision]bool{}
 	var visit func(*Member)
 	visit = func(m *Member) {
 		for _, a := range []*format.Revision{m.Admission, m.Voucher} {
-			if a != nil && a.Kind != format.Genesis && !seen[a] {
-				seen[a] = true
+			if a == nil || a.Kind == format.Genesis || seen[a] {
+				continue
+			}
+			if seen[a] = true; !stop(a) {
 				visit(r.byID[a.Author])
 				chain = append(chain, a)
 			}

@@ -29,28 +29,32 @@ var (
 // authentic checks a revision against the keys in roster. It is the only gate
 // between the network and the store, apart from the question of who vouches.
 func (r *Replica) authentic(roster *membership.Roster, rev *format.Revision) error {
-	author := roster.Get(rev.Author)
+	return r.authenticAmong(signers{roster: roster}, rev)
+}
+
+func (r *Replica) authenticAmong(known signers, rev *format.Revision) error {
+	author := known.identity(rev.Author)
 	switch {
 	case author == nil:
 		return errUnknownAuthor
-	case !rev.SignedBy(author.Identity):
+	case !rev.SignedBy(author):
 		return errSignature
-	case rev.Version < roster.Paper.Admission.Version:
+	case rev.Version < known.roster.Paper.Admission.Version:
 		return errOldVersion
 	case rev.Kind == format.Genesis && rev.Hash != r.self.Vault:
 		return errForeign
 	case rev.Kind == format.Evidence && len(rev.Op.Fault.Receipts) > 0 && !rev.Op.Fault.Proved():
 		return errNoProof
 	case rev.Kind == format.Admit:
-		return r.welcomes(roster, rev.Author, rev.Op)
+		return r.welcomes(known, rev.Author, rev.Op)
 	}
 	return nil
 }
 
 // welcomes checks the newcomer of an admission.
-func (r *Replica) welcomes(roster *membership.Roster, sponsor format.DeviceID, op *format.Op) error {
+func (r *Replica) welcomes(known signers, sponsor format.DeviceID, op *format.Op) error {
 	d, consent := op.Device, op.Consent
-	if len(roster.Members) >= format.MaxMembers && sponsor != roster.Paper.ID {
+	if known.count() >= format.MaxMembers && sponsor != known.roster.Paper.ID {
 		return errCrowd
 	}
 	if !d.Author.Signed(format.ConsentHash(r.self.Vault.Hint(), d.ID(), consent.Token), consent.Sig) {
@@ -60,23 +64,20 @@ func (r *Replica) welcomes(roster *membership.Roster, sponsor format.DeviceID, o
 }
 
 // audit checks acts that come all at once from outside, in the order they were stored.
-func (r *Replica) audit(acts []*format.Revision) error {
+// Their signers are admitted among them, or vouched for.
+func (r *Replica) audit(acts []*format.Revision, vouched ...*format.Identity) error {
 	if len(acts) == 0 || acts[0].Kind != format.Genesis || acts[0].Hash != r.self.Vault || !acts[0].Whole() {
 		return errForeign
 	}
-	admissions := acts[:1:1]
-	roster := membership.Build(admissions)
+	known := signers{roster: membership.Build(acts[:1], vouched...)}
 	for _, rev := range acts {
 		if !rev.Kind.IsAct() {
 			return format.ErrMalformed
 		}
-		if err := r.authentic(roster, rev); err != nil {
+		if err := r.authenticAmong(known, rev); err != nil {
 			return err
 		}
-		if rev.Kind == format.Admit {
-			admissions = append(admissions, rev)
-			roster = membership.Build(admissions)
-		}
+		known.learn(rev)
 	}
 	return nil
 }
@@ -96,15 +97,21 @@ func (r *Replica) admissible(m *Mail, rev *format.Revision) error {
 
 // delivered is the part of admissible that holds for every version.
 func (r *Replica) delivered(m *Mail, rev *format.Revision) error {
-	if err := r.authentic(r.roster, rev); err != nil {
+	if err := r.authenticAmong(r.signers, rev); err != nil {
 		return err
 	}
 	// A removal that reached its sender in a dismissal is passed on as it came.
 	if !rev.Whole() && (rev.Kind != format.Remove || len(rev.Raw.Body) > 0 || !slices.Contains(m.acts, rev)) {
 		return errBody
 	}
-	if rev.Author != m.Sender.ID && !r.roster.Get(rev.Author).Paired() && !m.pinned(r.self.Vault) {
+	surelyPaired := r.roster.Get(rev.Author).Paired() && !r.rosterStale
+	if rev.Author != m.Sender.ID && !surelyPaired && !m.pinned(r.self.Vault) {
 		return errUnpinned
+	}
+	if rev.Author == m.Sender.ID {
+		if err := r.modest(rev); err != nil {
+			return err
+		}
 	}
 	if slices.ContainsFunc(rev.Parents, func(t format.Ref) bool { return t.Seq > r.graph.Top(t.Author)+maxJump }) {
 		return errFarAhead
@@ -133,7 +140,7 @@ func (r *Replica) takeActs(m *Mail) {
 		if offered {
 			r.storeCheckpoint(rev)
 		} else {
-			r.enactSoon(rev)
+			r.enactLater(rev)
 		}
 	}
 }

@@ -37,11 +37,16 @@ func (r *Replica) storeAct(rev *format.Revision) {
 	r.put(kv.Acts, posKey(a.pos), format.Encode(&entry{Signed: rev.Raw, Stored: a.stored}))
 }
 
-// enactSoon stores a checked act. Only a change of membership decides what else a letter
-// may hold, so other acts take effect together, at the next enact.
-func (r *Replica) enactSoon(rev *format.Revision) {
+// enactLater stores a checked act, which takes effect with others at the next enact.
+func (r *Replica) enactLater(rev *format.Revision) {
 	r.storeAct(rev)
-	if r.unenacted = append(r.unenacted, rev); rev.Kind.IsMembership() {
+	r.signers.learn(rev)
+	r.unenacted, r.rosterStale = append(r.unenacted, rev), r.rosterStale || rev.Kind.IsMembership()
+}
+
+// enactSoon is enactLater, but a change of membership takes effect at once: it decides which edits apply.
+func (r *Replica) enactSoon(rev *format.Revision) {
+	if r.enactLater(rev); r.rosterStale {
 		r.enact()
 	}
 }
@@ -78,16 +83,22 @@ func (r *Replica) enact(acts ...*format.Revision) {
 }
 
 func (r *Replica) buildRoster() {
+	r.loadIntroduction()
 	acts := make([]*format.Revision, 0, len(r.acts))
 	for _, a := range r.acts {
 		acts = append(acts, a.Revision)
 	}
-	r.roster = membership.Build(acts)
+	r.roster = r.rosterOf(acts)
+	r.signers, r.rosterStale = signers{roster: r.roster}, false
+}
+
+func (r *Replica) rosterOf(acts []*format.Revision) *membership.Roster {
+	return r.roster.Rebuild(acts, r.intro.vouched()...)
 }
 
 // rosterChanged drops all that was derived from the earlier roster.
 func (r *Replica) rosterChanged() {
-	r.records, r.writeKey = nil, nil
+	r.records, r.writeKey, r.given = nil, nil, nil
 	r.retryChecks()
 	r.out.Changed, r.chores = true, true
 	r.openGrants()

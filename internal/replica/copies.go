@@ -83,7 +83,7 @@ func (r *Replica) watchOwnChain() {
 	known := r.ownTips
 	r.ownTips = slices.Clone(tips)
 	for _, t := range tips {
-		if n := r.graph.Get(t.Hash); slices.Contains(known, t) || n == nil || n.Local {
+		if n := r.graph.Get(t.Hash); slices.Contains(known, t) || n != nil && n.Local {
 			continue
 		}
 		superseded := func(old format.Ref) bool { return r.graph.Under([]format.Ref{t}).Has(old) }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
@@ -13,18 +14,26 @@ const removed = membership.Removed
 // It holds the removals that concern it, without their new addresses, and what is
 // needed to check them.
 func (r *Replica) Dismissal(key format.PublicKey, removals []*format.Revision) []byte {
-	acts := r.roster.Chain(r.Self())
-	for _, a := range removals {
-		bare := *a
-		bare.Raw.Body = nil
-		acts = append(append(acts, r.roster.Chain(r.roster.Get(a.Author))...), &bare)
+	var acts []*format.Revision
+	room := UrgentLimit
+	add := func(m *membership.Member, limit int) {
+		chain, size := r.chainEnd(m, func(a *format.Revision) bool { return slices.Contains(acts, a) }, limit)
+		acts, room = append(acts, chain...), room-size
 	}
-	seen := map[format.Hash]bool{}
-	acts = slices.DeleteFunc(acts, func(a *format.Revision) bool {
-		defer func() { seen[a.Hash] = true }()
-		return seen[a.Hash]
-	})
-	return r.Seal(r.Enclose(&format.Letter{Purpose: format.Dismissal}, Page(acts, ActSize, UrgentLimit), nil), key)
+	add(r.Self(), room/2)
+	for _, a := range removals {
+		if room < 0 {
+			break
+		}
+		if slices.ContainsFunc(acts, func(o *format.Revision) bool { return o.Hash == a.Hash }) {
+			continue
+		}
+		bare := *a
+		bare.Raw.Body, room = nil, room-ActSize(a)
+		add(r.roster.Get(a.Author), room)
+		acts = append(acts, &bare)
+	}
+	return r.Seal(r.Enclose(&format.Letter{Purpose: format.Dismissal}, acts, nil), key)
 }
 
 // takeDismissal reads a dismissal from a peer. Its removals lack their bodies, so
@@ -121,6 +130,11 @@ func (r *Replica) Dismissed() (members []*membership.Member) {
 		if slices.ContainsFunc(m.Removals, lately) {
 			members = append(members, m)
 		}
+	}
+	if len(members) > format.MaxPaired { // No more fit in a mailbox, so the latest go first.
+		removedAt := func(m *membership.Member) uint64 { return r.acts[m.Removals[0].Hash].pos }
+		slices.SortStableFunc(members, func(a, b *membership.Member) int { return cmp.Compare(removedAt(b), removedAt(a)) })
+		members = members[:format.MaxPaired]
 	}
 	return members
 }

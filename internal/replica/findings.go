@@ -89,10 +89,12 @@ func (r *Replica) finding(id string) *Finding {
 }
 
 func (r *Replica) about(kind Kind, device format.DeviceID) *Finding {
-	if len(r.findings) == 0 {
-		return nil
+	for _, f := range r.findings {
+		if f.Kind == kind && len(f.Devices) == 1 && f.Devices[0] == device && f.Server == "" && f.Detail == "" {
+			return f
+		}
 	}
-	return r.finding((&Finding{Kind: kind, Devices: []format.DeviceID{device}}).id())
+	return nil
 }
 
 func (r *Replica) Raised(kind Kind, device format.DeviceID) bool {

@@ -16,7 +16,7 @@ func (r *Replica) lastRoster() *membership.Roster {
 		return r.roster
 	}
 	before := func(pos uint64) *membership.Roster {
-		return membership.Build(slices.DeleteFunc(slices.Clone(r.roster.Acts), func(a *format.Revision) bool { return r.acts[a.Hash].pos >= pos }))
+		return r.rosterOf(slices.DeleteFunc(slices.Clone(r.roster.Acts), func(a *format.Revision) bool { return r.acts[a.Hash].pos >= pos }))
 	}
 	var against []*act
 	for _, a := range r.roster.Against(r.Self()) {
@@ -108,8 +108,7 @@ func (r *Replica) writeKeeps(cuts []format.Cut, late bool) {
 		for _, cut := range some {
 			op.After = append(op.After, r.roster.Against(r.roster.Get(cut.Device))[0].Hash)
 		}
-		_, err := r.write(r.asSelf(), format.Header{Kind: format.Keep, Op: op}, nil)
-		r.fail(err)
+		r.writeIfAllowed(format.Keep, op) // If not, the edits stay held, and the owner can accept them.
 	}
 }
 

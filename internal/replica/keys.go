@@ -47,8 +47,7 @@ func (r *Replica) openGrants() {
 	}
 }
 
-// openGrantsOf adds the keys granted to a member. A key proves itself by its ID. One
-// that its grant does not list is left out, or nobody would know who else has it.
+// openGrantsOf adds the keys granted to a member.
 func (r *Replica) openGrantsOf(id format.DeviceID, author *crypt.Author) {
 	unknown := func(id format.KeyID) bool { _, ok := r.keys[id]; return !ok }
 	for _, a := range r.roster.Of(format.Keys) {
@@ -57,13 +56,10 @@ func (r *Replica) openGrantsOf(id format.DeviceID, author *crypt.Author) {
 				continue
 			}
 			keys, _ := author.Open(r.contentContext("grant", id), g.Sealed)
-			for key := range slices.Chunk(keys, len(crypt.Secret{})) {
-				if len(key) == len(crypt.Secret{}) && slices.Contains(g.IDs, crypt.Secret(key).ID()) {
-					r.keys[crypt.Secret(key).ID()] = crypt.Secret(key)
-				}
-			}
+			r.addKeys(keys, g.IDs)
 		}
 	}
+	r.openEarlier()
 }
 
 // shareKeys grants every paired member the content keys that it lacks. With forWriting
@@ -73,6 +69,7 @@ func (r *Replica) shareKeys(forWriting bool) error {
 		member format.DeviceID
 		key    format.KeyID
 	}
+	r.openEarlier()
 	granted, recent, exposed := map[holding]bool{}, map[format.KeyID]bool{}, map[format.KeyID]bool{}
 	removals := uint64(len(r.roster.Of(format.Remove)))
 	for _, a := range r.roster.Of(format.Keys) {
@@ -80,6 +77,10 @@ func (r *Replica) shareKeys(forWriting bool) error {
 		// A removal may arrive ahead of the grant that gave its target an older key.
 		if a.Op.Fresh != nil && trusted && a.Op.Generation >= removals {
 			recent[*a.Op.Fresh] = true
+		}
+		// Whoever has the key that seals these has them too.
+		for _, id := range earlierIDs(a) {
+			exposed[id] = true
 		}
 		for _, g := range a.Op.Grants {
 			for _, id := range g.IDs {
@@ -89,14 +90,14 @@ func (r *Replica) shareKeys(forWriting bool) error {
 			}
 		}
 	}
-	ids := sortedKeyIDs(r.keys)
+	ids := r.outerKeys()
 	i := slices.IndexFunc(ids, func(id format.KeyID) bool { return recent[id] && !exposed[id] })
 	op := new(format.Op)
 	if i < 0 && forWriting {
 		key := crypt.NewSecret(r.cfg.Rand)
 		r.keys[key.ID()] = key
-		i, ids = len(ids), append(ids, key.ID())
-		op.Fresh, op.Generation = new(key.ID()), removals
+		op.Fresh, op.Generation, op.Earlier = new(key.ID()), removals, r.sealEarlier(key, ids)
+		i, ids = 0, []format.KeyID{key.ID()}
 	}
 	for _, m := range r.roster.Members {
 		g := format.Grant{To: m.ID}
@@ -135,10 +136,7 @@ func sortedKeyIDs(keys crypt.Keyring) []format.KeyID {
 
 // granted reports whether a device has been given the key of some encrypted content.
 func (r *Replica) granted(to format.DeviceID, content []byte) bool {
-	gives := func(g format.Grant) bool { return g.To == to && slices.Contains(g.IDs, format.KeyID(content)) }
-	return len(content) >= len(format.KeyID{}) && slices.ContainsFunc(r.roster.Acts, func(a *format.Revision) bool {
-		return a.Kind == format.Keys && slices.ContainsFunc(a.Op.Grants, gives)
-	})
+	return len(content) >= len(format.KeyID{}) && r.keysGiven(to)[format.KeyID(content)]
 }
 
 // expectsKey reports whether a peer has yet to pass on the key of some content.

@@ -22,6 +22,10 @@ const (
 	InlineLimit = 16 << 10
 	// UrgentLimit bounds the removals that do.
 	UrgentLimit = 32 << 10
+	// welcomeLimit bounds the changes of membership that a welcome gives in full.
+	welcomeLimit = 32 << 10
+	// chainLimit bounds the admissions by which a letter introduces its sender. A mailbox slot must hold them.
+	chainLimit = 48 << 10
 	// PartOverhead covers an envelope, at the most readers.
 	PartOverhead = 4 << 10
 )

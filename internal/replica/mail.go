@@ -128,6 +128,7 @@ func (r *Replica) Vet(m *Mail, strangers bool) bool {
 	case !m.Sender.Paired() || m.Sender.Paper:
 		m.refuse(errUnpaired)
 		r.contest(m)
+	case r.peer(m.Sender.ID) == nil: // The welcome did not name it, and its removal may be yet to come.
 	case m.Stated != nil && m.Stated.Device != m.Sender.ID:
 		m.refuse(errImpostor)
 	default:
@@ -159,14 +160,18 @@ func (r *Replica) Take(m *Mail) *Peer {
 	}
 	r.noteLater(p, m.later)
 	r.noteRelease(p, m)
+	if m.Stated != nil && m.Stated != p.Stated {
+		r.completeAfter(p.Stated, m.Stated) // A request is answered from the statement that came with it.
+	}
 	r.takeGossip(m)
 	r.takeRevisions(m)
 	r.review()
 	r.takeChunks(m)
 	r.review()
+	r.endIntroduction()
 	r.chores = r.chores || r.state.Joining != nil
 	r.noteVersions()
-	return p
+	return r.peer(p.ID)
 }
 
 func (r *Replica) takeGossip(m *Mail) {
@@ -204,16 +209,18 @@ func (r *Replica) Seal(letter *format.Letter, readers ...format.PublicKey) []byt
 // that they would lead to, without storing anything.
 func (r *Replica) trial(m *Mail, pass func(*format.Revision) bool) ([]*format.Revision, *membership.Roster) {
 	var acts []*format.Revision
-	roster := r.roster
+	known, seen := signers{roster: r.roster}, map[format.Hash]bool{}
 	for _, rev := range m.acts[:min(len(m.acts), maxTrial)] {
-		if r.acts[rev.Hash] != nil || slices.ContainsFunc(acts, func(o *format.Revision) bool { return o.Hash == rev.Hash }) ||
-			!rev.Kind.IsMembership() || !pass(rev) || r.authentic(roster, rev) != nil {
+		if r.acts[rev.Hash] != nil || seen[rev.Hash] || !rev.Kind.IsMembership() || !pass(rev) || r.authenticAmong(known, rev) != nil {
 			continue
 		}
-		acts = append(acts, rev)
-		roster = membership.Build(append(slices.Clone(roster.Acts), rev))
+		known.learn(rev)
+		acts, seen[rev.Hash] = append(acts, rev), true
 	}
-	return acts, roster
+	if acts == nil {
+		return nil, r.roster
+	}
+	return acts, r.rosterOf(slices.Concat(r.roster.Acts, acts))
 }
 
 // maxTrial bounds the work that a stranger's letter can cause.

@@ -51,7 +51,7 @@ func (r *Replica) admit(w writer, device *format.Identity, consent *format.Conse
 }
 
 func (r *Replica) signAdmission(w writer, op *format.Op) error {
-	if err := errors.Join(op.Device.Validate(), r.welcomes(r.roster, w.id, op)); err != nil {
+	if err := errors.Join(op.Device.Validate(), r.welcomes(r.signers, w.id, op)); err != nil {
 		return err
 	}
 	_, err := r.write(w, format.Header{Kind: format.Admit, Op: op}, nil)
@@ -107,7 +107,7 @@ func (r *Replica) remove(w writer, takeover []format.Hash, ids ...format.DeviceI
 // However many acts a thief signs, its removal must fit in a revision.
 const (
 	maxCutKeeps = 64
-	maxCutActs  = format.MaxCutActs - maxCutKeeps
+	maxCutActs  = format.MaxCutActs - format.MaxMembers - maxCutKeeps
 )
 
 func hashesOf(acts []*format.Revision) (hashes []format.Hash) {
@@ -117,13 +117,13 @@ func hashesOf(acts []*format.Revision) (hashes []format.Hash) {
 	return hashes
 }
 
-// actsBy lists at most limit of a device's acts: those that a paired device depends
-// on, and then the oldest.
+// actsBy lists a device's acts: each admission that some device's edits or standing depend on,
+// and then the oldest, up to limit.
 func (r *Replica) actsBy(id format.DeviceID, limit int, pass func(*act) bool) []format.Hash {
 	var needed, others []*act
 	vouchers := map[*format.Revision]bool{}
 	for _, m := range r.roster.Members {
-		vouchers[m.Voucher] = vouchers[m.Voucher] || m.Paired()
+		vouchers[m.Voucher] = vouchers[m.Voucher] || m.Paired() || r.graph.Top(m.ID) > 0
 	}
 	for _, rev := range r.roster.Acts {
 		switch a := r.acts[rev.Hash]; {
@@ -135,5 +135,5 @@ func (r *Replica) actsBy(id format.DeviceID, limit int, pass func(*act) bool) []
 		}
 	}
 	acts := append(inSendingOrder(needed), inSendingOrder(others)...)
-	return hashesOf(revisionsOf(acts[:min(len(acts), limit)]))
+	return hashesOf(revisionsOf(acts[:min(len(acts), max(limit, len(needed)))]))
 }

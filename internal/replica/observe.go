@@ -22,6 +22,7 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 		m.refuse(errStatement)
 		return
 	}
+	p.incomplete = !r.completeAfter(p.Stated, s)
 	frontier := s.Frontier()
 	r.traceExchange(p, s.Counter, frontier)
 	moved := !slices.Equal(frontier, p.Frontier) || s.Roster != p.Stated.Roster || s.Restored != p.Stated.Restored ||
@@ -30,7 +31,7 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 		p.News, p.NewsAt = s.Counter, r.wall
 	}
 	if r.regressed(p.Frontier, frontier) {
-		p.Twin, p.TwinAt = p.Frontier, r.wall
+		p.Twin, p.TwinAt = p.Stated.Statement.Frontier(), r.wall
 	}
 	r.rememberBranch(p)
 	p.Stated, p.Frontier, p.Statement, p.Arrived = s, frontier, s.Raw, r.wall
@@ -45,7 +46,7 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 		r.hearOfSelf(p, row)
 	}
 	known := p.apart && !moved
-	if p.apart = !r.graph.HoldsAll(frontier) && r.graph.Lead(frontier) > 0; p.apart {
+	if p.apart = !r.graph.HoldsAll(frontier) && r.graph.Lead(r.atMost(p)) > 0; p.apart {
 		p.Diverged, p.DivergedAt = s.Counter, r.counter+1
 		// Two devices that cannot merge yet must not answer each other's word of it for ever.
 		if r.restate = true; !known {
@@ -77,7 +78,11 @@ func (r *Replica) hearOfSelf(p *Peer, row *format.Row) {
 	}
 	notOurs := func(s Issued) bool { return s.Counter == row.Echo && s.Time != row.EchoTime }
 	if row.Echo > r.counter || slices.ContainsFunc(r.state.Issued, notOurs) {
-		r.metCounter(row.Echo)
+		// A stamp is short, so a peer gets one guess. An honest one is never wrong.
+		p.falseEcho = p.falseEcho || row.EchoStamp != r.stamp(row.Echo, row.EchoTime)
+		if !p.falseEcho {
+			r.metCounter(row.Echo)
+		}
 		return
 	}
 	if r.echoed(p, row.Echo, row.EchoTime) && r.Since(p.Heard) < time.Minute {

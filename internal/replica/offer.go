@@ -29,35 +29,6 @@ func (r *Replica) PeerTips() (tips []format.Ref) {
 	return tips
 }
 
-// UrgentActs returns what some readers must learn before all else: who this device
-// is, and who has been removed.
-func (r *Replica) UrgentActs(readers []*Peer) []*format.Revision {
-	var acts []*format.Revision
-	add := func(more ...*format.Revision) {
-		for _, a := range more {
-			if !slices.Contains(acts, a) {
-				acts = append(acts, a)
-			}
-		}
-	}
-	unconfirmed := func(a *format.Revision) bool {
-		return slices.ContainsFunc(readers, func(p *Peer) bool { return p.Stranger || !r.Confirmed(p, a) })
-	}
-	if slices.ContainsFunc(readers, func(p *Peer) bool { return p.Stranger || p.Stated.Row(r.id) == nil }) {
-		add(r.roster.Chain(r.Self())...)
-	}
-	own := len(acts)
-	for _, a := range r.roster.Acts {
-		if a.Kind != format.Remove || !unconfirmed(a) {
-			continue
-		}
-		// A reader must know the signer to check a removal, and the target to apply it.
-		add(slices.DeleteFunc(r.roster.Chain(r.roster.Get(a.Author)), func(a *format.Revision) bool { return !unconfirmed(a) })...)
-		add(a)
-	}
-	return acts[:own+len(Within(acts[own:], ActSize, UrgentLimit))]
-}
-
 // actsFor returns the acts and checkpoints that a peer may lack and cannot, or
 // should not, wait to receive in the order of history.
 func (r *Replica) actsFor(p *Peer) []*act {
@@ -114,7 +85,7 @@ func (r *Replica) RevisionsForCopyOf(p *Peer) []*history.Node {
 	if p.Twin == nil || r.Since(p.TwinAt) > wire.Retention {
 		return nil
 	}
-	return r.graph.Lacking(p.Twin, history.Likely)
+	return r.graph.Lacking(slices.Concat(p.Twin, format.TipsOf(p.Stated.Implied)), history.Likely)
 }
 
 // ActsFor returns the acts and checkpoints that some peers may lack and cannot, or should not, wait to

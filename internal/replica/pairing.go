@@ -14,16 +14,26 @@ type welcome struct {
 	_        struct{}        `cbor:",toarray"`
 	Acts     []format.Signed // the genesis first
 	Frontier []format.Ref
+	// Intro stands in for the changes of membership that are left out of Acts, if any are.
+	Intro *introduction
 }
 
 func welcomeContext(device format.DeviceID) format.Hash { return format.Sum("welcome", device[:]) }
 
 // Welcome returns the message that starts an admitted device, sealed to its keys.
 func (r *Replica) Welcome(id format.DeviceID) ([]byte, error) {
+	w := welcome{Frontier: r.briefFrontier()}
 	var acts []*act
 	for _, a := range r.acts {
 		if a.Kind.IsMembership() && r.holdsAct(a.Hash) {
 			acts = append(acts, a)
+		}
+	}
+	short := len(Within(revisionsOf(acts), ActSize, welcomeLimit)) < len(acts)
+	if short {
+		acts = []*act{r.acts[r.self.Vault], r.acts[r.roster.Get(id).Admission.Hash]}
+		if _, removal := r.Rendezvous(); removal != nil {
+			acts = append(acts, r.acts[removal.Hash])
 		}
 	}
 	if named, lists := r.ServerLists(1); lists != nil {
@@ -34,14 +44,16 @@ func (r *Replica) Welcome(id format.DeviceID) ([]byte, error) {
 			}
 		}
 	}
+	if short {
+		w.Intro = r.introduction(acts)
+	}
 	slices.SortFunc(acts, byArrival)
-	w := welcome{Frontier: r.graph.Frontier()}
 	for _, a := range acts {
 		w.Acts = append(w.Acts, a.Raw)
 	}
 	data := format.Encode(&w)
 	if len(data) > wire.MaxData-PartOverhead {
-		return nil, errors.New("the vault has had too many devices to pair another")
+		return nil, errors.New("the server list and the last removal are too large to pair a device: set a shorter list")
 	}
 	return r.cfg.Seal(r.roster.Get(id).Identity, welcomeContext(id), data)
 }
@@ -70,8 +82,12 @@ func (r *Replica) Join(d *crypt.Device, wrapped crypt.Wrapped, hint format.Vault
 	if err != nil {
 		return err
 	}
+	if !w.Intro.valid() {
+		return errWelcome
+	}
 	r.self.Vault, r.link, r.state.Joining = genesis.Hash, d.Link, w.Frontier
-	if err := r.audit(append([]*format.Revision{genesis}, acts...)); err != nil {
+	r.setIntroduction(w.Intro)
+	if err := r.audit(append([]*format.Revision{genesis}, acts...), r.intro.vouched()...); err != nil {
 		return err
 	}
 	if genesis.Hash.Hint() != hint || slices.ContainsFunc(acts, func(rev *format.Revision) bool { return !rev.Whole() }) {
@@ -93,6 +109,9 @@ func (r *Replica) Join(d *crypt.Device, wrapped crypt.Wrapped, hint format.Vault
 func (r *Replica) arrived() bool {
 	level := func(p *Peer) bool {
 		return p.Echoed != 0 && !p.Stated.Restored && len(p.Frontier) > 0 && r.graph.HoldsAll(p.Frontier)
+	}
+	if r.intro != nil {
+		return false
 	}
 	if r.graph.HoldsAll(r.state.Joining) {
 		return true

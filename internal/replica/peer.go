@@ -30,9 +30,11 @@ type Peer struct {
 	// confessed holds its own tips from an earlier statement that showed a second branch, until that is reported.
 	confessed []format.Ref
 
-	standing standing
-	apart    bool // its last statement diverged from this device's history
-	refills  bool // it had heard from this restored device before a copy overtook it
+	standing   standing
+	apart      bool // its last statement diverged from this device's history
+	refills    bool // it had heard from this restored device before a copy overtook it
+	incomplete bool // its statement leaves out rows that cannot be filled in yet
+	falseEcho  bool // it has echoed a statement that this device's key never made
 }
 
 // Asker stands for whoever made a statement, which may be one of several copies of a peer.
@@ -47,7 +49,7 @@ func (r *Replica) Peers() []*Peer { return r.peers }
 func (r *Replica) listPeers() {
 	var peers, admitted []*Peer
 	for _, m := range r.roster.Members {
-		if !m.Paired() || m.Paper || m.ID == r.id {
+		if !m.Paired() || m.Paper || m.ID == r.id || !r.heeds(m) {
 			continue
 		}
 		p := r.peer(m.ID)
@@ -57,7 +59,9 @@ func (r *Replica) listPeers() {
 				admitted = append(admitted, p)
 			}
 		}
-		p.Member = m
+		if p.Member = m; p.incomplete && r.Complete(p.Stated) {
+			p.Frontier, p.standing, p.incomplete = p.Stated.Frontier(), standing{}, false
+		}
 		peers = append(peers, p)
 	}
 	r.peers = peers
@@ -75,7 +79,7 @@ func (r *Replica) newPeer(id format.DeviceID) *Peer {
 		}
 	}
 	if s, err := format.ParseStatement(r.self.Vault, p.Statement); err == nil {
-		p.Stated, p.Frontier = s, s.Frontier()
+		p.Stated, p.Frontier, p.incomplete = s, s.Frontier(), len(s.Retired) > 0
 	}
 	return p
 }

@@ -100,6 +100,10 @@ type Replica struct {
 	unenacted   []*format.Revision
 	orphans     []orphan
 	roster      *membership.Roster
+	signers     signers                                   // the roster's, and those that unenacted admits
+	given       map[format.DeviceID]map[format.KeyID]bool // answers of keysGiven
+	rosterStale bool                                      // unenacted changes the membership
+	intro       *introduction                             // nil unless the device is joining from a short welcome
 	peers       []*Peer
 	hints       []format.Ref
 	findings    []*Finding
@@ -122,12 +126,13 @@ type Replica struct {
 
 // unlocked is what only the passphrase releases.
 type unlocked struct {
-	author     *crypt.Author
-	keys       crypt.Keyring
-	writeKey   *format.KeyID
-	records    *records.State // nil until needed
-	saving     []byte         // the plaintext of the edit being saved
-	unreadable int            // edits of paired devices whose key has not arrived
+	author      *crypt.Author
+	keys        crypt.Keyring
+	writeKey    *format.KeyID
+	sealedUnder map[format.Hash][]format.KeyID // the keys that were found in each act's Earlier
+	records     *records.State                 // nil until needed
+	saving      []byte                         // the plaintext of the edit being saved
+	unreadable  int                            // edits of paired devices whose key has not arrived
 }
 
 // New returns an empty replica. Call Load, LoadBackup, Create or Join before anything else.

@@ -115,8 +115,10 @@ func (r *Replica) Convict(server wire.Server, receipts ...wire.Receipt) {
 		r.reportFault(fault)
 		return
 	}
-	_, err := r.write(r.asSelf(), format.Header{Kind: format.Evidence, Op: &format.Op{Fault: fault}}, nil)
-	r.fail(err)
+	if !r.writeIfAllowed(format.Evidence, &format.Op{Fault: fault}) {
+		r.reportFault(fault)
+		r.Distrust(server)
+	}
 }
 
 // reportFault raises the finding for evidence. The address comes from the server

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"time"
 
 	"keystead.example/keystead/internal/format"
@@ -40,7 +41,8 @@ func (r *Replica) Statement() *format.SignedStatement {
 // Draft returns what a statement would say now.
 func (r *Replica) Draft() format.Statement {
 	s := format.Statement{
-		Device: r.id, Counter: r.counter, Time: r.wall, Restored: r.state.Restored != 0, Reach: r.Reach,
+		Device: r.id, Counter: r.counter, Time: r.wall, Stamp: r.stamp(r.counter, r.wall),
+		Restored: r.state.Restored != 0, Reach: r.Reach,
 		Acts: uint32(len(r.acts)), Roster: r.roster.Digest,
 		Bases: digestsOf(r.bases()), Uses: digestsOf(r.active), Holes: r.holes.digest, Reads: format.Version,
 	}
@@ -51,14 +53,23 @@ func (r *Replica) Draft() format.Statement {
 			row.Tips = append(row.Tips, format.Tip{Seq: t.Seq, Hash: t.Hash})
 		}
 		if p := r.peer(m.ID); p != nil {
-			row.Echo, row.EchoTime, row.Diverged = p.Stated.Counter, p.Stated.Time, p.Diverged
+			row.Echo, row.EchoTime, row.EchoStamp = p.Stated.Counter, p.Stated.Time, p.Stated.Stamp
+			row.Diverged = p.Diverged
 		} else if row.Tips == nil && (!m.Paper || row.Gap == 0) {
 			// The paper key writes no edits, so its row is always free to carry baseGap.
 			continue
 		}
 		s.Rows = append(s.Rows, row)
 	}
+	r.leaveOutRetired(&s)
 	return s
+}
+
+// stamp authenticates a statement's counter and time to this device alone. A peer echoes all three, so
+// an echo of a statement that the device has forgotten still proves that its own key made it.
+func (r *Replica) stamp(counter uint64, signed int64) uint32 {
+	mac := r.link.Seed.Derive("stamp", format.Encode([]any{counter, signed}))
+	return binary.BigEndian.Uint32(mac[:])
 }
 
 // Outdate makes the next statement a new one, with a fresh counter, time and echoes.

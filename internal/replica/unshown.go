@@ -40,19 +40,15 @@ func (r *Replica) Unread() Unread {
 
 // lacksExpectedKey reports whether a peer has a content key that this device lacks. It spares reading bodies.
 func (r *Replica) lacksExpectedKey() bool {
-	own, theirs := map[format.KeyID]bool{}, []format.KeyID{}
-	for _, a := range r.roster.Of(format.Keys) {
-		for _, g := range a.Op.Grants {
-			for _, id := range g.IDs {
-				if g.To == r.id {
-					own[id] = true
-				} else if r.peer(g.To) != nil {
-					theirs = append(theirs, id)
-				}
+	own := r.keysGiven(r.id)
+	for _, p := range r.peers {
+		for id := range r.keysGiven(p.ID) {
+			if !own[id] {
+				return true
 			}
 		}
 	}
-	return slices.ContainsFunc(theirs, func(id format.KeyID) bool { return !own[id] })
+	return false
 }
 
 // held counts the held values, or while they cannot be counted, the edits that may have some.

@@ -38,6 +38,9 @@ func (r *Replica) write(w writer, h format.Header, body []byte) (*format.Revisio
 			})
 		}
 	}
+	if h.Kind != format.Checkpoint {
+		h.Parents = r.withoutRetired(h.Parents)
+	}
 	sign := w.link.Sign
 	if !h.ByLinkKey() {
 		sign = w.author.Sign
@@ -46,6 +49,9 @@ func (r *Replica) write(w writer, h format.Header, body []byte) (*format.Revisio
 	// What no peer would accept must not enter this device's chain.
 	if _, err := format.ParseRevision(r.self.Vault, rev.Raw); err != nil {
 		return nil, err
+	}
+	if !r.maySign(rev) {
+		return nil, errAllowance
 	}
 	return rev, r.attach(rev, true)
 }

@@ -60,15 +60,16 @@ func TestFalseStatementsCostNoEdit(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	alarms := 0
+	lied := 0
 	for seed := range uint64(20) {
 		r := Run(t.Context(), TraitorScript(seed, lies), seed, nil)
-		if alarms += r.Stats["findings: restored"]; r.Failure != nil {
+		lied += r.Stats["lies by members: echo"] + r.Stats["lies by members: future"]
+		if r.Failure != nil {
 			t.Errorf("%v\nreplay: keystead-lab sim --traitor statements --seed %d", r.Failure, seed)
 		}
 	}
-	if alarms == 0 {
-		t.Error("no lie was ever believed")
+	if lied == 0 {
+		t.Error("no lie was told that could raise an alarm")
 	}
 }
 

@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/membership"
+)
+
+// A removal lists the tips of the device that it removes, and descends from them. So whoever holds the
+// removal holds those too, and need not say so for ever: in statements, in parents or in a welcome. The
+// tips that a statement gives lead to removals, whose cuts give more tips, which lead to earlier removals.
+
+// retired returns the removed devices whose tips here are those that their removal lists. It leaves out those
+// of the latest removals, so that a reader which has missed only one removal still has all that it needs.
+func (r *Replica) retired() map[format.DeviceID]bool {
+	superseded := map[format.Hash]bool{}
+	for _, a := range r.roster.Of(format.Remove) {
+		for _, h := range a.Op.After {
+			superseded[h] = true
+		}
+	}
+	if len(superseded) == 0 {
+		return nil
+	}
+	retired := map[format.DeviceID]bool{}
+	for _, m := range r.roster.Members {
+		if m.Standing() != removed || m.ID == r.id {
+			continue
+		}
+		removal, tips := m.Removals[0], r.graph.Tips(m.ID)
+		if superseded[removal.Hash] && len(tips) > 0 && slices.Equal(tips, m.Cut().Tips) && r.graph.Holds(removal.Ref()) {
+			retired[m.ID] = true
+		}
+	}
+	return retired
+}
+
+// briefFrontier returns the frontier without the tips that the rest imply.
+func (r *Replica) briefFrontier() []format.Ref { return r.withoutRetired(r.graph.Frontier()) }
+
+func (r *Replica) withoutRetired(tips []format.Ref) []format.Ref {
+	if !slices.ContainsFunc(tips, func(t format.Ref) bool { return !r.roster.Get(t.Author).Paired() }) {
+		return tips
+	}
+	retired := r.retired()
+	return slices.DeleteFunc(tips, func(t format.Ref) bool { return retired[t.Author] })
+}
+
+// leaveOutRetired shortens a statement of this device's.
+func (r *Replica) leaveOutRetired(s *format.Statement) {
+	retired := r.retired()
+	if len(retired) == 0 {
+		return
+	}
+	var left []format.Row
+	s.Rows = slices.DeleteFunc(s.Rows, func(row format.Row) bool {
+		if !retired[row.Device] || row.Gap != 0 || row.Hole != 0 {
+			return false
+		}
+		left = append(left, row)
+		return true
+	})
+	if left == nil {
+		return
+	}
+	s.Retired = digestOfRows(left)
+	// A thief's cut may list tips that nobody has. An empty row says that this device is one of those.
+	for _, row := range r.impliedBy(s.Rows) {
+		if !retired[row.Device] {
+			s.Rows = append(s.Rows, format.Row{Device: row.Device})
+		}
+	}
+	slices.SortFunc(s.Rows, byDevice)
+}
+
+func byDevice(a, b format.Row) int { return a.Device.Compare(b.Device) }
+
+func digestOfRows(rows []format.Row) []byte {
+	digest := format.Sum("retired", format.Encode(format.TipsOf(rows))).Short()
+	return digest[:]
+}
+
+// impliedBy returns the rows that follow from some others by the stored removals, going by numbers alone.
+func (r *Replica) impliedBy(given []format.Row) (implied []format.Row) {
+	hasRow := make(map[format.DeviceID]bool, len(given))
+	for _, row := range given {
+		hasRow[row.Device] = true
+	}
+	removedBy := map[format.DeviceID][]*membership.Member{}
+	for _, m := range r.roster.Members {
+		if m.Standing() == removed && !hasRow[m.ID] && len(m.Cut().Tips) > 0 {
+			removedBy[m.Removals[0].Author] = append(removedBy[m.Removals[0].Author], m)
+		}
+	}
+	for todo := slices.Clone(given); len(todo) > 0; todo = todo[1:] {
+		top := history.TopOf(format.TipsOf(todo[:1]), todo[0].Device)
+		for _, m := range removedBy[todo[0].Device] {
+			if m.Removals[0].Seq > top {
+				continue
+			}
+			row := format.Row{Device: m.ID}
+			for _, t := range m.Cut().Tips {
+				row.Tips = append(row.Tips, format.Tip{Seq: t.Seq, Hash: t.Hash})
+			}
+			implied, todo = append(implied, row), append(todo, row)
+		}
+	}
+	slices.SortFunc(implied, byDevice)
+	return implied
+}
+
+// Complete fills in the rows that a statement leaves out, and reports whether it could. It cannot
+// while this device lacks some of the removals, and then leaves the statement as it is.
+func (r *Replica) Complete(s *format.SignedStatement) bool {
+	if len(s.Retired) == 0 {
+		return true
+	}
+	implied := r.impliedBy(s.Rows)
+	if !bytes.Equal(digestOfRows(implied), s.Retired) {
+		return false
+	}
+	s.Implied = implied
+	return true
+}
+
+// completeAfter is Complete for a peer's next statement. Failing that, what the last one said of removed
+// devices stands for now.
+func (r *Replica) completeAfter(last, s *format.SignedStatement) bool {
+	if r.Complete(s) {
+		return true
+	}
+	s.Implied = slices.DeleteFunc(slices.Concat(last.Rows, last.Implied), func(row format.Row) bool {
+		return last.Restored || len(row.Tips) == 0 || row.Device == r.id || s.Statement.Row(row.Device) != nil
+	})
+	slices.SortFunc(s.Implied, byDevice)
+	return false
+}
+
+// atMost returns a peer's frontier, taking it to hold all of each author whose row may be left out.
+func (r *Replica) atMost(p *Peer) []format.Ref {
+	if !p.incomplete {
+		return p.Frontier
+	}
+	given := func(t format.Ref) bool { return p.Stated.Statement.Row(t.Author) != nil }
+	return append(slices.DeleteFunc(r.graph.Frontier(), given), p.Stated.Statement.Frontier()...)
+}

@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/membership"
+)
+
+// UrgentActs returns what some readers must learn before all else: who this device
+// is, and who has been removed.
+func (r *Replica) UrgentActs(readers []*Peer) []*format.Revision {
+	chosen := map[*format.Revision]bool{}
+	known := func(a *format.Revision) bool {
+		return chosen[a] || !slices.ContainsFunc(readers, func(p *Peer) bool { return p.Stranger || !r.Confirmed(p, a) })
+	}
+	var acts []*act
+	choose := func(more []*format.Revision) {
+		for _, a := range more {
+			acts, chosen[a] = append(acts, r.acts[a.Hash]), true
+		}
+	}
+	if slices.ContainsFunc(readers, func(p *Peer) bool { return p.Stranger || p.Stated.Row(r.id) == nil }) {
+		chain, _ := r.chainEnd(r.Self(), known, chainLimit)
+		choose(chain)
+	}
+	room := UrgentLimit
+	for _, a := range r.latestFirst(slices.DeleteFunc(r.roster.Of(format.Remove), known)) {
+		// A reader must know the signer to check a removal.
+		chain, size := r.chainEnd(r.roster.Get(a.Author), known, room-ActSize(a))
+		if room -= size + ActSize(a); room < 0 {
+			break
+		}
+		choose(append(chain, a))
+	}
+	if r.intro != nil {
+		return revisionsOf(acts) // Their positions are not in order yet.
+	}
+	return revisionsOf(inSendingOrder(acts))
+}
+
+// latestFirst sorts acts by arrival, the latest first. Those of paired signers go before the rest, so
+// that a thief's flood does not crowd them out.
+func (r *Replica) latestFirst(acts []*format.Revision) []*format.Revision {
+	standing := func(a *format.Revision) membership.Standing { return r.roster.Get(a.Author).Standing() }
+	slices.SortFunc(acts, func(a, b *format.Revision) int {
+		return cmp.Or(cmp.Compare(standing(a), standing(b)), byArrival(r.acts[b.Hash], r.acts[a.Hash]))
+	})
+	return acts
+}
+
+// chainEnd returns the latest of the acts that show why m is a member, oldest first, and their size.
+// It goes back as far as acts that are known, or as limit bytes allow.
+func (r *Replica) chainEnd(m *membership.Member, known func(*format.Revision) bool, limit int) (chain []*format.Revision, size int) {
+	chain = r.roster.ChainSince(m, func(a *format.Revision) bool {
+		if known(a) || size+ActSize(a) > limit {
+			return true
+		}
+		size += ActSize(a)
+		return false
+	})
+	return chain, size
+}
