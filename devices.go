@@ -23,6 +23,10 @@ const shortID = 12
 
 // findDevice resolves the start of an ID, or else a name. A name passes over removed devices.
 func findDevice(c *core.Core, nameOrID string) (format.DeviceID, error) {
+	return findDeviceAmong(c, nameOrID, func(m *membership.Member) bool { return m.Standing() != membership.Removed })
+}
+
+func findDeviceAmong(c *core.Core, nameOrID string, byName func(*membership.Member) bool) (format.DeviceID, error) {
 	matching := func(match func(*membership.Member) bool) []*membership.Member {
 		return slices.DeleteFunc(slices.Clone(c.Roster().Members), func(m *membership.Member) bool { return m.Paper || !match(m) })
 	}
@@ -31,7 +35,7 @@ func findDevice(c *core.Core, nameOrID string) (format.DeviceID, error) {
 	})
 	if len(found) == 0 {
 		found = matching(func(m *membership.Member) bool {
-			return names.Same(m.Name, nameOrID) && m.Standing() != membership.Removed
+			return names.Same(m.Name, nameOrID) && byName(m)
 		})
 	}
 	switch len(found) {
@@ -58,6 +62,37 @@ func (v *Vault) changeDevice(nameOrID string, change func(*core.Core, format.Dev
 // key and new addresses. Status shows the removal as pending until every peer has it.
 func (v *Vault) RemoveDevice(nameOrID string) error {
 	return v.changeDevice(nameOrID, (*core.Core).Remove)
+}
+
+// OverruleDevice has the paper key remove a device, which may be removed already. Removals that the device
+// signed after it was first removed, or signs from now on, are void, as are those of the devices that it paired
+// since. It returns the names of the devices that are paired again, and works on such a device too.
+func (v *Vault) OverruleDevice(nameOrID, paperKey string) (back []string, err error) {
+	paper, err := paperDevice(paperKey)
+	if err != nil {
+		return nil, err
+	}
+	err = v.do(func(c *core.Core) error {
+		id, err := findDeviceAmong(c, nameOrID, func(*membership.Member) bool { return true })
+		if err != nil {
+			return err
+		}
+		members, err := c.Overrule(paper, id)
+		back = mapped(members, func(m *membership.Member) string { return m.Name })
+		return err
+	})
+	if errors.Is(err, replica.ErrPaperKey) {
+		err = kindError{err, ErrPassphrase}
+	}
+	return back, err
+}
+
+func paperDevice(paperKey string) (*crypt.Device, error) {
+	secret, err := words.Decode(paperKey, len(crypt.Secret{}))
+	if err != nil {
+		return nil, kindError{fmt.Errorf("paper key: %w", err), ErrPassphrase}
+	}
+	return crypt.PaperDevice(crypt.Secret(secret)), nil
 }
 
 // ApproveDevice lifts the suspension of a device whose sponsor was removed.
@@ -102,11 +137,10 @@ func Recover(ctx context.Context, o Options, r Recovery, backup io.Reader) (*Vau
 		if backup != nil && v.folder.HasVault() {
 			return errVaultExists
 		}
-		secret, err := words.Decode(r.PaperKey, len(crypt.Secret{}))
+		paper, err := paperDevice(r.PaperKey)
 		if err != nil {
-			return kindError{fmt.Errorf("paper key: %w", err), ErrPassphrase}
+			return err
 		}
-		paper := crypt.PaperDevice(crypt.Secret(secret))
 		d, wrapped, err := v.newDevice(r.Name, r.Passphrase)
 		if err != nil {
 			return err

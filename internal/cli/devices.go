@@ -35,12 +35,12 @@ func (a *app) devicesCmd() *cobra.Command {
 }
 
 func (a *app) removeDeviceCmd() *cobra.Command {
-	var yes bool
+	var yes, paper bool
 	cmd := a.command("remove NAME", "Remove a device for good, by name or ID", 1, 1, func(args []string) error {
 		if err := a.confirm(yes, "Remove %q for good? It would have to be paired again.", args[0]); err != nil {
 			return err
 		}
-		if _, err := call(a, daemon.RemoveDevice, args[0]); err != nil {
+		if err := a.removeDevice(args[0], paper); err != nil {
 			return fmt.Errorf("remove %q: %w", args[0], err)
 		}
 		a.saved("removed %q", args[0])
@@ -50,7 +50,24 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 		return nil
 	})
 	yesFlag(cmd, &yes)
+	cmd.Flags().BoolVar(&paper, "paper", false, "use the paper key, to undo the removals that the device signed after its own")
 	return cmd
+}
+
+func (a *app) removeDevice(name string, withPaperKey bool) error {
+	if !withPaperKey {
+		_, err := call(a, daemon.RemoveDevice, name)
+		return err
+	}
+	key, err := a.readPaperKey()
+	if err != nil {
+		return err
+	}
+	back, err := call(a, daemon.OverruleDevice, daemon.Overruling{Device: name, PaperKey: key})
+	for _, name := range back {
+		a.say("%q is paired again; remove it if it is not in your hands.", name)
+	}
+	return hintPaperKey(err)
 }
 
 // warnUnprotected names the devices that cannot read a removal. The removal is saved even if this fails.

@@ -107,7 +107,6 @@ func hintPaperKey(err error) error {
 	return err
 }
 
-// readPaperKey takes the words from a prompt, or from stdin on any number of lines.
 func (a *app) sayOrigin(o keystead.BackupOrigin) {
 	if !o.Signed {
 		a.warn("this backup is not signed: it is from an earlier release, or a device that you removed has replaced it")
@@ -116,6 +115,7 @@ func (a *app) sayOrigin(o keystead.BackupOrigin) {
 	a.say("This backup was signed by %q (%.12s, added by %q) on %s.", o.Device, o.DeviceID, o.AddedBy, o.Time.Local().Format("2006-01-02 15:04"))
 }
 
+// readPaperKey takes the words from a prompt, or from stdin on any number of lines.
 func (a *app) readPaperKey() (string, error) {
 	var words []byte
 	var err error

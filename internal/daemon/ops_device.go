@@ -18,6 +18,8 @@ type (
 	}
 	// Rekeying replaces the passphrase.
 	Rekeying struct{ Old, New []byte }
+	// Overruling removes a device with the paper key.
+	Overruling struct{ Device, PaperKey string }
 	// Renewing gives the device a new identity.
 	Renewing struct {
 		Name       string
@@ -66,6 +68,9 @@ var (
 	ReplaceServers = action("replace-servers", needsKeys, (*keystead.Vault).ReplaceServers)
 	Servers        = define("servers", worksLocked, func(_ context.Context, s *session, _ None) ([]byte, error) {
 		return s.vault.Servers()
+	})
+	OverruleDevice = define("overrule-device", needsKeys, func(_ context.Context, s *session, in Overruling) ([]string, error) {
+		return s.vault.OverruleDevice(in.Device, in.PaperKey)
 	})
 	Renew = define("renew", needsKeys, func(_ context.Context, s *session, in Renewing) (None, error) {
 		defer s.keys.trim()

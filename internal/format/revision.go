@@ -97,6 +97,8 @@ type Op struct {
 	Fresh *KeyID `cbor:"13,keyasint,omitempty"`
 	// Earlier seals older content keys under Fresh, so that a grant of Fresh gives them too.
 	Earlier *SealedKeys `cbor:"51,keyasint,omitempty"`
+	// Overrules, in a removal by the paper key, voids the removals by its targets that its cuts leave out.
+	Overrules bool `cbor:"52,keyasint,omitempty"`
 	// Renewal marks an Admit whose signer becomes the new device. No statement that it signed has a higher counter.
 	Renewal uint64 `cbor:"50,keyasint,omitempty"`
 	// Takeover, in a removal by the paper key, voids that key's earlier admissions but these.
@@ -352,7 +354,8 @@ func (h *Header) validOp() bool {
 	case Approve:
 		return op.Target != nil
 	case Remove, Keep:
-		fits := len(op.Cuts) > 0 && len(op.Cuts) <= MaxCuts && (h.Kind == Remove || len(op.After) <= MaxCuts)
+		// A removal of nobody only moves the vault to a new address.
+		fits := len(op.Cuts) <= MaxCuts && (h.Kind == Remove || len(op.Cuts) > 0 && len(op.After) <= MaxCuts)
 		return fits && !slices.ContainsFunc(op.Cuts, func(c Cut) bool {
 			return c.Device == h.Author || len(c.Tips) > MaxTips || len(c.Acts) > MaxCutActs || slices.ContainsFunc(c.Tips, func(t Ref) bool { return t.Author != c.Device })
 		})

@@ -82,6 +82,7 @@ type Roster struct {
 	byKind    map[format.Kind][]*format.Revision
 	ids       map[*format.Identity]format.DeviceID
 	takeovers []*format.Revision
+	void      map[*format.Revision]bool
 }
 
 // Build computes the roster. The acts must include the genesis, and each must be signed by a device that
@@ -112,7 +113,11 @@ func (r *Roster) build(vouched []*format.Identity) {
 	}
 	r.Digest = format.Sum("roster", hashes).Short()
 	founders := r.addMembers(vouched)
+	r.voidOverruled(founders)
 	for _, a := range r.Of(format.Remove) {
+		if r.Void(a) {
+			continue
+		}
 		if a.Author == r.Paper.ID && a.Op.Takeover != nil {
 			r.takeovers = append(r.takeovers, a)
 		}
@@ -122,7 +127,9 @@ func (r *Roster) build(vouched []*format.Identity) {
 			}
 		}
 	}
-	r.admit(founders)
+	for m, voucher := range r.vouchers(founders, r.inTime) {
+		m.Voucher = voucher
+	}
 	r.applyKeeps()
 }
 
@@ -137,9 +144,6 @@ func (r *Roster) addMembers(vouched []*format.Identity) (founders []*Member) {
 	}
 	for _, id := range vouched {
 		founders = append(founders, r.add(id, genesis))
-	}
-	for _, m := range founders {
-		m.Voucher = genesis
 	}
 	slices.SortFunc(r.Members, func(a, b *Member) int { return a.ID.Compare(b.ID) })
 	return founders
@@ -159,20 +163,25 @@ func (r *Roster) add(identity *format.Identity, admission *format.Revision) *Mem
 	return m
 }
 
-// admit fills in Voucher, outwards from the founders: a ring of devices cannot vouch for itself,
-// and each member gets its shortest chain.
-func (r *Roster) admit(admitted []*Member) {
+// vouchers finds the admission or approval of each device that the founders lead to by acts that stand. It works
+// outwards: a ring of devices cannot vouch for itself, and each member gets its shortest chain.
+func (r *Roster) vouchers(founders []*Member, stands func(*format.Revision) bool) map[*Member]*format.Revision {
 	signed := map[format.DeviceID][]*format.Revision{}
 	for _, a := range slices.Concat(r.byKind[format.Admit], r.byKind[format.Approve]) {
 		signed[a.Author] = append(signed[a.Author], a)
 	}
-	for i := 0; i < len(admitted); i++ {
-		for _, a := range signed[admitted[i].ID] {
-			if m := r.target(a); m != nil && m.Voucher == nil && r.Counts(a) {
-				m.Voucher, admitted = a, append(admitted, m)
+	found := make(map[*Member]*format.Revision, len(r.Members))
+	for _, m := range founders {
+		found[m] = r.byKind[format.Genesis][0]
+	}
+	for todo := slices.Clone(founders); len(todo) > 0; todo = todo[1:] {
+		for _, a := range signed[todo[0].ID] {
+			if m := r.target(a); m != nil && found[m] == nil && stands(a) {
+				found[m], todo = a, append(todo, m)
 			}
 		}
 	}
+	return found
 }
 
 // target returns the member that an admission or approval is for, or nil.
@@ -246,10 +255,14 @@ func (r *Roster) Of(kind format.Kind) []*format.Revision { return slices.Clone(r
 // Counts reports whether an act's author is admitted and signed it before every
 // removal of that author.
 func (r *Roster) Counts(act *format.Revision) bool {
+	return r.byID[act.Author].Voucher != nil && r.inTime(act)
+}
+
+func (r *Roster) inTime(act *format.Revision) bool {
 	author := r.byID[act.Author]
 	// Only the paper key's own clock is compared here, and it is trusted.
 	voids := func(t *format.Revision) bool { return t.Time > act.Time && !slices.Contains(t.Op.Takeover, act.Hash) }
-	return author.Voucher != nil && author.signedInTime(act.Hash) && (!author.Paper || !slices.ContainsFunc(r.takeovers, voids))
+	return author.signedInTime(act.Hash) && (!author.Paper || !slices.ContainsFunc(r.takeovers, voids))
 }
 
 // Against returns the removals that may explain why m is not paired: its own, or if

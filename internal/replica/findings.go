@@ -194,7 +194,7 @@ func (r *Replica) announceAct(rev *format.Revision) {
 				r.Report(Finding{Kind: Contested, Devices: []format.DeviceID{rev.Author, cut.Device}, Detail: LateKeep})
 			}
 		}
-	case rev.Kind == format.Remove:
+	case rev.Kind == format.Remove && !r.roster.Void(rev):
 		for _, cut := range rev.Op.Cuts {
 			change(cut.Device)
 		}

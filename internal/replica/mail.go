@@ -227,15 +227,17 @@ func (r *Replica) trial(m *Mail, pass func(*format.Revision) bool) ([]*format.Re
 const maxTrial = 4 * format.MaxPaired
 
 // introduce stores the admission chain of a sender that is not paired in our view,
-// if that chain makes it paired.
+// and any removal by which the paper key overrules its own, if those make it paired.
 func (r *Replica) introduce(m *Mail) {
-	acts, roster := r.trial(m, func(rev *format.Revision) bool { return rev.Kind != format.Remove && rev.Whole() })
+	acts, roster := r.trial(m, func(rev *format.Revision) bool {
+		return (rev.Kind != format.Remove || r.roster.Overruling(rev)) && rev.Whole()
+	})
 	sender := roster.ByLinkKey(m.Key, m.claimed())
 	if !sender.Paired() {
 		m.Wasted = min(len(m.acts), maxTrial)
 		return
 	}
 	chain := roster.Chain(sender)
-	r.enact(slices.DeleteFunc(acts, func(rev *format.Revision) bool { return !slices.Contains(chain, rev) })...)
+	r.enact(slices.DeleteFunc(acts, func(rev *format.Revision) bool { return !slices.Contains(chain, rev) && !roster.Overruling(rev) })...)
 	m.Sender = r.roster.Get(sender.ID)
 }

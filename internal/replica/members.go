@@ -13,6 +13,8 @@ import (
 // ErrNameTaken refuses a device whose name a paired one has.
 var ErrNameTaken = errors.New("a paired device has that name already")
 
+var errRemovesItself = errors.New("a device cannot remove itself: do it from another one")
+
 // CanAdmit says why a device with this name could not be admitted now.
 func (r *Replica) CanAdmit(name string) error {
 	if err := r.writable(); err != nil {
@@ -81,7 +83,7 @@ func (r *Replica) Remove(id format.DeviceID) error {
 	case m == nil || m.Paper:
 		return fmt.Errorf("device: %w", ErrNotFound)
 	case id == r.id:
-		return errors.New("a device cannot remove itself: do it from another one")
+		return errRemovesItself
 	case m.Standing() == removed:
 		return errors.New("that device has been removed already")
 	}
@@ -93,12 +95,23 @@ func (r *Replica) Remove(id format.DeviceID) error {
 
 // remove signs the removal of some devices.
 func (r *Replica) remove(w writer, takeover []format.Hash, ids ...format.DeviceID) error {
-	op := &format.Op{After: hashesOf(r.roster.Heads(format.Remove, (*format.Revision).Whole)), Takeover: takeover}
+	op := &format.Op{Takeover: takeover}
 	for _, id := range ids {
-		judged := r.actsBy(id, maxCutActs, func(a *act) bool { return a.Kind.IsMembership() || a.Kind == format.Servers })
-		keeps := r.actsBy(id, maxCutKeeps, func(a *act) bool { return a.Kind == format.Keep })
-		op.Cuts = append(op.Cuts, format.Cut{Device: id, Tips: r.tipsToCut(id), Acts: append(judged, keeps...)})
+		op.Cuts = append(op.Cuts, r.cutOf(id))
 	}
+	return r.signRemoval(w, op)
+}
+
+// cutOf returns what this device has seen of another.
+func (r *Replica) cutOf(id format.DeviceID) format.Cut {
+	judged := r.actsBy(id, maxCutActs, func(a *act) bool { return a.Kind.IsMembership() || a.Kind == format.Servers })
+	keeps := r.actsBy(id, maxCutKeeps, func(a *act) bool { return a.Kind == format.Keep })
+	return format.Cut{Device: id, Tips: r.tipsToCut(id), Acts: append(judged, keeps...)}
+}
+
+// signRemoval completes a removal with a new address, which supersedes all that are stored.
+func (r *Replica) signRemoval(w writer, op *format.Op) error {
+	op.After = hashesOf(r.roster.Heads(format.Remove, (*format.Revision).Whole))
 	secret := crypt.NewSecret(r.cfg.Rand)
 	_, err := r.write(w, format.Header{Kind: format.Remove, Op: op}, secret[:])
 	return err

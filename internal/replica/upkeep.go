@@ -34,6 +34,7 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 		r.keepAge()
 	}
 	if r.writable() == nil && !fetching {
+		r.moveOn()
 		r.fail(r.shareKeys(false))
 		r.handOver(r.asSelf())
 		r.signSettle()

@@ -1,0 +1,89 @@
+package replica_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"testing"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/replica"
+)
+
+// The thief's device is removed, but reaches a tablet that has not heard. Through it, it has its remover removed.
+func TestPaperKeyVoidsARemovedDevicesLaterRemovals(t *testing.T) {
+	for _, on := range []string{"a bystander", "the victim"} {
+		for _, by := range []string{"itself", "a puppet"} {
+			t.Run("on "+on+", by "+by, func(t *testing.T) { testOverrule(t, on == "the victim", by == "a puppet") })
+		}
+	}
+}
+
+func testOverrule(t *testing.T, onVictim, byPuppet bool) {
+	v, d := newVault(t, 5)
+	victim, thief, bystander, tablet, sold := d[0], d[1], d[2], d[3], d[4]
+	v.ok(thief.Remove(sold.ID()))
+	meet(d[:4]...)
+	v.ok(victim.Remove(thief.ID()))
+	meet(victim, bystander)
+	striker := thief
+	if byPuppet {
+		striker, _ = thief.welcome("puppet")
+		meet(thief, striker, tablet)
+	}
+	thief.put("late")
+	v.ok(striker.Remove(victim.ID()))
+	meet(thief, striker, tablet)
+	meet(tablet, bystander)
+	bystander.sendDismissal(victim)
+	if victim.Self().Paired() || bystander.peer(victim) != nil {
+		t.Fatal("the capture was meant to spread")
+	}
+
+	owner := bystander
+	if onVictim {
+		owner = victim
+	}
+	if _, err := owner.Overrule(crypt.PaperDevice(crypt.NewSecret(rand.Reader)), thief.ID()); !errors.Is(err, replica.ErrPaperKey) {
+		t.Fatalf("with another paper key: %v", err)
+	}
+	back, err := owner.Overrule(v.paper, thief.ID())
+	if v.ok(err); len(back) != 1 || back[0].ID != victim.ID() {
+		t.Fatalf("paired again: %v", back)
+	}
+	owner.commit()
+	meet(victim, bystander, tablet)
+	victim.put("after")
+	meet(victim, bystander, tablet)
+	for _, d := range []*device{victim, bystander, tablet} {
+		if d.expect("after"); len(d.Peers()) != 2 || d.Raised(replica.Unpaired, d.ID()) {
+			t.Errorf("%s has %d peers, or counts as removed", d.Self().Name, len(d.Peers()))
+		}
+	}
+}
+
+func (d *device) sendDismissal(to *device) {
+	m, err := to.Open(d.Dismissal(to.keys.Identity.LinkDH, d.Roster().Get(to.ID()).Removals))
+	if d.vault.ok(err); to.Vet(m, true) {
+		to.Take(m)
+	}
+	to.commit()
+}
+
+func TestCrossedRemovalsEndAtAnAddressThatNeitherTargetKnows(t *testing.T) {
+	v, d := newVault(t, 4)
+	v.ok(d[0].Remove(d[2].ID()))
+	v.ok(d[1].Remove(d[3].ID()))
+	meet(d[0], d[3])
+	meet(d[1], d[2])
+	meet(d[:2]...)
+	address, _ := d[0].Rendezvous()
+	acts := len(d[0].Roster().Acts)
+	for i, other := range d[1:] {
+		if theirs, _ := other.Rendezvous(); (theirs == address) != (i == 0) {
+			t.Errorf("%s has the vault's address: %v", other.Self().Name, theirs == address)
+		}
+	}
+	if meet(d[:2]...); len(d[0].Roster().Acts) != acts {
+		t.Error("the vault goes on moving")
+	}
+}
