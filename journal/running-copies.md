@@ -1,5 +1,8 @@
 # Two running copies of one device
 
+**Decision.** Copies overtake each other's counter in silence, move to different mailbox slots, and end their alarms by a renewal.
+The last two are in [copies-and-locked-thieves.md](copies-and-locked-thieves.md).
+
 **Problem.** While a folder and a copy of it both ran, a vault could take minutes to agree. The independent check found it
 ([promises.md](promises.md)). The simulator had hidden it, since `settle` destroys all but one copy. With a new command, `meet`, which keeps
 them, and scripts that start copies far behind (`--copies`), 493 of 500 seeds failed.

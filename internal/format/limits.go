@@ -22,8 +22,8 @@ const (
 	PageSize = 256 << 10
 	// MaxPaired bounds the devices paired at one time, the paper key aside.
 	MaxPaired = 32
-	// MaxMembers bounds the devices that a vault has ever had.
-	MaxMembers = 4096
+	// MaxMembers bounds the devices that a vault has ever had. A checkpoint takes 155 bytes for each, and must fit a revision.
+	MaxMembers = 3500
 	// MaxTips bounds the open branches of one author.
 	MaxTips = 512
 	// MaxStatement bounds a statement, which has a row for each device that has written.

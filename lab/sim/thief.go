@@ -35,6 +35,15 @@ var forgeries = map[string]func(thief) *format.Letter{
 		op := &format.Op{Device: crypt.NewDevice(t.random, "puppet").Identity, Consent: new(format.Consent)}
 		return t.pinned(t.revision(t.id, format.Header{Kind: format.Admit, Op: op}))
 	},
+	// A keep that answers no removal, which a locked device can sign.
+	"keep": func(t thief) *format.Letter {
+		op := &format.Op{Cuts: []format.Cut{{Device: t.victim.id}}, After: []format.Hash{t.core.Vault()}}
+		return t.pinned(t.linkSigned(format.Header{Kind: format.Keep, Op: op}))
+	},
+	// Evidence against a server that the vault has never listed.
+	"evidence": func(t thief) *format.Letter {
+		return t.pinned(t.linkSigned(format.Header{Kind: format.Evidence, Op: &format.Op{Fault: new(format.Fault)}}))
+	},
 	// The victim's word that it holds everything there is.
 	"statement": func(t thief) *format.Letter {
 		s := format.Statement{Device: t.victim.id, Counter: 1 << 40}
@@ -65,6 +74,11 @@ var forgeries = map[string]func(thief) *format.Letter{
 func (t thief) revision(author format.DeviceID, h format.Header) *format.Revision {
 	h.Author, h.Seq, h.Parents = author, t.core.Graph().Top(author)+1, t.core.Graph().Frontier()
 	return format.NewRevision(t.core.Vault(), h, []byte("forged"), t.keys.Author.Sign)
+}
+
+func (t thief) linkSigned(h format.Header) *format.Revision {
+	h.Author, h.Seq = t.id, 1
+	return format.NewRevision(t.core.Vault(), h, nil, t.keys.Link.Sign)
 }
 
 func (t thief) pinned(r *format.Revision) *format.Letter {
