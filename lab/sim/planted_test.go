@@ -19,7 +19,7 @@ var plant = flag.Bool("plant", false, "build the lab with each planted bug in tu
 // planted lists bugs as a piece of a file under internal/ and what replaces it.
 var planted = []struct{ name, file, old, new string }{
 	{"none, as a control", "core/core.go", "\npackage core", "\npackage core"},
-	{"revision signature unchecked", "replica/accept.go", "case !rev.SignedBy(author):", "case false:"},
+	{"revision signature unchecked", "replica/accept.go", "case !rev.SignedBy(author.Identity):", "case false:"},
 	{"body hash unchecked", "format/revision.go", "return sha256.Sum256(r.Raw.Body) == r.Body", "return len(r.Raw.Body) > 0 || r.Kind != Remove"},
 	{"statement signature unchecked", "replica/observe.go", "if !s.SignedBy(p.Identity) {", "if false {"},
 	{"nod's proof unchecked", "core/nod.go", "if hmac.Equal(proof, c.nodProof(p, gist, s)) {", "if hmac.Equal(proof, c.nodProof(p, gist, s)) || true {"},
@@ -32,9 +32,8 @@ var planted = []struct{ name, file, old, new string }{
 	{"counter lease not saved", "replica/statement.go", "r.state.Lease, r.mustSave = r.counter+counterLease-1, true", "_ = counterLease"},
 	{"numbers compared without hashes", "history/cover.go", "if trust == Likely && t.Seq > c.top() {", "if t.Seq >= c.top() {"},
 	{"attachments left out of synced", "replica/synced.go", "(len(n.Chunks) == 0 || !lacksChunks)", "(true || lacksChunks)"},
-	{"divergence not flagged", "replica/observe.go", "r.atMost(p)) > 0; p.apart {", "r.atMost(p)) > 1; p.apart {"},
+	{"divergence not flagged", "replica/observe.go", "&& r.graph.Lead(frontier) > 0; p.apart {", "&& r.graph.Lead(frontier) > 1; p.apart {"},
 	{"swapped folder not noticed", "replica/rollback.go", "		r.swappedBack(m.Counter)\n", ""},
-	{"echo believed without its stamp", "replica/observe.go", "if !p.falseEcho {", "if true {"},
 	{"renewal explains nothing", "replica/members.go", "if w.id == r.id {\n		op.Renewal", "if false {\n		op.Renewal"},
 	{"renewal explains every branch", "replica/copies.go", "arriving) || len(open) <= 1 &&", "arriving) || true || len(open) <= 1 &&"},
 	{"copies stay in one slot", "replica/rollback.go", "lane != 0 {", "false {"},
