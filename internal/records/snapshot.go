@@ -122,13 +122,13 @@ func (s *State) digest(include func(*change) bool) format.Hash {
 	b := []byte("keystead live 1")
 	sum.Write(b)
 	for _, c := range s.sorted(include) {
-		// Which copy of a change a device knows depends on its checkpoints.
-		src := *c.src
+		// Which copy of a change a device knows depends on its checkpoints, and a bare one names more parents.
+		src, h := *c.src, c.header()
 		if c.copied {
-			src = source{standing: src.standing}
+			src, h.parents = source{standing: src.standing}, nil
 		}
 		b = binary.AppendUvarint(src.append(append(b[:0], c.id[:]...)), c.dead)
-		b = c.header().append(b)
+		b = h.append(b)
 		for w := range c.writes() {
 			if !w.dead() {
 				b = w.append(b)

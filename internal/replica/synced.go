@@ -14,18 +14,34 @@ func (r *Replica) acknowledger(author format.DeviceID) func(*history.Node) bool 
 		peer  *Peer
 		row   *format.Row
 		cover history.Cover
+		hole  uint64
 	}
 	var acks []ack
 	for _, p := range r.peers {
 		if row := p.Stated.Row(author); row != nil && !p.Stated.Restored {
-			acks = append(acks, ack{p, row, r.graph.Cover(author, p.Frontier, history.Proved)})
+			acks = append(acks, ack{p, row, r.graph.Cover(author, p.Frontier, history.Proved), r.highestHole(p, row)})
 		}
 	}
 	return func(n *history.Node) bool {
 		return slices.ContainsFunc(acks, func(a ack) bool {
-			return a.cover.Has(n) && n.Seq > a.row.Hole && (len(n.Chunks) == 0 || !r.mayLackChunks(a.peer, a.row, n))
+			return a.cover.Has(n) && n.Seq > a.hole && (len(n.Chunks) == 0 || !r.mayLackChunks(a.peer, a.row, n))
 		})
 	}
+}
+
+// highestHole returns the highest number in a row of a peer's that it may hold only as a link. Besides the holes
+// that it knows of, it will have some if it rests on a checkpoint that is void or false, and has yet to hear so.
+func (r *Replica) highestHole(p *Peer, row *format.Row) uint64 {
+	highest := row.Hole
+	for _, k := range r.basesOf(p) {
+		if slices.Contains(r.usable, k) || !slices.Contains(p.Stated.Uses, k.Hash.Short()) {
+			continue
+		}
+		if k.Verdict == refuted || !r.checkpointApplies(k, r.applier()) {
+			highest = max(highest, history.TopOf(k.Parents, row.Device))
+		}
+	}
+	return highest
 }
 
 // mayLackChunks reports whether a peer that holds an edit may lack its attachments.
@@ -45,7 +61,7 @@ func (r *Replica) mayLackChunks(p *Peer, row *format.Row, n *history.Node) bool 
 // vouchingTips returns the tips of the peers whose word counts for an author's erased edits.
 func (r *Replica) vouchingTips(author format.DeviceID, pass func(*Peer) bool) (tips []format.Ref) {
 	for _, p := range r.peers {
-		if row := p.Stated.Row(author); row != nil && row.Hole == 0 && !p.Stated.Restored && pass(p) {
+		if row := p.Stated.Row(author); row != nil && r.highestHole(p, row) == 0 && !p.Stated.Restored && pass(p) {
 			tips = append(tips, history.Of(p.Frontier, author)...)
 		}
 	}

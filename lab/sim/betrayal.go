@@ -42,6 +42,20 @@ func (w *world) forfeit(d *device) set {
 	return w.under(falsehoods).union(w.under(w.erasedToFalse).intersect(w.omitted(d.disk, d.id, d.disk.used)))
 }
 
+// hollow reports whether a peer has had an edit only under false checkpoints, each of which a device knows not to apply.
+func (w *world) hollow(d *device, peer format.DeviceID, r *revision) bool {
+	if w.falsehoods.empty() || w.everWhole[peer].has(r) {
+		return false
+	}
+	void := w.falsehoods.intersect(d.disk.holds).minus(w.applied(d.disk.holds, d.disk.acts))
+	for k := range w.in(w.used[peer]) {
+		if k.past.has(r) && k.rests.intersect(void).empty() {
+			return false
+		}
+	}
+	return w.under(w.used[peer]).has(r)
+}
+
 // checkBelief requires that a device accepts a false checkpoint only if it lacks the means to check it, or if
 // that claims to replace another: refusing replacements could go on for ever.
 func (w *world) checkBelief(d *device, before *holdings) {

@@ -49,7 +49,9 @@ func (w *world) checkErasure(d *device, before *holdings) {
 		waitsFor := ""
 		for _, m := range w.rosterOf(d.disk.acts).Members {
 			used := w.used[m.ID]
-			if m.Paired() && !m.Paper && m.ID != d.id && w.traitors[m.ID] == 0 && !used.has(k) && !w.under(used).has(k) {
+			// One that it has learnt of in this step may have come after the erasure.
+			peer := m.Paired() && !m.Paper && m.ID != d.id && w.rosterOf(before.acts).Get(m.ID).Paired()
+			if peer && w.traitors[m.ID] == 0 && !used.has(k) && !w.under(used).has(k) {
 				waitsFor = m.Name
 			}
 		}

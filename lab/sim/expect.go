@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/replica"
 )
@@ -63,13 +64,19 @@ var facts = map[string]func(*device, *line) string{
 	"restored":   func(d *device, _ *line) string { return yes(d.core.Status().Restored) },
 	"erased":     func(d *device, _ *line) string { return yes(!d.disk.erased.empty()) },
 	"holes":      func(d *device, _ *line) string { return fmt.Sprint(d.disk.holes.count()) },
-	"fooled":     func(d *device, _ *line) string { return yes(d.fooled) },
-	"done":       func(d *device, _ *line) string { return yes(d.core.Idle()) },
-	"paired":     func(d *device, _ *line) string { return d.members(membership.Paired) },
-	"suspended":  func(d *device, _ *line) string { return d.members(membership.Suspended) },
-	"route":      func(d *device, l *line) string { return d.view(l).Route },
-	"current":    func(d *device, l *line) string { return yes(d.view(l).Current) },
-	"skewed":     func(d *device, l *line) string { return yes(d.view(l).Skew != 0) },
+	"attic":      func(d *device, _ *line) string { return yes(len(d.disk.attic) > 0) },
+	// How many it holds, whole or as links.
+	"checkpoints": func(d *device, _ *line) string {
+		held := slices.Collect(d.w.in(d.disk.holds))
+		return fmt.Sprint(len(slices.DeleteFunc(held, func(r *revision) bool { return r.Kind != format.Checkpoint })))
+	},
+	"fooled":    func(d *device, _ *line) string { return yes(d.fooled) },
+	"done":      func(d *device, _ *line) string { return yes(d.core.Idle()) },
+	"paired":    func(d *device, _ *line) string { return d.members(membership.Paired) },
+	"suspended": func(d *device, _ *line) string { return d.members(membership.Suspended) },
+	"route":     func(d *device, l *line) string { return d.view(l).Route },
+	"current":   func(d *device, l *line) string { return yes(d.view(l).Current) },
+	"skewed":    func(d *device, l *line) string { return yes(d.view(l).Skew != 0) },
 	// What another device handed over, as AUTHOR:EDITS:HELD.
 	"brought": func(d *device, l *line) string {
 		var counts []string

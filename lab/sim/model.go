@@ -36,6 +36,7 @@ type model struct {
 	removals  []*revision
 	// What each identity has ever had on a disk.
 	ever       map[format.DeviceID]set
+	everWhole  map[format.DeviceID]set
 	everChunks map[heldChunk]bool
 	// forked identities have signed two revisions with one number; copied ones were restored or cloned.
 	forked, copied   map[format.DeviceID]bool
@@ -63,7 +64,7 @@ type heldChunk struct {
 func newModel() model {
 	return model{
 		byHeader: map[string]*revision{}, byHash: map[format.Hash]*revision{},
-		ever: map[format.DeviceID]set{}, everChunks: map[heldChunk]bool{},
+		ever: map[format.DeviceID]set{}, everWhole: map[format.DeviceID]set{}, everChunks: map[heldChunk]bool{},
 		forked: map[format.DeviceID]bool{}, copied: map[format.DeviceID]bool{},
 		claims: map[[2]format.DeviceID][][]format.Ref{}, genuine: map[uint64]bool{}, values: map[string]*write{},
 		used: map[format.DeviceID]set{}, rosters: map[string]*membership.Roster{}, sightings: map[premises]sighting{}, keyring: crypt.Keyring{},
@@ -260,5 +261,6 @@ func (w *world) recount(d *device) {
 			w.everChunks[heldChunk{d.id, format.Hash([]byte(h))}] = true
 		}
 	}
+	w.everWhole[d.id] = w.everWhole[d.id].union(disk.had)
 	w.ever[d.id] = w.ever[d.id].union(disk.holds).union(disk.acts).union(disk.had)
 }

@@ -1,14 +1,13 @@
 package sim
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/json"
 	"flag"
-	"fmt"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -16,8 +15,10 @@ import (
 
 var plant = flag.Bool("plant", false, "build the lab with each planted bug in turn, and require that the simulator catches it")
 
-// planted lists bugs as a piece of a file under internal/ and what replaces it.
-var planted = []struct{ name, file, old, new string }{
+// bug is a piece of a file under internal/ and what replaces it.
+type bug struct{ name, file, old, new string }
+
+var planted = []bug{
 	{"none, as a control", "core/core.go", "\npackage core", "\npackage core"},
 	{"revision signature unchecked", "replica/accept.go", "case !rev.SignedBy(author.Identity):", "case false:"},
 	{"body hash unchecked", "format/revision.go", "return sha256.Sum256(r.Raw.Body) == r.Body", "return len(r.Raw.Body) > 0 || r.Kind != Remove"},
@@ -30,8 +31,8 @@ var planted = []struct{ name, file, old, new string }{
 	{"acknowledged before fsync", "core/step.go", "	if err := d.Commit(&out); err != nil {",
 		"	for _, s := range out.Sends {\n		d.Send(s.Path, s.Message)\n	}\n	if err := d.Commit(&out); err != nil {"},
 	{"counter lease not saved", "replica/statement.go", "r.state.Lease, r.mustSave = r.counter+counterLease-1, true", "_ = counterLease"},
-	{"numbers compared without hashes", "history/cover.go", "if trust == Likely && t.Seq > c.top() {", "if t.Seq >= c.top() {"},
-	{"attachments left out of synced", "replica/synced.go", "(len(n.Chunks) == 0 || !lacksChunks)", "(true || lacksChunks)"},
+	{"numbers compared without hashes", "history/cover.go", "case s == nil && trust == Likely && t.Seq > c.top():", "case s == nil && t.Seq >= c.top():"},
+	{"attachments left out of synced", "replica/synced.go", "(len(n.Chunks) == 0 || !r.may", "(true || !r.may"},
 	{"divergence not flagged", "replica/observe.go", "&& r.graph.Lead(frontier) > 0; p.apart {", "&& r.graph.Lead(frontier) > 1; p.apart {"},
 	{"swapped folder not noticed", "replica/rollback.go", "		r.swappedBack(m.Counter)\n", ""},
 	{"renewal explains nothing", "replica/members.go", "if w.id == r.id {\n		op.Renewal", "if false {\n		op.Renewal"},
@@ -40,21 +41,16 @@ var planted = []struct{ name, file, old, new string }{
 	{"restarted mailbox convicted", "wire/receipt.go", "if r.Incarnation == o.Incarnation {", "if true {"},
 	{"old key kept after a removal", "replica/keys.go", "return recent[id] && !exposed[id]", "return recent[id] || exposed[id]"},
 	{"no keep signed", "replica/upkeep.go", "	r.signKeeps(nil)\n", ""},
-	{"orphans dropped", "replica/adopt.go", "	r.rescueOrphans(k)\n", ""},
 	{"no retry after silence", "core/core.go", "		c.pokes()\n", ""},
 	{"retries never slow down", "core/poke.go", "		return beacon\n", ""},
 	{"paper key not granted", "replica/keys.go", "m.Paired() && !granted[", "m.Paired() && !m.Paper && !granted["},
 	{"held value dropped by a later one", "records/record.go", "&& !h.has(discardKey(w)) {", "&& !h.has(discardKey(w)) && !h.has(w.key) {"},
 	{"deletion skips the trash", "records/edit.go", "func (s *State) Delete(now int64, random io.Reader, path string) (Draft, error) {\n",
 		"func (s *State) Delete(now int64, random io.Reader, path string) (Draft, error) {\n	return s.Purge(now, random, path)\n"},
-	{"snapshot unchecked", "replica/adopt.go", "case verdict == equal:", "case verdict != unknown:"},
-	{"trails unchecked", "replica/adopt.go", "case !r.namesHistory(k):", "case false:"},
 	{"one branch taken for a confession", "replica/branches.go", "(len(tips) > 1 || t.Seq <= r.graph.Top(p.ID))", "(len(tips) > 1 || t.Seq <= r.graph.Top(p.ID)+1)"},
-	{"no correction", "replica/adopt.go", "	r.dispute()\n", ""},
-	{"no backup before an unverified erasure", "replica/adopt.go", "r.out.Unverified || !verified", "false"},
 	{"only a store's own edits handed over", "replica/inherit.go", "if n.Kind == format.Edit || n.Kind.IsAct() {", "if n.Local && n.Kind == format.Edit {"},
 	{"snapshots not handed over", "replica/inherit.go", "range old.erasedValues() {", "range old.erasedValues()[:0] {"},
-	{"attachments not handed over", "replica/inherit.go", "if r.HoldsChunk(h) || !old.HoldsChunk(h) {", "if true {"},
+	{"attachments not handed over", "replica/inherit.go", "if r.hasChunk(h) || !old.hasChunk(h) {", "if true {"},
 	{"renewing undoes a removal", "replica/inherit.go", "!r.renewed(m.Admission) {", "true {"},
 	{"recovery loses what waits to be handed over", "replica/identity.go", "	r.handOver(w)\n", ""},
 	{"removed store trusted", "replica/handover.go", "return !h.lost(e) && !e.removedByAnother(h.roster.Get(author))", "return true"},
@@ -74,36 +70,48 @@ var planted = []struct{ name, file, old, new string }{
 	{"server list not announced", "replica/findings.go", "		r.announceServers(rev)\n", ""},
 }
 
-var failureLine = regexp.MustCompile(`(?m)^FAIL (.*?)(?:, seed)? \d+: line \d+: ([a-z-]+):`)
-
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*plant {
 		t.Skip("takes minutes; run with -plant")
 	}
 	scenarios, _ := filepath.Glob("scenarios/*.txt")
-	for _, bug := range planted {
+	// The first failure is enough, so the slowest scenarios come last.
+	slow := func(file string) bool { return strings.Contains(file, "kills") }
+	quick := slices.DeleteFunc(slices.Clone(scenarios), slow)
+	runs := [][]string{
+		append([]string{"--seeds", "1"}, quick...),
+		{"--seeds", "100"},
+		{"--seeds", "100", "--traitor", "statements,checkpoints"},
+		append([]string{"--seeds", "1"}, slices.DeleteFunc(scenarios, func(file string) bool { return !slow(file) })...),
+	}
+	for _, bug := range slices.Concat(planted, plantedInHistory) {
 		t.Run(bug.name, func(t *testing.T) {
-			lab := buildWith(t, "../../internal/"+bug.file, bug.old, bug.new)
-			seeds, _ := exec.Command(lab, "sim", "-q", "--seeds", "100").Output()
-			files, _ := exec.Command(lab, append([]string{"sim", "-q", "--seeds", "1"}, scenarios...)...).Output()
-			checks, names := map[string]int{}, []string{}
-			for _, m := range failureLine.FindAllStringSubmatch(string(seeds), -1) {
-				checks[m[2]]++
+			t.Parallel()
+			lab, failure := buildWith(t, "../../internal/"+bug.file, bug.old, bug.new), ""
+			for i := 0; i < len(runs) && failure == ""; i++ {
+				failure = firstFailure(t, lab, runs[i])
 			}
-			for _, m := range failureLine.FindAllStringSubmatch(string(files), -1) {
-				names = append(names, strings.TrimSuffix(filepath.Base(m[1]), ".txt"))
-			}
-			if caught := len(checks)+len(names) > 0; caught != (bug.old != bug.new) {
+			if t.Logf("%.160s", failure); (failure != "") != (bug.old != bug.new) {
 				t.Error("wrong verdict")
 			}
-			var counts []string
-			for _, check := range slices.Sorted(maps.Keys(checks)) {
-				counts = append(counts, fmt.Sprint(checks[check], " ", check))
-			}
-			slices.Sort(names)
-			t.Logf("of 100 seeds: %s; %d scenarios: %s", list(counts), len(names), list(names[:min(len(names), 4)]))
 		})
 	}
+}
+
+// firstFailure runs the simulator until it reports one, and is empty if it does not.
+func firstFailure(t *testing.T, lab string, args []string) string {
+	cmd := exec.Command(lab, append([]string{"sim", "-q"}, args...)...)
+	out, err := cmd.StdoutPipe()
+	if err = cmp.Or(err, cmd.Start()); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }()
+	for lines := bufio.NewScanner(out); lines.Scan(); {
+		if failure, ok := strings.CutPrefix(lines.Text(), "FAIL "); ok {
+			return failure
+		}
+	}
+	return ""
 }
 
 // buildWith builds the lab with one change to one file, and leaves the source as it is.

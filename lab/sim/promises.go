@@ -60,7 +60,7 @@ func (w *world) checkSynced(d *device) {
 	}
 	for _, write := range w.writes {
 		r := write.revision
-		if write.device != d || r.Chunks == nil && elsewhere.has(r) {
+		if write.device != d || r.Chunks == nil && w.falsehoods.empty() && elsewhere.has(r) {
 			continue
 		}
 		if r.Author == d.id && d.disk.holds.has(r) && !w.shared(d, r) {
@@ -82,7 +82,7 @@ func (w *world) shared(d *device, r *revision) bool {
 	}
 	for id, ever := range w.ever {
 		lacks := func(h format.Hash) bool { return !w.everChunks[heldChunk{id, h}] && needed(h) }
-		if id != d.id && ever.has(r) && !w.removedIn(d.disk.acts, id) && !slices.ContainsFunc(r.Chunks, lacks) {
+		if id != d.id && ever.has(r) && !w.removedIn(d.disk.acts, id) && !slices.ContainsFunc(r.Chunks, lacks) && !w.hollow(d, id, r) {
 			return true
 		}
 	}

@@ -102,9 +102,13 @@ func (w *world) checkReplay(d *device, state *records.State, merged, applied, om
 	replayed := w.replay(merged, applied)
 	same := state.LiveDigest() == replayed.LiveDigest()
 	if !omitted.empty() {
-		// Of a lost edit there may be a salvaged copy, which is held. Whatever replaces that replaces its parents too.
+		// A lost edit may count as nothing, as held if it was salvaged, or in full if a concurrent checkpoint has it.
 		ours, most := w.ownersValues(state), w.ownersValues(replayed)
-		least := w.ownersValues(w.replay(merged.union(omitted), applied.minus(omitted)))
+		least := most
+		for _, applied := range []set{applied.minus(omitted), applied} {
+			values := w.ownersValues(w.replay(merged.union(omitted), applied))
+			least, most = least.intersect(values), most.union(values)
+		}
 		same = ours.minus(most).empty() && least.minus(ours).empty()
 	}
 	if !same {

@@ -1,0 +1,67 @@
+package sim
+
+// plantedInHistory breaks, in turn, each rule of docs/history.md.
+var plantedInHistory = []bug{
+	// Proving a checkpoint.
+	{"spine not compared with the history", "replica/review.go", "!slices.Equal(spine.Chunks(), k.spineChunks()) ||", "false ||"},
+	{"spine not checked across a gap", "history/spine.go", "if !slices.Equal(g.Frontier(), tips) ||", "if false && !slices.Equal(g.Frontier(), tips) &&"},
+	{"parents' signatures unchecked", "replica/review.go", "if err != nil || !r.parentsSigned(k, links) {", "if err != nil || links == nil {"},
+	{"fork across a gap not proved", "replica/review.go", "r.graph.Repeats(author) > repeats[author] {", "false && repeats[author] > 0 {"},
+	{"fork beside a renewal not proved", "replica/copies.go", "range unexplained {", "range unexplained[:0] {"},
+	{"erased history judged by numbers", "history/chain.go", "	if hash != r.Hash {", "	if false && hash != r.Hash {"},
+
+	// Using one.
+	{"snapshot taken to have seen a branch", "replica/content.go", "return set.Has(refOf(o)) },",
+		"return set.Has(refOf(o)) || o.Seq <= history.TopOf(k.Parents, o.Author) },"},
+	{"snapshot taken to have seen nothing", "replica/content.go", "return set.Has(refOf(o)) },", "return false && set.Has(refOf(o)) },"},
+	{"checkpoint supersedes by numbers", "replica/checkpoint.go", "	set := r.setOf(k)\n	return set.Has(earlier.Ref()) &&",
+		"	set := r.setOf(k)\n	return k != earlier || set.Has(earlier.Ref()) &&"},
+	{"one of concurrent checkpoints used", "replica/review.go", "r.active = r.latest(r.usable)", "r.active = r.usable[max(len(r.usable)-1, 0):]"},
+	{"held edit in a snapshot never lifted", "replica/content.go", "return by.applies(refOf(o)) },", "return false },"},
+	{"removed device's checkpoint used", "replica/review.go", "if !applies(k.Ref()) ||", "if false ||"},
+	{"checkpoint over late edits used", "replica/review.go", "return !m.Paired() && m.ID != r.id &&", "return false &&"},
+	{"checkpoint over a late checkpoint used", "replica/review.go", "k.HasValues() || k == format.Checkpoint", "k.HasValues()"},
+	{"checkpoint used before its snapshot", "replica/review.go", "!r.hasChunks(k.snapshotChunks()) ||", ""},
+	{"piece reused although it has changed", "replica/summarize.go", "chunk, ok := sealed[sha256.Sum256(part)]",
+		"chunk, ok := sealed[sha256.Sum256(part)]\nfor sum, other := range sealed {\nif !ok && sum[0] < 64 {\nchunk, ok = other, true\n}\n}"},
+	{"checkpoint written without word", "replica/summarize.go", "r.longEnough() && r.myTurn()", "r.longEnough()"},
+
+	// Checking one.
+	{"snapshot unchecked", "replica/verdict.go", "case ours.AppliedDigest() == theirs.AppliedDigest():", "case ours != nil:"},
+	{"false checkpoint not replaced", "replica/summarize.go", "r.needsRepair() ||", ""},
+
+	// Holes.
+	{"holes not fetched", "replica/chunks.go", "	r.await(r.holes.wanted)\n", ""},
+	{"holes given up at once", "replica/summarize.go", "r.holes.digest != nil && !r.holesAreForGood() {", "false {"},
+	{"holes acknowledged", "replica/synced.go", "highest := row.Hole", "highest := uint64(0)"},
+	{"void checkpoint's holes acknowledged", "replica/synced.go", "if k.Verdict == refuted || !r.checkpointApplies(k, r.applier()) {", "if false {"},
+	{"holes not warned of", "replica/unshown.go", "Unread{r.unreadable + len(r.holes.edits),", "Unread{r.unreadable,"},
+	{"nothing salvaged", "replica/content.go", "	r.salvage(r.records)\n", ""},
+	{"salvaged values applied", "records/salvage.go", "src.standing = quarantined", "src.standing = applied"},
+	{"value under a salvaged one comes back", "records/salvage.go", "h.parents = ids", "h.parents = nil"},
+	{"locked device silent on salvaged values", "replica/unshown.go", "if k.Op.Salvaged &&", "if false &&"},
+
+	// Erasing.
+	{"erased because one peer uses it", "replica/erase.go", "confirmed := !slices.ContainsFunc(r.peers, func(p *Peer) bool { return !r.uses(p, k) })",
+		"confirmed := slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.uses(p, k) })"},
+	{"erased because a peer has", "replica/erase.go", "if !confirmed && !overdue {", "if !confirmed && !overdue && !r.offered(k.Hash) {"},
+	{"erased a day early", "replica/erase.go", "r.ageOf(k.Age) > checkpointGrace", "r.ageOf(k.Age) > checkpointGrace-day"},
+	{"never erased while a peer is away", "replica/erase.go", "if !confirmed && !overdue {", "if _ = overdue; !confirmed {"},
+	{"erased without looking", "replica/erase.go", "checkpointGrace && r.informed()", "checkpointGrace"},
+	{"erased what no peer has", "replica/erase.go", "len(r.peers) == 0 || !r.aloneUnder(k)", "true"},
+	{"a stop counts in full", "replica/age.go", "min(r.Since(r.state.AgedAt), day)", "r.Since(r.state.AgedAt)"},
+	{"keep for a base that was not erased", "replica/keeps.go", "} else if k.Erased && k.Verdict != refuted {", "} else if k.Verdict != refuted {"},
+	{"no keep for erased history", "replica/keeps.go", "	r.writeKeeps(late, true)\n", ""},
+	{"late keep not marked", "replica/keeps.go", "r.writeKeeps(late, true)", "r.writeKeeps(late, false)"},
+	{"late keep raises no alarm", "replica/findings.go", "case rev.Kind == format.Keep && rev.Op.Late:", "case false:"},
+	{"keep for what came after the removal was made", "replica/keeps.go", "pos > r.acts[a.Hash].pos || stored > a.Time", "pos > r.acts[a.Hash].pos"},
+
+	// The attic.
+	{"bodies not in the attic", "replica/erase.go", "r.erase(&erased, kv.Bodies, posKey(n.Pos))", "r.put(kv.Bodies, posKey(n.Pos), nil)"},
+	{"snapshots not in the attic", "replica/erase.go", "range r.unnamed(slices.Values(pieces)) {", "range r.unnamed(slices.Values(pieces))[:0] {"},
+	{"attic's attachments deleted", "replica/chunks.go", "inAttic[h] = true", "inAttic[h] = false"},
+	{"attic emptied early", "replica/attic.go", "const AtticFor = 30 * day", "const AtticFor = 28 * day"},
+	{"attic never emptied", "replica/upkeep.go", "	r.expireAttic()\n", ""},
+
+	{"state grows with history", "replica/statement.go", "r.state.Issued[max(len(r.state.Issued)-issuedKept+1, 0):]", "r.state.Issued"},
+}
