@@ -299,3 +299,22 @@ with forgeries unread. In the other, a device's backup is taken within a second 
 | Change | Why | The next reader's verdict |
 |---|---|---|
 | `TestDaemonStopsWithItsVault` unlocks before it removes `vault.db`, and expects `ErrReplaced` in place of "no such file" | the vault now closes at its first step after the removal, so it cannot be locked and unlocked in between | Not read yet |
+
+## Exact history
+
+Read by a model that had not written the change (96d3486, 075ba7c).
+
+| Change | Verdict |
+|---|---|
+| `copy-from-long-ago` expects a proved `equivocation` in place of `diverged` | Stricter. `diverged` was a guess there, and is rightly gone: once A has the copy's edit, the copy is merely behind |
+| `trap12-year-away` stops ten times in place of five | As strict: the same year, the same erasure, the same end. `late-keep` now holds that six days are too few |
+| The lie `ahead` became `gap` in two scenarios | As strict for what they test, but **no scenario told `ahead` any more**. `invented-parents` does |
+| The lie `trails` became `spine` in four scenarios | **Weaker:** a false trail was believed, but a false spine is refused from the history, and none of the four depended on reading one. `false-spine-across-a-gap` does |
+| The `absences` theme restarts 0 or 7 times | **Weaker:** a third of its draws no longer erased, and none had a removed device erase. The themes in `random_erasure.go` do both |
+| The simulator's `believed` was the device's own verdict | **Weaker:** a device that accepted every false checkpoint excused itself. The model now says when it could not have known, and forfeits only what is under a false checkpoint that applies |
+| `framing_test.go` | As strict. Its three framings needed a device to sign a claim about its past, which no longer exists; the new forgery has a control that passes |
+| `status_test.go` and `attachments_test.go` let eight days pass one by one | As strict. The first still asserts that history was erased; in the second that now happens at the next contact |
+| `history_test.go` | Stricter: merges and erased parts are drawn, and held against a plain search |
+| `format_test.go` | Stricter: version 1's hash is still pinned, and proofs are tried in both versions |
+
+The new checks then found six faults in the product, each of which the old ones had passed. [exact-history.md](exact-history.md) lists them.

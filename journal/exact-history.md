@@ -62,3 +62,21 @@ A proof of a fork carries the links from the fork up to a signature, 21 bytes ea
 signature in each spine chunk would bound that, but an author can sign one hash in several ways, and the chunks would then differ between devices.
 
 A phone that is used once a week takes seven weeks to erase without an absent peer, since each sleep counts as a day.
+
+## What a stricter simulator found
+
+The first version passed the simulator as it was. Erasing history that a device still needs takes a checkpoint, an absent
+peer and seven days, and a hole takes a removed device with a companion as well. Scripts now arrange those, and records are held against a
+merge of the whole history. 900 seeds then crossed 1,041 gaps, lost 42 bases, filled 51 holes and gave up 147.
+
+| Fault | Found by | Cure |
+|---|---|---|
+| A removed device's false checkpoint lived on in an honest one made from it, since only late *edits* voided that | reading | late checkpoints void it too |
+| A peer that had taken a removed device's empty snapshot counted as holding the edits under it | reading | its base is judged here, without waiting for its word |
+| A value came back after it was replaced or purged, because the edit in between was a hole | a seed | a salvaged value passes on the blow, as any held one does |
+| A locked device was silent about salvaged values once a keep covered their edits | a seed | the checkpoint's header says so |
+| A device with holes signed that nothing was held, and silenced locked peers | a seed | it waits until it can read everything |
+| A fork seen while a renewal's branch was arriving was never reported | a seed | it is judged again when the branch is there |
+
+A seed also showed two digests for equal records: a bare copy names more parents than its original. The digest now leaves out a copy's parents.
+We did not see it cause a false `disputed`, but it could have.
