@@ -63,6 +63,13 @@ linters:
               desc: the promises must not rest on a network
             - pkg: os
               desc: the promises must not rest on a disk
+        exchange:
+          files: ["!$test", "**/internal/{exchange,routes}/*.go"]
+          deny:
+            - pkg: keystead.example/keystead/internal/schedule
+              desc: what is sent, and where, must not depend on timers
+            - pkg: keystead.example/keystead/internal/core
+              desc: imports point down only
         machine:
           files: ["!$test", "**/internal/{store,paths,transport,direct}/*.go"]
           deny:

@@ -39,7 +39,7 @@ func TestSyncThatAFailedWriteCutsShortSaysSo(t *testing.T) {
 	all := w.fleet(2)
 	d := all[0]
 	d.Disconnect()
-	w.set(all[1], "in", "two")
+	w.set(all[1], "in", strings.Repeat("too long for the first answer ", 1000))
 	// The disk fails once the round has begun, and works again before Sync can look.
 	d.hooks.OnCommit = func(labhook.Commit) { d.hooks.OnCommit = nil; d.FailAndRecoverSoon() }
 	if err := d.Sync(w.context(d)); err == nil || !strings.Contains(err.Error(), "cut short") {

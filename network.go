@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/direct"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/paths"
+	"keystead.example/keystead/internal/schedule"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -22,7 +23,7 @@ type network struct {
 	meet        [][32]byte
 	invitations []*Invitation
 	self        direct.Tag // as the manager knows it
-	seeker      core.Seeker
+	seeker      schedule.Seeker
 	seekTimer   *time.Timer
 	checkIns    uint64 // how many a mailbox has answered
 }
@@ -51,9 +52,16 @@ func (v *Vault) reconnect() {
 			}
 		})
 	})
+	config.Opening = func(path wire.Path, roundTrip time.Duration) {
+		v.input(func() {
+			if v.manager == manager {
+				v.core.Opening(path, roundTrip)
+			}
+		})
+	}
 	config.Self = tag(v.core.ID())
 	manager = paths.New(config)
-	v.manager, v.self, v.seeker = manager, config.Self, core.Seeker{}
+	v.manager, v.self, v.seeker = manager, config.Self, schedule.Seeker{}
 	v.core.SetOnline(true)
 	v.store.Prepare()
 }
@@ -121,7 +129,7 @@ func (v *Vault) seek(now bool) bool {
 	if v.manager == nil || !v.manager.Searches() {
 		return false
 	}
-	s := v.seeker.Look(v.core, now)
+	s := v.seeker.Look(v.core.Scheduler, now)
 	if v.self != tag(v.core.ID()) {
 		s.Spared = nil // Peers that seek this device's new ID may spare its old one.
 	}

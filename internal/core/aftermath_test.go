@@ -63,10 +63,10 @@ func TestReplayedRequestCostsLittle(t *testing.T) {
 	relay := want[slices.IndexFunc(want, func(p wire.Path) bool { return p.Role == wire.Relay })]
 	d[0].Up(relay, nil)
 	// What a relay has recorded of an honest download.
-	s := format.NewStatement(d[1].Vault(), format.Statement{Device: d[1].ID(), Counter: 1 << 20}, d[1].keys.Link.Sign)
+	whole := &format.Range{ID: chunk, Length: format.ChunkSize, Counter: 1 << 20}
 	var recorded [][]byte
 	for i := range uint64(20) {
-		recorded = append(recorded, steal(d[1]).seal(d[0], &format.Letter{Purpose: format.PullChunks, Serial: i + 1, Statement: s.Raw, Want: []format.Hash{chunk}}))
+		recorded = append(recorded, steal(d[1]).seal(d[0], &format.Letter{Purpose: format.PullRange, Serial: i + 1, Range: whole}))
 	}
 	play := func() (sent int) {
 		for _, request := range recorded {

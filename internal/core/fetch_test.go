@@ -39,7 +39,7 @@ func TestReplayedPageHoldsUpNoFetch(t *testing.T) {
 				}
 				return
 			} else if letter.Purpose == format.Pull {
-				page = peer.seal(reader, &format.Letter{Purpose: format.Page, Serial: letter.Serial})
+				page = peer.seal(reader, &format.Letter{Purpose: format.Answer, Serial: letter.Serial})
 			}
 		}
 		for _, data := range append(old[:], page) {
@@ -49,7 +49,7 @@ func TestReplayedPageHoldsUpNoFetch(t *testing.T) {
 	t.Fatal("the honest relay was not asked in 30 s")
 }
 
-// A mailbox that hands over one small part at a time, ever more slowly, must not keep a device from the honest one.
+// A mailbox that hands over one range at a time, ever more slowly, must not keep a device from the honest one.
 func TestDrippingMailboxHoldsUpNoFetch(t *testing.T) {
 	r, d := newRig(t, 2)
 	for i := range 300 {
@@ -67,29 +67,24 @@ func TestDrippingMailboxHoldsUpNoFetch(t *testing.T) {
 			m.Up(path, &wire.Welcome{Quota: mailbox.DefaultQuota})
 		}
 	}
-	var drip *wire.Fetched
+	var drip []wire.Message
 	var dripAt time.Duration
 	delay, drips := 50*time.Millisecond, 0
 	serve := func(m *member, s core.Send) {
-		switch request := s.Message.(type) {
-		case *wire.CheckIn:
-			m.Receive(s.Path, boxes[s.Path].CheckIn(r.now(), s.Path.Channel, request, mailbox.Ample()).Reply)
-		case *wire.Fetch:
-			reply, err := boxes[s.Path].Fetch(r.now(), s.Path.Channel, request)
-			if r.ok(err); s.Path != paths[0] {
-				m.Receive(s.Path, reply)
-				return
-			}
-			reply.Parts, drip, dripAt = reply.Parts[:1], reply, r.elapsed+delay
-			delay, drips = min(delay*3/2, 7*time.Second), drips+1
+		reply := r.answer(boxes[s.Path], s.Path, s.Message)
+		if _, isRange := reply.(*wire.Range); isRange && s.Path == paths[0] {
+			drip = append(drip, reply)
+		} else if reply != nil {
+			m.Receive(s.Path, reply)
 		}
 	}
 	for _, m := range d {
 		open(m)
 		for began := r.elapsed; r.elapsed-began < 30*time.Second; r.elapsed += 10 * time.Millisecond {
-			if drip != nil && r.elapsed >= dripAt {
-				m.Receive(paths[0], drip)
-				drip = nil
+			if len(drip) > 0 && r.elapsed >= dripAt {
+				m.Receive(paths[0], drip[0])
+				drip, dripAt = drip[1:], r.elapsed+delay
+				delay, drips = min(delay*3/2, 7*time.Second), drips+1
 			}
 			for _, s := range m.flush().Sends {
 				serve(m, s)

@@ -76,6 +76,11 @@ func TestLockedThiefCannotBloatItsRemoval(t *testing.T) {
 		d[0].Up(path, &wire.Welcome{Quota: mailbox.DefaultQuota})
 	}
 	for _, s := range d[0].flush().Sends {
+		if _, ok := s.Message.(*wire.ReadBox); ok {
+			d[0].Receive(s.Path, r.answer(r.boxes(s.Path), s.Path, s.Message))
+		}
+	}
+	for _, s := range d[0].flush().Sends {
 		if request, ok := s.Message.(*wire.CheckIn); ok {
 			if checkIns++; len(request.Slot.Head) > wire.MaxHead {
 				t.Fatalf("no mailbox takes a head of %d bytes", len(request.Slot.Head))
@@ -260,6 +265,12 @@ func TestMailboxCannotFrameADeviceAsRestored(t *testing.T) {
 	liar := boxes[1]
 	server, err := mailbox.NewBoxes(&mailbox.MemStore{}, r.servers[liar.Server.Key], rand.Reader, 0)
 	r.ok(err)
+	d[0].Up(liar, welcome)
+	for _, s := range d[0].flush().Sends {
+		if reply := r.answer(server, liar, s.Message); reply != nil {
+			d[0].Receive(liar, reply)
+		}
+	}
 	// The deposit takes the last counter of a lease, which is where the next start resumes.
 	renew := func() (statements int) {
 		for lease := d[0].Mark().Counter; d[0].Mark().Counter == lease; statements++ {
@@ -271,7 +282,6 @@ func TestMailboxCannotFrameADeviceAsRestored(t *testing.T) {
 	for range renew() - 1 {
 		d[0].Restate()
 	}
-	d[0].Up(liar, welcome)
 	var last wire.Slot
 	for _, s := range d[0].flush().Sends {
 		if request, ok := s.Message.(*wire.CheckIn); ok {
@@ -290,7 +300,12 @@ func TestMailboxCannotFrameADeviceAsRestored(t *testing.T) {
 	again.Up(boxes[0], welcome)
 	again.flush()
 	again.Up(liar, welcome)
-	again.flush()
+	for _, s := range again.flush().Sends {
+		if read, ok := s.Message.(*wire.ReadBox); ok && s.Path == liar {
+			read.Have = nil // so that the liar shows the device its own slot
+			again.Receive(liar, r.answer(server, liar, read))
+		}
+	}
 	again.Receive(liar, &wire.Notice{Slot: last})
 	if again.flush(); len(again.found(replica.Restored)) > 0 {
 		t.Fatal("a replayed deposit raised the restored alarm")

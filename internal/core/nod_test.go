@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/exchange"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
@@ -53,9 +54,11 @@ func (t *thief) proof(reader *member, said, echoed format.Statement) []byte {
 // statementIn returns the statement in an envelope for the thief.
 func (t *thief) statementIn(envelope []byte) format.Statement {
 	t.rig.Helper()
-	s, err := format.ParseStatement(t.Vault(), t.letterIn(envelope).Statement)
-	t.rig.ok(err)
-	return s.Statement
+	m, unexpanded, err := exchange.New(t.Replica, nil).OpenLive(envelope)
+	if t.rig.ok(err); unexpanded {
+		t.rig.Fatal("the statement cannot be expanded")
+	}
+	return m.Stated.Statement
 }
 
 // hear takes in packets, and returns those that the device then sends on the same path.

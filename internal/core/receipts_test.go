@@ -36,12 +36,29 @@ func (r *rig) boxes(path wire.Path) *mailbox.Boxes {
 
 func (c *postbox) open() { c.owner.Up(c.path, &wire.Welcome{Quota: mailbox.DefaultQuota}) }
 
-// serve lets a moment pass, and returns the reply if the device checks in.
+// answer returns what an honest mailbox says to a request, or nil if the message is none.
+func (r *rig) answer(boxes *mailbox.Boxes, path wire.Path, message wire.Message) (reply wire.Message) {
+	var err error
+	switch m := message.(type) {
+	case *wire.ReadBox:
+		reply, err = boxes.Read(r.now(), path.Channel, m)
+	case *wire.FetchRange:
+		reply, err = boxes.FetchRange(r.now(), path.Channel, m)
+	case *wire.CheckIn:
+		reply = boxes.CheckIn(r.now(), path.Channel, m, mailbox.Ample()).Reply
+	case *wire.Upload:
+		reply = boxes.Upload(r.now(), path.Channel, m, mailbox.Ample()).Reply
+	}
+	r.ok(err)
+	return reply
+}
+
+// serve lets a moment pass, and returns the reply if the device reads or checks in.
 func (c *postbox) serve() *wire.CheckedIn {
-	c.owner.rig.elapsed += 100 * time.Millisecond
+	r := c.owner.rig
+	r.elapsed += 100 * time.Millisecond
 	for _, s := range c.owner.flush().Sends {
-		if request, ok := s.Message.(*wire.CheckIn); ok {
-			reply, _ := c.CheckIn(c.owner.rig.now(), c.path.Channel, request, mailbox.Ample()).Reply.(*wire.CheckedIn)
+		if reply, ok := r.answer(c.Boxes, c.path, s.Message).(*wire.CheckedIn); ok {
 			c.owner.Receive(c.path, reply)
 			return reply
 		}
@@ -55,15 +72,15 @@ func TestOldReceiptSetsOffNoEndlessCheckIns(t *testing.T) {
 	box, checkIns := newPostbox(d[0]), 0
 	old := wire.Receipt{Box: box.path.Channel, Incarnation: wire.Incarnation{1}, Marks: []wire.Mark{{Slot: wire.SlotID{1}, Counter: 1}}}
 	old.Sign(r.servers[box.path.Server.Key])
-	deposit := steal(d[1]).seal(d[0], &format.Letter{Receipts: []format.Receipt{{Receipt: old}}})
+	deposit := &format.Letter{Receipts: []format.Receipt{{Receipt: old}}}
 	box.open()
 	for range 600 {
 		if box.serve() != nil {
 			checkIns++
-			d[0].Receive(box.path, &wire.Notice{Slot: wire.NewSlot(crypt.Secret{}.SigningKey("slot"), box.path.Channel, 1, deposit)})
+			d[0].Receive(box.path, &wire.Packet{Data: steal(d[1]).seal(d[0], deposit)})
 		}
 	}
-	// The first, the one that finds the reset, and the one that tells of it.
+	// The first read and check-in, and the read that finds the reset.
 	if checkIns > 3 || len(d[0].found(replica.ServerReset)) != 1 {
 		t.Fatalf("%d check-ins in a minute, and the findings %v", checkIns, d[0].Findings())
 	}
@@ -120,22 +137,22 @@ func TestDepositThatExpiresEarlyIsLoggedAndBlamesNobody(t *testing.T) {
 	}
 }
 
-// A mailbox must not escape its receipt being passed on by hanging up on an edit's check-in.
+// A mailbox must not escape its receipt being passed on by hanging up after a deposit.
 func TestReceiptIsSharedAfterAReconnection(t *testing.T) {
-	r, d := newRig(t, 2)
+	_, d := newRig(t, 2)
 	box := newPostbox(d[0])
 	d[0].put("bank")
-	meet(d...)
 	box.open()
-	if box.serve() == nil {
-		t.Fatal("no check-in")
+	for range 10 {
+		box.serve()
 	}
-	for range 100 {
-		r.elapsed += 100 * time.Millisecond
-		for _, s := range d[0].flush().Sends {
-			if packet, ok := s.Message.(*wire.Packet); ok && packet.Data[0] != pokeTag && steal(d[1]).letterIn(packet.Data).Receipts != nil {
-				return
-			}
+	d[0].Down(box.path)
+	box.open()
+	box.serve()
+	_, greeting := d[1].wake()
+	for _, packet := range d[0].hear(box.path, greeting) {
+		if packet[0] != pokeTag && steal(d[1]).letterIn(packet).Receipts != nil {
+			return
 		}
 	}
 	t.Fatal("the receipt was not passed on")

@@ -171,9 +171,13 @@ func (s *script) envelope(t *thief, victim *member, box wire.Path) []byte {
 	}
 	if s.sometimes() {
 		l.Receipts = some(s, func() format.Receipt { return format.Receipt{Receipt: s.receipt(box)} })
-		l.Manifest = some(s, func() format.Entry {
-			return format.Entry{ID: wire.PartID{byte(s.number(3))}, Kind: format.PartKind(s.number(4)), Last: some(s, s.count)}
+		l.Offer = some(s, func() format.Item {
+			return format.Item{ID: s.chunkHash(), Kind: format.ItemKind(s.number(4)), Size: uint32(s.count()), Last: some(s, s.count)}
 		})
+	}
+	if s.sometimes() {
+		l.Range = &format.Range{ID: s.chunkHash(), Offset: uint32(s.count()), Length: uint32(s.count()), Counter: s.count()}
+		l.Piece = &format.Piece{ID: s.chunkHash(), Offset: uint32(s.count()), Data: s.chunk()}
 	}
 	return t.post.Seal(rand.Reader, []format.PublicKey{victim.keys.Identity.LinkDH}, s.damage(format.Encode(l)))
 }

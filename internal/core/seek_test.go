@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/schedule"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -17,8 +17,8 @@ type seekers struct {
 	*rig
 	all, passed []*member
 	relay       wire.Path
-	seekers     [3]core.Seeker
-	last        [3]core.Search
+	seekers     [3]schedule.Seeker
+	last        [3]schedule.Search
 	ever        int // looks that sought anyone
 }
 
@@ -45,7 +45,7 @@ func (s *seekers) run(d time.Duration) {
 					}
 				}
 			}
-			s.last[i] = s.seekers[i].Look(from.Core, false)
+			s.last[i] = s.seekers[i].Look(from.Scheduler, false)
 			s.ever += len(s.last[i].Sought)
 		}
 	}

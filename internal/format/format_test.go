@@ -215,7 +215,7 @@ func FuzzStatement(f *testing.F) {
 func FuzzLetter(f *testing.F) {
 	f.Add(format.Encode(&format.Letter{
 		Statement: statement().Raw, Revisions: []format.Signed{edit("a").Raw}, Want: []format.Hash{{1}},
-		Receipts: []format.Receipt{{Receipt: wire.Receipt{Marks: []wire.Mark{{Counter: 1}}}}}, Manifest: []format.Entry{{Last: []uint64{0, 1}}},
+		Receipts: []format.Receipt{{Receipt: wire.Receipt{Marks: []wire.Mark{{Counter: 1}}}}}, Offer: []format.Item{{Size: 1, Last: []uint64{0, 1}}},
 	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		l, err := format.ParseLetter(data)

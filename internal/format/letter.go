@@ -1,6 +1,10 @@
 package format
 
-import "keystead.example/keystead/internal/wire"
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/wire"
+)
 
 // Letter is what an envelope holds, on every path. Fields that this release does
 // not know are ignored.
@@ -23,9 +27,19 @@ type Letter struct {
 	Marks    []Ref      `cbor:"9,keyasint,omitempty"`  // for each chain whose tips mislead, a revision held or none
 	Want     []Hash     `cbor:"10,keyasint,omitempty"` // chunks that the sender lacks
 	Receipts []Receipt  `cbor:"11,keyasint,omitempty"`
-	Manifest []Entry    `cbor:"12,keyasint,omitempty"` // the parts beside a mailbox deposit
 	// Copied says that another device has lately spoken with the sender's key.
 	Copied bool `cbor:"13,keyasint,omitempty"`
+
+	// Short stands in for Statement on a live path. SpellOut asks the reader not to shorten its own.
+	Short    *ShortStatement `cbor:"14,keyasint,omitempty"`
+	SpellOut bool            `cbor:"15,keyasint,omitempty"`
+	// Offer lists what the reader can fetch by ranges: from the sender, or from its mailbox slot.
+	Offer []Item `cbor:"16,keyasint,omitempty"`
+	// PartKey opens the parts of a deposit. Complete says that they hold every revision that a peer lacks.
+	PartKey  *[32]byte `cbor:"17,keyasint,omitempty"`
+	Complete bool      `cbor:"18,keyasint,omitempty"`
+	Range    *Range    `cbor:"19,keyasint,omitempty"`
+	Piece    *Piece    `cbor:"20,keyasint,omitempty"`
 }
 
 // Purpose says what the reader of a letter should do.
@@ -35,31 +49,11 @@ type Purpose uint8
 const (
 	Tell       Purpose = iota // nothing
 	Ask                       // answer with a statement
-	Pull                      // answer with what the sender's statement lacks
-	PullChunks                // answer with the wanted chunks
-	Page                      // part of an answer
-	Answer                    // the end of an answer
+	Pull                      // answer with what the sender's statement lacks, or an offer of it
+	PullChunks                // answer with an offer of the wanted chunks
+	PullRange                 // answer with a piece
+	Answer                    // to a Pull or PullChunks with the same serial
 	Dismissal                 // the reader is no longer paired; see Acts
-)
-
-// Entry describes one part of a deposit, so that a reader can tell whether it needs it.
-type Entry struct {
-	_    struct{} `cbor:",toarray"`
-	ID   wire.PartID
-	Kind PartKind
-	// Last holds, for revisions, pairs of a statement row's index and the highest
-	// sequence number of that author in the part.
-	Last []uint64
-}
-
-// PartKind says what a part holds. A chunk's part is named after the chunk.
-type PartKind uint8
-
-// The kinds of part.
-const (
-	ActsPart PartKind = iota
-	RevisionsPart
-	ChunkPart
 )
 
 // ParseLetter decodes an opened envelope.
@@ -69,8 +63,11 @@ func ParseLetter(data []byte) (*Letter, error) {
 		return nil, err
 	}
 	if len(l.Gossip) > 2*MaxPaired || len(l.Want) > MaxWant || len(l.Marks) > MaxMembers ||
-		len(l.Receipts) > wire.MaxSlots || len(l.Manifest) > wire.MaxParts {
+		len(l.Receipts) > wire.MaxSlots || len(l.Offer) > wire.MaxParts {
 		return nil, malformed("oversized letter")
+	}
+	if slices.ContainsFunc(l.Offer, func(i Item) bool { return i.Size == 0 || i.Size > MaxItem }) {
+		return nil, malformed("offer")
 	}
 	return l, nil
 }

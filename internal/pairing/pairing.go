@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strings"
 
-	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/routes"
 	"keystead.example/keystead/internal/serverlist"
 	"keystead.example/keystead/internal/wire"
 	"keystead.example/keystead/internal/words"
@@ -81,7 +81,7 @@ func (c *Code) Paths(list *serverlist.List, depth int) []wire.Path {
 		return nil
 	}
 	place := c.secret.Derive("pairing place")
-	return slices.Concat(core.Paths(place, wire.Relay, list.Relays, depth), core.Paths(place, wire.Mailbox, list.Mailboxes, depth))
+	return slices.Concat(routes.Paths(place, wire.Relay, list.Relays, depth), routes.Paths(place, wire.Mailbox, list.Mailboxes, depth))
 }
 
 // Check returns the words that the owner compares on both screens.

@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/wire"
 )
 
+// Box is what a device remembers of one mailbox.
 type Box struct {
 	Receipt format.Receipt `cbor:"1,keyasint"`
 	At      int64          `cbor:"2,keyasint"`
@@ -15,6 +16,11 @@ type Box struct {
 	Resets int                             `cbor:"4,keyasint,omitempty"`
 	// Foreign has at most two receipts from each peer, of our incarnation and of another, and as many again during a check-in.
 	Foreign []ForeignReceipt `cbor:"5,keyasint,omitempty"`
+	// WroteAt is when this device last wrote its slot.
+	WroteAt int64 `cbor:"6,keyasint,omitempty"`
+	// Covered is the position up to which, as of CoveredAt, a peer's deposit here held all that others lack.
+	Covered   uint64 `cbor:"7,keyasint,omitempty"`
+	CoveredAt int64  `cbor:"8,keyasint,omitempty"`
 }
 
 // ForeignReceipt is a peer's receipt that shows more than ours. Our next one must cover it.

@@ -39,7 +39,7 @@ type Peer struct {
 
 // Asker stands for whoever made a statement, which may be one of several copies of a peer.
 func Asker(s *format.SignedStatement, hints []format.Ref) *Peer {
-	return &Peer{Stated: s, Frontier: s.Frontier(), Hints: hints}
+	return &Peer{peerState: new(peerState), Stated: s, Frontier: s.Frontier(), Hints: hints}
 }
 
 // Peers returns the other paired devices, in order of ID. The caller must not change the slice.

@@ -36,6 +36,8 @@ func (r *Replica) NoteAnswer(mailbox wire.Server, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Refusal:
 		limit = m.Limit
+	case *wire.Uploaded:
+		limit = m.Limit
 	case *wire.CheckedIn:
 		limit, holdsAll = m.Limit, len(m.Missing) == 0
 	}

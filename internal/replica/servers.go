@@ -98,19 +98,12 @@ func (r *Replica) announceServers(rev *format.Revision) {
 }
 
 // Convict writes into the history that the vault leaves a mailbox, with the receipts that prove
-// it a liar. Without any, it only distrusts the mailbox.
-func (r *Replica) Convict(server wire.Server, receipts ...wire.Receipt) {
-	if len(receipts) == 0 {
-		r.Distrust(server)
-		return
-	}
+// it a liar.
+func (r *Replica) Convict(server wire.Server, earlier, later format.Receipt) {
 	if r.Convicted(server.Key) {
 		return
 	}
-	fault := &format.Fault{Server: server.Key, Addr: server.Addr}
-	for _, rev := range receipts {
-		fault.Receipts = append(fault.Receipts, format.Receipt{Receipt: rev})
-	}
+	fault := &format.Fault{Server: server.Key, Addr: server.Addr, Receipts: []format.Receipt{earlier, later}}
 	if !r.Self().Paired() || r.state.Joining != nil {
 		r.reportFault(fault)
 		return

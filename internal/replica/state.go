@@ -99,6 +99,11 @@ type peerState struct {
 	OldActs  uint64 `cbor:"61,keyasint,omitempty"`
 	// Wrote is the latest version that it has written, if this release could not read that.
 	Wrote uint8 `cbor:"62,keyasint,omitempty"`
+	// Spared is the position up to which authors have said that it holds their edits. That is only a
+	// reason not to send them again.
+	Spared uint64 `cbor:"30,keyasint,omitempty"`
+	// WaitsFor is the first of our counters with news that it waits to hear, or 0.
+	WaitsFor uint64 `cbor:"31,keyasint,omitempty"`
 }
 
 func (r *Replica) saveState() {

@@ -99,8 +99,10 @@ func (l *Liar) falseReply(now time.Time, lie *Lie, ch *channel, to *conn, read *
 		}
 	}
 	if !slices.Equal(told.Receipt.Marks, reply.Receipt.Marks) {
-		// In half of all boxes it also backdates the receipt, so that only a probe can expose it.
-		if ch.trait%2 == 0 {
+		// In half of all boxes it also backdates the receipt, so that only a probe can expose it. A newer
+		// deposit under an older time would give it away.
+		newer := func(mark wire.Mark) bool { old := ch.view.slots[mark.Slot]; return old.Mark() != mark }
+		if ch.trait%2 == 0 && !slices.ContainsFunc(told.Receipt.Marks, newer) {
 			told.Receipt.Time = min(told.Receipt.Time, ch.view.time)
 		}
 		told.Receipt.Sign(l.config.Key)

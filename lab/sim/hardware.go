@@ -107,7 +107,14 @@ func (w *world) unevenBytes() (size int) {
 	}
 	for _, r := range w.revisions {
 		if uneven(func(d *disk) bool { return d.holds.has(r) || d.acts.has(r) }) {
-			size += r.Raw.Size()
+			// The model keeps no bodies.
+			whole := r.Raw.Size()
+			for _, d := range survivors {
+				if n := d.core.Graph().Get(r.Hash); n != nil {
+					whole = n.Size
+				}
+			}
+			size += whole
 		}
 	}
 	seen := map[string]bool{}

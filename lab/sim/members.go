@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/routes"
 	"keystead.example/keystead/internal/serverlist"
 	"keystead.example/keystead/internal/wire"
 )
@@ -35,7 +36,7 @@ func (l *line) vault() error {
 	first.run(must(core.Create(first.config(), first.newKeys(first.name), crypt.Wrapped{}, l.paper.Identity, listed)))
 	// Servers are named by their rank at the vault's first address.
 	for role, entries := range map[wire.Role][]wire.Server{wire.Relay: list.Relays, wire.Mailbox: list.Mailboxes} {
-		for rank, path := range core.Paths(l.secret(), role, entries, len(entries)) {
+		for rank, path := range routes.Paths(l.secret(), role, entries, len(entries)) {
 			i := slices.IndexFunc(l.servers, func(s *server) bool { return s.entry == path.Server })
 			l.servers[i].name = fmt.Sprintf("%.1s%d", role, rank+1)
 		}

@@ -58,7 +58,7 @@ func (d *device) connect(r *route, roundTrip time.Duration) {
 }
 
 // opening and welcomed tell the core what the library's driver does.
-func opening(*core.Core, wire.Path, time.Duration) {}
+func opening(c *core.Core, path wire.Path, roundTrip time.Duration) { c.Opening(path, roundTrip) }
 
 func welcomed(c *core.Core, path wire.Path, welcome *wire.Welcome) { c.Up(path, welcome) }
 

@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/exchange"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
@@ -102,6 +103,9 @@ func (w *world) secret() crypt.Secret {
 
 // peek describes an envelope, using every device's keys.
 func (w *world) peek(envelope []byte) string {
+	if exchange.IsToken(envelope) {
+		return [...]string{"call", "nod", "word"}[envelope[0]-byte(exchange.Call)]
+	}
 	var text string
 	var readers []string
 	for _, d := range w.devices {
@@ -120,7 +124,7 @@ func (w *world) peek(envelope []byte) string {
 }
 
 func (w *world) summary(l *format.Letter) string {
-	text := [...]string{"tell", "ask", "pull", "pull-chunks", "page", "answer", "dismissal"}[l.Purpose]
+	text := [...]string{"tell", "ask", "pull", "pull-chunks", "pull-range", "answer", "dismissal"}[l.Purpose]
 	if s, err := format.ParseStatement(w.revisions[0].Hash, l.Statement); err == nil {
 		text += fmt.Sprintf(" %s@%d acts=%d%s", w.name(s.Device), s.Counter, s.Acts, w.frontier(s.Frontier()))
 		if s.Restored {
@@ -130,7 +134,15 @@ func (w *world) summary(l *format.Letter) string {
 			text += fmt.Sprintf(" bases=%.3x", s.Bases)
 		}
 	}
-	counts := []int{len(l.Acts), len(l.Revisions), len(l.Chunks), len(l.Want), len(l.Marks), len(l.Gossip), len(l.Receipts), len(l.Manifest)}
+	switch {
+	case l.Short != nil:
+		text += fmt.Sprintf(" %s@%d acts=%d short", w.name(l.Short.Rest.Device), l.Short.Rest.Counter, l.Short.Rest.Acts)
+	case l.Range != nil:
+		text += fmt.Sprintf(" %.2x %d+%d", l.Range.ID, l.Range.Offset, l.Range.Length)
+	case l.Piece != nil:
+		text += fmt.Sprintf(" piece %.2x %d+%d busy=%v", l.Piece.ID, l.Piece.Offset, len(l.Piece.Data), l.Piece.Busy)
+	}
+	counts := []int{len(l.Acts), len(l.Revisions), len(l.Chunks), len(l.Want), len(l.Marks), len(l.Gossip), len(l.Receipts), len(l.Offer)}
 	for i, name := range []string{"acts", "revisions", "chunks", "want", "marks", "gossip", "receipts", "parts"} {
 		if counts[i] > 0 {
 			text += fmt.Sprintf(" +%d %s", counts[i], name)

@@ -1,0 +1,203 @@
+package exchange
+
+import (
+	"crypto/ed25519"
+	"slices"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/wire"
+)
+
+// maxDismissals bounds the removed devices for which a slot holds word.
+const maxDismissals = wire.MaxParts / 8
+
+// shelf is what a mailbox has of this device's.
+type shelf struct {
+	held map[wire.PartID]int // sizes; nil until the mailbox has said
+	// listed holds the parts that the slot's head offers. A part is listed before any of it is uploaded.
+	listed  map[wire.PartID]bool
+	brought []wire.PartID // by the last check-in
+	// partKey changes with each removal, since every reader of the head learns it.
+	partKey, rendezvous crypt.Secret
+	ids                 map[format.Hash]wire.PartID
+	roster              *membership.Roster // from which the key was last worked out
+}
+
+// noteHeld takes the mailbox's list of parts. With foreign, the head is not the one last sent on this connection.
+func (b *Mailbox) noteHeld(parts []wire.Extent, foreign bool) {
+	foreign = foreign || b.held == nil
+	b.held = make(map[wire.PartID]int, len(parts))
+	if foreign {
+		b.listed = map[wire.PartID]bool{}
+	}
+	for _, p := range parts {
+		b.held[p.Part] = int(p.Size)
+		b.listed[p.Part] = b.listed[p.Part] || foreign
+	}
+}
+
+func (b *Mailbox) sealingKey() crypt.Secret {
+	if b.roster == b.x.Roster() {
+		return b.partKey
+	}
+	b.roster = b.x.Roster()
+	if rendezvous, _ := b.x.Rendezvous(); rendezvous != b.rendezvous {
+		b.rendezvous, b.ids = rendezvous, map[format.Hash]wire.PartID{}
+		b.partKey = crypt.Secret(b.key[:ed25519.SeedSize]).Derive("parts", rendezvous[:])
+	}
+	return b.partKey
+}
+
+func (b *Mailbox) partID(p *Part) wire.PartID {
+	key := b.sealingKey()
+	if _, known := b.ids[p.ID]; !known {
+		if len(b.ids) > 2*wire.MaxParts {
+			clear(b.ids)
+		}
+		b.ids[p.ID] = partID(key, p.ID)
+	}
+	return b.ids[p.ID]
+}
+
+// Held returns how many bytes of a part's item the mailbox has, from which an upload can go on.
+func (b *Mailbox) Held(p *Part) int {
+	sealed := b.held[b.partID(p)]
+	if size := plainSize(sealed, p.Item); sealedSize(size) == sealed && size <= int(p.Size) {
+		return size
+	}
+	return 0
+}
+
+// Holds reports whether the mailbox has all of a part.
+func (b *Mailbox) Holds(p *Part) bool { return b.Held(p) == int(p.Size) }
+
+// Lists reports whether the slot's head offers a part.
+func (b *Mailbox) Lists(p *Part) bool { return b.listed[b.partID(p)] }
+
+// Dropped reports whether the mailbox lacks a part that came with the last check-in.
+func (b *Mailbox) Dropped() bool {
+	return slices.ContainsFunc(b.brought, func(id wire.PartID) bool { return b.held[id] == 0 })
+}
+
+// HasParts reports whether this device has left anything here beside its statement.
+func (b *Mailbox) HasParts() bool { return len(b.held) > 0 }
+
+// dismissed returns the devices for which word of their removal belongs here. That is at home, the one
+// place where they still look.
+func (b *Mailbox) dismissed() []*membership.Member {
+	if b.place != b.x.HomeSecret() {
+		return nil
+	}
+	members := b.x.Dismissed()
+	return members[:min(len(members), maxDismissals)]
+}
+
+// LacksDismissal reports whether word of a removal has yet to be left here.
+func (b *Mailbox) LacksDismissal() bool {
+	return slices.ContainsFunc(b.dismissed(), func(m *membership.Member) bool { return b.held[b.dismissalID(m.ID)] == 0 })
+}
+
+// Room returns the quota for a plan.
+func (b *Mailbox) Room() int { return b.Quota - min(len(b.dismissed())*replica.UrgentLimit, b.Quota/2) }
+
+// Small returns the parts that the mailbox lacks, if they are few enough to go with a check-in. Attachments count apart.
+func (b *Mailbox) Small(parts []*Part) (small []*Part) {
+	for _, attachments := range []bool{false, true} {
+		lacking := slices.DeleteFunc(slices.Clone(parts), func(p *Part) bool { return p.Attachment != attachments || b.Holds(p) })
+		if fit := replica.Within(lacking, func(p *Part) int { return int(p.Size) }, InlineLimit); len(fit) == len(lacking) {
+			small = append(small, fit...)
+		}
+	}
+	return small
+}
+
+// Write is what a check-in says beside the statement.
+type Write struct {
+	Plan *Plan
+	// Due are the parts of the plan to offer here, besides those that the mailbox has. Of them, Inline go with the check-in.
+	Due, Inline []*Part
+	Receipts    []format.Receipt
+	Gossip      [][]byte
+	Notify      bool
+}
+
+// CheckIn returns the request that writes this device's slot, and reads the others.
+func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
+	x := b.x
+	absent := func(p *Part) bool { return !p.Attachment && !b.Holds(p) && !slices.Contains(w.Inline, p) }
+	complete := !w.Plan.Cut && !slices.ContainsFunc(w.Plan.Parts, absent)
+	// Readers take a deposit under a statement that they have heard to be complete, without reading it.
+	if last := x.LastStatement(); last != nil && (last.Counter <= max(b.spent, b.Written()) || !complete && last == x.sentLive) {
+		x.Outdate()
+	}
+	s := x.Statement()
+	letter := x.Enclose(x.Letter(format.Tell), x.UrgentActs(x.Peers()), nil)
+	letter.Gossip, letter.Complete = w.Gossip, complete
+	letter.Receipts = slices.DeleteFunc(slices.Clone(w.Receipts), func(r format.Receipt) bool { return r.Box == b.path.Channel })
+
+	read := b.Read(false, false)
+	request := &wire.CheckIn{Have: read.Have, Follows: read.Follows, Nonce: read.Nonce, Notify: w.Notify, Brief: true}
+	for _, m := range b.dismissed() {
+		id := b.dismissalID(m.ID)
+		request.Keep = append(request.Keep, id)
+		if b.held[id] == 0 {
+			request.Upload = append(request.Upload, wire.Part{ID: id, Data: x.Dismissal(m.LinkDH, m.Removals)})
+		}
+	}
+	b.listed = map[wire.PartID]bool{}
+	for _, p := range w.Plan.Parts {
+		if b.Held(p) == 0 && !slices.Contains(w.Due, p) {
+			continue
+		}
+		id := b.partID(p)
+		request.Keep, letter.Offer, b.listed[id] = append(request.Keep, id), append(letter.Offer, p.entry(s)), true
+		if slices.Contains(w.Inline, p) {
+			request.Upload = append(request.Upload, wire.Part{ID: id, Data: x.sealSegments(b.partKey, p.ID, 0, x.encode(p.Parcel))})
+		}
+	}
+	b.brought = nil
+	for _, p := range request.Upload {
+		b.brought = append(b.brought, p.ID)
+	}
+	if letter.Offer != nil {
+		letter.PartKey = new([32]byte(b.partKey))
+	}
+	request.Slot = wire.NewSlot(b.key, b.path.Channel, s.Counter+b.offset(x.ID()), x.SealFull(letter, x.Peers()...))
+	b.sent.slot, b.spent = &request.Slot, s.Counter
+	return request
+}
+
+// Upload returns the request that appends a range of a listed part, or nil if what it held has been erased.
+func (b *Mailbox) Upload(p *Part, offset, end int) *wire.Upload {
+	data := b.x.encode(p.Parcel)
+	if len(data) < end {
+		return nil
+	}
+	sealed := b.x.sealSegments(b.sealingKey(), p.ID, offset, data[offset:end])
+	return wire.NewUpload(b.key, b.path.Channel, b.partID(p), sealedSize(offset), sealed)
+}
+
+// TakeUploaded notes how much of a part the mailbox has.
+func (b *Mailbox) TakeUploaded(u *wire.Uploaded) {
+	if b.listed[u.Part] {
+		b.held[u.Part] = int(u.Size)
+	}
+}
+
+// Gossip returns the statements with news that their authors cannot have left here themselves.
+func (b *Mailbox) Gossip() [][]byte {
+	memory := b.memory()
+	return b.x.StatementsOf(func(p *replica.Peer) bool {
+		var deposited uint64
+		for slot, owner := range memory.Owners {
+			if owner == p.ID {
+				deposited = max(deposited, memory.Receipt.Find(slot).Counter)
+			}
+		}
+		isNews := func(reader *replica.Peer) bool { return NewsTo(p, reader) }
+		return OffServers(p) && deposited < p.News+b.offset(p.ID) && slices.ContainsFunc(b.x.Peers(), isNews)
+	})
+}

@@ -1,0 +1,178 @@
+// Package exchange decides what a device sends to its peers and mailboxes, and how it reads what they
+// send. It has no clock and opens no path: package schedule decides when, and package routes where.
+// What is accepted is the replica's decision alone, so no promise of safety rests on this package.
+package exchange
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/replica"
+)
+
+// Sizes.
+const (
+	// InlineLimit bounds the revisions, and apart from them the chunks, that ride along in a letter or a
+	// check-in. More is offered, and fetched by ranges.
+	InlineLimit = replica.InlineLimit
+	// greetingLimit bounds the revisions in a greeting, which may find nobody there.
+	greetingLimit = 4 << 10
+	// livePage is the size of a page that a peer is offered, and maxLivePages how many it is offered at once.
+	livePage     = 64 << 10
+	maxLivePages = 128
+	// Segment is the unit of a transfer. Ranges start at multiples of it.
+	Segment = 4 << 10
+	// MaxPiece bounds one range.
+	MaxPiece = 256 << 10
+)
+
+// Exchange writes and reads one replica's letters.
+type Exchange struct {
+	*replica.Replica
+	// Copied goes into letters: another device has lately spoken with this one's key.
+	Copied bool
+
+	rand   io.Reader
+	serial uint64
+	notes  map[format.DeviceID]*note
+	names  map[named][]byte
+	// gist is that of the latest statement, and of each one from gistFrom on.
+	gist     format.Hash
+	gistFrom uint64
+	vouched  word // the last that this device gave
+	reported holdings
+	encoded  encodedItem
+	sentLive *format.SignedStatement // the latest that has gone by a live path
+}
+
+// note is what is remembered of a peer until the device stops.
+type note struct {
+	spellOut bool                       // it could not expand a short statement
+	vouched  map[format.DeviceID]uint64 // per author, the number up to which that author says it holds its edits
+	word     word                       // the last that it gave
+	offered  map[format.Hash]*Parcel
+}
+
+// New returns a replica's exchange. Call Begin once the replica has been filled.
+func New(r *replica.Replica, rand io.Reader) *Exchange {
+	return &Exchange{Replica: r, rand: rand, notes: map[format.DeviceID]*note{}, names: map[named][]byte{}}
+}
+
+// Begin takes what the replica holds to be no news.
+func (x *Exchange) Begin() {
+	x.reported = x.holdings()
+	x.vouched = x.wordAt(x.Graph().Top(x.ID()))
+}
+
+func (x *Exchange) note(p *replica.Peer) *note {
+	if x.notes[p.ID] == nil {
+		x.notes[p.ID] = &note{vouched: map[format.DeviceID]uint64{}}
+	}
+	return x.notes[p.ID]
+}
+
+// Peer returns a paired peer, or nil.
+func (x *Exchange) Peer(id format.DeviceID) *replica.Peer {
+	for _, p := range x.Peers() {
+		if p.ID == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// Letter starts a letter with this device's statement and needs. A request gets a new serial.
+func (x *Exchange) Letter(purpose format.Purpose) *format.Letter {
+	letter := &format.Letter{Purpose: purpose, Statement: x.Statement().Raw, Want: x.WantedChunks(), Marks: x.Hints(), Copied: x.Copied}
+	if purpose != format.Tell {
+		x.serial++
+		letter.Serial = x.serial
+	}
+	return letter
+}
+
+// SealFull closes a letter for readers that cannot ask about it.
+func (x *Exchange) SealFull(letter *format.Letter, readers ...*replica.Peer) []byte {
+	keys := make([]format.PublicKey, len(readers))
+	for i, p := range readers {
+		keys[i] = p.LinkDH
+	}
+	return x.Seal(letter, keys...)
+}
+
+// SealLive closes a letter for a live path. Its statement leaves out what all the readers should know, and
+// the revisions in enclosed.
+func (x *Exchange) SealLive(letter *format.Letter, enclosed []*history.Node, readers ...*replica.Peer) []byte {
+	if letter.Statement != nil {
+		x.sentLive = x.LastStatement()
+	}
+	needsAll := func(p *replica.Peer) bool { return x.note(p).spellOut || p.Stranger }
+	if letter.Statement == nil || slices.ContainsFunc(readers, needsAll) {
+		return x.SealFull(letter, readers...)
+	}
+	otherMembers := func(p *replica.Peer) bool { return p.Stated.Roster != x.Roster().Digest }
+	known := func(tip format.Ref) bool {
+		n := x.Graph().Get(tip.Hash)
+		lacks := func(p *replica.Peer) bool {
+			return !slices.Contains(p.Frontier, tip) && (n == nil || n.Pos > p.Spared)
+		}
+		return x.Graph().Repeats(tip.Author) < tip.Seq && (slices.Contains(enclosed, n) || !slices.ContainsFunc(readers, lacks))
+	}
+	short := *letter
+	short.Statement, short.Short = nil, x.LastStatement().Shorten(!slices.ContainsFunc(readers, otherMembers), known)
+	return x.SealFull(&short, readers...)
+}
+
+// OpenLive opens an envelope from a live path. If its statement is short and cannot be expanded, the mail
+// has none, and unexpanded says so: its sender must be asked to spell it out.
+func (x *Exchange) OpenLive(envelope []byte) (m *replica.Mail, unexpanded bool, err error) {
+	m, err = x.Open(envelope)
+	if err != nil || m.Letter == nil || m.Short == nil {
+		return m, false, err
+	}
+	members := make([]format.DeviceID, len(x.Roster().Members))
+	for i, member := range x.Roster().Members {
+		members[i] = member.ID
+	}
+	var stated []format.Ref
+	if p := x.Peer(m.Short.Rest.Device); p != nil {
+		stated = p.Frontier
+	}
+	m.Stated, err = m.Short.Expand(x.Vault(), members, func(author format.DeviceID, seq uint64) format.Hash {
+		for _, r := range m.Enclosed() {
+			if r.Author == author && r.Seq == seq {
+				return r.Hash
+			}
+		}
+		return x.hashOf(author, seq, stated)
+	})
+	if errors.Is(err, format.ErrUnexpanded) {
+		return m, true, nil
+	}
+	if err == nil {
+		x.Complete(m.Stated)
+	}
+	return m, false, err
+}
+
+// hashOf finds a revision's hash by its number, among some references or in this device's history.
+func (x *Exchange) hashOf(author format.DeviceID, seq uint64, among []format.Ref) format.Hash {
+	g := x.Graph()
+	for _, refs := range [][]format.Ref{g.Tips(author), among} {
+		if i := slices.IndexFunc(refs, func(r format.Ref) bool { return r.Author == author && r.Seq == seq }); i >= 0 {
+			return refs[i].Hash
+		}
+	}
+	chain := g.Chain(author)
+	if i, found := slices.BinarySearchFunc(chain, seq, func(n *history.Node, seq uint64) int { return cmp.Compare(n.Seq, seq) }); found {
+		return chain[i].Hash
+	}
+	return format.Hash{}
+}
+
+// SetSpellOut says whether a peer needs statements in full.
+func (x *Exchange) SetSpellOut(p *replica.Peer, full bool) { x.note(p).spellOut = full }

@@ -1,0 +1,151 @@
+package exchange
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/wire"
+)
+
+// Push returns the envelope that carries new revisions to every peer, with their attachments if those are
+// small. If the revisions are many it carries only the statement, and each peer pulls them.
+func (x *Exchange) Push(fresh []*history.Node) []byte {
+	fresh = replica.Whole(fresh, InlineLimit)
+	letter := x.Enclose(x.Letter(format.Tell), nil, fresh)
+	x.encloseSmallChunks(letter, fresh)
+	return x.SealLive(letter, fresh, x.Peers()...)
+}
+
+func (x *Exchange) encloseSmallChunks(letter *format.Letter, nodes []*history.Node) {
+	room := InlineLimit
+	for _, n := range nodes {
+		for _, h := range n.Chunks {
+			if size := x.ChunkSize(h); n.Kind == format.Edit && size > 0 && size <= room {
+				x.EncloseChunk(letter, h)
+				room -= size
+			}
+		}
+	}
+}
+
+// Greeting asks some peers for their statements. With unsent, it carries this device's revisions that no
+// peer holds, if they are few.
+func (x *Exchange) Greeting(readers []*replica.Peer, unsent bool) (*format.Letter, []*history.Node) {
+	var nodes []*history.Node
+	if unsent {
+		nodes = replica.Whole(x.Unsent(), greetingLimit)
+	}
+	return x.Enclose(x.Letter(format.Ask), x.UrgentActs(readers), nodes), nodes
+}
+
+// EncloseBacklog adds what an asker lacks to a letter for p, of which the asker may be a copy. A backlog
+// that is too long for that is offered. It returns the revisions that it enclosed.
+func (x *Exchange) EncloseBacklog(letter *format.Letter, p, asker *replica.Peer) []*history.Node {
+	acts, nodes, urgent := x.ActsFor(asker), x.RevisionsFor(asker), x.UrgentActs([]*replica.Peer{p})
+	if sizeOf(acts, nodes) <= InlineLimit {
+		x.Enclose(letter, union(urgent, acts), nodes)
+		x.encloseSmallChunks(letter, nodes)
+		return nodes
+	}
+	x.Enclose(letter, urgent, nil)
+	// The peer, or a copy of it, may still be fetching an earlier offer.
+	offered := x.note(p).offered
+	if offered == nil || len(offered) > wire.MaxParts {
+		offered = map[format.Hash]*Parcel{}
+	}
+	pages := actPages(acts, livePage)
+	for len(nodes) > 0 && len(pages) < maxLivePages {
+		page := replica.Page(nodes, replica.NodeSize, livePage)
+		pages, nodes = append(pages, newPage(nil, page)), nodes[len(page):]
+	}
+	for _, page := range pages[:min(len(pages), wire.MaxParts)] {
+		letter.Offer, offered[page.ID] = append(letter.Offer, page.Item), page
+	}
+	x.note(p).offered = offered
+	return nil
+}
+
+func union(first, more []*format.Revision) []*format.Revision {
+	for _, a := range more {
+		if !slices.Contains(first, a) {
+			first = append(first, a)
+		}
+	}
+	return first
+}
+
+// OfferChunks answers a peer's wants: small chunks ride along, and the others are offered.
+func (x *Exchange) OfferChunks(letter *format.Letter, want []format.Hash) {
+	room := InlineLimit
+	for _, h := range want {
+		switch size := x.ChunkSize(h); {
+		case size == 0:
+		case size <= room:
+			x.EncloseChunk(letter, h)
+			room -= size
+		default:
+			letter.Offer = append(letter.Offer, x.newChunk(h).Item)
+		}
+	}
+}
+
+// RangeRequest returns the envelope that asks a peer for part of an item.
+func (x *Exchange) RangeRequest(p *replica.Peer, r format.Range) []byte {
+	x.serial++
+	r.Counter = x.Statement().Counter
+	return x.SealFull(&format.Letter{Purpose: format.PullRange, Serial: x.serial, Range: &r}, p)
+}
+
+// Piece answers a peer's request for part of a chunk, or of a page that it was offered.
+func (x *Exchange) Piece(p *replica.Peer, r *format.Range) *format.Piece {
+	parcel := x.note(p).offered[r.ID]
+	if x.HoldsChunk(r.ID) {
+		parcel = x.newChunk(r.ID)
+	}
+	piece := &format.Piece{ID: r.ID, Offset: r.Offset}
+	if parcel == nil {
+		return piece
+	}
+	if data := x.encode(parcel); int(r.Offset) < len(data) {
+		data = data[r.Offset:]
+		piece.Data = data[:min(len(data), int(min(r.Length, MaxPiece)))]
+	}
+	return piece
+}
+
+// Authored reports whether a chunk, or a page that a peer was offered, holds something that was written on this device.
+func (x *Exchange) Authored(p *replica.Peer, id format.Hash) bool {
+	if page := x.note(p).offered[id]; page != nil {
+		return slices.ContainsFunc(page.nodes, func(n *history.Node) bool { return n.Local })
+	}
+	for _, n := range slices.Backward(x.Graph().Chain(x.ID())) {
+		if n.Local && slices.Contains(n.Chunks, id) {
+			return true
+		}
+	}
+	return false
+}
+
+// StatementsOf returns the latest statements of the peers that pass, as many as can ride along in a letter.
+func (x *Exchange) StatementsOf(pass func(*replica.Peer) bool) (statements [][]byte) {
+	for _, p := range x.Peers() {
+		if p.Stated.Raw != nil && len(p.Stated.Raw) <= InlineLimit && pass(p) {
+			statements = append(statements, p.Stated.Raw)
+		}
+	}
+	return replica.Within(statements, func(s []byte) int { return len(s) }, replica.UrgentLimit)
+}
+
+// NewsTo reports whether a peer's latest statement says something that a reader has not heard.
+func NewsTo(p, reader *replica.Peer) bool {
+	row := reader.Stated.Row(p.ID)
+	return p != reader && (row == nil || row.Echo < p.News)
+}
+
+// OffServers reports whether a peer was last heard by a direct link or a bundle, so that its statement
+// reaches the others only if it is passed on.
+func OffServers(p *replica.Peer) bool {
+	return p.Route != wire.Relay.String() && p.Route != wire.Mailbox.String()
+}

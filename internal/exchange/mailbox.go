@@ -1,0 +1,360 @@
+package exchange
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/wire"
+)
+
+// Why a mailbox's message is rejected.
+var (
+	ErrUnasked  = errors.New("a message that was not asked for")
+	errSlot     = errors.New("a deposit with a forged signature or an altered head")
+	errReceipt  = errors.New("a receipt that is forged, or not for this request")
+	errExpired  = errors.New("a deposit that has expired too soon")
+	errWithheld = errors.New("a receipt without the deposits that it lists")
+)
+
+// backlogRoom is how much of peers' small parts a read asks for, to save fetching them.
+const backlogRoom = InlineLimit + 4<<10
+
+// Mailbox is this device's dealings with one mailbox, for as long as one connection lasts.
+type Mailbox struct {
+	// Quota is zero until the mailbox has said.
+	Quota int
+
+	x       *Exchange
+	path    wire.Path
+	place   crypt.Secret
+	key     ed25519.PrivateKey
+	own     wire.SlotID
+	offsets map[format.DeviceID]uint64
+
+	sent     *request // the one that is outstanding
+	spent    uint64   // the last counter deposited
+	offers   map[format.DeviceID]*Offer
+	notices  map[wire.SlotID]uint64
+	oldParts []wire.PartID // asked for
+	shelf
+}
+
+type request struct {
+	*wire.ReadBox
+	slot    *wire.Slot // nil for a read
+	probe   *wire.Probe
+	foreign int // how many of peers' receipts were held when it was sent
+}
+
+// Mailbox begins the dealings on a new connection. place is the secret that the path follows from.
+func (x *Exchange) Mailbox(path wire.Path, place crypt.Secret) *Mailbox {
+	key := x.SlotKey(path.Channel)
+	return &Mailbox{
+		x: x, path: path, place: place, key: key, own: wire.SlotID(key[ed25519.SeedSize:]),
+		offsets: map[format.DeviceID]uint64{}, offers: map[format.DeviceID]*Offer{}, notices: map[wire.SlotID]uint64{},
+	}
+}
+
+func (b *Mailbox) memory() *replica.Box { return b.x.Box(b.path.Channel) }
+
+// offset is added to a device's counters in one box, so that they differ from server to server.
+func (b *Mailbox) offset(id format.DeviceID) uint64 {
+	if _, known := b.offsets[id]; !known {
+		s := b.place.Derive("slot counter", b.path.Channel[:], id[:])
+		b.offsets[id] = uint64(binary.BigEndian.Uint32(s[:]) >> 2)
+	}
+	return b.offsets[id]
+}
+
+// Outstanding reports whether a read or a check-in awaits its answer.
+func (b *Mailbox) Outstanding() bool { return b.sent != nil }
+
+// Answered reports whether the mailbox has said what it holds.
+func (b *Mailbox) Answered() bool { return b.held != nil }
+
+// Written returns the counter of the statement in this device's slot, or 0 if it has none.
+func (b *Mailbox) Written() uint64 {
+	counter, offset := b.memory().Receipt.Find(b.own).Counter, b.offset(b.x.ID())
+	return max(counter, offset) - offset
+}
+
+// Offer returns what a peer has deposited here, or nil.
+func (b *Mailbox) Offer(p *replica.Peer) *Offer { return b.offers[p.ID] }
+
+// Read returns a request for what is new in the box. It writes nothing. With backlog it asks for small parts
+// too, and with deposits for heads whose statements have already come by another path.
+func (b *Mailbox) Read(backlog, deposits bool) *wire.ReadBox {
+	memory := b.memory()
+	salt := crypt.NewSecret(b.x.rand)
+	held := []*wire.Receipt{&memory.Receipt.Receipt}
+	for i := range memory.Foreign {
+		held = append(held, &memory.Foreign[i].Receipt.Receipt)
+	}
+	probe := wire.NewProbe([16]byte(salt[:]), held...)
+	read := &wire.ReadBox{Own: b.own, Have: b.positions(deposits), Follows: b.follows(), Nonce: probe.Nonce()}
+	if backlog {
+		read.Backlog = backlogRoom
+	}
+	b.sent = &request{ReadBox: read, probe: probe, foreign: len(memory.Foreign)}
+	clear(b.notices)
+	return read
+}
+
+// positions lists the deposits that hold nothing new for this device.
+func (b *Mailbox) positions(deposits bool) []wire.Position {
+	x, memory := b.x, b.memory()
+	have := []wire.Position{{Slot: b.own, Counter: x.Counter() + b.offset(x.ID())}}
+	for _, mark := range memory.Receipt.Marks {
+		owner, known := memory.Owners[mark.Slot]
+		position := wire.Position{Slot: mark.Slot}
+		switch p := x.Peer(owner); {
+		case !known || mark.Slot == b.own:
+			continue
+		case p == nil:
+			position.Counter = mark.Counter
+		case !deposits && b.hasNothing(p):
+			position.Counter = p.Stated.Counter + b.offset(p.ID)
+		case b.offers[p.ID] != nil:
+			position.Counter = b.offers[p.ID].Stated.Counter + b.offset(p.ID)
+		default:
+			continue
+		}
+		have = append(have, position)
+	}
+	return have[:min(len(have), wire.MaxSlots)]
+}
+
+// hasNothing reports whether a peer's deposit can have nothing for this device, unless its statement is newer than the one held.
+func (b *Mailbox) hasNothing(p *replica.Peer) bool {
+	x := b.x
+	hasChunks := len(x.MissingChunks()) > 0 && x.HasChunksFor(p)
+	return !x.MustFetchFrom(p) && !hasChunks && (p.AsOf == p.Stated.Counter || !x.MayWant(p))
+}
+
+// Notice notes the mailbox's unsigned word that a slot has changed.
+func (b *Mailbox) Notice(at wire.Position) {
+	if at.Counter > b.memory().Receipt.Find(at.Slot).Counter && len(b.notices) < wire.MaxSlots {
+		b.notices[at.Slot] = at.Counter
+	}
+}
+
+// Unread drops the notices that tell of nothing new, and reports whether any is left. A peer deposits under
+// a statement that it has already sent only if the deposit is complete, so such a notice says all.
+func (b *Mailbox) Unread() bool {
+	for slot, counter := range b.notices {
+		p := b.x.Peer(b.memory().Owners[slot])
+		if counter <= b.memory().Receipt.Find(slot).Counter {
+			delete(b.notices, slot)
+		} else if p != nil && b.hasNothing(p) && counter <= p.Stated.Counter+b.offset(p.ID) {
+			if counter == p.Stated.Counter+b.offset(p.ID) {
+				b.cover(&Deposit{Stated: p.Stated, Complete: true, madeAt: b.x.Now()})
+			}
+			delete(b.notices, slot)
+		}
+	}
+	return len(b.notices) > 0
+}
+
+// Answer is what came of a read or a check-in.
+type Answer struct {
+	// Slots are genuine, and may be read whatever else is wrong.
+	Slots []*wire.Slot
+	// Err says what was wrong. Unless Doubtful, the connection is of no further use.
+	Err      error
+	Doubtful bool
+	// Reset says that the box has lost something that this device had seen there, and PeerLost something that a peer had.
+	Reset, PeerLost bool
+	// Overtaken says that the mailbox kept another's deposit, under this device's key, in place of the one sent.
+	Overtaken bool
+}
+
+// TakeAnswer checks the answer to the outstanding request, and holds its receipt against earlier ones.
+func (b *Mailbox) TakeAnswer(reply *wire.CheckedIn) (a Answer) {
+	sent, receipt := b.sent, &reply.Receipt
+	if sent == nil {
+		return Answer{Err: ErrUnasked, Doubtful: true}
+	}
+	ours := receipt.Box == b.path.Channel && receipt.Follows == sent.Follows && receipt.Nonce == sent.Nonce
+	if !ours || !receipt.Verify(b.path.Server.Key) {
+		return Answer{Err: errReceipt}
+	}
+	b.sent = nil
+	a.Slots, a.Err = b.shown(sent, reply)
+	early, before := b.expiredEarly(a.Slots), b.memory().Receipt.Find(b.own)
+	// The receipt is evidence, whatever came with it.
+	b.examine(sent, receipt)
+	if a.Err != nil {
+		return a
+	}
+	a.Reset, a.PeerLost = b.keepReceipt(sent, receipt)
+	own := receipt.Find(b.own)
+	a.Overtaken = sent.slot != nil && own != sent.slot.Mark()
+	if sent.slot != nil && !a.Overtaken {
+		b.memory().WroteAt = b.x.Now()
+	}
+	b.noteHeld(reply.Held, a.Overtaken || sent.slot == nil && own != before)
+	if early {
+		a.Err, a.Doubtful = errExpired, true
+	}
+	return a
+}
+
+// shown returns the genuine slots of a reply, and an error unless they are all that its receipt promises.
+func (b *Mailbox) shown(sent *request, reply *wire.CheckedIn) (slots []*wire.Slot, err error) {
+	for i := range reply.Slots {
+		s := &reply.Slots[i]
+		if i >= wire.MaxSlots || reply.Receipt.Find(s.ID()) != s.Mark() || !s.Verify(b.path.Channel) {
+			err = errSlot
+			continue
+		}
+		slots = append(slots, s)
+	}
+	if err != nil {
+		return slots, err
+	}
+	if sent.slot != nil && reply.Receipt.Find(b.own).Counter < sent.slot.Counter {
+		return slots, errReceipt
+	}
+	for _, mark := range reply.Receipt.Marks {
+		counter, listed := sent.Had(mark.Slot)
+		had := listed && counter >= mark.Counter
+		if sent.slot != nil && mark.Slot == b.own {
+			had = mark == sent.slot.Mark()
+		}
+		came := func(s *wire.Slot) bool { return s.Mark() == mark && (mark.Slot != b.own || b.isOwn(s)) }
+		if !had && !slices.ContainsFunc(slots, came) {
+			return slots, errWithheld
+		}
+	}
+	return slots, nil
+}
+
+func (b *Mailbox) isOwn(s *wire.Slot) bool { return s.Key == wire.Key(b.key[ed25519.SeedSize:]) }
+
+// expiredEarly reports whether a deposit made since a recent read is shown as expired. A wrong
+// clock would do that too, so it convicts nobody, but another mailbox stands in.
+func (b *Mailbox) expiredEarly(slots []*wire.Slot) bool {
+	memory := b.memory()
+	recent := memory.At != 0 && memory.At <= b.x.Now() && b.x.Since(memory.At) < wire.Retention/2
+	return recent && slices.ContainsFunc(slots, func(s *wire.Slot) bool {
+		return len(s.Head) == 0 && s.Counter > memory.Receipt.Find(s.ID()).Counter
+	})
+}
+
+// Head is the opened head of another device's slot.
+type Head struct {
+	*replica.Mail
+	Slot wire.SlotID
+}
+
+// OpenSlots opens the heads of an answer. A slot under this device's own key that it did not write shows
+// that it was rolled back or copied.
+func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
+	x, memory := b.x, b.memory()
+	for _, s := range a.Slots {
+		if b.isOwn(s) {
+			if counter := s.Counter - b.offset(x.ID()); a.Overtaken || counter > x.Counter() {
+				x.Outrun(counter)
+			}
+			continue
+		}
+		if _, known := memory.Owners[s.ID()]; !known && memory.Receipt.Find(s.ID()).Counter != 0 {
+			memory.Owners[s.ID()] = format.DeviceID{}
+		}
+		if len(s.Head) == 0 {
+			continue
+		}
+		if m, err := x.Open(s.Head); err != nil {
+			rejected = append(rejected, err)
+		} else {
+			heads = append(heads, Head{m, s.ID()})
+		}
+	}
+	return heads, rejected
+}
+
+// TakeOffer notes the offer in a peer's head, once the replica has taken the letter. It reports whether it is new.
+func (b *Mailbox) TakeOffer(p *replica.Peer, head Head) bool {
+	if _, listed := b.memory().Owners[head.Slot]; listed {
+		b.memory().Owners[head.Slot] = p.ID
+	}
+	earlier := b.offers[p.ID]
+	if earlier != nil && earlier.Stated.Counter >= head.Stated.Counter {
+		return false
+	}
+	b.offers[p.ID] = b.x.newDeposit(head.Mail, head.Slot, earlier)
+	return true
+}
+
+// Depositor returns the peer whose offer lies in a slot, or nil.
+func (b *Mailbox) Depositor(slot wire.SlotID) *replica.Peer {
+	for _, p := range b.x.Peers() {
+		if o := b.offers[p.ID]; o != nil && o.Slot == slot {
+			return p
+		}
+	}
+	return nil
+}
+
+// SortBacklog puts the parts that came with an answer in the order of their slot's offer, parents first.
+func (b *Mailbox) SortBacklog(slot wire.Fetched) {
+	if p := b.Depositor(slot.Slot); p != nil {
+		places := b.offers[p.ID].places()
+		slices.SortStableFunc(slot.Parts, func(a, b wire.Part) int { return places[a.ID] - places[b.ID] })
+	}
+}
+
+// Covered reports whether this device has seen, in this mailbox, a peer's deposit of all that it could deposit itself.
+func (b *Mailbox) Covered() bool {
+	for _, o := range b.offers {
+		b.cover(o.Deposit)
+	}
+	memory := b.memory()
+	return memory.Covered >= b.x.Position() && b.x.Since(memory.CoveredAt) < wire.Retention/2
+}
+
+func (b *Mailbox) cover(d *Deposit) {
+	memory := b.memory()
+	known := memory.Covered == b.x.Position() && memory.CoveredAt >= d.madeAt
+	if !known && d.Complete && !b.x.HasRevisionsFor(replica.Asker(d.Stated, nil)) {
+		memory.Covered, memory.CoveredAt = b.x.Position(), d.madeAt
+		b.x.Touch()
+	}
+}
+
+func (b *Mailbox) dismissalID(target format.DeviceID) wire.PartID {
+	id := b.x.HomeSecret().Derive("dismissal", b.path.Channel[:], target[:])
+	return wire.PartID(id[:8])
+}
+
+// FetchDismissal asks for word that a slot's writer may have left of this device's removal.
+func (b *Mailbox) FetchDismissal(slot wire.SlotID) *wire.FetchRange {
+	return &wire.FetchRange{Slot: slot, Part: b.dismissalID(b.x.ID()), Length: format.MaxItem}
+}
+
+// FetchOld asks for the parts of a deposit of version 1, once the replica has taken its head.
+func (b *Mailbox) FetchOld(head Head) (requests []*wire.FetchRange) {
+	for _, id := range b.x.OldParts(head.Mail) {
+		if !slices.Contains(b.oldParts, id) {
+			b.oldParts, requests = append(b.oldParts, id), append(requests, &wire.FetchRange{Slot: head.Slot, Part: id, Length: format.MaxItem})
+		}
+	}
+	return requests
+}
+
+// AwaitsOld reports whether FetchOld has yet to be answered.
+func (b *Mailbox) AwaitsOld() bool { return len(b.oldParts) > 0 }
+
+// TakeEnvelope reports whether a range answers FetchDismissal or FetchOld. Its data is then an envelope, if any.
+func (b *Mailbox) TakeEnvelope(r *wire.Range) bool {
+	if i := slices.Index(b.oldParts, r.Part); i >= 0 {
+		b.oldParts = slices.Delete(b.oldParts, i, i+1)
+		return true
+	}
+	return r.Part == b.dismissalID(b.x.ID())
+}

@@ -1,0 +1,56 @@
+package exchange
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
+)
+
+// holdings is what a device held at some moment.
+type holdings struct {
+	format.Statement
+	position, changes uint64
+}
+
+func (x *Exchange) holdings() holdings { return holdings{x.Draft(), x.Position(), x.Changes()} }
+
+// News says who waits to hear of a change to what this device holds.
+type News struct {
+	// Authors wait for an acknowledgement of their edits.
+	Authors []*replica.Peer
+	// General says that every peer must have it from this device's own signature: it holds another act or
+	// checkpoint, has erased history, or has completed an attachment that others can now get from it.
+	General bool
+}
+
+// TakeNews returns the news since it was last called. This device's own edits are not part of it.
+func (x *Exchange) TakeNews() (news News) {
+	if x.reported.changes == x.Changes() {
+		return news
+	}
+	before, now := x.reported, x.holdings()
+	x.reported = now
+	news.General = before.Roster != now.Roster || before.Restored != now.Restored ||
+		!slices.Equal(before.Bases, now.Bases) || !slices.Equal(before.Uses, now.Uses) || !slices.Equal(before.Holes, now.Holes)
+	for _, n := range slices.Backward(x.Graph().Log()) {
+		if n.Pos <= before.position {
+			break
+		}
+		switch author := x.Peer(n.Author); {
+		case n.Kind != format.Edit || author == nil && !n.Local:
+			news.General = true
+		case author != nil && !slices.Contains(news.Authors, author):
+			news.Authors = append(news.Authors, author)
+		}
+	}
+	for _, row := range before.Rows {
+		if after := now.Row(row.Device); row.Gap != 0 && (after == nil || after.Gap != row.Gap) {
+			news.General = true
+			if author := x.Peer(row.Device); author != nil && !slices.Contains(news.Authors, author) {
+				news.Authors = append(news.Authors, author)
+			}
+		}
+	}
+	return news
+}

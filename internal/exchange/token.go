@@ -1,0 +1,193 @@
+package exchange
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/wire"
+)
+
+// A token says one small thing in a few dozen bytes, where a letter takes several hundred. It is
+//
+//	kind | the sender's name | body | a MAC under the vault's home secret
+//
+// Names and the MAC differ from channel to channel. Past members know that secret too, so whatever matters
+// in a token is proved again under a key that only its sender and reader share.
+const (
+	nameSize  = 4
+	macSize   = 8
+	proofSize = 16
+	// maxToken fits a word about every peer.
+	maxToken = 1 + nameSize + 8 + format.MaxPaired*2*(nameSize+macSize) + macSize
+	// nodFor bounds the age of the statement that a nod renews, since its echo is how its author hears of the greeter.
+	nodFor = time.Hour
+)
+
+// TokenKind is a token's first byte. No envelope starts with one.
+type TokenKind byte
+
+// The kinds of token.
+const (
+	// Call asks the peers that it names to greet its sender.
+	Call TokenKind = 0xB1
+	// Nod answers a greeting when there is nothing new.
+	Nod TokenKind = 0xB2
+	// Word is an author's word on who holds its revisions.
+	Word TokenKind = 0xB3
+)
+
+var errToken = errors.New("a forged call, nod or word")
+
+// Token is a token whose outer MAC has been checked.
+type Token struct {
+	Kind TokenKind
+	// From is nil if its sender is no peer of this device.
+	From    *replica.Peer
+	channel wire.Name
+	body    []byte
+}
+
+// IsToken tells a token from an envelope.
+func IsToken(data []byte) bool {
+	return len(data) > 0 && TokenKind(data[0]) >= Call && TokenKind(data[0]) <= Word
+}
+
+type named struct {
+	channel wire.Name
+	device  format.DeviceID
+}
+
+func (x *Exchange) name(channel wire.Name, id format.DeviceID) []byte {
+	const most = 16 * format.MaxPaired
+	key := named{channel, id}
+	if x.names[key] == nil {
+		if len(x.names) >= most {
+			clear(x.names)
+		}
+		name := x.HomeSecret().Derive("poke name", channel[:], id[:])
+		x.names[key] = name[:nameSize]
+	}
+	return x.names[key]
+}
+
+func (x *Exchange) peerNamed(channel wire.Name, name []byte) *replica.Peer {
+	for _, p := range x.Peers() {
+		if bytes.Equal(x.name(channel, p.ID), name) {
+			return p
+		}
+	}
+	return nil
+}
+
+func (x *Exchange) mac(channel wire.Name, text []byte) []byte {
+	mac := x.HomeSecret().Derive("poke", channel[:], text)
+	return mac[:macSize]
+}
+
+func (x *Exchange) token(kind TokenKind, channel wire.Name, body []byte) []byte {
+	text := slices.Concat([]byte{byte(kind)}, x.name(channel, x.ID()), body)
+	return append(text, x.mac(channel, text)...)
+}
+
+// OpenToken checks a token that came through a channel.
+func (x *Exchange) OpenToken(channel wire.Name, data []byte) (Token, error) {
+	end := len(data) - macSize
+	if end < 1+nameSize || len(data) > maxToken || !hmac.Equal(data[end:], x.mac(channel, data[:end])) {
+		return Token{}, errToken
+	}
+	return Token{TokenKind(data[0]), x.peerNamed(channel, data[1:][:nameSize]), channel, data[1+nameSize : end]}, nil
+}
+
+// proof returns a MAC that only this device and a peer can make.
+func (x *Exchange) proof(p *replica.Peer, label string, context ...[]byte) []byte {
+	shared, err := x.PairSecret(p)
+	if err != nil {
+		return make([]byte, proofSize) // Nobody with an unusable key is admitted.
+	}
+	proof := shared.Derive(label, context...)
+	return proof[:proofSize]
+}
+
+func (x *Exchange) namesOf(channel wire.Name, peers []*replica.Peer) (names []byte) {
+	for _, p := range peers {
+		names = append(names, x.name(channel, p.ID)...)
+	}
+	return names
+}
+
+// Call returns the token that asks some peers to greet this device. Any message may have been dropped,
+// and only asking again finds that out.
+func (x *Exchange) Call(channel wire.Name, peers []*replica.Peer) []byte {
+	return x.token(Call, channel, x.namesOf(channel, peers))
+}
+
+// Called returns the peers that a call names, and whether it names this device.
+func (x *Exchange) Called(t Token) (peers []*replica.Peer, self bool) {
+	for name := range slices.Chunk(t.body, nameSize) {
+		self = self || bytes.Equal(name, x.name(t.channel, x.ID()))
+		if p := x.peerNamed(t.channel, name); p != nil {
+			peers = append(peers, p)
+		}
+	}
+	return peers, self
+}
+
+// gistOf hashes what a statement says, apart from when and to whom.
+func gistOf(s format.Statement) format.Hash {
+	s.Counter, s.Time, s.Stamp, s.Rows = 0, 0, 0, slices.Clone(s.Rows)
+	for i, r := range s.Rows {
+		r.Echo, r.EchoTime, r.EchoStamp, r.Diverged = 0, 0, 0, 0
+		s.Rows[i] = r
+	}
+	return format.Sum("gist", format.Encode(&s))
+}
+
+// Signed notes a new statement of this device's.
+func (x *Exchange) Signed(s *format.SignedStatement) {
+	if gist := gistOf(s.Statement); gist != x.gist {
+		x.gist, x.gistFrom = gist, s.Counter
+	}
+}
+
+func (x *Exchange) nodProof(p *replica.Peer, gist format.Hash, echo replica.Issued) []byte {
+	counter := binary.BigEndian.AppendUint64(nil, echo.Counter)
+	return x.proof(p, "nod", gist[:], binary.BigEndian.AppendUint64(counter, uint64(echo.Time)))
+}
+
+// Nod returns the token that echoes a greeting, and says that the statement which the greeter holds from
+// this device is still true. It returns nil if there is more to say.
+func (x *Exchange) Nod(channel wire.Name, p *replica.Peer, greeting *format.SignedStatement) []byte {
+	row := greeting.Row(x.ID())
+	switch {
+	case row == nil || row.Echo < x.gistFrom || row.Echo > x.Counter():
+	case row.EchoTime > x.Now() || x.Since(row.EchoTime) > nodFor:
+	case greeting.Hash != p.Stated.Hash || p.Stated.Restored || x.Copied || p.Stranger:
+	case p.Diverged != 0 || row.Diverged != 0:
+	case x.HasAnythingFor(p) || x.MustFetchFrom(p) || len(x.MissingChunks()) > 0:
+	case gistOf(x.Draft()) == x.gist:
+		return x.token(Nod, channel, x.nodProof(p, x.gist, replica.Issued{Counter: greeting.Counter, Time: greeting.Time}))
+	}
+	return nil
+}
+
+// TakeNod reports whether a nod answers a statement that its sender had not echoed, and if so takes it in.
+func (x *Exchange) TakeNod(t Token) bool {
+	p := t.From
+	if p == nil || p.Stated.Raw == nil {
+		return false
+	}
+	gist := gistOf(p.Stated.Statement)
+	for _, s := range slices.Backward(x.Recent()) {
+		if s.Counter > p.Echoed && hmac.Equal(t.body, x.nodProof(p, gist, s)) {
+			x.Unchanged(p, s)
+			return true
+		}
+	}
+	return false
+}

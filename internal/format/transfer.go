@@ -1,0 +1,59 @@
+package format
+
+// MaxItem bounds a page or a chunk that is fetched by ranges.
+const MaxItem = 1 << 20
+
+// Item is one entry of an offer: a page of acts or revisions, or a chunk.
+type Item struct {
+	_    struct{} `cbor:",toarray"`
+	ID   Hash
+	Kind ItemKind
+	Size uint32
+	// Last holds, for revisions in a deposit, pairs of a statement row's index and the highest
+	// sequence number of that author in the page, so that a reader can tell whether it needs it.
+	Last []uint64
+}
+
+// ItemKind says what an item holds.
+type ItemKind uint8
+
+// The kinds of item.
+const (
+	ActsItem ItemKind = iota
+	RevisionsItem
+	ChunkItem
+)
+
+// PageID names a page by what it holds, so that every device that cuts the same page gives it the same name.
+// A removal counts differently with and without its body.
+func PageID(acts []*Revision, revisions []Hash) Hash {
+	text := make([]byte, 0, (len(acts)+len(revisions))*(len(Hash{})+1))
+	for _, a := range acts {
+		text = append(append(text, a.Hash[:]...), byte(min(len(a.Raw.Body), 1)))
+	}
+	for _, h := range revisions {
+		text = append(append(text, h[:]...), 2)
+	}
+	return Sum("page", text)
+}
+
+// Range asks a peer for part of an item that it has offered.
+type Range struct {
+	_              struct{} `cbor:",toarray"`
+	ID             Hash
+	Offset, Length uint32
+	// Counter is that of the sender's latest statement. With the letter's serial it shows a replay.
+	Counter uint64
+	// Rate is how many bytes a second the sender has had from the reader, or 0 if it has yet to measure that.
+	Rate uint32
+}
+
+// Piece answers a Range. It has no data if the item is not held, or its sender is busy.
+type Piece struct {
+	_      struct{} `cbor:",toarray"`
+	ID     Hash
+	Offset uint32
+	Data   []byte
+	// Busy says that the sender is giving the item to another peer, from which the reader can then get it.
+	Busy bool
+}

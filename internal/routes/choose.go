@@ -1,0 +1,121 @@
+package routes
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/replica"
+)
+
+// Health is how a route is doing. One that is open can be failing too, if it does not do its job.
+type Health struct{ Open, Failing bool }
+
+func (h Health) works() bool { return h.Open && !h.Failing }
+
+// Reach is how many ranks of relays and of mailboxes a device has had to try, where that is more than usual.
+type Reach struct{ Relays, Mailboxes uint8 }
+
+// ParseReach reads the form that statements carry.
+func ParseReach(b uint8) Reach { return Reach{b >> 4, b & 0xf} }
+
+// Byte returns the form that statements carry.
+func (r Reach) Byte() uint8 { return r.Relays<<4 | r.Mailboxes }
+
+// Max returns the deeper of two reaches, for each role.
+func (r Reach) Max(o Reach) Reach {
+	return Reach{max(r.Relays, o.Relays), max(r.Mailboxes, o.Mailboxes)}
+}
+
+// Conditions is what a choice depends on, besides the map.
+type Conditions struct {
+	Health []Health // of each of Map.Routes
+	// Follow is how deep peers have lately had to go.
+	Follow Reach
+	// Sweep asks for every rank, in case liars are keeping peers apart.
+	Sweep bool
+	// Slow says that every server is slow, so that asking more of them would only add to the load.
+	Slow bool
+	// NoRelays says that the relays have been lost for a while. The usual mailboxes are then all that
+	// a vault has, and if they lie together, a device that waits for news gets no sign of it.
+	NoRelays bool
+}
+
+// Choice is a route to keep open.
+type Choice struct {
+	Route, Rank int
+	Spare       bool // it is not one of the usual servers
+}
+
+// Choose returns the routes to keep open: in each place, ranks in order until enough of them are not failing.
+func (m *Map) Choose(c Conditions) (want []Choice, reach Reach) {
+	choose := func(ranked []int, count int, depth uint8) uint8 {
+		chosen, reach := c.choose(ranked, count, depth)
+		want = append(want, chosen...)
+		return reach
+	}
+	for _, p := range m.places {
+		switch {
+		case p.until == nil:
+			if c.NoRelays {
+				c.Follow = c.Follow.Max(Reach{Mailboxes: mailboxCount + 1})
+			}
+			reach.Relays = choose(p.relays, relayCount, c.Follow.Relays)
+			reach.Mailboxes = choose(p.mailboxes, mailboxCount, c.Follow.Mailboxes)
+		case m.anyPeer(func(peer *replica.Peer) bool { return !m.replica.Confirmed(peer, p.until) }):
+			choose(p.relays, relayCount, 0)
+			choose(p.mailboxes, mailboxCount, 0)
+		case p.lasting:
+			choose(p.relays, 1, 0)
+			choose(p.mailboxes, 1, 0)
+		default:
+			continue
+		}
+		// A peer that knows of other convictions, or has shut this device out, may be nowhere else.
+		stranded := func(peer *replica.Peer) bool {
+			return peer.Stated.Roster != m.replica.Roster().Digest && (p.few || peer.Stranger)
+		}
+		if len(p.convicted) > 0 && m.anyPeer(stranded) {
+			for rank, route := range p.convicted {
+				want = append(want, Choice{Route: route, Rank: rank})
+			}
+		}
+	}
+	return want, reach
+}
+
+func (m *Map) anyPeer(pass func(*replica.Peer) bool) bool {
+	return slices.ContainsFunc(m.replica.Peers(), pass)
+}
+
+func (c *Conditions) choose(ranked []int, usual int, depth uint8) (want []Choice, reach uint8) {
+	patient := c.Slow && slices.ContainsFunc(ranked, func(route int) bool { return c.Health[route].works() })
+	needed, betterWorks := usual, false
+	for rank, route := range ranked {
+		health, spare := c.Health[route], rank >= usual
+		if needed > 0 && spare && health.Open {
+			reach = uint8(rank + 1)
+		}
+		// One that is open is given up only once a better one works.
+		if needed > 0 || rank < int(depth) || c.Sweep || health.Open && !betterWorks {
+			want = append(want, Choice{route, rank, spare})
+		}
+		if !health.Failing || patient {
+			needed--
+		}
+		betterWorks = betterWorks || health.works()
+	}
+	return want, reach
+}
+
+// RelaysLost reports whether a relay of the current place is failing, and none works.
+func (m *Map) RelaysLost(health []Health) (lost bool) {
+	if len(m.places) == 0 {
+		return false
+	}
+	for _, route := range m.places[0].relays {
+		if health[route].works() {
+			return false
+		}
+		lost = lost || health[route].Failing
+	}
+	return lost
+}

@@ -1,0 +1,111 @@
+// Package routes decides where a device is: which servers it keeps open, and under which names.
+// It has no timer. Whatever depends on time comes in as Conditions.
+package routes
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/serverlist"
+	"keystead.example/keystead/internal/wire"
+)
+
+// How many servers a vault uses, and how far down its ranking it goes to find them.
+const (
+	relayCount, relayDepth     = 2, 5
+	mailboxCount, mailboxDepth = 3, 6
+	// oldLists bounds the earlier server lists kept in use for unconfirmed peers.
+	oldLists = 3
+)
+
+// Route is a server path, and the secret of the place that it belongs to.
+type Route struct {
+	wire.Path
+	Secret crypt.Secret
+}
+
+// place is where devices meet: the servers that one secret ranks first in one list,
+// under names made from that secret.
+//
+// Each removal moves the vault to a new place, unknown to the removed device. The
+// first place, home, stays in use too: it is the one place that every member knows,
+// however long it slept and whatever backup it was restored from.
+type place struct {
+	relays, mailboxes []int // indexes into Map.Routes, by rank
+	// convicted holds the convicted mailboxes near the top, and few says that hardly any others remain.
+	convicted []int
+	few       bool
+	// A peer that lacks this act may still be here. It is nil for the current place.
+	until *format.Revision
+	// lasting says that one relay and one mailbox stay in use when no peer does.
+	lasting bool
+}
+
+// Map is every way to a vault's other devices that follows from its acts.
+type Map struct {
+	Routes []Route
+	// Meet holds the secrets by which devices recognise each other for direct links.
+	Meet [][32]byte
+
+	replica *replica.Replica
+	places  []*place // the current one first
+}
+
+// New works out a replica's map. It holds until the replica's roster changes.
+func New(r *replica.Replica, noServers bool) *Map {
+	secret, removal := r.Rendezvous()
+	m := &Map{replica: r, Meet: slices.Compact([][32]byte{secret.Derive("direct"), r.HomeSecret().Derive("direct")})}
+	if noServers {
+		return m
+	}
+	acts, lists := r.ServerLists(1 + oldLists)
+	for i, list := range lists {
+		if i > 0 {
+			m.addPlace(r.HomeSecret(), list).until = acts[i-1]
+			continue
+		}
+		m.addPlace(secret, list)
+		if removal != nil {
+			home := m.addPlace(r.HomeSecret(), list)
+			home.until, home.lasting = removal, true
+		}
+	}
+	return m
+}
+
+func (m *Map) addPlace(secret crypt.Secret, list *serverlist.List) *place {
+	rank := func(role wire.Role, servers []wire.Server, depth int) (ranked []int) {
+		for _, path := range Paths(secret, role, servers, depth) {
+			route := Route{path, secret}
+			if !slices.Contains(m.Routes, route) {
+				m.Routes = append(m.Routes, route)
+			}
+			ranked = append(ranked, slices.Index(m.Routes, route))
+		}
+		return ranked
+	}
+	convicted := func(s wire.Server) bool { return m.replica.Convicted(s.Key) }
+	honest := slices.DeleteFunc(slices.Clone(list.Mailboxes), convicted)
+	p := &place{relays: rank(wire.Relay, list.Relays, relayDepth), few: len(honest) < mailboxCount}
+	if len(honest) < len(list.Mailboxes) {
+		all := rank(wire.Mailbox, list.Mailboxes, mailboxDepth)
+		p.convicted = slices.DeleteFunc(all, func(i int) bool { return !convicted(m.Routes[i].Server) })
+	}
+	if len(honest) == 0 {
+		honest = list.Mailboxes // A convicted server is still better than none: it can delay, but not deceive.
+	}
+	p.mailboxes = rank(wire.Mailbox, honest, mailboxDepth)
+	m.places = append(m.places, p)
+	return p
+}
+
+// Paths returns the first servers that a secret ranks, with the channel to use on each.
+func Paths(secret crypt.Secret, role wire.Role, servers []wire.Server, depth int) (paths []wire.Path) {
+	for _, s := range serverlist.Rank(secret.Derive("rank"), servers, depth) {
+		channel := wire.Name(secret.Derive("channel", s.Key[:], []byte{byte(role)}))
+		paths = append(paths, wire.Path{Role: role, Server: s, Channel: channel})
+	}
+	return paths
+}

@@ -1,0 +1,280 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/exchange"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/wire"
+)
+
+// Each peer has one retry clock. Whatever is unsettled with it, and whichever message was lost, the retry is
+// a call of a few bytes, which asks it to greet this device. So a timeout adds next to no load.
+
+// expect notes that a peer has been sent something that it should answer.
+func (s *Scheduler) expect(p *peer) {
+	if p.askedAt == 0 && p.presence != away {
+		p.askedAt = s.now
+	}
+}
+
+// replyBy returns when a peer that has not answered counts as away.
+func (s *Scheduler) replyBy(p *peer) time.Duration {
+	if p.askedAt == 0 {
+		return 0
+	}
+	wait := s.patience()
+	if p.presence == here && p.replyTime != 0 {
+		wait = max(tuning.minPatience, min(p.replyTime*3/2, tuning.maxPatience))
+		if s.within(s.lateAt, tuning.lateFor) {
+			wait = max(wait, s.patience())
+		}
+	}
+	if p.presence == here && s.ackedAt > p.askedAt {
+		// The paths work, and answers may be queued behind each other.
+		return s.ackedAt + max(wait, tuning.stragglerWait)
+	}
+	return p.askedAt + wait
+}
+
+// timeReply learns from an echo how long a peer takes to answer.
+func (s *Scheduler) timeReply(p *peer) {
+	if took := s.x.Since(p.Heard); p.echoedAt == s.now && took < tuning.maxPatience && (p.askedAt != 0 || p.presence == away) {
+		if p.presence == away {
+			s.late, s.lateAt = max(2*took, s.patience()), s.now
+		}
+		p.replyTime = max(took+time.Millisecond, (3*p.replyTime+took)/4)
+	}
+	s.ackedAt = s.now
+}
+
+// replied follows a new statement, or something new, from a peer by a live path.
+func (s *Scheduler) replied(p *peer, m mail) {
+	s.timeReply(p)
+	expected := p.askedAt != 0
+	s.spoke(p, m.contact)
+	if expected && s.lacksOwn(p) && p.Echoed < s.pushedCounter {
+		s.expect(p) // It spoke before the latest push reached it.
+	}
+}
+
+// peerMoved notes that a peer now holds, or needs, something else.
+func (s *Scheduler) peerMoved(p *peer) {
+	p.stalledAt, p.calls.gap = 0, 0
+	if p.presence == here {
+		p.calls.at = 0
+		s.reviewUploads()
+	} else {
+		s.reviewBoxes(0)
+	}
+}
+
+// unsettled reports whether a peer is worth calling. One that is merely silent is probably asleep,
+// and will speak when it wakes.
+func (s *Scheduler) unsettled(p *peer) bool {
+	silent := !s.answered(p) && s.within(s.roundAt, tuning.callSilent)
+	// One copy's acknowledgement says nothing of what the others have missed.
+	return silent || s.outstanding(p) || s.copied(p) && s.within(s.advancedAt, tuning.callLagging)
+}
+
+// longestGap bounds the time between attempts at something that has stood still since then.
+func (s *Scheduler) longestGap(since, usual time.Duration) time.Duration {
+	if s.now-since > tuning.callLagging {
+		return tuning.beacon
+	}
+	return max(usual, 2*s.patience())
+}
+
+// callPeers runs each peer's retry clock.
+func (s *Scheduler) callPeers() {
+	if s.x.Self().Standing() == removed {
+		return
+	}
+	var due, lost []*peer
+	for _, p := range s.peers {
+		s.answerCalls(p)
+		s.watchProgress(p)
+		if !s.unsettled(p) {
+			p.calls, p.askedAt = retry{}, 0
+			continue
+		}
+		if s.passed(s.replyBy(p)) {
+			if p.presence == here {
+				lost = append(lost, p)
+			}
+			s.wentAway(p)
+		}
+		s.setCallClock(p)
+		if s.passed(p.calls.at) {
+			due = append(due, p)
+		}
+	}
+	if len(due) == 0 {
+		return
+	}
+	// Peers that would be due soon share the packet.
+	due = s.peersThat(func(p *peer) bool {
+		return slices.Contains(due, p) || p.presence == away && p.calls.at != 0 && p.calls.at <= s.now+p.calls.gap/2
+	})
+	for _, p := range due {
+		if p.presence == away {
+			p.calls.backOff(s.now, tuning.awayGap, s.longestGap(s.changedAt(), tuning.awayGap))
+		} else {
+			p.calls.backOff(s.now, 2*tuning.liveFor, s.longestGap(s.changedAt(), tuning.presentGap))
+		}
+		if p.presence != away && p.askedAt == 0 {
+			p.askedAt = s.now + s.recallWait() // It may put off its answer for that long.
+		}
+	}
+	if len(lost) > 0 && s.pushedAt > s.ackedAt && s.relayOpen() {
+		s.pushedAt = 0
+		s.repeatByMailbox(lost)
+	}
+	s.call(due, s.within(s.changedAt(), tuning.callLagging))
+}
+
+func (s *Scheduler) wentAway(p *peer) {
+	p.presence, p.askedAt = away, 0
+	if p.calls.gap == 0 {
+		p.calls.at = s.now
+	}
+	s.reviewBoxes(0)
+	if s.wordAt == 0 {
+		s.wordAt = s.now + tuning.wordWait // The word may have waited for it.
+	}
+}
+
+func (s *Scheduler) setCallClock(p *peer) {
+	switch {
+	case p.presence == away && p.calls.at == 0:
+		p.calls.gap = max(p.calls.gap, tuning.awayGap)
+		p.calls.at = s.now + p.calls.gap
+	case p.calls.at == 0 || s.fetchingFrom(p) || p.busyUntil > s.now || s.sharesChunks(p):
+		// An author's word, or the peer's next request, should come before then.
+		wait := tuning.liveFor + 2*s.patience()
+		p.calls.at = s.now + max(wait+time.Duration(s.turn())*tuning.callStagger, p.calls.gap)
+	}
+	p.calls.at = min(p.calls.at, s.now+s.longestGap(s.changedAt(), tuning.awayGap)+tuning.callSlack)
+}
+
+// sharesChunks reports whether this device and a peer differ only in chunks, while this one is getting its own.
+// It will announce them when it has them all.
+func (s *Scheduler) sharesChunks(p *peer) bool {
+	getting := s.lanes[chunkLane].source != nil || s.anyPeer(func(o *peer) bool { return o.busyUntil > s.now })
+	return getting && p.presence == here && !s.mustFetchFrom(p) && !s.x.Outgrown(p.Peer)
+}
+
+// turn is this device's place among the paired devices.
+func (s *Scheduler) turn() int {
+	i, _ := slices.BinarySearchFunc(s.peers, s.x.ID(), func(p *peer, id format.DeviceID) int { return p.ID.Compare(id) })
+	return i
+}
+
+// repeatByMailbox sends an edit that nobody has acknowledged through the mailboxes' channels, since the
+// relays may be at fault.
+func (s *Scheduler) repeatByMailbox(peers []*peer) {
+	letter, nodes := s.x.Greeting(facts(peers...), true)
+	s.broadcast(slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return l.box == nil }), s.x.SealLive(letter, nodes, facts(peers...)...))
+}
+
+// call asks some peers, on every path, to greet this device. With yield, it leaves out those that another device calls there.
+func (s *Scheduler) call(peers []*peer, yield bool) {
+	for _, l := range s.links {
+		if !l.open {
+			continue
+		}
+		var called []*peer
+		for _, p := range peers {
+			if until := l.hushed[p.ID]; yield && until > s.now {
+				p.calls.at = min(p.calls.at, until)
+			} else {
+				called = append(called, p)
+			}
+		}
+		s.callOn(l, called)
+	}
+}
+
+func (s *Scheduler) callOn(l *link, peers []*peer) {
+	var known, strangers []*peer
+	for _, p := range peers {
+		p.calledAt = s.now
+		if p.Stranger || p.Stated.Row(s.x.ID()) == nil {
+			strangers = append(strangers, p)
+		} else {
+			known = append(known, p)
+		}
+	}
+	if len(strangers) > 0 {
+		s.askOn(contact{link: l}, strangers...) // They could not tell whose call it is.
+	}
+	if len(known) > 0 {
+		s.send(l, &wire.Packet{Data: s.x.Call(l.Channel, facts(known...))})
+	}
+}
+
+// takeCall answers a call for this device. caller is nil if it is no peer: it then gets a greeting that
+// it cannot open, and learns from that.
+func (s *Scheduler) takeCall(caller *peer, from contact, t exchange.Token) {
+	others, self := s.x.Called(t)
+	l, id := from.link, format.DeviceID{}
+	if l.calledBy == nil {
+		l.calledBy, l.hushed = map[format.DeviceID]time.Duration{}, map[format.DeviceID]time.Duration{}
+	}
+	if caller != nil {
+		id = caller.ID
+		for _, other := range others {
+			s.yieldTo(caller, s.peer(other.ID), l)
+		}
+	}
+	last := l.calledBy[id]
+	if !self || !s.throttle(&last, time.Second) {
+		return
+	}
+	l.calledBy[id] = last
+	if caller == nil {
+		s.askOn(from)
+		return
+	}
+	// Relays are the cheaper place to meet, so they go first.
+	caller.calledOn = append(slices.DeleteFunc(caller.calledOn, func(c contact) bool { return c.link == l }), from)
+	slices.SortStableFunc(caller.calledOn, func(a, b contact) int { return cmp.Compare(a.link.dearness(), b.link.dearness()) })
+	switch {
+	case caller.recallAt != 0:
+	case s.within(caller.toldAt, s.patience()):
+		// The call may have crossed a statement.
+		caller.calledSince, caller.recallAt = caller.toldAt, caller.toldAt+s.recallWait()
+	case l.box != nil && s.relayOpen():
+		caller.calledSince, caller.recallAt = s.now, s.now+s.patience()/2
+	default:
+		caller.calledSince, caller.recallAt = s.now, s.now
+	}
+}
+
+func (s *Scheduler) recallWait() time.Duration { return min(2*s.patience(), tuning.maxStall) }
+
+// yieldTo leaves the calling of a peer on a link to another device that holds all that this one does.
+// If both have just called, the first by ID goes on.
+func (s *Scheduler) yieldTo(caller, p *peer, l *link) {
+	crossed := s.within(p.calledAt, max(time.Second, s.patience())) && caller.ID.Compare(s.x.ID()) > 0
+	if !crossed && !s.outstanding(caller) && !s.mustFetchFrom(p) && !s.copied(p) {
+		l.hushed[p.ID] = s.now + tuning.awayGap + tuning.callSlack
+	}
+}
+
+// answerCalls answers a peer's call by one path after another, until it echoes an answer.
+func (s *Scheduler) answerCalls(p *peer) {
+	if !s.passed(p.recallAt) {
+		return
+	}
+	p.calledOn = slices.DeleteFunc(p.calledOn, func(c contact) bool { return !c.link.open })
+	if len(p.calledOn) == 0 || p.echoedAt > p.calledSince {
+		p.calledOn, p.recallAt = nil, 0
+		return
+	}
+	s.x.Outdate() // so that an echo shows which answer came
+	s.askOn(p.calledOn[0], p)
+	p.calledOn, p.recallAt = p.calledOn[1:], s.now+s.recallWait()
+}

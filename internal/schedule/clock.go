@@ -1,0 +1,97 @@
+package schedule
+
+import "time"
+
+// epoch keeps the monotonic clock above zero, so that a zero time can mean none.
+const epoch = time.Hour
+
+// clock is the time of the input being handled. Every time in this package is on the monotonic clock.
+type clock struct {
+	now  time.Duration
+	wall int64
+	// again says that work has fallen due since the last Flush began.
+	again bool
+}
+
+// passed reports whether a deadline is set and has come. Like every question here, it arms no timer:
+// nextWake alone does that.
+func (c *clock) passed(deadline time.Duration) bool { return deadline != 0 && deadline <= c.now }
+
+// within reports whether something has happened, and less than a while ago.
+func (c *clock) within(at, while time.Duration) bool { return at != 0 && c.now-at < while }
+
+// sooner brings a deadline forward to at most d from now.
+func (c *clock) sooner(deadline *time.Duration, d time.Duration) {
+	if *deadline == 0 || *deadline > c.now+d {
+		*deadline = c.now + d
+		c.again = c.again || d <= 0
+	}
+}
+
+// throttle reports whether at least gap has passed since *last, and if so resets it.
+func (c *clock) throttle(last *time.Duration, gap time.Duration) bool {
+	if c.within(*last, gap) {
+		return false
+	}
+	*last = c.now
+	return true
+}
+
+// after returns the time a while after something, or none if that has not happened.
+func after(at, while time.Duration) time.Duration {
+	if at == 0 {
+		return 0
+	}
+	return at + while
+}
+
+// retry is the clock of something that is tried ever more slowly.
+type retry struct {
+	at, gap time.Duration
+}
+
+// backOff sets the next attempt, twice as far off as the last, within bounds.
+func (r *retry) backOff(now, least, most time.Duration) {
+	r.gap = min(max(2*r.gap, least), most)
+	r.at = now + r.gap
+}
+
+// nextWake returns the earliest deadline that is still to come. Every deadline must be listed here.
+func (s *Scheduler) nextWake() time.Duration {
+	if s.again || s.x.UpkeepDue() || s.newRound {
+		return s.now
+	}
+	wake := s.now + tuning.idleWake
+	add := func(deadlines ...time.Duration) {
+		for _, d := range deadlines {
+			if d > s.now {
+				wake = min(wake, d)
+			}
+		}
+	}
+	add(s.saveAt, s.upkeepAt, s.checkpointAt, s.roomAt, s.keepAt, s.rival.speak.at)
+	for _, p := range s.peers {
+		add(p.confessedAt)
+	}
+	if !s.online {
+		return wake
+	}
+	add(s.roundDeadlines()...)
+	add(s.pathDeadlines()...)
+	add(s.answerAt, s.announceAt, s.rival.hint.at, s.wordAt, s.pushAt, s.depositAt, s.shareAt, s.pullAt, s.uploadDeadline(), after(s.servedAt, tuning.turnFor))
+	for i := range s.lanes {
+		add(s.stallAt(&s.lanes[i]), s.lanes[i].trialAt)
+	}
+	for _, p := range s.peers {
+		add(s.replyBy(p), p.calls.at, p.recallAt, p.unconfirmedAt, p.stalledAt, p.busyUntil)
+		for _, src := range p.sources {
+			add(src.retry[pageLane].at, src.retry[chunkLane].at)
+		}
+	}
+	for _, l := range s.links {
+		if b := l.box; b != nil {
+			add(b.readAt, b.reviewAt, b.recheckAt, b.pause.at, b.lateAt, after(b.deadAt, 2*s.patience()), b.backlogBy)
+		}
+	}
+	return wake
+}

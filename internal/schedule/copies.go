@@ -1,0 +1,77 @@
+package schedule
+
+import (
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
+)
+
+// rivalry paces a device that another copy keeps overtaking.
+type rivalry struct {
+	leaptAt   time.Duration // when it last had to leap again
+	hinted    bool          // a letter has come under its own key
+	hint      retry         // when it may next look into that
+	overtaken bool          // since it last spoke up
+	refused   bool          // a mailbox kept the other's deposit in place of this one's
+
+	speak               retry
+	spokeAt, stuckSince time.Duration
+	// How often this device's holdings had changed when it last spoke up, and what its peers lacked.
+	changesThen uint64
+	leadThen    int
+}
+
+// lately reports whether a sign of a running copy is recent. One that runs gives a sign at each beacon.
+func (s *Scheduler) lately(sign time.Duration) bool { return s.within(sign, 2*tuning.beacon) }
+
+// copied reports whether a peer's latest statement may speak for only one of its copies.
+func (s *Scheduler) copied(p *peer) bool { return s.lately(p.copiedAt) }
+
+// mayBeCopied reports whether a peer has given any sign of a copy. At first one only seems to have been restored.
+func (s *Scheduler) mayBeCopied(p *peer) bool { return s.copied(p) || s.lately(p.restoredAt) }
+
+// followHint calls the peers after a letter under this device's own key. It is a replay, or a copy's, and they know which.
+func (s *Scheduler) followHint() {
+	if r := &s.rival; r.hinted && r.hint.at <= s.now {
+		r.hinted = false
+		r.hint.backOff(s.now, tuning.liveFor, tuning.recheckEvery)
+		s.call(s.peers, false)
+	}
+}
+
+// eclipses reports whether a statement from a copy with nothing to give would hide that another has.
+func (s *Scheduler) eclipses(p *replica.Peer, next *format.SignedStatement) bool {
+	x := s.x
+	if !s.copied(s.peer(p.ID)) || x.Since(p.Arrived) >= tuning.presentGap {
+		return false
+	}
+	return x.MustFetchFrom(p) && !x.MustFetchFrom(replica.Asker(next, nil))
+}
+
+// speakUp starts a round if a copy has had the last word and something is outstanding.
+// Rounds that bring nobody further come ever more slowly.
+func (s *Scheduler) speakUp() {
+	r := &s.rival
+	s.x.Copied = s.lately(r.leaptAt)
+	if !r.overtaken {
+		return
+	}
+	if !r.refused && !s.anyPeer(s.outstanding) {
+		r.overtaken = false
+		return
+	}
+	lead := 0
+	for _, p := range s.peers {
+		lead += s.x.Graph().Lead(p.Frontier)
+	}
+	if r.spokeAt == 0 || s.x.Changes() != r.changesThen || lead < r.leadThen {
+		r.speak, r.stuckSince = retry{at: r.spokeAt + tuning.gather, gap: tuning.gather}, s.now
+	}
+	r.changesThen, r.leadThen = s.x.Changes(), lead
+	if s.passed(r.speak.at) {
+		r.speak.backOff(s.now, tuning.gather, s.longestGap(r.stuckSince, tuning.presentGap))
+		r.spokeAt, r.overtaken, r.refused, s.newRound = s.now, false, false, true
+		s.newsForAll()
+	}
+}

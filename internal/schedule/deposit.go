@@ -1,0 +1,314 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/exchange"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
+)
+
+// A device writes to a mailbox only for a peer that is not here: what that peer lacks, or a statement that it waits for.
+
+type depositing struct {
+	// depositAt is when revisions may next be deposited. They are first left to the relays, or to their author.
+	depositAt time.Duration
+	// ownNews says that this device wrote the latest of what it holds, and newsCounter is the first statement to show that.
+	ownNews     bool
+	newsCounter uint64
+
+	shareAt, sharedAt time.Duration // when to pass on receipts, and when that was last done
+	shareLive         bool          // they go to the peers that are here too
+
+	// Attachments go to one mailbox in each round.
+	attachTo *link
+	attached map[format.Hash]bool
+
+	plans map[int]*exchange.Plan // by quota, during one Flush
+}
+
+// depositOwn follows a push.
+func (s *Scheduler) depositOwn() {
+	s.ownNews = true
+	if s.relayOpen() && s.anyPeer(isHere) {
+		s.sooner(&s.depositAt, tuning.headStart)
+	} else {
+		s.sooner(&s.depositAt, 0)
+	}
+}
+
+// leaveToAuthors follows the arrival of others' revisions. An author that uses the servers deposits its own.
+func (s *Scheduler) leaveToAuthors(news exchange.News) {
+	s.ownNews = s.ownNews && len(news.Authors) == 0
+	cannot := func(author *replica.Peer) bool { return exchange.OffServers(author) || author.Stated.Restored }
+	if slices.ContainsFunc(news.Authors, cannot) {
+		s.sooner(&s.depositAt, tuning.gather)
+	} else {
+		s.sooner(&s.depositAt, tuning.holderWait)
+	}
+}
+
+// waitsForNews notes that a peer must hear this device's next statement, if need be by mailbox.
+func (s *Scheduler) waitsForNews(p *peer) {
+	s.x.Outdate()
+	p.WaitsFor = s.x.Counter() + 1
+	s.x.Touch()
+	if p.presence != here {
+		s.reviewBoxes(tuning.gather)
+	} else if p.unconfirmedAt == 0 {
+		p.unconfirmedAt = s.now + tuning.holderWait
+	}
+}
+
+// watchProgress notices a peer that is here, and yet does not get what it lacks or confirm what it was told.
+func (s *Scheduler) watchProgress(p *peer) {
+	if p.Echoed >= p.WaitsFor {
+		p.WaitsFor, p.unconfirmedAt = 0, 0
+	}
+	if p.presence == away || !s.owes(p) || s.sharesChunks(p) {
+		p.stalledAt = 0
+	} else if p.stalledAt == 0 {
+		p.stalledAt = s.now + tuning.holderWait + 2*s.patience()
+	}
+	if overdue := s.passed(p.stalledAt) || s.passed(p.unconfirmedAt); overdue != p.overdue {
+		p.overdue = overdue
+		s.reviewBoxes(0)
+	}
+}
+
+// lacking returns the peers that a deposit is planned for.
+func (s *Scheduler) lacking() []*peer {
+	return s.peersThat(func(p *peer) bool {
+		return s.owes(p) || p.Stated.Roster != s.x.Roster().Digest || s.x.RevisionsForCopyOf(p.Peer) != nil
+	})
+}
+
+// unforeseen reports whether a peer may lack more than another device's deposit allowed for.
+func (s *Scheduler) unforeseen(p *peer) bool {
+	return p.Stated.Restored || len(p.Hints) > 0 || slices.ContainsFunc(p.Wants, s.x.HoldsChunk) || s.x.RevisionsForCopyOf(p.Peer) != nil
+}
+
+func (s *Scheduler) plan(b *box) *exchange.Plan {
+	room := b.Room()
+	if s.plans[room] == nil {
+		if s.plans == nil {
+			s.plans = map[int]*exchange.Plan{}
+		}
+		s.plans[room] = s.x.Plan(facts(s.lacking()...), room)
+	}
+	return s.plans[room]
+}
+
+// review writes a mailbox if a peer that is not here needs it.
+func (s *Scheduler) review(l *link) {
+	b := l.box
+	if !b.Answered() || !l.welcomed {
+		return
+	}
+	served, waiting := s.served(b)
+	if len(served) > 0 && s.mustLookFirst(b) {
+		return
+	}
+	news, routine := s.mustTell(l)
+	news = news || len(served) > 0 && b.Written() < s.newsCounter && b.pause.at <= s.now
+	tell := news || routine
+	if !tell && len(waiting) == 0 && !b.share && !b.unannounced {
+		b.pending = nil
+		return
+	}
+	write := exchange.Write{Plan: s.plan(b)}
+	write.Due, write.Inline = s.dueParts(l, write.Plan, served, waiting)
+	b.pending = slices.DeleteFunc(slices.Clone(write.Due), func(p *exchange.Part) bool { return b.Holds(p) || slices.Contains(write.Inline, p) })
+	more := len(write.Inline) > 0 || slices.ContainsFunc(write.Due, func(p *exchange.Part) bool { return !b.Lists(p) })
+	finished := b.unannounced && (s.uploadTo != l || s.leaving)
+	if !tell && !more && !finished && !b.share {
+		return
+	}
+	write.Notify, write.Gossip = news || more || finished, b.Gossip()
+	// Receipts from before a deposit prove nothing about it.
+	if !more && (b.share || b.HasParts()) {
+		write.Receipts = s.receipts()
+	}
+	if more {
+		s.deposited(served)
+	}
+	b.share, b.unannounced = b.share && more, false
+	s.freshen()
+	request, size := b.CheckIn(write), 0
+	for _, part := range request.Upload {
+		size += len(part.Data)
+	}
+	s.request(l, request, size)
+}
+
+// served returns the peers for which this device deposits revisions in a mailbox, and those that wait for anything.
+func (s *Scheduler) served(b *box) (served, waiting []*peer) {
+	waiting = slices.DeleteFunc(s.lacking(), func(p *peer) bool { return !s.absent(p) && !s.passed(p.stalledAt) && !s.leaving })
+	if len(waiting) == 0 {
+		return nil, nil
+	}
+	leftToOthers := b.Covered() || s.depositAt != 0 && !s.hurry
+	for _, p := range waiting {
+		if !leftToOthers || s.unforeseen(p) {
+			served = append(served, p)
+		}
+	}
+	return served, waiting
+}
+
+// mustLookFirst has the mailboxes read before others' revisions are deposited, in case their author has done that.
+// All are read, since one may be hiding what the others' receipts show.
+func (s *Scheduler) mustLookFirst(b *box) bool {
+	if s.ownNews || s.leaving || b.readChanges == s.x.Changes() || s.fetching() {
+		return s.lanes[pageLane].source != nil && !s.ownNews && !s.leaving
+	}
+	for _, l := range s.links {
+		if l.box != nil && l.box.readChanges != s.x.Changes() {
+			l.box.wantsDeposits, l.box.noticed = true, false
+			s.sooner(&l.box.readAt, 0)
+		}
+	}
+	return true
+}
+
+// mustTell reports whether a mailbox needs this device's statement, whatever parts it needs: with news
+// that a peer waits for, or only since the slot is old.
+func (s *Scheduler) mustTell(l *link) (news, routine bool) {
+	b := l.box
+	if b.pause.at > s.now || s.fetching() && !s.leaving {
+		return false, false
+	}
+	wroteAt := s.x.Box(l.Channel).WroteAt
+	old := s.within(s.roundAt, tuning.callSilent) && (wroteAt > s.wall || s.x.Since(wroteAt) > tuning.slotLife)
+	waits := func(p *peer) bool { return p.WaitsFor > b.Written() && (s.absent(p) || s.passed(p.unconfirmedAt)) }
+	return b.Written() == 0 || s.anyPeer(waits) || b.LacksDismissal(), old
+}
+
+// dueParts returns the parts of a plan that a mailbox should have, and those of them that go with a check-in.
+func (s *Scheduler) dueParts(l *link, plan *exchange.Plan, served, waiting []*peer) (due, inline []*exchange.Part) {
+	b := l.box
+	if b.pause.at > s.now {
+		return nil, nil
+	}
+	gone := slices.DeleteFunc(slices.Clone(waiting), func(p *peer) bool { return !s.absent(p) && !s.leaving })
+	for _, part := range plan.Parts {
+		readers := served
+		if part.Attachment {
+			readers = gone
+		}
+		if slices.ContainsFunc(readers, func(p *peer) bool { return slices.Contains(part.For, p.Peer) }) {
+			due = append(due, part)
+		}
+	}
+	inline = b.Small(due)
+	large := func(p *exchange.Part) bool { return p.Attachment && !slices.Contains(inline, p) }
+	if !s.takesAttachments(l, slices.DeleteFunc(slices.Clone(due), func(p *exchange.Part) bool { return !large(p) })) {
+		return slices.DeleteFunc(due, large), inline
+	}
+	return slices.DeleteFunc(due, func(p *exchange.Part) bool { return large(p) && s.attached[p.ID] }), inline
+}
+
+// takesAttachments reports whether a mailbox is the one for some attachments in this round. That is the
+// one which has most of them, and not all.
+func (s *Scheduler) takesAttachments(l *link, parts []*exchange.Part) bool {
+	parts = slices.DeleteFunc(parts, func(p *exchange.Part) bool { return s.attached[p.ID] })
+	lacks := func(b *box) (size int) {
+		for _, p := range parts {
+			size += int(p.Size) - b.Held(p)
+		}
+		return size
+	}
+	if s.attachTo == l && lacks(l.box) == 0 {
+		if s.attachTo = nil; s.attached == nil {
+			s.attached = map[format.Hash]bool{}
+		}
+		for _, p := range parts {
+			s.attached[p.ID] = true
+		}
+		return false
+	}
+	if s.attachTo != nil || len(parts) == 0 {
+		return s.attachTo == l
+	}
+	for _, o := range s.links {
+		b := o.box
+		if b != nil && !b.Answered() && s.within(b.sentAt, s.patience()) {
+			s.attachTo = nil
+			s.sooner(&l.box.reviewAt, s.patience()/2) // It may have begun on them.
+			return false
+		}
+		usable := b != nil && b.Answered() && o.works() && b.pause.at <= s.now && lacks(b) > 0
+		if usable && (s.attachTo == nil || lacks(b) < lacks(s.attachTo.box)) {
+			s.attachTo = o
+		}
+	}
+	if s.attachTo != nil && s.attachTo != l {
+		s.sooner(&s.attachTo.box.reviewAt, 0)
+	}
+	return s.attachTo == l
+}
+
+// deposited plans the passing on of a deposit's receipts. A mailbox that hides the deposit must then contradict one of them.
+func (s *Scheduler) deposited(peers []*peer) {
+	for _, p := range peers {
+		p.owedReceipt = p.presence != here
+	}
+	// If the author did deposit, and a mailbox hid that, the two receipts prove it.
+	s.shareLive = s.shareLive || !s.ownNews
+	if len(peers) > 0 {
+		s.sooner(&s.shareAt, max(tuning.shareWait, s.sharedAt+tuning.shareEvery-s.now))
+	}
+}
+
+// checkedIn follows the answer to a check-in.
+func (s *Scheduler) checkedIn(l *link, refused bool) {
+	b := l.box
+	if refused || b.heavy && b.Dropped() {
+		s.pauseBox(l)
+	} else if len(b.pending) == 0 && b.pause.at <= s.now {
+		b.pause = retry{}
+	}
+}
+
+// pauseBox leaves a mailbox alone for a while, since it takes nothing.
+func (s *Scheduler) pauseBox(l *link) {
+	b := l.box
+	b.pause.backOff(s.now, tuning.liveFor, s.longestGap(s.changedAt(), tuning.awayGap))
+	b.pending = nil
+	if s.uploadTo == l {
+		s.endUpload()
+	}
+	if s.attachTo == l {
+		s.attachTo = nil
+		s.reviewBoxes(0)
+	}
+}
+
+func (s *Scheduler) shareReceipts() {
+	for _, l := range s.links {
+		if b := l.box; b != nil && s.passed(b.pause.at) {
+			b.pause.at = 0
+			s.sooner(&b.reviewAt, 0)
+		}
+	}
+	answered := !s.anyLink(func(l *link) bool { return l.box != nil && l.box.Outstanding() && !l.failing })
+	if due := s.passed(s.shareAt) || s.hurry && answered || s.leaving; s.shareAt == 0 || !due {
+		return
+	}
+	s.shareAt, s.sharedAt = 0, s.now
+	receipts := s.receipts()
+	if present := s.peersThat(isHere); s.shareLive && len(present) > 0 && len(receipts) > 0 {
+		s.broadcast(s.carriers(), s.x.SealFull(&format.Letter{Receipts: receipts}, facts(present...)...))
+	}
+	s.shareLive = false
+	if len(receipts) < 2 || !s.anyPeer(func(p *peer) bool { return p.presence != here }) {
+		return
+	}
+	for _, l := range s.links {
+		if l.box != nil {
+			l.box.share = true
+			s.sooner(&l.box.reviewAt, 0)
+		}
+	}
+}

@@ -1,0 +1,181 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/routes"
+	"keystead.example/keystead/internal/wire"
+)
+
+// dialling is what decides, with the map, which servers are open.
+type dialling struct {
+	routed     []*link // for each of the map's routes
+	meet       [][32]byte
+	sweepUntil time.Duration
+	outage
+}
+
+// outage is what a device knows of outages since it last went online. When one ends every device returns
+// at once, so each opens as few paths as it can, one at a time.
+type outage struct {
+	rampAt     time.Duration              // when it last opened a path since a total one, until all are open
+	trustUntil time.Duration              // how long the usual servers then have
+	retrusted  [wire.Direct]time.Duration // when one last ended, by role
+	relaysLost time.Duration              // since when no relay has worked
+}
+
+func (s *Scheduler) pathDeadlines() []time.Duration {
+	return []time.Duration{s.sweepUntil, s.trustUntil, after(s.rampAt, tuning.rampStep), s.fourthMailboxAt()}
+}
+
+// fourthMailboxAt is when a vault without relays adds a mailbox. Vaults are spread evenly.
+func (s *Scheduler) fourthMailboxAt() time.Duration {
+	return after(s.relaysLost, tuning.spareWait+tuning.stagger*time.Duration(s.x.Vault()[0])/256)
+}
+
+// noteReturn follows a server's welcome. If no connection could be made to servers of its role, or to any,
+// the cause was probably at this end, or common to them all, so the usual ones are trusted again.
+// Otherwise the device would open twice as many as it needs.
+func (s *Scheduler) noteReturn(l *link) {
+	first := l.failing && !s.anyLink(func(o *link) bool { return o.welcomed && o.Role == l.Role })
+	if !first || !s.throttle(&s.retrusted[l.Role], tuning.callSilent) {
+		return
+	}
+	total := !s.anyLink(func(o *link) bool { return o.welcomed && o.Role != wire.Direct })
+	for _, o := range s.links {
+		if total || o.Role == l.Role {
+			o.failing, o.released, o.since = false, o.released && !total, s.now
+		}
+	}
+	if total {
+		s.rampAt = s.now
+	}
+	s.trustUntil = s.now + tuning.roundLimit
+}
+
+// endTrust bounds the calm after an outage. If by then a peer has not answered, and one of
+// the usual servers has not done its job, all are tried at once.
+func (s *Scheduler) endTrust() {
+	if !s.passed(s.trustUntil) {
+		return
+	}
+	s.trustUntil = 0
+	unproved := func(l *link) bool {
+		return (l.wanted || l.failing) && !l.spare && (!l.works() || l.box != nil && !l.box.Answered())
+	}
+	if !s.allAnswered() && s.anyLink(unproved) {
+		s.rampAt, s.sweepUntil = 0, s.now+tuning.sweepFor
+	}
+}
+
+// ramp opens the wanted paths one at a time after an outage, best first, and each when the others have done their work.
+func (s *Scheduler) ramp(want []*link) []*link {
+	if s.rampAt == 0 {
+		return want
+	}
+	working := func(l *link) bool {
+		return l.released && !l.failing && (!l.welcomed || l.box != nil && !l.box.Answered())
+	}
+	waits := func(l *link) bool { return !l.released && !l.open }
+	slices.SortStableFunc(want, func(a, b *link) int { return a.rank - b.rank })
+	if i := slices.IndexFunc(want, waits); i < 0 {
+		s.rampAt = 0
+	} else if s.passed(s.rampAt+tuning.rampStep) || !s.fetching() && !slices.ContainsFunc(want, working) {
+		want[i].released, s.rampAt = true, s.now
+	}
+	return slices.DeleteFunc(want, waits)
+}
+
+// drawMap follows a change of members or servers.
+func (s *Scheduler) drawMap() {
+	s.atlas, s.routed = routes.New(s.x.Replica, s.cfg.NoServers), nil
+	if !slices.Equal(s.atlas.Meet, s.meet) {
+		s.meet, s.out.Moved = s.atlas.Meet, true
+	}
+	inUse := map[wire.Name]bool{}
+	for _, route := range s.atlas.Routes {
+		l := s.byPath[route.Path]
+		if l == nil {
+			l = s.addLink(route.Path, route.Secret)
+		}
+		s.routed, inUse[l.Channel] = append(s.routed, l), true
+	}
+	if !s.cfg.NoServers {
+		s.x.KeepBoxes(inUse)
+	}
+	for _, l := range slices.Clone(s.links) {
+		if l.Role != wire.Direct && !slices.Contains(s.routed, l) {
+			s.out.Moved = true
+			s.lose(l)
+			s.forget(l)
+		}
+	}
+}
+
+func (s *Scheduler) conditions() routes.Conditions {
+	c := routes.Conditions{Health: make([]routes.Health, len(s.routed)), Sweep: s.sweepUntil != 0, Slow: s.patience() > tuning.liveFor}
+	for i, l := range s.routed {
+		c.Health[i] = routes.Health{Open: l.welcomed, Failing: l.failing || l.Role == wire.Mailbox && s.x.Unreliable(l.Server)}
+	}
+	for _, p := range s.peers {
+		if s.x.Since(p.Arrived) < tuning.followFor {
+			c.Follow = c.Follow.Max(routes.ParseReach(p.Stated.Reach))
+		}
+	}
+	if s.atlas.RelaysLost(c.Health) {
+		s.relaysLost = cmp.Or(s.relaysLost, s.now)
+		c.NoRelays = s.hurry || s.passed(s.fourthMailboxAt())
+	} else {
+		s.relaysLost = 0
+	}
+	return c
+}
+
+func (s *Scheduler) wantedLinks() (want []*link) {
+	if s.atlas == nil {
+		s.drawMap()
+	}
+	if s.passed(s.sweepUntil) {
+		s.sweepUntil = 0
+	}
+	s.endTrust()
+	choices, reach := s.atlas.Choose(s.conditions())
+	for _, choice := range choices {
+		l := s.routed[choice.Route]
+		l.rank, l.spare = choice.Rank, choice.Spare
+		want = append(want, l)
+	}
+	if said := s.x.LastStatement(); reach.Byte() != s.x.Reach && said != nil && reach.Byte() != said.Reach {
+		s.x.Outdate()
+		// Peers that followed can come back.
+		s.announce = s.announce || reach.Byte() == 0
+		s.again = s.again || s.announce
+	}
+	s.x.Reach = reach.Byte()
+	return s.ramp(want)
+}
+
+// choosePaths decides which server paths to keep open.
+func (s *Scheduler) choosePaths() {
+	var want []*link
+	if s.online {
+		want = s.wantedLinks()
+	}
+	for _, l := range s.links {
+		if wanted := slices.Contains(want, l); wanted != l.wanted {
+			l.wanted, l.since, l.failing, l.firstDial, s.out.Moved = wanted, s.now, false, true, true
+			s.lose(l)
+		}
+	}
+	if !s.out.Moved || !s.online {
+		return
+	}
+	s.out.Meet = s.meet
+	for _, l := range s.links {
+		if l.wanted {
+			s.out.Want = append(s.out.Want, l.Path)
+		}
+	}
+}

@@ -1,0 +1,379 @@
+package schedule
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/exchange"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
+)
+
+// A device fetches from one source at a time, so that it pays for each missing byte once. Pages and chunks
+// have a lane each, and chunks wait while pages move, so that an attachment never delays a password.
+const (
+	pageLane = iota
+	chunkLane
+	lanes
+)
+
+var errChunk = errors.New("a chunk that is not the one offered")
+
+type downloading struct {
+	lanes    [lanes]lane
+	partials *replica.Partials // nil until needed
+	// Whole chunks gather in memory, so that an attachment costs few writes. They and partials are stored at keepAt.
+	arrived  []arrival
+	keepAt   time.Duration
+	trials   retry
+	pullAt   time.Duration // before which no peer is asked for pages, since the answers to a greeting may bring them
+	finished bool          // something has come since the mailboxes were last considered
+}
+
+type arrival struct {
+	id   format.Hash
+	data []byte
+	from *source
+}
+
+type lane struct {
+	source *source
+	flight
+	// pull is the serial of the request for an offer, while that is outstanding.
+	pull     uint64
+	pulledAt time.Duration
+	pulled   bool // the source has been asked for an offer since it last gave anything
+	// At trialAt another source may be tried. It is next, once all that is in flight has come.
+	trialAt time.Duration
+	next    *source
+}
+
+func (l *lane) release() { *l = lane{} }
+
+func (s *Scheduler) fetching() bool {
+	return s.lanes[pageLane].source != nil || s.lanes[chunkLane].source != nil
+}
+
+func (s *Scheduler) fetchingFrom(p *peer) bool {
+	return slices.ContainsFunc(s.lanes[:], func(l lane) bool { return l.source != nil && l.source.peer == p })
+}
+
+func (s *Scheduler) stallAt(l *lane) time.Duration {
+	switch {
+	case l.source == nil:
+		return 0
+	case l.pull != 0:
+		// The answer may carry a few revisions, behind a window of chunks.
+		return l.pulledAt + l.source.pace.wait(max(s.patience(), l.source.peer.replyTime))
+	}
+	return l.stallAt(&l.source.pace, s.patience())
+}
+
+// download keeps each lane busy while anything is missing.
+func (s *Scheduler) download() {
+	wasFetching := s.fetching()
+	behind := s.anyPeer(s.mustFetchFrom)
+	if !behind {
+		s.x.DropHints()
+	}
+	for kind := range lanes {
+		l := &s.lanes[kind]
+		if s.passed(s.stallAt(l)) {
+			// It may only have been slow, so it gets longer next time.
+			l.source.pace.gap, l.source.pace.window = max(2*l.source.pace.gap, s.patience()), tuning.minWindow
+			s.failLane(kind)
+		}
+		if l.source != nil && !s.hasMore(l.source.peer, kind) {
+			l.release()
+		}
+		if s.x.Self().Standing() != removed && (kind == pageLane && behind || kind == chunkLane && len(s.x.MissingChunks()) > 0) {
+			s.fill(kind)
+		}
+	}
+	if s.fetching() {
+		return
+	}
+	s.trials = retry{}
+	if len(s.arrived) > 0 {
+		s.sooner(&s.keepAt, 0)
+	} else if s.partials != nil && !behind && len(s.x.MissingChunks()) == 0 {
+		s.partials.Clear()
+	}
+	if wasFetching || s.finished {
+		s.finished = false
+		s.reviewBoxes(0)
+	}
+}
+
+// hasMore reports whether a peer may have something for a lane.
+func (s *Scheduler) hasMore(p *peer, kind int) bool {
+	if kind == chunkLane {
+		return s.x.MayHaveChunks(p.Peer)
+	}
+	awaitsSnapshot := (s.lanes[chunkLane].source != nil || len(s.arrived) > 0) && s.x.AwaitsSnapshotOf(p.Peer)
+	return s.mustFetchFrom(p) && !awaitsSnapshot
+}
+
+// fill asks the lane's source for more, or else the best that has anything.
+func (s *Scheduler) fill(kind int) {
+	l := &s.lanes[kind]
+	if l.source != nil {
+		s.considerOthers(kind)
+		if l.next != nil && len(l.spans) == 0 && l.pull == 0 {
+			// The link is the same, so the new source starts at the old one's pace.
+			next := l.next
+			next.pace.window = max(next.pace.window, l.source.pace.window)
+			*l = lane{source: next, trialAt: s.now + tuning.trialFor + s.patience()}
+		}
+		if s.ask(kind) {
+			return
+		}
+		if l.pulled {
+			s.failLane(kind)
+		}
+		l.release()
+	}
+	if kind == pageLane && s.awaitsBacklog() {
+		return
+	}
+	for _, src := range s.candidates(kind) {
+		*l = lane{source: src, trialAt: s.now + max(tuning.firstTrial, s.trials.gap)}
+		if s.ask(kind) {
+			return
+		}
+	}
+	l.release()
+}
+
+// ask fills the window of a lane's source, and reports whether anything is then outstanding or waits its turn.
+func (s *Scheduler) ask(kind int) bool {
+	l := &s.lanes[kind]
+	src := l.source
+	if l.pull != 0 || l.next != nil {
+		return true
+	}
+	items := s.needed(src, kind)
+	if kind == chunkLane && len(items) > 0 && s.lanes[pageLane].source != nil {
+		return true
+	}
+	for _, item := range items {
+		for {
+			next, room := l.flight.next(&src.pace, item, s.partial().Size(item.ID), s.now)
+			if next.end <= next.offset {
+				break
+			} else if !room {
+				return true
+			}
+			l.add(next)
+			s.askRange(src, kind, next)
+		}
+	}
+	if len(l.spans) > 0 {
+		return true
+	}
+	if src.deposit || l.pulled || kind == chunkLane && len(s.arrived) > 0 || kind == pageLane && s.pullAt > s.now {
+		return false
+	}
+	s.pull(kind)
+	return true
+}
+
+func (s *Scheduler) needed(src *source, kind int) []format.Item {
+	offer := src.offer(kind)
+	switch {
+	case offer == nil:
+		return nil
+	case kind == pageLane:
+		return s.x.NeededPages(offer)
+	}
+	return slices.DeleteFunc(s.x.NeededChunks(offer), func(item format.Item) bool {
+		return slices.ContainsFunc(s.arrived, func(a arrival) bool { return a.id == item.ID })
+	})
+}
+
+func (s *Scheduler) partial() *replica.Partials {
+	if s.partials == nil {
+		s.partials = s.x.LoadPartials()
+	}
+	return s.partials
+}
+
+// pull asks a peer for what this device lacks. It answers with that if it is little, and otherwise with an offer.
+func (s *Scheduler) pull(kind int) {
+	l, purpose := &s.lanes[kind], format.Pull
+	if kind == chunkLane {
+		purpose = format.PullChunks
+	}
+	p := l.source.peer
+	letter := s.x.Enclose(s.x.Letter(purpose), s.x.UrgentActs(facts(p)), nil)
+	l.pull, l.pulledAt, l.pulled, p.owedAck = letter.Serial, s.now, true, false
+	s.sendTo(s.address(l.source, kind), s.x.SealLive(letter, nil, p.Peer))
+}
+
+// address returns where to send a request. After a failure the peer may be on another connection.
+func (s *Scheduler) address(src *source, kind int) contact {
+	if src.fails[kind] > 0 || s.copied(src.peer) {
+		return contact{link: src.link}
+	}
+	return src.contact
+}
+
+func (s *Scheduler) askRange(src *source, kind int, r span) {
+	if src.deposit {
+		s.send(src.link, src.offer(kind).Fetch(r.id, r.offset, r.end-r.offset))
+		return
+	}
+	request := format.Range{ID: r.id, Offset: uint32(r.offset), Length: uint32(r.end - r.offset), Rate: uint32(min(src.peer.rate, 1<<31))}
+	s.sendTo(s.address(src, kind), s.x.RangeRequest(src.peer.Peer, request))
+}
+
+// takeOffer takes the answer to a pull, or an offer that came with the answer to a greeting.
+func (s *Scheduler) takeOffer(p *peer, m mail) {
+	kind := slices.IndexFunc(s.lanes[:], func(l lane) bool { return l.pull != 0 && l.pull == m.Serial && l.source.peer == p })
+	if m.Purpose != format.Answer {
+		if s.lanes[pageLane].source == nil && m.Stated != nil && m.Stated.Counter == p.Stated.Counter {
+			p.offers[pageLane] = exchange.NewOffer(m.Mail)
+		}
+		return
+	}
+	if kind < 0 {
+		return
+	}
+	l := &s.lanes[kind]
+	progress := s.x.NoteRepeats(m.Mail) || m.Progress
+	// Every copy of a device answers, and only one may have anything.
+	if !progress && m.Offer == nil && s.copied(p) {
+		return
+	}
+	s.spoke(p, m.contact)
+	l.pull, p.offers[kind] = 0, exchange.NewOffer(m.Mail)
+	if progress {
+		s.succeed(l.source, kind)
+	}
+}
+
+// takePiece takes a range of an item. One that comes after its source was given up is still of use.
+func (s *Scheduler) takePiece(src *source, piece *format.Piece) {
+	for kind := range lanes {
+		offer := src.offer(kind)
+		item, offered := offer.Item(piece.ID)
+		if !offered || (item.Kind == format.ChunkItem) != (kind == chunkLane) {
+			continue
+		}
+		l, offset := &s.lanes[kind], int(piece.Offset)
+		asked := -1
+		if l.source == src {
+			asked = slices.IndexFunc(l.spans, func(r span) bool { return r.id == piece.ID && r.offset == offset })
+		}
+		end := offset + len(piece.Data)
+		if asked >= 0 && end != l.spans[asked].end {
+			s.takeRefusal(src, kind, piece)
+		} else if asked >= 0 && offset <= s.partial().Size(item.ID) {
+			l.answered(&src.pace, asked, s.now)
+			if !src.deposit {
+				src.peer.rate = src.pace.rate
+				s.spoke(src.peer, src.contact)
+			}
+		}
+		whole := end == int(item.Size) || end < int(item.Size) && end%exchange.Segment == 0
+		needed := slices.ContainsFunc(s.needed(src, kind), func(o format.Item) bool { return o.ID == item.ID })
+		if whole && needed && s.partial().Add(item.ID, offset, piece.Data) {
+			s.sooner(&s.keepAt, tuning.keepWithin)
+			if end == int(item.Size) {
+				s.takeItem(src, kind, item, s.partial().Remove(item.ID))
+			}
+		}
+	}
+}
+
+// takeRefusal follows a piece that is short or empty.
+func (s *Scheduler) takeRefusal(src *source, kind int, piece *format.Piece) {
+	l, p := &s.lanes[kind], src.peer
+	switch {
+	case piece.Busy:
+		s.spoke(p, src.contact)
+		p.busyUntil = s.now + tuning.liveFor
+		l.release()
+	case src.deposit && kind == chunkLane:
+		src.offer(kind).Pass(piece.ID)
+		l.spans = slices.DeleteFunc(l.spans, func(r span) bool { return r.id == piece.ID })
+	case src.deposit:
+		s.failLane(kind)
+	case !s.copied(p): // Another copy may have it.
+		p.offers[kind] = nil
+		s.failLane(kind)
+	}
+}
+
+func (s *Scheduler) takeItem(src *source, kind int, item format.Item, data []byte) {
+	if l := &s.lanes[kind]; l.source != src {
+		l.spans = slices.DeleteFunc(l.spans, func(r span) bool { return r.id == item.ID })
+	}
+	if kind == chunkLane {
+		s.arrived = append(s.arrived, arrival{item.ID, data, src})
+		s.lanes[kind].pulled = false
+		return
+	}
+	offer := src.offer(kind)
+	page, err := s.x.ReadPage(src.peer.Peer, item.ID, data)
+	if err != nil {
+		s.reject(src.link, err)
+		s.failSource(src)
+		return
+	}
+	m := mail{page, src.contact}
+	if !s.vet(m) || s.read(m) == nil {
+		offer.Pass(item.ID)
+		return
+	}
+	offer.Read(item.ID, page)
+	if s.x.NoteRepeats(page) || page.Progress {
+		s.succeed(src, kind)
+	}
+	if page.Progress {
+		s.announce = s.announce || !src.deposit // Peers that wait for their turn can get it from here.
+		// Other peers made their offers for what this device held before.
+		for _, p := range s.peersThat(func(p *peer) bool { return p != src.peer || src.deposit }) {
+			p.offers[pageLane] = nil
+		}
+	}
+	if page.Skipped && !src.deposit && s.lanes[kind].source == src {
+		src.peer.offers[kind], s.lanes[kind].spans = nil, nil // The later pages build on this one.
+	}
+}
+
+// keepArrivals stores the chunks that have come, and what has come of other items.
+func (s *Scheduler) keepArrivals() {
+	size := 0
+	for _, a := range s.arrived {
+		size += len(a.data)
+	}
+	drained := len(s.arrived) > 0 && len(s.lanes[chunkLane].spans) == 0
+	if !s.passed(s.keepAt) && size < tuning.keepBytes && !drained {
+		return
+	}
+	for _, a := range s.arrived {
+		if s.x.TakeChunk(a.id, a.data) {
+			s.succeed(a.from, chunkLane)
+			s.progressed(a.from.peer)
+		} else if s.x.MissesChunk(a.id) && !s.x.WaitsForRoom() {
+			s.reject(a.from.link, errChunk)
+			s.failSource(a.from)
+		}
+	}
+	s.arrived = nil
+	if s.passed(s.keepAt) {
+		s.keepAt = 0
+		s.partial().Save()
+	}
+}
+
+// progressed notes that something new has come from a peer.
+func (s *Scheduler) progressed(p *peer) {
+	s.retrySources()
+	s.finished, p.owedAck = true, true
+	if p.presence != here {
+		s.waitsForNews(p)
+	}
+}

@@ -1,0 +1,327 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/exchange"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/wire"
+)
+
+// box is an open mailbox. It has one read or check-in outstanding at a time.
+type box struct {
+	*exchange.Mailbox
+
+	// When to read it, to consider writing it, and to hold peers' receipts against it.
+	readAt, reviewAt, recheckAt time.Duration
+	noticed                     bool   // readAt is only for a notice, which other news may explain
+	wantsDeposits               bool   // the next read asks for every head
+	readChanges                 uint64 // what this device held at the last such read
+	share                       bool   // the next check-in passes on receipts
+	fruitless                   bool   // the last read for a notice showed nothing
+
+	sentAt, lateAt, deadAt time.Duration
+	backlogBy              time.Duration // until when others wait for the small parts that it was asked for
+	heavy                  bool          // the outstanding request carries parts
+
+	pending     []*exchange.Part // listed, and yet to be uploaded
+	unannounced bool             // parts have been finished since the last check-in
+	pause       retry            // after it has refused or lost parts
+}
+
+func (s *Scheduler) boxWorking(b *box) bool {
+	if b.Outstanding() {
+		return b.heavy
+	}
+	return b.readAt != 0 || b.recheckAt != 0 || b.reviewAt != 0 && b.reviewAt <= s.now+tuning.headStart
+}
+
+// reviewBoxes has every mailbox considered for a write within a while.
+func (s *Scheduler) reviewBoxes(within time.Duration) {
+	for _, l := range s.links {
+		if l.box != nil {
+			s.sooner(&l.box.reviewAt, within)
+		}
+	}
+}
+
+// tendMailboxes sends the reads and check-ins that are due.
+func (s *Scheduler) tendMailboxes() {
+	if s.passed(s.depositAt) {
+		s.depositAt = 0
+		s.reviewBoxes(0)
+	}
+	s.shareReceipts()
+	s.plans = nil
+	for _, l := range s.links {
+		b := l.box
+		if b == nil {
+			continue
+		}
+		if b.Outstanding() && !s.leaving {
+			s.awaitAnswer(l)
+			continue
+		}
+		s.recheck(l)
+		if b.noticed && s.passed(b.readAt) && !b.Unread() {
+			b.readAt, b.noticed = 0, false
+		}
+		switch {
+		case s.passed(b.readAt) && !s.leaving:
+			s.readBox(l)
+		case s.passed(b.reviewAt):
+			b.reviewAt = 0
+			s.review(l)
+		}
+	}
+	s.plans = nil
+}
+
+func (s *Scheduler) awaitAnswer(l *link) {
+	b := l.box
+	if s.passed(b.lateAt) {
+		l.failing, l.rtt, b.lateAt = true, max(l.rtt, s.now-b.sentAt), 0
+	}
+	if s.passed(after(b.deadAt, 2*s.patience())) {
+		l.patience = min(2*max(l.patience, tuning.mailboxDead), tuning.mailboxDeadest)
+		s.drop(l)
+	}
+}
+
+// request sends a read or a check-in that carries so many bytes of parts.
+func (s *Scheduler) request(l *link, message wire.Message, size int) {
+	b := l.box
+	extra := time.Duration(size) * time.Second / time.Duration(tuning.dripRate)
+	b.sentAt, b.heavy = s.now, size > 0
+	b.lateAt, b.deadAt = s.now+tuning.mailboxLate+s.patience()+extra, s.now+max(l.patience, tuning.mailboxDead)+extra
+	s.send(l, message)
+}
+
+// readBox reads a mailbox. One at a time is asked for small parts, since they all have the same.
+func (s *Scheduler) readBox(l *link) {
+	b := l.box
+	backlog := !s.awaitsBacklog() && !b.wantsDeposits
+	if backlog {
+		b.backlogBy = s.now + s.patience()
+	}
+	if b.wantsDeposits || !b.Answered() {
+		b.readChanges = s.x.Changes()
+	}
+	b.fruitless = b.noticed
+	s.request(l, b.Read(backlog, b.wantsDeposits), 0)
+	b.readAt, b.noticed, b.wantsDeposits = 0, false, false
+}
+
+func (s *Scheduler) awaitsBacklog() bool {
+	return s.anyLink(func(l *link) bool { return l.box != nil && l.box.backlogBy > s.now })
+}
+
+func (s *Scheduler) takeFromMailbox(l *link, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Changed:
+		s.takeNotice(l, m.Position)
+	case *wire.Notice:
+		s.takeNotice(l, wire.Position{Slot: m.Slot.ID(), Counter: m.Slot.Counter})
+	case *wire.CheckedIn:
+		s.takeCheckedIn(l, m)
+	case *wire.Range:
+		s.takeRange(l, m)
+	case *wire.Uploaded:
+		s.x.NoteAnswer(l.Server, m)
+		s.takeUploaded(l, m)
+	case *wire.Refusal:
+		s.x.NoteAnswer(l.Server, m)
+		s.drop(l)
+	default:
+		s.reject(l, exchange.ErrUnasked)
+	}
+}
+
+// takeNotice plans a read. While a peer is here the same news is probably on its way by relay.
+func (s *Scheduler) takeNotice(l *link, at wire.Position) {
+	b := l.box
+	b.Notice(at)
+	if b.readAt != 0 || !b.Unread() {
+		return
+	}
+	var wait time.Duration
+	if b.fruitless {
+		wait = tuning.liveFor // A liar can send any number of notices.
+	} else if s.relayOpen() && s.anyPeer(isHere) {
+		wait = s.patience() / 2
+	}
+	b.noticed = true
+	s.sooner(&b.readAt, wait)
+}
+
+func (s *Scheduler) takeCheckedIn(l *link, reply *wire.CheckedIn) {
+	b, asked := l.box, l.box.Outstanding()
+	a := b.TakeAnswer(reply)
+	if a.Err != nil {
+		s.reject(l, a.Err)
+	}
+	if !asked {
+		return
+	}
+	b.lateAt, b.deadAt, b.backlogBy = 0, 0, 0
+	b.fruitless = b.fruitless && len(a.Slots) == 0
+	// A peer's old receipt can be read again and again, and must not be reported each time.
+	if a.Reset || a.PeerLost && s.throttle(&l.lossSeenAt, tuning.recheckEvery) {
+		b.ReportReset(a.Reset)
+		// If it only pretends to have restarted, a peer will get the proof from this receipt.
+		s.shareLive = true
+		s.sooner(&s.shareAt, 0)
+	}
+	s.takeSlots(l, a)
+	s.rival.refused = s.rival.refused || a.Overtaken && s.rival.overtaken
+	if l.box != b {
+		return
+	}
+	if a.Err != nil && !a.Doubtful {
+		s.drop(l)
+		return
+	}
+	s.takeBacklog(l, reply.Backlog)
+	if l.box != b {
+		return
+	}
+	l.failing, l.patience = a.Doubtful, 0
+	if !b.heavy {
+		l.rtt = max(s.now-b.sentAt, l.rtt/2, 1)
+	}
+	if !reply.ReadOnly {
+		s.x.NoteAnswer(l.Server, reply)
+		s.sooner(&s.saveAt, tuning.slotSave)
+		s.checkedIn(l, reply.Limit != 0 || a.Overtaken)
+	}
+	if b.Unread() {
+		b.noticed = true
+		s.sooner(&b.readAt, 0)
+	}
+	s.sooner(&b.reviewAt, 0)
+}
+
+// takeSlots reads the heads of an answer as one batch.
+func (s *Scheduler) takeSlots(l *link, a exchange.Answer) {
+	b := l.box
+	heads, rejected := b.OpenSlots(a)
+	s.reject(l, rejected...)
+	var batch []*replica.Mail
+	for _, head := range heads {
+		if head.Letter != nil {
+			batch = append(batch, head.Mail)
+			continue
+		}
+		// Its writer has not heard of this device, or has removed it and may have left word.
+		if head.Sender != nil && s.peer(head.Sender.ID) != nil {
+			s.introduceSelf(s.peer(head.Sender.ID))
+		}
+		s.send(l, b.FetchDismissal(head.Slot))
+	}
+	for _, group := range s.x.RemovalsFirst(batch) {
+		for _, m := range slices.DeleteFunc(group, func(m *replica.Mail) bool { return !s.vet(mail{m, contact{link: l}}) }) {
+			p := s.readStored(mail{m, contact{link: l}}, wire.Mailbox.String())
+			head := heads[slices.IndexFunc(heads, func(h exchange.Head) bool { return h.Mail == m })]
+			if p != nil && m.Stated != nil && l.box == b && b.TakeOffer(p.Peer, head) {
+				p.source(l, true).revive(format.Tell)
+			}
+			for _, request := range b.FetchOld(head) {
+				s.send(l, request)
+			}
+		}
+	}
+}
+
+// takeBacklog takes the parts that came with an answer.
+func (s *Scheduler) takeBacklog(l *link, backlog []wire.Fetched) {
+	for _, slot := range backlog {
+		if l.box != nil {
+			l.box.SortBacklog(slot)
+		}
+		for _, part := range slot.Parts {
+			if l.box != nil {
+				s.takeRange(l, &wire.Range{Slot: slot.Slot, Part: part.ID, Data: part.Data})
+			}
+		}
+	}
+}
+
+func (s *Scheduler) takeRange(l *link, r *wire.Range) {
+	if l.box.TakeEnvelope(r) {
+		s.takeWholePart(l, r.Data)
+		return
+	}
+	depositor := l.box.Depositor(r.Slot)
+	if depositor == nil {
+		return
+	}
+	src := s.peer(depositor.ID).source(l, true)
+	switch piece, err := l.box.Offer(depositor).OpenRange(r.Part, r.Offset, r.Data); {
+	case err != nil:
+		s.reject(l, err)
+		s.failSource(src)
+	case piece != nil:
+		s.takePiece(src, piece)
+	}
+}
+
+func (s *Scheduler) takeWholePart(l *link, envelope []byte) {
+	if len(envelope) == 0 {
+		return
+	}
+	if opened, err := s.x.Open(envelope); err != nil {
+		s.reject(l, err)
+	} else if m := (mail{opened, contact{link: l}}); s.vet(m) {
+		s.read(m)
+	}
+}
+
+// receipts returns this device's latest receipt from each mailbox in use.
+func (s *Scheduler) receipts() (receipts []format.Receipt) {
+	for _, l := range s.links {
+		if r, ok := s.x.LastReceipt(l.Channel); l.wanted && ok && len(r.Marks) > 0 {
+			receipts = append(receipts, r)
+		}
+	}
+	return receipts
+}
+
+func (s *Scheduler) takeReceipt(p *peer, via *link, r format.Receipt) {
+	i := slices.IndexFunc(s.links, func(l *link) bool { return l.Role == wire.Mailbox && l.Channel == r.Box })
+	if i < 0 {
+		return
+	}
+	l := s.links[i]
+	var open *exchange.Mailbox
+	if l.box != nil {
+		open = l.box.Mailbox
+	}
+	kept, err := s.x.TakeReceipt(p.Peer, l.Server, open, r)
+	if err != nil {
+		s.reject(via, err)
+	}
+	if kept {
+		s.sooner(&s.saveAt, tuning.ackSave)
+	}
+	if kept && l.box != nil {
+		s.sooner(&l.box.recheckAt, tuning.recheckWait)
+	}
+}
+
+// recheck reads a mailbox if a peer's receipt shows more than it has shown here. The answer either covers
+// that receipt, or proves the mailbox stale.
+func (s *Scheduler) recheck(l *link) {
+	b := l.box
+	if b.recheckAt == 0 || !s.hurry && !s.passed(b.recheckAt) {
+		return
+	}
+	b.recheckAt = 0
+	// One from an earlier incarnation is never covered, and can come again and again.
+	same, other := b.Doubted()
+	if same || other && (l.recheckedChanges != s.x.Changes() || !s.within(l.recheckedAt, tuning.recheckEvery)) {
+		l.recheckedAt, l.recheckedChanges = s.now, s.x.Changes()
+		b.readAt, b.noticed = s.now, false
+	}
+}

@@ -1,0 +1,106 @@
+package schedule
+
+import (
+	"time"
+
+	"keystead.example/keystead/internal/exchange"
+	"keystead.example/keystead/internal/format"
+)
+
+// pace is how fast one transfer goes. All of a device's paths share one link, so a transfer keeps only
+// about a second's worth in flight: enough to fill the link, and little enough for a password to pass.
+type pace struct {
+	window int
+	rate   int // bytes a second; 0 until measured
+	// quickest is the least time that a range has taken, and gap a fading memory of the longest between two.
+	quickest, gap time.Duration
+}
+
+// span is a range that has been asked for, or sent.
+type span struct {
+	id          format.Hash
+	offset, end int
+	ahead       int // the bytes in flight when it left, itself included
+	at          time.Duration
+}
+
+// flight is the ranges of a transfer that have yet to be answered, oldest first.
+type flight struct {
+	spans   []span
+	movedAt time.Duration // when one was last answered, or the first left
+}
+
+func (p *pace) limit() int {
+	if p.window == 0 {
+		return tuning.firstWindow
+	}
+	return p.window
+}
+
+// target is how long a range should take when the link is full.
+func (p *pace) target() time.Duration { return p.quickest + max(tuning.queueTarget, p.quickest) }
+
+// wait is how long to wait for the next answer.
+func (p *pace) wait(patience time.Duration) time.Duration {
+	return max(2*patience, min(max(3*p.gap, p.target()), tuning.maxStall))
+}
+
+func (f *flight) size() (size int) {
+	for _, s := range f.spans {
+		size += s.end - s.offset
+	}
+	return size
+}
+
+// next returns the range of an item to send or ask for after those in flight, if the window has room for it.
+// It is empty if all of the item is in flight.
+func (f *flight) next(p *pace, item format.Item, held int, now time.Duration) (next span, room bool) {
+	next = span{id: item.ID, offset: held, at: now}
+	for _, s := range f.spans {
+		if s.id == item.ID {
+			next.offset = max(next.offset, s.end)
+		}
+	}
+	const piecesInFlight = 4
+	piece := min((p.limit()/piecesInFlight+exchange.Segment-1)/exchange.Segment*exchange.Segment, exchange.MaxPiece)
+	next.end = min(next.offset+piece, int(item.Size))
+	next.ahead = f.size() + next.end - next.offset
+	return next, next.ahead <= p.limit() && len(f.spans) < tuning.maxRanges
+}
+
+func (f *flight) add(s span) {
+	if len(f.spans) == 0 {
+		f.movedAt = s.at
+	}
+	f.spans = append(f.spans, s)
+}
+
+// answered takes a range out of flight, and fits the window to the time that it took.
+func (f *flight) answered(p *pace, i int, now time.Duration) {
+	s := f.spans[i]
+	f.spans = append(f.spans[:i], f.spans[i+1:]...)
+	took := max(now-s.at, time.Microsecond)
+	if p.quickest == 0 || took < p.quickest {
+		p.quickest = min(took, tuning.liveFor)
+	}
+	p.gap, f.movedAt = max(now-f.movedAt, p.gap*7/8), now
+	rate := int(int64(s.ahead) * int64(time.Second) / int64(took))
+	fits := int(int64(s.ahead) * int64(p.target()) / int64(took))
+	if took > p.target() {
+		p.window, p.rate = fits, rate
+	} else {
+		// The first of a burst has little ahead of it, and so shows only that the link is no slower.
+		p.window, p.rate = max(p.limit(), min(fits, p.limit()+2*(s.end-s.offset))), max(rate, p.rate*7/8)
+	}
+	p.window, p.rate = min(max(p.window, tuning.minWindow), tuning.maxWindow), max(p.rate, 1)
+}
+
+// stallAt returns when a transfer has failed for lack of progress: nothing has come for a while, or
+// what was asked for at one pace is coming at a small part of it.
+func (f *flight) stallAt(p *pace, patience time.Duration) time.Duration {
+	if len(f.spans) == 0 {
+		return 0
+	}
+	wait := p.wait(patience)
+	return min(f.movedAt+wait, f.spans[0].at+max(wait, tuning.maxStall, 4*p.target()))
+}

@@ -1,0 +1,285 @@
+package schedule
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/exchange"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/wire"
+)
+
+// mail is a letter and the way by which it came. The link is nil for a bundle.
+type mail struct {
+	*replica.Mail
+	contact
+}
+
+// Receive takes in a message from a path.
+func (s *Scheduler) Receive(path wire.Path, message wire.Message) {
+	s.x.Tick()
+	l := s.byPath[path]
+	if l == nil || !l.open {
+		return
+	}
+	packet, isPacket := message.(*wire.Packet)
+	_, isRefusal := message.(*wire.Refusal)
+	switch {
+	case isPacket && exchange.IsToken(packet.Data):
+		s.takeToken(contact{l, packet.Peer}, packet.Data)
+	case isPacket:
+		s.takeEnvelope(contact{l, packet.Peer}, packet.Data)
+	case l.box != nil:
+		s.takeFromMailbox(l, message)
+	case !isRefusal: // A relay that refuses hangs up.
+		s.reject(l, exchange.ErrUnasked)
+	}
+}
+
+// vet decides whether to listen to the sender of a letter.
+func (s *Scheduler) vet(m mail) bool {
+	heard := s.x.Vet(m.Mail, m.link == nil || s.now >= m.link.strangersAfter)
+	// Anyone who was ever a member can make up keys, so after a costly failure a path must wait.
+	const cheapTrial, waitPerAct = 8, 10 * time.Millisecond
+	if m.link != nil && m.Wasted > cheapTrial {
+		m.link.strangersAfter = s.now + time.Duration(m.Wasted)*waitPerAct
+	}
+	s.reject(m.link, m.Refused...)
+	m.Refused = nil
+	return heard
+}
+
+// read takes in a vetted letter, and returns its sender if that is still a peer.
+func (s *Scheduler) read(m mail) *peer {
+	x, p := s.x, s.peer(m.Sender.ID)
+	if p != nil && m.Copied && m.Stated != nil && m.Stated.Counter > p.Stated.Counter {
+		p.copiedAt = s.now
+		x.SetSpellOut(p.Peer, true)
+	}
+	m.Ignore = s.eclipses
+	x.Take(m.Mail)
+	s.reject(m.link, m.Refused...)
+	if p = s.peer(m.Sender.ID); p == nil {
+		return nil
+	}
+	if m.Purpose == format.Dismissal {
+		s.introduceSelf(p) // If this device is still paired, it has only been mistaken for a stranger.
+		return nil
+	}
+	if m.Stated != nil && m.Stated.Counter == p.Stated.Counter && x.TakeWants(p.Peer, m.Mail) {
+		s.peerMoved(p)
+	}
+	for _, r := range m.Receipts {
+		s.takeReceipt(p, m.link, r)
+	}
+	if m.Progress {
+		s.progressed(p)
+	}
+	return p
+}
+
+// readStored takes in a letter from a mailbox or a bundle, which shows nothing of where its sender is now.
+func (s *Scheduler) readStored(m mail, route string) *peer {
+	p := s.read(m)
+	if p != nil && m.Stated != nil && m.Stated.Counter == p.Stated.Counter && !s.within(p.spokeAt, tuning.liveFor) {
+		p.Route = route
+	}
+	return p
+}
+
+// takeEnvelope takes in what another device has sent through a channel or a direct link.
+func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
+	opened, unexpanded, err := s.x.OpenLive(envelope)
+	if err != nil {
+		s.reject(from.link, err)
+		return
+	}
+	m := mail{opened, from}
+	var p *peer
+	var before uint64
+	if m.Sender != nil {
+		if p = s.peer(m.Sender.ID); p != nil {
+			before = p.Stated.Counter
+		}
+	}
+	if slices.Contains(s.seen[:], m.Nonce) {
+		// A copy by a second path only shows that the path works.
+		if m.Letter != nil && p != nil {
+			s.heardOn(p, from)
+			p.owedAck = s.preferRelay(p, from) && len(m.Revisions) > 0 || p.owedAck
+		}
+		return
+	}
+	s.seen[s.seenNext], s.seenNext = m.Nonce, (s.seenNext+1)%len(s.seen)
+	if !s.vet(m) {
+		s.answerStranger(m, p)
+		return
+	}
+	if p = s.read(m); p == nil {
+		return
+	}
+	s.heardOn(p, from).revive(m.Purpose)
+	if m.SpellOut {
+		s.x.SetSpellOut(p.Peer, true)
+	}
+	if p.Stated.Counter > before || m.Progress {
+		s.replied(p, m)
+	} else if m.Stated != nil && m.Stated.Counter == before {
+		s.preferRelay(p, from)
+	}
+	if unexpanded {
+		p.unread = m.Short.Rest.Counter
+		if s.throttle(&p.spellAskedAt, tuning.gather) {
+			s.askToSpellOut(p, from)
+		}
+	}
+	switch {
+	case m.Purpose >= format.Ask && m.Purpose <= format.PullRange:
+		s.takeRequest(p, m)
+	case m.Piece != nil:
+		s.takePiece(s.heardOn(p, from), m.Piece)
+	}
+	if m.Purpose == format.Answer || m.Offer != nil {
+		s.takeOffer(p, m)
+	}
+}
+
+// answerStranger handles a letter that was not listened to. p is its sender, if that is a peer.
+func (s *Scheduler) answerStranger(m mail, p *peer) {
+	switch {
+	case !m.Sender.Paired() && (m.Letter == nil || m.Purpose != format.Dismissal):
+		s.dismiss(m)
+	case m.Unaddressed && p != nil:
+		s.introduceSelf(p)
+	case m.Sender != nil && m.Sender.ID == s.x.ID():
+		s.rival.hinted = true
+	}
+}
+
+// dismiss answers a letter from a device that is not paired, now and then.
+func (s *Scheduler) dismiss(m mail) {
+	// A stranger's key is proved only by a letter that we could open.
+	if m.Sender == nil && m.Letter == nil {
+		return
+	}
+	// Strangers can make up keys, so they share one allowance.
+	var who format.PublicKey
+	gap := time.Second
+	if m.Sender != nil {
+		who, gap = m.Key, 5*time.Second
+	}
+	if last := s.dismissed[who]; s.throttle(&last, gap) {
+		s.dismissed[who] = last
+		s.sendTo(m.contact, s.x.Dismissal(m.Key, s.x.RemovalsAgainst(m.Mail)))
+	}
+}
+
+// Dismiss tells a device that this one has just removed it.
+func (s *Scheduler) Dismiss(id format.DeviceID) {
+	m := s.x.Roster().Get(id)
+	s.broadcast(s.carriers(), s.x.Dismissal(m.LinkDH, m.Removals))
+}
+
+// introduceSelf sends this device's admission to a peer that has turned out not to know it.
+func (s *Scheduler) introduceSelf(p *peer) {
+	if p.Stranger || !s.x.Self().Paired() {
+		return
+	}
+	p.Stranger = true
+	if p.Stated.Row(s.x.ID()) != nil {
+		s.newRound = true
+		s.waitsForNews(p)
+	}
+}
+
+// takeRequest queues an answer. An old request may be a replay, or come from a
+// device that was rolled back and must be told so; it is answered sparingly.
+func (s *Scheduler) takeRequest(p *peer, m mail) {
+	var at [2]uint64
+	switch {
+	case m.Purpose == format.PullRange && m.Range != nil:
+		at = [2]uint64{m.Range.Counter, m.Serial}
+	case m.Purpose != format.PullRange && m.Stated != nil:
+		at = [2]uint64{m.Stated.Counter, m.Serial}
+	default:
+		return
+	}
+	// On a slow path a request is often overtaken by its sender's next statement.
+	switch last := &p.requests[m.Purpose]; {
+	case slices.Compare(at[:], last[:]) > 0:
+		*last = at
+		s.spoke(p, m.contact)
+	case at == *last && !s.copied(p) && s.within(p.spokeAt, tuning.liveFor):
+		return // One greeting has come by two relays.
+	case m.Stated == nil || !s.throttle(&p.indulgedAt, time.Second):
+		return
+	default:
+		m.Purpose = format.Ask
+	}
+	r := request{mail: m, peer: p, superseded: m.Stated != nil && m.Stated.Hash != p.Stated.Hash}
+	r.crossed = s.within(s.greeting.at, s.patience()/2)
+	if m.Purpose == format.Ask {
+		s.greetings = append(slices.DeleteFunc(s.greetings, func(o request) bool { return o.peer == p && o.contact == m.contact }), r)
+	} else {
+		s.pulls = append(s.pulls, r)
+	}
+}
+
+func (s *Scheduler) takeToken(from contact, data []byte) {
+	t, err := s.x.OpenToken(from.link.Channel, data)
+	if err != nil {
+		s.reject(from.link, err)
+		return
+	}
+	var p *peer
+	if t.From != nil {
+		p = s.peer(t.From.ID)
+	}
+	switch t.Kind {
+	case exchange.Call:
+		s.takeCall(p, from, t)
+	case exchange.Nod:
+		if s.x.TakeNod(t) {
+			s.timeReply(p)
+			s.spoke(p, from)
+			s.out.StatusChanged = true
+		}
+	case exchange.Word:
+		for _, holder := range s.x.TakeWord(t) {
+			s.peerMoved(s.peer(holder.ID))
+			s.out.StatusChanged = true
+		}
+	}
+}
+
+// Bundle seals, in envelopes for every peer, this device's statement and all that some peer lacks, or
+// with all everything. Call Restate and Flush first, so that the statement is new and its counter durable.
+func (s *Scheduler) Bundle(all bool, emit func(envelope []byte) error) error {
+	return s.x.WriteBundle(all, s.receipts(), emit)
+}
+
+// Unbundle takes in one envelope of a bundle. Flush after each.
+func (s *Scheduler) Unbundle(envelope []byte) error {
+	s.x.Tick()
+	before := len(s.out.Rejections)
+	opened, err := s.x.Open(envelope)
+	switch m := (mail{Mail: opened}); {
+	case err != nil:
+		s.reject(nil, err)
+	case m.Sender != nil && m.Sender.ID == s.x.ID():
+		return errors.New("this device wrote the bundle itself")
+	case m.Letter == nil:
+		return errors.New("the bundle's writer did not count this device as paired")
+	case s.vet(m):
+		s.readStored(m, "bundle")
+		if m.Skipped {
+			s.reject(nil, errors.New("the bundle builds on revisions that this device lacks: write it again with everything"))
+		}
+	}
+	if len(s.out.Rejections) > before {
+		return s.out.Rejections[before].Err
+	}
+	return nil
+}

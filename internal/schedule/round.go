@@ -1,0 +1,182 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/wire"
+)
+
+// A round begins on connecting, waking or a beacon, and asks every path afresh.
+type round struct {
+	newRound, roundOver bool
+	// hurry says that the device will not stay for what is put off, and leaving that its paths are about to close.
+	hurry, leaving bool
+	roundAt        time.Duration
+	roundCounter   uint64 // the first of this round's statements
+	reopenedAt     time.Duration
+	advancedAt     time.Duration // when what this device holds last changed
+}
+
+// Leave makes the next Flush send what was being put off, because the paths are about to close.
+func (s *Scheduler) Leave() {
+	s.hurry, s.leaving = true, true
+	s.keepAt = min(s.keepAt, s.now)
+	s.reviewBoxes(0)
+}
+
+// Refresh starts a new round. With hurry, nothing is put off until the round is over.
+func (s *Scheduler) Refresh(hurry bool) { s.newRound, s.hurry = true, s.hurry || hurry }
+
+func (s *Scheduler) startRound() {
+	s.x.Outdate()
+	s.x.RequestUpkeep()
+	s.newRound, s.roundOver, s.roundAt, s.roundCounter = false, false, s.now, s.x.Counter()+1
+	s.greeting, s.attached = greeting{}, nil
+	for _, p := range s.peers {
+		p.calls, p.askedAt, p.askedBack = retry{}, 0, false
+		if p.presence == away {
+			p.presence = unsure
+		}
+	}
+	for _, l := range s.links {
+		if l.open {
+			s.visit(l)
+		}
+	}
+}
+
+// visit asks an open path for news.
+func (s *Scheduler) visit(l *link) {
+	l.greet = true
+	if l.box != nil {
+		s.sooner(&l.box.readAt, 0)
+	}
+}
+
+// changedAt is when what this device holds last changed, or the round began if that is later.
+func (s *Scheduler) changedAt() time.Duration { return max(s.advancedAt, s.roundAt) }
+
+// answered reports whether a peer has echoed a statement of this round.
+func (s *Scheduler) answered(p *peer) bool { return p.Echoed >= s.roundCounter }
+
+func (s *Scheduler) allAnswered() bool {
+	return !s.anyPeer(func(p *peer) bool { return !s.answered(p) })
+}
+
+// Answered reports whether a peer has provably spoken since the latest round began.
+func (s *Scheduler) Answered(id format.DeviceID) bool {
+	p := s.peer(id)
+	return p != nil && s.answered(p)
+}
+
+// Idle reports whether, as of the last Flush, the round is over and nothing more is expected from any path.
+func (s *Scheduler) Idle() bool { return s.roundOver && !s.newRound && !s.busy() }
+
+func (s *Scheduler) busy() bool {
+	working := func(l *link) bool { return l.box != nil && !l.failing && s.boxWorking(l.box) }
+	return s.fetching() || s.uploadTo != nil || s.announce || len(s.greetings)+len(s.fresh) > 0 || s.shareAt != 0 || s.anyLink(working) || s.waitsUntil() > s.now
+}
+
+// waitsUntil returns how long an answer that is expected may still take.
+func (s *Scheduler) waitsUntil() (until time.Duration) {
+	grace, anyOpen := tuning.roundLimit, s.anyLink(func(l *link) bool { return l.open })
+	if anyOpen {
+		grace = max(tuning.liveFor, 2*s.patience())
+	}
+	for _, l := range s.links {
+		if l.wanted && !l.open && !l.failing {
+			until = max(until, l.since+grace)
+		} else if l.box != nil && l.box.Outstanding() && !l.failing {
+			until = max(until, l.box.sentAt+grace)
+		} else if l.box != nil && l.box.AwaitsOld() {
+			until = max(until, l.box.sentAt+tuning.mailboxDeadest)
+		}
+	}
+	for _, p := range s.peers {
+		until = max(until, p.busyUntil)
+		if s.mustFetchFrom(p) {
+			until = max(until, s.pullAt)
+		}
+		if p.presence == here && s.owes(p) {
+			until = max(until, p.spokeAt+max(tuning.liveFor, s.patience()))
+			if s.lacksOwn(p) {
+				until = max(until, p.stalledAt) // By then it has them, or they are deposited.
+			}
+		}
+		if p.presence != away && !s.answered(p) {
+			until = max(until, s.replyBy(p))
+		}
+	}
+	switch {
+	case s.allAnswered():
+	case !anyOpen:
+		until = max(until, s.roundAt+tuning.liveFor) // for discovery on the local network
+	case s.x.LocalOnly() > 0:
+		until = max(until, max(s.roundAt, s.greeting.at)+3*s.patience()) // for a peer that only a call will reach
+	}
+	return until
+}
+
+// settledAt is when the usual servers were last changed, or the round began.
+func (s *Scheduler) settledAt() time.Duration {
+	at := s.roundAt
+	for _, l := range s.links {
+		if l.wanted && !l.spare {
+			at = max(at, l.since)
+		}
+	}
+	return at
+}
+
+func (s *Scheduler) roundDeadlines() []time.Duration {
+	deadlines := []time.Duration{s.roundAt + tuning.beacon}
+	if !s.roundOver || s.hurry {
+		deadlines = append(deadlines, s.waitsUntil(), s.roundAt+tuning.roundLimit)
+	}
+	if !s.allAnswered() {
+		deadlines = append(deadlines, s.roundAt+tuning.staleWait, s.roundAt+tuning.callSilent, s.settledAt()+tuning.roundLimit)
+	}
+	return deadlines
+}
+
+// reviewRound ends the round, and starts the next one at the beacon.
+func (s *Scheduler) reviewRound() {
+	if s.passed(s.roundAt + tuning.beacon) {
+		s.newRound = true
+	}
+	hurried := s.hurry
+	if !s.roundOver || s.hurry {
+		busy := s.busy()
+		s.hurry = s.hurry && busy
+		s.roundOver = s.roundOver || !busy || s.passed(s.roundAt+tuning.roundLimit)
+	}
+	if s.roundOver && s.x.Self().Paired() {
+		s.mindSilence(hurried)
+	}
+}
+
+// mindSilence warns of overdue peers, and looks on every rank for those that have long been silent.
+func (s *Scheduler) mindSilence(hurried bool) {
+	x := s.x
+	// Peers that woke at the same moment need time to answer, and when every server is
+	// slow, asking more of them would only add to the load.
+	quick := s.patience() <= tuning.liveFor/2 && s.rampAt == 0
+	calm := hurried || s.passed(s.roundAt+tuning.callSilent) || quick && s.passed(s.settledAt()+tuning.roundLimit)
+	for _, p := range s.peers {
+		overdue := x.Overdue(p.Peer)
+		if overdue && (calm || s.passed(s.roundAt+tuning.staleWait)) && !x.Raised(replica.Stale, p.ID) {
+			x.Report(replica.Finding{Kind: replica.Stale, Devices: []format.DeviceID{p.ID}})
+			x.SetSwept(0)
+		}
+		sweptLately := time.Duration(s.wall-x.Swept()).Abs() <= tuning.beacon/time.Millisecond
+		silent := overdue || x.Since(max(p.Heard, p.Known)) > tuning.beacon
+		if calm && silent && !sweptLately && slices.ContainsFunc(s.links, func(l *link) bool { return l.open && l.Role != wire.Direct }) {
+			s.sweepUntil = s.now + tuning.sweepFor
+			x.SetSwept(s.wall)
+			x.Touch()
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package schedule
+
+import (
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+)
+
+// serving is what peers pull from this device.
+type serving struct {
+	pulls    []request
+	servedAt time.Duration
+	// An attachment or a backlog goes up once. While its author gives it to one reader, the others wait to get it from that one.
+	reader     *peer
+	readerAt   time.Duration
+	readerRate int
+}
+
+func (s *Scheduler) serve() {
+	for _, r := range s.pulls {
+		switch {
+		case !s.answerable(r):
+		case !s.x.Self().Paired():
+			if r.Stated != nil {
+				s.greetings, s.again = append(s.greetings, r), true
+			}
+		case r.Purpose == format.PullRange:
+			s.serveRange(r)
+		default:
+			s.servePull(r)
+		}
+	}
+	s.pulls = nil
+	if s.servedAt != 0 && !s.within(s.servedAt, tuning.turnFor) {
+		s.servedAt = 0
+		s.x.Rest()
+	}
+}
+
+func (s *Scheduler) servePull(r request) {
+	x, p := s.x, r.peer
+	letter := new(format.Letter)
+	if row := r.Stated.Row(x.ID()); row == nil || row.Echo != x.Statement().Counter {
+		letter = x.Letter(format.Tell)
+	}
+	letter.Purpose, letter.Serial = format.Answer, r.Serial
+	var nodes []*history.Node
+	if r.Purpose == format.Pull {
+		nodes = x.EncloseBacklog(letter, p.Peer, r.asker())
+	} else {
+		x.OfferChunks(letter, r.Want)
+	}
+	s.sendTo(r.contact, x.SealLive(letter, nodes, p.Peer))
+}
+
+func (s *Scheduler) serveRange(r request) {
+	p := r.peer
+	p.stalledAt = 0
+	piece := &format.Piece{ID: r.Range.ID, Offset: r.Range.Offset, Busy: true}
+	if !s.x.Authored(p.Peer, r.Range.ID) || s.takeTurn(p, int(r.Range.Rate)) {
+		piece, s.servedAt = s.x.Piece(p.Peer, r.Range), s.now
+	}
+	s.sendTo(r.contact, s.x.SealFull(&format.Letter{Piece: piece}, p.Peer))
+}
+
+// takeTurn reports whether a peer may have part of what this device has written now. Each gets enough to measure
+// its rate, and a much quicker one takes over, since the first one's link must then be the slow one.
+func (s *Scheduler) takeTurn(p *peer, rate int) bool {
+	taken := s.reader != nil && s.within(s.readerAt, tuning.turnFor)
+	switch {
+	case rate == 0:
+	case taken && s.reader == p:
+		s.readerAt, s.readerRate = s.now, max(rate, s.readerRate*7/8)
+	case !taken || rate > 2*s.readerRate:
+		s.reader, s.readerAt, s.readerRate = p, s.now, rate
+	default:
+		return s.readerRate > tuning.fastRate
+	}
+	return true
+}

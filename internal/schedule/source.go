@@ -1,0 +1,195 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+
+	"keystead.example/keystead/internal/exchange"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/wire"
+)
+
+// source is a way to get what one peer holds: from the peer itself, or from its deposit.
+type source struct {
+	contact
+	peer    *peer
+	deposit bool
+	heard   bool // the peer itself has been heard here
+	pace    pace
+	fails   [lanes]int
+	retry   [lanes]retry
+}
+
+func (p *peer) source(l *link, deposit bool) *source {
+	for _, src := range p.sources {
+		if src.link == l && src.deposit == deposit {
+			return src
+		}
+	}
+	src := &source{contact: contact{link: l}, peer: p, deposit: deposit}
+	p.sources = append(p.sources, src)
+	return src
+}
+
+func (src *source) offer(kind int) *exchange.Offer {
+	if !src.deposit {
+		return src.peer.offers[kind]
+	}
+	if src.link.box == nil {
+		return nil
+	}
+	return src.link.box.Offer(src.peer.Peer)
+}
+
+// revive gives a source that was given up one more try. It keeps its wait, so that a liar cannot go first
+// again by repeating itself. A pull is no reason: two devices that each lack what the other cannot give
+// would ask each other for ever.
+func (src *source) revive(purpose format.Purpose) {
+	for kind := range lanes {
+		if purpose == format.Tell || purpose == format.Ask {
+			src.fails[kind] = min(src.fails[kind], tuning.maxFails-1)
+		}
+	}
+}
+
+// candidates returns the sources that a lane may use now, best first.
+func (s *Scheduler) candidates(kind int) (sources []*source) {
+	unlikely := map[*peer]int{}
+	for _, p := range s.peers {
+		if !s.hasMore(p, kind) {
+			continue
+		}
+		if kind == chunkLane && !s.x.HasChunksFor(p.Peer) {
+			unlikely[p] = 2
+		} else if s.within(p.busyUntil, tuning.holderWait) {
+			unlikely[p] = 1
+		}
+		for _, l := range s.links {
+			if l.open && l.Role == wire.Relay && p.presence == here {
+				p.source(l, false)
+			}
+		}
+		for _, src := range p.sources {
+			reachable := src.deposit || (src.heard || p.presence == here) && p.busyUntil <= s.now
+			if reachable && src.fails[kind] < tuning.maxFails && src.retry[kind].at <= s.now {
+				sources = append(sources, src)
+			}
+		}
+	}
+	slices.SortStableFunc(sources, func(a, b *source) int {
+		return cmp.Or(
+			unlikely[a.peer]-unlikely[b.peer], cmp.Compare(a.link.failedAt[kind], b.link.failedAt[kind]),
+			a.fails[kind]-b.fails[kind], a.cost()-b.cost(),
+		)
+	})
+	return sources
+}
+
+func (src *source) cost() int {
+	switch present := src.peer.presence == here; {
+	case src.deposit:
+		return 3
+	case present && src.link.Role == wire.Direct:
+		return 0
+	case present && src.link.spare:
+		return 5 // Its peer may be about to leave it.
+	case present && src == src.peer.via:
+		return 1
+	case present && src.heard:
+		return 2
+	case present:
+		return 4
+	}
+	return 6
+}
+
+func (s *Scheduler) succeed(src *source, kind int) {
+	src.fails[kind], src.retry[kind], src.link.failedAt[kind] = 0, retry{}, 0
+	if l := &s.lanes[kind]; l.source == src {
+		l.pulled = false
+	}
+}
+
+// failLane ends a lane's requests. Its source waits its turn, and what it has given is kept.
+func (s *Scheduler) failLane(kind int) {
+	src := s.lanes[kind].source
+	s.lanes[kind].release()
+	s.penalise(src, kind)
+	if kind == chunkLane {
+		s.x.RotateWants()
+	}
+}
+
+// failSource follows bad data.
+func (s *Scheduler) failSource(src *source) {
+	for kind := range lanes {
+		if s.lanes[kind].source == src {
+			s.lanes[kind].release()
+		}
+		if src.retry[kind].at <= s.now {
+			s.penalise(src, kind)
+		}
+	}
+}
+
+func (s *Scheduler) penalise(src *source, kind int) {
+	src.fails[kind]++
+	src.link.failedAt[kind] = s.now
+	src.retry[kind].backOff(s.now, 2*tuning.gather, tuning.presentGap)
+	if !src.deposit && (s.copied(src.peer) || src.fails[kind] > 1) {
+		src.peer.offers[kind] = nil
+	}
+}
+
+// retrySources notes that revisions which lacked their parents may have them now.
+func (s *Scheduler) retrySources() {
+	for _, p := range s.peers {
+		for _, src := range p.sources {
+			if offer := src.offer(pageLane); src.deposit && offer != nil {
+				offer.RetryPages()
+			}
+			if src.fails[pageLane] == 1 {
+				src.retry[pageLane].at = 0
+			}
+		}
+	}
+}
+
+// considerOthers now and then tries a source that has not been measured, and otherwise keeps the quickest.
+// A liar that drips thus loses the transfer.
+func (s *Scheduler) considerOthers(kind int) {
+	l := &s.lanes[kind]
+	if !s.passed(l.trialAt) {
+		return
+	}
+	current := l.source
+	// A trial leaves the link idle for a moment, so they come ever more rarely unless the transfer only drips.
+	if current.pace.rate < tuning.dripRate {
+		s.trials.gap = 0
+	}
+	s.trials.backOff(s.now, tuning.firstTrial, tuning.rarestTrial)
+	l.trialAt = s.trials.at
+	others := slices.DeleteFunc(s.candidates(kind), func(src *source) bool {
+		unlikely := s.within(src.peer.busyUntil, tuning.holderWait) || kind == chunkLane && !s.x.HasChunksFor(src.peer.Peer)
+		return src == current || unlikely || src.deposit && len(s.needed(src, kind)) == 0 || !src.deposit && src.peer.presence != here
+	})
+	if len(others) == 0 {
+		return
+	}
+	quickest := slices.MaxFunc(others, func(a, b *source) int { return cmp.Compare(a.pace.rate, b.pace.rate) })
+	// It is a server that drips, so other servers come first.
+	measured := func(l *link) bool {
+		return s.anyPeer(func(p *peer) bool {
+			return slices.ContainsFunc(p.sources, func(src *source) bool { return src.link == l && src.pace.rate != 0 })
+		})
+	}
+	untried := slices.IndexFunc(others, func(src *source) bool { return !measured(src.link) })
+	if untried < 0 {
+		untried = slices.IndexFunc(others, func(src *source) bool { return src.pace.rate == 0 })
+	}
+	if quickest.pace.rate > current.pace.rate*3/2 {
+		l.next = quickest
+	} else if untried >= 0 {
+		l.next = others[untried]
+	}
+}

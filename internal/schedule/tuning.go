@@ -1,0 +1,125 @@
+package schedule
+
+import "time"
+
+// tuning holds every wait and pace. These decide when things happen, never what is accepted, and another
+// implementation may choose others as long as it keeps the promise of 30 seconds.
+var tuning = struct {
+	// idleWake is the longest between flushes, and clockJump the least gap between the two clocks that counts as a sleep.
+	idleWake, clockJump time.Duration
+	// An acknowledgement or a peer's receipt is written within ackSave, and other things heard within lazySave.
+	ackSave, lazySave time.Duration
+	// slotSave is how soon a check-in is noted on disk, after those that usually follow it.
+	slotSave time.Duration
+	// checkpointDelay keeps the making of a checkpoint out of the way of the edit that calls for it.
+	checkpointDelay time.Duration
+	// proofWait is how long an alarm waits for the revisions that prove it.
+	proofWait time.Duration
+	// roomCheck is how soon a device notices that its disk has room again.
+	roomCheck time.Duration
+
+	// An answer is waited for during patienceTrips round trips, within these bounds.
+	patienceTrips            int
+	minPatience, maxPatience time.Duration
+	// lateFor is how long a late answer lengthens that.
+	lateFor time.Duration
+	// stragglerWait is the least wait for a peer's acknowledgement, once another's has shown that the paths work.
+	stragglerWait time.Duration
+	// liveFor is how long a statement counts as new, and a peer that spoke is expected to go on.
+	liveFor time.Duration
+	// gather is how long answers wait for each other while devices return together, and wordWait acknowledgements.
+	gather, wordWait time.Duration
+	// headStart is how long an edit has the link to itself before a deposit follows.
+	headStart time.Duration
+	// holderWait is how long a revision is left to its author, and a peer that is here may stand still.
+	holderWait time.Duration
+
+	// A peer with which something is unsettled is called every presentGap if it is here, and otherwise every awayGap.
+	// That goes on for callLagging after the last change, or callSilent after waking. Then the gaps grow to the beacon.
+	presentGap, awayGap     time.Duration
+	callLagging, callSilent time.Duration
+	// callSlack is how late another device's call may be before this one takes over, and callStagger parts their first ones.
+	callSlack, callStagger time.Duration
+
+	// beacon is how often every path is asked afresh. A round counts as over after roundLimit, and peers then have
+	// until staleWait before an overdue one is reported.
+	beacon, roundLimit, staleWait time.Duration
+
+	// A mailbox that has not answered within mailboxLate gets a stand-in. Its connection is dropped after
+	// mailboxDead, which doubles each time up to mailboxDeadest, since the link may only be slow.
+	mailboxLate, mailboxDead, mailboxDeadest time.Duration
+	// slotLife is how old this device's slot may be before a wake writes it again.
+	slotLife time.Duration
+	// A deposit's receipts are passed on after shareWait, and at most every shareEvery.
+	shareWait, shareEvery time.Duration
+	// A peer's receipt is held against the mailbox after recheckWait. What may be a replay is looked into every recheckEvery.
+	recheckWait, recheckEvery time.Duration
+
+	// A transfer starts with firstWindow bytes in flight, and keeps as many as queue for queueTarget.
+	firstWindow, minWindow, maxWindow, maxRanges int
+	queueTarget                                  time.Duration
+	// maxStall bounds the wait for the next piece.
+	maxStall time.Duration
+	// Another source is tried after firstTrial, and then ever more rarely up to rarestTrial. A trial lasts trialFor.
+	firstTrial, rarestTrial, trialFor time.Duration
+	// An upload under dripRate goes to another mailbox. An author whose reader gets fastRate serves others too.
+	dripRate, fastRate int
+	// turnFor is how long an author keeps its attachments for one reader after that one's last request.
+	turnFor time.Duration
+	// What has arrived is written within keepWithin, or once it is keepBytes.
+	keepWithin time.Duration
+	keepBytes  int
+	// maxFails is when a source is given up, until its peer is heard there again.
+	maxFails int
+
+	// After an outage the usual servers have spareWait before others are asked, and each may hold up the
+	// dialling of the next for rampStep. Vaults spread their turn to a fourth mailbox over stagger.
+	spareWait, rampStep, stagger time.Duration
+	// followFor is how long a peer's reach is followed, and sweepFor how long every rank stays open.
+	followFor, sweepFor time.Duration
+	// A direct link to a peer is sought once the servers have had seekAfter, and pressingly for seekFor after a change.
+	seekAfter, seekFor time.Duration
+}{
+	idleWake: time.Minute, clockJump: time.Minute,
+	ackSave: time.Second, lazySave: 5 * time.Minute,
+	slotSave:        4 * time.Second,
+	checkpointDelay: 20 * time.Millisecond,
+	proofWait:       500 * time.Millisecond,
+	roomCheck:       10 * time.Second,
+
+	patienceTrips: 3,
+	minPatience:   100 * time.Millisecond, maxPatience: 8 * time.Second,
+	lateFor:       10 * time.Second,
+	stragglerWait: 500 * time.Millisecond,
+	liveFor:       2 * time.Second,
+	gather:        250 * time.Millisecond, wordWait: 100 * time.Millisecond,
+	headStart:  10 * time.Millisecond,
+	holderWait: 10 * time.Second,
+
+	presentGap: 10 * time.Second, awayGap: 25 * time.Second,
+	callLagging: 20 * time.Minute, callSilent: 2 * time.Minute,
+	callSlack: 2 * time.Second, callStagger: 50 * time.Millisecond,
+
+	beacon: 6 * time.Hour, roundLimit: 10 * time.Second, staleWait: 15 * time.Second,
+
+	mailboxLate: 5 * time.Second, mailboxDead: 10 * time.Second, mailboxDeadest: 80 * time.Second,
+	slotLife:  time.Hour,
+	shareWait: time.Second, shareEvery: 5 * time.Second,
+	recheckWait: time.Second, recheckEvery: 10 * time.Minute,
+
+	firstWindow: 16 << 10, minWindow: 8 << 10, maxWindow: 3 << 20, maxRanges: 32,
+	queueTarget: 600 * time.Millisecond,
+	maxStall:    5 * time.Second,
+	firstTrial:  3 * time.Second, rarestTrial: 12 * time.Second, trialFor: 1500 * time.Millisecond,
+	dripRate: 4 << 10, fastRate: 4 << 20,
+	turnFor:    3 * time.Second,
+	keepWithin: time.Second, keepBytes: 4 << 20,
+	maxFails: 4,
+
+	spareWait: 3 * time.Second, rampStep: 3 * time.Second, stagger: 8 * time.Second,
+	followFor: 10 * time.Minute, sweepFor: 30 * time.Second,
+	seekAfter: 2 * time.Second, seekFor: 10 * time.Minute,
+}
+
+// Beacon is how often a device that is always on promises its peers a statement.
+func Beacon() time.Duration { return tuning.beacon }

@@ -1,0 +1,64 @@
+package schedule
+
+import (
+	"time"
+
+	"keystead.example/keystead/internal/membership"
+)
+
+const removed = membership.Removed
+
+// upkeep is the timers of the replica's own work.
+type upkeep struct {
+	saveAt                 time.Duration // when changes to state that nothing waits for are written
+	upkeepAt, checkpointAt time.Duration
+	roomAt                 time.Duration // when to look again at a disk that has no room for attachments
+}
+
+func (s *Scheduler) doUpkeep() {
+	x := s.x
+	if s.passed(s.upkeepAt) {
+		x.RequestUpkeep()
+	}
+	if x.UpkeepDue() {
+		s.upkeepAt = 0
+		fetching := s.lanes[pageLane].source != nil
+		if waiting := x.Upkeep(fetching); x.Author() != nil && fetching {
+			s.upkeepAt = s.now + tuning.liveFor
+		} else if waiting {
+			s.upkeepAt = s.now + time.Hour
+		}
+	}
+	if s.passed(s.checkpointAt) {
+		s.checkpointAt = 0
+		x.WriteCheckpoint()
+	}
+}
+
+// hearConfessions raises the alarm without waiting longer for the revisions that would prove it,
+// since a server can withhold those.
+func (s *Scheduler) hearConfessions() {
+	for _, p := range s.peers {
+		// The statement may have come before the first branch did, or before a restart.
+		if s.x.UnreportedBranch(p.Peer) {
+			s.sooner(&p.confessedAt, tuning.proofWait)
+		}
+		if s.passed(p.confessedAt) {
+			p.confessedAt = 0
+			s.x.ReportBranch(p.Peer)
+		}
+	}
+}
+
+// watchRoom asks for attachments again once there is room for them.
+func (s *Scheduler) watchRoom() {
+	lacked, lacks := s.roomAt != 0, s.x.WaitsForRoom()
+	if s.roomAt = 0; lacks {
+		s.roomAt = s.now + tuning.roomCheck
+	}
+	s.out.StatusChanged = s.out.StatusChanged || lacks != lacked
+	if lacked && !lacks {
+		s.newRound = true
+		s.newsForAll()
+	}
+}
