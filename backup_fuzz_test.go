@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/binary"
-	"encoding/pem"
 	"testing"
 
 	"keystead.example/keystead/internal/crypt"
@@ -48,7 +47,7 @@ func FuzzBackup(f *testing.F) {
 }
 
 func FuzzVerifyProof(f *testing.F) {
-	f.Add(pem.EncodeToMemory(&pem.Block{Type: proofType, Bytes: (&format.Proof{Fault: &format.Fault{Receipts: make([]format.Receipt, 2)}}).Marshal()}))
+	f.Add(format.ProofText((&format.Proof{Fault: &format.Fault{Receipts: make([]format.Receipt, 2)}}).Marshal()))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if verdict, err := VerifyProof(text); err == nil {
 			t.Fatalf("unsigned text proves: %s", verdict)

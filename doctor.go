@@ -38,7 +38,16 @@ func (v *Vault) Doctor(ctx context.Context) []Check {
 	}
 	var manager *paths.Manager
 	hasServers := false
-	_ = v.view(func(c *core.Core) error { manager, hasServers = v.manager, c.Servers() != nil; return nil })
+	_ = v.view(func(c *core.Core) error {
+		manager, hasServers = v.manager, c.Servers() != nil
+		if v.publisherFault != nil {
+			checks = append(checks, Check{
+				Name: "server list", Detail: "its latest edition could not be fetched: " + v.publisherFault.Error(),
+				Hint: "the servers in use go on working; if this lasts, ask the list's publisher", Remedy: RemedyCheckNetwork,
+			})
+		}
+		return nil
+	})
 	if !hasServers || v.options.Network.NoServers {
 		checks = append(checks, Check{Name: "servers", OK: true, Detail: "none in use: devices sync only when they can reach each other directly"})
 	}

@@ -1,8 +1,6 @@
 package keystead
 
 import (
-	"encoding/pem"
-	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -50,14 +48,12 @@ func (v *Vault) Acknowledge(id string) error {
 	return v.do(func(c *core.Core) error { return c.Acknowledge(id) })
 }
 
-const proofType = "KEYSTEAD PROOF"
-
 // Proof exports a finding's proof as text, for VerifyProof. It holds no secret and no record.
 func (v *Vault) Proof(id string) (proof []byte, err error) {
 	err = v.view(func(c *core.Core) error {
 		for _, f := range c.Findings() {
 			if f.ID == id && f.Proof != nil {
-				proof = pem.EncodeToMemory(&pem.Block{Type: proofType, Bytes: f.Proof})
+				proof = format.ProofText(f.Proof)
 				return nil
 			}
 		}
@@ -68,14 +64,10 @@ func (v *Vault) Proof(id string) (proof []byte, err error) {
 
 // VerifyProof checks an exported proof, with no vault and no secret, and says what it proves.
 func VerifyProof(proof []byte) (string, error) {
-	block, _ := pem.Decode(proof)
-	if block == nil || block.Type != proofType {
-		return "", errors.New("this is not a Keystead proof")
-	}
-	p, err := format.VerifyProof(block.Bytes)
+	p, err := format.VerifyProofText(proof)
 	switch {
 	case err != nil:
-		return "", fmt.Errorf("the proof does not hold: %w", err)
+		return "", err
 	case p.Fault != nil:
 		// Only the key is proved. The address is the accuser's word.
 		return fmt.Sprintf("The mailbox with key %x (said to be at %q) signed two receipts that contradict each other.", p.Fault.Server[:], p.Fault.Addr), nil

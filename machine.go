@@ -76,6 +76,7 @@ func (v machine) Report(out *core.Output) {
 	v.publish(*out)
 	v.armPusher()
 	v.logRejections(out.Rejections)
+	v.followPublisher()
 	if len(out.Expired) > 0 {
 		v.clearAttic(out.Expired)
 	}

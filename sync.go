@@ -10,6 +10,7 @@ import (
 
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/serverlist"
 )
 
 // localSearch is how long Sync waits for a link to a peer on the local network.
@@ -19,6 +20,7 @@ const localSearch = 200 * time.Millisecond
 type round struct {
 	core     *core.Core
 	checkIns uint64
+	servers  *serverlist.List
 }
 
 // Sync does one round by every path, connecting for as long as that takes or ctx allows.
@@ -34,10 +36,14 @@ func (v *Vault) Sync(ctx context.Context) error {
 	var r round
 	err := v.use(func() {
 		v.users++
-		r, v.pausedUntil = round{v.core, v.checkIns}, time.Time{}
+		r, v.pausedUntil = round{v.core, v.checkIns, v.core.Servers()}, time.Time{}
 		r.core.Refresh(true)
 	})
 	if err == nil {
+		err = v.finishRound(ctx, r.core)
+	}
+	if err == nil && r.servers.Followed() && v.awaitEdition(ctx, r) {
+		_ = v.do(func(c *core.Core) error { c.Refresh(true); return nil })
 		err = v.finishRound(ctx, r.core)
 	}
 	if err == nil {

@@ -52,6 +52,7 @@ type Vault struct {
 	merging sync.WaitGroup
 
 	network
+	following
 	pusher      pusher
 	subscribers []*subscriber
 	rejections  rejections
@@ -301,6 +302,9 @@ func (v *Vault) closeFiles() (err error) {
 	v.closed, v.core = true, nil
 	close(v.done)
 	v.timer.Stop()
+	if v.stopFetch != nil {
+		v.stopFetch()
+	}
 	v.rejections.stop()
 	v.pusher.stop()
 	v.signal()

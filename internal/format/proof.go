@@ -2,7 +2,9 @@ package format
 
 import (
 	"cmp"
+	"encoding/pem"
 	"errors"
+	"fmt"
 	"slices"
 )
 
@@ -119,4 +121,24 @@ func (r *Revision) Disowns(earlier Ref) bool {
 	}
 	t := r.Op.Trails.Of(r.Author)
 	return t != nil && earlier.Seq >= t.From && earlier.Seq > r.Op.Hearsay && !t.Has(earlier.Step())
+}
+
+const proofType = "KEYSTEAD PROOF"
+
+// ProofText returns a marshalled proof as text, for people to pass around.
+func ProofText(proof []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: proofType, Bytes: proof})
+}
+
+// VerifyProofText is VerifyProof for what ProofText returns.
+func VerifyProofText(text []byte) (*Proof, error) {
+	block, _ := pem.Decode(text)
+	if block == nil || block.Type != proofType {
+		return nil, errors.New("this is not a Keystead proof")
+	}
+	p, err := VerifyProof(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("the proof does not hold: %w", err)
+	}
+	return p, nil
 }

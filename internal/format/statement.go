@@ -24,7 +24,9 @@ type Statement struct {
 	Uses    []Digest // the checkpoints that its records start from
 	// Holes is empty, or a digest of the edits that it holds only as links and no usable checkpoint includes.
 	Holes []byte
-	Reads uint8 // the highest version that it reads
+	// Edition is the serial of its server list, if the vault follows a publisher.
+	Edition uint64
+	Reads   uint8 // the highest version that it reads
 }
 
 // Row is what a statement says about one device.

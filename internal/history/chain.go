@@ -104,8 +104,8 @@ func (c *chain) extend(previous []format.Ref, p piece, end format.Ref) *strand {
 		c.strands = append(c.strands, s)
 	}
 	s.pieces, s.last = append(s.pieces, p), end.Seq
-	tips := slices.DeleteFunc(slices.Clone(c.tips), func(t format.Ref) bool { return slices.Contains(previous, t) })
-	c.tips = append(tips, end)
+	c.tips = slices.DeleteFunc(slices.Clone(c.tips), func(t format.Ref) bool { return slices.Contains(previous, t) })
+	c.tips = append(c.tips, end)
 	slices.SortFunc(c.tips, format.Ref.Compare)
 	return s
 }

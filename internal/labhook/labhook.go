@@ -4,6 +4,7 @@ package labhook
 
 import (
 	"context"
+	"crypto/tls"
 
 	"keystead.example/keystead/internal/format"
 )
@@ -52,6 +53,8 @@ type Hooks struct {
 	NoSync bool
 	// DiskSpace replaces the measuring of the disk, in bytes.
 	DiskSpace func() (free, total int64)
+	// PublisherTLS replaces the settings for fetching server lists, so that a test's own certificate is trusted.
+	PublisherTLS *tls.Config
 	// OnCommit runs under the vault's lock and must not call the vault.
 	OnCommit func(Commit)
 	// OnOpen is called once in Open, with all that the store holds.

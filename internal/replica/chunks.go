@@ -15,10 +15,11 @@ import (
 
 // stock tracks the chunks of attachments and snapshots.
 type stock struct {
-	chunks     map[format.Hash]int  // sizes; zero for one that is missing
-	staged     map[format.Hash]bool // stored for an edit that is not saved yet
-	missing    []format.Hash        // in the order to ask for them
-	incomplete []*history.Node      // edits with a chunk missing
+	chunks          map[format.Hash]int  // sizes; zero for one that is missing
+	staged          map[format.Hash]bool // stored for an edit that is not saved yet
+	missing         []format.Hash        // in the order to ask for them
+	awaitedEditions []format.Hash        // those of missing that are server lists
+	incomplete      []*history.Node      // edits with a chunk missing
 }
 
 func (r *Replica) hasChunk(h format.Hash) bool { return r.chunks[h] > 0 }
@@ -62,6 +63,8 @@ func (r *Replica) takeStock() {
 		}
 	}
 	r.await(r.holes.wanted)
+	r.awaitedEditions = r.wantedEditions()
+	r.await(r.awaitedEditions)
 	for _, n := range r.graph.Log() {
 		r.expect(n)
 	}
@@ -119,7 +122,7 @@ func (r *Replica) chunksToCome() int {
 			}
 		}
 	}
-	return len(r.missing) - len(spare)
+	return len(r.missing) - len(spare) - len(r.awaitedEditions)
 }
 
 func (r *Replica) WantedChunks() []format.Hash {
@@ -139,7 +142,7 @@ func (r *Replica) storeChunk(h format.Hash, data []byte) {
 func (r *Replica) takeChunks(m *Mail) {
 	stored := false
 	for _, data := range m.Chunks {
-		if r.fillHole(m, data) {
+		if r.fillHole(m, data) || r.takePackedEdition(m, data) {
 			stored = true
 			continue
 		}
@@ -243,8 +246,8 @@ func (r *Replica) unused(among iter.Seq[format.Hash]) []format.Hash {
 	return slices.Compact(unused)
 }
 
-// A peer asks for a revision that is one of its holes as it would for a chunk, so the
-// next three methods also take the hash of a stored edit or checkpoint.
+// A peer asks for one of its holes, or for an edition of the server list, as it would for a chunk.
+// So the next three methods also take the hash of a stored edit or checkpoint, or the ID of the edition in use.
 
 // HoldsChunk reports whether this device can give a peer something that it wants.
 func (r *Replica) HoldsChunk(h format.Hash) bool { return r.hasChunk(h) || r.givesWhole(h) }
@@ -260,6 +263,8 @@ func (r *Replica) ChunkSize(h format.Hash) int {
 // ChunkData returns what a peer wants, which this device must hold.
 func (r *Replica) ChunkData(h format.Hash) []byte {
 	switch k := r.checkpoint(h); {
+	case r.packedEdition(h) != nil:
+		return r.packedEdition(h)
 	case !r.givesWhole(h):
 		return r.readChunk(h)
 	case k != nil:
@@ -270,5 +275,5 @@ func (r *Replica) ChunkData(h format.Hash) []byte {
 
 func (r *Replica) givesWhole(h format.Hash) bool {
 	n := r.graph.Get(h)
-	return n != nil && !n.Kind.IsAct() || r.checkpoint(h) != nil
+	return n != nil && !n.Kind.IsAct() || r.checkpoint(h) != nil || r.packedEdition(h) != nil
 }

@@ -54,15 +54,21 @@ func (r *Replica) uses(p *Peer, k *checkpoint) bool {
 	})
 }
 
-// informed reports whether this device has just read a mailbox or heard from a peer, and lacks no act that it knows of.
+// informed reports whether this device is in touch, or has no peer, and lacks no act that it knows of.
 func (r *Replica) informed() bool {
+	return (len(r.peers) == 0 || r.InTouch()) && !slices.ContainsFunc(r.peers, r.lacksActsOf)
+}
+
+// InTouch reports whether this device has just read a mailbox or heard from a peer.
+func (r *Replica) InTouch() bool {
 	const recently = 10 * time.Minute
 	recent := func(wall int64) bool { return wall <= r.wall && r.Since(wall) < recently }
-	heard := len(r.peers) == 0 || slices.ContainsFunc(r.peers, func(p *Peer) bool { return p.Statement != nil && recent(p.Arrived) })
 	for _, box := range r.state.Boxes {
-		heard = heard || recent(box.At)
+		if recent(box.At) {
+			return true
+		}
 	}
-	return heard && !slices.ContainsFunc(r.peers, r.lacksActsOf)
+	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return p.Statement != nil && recent(p.Arrived) })
 }
 
 // aloneUnder reports whether a checkpoint includes an edit of this device's that no peer holds. Its attachments

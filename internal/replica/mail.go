@@ -164,6 +164,7 @@ func (r *Replica) Take(m *Mail) *Peer {
 		r.completeAfter(p.Stated, m.Stated) // A request is answered from the statement that came with it.
 	}
 	r.takeGossip(m)
+	r.wantEditions()
 	r.takeRevisions(m)
 	r.review()
 	r.takeChunks(m)

@@ -22,7 +22,7 @@ func (r *Replica) HasChunksFor(p *Peer) bool {
 	}
 	offered := func(h format.Hash) bool { return r.missesChunk(h) && !slices.Contains(p.Wants, h) }
 	return slices.ContainsFunc(r.incomplete, func(n *history.Node) bool { return holds(n.Ref) }) ||
-		slices.ContainsFunc(r.holes.wanted, offered) ||
+		slices.ContainsFunc(r.holes.wanted, offered) || slices.Contains(r.awaitedEditions, editionID(p.Stated.Edition)) ||
 		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
 			listed := slices.Contains(p.Stated.Bases, k.Hash.Short()) || slices.Contains(p.Stated.Uses, k.Hash.Short())
 			return (k.Author == p.ID || listed) && slices.ContainsFunc(k.Chunks, offered)

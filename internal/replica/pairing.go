@@ -16,6 +16,8 @@ type welcome struct {
 	Frontier []format.Ref
 	// Intro stands in for the changes of membership that are left out of Acts, if any are.
 	Intro *introduction
+	// Edition is the server list in use, packed. It is empty unless the vault follows a publisher.
+	Edition []byte
 }
 
 func welcomeContext(device format.DeviceID) format.Hash { return format.Sum("welcome", device[:]) }
@@ -48,6 +50,7 @@ func (r *Replica) Welcome(id format.DeviceID) ([]byte, error) {
 		w.Intro = r.introduction(acts)
 	}
 	slices.SortFunc(acts, byArrival)
+	w.Edition = r.packedEdition(editionID(r.editionSerial()))
 	for _, a := range acts {
 		w.Acts = append(w.Acts, a.Raw)
 	}
@@ -101,6 +104,9 @@ func (r *Replica) Join(d *crypt.Device, wrapped crypt.Wrapped, hint format.Vault
 		return errWelcome
 	}
 	r.adoptIdentity(d, wrapped)
+	if list, err := unpackList(w.Edition); err == nil {
+		_ = r.TakeEdition(list) // It may be the pinned one itself.
+	}
 	return r.err
 }
 

@@ -116,6 +116,8 @@ type Replica struct {
 	usable, active []*checkpoint // the records start from the active ones
 	holes          holes
 	unreviewed     bool // something has changed on which those depend
+	editions       *editions
+	editionsOf     *membership.Roster // the roster that they were last checked against
 	attic          []atticEntry
 	savedAge       int64
 

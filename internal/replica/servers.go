@@ -14,8 +14,16 @@ import (
 
 func addressSecret(r *format.Revision) crypt.Secret { return crypt.Extract(r.Raw.Body, r.Hash[:]) }
 
-// ServerLists returns the acts that name a valid list, newest first, and the lists.
+// ServerLists is pinnedLists, with the edition in use in place of the first.
 func (r *Replica) ServerLists(limit int) (acts []*format.Revision, lists []*serverlist.List) {
+	if acts, lists = r.pinnedLists(limit); lists != nil {
+		lists[0] = r.Servers()
+	}
+	return acts, lists
+}
+
+// pinnedLists returns the acts that name a valid list, newest first, and the lists.
+func (r *Replica) pinnedLists(limit int) (acts []*format.Revision, lists []*serverlist.List) {
 	heads := r.roster.Heads(format.Servers, r.roster.Counts)
 	older := slices.DeleteFunc(r.roster.Of(format.Servers), func(a *format.Revision) bool { return !r.roster.Counts(a) || slices.Contains(heads, a) })
 	slices.SortFunc(older, func(a, b *format.Revision) int { return byArrival(r.acts[b.Hash], r.acts[a.Hash]) })
@@ -28,14 +36,6 @@ func (r *Replica) ServerLists(limit int) (acts []*format.Revision, lists []*serv
 		}
 	}
 	return acts, lists
-}
-
-// Servers returns the server list in use, or nil.
-func (r *Replica) Servers() *serverlist.List {
-	if _, lists := r.ServerLists(1); lists != nil {
-		return lists[0]
-	}
-	return nil
 }
 
 // ErrListOrder refuses a server list that does not follow from the vault's.
@@ -90,7 +90,7 @@ func (r *Replica) announceServers(rev *format.Revision) {
 		if !slices.Contains(rev.Op.After, a.Hash) {
 			continue
 		}
-		if old, err := serverlist.Parse(a.Raw.Body); err == nil && old.Publisher != list.Publisher {
+		if old, err := serverlist.Parse(a.Raw.Body); err == nil && !list.SamePublisher(old) {
 			detail = "publisher"
 		}
 	}

@@ -45,6 +45,7 @@ func (r *Replica) Draft() format.Statement {
 		Restored: r.state.Restored != 0, Reach: r.Reach,
 		Acts: uint32(len(r.acts)), Roster: r.roster.Digest,
 		Bases: digestsOf(r.bases()), Uses: digestsOf(r.active), Holes: r.holes.digest, Reads: format.Version,
+		Edition: r.editionSerial(),
 	}
 	s.Beacon = uint32(r.cfg.Beacon / time.Minute)
 	for _, m := range r.roster.Members {

@@ -26,7 +26,10 @@ func listCommand() *cobra.Command {
 		Use: "sign FILE --key KEYFILE", Short: "Sign a list as a new edition", Args: cobra.ExactArgs(1), RunE: listSign,
 	}
 	sign.Flags().String("key", "", "the publisher's key `file`, from list keygen")
+	sign.Flags().String("url", "", "the https `address` at which editions are published, so that vaults follow them")
+	sign.Flags().Duration("refresh", 0, "how often a vault looks there (default 12h)")
 	cobra.CheckErr(sign.MarkFlagRequired("key"))
+	cmd.AddCommand(publisherCommands()...)
 	cmd.AddCommand(
 		&cobra.Command{
 			Use: "add FILE relay|mailbox", Short: "Add or update servers, given their lines on standard input",
@@ -85,6 +88,7 @@ func listAdd(cmd *cobra.Command, args []string) error {
 			*servers = slices.Delete(*servers, i, i+1)
 		}
 		*servers, added = append(*servers, s), true
+		list.Retiring = slices.DeleteFunc(list.Retiring, func(key wire.Key) bool { return key == s.Key })
 	}
 	if !added {
 		return errors.New("no server on standard input\nhint: give the line that the server printed when it started")
@@ -93,16 +97,40 @@ func listAdd(cmd *cobra.Command, args []string) error {
 }
 
 func listRemove(cmd *cobra.Command, args []string) error {
-	list, err := readDraft(args[0])
+	list, keys, err := readNamed(args[0], args[1])
 	if err != nil {
 		return err
 	}
-	named := func(s wire.Server) bool { return s.Addr == args[1] || fmt.Sprintf("%x", s.Key) == args[1] }
-	if !slices.ContainsFunc(slices.Concat(list.Relays, list.Mailboxes), named) {
-		return fmt.Errorf("%s has no server %q", args[0], args[1])
+	removeServers(list, keys)
+	return writeList(cmd, args[0], list)
+}
+
+// readNamed reads a draft, and finds in it the servers with an address or key.
+func readNamed(path, name string) (list *serverlist.List, keys []wire.Key, err error) {
+	if list, err = readDraft(path); err != nil {
+		return nil, nil, err
+	}
+	for _, s := range slices.Concat(list.Relays, list.Mailboxes) {
+		if s.Addr == name || fmt.Sprintf("%x", s.Key) == name {
+			keys = append(keys, s.Key)
+		}
+	}
+	if keys == nil {
+		return nil, nil, fmt.Errorf("%s has no server %q", path, name)
+	}
+	return list, keys, nil
+}
+
+func removeServers(list *serverlist.List, keys []wire.Key) (removed []wire.Server) {
+	named := func(s wire.Server) bool {
+		if slices.Contains(keys, s.Key) {
+			removed = append(removed, s)
+		}
+		return slices.Contains(keys, s.Key)
 	}
 	list.Relays, list.Mailboxes = slices.DeleteFunc(list.Relays, named), slices.DeleteFunc(list.Mailboxes, named)
-	return writeList(cmd, args[0], list)
+	list.Retiring = slices.DeleteFunc(list.Retiring, func(key wire.Key) bool { return slices.Contains(keys, key) })
+	return removed
 }
 
 func listKeygen(cmd *cobra.Command, args []string) error {
@@ -127,7 +155,13 @@ func listSign(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	list.Sign(key, time.Now())
+	list.URL = cmp.Or(cmd.Flag("url").Value.String(), list.URL)
+	if refresh, _ := cmd.Flags().GetDuration("refresh"); refresh != 0 {
+		list.Refresh = refresh
+	}
+	if list.Sign(key, time.Now()); !list.SuccessionHolds() {
+		return fmt.Errorf("%s has been passed on to another key: sign it with that one", args[0])
+	}
 	return writeList(cmd, args[0], list)
 }
 
@@ -169,6 +203,9 @@ func describe(w io.Writer, data []byte) error {
 	signed := "not signed"
 	if list.Signed() {
 		signed = fmt.Sprintf("edition %d, signed by %x", list.Serial, list.Publisher)
+	}
+	if list.Retiring != nil {
+		signed = fmt.Sprintf("%d of them retiring, %s", len(list.Retiring), signed)
 	}
 	_, err = fmt.Fprintf(w, "relays: %d, mailboxes: %d, %s\n", len(list.Relays), len(list.Mailboxes), signed)
 	return err

@@ -19,15 +19,22 @@ type entry struct {
 	Key      string `json:"key"`
 	Operator string `json:"operator,omitempty"`
 	Token    string `json:"token,omitempty"`
+	Retiring bool   `json:"retiring,omitempty"`
 }
 
 // Entry returns a server's line for the list, without a newline.
-func Entry(s wire.Server) string {
-	b, err := json.Marshal(entry{s.Addr, hex.EncodeToString(s.Key[:]), s.Operator, s.Token})
+func Entry(s wire.Server) string { return string(marshal(entryOf(s, false))) }
+
+func entryOf(s wire.Server, retiring bool) entry {
+	return entry{s.Addr, hex.EncodeToString(s.Key[:]), s.Operator, s.Token, retiring}
+}
+
+func marshal(v any) []byte {
+	b, err := json.Marshal(v)
 	if err != nil {
 		panic(err) // strings always encode
 	}
-	return string(b)
+	return b
 }
 
 // ParseEntry reads a line that Entry wrote.

@@ -4,18 +4,20 @@ package serverlist
 
 import (
 	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"time"
 
 	"keystead.example/keystead/internal/wire"
 )
 
-// Version is the version of the file format.
-const Version = 1
+// Version is the latest version of the file format. A list that needs nothing of it is written as version 1.
+const Version = 2
 
 // Limits of a list. It is stored in the vault's history, so it must stay small.
 const (
@@ -34,6 +36,14 @@ type List struct {
 	Relays    []wire.Server
 	Mailboxes []wire.Server
 	Signature [64]byte
+
+	// URL is where later editions are published, and Refresh how often to look there, or 0 for the default.
+	URL     string
+	Refresh time.Duration
+	// Retiring lists the servers that are about to stop.
+	Retiring []wire.Key
+	// Succession leads from the publisher's first key to Publisher.
+	Succession []Handover
 }
 
 // SerialAt returns the serial for an edition made at t.
@@ -46,6 +56,10 @@ type file struct {
 	Signature string  `json:"signature"`
 	Relays    []entry `json:"relays"`
 	Mailboxes []entry `json:"mailboxes"`
+
+	URL        string          `json:"url"`
+	Refresh    string          `json:"refresh"`
+	Succession []handoverEntry `json:"succession"`
 }
 
 // Parse reads a list and, if it names a publisher, verifies the signature.
@@ -89,8 +103,8 @@ func parse(data []byte) (*List, error) {
 		return nil, fmt.Errorf("version %d needs a newer keystead", f.Version)
 	case err != nil:
 		return nil, text.explain(err)
-	case f.Version != Version:
-		return nil, text.errorIn(fmt.Errorf(`needs "version": %d`, Version), "version")
+	case f.Version < 1:
+		return nil, text.errorIn(errors.New(`needs "version": 1`), "version")
 	case len(f.Relays)+len(f.Mailboxes) > MaxServers:
 		return nil, fmt.Errorf("more than %d servers", MaxServers)
 	}
@@ -112,7 +126,7 @@ func parse(data []byte) (*List, error) {
 	if l.Mailboxes, err = text.servers("mailboxes", wire.Mailbox, f.Mailboxes); err != nil {
 		return nil, err
 	}
-	return l, nil
+	return l, l.readEdition(&f, text)
 }
 
 func (s source) servers(field string, role wire.Role, entries []entry) ([]wire.Server, error) {
@@ -136,22 +150,39 @@ func (s source) servers(field string, role wire.Role, entries []entry) ([]wire.S
 
 // Marshal returns the list as a file, one server to a line.
 func (l *List) Marshal() []byte {
-	b := fmt.Appendf(nil, "{\n  \"version\": %d,\n  \"serial\": %d,\n", Version, l.Serial)
+	version := 1
+	if l.needsVersion2() {
+		version = 2
+	}
+	b := fmt.Appendf(nil, "{\n  \"version\": %d,\n  \"serial\": %d,\n", version, l.Serial)
+	if l.URL != "" {
+		b = fmt.Appendf(b, "  \"url\": %s,\n", marshal(l.URL))
+	}
+	if l.Refresh != 0 {
+		b = fmt.Appendf(b, "  \"refresh\": \"%v\",\n", l.Refresh)
+	}
+	if l.Succession != nil {
+		var entries []handoverEntry
+		for _, h := range l.Succession {
+			entries = append(entries, handoverEntry{hex.EncodeToString(h.Key[:]), hex.EncodeToString(h.Signature[:])})
+		}
+		b = fmt.Appendf(b, "  \"succession\": %s,\n", marshal(entries))
+	}
 	if l.Signed() {
 		b = fmt.Appendf(b, "  \"publisher\": \"%x\",\n  \"signature\": \"%x\",\n", l.Publisher, l.Signature)
 	}
-	b = appendServers(append(b, `  "relays": `...), l.Relays)
-	b = appendServers(append(b, ",\n  \"mailboxes\": "...), l.Mailboxes)
+	b = l.appendServers(append(b, `  "relays": `...), l.Relays)
+	b = l.appendServers(append(b, ",\n  \"mailboxes\": "...), l.Mailboxes)
 	return append(b, "\n}\n"...)
 }
 
-func appendServers(b []byte, servers []wire.Server) []byte {
+func (l *List) appendServers(b []byte, servers []wire.Server) []byte {
 	if len(servers) == 0 {
 		return append(b, "[]"...)
 	}
 	separator := "[\n    "
 	for _, s := range servers {
-		b = append(append(b, separator...), Entry(s)...)
+		b = append(append(b, separator...), marshal(entryOf(s, slices.Contains(l.Retiring, s.Key)))...)
 		separator = ",\n    "
 	}
 	return append(b, "\n  ]"...)

@@ -89,7 +89,7 @@ func TestBadLists(t *testing.T) {
 	for text, want := range map[string]string{
 		``:                            "not a valid list",
 		`{}`:                          `needs "version"`,
-		`{"later":1,"version":2}`:     "newer keystead",
+		`{"later":1,"version":3}`:     "newer keystead",
 		`{"version":1,"relay":[]}`:    `unknown field "relay"`,
 		`{"version":1} x`:             "after the list",
 		strings.Repeat(" ", 1<<20):    "larger than",

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/wire"
@@ -28,7 +29,9 @@ func (l *List) Sign(key ed25519.PrivateKey, now time.Time) {
 	l.Signature = [64]byte(ed25519.Sign(key, l.signed()))
 }
 
-func (l *List) verify() bool { return ed25519.Verify(l.Publisher[:], l.signed(), l.Signature[:]) }
+func (l *List) verify() bool {
+	return ed25519.Verify(l.Publisher[:], l.signed(), l.Signature[:]) && l.SuccessionHolds()
+}
 
 // signed encodes the list's meaning, so that reformatting the JSON keeps the signature.
 func (l *List) signed() []byte {
@@ -43,6 +46,22 @@ func (l *List) signed() []byte {
 			}
 		}
 	}
+	if !l.needsVersion2() {
+		return b
+	}
+	// All before is prefixed by its length, so this cannot be read as part of a list of version 1.
+	b = append(binary.AppendUvarint(b, uint64(len(l.URL))), l.URL...)
+	b = binary.BigEndian.AppendUint64(b, uint64(l.Refresh))
+	for _, s := range slices.Concat(l.Relays, l.Mailboxes) {
+		var retiring byte
+		if slices.Contains(l.Retiring, s.Key) {
+			retiring = 1
+		}
+		b = append(b, retiring)
+	}
+	for _, h := range l.Succession {
+		b = append(b, h.Key[:]...)
+	}
 	return b
 }
 
@@ -52,8 +71,10 @@ func (l *List) MayReplace(old *List) error {
 	switch {
 	case old == nil:
 		return nil
-	case old.Signed() && l.Publisher != old.Publisher:
+	case old.Signed() && !l.SamePublisher(old):
 		return fmt.Errorf("%w (%x)", ErrPublisher, old.Publisher)
+	case old.Signed() && l.Publisher != old.Publisher:
+		return nil // Whoever stole the earlier key may have signed any serial.
 	case l.Serial < old.Serial,
 		l.Serial == old.Serial && old.Signed() && !bytes.Equal(l.signed(), old.signed()):
 		return fmt.Errorf("%w (serial %d against %d)", ErrOlder, l.Serial, old.Serial)

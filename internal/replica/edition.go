@@ -1,0 +1,278 @@
+package replica
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/binary"
+	"io"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/serverlist"
+)
+
+// The owner's act pins a publisher and one edition of its server list. Later editions stay out of the history.
+// Each is checked against the one before, whoever brings it: one device fetches it, and its peers see the
+// new serial in that device's statement and ask for the edition as they would for a chunk.
+
+const (
+	// earlierFor is how long the servers of an edition are kept in use for a peer that is still on it.
+	earlierFor = 30 * day
+	// refetchAfter is the longest wait after a failed fetch.
+	refetchAfter = 15 * time.Minute
+	// anyoneAfter is after how many refresh periods each device fetches, in case the usual one keeps editions back.
+	anyoneAfter = 4
+)
+
+var editionsKey = []byte("editions")
+
+// editions is what follows from one Servers act.
+type editions struct {
+	Act format.Hash `cbor:"1,keyasint"`
+	// Kept ends with the edition in use. Those before are kept for peers that are still on them.
+	Kept []edition `cbor:"2,keyasint,omitempty"`
+	// NextFetch is a time of day. Validator lets the publisher answer that nothing has changed.
+	NextFetch int64  `cbor:"3,keyasint,omitempty"`
+	Validator string `cbor:"4,keyasint,omitempty"`
+
+	refused []uint64 // serials of peers' editions that did not follow
+}
+
+type edition struct {
+	Packed []byte `cbor:"1,keyasint"`
+	Left   int64  `cbor:"2,keyasint,omitempty"` // the store's age when the next one came
+
+	list *serverlist.List
+}
+
+func packList(list *serverlist.List) []byte {
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	_, _ = w.Write(list.Marshal()) // A buffer takes everything.
+	_ = w.Close()
+	return packed.Bytes()
+}
+
+func unpackList(packed []byte) (*serverlist.List, error) {
+	unpacker, err := gzip.NewReader(bytes.NewReader(packed))
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(io.LimitReader(unpacker, serverlist.MaxSize+1))
+	if err != nil {
+		return nil, err
+	}
+	return serverlist.Parse(data)
+}
+
+// currentEditions returns the editions of the list that the owner has pinned. Kept is empty if there is none.
+func (r *Replica) currentEditions() *editions {
+	if r.editions != nil && r.editionsOf == r.roster {
+		return r.editions
+	}
+	acts, lists := r.pinnedLists(1)
+	switch r.editionsOf = r.roster; {
+	case acts == nil:
+		r.editions = new(editions)
+	case r.editions == nil || r.editions.Act != acts[0].Hash:
+		r.editions = r.loadEditions(acts[0].Hash, lists[0])
+	}
+	return r.editions
+}
+
+// loadEditions checks what is stored again, since it may have come from a backup.
+func (r *Replica) loadEditions(act format.Hash, pinned *serverlist.List) *editions {
+	first := &editions{Act: act, Kept: []edition{{list: pinned}}}
+	if !pinned.Followed() {
+		return first
+	}
+	data, err := r.cfg.Disk.Get(kv.Meta, editionsKey)
+	var stored editions
+	if r.fail(err); data == nil || format.Decode(data, &stored) != nil || stored.Act != act || stored.Kept == nil {
+		first.Kept[0].Packed = packList(pinned)
+		return first
+	}
+	for i, e := range stored.Kept {
+		list, err := unpackList(e.Packed)
+		if err != nil || list.MayReplace(pinned) != nil {
+			first.Kept[0].Packed = packList(pinned)
+			return first
+		}
+		stored.Kept[i].list = list
+	}
+	return &stored
+}
+
+func (r *Replica) saveEditions() { r.put(kv.Meta, editionsKey, format.Encode(r.editions)) }
+
+// Servers returns the server list in use, or nil. The caller must not change it.
+func (r *Replica) Servers() *serverlist.List {
+	if kept := r.currentEditions().Kept; kept != nil {
+		return kept[len(kept)-1].list
+	}
+	return nil
+}
+
+// editionSerial goes into statements. It is 0 unless the vault follows a publisher.
+func (r *Replica) editionSerial() uint64 {
+	if e := r.currentEditions(); e.Kept != nil && e.Kept[0].Packed != nil {
+		return r.Servers().Serial
+	}
+	return 0
+}
+
+// TakeEdition moves the vault to a later edition of its list, or says why that does not follow.
+func (r *Replica) TakeEdition(list *serverlist.List) error {
+	if r.editionSerial() == 0 {
+		return serverlist.ErrPublisher
+	}
+	if err := list.MayFollow(r.Servers()); err != nil {
+		return err
+	}
+	e := r.editions
+	e.Kept[len(e.Kept)-1].Left = r.state.Age
+	var kept []edition
+	for i, earlier := range e.Kept {
+		needed := func(p *Peer) bool { return r.editionOf(p) == earlier.list }
+		if i == len(e.Kept)-1 || slices.ContainsFunc(r.peers, needed) {
+			kept = append(kept, earlier)
+		}
+	}
+	kept = append(kept, edition{Packed: packList(list), list: list})
+	e.Kept = kept
+	r.saveEditions()
+	r.takeStock()
+	r.cfg.Observer.RosterChanged(nil)
+	r.advanced()
+	return nil
+}
+
+// editionOf returns the kept edition that is nearest to the one that a peer last confirmed.
+func (r *Replica) editionOf(p *Peer) *serverlist.List {
+	kept := r.currentEditions().Kept
+	for i, e := range slices.Backward(kept) {
+		given := i < len(kept)-1 && r.ageOf(e.Left) > earlierFor
+		if given {
+			return kept[i+1].list
+		}
+		if e.list.Serial <= p.Stated.Edition || i == 0 {
+			return e.list
+		}
+	}
+	return nil
+}
+
+// EarlierEditions returns the editions on which a peer may still be.
+func (r *Replica) EarlierEditions() (lists []*serverlist.List) {
+	kept := r.currentEditions().Kept
+	for _, e := range kept[:max(len(kept)-1, 0)] {
+		lists = append(lists, e.list)
+	}
+	return lists
+}
+
+// PeerIsOn reports whether one of EarlierEditions is where some peer was last known to be.
+func (r *Replica) PeerIsOn(list *serverlist.List) bool {
+	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.editionOf(p) == list })
+}
+
+func editionID(serial uint64) format.Hash {
+	return format.Sum("edition", binary.BigEndian.AppendUint64(nil, serial))
+}
+
+// laterEditionOf returns the ID of a peer's edition, if this device should ask for it.
+func (r *Replica) laterEditionOf(p *Peer) (format.Hash, bool) {
+	own, theirs := r.editionSerial(), p.Stated.Edition
+	if own == 0 || theirs <= own || p.Stated.Roster != r.roster.Digest || slices.Contains(r.editions.refused, theirs) {
+		return format.Hash{}, false
+	}
+	return editionID(theirs), true
+}
+
+func (r *Replica) wantedEditions() (ids []format.Hash) {
+	for _, p := range r.peers {
+		if id, ok := r.laterEditionOf(p); ok && !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// wantEditions follows a letter, whose statements may show other editions than before.
+func (r *Replica) wantEditions() {
+	if !slices.Equal(r.wantedEditions(), r.awaitedEditions) {
+		r.takeStock()
+	}
+}
+
+// packedEdition returns the edition in use if that has the ID, and otherwise nil.
+func (r *Replica) packedEdition(id format.Hash) []byte {
+	if serial := r.editionSerial(); serial == 0 || editionID(serial) != id {
+		return nil
+	}
+	return r.editions.Kept[len(r.editions.Kept)-1].Packed
+}
+
+// takePackedEdition takes an edition that has come in place of a chunk, and reports whether it was one that is wanted.
+func (r *Replica) takePackedEdition(m *Mail, data []byte) bool {
+	wanted := r.awaitedEditions
+	if wanted == nil {
+		return false
+	}
+	list, err := unpackList(data)
+	if err != nil || !slices.Contains(wanted, editionID(list.Serial)) {
+		return false
+	}
+	if err := r.TakeEdition(list); err != nil {
+		m.refuse(err)
+		r.editions.refused = append(r.editions.refused[max(len(r.editions.refused)-format.MaxPaired, 0):], list.Serial)
+		r.takeStock()
+	}
+	return true
+}
+
+// EditionFetch is a request to make of the publisher.
+type EditionFetch struct {
+	// URLs are tried in turn: the latest edition's, and the one that the owner pinned.
+	URLs      []string
+	Validator string
+}
+
+// EditionDue reports whether this device should ask the publisher now. Of the devices that have lately been
+// heard, the one with the lowest ID does. A device that is cut off, and reaches nobody, asks for itself.
+func (r *Replica) EditionDue(cutOff bool) (EditionFetch, bool) {
+	if r.editionSerial() == 0 || !r.Self().Paired() {
+		return EditionFetch{}, false
+	}
+	every, next := r.Servers().RefreshEvery(), r.editions.NextFetch
+	// A time too far ahead was set by a clock that was wrong.
+	if r.wall < next && next-r.wall <= every.Milliseconds() {
+		return EditionFetch{}, false
+	}
+	leftToPeer := slices.ContainsFunc(r.peers, func(p *Peer) bool {
+		return p.ID.Compare(r.id) < 0 && r.Since(p.Arrived) < every && p.Stated.Edition >= r.editionSerial()
+	})
+	if leftToPeer && !cutOff && r.Since(next) < anyoneAfter*every {
+		return EditionFetch{}, false
+	}
+	_, pinned := r.pinnedLists(1)
+	urls := slices.DeleteFunc(slices.Compact([]string{r.Servers().URL, pinned[0].URL}), func(url string) bool { return url == "" })
+	return EditionFetch{URLs: urls, Validator: r.editions.Validator}, true
+}
+
+// EditionFetched notes the end of a fetch. If it succeeded, validator is the one to present next time.
+func (r *Replica) EditionFetched(succeeded bool, validator string) {
+	if r.editionSerial() == 0 {
+		return
+	}
+	wait := r.Servers().RefreshEvery()
+	if succeeded {
+		r.editions.Validator = validator
+	} else {
+		wait = min(wait, refetchAfter)
+	}
+	r.editions.NextFetch = r.wall + wait.Milliseconds()
+	r.saveEditions()
+}
