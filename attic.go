@@ -3,7 +3,6 @@ package keystead
 import (
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/records"
 	"keystead.example/keystead/internal/replica"
-	"keystead.example/keystead/internal/words"
 )
 
 // clearAttic deletes the erased history and the earlier stores whose time is up. It must be called under the lock.
@@ -56,7 +54,7 @@ type Unpurged struct {
 // hid. It finds them for 30 days after this device erased them, but not if it never held them.
 // They come back as new records, as "path (2)" if a path is taken.
 func (v *Vault) Unpurge(u Unpurging) (done Unpurged, err error) {
-	paper, err := parsePaperKey(u.PaperKey)
+	paper, err := paperDevice(u.PaperKey)
 	if err != nil {
 		return done, err
 	}
@@ -131,14 +129,6 @@ func (v *Vault) ForgetPurged() error {
 		names, err := v.folder.Attic()
 		return errors.Join(err, v.folder.RemoveFromAttic(names...), v.folder.RemoveKept())
 	})
-}
-
-func parsePaperKey(text string) (*crypt.Device, error) {
-	secret, err := words.Decode(text, len(crypt.Secret{}))
-	if err != nil {
-		return nil, kindError{fmt.Errorf("paper key: %w", err), ErrPassphrase}
-	}
-	return crypt.PaperDevice(crypt.Secret(secret)), nil
 }
 
 // ErasedFor returns how much longer this device keeps erased history for Unpurge, or 0 if it has none.

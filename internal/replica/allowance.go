@@ -82,13 +82,18 @@ func (r *Replica) hasCause(rev *format.Revision) bool {
 	}
 }
 
+// everListed reports whether a mailbox may have served the vault. Editions are not in the history, so
+// with a publisher any may have. Evidence raises an alarm only against a mailbox of the list in use.
 func (r *Replica) everListed(mailbox wire.Key) bool {
 	for _, a := range r.acts {
 		if a.Kind != format.Servers {
 			continue
 		}
 		list, err := serverlist.Parse(a.Raw.Body)
-		if err == nil && slices.ContainsFunc(list.Mailboxes, func(s wire.Server) bool { return s.Key == mailbox }) {
+		if err != nil {
+			continue
+		}
+		if list.Followed() || slices.ContainsFunc(list.Mailboxes, func(s wire.Server) bool { return s.Key == mailbox }) {
 			return true
 		}
 	}
