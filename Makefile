@@ -46,7 +46,7 @@ cross-%:
 
 # The library alone: linking an app needs the platform's SDK.
 mobile-%:
-	$(target) go build -trimpath .
+	$(target) go build -trimpath . ./mobile
 
 clean:
 	rm -rf bin dist

@@ -1,0 +1,70 @@
+package mobile
+
+import "keystead.example/keystead"
+
+// JoinListener hears how a Join goes. The owner compares check with the inviting device's. missing counts
+// what is still to come. brought is JSON: what the folder handed over if it had been in the vault, or null.
+type JoinListener interface {
+	OnProgress(check string, missing int32, brought string)
+}
+
+// Join pairs a new device with the one that showed the code, and returns once it holds the whole vault,
+// unlocked and connected. servers is nil unless the code names none. listener may be nil.
+func Join(task *Task, o *Options, name string, passphrase, servers []byte, code string, listener JoinListener) (*Vault, error) {
+	setup := keystead.Setup{Name: name, Passphrase: passphrase, Servers: servers}
+	return opened(keystead.Join(task.context(), o.convert(), setup, code, func(p keystead.JoinProgress) {
+		if brought, err := asJSON(p.Brought, nil); listener != nil && err == nil {
+			listener.OnProgress(p.Check, int32(p.Missing), brought)
+		}
+	}))
+}
+
+// Invitation is an open offer to pair one device.
+type Invitation struct{ invitation *keystead.Invitation }
+
+// Invite opens an invitation.
+func (v *Vault) Invite() (*Invitation, error) {
+	i, err := v.vault.Invite()
+	if err != nil {
+		return nil, coded(err)
+	}
+	return &Invitation{i}, nil
+}
+
+// Code returns the text to show as a QR code. It names the servers at which the two devices meet.
+func (i *Invitation) Code() string { return i.invitation.Code }
+
+// Words returns the start of the code, which is enough on one local network.
+func (i *Invitation) Words() string { return i.invitation.Words }
+
+// Confirmer asks the owner whether the new device shows the same check words. returning says that its
+// folder has been in the vault before, and will hand over edits.
+type Confirmer interface {
+	Confirm(name, check string, returning bool) bool
+}
+
+// Await is the library's Wait, a name that Java's objects have already. It returns the newcomer, as JSON.
+func (i *Invitation) Await(task *Task, confirmer Confirmer) (string, error) {
+	return asJSON(i.invitation.Wait(task.context(), func(n keystead.Newcomer) bool {
+		return confirmer != nil && confirmer.Confirm(n.Name, n.Check, n.Returning)
+	}))
+}
+
+// Close withdraws the code.
+func (i *Invitation) Close() { i.invitation.Close() }
+
+// RemoveDevice removes another device for good.
+func (v *Vault) RemoveDevice(nameOrID string) error { return coded(v.vault.RemoveDevice(nameOrID)) }
+
+// OverruleDevice has the paper key remove a device, and returns a JSON array of the devices that are paired again.
+func (v *Vault) OverruleDevice(nameOrID, paperKey string) (string, error) {
+	return asJSON(v.vault.OverruleDevice(nameOrID, paperKey))
+}
+
+// ApproveDevice lifts the suspension of a device whose sponsor was removed.
+func (v *Vault) ApproveDevice(nameOrID string) error { return coded(v.vault.ApproveDevice(nameOrID)) }
+
+// Renew gives a restored or cloned device new keys.
+func (v *Vault) Renew(name string, passphrase []byte, keepOld bool) error {
+	return coded(v.vault.Renew(name, passphrase, keepOld))
+}

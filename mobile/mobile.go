@@ -1,0 +1,125 @@
+// Package mobile is the keystead package in a form that gobind binds whole, for Java, Kotlin, Objective-C
+// and Swift. It has no logic of its own: each call is the library's call of the same name, whose
+// documentation holds here too. docs/apps.md shows how to build an app on it.
+//
+// gobind passes only numbers, strings, bytes, objects and errors, so:
+//
+//   - Records, statuses, events and lists are JSON, with the keys that the library's types give.
+//   - An edit is a string, which is empty if nothing needed saving.
+//   - A call that waits for the network takes a [Task], which can end it.
+//   - An error's message starts with a code and a colon. [ErrorCode] returns the code.
+//   - Files are read from a [Source] and written to a [Sink].
+//
+// Calls block, so keep them off the main thread. All of them are safe for concurrent use.
+package mobile
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+
+	"keystead.example/keystead"
+)
+
+// Keystore wraps the link key under a key of the platform's, which must work without the owner.
+type Keystore interface {
+	Wrap(secret []byte) ([]byte, error)
+	Unwrap(wrapped []byte) ([]byte, error)
+}
+
+// Options say where a device keeps its data and how it may use the network.
+type Options struct {
+	// Dir is the device's folder. StateDir is another, which backups must leave out.
+	Dir, StateDir string
+	// Version names the app and its version to the other devices.
+	Version string
+	// Keystore and Log may be nil. Log receives lines of text, which hold no secret.
+	Keystore Keystore
+	Log      Sink
+
+	NoServers, NoDiscovery, NoPunching, NoPush bool
+	// PushServers lists the private push services that this device may contact, and Peers the
+	// fixed addresses of other devices. Spaces separate the entries.
+	PushServers, Peers string
+}
+
+// NewOptions returns options that use every path.
+func NewOptions(dir, stateDir string) *Options { return &Options{Dir: dir, StateDir: stateDir} }
+
+func (o *Options) convert() (out keystead.Options) {
+	if o == nil {
+		return out
+	}
+	out = keystead.Options{Dir: o.Dir, StateDir: o.StateDir, Version: o.Version, Keystore: o.Keystore, Network: keystead.Network{
+		NoServers: o.NoServers, NoDiscovery: o.NoDiscovery, NoPunching: o.NoPunching, NoPush: o.NoPush,
+		PushServers: strings.Fields(o.PushServers), Peers: strings.Fields(o.Peers),
+	}}
+	if o.Log != nil {
+		out.Logger = slog.New(slog.NewTextHandler(writer{o.Log}, nil))
+	}
+	return out
+}
+
+// Vault is one device's copy of a vault.
+type Vault struct{ vault *keystead.Vault }
+
+func opened(v *keystead.Vault, err error) (*Vault, error) {
+	if err != nil {
+		return nil, coded(err)
+	}
+	return &Vault{v}, nil
+}
+
+// Created is a new vault and its paper key, which is shown only this once.
+type Created struct {
+	Vault    *Vault
+	PaperKey string
+}
+
+// Create makes a new vault, unlocked and offline. servers is a server list file, or nil.
+func Create(o *Options, name string, passphrase, servers []byte) (*Created, error) {
+	setup := keystead.Setup{Name: name, Passphrase: passphrase, Servers: servers}
+	v, paperKey, err := keystead.Create(context.Background(), o.convert(), setup)
+	if err != nil {
+		return nil, coded(err)
+	}
+	return &Created{&Vault{v}, paperKey}, nil
+}
+
+// Open opens a vault, locked and offline.
+func Open(o *Options) (*Vault, error) {
+	return opened(keystead.Open(context.Background(), o.convert()))
+}
+
+// Recover takes a vault back with its paper key, from a backup or, if that is nil, from the copy in o.Dir.
+// Unless keepOthers, it removes all other devices.
+func Recover(o *Options, paperKey, name string, passphrase []byte, keepOthers bool, backup Source) (*Vault, error) {
+	r := keystead.Recovery{PaperKey: paperKey, Name: name, Passphrase: passphrase, KeepOthers: keepOthers}
+	return opened(keystead.Recover(context.Background(), o.convert(), r, optionalReader(backup)))
+}
+
+// Close sends what is still owed, and releases the folder.
+func (v *Vault) Close() error { return coded(v.vault.Close()) }
+
+// Unlock lets the vault read and write records.
+func (v *Vault) Unlock(passphrase []byte) error { return coded(v.vault.Unlock(passphrase)) }
+
+// UnlockWithKey is Unlock with a key from MakeUnlockKey.
+func (v *Vault) UnlockWithKey(key []byte) error { return coded(v.vault.UnlockWithKey(key)) }
+
+// MakeUnlockKey is the library's NewUnlockKey. In Objective-C that name would promise ownership of the result.
+func (v *Vault) MakeUnlockKey() ([]byte, error) { return plain(v.vault.NewUnlockKey()) }
+
+// RemoveUnlockKey leaves the passphrase as the only way to unlock this device.
+func (v *Vault) RemoveUnlockKey() error { return coded(v.vault.RemoveUnlockKey()) }
+
+// Lock forgets the keys and records in memory. The device goes on syncing.
+func (v *Vault) Lock() { v.vault.Lock() }
+
+// ChangePassphrase changes this device's passphrase.
+func (v *Vault) ChangePassphrase(old, next []byte) error {
+	return coded(v.vault.ChangePassphrase(old, next))
+}
+
+// Backup writes the whole vault in a file that only the paper key opens.
+func (v *Vault) Backup(to Sink) error { return coded(v.vault.Backup(writer{to})) }

@@ -1,0 +1,118 @@
+package mobile
+
+import "keystead.example/keystead"
+
+// Get returns a record, as JSON.
+func (v *Vault) Get(path string) (string, error) { return asJSON(v.vault.Get(path)) }
+
+// Inspect is Get for any path that List gives, the trash included.
+func (v *Vault) Inspect(path string) (string, error) { return asJSON(v.vault.Inspect(path)) }
+
+// List returns a JSON array of records without their fields; all includes trash and archive.
+func (v *Vault) List(all bool) (string, error) { return asJSON(v.vault.List(all)) }
+
+// Search returns a JSON array of the records that hold all the words.
+func (v *Vault) Search(words string) (string, error) { return asJSON(v.vault.Search(words)) }
+
+// History returns a JSON array of a record's values, newest first.
+func (v *Vault) History(path string) (string, error) { return asJSON(v.vault.History(path)) }
+
+// Conflicts returns a JSON array of the fields that have concurrent values.
+func (v *Vault) Conflicts() (string, error) { return asJSON(v.vault.Conflicts()) }
+
+// Held returns a JSON array of the values that take effect only if they are accepted.
+func (v *Vault) Held() (string, error) { return asJSON(v.vault.Held()) }
+
+// Log returns a JSON array of changes, newest first. A limit of 0 means all that are kept.
+func (v *Vault) Log(limit int32) (string, error) { return asJSON(v.vault.Log(int(limit))) }
+
+// Put saves a JSON array of changes, all or none, such as [{"path": "bank", "set": {"password": "x"}}].
+// A change may also have "unset", a list of fields, and "base", the version that the owner was looking at.
+func (v *Vault) Put(changes string) (string, error) { return editAll(v.vault.Put, changes) }
+
+// Move gives a record another path.
+func (v *Vault) Move(from, to string) (string, error) { return edit(v.vault.Move(from, to)) }
+
+// MoveFolder moves every record under a folder.
+func (v *Vault) MoveFolder(from, to string) (string, error) {
+	return edit(v.vault.MoveFolder(from, to))
+}
+
+// Archive moves a record into the archive or out of it.
+func (v *Vault) Archive(path string, archived bool) (string, error) {
+	return edit(v.vault.Archive(path, archived))
+}
+
+// Delete moves a record to the trash.
+func (v *Vault) Delete(path string) (string, error) { return edit(v.vault.Delete(path)) }
+
+// DeleteFolder moves every record under a folder to the trash.
+func (v *Vault) DeleteFolder(folder string) (string, error) {
+	return edit(v.vault.DeleteFolder(folder))
+}
+
+// Undelete brings a record back from the trash.
+func (v *Vault) Undelete(path string) (string, error) { return edit(v.vault.Undelete(path)) }
+
+// Purge erases the records in a JSON array of paths, with their history.
+func (v *Vault) Purge(paths string) (string, error) { return editAll(v.vault.Purge, paths) }
+
+// EmptyTrash purges the records in a JSON array of IDs, if they are still in the trash.
+func (v *Vault) EmptyTrash(ids string) (string, error) { return editAll(v.vault.EmptyTrash, ids) }
+
+// ErasedFor returns for how many more milliseconds the paper key can bring back something erased.
+func (v *Vault) ErasedFor() (int64, error) {
+	left, err := v.vault.ErasedFor()
+	return left.Milliseconds(), coded(err)
+}
+
+// Unpurge brings back erased records. It takes the library's Unpurging as JSON, such as
+// {"PaperKey": "...", "Paths": ["bank"]}, and returns its Unpurged.
+func (v *Vault) Unpurge(request string) (string, error) {
+	u, err := fromJSON[keystead.Unpurging](request)
+	if err != nil {
+		return "", coded(err)
+	}
+	return asJSON(v.vault.Unpurge(u))
+}
+
+// ForgetPurged erases at once what Unpurge could bring back on this device.
+func (v *Vault) ForgetPurged() error { return coded(v.vault.ForgetPurged()) }
+
+// Choose makes the values in a JSON array of IDs current.
+func (v *Vault) Choose(ids string) (string, error) { return editAll(v.vault.Choose, ids) }
+
+// Accept applies the held values in a JSON array of IDs.
+func (v *Vault) Accept(ids string) (string, error) { return editAll(v.vault.Accept, ids) }
+
+// Discard drops the held values in a JSON array of IDs.
+func (v *Vault) Discard(ids string) (string, error) { return editAll(v.vault.Discard, ids) }
+
+// Undo reverts the edits in a JSON array.
+func (v *Vault) Undo(edits string) (string, error) { return editAll(v.vault.Undo, edits) }
+
+// Attach adds a file to a record.
+func (v *Vault) Attach(path, name string, from Source) (string, error) {
+	return edit(v.vault.Attach(path, name, reader{from}))
+}
+
+// ReadAttachment writes out an attachment's contents.
+func (v *Vault) ReadAttachment(path, name string, to Sink) error {
+	return coded(v.vault.ReadAttachment(path, name, writer{to}))
+}
+
+// Detach removes an attachment.
+func (v *Vault) Detach(path, name string) (string, error) { return edit(v.vault.Detach(path, name)) }
+
+// ImportEntries is the library's Import, a name that Java reserves. It takes a JSON array of
+// entries, and returns the counts as JSON.
+func (v *Vault) ImportEntries(entries string, dryRun bool) (string, error) {
+	all, err := fromJSON[[]keystead.Entry](entries)
+	if err != nil {
+		return "", coded(err)
+	}
+	return asJSON(v.vault.Import(all, dryRun))
+}
+
+// ExportEntries is the library's Export. It returns a JSON array of every record, with its files and history.
+func (v *Vault) ExportEntries() (string, error) { return asJSON(v.vault.Export()) }
