@@ -81,6 +81,30 @@ func (r *Replica) bases() []*checkpoint {
 	return r.checkpointsThat(func(k *checkpoint) bool { return k.Base })
 }
 
+// hasRoomForBase bounds the bases of paired authors. A removed thief's must not keep out the vault's own.
+func (r *Replica) hasRoomForBase() bool {
+	return len(r.checkpointsThat(func(k *checkpoint) bool { return k.Base && r.roster.Get(k.Author).Paired() })) < format.MaxBases
+}
+
+// basesByNeed returns the bases, with those last that most peers lack, since a statement may not have room for all.
+func (r *Replica) basesByNeed() []*checkpoint {
+	bases := r.bases()
+	if len(bases) <= format.MaxBases {
+		return bases
+	}
+	lacking := map[*checkpoint]int{}
+	for _, p := range r.peers {
+		held := r.graph.Under(p.Frontier)
+		for _, k := range bases {
+			if !held.Has(k.Ref()) {
+				lacking[k]++
+			}
+		}
+	}
+	slices.SortStableFunc(bases, func(a, b *checkpoint) int { return lacking[a] - lacking[b] })
+	return bases
+}
+
 // basesOf returns those of a peer's bases that this device has.
 func (r *Replica) basesOf(p *Peer) []*checkpoint {
 	return r.checkpointsThat(func(k *checkpoint) bool { return slices.Contains(p.Stated.Bases, k.Hash.Short()) })

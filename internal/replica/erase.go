@@ -29,7 +29,7 @@ func (r *Replica) ripe(k *checkpoint) bool {
 	if slices.ContainsFunc(r.usable, func(later *checkpoint) bool { return slices.Contains(later.Op.After, k.Hash) }) {
 		return false
 	}
-	if !k.Base && len(r.bases()) >= format.MaxBases && !r.supersedesABase(k) {
+	if !k.Base && !r.hasRoomForBase() && !r.supersedesABase(k) {
 		return false
 	}
 	confirmed := !slices.ContainsFunc(r.peers, func(p *Peer) bool { return !r.uses(p, k) })

@@ -91,7 +91,7 @@ func (r *Replica) connect(k *checkpoint) {
 	case !r.graph.Holds(k.Ref()) && !r.offered(k.Hash):
 		r.dropCheckpoint(k)
 		r.dropChunks()
-	case k.Verdict != refuted && r.hasChunks(k.essentialChunks()) && len(r.bases()) < format.MaxBases:
+	case k.Verdict != refuted && r.hasChunks(k.essentialChunks()) && r.hasRoomForBase():
 		r.crossGap(k)
 	}
 }
@@ -127,6 +127,9 @@ func (r *Replica) crossGap(k *checkpoint) {
 		r.refute(k, true)
 		return
 	}
+	if !r.tipsFit(k, links) {
+		return
+	}
 	repeats := map[format.DeviceID]uint64{}
 	for _, author := range r.graph.Authors() {
 		repeats[author] = r.graph.Repeats(author)
@@ -145,6 +148,17 @@ func (r *Replica) crossGap(k *checkpoint) {
 		}
 	}
 	r.advanced()
+}
+
+// tipsFit reports whether a statement would still have room for each author's tips with a checkpoint's parents among them.
+// links must hold the parents.
+func (r *Replica) tipsFit(k *checkpoint, links *history.Graph) bool {
+	return !slices.ContainsFunc(links.Authors(), func(author format.DeviceID) bool {
+		theirs := history.Of(k.Parents, author)
+		passed := func(t format.Ref) bool { return links.Holds(t) && !slices.Contains(theirs, t) }
+		ours := slices.DeleteFunc(slices.Clone(r.graph.Tips(author)), passed)
+		return len(ours)+len(slices.DeleteFunc(theirs, r.graph.Holds)) > format.MaxTips
+	})
 }
 
 // parentsSigned reports whether a checkpoint carries its parents' own signatures. links must hold the parents.

@@ -9,6 +9,9 @@ var plantedInHistory = []bug{
 	{"fork across a gap not proved", "replica/review.go", "r.graph.Repeats(author) > repeats[author] {", "false && repeats[author] > 0 {"},
 	{"fork beside a renewal not proved", "replica/copies.go", "range unexplained {", "range unexplained[:0] {"},
 	{"erased history judged by numbers", "history/chain.go", "	if hash != r.Hash {", "	if false && hash != r.Hash {"},
+	{"spine may open any number of branches", "replica/review.go", "if !r.tipsFit(k, links) {", "if false {"},
+	{"removed device's bases keep others out", "replica/checkpoint.go", "k.Base && r.roster.Get(k.Author).Paired()", "k.Base"},
+	{"only the newest bases offered", "replica/checkpoint.go", "if len(bases) <= format.MaxBases {", "if true {"},
 
 	// Using one.
 	{"snapshot taken to have seen a branch", "replica/content.go", "return set.Has(refOf(o)) },",

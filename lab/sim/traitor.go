@@ -105,6 +105,11 @@ var falseCheckpoints = map[string]func(t *traitor, h *format.Header, snapshot []
 		t.extend(h, func(author format.DeviceID) bool { return author == t.id })
 		return []byte{2, 0}
 	},
+	// It stands for hundreds of branches, in the name of another stolen device if there is one.
+	"branches": func(t *traitor, h *format.Header, snapshot []byte) []byte {
+		t.fanOut(h)
+		return snapshot
+	},
 	// Its snapshot never comes.
 	"absent": func(*traitor, *format.Header, []byte) []byte { return nil },
 }
@@ -221,6 +226,22 @@ func (t *traitor) extend(h *format.Header, pass func(format.DeviceID) bool) {
 		default:
 			links = append(links, t.inventLink(m.ID, own))
 		}
+	}
+	t.cover(h, links)
+}
+
+// fanOut makes a checkpoint stand for more than half of the branches that one author may have.
+func (t *traitor) fanOut(h *format.Header) {
+	i := slices.IndexFunc(t.w.devices, func(o *device) bool { return o.stolen && o.id != t.id })
+	if i < 0 {
+		return
+	}
+	puppet := &traitor{device: t.w.devices[i], keys: t.w.keys[t.w.devices[i].id]}
+	t.w.copied[puppet.id] = true
+	links, seq := t.linksUnder(), history.TopOf(t.tips, puppet.id)+1
+	for n := range format.MaxTips/2 + 1 {
+		hidden := format.Header{Kind: format.Edit, Author: puppet.id, Seq: seq, Parents: t.tips, Time: h.Time}
+		links = append(links, puppet.sign(hidden, fmt.Append(nil, t.statement.Counter, n)).Link())
 	}
 	t.cover(h, links)
 }
