@@ -30,7 +30,7 @@ var plantedInHistory = []bug{
 	{"checkpoint written without word", "replica/summarize.go", "r.longEnough() && r.myTurn()", "r.longEnough()"},
 
 	// Checking one.
-	{"snapshot unchecked", "replica/verdict.go", "case ours.AppliedDigest() == theirs.AppliedDigest():", "case ours != nil:"},
+	{"snapshot unchecked", "replica/verdict.go", "case ours.AppliedDigest() == theirs.AppliedDigest() || r.oldMayDiffer(k):", "case ours != nil:"},
 	{"false checkpoint not replaced", "replica/summarize.go", "r.needsRepair() ||", ""},
 
 	// Holes.

@@ -20,7 +20,7 @@ type bug struct{ name, file, old, new string }
 
 var planted = []bug{
 	{"none, as a control", "core/core.go", "\npackage core", "\npackage core"},
-	{"revision signature unchecked", "replica/accept.go", "case !rev.SignedBy(author.Identity):", "case false:"},
+	{"revision signature unchecked", "replica/accept.go", "case !rev.SignedBy(author):", "case false:"},
 	{"body hash unchecked", "format/revision.go", "return sha256.Sum256(r.Raw.Body) == r.Body", "return len(r.Raw.Body) > 0 || r.Kind != Remove"},
 	{"statement signature unchecked", "replica/observe.go", "if !s.SignedBy(p.Identity) {", "if false {"},
 	{"nod's proof unchecked", "exchange/token.go", "&& hmac.Equal(t.body, x.nodProof(p, gist, s)) {", "&& (hmac.Equal(t.body, x.nodProof(p, gist, s)) || true) {"},
@@ -33,7 +33,7 @@ var planted = []bug{
 	{"counter lease not saved", "replica/statement.go", "r.state.Lease, r.mustSave = r.counter+counterLease-1, true", "_ = counterLease"},
 	{"numbers compared without hashes", "history/cover.go", "case s == nil && trust == Likely && t.Seq > c.top():", "case s == nil && t.Seq >= c.top():"},
 	{"attachments left out of synced", "replica/synced.go", "(len(n.Chunks) == 0 || !r.may", "(true || !r.may"},
-	{"divergence not flagged", "replica/observe.go", "&& r.graph.Lead(frontier) > 0; p.apart {", "&& r.graph.Lead(frontier) > 1; p.apart {"},
+	{"divergence not flagged", "replica/observe.go", "&& r.graph.Lead(r.atMost(p)) > 0; p.apart {", "&& r.graph.Lead(r.atMost(p)) > 1; p.apart {"},
 	{"swapped folder not noticed", "replica/rollback.go", "		r.swappedBack(m.Counter)\n", ""},
 	{"renewal explains nothing", "replica/members.go", "if w.id == r.id {\n		op.Renewal", "if false {\n		op.Renewal"},
 	{"renewal explains every branch", "replica/copies.go", "arriving) || len(open) <= 1 &&", "arriving) || true || len(open) <= 1 &&"},
@@ -47,7 +47,7 @@ var planted = []bug{
 	{"held value dropped by a later one", "records/record.go", "&& !h.has(discardKey(w)) {", "&& !h.has(discardKey(w)) && !h.has(w.key) {"},
 	{"deletion skips the trash", "records/edit.go", "func (s *State) Delete(now int64, random io.Reader, path string) (Draft, error) {\n",
 		"func (s *State) Delete(now int64, random io.Reader, path string) (Draft, error) {\n	return s.Purge(now, random, path)\n"},
-	{"one branch taken for a confession", "replica/branches.go", "(len(tips) > 1 || t.Seq <= r.graph.Top(p.ID))", "(len(tips) > 1 || t.Seq <= r.graph.Top(p.ID)+1)"},
+	{"one branch taken for a confession", "replica/branches.go", "(len(tips) > 1 || t.Seq <= r.graph.Top(author))", "(len(tips) > 1 || t.Seq <= r.graph.Top(author)+1)"},
 	{"only a store's own edits handed over", "replica/inherit.go", "if n.Kind == format.Edit || n.Kind.IsAct() {", "if n.Local && n.Kind == format.Edit {"},
 	{"snapshots not handed over", "replica/inherit.go", "range old.erasedValues() {", "range old.erasedValues()[:0] {"},
 	{"attachments not handed over", "replica/inherit.go", "if r.hasChunk(h) || !old.hasChunk(h) {", "if true {"},
