@@ -216,6 +216,29 @@ func TestADeviceThatSleptThroughAChangeOfAllServersAndKeysFindsItsVault(t *testi
 	}
 }
 
+func TestAPeerThatCannotReachThePublisherIsNotLeftBehind(t *testing.T) {
+	t.Parallel()
+	c := newCommunity(t, 1, 1)
+	all := c.devices(2)
+	all[1].hooks.PublisherTLS = nil
+	old := c.replaceAll()
+	c.pass(2 * time.Hour)
+	if c.sync(all[0]); !c.hasLatest(all[0]) {
+		t.Fatal("the edition was not fetched")
+	}
+	c.set(all[0], "bank", "new")
+	for range 3 {
+		c.sync(all[0])
+		c.sync(all[1])
+	}
+	c.expect(all[1], "bank", "new")
+	c.stop(old)
+	c.set(all[1], "mail", "new")
+	c.sync(all[1])
+	c.sync(all[0])
+	c.expect(all[0], "mail", "new")
+}
+
 func TestAFalsePublisherMovesNobody(t *testing.T) {
 	t.Parallel()
 	c := newCommunity(t, 1, 1)

@@ -80,6 +80,7 @@ func (c *Code) Paths(list *serverlist.List, depth int) []wire.Path {
 	if list == nil {
 		return nil
 	}
+	list = list.InService()
 	place := c.secret.Derive("pairing place")
 	return slices.Concat(routes.Paths(place, wire.Relay, list.Relays, depth), routes.Paths(place, wire.Mailbox, list.Mailboxes, depth))
 }

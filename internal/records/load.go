@@ -75,6 +75,7 @@ func (s *State) fill(entries []*change, batches []Batch, extras []*change) {
 	}
 	s.changes = make(map[changeID]*change, n)
 	s.records = make(map[uint64]*record, min(n, typicalRecords))
+	s.families = make(map[family]*record, min(n, typicalRecords))
 	all := make([]*record, 0, min(n, typicalRecords))
 	for _, c := range entries {
 		all = touch(all, s.add(c))

@@ -135,7 +135,7 @@ func (r *Replica) TakeEdition(list *serverlist.List) error {
 	e.Kept[len(e.Kept)-1].Left = r.state.Age
 	var kept []edition
 	for i, earlier := range e.Kept {
-		needed := func(p *Peer) bool { return r.editionOf(p) == earlier.list }
+		needed := func(p *Peer) bool { return r.EditionOf(p) == earlier.list }
 		if i == len(e.Kept)-1 || slices.ContainsFunc(r.peers, needed) {
 			kept = append(kept, earlier)
 		}
@@ -149,8 +149,8 @@ func (r *Replica) TakeEdition(list *serverlist.List) error {
 	return nil
 }
 
-// editionOf returns the kept edition that is nearest to the one that a peer last confirmed.
-func (r *Replica) editionOf(p *Peer) *serverlist.List {
+// EditionOf returns the kept edition that is nearest to the one that a peer last confirmed.
+func (r *Replica) EditionOf(p *Peer) *serverlist.List {
 	kept := r.currentEditions().Kept
 	for i, e := range slices.Backward(kept) {
 		given := i < len(kept)-1 && r.ageOf(e.Left) > earlierFor
@@ -171,11 +171,6 @@ func (r *Replica) EarlierEditions() (lists []*serverlist.List) {
 		lists = append(lists, e.list)
 	}
 	return lists
-}
-
-// PeerIsOn reports whether one of EarlierEditions is where some peer was last known to be.
-func (r *Replica) PeerIsOn(list *serverlist.List) bool {
-	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.editionOf(p) == list })
 }
 
 func editionID(serial uint64) format.Hash {

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/names"
 )
 
 // adoptIdentity stores new keys and starts a new run of statements under them.
@@ -131,7 +132,7 @@ func (r *Replica) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOth
 			gone = append(gone, m.ID)
 		case !m.Paper && m.Standing() != removed && !keepOthers:
 			gone = append(gone, m.ID)
-		case m.Paired() && m.Name == d.Identity.Name:
+		case m.Paired() && names.Same(m.Name, d.Identity.Name):
 			return fmt.Errorf("%q: %w", m.Name, ErrNameTaken)
 		}
 	}

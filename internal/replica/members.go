@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/names"
 )
 
 // ErrNameTaken refuses a device whose name a paired one has.
@@ -23,7 +24,7 @@ func (r *Replica) CanAdmit(name string) error {
 	if len(r.peers)+1 >= format.MaxPaired {
 		return fmt.Errorf("a vault has at most %d paired devices", format.MaxPaired)
 	}
-	if slices.ContainsFunc(r.roster.Members, func(m *membership.Member) bool { return m.Paired() && m.Name == name }) {
+	if slices.ContainsFunc(r.roster.Members, func(m *membership.Member) bool { return m.Paired() && names.Same(m.Name, name) }) {
 		return fmt.Errorf("%q: %w", name, ErrNameTaken)
 	}
 	return nil

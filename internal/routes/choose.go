@@ -54,13 +54,13 @@ func (m *Map) Choose(c Conditions) (want []Choice, reach Reach) {
 	}
 	for _, p := range m.places {
 		switch {
-		case p.until == nil:
+		case p.mayBeHere == nil:
 			if c.NoRelays {
 				c.Follow = c.Follow.Max(Reach{Mailboxes: mailboxCount + 1})
 			}
 			reach.Relays = choose(p.relays, relayCount, c.Follow.Relays)
 			reach.Mailboxes = choose(p.mailboxes, mailboxCount, c.Follow.Mailboxes)
-		case m.anyPeer(func(peer *replica.Peer) bool { return !m.replica.Confirmed(peer, p.until) }):
+		case m.anyPeer(p.mayBeHere):
 			choose(p.relays, relayCount, 0)
 			choose(p.mailboxes, mailboxCount, 0)
 		case p.lasting:

@@ -37,8 +37,8 @@ type place struct {
 	// convicted holds the convicted mailboxes near the top, and few says that hardly any others remain.
 	convicted []int
 	few       bool
-	// A peer that lacks this act may still be here. It is nil for the current place.
-	until *format.Revision
+	// mayBeHere reports whether a peer may not have moved on yet. It is nil for the current place.
+	mayBeHere func(*replica.Peer) bool
 	// lasting says that one relay and one mailbox stay in use when no peer does.
 	lasting bool
 }
@@ -61,21 +61,33 @@ func New(r *replica.Replica, noServers bool) *Map {
 		return m
 	}
 	acts, lists := r.ServerLists(1 + oldLists)
-	for i, list := range lists {
-		if i > 0 {
-			m.addPlace(r.HomeSecret(), list).until = acts[i-1]
-			continue
-		}
-		m.addPlace(secret, list)
+	if lists == nil {
+		return m
+	}
+	lacks := func(act *format.Revision) func(*replica.Peer) bool {
+		return func(p *replica.Peer) bool { return !r.Confirmed(p, act) }
+	}
+	m.addPlace(secret, lists[0])
+	if removal != nil {
+		home := m.addPlace(r.HomeSecret(), lists[0])
+		home.mayBeHere, home.lasting = lacks(removal), true
+	}
+	for _, edition := range r.EarlierEditions() {
+		m.addPlace(secret, edition).mayBeHere = func(p *replica.Peer) bool { return r.EditionOf(p) == edition }
 		if removal != nil {
-			home := m.addPlace(r.HomeSecret(), list)
-			home.until, home.lasting = removal, true
+			m.addPlace(r.HomeSecret(), edition).mayBeHere = func(p *replica.Peer) bool {
+				return r.EditionOf(p) == edition && !r.Confirmed(p, removal)
+			}
 		}
+	}
+	for i, list := range lists[1:] {
+		m.addPlace(r.HomeSecret(), list).mayBeHere = lacks(acts[i])
 	}
 	return m
 }
 
 func (m *Map) addPlace(secret crypt.Secret, list *serverlist.List) *place {
+	list = list.InService()
 	rank := func(role wire.Role, servers []wire.Server, depth int) (ranked []int) {
 		for _, path := range Paths(secret, role, servers, depth) {
 			route := Route{path, secret}
