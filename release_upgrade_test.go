@@ -241,3 +241,18 @@ func TestRandomUpgradesOfTheStoredFolders(t *testing.T) {
 }
 
 const upgradeSeeds = 12
+
+func TestAnOldFolderThatIsPairedAgainHandsOverItsEdits(t *testing.T) {
+	r := servedRelease(t)
+	laptop := r.upgrade("laptop")
+	r.ok(laptop.RemoveDevice("desk"))
+	laptop.Connect()
+	desk := r.pair(laptop, r.folder("desk"), "desk again")
+	r.converge(laptop, desk)
+	if !r.holds(laptop, "unflushed") || !r.holds(laptop, "carried") || r.holds(laptop, "purged/late") {
+		held, _ := laptop.Held()
+		t.Errorf("the laptop holds %+v", held)
+	}
+	r.expectGone(laptop, "purged/late")
+	r.expect(desk, "bank", "third")
+}

@@ -71,7 +71,9 @@ func (r *Replica) Inherit(old *Replica, commit func([]kv.Write) error) error {
 			all = append(all, old.orphanOf(n))
 		}
 	}
-	for _, b := range old.erasedValues() {
+	sealed, oldSummarizers := old.sealedOrphans()
+	all = append(all, sealed...)
+	for _, b := range old.erasedValues(sealed) {
 		o := orphan{
 			Ref: format.Ref{Author: b.Author, Seq: b.Seq, Hash: b.Rev}, Time: b.Time, Chunks: records.ChunksOf(b.Body),
 			Held: b.Held, Store: &old.id, Source: fromSnapshot,
@@ -83,6 +85,7 @@ func (r *Replica) Inherit(old *Replica, commit func([]kv.Write) error) error {
 		all = append(all, o)
 	}
 	e := old.estate()
+	e.Summarizers = append(e.Summarizers, oldSummarizers...)
 	var err error
 	if e.Keys, err = r.sealKeys(keys); err != nil {
 		return err
@@ -110,13 +113,17 @@ func (r *Replica) orphanOf(n *history.Node) orphan {
 
 // erasedValues returns the values that are alive in the snapshots, and whose revisions are no longer stored.
 // Later edits are left out of this, or one that will be held could hide the value that it replaced.
-func (r *Replica) erasedValues() []records.Batch {
-	state, _, err := r.replay(r.usableBases(), nil, r.applier())
+func (r *Replica) erasedValues(sealed []orphan) []records.Batch {
+	inSeal := map[format.Hash]bool{}
+	for _, o := range sealed {
+		inSeal[o.Ref.Hash] = true
+	}
+	state, _, err := r.replay(r.usableBases(), r.sealsOutside(r.usableBases()), r.applier())
 	if err != nil {
 		return nil // The store never showed what it cannot read.
 	}
 	r.salvage(state)
-	return slices.DeleteFunc(state.Bare(), func(b records.Batch) bool { return r.graph.Get(b.Rev) != nil })
+	return slices.DeleteFunc(state.Bare(), func(b records.Batch) bool { return r.graph.Get(b.Rev) != nil || inSeal[b.Rev] })
 }
 
 // usableBases returns the checkpoints that have the values of edits which are not stored.

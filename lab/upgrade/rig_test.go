@@ -5,6 +5,7 @@ package upgrade
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"keystead.example/keystead"
 )
@@ -136,7 +138,10 @@ func (v *vault) device(name, release string) *device {
 func (d *device) upgrade() { d.release = today }
 
 func (d *device) command(args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(d.Context(), d.program(d.release, "keystead"), args...)
+	program := d.program(d.release, "keystead")
+	ctx, cancel := context.WithTimeout(d.Context(), 2*time.Minute)
+	d.Cleanup(cancel)
+	cmd := exec.CommandContext(ctx, program, args...)
 	home := d.path(d.name)
 	cmd.Env = []string{"HOME=" + home, "KEYSTEAD_DIR=" + home + "/vault", "XDG_STATE_HOME=" + home + "/state", "KEYSTEAD_NO_PROMPT=1"}
 	if !d.locked {
