@@ -97,17 +97,39 @@ func (m *member) reopens() {
 func assail(s *script, t *thief, owner *member) {
 	relay, box := owner.connect()
 	slotKey, frontier := crypt.Secret{}.SigningKey("slot"), owner.Graph().Frontier()
-	for owner.step(&frontier); len(s.rest) > 0; owner.step(&frontier) {
+	server, err := mailbox.NewBoxes(&mailbox.MemStore{}, s.rig.servers[box.Server.Key], rand.Reader, 0)
+	s.rig.ok(err)
+	// step lets the mailbox answer, so that what the thief deposits is read.
+	step := func() {
+		for range 3 {
+			for _, send := range owner.step(&frontier).Sends {
+				if _, packet := send.Message.(*wire.Packet); !packet && send.Path == box {
+					owner.Receive(box, s.rig.answer(server, box, send.Message))
+				}
+			}
+		}
+		owner.step(&frontier)
+	}
+	var counter uint64
+	deposit := func(parts ...wire.Part) {
+		counter++
+		request := &wire.CheckIn{Slot: wire.NewSlot(slotKey, box.Channel, counter, s.envelope(t, owner, box)), Upload: parts}
+		for _, p := range parts {
+			request.Keep = append(request.Keep, p.ID)
+		}
+		s.rig.answer(server, box, request)
+		owner.Refresh(true)
+	}
+	for step(); len(s.rest) > 0; step() {
 		switch s.number(8) {
 		case 0, 1:
 			owner.Receive(relay, &wire.Packet{Data: s.envelope(t, owner, box)})
 		case 2:
 			_ = owner.Unbundle(s.envelope(t, owner, box))
 		case 3:
-			owner.Receive(box, &wire.Notice{Slot: wire.NewSlot(slotKey, box.Channel, 1, s.envelope(t, owner, box))})
+			deposit()
 		case 4:
-			part := wire.Part{ID: wire.PartID{byte(s.number(3))}, Data: s.envelope(t, owner, box)}
-			owner.Receive(box, &wire.Fetched{Slot: wire.SlotID(slotKey[32:]), Parts: []wire.Part{part}})
+			deposit(wire.Part{ID: wire.PartID{byte(s.number(3))}, Data: s.envelope(t, owner, box)})
 		case 5:
 			s.rig.elapsed += pick(s, 300*time.Millisecond, 3*time.Second, 8*24*time.Hour)
 		case 6:
@@ -170,11 +192,11 @@ func FuzzMailboxReplies(f *testing.F) {
 		key, frontier := s.rig.servers[box.Server.Key], owner.Graph().Frontier()
 		server, err := mailbox.NewBoxes(&mailbox.MemStore{}, key, rand.Reader, 0)
 		s.rig.ok(err)
-		seen := []wire.Message{&wire.Refusal{Code: wire.RefusedFull}}
+		seen := []wire.Message{&wire.Refusal{Code: wire.RefusedFull}, &wire.Changed{Position: wire.Position{Counter: 1}}}
 		for len(s.rest) > 0 {
 			for _, send := range owner.step(&frontier).Sends {
-				if request, ok := send.Message.(*wire.CheckIn); ok && send.Path == box {
-					seen = append(seen, &wire.Notice{Slot: request.Slot}, server.CheckIn(s.rig.now(), box.Channel, request, mailbox.Ample()).Reply)
+				if _, packet := send.Message.(*wire.Packet); !packet && send.Path == box {
+					seen = append(seen, s.rig.answer(server, box, send.Message))
 				}
 			}
 			switch s.number(6) {

@@ -306,7 +306,7 @@ func TestMailboxCannotFrameADeviceAsRestored(t *testing.T) {
 			again.Receive(liar, r.answer(server, liar, read))
 		}
 	}
-	again.Receive(liar, &wire.Notice{Slot: last})
+	again.Receive(liar, &wire.Changed{Position: wire.Position{Slot: last.ID(), Counter: last.Counter}})
 	if again.flush(); len(again.found(replica.Restored)) > 0 {
 		t.Fatal("a replayed deposit raised the restored alarm")
 	}

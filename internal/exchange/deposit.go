@@ -139,7 +139,7 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	letter.Receipts = slices.DeleteFunc(slices.Clone(w.Receipts), func(r format.Receipt) bool { return r.Box == b.path.Channel })
 
 	read := b.Read(false, false)
-	request := &wire.CheckIn{Have: read.Have, Follows: read.Follows, Nonce: read.Nonce, Notify: w.Notify, Brief: true}
+	request := &wire.CheckIn{Have: read.Have, Follows: read.Follows, Nonce: read.Nonce, Notify: w.Notify}
 	for _, m := range b.dismissed() {
 		id := b.dismissalID(m.ID)
 		request.Keep = append(request.Keep, id)

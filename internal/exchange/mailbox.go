@@ -302,7 +302,7 @@ func (b *Mailbox) Depositor(slot wire.SlotID) *replica.Peer {
 }
 
 // SortBacklog puts the parts that came with an answer in the order of their slot's offer, parents first.
-func (b *Mailbox) SortBacklog(slot wire.Fetched) {
+func (b *Mailbox) SortBacklog(slot wire.Backlog) {
 	if p := b.Depositor(slot.Slot); p != nil {
 		places := b.offers[p.ID].places()
 		slices.SortStableFunc(slot.Parts, func(a, b wire.Part) int { return places[a.ID] - places[b.ID] })

@@ -120,41 +120,6 @@ func (b *Boxes) slot(box wire.Name, e *entry, now int64) (wire.Slot, error) {
 	return s, nil
 }
 
-// Fetch answers a request for parts. It needs no order with other calls, but one
-// that overlaps a write to the same box may fail as if the box were damaged.
-func (b *Boxes) Fetch(now time.Time, box wire.Name, f *wire.Fetch) (*wire.Fetched, error) {
-	x, err := b.load(box)
-	if err != nil {
-		return nil, err
-	}
-	e := x.entry(f.Slot)
-	var parts []part
-	size := 0
-	for _, id := range f.Parts[:min(len(f.Parts), wire.MaxParts)] {
-		p := e.held(id, now.Unix())
-		if p.size > wire.MaxData {
-			p.size = 0 // It can be fetched only in ranges.
-		}
-		if size += p.size; size > wire.MaxData {
-			break
-		}
-		parts = append(parts, p)
-	}
-	return b.readParts(box, f.Slot, parts)
-}
-
-func (b *Boxes) readParts(box wire.Name, slot wire.SlotID, parts []part) (*wire.Fetched, error) {
-	reply := &wire.Fetched{Slot: slot}
-	for _, p := range parts {
-		data, err := b.readPart(box, slot, p, 0, p.size)
-		if err != nil {
-			return nil, err
-		}
-		reply.Parts = append(reply.Parts, wire.Part{ID: p.id, Data: data})
-	}
-	return reply, nil
-}
-
 // Discard deletes a box without reading its index, which may be damaged. A box
 // that is made again has a new incarnation. It must not overlap a CheckIn for the box.
 func (b *Boxes) Discard(box wire.Name) error {

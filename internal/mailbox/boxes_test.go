@@ -18,7 +18,7 @@ func TestCheckInReadsWhatTheSenderLacks(t *testing.T) {
 	b := newTestBoxes(t, &MemStore{}, 0)
 	first, second := deposit(testBox, 1, 5, 100), deposit(testBox, 2, 1, 100)
 	first.Notify = true
-	if r := b.CheckIn(epoch, testBox, first, Ample()); !reflect.DeepEqual(r.Notice, &wire.Notice{Slot: first.Slot}) {
+	if r := b.CheckIn(epoch, testBox, first, Ample()); !reflect.DeepEqual(r.Notice, &wire.Changed{Position: wire.Position{Slot: first.Slot.ID(), Counter: 5}}) {
 		t.Fatalf("notice = %+v", r.Notice)
 	}
 	second.Have, second.Follows = []wire.Position{{Slot: first.Slot.ID(), Counter: 4}}, wire.Incarnation{9}
@@ -96,13 +96,18 @@ func TestTheFullestReplyFitsAFrame(t *testing.T) {
 	refused(t, b.CheckIn(epoch.Add(8*day), testBox, deposit(testBox, wire.MaxSlots, 1, 10), Ample()).Reply, wire.RefusedFull)
 }
 
-func fetch(t *testing.T, b *Boxes, now time.Time, c *wire.CheckIn, ids ...wire.PartID) []wire.Part {
+func whole(slot wire.SlotID, id wire.PartID) *wire.FetchRange {
+	return &wire.FetchRange{Slot: slot, Part: id, Length: wire.MaxData}
+}
+
+func fetch(t *testing.T, b *Boxes, now time.Time, c *wire.CheckIn, ids ...wire.PartID) (parts []wire.Part) {
 	t.Helper()
-	reply, err := b.Fetch(now, testBox, &wire.Fetch{Slot: c.Slot.ID(), Parts: ids})
-	if err != nil {
-		t.Fatal(err)
+	for _, id := range ids {
+		reply, err := b.FetchRange(now, testBox, whole(c.Slot.ID(), id))
+		must(t, err)
+		parts = append(parts, wire.Part{ID: id, Data: reply.Data})
 	}
-	return reply.Parts
+	return parts
 }
 
 func TestPartsPastTheQuotaAreMissingButTheHeadIsStored(t *testing.T) {
@@ -121,18 +126,6 @@ func TestPartsPastTheQuotaAreMissingButTheHeadIsStored(t *testing.T) {
 	}
 	if got := fetch(t, b, epoch, c, one.ID, two.ID, three.ID); !reflect.DeepEqual(got, []wire.Part{{ID: one.ID}, two, three}) {
 		t.Fatalf("fetched %v", got)
-	}
-}
-
-func TestFetchReturnsAPrefix(t *testing.T) {
-	b := newTestBoxes(t, &MemStore{}, 0)
-	one, two := newPart(1, wire.MaxData), newPart(2, 1)
-	b.CheckIn(epoch, testBox, deposit(testBox, 1, 1, 10, one), Ample())
-	c := deposit(testBox, 1, 2, 10, two)
-	c.Keep = append(c.Keep, one.ID)
-	b.CheckIn(epoch, testBox, c, Ample())
-	if got := fetch(t, b, epoch, c, one.ID, two.ID); !reflect.DeepEqual(got, []wire.Part{one}) {
-		t.Fatalf("fetched %d parts", len(got))
 	}
 }
 

@@ -47,10 +47,10 @@ func Ample() Room { return Room{Write: true, NewBox: true, Head: math.MaxInt32, 
 
 // Result is the outcome of a check-in or an upload.
 type Result struct {
-	Reply  wire.Message // its answer or a *wire.Refusal, always
-	Notice wire.Message // for the box's other watchers, or nil
-	Err    error        // the storage failure behind a refusal
-	Limit  wire.Limit   // what kept out the deposit, or some of its parts
+	Reply  wire.Message  // its answer or a *wire.Refusal, always
+	Notice *wire.Changed // for the box's other watchers, or nil
+	Err    error         // the storage failure behind a refusal
+	Limit  wire.Limit    // what kept out the deposit, or some of its parts
 
 	Wrote  bool
 	NewBox bool
@@ -170,10 +170,8 @@ func (b *Boxes) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, roo
 	if err := b.apply(writes); err != nil {
 		return fail(err)
 	}
-	if c.Notify && c.Brief {
+	if c.Notify {
 		r.Notice = &wire.Changed{Position: wire.Position{Slot: e.id(), Counter: e.counter}}
-	} else if c.Notify {
-		r.Notice = &wire.Notice{Slot: c.Slot}
 	}
 	return r
 }

@@ -52,11 +52,11 @@ func (v *vault) read(t *testing.T, s *Service, request *wire.CheckIn) (*wire.Che
 			t.Errorf("a wrong slot with counter %d", slot.Counter)
 		}
 		want := v.part(slot.Counter)
-		fetched, ok := s.Serve(client{box: v.box}, &wire.Fetch{Slot: slot.ID(), Parts: []wire.PartID{want.ID}}).(*wire.Fetched)
+		fetched, ok := s.Serve(client{box: v.box}, whole(slot.ID(), want.ID)).(*wire.Range)
 		if !ok {
 			return nil, false
 		}
-		if got := fetched.Parts[0].Data; len(got) == 0 && s.resets.Load() > resets {
+		if got := fetched.Data; len(got) == 0 && s.resets.Load() > resets {
 			return nil, false
 		} else if !bytes.Equal(got, want.Data) {
 			t.Errorf("a wrong part of %d bytes", len(got))

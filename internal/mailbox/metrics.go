@@ -89,14 +89,3 @@ func (m *metrics) checkedIn(r *Result, took time.Duration) {
 		}
 	}
 }
-
-func (m *metrics) fetched(reply wire.Message) {
-	switch reply := reply.(type) {
-	case *wire.Range:
-		m.fetchedBytes.Add(float64(len(reply.Data)))
-	case *wire.Fetched:
-		for _, p := range reply.Parts {
-			m.fetchedBytes.Add(float64(len(p.Data)))
-		}
-	}
-}

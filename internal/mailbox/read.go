@@ -32,11 +32,8 @@ func (b *Boxes) Read(now time.Time, box wire.Name, r *wire.ReadBox) (*wire.Check
 // show builds the reply to r from x.
 func (b *Boxes) show(now time.Time, box wire.Name, x *index, r *wire.ReadBox) (*wire.CheckedIn, error) {
 	reply := &wire.CheckedIn{Receipt: wire.Receipt{
-		Box: box, Incarnation: b.incarnation(x), Follows: r.Follows, Nonce: r.Nonce,
+		Box: box, Incarnation: b.incarnation(x), Follows: r.Follows, Nonce: r.Nonce, Time: b.stamp(now),
 	}}
-	if r.Nonce != (wire.Nonce{}) {
-		reply.Receipt.Time = b.stamp(now)
-	}
 	room := int(min(r.Backlog, wire.MaxBacklog))
 	for i := range x.slots {
 		e := &x.slots[i]
@@ -51,11 +48,11 @@ func (b *Boxes) show(now time.Time, box wire.Name, x *index, r *wire.ReadBox) (*
 		reply.Slots = append(reply.Slots, s)
 		had, _ := r.Had(e.id())
 		if parts, size := e.backlog(had, now.Unix()); len(parts) > 0 && size <= room && e.id() != r.Own {
-			f, err := b.readParts(box, e.id(), parts)
+			backlog, err := b.readParts(box, e.id(), parts)
 			if err != nil {
 				return nil, err
 			}
-			reply.Backlog, room = append(reply.Backlog, *f), room-size
+			reply.Backlog, room = append(reply.Backlog, wire.Backlog{Slot: e.id(), Parts: backlog}), room-size
 		}
 	}
 	for _, p := range x.entry(r.Own).parts {
@@ -77,6 +74,17 @@ func (e *entry) backlog(since uint64, now int64) (parts []part, size int) {
 		}
 	}
 	return parts, size + framing
+}
+
+func (b *Boxes) readParts(box wire.Name, slot wire.SlotID, parts []part) (read []wire.Part, err error) {
+	for _, p := range parts {
+		data, err := b.readPart(box, slot, p, 0, p.size)
+		if err != nil {
+			return nil, err
+		}
+		read = append(read, wire.Part{ID: p.id, Data: data})
+	}
+	return read, nil
 }
 
 // stamp returns the time for a receipt. It stands still while the clock is behind

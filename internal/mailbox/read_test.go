@@ -28,7 +28,7 @@ func TestReadBringsTheSmallPartsThatAreNewToTheReader(t *testing.T) {
 	store, keep := &MemStore{}, []wire.PartID{{1}, {2}, {3}, {4}}
 	for i, size := range []int{1000, 1000, wire.MaxBacklogPart + 1, 1000} {
 		c := deposit(testBox, 1, uint64(i+1), 10, newPart(i+1, size))
-		c.Keep, c.Notify, c.Brief = keep, true, true
+		c.Keep, c.Notify = keep, true
 		want := &wire.Changed{Position: wire.Position{Slot: c.Slot.ID(), Counter: c.Slot.Counter}}
 		if r := newTestBoxes(t, store, 0).CheckIn(epoch, testBox, c, Ample()); !reflect.DeepEqual(r.Notice, want) {
 			t.Fatalf("notice: %+v", r.Notice)

@@ -179,10 +179,8 @@ func (s *Service) Serve(c server.Client, request wire.Message) wire.Message {
 	case *wire.ReadBox:
 		s.metrics.reads.Inc()
 		return s.locked(c, func() (wire.Message, error) { return s.boxes.Read(s.config.Now(), c.Channel(), m) })
-	case *wire.Fetch:
-		return s.fetch(c, func() (wire.Message, error) { return s.boxes.Fetch(s.config.Now(), c.Channel(), m) })
 	case *wire.FetchRange:
-		return s.fetch(c, func() (wire.Message, error) { return s.boxes.FetchRange(s.config.Now(), c.Channel(), m) })
+		return s.fetch(c, m)
 	}
 	return refusal(wire.RefusedMalformed)
 }
@@ -232,12 +230,15 @@ func (s *Service) locked(c server.Client, answer func() (wire.Message, error)) (
 }
 
 // fetch answers without waiting for a write, if it can. It signs nothing, so it may.
-func (s *Service) fetch(c server.Client, answer func() (wire.Message, error)) wire.Message {
+func (s *Service) fetch(c server.Client, m *wire.FetchRange) wire.Message {
+	answer := func() (wire.Message, error) { return s.boxes.FetchRange(s.config.Now(), c.Channel(), m) }
 	reply, err := answer()
 	if err != nil { // Without the lock, a part that has just been changed looks like damage.
 		reply = s.locked(c, answer)
 	}
-	s.metrics.fetched(reply)
+	if r, ok := reply.(*wire.Range); ok {
+		s.metrics.fetchedBytes.Add(float64(len(r.Data)))
+	}
 	return reply
 }
 

@@ -2,6 +2,7 @@ package mailbox
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
 	"net/netip"
@@ -117,7 +118,9 @@ func TestEverythingReleasedSurvivesAPowerCut(t *testing.T) {
 	c := client{box: testBox, notify: func(m wire.Message) {
 		mu.Lock()
 		defer mu.Unlock()
-		noticed = append(noticed, m.(*wire.Notice).Slot.Mark())
+		at := m.(*wire.Changed)
+		digest := sha256.Sum256(noise(int(at.Counter), 500))
+		noticed = append(noticed, wire.Mark{Slot: at.Slot, Counter: at.Counter, Digest: [8]byte(digest[:])})
 	}}
 	probe := deposit(testBox, 0, 1, 10)
 	accepted(t, s.Serve(c, probe))
@@ -169,8 +172,8 @@ func TestEverythingReleasedSurvivesAPowerCut(t *testing.T) {
 }
 
 func fetchesPart(s *Service, c *wire.CheckIn) bool {
-	got := s.Serve(client{box: testBox}, &wire.Fetch{Slot: c.Slot.ID(), Parts: c.Keep[:1]}).(*wire.Fetched)
-	return bytes.Equal(got.Parts[0].Data, c.Upload[0].Data)
+	got := s.Serve(client{box: testBox}, whole(c.Slot.ID(), c.Keep[0])).(*wire.Range)
+	return bytes.Equal(got.Data, c.Upload[0].Data)
 }
 
 func TestAFillingDiskDegradesInSteps(t *testing.T) {

@@ -122,8 +122,6 @@ func (s *Scheduler) takeFromMailbox(l *link, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Changed:
 		s.takeNotice(l, m.Position)
-	case *wire.Notice:
-		s.takeNotice(l, wire.Position{Slot: m.Slot.ID(), Counter: m.Slot.Counter})
 	case *wire.CheckedIn:
 		s.takeCheckedIn(l, m)
 	case *wire.Range:
@@ -235,7 +233,7 @@ func (s *Scheduler) takeSlots(l *link, a exchange.Answer) {
 }
 
 // takeBacklog takes the parts that came with an answer.
-func (s *Scheduler) takeBacklog(l *link, backlog []wire.Fetched) {
+func (s *Scheduler) takeBacklog(l *link, backlog []wire.Backlog) {
 	for _, slot := range backlog {
 		if l.box != nil {
 			l.box.SortBacklog(slot)

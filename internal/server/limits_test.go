@@ -74,7 +74,7 @@ func TestShortMemoryShedsWhoeverHoldsMost(t *testing.T) {
 
 func TestWatcherThatWouldMissANoticeIsClosed(t *testing.T) {
 	r := newRig(t, "tcp", Config{Handler: handlerFunc(func(c Client, _ wire.Message) wire.Message {
-		c.Notify(&wire.Notice{Slot: wire.Slot{Head: make([]byte, wire.MaxHead)}})
+		c.Notify(&wire.Range{Data: make([]byte, wire.MaxHead)})
 		return &wire.CheckedIn{}
 	})})
 	watcher, writer := r.join(1), r.join(1)
@@ -84,7 +84,7 @@ func TestWatcherThatWouldMissANoticeIsClosed(t *testing.T) {
 		next[*wire.CheckedIn](writer)
 	}
 	for range sent - 1 {
-		next[*wire.Notice](watcher)
+		next[*wire.Range](watcher)
 	}
 	watcher.expectRefusal(wire.RefusedBusy)
 }
@@ -170,12 +170,12 @@ func TestRepliesCountAgainstTheByteRate(t *testing.T) {
 	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
 		const rate, fetches = 2 << 20, 7
 		p := start(Config{Limits: Limits{ByteRate: rate}, Handler: handlerFunc(func(Client, wire.Message) wire.Message {
-			return &wire.Fetched{Parts: []wire.Part{{Data: bulk.Data}}}
+			return &wire.Range{Data: bulk.Data}
 		})}).join(1)
 		begin := time.Now()
-		p.send(slices.Repeat([]wire.Message{&wire.Fetch{}}, fetches)...)
+		p.send(slices.Repeat([]wire.Message{&wire.FetchRange{}}, fetches)...)
 		for range fetches {
-			next[*wire.Fetched](p)
+			next[*wire.Range](p)
 		}
 		if took, least := time.Since(begin), (fetches-1)*wire.MaxData*time.Second/rate-byteBurst; took < least {
 			t.Errorf("took %v, want at least %v", took, least)

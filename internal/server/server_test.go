@@ -101,19 +101,19 @@ func TestComingAndGoingDisturbsNobody(t *testing.T) {
 	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
 		r := start(Config{Handler: handlerFunc(func(c Client, m wire.Message) wire.Message {
 			c.Notify(packet(99, string(c.Channel()[0])))
-			return &wire.Fetched{Slot: m.(*wire.Fetch).Slot}
+			return &wire.Range{Slot: m.(*wire.FetchRange).Slot}
 		})})
 		var visitors sync.WaitGroup
 		for i := range 12 {
 			channel := byte('a' + i%3)
-			request := &wire.Fetch{Slot: wire.SlotID{byte(i)}}
+			request := &wire.FetchRange{Slot: wire.SlotID{byte(i)}}
 			visitors.Go(func() {
 				for range 25 {
 					p := r.join(channel)
 					p.send(packet(0, string(channel)), request, request, request)
 					for answers := 0; answers < 2; { // and leaves before the third
 						switch m := next[wire.Message](p).(type) {
-						case *wire.Fetched:
+						case *wire.Range:
 							if answers++; m.Slot != request.Slot {
 								t.Errorf("got the reply to %x", m.Slot)
 							}
@@ -151,7 +151,7 @@ func TestRefusalsSayWhy(t *testing.T) {
 			{good, []byte{byte(wire.TypePacket), 0xff, 0xff, 0x7f}, wire.RefusedMalformed},
 			{good, []byte{byte(wire.TypePacket), 0}, wire.RefusedMalformed},
 			{good, wire.Append(nil, &wire.CheckIn{}), wire.RefusedMalformed},
-			{good, wire.Append(nil, &wire.Notice{}), wire.RefusedMalformed},
+			{good, wire.Append(nil, &wire.Changed{}), wire.RefusedMalformed},
 		} {
 			p := must(r.dial())
 			p.write(bytes.Join([][]byte{c.first, c.then, behind}, nil))
@@ -172,26 +172,26 @@ func TestPipelinedRequestsAreServedOneAtATimeInOrder(t *testing.T) {
 				t.Error("two requests of one connection at once")
 			}
 			if in, ok := m.(*wire.CheckIn); ok {
-				c.Notify(&wire.Notice{Slot: in.Slot})
+				c.Notify(&wire.Changed{Position: wire.Position{Counter: in.Slot.Counter}})
 				return &wire.Refusal{Code: wire.RefusedFull}
 			}
-			return &wire.Fetched{Slot: m.(*wire.Fetch).Slot, Parts: []wire.Part{{Data: make([]byte, wire.MaxData)}}}
+			return &wire.Range{Slot: m.(*wire.FetchRange).Slot, Data: make([]byte, wire.MaxData)}
 		})})
 		watcher, stranger, p := r.join(1), r.join(2), must(r.dial())
 		slot := wire.Slot{Counter: 7, Head: []byte("head")}
 		burst := []wire.Message{hello(1), &wire.CheckIn{Slot: slot}}
 		const fetches = 20 // more than a queue holds
 		for i := range byte(fetches) {
-			burst = append(burst, &wire.Fetch{Slot: wire.SlotID{i}})
+			burst = append(burst, &wire.FetchRange{Slot: wire.SlotID{i}})
 		}
 		p.send(burst...)
 		if w := next[*wire.Welcome](p); w.Quota != 42 || !w.Observed.Addr().IsLoopback() {
 			t.Errorf("welcomed with %+v", w)
 		}
-		watcher.expect(&wire.Notice{Slot: slot})
+		watcher.expect(&wire.Changed{Position: wire.Position{Counter: slot.Counter}})
 		p.expect(&wire.Refusal{Code: wire.RefusedFull})
 		for i := range byte(fetches) {
-			if got := next[*wire.Fetched](p); got.Slot[0] != i {
+			if got := next[*wire.Range](p); got.Slot[0] != i {
 				t.Fatalf("reply %d came in place of %d", got.Slot[0], i)
 			}
 		}
@@ -256,7 +256,7 @@ func TestPacketsBeforeAFarewellAreForwarded(t *testing.T) {
 			return nil
 		})})
 		receiver, sender := r.join(1), must(r.dialGathering())
-		sender.send(hello(1), packet(0, "first"), &wire.Fetch{}, &wire.Fetch{}, packet(0, "last"))
+		sender.send(hello(1), packet(0, "first"), &wire.FetchRange{}, &wire.FetchRange{}, packet(0, "last"))
 		if err := errors.Join(sender.CloseWrite(), sender.NetConn().(*gatherer).Flush()); err != nil {
 			t.Error(err)
 		}
@@ -357,11 +357,11 @@ func TestNewFoldersAreDurable(t *testing.T) {
 
 // FuzzReceive gives a connection any input, cut anywhere, beside a listening peer.
 func FuzzReceive(f *testing.F) {
-	f.Add(wire.Append(wire.Append(wire.Append(nil, packet(0, "hi")), &wire.Ping{}), &wire.Fetch{}), uint8(3))
+	f.Add(wire.Append(wire.Append(wire.Append(nil, packet(0, "hi")), &wire.Ping{}), &wire.FetchRange{}), uint8(3))
 	f.Add(wire.Append(nil, &wire.Packet{Data: make([]byte, 600)}), uint8(100))
 	f.Fuzz(func(t *testing.T, input []byte, step uint8) {
 		s := must(New(Config{Key: testKey, Limits: Limits{Memory: 2*chunkSize + 500},
-			Handler: handlerFunc(func(Client, wire.Message) wire.Message { return &wire.Fetched{} })}))
+			Handler: handlerFunc(func(Client, wire.Message) wire.Message { return &wire.Range{} })}))
 		var b batch
 		conns := []*conn{s.admitIdle(), s.admitIdle()}
 		for _, c := range conns {

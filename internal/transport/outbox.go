@@ -54,7 +54,7 @@ func IsBulk(m wire.Message) bool {
 // LaneOf ranks a message: it overtakes those of a higher lane.
 func LaneOf(m wire.Message) int {
 	switch m.(type) {
-	case *wire.CheckIn, *wire.ReadBox, *wire.Fetch, *wire.FetchRange:
+	case *wire.CheckIn, *wire.ReadBox, *wire.FetchRange:
 		return laneRequest
 	case *wire.Upload:
 		return laneUpload

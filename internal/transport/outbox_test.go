@@ -27,7 +27,7 @@ func TestLanesKeepOrderAndUrgency(t *testing.T) {
 		for i, lane := range rapid.SliceOfN(rapid.IntRange(0, lanes-1), 0, 50).Draw(t, "lanes") {
 			message := [lanes]wire.Message{
 				&wire.Packet{Peer: uint32(i), Data: make([]byte, rapid.IntRange(1, wire.SmallPacket).Draw(t, "size"))},
-				&wire.Fetch{Slot: wire.SlotID{byte(i)}, Parts: []wire.PartID{{1}}},
+				&wire.FetchRange{Slot: wire.SlotID{byte(i)}},
 				&wire.Upload{Offset: uint32(i), Data: []byte{1}},
 				&wire.Packet{Peer: uint32(i), Data: make([]byte, wire.SmallPacket+1)},
 			}[lane]

@@ -36,10 +36,10 @@ func examples() map[string]Message {
 		"packet-empty": &Packet{},
 		"ping":         &Ping{},
 		"pong":         &Pong{},
-		"check-in":     &CheckIn{slot, []PartID{part}, []Part{{part, []byte("data")}}, have, follows, nonce, 300, true, false},
+		"check-in":     &CheckIn{slot, []PartID{part}, []Part{{part, []byte("data")}}, have, follows, nonce, 300, true},
 		"checked-in": &CheckedIn{
 			Receipt{Name(run(0xc1, 32)), Incarnation(run(0xe1, 16)), follows, nonce, 1000, []Mark{slot.Mark()}, sig},
-			[]Slot{slot}, []Fetched{{slotID, []Part{{part, []byte("data")}}}}, []Extent{{part, 4}}, []PartID{part}, false, 0,
+			[]Slot{slot}, []Backlog{{slotID, []Part{{part, []byte("data")}}}}, []Extent{{part, 4}}, []PartID{part}, false, 0,
 		},
 		"read-box":      &ReadBox{slotID, have, follows, nonce, 300},
 		"changed":       &Changed{have[0]},
@@ -48,9 +48,6 @@ func examples() map[string]Message {
 		"uploaded-full": &Uploaded{Extent{part, 8192}, LimitQuota},
 		"fetch-range":   &FetchRange{slotID, part, 8192, 16384},
 		"range":         &Range{slotID, part, 8192, 8196, []byte("data")},
-		"notice":        &Notice{slot},
-		"fetch":         &Fetch{slotID, []PartID{part}},
-		"fetched":       &Fetched{slotID, []Part{{part, []byte("data")}, {ID: part}}},
 	}
 }
 
@@ -101,7 +98,7 @@ func TestVectors(t *testing.T) {
 
 func TestLargestMessagesFitAndLargerDoNot(t *testing.T) {
 	const top = ^uint64(0)
-	full, backlog := Extent{Size: MaxPart}, []Fetched{{Parts: []Part{{Data: run(1, MaxBacklog)}}}}
+	full, backlog := Extent{Size: MaxPart}, []Backlog{{Parts: []Part{{Data: run(1, MaxBacklog)}}}}
 	slot := Slot{Counter: top, Head: run(1, MaxHead)}
 	ids, parts := make([]PartID, MaxParts), make([]Part, MaxParts)
 	for i := range parts {
@@ -120,7 +117,6 @@ func TestLargestMessagesFitAndLargerDoNot(t *testing.T) {
 		&CheckedIn{Receipt{Time: top, Marks: marks}, slots, backlog, slices.Repeat([]Extent{full}, MaxParts), ids, true, LimitQuota},
 		&Changed{have[0]}, &ReadBox{Have: have, Backlog: MaxBacklog}, &Upload{Offset: MaxPart, Data: run(1, MaxData)}, &Uploaded{full, LimitBox},
 		&FetchRange{Offset: MaxPart, Length: MaxData}, &Range{Offset: MaxPart, Size: MaxPart, Data: run(1, MaxData)},
-		&Notice{slot}, &Fetch{Parts: ids}, &Fetched{Parts: parts},
 	} {
 		frame := Append(nil, m)
 		if got, err := Read(bytes.NewReader(frame)); err != nil || !reflect.DeepEqual(got, m) || len(frame) > MaxFrame {
@@ -130,8 +126,8 @@ func TestLargestMessagesFitAndLargerDoNot(t *testing.T) {
 	for i, m := range []Message{
 		&Hello{Version: Version, Token: string(run('t', MaxToken+1))},
 		&Packet{Data: run(1, MaxData+1)},
-		&Notice{Slot{Head: run(1, MaxHead+1)}},
-		&Fetch{Parts: make([]PartID, MaxParts+1)},
+		&CheckIn{Slot: Slot{Head: run(1, MaxHead+1)}},
+		&CheckIn{Keep: make([]PartID, MaxParts+1)},
 		&CheckIn{Upload: []Part{{Data: run(1, MaxData)}, {Data: run(1, 1)}}},
 		&CheckIn{Have: make([]Position, MaxSlots+1)},
 		&Upload{Offset: MaxPart + 1},

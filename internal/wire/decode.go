@@ -63,12 +63,6 @@ func (d *decoder) message(t Type) Message {
 		return d.checkIn()
 	case TypeCheckedIn:
 		return d.checkedIn()
-	case TypeNotice:
-		return &Notice{d.slot()}
-	case TypeFetch:
-		return &Fetch{d.id(), d.partIDs()}
-	case TypeFetched:
-		return new(d.fetched())
 	case TypeReadBox:
 		m := &ReadBox{Own: d.id(), Have: d.positions()}
 		d.fill(m.Follows[:])
@@ -113,7 +107,7 @@ func (d *decoder) checkIn() *CheckIn {
 	m := &CheckIn{Slot: d.slot(), Keep: d.partIDs(), Upload: d.parts(), Have: d.positions()}
 	d.fill(m.Follows[:])
 	d.fill(m.Nonce[:])
-	m.Backlog, m.Notify, m.Brief = uint32(d.uint(MaxBacklog)), d.flag(), d.flag()
+	m.Backlog, m.Notify = uint32(d.uint(MaxBacklog)), d.flag()
 	return m
 }
 
@@ -128,7 +122,7 @@ func (d *decoder) checkedIn() *CheckedIn {
 	r.Marks = list(d, MaxSlots, func() Mark { return Mark{d.id(), d.uint(math.MaxUint64), d.id()} })
 	d.fill(r.Sig[:])
 	m.Slots = list(d, MaxSlots, d.slot)
-	m.Backlog = list(d, MaxSlots, d.fetched)
+	m.Backlog = list(d, MaxSlots, d.backlog)
 	m.Held = list(d, MaxParts, d.extent)
 	m.Missing, m.ReadOnly, m.Limit = d.partIDs(), d.flag(), d.limit()
 	return m
@@ -146,7 +140,7 @@ func (d *decoder) limit() Limit {
 
 func (d *decoder) positions() []Position { return list(d, MaxSlots, d.position) }
 func (d *decoder) position() Position    { return Position{d.id(), d.uint(math.MaxUint64)} }
-func (d *decoder) fetched() Fetched      { return Fetched{d.id(), d.parts()} }
+func (d *decoder) backlog() Backlog      { return Backlog{d.id(), d.parts()} }
 func (d *decoder) flag() bool            { return d.uint(1) == 1 }
 func (d *decoder) offset() uint32        { return uint32(d.uint(MaxPart)) }
 func (d *decoder) extent() Extent        { return Extent{d.id(), d.offset()} }

@@ -69,16 +69,6 @@ func (e *encoder) body(m Message) Type {
 	case *CheckedIn:
 		e.checkedIn(m)
 		return TypeCheckedIn
-	case *Notice:
-		e.slot(&m.Slot)
-		return TypeNotice
-	case *Fetch:
-		e.raw(m.Slot[:])
-		e.partIDs(m.Parts)
-		return TypeFetch
-	case *Fetched:
-		e.fetched(m)
-		return TypeFetched
 	case *ReadBox:
 		e.raw(m.Own[:])
 		e.positions(m.Have)
@@ -120,7 +110,6 @@ func (e *encoder) checkIn(m *CheckIn) {
 	e.raw(m.Nonce[:])
 	e.uint(uint64(m.Backlog))
 	e.flag(m.Notify)
-	e.flag(m.Brief)
 }
 
 func (e *encoder) checkedIn(m *CheckedIn) {
@@ -143,7 +132,7 @@ func (e *encoder) checkedIn(m *CheckedIn) {
 	}
 	e.count(len(m.Backlog))
 	for i := range m.Backlog {
-		e.fetched(&m.Backlog[i])
+		e.backlog(&m.Backlog[i])
 	}
 	e.count(len(m.Held))
 	for _, x := range m.Held {
@@ -180,7 +169,7 @@ func (e *encoder) position(p Position) {
 	e.uint(p.Counter)
 }
 
-func (e *encoder) fetched(m *Fetched) {
+func (e *encoder) backlog(m *Backlog) {
 	e.raw(m.Slot[:])
 	e.parts(m.Parts)
 }

@@ -20,20 +20,17 @@ const (
 	TypePong
 	TypeCheckIn
 	TypeCheckedIn
-	TypeNotice
-	TypeFetch
-	TypeFetched
+	TypeChanged
 	TypeReadBox
 	TypeUpload
 	TypeUploaded
 	TypeFetchRange
 	TypeRange
-	TypeChanged
 )
 
 // IsRequest reports whether frames of this type ask a mailbox for an answer.
 func (t Type) IsRequest() bool {
-	return t == TypeCheckIn || t == TypeReadBox || t == TypeUpload || t == TypeFetch || t == TypeFetchRange
+	return t == TypeCheckIn || t == TypeReadBox || t == TypeUpload || t == TypeFetchRange
 }
 
 const (
@@ -58,9 +55,6 @@ var maxBody = [...]int{
 	TypePong:       0,
 	TypeCheckIn:    MaxData + MaxHead + 16<<10,
 	TypeCheckedIn:  MaxFrame - MaxHeader,
-	TypeNotice:     MaxHead + 256,
-	TypeFetch:      16 + 8*MaxParts,
-	TypeFetched:    MaxData + 16 + 12*MaxParts,
 	TypeReadBox:    64 + 18*MaxSlots,
 	TypeUpload:     MaxData + 96,
 	TypeUploaded:   16,

@@ -111,7 +111,6 @@ type CheckIn struct {
 	Nonce   Nonce       // likewise
 	Backlog uint32      // as in ReadBox
 	Notify  bool        // tell watchers
-	Brief   bool        // by Changed, and not by Notice
 }
 
 // ReadBox asks for the box's slots and a receipt, and writes nothing. A mailbox
@@ -152,31 +151,22 @@ type CheckedIn struct {
 	Slots   []Slot // every other slot not ruled out by Have, expired ones too
 	// Backlog has, for some of Slots, every small part that a check-in has brought since
 	// the counter in Have. It saves a round trip, and promises nothing.
-	Backlog  []Fetched
+	Backlog  []Backlog
 	Held     []Extent // the parts of the sender's slot
 	Missing  []PartID // those of Keep that the mailbox does not hold
 	ReadOnly bool     // it answers a ReadBox
 	Limit    Limit    // why some of Upload was not taken
 }
 
-// Notice tells a watcher of another connection's CheckIn that asked for it.
-type Notice struct{ Slot Slot }
-
-// Changed is a short notice. It is unsigned, and so only a reason to read the box.
-type Changed struct{ Position }
-
-// Fetch asks for parts of another slot. A mailbox answers each with a Fetched or a Refusal.
-type Fetch struct {
-	Slot  SlotID
-	Parts []PartID
-}
-
-// Fetched holds a prefix of the parts asked for: at least one, and no more than
-// fit in MaxData. A part that the mailbox does not hold has no Data.
-type Fetched struct {
+// Backlog is the small parts that are new in one slot, oldest first.
+type Backlog struct {
 	Slot  SlotID
 	Parts []Part
 }
+
+// Changed is a notice: it tells a watcher of another connection's CheckIn that asked
+// for that. It is unsigned, and so only a reason to read the box.
+type Changed struct{ Position }
 
 func (*Hello) message()      {}
 func (*Welcome) message()    {}
@@ -186,9 +176,6 @@ func (*Ping) message()       {}
 func (*Pong) message()       {}
 func (*CheckIn) message()    {}
 func (*CheckedIn) message()  {}
-func (*Notice) message()     {}
-func (*Fetch) message()      {}
-func (*Fetched) message()    {}
 func (*ReadBox) message()    {}
 func (*Upload) message()     {}
 func (*Uploaded) message()   {}

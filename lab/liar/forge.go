@@ -43,8 +43,6 @@ func (l *Liar) tamper(m wire.Message) wire.Message {
 		if len(m.Data) > 0 {
 			return &wire.Packet{Peer: m.Peer, Data: l.flip(m.Data)}
 		}
-	case *wire.Notice:
-		return &wire.Notice{Slot: l.tamperSlot(m.Slot)}
 	case *wire.Changed:
 		return l.forgeChange(m)
 	case *wire.Range:
@@ -52,14 +50,6 @@ func (l *Liar) tamper(m wire.Message) wire.Message {
 			lied := *m
 			lied.Data = l.flip(m.Data)
 			return &lied
-		}
-	case *wire.Fetched:
-		if slices.ContainsFunc(m.Parts, func(p wire.Part) bool { return len(p.Data) > 0 }) {
-			lied := &wire.Fetched{Slot: m.Slot}
-			for _, p := range m.Parts {
-				lied.Parts = append(lied.Parts, wire.Part{ID: p.ID, Data: l.flip(p.Data)})
-			}
-			return lied
 		}
 	case *wire.CheckedIn:
 		if slices.ContainsFunc(m.Slots, func(s wire.Slot) bool { return len(s.Head) > 0 }) {
@@ -69,8 +59,11 @@ func (l *Liar) tamper(m wire.Message) wire.Message {
 				show(&lied, l.tamperSlot(s))
 			}
 			lied.Backlog = slices.Clone(m.Backlog)
-			for i := range lied.Backlog {
-				lied.Backlog[i] = *l.tamper(&m.Backlog[i]).(*wire.Fetched)
+			for i, b := range m.Backlog {
+				lied.Backlog[i].Parts = nil
+				for _, p := range b.Parts {
+					lied.Backlog[i].Parts = append(lied.Backlog[i].Parts, wire.Part{ID: p.ID, Data: l.flip(p.Data)})
+				}
 			}
 			lied.Receipt.Sign(l.config.Key)
 			return &lied
@@ -114,17 +107,15 @@ func (l *Liar) forgeChange(model *wire.Changed) *wire.Changed {
 }
 
 // forge invents a message like model, which may be nil.
-func (l *Liar) forge(ch *channel, name wire.Name, model wire.Message) wire.Message {
+func (l *Liar) forge(ch *channel, model wire.Message) wire.Message {
 	switch m := model.(type) {
-	case *wire.Notice:
-		return &wire.Notice{Slot: l.forgeSlot(name, &m.Slot)}
 	case *wire.Changed:
 		return l.forgeChange(m)
 	case *wire.Packet:
 		return &wire.Packet{Peer: m.Peer, Data: l.forgeEnvelope(m.Data)}
 	}
-	if l.config.Role == wire.Mailbox {
-		return &wire.Notice{Slot: l.forgeSlot(name, &wire.Slot{})}
+	if l.config.Role == wire.Mailbox && l.random.IntN(2) == 0 {
+		return l.forgeChange(&wire.Changed{Position: wire.Position{Slot: wire.SlotID(l.junk(8))}})
 	}
 	return &wire.Packet{Peer: 1 + l.random.Uint32N(uint32(len(ch.conns)+1)), Data: l.forgeEnvelope(nil)}
 }

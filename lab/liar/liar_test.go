@@ -225,7 +225,12 @@ func TestASplitKeepsSidesApart(t *testing.T) {
 		for partner, sides := range map[uint32][]int{3: nil, 2: {1, 1, 2, 2}} {
 			got := newWorld(t, role, Lie{Behaviour: SplitView}, sides...).begin().round()[1]
 			got = slices.DeleteFunc(got, func(d Delivery) bool { return !pushed(d.Message) })
-			stranger := func(d Delivery) bool { return !bytes.HasSuffix(envelope(d.Message), fmt.Append(nil, partner)) }
+			stranger := func(d Delivery) bool {
+				if notice, ok := d.Message.(*wire.Changed); ok {
+					return notice.Slot != wire.SlotID(key(partner)[ed25519.SeedSize:])
+				}
+				return !bytes.HasSuffix(envelope(d.Message), fmt.Append(nil, partner))
+			}
 			if len(got) == 0 || slices.ContainsFunc(got, stranger) {
 				t.Errorf("%v, sides %v: device 1 should hear device %d alone", role, sides, partner)
 			}

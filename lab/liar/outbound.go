@@ -26,7 +26,7 @@ func (l *Liar) Outbound(now time.Time, c Conn, m wire.Message) []Delivery {
 	defer l.mu.Unlock()
 	truth := []Delivery{{c, now, m}}
 	switch m := m.(type) {
-	case *wire.Packet, *wire.Notice, *wire.Changed, *wire.CheckedIn, *wire.Fetched, *wire.Range, *wire.Uploaded:
+	case *wire.Packet, *wire.Changed, *wire.CheckedIn, *wire.Range, *wire.Uploaded:
 	case *wire.Refusal:
 		if m.Code != wire.RefusedFull { // the connection ends, so there is no later
 			return truth
@@ -68,7 +68,7 @@ func (l *Liar) rewrite(lie *Lie, ch *channel, c Conn, m wire.Message) (send []wi
 		if reply, ok := m.(*wire.CheckedIn); ok {
 			return some(l.forgeReply(reply)), 0
 		} else if pushed(m) {
-			return some(l.forge(ch, c.Channel, m), m), 0
+			return some(l.forge(ch, m), m), 0
 		}
 	case SplitView, Stale:
 		return some(l.hide(lie, ch, ch.conn(c.ID), m)), 0
@@ -103,7 +103,7 @@ func (l *Liar) Tick(now time.Time) (out []Delivery) {
 		m := l.oldMessage(ch)
 		forged := lie.Behaviour == Forge || lie.Behaviour == Flood && (m == nil || l.random.IntN(2) == 0)
 		if forged {
-			m = l.forge(ch, c.Channel, m)
+			m = l.forge(ch, m)
 		}
 		if m != nil && now.Sub(c.opened) >= greeting {
 			l.did(now, lie, c.Channel, forged)
@@ -117,20 +117,17 @@ func some(ms ...wire.Message) []wire.Message {
 	return slices.DeleteFunc(ms, func(m wire.Message) bool { return m == nil })
 }
 
-// envelope returns what a packet or a notice carries, and nil for other messages.
+// envelope returns what a packet carries, and nil for other messages.
 func envelope(m wire.Message) []byte {
-	switch m := m.(type) {
-	case *wire.Packet:
-		return m.Data
-	case *wire.Notice:
-		return m.Slot.Head
+	if p, ok := m.(*wire.Packet); ok {
+		return p.Data
 	}
 	return nil
 }
 
 func pushed(m wire.Message) bool {
 	switch m.(type) {
-	case *wire.Packet, *wire.Notice, *wire.Changed:
+	case *wire.Packet, *wire.Changed:
 		return true
 	}
 	return false
@@ -156,10 +153,8 @@ func (l *Liar) oldMessage(ch *channel) wire.Message {
 
 func withhold(ch *channel, to *conn, m wire.Message) wire.Message {
 	switch m := m.(type) {
-	case *wire.Packet, *wire.Notice, *wire.Changed:
+	case *wire.Packet, *wire.Changed:
 		return nil
-	case *wire.Fetched:
-		return withoutData(m)
 	case *wire.Range:
 		return notHeld(m)
 	case *wire.CheckedIn:
@@ -180,14 +175,6 @@ func withhold(ch *channel, to *conn, m wire.Message) wire.Message {
 		}
 	}
 	return m
-}
-
-func withoutData(f *wire.Fetched) *wire.Fetched {
-	lied := &wire.Fetched{Slot: f.Slot}
-	for _, p := range f.Parts {
-		lied.Parts = append(lied.Parts, wire.Part{ID: p.ID})
-	}
-	return lied
 }
 
 func notHeld(r *wire.Range) *wire.Range {

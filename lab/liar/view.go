@@ -86,7 +86,7 @@ func (l *Liar) falseReply(now time.Time, lie *Lie, ch *channel, to *conn, read *
 	told := *reply
 	hidden := func(slot wire.SlotID) bool { return ch.hidden(lie, to, slot) }
 	told.Slots = slices.DeleteFunc(slices.Clone(reply.Slots), func(s wire.Slot) bool { return hidden(s.ID()) })
-	told.Backlog = slices.DeleteFunc(slices.Clone(reply.Backlog), func(f wire.Fetched) bool { return hidden(f.Slot) })
+	told.Backlog = slices.DeleteFunc(slices.Clone(reply.Backlog), func(f wire.Backlog) bool { return hidden(f.Slot) })
 	told.Receipt.Marks = nil
 	for _, mark := range reply.Receipt.Marks {
 		if old, existed := ch.view.slots[mark.Slot]; !hidden(mark.Slot) {
@@ -156,17 +156,9 @@ func (l *Liar) hide(lie *Lie, ch *channel, to *conn, m wire.Message) wire.Messag
 		if side := l.side(ch, to); lie.Behaviour == SplitView && (side == 0 || side != l.side(ch, ch.conn(m.Peer))) {
 			return nil
 		}
-	case *wire.Notice:
-		if ch.hidden(lie, to, m.Slot.ID()) {
-			return nil
-		}
 	case *wire.Changed:
 		if ch.hidden(lie, to, m.Slot) {
 			return nil
-		}
-	case *wire.Fetched:
-		if ch.hidden(lie, to, m.Slot) {
-			return withoutData(m)
 		}
 	case *wire.Range:
 		if ch.hidden(lie, to, m.Slot) {

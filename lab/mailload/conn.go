@@ -47,8 +47,8 @@ func (c *conn) read(b *box) error {
 		}
 		switch m := m.(type) {
 		case *wire.Welcome:
-		case *wire.Notice:
-			if !b.genuine(&m.Slot) {
+		case *wire.Changed:
+			if !b.deposited(m.Position) {
 				return errors.New("a notice has a wrong slot")
 			}
 		default:

@@ -111,6 +111,16 @@ func (b *box) checkIn(slot int, mailbox wire.Key, ask func(*wire.CheckIn) (wire.
 	return nil
 }
 
+// deposited reports whether a device of the box has sent this counter.
+func (b *box) deposited(at wire.Position) bool {
+	for i := range b.devices {
+		if b.devices[i].id == at.Slot {
+			return at.Counter > 1 && at.Counter <= b.devices[i].issued.Load()
+		}
+	}
+	return false
+}
+
 func (b *box) genuine(s *wire.Slot) bool {
 	for i := range b.devices {
 		if b.devices[i].id == s.ID() {

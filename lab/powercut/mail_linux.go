@@ -134,11 +134,11 @@ func (l *mail) checkBox(ask asker, b *box) error {
 		return fmt.Errorf("the mailbox signed for counter %d of a slot, and has lost it", b.signed)
 	}
 	for _, p := range b.parts[:b.signed] {
-		answer, err := ask(&wire.Fetch{Slot: probe.Slot.ID(), Parts: []wire.PartID{p.ID}})
+		answer, err := ask(&wire.FetchRange{Slot: probe.Slot.ID(), Part: p.ID, Length: wire.MaxData})
 		if err != nil {
 			return err
 		}
-		if got, ok := answer.(*wire.Fetched); !ok || len(got.Parts) != 1 || !bytes.Equal(got.Parts[0].Data, p.Data) {
+		if got, ok := answer.(*wire.Range); !ok || !bytes.Equal(got.Data, p.Data) {
 			return fmt.Errorf("the mailbox signed for %d parts of a slot, and has lost one", b.signed)
 		}
 	}

@@ -124,8 +124,6 @@ func (s *server) serve(c *conn, request wire.Message) (reply wire.Message) {
 		return must(r.Reply, r.Err)
 	}
 	switch m := request.(type) {
-	case *wire.Fetch:
-		reply = must(boxes.Fetch(now, box, m))
 	case *wire.FetchRange:
 		reply = must(boxes.FetchRange(now, box, m))
 	case *wire.ReadBox:

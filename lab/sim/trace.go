@@ -56,8 +56,6 @@ func (w *world) traceMessage(c *conn, arrow string, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Packet:
 		text = w.peek(m.Data)
-	case *wire.Notice:
-		text = "notice " + w.peek(m.Slot.Head)
 	case *wire.CheckIn:
 		text = fmt.Sprintf("check-in keep=%d upload=%d notify=%v %s", len(m.Keep), len(m.Upload), m.Notify, w.peek(m.Slot.Head))
 	case *wire.CheckedIn:
@@ -80,10 +78,6 @@ func (w *world) traceMessage(c *conn, arrow string, m wire.Message) {
 		text = fmt.Sprintf("fetch %.2x %d+%d", m.Part, m.Offset, m.Length)
 	case *wire.Range:
 		text = fmt.Sprintf("range %.2x %d+%d of %d", m.Part, m.Offset, len(m.Data), m.Size)
-	case *wire.Fetch:
-		text = fmt.Sprintf("fetch %d", len(m.Parts))
-	case *wire.Fetched:
-		text = "fetched" + w.peekParts(m.Parts)
 	}
 	w.logf("%s %s %s %s", c.device.name, arrow, c, text)
 }
