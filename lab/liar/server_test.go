@@ -3,8 +3,10 @@ package liar
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"fmt"
+	"reflect"
 	"sync"
 	"testing"
 	"time"
@@ -64,13 +66,15 @@ func (d device) send(m wire.Message) {
 	}
 }
 
-func (d device) await(data []byte) {
+// await reads until device 1's nth packet has come, or the notice of its nth deposit.
+func (d device) await(n uint64) {
+	notice := &wire.Changed{Position: wire.Position{Slot: wire.SlotID(key(1)[ed25519.SeedSize:]), Counter: n}}
 	for {
 		m, err := wire.Read(d.conn)
 		if err != nil {
 			d.t.Fatal(err)
 		}
-		if bytes.Equal(envelope(m), data) {
+		if bytes.Equal(envelope(m), payload(1, n)) || reflect.DeepEqual(m, notice) {
 			return
 		}
 	}
@@ -87,14 +91,14 @@ func TestRealServersLieAndThenServeTheSameConnections(t *testing.T) {
 				}
 				entry := serve(t, role, s)
 				one, two, n := join(t, entry), join(t, entry), uint64(0)
-				speak := func() []byte {
+				speak := func() uint64 {
 					n++
 					if role == wire.Relay {
 						one.send(&wire.Packet{Data: payload(1, n)})
 					} else {
 						one.send(&wire.CheckIn{Slot: wire.NewSlot(key(1), box, n, payload(1, n)), Notify: true})
 					}
-					return payload(1, n)
+					return n
 				}
 				for ; len(s.Deeds()) == 0; time.Sleep(20 * time.Millisecond) {
 					if speak(); n == 1000 {
@@ -122,6 +126,6 @@ func TestSlowDeliversAllInOrder(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	for n := range uint64(150) {
-		two.await(payload(1, n))
+		two.await(n)
 	}
 }

@@ -27,8 +27,18 @@ var columns = []string{
 type situation struct {
 	name                  string
 	before, action, after string
-	wakes                 bool // B is awake for only ten seconds at a time
-	limits                figures
+	wakes                 bool    // B is awake for only ten seconds at a time
+	limits                figures // what the project aims at, unless a comment says that it misses
+	reached               spent   // about a fifth above what was measured, so that no count creeps up
+}
+
+type spent struct{ kB, sent, signed, verified, deviceFsyncs, mailboxFsyncs float64 }
+
+func (s spent) figures() figures {
+	return figures{
+		"all kB": s.kB, "sent": s.sent, "signed": s.signed, "verified": s.verified,
+		"device fsyncs": s.deviceFsyncs, "mailbox fsyncs": s.mailboxFsyncs,
+	}
 }
 
 const (
@@ -46,64 +56,107 @@ func vaultOf(devices int) string {
 	return "vault " + strings.Join(names[:devices], " ") + "\n" + rest
 }
 
+// Limits on transfers are 1.5 times plain TCP's time, and 1.3 or 1.4 times its bytes.
 var situations = []situation{
 	{
 		name:   "wake by relay",
 		before: "setup relays=2 mailboxes=0 latency=0\n" + vaultOf(2) + "stop B\nedits A 10\nwait 1m\nlink B 600ms",
 		action: "start B", after: "wait 10s",
+		limits:  figures{"round trips": 3.4},
+		reached: spent{21, 7, 5, 16, 5, 0},
 	},
 	{
 		name:   "wake by mailbox",
 		before: servers + vaultOf(2) + "stop B\nrepeat 10 edits A 1 ; wait 1s\nwait 1m\nstop A\nlink B 600ms",
 		action: "start B", after: "wait 10s",
+		limits:  figures{"round trips": 3.4},
+		reached: spent{30, 22, 14, 30, 6, 5},
 	},
 	{
 		name:   "backlog down",
 		before: servers + vaultOf(2) + "stop B\n" + fmt.Sprintf(backlog, "A") + "wait 1m\nstop A\nlink B 150ms 256",
 		action: "start B", after: "wait 10s",
+		limits:  figures{"seconds": 54, "B's kB": 1500},
+		reached: spent{1600, 190, 14, 105, 60, 5},
 	},
 	{
-		name:   "backlog down in wakes",
-		before: servers + vaultOf(2) + "stop B\n" + fmt.Sprintf(backlog, "A") + "wait 1m\nstop A\nlink B 150ms 256",
-		wakes:  true,
+		name:    "backlog down in wakes",
+		before:  servers + vaultOf(2) + "stop B\n" + fmt.Sprintf(backlog, "A") + "wait 1m\nstop A\nlink B 150ms 256",
+		wakes:   true,
+		limits:  figures{"wakes": 6, "B's kB": 1500},
+		reached: spent{1800, 250, 33, 135, 65, 5},
 	},
 	{
 		name:   "backlog up",
 		before: servers + vaultOf(2) + "link B 150ms 256",
 		action: fmt.Sprintf(backlog, "B"), after: "wait 10s",
+		limits:  figures{"seconds": 54, "B's kB": 1500},
+		reached: spent{3300, 420, 160, 145, 135, 17},
 	},
 	{
-		name:   "backlog up to the absent",
-		before: servers + vaultOf(2) + "stop A\nwait 1m\nlink B 150ms 256",
-		action: fmt.Sprintf(backlog, "B") + "wait 54s\nstop B\nstart A",
+		name:    "backlog up to the absent",
+		before:  servers + vaultOf(2) + "stop A\nwait 1m\nlink B 150ms 256",
+		action:  fmt.Sprintf(backlog, "B") + "wait 54s\nstop B\nstart A",
+		limits:  figures{"seconds": 56},
+		reached: spent{3700, 290, 320, 320, 100, 210},
 	},
 	{
-		name:   "password behind attachment",
-		before: servers + vaultOf(2) + "set A bank\nwait 1m\nlink B 150ms 256",
-		action: "attach A bank file 2000000\nwait 10s\nset A mail one\nwithin 5s expect B value mail one",
+		name:    "password behind attachment",
+		before:  servers + vaultOf(2) + "set A bank\nwait 1m\nlink B 150ms 256",
+		action:  "attach A bank file 2000000\nwait 10s\nset A mail one\nwithin 5s expect B value mail one",
+		limits:  figures{"seconds": 97},
+		reached: spent{6300, 540, 95, 105, 95, 42},
 	},
 	{
 		name:   "attachment to four",
 		before: servers + vaultOf(5) + "set B bank\nwait 1m\nlink B 150ms 1000",
 		action: "attach B bank file 3000000", after: "wait 1m",
+		limits:  figures{"seconds": 37, "B's kB": 4420},
+		reached: spent{31900, 1300, 105, 180, 75, 10},
 	},
-	{name: "edit, 5 of 5", before: servers + vaultOf(5), action: "edits A 1 300", after: "wait 25s"},
-	{name: "edit, 32 of 32", before: servers + vaultOf(32), action: "edits A 1 300", after: "wait 25s"},
-	{name: "edit, 2 of 5", before: servers + vaultOf(5) + "stop C,D,E\nwait 40s", action: "edits A 1 300", after: "wait 3m"},
+	{
+		name:   "edit, 5 of 5",
+		before: servers + vaultOf(5),
+		action: "edits A 1 300", after: "wait 25s",
+		limits:  figures{"all kB": 22, "state kB": 6.1},
+		reached: spent{23, 9, 8, 15, 8, 0},
+	},
+	{
+		name:   "edit, 32 of 32",
+		before: servers + vaultOf(32),
+		action: "edits A 1 300", after: "wait 25s",
+		// Missed: the state should be 33.8 kB at most.
+		limits:  figures{"all kB": 400, "state kB": 50},
+		reached: spent{380, 41, 40, 115, 40, 0},
+	},
+	{
+		name:   "edit, 2 of 5",
+		before: servers + vaultOf(5) + "stop C,D,E\nwait 40s",
+		action: "edits A 1 300", after: "wait 3m",
+		limits:  figures{"all kB": 35},
+		reached: spent{41, 60, 20, 18, 6, 8},
+	},
 	{
 		name:   "six return",
 		before: servers + vaultOf(6) + "offline all\nedits all 2 300\nwait 5s\nstop all\nonline all\nwait 1h",
 		action: "start all", after: "wait 25s",
+		// Missed: it should take 150 kB at most.
+		limits:  figures{"mailbox fsyncs": 18},
+		reached: spent{370, 85, 95, 310, 35, 22},
 	},
 	{
 		name:   "empty wake",
 		before: servers + vaultOf(5) + "stop B\nwait 1h\nstart B\nwait 10s\nstop B\nwait 1m",
 		action: "start B", after: "wait 10s",
+		limits:  figures{"B's kB": 12, "mailbox fsyncs": 0},
+		reached: spent{20, 11, 6, 9, 3, 0},
 	},
 	{
 		name:   "six return, overloaded",
 		before: servers + vaultOf(6) + "offline all\nedits all 2 300\nwait 5s\nstop all\nonline all\nwait 1h\ncpu all 200ms",
 		action: "start all", after: "wait 1m",
+		limits:  figures{"seconds": 30},
+		reached: spent{720, 250, 200, 460, 95, 26},
 	},
 }
 
@@ -115,19 +168,19 @@ func TestCosts(t *testing.T) {
 	for _, s := range situations {
 		t.Run(s.name, func(t *testing.T) {
 			got, err := s.measure(t)
-			if err != nil && s.limits != nil {
+			if err != nil {
 				t.Error(err)
 			}
 			table += fmt.Sprintf("%-25s", s.name)
 			for _, name := range columns {
 				table += fmt.Sprintf("%*.*f", len(name)+2, decimals(got[name]), got[name])
-				if limit, ok := s.limits[name]; ok && got[name] > limit {
-					t.Errorf("%s: %.1f, and the limit is %v", name, got[name], limit)
+				for _, limits := range []figures{s.limits, s.reached.figures()} {
+					if limit, ok := limits[name]; ok && got[name] > limit {
+						t.Errorf("%s: %.1f, and the limit is %v", name, got[name], limit)
+					}
 				}
 			}
-			if table += "\n"; err != nil {
-				table += fmt.Sprintf("    %v\n", err)
-			}
+			table += "\n"
 		})
 	}
 	t.Log(table)
