@@ -65,6 +65,7 @@ func run(parent *child.Pipe) error {
 		o.Role = wire.Mailbox
 	}
 	o.Now = func() time.Time { return time.Now().Round(0).Add(spec.Offset(time.Since(spec.Start))) }
+	liftAddressLimits(&o)
 	deeds, err := spec.corrupt(ctx, &o)
 	if err != nil {
 		return err
@@ -87,6 +88,14 @@ func run(parent *child.Pipe) error {
 		}()
 	}
 	return servercmd.Run(ctx, o)
+}
+
+// liftAddressLimits treats other machines as loopback is treated: each stands for thousands of addresses.
+// The limits for the server as a whole stay.
+func liftAddressLimits(o *servercmd.Options) {
+	const none = 1 << 30
+	o.Limits = server.Limits{AddrConns: none, AddrHandshakes: none, AddrConnRate: none, AddrByteRate: none}
+	o.Mailbox.BoxesPerSource = none
 }
 
 // profile covers the time in which devices return to a server that has just started.
