@@ -202,6 +202,7 @@ func (w *world) commit(d *device, out *core.Output) {
 		w.checkBelief(d, &before)
 		w.checkErasure(d, &before)
 		w.checkKeeps(d, &before, w.revisions[known:])
+		w.checkSettles(d, &before, w.revisions[known:])
 		w.checkLateKeepsAlarm(d, &before, d.joining || d.core.Joining())
 		w.checkForkProved(d, &before)
 	}

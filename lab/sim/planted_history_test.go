@@ -39,6 +39,7 @@ var plantedInHistory = []bug{
 	{"holes acknowledged", "replica/synced.go", "highest := row.Hole", "highest := uint64(0)"},
 	{"void checkpoint's holes acknowledged", "replica/synced.go", "if k.Verdict == refuted || !r.checkpointApplies(k, r.applier()) {", "if false {"},
 	{"holes not warned of", "replica/unshown.go", "Unread{r.unreadable + len(r.holes.edits),", "Unread{r.unreadable,"},
+	{"settled in spite of holes", "replica/unshown.go", "r.Unread() != (Unread{}) {", "r.unreadable > 0 {"},
 	{"nothing salvaged", "replica/content.go", "	r.salvage(r.records)\n", ""},
 	{"salvaged values applied", "records/salvage.go", "src.standing = quarantined", "src.standing = applied"},
 	{"value under a salvaged one comes back", "records/salvage.go", "h.parents = ids", "h.parents = nil"},

@@ -108,3 +108,12 @@ func (w *world) checkLateKeepsAlarm(d *device, before *holdings, joining bool) {
 func (w *world) keptLate(id format.DeviceID) bool {
 	return slices.ContainsFunc(w.revisions, func(r *revision) bool { return r.Author == id && r.Kind == format.Keep && r.Op.Late })
 }
+
+// checkSettles requires that a device with holes does not tell locked ones that nothing is held. It cannot know.
+func (w *world) checkSettles(d *device, before *holdings, written []*revision) {
+	for _, r := range written {
+		if r.Kind == format.Settle && !d.disk.holes.intersect(r.past).empty() && !before.holes.empty() {
+			fail("warning", "%s signed %s while it had holes", d.name, w.label(r))
+		}
+	}
+}
