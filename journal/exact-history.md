@@ -74,6 +74,7 @@ merge of the whole history. 900 seeds then crossed 1,041 gaps, lost 42 bases, fi
 | A removed device's false checkpoint lived on in an honest one made from it, since only late *edits* voided that | reading | late checkpoints void it too |
 | A peer that had taken a removed device's empty snapshot counted as holding the edits under it | reading | its base is judged here, without waiting for its word |
 | A removed device could fill a dormant one with bases, or with tips, and so cut it off for good | reading | only paired authors' bases count towards the limit, and tips are counted before crossing |
+| Crossing a gap could close the vault as damaged: a spine was read between its commit and its write | a seed | reads see a transaction until it is on disk |
 | A value came back after it was replaced or purged, because the edit in between was a hole | a seed | a salvaged value passes on the blow, as any held one does |
 | A locked device was silent about salvaged values once a keep covered their edits | a seed | the checkpoint's header says so |
 | A device with holes signed that nothing was held, and silenced locked peers | a seed | it waits until it can read everything |

@@ -29,6 +29,7 @@ func (c *Core) Step(d Driver) error {
 	if err := d.Commit(&out); err != nil {
 		return err
 	}
+	c.Written()
 	for _, s := range out.Sends {
 		d.Send(s.Path, s.Message)
 	}

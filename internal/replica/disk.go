@@ -23,6 +23,7 @@ func (r *Replica) nextPos() uint64 {
 }
 
 func (r *Replica) put(t kv.Table, key, value []byte) {
+	r.Written()
 	r.out.Writes = append(r.out.Writes, kv.Write{Table: t, Key: key, Value: value})
 	r.pending[cell{t, string(key)}] = value
 }

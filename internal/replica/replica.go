@@ -78,15 +78,17 @@ type Replica struct {
 	err  error // the first failed read
 	wall int64 // read once for each input
 
-	self     identity
-	backup   bool // self is the device that wrote a backup, not this one
-	id       format.DeviceID
-	link     *crypt.Link
-	post     *crypt.Post
-	secret   crypt.Secret
-	state    state
-	pending  map[cell][]byte
-	mustSave bool // state has changed in a way that must be durable before anything is sent
+	self    identity
+	backup  bool // self is the device that wrote a backup, not this one
+	id      format.DeviceID
+	link    *crypt.Link
+	post    *crypt.Post
+	secret  crypt.Secret
+	state   state
+	pending map[cell][]byte
+	// committed says that pending has been handed over. Reads still need it until it is on disk.
+	committed bool
+	mustSave  bool // state has changed in a way that must be durable before anything is sent
 
 	counter uint64 // no statement has had a higher one
 	said    *format.SignedStatement
@@ -173,6 +175,7 @@ func (r *Replica) MustWrite() bool { return r.mustSave || len(r.out.Writes) > 0 
 
 // Commit hands over what has changed. With all, that includes what the Observer was told is Unsaved.
 func (r *Replica) Commit(all bool) (Transaction, error) {
+	r.Written()
 	r.review()
 	r.graph.Release()
 	if all || r.MustWrite() {
@@ -180,8 +183,16 @@ func (r *Replica) Commit(all bool) (Transaction, error) {
 	}
 	out := r.out
 	r.out, r.room = Transaction{}, nil
-	clear(r.pending)
+	r.committed = true
 	return out, r.err
+}
+
+// Written says that the last Commit's writes are on disk. Any later change implies it.
+func (r *Replica) Written() {
+	if r.committed {
+		r.committed = false
+		clear(r.pending)
+	}
 }
 
 func (r *Replica) reject(err error) { r.out.Faults = append(r.out.Faults, err) }

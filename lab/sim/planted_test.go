@@ -49,7 +49,7 @@ var planted = []bug{
 		"func (s *State) Delete(now int64, random io.Reader, path string) (Draft, error) {\n	return s.Purge(now, random, path)\n"},
 	{"one branch taken for a confession", "replica/branches.go", "(len(tips) > 1 || t.Seq <= r.graph.Top(author))", "(len(tips) > 1 || t.Seq <= r.graph.Top(author)+1)"},
 	{"only a store's own edits handed over", "replica/inherit.go", "if n.Kind == format.Edit || n.Kind.IsAct() {", "if n.Local && n.Kind == format.Edit {"},
-	{"snapshots not handed over", "replica/inherit.go", "range old.erasedValues() {", "range old.erasedValues()[:0] {"},
+	{"snapshots not handed over", "replica/inherit.go", "range old.erasedValues(sealed) {", "range old.erasedValues(sealed)[:0] {"},
 	{"attachments not handed over", "replica/inherit.go", "if r.hasChunk(h) || !old.hasChunk(h) {", "if true {"},
 	{"renewing undoes a removal", "replica/inherit.go", "!r.renewed(m.Admission) {", "true {"},
 	{"recovery loses what waits to be handed over", "replica/identity.go", "	r.handOver(w)\n", ""},
@@ -65,7 +65,7 @@ var planted = []bug{
 	{"copy outlives its purged original", "records/merge.go", "return b.Saw != nil && ref.Seq != 0 &&", "return false &&"},
 	{"accepting overwrites", "records/accept.go", "again := staged{cell: w.cell, replaces: []changeID{c.id}}", "again := staged{cell: w.cell, replaces: append(a.heads.over(w.cell).replaces, c.id)}"},
 	{"locked device silent on held edits", "replica/unshown.go", "return max(count, r.state.Held)", "return min(count, r.state.Held)"},
-	{"locked device silent on a missing key", "replica/unshown.go", "case lacksKey && r.expectsKey", "case false && r.expectsKey"},
+	{"locked device silent on a missing key", "replica/unshown.go", "case lacksKey && r.expectsKey", "case false && lacksKey && r.expectsKey"},
 	{"settling not announced", "replica/upkeep.go", "		r.signSettle()\n", ""},
 	{"server list not announced", "replica/findings.go", "		r.announceServers(rev)\n", ""},
 }
