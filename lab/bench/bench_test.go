@@ -19,6 +19,7 @@ func TestEveryBenchmarkRuns(t *testing.T) {
 		"edit --count 5 --fault tamper":   "n 5, p50",
 		"reconnect --count 1":             "n 1, p50",
 		"wake --count 1":                  "at the socket",
+		"push --count 1 --round-trip 2ms": "n 4, p50",
 		"join --count 1 --separate":       "n 1, p50",
 		"history --count 150":             "after 150 edits",
 		"attachment --size 2000000":       "n 1, p50",

@@ -23,6 +23,7 @@ type settings struct {
 	keystead                          string
 	size                              int64
 	settle, pause, outage, stay       time.Duration
+	roundTrip                         time.Duration
 }
 
 // Roles must be passed to child.Main by any program that runs the benchmarks.
@@ -68,6 +69,8 @@ func Command() *cobra.Command {
 	cmd.Flags().BoolVar(&s.alone, "alone", false, "keep the other devices offline")
 	cmd.Flags().IntVar(&s.asleep, "asleep", 0, "`number` of other devices to keep offline")
 	cmd.Flags().DurationVar(&s.stay, "for", 0, "how long the device stays (default: four times --settle)")
+	cmd, s = add("push", "Time an edit until four phones, whose processes have ended, have it on disk", 50, measurePush)
+	cmd.Flags().DurationVar(&s.roundTrip, "round-trip", 150*time.Millisecond, "from each device to each server, the push service too")
 	cmd, s = add("join", "Time a fifth device from the pairing code to the whole vault", 10, measureJoin)
 	cmd.Flags().BoolVar(&s.separate, "separate", false, "save each record as an edit of its own, instead of importing them")
 	add("history", "Compare sizes and times after a hundred edits and after --count", 1_000_000, measureHistory)

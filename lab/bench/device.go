@@ -18,6 +18,8 @@ import (
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/transport"
 	"keystead.example/keystead/lab/child"
+	"keystead.example/keystead/lab/slowlink"
+	"keystead.example/keystead/lab/workload"
 )
 
 // patience bounds every wait of a device.
@@ -30,10 +32,12 @@ var (
 
 // deviceSpec is a device process's first message.
 type deviceSpec struct {
-	Dir, Name string
-	Servers   []byte
-	Profile   string // a folder, or empty
-	Direct    bool
+	Dir, Name   string
+	Servers     []byte
+	Profile     string // a folder, or empty
+	Direct      bool
+	RoundTrip   time.Duration // to every server
+	PushServers []string
 }
 
 // passwords maps paths to the passwords that they should have.
@@ -44,11 +48,13 @@ type request struct {
 	Passwords passwords `json:",omitempty"`
 	Text      string    `json:",omitempty"`
 	Size      int64     `json:",omitempty"`
+	Body      []byte    `json:",omitempty"`
 }
 
 // reply times are read by the device itself, from the machine's clock, so that no pipe is timed.
 type reply struct {
 	Start, End time.Time
+	Stored     time.Time        `json:",omitzero"` // when a pushed edit was on disk
 	Err        string           `json:",omitempty"`
 	Text       string           `json:",omitempty"`
 	Status     *keystead.Status `json:",omitempty"`
@@ -81,6 +87,7 @@ var operations = map[string]operation{
 	"import": (*agent).importAll, "put": (*agent).put, "await": (*agent).await,
 	"resume": (*agent).resume, "attach": (*agent).attach, "digest": (*agent).digest,
 	"check": (*agent).check, "status": (*agent).status, "profile": (*agent).toggleProfile,
+	"subscribe": (*agent).subscribe, "put-synced": (*agent).putSynced, "receive-push": (*agent).receivePush,
 	"unlock":     func(a *agent, _ context.Context, _ request, _ *reply) error { return a.vault.Unlock(passphrase) },
 	"sync":       func(a *agent, ctx context.Context, _ request, _ *reply) error { return a.vault.Sync(ctx) },
 	"connect":    func(a *agent, _ context.Context, _ request, _ *reply) error { a.vault.Connect(); return nil },
@@ -123,14 +130,17 @@ func stateDir(dir string) string { return filepath.Join(dir, "keystead") }
 func (a *agent) options() keystead.Options {
 	return keystead.Options{
 		Dir: filepath.Join(a.Dir, "vault"), StateDir: stateDir(a.Dir),
-		Network: keystead.Network{NoDiscovery: !a.Direct, NoPunching: !a.Direct, Dial: a.dial},
+		Network: keystead.Network{NoDiscovery: !a.Direct, NoPunching: !a.Direct, Dial: a.dial, PushServers: a.PushServers},
 	}
 }
 
 func (a *agent) dial(ctx context.Context, network, addr string) (net.Conn, error) {
 	c, err := transport.NetDialer().DialContext(ctx, network, addr)
 	if tcp, ok := c.(*net.TCPConn); ok {
-		return meteredConn{tcp, &a.socketBytes}, nil
+		c = meteredConn{tcp, &a.socketBytes}
+	}
+	if err == nil && a.RoundTrip > 0 {
+		c = slowlink.New(&workload.LinkClass{RoundTrip: workload.Duration(a.RoundTrip)}).Shape(c)
 	}
 	return c, err
 }

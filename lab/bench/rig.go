@@ -9,6 +9,7 @@ import (
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"keystead.example/keystead/internal/serverlist"
@@ -21,13 +22,14 @@ import (
 // should hold. After its first error its methods do nothing.
 type rig struct {
 	settings
-	ctx     context.Context
-	err     error
-	dir     string
-	list    []byte
-	servers []*server // relays first
-	devices []*child.Process
-	want    passwords
+	ctx        context.Context
+	err        error
+	dir        string
+	list       []byte
+	servers    []*server // relays first
+	devices    []*child.Process
+	want       passwords
+	pushServer string
 }
 
 type server struct {
@@ -105,7 +107,10 @@ func (r *rig) spawn(i int) {
 	if !r.ok() {
 		return
 	}
-	p, err := deviceRole.Start(deviceSpec{Dir: r.deviceDir(i), Name: deviceName(i), Servers: r.list, Profile: r.profile, Direct: r.direct})
+	p, err := deviceRole.Start(deviceSpec{
+		Dir: r.deviceDir(i), Name: deviceName(i), Servers: r.list, Profile: r.profile, Direct: r.direct,
+		RoundTrip: r.roundTrip, PushServers: strings.Fields(r.pushServer),
+	})
 	switch r.fail(err); {
 	case err != nil:
 	case i < len(r.devices):
