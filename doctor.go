@@ -95,6 +95,12 @@ func peerChecks(d Device) []Check {
 	detail := fmt.Sprintf("%s (route: %s); it lacks %d revisions, and has %d that this device lacks", heard, d.Route, d.Behind, d.Ahead)
 	checks := []Check{verdict("peer "+d.Name, d.Behind == 0 && d.Ahead == 0 && d.LastHeard != nil, detail, detail,
 		"run `keystead sync` or the daemon there", RemedySync)}
+	if d.PushError != "" {
+		checks = append(checks, Check{
+			Name: "push to " + d.Name, Detail: d.PushService + ": " + d.PushError, Remedy: RemedyCheckNetwork,
+			Hint: "it gets edits when it next syncs; if that is your own server, allow it with `keystead config set push-server URL`",
+		})
+	}
 	if d.ClockSkew != 0 {
 		checks = append(checks, Check{
 			Name: "clock of " + d.Name, Detail: fmt.Sprintf("differs from this device's by %s", d.ClockSkew.Round(time.Minute)),

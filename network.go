@@ -1,6 +1,7 @@
 package keystead
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -160,7 +161,10 @@ func (v *Vault) steer() {
 func (v *Vault) Connect() { _ = v.use(func() { v.connected = true }) }
 
 // Disconnect undoes Connect. Edits are still saved, and stay local-only.
-func (v *Vault) Disconnect() { _ = v.use(func() { v.connected = false }) }
+func (v *Vault) Disconnect() {
+	v.finishPushes(context.Background())
+	_ = v.use(func() { v.connected = false })
+}
 
 // NetworkChanged tells a connected device that its network has changed, so that it
 // checks every path at once instead of when it next notices.

@@ -242,8 +242,12 @@ func TestARemovalIsOnlyHintedAtAndOutdatesSubscriptions(t *testing.T) {
 
 	w.ok(thief.RemoveDevice("d0"))
 	hint := w.next()
-	if changed, _, _ := w.wakeOffline(hint); changed {
-		t.Fatal("a push alone changed who is paired")
+	forced, err := thief.PushEverything("d1")
+	w.ok(err)
+	for _, message := range [][]byte{hint, forced} {
+		if changed, dials, _ := w.wakeOffline(message); changed || dials == 0 {
+			t.Fatalf("a push alone changed who is paired (%v), or did not lead to a sync", changed)
+		}
 	}
 	w.wake(hint)
 	w.reopen(w.phone)
@@ -260,4 +264,53 @@ func TestARemovalIsOnlyHintedAtAndOutdatesSubscriptions(t *testing.T) {
 	if w.ok(w.phone.Unsubscribe()); w.status(w.phone).Devices[1].Push != keystead.PushNone {
 		t.Fatal("the subscription has not ended")
 	}
+}
+
+func TestARemovedDeviceCannotMakeAPhoneDial(t *testing.T) {
+	w := newPushWorld(t, keystead.PushSubscription{})
+	w.set(w.laptop, "bank", "one")
+	body := w.next()
+	w.reopen(w.phone)
+	w.ok(w.phone.RemoveDevice("d0"))
+	w.ok(w.phone.Close())
+	changed, dials, err := w.wakeOffline(body)
+	if w.is(err, keystead.ErrInvalid); changed || dials > 0 {
+		t.Fatalf("its push changed something (%v), or made the phone dial %d times", changed, dials)
+	}
+}
+
+// stuckChip is a keystore that answers only once it is closed.
+type stuckChip chan struct{}
+
+func (c stuckChip) Wrap([]byte) ([]byte, error)   { <-c; return nil, errors.New("stuck") }
+func (c stuckChip) Unwrap([]byte) ([]byte, error) { return c.Wrap(nil) }
+
+func TestAWakeReturnsAtItsDeadlineWhateverHangs(t *testing.T) {
+	w := newPushWorld(t, keystead.PushSubscription{})
+	w.set(w.laptop, "bank", "one")
+	body, options, stuck := w.next(), w.phone.options, make(stuckChip)
+	options.Keystore = stuck
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	_, err := keystead.ReceivePush(ctx, options, body)
+	close(stuck)
+	w.is(err, context.DeadlineExceeded)
+	w.eventually("the folder is let go", func() bool {
+		_, err := keystead.ReceivePush(w.context(w.phone), w.phone.options, body)
+		return err == nil
+	})
+	w.phoneHas("bank", "one")
+}
+
+func TestSubscribingTooOftenIsRefused(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("phone")
+	for i := range 200 {
+		if d.Subscribe(keystead.PushSubscription{Endpoint: fmt.Sprintf("https://push.example/%0900d", i)}) != nil {
+			w.ok(d.Unsubscribe())
+			return
+		}
+	}
+	t.Fatal("there is no limit")
 }

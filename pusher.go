@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -209,8 +208,14 @@ func (v *Vault) post(d duePush, topic string, envelope []byte, size int) {
 	})
 }
 
+// pushing reports whether a request is under way that is still worth waiting for.
 func (v *Vault) pushing() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(v.pusher.targets)), func(t *pushTarget) bool { return t.busy })
+	for _, t := range v.pusher.targets {
+		if t.busy && v.options.Now().Sub(t.ration.Last) < wakeWait {
+			return true
+		}
+	}
+	return false
 }
 
 // finishPushes sends what is owed at once, since the process may be about to end, and waits a while for it to leave.

@@ -14,7 +14,14 @@ import (
 // This file says what a push holds, and what a pushed letter may do. A push service is one more untrusted
 // pipe, and nothing depends on it.
 
-var errNotRefilled = errors.New("this device was restored, and must sync with another first")
+// subscribeAllowance keeps an app that subscribes too often from using up what its link key may sign,
+// which keeps and evidence need.
+const subscribeAllowance = linkAllowance / 4
+
+var (
+	errNotRefilled = errors.New("this device was restored, and must sync with another first")
+	errSubscribed  = errors.New("this device has subscribed too many times: renew it")
+)
 
 // Subscription returns a device's latest Subscribe act, or nil if it has none in force.
 func (r *Replica) Subscription(id format.DeviceID) (latest *format.Revision) {
@@ -52,6 +59,15 @@ func (r *Replica) Subscribe(body []byte) error {
 		return nil
 	case r.IsRestored():
 		return errNotRefilled // What it signed now would fork its chain.
+	}
+	used := len(body)
+	for _, a := range r.roster.Of(format.Subscribe) {
+		if a.Author == r.id {
+			used += ActSize(a)
+		}
+	}
+	if len(body) > 0 && used > subscribeAllowance {
+		return errSubscribed
 	}
 	_, err := r.write(r.asSelf(), format.Header{Kind: format.Subscribe, Op: &format.Op{Generation: r.Removals()}}, body)
 	return err

@@ -52,7 +52,8 @@ func (r *Ration) Due(now time.Time, news uint64, hurry bool) (at time.Time, ever
 	return r.Last.Add(min(wait, longestSilence)), true
 }
 
-// Spend notes that a push is leaving, for news that has waited since some time.
+// Spend notes that a push is leaving, for news that has waited since some time. It counts as
+// failed until Note says otherwise, since the process may end before any answer comes.
 func (r *Ration) Spend(now, since time.Time) {
 	if since.Before(r.Last.Add(r.Gap)) {
 		r.Gap = min(2*r.Gap, longestGap)
@@ -60,7 +61,12 @@ func (r *Ration) Spend(now, since time.Time) {
 		r.Gap = firstGap
 	}
 	r.Debt = r.Debt - min(now.Sub(r.Last), r.Debt) + refill
-	r.Last, r.Silence = now, 0
+	r.Failures++
+	r.Last, r.Silence = now, r.retryWait()
+}
+
+func (r *Ration) retryWait() time.Duration {
+	return min(firstRetry<<min(max(r.Failures-1, 0), 20), longestRetry)
 }
 
 // Note takes in what became of the push of some news.
@@ -69,7 +75,7 @@ func (r *Ration) Note(now time.Time, news uint64, result Result) {
 		if r.Repeats++; news != r.News {
 			r.News, r.Repeats = news, 0
 		}
-		r.Failures, r.Trouble = 0, ""
+		r.Failures, r.Silence, r.Trouble = 0, 0, ""
 		return
 	}
 	var wait time.Duration
@@ -77,13 +83,12 @@ func (r *Ration) Note(now time.Time, news uint64, result Result) {
 	case result.Verdict == TooLarge && !r.Small:
 		r.Small = true
 	case result.Verdict == Failed:
-		wait = min(firstRetry<<min(max(r.Failures, 0), 20), longestRetry)
+		wait = r.retryWait()
 	case result.Verdict == Gone:
 		wait = longestSilence
 	default:
 		wait = longestRetry
 	}
-	r.Failures++
 	r.Silence, r.Trouble = max(now.Sub(r.Last), 0)+min(max(wait, result.RetryAfter), longestSilence), result.Err.Error()
 }
 

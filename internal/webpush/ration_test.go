@@ -105,7 +105,18 @@ func TestAClockThatWasAheadSilencesNothing(t *testing.T) {
 	now := time.Now()
 	future := now.AddDate(5, 0, 0)
 	r.Spend(future, future)
-	if at, _ := r.Due(now, 1, false); at.Sub(now) > firstGap {
+	if at, _ := r.Due(now, 1, false); at.Sub(now) > firstRetry {
+		t.Fatalf("the next push is due in %v", at.Sub(now))
+	}
+}
+
+func TestPushesThatAreNeverAnsweredBackOff(t *testing.T) {
+	var r Ration
+	now := time.Now()
+	for range 5 {
+		r.Spend(now, now)
+	}
+	if at, _ := r.Due(now, 1, true); at.Sub(now) != 16*firstRetry {
 		t.Fatalf("the next push is due in %v", at.Sub(now))
 	}
 }

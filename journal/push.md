@@ -1,0 +1,50 @@
+# How does an edit reach a sleeping phone?
+
+**Decision.** The author posts the sealed edit, or a hint, to the phone's Web Push subscription. The subscription is an act in the
+history. The sender only watches the replica, and the woken phone acknowledges by an ordinary round of sync.
+[docs/push.md](../docs/push.md) has the rules.
+
+## The problem
+A phone holds no socket, so it got an edit at its next poll, hours later. Most devices are phones, so that was the real p99.
+
+## How a subscription travels
+None but the last was built.
+
+| Option | Why not |
+|---|---|
+| In every statement | about 250 bytes more in each, on every path, for something that changes a few times a year |
+| In statements or letters until each peer has echoed it | needs its own rules for newcomers, restored peers and statements that are passed on, and the scheduler must know that a change is news |
+| In a record | a locked device could neither write nor read it, and both ends are usually locked |
+| **An act, signed by the link key** | it is kept for ever. But it reaches newcomers, restored devices and absent ones by rules that are already tested |
+
+A program's version went the other way, into each letter: it changes with every upgrade, and nothing is lost if it is late.
+
+## Who sends
+A mailbox could push for the author, and would then learn an endpoint that names the phone for years, and need to make requests
+to the whole internet. The author already knows who has not acknowledged. The price: an edit whose author cannot reach the push
+service wakes nobody, even if another device has it.
+
+## What a push carries
+A hint alone costs the phone TCP, TLS and a request before it has anything: three round trips, or 450 ms at 150 ms. With the edit inside, it
+is on disk before the phone dials. Only edits go inside, because a push overtakes the mailboxes, where the owner's removal of a thief waits.
+
+The woken phone dials all its servers just to acknowledge. One message to one server would be cheaper, but would be a second way to
+sync, and the phone would not learn of other authors' edits or of a lying mailbox.
+
+## Waiting
+The first plan waited for an acknowledgement before every push. That adds 300 ms for a phone that has slept for hours, so only a peer that
+spoke in the last five minutes gets the wait. The benchmark edits every few seconds, so all its figures include it.
+
+A fixed gap between pushes either delays a second edit or lets an import cost dozens. A gap that doubles while edits keep coming gives
+4 pushes for 300 edits in 3 s, and no wait at one edit a second. A process that is ending cannot wait, so it skips the gap, and only the
+ration bounds a script of separate commands. That is why the ration is kept in a file.
+
+Keeping refusals in that file was first wrong: the owner allowed a private server, and the stored hour of silence still held. A ration is now
+named by the subscription and by whether its server is allowed.
+
+## Encryption
+The phone must decrypt too, and one record of RFC 8291 is three HKDFs and one AES-GCM, so it is composed from the standard library. It gives the RFC's
+example byte for byte, and npm's `http_ece` 1.2.1 agrees in both directions. ntfy 2.21.0 answers 200 where the RFC says 201, so any 2xx counts.
+
+## Figures
+FIGURES
