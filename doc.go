@@ -34,10 +34,17 @@
 //     [Record.MayBeOutdated] says when a record has such a value, or one that cannot be read yet.
 //   - Mistakes in bulk: [Vault.Log], [Vault.Undo].
 //   - Moving in and out: [Vault.Import], [Vault.Export].
-//   - Keys: [Vault.Lock], [Vault.ChangePassphrase].
+//   - Keys: [Vault.Lock], [Vault.ChangePassphrase], [Vault.NewUnlockKey], [Keystore].
+//   - Phones: [Vault.Subscribe], [ReceivePush], [Vault.WaitSynced], and [OpenReader] for autofill.
+//   - Branching on what went wrong: the Err variables, [ErrorCode], [Remedy].
 //   - The network: [Vault.Sync], [Vault.Disconnect], [Vault.NetworkChanged], [Vault.Servers],
 //     [Vault.SetServers], [Vault.ReplaceServers], [Vault.Doctor]; with none, [Vault.WriteBundle] and [Vault.ReadBundle].
 //   - Alarms: [Vault.Findings], [Vault.Acknowledge], [Vault.Proof], [VerifyProof].
 //   - A device lost, copied or failing: [Vault.RemoveDevice], [Vault.ApproveDevice], [Vault.Renew],
 //     [Vault.Backup], [Recover], [Vault.Done].
+//
+// # Compatibility
+//
+// Later releases add functions, fields, kinds and codes, so name the fields in a struct literal and allow
+// for values that you do not know. Any change that breaks a program is in the changelog, with its upgrade step.
 package keystead

@@ -47,4 +47,14 @@ The phone must decrypt too, and one record of RFC 8291 is three HKDFs and one AE
 example byte for byte, and npm's `http_ece` 1.2.1 agrees in both directions. ntfy 2.21.0 answers 200 where the RFC says 201, so any 2xx counts.
 
 ## Figures
-FIGURES
+`keystead-lab bench push`, with a load average of 60 to 85 on 32 cores. Times are p50 / p99, in milliseconds.
+
+| Round trip | Edits | On a phone's disk | Shown as synced | Phone awake | Its kB, p50 |
+|---|---|---|---|---|---|
+| 40 | 10 | 462 / 536 | 590 / 605 | 255 / 1,294 | 39 |
+| 40 | 50 | 468 / 619 | 592 / 830 | 256 / 3,378 | 42 |
+| 150 | 10 | 784 / 854 | 1,241 / 1,259 | 933 / 1,062 | 32 |
+| 150 | 50 | 800 / 906 | 1,254 / 1,319 | 841 / 1,073 | 41 |
+
+The target of 1 s on disk is met. The bytes are six times those of an empty wake alone, and a few wakes last seconds. Neither has been traced.
+The guess is that four phones which wake together greet each other, and that a round waits for one that has just left.
