@@ -39,3 +39,11 @@ A removed device that wrote past its cut keeps its row for ever.
 ## A cut that was too short
 
 A cut listed 448 acts. Removing a sponsor of more devices than that suspended the later ones after the fact, and held their edits. It now lists every admission that matters.
+
+## What only real programs showed
+
+A device that had slept through 20 renewals of its peer never caught up by mailbox. Each earlier identity had left a deposit, their repeated acts counted as a
+stranger's wasted work, and the pause that follows skipped the one deposit that mattered. Only unknown acts count now.
+
+After 75 renewals the box at the vault's first address was full for good, since a slot lasted as long as its box. A full box now drops the slots that have been idle
+for 400 days. That takes a new incarnation, or its receipts would convict it.

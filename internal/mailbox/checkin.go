@@ -141,6 +141,8 @@ func (b *Boxes) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, roo
 	if err != nil {
 		return fail(err)
 	}
+	forgotten := x.makeRoom(now, box)
+	writes, e = append(writes, forgotten...), x.entry(c.Slot.ID())
 	switch {
 	case !room.Write:
 		return full(wire.LimitDisk)
@@ -151,7 +153,7 @@ func (b *Boxes) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, roo
 	case len(x.slots) > wire.MaxSlots || x.headBytes() > MaxBoxHeads:
 		return full(wire.LimitBox)
 	}
-	if r.NewBox {
+	if r.NewBox || forgotten != nil {
 		if _, err := io.ReadFull(b.random, x.nonce[:]); err != nil {
 			return fail(err)
 		}

@@ -31,6 +31,22 @@ func (b *Boxes) erase(now int64, box wire.Name, x *index) (writes []Write, err e
 	return writes, nil
 }
 
+// makeRoom drops, from a box with too many slots, those that have had no deposit for BoxLifetime. Their contents
+// must have been erased. The box then needs a new incarnation, since its receipts no longer cover the earlier ones.
+func (x *index) makeRoom(now int64, box wire.Name) (writes []Write) {
+	if len(x.slots) <= wire.MaxSlots {
+		return nil
+	}
+	x.slots = slices.DeleteFunc(x.slots, func(e entry) bool {
+		gone := now-e.head.written >= int64(BoxLifetime/time.Second) && len(e.parts) == 0
+		if gone {
+			writes = append(writes, Write{Key: slotKey(box, e.id())})
+		}
+		return gone
+	})
+	return writes
+}
+
 // restamp pulls times that lie far in the future back to now, and reports
 // whether there were any. They come from a clock that has since been corrected,
 // and would otherwise keep contents for as long as that clock was wrong.
