@@ -16,16 +16,24 @@ type machine struct{ *Vault }
 
 func (v machine) Commit(out *core.Output) error {
 	var err error
-	if len(out.Writes) == 0 {
+	switch {
+	case len(out.Writes) > 0:
+		if err = v.save(out); err != nil && !errors.Is(err, ErrMaybeSaved) {
+			err = unsavedError{err}
+		}
+	case tells(out):
 		// What is sent or shown next rests on earlier writes, which must still be there.
 		err = v.store.Check()
-	} else if err = v.save(out); err != nil && !errors.Is(err, ErrMaybeSaved) {
-		err = unsavedError{err}
 	}
 	if err == nil {
 		v.trace(out)
 	}
 	return err
+}
+
+// tells reports whether a step sends or shows anything of the vault. In an outage most steps are only a failed dial.
+func tells(out *core.Output) bool {
+	return len(out.Sends) > 0 || out.Changed || len(out.Findings) > 0 || len(out.Trace.Exchanges) > 0
 }
 
 func (v machine) save(out *core.Output) error {
