@@ -46,4 +46,4 @@ A device that had slept through 20 renewals of its peer never caught up by mailb
 stranger's wasted work, and the pause that follows skipped the one deposit that mattered. Only unknown acts count now.
 
 After 75 renewals the box at the vault's first address was full for good, since a slot lasted as long as its box. A full box now drops the slots that have been idle
-for 400 days. That takes a new incarnation, or its receipts would convict it.
+for 30 days. That takes a new incarnation, or its receipts would convict it.

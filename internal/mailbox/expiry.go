@@ -31,14 +31,17 @@ func (b *Boxes) erase(now int64, box wire.Name, x *index) (writes []Write, err e
 	return writes, nil
 }
 
-// makeRoom drops, from a box with too many slots, those that have had no deposit for BoxLifetime. Their contents
+// idleSlot is how long a slot must have been idle to give way to a new one. Its contents expire well before.
+const idleSlot = 30 * 24 * time.Hour
+
+// makeRoom drops, from a box with too many slots, those that have had no deposit for idleSlot. Their contents
 // must have been erased. The box then needs a new incarnation, since its receipts no longer cover the earlier ones.
 func (x *index) makeRoom(now int64, box wire.Name) (writes []Write) {
 	if len(x.slots) <= wire.MaxSlots {
 		return nil
 	}
 	x.slots = slices.DeleteFunc(x.slots, func(e entry) bool {
-		gone := now-e.head.written >= int64(BoxLifetime/time.Second) && len(e.parts) == 0
+		gone := now-e.head.written >= int64(idleSlot/time.Second) && len(e.parts) == 0
 		if gone {
 			writes = append(writes, Write{Key: slotKey(box, e.id())})
 		}

@@ -13,7 +13,7 @@ func TestAFullBoxMakesRoomByForgettingDevicesLongGone(t *testing.T) {
 	for device := range wire.MaxSlots {
 		accepted(t, b.CheckIn(epoch, testBox, deposit(testBox, device, 1, 10, newPart(1, 10)), Ample()).Reply)
 	}
-	later := epoch.Add(BoxLifetime - day)
+	later := epoch.Add(idleSlot - day)
 	before := accepted(t, b.CheckIn(later, testBox, deposit(testBox, 0, 2, 10), Ample()).Reply).Receipt
 	refused(t, b.CheckIn(later, testBox, deposit(testBox, wire.MaxSlots, 1, 10), Ample()).Reply, wire.RefusedFull)
 
