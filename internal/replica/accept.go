@@ -215,6 +215,7 @@ func (r *Replica) attach(rev *format.Revision, local bool) error {
 	case rev.Kind == format.Seal:
 		r.sealsChanged()
 	case rev.Kind == format.Edit:
+		r.noteBody(n)
 		r.merge(n, rev.Raw.Body)
 	}
 	r.expect(n)

@@ -15,7 +15,7 @@ import (
 func (r *Replica) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
 	r.state.Lease, r.state.Issued, r.state.Restored, r.state.Swept = 0, nil, 0, r.wall
 	for _, p := range r.state.Peers {
-		*p = peerState{Statement: p.Statement, Arrived: p.Arrived, Known: r.wall, OldEdits: p.OldEdits, OldActs: p.OldActs, Wrote: p.Wrote}
+		*p = peerState{Statement: p.Statement, Arrived: p.Arrived, Known: r.wall, peerVersions: p.peerVersions}
 	}
 	clear(r.state.Boxes)
 	r.leapt, r.said = false, nil

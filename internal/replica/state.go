@@ -94,11 +94,7 @@ type peerState struct {
 	TwinAt int64        `cbor:"14,keyasint,omitempty"`
 	// Sated is the counter of its last letter that asked for no chunk held here.
 	Sated uint64 `cbor:"15,keyasint,omitempty"`
-	// OldEdits is how many of the store's it had acknowledged. It has the acts of version 1 up to the position OldActs.
-	OldEdits int    `cbor:"60,keyasint,omitempty"`
-	OldActs  uint64 `cbor:"61,keyasint,omitempty"`
-	// Wrote is the latest version that it has written, if this release could not read that.
-	Wrote uint8 `cbor:"62,keyasint,omitempty"`
+	peerVersions
 	// Spared is the position up to which authors have said that it holds their edits. That is only a
 	// reason not to send them again.
 	Spared uint64 `cbor:"30,keyasint,omitempty"`

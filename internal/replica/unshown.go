@@ -19,7 +19,7 @@ type Unread struct {
 
 // Unread is exact once Records has been called, and otherwise goes by headers.
 func (r *Replica) Unread() Unread {
-	later := len(r.peersThat(wroteLater)) // Each has written at least one thing.
+	later := len(r.peersThat(sentLater)) // Each has written at least one thing.
 	if r.merged() {
 		return Unread{r.unreadable + len(r.holes.edits), r.records.NewerCount() + later}
 	}

@@ -4,9 +4,22 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/records"
 )
 
 // This file says which device must be upgraded: a peer that still runs version 1, or this one.
+
+// peerVersions is the part of a peer's state that concerns other versions than this one.
+type peerVersions struct {
+	// OldEdits is how many of the store's it had acknowledged. It has the acts of version 1 up to the position OldActs.
+	OldEdits int    `cbor:"60,keyasint,omitempty"`
+	OldActs  uint64 `cbor:"61,keyasint,omitempty"`
+	// Wrote is the latest version that it has written, if this release could not read that.
+	// WroteBody is the same for the plaintext of its edits.
+	Wrote     uint8 `cbor:"62,keyasint,omitempty"`
+	WroteBody uint8 `cbor:"63,keyasint,omitempty"`
+}
 
 // NotUpgraded reports whether a peer has run version 1, and nothing shows that it has been upgraded.
 // Such a device reads nothing that this one writes, removals included.
@@ -14,7 +27,10 @@ func (r *Replica) NotUpgraded(p *Peer) bool {
 	return p.Statement == nil && r.admittedOld(p.ID) && r.graph.Top(p.ID) == 0 && p.Wrote == 0
 }
 
-func wroteLater(p *Peer) bool { return p.Wrote > format.Version }
+func wroteLater(p *Peer) bool { return p.Wrote > format.Version || p.WroteBody > records.Version }
+
+// sentLater reports whether a peer has sent something that could not even be stored.
+func sentLater(p *Peer) bool { return p.Wrote > format.Version }
 
 // outdated reports whether a peer has written what this release cannot read. Anything may then be
 // out of date here, so the device is current with nobody, erases nothing and writes no checkpoint.
@@ -36,6 +52,14 @@ func (m *Mail) setAsideLater() {
 func (r *Replica) noteLater(p *Peer, version uint8) {
 	if version > p.Wrote {
 		p.Wrote, r.mustSave, r.out.Changed = version, true, true
+		r.noteVersions()
+	}
+}
+
+// noteBody notes the version that the header of a stored edit gives for its plaintext.
+func (r *Replica) noteBody(n *history.Node) {
+	if p := r.peer(n.Author); p != nil && n.BodyVersion > max(p.WroteBody, records.Version) {
+		p.WroteBody = n.BodyVersion
 		r.noteVersions()
 	}
 }

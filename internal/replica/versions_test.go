@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/records"
 )
 
 // Two more of the Observer's methods that these tests reach.
@@ -83,6 +84,17 @@ func TestALaterVersionStopsADeviceUntilItsWriterIsRemoved(t *testing.T) {
 				t.Error("a removed device can raise the warning")
 			}
 		})
+	}
+}
+
+func TestAnEditInALaterFormatRaisesTheWarning(t *testing.T) {
+	laptop := firstFolder(t)
+	phone := laptop.pair("phone", nil)
+	_, err := phone.write(phone.asSelf(), format.Header{Kind: format.Edit, Op: &format.Op{BodyVersion: records.Version + 1}}, []byte{1})
+	phone.ok(err)
+	laptop.take(phone)
+	if laptop.restart(); !laptop.saysOutdated() || !laptop.outdated() || laptop.Unread().Newer != 1 {
+		t.Errorf("the laptop takes no notice: %+v", laptop.Status())
 	}
 }
 
