@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"errors"
+	"testing"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/legacy"
+)
+
+// signOld signs a revision of version 1.
+func (f *folder) signOld(h format.Header, body []byte, sign func(format.Hash) format.Signature) *format.Revision {
+	h.Body = sha256.Sum256(body)
+	rev, err := format.ParseRevision(f.Vault(), format.Signed{Header: append([]byte{legacy.Version}, format.Encode(&h)...), Body: body})
+	f.ok(err)
+	rev.Raw.Sig = sign(rev.Hash)
+	return rev
+}
+
+// oldVault returns the founder of a vault whose genesis is of version 1, and a second device.
+func oldVault(t *testing.T) (laptop, phone *folder) {
+	laptop = newFolder(t, "laptop")
+	op := &format.Op{Device: laptop.keys.Identity, Paper: crypt.PaperDevice(crypt.Secret{1}).Identity}
+	genesis := format.Header{Kind: format.Genesis, Author: laptop.keys.Identity.ID(), Seq: 1, Op: op}
+	laptop.begin(laptop.signOld(genesis, make([]byte, 32), laptop.keys.Author.Sign))
+	laptop.adoptIdentity(laptop.keys, crypt.Wrapped{})
+	laptop.ok(laptop.shareKeys(true))
+	return laptop, laptop.pair("phone", nil)
+}
+
+// sealFor has a device seal some revisions, and delivers that to another.
+func (f *folder) sealFor(to *folder, revisions ...*format.Revision) error {
+	f.old.loose = legacy.Seal{Revisions: revisions}
+	chunks := f.old.loose.Pack()
+	seal := f.graph.Get(f.sealLoose().Hash)
+	return f.tell(to, &format.Letter{Revisions: []format.Signed{f.signed(seal)}, Chunks: chunks})
+}
+
+func (f *folder) oldEdit(path, value string, sign func(format.Hash) format.Signature) *format.Revision {
+	body := f.Replica.keys.Seal(f.cfg.Rand, *f.writeKey, f.contentContext("body", f.id), f.draft(path, value).Bodies[0].Data)
+	genesis := f.acts[f.Vault()].Ref()
+	return f.signOld(format.Header{Kind: format.Edit, Author: f.id, Seq: 2, Parents: []format.Ref{genesis}}, body, sign)
+}
+
+func TestALockedDeviceCanSealOnlyWhatItsAuthorSigned(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.ok(laptop.shareKeys(true))
+	genuine, forged := laptop.oldEdit("bank", "genuine", laptop.author.Sign), laptop.oldEdit("mail", "forged", phone.link.Sign)
+	phone.Lock()
+	phone.ok(phone.sealFor(laptop, forged))
+	laptop.expect(nil)
+	phone.ok(phone.sealFor(laptop, genuine))
+	laptop.expect([]string{"genuine"})
+}
+
+func TestSealsAreBoundedForEachSigner(t *testing.T) {
+	laptop, phone := oldVault(t)
+	genesis := phone.acts[phone.Vault()].Revision
+	for range format.MaxSeals {
+		phone.ok(phone.sealFor(laptop, genesis))
+	}
+	if err := phone.sealFor(laptop, genesis); !errors.Is(err, errSeal) {
+		t.Errorf("one more seal gives %v", err)
+	}
+}
+
+func TestRecordsWarnAndCheckpointsWaitWhileASealIsOnItsWay(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.ok(laptop.shareKeys(true))
+	phone.old.loose = legacy.Seal{Revisions: []*format.Revision{laptop.oldEdit("bank", "old", laptop.author.Sign)}}
+	chunks := phone.old.loose.Pack()
+	phone.sealLoose()
+	laptop.take(phone)
+	laptop.Replica.state.Purge = 1
+	if laptop.WriteCheckpoint(); laptop.Unread().Unreadable != 1 || len(laptop.checkpoints) > 0 {
+		t.Error("the laptop goes on as if it had the seal's edits")
+	}
+	phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
+	if laptop.WriteCheckpoint(); laptop.Unread().Unreadable != 0 || len(laptop.checkpoints) != 1 {
+		t.Error("the laptop still waits")
+	}
+	laptop.expect([]string{"old"})
+}
