@@ -1,22 +1,18 @@
 package replica
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"errors"
 	"iter"
 	"slices"
 
-	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/legacy"
 	"keystead.example/keystead/internal/membership"
-	"keystead.example/keystead/internal/records"
 )
 
-// This file writes seals, and merges what they hold of version 1 into the records.
+// This file writes, fetches and unpacks seals.
 
 // oldHistory is what a replica remembers of version 1. In a vault that version 2 made, it stays empty.
 type oldHistory struct {
@@ -196,92 +192,6 @@ func contentsOf(chunks []format.Hash, read func(format.Hash) []byte) iter.Seq[[]
 	}
 }
 
-// A checkpoint's snapshot chunks are its encrypted pieces, and then its summary of version 1, if any.
-func (k *checkpoint) pieces() []format.Hash        { return k.Chunks[:k.Op.Snapshot-k.Op.Summary] }
-func (k *checkpoint) summaryChunks() []format.Hash { return k.snapshotChunks()[len(k.pieces()):] }
-
-// summaryOf returns what a checkpoint has seen of version 1. One that does not say has seen nothing.
-func (r *Replica) summaryOf(k *checkpoint) *legacy.Summary {
-	if !r.hasChunks(k.summaryChunks()) {
-		return new(legacy.Summary)
-	}
-	return readSummary(k, r.readChunk)
-}
-
-func readSummary(k *checkpoint, chunk func(format.Hash) []byte) *legacy.Summary {
-	s, err := legacy.ParseSummary(bytes.Join(slices.Collect(contentsOf(k.summaryChunks(), chunk)), nil))
-	if err != nil {
-		return new(legacy.Summary)
-	}
-	return s
-}
-
-// mergeOld works out what the seals among nodes add to some checkpoints, whose bases it extends.
-// It also counts the seals and edits that it can still expect to read.
-func (r *Replica) mergeOld(checkpoints []*checkpoint, bases []records.Base, nodes []*history.Node, by judge) (*legacy.Merged, int) {
-	seals, unreadable := r.unpack(sealsAmong(nodes), by.applies)
-	in := legacy.Sources{Seals: seals, Cuts: by.oldCuts, IsNew: r.graph.Holds}
-	for _, k := range checkpoints {
-		in.Summaries = append(in.Summaries, r.summaryOf(k))
-	}
-	opener := r.keys.Opener()
-	in.Open = func(rev *format.Revision) []byte {
-		plain, lacksKey := r.openOld(opener, rev, r.readChunk)
-		if lacksKey {
-			unreadable++
-		}
-		return plain
-	}
-	merged := legacy.Merge(in)
-	for i := range checkpoints {
-		merged.Extend(&bases[i], i)
-	}
-	return merged, unreadable
-}
-
-// openOld decrypts an edit or a snapshot of version 1, or else says whether its key can still be expected.
-func (r *Replica) openOld(opener *crypt.Opener, rev *format.Revision, chunk func(format.Hash) []byte) (plain []byte, lacksKey bool) {
-	label, parts := "body", slices.Values([][]byte{rev.Raw.Body})
-	if rev.Kind == format.Checkpoint {
-		label, parts = "snapshot", contentsOf(legacy.SnapshotOf(rev), chunk)
-	}
-	for sealed := range parts {
-		part, err := opener.OpenInPlace(r.contentContext(label, rev.Author), bytes.Clone(sealed))
-		if err != nil {
-			return nil, errors.Is(err, crypt.ErrNoKey) && (r.roster.Get(rev.Author).Paired() || r.expectsKey(sealed))
-		}
-		plain = append(plain, part...)
-	}
-	return plain, false
-}
-
-// hasOld reports whether the records have merged an edit of version 1, and doubtsOld whether they cannot tell.
-func (r *Replica) hasOld(ref format.Ref) bool { return r.old.merged != nil && r.old.merged.Has(ref) }
-
-func (r *Replica) doubtsOld(ref format.Ref) bool {
-	return r.old.merged != nil && r.old.merged.Doubts(ref) && !r.hasOld(ref)
-}
-
-// mayBeInSealHole reports whether a revision is of version 1, and may be in a seal that is held only as a link.
-func (r *Replica) mayBeInSealHole(ref format.Ref) bool {
-	if !r.beganOld() || r.graph.Holds(ref) || r.hasOld(ref) {
-		return false
-	}
-	for _, hole := range r.holes.edits {
-		if link, _ := r.graph.Link(hole); link.Imprint.Kind() == format.Seal {
-			return true
-		}
-	}
-	return false
-}
-
-// oldMayDiffer reports whether honest devices may merge a checkpoint's set differently. What is in doubt
-// depends on which seals an earlier checkpoint had, and the author may have merged with it or without.
-func (r *Replica) oldMayDiffer(k *checkpoint) bool {
-	set := r.setOf(k)
-	return len(r.sealsIn(set)) > 0 && slices.ContainsFunc(r.checkpoints, func(earlier *checkpoint) bool { return set.Has(earlier.Ref()) })
-}
-
 // isFirstSeal reports whether a revision is the one with which a device was upgraded. A folder
 // that is put back as it was before its upgrade signs that again, with no edit.
 func (r *Replica) isFirstSeal(ref format.Ref) bool { return ref.Seq == 1 && r.admittedOld(ref.Author) }
@@ -289,16 +199,4 @@ func (r *Replica) isFirstSeal(ref format.Ref) bool { return ref.Seq == 1 && r.ad
 func (r *Replica) onlySealedTwice(author format.DeviceID) bool {
 	twins := r.graph.Twins(author)
 	return len(twins) > 0 && r.isFirstSeal(twins[0])
-}
-
-// addSummary adds to a draft checkpoint, after its snapshot, what the records have seen of version 1.
-func (r *Replica) addSummary(h *format.Header, made map[format.Hash][]byte) {
-	if !r.beganOld() {
-		return
-	}
-	for data := range slices.Chunk(r.old.merged.Summary.Marshal(), format.ChunkSize) {
-		id := sha256.Sum256(data)
-		made[id], h.Chunks = data, append(h.Chunks, id)
-		h.Op.Summary++
-	}
 }
