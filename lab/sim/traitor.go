@@ -222,7 +222,7 @@ func (t *traitor) extend(h *format.Header, pass func(format.DeviceID) bool) {
 		case !pass(m.ID) || m.Paper:
 		case m.ID == t.id:
 			hidden := format.Header{Kind: format.Edit, Author: t.id, Seq: history.TopOf(own, t.id) + 1, Parents: t.tips, Time: h.Time}
-			links = append(links, t.sign(hidden, []byte("hidden")).Link())
+			links = append(links, t.sign(hidden, fmt.Append(nil, t.statement.Counter)).Link())
 		default:
 			links = append(links, t.inventLink(m.ID, own))
 		}
