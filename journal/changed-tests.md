@@ -317,4 +317,4 @@ Read by a model that had not written the change (96d3486, 075ba7c).
 | `history_test.go` | Stricter: merges and erased parts are drawn, and held against a plain search |
 | `format_test.go` | Stricter: version 1's hash is still pinned, and proofs are tried in both versions |
 
-The new checks and a hostile reading then found nine faults in the product. [exact-history.md](exact-history.md) lists them.
+The new checks and a hostile reading then found ten faults in the product. [exact-history.md](exact-history.md) lists them.

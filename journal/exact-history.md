@@ -75,10 +75,11 @@ merge of the whole history. 900 seeds then crossed 1,041 gaps, lost 42 bases, fi
 | A peer that had taken a removed device's empty snapshot counted as holding the edits under it | reading | its base is judged here, without waiting for its word |
 | A removed device could fill a dormant one with bases, or with tips, and so cut it off for good | reading | only paired authors' bases count towards the limit, and tips are counted before crossing |
 | Crossing a gap could close the vault as damaged: a spine was read between its commit and its write | a seed | reads see a transaction until it is on disk |
+| An erased attachment left early if something that bypasses the attic also named it | a seed | only the checkpoint erased to can stand in for the attic |
 | A value came back after it was replaced or purged, because the edit in between was a hole | a seed | a salvaged value passes on the blow, as any held one does |
 | A locked device was silent about salvaged values once a keep covered their edits | a seed | the checkpoint's header says so |
 | A device with holes signed that nothing was held, and silenced locked peers | a seed | it waits until it can read everything |
-| A fork seen while a renewal's branch was arriving was never reported | a seed | it is judged again when the branch is there |
+| A fork seen while a renewal's branch was arriving, or first seen after it had merged, was never reported | a seed | it is judged again when the branch is there, by numbers and not by tips |
 
 A seed also showed two digests for equal records: a bare copy names more parents than its original. The digest now leaves out a copy's parents.
 We did not see it cause a false `disputed`, but it could have.

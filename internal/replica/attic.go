@@ -76,7 +76,7 @@ func (r *Replica) storeInAttic(e *erasure) {
 	file := AtticFile{Data: append([]byte{format.Version}, format.Encode(sealed)...)}
 	file.Name = fmt.Sprintf("%s-%.16s", time.UnixMilli(r.wall).UTC().Format(atticTime), format.Sum("attic file", file.Data))
 	r.out.Attic = append(r.out.Attic, file)
-	r.attic = append(r.attic, atticEntry{Name: file.Name, Age: r.state.Age, Attachments: r.unused(slices.Values(e.attachments))})
+	r.attic = append(r.attic, atticEntry{Name: file.Name, Age: r.state.Age, Attachments: e.attachments})
 	r.put(kv.Meta, atticKey, format.Encode(r.attic))
 }
 

@@ -138,7 +138,7 @@ func (r *Replica) closeBranches() {
 		if !r.graph.Holds(a.Ref()) {
 			return false
 		}
-		if len(r.openTips(r.graph.Tips(a.Author))) <= 1 {
+		if !r.forkedBesideRenewals(a.Author) {
 			r.withdraw(Equivocation, a.Author)
 		} else {
 			unexplained = append(unexplained, a.Author)
@@ -179,6 +179,25 @@ func (r *Replica) openTips(tips []format.Ref) []format.Ref {
 	})
 }
 
+// forkedBesideRenewals reports whether an author has a second branch that leads to no renewal, even if it has merged since.
+func (r *Replica) forkedBesideRenewals(author format.DeviceID) bool {
+	tips, used := r.graph.Tips(author), map[uint64]bool{}
+	if len(r.openTips(tips)) > 1 {
+		return true
+	}
+	var renewed []format.Ref
+	for _, a := range r.renewalsBy(author) {
+		renewed = append(renewed, a.Ref())
+	}
+	for l := range r.graph.Between(author, renewed, tips) {
+		if used[l.Seq] {
+			return true
+		}
+		used[l.Seq] = true
+	}
+	return false
+}
+
 // forkExplained reports whether all branches of an author's chain but one end in renewals. claimed
 // lists the tips that the author says it has. While such a branch is arriving, nothing can be told yet.
 func (r *Replica) forkExplained(author format.DeviceID, claimed []format.Ref) bool {
@@ -189,5 +208,5 @@ func (r *Replica) forkExplained(author format.DeviceID, claimed []format.Ref) bo
 	open, claimed := r.openTips(r.graph.Tips(author)), r.openTips(claimed)
 	arriving := func(a *format.Revision) bool { return !r.graph.Holds(a.Ref()) }
 	beside := func(t format.Ref) bool { return !r.graph.Holds(t) && t.Seq <= history.TopOf(open, author) }
-	return slices.ContainsFunc(renewals, arriving) || len(open) <= 1 && len(claimed) <= 1 && !slices.ContainsFunc(claimed, beside)
+	return slices.ContainsFunc(renewals, arriving) || !r.forkedBesideRenewals(author) && len(claimed) <= 1 && !slices.ContainsFunc(claimed, beside)
 }

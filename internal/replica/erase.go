@@ -115,9 +115,20 @@ func (r *Replica) eraseTo(k *checkpoint) {
 	for _, h := range r.unnamed(slices.Values(pieces)) {
 		erased.add(kv.Chunks, h[:], r.readChunk(h))
 	}
+	erased.attachments = r.storedOutside(k, erased.attachments)
 	r.storeInAttic(&erased)
 	r.dropChunks()
 	r.out.Scrub, r.unreviewed = true, true
 	r.advanced()
 	r.review()
+}
+
+// storedOutside returns those of some attachments that are stored and that a checkpoint does not name. Its
+// own go to the attic with it in turn. Whatever else names one may leave without passing through there.
+func (r *Replica) storedOutside(k *checkpoint, attachments []format.Hash) []format.Hash {
+	slices.SortFunc(attachments, format.Hash.Compare)
+	return slices.DeleteFunc(slices.Compact(attachments), func(h format.Hash) bool {
+		_, named := slices.BinarySearchFunc(k.attachments(), h, format.Hash.Compare)
+		return named || !r.hasChunk(h)
+	})
 }

@@ -77,6 +77,7 @@ func (w *world) checkAttic(d *device, out *core.Output) {
 		erased := w.openAttic(d, file.Data)
 		kept := atticFile{name: file.Name, data: file.Data, age: d.disk.age}
 		kept.edits, kept.attachments = w.contentsOf(erased)
+		kept.attachments = slices.DeleteFunc(kept.attachments, func(h format.Hash) bool { return !d.disk.hasChunk(h) })
 		saved, d.disk.attic = append(saved, erased...), append(slices.Clip(d.disk.attic), kept)
 	}
 	for _, name := range out.Expired {
@@ -98,7 +99,7 @@ func (w *world) checkAttic(d *device, out *core.Output) {
 			continue
 		}
 		if write.Table == kv.Chunks && d.disk.atticNeeds(format.Hash(write.Key)) {
-			fail("attic", "%s deleted an attachment of the history in its attic", d.name)
+			fail("attic", "%s deleted the attachment %.3x of the history in its attic", d.name, write.Key)
 		}
 		if !w.isHistory(d.disk, write, value) {
 			continue

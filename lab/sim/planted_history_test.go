@@ -8,6 +8,7 @@ var plantedInHistory = []bug{
 	{"parents' signatures unchecked", "replica/review.go", "if err != nil || !r.parentsSigned(k, links) {", "if err != nil || links == nil {"},
 	{"fork across a gap not proved", "replica/review.go", "r.graph.Repeats(author) > repeats[author] {", "false && repeats[author] > 0 {"},
 	{"fork beside a renewal not proved", "replica/copies.go", "range unexplained {", "range unexplained[:0] {"},
+	{"merged fork beside a renewal not proved", "replica/copies.go", "if used[l.Seq] {", "if false && used[l.Seq] {"},
 	{"erased history judged by numbers", "history/chain.go", "	if hash != r.Hash {", "	if false && hash != r.Hash {"},
 	{"spine may open any number of branches", "replica/review.go", "if !r.tipsFit(k, links) {", "if false {"},
 	{"removed device's bases keep others out", "replica/checkpoint.go", "k.Base && r.roster.Get(k.Author).Paired()", "k.Base"},

@@ -36,7 +36,7 @@ var planted = []bug{
 	{"divergence not flagged", "replica/observe.go", "&& r.graph.Lead(r.atMost(p)) > 0; p.apart {", "&& r.graph.Lead(r.atMost(p)) > 1; p.apart {"},
 	{"swapped folder not noticed", "replica/rollback.go", "		r.swappedBack(m.Counter)\n", ""},
 	{"renewal explains nothing", "replica/members.go", "if w.id == r.id {\n		op.Renewal", "if false {\n		op.Renewal"},
-	{"renewal explains every branch", "replica/copies.go", "arriving) || len(open) <= 1 &&", "arriving) || true || len(open) <= 1 &&"},
+	{"renewal explains every branch", "replica/copies.go", "arriving) || !r.forkedBeside", "arriving) || true || !r.forkedBeside"},
 	{"copies stay in one slot", "replica/rollback.go", "lane != 0 {", "false {"},
 	{"restarted mailbox convicted", "wire/receipt.go", "if r.Incarnation == o.Incarnation {", "if true {"},
 	{"old key kept after a removal", "replica/keys.go", "return recent[id] && !exposed[id]", "return recent[id] || exposed[id]"},
