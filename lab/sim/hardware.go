@@ -15,9 +15,13 @@ type hardware struct {
 	up, down pipe
 	outage   paths.Outage
 
-	cost     time.Duration // of handling one message; zero for an infinitely fast processor
-	busyTill time.Duration
-	queued   int // inputs that wait for the processor
+	cost time.Duration // of handling one message; zero for an infinitely fast processor
+	jobs []job         // that wait for the processor; it is working on the first
+}
+
+type job struct {
+	messages int
+	done     func()
 }
 
 // What other work costs, in messages.
@@ -51,24 +55,26 @@ func (d *device) shape(l *line) {
 }
 
 // spend keeps the processor busy for some messages' worth.
-func (d *device) spend(messages int) {
-	h := d.hardware()
-	h.busyTill = max(h.busyTill, d.w.now) + time.Duration(messages)*h.cost
-}
+func (d *device) spend(messages int) { d.process(messages, func() {}) }
 
 // process runs do once the processor has come to it, and spent some messages' worth on it.
 // Timers do not wait their turn, so they fire while the answer is still queued.
 func (d *device) process(messages int, do func()) {
 	h := d.hardware()
-	if h.cost == 0 && h.queued == 0 {
+	if h.cost == 0 && len(h.jobs) == 0 {
 		do()
-		return
+	} else if h.jobs = append(h.jobs, job{messages, do}); len(h.jobs) == 1 {
+		h.work(d.w)
 	}
-	d.spend(messages)
-	h.queued++
-	d.w.after(h.busyTill-d.w.now, func() {
-		h.queued--
-		do()
+}
+
+// work begins the first job. Each takes what it costs by then, so a backlog ends with the overload.
+func (h *hardware) work(w *world) {
+	w.after(time.Duration(h.jobs[0].messages)*h.cost, func() {
+		h.jobs[0].done()
+		if h.jobs = h.jobs[1:]; len(h.jobs) > 0 {
+			h.work(w)
+		}
 	})
 }
 

@@ -78,3 +78,12 @@ func TestInputsWaitForTheProcessor(t *testing.T) {
 		t.Error(times)
 	}
 }
+
+func TestSlowLinksShortWakesAndOverloadConverge(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		if r := Run(t.Context(), PhonesScript(seed), seed, nil); r.Failure != nil {
+			t.Errorf("%v\nreplay: keystead-lab sim --phones --seed %d", r.Failure, seed)
+		}
+	}
+}
