@@ -51,8 +51,18 @@ func TestReplayedPageHoldsUpNoFetch(t *testing.T) {
 
 // A mailbox that hands over one range at a time, ever more slowly, must not keep a device from the honest one.
 func TestDrippingMailboxHoldsUpNoFetch(t *testing.T) {
+	dripping(t, 50*time.Millisecond, func(delay time.Duration) time.Duration { return min(delay*3/2, 7*time.Second) })
+}
+
+// Nor must one that never stalls, and would take a minute.
+func TestSteadyTrickleLosesToAQuickerSource(t *testing.T) {
+	dripping(t, 400*time.Millisecond, func(delay time.Duration) time.Duration { return delay })
+}
+
+func dripping(t *testing.T, delay time.Duration, next func(time.Duration) time.Duration) {
+	t.Helper()
 	r, d := newRig(t, 2)
-	for i := range 300 {
+	for i := range 900 {
 		d[0].put(fmt.Sprint("site", i))
 	}
 	boxes := map[wire.Path]*mailbox.Boxes{}
@@ -69,7 +79,7 @@ func TestDrippingMailboxHoldsUpNoFetch(t *testing.T) {
 	}
 	var drip []wire.Message
 	var dripAt time.Duration
-	delay, drips := 50*time.Millisecond, 0
+	drips := 0
 	serve := func(m *member, s core.Send) {
 		reply := r.answer(boxes[s.Path], s.Path, s.Message)
 		if _, isRange := reply.(*wire.Range); isRange && s.Path == paths[0] {
@@ -84,15 +94,15 @@ func TestDrippingMailboxHoldsUpNoFetch(t *testing.T) {
 			if len(drip) > 0 && r.elapsed >= dripAt {
 				m.Receive(paths[0], drip[0])
 				drip, dripAt = drip[1:], r.elapsed+delay
-				delay, drips = min(delay*3/2, 7*time.Second), drips+1
+				delay, drips = next(delay), drips+1
 			}
 			for _, s := range m.flush().Sends {
 				serve(m, s)
 			}
 		}
 	}
-	if drips == 0 || !d[1].has("site299") {
-		t.Fatalf("after 30 s and %d parts from the liar, the last edit has arrived: %v", drips, d[1].has("site299"))
+	if drips == 0 || !d[1].has("site899") {
+		t.Fatalf("after 30 s and %d parts from the liar, the last edit has arrived: %v", drips, d[1].has("site899"))
 	}
 }
 

@@ -4,7 +4,6 @@
 package exchange
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -114,7 +113,10 @@ func (x *Exchange) SealLive(letter *format.Letter, enclosed []*history.Node, rea
 	if letter.Statement == nil || slices.ContainsFunc(readers, needsAll) {
 		return x.SealFull(letter, readers...)
 	}
-	otherMembers := func(p *replica.Peer) bool { return p.Stated.Roster != x.Roster().Digest }
+	var members []format.DeviceID
+	if !slices.ContainsFunc(readers, func(p *replica.Peer) bool { return p.Stated.Roster != x.Roster().Digest }) {
+		members = x.MemberIDs()
+	}
 	known := func(tip format.Ref) bool {
 		n := x.Graph().Get(tip.Hash)
 		lacks := func(p *replica.Peer) bool {
@@ -123,7 +125,7 @@ func (x *Exchange) SealLive(letter *format.Letter, enclosed []*history.Node, rea
 		return x.Graph().Repeats(tip.Author) < tip.Seq && (slices.Contains(enclosed, n) || !slices.ContainsFunc(readers, lacks))
 	}
 	short := *letter
-	short.Statement, short.Short = nil, x.LastStatement().Shorten(!slices.ContainsFunc(readers, otherMembers), known)
+	short.Statement, short.Short = nil, x.LastStatement().Shorten(members, known)
 	return x.SealFull(&short, readers...)
 }
 
@@ -134,21 +136,20 @@ func (x *Exchange) OpenLive(envelope []byte) (m *replica.Mail, unexpanded bool, 
 	if err != nil || m.Letter == nil || m.Short == nil {
 		return m, false, err
 	}
-	members := make([]format.DeviceID, len(x.Roster().Members))
-	for i, member := range x.Roster().Members {
-		members[i] = member.ID
-	}
 	var stated []format.Ref
 	if p := x.Peer(m.Short.Rest.Device); p != nil {
 		stated = p.Frontier
 	}
-	m.Stated, err = m.Short.Expand(x.Vault(), members, func(author format.DeviceID, seq uint64) format.Hash {
+	m.Stated, err = m.Short.Expand(x.Vault(), x.MemberIDs(), func(author format.DeviceID, seq uint64) format.Hash {
 		for _, r := range m.Enclosed() {
 			if r.Author == author && r.Seq == seq {
 				return r.Hash
 			}
 		}
-		return x.hashOf(author, seq, stated)
+		if i := slices.IndexFunc(stated, func(r format.Ref) bool { return r.Author == author && r.Seq == seq }); i >= 0 {
+			return stated[i].Hash
+		}
+		return x.HashAt(author, seq)
 	})
 	if errors.Is(err, format.ErrUnexpanded) {
 		return m, true, nil
@@ -157,21 +158,6 @@ func (x *Exchange) OpenLive(envelope []byte) (m *replica.Mail, unexpanded bool, 
 		x.Complete(m.Stated)
 	}
 	return m, false, err
-}
-
-// hashOf finds a revision's hash by its number, among some references or in this device's history.
-func (x *Exchange) hashOf(author format.DeviceID, seq uint64, among []format.Ref) format.Hash {
-	g := x.Graph()
-	for _, refs := range [][]format.Ref{g.Tips(author), among} {
-		if i := slices.IndexFunc(refs, func(r format.Ref) bool { return r.Author == author && r.Seq == seq }); i >= 0 {
-			return refs[i].Hash
-		}
-	}
-	chain := g.Chain(author)
-	if i, found := slices.BinarySearchFunc(chain, seq, func(n *history.Node, seq uint64) int { return cmp.Compare(n.Seq, seq) }); found {
-		return chain[i].Hash
-	}
-	return format.Hash{}
 }
 
 // SetSpellOut says whether a peer needs statements in full.

@@ -36,11 +36,12 @@ type Mailbox struct {
 	own     wire.SlotID
 	offsets map[format.DeviceID]uint64
 
-	sent     *request // the one that is outstanding
-	spent    uint64   // the last counter deposited
-	offers   map[format.DeviceID]*Offer
-	notices  map[wire.SlotID]uint64
-	oldParts []wire.PartID // asked for
+	sent       *request // the one that is outstanding
+	spent      uint64   // the last counter deposited
+	offers     map[format.DeviceID]*Offer
+	notices    map[wire.SlotID]uint64
+	unreadable map[wire.SlotID]uint64 // the counters of heads that were for others
+	oldParts   []wire.PartID          // asked for
 	shelf
 }
 
@@ -57,6 +58,7 @@ func (x *Exchange) Mailbox(path wire.Path, place crypt.Secret) *Mailbox {
 	return &Mailbox{
 		x: x, path: path, place: place, key: key, own: wire.SlotID(key[ed25519.SeedSize:]),
 		offsets: map[format.DeviceID]uint64{}, offers: map[format.DeviceID]*Offer{}, notices: map[wire.SlotID]uint64{},
+		unreadable: map[wire.SlotID]uint64{},
 	}
 }
 
@@ -115,10 +117,10 @@ func (b *Mailbox) positions(deposits bool) []wire.Position {
 		switch p := x.Peer(owner); {
 		case !known || mark.Slot == b.own:
 			continue
-		case p == nil:
+		case p == nil || b.unreadable[mark.Slot] == mark.Counter:
 			position.Counter = mark.Counter
 		case !deposits && b.hasNothing(p):
-			position.Counter = p.Stated.Counter + b.offset(p.ID)
+			position.Counter = max(p.Stated.Counter+b.offset(p.ID), mark.Counter)
 		case b.offers[p.ID] != nil:
 			position.Counter = b.offers[p.ID].Stated.Counter + b.offset(p.ID)
 		default:
@@ -273,9 +275,18 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 			rejected = append(rejected, err)
 		} else {
 			heads = append(heads, Head{m, s.ID()})
+			b.noteUnreadable(s, m)
 		}
 	}
 	return heads, rejected
+}
+
+// noteUnreadable notes whose a slot seems to be, if its head is not for this device. That is unproved, and serves
+// only to make sense of the slot's notices.
+func (b *Mailbox) noteUnreadable(s *wire.Slot, m *replica.Mail) {
+	if _, listed := b.memory().Owners[s.ID()]; listed && m.Letter == nil && m.Sender.Paired() {
+		b.memory().Owners[s.ID()], b.unreadable[s.ID()] = m.Sender.ID, s.Counter
+	}
 }
 
 // TakeOffer notes the offer in a peer's head, once the replica has taken the letter. It reports whether it is new.

@@ -64,6 +64,14 @@ func (o *Offer) find(pass func(format.Item) bool) (format.Item, bool) {
 	return format.Item{}, false
 }
 
+// Size returns the bytes of all its items.
+func (o *Offer) Size() (size int) {
+	for _, item := range o.items {
+		size += int(item.Size)
+	}
+	return size
+}
+
 // Pass gives up on an item for now.
 func (o *Offer) Pass(id format.Hash) { o.tried[id] = true }
 

@@ -31,7 +31,7 @@ func (x *Exchange) Acknowledged(p *replica.Peer) uint64 {
 	if row == nil || len(row.Tips) != 1 || row.Gap != 0 || row.Hole != 0 || p.Stated.Restored {
 		return 0
 	}
-	if tip := row.Tips[0]; x.hashOf(x.ID(), tip.Seq, nil) == tip.Hash {
+	if tip := row.Tips[0]; x.HashAt(x.ID(), tip.Seq) == tip.Hash {
 		return tip.Seq
 	}
 	return 0
@@ -59,7 +59,7 @@ func (x *Exchange) Vouch(seq uint64) []*replica.Peer {
 }
 
 func (x *Exchange) wordProof(other *replica.Peer, author format.DeviceID, seq uint64, names []byte) []byte {
-	revision := x.hashOf(author, seq, nil)
+	revision := x.HashAt(author, seq)
 	return x.proof(other, "word", author[:], revision[:], names)[:macSize]
 }
 

@@ -1,16 +1,13 @@
 package format
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 )
 
 // ErrUnexpanded says that a short statement leaves out something that its reader does not know.
 var ErrUnexpanded = errors.New("a short statement that cannot be expanded")
-
-// shortID is how much of a device's ID names a member that the reader knows.
-const shortID = 3
 
 // ShortStatement is a signed statement without the hashes and IDs that its reader can fill in.
 // The signature is that of the full statement, so nothing in it counts until it has been expanded.
@@ -24,31 +21,46 @@ type ShortStatement struct {
 }
 
 type shortRow struct {
-	_      struct{} `cbor:",toarray"`
-	Device []byte   // the ID, or its start
-	// Known is the number of the row's only tip, if its hash is left out. Otherwise Tips lists them.
-	Known           uint64
-	Tips            []Tip
-	Gap, Hole, Echo uint64
-	EchoAge         int64 // the statement's time less the echo's; sums wrap
-	EchoStamp       uint32
-	Diverged        uint64
+	_ struct{} `cbor:",toarray"`
+	// Skip counts the members between the last row's and this one's.
+	Skip uint64
+	// Known is the number of the row's only tip, if its hash is left out.
+	Known     uint64
+	Echo      uint64
+	EchoAge   int64 // the statement's time less the echo's; sums wrap
+	EchoStamp uint32
+	Rest      *rowRest // nil if empty
 }
 
-// Shorten leaves out the hash of each tip that known accepts, and with sameMembers most of each device's ID.
-func (s *SignedStatement) Shorten(sameMembers bool, known func(Ref) bool) *ShortStatement {
+type rowRest struct {
+	Device   *DeviceID `cbor:"1,keyasint,omitempty"` // in place of Skip
+	Tips     []Tip     `cbor:"2,keyasint,omitempty"`
+	Gap      uint64    `cbor:"3,keyasint,omitempty"`
+	Hole     uint64    `cbor:"4,keyasint,omitempty"`
+	Diverged uint64    `cbor:"5,keyasint,omitempty"`
+}
+
+// Shorten leaves out the hash of each tip that known accepts, and the ID of each of members, which ascend.
+// Its reader must have the same members, unless they are nil.
+func (s *SignedStatement) Shorten(members []DeviceID, known func(Ref) bool) *ShortStatement {
 	short := &ShortStatement{Rest: s.Statement, Check: [4]byte(s.Hash[:]), Sig: Signature(s.Raw[len(s.Raw)-sigSize:])}
 	short.Rest.Rows = nil
 	for _, r := range s.Rows {
-		row := shortRow{Device: r.Device[:], Tips: r.Tips, Gap: r.Gap, Hole: r.Hole, Echo: r.Echo, EchoStamp: r.EchoStamp, Diverged: r.Diverged}
-		if sameMembers {
-			row.Device = row.Device[:shortID]
+		row := shortRow{Echo: r.Echo, EchoStamp: r.EchoStamp}
+		rest := rowRest{Tips: r.Tips, Gap: r.Gap, Hole: r.Hole, Diverged: r.Diverged}
+		if i := slices.Index(members, r.Device); i >= 0 {
+			row.Skip, members = uint64(i), members[i+1:]
+		} else {
+			rest.Device = &r.Device
 		}
 		if len(r.Tips) == 1 && known(Ref{Author: r.Device, Seq: r.Tips[0].Seq, Hash: r.Tips[0].Hash}) {
-			row.Known, row.Tips = r.Tips[0].Seq, nil
+			row.Known, rest.Tips = r.Tips[0].Seq, nil
 		}
 		if r.Echo != 0 {
 			row.EchoAge = s.Time - r.EchoTime
+		}
+		if rest.Device != nil || rest.Tips != nil || rest.Gap|rest.Hole|rest.Diverged != 0 {
+			row.Rest = &rest
 		}
 		short.Rows = append(short.Rows, row)
 	}
@@ -64,11 +76,15 @@ func (short *ShortStatement) Expand(vault Hash, members []DeviceID, hashOf func(
 	s := short.Rest
 	s.Rows = nil
 	for _, r := range short.Rows {
-		row := Row{Tips: r.Tips, Gap: r.Gap, Hole: r.Hole, Echo: r.Echo, EchoStamp: r.EchoStamp, Diverged: r.Diverged}
-		copy(row.Device[:], r.Device)
-		i, _ := slices.BinarySearchFunc(members, row.Device, DeviceID.Compare)
-		if i < len(members) && bytes.HasPrefix(members[i][:], r.Device) {
-			row.Device = members[i]
+		rest := cmp.Or(r.Rest, &rowRest{})
+		row := Row{Tips: rest.Tips, Gap: rest.Gap, Hole: rest.Hole, Diverged: rest.Diverged, Echo: r.Echo, EchoStamp: r.EchoStamp}
+		switch {
+		case rest.Device != nil:
+			row.Device = *rest.Device
+		case r.Skip < uint64(len(members)):
+			row.Device, members = members[r.Skip], members[r.Skip+1:]
+		default:
+			return nil, ErrUnexpanded
 		}
 		if r.Known != 0 {
 			row.Tips = []Tip{{Seq: r.Known, Hash: hashOf(row.Device, r.Known)}}

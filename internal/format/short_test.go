@@ -44,7 +44,7 @@ func TestShortStatementExpandsToTheSameBytesOrNotAtAll(t *testing.T) {
 	for seed := range uint64(200) {
 		s, members := someStatement(seed)
 		var short format.ShortStatement
-		encoded := format.Encode(s.Shorten(seed%2 == 0, func(format.Ref) bool { return true }))
+		encoded := format.Encode(s.Shorten(members[:len(members)*int(seed%3)/2], func(format.Ref) bool { return true }))
 		if err := format.Decode(encoded, &short); err != nil {
 			t.Fatal(err)
 		}
@@ -60,7 +60,7 @@ func TestShortStatementExpandsToTheSameBytesOrNotAtAll(t *testing.T) {
 
 func FuzzShortStatement(f *testing.F) {
 	s, members := someStatement(1)
-	f.Add(format.Encode(s.Shorten(true, func(format.Ref) bool { return true })))
+	f.Add(format.Encode(s.Shorten(members, func(format.Ref) bool { return true })))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var short format.ShortStatement
 		if format.Decode(data, &short) != nil {

@@ -46,6 +46,8 @@ type Range struct {
 	Counter uint64
 	// Rate is how many bytes a second the sender has had from the reader, or 0 if it has yet to measure that.
 	Rate uint32
+	// Brief says that the sender needs little, and has met no queue, so that it is not worth making it wait its turn.
+	Brief bool
 }
 
 // Piece answers a Range. It has no data if the item is not held, or its sender is busy.

@@ -30,6 +30,7 @@ type Peer struct {
 	// confessed holds its own tips from an earlier statement that showed a second branch, until that is reported.
 	confessed []format.Ref
 
+	stored     storedStatement
 	standing   standing
 	apart      bool // its last statement diverged from this device's history
 	refills    bool // it had heard from this restored device before a copy overtook it
@@ -78,6 +79,7 @@ func (r *Replica) newPeer(id format.DeviceID) *Peer {
 			maps.DeleteFunc(b.Owners, func(_ wire.SlotID, owner format.DeviceID) bool { return owner == format.DeviceID{} })
 		}
 	}
+	r.expandStored(p.peerState)
 	if s, err := format.ParseStatement(r.self.Vault, p.Statement); err == nil {
 		p.Stated, p.Frontier, p.incomplete = s, s.Frontier(), len(s.Retired) > 0
 	}

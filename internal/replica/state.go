@@ -100,6 +100,8 @@ type peerState struct {
 	Spared uint64 `cbor:"30,keyasint,omitempty"`
 	// WaitsFor is the first of our counters with news that it waits to hear, or 0.
 	WaitsFor uint64 `cbor:"31,keyasint,omitempty"`
+	// Short stands in for Statement on disk.
+	Short []byte `cbor:"32,keyasint,omitempty"`
 }
 
 func (r *Replica) saveState() {
@@ -108,7 +110,7 @@ func (r *Replica) saveState() {
 		r.state.Head = head
 		r.out.Trace.Frontier = traceRefs(r.graph.Frontier())
 	}
-	data := format.Encode(&r.state)
+	data := format.Encode(r.storedState())
 	r.put(kv.Meta, stateKey, data)
 	r.out.Trace.StateBytes = len(data)
 	r.mustSave, r.savedAge = false, r.state.Age

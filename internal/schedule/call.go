@@ -162,7 +162,7 @@ func (s *Scheduler) setCallClock(p *peer) {
 // sharesChunks reports whether this device and a peer differ only in chunks, while this one is getting its own.
 // It will announce them when it has them all.
 func (s *Scheduler) sharesChunks(p *peer) bool {
-	getting := s.lanes[chunkLane].source != nil || s.anyPeer(func(o *peer) bool { return o.busyUntil > s.now })
+	getting := s.lanes[chunkLane].source != nil || s.awaitsTurn()
 	return getting && p.presence == here && !s.mustFetchFrom(p) && !s.x.Outgrown(p.Peer)
 }
 

@@ -180,7 +180,11 @@ func (s *Scheduler) mustTell(l *link) (news, routine bool) {
 		return false, false
 	}
 	wroteAt := s.x.Box(l.Channel).WroteAt
-	old := s.within(s.roundAt, tuning.callSilent) && (wroteAt > s.wall || s.x.Since(wroteAt) > tuning.slotLife)
+	life := tuning.longestSlotLife
+	if s.anyPeer(s.absent) {
+		life = tuning.slotLife
+	}
+	old := s.within(s.roundAt, tuning.callSilent) && (wroteAt > s.wall || s.x.Since(wroteAt) > life)
 	waits := func(p *peer) bool { return p.WaitsFor > b.Written() && (s.absent(p) || s.passed(p.unconfirmedAt)) }
 	return b.Written() == 0 || s.anyPeer(waits) || b.LacksDismissal(), old
 }

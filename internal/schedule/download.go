@@ -67,7 +67,11 @@ func (s *Scheduler) stallAt(l *lane) time.Duration {
 		// The answer may carry a few revisions, behind a window of chunks.
 		return l.pulledAt + l.source.pace.wait(max(s.patience(), l.source.peer.replyTime))
 	}
-	return l.stallAt(&l.source.pace, s.patience())
+	patience := s.patience()
+	if !l.source.deposit {
+		patience = max(patience, tuning.liveFor/2) // The peer's own link may have a second's worth queued.
+	}
+	return l.stallAt(&l.source.pace, patience)
 }
 
 // download keeps each lane busy while anything is missing.
@@ -224,7 +228,8 @@ func (s *Scheduler) askRange(src *source, kind int, r span) {
 		s.send(src.link, src.offer(kind).Fetch(r.id, r.offset, r.end-r.offset))
 		return
 	}
-	request := format.Range{ID: r.id, Offset: uint32(r.offset), Length: uint32(r.end - r.offset), Rate: uint32(min(src.peer.rate, 1<<31))}
+	request := format.Range{ID: r.id, Offset: uint32(r.offset), Length: uint32(r.end - r.offset), Rate: uint32(min(src.peer.rate(), 1<<31))}
+	request.Brief = src.offer(kind).Size() <= tuning.briefTransfer && !src.peer.metQueue()
 	s.sendTo(s.address(src, kind), s.x.RangeRequest(src.peer.Peer, request))
 }
 
@@ -272,7 +277,6 @@ func (s *Scheduler) takePiece(src *source, piece *format.Piece) {
 		} else if asked >= 0 && offset <= s.partial().Size(item.ID) {
 			l.answered(&src.pace, asked, s.now)
 			if !src.deposit {
-				src.peer.rate = src.pace.rate
 				s.spoke(src.peer, src.contact)
 			}
 		}

@@ -190,7 +190,10 @@ func (s *Scheduler) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 		l.rtt = max(s.now-b.sentAt, l.rtt/2, 1)
 	}
 	if !reply.ReadOnly {
-		s.x.NoteAnswer(l.Server, reply)
+		// A mailbox that takes the statement may still be refusing parts.
+		if reply.Limit != 0 || len(b.pending) == 0 && b.pause.gap == 0 {
+			s.x.NoteAnswer(l.Server, reply)
+		}
 		s.sooner(&s.saveAt, tuning.slotSave)
 		s.checkedIn(l, reply.Limit != 0 || a.Overtaken)
 	}

@@ -14,6 +14,8 @@ type pace struct {
 	rate   int // bytes a second; 0 until measured
 	// quickest is the least time that a range has taken, and gap a fading memory of the longest between two.
 	quickest, gap time.Duration
+	queued        bool // a range has had to wait behind others
+	measuredAt    time.Duration
 }
 
 // span is a range that has been asked for, or sent.
@@ -28,6 +30,13 @@ type span struct {
 type flight struct {
 	spans   []span
 	movedAt time.Duration // when one was last answered, or the first left
+}
+
+// expire forgets an old measure, since the device may be on another network by now.
+func (p *pace) expire(now time.Duration) {
+	if p.measuredAt != 0 && now-p.measuredAt > tuning.paceLife {
+		*p = pace{}
+	}
 }
 
 func (p *pace) limit() int {
@@ -83,7 +92,8 @@ func (f *flight) answered(p *pace, i int, now time.Duration) {
 	if p.quickest == 0 || took < p.quickest {
 		p.quickest = min(took, tuning.liveFor)
 	}
-	p.gap, f.movedAt = max(now-f.movedAt, p.gap*7/8), now
+	p.queued = p.queued || took > p.quickest+tuning.queueTarget/3
+	p.gap, f.movedAt, p.measuredAt = max(now-f.movedAt, p.gap*7/8), now, now
 	rate := int(int64(s.ahead) * int64(time.Second) / int64(took))
 	fits := int(int64(s.ahead) * int64(p.target()) / int64(took))
 	if took > p.target() {

@@ -54,9 +54,10 @@ type peer struct {
 	requests   [format.PullRange + 1][2]uint64
 	indulgedAt time.Duration
 
-	offers    [lanes]*exchange.Offer // from the peer itself
-	rate      int                    // in bytes a second, as last measured from it
-	busyUntil time.Duration          // it is giving its attachments to another peer
+	offers [lanes]*exchange.Offer // from the peer itself
+	// When it was last refused a range, and last given some to measure its rate.
+	refusedAt, sampledAt time.Duration
+	busyUntil            time.Duration // it is giving its attachments to another peer
 
 	copiedAt    time.Duration // when it last said that a copy of it is running
 	restoredAt  time.Duration // or that it was restored, as a copy does at first

@@ -15,6 +15,7 @@ type serving struct {
 	reader     *peer
 	readerAt   time.Duration
 	readerRate int
+	sampledAt  time.Duration // when the turn began, or another last got a window
 }
 
 func (s *Scheduler) serve() {
@@ -58,22 +59,30 @@ func (s *Scheduler) serveRange(r request) {
 	p := r.peer
 	p.stalledAt = 0
 	piece := &format.Piece{ID: r.Range.ID, Offset: r.Range.Offset, Busy: true}
-	if !s.x.Authored(p.Peer, r.Range.ID) || s.takeTurn(p, int(r.Range.Rate)) {
+	switch {
+	case r.Range.Brief || !s.x.Authored(p.Peer, r.Range.ID) || s.takeTurn(p, int(r.Range.Rate)):
 		piece, s.servedAt = s.x.Piece(p.Peer, r.Range), s.now
+	case s.throttle(&p.refusedAt, tuning.gather):
+		p.calls.at = s.now + tuning.presentGap // It will ask again.
+	default:
+		return // One refusal does for a window of requests.
 	}
 	s.sendTo(r.contact, s.x.SealFull(&format.Letter{Piece: piece}, p.Peer))
 }
 
-// takeTurn reports whether a peer may have part of what this device has written now. Each gets enough to measure
-// its rate, and a much quicker one takes over, since the first one's link must then be the slow one.
+// takeTurn reports whether a peer may have part of what this device has written now. Those that wait get one
+// window each, in turn, to measure their rate. A much quicker one takes over, since the first one's link must
+// then be the slow one.
 func (s *Scheduler) takeTurn(p *peer, rate int) bool {
-	taken := s.reader != nil && s.within(s.readerAt, tuning.turnFor)
+	taken, sampled := s.within(s.readerAt, tuning.turnFor), s.within(p.sampledAt, tuning.paceLife)
 	switch {
-	case rate == 0:
 	case taken && s.reader == p:
-		s.readerAt, s.readerRate = s.now, max(rate, s.readerRate*7/8)
-	case !taken || rate > 2*s.readerRate:
-		s.reader, s.readerAt, s.readerRate = p, s.now, rate
+		s.readerAt, s.readerRate = s.now, max(rate, s.readerRate*63/64)
+	case s.within(p.sampledAt, tuning.gather/2) && taken:
+	case !taken || sampled && rate > 2*s.readerRate:
+		s.reader, s.readerAt, s.readerRate, s.sampledAt = p, s.now, rate, s.now
+	case !sampled && s.throttle(&s.sampledAt, tuning.liveFor/2):
+		p.sampledAt = s.now
 	default:
 		return s.readerRate > tuning.fastRate
 	}

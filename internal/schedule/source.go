@@ -31,6 +31,22 @@ func (p *peer) source(l *link, deposit bool) *source {
 	return src
 }
 
+// metQueue reports whether a transfer from the peer itself has lately had to wait, or failed.
+func (p *peer) metQueue() bool {
+	return slices.ContainsFunc(p.sources, func(src *source) bool { return !src.deposit && (src.pace.queued || src.fails != [lanes]int{}) })
+}
+
+// rate returns how many bytes a second have lately come from the peer itself, or 0.
+func (p *peer) rate() int {
+	var latest pace
+	for _, src := range p.sources {
+		if !src.deposit && src.pace.measuredAt > latest.measuredAt {
+			latest = src.pace
+		}
+	}
+	return latest.rate
+}
+
 func (src *source) offer(kind int) *exchange.Offer {
 	if !src.deposit {
 		return src.peer.offers[kind]
@@ -52,6 +68,11 @@ func (src *source) revive(purpose format.Purpose) {
 	}
 }
 
+// awaitsTurn reports whether an author has just told this device to wait.
+func (s *Scheduler) awaitsTurn() bool {
+	return s.anyPeer(func(p *peer) bool { return p.busyUntil > s.now })
+}
+
 // candidates returns the sources that a lane may use now, best first.
 func (s *Scheduler) candidates(kind int) (sources []*source) {
 	unlikely := map[*peer]int{}
@@ -60,6 +81,9 @@ func (s *Scheduler) candidates(kind int) (sources []*source) {
 			continue
 		}
 		if kind == chunkLane && !s.x.HasChunksFor(p.Peer) {
+			if s.awaitsTurn() {
+				continue
+			}
 			unlikely[p] = 2
 		} else if s.within(p.busyUntil, tuning.holderWait) {
 			unlikely[p] = 1
@@ -70,6 +94,7 @@ func (s *Scheduler) candidates(kind int) (sources []*source) {
 			}
 		}
 		for _, src := range p.sources {
+			src.pace.expire(s.now)
 			reachable := src.deposit || (src.heard || p.presence == here) && p.busyUntil <= s.now
 			if reachable && src.fails[kind] < tuning.maxFails && src.retry[kind].at <= s.now {
 				sources = append(sources, src)

@@ -388,7 +388,7 @@ func (s *Scheduler) tellAll(announce bool) {
 		if gossip := s.gossip(r.link, readers...); len(gossip) > len(letter.Gossip) {
 			letter.Gossip = gossip
 		}
-		if first := r.peer.via != nil && r.peer.via.link == r.link; !first && !slices.Contains(links, r.link) {
+		if r.superseded && !slices.Contains(links, r.link) {
 			links = append(links, r.link)
 		}
 	}

@@ -48,8 +48,8 @@ var tuning = struct {
 	// A mailbox that has not answered within mailboxLate gets a stand-in. Its connection is dropped after
 	// mailboxDead, which doubles each time up to mailboxDeadest, since the link may only be slow.
 	mailboxLate, mailboxDead, mailboxDeadest time.Duration
-	// slotLife is how old this device's slot may be before a wake writes it again.
-	slotLife time.Duration
+	// A wake writes this device's slot again once it is slotLife old, or longestSlotLife if every peer is here.
+	slotLife, longestSlotLife time.Duration
 	// A deposit's receipts are passed on after shareWait, and at most every shareEvery.
 	shareWait, shareEvery time.Duration
 	// A peer's receipt is held against the mailbox after recheckWait. What may be a replay is looked into every recheckEvery.
@@ -58,12 +58,16 @@ var tuning = struct {
 	// A transfer starts with firstWindow bytes in flight, and keeps as many as queue for queueTarget.
 	firstWindow, minWindow, maxWindow, maxRanges int
 	queueTarget                                  time.Duration
+	// paceLife is how long a source's measured pace holds.
+	paceLife time.Duration
 	// maxStall bounds the wait for the next piece.
 	maxStall time.Duration
 	// Another source is tried after firstTrial, and then ever more rarely up to rarestTrial. A trial lasts trialFor.
 	firstTrial, rarestTrial, trialFor time.Duration
 	// An upload under dripRate goes to another mailbox. An author whose reader gets fastRate serves others too.
 	dripRate, fastRate int
+	// briefTransfer is the most that readers fetch side by side, until they meet a queue.
+	briefTransfer int
 	// turnFor is how long an author keeps its attachments for one reader after that one's last request.
 	turnFor time.Duration
 	// What has arrived is written within keepWithin, or once it is keepBytes.
@@ -96,24 +100,27 @@ var tuning = struct {
 	headStart:  10 * time.Millisecond,
 	holderWait: 10 * time.Second,
 
-	presentGap: 10 * time.Second, awayGap: 25 * time.Second,
+	presentGap: 10 * time.Second, awayGap: 26 * time.Second,
 	callLagging: 20 * time.Minute, callSilent: 2 * time.Minute,
 	callSlack: 2 * time.Second, callStagger: 50 * time.Millisecond,
 
 	beacon: 6 * time.Hour, roundLimit: 10 * time.Second, staleWait: 15 * time.Second,
 
 	mailboxLate: 5 * time.Second, mailboxDead: 10 * time.Second, mailboxDeadest: 80 * time.Second,
-	slotLife:  time.Hour,
-	shareWait: time.Second, shareEvery: 5 * time.Second,
+	slotLife:        time.Hour,
+	longestSlotLife: 5 * time.Hour,
+	shareWait:       time.Second, shareEvery: 5 * time.Second,
 	recheckWait: time.Second, recheckEvery: 10 * time.Minute,
 
 	firstWindow: 16 << 10, minWindow: 8 << 10, maxWindow: 3 << 20, maxRanges: 32,
 	queueTarget: 600 * time.Millisecond,
+	paceLife:    time.Minute,
 	maxStall:    5 * time.Second,
 	firstTrial:  3 * time.Second, rarestTrial: 12 * time.Second, trialFor: 1500 * time.Millisecond,
 	dripRate: 4 << 10, fastRate: 4 << 20,
-	turnFor:    3 * time.Second,
-	keepWithin: time.Second, keepBytes: 4 << 20,
+	briefTransfer: 512 << 10,
+	turnFor:       3 * time.Second,
+	keepWithin:    time.Second, keepBytes: 4 << 20,
 	maxFails: 4,
 
 	spareWait: 3 * time.Second, rampStep: 3 * time.Second, stagger: 8 * time.Second,
