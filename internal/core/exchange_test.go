@@ -3,6 +3,7 @@ package core_test
 import (
 	"bytes"
 	"crypto/rand"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -52,7 +53,7 @@ func TestWordIsOnlyAReasonNotToSend(t *testing.T) {
 	if takeWord(x, word); x.Owes(third) {
 		t.Fatal("the word spared nothing")
 	}
-	if !x.HasRevisionsFor(third) || !slices.Equal(before.Devices, d[1].Replica.Status().Devices) {
+	if !x.HasRevisionsFor(third) || !reflect.DeepEqual(before.Devices, d[1].Replica.Status().Devices) {
 		t.Error("hearsay changed what the replica knows of a peer")
 	}
 	x.Unspare(third)
@@ -96,7 +97,7 @@ func TestStatementsAreStoredShortAndComeBackWhole(t *testing.T) {
 			t.Errorf("the statement of %s has changed", p.Name)
 		}
 	}
-	if stored := len(d[0].disk.Tables[kv.Meta]["state"]); stored > full*2/3 {
+	if stored := len(d[0].disk[kv.Meta]["state"]); stored > full*2/3 {
 		t.Errorf("the state has %d bytes, and the statements in full %d", stored, full)
 	}
 }
@@ -136,7 +137,7 @@ func FuzzTokensAndPages(f *testing.F) {
 			x.TakeNod(token)
 			x.TakeWord(token)
 		}
-		if m, err := x.ReadPage(x.Peer(d[0].ID()), head, data); err == nil && len(m.Enclosed()) > 0 && m.Letter.Acts == nil {
+		if m, err := x.ReadPage(x.Peer(d[0].ID()), head, data); err == nil && len(m.Enclosed()) > 0 && m.Acts == nil {
 			t.Fatal("a page was read under another's ID")
 		}
 	})

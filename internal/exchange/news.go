@@ -15,12 +15,18 @@ type holdings struct {
 
 func (x *Exchange) holdings() holdings { return holdings{x.Draft(), x.Position(), x.Changes()} }
 
+// general hashes what a statement says apart from its rows.
+func (h holdings) general() format.Hash {
+	h.Rows, h.Reach = nil, 0
+	return gistOf(h.Statement)
+}
+
 // News says who waits to hear of a change to what this device holds.
 type News struct {
 	// Authors wait for an acknowledgement of their edits.
 	Authors []*replica.Peer
 	// General says that every peer must have it from this device's own signature: it holds another act or
-	// checkpoint, has erased history, or has completed an attachment that others can now get from it.
+	// checkpoint, has erased history, has another server list, or has completed an attachment that others can now get from it.
 	General bool
 }
 
@@ -31,8 +37,7 @@ func (x *Exchange) TakeNews() (news News) {
 	}
 	before, now := x.reported, x.holdings()
 	x.reported = now
-	news.General = before.Roster != now.Roster || before.Restored != now.Restored ||
-		!slices.Equal(before.Bases, now.Bases) || !slices.Equal(before.Uses, now.Uses) || !slices.Equal(before.Holes, now.Holes)
+	news.General = before.general() != now.general()
 	for _, n := range slices.Backward(x.Graph().Log()) {
 		if n.Pos <= before.position {
 			break

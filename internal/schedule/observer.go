@@ -97,6 +97,9 @@ func (o observer) Heard(known *replica.Peer, moved bool) {
 		p.restoredAt = s.now
 	}
 	s.sooner(&s.wordAt, tuning.wordWait)
+	if known.News == known.Stated.Counter {
+		s.sooner(&s.saveAt, tuning.slotSave) // With it on disk, the next wake is answered with a nod.
+	}
 	if !moved {
 		return
 	}

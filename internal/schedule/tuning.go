@@ -9,7 +9,7 @@ var tuning = struct {
 	idleWake, clockJump time.Duration
 	// An acknowledgement or a peer's receipt is written within ackSave, and other things heard within lazySave.
 	ackSave, lazySave time.Duration
-	// slotSave is how soon a check-in is noted on disk, after those that usually follow it.
+	// slotSave is how soon a check-in or a peer's fresh statement is noted on disk, after those that usually follow it.
 	slotSave time.Duration
 	// checkpointDelay keeps the making of a checkpoint out of the way of the edit that calls for it.
 	checkpointDelay time.Duration
