@@ -83,3 +83,6 @@ merge of the whole history. 900 seeds then crossed 1,041 gaps, lost 42 bases, fi
 
 A seed also showed two digests for equal records: a bare copy names more parents than its original. The digest now leaves out a copy's parents.
 We did not see it cause a false `disputed`, but it could have.
+
+One fault is open. If every paired device gives up a hole, and a removed store that had the edit is recovered afterwards, the value is
+held with a warning, and not applied as that store showed it. About one seed in a thousand fails on this.
