@@ -104,7 +104,7 @@ func (s *Scheduler) readBox(l *link) {
 	b := l.box
 	backlog := !s.awaitsBacklog() && !b.wantsDeposits
 	if backlog {
-		b.backlogBy = s.now + s.patience()
+		b.backlogBy = s.now + s.patience()*2/5 // little over a round trip: it may be slow, and another not
 	}
 	if b.wantsDeposits || !b.Answered() {
 		b.readChanges = s.x.Changes()
