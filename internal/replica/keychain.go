@@ -18,6 +18,18 @@ func earlierIDs(a *format.Revision) []format.KeyID {
 	return a.Op.Earlier.IDs
 }
 
+func (r *Replica) sealEarlier(fresh crypt.Secret, ids []format.KeyID) *format.SealedKeys {
+	if len(ids) == 0 {
+		return nil
+	}
+	var keys []byte
+	for _, id := range ids {
+		key := r.keys[id]
+		keys = append(keys, key[:]...)
+	}
+	return &format.SealedKeys{IDs: ids, Sealed: fresh.Derive("earlier keys").Seal(r.cfg.Rand, nil, keys, r.self.Vault[:])}
+}
+
 // followChain adds to some keys all that they lead to. next returns the keys that an act seals under its own.
 func (r *Replica) followChain(keys map[format.KeyID]bool, next func(*format.Revision) []format.KeyID) {
 	sealers := map[format.KeyID][]*format.Revision{}

@@ -96,8 +96,8 @@ func (r *Replica) shareKeys(forWriting bool) error {
 	if i < 0 && forWriting {
 		key := crypt.NewSecret(r.cfg.Rand)
 		r.keys[key.ID()] = key
-		i, ids = len(ids), append(ids, key.ID())
-		op.Fresh, op.Generation = new(key.ID()), removals
+		op.Fresh, op.Generation, op.Earlier = new(key.ID()), removals, r.sealEarlier(key, ids)
+		i, ids = 0, []format.KeyID{key.ID()}
 	}
 	for _, m := range r.roster.Members {
 		g := format.Grant{To: m.ID}

@@ -49,7 +49,7 @@ func checkOldVault(t *testing.T, v *vault, sponsor, other *device, paths ...stri
 	statement, perDevice := len(newcomer.Statement().Raw), actBytes(newcomer) / *turnover
 	t.Logf("welcome %d B, statement %d B, state %d B, acts %d B for each device", welcome, statement, newcomer.stateBytes, perDevice)
 	const lastRemoval = 34 * 512 // It may list that many acts.
-	grown := statement > 700 || newcomer.stateBytes > 3<<10 || welcome > 16<<10+lastRemoval
+	grown := statement > 700 || newcomer.stateBytes > 3<<10 || perDevice > 8<<10 || welcome > 16<<10+lastRemoval
 	if len(sponsor.Roster().Members) < *turnover || grown {
 		t.Error("something grows with the devices that have gone")
 	}

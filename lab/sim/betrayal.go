@@ -21,7 +21,7 @@ type betrayal struct {
 func (w *world) honest(d *device) bool { return w.traitors[d.id] == 0 }
 
 // misled reports whether some acts leave a traitor paired. Until they remove it, it may
-// acknowledge what it does not hold, and raise false alarms of a restore.
+// acknowledge what it does not hold.
 func (w *world) misled(acts set) bool {
 	for id := range w.traitors {
 		if !w.removedIn(acts, id) {

@@ -159,6 +159,12 @@ func (w *world) keysOf(acts set, id format.DeviceID) (keys []format.KeyID) {
 			}
 		}
 	}
+	// A key is made after those that it seals.
+	for _, r := range slices.Backward(w.revisions) {
+		if r.Kind == format.Keys && acts.has(r) && r.Op.Earlier != nil && slices.Contains(keys, *r.Op.Fresh) {
+			keys = append(keys, r.Op.Earlier.IDs...)
+		}
+	}
 	return keys
 }
 
@@ -239,7 +245,7 @@ func (w *world) checkAlarm(d *device, f replica.Finding, acts set) {
 		}
 		caused = w.forked[f.Devices[0]]
 	case replica.Restored:
-		caused = w.copied[f.Devices[0]] || w.misled(acts)
+		caused = w.copied[f.Devices[0]]
 	case replica.Disputed:
 		caused = w.disputable(d, f.Devices[0])
 	case replica.Contested:
