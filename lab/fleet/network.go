@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/lab/record"
+	"keystead.example/keystead/lab/slowlink"
 	"keystead.example/keystead/lab/workload"
 )
 
@@ -36,7 +37,7 @@ type network struct {
 	*worker
 	index int
 	peers map[netip.AddrPort]record.Node // those it may talk to directly
-	link  *link
+	link  *slowlink.Link
 
 	bytes   atomic.Int64
 	heard   atomic.Int64 // the run time of the last byte received, or 0 before the first
@@ -59,7 +60,7 @@ type contact struct {
 
 func newNetwork(w *worker, device int) *network {
 	return &network{
-		worker: w, index: device, link: newLink(w.Devices[device].Link),
+		worker: w, index: device, link: slowlink.New(w.Devices[device].Link),
 		peers: map[netip.AddrPort]record.Node{}, conns: map[*conn]bool{}, answered: map[workload.Target]int{},
 	}
 }
@@ -162,7 +163,7 @@ func (n *network) dial(ctx context.Context, protocol, addr string) (net.Conn, er
 		n.noteExhaustion(record.DeviceNode(n.index), err)
 		return nil, err
 	}
-	c := &conn{Conn: n.link.shape(raw), network: n, server: node}
+	c := &conn{Conn: n.link.Shape(raw), network: n, server: node}
 	c.open, c.closed = context.WithCancel(context.Background())
 	n.mu.Lock()
 	defer n.mu.Unlock()
