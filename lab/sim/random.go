@@ -26,6 +26,7 @@ var themes = []func(*author){
 	(*author).crashes, (*author).partitions, (*author).liars, (*author).outages, (*author).files, (*author).deletions,
 	(*author).locks, (*author).clocks, (*author).restores, (*author).clones, (*author).membership, (*author).recoveries,
 	(*author).thieves, (*author).days, (*author).bundles, (*author).races, (*author).absences, (*author).returns,
+	(*author).slowLinks, (*author).shortWakes, (*author).overload,
 }
 
 // Script returns the script of a seed.
@@ -178,7 +179,7 @@ func (a *author) partitions() {
 }
 
 func (a *author) liars() {
-	behaviour := pick(a, append(liar.Behaviours(), silent, twins, liar.Stale, liar.SplitView)...)
+	behaviour := pick(a, append(liar.Behaviours(), silent, drip, twins, liar.Stale, liar.SplitView)...)
 	switch a.IntN(5) {
 	case 0:
 		a.try("truth", a.servers())
