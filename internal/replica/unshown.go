@@ -65,7 +65,8 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 	var tips []format.Ref
 	answered := map[format.Hash]bool{}
 	for _, a := range r.roster.Of(format.Settle) {
-		if r.roster.Counts(a) {
+		// It can arrive ahead of the edits that settled the values.
+		if r.roster.Counts(a) && r.graph.Holds(a.Ref()) {
 			tips = append(tips, a.Op.Settled...)
 			for _, h := range a.Op.After {
 				answered[h] = true
