@@ -86,3 +86,19 @@ We did not see it cause a false `disputed`, but it could have.
 
 One fault is open. If every paired device gives up a hole, and a removed store that had the edit is recovered afterwards, the value is
 held with a warning, and not applied as that store showed it. About one seed in a thousand fails on this.
+
+## Holes that are given up too early
+
+The simulator's own model found two histories, about one in a thousand, in which a checkpoint that had given up holes superseded the very checkpoint that
+had their contents. In one, a suspended device's purge was given up, the device was then approved, and the purged value came back. In the other, a recovery
+kept an edit that had been given up, and it stayed held. I had assumed that an unusable checkpoint stays unusable. An approval or a keep undoes that.
+
+| Option | Why not |
+|---|---|
+| Rule that held is right | It does nothing for the purge |
+| Have the device that still has the old checkpoint refute the new one | It has crossed a gap to the new one, so it would get holes of its own |
+| Tell from the headers that the old one applied more | The next checkpoint applies as much, and hides the loss |
+| Save the difference again as edits | A second way to merge, and it needs the old checkpoint kept all the same |
+
+So a checkpoint names what it did without, and does not supersede that while it is usable. The ordinary merge of concurrent snapshots does the rest.
+What is left: if every device that had the old checkpoint erases it before the approval, its edits are only in their attics.

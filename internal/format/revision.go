@@ -121,6 +121,8 @@ type Op struct {
 	Late bool `cbor:"40,keyasint,omitempty"`
 	// Salvaged marks a Checkpoint that may hold values of edits which were lost, for a locked device to see.
 	Salvaged bool `cbor:"41,keyasint,omitempty"`
+	// Without lists the checkpoints in a Checkpoint's set that had edits which it has had to do without.
+	Without []Hash `cbor:"42,keyasint,omitempty"`
 
 	// Original is the revision of which an Edit is a copy, handed over by a store that was paired again.
 	Original *Ref      `cbor:"30,keyasint,omitempty"`
@@ -328,6 +330,9 @@ func (r *Revision) validCheckpoint() bool {
 		return validTrails(op.Trails)
 	}
 	if op.Summary < 0 || op.Summary >= op.Snapshot {
+		return false
+	}
+	if len(op.Without) > MaxBases {
 		return false
 	}
 	return op.Spine > 0 && op.Spine <= len(r.Chunks)-op.Snapshot && len(op.Signatures) == len(r.Parents)

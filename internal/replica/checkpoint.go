@@ -143,7 +143,7 @@ func parentsOf(checkpoints []*checkpoint) (parents []format.Ref) {
 
 // supersedes reports whether a proved checkpoint stands for another, and for all that the other does.
 func (r *Replica) supersedes(k, earlier *checkpoint) bool {
-	if earlier.Seq > history.TopOf(k.Parents, earlier.Author) {
+	if earlier.Seq > history.TopOf(k.Parents, earlier.Author) || r.makesUpFor(earlier, k) {
 		return false
 	}
 	set := r.setOf(k)

@@ -98,3 +98,46 @@ func (r *Replica) salvage(state *records.State) {
 		}
 	}
 }
+
+// makesUpFor reports whether a checkpoint that a later one had to do without is usable after all, as when its
+// author has been approved since. The records then start from both, so that its edits and purges take effect.
+func (r *Replica) makesUpFor(earlier, k *checkpoint) bool {
+	return slices.Contains(k.Op.Without, earlier.Hash) && slices.Contains(r.usable, earlier)
+}
+
+// mayMakeUp reports whether this device could write a checkpoint that does without less than the latest.
+func (r *Replica) mayMakeUp() bool {
+	return slices.ContainsFunc(r.active, func(k *checkpoint) bool {
+		return slices.ContainsFunc(r.active, func(earlier *checkpoint) bool { return r.makesUpFor(earlier, k) })
+	})
+}
+
+// stillWithout lists what a checkpoint that is made from some others has to do without, since they did.
+func stillWithout(inputs []*checkpoint) (without []format.Hash) {
+	for _, k := range inputs {
+		for _, h := range k.Op.Without {
+			isInput := slices.ContainsFunc(inputs, func(input *checkpoint) bool { return input.Hash == h })
+			if !isInput && !slices.Contains(without, h) {
+				without = append(without, h)
+			}
+		}
+	}
+	return without
+}
+
+// doingWithout lists what a checkpoint that this device writes now has to do without.
+func (r *Replica) doingWithout() []format.Hash {
+	without := stillWithout(r.active)
+	if r.holes.digest != nil {
+		for _, k := range r.unusableBases() {
+			if !r.supersededBy(r.active, k) {
+				without = append(without, k.Hash)
+			}
+		}
+	}
+	return without[max(len(without)-format.MaxBases, 0):]
+}
+
+func containsAll(all, some []format.Hash) bool {
+	return !slices.ContainsFunc(some, func(h format.Hash) bool { return !slices.Contains(all, h) })
+}

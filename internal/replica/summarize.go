@@ -15,7 +15,7 @@ import (
 
 // checkpointDue reports whether this device should write a checkpoint, if it is unlocked.
 func (r *Replica) checkpointDue() bool {
-	return r.state.Purge != 0 || r.needsRepair() || r.oldErasureDue() || r.longEnough() && r.myTurn()
+	return r.state.Purge != 0 || r.needsRepair() || r.mayMakeUp() || r.oldErasureDue() || r.longEnough() && r.myTurn()
 }
 
 // needsRepair reports whether a checkpoint will never be usable, and none supersedes it. It
@@ -139,7 +139,7 @@ func (r *Replica) draftCheckpoint(state *records.State) (format.Header, map[form
 		sig, _ := r.signatureOf(t)
 		op.Signatures = append(op.Signatures, sig)
 	}
-	op.Applied = r.appliedTips(frontier)
+	op.Applied, op.Without = r.appliedTips(frontier), r.doingWithout()
 	if _, _, held := state.Counts(); held > 0 {
 		op.Salvaged = r.holes.digest != nil || slices.ContainsFunc(r.active, func(k *checkpoint) bool { return k.Op.Salvaged })
 	}

@@ -56,8 +56,10 @@ func (r *Replica) check(k *checkpoint) {
 		if k.tried = err != nil || unreadable > 0 || ours.Newer(); k.tried {
 			return
 		}
+		// One that does without more than it must would keep its successor from being checked.
+		complete := containsAll(stillWithout(inputs), k.Op.Without)
 		switch {
-		case ours.AppliedDigest() == theirs.AppliedDigest() || r.oldMayDiffer(k):
+		case complete && (ours.AppliedDigest() == theirs.AppliedDigest() || r.oldMayDiffer(k)):
 		case k.Op.After == nil:
 			r.refute(k, !r.mayRestOnFalsehood(k))
 			return
@@ -92,7 +94,8 @@ func (r *Replica) inputsOf(k *checkpoint) (inputs []*checkpoint, edits []*histor
 		appliedMore := func(t format.Ref) bool {
 			return r.editBetween(t.Author, k.applied(t.Author), earlier.applied(t.Author))
 		}
-		return slices.Contains(k.Op.After, earlier.Hash) || !r.supersedes(k, earlier) || slices.ContainsFunc(earlier.Parents, appliedMore)
+		hadLess := !containsAll(k.Op.Without, earlier.Op.Without)
+		return hadLess || slices.Contains(k.Op.After, earlier.Hash) || !r.supersedes(k, earlier) || slices.ContainsFunc(earlier.Parents, appliedMore)
 	}))
 	covered := parentsOf(inputs)
 	for _, author := range r.graph.Authors() {

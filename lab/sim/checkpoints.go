@@ -35,9 +35,11 @@ func (w *world) holes(disk *disk, used set) set {
 // omitted returns the edits that a disk's records must do without, if they start from some checkpoints.
 func (w *world) omitted(disk *disk, id format.DeviceID, used set) set {
 	omitted, keys := w.holes(disk, used), w.keysOf(disk.acts, id)
+	var lacked, present set
 	for k := range w.in(used) {
-		omitted = omitted.union(k.omits)
+		lacked, present = lacked.union(k.omits), present.union(w.closure(k.Parents).minus(k.omits))
 	}
+	omitted = omitted.union(lacked.minus(present))
 	for r := range w.in(w.edits.intersect(disk.whole).minus(w.under(used))) {
 		if !slices.Contains(keys, r.key) {
 			omitted = omitted.with(r)

@@ -32,7 +32,7 @@ var plantedInHistory = []bug{
 	{"checkpoint written without word", "replica/summarize.go", "r.longEnough() && r.myTurn()", "r.longEnough()"},
 
 	// Checking one.
-	{"snapshot unchecked", "replica/verdict.go", "case ours.AppliedDigest() == theirs.AppliedDigest() || r.oldMayDiffer(k):", "case ours != nil:"},
+	{"snapshot unchecked", "replica/verdict.go", "ours.AppliedDigest() == theirs.AppliedDigest() ||", "ours != nil ||"},
 	{"false checkpoint not replaced", "replica/summarize.go", "r.needsRepair() ||", ""},
 
 	// Holes.
@@ -42,6 +42,7 @@ var plantedInHistory = []bug{
 	{"void checkpoint's holes acknowledged", "replica/synced.go", "if k.Verdict == refuted || !r.checkpointApplies(k, r.applier()) {", "if false {"},
 	{"holes not warned of", "replica/unshown.go", "Unread{r.unreadable + len(r.holes.edits),", "Unread{r.unreadable,"},
 	{"settled in spite of holes", "replica/unshown.go", "r.Unread() != (Unread{}) {", "r.unreadable > 0 {"},
+	{"holes given up for ever", "replica/checkpoint.go", " || r.makesUpFor(earlier, k) {", " {"},
 	{"nothing salvaged", "replica/content.go", "	r.salvage(r.records)\n", ""},
 	{"salvaged values applied", "records/salvage.go", "src.standing = quarantined", "src.standing = applied"},
 	{"value under a salvaged one comes back", "records/salvage.go", "h.parents = ids", "h.parents = nil"},
