@@ -125,8 +125,7 @@ var situations = []situation{
 		name:   "edit, 32 of 32",
 		before: servers + vaultOf(32),
 		action: "edits A 1 300", after: "wait 25s",
-		// Missed: the state should be 33.8 kB at most.
-		limits:  figures{"all kB": 400, "state kB": 50},
+		limits:  figures{"all kB": 400, "state kB": 33.8},
 		reached: spent{380, 41, 40, 115, 40, 0},
 	},
 	{
