@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
@@ -85,9 +86,41 @@ func (c *chain) locate(r format.Ref) *strand {
 	return b.strand
 }
 
-// extend adds a piece that starts after previous and ends at end. It returns the piece's
-// strand, or nil if a previous revision is not held.
-func (c *chain) extend(previous []format.Ref, p piece, end format.Ref) *strand {
+// extend adds a link, which becomes a tip. It returns the link's strand, or nil if a previous revision is not held.
+func (c *chain) extend(link *format.Link) *strand {
+	s := c.attach(piece{first: link.Seq, link: link})
+	if s != nil {
+		c.tips = slices.DeleteFunc(slices.Clone(c.tips), func(t format.Ref) bool { return slices.Contains(link.Previous, t) })
+		c.tips = append(c.tips, link.Ref)
+		slices.SortFunc(c.tips, format.Ref.Compare)
+	}
+	return s
+}
+
+// ends returns the revisions that a piece starts after, and its last.
+func (p piece) ends() (previous []format.Ref, end format.Ref) {
+	if b := p.block; b != nil {
+		return b.previous(), format.Ref{Author: b.Author, Seq: b.Last, Hash: b.End}
+	}
+	return p.link.Previous, p.link.Ref
+}
+
+// tipsOf returns the ends of those pieces that no other starts after, ascending.
+func tipsOf(pieces []piece) []format.Ref {
+	tips := map[format.Ref]bool{}
+	for _, p := range pieces { // Each comes after those that it starts after.
+		previous, end := p.ends()
+		for _, r := range previous {
+			delete(tips, r)
+		}
+		tips[end] = true
+	}
+	return slices.SortedFunc(maps.Keys(tips), format.Ref.Compare)
+}
+
+// attach is extend for any piece, and leaves the tips alone.
+func (c *chain) attach(p piece) *strand {
+	previous, end := p.ends()
 	var from []place
 	for _, r := range previous {
 		s := c.locate(r)
@@ -104,9 +137,6 @@ func (c *chain) extend(previous []format.Ref, p piece, end format.Ref) *strand {
 		c.strands = append(c.strands, s)
 	}
 	s.pieces, s.last = append(s.pieces, p), end.Seq
-	c.tips = slices.DeleteFunc(slices.Clone(c.tips), func(t format.Ref) bool { return slices.Contains(previous, t) })
-	c.tips = append(c.tips, end)
-	slices.SortFunc(c.tips, format.Ref.Compare)
 	return s
 }
 
@@ -130,17 +160,19 @@ func (c *chain) addBlocks(blocks []Block) (closed bool) {
 		}
 	}
 	slices.SortStableFunc(pieces, func(a, b piece) int { return cmp.Compare(a.first, b.first) })
-	c.loose = map[format.Ref]*strand{}
-	for _, p := range pieces {
+	// The tips are found once, since a false spine can have as many as it has links.
+	c.tips, c.loose = tipsOf(pieces), map[format.Ref]*strand{}
+	for i, p := range pieces {
 		var s *strand
 		if b := p.block; b != nil {
-			s = c.extend(b.previous(), p, format.Ref{Author: c.author, Seq: b.Last, Hash: b.End})
+			s = c.attach(p)
 			c.unread = append(c.unread, unreadBlock{b, s})
 		} else if s = c.loose[p.link.Ref]; s == nil {
-			s = c.extend(p.link.Previous, p, p.link.Ref)
+			s = c.attach(p)
 			c.loose[p.link.Ref] = s
 		}
 		if s == nil {
+			c.tips = tipsOf(pieces[:i])
 			return false
 		}
 	}

@@ -140,7 +140,7 @@ func (g *Graph) Add(n *Node) error {
 		if len(c.tips) >= format.MaxTips && !slices.ContainsFunc(c.tips, closes) {
 			return ErrTooManyBranches
 		}
-		if n.strand = c.extend(n.Previous, piece{first: n.Seq, link: &n.Link}, n.Ref); n.strand == nil {
+		if n.strand = c.extend(&n.Link); n.strand == nil {
 			return errUnattached
 		}
 	}

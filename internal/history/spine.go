@@ -154,7 +154,12 @@ var ErrFalseSpine = errors.New("a checkpoint whose spine does not lead to its pa
 func ReadSpine(tips []format.Ref, span uint64, chunks []format.Hash, read func(format.Hash) []byte) (Spine, *Graph, error) {
 	var spine Spine
 	byAuthor := map[format.DeviceID][]Block{}
+	seen := map[format.Hash]bool{}
 	for _, h := range chunks {
+		if seen[h] { // Naming one large chunk many times must not multiply the work.
+			return nil, nil, ErrFalseSpine
+		}
+		seen[h] = true
 		data := read(h)
 		links, err := format.UnpackLinks(data)
 		if err != nil {
