@@ -26,7 +26,10 @@ const (
 	anyoneAfter = 4
 )
 
-var editionsKey = []byte("editions")
+var (
+	editionsKey = []byte("editions")
+	gzipMagic   = []byte{0x1f, 0x8b, 8}
+)
 
 // editions is what follows from one Servers act.
 type editions struct {
@@ -90,7 +93,7 @@ func (r *Replica) loadEditions(act format.Hash, pinned *serverlist.List) *editio
 	}
 	data, err := r.cfg.Disk.Get(kv.Meta, editionsKey)
 	var stored editions
-	if r.fail(err); data == nil || format.Decode(data, &stored) != nil || stored.Act != act || stored.Kept == nil {
+	if r.fail(err); data == nil || format.Decode(data, &stored) != nil || stored.Act != act || len(stored.Kept) == 0 {
 		first.Kept[0].Packed = packList(pinned)
 		return first
 	}
@@ -213,9 +216,10 @@ func (r *Replica) packedEdition(id format.Hash) []byte {
 // takePackedEdition takes an edition that has come in place of a chunk, and reports whether it was one that is wanted.
 func (r *Replica) takePackedEdition(m *Mail, data []byte) bool {
 	wanted := r.awaitedEditions
-	if wanted == nil {
+	if wanted == nil || m.hadEdition || !bytes.HasPrefix(data, gzipMagic) {
 		return false
 	}
+	m.hadEdition = true // A peer has only one to give, and each can unpack to a thousand times its size.
 	list, err := unpackList(data)
 	if err != nil || !slices.Contains(wanted, editionID(list.Serial)) {
 		return false

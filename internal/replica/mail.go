@@ -37,6 +37,7 @@ type Mail struct {
 	acts, revisions []*format.Revision
 	pin             *bool
 	vetted, marked  bool
+	hadEdition      bool          // one of its chunks has been unpacked as an edition
 	old             legacy.Letter // zero unless it is of version 1
 	later           uint8         // the version of what it has that this release cannot read, or 0
 	repeats         []format.Ref  // per author, the last revision that was held already

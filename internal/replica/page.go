@@ -12,7 +12,10 @@ var errPage = errors.New("a page that is not the one offered")
 // the peer's envelope, and the ID binds the page to it. Vet and Take it like any other.
 func (r *Replica) OpenPage(from *Peer, id format.Hash, page *format.Letter) (m *Mail, err error) {
 	m = &Mail{Letter: &format.Letter{Acts: page.Acts, Revisions: page.Revisions, Pin: page.Pin}, Key: from.LinkDH, Sender: from.Member}
-	m.setAsideLater()
+	// The ID cannot be checked against a later version, and the bytes may be another's than the peer's.
+	if m.setAsideLater(); m.later > max(from.Stated.Reads, from.Wrote) {
+		return nil, errPage
+	}
 	if m.acts, err = parseRevisions(r.self.Vault, m.Acts); err != nil {
 		return nil, err
 	}
