@@ -20,10 +20,11 @@ func (h *history) caused(c *call, found finding) bool {
 		case "equivocation":
 			return here && (f.Harm == restoreDisk || f.Harm == cloneDevice) && slices.Contains(found.Devices, f.Target)
 		case "removed":
-			return here && f.Harm == removeDevice && f.Target == c.Device
+			return here && f.Harm == removeDevice && f.Target == c.Device && h.standsAt(f, c.Start)
 		case "contested":
 			back, crossed := h.struck(f.Vault, f.Detail, removeDevice)
-			return here && f.Harm == removeDevice && crossed && back.Detail == f.Target && back.Start <= c.End
+			return here && f.Harm == removeDevice && crossed && back.Detail == f.Target && back.Start <= c.End &&
+				h.standsAt(f, back.Start) && h.standsAt(back, f.Start)
 		case "server-fault":
 			return there && f.Harm == lie
 		case "server-reset":
@@ -88,7 +89,7 @@ func (h *history) excused(c *call) bool {
 		}
 		switch f.Harm {
 		case removeDevice:
-			return c.End > f.Start
+			return c.End > f.Start && h.standsAt(f, c.Start)
 		case killDaemon, killCommands, fillDisk:
 			return f.overlap(c.span) >= 0
 		}
@@ -99,7 +100,7 @@ func (h *history) excused(c *call) bool {
 func checkAvailable(h *history, v *verdict) {
 	usual := map[op][]int{opRead: {exitNotFound}, opPeek: {exitPassphrase}, opStatus: {exitLocalOnly, exitAlarm, exitNotCurrent}}
 	for _, c := range h.Calls {
-		if c.Want == nil && c.Op != opCopy {
+		if c.Want == nil && c.Op != opCopy && c.Op != opPoll {
 			// A record can arrive before its attachment does.
 			early := c.Op == opRead && strings.HasSuffix(c.Key, fileSuffix) && strings.Contains(c.Stderr, "not arrived")
 			v.require(c.Exit == 0 || slices.Contains(usual[c.Op], c.Exit) || early || h.excused(c), "%v", c)

@@ -134,12 +134,12 @@ func (h *history) settled(vault string, members []string, calm span) (time.Durat
 }
 
 // inTime requires that something was done by the end of waited, and within the limit.
-func (h *history) inTime(v *verdict, vault string, waited span, done bool, state any) time.Duration {
+func (h *history) inTime(v *verdict, vault string, waited span, limit time.Duration, done bool, state any) time.Duration {
 	took, stalled := (waited.End - waited.Start).Round(10*time.Millisecond), h.stalled(waited)
-	if (!done || took > convergeLimit) && stalled > 0 && took-stalled <= convergeLimit {
+	if (!done || took > limit) && stalled > 0 && took-stalled <= limit {
 		v.Stalled = append(v.Stalled, vault+" was late, but the machine stood still for "+stalled.String())
 	} else {
-		v.require(done && took <= convergeLimit, "%s, %v after %v (the machine stood still for %v): %v",
+		v.require(done && took <= limit, "%s, %v after %v (the machine stood still for %v): %v",
 			vault, took, waited.Start.Round(time.Millisecond), stalled, state)
 	}
 	return took
@@ -150,7 +150,7 @@ func checkConverge(h *history, v *verdict) {
 		took := map[string]time.Duration{}
 		for vault := range h.Vaults {
 			at, latest := h.settled(vault, h.members(vault, calm.Start), calm)
-			took[vault] = h.inTime(v, vault, span{calm.Start, at}, agree(latest), latest)
+			took[vault] = h.inTime(v, vault, span{calm.Start, at}, convergeLimit, agree(latest), latest)
 		}
 		v.note("after healing at %.0fs: %v", calm.Start.Seconds(), took)
 	}

@@ -18,13 +18,17 @@ func (h *history) judgeTrials(v *verdict) []trial {
 			}), "%s: %s never told its lie, %s", t.Vault, addr, behaviour)
 		}
 		latest := map[string]string{}
-		for _, c := range h.find(func(c *call) bool { return c.Vault == t.Vault && c.writes() && c.Exit == 0 }) {
-			latest[c.Key] = c.Value
+		for _, c := range h.find(func(c *call) bool { return c.Vault == t.Vault && c.Exit == 0 && c.End <= t.Start }) {
+			if c.writes() || c.Op == opDelete {
+				latest[c.Key] = c.Value
+			}
 		}
 		at, statuses := h.settled(t.Vault, t.Devices, t.span)
 		for _, device := range t.Devices {
 			lacks := maps.Clone(latest)
-			exports := h.find(func(c *call) bool { return c.Vault == t.Vault && c.Device == device && c.Op == opExport })
+			exports := h.find(func(c *call) bool {
+				return c.Vault == t.Vault && c.Device == device && c.Op == opExport && c.overlap(t.span) >= 0
+			})
 			for _, c := range exports {
 				maps.DeleteFunc(lacks, func(key, value string) bool { return c.State[key] == value })
 				at = max(at, c.End)
@@ -33,7 +37,8 @@ func (h *history) judgeTrials(v *verdict) []trial {
 			v.require(len(exports) == 1 && len(latest) > 0 && len(keys) == 0, "%s/%s lacks the last edit of %d keys in %d: %v",
 				t.Vault, device, len(keys), len(latest), keys[:min(len(keys), 4)])
 		}
-		took[t.Vault] = h.inTime(v, t.Vault, span{t.Start, at}, agree(statuses), statuses)
+		waited := h.inTime(v, t.Vault, span{t.Start, at}, convergeLimit, agree(statuses), statuses)
+		took[t.Vault] = max(took[t.Vault], waited)
 	}
 	if len(took) > 0 {
 		v.note("after the last edit: %v", took)
@@ -73,8 +78,8 @@ func (h *history) proved(vault, id string) bool {
 	})
 }
 
-// checkLies leaves the logging of forgeries, and the conviction of a split view, to checkDetected.
-func checkLies(h *history, v *verdict) { h.judgeTrials(v) }
+// checkTrials leaves the logging of forgeries, and the conviction of a split view, to checkDetected.
+func checkTrials(h *history, v *verdict) { h.judgeTrials(v) }
 
 // checkDeeper also requires that the case was the one meant: just before the
 // lies began, no device was using a mailbox that stayed honest.

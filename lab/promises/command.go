@@ -53,7 +53,7 @@ func Command() *cobra.Command {
 	}
 	cmd.Flags().Uint64Var(&o.seed, "seed", 1, "picks the faults and the traffic")
 	cmd.Flags().DurationVar(&o.round, "round", 50*time.Second, "length of each of the two rounds of faults")
-	cmd.Flags().StringVar(&o.bin, "bin", "", "`folder` with the two programs (default: build them from this module)")
+	cmd.Flags().StringVar(&o.bin, "bin", "", "`folder` with keystead, keystead-server and, if it is not to be built, the example phone (default: build all)")
 	cmd.Flags().StringVar(&o.out, "out", "", "`folder` for record.json (default: a temporary one)")
 	cmd.Flags().StringSliceVar(&o.only, "only", nil, "run just the scripts of these `checks`, such as copies or deeper, with no load")
 	cmd.AddCommand(&cobra.Command{

@@ -3,6 +3,7 @@ package promises
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -37,6 +38,9 @@ type device struct {
 	vault   string
 	disk    string // holds the device's folder and the second copy of its head
 	offline bool
+	program string   // if not keystead
+	extra   []string // environment variables, which override the usual ones
+	link    *link    // its own network, if it has one
 
 	gate     sync.Mutex // held to start a process, and by a fault that must keep new ones out
 	life     int
@@ -55,7 +59,7 @@ func (d *device) env(withPassphrase bool) []string {
 	if withPassphrase {
 		env = append(env, "KEYSTEAD_PASSPHRASE_FILE="+d.w.passphraseFile())
 	}
-	return env
+	return append(env, d.extra...)
 }
 
 // do runs and records a command.
@@ -64,7 +68,7 @@ func (d *device) do(c call, args ...string) *call { return d.pipe(c, nil, io.Dis
 // pipe is do with a file's contents as the input, if not nil, and with a copy of the output as it comes.
 func (d *device) pipe(c call, file []byte, watch io.Writer, args ...string) *call {
 	var stdout, stderr bytes.Buffer
-	cmd := d.w.command("keystead", d.env(c.Op != opPeek), args...)
+	cmd := d.w.command(cmp.Or(d.program, "keystead"), d.env(c.Op != opPeek), args...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(c.Stdin), io.MultiWriter(&stdout, watch), &stderr
 	if d.offline {
 		isolate(cmd)
@@ -74,7 +78,8 @@ func (d *device) pipe(c call, file []byte, watch io.Writer, args ...string) *cal
 	}
 	d.gate.Lock()
 	c.Vault, c.Device, c.Life, c.Args, c.Start = d.vault, d.name, d.life, args, d.w.now()
-	p := d.w.start(cmd)
+	var p *process
+	d.link.inside(func() { p = d.w.start(cmd) })
 	d.track(func() { d.commands[p] = true })
 	d.gate.Unlock()
 	hung := time.AfterFunc(commandLimit, p.kill)
@@ -101,20 +106,17 @@ func (d *device) running() (all []*process) {
 
 func fileDigest(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 
-// must runs a command without which the run cannot go on.
+// must runs a command that has to succeed. The run goes on if it does not, so that the record is kept.
 func (d *device) must(c call, args ...string) *call {
-	c.Op = opOther
-	done := d.do(c, args...)
-	if done.Exit != 0 {
-		d.w.ok(fmt.Errorf("setting up: %v", done))
-	}
-	return done
+	c.Op, c.Want = opOther, &expectation{Promise: promiseAvailable, Exits: []int{0}}
+	return d.do(c, args...)
 }
 
 func (d *device) startDaemon() {
 	args := map[mode][]string{locked: {"daemon", "--always-on"}, unlocked: {"daemon", "--unlock"}}[d.mode]
 	if args != nil {
-		d.daemon = d.w.serve(d.vault+"/"+d.name, d.w.command("keystead", d.env(d.mode == unlocked), args...))
+		cmd := d.w.command("keystead", d.env(d.mode == unlocked), args...)
+		d.link.inside(func() { d.daemon = d.w.serve(d.vault+"/"+d.name, cmd) })
 	}
 }
 
@@ -162,22 +164,27 @@ func (w *world) pair(vault, servers string, devices []*device) (paperKey string)
 	paperKey = first.must(call{}, "init", "--name", first.name, "--servers", servers).Stdout
 	w.secret(paperKey)
 	for _, d := range devices[1:] {
-		out, in := io.Pipe()
-		var invite sync.WaitGroup
-		invite.Go(func() {
-			first.pipe(call{Op: opOther}, nil, in, "invite", "--yes")
-			w.ok(in.Close())
-		})
-		code, err := bufio.NewReader(out).ReadString('\n')
-		invite.Go(func() { _, _ = io.Copy(io.Discard, out) })
-		if w.ok(err) {
-			w.secret(code)
-			d.must(call{Stdin: code}, "join", "--name", d.name, "--servers", servers)
-		}
-		invite.Wait()
+		first.invite(func(code string) { d.must(call{Stdin: code}, "join", "--name", d.name, "--servers", servers) })
 	}
 	for _, d := range devices {
 		d.startDaemon()
 	}
 	return paperKey
+}
+
+// invite has a newcomer join with this device's code.
+func (d *device) invite(join func(code string)) {
+	out, in := io.Pipe()
+	var invite sync.WaitGroup
+	invite.Go(func() {
+		d.pipe(call{Op: opOther}, nil, in, "invite", "--yes")
+		d.w.ok(in.Close())
+	})
+	code, _ := bufio.NewReader(out).ReadString('\n') // without one, both commands fail in the record
+	invite.Go(func() { _, _ = io.Copy(io.Discard, out) })
+	if code != "" {
+		d.w.secret(code)
+	}
+	join(code)
+	invite.Wait()
 }

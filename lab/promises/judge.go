@@ -37,6 +37,7 @@ func (v *verdict) outcome() string {
 
 // The promises that scripts test, through expectations.
 const (
+	promiseAvailable  = "available"
 	promiseForward    = "forward"
 	promiseConverge   = "converge"
 	promiseRecovery   = "recovery"
@@ -49,6 +50,14 @@ const (
 	promiseContested  = "contested"
 	promiseBundles    = "bundles"
 	promiseFailedSave = "failed-save"
+	promiseSlow       = "slow"
+	promiseRejoin     = "rejoin"
+	promiseRenew      = "renew"
+	promiseOld        = "old"
+	promisePurge      = "purge"
+	promisePush       = "push"
+	promiseLists      = "lists"
+	promiseChurn      = "churn"
 )
 
 var checks = []struct {
@@ -67,16 +76,24 @@ var checks = []struct {
 	{promiseForks, "diverged histories are flagged on the first exchange, and both sides kept", nil},
 	{promiseProofs, "proofs verify with no vault, and altered ones do not", nil},
 	{promiseRecovery, "a backup and the paper key bring the vault back, and remove no device if told not to", nil},
-	{"available", "commands work unless their own device is failing, and nothing crashes", checkAvailable},
+	{promiseAvailable, "commands work unless their own device is failing, and nothing crashes", checkAvailable},
 	{"secret", "no secret is in a log or on a disk, and a locked device gives none", checkSecret},
 	{"checkpoints", "history stays bounded: the busy vault erased some", checkCheckpoints},
 	{promiseCopies, "a folder and its copy, both running, agree with their peer within 30 s, and all raise their alarms", checkCopies},
 	{promiseDeeper, "with no relay, and only liars among the mailboxes in use, others bring agreement within 30 s", checkDeeper},
-	{promiseLies, "a mailbox really tells each of its lies, and one honest mailbox brings agreement within 30 s", checkLies},
+	{promiseLies, "a mailbox really tells each of its lies, and one honest mailbox brings agreement within 30 s", checkTrials},
 	{promiseRefused, "no peer applies what a device saves after its removal, by any path", nil},
 	{promiseContested, "crossed removals raise an alarm, and the paper key ends them", nil},
 	{promiseBundles, "bundles alone sync and flag a fork; old ones do nothing, and altered ones are refused", nil},
 	{promiseFailedSave, "a save that fills the disk leaves nothing, and the next sync works", nil},
+	{promiseSlow, "on a slow link that breaks, a password crosses within 30 s beside an attachment, which follows", checkTrials},
+	{promiseRejoin, "a folder that is paired again hands over every edit; a removed device's are held until accepted", checkTrials},
+	{promiseRenew, "renewing loses nothing and ends the alarms; moving to a new machine raises none", checkTrials},
+	{promiseOld, "a disk or backup from several checkpoints ago loses no edit, and brings back no purged one", checkTrials},
+	{promisePurge, "a purge reaches every device, and the paper key undoes it until it is made final", checkTrials},
+	{promisePush, "a push wakes a phone; a lost, altered or repeated one changes nothing; a service learns nothing", nil},
+	{promiseLists, "vaults follow their publisher or owner to new servers, leave nobody behind, and take no false list", checkTrials},
+	{promiseChurn, "no acknowledged edit is lost as devices renew, recover, purge and are paired again under faults", checkTrials},
 }
 
 func judge(h *history) (verdicts []verdict) {
@@ -86,13 +103,26 @@ func judge(h *history) (verdicts []verdict) {
 			c.check(h, &v)
 		}
 		for _, step := range h.find(func(s *call) bool { return s.Want != nil && s.Want.Promise == c.name }) {
-			lacks := func(text string) bool { return !strings.Contains(step.Stdout, text) }
-			v.require(slices.Contains(step.Want.Exits, step.Exit) && !slices.ContainsFunc(step.Want.Shows, lacks),
-				"%v: want exit %v showing %q, got %.120q", step, step.Want.Exits, step.Want.Shows, step.Stdout)
+			h.judgeStep(&v, step)
+		}
+		for _, o := range h.Seen {
+			if o.Promise == c.name {
+				v.require(o.Got == o.Want, "%s: got %s, want %s", o.What, o.Got, o.Want)
+			}
 		}
 		verdicts = append(verdicts, v)
 	}
 	return verdicts
+}
+
+// judgeStep holds a scripted call to its expectation.
+func (h *history) judgeStep(v *verdict, c *call) {
+	want := c.Want
+	v.require(want.met(c), "%v: want exit %v showing %q, without %q, warning %q; got %.120q",
+		c, want.Exits, want.Shows, want.Omits, want.Warns, c.Stdout)
+	if limit := want.Within.End - want.Within.Start; limit > 0 && want.met(c) {
+		h.inTime(v, c.Vault, span{want.Within.Start, c.End}, limit, true, c)
+	}
 }
 
 func (c *call) String() string {

@@ -72,22 +72,32 @@ func newStory(t *testing.T) *story {
 	end := map[string]string{"once": "x", "once#file": "digest", "hot": "new", "later": "ours"}
 	s.add("a ends", "a", call{Op: opExport, State: maps.Clone(end)})
 	s.add("b ends", "b", call{Op: opExport, State: maps.Clone(end)})
-	s.add("fork", "a", call{Op: opExpect, Stdout: "diverged", Want: &expectation{promiseForks, []int{0}, []string{"diverged"}}})
-	s.add("altered proof", "a", call{Op: opExpect, Exit: 1, Want: &expectation{promiseProofs, []int{1}, nil}})
-	s.add("recovered", "a", call{Op: opExpect, Want: &expectation{promiseRecovery, []int{0}, nil}})
+	s.add("fork", "a", call{Op: opExpect, Stdout: "diverged", Want: &expectation{Promise: promiseForks, Exits: []int{0}, Shows: []string{"diverged"}}})
+	s.add("altered proof", "a", call{Op: opExpect, Exit: 1, Want: &expectation{Promise: promiseProofs, Exits: []int{1}}})
+	s.add("recovered", "a", call{Op: opExpect, Want: &expectation{Promise: promiseRecovery, Exits: []int{0}}})
 	s.addCopies(t)
 	s.addLiedTo(t, promiseDeeper)
 	s.addLiedTo(t, promiseLies)
-	s.add("refusal", "a", call{Op: opExpect, Exit: exitNotFound, Want: &expectation{promiseRefused, []int{exitNotFound}, nil}})
-	s.add("altered bundle", "a", call{Op: opExpect, Exit: 1, Want: &expectation{promiseBundles, []int{1}, nil}})
-	s.add("next sync", "a", call{Op: opExpect, Want: &expectation{promiseFailedSave, []int{0}, nil}})
+	s.add("refusal", "a", call{Op: opExpect, Exit: exitNotFound, Want: &expectation{Promise: promiseRefused, Exits: []int{exitNotFound}}})
+	s.add("altered bundle", "a", call{Op: opExpect, Exit: 1, Want: &expectation{Promise: promiseBundles, Exits: []int{1}}})
+	s.add("next sync", "a", call{Op: opExpect, Want: &expectation{Promise: promiseFailedSave, Exits: []int{0}}})
+	for _, check := range trialChecks {
+		s.addTrial(t, trial{Check: check, Devices: []string{"a", "b"}})
+	}
+	s.Seen = []observation{{Promise: promisePush, Got: "2900", Want: "2900"}}
+	s.add("woken", "phone", call{Op: opExpect, Stdout: "new", Stderr: "held", Want: &expectation{
+		Promise: promisePush, Exits: []int{0}, Omits: []string{"old"}, Warns: []string{"held"}, Within: span{0, time.Minute},
+	}})
 	s.Faults = append(s.Faults, fault{Harm: removeDevice, Vault: "crossed", Target: "y", Detail: "x"}, fault{Harm: removeDevice, Vault: "crossed", Target: "x", Detail: "y"})
 	s.add("contest", "x", call{
 		Vault: "crossed", Op: opStatus, Stdout: says(t, status{Head: "h", Alarms: []finding{{Kind: "contested"}}}),
-		Want: &expectation{promiseContested, []int{0}, []string{"contested"}},
+		Want: &expectation{Promise: promiseContested, Exits: []int{0}, Shows: []string{"contested"}},
 	})
 	return s
 }
+
+// trialChecks are judged by their trials and expectations alone.
+var trialChecks = []string{promiseSlow, promiseRejoin, promiseRenew, promiseOld, promisePurge, promiseLists, promiseChurn}
 
 // addTrial has devices agree on one edit in a vault that is named after its check.
 func (s *story) addTrial(t *testing.T, tr trial, alarms ...finding) {
@@ -226,13 +236,30 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"copies", "the proof is refused", func(_ *story, c calls) { c["verify proof"].Exit = 1 }},
 		{"copies", "the proof is of something else", func(_ *story, c calls) { c["export proof"].Args[2] = "2" }},
 		{"lies", "one is not told", func(s *story, _ calls) { s.forgetFaults("lies") }},
-		{"lies", "another is told", func(s *story, _ calls) { s.Trials[len(s.Trials)-1].Lies["lies"] = "forge" }},
+		{"lies", "another is told", func(s *story, _ calls) { s.Trials[2].Lies["lies"] = "forge" }},
 		{"lies", "an edit is rolled back", func(_ *story, c calls) { c["lies export a"].State["once"] = "older" }},
 		{"refused", "a peer has the edit", func(_ *story, c calls) { c["refusal"].Exit = 0 }},
 		{"contested", "no alarm", func(_ *story, c calls) { c["contest"].Stdout = says(t, status{Head: "h"}) }},
 		{"no-false-alarm", "one removal is contested", func(s *story, _ calls) { s.forgetFaults("x") }},
 		{"bundles", "an altered one is taken", func(_ *story, c calls) { c["altered bundle"].Exit = 0 }},
 		{"failed-save", "the sync gives up", func(_ *story, c calls) { c["next sync"].Exit = exitLocalOnly }},
+		{"slow", "late", func(_ *story, c calls) { c["slow status b"].End += convergeLimit }},
+		{"rejoin", "an edit is not handed over", func(_ *story, c calls) { clear(c["rejoin export a"].State) }},
+		{"renew", "an edit is lost", func(_ *story, c calls) { clear(c["renew export b"].State) }},
+		{"old", "a purged record returns", func(s *story, c calls) {
+			s.Calls = append(s.Calls, &call{span: c["old edit"].span, Vault: "old", Op: opDelete, Key: "once"})
+		}},
+		{"purge", "heads differ", func(_ *story, c calls) { c["purge status b"].Stdout = says(t, status{Head: "g"}) }},
+		{"lists", "a device is left behind", func(_ *story, c calls) { clear(c["lists export a"].State) }},
+		{"churn", "an edit is rolled back", func(_ *story, c calls) { c["churn export a"].State["once"] = "older" }},
+		{"push", "its size varies", func(s *story, _ calls) { s.Seen[0].Got = "400" }},
+		{"push", "an old value shows", func(_ *story, c calls) { c["woken"].Stdout = "old" }},
+		{"push", "no warning", func(_ *story, c calls) { c["woken"].Stderr = "" }},
+		{"push", "late", func(_ *story, c calls) { c["woken"].End += time.Minute }},
+		{"no-false-alarm", "a device that was paired again says that it is removed", func(s *story, _ calls) {
+			s.Faults = append(s.Faults, fault{span: s.tick(), Harm: pairAgain, Vault: "v", Target: "stolen"})
+			s.add("back", "stolen", call{Op: opStatus, Stdout: alarm(finding{Kind: "removed"})})
+		}},
 		{"deeper", "heads differ", func(_ *story, c calls) { c["deeper status b"].Stdout = says(t, status{Head: "g"}) }},
 		{"deeper", "late", func(_ *story, c calls) { c["deeper status b"].End += convergeLimit }},
 		{"deeper", "no lie was told", func(s *story, _ calls) { s.forgetFaults("deeper") }},

@@ -90,13 +90,18 @@ func (v *vault) client(ctx context.Context, d *device, r *rand.Rand) {
 func (v *vault) attach(d *device, path string, r *rand.Rand) {
 	size := 1 << (8 + r.IntN(13)) // up to four chunks
 	if saved := d.set(opSave, path); saved.Exit == 0 {
-		data := fmt.Appendf(nil, "%s%s", marker, path)
-		for len(data) < size {
-			data = append(data, byte(r.Uint32()))
-		}
-		c := call{Op: opAttach, Key: path + fileSuffix, Value: fileDigest(data)}
-		v.remember(d.pipe(c, data, io.Discard, "attach", path, "-", "--name", "file"), d)
+		v.remember(d.attach(path, size, r), d)
 	}
+}
+
+// attach adds a file that does not compress to a record.
+func (d *device) attach(path string, size int, r *rand.Rand) *call {
+	data := fmt.Appendf(nil, "%s%s", marker, path)
+	for len(data) < size {
+		data = append(data, byte(r.Uint32()))
+	}
+	c := call{Op: opAttach, Key: path + fileSuffix, Value: fileDigest(data)}
+	return d.pipe(c, data, io.Discard, "attach", path, "-", "--name", "file")
 }
 
 func (v *vault) discard(d *device, path string, r *rand.Rand) {

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -19,9 +20,24 @@ type process struct {
 	killed atomic.Bool
 }
 
+// gatherPrograms puts the programs in dir: those that bin has, and the rest built from this module.
+func gatherPrograms(ctx context.Context, bin, dir string) error {
+	for _, source := range []string{"cmd/keystead", "cmd/keystead-server", "examples/phone"} {
+		given := filepath.Join(bin, filepath.Base(source))
+		cmd := exec.CommandContext(ctx, "go", "build", "-o", dir, "keystead.example/keystead/"+source)
+		if _, err := os.Stat(given); bin != "" && (err == nil || source != "examples/phone") {
+			cmd = exec.CommandContext(ctx, "cp", given, dir)
+		}
+		if out, err := cmd.CombinedOutput(); err != nil {
+			return fmt.Errorf("getting %s (run this in a clone, or give --bin): %w: %s", source, err, out)
+		}
+	}
+	return nil
+}
+
 // command prepares one of the product's programs, with none of the caller's environment.
 func (w *world) command(program string, env []string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(w.ctx, filepath.Join(w.bin, program), args...)
+	cmd := exec.CommandContext(w.ctx, filepath.Join(w.dir, program), args...)
 	cmd.Env = slices.Concat(env, []string{"HOME=" + w.dir, "GOMAXPROCS=4"})
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	return cmd

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -33,6 +34,7 @@ const (
 	opHeld    op = "held"    // the held edits, at the end
 	opCopy    op = "copy"    // a look into the copy of a frozen device's folder
 	opExpect  op = "expect"  // a step of a script, with its own expectation
+	opPoll    op = "poll"    // a script's look at whether its next step is due
 	opOther   op = "other"
 )
 
@@ -71,6 +73,27 @@ type expectation struct {
 	Promise string
 	Exits   []int
 	Shows   []string // all are in the output
+	Omits   []string `json:",omitempty"` // none is in the output
+	Warns   []string `json:",omitempty"` // all are in standard error
+	Within  span     `json:",omitzero"`  // the call ends by the end of this
+}
+
+// met reports whether a call gave what was expected, however late.
+func (e *expectation) met(c *call) bool {
+	shown := func(text string) bool { return strings.Contains(c.Stdout, text) }
+	warned := func(text string) bool { return strings.Contains(c.Stderr, text) }
+	return slices.Contains(e.Exits, c.Exit) && all(e.Shows, shown) && all(e.Warns, warned) &&
+		!slices.ContainsFunc(e.Omits, shown)
+}
+
+func all(texts []string, holds func(string) bool) bool {
+	return !slices.ContainsFunc(texts, func(text string) bool { return !holds(text) })
+}
+
+// observation is something that a script saw other than through a command, such as a request to its push service.
+type observation struct {
+	Promise, What string
+	Got, Want     string
 }
 
 func (c *call) writes() bool {
@@ -130,6 +153,8 @@ const (
 	restoreDisk  harm = "restore device" // from the copy to the putting back
 	cloneDevice  harm = "clone device"
 	removeDevice harm = "remove device"
+	pairAgain    harm = "pair again" // which ends a removal
+	cutLink      harm = "cut link"
 	killServer   harm = "kill server"
 	stopServer   harm = "stop server"
 	wipeServer   harm = "wipe mailbox"
@@ -167,6 +192,7 @@ type history struct {
 	Faults  []fault
 	Calms   []span // from the end of all faults and edits until the load resumed
 	Trials  []trial
+	Seen    []observation
 	Logs    map[string]string // of daemons, by vault/device, and of servers, by address
 	Exits   []string          // daemons and servers that ended unbidden
 	Secrets []string
@@ -183,6 +209,14 @@ func (h *history) struck(vault, device string, kind harm) (fault, bool) {
 		}
 	}
 	return fault{}, false
+}
+
+// standsAt reports whether a removal had yet to be ended, at a time, by pairing its device again.
+func (h *history) standsAt(removal fault, at time.Duration) bool {
+	return !slices.ContainsFunc(h.Faults, func(f fault) bool {
+		return f.Harm == pairAgain && f.Vault == removal.Vault && f.Target == removal.Target &&
+			f.Start > removal.Start && f.End < at
+	})
 }
 
 // members returns a vault's devices, less those removed by a time.

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +32,14 @@ var scripts = map[string]func(*world){
 	promiseContested:  (*world).contestedScripts,
 	promiseBundles:    (*world).bundlesScript,
 	promiseFailedSave: (*world).failedSaveScript,
+	promiseSlow:       (*world).slowScripts,
+	promiseRejoin:     (*world).rejoinScripts,
+	promiseRenew:      (*world).renewScripts,
+	promiseOld:        (*world).oldScripts,
+	promisePurge:      (*world).purgeScripts,
+	promisePush:       (*world).pushScripts,
+	promiseLists:      (*world).listsScripts,
+	promiseChurn:      (*world).churnScripts,
 }
 
 var errFinished = errors.New("finished")
@@ -48,15 +55,10 @@ func run(ctx context.Context, o options, progress io.Writer) (*history, error) {
 		return nil, err
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
-	if o.bin == "" {
-		const programs = "keystead.example/keystead/cmd/"
-		o.bin = dir
-		out, err := exec.CommandContext(ctx, "go", "build", "-o", dir, programs+"keystead", programs+"keystead-server").CombinedOutput()
-		if err != nil {
-			return nil, fmt.Errorf("building the programs (run this in a clone, or give --bin): %w: %s", err, out)
-		}
+	if err := gatherPrograms(ctx, o.bin, dir); err != nil {
+		return nil, err
 	}
-	w := &world{bin: o.bin, dir: dir, began: time.Now(), loopback: fmt.Sprintf("127.77.%d.%d", rand.N(256), 1+rand.N(254))}
+	w := &world{dir: dir, began: time.Now(), loopback: fmt.Sprintf("127.77.%d.%d", rand.N(256), 1+rand.N(254))}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	w.history = history{
 		Version: recordVersion, Seed: o.seed, Only: o.only, Secrets: []string{marker, passphrase},
@@ -125,7 +127,7 @@ func (w *world) play(round time.Duration, small string, progress io.Writer) {
 	}
 	fmt.Fprintf(progress, "%3.0fs reading every device\n", w.now().Seconds())
 	for _, script := range []func(string){
-		w.divergeScript, w.restoreScript, w.removalScript, w.purgeScript, w.recoveryScript,
+		w.divergeScript, w.restoreScript, w.removalScript, w.crossedPurgesScript, w.recoveryScript,
 		w.cloneScript, w.cloneScript, w.cloneScript, w.cloneScript, // its outcome varies from vault to vault
 	} {
 		w.probes.Go(func() { script(honest) })

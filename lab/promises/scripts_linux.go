@@ -1,15 +1,21 @@
 package promises
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"encoding/pem"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+
+	"github.com/fxamacker/cbor/v2"
 )
 
 func (d *device) expect(promise string, exits []int, shows []string, args ...string) *call {
-	return d.do(call{Op: opExpect, Want: &expectation{promise, exits, shows}}, args...)
+	return d.do(call{Op: opExpect, Want: &expectation{Promise: promise, Exits: exits, Shows: shows}}, args...)
 }
 
 func (d *device) shows(exit int, args string, texts ...string) {
@@ -72,8 +78,8 @@ func (w *world) removalScript(servers string) {
 	}
 }
 
-// purgeScript has two devices purge without seeing each other, so that their checkpoints cross.
-func (w *world) purgeScript(servers string) {
+// crossedPurgesScript has two devices purge without seeing each other, so that their checkpoints cross.
+func (w *world) crossedPurgesScript(servers string) {
 	a, b, c := &device{name: "a"}, &device{name: "b"}, &device{name: "c"}
 	w.pair("purges", servers, []*device{a, b, c})
 	for _, path := range []string{"x", "y", "z"} {
@@ -131,7 +137,7 @@ func syncEach(devices ...*device) {
 	}
 }
 
-// proveAlarms has a stranger verify the proof of each alarm that should have one, and an altered copy.
+// proveAlarms has a stranger verify the proof of each alarm that should have one, and copies with one signature altered.
 func (d *device) proveAlarms() {
 	w := d.w
 	stranger := w.spare(d.vault, "stranger")
@@ -140,17 +146,42 @@ func (d *device) proveAlarms() {
 		if alarm.Kind != "server-fault" && alarm.Kind != "equivocation" {
 			continue
 		}
-		file := filepath.Join(w.dir, "disks", fmt.Sprint("proof-", w.serial.Add(1)))
+		file := w.newFile("proof")
 		d.expect(promiseProofs, []int{0}, nil, "forks", "export", alarm.ID, "--output", file)
 		stranger.expect(promiseProofs, []int{0}, nil, "forks", "verify", file)
 		data, _ := os.ReadFile(file) // a missing proof has failed above
-		if block, _ := pem.Decode(data); block != nil && len(block.Bytes) > signatureTail {
-			block.Bytes[len(block.Bytes)-signatureTail] ^= 1
-			w.ok(os.WriteFile(file, pem.EncodeToMemory(block), 0o600))
+		block, _ := pem.Decode(data)
+		if block == nil || len(block.Bytes) == 0 {
+			continue
+		}
+		var proof any
+		_ = cbor.Unmarshal(block.Bytes[1:], &proof) // after its version; if this fails, there are no signatures
+		signatures := signaturesIn(proof)
+		w.observe(promiseProofs, "a proof has at least two signatures", len(signatures) >= 2, true)
+		for _, signature := range signatures {
+			altered := slices.Clone(block.Bytes)
+			altered[bytes.Index(altered, signature)] ^= 1
+			w.write(file, string(pem.EncodeToMemory(&pem.Block{Type: block.Type, Bytes: altered})))
 			stranger.expect(promiseProofs, []int{1}, nil, "forks", "verify", file)
 		}
 	}
 }
 
-// signatureTail is a distance from a proof's end that falls in its last signature.
-const signatureTail = 20
+// signaturesIn returns the byte strings in decoded CBOR that have the length of a signature.
+func signaturesIn(value any) (signatures [][]byte) {
+	var parts []any
+	switch value := value.(type) {
+	case []byte:
+		if len(value) == ed25519.SignatureSize {
+			return [][]byte{value}
+		}
+	case []any:
+		parts = value
+	case map[any]any:
+		parts = slices.Collect(maps.Values(value))
+	}
+	for _, part := range parts {
+		signatures = append(signatures, signaturesIn(part)...)
+	}
+	return signatures
+}

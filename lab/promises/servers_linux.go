@@ -35,9 +35,7 @@ func (w *world) newServer(role string) *server {
 	return s
 }
 
-func (w *world) serverFolder() string {
-	return filepath.Join(w.dir, "disks", fmt.Sprint("server-", w.serial.Add(1)))
-}
+func (w *world) serverFolder() string { return w.newFile("server") }
 
 func (s *server) start() {
 	out, in, err := os.Pipe()
@@ -64,6 +62,14 @@ func (s *server) crash(kind harm, meanwhile func()) {
 	})
 }
 
+// wipe loses all that a stopped server has stored, but its key.
+func (s *server) wipe() {
+	files, _ := filepath.Glob(filepath.Join(s.dir, "*"))
+	for _, name := range slices.DeleteFunc(files, func(n string) bool { return filepath.Base(n) == "server.key" }) {
+		s.w.ok(os.RemoveAll(name))
+	}
+}
+
 // torment harms a server again and again until ctx ends. A mailbox suffers loss once, part of the way.
 func (s *server) torment(ctx context.Context, r *rand.Rand, loss harm) {
 	saved := s.dir + "-saved"
@@ -76,12 +82,7 @@ func (s *server) torment(ctx context.Context, r *rand.Rand, loss harm) {
 		case i == 1 && loss == rewindServer:
 			s.crash(loss, func() { s.w.copyFolder(saved, s.dir) })
 		case i == 1 && loss == wipeServer:
-			s.crash(loss, func() {
-				files, _ := filepath.Glob(filepath.Join(s.dir, "*"))
-				for _, name := range slices.DeleteFunc(files, func(n string) bool { return filepath.Base(n) == "server.key" }) {
-					s.w.ok(os.RemoveAll(name))
-				}
-			})
+			s.crash(loss, s.wipe)
 		case r.IntN(2) == 0:
 			s.crash(killServer, func() { pause(ctx, length) })
 		default:

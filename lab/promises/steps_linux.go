@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 )
@@ -20,7 +19,7 @@ func (d *device) lacks(promise string, edit *call) {
 }
 
 func (d *device) writeBundle(flags ...string) (file string) {
-	file = filepath.Join(d.w.dir, "disks", fmt.Sprint("bundle-", d.w.serial.Add(1)))
+	file = d.w.newFile("bundle")
 	d.must(call{}, append([]string{"bundle", "write", file}, flags...)...)
 	return file
 }
@@ -158,9 +157,9 @@ func (w *world) failedSaveScript() {
 	for range 3 {
 		pause(w.ctx, time.Second)
 		watch([]*device{a, b}, agree)
-		b.pipe(call{Op: opExpect, Want: &expectation{promiseFailedSave, []int{1}, nil}},
+		b.pipe(call{Op: opExpect, Want: &expectation{Promise: promiseFailedSave, Exits: []int{1}}},
 			make([]byte, smallDisk+1), io.Discard, "attach", "record", "-", "--name", "file")
-		next := b.set(opSave, fmt.Sprint("once/", w.serial.Add(1)))
+		next := b.save()
 		b.expect(promiseFailedSave, []int{0}, nil, "sync")
 		a.has(promiseFailedSave, next)
 		b.expect(promiseFailedSave, []int{exitNotFound}, nil, "attachment", "get", "record", "file", "-")

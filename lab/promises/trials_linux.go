@@ -29,7 +29,7 @@ func runDaemons(devices ...*device) {
 
 // saveEach has devices save a new record each, at once.
 func saveEach(devices ...*device) {
-	inParallel(devices, func(d *device) { d.set(opSave, fmt.Sprint("once/", d.w.serial.Add(1))) })
+	inParallel(devices, func(d *device) { d.save() })
 }
 
 // await asks a device for its status until it shows an alarm of a kind, or until a time.
@@ -165,9 +165,7 @@ func (w *world) deeperScript(c deeperCase) {
 	for w.now() < t.LiesFrom && pause(w.ctx, min(time.Second, t.LiesFrom-w.now())) {
 		syncEach(devices...)
 	}
-	for _, s := range servers[:relays] {
-		w.inflict(fault{Harm: killServer, Target: s.Addr}, s.process.kill)
-	}
+	w.killServers(servers[:relays])
 	if c.late {
 		runDaemons(devices...)
 	}

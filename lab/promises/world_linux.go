@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -18,7 +19,7 @@ import (
 type world struct {
 	ctx      context.Context // ends every process
 	fail     context.CancelCauseFunc
-	bin, dir string
+	dir      string
 	loopback string // an address of its own, so that nobody else takes a dead server's port
 	began    time.Time
 	serial   atomic.Int64
@@ -54,7 +55,7 @@ func (w *world) passphraseFile() string { return filepath.Join(w.dir, "passphras
 
 // mountSmallDisk makes a disk that is easily filled, which takes root.
 func (w *world) mountSmallDisk() (dir string, unmount func(), err error) {
-	dir = filepath.Join(w.dir, "disks", fmt.Sprint("small-", w.serial.Add(1)))
+	dir = w.newFile("small")
 	w.ok(os.MkdirAll(dir, 0o700))
 	if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprintf("size=%d,mode=0700", smallDisk)); err != nil {
 		return "", func() {}, err
@@ -66,6 +67,16 @@ func (w *world) mountSmallDisk() (dir string, unmount func(), err error) {
 func (w *world) random() *rand.Rand {
 	w.streams++
 	return rand.New(rand.NewPCG(w.history.Seed, w.streams))
+}
+
+// randomFor returns the seed's stream for a script.
+func (w *world) randomFor(name string) *rand.Rand {
+	return rand.New(rand.NewPCG(w.history.Seed, uint64(crc32.ChecksumIEEE([]byte(name)))))
+}
+
+// newFile names a file that is searched for secrets at the end.
+func (w *world) newFile(kind string) string {
+	return filepath.Join(w.dir, "disks", fmt.Sprint(kind, "-", w.serial.Add(1)))
 }
 
 // watchMachine records each time that a sleep or a flush of one byte takes far
@@ -105,4 +116,12 @@ func (w *world) searchDisks() error {
 		w.history.Files[name] = w.history.leaks(string(data)) || strings.Contains(string(data), "once/1")
 		return err
 	})
+}
+
+func (w *world) write(file, text string) { w.ok(os.WriteFile(file, []byte(text), 0o600)) }
+
+func (w *world) read(file string) string {
+	data, err := os.ReadFile(file)
+	w.ok(err)
+	return string(data)
 }
