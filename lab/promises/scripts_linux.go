@@ -172,11 +172,14 @@ func signaturesIn(value any) (signatures [][]byte) {
 	var parts []any
 	switch value := value.(type) {
 	case []byte:
-		if len(value) == ed25519.SignatureSize {
+		if isSignature(value) {
 			return [][]byte{value}
 		}
 	case []any:
-		parts = value
+		// A list of nothing else only names other receipts, and a proof that can do without it does not check it.
+		if slices.ContainsFunc(value, func(part any) bool { return !isSignature(part) }) {
+			parts = value
+		}
 	case map[any]any:
 		parts = slices.Collect(maps.Values(value))
 	}
@@ -184,4 +187,9 @@ func signaturesIn(value any) (signatures [][]byte) {
 		signatures = append(signatures, signaturesIn(part)...)
 	}
 	return signatures
+}
+
+func isSignature(value any) bool {
+	data, _ := value.([]byte)
+	return len(data) == ed25519.SignatureSize
 }

@@ -183,20 +183,24 @@ func (w *world) liesScripts() {
 	inParallel([]string{"tamper", "forge", "replay", "reorder", "withhold", "stale", "split_view", "slow"}, w.lieScript)
 }
 
-// lieScript has two daemons edit through one honest mailbox and one that starts to lie.
+// lieScript has two daemons edit through one honest mailbox and one that starts to lie. A third
+// device syncs now and then, since edits are left in a mailbox only for a device that is away.
 func (w *world) lieScript(behaviour string) {
 	list, servers := w.ownServers(0, 2)
-	a, b, liar := &device{name: "a"}, &device{name: "b"}, servers[0]
-	w.pair("lies-"+behaviour, list, []*device{a, b})
+	a, b, c, liar := &device{name: "a"}, &device{name: "b"}, &device{name: "c"}, servers[0]
+	w.pair("lies-"+behaviour, list, []*device{a, b, c})
 	t := trial{Check: promiseLies, Lies: map[string]string{liar.Addr: behaviour}, LiesFrom: w.now() + lead}
 	liar.turn(t.LiesFrom, behaviour)
 	runDaemons(a, b)
-	for w.now() < t.LiesFrom+lead && pause(w.ctx, time.Second) {
+	for i := 0; w.now() < t.LiesFrom+lead && pause(w.ctx, time.Second); i++ {
+		if i%5 == 0 {
+			syncEach(c)
+		}
 		saveEach(a, b)
 		a.set(opUpdate, hottest)
 		b.get(call{Op: opRead, Key: hottest})
 	}
-	w.try(t, a, b)
+	w.try(t, a, b, c)
 	if behaviour == "split_view" {
 		a.await("server-fault", w.now()+convergeLimit)
 		a.proveAlarms()
