@@ -47,7 +47,9 @@ func (r *Replica) highestHole(p *Peer, row *format.Row) uint64 {
 // mayLackChunks reports whether a peer that holds an edit may lack its attachments.
 func (r *Replica) mayLackChunks(p *Peer, row *format.Row, n *history.Node) bool {
 	if row.Gap != 0 && n.Seq >= row.Gap {
-		return true
+		// A gap that this device has too may never close. Then only what the peer asks for shows what it has beyond it.
+		lacksOnlyLostChunks := p.Sated >= p.News && r.gap(n.Author) != 0 && r.hasChunks(n.Chunks)
+		return !lacksOnlyLostChunks
 	}
 	if !p.lacksBaseChunks() {
 		return false
