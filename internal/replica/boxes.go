@@ -55,6 +55,12 @@ func (r *Replica) KeepBoxes(inUse map[wire.Name]bool) {
 	maps.DeleteFunc(r.state.Boxes, func(name wire.Name, _ *Box) bool { return !inUse[name] })
 }
 
+// NoteLooked says that this device has just read the mailboxes in which its peers would have left news.
+func (r *Replica) NoteLooked() {
+	r.state.Looked = r.wall
+	r.Touch()
+}
+
 // Swept returns when this device last tried every rank of server, or 0.
 func (r *Replica) Swept() int64 { return r.state.Swept }
 

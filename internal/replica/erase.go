@@ -59,14 +59,12 @@ func (r *Replica) informed() bool {
 	return (len(r.peers) == 0 || r.InTouch()) && !slices.ContainsFunc(r.peers, r.lacksActsOf)
 }
 
-// InTouch reports whether this device has just read a mailbox or heard from a peer.
+// InTouch reports whether this device has just read its mailboxes or heard from a peer.
 func (r *Replica) InTouch() bool {
 	const recently = 10 * time.Minute
 	recent := func(wall int64) bool { return wall <= r.wall && r.Since(wall) < recently }
-	for _, box := range r.state.Boxes {
-		if recent(box.At) {
-			return true
-		}
+	if recent(r.state.Looked) {
+		return true
 	}
 	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return p.Statement != nil && recent(p.Arrived) })
 }

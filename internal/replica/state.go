@@ -53,6 +53,8 @@ type state struct {
 	// OwnSeal is the seal with which the store was upgraded. OldEdits counts the edits in it that a peer must acknowledge.
 	OwnSeal  *format.Ref `cbor:"60,keyasint,omitempty"`
 	OldEdits int         `cbor:"61,keyasint,omitempty"`
+	// Looked is when the device last read its mailboxes.
+	Looked int64 `cbor:"33,keyasint,omitempty"`
 	// Layout is stateLayout. Earlier layouts also used the keys 7, 12, 16 and 19 to 22.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }

@@ -13,6 +13,9 @@ import (
 // Peers' statements are stored short, without the IDs and hashes that the history beside them has. Otherwise
 // the state would hold every tip once for each peer.
 
+// worthShortening is the size up to which a statement is stored as it is. That keeps a peer's state under 1 KiB.
+const worthShortening = 640
+
 // storedStatement is a peer's statement as last shortened.
 type storedStatement struct {
 	of      *format.SignedStatement
@@ -55,7 +58,7 @@ func (r *Replica) storedState() *state {
 	stored.Peers = make(map[format.DeviceID]*peerState, len(r.state.Peers))
 	for id, kept := range r.state.Peers {
 		stored.Peers[id] = kept
-		if p := r.peer(id); p != nil && p.Stated.Raw != nil && r.shorten(p) != nil {
+		if p := r.peer(id); p != nil && len(p.Stated.Raw) > worthShortening && r.shorten(p) != nil {
 			short := *kept
 			short.Statement, short.Short = nil, p.stored.short
 			stored.Peers[id] = &short

@@ -47,9 +47,9 @@ type Choice struct {
 
 // Choose returns the routes to keep open: in each place, ranks in order until enough of them are not failing.
 func (m *Map) Choose(c Conditions) (want []Choice, reach Reach) {
-	choose := func(ranked []int, count int, depth uint8) uint8 {
-		chosen, reach := c.choose(ranked, count, depth)
-		want = append(want, chosen...)
+	want = make([]Choice, 0, len(m.Routes))
+	choose := func(ranked []int, count int, depth uint8) (reach uint8) {
+		want, reach = c.choose(want, ranked, count, depth)
 		return reach
 	}
 	for _, p := range m.places {
@@ -86,7 +86,7 @@ func (m *Map) anyPeer(pass func(*replica.Peer) bool) bool {
 	return slices.ContainsFunc(m.replica.Peers(), pass)
 }
 
-func (c *Conditions) choose(ranked []int, usual int, depth uint8) (want []Choice, reach uint8) {
+func (c *Conditions) choose(want []Choice, ranked []int, usual int, depth uint8) (_ []Choice, reach uint8) {
 	patient := c.Slow && slices.ContainsFunc(ranked, func(route int) bool { return c.Health[route].works() })
 	needed, betterWorks := usual, false
 	for rank, route := range ranked {

@@ -28,7 +28,7 @@ func (s *Scheduler) replyBy(p *peer) time.Duration {
 	wait := s.patience()
 	if p.presence == here && p.replyTime != 0 {
 		wait = max(tuning.minPatience, min(p.replyTime*3/2, tuning.maxPatience))
-		if s.within(s.lateAt, tuning.lateFor) {
+		if s.strained() {
 			wait = max(wait, s.patience())
 		}
 	}
@@ -43,7 +43,7 @@ func (s *Scheduler) replyBy(p *peer) time.Duration {
 func (s *Scheduler) timeReply(p *peer) {
 	if took := s.x.Since(p.Heard); p.echoedAt == s.now && took < tuning.maxPatience && (p.askedAt != 0 || p.presence == away) {
 		if p.presence == away {
-			s.late, s.lateAt = max(2*took, s.patience()), s.now
+			s.noteLate(took)
 		}
 		p.replyTime = max(took+time.Millisecond, (3*p.replyTime+took)/4)
 	}

@@ -10,7 +10,8 @@ type clock struct {
 	now  time.Duration
 	wall int64
 	// again says that work has fallen due since the last Flush began.
-	again bool
+	again  bool
+	wakeAt time.Duration // as the last Flush asked
 }
 
 // passed reports whether a deadline is set and has come. Like every question here, it arms no timer:
@@ -90,7 +91,7 @@ func (s *Scheduler) nextWake() time.Duration {
 	}
 	for _, l := range s.links {
 		if b := l.box; b != nil {
-			add(b.readAt, b.reviewAt, b.recheckAt, b.pause.at, b.lateAt, after(b.deadAt, 2*s.patience()), b.backlogBy)
+			add(b.readAt, b.reviewAt, b.recheckAt, b.pause.at, after(b.lateAt, s.patience()), after(b.deadAt, 2*s.patience()), b.backlogBy)
 		}
 	}
 	return wake

@@ -27,7 +27,7 @@ type outage struct {
 }
 
 func (s *Scheduler) pathDeadlines() []time.Duration {
-	return []time.Duration{s.sweepUntil, s.trustUntil, after(s.rampAt, tuning.rampStep), s.fourthMailboxAt()}
+	return []time.Duration{s.sweepUntil, s.trustUntil, after(s.trustUntil, tuning.roundLimit), after(s.lateAt, tuning.lateFor), after(s.rampAt, s.rampStep()), s.fourthMailboxAt()}
 }
 
 // fourthMailboxAt is when a vault without relays adds a mailbox. Vaults are spread evenly.
@@ -58,7 +58,13 @@ func (s *Scheduler) noteReturn(l *link) {
 // endTrust bounds the calm after an outage. If by then a peer has not answered, and one of
 // the usual servers has not done its job, all are tried at once.
 func (s *Scheduler) endTrust() {
-	if !s.passed(s.trustUntil) {
+	extra := time.Duration(0)
+	if s.slow() && s.strained() {
+		extra = tuning.callSilent
+	} else if s.slow() {
+		extra = tuning.roundLimit
+	}
+	if !s.passed(after(s.trustUntil, extra)) {
 		return
 	}
 	s.trustUntil = 0
@@ -68,6 +74,14 @@ func (s *Scheduler) endTrust() {
 	if !s.allAnswered() && s.anyLink(unproved) {
 		s.rampAt, s.sweepUntil = 0, s.now+tuning.sweepFor
 	}
+}
+
+// rampStep is the longest between two dials after an outage.
+func (s *Scheduler) rampStep() time.Duration {
+	if s.slow() {
+		return tuning.slowRampStep
+	}
+	return tuning.rampStep
 }
 
 // ramp opens the wanted paths one at a time after an outage, best first, and each when the others have done their work.
@@ -82,7 +96,7 @@ func (s *Scheduler) ramp(want []*link) []*link {
 	slices.SortStableFunc(want, func(a, b *link) int { return a.rank - b.rank })
 	if i := slices.IndexFunc(want, waits); i < 0 {
 		s.rampAt = 0
-	} else if s.passed(s.rampAt+tuning.rampStep) || !s.fetching() && !slices.ContainsFunc(want, working) {
+	} else if s.passed(s.rampAt+s.rampStep()) || !s.slow() && !s.fetching() && !slices.ContainsFunc(want, working) {
 		want[i].released, s.rampAt = true, s.now
 	}
 	return slices.DeleteFunc(want, waits)
@@ -115,7 +129,7 @@ func (s *Scheduler) drawMap() {
 }
 
 func (s *Scheduler) conditions() routes.Conditions {
-	c := routes.Conditions{Health: make([]routes.Health, len(s.routed)), Sweep: s.sweepUntil != 0, Slow: s.patience() > tuning.liveFor}
+	c := routes.Conditions{Health: make([]routes.Health, len(s.routed)), Sweep: s.sweepUntil != 0, Slow: s.patience() > tuning.liveFor || s.slow() && s.strained()}
 	for i, l := range s.routed {
 		c.Health[i] = routes.Health{Open: l.welcomed, Failing: l.failing || l.Role == wire.Mailbox && s.x.Unreliable(l.Server)}
 	}
@@ -142,6 +156,7 @@ func (s *Scheduler) wantedLinks() (want []*link) {
 	}
 	s.endTrust()
 	choices, reach := s.atlas.Choose(s.conditions())
+	want = make([]*link, 0, len(choices))
 	for _, choice := range choices {
 		l := s.routed[choice.Route]
 		l.rank, l.spare = choice.Rank, choice.Spare

@@ -37,6 +37,12 @@ type arrival struct {
 	from *source
 }
 
+// latePull is a request for an offer that was given up.
+type latePull struct {
+	serial uint64
+	at     time.Duration
+}
+
 type lane struct {
 	source *source
 	flight
@@ -47,6 +53,13 @@ type lane struct {
 	// At trialAt another source may be tried. It is next, once all that is in flight has come.
 	trialAt time.Duration
 	next    *source
+}
+
+func laneOf(item format.Item) int {
+	if item.Kind == format.ChunkItem {
+		return chunkLane
+	}
+	return pageLane
 }
 
 func (l *lane) release() { *l = lane{} }
@@ -86,7 +99,7 @@ func (s *Scheduler) download() {
 		if s.passed(s.stallAt(l)) {
 			// It may only have been slow, so it gets longer next time.
 			l.source.pace.gap, l.source.pace.window = max(2*l.source.pace.gap, s.patience()), tuning.minWindow
-			s.failLane(kind)
+			s.giveUp(kind)
 		}
 		if l.source != nil && !s.hasMore(l.source.peer, kind) {
 			l.release()
@@ -108,6 +121,17 @@ func (s *Scheduler) download() {
 		s.finished = false
 		s.reviewBoxes(0)
 	}
+}
+
+// giveUp ends a lane's requests for lack of progress, and notes them in case their answers still come.
+func (s *Scheduler) giveUp(kind int) {
+	l := &s.lanes[kind]
+	if p := l.source.peer; l.pull != 0 && !s.within(p.pulls[kind].at, 2*tuning.maxPatience) {
+		p.pulls[kind] = latePull{l.pull, l.pulledAt}
+	} else if l.pull == 0 {
+		l.source.gaveUpOn = l.spans[0].at
+	}
+	s.failLane(kind)
 }
 
 // hasMore reports whether a peer may have something for a lane.
@@ -212,6 +236,7 @@ func (s *Scheduler) pull(kind int) {
 	p := l.source.peer
 	letter := s.x.Enclose(s.x.Letter(purpose), s.x.UrgentActs(facts(p)), nil)
 	l.pull, l.pulledAt, l.pulled, p.owedAck = letter.Serial, s.now, true, false
+	p.offers[kind] = nil
 	s.sendTo(s.address(l.source, kind), s.x.SealLive(letter, nil, p.Peer))
 }
 
@@ -243,6 +268,7 @@ func (s *Scheduler) takeOffer(p *peer, m mail) {
 		return
 	}
 	if kind < 0 {
+		s.takeLateOffer(p, m)
 		return
 	}
 	l := &s.lanes[kind]
@@ -258,12 +284,30 @@ func (s *Scheduler) takeOffer(p *peer, m mail) {
 	}
 }
 
+// takeLateOffer keeps the answer to a pull that was given up. Otherwise a device whose answers are all late would never get on.
+func (s *Scheduler) takeLateOffer(p *peer, m mail) {
+	for kind, pull := range p.pulls {
+		if m.Serial < pull.serial || pull.at == 0 || len(m.Offer) > 0 && laneOf(m.Offer[0]) != kind {
+			continue
+		}
+		s.noteLate(s.now - pull.at)
+		s.x.NoteRepeats(m.Mail)
+		if p.pulls[kind].at = 0; m.Offer != nil && p.offers[kind] == nil {
+			p.offers[kind] = exchange.NewOffer(m.Mail)
+			s.heardOn(p, m.contact).retry[kind].at = 0
+			if l := &s.lanes[kind]; l.source != nil && l.source.peer == p {
+				l.pull = 0 // The second request need not be waited for.
+			}
+		}
+	}
+}
+
 // takePiece takes a range of an item. One that comes after its source was given up is still of use.
 func (s *Scheduler) takePiece(src *source, piece *format.Piece) {
 	for kind := range lanes {
 		offer := src.offer(kind)
 		item, offered := offer.Item(piece.ID)
-		if !offered || (item.Kind == format.ChunkItem) != (kind == chunkLane) {
+		if !offered || laneOf(item) != kind {
 			continue
 		}
 		l, offset := &s.lanes[kind], int(piece.Offset)
@@ -284,6 +328,10 @@ func (s *Scheduler) takePiece(src *source, piece *format.Piece) {
 		needed := slices.ContainsFunc(s.needed(src, kind), func(o format.Item) bool { return o.ID == item.ID })
 		if whole && needed && s.partial().Add(item.ID, offset, piece.Data) {
 			s.sooner(&s.keepAt, tuning.keepWithin)
+			if asked < 0 && src.gaveUpOn != 0 {
+				s.noteLate(s.now - src.gaveUpOn)
+				src.gaveUpOn, src.fails[kind] = 0, min(src.fails[kind], 1)
+			}
 			if end == int(item.Size) {
 				s.takeItem(src, kind, item, s.partial().Remove(item.ID))
 			}

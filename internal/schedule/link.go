@@ -187,18 +187,32 @@ func (s *Scheduler) roundTrip() time.Duration {
 				rtt = max(rtt, s.now-b.sentAt)
 			}
 		}
-		if rtt > 0 && !l.failing && (*quickest == 0 || rtt < *quickest) {
+		if rtt > 0 && (*quickest == 0 || rtt < *quickest) {
 			*quickest = rtt
 		}
 	}
 	return cmp.Or(mailbox, relay)
 }
 
+// noteLate follows an answer, or a timer, that came after so long.
+func (s *Scheduler) noteLate(took time.Duration) {
+	if !s.strained() {
+		s.late = 0
+	}
+	s.late, s.lateAt = max(2*took, s.late*7/8), s.now
+}
+
+// strained reports whether something has lately come late. What has not come yet may then be only late too.
+func (s *Scheduler) strained() bool { return s.within(s.lateAt, tuning.lateFor) }
+
+// slow reports whether answers take so long that more requests, or more servers, would only add to the load.
+func (s *Scheduler) slow() bool { return s.patience() > tuning.liveFor/2 }
+
 // patience is how long to wait for an answer before also asking elsewhere. When answers have lately been late,
 // asking again sooner would only add to the load.
 func (s *Scheduler) patience() time.Duration {
 	wait := max(tuning.minPatience, time.Duration(tuning.patienceTrips)*s.roundTrip())
-	if s.within(s.lateAt, tuning.lateFor) {
+	if s.strained() {
 		wait = max(wait, s.late)
 	}
 	return min(wait, tuning.maxPatience)

@@ -81,7 +81,7 @@ func (s *Scheduler) tendMailboxes() {
 
 func (s *Scheduler) awaitAnswer(l *link) {
 	b := l.box
-	if s.passed(b.lateAt) {
+	if s.passed(after(b.lateAt, s.patience())) {
 		l.failing, l.rtt, b.lateAt = true, max(l.rtt, s.now-b.sentAt), 0
 	}
 	if s.passed(after(b.deadAt, 2*s.patience())) {
@@ -95,7 +95,7 @@ func (s *Scheduler) request(l *link, message wire.Message, size int) {
 	b := l.box
 	extra := time.Duration(size) * time.Second / time.Duration(tuning.dripRate)
 	b.sentAt, b.heavy = s.now, size > 0
-	b.lateAt, b.deadAt = s.now+tuning.mailboxLate+s.patience()+extra, s.now+max(l.patience, tuning.mailboxDead)+extra
+	b.lateAt, b.deadAt = s.now+tuning.mailboxLate+extra, s.now+max(l.patience, tuning.mailboxDead)+extra
 	s.send(l, message)
 }
 
@@ -185,7 +185,7 @@ func (s *Scheduler) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 	if l.box != b {
 		return
 	}
-	l.failing, l.patience = a.Doubtful, 0
+	l.failing, l.patience, s.glanced = a.Doubtful, 0, true
 	if !b.heavy {
 		l.rtt = max(s.now-b.sentAt, l.rtt/2, 1)
 	}

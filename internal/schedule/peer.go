@@ -54,6 +54,7 @@ type peer struct {
 	requests   [format.PullRange + 1][2]uint64
 	indulgedAt time.Duration
 
+	pulls  [lanes]latePull
 	offers [lanes]*exchange.Offer // from the peer itself
 	// When it was last refused a range, and last given some to measure its rate.
 	refusedAt, sampledAt time.Duration

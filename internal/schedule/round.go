@@ -16,6 +16,7 @@ type round struct {
 	hurry, leaving bool
 	roundAt        time.Duration
 	roundCounter   uint64 // the first of this round's statements
+	glanced        bool   // a mailbox has answered since the replica was last told that they all had
 	reopenedAt     time.Duration
 	advancedAt     time.Duration // when what this device holds last changed
 }
@@ -142,10 +143,23 @@ func (s *Scheduler) roundDeadlines() []time.Duration {
 	return deadlines
 }
 
+// looking reports whether one of the usual mailboxes may yet bring news. A stand-in that answers first proves little,
+// since peers had no reason to leave anything there.
+func (s *Scheduler) looking() bool {
+	usual := func(l *link) bool { return l.Role == wire.Mailbox && l.wanted && !l.spare }
+	answered := func(l *link) bool { return usual(l) && l.box != nil && l.box.Answered() }
+	awaited := func(l *link) bool { return usual(l) && !l.failing && !answered(l) }
+	return s.within(s.roundAt, tuning.sweepFor) && (s.rampAt != 0 || s.anyLink(awaited) || !s.anyLink(answered))
+}
+
 // reviewRound ends the round, and starts the next one at the beacon.
 func (s *Scheduler) reviewRound() {
 	if s.passed(s.roundAt + tuning.beacon) {
 		s.newRound = true
+	}
+	if s.glanced && !s.looking() {
+		s.glanced = false
+		s.x.NoteLooked()
 	}
 	hurried := s.hurry
 	if !s.roundOver || s.hurry {
@@ -163,7 +177,7 @@ func (s *Scheduler) mindSilence(hurried bool) {
 	x := s.x
 	// Peers that woke at the same moment need time to answer, and when every server is
 	// slow, asking more of them would only add to the load.
-	quick := s.patience() <= tuning.liveFor/2 && s.rampAt == 0
+	quick := !s.slow() && s.rampAt == 0
 	calm := hurried || s.passed(s.roundAt+tuning.callSilent) || quick && s.passed(s.settledAt()+tuning.roundLimit)
 	for _, p := range s.peers {
 		overdue := x.Overdue(p.Peer)

@@ -108,7 +108,9 @@ func (s *Scheduler) readClocks() int64 {
 // Flush finishes the work that inputs have left, and hands over what must be done.
 func (s *Scheduler) Flush() (Output, error) {
 	s.x.Tick()
-	s.again = false
+	if s.again = false; s.online && s.wakeAt != 0 && s.now-s.wakeAt > tuning.minPatience/2 {
+		s.noteLate(min(s.now-s.wakeAt, tuning.liveFor)) // Answers wait for the same processor.
+	}
 	s.watchRoom()
 	s.speakUp()
 	if s.newRound {
@@ -143,7 +145,8 @@ func (s *Scheduler) commit() (Output, error) {
 	}
 	out := s.out
 	changes.StatusChanged = changes.StatusChanged || out.StatusChanged
-	out.Transaction, out.Wake, s.out = changes, s.nextWake()-s.now, Output{}
+	s.wakeAt = s.nextWake()
+	out.Transaction, out.Wake, s.out = changes, s.wakeAt-s.now, Output{}
 	for _, fault := range changes.Faults {
 		out.Rejections = append(out.Rejections, Rejection{Err: fault})
 	}

@@ -3,6 +3,7 @@ package schedule
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"keystead.example/keystead/internal/exchange"
 	"keystead.example/keystead/internal/format"
@@ -12,12 +13,13 @@ import (
 // source is a way to get what one peer holds: from the peer itself, or from its deposit.
 type source struct {
 	contact
-	peer    *peer
-	deposit bool
-	heard   bool // the peer itself has been heard here
-	pace    pace
-	fails   [lanes]int
-	retry   [lanes]retry
+	peer     *peer
+	deposit  bool
+	heard    bool          // the peer itself has been heard here
+	gaveUpOn time.Duration // when the range was asked for that it was last given up on
+	pace     pace
+	fails    [lanes]int
+	retry    [lanes]retry
 }
 
 func (p *peer) source(l *link, deposit bool) *source {
@@ -161,7 +163,7 @@ func (s *Scheduler) penalise(src *source, kind int) {
 	src.fails[kind]++
 	src.link.failedAt[kind] = s.now
 	src.retry[kind].backOff(s.now, 2*tuning.gather, tuning.presentGap)
-	if !src.deposit && (s.copied(src.peer) || src.fails[kind] > 1) {
+	if !src.deposit && (s.copied(src.peer) || src.fails[kind] >= tuning.maxFails) {
 		src.peer.offers[kind] = nil
 	}
 }
