@@ -69,7 +69,10 @@ func (m *Member) addRemoval(removal *format.Revision, c format.Cut) {
 }
 
 // Cut returns what the first of Removals had seen of the member, which must be removed.
-func (m *Member) Cut() format.Cut { return m.cuts[0] }
+func (m *Member) Cut() format.Cut { return m.CutOf(0) }
+
+// CutOf returns what one of Removals had seen of the member.
+func (m *Member) CutOf(removal int) format.Cut { return m.cuts[removal] }
 
 // Roster is the membership that a set of acts amounts to.
 type Roster struct {

@@ -47,13 +47,20 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 	}
 	known := p.apart && !moved
 	if p.apart = !r.graph.HoldsAll(frontier) && r.graph.Lead(r.atMost(p)) > 0; p.apart {
-		p.Diverged, p.DivergedAt = s.Counter, r.counter+1
-		// Two devices that cannot merge yet must not answer each other's word of it for ever.
-		if r.restate = true; !known {
-			r.cfg.Observer.Diverged()
-		}
-		r.Report(Finding{Kind: Diverged, Devices: []format.DeviceID{p.ID}})
+		r.diverged(p, known)
+	} else if p.incomplete {
+		r.deferComparison(p)
 	}
+}
+
+// diverged flags that a peer's history and this device's each had something that the other lacked.
+func (r *Replica) diverged(p *Peer, known bool) {
+	p.Diverged, p.DivergedAt, p.deferred = p.Stated.Counter, r.counter+1, nil
+	// Two devices that cannot merge yet must not answer each other's word of it for ever.
+	if r.restate = true; !known {
+		r.cfg.Observer.Diverged()
+	}
+	r.Report(Finding{Kind: Diverged, Devices: []format.DeviceID{p.ID}})
 }
 
 // regressed reports whether a device's new frontier is known to lack a tip of its old one.

@@ -30,6 +30,9 @@ type Peer struct {
 	// confessed holds its own tips from an earlier statement that showed a second branch, until that is reported.
 	confessed []format.Ref
 
+	// deferred holds what its statements could not be compared with, for lack of the rows that they leave out.
+	deferred []comparison
+
 	stored     storedStatement
 	standing   standing
 	apart      bool // its last statement diverged from this device's history
@@ -68,6 +71,9 @@ func (r *Replica) listPeers() {
 	r.peers = peers
 	maps.DeleteFunc(r.state.Peers, func(id format.DeviceID, _ *peerState) bool { return r.peer(id) == nil })
 	r.cfg.Observer.RosterChanged(admitted)
+	for _, p := range r.peers {
+		r.finishComparisons(p)
+	}
 }
 
 func (r *Replica) newPeer(id format.DeviceID) *Peer {

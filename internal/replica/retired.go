@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
@@ -89,25 +90,35 @@ func (r *Replica) impliedBy(given []format.Row) (implied []format.Row) {
 	for _, row := range given {
 		hasRow[row.Device] = true
 	}
-	removedBy := map[format.DeviceID][]*membership.Member{}
+	type cut struct {
+		member  *membership.Member
+		removal int
+	}
+	cutBy := map[format.DeviceID][]cut{}
 	for _, m := range r.roster.Members {
-		if m.Standing() == removed && !hasRow[m.ID] && len(m.Cut().Tips) > 0 {
-			removedBy[m.Removals[0].Author] = append(removedBy[m.Removals[0].Author], m)
+		for i, removal := range m.Removals {
+			if !hasRow[m.ID] && len(m.CutOf(i).Tips) > 0 {
+				cutBy[removal.Author] = append(cutBy[removal.Author], cut{m, i})
+			}
 		}
 	}
+	// The rows' signer may lack a removal that is stored here, so the first that they reach is the one.
+	first, rows := map[format.DeviceID]int{}, map[format.DeviceID]format.Row{}
 	for todo := slices.Clone(given); len(todo) > 0; todo = todo[1:] {
 		top := history.TopOf(format.TipsOf(todo[:1]), todo[0].Device)
-		for _, m := range removedBy[todo[0].Device] {
-			if m.Removals[0].Seq > top {
+		for _, c := range cutBy[todo[0].Device] {
+			m := c.member
+			if earlier, found := first[m.ID]; m.Removals[c.removal].Seq > top || found && earlier <= c.removal {
 				continue
 			}
 			row := format.Row{Device: m.ID}
-			for _, t := range m.Cut().Tips {
+			for _, t := range m.CutOf(c.removal).Tips {
 				row.Tips = append(row.Tips, format.Tip{Seq: t.Seq, Hash: t.Hash})
 			}
-			implied, todo = append(implied, row), append(todo, row)
+			first[m.ID], rows[m.ID], todo = c.removal, row, append(todo, row)
 		}
 	}
+	implied = slices.Collect(maps.Values(rows))
 	slices.SortFunc(implied, byDevice)
 	return implied
 }
@@ -144,6 +155,43 @@ func (r *Replica) atMost(p *Peer) []format.Ref {
 	if !p.incomplete {
 		return p.Frontier
 	}
-	given := func(t format.Ref) bool { return p.Stated.Statement.Row(t.Author) != nil }
+	given := func(t format.Ref) bool { return t.Author == r.roster.Paper.ID || p.Stated.Statement.Row(t.Author) != nil }
 	return append(slices.DeleteFunc(r.graph.Frontier(), given), p.Stated.Statement.Frontier()...)
+}
+
+// comparison is a statement that was ahead, and this device's tips at the time of the authors that it leaves out.
+// Only the removals can show whether the statement's signer had those tips.
+type comparison struct {
+	stated *format.SignedStatement
+	tips   []format.Ref
+}
+
+// maxDeferred bounds the comparisons that wait for one peer's removals.
+const maxDeferred = 8
+
+// deferComparison keeps what is undecided about a peer's latest statement.
+func (r *Replica) deferComparison(p *Peer) {
+	tips := slices.DeleteFunc(r.graph.Frontier(), func(t format.Ref) bool { return p.Stated.Statement.Row(t.Author) != nil })
+	// Of two statements, the earlier lacks more.
+	repeated := slices.ContainsFunc(p.deferred, func(c comparison) bool { return slices.Equal(c.tips, tips) })
+	if len(tips) > 0 && !repeated && len(p.deferred) < maxDeferred && !r.graph.HoldsAll(p.Frontier) {
+		p.deferred = append(p.deferred, comparison{p.Stated, tips})
+	}
+}
+
+// finishComparisons flags the divergence that a peer's statements turn out to have shown.
+func (r *Replica) finishComparisons(p *Peer) {
+	apart := false
+	p.deferred = slices.DeleteFunc(p.deferred, func(c comparison) bool {
+		if !r.Complete(c.stated) {
+			return false
+		}
+		frontier := c.stated.Frontier()
+		lacked := func(t format.Ref) bool { return !r.graph.Cover(t.Author, frontier, history.Likely).HasRef(t) }
+		apart = apart || slices.ContainsFunc(c.tips, lacked)
+		return true
+	})
+	if apart {
+		r.diverged(p, false)
+	}
 }

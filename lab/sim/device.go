@@ -46,13 +46,14 @@ type device struct {
 	direct []*conn
 	meet   [][32]byte
 
-	timer    int // tells the latest wake-up from those that it replaced
-	flushing bool
-	forged   []wire.Path // where forgeries came from since the last flush
-	saving   []*write
-	form     records.Record // open in an editor
-	sent     int
-	stated   uint64 // the counter of its latest statement that a peer has taken in
+	timer     int // tells the latest wake-up from those that it replaced
+	flushing  bool
+	forged    []wire.Path // where forgeries came from since the last flush
+	saving    []*write
+	owedFlags []owedFlag
+	form      records.Record // open in an editor
+	sent      int
+	stated    uint64 // the counter of its latest statement that a peer has taken in
 }
 
 func (w *world) newDevice(name string) *device {
@@ -98,6 +99,7 @@ func (d *device) run(c *core.Core) bool {
 // stop drops the device's memory and connections, and writes nothing.
 func (d *device) stop() {
 	d.core, d.asleep, d.flushing, d.forged, d.saving, d.meet = nil, false, false, nil, nil, nil
+	d.owedFlags = nil
 	d.timer++
 	d.want(nil)
 	d.w.rewire()

@@ -22,7 +22,7 @@ func (w *world) checkStep(d *device, out *core.Output, acts set) {
 	w.checkSynced(d)
 	w.checkHead(d)
 	for _, x := range out.Trace.Exchanges {
-		w.checkFlagged(d, x, out.Findings)
+		w.noteDivergence(d, x, acts)
 		w.noteClaim(d, x)
 		for _, o := range w.devices {
 			if o.id == x.Peer {
@@ -30,6 +30,7 @@ func (w *world) checkStep(d *device, out *core.Output, acts set) {
 			}
 		}
 	}
+	w.checkFlags(d, out.Findings)
 	for _, f := range out.Findings {
 		w.stats["findings: "+string(f.Kind)]++
 		w.checkAlarm(d, f, acts)
@@ -192,27 +193,6 @@ func (w *world) checkHead(d *device) {
 		if r.Seq > history.TopOf(frontier, r.Author) {
 			fail("monotonic", "the head of %s is behind its disk", d.name)
 		}
-	}
-}
-
-// checkFlagged is the fourth promise: a statement that diverges from the device's history is flagged at once.
-func (w *world) checkFlagged(d *device, x labhook.Exchange, findings []replica.Finding) {
-	ours, theirs := refs(x.Ours), refs(x.Theirs)
-	exceeds := func(a, b []format.Ref, visible func(format.Ref) bool) bool {
-		covered := w.closure(b)
-		return slices.ContainsFunc(a, func(t format.Ref) bool {
-			r := w.byHash[t.Hash]
-			return r != nil && !covered.has(r) && visible(t)
-		})
-	}
-	// Only the side that is further along a branched chain can see the branch.
-	if !exceeds(theirs, ours, func(format.Ref) bool { return true }) ||
-		!exceeds(ours, theirs, func(t format.Ref) bool { return history.TopOf(ours, t.Author) >= history.TopOf(theirs, t.Author) }) {
-		return
-	}
-	w.stats["diverged exchanges"]++
-	if !slices.ContainsFunc(findings, func(f replica.Finding) bool { return f.Kind == replica.Diverged && f.Devices[0] == x.Peer }) {
-		fail("fork", "%s did not flag that its history and that of %s have diverged", d.name, w.name(x.Peer))
 	}
 }
 
