@@ -23,6 +23,9 @@ func Gzipped(data []byte) []byte {
 	return packed.Bytes()
 }
 
+// IdentityWith returns a stored identity that has only a link key.
+func IdentityWith(link crypt.Secret) []byte { return format.Encode(&identity{Link: link}) }
+
 // LinkIn returns the link key that a stored identity holds in the clear, or zero.
 func LinkIn(stored []byte) crypt.Secret {
 	var self storedIdentity

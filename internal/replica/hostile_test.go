@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/serverlist"
 	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/lab/memdisk"
 )
 
 // A page's bytes may come from any peer that had the item, or from a mailbox that knows a deposit's key.
@@ -75,17 +76,17 @@ func (mirror) Wrap(secret []byte) ([]byte, error)    { return secret, nil }
 func (mirror) Unwrap(wrapped []byte) ([]byte, error) { return wrapped, nil }
 
 func FuzzGuardedIdentity(f *testing.F) {
-	v, d := newVault(f, 1)
-	stored, err := d[0].disk.Get(kv.Meta, replica.IdentityKey)
-	v.ok(err)
-	guarded, err := (&replica.LinkGuard{Keystore: mirror{}}).Writes([]kv.Write{{Table: kv.Meta, Key: replica.IdentityKey, Value: stored}})
-	v.ok(err)
+	key := crypt.Secret{1} // fixed, since the fuzzer's processes share their inputs
+	guarded, err := (&replica.LinkGuard{Keystore: mirror{}}).Writes([]kv.Write{{Table: kv.Meta, Key: replica.IdentityKey, Value: replica.IdentityWith(key)}})
+	if err != nil {
+		f.Fatal(err)
+	}
 	f.Add(guarded[0].Value)
 	f.Fuzz(func(t *testing.T, value []byte) {
-		disk := d[0].disk.Clone()
+		disk := new(memdisk.Tables)
 		disk.Apply(kv.Write{Table: kv.Meta, Key: replica.IdentityKey, Value: value})
 		shown, err := (&replica.LinkGuard{Keystore: mirror{}}).Disk(disk).Get(kv.Meta, replica.IdentityKey)
-		if link := replica.LinkIn(shown); err == nil && link != replica.LinkIn(value) && link != d[0].keys.Link.Seed {
+		if link := replica.LinkIn(shown); err == nil && link != replica.LinkIn(value) && link != key {
 			t.Fatal("an altered link key was unwrapped")
 		}
 	})
