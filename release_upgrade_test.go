@@ -256,3 +256,18 @@ func TestAnOldFolderThatIsPairedAgainHandsOverItsEdits(t *testing.T) {
 	r.expectGone(laptop, "purged/late")
 	r.expect(desk, "bank", "third")
 }
+
+func TestAnOldEditThatAPeerHadStaysSynced(t *testing.T) {
+	t.Parallel()
+	r := unpackRelease(t, time.Hour)
+	desk := r.upgrade("desk")
+	for path, want := range map[string]bool{"desk/after": true, "conflict/early": true, "only/bundle": false, "only/tail": false} {
+		history, err := desk.History(path)
+		r.ok(err)
+		for _, v := range history {
+			if v.Device == "desk" && desk.Synced(v.Edit) != want {
+				t.Errorf("%s=%s: synced is %t", path, v.Value, !want)
+			}
+		}
+	}
+}

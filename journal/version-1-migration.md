@@ -44,12 +44,37 @@ Three devices and 900 edits made by f97c062, on a busy 32-core machine. Whole co
 | the `status` that upgrades (3 devices) | | 33 to 37 | |
 | `vault.db`, MB | 1.0 | 2.3 | 2.3 |
 
+## Suspect snapshots
+
+A snapshot is suspect if it has taken in something that a removed device wrote too late. At first such a snapshot dropped nothing and added all its
+other writes. Tests showed both halves wrong: the owner's purges in it were undone (5 of 123 seeds), and a thief's forged snapshot set a password
+under the owner's name, even under the ID of a signed edit that came later.
+
+| Option | Why not |
+|---|---|
+| Believe it, as version 1 did | The thief's purges and forgeries apply. |
+| Hold all that it lacks, and all that only it has | Right, but any thief could put the whole vault on hold, and one late edit from a lost phone would hold weeks of honest work. |
+| **Go by the revisions under it that nothing accounts for** | Chosen. What it lacks is held only if a paired device may have purged it. What only it has is held only if the thief may have written a checkpoint. |
+
+The price is that an honest edit which survives only in a thief's snapshot is held. Version 1 did not record whether a device had checked a snapshot.
+
+## Seals that never arrive
+
+A locked thief could stop checkpoints, and so erasing, by withholding a seal's chunks. Writing over the seal would lose a slow honest device's
+edits. So after a day a checkpoint leaves the seal out of its set, and it merges later like any late seal. That is unsafe if some edit in the set has
+replaced or purged one of the seal's values, so the checkpoint still waits while a new edit names a parent that is unknown.
+
 ## What remains
 
-- A suspect snapshot drops nothing, so an honest purge inside it is undone. Holding such records instead would let a thief hide the whole vault.
-- A suspect snapshot's writes are taken to be by the authors that it names, if a paired device has sealed it. A thief who forges one and feeds it to a
-  device that has not been upgraded gets those writes applied. That device is the one that `devices remove` calls unprotected.
-- Doubt depends on which seals an earlier checkpoint had. So a checkpoint that has both a stored seal and another checkpoint in its set is not disputed
-  when it differs from the device's own merge.
-- A locked thief's seals are bounded only by their number and their chunks, and by the room that a disk gives attachments. Until he is removed, a seal
-  whose chunks he withholds also stops checkpoints. Vaults that version 2 made take no seals.
+No design can remove these:
+
+- A forged snapshot can keep a value that a paired device purged, if every copy of that purge was erased to the forgery. The purge then exists nowhere,
+  and the only defence would be to hold the whole vault.
+- Which values are in doubt depends on the order in which seals came. So where a record has an old value that is held for good, honest checkpoints can
+  differ on that record's old values, and those alone are not compared. Reading such a record warns.
+- Until he is removed, a locked thief's seal makes reads warn and a newcomer wait. Nothing tells it from a slow device's seal that has newer values.
+
+These could be narrowed:
+
+- His seals can name 32,768 chunks. All but 256 of them take only the room that a disk offers to attachments.
+- A new edit's parent is also unknown if a concurrent checkpoint has forgotten it. A withheld seal then stops checkpoints until its signer is removed.

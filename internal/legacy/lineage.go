@@ -45,7 +45,7 @@ func (n name) compare(o name) int {
 // Lineage is what is known of the ancestry of version-1 revisions.
 type Lineage struct {
 	parents map[name][]name // empty for a revision whose parents are unknown
-	// edits are the revisions that are known to be edits, and the tips that stand for erased ones.
+	// edits are the revisions that are known to be edits, and the bases and tips that stand for erased ones.
 	edits map[name]bool
 	// unnamed is the highest of the snapshots' for each author, as in Summary.
 	unnamed map[format.DeviceID]uint64
@@ -81,7 +81,7 @@ func (l *Lineage) Add(rev *format.Revision) {
 // AddBase notes a checkpoint, and the revisions that it names.
 func (l *Lineage) AddBase(k *format.Revision) {
 	l.Add(k)
-	for _, tip := range k.Parents {
+	for _, tip := range append(slices.Clone(k.Parents), k.Ref()) {
 		l.edits[nameOf(tip)] = true
 	}
 	l.addSummary(Summarize(k))

@@ -14,6 +14,8 @@ type Sources struct {
 	Seals     []*Seal
 	// Cuts lists the authors that are not paired, with the tips up to which their edits apply.
 	Cuts []format.Cut
+	// Acts are those of version 1 that are stored.
+	Acts []format.Ref
 	// IsNew reports whether a revision is of version 2, whose numbers start again at 1.
 	IsNew func(format.Ref) bool
 	// Open returns the plaintext of an edit or of a checkpoint's snapshot, or nil if it cannot be read.
@@ -26,6 +28,8 @@ type Merged struct {
 	Batches []records.Batch
 	// Summary is for a checkpoint of the result.
 	Summary *Summary
+	// Suspect says that one of the seals has a suspect snapshot.
+	Suspect bool
 	// Erasable says that the seals hold values which some checkpoint was written to erase.
 	Erasable bool
 
@@ -122,22 +126,20 @@ func (m *Merged) addBases(in Sources, lineage *Lineage) {
 			m.Erasable = true
 			continue
 		}
-		base, suspect := records.Base{Snapshot: in.Open(k), Lifted: m.applies}, i >= len(trusted)
-		if base.Check() != nil {
+		base := records.Base{Snapshot: in.Open(k), Lifted: m.applies}
+		origins, err := base.Origins()
+		if err != nil {
 			continue
 		}
-		if suspect {
-			vouches := func(s *Seal) bool {
-				return s.Vouched && slices.ContainsFunc(s.Bases, func(o *format.Revision) bool { return same(o, k) })
-			}
-			base.Suspect = &records.Suspicion{Held: m.pastCut, Unvouched: !m.signedInTime(k.Ref()) && !slices.ContainsFunc(in.Seals, vouches)}
-		} else {
+		if i < len(trusted) {
 			m.sights = append(m.sights, sights[k])
 			m.watch(&base, sights[k])
+			m.absorb(sights[k], false)
+		} else {
+			m.suspect(&base, in, k, sights[k], origins)
 		}
 		m.Erasable = m.Erasable || len(m.Bases)+len(in.Summaries) > 0
 		m.Bases = append(m.Bases, base)
-		m.absorb(sights[k], suspect)
 	}
 }
 
@@ -164,6 +166,7 @@ func (m *Merged) addEdits(in Sources) {
 			m.Erasable = m.Erasable || !slices.ContainsFunc(in.Seals, isBase)
 		}
 		if rev.Kind != format.Edit {
+			m.Summary.marks[nameOf(ref)] |= noEdit
 			continue
 		}
 		if m.Seen(ref) {
@@ -177,7 +180,7 @@ func (m *Merged) addEdits(in Sources) {
 		m.Batches = append(m.Batches, records.Batch{
 			Origin: records.Origin{Author: rev.Author, Seq: rev.Seq, Rev: rev.Hash, Time: rev.Time},
 			Held:   !m.signedInTime(ref), Body: body,
-			Doubted: m.Doubts(ref),
+			Doubted: slices.ContainsFunc(m.sights, func(s *sight) bool { return m.guesses(s, ref) }),
 			// It writes an earlier edit again, which a snapshot may have seen purged.
 			Repeat: rev.Op != nil && rev.Op.Carries != nil && m.Seen(*rev.Op.Carries),
 		})
@@ -195,7 +198,7 @@ func (m *Merged) Has(r format.Ref) bool { return m.Seen(r) || m.Summary.marks[na
 
 // Doubts reports whether one of the snapshots may have merged a revision, and cannot tell.
 func (m *Merged) Doubts(r format.Ref) bool {
-	return slices.ContainsFunc(m.sights, func(s *sight) bool { return m.doubts(s, r) })
+	return slices.ContainsFunc(m.sights, func(s *sight) bool { return m.guesses(s, r) || m.mayHavePurged(s, r) })
 }
 
 // Extend tells the base of a version-2 checkpoint what it has seen and lifted of version 1.
@@ -210,13 +213,19 @@ func (m *Merged) Extend(base *records.Base, i int) {
 
 func (m *Merged) watch(base *records.Base, s *sight) {
 	base.Saw = func(o records.Origin) bool { return s.names(refOf(o)) || m.inherits(s, refOf(o)) }
-	base.Doubts = func(o records.Origin) bool { return m.doubts(s, refOf(o)) }
+	base.Doubts = func(o records.Origin) bool { return m.guesses(s, refOf(o)) }
+	if len(s.doubtful.has) > 0 {
+		base.MayHavePurged = func(o records.Origin) bool { return m.mayHavePurged(s, refOf(o)) }
+	}
 }
 
 func refOf(o records.Origin) format.Ref { return format.Ref{Author: o.Author, Seq: o.Seq, Hash: o.Rev} }
 
-func (m *Merged) doubts(s *sight, r format.Ref) bool {
-	return (s.guesses(r) || s.doubtful.mayHave(r) && !s.names(r)) && !m.isNew(r)
+func (m *Merged) guesses(s *sight, r format.Ref) bool { return s.guesses(r) && !m.isNew(r) }
+
+// mayHavePurged reports whether a snapshot has seen a revision only through a suspect one.
+func (m *Merged) mayHavePurged(s *sight, r format.Ref) bool {
+	return s.doubtful.mayHave(r) && !s.names(r) && !m.isNew(r)
 }
 
 // inherits reports whether s has seen a revision that another snapshot has a change from, though nothing

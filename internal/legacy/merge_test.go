@@ -56,29 +56,6 @@ func TestAnEditThatOnlyItsNumberPlacesIsHeld(t *testing.T) {
 	expect(t, &upgraded{past: p, seals: []*Seal{a.seal(), restored.seal()}}, []string{last}, []string{branch})
 }
 
-func TestARemovedDevicesCheckpointHidesNothing(t *testing.T) {
-	p := newPast(3, wholeTrail)
-	owner, thief, dormant := p.device(), p.device(), p.device()
-	bank, mail := owner.set("bank"), owner.set("mail")
-	thief.fetch(owner)
-	inTime := thief.set("phone")
-	owner.fetch(thief)
-	cuts := []format.Cut{{Device: thief.id, Tips: owner.tips(thief.id)}}
-
-	dormant.fetch(owner)
-	own := dormant.set("own")
-	thief.fetch(dormant)
-	stolen, overOwn := thief.set("bank"), thief.set("own")
-	thief.purge("mail")
-	dormant.fetch(thief)
-
-	u := &upgraded{past: p, cuts: cuts, seals: []*Seal{owner.seal(), dormant.seal()}}
-	expect(t, u, []string{bank, mail, inTime, own}, []string{stolen, overOwn})
-
-	u.seals[1].Vouched = false
-	expect(t, u, []string{bank, mail, inTime}, []string{own, stolen, overOwn})
-}
-
 func TestAVersion1CheckpointDoubtsNothingOfVersion2(t *testing.T) {
 	p := newPast(4, 1)
 	a := p.device()

@@ -110,6 +110,26 @@ func (s *Statement) Reaches(r format.Ref) bool {
 	return r.Seq <= top
 }
 
+// Acknowledged returns those of an author's revisions in a store that a peer has signed for, attachments included.
+func (s *Statement) Acknowledged(store *Seal, lineage *Lineage, author format.DeviceID) (digests []format.Digest) {
+	tips, _, gap := s.row(author)
+	// Revisions that were saved together have one time, and count only together.
+	times, hasChunks := map[name]int64{}, map[int64]bool{}
+	for _, rev := range store.Revisions {
+		if rev.Author == author {
+			times[nameOf(rev.Ref())], hasChunks[rev.Time] = rev.Time, hasChunks[rev.Time] || len(rev.Chunks) > 0
+		}
+	}
+	erasedGap := gap > history.TopOf(tips, author) // It stands for attachments of edits that the peer has erased.
+	for _, n := range slices.SortedFunc(maps.Keys(lineage.Cover(tips).has), name.compare) {
+		time, stored := times[n]
+		if gap == 0 || stored && (!hasChunks[time] || n.seq < gap && !erasedGap) {
+			digests = append(digests, n.digest)
+		}
+	}
+	return digests
+}
+
 // Lacks counts an author's edits in a store that a peer has not acknowledged. upkeep is as in State.
 func (s *Statement) Lacks(store *Seal, lineage *Lineage, author format.DeviceID, upkeep int) (count int) {
 	tips, top, gap := s.row(author)

@@ -15,6 +15,7 @@ const (
 	merged  mark = 1 << iota // it has merged this edit
 	covered                  // it has merged this revision and all its ancestors
 	doubted                  // it has them only from a checkpoint that a removed device may have thinned out
+	noEdit                   // its header has shown that it is no edit
 )
 
 // Summary says which version-1 revisions a snapshot has seen. A version-2 checkpoint carries one,

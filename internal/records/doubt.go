@@ -15,8 +15,8 @@ import (
 type Suspicion struct {
 	// Held says which revisions do not apply.
 	Held func(Origin) bool
-	// Unvouched says that no member in good standing has taken it in, so that all of it is held for good.
-	Unvouched bool
+	// Unproved says that a removed device may have made it up, so that all of it is held for good.
+	Unproved bool
 }
 
 func findChange(list []*change, id changeID) *change {
@@ -58,33 +58,78 @@ func holdDoubted(bases []Base, lists [][]*change) {
 	}
 }
 
-// readSuspects returns the changes of the suspect bases that the others have not seen. Of several
-// copies of a change, the one with the fewest dead writes comes first.
-func readSuspects(suspects, trusted []Base) (out []*change, err error) {
+// doubt is what suspect snapshots add to a merge, whether directly or through a checkpoint that has merged them.
+type doubt struct {
+	// extras count only where nothing else has the change. The copy with the fewest dead writes comes first.
+	extras []*change
+	purges []possiblePurge
+}
+
+// possiblePurge is a snapshot that lacks changes, of which nobody can tell whether the owner purged them or a thief.
+type possiblePurge struct {
+	Base
+	has []*change
+	saw map[Origin]bool // the answers of MayHavePurged, which only Begin may call
+}
+
+// note takes in the changes of a base, and returns those that are not unproved.
+func (d *doubt) note(base Base, list []*change) []*change {
+	if base.MayHavePurged != nil {
+		d.purges = append(d.purges, possiblePurge{base, slices.Clone(list), map[Origin]bool{}})
+	}
+	return slices.DeleteFunc(list, func(c *change) bool {
+		extra := base.Suspect != nil || c.src.standing == unproved
+		if extra {
+			d.extras = append(d.extras, c)
+		}
+		return extra
+	})
+}
+
+// prepare reads the suspect bases, and asks the bases all that the merge will need to know.
+func (d *doubt) prepare(suspects, trusted []Base, entries []*change, batches []Batch) error {
 	suspects = slices.Clone(suspects)
 	slices.SortStableFunc(suspects, func(a, b Base) int { return bytes.Compare(a.Snapshot, b.Snapshot) })
 	for _, suspect := range suspects {
-		ignored := &State{gone: map[changeID]struct{}{}}
-		list, err := ignored.readSnapshot(suspect)
+		list, err := suspect.changes()
 		if err != nil {
-			return nil, err
+			return err
 		}
 		suspect.Suspect.undo(list)
-		for i := range list {
-			c := list[i]
-			if slices.ContainsFunc(trusted, func(b Base) bool { return b.Saw != nil && b.Saw(c.src.Origin) }) {
-				continue
-			}
-			if slices.ContainsFunc(trusted, func(b Base) bool { return b.Doubts != nil && b.Doubts(c.src.Origin) }) {
-				c.withhold(quarantined)
-			}
-			out = append(out, c)
+		d.note(suspect, list)
+	}
+	d.extras = slices.DeleteFunc(d.extras, func(c *change) bool { return slices.ContainsFunc(trusted, c.src.seenBy) })
+	for _, c := range d.extras {
+		if slices.ContainsFunc(trusted, func(b Base) bool { return b.Doubts != nil && b.Doubts(c.src.Origin) }) {
+			c.withhold(quarantined)
 		}
 	}
-	slices.SortStableFunc(out, func(a, b *change) int {
-		return cmp.Compare(bits.OnesCount64(a.dead), bits.OnesCount64(b.dead))
+	slices.SortStableFunc(d.extras, func(a, b *change) int {
+		return cmp.Or(
+			falseFirst(a.src.standing == unproved, b.src.standing == unproved),
+			cmp.Compare(bits.OnesCount64(a.dead), bits.OnesCount64(b.dead)),
+		)
 	})
-	return out, nil
+	for _, p := range d.purges {
+		for _, c := range slices.Concat(entries, d.extras) {
+			p.saw[c.src.Origin] = p.MayHavePurged(c.src.Origin)
+		}
+		for _, b := range batches {
+			p.saw[b.Origin] = p.MayHavePurged(b.Origin)
+		}
+	}
+	return nil
+}
+
+// holdPurged holds for good the changes that may have been purged. It comes last, so that what they replaced stays dead.
+func (d *doubt) holdPurged(s *State) {
+	for _, p := range d.purges {
+		for _, c := range s.changes {
+			if p.saw[c.src.Origin] && findChange(p.has, c.id) == nil {
+				c.withhold(quarantined)
+			}
+		}
+	}
 }
 
 // undo holds the changes that do not apply, and brings back what they replaced.
@@ -92,7 +137,7 @@ func readSuspects(suspects, trusted []Base) (out []*change, err error) {
 func (s *Suspicion) undo(list []*change) {
 	for i := range list {
 		c := list[i]
-		if c.applied() && !s.Unvouched && !s.Held(c.src.Origin) {
+		if c.applied() && !s.Unproved && !s.Held(c.src.Origin) {
 			continue
 		}
 		for id := range c.header().parentIDs() {
@@ -102,10 +147,37 @@ func (s *Suspicion) undo(list []*change) {
 		}
 		// A held write that is dead would pass the blow on to what it replaces.
 		c.dead, _ = checkChange(c.raw)
-		if c.withhold(held); s.Unvouched {
-			c.withhold(quarantined)
+		if c.withhold(held); s.Unproved {
+			c.withhold(unproved)
 		}
 	}
+}
+
+// AgreeBeyondDoubt reports whether two merges of one history apply the same writes, but for the old
+// ones of records in which either holds an old write for good. Only those depend on the order of merging.
+func AgreeBeyondDoubt(a, b *State, old func(Origin) bool) bool {
+	inDoubt := map[family]bool{}
+	for _, s := range []*State{a, b} {
+		for _, c := range s.changes {
+			if !c.spent && c.src.standing >= quarantined && old(c.src.Origin) {
+				inDoubt[familyOf(c.header().record)] = true
+			}
+		}
+	}
+	certain := func(c *change) bool {
+		return !c.spent && c.applied() && !(inDoubt[familyOf(c.header().record)] && old(c.src.Origin))
+	}
+	return a.digest(certain) == b.digest(certain)
+}
+
+// BuildsOnUnknown reports whether a change from a revision that passes has a parent which s lacks.
+func (s *State) BuildsOnUnknown(pass func(Origin) bool) bool {
+	for _, children := range s.waiting {
+		if slices.ContainsFunc(children, func(c *change) bool { return pass(c.src.Origin) }) {
+			return true
+		}
+	}
+	return false
 }
 
 func splitSuspects(bases []Base) (trusted, suspects []Base) {

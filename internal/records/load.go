@@ -37,7 +37,8 @@ type loading struct {
 // goroutine may call work, which is most of what Complete would otherwise do.
 func Begin(bases []Base, batches []Batch) (s *State, work func(), err error) {
 	bases, suspects := splitSuspects(bases)
-	entries, merged, err := join(bases)
+	doubt := new(doubt)
+	entries, merged, err := join(bases, doubt)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -45,11 +46,10 @@ func Begin(bases []Base, batches []Batch) (s *State, work func(), err error) {
 	for i, b := range batches {
 		batches[i].seen = slices.ContainsFunc(bases, func(base Base) bool { return base.sawOriginal(b.Original) })
 	}
-	extras, err := readSuspects(suspects, bases)
-	if err != nil {
+	if err := doubt.prepare(suspects, bases, entries, batches); err != nil {
 		return nil, nil, err
 	}
-	work = sync.OnceFunc(func() { merged.fill(entries, batches, extras) })
+	work = sync.OnceFunc(func() { merged.fill(entries, batches, doubt) })
 	return &State{loading: &loading{work: work, merged: merged}}, work, nil
 }
 
@@ -67,8 +67,8 @@ func (s *State) Complete() {
 	}
 }
 
-// fill merges entries and batches, and then those of extras that are still unknown.
-func (s *State) fill(entries []*change, batches []Batch, extras []*change) {
+// fill merges entries and batches, and then settles what is in doubt.
+func (s *State) fill(entries []*change, batches []Batch, doubt *doubt) {
 	decoded, n := decodeAll(batches), len(entries)
 	for _, changes := range decoded {
 		n += len(changes)
@@ -93,11 +93,12 @@ func (s *State) fill(entries []*change, batches []Batch, extras []*change) {
 	for _, i := range bare {
 		all = s.addBatch(batches[i], decoded[i], all)
 	}
-	for _, c := range extras {
+	for _, c := range doubt.extras {
 		if s.changes[c.id] == nil {
 			all = touch(all, s.add(c))
 		}
 	}
+	doubt.holdPurged(s)
 
 	shares := slices.Collect(slices.Chunk(all, shareRecords))
 	parallel.Share(shares, len(shares), func(shares iter.Seq2[int, []*record]) {

@@ -16,6 +16,7 @@ const (
 	applied     standing = iota
 	held                 // until the revision that carried it is lifted
 	quarantined          // for good
+	unproved             // as quarantined, and its words may be forged, so any other copy takes its place
 )
 
 // source is the revision that carried some changes.

@@ -73,6 +73,8 @@ type Base struct {
 	Saw func(Origin) bool
 	// Doubts, if not nil, reports whether it may have been, where Saw cannot tell.
 	Doubts func(Origin) bool
+	// MayHavePurged, if not nil, reports whether a revision's changes, where Snapshot lacks them, may have been purged.
+	MayHavePurged func(Origin) bool
 	// Suspect, if not nil, says that Snapshot may have applied what does not apply.
 	Suspect *Suspicion
 	// Lifted, if not nil, says which held revisions have come to apply since.

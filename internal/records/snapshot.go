@@ -33,8 +33,21 @@ var ErrNewer = errors.New("the vault's checkpoint was written by a later version
 
 // Check returns the error that Load would give for a base.
 func (b Base) Check() error {
-	_, _, err := join([]Base{b})
+	_, err := b.Origins()
 	return err
+}
+
+// Origins lists the revisions of which a base claims to have a change.
+func (b Base) Origins() (origins []Origin, err error) {
+	changes, err := b.changes()
+	for _, c := range changes {
+		origins = append(origins, c.src.Origin)
+	}
+	return origins, err
+}
+
+func (b Base) changes() ([]*change, error) {
+	return (&State{gone: map[changeID]struct{}{}}).readSnapshot(b)
 }
 
 // sorted returns the changes that keep accepts, in order of ID.
@@ -179,7 +192,7 @@ func (s *State) readPiece(r *reader, base Base) ([]change, error) {
 	sources := make([]source, r.count(hashSize))
 	for i := range sources {
 		src := r.source()
-		if r.bad || src.standing > quarantined {
+		if r.bad || src.standing > unproved {
 			return nil, errSnapshot
 		}
 		if src.standing == held && base.Lifted != nil && base.Lifted(src.Origin) {
@@ -205,7 +218,7 @@ func (s *State) readPiece(r *reader, base Base) ([]change, error) {
 
 // join returns an empty state and the changes of the bases to add to it: all but
 // those that some base has seen and no longer keeps.
-func join(bases []Base) ([]*change, *State, error) {
+func join(bases []Base, doubt *doubt) ([]*change, *State, error) {
 	s := &State{waiting: map[changeID][]*change{}, gone: map[changeID]struct{}{}}
 	// Bases keep different parts of a change's history, and the first copy stays.
 	bases = slices.Clone(bases)
@@ -216,6 +229,7 @@ func join(bases []Base) ([]*change, *State, error) {
 		if lists[i], err = s.readSnapshot(base); err != nil {
 			return nil, nil, err
 		}
+		lists[i] = doubt.note(base, lists[i])
 	}
 	holdDoubted(bases, lists)
 	dropped := func(c *change, own int) bool {

@@ -90,7 +90,9 @@ func (r *Replica) admissible(m *Mail, rev *format.Revision) error {
 	}
 	err := r.delivered(m, rev)
 	if err == nil && rev.Kind == format.Seal && !r.graph.Holds(rev.Ref()) {
-		err = r.checkSeal(rev.Author)
+		if err = r.checkSeal(rev.Author); err == nil && rev.Author == m.Sender.ID {
+			err = r.checkSealSize(rev)
+		}
 	}
 	return err
 }

@@ -60,15 +60,16 @@ func (r *Replica) beginRecords() (work func(), err error) {
 
 // replay merges checkpoints, and the edits and seals among nodes. It also counts those that it can still expect to read.
 func (r *Replica) replay(checkpoints []*checkpoint, nodes []*history.Node, applies func(format.Ref) bool) (*records.State, int, error) {
-	return r.replayAs(checkpoints, nodes, judge{applies, r.oldCuts()})
+	done, err := r.replayAs(checkpoints, nodes, judge{applies, r.oldCuts()})
+	return done.state, done.unreadable, err
 }
 
-func (r *Replica) replayAs(checkpoints []*checkpoint, nodes []*history.Node, by judge) (*records.State, int, error) {
+func (r *Replica) replayAs(checkpoints []*checkpoint, nodes []*history.Node, by judge) (replaying, error) {
 	begun, err := r.beginReplay(checkpoints, nodes, by)
 	if err == nil {
 		begun.state.Complete()
 	}
-	return begun.state, begun.unreadable, err
+	return begun, err
 }
 
 // replaying is a replay that lacks only its work.

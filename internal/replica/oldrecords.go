@@ -40,6 +40,11 @@ func readSummary(k *checkpoint, chunk func(format.Hash) []byte) *legacy.Summary 
 func (r *Replica) mergeOld(checkpoints []*checkpoint, bases []records.Base, nodes []*history.Node, by judge) (*legacy.Merged, int) {
 	seals, unreadable := r.unpack(sealsAmong(nodes), by.applies)
 	in := legacy.Sources{Seals: seals, Cuts: by.oldCuts, IsNew: r.graph.Holds}
+	for _, a := range r.roster.Acts {
+		if a.Version == legacy.Version {
+			in.Acts = append(in.Acts, a.Ref())
+		}
+	}
 	for _, k := range checkpoints {
 		in.Summaries = append(in.Summaries, r.summaryOf(k))
 	}
@@ -94,19 +99,24 @@ func (r *Replica) mayBeInSealHole(ref format.Ref) bool {
 	return false
 }
 
-// oldMayDiffer reports whether honest devices may merge a checkpoint's set differently. What is in doubt
-// depends on which seals an earlier checkpoint had, and the author may have merged with it or without.
-func (r *Replica) oldMayDiffer(k *checkpoint) bool {
+// differsOnlyInDoubt reports whether honest devices may have come to two merges of a checkpoint's set. What is
+// in doubt depends on which seals an earlier checkpoint had, and for a suspect snapshot on which acts had arrived.
+func (r *Replica) differsOnlyInDoubt(k *checkpoint, ours replaying, theirs *records.State) bool {
 	set := r.setOf(k)
-	return len(r.sealsIn(set)) > 0 && slices.ContainsFunc(r.checkpoints, func(earlier *checkpoint) bool { return set.Has(earlier.Ref()) })
+	if len(r.sealsIn(set)) == 0 {
+		return false
+	}
+	hasEarlier := slices.ContainsFunc(r.checkpoints, func(earlier *checkpoint) bool { return set.Has(earlier.Ref()) })
+	isOld := func(o records.Origin) bool { return !r.graph.Holds(refOf(o)) }
+	return (hasEarlier || ours.old.Suspect) && records.AgreeBeyondDoubt(ours.state, theirs, isOld)
 }
 
 // addSummary adds to a draft checkpoint, after its snapshot, what the records have seen of version 1.
-func (r *Replica) addSummary(h *format.Header, made map[format.Hash][]byte) {
-	if !r.beganOld() {
+func addSummary(h *format.Header, made map[format.Hash][]byte, old *legacy.Merged) {
+	if old == nil {
 		return
 	}
-	for data := range slices.Chunk(r.old.merged.Summary.Marshal(), format.ChunkSize) {
+	for data := range slices.Chunk(old.Summary.Marshal(), format.ChunkSize) {
 		id := sha256.Sum256(data)
 		made[id], h.Chunks = data, append(h.Chunks, id)
 		h.Op.Summary++

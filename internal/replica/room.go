@@ -24,7 +24,7 @@ func (r *Replica) roomLeft() int64 {
 func (r *Replica) chunksThatFit() int64 { return r.roomLeft() / format.MaxChunk }
 
 func (r *Replica) inSnapshot(h format.Hash) bool {
-	return slices.Contains(r.holes.wanted, h) || slices.Contains(r.awaitedEditions, h) || r.inSeal(h) ||
+	return slices.Contains(r.holes.wanted, h) || slices.Contains(r.awaitedEditions, h) || r.urgentInSeal(h) ||
 		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return slices.Contains(k.essentialChunks(), h) })
 }
 

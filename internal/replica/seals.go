@@ -28,6 +28,7 @@ type oldHistory struct {
 	members map[format.DeviceID]bool // those that version 1 admitted, as of roster
 	roster  *membership.Roster
 	traced  *traced
+	urgent  map[format.Hash]bool // the answers of urgentInSeal
 }
 
 // sealChunks are a seal's chunks. The records wait for the essential ones: the pack and the snapshots.
@@ -125,6 +126,7 @@ func (r *Replica) inSeal(h format.Hash) bool {
 // sealsChanged follows the arrival of a seal, or of one of its chunks.
 func (r *Replica) sealsChanged() {
 	r.records, r.out.Changed, r.state.Uncounted, r.chores = nil, true, true, true
+	r.old.urgent = nil
 	r.retryChecks()
 }
 

@@ -3,11 +3,14 @@ package replica
 import (
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"testing"
+	"time"
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/legacy"
+	"keystead.example/keystead/internal/records"
 )
 
 // signOld signs a revision of version 1.
@@ -82,4 +85,115 @@ func TestRecordsWarnAndCheckpointsWaitWhileASealIsOnItsWay(t *testing.T) {
 		t.Error("the laptop still waits")
 	}
 	laptop.expect([]string{"old"})
+}
+
+// withholdSeal has a locked device sign a seal, and gives another all but its chunks.
+func (f *folder) withholdSeal(to *folder, edit *format.Revision) (chunks [][]byte) {
+	f.Lock()
+	f.old.loose = legacy.Seal{Revisions: []*format.Revision{edit}}
+	chunks = f.old.loose.Pack()
+	f.sealLoose()
+	to.take(f)
+	return chunks
+}
+
+func (f *folder) purge(path string) {
+	draft, err := f.state().Purge(f.wall, f.cfg.Rand, path)
+	f.ok(err)
+	_, err = f.Save(draft)
+	f.ok(err)
+}
+
+func TestAWithheldSealDoesNotStopCheckpoints(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.set("mail", "purged")
+	chunks := phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
+	laptop.purge("mail")
+	laptop.wait(sealPatience)
+	laptop.WriteCheckpoint()
+	if laptop.WriteCheckpoint(); len(laptop.active) != 1 || len(laptop.checkpoints) != 1 {
+		t.Fatalf("%d checkpoints, want one", len(laptop.checkpoints))
+	}
+	laptop.eraseTo(laptop.active[0])
+	laptop.restart()
+	laptop.unlock()
+	phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
+	laptop.expect([]string{"old"})
+}
+
+func TestNoCheckpointForgetsAPurgeOfWhatAnUnreadSealHas(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.ok(laptop.shareKeys(true))
+	phone.take(laptop)
+	chunks := phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
+	desk := laptop.pair("desk", nil)
+	desk.take(laptop)
+	laptop.ok(laptop.tell(desk, &format.Letter{Chunks: chunks}))
+	desk.Replica.state.Joining = nil
+	desk.purge("bank")
+	laptop.take(desk)
+	laptop.Replica.state.Purge = 1
+	laptop.wait(sealPatience)
+	laptop.WriteCheckpoint()
+	phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
+	laptop.expect(nil)
+}
+
+func TestASealsJunkDoesNotTakeTheLastOfADisk(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.cfg.Room = func() int64 { return 0 }
+	var junk []format.Hash
+	for i := range format.MaxChunksPerCheckpoint {
+		junk = append(junk, format.Sum("junk", format.Encode(i)))
+	}
+	sign := func() error {
+		seal, err := phone.write(phone.asSelf(), format.Header{Kind: format.Seal, Chunks: junk, Op: &format.Op{Packed: len(junk)}}, nil)
+		phone.ok(err)
+		return phone.tell(laptop, &format.Letter{Revisions: []format.Signed{seal.Raw}})
+	}
+	phone.ok(errors.Join(sign(), sign()))
+	if n := len(laptop.missingThatFit()); n != urgentSealChunks {
+		t.Errorf("a full disk asks for %d chunks", n)
+	}
+	if err := sign(); !errors.Is(err, errSeal) {
+		t.Errorf("more chunks than any store has give %v", err)
+	}
+}
+
+func TestAFalseCheckpointOverASealAndACheckpointIsDisputed(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.set("mail", "true")
+	laptop.Replica.state.Purge = 1
+	laptop.WriteCheckpoint()
+	phone.take(laptop)
+	laptop.giveChunks(phone)
+	phone.ok(phone.sealFor(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign)))
+
+	state := phone.state()
+	draft, err := state.Purge(phone.wall, phone.cfg.Rand, "bank")
+	phone.ok(err)
+	state.Apply(records.Batch{Body: draft.Bodies[0].Data})
+	phone.Replica.state.Purge = 1
+	phone.WriteCheckpoint()
+	laptop.take(phone)
+	phone.giveChunks(laptop)
+	laptop.expect([]string{"old", "true"})
+	if !slices.ContainsFunc(laptop.Findings(), func(f Finding) bool { return f.Kind == Disputed }) {
+		t.Error("nothing is disputed")
+	}
+}
+
+func (f *folder) giveChunks(to *folder) {
+	to.review()
+	letter := new(format.Letter)
+	for _, h := range to.MissingChunks() {
+		letter.Chunks = append(letter.Chunks, f.readChunk(h))
+	}
+	f.ok(f.tell(to, letter))
+}
+
+func (f *folder) wait(d time.Duration) {
+	later := f.wall + d.Milliseconds()
+	f.Replica.cfg.Wall = func() int64 { return later }
+	f.Tick()
 }

@@ -8,7 +8,6 @@ import (
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
-	"keystead.example/keystead/internal/records"
 )
 
 // This file writes checkpoints.
@@ -82,8 +81,12 @@ func (r *Replica) myTurn() bool {
 // WriteCheckpoint signs a snapshot of the records at the present frontier, if one is due and can be made.
 func (r *Replica) WriteCheckpoint() {
 	r.review()
+	if r.writable() != nil || r.outdated() || !r.checkpointDue() || r.state.Restored != 0 || r.HandingOver() {
+		return
+	}
 	// Whoever erases history on the strength of it must be able to get every attachment.
-	if r.writable() != nil || r.outdated() || !r.checkpointDue() || r.state.Restored != 0 || r.HandingOver() || slices.ContainsFunc(r.incomplete, r.awaited) {
+	overdue := r.overdueSeals()
+	if slices.ContainsFunc(r.incomplete, func(n *history.Node) bool { return r.awaited(n) && !slices.Contains(overdue, n) }) {
 		return
 	}
 	if r.holes.digest != nil && !r.holesAreForGood() {
@@ -95,10 +98,17 @@ func (r *Replica) WriteCheckpoint() {
 	}
 	state, err := r.Records()
 	// How long is long enough depends on the number of records, which is known only now.
-	if err != nil || r.unreadable > 0 || state.Newer() || !r.checkpointDue() {
+	if err != nil || !r.checkpointDue() {
 		return
 	}
-	h, chunks := r.draftCheckpoint(state)
+	s := &scope{r.graph.Frontier(), replaying{state: state, unreadable: r.unreadable, old: r.old.merged}}
+	if len(overdue) > 0 {
+		s = r.scopeWithout(overdue)
+	}
+	if s == nil || s.unreadable > 0 || s.state.Newer() {
+		return
+	}
+	h, chunks := r.draftCheckpoint(s)
 	if len(h.Chunks) > format.MaxChunksPerCheckpoint || len(format.Encode(&h)) > format.MaxRevision-PartOverhead {
 		return
 	}
@@ -113,9 +123,15 @@ func (r *Replica) WriteCheckpoint() {
 	r.review()
 }
 
+// scope is what a new checkpoint is to stand for, and the records that this amounts to.
+type scope struct {
+	frontier []format.Ref
+	replaying
+}
+
 // draftCheckpoint returns a checkpoint's header, and the chunks of its snapshot that are new.
-func (r *Replica) draftCheckpoint(state *records.State) (format.Header, map[format.Hash][]byte) {
-	op, frontier := new(format.Op), r.graph.Frontier()
+func (r *Replica) draftCheckpoint(s *scope) (format.Header, map[format.Hash][]byte) {
+	op, frontier, state := new(format.Op), s.frontier, s.state
 	h := format.Header{Kind: format.Checkpoint, Parents: frontier, Op: op}
 	pieces, attachments := state.Pieces()
 	sealed, made := r.sealedPieces(), map[format.Hash][]byte{}
@@ -130,7 +146,7 @@ func (r *Replica) draftCheckpoint(state *records.State) (format.Header, map[form
 			h.Chunks, op.Keys = append(h.Chunks, chunk.id), append(op.Keys, chunk.key)
 		}
 	}
-	r.addSummary(&h, made)
+	addSummary(&h, made, s.old)
 	slices.SortFunc(op.Keys, func(a, b format.KeyID) int { return bytes.Compare(a[:], b[:]) })
 	spine := r.graph.Spine(frontier, r.cfg.SpineSpan, func(history.Block, []byte) {})
 	op.Snapshot, op.Spine, op.Keys = len(h.Chunks), len(spine), slices.Compact(op.Keys)

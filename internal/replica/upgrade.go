@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -151,6 +152,16 @@ func (r *Replica) noteAcknowledgements(old *oldStore, statements map[format.Devi
 			continue
 		}
 		p.OldEdits, p.OldActs = max(r.state.OldEdits-lacks(s), 0), r.state.Pos
+		var digests []byte
+		for _, m := range r.roster.Members {
+			if r.peer(m.ID) != nil {
+				continue // Only this device's own edits are asked about, under any of its identities.
+			}
+			for _, d := range s.Acknowledged(&old.Seal, lineage, m.ID) {
+				digests = append(digests, d[:]...)
+			}
+		}
+		r.put(kv.Meta, acknowledgedKey(p.ID), digests)
 		for _, a := range r.acts {
 			if s.Roster != r.roster.Digest && !s.Reaches(a.Ref()) {
 				p.OldActs = min(p.OldActs, a.pos-1)
@@ -179,19 +190,39 @@ func (r *Replica) sealAcknowledged() bool {
 	return r.graph.Under(r.vouchingTips(seal.Author, r.hasErasedChunks)).Has(seal)
 }
 
-// oldSynced is Synced for an edit of version 1. While any of those is local-only, none counts as synced.
+// acknowledgedKey names the digests of the revisions that a peer had signed for before the upgrade.
+func acknowledgedKey(peer format.DeviceID) []byte { return append([]byte("acknowledged "), peer[:]...) }
+
+// oldSynced is Synced for an edit of version 1.
 func (r *Replica) oldSynced(edit format.Hash) bool {
-	return r.state.OwnSeal != nil && r.oldLocalOnly() == 0 && r.state.Restored == 0 && r.toHandOver() == 0 && r.lineage().Names(edit)
+	if r.state.OwnSeal == nil {
+		return false
+	}
+	digest := edit.Short()
+	for _, p := range r.peers {
+		for listed := range slices.Chunk(r.optionalMeta(acknowledgedKey(p.ID)), len(digest)) {
+			if bytes.Equal(listed, digest[:]) {
+				return true
+			}
+		}
+	}
+	return r.oldLocalOnly() == 0 && r.state.Restored == 0 && r.toHandOver() == 0 && r.lineage().Names(edit)
+}
+
+// optionalMeta returns a value of the Meta table, or nil.
+func (r *Replica) optionalMeta(key []byte) []byte {
+	data, pending := r.pending[cell{kv.Meta, string(key)}]
+	if !pending {
+		var err error
+		data, err = r.cfg.Disk.Get(kv.Meta, key)
+		r.fail(err)
+	}
+	return data
 }
 
 func (r *Replica) readArrivals() (all []arrival) {
 	for i := 0; ; i++ {
-		data, pending := r.pending[cell{kv.Meta, string(arrivalsKey(i))}]
-		if !pending {
-			var err error
-			data, err = r.cfg.Disk.Get(kv.Meta, arrivalsKey(i))
-			r.fail(err)
-		}
+		data := r.optionalMeta(arrivalsKey(i))
 		var some []arrival
 		if data == nil || format.Decode(data, &some) != nil {
 			return all

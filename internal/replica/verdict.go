@@ -42,24 +42,24 @@ func (r *Replica) retryChecks() {
 // check gives a verdict on a checkpoint, unless a key is missing. r.usable must have those that came before it.
 func (r *Replica) check(k *checkpoint) {
 	by := judge{r.appliedBy(k).Has, r.summaryOf(k).Cuts}
-	theirs, _, err := r.replayAs([]*checkpoint{k}, nil, by)
+	theirs, err := r.replayAs([]*checkpoint{k}, nil, by)
 	if r.err != nil {
 		return
 	}
-	if err != nil || !namesAttachments(k, theirs) {
+	if err != nil || !namesAttachments(k, theirs.state) {
 		r.refute(k, true)
 		return
 	}
 	inputs, edits, whole := r.inputsOf(k)
 	if whole {
-		ours, unreadable, err := r.replayAs(inputs, edits, by)
-		if k.tried = err != nil || unreadable > 0 || ours.Newer(); k.tried {
+		ours, err := r.replayAs(inputs, edits, by)
+		if k.tried = err != nil || ours.unreadable > 0 || ours.state.Newer(); k.tried {
 			return
 		}
 		// One that does without more than it must would keep its successor from being checked.
 		complete := containsAll(stillWithout(inputs), k.Op.Without)
 		switch {
-		case complete && (ours.AppliedDigest() == theirs.AppliedDigest() || r.oldMayDiffer(k)):
+		case complete && (ours.state.AppliedDigest() == theirs.state.AppliedDigest() || r.differsOnlyInDoubt(k, ours, theirs.state)):
 		case k.Op.After == nil:
 			r.refute(k, !r.mayRestOnFalsehood(k))
 			return

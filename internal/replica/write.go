@@ -29,7 +29,9 @@ func (r *Replica) write(w writer, h format.Header, body []byte) (*format.Revisio
 			}
 		}
 	}
-	h.Parents = r.graph.Frontier()
+	if h.Kind != format.Checkpoint { // A checkpoint's parents are what it stands for.
+		h.Parents = r.graph.Frontier()
+	}
 	if tips := r.graph.Tips(w.id); len(tips) == 1 && h.Kind != format.Checkpoint {
 		if last := r.graph.Get(tips[0].Hash); last != nil && last.Local {
 			h.Parents = slices.DeleteFunc(h.Parents, func(t format.Ref) bool {

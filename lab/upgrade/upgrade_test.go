@@ -162,7 +162,8 @@ func TestAThiefsPurgeOnTheOldSideHidesNothing(t *testing.T) {
 		tablet.upgrade()
 		rounds(laptop, desk, tablet)
 		for _, d := range []*device{laptop, desk, tablet} {
-			d.expect(map[string]string{"bank": "first", "mail": "first", "desk": "its own"}, "thief")
+			// Only the thief's snapshot has the desk's edit, and he could as well have made it up.
+			d.expect(map[string]string{"bank": "first", "mail": "first"}, "its own", "thief")
 		}
 	})
 }

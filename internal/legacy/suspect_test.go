@@ -1,0 +1,152 @@
+package legacy
+
+import (
+	"slices"
+	"testing"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/records"
+)
+
+// theft is a vault whose owner has removed the thief, and a device that has not heard.
+type theft struct {
+	*past
+	owner, thief, dormant *oldDevice
+	cuts                  []format.Cut
+	bank, mail, inTime    string
+}
+
+func newTheft() *theft {
+	p := newPast(3, wholeTrail)
+	s := &theft{past: p, owner: p.device(), thief: p.device(), dormant: p.device()}
+	s.bank, s.mail = s.owner.set("bank"), s.owner.set("mail")
+	s.thief.fetch(s.owner)
+	s.inTime = s.thief.set("phone")
+	s.owner.fetch(s.thief)
+	s.dormant.fetch(s.owner)
+	s.cuts = []format.Cut{{Device: s.thief.id, Tips: s.owner.tips(s.thief.id)}}
+	return s
+}
+
+func (s *theft) together() *upgraded {
+	return &upgraded{past: s.past, cuts: s.cuts, seals: []*Seal{s.owner.seal(), s.dormant.seal()}}
+}
+
+// inTurn has a checkpoint of one device's seal before the other's comes.
+func (s *theft) inTurn(first, second *oldDevice) *upgraded {
+	u := &upgraded{past: s.past, cuts: s.cuts, seals: []*Seal{first.seal()}}
+	u.checkpoint()
+	u.seals = []*Seal{second.seal()}
+	return u
+}
+
+func (s *theft) expectInAnyOrder(t *testing.T, shown, held []string) {
+	t.Helper()
+	slices.Sort(held)
+	for _, u := range []*upgraded{s.together(), s.inTurn(s.owner, s.dormant), s.inTurn(s.dormant, s.owner)} {
+		expect(t, u, shown, held)
+		u.checkpoint()
+		expect(t, u, shown, held)
+	}
+}
+
+// forge has the thief sign a checkpoint with one more edit in its snapshot, under another's name.
+func (s *theft) forge(author *oldDevice, path string) string {
+	puppet := s.thief.clone()
+	puppet.id = author.id
+	value := puppet.set(path)
+	s.thief.purge("none")
+	s.snapshots[s.thief.base.Hash], _ = puppet.replay(nil).Snapshot()
+	return value
+}
+
+func TestARemovedDevicesCheckpointHidesNothing(t *testing.T) {
+	s := newTheft()
+	own := s.dormant.set("own")
+	s.thief.fetch(s.dormant)
+	stolen, overOwn := s.thief.set("bank"), s.thief.set("own")
+	s.thief.purge("mail")
+	s.dormant.fetch(s.thief)
+	for _, u := range []*upgraded{s.together(), s.inTurn(s.owner, s.dormant)} {
+		expect(t, u, []string{s.bank, s.mail, s.inTime}, []string{own, stolen, overOwn})
+	}
+}
+
+func TestAPurgeInASuspectSnapshotIsNotUndone(t *testing.T) {
+	s := newTheft()
+	stolen := s.thief.set("bank")
+	s.dormant.fetch(s.thief)
+	own := s.dormant.set("own")
+	s.dormant.purge("mail")
+	s.expectInAnyOrder(t, []string{s.bank, s.inTime, own}, []string{s.mail, stolen})
+}
+
+func TestAForgedSnapshotAppliesNothing(t *testing.T) {
+	s := newTheft()
+	forged := s.forge(s.owner, "bank")
+	s.dormant.fetch(s.thief)
+	s.expectInAnyOrder(t, []string{s.bank, s.mail, s.inTime}, []string{forged})
+
+	s.dormant.purge("none") // An honest signature on top of it changes nothing.
+	s.snapshots[s.dormant.base.Hash] = s.snapshots[s.thief.base.Hash]
+	s.expectInAnyOrder(t, []string{s.bank, s.mail, s.inTime}, []string{forged})
+}
+
+func TestAForgedSnapshotCannotLendItsWordsToASignedEdit(t *testing.T) {
+	s := newTheft()
+	s.forge(s.owner, "shop")
+	snapshot := s.snapshots[s.thief.base.Hash]
+	at := slices.Index(windows(snapshot, len(s.bank)+1), "\x02"+s.bank)
+	copy(snapshot[at+1:], "XX")
+	s.dormant.fetch(s.thief)
+	state, _ := s.inTurn(s.dormant, s.owner).merge()
+	if got := must(state.Get("bank")).Fields["password"]; got != s.bank {
+		t.Errorf("the bank's password is %s", got)
+	}
+}
+
+func windows(data []byte, size int) (all []string) {
+	for i := range len(data) - size + 1 {
+		all = append(all, string(data[i:i+size]))
+	}
+	return all
+}
+
+func TestARemovedDevicesOwnSealHoldsNothingBack(t *testing.T) {
+	s := newTheft()
+	s.dormant.purge("mail")
+	s.thief.fetch(s.dormant)
+	s.thief.purge("bank")
+	late := s.thief.seal()
+	late.Vouched = false
+	expect(t, &upgraded{past: s.past, cuts: s.cuts, seals: []*Seal{s.owner.seal(), late}}, []string{s.bank, s.mail, s.inTime}, nil)
+}
+
+func TestNoValueThatAPairedDevicePurgedIsShown(t *testing.T) {
+	t.Parallel()
+	for _, seed := range seeds() {
+		devices, everything, cut := randomPast(seed, wholeTrail)
+		covered := everything.ancestors(cut.Tips, true)
+		late := func(rev *format.Revision) bool { return rev.Author == cut.Device && !covered[rev.Hash] }
+		wantShown, wantHeld := passwords(everything.replay(late))
+		state := upgradeInTurn(devices, []format.Cut{cut})
+		shown, _ := passwords(state)
+		for _, value := range without(shown, wantShown, wantHeld) {
+			if !state.HeldAt(everything.paths[value]) {
+				t.Errorf("seed %d has brought back %s", seed, value)
+			}
+		}
+	}
+}
+
+func TestHonestMergesDifferOnlyInWhatIsDoubted(t *testing.T) {
+	t.Parallel()
+	old := func(records.Origin) bool { return true }
+	for _, seed := range seeds() {
+		devices, _, cut := randomPast(seed, []int{2, wholeTrail}[seed%2])
+		cuts := [][]format.Cut{nil, {cut}}[seed/2%2]
+		if !records.AgreeBeyondDoubt(upgradeInTurn(devices, cuts), upgradeInTurn(devices, cuts), old) {
+			t.Errorf("seed %d would be disputed", seed)
+		}
+	}
+}

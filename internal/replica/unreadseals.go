@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/records"
+)
+
+// A locked thief can sign a seal and withhold its chunks, or make them junk. This file bounds what that costs.
+
+const (
+	// sealPatience is how long checkpoints wait for a seal. After that they leave it out of their
+	// sets, so that it stays stored, and merges like any late seal once it can be read.
+	sealPatience = 24 * time.Hour
+	// urgentSealChunks is how many chunks of one signer's seals may go where attachments have no room.
+	urgentSealChunks = 256
+	// maxSealedChunks bounds the chunks that one signer's stored seals name. Version 1 kept half as many alive.
+	maxSealedChunks = 2 * format.MaxChunksPerCheckpoint
+)
+
+// urgentInSeal reports whether the records wait for a chunk, and its seal's signer is within urgentSealChunks.
+func (r *Replica) urgentInSeal(h format.Hash) bool {
+	if r.old.urgent == nil {
+		r.old.urgent = map[format.Hash]bool{}
+		used := map[format.DeviceID]int{}
+		for _, n := range sealsAmong(r.graph.Log()) {
+			for _, chunk := range r.chunksOfSeal(n).essential {
+				if used[n.Author]++; used[n.Author] <= urgentSealChunks {
+					r.old.urgent[chunk] = true
+				}
+			}
+		}
+	}
+	return r.old.urgent[h]
+}
+
+// checkSealSize says why a seal that comes from its own signer names too much.
+func (r *Replica) checkSealSize(seal *format.Revision) error {
+	named := len(seal.Chunks)
+	for _, n := range sealsAmong(r.graph.Chain(seal.Author)) {
+		named += len(n.Chunks)
+	}
+	if named > maxSealedChunks {
+		return errSeal
+	}
+	return nil
+}
+
+// overdueSeals returns the seals outside the checkpoints that have kept a new one waiting for too long.
+func (r *Replica) overdueSeals() []*history.Node {
+	return slices.DeleteFunc(r.sealsOutside(r.active), func(n *history.Node) bool {
+		if r.Since(n.Stored) < sealPatience {
+			return true
+		}
+		_, awaited := r.unpack([]*history.Node{n}, r.applier())
+		return awaited == 0 && (r.hasChunks(n.Chunks) || !r.awaited(n))
+	})
+}
+
+// scopeWithout returns what a checkpoint stands for that leaves out some seals, and all that their signers
+// wrote after them. It returns nil if that would be of no use, or would forget what was done to their values.
+func (r *Replica) scopeWithout(seals []*history.Node) *scope {
+	s := &scope{frontier: parentsOf(r.active)}
+	var nodes []*history.Node
+	for _, n := range r.graph.Lacking(s.frontier, history.Proved) {
+		follows := func(seal *history.Node) bool {
+			return seal.Author == n.Author && r.graph.Under([]format.Ref{n.Ref}).Has(seal.Ref)
+		}
+		switch {
+		case !slices.ContainsFunc(seals, follows):
+			nodes, s.frontier = append(nodes, n), append(s.frontier, n.Ref)
+		case n.Kind == format.Edit || n.Kind == format.Checkpoint:
+			return nil // Its signer was unlocked, and is waited for like the author of an attachment.
+		}
+	}
+	slices.SortFunc(s.frontier, format.Ref.Compare)
+	s.frontier = r.graph.Ends(slices.Compact(s.frontier))
+	var err error
+	if s.replaying, err = r.beginReplay(r.active, nodes, r.judgeNow()); err != nil || r.holes.digest != nil {
+		return nil
+	}
+	s.state.Complete()
+	covered := r.setOf(r.active...)
+	isNewEdit := func(o records.Origin) bool { return r.graph.Holds(refOf(o)) && !covered.Has(refOf(o)) }
+	// The seals that are left out may be all that calls for a checkpoint, and would call for the next one too.
+	useful := r.state.Purge != 0 || r.needsRepair() || r.longEnough() || s.old.Erasable
+	if !useful || s.state.BuildsOnUnknown(isNewEdit) {
+		return nil
+	}
+	return s
+}
