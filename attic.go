@@ -105,7 +105,7 @@ func (v *Vault) vanished(present *records.State, paper *crypt.Device, u Unpurgin
 		}
 	}
 	unwanted := func(o records.Origin) bool {
-		byThem := u.Devices == nil || slices.Contains(u.Devices, o.Author.String())
+		byThem := len(u.Devices) == 0 || slices.Contains(u.Devices, o.Author.String())
 		return !u.Since.IsZero() && byThem && o.Time >= u.Since.UnixMilli()
 	}
 	states, err := v.core.PastRecords(paper, attic, unwanted)
@@ -117,7 +117,7 @@ func (v *Vault) vanished(present *records.State, paper *crypt.Device, u Unpurgin
 		vanished.Add(past)
 	}
 	return slices.DeleteFunc(vanished.Entries(), func(e records.Entry) bool {
-		return u.Paths != nil && !slices.ContainsFunc(u.Paths, func(path string) bool { return names.Same(path, e.Path) })
+		return len(u.Paths) > 0 && !slices.ContainsFunc(u.Paths, func(path string) bool { return names.Same(path, e.Path) })
 	}), nil
 }
 

@@ -29,7 +29,7 @@ func (a *app) heldCmd() *cobra.Command {
 	})
 	revealFlag(cmd, &reveal)
 	cmd.AddCommand(a.acceptHeldCmd(), a.settleHeldCmd("discard", "Drop held edits", func(values []keystead.Value) error {
-		return save(a, daemon.Discard, valueIDs(values), "discard", "discarded "+count(len(values), "held edit"))
+		return save(a, daemon.Discard, valueIDs(values), "discard", "discarded "+count(len(values), "held value"))
 	}))
 	return cmd
 }
@@ -51,7 +51,7 @@ func (a *app) acceptHeldCmd() *cobra.Command {
 }
 
 func (a *app) accept(values []keystead.Value) error {
-	return save(a, daemon.Accept, valueIDs(values), "accept", "accepted "+count(len(values), "held edit"))
+	return save(a, daemon.Accept, valueIDs(values), "accept", "accepted "+count(len(values), "held value"))
 }
 
 // acceptPurgesApart accepts values, but the purges among them only if the owner agrees to those as well.

@@ -54,10 +54,7 @@ func (a *app) confirmPurge(yes bool, what string) error {
 
 // unpurge is `undo --paper`.
 func (a *app) unpurge(paths []string, filter logFilter, yes bool) (err error) {
-	u := keystead.Unpurging{DryRun: true}
-	if len(paths) > 0 {
-		u.Paths = paths
-	}
+	u := keystead.Unpurging{Paths: paths, DryRun: true}
 	if filter.device != "" && filter.since == "" {
 		return usagef("with --paper, --device needs --since")
 	}
