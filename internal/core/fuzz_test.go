@@ -256,7 +256,7 @@ func FuzzBackupTables(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s, owner := st.begin(t, nil)
 		for s.rest = data[:min(len(data), 24)]; len(s.rest) > 0; {
-			table := owner.disk[pick(s, kv.Meta, kv.Acts, kv.Log, kv.Bodies, kv.Chunks)]
+			table := owner.disk[pick(s, kv.Meta, kv.Acts, kv.Log, kv.Bodies, kv.Chunks, kv.Checkpoints)]
 			if len(table) == 0 {
 				continue
 			}
