@@ -298,7 +298,7 @@ with forgeries unread. In the other, a device's backup is taken within a second 
 
 | Change | Why | The next reader's verdict |
 |---|---|---|
-| `TestDaemonStopsWithItsVault` unlocks before it removes `vault.db`, and expects `ErrReplaced` in place of "no such file" | the vault now closes at its first step after the removal, so it cannot be locked and unlocked in between | Not read yet |
+| `TestDaemonStopsWithItsVault` unlocks before it removes `vault.db`, and expects `ErrReplaced` in place of "no such file" | the vault now closes at its first step after the removal, so it cannot be locked and unlocked in between | As strict: the daemon must still end, with the cause. `folder_test.go` covers the other ways to notice |
 
 ## Exact history
 
@@ -318,3 +318,51 @@ Read by a model that had not written the change (96d3486, 075ba7c).
 | `format_test.go` | Stricter: version 1's hash is still pinned, and proofs are tried in both versions |
 
 The new checks and a hostile reading then found ten faults in the product. [exact-history.md](exact-history.md) lists them.
+
+## The rest of version 2
+
+Read by a model that had written none of it, as the difference between f97c062 and 217930c. "Mutant" means that the fault was planted and the test run.
+
+**Weaker, and made strict again**
+
+| Change | What was lost | Now |
+|---|---|---|
+| `receipt-survives-crash` gains a third device, since only an absent peer causes a deposit | B now finds the receipt in another mailbox. The scenario passes with a mutant that never stores a peer's receipt | `TestAPeersReceiptConvictsAfterACrash` fails with that mutant |
+| `TestKeepSignedInAdvanceKeepsNothing` expects a keep that names no removal to be refused | It is refused only from its signer. Passed on by a peer it is stored, and nothing tested that it then keeps nothing | `TestRelayedKeepThatNamesNoRemovalKeepsNothing` |
+| records' `TestBytesArePinned` has new bytes, since half of a record's ID is now random | It no longer pinned what version 1 wrote | `TestReleasedBytesStillMeanTheSame`: the old body gives the old snapshot and digest |
+| `FuzzBackupTables` | Checkpoints moved to a table that it did not damage | it damages that table too |
+
+**Asks less, and left so**
+
+| Change | Verdict |
+|---|---|
+| The checker accepts `server-refusal` on no grounds | It accuses nobody, like `stale`. But a device that raised it falsely would pass, since the checker does not look at refusals |
+| `TestReceiptIsSharedAfterAReconnection` sends a greeting | A receipt now waits for the peer to come, as the protocol says. The test now really reconnects, which the old one did not |
+| Three tests of one damaged block gave way to `heal_test.go` | Deliberate: one bad block now empties the whole mailbox, where it cost only its boxes. The new tests are stricter on wrong answers, for six harms to every file. A box that disagrees with its index is still discarded alone |
+| `release_test.go` leaves out the head | An upgrade makes a new one. Contents and the rest of the standing are still exact, and the new warnings must name exactly the peers |
+| `roundup-never-comes` and `TestOnlyABackupOfTheLastDayStandsInForANewOne` are deleted | Roundups and daily backups are gone |
+| Simulator: an edit under a false checkpoint may be lost once an attic has kept it for its whole time | That is the promise. Any device's attic will do, so a second device that never put the edit in its own would pass |
+| Simulator: a salvaged edit may be held in place of applied | Only if no survivor ever had it whole, which the old check skipped altogether. It must still be held, so on the whole this is stricter |
+| Simulator: `forfeit` takes in what is omitted under a false checkpoint that a locked device erased to | Narrow, and the paper key must still find the value. The set of those checkpoints is the world's, not the device's |
+| Simulator: `disputable` accepts an alarm about a true checkpoint from a device that has used a false one under it | Narrower than before, when any believed lie excused every such alarm |
+
+**As strict, or stricter**
+
+| Change | Why |
+|---|---|
+| The importer's fixtures, and a message in `limits_test.go` | Still exact. Warnings now name the record. LastPass's `&amp;` is decoded, and the old value is pinned in a second field |
+| `TestAttachmentIsNotTakenFromALongerName`, `TestHistoryCannotMultiplyAFile` | Their inputs gain the fields by which a format is now recognised. The assertions are the same |
+| `TestGunzipStopsAtItsLimit`, `FuzzKDBXContent` | Moved to `kdbx`. The second now counts only the first group's entries, and also bounds placeholders |
+| `unreached.txt`, `TestBacklogLargerThanTheQuotaCrossesAMailbox` | Stricter: exit code 7 and `ErrBehind` are required, in exactly the rounds that are behind |
+| `lost_phone.txt` forbids `pending:` in place of `pending` | That is the only form in which `status` prints the word |
+| The power-cut lab and the promise checks accept exit code 7 | Those states gave 0 before. Neither takes 7 for convergence |
+| `TestRemovedDeviceIsShutOutAndCanJoinAgain`, `TestInterruptedRejoinKeepsLocalEdits` | Stricter: the edit must first be held, and then arrive as before |
+| `TestSyncThatAFailedWriteCutsShortSaysSo` has a long value | The first answer now carries a short one, which left no round to cut short |
+| frames' `FuzzRead`; the record's "other version" | They follow the version numbers, and are as exact |
+| `TestDrippingMailboxHoldsUpNoFetch` | Three times the edits in the same 30 s, and a second kind of drip |
+| `TestMailboxCannotFrameADeviceAsRestored` | Fails with a mutant that takes its own earlier slot for a copy's |
+| `TestReplayedRequestCostsLittle`, `TestOldReceiptSetsOffNoEndlessCheckIns`, `TestLockedThiefCannotBloatItsRemoval`, the core's fuzzers | New messages, the same limits. The fuzzers' deposits now pass through a real mailbox |
+| `two-incarnations` gains an absent device | The same lie, and the same 30 s for both devices |
+| `false-statements`, `TestFalseStatementsCostNoEdit` | Stricter: the lies must raise no alarm. So the control counts lies told, in place of alarms |
+| `salvaged-then-kept` expects the value to apply | Stricter. It fails with a mutant that gives up holes for ever |
+| The simulator's `omitted` leaves out what another checkpoint in use has | Stricter: fewer edits are excused |
