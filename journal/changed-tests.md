@@ -1,5 +1,8 @@
 # A second check of changed tests
 
+**Decision.** A test that is itself wrong may be replaced only by one as strict, and a model that did not make the change checks it.
+This file is the record of those checks.
+
 When a fault test fails, the system gets fixed. A test that is itself wrong may be replaced only by one as strict, and
 someone else must check that. This is that check, by a model that wrote none of the changes. It read the history of the
 tests, their data, the simulator, the checker, the outside check, the fleet's observers and the workloads, up to 7f426f5.

@@ -1,5 +1,8 @@
 # What twenty devices say to each other
 
+**Decision.** Acknowledgements still go to the author alone. The rest of this is how version 1 worked:
+[docs/protocol.md](../docs/protocol.md#exchanges) has what replaced it.
+
 **How we knew.** Five-device tests passed. The lab then ran three vaults of 20 devices, all offline for 15 s with 20
 edits each, followed by pairings and removals. It broke the 30-second promise: edit-to-peer p99 was 14 to 35 s, a
 2.5 kB attachment took 47 s, and each edit cost over 4 MB. No server was lying.

@@ -1,5 +1,9 @@
 # Judging a run from outside
 
+**Decision.** A run is judged from a compact record of what devices did, by rules written from the promises and not from the sync code.
+The checker reimplements no merge, and counts an interrupted wait as a sample. [docs/checker.md](../docs/checker.md) has the rules as
+they stand; the readings below say how they got there.
+
 ## The problem
 The product's own counters cannot be the evidence that it is right. The checker was written from the five promises, the starting design
 and the library's public declarations, without reading the sync, merge or membership code. It has to judge 20,000

@@ -1,5 +1,9 @@
 # The daemon: whoever has the vault open serves the others
 
+**Decision.** Whichever process has the vault open serves the others over a socket in the device's folder, and its own command is a
+client too. A quick command makes others queue for a second before it serves them. A locked daemon has the collector overwrite freed
+memory. It no longer unmaps its program, which had lowered only the figure.
+
 ## The problem
 The store admits one process. Every command must work with or without a daemon, and some commands hold the vault for
 minutes: `invite` waits for a person, `sync` for the network, and any command may sit at a prompt. The obvious shape, an

@@ -1,5 +1,9 @@
 # Making a device quick
 
+**Decision.** Small commits go to a write-ahead tail with one flush, relays get an edit before mailboxes do, and signatures are checked
+on all processors. The figures here are of format version 1, whose deposits and wakes have been replaced.
+[docs/performance.md](../docs/performance.md) has the current ones.
+
 The [baseline](baseline.md) took 5.0 to 6.5 ms (p50) and 7.8 to 11.7 ms (p99) to get an edit onto four other devices.
 Figures here are from an idle 32-core virtual machine unless they say otherwise. On a busy one the same benchmark gave
 anything from 4 to 16 ms, so no gain could be judged there.

@@ -1,5 +1,9 @@
 # One way to make a direct link
 
+**Decision.** Every way of finding a peer ends in one exchange: a small sealed knock, after which the lower node ID dials QUIC. A link
+is made only for a reason, such as a silent peer or an attachment, and is not kept alive. [docs/networks.md](../docs/networks.md) has
+the rules.
+
 ## Problem
 Devices find each other by mDNS, by a configured address, or through a relay. Each pair should get one link, strangers
 should learn nothing, and a QUIC handshake is dear: 5 kB of UDP payload (`TestOneLinkThenSilence`), against budgets of

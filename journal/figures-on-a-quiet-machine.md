@@ -1,5 +1,8 @@
 # The figures, on a quiet machine
 
+**Decision.** A published figure comes from a machine that runs nothing else, with the old and the new commit run in turn. All the
+figures here are of format version 1. [docs/performance.md](../docs/performance.md) has the current ones.
+
 ## The problem
 
 The published figures were those of `72bdadd`, and each change since had been measured on a machine shared with other work.

@@ -1,5 +1,9 @@
 # What we take from SUNDR and Depot
 
+**Decision.** Devices sign what they hold and compare it, as SUNDR's users do, but edits have no total order, so that a password can be
+saved offline. Order is demanded of a mailbox's receipts instead, and two that contradict each other convict it. Where this file says
+that every read writes, that was version 1: see [server-protocol-2.md](server-protocol-2.md).
+
 **Read:** SUNDR (Li, Krohn, Mazières and Shasha, OSDI 2004) in full, but only after the design was built, which had
 rested on its abstract and MIT's course notes. Section numbers below are that paper's. Of Depot (Mahajan and others,
 OSDI 2010) we could get only the abstract, a talk's slides and two readers' summaries, so nothing here leans on its details.

@@ -1,6 +1,6 @@
 # Importing without losing anything
 
-Every value arrives as the other product showed it, or a warning names the record. Readers take what they know and keep
+**Decision.** Every value arrives as the other product showed it, or a warning names the record. Readers take what they know and keep
 the rest as fields. A format is recognised by what its items hold. KDBX is read by our own code and written by a library.
 
 ## The problem

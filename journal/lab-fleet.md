@@ -1,5 +1,9 @@
 # How the lab holds 20,000 real devices
 
+**Decision.** Every lab process derives the whole plan from the seed, so a run needs no coordinator. Devices are the real library, many
+to a process, and faults act on their sockets and clocks. In a large run on one machine they do not fsync, since one disk cannot do
+that for 20,000.
+
 **Problem.** Run 20,000 instances of the real library and 150 server processes on one machine, or the same run on a
 thousand machines with no channel between them, and have faults mean what they say.
 

@@ -1,5 +1,9 @@
 # The full-size runs on one machine
 
+**Decision.** Every shipped workload is run at full size, and a missed deadline is reported as a miss even when the machine's
+processors are full. All the runs here are of format version 1, at the commits named. [docs/performance.md](../docs/performance.md) has
+the current results.
+
 **Problem.** The shipped workloads should pass with 20,000 devices. At first six did, and three did not. The machine had 32 virtual
 cores and 126 GiB; devices did not fsync ([why](lab-fleet.md)). Each row is one `keystead-lab run workloads/NAME.json`.
 "Shared" means that other jobs were using the machine too.

@@ -1,5 +1,9 @@
 # The mailbox's signatures and garbage
 
+**Decision.** The mailbox signs with Go's `crypto/ed25519`. A library twice as fast was tried, and taken out because it is hardly
+maintained. Batch verification was not built, since it accepts signatures that devices reject. The tail was shortened by making half
+the garbage.
+
 ## The problem
 On one machine the mailbox managed 4,310 to 5,197 check-ins a second against a target of 5,000, with a p99 of 23 to 54 ms
 against 20. All figures here come from a faster one (AMD EPYC, family 26), shared with other jobs, where **the old code

@@ -1,5 +1,9 @@
 # The mailbox's store and commit
 
+**Decision.** A mailbox holds a box's lock through the fsync, so no receipt shows a write that could vanish. It keeps a small index and
+one value for each head and part in Pebble, and groups commits with at least 500 µs between fsyncs. What it does about damage is in
+[damaged-mailboxes.md](damaged-mailboxes.md).
+
 ## The problem
 A receipt is evidence against its signer. If one ever shows a write that later vanishes within the same incarnation,
 an honest mailbox is convicted. So nothing may be released before it is durable, and the targets are 5,000 such

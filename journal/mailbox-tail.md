@@ -1,5 +1,8 @@
 # The mailbox's tail on one core
 
+**Decision.** Values stay in Pebble's tables, and compaction is paced so that it does not take the core from requests. Blob files were
+quicker in the benchmark, and were removed because a damaged one made Pebble panic.
+
 ## The problem
 At 72bdadd a check-in's p99 at 3,000 a second was 33 to 136 ms, against a target of 20. The load is that of
 [the store's journal](mailbox-store.md). Other jobs held the load average between 8 and 46, and one binary's rate moved

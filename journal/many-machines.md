@@ -1,5 +1,9 @@
 # From 10 machines to 1,000
 
+**Decision.** The promises are tested on many machines with real delay, loss, fsync and power cuts, since one machine has none of
+those. These runs are of format version 1, at the commits named. [fleet-runs.md](fleet-runs.md) says how the lab now handles clocks and
+larger fleets.
+
 **Problem.** One machine has no round trips, loses no packets and cannot test `fsync`. We went up in steps, with three
 sites (40 ms inside one, 80 to 150 ms between), 0.5% loss and liars among the servers. Every device synced its disk.
 Traffic ran through tunnels on shared virtual machines, whose speeds vary, and clocks agreed only to tens of ms.

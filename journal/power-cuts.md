@@ -1,5 +1,8 @@
 # Power cuts on one machine
 
+**Decision.** Opening a store flushes both its files, because a killed process can leave writes that are readable but not durable. Each
+crash window has a test on a model of the disk, and `lab/powercut` cuts the power of a virtual machine under the real programs.
+
 A killed process keeps its page cache, so killing tests no `fsync`. The device's store and the mailbox's had both changed
 since machines last lost power under them. Two things were done: a reading of `internal/store` against POSIX, ext4 and
 bbolt's source, and a rig, `lab/powercut`. The reading found every fault below. The rig found none, before or after.

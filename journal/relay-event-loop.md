@@ -1,5 +1,8 @@
 # A goroutine for each connection, or an event loop
 
+**Decision.** On Linux a server handles TCP in one epoll loop for each core, for half the memory of goroutines and for calm in a herd.
+A goroutine for each connection remains for WebSockets and other systems, and the tests run on both.
+
 ## The problem
 
 Most of a relay's life is idle connections, and its worst minute is a herd. The targets were 12 KiB for an idle

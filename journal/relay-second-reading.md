@@ -1,5 +1,8 @@
 # A second reading of the servers, and the relay's last two targets
 
+**Decision.** After the handshake, a TLS record that carries no data ends the connection, so that no work escapes the limits. This file
+has that reading's other fixes, and the attempts on the relay's targets for connects and for one message in flight.
+
 ## What the reading found
 A model that had not written them read the event loop and the mailbox's store against the server protocol. It found no
 path that reorders packets, writes to a reused descriptor or answers before a write is durable. Each fault has a test.

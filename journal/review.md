@@ -1,5 +1,9 @@
 # A model's review of the protocol code
 
+**Decision.** The protocol code is read against the manual by models that did not write it, asking what an attacker can do that
+[docs/security.md](../docs/security.md) does not admit. The readings of the first three releases are of format version 1. Their
+findings on trails, floors and corrections concern a design that [exact-history.md](exact-history.md) has replaced.
+
 This is a review by a model that wrote none of the code. It took about 45 minutes, and is not a security audit.
 
 It held the cryptography, pairing, membership rules, sync core, driver, store and wire decoders against

@@ -1,5 +1,8 @@
 # A third reading of the servers, and what a message must cost
 
+**Decision.** A server's upkeep must work when it is full or damaged, and its limits count work as well as bytes. This file has the
+faults that a reading found against that, and measurements of what one message must cost.
+
 ## What the reading found
 A model that had not written them read the servers, their protocol and the transport. It found nothing that loses or
 reorders a packet, or releases a write before it is durable. The faults were in upkeep and in what the limits count.

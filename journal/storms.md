@@ -1,5 +1,9 @@
 # When every device returns at once
 
+**Decision.** After an outage a device dials its usual servers one at a time, waits longer when answers are slow, and adds a fourth
+mailbox while every relay is down. [docs/tuning.md](../docs/tuning.md) has the paces. The pokes, and the check-in at every wake, that
+are counted below were version 1's: [docs/protocol.md](../docs/protocol.md#exchanges) has what replaced them.
+
 **Problem.** Three 20,000-device workloads missed their deadlines on one machine, and we had put that down to too few
 cores. A profile showed 144 ms of CPU for each device, spread over everything, where five handshakes and a catch-up should
 take about 15. So we counted messages by the function that sent them, per device and ten seconds. The work was

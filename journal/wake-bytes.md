@@ -1,5 +1,8 @@
 # The bytes of a connection
 
+**Decision.** A connection saves its bare acknowledgements, ends with a reset, and carries a certificate with an empty signature. That
+took it from 13 packets to 9. The greetings and check-ins that are counted below were version 1's.
+
 ## The problem
 
 A wake with nothing new cost 21 to 23 kB of IP bytes against a target of 16, and 17.5 kB with no peer online. We knew

@@ -1,0 +1,45 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, the wrong guesses, and the choice. The files are history, and
+their figures are of the commits that they name. For the product as it is, read the [architecture](../docs/architecture.md) and the rest of `docs/`.
+
+**Replaced** marks a design that is gone. **†** marks a decision that stands, but whose details or figures are from before format version 2.
+
+| Topic | File | Is about |
+|---|---|---|
+| History | [exact-history](exact-history.md) | erasing old revisions and still knowing which they were |
+| | [fork-consistency](fork-consistency.md) † | what comes from SUNDR and Depot, and why mailboxes sign |
+| | [record-merge](record-merge.md) † | merging edits into records |
+| | [version-1-migration](version-1-migration.md) | carrying old vaults into version 2 |
+| | [checkpoints](checkpoints.md), [branches-under-checkpoints](branches-under-checkpoints.md) | **replaced** by exact-history: erasing by number, then by trails |
+| Devices | [acts-and-places](acts-and-places.md) † | membership apart from history, and a vault's addresses |
+| | [hand-over](hand-over.md) | what a folder brings when it is paired again |
+| | [copies-and-locked-thieves](copies-and-locked-thieves.md), [running-copies](running-copies.md) | restored, copied and stolen devices |
+| | [thousands-of-devices](thousands-of-devices.md) | keeping messages small as devices come and go |
+| Exchanges | [envelopes](envelopes.md) | one message format with no handshake |
+| | [relay-copies](relay-copies.md) †, [mailbox-watching](mailbox-watching.md) † | why a device uses two relays and three mailboxes at once |
+| | [storms](storms.md) † | every device returning at once |
+| | [push](push.md) | waking a sleeping phone |
+| | [roundups](roundups.md), [chatter](chatter.md) | **replaced**: who told whom after an edit in version 1 |
+| Networks | [direct-links](direct-links.md) | finding a peer, and when to link |
+| | [liveness](liveness.md), [idle-behind-proxies](idle-behind-proxies.md) | noticing dead connections cheaply |
+| | [wake-bytes](wake-bytes.md) † | the bytes of a connection |
+| Servers | [server-protocol-2](server-protocol-2.md) | reads, ranges and slow links |
+| | [server-lists](server-lists.md) | lists that vaults follow |
+| | [relay-event-loop](relay-event-loop.md) | goroutines or epoll |
+| | [mailbox-store](mailbox-store.md), [mailbox-tail](mailbox-tail.md), [mailbox-signatures](mailbox-signatures.md) | the mailbox's commit, compaction and signing |
+| | [damaged-mailboxes](damaged-mailboxes.md) | healing after damage |
+| The store | [store-faults](store-faults.md), [power-cuts](power-cuts.md) | replaced files, full disks and lost power |
+| | [tail-on-slow-disks](tail-on-slow-disks.md) | whether the write-ahead tail earns its place |
+| Programs | [replica](replica.md) | splitting what is accepted from when it is sent |
+| | [public-api](public-api.md) †, [apps](apps.md) | the library's calls, and what a phone app needs |
+| | [daemon](daemon.md) | sharing one vault between commands |
+| | [import-export](import-export.md) | other password managers' files |
+| Testing | [simulator](simulator.md) †, [simulated-links](simulated-links.md) | the simulator, and what it found |
+| | [lab-fleet](lab-fleet.md), [checker](checker.md), [fleet-runs](fleet-runs.md) | running real devices by the thousand, and judging them |
+| | [promises](promises.md) | checking the manual's promises from outside |
+| | [changed-tests](changed-tests.md) | the second check of each test that was changed |
+| Readings by models | [review](review.md) † | the protocol code |
+| | [relay-second-reading](relay-second-reading.md) †, [servers-third-reading](servers-third-reading.md) † | the servers |
+| Earlier figures | [baseline](baseline.md) †, [device-speed](device-speed.md) †, [figures-on-a-quiet-machine](figures-on-a-quiet-machine.md) † | one vault on one machine |
+| | [lab-full-size](lab-full-size.md) †, [many-machines](many-machines.md) † | 20,000 devices |
