@@ -102,3 +102,10 @@ kept an edit that had been given up, and it stayed held. I had assumed that an u
 
 So a checkpoint names what it did without, and does not supersede that while it is usable. The ordinary merge of concurrent snapshots does the rest.
 What is left: if every device that had the old checkpoint erases it before the approval, its edits are only in their attics.
+
+## A late keep that was not late
+
+The outside check found `contested` on every device of a vault in which nothing was contested. A restored device had a removal before the history that
+leads to its cut, so its own old checkpoint seemed to hold edits from after the removal, and it signed a late keep. Waiting while a peer has more left 1 run
+in 60, and would wait for ever on a dead peer. So it waits only for a peer heard in the last ten minutes, and the alarm ends by itself once the history shows
+that the keep added nothing. `restored-before-a-removal` failed 17 of 30 seeds before, and none of 80 after.

@@ -61,13 +61,13 @@ func (r *Replica) informed() bool {
 
 // InTouch reports whether this device has just read its mailboxes or heard from a peer.
 func (r *Replica) InTouch() bool {
-	const recently = 10 * time.Minute
-	recent := func(wall int64) bool { return wall <= r.wall && r.Since(wall) < recently }
-	if recent(r.state.Looked) {
+	if r.recent(r.state.Looked) {
 		return true
 	}
-	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return p.Statement != nil && recent(p.Arrived) })
+	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return p.Statement != nil && r.recent(p.Arrived) })
 }
+
+func (r *Replica) recent(wall int64) bool { return wall <= r.wall && r.Since(wall) < 10*time.Minute }
 
 // aloneUnder reports whether a checkpoint includes an edit of this device's that no peer holds. Its attachments
 // do not matter here, since the checkpoint keeps those.

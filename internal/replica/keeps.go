@@ -50,12 +50,42 @@ func (r *Replica) signKeeps(shown func(format.Ref) bool) {
 		if tips != nil {
 			timely = append(timely, format.Cut{Device: m.ID, Tips: tips, Acts: keeps})
 		}
-		if lateTips != nil {
+		if lateTips != nil && !r.awaitsKeptTips(m) {
 			late = append(late, format.Cut{Device: m.ID, Tips: lateTips})
 		}
 	}
 	r.writeKeeps(timely, false)
 	r.writeKeeps(late, true)
+}
+
+// awaitsKeptTips reports whether a peer is about to bring the history that leads to what is kept of m's.
+// Until then even its oldest edits look as if they had come after its removal.
+func (r *Replica) awaitsKeptTips(m *membership.Member) bool {
+	bringing := func(p *Peer) bool { return r.MustFetchFrom(p) && r.recent(p.Arrived) }
+	awaits := !r.graph.HoldsAll(m.Kept) && slices.ContainsFunc(r.peers, bringing)
+	r.waiting = r.waiting || awaits
+	return awaits
+}
+
+// clearLateKeeps ends the alarm about late keeps that have turned out to keep only what applied anyway.
+func (r *Replica) clearLateKeeps() {
+	isLate := func(a *format.Revision) bool { return a.Kind == format.Keep && a.Op.Late }
+	for _, f := range r.findings {
+		if f.Kind != Contested || f.Detail != LateKeep || f.Resolved {
+			continue
+		}
+		target := r.rosterOf(slices.DeleteFunc(slices.Clone(r.roster.Acts), isLate)).Get(f.Devices[1])
+		addsEdits := func(cut format.Cut) bool {
+			return cut.Device == target.ID && (!r.graph.HoldsAll(cut.Tips) || r.contentBetween(target.ID, target.Kept, cut.Tips))
+		}
+		contested := slices.ContainsFunc(r.roster.Acts, func(a *format.Revision) bool {
+			return isLate(a) && slices.ContainsFunc(a.Op.Cuts, addsEdits)
+		})
+		if !contested {
+			f.Resolved = true
+			r.saveFinding(f)
+		}
+	}
 }
 
 // inTime reports whether something of m's was stored before each of its removals was made, and before it arrived.

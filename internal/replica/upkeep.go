@@ -27,6 +27,7 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	}
 	r.noteVersions()
 	r.signKeeps(nil)
+	r.clearLateKeeps()
 	r.review()
 	r.eraseHistory()
 	r.expireAttic()
