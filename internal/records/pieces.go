@@ -32,8 +32,9 @@ type entry struct {
 
 // Pieces is Snapshot in parts, each for a range of record IDs. A part stays the same,
 // byte for byte, for as long as its records do.
-func (s *State) Pieces() (pieces [][]byte, chunks []format.Hash) {
-	kept := s.allowance()
+func (s *State) Pieces() (pieces [][]byte, chunks []format.Hash) { return s.pieces(s.allowance()) }
+
+func (s *State) pieces(kept map[*change]uint64) (pieces [][]byte, chunks []format.Hash) {
 	gone := slices.Collect(maps.Keys(s.gone))
 	changes := s.sorted(func(c *change) bool {
 		keep := !c.spent || kept[c] != 0

@@ -112,9 +112,10 @@ func (r *Replica) awaited(n *history.Node) bool {
 	return row == nil || row.Gap == 0 || row.Gap > n.Seq
 }
 
-// chunksToCome counts the missing chunks, but for snapshots of history that this device holds anyway.
+// chunksToCome counts the missing chunks, but for snapshots of history that this device holds anyway,
+// and attachments that it no longer needs.
 func (r *Replica) chunksToCome() int {
-	spare := map[format.Hash]bool{}
+	spare := r.forgottenChunks()
 	for _, k := range r.checkpoints {
 		for _, h := range k.snapshotChunks() {
 			if r.missesChunk(h) && k.Spine != nil && r.holes.digest == nil {

@@ -14,7 +14,8 @@ import (
 
 // checkpointDue reports whether this device should write a checkpoint, if it is unlocked.
 func (r *Replica) checkpointDue() bool {
-	return r.state.Purge != 0 || r.needsRepair() || r.mayMakeUp() || r.oldErasureDue() || r.longEnough() && r.myTurn()
+	return r.state.Purge != 0 || r.needsRepair() || r.mayMakeUp() || r.oldErasureDue() ||
+		(r.longEnough() || r.keepsLostAttachment()) && r.myTurn()
 }
 
 // needsRepair reports whether a checkpoint will never be usable, and none supersedes it. It
@@ -133,7 +134,7 @@ type scope struct {
 func (r *Replica) draftCheckpoint(s *scope) (format.Header, map[format.Hash][]byte) {
 	op, frontier, state := new(format.Op), s.frontier, s.state
 	h := format.Header{Kind: format.Checkpoint, Parents: frontier, Op: op}
-	pieces, attachments := state.Pieces()
+	pieces, attachments := r.piecesOf(state)
 	sealed, made := r.sealedPieces(), map[format.Hash][]byte{}
 	for _, piece := range pieces {
 		for part := range slices.Chunk(piece, format.ChunkSize) {

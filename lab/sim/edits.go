@@ -103,6 +103,14 @@ func (d *device) attach(l *line) error {
 	})
 }
 
+func (d *device) detach(l *line) error {
+	noted, name := &write{path: l.word()}, l.word()
+	noted.replaces = l.seen([]string{name})
+	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
+		return state.Detach(now, d.random, noted.path, name)
+	})
+}
+
 func (d *device) delete(l *line) error {
 	noted := &write{path: l.word(), trashes: true}
 	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {

@@ -64,6 +64,7 @@ var serverCommands = map[string]func(*server, *line) error{
 
 var deviceCommands = map[string]func(*device, *line) error{
 	"set": (*device).set, "edits": (*device).edits, "attach": (*device).attach, "open": (*device).open, "save": (*device).save,
+	"detach": (*device).detach,
 	"delete": (*device).delete, "purge": (*device).purge, "rename": (*device).rename, "choose": (*device).choose,
 
 	"accept": settleHeld(true), "discard": settleHeld(false),
