@@ -71,13 +71,13 @@ func TestOnlyTheAuthorCanGiveItsWord(t *testing.T) {
 		forged[i] ^= 1
 		for _, reader := range d[1:] {
 			x := reader.exchange()
-			if takeWord(x, steal(d[2]).poke(wire.Path{}, word[0], d[0].ID(), forged)); slices.ContainsFunc(x.Peers(), func(p *replica.Peer) bool { return p.Spared != 0 }) {
+			if takeWord(x, steal(d[2]).token(wire.Path{}, word[0], d[0].ID(), forged)); slices.ContainsFunc(x.Peers(), func(p *replica.Peer) bool { return p.Spared != 0 }) {
 				t.Fatalf("a word with byte %d changed was taken", i)
 			}
 		}
 	}
 	x := d[1].exchange()
-	if takeWord(x, steal(d[2]).poke(wire.Path{}, word[0], d[2].ID(), body)); !x.Owes(x.Peer(d[2].ID())) {
+	if takeWord(x, steal(d[2]).token(wire.Path{}, word[0], d[2].ID(), body)); !x.Owes(x.Peer(d[2].ID())) {
 		t.Error("a holder vouched for another's edit")
 	}
 }
@@ -129,10 +129,10 @@ func TestPartialItemsSurviveARestart(t *testing.T) {
 func FuzzTokensAndPages(f *testing.F) {
 	d, word := vouched(f)
 	f.Add(word[0], word[proofAt:len(word)-macSize])
-	f.Add(byte(pokeTag), append([]byte{0, 0, 0, 1, 0xa0}, make([]byte, 64)...))
+	f.Add(byte(callTag), append([]byte{0, 0, 0, 1, 0xa0}, make([]byte, 64)...))
 	head, x := d[1].Graph().Head(), d[1].exchange()
 	f.Fuzz(func(t *testing.T, kind byte, data []byte) {
-		if token, err := x.OpenToken(wire.Name{}, steal(d[0]).poke(wire.Path{}, kind, d[0].ID(), data)); err == nil {
+		if token, err := x.OpenToken(wire.Name{}, steal(d[0]).token(wire.Path{}, kind, d[0].ID(), data)); err == nil {
 			x.Called(token)
 			x.TakeNod(token)
 			x.TakeWord(token)

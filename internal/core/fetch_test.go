@@ -30,7 +30,7 @@ func TestReplayedPageHoldsUpNoFetch(t *testing.T) {
 	for began := r.elapsed; r.elapsed-began < 30*time.Second; r.elapsed += 50 * time.Millisecond {
 		for _, s := range reader.flush().Sends {
 			packet, ok := s.Message.(*wire.Packet)
-			if !ok || packet.Data[0] == pokeTag {
+			if !ok || packet.Data[0] == callTag {
 				continue
 			}
 			if letter := peer.letterIn(packet.Data); letter.Purpose == format.Pull && s.Path == relays[1] {
@@ -132,7 +132,7 @@ func TestSlowingRelayLosesItsTurn(t *testing.T) {
 		}
 		for _, s := range reader.flush().Sends {
 			packet, ok := s.Message.(*wire.Packet)
-			if !ok || packet.Data[0] == pokeTag {
+			if !ok || packet.Data[0] == callTag {
 				continue
 			}
 			if letter := peer.letterIn(packet.Data); letter.Purpose == format.Pull && s.Path == relays[1] {

@@ -14,9 +14,9 @@ import (
 	"keystead.example/keystead/internal/wire"
 )
 
-// The bytes of pokes and nods, as docs/protocol.md gives them.
+// The bytes of calls and nods, as docs/protocol.md gives them.
 const (
-	pokeTag, nodTag    = 0xB1, 0xB2
+	callTag, nodTag    = 0xB1, 0xB2
 	nameSize, macSize  = 4, 8
 	proofAt, proofSize = 1 + nameSize, 16
 )
@@ -31,8 +31,8 @@ func (t *thief) name(path wire.Path, id format.DeviceID) []byte {
 	return name[:nameSize]
 }
 
-// poke returns a poke or a nod in any device's name, as anyone who was ever a member can.
-func (t *thief) poke(path wire.Path, tag byte, from format.DeviceID, rest []byte) []byte {
+// token returns a call, a nod or a word in any device's name, as anyone who was ever a member can.
+func (t *thief) token(path wire.Path, tag byte, from format.DeviceID, rest []byte) []byte {
 	text := slices.Concat([]byte{tag}, t.name(path, from), rest)
 	mac := t.secret().Derive("poke", path.Channel[:], text)
 	return append(text, mac[:macSize]...)
@@ -122,7 +122,7 @@ func TestNodIsAsDocumentedAndSpeaksOnlyForItsSender(t *testing.T) {
 	n := newNodding(t)
 	b := steal(n.b)
 	said := steal(n.a).statementIn(n.b.envelopes()[0])
-	if !bytes.Equal(n.nod, b.poke(n.relay, nodTag, b.ID(), b.proof(n.a, said, b.statementIn(n.greeting)))) {
+	if !bytes.Equal(n.nod, b.token(n.relay, nodTag, b.ID(), b.proof(n.a, said, b.statementIn(n.greeting)))) {
 		t.Error("the nod's bytes are not those of docs/protocol.md")
 	}
 	if !n.believes(n.nod) || n.a.about(n.third).Current {
@@ -158,11 +158,11 @@ func TestAlteredNodIsIgnored(t *testing.T) {
 	for i := range proof {
 		altered := bytes.Clone(proof)
 		altered[i] ^= 1
-		if n.believes(third.poke(n.relay, nodTag, n.b.ID(), altered)) || n.believes(third.poke(n.relay, nodTag, n.b.ID(), proof[:i])) {
+		if n.believes(third.token(n.relay, nodTag, n.b.ID(), altered)) || n.believes(third.token(n.relay, nodTag, n.b.ID(), proof[:i])) {
 			t.Fatalf("a proof altered or cut at byte %d was believed", i)
 		}
 	}
-	if !n.believes(third.poke(n.relay, nodTag, n.b.ID(), proof)) {
+	if !n.believes(third.token(n.relay, nodTag, n.b.ID(), proof)) {
 		t.Error("the same nod with a true proof was not believed")
 	}
 }
@@ -172,7 +172,7 @@ func TestThirdMemberCannotNodForAnother(t *testing.T) {
 	third := steal(n.third)
 	said, greeting := third.statementIn(n.b.envelopes()[0]), third.statementIn(n.greeting)
 	for _, reader := range []*member{n.a, n.b} {
-		if n.believes(third.poke(n.relay, nodTag, n.b.ID(), third.proof(reader, said, greeting))) {
+		if n.believes(third.token(n.relay, nodTag, n.b.ID(), third.proof(reader, said, greeting))) {
 			t.Fatal("a third member nodded in another's name")
 		}
 	}
@@ -190,7 +190,7 @@ func TestNodCannotBeReflected(t *testing.T) {
 	if own.Counter != greeting.Counter || own.Time != greeting.Time {
 		t.Fatal("the two have issued no statements alike")
 	}
-	if n.b.hear(n.relay, third.poke(n.relay, nodTag, n.a.ID(), n.nod[proofAt:][:proofSize])); n.b.about(n.a).Current {
+	if n.b.hear(n.relay, third.token(n.relay, nodTag, n.a.ID(), n.nod[proofAt:][:proofSize])); n.b.about(n.a).Current {
 		t.Fatal("a device took its own nod for its peer's")
 	}
 }
@@ -208,8 +208,8 @@ func TestNoNodHidesAnEdit(t *testing.T) {
 	}
 }
 
-// A removed device knows the secret of pokes. It can have its peers greet it, but speak for none of them.
-func FuzzPokesAndNods(f *testing.F) {
+// A removed device knows the secret of tokens. It can have its peers greet it, but speak for none of them.
+func FuzzCallsAndNods(f *testing.F) {
 	st := newStage(f)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s, owner := st.begin(t, data)
@@ -221,7 +221,7 @@ func FuzzPokesAndNods(f *testing.F) {
 			if s.sometimes() {
 				rest = append(s.bytes(), make([]byte, proofSize)...)[:proofSize]
 			}
-			packet := former.poke(path, pick[byte](s, pokeTag, nodTag), s.device(), s.damage(rest))
+			packet := former.token(path, pick[byte](s, callTag, nodTag), s.device(), s.damage(rest))
 			owner.Receive(path, &wire.Packet{Peer: uint32(s.number(3)), Data: s.damage(packet)})
 			s.rig.elapsed += pick(s, 0, 300*time.Millisecond, 3*time.Second)
 		}

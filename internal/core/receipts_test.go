@@ -151,7 +151,7 @@ func TestReceiptIsSharedAfterAReconnection(t *testing.T) {
 	box.serve()
 	_, greeting := d[1].wake()
 	for _, packet := range d[0].hear(box.path, greeting) {
-		if packet[0] != pokeTag && steal(d[1]).letterIn(packet).Receipts != nil {
+		if packet[0] != callTag && steal(d[1]).letterIn(packet).Receipts != nil {
 			return
 		}
 	}

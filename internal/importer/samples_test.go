@@ -2,7 +2,6 @@ package importer
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -16,7 +15,7 @@ import (
 
 // samplesDir holds other projects' exports, which their licences keep out of this
 // repository. Its README lists, for each, the password, the count and exact values.
-const samplesDir = "../../../shared/import-samples"
+var samplesDir = os.Getenv("KEYSTEAD_IMPORT_SAMPLES")
 
 // ourNames maps the names that the README uses to fields, where they differ by more than case.
 var ourNames = map[string]string{
@@ -40,9 +39,12 @@ func unquote(s string) string {
 }
 
 func TestSamples(t *testing.T) {
+	if samplesDir == "" {
+		t.Skip("KEYSTEAD_IMPORT_SAMPLES names no folder of samples")
+	}
 	readme, err := os.ReadFile(filepath.Join(samplesDir, "README.md"))
-	if errors.Is(err, fs.ErrNotExist) {
-		t.Skip("no samples beside the repository")
+	if err != nil {
+		t.Fatal(err)
 	}
 	tested := 0
 	for line := range strings.Lines(string(readme)) {

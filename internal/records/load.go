@@ -15,7 +15,7 @@ const (
 	shareBytes, shareRecords = 64 << 10, 256
 )
 
-// Load merges checkpoints and the batches that lie above their floors. It fails only
+// Load merges checkpoints and the batches that they do not cover. It fails only
 // if a snapshot is malformed.
 func Load(bases []Base, batches []Batch) (*State, error) {
 	s, _, err := Begin(bases, batches)

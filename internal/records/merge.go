@@ -44,7 +44,7 @@ func (a *source) compare(b *source) int {
 // nanoseconds, and a vault in memory is then little larger than on disk.
 type change struct {
 	id changeID
-	// copied says that more than one revision may carry it, so that no floor tells
+	// copied says that more than one revision may carry it, so that no one revision tells
 	// whether a checkpoint has seen it.
 	copied bool
 	bare   bool   // its ID is the word of a bare body, not a hash

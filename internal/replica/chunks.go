@@ -80,7 +80,7 @@ func (r *Replica) standsIn(k *checkpoint) bool {
 	return k.Base || slices.Contains(r.active, k) && r.unusableBases() != nil
 }
 
-// baseGap stands for a gap under the floor, where no sequence number is left to name.
+// baseGap stands for a gap in erased history, where no sequence number is left to name.
 const baseGap = format.MaxCount
 
 func (r *Replica) lacksBaseChunks() bool {

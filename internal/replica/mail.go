@@ -21,7 +21,7 @@ type Mail struct {
 	*format.Letter // nil if the envelope is intact but meant for others
 	Nonce          crypt.Nonce
 	Key            format.PublicKey
-	Unaddressed    bool               // sealed to nobody: its sender could not tell who poked it
+	Unaddressed    bool               // sealed to nobody: its sender could not tell who called it
 	Sender         *membership.Member // nil if unknown
 	Stated         *format.SignedStatement
 	// Ignore, if set, picks statements to leave unread. That can only delay their news.

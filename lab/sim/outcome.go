@@ -146,7 +146,7 @@ func (w *world) agree(a, b *device) error {
 }
 
 // idleBudget is the most messages that a device sends in an idle hour: one beacon round,
-// with a sweep, and a few pokes for peers that are gone. Any retry that never slows down sends more.
+// with a sweep, and a few calls for peers that are gone. Any retry that never slows down sends more.
 const idleBudget = 60
 
 // idle lets retries die down, and then requires near silence for an hour.
