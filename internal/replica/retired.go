@@ -155,7 +155,9 @@ func (r *Replica) atMost(p *Peer) []format.Ref {
 	if !p.incomplete {
 		return p.Frontier
 	}
-	given := func(t format.Ref) bool { return t.Author == r.roster.Paper.ID || p.Stated.Statement.Row(t.Author) != nil }
+	given := func(t format.Ref) bool {
+		return t.Author == r.roster.Paper.ID || p.Stated.Statement.Row(t.Author) != nil
+	}
 	return append(slices.DeleteFunc(r.graph.Frontier(), given), p.Stated.Statement.Frontier()...)
 }
 
