@@ -24,6 +24,8 @@ const (
 	pairingDepth = 3
 	// requestEvery is how often a newcomer repeats itself.
 	requestEvery = 250 * time.Millisecond
+	// tellWait is the longest that a sponsor stays to pass a pairing on.
+	tellWait = 3 * time.Second
 )
 
 // Newcomer is a device that asks to be paired. The owner compares Check on both screens.
@@ -226,5 +228,23 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 	if n.Returning {
 		n.Brought = v.awaitHandOver(ctx, device.ID(), func(c *core.Core) bool { return c.HoldsHandOver(device.ID()) })
 	}
+	v.tellOthers(ctx, frontier)
 	return n, nil
+}
+
+// tellOthers gets a pairing to the other devices, or to their mailboxes, since the process may end as soon as Wait returns.
+func (v *Vault) tellOthers(ctx context.Context, frontier []format.Ref) {
+	ctx, cancel := context.WithTimeout(ctx, tellWait)
+	defer cancel()
+	told := func(c *core.Core) bool {
+		return !slices.ContainsFunc(c.Peers(), func(p *replica.Peer) bool { return !c.Reached(p.ID, frontier) })
+	}
+	// The pairing stands either way.
+	_ = v.do(func(c *core.Core) error {
+		if !told(c) {
+			c.Refresh(true)
+		}
+		return nil
+	})
+	_ = v.await(ctx, func(c *core.Core) bool { return told(c) || c.Idle() })
 }

@@ -31,12 +31,25 @@ func (s *Scheduler) copied(p *peer) bool { return s.lately(p.copiedAt) }
 // mayBeCopied reports whether a peer has given any sign of a copy. At first one only seems to have been restored.
 func (s *Scheduler) mayBeCopied(p *peer) bool { return s.copied(p) || s.lately(p.restoredAt) }
 
-// followHint calls the peers after a letter under this device's own key. It is a replay, or a copy's, and they know which.
+// followHint greets the peers after a letter under this device's own key. It is a replay, or a copy's, and they know which.
 func (s *Scheduler) followHint() {
 	if r := &s.rival; r.hinted && r.hint.at <= s.now {
 		r.hinted = false
 		r.hint.backOff(s.now, tuning.liveFor, tuning.recheckEvery)
-		s.call(s.peers, false)
+		// A call would not do: it counts as answered once the copy has echoed.
+		s.x.Outdate()
+		for _, l := range s.carriers() {
+			s.askOn(contact{link: l}, s.peers...)
+		}
+	}
+}
+
+// takeOvertaken answers a statement that has come after a later one, if it lacks something. It may be a copy's,
+// which nobody else will tell.
+func (s *Scheduler) takeOvertaken(p *peer, m mail) {
+	r := request{mail: m, peer: p, superseded: true}
+	if s.x.HasRevisionsFor(r.asker()) && s.throttle(&p.indulgedAt, time.Second) {
+		s.greetings = append(s.greetings, r)
 	}
 }
 

@@ -50,6 +50,7 @@ type lane struct {
 	pull     uint64
 	pulledAt time.Duration
 	pulled   bool // the source has been asked for an offer since it last gave anything
+	gave     bool // it has given something since it got the lane
 	// At trialAt another source may be tried. It is next, once all that is in flight has come.
 	trialAt time.Duration
 	next    *source
@@ -320,6 +321,7 @@ func (s *Scheduler) takePiece(src *source, piece *format.Piece) {
 			s.takeRefusal(src, kind, piece)
 		} else if asked >= 0 && offset <= s.partial().Size(item.ID) {
 			l.answered(&src.pace, asked, s.now)
+			l.gave = true
 			if !src.deposit {
 				s.spoke(src.peer, src.contact)
 			}

@@ -120,6 +120,9 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 	if p = s.read(m); p == nil {
 		return
 	}
+	if src := p.source(from.link, false); src.heard && src.conn != from.conn && p.Stated.Counter > before && !s.mayBeCopied(p) {
+		s.reconnected(src)
+	}
 	s.heardOn(p, from).revive(m.Purpose)
 	if m.SpellOut {
 		s.x.SetSpellOut(p.Peer, true)
@@ -140,6 +143,8 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 		s.takeRequest(p, m)
 	case m.Piece != nil:
 		s.takePiece(s.heardOn(p, from), m.Piece)
+	case m.Purpose == format.Tell && m.Stated != nil && m.Stated.Hash != p.Stated.Hash:
+		s.takeOvertaken(p, m)
 	}
 	if m.Purpose == format.Answer || m.Offer != nil {
 		s.takeOffer(p, m)

@@ -107,6 +107,9 @@ func (s *Scheduler) waitsUntil() (until time.Duration) {
 				until = max(until, p.stalledAt) // By then it has them, or they are deposited.
 			}
 		}
+		if s.hurry && s.answered(p) && s.lacksOwn(p) && s.x.LocalOnly() > 0 {
+			until = max(until, p.spokeAt+tuning.maxStall) // One late answer does not show that it has gone.
+		}
 		if p.presence != away && !s.answered(p) {
 			until = max(until, s.replyBy(p))
 		}
@@ -115,10 +118,22 @@ func (s *Scheduler) waitsUntil() (until time.Duration) {
 	case s.allAnswered():
 	case !anyOpen:
 		until = max(until, s.roundAt+tuning.liveFor) // for discovery on the local network
+	case s.hurry && s.needsAnswer():
+		until = max(until, max(s.roundAt, s.greeting.at)+max(3*s.patience(), tuning.liveFor)) // for a peer that is busy
 	case s.x.LocalOnly() > 0:
 		until = max(until, max(s.roundAt, s.greeting.at)+3*s.patience()) // for a peer that only a call will reach
 	}
 	return until
+}
+
+// needsAnswer reports whether the round will fall short unless a peer answers, and one may well be there.
+func (s *Scheduler) needsAnswer() bool {
+	read := s.anyLink(func(l *link) bool { return l.box != nil && l.box.Answered() })
+	if !s.anyPeer(s.answered) && (!read || s.x.IsRestored()) {
+		return true
+	}
+	lastLive := func(p *peer) bool { return p.Route == wire.Relay.String() && s.x.Since(p.Arrived) < tuning.beacon }
+	return s.x.LocalOnly() > 0 && s.anyPeer(func(p *peer) bool { return !s.answered(p) && lastLive(p) })
 }
 
 // settledAt is when the usual servers were last changed, or the round began.

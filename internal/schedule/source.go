@@ -133,7 +133,26 @@ func (src *source) cost() int {
 func (s *Scheduler) succeed(src *source, kind int) {
 	src.fails[kind], src.retry[kind], src.link.failedAt[kind] = 0, retry{}, 0
 	if l := &s.lanes[kind]; l.source == src {
-		l.pulled = false
+		l.pulled, l.gave = false, true
+	}
+}
+
+// promising reports whether a lane is worth waiting for. One that only tries again a peer which has
+// failed, and fallen silent, is not: that peer may be gone for good.
+func (s *Scheduler) promising(kind int) bool {
+	l := &s.lanes[kind]
+	failed := func(src *source) bool { return src.fails[kind] > 0 && !s.within(src.peer.spokeAt, tuning.maxStall) }
+	return l.source != nil && (l.gave || !slices.ContainsFunc(l.source.peer.sources, failed))
+}
+
+// reconnected follows a peer's new statement on another connection than its last. What was asked of the old one
+// is lost, and its failures say nothing of this one.
+func (s *Scheduler) reconnected(src *source) {
+	for kind := range lanes {
+		src.retry[kind], src.peer.offers[kind] = retry{}, nil
+		if s.lanes[kind].source == src {
+			s.lanes[kind].release()
+		}
 	}
 }
 

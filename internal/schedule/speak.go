@@ -272,11 +272,11 @@ func (s *Scheduler) gossip(l *link, readers ...*peer) [][]byte {
 func (s *Scheduler) tell() {
 	acks := s.peersThat(func(p *peer) bool { return (p.owedAck || p.owedReceipt) && p.presence == here && p.via != nil })
 	// Part-way through catching up, one acknowledgement at the end does for all.
-	catchingUp := s.lanes[pageLane].source != nil && !s.leaving
+	catchingUp := s.promising(pageLane) && !s.leaving
 	// A device that is leaving cannot wait to learn who is here.
 	s.announce = s.announce || s.leaving && s.anyPeer(func(p *peer) bool { return p.owedAck && p.presence != here })
 	s.announce = (s.announce || len(acks) > 2) && (s.anyPeer(isHere) || s.leaving)
-	settled := !catchingUp && (s.lanes[chunkLane].source == nil || s.leaving)
+	settled := !catchingUp && (!s.promising(chunkLane) || s.leaving)
 	announce := s.announce && settled && (s.announceAt <= s.now || s.hurry)
 	switch {
 	case s.answerAt > s.now && !s.hurry && len(s.greetings) > 0:

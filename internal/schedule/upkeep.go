@@ -22,7 +22,7 @@ func (s *Scheduler) doUpkeep() {
 	}
 	if x.UpkeepDue() {
 		s.upkeepAt = 0
-		fetching := s.lanes[pageLane].source != nil
+		fetching := s.promising(pageLane)
 		if waiting := x.Upkeep(fetching); x.Author() != nil && fetching {
 			s.upkeepAt = s.now + tuning.liveFor
 		} else if waiting {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +11,9 @@ import (
 	"testing"
 	"time"
 )
+
+// raceSeeds is how many seeds a scenario gets if only some latencies spring its trap.
+const raceSeeds = 20
 
 func TestScenarios(t *testing.T) {
 	files, err := filepath.Glob("scenarios/*.txt")
@@ -23,8 +27,14 @@ func TestScenarios(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if r := Run(t.Context(), string(script), 1, nil); r.Failure != nil {
-				t.Errorf("%v\nreplay: keystead-lab sim --seed 1 lab/sim/%s", r.Failure, file)
+			seeds := uint64(1)
+			if bytes.Contains(script, []byte("\n# a race\n")) {
+				seeds = raceSeeds
+			}
+			for seed := uint64(1); seed <= seeds; seed++ {
+				if r := Run(t.Context(), string(script), seed, nil); r.Failure != nil {
+					t.Fatalf("%v\nreplay: keystead-lab sim --seed %d lab/sim/%s", r.Failure, seed, file)
+				}
 			}
 		})
 	}
