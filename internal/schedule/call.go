@@ -270,7 +270,8 @@ func (s *Scheduler) answerCalls(p *peer) {
 		return
 	}
 	p.calledOn = slices.DeleteFunc(p.calledOn, func(c contact) bool { return !c.link.open })
-	if len(p.calledOn) == 0 || p.echoedAt > p.calledSince {
+	answered := p.echoedAt > p.calledSince && !s.mayBeCopied(p) // An echo may be another copy's.
+	if len(p.calledOn) == 0 || answered {
 		p.calledOn, p.recallAt = nil, 0
 		return
 	}
