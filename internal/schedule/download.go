@@ -77,6 +77,9 @@ func (s *Scheduler) stallAt(l *lane) time.Duration {
 	switch {
 	case l.source == nil:
 		return 0
+	case l.pull != 0 && l.source.link.heardAt <= l.pulledAt && l.source.peer.spokeAt > l.pulledAt:
+		// The peer is speaking elsewhere, so it is not the one that is slow.
+		return l.pulledAt + l.source.pace.wait(s.patience())
 	case l.pull != 0:
 		// The answer may carry a few revisions, behind a window of chunks.
 		return l.pulledAt + l.source.pace.wait(max(s.patience(), l.source.peer.replyTime))
@@ -100,6 +103,7 @@ func (s *Scheduler) download() {
 		if s.passed(s.stallAt(l)) {
 			// It may only have been slow, so it gets longer next time.
 			l.source.pace.gap, l.source.pace.window = max(2*l.source.pace.gap, s.patience()), tuning.minWindow
+			s.preferLiveLinks(kind)
 			s.giveUp(kind)
 		}
 		if l.source != nil && !s.hasMore(l.source.peer, kind) {
@@ -158,8 +162,11 @@ func (s *Scheduler) fill(kind int) {
 		if s.ask(kind) {
 			return
 		}
-		if l.pulled {
+		if src := l.source; l.pulled {
+			// The peer has answered that it has nothing, which says nothing against the link.
+			failedAt := src.link.failedAt[kind]
 			s.failLane(kind)
+			src.link.failedAt[kind] = failedAt
 		}
 		l.release()
 	}

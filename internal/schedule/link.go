@@ -26,6 +26,7 @@ type link struct {
 	since     time.Duration // when it was last wanted or unwanted
 	rtt       time.Duration
 	failedAt  [lanes]time.Duration // so that paths which brought nothing take turns
+	heardAt   time.Duration        // when it last carried anything to this device
 
 	greet bool // it has yet to be greeted in this round
 	// calledBy says when each peer's call was last answered here, and hushed until when another device calls for each.

@@ -24,6 +24,7 @@ func (s *Scheduler) Receive(path wire.Path, message wire.Message) {
 	if l == nil || !l.open {
 		return
 	}
+	l.heardAt = s.now
 	packet, isPacket := message.(*wire.Packet)
 	_, isRefusal := message.(*wire.Refusal)
 	switch {

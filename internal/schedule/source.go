@@ -156,6 +156,21 @@ func (s *Scheduler) reconnected(src *source) {
 	}
 }
 
+// preferLiveLinks follows a lane's stall. If its link has carried nothing at all meanwhile, others may be as dead,
+// and each would cost another wait. So those that have carried something get the next turn.
+func (s *Scheduler) preferLiveLinks(kind int) {
+	lane := &s.lanes[kind]
+	since := max(lane.pulledAt, lane.movedAt)
+	if lane.source.link.heardAt > since {
+		return
+	}
+	for _, l := range s.links {
+		if l.heardAt > since {
+			l.failedAt[kind] = 0
+		}
+	}
+}
+
 // failLane ends a lane's requests. Its source waits its turn, and what it has given is kept.
 func (s *Scheduler) failLane(kind int) {
 	src := s.lanes[kind].source
