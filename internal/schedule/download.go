@@ -310,42 +310,59 @@ func (s *Scheduler) takeLateOffer(p *peer, m mail) {
 	}
 }
 
-// takePiece takes a range of an item. One that comes after its source was given up is still of use.
+// takePiece takes a range of an item. A small piece overtakes larger ones on its way, so pieces wait here for
+// those that were asked for before them.
 func (s *Scheduler) takePiece(src *source, piece *format.Piece) {
 	for kind := range lanes {
-		offer := src.offer(kind)
-		item, offered := offer.Item(piece.ID)
+		item, offered := src.offer(kind).Item(piece.ID)
 		if !offered || laneOf(item) != kind {
 			continue
 		}
 		l, offset := &s.lanes[kind], int(piece.Offset)
-		asked := -1
-		if l.source == src {
-			asked = slices.IndexFunc(l.spans, func(r span) bool { return r.id == piece.ID && r.offset == offset })
-		}
-		end := offset + len(piece.Data)
-		if asked >= 0 && end != l.spans[asked].end {
-			s.takeRefusal(src, kind, piece)
-		} else if asked >= 0 && offset <= s.partial().Size(item.ID) {
-			l.answered(&src.pace, asked, s.now)
-			l.gave = true
-			if !src.deposit {
-				s.spoke(src.peer, src.contact)
-			}
-		}
-		whole := end == int(item.Size) || end < int(item.Size) && end%exchange.Segment == 0
-		needed := slices.ContainsFunc(s.needed(src, kind), func(o format.Item) bool { return o.ID == item.ID })
-		if whole && needed && s.partial().Add(item.ID, offset, piece.Data) {
-			s.sooner(&s.keepAt, tuning.keepWithin)
-			if asked < 0 && src.gaveUpOn != 0 {
+		asked := slices.IndexFunc(l.spans, func(r span) bool { return r.id == piece.ID && r.offset == offset })
+		if asked >= 0 && l.source == src && offset+len(piece.Data) == l.spans[asked].end {
+			l.spans[asked].data = piece.Data
+		} else {
+			// One that is short, or comes after its source was given up, is still of use.
+			if s.addPiece(src, kind, item, offset, piece.Data) && src.gaveUpOn != 0 {
 				s.noteLate(s.now - src.gaveUpOn)
 				src.gaveUpOn, src.fails[kind] = 0, min(src.fails[kind], 1)
 			}
-			if end == int(item.Size) {
-				s.takeItem(src, kind, item, s.partial().Remove(item.ID))
+			if asked >= 0 && l.source == src {
+				s.takeRefusal(src, kind, piece)
 			}
 		}
+		s.takeInOrder(kind)
 	}
+}
+
+func (s *Scheduler) takeInOrder(kind int) {
+	for l := &s.lanes[kind]; len(l.spans) > 0 && l.spans[0].data != nil; {
+		src, oldest := l.source, l.spans[0]
+		l.answered(&src.pace, s.now)
+		l.gave = true
+		if !src.deposit {
+			s.spoke(src.peer, src.contact)
+		}
+		if item, offered := src.offer(kind).Item(oldest.id); offered {
+			s.addPiece(src, kind, item, oldest.offset, oldest.data)
+		}
+	}
+}
+
+// addPiece reports whether bytes continue an item that is needed, and takes the item in once it is whole.
+func (s *Scheduler) addPiece(src *source, kind int, item format.Item, offset int, data []byte) bool {
+	end := offset + len(data)
+	aligned := end == int(item.Size) || end < int(item.Size) && end%exchange.Segment == 0
+	needed := slices.ContainsFunc(s.needed(src, kind), func(o format.Item) bool { return o.ID == item.ID })
+	if !aligned || !needed || !s.partial().Add(item.ID, offset, data) {
+		return false
+	}
+	s.sooner(&s.keepAt, tuning.keepWithin)
+	if end == int(item.Size) {
+		s.takeItem(src, kind, item, s.partial().Remove(item.ID))
+	}
+	return true
 }
 
 // takeRefusal follows a piece that is short or empty.

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/exchange"
@@ -24,6 +25,7 @@ type span struct {
 	offset, end int
 	ahead       int // the bytes in flight when it left, itself included
 	at          time.Duration
+	data        []byte // if it has come out of turn
 }
 
 // flight is the ranges of a transfer that have yet to be answered, oldest first.
@@ -84,23 +86,24 @@ func (f *flight) add(s span) {
 	f.spans = append(f.spans, s)
 }
 
-// answered takes a range out of flight, and fits the window to the time that it took.
-func (f *flight) answered(p *pace, i int, now time.Duration) {
-	s := f.spans[i]
-	f.spans = append(f.spans[:i], f.spans[i+1:]...)
+// answered takes the oldest range out of flight, and fits the window to the time that it took.
+func (f *flight) answered(p *pace, now time.Duration) {
+	s := f.spans[0]
+	f.spans = slices.Delete(f.spans, 0, 1)
 	took := max(now-s.at, time.Microsecond)
 	if p.quickest == 0 || took < p.quickest {
 		p.quickest = min(took, tuning.liveFor)
 	}
 	p.queued = p.queued || took > p.quickest+tuning.queueTarget/3
 	p.gap, f.movedAt, p.measuredAt = max(now-f.movedAt, p.gap*7/8), now, now
+	const maxGrowth = 5 // so that the window opens faster than those of TCP beneath it
 	rate := int(int64(s.ahead) * int64(time.Second) / int64(took))
 	fits := int(int64(s.ahead) * int64(p.target()) / int64(took))
 	if took > p.target() {
 		p.window, p.rate = fits, rate
 	} else {
 		// The first of a burst has little ahead of it, and so shows only that the link is no slower.
-		p.window, p.rate = max(p.limit(), min(fits, p.limit()+2*(s.end-s.offset))), max(rate, p.rate*7/8)
+		p.window, p.rate = max(p.limit(), min(fits, p.limit()+maxGrowth*(s.end-s.offset))), max(rate, p.rate*7/8)
 	}
 	p.window, p.rate = min(max(p.window, tuning.minWindow), tuning.maxWindow), max(p.rate, 1)
 }

@@ -77,7 +77,7 @@ var tuning = struct {
 	maxFails int
 
 	// After an outage the usual servers have spareWait before others are asked, and each may hold up the
-	// dialling of the next for rampStep, or slowRampStep if all are slow. Vaults spread their turn to a fourth mailbox over stagger.
+	// dialling of the next for rampStep, or slowRampStep once the vault agrees. Vaults spread their turn to a fourth mailbox over stagger.
 	spareWait, rampStep, slowRampStep, stagger time.Duration
 	// followFor is how long a peer's reach is followed, and sweepFor how long every rank stays open.
 	followFor, sweepFor time.Duration
@@ -123,7 +123,7 @@ var tuning = struct {
 	keepWithin:    time.Second, keepBytes: 4 << 20,
 	maxFails: 4,
 
-	spareWait: 3 * time.Second, rampStep: 3 * time.Second, slowRampStep: 4500 * time.Millisecond, stagger: 8 * time.Second,
+	spareWait: 3 * time.Second, rampStep: 3 * time.Second, slowRampStep: 5 * time.Second, stagger: 8 * time.Second,
 	followFor: 10 * time.Minute, sweepFor: 30 * time.Second,
 	seekAfter: 2 * time.Second, seekFor: 10 * time.Minute,
 }

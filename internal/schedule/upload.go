@@ -130,6 +130,6 @@ func (s *Scheduler) takeUploaded(l *link, reply *wire.Uploaded) {
 		s.pauseBox(l)
 		return
 	}
-	s.sent.answered(&s.uploadPace, 0, s.now)
+	s.sent.answered(&s.uploadPace, s.now)
 	b.unannounced = true
 }
