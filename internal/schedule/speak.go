@@ -290,6 +290,9 @@ func (s *Scheduler) tell() {
 			s.tellAll(true)
 		}
 	}
+	if s.announce && len(acks) > 2 && s.announceAt > s.now {
+		return // The announcement does for all.
+	}
 	for _, p := range acks {
 		greeted := func(r request) bool { return r.peer == p }
 		if (p.owedAck || p.owedReceipt) && !catchingUp && !slices.ContainsFunc(s.greetings, greeted) {
