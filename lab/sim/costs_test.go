@@ -141,7 +141,7 @@ var situations = []situation{
 		action: "start all", after: "wait 25s",
 		// Missed: it should take 150 kB at most.
 		limits:  figures{"mailbox fsyncs": 18},
-		reached: spent{370, 85, 95, 310, 35, 22},
+		reached: spent{260, 75, 50, 190, 42, 18},
 	},
 	{
 		name:   "empty wake",
