@@ -1,5 +1,7 @@
 # What twenty devices say to each other
 
+**No longer how it works.** [exchange.md](exchange.md) has the present design. This is the record of what came before it.
+
 **Decision.** Acknowledgements still go to the author alone. The rest of this is how version 1 worked:
 [docs/protocol.md](../docs/protocol.md#exchanges) has what replaced it.
 

@@ -1,5 +1,7 @@
 # When every device returns at once
 
+**Decision now.** The order of dials after an outage, and nods, stay. The rest has been replaced: see [exchange.md](exchange.md).
+
 **Decision.** After an outage a device dials its usual servers one at a time, waits longer when answers are slow, and adds a fourth
 mailbox while every relay is down. [docs/tuning.md](../docs/tuning.md) has the paces. The pokes, and the check-in at every wake, that
 are counted below were version 1's: [docs/protocol.md](../docs/protocol.md#exchanges) has what replaced them.
