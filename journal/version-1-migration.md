@@ -33,6 +33,14 @@ with a replay. With whole trails it agreed at once. With trails of two, it found
 
 The first release's folders found that `undo --paper` lost an attachment: it merged old edits over a checkpoint that had already seen them.
 
+The simulator then started from version 1's own disks, and its replay found five more in 1,000 seeds:
+
+- A version-2 checkpoint lifted the held edits of a removed device that version 2 had admitted, because it had no version-1 cut.
+- A removal came ahead of its signer's seal. The checkpoint written in between held honest values for good, and was disputed. It now waits.
+- A salvaged version-2 edit stayed held after a keep, under a rule meant for version 1.
+- Locked devices did not warn of held old values once the seal was erased.
+- A device erased its seal when a peer had only the header, and then showed its edits as local-only for a week.
+
 ## Costs
 
 Three devices and 900 edits made by f97c062, on a busy 32-core machine. Whole commands, in ms:

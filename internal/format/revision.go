@@ -119,7 +119,7 @@ type Op struct {
 	Summary int `cbor:"21,keyasint,omitempty"`
 	// Late marks a Keep for what its signer stored only after the removal, and has erased the history under.
 	Late bool `cbor:"40,keyasint,omitempty"`
-	// Salvaged marks a Checkpoint that may hold values of edits which were lost, for a locked device to see.
+	// Salvaged marks a Checkpoint that may hold values of edits which were lost or are in doubt, for a locked device to see.
 	Salvaged bool `cbor:"41,keyasint,omitempty"`
 	// Without lists the checkpoints in a Checkpoint's set that had edits which it has had to do without.
 	Without []Hash `cbor:"42,keyasint,omitempty"`

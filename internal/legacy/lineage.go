@@ -81,9 +81,7 @@ func (l *Lineage) Add(rev *format.Revision) {
 // AddBase notes a checkpoint, and the revisions that it names.
 func (l *Lineage) AddBase(k *format.Revision) {
 	l.Add(k)
-	for _, tip := range append(slices.Clone(k.Parents), k.Ref()) {
-		l.edits[nameOf(tip)] = true
-	}
+	l.edits[nameOf(k.Ref())] = true
 	l.addSummary(Summarize(k))
 }
 
@@ -93,6 +91,9 @@ func (l *Lineage) addSummary(s *Summary) {
 	}
 	for _, n := range s.marked(merged) {
 		l.edits[n] = true
+	}
+	for _, tip := range l.tipsOf(s.marked(covered | doubted)) {
+		l.edits[nameOf(tip)] = true
 	}
 	for author, seq := range s.unnamed {
 		l.unnamed[author] = max(l.unnamed[author], seq)

@@ -208,12 +208,18 @@ func (m *Merged) Extend(base *records.Base, i int) {
 	m.watch(base, m.sights[i])
 	sawOld := base.Saw
 	base.Saw = func(o records.Origin) bool { return sawOld(o) || saw(o) }
-	base.Lifted = func(o records.Origin) bool { return m.applies(o) || lifted(o) }
+	base.Lifted = func(o records.Origin) bool {
+		if m.isNew(refOf(o)) {
+			return lifted(o)
+		}
+		return m.applies(o)
+	}
 }
 
 func (m *Merged) watch(base *records.Base, s *sight) {
 	base.Saw = func(o records.Origin) bool { return s.names(refOf(o)) || m.inherits(s, refOf(o)) }
 	base.Doubts = func(o records.Origin) bool { return m.guesses(s, refOf(o)) }
+	base.Old = func(o records.Origin) bool { return !m.isNew(refOf(o)) }
 	if len(s.doubtful.has) > 0 {
 		base.MayHavePurged = func(o records.Origin) bool { return m.mayHavePurged(s, refOf(o)) }
 	}

@@ -93,6 +93,15 @@ func (s *Summary) Applied(author format.DeviceID) []format.Ref {
 	return (&Lineage{parents: s.parents}).tipsOf(seen)
 }
 
+// AppliesMoreThan reports whether a snapshot took as applied something that a later one did not.
+func (s *Summary) AppliesMoreThan(later *Summary) bool {
+	lineage := &Lineage{parents: later.parents}
+	return slices.ContainsFunc(later.Cuts, func(cut format.Cut) bool {
+		cover := lineage.Cover(cut.Tips)
+		return slices.ContainsFunc(s.Applied(cut.Device), func(tip format.Ref) bool { return !cover.Has(tip) })
+	})
+}
+
 // The encoding of a Summary. An author's steps are split into runs, since the decoder bounds a list's length.
 type (
 	summaryArray struct {

@@ -23,6 +23,7 @@ func (m *Merged) suspect(base *records.Base, in Sources, k *format.Revision, s *
 		m.ancestries = append(m.ancestries, s.certain)
 		return // Only removed devices have erased to it, so no purge of the owner's was lost in it.
 	}
+	m.Summary.marks[nameOf(k.Ref())] |= doubted
 	if m.absorb(s, true); inTime {
 		base.MayHavePurged = func(o records.Origin) bool { return s.certain.mayHave(refOf(o)) && !m.isNew(refOf(o)) }
 	}

@@ -46,7 +46,7 @@ func holdDoubted(bases []Base, lists [][]*change) {
 				return base.Doubts(c.src.Origin)
 			}
 			// The base has merged a snapshot that doubted it, and one more old copy settles nothing.
-			return own.src.standing == quarantined && !own.copied
+			return own.src.standing == quarantined && !own.copied && base.Old(c.src.Origin)
 		}
 		for j, list := range lists {
 			for k := range list {
@@ -159,7 +159,7 @@ func AgreeBeyondDoubt(a, b *State, old func(Origin) bool) bool {
 	inDoubt := map[family]bool{}
 	for _, s := range []*State{a, b} {
 		for _, c := range s.changes {
-			if !c.spent && c.src.standing >= quarantined && old(c.src.Origin) {
+			if c.heldForGood() && old(c.src.Origin) {
 				inDoubt[familyOf(c.header().record)] = true
 			}
 		}
@@ -168,6 +168,18 @@ func AgreeBeyondDoubt(a, b *State, old func(Origin) bool) bool {
 		return !c.spent && c.applied() && !(inDoubt[familyOf(c.header().record)] && old(c.src.Origin))
 	}
 	return a.digest(certain) == b.digest(certain)
+}
+
+func (c *change) heldForGood() bool { return !c.spent && c.src.standing >= quarantined }
+
+// HoldsForGood reports whether a change from a revision that passes is held, and no keep can lift it.
+func (s *State) HoldsForGood(pass func(Origin) bool) bool {
+	for _, c := range s.changes {
+		if c.heldForGood() && pass(c.src.Origin) {
+			return true
+		}
+	}
+	return false
 }
 
 // BuildsOnUnknown reports whether a change from a revision that passes has a parent which s lacks.

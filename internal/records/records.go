@@ -73,6 +73,8 @@ type Base struct {
 	Saw func(Origin) bool
 	// Doubts, if not nil, reports whether it may have been, where Saw cannot tell.
 	Doubts func(Origin) bool
+	// Old must be set with Doubts. It reports whether a revision is of format version 1.
+	Old func(Origin) bool
 	// MayHavePurged, if not nil, reports whether a revision's changes, where Snapshot lacks them, may have been purged.
 	MayHavePurged func(Origin) bool
 	// Suspect, if not nil, says that Snapshot may have applied what does not apply.

@@ -22,6 +22,14 @@ func (r *Replica) oldErasureDue() bool {
 	return r.oldErasable() && r.informed() && !slices.ContainsFunc(r.peers, r.MustFetchFrom)
 }
 
+// aloneWithSealUnder reports whether a checkpoint includes a seal of this device's that no peer has fetched yet.
+// Unlike an edit, a seal has its values in its chunks, and those go when it is erased.
+func (r *Replica) aloneWithSealUnder(k *checkpoint) bool {
+	return slices.ContainsFunc(sealsAmong(r.graph.Chain(r.id)), func(n *history.Node) bool {
+		return r.setOf(k).Has(n.Ref) && r.hasChunks(n.Chunks) && !r.acknowledger(r.id)(n)
+	})
+}
+
 // sealsIn returns the chunks of the stored seals in a set.
 func (r *Replica) sealsIn(set history.Set) (all []sealChunks) {
 	for _, n := range sealsAmong(r.graph.Log()) {

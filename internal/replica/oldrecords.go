@@ -107,9 +107,26 @@ func (r *Replica) differsOnlyInDoubt(k *checkpoint, ours replaying, theirs *reco
 		return false
 	}
 	hasEarlier := slices.ContainsFunc(r.checkpoints, func(earlier *checkpoint) bool { return set.Has(earlier.Ref()) })
-	isOld := func(o records.Origin) bool { return !r.graph.Holds(refOf(o)) }
-	return (hasEarlier || ours.old.Suspect) && records.AgreeBeyondDoubt(ours.state, theirs, isOld)
+	return (hasEarlier || ours.old.Suspect) && records.AgreeBeyondDoubt(ours.state, theirs, r.isOld)
 }
+
+// suspicionMayLift reports whether a snapshot may be suspect only for the moment, so that a checkpoint should not
+// hold its values for good yet. A remover's seal shows what the cut covers, and a peer that hears of it may sign a keep.
+func (r *Replica) suspicionMayLift(old *legacy.Merged) bool {
+	if old == nil || !old.Suspect {
+		return false
+	}
+	recent := slices.ContainsFunc(r.sealsOutside(r.active), func(n *history.Node) bool { return r.Since(n.Stored) < sealPatience })
+	for _, a := range r.roster.Of(format.Remove) {
+		if a.Version == format.Version && r.peer(a.Author) != nil && !r.graph.Holds(a.Ref()) {
+			return true
+		}
+		recent = recent || r.Since(r.acts[a.Hash].stored) < sealPatience
+	}
+	return recent && slices.ContainsFunc(r.peers, func(p *Peer) bool { return !r.NotUpgraded(p) && p.Stated.Roster != r.roster.Digest })
+}
+
+func (r *Replica) isOld(o records.Origin) bool { return !r.graph.Holds(refOf(o)) }
 
 // addSummary adds to a draft checkpoint, after its snapshot, what the records have seen of version 1.
 func addSummary(h *format.Header, made map[format.Hash][]byte, old *legacy.Merged) {

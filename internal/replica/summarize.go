@@ -106,7 +106,7 @@ func (r *Replica) WriteCheckpoint() {
 	if len(overdue) > 0 {
 		s = r.scopeWithout(overdue)
 	}
-	if s == nil || s.unreadable > 0 || s.state.Newer() {
+	if s == nil || s.unreadable > 0 || s.state.Newer() || r.suspicionMayLift(s.old) {
 		return
 	}
 	h, chunks := r.draftCheckpoint(s)
@@ -159,6 +159,7 @@ func (r *Replica) draftCheckpoint(s *scope) (format.Header, map[format.Hash][]by
 	op.Applied, op.Without = r.appliedTips(frontier), r.doingWithout()
 	if _, _, held := state.Counts(); held > 0 {
 		op.Salvaged = r.holes.digest != nil || slices.ContainsFunc(r.active, func(k *checkpoint) bool { return k.Op.Salvaged })
+		op.Salvaged = op.Salvaged || s.old != nil && state.HoldsForGood(r.isOld)
 	}
 	for _, k := range r.checkpoints {
 		if k.Verdict == refuted && r.graph.Holds(k.Ref()) && !r.supersededBy(r.active, k) {

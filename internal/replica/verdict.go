@@ -95,6 +95,9 @@ func (r *Replica) inputsOf(k *checkpoint) (inputs []*checkpoint, edits []*histor
 			return r.editBetween(t.Author, k.applied(t.Author), earlier.applied(t.Author))
 		}
 		hadLess := !containsAll(k.Op.Without, earlier.Op.Without)
+		if r.summaryOf(earlier).AppliesMoreThan(r.summaryOf(k)) {
+			return true
+		}
 		return hadLess || slices.Contains(k.Op.After, earlier.Hash) || !r.supersedes(k, earlier) || slices.ContainsFunc(earlier.Parents, appliedMore)
 	}))
 	covered := parentsOf(inputs)

@@ -17,6 +17,10 @@ import (
 
 // vault makes the servers and a vault with the devices named, and lets them settle.
 func (l *line) vault() error {
+	if len(l.words) > 0 && l.words[0] == versionOne {
+		l.word()
+		return l.oldVault(l.number())
+	}
 	list := &serverlist.List{Serial: 1}
 	for i := range l.relays + l.mailboxes {
 		role, entries := wire.Relay, &list.Relays
@@ -129,7 +133,8 @@ func (d *device) recover(l *line) error {
 
 // rescue starts a new device from the paper key and a backup file made of this one's backup.
 func (d *device) rescue(l *line) error {
-	if d.backup == nil {
+	// Only the release that wrote a disk can make a backup file of it.
+	if d.backup == nil || d.backup.disk.unsealed != nil {
 		return errors.New("there is no backup")
 	}
 	n := l.newDevice(l.word())

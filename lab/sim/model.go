@@ -53,6 +53,7 @@ type model struct {
 	rosters          map[string]*membership.Roster // by their acts
 	sightings        map[premises]sighting
 	keyring          crypt.Keyring
+	upgrades         *upgrades
 	betrayal
 }
 
@@ -85,6 +86,8 @@ type holdings struct {
 	// Its stored checkpoints: all, those that it needs the spines of, has erased to, has found no fault in, and starts from.
 	checkpoints, bases, erased, accepted, used set
 	holes                                      set
+
+	unsealed *oldHoldings // nil unless it is of version 1
 
 	moments []moment // never changed in place, nor is attic
 	attic   []atticFile
@@ -130,14 +133,21 @@ func (w *world) identify(d *device, e *storedEntry) *revision {
 		}
 		return r
 	}
-	r := &revision{Revision: must(format.ParseRevision(d.core.Vault(), e.Signed)), index: len(w.revisions)}
+	r := w.learn(must(format.ParseRevision(d.core.Vault(), e.Signed)))
 	if !e.Local && r.index > 0 {
 		fail("authentic", "%s stored %s, which its author never had on disk", d.name, w.label(r))
 	}
+	w.stats["revisions: "+r.Kind.String()]++
+	return r
+}
+
+// learn adds a revision that has just been signed.
+func (w *world) learn(signed *format.Revision) *revision {
+	r := &revision{Revision: signed, index: len(w.revisions)}
 	r.past = w.closure(r.Parents).with(r)
-	if slices.ContainsFunc(w.revisions, func(o *revision) bool { return o.Seq == r.Seq && o.Author == r.Author }) {
+	if slices.ContainsFunc(w.revisions, func(o *revision) bool { return o.Seq == r.Seq && o.Author == r.Author && o.Version == r.Version }) {
 		if w.forked[r.Author] = true; !w.copied[r.Author] && r.Author != w.paper.Identity.ID() {
-			fail("monotonic", "%s signed a second %s", d.name, w.label(r))
+			fail("monotonic", "there is a second %s", w.label(r))
 		}
 	}
 	if w.startsBranch(r) {
@@ -146,11 +156,10 @@ func (w *world) identify(d *device, e *storedEntry) *revision {
 	if r.Kind == format.Edit {
 		w.edits = w.edits.with(r)
 	}
-	w.revisions, w.byHeader[string(e.Signed.Header)], w.byHash[r.Hash] = append(w.revisions, r), r, r
+	w.revisions, w.byHeader[string(r.Raw.Header)], w.byHash[r.Hash] = append(w.revisions, r), r, r
 	if r.Kind == format.Remove {
 		w.removals = append(w.removals, r)
 	}
-	w.stats["revisions: "+r.Kind.String()]++
 	return r
 }
 
@@ -164,6 +173,7 @@ func (w *world) startsBranch(r *revision) bool {
 // commit makes a transaction durable, and checks what it stores and drops.
 func (w *world) commit(d *device, out *core.Output) {
 	d.disk.growOlder(d.wall())
+	d.disk.dropUnsealed(out)
 	w.checkAttic(d, out)
 	disk, before, moved, known := d.disk, d.disk.holdings, out.Scrub, len(w.revisions)
 	w.stats["device commits"] += min(len(out.Writes), 1)
@@ -198,6 +208,7 @@ func (w *world) commit(d *device, out *core.Output) {
 			w.noteCheckpoint(d, &before, r)
 		}
 	}
+	w.noteSeals(d, &before, w.revisions[known:])
 	if w.noteUse(d, &before); moved && w.honest(d) {
 		w.checkBelief(d, &before)
 		w.checkErasure(d, &before)

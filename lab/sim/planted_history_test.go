@@ -29,10 +29,10 @@ var plantedInHistory = []bug{
 	{"checkpoint used before its snapshot", "replica/review.go", "!r.hasChunks(k.snapshotChunks()) ||", ""},
 	{"piece reused although it has changed", "replica/summarize.go", "chunk, ok := sealed[sha256.Sum256(part)]",
 		"chunk, ok := sealed[sha256.Sum256(part)]\nfor sum, other := range sealed {\nif !ok && sum[0] < 64 {\nchunk, ok = other, true\n}\n}"},
-	{"checkpoint written without word", "replica/summarize.go", "r.longEnough() && r.myTurn()", "r.longEnough()"},
+	{"checkpoint written without word", "replica/summarize.go", ") && r.myTurn()", ")"},
 
 	// Checking one.
-	{"snapshot unchecked", "replica/verdict.go", "ours.AppliedDigest() == theirs.AppliedDigest() ||", "ours != nil ||"},
+	{"snapshot unchecked", "replica/verdict.go", "ours.state.AppliedDigest() == theirs.state.AppliedDigest() ||", "ours.state != nil ||"},
 	{"false checkpoint not replaced", "replica/summarize.go", "r.needsRepair() ||", ""},
 
 	// Holes.

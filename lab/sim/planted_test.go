@@ -121,6 +121,16 @@ func firstFailure(t *testing.T, lab string, args []string) string {
 
 // buildWith builds the lab with one change to one file, and leaves the source as it is.
 func buildWith(t *testing.T, file, old, replacement string) (program string) {
+	program = filepath.Join(t.TempDir(), "lab")
+	build := exec.Command("go", "build", "-overlay", overlayWith(t, file, old, replacement), "-o", program, "../../cmd/keystead-lab")
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return program
+}
+
+// overlayWith returns a file for the go command's -overlay flag that makes one change to one file.
+func overlayWith(t *testing.T, file, old, replacement string) string {
 	check := func(err error) {
 		if err != nil {
 			t.Fatal(err)
@@ -134,13 +144,10 @@ func buildWith(t *testing.T, file, old, replacement string) (program string) {
 		t.Fatalf("%s has the text to replace %d times: bring the table up to date", file, n)
 	}
 	dir := t.TempDir()
-	changed, overlay, program := filepath.Join(dir, "changed.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "lab")
+	changed, overlay := filepath.Join(dir, "changed.go"), filepath.Join(dir, "overlay.json")
 	table, err := json.Marshal(map[string]map[string]string{"Replace": {file: changed}})
 	check(err)
 	check(os.WriteFile(changed, []byte(strings.Replace(string(source), old, replacement, 1)), 0o600))
 	check(os.WriteFile(overlay, table, 0o600))
-	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, "../../cmd/keystead-lab").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	return program
+	return overlay
 }

@@ -52,6 +52,7 @@ func (w *world) checkSynced(d *device) {
 	if w.misled(d.disk.acts) {
 		return
 	}
+	w.checkOldSynced(d)
 	alone := 0
 	var elsewhere set
 	for id, ever := range w.ever {

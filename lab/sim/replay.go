@@ -48,15 +48,22 @@ func (w *world) checkRecords(d *device, c *core.Core) (mustWarn bool) {
 	state := must(c.Records())
 	used := w.usedIn(c.Draft(), disk)
 	holes, omitted := w.holes(disk, used), w.omitted(disk, c.ID(), used)
-	if holes.empty() {
+	old := w.mergeOld(disk, c.ID(), disk.holds, used)
+	if holes.empty() && !old.unknown {
 		w.checkSameRecords(d, premises{disk.holds.key(), disk.acts.key(), used.key(), omitted.key()}, state)
 	}
 	applied := w.applied(disk.holds, disk.acts)
 	// What has been erased cannot be judged again. The device answers for that with a late keep.
-	if w.falsehoodsIn(used).empty() && !w.awaitsKeep(disk, used, applied) {
-		merged := w.edits.intersect(disk.holds).minus(omitted)
+	known := w.falsehoodsIn(used).empty() && !w.awaitsKeep(disk, used, applied) && !old.unknown
+	merged, applied := w.edits.intersect(disk.holds).minus(omitted).union(old.edits), applied.union(old.applied)
+	switch {
+	case known && old.suspects.empty():
 		w.checkReplay(d, state, merged, applied, omitted)
 		w.checkPurges(d, state, merged.intersect(applied))
+	case known && omitted.empty():
+		w.checkDoubted(d, state, merged, applied, old)
+	case old.unknown || !old.suspects.empty():
+		w.stats["records not replayed for want of a seal, key or keep"]++
 	}
 	_, _, heldCount := state.Counts()
 	if mustWarn = heldCount > 0 || !holes.empty(); mustWarn && !warns(c) {

@@ -64,6 +64,20 @@ func TestRunningCopiesConverge(t *testing.T) {
 	}
 }
 
+func TestUpgradesLoseNothing(t *testing.T) {
+	t.Parallel()
+	upgrades := 0
+	for seed := range uint64(12) {
+		r := Run(t.Context(), UpgradeScript(seed), seed, nil)
+		if upgrades += r.Stats["upgrades"]; r.Failure != nil {
+			t.Errorf("%v\nreplay: keystead-lab sim --upgrades --seed %d", r.Failure, seed)
+		}
+	}
+	if upgrades < 12 {
+		t.Errorf("only %d devices were upgraded", upgrades)
+	}
+}
+
 func TestFalseStatementsCostNoEdit(t *testing.T) {
 	t.Parallel()
 	lies, err := parseLies([]string{"statements"})

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"os/exec"
+	"regexp"
+	"testing"
+)
+
+// plantedInUpgrade breaks, in turn, the rules of docs/protocol.md, "Version 1".
+var plantedInUpgrade = []bug{
+	{"control", "legacy/merge.go", "package legacy\n", "package legacy\n"},
+
+	// Seals.
+	{"seal's signatures unchecked", "legacy/pack.go", "case !rev.SignedBy(author):", "case false:"},
+	{"seal may repeat a revision", "legacy/pack.go", "n > 0 && byRef(s.Revisions[n-1], rev) >= 0 ||", "n < 0 ||"},
+	{"seal leaves out the bases", "replica/upgrade.go", "\tr.old.loose = old.Seal\n", "\tr.old.loose = legacy.Seal{Revisions: old.Revisions}\n"},
+	{"seal leaves out attachments", "replica/seals.go", "loose.Snapshots(), loose.Attachments())", "loose.Snapshots())"},
+	{"any number of seals", "replica/seals.go", "count >= format.MaxSeals", "count < 0"},
+	{"seals of any size", "replica/unreadseals.go", "named > maxSealedChunks", "named < 0"},
+	{"seals take the last of a disk", "replica/unreadseals.go", "used[n.Author] <= urgentSealChunks", "used[n.Author] > 0"},
+	{"checkpoint does not wait for a seal", "replica/unreadseals.go", "r.Since(n.Stored) < sealPatience", "false"},
+	{"checkpoint waits for a seal for ever", "replica/unreadseals.go", "r.Since(n.Stored) < sealPatience", "true"},
+	{"seal left out under a purge", "replica/unreadseals.go", "|| s.state.BuildsOnUnknown(isNewEdit)", "|| isNewEdit == nil"},
+	{"seal erased before a peer has fetched it", "replica/erase.go", " && !r.aloneWithSealUnder(k)", ""},
+	{"second upgrade taken for a fork", "replica/branches.go", " || r.onlySealedTwice(author)", ""},
+
+	// What is synced.
+	{"old edits never local-only", "replica/upgrade.go", "if count == 0 || r.sealAcknowledged() {", "if true {"},
+	{"old acknowledgements forgotten", "replica/upgrade.go", "if bytes.Equal(listed, digest[:]) {", "if bytes.Equal(listed, nil) {"},
+
+	// Merging.
+	{"late seal brings back a purged edit", "legacy/merge.go", "\t\tif m.Seen(ref) {", "\t\tif false {"},
+	{"summary forgets merged edits", "legacy/merge.go", "\t\tm.Summary.marks[nameOf(ref)] |= merged\n", ""},
+	{"edit placed by its number applies", "legacy/merge.go", "{ return s.guesses(r) && !m.isNew(r) }", "{ return false }"},
+	{"old checkpoint doubts new edits", "legacy/merge.go", "{ return s.guesses(r) && !m.isNew(r) }", "{ return s.guesses(r) }"},
+	{"summary lifts new edits", "legacy/merge.go", "\t\t\treturn lifted(o)\n", "\t\t\treturn lifted(o) || m.applies(o)\n"},
+	{"salvaged new edit stays held", "records/doubt.go", " && base.Old(c.src.Origin)", ""},
+
+	// Removals.
+	{"old edits past a cut apply", "legacy/merge.go", "Held:   !m.signedInTime(ref),", "Held:   false,"},
+	{"cut leaves out old edits", "replica/oldcuts.go", "\t\ttips = slices.Concat(tips, r.lineage().Tips(id))\n", ""},
+	{"checkpoint over late old edits used", "replica/oldcuts.go", "\tif k.Op.Summary == 0 {", "\tif true {"},
+	{"locked device silent on old held edits", "legacy/lineage.go", "range l.tipsOf(s.marked(covered | doubted)) {", "range []format.Ref(nil) {"},
+	{"locked device silent on doubted values", "replica/summarize.go", "s.old != nil && state.HoldsForGood", "false && state.HoldsForGood"},
+
+	// Suspect snapshots.
+	{"suspect snapshot trusted", "legacy/merge.go", "\t\tif m.trusts(k) {", "\t\tif true {"},
+	{"purge in a suspect snapshot undone", "legacy/suspect.go", "m.absorb(s, true); inTime {", "m.absorb(s, true); inTime && false {"},
+	{"thief's purge holds the record back", "legacy/suspect.go", "m.absorb(s, true); inTime {", "m.absorb(s, true); inTime || true {"},
+	{"forged snapshot applies", "legacy/suspect.go", "Unproved: late || !m.signedInTime(k.Ref())", "Unproved: late && false"},
+	{"forgery under an honest checkpoint applies", "legacy/suspect.go", "Unproved: late ||", "Unproved: late && false ||"},
+	{"forgery takes a signed edit's place", "records/doubt.go", " || c.src.standing == unproved\n", "\n"},
+	{"removed device's seal holds records back", "legacy/suspect.go", "return s.Vouched &&", "return true &&"},
+
+	// Checking a checkpoint.
+	{"checkpoint over a seal never disputed", "replica/oldrecords.go", "&& records.AgreeBeyondDoubt(ours.state, theirs, r.isOld)", "&& theirs != nil"},
+	{"doubt disputed", "records/doubt.go", "inDoubt[familyOf(c.header().record)] = true", "inDoubt[familyOf(c.header().record)] = false"},
+}
+
+// The simulator has no forged snapshots, short trails or withheld seals, so the packages' own tests go first.
+func TestPlantedUpgradeBugsAreCaught(t *testing.T) {
+	if !*plant {
+		t.Skip("takes minutes; run with -plant")
+	}
+	suites := [][]string{
+		{"-run", "Seal", "../../internal/replica"},
+		{"../../internal/legacy"},
+		{"-run", "Scenarios/^upgrade|UpgradesLoseNothing", "."},
+		{"-run", "Release|Old|Upgrade", "../.."},
+	}
+	failed := regexp.MustCompile(`--- FAIL: \S+`)
+	for _, bug := range plantedInUpgrade {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			file, failure := "../../internal/"+bug.file, ""
+			overlay := overlayWith(t, file, bug.old, bug.new)
+			for i := 0; i < len(suites) && failure == ""; i++ {
+				args := append([]string{"test", "-vet=off", "-failfast", "-overlay", overlay}, suites[i]...)
+				out, err := exec.Command("go", args...).CombinedOutput()
+				if failure = string(failed.Find(out)); err != nil && failure == "" {
+					t.Fatalf("%v\n%s", err, out)
+				}
+			}
+			if failure == "" {
+				failure = firstFailure(t, buildWith(t, file, bug.old, bug.new), []string{"--upgrades", "--seeds", "200"})
+			}
+			if t.Logf("%.160s", failure); (failure != "") != (bug.old != bug.new) {
+				t.Error("wrong verdict")
+			}
+		})
+	}
+}
