@@ -165,7 +165,8 @@ func AgreeBeyondDoubt(a, b *State, old func(Origin) bool) bool {
 		}
 	}
 	certain := func(c *change) bool {
-		return !c.spent && c.applied() && !(inDoubt[familyOf(c.header().record)] && old(c.src.Origin))
+		excused := inDoubt[familyOf(c.header().record)] && old(c.src.Origin)
+		return !c.spent && c.applied() && !excused
 	}
 	return a.digest(certain) == b.digest(certain)
 }

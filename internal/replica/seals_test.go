@@ -194,6 +194,6 @@ func (f *folder) giveChunks(to *folder) {
 
 func (f *folder) wait(d time.Duration) {
 	later := f.wall + d.Milliseconds()
-	f.Replica.cfg.Wall = func() int64 { return later }
+	f.cfg.Wall = func() int64 { return later }
 	f.Tick()
 }
