@@ -25,7 +25,7 @@ const (
 	Acts
 	Chunks
 	Findings
-	Orphans
+	Leftovers
 	Checkpoints
 	NumTables
 )

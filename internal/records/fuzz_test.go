@@ -77,8 +77,8 @@ func FuzzBody(f *testing.F) {
 	})
 }
 
-func (s *State) carried(orphan Batch) (out []Batch) {
-	for _, b := range s.copies(Copying{}, orphan).Bodies {
+func (s *State) carried(leftover Batch) (out []Batch) {
+	for _, b := range s.copies(Copying{}, leftover).Bodies {
 		out = append(out, Batch{Body: b.Data})
 	}
 	return out

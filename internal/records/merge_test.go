@@ -243,7 +243,7 @@ func TestHeldPurgeErasesNothing(t *testing.T) {
 func TestHeldCopiesAndTheirCopiesNeverApply(t *testing.T) {
 	for _, heldBefore := range []bool{true, false} {
 		a, b := pair(t)
-		b.set("site", "password", "orphan")
+		b.set("site", "password", "leftover")
 		if heldBefore {
 			first, _ := a.Copy(b.batches[len(b.batches)-1].Body, Copying{Hold: true})
 			a.save(a.copies(Copying{}, Batch{Body: first.Bodies[0].Data}), nil)
@@ -256,7 +256,7 @@ func TestHeldCopiesAndTheirCopiesNeverApply(t *testing.T) {
 		a.want("site", "username", "me", "password", "first")
 		equal(t, "bodies a second time", len(a.copies(Copying{Hold: true}, b.batches...).Bodies), 0)
 		a.choose(a.Held()...)
-		a.want("site", "username", "me", "password", "orphan")
+		a.want("site", "username", "me", "password", "leftover")
 		a.wantCounts(1, 0, 0)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"keystead.example/keystead/internal/membership"
 )
 
-var backupTables = []kv.Table{kv.Meta, kv.Log, kv.Bodies, kv.Acts, kv.Chunks, kv.Orphans, kv.Checkpoints}
+var backupTables = []kv.Table{kv.Meta, kv.Log, kv.Bodies, kv.Acts, kv.Chunks, kv.Leftovers, kv.Checkpoints}
 
 // Dump visits what a backup holds: the store, without this device's keys and findings.
 func Dump(d kv.Disk, visit func(kv.Write) error) error {

@@ -234,7 +234,7 @@ func (r *Replica) unused(among iter.Seq[format.Hash]) []format.Hash {
 			name(n.Chunks)
 		}
 	}
-	for _, o := range r.orphans {
+	for _, o := range r.leftovers {
 		name(o.Chunks)
 	}
 	var unused []format.Hash

@@ -20,12 +20,12 @@ func (r *Replica) hasRevision(ref format.Ref) bool {
 
 // HandingOver reports whether this device has yet to hand over what its folder's earlier store held.
 func (r *Replica) HandingOver() bool {
-	return slices.ContainsFunc(r.orphans, func(o orphan) bool { return !o.Waiting })
+	return slices.ContainsFunc(r.leftovers, func(o leftover) bool { return !o.Waiting })
 }
 
 // toHandOver counts the edits that may be in no other store, and are not in this one's history yet.
 func (r *Replica) toHandOver() (count int) {
-	for _, o := range r.orphans {
+	for _, o := range r.leftovers {
 		if !o.Waiting && o.isEdit() {
 			count++
 		}
@@ -48,18 +48,18 @@ func (r *Replica) HoldsHandOver(id format.DeviceID) bool {
 	return !slices.ContainsFunc(r.roster.Of(format.HandOver), func(a *format.Revision) bool { return a.Author == id && !r.graph.Holds(a.Ref()) })
 }
 
-// handOver gives the vault what the orphans have and it lacks. All of it is one transaction with
-// dropping them, so a crash leaves either the orphans or their copies. w opens the estates' keys.
+// handOver gives the vault what the leftovers have and it lacks. All of it is one transaction with
+// dropping them, so a crash leaves either the leftovers or their copies. w opens the estates' keys.
 func (r *Replica) handOver(w writer) {
-	readable := func(o orphan) bool { return !o.Waiting || o.isEdit() && r.keys.Fits(o.Body) }
-	if r.writable() != nil || r.state.Restored != 0 || !slices.ContainsFunc(r.orphans, readable) {
+	readable := func(o leftover) bool { return !o.Waiting || o.isEdit() && r.keys.Fits(o.Body) }
+	if r.writable() != nil || r.state.Restored != 0 || !slices.ContainsFunc(r.leftovers, readable) {
 		return
 	}
 	if _, err := r.Records(); err != nil {
 		return
 	}
 	h := handing{Replica: r, keys: r.inheritedKeys(w), estates: map[format.DeviceID]*estate{}, brought: map[format.DeviceID]*format.Brought{}}
-	for _, o := range r.orphans {
+	for _, o := range r.leftovers {
 		if o.Estate != nil {
 			h.estates[*o.Store] = o.Estate
 		}
@@ -84,7 +84,7 @@ type handing struct {
 	brought map[format.DeviceID]*format.Brought
 }
 
-func (h *handing) estateOf(o *orphan) *estate {
+func (h *handing) estateOf(o *leftover) *estate {
 	if o.Store != nil && h.estates[*o.Store] != nil {
 		return h.estates[*o.Store]
 	}
@@ -125,8 +125,8 @@ func (h *handing) trusts(e *estate, author format.DeviceID) bool {
 	return h.roster.Get(author).Paired()
 }
 
-// applies reports whether an orphan's copy takes effect, or else is held.
-func (h *handing) applies(o *orphan) bool {
+// applies reports whether a leftover's copy takes effect, or else is held.
+func (h *handing) applies(o *leftover) bool {
 	e := h.estateOf(o)
 	stillPaired := slices.ContainsFunc(e.Lineage, func(id format.DeviceID) bool { return h.roster.Get(id).Paired() })
 	switch {
@@ -151,8 +151,8 @@ func (h *handing) applies(o *orphan) bool {
 // members and servers stay out, and so does all that descends from them.
 func (h *handing) attachOriginals() {
 	defer h.enact()
-	for i := range h.orphans {
-		o := &h.orphans[i]
+	for i := range h.leftovers {
+		o := &h.leftovers[i]
 		if o.Signed == nil || h.graph.Holds(o.Ref) || !h.roster.Get(o.Ref.Author).Paired() || !h.trusts(h.estateOf(o), o.Ref.Author) {
 			continue
 		}
@@ -184,23 +184,23 @@ func (h *handing) takeKeys() {
 	}
 }
 
-// copyAll writes the copies, says what came, and drops the orphans. One whose key neither the
+// copyAll writes the copies, says what came, and drops the leftovers. One whose key neither the
 // store nor the vault has goes on waiting for it.
 func (h *handing) copyAll() error {
-	announce := slices.ContainsFunc(h.orphans, func(o orphan) bool { return o.Estate != nil && !o.Waiting })
+	announce := slices.ContainsFunc(h.leftovers, func(o leftover) bool { return o.Estate != nil && !o.Waiting })
 	state, err := h.Records()
 	if err != nil {
 		return err
 	}
 	// All are drafted before any is saved, since saving one may call for merging the records anew.
 	var copies []copied
-	waiting := map[*orphan]bool{}
-	for i := range h.orphans {
-		o := &h.orphans[i]
+	waiting := map[*leftover]bool{}
+	for i := range h.leftovers {
+		o := &h.leftovers[i]
 		if !o.isEdit() || h.needsNoCopy(o) {
 			continue
 		}
-		data, err := h.openOrphan(o, h.keys)
+		data, err := h.openLeftover(o, h.keys)
 		if waiting[o] = errors.Is(err, crypt.ErrNoKey); err == nil {
 			copies = append(copies, h.copy(state, o, data))
 		}
@@ -210,7 +210,7 @@ func (h *handing) copyAll() error {
 			return err
 		}
 	}
-	h.dropOrphans(waiting)
+	h.dropLeftovers(waiting)
 	if !announce && len(h.brought) == 0 {
 		return nil
 	}
@@ -223,8 +223,8 @@ func (h *handing) copyAll() error {
 	return err
 }
 
-// needsNoCopy reports whether the vault has an orphan, and would gain nothing by a copy.
-func (h *handing) needsNoCopy(o *orphan) bool {
+// needsNoCopy reports whether the vault has a leftover, and would gain nothing by a copy.
+func (h *handing) needsNoCopy(o *leftover) bool {
 	if o.Source == fromVersion1 {
 		return h.hasOld(o.Ref) || o.Inherited && h.hasRevision(o.Ref) && (o.Delivered || h.graph.Get(o.Ref.Hash) != nil)
 	}
@@ -238,7 +238,7 @@ type copied struct {
 	op    *format.Op
 }
 
-func (h *handing) copy(state *records.State, o *orphan, data []byte) (c copied) {
+func (h *handing) copy(state *records.State, o *leftover, data []byte) (c copied) {
 	how := records.Copying{Hold: !h.applies(o) || o.Source != fromVersion1 && h.doubtsOld(o.original())}
 	if o.Source != fromVersion1 { // of which the vault may only seem to have the original
 		c.op = &format.Op{Original: new(o.original())}
@@ -251,7 +251,7 @@ func (h *handing) copy(state *records.State, o *orphan, data []byte) (c copied) 
 	return c
 }
 
-func (h *handing) count(o *orphan, held bool) {
+func (h *handing) count(o *leftover, held bool) {
 	author := o.original().Author
 	b := h.brought[author]
 	if b == nil {
@@ -276,18 +276,18 @@ func (r *Replica) NameOf(id format.DeviceID) string {
 	return ""
 }
 
-// dropOrphans erases all but the waiting orphans and their estates, which lose their keys.
-func (h *handing) dropOrphans(waiting map[*orphan]bool) {
+// dropLeftovers erases all but the waiting leftovers and their estates, which lose their keys.
+func (h *handing) dropLeftovers(waiting map[*leftover]bool) {
 	needed := map[*estate]bool{}
 	for o, waits := range waiting {
 		if waits {
 			needed[h.estateOf(o)] = true
 		}
 	}
-	var kept []orphan
-	for i, o := range h.orphans {
-		if !waiting[&h.orphans[i]] && !needed[o.Estate] {
-			h.put(kv.Orphans, o.key(), nil)
+	var kept []leftover
+	for i, o := range h.leftovers {
+		if !waiting[&h.leftovers[i]] && !needed[o.Estate] {
+			h.put(kv.Leftovers, o.key(), nil)
 			continue
 		}
 		if o.Estate != nil {
@@ -295,8 +295,8 @@ func (h *handing) dropOrphans(waiting map[*orphan]bool) {
 		}
 		o.Waiting = true
 		kept = append(kept, o)
-		h.put(kv.Orphans, o.key(), format.Encode(&o))
+		h.put(kv.Leftovers, o.key(), format.Encode(&o))
 	}
-	h.orphans, h.out.StatusChanged, h.out.Scrub = kept, true, true
+	h.leftovers, h.out.StatusChanged, h.out.Scrub = kept, true, true
 	h.dropChunks()
 }

@@ -13,7 +13,7 @@ import (
 	"keystead.example/keystead/internal/records"
 )
 
-// estate is what decides the fate of the orphans from one earlier store. It has to be noted at
+// estate is what decides the fate of the leftovers from one earlier store. It has to be noted at
 // once, since that store is set aside before the newcomer knows what the vault holds.
 type estate struct {
 	// Lineage is the store's device, and then each that it was renewed from.
@@ -48,12 +48,12 @@ func (r *Replica) Inherit(old *Replica, commit func([]kv.Write) error) error {
 	keys := old.inheritedKeys(old.asSelf())
 	spare := crypt.NewSecret(r.cfg.Rand)
 	keys[spare.ID()] = spare
-	reseal := func(o *orphan, plaintext []byte) {
+	reseal := func(o *leftover, plaintext []byte) {
 		o.Body = keys.Seal(r.cfg.Rand, spare.ID(), r.contentContext("body", o.Ref.Author), plaintext)
 	}
-	var all []orphan
-	for _, o := range old.orphans {
-		if data, err := old.openOrphan(&o, keys); o.Inherited && err == nil {
+	var all []leftover
+	for _, o := range old.leftovers {
+		if data, err := old.openLeftover(&o, keys); o.Inherited && err == nil {
 			o.Resealed = true
 			reseal(&o, data)
 		}
@@ -68,13 +68,13 @@ func (r *Replica) Inherit(old *Replica, commit func([]kv.Write) error) error {
 	}
 	for _, n := range old.graph.Log() {
 		if n.Kind == format.Edit || n.Kind.IsAct() {
-			all = append(all, old.orphanOf(n))
+			all = append(all, old.leftoverOf(n))
 		}
 	}
-	sealed, oldSummarizers := old.sealedOrphans()
+	sealed, oldSummarizers := old.sealedLeftovers()
 	all = append(all, sealed...)
 	for _, b := range old.erasedValues(sealed) {
-		o := orphan{
+		o := leftover{
 			Ref: format.Ref{Author: b.Author, Seq: b.Seq, Hash: b.Rev}, Time: b.Time, Chunks: records.ChunksOf(b.Body),
 			Held: b.Held, Store: &old.id, Source: fromSnapshot,
 		}
@@ -90,17 +90,17 @@ func (r *Replica) Inherit(old *Replica, commit func([]kv.Write) error) error {
 	if e.Keys, err = r.sealKeys(keys); err != nil {
 		return err
 	}
-	for i, o := range append(all, orphan{Store: &old.id, Estate: e, Source: fromStore}) {
+	for i, o := range append(all, leftover{Store: &old.id, Estate: e, Source: fromStore}) {
 		o.Place = uint64(i) + 1
-		r.orphans = append(r.orphans, o)
-		r.put(kv.Orphans, o.key(), format.Encode(&o))
+		r.leftovers = append(r.leftovers, o)
+		r.put(kv.Leftovers, o.key(), format.Encode(&o))
 	}
 	return errors.Join(r.inheritChunks(old, commit), old.err)
 }
 
-func (r *Replica) orphanOf(n *history.Node) orphan {
+func (r *Replica) leftoverOf(n *history.Node) leftover {
 	s := r.signed(n)
-	o := orphan{Ref: n.Ref, Time: n.Time, Body: s.Body, Chunks: n.Chunks, Store: &r.id, Original: n.Original, Source: fromEdit}
+	o := leftover{Ref: n.Ref, Time: n.Time, Body: s.Body, Chunks: n.Chunks, Store: &r.id, Original: n.Original, Source: fromEdit}
 	if n.Kind.IsAct() {
 		o.Source = fromAct
 	}
@@ -113,7 +113,7 @@ func (r *Replica) orphanOf(n *history.Node) orphan {
 
 // erasedValues returns the values that are alive in the snapshots, and whose revisions are no longer stored.
 // Later edits are left out of this, or one that will be held could hide the value that it replaced.
-func (r *Replica) erasedValues(sealed []orphan) []records.Batch {
+func (r *Replica) erasedValues(sealed []leftover) []records.Batch {
 	inSeal := map[format.Hash]bool{}
 	for _, o := range sealed {
 		inSeal[o.Ref.Hash] = true
@@ -186,7 +186,7 @@ func (r *Replica) sealKeys(keys crypt.Keyring) (grants []format.Grant, err error
 // inheritedKeys returns, in a new ring, this device's content keys and those that estates seal to w.
 func (r *Replica) inheritedKeys(w writer) crypt.Keyring {
 	keys := maps.Clone(r.keys)
-	for _, o := range r.orphans {
+	for _, o := range r.leftovers {
 		if o.Estate == nil {
 			continue
 		}
@@ -202,11 +202,11 @@ func (r *Replica) inheritedKeys(w writer) crypt.Keyring {
 	return keys
 }
 
-// inheritChunks copies the orphans' attachments. Those of edits that the vault has need not be fetched then.
+// inheritChunks copies the leftovers' attachments. Those of edits that the vault has need not be fetched then.
 func (r *Replica) inheritChunks(old *Replica, commit func([]kv.Write) error) error {
 	const batchChunks = 32
 	var batch []kv.Write
-	for _, o := range r.orphans {
+	for _, o := range r.leftovers {
 		for _, h := range o.Chunks {
 			if r.hasChunk(h) || !old.hasChunk(h) {
 				continue

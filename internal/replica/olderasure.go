@@ -97,11 +97,11 @@ func loadAfter(base records.Base, batches []records.Batch) (*records.State, erro
 	return records.Load([]records.Base{base}, slices.DeleteFunc(slices.Clone(batches), seen))
 }
 
-// sealedOrphans returns what the seals outside the bases have: their edits, and the signers of their snapshots.
-func (r *Replica) sealedOrphans() (edits []orphan, summarizers []format.DeviceID) {
+// sealedLeftovers returns what the seals outside the bases have: their edits, and the signers of their snapshots.
+func (r *Replica) sealedLeftovers() (edits []leftover, summarizers []format.DeviceID) {
 	seals, _ := r.unpack(r.sealsOutside(r.usableBases()), r.applier())
 	for _, rev := range legacy.EditsIn(seals) {
-		o := orphan{Ref: rev.Ref(), Time: rev.Time, Body: rev.Raw.Body, Chunks: rev.Chunks, Store: &r.id, Source: fromEdit}
+		o := leftover{Ref: rev.Ref(), Time: rev.Time, Body: rev.Raw.Body, Chunks: rev.Chunks, Store: &r.id, Source: fromEdit}
 		if rev.Whole() && r.authentic(r.roster, rev) == nil {
 			o.Signed = &format.Signed{Header: rev.Raw.Header, Sig: rev.Raw.Sig}
 		}

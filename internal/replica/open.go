@@ -136,7 +136,7 @@ func (r *Replica) load() error {
 			}
 		}),
 		scanInto(r.cfg.Disk, kv.Findings, &r.findings),
-		scanInto(r.cfg.Disk, kv.Orphans, &r.orphans),
+		scanInto(r.cfg.Disk, kv.Leftovers, &r.leftovers),
 		r.loadAttic(),
 		r.err,
 	)

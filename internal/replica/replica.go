@@ -100,7 +100,7 @@ type Replica struct {
 	changes     uint64 // counts changes to what is held
 	acts        map[format.Hash]*act
 	unenacted   []*format.Revision
-	orphans     []orphan
+	leftovers   []leftover
 	roster      *membership.Roster
 	signers     signers                                   // the roster's, and those that unenacted admits
 	given       map[format.DeviceID]map[format.KeyID]bool // answers of keysGiven

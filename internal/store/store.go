@@ -104,7 +104,7 @@ func layOut(tx *bolt.Tx) error {
 }
 
 // lacks reports whether a table is one that the file's earlier version did not have.
-func (s *Store) lacks(t kv.Table) bool { return s.old && t > kv.Orphans }
+func (s *Store) lacks(t kv.Table) bool { return s.old && t > kv.Leftovers }
 
 func (s *Store) open(name string) error {
 	if err := s.openExisting(name); err != nil {

@@ -106,7 +106,7 @@ func (w *world) converged(applies func(a, b *device) bool) error {
 			case s.Joining || b.core.Joining():
 			case s.Restored:
 				return fmt.Errorf("%s still counts as restored", a.name)
-			case s.LocalOnly > 0 && (s.MissingChunks == 0 || len(a.disk.Tables[kv.Orphans]) > 0):
+			case s.LocalOnly > 0 && (s.MissingChunks == 0 || len(a.disk.Tables[kv.Leftovers]) > 0):
 				return fmt.Errorf("%s still shows %d edits as local-only", a.name, s.LocalOnly)
 			}
 		}

@@ -5,9 +5,9 @@ import (
 	"keystead.example/keystead/internal/format"
 )
 
-// orphan is an entry of the Orphans table: something from this folder's earlier store that the
+// leftover is an entry of the Leftovers table: something from this folder's earlier store that the
 // vault may lack. It is a revision, the values that a snapshot kept of one, or an estate.
-type orphan struct {
+type leftover struct {
 	Ref  format.Ref `cbor:"1,keyasint"`
 	Time int64      `cbor:"2,keyasint"`
 	// Body is sealed as its author would, unless it is an act's.
@@ -39,7 +39,7 @@ type orphan struct {
 	Waiting bool `cbor:"16,keyasint,omitempty"`
 }
 
-// source is the kind of an orphan.
+// source is the kind of a leftover.
 type source uint8
 
 const (
@@ -50,25 +50,25 @@ const (
 	fromStore // an estate
 )
 
-func (o *orphan) key() []byte {
+func (o *leftover) key() []byte {
 	if o.Place == 0 {
 		return o.Ref.Hash[:]
 	}
 	return posKey(o.Place)
 }
 
-func (o *orphan) isEdit() bool { return o.Source != fromAct && o.Source != fromStore }
+func (o *leftover) isEdit() bool { return o.Source != fromAct && o.Source != fromStore }
 
-// original returns the revision that first had an orphan's changes.
-func (o *orphan) original() format.Ref {
+// original returns the revision that first had a leftover's changes.
+func (o *leftover) original() format.Ref {
 	if o.Original != nil {
 		return *o.Original
 	}
 	return o.Ref
 }
 
-// openOrphan decrypts an edit.
-func (r *Replica) openOrphan(o *orphan, keys crypt.Keyring) ([]byte, error) {
+// openLeftover decrypts an edit.
+func (r *Replica) openLeftover(o *leftover, keys crypt.Keyring) ([]byte, error) {
 	if o.Inherited && !o.Resealed {
 		key := r.author.Seed.Derive("inherited edits")
 		return crypt.Keyring{key.ID(): key}.Open(o.Ref.Hash, o.Body)
