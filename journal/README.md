@@ -16,11 +16,13 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [hand-over](hand-over.md) | what a folder brings when it is paired again |
 | | [copies-and-locked-thieves](copies-and-locked-thieves.md), [running-copies](running-copies.md) | restored, copied and stolen devices |
 | | [thousands-of-devices](thousands-of-devices.md) | keeping messages small as devices come and go |
-| Exchanges | [envelopes](envelopes.md) | one message format with no handshake |
+| Exchanges | [exchange](exchange.md) | who tells whom, and when a mailbox is written |
+| | [transfers](transfers.md) | backlogs and attachments on slow links |
+| | [envelopes](envelopes.md) | one message format with no handshake |
 | | [relay-copies](relay-copies.md) †, [mailbox-watching](mailbox-watching.md) † | why a device uses two relays and three mailboxes at once |
 | | [storms](storms.md) † | every device returning at once |
 | | [push](push.md) | waking a sleeping phone |
-| | [roundups](roundups.md), [chatter](chatter.md) | **replaced**: who told whom after an edit in version 1 |
+| | [roundups](roundups.md), [chatter](chatter.md) | **replaced** by exchange: who told whom after an edit in version 1 |
 | Networks | [direct-links](direct-links.md) | finding a peer, and when to link |
 | | [liveness](liveness.md), [idle-behind-proxies](idle-behind-proxies.md) | noticing dead connections cheaply |
 | | [wake-bytes](wake-bytes.md) † | the bytes of a connection |
@@ -39,7 +41,8 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [lab-fleet](lab-fleet.md), [checker](checker.md), [fleet-runs](fleet-runs.md) | running real devices by the thousand, and judging them |
 | | [promises](promises.md) | checking the manual's promises from outside |
 | | [changed-tests](changed-tests.md) | the second check of each test that was changed |
-| Readings by models | [review](review.md) † | the protocol code |
+| Readings by models | [reading-version-2](reading-version-2.md) | the proofs, formats and cryptography of version 2 |
+| | [review](review.md) † | the protocol code of version 1 |
 | | [relay-second-reading](relay-second-reading.md) †, [servers-third-reading](servers-third-reading.md) † | the servers |
 | Earlier figures | [baseline](baseline.md) †, [device-speed](device-speed.md) †, [figures-on-a-quiet-machine](figures-on-a-quiet-machine.md) † | one vault on one machine |
 | | [lab-full-size](lab-full-size.md) †, [many-machines](many-machines.md) † | 20,000 devices |
