@@ -122,7 +122,7 @@ type Op struct {
 	// Salvaged marks a Checkpoint that may hold values of edits which were lost or are in doubt, for a locked device to see.
 	Salvaged bool `cbor:"41,keyasint,omitempty"`
 	// Without lists the checkpoints in a Checkpoint's set that had edits which it has had to do without.
-	Without []Hash `cbor:"42,keyasint,omitempty"`
+	Without []Ref `cbor:"42,keyasint,omitempty"`
 
 	// Original is the revision of which an Edit is a copy, handed over by a store that was paired again.
 	Original *Ref      `cbor:"30,keyasint,omitempty"`

@@ -22,11 +22,12 @@ func (s *State) Salvage(other *State, saw, pass func(Origin) bool) {
 // replacedIn lists the changes of s with a write that other has seen, and that by stands in place of
 // there. by's own parents will not do, since the changes in between may be lost.
 func (s *State) replacedIn(other *State, by *change, saw func(Origin) bool) (ids []byte) {
-	r := s.records[by.header().record]
-	if r == nil {
-		return nil
+	var live []*change
+	for twin := s.families[familyOf(by.header().record)]; twin != nil; twin = twin.sibling {
+		live = append(live, twin.live...)
 	}
-	for _, c := range slices.SortedFunc(slices.Values(r.live), byID) {
+	slices.SortFunc(live, byID)
+	for _, c := range live {
 		theirs := other.changes[c.id]
 		for w := range c.writes() {
 			later, ok := by.find(w.key)

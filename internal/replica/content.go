@@ -180,7 +180,7 @@ func (r *Replica) merge(n *history.Node, body []byte) {
 	switch {
 	case r.records == nil:
 	case n.Original != nil && r.graph.Holds(*n.Original):
-		r.records = nil // Only a replay asks whether a snapshot has seen the original.
+		r.records, r.state.Uncounted = nil, true // Only a replay asks whether a snapshot has seen the original.
 	case r.saving != nil:
 		r.records.Apply(batch(n, false, r.saving))
 	default:

@@ -102,7 +102,7 @@ func (r *Replica) salvage(state *records.State) {
 // makesUpFor reports whether a checkpoint that a later one had to do without is usable after all, as when its
 // author has been approved since. The records then start from both, so that its edits and purges take effect.
 func (r *Replica) makesUpFor(earlier, k *checkpoint) bool {
-	return slices.Contains(k.Op.Without, earlier.Hash) && slices.Contains(r.usable, earlier)
+	return slices.Contains(k.Op.Without, earlier.Ref()) && slices.Contains(r.usable, earlier)
 }
 
 // mayMakeUp reports whether this device could write a checkpoint that does without less than the latest.
@@ -112,13 +112,15 @@ func (r *Replica) mayMakeUp() bool {
 	})
 }
 
-// stillWithout lists what a checkpoint that is made from some others has to do without, since they did.
-func stillWithout(inputs []*checkpoint) (without []format.Hash) {
-	for _, k := range inputs {
-		for _, h := range k.Op.Without {
-			isInput := slices.ContainsFunc(inputs, func(input *checkpoint) bool { return input.Hash == h })
-			if !isInput && !slices.Contains(without, h) {
-				without = append(without, h)
+// stillWithout lists what some active checkpoint has done without, and no other has.
+func (r *Replica) stillWithout() (without []format.Ref) {
+	for _, k := range r.active {
+		for _, lacked := range k.Op.Without {
+			has := func(other *checkpoint) bool {
+				return other.Ref() == lacked || r.setOf(other).Has(lacked) && !slices.Contains(other.Op.Without, lacked)
+			}
+			if !slices.ContainsFunc(r.active, has) && !slices.Contains(without, lacked) {
+				without = append(without, lacked)
 			}
 		}
 	}
@@ -126,18 +128,18 @@ func stillWithout(inputs []*checkpoint) (without []format.Hash) {
 }
 
 // doingWithout lists what a checkpoint that this device writes now has to do without.
-func (r *Replica) doingWithout() []format.Hash {
-	without := stillWithout(r.active)
+func (r *Replica) doingWithout() []format.Ref {
+	without := r.stillWithout()
 	if r.holes.digest != nil {
 		for _, k := range r.unusableBases() {
 			if !r.supersededBy(r.active, k) {
-				without = append(without, k.Hash)
+				without = append(without, k.Ref())
 			}
 		}
 	}
 	return without[max(len(without)-format.MaxBases, 0):]
 }
 
-func containsAll(all, some []format.Hash) bool {
-	return !slices.ContainsFunc(some, func(h format.Hash) bool { return !slices.Contains(all, h) })
+func containsAll(all, some []format.Ref) bool {
+	return !slices.ContainsFunc(some, func(ref format.Ref) bool { return !slices.Contains(all, ref) })
 }

@@ -89,6 +89,10 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 		}
 	}
 	for _, m := range r.lastRoster().Members {
+		// Copies can also arrive ahead of the act, which always follows them.
+		if chain := r.graph.Chain(m.ID); len(chain) > 0 && chain[len(chain)-1].Original != nil {
+			count = max(count, 1)
+		}
 		if m.Paired() || m.ID == r.id {
 			continue
 		}

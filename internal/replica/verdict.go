@@ -56,10 +56,8 @@ func (r *Replica) check(k *checkpoint) {
 		if k.tried = err != nil || ours.unreadable > 0 || ours.state.Newer(); k.tried {
 			return
 		}
-		// One that does without more than it must would keep its successor from being checked.
-		complete := containsAll(stillWithout(inputs), k.Op.Without)
 		switch {
-		case complete && (ours.state.AppliedDigest() == theirs.state.AppliedDigest() || r.differsOnlyInDoubt(k, ours, theirs.state)):
+		case ours.state.AppliedDigest() == theirs.state.AppliedDigest() || r.differsOnlyInDoubt(k, ours, theirs.state):
 		case k.Op.After == nil:
 			r.refute(k, !r.mayRestOnFalsehood(k))
 			return
@@ -123,6 +121,9 @@ func (r *Replica) mayRestOnFalsehood(k *checkpoint) bool {
 	return slices.ContainsFunc(r.checkpoints, func(earlier *checkpoint) bool {
 		if !set.Has(earlier.Ref()) || slices.Contains(k.Op.After, earlier.Hash) {
 			return false
+		}
+		if slices.Contains(k.Op.Without, earlier.Ref()) && !r.appliedBy(k).Has(earlier.Ref()) {
+			return true // It may have come to apply only since.
 		}
 		return earlier.Verdict == refuted || earlier.Spine != nil && !r.checkpointApplies(earlier, applies)
 	})
