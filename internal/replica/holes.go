@@ -99,10 +99,16 @@ func (r *Replica) salvage(state *records.State) {
 	}
 }
 
-// makesUpFor reports whether a checkpoint that a later one had to do without is usable after all, as when its
-// author has been approved since. The records then start from both, so that its edits and purges take effect.
+// makesUpFor reports whether a usable checkpoint has what a later one had to do without, as when a suspended
+// author has been approved since. The records then start from both, so that those edits and purges take effect.
 func (r *Replica) makesUpFor(earlier, k *checkpoint) bool {
-	return slices.Contains(k.Op.Without, earlier.Ref()) && slices.Contains(r.usable, earlier)
+	has := func(lacked format.Ref) bool { return r.includes(earlier, lacked) }
+	return k.Op.Without != nil && slices.Contains(r.usable, earlier) && slices.ContainsFunc(k.Op.Without, has)
+}
+
+// includes reports whether a checkpoint is another, or has all the edits that the other had.
+func (r *Replica) includes(k *checkpoint, other format.Ref) bool {
+	return k.Ref() == other || r.setOf(k).Has(other) && !slices.Contains(k.Op.Without, other)
 }
 
 // mayMakeUp reports whether this device could write a checkpoint that does without less than the latest.
@@ -116,9 +122,7 @@ func (r *Replica) mayMakeUp() bool {
 func (r *Replica) stillWithout() (without []format.Ref) {
 	for _, k := range r.active {
 		for _, lacked := range k.Op.Without {
-			has := func(other *checkpoint) bool {
-				return other.Ref() == lacked || r.setOf(other).Has(lacked) && !slices.Contains(other.Op.Without, lacked)
-			}
+			has := func(other *checkpoint) bool { return r.includes(other, lacked) }
 			if !slices.ContainsFunc(r.active, has) && !slices.Contains(without, lacked) {
 				without = append(without, lacked)
 			}
