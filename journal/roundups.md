@@ -1,8 +1,6 @@
 # Who tells whom after an edit
 
-**No longer how it works.** [exchange.md](exchange.md) has the present design. This is the record of what came before it.
-
-**Decision.** Replaced. Each receiver now acknowledges to the author alone, and the author tells the others who holds the edit in a few
+**Decision.** Replaced by [exchange.md](exchange.md). Each receiver now acknowledges to the author alone, and the author tells the others who holds the edit in a few
 bytes, called a word. A word is hearsay, so it is only a reason not to send that edit again, and never counts towards synced.
 [docs/protocol.md](../docs/protocol.md#exchanges) has the rules. What follows is how version 1 worked, and why.
 
