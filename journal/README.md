@@ -45,4 +45,5 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [review](review.md) † | the protocol code of version 1 |
 | | [relay-second-reading](relay-second-reading.md) †, [servers-third-reading](servers-third-reading.md) † | the servers |
 | Earlier figures | [baseline](baseline.md) †, [device-speed](device-speed.md) †, [figures-on-a-quiet-machine](figures-on-a-quiet-machine.md) † | one vault on one machine |
+| | [figures-of-version-1](figures-of-version-1.md) † | the whole performance page of version 1 |
 | | [lab-full-size](lab-full-size.md) †, [many-machines](many-machines.md) † | 20,000 devices |
