@@ -84,7 +84,9 @@ func (x *Exchange) encode(p *Parcel) []byte {
 	var data []byte
 	switch erased := func(n *history.Node) bool { return x.Graph().Get(n.Hash) == nil }; {
 	case p.Kind == format.ChunkItem:
-		data = x.ChunkData(p.ID)
+		if x.HoldsChunk(p.ID) {
+			data = x.ChunkData(p.ID)
+		}
 	case !slices.ContainsFunc(p.nodes, erased):
 		data = encodePage(x.Enclose(new(format.Letter), p.acts, p.nodes), int(p.Size))
 	}
