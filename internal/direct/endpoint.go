@@ -81,6 +81,7 @@ type Endpoint struct {
 
 	mu        sync.Mutex
 	keys      []*key
+	secrets   [][32]byte // as last given to Meet, also if direct links are off
 	started   bool
 	err       error // why there is no socket
 	links     map[nodeID]*link
@@ -121,6 +122,7 @@ func (e *Endpoint) Meet(secrets ...[32]byte) {
 	secrets = secrets[:min(len(secrets), maxSecrets)]
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	e.secrets = slices.Clone(secrets)
 	same := slices.EqualFunc(e.keys, secrets, func(k *key, s [32]byte) bool { return k.secret == s })
 	if same || !e.Enabled() || e.ctx.Err() != nil {
 		return

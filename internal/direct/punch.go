@@ -166,6 +166,19 @@ func (e *Endpoint) broadcast(to nodeID) {
 	})
 }
 
+// Forged reports whether a Packet for which IsSignal holds was sealed under none of the secrets.
+func (e *Endpoint) Forged(packet *wire.Packet) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if len(e.secrets) == 0 {
+		return false // There is nothing to tell it by.
+	}
+	return len(packet.Data) > maxSignal || !slices.ContainsFunc(e.secrets, func(secret [32]byte) bool {
+		_, opener := unseal([]*key{newKey(secret)}, forSignal, packet.Data[1:])
+		return opener != nil
+	})
+}
+
 // Signal handles a Packet from r for which IsSignal holds.
 func (e *Endpoint) Signal(r *Relay, packet *wire.Packet) {
 	e.mu.Lock()

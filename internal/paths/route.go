@@ -100,7 +100,7 @@ func (r *route) serve(ctx context.Context, s *session) error {
 		switch packet, ok := message.(*wire.Packet); {
 		case !ok:
 			r.hear(message)
-		case direct.IsSignal(packet):
+		case direct.IsSignal(packet) && !m.direct.Forged(packet): // The device logs a forgery like any other.
 			m.direct.Signal(relay, packet)
 			return
 		}
