@@ -109,3 +109,12 @@ The outside check found `contested` on every device of a vault in which nothing 
 leads to its cut, so its own old checkpoint seemed to hold edits from after the removal, and it signed a late keep. Waiting while a peer has more left 1 run
 in 60, and would wait for ever on a dead peer. So it waits only for a peer heard in the last ten minutes, and the alarm ends by itself once the history shows
 that the keep added nothing. `restored-before-a-removal` failed 17 of 30 seeds before, and none of 80 after.
+
+## What 4,000 more seeds found
+
+| Fault | Cause | Scenario |
+|---|---|---|
+| A replaced password came back beside a salvaged one | Salvaging looked in one record, and the old value was in its twin | `salvaged-over-a-twin` |
+| A locked device did not warn of held values | A settle, or a hand-over's copies, arrived ahead of what they belong with | `copies-ahead-of-their-hand-over` |
+| A false `disputed`, 3 seeds, from the rule on holes above | Only the listed checkpoint could make up for a hole, not its successors. I had also taken a needless entry in the list as a lie, which guarded nothing | |
+| The store was called damaged | An upload read a chunk that had been erased since its deposit was planned | |
