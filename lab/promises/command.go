@@ -25,7 +25,7 @@ func Command() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "promises", Short: "Hold the real programs to the manual's promises while parts fail", Args: cobra.NoArgs,
 		Long: "Run keystead and keystead-server as processes under load and faults, record every command,\n" +
-			"and judge the record. It takes about four minutes and needs Linux, and root for the full disks.",
+			"and judge the record. It takes about four minutes and needs Linux, and root for the full disks and slow links.",
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if o.out == "" {
 				if o.out, err = os.MkdirTemp("", "promises"); err != nil {
@@ -35,9 +35,10 @@ func Command() *cobra.Command {
 			if err := os.MkdirAll(o.out, 0o700); err != nil {
 				return err
 			}
-			h, err := run(cmd.Context(), o, cmd.ErrOrStderr())
-			if err != nil {
-				return err
+			// A run that breaks off keeps its record, which may show why.
+			h, failure := run(cmd.Context(), o, cmd.ErrOrStderr())
+			if h == nil {
+				return failure
 			}
 			data, err := json.Marshal(h)
 			if err != nil {
@@ -48,6 +49,9 @@ func Command() *cobra.Command {
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), "record:", file)
+			if failure != nil {
+				return failure
+			}
 			return report(cmd.OutOrStdout(), h)
 		},
 	}

@@ -82,7 +82,7 @@ func run(ctx context.Context, o options, progress io.Writer) (*history, error) {
 	w.fail(errFinished)
 	w.running.Wait()
 	if err := context.Cause(w.ctx); !errors.Is(err, errFinished) {
-		return nil, err
+		return &w.history, err
 	}
 	return &w.history, w.searchDisks()
 }
