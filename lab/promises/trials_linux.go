@@ -184,7 +184,7 @@ func (w *world) liesScripts() {
 }
 
 // lieScript has two daemons edit through one honest mailbox and one that starts to lie. A third
-// device syncs now and then, since edits are left in a mailbox only for a device that is away.
+// device sleeps until the end, since edits are left in a mailbox only for a device that is away.
 func (w *world) lieScript(behaviour string) {
 	list, servers := w.ownServers(0, 2)
 	a, b, c, liar := &device{name: "a"}, &device{name: "b"}, &device{name: "c"}, servers[0]
@@ -192,10 +192,7 @@ func (w *world) lieScript(behaviour string) {
 	t := trial{Check: promiseLies, Lies: map[string]string{liar.Addr: behaviour}, LiesFrom: w.now() + lead}
 	liar.turn(t.LiesFrom, behaviour)
 	runDaemons(a, b)
-	for i := 0; w.now() < t.LiesFrom+lead && pause(w.ctx, time.Second); i++ {
-		if i%5 == 0 {
-			syncEach(c)
-		}
+	for w.now() < t.LiesFrom+lead && pause(w.ctx, time.Second) {
 		saveEach(a, b)
 		a.set(opUpdate, hottest)
 		b.get(call{Op: opRead, Key: hottest})
