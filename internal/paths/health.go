@@ -28,15 +28,10 @@ func (m *Manager) beat() {
 		return
 	}
 	m.heartbeat.Reset(heartbeat)
-	// While a mailbox is asked by datagrams, those keep the promise, and connections need only their Pings.
-	parked := false
-	for _, r := range m.wanted {
-		parked = parked || r.parked != nil
-	}
 	var next *session
 	for _, r := range m.wanted {
 		s := r.session
-		if s == nil || (parked || r.idle.pingAfter() != 0) && !s.pingOverdue() {
+		if s == nil || r.idle.pingAfter() != 0 && !s.pingOverdue() {
 			continue
 		}
 		if next == nil || s.lastTested().Before(next.lastTested()) {

@@ -145,7 +145,6 @@ func (m *Manager) Need(need direct.Need, again bool) { m.direct.SetNeed(need, ag
 // best effort, and small ones overtake large ones. Each request is sent unless
 // Down follows, in order, except that all else overtakes an Upload.
 func (m *Manager) Send(path wire.Path, message wire.Message) {
-	m.noteSend(path, message)
 	if path.Role == wire.Direct {
 		if packet, ok := message.(*wire.Packet); ok {
 			m.direct.Send(path.Link, packet)
@@ -181,7 +180,7 @@ func (m *Manager) Info() []Info {
 	var all []Info
 	m.mu.Lock()
 	for path, r := range m.wanted {
-		all = append(all, Info{path, path.Server.Addr, r.session != nil || r.parked != nil, r.trouble.explain(r.err)})
+		all = append(all, Info{path, path.Server.Addr, r.session != nil, r.trouble.explain(r.err)})
 	}
 	m.mu.Unlock()
 	for _, d := range m.direct.Info() {

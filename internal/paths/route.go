@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/direct"
-	"keystead.example/keystead/internal/doorbell"
 	"keystead.example/keystead/internal/transport"
 	"keystead.example/keystead/internal/wire"
 )
@@ -25,7 +24,6 @@ type route struct {
 	// Guarded by m.mu.
 	session *session
 	opening *session // one that the server has yet to welcome
-	parked  *parking
 	err     error
 	trouble trouble
 	idle    idleLimit
@@ -68,19 +66,15 @@ func (r *route) leave() {
 }
 
 func (r *route) run(ctx context.Context) {
-	for roused := false; ctx.Err() == nil || roused; {
+	for ctx.Err() == nil {
 		since := time.Now()
 		s, err := r.dial(ctx)
 		if err == nil {
 			err = r.serve(ctx, s)
-			if roused = r.stayParked(ctx); roused {
-				continue
-			}
 			since = time.Now()
-		} else if s == nil && ctx.Err() != nil && !roused {
+		} else if s == nil && ctx.Err() != nil {
 			return
 		}
-		roused = false
 		delay := r.failed(err)
 		r.m.handle(Event{Path: r.path, Down: true})
 		// A dial that timed out has done its waiting, so the delay counts from its start.
@@ -99,19 +93,12 @@ func (r *route) serve(ctx context.Context, s *session) error {
 		m.direct.AddRelay(relay)
 		defer m.direct.RemoveRelay(relay)
 	}
-	if r.path.Role == wire.Mailbox && doorbell.Mode() != "" && relay.Reflector != "" {
-		open, end := context.WithCancel(ctx)
-		defer end()
-		s.used.Store(time.Now().UnixNano())
-		go r.parkWhenQuiet(open, s)
-	}
 	r.hear(s.conn.Welcome)
 	r.keepOpen(s)
 	m.handle(Event{Path: r.path, Up: true, Message: s.conn.Welcome})
 	return s.receive(ctx, func(message wire.Message) {
 		switch packet, ok := message.(*wire.Packet); {
 		case !ok:
-			s.used.Store(time.Now().UnixNano())
 			r.hear(message)
 		case direct.IsSignal(packet) && !m.direct.Forged(packet): // The device logs a forgery like any other.
 			m.direct.Signal(relay, packet)
@@ -250,7 +237,7 @@ type census struct{ down, roleUp int }
 // count needs m.mu.
 func (m *Manager) count(role wire.Role) (c census) {
 	for path, r := range m.wanted {
-		if r.session == nil && r.parked == nil {
+		if r.session == nil {
 			c.down++
 		} else if path.Role == role {
 			c.roleUp++

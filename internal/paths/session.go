@@ -45,7 +45,6 @@ type session struct {
 	conn    *transport.Conn
 	outbox  *transport.Outbox
 	carried *atomic.Int64 // by all of the device's sessions
-	used    atomic.Int64  // when it last carried more than a call, in Unix nanoseconds
 
 	mu        sync.Mutex
 	err       error

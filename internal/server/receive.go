@@ -188,7 +188,7 @@ func (c *conn) handle(h wire.Header, frame []byte, b *batch) error {
 	case *wire.CheckIn, *wire.ReadBox, *wire.Upload: // These may wait for a commit.
 		b.cost += requestCost
 		c.startRequest(m, len(frame), c.server.checkIns)
-	case *wire.FetchRange, *wire.Watch:
+	case *wire.FetchRange:
 		b.cost += requestCost
 		c.startRequest(m, len(frame), c.server.fetches)
 	}

@@ -24,7 +24,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keystead.example/keystead/internal/direct/reflector"
-	"keystead.example/keystead/internal/doorbell"
 	"keystead.example/keystead/internal/mailbox"
 	"keystead.example/keystead/internal/server"
 	"keystead.example/keystead/internal/serverlist"
@@ -95,17 +94,6 @@ func Run(ctx context.Context, o Options) (err error) {
 		}
 		defer func() { err = errors.Join(err, boxes.Close()) }()
 		config.Handler, health = boxes, boxes.Health
-		if doorbell.Mode() != "" {
-			udp, err := net.ListenPacket("udp", o.Listen)
-			if err != nil {
-				return err
-			}
-			o.Listen = udp.LocalAddr().String()
-			bell := doorbell.Listen(ctx, udp.(*net.UDPConn), boxes)
-			if config.Handler = bell; os.Getenv("KEYSTEAD_RING_PACKETS") != "" && o.Intercept == nil {
-				config.Intercept = bell.Intercept
-			}
-		}
 		var stop context.CancelFunc
 		ctx, stop = context.WithCancel(ctx)
 		defer stop()

@@ -78,10 +78,6 @@ func (d *decoder) message(t Type) Message {
 		return &Uploaded{d.extent(), d.limit()}
 	case TypeFetchRange:
 		return &FetchRange{d.id(), d.id(), d.offset(), uint32(d.uint(MaxData))}
-	case TypeWatch:
-		m := &Watch{ID: d.id()}
-		d.fill(m.Key[:])
-		return m
 	case TypeChanged:
 		return &Changed{d.position()}
 	case TypeRange:

@@ -94,10 +94,6 @@ func (e *encoder) body(m Message) Type {
 		e.uint(uint64(m.Size))
 		e.bytes(m.Data)
 		return TypeRange
-	case *Watch:
-		e.raw(m.ID[:])
-		e.raw(m.Key[:])
-		return TypeWatch
 	case *Changed:
 		e.position(m.Position)
 		return TypeChanged

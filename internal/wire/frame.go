@@ -26,12 +26,11 @@ const (
 	TypeUploaded
 	TypeFetchRange
 	TypeRange
-	TypeWatch
 )
 
 // IsRequest reports whether frames of this type ask a mailbox for an answer.
 func (t Type) IsRequest() bool {
-	return t == TypeCheckIn || t == TypeReadBox || t == TypeUpload || t == TypeFetchRange || t == TypeWatch
+	return t == TypeCheckIn || t == TypeReadBox || t == TypeUpload || t == TypeFetchRange
 }
 
 const (
@@ -62,7 +61,6 @@ var maxBody = [...]int{
 	TypeFetchRange: 32,
 	TypeRange:      MaxData + 32,
 	TypeChanged:    18,
-	TypeWatch:      24,
 }
 
 // Header is the start of a frame.

@@ -168,13 +168,6 @@ type Backlog struct {
 // for that. It is unsigned, and so only a reason to read the box.
 type Changed struct{ Position }
 
-// Watch gives a mailbox a lease for package doorbell. It has no answer.
-type Watch struct {
-	ID  [8]byte
-	Key [16]byte
-}
-
-func (*Watch) message()      {}
 func (*Hello) message()      {}
 func (*Welcome) message()    {}
 func (*Refusal) message()    {}
