@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxPartials bounds the items that are part-way. The one begun first makes room.
-	maxPartials = 8
+	maxPartials = 4
 	// A stored run of bytes has the key partialPrefix ‖ the item's ID ‖ its offset (4 bytes).
 	partialPrefix = "partial "
 )

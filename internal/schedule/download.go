@@ -22,7 +22,6 @@ var errChunk = errors.New("a chunk that is not the one offered")
 
 type downloading struct {
 	lanes    [lanes]lane
-	beside   [2]lane           // further chunk lanes
 	partials *replica.Partials // nil until needed
 	// Whole chunks gather in memory, so that an attachment costs few writes. They and partials are stored at keepAt.
 	arrived  []arrival
@@ -71,7 +70,7 @@ func (s *Scheduler) fetching() bool {
 }
 
 func (s *Scheduler) fetchingFrom(p *peer) bool {
-	return slices.ContainsFunc(slices.Concat(s.lanes[:], s.beside[:]), func(l lane) bool { return l.source != nil && l.source.peer == p })
+	return slices.ContainsFunc(s.lanes[:], func(l lane) bool { return l.source != nil && l.source.peer == p })
 }
 
 func (s *Scheduler) stallAt(l *lane) time.Duration {
@@ -100,9 +99,20 @@ func (s *Scheduler) download() {
 		s.x.DropHints()
 	}
 	for kind := range lanes {
-		s.runLane(kind, behind)
+		l := &s.lanes[kind]
+		if s.passed(s.stallAt(l)) {
+			// It may only have been slow, so it gets longer next time.
+			l.source.pace.gap, l.source.pace.window = max(2*l.source.pace.gap, s.patience()), tuning.minWindow
+			s.preferLiveLinks(kind)
+			s.giveUp(kind)
+		}
+		if l.source != nil && !s.hasMore(l.source.peer, kind) {
+			l.release()
+		}
+		if s.x.Self().Standing() != removed && (kind == pageLane && behind || kind == chunkLane && len(s.x.MissingChunks()) > 0) {
+			s.fill(kind)
+		}
 	}
-	s.runLanesBeside()
 	if s.fetching() {
 		return
 	}
@@ -115,22 +125,6 @@ func (s *Scheduler) download() {
 	if wasFetching || s.finished {
 		s.finished = false
 		s.reviewBoxes(0)
-	}
-}
-
-func (s *Scheduler) runLane(kind int, behind bool) {
-	l := &s.lanes[kind]
-	if s.passed(s.stallAt(l)) {
-		// It may only have been slow, so it gets longer next time.
-		l.source.pace.gap, l.source.pace.window = max(2*l.source.pace.gap, s.patience()), tuning.minWindow
-		s.preferLiveLinks(kind)
-		s.giveUp(kind)
-	}
-	if l.source != nil && !s.hasMore(l.source.peer, kind) {
-		l.release()
-	}
-	if s.x.Self().Standing() != removed && (kind == pageLane && behind || kind == chunkLane && len(s.x.MissingChunks()) > 0) {
-		s.fill(kind)
 	}
 }
 
@@ -198,11 +192,6 @@ func (s *Scheduler) ask(kind int) bool {
 	items := s.needed(src, kind)
 	if kind == chunkLane && len(items) > 0 && s.lanes[pageLane].source != nil {
 		return true
-	}
-	if kind == chunkLane && len(items) > 0 {
-		if items = s.unclaimed(items); len(items) == 0 {
-			return true
-		}
 	}
 	for _, item := range items {
 		for {
@@ -279,7 +268,6 @@ func (s *Scheduler) askRange(src *source, kind int, r span) {
 
 // takeOffer takes the answer to a pull, or an offer that came with the answer to a greeting.
 func (s *Scheduler) takeOffer(p *peer, m mail) {
-	s.bringForward(func(l lane) bool { return l.source != nil && l.source.peer == p && !l.source.deposit })
 	kind := slices.IndexFunc(s.lanes[:], func(l lane) bool { return l.pull != 0 && l.pull == m.Serial && l.source.peer == p })
 	if m.Purpose != format.Answer {
 		if s.lanes[pageLane].source == nil && m.Stated != nil && m.Stated.Counter == p.Stated.Counter {
@@ -325,7 +313,6 @@ func (s *Scheduler) takeLateOffer(p *peer, m mail) {
 // takePiece takes a range of an item. A small piece overtakes larger ones on its way, so pieces wait here for
 // those that were asked for before them.
 func (s *Scheduler) takePiece(src *source, piece *format.Piece) {
-	s.bringForward(func(l lane) bool { return l.source == src })
 	for kind := range lanes {
 		item, offered := src.offer(kind).Item(piece.ID)
 		if !offered || laneOf(item) != kind {
@@ -445,7 +432,6 @@ func (s *Scheduler) keepArrivals() {
 		return
 	}
 	for _, a := range s.arrived {
-		s.bringForward(func(l lane) bool { return l.source == a.from })
 		if s.x.TakeChunk(a.id, a.data) {
 			s.succeed(a.from, chunkLane)
 			s.progressed(a.from.peer)

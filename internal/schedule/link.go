@@ -154,11 +154,6 @@ func (s *Scheduler) lose(l *link) {
 	for _, p := range s.peers {
 		s.loseSources(p, l)
 	}
-	for i := range s.beside {
-		if lane := &s.beside[i]; lane.source != nil && lane.source.link == l {
-			lane.release()
-		}
-	}
 	for i := range s.lanes {
 		if lane := &s.lanes[i]; lane.source != nil && lane.source.link == l {
 			lane.release()

@@ -52,7 +52,6 @@ func (o observer) RosterChanged(admitted []*replica.Peer) {
 		peers = append(peers, p)
 	}
 	s.peers, s.atlas = peers, nil
-	clear(s.beside[:])
 	for i := range s.lanes {
 		if l := &s.lanes[i]; l.source != nil && !slices.Contains(peers, l.source.peer) {
 			l.release()

@@ -98,7 +98,7 @@ func (s *Scheduler) candidates(kind int) (sources []*source) {
 		for _, src := range p.sources {
 			src.pace.expire(s.now)
 			reachable := src.deposit || (src.heard || p.presence == here) && p.busyUntil <= s.now
-			if reachable && (kind == pageLane || !s.usedBeside(src)) && src.fails[kind] < tuning.maxFails && src.retry[kind].at <= s.now {
+			if reachable && src.fails[kind] < tuning.maxFails && src.retry[kind].at <= s.now {
 				sources = append(sources, src)
 			}
 		}
@@ -183,7 +183,6 @@ func (s *Scheduler) failLane(kind int) {
 
 // failSource follows bad data.
 func (s *Scheduler) failSource(src *source) {
-	s.bringForward(func(l lane) bool { return l.source == src })
 	for kind := range lanes {
 		if s.lanes[kind].source == src {
 			s.lanes[kind].release()
