@@ -65,14 +65,20 @@ func (s *State) pieces(kept map[*change]uint64) (pieces [][]byte, chunks []forma
 	return pieces, s.attachments(kept)
 }
 
-// Attachments returns the chunks that Snapshot would.
-func (s *State) Attachments() []format.Hash { return s.attachments(s.allowance()) }
+// AppliedAttachments returns the chunks that Snapshot would, but for those of held values.
+func (s *State) AppliedAttachments() []format.Hash {
+	return s.attachmentsOf(s.allowance(), func(w write) bool { return w.of.applied() })
+}
 
-func (s *State) attachments(kept map[*change]uint64) (chunks []format.Hash) {
+func (s *State) attachments(kept map[*change]uint64) []format.Hash {
+	return s.attachmentsOf(kept, func(w write) bool { return w.of.applied() || !s.discarded(w) })
+}
+
+func (s *State) attachmentsOf(kept map[*change]uint64, pass func(write) bool) (chunks []format.Hash) {
 	for _, c := range s.changes {
 		for w := range c.writes() {
 			remains := !w.dead() || kept[c]&w.bit() != 0
-			if remains && len(w.chunks) > 0 && (c.applied() || !s.discarded(w)) {
+			if remains && len(w.chunks) > 0 && pass(w) {
 				chunks = w.appendChunks(chunks)
 			}
 		}

@@ -20,6 +20,7 @@ type stock struct {
 	missing         []format.Hash        // in the order to ask for them
 	awaitedEditions []format.Hash        // those of missing that are server lists
 	incomplete      []*history.Node      // edits with a chunk missing
+	wereLost        bool                 // missingAreLost, at the last Upkeep
 }
 
 func (r *Replica) hasChunk(h format.Hash) bool { return r.chunks[h] > 0 }

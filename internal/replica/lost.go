@@ -8,7 +8,7 @@ import (
 )
 
 // An attachment is lost if its edit left a device and its chunks did not, before that device was restored or
-// removed. The owner can only remove it. A checkpoint then leaves it out, so that no device goes on waiting.
+// removed. Unless it is a present value that applies, a checkpoint leaves it out, so that no device goes on waiting.
 
 // missingAreLost reports whether chunks are missing that neither their author nor any peer has, as far as is known.
 func (r *Replica) missingAreLost() bool {
@@ -18,17 +18,36 @@ func (r *Replica) missingAreLost() bool {
 	return !slices.ContainsFunc(r.peers, r.HasChunksFor)
 }
 
-// keepsLostAttachment reports whether a checkpoint would end the wait for a lost attachment.
-func (r *Replica) keepsLostAttachment() bool {
-	return r.missingAreLost() && r.merged() && r.records.RemembersLost(r.missesChunk)
+// lostChunks returns the test of whether a chunk will never come: nothing names it any more, or nobody has it.
+func (r *Replica) lostChunks() records.Lost {
+	missingAreLost := r.missingAreLost()
+	return func(h format.Hash) bool { return !r.hasChunk(h) && (missingAreLost || !r.missesChunk(h)) }
 }
 
-// piecesOf returns the snapshot for a new checkpoint, and its attachments.
-func (r *Replica) piecesOf(state *records.State) ([][]byte, []format.Hash) {
-	if r.missingAreLost() {
-		return state.PiecesWithout(r.missesChunk)
+// keepsLostAttachment reports whether a checkpoint would end the wait for a lost attachment.
+func (r *Replica) keepsLostAttachment() bool {
+	if !r.missingAreLost() {
+		return false
 	}
-	return state.Pieces()
+	state, err := r.Records()
+	if err != nil {
+		return false
+	}
+	var named []format.Hash
+	set := r.setOf(r.active...)
+	for _, n := range r.incomplete {
+		if n.Kind == format.Edit && !set.Has(n.Ref) {
+			named = append(named, n.Chunks...)
+		}
+	}
+	for _, k := range r.active {
+		named = append(named, k.attachments()...)
+	}
+	next := state.AttachmentsWithout(r.lostChunks())
+	return slices.ContainsFunc(named, func(h format.Hash) bool {
+		_, stays := slices.BinarySearchFunc(next, h, format.Hash.Compare)
+		return r.missesChunk(h) && !stays
+	})
 }
 
 // forgottenChunks returns the missing chunks that only history under the active checkpoints names.

@@ -134,7 +134,7 @@ type scope struct {
 func (r *Replica) draftCheckpoint(s *scope) (format.Header, map[format.Hash][]byte) {
 	op, frontier, state := new(format.Op), s.frontier, s.state
 	h := format.Header{Kind: format.Checkpoint, Parents: frontier, Op: op}
-	pieces, attachments := r.piecesOf(state)
+	pieces, attachments := state.PiecesWithout(r.lostChunks())
 	sealed, made := r.sealedPieces(), map[format.Hash][]byte{}
 	for _, piece := range pieces {
 		for part := range slices.Chunk(piece, format.ChunkSize) {

@@ -3,7 +3,9 @@ package replica
 import "slices"
 
 // UpkeepDue reports whether something has changed that may call for Upkeep.
-func (r *Replica) UpkeepDue() bool { return r.chores || r.readyForUpkeep() != r.wasInformed }
+func (r *Replica) UpkeepDue() bool {
+	return r.chores || r.readyForUpkeep() != r.wasInformed || r.missingAreLost() != r.wereLost
+}
 
 // readyForUpkeep reports whether the device has heard enough to erase history or write a checkpoint, if either is waiting.
 func (r *Replica) readyForUpkeep() bool {
@@ -43,6 +45,6 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 			r.cfg.Observer.CheckpointDue()
 		}
 	}
-	r.chores, r.wasInformed = false, r.readyForUpkeep()
+	r.chores, r.wasInformed, r.wereLost = false, r.readyForUpkeep(), r.missingAreLost()
 	return r.waiting
 }

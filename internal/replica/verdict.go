@@ -71,8 +71,9 @@ func (r *Replica) check(k *checkpoint) {
 }
 
 // namesAttachments reports whether a checkpoint keeps alive every chunk that its snapshot needs.
+// A held value's may have been lost with its author.
 func namesAttachments(k *checkpoint, snapshot *records.State) bool {
-	return !slices.ContainsFunc(snapshot.Attachments(), func(h format.Hash) bool {
+	return !slices.ContainsFunc(snapshot.AppliedAttachments(), func(h format.Hash) bool {
 		_, named := slices.BinarySearchFunc(k.attachments(), h, format.Hash.Compare)
 		return !named
 	})

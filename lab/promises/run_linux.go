@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -225,7 +226,32 @@ func (v *vault) members() []*device {
 }
 
 // settle watches a vault until it agrees. Devices with no daemon sync as their owners would.
-func (v *vault) settle() { watch(v.members(), agree) }
+func (v *vault) settle() {
+	members := v.members()
+	due := members[0].w.now() + convergeLimit/3
+	watch(members, func(statuses []status) bool {
+		if statuses[0].MissingChunks > 0 && members[0].w.now() > due {
+			v.removeLostFiles(members[0])
+			due = forever
+		}
+		return agree(statuses)
+	})
+}
+
+// removeLostFiles does as the guide says with the attachments of a removed or restored device that never came.
+// The time counts against the vault, and checkSaved allows the loss only of one that was never shown as synced.
+func (v *vault) removeLostFiles(by *device) {
+	for d, keys := range v.files {
+		if !v.gone[d] && d.life == 0 {
+			continue
+		}
+		for _, key := range keys {
+			if strings.Contains(by.get(call{Op: opRead, Key: key}).Stderr, "has not reached") {
+				by.do(call{Op: opDelete, Key: key}, "attachment", "rm", strings.TrimSuffix(key, fileSuffix), "file")
+			}
+		}
+	}
+}
 
 // watch asks devices for their statuses until these are as wanted, or for too long.
 func watch(members []*device, wanted func([]status) bool) {
