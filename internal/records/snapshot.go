@@ -222,7 +222,7 @@ func join(bases []Base, doubt *doubt) ([]*change, *State, error) {
 	s := &State{waiting: map[changeID][]*change{}, gone: map[changeID]struct{}{}}
 	// Bases keep different parts of a change's history, and the first copy stays.
 	bases = slices.Clone(bases)
-	slices.SortStableFunc(bases, func(a, b Base) int { return bytes.Compare(a.Snapshot, b.Snapshot) })
+	slices.SortStableFunc(bases, func(a, b Base) int { return cmp.Or(a.Lacks-b.Lacks, bytes.Compare(a.Snapshot, b.Snapshot)) })
 	lists := make([][]*change, len(bases))
 	for i, base := range bases {
 		var err error

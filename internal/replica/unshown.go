@@ -119,6 +119,9 @@ func (r *Replica) signSettle() {
 	if settle.After == nil && settle.Settled == nil || r.writable() != nil {
 		return
 	}
+	if r.mayMakeUp() {
+		return // Peers go on holding the salvaged values until they have the checkpoint that is due.
+	}
 	state, err := r.Records()
 	if err != nil || r.Unread() != (Unread{}) {
 		return
