@@ -111,7 +111,7 @@ func (s *Scheduler) callPeers() {
 			due = append(due, p)
 		}
 	}
-	if len(due) == 0 {
+	if len(due) == 0 || s.jammed() {
 		return
 	}
 	// Peers that would be due soon share the packet.
@@ -181,9 +181,14 @@ func (s *Scheduler) repeatByMailbox(peers []*peer) {
 
 // call asks some peers, on every path, to greet this device. With yield, it leaves out those that another device calls there.
 func (s *Scheduler) call(peers []*peer, yield bool) {
-	for _, l := range s.links {
+	for i := range s.links {
+		// On a narrow link the paths take turns, since a greeting to a stranger is long.
+		l := s.links[(i+s.callFrom)%len(s.links)]
 		if !l.open {
 			continue
+		} else if s.jammed() {
+			s.callFrom += i
+			return
 		}
 		var called []*peer
 		for _, p := range peers {
@@ -201,10 +206,13 @@ func (s *Scheduler) callOn(l *link, peers []*peer) {
 	var known, strangers []*peer
 	for _, p := range peers {
 		p.calledAt = s.now
-		if p.Stranger || p.Stated.Row(s.x.ID()) == nil {
-			strangers = append(strangers, p)
-		} else {
+		switch {
+		case !p.Stranger && p.Stated.Row(s.x.ID()) != nil:
 			known = append(known, p)
+		case s.within(p.spokeAt, tuning.presentGap):
+			s.greetInTurn(p, contact{link: l}) // It is there, and perhaps only slow. Such a greeting is long.
+		default:
+			strangers = append(strangers, p)
 		}
 	}
 	if len(strangers) > 0 {
@@ -238,6 +246,12 @@ func (s *Scheduler) takeCall(caller *peer, from contact, t exchange.Token) {
 		s.askOn(from)
 		return
 	}
+	s.greetInTurn(caller, from)
+}
+
+// greetInTurn adds a path to those by which a peer is greeted, one after another.
+func (s *Scheduler) greetInTurn(caller *peer, from contact) {
+	l := from.link
 	// Relays are the cheaper place to meet, so they go first.
 	caller.calledOn = append(slices.DeleteFunc(caller.calledOn, func(c contact) bool { return c.link == l }), from)
 	slices.SortStableFunc(caller.calledOn, func(a, b contact) int { return cmp.Compare(a.link.dearness(), b.link.dearness()) })
@@ -249,7 +263,7 @@ func (s *Scheduler) takeCall(caller *peer, from contact, t exchange.Token) {
 	case l.box != nil && s.relayOpen():
 		caller.calledSince, caller.recallAt = s.now, s.now+s.patience()/2
 	default:
-		caller.calledSince, caller.recallAt = s.now, s.now
+		caller.calledSince, caller.recallAt, s.again = s.now, s.now, true
 	}
 }
 
@@ -266,7 +280,7 @@ func (s *Scheduler) yieldTo(caller, p *peer, l *link) {
 
 // answerCalls answers a peer's call by one path after another, until it echoes an answer.
 func (s *Scheduler) answerCalls(p *peer) {
-	if !s.passed(p.recallAt) {
+	if !s.passed(p.recallAt) || s.jammed() {
 		return
 	}
 	p.calledOn = slices.DeleteFunc(p.calledOn, func(c contact) bool { return !c.link.open })
@@ -276,6 +290,8 @@ func (s *Scheduler) answerCalls(p *peer) {
 		return
 	}
 	s.x.Outdate() // so that an echo shows which answer came
-	s.askOn(p.calledOn[0], p)
-	p.calledOn, p.recallAt = p.calledOn[1:], s.now+s.recallWait()
+	takes := s.timeToCarry(func() { s.askOn(p.calledOn[0], p) })
+	// Its other peers may be sending it as much.
+	takes = min(takes*time.Duration(len(s.peers)), tuning.liveFor)
+	p.calledOn, p.recallAt = p.calledOn[1:], s.now+max(s.recallWait(), takes)
 }

@@ -49,7 +49,8 @@ func (s *Scheduler) followHint() {
 func (s *Scheduler) takeOvertaken(p *peer, m mail) {
 	r := request{mail: m, peer: p, superseded: true}
 	if s.x.HasRevisionsFor(r.asker()) && s.throttle(&p.indulgedAt, time.Second) {
-		s.greetings = append(s.greetings, r)
+		r.Purpose = format.Ask
+		s.queue(r)
 	}
 }
 

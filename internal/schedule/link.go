@@ -83,6 +83,9 @@ func (s *Scheduler) Opening(path wire.Path, roundTrip time.Duration) {
 			// The whole dial takes two round trips, and shows the wait for a busy processor too.
 			roundTrip = max(roundTrip, (s.now-l.since)/2)
 		}
+		if roundTrip > tuning.liveFor/2 && !s.anyLink(func(o *link) bool { return o.open && o.rtt <= tuning.liveFor/2 }) {
+			s.slowAt = s.now
+		}
 		s.openLink(l, roundTrip)
 	}
 }

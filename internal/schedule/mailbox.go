@@ -70,8 +70,10 @@ func (s *Scheduler) tendMailboxes() {
 		}
 		switch {
 		case s.passed(b.readAt) && !s.leaving:
-			s.readBox(l)
-		case s.passed(b.reviewAt):
+			if s.readWaitsUntil() <= s.now {
+				s.readBox(l)
+			}
+		case s.passed(b.reviewAt) && !s.jammed():
 			b.reviewAt = 0
 			s.review(l)
 		}
@@ -163,6 +165,7 @@ func (s *Scheduler) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 	if !asked {
 		return
 	}
+	s.answeredByMailbox(b.sentAt)
 	b.lateAt, b.deadAt, b.backlogBy = 0, 0, 0
 	b.fruitless = b.fruitless && len(a.Slots) == 0
 	// A peer's old receipt can be read again and again, and must not be reported each time.

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"slices"
+	"time"
 
 	"keystead.example/keystead/internal/exchange"
 	"keystead.example/keystead/internal/format"
@@ -110,7 +111,11 @@ func (o observer) Heard(known *replica.Peer, moved bool) {
 	}
 }
 
-func (o observer) Echoed(p *replica.Peer) { o.s.peer(p.ID).echoedAt = o.s.now }
+func (o observer) Echoed(p *replica.Peer) {
+	s := o.s
+	s.peer(p.ID).echoedAt = s.now
+	s.confirmed(s.now - s.x.Since(p.Heard) + time.Millisecond) // The time in a statement is rounded.
+}
 
 func (o observer) Diverged() { o.s.diverged = true }
 

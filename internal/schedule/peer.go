@@ -53,6 +53,7 @@ type peer struct {
 	// requests is the latest request served of each purpose, and indulgedAt when an older one last was.
 	requests   [format.PullRange + 1][2]uint64
 	indulgedAt time.Duration
+	repeats
 
 	pulls  [lanes]latePull
 	offers [lanes]*exchange.Offer // from the peer itself

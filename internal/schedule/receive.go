@@ -226,8 +226,12 @@ func (s *Scheduler) takeRequest(p *peer, m mail) {
 	}
 	r := request{mail: m, peer: p, superseded: m.Stated != nil && m.Stated.Hash != p.Stated.Hash}
 	r.crossed = s.within(s.greeting.at, s.patience()/2)
-	if m.Purpose == format.Ask {
-		s.greetings = append(slices.DeleteFunc(s.greetings, func(o request) bool { return o.peer == p && o.contact == m.contact }), r)
+	s.queue(r)
+}
+
+func (s *Scheduler) queue(r request) {
+	if r.Purpose == format.Ask {
+		s.greetings = append(slices.DeleteFunc(s.greetings, func(o request) bool { return o.peer == r.peer && o.contact == r.contact }), r)
 	} else {
 		s.pulls = append(s.pulls, r)
 	}

@@ -110,6 +110,9 @@ func (s *Scheduler) waitsUntil() (until time.Duration) {
 		if s.hurry && s.answered(p) && s.lacksOwn(p) && s.x.LocalOnly() > 0 {
 			until = max(until, p.spokeAt+tuning.maxStall) // One late answer does not show that it has gone.
 		}
+		if s.hurry && s.answered(p) && s.mustFetchFrom(p) {
+			until = max(until, min(p.spokeAt+tuning.maxStall, s.roundAt+tuning.roundLimit)) // for the next pull
+		}
 		if p.presence != away && !s.answered(p) {
 			until = max(until, s.replyBy(p))
 		}
@@ -133,7 +136,9 @@ func (s *Scheduler) needsAnswer() bool {
 		return true
 	}
 	lastLive := func(p *peer) bool { return p.Route == wire.Relay.String() && s.x.Since(p.Arrived) < tuning.beacon }
-	return s.x.LocalOnly() > 0 && s.anyPeer(func(p *peer) bool { return !s.answered(p) && lastLive(p) })
+	return s.anyPeer(func(p *peer) bool {
+		return !s.answered(p) && (s.mustFetchFrom(p) || lastLive(p) && s.x.LocalOnly() > 0)
+	})
 }
 
 // settledAt is when the usual servers were last changed, or the round began.

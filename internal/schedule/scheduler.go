@@ -76,6 +76,7 @@ type Scheduler struct {
 	downloading
 	uploading
 	serving
+	uplink
 	dialling
 	upkeep
 	rival rivalry
@@ -124,6 +125,7 @@ func (s *Scheduler) Flush() (Output, error) {
 	if s.online {
 		s.push()
 		s.download()
+		s.holdRepeats()
 		s.speak()
 		s.serve()
 		s.callPeers()
@@ -164,6 +166,7 @@ func (s *Scheduler) Settle() {
 }
 
 func (s *Scheduler) send(l *link, message wire.Message) {
+	s.noteSent(message)
 	s.out.Sends = append(s.out.Sends, Send{l.Path, message})
 }
 

@@ -9,8 +9,9 @@ import (
 
 // serving is what peers pull from this device.
 type serving struct {
-	pulls    []request
-	servedAt time.Duration
+	pulls      []request
+	servedAt   time.Duration
+	lastServed *peer
 	// An attachment or a backlog goes up once. While its author gives it to one reader, the others wait to get it from that one.
 	reader     *peer
 	readerAt   time.Duration
@@ -60,14 +61,19 @@ func (s *Scheduler) serveRange(r request) {
 	p.stalledAt = 0
 	piece := &format.Piece{ID: r.Range.ID, Offset: r.Range.Offset, Busy: true}
 	switch {
-	case r.Range.Brief || !s.x.Authored(p.Peer, r.Range.ID) || s.takeTurn(p, int(r.Range.Rate)):
-		piece, s.servedAt = s.x.Piece(p.Peer, r.Range), s.now
+	case !s.crowded(p) && (r.Range.Brief || !s.x.Authored(p.Peer, r.Range.ID) || s.takeTurn(p, int(r.Range.Rate))):
+		piece, s.servedAt, s.lastServed = s.x.Piece(p.Peer, r.Range), s.now, p
 	case s.throttle(&p.refusedAt, tuning.gather):
 		p.calls.at = s.now + tuning.presentGap // It will ask again.
 	default:
 		return // One refusal does for a window of requests.
 	}
 	s.sendTo(r.contact, s.x.SealFull(&format.Letter{Piece: piece}, p.Peer))
+}
+
+// crowded reports whether the link is jammed, and another reader has the use of it.
+func (s *Scheduler) crowded(p *peer) bool {
+	return s.jammed() && s.lastServed != p && s.within(s.servedAt, tuning.longestJam)
 }
 
 // takeTurn reports whether a peer may have part of what this device has written now. Those that wait get one

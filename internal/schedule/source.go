@@ -148,6 +148,7 @@ func (s *Scheduler) promising(kind int) bool {
 // reconnected follows a peer's new statement on another connection than its last. What was asked of the old one
 // is lost, and its failures say nothing of this one.
 func (s *Scheduler) reconnected(src *source) {
+	src.peer.repeats = repeats{}
 	for kind := range lanes {
 		src.retry[kind], src.peer.offers[kind] = retry{}, nil
 		if s.lanes[kind].source == src {

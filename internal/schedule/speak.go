@@ -166,7 +166,7 @@ func (s *Scheduler) push() {
 // speak sends what is owed on live paths, besides new revisions.
 func (s *Scheduler) speak() {
 	for _, l := range s.links {
-		if l.greet {
+		if l.greet && !(s.narrow() && s.jammed()) {
 			l.greet = false
 			s.greet(l)
 		}
@@ -336,7 +336,8 @@ func (s *Scheduler) reply(greetings []request) (letter *format.Letter, askers []
 			x.SetSpellOut(p.Peer, true)
 		}
 		if x.Self().Paired() && x.HasRevisionsFor(r.asker()) {
-			p.owedReceipt = p.owedReceipt || s.anyLink(func(l *link) bool { return l.box != nil && l.box.HasParts() })
+			deposited := s.anyLink(func(l *link) bool { return l.box != nil && l.box.HasParts() })
+			p.owedReceipt = p.owedReceipt || deposited && s.throttle(&p.remindedAt, tuning.holderWait)
 			if s.answersFor(r) {
 				askers = append(askers, r.asker())
 			}

@@ -76,6 +76,15 @@ var tuning = struct {
 	// maxFails is when a source is given up, until its peer is heard there again.
 	maxFails int
 
+	// A link carries at least slowestRate. It counts as jammed when nothing sent in the last jamAfter has been
+	// confirmed, and the rest would need over jamQueue at that rate. That ends after longestJam.
+	slowestRate                    int
+	jamAfter, jamQueue, longestJam time.Duration
+	// readTurn is how long a mailbox has a narrow link to itself.
+	readTurn time.Duration
+	// repeatGap is the least between two answers to a peer that has made no progress. It doubles up to maxStall.
+	repeatGap time.Duration
+
 	// After an outage the usual servers have spareWait before others are asked, and each may hold up the
 	// dialling of the next for rampStep, or slowRampStep once the vault agrees. Vaults spread their turn to a fourth mailbox over stagger.
 	spareWait, rampStep, slowRampStep, stagger time.Duration
@@ -122,6 +131,10 @@ var tuning = struct {
 	turnFor:       3 * time.Second,
 	keepWithin:    time.Second, keepBytes: 4 << 20,
 	maxFails: 4,
+
+	slowestRate: 7 << 10,
+	jamAfter:    700 * time.Millisecond, jamQueue: 500 * time.Millisecond, longestJam: 10 * time.Second,
+	readTurn: 3 * time.Second, repeatGap: time.Second,
 
 	spareWait: 3 * time.Second, rampStep: 3 * time.Second, slowRampStep: 5 * time.Second, stagger: 8 * time.Second,
 	followFor: 10 * time.Minute, sweepFor: 30 * time.Second,

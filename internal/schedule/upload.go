@@ -56,7 +56,7 @@ func (s *Scheduler) upload() {
 		}
 		s.uploadSince, s.uploadPace = s.now, pace{}
 	}
-	if !s.within(s.servedAt, tuning.turnFor) && !s.leaving {
+	if !s.within(s.servedAt, tuning.turnFor) && !s.leaving && (len(s.sent.spans) > 0 || !s.jammed()) {
 		s.sendRanges(s.uploadTo)
 	}
 }
@@ -130,6 +130,7 @@ func (s *Scheduler) takeUploaded(l *link, reply *wire.Uploaded) {
 		s.pauseBox(l)
 		return
 	}
+	s.confirmed(oldest.at)
 	s.sent.answered(&s.uploadPace, s.now)
 	b.unannounced = true
 }

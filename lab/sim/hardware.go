@@ -99,7 +99,8 @@ func (w *world) transferTime() time.Duration {
 	return up + down
 }
 
-// unevenBytes is the size of the revisions and chunks that some survivors hold and others do not.
+// unevenBytes is the size of the revisions and chunks that some survivors hold and others do not,
+// or have yet to hand over.
 func (w *world) unevenBytes() (size int) {
 	survivors := w.survivors()
 	uneven := func(holds func(*disk) bool) bool {
@@ -130,6 +131,9 @@ func (w *world) unevenBytes() (size int) {
 				size += len(chunk)
 			}
 			seen[key] = true
+		}
+		for _, leftover := range d.disk.Tables[kv.Leftovers] {
+			size += len(leftover)
 		}
 	}
 	return size
