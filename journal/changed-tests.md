@@ -369,3 +369,5 @@ Read by a model that had written none of it, as the difference between f97c062 a
 | `false-statements`, `TestFalseStatementsCostNoEdit` | Stricter: the lies must raise no alarm. So the control counts lies told, in place of alarms |
 | `salvaged-then-kept` expects the value to apply | Stricter. It fails with a mutant that gives up holes for ever |
 | The simulator's `omitted` leaves out what another checkpoint in use has | Stricter: fewer edits are excused |
+| The simulator's `fork` check waits for the removals if only a left-out row shows the divergence | Looser by that wait alone: without them the reader cannot know. Not yet read by a second person |
+| The simulator's time for slow links counts edits that are yet to be handed over | Looser: they must cross the link too, and were given no time. Not yet read by a second person |

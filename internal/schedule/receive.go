@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -170,14 +171,15 @@ func (s *Scheduler) dismiss(m mail) {
 	if m.Sender == nil && m.Letter == nil {
 		return
 	}
-	// Strangers can make up keys, so they share one allowance.
-	var who format.PublicKey
-	gap := time.Second
-	if m.Sender != nil {
-		who, gap = m.Key, 5*time.Second
+	// Strangers can make up keys, so they share one allowance. It is for several at once, or of two that
+	// always speak together the second would never be told.
+	told, gap, most := s.dismissed, 5*time.Second, format.MaxMembers
+	if m.Sender == nil {
+		told, gap, most = s.turnedAway, 3*time.Second, 3
 	}
-	if last := s.dismissed[who]; s.throttle(&last, gap) {
-		s.dismissed[who] = last
+	maps.DeleteFunc(told, func(_ format.PublicKey, at time.Duration) bool { return !s.within(at, gap) })
+	if told[m.Key] == 0 && len(told) < most {
+		told[m.Key] = s.now
 		s.sendTo(m.contact, s.x.Dismissal(m.Key, s.x.RemovalsAgainst(m.Mail)))
 	}
 }
