@@ -21,11 +21,13 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [jams](jams.md) | why a slow link does not answer every retry |
 | | [envelopes](envelopes.md) | one message format with no handshake |
 | | [relay-copies](relay-copies.md) †, [mailbox-watching](mailbox-watching.md) † | why a device uses two relays and three mailboxes at once |
+| | [bulk-sources](bulk-sources.md) | fetching an attachment from one source or three |
 | | [storms](storms.md) † | every device returning at once |
 | | [push](push.md) | waking a sleeping phone |
 | | [roundups](roundups.md), [chatter](chatter.md) | **replaced** by exchange: who told whom after an edit in version 1 |
 | Networks | [direct-links](direct-links.md) | finding a peer, and when to link |
 | | [liveness](liveness.md), [idle-behind-proxies](idle-behind-proxies.md) | noticing dead connections cheaply |
+| | [datagram-watching](datagram-watching.md) | watching a mailbox over TCP or by UDP |
 | | [wake-bytes](wake-bytes.md) † | the bytes of a connection |
 | Servers | [server-protocol-2](server-protocol-2.md) | reads, ranges and slow links |
 | | [server-lists](server-lists.md) | lists that vaults follow |
