@@ -118,3 +118,5 @@ that the keep added nothing. `restored-before-a-removal` failed 17 of 30 seeds b
 | A locked device did not warn of held values | A settle, or a hand-over's copies, arrived ahead of what they belong with | `copies-ahead-of-their-hand-over` |
 | A false `disputed`, 3 seeds, from the rule on holes above | Only the listed checkpoint could make up for a hole, not its successors. I had also taken a needless entry in the list as a lie, which guarded nothing | |
 | The store was called damaged | An upload read a chunk that had been erased since its deposit was planned | |
+| Records that looked equal had two digests | The salvaged form of a change, with other parents, won over the written one | `made-up-for-by-a-recovery` |
+| A purged value stayed listed as held | A held copy from a snapshot gets an ID of its own, so the purge of its original missed it | `held-copy-of-a-purged-value` |

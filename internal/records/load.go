@@ -70,6 +70,7 @@ func (s *State) Complete() {
 // fill merges entries and batches, and then settles what is in doubt.
 func (s *State) fill(entries []*change, batches []Batch, doubt *doubt) {
 	decoded, n := decodeAll(batches), len(entries)
+	entries = dropStandIns(entries, batches, decoded)
 	for _, changes := range decoded {
 		n += len(changes)
 	}

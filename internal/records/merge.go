@@ -131,6 +131,8 @@ type State struct {
 	newer int
 	// unordered says that the result of Apply has depended on the order of the batches.
 	unordered bool
+	// standsInFor holds the revisions of which a held change is a copy.
+	standsInFor map[format.Hash]bool
 	// scratch and heads save allocations in Apply.
 	scratch []byte
 	heads   heads
@@ -146,6 +148,7 @@ func (s *State) Apply(b Batch) {
 		return
 	}
 	changes := b.decode(&s.scratch)
+	s.unordered = s.unordered || s.standsInFor[b.Rev]
 	for _, c := range changes {
 		known := s.changes[c.id]
 		s.unordered = s.unordered || known != nil && known.bare
@@ -164,7 +167,7 @@ func (s *State) Newer() bool { return s.newer > 0 }
 // NewerCount returns how many batches were skipped for that reason.
 func (s *State) NewerCount() int { return s.newer }
 
-// Unordered reports whether Apply has met a change that only a bare body had brought. Load
+// Unordered reports whether Apply has met a change that only a bare body or a held copy had brought. Load
 // ranks the copies of such a change, which Apply cannot, so the State must be loaded anew.
 func (s *State) Unordered() bool { return s.unordered }
 
@@ -227,6 +230,12 @@ func touch(stale []*record, r *record) []*record {
 func (s *State) add(c *change) *record {
 	if _, ok := s.gone[c.id]; ok {
 		return nil
+	}
+	if c.isHeldCopy() {
+		if s.standsInFor == nil {
+			s.standsInFor = map[format.Hash]bool{}
+		}
+		s.standsInFor[c.src.original.Hash] = true
 	}
 	dead := c.dead
 	known := s.changes[c.id]
