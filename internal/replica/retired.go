@@ -69,7 +69,7 @@ func (r *Replica) leaveOutRetired(s *format.Statement) {
 	}
 	s.Retired = digestOfRows(left)
 	// A thief's cut may list tips that nobody has. An empty row says that this device is one of those.
-	for _, row := range r.impliedBy(s.Rows) {
+	for _, row := range r.impliedBy(s.Rows, nil) {
 		if !retired[row.Device] {
 			s.Rows = append(s.Rows, format.Row{Device: row.Device})
 		}
@@ -85,7 +85,8 @@ func digestOfRows(rows []format.Row) []byte {
 }
 
 // impliedBy returns the rows that follow from some others by the stored removals, going by numbers alone.
-func (r *Replica) impliedBy(given []format.Row) (implied []format.Row) {
+// It passes over one removal, unless that is nil.
+func (r *Replica) impliedBy(given []format.Row, without *format.Revision) (implied []format.Row) {
 	hasRow := make(map[format.DeviceID]bool, len(given))
 	for _, row := range given {
 		hasRow[row.Device] = true
@@ -97,7 +98,7 @@ func (r *Replica) impliedBy(given []format.Row) (implied []format.Row) {
 	cutBy := map[format.DeviceID][]cut{}
 	for _, m := range r.roster.Members {
 		for i, removal := range m.Removals {
-			if !hasRow[m.ID] && len(m.CutOf(i).Tips) > 0 {
+			if removal != without && !hasRow[m.ID] && len(m.CutOf(i).Tips) > 0 {
 				cutBy[removal.Author] = append(cutBy[removal.Author], cut{m, i})
 			}
 		}
@@ -129,12 +130,31 @@ func (r *Replica) Complete(s *format.SignedStatement) bool {
 	if len(s.Retired) == 0 {
 		return true
 	}
-	implied := r.impliedBy(s.Rows)
-	if !bytes.Equal(digestOfRows(implied), s.Retired) {
-		return false
+	fits := func(without *format.Revision) bool {
+		implied := r.impliedBy(s.Rows, without)
+		if !bytes.Equal(digestOfRows(implied), s.Retired) {
+			return false
+		}
+		s.Implied = implied
+		return true
 	}
-	s.Implied = implied
-	return true
+	return fits(nil) || slices.ContainsFunc(r.twinRemovals(), fits)
+}
+
+// twinRemovals returns a few of the removals that share their author and number with another, as those of two
+// recoveries made apart do. A row may reach that number by the other one.
+func (r *Replica) twinRemovals() (twins []*format.Revision) {
+	const most = 8
+	removals, count := r.roster.Of(format.Remove), map[format.Ref]int{}
+	for _, a := range removals {
+		count[format.Ref{Author: a.Author, Seq: a.Seq}]++
+	}
+	for _, a := range removals {
+		if count[format.Ref{Author: a.Author, Seq: a.Seq}] > 1 && len(twins) < most {
+			twins = append(twins, a)
+		}
+	}
+	return twins
 }
 
 // completeAfter is Complete for a peer's next statement. Failing that, what the last one said of removed

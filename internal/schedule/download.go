@@ -79,7 +79,8 @@ func (s *Scheduler) stallAt(l *lane) time.Duration {
 		return 0
 	case l.pull != 0 && l.source.link.heardAt <= l.pulledAt && l.source.peer.spokeAt > l.pulledAt:
 		// The peer is speaking elsewhere, so it is not the one that is slow.
-		return l.pulledAt + l.source.pace.wait(s.patience())
+		// A silent mailbox stretches patience, and a late answer is still of use.
+		return l.pulledAt + l.source.pace.wait(min(s.patience(), tuning.liveFor))
 	case l.pull != 0:
 		// The answer may carry a few revisions, behind a window of chunks.
 		return l.pulledAt + l.source.pace.wait(max(s.patience(), l.source.peer.replyTime))
