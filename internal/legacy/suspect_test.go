@@ -70,6 +70,8 @@ func TestARemovedDevicesCheckpointHidesNothing(t *testing.T) {
 	for _, u := range []*upgraded{s.together(), s.inTurn(s.owner, s.dormant)} {
 		expect(t, u, []string{s.bank, s.mail, s.inTime}, []string{own, stolen, overOwn})
 	}
+	// A checkpoint of the suspect snapshot alone cannot say later who purged the mail.
+	expect(t, s.inTurn(s.dormant, s.owner), []string{s.bank, s.inTime}, []string{s.mail, own, stolen, overOwn})
 }
 
 func TestAPurgeInASuspectSnapshotIsNotUndone(t *testing.T) {

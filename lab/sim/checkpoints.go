@@ -134,15 +134,14 @@ func (w *world) checkForkProved(d *device, before *holdings) {
 
 // twinsOn returns the revisions on a disk with the author and number of r, but for those that a renewal accounts for.
 func (w *world) twinsOn(disk *disk, r *revision) (twins set) {
-	if r.Kind == format.Seal && r.Seq == 1 {
-		return set{} // A folder that is put back as it was before its upgrade signs that again.
-	}
 	var renewed set
 	for o := range w.in(disk.holds.union(disk.acts)) {
 		if o.Author == r.Author && o.Kind == format.Admit && o.Op.Renewal != 0 {
 			renewed = renewed.union(o.past)
 		}
-		if o.Author == r.Author && o.Seq == r.Seq && o.Version == r.Version && disk.holds.has(o) {
+		// A folder that is put back as it was before its upgrade signs its first seal again.
+		sealedAgain := o != r && r.Seq == 1 && r.Kind == format.Seal && o.Kind == format.Seal
+		if o.Author == r.Author && o.Seq == r.Seq && o.Version == r.Version && disk.holds.has(o) && !sealedAgain {
 			twins = twins.with(o)
 		}
 	}

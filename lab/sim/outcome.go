@@ -122,6 +122,9 @@ func (w *world) agree(a, b *device) error {
 	if x.Roster().Digest != y.Roster().Digest {
 		return fmt.Errorf("%s and %s hold different acts", a.name, b.name)
 	}
+	if seal := w.sealToCome(a, b); seal != nil {
+		return fmt.Errorf("%s lacks part of the seal %s, which %s has", a.name, w.label(seal), b.name)
+	}
 	if x.Joining() || y.Joining() || a.locked || b.locked {
 		return nil
 	}

@@ -63,6 +63,25 @@ func (w *world) noteSeals(d *device, before *holdings, written []*revision) {
 	}
 }
 
+// canRead reports whether a disk has a seal with its pack and snapshots.
+func (d *disk) canRead(seal *revision) bool {
+	missing := func(h format.Hash) bool { return !d.hasChunk(h) }
+	return d.whole.has(seal) && !slices.ContainsFunc(seal.Chunks[:seal.Op.Packed+seal.Op.Snapshot], missing)
+}
+
+// sealToCome returns a seal that a's records need and only b can read. They are not replayed until it has come.
+func (w *world) sealToCome(a, b *device) *revision {
+	if w.upgrades == nil {
+		return nil
+	}
+	for r := range w.in(a.disk.holds.minus(w.under(a.disk.used))) {
+		if r.Kind == format.Seal && b.disk.canRead(r) && !a.disk.canRead(r) {
+			return r
+		}
+	}
+	return nil
+}
+
 // mergeOld works out what the seals among some revisions add to records that start from some checkpoints.
 func (w *world) mergeOld(disk *disk, id format.DeviceID, revisions, used set) (m oldMerge) {
 	if w.upgrades == nil {
@@ -77,8 +96,7 @@ func (w *world) mergeOld(disk *disk, id format.DeviceID, revisions, used set) (m
 		}
 		if all.holds = all.holds.union(has.holds); !covered.has(seal) {
 			fresh.holds, fresh.bases = fresh.holds.union(has.holds), fresh.bases.union(has.bases)
-			missing := func(h format.Hash) bool { return !disk.hasChunk(h) }
-			m.unknown = m.unknown || !disk.whole.has(seal) || slices.ContainsFunc(seal.Chunks[:seal.Op.Packed+seal.Op.Snapshot], missing)
+			m.unknown = m.unknown || !disk.canRead(seal)
 		}
 	}
 	for r := range w.in(all.holds) {
