@@ -371,3 +371,53 @@ Read by a model that had written none of it, as the difference between f97c062 a
 | The simulator's `omitted` leaves out what another checkpoint in use has | Stricter: fewer edits are excused |
 | The simulator's `fork` check waits for the removals if only a left-out row shows the divergence | Looser by that wait alone: without them the reader cannot know. Not yet read by a second person |
 | The simulator's time for slow links counts edits that are yet to be handed over | Looser: they must cross the link too, and were given no time. Not yet read by a second person |
+
+## Upgrades, slow links and large fleets
+
+Read by a model that had written none of it: tests and the simulator from 217930c on, and both checkers and `converge` from f97c062 on.
+The counts come from copies of the simulator that also counted each excuse. Nobody else has checked the three tightenings.
+
+**Weaker, and tightened**
+
+| Change | What passed | Now |
+|---|---|---|
+| The model replays no records while a seal is missing, and `converge` did not wait for one | Only the replay looks at version 1's values. In 500 upgrade seeds, a device ended 20 times without a seal that a peer had | `converge` waits for the seal. It comes in time in seeds 1 to 1,000 |
+| `twinsOn` asks no proof about a first seal | A first seal that arrived beside an *edit* with its number | Only two seals are excused. The product goes by the number alone (`isFirstSeal`), and no script signs such an edit |
+| `TestARemovedDevicesCheckpointHidesNothing` tries two of the three orders that its neighbours try | In the third, a record that only the thief purged is held, not shown | That order is pinned too. It is as the protocol says |
+
+**Asks less than was promised, and left so**
+
+| Change | Verdict |
+|---|---|
+| `converge` allows 30 s **plus** 1.5 times the missing bytes, up the slowest link and down the slowest (ff4ec0e) | Some allowance is needed, since 300 kB cannot cross 64 kbit/s in 30 s, and it is zero without a slow link. But the fifth promise names none, and this one is wider than the bytes require. It is added even when they would fit in the 30 s: with the larger of the two as the limit, 1 more of 500 default seeds fails. It also lets heads wait for attachments: without those bytes, heads are late once in 600 `--phones` seeds |
+| The model never replays records that rest on a checkpoint written while a seal or key was missing | A gap in the model, which no promise excuses. 21 of 1,446 devices ended so in 500 seeds, and nothing checked their old values but agreement with their peers |
+| Beside a suspect snapshot, a replaced value may show if its record has a held one | Used 25 times in 500 seeds. Reads warn, but it is an old password shown as current, and the upgrade guide speaks only of held values |
+| The checker accepts `disputed`, and held values, after a branch 256 revisions old | Unchanged, but its reason went with version 1's trails |
+
+**Asks less, with reason**
+
+| Change | Verdict |
+|---|---|
+| `TestARemovedDevicesCheckpointHidesNothing` and `TestAThiefsPurgeOnTheOldSideHidesNothing` expect an honest edit to be held | The old expectation was wrong: the edit survives only in the thief's snapshot, and `TestAForgedSnapshotAppliesNothing` shows that applying it applies forgeries too. Both lists are still exact, and the guide says so |
+| Beside a suspect snapshot, a value may be gone if version 1 erased every copy | No upgrade can bring it back. It needs both that no seal has it and that an edit under that snapshot replaced it. Used 26 times in 500 seeds |
+| `unevenBytes` counts what has yet to be handed over | Those bytes must cross the link too |
+| `TestSamples` needs `KEYSTEAD_IMPORT_SAMPLES` | The same assertions, and a missing README now fails. But nothing sets the variable, so it runs only by hand. It passed at bd2ccfa |
+| "six return" may flush devices 42 times, not 35 | A limit raised after it failed, on its author's measurement that seeds gave 31 to 39 before too. It is no promise, and the other five limits fell |
+| The outside check's lying mailboxes get a sleeping third device | Conviction is still required. A mailbox that splits two online devices is no longer convicted, since nothing is deposited for them, and the README now claims only the absent case |
+| The outside check alters each signature of a proof, not one byte near its end | Stricter on signatures. It passes over lists of receipts' names, so a proof with an unused name altered still verifies |
+| The outside check ignores the exit code of a poll | A judged call follows each, and a crash in a poll still fails |
+| Checker: with no server at all, only devices that direct links may join must agree | The fifth promise needs a path. Links count if allowed, not only if made, so a device cannot excuse itself by not linking |
+| Checker: vaults recorded in brief are not judged on forks, and one such vault halves the forgeries that must be logged | Their records lack the evidence. Only the new fleet workloads and some random ones ask for it |
+| Checker: an earlier `stale` warning counts; a claim's age allows for the time that asking took | Both old rules blamed a right device. A warning must still be raised anew after recent word |
+| Checker: waits that span a time with no path have figures of their own | No check changed, but latencies of outage workloads cannot be compared with earlier ones |
+
+**As strict, or stricter**
+
+| Change | Why |
+|---|---|
+| The outside check's `must` records a failure in place of ending the run | It fails `available` |
+| Its trials count deletions, and its excuses for a removal end when the device is paired again | Stricter |
+| Checker: no tolerance for clocks within a vault on one machine | Stricter |
+| `left-out-row-with-two-removals` locks a device; scenarios marked as races get 20 seeds | The same checks, on more timings |
+| The model tells revisions of the two versions apart by version as well as number | Each version counts from 1 |
+| Renamed helpers and tables; two planted bugs that follow moved code | The same assertions |

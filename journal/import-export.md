@@ -135,3 +135,8 @@ Pairing codes and paper keys use the EFF's long list, from go-diceware, which bu
 list has the advantage that four letters identify a word, but takes 12 words for 16 bytes with a 4-bit checksum, where
 the EFF's takes 11 with a 14-bit one; and the same list serves for passphrases. A test pins its hash, because a paper key
 must outlive any upgrade.
+
+## Testing against real exports
+
+The sample exports belong to other projects, so they are not in this repository. `TestSamples` is skipped unless `KEYSTEAD_IMPORT_SAMPLES`
+names a folder of them, with a README that lists what each holds.
