@@ -102,8 +102,7 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 	for done := false; !done; j.progress(state) {
 		var fault error
 		err := v.await(ctx, func(c *core.Core) bool {
-			// An attachment that no reachable device has must not keep the owner waiting.
-			done, fault = c.Missing() == 0 || !c.Joining() && c.Idle(), v.fault
+			done, fault = c.Joined(), v.fault
 			if !c.Roster().Get(c.ID()).Paired() {
 				fault = ErrNotPaired
 			}

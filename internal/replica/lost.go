@@ -18,6 +18,11 @@ func (r *Replica) missingAreLost() bool {
 	return !slices.ContainsFunc(r.peers, r.HasChunksFor)
 }
 
+// LacksOnlyLostAttachments reports whether every missing chunk is part of an attachment that no device is known to hold.
+func (r *Replica) LacksOnlyLostAttachments() bool {
+	return r.missingAreLost() && r.holes.wanted == nil && !slices.ContainsFunc(r.missing, r.inSnapshot)
+}
+
 // lostChunks returns the test of whether a chunk will never come: nothing names it any more, or nobody has it.
 func (r *Replica) lostChunks() records.Lost {
 	missingAreLost := r.missingAreLost()

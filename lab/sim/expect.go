@@ -62,6 +62,7 @@ var facts = map[string]func(*device, *line) string{
 	"local-only": func(d *device, _ *line) string { return fmt.Sprint(d.core.LocalOnly()) },
 	"missing":    func(d *device, _ *line) string { return fmt.Sprint(d.core.Missing()) },
 	"to-come":    func(d *device, _ *line) string { return fmt.Sprint(d.core.Status().MissingChunks) },
+	"joined":     func(d *device, _ *line) string { return yes(d.core.Joined()) },
 	"restored":   func(d *device, _ *line) string { return yes(d.core.Status().Restored) },
 	"erased":     func(d *device, _ *line) string { return yes(!d.disk.erased.empty()) },
 	"holes":      func(d *device, _ *line) string { return fmt.Sprint(d.disk.holes.count()) },
