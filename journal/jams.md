@@ -31,5 +31,5 @@ own reckoning can see. The first guess was that only the sender's link mattered;
 
 ## What is left
 
-The failures that remain join a slow link to several changes of members at once. Each letter then carries several acts until its reader's
-history has them, and each mailbox returns every peer's copy. Such a vault still converges, later than the check allows.
+The failures that were traced join a slow link to several changes of members at once. Each letter then carries several acts until its reader's
+history has them, and each mailbox returns every peer's copy. Of the default seeds 2001 to 3000, two failed so. Of 16 failures that 2,500 other seeds had shown before, 11 remained.

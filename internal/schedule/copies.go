@@ -12,6 +12,7 @@ type rivalry struct {
 	leaptAt   time.Duration // when it last had to leap again
 	hinted    bool          // a letter has come under its own key
 	hint      retry         // when it may next look into that
+	askedWith uint64        // the counter of the greeting that last did
 	overtaken bool          // since it last spoke up
 	refused   bool          // a mailbox kept the other's deposit in place of this one's
 
@@ -33,7 +34,10 @@ func (s *Scheduler) mayBeCopied(p *peer) bool { return s.copied(p) || s.lately(p
 
 // followHint greets the peers after a letter under this device's own key. It is a replay, or a copy's, and they know which.
 func (s *Scheduler) followHint() {
-	if r := &s.rival; r.hinted && r.hint.at <= s.now {
+	r := &s.rival
+	// A copy's peers send it nothing, so a greeting that is lost must be repeated.
+	lost := r.askedWith != 0 && r.hint.gap < tuning.presentGap && !s.anyPeer(func(p *peer) bool { return p.Echoed >= r.askedWith })
+	if (r.hinted || lost) && r.hint.at <= s.now {
 		r.hinted = false
 		r.hint.backOff(s.now, tuning.liveFor, tuning.recheckEvery)
 		// A call would not do: it counts as answered once the copy has echoed.
@@ -41,6 +45,7 @@ func (s *Scheduler) followHint() {
 		for _, l := range s.carriers() {
 			s.askOn(contact{link: l}, s.peers...)
 		}
+		r.askedWith = s.x.Counter()
 	}
 }
 

@@ -77,6 +77,9 @@ func (s *Scheduler) stallAt(l *lane) time.Duration {
 	switch {
 	case l.source == nil:
 		return 0
+	case l.pull != 0 && !l.source.heard && s.within(l.source.peer.spokeAt, tuning.presentGap) && !s.narrow():
+		// It has lately spoken, and never here, so this path is only a guess.
+		return l.pulledAt + min(l.source.pace.wait(s.patience()), tuning.liveFor/2)
 	case l.pull != 0 && l.source.link.heardAt <= l.pulledAt && l.source.peer.spokeAt > l.pulledAt:
 		// The peer is speaking elsewhere, so it is not the one that is slow.
 		// A silent mailbox stretches patience, and a late answer is still of use.
