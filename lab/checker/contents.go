@@ -238,7 +238,7 @@ func (v *vault) checkEffect(l ledger, s store, e *edit) {
 		switch {
 		case !listed:
 		case state == record.Held:
-			if !v.expelled(e.by, never-1) && !v.branchedLongBefore(v.end) && !v.blindBy(v.end) {
+			if !v.expelled(e.by, never-1) && !v.blindBy(v.end) {
 				v.blame(NoLoss, s.member, v.end, "holds back %s, though its author is paired", v.describe(e.rev.Ref))
 			}
 		case !v.mayApply(e):

@@ -28,9 +28,6 @@ const clockSlack = 100 * time.Millisecond
 // staleAfter is the documented silence that draws a warning.
 const staleAfter = 72 * time.Hour
 
-// leastTrail is how many of each device's newest revisions a checkpoint is documented to tell apart.
-const leastTrail = 256
-
 // checkStaleWarned demands a warning from a device that stays online once a peer has been silent for three days.
 func (v *vault) checkStaleWarned() {
 	for _, m := range v.members {
@@ -133,9 +130,7 @@ func (v *vault) groundless(m *member, f *record.Finding, t time.Duration) string
 			return "a device that it names had not signed two revisions with one number"
 		}
 	case disputed:
-		if !v.branchedLongBefore(t) && !v.blindBy(t) {
-			return "no device lies, and no chain had branched further back than a checkpoint can tell"
-		}
+		return "no device of the lab signs a false checkpoint"
 	case restored:
 		if !onlyNames(func(p *member) bool { return p.suffered(t, record.Restore) }) {
 			return "a device that it names had not been rolled back"
@@ -165,16 +160,6 @@ func (v *vault) expelled(m *member, t time.Duration) bool {
 		return true
 	}
 	return m.ready == never && slices.ContainsFunc(v.members, func(p *member) bool { return p.ready != never && m.sponsoredBy(p) && v.expelled(p, t) })
-}
-
-// branchedLongBefore reports whether, by t, some chain had grown by a whole trail since it branched.
-func (v *vault) branchedLongBefore(t time.Duration) bool {
-	for author, b := range v.branches {
-		if b.at <= t && slices.ContainsFunc(v.slots[slot{author, b.seq + leastTrail}], func(r *revision) bool { return r.first <= t }) {
-			return true
-		}
-	}
-	return false
 }
 
 // checkCurrentClaims judges each "current with that peer, as of then".

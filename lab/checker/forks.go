@@ -140,7 +140,7 @@ func (v *vault) checkTwinsHeld() {
 	for author := range v.branches {
 		for _, m := range v.members {
 			held, signer := v.heldTwins(m, author), v.byKey[author]
-			if m.ready <= held && held < m.out && signer != nil && !v.expelled(signer, held) && !v.branchedLongBefore(held) {
+			if m.ready <= held && held < m.out && signer != nil && !v.expelled(signer, held) {
 				v.demand(m, held, "it stored two revisions of "+author.String()+" with one number", v.alarm(author))
 			}
 		}

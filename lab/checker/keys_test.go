@@ -345,10 +345,10 @@ func TestNoFalseAlarm(t *testing.T) {
 			s.b.restart(&record.Fault{Kind: pick(bad, record.Restore, record.Kill)}, 0)
 			s.b.flag(restored, s.b)
 		}},
-		{"honest checkpoint", "no chain had branched", func(s *story, bad bool) { s.a.flag(pick(bad, stale, disputed), s.b) }},
-		{"checkpoint disputed over a recent branch", "no chain had branched", func(s *story, bad bool) {
+		{"honest checkpoint", "false checkpoint", func(s *story, bad bool) { s.a.flag(pick(bad, stale, disputed), s.b) }},
+		{"checkpoint disputed over an old branch", "false checkpoint", func(s *story, bad bool) {
 			rollBack(s, func() *toyRevision { r := s.b.put(); s.b.spread(); return r })
-			for range pick(bad, leastTrail+1, leastTrail) {
+			for range 300 {
 				s.b.put()
 			}
 			s.a.hear(s.b)
@@ -356,7 +356,7 @@ func TestNoFalseAlarm(t *testing.T) {
 			for _, d := range []*toy{s.a, s.b, s.c} {
 				d.flag(equivocation, s.b)
 			}
-			s.a.flag(disputed, s.b)
+			s.a.flag(pick(bad, stale, disputed), s.b)
 			s.a.spread()
 		}},
 		{"newcomer suspended with no cause", "had been removed", func(s *story, bad bool) {
