@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -265,7 +266,7 @@ func (s *Scheduler) askRange(src *source, kind int, r span) {
 		s.send(src.link, src.offer(kind).Fetch(r.id, r.offset, r.end-r.offset))
 		return
 	}
-	request := format.Range{ID: r.id, Offset: uint32(r.offset), Length: uint32(r.end - r.offset), Rate: uint32(min(src.peer.rate(), 1<<31))}
+	request := format.Range{ID: r.id, Offset: uint32(r.offset), Length: uint32(r.end - r.offset), Rate: uint32(min(src.peer.rate(), math.MaxInt32))}
 	request.Brief = src.offer(kind).Size() <= tuning.briefTransfer && !src.peer.metQueue()
 	s.sendTo(s.address(src, kind), s.x.RangeRequest(src.peer.Peer, request))
 }
