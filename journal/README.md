@@ -47,6 +47,7 @@ their figures are of the commits that they name. For the product as it is, read 
 | Readings by models | [reading-version-2](reading-version-2.md) | the proofs, formats and cryptography of version 2 |
 | | [review](review.md) † | the protocol code of version 1 |
 | | [relay-second-reading](relay-second-reading.md) †, [servers-third-reading](servers-third-reading.md) † | the servers |
+| Figures | [figures-on-real-links](figures-on-real-links.md) | slow links, loopback and a return, beside version 1 |
 | Earlier figures | [baseline](baseline.md) †, [device-speed](device-speed.md) †, [figures-on-a-quiet-machine](figures-on-a-quiet-machine.md) † | one vault on one machine |
 | | [figures-of-version-1](figures-of-version-1.md) † | the whole performance page of version 1 |
 | | [lab-full-size](lab-full-size.md) †, [many-machines](many-machines.md) † | 20,000 devices |
