@@ -142,6 +142,9 @@ func (m *machine) dial(ctx context.Context, port int) (net.Conn, error) {
 
 // blame puts a broken connection down to the end of ctx, if it has ended.
 func blame(ctx context.Context, err error) error {
+	if errors.Is(err, net.ErrClosed) {
+		<-ctx.Done() // The end of ctx's parent has closed it, and may not have reached ctx yet.
+	}
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
