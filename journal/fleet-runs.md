@@ -4,6 +4,9 @@
 fleet records 2% of its vaults in full and the rest in brief, keeps each vault on one machine, and gives relays and mailboxes machines
 of their own. Waits across a time with no possible path are reported apart.
 
+**Where it stands.** 600,000 devices ran once, through two outages of every server. Nothing was lost, but the targets were missed, there were 26 missed
+deadlines, and most devices did not get their mailboxes back. See [the whole fleet](#the-whole-fleet). No fix for that has been tried.
+
 ## Clocks
 
 On 240 machines whose clocks were 100 to 200 ms apart, the checker reported up to 990 false violations a run. A delivery takes 40 ms,
@@ -47,6 +50,12 @@ Seeding a small vault takes about 16 ms of processor time for each device. Sprea
 | the old exchange | 101-300 | 0 | |
 | the new exchange, as it landed | 1-100 | 2 | A flooding mailbox sent forged notices of the old, whole kind. Devices took them as hints and logged nothing. That kind has left the protocol. |
 | `d01493b` | 1-100 | 0 | |
+| `217930c` | 301-400 | 3 | See below. |
+
+- **377:** one in 256 of a flood's packets began like a hole-punching signal, and was dropped unlogged. Fixed.
+- **345:** a mailbox's false notice of a change is never logged. Other runs pass only because half of a flood is owed. **Open.**
+- **314:** after all 12 devices of a vault were restored, one stored nothing for 29 s though it kept hearing its peers. It passed three repeats, and
+  the cause is unknown. **Open.** Eight more repeats at once, on eight cores at a load of 300, all failed on deadlines, and were not traced.
 
 ## Steps
 
@@ -71,3 +80,63 @@ Steps 3 to 5 are a fortieth of the fleet: 8 relays 80 ms away, 4 mailboxes on tw
 - **Step 5**'s slow wakes took six round trips, not three. A wake asks only its first mailbox for the edits, and waited three round trips for that
   one before fetching from another. It now waits 1.2. The violations all came at settling, when 14,000 devices woke in one instant: each had a
   thousandth of a core, some stood still for 9 s, and the mailboxes' two cores were full for 27 s.
+
+A sixth step ran on the shared machine at `64413fb`, with 4,000 devices, 3 relays, 4 mailboxes and round trips of 40 to 150 ms without loss. Its processors were
+over 90% busy for 665 s of 920. It is the only run of this version with every relay down for ten minutes.
+
+| Event | Result |
+|---|---|
+| All servers down | path back 6.8 / 10.8 / 11.7 s |
+| The same, and a mailbox killed | 16.2 / 26.7 / 28.7 s |
+| Every relay down for ten minutes | edits meanwhile 105 ms / 21.8 s / 32.6 s; one `converged` violation |
+| The relays return | edits 106 ms / 1.1 s / 1.2 s; connected again 1.9 / 4.5 / 6.3 s |
+
+The slow edits were in the outage's first 35 s. The machine's load was about 300 then, so we cannot tell that from a slow turn to the mailboxes.
+
+## The whole fleet
+
+Five of seven requests for machines were refused, and the last was met in part, so there was time for one run. It used `97771e5` on 192 machines, 40 to 150 ms apart
+with 0.5% loss: 128 of eight cores for the devices, 38 of four for 300 relays, and 26 for 160 mailboxes, which were held to 78 cores. 54 servers lied. It was
+`fleet-total-outage` with the outage twice, at 20 s and 140 s, and 200 edits a second. At 205 s, 5 s after the second return, 7 of the mailboxes' 26 machines lost
+power, and were started again 2 s later. The fault's window was taken from the command before the records were read.
+
+| | Samples | p50 / p99 / maximum | Target |
+|---|---|---|---|
+| Edit to peer, before any outage | 15,870 | 48 / 158 ms / 1.4 s | |
+| Path back to current | 47,579 | 6.4 / 13.8 / 29.0 s | p99 10 s **missed**; 30 s met |
+| The same with the power loss | 47,394 | 7.8 / 18.7 / 54.4 s | 30 s **missed** |
+| A relay connected again | 600,000 each time | 2.5 / 8.7 / 25.6 s, and 3.6 / 10.8 / 24.0 s | |
+| A mailbox connected again | the same | not within 60 s for 363,707, and then 375,296 | |
+
+All 46,000 edits arrived, and all 120,000 vaults ended with equal heads. There were 26 `converged` violations, all from 230 s on, and no other. We did not trace
+them one by one. Clocks were up to 62 ms from machine 0's. The records took about 70 MB.
+
+**The mailboxes never recovered.** They held 1.8 million connections before the first outage, and at most 290,000 after it. Their processes were nearly idle, using about
+6 cores in all, and a profile of one machine's seven shows 1.9 s of work in their first 25 s. The machines were not idle: they stayed 60 to 85% busy from the moment of the outage, and on the one
+we examined the tunnel that carries its packets was the busiest process. That machine had sent 19 million resets and 5 million SYN cookies, and had accepted 110,000 connections, 80,000 of them before the
+outage. At about 125 s, 22 of the 26 machines held under 5,000 connections each, and the best held 113,000.
+
+Our reading is that redials exceeded what a machine's tunnel can carry, so that answers came after the dials had timed out, and the retries kept it so. We did not measure that delay.
+The tunnel is the test's, and far slower than a network card. But the load that sustained it is the product's: a device with every path down dials about once a
+second, and tries spare servers too. The steps with 4 machines did not show this. There a mailbox machine had 15,000 devices, and here 23,000.
+
+Relays took 1.08 million connections in their first 5 s, on 58 cores, and carried the catching up. They then overshot to 1.6 and 1.7 million, against the usual 1.2. The
+devices' machines were over 90% busy for at most 8 s. On one of them, opening sockets took 28% of the devices' time and TLS 4%.
+
+The second outage thus began with most mailboxes already out of reach, and says little about the power loss itself.
+
+A run of `fleet-wakes` on the same machines never began: the command reached them after its start time. `fleet-relay-outage` and `many-machines` were not run on this version.
+
+## Where a mailbox gives out
+
+`mailload` at `217930c` offered wakes (TLS and a check-in) for 8 s to one mailbox on two cores, on the shared machine at loads of 70 to 170.
+
+| Offered a second | Done a second | For a second of CPU | p50 / p99 | Resident |
+|---|---|---|---|---|
+| 1,000 | 1,000 | 1,153 | 34 ms / 1.0 s | 402 MiB |
+| 2,000 | 1,181 | 1,202 | 3.1 / 9.1 s | 481 MiB |
+| 3,000 | 1,478 | 1,222 | 4.2 / 11.3 s | 493 MiB |
+| 4,000 | 1,856 | 1,466 | 5.4 / 11.9 s | 484 MiB |
+| 6,000 | 1,866 | 1,492 | 12.0 / 19.6 s | 490 MiB |
+
+Past its limit it queued, answered everything correctly and did not grow. But this load holds at most 2,048 connections open and never gives up, so it cannot show the collapse above.
