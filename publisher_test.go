@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -37,6 +38,7 @@ type community struct {
 
 // volunteer is a server that can be stopped and started again.
 type volunteer struct {
+	retries int
 	options servercmd.Options
 	stop    func()
 }
@@ -77,6 +79,12 @@ func (c *community) run(v *volunteer) wire.Server {
 		v.options.Listen, c.running[s.Key] = s.Addr, v
 		return s
 	case err := <-done:
+		// While it was down, another test's connection may have been given its port.
+		if errors.Is(err, syscall.EADDRINUSE) && v.retries < 600 {
+			v.retries++
+			time.Sleep(100 * time.Millisecond)
+			return c.run(v)
+		}
 		c.Fatal(err)
 		return wire.Server{}
 	}

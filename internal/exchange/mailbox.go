@@ -40,6 +40,7 @@ type Mailbox struct {
 	spent      uint64   // the last counter deposited
 	offers     map[format.DeviceID]*Offer
 	notices    map[wire.SlotID]uint64
+	claimed    []wire.Position        // the notices since the last request, which its answer must bear out
 	unreadable map[wire.SlotID]uint64 // the counters of heads that were for others
 	oldParts   []wire.PartID          // asked for
 	shelf
@@ -49,6 +50,7 @@ type request struct {
 	*wire.ReadBox
 	slot    *wire.Slot // nil for a read
 	probe   *wire.Probe
+	claimed []wire.Position
 	foreign int // how many of peers' receipts were held when it was sent
 }
 
@@ -104,6 +106,7 @@ func (b *Mailbox) Read(backlog, deposits bool) *wire.ReadBox {
 	}
 	b.sent = &request{ReadBox: read, probe: probe, foreign: len(memory.Foreign)}
 	clear(b.notices)
+	b.sent.claimed, b.claimed = b.claimed, nil
 	return read
 }
 
@@ -140,10 +143,18 @@ func (b *Mailbox) hasNothing(p *replica.Peer) bool {
 
 // Notice notes the mailbox's unsigned word that a slot has changed.
 func (b *Mailbox) Notice(at wire.Position) {
+	if len(b.claimed) < maxClaims {
+		b.claimed = append(b.claimed, at)
+	}
 	if at.Counter > b.memory().Receipt.Find(at.Slot).Counter && len(b.notices) < wire.MaxSlots {
 		b.notices[at.Slot] = at.Counter
 	}
 }
+
+// maxClaims bounds the notices that are kept to be checked.
+const maxClaims = 4096
+
+var errNotice = errors.New("a notice of a deposit that nobody has made")
 
 // Unread drops the notices that tell of nothing new, and reports whether any is left. A peer deposits under
 // a statement that it has already sent only if the deposit is complete, so such a notice says all.
@@ -173,6 +184,8 @@ type Answer struct {
 	Reset, PeerLost bool
 	// Overtaken says that the mailbox kept another's deposit, under this device's key, in place of the one sent.
 	Overtaken bool
+	// FalseNotices has an error for each notice that the receipt does not bear out.
+	FalseNotices []error
 }
 
 // TakeAnswer checks the answer to the outstanding request, and holds its receipt against earlier ones.
@@ -194,6 +207,11 @@ func (b *Mailbox) TakeAnswer(reply *wire.CheckedIn) (a Answer) {
 		return a
 	}
 	a.Reset, a.PeerLost = b.keepReceipt(sent, receipt)
+	for _, at := range sent.claimed {
+		if !a.Reset && at.Counter > receipt.Find(at.Slot).Counter {
+			a.FalseNotices = append(a.FalseNotices, errNotice)
+		}
+	}
 	own := receipt.Find(b.own)
 	a.Overtaken = sent.slot != nil && own != sent.slot.Mark()
 	if sent.slot != nil && !a.Overtaken {

@@ -165,6 +165,7 @@ func (s *Scheduler) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 	if !asked {
 		return
 	}
+	s.reject(l, a.FalseNotices...)
 	s.answeredByMailbox(b.sentAt)
 	b.lateAt, b.deadAt, b.backlogBy = 0, 0, 0
 	b.fruitless = b.fruitless && len(a.Slots) == 0
