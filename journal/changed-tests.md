@@ -374,7 +374,7 @@ Read by a model that had written none of it, as the difference between f97c062 a
 
 ## Upgrades, slow links and large fleets
 
-Read by a model that had written none of it: tests and the simulator from 217930c on, and both checkers and `converge` from f97c062 on.
+Read by a model that had written none of it: tests and the simulator from 217930c, and both checkers and `converge` from f97c062, up to 0ba5f45.
 The counts come from copies of the simulator that also counted each excuse. Nobody else has checked the three tightenings.
 
 **Weaker, and tightened**
@@ -392,7 +392,7 @@ The counts come from copies of the simulator that also counted each excuse. Nobo
 | `converge` allows 30 s **plus** 1.5 times the missing bytes, up the slowest link and down the slowest (ff4ec0e) | Some allowance is needed, since 300 kB cannot cross 64 kbit/s in 30 s, and it is zero without a slow link. But the fifth promise names none, and this one is wider than the bytes require. It is added even when they would fit in the 30 s: with the larger of the two as the limit, 1 more of 500 default seeds fails. It also lets heads wait for attachments: without those bytes, heads are late once in 600 `--phones` seeds |
 | The model never replays records that rest on a checkpoint written while a seal or key was missing | A gap in the model, which no promise excuses. 21 of 1,446 devices ended so in 500 seeds, and nothing checked their old values but agreement with their peers |
 | Beside a suspect snapshot, a replaced value may show if its record has a held one | Used 25 times in 500 seeds. Reads warn, but it is an old password shown as current, and the upgrade guide speaks only of held values |
-| The checker accepts `disputed`, and held values, after a branch 256 revisions old | Unchanged, but its reason went with version 1's trails |
+| The outside check removes a removed or restored device's attachment that has not come 10 s into a calm | It does as the guide says, and the loss of one that was shown as synced still fails. But it asks only one device, so an unsynced file that another has whole, and that fails to cross, passes |
 
 **Asks less, with reason**
 
@@ -421,3 +421,5 @@ The counts come from copies of the simulator that also counted each excuse. Nobo
 | `left-out-row-with-two-removals` locks a device; scenarios marked as races get 20 seeds | The same checks, on more timings |
 | The model tells revisions of the two versions apart by version as well as number | Each version counts from 1 |
 | Renamed helpers and tables; two planted bugs that follow moved code | The same assertions |
+| Checker: a branch 256 revisions old no longer excuses `disputed`, a held value or a missing alarm | Stricter. Its test now requires the violation |
+| The power-cut rig waits for its own cancellation after it has closed a connection itself; a test's server waits for its port | Neither passes over an answer of the product's |
