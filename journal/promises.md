@@ -1,19 +1,21 @@
 # Checking the promises from outside
 
 The simulator and the fleet drive the library, and share its authors' idea of what can happen. This check was written by
-a model that read the project's goals, the README and the manual, and none of the product's source. It knows only the two
-programs' command lines. From the lab it borrows the process that hosts a lying server.
+a model that read the project's goals, the README and the manual, and none of the product's source. It knows only the command
+lines of the two programs and the example phone. From the lab it borrows the process that hosts a lying server, and a slow link.
+Another model, which had written none of the product, extended it for [version 2](#version-2). It read the source only to
+explain failures, and then made five of the fixes itself.
 
-    go run ./cmd/keystead-lab promises [--seed N] [--out DIR] [--only CHECK]    # Linux, as root; about 3 minutes on 8 cores
+    go run ./cmd/keystead-lab promises [--seed N] [--out DIR] [--only CHECK]    # Linux, as root; about 4 minutes on 8 cores
     go run ./cmd/keystead-lab promises judge DIR/record.json
 
-It exits 0 only if every check had cases and none failed. Without root it fills no disk, and says so; that has not been run.
+It exits 0 only if every check had cases and none failed. Without root it fills no disk and slows no link; that has not been run.
 
 ## Method
 
 Seven vaults with 22 devices run two 50 s rounds of load and faults, each followed by a calm. Devices have an unlocked
-daemon, a locked one or none, and up to four clients each. With its scripts, a run has about 22,000 commands, 14,000 acknowledged saves and
-350 faults: SIGKILL and SIGSTOP of daemons, commands and servers, an outage of every honest server, wiped and restored
+daemon, a locked one or none, and up to four clients each. With its scripts, a run has about 27,000 commands, 16,000 acknowledged saves and
+550 faults: SIGKILL and SIGSTOP of daemons, commands and servers, an outage of every honest server, wiped and restored
 mailboxes, a restored folder and disk, a removal, a full disk, and three lying servers. Short scripts follow, for cases
 that random faults seldom reach. The seed fixes the choices, but not their interleaving or the devices' keys.
 
@@ -26,12 +28,81 @@ that random faults seldom reach. The seed fixes the choices, but not their inter
   is "not checked", which also fails the run. No run had a gap over 0.5 s, at load averages up to 216.
 - Two losses are excused: an edit never yet reported synced when its device was removed or its folder replaced, and a
   restored device's edit that ends as held.
-- Unit tests doctor a good record in 60 ways, and each must fail its check.
+- Unit tests doctor a good record in 72 ways, and each must fail its check.
 - No fault here excuses `disputed`, not even a restore or a clone: any such alarm in a recorded status counts as false.
 
 It cannot see a missing `fsync`, since a killed process leaves its writes in the page cache. It uses no direct links.
 
-## Runs
+## Version 2
+
+Eight checks were added. Every call in them also feeds `genuine`, `forward`, `no-false-alarm`, `available` and `secret`.
+
+| Check | What it does |
+|---|---|
+| `slow` | A phone at 150 ms and 256 kbit/s sends or receives 512 KiB, with a relay or none. The link breaks and the daemon is killed. Passwords must cross each way in 30 s meanwhile |
+| `rejoin` | Pairs again a removed folder that has the only copy of a third device's edit, with and without purges on both sides; a suspended one; and one that turns up after a recovery from a backup |
+| `renew` | The guide's move to a new machine, in which any alarm is false; and a restored disk whose alarms must end |
+| `old` | A disk or a backup from before four purges and a removal returns to empty mailboxes, and edits at once |
+| `purge` | The purger is killed while a device is away. One device makes the purge final, and another undoes it, attachment and all |
+| `push` | A service fails, loses, alters and repeats pushes to the example phone. One is only a hint, and one comes with every server dead |
+| `lists` | All servers die and a new key publishes others; a sleeper cannot reach the publisher; the owner moves the vault; four false editions |
+| `churn` | Devices renew, recover, purge, crash and are paired again in the seed's order, while the others write and servers fail |
+
+None of the eight found a fault in the product. The faults came from the older scripts, and from a second harness that is
+not in this repository: it runs three vaults for 90 s behind proxies that cut, freeze and slow each path.
+
+| | What broke | Cause | Now |
+|---|---|---|---|
+| K | With one server working and the rest silent, six devices took 44 s to agree, and five took 31 s | A link that had once failed went behind every silent one, and each of those cost up to 16 s | `one-mailbox-among-silent-paths.txt` failed 22 of 40 seeds, and passes 80. Others' changes to the exchange did part of that |
+| L | An attachment was lost with its author's disk or removal. `sync` exited 7 on every device for ever, even once it was removed, and that author's later attachments stayed local-only | The record's history named its chunks, and a peer's gap never closed | fixed: `lost-attachment-removed.txt`, `attachment-after-a-lost-one.txt`. Until the owner removes it, `export` still refuses |
+| M | The same for a removed device's held attachment, which could not be removed | Every checkpoint named it | fixed: `lost-attachment-held.txt` |
+| N | A lasting `contested` alarm, with no cause | A restored device got a removal before the history that it cuts, and signed a late keep for old edits | fixed by the history's author; the scenario had failed 17 of 30 seeds |
+| O | An idle original never got its running copy's edit | It calls once, and the copy's echo cancelled the answer | fixed. The simulator shows only the lost call, as 2 s of delay: `original-calls-once.txt` |
+| P | `join` never ended in a busy vault with a lost attachment | The newcomer waited to fall idle | fixed: `join-beside-lost-attachment.txt` |
+| Q | While a restored device was being refilled, five values that it had shown turned held. They applied again within 10 s, and nothing was lost | Probably N's: it has a removal before the history that leads to the cut, so the removed device's earlier edits look late | **open** |
+
+Three things in the check itself changed:
+
+- **An altered proof** had the twentieth byte from its end flipped. That is now often in a part which the proof does not need, so the
+  proof was still true. Each signature is now flipped in turn.
+- **A split view between two online devices is no longer proved**, since nothing is deposited for a device that is present.
+  The script now has a third that sleeps: 20 of 20 were proved. One that woke every 5 s counted as present, and 4 of 10 were not.
+- **After 10 s of a calm, the owner removes a lost attachment** of a removed or restored device, as the guide says. The time counts,
+  and `saved` allows the loss only if the attachment was never shown as synced.
+
+| Commit | Seed | Commands | Broken |
+|---|---|---|---|
+| 1c52fa1, the old check | 1 | 22,100 | the altered proof; the split view |
+| bb9156d, the new scripts alone | 1 | 5,533 | two faults of those scripts |
+| 5ba083c | 2 | 26,237 | the altered proof, under a first repair; the split view |
+| 785cade | 3 | 28,966 | L; the split view |
+| 785cade, `lies` alone | 3 | 838 | none |
+| 217930c with L's fix | 4 | 29,601 | O |
+| 64413fb with K's and O's | 5 | | void: the machine's disk filled |
+| 7d732e9 | 5 | 24,643 | the split view |
+| 9bff218 | 6 | 27,617 | none |
+| 9bff218 | 7 | 28,170 | none |
+| **e365083** | 8 | 26,960 | none |
+| **e365083** | 9 | 28,283 | none |
+
+| The second harness at | Runs | Broken |
+|---|---|---|
+| 1c52fa1 and bb9156d | 20 | K twice (the second by its likeness, not traced), L three times, M, N; one was void |
+| 217930c with L's fix | 4 | none |
+| 64413fb, 7d732e9 | 8 | void: a full disk, and then a failed build |
+| 7d732e9 | 4 | none |
+| 9bff218 | 12 | P. Another waited 45 s for a chunk whose only holder it kept offline; the heads agreed in 0.6 s |
+| 8e02362 | 12 | none |
+| **e365083** | 20 | **Q**, once |
+
+In the first void run a stopped mailbox died of SIGHUP, when the shell that had started the harness ended. `setsid` prevents that.
+The [power-cut rig](../docs/lab.md#power-cuts) passed 30 cuts at bb9156d. A first attempt was void: the rig and the programs were of different commits.
+At 8e02362 it failed after 4 cuts, on a connection that it had closed itself, apparently at the fifth. With that race mended, it passed 20 cuts at e365083, that seed among them.
+
+Version 1 once failed `proofs`, when `forks export` exited 6 in a vault with a restored disk. That has not recurred, and its cause is unknown.
+The check still asks for a proof of every `equivocation`, though the manual promises one only once both histories have arrived.
+
+## Runs of version 1
 
 | Commit | Seed | Commands | Slowest agreement | Broken |
 |---|---|---|---|---|
@@ -75,7 +146,7 @@ Wrong guesses:
   luck, and now runs in four vaults.
 - A first ten-minute suspension was void, because the stopped daemon was ended early, probably by its shell.
 
-## The last runs
+## The last runs of version 1
 
 A model that wrote neither the product nor the check, and read none of the product's source, read the judge and the scripts, and
 ran two new seeds once each at 6b3acb9, as root. Both exited 0, with all 22 checks held. The trials by command shared their 8 cores:
@@ -218,7 +289,7 @@ Neither the check nor these trials cover:
 ## The promises
 
 A name in `code` is a check of the harness, as of the last runs. "Once" means tried by command, between 9c380e8 and ab5f529,
-and not repeated since, unless a commit is named. A "goal" is an aim that the project set itself.
+and not repeated since, unless a commit is named: so all of those were on version 1. A "goal" is an aim that the project set itself.
 
 | # | Source | Promise | Verdict | Evidence |
 |---|---|---|---|---|
@@ -226,7 +297,7 @@ and not repeated since, unless a commit is named. A "goal" is an aim that the pr
 | 2 | goal | A local-only edit survives a crash | held | `saved`; once, `strace` showed `fdatasync` before "saved" |
 | 3 | goal, README | Nothing is accepted that a paired device did not sign | held | `genuine`, `removed`, `refused`, `bundles`. Forged membership changes not checked |
 | 4 | goal | Forged or altered data is logged | held | `detected` |
-| 5 | goal, README | A head never moves backward | held after A | `forward` |
+| 5 | goal, README | A head never moves backward | held after A; but values can turn held for a moment (Q) | `forward` |
 | 6 | goal, README | A fork is flagged on the first exchange | held after J | `forks`, `bundles`; once over a direct link. Twice at 6ceec6f, 9,500 edits: the peer had `diverged`, in one run read 0.4 s after the copy's start |
 | 7 | goal, README | One head within 30 s, also beside liars | held after F and I | `converge`, `identical`, `copies`, `deeper`, `lies` |
 | 8 | goal | Catch-up is incremental and bounded; 600,000 reconnect | not checked | needs the fleet |
@@ -293,3 +364,12 @@ and not repeated since, unless a commit is named. A "goal" is an aim that the pr
 | 69 | security | A mailbox that hides deposits only from check-ins is convicted at the next wake, edit or beacon | not checked | the lab's liars hide the notices too |
 | 70 | changelog, cli | New exit codes; `unreadable` and `device_id` in JSON | held | once at 1c0eb2a. `unreadable` above 0, and `held accept` of a purge, not checked |
 | 71 | changelog, servers | Large exports, KDBX paths, the share of `--max-rate`, reclaiming space, and the other small fixes | not checked | |
+| 72 | README, changelog | On a slow link passwords pass attachments, and transfers survive breaks and restarts | held | `slow`. Bytes and packet loss not checked |
+| 73 | guide | A folder that is paired again hands over every edit; a removed device's are held, and reads warn | held | `rejoin`, `churn`. Not the row for a folder that is still paired |
+| 74 | guide | `renew` ends the alarms; a move to a new machine raises none | held | `renew`, `churn` |
+| 75 | guide, history | An old disk or backup loses no edit, revives no purged one, and its fork has a proof | held | `old`, across four checkpoints. Age in days not checked |
+| 76 | guide, history | The paper key undoes a purge until `purge --now` | held | `purge`. The 30 days not checked |
+| 77 | apps, push | A push wakes a locked phone; its service cannot read, alter, size or acknowledge it | held | `push`. The ration, the guard on addresses, and real services not checked |
+| 78 | server-lists | Vaults follow editions, also locked or through a peer, and take no false one | held | `lists`. Retiring, `convict` and the publisher's load not checked |
+| 79 | history | Erasing after seven days; holes; a thief's checkpoint | not checked | needs a clock that can be set, or a device's keys |
+| 80 | upgrading | Version 1's folders and backups open | not checked | `lab/upgrade` does that |
