@@ -40,7 +40,7 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [public-api](public-api.md) †, [apps](apps.md) | the library's calls, and what a phone app needs |
 | | [daemon](daemon.md) | sharing one vault between commands |
 | | [import-export](import-export.md) | other password managers' files |
-| Testing | [simulator](simulator.md) †, [simulated-links](simulated-links.md) | the simulator, and what it found |
+| Testing | [simulator](simulator.md) †, [simulated-links](simulated-links.md), [long-runs](long-runs.md) | the simulator, and what it found |
 | | [lab-fleet](lab-fleet.md), [checker](checker.md), [fleet-runs](fleet-runs.md) | running real devices by the thousand, and judging them |
 | | [promises](promises.md) | checking the manual's promises from outside |
 | | [changed-tests](changed-tests.md) | the second check of each test that was changed |
