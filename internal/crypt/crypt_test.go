@@ -54,7 +54,7 @@ func TestReaderCannotWriteInTheSendersName(t *testing.T) {
 	nonce, bodyAt := e[1:senderAt], stanzasAt+2*sealedKey
 	key := must(must(thief.pair(a.Identity.LinkDH)).from.Open(nil, nonce, e[stanzasAt:][:sealedKey], bodySum(e[bodyAt:])))
 	e = Secret(key).aead().Seal(e[:bodyAt], nonce, []byte("a forgery"), nil)
-	rest := format.Sum("envelope", bodySum(e[bodyAt:]), e[countAt:bodyAt])
+	rest := senderContext(e[0], bodySum(e[bodyAt:]), e[countAt:bodyAt])
 	copy(e[senderAt:], thief.outer.Seal(nil, nonce, a.Identity.LinkDH[:], rest[:]))
 	if o, err := post(c).Open(e); !errors.Is(err, ErrNotForUs) {
 		t.Fatalf("%q, %v", o.Letter, err)
@@ -118,6 +118,7 @@ func TestPassphraseIgnoresHowAccentsAreComposed(t *testing.T) {
 func FuzzEnvelope(f *testing.F) {
 	genuine, reader := sealed(b, c), post(b)
 	f.Add(genuine)
+	f.Add(append([]byte{1}, genuine[1:]...))
 	f.Fuzz(func(t *testing.T, e []byte) {
 		if _, err := reader.Open(e); (err == nil) != bytes.Equal(e, genuine) {
 			t.Fatal(err)

@@ -99,7 +99,7 @@ func (p *Post) Seal(rand io.Reader, readers []format.PublicKey, letter []byte) [
 			copy(e[stanzasAt+i*sealedKey:], keys.to.Seal(nil, nonce, key[:], sum[:]))
 		}
 	}
-	rest := format.Sum("envelope", sum[:], e[countAt:bodyAt])
+	rest := senderContext(e[0], sum[:], e[countAt:bodyAt])
 	copy(e[senderAt:], p.outer.Seal(nil, nonce, p.self[:], rest[:]))
 	return e
 }
@@ -126,7 +126,7 @@ func (p *Post) Open(e []byte) (Opened, error) {
 		return Opened{}, ErrOpen
 	}
 	sum := sha256.Sum256(e[bodyAt:])
-	rest := format.Sum("envelope", sum[:], e[countAt:bodyAt])
+	rest := senderContext(e[0], sum[:], e[countAt:bodyAt])
 	sender, err := p.outer.Open(nil, nonce, e[senderAt:countAt], rest[:])
 	if err != nil {
 		return Opened{}, ErrOpen
@@ -147,4 +147,13 @@ func (p *Post) Open(e []byte) (Opened, error) {
 		return o, nil
 	}
 	return o, ErrNotForUs
+}
+
+// senderContext binds the sender to the rest of an envelope. Version 1 left its version out, so
+// adding it from version 2 on keeps a server from passing one off as the other.
+func senderContext(version byte, bodySum, stanzas []byte) format.Hash {
+	if version == 1 {
+		return format.Sum("envelope", bodySum, stanzas)
+	}
+	return format.Sum("envelope", bodySum, stanzas, []byte{version})
 }
