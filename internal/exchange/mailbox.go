@@ -93,6 +93,7 @@ func (b *Mailbox) Offer(p *replica.Peer) *Offer { return b.offers[p.ID] }
 // Read returns a request for what is new in the box. It writes nothing. With backlog it asks for small parts
 // too, and with deposits for heads whose statements have already come by another path.
 func (b *Mailbox) Read(backlog, deposits bool) *wire.ReadBox {
+	b.releaseAwaited()
 	memory := b.memory()
 	salt := crypt.NewSecret(b.x.rand)
 	held := []*wire.Receipt{&memory.Receipt.Receipt}

@@ -42,15 +42,33 @@ func (x *Exchange) TakeReceipt(from *replica.Peer, server wire.Server, open *Mai
 	if open != nil && open.sent != nil {
 		awaited = min(open.sent.foreign, len(memory.Foreign))
 	}
-	rest := slices.DeleteFunc(memory.Foreign[awaited:], func(o replica.ForeignReceipt) bool { return includes(&r.Receipt, &o.Receipt.Receipt) })
-	memory.Foreign = memory.Foreign[:awaited+len(rest)]
-	sameKind := func(o replica.ForeignReceipt) bool {
-		return o.From == from.ID && (o.Receipt.Incarnation == ours.Incarnation) == (r.Incarnation == ours.Incarnation)
-	}
-	if !slices.ContainsFunc(rest, sameKind) {
-		memory.Foreign = append(memory.Foreign, replica.ForeignReceipt{Receipt: r, From: from.ID, At: x.Now()})
-	}
+	rest := withReceipt(memory.Foreign[awaited:], replica.ForeignReceipt{Receipt: r, From: from.ID, At: x.Now()}, ours.Incarnation)
+	memory.Foreign = append(memory.Foreign[:awaited], rest...)
 	return true, nil
+}
+
+// withReceipt adds a receipt to a list, in place of those that it includes. A peer has at most two there: one of
+// our incarnation, and one of another.
+func withReceipt(list []replica.ForeignReceipt, f replica.ForeignReceipt, ours wire.Incarnation) []replica.ForeignReceipt {
+	list = slices.DeleteFunc(list, func(o replica.ForeignReceipt) bool { return includes(&f.Receipt.Receipt, &o.Receipt.Receipt) })
+	sameKind := func(o replica.ForeignReceipt) bool {
+		return o.From == f.From && (o.Receipt.Incarnation == ours) == (f.Receipt.Incarnation == ours)
+	}
+	if slices.ContainsFunc(list, sameKind) {
+		return list
+	}
+	return append(list, f)
+}
+
+// releaseAwaited drops the receipts that stayed only because an earlier request had committed to them.
+// Otherwise a mailbox that never answers would make the list grow with each request.
+func (b *Mailbox) releaseAwaited() {
+	memory := b.memory()
+	var kept []replica.ForeignReceipt
+	for _, f := range memory.Foreign {
+		kept = withReceipt(kept, f, memory.Receipt.Incarnation)
+	}
+	memory.Foreign = kept
 }
 
 // includes reports whether one receipt shows all that another of the same incarnation does.
