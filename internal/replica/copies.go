@@ -115,9 +115,7 @@ func (r *Replica) leftByCopy(t format.Ref) bool {
 
 // noteRenewal takes in a renewal that has just been stored.
 func (r *Replica) noteRenewal(a *format.Revision) {
-	if r.state.Joining == nil {
-		r.renewals = append(r.renewals, a)
-	}
+	r.renewals = append(r.renewals, a)
 	if n := r.graph.Get(a.Hash); a.Author != r.id || n != nil && n.Local {
 		return
 	}
