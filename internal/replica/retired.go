@@ -7,7 +7,6 @@ import (
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
-	"keystead.example/keystead/internal/membership"
 )
 
 // A removal lists the tips of the device that it removes, and descends from them. So whoever holds the
@@ -69,7 +68,7 @@ func (r *Replica) leaveOutRetired(s *format.Statement) {
 	}
 	s.Retired = digestOfRows(left)
 	// A thief's cut may list tips that nobody has. An empty row says that this device is one of those.
-	for _, row := range r.impliedBy(s.Rows, nil) {
+	for _, row := range impliedBy(s.Rows, r.cutsOfMembers()) {
 		if !retired[row.Device] {
 			s.Rows = append(s.Rows, format.Row{Device: row.Device})
 		}
@@ -84,39 +83,55 @@ func digestOfRows(rows []format.Row) []byte {
 	return digest[:]
 }
 
-// impliedBy returns the rows that follow from some others by the stored removals, going by numbers alone.
-// It passes over one removal, unless that is nil.
-func (r *Replica) impliedBy(given []format.Row, without *format.Revision) (implied []format.Row) {
+// removalCut is one cut of a removal.
+type removalCut struct {
+	format.Cut
+	removal *format.Revision
+}
+
+// cuts returns those that list tips, of the removals that stand, in order of the removals' hashes.
+func (r *Replica) cuts() (cuts []removalCut) {
+	for _, a := range slices.DeleteFunc(r.roster.Of(format.Remove), r.roster.Void) {
+		for _, c := range a.Op.Cuts {
+			if len(c.Tips) > 0 && c.Device != r.roster.Paper.ID {
+				cuts = append(cuts, removalCut{c, a})
+			}
+		}
+	}
+	return cuts
+}
+
+// cutsOfMembers leaves out the cuts of devices that no stored act admits, which a thief can make up without limit.
+func (r *Replica) cutsOfMembers() []removalCut {
+	return slices.DeleteFunc(r.cuts(), func(c removalCut) bool { return r.roster.Get(c.Device) == nil })
+}
+
+// impliedBy returns the rows that follow from some others by some cuts, going by numbers alone.
+func impliedBy(given []format.Row, cuts []removalCut) (implied []format.Row) {
 	hasRow := make(map[format.DeviceID]bool, len(given))
 	for _, row := range given {
 		hasRow[row.Device] = true
 	}
-	type cut struct {
-		member  *membership.Member
-		removal int
-	}
-	cutBy := map[format.DeviceID][]cut{}
-	for _, m := range r.roster.Members {
-		for i, removal := range m.Removals {
-			if removal != without && !hasRow[m.ID] && len(m.CutOf(i).Tips) > 0 {
-				cutBy[removal.Author] = append(cutBy[removal.Author], cut{m, i})
-			}
+	cutBy := map[format.DeviceID][]int{}
+	for i, c := range cuts {
+		if !hasRow[c.Device] {
+			cutBy[c.removal.Author] = append(cutBy[c.removal.Author], i)
 		}
 	}
 	// The rows' signer may lack a removal that is stored here, so the first that they reach is the one.
 	first, rows := map[format.DeviceID]int{}, map[format.DeviceID]format.Row{}
 	for todo := slices.Clone(given); len(todo) > 0; todo = todo[1:] {
 		top := history.TopOf(format.TipsOf(todo[:1]), todo[0].Device)
-		for _, c := range cutBy[todo[0].Device] {
-			m := c.member
-			if earlier, found := first[m.ID]; m.Removals[c.removal].Seq > top || found && earlier <= c.removal {
+		for _, i := range cutBy[todo[0].Device] {
+			c := cuts[i]
+			if earlier, found := first[c.Device]; c.removal.Seq > top || found && earlier <= i {
 				continue
 			}
-			row := format.Row{Device: m.ID}
-			for _, t := range m.CutOf(c.removal).Tips {
+			row := format.Row{Device: c.Device}
+			for _, t := range c.Tips {
 				row.Tips = append(row.Tips, format.Tip{Seq: t.Seq, Hash: t.Hash})
 			}
-			first[m.ID], rows[m.ID], todo = c.removal, row, append(todo, row)
+			first[c.Device], rows[c.Device], todo = i, row, append(todo, row)
 		}
 	}
 	implied = slices.Collect(maps.Values(rows))
@@ -130,15 +145,26 @@ func (r *Replica) Complete(s *format.SignedStatement) bool {
 	if len(s.Retired) == 0 {
 		return true
 	}
-	fits := func(without *format.Revision) bool {
-		implied := r.impliedBy(s.Rows, without)
+	fit := func(cuts []removalCut) bool {
+		implied := impliedBy(s.Rows, cuts)
 		if !bytes.Equal(digestOfRows(implied), s.Retired) {
 			return false
 		}
 		s.Implied = implied
 		return true
 	}
-	return fits(nil) || slices.ContainsFunc(r.twinRemovals(), fits)
+	fitButForATwin := func(cuts []removalCut) bool {
+		return fit(cuts) || slices.ContainsFunc(r.twinRemovals(), func(twin *format.Revision) bool {
+			return fit(slices.DeleteFunc(slices.Clone(cuts), func(c removalCut) bool { return c.removal == twin }))
+		})
+	}
+	ofMembers := r.cutsOfMembers()
+	if fitButForATwin(ofMembers) {
+		return true
+	}
+	// A removal travels ahead of its target's admission.
+	all := r.cuts()
+	return len(all) > len(ofMembers) && fitButForATwin(all)
 }
 
 // twinRemovals returns a few of the removals that share their author and number with another, as those of two
