@@ -79,8 +79,6 @@ type Base struct {
 	MayHavePurged func(Origin) bool
 	// Suspect, if not nil, says that Snapshot may have applied what does not apply.
 	Suspect *Suspicion
-	// Lacks counts the checkpoints that Snapshot did without. Its copies of their changes are only salvaged ones.
-	Lacks int
 	// Lifted, if not nil, says which held revisions have come to apply since.
 	Lifted   func(Origin) bool
 	Snapshot []byte

@@ -220,9 +220,9 @@ func (s *State) readPiece(r *reader, base Base) ([]change, error) {
 // those that some base has seen and no longer keeps.
 func join(bases []Base, doubt *doubt) ([]*change, *State, error) {
 	s := &State{waiting: map[changeID][]*change{}, gone: map[changeID]struct{}{}}
-	// Bases keep different parts of a change's history, and the first copy stays.
+	// Of equally good copies of a change the first stays, so the order of the bases must not be the caller's.
 	bases = slices.Clone(bases)
-	slices.SortStableFunc(bases, func(a, b Base) int { return cmp.Or(a.Lacks-b.Lacks, bytes.Compare(a.Snapshot, b.Snapshot)) })
+	slices.SortStableFunc(bases, func(a, b Base) int { return bytes.Compare(a.Snapshot, b.Snapshot) })
 	lists := make([][]*change, len(bases))
 	for i, base := range bases {
 		var err error
@@ -252,5 +252,30 @@ func join(bases []Base, doubt *doubt) ([]*change, *State, error) {
 			}
 		}
 	}
+	if len(bases) > 1 {
+		reconcile(out)
+	}
 	return out, s, nil
+}
+
+// reconcile puts first, among the copies of each change, the one whose words count: a salvaged one has more parents
+// than its author gave it. That copy forgets each write that another has forgotten, since a purge may be the reason.
+func reconcile(changes []*change) {
+	slices.SortStableFunc(changes, func(a, b *change) int {
+		return cmp.Or(byID(a, b), cmp.Compare(a.src.standing, b.src.standing))
+	})
+	var first *change
+	for _, c := range changes {
+		if first == nil || first.id != c.id {
+			first = c
+		} else if forgotten := c.blanks() &^ first.blanks(); forgotten != 0 {
+			first.raw, first.dead = first.without(forgotten), first.dead|forgotten
+		}
+	}
+}
+
+// blanks has a bit for each write that a snapshot or a bare body has left out.
+func (c *change) blanks() uint64 {
+	blank, _ := checkChange(c.raw)
+	return blank
 }

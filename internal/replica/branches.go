@@ -75,6 +75,9 @@ func (r *Replica) UnreportedBranch(p *Peer) bool {
 func (r *Replica) ReportBranch(p *Peer) {
 	if r.ShowsBranch(p) {
 		r.Report(Finding{Kind: Equivocation, Devices: []format.DeviceID{p.ID}, Confessed: true})
+		if r.graph.Repeats(p.ID) > 0 {
+			r.equivocated(p.ID) // It has the proof, which it may have passed over while joining.
+		}
 	}
 	p.confessed = nil
 }

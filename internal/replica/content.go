@@ -91,7 +91,6 @@ func (r *Replica) beginReplay(checkpoints []*checkpoint, nodes []*history.Node, 
 		set := r.setOf(k)
 		bases = append(bases, records.Base{
 			Snapshot: snapshot,
-			Lacks:    len(k.Op.Without),
 			Saw:      func(o records.Origin) bool { return set.Has(refOf(o)) },
 			Lifted:   func(o records.Origin) bool { return by.applies(refOf(o)) },
 		})

@@ -67,6 +67,13 @@ func (r *Replica) awaitsKeptTips(m *membership.Member) bool {
 	return awaits
 }
 
+// awaitsLateKeep reports whether the records start from a checkpoint that no longer applies, since its set is
+// erased. A snapshot of them would apply edits that its header lists as held, and peers would find it false.
+func (r *Replica) awaitsLateKeep() bool {
+	applies := r.applier()
+	return slices.ContainsFunc(r.active, func(k *checkpoint) bool { return !r.checkpointApplies(k, applies) })
+}
+
 // clearLateKeeps ends the alarm about late keeps that have turned out to keep only what applied anyway.
 func (r *Replica) clearLateKeeps() {
 	isLate := func(a *format.Revision) bool { return a.Kind == format.Keep && a.Op.Late }

@@ -93,6 +93,9 @@ func (r *Replica) WriteCheckpoint() {
 	if r.holes.digest != nil && !r.holesAreForGood() {
 		return
 	}
+	if r.awaitsLateKeep() {
+		return
+	}
 	if err := r.shareKeys(true); err != nil {
 		r.fail(err)
 		return

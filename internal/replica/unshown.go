@@ -123,6 +123,9 @@ func (r *Replica) signSettle() {
 		return // Peers go on holding the salvaged values until they have the checkpoint that is due.
 	}
 	state, err := r.Records()
+	if r.awaitsLateKeep() {
+		return // It shows edits that its peers are holding.
+	}
 	if err != nil || r.Unread() != (Unread{}) {
 		return
 	}

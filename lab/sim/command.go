@@ -20,7 +20,7 @@ import (
 // Command returns the sim command.
 func Command() *cobra.Command {
 	var first, seed, seeds uint64
-	var shrink, quiet, twice, copies, phones, upgrades bool
+	var shrink, quiet, twice, copies, phones, upgrades, tangled bool
 	var shrinkFor time.Duration
 	var traitor []string
 	var checkpoint int
@@ -38,6 +38,9 @@ func Command() *cobra.Command {
 			}
 			if phones {
 				scripts["seed"] = PhonesScript
+			}
+			if tangled {
+				scripts["seed"] = TanglesScript
 			}
 			if upgrades {
 				scripts["seed"] = UpgradeScript
@@ -101,11 +104,12 @@ func Command() *cobra.Command {
 	flags.BoolVar(&copies, "copies", false, "make scripts in which copies of a device keep running beside it")
 	flags.BoolVar(&phones, "phones", false, "make scripts of slow links, short wakes and busy processors")
 	flags.BoolVar(&upgrades, "upgrades", false, "make scripts whose devices start with disks of version 1")
+	flags.BoolVar(&tangled, "tangles", false, "make short scripts in which removals, approvals and checkpoints cross")
 	flags.IntVar(&checkpoint, "checkpoint", 0, "in random scripts, write a checkpoint after this many revisions")
 	flags.BoolVarP(&quiet, "quiet", "q", false, "print only failures and the verdict")
 	flags.BoolVar(&twice, "twice", false, "run everything twice, and require the same bytes stored and sent")
 	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
-	cmd.MarkFlagsMutuallyExclusive("copies", "phones", "traitor", "upgrades")
+	cmd.MarkFlagsMutuallyExclusive("copies", "phones", "tangles", "traitor", "upgrades")
 	cmd.AddCommand(exhaustCommand())
 	return cmd
 }

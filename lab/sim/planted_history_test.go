@@ -29,6 +29,8 @@ var plantedInHistory = []bug{
 	{"checkpoint used before its snapshot", "replica/review.go", "!r.hasChunks(k.snapshotChunks()) ||", ""},
 	{"piece reused although it has changed", "replica/summarize.go", "chunk, ok := sealed[sha256.Sum256(part)]",
 		"chunk, ok := sealed[sha256.Sum256(part)]\nfor sum, other := range sealed {\nif !ok && sum[0] < 64 {\nchunk, ok = other, true\n}\n}"},
+	{"checkpoint written ahead of a late keep", "replica/summarize.go", "if r.awaitsLateKeep() {", "if false {"},
+	{"settled ahead of a late keep", "replica/unshown.go", "if r.awaitsLateKeep() {", "if false {"},
 	{"checkpoint written without word", "replica/summarize.go", ") && r.myTurn()", ")"},
 
 	// Checking one.
@@ -45,7 +47,8 @@ var plantedInHistory = []bug{
 	{"holes given up for ever", "replica/checkpoint.go", " || r.makesUpFor(earlier, k) {", " {"},
 	{"nothing salvaged", "replica/content.go", "	r.salvage(r.records)\n", ""},
 	{"salvaged values applied", "records/salvage.go", "src.standing = quarantined", "src.standing = applied"},
-	{"value under a salvaged one comes back", "records/salvage.go", "h.parents = ids", "h.parents = nil"},
+	{"value under a salvaged one comes back", "records/salvage.go", "if !slices.Contains(own, id) {", "if own == nil && false {"},
+	{"salvaged value replaces what a thief purged", "records/salvage.go", " && line.mayLeadTo(c) &&", " && (true || line.mayLeadTo(c)) &&"},
 	{"locked device silent on salvaged values", "replica/unshown.go", "if k.Op.Salvaged &&", "if false &&"},
 
 	// Erasing.

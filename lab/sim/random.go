@@ -16,6 +16,7 @@ type author struct {
 	*rand.Rand
 	strings.Builder
 	devices           []string
+	paths             []string // nil for the usual four
 	relays, mailboxes int
 	serial            int
 	steady            bool // devices keep their identities
@@ -134,7 +135,13 @@ func pick[T any](a *author, options ...T) T { return options[a.IntN(len(options)
 
 func (a *author) try(words ...any) { a.WriteString("try " + fmt.Sprintln(words...)) }
 func (a *author) device() string   { return pick(a, a.devices...) }
-func (a *author) path() string     { return pick(a, "bank", "mail", "shop", "wifi") }
+
+func (a *author) path() string {
+	if a.paths != nil {
+		return pick(a, a.paths...)
+	}
+	return pick(a, "bank", "mail", "shop", "wifi")
+}
 
 func (a *author) fresh(prefix string) string {
 	a.serial++
