@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 
 	"keystead.example/keystead/internal/kv"
@@ -32,6 +33,31 @@ func TestBackupNamesItsSignerAndNobodyElse(t *testing.T) {
 	for name, signature := range map[string]kv.Write{"another backup's": later[len(later)-1], "another device's": thiefs[len(thiefs)-1]} {
 		if _, _, err := load(append(owners[:last:last], signature)...).BackupSigner(); err == nil {
 			t.Errorf("%s signature was taken", name)
+		}
+	}
+}
+
+func TestBackupSignatureCoversTheValuesAndTheTime(t *testing.T) {
+	v, d := newVault(t, 1)
+	d[0].PutChunk([]byte("part of an attachment"))
+	d[0].commit()
+	// The time follows the two bytes that open the signature's array and its number.
+	for table, at := range map[kv.Table]int{kv.Chunks: 0, kv.Meta: 9} {
+		backup := v.device(nil, new(memdisk.Tables))
+		v.ok(d[0].DumpSigned(func(w kv.Write) error {
+			if w.Table == table && (table != kv.Meta || string(w.Key) == "backup signature") {
+				w.Value = slices.Clone(w.Value)
+				w.Value[at] ^= 1
+			}
+			backup.disk.Apply(w)
+			return nil
+		}))
+		err := backup.LoadBackup()
+		if err == nil {
+			_, _, err = backup.BackupSigner()
+		}
+		if err == nil {
+			t.Errorf("table %d can be altered", table)
 		}
 	}
 }

@@ -1,13 +1,6 @@
 package sim
 
-import (
-	"encoding/json"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"strings"
-	"testing"
-)
+import "testing"
 
 // rules lists, for each rule of the exchange, a change that takes it out and the scenario that then fails.
 var rules = []struct{ scenario, file, old, new string }{
@@ -34,28 +27,13 @@ func TestPlantedRules(t *testing.T) {
 	for _, rule := range rules {
 		t.Run(rule.scenario, func(t *testing.T) {
 			t.Parallel()
-			file := must(filepath.Abs(filepath.Join("../../internal", rule.file)))
-			source := string(must(os.ReadFile(file)))
-			if strings.Count(source, rule.old) != 1 {
-				t.Fatalf("%s does not have %q exactly once", rule.file, rule.old)
-			}
-			if !*plant {
+			b := bug{rule.scenario, rule.file, rule.old, rule.new}
+			if b.source(t); !*plant {
 				return
 			}
-			changed, overlay := filepath.Join(t.TempDir(), "changed.go"), filepath.Join(t.TempDir(), "overlay.json")
-			files := map[string][]byte{
-				changed: []byte(strings.Replace(source, rule.old, rule.new, 1)),
-				overlay: must(json.Marshal(map[string]any{"Replace": map[string]string{file: changed}})),
-			}
-			for name, data := range files {
-				if err := os.WriteFile(name, data, 0o600); err != nil {
-					t.Fatal(err)
-				}
-			}
-			run := exec.CommandContext(t.Context(), "go", "run", "-overlay", overlay, "../../cmd/keystead-lab",
-				"sim", "--seeds", "3", "scenarios/"+rule.scenario+".txt")
-			if output, _ := run.CombinedOutput(); !strings.Contains(string(output), "FAIL scenarios/") {
-				t.Errorf("the scenario does not need the rule:\n%.300s", output)
+			m := mutant{t: t, overlay: b.overlay(t)}
+			if catcher, _ := m.simulate([]string{"--seeds", "3", "scenarios/" + rule.scenario + ".txt"}); catcher == nil {
+				t.Error("the scenario does not need the rule")
 			}
 		})
 	}

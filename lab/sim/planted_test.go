@@ -1,20 +1,5 @@
 package sim
 
-import (
-	"bufio"
-	"cmp"
-	"encoding/json"
-	"flag"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"slices"
-	"strings"
-	"testing"
-)
-
-var plant = flag.Bool("plant", false, "build the lab with each planted bug in turn, and require that the simulator catches it")
-
 // bug is a piece of a file under internal/ and what replaces it.
 type bug struct{ name, file, old, new string }
 
@@ -73,81 +58,4 @@ var planted = []bug{
 	{"locked device silent on a missing key", "replica/unshown.go", "case lacksKey && r.expectsKey", "case false && lacksKey && r.expectsKey"},
 	{"settling not announced", "replica/upkeep.go", "		r.signSettle()\n", ""},
 	{"server list not announced", "replica/findings.go", "		r.announceServers(rev)\n", ""},
-}
-
-func TestPlantedBugsAreCaught(t *testing.T) {
-	if !*plant {
-		t.Skip("takes minutes; run with -plant")
-	}
-	scenarios, _ := filepath.Glob("scenarios/*.txt")
-	// The first failure is enough, so the slowest scenarios come last.
-	slow := func(file string) bool { return strings.Contains(file, "kills") }
-	quick := slices.DeleteFunc(slices.Clone(scenarios), slow)
-	runs := [][]string{
-		append([]string{"--seeds", "1"}, quick...),
-		{"--seeds", "100"},
-		{"--seeds", "100", "--traitor", "statements,checkpoints"},
-		append([]string{"--seeds", "1"}, slices.DeleteFunc(scenarios, func(file string) bool { return !slow(file) })...),
-	}
-	for _, bug := range slices.Concat(planted, plantedInHistory) {
-		t.Run(bug.name, func(t *testing.T) {
-			t.Parallel()
-			lab, failure := buildWith(t, "../../internal/"+bug.file, bug.old, bug.new), ""
-			for i := 0; i < len(runs) && failure == ""; i++ {
-				failure = firstFailure(t, lab, runs[i])
-			}
-			if t.Logf("%.160s", failure); (failure != "") != (bug.old != bug.new) {
-				t.Error("wrong verdict")
-			}
-		})
-	}
-}
-
-// firstFailure runs the simulator until it reports one, and is empty if it does not.
-func firstFailure(t *testing.T, lab string, args []string) string {
-	cmd := exec.Command(lab, append([]string{"sim", "-q"}, args...)...)
-	out, err := cmd.StdoutPipe()
-	if err = cmp.Or(err, cmd.Start()); err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }()
-	for lines := bufio.NewScanner(out); lines.Scan(); {
-		if failure, ok := strings.CutPrefix(lines.Text(), "FAIL "); ok {
-			return failure
-		}
-	}
-	return ""
-}
-
-// buildWith builds the lab with one change to one file, and leaves the source as it is.
-func buildWith(t *testing.T, file, old, replacement string) (program string) {
-	program = filepath.Join(t.TempDir(), "lab")
-	build := exec.Command("go", "build", "-overlay", overlayWith(t, file, old, replacement), "-o", program, "../../cmd/keystead-lab")
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
-	return program
-}
-
-// overlayWith returns a file for the go command's -overlay flag that makes one change to one file.
-func overlayWith(t *testing.T, file, old, replacement string) string {
-	check := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	file, err := filepath.Abs(file)
-	check(err)
-	source, err := os.ReadFile(file)
-	check(err)
-	if n := strings.Count(string(source), old); n != 1 {
-		t.Fatalf("%s has the text to replace %d times: bring the table up to date", file, n)
-	}
-	dir := t.TempDir()
-	changed, overlay := filepath.Join(dir, "changed.go"), filepath.Join(dir, "overlay.json")
-	table, err := json.Marshal(map[string]map[string]string{"Replace": {file: changed}})
-	check(err)
-	check(os.WriteFile(changed, []byte(strings.Replace(string(source), old, replacement, 1)), 0o600))
-	check(os.WriteFile(overlay, table, 0o600))
-	return overlay
 }

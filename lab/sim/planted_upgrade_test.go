@@ -1,14 +1,8 @@
 package sim
 
-import (
-	"os/exec"
-	"regexp"
-	"testing"
-)
-
 // plantedInUpgrade breaks, in turn, the rules of docs/protocol.md, "Version 1".
 var plantedInUpgrade = []bug{
-	{"control", "legacy/merge.go", "package legacy\n", "package legacy\n"},
+	{"control of the upgrades", "legacy/merge.go", "package legacy\n", "package legacy\n"},
 
 	// Seals.
 	{"seal's signatures unchecked", "legacy/pack.go", "case !rev.SignedBy(author):", "case false:"},
@@ -55,38 +49,4 @@ var plantedInUpgrade = []bug{
 	// Checking a checkpoint.
 	{"checkpoint over a seal never disputed", "replica/oldrecords.go", "&& records.AgreeBeyondDoubt(ours.state, theirs, r.isOld)", "&& theirs != nil"},
 	{"doubt disputed", "records/doubt.go", "inDoubt[familyOf(c.header().record)] = true", "inDoubt[familyOf(c.header().record)] = false"},
-}
-
-// The simulator has no forged snapshots, short trails or withheld seals, so the packages' own tests go first.
-func TestPlantedUpgradeBugsAreCaught(t *testing.T) {
-	if !*plant {
-		t.Skip("takes minutes; run with -plant")
-	}
-	suites := [][]string{
-		{"-run", "Seal", "../../internal/replica"},
-		{"../../internal/legacy"},
-		{"-run", "Scenarios/^upgrade|UpgradesLoseNothing", "."},
-		{"-run", "Release|Old|Upgrade", "../.."},
-	}
-	failed := regexp.MustCompile(`--- FAIL: \S+`)
-	for _, bug := range plantedInUpgrade {
-		t.Run(bug.name, func(t *testing.T) {
-			t.Parallel()
-			file, failure := "../../internal/"+bug.file, ""
-			overlay := overlayWith(t, file, bug.old, bug.new)
-			for i := 0; i < len(suites) && failure == ""; i++ {
-				args := append([]string{"test", "-vet=off", "-failfast", "-overlay", overlay}, suites[i]...)
-				out, err := exec.Command("go", args...).CombinedOutput()
-				if failure = string(failed.Find(out)); err != nil && failure == "" {
-					t.Fatalf("%v\n%s", err, out)
-				}
-			}
-			if failure == "" {
-				failure = firstFailure(t, buildWith(t, file, bug.old, bug.new), []string{"--upgrades", "--seeds", "200"})
-			}
-			if t.Logf("%.160s", failure); (failure != "") != (bug.old != bug.new) {
-				t.Error("wrong verdict")
-			}
-		})
-	}
 }

@@ -1,0 +1,23 @@
+package sim
+
+// plantedInReplica breaks rules that no script can reach, so that the tests of internal/replica must catch each.
+var plantedInReplica = []bug{
+	{"control of the replica's tests", "replica/overrule.go", "package replica\n", "package replica\n"},
+
+	// Removal by the paper key.
+	{"paper key overrules nothing", "replica/overrule.go", "Overrules: true}", "Overrules: false}"},
+	{"overruling takes in the thief's later acts", "replica/overrule.go", "if len(removals) == 0 {", "if len(removals) >= 0 {"},
+	{"any paper key overrules", "replica/overrule.go", "case w.id != r.roster.Paper.ID:", "case false:"},
+
+	{"crossed removals keep a known address", "replica/upkeep.go", "\t\tr.moveOn()\n", ""},
+	{"locked signer's acts unbounded", "replica/allowance.go", "used+ActSize(rev) > allowed {", "used > allowed && false {"},
+	{"backup's signature unchecked", "replica/backup_signature.go", "if !r.Self().LinkSign.Signed(sum, signature.Sig) {", "if sum == (format.Hash{}) {"},
+	{"backup's signature leaves out the values", "replica/backup_signature.go", "\t\tentries.Write(w.Value)\n", ""},
+	{"backup's signature leaves out its time", "replica/backup_signature.go", "entries.Sum(nil), format.Encode(time))", "entries.Sum(nil))"},
+
+	// Checkpoints.
+	{"erased to a checkpoint that a peer has replaced", "replica/erase.go", "return slices.Contains(later.Op.After, k.Hash) })", "return false })"},
+	{"erased on the word of a peer with other acts", "replica/erase.go", "return !r.lacksActsOf(p) && slices", "return slices"},
+	{"checkpoint may leave out attachments", "replica/verdict.go", " || !namesAttachments(k, theirs.state)", ""},
+	{"parents' signatures unchecked without a gap", "replica/review.go", " || !r.parentsSigned(k, r.graph)", ""},
+}

@@ -1,0 +1,206 @@
+package sim
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+)
+
+var plant = flag.Bool("plant", false, "build with each planted bug in turn, and require that it is caught")
+
+// catchersFile lists what last caught each bug. That is tried first, and a run with -plant brings the file up to date.
+const catchersFile = "testdata/catchers.txt"
+
+// attempt is a way to catch a bug: "sim" or "test", and then the arguments of that command.
+type attempt []string
+
+// table is some bugs, and the attempts of which one must catch each.
+type table struct {
+	bugs     []bug
+	attempts []attempt
+}
+
+func tables() []table {
+	scenarios := must(filepath.Glob("scenarios/*.txt"))
+	only := func(pass func(file string) bool) []string {
+		return slices.DeleteFunc(slices.Clone(scenarios), func(file string) bool { return !pass(file) })
+	}
+	// The first failure is enough, so the slowest scenarios come last.
+	slow := func(file string) bool { return strings.Contains(file, "kills") }
+	race := func(file string) bool { return strings.Contains(string(must(os.ReadFile(file))), "\n# a race\n") }
+	simulator := []attempt{
+		append(attempt{"sim", "--seeds", "1"}, only(func(file string) bool { return !slow(file) })...),
+		append(attempt{"sim", "--seeds", fmt.Sprint(raceSeeds)}, only(race)...),
+		{"sim", "--seeds", "100"},
+		{"sim", "--seeds", "100", "--traitor", "statements,checkpoints"},
+		append(attempt{"sim", "--seeds", "1"}, only(slow)...),
+	}
+	// The simulator has no forged snapshots of version 1, short trails or withheld seals.
+	upgrades := []attempt{
+		{"test", "../../internal/replica", "-run", "Seal"},
+		{"test", "../../internal/legacy"},
+		append(attempt{"sim", "--seeds", "3"}, only(func(file string) bool { return strings.Contains(file, "/upgrade-") })...),
+		{"test", "../..", "-run", "Release|Old|Upgrade"},
+		{"sim", "--seeds", "200", "--upgrades"},
+	}
+	return []table{
+		{slices.Concat(planted, plantedInHistory), simulator},
+		{plantedInUpgrade, upgrades},
+		{plantedInReplica, []attempt{{"test", "../../internal/replica"}}},
+	}
+}
+
+// A planted bug whose text has moved guards nothing, and the run that would show that takes minutes.
+func TestPlantedTextsHaveNotMoved(t *testing.T) {
+	for _, table := range tables() {
+		for _, b := range table.bugs {
+			b.source(t)
+		}
+	}
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if !*plant {
+		t.Skip("takes minutes; run with -plant")
+	}
+	var mu sync.Mutex
+	before, after := readCatchers(), map[string]attempt{}
+	t.Cleanup(func() { writeCatchers(t, after) })
+	for _, table := range tables() {
+		for _, b := range table.bugs {
+			after[b.name] = before[b.name]
+			t.Run(b.name, func(t *testing.T) {
+				t.Parallel()
+				catcher, failure := (&mutant{t: t, overlay: b.overlay(t)}).hunt(before[b.name], table.attempts)
+				if t.Logf("%.160s", failure); (catcher != nil) != (b.old != b.new) {
+					t.Error("wrong verdict")
+					return
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				after[b.name] = catcher
+			})
+		}
+	}
+}
+
+func readCatchers() map[string]attempt {
+	catchers := map[string]attempt{}
+	for line := range strings.Lines(string(must(os.ReadFile(catchersFile)))) {
+		name, words, _ := strings.Cut(line, "\t")
+		catchers[name] = strings.Fields(words)
+	}
+	return catchers
+}
+
+func writeCatchers(t *testing.T, catchers map[string]attempt) {
+	var text []byte
+	for _, name := range slices.Sorted(maps.Keys(catchers)) {
+		if len(catchers[name]) > 0 {
+			text = fmt.Appendf(text, "%s\t%s\n", name, strings.Join(catchers[name], " "))
+		}
+	}
+	if err := os.WriteFile(catchersFile, text, 0o600); err != nil {
+		t.Error(err)
+	}
+}
+
+// source returns the file that a bug changes, and its text.
+func (b bug) source(t *testing.T) (file, text string) {
+	file = must(filepath.Abs("../../internal/" + b.file))
+	data, err := os.ReadFile(file)
+	if n := strings.Count(string(data), b.old); n != 1 {
+		t.Errorf("%q: %s has its text %d times (%v): bring the table up to date", b.name, b.file, n, err)
+	}
+	return file, string(data)
+}
+
+// overlay returns a file for the go command's -overlay flag, which plants the bug and leaves the source as it is.
+func (b bug) overlay(t *testing.T) string {
+	file, text := b.source(t)
+	if t.Failed() {
+		t.FailNow()
+	}
+	changed, overlay := filepath.Join(t.TempDir(), "changed.go"), filepath.Join(t.TempDir(), "overlay.json")
+	must(0, os.WriteFile(changed, []byte(strings.Replace(text, b.old, b.new, 1)), 0o600))
+	must(0, os.WriteFile(overlay, must(json.Marshal(map[string]map[string]string{"Replace": {file: changed}})), 0o600))
+	return overlay
+}
+
+// mutant is the product with one bug planted.
+type mutant struct {
+	t         *testing.T
+	overlay   string
+	simulator string // built when it is first needed
+}
+
+// hunt returns the least that must be run to see the first failure, and that failure. It returns nil if all pass.
+func (m *mutant) hunt(last attempt, attempts []attempt) (catcher attempt, failure string) {
+	if len(last) > 0 {
+		attempts = append([]attempt{last}, attempts...)
+	}
+	for _, a := range attempts {
+		run := m.simulate
+		if a[0] == "test" {
+			run = m.test
+		}
+		if catcher, failure = run(a[1:]); catcher != nil {
+			break
+		}
+	}
+	return catcher, failure
+}
+
+var (
+	failedTest = regexp.MustCompile(`--- FAIL: (\w+)`)
+	failedRun  = regexp.MustCompile(`^FAIL (?:(\S+), )?seed (\d+): `)
+)
+
+func (m *mutant) test(args []string) (catcher attempt, failure string) {
+	out, err := exec.Command("go", append([]string{"test", "-vet=off", "-failfast", "-overlay", m.overlay}, args...)...).CombinedOutput()
+	if found := failedTest.FindStringSubmatch(string(out)); found != nil {
+		return attempt{"test", args[0], "-run", "^" + found[1] + "$"}, found[0]
+	}
+	if err != nil {
+		m.t.Fatalf("%v\n%s", err, out)
+	}
+	return nil, ""
+}
+
+// simulate runs the simulator until it reports a failure. args begin with the seeds to run.
+func (m *mutant) simulate(args []string) (catcher attempt, failure string) {
+	if m.simulator == "" {
+		m.simulator = filepath.Join(m.t.TempDir(), "sim")
+		build := exec.Command("go", "build", "-ldflags=-s -w", "-overlay", m.overlay, "-o", m.simulator, "./testdata/alone")
+		if out, err := build.CombinedOutput(); err != nil {
+			m.t.Fatalf("%v\n%s", err, out)
+		}
+	}
+	cmd := exec.Command(m.simulator, append([]string{"-q"}, args...)...)
+	out, err := cmd.StdoutPipe()
+	if err = cmp.Or(err, cmd.Start()); err != nil {
+		m.t.Fatal(err)
+	}
+	defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }()
+	for lines := bufio.NewScanner(out); lines.Scan(); {
+		switch found := failedRun.FindStringSubmatch(lines.Text()); {
+		case found == nil:
+		case found[1] != "":
+			return attempt{"sim", "--seed", found[2], found[1]}, lines.Text()
+		default:
+			return append(attempt{"sim", "--seed", found[2]}, args[2:]...), lines.Text()
+		}
+	}
+	return nil, ""
+}
