@@ -12,13 +12,12 @@ import (
 
 const (
 	firstBackoff = 250 * time.Millisecond
-	// maxBackoff puts a server that returns in use within ten seconds.
-	maxBackoff = 9 * time.Second
+	// MaxBackoff is the longest from one dial of a server to the next. Any server may be the
+	// only honest one, so this stays within the promise of 30 seconds.
+	MaxBackoff = 24 * time.Second
 	// A server that has failed for spareAfter or been dropped twice, while another
-	// does its job, is tried less often. The other may be lying, so this stays
-	// within the promise of 30 seconds.
-	spareAfter   = time.Minute
-	spareBackoff = 24 * time.Second
+	// does its job, is tried at close to that pace.
+	spareAfter = time.Minute
 	// stableAfter is how long a connection must last to reset the back-off, so
 	// that a server gains nothing by welcoming a device and hanging up.
 	stableAfter = 10 * time.Second
@@ -27,6 +26,10 @@ const (
 	// Both time-outs end just after one of the kernel's SYNs (1, 3, 7 and 15 s).
 	shortDial = 8 * time.Second
 	longDial  = 16 * time.Second
+	// A server that has taken a connection has it in a queue. Waiting costs it nothing, where another dial
+	// would join the back and waste a handshake. So it counts as down after LateDial, but has until LongestDial.
+	LateDial    = shortDial
+	LongestDial = 22 * time.Second
 )
 
 // How soon a path that is down is dialled, at the latest, once there is new hope.
@@ -44,32 +47,21 @@ type Backoff struct {
 // Failure is the end of a dial or of a connection.
 type Failure struct {
 	At      time.Time
-	Down    int  // how many of the device's paths are down
 	Spare   bool // another path of the same role is up
 	Dropped bool // the device gave up on the server
 }
 
-// Next counts a failure and returns the delay before the next dial. Each of
-// the device's down paths waits as many seconds on average as there are of
-// them, which makes one dial a second in all, until maxBackoff forbids it.
-// upTo draws a random time from zero to its argument.
+// Next counts a failure and returns the delay before the next dial is due. It must
+// then wait for its turn in the device's Budget. upTo draws a random time from zero to its argument.
 func (b *Backoff) Next(f Failure, upTo func(time.Duration) time.Duration) time.Duration {
 	if b.failures == 0 {
 		b.since = f.At
 	}
 	b.failures++
 	if f.Spare && (f.At.Sub(b.since) > spareAfter || f.Dropped && b.failures > 1) {
-		return spareBackoff/2 + upTo(spareBackoff/2)
+		return MaxBackoff/2 + upTo(MaxBackoff/2)
 	}
-	if b.failures == 1 {
-		return upTo(firstBackoff)
-	}
-	span := min(firstBackoff<<min(b.failures-1, 16), 2*time.Second) * time.Duration(max(f.Down, 1))
-	if span <= maxBackoff {
-		return upTo(span)
-	}
-	least := min(span-maxBackoff, maxBackoff-time.Second)
-	return least + upTo(maxBackoff-least)
+	return upTo(min(firstBackoff<<min(b.failures-1, 16), TurnGap))
 }
 
 // Lasted starts afresh if a connection was stable, counted from its dial, and reports whether it was.
@@ -80,20 +72,8 @@ func (b *Backoff) Lasted(d time.Duration) bool {
 	return d > stableAfter
 }
 
-// Outage tells a role's first path that comes back from one that is merely flapping.
-type Outage struct{ ended time.Time }
-
-// Ends reports whether the device's other paths should now be hurried.
-func (o *Outage) Ends(now time.Time) bool {
-	if now.Sub(o.ended) < spareAfter {
-		return false
-	}
-	o.ended = now
-	return true
-}
-
-// DialTimeout now and then allows for a very slow network or resolver.
-func (b *Backoff) DialTimeout() time.Duration {
+// dialTimeout now and then allows for a very slow network or resolver.
+func (b *Backoff) dialTimeout() time.Duration {
 	if b.failures%4 == 2 {
 		return longDial
 	}
@@ -112,7 +92,7 @@ func retryAfter(err error) time.Duration {
 	case !ok:
 		return 0
 	case refused.RetryAfter == 0 && slices.Contains(lastingRefusals, refused.Code):
-		return spareBackoff / 2
+		return MaxBackoff / 2
 	}
 	return min(refused.RetryAfter, maxRetryAfter)
 }

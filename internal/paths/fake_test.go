@@ -22,6 +22,9 @@ type fakeServer struct {
 	tls  *tls.Config
 
 	down, silent         atomic.Bool
+	unreachable          atomic.Bool  // its machine answers no SYN
+	far, queue           atomic.Int64 // how long a connection takes to make, and then waits for the handshake
+	packets              atomic.Int64 // SYNs and resets
 	refusal              atomic.Pointer[wire.Refusal]
 	dials, pings, nudges atomic.Int64
 	quota                atomic.Uint32
@@ -31,8 +34,12 @@ type fakeServer struct {
 	conns []*tls.Conn
 }
 
-func (s *fakeServer) serve(conn *tls.Conn) {
+func (s *fakeServer) serve(ctx context.Context, conn *tls.Conn) {
 	defer conn.NetConn().Close()
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Duration(s.queue.Load())):
+	}
 	for {
 		if limit := time.Duration(s.idleLimit.Load()); limit != 0 {
 			_ = conn.SetReadDeadline(time.Now().Add(limit))
@@ -54,6 +61,25 @@ func (s *fakeServer) serve(conn *tls.Conn) {
 		}
 		if reply != nil && !s.silent.Load() {
 			_, _ = conn.Write(wire.Append(nil, reply))
+		}
+	}
+}
+
+// reach repeats a SYN as Linux does, until the server's machine answers.
+func (s *fakeServer) reach(ctx context.Context) error {
+	for syn := 0; ; syn++ {
+		s.packets.Add(1)
+		wait, answered := time.Second<<max(syn-4, 0), !s.unreachable.Load()
+		if answered {
+			wait = time.Duration(s.far.Load())
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(wait):
+		}
+		if answered {
+			return nil
 		}
 	}
 }
@@ -127,12 +153,17 @@ func inWorld(t *testing.T, n int, f func(*testing.T, *world)) {
 	})
 }
 
-func (w *world) dial(_ context.Context, _, addr string) (net.Conn, error) {
+func (w *world) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 	for _, s := range w.servers {
 		if s.path.Server.Addr != addr {
 			continue
 		}
-		if s.dials.Add(1); s.down.Load() {
+		s.dials.Add(1)
+		if err := s.reach(ctx); err != nil {
+			return nil, err
+		}
+		if s.down.Load() {
+			s.packets.Add(1)
 			break
 		}
 		near, far := net.Pipe()
@@ -140,7 +171,7 @@ func (w *world) dial(_ context.Context, _, addr string) (net.Conn, error) {
 		s.mu.Lock()
 		s.conns = append(s.conns, conn)
 		s.mu.Unlock()
-		go s.serve(conn)
+		go s.serve(w.ctx, conn)
 		return socket{near, s}, nil
 	}
 	return nil, errors.New("connection refused")

@@ -57,9 +57,11 @@ func (m *Manager) suspectAll() {
 }
 
 // outageEnded hurries the other paths when the first of a role has come back, unless
-// that one is merely flapping. It needs m.mu.
+// that one is merely flapping.
 func (m *Manager) outageEnded(first *route) {
-	if !m.outage.Ends(time.Now()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.budget.EndsOutage(time.Now()) {
 		return
 	}
 	for _, r := range m.wanted {
@@ -77,6 +79,7 @@ func (m *Manager) networkChanged(lost []netip.Addr) {
 	if m.closed {
 		return
 	}
+	m.budget.Renew()
 	for _, r := range m.wanted {
 		r.redial(AfterNetworkChange)
 		switch s := r.session; {

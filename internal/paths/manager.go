@@ -23,6 +23,7 @@ const flushTime = 500 * time.Millisecond
 
 var (
 	errDropped  = errors.New("dropped for making no progress or sending bad data")
+	errLate     = errors.New("no answer yet")
 	errUnwanted = errors.New("no longer wanted")
 )
 
@@ -50,7 +51,8 @@ type Config struct {
 
 // Event is one of three things. Up carries the *wire.Welcome, or nil on a
 // direct link. Down follows every Up, also when the path is no longer wanted,
-// and every failed dial. Otherwise Message has been received.
+// and every failed dial. It also comes for a dial that is late, which may yet succeed.
+// Otherwise Message has been received.
 type Event struct {
 	Path     wire.Path
 	Up, Down bool
@@ -82,11 +84,14 @@ type Manager struct {
 	leaving   map[wire.Path]*route // unwanted, but with events still to deliver
 	heartbeat *time.Timer
 	beatAt    int64 // carried, at the last heartbeat
-	outage    Outage
+	budget    Budget
 }
 
 // New returns a Manager that contacts nothing until Want or Meet.
 func New(config Config) *Manager {
+	if config.Dial == nil {
+		config.Dial = transport.NetDialer().DialContext
+	}
 	m := &Manager{
 		config:  config,
 		log:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),

@@ -2,7 +2,6 @@ package paths
 
 import (
 	"errors"
-	"fmt"
 	"net/netip"
 	"runtime"
 	"slices"
@@ -14,31 +13,6 @@ import (
 	"keystead.example/keystead/internal/wire"
 )
 
-func TestOutage(t *testing.T) {
-	for _, c := range []struct {
-		servers  int
-		maxRate  float64
-		recovery time.Duration
-	}{{1, 1.15, 2 * time.Second}, {2, 1.15, 4 * time.Second}, {5, 1.15, 9 * time.Second}, {12, 1.5, 9 * time.Second}} {
-		t.Run(fmt.Sprint(c.servers), func(t *testing.T) {
-			inWorld(t, c.servers, func(t *testing.T, w *world) {
-				for _, s := range w.servers {
-					s.stop()
-				}
-				time.Sleep(10 * time.Minute)
-				dials := w.dials()
-				if rate := float64(dials) / 600; rate > c.maxRate {
-					t.Errorf("%.2f dials a second", rate)
-				}
-				for _, s := range w.servers {
-					s.down.Store(false)
-				}
-				within(t, c.recovery, "recovery", func() bool { return w.up() == c.servers })
-			})
-		})
-	}
-}
-
 func TestSpareServerIsTriedSlowlyButWithinThePromise(t *testing.T) {
 	inWorld(t, 5, func(t *testing.T, w *world) {
 		w.servers[0].stop()
@@ -47,7 +21,7 @@ func TestSpareServerIsTriedSlowlyButWithinThePromise(t *testing.T) {
 			t.Errorf("%d dials in an hour", dials)
 		}
 		w.servers[0].down.Store(false)
-		within(t, spareBackoff, "recovery", func() bool { return w.up() == 5 })
+		within(t, MaxBackoff, "recovery", func() bool { return w.up() == 5 })
 	})
 }
 

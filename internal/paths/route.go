@@ -1,14 +1,12 @@
 package paths
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"strings"
 	"time"
 
 	"keystead.example/keystead/internal/direct"
-	"keystead.example/keystead/internal/transport"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -20,6 +18,8 @@ type route struct {
 	cancel context.CancelFunc
 	done   chan struct{}
 	hurry  chan time.Duration // asks for the next dial within this long
+
+	endsOutage bool // the latest session is the first of its role to have come back
 
 	// Guarded by m.mu.
 	session *session
@@ -78,7 +78,10 @@ func (r *route) run(ctx context.Context) {
 		delay := r.failed(err)
 		r.m.handle(Event{Path: r.path, Down: true})
 		// A dial that timed out has done its waiting, so the delay counts from its start.
-		r.wait(ctx, retryAfter(err), since.Add(delay))
+		asked := retryAfter(err)
+		if cutShort := r.wait(ctx, asked, since.Add(delay)); !cutShort {
+			r.wait(ctx, 0, r.turn(since.Add(asked)))
+		}
 	}
 }
 
@@ -96,6 +99,9 @@ func (r *route) serve(ctx context.Context, s *session) error {
 	r.hear(s.conn.Welcome)
 	r.keepOpen(s)
 	m.handle(Event{Path: r.path, Up: true, Message: s.conn.Welcome})
+	if r.endsOutage {
+		m.outageEnded(r) // only now, since the device has just given up most of its spare servers
+	}
 	return s.receive(ctx, func(message wire.Message) {
 		switch packet, ok := message.(*wire.Packet); {
 		case !ok:
@@ -117,63 +123,6 @@ func (r *route) hear(message wire.Message) {
 	if now := r.trouble.err; now != nil && (before == nil || before.Error() != now.Error()) {
 		r.m.log.Info("server does not serve", "role", r.path.Role.String(), "addr", r.path.Server.Addr, "error", now)
 	}
-}
-
-// dial returns a session if Opening was due, even with an error.
-func (r *route) dial(ctx context.Context) (*session, error) {
-	m := r.m
-	m.mu.Lock()
-	attempt, cancel := context.WithTimeout(ctx, r.retry.DialTimeout())
-	defer cancel()
-	r.dialled, r.abandon = time.Now(), cancel
-	m.mu.Unlock()
-
-	// The handshake needs a large stack, which this long-lived goroutine would keep.
-	var (
-		conn *transport.Conn
-		err  error
-		done = make(chan struct{})
-	)
-	go func() {
-		defer close(done)
-		conn, err = m.dialer.Open(attempt, r.path.Server)
-	}()
-	<-done
-	if err != nil {
-		return nil, err
-	}
-
-	s := newSession(conn, &m.carried)
-	err = r.join(attempt, s)
-
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	r.opening = nil
-	if err = cmp.Or(err, ctx.Err()); err != nil {
-		s.fail(err)
-		return s, err
-	}
-	if r.err != nil && m.count(r.path.Role).roleUp == 0 {
-		m.outageEnded(r)
-	}
-	m.log.Debug("path up", "role", r.path.Role.String(), "addr", r.path.Server.Addr)
-	r.session, r.err = s, nil
-	return s, nil
-}
-
-// join sends Hello with the device's first messages, and waits for Welcome.
-func (r *route) join(ctx context.Context, s *session) error {
-	m := r.m
-	s.outbox.Gather(func() {
-		s.send(transport.Hello(r.path.Server, r.path.Channel))
-		m.mu.Lock()
-		r.opening = s
-		m.mu.Unlock()
-		if m.config.Opening != nil && m.ctx.Err() == nil {
-			m.config.Opening(r.path, s.conn.RTT)
-		}
-	})
-	return s.conn.AwaitWelcome(ctx, s)
 }
 
 // failed records the end of a dial or session, and returns the back-off.
@@ -198,12 +147,18 @@ func (r *route) failed(err error) time.Duration {
 	if wanted && r.retry.failures == 0 {
 		m.log.Info("path down", "role", r.path.Role.String(), "addr", r.path.Server.Addr, "error", r.trouble.explain(err))
 	}
-	c := m.count(r.path.Role)
-	return r.retry.Next(Failure{time.Now(), c.down, c.roleUp > 0, errors.Is(err, errDropped)}, upTo)
+	return r.retry.Next(Failure{time.Now(), m.roleUp(r.path.Role), errors.Is(err, errDropped)}, upTo)
 }
 
-// wait sleeps for what the server asked, and then until the next dial is due.
-func (r *route) wait(ctx context.Context, asked time.Duration, due time.Time) {
+// turn books the route's next dial in the device's budget.
+func (r *route) turn(since time.Time) time.Time {
+	r.m.mu.Lock()
+	defer r.m.mu.Unlock()
+	return r.m.budget.Turn(time.Now(), since, upTo)
+}
+
+// wait sleeps for what the server asked, and then until the next dial is due, unless the route is hurried or ended.
+func (r *route) wait(ctx context.Context, asked time.Duration, due time.Time) (cutShort bool) {
 	earliest := time.Now().Add(asked)
 	due = due.Add(asked)
 	timer := time.NewTimer(max(time.Until(due), asked))
@@ -211,10 +166,11 @@ func (r *route) wait(ctx context.Context, asked time.Duration, due time.Time) {
 	for {
 		select {
 		case <-ctx.Done():
-			return
+			return true
 		case <-timer.C:
-			return
+			return cutShort
 		case within := <-r.hurry:
+			cutShort = true
 			if sooner := time.Now().Add(max(time.Until(earliest), 0) + upTo(within)); sooner.Before(due) {
 				due = sooner
 				timer.Reset(time.Until(due))
@@ -232,16 +188,12 @@ func (r *route) redial(within time.Duration) {
 	}
 }
 
-type census struct{ down, roleUp int }
-
-// count needs m.mu.
-func (m *Manager) count(role wire.Role) (c census) {
+// roleUp needs m.mu.
+func (m *Manager) roleUp(role wire.Role) bool {
 	for path, r := range m.wanted {
-		if r.session == nil {
-			c.down++
-		} else if path.Role == role {
-			c.roleUp++
+		if r.session != nil && path.Role == role {
+			return true
 		}
 	}
-	return c
+	return false
 }

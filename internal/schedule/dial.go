@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -23,11 +24,13 @@ type outage struct {
 	rampAt     time.Duration              // when it last opened a path since a total one, until all are open
 	trustUntil time.Duration              // how long the usual servers then have
 	retrusted  [wire.Direct]time.Duration // when one last ended, by role
-	relaysLost time.Duration              // since when no relay has worked
+	search     routes.Reach               // the roles whose every rank is tried, since that trust was in vain
+	searchEnds time.Duration
+	relaysLost time.Duration // since when no relay has worked
 }
 
 func (s *Scheduler) pathDeadlines() []time.Duration {
-	return []time.Duration{s.sweepUntil, s.trustUntil, after(s.trustUntil, tuning.roundLimit), after(s.lateAt, tuning.lateFor), after(s.rampAt, s.rampStep()), s.fourthMailboxAt()}
+	return []time.Duration{s.sweepUntil, s.searchEnds, s.trustUntil, after(s.trustUntil, tuning.roundLimit), after(s.lateAt, tuning.lateFor), after(s.rampAt, s.rampStep()), s.fourthMailboxAt()}
 }
 
 // fourthMailboxAt is when a vault without relays adds a mailbox. Vaults are spread evenly.
@@ -56,7 +59,7 @@ func (s *Scheduler) noteReturn(l *link) {
 }
 
 // endTrust bounds the calm after an outage. If by then a peer has not answered, and one of
-// the usual servers has not done its job, all are tried at once.
+// the usual servers has not done its job, all of that role are tried at once.
 func (s *Scheduler) endTrust() {
 	extra := time.Duration(0)
 	if s.slow() && s.strained() {
@@ -68,12 +71,23 @@ func (s *Scheduler) endTrust() {
 		return
 	}
 	s.trustUntil = 0
-	unproved := func(l *link) bool {
-		return (l.wanted || l.failing) && !l.spare && (!l.works() || l.box != nil && !l.box.Answered())
+	if s.allAnswered() {
+		return
 	}
-	if !s.allAnswered() && s.anyLink(unproved) {
-		s.rampAt, s.sweepUntil = 0, s.now+tuning.sweepFor
+	depth := func(role wire.Role) uint8 {
+		if s.anyLink(func(l *link) bool { return l.Role == role && l.unproved() }) {
+			return math.MaxUint8
+		}
+		return 0
 	}
+	if search := (routes.Reach{Relays: depth(wire.Relay), Mailboxes: depth(wire.Mailbox)}); search != (routes.Reach{}) {
+		s.rampAt, s.search, s.searchEnds = 0, search, s.now+tuning.sweepFor
+	}
+}
+
+// unproved reports whether this is a usual server that has yet to do its job.
+func (l *link) unproved() bool {
+	return (l.wanted || l.failing) && !l.spare && (!l.works() || l.box != nil && !l.box.Answered())
 }
 
 // sated reports whether all is slow, and this vault agrees. Its further dials can then make way for other vaults' first.
@@ -136,6 +150,7 @@ func (s *Scheduler) conditions() routes.Conditions {
 	for i, l := range s.routed {
 		c.Health[i] = routes.Health{Open: l.welcomed, Failing: l.failing || l.Role == wire.Mailbox && s.x.Unreliable(l.Server)}
 	}
+	c.Follow = s.search
 	for _, p := range s.peers {
 		if s.x.Since(p.Arrived) < tuning.followFor {
 			c.Follow = c.Follow.Max(routes.ParseReach(p.Stated.Reach))
@@ -156,6 +171,9 @@ func (s *Scheduler) wantedLinks() (want []*link) {
 	}
 	if s.passed(s.sweepUntil) {
 		s.sweepUntil = 0
+	}
+	if s.passed(s.searchEnds) {
+		s.search, s.searchEnds = routes.Reach{}, 0
 	}
 	s.endTrust()
 	choices, reach := s.atlas.Choose(s.conditions())

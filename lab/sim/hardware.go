@@ -13,7 +13,7 @@ import (
 // hardware is a device's link and processor. They outlast its program.
 type hardware struct {
 	up, down pipe
-	outage   paths.Outage
+	budget   paths.Budget
 
 	cost time.Duration // of handling one message; zero for an infinitely fast processor
 	jobs []job         // that wait for the processor; it is working on the first

@@ -53,25 +53,58 @@ func (d *device) want(wanted []wire.Path) {
 	}
 }
 
-// dialIn plans the route's next dial.
-func (d *device) dialIn(r *route, delay time.Duration) {
+// plan replaces whatever the route was waiting for.
+func (d *device) plan(r *route, delay time.Duration, then func()) {
 	r.attempt++
 	r.due, r.parked = d.w.now+delay, false
 	attempt := r.attempt
 	d.w.after(delay, func() {
 		if r.attempt == attempt && !r.unwanted {
-			d.dial(r)
+			then()
 		}
 	})
 }
 
-// dial takes two round trips, for TCP and TLS, behind whatever is queued on the link.
+// dialIn plans the route's next dial.
+func (d *device) dialIn(r *route, delay time.Duration) { d.plan(r, delay, func() { d.dial(r) }) }
+
+// redialIn plans a dial that must also wait for its turn. since is when the last began, or the connection ended.
+func (d *device) redialIn(r *route, delay, since time.Duration) {
+	d.plan(r, delay, func() {
+		now := epoch.Add(d.w.now)
+		d.dialIn(r, d.hardware().budget.Turn(now, epoch.Add(since), d.w.upTo).Sub(now))
+	})
+}
+
+// roundTrip is to a server and back, behind whatever is now queued on the link.
+func (d *device) roundTrip(s *server) time.Duration {
+	h := d.hardware()
+	return 3*s.latency + h.up.trip(d.w.now) + h.down.trip(d.w.now)
+}
+
+// dial takes a round trip for TCP, and goes on to the handshake.
 func (d *device) dial(r *route) {
-	w, h := d.w, d.hardware()
+	w, budget := d.w, &d.hardware().budget
 	r.due, r.dialled = 0, w.now
-	roundTrip := 3*r.server.latency + h.up.trip(w.now) + h.down.trip(w.now)
-	limit := r.backoff.DialTimeout()
-	w.after(min(2*roundTrip, limit), func() {
+	trip, limit := d.roundTrip(r.server), budget.ConnectWithin(epoch.Add(w.now), &r.backoff)
+	w.after(min(trip, limit), func() {
+		if trip >= limit {
+			d.dialFailed(r)
+			return
+		}
+		budget.Answered(epoch.Add(r.dialled+limit), trip)
+		d.handshake(r)
+	})
+}
+
+// handshake takes another round trip, for TLS, and the processor's time.
+func (d *device) handshake(r *route) {
+	w, h := d.w, d.hardware()
+	trip, spent := d.roundTrip(r.server), w.now-r.dialled
+	if spent+trip > paths.LateDial {
+		w.after(max(paths.LateDial-spent, 0), func() { d.reportDown(r) })
+	}
+	w.after(min(trip, paths.LongestDial-spent), func() {
 		if !d.reaches(r.server) {
 			d.dialFailed(r)
 			return
@@ -81,16 +114,16 @@ func (d *device) dial(r *route) {
 		w.stats["bytes"] += connectionBytes
 		w.stats["handshakes"]++
 		d.process(handshakeCost, func() {
-			if w.now-r.dialled >= limit || !d.reaches(r.server) {
+			if w.now-r.dialled >= paths.LongestDial || !d.reaches(r.server) {
 				d.dialFailed(r)
 			} else if !r.unwanted {
-				d.connect(r, roundTrip)
+				d.connect(r, min(trip, paths.LateDial))
 			}
 		})
 	})
 }
 
-func (d *device) dialFailed(r *route) {
+func (d *device) reportDown(r *route) {
 	if r.unwanted {
 		return
 	}
@@ -98,10 +131,17 @@ func (d *device) dialFailed(r *route) {
 	if !r.failing {
 		r.failing, r.failed = true, d.w.now
 	}
+}
+
+func (d *device) dialFailed(r *route) {
+	if r.unwanted {
+		return
+	}
+	d.reportDown(r)
 	// A dial that timed out has done its waiting, so the delay counts from its start.
 	r.due = r.dialled + d.nextBackoff(r, r.dialled, false)
 	if r.parked = !d.reaches(r.server) && d.w.now-r.failed > parkAfter; !r.parked {
-		d.dialIn(r, max(r.due-d.w.now, 0))
+		d.redialIn(r, max(r.due-d.w.now, 0), r.dialled)
 	}
 }
 
@@ -112,16 +152,11 @@ func (d *device) lost(r *route, dropped bool) {
 	}
 	r.backoff.Lasted(d.w.now - r.dialled)
 	r.failing, r.failed = true, d.w.now
-	d.dialIn(r, d.nextBackoff(r, d.w.now, dropped))
+	d.redialIn(r, d.nextBackoff(r, d.w.now, dropped), d.w.now)
 }
 
 func (d *device) nextBackoff(r *route, at time.Duration, dropped bool) time.Duration {
 	f := paths.Failure{At: epoch.Add(at), Dropped: dropped, Spare: d.roleUp(r.path.Role)}
-	for _, o := range d.routes {
-		if !o.up() {
-			f.Down++
-		}
-	}
 	return r.backoff.Next(f, d.w.upTo)
 }
 
@@ -130,13 +165,18 @@ func (d *device) roleUp(role wire.Role) bool {
 }
 
 // unpark goes through the last minutes of the dials that were left out, to find the next.
+// It comes no sooner than the route's place in the round of turns of all that are down.
 func (d *device) unpark(r *route) {
 	due := max(r.due, d.w.now-2*time.Minute)
 	for due < d.w.now {
 		due += d.nextBackoff(r, due, false)
 	}
+	down := slices.DeleteFunc(slices.Clone(d.routes), (*route).up)
+	gap := min(paths.TurnGap, paths.MaxBackoff/time.Duration(len(down)))
+	round := gap * time.Duration(len(down))
+	turn := round - (d.w.now-r.dialled%gap+gap*time.Duration(len(down)-slices.Index(down, r)))%round
 	r.failed = d.w.now
-	d.dialIn(r, due-d.w.now)
+	d.dialIn(r, max(due-d.w.now, turn))
 }
 
 // hurry starts the route's back-off afresh, and brings its next dial forward.
@@ -149,7 +189,7 @@ func (d *device) hurry(r *route, within time.Duration) {
 
 // cameUp hurries the other routes if this one ends an outage.
 func (d *device) cameUp(r *route) {
-	if r.failing && !d.roleUp(r.path.Role) && d.hardware().outage.Ends(d.w.time()) {
+	if r.failing && !d.roleUp(r.path.Role) && d.hardware().budget.EndsOutage(d.w.time()) {
 		for _, o := range d.routes {
 			if o != r {
 				d.hurry(o, paths.AfterOutage)
@@ -166,6 +206,7 @@ func (d *device) reroute(r *route) {
 	case r.conn != nil && !d.reaches(r.server):
 		r.conn.sever()
 	case woke:
+		d.hardware().budget.Renew()
 		d.hurry(r, paths.AfterNetworkChange)
 	case r.parked && d.reaches(r.server):
 		d.unpark(r)

@@ -1,0 +1,110 @@
+package paths
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// lose takes every server away. With silently, their machines answer nothing.
+func (w *world) lose(silently bool) {
+	for _, s := range w.servers {
+		s.unreachable.Store(silently)
+		s.stop()
+	}
+}
+
+func (s *fakeServer) resume() {
+	s.unreachable.Store(false)
+	s.down.Store(false)
+}
+
+// forEachOutage runs f two minutes into outages of all sizes and both kinds. A device wants 11 servers when none works.
+func forEachOutage(t *testing.T, f func(*testing.T, *world)) {
+	t.Helper()
+	for _, servers := range []int{1, 2, 5, 11} {
+		for _, silently := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d servers, silently %v", servers, silently), func(t *testing.T) {
+				inWorld(t, servers, func(t *testing.T, w *world) {
+					w.lose(silently)
+					time.Sleep(2 * time.Minute)
+					f(t, w)
+				})
+			})
+		}
+	}
+}
+
+func TestAnOutageCostsTheSameHoweverManyServersAndHoweverSilent(t *testing.T) {
+	forEachOutage(t, func(t *testing.T, w *world) {
+		const seconds = 600
+		dials, packets := w.dials(), int64(0)
+		for _, s := range w.servers {
+			s.packets.Store(0)
+		}
+		time.Sleep(seconds * time.Second)
+		for _, s := range w.servers {
+			packets += s.packets.Load()
+		}
+		dialRate, packetRate := float64(w.dials()-dials)/seconds, float64(packets)/seconds
+		t.Logf("%.2f dials and %.2f packets a second", dialRate, packetRate)
+		if dialRate > 0.67 || packetRate > 2.2 {
+			t.Fail()
+		}
+	})
+}
+
+func TestServersThatReturnTogetherAreFoundWithinATurn(t *testing.T) {
+	forEachOutage(t, func(t *testing.T, w *world) {
+		turn := TurnGap
+		if w.servers[0].unreachable.Load() && len(w.servers) <= 2 {
+			turn = longDial / 2 // the longest between two of the kernel's SYNs
+		}
+		for _, s := range w.servers {
+			s.resume()
+		}
+		within(t, turn, "the first", func() bool { return w.up() > 0 })
+		within(t, longDial/2, "the rest", func() bool { return w.up() == len(w.servers) })
+	})
+}
+
+func TestTheOneServerThatReturnsIsFoundWithinThePromise(t *testing.T) {
+	forEachOutage(t, func(t *testing.T, w *world) {
+		for _, s := range w.servers {
+			s.resume()
+			within(t, MaxBackoff, "recovery", func() bool { return w.up() == 1 })
+			s.unreachable.Store(w.servers[0].unreachable.Load())
+			s.stop()
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
+func TestAFarServerIsFoundAmongSilentOnes(t *testing.T) {
+	inWorld(t, 11, func(t *testing.T, w *world) {
+		far := w.servers[7]
+		far.far.Store(int64(3 * time.Second))
+		far.stop()
+		time.Sleep(time.Minute) // The device learns how long an answer takes.
+		w.lose(true)
+		time.Sleep(2 * time.Minute)
+		far.resume()
+		within(t, MaxBackoff+3*time.Second, "recovery", func() bool { return w.up() == 1 })
+	})
+}
+
+func TestADialKeepsItsPlaceInAServersQueue(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w *world) {
+		s := w.servers[0]
+		s.queue.Store(int64(20 * time.Second))
+		w.Drop(s.path)
+		time.Sleep(LateDial + time.Second)
+		if got := w.story(s.path); got != "UDD" {
+			t.Errorf("the late dial was not reported: %s", got)
+		}
+		time.Sleep(13 * time.Second)
+		if got := w.story(s.path); got != "UDDU" || w.dials() != 2 {
+			t.Errorf("%s after %d dials", got, w.dials())
+		}
+	})
+}
