@@ -43,7 +43,7 @@ func (s *Scheduler) fourthMailboxAt() time.Duration {
 // Otherwise the device would open twice as many as it needs.
 func (s *Scheduler) noteReturn(l *link) {
 	first := l.failing && !s.anyLink(func(o *link) bool { return o.welcomed && o.Role == l.Role })
-	if !first || !s.throttle(&s.retrusted[l.Role], tuning.callSilent) {
+	if !first || !s.throttle(&s.retrusted[l.Role], 2*tuning.sweepFor) {
 		return
 	}
 	total := !s.anyLink(func(o *link) bool { return o.welcomed && o.Role != wire.Direct })
