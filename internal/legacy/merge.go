@@ -22,7 +22,7 @@ type Sources struct {
 	Open func(*format.Revision) []byte
 }
 
-// Merged is what to give records.Load.
+// Merged is what version 1 adds to some records.
 type Merged struct {
 	Bases   []records.Base
 	Batches []records.Batch
@@ -38,6 +38,10 @@ type Merged struct {
 	sights []*sight                     // of the summaries, and then of the trusted bases
 	// ancestries are those of all the snapshots that are merged, suspect ones too.
 	ancestries []Ancestry
+	// claimed are those of the suspect snapshots that a paired device signed or erased to.
+	claimed   []Ancestry
+	hindsight records.Hindsight
+	state     *records.State // that of Begin
 }
 
 // sight is what one snapshot has seen, in the light of all that is known.
@@ -73,9 +77,23 @@ func Merge(in Sources) *Merged {
 		m.sights = append(m.sights, lineage.sight(s))
 		m.absorb(m.sights[len(m.sights)-1], false)
 	}
+	m.lookBack()
 	m.addBases(in, lineage)
 	m.addEdits(in)
 	return m
+}
+
+// Begin is records.Begin for what version 2 wrote, together with all that has been merged here.
+func (m *Merged) Begin(bases []records.Base, batches []records.Batch) (_ *records.State, work func(), err error) {
+	m.state, work, err = m.hindsight.Begin(slices.Concat(bases, m.Bases), slices.Concat(batches, m.Batches))
+	return m.state, work, err
+}
+
+// MarshalSummary encodes the summary for a checkpoint of the records that Begin gave, once they are complete.
+func (m *Merged) MarshalSummary() []byte {
+	s := *m.Summary
+	s.Lacked = m.state.Lacked(s.Lacked)
+	return s.Marshal()
 }
 
 func (m *Merged) absorb(s *sight, suspect bool) {

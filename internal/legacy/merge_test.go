@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"keystead.example/keystead/internal/format"
@@ -149,14 +148,8 @@ func TestShortTrailsLoseNothingAndBringNothingBack(t *testing.T) {
 		if lost := without(want, shown, held); len(lost) > 0 {
 			t.Errorf("seed %d has lost %v", seed, lost)
 		}
-		// A value that was replaced is shown only while what replaced it is held.
-		for _, value := range without(shown, want) {
-			replaces := func(v records.Value) bool {
-				return v.Field == records.FieldPurge || strings.HasPrefix(v.Path, everything.paths[value])
-			}
-			if !slices.ContainsFunc(state.Held(), replaces) {
-				t.Errorf("seed %d has brought back %s", seed, value)
-			}
+		if back := without(shown, want); len(back) > 0 {
+			t.Errorf("seed %d has brought back %v", seed, back)
 		}
 	}
 }

@@ -208,19 +208,22 @@ func (u *upgraded) merge() (*records.State, *Merged) {
 		in.Summaries = []*Summary{must(ParseSummary(u.summary))}
 	}
 	m := Merge(in)
+	var bases []records.Base
 	if u.snapshot != nil {
 		never := func(records.Origin) bool { return false }
 		base := records.Base{Snapshot: u.snapshot, Saw: never, Lifted: never}
 		m.Extend(&base, 0)
-		m.Bases = append(m.Bases, base)
+		bases = append(bases, base)
 	}
-	return must(records.Load(m.Bases, m.Batches)), m
+	state, _, err := m.Begin(bases, nil)
+	must(state, err).Complete()
+	return state, m
 }
 
 func (u *upgraded) checkpoint() {
 	state, m := u.merge()
 	u.snapshot, _ = state.Snapshot()
-	u.summary, u.seals = m.Summary.Marshal(), nil
+	u.summary, u.seals = m.MarshalSummary(), nil
 }
 
 // passwords lists the values that a state shows, in conflict or not, and those that it holds back.

@@ -16,6 +16,7 @@ const (
 	covered                  // it has merged this revision and all its ancestors
 	doubted                  // it has them only from a checkpoint that a removed device may have thinned out
 	noEdit                   // its header has shown that it is no edit
+	tooLate                  // it lies under a suspect snapshot, and did not apply when that was merged
 )
 
 // Summary says which version-1 revisions a snapshot has seen. A version-2 checkpoint carries one,
@@ -23,6 +24,8 @@ const (
 type Summary struct {
 	// Cuts lists the authors that were not paired, with the tips up to which their edits applied.
 	Cuts []format.Cut
+	// Lacked is as records.State.Lacked gives it.
+	Lacked []byte
 
 	parents map[name][]name
 	marks   map[name]mark
@@ -84,6 +87,25 @@ func (s *Summary) Names(o records.Origin) bool {
 	return s.marks[nameOf(refOf(o))]&(merged|covered) != 0
 }
 
+// Knows reports whether a seal or a summary that went into the snapshot has named a revision. s may be nil.
+func (s *Summary) Knows(r format.Ref) bool {
+	if s == nil {
+		return false
+	}
+	_, known := s.parents[nameOf(r)]
+	return known
+}
+
+// KnowsMoreThan reports whether some seal went into the snapshot that adds to those of another.
+func (s *Summary) KnowsMoreThan(o *Summary) bool {
+	for n := range s.parents {
+		if !o.Knows(n.ref()) {
+			return true
+		}
+	}
+	return false
+}
+
 // Applied returns the tips up to which the snapshot took an author's edits as applied.
 func (s *Summary) Applied(author format.DeviceID) []format.Ref {
 	if i := slices.IndexFunc(s.Cuts, func(c format.Cut) bool { return c.Device == author }); i >= 0 {
@@ -105,9 +127,10 @@ func (s *Summary) AppliesMoreThan(later *Summary) bool {
 // The encoding of a Summary. An author's steps are split into runs, since the decoder bounds a list's length.
 type (
 	summaryArray struct {
-		_    struct{} `cbor:",toarray"`
-		Cuts []format.Cut
-		Runs []run
+		_      struct{} `cbor:",toarray"`
+		Cuts   []format.Cut
+		Runs   []run
+		Lacked []byte
 	}
 	run struct {
 		_       struct{} `cbor:",toarray"`
@@ -132,7 +155,7 @@ const runLength = 4096
 
 // Marshal encodes the summary. Equal summaries have equal bytes.
 func (s *Summary) Marshal() []byte {
-	out := summaryArray{Cuts: s.Cuts}
+	out := summaryArray{Cuts: s.Cuts, Lacked: s.Lacked}
 	for _, n := range slices.SortedFunc(maps.Keys(s.parents), name.compare) {
 		if i := len(out.Runs) - 1; i < 0 || out.Runs[i].Author != n.author || len(out.Runs[i].Steps) == runLength {
 			out.Runs = append(out.Runs, run{Author: n.author, Unnamed: s.unnamed[n.author]})
@@ -155,8 +178,11 @@ func ParseSummary(data []byte) (*Summary, error) {
 	if err := format.Decode(data, &in); err != nil {
 		return nil, err
 	}
+	if len(in.Lacked)%records.ChangeIDSize != 0 {
+		return nil, format.ErrMalformed
+	}
 	s := newSummary()
-	s.Cuts = in.Cuts
+	s.Cuts, s.Lacked = in.Cuts, in.Lacked
 	for _, r := range in.Runs {
 		s.unnamed[r.Author] = r.Unnamed
 		for _, step := range r.Steps {

@@ -1,6 +1,7 @@
 package legacy
 
 import (
+	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
@@ -15,7 +16,9 @@ import (
 func (m *Merged) suspect(base *records.Base, in Sources, k *format.Revision, s *sight, origins []records.Origin) {
 	inTime, late := m.unaccounted(in, s, origins)
 	m.Suspect = true
-	base.Suspect = &records.Suspicion{Held: m.pastCut, Unproved: late || !m.signedInTime(k.Ref())}
+	saw := func(o records.Origin) bool { return s.certain.mayHave(refOf(o)) && !m.isNew(refOf(o)) }
+	base.Suspect = &records.Suspicion{Held: m.pastCut, Unproved: late || !m.signedInTime(k.Ref()), Saw: saw}
+	m.markLate(in, k, s)
 	vouches := func(s *Seal) bool {
 		return s.Vouched && slices.ContainsFunc(s.Bases, func(o *format.Revision) bool { return same(o, k) })
 	}
@@ -24,9 +27,45 @@ func (m *Merged) suspect(base *records.Base, in Sources, k *format.Revision, s *
 		return // Only removed devices have erased to it, so no purge of the owner's was lost in it.
 	}
 	m.Summary.marks[nameOf(k.Ref())] |= doubted
+	m.claimed = append(m.claimed, s.certain)
 	if m.absorb(s, true); inTime {
-		base.MayHavePurged = func(o records.Origin) bool { return s.certain.mayHave(refOf(o)) && !m.isNew(refOf(o)) }
+		base.MayHavePurged = saw
 	}
+}
+
+// markLate notes the revisions of a suspect snapshot that a keep could yet make apply.
+func (m *Merged) markLate(in Sources, k *format.Revision, s *sight) {
+	acts := namesOf(in.Acts)
+	for _, n := range slices.AppendSeq([]name{nameOf(k.Ref())}, maps.Keys(s.certain.has)) {
+		if !m.signedInTime(n.ref()) && !slices.Contains(acts, n) {
+			m.Summary.marks[n] |= tooLate
+		}
+	}
+}
+
+// lookBack judges again, by the present cuts, the suspect snapshots that went into the summaries.
+func (m *Merged) lookBack() {
+	m.hindsight.Presumes = m.presumes
+	for _, s := range m.sights {
+		m.claimed = append(m.claimed, s.doubtful)
+		keptSince := func(n name) bool { return m.signedInTime(n.ref()) && s.marks[n]&(merged|covered) == 0 }
+		if slices.ContainsFunc(s.marked(tooLate), keptSince) {
+			m.hindsight.Purged = append(m.hindsight.Purged, s.Lacked...)
+		}
+		m.Summary.Lacked = append(m.Summary.Lacked, s.Lacked...)
+	}
+}
+
+// presumes is as in records.Hindsight. A change that the revision which it names does not have is a forgery.
+func (m *Merged) presumes(o records.Origin, unproved bool) bool {
+	r := refOf(o)
+	if m.isNew(r) || !m.signedInTime(r) {
+		return false
+	}
+	if m.Has(r) {
+		return !unproved
+	}
+	return m.Summary.marks[nameOf(r)]&tooLate != 0 || slices.ContainsFunc(m.claimed, func(a Ancestry) bool { return a.mayHave(r) })
 }
 
 // unaccounted reports whether a snapshot stands for unknown revisions that apply, and for any that do not.

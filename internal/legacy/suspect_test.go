@@ -134,9 +134,7 @@ func TestNoValueThatAPairedDevicePurgedIsShown(t *testing.T) {
 		state := upgradeInTurn(devices, []format.Cut{cut})
 		shown, _ := passwords(state)
 		for _, value := range without(shown, wantShown, wantHeld) {
-			if !state.HeldAt(everything.paths[value]) {
-				t.Errorf("seed %d has brought back %s", seed, value)
-			}
+			t.Errorf("seed %d has brought back %s", seed, value)
 		}
 	}
 }

@@ -17,6 +17,16 @@ type Suspicion struct {
 	Held func(Origin) bool
 	// Unproved says that a removed device may have made it up, so that all of it is held for good.
 	Unproved bool
+	// Saw reports whether it claims to have been made with knowledge of a revision.
+	Saw func(Origin) bool
+}
+
+// Hindsight is what all the sources of a merge together show about version 1.
+type Hindsight struct {
+	// Presumes reports whether a change that is held for good would apply if it were proved, or known not to be purged.
+	Presumes func(o Origin, unproved bool) bool
+	// Purged is what an earlier merge gave as Lacked, if the purges in question have come to apply since.
+	Purged []byte
 }
 
 func findChange(list []*change, id changeID) *change {
@@ -63,19 +73,26 @@ type doubt struct {
 	// extras count only where nothing else has the change. The copy with the fewest dead writes comes first.
 	extras []*change
 	purges []possiblePurge
+	// purged and presumed come from the Hindsight. Only Begin may ask that.
+	purged   []byte
+	presumed map[claim]bool
 }
 
 // possiblePurge is a snapshot that lacks changes, of which nobody can tell whether the owner purged them or a thief.
 type possiblePurge struct {
-	Base
 	has []*change
-	saw map[Origin]bool // the answers of MayHavePurged, which only Begin may call
+	// late says that only revisions which do not apply can have purged them.
+	late bool
+	ask  func(Origin) bool
+	saw  map[Origin]bool // the answers of ask, which only Begin may call
 }
 
 // note takes in the changes of a base, and returns those that are not unproved.
 func (d *doubt) note(base Base, list []*change) []*change {
 	if base.MayHavePurged != nil {
-		d.purges = append(d.purges, possiblePurge{base, slices.Clone(list), map[Origin]bool{}})
+		d.purges = append(d.purges, possiblePurge{has: slices.Clone(list), ask: base.MayHavePurged})
+	} else if base.Suspect != nil {
+		d.purges = append(d.purges, possiblePurge{has: slices.Clone(list), ask: base.Suspect.Saw, late: true})
 	}
 	return slices.DeleteFunc(list, func(c *change) bool {
 		extra := base.Suspect != nil || c.src.standing == unproved
@@ -110,26 +127,109 @@ func (d *doubt) prepare(suspects, trusted []Base, entries []*change, batches []B
 			cmp.Compare(bits.OnesCount64(a.dead), bits.OnesCount64(b.dead)),
 		)
 	})
-	for _, p := range d.purges {
+	for i := range d.purges {
+		p := &d.purges[i]
+		p.saw = map[Origin]bool{}
 		for _, c := range slices.Concat(entries, d.extras) {
-			p.saw[c.src.Origin] = p.MayHavePurged(c.src.Origin)
+			p.saw[c.src.Origin] = p.ask(c.src.Origin)
 		}
 		for _, b := range batches {
-			p.saw[b.Origin] = p.MayHavePurged(b.Origin)
+			p.saw[b.Origin] = p.ask(b.Origin)
 		}
 	}
 	return nil
 }
 
+// consult notes which of the sources that are held for good are presumed to apply.
+func (d *doubt) consult(h Hindsight, entries []*change, batches []Batch) {
+	if h.Presumes == nil {
+		return
+	}
+	d.purged, d.presumed = h.Purged, map[claim]bool{}
+	ask := func(src source) {
+		if c := src.claim(); src.standing >= quarantined && h.Presumes(c.Origin, c.unproved) {
+			d.presumed[c] = true
+		}
+	}
+	for _, c := range slices.Concat(entries, d.extras) {
+		ask(*c.src)
+	}
+	for _, b := range batches {
+		if b.Doubted || b.Original.Seq != 0 {
+			ask(source{Origin: b.Origin, standing: quarantined, original: b.Original})
+		}
+	}
+}
+
+// claim is the revision that a change is said to be from.
+type claim struct {
+	Origin
+	unproved bool
+}
+
+func (a *source) claim() claim {
+	if o := a.original; o.Seq != 0 {
+		return claim{Origin{Author: o.Author, Seq: o.Seq, Rev: o.Hash}, true}
+	}
+	return claim{a.Origin, a.standing == unproved}
+}
+
+// presume marks the changes that eclipse what they would replace.
+func (d *doubt) presume(s *State) {
+	if len(d.presumed) == 0 {
+		return
+	}
+	for _, c := range s.changes {
+		// Version 1 held its copies because their authors had been removed, and did not name the originals.
+		oldCopy := c.copied && c.src.original.Seq == 0
+		c.presumed = c.heldForGood() && !oldCopy && d.presumed[c.src.claim()]
+	}
+}
+
 // holdPurged holds for good the changes that may have been purged. It comes last, so that what they replaced stays dead.
 func (d *doubt) holdPurged(s *State) {
+	for id := range changeIDs(d.purged) {
+		if c := s.changes[id]; c != nil {
+			c.withhold(quarantined)
+		}
+	}
 	for _, p := range d.purges {
 		for _, c := range s.changes {
-			if p.saw[c.src.Origin] && findChange(p.has, c.id) == nil {
+			switch {
+			case !p.saw[c.src.Origin] || !p.lacks(c):
+			case p.late:
+				s.lacked = append(s.lacked, c.id)
+			default:
 				c.withhold(quarantined)
 			}
 		}
 	}
+}
+
+// lacks reports whether the snapshot has forgotten a change, or one of its values that is alive here.
+func (p possiblePurge) lacks(c *change) bool {
+	theirs := findChange(p.has, c.id)
+	if theirs == nil {
+		return true
+	}
+	blank, _ := checkChange(theirs.raw)
+	return slices.ContainsFunc(c.appendLive(nil), func(w write) bool { return w.notable() && blank&w.bit() != 0 })
+}
+
+// ChangeIDSize is the length of each ID that Lacked returns.
+const ChangeIDSize = idSize
+
+// Lacked adds to a run of change IDs those that a suspect snapshot has seen and lacks, and that apply all the same
+// because only a removed device can have purged them. A keep can change that after the snapshot has gone.
+func (s *State) Lacked(earlier []byte) (ids []byte) {
+	all := slices.AppendSeq(slices.Clone(s.lacked), changeIDs(earlier))
+	slices.SortFunc(all, func(a, b changeID) int { return bytes.Compare(a[:], b[:]) })
+	for _, id := range slices.Compact(all) {
+		if c := s.changes[id]; c != nil && !c.spent && !c.heldForGood() {
+			ids = append(ids, id[:]...)
+		}
+	}
+	return ids
 }
 
 // undo holds the changes that do not apply, and brings back what they replaced.

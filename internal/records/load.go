@@ -36,6 +36,11 @@ type loading struct {
 // looks empty until Complete, but remembers what it is given by Apply. Meanwhile any
 // goroutine may call work, which is most of what Complete would otherwise do.
 func Begin(bases []Base, batches []Batch) (s *State, work func(), err error) {
+	return Hindsight{}.Begin(bases, batches)
+}
+
+// Begin is the function Begin, for a vault that version 1 made.
+func (h Hindsight) Begin(bases []Base, batches []Batch) (s *State, work func(), err error) {
 	bases, suspects := splitSuspects(bases)
 	doubt := new(doubt)
 	entries, merged, err := join(bases, doubt)
@@ -49,6 +54,7 @@ func Begin(bases []Base, batches []Batch) (s *State, work func(), err error) {
 	if err := doubt.prepare(suspects, bases, entries, batches); err != nil {
 		return nil, nil, err
 	}
+	doubt.consult(h, entries, batches)
 	work = sync.OnceFunc(func() { merged.fill(entries, batches, doubt) })
 	return &State{loading: &loading{work: work, merged: merged}}, work, nil
 }
@@ -100,6 +106,7 @@ func (s *State) fill(entries []*change, batches []Batch, doubt *doubt) {
 		}
 	}
 	doubt.holdPurged(s)
+	doubt.presume(s)
 
 	shares := slices.Collect(slices.Chunk(all, shareRecords))
 	parallel.Share(shares, len(shares), func(shares iter.Seq2[int, []*record]) {

@@ -47,12 +47,14 @@ type change struct {
 	// copied says that more than one revision may carry it, so that no one revision tells
 	// whether a checkpoint has seen it.
 	copied bool
-	bare   bool   // its ID is the word of a bare body, not a hash
-	spent  bool   // all its writes are dead
-	dead   uint64 // a bit for each write
-	raw    []byte
-	src    *source
-	next   *change // of the same record, in no set order
+	bare   bool // its ID is the word of a bare body, not a hash
+	spent  bool // all its writes are dead
+	// presumed says that it is held only for want of proof, so that it eclipses what it would replace.
+	presumed bool
+	dead     uint64 // a bit for each write
+	raw      []byte
+	src      *source
+	next     *change // of the same record, in no set order
 }
 
 // write is one write of a change.
@@ -133,6 +135,8 @@ type State struct {
 	unordered bool
 	// standsInFor holds the revisions of which a held change is a copy.
 	standsInFor map[format.Hash]bool
+	// lacked is what Lacked returns.
+	lacked []changeID
 	// scratch and heads save allocations in Apply.
 	scratch []byte
 	heads   heads

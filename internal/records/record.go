@@ -69,10 +69,12 @@ func (r *record) remembers(w write) bool {
 type heads []write
 
 func (r *record) heads(buf heads) heads {
+	eclipses := false
 	for _, c := range r.live {
 		if c.applied() {
 			buf = c.appendLive(buf)
 		}
+		eclipses = eclipses || c.presumed
 	}
 	if len(r.live) > 1 {
 		slices.SortFunc(buf, func(a, b write) int {
@@ -81,6 +83,9 @@ func (r *record) heads(buf heads) heads {
 			}
 			return shownFirst(a, b)
 		})
+	}
+	if eclipses {
+		r.eclipse(buf)
 	}
 	return buf
 }

@@ -48,7 +48,7 @@ func (r *Replica) BeginRecords() (work func(), err error) {
 
 // beginRecords merges the active checkpoints, and the edits outside them.
 func (r *Replica) beginRecords() (work func(), err error) {
-	begun, err := r.beginReplay(r.active, r.graph.Lacking(parentsOf(r.active), history.Proved), r.judgeNow())
+	begun, err := r.beginReplay(r.active, r.outside(r.active), r.judgeNow())
 	r.records, r.unreadable, r.old.merged = begun.state, begun.unreadable, begun.old
 	if err != nil || r.holes.digest == nil {
 		return begun.work, err
@@ -58,9 +58,14 @@ func (r *Replica) beginRecords() (work func(), err error) {
 	return nil, r.err
 }
 
+// outside returns the stored revisions that some checkpoints have not merged.
+func (r *Replica) outside(checkpoints []*checkpoint) []*history.Node {
+	return append(r.graph.Lacking(parentsOf(checkpoints), history.Proved), r.missedSeals(checkpoints...)...)
+}
+
 // replay merges checkpoints, and the edits and seals among nodes. It also counts those that it can still expect to read.
 func (r *Replica) replay(checkpoints []*checkpoint, nodes []*history.Node, applies func(format.Ref) bool) (*records.State, int, error) {
-	done, err := r.replayAs(checkpoints, nodes, judge{applies, r.oldCuts()})
+	done, err := r.replayAs(checkpoints, nodes, judge{applies: applies, oldCuts: r.oldCuts()})
 	return done.state, done.unreadable, err
 }
 
@@ -110,15 +115,15 @@ func (r *Replica) beginReplay(checkpoints []*checkpoint, nodes []*history.Node, 
 			out.unreadable++
 		}
 	}
+	begin := records.Begin
 	if r.beganOld() {
 		old, unreadable := r.mergeOld(checkpoints, bases, nodes, by)
 		if r.err != nil {
 			return replaying{}, r.err
 		}
-		out.old, out.unreadable = old, out.unreadable+unreadable
-		bases, batches = append(bases, old.Bases...), append(batches, old.Batches...)
+		out.old, out.unreadable, begin = old, out.unreadable+unreadable, old.Begin
 	}
-	out.state, out.work, err = records.Begin(bases, batches)
+	out.state, out.work, err = begin(bases, batches)
 	return out, err
 }
 

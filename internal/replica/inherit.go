@@ -118,12 +118,14 @@ func (r *Replica) erasedValues(sealed []leftover) []records.Batch {
 	for _, o := range sealed {
 		inSeal[o.Ref.Hash] = true
 	}
-	state, _, err := r.replay(r.usableBases(), r.sealsOutside(r.usableBases()), r.applier())
+	by := r.judgeNow()
+	by.snapshotsOnly = true
+	merged, err := r.replayAs(r.usableBases(), r.sealsOutside(r.usableBases()), by)
 	if err != nil {
 		return nil // The store never showed what it cannot read.
 	}
-	r.salvage(state)
-	return slices.DeleteFunc(state.Bare(), func(b records.Batch) bool { return r.graph.Get(b.Rev) != nil || inSeal[b.Rev] })
+	r.salvage(merged.state)
+	return slices.DeleteFunc(merged.state.Bare(), func(b records.Batch) bool { return r.graph.Get(b.Rev) != nil || inSeal[b.Rev] })
 }
 
 // usableBases returns the checkpoints that have the values of edits which are not stored.

@@ -74,7 +74,7 @@ func (r *Replica) forgottenChunks() map[format.Hash]bool {
 	}
 	set := r.setOf(r.active...)
 	for _, n := range r.incomplete {
-		sort(n.Chunks, n.Kind == format.Edit && set.Has(n.Ref))
+		sort(n.Chunks, set.Has(n.Ref))
 	}
 	for _, k := range r.checkpoints {
 		sort(k.attachments(), r.supersededBy(r.active, k))

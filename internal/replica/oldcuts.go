@@ -58,10 +58,12 @@ func (r *Replica) lineage() *traced {
 type judge struct {
 	applies func(format.Ref) bool
 	oldCuts []format.Cut // as in legacy.Sources
+	// snapshotsOnly leaves out the edits that seals have whole.
+	snapshotsOnly bool
 }
 
 // judgeNow judges by the acts that the device holds.
-func (r *Replica) judgeNow() judge { return judge{r.applier(), r.oldCuts()} }
+func (r *Replica) judgeNow() judge { return judge{applies: r.applier(), oldCuts: r.oldCuts()} }
 
 func (r *Replica) oldCuts() (cuts []format.Cut) {
 	if !r.beganOld() {
@@ -69,10 +71,21 @@ func (r *Replica) oldCuts() (cuts []format.Cut) {
 	}
 	for _, m := range r.lastRoster().Members {
 		if !m.Paired() && m.ID != r.id && r.admittedOld(m.ID) {
-			cuts = append(cuts, format.Cut{Device: m.ID, Tips: r.oldEnds(slices.DeleteFunc(slices.Clone(m.Kept), r.graph.Holds))})
+			cuts = append(cuts, format.Cut{Device: m.ID, Tips: r.oldKept(m)})
 		}
 	}
 	return cuts
+}
+
+// oldKept returns a member's kept tips of version 1. It has those that lead to others too, if they fit: a merge
+// reads fewer seals and summaries than lineage does, and may not know the way from one to the other.
+func (r *Replica) oldKept(m *membership.Member) []format.Ref {
+	tips := slices.DeleteFunc(slices.Clone(m.Kept), r.graph.Holds)
+	slices.SortFunc(tips, format.Ref.Compare)
+	if tips = slices.Compact(tips); len(tips) > format.MaxTips {
+		return r.oldEnds(tips)
+	}
+	return tips
 }
 
 // oldEnds returns those of one author's revisions that lead to none of the others, or the highest if they are too many for a cut.

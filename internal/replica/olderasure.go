@@ -13,7 +13,7 @@ import (
 // This file takes what version 1 wrote out of a store: into the attic, back from it, or to a successor.
 
 func (r *Replica) oldErasable() bool {
-	return r.records != nil && r.old.merged != nil && r.old.merged.Erasable
+	return r.records != nil && r.old.merged != nil && (r.old.merged.Erasable || r.missedSeals(r.active...) != nil)
 }
 
 // oldErasureDue reports whether a checkpoint is needed to erase what version 1 had purged. A device
@@ -22,10 +22,10 @@ func (r *Replica) oldErasureDue() bool {
 	return r.oldErasable() && r.informed() && !slices.ContainsFunc(r.peers, r.MustFetchFrom)
 }
 
-// aloneWithSealUnder reports whether a checkpoint includes a seal of this device's that no peer has fetched yet.
-// Unlike an edit, a seal has its values in its chunks, and those go when it is erased.
+// aloneWithSealUnder reports whether a checkpoint includes a seal that it has missed, or one of this device's
+// that no peer has fetched yet. Unlike an edit, a seal has its values in its chunks, and those go when it is erased.
 func (r *Replica) aloneWithSealUnder(k *checkpoint) bool {
-	return slices.ContainsFunc(sealsAmong(r.graph.Chain(r.id)), func(n *history.Node) bool {
+	return r.missedSeals(k) != nil || slices.ContainsFunc(sealsAmong(r.graph.Chain(r.id)), func(n *history.Node) bool {
 		return r.setOf(k).Has(n.Ref) && r.hasChunks(n.Chunks) && !r.acknowledger(r.id)(n)
 	})
 }
@@ -114,5 +114,5 @@ func (r *Replica) sealedLeftovers() (edits []leftover, summarizers []format.Devi
 }
 
 func (r *Replica) sealsOutside(checkpoints []*checkpoint) []*history.Node {
-	return sealsAmong(r.graph.Lacking(parentsOf(checkpoints), history.Proved))
+	return sealsAmong(r.outside(checkpoints))
 }

@@ -57,6 +57,9 @@ func (r *Replica) mergeOld(checkpoints []*checkpoint, bases []records.Base, node
 		return plain
 	}
 	merged := legacy.Merge(in)
+	if by.snapshotsOnly {
+		merged.Batches = nil
+	}
 	for i := range checkpoints {
 		merged.Extend(&bases[i], i)
 	}
@@ -101,13 +104,16 @@ func (r *Replica) mayBeInSealHole(ref format.Ref) bool {
 
 // differsOnlyInDoubt reports whether honest devices may have come to two merges of a checkpoint's set. What is
 // in doubt depends on which seals an earlier checkpoint had, and for a suspect snapshot on which acts had arrived.
-func (r *Replica) differsOnlyInDoubt(k *checkpoint, ours replaying, theirs *records.State) bool {
-	set := r.setOf(k)
-	if len(r.sealsIn(set)) == 0 {
+func (r *Replica) differsOnlyInDoubt(k *checkpoint, inputs int, ours replaying, theirs *records.State) bool {
+	if ours.old == nil {
 		return false
 	}
+	set := r.setOf(k)
 	hasEarlier := slices.ContainsFunc(r.checkpoints, func(earlier *checkpoint) bool { return set.Has(earlier.Ref()) })
-	return (hasEarlier || ours.old.Suspect) && records.AgreeBeyondDoubt(ours.state, theirs, r.isOld)
+	overSeal := len(r.sealsIn(set)) > 0 && (hasEarlier || ours.old.Suspect)
+	// Its author may have merged a seal that is erased here, in place of the checkpoint that it was erased to.
+	byAnotherWay := inputs > 1 || ours.state.HoldsForGood(r.isOld)
+	return (overSeal || byAnotherWay) && records.AgreeBeyondDoubt(ours.state, theirs, r.isOld)
 }
 
 // suspicionMayLift reports whether a snapshot may be suspect only for the moment, so that a checkpoint should not
@@ -133,7 +139,7 @@ func addSummary(h *format.Header, made map[format.Hash][]byte, old *legacy.Merge
 	if old == nil {
 		return
 	}
-	for data := range slices.Chunk(old.Summary.Marshal(), format.ChunkSize) {
+	for data := range slices.Chunk(old.MarshalSummary(), format.ChunkSize) {
 		id := sha256.Sum256(data)
 		made[id], h.Chunks = data, append(h.Chunks, id)
 		h.Op.Summary++

@@ -194,11 +194,26 @@ func contentsOf(chunks []format.Hash, read func(format.Hash) []byte) iter.Seq[[]
 	}
 }
 
-// isFirstSeal reports whether a revision is the one with which a device was upgraded. A folder
-// that is put back as it was before its upgrade signs that again, with no edit.
-func (r *Replica) isFirstSeal(ref format.Ref) bool { return ref.Seq == 1 && r.admittedOld(ref.Author) }
+// isFirstSeal reports whether a revision is the one with which a device was upgraded, or may be if it has not
+// arrived. A folder that is put back as it was before its upgrade signs that again, with no edit.
+func (r *Replica) isFirstSeal(ref format.Ref) bool {
+	if ref.Seq != 1 || !r.admittedOld(ref.Author) {
+		return false
+	}
+	link, held := r.graph.Link(ref)
+	return !held || link.Imprint.Kind() == format.Seal
+}
 
+// onlySealedTwice reports whether first seals account for every number that an author has used again.
 func (r *Replica) onlySealedTwice(author format.DeviceID) bool {
-	twins := r.graph.Twins(author)
-	return len(twins) > 0 && r.isFirstSeal(twins[0])
+	if !r.admittedOld(author) {
+		return false
+	}
+	var seals uint64
+	for l := range r.graph.Between(author, nil, r.graph.Tips(author)) {
+		if r.isFirstSeal(l.Ref) {
+			seals++
+		}
+	}
+	return seals > 1 && r.graph.Repeats(author) == seals-1
 }

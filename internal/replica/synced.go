@@ -96,8 +96,9 @@ func (r *Replica) erasedAlone(author format.DeviceID) int {
 func (r *Replica) hasErasedChunks(p *Peer) bool {
 	row := p.Stated.Row(r.id)
 	gap := p.lacksBaseChunks() || row != nil && row.Gap != 0 && row.Gap <= r.graph.Floor(r.id)
-	// Where chunks are missing here too, only what the peer asks for tells them apart.
-	return !gap || r.lacksBaseChunks() && p.Sated >= p.News
+	// Where chunks are missing here too, as an erased seal's are, only what the peer asks for tells them apart.
+	goneHereToo := r.lacksBaseChunks() || r.state.OwnSeal != nil && r.graph.Get(r.state.OwnSeal.Hash) == nil
+	return !gap || goneHereToo && p.Sated >= p.News
 }
 
 // LocalOnly counts the edits that no paired peer is known to hold. Besides this

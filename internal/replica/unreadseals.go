@@ -65,7 +65,7 @@ func (r *Replica) overdueSeals() []*history.Node {
 func (r *Replica) scopeWithout(seals []*history.Node) *scope {
 	s := &scope{frontier: parentsOf(r.active)}
 	var nodes []*history.Node
-	for _, n := range r.graph.Lacking(s.frontier, history.Proved) {
+	for _, n := range r.outside(r.active) {
 		follows := func(seal *history.Node) bool {
 			return seal.Author == n.Author && r.graph.Under([]format.Ref{n.Ref}).Has(seal.Ref)
 		}
@@ -91,4 +91,38 @@ func (r *Replica) scopeWithout(seals []*history.Node) *scope {
 		return nil
 	}
 	return s
+}
+
+// missedSeals returns the seals that can be read here, and that some checkpoints have in their sets but have not
+// merged. A checkpoint does not wait for a seal that no peer is known to have, and one may have it all the same.
+func (r *Replica) missedSeals(checkpoints ...*checkpoint) (missed []*history.Node) {
+	if len(checkpoints) == 0 || !r.beganOld() {
+		return nil
+	}
+	set := r.setOf(checkpoints...)
+	for _, n := range sealsAmong(r.graph.Log()) {
+		if set.Has(n.Ref) && r.addsTo(n, checkpoints) {
+			missed = append(missed, n)
+		}
+	}
+	return missed
+}
+
+// addsTo reports whether a seal can be read, and has a revision that the summaries of some checkpoints do not name.
+func (r *Replica) addsTo(seal *history.Node, checkpoints []*checkpoint) bool {
+	t := r.lineage()
+	return slices.ContainsFunc(t.brought[seal.Hash], func(ref format.Ref) bool {
+		return !slices.ContainsFunc(checkpoints, func(k *checkpoint) bool { return t.summaries[k.Hash].Knows(ref) })
+	})
+}
+
+// sealsAsReadBy changes the inputs for checking a checkpoint, so that they have the seals which its author has merged.
+func (r *Replica) sealsAsReadBy(k *checkpoint, inputs []*checkpoint, nodes []*history.Node) []*history.Node {
+	missed := r.missedSeals(k)
+	return slices.DeleteFunc(append(nodes, r.missedSeals(inputs...)...), func(n *history.Node) bool { return slices.Contains(missed, n) })
+}
+
+// readMoreSeals reports whether a checkpoint's author has merged a seal that this device could not, and so cannot check.
+func (r *Replica) readMoreSeals(k *checkpoint, ours replaying) bool {
+	return ours.old != nil && r.summaryOf(k).KnowsMoreThan(ours.old.Summary)
 }

@@ -41,7 +41,7 @@ func (r *Replica) retryChecks() {
 
 // check gives a verdict on a checkpoint, unless a key is missing. r.usable must have those that came before it.
 func (r *Replica) check(k *checkpoint) {
-	by := judge{r.appliedBy(k).Has, r.summaryOf(k).Cuts}
+	by := judge{applies: r.appliedBy(k).Has, oldCuts: r.summaryOf(k).Cuts}
 	theirs, err := r.replayAs([]*checkpoint{k}, nil, by)
 	if r.err != nil {
 		return
@@ -52,12 +52,13 @@ func (r *Replica) check(k *checkpoint) {
 	}
 	inputs, edits, whole := r.inputsOf(k)
 	if whole {
-		ours, err := r.replayAs(inputs, edits, by)
+		ours, err := r.replayAs(inputs, r.sealsAsReadBy(k, inputs, edits), by)
 		if k.tried = err != nil || ours.unreadable > 0 || ours.state.Newer(); k.tried {
 			return
 		}
 		switch {
-		case ours.state.AppliedDigest() == theirs.state.AppliedDigest() || r.differsOnlyInDoubt(k, ours, theirs.state):
+		case ours.state.AppliedDigest() == theirs.state.AppliedDigest() || r.differsOnlyInDoubt(k, len(inputs), ours, theirs.state):
+		case r.readMoreSeals(k, ours):
 		case k.Op.After == nil:
 			r.refute(k, !r.mayRestOnFalsehood(k))
 			return

@@ -12,9 +12,32 @@ import (
 // under returns the revisions that some checkpoints stand for.
 func (w *world) under(checkpoints set) (all set) {
 	for k := range w.in(checkpoints) {
-		all = all.union(w.closure(k.Parents))
+		all = all.union(w.setOf(k))
 	}
 	return all
+}
+
+// setOf returns a checkpoint's parents and what their own authors wrote before them. That is all
+// their ancestors, unless it has left out a seal.
+func (w *world) setOf(k *revision) set {
+	if w.upgrades == nil {
+		return w.closure(k.Parents)
+	}
+	own, known := w.upgrades.sets[k]
+	if known {
+		return own
+	}
+	for r := range w.in(w.closure(k.Parents)) {
+		leadsTo := func(t format.Ref) bool {
+			tip := w.byHash[t.Hash]
+			return t.Author == r.Author && tip != nil && tip.past.has(r)
+		}
+		if slices.ContainsFunc(k.Parents, leadsTo) {
+			own = own.with(r)
+		}
+	}
+	w.upgrades.sets[k] = own
+	return own
 }
 
 // usedIn returns the checkpoints that a statement says its records start from.
@@ -37,7 +60,7 @@ func (w *world) omitted(disk *disk, id format.DeviceID, used set) set {
 	omitted, keys := w.holes(disk, used), w.keysOf(disk.acts, id)
 	var lacked, present set
 	for k := range w.in(used) {
-		lacked, present = lacked.union(k.omits), present.union(w.closure(k.Parents).minus(k.omits))
+		lacked, present = lacked.union(k.omits), present.union(w.setOf(k).minus(k.omits))
 	}
 	omitted = omitted.union(lacked.minus(present))
 	for r := range w.in(w.edits.intersect(disk.whole).minus(w.under(used))) {
@@ -59,7 +82,7 @@ func (w *world) falsehoodsIn(checkpoints set) (all set) {
 // noteCheckpoint records what a device has just made a checkpoint from.
 func (w *world) noteCheckpoint(d *device, before *holdings, k *revision) {
 	// It may have come to use some in this same step.
-	inputs := before.used.union(d.disk.accepted.minus(before.accepted)).intersect(w.closure(k.Parents))
+	inputs := before.used.union(d.disk.accepted.minus(before.accepted)).intersect(w.setOf(k))
 	k.rests, k.omits = w.falsehoodsIn(inputs), w.omitted(d.disk, k.Author, inputs).intersect(k.past)
 	if inputs.count() > 1 {
 		w.stats["checkpoints that join concurrent ones"]++

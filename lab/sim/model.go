@@ -87,7 +87,8 @@ type holdings struct {
 	checkpoints, bases, erased, accepted, used set
 	holes                                      set
 
-	unsealed *oldHoldings // nil unless it is of version 1
+	unsealed  *oldHoldings // nil unless it is of version 1
+	readSeals set          // those that it has ever had with their packs and snapshots
 
 	moments []moment // never changed in place, nor is attic
 	attic   []atticFile

@@ -92,10 +92,11 @@ func (w *world) withOriginals(some set) set {
 func (w *world) checkHandOvers(d *device) {
 	state := must(d.core.Records())
 	current, trash := everything(state)
+	originals := d.disk.holds.union(w.mergeOld(d.disk, d.id, d.disk.holds, d.disk.used).edits)
 	for _, h := range w.homecomings {
 		for _, write := range h.barred {
 			copies := w.copiesOf(write.revision)
-			onlyThus := len(copies) == 1 && copies[0].Author == h.heir && !d.disk.holds.has(write.revision)
+			onlyThus := len(copies) == 1 && copies[0].Author == h.heir && !originals.has(write.revision)
 			if onlyThus && !write.accepted && write.value != "" && slices.Contains(current, write.value) {
 				fail("hand-over", "%s applies %s=%.20s of the removed %s", d.name, write.path, write.value, w.name(write.revision.Author))
 			}

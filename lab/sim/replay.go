@@ -49,21 +49,19 @@ func (w *world) checkRecords(d *device, c *core.Core) (mustWarn bool) {
 	used := w.usedIn(c.Draft(), disk)
 	holes, omitted := w.holes(disk, used), w.omitted(disk, c.ID(), used)
 	old := w.mergeOld(disk, c.ID(), disk.holds, used)
-	if holes.empty() && !old.unknown {
-		w.checkSameRecords(d, premises{disk.holds.key(), disk.acts.key(), used.key(), omitted.key()}, state)
+	if holes.empty() && old.salvaged.empty() {
+		w.checkSameRecords(d, premises{disk.holds.key(), disk.acts.key(), used.key(), omitted.union(old.edits).key()}, state)
 	}
-	applied := w.applied(disk.holds, disk.acts)
+	applied := w.applied(disk.holds, disk.acts).union(old.applied)
 	// What has been erased cannot be judged again. The device answers for that with a late keep.
-	known := w.falsehoodsIn(used).empty() && !w.awaitsKeep(disk, used, applied) && !old.unknown
-	merged, applied := w.edits.intersect(disk.holds).minus(omitted).union(old.edits), applied.union(old.applied)
+	known := w.falsehoodsIn(used).empty() && !w.awaitsKeep(disk, used, applied)
+	merged, omitted := w.edits.intersect(disk.holds).minus(omitted).union(old.edits), omitted.union(old.salvaged)
 	switch {
 	case known && old.suspects.empty():
 		w.checkReplay(d, state, merged, applied, omitted)
-		w.checkPurges(d, state, merged.intersect(applied))
-	case known && omitted.empty():
-		w.checkDoubted(d, state, merged, applied, old)
-	case old.unknown || !old.suspects.empty():
-		w.stats["records not replayed for want of a seal, key or keep"]++
+		w.checkPurges(d, state, w.withSealsRead(merged.intersect(applied), old))
+	case known:
+		w.checkDoubted(d, state, merged, applied, omitted, old)
 	}
 	_, _, heldCount := state.Counts()
 	if mustWarn = heldCount > 0 || !holes.empty(); mustWarn && !warns(c) {
@@ -75,7 +73,7 @@ func (w *world) checkRecords(d *device, c *core.Core) (mustWarn bool) {
 // awaitsKeep reports whether a disk has erased to a checkpoint that took as applied an edit which no longer does.
 func (w *world) awaitsKeep(disk *disk, used, applied set) bool {
 	for k := range w.in(used.intersect(disk.erased)) {
-		if !w.edits.intersect(w.takenAsApplied(k)).minus(applied).empty() {
+		if !w.edits.intersect(w.takenAsApplied(k).union(w.oldApplied(k))).minus(applied).empty() {
 			w.stats["records not replayed for want of a keep"]++
 			return true
 		}
@@ -84,7 +82,7 @@ func (w *world) awaitsKeep(disk *disk, used, applied set) bool {
 }
 
 func (w *world) takenAsApplied(k *revision) (taken set) {
-	for r := range w.in(w.closure(k.Parents)) {
+	for r := range w.in(w.setOf(k)) {
 		listed := slices.DeleteFunc(slices.Clone(k.Op.Applied), func(t format.Ref) bool { return t.Author != r.Author })
 		if len(listed) == 0 || w.closure(listed).has(r) {
 			taken = taken.with(r)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/core"
@@ -16,6 +17,7 @@ import (
 type upgrades struct {
 	seals  map[*revision]*oldHoldings
 	merges map[*revision]oldMerge // by checkpoint
+	sets   map[*revision]set      // the answers of setOf
 }
 
 // oldHoldings is the revisions of version 1 on a disk, erased ones too, and the checkpoints that it had erased to.
@@ -23,13 +25,22 @@ type oldHoldings struct{ holds, bases set }
 
 // oldMerge is what version 1 should add to some records.
 type oldMerge struct {
-	edits, applied set
-	// unknown says that a seal or a key is missing, or that a keep is due for what has been erased.
-	unknown bool
+	// read are the seals that went into them, named all the revisions that those stand for, and edits those that had a key.
+	read, named, edits set
+	// applied are those of the revisions, salvaged ones too, that apply.
+	applied set
+	// salvaged are the other edits of the seals that were holes. An unusable snapshot may have kept their values.
+	salvaged set
 	// suspects are the suspect snapshots that went into them. They may then hold what a replay shows or purges.
 	suspects set
 	// intact are the edits that some seal has outside those.
 	intact set
+	// hearsay are the other edits that lie only under snapshots which no paired device had signed or erased to.
+	hearsay set
+}
+
+func newUpgrades() *upgrades {
+	return &upgrades{seals: map[*revision]*oldHoldings{}, merges: map[*revision]oldMerge{}, sets: map[*revision]set{}}
 }
 
 // dropUnsealed runs before a transaction is applied. What an upgrade deletes goes into a seal, and not to the attic.
@@ -55,10 +66,15 @@ func (w *world) noteSeals(d *device, before *holdings, written []*revision) {
 		d.disk.unsealed = nil
 		w.stats["upgrades"]++
 	}
+	for seal := range w.upgrades.seals {
+		if d.disk.canRead(seal) {
+			d.disk.readSeals = d.disk.readSeals.with(seal)
+		}
+	}
 	for _, k := range written {
 		if k.Kind == format.Checkpoint {
-			inputs := before.used.union(d.disk.accepted.minus(before.accepted)).intersect(w.closure(k.Parents))
-			w.upgrades.merges[k] = w.mergeOld(d.disk, k.Author, k.past, inputs)
+			inputs := before.used.union(d.disk.accepted.minus(before.accepted)).intersect(w.setOf(k))
+			w.upgrades.merges[k] = w.mergeOld(d.disk, k.Author, w.setOf(k), inputs)
 		}
 	}
 }
@@ -69,17 +85,41 @@ func (d *disk) canRead(seal *revision) bool {
 	return d.whole.has(seal) && !slices.ContainsFunc(seal.Chunks[:seal.Op.Packed+seal.Op.Snapshot], missing)
 }
 
-// sealToCome returns a seal that a's records need and only b can read. They are not replayed until it has come.
+// sealToCome returns a seal that b has been able to read, or has in a checkpoint, and that would add to a's records.
 func (w *world) sealToCome(a, b *device) *revision {
 	if w.upgrades == nil {
 		return nil
 	}
-	for r := range w.in(a.disk.holds.minus(w.under(a.disk.used))) {
-		if r.Kind == format.Seal && b.disk.canRead(r) && !a.disk.canRead(r) {
-			return r
+	theirs := b.disk.readSeals
+	for k := range w.in(b.disk.used) {
+		theirs = theirs.union(w.upgrades.merges[k].read)
+	}
+	ours := w.mergeOld(a.disk, a.id, a.disk.holds, a.disk.used)
+	for seal := range w.in(theirs) {
+		if !w.upgrades.seals[seal].holds.intersect(w.edits).minus(ours.named).minus(ours.salvaged).empty() {
+			return seal
 		}
 	}
 	return nil
+}
+
+// withSealsRead returns those of some edits that follow no seal which the records lack. What the
+// others replaced may be linked to them only through that seal, and reads warn of it.
+func (w *world) withSealsRead(edits set, m oldMerge) set {
+	if w.upgrades == nil {
+		return edits
+	}
+	for seal, has := range w.upgrades.seals {
+		if has.holds.intersect(w.edits).minus(m.edits).empty() {
+			continue
+		}
+		for r := range w.in(edits) {
+			if r.past.has(seal) {
+				edits = edits.minus(set{}.with(r))
+			}
+		}
+	}
+	return edits
 }
 
 // mergeOld works out what the seals among some revisions add to records that start from some checkpoints.
@@ -87,65 +127,112 @@ func (w *world) mergeOld(disk *disk, id format.DeviceID, revisions, used set) (m
 	if w.upgrades == nil {
 		return m
 	}
-	var all, fresh oldHoldings
-	covered, keys := w.under(used), w.keysOf(disk.acts, id)
-	for seal := range w.in(revisions) {
+	for k := range w.in(used) {
+		e := w.upgrades.merges[k]
+		m.read, m.named, m.edits = m.read.union(e.read), m.named.union(e.named), m.edits.union(e.edits)
+		m.salvaged, m.suspects = m.salvaged.union(e.salvaged), m.suspects.union(e.suspects)
+	}
+	var bases set
+	covered, summed := w.under(used), m.named
+	keys, roster := w.keysOf(disk.acts, id), w.rosterOf(disk.acts)
+	for seal := range w.in(revisions.minus(m.read)) {
 		has := w.upgrades.seals[seal]
-		if has == nil {
-			continue
-		}
-		if all.holds = all.holds.union(has.holds); !covered.has(seal) {
-			fresh.holds, fresh.bases = fresh.holds.union(has.holds), fresh.bases.union(has.bases)
-			m.unknown = m.unknown || !disk.canRead(seal)
+		switch {
+		case has == nil, covered.has(seal) && has.holds.minus(summed).empty():
+		case !disk.whole.has(seal) && !covered.has(seal):
+			m.salvaged = m.salvaged.union(has.holds.intersect(w.edits))
+		case disk.canRead(seal) && !slices.ContainsFunc(slices.Collect(w.in(has.holds)), func(r *revision) bool { return roster.Get(r.Author) == nil }):
+			m.read, m.named = m.read.with(seal), m.named.union(has.holds)
+			for r := range w.in(has.holds.minus(w.under(has.bases)).union(has.bases)) {
+				switch {
+				case !slices.Contains(keys, r.key):
+				case r.Kind == format.Edit:
+					m.edits = m.edits.with(r)
+				case has.bases.has(r):
+					m.edits, bases = m.edits.union(w.setOf(r).intersect(w.edits)), bases.with(r)
+				}
+			}
 		}
 	}
-	for r := range w.in(all.holds) {
-		if r.Kind == format.Edit {
-			m.edits = m.edits.with(r)
-		}
-		unreadable := w.rosterOf(disk.acts).Get(r.Author) == nil || r.Kind == format.Edit && !slices.Contains(keys, r.key)
-		m.unknown = m.unknown || fresh.holds.has(r) && unreadable
-	}
-	m.applied = w.applied(all.holds, disk.acts)
-	for k := range w.in(fresh.bases) {
+	m.salvaged = m.salvaged.minus(m.edits)
+	m.applied = w.applied(m.named, disk.acts).union(w.applied(m.named.union(m.salvaged), disk.acts).intersect(m.salvaged))
+	for k := range w.in(bases) {
 		if !w.takenAsApplied(k).with(k).minus(m.applied).empty() {
 			m.suspects = m.suspects.with(k)
 		}
 	}
-	for k := range w.in(used) {
-		earlier := w.upgrades.merges[k]
-		awaitsKeep := disk.erased.has(k) && !earlier.applied.intersect(earlier.edits).minus(m.applied).empty()
-		m.unknown, m.suspects = m.unknown || earlier.unknown || awaitsKeep, m.suspects.union(earlier.suspects)
-	}
-	for seal, has := range w.upgrades.seals {
-		if revisions.has(seal) {
-			m.intact = m.intact.union(has.holds.minus(w.under(has.bases.intersect(m.suspects))))
-		}
+	if !m.suspects.empty() {
+		w.weighSuspects(&m, w.applied(revisions, disk.acts), used)
 	}
 	return m
 }
 
-// checkDoubted is checkReplay where a suspect snapshot may have caused more to be held. Nothing may be lost, and a
-// value that the replay does not show may be shown only while a held one in its record warns of that.
-func (w *world) checkDoubted(d *device, state *records.State, merged, applied set, old oldMerge) {
+// weighSuspects fills in intact and hearsay. vouched has the seals that apply.
+func (w *world) weighSuspects(m *oldMerge, vouched, used set) {
+	var believed set
+	for k := range w.in(used) {
+		earlier := w.upgrades.merges[k]
+		believed, vouched = believed.union(earlier.edits.minus(earlier.hearsay)), vouched.minus(earlier.read)
+	}
+	for seal := range w.in(m.read) {
+		has := w.upgrades.seals[seal]
+		m.intact = m.intact.union(has.holds.minus(w.under(has.bases.intersect(m.suspects))))
+		if vouched.has(seal) {
+			believed = believed.union(has.holds)
+		}
+	}
+	m.hearsay = m.edits.minus(m.intact).minus(believed)
+}
+
+// oldApplied returns the revisions of version 1 that a checkpoint of version 2 took as applied.
+func (w *world) oldApplied(k *revision) set {
+	if w.upgrades == nil {
+		return set{}
+	}
+	m := w.upgrades.merges[k]
+	return m.applied.intersect(m.edits)
+}
+
+// checkDoubted is checkReplay where a suspect snapshot may have caused more to be held. No value may be lost, and
+// none may be shown that the replay does not show, with or without the edits that are hearsay or omitted.
+func (w *world) checkDoubted(d *device, state *records.State, merged, applied, omitted set, old oldMerge) {
 	replayed := w.replay(merged, applied)
-	ours, theirs := w.ownersValues(state), w.ownersValues(replayed)
+	kept, showable := w.ownersValues(replayed), w.ownersValues(replayed)
+	for _, edits := range []set{merged.minus(old.hearsay), merged.union(omitted)} {
+		showable = showable.union(w.ownersValues(w.replay(edits, applied)))
+	}
+	kept = kept.intersect(w.ownersValues(w.replay(merged.union(omitted), applied)))
+	ours, theirs := inForce(state), inForce(replayed)
+	listed := w.ownersValues(state)
 	for _, o := range w.writes {
 		switch r := o.revision; {
 		case o.value == "":
-		case old.edits.has(r) && !old.intact.has(r) && !ours.has(r) && o.replacedIn(w.under(old.suspects)):
-			// Version 1 erased every copy of it, for an edit that was cut only afterwards.
-		case theirs.has(r) && !ours.has(r) && !slices.Contains(held(state, "", ""), o.value):
-			fail("lost-edit", "%s neither shows nor holds %s=%.20s of %s", d.name, o.path, o.value, w.label(r))
-		case ours.has(r) && !theirs.has(r) && (!state.HeldAt(o.path) || w.purgedIn(o, merged.intersect(applied))):
+		case slices.Contains(ours, o.value) && !showable.has(r):
 			fail("revived", "%s shows %s=%.20s of %s, but the whole history gives %s", d.name, o.path, o.value, w.label(r), summary(replayed))
+		case !kept.has(r) || listed.has(r) || slices.Contains(held(state, "", ""), o.value):
+		case !slices.Contains(theirs, o.value) && o.replacedIn(merged.intersect(applied)):
+			// It is only an old value of a record in the trash.
+		case old.edits.has(r) && !old.intact.has(r) && o.replacedIn(w.under(old.suspects)):
+			// Version 1 erased every copy of it, for an edit that was cut only afterwards.
+		default:
+			fail("lost-edit", "%s neither shows nor holds %s=%.20s of %s", d.name, o.path, o.value, w.label(r))
 		}
 	}
 	w.stats["records checked beside a suspect snapshot"]++
 }
 
-func (w *world) purgedIn(old *write, applied set) bool {
-	return slices.ContainsFunc(old.replacedBy, func(by *write) bool { return by.value == "" && !by.trashes && applied.has(by.revision) })
+// inForce lists the values that are shown, or would be if their records came back from the trash.
+func inForce(state *records.State) []string {
+	values, _ := everything(state)
+	for _, r := range state.List(true) {
+		if whole := must(state.Get(r.Path)); whole.Trashed {
+			values = slices.AppendSeq(values, maps.Values(whole.Fields))
+			for _, f := range whole.Files {
+				values = append(values, f.Name)
+			}
+		}
+	}
+	return values
 }
 
 // checkOldSynced is checkSynced for the edits of version 1, which another device may have had before or in a seal.

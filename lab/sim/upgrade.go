@@ -108,7 +108,7 @@ func (l *line) oldVault(number int) error {
 		fail("script", "there are %d vaults of version 1", len(oldWorlds()))
 	}
 	old := oldWorlds()[number]
-	l.now, l.upgrades = old.Now, &upgrades{seals: map[*revision]*oldHoldings{}, merges: map[*revision]oldMerge{}}
+	l.now, l.upgrades = old.Now, newUpgrades()
 	for _, k := range old.Keys {
 		keys := crypt.NewDevice(bytes.NewReader(k.Seeds), k.Name)
 		if l.keys[keys.Identity.ID()] = keys; k.Name == "paper key" {
@@ -167,6 +167,9 @@ func (w *world) placeOld(old *oldWorld) {
 		d.disk.acts = setOf(slices.DeleteFunc(slices.Clone(saved.Acts), func(i int) bool { return !w.revisions[i].Kind.IsAct() }))
 		must(0, format.Decode(saved.Mark, &d.mark))
 		d.id, d.marks, w.ever[saved.ID] = saved.ID, map[format.DeviceID]kv.Mark{saved.ID: d.mark}, setOf(saved.Ever)
+		for k := range w.in(d.disk.unsealed.bases) {
+			k.key = format.KeyID(d.disk.Tables[kv.Chunks][string(k.Chunks[0][:])])
+		}
 		for h := range d.disk.Tables[kv.Chunks] {
 			w.everChunks[heldChunk{d.id, format.Hash([]byte(h))}] = true
 		}
