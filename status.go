@@ -41,7 +41,8 @@ type Status struct {
 	// no more. Records go on syncing, and the chunks follow by themselves once there is room.
 	NoRoom bool `json:"no_room"`
 	// Unreadable counts stored edits whose key has yet to arrive, so that records may be out of date.
-	// Any unlocked peer that has the key passes it on.
+	// Any unlocked peer that has the key passes it on. If none has it, a recovery with the paper key does.
+	// It also counts a removed device's edits that cannot be judged until more history has arrived.
 	Unreadable int `json:"unreadable"`
 	// NewerFormat counts stored edits that only a later release can read.
 	NewerFormat int `json:"newer_format"`

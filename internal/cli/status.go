@@ -133,6 +133,7 @@ func (a *app) printChores(s keystead.Status) {
 	}
 	if s.Unreadable > 0 {
 		a.line("unreadable: %s, until another device is unlocked and passes on the key", count(s.Unreadable, "edit"))
+		a.line("            (if no device has that key any more, `keystead recover --keep-others` gets it from the paper key)")
 	}
 	if s.NewerFormat > 0 {
 		a.line("too new:    %s, until Keystead is upgraded on this device", count(s.NewerFormat, "edit"))

@@ -62,6 +62,7 @@ func (r *Replica) enact(acts ...*format.Revision) {
 	}
 	before := r.roster
 	r.buildRoster()
+	r.beginProvisional(before)
 	r.rosterChanged()
 	faulted := map[wire.Key]bool{}
 	for _, rev := range acts {
@@ -98,7 +99,7 @@ func (r *Replica) rosterOf(acts []*format.Revision) *membership.Roster {
 
 // rosterChanged drops all that was derived from the earlier roster.
 func (r *Replica) rosterChanged() {
-	r.records, r.writeKey, r.given = nil, nil, nil
+	r.records, r.writeKey, r.given, r.onPaper = nil, nil, nil, nil
 	r.retryChecks()
 	r.out.Changed, r.chores = true, true
 	r.openGrants()

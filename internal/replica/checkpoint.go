@@ -32,6 +32,8 @@ type checkpointState struct {
 	// Erased says that this device has erased its set, and cannot go back on it.
 	Erased  bool    `cbor:"6,keyasint,omitempty"`
 	Verdict verdict `cbor:"7,keyasint,omitempty"`
+	// Arrivals says when the held revisions among those that it erased had come.
+	Arrivals []arrival `cbor:"8,keyasint,omitempty"`
 }
 
 // storedCheckpoint is a value of the Checkpoints table.

@@ -20,6 +20,7 @@ type stock struct {
 	missing         []format.Hash        // in the order to ask for them
 	awaitedEditions []format.Hash        // those of missing that are server lists
 	incomplete      []*history.Node      // edits with a chunk missing
+	revived         []format.Hash        // the answer of revivedAttachments
 	wereLost        bool                 // missingAreLost, at the last Upkeep
 }
 
@@ -74,6 +75,8 @@ func (r *Replica) takeStock() {
 			r.await(k.attachments())
 		}
 	}
+	r.revived = r.revivedAttachments()
+	r.await(r.revived)
 }
 
 // standsIn reports whether a checkpoint may name attachments that no stored edit does.
@@ -85,9 +88,8 @@ func (r *Replica) standsIn(k *checkpoint) bool {
 const baseGap = format.MaxCount
 
 func (r *Replica) lacksBaseChunks() bool {
-	return len(r.missing) > 0 && slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
-		return r.standsIn(k) && !r.hasChunks(k.attachments())
-	})
+	incomplete := func(k *checkpoint) bool { return r.standsIn(k) && !r.hasChunks(k.attachments()) }
+	return len(r.missing) > 0 && (!r.hasChunks(r.revived) || slices.ContainsFunc(r.checkpoints, incomplete))
 }
 
 // gap returns the lowest sequence number of an author's with a chunk missing, or 0.

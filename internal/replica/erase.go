@@ -22,7 +22,7 @@ func (r *Replica) eraseHistory() {
 }
 
 func (r *Replica) ripe(k *checkpoint) bool {
-	if r.state.Joining != nil || r.outdated() || !r.Self().Paired() {
+	if r.state.Joining != nil || r.outdated() || !r.Self().Paired() || len(r.provisional) > 0 {
 		return false
 	}
 	// A locked device cannot check a snapshot, but can see that another has found it false.
@@ -78,6 +78,7 @@ func (r *Replica) aloneUnder(k *checkpoint) bool {
 // eraseTo moves to the attic what a checkpoint stands for, and the checkpoints that it supersedes.
 func (r *Replica) eraseTo(k *checkpoint) {
 	set, superseded := r.setOf(k), r.checkpointsThat(func(earlier *checkpoint) bool { return r.supersedes(k, earlier) })
+	k.Arrivals = r.heldArrivals(k, superseded)
 	var kept []*history.Node
 	sealed := r.sealsIn(set)
 	var erased erasure
@@ -125,8 +126,5 @@ func (r *Replica) eraseTo(k *checkpoint) {
 // own go to the attic with it in turn. Whatever else names one may leave without passing through there.
 func (r *Replica) storedOutside(k *checkpoint, attachments []format.Hash) []format.Hash {
 	slices.SortFunc(attachments, format.Hash.Compare)
-	return slices.DeleteFunc(slices.Compact(attachments), func(h format.Hash) bool {
-		_, named := slices.BinarySearchFunc(k.attachments(), h, format.Hash.Compare)
-		return named || !r.hasChunk(h)
-	})
+	return slices.DeleteFunc(slices.Compact(attachments), func(h format.Hash) bool { return k.names(h) || !r.hasChunk(h) })
 }

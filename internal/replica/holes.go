@@ -80,8 +80,12 @@ func (r *Replica) fillHole(m *Mail, data []byte) bool {
 	return err == nil
 }
 
-// holesAreForGood reports whether every peer has said that it holds the same history, with the same holes.
+// holesAreForGood reports whether every peer has said that it holds the same history, with the same holes,
+// and all that can be salvaged of them has been.
 func (r *Replica) holesAreForGood() bool {
+	if r.awaitsKeyOfBase() {
+		return false
+	}
 	frontier := r.graph.Frontier()
 	return !slices.ContainsFunc(r.peers, func(p *Peer) bool {
 		return p.Stated.Roster != r.roster.Digest || !slices.Equal(p.Frontier, frontier) || !slices.Equal(p.Stated.Holes, r.holes.digest)

@@ -152,6 +152,10 @@ func (r *Replica) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, gon
 		shown[k.Ref()] = k.Spine != nil && k.Verdict != refuted && r.checkpointApplies(k, applies)
 	}
 	oldShown := r.oldShown()
+	if r.Unread().Unreadable > 0 {
+		// If not even the paper key opens it, only a checkpoint tells other devices to stop waiting.
+		r.state.Purge = r.state.Pos
+	}
 	r.unlocked = unlocked{keys: crypt.Keyring{}}
 	r.openGrantsOf(w.id, w.author)
 	if err := r.succeed(w, d, wrapped); err != nil {

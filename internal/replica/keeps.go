@@ -111,6 +111,7 @@ func (r *Replica) tipsToKeep(m *membership.Member, shown func(format.Ref) bool) 
 			tips = append(tips, n.Ref)
 		}
 	}
+	tips = append(tips, r.erasedInTime(m)...)
 	for _, k := range r.bases() {
 		timely := r.inTime(m, k.pos, k.stored) || shown != nil && shown(k.Ref())
 		vouched := k.applied(m.ID)
@@ -159,7 +160,7 @@ func (r *Replica) applier() func(format.Ref) bool {
 		}
 		cover, ok := kept[edit.Author]
 		if !ok {
-			cover = r.graph.Cover(edit.Author, author.Kept, history.Proved)
+			cover = r.graph.Cover(edit.Author, r.appliesUpTo(author), history.Proved)
 			kept[edit.Author] = cover
 		}
 		return cover.HasRef(edit)

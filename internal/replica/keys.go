@@ -139,11 +139,6 @@ func (r *Replica) granted(to format.DeviceID, content []byte) bool {
 	return len(content) >= len(format.KeyID{}) && r.keysGiven(to)[format.KeyID(content)]
 }
 
-// expectsKey reports whether a peer has yet to pass on the key of some content.
-func (r *Replica) expectsKey(content []byte) bool {
-	return !r.granted(r.id, content) && slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.granted(p.ID, content) })
-}
-
 // hasKeys reports whether this device has some content keys, or while locked, whether it was granted them.
 func (r *Replica) hasKeys(ids []format.KeyID) bool {
 	return !slices.ContainsFunc(ids, func(id format.KeyID) bool {

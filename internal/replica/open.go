@@ -148,7 +148,7 @@ func (r *Replica) load() error {
 	}
 	r.secret = addressSecret(r.acts[r.self.Vault].Revision)
 	r.buildRoster()
-	return nil
+	return r.loadProvisional()
 }
 
 func scanInto[T any](d kv.Disk, t kv.Table, into *[]T) error {

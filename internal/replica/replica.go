@@ -100,10 +100,12 @@ type Replica struct {
 	changes     uint64 // counts changes to what is held
 	acts        map[format.Hash]*act
 	unenacted   []*format.Revision
+	provisional []format.Ref // see provisional.go
 	leftovers   []leftover
 	roster      *membership.Roster
 	signers     signers                                   // the roster's, and those that unenacted admits
 	given       map[format.DeviceID]map[format.KeyID]bool // answers of keysGiven
+	onPaper     map[format.KeyID]bool                     // the answer of paperKeys
 	rosterStale bool                                      // unenacted changes the membership
 	intro       *introduction                             // nil unless the device is joining from a short welcome
 	peers       []*Peer

@@ -59,7 +59,7 @@ func (r *Replica) checkpointApplies(k *checkpoint, applies func(format.Ref) bool
 		return false
 	}
 	return !slices.ContainsFunc(r.lastRoster().Members, func(m *membership.Member) bool {
-		return !m.Paired() && m.ID != r.id && r.contentBetween(m.ID, m.Kept, k.applied(m.ID))
+		return !m.Paired() && m.ID != r.id && r.contentBetween(m.ID, r.appliesUpTo(m), k.applied(m.ID))
 	})
 }
 

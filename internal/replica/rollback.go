@@ -72,6 +72,7 @@ func (r *Replica) CatchUp() {
 	if r.state.Restored != 0 && (len(r.peers) == 0 || slices.ContainsFunc(r.peers, refilled)) {
 		r.state.Restored, r.chores, r.mustSave = 0, true, true
 		r.advanced()
+		r.handOver(r.asSelf())
 	}
 }
 

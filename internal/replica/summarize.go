@@ -8,13 +8,14 @@ import (
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/records"
 )
 
 // This file writes checkpoints.
 
 // checkpointDue reports whether this device should write a checkpoint, if it is unlocked.
 func (r *Replica) checkpointDue() bool {
-	return r.state.Purge != 0 || r.needsRepair() || r.mayMakeUp() || r.oldErasureDue() ||
+	return r.state.Purge != 0 || r.needsRepair() || r.mayMakeUp() || r.oldErasureDue() || r.mustReviveAttachment() ||
 		(r.longEnough() || r.keepsLostAttachment()) && r.myTurn()
 }
 
@@ -96,6 +97,9 @@ func (r *Replica) WriteCheckpoint() {
 	if r.awaitsLateKeep() {
 		return
 	}
+	if len(r.provisional) > 0 {
+		return
+	}
 	if err := r.shareKeys(true); err != nil {
 		r.fail(err)
 		return
@@ -163,6 +167,8 @@ func (r *Replica) draftCheckpoint(s *scope) (format.Header, map[format.Hash][]by
 	if _, _, held := state.Counts(); held > 0 {
 		op.Salvaged = r.holes.digest != nil || slices.ContainsFunc(r.active, func(k *checkpoint) bool { return k.Op.Salvaged })
 		op.Salvaged = op.Salvaged || s.old != nil && state.HoldsForGood(r.isOld)
+		// Nothing else shows a locked device a held copy either, if the snapshot arrives ahead of its hand-over.
+		op.Salvaged = op.Salvaged || state.HoldsForGood(func(o records.Origin) bool { return !r.isOld(o) })
 	}
 	for _, k := range r.checkpoints {
 		if k.Verdict == refuted && r.graph.Holds(k.Ref()) && !r.supersededBy(r.active, k) {

@@ -46,6 +46,9 @@ func (r *Replica) highestHole(p *Peer, row *format.Row) uint64 {
 
 // mayLackChunks reports whether a peer that holds an edit may lack its attachments.
 func (r *Replica) mayLackChunks(p *Peer, row *format.Row, n *history.Node) bool {
+	if r.mayHaveSkipped(p, n) {
+		return true
+	}
 	if row.Gap != 0 && n.Seq >= row.Gap {
 		// A gap that this device has too may never close. Then only what the peer asks for shows what it has beyond it.
 		lacksOnlyLostChunks := p.Sated >= p.News && r.gap(n.Author) != 0 && r.hasChunks(n.Chunks)
@@ -94,6 +97,9 @@ func (r *Replica) erasedAlone(author format.DeviceID) int {
 // hasErasedChunks reports whether a peer is known to lack no attachment that this device holds
 // for an edit which it has erased.
 func (r *Replica) hasErasedChunks(p *Peer) bool {
+	if r.mayHaveSkippedErased(p) {
+		return false
+	}
 	row := p.Stated.Row(r.id)
 	gap := p.lacksBaseChunks() || row != nil && row.Gap != 0 && row.Gap <= r.graph.Floor(r.id)
 	// Where chunks are missing here too, as an erased seal's are, only what the peer asks for tells them apart.

@@ -20,10 +20,11 @@ type Unread struct {
 // Unread is exact once Records has been called, and otherwise goes by headers.
 func (r *Replica) Unread() Unread {
 	later := len(r.peersThat(sentLater)) // Each has written at least one thing.
+	absent := len(r.holes.edits) + len(r.provisional)
 	if r.merged() {
-		return Unread{r.unreadable + len(r.holes.edits), r.records.NewerCount() + later}
+		return Unread{r.unreadable + absent, r.records.NewerCount() + later}
 	}
-	u := Unread{Unreadable: len(r.holes.edits) + r.awaitedSeals()}
+	u := Unread{Unreadable: absent + r.awaitedSeals()}
 	applies, lacksKey := r.applier(), r.lacksExpectedKey()
 	for _, n := range r.graph.Log() {
 		switch {
@@ -36,19 +37,6 @@ func (r *Replica) Unread() Unread {
 	}
 	u.Newer = max(u.Newer, r.state.Newer) + later
 	return u
-}
-
-// lacksExpectedKey reports whether a peer has a content key that this device lacks. It spares reading bodies.
-func (r *Replica) lacksExpectedKey() bool {
-	own := r.keysGiven(r.id)
-	for _, p := range r.peers {
-		for id := range r.keysGiven(p.ID) {
-			if !own[id] {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // held counts the held values, or while they cannot be counted, the edits that may have some.

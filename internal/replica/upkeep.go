@@ -4,7 +4,7 @@ import "slices"
 
 // UpkeepDue reports whether something has changed that may call for Upkeep.
 func (r *Replica) UpkeepDue() bool {
-	return r.chores || r.readyForUpkeep() != r.wasInformed || r.missingAreLost() != r.wereLost
+	return r.chores || r.readyForUpkeep() != r.wasInformed || r.missingAreLost() != r.wereLost || r.provisionalEnds()
 }
 
 // readyForUpkeep reports whether the device has heard enough to erase history or write a checkpoint, if either is waiting.
@@ -29,6 +29,7 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	}
 	r.noteVersions()
 	r.signKeeps(nil)
+	r.endProvisional()
 	r.clearLateKeeps()
 	r.review()
 	r.eraseHistory()
@@ -36,10 +37,11 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	if r.waiting {
 		r.keepAge()
 	}
+	// Reads begin when joining ends, and must not show values that the folder had already replaced.
+	r.handOver(r.asSelf())
 	if r.writable() == nil && !fetching {
 		r.moveOn()
 		r.fail(r.shareKeys(false))
-		r.handOver(r.asSelf())
 		r.signSettle()
 		if r.checkpointDue() {
 			r.cfg.Observer.CheckpointDue()

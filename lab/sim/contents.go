@@ -137,8 +137,9 @@ func (w *world) checkContents(d *device) {
 		if !had.has(r) && (!d.disk.holds.has(r) || !w.falsehoods.empty()) {
 			continue // Its only copies were destroyed, rolled back or removed.
 		}
-		if !slices.Contains(keys, r.key) && !slices.ContainsFunc(r.owed, func(id format.DeviceID) bool { return slices.Contains(group, id) }) {
-			w.stats["edits whose key no survivor was owed"]++
+		owed := slices.ContainsFunc(r.owed, func(id format.DeviceID) bool { return slices.Contains(group, id) })
+		if r.Version < format.Version && !slices.Contains(keys, r.key) && !owed {
+			w.stats["edits of version 1 whose key no survivor was owed"]++
 			continue
 		}
 		author := roster.Get(r.Author)

@@ -54,12 +54,7 @@ func (w *world) settle(servers []*server) {
 		}
 	}
 	w.converge(func(_, _ *device) bool { return true })
-	// As in the library, a read follows the flush of what has arrived. The model knows only the disks.
-	for _, d := range w.survivors() {
-		if d.flushing {
-			d.flush()
-		}
-	}
+	w.usePaperKey()
 	for _, d := range w.survivors() {
 		if !d.core.Joining() {
 			w.checkRecords(d, d.core)
@@ -87,7 +82,19 @@ func recognises(a, b *device) bool {
 // converge is the fifth promise: each survivor soon agrees with those that it counts as paired.
 func (w *world) converge(applies func(a, b *device) bool) {
 	limit := convergeWithin + w.transferTime()
-	if err := w.await(limit, func() error { return w.converged(applies) }); err != nil {
+	agreed := func() error {
+		if err := w.converged(applies); err != nil {
+			return err
+		}
+		// As in the library, a read follows the flush of what has arrived. That may write more, such as a hand-over.
+		for _, d := range w.survivors() {
+			if d.flushing {
+				d.flush()
+			}
+		}
+		return w.converged(applies)
+	}
+	if err := w.await(limit, agreed); err != nil {
 		fail("converge", "after %v: %v", limit, err)
 	}
 }
@@ -106,6 +113,7 @@ func (w *world) converged(applies func(a, b *device) bool) error {
 			case s.Joining || b.core.Joining():
 			case s.Restored:
 				return fmt.Errorf("%s still counts as restored", a.name)
+			case s.LocalOnly > 0 && w.needsPaperKey(a): // settle uses it, and asks again
 			case s.LocalOnly > 0 && (s.MissingChunks == 0 || len(a.disk.Tables[kv.Leftovers]) > 0):
 				return fmt.Errorf("%s still shows %d edits as local-only", a.name, s.LocalOnly)
 			}

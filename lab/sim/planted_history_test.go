@@ -42,7 +42,7 @@ var plantedInHistory = []bug{
 	{"holes given up at once", "replica/summarize.go", "r.holes.digest != nil && !r.holesAreForGood() {", "false {"},
 	{"holes acknowledged", "replica/synced.go", "highest := row.Hole", "highest := uint64(0)"},
 	{"void checkpoint's holes acknowledged", "replica/synced.go", "if k.Verdict == refuted || !r.checkpointApplies(k, r.applier()) {", "if false {"},
-	{"holes not warned of", "replica/unshown.go", "Unread{r.unreadable + len(r.holes.edits),", "Unread{r.unreadable,"},
+	{"holes not warned of", "replica/unshown.go", "absent := len(r.holes.edits) + ", "absent := "},
 	{"settled in spite of holes", "replica/unshown.go", "r.Unread() != (Unread{}) {", "r.unreadable > 0 {"},
 	{"holes given up for ever", "replica/checkpoint.go", " || r.makesUpFor(earlier, k) {", " {"},
 	{"nothing salvaged", "replica/content.go", "	r.salvage(r.records)\n", ""},

@@ -55,7 +55,7 @@ func tables() []table {
 		{"sim", "--seeds", "200", "--upgrades"},
 	}
 	return []table{
-		{slices.Concat(planted, plantedInHistory), simulator},
+		{slices.Concat(planted, plantedInHistory, plantedInLosses), simulator},
 		{plantedInUpgrade, upgrades},
 		{plantedInReplica, []attempt{{"test", "../../internal/replica"}}},
 	}

@@ -21,6 +21,7 @@ func (w *world) checkStep(d *device, out *core.Output, acts set) {
 	}
 	w.checkSynced(d)
 	w.checkHead(d)
+	w.checkHandedOver(d)
 	for _, x := range out.Trace.Exchanges {
 		w.noteDivergence(d, x, acts)
 		w.noteClaim(d, x)
@@ -45,6 +46,14 @@ func (w *world) checkStep(d *device, out *core.Output, acts set) {
 	}
 	w.stats["forged packets"] += len(d.forged)
 	d.forged = nil
+}
+
+// checkHandedOver requires that a folder which is paired again cannot be read before it has handed over.
+func (w *world) checkHandedOver(d *device) {
+	c := d.core
+	if c.HandingOver() && c.Author() != nil && !c.Joining() && !c.IsRestored() && c.Self().Paired() {
+		fail("hand-over", "%s can be read, and has yet to hand over what its folder held", d.name)
+	}
 }
 
 // checkSynced is the first promise: an edit is synced only if another paired device has had it on disk.
@@ -80,6 +89,11 @@ func (w *world) shared(d *device, r *revision) bool {
 	// An attachment that has been purged stays on disk only for the attic's sake.
 	needed := func(h format.Hash) bool {
 		names := func(k *revision) bool { return slices.Contains(k.Chunks, h) }
+		// So does one that the checkpoints in use have ended, until the device erases to them. A peer may do that first.
+		ends := func(k *revision) bool { return !names(k) && w.takenAsApplied(k).has(r) }
+		if slices.ContainsFunc(slices.Collect(w.in(d.disk.used)), ends) {
+			return false
+		}
 		return d.disk.hasChunk(h) && (d.disk.whole.has(r) || slices.ContainsFunc(slices.Collect(w.in(d.disk.checkpoints)), names))
 	}
 	for id, ever := range w.ever {

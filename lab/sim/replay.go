@@ -49,10 +49,11 @@ func (w *world) checkRecords(d *device, c *core.Core) (mustWarn bool) {
 	used := w.usedIn(c.Draft(), disk)
 	holes, omitted := w.holes(disk, used), w.omitted(disk, c.ID(), used)
 	old := w.mergeOld(disk, c.ID(), disk.holds, used)
-	if holes.empty() && old.salvaged.empty() {
+	provisional := w.provisional(d, c)
+	if holes.empty() && old.salvaged.empty() && provisional.empty() {
 		w.checkSameRecords(d, premises{disk.holds.key(), disk.acts.key(), used.key(), omitted.union(old.edits).key()}, state)
 	}
-	applied := w.applied(disk.holds, disk.acts).union(old.applied)
+	applied := w.applied(disk.holds, disk.acts).union(old.applied).union(provisional)
 	// What has been erased cannot be judged again. The device answers for that with a late keep.
 	known := w.falsehoodsIn(used).empty() && !w.awaitsKeep(disk, used, applied)
 	merged, omitted := w.edits.intersect(disk.holds).minus(omitted).union(old.edits), omitted.union(old.salvaged)

@@ -3,7 +3,9 @@ package sim
 import (
 	"slices"
 
+	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/replica"
 )
@@ -18,7 +20,13 @@ func (w *world) rosterOf(acts set) *membership.Roster {
 		for r := range w.in(acts) {
 			list = append(list, r.Revision)
 		}
-		roster = membership.Build(list)
+		// A device that is joining from a short welcome has acts whose signers it knows only by introduction.
+		introduced := func(a *format.Revision) bool {
+			admits := func(o *format.Revision) bool { return o.Kind == format.Admit && o.Op.Device.ID() == a.Author }
+			founder := a.Author == w.revisions[0].Author || a.Author == w.paper.Identity.ID()
+			return (a.Kind == format.Remove || a.Kind == format.Keep) && !founder && !slices.ContainsFunc(list, admits)
+		}
+		roster = membership.Build(slices.DeleteFunc(slices.Clone(list), introduced))
 		w.rosters[acts.key()] = roster
 	}
 	return roster
@@ -37,6 +45,44 @@ func (w *world) applied(some, acts set) (applied set) {
 		}
 	}
 	return applied
+}
+
+// provisional returns the revisions that a device goes on showing while the tip of their author's cut is on its way.
+// It must have held them before that removal came, hold nothing as far along as the tip, and warn.
+func (w *world) provisional(d *device, c *core.Core) (shown set) {
+	for _, t := range c.Provisional() {
+		r := w.byHash[t.Hash]
+		heldBefore := func(m moment) bool { return m.holds.has(r) && !w.removedIn(m.acts, r.Author) }
+		// Both may have come in one step.
+		if !slices.ContainsFunc(d.disk.moments, heldBefore) && !w.cameTogether(d.disk, r) {
+			fail("keep", "%s applies %s, which it stored after the removal", d.name, w.label(r))
+		}
+		var top uint64
+		for o := range w.in(d.disk.holds) {
+			if o.Author == r.Author && o.Version == r.Version {
+				top = max(top, o.Seq)
+			}
+		}
+		if history.TopOf(w.rosterOf(d.disk.acts).Get(r.Author).Kept, r.Author) <= top {
+			fail("keep", "%s applies %s, which no cut can cover", d.name, w.label(r))
+		}
+		if !warns(c) {
+			fail("warning", "%s does not say that %s is provisional", d.name, w.label(r))
+		}
+		for o := range w.in(r.past) {
+			if o.Author == r.Author {
+				shown = shown.with(o)
+			}
+		}
+		w.stats["edits shown ahead of their cut's tip"]++
+	}
+	return shown
+}
+
+// cameTogether reports whether a disk first held a revision in the step that stored its author's first removal.
+func (w *world) cameTogether(disk *disk, r *revision) bool {
+	i := slices.IndexFunc(disk.moments, func(m moment) bool { return w.removedIn(m.acts, r.Author) })
+	return i >= 0 && disk.moments[i].holds.has(r)
 }
 
 // checkKeeps requires a reason for each edit that a new keep makes apply: its signer stored it before

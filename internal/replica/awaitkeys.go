@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+)
+
+// An edit or a snapshot can arrive without its content key, which was granted only to the devices that its author
+// knew. Until the key comes, this device warns and writes no checkpoint, since that would erase what it cannot read.
+// If all of those devices are gone the paper key still has it, and a recovery passes it on.
+
+// expectsKey reports whether the key of some encrypted content has yet to arrive, and still can.
+func (r *Replica) expectsKey(content []byte) bool {
+	return len(content) >= len(format.KeyID{}) && r.awaitsKey(format.KeyID(content))
+}
+
+func (r *Replica) awaitsKey(id format.KeyID) bool {
+	if r.keysGiven(r.id)[id] {
+		return false
+	}
+	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.keysGiven(p.ID)[id] }) || r.paperKeys()[id]
+}
+
+// lacksExpectedKey reports whether this device awaits any content key. It spares reading bodies.
+func (r *Replica) lacksExpectedKey() bool {
+	own := r.keysGiven(r.id)
+	lacksOneOf := func(keys map[format.KeyID]bool) bool {
+		for id := range keys {
+			if !own[id] {
+				return true
+			}
+		}
+		return false
+	}
+	return lacksOneOf(r.paperKeys()) || slices.ContainsFunc(r.peers, func(p *Peer) bool { return lacksOneOf(r.keysGiven(p.ID)) })
+}
+
+// paperKeys returns the content keys that were granted to the paper key, but for the grants that this device's own
+// recovery has opened: a key that those did not yield is a thief's rubbish. The caller must not change the result.
+func (r *Replica) paperKeys() map[format.KeyID]bool {
+	if r.onPaper != nil {
+		return r.onPaper
+	}
+	var recovered uint64
+	if a := r.acts[r.Self().Admission.Hash]; a != nil && a.Author == r.roster.Paper.ID {
+		recovered = a.pos
+	}
+	r.onPaper = map[format.KeyID]bool{}
+	for _, a := range r.roster.Of(format.Keys) {
+		for _, g := range a.Op.Grants {
+			if g.To != r.roster.Paper.ID || r.acts[a.Hash].pos < recovered {
+				continue
+			}
+			for _, id := range g.IDs {
+				r.onPaper[id] = true
+			}
+		}
+	}
+	return r.onPaper
+}
+
+// awaitsKeyOfBase reports whether a snapshot that may have all that is left of some holes will become readable.
+func (r *Replica) awaitsKeyOfBase() bool {
+	return slices.ContainsFunc(r.unusableBases(), func(k *checkpoint) bool {
+		return k.Verdict != refuted && !r.supersededBy(r.active, k) && slices.ContainsFunc(k.Op.Keys, r.awaitsKey)
+	})
+}

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/membership"
+)
+
+// A removal travels ahead of any backlog, so it can arrive before the tip at which it cuts. Until that tip comes,
+// nothing proves that the cut covers the target's earlier edits. Holding them would bring back old passwords for as
+// long as the backlog takes. So those that the device was already showing stay, as provisional, while a peer says that
+// it has the tip. Meanwhile the device warns, and puts nothing of them into a checkpoint, a keep or an erasure.
+
+// promiserSilence is how long a peer that has the tip may be silent, before agreeing with another peer matters more.
+const promiserSilence = 10 * time.Second
+
+var provisionalKey = []byte("provisional")
+
+func (r *Replica) setProvisional(tips []format.Ref) {
+	r.provisional = tips
+	r.put(kv.Meta, provisionalKey, format.Encode(tips))
+}
+
+func (r *Replica) loadProvisional() error {
+	data, err := r.cfg.Disk.Get(kv.Meta, provisionalKey)
+	if data == nil {
+		return err
+	}
+	unknown := func(t format.Ref) bool { return r.roster.Get(t.Author) == nil }
+	if format.Decode(data, &r.provisional) != nil || slices.ContainsFunc(r.provisional, unknown) {
+		return kv.ErrDamaged
+	}
+	return nil
+}
+
+// beginProvisional notes the tips of the devices that have been removed since an earlier roster.
+func (r *Replica) beginProvisional(before *membership.Roster) {
+	for _, m := range r.roster.Members {
+		if m.Removals == nil || m.ID == r.id || !before.Get(m.ID).Paired() || r.state.Joining != nil {
+			continue
+		}
+		if _, ok := r.awaitedTip(m.ID); ok && r.graph.Top(m.ID) > 0 {
+			r.setProvisional(append(r.provisional, r.graph.Tips(m.ID)...))
+		}
+	}
+}
+
+// awaitedTip returns a tip that is kept of a device's, and that may yet turn out to follow all that is held of it.
+func (r *Replica) awaitedTip(author format.DeviceID) (format.Ref, bool) {
+	for _, t := range r.roster.Get(author).Kept {
+		if t.Seq > r.graph.Top(author) {
+			return t, true
+		}
+	}
+	return format.Ref{}, false
+}
+
+// isDecided reports whether a provisional tip need wait no longer: it is kept, or the cut's tip has come or will not.
+func (r *Replica) isDecided(provisional format.Ref) bool {
+	m := r.roster.Get(provisional.Author)
+	tip, awaited := r.awaitedTip(m.ID)
+	if !awaited || m.Paired() || r.graph.Under(m.Kept).Has(provisional) {
+		return true
+	}
+	promisers := r.peersThat(func(p *Peer) bool { return history.TopOf(p.Frontier, m.ID) >= tip.Seq })
+	silent := !slices.ContainsFunc(promisers, func(p *Peer) bool { return r.Since(p.Arrived).Abs() < promiserSilence })
+	// Two devices that hold the same must show the same.
+	level := func(p *Peer) bool { return !r.MustFetchFrom(p) && !r.HasRevisionsFor(p) }
+	return len(promisers) == 0 || silent && slices.ContainsFunc(r.peers, level)
+}
+
+func (r *Replica) provisionalEnds() bool { return slices.ContainsFunc(r.provisional, r.isDecided) }
+
+func (r *Replica) endProvisional() {
+	if !r.provisionalEnds() {
+		return
+	}
+	r.setProvisional(slices.DeleteFunc(r.provisional, r.isDecided))
+	r.records, r.out.Changed, r.state.Uncounted, r.unreviewed = nil, true, true, true
+	r.advanced()
+}
+
+// Provisional returns the tips up to which removed devices' edits are shown, although no cut or keep covers them yet.
+func (r *Replica) Provisional() []format.Ref { return r.provisional }
+
+// appliesUpTo returns the tips up to which an unpaired device's edits apply here.
+func (r *Replica) appliesUpTo(m *membership.Member) []format.Ref {
+	return slices.Concat(m.Kept, history.Of(r.provisional, m.ID))
+}
