@@ -69,18 +69,18 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 	if err := j.openEarlier(s.Passphrase); err != nil {
 		return err
 	}
-	d, wrapped, err := v.newDevice(s.Name, s.Passphrase)
+	d, wrapping, err := v.startDevice(s.Name, s.Passphrase)
 	if err != nil {
 		return err
 	}
 	state := JoinProgress{Check: pairing.Check(d.Identity)}
 	j.progress(state)
-	reply, err := j.ask(ctx, d)
+	reply, err := j.ask(ctx, d, wrapping)
 	if err != nil {
 		return err
 	}
 	err = v.install(func(disk *store.Store) (*core.Core, error) {
-		c, err := core.Join(v.config(disk), d, wrapped, j.code.Vault, reply.Welcome)
+		c, err := core.Join(v.config(disk), d, wrapping(), j.code.Vault, reply.Welcome)
 		if err != nil {
 			return nil, err
 		}
@@ -158,18 +158,21 @@ func (j *joining) setEarlierAside() error {
 	return j.earlierStore.SetAside(j.vault.options.Now())
 }
 
-// ask repeats the request on every path until the sponsor has decided.
-func (j *joining) ask(ctx context.Context, d *crypt.Device) (*pairing.Message, error) {
+// ask repeats the request on every path until the sponsor has decided. The passphrase is hashed while they
+// are dialled, and before any request leaves: a phone that lacks the memory for it must not be admitted first.
+func (j *joining) ask(ctx context.Context, d *crypt.Device, wrapping func() crypt.Wrapped) (*pairing.Message, error) {
 	id := d.Identity.ID()
 	request := j.code.Seal(rand.Reader, &pairing.Message{Device: d.Identity, Consent: d.Consent(j.code.Vault, j.code.Token()), Returning: j.earlier != nil})
 	var up sync.Map
 	var manager *paths.Manager
+	send := func(path wire.Path) { wrapping(); manager.Send(path, request) }
 	replies, done := make(chan *pairing.Message), make(chan struct{})
 	config := j.vault.pathsConfig(func(e paths.Event) {
 		switch m := j.code.Open(e.Message); {
 		case e.Up:
-			up.Store(e.Path, nil)
-			manager.Send(e.Path, request)
+			if up.Store(e.Path, nil); e.Path.Role == wire.Direct {
+				send(e.Path)
+			}
 		case e.Down:
 			up.Delete(e.Path)
 		case m == nil:
@@ -183,6 +186,7 @@ func (j *joining) ask(ctx context.Context, d *crypt.Device) (*pairing.Message, e
 			}
 		}
 	})
+	config.Opening = func(path wire.Path, _ time.Duration) { send(path) }
 	config.NoPunching = true
 	manager = paths.New(config)
 	defer manager.Abort()
@@ -191,6 +195,7 @@ func (j *joining) ask(ctx context.Context, d *crypt.Device) (*pairing.Message, e
 		manager.Want(j.code.NewcomerPaths(j.list, pairingDepth))
 	}
 	manager.Meet(j.code.Direct())
+	wrapping()
 
 	// The sponsor may connect a moment later than we do, so the first repeats come quickly.
 	gap := requestEvery / 32
@@ -209,7 +214,7 @@ func (j *joining) ask(ctx context.Context, d *crypt.Device) (*pairing.Message, e
 		case <-again.C:
 			for path := range up.Range {
 				if path, ok := path.(wire.Path); ok {
-					manager.Send(path, request)
+					send(path)
 				}
 			}
 			gap = min(2*gap, requestEvery)

@@ -213,24 +213,33 @@ func (v *Vault) install(build func(*store.Store) (*core.Core, error), before fun
 	return c.Step(installer{machine{v}, c, before})
 }
 
-func (v *Vault) wrap(author *crypt.Author, passphrase []byte) (crypt.Wrapped, error) {
+func (v *Vault) wrap(author *crypt.Author, passphrase []byte) (wrapping func() crypt.Wrapped, err error) {
 	cost := crypt.DefaultCost
 	if v.hooks.CheapKDF {
 		cost = crypt.CheapCost
 	}
 	if len(passphrase) == 0 {
-		return crypt.Wrapped{}, kindError{errors.New("the passphrase is empty"), ErrInvalid}
+		return nil, kindError{errors.New("the passphrase is empty"), ErrInvalid}
 	}
-	return author.Wrap(rand.Reader, passphrase, cost), nil
+	return sync.OnceValue(func() crypt.Wrapped { return author.Wrap(rand.Reader, passphrase, cost) }), nil
 }
 
 func (v *Vault) newDevice(name string, passphrase []byte) (*crypt.Device, crypt.Wrapped, error) {
-	if err := format.CheckName(name); err != nil {
-		return nil, crypt.Wrapped{}, kindError{err, ErrInvalid}
+	d, wrapping, err := v.startDevice(name, passphrase)
+	if err != nil {
+		return nil, crypt.Wrapped{}, err
 	}
-	d := crypt.NewDevice(rand.Reader, name)
-	wrapped, err := v.wrap(d.Author, passphrase)
-	return d, wrapped, err
+	return d, wrapping(), nil
+}
+
+// startDevice leaves the slow hashing of the passphrase to the first call of wrapping.
+func (v *Vault) startDevice(name string, passphrase []byte) (d *crypt.Device, wrapping func() crypt.Wrapped, err error) {
+	if err := format.CheckName(name); err != nil {
+		return nil, nil, kindError{err, ErrInvalid}
+	}
+	d = crypt.NewDevice(rand.Reader, name)
+	wrapping, err = v.wrap(d.Author, passphrase)
+	return d, wrapping, err
 }
 
 var errVaultExists = fmt.Errorf("a vault %w in this folder", ErrExists)
@@ -373,10 +382,11 @@ func (v *Vault) ChangePassphrase(old, next []byte) error {
 	if err != nil {
 		return err
 	}
-	wrapped, err := v.wrap(author, next)
+	wrapping, err := v.wrap(author, next)
 	if err != nil {
 		return err
 	}
+	wrapped := wrapping()
 	return v.do(func(c *core.Core) error {
 		if c.ID() != id {
 			return errRenewed

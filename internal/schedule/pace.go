@@ -16,6 +16,7 @@ type pace struct {
 	// quickest is the least time that a range has taken, and gap a fading memory of the longest between two.
 	quickest, gap time.Duration
 	queued        bool // a range has had to wait behind others
+	rising        bool // the rate grew much while the last range was under way
 	measuredAt    time.Duration
 }
 
@@ -24,6 +25,7 @@ type span struct {
 	id          format.Hash
 	offset, end int
 	ahead       int // the bytes in flight when it left, itself included
+	rate        int // the transfer's, when it left
 	at          time.Duration
 	data        []byte // if it has come out of turn
 }
@@ -66,7 +68,7 @@ func (f *flight) size() (size int) {
 // next returns the range of an item to send or ask for after those in flight, if the window has room for it.
 // It is empty if all of the item is in flight.
 func (f *flight) next(p *pace, item format.Item, held int, now time.Duration) (next span, room bool) {
-	next = span{id: item.ID, offset: held, at: now}
+	next = span{id: item.ID, offset: held, rate: p.rate, at: now}
 	for _, s := range f.spans {
 		if s.id == item.ID {
 			next.offset = max(next.offset, s.end)
@@ -97,9 +99,15 @@ func (f *flight) answered(p *pace, now time.Duration) {
 	p.queued = p.queued || took > p.quickest+tuning.queueTarget/3
 	p.gap, f.movedAt, p.measuredAt = max(now-f.movedAt, p.gap*7/8), now, now
 	const maxGrowth = 5 // so that the window opens faster than those of TCP beneath it
+	const maxRise = 3
 	rate := int(int64(s.ahead) * int64(time.Second) / int64(took))
 	fits := int(int64(s.ahead) * int64(p.target()) / int64(took))
-	if took > p.target() {
+	// TCP starts by doubling its rate in each round trip, but only while it has enough to send. So a rate
+	// that has risen is expected to rise as much again.
+	if p.rising = s.rate > 0 && rate > max(s.rate*5/4, tuning.risingRate); p.rising {
+		fits = int(int64(fits) * int64(min(rate, maxRise*s.rate)) / int64(s.rate))
+	}
+	if took > p.target() && !p.rising {
 		p.window, p.rate = fits, rate
 	} else {
 		// The first of a burst has little ahead of it, and so shows only that the link is no slower.

@@ -225,6 +225,10 @@ func (s *Scheduler) considerOthers(kind int) {
 		return
 	}
 	current := l.source
+	if current.pace.rising {
+		l.trialAt = s.now + current.pace.target() // Another connection would have to start as slowly as this one did.
+		return
+	}
 	// A trial leaves the link idle for a moment, so they come ever more rarely unless the transfer only drips.
 	if current.pace.rate < tuning.dripRate {
 		s.trials.gap = 0

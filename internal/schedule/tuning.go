@@ -58,6 +58,8 @@ var tuning = struct {
 	// A transfer starts with firstWindow bytes in flight, and keeps as many as queue for queueTarget.
 	firstWindow, minWindow, maxWindow, maxRanges int
 	queueTarget                                  time.Duration
+	// Above risingRate the window runs ahead of a rising rate. On a slower link a password would feel that queue.
+	risingRate int
 	// paceLife is how long a source's measured pace holds.
 	paceLife time.Duration
 	// maxStall bounds the wait for the next piece.
@@ -123,6 +125,7 @@ var tuning = struct {
 
 	firstWindow: 16 << 10, minWindow: 8 << 10, maxWindow: 3 << 20, maxRanges: 32,
 	queueTarget: 600 * time.Millisecond,
+	risingRate:  48 << 10,
 	paceLife:    time.Minute,
 	maxStall:    5 * time.Second,
 	firstTrial:  3 * time.Second, rarestTrial: 12 * time.Second, trialFor: 1500 * time.Millisecond,
