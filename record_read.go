@@ -49,15 +49,14 @@ func recordTime(ms int64) time.Time { return time.UnixMilli(ms).UTC() }
 // publicRecords must be called under the lock.
 func (v *Vault) publicRecords(all ...records.Record) []Record {
 	localOnly := v.core.LocalOnlyTest()
-	return mapped(all, func(r records.Record) Record {
-		if localOnly(r.Path) {
-			return publicRecord(r, RecordLocalOnly)
-		}
-		return publicRecord(r, RecordSynced)
-	})
+	return mapped(all, func(r records.Record) Record { return publicRecord(r, localOnly(r.Path)) })
 }
 
-func publicRecord(r records.Record, sync SyncState) Record {
+func publicRecord(r records.Record, localOnly bool) Record {
+	sync := RecordSynced
+	if localOnly {
+		sync = RecordLocalOnly
+	}
 	out := Record{
 		ID: r.ID, Path: r.Path, Fields: r.Fields, Created: recordTime(r.Created), Modified: recordTime(r.Modified),
 		Archived: r.Archived, Trashed: r.Trashed, Conflicts: r.Conflicts, Held: r.Held, Version: r.Version, Sync: sync,
@@ -89,7 +88,7 @@ func (v *Vault) Get(path string) (Record, error) {
 func (v *Vault) Inspect(path string) (Record, error) {
 	return query(v, func(s *records.State) (Record, error) {
 		found, err := s.Get(path)
-		r, unread := v.publicRecords(found)[0], v.core.Unread()
+		r, unread := publicRecord(found, v.core.IsLocalOnly(found.Path)), v.core.Unread()
 		r.Unreadable, r.NewerFormat = unread.Unreadable, unread.Newer
 		if err == nil {
 			return r, nil

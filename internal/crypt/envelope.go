@@ -35,9 +35,6 @@ const (
 	maxPairCache = 2 * format.MaxMembers
 )
 
-// Nonce tells envelopes apart.
-type Nonce [nonceSize]byte
-
 // Post seals and opens the envelopes of one device in one vault.
 type Post struct {
 	link   *Link
@@ -107,7 +104,6 @@ func (p *Post) Seal(rand io.Reader, readers []format.PublicKey, letter []byte) [
 // Opened is an envelope's contents.
 type Opened struct {
 	Sender  format.PublicKey // proved only if Letter is set
-	Nonce   Nonce
 	Readers int
 	Version uint8 // not authenticated
 	Letter  []byte
@@ -131,7 +127,7 @@ func (p *Post) Open(e []byte) (Opened, error) {
 	if err != nil {
 		return Opened{}, ErrOpen
 	}
-	o := Opened{Sender: format.PublicKey(sender), Nonce: Nonce(nonce), Readers: int(e[countAt]), Version: e[0]}
+	o := Opened{Sender: format.PublicKey(sender), Readers: int(e[countAt]), Version: e[0]}
 	keys, err := p.pair(o.Sender)
 	if err != nil {
 		return Opened{}, err

@@ -98,5 +98,5 @@ func (short *ShortStatement) Expand(vault Hash, members []DeviceID, hashOf func(
 	if [4]byte(full.Hash[:]) != short.Check {
 		return nil, ErrUnexpanded
 	}
-	return ParseStatement(vault, full.Raw)
+	return full.checkShape()
 }

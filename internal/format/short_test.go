@@ -66,8 +66,15 @@ func FuzzShortStatement(f *testing.F) {
 		if format.Decode(data, &short) != nil {
 			return
 		}
-		if full, err := short.Expand(format.Hash{}, members, hashAt); err == nil && [4]byte(full.Hash[:]) != short.Check {
+		full, err := short.Expand(format.Hash{}, members, hashAt)
+		if err != nil {
+			return
+		}
+		if [4]byte(full.Hash[:]) != short.Check {
 			t.Fatal("a statement with another hash")
+		}
+		if parsed, err := format.ParseStatement(format.Hash{}, full.Raw); err != nil || !reflect.DeepEqual(parsed, full) {
+			t.Fatalf("expanded to %+v, which reads as %+v, %v", full, parsed, err)
 		}
 	})
 }

@@ -136,10 +136,15 @@ func ParseStatement(vault Hash, raw []byte) (*SignedStatement, error) {
 		return nil, err
 	}
 	s.flipEchoTimes()
+	return s.checkShape()
+}
+
+func (s *SignedStatement) checkShape() (*SignedStatement, error) {
 	badRow := func(r Row) bool {
 		return len(r.Tips) > MaxTips || r.Echo > MaxCount || slices.ContainsFunc(r.Tips, func(t Tip) bool { return t.Seq == 0 || t.Seq > MaxCount })
 	}
-	oversized := len(s.Bases) > MaxBases || len(s.Uses) > MaxBases || max(len(s.Holes), len(s.Retired)) > len(Digest{})
+	oversized := len(s.Raw) > MaxStatement || max(len(s.Bases), len(s.Uses)) > MaxBases ||
+		max(len(s.Holes), len(s.Retired)) > len(Digest{})
 	if s.Counter == 0 || s.Counter > MaxCount || oversized || slices.ContainsFunc(s.Rows, badRow) ||
 		!ascending(s.Rows, func(a, b Row) int { return a.Device.Compare(b.Device) }) {
 		return nil, malformed("statement")

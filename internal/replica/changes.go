@@ -29,13 +29,23 @@ func (r *Replica) LocalOnlyTest() func(path string) bool {
 	if r.LocalOnly() == 0 {
 		return func(string) bool { return false }
 	}
-	answers, erased := map[format.Hash]bool{}, map[format.DeviceID]int{}
-	for _, author := range r.graph.Authors() {
-		erased[author] = r.erasedAlone(author)
+	return r.unsyncedTest()
+}
+
+// IsLocalOnly is LocalOnlyTest for one path. It seldom needs to look at more than that record's own edits.
+func (r *Replica) IsLocalOnly(path string) bool { return r.unsyncedTest()(path) && r.LocalOnly() > 0 }
+
+func (r *Replica) unsyncedTest() func(path string) bool {
+	answers, erased := map[format.Hash]bool{}, map[format.DeviceID]bool{}
+	// Looking an erased edit up is slow, and there is seldom need.
+	anyErasedAlone := func(author format.DeviceID) bool {
+		if _, ok := erased[author]; !ok {
+			erased[author] = r.erasedAlone(author) > 0
+		}
+		return erased[author]
 	}
 	alone := func(o records.Origin) bool {
-		// Looking an erased edit up is slow, and there is seldom need.
-		if r.peer(o.Author) != nil || r.graph.Get(o.Rev) == nil && erased[o.Author] == 0 {
+		if r.peer(o.Author) != nil || r.graph.Get(o.Rev) == nil && !anyErasedAlone(o.Author) {
 			return false
 		}
 		if _, ok := answers[o.Rev]; !ok {

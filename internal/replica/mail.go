@@ -19,7 +19,6 @@ var (
 // Mail is an opened envelope. Its sender's link key is proved, and nothing else yet.
 type Mail struct {
 	*format.Letter // nil if the envelope is intact but meant for others
-	Nonce          crypt.Nonce
 	Key            format.PublicKey
 	Unaddressed    bool               // sealed to nobody: its sender could not tell who called it
 	Sender         *membership.Member // nil if unknown
@@ -67,7 +66,7 @@ func (m *Mail) pinned(vault format.Hash) bool {
 // Open decrypts and decodes an envelope.
 func (r *Replica) Open(envelope []byte) (*Mail, error) {
 	o, err := r.post.Open(envelope)
-	m := &Mail{Nonce: o.Nonce, Key: o.Sender, Unaddressed: o.Readers == 0}
+	m := &Mail{Key: o.Sender, Unaddressed: o.Readers == 0}
 	if errors.Is(err, crypt.ErrNotForUs) {
 		err = nil
 	} else if err == nil {

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"crypto/sha256"
 	"errors"
 	"maps"
 	"slices"
@@ -91,8 +92,36 @@ func (s *Scheduler) readStored(m mail, route string) *peer {
 	return p
 }
 
+// sighting is an envelope that has been opened. Most come by two paths, and the second copy is not opened again.
+type sighting struct {
+	sum       [sha256.Size]byte
+	sender    format.DeviceID // zero unless it is known, and wrote to this device
+	revisions bool
+}
+
+func (s *Scheduler) sight(sum [sha256.Size]byte, m mail) {
+	seen := sighting{sum: sum}
+	if m.Letter != nil && m.Sender != nil {
+		seen.sender, seen.revisions = m.Sender.ID, len(m.Revisions) > 0
+	}
+	s.seen[s.seenNext], s.seenNext = seen, (s.seenNext+1)%len(s.seen)
+}
+
+// takeCopy follows an envelope that has come before, which only shows that its path works.
+func (s *Scheduler) takeCopy(from contact, first sighting) {
+	if p := s.peer(first.sender); p != nil {
+		s.heardOn(p, from)
+		p.owedAck = s.preferRelay(p, from) && first.revisions || p.owedAck
+	}
+}
+
 // takeEnvelope takes in what another device has sent through a channel or a direct link.
 func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
+	sum := sha256.Sum256(envelope)
+	if i := slices.IndexFunc(s.seen[:], func(o sighting) bool { return o.sum == sum }); i >= 0 {
+		s.takeCopy(from, s.seen[i])
+		return
+	}
 	opened, unexpanded, err := s.x.OpenLive(envelope)
 	if err != nil {
 		s.reject(from.link, err)
@@ -106,16 +135,9 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 			before = p.Stated.Counter
 		}
 	}
-	if slices.Contains(s.seen[:], m.Nonce) {
-		// A copy by a second path only shows that the path works.
-		if m.Letter != nil && p != nil {
-			s.heardOn(p, from)
-			p.owedAck = s.preferRelay(p, from) && len(m.Revisions) > 0 || p.owedAck
-		}
-		return
-	}
-	s.seen[s.seenNext], s.seenNext = m.Nonce, (s.seenNext+1)%len(s.seen)
-	if !s.vet(m) {
+	heard := s.vet(m)
+	s.sight(sum, m)
+	if !heard {
 		s.answerStranger(m, p)
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/exchange"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
@@ -33,7 +32,7 @@ type speaking struct {
 	pushedCounter uint64
 	pushedAt      time.Duration // zero once it has been repeated
 
-	seen     [2 * format.MaxPaired]crypt.Nonce
+	seen     [2 * format.MaxPaired]sighting
 	seenNext int
 }
 

@@ -203,9 +203,6 @@ func (b *boltFile) inPlace() error {
 	if err := stillNamed(b.file.Name(), b.info); err != nil {
 		return err
 	}
-	if b.shrunk() {
-		return replaced(b.file.Name(), "overwritten")
-	}
 	return b.view(func(*bolt.Tx) error { return nil })
 }
 

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
+	"slices"
 )
 
 // Check returns ErrReplaced, from then on, once the folder no longer holds what this process
@@ -27,7 +30,7 @@ func (s *Store) Check() error {
 	return err
 }
 
-// stillNamed returns ErrReplaced unless a path leads to the file that was opened under it.
+// stillNamed returns ErrReplaced unless a path leads to the file that was opened under it, and that has not shrunk.
 func stillNamed(path string, opened fs.FileInfo) error {
 	switch named, err := os.Stat(path); {
 	case errors.Is(err, fs.ErrNotExist):
@@ -36,6 +39,8 @@ func stillNamed(path string, opened fs.FileInfo) error {
 		return err
 	case !os.SameFile(named, opened):
 		return replaced(path, "replaced")
+	case named.Size() < opened.Size():
+		return replaced(path, "overwritten")
 	}
 	return nil
 }
@@ -64,7 +69,7 @@ func (s *Store) tailInPlace() error {
 // inPlace reads the file by its name, as a restart would. Comparing inodes instead costs more on
 // Linux, where asking for a file's times makes its next write store new ones.
 func (t *tail) inPlace(path string) error {
-	file, err := os.Open(path)
+	file, err := openToCheck(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && t.end == 0:
 		return nil
@@ -79,16 +84,24 @@ func (t *tail) inPlace(path string) error {
 
 // endsRight catches an older copy of the file, and one to which another machine has added.
 func (t *tail) endsRight(file *os.File) error {
+	lastSize := 0
 	if t.end > 0 {
-		last, err := t.recordAt(file, t.end-wholeBlocks(t.lastHeader.size()))
-		if err != nil {
-			return err
-		}
-		if last == nil || header(last) != t.lastHeader {
+		lastSize = wholeBlocks(t.lastHeader.size())
+	}
+	// One read takes in the last record, and the header after it.
+	t.window = slices.Grow(t.window[:0], lastSize+writesAt)
+	data := t.window[:lastSize+writesAt]
+	n, err := file.ReadAt(data, int64(t.end-lastSize))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if t.end > 0 {
+		if last := intact(data[:n]); last == nil || header(last) != t.lastHeader {
 			return replaced(file.Name(), "overwritten")
 		}
 	}
-	if t.doubt { // A record of our own whose flush failed may come next.
+	// In doubt, a record of our own whose flush failed may come next.
+	if t.doubt || n < len(data) || !bytes.Equal(data[lastSize+generationAt:], t.generation) {
 		return nil
 	}
 	next, err := t.recordAt(file, t.end)

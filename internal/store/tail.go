@@ -64,6 +64,7 @@ type tail struct {
 	// files show. Only a fold ends that.
 	doubt  bool
 	last   bool            // the next commit goes to bbolt
+	window []byte          // reused by endsRight
 	values map[cell][]byte // nil for a deletion
 }
 
