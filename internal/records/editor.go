@@ -238,19 +238,32 @@ func (e *editor) purge(r *record) {
 			through = max(through, c.header().clock)
 		}
 	}
+	seen := r.toPurge()
 	// A twin that this device has forgotten may still have history on another.
 	for _, id := range append(r.ties(r.heads(nil)), r.id) {
-		var live []changeID
-		for _, c := range slices.SortedFunc(slices.Values(r.live), newestFirst) {
+		var ids []changeID
+		for _, c := range seen {
 			if c.header().record == id {
-				live = append(live, c.id)
+				ids = append(ids, c.id)
 			}
 		}
-		for first := true; first || len(live) > 0; first = false {
-			n := min(len(live), maxParents)
-			w := staged{cell: cell{key: keyPurge, value: numberValue(through)}, replaces: live[:n], fresh: true}
+		for first := true; first || len(ids) > 0; first = false {
+			n := min(len(ids), maxParents)
+			w := staged{cell: cell{key: keyPurge, value: numberValue(through)}, replaces: ids[:n], fresh: true}
 			e.emit(e.header(id, 1), []staged{w}, nil)
-			live = live[n:]
+			ids = ids[n:]
 		}
 	}
+}
+
+// toPurge lists the changes that a purge names, newest first. The record's history is among them: an
+// old value is alive on a device that lacks the edit which replaced it, or holds that edit back.
+func (r *record) toPurge() (changes []*change) {
+	for c := range r.all() {
+		if !c.spent || slices.ContainsFunc(slices.Collect(c.writes()), r.remembers) {
+			changes = append(changes, c)
+		}
+	}
+	slices.SortFunc(changes, newestFirst)
+	return changes
 }

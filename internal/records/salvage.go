@@ -1,6 +1,9 @@
 package records
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Salvage adds, as held for good, the live writes of other that s does not know and whose origin passes.
 // other is a snapshot that cannot be trusted, so nothing in it kills a write of s. But whoever has replaced
@@ -20,7 +23,7 @@ func (s *State) Salvage(other *State, saw, pass func(Origin) bool) {
 	}
 }
 
-// replacedIn lists the changes of s with a live write that one of by's has replaced in other.
+// replacedIn lists the changes of s whose live writes those of by have replaced in other.
 // by's own parents will not do, since s lacks the changes in between.
 func (s *State) replacedIn(other *State, by *change, saw func(Origin) bool) (ids []changeID) {
 	var live []*change
@@ -28,15 +31,17 @@ func (s *State) replacedIn(other *State, by *change, saw func(Origin) bool) (ids
 		live = append(live, twin.live...)
 	}
 	slices.SortFunc(live, byID)
-	for _, later := range by.appendLive(nil) {
-		line := lineOf(later, other, s)
-		for _, c := range live {
-			w, ok := c.find(later.key)
-			theirs := other.changes[c.id]
-			goneThere := ok && saw(c.src.Origin) && (theirs == nil || theirs.dead&w.bit() != 0)
-			if goneThere && !w.dead() && line.mayLeadTo(c) && !slices.Contains(ids, c.id) {
-				ids = append(ids, c.id)
-			}
+	lines := map[string]line{}
+	for _, w := range by.appendLive(nil) {
+		lines[w.key] = lineOf(w, other, s)
+	}
+	for _, c := range live {
+		theirs := other.changes[c.id]
+		// A parent loses every write to a key of its child's, so all of those must have been replaced.
+		rivals := slices.DeleteFunc(c.appendLive(nil), func(w write) bool { return lines[w.key].known == nil })
+		spared := func(w write) bool { return theirs != nil && theirs.dead&w.bit() == 0 || !lines[w.key].mayLeadTo(c) }
+		if len(rivals) > 0 && saw(c.src.Origin) && !slices.ContainsFunc(rivals, spared) {
+			ids = append(ids, c.id)
 		}
 	}
 	return ids
@@ -45,25 +50,24 @@ func (s *State) replacedIn(other *State, by *change, saw func(Origin) bool) (ids
 // line is the changes through which a write descends from earlier ones to its key.
 type line struct {
 	known map[changeID]bool
-	// breaksAt is the highest clock of a change in the line that has a forgotten parent.
+	// breaksAt is the highest clock of a write in the line that replaced a forgotten one.
 	breaksAt uint64
 }
 
-// lineOf follows a write's parents through the changes that either state knows.
-func lineOf(w write, first, second *State) line {
+// lineOf follows a write back through the changes that either state knows.
+func lineOf(last write, first, second *State) line {
 	l := line{known: map[changeID]bool{}}
-	for todo := []*change{w.of}; len(todo) > 0; todo = todo[1:] {
-		h := todo[0].header()
-		for id := range h.parentIDs() {
-			parent := first.changes[id]
-			if parent == nil {
-				parent = second.changes[id]
+	for todo := []write{last}; len(todo) > 0; todo = todo[1:] {
+		h := todo[0].of.header()
+		for i, id := range slices.Collect(h.parentIDs()) {
+			earlier, found := write{}, false
+			if parent := cmp.Or(first.changes[id], second.changes[id]); parent != nil {
+				earlier, found = parent.find(last.key)
 			}
-			switch {
-			case parent == nil:
+			if found && !l.known[id] {
+				l.known[id], todo = true, append(todo, earlier)
+			} else if !found && todo[0].prior == uint64(i+1) {
 				l.breaksAt = max(l.breaksAt, h.clock)
-			case !l.known[id] && parent.mayWrite(w.key):
-				l.known[id], todo = true, append(todo, parent)
 			}
 		}
 	}
@@ -72,12 +76,6 @@ func lineOf(w write, first, second *State) line {
 
 // mayLeadTo reports whether a change is in the line, or is old enough to lie beyond a break in it.
 func (l line) mayLeadTo(c *change) bool { return l.known[c.id] || c.header().clock < l.breaksAt }
-
-// mayWrite reports whether a change has a write to a key, or a blank that may have been one.
-func (c *change) mayWrite(key string) bool {
-	_, has := c.find(key)
-	return has || c.blanks() != 0
-}
 
 // withMoreParents returns a change's bytes with parents after its own, and without its dead writes.
 func (c *change) withMoreParents(ids []changeID) []byte {
