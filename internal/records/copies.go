@@ -157,7 +157,7 @@ func copyKind(bare, hold bool) byte {
 
 // outlived reports whether a change that s lacks has been replaced or purged all the same.
 func (s *State) outlived(c *change) bool {
-	dead := c.dead
+	dead := c.dead | s.blows.on(c)
 	for _, child := range s.waiting[c.id] {
 		dead |= child.replaces(c)
 	}

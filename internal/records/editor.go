@@ -260,7 +260,7 @@ func (e *editor) purge(r *record) {
 // old value is alive on a device that lacks the edit which replaced it, or holds that edit back.
 func (r *record) toPurge() (changes []*change) {
 	for c := range r.all() {
-		if !c.spent || slices.ContainsFunc(slices.Collect(c.writes()), r.remembers) {
+		if !c.spent || c.unknown != 0 || slices.ContainsFunc(slices.Collect(c.writes()), r.remembers) {
 			changes = append(changes, c)
 		}
 	}

@@ -84,22 +84,7 @@ func (s *State) fill(entries []*change, batches []Batch, doubt *doubt) {
 	s.records = make(map[uint64]*record, min(n, typicalRecords))
 	s.families = make(map[family]*record, min(n, typicalRecords))
 	all := make([]*record, 0, min(n, typicalRecords))
-	for _, c := range entries {
-		all = touch(all, s.add(c))
-	}
-	var bare []int
-	for i, b := range batches {
-		if len(decoded[i]) > 0 && decoded[i][0].bare {
-			bare = append(bare, i)
-		} else {
-			all = s.addBatch(b, decoded[i], all)
-		}
-	}
-	// The first copy of a change stays, so those that cannot prove their IDs come last, in a set order.
-	slices.SortFunc(bare, func(i, j int) int { return decoded[i][0].src.compare(decoded[j][0].src) })
-	for _, i := range bare {
-		all = s.addBatch(batches[i], decoded[i], all)
-	}
+	all = s.addInOrder(entries, batches, decoded, all)
 	for _, c := range doubt.extras {
 		if s.changes[c.id] == nil {
 			all = touch(all, s.add(c))
@@ -121,6 +106,42 @@ func (s *State) fill(entries []*change, batches []Batch, doubt *doubt) {
 	for _, r := range all {
 		s.enter(r)
 	}
+}
+
+// addInOrder merges entries and batches, and appends to stale the records to refresh. The first
+// copy of a change stays, so hearsay comes last, in a set order.
+func (s *State) addInOrder(entries []*change, batches []Batch, decoded [][]change, stale []*record) []*record {
+	type late struct {
+		src   *source
+		entry *change // or else it is a batch
+		batch int
+	}
+	var last []late
+	s.heardOf = map[changeID]bool{}
+	for _, c := range entries {
+		if c.hearsay {
+			last, s.heardOf[c.id] = append(last, late{src: c.src, entry: c}), true
+		} else {
+			stale = touch(stale, s.add(c))
+		}
+	}
+	for i, b := range batches {
+		if len(decoded[i]) > 0 && decoded[i][0].hearsay {
+			last = append(last, late{src: decoded[i][0].src, batch: i})
+		} else {
+			stale = s.addBatch(b, decoded[i], stale)
+		}
+	}
+	slices.SortStableFunc(last, func(a, b late) int { return a.src.compare(b.src) })
+	for _, l := range last {
+		if l.entry != nil {
+			stale = touch(stale, s.add(l.entry))
+		} else {
+			stale = s.addBatch(batches[l.batch], decoded[l.batch], stale)
+		}
+	}
+	s.heardOf = nil
+	return stale
 }
 
 func decodeAll(batches []Batch) [][]change {

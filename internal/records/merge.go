@@ -46,12 +46,13 @@ type change struct {
 	id changeID
 	// copied says that more than one revision may carry it, so that no one revision tells
 	// whether a checkpoint has seen it.
-	copied bool
-	bare   bool // its ID is the word of a bare body, not a hash
-	spent  bool // all its writes are dead
+	copied  bool
+	hearsay bool // it is bare or salvaged, and has not come as it was written
+	spent   bool // all its writes are dead
 	// presumed says that it is held only for want of proof, so that it eclipses what it would replace.
 	presumed bool
 	dead     uint64 // a bit for each write
+	unknown  uint64 // those of the dead that hearsay lacked from the start
 	raw      []byte
 	src      *source
 	next     *change // of the same record, in no set order
@@ -124,6 +125,8 @@ type State struct {
 	waiting map[changeID][]*change
 	// gone holds the copied changes that a snapshot left out because they were spent.
 	gone map[changeID]struct{}
+	// blows is what the bases remember for changes that have yet to come whole.
+	blows blows
 	// paths lists the visible records that claim each path, in its normal spelling, its owner first.
 	paths map[string][]*record
 	clock uint64
@@ -137,6 +140,8 @@ type State struct {
 	standsInFor map[format.Hash]bool
 	// lacked is what Lacked returns.
 	lacked []changeID
+	// heardOf holds the IDs of the bases' hearsay, while that waits to be merged last.
+	heardOf map[changeID]bool
 	// scratch and heads save allocations in Apply.
 	scratch []byte
 	heads   heads
@@ -155,7 +160,7 @@ func (s *State) Apply(b Batch) {
 	s.unordered = s.unordered || s.standsInFor[b.Rev]
 	for _, c := range changes {
 		known := s.changes[c.id]
-		s.unordered = s.unordered || known != nil && known.bare
+		s.unordered = s.unordered || known != nil && known.hearsay
 	}
 	for _, r := range s.addBatch(b, changes, nil) {
 		if r.stale { // or else it was refreshed with its family
@@ -171,7 +176,7 @@ func (s *State) Newer() bool { return s.newer > 0 }
 // NewerCount returns how many batches were skipped for that reason.
 func (s *State) NewerCount() int { return s.newer }
 
-// Unordered reports whether Apply has met a change that only a bare body or a held copy had brought. Load
+// Unordered reports whether Apply has met a change that only hearsay or a held copy had brought. Load
 // ranks the copies of such a change, which Apply cannot, so the State must be loaded anew.
 func (s *State) Unordered() bool { return s.unordered }
 
@@ -196,7 +201,7 @@ func (b Batch) decode(scratch *[]byte) []change {
 	changes := make([]change, len(parsed.changes))
 	for i, raw := range parsed.changes {
 		changes[i] = parsed.change(scratch, raw)
-		if changes[i].src = src; b.Held && changes[i].bare {
+		if changes[i].src = src; b.Held && changes[i].hearsay {
 			// A removed device must not be able to give its words the ID of another's change.
 			changes[i].id = hashChange(scratch, parsed.salt, raw)
 		}
@@ -214,7 +219,7 @@ func (s *State) addBatch(b Batch, changes []change, stale []*record) []*record {
 			continue
 		}
 		// What a base saw and does not keep was replaced or purged, and a copy must not bring it back.
-		if c := &changes[i]; !b.Repeat && !b.seen || s.changes[c.id] != nil {
+		if c := &changes[i]; !b.Repeat && !b.seen || s.changes[c.id] != nil || s.heardOf[c.id] {
 			stale = touch(stale, s.add(c))
 		}
 	}
@@ -241,12 +246,10 @@ func (s *State) add(c *change) *record {
 		}
 		s.standsInFor[c.src.original.Hash] = true
 	}
-	dead := c.dead
+	dead, forgotten := c.dead&^c.unknown, uint64(0)
 	known := s.changes[c.id]
 	if known != nil {
-		if c.bare {
-			dead = 0 // Nothing proves that its blanks stand for this change's writes.
-		}
+		forgotten = c.blanks() &^ c.unknown
 		known.copied = known.copied || c.copied || known.src.Origin != c.src.Origin
 		if c.src.compare(known.src) < 0 {
 			known.src = c.src
@@ -269,6 +272,7 @@ func (s *State) add(c *change) *record {
 		for _, child := range s.waiting[c.id] {
 			dead |= child.replaces(c)
 		}
+		dead |= s.blows.on(c)
 		delete(s.waiting, c.id)
 	}
 	if c.applied() {
@@ -278,12 +282,13 @@ func (s *State) add(c *change) *record {
 			r.erased, dead = max(r.erased, number(w.value)), dead|w.bit()
 		}
 	}
-	if dead != 0 {
+	if dead|c.dead != 0 {
 		c.kill(dead)
 	}
 	if len(h.parents) > 0 {
 		s.spread(c)
 	}
+	c.raw = c.without(forgotten) // A purge may be why the other copy lacks them.
 	return r
 }
 
@@ -291,6 +296,7 @@ func (c *change) kill(mask uint64) {
 	all := c.header().all()
 	c.dead = (c.dead | mask) & all
 	c.spent = c.dead == all
+	c.unknown &^= mask
 }
 
 // replaces returns the writes of a parent that c kills. A held write kills nothing

@@ -37,7 +37,7 @@ func (s *State) Pieces() (pieces [][]byte, chunks []format.Hash) { return s.piec
 func (s *State) pieces(kept map[*change]uint64) (pieces [][]byte, chunks []format.Hash) {
 	gone := slices.Collect(maps.Keys(s.gone))
 	changes := s.sorted(func(c *change) bool {
-		keep := !c.spent || kept[c] != 0
+		keep := !c.spent || kept[c] != 0 || c.unknown != 0
 		if !keep && c.copied {
 			gone = append(gone, c.id)
 		}
@@ -55,14 +55,14 @@ func (s *State) pieces(kept map[*change]uint64) (pieces [][]byte, chunks []forma
 	}
 	groups := split(entries, limit, 63)
 	if len(groups) <= 1 {
-		return [][]byte{encodePiece(s.clock, gone, entries)}, s.attachments(kept)
+		return s.blowsToKeep().appendPiece([][]byte{encodePiece(s.clock, gone, entries)}), s.attachments(kept)
 	}
 	// The clock moves with every edit, so it has a piece to itself.
 	pieces = [][]byte{encodePiece(s.clock, gone, nil)}
 	for _, group := range groups {
 		pieces = append(pieces, encodePiece(0, nil, group))
 	}
-	return pieces, s.attachments(kept)
+	return s.blowsToKeep().appendPiece(pieces), s.attachments(kept)
 }
 
 // AppliedAttachments returns the chunks that Snapshot would, but for those of held values.
@@ -143,7 +143,7 @@ func encodePiece(clock uint64, gone []changeID, entries []entry) []byte {
 			index[*e.src], sources = i, e.src.append(sources)
 		}
 		body = binary.AppendUvarint(append(body, e.id[:]...), uint64(i))
-		body = binary.AppendUvarint(append(body, boolByte(e.copied)), e.dead)
+		body = binary.AppendUvarint(e.appendMarks(body), e.dead)
 		body = appendList(body, e.kept, 1)
 	}
 	data := make([]byte, 0, 64+len(gone)*idSize+len(sources)+len(body))

@@ -17,7 +17,7 @@ func (s *State) Salvage(other *State, saw, pass func(Origin) bool) {
 		src := *c.src
 		src.standing = quarantined
 		raw := c.withMoreParents(s.replacedIn(other, c, saw))
-		if r := s.add(&change{id: c.id, dead: c.dead, raw: raw, src: &src}); r != nil {
+		if r := s.add(&change{id: c.id, hearsay: true, dead: c.dead, unknown: c.dead, raw: raw, src: &src}); r != nil {
 			s.refresh(r)
 		}
 	}

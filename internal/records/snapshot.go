@@ -178,7 +178,11 @@ func (s *State) readSnapshot(base Base) ([]*change, error) {
 func byID(a, b *change) int { return bytes.Compare(a.id[:], b.id[:]) }
 
 func (s *State) readPiece(r *reader, base Base) ([]change, error) {
-	v, clock := r.byte(), r.uvarint()
+	v := r.byte()
+	if v == blowsPiece {
+		return nil, s.readBlows(r)
+	}
+	clock := r.uvarint()
 	if v > version && !r.bad {
 		return nil, ErrNewer
 	}
@@ -202,13 +206,16 @@ func (s *State) readPiece(r *reader, base Base) ([]change, error) {
 	}
 	changes := make([]change, r.count(idSize))
 	for i := range changes {
-		id, src, copied, dead, raw := changeID(r.take(idSize)), r.uvarint(), r.byte(), r.uvarint(), r.list(1)
-		blank, ok := checkChange(raw)
-		if !ok || blank&^dead != 0 || src >= uint64(len(sources)) || copied > 1 ||
-			i > 0 && bytes.Compare(changes[i-1].id[:], id[:]) >= 0 {
+		c := &changes[i]
+		c.id = changeID(r.take(idSize))
+		src := r.uvarint()
+		r.marks(c)
+		c.dead, c.raw = r.uvarint(), r.list(1)
+		blank, ok := checkChange(c.raw)
+		if !ok || blank&^c.dead != 0 || c.unknown&^blank != 0 || src >= uint64(len(sources)) || i > 0 && byID(&changes[i-1], c) >= 0 {
 			return nil, errSnapshot
 		}
-		changes[i] = change{id: id, copied: copied == 1, dead: dead, raw: raw, src: &sources[src]}
+		c.src = &sources[src]
 	}
 	if r.bad {
 		return nil, errSnapshot
@@ -252,30 +259,5 @@ func join(bases []Base, doubt *doubt) ([]*change, *State, error) {
 			}
 		}
 	}
-	if len(bases) > 1 {
-		reconcile(out)
-	}
 	return out, s, nil
-}
-
-// reconcile puts first, among the copies of each change, the one whose words count: a salvaged one has more parents
-// than its author gave it. That copy forgets each write that another has forgotten, since a purge may be the reason.
-func reconcile(changes []*change) {
-	slices.SortStableFunc(changes, func(a, b *change) int {
-		return cmp.Or(byID(a, b), cmp.Compare(a.src.standing, b.src.standing))
-	})
-	var first *change
-	for _, c := range changes {
-		if first == nil || first.id != c.id {
-			first = c
-		} else if forgotten := c.blanks() &^ first.blanks(); forgotten != 0 {
-			first.raw, first.dead = first.without(forgotten), first.dead|forgotten
-		}
-	}
-}
-
-// blanks has a bit for each write that a snapshot or a bare body has left out.
-func (c *change) blanks() uint64 {
-	blank, _ := checkChange(c.raw)
-	return blank
 }

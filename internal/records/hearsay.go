@@ -1,0 +1,147 @@
+package records
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+)
+
+// A bare or salvaged change is hearsay: it comes from a snapshot that this vault does not use. It lacks the writes that
+// were dead there, and comes without the ancestors that were. Those may still arrive as they were written, long after
+// a checkpoint has forgotten what replaced them. So a snapshot keeps those blows, and the written form of a change
+// takes the place of hearsay. The records are then the same in whatever order all this comes.
+
+// blows holds, for each change that has yet to arrive whole, the keys that have been replaced in it.
+type blows map[changeID][]blow
+
+// blow stands for a key in a family. It is a hash, so that a purged record leaves no names.
+type blow uint64
+
+const blowSize = idSize + 8
+
+// blowsPiece begins the piece of a snapshot that lists blows, in place of a version.
+const blowsPiece = 0
+
+func blowAt(c *change, key string) blow {
+	return blow(derive("keystead blow 1", append(binary.BigEndian.AppendUint32(nil, uint32(familyOf(c.header().record))), key...)))
+}
+
+// on returns the writes of a change that have been replaced.
+func (b blows) on(c *change) (dead uint64) {
+	struck := b[c.id]
+	if struck == nil {
+		return 0
+	}
+	if slices.Contains(struck, blowAt(c, keyPurge)) {
+		return c.header().all()
+	}
+	for w := range c.writes() {
+		if slices.Contains(struck, blowAt(c, w.key)) {
+			dead |= w.bit()
+		}
+	}
+	return dead
+}
+
+// blowsToKeep returns the blows that a snapshot of s must remember.
+func (s *State) blowsToKeep() blows {
+	kept := blows{}
+	await := func(id changeID) {
+		_, gone := s.gone[id]
+		if c := s.changes[id]; !gone && (c == nil || c.unknown != 0) {
+			kept[id] = slices.Clip(s.blows[id])
+		}
+	}
+	for id := range s.blows {
+		await(id)
+	}
+	for id, c := range s.changes {
+		if c.hearsay {
+			await(id)
+			for parent := range c.header().parentIDs() {
+				await(parent)
+			}
+		}
+	}
+	if len(kept) == 0 {
+		return nil
+	}
+	for _, c := range s.changes {
+		for parent := range c.header().parentIDs() {
+			if struck, awaited := kept[parent]; awaited {
+				kept[parent] = c.appendBlows(struck)
+			}
+		}
+	}
+	return kept
+}
+
+func (c *change) appendBlows(struck []blow) []blow {
+	for w := range c.writes() {
+		if c.applied() || w.dead() {
+			struck = append(struck, blowAt(c, w.key))
+		}
+	}
+	return struck
+}
+
+// appendPiece adds the blows to a snapshot's pieces, if there are any.
+func (b blows) appendPiece(pieces [][]byte) [][]byte {
+	var items []byte
+	byBytes := func(x, y changeID) int { return bytes.Compare(x[:], y[:]) }
+	for _, id := range slices.SortedFunc(maps.Keys(b), byBytes) {
+		for _, key := range slices.Compact(slices.SortedFunc(slices.Values(b[id]), cmp.Compare)) {
+			items = binary.BigEndian.AppendUint64(append(items, id[:]...), uint64(key))
+		}
+	}
+	if items == nil {
+		return pieces
+	}
+	return append(pieces, appendList([]byte{blowsPiece}, items, blowSize))
+}
+
+func (s *State) readBlows(r *reader) error {
+	if s.blows == nil {
+		s.blows = blows{}
+	}
+	for item := range slices.Chunk(r.list(blowSize), blowSize) {
+		id := changeID(item)
+		s.blows[id] = append(s.blows[id], blow(binary.BigEndian.Uint64(item[idSize:])))
+	}
+	if r.bad {
+		return errSnapshot
+	}
+	return nil
+}
+
+// blanks has a bit for each write that a snapshot or a bare body has left out.
+func (c *change) blanks() uint64 {
+	blank, _ := checkChange(c.raw)
+	return blank
+}
+
+// The bits of an entry's marks, in a snapshot.
+const (
+	markCopied = 1 << iota
+	markHearsay
+)
+
+func (c *change) appendMarks(b []byte) []byte {
+	if !c.hearsay {
+		return append(b, boolByte(c.copied))
+	}
+	return binary.AppendUvarint(append(b, boolByte(c.copied)|markHearsay), c.unknown)
+}
+
+// marks reads what appendMarks wrote into c.
+func (r *reader) marks(c *change) {
+	marks := r.byte()
+	if marks > markCopied|markHearsay {
+		r.fail()
+	}
+	if c.copied, c.hearsay = marks&markCopied != 0, marks&markHearsay != 0; c.hearsay {
+		c.unknown = r.uvarint()
+	}
+}
