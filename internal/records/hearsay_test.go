@@ -2,10 +2,9 @@ package records
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"pgregory.net/rapid"
 
 	"keystead.example/keystead/internal/format"
 )
@@ -65,49 +64,59 @@ func TestOriginalDoesNotReviveWhatWasReplacedInItsCopy(t *testing.T) {
 	equal(t, "values", liveValues(f.state()), liveValues(a.State))
 }
 
+// scribble makes one edit of any kind to one of two records.
+func (d *device) scribble(random *rand.Rand) {
+	path := []string{"bank", "bank", "mail"}[random.IntN(3)]
+	r, err := d.Get(path)
+	switch kind := random.IntN(8); {
+	case kind == 0 && err == nil:
+		d.purge(path)
+	case kind == 1 && err == nil && !r.Trashed:
+		d.remove(path)
+	default:
+		set := map[string]string{}
+		for _, field := range [][]string{{"password"}, {"note"}, {"password", "note"}}[random.IntN(3)] {
+			set[field] = fmt.Sprint(field, d.id[0], "-", d.seq)
+		}
+		d.save(d.Put(d.now, d.random, Change{Path: path, Set: set}))
+	}
+}
+
 // Copies, their originals and later edits come in any order, with checkpoints anywhere between them.
 func TestCheckpointsDoNotChangeWhatCopiesAmountTo(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
 		a, b := pairOf(t)
-		serial := 0
-		edit := func(d *device) {
-			serial++
-			path := rapid.SampledFrom([]string{"bank", "mail"}).Draw(t, "path")
-			r, err := d.Get(path)
-			switch kind := rapid.IntRange(0, 7).Draw(t, "kind"); {
-			case kind == 0 && err == nil:
-				d.purge(path)
-			case kind == 1 && err == nil && !r.Trashed:
-				d.remove(path)
-			default:
-				set := map[string]string{}
-				for _, field := range rapid.SampledFrom([][]string{{"password"}, {"note"}, {"password", "note"}}).Draw(t, "fields") {
-					set[field] = fmt.Sprint(field, serial)
-				}
-				d.save(d.Put(d.now, d.random, Change{Path: path, Set: set}))
-			}
-		}
-		for range rapid.IntRange(1, 6).Draw(t, "edits in the store") {
-			edit(b)
+		for range 1 + random.IntN(6) {
+			b.scribble(random)
 		}
 		b.compact()
 		for _, bare := range b.Bare() {
-			a.handOver(Copying{Hold: rapid.Bool().Draw(t, "held")}, bare)
+			a.handOver(Copying{Hold: random.IntN(2) == 0}, bare)
 		}
 		f, originals := forgetful{t: t}, b.batches
-		for range rapid.IntRange(1, 12).Draw(t, "steps") {
-			switch step := rapid.IntRange(0, 2).Draw(t, "step"); {
-			case step == 0:
-				edit(a)
-			case step == 1 && len(originals) > 0:
+		var apart []Base // checkpoints that another device wrote meanwhile
+		for step := range 12 {
+			switch kind := random.IntN(7); {
+			case kind < 2:
+				a.scribble(random)
+			case kind < 4 && len(originals) > 0:
 				a.receive(originals[0])
 				a.State, originals = load(t, a.batches), originals[1:]
+			case kind == 4:
+				other := forgetful{t: t}
+				other.receive(b.batches[:len(b.batches)-len(originals)]...)
+				other.forget()
+				apart = other.bases
 			default:
 				f.forget()
 			}
 			f.receive(a.batches...)
-			equal(t, "values", liveValues(f.state()), liveValues(a.State))
-			equal(t, "digest", f.state().LiveDigest(), a.LiveDigest())
+			what := fmt.Sprint("seed ", seed, ", step ", step)
+			for _, s := range []*State{f.state(), load(t, above(f.batches, apart...), slices.Concat(f.bases, apart)...)} {
+				equal(t, what, liveValues(s), liveValues(a.State))
+				equal(t, what, s.LiveDigest(), a.LiveDigest())
+			}
 		}
-	})
+	}
 }

@@ -115,7 +115,7 @@ func (w *world) checkReplay(d *device, state *records.State, merged, applied, om
 			values := w.ownersValues(w.replay(merged.union(omitted), applied))
 			least, most = least.intersect(values), most.union(values)
 		}
-		same = ours.minus(most).empty() && least.minus(ours).empty()
+		same = ours.minus(most).minus(w.historyBesidePurges(state, merged)).empty() && least.minus(ours).empty()
 	}
 	if !same {
 		fail("replay", "%s has %s, but the whole history gives %s", d.name, summary(state), summary(replayed))
@@ -128,6 +128,27 @@ func (w *world) ownersValues(state *records.State) (edits set) {
 	for _, value := range slices.Concat(everything(state)) {
 		if write := w.values[value]; value != "" && write != nil {
 			edits = edits.with(write.revision)
+		}
+	}
+	return edits
+}
+
+// historyBesidePurges returns the edits whose values have been replaced, are not current in the trash, and were unseen
+// by a purge of their record. Its clock erases such history only if it comes before the purge has been forgotten.
+func (w *world) historyBesidePurges(state *records.State, merged set) (edits set) {
+	for _, r := range state.List(true) {
+		for _, v := range must(state.History(r.Path)) {
+			old := w.values[v.Value]
+			if v.Value == "" || old == nil || !r.Trashed || v.Current || !old.replacedIn(merged) {
+				continue
+			}
+			missedIt := func(purge *write) bool {
+				isPurge := purge.value == "" && !purge.trashes && merged.has(purge.revision)
+				return isPurge && purge.path == old.path && !purge.revision.past.has(old.revision)
+			}
+			if slices.ContainsFunc(w.writes, missedIt) {
+				edits = edits.with(old.revision)
+			}
 		}
 	}
 	return edits
