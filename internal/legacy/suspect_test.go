@@ -150,3 +150,64 @@ func TestHonestMergesDifferOnlyInWhatIsDoubted(t *testing.T) {
 		}
 	}
 }
+
+// rotate has the dormant device change the bank's password, and then erase those edits to the thief's checkpoint.
+func (s *theft) rotate(times int) (passwords []string) {
+	for range times {
+		passwords = append(passwords, s.dormant.set("bank"))
+	}
+	s.thief.fetch(s.dormant)
+	s.thief.purge("none")
+	s.dormant.fetch(s.thief)
+	return passwords
+}
+
+func TestAnOldPasswordIsNotShownWhileItsSuccessorIsUnproved(t *testing.T) {
+	s := newTheft()
+	newer := s.rotate(1)[0]
+	s.expectInAnyOrder(t, []string{s.mail, s.inTime}, []string{newer})
+
+	type decision func(*records.State, string) (records.Draft, error)
+	for want, decide := range map[string]decision{
+		newer:  func(state *records.State, id string) (records.Draft, error) { return state.Accept(9, s.random, id) },
+		s.bank: func(state *records.State, id string) (records.Draft, error) { return state.Discard(9, s.random, id) },
+		"mine": func(state *records.State, _ string) (records.Draft, error) {
+			return state.Put(9, s.random, records.Change{Path: "bank", Set: map[string]string{"password": "mine"}})
+		},
+	} {
+		state, _ := s.together().merge()
+		held := state.Held()
+		id := held[slices.IndexFunc(held, func(v records.Value) bool { return v.Value == newer })].ID
+		state.Apply(records.Batch{Body: must(decide(state, id)).Bodies[0].Data})
+		if got := must(state.Get("bank")); got.Fields["password"] != want || len(got.Conflicts) > 0 {
+			t.Errorf("the bank has %v, want %s", got, want)
+		}
+	}
+}
+
+func TestAnOldPasswordIsNotShownWhenTheSnapshotHasForgottenWhatReplacedIt(t *testing.T) {
+	s := newTheft()
+	s.rotate(records.HistoryDepth + 3)
+	for _, u := range []*upgraded{s.together(), s.inTurn(s.owner, s.dormant), s.inTurn(s.dormant, s.owner)} {
+		state, _ := u.merge()
+		if shown, held := passwords(state); slices.Contains(shown, s.bank) || !slices.Contains(held, s.bank) {
+			t.Errorf("shows %v and holds %v", shown, held)
+		}
+	}
+}
+
+func TestAKeepThatFollowsTheCheckpointStillHidesWhatItsEditsEnded(t *testing.T) {
+	s := newTheft()
+	newer := s.thief.set("bank")
+	s.thief.purge("mail")
+	s.dormant.fetch(s.thief)
+	u := s.together()
+	u.checkpoint()
+	u.checkpoint()
+	expect(t, u, []string{s.bank, s.mail, s.inTime}, []string{newer})
+	u.cuts = []format.Cut{{Device: s.thief.id, Tips: s.dormant.tips(s.thief.id)}}
+	for range 2 {
+		expect(t, u, []string{s.inTime}, []string{s.mail, newer})
+		u.checkpoint()
+	}
+}

@@ -56,7 +56,7 @@ func holdDoubted(bases []Base, lists [][]*change) {
 				return base.Doubts(c.src.Origin)
 			}
 			// The base has merged a snapshot that doubted it, and one more old copy settles nothing.
-			return own.src.standing == quarantined && !own.copied && base.Old(c.src.Origin)
+			return own.src.standing == quarantined && !own.copied && base.mayHaveMerged(c.src.Origin)
 		}
 		for j, list := range lists {
 			for k := range list {
@@ -66,6 +66,11 @@ func holdDoubted(bases []Base, lists [][]*change) {
 			}
 		}
 	}
+}
+
+// mayHaveMerged reports whether a base may have a revision of version 1 from a seal. What it has of others is salvaged.
+func (b Base) mayHaveMerged(o Origin) bool {
+	return b.Old(o) && (b.Saw(o) || b.Doubts(o) || b.MayHavePurged != nil && b.MayHavePurged(o))
 }
 
 // doubt is what suspect snapshots add to a merge, whether directly or through a checkpoint that has merged them.

@@ -11,7 +11,8 @@ import (
 
 // signCheckpoint signs a true checkpoint, after alter has had its way with the header.
 func (f *folder) signCheckpoint(alter func(*format.Header)) *format.Revision {
-	h, chunks := f.draftCheckpoint(&scope{f.graph.Frontier(), replaying{state: f.state()}})
+	state := f.state()
+	h, chunks := f.draftCheckpoint(&scope{f.graph.Frontier(), replaying{state: state, old: f.old.merged}})
 	for id, data := range chunks {
 		f.storeChunk(id, data)
 	}
@@ -89,4 +90,15 @@ func (f *folder) attachFile(path string) {
 	f.ok(err)
 	_, err = f.Save(draft)
 	f.ok(err)
+}
+
+// The step that crosses a gap goes on to read the spine, while its transaction is on its way to the disk.
+func TestWhatIsCommittedCanBeReadBeforeItIsWritten(t *testing.T) {
+	laptop := firstFolder(t)
+	h := laptop.PutChunk([]byte("spine"))
+	_, err := laptop.Commit(true)
+	laptop.ok(err)
+	if data, err := laptop.Chunk(h); string(data) != "spine" {
+		t.Errorf("the chunk reads as %q: %v", data, err)
+	}
 }

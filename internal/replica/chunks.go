@@ -108,7 +108,7 @@ func (r *Replica) gap(author format.DeviceID) (seq uint64) {
 // awaited reports whether an edit's missing chunks can still be expected from its author.
 func (r *Replica) awaited(n *history.Node) bool {
 	p := r.peer(n.Author)
-	if p == nil {
+	if p == nil || r.lacksOnlySummedPack(n) {
 		return false
 	}
 	row := p.Stated.Row(n.Author)

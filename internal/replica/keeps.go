@@ -62,7 +62,7 @@ func (r *Replica) signKeeps(shown func(format.Ref) bool) {
 // Until then even its oldest edits look as if they had come after its removal.
 func (r *Replica) awaitsKeptTips(m *membership.Member) bool {
 	bringing := func(p *Peer) bool { return r.MustFetchFrom(p) && r.recent(p.Arrived) }
-	awaits := !r.graph.HoldsAll(m.Kept) && slices.ContainsFunc(r.peers, bringing)
+	awaits := !r.knowsTips(m.Kept) && slices.ContainsFunc(r.peers, bringing)
 	r.waiting = r.waiting || awaits
 	return awaits
 }

@@ -88,6 +88,13 @@ func (r *Replica) oldKept(m *membership.Member) []format.Ref {
 	return tips
 }
 
+// knowsTips reports whether the history that leads to some tips, of either version, has arrived.
+func (r *Replica) knowsTips(tips []format.Ref) bool {
+	return !slices.ContainsFunc(tips, func(t format.Ref) bool {
+		return !r.graph.Holds(t) && (!r.admittedOld(t.Author) || !r.lineage().Knows(t))
+	})
+}
+
 // oldEnds returns those of one author's revisions that lead to none of the others, or the highest if they are too many for a cut.
 func (r *Replica) oldEnds(refs []format.Ref) []format.Ref {
 	if len(refs) > 1 {

@@ -13,7 +13,7 @@ import (
 // This file takes what version 1 wrote out of a store: into the attic, back from it, or to a successor.
 
 func (r *Replica) oldErasable() bool {
-	return r.records != nil && r.old.merged != nil && (r.old.merged.Erasable || r.missedSeals(r.active...) != nil)
+	return r.records != nil && r.old.merged != nil && r.old.merged.Erasable || r.missedSeals(r.active...) != nil
 }
 
 // oldErasureDue reports whether a checkpoint is needed to erase what version 1 had purged. A device

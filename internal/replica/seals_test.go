@@ -197,3 +197,70 @@ func (f *folder) wait(d time.Duration) {
 	f.cfg.Wall = func() int64 { return later }
 	f.Tick()
 }
+
+func (f *folder) raised(kind Kind) bool {
+	return slices.ContainsFunc(f.Findings(), func(found Finding) bool { return found.Kind == kind })
+}
+
+func TestASealThatACheckpointCouldNotReadIsStillMerged(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.set("mail", "new")
+	desk := laptop.pair("desk", nil)
+	chunks := phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
+	desk.take(phone)
+	phone.ok(phone.tell(desk, &format.Letter{Chunks: chunks}))
+	laptop.ok(laptop.Remove(phone.id))
+	laptop.Replica.state.Purge = 1
+	laptop.WriteCheckpoint()
+	desk.catchUp(laptop)
+	laptop.greet(desk)
+	desk.Upkeep(false)
+	desk.expect([]string{"old", "new"})
+
+	desk.WriteCheckpoint()
+	laptop.catchUp(desk)
+	laptop.expect([]string{"old", "new"})
+	if len(desk.checkpoints) != 2 || laptop.raised(Disputed) || desk.raised(Disputed) {
+		t.Errorf("there are %d checkpoints, or one is disputed", len(desk.checkpoints))
+	}
+}
+
+func TestASealThatPeersHoldOnlyAsALinkIsNotSynced(t *testing.T) {
+	laptop, phone := oldVault(t)
+	phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
+	phone.Replica.state.OwnSeal, phone.Replica.state.OldEdits = &phone.graph.Tips(phone.id)[0], 1
+	missing := laptop.signCheckpoint(unaltered)
+	laptop.eraseTo(laptop.checkpoint(missing.Hash))
+	phone.catchUp(laptop)
+	if laptop.greet(phone); phone.LocalOnly() != 1 {
+		t.Error("the seal's edit counts as synced")
+	}
+	phone.unlock()
+	phone.WriteCheckpoint()
+	laptop.catchUp(phone)
+	laptop.expect([]string{"old"})
+	if laptop.greet(phone); phone.LocalOnly() != 0 {
+		t.Error("the seal's edit is still local-only")
+	}
+}
+
+func TestOnlyASecondFirstSealIsNoFork(t *testing.T) {
+	for kind, isFork := range map[format.Kind]bool{format.Seal: false, format.Edit: true} {
+		laptop, _ := oldVault(t)
+		tablet := crypt.NewDevice(laptop.cfg.Rand, "tablet")
+		genesis := []format.Ref{laptop.acts[laptop.Vault()].Ref()}
+		consent := tablet.Consent(laptop.Vault().Hint(), format.Hash{1})
+		admit := format.Header{Kind: format.Admit, Author: laptop.id, Seq: 2, Parents: genesis, Op: &format.Op{Device: tablet.Identity, Consent: consent}}
+		laptop.enact(laptop.signOld(admit, nil, laptop.author.Sign))
+		for i, kind := range []format.Kind{format.Seal, kind} {
+			h, body := format.Header{Kind: kind, Author: tablet.Identity.ID(), Seq: 1, Time: int64(i), Op: new(format.Op)}, []byte(nil)
+			if kind == format.Edit {
+				body = make([]byte, 300)
+			}
+			laptop.ok(laptop.attach(format.NewRevision(laptop.Vault(), h, body, tablet.Link.Sign), false))
+		}
+		if laptop.raised(Equivocation) != isFork {
+			t.Errorf("a first %s beside a first seal: an alarm is due: %t", kind, isFork)
+		}
+	}
+}

@@ -99,10 +99,30 @@ func (r *Replica) missedSeals(checkpoints ...*checkpoint) (missed []*history.Nod
 	if len(checkpoints) == 0 || !r.beganOld() {
 		return nil
 	}
-	set := r.setOf(checkpoints...)
 	for _, n := range sealsAmong(r.graph.Log()) {
-		if set.Has(n.Ref) && r.addsTo(n, checkpoints) {
+		if r.setOf(checkpoints...).Has(n.Ref) && r.addsTo(n, checkpoints) {
 			missed = append(missed, n)
+		}
+	}
+	return missed
+}
+
+// lacksOnlySummedPack reports whether a revision is a seal under a checkpoint, and has all its attachments. Its
+// signer may have erased the other chunks, which then never come.
+func (r *Replica) lacksOnlySummedPack(n *history.Node) bool {
+	return n.Kind == format.Seal && r.setOf(r.active...).Has(n.Ref) && r.hasChunks(r.chunksOfSeal(n).attachments)
+}
+
+// mayBeMissedByPeers reports whether a checkpoint has missed a seal, and no peer uses one that has merged it.
+// Peers that have erased to the first say that they hold the seal, and that they lack none of its chunks.
+func (r *Replica) mayBeMissedByPeers(seal *history.Node) (missed bool) {
+	for _, k := range r.usable {
+		switch {
+		case !r.setOf(k).Has(seal.Ref):
+		case r.addsTo(seal, []*checkpoint{k}):
+			missed = true
+		case slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.uses(p, k) }):
+			return false
 		}
 	}
 	return missed

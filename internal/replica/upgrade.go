@@ -185,7 +185,7 @@ func (r *Replica) oldLocalOnly() int {
 func (r *Replica) sealAcknowledged() bool {
 	seal := *r.state.OwnSeal
 	if n := r.graph.Get(seal.Hash); n != nil {
-		return r.acknowledger(n.Author)(n)
+		return r.acknowledger(n.Author)(n) && !r.mayBeMissedByPeers(n)
 	}
 	return r.graph.Under(r.vouchingTips(seal.Author, r.hasErasedChunks)).Has(seal)
 }

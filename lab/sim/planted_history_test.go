@@ -13,7 +13,6 @@ var plantedInHistory = []bug{
 	{"spine may open any number of branches", "replica/review.go", "if !r.tipsFit(k, links) {", "if false {"},
 	{"removed device's bases keep others out", "replica/checkpoint.go", "k.Base && r.roster.Get(k.Author).Paired()", "k.Base"},
 	{"only the newest bases offered", "replica/checkpoint.go", "if len(bases) <= format.MaxBases {", "if true {"},
-	{"spine unreadable until it is on disk", "replica/replica.go", "	r.committed = true\n", "	clear(r.pending)\n"},
 
 	// Using one.
 	{"snapshot taken to have seen a branch", "replica/content.go", "return set.Has(refOf(o)) },",

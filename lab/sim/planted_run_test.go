@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"os/exec"
@@ -82,8 +83,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			after[b.name] = before[b.name]
 			t.Run(b.name, func(t *testing.T) {
 				t.Parallel()
-				catcher, failure := (&mutant{t: t, overlay: b.overlay(t)}).hunt(before[b.name], table.attempts)
-				if t.Logf("%.160s", failure); (catcher != nil) != (b.old != b.new) {
+				m := mutant{t: t, overlay: b.overlay(t), control: b.old == b.new}
+				catcher, failure := m.hunt(before[b.name], table.attempts)
+				if t.Logf("%.160s", failure); (catcher == nil) != m.control {
 					t.Error("wrong verdict")
 					return
 				}
@@ -142,6 +144,7 @@ func (b bug) overlay(t *testing.T) string {
 type mutant struct {
 	t         *testing.T
 	overlay   string
+	control   bool   // the overlay changes nothing
 	simulator string // built when it is first needed
 }
 
@@ -194,13 +197,26 @@ func (m *mutant) simulate(args []string) (catcher attempt, failure string) {
 	}
 	defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }()
 	for lines := bufio.NewScanner(out); lines.Scan(); {
-		switch found := failedRun.FindStringSubmatch(lines.Text()); {
-		case found == nil:
-		case found[1] != "":
-			return attempt{"sim", "--seed", found[2], found[1]}, lines.Text()
-		default:
-			return append(attempt{"sim", "--seed", found[2]}, args[2:]...), lines.Text()
+		found := failedRun.FindStringSubmatch(lines.Text())
+		if found == nil {
+			continue
+		}
+		catcher = attempt{"sim", "--seed", found[2], found[1]}
+		if found[1] == "" {
+			catcher = append(catcher[:3], args[2:]...)
+		}
+		if m.control || passesAsItIs(catcher) {
+			return catcher, lines.Text()
 		}
 	}
 	return nil, ""
+}
+
+// passesAsItIs reports whether a run of the simulator passes with no bug planted. If not, its failure proves nothing.
+func passesAsItIs(run attempt) bool {
+	cmd := Command()
+	cmd.SetArgs(append([]string{"-q"}, run[1:]...))
+	cmd.SetOut(io.Discard)
+	cmd.SetErr(io.Discard)
+	return cmd.Execute() == nil
 }

@@ -17,8 +17,17 @@ var plantedInUpgrade = []bug{
 	{"seal left out under a purge", "replica/unreadseals.go", "|| s.state.BuildsOnUnknown(isNewEdit)", "|| isNewEdit == nil"},
 	{"seal erased before a peer has fetched it", "replica/erase.go", " && !r.aloneWithSealUnder(k)", ""},
 	{"second upgrade taken for a fork", "replica/branches.go", " || r.onlySealedTwice(author)", ""},
+	{"any first revision taken for a seal", "replica/seals.go", "return !held || link.Imprint.Kind() == format.Seal", "return !held || link.Seq == 1"},
+	{"seal that a checkpoint missed is not merged", "replica/content.go", "r.missedSeals(checkpoints...)...)", "r.missedSeals()...)"},
+	{"checkpoint waits for an erased seal", "replica/chunks.go", " || r.lacksOnlySummedPack(n)", ""},
+	{"seal that a checkpoint missed is erased", "replica/olderasure.go", "r.missedSeals(k) != nil || ", ""},
+	{"checkpoint judged by a seal that it missed", "replica/unreadseals.go", "missed := r.missedSeals(k)", "missed := r.missedSeals()"},
+	{"checkpoint judged without a seal that it read", "replica/unreadseals.go", "return ours.old != nil &&", "return false &&"},
+	{"snapshot handed over as later edits left it", "replica/oldrecords.go", "if by.snapshotsOnly {", "if false {"},
 
 	// What is synced.
+	{"seal that a checkpoint missed counts as synced", "replica/upgrade.go", " && !r.mayBeMissedByPeers(n)", ""},
+	{"erased seal counts as a missing attachment", "replica/synced.go", "|| r.state.OwnSeal != nil &&", "|| false &&"},
 	{"old edits never local-only", "replica/upgrade.go", "if count == 0 || r.sealAcknowledged() {", "if true {"},
 	{"old acknowledgements forgotten", "replica/upgrade.go", "if bytes.Equal(listed, digest[:]) {", "if bytes.Equal(listed, nil) {"},
 
@@ -28,7 +37,8 @@ var plantedInUpgrade = []bug{
 	{"edit placed by its number applies", "legacy/merge.go", "{ return s.guesses(r) && !m.isNew(r) }", "{ return false }"},
 	{"old checkpoint doubts new edits", "legacy/merge.go", "{ return s.guesses(r) && !m.isNew(r) }", "{ return s.guesses(r) }"},
 	{"summary lifts new edits", "legacy/merge.go", "\t\t\treturn lifted(o)\n", "\t\t\treturn lifted(o) || m.applies(o)\n"},
-	{"salvaged new edit stays held", "records/doubt.go", " && base.Old(c.src.Origin)", ""},
+	{"salvaged new edit stays held", "records/doubt.go", "return b.Old(o) && (", "return ("},
+	{"salvaged old edit stays held", "records/doubt.go", "(b.Saw(o) || b.Doubts(o) ||", "(true ||"},
 
 	// Removals.
 	{"old edits past a cut apply", "legacy/merge.go", "Held:   !m.signedInTime(ref),", "Held:   false,"},
@@ -36,8 +46,16 @@ var plantedInUpgrade = []bug{
 	{"checkpoint over late old edits used", "replica/oldcuts.go", "\tif k.Op.Summary == 0 {", "\tif true {"},
 	{"locked device silent on old held edits", "legacy/lineage.go", "range l.tipsOf(s.marked(covered | doubted)) {", "range []format.Ref(nil) {"},
 	{"locked device silent on doubted values", "replica/summarize.go", "s.old != nil && state.HoldsForGood", "false && state.HoldsForGood"},
+	{"kept tip dropped for one that is unknown", "replica/oldcuts.go", "len(tips) > format.MaxTips {", "len(tips) > 0 {"},
 
 	// Suspect snapshots.
+	{"replaced password shown beside an unproved one", "records/load.go", "\tdoubt.presume(s)\n", ""},
+	{"discarded value still eclipses", "records/eclipse.go", " || h.has(discardKey(w))", " || w.key == \"\""},
+	{"any forgery eclipses", "legacy/suspect.go", "&tooLate != 0 ||", "&tooLate >= 0 ||"},
+	{"removed device's late edit eclipses", "legacy/suspect.go", "m.isNew(r) || !m.signedInTime(r) {", "m.isNew(r) {"},
+	{"value that a snapshot has blanked is shown", "records/doubt.go", "w.notable() && blank&w.bit() != 0", "blank&w.bit() != 0 && false"},
+	{"keep brings back no purge from a checkpoint", "legacy/suspect.go", "if slices.ContainsFunc(s.marked(tooLate), keptSince) {", "if keptSince == nil {"},
+	{"second checkpoint forgets what was lacked", "legacy/suspect.go", "\t\tm.Summary.Lacked = append(m.Summary.Lacked, s.Lacked...)\n", ""},
 	{"suspect snapshot trusted", "legacy/merge.go", "\t\tif m.trusts(k) {", "\t\tif true {"},
 	{"purge in a suspect snapshot undone", "legacy/suspect.go", "m.absorb(s, true); inTime {", "m.absorb(s, true); inTime && false {"},
 	{"thief's purge holds the record back", "legacy/suspect.go", "m.absorb(s, true); inTime {", "m.absorb(s, true); inTime || true {"},
@@ -48,5 +66,6 @@ var plantedInUpgrade = []bug{
 
 	// Checking a checkpoint.
 	{"checkpoint over a seal never disputed", "replica/oldrecords.go", "&& records.AgreeBeyondDoubt(ours.state, theirs, r.isOld)", "&& theirs != nil"},
+	{"doubt disputed once the seal is erased", "replica/oldrecords.go", "(overSeal || byAnotherWay)", "(overSeal || byAnotherWay && false)"},
 	{"doubt disputed", "records/doubt.go", "inDoubt[familyOf(c.header().record)] = true", "inDoubt[familyOf(c.header().record)] = false"},
 }
