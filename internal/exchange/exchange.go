@@ -91,8 +91,13 @@ func (x *Exchange) Letter(purpose format.Purpose) *format.Letter {
 		x.serial++
 		letter.Serial = x.serial
 	}
+	if purpose == format.Pull && slices.ContainsFunc(x.Peers(), x.otherActs) || purpose == format.Ask && x.Joining() {
+		letter.Held = x.ListActs()
+	}
 	return letter
 }
+
+func (x *Exchange) otherActs(p *replica.Peer) bool { return p.Stated.Roster != x.Roster().Digest }
 
 // SealFull closes a letter for readers that cannot ask about it.
 func (x *Exchange) SealFull(letter *format.Letter, readers ...*replica.Peer) []byte {
@@ -114,7 +119,7 @@ func (x *Exchange) SealLive(letter *format.Letter, enclosed []*history.Node, rea
 		return x.SealFull(letter, readers...)
 	}
 	var members []format.DeviceID
-	if !slices.ContainsFunc(readers, func(p *replica.Peer) bool { return p.Stated.Roster != x.Roster().Digest }) {
+	if !slices.ContainsFunc(readers, x.otherActs) {
 		members = x.MemberIDs()
 	}
 	known := func(tip format.Ref) bool {

@@ -14,12 +14,11 @@ import (
 func (x *Exchange) Push(fresh []*history.Node) []byte {
 	fresh = replica.Whole(fresh, InlineLimit)
 	letter := x.Enclose(x.Letter(format.Tell), nil, fresh)
-	x.encloseSmallChunks(letter, fresh)
+	x.encloseSmallChunks(letter, fresh, InlineLimit)
 	return x.SealLive(letter, fresh, x.Peers()...)
 }
 
-func (x *Exchange) encloseSmallChunks(letter *format.Letter, nodes []*history.Node) {
-	room := InlineLimit
+func (x *Exchange) encloseSmallChunks(letter *format.Letter, nodes []*history.Node, room int) {
 	for _, n := range nodes {
 		for _, h := range n.Chunks {
 			if size := x.ChunkSize(h); n.Kind == format.Edit && size > 0 && size <= room {
@@ -30,26 +29,38 @@ func (x *Exchange) encloseSmallChunks(letter *format.Letter, nodes []*history.No
 	}
 }
 
-// Greeting asks some peers for their statements. With unsent, it carries this device's revisions that no
-// peer holds, if they are few.
-func (x *Exchange) Greeting(readers []*replica.Peer, unsent bool) (*format.Letter, []*history.Node) {
+// Greeting asks its readers for their statements, and carries some acts. With unsent, it also carries this
+// device's revisions that no peer holds, if they are few.
+func (x *Exchange) Greeting(acts []*format.Revision, unsent bool) (*format.Letter, []*history.Node) {
 	var nodes []*history.Node
 	if unsent {
 		nodes = replica.Whole(x.Unsent(), greetingLimit)
 	}
-	return x.Enclose(x.Letter(format.Ask), x.UrgentActs(readers), nodes), nodes
+	return x.Enclose(x.Letter(format.Ask), acts, nodes), nodes
 }
 
-// EncloseBacklog adds what an asker lacks to a letter for p, of which the asker may be a copy. A backlog
+// EncloseBacklog adds some urgent acts and what an asker lacks to a letter for p, of which the asker may be a copy. A backlog
 // that is too long for that is offered. It returns the revisions that it enclosed.
-func (x *Exchange) EncloseBacklog(letter *format.Letter, p, asker *replica.Peer) []*history.Node {
-	acts, nodes, urgent := x.ActsFor(asker), x.RevisionsFor(asker), x.UrgentActs([]*replica.Peer{p})
-	if sizeOf(acts, nodes) <= InlineLimit {
+func (x *Exchange) EncloseBacklog(letter *format.Letter, urgent []*format.Revision, p, asker *replica.Peer, room int) []*history.Node {
+	acts, nodes := x.ActsFor(asker), x.RevisionsFor(asker)
+	if sizeOf(acts, nodes) <= room {
 		x.Enclose(letter, union(urgent, acts), nodes)
-		x.encloseSmallChunks(letter, nodes)
+		x.encloseSmallChunks(letter, nodes, room)
 		return nodes
 	}
 	x.Enclose(letter, urgent, nil)
+	if x.otherActs(asker) && !asker.HasListed() && letter.Purpose != format.Answer {
+		return nil // It may have most of the acts, and its pull will say.
+	}
+	mentioned := mentions{}
+	for _, a := range acts {
+		mentioned[a.Hash] = a.Kind.IsAct()
+	}
+	for _, n := range nodes {
+		if n.Kind.IsAct() && asker.Lists(n.Hash) {
+			mentioned[n.Hash] = true
+		}
+	}
 	// The peer, or a copy of it, may still be fetching an earlier offer.
 	offered := x.note(p).offered
 	if offered == nil || len(offered) > wire.MaxParts {
@@ -57,8 +68,8 @@ func (x *Exchange) EncloseBacklog(letter *format.Letter, p, asker *replica.Peer)
 	}
 	pages := actPages(acts, livePage)
 	for len(nodes) > 0 && len(pages) < maxLivePages {
-		page := replica.Page(nodes, replica.NodeSize, livePage)
-		pages, nodes = append(pages, newPage(nil, page)), nodes[len(page):]
+		page := replica.Page(nodes, mentioned.size, livePage)
+		pages, nodes = append(pages, mentioned.page(nil, page)), nodes[len(page):]
 	}
 	for _, page := range pages[:min(len(pages), wire.MaxParts)] {
 		letter.Offer, offered[page.ID] = append(letter.Offer, page.Item), page
@@ -77,8 +88,7 @@ func union(first, more []*format.Revision) []*format.Revision {
 }
 
 // OfferChunks answers a peer's wants: small chunks ride along, and the others are offered.
-func (x *Exchange) OfferChunks(letter *format.Letter, want []format.Hash) {
-	room := InlineLimit
+func (x *Exchange) OfferChunks(letter *format.Letter, want []format.Hash, room int) {
 	for _, h := range want {
 		switch size := x.ChunkSize(h); {
 		case size == 0:

@@ -33,6 +33,18 @@ type Parcel struct {
 	format.Item
 	acts  []*format.Revision
 	nodes []*history.Node
+	// mentioned holds the acts among the nodes that its reader has, or gets from an earlier page.
+	mentioned mentions
+}
+
+type mentions map[format.Hash]bool
+
+// size returns what a revision takes in a page.
+func (m mentions) size(n *history.Node) int {
+	if m[n.Hash] {
+		return new(format.Mention(n.Hash)).Size()
+	}
+	return n.Size
 }
 
 // encodedItem is the item that was sent last. It is usually asked for again, for its next range.
@@ -52,16 +64,21 @@ func sizeOf(acts []*format.Revision, nodes []*history.Node) (size int) {
 }
 
 func newPage(acts []*format.Revision, nodes []*history.Node) *Parcel {
-	hashes := make([]format.Hash, len(nodes))
+	return mentions(nil).page(acts, nodes)
+}
+
+func (m mentions) page(acts []*format.Revision, nodes []*history.Node) *Parcel {
+	hashes, size := make([]format.Hash, len(nodes)), pageLength+pageFraming+sizeOf(acts, nil)+pinSize
 	for i, n := range nodes {
-		hashes[i] = n.Hash
+		if hashes[i], size = n.Hash, size+m.size(n); m[n.Hash] {
+			hashes[i] = format.MentionID(n.Hash)
+		}
 	}
-	size := pageLength + pageFraming + sizeOf(acts, nodes) + pinSize
 	item := format.Item{ID: format.PageID(acts, hashes), Kind: format.RevisionsItem, Size: uint32(size)}
 	if len(acts) > 0 {
 		item.Kind = format.ActsItem
 	}
-	return &Parcel{item, acts, nodes}
+	return &Parcel{item, acts, nodes, m}
 }
 
 func actPages(acts []*format.Revision, limit int) (pages []*Parcel) {
@@ -88,7 +105,13 @@ func (x *Exchange) encode(p *Parcel) []byte {
 			data = x.ChunkData(p.ID)
 		}
 	case !slices.ContainsFunc(p.nodes, erased):
-		data = encodePage(x.Enclose(new(format.Letter), p.acts, p.nodes), int(p.Size))
+		letter := x.Enclose(new(format.Letter), p.acts, p.nodes)
+		for i, n := range p.nodes {
+			if p.mentioned[n.Hash] {
+				letter.Revisions[i] = format.Mention(n.Hash)
+			}
+		}
+		data = encodePage(letter, int(p.Size))
 	}
 	if data != nil {
 		x.encoded = encodedItem{p.ID, data}

@@ -127,15 +127,19 @@ func (x *Exchange) Call(channel wire.Name, peers []*replica.Peer) []byte {
 	return x.token(Call, channel, x.namesOf(channel, peers))
 }
 
-// Called returns the peers that a call names, and whether it names this device.
-func (x *Exchange) Called(t Token) (peers []*replica.Peer, self bool) {
+// Called returns the peers that a call names, and whether it names this device, and any that is not paired here.
+func (x *Exchange) Called(t Token) (peers []*replica.Peer, self, unpaired bool) {
 	for name := range slices.Chunk(t.body, nameSize) {
-		self = self || bytes.Equal(name, x.name(t.channel, x.ID()))
-		if p := x.peerNamed(t.channel, name); p != nil {
+		switch p := x.peerNamed(t.channel, name); {
+		case bytes.Equal(name, x.name(t.channel, x.ID())):
+			self = true
+		case p != nil:
 			peers = append(peers, p)
+		default:
+			unpaired = true
 		}
 	}
-	return peers, self
+	return peers, self, unpaired
 }
 
 // gistOf hashes what a statement says, apart from when and to whom.

@@ -40,7 +40,12 @@ type Letter struct {
 	Complete bool      `cbor:"18,keyasint,omitempty"`
 	Range    *Range    `cbor:"19,keyasint,omitempty"`
 	Piece    *Piece    `cbor:"20,keyasint,omitempty"`
+	// Held names acts that the sender has, so that it is not sent them again.
+	Held []Digest `cbor:"25,keyasint,omitempty"`
 }
+
+// MaxListed bounds Letter.Held.
+const MaxListed = 512
 
 // Purpose says what the reader of a letter should do.
 type Purpose uint8
@@ -63,7 +68,7 @@ func ParseLetter(data []byte) (*Letter, error) {
 		return nil, err
 	}
 	if len(l.Gossip) > 2*MaxPaired || len(l.Want) > MaxWant || len(l.Marks) > MaxMembers ||
-		len(l.Receipts) > wire.MaxSlots || len(l.Offer) > wire.MaxParts {
+		len(l.Receipts) > wire.MaxSlots || len(l.Offer) > wire.MaxParts || len(l.Held) > MaxListed {
 		return nil, malformed("oversized letter")
 	}
 	if slices.ContainsFunc(l.Offer, func(i Item) bool { return i.Size == 0 || i.Size > MaxItem }) {

@@ -37,6 +37,21 @@ func PageID(acts []*Revision, revisions []Hash) Hash {
 	return Sum("page", text)
 }
 
+// Mention stands, among a page's revisions, for an act that its reader has already. It has no header, and the
+// act's hash for a body.
+func Mention(act Hash) Signed { return Signed{Body: act[:]} }
+
+// Mentioned returns the act that s stands for, if it is a mention.
+func (s *Signed) Mentioned() (act Hash, ok bool) {
+	if len(s.Header) > 0 || len(s.Body) != len(act) {
+		return act, false
+	}
+	return Hash(s.Body), true
+}
+
+// MentionID is what a mention adds to a page's ID in place of the act's hash, since the page's bytes differ.
+func MentionID(act Hash) Hash { return Sum("mention", act[:]) }
+
 // Range asks a peer for part of an item that it has offered.
 type Range struct {
 	_              struct{} `cbor:",toarray"`

@@ -37,6 +37,9 @@ func (r *Replica) actsFor(p *Peer) []*act {
 		// It may need keys and keeps to check a base that the rest of the history rests on.
 		all := len(r.basesFor(p)) > 0
 		for _, a := range r.acts {
+			if p.Lists(a.Hash) {
+				continue
+			}
 			n := r.graph.Get(a.Hash)
 			if n == nil || (all || a.Kind.IsMembership()) && !r.graph.Covers(p.Frontier, n, history.Proved) {
 				acts = append(acts, a)

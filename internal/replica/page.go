@@ -19,12 +19,23 @@ func (r *Replica) OpenPage(from *Peer, id format.Hash, page *format.Letter) (m *
 	if m.acts, err = parseRevisions(r.self.Vault, m.Acts); err != nil {
 		return nil, err
 	}
-	if m.revisions, err = parseRevisions(r.self.Vault, m.Revisions); err != nil {
-		return nil, err
+	var hashes []format.Hash
+	for _, s := range m.Revisions {
+		if hash, mentioned := s.Mentioned(); mentioned {
+			hashes = append(hashes, format.MentionID(hash))
+			if m.Skipped = m.Skipped || !r.holdsAct(hash); !m.Skipped {
+				m.revisions = append(m.revisions, r.acts[hash].Revision)
+			}
+			continue
+		}
+		rev, err := format.ParseRevision(r.self.Vault, s)
+		if err != nil {
+			return nil, err
+		}
+		m.revisions, hashes = append(m.revisions, rev), append(hashes, rev.Hash)
 	}
-	hashes := make([]format.Hash, len(m.revisions))
-	for i, rev := range m.revisions {
-		hashes[i] = rev.Hash
+	if m.Skipped {
+		m.revisions = nil // It was made for a device that has more acts. The next pull lists those that are here.
 	}
 	// What this release cannot read has no hash here. The rest is still checked one by one.
 	if m.later == 0 && format.PageID(m.acts, hashes) != id {

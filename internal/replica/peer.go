@@ -33,6 +33,7 @@ type Peer struct {
 	// deferred holds what its statements could not be compared with, for lack of the rows that they leave out.
 	deferred []comparison
 
+	listed     actList
 	stored     storedStatement
 	standing   standing
 	apart      bool // its last statement diverged from this device's history

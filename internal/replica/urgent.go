@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/membership"
 )
 
@@ -13,7 +14,7 @@ import (
 func (r *Replica) UrgentActs(readers []*Peer) []*format.Revision {
 	chosen := map[*format.Revision]bool{}
 	known := func(a *format.Revision) bool {
-		return chosen[a] || !slices.ContainsFunc(readers, func(p *Peer) bool { return p.Stranger || !r.Confirmed(p, a) })
+		return chosen[a] || !slices.ContainsFunc(readers, func(p *Peer) bool { return p.Stranger || !r.seemsToHave(p, a) })
 	}
 	var acts []*act
 	choose := func(more []*format.Revision) {
@@ -38,6 +39,12 @@ func (r *Replica) UrgentActs(readers []*Peer) []*format.Revision {
 		return revisionsOf(acts) // Their positions are not in order yet.
 	}
 	return revisionsOf(inSendingOrder(acts))
+}
+
+// seemsToHave reports whether a peer can do without an act. A newcomer has no history yet by which to tell, so it goes by numbers.
+func (r *Replica) seemsToHave(p *Peer, a *format.Revision) bool {
+	byNumber := r.Joining() && a.Version == format.Version && history.TopOf(p.Frontier, a.Author) >= a.Seq
+	return byNumber || r.Confirmed(p, a) || p.Lists(a.Hash)
 }
 
 // latestFirst sorts acts by arrival, the latest first. Those of paired signers go before the rest, so

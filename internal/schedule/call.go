@@ -41,10 +41,11 @@ func (s *Scheduler) replyBy(p *peer) time.Duration {
 
 // timeReply learns from an echo how long a peer takes to answer.
 func (s *Scheduler) timeReply(p *peer) {
-	if took := s.x.Since(p.Heard); p.echoedAt == s.now && took < tuning.maxPatience && (p.askedAt != 0 || p.presence == away) {
+	if took := s.x.Since(p.Heard); p.echoedAt == s.now && took < 2*tuning.maxPatience && (p.askedAt != 0 || p.presence == away) {
 		if p.presence == away {
 			s.noteLate(took)
 		}
+		s.answeredByPeer(took)
 		p.replyTime = max(took+time.Millisecond, (3*p.replyTime+took)/4)
 	}
 	s.ackedAt = s.now
@@ -94,20 +95,21 @@ func (s *Scheduler) callPeers() {
 	}
 	var due, lost []*peer
 	for _, p := range s.peers {
+		s.introduce(p)
 		s.answerCalls(p)
 		s.watchProgress(p)
 		if !s.unsettled(p) {
 			p.calls, p.askedAt = retry{}, 0
 			continue
 		}
-		if s.passed(s.replyBy(p)) {
+		if s.timedOut(s.replyBy(p)) {
 			if p.presence == here {
 				lost = append(lost, p)
 			}
 			s.wentAway(p)
 		}
 		s.setCallClock(p)
-		if s.passed(p.calls.at) {
+		if s.timedOut(p.calls.at) {
 			due = append(due, p)
 		}
 	}
@@ -175,20 +177,15 @@ func (s *Scheduler) turn() int {
 // repeatByMailbox sends an edit that nobody has acknowledged through the mailboxes' channels, since the
 // relays may be at fault.
 func (s *Scheduler) repeatByMailbox(peers []*peer) {
-	letter, nodes := s.x.Greeting(facts(peers...), true)
+	letter, nodes := s.x.Greeting(s.urgentActs(onChance, peers...), true)
 	s.broadcast(slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return l.box == nil }), s.x.SealLive(letter, nodes, facts(peers...)...))
 }
 
 // call asks some peers, on every path, to greet this device. With yield, it leaves out those that another device calls there.
 func (s *Scheduler) call(peers []*peer, yield bool) {
-	for i := range s.links {
-		// On a narrow link the paths take turns, since a greeting to a stranger is long.
-		l := s.links[(i+s.callFrom)%len(s.links)]
+	for _, l := range s.links {
 		if !l.open {
 			continue
-		} else if s.jammed() {
-			s.callFrom += i
-			return
 		}
 		var called []*peer
 		for _, p := range peers {
@@ -203,50 +200,47 @@ func (s *Scheduler) call(peers []*peer, yield bool) {
 }
 
 func (s *Scheduler) callOn(l *link, peers []*peer) {
-	var known, strangers []*peer
 	for _, p := range peers {
 		p.calledAt = s.now
-		switch {
-		case !p.Stranger && p.Stated.Row(s.x.ID()) != nil:
-			known = append(known, p)
-		case s.within(p.spokeAt, tuning.presentGap):
-			s.greetInTurn(p, contact{link: l}) // It is there, and perhaps only slow. Such a greeting is long.
-		default:
-			strangers = append(strangers, p)
-		}
 	}
-	if len(strangers) > 0 {
-		s.askOn(contact{link: l}, strangers...) // They could not tell whose call it is.
-	}
-	if len(known) > 0 {
-		s.send(l, &wire.Packet{Data: s.x.Call(l.Channel, facts(known...))})
+	if len(peers) > 0 {
+		s.send(l, &wire.Packet{Data: s.x.Call(l.Channel, facts(peers...))})
 	}
 }
 
-// takeCall answers a call for this device. caller is nil if it is no peer: it then gets a greeting that
-// it cannot open, and learns from that.
+// takeCall answers a call for this device. caller is nil if it is no peer.
 func (s *Scheduler) takeCall(caller *peer, from contact, t exchange.Token) {
-	others, self := s.x.Called(t)
-	l, id := from.link, format.DeviceID{}
+	others, self, unpaired := s.x.Called(t)
+	// A peer that seemed to agree, and calls a device that is not paired, has been restored. It may not know this one.
+	self = self || unpaired && caller != nil && !s.outstanding(caller)
+	l := from.link
+	if caller == nil {
+		if self {
+			s.askWho(from)
+		}
+		return
+	}
 	if l.calledBy == nil {
 		l.calledBy, l.hushed = map[format.DeviceID]time.Duration{}, map[format.DeviceID]time.Duration{}
 	}
-	if caller != nil {
-		id = caller.ID
-		for _, other := range others {
-			s.yieldTo(caller, s.peer(other.ID), l)
-		}
+	s.overhear(caller)
+	for _, other := range others {
+		s.yieldTo(caller, s.peer(other.ID), l)
 	}
-	last := l.calledBy[id]
+	last := l.calledBy[caller.ID]
 	if !self || !s.throttle(&last, time.Second) {
 		return
 	}
-	l.calledBy[id] = last
-	if caller == nil {
-		s.askOn(from)
-		return
-	}
+	l.calledBy[caller.ID] = last
 	s.greetInTurn(caller, from)
+}
+
+// overhear follows a packet from a peer to others. If that peer seemed to be away, a path to it may have healed.
+// The packet may be a replay, so it only brings a call forward, now and then.
+func (s *Scheduler) overhear(p *peer) {
+	if p.presence == away && p.calls.at != 0 && !s.within(p.calledAt, tuning.maxStall) && s.within(s.changedAt(), tuning.callLagging) {
+		s.sooner(&p.calls.at, s.patience())
+	}
 }
 
 // greetInTurn adds a path to those by which a peer is greeted, one after another.
@@ -284,14 +278,17 @@ func (s *Scheduler) answerCalls(p *peer) {
 		return
 	}
 	p.calledOn = slices.DeleteFunc(p.calledOn, func(c contact) bool { return !c.link.open })
-	answered := p.echoedAt > p.calledSince && !s.mayBeCopied(p) // An echo may be another copy's.
+	answered := p.echoedAt > p.calledSince && !s.copied(p) // An echo may be another copy's.
 	if len(p.calledOn) == 0 || answered {
 		p.calledOn, p.recallAt = nil, 0
+		if answered {
+			p.recallGap = 0
+		}
 		return
 	}
 	s.x.Outdate() // so that an echo shows which answer came
-	takes := s.timeToCarry(func() { s.askOn(p.calledOn[0], p) })
-	// Its other peers may be sending it as much.
-	takes = min(takes*time.Duration(len(s.peers)), tuning.liveFor)
-	p.calledOn, p.recallAt = p.calledOn[1:], s.now+max(s.recallWait(), takes)
+	s.askOn(p.calledOn[0], inReply, p)
+	// The answer may only be queued, so each path gets longer than the last.
+	p.recallGap = min(max(2*p.recallGap, s.recallWait(), p.replyTime*3/2), tuning.maxStall)
+	p.calledOn, p.recallAt = p.calledOn[1:], s.now+p.recallGap
 }

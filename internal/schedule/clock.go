@@ -79,16 +79,13 @@ func (s *Scheduler) nextWake() time.Duration {
 	}
 	add(s.roundDeadlines()...)
 	add(s.pathDeadlines()...)
-	add(s.readWaitsUntil())
-	if s.jammed() {
-		add(s.jamEnd())
-	}
+	add(s.loadDeadlines()...)
 	add(s.answerAt, s.announceAt, s.rival.hint.at, s.wordAt, s.pushAt, s.depositAt, s.shareAt, s.pullAt, s.uploadDeadline(), after(s.servedAt, tuning.turnFor))
 	for i := range s.lanes {
 		add(s.stallAt(&s.lanes[i]), s.lanes[i].trialAt)
 	}
 	for _, p := range s.peers {
-		add(s.replyBy(p), p.calls.at, p.recallAt, p.unconfirmedAt, p.stalledAt, p.busyUntil)
+		add(s.replyBy(p), p.calls.at, p.recallAt, p.introduceAt, p.unconfirmedAt, p.stalledAt, p.busyUntil)
 		for purpose, r := range p.held {
 			if r != nil {
 				add(p.answered[purpose].again.at)

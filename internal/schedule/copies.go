@@ -43,7 +43,7 @@ func (s *Scheduler) followHint() {
 		// A call would not do: it counts as answered once the copy has echoed.
 		s.x.Outdate()
 		for _, l := range s.carriers() {
-			s.askOn(contact{link: l}, s.peers...)
+			s.askOn(contact{link: l}, onChance, s.peers...)
 		}
 		r.askedWith = s.x.Counter()
 	}

@@ -301,12 +301,11 @@ func (s *Scheduler) shareReceipts() {
 		return
 	}
 	s.shareAt, s.sharedAt = 0, s.now
-	receipts := s.receipts()
-	if present := s.peersThat(isHere); s.shareLive && len(present) > 0 && len(receipts) > 0 {
-		s.broadcast(s.carriers(), s.x.SealFull(&format.Letter{Receipts: receipts}, facts(present...)...))
+	for _, p := range s.peersThat(isHere) {
+		p.owedReceipt, s.again = p.owedReceipt || s.shareLive, s.again || s.shareLive
 	}
 	s.shareLive = false
-	if len(receipts) < 2 || !s.anyPeer(func(p *peer) bool { return p.presence != here }) {
+	if len(s.receipts()) < 2 || !s.anyPeer(func(p *peer) bool { return p.presence != here }) {
 		return
 	}
 	for _, l := range s.links {

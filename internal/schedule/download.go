@@ -87,9 +87,9 @@ func (s *Scheduler) stallAt(l *lane) time.Duration {
 		return l.pulledAt + l.source.pace.wait(min(s.patience(), tuning.liveFor))
 	case l.pull != 0:
 		// The answer may carry a few revisions, behind a window of chunks.
-		return l.pulledAt + l.source.pace.wait(max(s.patience(), l.source.peer.replyTime))
+		return l.pulledAt + l.source.pace.wait(max(s.transferPatience(), min(l.source.peer.replyTime, tuning.maxStall/2)))
 	}
-	patience := s.patience()
+	patience := s.transferPatience()
 	if !l.source.deposit {
 		patience = max(patience, tuning.liveFor/2) // The peer's own link may have a second's worth queued.
 	}
@@ -105,9 +105,9 @@ func (s *Scheduler) download() {
 	}
 	for kind := range lanes {
 		l := &s.lanes[kind]
-		if s.passed(s.stallAt(l)) {
+		if s.timedOut(s.stallAt(l)) {
 			// It may only have been slow, so it gets longer next time.
-			l.source.pace.gap, l.source.pace.window = max(2*l.source.pace.gap, s.patience()), tuning.minWindow
+			l.source.pace.gap, l.source.pace.window = max(2*l.source.pace.gap, s.transferPatience()), tuning.minWindow
 			s.preferLiveLinks(kind)
 			s.giveUp(kind)
 		}
@@ -158,20 +158,17 @@ func (s *Scheduler) fill(kind int) {
 	l := &s.lanes[kind]
 	if l.source != nil {
 		s.considerOthers(kind)
-		if l.next != nil && len(l.spans) == 0 && l.pull == 0 {
+		if l.next != nil && l.pull == 0 && (s.drips(l.source) || len(l.spans) == 0 && s.halfPage(kind) == nil) {
 			// The link is the same, so the new source starts at the old one's pace.
 			next := l.next
 			next.pace.window = max(next.pace.window, l.source.pace.window)
-			*l = lane{source: next, trialAt: s.now + tuning.trialFor + s.patience()}
+			*l = lane{source: next, trialAt: s.now + tuning.trialFor + s.transferPatience()}
 		}
 		if s.ask(kind) {
 			return
 		}
-		if src := l.source; l.pulled {
-			// The peer has answered that it has nothing, which says nothing against the link.
-			failedAt := src.link.failedAt[kind]
-			s.failLane(kind)
-			src.link.failedAt[kind] = failedAt
+		if l.pulled {
+			s.failPeer(kind)
 		}
 		l.release()
 	}
@@ -191,10 +188,15 @@ func (s *Scheduler) fill(kind int) {
 func (s *Scheduler) ask(kind int) bool {
 	l := &s.lanes[kind]
 	src := l.source
-	if l.pull != 0 || l.next != nil {
+	if l.pull != 0 {
 		return true
 	}
 	items := s.needed(src, kind)
+	if l.next != nil {
+		if items = s.halfPage(kind); items == nil {
+			return true
+		}
+	}
 	if kind == chunkLane && len(items) > 0 && s.lanes[pageLane].source != nil {
 		return true
 	}
@@ -218,6 +220,25 @@ func (s *Scheduler) ask(kind int) bool {
 	}
 	s.pull(kind)
 	return true
+}
+
+// drips reports whether a source is slower than any link, although this device's has room.
+func (s *Scheduler) drips(src *source) bool {
+	return src.pace.rate != 0 && src.pace.rate < tuning.dripRate/2 && !s.full()
+}
+
+// halfPage returns the page to finish before another source gets the lane. That one may cut its pages otherwise,
+// and what has come of this one would then be wasted.
+func (s *Scheduler) halfPage(kind int) []format.Item {
+	src := s.lanes[kind].source
+	if kind != pageLane {
+		return nil
+	}
+	items := s.needed(src, kind)
+	if len(items) == 0 || s.partial().Size(items[0].ID) == 0 || items[0].Size > format.PageSize/2 {
+		return nil
+	}
+	return items[:1]
 }
 
 func (s *Scheduler) needed(src *source, kind int) []format.Item {
@@ -247,7 +268,7 @@ func (s *Scheduler) pull(kind int) {
 		purpose = format.PullChunks
 	}
 	p := l.source.peer
-	letter := s.x.Enclose(s.x.Letter(purpose), s.x.UrgentActs(facts(p)), nil)
+	letter := s.x.Enclose(s.x.Letter(purpose), s.urgentActs(inReply, p), nil)
 	l.pull, l.pulledAt, l.pulled, p.owedAck = letter.Serial, s.now, true, false
 	p.offers[kind] = nil
 	s.sendTo(s.address(l.source, kind), s.x.SealLive(letter, nil, p.Peer))
@@ -385,7 +406,7 @@ func (s *Scheduler) takeRefusal(src *source, kind int, piece *format.Piece) {
 		s.failLane(kind)
 	case !s.copied(p): // Another copy may have it.
 		p.offers[kind] = nil
-		s.failLane(kind)
+		s.failPeer(kind)
 	}
 }
 

@@ -32,6 +32,7 @@ type link struct {
 	// calledBy says when each peer's call was last answered here, and hushed until when another device calls for each.
 	calledBy, hushed map[format.DeviceID]time.Duration
 	strangersAfter   time.Duration
+	askedWho         [8]time.Duration // when strangers were last asked here, by connection
 
 	box      *box          // of an open mailbox
 	patience time.Duration // how long its answers may take, after some have taken too long

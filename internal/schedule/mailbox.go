@@ -70,10 +70,10 @@ func (s *Scheduler) tendMailboxes() {
 		}
 		switch {
 		case s.passed(b.readAt) && !s.leaving:
-			if s.readWaitsUntil() <= s.now {
+			if s.mailboxesWaitUntil() <= s.now {
 				s.readBox(l)
 			}
-		case s.passed(b.reviewAt) && !s.jammed():
+		case s.passed(b.reviewAt) && !s.jammed() && s.mailboxesWaitUntil() <= s.now:
 			b.reviewAt = 0
 			s.review(l)
 		}
@@ -83,10 +83,10 @@ func (s *Scheduler) tendMailboxes() {
 
 func (s *Scheduler) awaitAnswer(l *link) {
 	b := l.box
-	if s.passed(after(b.lateAt, s.patience())) {
+	if s.timedOut(after(b.lateAt, s.patience())) {
 		l.failing, l.rtt, b.lateAt = true, max(l.rtt, s.now-b.sentAt), 0
 	}
-	if s.passed(after(b.deadAt, 2*s.patience())) {
+	if s.timedOut(after(b.deadAt, 2*s.patience())) {
 		l.patience = min(2*max(l.patience, tuning.mailboxDead), tuning.mailboxDeadest)
 		s.drop(l)
 	}
@@ -98,6 +98,7 @@ func (s *Scheduler) request(l *link, message wire.Message, size int) {
 	extra := time.Duration(size) * time.Second / time.Duration(tuning.dripRate)
 	b.sentAt, b.heavy = s.now, size > 0
 	b.lateAt, b.deadAt = s.now+tuning.mailboxLate+extra, s.now+max(l.patience, tuning.mailboxDead)+extra
+	s.chargeMailboxes(message)
 	s.send(l, message)
 }
 
@@ -167,6 +168,7 @@ func (s *Scheduler) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 	}
 	s.reject(l, a.FalseNotices...)
 	s.answeredByMailbox(b.sentAt)
+	s.chargeMailboxes(reply)
 	b.lateAt, b.deadAt, b.backlogBy = 0, 0, 0
 	b.fruitless = b.fruitless && len(a.Slots) == 0
 	// A peer's old receipt can be read again and again, and must not be reported each time.

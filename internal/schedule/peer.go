@@ -45,8 +45,8 @@ type peer struct {
 	// When it was last sent this device's statement, and last echoed one.
 	toldAt, echoedAt time.Duration
 	// calledOn holds the paths by which its calls have come. The next is answered at recallAt, unless it has echoed by then.
-	calledOn              []contact
-	recallAt, calledSince time.Duration
+	calledOn                         []contact
+	recallAt, recallGap, calledSince time.Duration
 	// unread is the counter of its last statement that could not be expanded, and spellAskedAt when it was asked to spell one out.
 	unread       uint64
 	spellAskedAt time.Duration
@@ -54,6 +54,7 @@ type peer struct {
 	requests   [format.PullRange + 1][2]uint64
 	indulgedAt time.Duration
 	repeats
+	briefing
 
 	pulls  [lanes]latePull
 	offers [lanes]*exchange.Offer // from the peer itself

@@ -27,6 +27,7 @@ func (s *Scheduler) Receive(path wire.Path, message wire.Message) {
 		return
 	}
 	l.heardAt = s.now
+	s.noteReceived(message)
 	packet, isPacket := message.(*wire.Packet)
 	_, isRefusal := message.(*wire.Refusal)
 	switch {
@@ -156,9 +157,9 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 	} else if m.Stated != nil && m.Stated.Counter == before {
 		s.preferRelay(p, from)
 	}
-	if unexpanded {
+	if unexpanded && m.Short.Rest.Counter > p.Stated.Counter {
 		p.unread = m.Short.Rest.Counter
-		if s.throttle(&p.spellAskedAt, tuning.gather) {
+		if s.throttle(&p.spellAskedAt, max(tuning.gather, s.patience()/2)) {
 			s.askToSpellOut(p, from)
 		}
 	}
@@ -178,10 +179,14 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 // answerStranger handles a letter that was not listened to. p is its sender, if that is a peer.
 func (s *Scheduler) answerStranger(m mail, p *peer) {
 	switch {
+	case m.Sender == nil && m.Letter != nil && m.Acts == nil && m.Purpose != format.Dismissal:
+		s.askWho(m.contact)
 	case !m.Sender.Paired() && (m.Letter == nil || m.Purpose != format.Dismissal):
 		s.dismiss(m)
 	case m.Unaddressed && p != nil:
-		s.introduceSelf(p)
+		s.takeWho(p, m.contact)
+	case p != nil:
+		s.overhear(p)
 	case m.Sender != nil && m.Sender.ID == s.x.ID():
 		s.rival.hinted = true
 	}
@@ -248,6 +253,7 @@ func (s *Scheduler) takeRequest(p *peer, m mail) {
 	default:
 		m.Purpose = format.Ask
 	}
+	p.TakeList(m.Mail)
 	r := request{mail: m, peer: p, superseded: m.Stated != nil && m.Stated.Hash != p.Stated.Hash}
 	r.crossed = s.within(s.greeting.at, s.patience()/2)
 	s.queue(r)

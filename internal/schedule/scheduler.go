@@ -76,7 +76,7 @@ type Scheduler struct {
 	downloading
 	uploading
 	serving
-	uplink
+	linkLoad
 	dialling
 	upkeep
 	rival rivalry

@@ -3,6 +3,7 @@ package schedule
 import (
 	"time"
 
+	"keystead.example/keystead/internal/exchange"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
 )
@@ -49,11 +50,19 @@ func (s *Scheduler) servePull(r request) {
 	letter.Purpose, letter.Serial = format.Answer, r.Serial
 	var nodes []*history.Node
 	if r.Purpose == format.Pull {
-		nodes = x.EncloseBacklog(letter, p.Peer, r.asker())
+		nodes = x.EncloseBacklog(letter, s.urgentActs(inReply, p), p.Peer, r.asker(), s.inlineLimit())
 	} else {
-		x.OfferChunks(letter, r.Want)
+		x.OfferChunks(letter, r.Want, s.inlineLimit())
 	}
 	s.sendTo(r.contact, x.SealLive(letter, nodes, p.Peer))
+}
+
+// inlineLimit bounds what rides in an answer. Over a narrow link more than a little is offered, so that it goes up once.
+func (s *Scheduler) inlineLimit() int {
+	if s.narrow() {
+		return tuning.narrowInline
+	}
+	return exchange.InlineLimit
 }
 
 func (s *Scheduler) serveRange(r request) {
@@ -71,9 +80,9 @@ func (s *Scheduler) serveRange(r request) {
 	s.sendTo(r.contact, s.x.SealFull(&format.Letter{Piece: piece}, p.Peer))
 }
 
-// crowded reports whether the link is jammed, and another reader has the use of it.
+// crowded reports whether the link is narrow, and another reader has the use of it.
 func (s *Scheduler) crowded(p *peer) bool {
-	return s.jammed() && s.lastServed != p && s.within(s.servedAt, tuning.longestJam)
+	return s.lastServed != p && (s.jammed() || s.narrow()) && s.servedAt != 0 && !s.timedOut(s.servedAt+tuning.turnFor)
 }
 
 // takeTurn reports whether a peer may have part of what this device has written now. Those that wait get one

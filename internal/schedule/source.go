@@ -105,11 +105,19 @@ func (s *Scheduler) candidates(kind int) (sources []*source) {
 	}
 	slices.SortStableFunc(sources, func(a, b *source) int {
 		return cmp.Or(
-			unlikely[a.peer]-unlikely[b.peer], cmp.Compare(a.link.failedAt[kind], b.link.failedAt[kind]),
+			unlikely[a.peer]-unlikely[b.peer], s.doubt(a)-s.doubt(b), cmp.Compare(a.link.failedAt[kind], b.link.failedAt[kind]),
 			a.fails[kind]-b.fails[kind], a.cost()-b.cost(),
 		)
 	})
 	return sources
+}
+
+// doubt ranks last the sources that would probably cost a timeout.
+func (s *Scheduler) doubt(src *source) int {
+	if !src.deposit && src.peer.presence != here && !s.within(src.peer.spokeAt, tuning.partnerFor) {
+		return 1
+	}
+	return 0
 }
 
 func (src *source) cost() int {
@@ -148,7 +156,7 @@ func (s *Scheduler) promising(kind int) bool {
 // reconnected follows a peer's new statement on another connection than its last. What was asked of the old one
 // is lost, and its failures say nothing of this one.
 func (s *Scheduler) reconnected(src *source) {
-	src.peer.repeats = repeats{}
+	src.peer.repeats, src.peer.briefing = repeats{}, briefing{}
 	for kind := range lanes {
 		src.retry[kind], src.peer.offers[kind] = retry{}, nil
 		if s.lanes[kind].source == src {
@@ -180,6 +188,14 @@ func (s *Scheduler) failLane(kind int) {
 	if kind == chunkLane {
 		s.x.RotateWants()
 	}
+}
+
+// failPeer is failLane for a peer that has answered that it has nothing, which says nothing against the link.
+func (s *Scheduler) failPeer(kind int) {
+	l := s.lanes[kind].source.link
+	failedAt := l.failedAt[kind]
+	s.failLane(kind)
+	l.failedAt[kind] = failedAt
 }
 
 // failSource follows bad data.

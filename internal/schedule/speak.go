@@ -57,7 +57,7 @@ func (r request) asker() *replica.Peer {
 	if !r.superseded {
 		return r.peer.Peer
 	}
-	return replica.Asker(r.Stated, r.Marks)
+	return r.peer.AsAsker(r.Stated, r.Marks)
 }
 
 func (s *Scheduler) answerable(r request) bool { return r.link.open && s.peer(r.peer.ID) == r.peer }
@@ -75,6 +75,30 @@ func (s *Scheduler) carriers() (links []*link) {
 	return links
 }
 
+// pushLinks returns as few of the carriers as give each peer a second chance: the direct links, the first two
+// servers of the current place, and a way to any peer that has not been heard on those. A peer pays for every copy.
+func (s *Scheduler) pushLinks() (links []*link) {
+	if !s.anyPeer(isHere) || s.anyPeer(s.copied) {
+		return s.carriers()
+	}
+	place, _ := s.x.Rendezvous()
+	servers := 0
+	for _, l := range s.carriers() {
+		switch {
+		case l.Role == wire.Direct:
+			links = append(links, l)
+		case l.place == place && servers < 2 && (l.box == nil || !s.relayOpen()):
+			servers, links = servers+1, append(links, l)
+		}
+	}
+	for _, p := range s.peers {
+		if p.via != nil && !slices.ContainsFunc(links, p.heardBy) {
+			links = append(links, p.via.link)
+		}
+	}
+	return links
+}
+
 // linksTo returns one link that reaches some peers, or else those by which they last spoke. Copies of a peer may be anywhere.
 func (s *Scheduler) linksTo(peers []*peer) (links []*link) {
 	for _, p := range peers {
@@ -84,8 +108,10 @@ func (s *Scheduler) linksTo(peers []*peer) (links []*link) {
 		}
 	}
 	for _, p := range peers {
-		if p.via == nil || s.mayBeCopied(p) {
+		if p.via == nil {
 			links = append(links, s.carriers()...)
+		} else if s.mayBeCopied(p) {
+			links = append(links, s.pushLinks()...)
 		} else {
 			links = append(links, p.via.link)
 		}
@@ -150,7 +176,7 @@ func (s *Scheduler) push() {
 	if s.pushAt = 0; !few {
 		s.pushAt, s.fresh = s.now+tuning.gather, nil
 	}
-	if links := s.carriers(); len(links) > 0 && len(s.peers) > 0 {
+	if links := s.pushLinks(); len(links) > 0 && len(s.peers) > 0 {
 		s.broadcast(links, s.x.Push(s.fresh))
 		s.pushedCounter, s.pushedAt = s.x.Statement().Counter, s.now
 	}
@@ -199,7 +225,7 @@ func (s *Scheduler) greet(l *link) {
 	s.freshen()
 	// The same greeting on a second relay is answered once. A direct link needs an answer of its own.
 	repeat := !first && l.Role != wire.Direct && s.within(s.greeting.at, s.patience()) && s.x.Statement().Counter == s.greeting.counter
-	letter, nodes := s.x.Greeting(facts(readers...), !repeat)
+	letter, nodes := s.x.Greeting(s.urgentActs(onChance, readers...), !repeat)
 	if repeat {
 		letter.Serial = s.greeting.serial
 	} else {
@@ -227,9 +253,9 @@ func (s *Scheduler) freshen() {
 }
 
 // askOn sends a fresh statement and asks for the readers' own.
-func (s *Scheduler) askOn(to contact, readers ...*peer) {
+func (s *Scheduler) askOn(to contact, on occasion, readers ...*peer) {
 	s.freshen()
-	letter, _ := s.x.Greeting(facts(readers...), false)
+	letter, _ := s.x.Greeting(s.urgentActs(on, readers...), false)
 	s.sendTo(to, s.x.SealLive(letter, nil, facts(readers...)...))
 	for _, p := range readers {
 		s.told(p, nil)
@@ -238,7 +264,7 @@ func (s *Scheduler) askOn(to contact, readers ...*peer) {
 
 func (s *Scheduler) askToSpellOut(p *peer, to contact) {
 	s.freshen()
-	letter, _ := s.x.Greeting(facts(p), false)
+	letter, _ := s.x.Greeting(s.urgentActs(inReply, p), false)
 	letter.SpellOut = true
 	s.sendTo(to, s.x.SealFull(letter, p.Peer))
 }
@@ -269,7 +295,7 @@ func (s *Scheduler) gossip(l *link, readers ...*peer) [][]byte {
 // tell sends this device's statement to those who wait for it. One that waits alone hears at once. While
 // devices return together, their greetings gather and get one broadcast.
 func (s *Scheduler) tell() {
-	acks := s.peersThat(func(p *peer) bool { return (p.owedAck || p.owedReceipt) && p.presence == here && p.via != nil })
+	acks := s.peersThat(func(p *peer) bool { return (p.owedAck || s.receiptsDue(p)) && p.presence == here && p.via != nil })
 	// Part-way through catching up, one acknowledgement at the end does for all.
 	catchingUp := s.promising(pageLane) && !s.leaving
 	// A device that is leaving cannot wait to learn who is here.
@@ -294,7 +320,7 @@ func (s *Scheduler) tell() {
 	}
 	for _, p := range acks {
 		greeted := func(r request) bool { return r.peer == p }
-		if (p.owedAck || p.owedReceipt) && !catchingUp && !slices.ContainsFunc(s.greetings, greeted) {
+		if (p.owedAck || s.receiptsDue(p)) && !catchingUp && !slices.ContainsFunc(s.greetings, greeted) {
 			s.acknowledge(p)
 		}
 	}
@@ -305,7 +331,7 @@ func (s *Scheduler) acknowledge(p *peer) {
 	s.told(p, letter)
 	envelope := s.x.SealLive(letter, nil, p.Peer)
 	if s.mayBeCopied(p) {
-		s.broadcast(s.carriers(), envelope)
+		s.broadcast(s.pushLinks(), envelope)
 	} else {
 		s.sendTo(p.via.contact, envelope)
 	}
@@ -313,8 +339,8 @@ func (s *Scheduler) acknowledge(p *peer) {
 
 // told notes that this device's statement goes to a peer, and adds to the letter, if any, the receipts that it is owed.
 func (s *Scheduler) told(p *peer, letter *format.Letter) {
-	if p.owedReceipt && letter != nil {
-		letter.Receipts, p.owedReceipt = s.receipts(), false
+	if s.receiptsDue(p) && letter != nil {
+		letter.Receipts, p.owedReceipt, p.remindedAt = s.receipts(), false, s.now
 	}
 	p.owedAck, p.toldAt = false, s.now
 }
@@ -336,7 +362,7 @@ func (s *Scheduler) reply(greetings []request) (letter *format.Letter, askers []
 		}
 		if x.Self().Paired() && x.HasRevisionsFor(r.asker()) {
 			deposited := s.anyLink(func(l *link) bool { return l.box != nil && l.box.HasParts() })
-			p.owedReceipt = p.owedReceipt || deposited && s.throttle(&p.remindedAt, tuning.holderWait)
+			p.owedReceipt = p.owedReceipt || deposited && !s.within(p.remindedAt, tuning.holderWait)
 			if s.answersFor(r) {
 				askers = append(askers, r.asker())
 			}
@@ -367,9 +393,9 @@ func (s *Scheduler) answer(r request) {
 	letter, askers := s.reply([]request{r})
 	var nodes []*history.Node
 	if askers != nil {
-		nodes = s.x.EncloseBacklog(letter, p.Peer, askers[0])
+		nodes = s.x.EncloseBacklog(letter, s.urgentActs(inReply, p), p.Peer, askers[0], s.inlineLimit())
 	} else {
-		s.x.Enclose(letter, s.x.UrgentActs(facts(p)), nil)
+		s.x.Enclose(letter, s.urgentActs(inReply, p), nil)
 	}
 	letter.Gossip = s.gossip(r.link, p)
 	s.told(p, letter)
@@ -385,7 +411,7 @@ func (s *Scheduler) tellAll(announce bool) {
 	// The askers have probably had each other's revisions since they spoke, so those who still lack any pull them.
 	letter, _ := s.reply(greetings)
 	if greetings != nil {
-		s.x.Enclose(letter, s.x.UrgentActs(facts(readers...)), nil)
+		s.x.Enclose(letter, s.urgentActs(inReply, readers...), nil)
 	}
 	for _, r := range greetings {
 		if gossip := s.gossip(r.link, readers...); len(gossip) > len(letter.Gossip) {

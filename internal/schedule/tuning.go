@@ -84,6 +84,18 @@ var tuning = struct {
 	jamAfter, jamQueue, longestJam time.Duration
 	// readTurn is how long a mailbox has a narrow link to itself.
 	readTurn time.Duration
+	// While a peer that differs has spoken within partnerFor, mailboxes get one part in mailboxShare of a narrow
+	// link. They wait for longestRest at most.
+	mailboxShare            int
+	partnerFor, longestRest time.Duration
+	// filledFor bounds how long the link counts as full after something has come, and tripLife how long a peer's
+	// quick answer shows that it is not slow.
+	filledFor, tripLife time.Duration
+	// Urgent acts of more than freeActs bytes, and receipts, go to a peer that is behind again after briefFor.
+	freeActs int
+	briefFor time.Duration
+	// narrowInline bounds what rides in an answer over a narrow link.
+	narrowInline int
 	// repeatGap is the least between two answers to a peer that has made no progress. It doubles up to maxStall.
 	repeatGap time.Duration
 
@@ -138,6 +150,11 @@ var tuning = struct {
 	slowestRate: 7 << 10,
 	jamAfter:    700 * time.Millisecond, jamQueue: 500 * time.Millisecond, longestJam: 10 * time.Second,
 	readTurn: 3 * time.Second, repeatGap: time.Second,
+	mailboxShare: 5,
+	partnerFor:   15 * time.Second, longestRest: 20 * time.Second,
+	filledFor: 3 * time.Second, tripLife: 30 * time.Second,
+	freeActs: 1 << 10, briefFor: 30 * time.Second,
+	narrowInline: 3 << 10,
 
 	spareWait: 3 * time.Second, rampStep: 3 * time.Second, slowRampStep: 5 * time.Second, stagger: 8 * time.Second,
 	followFor: 10 * time.Minute, sweepFor: 30 * time.Second,

@@ -1,0 +1,90 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/wire"
+)
+
+// Urgent acts say who a letter's sender is, and who has been removed. An admission holds a post-quantum key, so
+// they can come to many kilobytes. A peer is sent them once on the chance that it is there, and once when it has
+// spoken. If both copies are lost it asks for them: by a pull, or by saying that it does not know the sender.
+
+// occasion is why a letter goes to a peer.
+type occasion int
+
+const (
+	onChance occasion = iota
+	inReply
+	occasions
+)
+
+// briefing is which urgent acts a peer has been sent, and where it has asked for them.
+type briefing struct {
+	sent [occasions]struct {
+		acts []*format.Revision
+		at   time.Duration
+	}
+	// strangeOn holds the paths on which it has asked who this device is. The next is answered at introduceAt.
+	strangeOn   []contact
+	introduceAt time.Duration
+}
+
+// urgentActs returns the urgent acts for a letter, and notes that its readers have been sent them.
+func (s *Scheduler) urgentActs(on occasion, readers ...*peer) []*format.Revision {
+	acts := s.x.UrgentActs(facts(readers...))
+	if len(replica.Within(acts, replica.ActSize, tuning.freeActs)) == len(acts) {
+		return acts // A plain removal costs little, so it rides in every letter.
+	}
+	var due []*replica.Peer
+	for _, p := range readers {
+		sent, needed := &p.sent[on], s.x.UrgentActs(facts(p))
+		unsent := func(a *format.Revision) bool {
+			return !s.within(sent.at, tuning.briefFor) || !slices.Contains(sent.acts, a)
+		}
+		if slices.ContainsFunc(needed, unsent) {
+			sent.acts, sent.at, due = needed, s.now, append(due, p.Peer)
+		}
+	}
+	return s.x.UrgentActs(due)
+}
+
+// askWho answers a device that is unknown here, with an envelope that has no reader. Strangers can make up keys,
+// so a path has one allowance, which is for several at once.
+func (s *Scheduler) askWho(from contact) {
+	asked := &from.link.askedWho
+	if s.throttle(&asked[int(from.conn)%len(asked)], time.Second) {
+		s.sendTo(from, s.x.Seal(new(format.Letter)))
+	}
+}
+
+// takeWho follows a peer's word that it does not know this device.
+func (s *Scheduler) takeWho(p *peer, from contact) {
+	s.introduceSelf(p)
+	p.strangeOn = append(slices.DeleteFunc(p.strangeOn, func(c contact) bool { return c.link == from.link }), from)
+}
+
+// introduce answers that by one path after another, until the peer knows this device.
+func (s *Scheduler) introduce(p *peer) {
+	p.strangeOn = slices.DeleteFunc(p.strangeOn, func(c contact) bool { return !c.link.open || !p.Stranger })
+	if len(p.strangeOn) == 0 || p.introduceAt > s.now {
+		return
+	}
+	s.freshen()
+	letter, _ := s.x.Greeting(s.x.UrgentActs(facts(p)), false)
+	envelope := s.x.SealLive(letter, nil, p.Peer)
+	s.sendTo(p.strangeOn[0], envelope)
+	s.told(p, nil)
+	// Its other peers may be sending it as much.
+	takes := 2 * time.Duration(len(s.peers)) * slowestTime(&wire.Packet{Data: envelope})
+	p.strangeOn, p.introduceAt = p.strangeOn[1:], s.now+max(s.recallWait(), min(takes, tuning.maxStall))
+}
+
+// receiptsDue reports whether a peer should be sent this device's receipts now. They are long, so one that is
+// still catching up gets no second lot for a while.
+func (s *Scheduler) receiptsDue(p *peer) bool {
+	return p.owedReceipt && (!s.within(p.remindedAt, tuning.briefFor) || !s.owes(p))
+}
