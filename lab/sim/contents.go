@@ -26,8 +26,10 @@ type write struct {
 	replacedBy []*write
 	trashes    bool     // a deletion that is not a purge
 	alongside  []string // the values that were held when it was made
-	accepted   bool     // it was held, and the owner accepted it
-	rejected   bool     // the owner chose another value in its place
+	// The edits by which the owner accepted or discarded it while it was held. Devices that are apart can do both.
+	accepted  set
+	discarded []*revision
+	rejected  bool // the owner chose another value in its place
 }
 
 // names reports whether one of a write's changes has one of another's as a parent.
@@ -170,8 +172,22 @@ func (w *world) checkContents(d *device) {
 	}
 }
 
-// replacedIn reports whether some revisions overwrite or purge a value that their author had seen.
+// acceptedBeside reports whether a value was accepted apart from an edit that would have ended it.
+func (w *world) acceptedBeside(old *write, end *revision) bool {
+	for r := range w.in(old.accepted.minus(end.past)) {
+		if !r.past.has(end) {
+			return true
+		}
+	}
+	return false
+}
+
+// replacedIn reports whether some revisions overwrite, discard or purge a value that their author had seen.
 func (old *write) replacedIn(some set) bool {
+	discards := func(r *revision) bool { return some.has(r) && old.accepted.intersect(some).minus(r.past).empty() }
+	if slices.ContainsFunc(old.discarded, discards) {
+		return true
+	}
 	return old.rejected || slices.ContainsFunc(old.replacedBy, func(by *write) bool { return !by.trashes && some.has(by.revision) })
 }
 
@@ -191,7 +207,7 @@ func (w *world) checkReplaced(d *device, state *records.State, by *write, curren
 		return
 	}
 	for _, old := range w.writes {
-		if slices.Contains(by.replaces, old) && slices.Contains(current, old.value) {
+		if slices.Contains(by.replaces, old) && slices.Contains(current, old.value) && !w.acceptedBeside(old, by.revision) {
 			fail("revived", "%s shows %s=%.20s, which %s replaced", d.name, old.path, old.value, w.label(by.revision))
 		}
 	}

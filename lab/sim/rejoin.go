@@ -97,7 +97,7 @@ func (w *world) checkHandOvers(d *device) {
 		for _, write := range h.barred {
 			copies := w.copiesOf(write.revision)
 			onlyThus := len(copies) == 1 && copies[0].Author == h.heir && !originals.has(write.revision)
-			if onlyThus && !write.accepted && write.value != "" && slices.Contains(current, write.value) {
+			if onlyThus && write.accepted.empty() && write.value != "" && slices.Contains(current, write.value) {
 				fail("hand-over", "%s applies %s=%.20s of the removed %s", d.name, write.path, write.value, w.name(write.revision.Author))
 			}
 		}
@@ -124,7 +124,9 @@ func warns(c *core.Core) bool {
 func settleHeld(accept bool) func(*device, *line) error {
 	return func(d *device, l *line) error {
 		author := l.optional("")
-		return d.edit(nil, func(state *records.State, now int64) (records.Draft, error) {
+		var settled []*write
+		known := len(l.revisions)
+		err := d.edit(nil, func(state *records.State, now int64) (records.Draft, error) {
 			var ids []string
 			for _, v := range state.Held() {
 				if author != "" && baseName(d.core.NameOf(v.Writer)) != author {
@@ -132,7 +134,7 @@ func settleHeld(accept bool) func(*device, *line) error {
 				}
 				ids = append(ids, v.ID)
 				if write := cmp.Or(l.values[strings.TrimPrefix(v.Field, records.FieldFile)], l.values[v.Value]); write != nil {
-					write.accepted, write.rejected = accept, !accept
+					settled = append(settled, write)
 				}
 			}
 			if ids == nil {
@@ -143,5 +145,17 @@ func settleHeld(accept bool) func(*device, *line) error {
 			}
 			return state.Discard(now, d.random, ids...)
 		})
+		for _, r := range l.revisions[known:] {
+			for _, write := range settled {
+				switch {
+				case r.Kind != format.Edit:
+				case accept:
+					write.accepted = write.accepted.with(r)
+				default:
+					write.discarded = append(write.discarded, r)
+				}
+			}
+		}
+		return err
 	}
 }
