@@ -12,11 +12,11 @@ import (
 
 // A removal travels ahead of any backlog, so it can arrive before the tip at which it cuts. Until that tip comes,
 // nothing proves that the cut covers the target's earlier edits. Holding them would bring back old passwords for as
-// long as the backlog takes. So those that the device was already showing stay, as provisional, while a peer says that
-// it has the tip. Meanwhile the device warns, and puts nothing of them into a checkpoint, a keep or an erasure.
+// long as the backlog takes. So those that the device was already showing stay, as provisional, while a peer has
+// more to give, which may be the tip or a keep. Meanwhile the device warns, and neither writes a checkpoint nor erases.
 
-// promiserSilence is how long a peer that has the tip may be silent, before agreeing with another peer matters more.
-const promiserSilence = 10 * time.Second
+// sourceSilence is how long a peer that has more may be silent, before agreeing with another peer matters more.
+const sourceSilence = 10 * time.Second
 
 var provisionalKey = []byte("provisional")
 
@@ -43,34 +43,28 @@ func (r *Replica) beginProvisional(before *membership.Roster) {
 		if m.Removals == nil || m.ID == r.id || !before.Get(m.ID).Paired() || r.state.Joining != nil {
 			continue
 		}
-		if _, ok := r.awaitedTip(m.ID); ok && r.graph.Top(m.ID) > 0 {
+		if r.graph.Top(m.ID) > 0 && r.cutIsAhead(m) {
 			r.setProvisional(append(r.provisional, r.graph.Tips(m.ID)...))
 		}
 	}
 }
 
-// awaitedTip returns a tip that is kept of a device's, and that may yet turn out to follow all that is held of it.
-func (r *Replica) awaitedTip(author format.DeviceID) (format.Ref, bool) {
-	for _, t := range r.roster.Get(author).Kept {
-		if t.Seq > r.graph.Top(author) {
-			return t, true
-		}
-	}
-	return format.Ref{}, false
+// cutIsAhead reports whether a tip that is kept of a device's may yet turn out to follow all that is held of it.
+func (r *Replica) cutIsAhead(m *membership.Member) bool {
+	return slices.ContainsFunc(m.Kept, func(t format.Ref) bool { return t.Seq > r.graph.Top(m.ID) })
 }
 
 // isDecided reports whether a provisional tip need wait no longer: it is kept, or the cut's tip has come or will not.
 func (r *Replica) isDecided(provisional format.Ref) bool {
 	m := r.roster.Get(provisional.Author)
-	tip, awaited := r.awaitedTip(m.ID)
-	if !awaited || m.Paired() || r.graph.Under(m.Kept).Has(provisional) {
+	if !r.cutIsAhead(m) || m.Paired() || r.graph.Under(m.Kept).Has(provisional) {
 		return true
 	}
-	promisers := r.peersThat(func(p *Peer) bool { return history.TopOf(p.Frontier, m.ID) >= tip.Seq })
-	silent := !slices.ContainsFunc(promisers, func(p *Peer) bool { return r.Since(p.Arrived).Abs() < promiserSilence })
+	sources := r.peersThat(r.MustFetchFrom)
+	silent := !slices.ContainsFunc(sources, func(p *Peer) bool { return r.Since(p.Arrived).Abs() < sourceSilence })
 	// Two devices that hold the same must show the same.
 	level := func(p *Peer) bool { return !r.MustFetchFrom(p) && !r.HasRevisionsFor(p) }
-	return len(promisers) == 0 || silent && slices.ContainsFunc(r.peers, level)
+	return len(sources) == 0 || silent && slices.ContainsFunc(r.peers, level)
 }
 
 func (r *Replica) provisionalEnds() bool { return slices.ContainsFunc(r.provisional, r.isDecided) }
