@@ -147,9 +147,6 @@ func (d *doubt) prepare(suspects, trusted []Base, entries []*change, batches []B
 
 // consult notes which of the sources that are held for good are presumed to apply.
 func (d *doubt) consult(h Hindsight, entries []*change, batches []Batch) {
-	if h.Presumes == nil {
-		return
-	}
 	d.purged, d.presumed = h.Purged, map[claim]bool{}
 	ask := func(src source) {
 		if c := src.claim(); src.standing >= quarantined && h.Presumes(c.Origin, c.unproved) {

@@ -34,7 +34,7 @@ func (b blows) on(c *change) (dead uint64) {
 	if struck == nil {
 		return 0
 	}
-	if slices.Contains(struck, blowAt(c, keyPurge)) {
+	if b.purges(c) {
 		return c.header().all()
 	}
 	for w := range c.writes() {
@@ -43,6 +43,10 @@ func (b blows) on(c *change) (dead uint64) {
 		}
 	}
 	return dead
+}
+
+func (b blows) purges(c *change) bool {
+	return b[c.id] != nil && slices.Contains(b[c.id], blowAt(c, keyPurge))
 }
 
 // blowsToKeep returns the blows that a snapshot of s must remember.
@@ -60,6 +64,9 @@ func (s *State) blowsToKeep() blows {
 	for id, c := range s.changes {
 		if c.hearsay {
 			await(id)
+		}
+		// What a purge names may be in a seal of version 1 that has not been read.
+		if c.hearsay || s.upgraded && c.isPurge() {
 			for parent := range c.header().parentIDs() {
 				await(parent)
 			}

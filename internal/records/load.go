@@ -54,7 +54,9 @@ func (h Hindsight) Begin(bases []Base, batches []Batch) (s *State, work func(), 
 	if err := doubt.prepare(suspects, bases, entries, batches); err != nil {
 		return nil, nil, err
 	}
-	doubt.consult(h, entries, batches)
+	if merged.upgraded = h.Presumes != nil; merged.upgraded {
+		doubt.consult(h, entries, batches)
+	}
 	work = sync.OnceFunc(func() { merged.fill(entries, batches, doubt) })
 	return &State{loading: &loading{work: work, merged: merged}}, work, nil
 }

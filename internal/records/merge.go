@@ -138,6 +138,8 @@ type State struct {
 	unordered bool
 	// standsInFor holds the revisions of which a held change is a copy.
 	standsInFor map[format.Hash]bool
+	// upgraded says that version 1 made the vault.
+	upgraded bool
 	// lacked is what Lacked returns.
 	lacked []changeID
 	// heardOf holds the IDs of the bases' hearsay, while that waits to be merged last.
@@ -272,7 +274,9 @@ func (s *State) add(c *change) *record {
 		for _, child := range s.waiting[c.id] {
 			dead |= child.replaces(c)
 		}
-		dead |= s.blows.on(c)
+		if dead |= s.blows.on(c); s.blows.purges(c) {
+			r.erased = max(r.erased, h.clock)
+		}
 		delete(s.waiting, c.id)
 	}
 	if c.applied() {

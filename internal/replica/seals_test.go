@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -222,6 +223,23 @@ func TestASealThatACheckpointCouldNotReadIsStillMerged(t *testing.T) {
 	laptop.expect([]string{"old", "new"})
 	if len(desk.checkpoints) != 2 || laptop.raised(Disputed) || desk.raised(Disputed) {
 		t.Errorf("there are %d checkpoints, or one is disputed", len(desk.checkpoints))
+	}
+}
+
+func TestACheckpointThatMissesASealRemembersWhatWasPurgedOfIt(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.ok(laptop.shareKeys(true))
+	phone.take(laptop)
+	phone.old.loose = legacy.Seal{Revisions: []*format.Revision{laptop.oldEdit("bank", "old", laptop.author.Sign)}}
+	chunks := phone.old.loose.Pack()
+	phone.sealLoose()
+	phone.purge("bank")
+	laptop.take(phone)
+	laptop.signCheckpoint(unaltered)
+	phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
+	laptop.expect(nil)
+	if snapshot, _ := laptop.state().Snapshot(); bytes.Contains(snapshot, []byte("old")) {
+		t.Error("the next snapshot would keep the purged value")
 	}
 }
 

@@ -20,6 +20,8 @@ var plantedInUpgrade = []bug{
 	{"any first revision taken for a seal", "replica/seals.go", "return !held || link.Imprint.Kind() == format.Seal", "return !held || link.Seq == 1"},
 	{"seal that a checkpoint missed is not merged", "replica/content.go", "r.missedSeals(checkpoints...)...)", "r.missedSeals()...)"},
 	{"checkpoint waits for an erased seal", "replica/chunks.go", " || r.lacksOnlySummedPack(n)", ""},
+	{"purge of what a missed seal has is forgotten", "records/hearsay.go", "s.upgraded && c.isPurge()", "false"},
+	{"what a missed seal has stays in a purged history", "records/merge.go", "r.erased = max(r.erased, h.clock)", "_ = h"},
 	{"seal that a checkpoint missed is erased", "replica/olderasure.go", "r.missedSeals(k) != nil || ", ""},
 	{"checkpoint judged by a seal that it missed", "replica/unreadseals.go", "missed := r.missedSeals(k)", "missed := r.missedSeals()"},
 	{"checkpoint judged without a seal that it read", "replica/unreadseals.go", "return ours.old != nil &&", "return false &&"},
