@@ -55,6 +55,20 @@ func TestAnEditThatOnlyItsNumberPlacesIsHeld(t *testing.T) {
 	expect(t, &upgraded{past: p, seals: []*Seal{a.seal(), restored.seal()}}, []string{last}, []string{branch})
 }
 
+func TestASalvagedEditAppliesOnceItsSealComes(t *testing.T) {
+	p := newPast(7, wholeTrail)
+	a := p.device()
+	value := a.set("bank")
+	salvaged, every := must(records.Load(nil, nil)), func(records.Origin) bool { return true }
+	salvaged.Salvage(a.replay(nil), every, every)
+	a.purge("none")
+	u := &upgraded{past: p, summary: newSummary().Marshal()}
+	u.snapshot, _ = salvaged.Snapshot()
+	expect(t, u, nil, []string{value})
+	u.seals = []*Seal{a.seal()}
+	expect(t, u, []string{value}, nil)
+}
+
 func TestAVersion1CheckpointDoubtsNothingOfVersion2(t *testing.T) {
 	p := newPast(4, 1)
 	a := p.device()

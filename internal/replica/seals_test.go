@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/legacy"
+	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/records"
 )
 
@@ -135,7 +136,9 @@ func TestNoCheckpointForgetsAPurgeOfWhatAnUnreadSealHas(t *testing.T) {
 	laptop.take(desk)
 	laptop.Replica.state.Purge = 1
 	laptop.wait(sealPatience)
-	laptop.WriteCheckpoint()
+	if laptop.WriteCheckpoint(); len(laptop.checkpoints) > 0 {
+		t.Error("a checkpoint leaves out the seal that the purge is built on")
+	}
 	phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
 	laptop.expect(nil)
 }
@@ -280,5 +283,38 @@ func TestOnlyASecondFirstSealIsNoFork(t *testing.T) {
 		if laptop.raised(Equivocation) != isFork {
 			t.Errorf("a first %s beside a first seal: an alarm is due: %t", kind, isFork)
 		}
+	}
+}
+
+// The records may be merged without the seal that shows the way from the later tip to the earlier.
+func TestAKeptTipStaysBesideOneThatLeadsToIt(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.ok(laptop.shareKeys(true))
+	earlier := laptop.oldEdit("bank", "old", laptop.author.Sign)
+	next := format.Header{Kind: format.Edit, Author: laptop.id, Seq: 3, Parents: []format.Ref{earlier.Ref()}}
+	later := laptop.signOld(next, earlier.Raw.Body, laptop.author.Sign)
+	phone.ok(phone.sealFor(laptop, earlier, later))
+	kept := []format.Ref{earlier.Ref(), later.Ref()}
+	if got := laptop.oldKept(&membership.Member{Kept: kept}); !slices.Equal(got, kept) {
+		t.Errorf("the cut has %v", got)
+	}
+}
+
+func TestDoubtIsNotDisputedWhereTwoCheckpointsJoin(t *testing.T) {
+	laptop, _ := oldVault(t)
+	k := laptop.checkpoint(laptop.signCheckpoint(unaltered).Hash)
+	body := laptop.draft("bank", "old").Bodies[0].Data
+	applied, err := records.Load(nil, []records.Batch{{Body: body}})
+	laptop.ok(err)
+	doubted, err := records.Load(nil, []records.Batch{{Body: body, Doubted: true}})
+	laptop.ok(err)
+	differs := func(inputs int, ours, theirs *records.State) bool {
+		return !laptop.differsOnlyInDoubt(k, inputs, replaying{state: ours, old: laptop.old.merged}, theirs)
+	}
+	if differs(2, applied, doubted) || differs(1, doubted, applied) {
+		t.Error("an honest merge is disputed")
+	}
+	if !differs(1, applied, doubted) {
+		t.Error("a checkpoint can put in doubt what its only predecessor applied")
 	}
 }

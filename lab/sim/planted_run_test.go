@@ -49,7 +49,7 @@ func tables() []table {
 	}
 	// The simulator has no forged snapshots of version 1, short trails or withheld seals.
 	upgrades := []attempt{
-		{"test", "../../internal/replica", "-run", "Seal"},
+		{"test", "../../internal/replica"},
 		{"test", "../../internal/legacy"},
 		append(attempt{"sim", "--seeds", "3"}, only(func(file string) bool { return strings.Contains(file, "/upgrade-") })...),
 		{"test", "../..", "-run", "Release|Old|Upgrade"},
