@@ -9,6 +9,7 @@ their figures are of the commits that they name. For the product as it is, read 
 |---|---|---|
 | History | [exact-history](exact-history.md) | erasing old revisions and still knowing which they were |
 | | [fork-consistency](fork-consistency.md) † | what comes from SUNDR and Depot, and why mailboxes sign |
+| | [last-losses](last-losses.md) | edits erased unread, skipped attachments, and a removal ahead of its cut |
 | | [record-merge](record-merge.md) † | merging edits into records |
 | | [version-1-migration](version-1-migration.md) | carrying old vaults into version 2 |
 | | [checkpoints](checkpoints.md), [branches-under-checkpoints](branches-under-checkpoints.md) | **replaced** by exact-history: erasing by number, then by trails |

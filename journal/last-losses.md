@@ -10,7 +10,7 @@
 
 ## How the causes were found
 
-All 37 failing seeds of `lost-edit`, `hand-over`, `synced` and `warning`, and the one panic among them, were shrunk for up to a minute each. The causes below come from
+The 36 failing seeds of `lost-edit`, `hand-over`, `synced` and `warning`, and the one that panicked, were shrunk for up to a minute each. The causes below come from
 the traces of most of the short ones. The rest stopped failing with the same fixes, and were not read.
 
 | Check | Seeds | Cause |
