@@ -251,7 +251,7 @@ func (s *Scheduler) greetInTurn(caller *peer, from contact) {
 	slices.SortStableFunc(caller.calledOn, func(a, b contact) int { return cmp.Compare(a.link.dearness(), b.link.dearness()) })
 	switch {
 	case caller.recallAt != 0:
-	case s.within(caller.toldAt, s.patience()):
+	case s.within(caller.toldAt, min(s.patience(), tuning.liveFor)):
 		// The call may have crossed a statement.
 		caller.calledSince, caller.recallAt = caller.toldAt, caller.toldAt+s.recallWait()
 	case l.box != nil && s.relayOpen():
@@ -278,7 +278,7 @@ func (s *Scheduler) answerCalls(p *peer) {
 		return
 	}
 	p.calledOn = slices.DeleteFunc(p.calledOn, func(c contact) bool { return !c.link.open })
-	answered := p.echoedAt > p.calledSince && !s.copied(p) // An echo may be another copy's.
+	answered := p.echoedAt > p.calledSince && !s.mayBeCopied(p) // An echo may be another copy's.
 	if len(p.calledOn) == 0 || answered {
 		p.calledOn, p.recallAt = nil, 0
 		if answered {

@@ -80,6 +80,7 @@ func (s *Scheduler) nextWake() time.Duration {
 	add(s.roundDeadlines()...)
 	add(s.pathDeadlines()...)
 	add(s.loadDeadlines()...)
+	add(s.focusedUntil)
 	add(s.answerAt, s.announceAt, s.rival.hint.at, s.wordAt, s.pushAt, s.depositAt, s.shareAt, s.pullAt, s.uploadDeadline(), after(s.servedAt, tuning.turnFor))
 	for i := range s.lanes {
 		add(s.stallAt(&s.lanes[i]), s.lanes[i].trialAt)

@@ -197,7 +197,7 @@ func (s *Scheduler) wantedLinks() (want []*link) {
 func (s *Scheduler) choosePaths() {
 	var want []*link
 	if s.online {
-		want = s.wantedLinks()
+		want = s.focusPaths(s.wantedLinks())
 	}
 	for _, l := range s.links {
 		if wanted := slices.Contains(want, l); wanted != l.wanted {

@@ -111,6 +111,9 @@ func (s *Scheduler) download() {
 			s.preferLiveLinks(kind)
 			s.giveUp(kind)
 		}
+		if s.awaitsAbsent(kind) && slices.ContainsFunc(s.candidates(kind), func(src *source) bool { return src.peer.presence == here }) {
+			s.giveUp(kind)
+		}
 		if l.source != nil && !s.hasMore(l.source.peer, kind) {
 			l.release()
 		}
@@ -131,6 +134,12 @@ func (s *Scheduler) download() {
 		s.finished = false
 		s.reviewBoxes(0)
 	}
+}
+
+// awaitsAbsent reports whether a lane only waits for a peer that is probably gone. That must hold up nothing else.
+func (s *Scheduler) awaitsAbsent(kind int) bool {
+	l := &s.lanes[kind]
+	return l.pull != 0 && s.doubt(l.source) > 0 && s.anyPeer(isHere)
 }
 
 // giveUp ends a lane's requests for lack of progress, and notes them in case their answers still come.
@@ -197,7 +206,7 @@ func (s *Scheduler) ask(kind int) bool {
 			return true
 		}
 	}
-	if kind == chunkLane && len(items) > 0 && s.lanes[pageLane].source != nil {
+	if kind == chunkLane && len(items) > 0 && s.lanes[pageLane].source != nil && !s.awaitsAbsent(pageLane) {
 		return true
 	}
 	for _, item := range items {
@@ -349,6 +358,9 @@ func (s *Scheduler) takePiece(src *source, piece *format.Piece) {
 		if asked >= 0 && l.source == src && offset+len(piece.Data) == l.spans[asked].end {
 			l.spans[asked].data = piece.Data
 		} else {
+			if src.gaveUpOn != 0 && len(piece.Data) > 0 {
+				src.link.failedAt[kind] = s.now // A path that is still late goes after those that failed longer ago.
+			}
 			// One that is short, or comes after its source was given up, is still of use.
 			if s.addPiece(src, kind, item, offset, piece.Data) && src.gaveUpOn != 0 {
 				s.noteLate(s.now - src.gaveUpOn)
@@ -398,6 +410,9 @@ func (s *Scheduler) takeRefusal(src *source, kind int, piece *format.Piece) {
 	case piece.Busy:
 		s.spoke(p, src.contact)
 		p.busyUntil = s.now + tuning.liveFor
+		if s.within(l.spans[0].at, tuning.gather) {
+			src.link.failedAt[kind] = 0
+		}
 		l.release()
 	case src.deposit && kind == chunkLane:
 		src.offer(kind).Pass(piece.ID)

@@ -70,6 +70,7 @@ func (s *Scheduler) noteSent(message wire.Message) {
 }
 
 func (s *Scheduler) noteReceived(message wire.Message) {
+	s.noteChatter(message)
 	s.filledUntil = min(max(s.filledUntil, s.now)+slowestTime(message), s.now+tuning.filledFor)
 }
 

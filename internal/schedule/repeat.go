@@ -40,7 +40,7 @@ func (s *Scheduler) holdRepeat(r request) bool {
 	p := r.peer
 	switch {
 	case r.Purpose == format.PullRange:
-		return s.repeatsRange(p, r.Range) && s.jammed() // Its reader asks until it has it.
+		return false
 	case p.answered[r.Purpose].request == r.Mail:
 		return false // It is waiting for others, to be answered together.
 	case s.mustWait(r):

@@ -77,6 +77,7 @@ type Scheduler struct {
 	uploading
 	serving
 	linkLoad
+	focus
 	dialling
 	upkeep
 	rival rivalry

@@ -57,9 +57,9 @@ func (s *Scheduler) servePull(r request) {
 	s.sendTo(r.contact, x.SealLive(letter, nodes, p.Peer))
 }
 
-// inlineLimit bounds what rides in an answer. Over a narrow link more than a little is offered, so that it goes up once.
+// inlineLimit bounds what rides in an answer. Over a jammed link more than a little is offered, so that it goes up once.
 func (s *Scheduler) inlineLimit() int {
-	if s.narrow() {
+	if s.narrow() && s.jammed() {
 		return tuning.narrowInline
 	}
 	return exchange.InlineLimit
@@ -69,8 +69,9 @@ func (s *Scheduler) serveRange(r request) {
 	p := r.peer
 	p.stalledAt = 0
 	piece := &format.Piece{ID: r.Range.ID, Offset: r.Range.Offset, Busy: true}
+	queued := s.repeatsRange(p, r.Range) && s.jammed()
 	switch {
-	case !s.crowded(p) && (r.Range.Brief || !s.x.Authored(p.Peer, r.Range.ID) || s.takeTurn(p, int(r.Range.Rate))):
+	case !queued && !s.crowded(p) && (r.Range.Brief || !s.x.Authored(p.Peer, r.Range.ID) || s.takeTurn(p, int(r.Range.Rate))):
 		piece, s.servedAt, s.lastServed = s.x.Piece(p.Peer, r.Range), s.now, p
 	case s.throttle(&p.refusedAt, tuning.gather):
 		p.calls.at = s.now + tuning.presentGap // It will ask again.

@@ -94,8 +94,10 @@ var tuning = struct {
 	// Urgent acts of more than freeActs bytes, and receipts, go to a peer that is behind again after briefFor.
 	freeActs int
 	briefFor time.Duration
-	// narrowInline bounds what rides in an answer over a narrow link.
+	// narrowInline bounds what rides in an answer over a jammed link.
 	narrowInline int
+	// A device closes most of its paths for focusFor, once half of a narrow link needs chatterLimit for their packets.
+	chatterLimit, focusFor time.Duration
 	// repeatGap is the least between two answers to a peer that has made no progress. It doubles up to maxStall.
 	repeatGap time.Duration
 
@@ -155,6 +157,7 @@ var tuning = struct {
 	filledFor: 3 * time.Second, tripLife: 30 * time.Second,
 	freeActs: 1 << 10, briefFor: 30 * time.Second,
 	narrowInline: 3 << 10,
+	chatterLimit: 3 * time.Second, focusFor: 20 * time.Second,
 
 	spareWait: 3 * time.Second, rampStep: 3 * time.Second, slowRampStep: 5 * time.Second, stagger: 8 * time.Second,
 	followFor: 10 * time.Minute, sweepFor: 30 * time.Second,

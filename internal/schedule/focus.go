@@ -1,0 +1,67 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/exchange"
+	"keystead.example/keystead/internal/wire"
+)
+
+// What peers say to each other reaches a device once by each of its paths. That can be more than a narrow link
+// carries, and a server queues it for as long as the connection lasts. So a device whose link is full of such
+// chatter closes all but the paths that it needs to catch up. That also discards what was queued on the others.
+
+type focus struct {
+	chatterUntil time.Duration // when half of the slowest link would have carried it
+	focusedUntil time.Duration
+}
+
+// noteChatter follows a message that has come. Packets as long as a piece are not counted, since most were asked for.
+func (s *Scheduler) noteChatter(message wire.Message) {
+	if p, ok := message.(*wire.Packet); !ok || len(p.Data) >= exchange.Segment {
+		return
+	}
+	s.chatterUntil = min(max(s.chatterUntil, s.now)+2*slowestTime(message), s.now+2*tuning.chatterLimit)
+	if s.chatterUntil <= s.now+tuning.chatterLimit {
+		return
+	}
+	// The answers that would show the link to be narrow may never come.
+	overdue := func(l *link) bool {
+		return l.box != nil && l.box.Outstanding() && !s.within(l.box.sentAt, tuning.readTurn) && l.box.sentAt > s.quickAt
+	}
+	if s.narrow() || s.anyLink(overdue) {
+		s.slowAt, s.focusedUntil = s.now, s.now+tuning.focusFor
+	}
+}
+
+// focusPaths returns those of the wanted paths to keep open.
+func (s *Scheduler) focusPaths(want []*link) []*link {
+	if s.focusedUntil <= s.now {
+		return want
+	}
+	partners := s.peersThat(s.isPartner)
+	if len(partners) == 0 || s.hurry || !s.narrow() {
+		s.focusedUntil = 0
+		return want
+	}
+	// The path that has last brought something new has the shortest queue.
+	slices.SortStableFunc(partners, func(a, b *peer) int { return cmp.Compare(b.spokeAt, a.spokeAt) })
+	var kept []*link
+	for _, p := range partners {
+		if !slices.ContainsFunc(kept, p.heardBy) {
+			kept = append(kept, p.via.link)
+		}
+	}
+	// Peers leave an earlier place once this device knows of the current one.
+	place, _ := s.x.Rendezvous()
+	current := func(l *link) bool { return l.place == place && !l.failing }
+	if i := slices.IndexFunc(want, current); i >= 0 && !slices.ContainsFunc(kept, current) {
+		kept = append(kept, want[i])
+	}
+	if !slices.ContainsFunc(want, func(l *link) bool { return slices.Contains(kept, l) }) {
+		return want
+	}
+	return slices.DeleteFunc(want, func(l *link) bool { return !slices.Contains(kept, l) })
+}
