@@ -107,7 +107,8 @@ func (r *Replica) salvage(state *records.State) {
 // author has been approved since. The records then start from both, so that those edits and purges take effect.
 func (r *Replica) makesUpFor(earlier, k *checkpoint) bool {
 	has := func(lacked format.Ref) bool { return r.includes(earlier, lacked) }
-	return k.Op.Without != nil && slices.Contains(r.usable, earlier) && slices.ContainsFunc(k.Op.Without, has)
+	hasMore := k.Op.Without != nil && slices.ContainsFunc(k.Op.Without, has) || r.readSealsMissedBy(earlier, k)
+	return hasMore && slices.Contains(r.usable, earlier)
 }
 
 // includes reports whether a checkpoint is another, or has all the edits that the other had.

@@ -23,12 +23,13 @@ type oldHistory struct {
 	// merged is what went into the records.
 	merged *legacy.Merged
 
-	reader  *legacy.Reader
-	seals   map[format.Hash]sealChunks
-	members map[format.DeviceID]bool // those that version 1 admitted, as of roster
-	roster  *membership.Roster
-	traced  *traced
-	urgent  map[format.Hash]bool // the answers of urgentInSeal
+	reader   *legacy.Reader
+	seals    map[format.Hash]sealChunks
+	members  map[format.DeviceID]bool // those that version 1 admitted, as of roster
+	roster   *membership.Roster
+	traced   *traced
+	urgent   map[format.Hash]bool    // the answers of urgentInSeal
+	readMore map[[2]format.Hash]bool // the answers of readSealsMissedBy
 }
 
 // sealChunks are a seal's chunks. The records wait for the essential ones: the pack and the snapshots.

@@ -229,6 +229,41 @@ func TestASealThatACheckpointCouldNotReadIsStillMerged(t *testing.T) {
 	}
 }
 
+func TestACheckpointThatMissesASealDoesNotReplaceOneThatReadIt(t *testing.T) {
+	laptop, phone := oldVault(t)
+	desk := laptop.pair("desk", nil)
+	chunks := phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
+	desk.take(laptop)
+	phone.ok(phone.tell(desk, &format.Letter{Chunks: chunks}))
+	desk.eraseTo(desk.checkpoint(desk.signCheckpoint(unaltered).Hash))
+	read, err := format.ParseRevision(desk.Vault(), desk.active[0].Raw)
+	laptop.ok(errors.Join(err, laptop.attach(read, false)))
+	laptop.signCheckpoint(unaltered)
+	desk.catchUp(laptop)
+	desk.expect([]string{"old"})
+	desk.WriteCheckpoint()
+	if desk.expect([]string{"old"}); len(desk.active) != 1 || desk.raised(Disputed) {
+		t.Errorf("%d checkpoints are in use, or one is disputed", len(desk.active))
+	}
+}
+
+func TestACheckpointThatCanRepairNothingIsNotWrittenAgainAndAgain(t *testing.T) {
+	laptop, phone := oldVault(t)
+	desk := laptop.pair("desk", nil)
+	phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
+	laptop.ok(laptop.Remove(desk.id))
+	desk.take(phone)
+	desk.signCheckpoint(unaltered)
+	laptop.take(desk)
+	laptop.wait(sealPatience)
+	for range 3 {
+		laptop.WriteCheckpoint()
+	}
+	if len(laptop.checkpoints) > 2 {
+		t.Errorf("there are %d checkpoints", len(laptop.checkpoints))
+	}
+}
+
 func TestACheckpointThatMissesASealRemembersWhatWasPurgedOfIt(t *testing.T) {
 	laptop, phone := oldVault(t)
 	laptop.ok(laptop.shareKeys(true))

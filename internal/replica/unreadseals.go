@@ -86,11 +86,20 @@ func (r *Replica) scopeWithout(seals []*history.Node) *scope {
 	covered := r.setOf(r.active...)
 	isNewEdit := func(o records.Origin) bool { return r.graph.Holds(refOf(o)) && !covered.Has(refOf(o)) }
 	// The seals that are left out may be all that calls for a checkpoint, and would call for the next one too.
-	useful := r.state.Purge != 0 || r.needsRepair() || r.longEnough() || s.old.Erasable
+	useful := r.state.Purge != 0 || r.needsRepair() && r.repairs(s.frontier) || r.longEnough() || s.old.Erasable
 	if !useful || s.state.BuildsOnUnknown(isNewEdit) {
 		return nil
 	}
 	return s
+}
+
+// repairs reports whether a checkpoint with some parents would supersede one that is not usable, and that none does yet.
+func (r *Replica) repairs(parents []format.Ref) bool {
+	set := r.graph.Under(parents)
+	return slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
+		outside := slices.ContainsFunc(k.Parents, func(t format.Ref) bool { return !set.Has(t) })
+		return set.Has(k.Ref()) && !outside && !slices.Contains(r.usable, k) && !r.supersededBy(r.active, k)
+	})
 }
 
 // missedSeals returns the seals that can be read here, and that some checkpoints have in their sets but have not
@@ -105,6 +114,28 @@ func (r *Replica) missedSeals(checkpoints ...*checkpoint) (missed []*history.Nod
 		}
 	}
 	return missed
+}
+
+// readSealsMissedBy reports whether an earlier checkpoint has merged a seal that a later one has missed, as when
+// the later one's author had neither the seal nor that snapshot yet. The seal itself may be erased everywhere.
+func (r *Replica) readSealsMissedBy(earlier, k *checkpoint) bool {
+	ours, theirs := earlier.summaryChunks(), k.summaryChunks()
+	if slices.Equal(ours, theirs) || !r.hasChunks(ours) || !r.hasChunks(theirs) || slices.Contains(k.Op.After, earlier.Hash) {
+		return false
+	}
+	if !r.setOf(k).Has(earlier.Ref()) {
+		return false
+	}
+	pair := [2]format.Hash{earlier.Hash, k.Hash}
+	more, known := r.old.readMore[pair]
+	if !known {
+		if r.old.readMore == nil {
+			r.old.readMore = map[[2]format.Hash]bool{}
+		}
+		more = r.summaryOf(earlier).KnowsMoreThan(r.summaryOf(k))
+		r.old.readMore[pair] = more
+	}
+	return more
 }
 
 // lacksOnlySummedPack reports whether a revision is a seal under a checkpoint, and has all its attachments. Its

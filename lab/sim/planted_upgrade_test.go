@@ -22,6 +22,8 @@ var plantedInUpgrade = []bug{
 	{"checkpoint waits for an erased seal", "replica/chunks.go", " || r.lacksOnlySummedPack(n)", ""},
 	{"purge of what a missed seal has is forgotten", "records/hearsay.go", "s.upgraded && c.isPurge()", "false"},
 	{"what a missed seal has stays in a purged history", "records/merge.go", "r.erased = max(r.erased, h.clock)", "_ = h"},
+	{"checkpoint that missed a seal supersedes one that read it", "replica/holes.go", " || r.readSealsMissedBy(earlier, k)", ""},
+	{"checkpoints without end beside a withheld seal", "replica/unreadseals.go", " && r.repairs(s.frontier)", ""},
 	{"seal that a checkpoint missed is erased", "replica/olderasure.go", "r.missedSeals(k) != nil || ", ""},
 	{"checkpoint judged by a seal that it missed", "replica/unreadseals.go", "missed := r.missedSeals(k)", "missed := r.missedSeals()"},
 	{"checkpoint judged without a seal that it read", "replica/unreadseals.go", "return ours.old != nil &&", "return false &&"},
