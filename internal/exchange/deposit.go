@@ -134,7 +134,10 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 		x.Outdate()
 	}
 	s := x.Statement()
-	letter := x.Enclose(x.Letter(format.Tell), x.UrgentActs(x.Peers()), nil)
+	if !complete {
+		x.depositedInPart = s
+	}
+	letter := x.Enclose(x.letter(format.Tell), x.UrgentActs(x.Peers()), nil)
 	letter.Gossip, letter.Complete = w.Gossip, complete
 	letter.Receipts = slices.DeleteFunc(slices.Clone(w.Receipts), func(r format.Receipt) bool { return r.Box == b.path.Channel })
 

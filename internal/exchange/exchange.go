@@ -45,11 +45,14 @@ type Exchange struct {
 	vouched  word // the last that this device gave
 	reported holdings
 	encoded  encodedItem
-	sentLive *format.SignedStatement // the latest that has gone by a live path
+	// A statement that has gone by a live path vouches for every deposit under it as complete. So none is
+	// ever both sentLive and depositedInPart.
+	sentLive, depositedInPart *format.SignedStatement
 }
 
 // note is what is remembered of a peer until the device stops.
 type note struct {
+	heard    uint64                     // the counter of its latest statement that came from it by a live path
 	spellOut bool                       // it could not expand a short statement
 	vouched  map[format.DeviceID]uint64 // per author, the number up to which that author says it holds its edits
 	word     word                       // the last that it gave
@@ -86,6 +89,13 @@ func (x *Exchange) Peer(id format.DeviceID) *replica.Peer {
 
 // Letter starts a letter with this device's statement and needs. A request gets a new serial.
 func (x *Exchange) Letter(purpose format.Purpose) *format.Letter {
+	if x.depositedInPart != nil && x.LastStatement() == x.depositedInPart {
+		x.Outdate()
+	}
+	return x.letter(purpose)
+}
+
+func (x *Exchange) letter(purpose format.Purpose) *format.Letter {
 	letter := &format.Letter{Purpose: purpose, Statement: x.Statement().Raw, Want: x.WantedChunks(), Marks: x.Hints(), Copied: x.Copied}
 	if purpose != format.Tell {
 		x.serial++
@@ -138,9 +148,25 @@ func (x *Exchange) SealLive(letter *format.Letter, enclosed []*history.Node, rea
 // has none, and unexpanded says so: its sender must be asked to spell it out.
 func (x *Exchange) OpenLive(envelope []byte) (m *replica.Mail, unexpanded bool, err error) {
 	m, err = x.Open(envelope)
-	if err != nil || m.Letter == nil || m.Short == nil {
+	if err != nil || m.Letter == nil {
 		return m, false, err
 	}
+	if m.Short != nil {
+		err = x.expand(m)
+	}
+	if errors.Is(err, format.ErrUnexpanded) {
+		return m, true, nil
+	}
+	if err == nil && m.Stated != nil && m.Sender != nil {
+		if p := x.Peer(m.Sender.ID); p != nil {
+			x.note(p).heard = max(x.note(p).heard, m.Stated.Counter)
+		}
+	}
+	return m, false, err
+}
+
+// expand fills in a letter's short statement.
+func (x *Exchange) expand(m *replica.Mail) (err error) {
 	var stated []format.Ref
 	if p := x.Peer(m.Short.Rest.Device); p != nil {
 		stated = p.Frontier
@@ -156,13 +182,10 @@ func (x *Exchange) OpenLive(envelope []byte) (m *replica.Mail, unexpanded bool, 
 		}
 		return x.HashAt(author, seq)
 	})
-	if errors.Is(err, format.ErrUnexpanded) {
-		return m, true, nil
-	}
 	if err == nil {
 		x.Complete(m.Stated)
 	}
-	return m, false, err
+	return err
 }
 
 // SetSpellOut says whether a peer needs statements in full.

@@ -157,15 +157,15 @@ const maxClaims = 4096
 
 var errNotice = errors.New("a notice of a deposit that nobody has made")
 
-// Unread drops the notices that tell of nothing new, and reports whether any is left. A peer deposits under
-// a statement that it has already sent only if the deposit is complete, so such a notice says all.
+// Unread drops the notices that tell of nothing new, and reports whether any is left. A deposit under a
+// statement that its writer has sent by a live path is complete, so such a notice says all.
 func (b *Mailbox) Unread() bool {
 	for slot, counter := range b.notices {
 		p := b.x.Peer(b.memory().Owners[slot])
 		if counter <= b.memory().Receipt.Find(slot).Counter {
 			delete(b.notices, slot)
 		} else if p != nil && b.hasNothing(p) && counter <= p.Stated.Counter+b.offset(p.ID) {
-			if counter == p.Stated.Counter+b.offset(p.ID) {
+			if counter == p.Stated.Counter+b.offset(p.ID) && b.x.note(p).heard == p.Stated.Counter {
 				b.cover(&Deposit{Stated: p.Stated, Complete: true, madeAt: b.x.Now()})
 			}
 			delete(b.notices, slot)
