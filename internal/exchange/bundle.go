@@ -27,6 +27,9 @@ func (x *Exchange) WriteBundle(all bool, receipts []format.Receipt, emit func(en
 		readers = []*replica.Peer{replica.Asker(new(format.SignedStatement), nil)}
 		readers[0].Stranger = true
 	}
+	for _, page := range x.ChainPages(readers) {
+		seal(page)
+	}
 	var nodes []*history.Node
 	var essential, chunks []format.Hash
 	first := x.Enclose(x.Letter(format.Tell), x.UrgentActs(readers), nil)

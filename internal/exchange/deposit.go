@@ -24,6 +24,12 @@ type shelf struct {
 	partKey, rendezvous crypt.Secret
 	ids                 map[format.Hash]wire.PartID
 	roster              *membership.Roster // from which the key was last worked out
+
+	replies        []reply // for the next check-in
+	awaitedReplies int
+	// turnedAway lists the keys that have had a dismissal as a reply, as of the roster turnedAwayBy.
+	turnedAway   []format.PublicKey
+	turnedAwayBy *membership.Roster
 }
 
 // noteHeld takes the mailbox's list of parts. With foreign, the head is not the one last sent on this connection.
@@ -97,11 +103,13 @@ func (b *Mailbox) dismissed() []*membership.Member {
 
 // LacksDismissal reports whether word of a removal has yet to be left here.
 func (b *Mailbox) LacksDismissal() bool {
-	return slices.ContainsFunc(b.dismissed(), func(m *membership.Member) bool { return b.held[b.dismissalID(m.ID)] == 0 })
+	return slices.ContainsFunc(b.dismissed(), func(m *membership.Member) bool { return b.held[b.replyID(m.LinkDH)] == 0 })
 }
 
 // Room returns the quota for a plan.
-func (b *Mailbox) Room() int { return b.Quota - min(len(b.dismissed())*replica.UrgentLimit, b.Quota/2) }
+func (b *Mailbox) Room() int {
+	return b.Quota - min(len(b.dismissed())*replica.UrgentLimit+b.replyBytes(), b.Quota/2)
+}
 
 // Small returns the parts that the mailbox lacks, if they are few enough to go with a check-in. Attachments count apart.
 func (b *Mailbox) Small(parts []*Part) (small []*Part) {
@@ -144,12 +152,13 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	read := b.Read(false, false)
 	request := &wire.CheckIn{Have: read.Have, Follows: read.Follows, Nonce: read.Nonce, Notify: w.Notify}
 	for _, m := range b.dismissed() {
-		id := b.dismissalID(m.ID)
+		id := b.replyID(m.LinkDH)
 		request.Keep = append(request.Keep, id)
 		if b.held[id] == 0 {
 			request.Upload = append(request.Upload, wire.Part{ID: id, Data: x.Dismissal(m.LinkDH, m.Removals)})
 		}
 	}
+	b.addReplies(request)
 	b.listed = map[wire.PartID]bool{}
 	for _, p := range w.Plan.Parts {
 		if b.Held(p) == 0 && !slices.Contains(w.Due, p) {

@@ -53,7 +53,7 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 	first := len(plan.Parts)
 	plan.Cut = take(x.revisionParts(peers, limit), quota/2, wire.MaxParts/2) || actsCut
 	slices.SortFunc(plan.Parts[first:], func(a, b *Part) int { return history.ByPos(a.nodes[0], b.nodes[0]) })
-	take(x.chunkParts(peers), 0, wire.MaxParts-maxDismissals)
+	take(x.chunkParts(peers), 0, wire.MaxParts-maxDismissals-maxReplies)
 	return plan
 }
 

@@ -93,7 +93,7 @@ func TestTheFullestReplyFitsAFrame(t *testing.T) {
 	if _, err := wire.Decode(wire.Append(nil, reply)); err != nil || len(reply.Slots) != wire.MaxSlots {
 		t.Fatalf("%d slots, %v", len(reply.Slots), err)
 	}
-	refused(t, b.CheckIn(epoch.Add(8*day), testBox, deposit(testBox, wire.MaxSlots, 1, 10), Ample()).Reply, wire.RefusedFull)
+	refused(t, b.CheckIn(epoch.Add(6*day), testBox, deposit(testBox, wire.MaxSlots, 1, 10), Ample()).Reply, wire.RefusedFull)
 }
 
 func whole(slot wire.SlotID, id wire.PartID) *wire.FetchRange {

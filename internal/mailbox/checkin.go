@@ -141,7 +141,7 @@ func (b *Boxes) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, roo
 	if err != nil {
 		return fail(err)
 	}
-	forgotten := x.makeRoom(now, box)
+	forgotten := x.makeRoom(box)
 	writes, e = append(writes, forgotten...), x.entry(c.Slot.ID())
 	switch {
 	case !room.Write:

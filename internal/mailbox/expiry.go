@@ -31,23 +31,26 @@ func (b *Boxes) erase(now int64, box wire.Name, x *index) (writes []Write, err e
 	return writes, nil
 }
 
-// idleSlot is how long a slot must have been idle to give way to a new one. Its contents expire well before.
-const idleSlot = 30 * 24 * time.Hour
-
-// makeRoom drops, from a box with too many slots, those that have had no deposit for idleSlot. Their contents
-// must have been erased. The box then needs a new incarnation, since its receipts no longer cover the earlier ones.
-func (x *index) makeRoom(now int64, box wire.Name) (writes []Write) {
+// makeRoom drops, from a box with too many slots, the one that has been idle longest, if its contents have expired
+// and been erased. A live one never gives way, or a removed device could push out the word of its removal.
+// The box then needs a new incarnation, since its receipts no longer cover the earlier ones.
+func (x *index) makeRoom(box wire.Name) []Write {
 	if len(x.slots) <= wire.MaxSlots {
 		return nil
 	}
-	x.slots = slices.DeleteFunc(x.slots, func(e entry) bool {
-		gone := now-e.head.written >= int64(idleSlot/time.Second) && len(e.parts) == 0
-		if gone {
-			writes = append(writes, Write{Key: slotKey(box, e.id())})
+	oldest := -1
+	for i, e := range x.slots {
+		empty := e.head.size == 0 && len(e.parts) == 0
+		if empty && (oldest < 0 || e.head.written < x.slots[oldest].head.written) {
+			oldest = i
 		}
-		return gone
-	})
-	return writes
+	}
+	if oldest < 0 {
+		return nil
+	}
+	gone := Write{Key: slotKey(box, x.slots[oldest].id())}
+	x.slots = slices.Delete(x.slots, oldest, oldest+1)
+	return []Write{gone}
 }
 
 // restamp pulls times that lie far in the future back to now, and reports

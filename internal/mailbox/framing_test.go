@@ -23,7 +23,7 @@ func TestAThiefCannotFrameAFullBox(t *testing.T) {
 	for step := range 400 {
 		now = now.Add(time.Duration(random.IntN(7)-3) * day)
 		if step%40 == 39 { // Most slots are now idle, so the newcomers take their places.
-			now = now.Add(idleSlot)
+			now = now.Add(wire.Retention)
 			for range wire.MaxSlots {
 				devices++
 				b.CheckIn(now, testBox, deposit(testBox, devices, 1, 1), Ample())

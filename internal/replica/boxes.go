@@ -21,6 +21,8 @@ type Box struct {
 	// Covered is the position up to which, as of CoveredAt, a peer's deposit here held all that others lack.
 	Covered   uint64 `cbor:"7,keyasint,omitempty"`
 	CoveredAt int64  `cbor:"8,keyasint,omitempty"`
+	// RepliedTo lists the link keys for which this device's slot holds a reply.
+	RepliedTo []format.PublicKey `cbor:"9,keyasint,omitempty"`
 }
 
 // ForeignReceipt is a peer's receipt that shows more than ours. Our next one must cover it.

@@ -112,8 +112,11 @@ func (r *Replica) basesOf(p *Peer) []*checkpoint {
 	return r.checkpointsThat(func(k *checkpoint) bool { return slices.Contains(p.Stated.Bases, k.Hash.Short()) })
 }
 
-// offered reports whether a checkpoint is a base of some peer's.
+// offered reports whether a checkpoint is a base of some peer's, or of a twin's.
 func (r *Replica) offered(h format.Hash) bool {
+	if twin := r.Twin(); twin != nil && slices.Contains(twin.Stated.Bases, h.Short()) {
+		return true
+	}
 	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return slices.Contains(p.Stated.Bases, h.Short()) })
 }
 

@@ -14,6 +14,19 @@ const removed = membership.Removed
 // It holds the removals that concern it, without their new addresses, and what is
 // needed to check them.
 func (r *Replica) Dismissal(key format.PublicKey, removals []*format.Revision) []byte {
+	return r.dismissal(key, removals, nil)
+}
+
+// DismissalOf answers a letter from a device that is not paired.
+func (r *Replica) DismissalOf(m *Mail) []byte {
+	if r.hasLooseChain(m) {
+		return r.dismissal(m.Key, r.RemovalsAgainst(m), r.chainMarks())
+	}
+	return r.Dismissal(m.Key, r.RemovalsAgainst(m))
+}
+
+// dismissal is Dismissal, and with marks asks for the admissions that follow those.
+func (r *Replica) dismissal(key format.PublicKey, removals []*format.Revision, marks []format.Hash) []byte {
 	var acts []*format.Revision
 	room := UrgentLimit
 	add := func(m *membership.Member, limit int) {
@@ -33,7 +46,7 @@ func (r *Replica) Dismissal(key format.PublicKey, removals []*format.Revision) [
 		add(r.roster.Get(a.Author), room)
 		acts = append(acts, &bare)
 	}
-	return r.Seal(r.Enclose(&format.Letter{Purpose: format.Dismissal}, acts, nil), key)
+	return r.Seal(r.Enclose(&format.Letter{Purpose: format.Dismissal, Want: marks}, acts, nil), key)
 }
 
 // takeDismissal reads a dismissal from a peer. Its removals lack their bodies, so
@@ -107,8 +120,7 @@ func (r *Replica) RemovalsAgainst(m *Mail) (removals []*format.Revision) {
 	if m.Sender == nil {
 		concerned = nil
 		for _, a := range m.acts[:min(len(m.acts), maxTrial)] {
-			vouches := a.Kind == format.Admit || a.Kind == format.Approve
-			if sponsor := r.roster.Get(a.Author); vouches && sponsor != nil && !slices.Contains(concerned, sponsor) {
+			if sponsor := r.roster.Get(a.Author); vouches(a) && sponsor != nil && !slices.Contains(concerned, sponsor) {
 				concerned = append(concerned, sponsor)
 			}
 		}
@@ -117,6 +129,28 @@ func (r *Replica) RemovalsAgainst(m *Mail) (removals []*format.Revision) {
 		removals = append(removals, r.roster.Against(member)...)
 	}
 	return removals
+}
+
+// DismissalOfDepositor returns what to tell the writer of a deposit that is not paired, or nil.
+func (r *Replica) DismissalOfDepositor(m *Mail) []byte {
+	if m.Sender = r.roster.ByLinkKey(m.Key, m.claimed()); m.Sender.Paired() || !r.Self().Paired() || r.state.Joining != nil {
+		return nil
+	}
+	long := func(a *format.Revision) bool { return r.Since(r.acts[a.Hash].stored) >= dismissFor }
+	removals := r.RemovalsAgainst(m)
+	switch {
+	case r.hasLooseChain(m):
+		return r.DismissalOf(m)
+	case m.Sender == nil && m.Letter == nil:
+		// It does not know this device either, so nothing says who paired it.
+		removals = r.latestFirst(slices.DeleteFunc(r.roster.Of(format.Remove), long))
+	case m.Sender != nil && m.Sender.Standing() == removed && !slices.ContainsFunc(removals, long):
+		return nil // Its remover has left word.
+	}
+	if len(removals) == 0 {
+		return nil
+	}
+	return r.Dismissal(m.Key, removals)
 }
 
 // Dismissed returns the devices for which this one leaves word of their removal: those that it or the

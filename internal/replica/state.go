@@ -55,6 +55,11 @@ type state struct {
 	OldEdits int         `cbor:"61,keyasint,omitempty"`
 	// Looked is when the device last read its mailboxes.
 	Looked int64 `cbor:"33,keyasint,omitempty"`
+	// VisitedHome is when it last read all the usual mailboxes at home.
+	VisitedHome int64 `cbor:"70,keyasint,omitempty"`
+	// ChainEnd is the last admission of the latest page of a stranger's chain.
+	ChainEnd *format.Hash `cbor:"71,keyasint,omitempty"`
+	Twin     twinState    `cbor:"72,keyasint,omitzero"`
 	// Layout is stateLayout. Earlier layouts also used the keys 7, 12, 16 and 19 to 22.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }

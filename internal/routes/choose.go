@@ -65,7 +65,11 @@ func (m *Map) Choose(c Conditions) (want []Choice, reach Reach) {
 			choose(p.mailboxes, mailboxCount, 0)
 		case p.lasting:
 			choose(p.relays, 1, 0)
-			choose(p.mailboxes, 1, 0)
+			if m.replica.VisitsHome() {
+				choose(p.mailboxes, mailboxCount, 0)
+			} else {
+				choose(p.mailboxes, 1, 0)
+			}
 		default:
 			continue
 		}

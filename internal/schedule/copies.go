@@ -21,6 +21,8 @@ type rivalry struct {
 	// How often this device's holdings had changed when it last spoke up, and what its peers lacked.
 	changesThen uint64
 	leadThen    int
+
+	twin twinning
 }
 
 // lately reports whether a sign of a running copy is recent. One that runs gives a sign at each beacon.
@@ -33,7 +35,9 @@ func (s *Scheduler) copied(p *peer) bool { return s.lately(p.copiedAt) }
 func (s *Scheduler) mayBeCopied(p *peer) bool { return s.copied(p) || s.lately(p.restoredAt) }
 
 // followHint greets the peers after a letter under this device's own key. It is a replay, or a copy's, and they know which.
+// While no peer is here, it turns to the copy itself.
 func (s *Scheduler) followHint() {
+	s.tendTwin()
 	r := &s.rival
 	// A copy's peers send it nothing, so a greeting that is lost must be repeated.
 	lost := r.askedWith != 0 && r.hint.gap < tuning.presentGap && !s.anyPeer(func(p *peer) bool { return p.Echoed >= r.askedWith })

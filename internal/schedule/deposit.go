@@ -25,6 +25,8 @@ type depositing struct {
 	attachTo *link
 	attached map[format.Hash]bool
 
+	visitingHome bool // a visit was due at the last Flush
+
 	plans map[int]*exchange.Plan // by quota, during one Flush
 }
 
@@ -186,7 +188,7 @@ func (s *Scheduler) mustTell(l *link) (news, routine bool) {
 	}
 	old := s.within(s.roundAt, tuning.callSilent) && (wroteAt > s.wall || s.x.Since(wroteAt) > life)
 	waits := func(p *peer) bool { return p.WaitsFor > b.Written() && (s.absent(p) || s.passed(p.unconfirmedAt)) }
-	return b.Written() == 0 || s.anyPeer(waits) || b.LacksDismissal(), old
+	return b.Written() == 0 || s.anyPeer(waits) || b.LacksDismissal() || b.HasReplies(), old
 }
 
 // dueParts returns the parts of a plan that a mailbox should have, and those of them that go with a check-in.

@@ -31,8 +31,9 @@ type link struct {
 	greet bool // it has yet to be greeted in this round
 	// calledBy says when each peer's call was last answered here, and hushed until when another device calls for each.
 	calledBy, hushed map[format.DeviceID]time.Duration
-	strangersAfter   time.Duration
-	askedWho         [8]time.Duration // when strangers were last asked here, by connection
+	// After a costly failure, strangers' letters and their pages of admissions are not checked until these times.
+	strangersAfter, pagesAfter time.Duration
+	askedWho                   [8]time.Duration // when strangers were last asked here, by connection
 
 	box      *box          // of an open mailbox
 	patience time.Duration // how long its answers may take, after some have taken too long

@@ -28,10 +28,14 @@ type box struct {
 
 	pending     []*exchange.Part // listed, and yet to be uploaded
 	unannounced bool             // parts have been finished since the last check-in
+	twinVersion uint64           // of the letter left here for a twin
 	pause       retry            // after it has refused or lost parts
 }
 
 func (s *Scheduler) boxWorking(b *box) bool {
+	if b.AwaitsReply() && s.within(b.sentAt, tuning.liveFor+2*s.patience()) {
+		return true // Its head will not be shown again.
+	}
 	if b.Outstanding() {
 		return b.heavy
 	}
@@ -54,6 +58,7 @@ func (s *Scheduler) tendMailboxes() {
 		s.reviewBoxes(0)
 	}
 	s.shareReceipts()
+	s.visitHome()
 	s.plans = nil
 	for _, l := range s.links {
 		b := l.box
@@ -171,14 +176,17 @@ func (s *Scheduler) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 	s.chargeMailboxes(reply)
 	b.lateAt, b.deadAt, b.backlogBy = 0, 0, 0
 	b.fruitless = b.fruitless && len(a.Slots) == 0
+	s.takeSlots(l, a)
 	// A peer's old receipt can be read again and again, and must not be reported each time.
 	if a.Reset || a.PeerLost && s.throttle(&l.lossSeenAt, tuning.recheckEvery) {
-		b.ReportReset(a.Reset)
+		// Every device that the vault ever had may write at home, so a full box there has to drop idle slots.
+		if len(reply.Receipt.Marks) < wire.MaxSlots || !s.hasMoved(l) {
+			b.ReportReset(a.Reset)
+		}
 		// If it only pretends to have restarted, a peer will get the proof from this receipt.
 		s.shareLive = true
 		s.sooner(&s.shareAt, 0)
 	}
-	s.takeSlots(l, a)
 	s.rival.refused = s.rival.refused || a.Overtaken && s.rival.overtaken
 	if l.box != b {
 		return
@@ -225,7 +233,7 @@ func (s *Scheduler) takeSlots(l *link, a exchange.Answer) {
 		if head.Sender != nil && s.peer(head.Sender.ID) != nil {
 			s.introduceSelf(s.peer(head.Sender.ID))
 		}
-		s.send(l, b.FetchDismissal(head.Slot))
+		s.send(l, b.FetchReply(a, head.Slot))
 	}
 	for _, group := range s.x.RemovalsFirst(batch) {
 		for _, m := range slices.DeleteFunc(group, func(m *replica.Mail) bool { return !s.vet(mail{m, contact{link: l}}) }) {
@@ -239,6 +247,7 @@ func (s *Scheduler) takeSlots(l *link, a exchange.Answer) {
 			}
 		}
 	}
+	s.answerHeads(l, b, a, heads)
 }
 
 // takeBacklog takes the parts that came with an answer.
@@ -256,6 +265,10 @@ func (s *Scheduler) takeBacklog(l *link, backlog []wire.Backlog) {
 }
 
 func (s *Scheduler) takeRange(l *link, r *wire.Range) {
+	if l.box.TakeReply(r) {
+		s.takeReply(l, r)
+		return
+	}
 	if l.box.TakeEnvelope(r) {
 		s.takeWholePart(l, r.Data)
 		return

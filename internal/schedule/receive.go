@@ -136,6 +136,10 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 			before = p.Stated.Counter
 		}
 	}
+	if s.takeAside(m, true, func(envelope []byte) { s.sendTo(from, envelope) }) {
+		s.sight(sum, m)
+		return
+	}
 	heard := s.vet(m)
 	s.sight(sum, m)
 	if !heard {
@@ -207,7 +211,7 @@ func (s *Scheduler) dismiss(m mail) {
 	maps.DeleteFunc(told, func(_ format.PublicKey, at time.Duration) bool { return !s.within(at, gap) })
 	if told[m.Key] == 0 && len(told) < most {
 		told[m.Key] = s.now
-		s.sendTo(m.contact, s.x.Dismissal(m.Key, s.x.RemovalsAgainst(m.Mail)))
+		s.sendTo(m.contact, s.x.DismissalOf(m.Mail))
 	}
 }
 
@@ -312,6 +316,8 @@ func (s *Scheduler) Unbundle(envelope []byte) error {
 		return errors.New("this device wrote the bundle itself")
 	case m.Letter == nil:
 		return errors.New("the bundle's writer did not count this device as paired")
+	case s.x.IsChainPage(opened):
+		s.x.TakeChainPage(opened)
 	case s.vet(m):
 		s.readStored(m, "bundle")
 		if m.Skipped {

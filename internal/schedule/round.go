@@ -153,7 +153,7 @@ func (s *Scheduler) settledAt() time.Duration {
 }
 
 func (s *Scheduler) roundDeadlines() []time.Duration {
-	deadlines := []time.Duration{s.roundAt + tuning.beacon}
+	deadlines := []time.Duration{s.roundAt + tuning.beacon, s.rival.twin.deadline(s.now)}
 	if !s.roundOver || s.hurry {
 		deadlines = append(deadlines, s.waitsUntil(), s.roundAt+tuning.roundLimit)
 	}

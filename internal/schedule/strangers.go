@@ -1,0 +1,112 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/exchange"
+	"keystead.example/keystead/internal/wire"
+)
+
+// This file handles what passes between devices that are not peers to each other yet, or never will be.
+
+// takeAside takes a letter that is no part of an exchange between peers, and reports whether that is all there is to it.
+// answer sends an envelope back the way that the letter came.
+func (s *Scheduler) takeAside(m mail, live bool, answer func(envelope []byte)) (done bool) {
+	switch own := m.Sender != nil && m.Sender.ID == s.x.ID(); {
+	case own && m.Letter == nil:
+		s.rival.twin.hinted = true
+	case own && live:
+		s.takeFromTwin(m, answer)
+	case own:
+		s.takeFromTwin(m, nil)
+	case s.x.IsChainPage(m.Mail):
+		s.takeChainPage(m, answer)
+		return true
+	case m.Letter == nil && m.Sender != nil && live:
+		s.greetUnaware(s.peer(m.Sender.ID), m.contact)
+	case !live || !s.jammed():
+		if page := s.x.NextChainPage(m.Mail); page != nil {
+			answer(page)
+		}
+	}
+	return m.Letter != nil && m.Sender != nil && m.Sender.ID == s.x.ID()
+}
+
+// takeChainPage stores a page of a stranger's admissions, and asks for the next if there must be one.
+func (s *Scheduler) takeChainPage(m mail, answer func(envelope []byte)) {
+	if s.now < m.link.pagesAfter {
+		return
+	}
+	moved := s.x.TakeChainPage(m.Mail)
+	if m.Wasted > 0 {
+		m.link.pagesAfter = s.now + time.Second
+	}
+	switch {
+	case m.Sender.Paired():
+		s.newRound = true
+	case moved:
+		m.link.strangersAfter = 0 // Its sender's usual letters may now have enough of the chain.
+		answer(s.x.AskForChain(m.Key))
+	}
+}
+
+// greetUnaware greets a peer that was away, is speaking to others, and has never heard of this device.
+// It would not speak to this one by itself, and the next call may be hours off.
+func (s *Scheduler) greetUnaware(p *peer, from contact) {
+	if p != nil && p.presence == away && p.Stated.Row(s.x.ID()) == nil && s.throttle(&p.indulgedAt, tuning.maxStall) {
+		s.takeWho(p, from)
+	}
+}
+
+// answerHeads follows a read. It replies to the writers that are not paired, and asks for the replies of a
+// stranger whose admission is out of reach, and of a twin in this device's own slot.
+func (s *Scheduler) answerHeads(l *link, b *box, a exchange.Answer, heads []exchange.Head) {
+	if l.box != b {
+		return
+	}
+	// Only a few get a reply, and the earlier identities of a renewed device will never read theirs.
+	age := func(h exchange.Head) time.Duration {
+		if h.Stated == nil {
+			return 0
+		}
+		return s.x.Since(h.Stated.Time)
+	}
+	slices.SortStableFunc(heads, func(a, b exchange.Head) int { return cmp.Compare(age(a), age(b)) })
+	for _, head := range heads {
+		switch b.TurnAway(head); {
+		case head.Sender == nil && head.Letter != nil:
+			s.send(l, b.FetchReply(a, head.Slot))
+		case head.Sender != nil && head.Sender.ID == s.x.ID():
+			s.noteTwinSign()
+		}
+	}
+	if slot, shown := b.OwnSlot(a); shown {
+		s.noteTwinSign()
+		s.send(l, b.FetchReply(a, slot))
+	}
+	if a.Overtaken {
+		b.twinVersion = 0
+	}
+}
+
+// takeReply takes what a slot's writer has left for this device.
+func (s *Scheduler) takeReply(l *link, r *wire.Range) {
+	if len(r.Data) == 0 {
+		return
+	}
+	opened, err := s.x.Open(r.Data)
+	if err != nil {
+		s.reject(l, err)
+		return
+	}
+	m, b := mail{opened, contact{link: l}}, l.box
+	reply := func(envelope []byte) {
+		b.Reply(m.Key, envelope)
+		s.sooner(&b.reviewAt, 0)
+	}
+	if !s.takeAside(m, false, reply) && s.vet(m) {
+		s.read(m)
+	}
+}
