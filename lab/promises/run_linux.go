@@ -231,7 +231,7 @@ func (v *vault) settle() {
 	due := members[0].w.now() + convergeLimit/3
 	watch(members, func(statuses []status) bool {
 		if statuses[0].MissingChunks > 0 && members[0].w.now() > due {
-			v.removeLostFiles(members[0])
+			v.removeLostFiles(members)
 			due = forever
 		}
 		return agree(statuses)
@@ -240,13 +240,16 @@ func (v *vault) settle() {
 
 // removeLostFiles does as the guide says with the attachments of a removed or restored device that never came.
 // The time counts against the vault, and checkSaved allows the loss only of one that was never shown as synced.
-func (v *vault) removeLostFiles(by *device) {
+// A file that any member has whole is not lost, and must cross.
+func (v *vault) removeLostFiles(members []*device) {
+	by := members[0]
 	for d, keys := range v.files {
 		if !v.gone[d] && d.life == 0 {
 			continue
 		}
 		for _, key := range keys {
-			if strings.Contains(by.get(call{Op: opRead, Key: key}).Stderr, "has not reached") {
+			has := func(other *device) bool { return other.get(call{Op: opRead, Key: key}).Exit == 0 }
+			if strings.Contains(by.get(call{Op: opRead, Key: key}).Stderr, "has not reached") && !slices.ContainsFunc(members[1:], has) {
 				by.do(call{Op: opDelete, Key: key}, "attachment", "rm", strings.TrimSuffix(key, fileSuffix), "file")
 			}
 		}
