@@ -437,3 +437,19 @@ These were written by the model that made the changes, and await a second check.
 | `settle` waits for agreement again after its last flush, within the same 30 s | It judged peers before a hand-over of that step could reach them. A new check forbids a readable folder that has not handed over |
 | Stricter: `settle` recovers with the paper key, in place of excusing an edit whose key no survivor was owed | A device that needs that may show edits as local-only until then |
 | The model's roster leaves out removals and keeps whose signers a joining device knows only by introduction | It panicked |
+
+## The upgrade checks
+
+Written by the model that made the changes, and awaiting a second check. [version-1-migration](version-1-migration.md) has the causes.
+The two upgrade rows under "Asks less than was promised" above no longer hold.
+
+| Change | Why |
+|---|---|
+| Stricter: records are replayed while a seal or key is missing, and under checkpoints written at such a time | The model now knows which seals each checkpoint read |
+| Stricter: beside a suspect snapshot no replaced value may show, in the simulator and in two property tests of `legacy` | Such a value is now eclipsed. A value may still show if its successor lies only under a snapshot that removed devices alone vouch for, or a thief could blank the vault |
+| Stricter: `converge` requires every seal that a survivor could ever read | It asked only for those that a peer still stored |
+| Looser: beside a suspect snapshot, an old value of a record in the trash may be gone | The trash's history was counted as its values. An applied edit must have replaced it, and it must not be in force in the replay. This was five of the first 20 failures |
+| Looser: `revived` and `purged` pass over an edit that follows a seal which the device has not read | The change that links it to the older value is in that seal. `replay` still requires the exact merge of what the device has. `purged` used to skip these records whole |
+| `hand-over` counts an original that came in a seal | It looked only at version 2's revisions, and so blamed a held copy for an edit that a keep applied |
+| The model's set of a checkpoint follows each author's own chain | It took all ancestors, which is wrong once a seal is left out |
+| The planted bug "spine unreadable until it is on disk" is caught by a unit test | Its scenario no longer reached it. A seed that failed without the bug had hidden that |

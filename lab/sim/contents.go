@@ -133,6 +133,7 @@ func (w *world) checkContents(d *device) {
 	reached = w.withOriginals(reached.union(had))
 	current, trash := everything(state)
 	forfeit, omitted := w.forfeit(d), w.omitted(d.disk, d.id, d.disk.used)
+	linked := w.withSealsRead(w.edits, w.mergeOld(d.disk, d.id, d.disk.holds, d.disk.used))
 	for _, write := range w.writes {
 		r := write.revision
 		// An edit that reached a survivor only inside a snapshot counts too, unless a liar may have made that.
@@ -148,7 +149,7 @@ func (w *world) checkContents(d *device) {
 		// An edit that a survivor stored before its author's removal must apply, not just be held.
 		salvaged := omitted.has(r) && !had.has(r)
 		applies := !forfeit.has(r) && !salvaged && (author.Paired() || author.Standing() == membership.Removed && author.Voucher != nil && early.has(r) && !w.clocksWrong)
-		if applies {
+		if applies && linked.has(r) {
 			w.checkReplaced(d, state, write, current)
 		}
 		switch {
