@@ -45,6 +45,10 @@ An honest mailbox that hides nothing cannot be told from a liar with nothing to 
 - We thought that a short statement which its reader cannot expand needed only one request to spell it out. A copy's request is ignored, and 16 of 300 `--copies` seeds failed. It now stays unsettled until a full one comes.
 - The 2-of-5 case cost 49 kB with real programs and 33 in the simulator. A newcomer had never been able to read its sponsor's head, so it did not know whose the slot was, and read all three mailboxes. That explains about 4 kB. We did not trace the rest, which was gone in the next run (32 kB) and may have been load.
 - A device counted as in touch once any mailbox had answered. After an outage a stand-in often answers first, and 17 of 60 seeds erased history before seeing a removal. It now waits for its usual mailboxes.
+- We thought that a notice proved a deposit complete whenever the reader already held its statement. But the reader might have had that statement from another
+  mailbox, or live just after a deposit that had nothing else in it. Two devices could then each leave an absent third to the other. A script of the command line
+  failed in that manner once in about 350 runs, and 1,280 simulated attempts did not; we found the hole by reading, and cannot show that it was that run's cause.
+  A statement is now either sent live or put over an incomplete deposit, never both, and only one that came live vouches for a deposit.
 
 ## Overload
 
