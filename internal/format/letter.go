@@ -42,6 +42,8 @@ type Letter struct {
 	Piece    *Piece    `cbor:"20,keyasint,omitempty"`
 	// Held names acts that the sender has, so that it is not sent them again.
 	Held []Digest `cbor:"25,keyasint,omitempty"`
+	// Full says that the sender's link is so busy that its answers will be late.
+	Full bool `cbor:"26,keyasint,omitempty"`
 }
 
 // MaxListed bounds Letter.Held.

@@ -116,9 +116,12 @@ func (r *Replica) RemovalsFirst(batch []*Mail) (groups [][]*Mail) {
 
 // RemovalsAgainst returns the removals that explain why the sender of a letter is not paired.
 func (r *Replica) RemovalsAgainst(m *Mail) (removals []*format.Revision) {
-	concerned := []*membership.Member{m.Sender}
-	if m.Sender == nil {
-		concerned = nil
+	var concerned []*membership.Member
+	if m.Sender != nil {
+		concerned = append(concerned, m.Sender)
+	}
+	// It may rest on an approval that is not stored here.
+	if m.Sender == nil || m.Sender.Standing() == membership.Suspended {
 		for _, a := range m.acts[:min(len(m.acts), maxTrial)] {
 			if sponsor := r.roster.Get(a.Author); vouches(a) && sponsor != nil && !slices.Contains(concerned, sponsor) {
 				concerned = append(concerned, sponsor)

@@ -41,6 +41,11 @@ func (r *Replica) UrgentActs(readers []*Peer) []*format.Revision {
 	return revisionsOf(inSendingOrder(acts))
 }
 
+// HasAdmission reports whether a letter carries one, which is not yet checked.
+func (m *Mail) HasAdmission() bool {
+	return slices.ContainsFunc(m.acts, func(a *format.Revision) bool { return a.Kind == format.Admit })
+}
+
 // seemsToHave reports whether a peer can do without an act. A newcomer has no history yet by which to tell, so it goes by numbers.
 func (r *Replica) seemsToHave(p *Peer, a *format.Revision) bool {
 	byNumber := r.Joining() && a.Version == format.Version && history.TopOf(p.Frontier, a.Author) >= a.Seq

@@ -61,6 +61,14 @@ func (s *Scheduler) askWho(from contact) {
 	}
 }
 
+// askWhose follows the heads of a read. An unknown writer that has left out its admission takes this device to
+// know it, and so will not call. That happens when this device has been restored.
+func (s *Scheduler) askWhose(l *link, heads []*replica.Mail) {
+	if l.open && slices.ContainsFunc(heads, func(m *replica.Mail) bool { return m.Sender == nil && !m.HasAdmission() }) {
+		s.askWho(contact{link: l})
+	}
+}
+
 // takeWho follows a peer's word that it does not know this device.
 func (s *Scheduler) takeWho(p *peer, from contact) {
 	s.introduceSelf(p)
@@ -75,7 +83,7 @@ func (s *Scheduler) introduce(p *peer) {
 	}
 	s.freshen()
 	letter, _ := s.x.Greeting(s.x.UrgentActs(facts(p)), false)
-	envelope := s.x.SealLive(letter, nil, p.Peer)
+	envelope := s.seal(letter, nil, p.Peer)
 	s.sendTo(p.strangeOn[0], envelope)
 	s.told(p, nil)
 	// Its other peers may be sending it as much.

@@ -54,6 +54,10 @@ func (s *Scheduler) timeReply(p *peer) {
 // replied follows a new statement, or something new, from a peer by a live path.
 func (s *Scheduler) replied(p *peer, m mail) {
 	s.timeReply(p)
+	s.noteFull(p, m)
+	if p.echoedAt == s.now {
+		s.timePath(m.link, s.x.Since(p.Heard))
+	}
 	expected := p.askedAt != 0
 	s.spoke(p, m.contact)
 	if expected && s.lacksOwn(p) && p.Echoed < s.pushedCounter {
@@ -102,14 +106,14 @@ func (s *Scheduler) callPeers() {
 			p.calls, p.askedAt = retry{}, 0
 			continue
 		}
-		if s.timedOut(s.replyBy(p)) {
+		if s.timedOutWith(p, s.replyBy(p)) {
 			if p.presence == here {
 				lost = append(lost, p)
 			}
 			s.wentAway(p)
 		}
 		s.setCallClock(p)
-		if s.timedOut(p.calls.at) {
+		if s.timedOutWith(p, p.calls.at) {
 			due = append(due, p)
 		}
 	}
@@ -178,7 +182,7 @@ func (s *Scheduler) turn() int {
 // relays may be at fault.
 func (s *Scheduler) repeatByMailbox(peers []*peer) {
 	letter, nodes := s.x.Greeting(s.urgentActs(onChance, peers...), true)
-	s.broadcast(slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return l.box == nil }), s.x.SealLive(letter, nodes, facts(peers...)...))
+	s.broadcast(slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return l.box == nil }), s.seal(letter, nodes, facts(peers...)...))
 }
 
 // call asks some peers, on every path, to greet this device. With yield, it leaves out those that another device calls there.
@@ -289,6 +293,9 @@ func (s *Scheduler) answerCalls(p *peer) {
 	s.x.Outdate() // so that an echo shows which answer came
 	s.askOn(p.calledOn[0], inReply, p)
 	// The answer may only be queued, so each path gets longer than the last.
+	if p.fullUntil > s.now {
+		p.recallGap = tuning.maxStall
+	}
 	p.recallGap = min(max(2*p.recallGap, s.recallWait(), p.replyTime*3/2), tuning.maxStall)
 	p.calledOn, p.recallAt = p.calledOn[1:], s.now+p.recallGap
 }

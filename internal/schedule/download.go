@@ -105,7 +105,7 @@ func (s *Scheduler) download() {
 	}
 	for kind := range lanes {
 		l := &s.lanes[kind]
-		if s.timedOut(s.stallAt(l)) {
+		if l.source != nil && s.timedOutWith(l.source.peer, s.stallAt(l)) {
 			// It may only have been slow, so it gets longer next time.
 			l.source.pace.gap, l.source.pace.window = max(2*l.source.pace.gap, s.transferPatience()), tuning.minWindow
 			s.preferLiveLinks(kind)
@@ -139,7 +139,7 @@ func (s *Scheduler) download() {
 // awaitsAbsent reports whether a lane only waits for a peer that is probably gone. That must hold up nothing else.
 func (s *Scheduler) awaitsAbsent(kind int) bool {
 	l := &s.lanes[kind]
-	return l.pull != 0 && s.doubt(l.source) > 0 && s.anyPeer(isHere)
+	return l.pull != 0 && s.probablyGone(l.source) && s.anyPeer(isHere)
 }
 
 // giveUp ends a lane's requests for lack of progress, and notes them in case their answers still come.
@@ -280,7 +280,7 @@ func (s *Scheduler) pull(kind int) {
 	letter := s.x.Enclose(s.x.Letter(purpose), s.urgentActs(inReply, p), nil)
 	l.pull, l.pulledAt, l.pulled, p.owedAck = letter.Serial, s.now, true, false
 	p.offers[kind] = nil
-	s.sendTo(s.address(l.source, kind), s.x.SealLive(letter, nil, p.Peer))
+	s.sendTo(s.address(l.source, kind), s.seal(letter, nil, p.Peer))
 }
 
 // address returns where to send a request. After a failure the peer may be on another connection.
@@ -320,7 +320,9 @@ func (s *Scheduler) takeOffer(p *peer, m mail) {
 	if !progress && m.Offer == nil && s.copied(p) {
 		return
 	}
+	s.timePath(m.link, s.now-l.pulledAt)
 	s.spoke(p, m.contact)
+	s.noteFull(p, m)
 	l.pull, p.offers[kind] = 0, exchange.NewOffer(m.Mail)
 	if progress {
 		s.succeed(l.source, kind)
@@ -333,7 +335,8 @@ func (s *Scheduler) takeLateOffer(p *peer, m mail) {
 		if m.Serial < pull.serial || pull.at == 0 || len(m.Offer) > 0 && laneOf(m.Offer[0]) != kind {
 			continue
 		}
-		s.noteLate(s.now - pull.at)
+		s.answeredLate(pull.at)
+		s.noteFull(p, m)
 		s.x.NoteRepeats(m.Mail)
 		if p.pulls[kind].at = 0; m.Offer != nil && p.offers[kind] == nil {
 			p.offers[kind] = exchange.NewOffer(m.Mail)
@@ -363,7 +366,7 @@ func (s *Scheduler) takePiece(src *source, piece *format.Piece) {
 			}
 			// One that is short, or comes after its source was given up, is still of use.
 			if s.addPiece(src, kind, item, offset, piece.Data) && src.gaveUpOn != 0 {
-				s.noteLate(s.now - src.gaveUpOn)
+				s.answeredLate(src.gaveUpOn)
 				src.gaveUpOn, src.fails[kind] = 0, min(src.fails[kind], 1)
 			}
 			if asked >= 0 && l.source == src {
@@ -410,9 +413,7 @@ func (s *Scheduler) takeRefusal(src *source, kind int, piece *format.Piece) {
 	case piece.Busy:
 		s.spoke(p, src.contact)
 		p.busyUntil = s.now + tuning.liveFor
-		if s.within(l.spans[0].at, tuning.gather) {
-			src.link.failedAt[kind] = 0
-		}
+		s.timePath(src.link, s.now-l.spans[0].at)
 		l.release()
 	case src.deposit && kind == chunkLane:
 		src.offer(kind).Pass(piece.ID)

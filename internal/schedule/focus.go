@@ -24,15 +24,8 @@ func (s *Scheduler) noteChatter(message wire.Message) {
 		return
 	}
 	s.chatterUntil = min(max(s.chatterUntil, s.now)+2*slowestTime(message), s.now+2*tuning.chatterLimit)
-	if s.chatterUntil <= s.now+tuning.chatterLimit {
-		return
-	}
-	// The answers that would show the link to be narrow may never come.
-	overdue := func(l *link) bool {
-		return l.box != nil && l.box.Outstanding() && !s.within(l.box.sentAt, tuning.readTurn) && l.box.sentAt > s.quickAt
-	}
-	if s.narrow() || s.anyLink(overdue) {
-		s.slowAt, s.focusedUntil = s.now, s.now+tuning.focusFor
+	if s.chatterUntil > s.now+tuning.chatterLimit && s.narrow() {
+		s.focusedUntil = s.now + tuning.focusFor
 	}
 }
 

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -70,8 +73,16 @@ func (s *Scheduler) noteSent(message wire.Message) {
 }
 
 func (s *Scheduler) noteReceived(message wire.Message) {
+	// A long message shows only when all of it has come, so what is seen counts twice.
+	s.filledUntil = min(max(s.filledUntil, s.now)+2*slowestTime(message), s.now+tuning.filledFor)
+	// The answers that would show the link to be narrow may never come.
+	overdue := func(l *link) bool {
+		return l.box != nil && l.box.Outstanding() && !s.within(l.box.sentAt, tuning.filledFor) && l.box.sentAt > s.quickAt
+	}
+	if s.filledUntil == s.now+tuning.filledFor && (s.narrow() || s.anyLink(overdue)) {
+		s.slowAt = s.now
+	}
 	s.noteChatter(message)
-	s.filledUntil = min(max(s.filledUntil, s.now)+slowestTime(message), s.now+tuning.filledFor)
 }
 
 // answeredByMailbox is confirmed for what is answered at once. If nothing sent since has been quicker, the link is slow.
@@ -91,6 +102,15 @@ func (s *Scheduler) answeredByPeer(took time.Duration) {
 	}
 	if took < s.quickestTrip || !s.within(s.quickestAt, tuning.tripLife) {
 		s.quickestTrip, s.quickestAt = took, s.now
+	}
+}
+
+// answeredLate follows the answer to a request that had been given up. If much came before it, and nothing quickly,
+// it was probably queued on this device's link.
+func (s *Scheduler) answeredLate(sentAt time.Duration) {
+	s.noteLate(s.now - sentAt)
+	if s.quickAt < sentAt && s.filledUntil > s.now+tuning.filledFor/3 {
+		s.slowAt = s.now
 	}
 }
 
@@ -129,7 +149,28 @@ func (s *Scheduler) timedOut(deadline time.Duration) bool {
 	return s.passed(deadline) && (!s.full() || s.passed(deadline+tuning.longestJam))
 }
 
+// timedOutWith is timedOut for a peer's answer, which that peer's link may hold up too.
+func (s *Scheduler) timedOutWith(p *peer, deadline time.Duration) bool {
+	return s.timedOut(deadline) && (p.fullUntil <= s.now || s.passed(deadline+tuning.longestJam))
+}
+
+// seal closes a letter for a live path, and tells its readers if they must be patient.
+func (s *Scheduler) seal(letter *format.Letter, enclosed []*history.Node, readers ...*replica.Peer) []byte {
+	letter.Full = s.narrow() && s.full()
+	return s.x.SealLive(letter, enclosed, readers...)
+}
+
+// noteFull follows a letter that is no replay.
+func (s *Scheduler) noteFull(p *peer, m mail) {
+	if p.fullUntil = 0; m.Full {
+		p.fullUntil = s.now + tuning.longestJam
+	}
+}
+
 func (s *Scheduler) loadDeadlines() (deadlines []time.Duration) {
+	for _, p := range s.peers {
+		deadlines = append(deadlines, p.fullUntil)
+	}
 	if s.jammed() {
 		deadlines = append(deadlines, s.jamEnd())
 	}

@@ -26,6 +26,7 @@ type link struct {
 	since     time.Duration // when it was last wanted or unwanted
 	rtt       time.Duration
 	failedAt  [lanes]time.Duration // so that paths which brought nothing take turns
+	promptAt  time.Duration        // when a peer last answered promptly by it
 	heardAt   time.Duration        // when it last carried anything to this device
 
 	greet bool // it has yet to be greeted in this round
@@ -48,6 +49,18 @@ func (l *link) dearness() int {
 }
 
 func (l *link) works() bool { return l.welcomed && !l.failing }
+
+// timePath follows a peer's answer by a link. A server can delay an answer, but cannot hasten one.
+func (s *Scheduler) timePath(l *link, took time.Duration) {
+	if took < min(tuning.liveFor/2, 2*s.quickestTrip+tuning.minPatience) {
+		l.promptAt = s.now
+	}
+}
+
+// prompt reports whether a link has lately carried a prompt answer, and has not failed since.
+func (s *Scheduler) prompt(l *link) bool {
+	return s.within(l.promptAt, tuning.partnerFor) && l.promptAt > slices.Max(l.failedAt[:])
+}
 
 func (s *Scheduler) anyLink(pass func(*link) bool) bool { return slices.ContainsFunc(s.links, pass) }
 

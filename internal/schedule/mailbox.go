@@ -235,6 +235,7 @@ func (s *Scheduler) takeSlots(l *link, a exchange.Answer) {
 		}
 		s.send(l, b.FetchReply(a, head.Slot))
 	}
+	defer s.askWhose(l, slices.Clone(batch))
 	for _, group := range s.x.RemovalsFirst(batch) {
 		for _, m := range slices.DeleteFunc(group, func(m *replica.Mail) bool { return !s.vet(mail{m, contact{link: l}}) }) {
 			p := s.readStored(mail{m, contact{link: l}}, wire.Mailbox.String())

@@ -60,6 +60,7 @@ type peer struct {
 	offers [lanes]*exchange.Offer // from the peer itself
 	// When it was last refused a range, and last given some to measure its rate.
 	refusedAt, sampledAt time.Duration
+	fullUntil            time.Duration // it has said that its link is full
 	busyUntil            time.Duration // it is giving its attachments to another peer
 
 	copiedAt    time.Duration // when it last said that a copy of it is running
@@ -133,7 +134,8 @@ func (s *Scheduler) outstanding(p *peer) bool {
 // spoke notes that something which cannot be a replay has come from a peer by a live path.
 func (s *Scheduler) spoke(p *peer, from contact) {
 	relayed := p.via != nil && p.via.link.box == nil && s.within(p.spokeAt, tuning.liveFor)
-	if src := s.heardOn(p, from); from.link.box == nil || !relayed {
+	slower := p.via != nil && s.prompt(p.via.link) && !s.prompt(from.link) && from.link.Role != wire.Direct
+	if src := s.heardOn(p, from); (from.link.box == nil || !relayed) && !slower {
 		p.via = src
 	}
 	if p.Route == "" || !s.within(p.spokeAt, tuning.liveFor) || from.link.Role == wire.Direct {

@@ -161,7 +161,8 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 	} else if m.Stated != nil && m.Stated.Counter == before {
 		s.preferRelay(p, from)
 	}
-	if unexpanded && m.Short.Rest.Counter > p.Stated.Counter {
+	// An old statement may be a copy's, but on a full link it has more likely lain in a queue.
+	if unexpanded && (m.Short.Rest.Counter > p.Stated.Counter || !s.full() || s.copied(p)) {
 		p.unread = m.Short.Rest.Counter
 		if s.throttle(&p.spellAskedAt, max(tuning.gather, s.patience()/2)) {
 			s.askToSpellOut(p, from)

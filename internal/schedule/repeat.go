@@ -41,6 +41,8 @@ func (s *Scheduler) holdRepeat(r request) bool {
 	switch {
 	case r.Purpose == format.PullRange:
 		return false
+	case r.superseded && s.narrow() && s.full() && !s.copied(p):
+		return true // It has lain in a queue, and its sender has moved on.
 	case p.answered[r.Purpose].request == r.Mail:
 		return false // It is waiting for others, to be answered together.
 	case s.mustWait(r):

@@ -54,7 +54,7 @@ func (s *Scheduler) servePull(r request) {
 	} else {
 		x.OfferChunks(letter, r.Want, s.inlineLimit())
 	}
-	s.sendTo(r.contact, x.SealLive(letter, nodes, p.Peer))
+	s.sendTo(r.contact, s.seal(letter, nodes, p.Peer))
 }
 
 // inlineLimit bounds what rides in an answer. Over a jammed link more than a little is offered, so that it goes up once.

@@ -112,12 +112,21 @@ func (s *Scheduler) candidates(kind int) (sources []*source) {
 	return sources
 }
 
-// doubt ranks last the sources that would probably cost a timeout.
+// probablyGone reports whether a source is a peer that is not expected to answer.
+func (s *Scheduler) probablyGone(src *source) bool {
+	p := src.peer
+	return !src.deposit && (p.presence == away || p.presence == unsure && !s.within(p.spokeAt, tuning.partnerFor))
+}
+
+// doubt ranks sources by how likely they are to cost a timeout.
 func (s *Scheduler) doubt(src *source) int {
-	if !src.deposit && src.peer.presence != here && !s.within(src.peer.spokeAt, tuning.partnerFor) {
-		return 1
+	switch {
+	case s.probablyGone(src):
+		return 2
+	case !src.deposit && src.heard && src.fails == [lanes]int{} && (s.prompt(src.link) || src.link.Role == wire.Direct):
+		return 0
 	}
-	return 0
+	return 1
 }
 
 func (src *source) cost() int {

@@ -231,7 +231,7 @@ func (s *Scheduler) greet(l *link) {
 	} else {
 		s.greeting.at, s.greeting.counter, s.greeting.serial = s.now, s.x.Statement().Counter, letter.Serial
 	}
-	s.sendTo(contact{link: l}, s.x.SealLive(letter, nodes, facts(readers...)...))
+	s.sendTo(contact{link: l}, s.seal(letter, nodes, facts(readers...)...))
 	if first && len(s.peers) > 1 {
 		// Others may be returning too. Their greetings are answered together, once they have had time to come.
 		s.answerAt, s.pullAt = s.now+s.patience()/2, s.now+s.patience()*2/3
@@ -256,7 +256,7 @@ func (s *Scheduler) freshen() {
 func (s *Scheduler) askOn(to contact, on occasion, readers ...*peer) {
 	s.freshen()
 	letter, _ := s.x.Greeting(s.urgentActs(on, readers...), false)
-	s.sendTo(to, s.x.SealLive(letter, nil, facts(readers...)...))
+	s.sendTo(to, s.seal(letter, nil, facts(readers...)...))
 	for _, p := range readers {
 		s.told(p, nil)
 	}
@@ -329,7 +329,7 @@ func (s *Scheduler) tell() {
 func (s *Scheduler) acknowledge(p *peer) {
 	letter := s.x.Letter(format.Tell)
 	s.told(p, letter)
-	envelope := s.x.SealLive(letter, nil, p.Peer)
+	envelope := s.seal(letter, nil, p.Peer)
 	if s.mayBeCopied(p) {
 		s.broadcast(s.pushLinks(), envelope)
 	} else {
@@ -399,7 +399,7 @@ func (s *Scheduler) answer(r request) {
 	}
 	letter.Gossip = s.gossip(r.link, p)
 	s.told(p, letter)
-	s.sendTo(r.contact, s.x.SealLive(letter, nodes, p.Peer))
+	s.sendTo(r.contact, s.seal(letter, nodes, p.Peer))
 }
 
 // tellAll answers every greeting in one broadcast. With announce, it goes to every peer that is here.
@@ -427,7 +427,7 @@ func (s *Scheduler) tellAll(announce bool) {
 	if announce {
 		s.announce, s.announceAt = false, s.now+max(tuning.gather*time.Duration(1+len(s.peers)/8), s.patience()/2)
 	}
-	s.broadcast(links, s.x.SealLive(letter, nil, facts(readers...)...))
+	s.broadcast(links, s.seal(letter, nil, facts(readers...)...))
 }
 
 // giveWord tells the holders of this device's revisions who they are, once those that are here have answered.

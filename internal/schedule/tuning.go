@@ -151,7 +151,7 @@ var tuning = struct {
 
 	slowestRate: 7 << 10,
 	jamAfter:    700 * time.Millisecond, jamQueue: 500 * time.Millisecond, longestJam: 10 * time.Second,
-	readTurn: 3 * time.Second, repeatGap: time.Second,
+	readTurn: 5 * time.Second, repeatGap: time.Second,
 	mailboxShare: 5,
 	partnerFor:   15 * time.Second, longestRest: 20 * time.Second,
 	filledFor: 3 * time.Second, tripLife: 30 * time.Second,
