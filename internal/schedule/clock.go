@@ -79,6 +79,7 @@ func (s *Scheduler) nextWake() time.Duration {
 	}
 	add(s.roundDeadlines()...)
 	add(s.pathDeadlines()...)
+	add(s.spreadAt)
 	add(s.loadDeadlines()...)
 	add(s.focusedUntil)
 	add(s.answerAt, s.announceAt, s.rival.hint.at, s.wordAt, s.pushAt, s.depositAt, s.shareAt, s.pullAt, s.uploadDeadline(), after(s.servedAt, tuning.turnFor))

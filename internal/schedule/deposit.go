@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/exchange"
-	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/replica"
 )
 
@@ -21,9 +20,7 @@ type depositing struct {
 	shareAt, sharedAt time.Duration // when to pass on receipts, and when that was last done
 	shareLive         bool          // they go to the peers that are here too
 
-	// Attachments go to one mailbox in each round.
-	attachTo *link
-	attached map[format.Hash]bool
+	attaching
 
 	visitingHome bool // a visit was due at the last Flush
 
@@ -212,47 +209,7 @@ func (s *Scheduler) dueParts(l *link, plan *exchange.Plan, served, waiting []*pe
 	if !s.takesAttachments(l, slices.DeleteFunc(slices.Clone(due), func(p *exchange.Part) bool { return !large(p) })) {
 		return slices.DeleteFunc(due, large), inline
 	}
-	return slices.DeleteFunc(due, func(p *exchange.Part) bool { return large(p) && s.attached[p.ID] }), inline
-}
-
-// takesAttachments reports whether a mailbox is the one for some attachments in this round. That is the
-// one which has most of them, and not all.
-func (s *Scheduler) takesAttachments(l *link, parts []*exchange.Part) bool {
-	parts = slices.DeleteFunc(parts, func(p *exchange.Part) bool { return s.attached[p.ID] })
-	lacks := func(b *box) (size int) {
-		for _, p := range parts {
-			size += int(p.Size) - b.Held(p)
-		}
-		return size
-	}
-	if s.attachTo == l && lacks(l.box) == 0 {
-		if s.attachTo = nil; s.attached == nil {
-			s.attached = map[format.Hash]bool{}
-		}
-		for _, p := range parts {
-			s.attached[p.ID] = true
-		}
-		return false
-	}
-	if s.attachTo != nil || len(parts) == 0 {
-		return s.attachTo == l
-	}
-	for _, o := range s.links {
-		b := o.box
-		if b != nil && !b.Answered() && s.within(b.sentAt, s.patience()) {
-			s.attachTo = nil
-			s.sooner(&l.box.reviewAt, s.patience()/2) // It may have begun on them.
-			return false
-		}
-		usable := b != nil && b.Answered() && o.works() && b.pause.at <= s.now && lacks(b) > 0
-		if usable && (s.attachTo == nil || lacks(b) < lacks(s.attachTo.box)) {
-			s.attachTo = o
-		}
-	}
-	if s.attachTo != nil && s.attachTo != l {
-		s.sooner(&s.attachTo.box.reviewAt, 0)
-	}
-	return s.attachTo == l
+	return slices.DeleteFunc(due, func(p *exchange.Part) bool { return large(p) && s.spares(l, p) }), inline
 }
 
 // deposited plans the passing on of a deposit's receipts. A mailbox that hides the deposit must then contradict one of them.

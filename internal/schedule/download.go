@@ -380,6 +380,7 @@ func (s *Scheduler) takePiece(src *source, piece *format.Piece) {
 func (s *Scheduler) takeInOrder(kind int) {
 	for l := &s.lanes[kind]; len(l.spans) > 0 && l.spans[0].data != nil; {
 		src, oldest := l.source, l.spans[0]
+		src.pace.eager = s.x.Joining()
 		l.answered(&src.pace, s.now)
 		l.gave = true
 		if !src.deposit {

@@ -59,6 +59,7 @@ func (s *Scheduler) tendMailboxes() {
 	}
 	s.shareReceipts()
 	s.visitHome()
+	s.spreadAttachments()
 	s.plans = nil
 	for _, l := range s.links {
 		b := l.box

@@ -16,6 +16,7 @@ type pace struct {
 	// quickest is the least time that a range has taken, and gap a fading memory of the longest between two.
 	quickest, gap time.Duration
 	queued        bool // a range has had to wait behind others
+	eager         bool // no password can be waiting for the link
 	rising        bool // the rate grew much while the last range was under way
 	measuredAt    time.Duration
 }
@@ -104,7 +105,8 @@ func (f *flight) answered(p *pace, now time.Duration) {
 	fits := int(int64(s.ahead) * int64(p.target()) / int64(took))
 	// TCP starts by doubling its rate in each round trip, but only while it has enough to send. So a rate
 	// that has risen is expected to rise as much again.
-	if p.rising = s.rate > 0 && rate > max(s.rate*5/4, tuning.risingRate); p.rising {
+	p.rising = s.rate > 0 && rate > s.rate*5/4 && (p.eager || rate > tuning.risingRate)
+	if p.rising {
 		fits = int(int64(fits) * int64(min(rate, maxRise*s.rate)) / int64(s.rate))
 	}
 	if took > p.target() && !p.rising {

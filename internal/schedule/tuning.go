@@ -72,6 +72,9 @@ var tuning = struct {
 	briefTransfer int
 	// turnFor is how long an author keeps its attachments for one reader after that one's last request.
 	turnFor time.Duration
+	// Attachments go on to another mailbox soon after a quickUpload, and otherwise rest restFactor times as long.
+	quickUpload time.Duration
+	restFactor  int
 	// What has arrived is written within keepWithin, or once it is keepBytes.
 	keepWithin time.Duration
 	keepBytes  int
@@ -146,7 +149,8 @@ var tuning = struct {
 	dripRate: 4 << 10, fastRate: 4 << 20,
 	briefTransfer: 512 << 10,
 	turnFor:       3 * time.Second,
-	keepWithin:    time.Second, keepBytes: 4 << 20,
+	quickUpload:   2 * time.Second, restFactor: 9,
+	keepWithin: time.Second, keepBytes: 4 << 20,
 	maxFails: 4,
 
 	slowestRate: 7 << 10,
