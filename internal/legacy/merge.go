@@ -140,7 +140,9 @@ func (m *Merged) addBases(in Sources, lineage *Lineage) {
 		}
 	}
 	for i, k := range slices.Concat(trusted, suspects) {
-		if slices.ContainsFunc(m.sights, func(s *sight) bool { return s.includes(k) }) {
+		// Merging a suspect one again would bring back, as held, what has been purged of it since.
+		again := i >= len(trusted) && slices.ContainsFunc(in.Summaries, func(s *Summary) bool { return s.marks[nameOf(k.Ref())]&takenIn != 0 })
+		if again || slices.ContainsFunc(m.sights, func(s *sight) bool { return s.includes(k) }) {
 			m.Erasable = true
 			continue
 		}

@@ -17,6 +17,7 @@ const (
 	doubted                  // it has them only from a checkpoint that a removed device may have thinned out
 	noEdit                   // its header has shown that it is no edit
 	tooLate                  // it lies under a suspect snapshot, and did not apply when that was merged
+	takenIn                  // it is a suspect checkpoint whose snapshot was merged
 )
 
 // Summary says which version-1 revisions a snapshot has seen. A version-2 checkpoint carries one,
@@ -94,6 +95,11 @@ func (s *Summary) Knows(r format.Ref) bool {
 	}
 	_, known := s.parents[nameOf(r)]
 	return known
+}
+
+// Doubts reports whether the snapshot has a revision only through a suspect one. s may be nil.
+func (s *Summary) Doubts(r format.Ref) bool {
+	return s != nil && s.marks[nameOf(r)]&(doubted|merged|covered) == doubted
 }
 
 // KnowsMoreThan reports whether some seal went into the snapshot that adds to those of another.

@@ -26,7 +26,7 @@ func (m *Merged) suspect(base *records.Base, in Sources, k *format.Revision, s *
 		m.ancestries = append(m.ancestries, s.certain)
 		return // Only removed devices have erased to it, so no purge of the owner's was lost in it.
 	}
-	m.Summary.marks[nameOf(k.Ref())] |= doubted
+	m.Summary.marks[nameOf(k.Ref())] |= doubted | takenIn
 	m.claimed = append(m.claimed, s.certain)
 	if m.absorb(s, true); inTime {
 		base.MayHavePurged = saw
@@ -51,6 +51,7 @@ func (m *Merged) lookBack() {
 		keptSince := func(n name) bool { return m.signedInTime(n.ref()) && s.marks[n]&(merged|covered) == 0 }
 		if slices.ContainsFunc(s.marked(tooLate), keptSince) {
 			m.hindsight.Purged = append(m.hindsight.Purged, s.Lacked...)
+			m.Erasable = m.Erasable || len(s.Lacked) > 0 // A checkpoint tells locked devices that they are held.
 		}
 		m.Summary.Lacked = append(m.Summary.Lacked, s.Lacked...)
 	}

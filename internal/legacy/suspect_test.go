@@ -211,3 +211,14 @@ func TestAKeepThatFollowsTheCheckpointStillHidesWhatItsEditsEnded(t *testing.T) 
 		u.checkpoint()
 	}
 }
+
+func TestASecondSealWithOneSuspectSnapshotBringsNothingBack(t *testing.T) {
+	s := newTheft()
+	s.rotate(1)
+	u := s.together()
+	state, m := u.merge()
+	state.Apply(records.Batch{Body: must(state.Purge(9, s.random, "bank")).Bodies[0].Data})
+	u.snapshot, _ = state.Snapshot()
+	u.summary, u.seals = m.MarshalSummary(), []*Seal{s.dormant.seal()}
+	expect(t, u, []string{s.mail, s.inTime}, nil)
+}

@@ -188,6 +188,30 @@ func (d *doubt) presume(s *State) {
 	}
 }
 
+// stillToAdd returns what an extra has and s lacks, or nil. Hearsay lacks the values that were dead where it came
+// from. They cannot join it, since they may be forged, so they are held as a change of their own.
+func (s *State) stillToAdd(extra *change) *change {
+	known := s.changes[extra.id]
+	if known == nil {
+		return extra
+	}
+	if known.unknown == 0 || known.spent {
+		return nil
+	}
+	dead := extra.dead | s.blows.on(extra) | extra.header().all()&^known.unknown
+	for c := range s.records[known.header().record].all() {
+		if slices.Contains(slices.Collect(c.header().parentIDs()), extra.id) {
+			dead |= c.replaces(extra)
+		}
+	}
+	rest := &change{id: hashChange(new([]byte), extra.id[:], nil), dead: dead, raw: extra.without(dead), src: extra.src}
+	if s.changes[rest.id] != nil || !slices.ContainsFunc(rest.appendLive(nil), write.notable) {
+		return nil
+	}
+	rest.withhold(unproved)
+	return rest
+}
+
 // holdPurged holds for good the changes that may have been purged. It comes last, so that what they replaced stays dead.
 func (d *doubt) holdPurged(s *State) {
 	for id := range changeIDs(d.purged) {

@@ -88,7 +88,7 @@ func (s *State) fill(entries []*change, batches []Batch, doubt *doubt) {
 	all := make([]*record, 0, min(n, typicalRecords))
 	all = s.addInOrder(entries, batches, decoded, all)
 	for _, c := range doubt.extras {
-		if s.changes[c.id] == nil {
+		if c = s.stillToAdd(c); c != nil {
 			all = touch(all, s.add(c))
 		}
 	}

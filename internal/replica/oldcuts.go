@@ -179,3 +179,16 @@ func (r *Replica) oldUnsettled(m *membership.Member, settled []format.Ref) []for
 	}
 	return r.oldPast(m, r.lineage().Edits(m.ID), settled...)
 }
+
+// doubtfulSeals returns the seals outside the checkpoints that may add held values, whichever edits have been settled.
+func (r *Replica) doubtfulSeals() []*history.Node {
+	if !r.beganOld() {
+		return nil
+	}
+	t, applies := r.lineage(), r.oldShown()
+	doubtful := func(ref format.Ref) bool {
+		doubts := func(k *checkpoint) bool { return t.summaries[k.Hash].Doubts(ref) }
+		return !applies(ref) || t.TooOld(ref) || slices.ContainsFunc(r.active, doubts)
+	}
+	return slices.DeleteFunc(r.sealsOutside(r.active), func(n *history.Node) bool { return !slices.ContainsFunc(t.brought[n.Hash], doubtful) })
+}

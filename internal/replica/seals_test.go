@@ -353,3 +353,20 @@ func TestDoubtIsNotDisputedWhereTwoCheckpointsJoin(t *testing.T) {
 		t.Error("a checkpoint can put in doubt what its only predecessor applied")
 	}
 }
+
+// A settle answers a removed device's edits by their tips. A later seal can still add held values under those.
+func TestALockedDeviceWarnsOfASealWithSettledEdits(t *testing.T) {
+	laptop, phone := oldVault(t)
+	desk := laptop.pair("desk", nil)
+	late := laptop.oldEdit("bank", "late", laptop.author.Sign)
+	phone.take(laptop)
+	phone.ok(phone.Remove(laptop.id))
+	_, err := phone.write(phone.asSelf(), format.Header{Kind: format.Settle, Op: &format.Op{Settled: []format.Ref{late.Ref()}}}, nil)
+	phone.ok(err)
+	desk.take(phone)
+	phone.Lock()
+	desk.ok(desk.sealFor(phone, late))
+	if phone.held() == 0 {
+		t.Error("the phone does not warn")
+	}
+}

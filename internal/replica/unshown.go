@@ -97,6 +97,11 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 			count, settle.After = max(count, 1), append(settle.After, k.Hash)
 		}
 	}
+	for _, n := range r.doubtfulSeals() {
+		if !answered[n.Hash] && len(settle.After) < format.MaxMembers {
+			count, settle.After = max(count, 1), append(settle.After, n.Hash)
+		}
+	}
 	settle.Settled = settle.Settled[:min(len(settle.Settled), format.MaxMembers)]
 	return count, settle
 }

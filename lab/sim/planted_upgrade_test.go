@@ -54,6 +54,9 @@ var plantedInUpgrade = []bug{
 
 	// Suspect snapshots.
 	{"replaced password shown beside an unproved one", "records/load.go", "\tdoubt.presume(s)\n", ""},
+	{"suspect snapshot merged twice", "legacy/merge.go", "if again ||", "if again && false ||"},
+	{"hearsay hides a suspect snapshot's value", "records/doubt.go", "known.unknown == 0 ||", "true ||"},
+	{"locked device silent on a doubtful seal", "replica/unshown.go", "range r.doubtfulSeals() {", "range r.doubtfulSeals()[:0] {"},
 	{"discarded value still eclipses", "records/eclipse.go", " || h.has(discardKey(w))", " || w.key == \"\""},
 	{"any forgery eclipses", "legacy/suspect.go", "&tooLate != 0 ||", "&tooLate >= 0 ||"},
 	{"removed device's late edit eclipses", "legacy/suspect.go", "m.isNew(r) || !m.signedInTime(r) {", "m.isNew(r) {"},
