@@ -64,7 +64,7 @@ func (r *Replica) myTurn() bool {
 		return r.graph.Log()[len(r.graph.Log())-1].Local
 	}
 	own := r.graph.Chain(r.id)
-	if len(own) == 0 || !r.informed() {
+	if len(own) == 0 || !r.informed() || !r.heardSinceDue() {
 		return false
 	}
 	mine := own[len(own)-1]
@@ -78,6 +78,18 @@ func (r *Replica) myTurn() bool {
 		wroteAfterSeeing := last.Pos > mine.Pos && slices.Contains(last.Parents, mine.Ref)
 		return wroteAfterSeeing || last.Pos > mine.Pos && cmp.Or(cmp.Compare(last.Time, mine.Time), last.Hash.Compare(mine.Hash)) > 0
 	})
+}
+
+// heardSinceDue reports whether this device has read its mailboxes or heard from a peer since the history grew long
+// enough. Word from before that says nothing of others that have gone offline too, and written as much.
+func (r *Replica) heardSinceDue() bool {
+	count, enough := r.sinceCheckpoint()
+	if count <= enough || len(r.peers) == 0 {
+		return true
+	}
+	log := r.graph.Log()
+	due := min(log[len(log)-count+enough].Stored, r.wall) // The clock may have been set back.
+	return r.state.Looked >= due || slices.ContainsFunc(r.peers, func(p *Peer) bool { return p.Arrived >= due })
 }
 
 // WriteCheckpoint signs a snapshot of the records at the present frontier, if one is due and can be made.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
@@ -109,13 +110,13 @@ func (w *world) checkReplay(d *device, state *records.State, merged, applied, om
 	same := state.LiveDigest() == replayed.LiveDigest()
 	if !omitted.empty() {
 		// A lost edit may count as nothing, as held if it was salvaged, or in full if a concurrent checkpoint has it.
-		ours, most := w.ownersValues(state), w.ownersValues(replayed)
+		ours, most := w.liveValues(state), w.liveValues(replayed)
 		least := most
 		for _, applied := range []set{applied.minus(omitted), applied} {
-			values := w.ownersValues(w.replay(merged.union(omitted), applied))
+			values := w.liveValues(w.replay(merged.union(omitted), applied))
 			least, most = least.intersect(values), most.union(values)
 		}
-		same = ours.minus(most).minus(w.historyBesidePurges(state, merged)).empty() && least.minus(ours).empty()
+		same = ours.minus(most).empty() && least.minus(ours).empty()
 	}
 	if !same {
 		fail("replay", "%s has %s, but the whole history gives %s", d.name, summary(state), summary(replayed))
@@ -124,8 +125,12 @@ func (w *world) checkReplay(d *device, state *records.State, merged, applied, om
 }
 
 // ownersValues returns the edits whose values are shown or in the trash.
-func (w *world) ownersValues(state *records.State) (edits set) {
-	for _, value := range slices.Concat(everything(state)) {
+func (w *world) ownersValues(state *records.State) set {
+	return w.editsOf(slices.Concat(everything(state)))
+}
+
+func (w *world) editsOf(values []string) (edits set) {
+	for _, value := range values {
 		if write := w.values[value]; value != "" && write != nil {
 			edits = edits.with(write.revision)
 		}
@@ -133,25 +138,18 @@ func (w *world) ownersValues(state *records.State) (edits set) {
 	return edits
 }
 
-// historyBesidePurges returns the edits whose values have been replaced, are not current in the trash, and were unseen
-// by a purge of their record. Its clock erases such history only if it comes before the purge has been forgotten.
-func (w *world) historyBesidePurges(state *records.State, merged set) (edits set) {
+// liveValues is ownersValues without the history of what is in the trash. As in LiveDigest, history is left
+// out because it depends on when checkpoints were written. checkPurges sees that nothing purged is in it.
+func (w *world) liveValues(state *records.State) set {
+	values, _ := everything(state)
 	for _, r := range state.List(true) {
 		for _, v := range must(state.History(r.Path)) {
-			old := w.values[v.Value]
-			if v.Value == "" || old == nil || !r.Trashed || v.Current || !old.replacedIn(merged) {
-				continue
-			}
-			missedIt := func(purge *write) bool {
-				isPurge := purge.value == "" && !purge.trashes && merged.has(purge.revision)
-				return isPurge && purge.path == old.path && !purge.revision.past.has(old.revision)
-			}
-			if slices.ContainsFunc(w.writes, missedIt) {
-				edits = edits.with(old.revision)
+			if r.Trashed && !v.Replaced {
+				values = append(values, v.Value, strings.TrimPrefix(v.Field, records.FieldFile))
 			}
 		}
 	}
-	return edits
+	return w.editsOf(values)
 }
 
 func summary(state *records.State) string {
