@@ -240,7 +240,7 @@ func (e *editor) purge(r *record) {
 	}
 	seen := r.toPurge()
 	// A twin that this device has forgotten may still have history on another.
-	for _, id := range append(r.ties(r.heads(nil)), r.id) {
+	for _, id := range e.s.twinsToPurge(r, seen) {
 		var ids []changeID
 		for _, c := range seen {
 			if c.header().record == id {
@@ -254,6 +254,22 @@ func (e *editor) purge(r *record) {
 			ids = ids[n:]
 		}
 	}
+}
+
+// twinsToPurge lists the IDs of the records whose history a purge of r erases. A twin that has only held
+// writes is not shown with r, but what the purged changes replaced in it is part of their history.
+func (s *State) twinsToPurge(r *record, purged []*change) []uint64 {
+	ids := append(r.ties(r.heads(nil)), r.id)
+	for _, c := range purged {
+		for id := range c.header().parentIDs() {
+			if p := s.changes[id]; p != nil && !p.applied() {
+				if twin := p.header().record; familyOf(twin) == familyOf(r.id) && !slices.Contains(ids, twin) {
+					ids = append(ids, twin)
+				}
+			}
+		}
+	}
+	return ids
 }
 
 // toPurge lists the changes that a purge names, newest first. The record's history is among them: an

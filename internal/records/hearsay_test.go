@@ -1,6 +1,7 @@
 package records
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -62,6 +63,36 @@ func TestOriginalDoesNotReviveWhatWasReplacedInItsCopy(t *testing.T) {
 	f.forget()
 	f.receive(b.batches...)
 	equal(t, "values", liveValues(f.state()), liveValues(a.State))
+}
+
+func TestPurgedCopyLeavesNothingOfItsLateAncestors(t *testing.T) {
+	a, b := newDevice(t, 1), newDevice(t, 2)
+	for _, value := range []string{"secret1", "secret2", "secret3"} {
+		b.set("mail", "password", value)
+	}
+	a.handOver(Copying{}, b.Bare()...)
+	a.purge("mail")
+	f := forgetful{t: t}
+	f.receive(a.batches...)
+	f.forget()
+	for _, original := range b.batches {
+		f.receive(original)
+		snapshot, _ := f.state().Snapshot()
+		equal(t, "a secret is in the snapshot", bytes.Contains(snapshot, []byte("secret")), false)
+	}
+}
+
+// A device with holes lacks some of the edits between a value and its purge.
+func TestPurgeDoesNotDependOnTheEditsBetween(t *testing.T) {
+	a, b := pairOf(t)
+	b.set("bank", "password", "between")
+	b.set("bank", "password", "last")
+	a.receive(b.batches...)
+	a.purge("bank")
+	for lacked := 1; lacked < len(a.batches)-1; lacked++ {
+		rest := slices.Delete(slices.Clone(a.batches), lacked, lacked+1)
+		equal(t, "values", liveValues(load(t, rest)), map[[3]string]bool{})
+	}
 }
 
 // scribble makes one edit of any kind to one of two records.

@@ -274,7 +274,11 @@ func (s *State) add(c *change) *record {
 		for _, child := range s.waiting[c.id] {
 			dead |= child.replaces(c)
 		}
-		if dead |= s.blows.on(c); s.blows.purges(c) {
+		struck := s.blows.on(c)
+		if !c.hearsay {
+			forgotten = struck // What replaced them may since have been purged, with its history.
+		}
+		if dead |= struck; s.blows.purges(c) {
 			r.erased = max(r.erased, h.clock)
 		}
 		delete(s.waiting, c.id)
@@ -332,10 +336,10 @@ func (s *State) spread(c *change) {
 		c, todo = todo[len(todo)-1], todo[:len(todo)-1]
 		for id := range c.header().parentIDs() {
 			p := s.changes[id]
-			if p == nil || p.spent {
+			if p == nil || p.spent && p.unknown == 0 {
 				continue
 			}
-			if mask := c.replaces(p) &^ p.dead; mask != 0 {
+			if mask := c.replaces(p) & (^p.dead | p.unknown); mask != 0 {
 				if p.kill(mask); !p.applied() {
 					todo = append(todo, p)
 				}

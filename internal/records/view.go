@@ -45,6 +45,7 @@ type FileInfo struct {
 type Value struct {
 	ID, Path, Field, Value string
 	Unset, Current         bool
+	Replaced               bool  // it is history, and neither current nor in conflict
 	Time                   int64 // when it was written, even if it was imported later
 	Origin                 Origin
 	// Writer is Origin's author, or if the value is a held copy, the author of its original.
@@ -85,7 +86,7 @@ func hexID(n uint64) string { return hex.EncodeToString(binary.BigEndian.AppendU
 
 func (w write) show(path string, current bool) Value {
 	v := Value{
-		ID: w.handle(), Path: path, Field: strings.Clone(label(w.key)), Unset: w.unset(), Current: current,
+		ID: w.handle(), Path: path, Field: strings.Clone(label(w.key)), Unset: w.unset(), Current: current, Replaced: w.dead(),
 		Time: w.of.header().time, Origin: w.of.src.Origin, Writer: w.of.writer(),
 	}
 	switch {
