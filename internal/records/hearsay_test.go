@@ -1,7 +1,6 @@
 package records
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -77,21 +76,7 @@ func TestPurgedCopyLeavesNothingOfItsLateAncestors(t *testing.T) {
 	f.forget()
 	for _, original := range b.batches {
 		f.receive(original)
-		snapshot, _ := f.state().Snapshot()
-		equal(t, "a secret is in the snapshot", bytes.Contains(snapshot, []byte("secret")), false)
-	}
-}
-
-// A device with holes lacks some of the edits between a value and its purge.
-func TestPurgeDoesNotDependOnTheEditsBetween(t *testing.T) {
-	a, b := pairOf(t)
-	b.set("bank", "password", "between")
-	b.set("bank", "password", "last")
-	a.receive(b.batches...)
-	a.purge("bank")
-	for lacked := 1; lacked < len(a.batches)-1; lacked++ {
-		rest := slices.Delete(slices.Clone(a.batches), lacked, lacked+1)
-		equal(t, "values", liveValues(load(t, rest)), map[[3]string]bool{})
+		equal(t, "a secret is remembered", remembers(f.state(), "secret"), false)
 	}
 }
 
@@ -150,4 +135,14 @@ func TestCheckpointsDoNotChangeWhatCopiesAmountTo(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestPurgeLeavesNoHearsayBehind(t *testing.T) {
+	a, b := newDevice(t, 1), newDevice(t, 2)
+	b.set("mail", "password", "first")
+	b.set("mail", "password", "second")
+	a.handOver(Copying{}, b.Bare()...)
+	a.purge("mail")
+	snapshot, _ := a.Snapshot()
+	equal(t, "changes", len(load(t, nil, Base{Snapshot: snapshot}).changes), 0)
 }

@@ -57,6 +57,7 @@ func tables() []table {
 	}
 	return []table{
 		{slices.Concat(planted, plantedInHistory, plantedInLosses), simulator},
+		{plantedInRecords, append([]attempt{{"test", "../../internal/records"}}, simulator...)},
 		{plantedInUpgrade, upgrades},
 		{plantedInReplica, []attempt{{"test", "../../internal/replica"}}},
 	}

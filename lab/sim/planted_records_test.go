@@ -1,0 +1,15 @@
+package sim
+
+// plantedInRecords breaks the rules for hearsay and purges that docs/records.md gives. The tests of
+// internal/records or a scenario must catch each.
+var plantedInRecords = []bug{
+	{"hearsay's gaps count as deaths", "records/merge.go", "dead, forgotten := c.dead&^c.unknown, uint64(0)", "dead, forgotten := c.dead, uint64(0)"},
+	{"hearsay merged first", "records/load.go", "		if c.hearsay {\n", "		if false {\n"},
+	{"spent hearsay forgotten", "records/pieces.go", " || c.unknown != 0", ""},
+	{"blows forgotten", "records/hearsay.go", "if len(kept) == 0 {", "if len(kept) >= 0 {"},
+	{"late original keeps purged history", "records/merge.go", "forgotten = struck", "_ = struck"},
+	{"purge passes over what hearsay lacks", "records/merge.go", "(^p.dead | p.unknown)", "^p.dead"},
+	{"purged history kept from another snapshot", "records/merge.go", "forgotten = c.blanks() &^ c.unknown", "_ = forgotten"},
+	{"purge names only live changes", "records/editor.go", "slices.ContainsFunc(slices.Collect(c.writes()), r.remembers)", "false"},
+	{"purge misses a held twin", "records/editor.go", "p != nil && !p.applied() {", "p != nil && false {"},
+}
