@@ -18,11 +18,15 @@ type dialling struct {
 	outage
 }
 
+// crowdFor leaves a stand-in time to keep the promise of 30 seconds, if the server that works is a liar.
+const crowdFor = 25 * time.Second
+
 // outage is what a device knows of outages since it last went online. When one ends every device returns
 // at once, so each opens as few paths as it can, one at a time.
 type outage struct {
 	rampAt     time.Duration              // when it last opened a path since a total one, until all are open
 	trustUntil time.Duration              // how long the usual servers then have
+	crowdUntil time.Duration              // until then a server that fails is taken to be crowded, and gets no stand-in while another works
 	retrusted  [wire.Direct]time.Duration // when one last ended, by role
 	search     routes.Reach               // the roles whose every rank is tried, since that trust was in vain
 	searchEnds time.Duration
@@ -30,7 +34,7 @@ type outage struct {
 }
 
 func (s *Scheduler) pathDeadlines() []time.Duration {
-	return []time.Duration{s.sweepUntil, s.searchEnds, s.trustUntil, after(s.trustUntil, tuning.roundLimit), after(s.lateAt, tuning.lateFor), after(s.rampAt, s.rampStep()), s.fourthMailboxAt()}
+	return []time.Duration{s.sweepUntil, s.searchEnds, s.crowdUntil, s.trustUntil, after(s.trustUntil, tuning.roundLimit), after(s.lateAt, tuning.lateFor), after(s.rampAt, s.rampStep()), s.fourthMailboxAt()}
 }
 
 // fourthMailboxAt is when a vault without relays adds a mailbox. Vaults are spread evenly.
@@ -53,7 +57,7 @@ func (s *Scheduler) noteReturn(l *link) {
 		}
 	}
 	if total {
-		s.rampAt = s.now
+		s.rampAt, s.crowdUntil = s.now, s.now+crowdFor
 	}
 	s.trustUntil = s.now + tuning.roundLimit
 }
@@ -64,7 +68,7 @@ func (s *Scheduler) endTrust() {
 	extra := time.Duration(0)
 	if s.slow() && s.strained() {
 		extra = tuning.callSilent
-	} else if s.slow() {
+	} else if s.slow() || s.crowdUntil > s.now && s.roleWorks(wire.Relay) && s.roleWorks(wire.Mailbox) {
 		extra = tuning.roundLimit
 	}
 	if !s.passed(after(s.trustUntil, extra)) {
@@ -83,6 +87,10 @@ func (s *Scheduler) endTrust() {
 	if search := (routes.Reach{Relays: depth(wire.Relay), Mailboxes: depth(wire.Mailbox)}); search != (routes.Reach{}) {
 		s.rampAt, s.search, s.searchEnds = 0, search, s.now+tuning.sweepFor
 	}
+}
+
+func (s *Scheduler) roleWorks(role wire.Role) bool {
+	return s.anyLink(func(l *link) bool { return l.Role == role && l.works() })
 }
 
 // unproved reports whether this is a usual server that has yet to do its job.
@@ -150,6 +158,7 @@ func (s *Scheduler) conditions() routes.Conditions {
 	for i, l := range s.routed {
 		c.Health[i] = routes.Health{Open: l.welcomed, Failing: l.failing || l.Role == wire.Mailbox && s.x.Unreliable(l.Server)}
 	}
+	c.Slow = c.Slow || s.crowdUntil > s.now
 	c.Follow = s.search
 	for _, p := range s.peers {
 		if s.x.Since(p.Arrived) < tuning.followFor {
