@@ -18,6 +18,8 @@ var rules = []struct{ scenario, file, old, new string }{
 	{"statement-voids-word", "schedule/observer.go", "	s.x.Unspare(known)\n", ""},
 	{"another-takes-over-calling", "schedule/call.go", "s.now + tuning.awayGap + tuning.callSlack\n", "s.now + tuning.beacon\n"},
 	{"both-relays-silent", "schedule/call.go", "		s.repeatByMailbox(lost)\n", ""},
+	{"crowded-mailbox-gets-no-stand-in", "schedule/dial.go", "c.Slow || s.crowdUntil > s.now", "c.Slow"},
+	{"crowded-mailbox-gets-no-stand-in", "schedule/dial.go", "crowdFor = 25 * time.Second", "crowdFor = time.Minute"},
 	{"unanswered-reads", "exchange/mailbox.go", "	b.releaseAwaited()\n", ""},
 	{"removal-ahead-of-admission", "replica/retired.go", "return len(all) > len(ofMembers) &&", "return false &&"},
 	{"receipt-survives-crash", "schedule/deposit.go", "		write.Receipts = s.receipts()\n", ""},
