@@ -16,6 +16,7 @@ their figures are of the commits that they name. For the product as it is, read 
 | Devices | [acts-and-places](acts-and-places.md) † | membership apart from history, and a vault's addresses |
 | | [hand-over](hand-over.md) | what a folder brings when it is paired again |
 | | [copies-and-locked-thieves](copies-and-locked-thieves.md), [running-copies](running-copies.md) | restored, copied and stolen devices |
+| | [beyond-peers](beyond-peers.md) | suspended devices, long sleepers, and copies with no peer |
 | | [thousands-of-devices](thousands-of-devices.md) | keeping messages small as devices come and go |
 | Exchanges | [exchange](exchange.md) | who tells whom, and when a mailbox is written |
 | | [transfers](transfers.md) | backlogs and attachments on slow links |

@@ -453,3 +453,12 @@ The two upgrade rows under "Asks less than was promised" above no longer hold.
 | `hand-over` counts an original that came in a seal | It looked only at version 2's revisions, and so blamed a held copy for an edit that a keep applied |
 | The model's set of a checkpoint follows each author's own chain | It took all ancestors, which is wrong once a seal is left out |
 | The planted bug "spine unreadable until it is on disk" is caught by a unit test | Its scenario no longer reached it. A seed that failed without the bug had hidden that |
+
+## Full boxes and lost files
+
+Written by the model that made the changes, and awaiting a second check.
+
+| Change | Why |
+|---|---|
+| Stricter: the outside check removes an attachment that has not come only if no member can read it | It asked one device. The row above on that no longer holds |
+| Three mailbox tests expect a full box to give up one expired slot after seven days, not all idle ones after 30. `TestTheFullestReplyFitsAFrame` expects its refusal on day 6, not 8 | The [rule changed](beyond-peers.md). The box now stays at exactly 64 slots, and live slots must still be refused |

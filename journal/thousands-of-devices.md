@@ -26,7 +26,7 @@ ahead of their removals. A device stolen years ago would look paired for a momen
 A young vault still gets all its acts in the welcome, so a newcomer whose sponsor vanishes can judge a dismissal.
 
 Between members, a letter carries only the end of the chain. A device that sleeps through more than 48 KiB of it cannot read the new sender, who
-cannot read its answers either, so nothing tells either how far to go back. We left that: such a device is paired again.
+cannot read its answers either, so nothing tells either how far to go back. It now asks for the rest [page by page](beyond-peers.md).
 
 ## Rows
 
@@ -45,5 +45,5 @@ A cut listed 448 acts. Removing a sponsor of more devices than that suspended th
 A device that had slept through 20 renewals of its peer never caught up by mailbox. Each earlier identity had left a deposit, their repeated acts counted as a
 stranger's wasted work, and the pause that follows skipped the one deposit that mattered. Only unknown acts count now.
 
-After 75 renewals the box at the vault's first address was full for good, since a slot lasted as long as its box. A full box now drops the slots that have been idle
-for 30 days. That takes a new incarnation, or its receipts would convict it.
+After 75 renewals the box at the vault's first address was full for good, since a slot lasted as long as its box. A full box now drops a slot whose contents
+have expired. That takes a new incarnation, or its receipts would convict it.
