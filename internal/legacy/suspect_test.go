@@ -212,6 +212,23 @@ func TestAKeepThatFollowsTheCheckpointStillHidesWhatItsEditsEnded(t *testing.T) 
 	}
 }
 
+func TestACopyDoesNotUndoAPurgeInASuspectSnapshot(t *testing.T) {
+	s := newTheft()
+	purged := s.owner.set("shop")
+	original := s.owner.has[s.owner.tips(s.owner.id)[0].Hash]
+	s.thief.set("bank")
+	s.dormant.fetch(s.thief)
+	s.dormant.fetch(s.owner)
+	s.dormant.purge("shop")
+	draft, _ := must(records.Load(nil, nil)).Copy(original.Raw.Body, records.Copying{})
+	_, m := (&upgraded{past: s.past, cuts: s.cuts, seals: []*Seal{s.dormant.seal()}}).merge()
+	state, _, err := m.Begin(nil, []records.Batch{{Original: original.Ref(), Body: draft.Bodies[0].Data}})
+	must(state, err).Complete()
+	if shown, held := passwords(state); slices.Contains(shown, purged) || !slices.Contains(held, purged) {
+		t.Errorf("shows %v and holds %v", shown, held)
+	}
+}
+
 func TestASecondSealWithOneSuspectSnapshotBringsNothingBack(t *testing.T) {
 	s := newTheft()
 	s.rotate(1)

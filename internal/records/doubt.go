@@ -135,11 +135,13 @@ func (d *doubt) prepare(suspects, trusted []Base, entries []*change, batches []B
 	for i := range d.purges {
 		p := &d.purges[i]
 		p.saw = map[Origin]bool{}
+		// A copy may have been purged as its original.
+		ask := func(src source) { p.saw[src.Origin] = p.ask(src.claim().Origin) }
 		for _, c := range slices.Concat(entries, d.extras) {
-			p.saw[c.src.Origin] = p.ask(c.src.Origin)
+			ask(*c.src)
 		}
 		for _, b := range batches {
-			p.saw[b.Origin] = p.ask(b.Origin)
+			ask(source{Origin: b.Origin, original: b.Original})
 		}
 	}
 	return nil

@@ -184,7 +184,7 @@ func (r *Replica) merge(n *history.Node, body []byte) {
 	r.state.Uncounted = r.state.Uncounted || !r.merged()
 	switch {
 	case r.records == nil:
-	case n.Original != nil && r.graph.Holds(*n.Original):
+	case n.Original != nil && (r.graph.Holds(*n.Original) || r.beganOld()):
 		r.records, r.state.Uncounted = nil, true // Only a replay asks whether a snapshot has seen the original.
 	case r.holes.digest != nil:
 		r.records, r.state.Uncounted = nil, true // What is salvaged depends on the edits that are there.

@@ -52,7 +52,7 @@ func (w *world) checkRecords(d *device, c *core.Core) (mustWarn bool) {
 	old := w.mergeOld(disk, c.ID(), disk.holds, used)
 	provisional := w.provisional(d, c)
 	if holes.empty() && old.salvaged.empty() && provisional.empty() {
-		w.checkSameRecords(d, premises{disk.holds.key(), disk.acts.key(), used.key(), omitted.union(old.edits).key()}, state)
+		w.checkSameRecords(d, premises{disk.holds.key(), disk.acts.key(), used.key(), omitted.union(old.edits).union(old.read).key()}, state)
 	}
 	applied := w.applied(disk.holds, disk.acts).union(old.applied).union(provisional)
 	// What has been erased cannot be judged again. The device answers for that with a late keep.

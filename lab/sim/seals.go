@@ -210,6 +210,7 @@ func (w *world) checkDoubted(d *device, state *records.State, merged, applied, o
 		case slices.Contains(ours, o.value) && !showable.has(r):
 			fail("revived", "%s shows %s=%.20s of %s, but the whole history gives %s", d.name, o.path, o.value, w.label(r), summary(replayed))
 		case !kept.has(r) || listed.has(r) || slices.Contains(held(state, "", ""), o.value):
+		case slices.ContainsFunc(o.discarded, merged.has):
 		case !slices.Contains(theirs, o.value) && o.replacedIn(merged.intersect(applied)):
 			// It is only an old value of a record in the trash.
 		case old.edits.has(r) && !old.intact.has(r) && o.replacedIn(w.under(old.suspects)):
