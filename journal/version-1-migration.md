@@ -66,11 +66,64 @@ under the owner's name, even under the ID of a signed edit that came later.
 
 The price is that an honest edit which survives only in a thief's snapshot is held. Version 1 did not record whether a device had checked a snapshot.
 
+### The old password beside a held one
+
+If the newer of two passwords survives only in a snapshot that may be forged, the newer is held. We used to show the older, with a warning. Honest and forged
+histories can have the same bytes, so no rule can pick the right one. The choice is only what to show meanwhile.
+
+| Option | Why not |
+|---|---|
+| Show the older, and warn | A script gets a replaced password. The simulator met it 25 times in 500 seeds. |
+| Hold the older one's whole change | Its path and user name go too, and stay held after the owner has decided. |
+| Kill the older | A forgery then sends the true password to the history for good. |
+| **Eclipse it: the field reads as unset** | Chosen. It is worked out on reading, so accepting, discarding and a new edit need no rule of their own. |
+
+A thief gains nothing by it. It needs a revision that applies and that nothing accounts for, and with one of those he could already have records held.
+
+### A keep that comes late
+
+A snapshot is suspect only by today's cuts. A dormant device's keep can come weeks after the checkpoint that merged it, and make a "thief's" purge the owner's. That
+checkpoint had forgotten what the snapshot lacked, so the purged password stayed on show. Making the checkpoint unusable would not help a device that had erased to
+it. So its summary lists those changes, and they are held when such a keep comes.
+
 ## Seals that never arrive
 
 A locked thief could stop checkpoints, and so erasing, by withholding a seal's chunks. Writing over the seal would lose a slow honest device's
 edits. So after a day a checkpoint leaves the seal out of its set, and it merges later like any late seal. That is unsafe if some edit in the set has
 replaced or purged one of the seal's values, so the checkpoint still waits while a new edit names a parent that is unknown.
+
+### Seals that a checkpoint has missed
+
+A checkpoint does not wait for the seal of a removed device if no peer is known to have it. We assumed that nobody has it then. But a statement can be old, and
+the removed folder can be recovered. Whoever had the seal disputed the checkpoint, or erased the only copy of its edits.
+
+Waiting for ever would let a removed device stop erasing. Listing missed seals in the header would have worked, but the summary already names every revision that
+was merged. So a seal that adds names to it is simply treated as outside the set. **Wrong guess:** that this was one rule. It needed six more, each found by a failing run:
+
+- the checker must leave out the same seals, and pass what it cannot check;
+- the seal must not count as synced because peers hold its link;
+- the checkpoint that merges it must not wait for other seals' chunks, which their signers have erased;
+- a checkpoint that missed it must not supersede one that read it;
+- a snapshot must remember what a purge named in it;
+- and a repair that cannot succeed beside a withheld seal must not be tried again. That one wrote a checkpoint every 20 ms.
+
+## The failures of the long run
+
+`--upgrades` failed about one seed in 400. The first 20 failures were:
+
+| Seeds | Cause |
+|---|---|
+| 5 | The check took an old value in the trash for a lost edit. |
+| 3 | The check did not count an original that came in a seal. |
+| 1 | The model took a seal that a checkpoint had left out as part of its set. |
+| 4 | Slow links, as without upgrades ([jams](jams.md)). |
+| 3 | A folder that was paired again handed over its snapshot as its later edits had left it. A purge then came without its value, and a late seal brought the value back. |
+| 2 | A checkpoint was checked without a seal's chunks, or against a merge that had other doubts. |
+| 1 | A late keep waited for tips of version 1 to appear in the graph, where they never are. |
+| 1 | Kept tips were thinned out by one lineage, and then used with a smaller one. |
+
+So nine were the checks' own. The worse faults showed only once the model replayed over missing seals, and under short scripts dense in removals, recoveries
+and devices that go offline in mid-seal. Those ran twice as fast as the usual ones, and showed six more kinds of failure in 11,500 runs.
 
 ## What remains
 
@@ -78,6 +131,8 @@ No design can remove these:
 
 - A forged snapshot can keep a value that a paired device purged, if every copy of that purge was erased to the forgery. The purge then exists nowhere,
   and the only defence would be to hold the whole vault.
+- A value can show although it was replaced, if its successor survives only in a snapshot that no paired device signed or erased to. Reads warn. To believe
+  that snapshot would let a removed device blank every password.
 - Which values are in doubt depends on the order in which seals came. So where a record has an old value that is held for good, honest checkpoints can
   differ on that record's old values, and those alone are not compared. Reading such a record warns.
 - Until he is removed, a locked thief's seal makes reads warn and a newcomer wait. Nothing tells it from a slow device's seal that has newer values.
