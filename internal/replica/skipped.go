@@ -9,7 +9,7 @@ import (
 
 // A checkpoint leaves out attachments that were purged, and held ones that seemed lost. A device that erases to it
 // stops asking for them, and its statement then shows no gap. This file keeps that from passing for an
-// acknowledgement, and has such an attachment fetched after all if its edit comes to apply.
+// acknowledgement, and has such an attachment fetched after all if it comes to apply or turns up.
 
 func (k *checkpoint) names(attachment format.Hash) bool {
 	_, named := slices.BinarySearchFunc(k.attachments(), attachment, format.Hash.Compare)
@@ -67,16 +67,20 @@ func (r *Replica) revivedAttachments() []format.Hash {
 	return unnamedBy(attachments, bases, r.graph.Log())
 }
 
-// mustReviveAttachment reports whether an attachment applies which the active checkpoints left out while it was held.
+// mustReviveAttachment reports whether the active checkpoints left out a held attachment which has
+// come to apply, or which this device turns out to have.
 func (r *Replica) mustReviveAttachment() bool {
-	if !slices.ContainsFunc(r.active, r.heldWhatNowApplies) {
+	heldAny := func(k *checkpoint) bool { return k.Op.Applied != nil }
+	stillHolds := slices.ContainsFunc(r.active, heldAny) && r.held() > 0
+	if !stillHolds && !slices.ContainsFunc(r.active, r.heldWhatNowApplies) {
 		return false
 	}
 	state, err := r.Records()
 	if err != nil {
 		return false
 	}
-	return len(unnamedBy(state.AppliedAttachments(), r.active, r.graph.Lacking(parentsOf(r.active), history.Proved))) > 0
+	attachments := state.AttachmentsWithout(func(h format.Hash) bool { return !r.hasChunk(h) })
+	return len(unnamedBy(attachments, r.active, r.graph.Lacking(parentsOf(r.active), history.Proved))) > 0
 }
 
 func (r *Replica) heldWhatNowApplies(k *checkpoint) bool {

@@ -11,6 +11,7 @@ var plantedInLosses = []bug{
 	{"skipped attachment acknowledged", "replica/synced.go", "if r.mayHaveSkipped(p, n) {", "if false {"},
 	{"skipped attachment of an erased edit acknowledged", "replica/synced.go", "if r.mayHaveSkippedErased(p) {", "if false {"},
 	{"no checkpoint revives an attachment", "replica/summarize.go", " || r.mustReviveAttachment()", ""},
+	{"held attachment that turns up stays lost", "replica/skipped.go", "if !stillHolds && ", "if (stillHolds || true) && "},
 	{"revived attachment not fetched", "replica/chunks.go", "	r.await(r.revived)\n", ""},
 	{"edits held ahead of their cut's tip", "replica/acts.go", "	r.beginProvisional(before)\n", ""},
 	{"provisional edits forgotten by a restart", "replica/open.go", "return r.loadProvisional()", "return nil"},
