@@ -60,7 +60,7 @@ func (r *Replica) takeStock() {
 		case k.Verdict == refuted || r.hasChunks(k.essentialChunks()):
 		case k.Spine == nil:
 			r.await(k.essentialChunks())
-		case r.checkpointApplies(k, applies) && !r.supersededBy(r.active, k):
+		case r.checkpointApplies(k, applies) && (!r.supersededBy(r.active, k) || r.wouldMakeUp(k)):
 			r.await(k.snapshotChunks())
 		}
 	}

@@ -43,9 +43,42 @@ func (r *Replica) findHoles() {
 	if hashes != nil {
 		slices.SortFunc(hashes, format.Hash.Compare)
 		digest := format.Sum("holes", format.Encode(hashes)).Short()
-		found.digest = digest[:]
+		found.digest, found.wanted = digest[:], append(found.wanted, r.usedByPeersAlone()...)
 	}
 	r.holes = found
+}
+
+// usedByPeersAlone lists the checkpoints that may make up for holes given up earlier: a peer with the same history
+// uses them, and they are not stored here. That peer can pass on nothing by a new checkpoint while it has holes.
+func (r *Replica) usedByPeersAlone() (hashes []format.Hash) {
+	if r.stillWithout() == nil {
+		return nil
+	}
+	frontier, unknown := r.graph.Frontier(), map[format.Digest]bool{}
+	for _, p := range r.peersThat(func(p *Peer) bool { return slices.Equal(p.Frontier, frontier) }) {
+		for _, used := range p.Stated.Uses {
+			unknown[used] = true
+		}
+	}
+	for _, k := range r.checkpoints {
+		delete(unknown, k.Hash.Short())
+	}
+	if len(unknown) == 0 {
+		return nil
+	}
+	for _, author := range r.graph.Authors() {
+		for l := range r.graph.Between(author, nil, parentsOf(r.active)) {
+			if l.Imprint.Kind() == format.Checkpoint && unknown[l.Hash.Short()] {
+				hashes = append(hashes, l.Hash)
+			}
+		}
+	}
+	return hashes
+}
+
+// wouldMakeUp reports whether a checkpoint has something that the active ones have done without.
+func (r *Replica) wouldMakeUp(k *checkpoint) bool {
+	return slices.ContainsFunc(r.stillWithout(), func(lacked format.Ref) bool { return r.includes(k, lacked) })
 }
 
 func (r *Replica) unusableBases() []*checkpoint {
