@@ -1,0 +1,62 @@
+# History that arrives after a checkpoint
+
+**Decision.** Records must be the same whether an edit arrives before a checkpoint or after it. Three rules keep that so. A device writes no checkpoint
+that its own header would contradict. A change that is taken from a foreign snapshot is *hearsay*, which yields to the written change, and a snapshot
+remembers what has been replaced in whatever has yet to arrive. A purge names the record's history, and not only its live changes.
+[docs/records.md](../docs/records.md#hearsay) and [docs/history.md](../docs/history.md) have the details.
+
+## The problem, and how we knew
+
+In the [long runs](long-runs.md), 81 seeds failed as `replay`, `purged` or `false-alarm`. We shrank about 60 of them, and printed each device's changes beside those of
+a merge of the whole history. Another 19 had failed as `converge`, with one head and different records.
+
+| Cause | What the owner saw | Scenario or test |
+|---|---|---|
+| A device had erased to a checkpoint that then stopped applying, and its late keep was not signed yet. Its next checkpoint showed the edits, and its header listed them as held | a false `disputed`, or a removed device's edit applied with no keep | `erased-then-cut-ahead-of-its-tip` |
+| The same device signed a settle | a locked peer did not warn | `no-settle-before-a-late-keep` |
+| A salvaged value was taken to replace any value that was gone from its snapshot, also one that a thief had purged | a synced password went into history without a conflict | `salvaged-after-a-thiefs-purge` |
+| Of two snapshots' copies of a change, the first stayed | a purged password in a record's history | `purged-history-in-another-snapshot` |
+| A purge named only live changes, and a device lacked the edit between | a purged password was shown | `TestPurgeDoesNotDependOnTheEditsBetween` |
+| What a bare copy lacked counted as dead, once the copy was in a snapshot | the original arrived, and its password was missing | `TestOriginalFillsInWhatItsCopyLacked` |
+| A bare copy was forgotten before its ancestors arrived | a replaced or purged password came back | `TestPurgedCopyLeavesNothingOfItsLateAncestors` |
+| Salvaged values were worked out once, and not again after an edit | other records after a restart | `edit-beside-salvaged-values` |
+| The holder of a checkpoint that made up for a hole had other holes, and a peer was gone | two devices differed for good | `made-up-for-beside-open-holes` |
+
+With the first four cured, 8 of the 81 seeds still failed one of the three checks. Two of those were a checkpoint written without a key, which is cured by waiting for it,
+and three were [the check's own fault](changed-tests.md#history-in-the-trash).
+
+## Wrong guesses
+
+- We suspected the rule for giving up holes, which had needed four fixes. Only the last cause in the table is its own. Most came from the first, which has no hole in it.
+  The earlier fixes to that rule that concerned two forms of one change were cases of hearsay, and the ranking of snapshots by what they lacked is gone.
+- We first kept, in each bare change, the keys that had been replaced in it. A property test failed on its 56th case: ancestors that were never handed over need the same.
+- We then dropped spent hearsay and kept only its blows. That lost whether it had applied, and that it was a copy.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A checkpoint lists each edit that it lacks, and covers only the rest | It needs the same blows, a header that a thief can make as long as he likes, and changes to erasing and handing over. No failure that we saw needs it |
+| What a bare copy lacks is dead in every order | If the edit that replaced it is held, the field has no value at all |
+| A snapshot keeps the keys of all dead writes | Every vault pays, purged records leave names, and snapshots of version 1 have none |
+| Let a checkpoint's header list what its snapshot applied, late edits too | No peer could use it, and each would write another to repair it |
+
+A vault pays for hearsay only if it has had some: 28 bytes a blow, and an entry for each change with unknown writes. While a device has holes, each edit makes it merge its records anew.
+
+## Finding such faults sooner
+
+`sim --tangles` makes short scripts over one or two records, with removals, approvals and erased history in each. After the first four cures it failed
+3 of 300 seeds, where the long runs had found such faults once in thousands. It showed three more faults: the line of a salvaged value was followed through other keys,
+a purge missed the history of a held twin, and a purge did not reach what a bare copy lacked.
+
+`TestCheckpointsDoNotChangeWhatCopiesAmountTo` asks the same of `internal/records` alone, at 400 histories a second. It passed 20,000 once, and runs 500.
+
+## Who writes a checkpoint that is due by size
+
+Word from the last ten minutes used to be enough, so four devices that passed the threshold just after going offline wrote four checkpoints. The word must now
+be from after the threshold. Devices that return in the same second can still each write one. That costs the pieces that have changed, and no wrong answer.
+
+## What is left
+
+- If a thief's purge has also broken a salvaged value's history, we cannot tell what that value had replaced. Older values of its key count as replaced, and stay in the record's history.
+- A bare copy whose revision is held gets an ID of its own. If that goes into a snapshot and its signer is approved later, it applies under that ID, and its original does not take its place. No seed has shown this.
