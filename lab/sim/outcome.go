@@ -65,7 +65,7 @@ func (w *world) settle(servers []*server) {
 }
 
 // meet heals the world, and requires agreement while every copy of a device runs. Copies
-// hear of each other only through a third device.
+// agree with each other if each agrees with their peers.
 func (w *world) meet(servers []*server) {
 	w.heal(servers, true)
 	start := w.now
