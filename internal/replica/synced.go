@@ -52,7 +52,7 @@ func (r *Replica) mayLackChunks(p *Peer, row *format.Row, n *history.Node) bool 
 	if row.Gap != 0 && n.Seq >= row.Gap {
 		// A gap that this device has too may never close. Then only what the peer asks for shows what it has beyond it.
 		// Another's edit whose attachment never came here either is no safer on this device than on the peer.
-		foreign := !n.Local && n.Author != r.id
+		foreign := !n.Local && n.Author != r.id || n.Original != nil
 		lacksOnlyLostChunks := p.Sated >= p.News && r.gap(n.Author) != 0 && (r.hasChunks(n.Chunks) || foreign)
 		return !lacksOnlyLostChunks
 	}
