@@ -28,7 +28,7 @@ func (w *world) noteDivergence(d *device, x labhook.Exchange, acts set) {
 		})
 	}
 	// Only the side that is further along a branched chain can see the branch.
-	along := func(t format.Ref) bool { return history.TopOf(ours, t.Author) >= history.TopOf(theirs, t.Author) }
+	along := func(t format.Ref) bool { return history.TopOf(ours, t.Author) >= w.topUnder(theirs, t.Author) }
 	if !exceeds(theirs, ours, func(format.Ref) bool { return true }) || !exceeds(ours, theirs, along) {
 		return
 	}
@@ -62,4 +62,18 @@ func (w *world) checkFlags(d *device, findings []replica.Finding) {
 		}
 		return false
 	})
+}
+
+// topUnder returns an author's highest number in a frontier, or under it if its row was left out.
+func (w *world) topUnder(frontier []format.Ref, author format.DeviceID) uint64 {
+	if top := history.TopOf(frontier, author); top > 0 {
+		return top
+	}
+	var under []format.Ref
+	for r := range w.in(w.closure(frontier)) {
+		if r.Version == format.Version {
+			under = append(under, r.Ref())
+		}
+	}
+	return history.TopOf(under, author)
 }
