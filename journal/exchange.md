@@ -49,6 +49,9 @@ An honest mailbox that hides nothing cannot be told from a liar with nothing to 
   mailbox, or live just after a deposit that had nothing else in it. Two devices could then each leave an absent third to the other. A script of the command line
   failed in that manner once in about 350 runs, and 1,280 simulated attempts did not; we found the hole by reading, and cannot show that it was that run's cause.
   A statement is now either sent live or put over an incomplete deposit, never both, and only one that came live vouches for a deposit.
+- We thought that a mailbox which splits devices that are all online costs nothing, and need not be noticed. A run of real daemons then used a forked mailbox
+  between two removals, and nobody said so. A device now shows its receipts to one peer after it first writes a slot. Every peer would cost the square of the devices. In 40
+  simulated pairings through such a mailbox, a warning or alarm came in 8 before and in all 40 after. A split that begins later, with nothing deposited, still goes unseen.
 
 ## Overload
 

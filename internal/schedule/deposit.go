@@ -19,6 +19,7 @@ type depositing struct {
 
 	shareAt, sharedAt time.Duration // when to pass on receipts, and when that was last done
 	shareLive         bool          // they go to the peers that are here too
+	newSlot           bool          // one has been written, and no peer has had a receipt for it
 
 	attaching
 
@@ -133,6 +134,7 @@ func (s *Scheduler) review(l *link) {
 		s.deposited(served)
 	}
 	b.share, b.unannounced = b.share && more, false
+	s.newSlot = s.newSlot || b.Written() == 0 && !l.spare
 	s.freshen()
 	request, size := b.CheckIn(write), 0
 	for _, part := range request.Upload {
@@ -256,6 +258,9 @@ func (s *Scheduler) shareReceipts() {
 		}
 	}
 	answered := !s.anyLink(func(l *link) bool { return l.box != nil && l.box.Outstanding() && !l.failing })
+	if answered {
+		s.showNewSlots()
+	}
 	if due := s.passed(s.shareAt) || s.hurry && answered || s.leaving; s.shareAt == 0 || !due {
 		return
 	}
@@ -273,4 +278,15 @@ func (s *Scheduler) shareReceipts() {
 			s.sooner(&l.box.reviewAt, 0)
 		}
 	}
+}
+
+// showNewSlots gives this device's receipts to the next peer by ID that is here. Devices that are all online deposit
+// nothing, so this ring is what exposes a mailbox that has given them different boxes.
+func (s *Scheduler) showNewSlots() {
+	if !s.newSlot || !s.anyPeer(isHere) {
+		return
+	}
+	present := s.peersThat(isHere)
+	next := slices.IndexFunc(present, func(p *peer) bool { return p.ID.Compare(s.x.ID()) > 0 })
+	present[max(next, 0)].owedReceipt, s.again, s.newSlot = true, true, false
 }
