@@ -63,6 +63,8 @@ type Range struct {
 	Rate uint32
 	// Brief says that the sender needs little, and has met no queue, so that it is not worth making it wait its turn.
 	Brief bool
+	// Idle says that a refusal has just come so promptly that the reader's link can have no queue.
+	Idle bool
 }
 
 // Piece answers a Range. It has no data if the item is not held, or its sender is busy.

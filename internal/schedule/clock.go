@@ -81,7 +81,9 @@ func (s *Scheduler) nextWake() time.Duration {
 	add(s.pathDeadlines()...)
 	add(s.spreadAt)
 	add(s.loadDeadlines()...)
-	add(s.focusedUntil)
+	if s.focusedUntil > s.now {
+		add(s.focusedUntil, s.idleAt())
+	}
 	add(s.answerAt, s.announceAt, s.rival.hint.at, s.wordAt, s.pushAt, s.depositAt, s.shareAt, s.pullAt, s.uploadDeadline(), after(s.servedAt, tuning.turnFor))
 	for i := range s.lanes {
 		add(s.stallAt(&s.lanes[i]), s.lanes[i].trialAt)

@@ -109,10 +109,19 @@ func (s *Scheduler) download() {
 			// It may only have been slow, so it gets longer next time.
 			l.source.pace.gap, l.source.pace.window = max(2*l.source.pace.gap, s.transferPatience()), tuning.minWindow
 			s.preferLiveLinks(kind)
+			s.racePaths(l.source)
 			s.giveUp(kind)
 		}
 		if s.awaitsAbsent(kind) && slices.ContainsFunc(s.candidates(kind), func(src *source) bool { return src.peer.presence == here }) {
 			s.giveUp(kind)
+		}
+		sure := func(src *source) bool { return src.link != l.source.link && s.doubt(src) == 0 }
+		if l.source != nil && s.drips(l.source) {
+			if slices.ContainsFunc(s.candidates(kind), sure) {
+				s.failLane(kind)
+			} else {
+				s.racePaths(l.source)
+			}
 		}
 		if l.source != nil && !s.hasMore(l.source.peer, kind) {
 			l.release()
@@ -298,6 +307,7 @@ func (s *Scheduler) askRange(src *source, kind int, r span) {
 	}
 	request := format.Range{ID: r.id, Offset: uint32(r.offset), Length: uint32(r.end - r.offset), Rate: uint32(min(src.peer.rate(), math.MaxInt32))}
 	request.Brief = src.offer(kind).Size() <= tuning.briefTransfer && !src.peer.metQueue()
+	request.Idle = s.within(src.peer.idleAt, tuning.liveFor)
 	s.sendTo(s.address(src, kind), s.x.RangeRequest(src.peer.Peer, request))
 }
 
@@ -415,6 +425,12 @@ func (s *Scheduler) takeRefusal(src *source, kind int, piece *format.Piece) {
 		s.spoke(p, src.contact)
 		p.busyUntil = s.now + tuning.liveFor
 		s.timePath(src.link, s.now-l.spans[0].at)
+		// If a server has been slow, the peer may have taken that for a queue of its own.
+		idle := s.within(l.spans[0].at, tuning.jamAfter/2) && slices.ContainsFunc(p.sources, s.drips)
+		if idle && src.offer(kind).Size() <= tuning.briefTransfer && s.throttle(&p.idleAt, 2*tuning.liveFor) {
+			p.busyUntil, src.fails[kind], l.spans = 0, 0, nil
+			return
+		}
 		l.release()
 	case src.deposit && kind == chunkLane:
 		src.offer(kind).Pass(piece.ID)

@@ -29,13 +29,17 @@ func (s *Scheduler) noteChatter(message wire.Message) {
 	}
 }
 
+// idleAt returns when the link will have had nothing to carry for a while.
+func (s *Scheduler) idleAt() time.Duration { return max(s.filledUntil, s.drainedAt) + tuning.liveFor }
+
 // focusPaths returns those of the wanted paths to keep open.
 func (s *Scheduler) focusPaths(want []*link) []*link {
 	if s.focusedUntil <= s.now {
 		return want
 	}
 	partners := s.peersThat(s.isPartner)
-	if len(partners) == 0 || s.hurry || !s.narrow() {
+	// A server that drips makes the link seem narrow, but does not keep it busy.
+	if len(partners) == 0 || s.hurry || !s.narrow() || s.passed(s.idleAt()) {
 		s.focusedUntil = 0
 		return want
 	}

@@ -59,7 +59,7 @@ func (s *Scheduler) timePath(l *link, took time.Duration) {
 
 // prompt reports whether a link has lately carried a prompt answer, and has not failed since.
 func (s *Scheduler) prompt(l *link) bool {
-	return s.within(l.promptAt, tuning.partnerFor) && l.promptAt > slices.Max(l.failedAt[:])
+	return s.within(l.promptAt, tuning.paceLife) && l.promptAt > slices.Max(l.failedAt[:])
 }
 
 func (s *Scheduler) anyLink(pass func(*link) bool) bool { return slices.ContainsFunc(s.links, pass) }

@@ -60,6 +60,8 @@ type peer struct {
 	offers [lanes]*exchange.Offer // from the peer itself
 	// When it was last refused a range, and last given some to measure its rate.
 	refusedAt, sampledAt time.Duration
+	idleAt               time.Duration // when its word of that last came so promptly that its link must be idle
+	racedAt              time.Duration // when it was last greeted by every path
 	fullUntil            time.Duration // it has said that its link is full
 	busyUntil            time.Duration // it is giving its attachments to another peer
 
@@ -134,7 +136,7 @@ func (s *Scheduler) outstanding(p *peer) bool {
 // spoke notes that something which cannot be a replay has come from a peer by a live path.
 func (s *Scheduler) spoke(p *peer, from contact) {
 	relayed := p.via != nil && p.via.link.box == nil && s.within(p.spokeAt, tuning.liveFor)
-	slower := p.via != nil && s.prompt(p.via.link) && !s.prompt(from.link) && from.link.Role != wire.Direct
+	slower := p.via != nil && s.prompt(p.via.link) && s.within(p.via.link.promptAt, tuning.partnerFor) && !s.prompt(from.link) && from.link.Role != wire.Direct
 	if src := s.heardOn(p, from); (from.link.box == nil || !relayed) && !slower {
 		p.via = src
 	}

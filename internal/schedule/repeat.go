@@ -15,8 +15,11 @@ import (
 type repeats struct {
 	answered   [format.PullRange]answer // by purpose
 	remindedAt time.Duration            // when it was last sent the receipts
-	held       [format.PullRange]*request
-	ranges     []span
+	// When an answer last brought it a long backlog, and with which statement.
+	enclosedAt   time.Duration
+	enclosedWith uint64
+	held         [format.PullRange]*request
+	ranges       []span
 }
 
 // holdRepeats puts off the requests whose answers may still be on their way. Of a peer's, only the latest is kept.

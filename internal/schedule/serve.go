@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/exchange"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/replica"
 )
 
 // serving is what peers pull from this device.
@@ -50,11 +51,25 @@ func (s *Scheduler) servePull(r request) {
 	letter.Purpose, letter.Serial = format.Answer, r.Serial
 	var nodes []*history.Node
 	if r.Purpose == format.Pull {
-		nodes = x.EncloseBacklog(letter, s.urgentActs(inReply, p), p.Peer, r.asker(), s.inlineLimit())
+		nodes = s.encloseBacklog(letter, p, r.asker())
 	} else {
 		x.OfferChunks(letter, r.Want, s.inlineLimit())
 	}
 	s.sendTo(r.contact, s.seal(letter, nodes, p.Peer))
+}
+
+// encloseBacklog adds what an asker lacks to an answer, or an offer of it. A peer that has just been sent much may
+// only be waiting for that, so it is offered the next lot.
+func (s *Scheduler) encloseBacklog(letter *format.Letter, p *peer, asker *replica.Peer) []*history.Node {
+	room := s.inlineLimit()
+	if s.within(p.enclosedAt, tuning.holderWait) && p.Echoed < p.enclosedWith {
+		room = tuning.narrowInline
+	}
+	nodes := s.x.EncloseBacklog(letter, s.urgentActs(inReply, p), p.Peer, asker, room)
+	if len(replica.Within(nodes, replica.NodeSize, 2*tuning.narrowInline)) < len(nodes) {
+		p.enclosedAt, p.enclosedWith = s.now, s.x.Statement().Counter
+	}
+	return nodes
 }
 
 // inlineLimit bounds what rides in an answer. Over a jammed link more than a little is offered, so that it goes up once.
@@ -71,7 +86,7 @@ func (s *Scheduler) serveRange(r request) {
 	piece := &format.Piece{ID: r.Range.ID, Offset: r.Range.Offset, Busy: true}
 	queued := s.repeatsRange(p, r.Range) && s.jammed()
 	switch {
-	case !queued && !s.crowded(p) && (r.Range.Brief || !s.x.Authored(p.Peer, r.Range.ID) || s.takeTurn(p, int(r.Range.Rate))):
+	case r.Range.Idle || !queued && !s.crowded(p) && (r.Range.Brief || !s.x.Authored(p.Peer, r.Range.ID) || s.takeTurn(p, int(r.Range.Rate))):
 		piece, s.servedAt, s.lastServed = s.x.Piece(p.Peer, r.Range), s.now, p
 	case s.throttle(&p.refusedAt, tuning.gather):
 		p.calls.at = s.now + tuning.presentGap // It will ask again.

@@ -189,6 +189,19 @@ func (s *Scheduler) preferLiveLinks(kind int) {
 	}
 }
 
+// racePaths greets a source's peer by every path at once, when a transfer from it stalls or drips. It answers the
+// first copy only, so the answer shows the quickest path.
+func (s *Scheduler) racePaths(src *source) {
+	p := src.peer
+	if !s.within(p.spokeAt, tuning.paceLife) || s.narrow() || p.fullUntil > s.now || !s.throttle(&p.racedAt, tuning.maxStall) {
+		return
+	}
+	s.x.Outdate()
+	letter, _ := s.x.Greeting(nil, false)
+	s.broadcast(slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return !l.open }), s.seal(letter, nil, p.Peer))
+	s.expect(p)
+}
+
 // failLane ends a lane's requests. Its source waits its turn, and what it has given is kept.
 func (s *Scheduler) failLane(kind int) {
 	src := s.lanes[kind].source

@@ -393,7 +393,7 @@ func (s *Scheduler) answer(r request) {
 	letter, askers := s.reply([]request{r})
 	var nodes []*history.Node
 	if askers != nil {
-		nodes = s.x.EncloseBacklog(letter, s.urgentActs(inReply, p), p.Peer, askers[0], s.inlineLimit())
+		nodes = s.encloseBacklog(letter, p, askers[0])
 	} else {
 		s.x.Enclose(letter, s.urgentActs(inReply, p), nil)
 	}
