@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -22,15 +23,15 @@ const (
 	occasions
 )
 
-// briefing is which urgent acts a peer has been sent, and where it has asked for them.
+// briefing is which urgent acts a peer has been sent, and where it has asked for them. It starts afresh when
+// the peer returns.
 type briefing struct {
-	sent [occasions]struct {
-		acts []*format.Revision
-		at   time.Duration
-	}
+	sent      [occasions][]*format.Revision
+	briefedAt time.Duration // when they were last sent again on the chance
 	// strangeOn holds the paths on which it has asked who this device is. The next is answered at introduceAt.
-	strangeOn   []contact
-	introduceAt time.Duration
+	strangeOn    []contact
+	introduceAt  time.Duration
+	introducedOn map[contact]time.Duration
 }
 
 // urgentActs returns the urgent acts for a letter, and notes that its readers have been sent them.
@@ -39,22 +40,26 @@ func (s *Scheduler) urgentActs(on occasion, readers ...*peer) []*format.Revision
 	if len(replica.Within(acts, replica.ActSize, tuning.freeActs)) == len(acts) {
 		return acts // A plain removal costs little, so it rides in every letter.
 	}
-	var due []*replica.Peer
+	due := map[*format.Revision]bool{}
 	for _, p := range readers {
-		sent, needed := &p.sent[on], s.x.UrgentActs(facts(p))
-		unsent := func(a *format.Revision) bool {
-			return !s.within(sent.at, tuning.briefFor) || !slices.Contains(sent.acts, a)
+		if on == onChance && !s.within(p.spokeAt, tuning.briefFor) && s.throttle(&p.briefedAt, tuning.briefFor) {
+			p.sent[on] = nil // It was probably not there.
 		}
-		if slices.ContainsFunc(needed, unsent) {
-			sent.acts, sent.at, due = needed, s.now, append(due, p.Peer)
+		needed := s.x.UrgentActs(facts(p))
+		for _, a := range needed {
+			due[a] = due[a] || !slices.Contains(p.sent[on], a)
 		}
+		p.sent[on] = needed
 	}
-	return s.x.UrgentActs(due)
+	return slices.DeleteFunc(acts, func(a *format.Revision) bool { return !due[a] })
 }
 
 // askWho answers a device that is unknown here, with an envelope that has no reader. Strangers can make up keys,
 // so a path has one allowance, which is for several at once.
 func (s *Scheduler) askWho(from contact) {
+	if s.catchesUp() && s.full() {
+		return // It will probably learn that from a peer.
+	}
 	asked := &from.link.askedWho
 	if s.throttle(&asked[int(from.conn)%len(asked)], time.Second) {
 		s.sendTo(from, s.x.Seal(new(format.Letter)))
@@ -72,6 +77,9 @@ func (s *Scheduler) askWhose(l *link, heads []*replica.Mail) {
 // takeWho follows a peer's word that it does not know this device.
 func (s *Scheduler) takeWho(p *peer, from contact) {
 	s.introduceSelf(p)
+	if s.within(p.introducedOn[from], tuning.briefFor) {
+		return // A connection loses nothing, so the answer is on its way.
+	}
 	p.strangeOn = append(slices.DeleteFunc(p.strangeOn, func(c contact) bool { return c.link == from.link }), from)
 }
 
@@ -82,10 +90,16 @@ func (s *Scheduler) introduce(p *peer) {
 		return
 	}
 	s.freshen()
-	letter, _ := s.x.Greeting(s.x.UrgentActs(facts(p)), false)
+	acts := s.x.UrgentActs(facts(p))
+	letter, _ := s.x.Greeting(acts, false)
 	envelope := s.seal(letter, nil, p.Peer)
 	s.sendTo(p.strangeOn[0], envelope)
 	s.told(p, nil)
+	maps.DeleteFunc(p.introducedOn, func(_ contact, at time.Duration) bool { return !s.within(at, tuning.briefFor) })
+	if p.introducedOn == nil {
+		p.introducedOn = map[contact]time.Duration{}
+	}
+	p.introducedOn[p.strangeOn[0]], p.sent[inReply] = s.now, acts
 	// Its other peers may be sending it as much.
 	takes := 2 * time.Duration(len(s.peers)) * slowestTime(&wire.Packet{Data: envelope})
 	p.strangeOn, p.introduceAt = p.strangeOn[1:], s.now+max(s.recallWait(), min(takes, tuning.maxStall))
@@ -94,5 +108,5 @@ func (s *Scheduler) introduce(p *peer) {
 // receiptsDue reports whether a peer should be sent this device's receipts now. They are long, so one that is
 // still catching up gets no second lot for a while.
 func (s *Scheduler) receiptsDue(p *peer) bool {
-	return p.owedReceipt && (!s.within(p.remindedAt, tuning.briefFor) || !s.owes(p))
+	return p.owedReceipt && (!s.within(p.remindedAt, tuning.briefFor) && p.fullUntil <= s.now || !s.owes(p))
 }

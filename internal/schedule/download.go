@@ -109,7 +109,9 @@ func (s *Scheduler) download() {
 			// It may only have been slow, so it gets longer next time.
 			l.source.pace.gap, l.source.pace.window = max(2*l.source.pace.gap, s.transferPatience()), tuning.minWindow
 			s.preferLiveLinks(kind)
-			s.racePaths(l.source)
+			if l.pull == 0 {
+				s.racePaths(l.source)
+			}
 			s.giveUp(kind)
 		}
 		if s.awaitsAbsent(kind) && slices.ContainsFunc(s.candidates(kind), func(src *source) bool { return src.peer.presence == here }) {

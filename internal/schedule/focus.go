@@ -15,6 +15,7 @@ import (
 
 type focus struct {
 	chatterUntil time.Duration // when half of the slowest link would have carried it
+	chatterAt    time.Duration
 	focusedUntil time.Duration
 }
 
@@ -23,8 +24,10 @@ func (s *Scheduler) noteChatter(message wire.Message) {
 	if p, ok := message.(*wire.Packet); !ok || len(p.Data) >= exchange.Segment {
 		return
 	}
-	s.chatterUntil = min(max(s.chatterUntil, s.now)+2*slowestTime(message), s.now+2*tuning.chatterLimit)
-	if s.chatterUntil > s.now+tuning.chatterLimit && s.narrow() {
+	// A burst that has come at once shows a link with room.
+	takes := min(2*slowestTime(message), 3*(s.now-s.chatterAt))
+	s.chatterUntil, s.chatterAt = min(max(s.chatterUntil, s.now)+takes, s.now+2*tuning.chatterLimit), s.now
+	if s.chatterUntil > s.now+tuning.chatterLimit && s.catchesUp() {
 		s.focusedUntil = s.now + tuning.focusFor
 	}
 }

@@ -24,6 +24,7 @@ type linkLoad struct {
 	slowAt, quickAt time.Duration
 	// quickestTrip is the least that a peer has lately taken to answer, as of quickestAt.
 	quickestTrip, quickestAt time.Duration
+	mailboxAt                time.Duration // when one was last asked, or answered
 	mailboxRest              time.Duration // until when mailboxes have had their share of a narrow link
 }
 
@@ -203,12 +204,20 @@ func (s *Scheduler) mailboxesWaitUntil() (until time.Duration) {
 	if s.anyPeer(s.isPartner) {
 		until, turn = s.mailboxRest, tuning.longestRest
 	}
+	if s.catchesUp() {
+		until = max(until, s.mailboxAt+2*tuning.longestRest) // Their heads repeat the acts that this device lacks.
+	}
 	for _, l := range s.links {
 		if b := l.box; b != nil && b.Outstanding() {
 			until = max(until, b.sentAt+turn)
 		}
 	}
 	return until
+}
+
+// catchesUp reports whether this device is getting revisions over a narrow link from a peer that is here.
+func (s *Scheduler) catchesUp() bool {
+	return s.narrow() && s.anyPeer(func(p *peer) bool { return s.isPartner(p) && s.mustFetchFrom(p) })
 }
 
 // isPartner reports whether a peer has lately spoken, and has yet to agree with this device.
@@ -219,5 +228,6 @@ func (s *Scheduler) isPartner(p *peer) bool {
 // chargeMailboxes counts a read, a check-in or its answer against their share.
 func (s *Scheduler) chargeMailboxes(message wire.Message) {
 	rest := time.Duration(tuning.mailboxShare) * slowestTime(message)
+	s.mailboxAt = s.now
 	s.mailboxRest = min(max(s.mailboxRest, s.now)+rest, s.now+tuning.longestRest)
 }

@@ -135,6 +135,9 @@ func (s *Scheduler) outstanding(p *peer) bool {
 
 // spoke notes that something which cannot be a replay has come from a peer by a live path.
 func (s *Scheduler) spoke(p *peer, from contact) {
+	if !s.within(p.spokeAt, tuning.briefFor) {
+		p.sent[inReply] = nil
+	}
 	relayed := p.via != nil && p.via.link.box == nil && s.within(p.spokeAt, tuning.liveFor)
 	slower := p.via != nil && s.prompt(p.via.link) && s.within(p.via.link.promptAt, tuning.partnerFor) && !s.prompt(from.link) && from.link.Role != wire.Direct
 	if src := s.heardOn(p, from); (from.link.box == nil || !relayed) && !slower {
