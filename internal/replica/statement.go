@@ -31,6 +31,7 @@ func (r *Replica) Statement() *format.SignedStatement {
 		r.state.Lease, r.mustSave = r.counter+counterLease-1, true
 	}
 	s := r.Draft()
+	s.Stamp = r.stamp(s.Counter, s.Time)
 	r.said, r.restate = format.NewStatement(r.self.Vault, s, r.link.Sign), false
 	r.state.Issued = append(r.state.Issued[max(len(r.state.Issued)-issuedKept+1, 0):], Issued{Counter: s.Counter, Time: s.Time})
 	r.cfg.Observer.Signed(r.said)
@@ -38,10 +39,10 @@ func (r *Replica) Statement() *format.SignedStatement {
 	return r.said
 }
 
-// Draft returns what a statement would say now.
+// Draft returns what a statement would say now, apart from its stamp.
 func (r *Replica) Draft() format.Statement {
 	s := format.Statement{
-		Device: r.id, Counter: r.counter, Time: r.wall, Stamp: r.stamp(r.counter, r.wall),
+		Device: r.id, Counter: r.counter, Time: r.wall,
 		Restored: r.state.Restored != 0, Reach: r.Reach,
 		Acts: uint32(len(r.acts)), Roster: r.roster.Digest,
 		Bases: digestsOf(r.basesByNeed()), Uses: digestsOf(r.active), Holes: r.holes.digest, Reads: format.Version,

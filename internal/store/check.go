@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"slices"
 )
 
 // Check returns ErrReplaced, from then on, once the folder no longer holds what this process
@@ -89,8 +88,7 @@ func (t *tail) endsRight(file *os.File) error {
 		lastSize = wholeBlocks(t.lastHeader.size())
 	}
 	// One read takes in the last record, and the header after it.
-	t.window = slices.Grow(t.window[:0], lastSize+writesAt)
-	data := t.window[:lastSize+writesAt]
+	data := t.scratch(lastSize + writesAt)
 	n, err := file.ReadAt(data, int64(t.end-lastSize))
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
@@ -63,12 +64,18 @@ type tail struct {
 	// doubt says that a write or a flush has failed, so that the disk may not hold what the
 	// files show. Only a fold ends that.
 	doubt  bool
-	last   bool            // the next commit goes to bbolt
-	window []byte          // reused by endsRight
+	last   bool // the next commit goes to bbolt
+	buffer []byte
 	values map[cell][]byte // nil for a deletion
 }
 
 func wholeBlocks(n int) int { return (n + tailBlock - 1) / tailBlock * tailBlock }
+
+// scratch returns bytes that are good until its next call. A commit that allocates less meets fewer garbage collections.
+func (t *tail) scratch(size int) []byte {
+	t.buffer = slices.Grow(t.buffer[:0], size)
+	return t.buffer[:size]
+}
 
 func (t *tail) take(writes []kv.Write, record []byte) {
 	if t.values == nil {
@@ -158,7 +165,8 @@ func (t *tail) record(writes []kv.Write) []byte {
 		return nil
 	}
 	data := format.Encode(writes)
-	record := make([]byte, wholeBlocks(writesAt+len(data)))
+	record := t.scratch(wholeBlocks(writesAt + len(data)))
+	clear(record)
 	binary.BigEndian.PutUint32(record[lengthAt:], uint32(len(data)))
 	copy(record[generationAt:], t.generation)
 	copy(record[writesAt:], data)
