@@ -263,8 +263,13 @@ func (s *Scheduler) considerOthers(kind int) {
 		return
 	}
 	current := l.source
-	if current.pace.rising {
-		l.trialAt = s.now + current.pace.target() // Another connection would have to start as slowly as this one did.
+	if current.pace.rising && s.within(current.pace.measuredAt, current.pace.target()) {
+		return // Another connection would have to start as slowly as this one did.
+	}
+	// That start takes several round trips, which a quick transfer over a long distance would seldom win back.
+	worth := min(time.Duration(tuning.trialTrips)*current.pace.quickest, tuning.rarestTrial)
+	if wait := worth - max(s.trials.gap, tuning.firstTrial); wait > 0 && current.pace.rate > tuning.quickRate {
+		s.trials.gap, l.trialAt = worth, s.now+wait
 		return
 	}
 	// A trial leaves the link idle for a moment, so they come ever more rarely unless the transfer only drips.

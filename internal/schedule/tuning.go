@@ -66,6 +66,8 @@ var tuning = struct {
 	maxStall time.Duration
 	// Another source is tried after firstTrial, and then ever more rarely up to rarestTrial. A trial lasts trialFor.
 	firstTrial, rarestTrial, trialFor time.Duration
+	// A source that gives over quickRate keeps the transfer for trialTrips round trips, up to rarestTrial.
+	quickRate, trialTrips int
 	// An upload under dripRate goes to another mailbox. An author whose reader gets fastRate serves others too.
 	dripRate, fastRate int
 	// briefTransfer is the most that readers fetch side by side, until they meet a queue.
@@ -146,6 +148,7 @@ var tuning = struct {
 	paceLife:    time.Minute,
 	maxStall:    5 * time.Second,
 	firstTrial:  3 * time.Second, rarestTrial: 12 * time.Second, trialFor: 1500 * time.Millisecond,
+	quickRate: 256 << 10, trialTrips: 40,
 	dripRate: 4 << 10, fastRate: 4 << 20,
 	briefTransfer: 512 << 10,
 	turnFor:       3 * time.Second,

@@ -115,6 +115,14 @@ var situations = []situation{
 		reached: spent{31900, 1300, 105, 180, 75, 10},
 	},
 	{
+		name:   "attachment from afar",
+		before: servers + vaultOf(2) + "set A bank\nwait 1m\nlink B 300ms 20000\nsync B\nwait 1m",
+		action: "attach A bank file 8000000",
+		// Early trials of other sources made that 7.2 s.
+		limits:  figures{"seconds": 6.8},
+		reached: spent{31400, 300, 110, 117, 13, 90},
+	},
+	{
 		name:   "edit, 5 of 5",
 		before: servers + vaultOf(5),
 		action: "edits A 1 300", after: "wait 25s",
