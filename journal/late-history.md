@@ -21,14 +21,16 @@ a merge of the whole history. Another 19 had failed as `converge`, with one head
 | A bare copy was forgotten before its ancestors arrived | a replaced or purged password came back | `TestPurgedCopyLeavesNothingOfItsLateAncestors` |
 | Salvaged values were worked out once, and not again after an edit | other records after a restart | `edit-beside-salvaged-values` |
 | The holder of a checkpoint that made up for a hole had other holes, and a peer was gone | two devices differed for good | `made-up-for-beside-open-holes` |
+| A bare copy went into a snapshot under the hash that it has while held, and its signer was then approved. Found by reading | later edits missed it | `bare-copy-held-then-approved` |
+| A snapshot kept one of two held revisions that carry a change, and the other came to apply. Found by reading | a value stayed held | `TestCheckpointsDoNotChangeWhatLiftedCopiesAmountTo` |
 
 With the first four cured, 8 of the 81 seeds still failed one of the three checks. Two of those were a checkpoint written without a key, which is cured by waiting for it,
 and three were [the check's own fault](changed-tests.md#history-in-the-trash).
 
 ## Wrong guesses
 
-- We suspected the rule for giving up holes, which had needed four fixes. Only the last cause in the table is its own. Most came from the first, which has no hole in it.
-  The earlier fixes to that rule that concerned two forms of one change were cases of hearsay, and the ranking of snapshots by what they lacked is gone.
+- We suspected the rule for giving up holes, which had needed four fixes. Only `made-up-for-beside-open-holes` is its own. Most came from the first, which has no hole in it.
+  The earlier fixes to that rule that concerned two forms of one change were cases of hearsay, and the ranking of snapshots by what they lacked is gone, as is the rule that dropped held copies.
 - We first kept, in each bare change, the keys that had been replaced in it. A property test failed on its 56th case: ancestors that were never handed over need the same.
 - We then dropped spent hearsay and kept only its blows. That lost whether it had applied, and that it was a copy.
 
@@ -39,6 +41,7 @@ and three were [the check's own fault](changed-tests.md#history-in-the-trash).
 | A checkpoint lists each edit that it lacks, and covers only the rest | It needs the same blows, a header that a thief can make as long as he likes, and changes to erasing and handing over. No failure that we saw needs it |
 | What a bare copy lacks is dead in every order | If the edit that replaced it is held, the field has no value at all |
 | A snapshot keeps the keys of all dead writes | Every vault pays, purged records leave names, and snapshots of version 1 have none |
+| A held bare copy keeps the ID that it states | A removed device could claim a purged change, and a later hand-over would bring that back |
 | Let a checkpoint's header list what its snapshot applied, late edits too | No peer could use it, and each would write another to repair it |
 
 A vault pays for hearsay only if it has had some: 28 bytes a blow, and an entry for each change with unknown writes. While a device has holes, each edit makes it merge its records anew.
@@ -59,4 +62,4 @@ be from after the threshold. Devices that return in the same second can still ea
 ## What is left
 
 - If a thief's purge has also broken a salvaged value's history, we cannot tell what that value had replaced. Older values of its key count as replaced, and stay in the record's history.
-- A bare copy whose revision is held gets an ID of its own. If that goes into a snapshot and its signer is approved later, it applies under that ID, and its original does not take its place. No seed has shown this.
+- A snapshot remembers two held revisions for a change. If a third carries it, and only that one comes to apply, the value stays held. No seed has shown this.

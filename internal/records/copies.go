@@ -91,33 +91,6 @@ func ChunksOf(data []byte) (chunks []format.Hash) {
 	return chunks
 }
 
-func (c *change) isHeldCopy() bool { return !c.applied() && c.src.original.Seq != 0 }
-
-// dropStandIns removes from entries and decoded the held copies that have other IDs than their originals, as bare
-// ones do, if the originals are among the batches. What replaces or purges an original would miss such a copy.
-func dropStandIns(entries []*change, batches []Batch, decoded [][]change) []*change {
-	isHeldCopy := func(b Batch) bool { return b.Held && b.Original.Seq != 0 }
-	if !slices.ContainsFunc(entries, (*change).isHeldCopy) && !slices.ContainsFunc(batches, isHeldCopy) {
-		return entries
-	}
-	originals := map[format.Hash][]change{}
-	for i, b := range batches {
-		if b.Original.Seq == 0 && len(decoded[i]) > 0 {
-			originals[b.Rev] = decoded[i]
-		}
-	}
-	standsIn := func(c *change) bool {
-		original := originals[c.src.original.Hash]
-		return c.isHeldCopy() && original != nil && !slices.ContainsFunc(original, func(o change) bool { return o.id == c.id })
-	}
-	for i := range decoded {
-		if isHeldCopy(batches[i]) {
-			decoded[i] = slices.DeleteFunc(decoded[i], func(c change) bool { return standsIn(&c) })
-		}
-	}
-	return slices.DeleteFunc(entries, standsIn)
-}
-
 // Copying says what becomes of a body that is handed over.
 type Copying struct {
 	// Hold makes its writes wait for the owner's word.

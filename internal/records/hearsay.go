@@ -65,6 +65,9 @@ func (s *State) blowsToKeep() blows {
 		if c.hearsay {
 			await(id)
 		}
+		if c.standIn {
+			await(*c.alias)
+		}
 		// What a purge names may be in a seal of version 1 that has not been read.
 		if c.hearsay || s.upgraded && c.isPurge() {
 			for parent := range c.header().parentIDs() {
@@ -76,9 +79,17 @@ func (s *State) blowsToKeep() blows {
 		return nil
 	}
 	for _, c := range s.changes {
-		for parent := range c.header().parentIDs() {
-			if struck, awaited := kept[parent]; awaited {
-				kept[parent] = c.appendBlows(struck)
+		strike := func(id changeID) {
+			if struck, awaited := kept[id]; awaited {
+				kept[id] = c.appendBlows(struck)
+			}
+		}
+		for id := range c.header().parentIDs() {
+			strike(id)
+		}
+		for parent := range s.parentsOf(c) {
+			if strike(parent.id); parent.standIn {
+				strike(*parent.alias)
 			}
 		}
 	}
@@ -133,22 +144,40 @@ func (c *change) blanks() uint64 {
 const (
 	markCopied = 1 << iota
 	markHearsay
+	markAlias
+	markStandIn
+	markAlso
 )
 
 func (c *change) appendMarks(b []byte) []byte {
-	if !c.hearsay {
-		return append(b, boolByte(c.copied))
+	b = append(b, markCopied*boolByte(c.copied)|markHearsay*boolByte(c.hearsay)|
+		markAlias*boolByte(c.alias != nil)|markStandIn*boolByte(c.standIn)|markAlso*boolByte(c.also != nil))
+	if c.hearsay {
+		b = binary.AppendUvarint(b, c.unknown)
 	}
-	return binary.AppendUvarint(append(b, boolByte(c.copied)|markHearsay), c.unknown)
+	if c.alias != nil {
+		b = append(b, c.alias[:]...)
+	}
+	if c.also != nil {
+		b = c.also.append(b)
+	}
+	return b
 }
 
 // marks reads what appendMarks wrote into c.
 func (r *reader) marks(c *change) {
 	marks := r.byte()
-	if marks > markCopied|markHearsay {
-		r.fail()
-	}
-	if c.copied, c.hearsay = marks&markCopied != 0, marks&markHearsay != 0; c.hearsay {
+	c.copied, c.hearsay, c.standIn = marks&markCopied != 0, marks&markHearsay != 0, marks&markStandIn != 0
+	if c.hearsay {
 		c.unknown = r.uvarint()
+	}
+	if marks&markAlias != 0 {
+		c.alias = new(changeID(r.take(idSize)))
+	}
+	if marks&markAlso != 0 {
+		c.also = new(r.source())
+	}
+	if marks >= markAlso<<1 || c.also != nil && c.also.standing != held || c.standIn && (c.alias == nil || !c.hearsay) {
+		r.fail()
 	}
 }

@@ -146,3 +146,69 @@ func TestPurgeLeavesNoHearsayBehind(t *testing.T) {
 	snapshot, _ := a.Snapshot()
 	equal(t, "changes", len(load(t, nil, Base{Snapshot: snapshot}).changes), 0)
 }
+
+// Revisions stop applying and come to apply again, with edits and checkpoints between.
+func TestCheckpointsDoNotChangeWhatLiftedCopiesAmountTo(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		a, b := pairOf(t)
+		heir := newDevice(t, 3)
+		heir.receive(a.batches...)
+		for range 1 + random.IntN(4) {
+			b.scribble(random)
+		}
+		brought := b.batches[1:]
+		if random.IntN(2) == 0 {
+			b.compact()
+			brought = b.Bare()
+		}
+		heir.handOver(Copying{Hold: random.IntN(4) == 0}, brought...)
+		a.receive(heir.batches...)
+		originalsComeLast := random.IntN(2) == 0
+		if !originalsComeLast {
+			a.receive(b.batches...)
+		}
+		a.hold(b, 0)
+		edit := func() {
+			for range random.IntN(3) {
+				if held := a.Held(); len(held) > 0 && random.IntN(3) == 0 {
+					a.discard(held...)
+				} else {
+					a.scribble(random)
+				}
+			}
+		}
+		edit()
+		a.batches = holdBoth(a.batches, b.id, heir.id)
+		a.State = load(t, a.batches)
+		edit()
+		f := forgetful{t: t}
+		f.receive(a.batches...)
+		f.forget()
+
+		if originalsComeLast && random.IntN(2) == 0 {
+			a.receive(b.batches...)
+			a.batches = holdBoth(a.batches, b.id, heir.id)
+			f.receive(a.batches...)
+			f.forget()
+		}
+
+		lifted := []format.DeviceID{b.id, heir.id}[random.IntN(2)]
+		f.bases[0].Lifted = func(o Origin) bool { return o.Author == lifted }
+		for i := range a.batches {
+			a.batches[i].Held = a.batches[i].Held && a.batches[i].Author != lifted
+		}
+		a.State = load(t, a.batches)
+		s, what := f.state(), fmt.Sprint("seed ", seed)
+		equal(t, what, liveValues(s), liveValues(a.State))
+		equal(t, what, s.LiveDigest(), a.LiveDigest())
+	}
+}
+
+func holdBoth(batches []Batch, x, y format.DeviceID) []Batch {
+	out := slices.Clone(batches)
+	for i, b := range out {
+		out[i].Held = b.Author == x || b.Author == y
+	}
+	return out
+}

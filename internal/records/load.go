@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sync"
@@ -78,7 +79,6 @@ func (s *State) Complete() {
 // fill merges entries and batches, and then settles what is in doubt.
 func (s *State) fill(entries []*change, batches []Batch, doubt *doubt) {
 	decoded, n := decodeAll(batches), len(entries)
-	entries = dropStandIns(entries, batches, decoded)
 	for _, changes := range decoded {
 		n += len(changes)
 	}
@@ -114,30 +114,29 @@ func (s *State) fill(entries []*change, batches []Batch, doubt *doubt) {
 // copy of a change stays, so hearsay comes last, in a set order.
 func (s *State) addInOrder(entries []*change, batches []Batch, decoded [][]change, stale []*record) []*record {
 	type late struct {
-		src   *source
-		entry *change // or else it is a batch
-		batch int
+		*change     // an entry, or the first of a batch
+		batch   int // -1 for an entry
 	}
 	var last []late
 	s.heardOf = map[changeID]bool{}
 	for _, c := range entries {
 		if c.hearsay {
-			last, s.heardOf[c.id] = append(last, late{src: c.src, entry: c}), true
+			last, s.heardOf[c.id] = append(last, late{c, -1}), true
 		} else {
 			stale = touch(stale, s.add(c))
 		}
 	}
 	for i, b := range batches {
 		if len(decoded[i]) > 0 && decoded[i][0].hearsay {
-			last = append(last, late{src: decoded[i][0].src, batch: i})
+			last = append(last, late{&decoded[i][0], i})
 		} else {
 			stale = s.addBatch(b, decoded[i], stale)
 		}
 	}
-	slices.SortStableFunc(last, func(a, b late) int { return a.src.compare(b.src) })
+	slices.SortStableFunc(last, func(a, b late) int { return cmp.Or(falseFirst(a.standIn, b.standIn), a.src.compare(b.src)) })
 	for _, l := range last {
-		if l.entry != nil {
-			stale = touch(stale, s.add(l.entry))
+		if l.batch < 0 {
+			stale = touch(stale, s.add(l.change))
 		} else {
 			stale = s.addBatch(batches[l.batch], decoded[l.batch], stale)
 		}

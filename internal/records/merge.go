@@ -48,6 +48,7 @@ type change struct {
 	// whether a checkpoint has seen it.
 	copied  bool
 	hearsay bool // it is bare or salvaged, and has not come as it was written
+	standIn bool // it is bare, and goes by a hash since its revision is held
 	spent   bool // all its writes are dead
 	// presumed says that it is held only for want of proof, so that it eclipses what it would replace.
 	presumed bool
@@ -55,7 +56,9 @@ type change struct {
 	unknown  uint64 // those of the dead that hearsay lacked from the start
 	raw      []byte
 	src      *source
-	next     *change // of the same record, in no set order
+	alias    *changeID // the other ID of a change that has come bare
+	also     *source   // another held revision that carries it, and may be the one to be lifted
+	next     *change   // of the same record, in no set order
 }
 
 // write is one write of a change.
@@ -136,8 +139,8 @@ type State struct {
 	newer int
 	// unordered says that the result of Apply has depended on the order of the batches.
 	unordered bool
-	// standsInFor holds the revisions of which a held change is a copy.
-	standsInFor map[format.Hash]bool
+	// aliases lists the changes that answer to an ID besides their own.
+	aliases map[changeID][]*change
 	// upgraded says that version 1 made the vault.
 	upgraded bool
 	// lacked is what Lacked returns.
@@ -159,10 +162,9 @@ func (s *State) Apply(b Batch) {
 		return
 	}
 	changes := b.decode(&s.scratch)
-	s.unordered = s.unordered || s.standsInFor[b.Rev]
 	for _, c := range changes {
 		known := s.changes[c.id]
-		s.unordered = s.unordered || known != nil && known.hearsay
+		s.unordered = s.unordered || known != nil && known.hearsay || s.aliases[c.id] != nil
 	}
 	for _, r := range s.addBatch(b, changes, nil) {
 		if r.stale { // or else it was refreshed with its family
@@ -178,7 +180,7 @@ func (s *State) Newer() bool { return s.newer > 0 }
 // NewerCount returns how many batches were skipped for that reason.
 func (s *State) NewerCount() int { return s.newer }
 
-// Unordered reports whether Apply has met a change that only hearsay or a held copy had brought. Load
+// Unordered reports whether Apply has met a change that only hearsay had brought. Load
 // ranks the copies of such a change, which Apply cannot, so the State must be loaded anew.
 func (s *State) Unordered() bool { return s.unordered }
 
@@ -203,9 +205,8 @@ func (b Batch) decode(scratch *[]byte) []change {
 	changes := make([]change, len(parsed.changes))
 	for i, raw := range parsed.changes {
 		changes[i] = parsed.change(scratch, raw)
-		if changes[i].src = src; b.Held && changes[i].hearsay {
-			// A removed device must not be able to give its words the ID of another's change.
-			changes[i].id = hashChange(scratch, parsed.salt, raw)
+		if changes[i].src = src; changes[i].hearsay {
+			changes[i].nameBare(hashChange(scratch, parsed.salt, raw), b.Held)
 		}
 	}
 	return changes
@@ -239,22 +240,19 @@ func touch(stale []*record, r *record) []*record {
 
 // add merges a change, or another copy of one, and returns the record to refresh.
 func (s *State) add(c *change) *record {
-	if _, ok := s.gone[c.id]; ok {
+	s.unmask(c)
+	if _, gone := s.gone[c.id]; gone {
 		return nil
 	}
-	if c.isHeldCopy() {
-		if s.standsInFor == nil {
-			s.standsInFor = map[format.Hash]bool{}
-		}
-		s.standsInFor[c.src.original.Hash] = true
-	}
+	alias := c.alias
 	dead, forgotten := c.dead&^c.unknown, uint64(0)
 	known := s.changes[c.id]
 	if known != nil {
 		forgotten = c.blanks() &^ c.unknown
 		known.copied = known.copied || c.copied || known.src.Origin != c.src.Origin
-		if c.src.compare(known.src) < 0 {
-			known.src = c.src
+		known.addSource(c.src)
+		if c.also != nil {
+			known.addSource(c.also)
 		}
 		c = known
 	}
@@ -283,6 +281,9 @@ func (s *State) add(c *change) *record {
 		}
 		delete(s.waiting, c.id)
 	}
+	if alias != nil && (known == nil || known.alias == nil) {
+		dead |= s.addAlias(c, alias)
+	}
 	if c.applied() {
 		s.clock = max(s.clock, h.clock)
 		if w, ok := c.purge(h); ok {
@@ -298,6 +299,19 @@ func (s *State) add(c *change) *record {
 	}
 	c.raw = c.without(forgotten) // A purge may be why the other copy lacks them.
 	return r
+}
+
+// addSource notes another revision that carries a change.
+func (c *change) addSource(src *source) {
+	if src.compare(c.src) < 0 {
+		c.src, src = src, c.src
+	}
+	if src.standing == held && src.Origin != c.src.Origin && (c.also == nil || src.compare(c.also) < 0) {
+		c.also = src
+	}
+	if c.applied() {
+		c.also = nil
+	}
 }
 
 func (c *change) kill(mask uint64) {
@@ -334,9 +348,8 @@ func (c *change) replaces(parent *change) (mask uint64) {
 func (s *State) spread(c *change) {
 	for todo := []*change{c}; len(todo) > 0; {
 		c, todo = todo[len(todo)-1], todo[:len(todo)-1]
-		for id := range c.header().parentIDs() {
-			p := s.changes[id]
-			if p == nil || p.spent && p.unknown == 0 {
+		for p := range s.parentsOf(c) {
+			if p.spent && p.unknown == 0 {
 				continue
 			}
 			if mask := c.replaces(p) & (^p.dead | p.unknown); mask != 0 {

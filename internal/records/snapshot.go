@@ -172,6 +172,16 @@ func (s *State) readSnapshot(base Base) ([]*change, error) {
 			return nil, errSnapshot
 		}
 	}
+	renamed := false
+	for _, c := range changes {
+		if c.standIn && base.Lifted != nil && base.Lifted(c.src.Origin) {
+			c.swapNames()
+			renamed = true
+		}
+	}
+	if renamed {
+		slices.SortStableFunc(changes, byID)
+	}
 	return changes, nil
 }
 
@@ -215,7 +225,10 @@ func (s *State) readPiece(r *reader, base Base) ([]change, error) {
 		if !ok || blank&^c.dead != 0 || c.unknown&^blank != 0 || src >= uint64(len(sources)) || i > 0 && byID(&changes[i-1], c) >= 0 {
 			return nil, errSnapshot
 		}
-		c.src = &sources[src]
+		if c.src = &sources[src]; c.also != nil && base.Lifted != nil && base.Lifted(c.also.Origin) {
+			c.also.standing = applied
+			c.addSource(c.also)
+		}
 	}
 	if r.bad {
 		return nil, errSnapshot

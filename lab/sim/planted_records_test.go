@@ -10,6 +10,10 @@ var plantedInRecords = []bug{
 	{"late original keeps purged history", "records/merge.go", "forgotten = struck", "_ = struck"},
 	{"purge passes over what hearsay lacks", "records/merge.go", "(^p.dead | p.unknown)", "^p.dead"},
 	{"purged history kept from another snapshot", "records/merge.go", "forgotten = c.blanks() &^ c.unknown", "_ = forgotten"},
+	{"stand-in keeps its hash when lifted", "records/snapshot.go", "if c.standIn && base.Lifted", "if false && base.Lifted"},
+	{"stand-in answers to one ID", "records/standin.go", "range s.waiting[*alias] {", "range s.waiting[*alias][:0] {"},
+	{"stand-in stays beside its original", "records/merge.go", "	s.unmask(c)\n", ""},
+	{"only one held source remembered", "records/merge.go", "		c.also = src\n", ""},
 	{"purge names only live changes", "records/editor.go", "slices.ContainsFunc(slices.Collect(c.writes()), r.remembers)", "false"},
 	{"purge misses a held twin", "records/editor.go", "p != nil && !p.applied() {", "p != nil && false {"},
 }
