@@ -256,13 +256,13 @@ func (e *editor) purge(r *record) {
 	}
 }
 
-// twinsToPurge lists the IDs of the records whose history a purge of r erases. A twin that has only held
-// writes is not shown with r, but what the purged changes replaced in it is part of their history.
+// twinsToPurge lists the IDs of the records whose history a purge of r erases. A twin to which only a held
+// write ties it is not shown with r, but what the purged changes replaced in it is part of their history.
 func (s *State) twinsToPurge(r *record, purged []*change) []uint64 {
 	ids := append(r.ties(r.heads(nil)), r.id)
 	for _, c := range purged {
 		for id := range c.header().parentIDs() {
-			if p := s.changes[id]; p != nil && !p.applied() {
+			if p := s.changes[id]; p != nil {
 				if twin := p.header().record; familyOf(twin) == familyOf(r.id) && !slices.Contains(ids, twin) {
 					ids = append(ids, twin)
 				}

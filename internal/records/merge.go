@@ -222,7 +222,8 @@ func (s *State) addBatch(b Batch, changes []change, stale []*record) []*record {
 			continue
 		}
 		// What a base saw and does not keep was replaced or purged, and a copy must not bring it back.
-		if c := &changes[i]; !b.Repeat && !b.seen || s.changes[c.id] != nil || s.heardOf[c.id] {
+		c := &changes[i]
+		if !b.Repeat && !b.seen || s.changes[c.statedID()] != nil || s.heardOf[c.statedID()] {
 			stale = touch(stale, s.add(c))
 		}
 	}

@@ -37,10 +37,11 @@ func (s *State) replacedIn(other *State, by *change, saw func(Origin) bool) (ids
 	}
 	for _, c := range live {
 		theirs := other.changes[c.id]
-		// A parent loses every write to a key of its child's, so all of those must have been replaced.
+		// A parent loses every write to a key of its child's, so all such values must have been replaced.
 		rivals := slices.DeleteFunc(c.appendLive(nil), func(w write) bool { return lines[w.key].known == nil })
-		spared := func(w write) bool { return theirs != nil && theirs.dead&w.bit() == 0 || !lines[w.key].mayLeadTo(c) }
-		if len(rivals) > 0 && saw(c.src.Origin) && !slices.ContainsFunc(rivals, spared) {
+		replaced := func(w write) bool { return (theirs == nil || theirs.dead&w.bit() != 0) && lines[w.key].mayLeadTo(c) }
+		spared := func(w write) bool { return (w.key[0] == tagField || w.key[0] == tagFile) && !replaced(w) }
+		if saw(c.src.Origin) && slices.ContainsFunc(rivals, replaced) && !slices.ContainsFunc(rivals, spared) {
 			ids = append(ids, c.id)
 		}
 	}

@@ -257,7 +257,7 @@ func join(bases []Base, doubt *doubt) ([]*change, *State, error) {
 			if i == own || !c.src.seenBy(base) {
 				continue
 			}
-			if _, ok := slices.BinarySearchFunc(lists[i], c, byID); !ok {
+			if findChange(lists[i], c.id) == nil && findChange(lists[i], c.statedID()) == nil {
 				return true
 			}
 		}

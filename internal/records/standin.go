@@ -18,6 +18,14 @@ func (c *change) swapNames() {
 	c.id, c.alias, c.standIn = *c.alias, &id, !c.standIn
 }
 
+// statedID is the ID that a change has in its body.
+func (c *change) statedID() changeID {
+	if c.standIn {
+		return *c.alias
+	}
+	return c.id
+}
+
 // unmask makes a stand-in one more copy of the change that it claims to be, if s has or has had that.
 // Its words then count for nothing, and nor does what it says is dead.
 func (s *State) unmask(c *change) {

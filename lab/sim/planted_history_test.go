@@ -49,7 +49,7 @@ var plantedInHistory = []bug{
 	{"nothing salvaged", "replica/content.go", "	r.salvage(r.records)\n", ""},
 	{"salvaged values applied", "records/salvage.go", "src.standing = quarantined", "src.standing = applied"},
 	{"value under a salvaged one comes back", "records/salvage.go", "if !slices.Contains(own, id) {", "if own == nil && false {"},
-	{"salvaged value replaces what a thief purged", "records/salvage.go", " || !lines[w.key].mayLeadTo(c) }", " }"},
+	{"salvaged value replaces what a thief purged", "records/salvage.go", " && lines[w.key].mayLeadTo(c) }", " }"},
 	{"locked device silent on salvaged values", "replica/unshown.go", "if k.Op.Salvaged &&", "if false &&"},
 
 	// Erasing.

@@ -15,5 +15,5 @@ var plantedInRecords = []bug{
 	{"stand-in stays beside its original", "records/merge.go", "	s.unmask(c)\n", ""},
 	{"only one held source remembered", "records/merge.go", "		c.also = src\n", ""},
 	{"purge names only live changes", "records/editor.go", "slices.ContainsFunc(slices.Collect(c.writes()), r.remembers)", "false"},
-	{"purge misses a held twin", "records/editor.go", "p != nil && !p.applied() {", "p != nil && false {"},
+	{"purge misses a held twin", "records/editor.go", "p := s.changes[id]; p != nil {", "p := s.changes[id]; p != nil && false {"},
 }
