@@ -60,3 +60,34 @@ func TestATwinGetsNothingUntilItHasShownItself(t *testing.T) {
 		t.Errorf("a copy that showed itself got %d revisions, or raised no alarm", n)
 	}
 }
+
+// Pages that bring nothing must not get round the limits on what strangers may cost.
+func TestPagesOfKnownAdmissionsShareTheStrangersAllowance(t *testing.T) {
+	r, d := newRig(t, 3)
+	r.ok(d[0].Remove(d[1].ID()))
+	relay, answers := d[0].openRelays()[0], 0
+	for i := range 30 {
+		r.elapsed += 100 * time.Millisecond
+		page := &format.Letter{Serial: 1, Acts: []format.Signed{d[0].Roster().Get(d[1+i%2].ID()).Admission.Raw}}
+		d[0].Receive(relay, &wire.Packet{Peer: 7, Data: madeUp(d[1]).seal(d[0], page)})
+		for _, s := range d[0].flush().Sends {
+			if packet, ok := s.Message.(*wire.Packet); ok && packet.Peer == 7 {
+				answers++
+			}
+		}
+	}
+	if answers != 3 {
+		t.Errorf("%d answers in three seconds", answers)
+	}
+}
+
+func TestAForgedPageOfAdmissionsIsLogged(t *testing.T) {
+	r, d := newRig(t, 2)
+	r.ok(d[0].Remove(d[1].ID()))
+	relay := d[0].openRelays()[0]
+	forged := steal(d[1]).sign(format.Header{Kind: format.Approve, Op: &format.Op{Target: new(d[0].ID())}}, nil)
+	d[0].Receive(relay, &wire.Packet{Data: madeUp(d[1]).seal(d[0], &format.Letter{Serial: 1, Acts: []format.Signed{forged}})})
+	if len(d[0].flush().Rejections) == 0 {
+		t.Error("nothing was logged")
+	}
+}

@@ -106,6 +106,9 @@ func (r *Replica) TakeChainPage(m *Mail) (moved bool) {
 	if acts = thatCount(acts, roster); len(acts) == 0 {
 		m.Wasted = len(slices.DeleteFunc(slices.Clone(m.acts), func(a *format.Revision) bool { return r.acts[a.Hash] != nil }))
 	}
+	if m.Progress = len(acts) > 0; m.Wasted > 0 {
+		m.refuse(errUnpaired)
+	}
 	r.enact(acts...)
 	m.Sender = r.roster.ByLinkKey(m.Key, m.claimed())
 	for _, a := range slices.Backward(m.acts) {

@@ -203,6 +203,13 @@ func (s *Scheduler) dismiss(m mail) {
 	if m.Sender == nil && m.Letter == nil {
 		return
 	}
+	if s.mayDismiss(m) {
+		s.sendTo(m.contact, s.x.DismissalOf(m.Mail))
+	}
+}
+
+// mayDismiss reports whether the sender of a letter is due another dismissal, and counts that as sent.
+func (s *Scheduler) mayDismiss(m mail) bool {
 	// Strangers can make up keys, so they share one allowance. It is for several at once, or of two that
 	// always speak together the second would never be told.
 	told, gap, most := s.dismissed, 5*time.Second, format.MaxMembers
@@ -210,10 +217,11 @@ func (s *Scheduler) dismiss(m mail) {
 		told, gap, most = s.turnedAway, 3*time.Second, 3
 	}
 	maps.DeleteFunc(told, func(_ format.PublicKey, at time.Duration) bool { return !s.within(at, gap) })
-	if told[m.Key] == 0 && len(told) < most {
+	due := told[m.Key] == 0 && len(told) < most
+	if due {
 		told[m.Key] = s.now
-		s.sendTo(m.contact, s.x.DismissalOf(m.Mail))
 	}
+	return due
 }
 
 // Dismiss tells a device that this one has just removed it.

@@ -40,13 +40,13 @@ func (s *Scheduler) takeChainPage(m mail, answer func(envelope []byte)) {
 		return
 	}
 	moved := s.x.TakeChainPage(m.Mail)
-	if m.Wasted > 0 {
+	if s.reject(m.link, m.Refused...); m.Wasted > 0 {
 		m.link.pagesAfter = s.now + time.Second
 	}
 	switch {
 	case m.Sender.Paired():
 		s.newRound = true
-	case moved:
+	case moved && (m.Progress || s.mayDismiss(m)): // Any past member can make pages of admissions that are stored.
 		m.link.strangersAfter = 0 // Its sender's usual letters may now have enough of the chain.
 		answer(s.x.AskForChain(m.Key))
 	}
