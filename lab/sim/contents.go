@@ -173,9 +173,9 @@ func (w *world) checkContents(d *device) {
 	}
 }
 
-// acceptedBeside reports whether a value was accepted apart from an edit that would have ended it.
-func (w *world) acceptedBeside(old *write, end *revision) bool {
-	for r := range w.in(old.accepted.minus(end.past)) {
+// acceptedBeside reports whether a device holds an acceptance of a value, made apart from an edit that would have ended it.
+func (w *world) acceptedBeside(d *device, old *write, end *revision) bool {
+	for r := range w.in(old.accepted.intersect(w.withOriginals(d.disk.holds)).minus(end.past)) {
 		if !r.past.has(end) {
 			return true
 		}
@@ -208,7 +208,7 @@ func (w *world) checkReplaced(d *device, state *records.State, by *write, curren
 		return
 	}
 	for _, old := range w.writes {
-		if slices.Contains(by.replaces, old) && slices.Contains(current, old.value) && !w.acceptedBeside(old, by.revision) {
+		if slices.Contains(by.replaces, old) && slices.Contains(current, old.value) && !w.acceptedBeside(d, old, by.revision) {
 			fail("revived", "%s shows %s=%.20s, which %s replaced", d.name, old.path, old.value, w.label(by.revision))
 		}
 	}

@@ -90,7 +90,7 @@ func (w *world) shared(d *device, r *revision) bool {
 	needed := func(h format.Hash) bool {
 		names := func(k *revision) bool { return slices.Contains(k.Chunks, h) }
 		// So does one that the checkpoints in use have ended, until the device erases to them. A peer may do that first.
-		ends := func(k *revision) bool { return !names(k) && w.takenAsApplied(k).has(r) }
+		ends := func(k *revision) bool { return !names(k) && w.takenAsApplied(k).minus(k.omits).has(r) }
 		if slices.ContainsFunc(slices.Collect(w.in(d.disk.used)), ends) {
 			return false
 		}

@@ -36,7 +36,7 @@ func (a *author) scribble(devices ...string) {
 		case 0, 1:
 			a.try("purge", d, a.path())
 		case 2:
-			a.try("delete", d, a.path())
+			a.try(pick(a, "delete "+d+" "+a.path(), "accept "+d, "discard "+d))
 		default:
 			a.try("set", d, a.path()+pick(a, "", "", ".note"), a.fresh("v"))
 		}

@@ -211,7 +211,7 @@ func (w *world) checkPurges(d *device, state *records.State, applied set) {
 			found = anywhere(state)
 		}
 		for _, old := range purge.replaces {
-			if slices.Contains(found, old.value) && !w.acceptedBeside(old, purge.revision) {
+			if slices.Contains(found, old.value) && !w.acceptedBeside(d, old, purge.revision) {
 				fail("purged", "%s has %s=%.20s, which %s purged", d.name, old.path, old.value, w.label(purge.revision))
 			}
 			w.stats["purged values found gone"]++
