@@ -130,6 +130,8 @@ func FuzzTokensAndPages(f *testing.F) {
 	d, word := vouched(f)
 	f.Add(word[0], word[proofAt:len(word)-macSize])
 	f.Add(byte(callTag), append([]byte{0, 0, 0, 1, 0xa0}, make([]byte, 64)...))
+	page := format.Encode(&format.Letter{Revisions: []format.Signed{format.Mention(d[1].Self().Admission.Hash)}})
+	f.Add(byte(callTag), slices.Concat([]byte{0, 0, 0, byte(len(page))}, page, make([]byte, 64)))
 	head, x := d[1].Graph().Head(), d[1].exchange()
 	f.Fuzz(func(t *testing.T, kind byte, data []byte) {
 		if token, err := x.OpenToken(wire.Name{}, steal(d[0]).token(wire.Path{}, kind, d[0].ID(), data)); err == nil {

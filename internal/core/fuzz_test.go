@@ -162,11 +162,29 @@ func FuzzPairedLetters(f *testing.F) {
 	})
 }
 
-func FuzzRemovedLetters(f *testing.F) {
+// A copy has the owner's own keys, so all that can be asked is that the device survives.
+func FuzzCopysLetters(f *testing.F) {
 	st := newStage(f)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s, owner := st.begin(t, data)
-		assail(s, steal(st.removed), owner)
+		assail(s, steal(st.owner), owner)
+	})
+}
+
+func FuzzRemovedLetters(f *testing.F) { fuzzRemoved(f, false) }
+
+// Under a made-up key, a removed device's letters can pass for pages of admissions.
+func FuzzStrangersLetters(f *testing.F) { fuzzRemoved(f, true) }
+
+func fuzzRemoved(f *testing.F, disguised bool) {
+	st := newStage(f)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		s, owner := st.begin(t, data)
+		thief := steal(st.removed)
+		if disguised {
+			thief.post = madeUp(st.removed).post
+		}
+		assail(s, thief, owner)
 		foreign := func(a *format.Revision) bool {
 			return a.Author != owner.ID() && !slices.Contains(hashes(st.owner), a.Hash)
 		}
@@ -255,6 +273,7 @@ func FuzzBackupTables(f *testing.F) {
 	st := newStage(f)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s, owner := st.begin(t, nil)
+		owner.disk[kv.Meta]["provisional"] = format.Encode(owner.Graph().Tips(st.removed.ID()))
 		for s.rest = data[:min(len(data), 24)]; len(s.rest) > 0; {
 			table := owner.disk[pick(s, kv.Meta, kv.Acts, kv.Log, kv.Bodies, kv.Chunks, kv.Checkpoints)]
 			if len(table) == 0 {

@@ -179,5 +179,8 @@ func (s *script) envelope(t *thief, victim *member, box wire.Path) []byte {
 		l.Range = &format.Range{ID: s.chunkHash(), Offset: uint32(s.count()), Length: uint32(s.count()), Counter: s.count()}
 		l.Piece = &format.Piece{ID: s.chunkHash(), Offset: uint32(s.count()), Data: s.chunk()}
 	}
+	if s.sometimes() {
+		l.Held, l.Full, l.Copied = some(s, func() format.Digest { return s.hash().Short() }), s.sometimes(), s.sometimes()
+	}
 	return t.post.Seal(rand.Reader, []format.PublicKey{victim.keys.Identity.LinkDH}, s.damage(format.Encode(l)))
 }

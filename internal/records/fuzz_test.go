@@ -89,6 +89,12 @@ func FuzzSnapshot(f *testing.F) {
 	good := checkpoint(f, history[:3])
 	f.Add(checkpoint(f, history).Snapshot)
 	f.Add(good.Snapshot)
+	a, b := newDevice(f, 1), newDevice(f, 2)
+	b.set("mail", "password", "first")
+	b.set("mail", "password", "second")
+	a.handOver(Copying{}, b.Bare()...)
+	withBlows, _ := a.Snapshot()
+	f.Add(withBlows)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s, err := Load([]Base{{Snapshot: data}}, nil)
 		if err != nil {
