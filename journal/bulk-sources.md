@@ -38,7 +38,7 @@ hold. Unless stated, its link is 4 Mbit/s with a round trip of 150 ms. Times are
 ¹ The receiver has 20 Mbit/s, and each device a round trip of 40 ms.
 
 With uneven uplinks only taking over helps, since one chunk takes the slowest 16 s.
-With every peer offline the three options gave identical figures, because an attachment is left in only one mailbox in each round.
+With every peer offline the three options gave identical figures, because an attachment was then left in only one mailbox in each round ([no longer](transfers.md#attachments-for-a-device-that-is-away)).
 When that mailbox dripped, none of them finished in ten minutes.
 
 With taking over switched on, `TestCosts` failed one limit: 568 messages for a password behind an attachment, against 458 with one source
@@ -47,7 +47,7 @@ ones, seed 68 failed `replay`. With one source that seed failed `converge` inste
 
 ## Wrong guesses
 - That several sources would gain nothing where the receiver is the limit. They gained a tenth at 4 Mbit/s, probably because a trial no longer idles the link.
-- That three mailboxes are three sources. For an attachment they are one.
+- That three mailboxes are three sources. For an attachment they were one.
 - That giving each chunk one owner avoids waste. On the distant link three sources cost 6 to 11% more bytes, and 28% in the worst run. We did not find why.
 
 ## Why one

@@ -43,6 +43,18 @@ We did measure several *readers* of one source, with 1 MB for four peers at 256 
 
 Taking turns doubles the time of a small attachment on a fast link, so up to 512 KiB readers go side by side until they meet a queue.
 
+## Attachments for a device that is away
+
+They went to one mailbox in each round, which lasts six hours on a device that stays awake. If that mailbox dripped them after their author had gone, no other had them:
+with two of three dripping, 20 seeds of 20 failed to fetch 600 kB in a minute. The other mailboxes now follow, each once in a round.
+
+| When the next mailbox gets them | What happened |
+|---|---|
+| At once | an online peer on a slow link counts as away until its first answer comes. Its attachment went to all three: 9.7 MB in all, for 5.4 |
+| **After 2 s, if a peer is still away and has long been silent. After an upload of over 2 s, nine times as long as that took** | chosen: 5.4 MB, and 100 seeds of 100 pass. A slow link is busy for a tenth of the time. `sync` skips the 2 s |
+
+An author on a slow link that sleeps during that rest has still left one copy, until it next wakes.
+
 ## Wrong guesses
 
 - We took a connection to keep its order. It does not, since small packets overtake bulk, and so does an item's last piece. That piece was dropped and its window fetched again:
