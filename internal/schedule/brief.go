@@ -105,8 +105,11 @@ func (s *Scheduler) introduce(p *peer) {
 	p.strangeOn, p.introduceAt = p.strangeOn[1:], s.now+max(s.recallWait(), min(takes, tuning.maxStall))
 }
 
-// receiptsDue reports whether a peer should be sent this device's receipts now. They are long, so one that is
-// still catching up gets no second lot for a while.
+// receiptsDue reports whether a peer should be sent this device's receipts now. They are long, and may be
+// broadcast, so while any peer is catching up nobody gets a second lot for a while.
 func (s *Scheduler) receiptsDue(p *peer) bool {
-	return p.owedReceipt && (!s.within(p.remindedAt, tuning.briefFor) && p.fullUntil <= s.now || !s.owes(p))
+	if !p.owedReceipt || p.fullUntil > s.now && s.owes(p) {
+		return false
+	}
+	return !s.within(p.remindedAt, tuning.briefFor) || !s.anyPeer(func(o *peer) bool { return s.isPartner(o) && s.owes(o) })
 }

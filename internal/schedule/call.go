@@ -92,6 +92,15 @@ func (s *Scheduler) longestGap(since, usual time.Duration) time.Duration {
 	return max(usual, 2*s.patience())
 }
 
+// awayGap is the time between calls for a peer that is away. If nobody at all answers a fresh change, the paths
+// may be at fault, and one that heals unannounced should leave time for the exchange itself.
+func (s *Scheduler) awayGap(p *peer) time.Duration {
+	if s.within(s.advancedAt, tuning.paceLife) && !s.anyPeer(isHere) && s.outstanding(p) {
+		return tuning.awayGap / 2
+	}
+	return tuning.awayGap
+}
+
 // callPeers runs each peer's retry clock.
 func (s *Scheduler) callPeers() {
 	if s.x.Self().Standing() == removed {
@@ -126,7 +135,7 @@ func (s *Scheduler) callPeers() {
 	})
 	for _, p := range due {
 		if p.presence == away {
-			p.calls.backOff(s.now, tuning.awayGap, s.longestGap(s.changedAt(), tuning.awayGap))
+			p.calls.backOff(s.now, s.awayGap(p), s.longestGap(s.changedAt(), s.awayGap(p)))
 		} else {
 			p.calls.backOff(s.now, 2*tuning.liveFor, s.longestGap(s.changedAt(), tuning.presentGap))
 		}
@@ -155,7 +164,7 @@ func (s *Scheduler) wentAway(p *peer) {
 func (s *Scheduler) setCallClock(p *peer) {
 	switch {
 	case p.presence == away && p.calls.at == 0:
-		p.calls.gap = max(p.calls.gap, tuning.awayGap)
+		p.calls.gap = max(p.calls.gap, s.awayGap(p))
 		p.calls.at = s.now + p.calls.gap
 	case p.calls.at == 0 || s.fetchingFrom(p) || p.busyUntil > s.now || s.sharesChunks(p):
 		// An author's word, or the peer's next request, should come before then.

@@ -109,12 +109,12 @@ func (s *Scheduler) download() {
 			// It may only have been slow, so it gets longer next time.
 			l.source.pace.gap, l.source.pace.window = max(2*l.source.pace.gap, s.transferPatience()), tuning.minWindow
 			s.preferLiveLinks(kind)
-			if l.pull == 0 {
+			if l.pull == 0 || !s.within(l.pulledAt, tuning.liveFor) {
 				s.racePaths(l.source)
 			}
 			s.giveUp(kind)
 		}
-		if s.awaitsAbsent(kind) && slices.ContainsFunc(s.candidates(kind), func(src *source) bool { return src.peer.presence == here }) {
+		if s.awaitsAbsent(kind) && slices.ContainsFunc(s.candidates(kind), func(src *source) bool { return !src.deposit && !s.probablyGone(src) }) {
 			s.giveUp(kind)
 		}
 		sure := func(src *source) bool { return src.link != l.source.link && s.doubt(src) == 0 }

@@ -15,7 +15,6 @@ import (
 
 type focus struct {
 	chatterUntil time.Duration // when half of the slowest link would have carried it
-	chatterAt    time.Duration
 	focusedUntil time.Duration
 }
 
@@ -24,9 +23,7 @@ func (s *Scheduler) noteChatter(message wire.Message) {
 	if p, ok := message.(*wire.Packet); !ok || len(p.Data) >= exchange.Segment {
 		return
 	}
-	// A burst that has come at once shows a link with room.
-	takes := min(2*slowestTime(message), 3*(s.now-s.chatterAt))
-	s.chatterUntil, s.chatterAt = min(max(s.chatterUntil, s.now)+takes, s.now+2*tuning.chatterLimit), s.now
+	s.chatterUntil = min(max(s.chatterUntil, s.now)+2*slowestTime(message), s.now+2*tuning.chatterLimit)
 	if s.chatterUntil > s.now+tuning.chatterLimit && s.catchesUp() {
 		s.focusedUntil = s.now + tuning.focusFor
 	}

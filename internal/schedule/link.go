@@ -52,6 +52,9 @@ func (l *link) works() bool { return l.welcomed && !l.failing }
 
 // timePath follows a peer's answer by a link. A server can delay an answer, but cannot hasten one.
 func (s *Scheduler) timePath(l *link, took time.Duration) {
+	if took < tuning.jamAfter/2 {
+		s.answeredByPeer(took)
+	}
 	if took < min(tuning.liveFor/2, 2*s.quickestTrip+tuning.minPatience) {
 		l.promptAt = s.now
 	}

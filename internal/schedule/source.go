@@ -103,9 +103,10 @@ func (s *Scheduler) candidates(kind int) (sources []*source) {
 			}
 		}
 	}
+	gone := func(src *source) int { return s.doubt(src) / 2 }
 	slices.SortStableFunc(sources, func(a, b *source) int {
 		return cmp.Or(
-			unlikely[a.peer]-unlikely[b.peer], s.doubt(a)-s.doubt(b), cmp.Compare(a.link.failedAt[kind], b.link.failedAt[kind]),
+			gone(a)-gone(b), unlikely[a.peer]-unlikely[b.peer], s.doubt(a)-s.doubt(b), cmp.Compare(a.link.failedAt[kind], b.link.failedAt[kind]),
 			a.fails[kind]-b.fails[kind], a.cost()-b.cost(),
 		)
 	})
@@ -115,7 +116,16 @@ func (s *Scheduler) candidates(kind int) (sources []*source) {
 // probablyGone reports whether a source is a peer that is not expected to answer.
 func (s *Scheduler) probablyGone(src *source) bool {
 	p := src.peer
-	return !src.deposit && (p.presence == away || p.presence == unsure && !s.within(p.spokeAt, tuning.partnerFor))
+	failed := slices.ContainsFunc(p.sources, func(o *source) bool { return !o.deposit && o.fails != [lanes]int{} })
+	switch {
+	case src.deposit:
+		return false
+	case p.presence == away:
+		return true
+	case failed && p.fullUntil <= s.now:
+		return !s.within(p.spokeAt, tuning.maxStall)
+	}
+	return p.presence == unsure && !s.within(p.spokeAt, tuning.partnerFor)
 }
 
 // doubt ranks sources by how likely they are to cost a timeout.
@@ -193,7 +203,8 @@ func (s *Scheduler) preferLiveLinks(kind int) {
 // first copy only, so the answer shows the quickest path.
 func (s *Scheduler) racePaths(src *source) {
 	p := src.peer
-	if !s.within(p.spokeAt, tuning.paceLife) || s.narrow() || p.fullUntil > s.now || !s.throttle(&p.racedAt, tuning.maxStall) {
+	busy := s.jammed() || s.narrow() && s.filledUntil > s.now+tuning.liveFor || p.fullUntil > s.now
+	if !s.within(p.spokeAt, tuning.paceLife) || busy || !s.throttle(&p.racedAt, tuning.maxStall) {
 		return
 	}
 	s.x.Outdate()
