@@ -2,7 +2,7 @@
 
 **Decision.** Records must be the same whether an edit arrives before a checkpoint or after it. Three rules keep that so. A device writes no checkpoint
 that its own header would contradict. A change that is taken from a foreign snapshot is *hearsay*, which yields to the written change, and a snapshot
-remembers what has been replaced in whatever has yet to arrive. A purge names the record's history, and not only its live changes.
+remembers which edits it lacks, and what has been replaced in whatever has yet to arrive. A purge names the record's history, and not only its live changes.
 [docs/records.md](../docs/records.md#hearsay) and [docs/history.md](../docs/history.md) have the details.
 
 ## The problem, and how we knew
@@ -23,13 +23,14 @@ a merge of the whole history. Another 19 had failed as `converge`, with one head
 | The holder of a checkpoint that made up for a hole had other holes, and a peer was gone | two devices differed for good | `made-up-for-beside-open-holes` |
 | A bare copy went into a snapshot under the hash that it has while held, and its signer was then approved. Found by reading | later edits missed it | `bare-copy-held-then-approved` |
 | A snapshot kept one of two held revisions that carry a change, and the other came to apply. Found by reading | a value stayed held | `TestCheckpointsDoNotChangeWhatLiftedCopiesAmountTo` |
+| A checkpoint that had given up an edit dropped it from one that had it, if it had not been salvaged | a held purge was missing; it could as well have been a password | `hole-made-up-for-by-its-edit` |
 
 With the first four cured, 8 of the 81 seeds still failed one of the three checks. Two of those were a checkpoint written without a key, which is cured by waiting for it,
 and three were [the check's own fault](changed-tests.md#history-in-the-trash).
 
 ## Wrong guesses
 
-- We suspected the rule for giving up holes, which had needed four fixes. Only `made-up-for-beside-open-holes` is its own. Most came from the first, which has no hole in it.
+- We suspected the rule for giving up holes, which had needed four fixes. Only `made-up-for-beside-open-holes` and `hole-made-up-for-by-its-edit` are its own. Most came from the first, which has no hole in it.
   The earlier fixes to that rule that concerned two forms of one change were cases of hearsay, and the ranking of snapshots by what they lacked is gone, as is the rule that dropped held copies.
 - We first kept, in each bare change, the keys that had been replaced in it. A property test failed on its 56th case: ancestors that were never handed over need the same.
 - We then dropped spent hearsay and kept only its blows. That lost whether it had applied, and that it was a copy.
@@ -38,19 +39,19 @@ and three were [the check's own fault](changed-tests.md#history-in-the-trash).
 
 | Option | Why not |
 |---|---|
-| A checkpoint lists each edit that it lacks, and covers only the rest | It needs the same blows, a header that a thief can make as long as he likes, and changes to erasing and handing over. No failure that we saw needs it |
+| A checkpoint's header lists each edit that it lacks | A thief can make that list as long as he likes. It is in the snapshot, which has room |
 | What a bare copy lacks is dead in every order | If the edit that replaced it is held, the field has no value at all |
 | A snapshot keeps the keys of all dead writes | Every vault pays, purged records leave names, and snapshots of version 1 have none |
 | A held bare copy keeps the ID that it states | A removed device could claim a purged change, and a later hand-over would bring that back |
 | Let a checkpoint's header list what its snapshot applied, late edits too | No peer could use it, and each would write another to repair it |
 
-A vault pays for hearsay only if it has had some: 28 bytes a blow, and an entry for each change with unknown writes. While a device has holes, each edit makes it merge its records anew.
+Each change takes about 32 bytes more of memory (a record, 452 bytes for 420). On disk a vault pays only if it has had hearsay or holes: 28 bytes a blow, about 50 a hole, and an entry for each change with unknown writes. While a device has holes, each edit makes it merge its records anew.
 
 ## Finding such faults sooner
 
 `sim --tangles` makes short scripts over one or two records, with removals, approvals and erased history in each. After the first four cures it failed
-3 of 300 seeds, where the long runs had found such faults once in thousands. It showed three more faults: the line of a salvaged value was followed through other keys,
-a purge missed the history of a held twin, and a purge did not reach what a bare copy lacked.
+3 of 300 seeds, where the long runs had found such faults once in thousands. It showed five more faults: the line of a salvaged value was followed through other keys, or was
+spoilt by a new path; a purge missed the history of a twin, or what a bare copy lacked; and the last row above.
 
 `TestCheckpointsDoNotChangeWhatCopiesAmountTo` asks the same of `internal/records` alone, at 400 histories a second. It passed 20,000 once, and runs 500.
 

@@ -160,16 +160,14 @@ func (a *source) appendStanding(b []byte) []byte {
 	if a.original.Seq == 0 {
 		return append(b, byte(a.standing))
 	}
-	b = append(append(b, byte(a.standing)|sourceIsCopy), a.original.Author[:]...)
-	return append(binary.AppendUvarint(b, a.original.Seq), a.original.Hash[:]...)
+	return appendRef(append(b, byte(a.standing)|sourceIsCopy), a.original)
 }
 
 // standing reads what appendStanding wrote into src.
 func (r *reader) standing(src source) source {
 	b := r.byte()
 	if src.standing = standing(b &^ sourceIsCopy); b&sourceIsCopy != 0 {
-		author := format.DeviceID(r.take(len(format.DeviceID{})))
-		src.original = format.Ref{Author: author, Seq: r.uvarint(), Hash: format.Hash(r.take(hashSize))}
+		src.original = r.ref()
 	}
 	return src
 }

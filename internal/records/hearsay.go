@@ -21,8 +21,8 @@ type blow uint64
 
 const blowSize = idSize + 8
 
-// blowsPiece begins the piece of a snapshot that lists blows, in place of a version.
-const blowsPiece = 0
+// awaitedPiece begins the piece of a snapshot that lists blows and lacks, in place of a version.
+const awaitedPiece = 0
 
 func blowAt(c *change, key string) blow {
 	return blow(derive("keystead blow 1", append(binary.BigEndian.AppendUint32(nil, uint32(familyOf(c.header().record))), key...)))
@@ -68,8 +68,8 @@ func (s *State) blowsToKeep() blows {
 		if c.standIn {
 			await(*c.alias)
 		}
-		// What a purge names may be in a seal of version 1 that has not been read.
-		if c.hearsay || s.upgraded && c.isPurge() {
+		// What a purge names may be in a seal of version 1 that has not been read. Any parent may be in a hole.
+		if c.hearsay || s.hasHoles || s.upgraded && c.isPurge() {
 			for parent := range c.header().parentIDs() {
 				await(parent)
 			}
@@ -105,8 +105,9 @@ func (c *change) appendBlows(struck []blow) []blow {
 	return struck
 }
 
-// appendPiece adds the blows to a snapshot's pieces, if there are any.
-func (b blows) appendPiece(pieces [][]byte) [][]byte {
+// appendAwaited adds to a snapshot's pieces its blows and its lacks, if there are any.
+func (s *State) appendAwaited(pieces [][]byte) [][]byte {
+	b := s.blowsToKeep()
 	var items []byte
 	byBytes := func(x, y changeID) int { return bytes.Compare(x[:], y[:]) }
 	for _, id := range slices.SortedFunc(maps.Keys(b), byBytes) {
@@ -114,13 +115,13 @@ func (b blows) appendPiece(pieces [][]byte) [][]byte {
 			items = binary.BigEndian.AppendUint64(append(items, id[:]...), uint64(key))
 		}
 	}
-	if items == nil {
+	if items == nil && len(s.lacks) == 0 {
 		return pieces
 	}
-	return append(pieces, appendList([]byte{blowsPiece}, items, blowSize))
+	return append(pieces, s.lacks.append(appendList([]byte{awaitedPiece}, items, blowSize)))
 }
 
-func (s *State) readBlows(r *reader) error {
+func (s *State) readAwaited(r *reader) error {
 	if s.blows == nil {
 		s.blows = blows{}
 	}
@@ -128,7 +129,10 @@ func (s *State) readBlows(r *reader) error {
 		id := changeID(item)
 		s.blows[id] = append(s.blows[id], blow(binary.BigEndian.Uint64(item[idSize:])))
 	}
-	if r.bad {
+	if s.lacks == nil {
+		s.lacks = lacks{}
+	}
+	if s.lacks.read(r); r.bad {
 		return errSnapshot
 	}
 	return nil

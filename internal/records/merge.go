@@ -130,6 +130,9 @@ type State struct {
 	gone map[changeID]struct{}
 	// blows is what the bases remember for changes that have yet to come whole.
 	blows blows
+	// lacks is the edits that were given up, and hasHoles says that some of them are being given up now.
+	lacks    lacks
+	hasHoles bool
 	// paths lists the visible records that claim each path, in its normal spelling, its owner first.
 	paths map[string][]*record
 	clock uint64

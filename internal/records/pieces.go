@@ -38,7 +38,7 @@ func (s *State) pieces(kept map[*change]uint64) (pieces [][]byte, chunks []forma
 	gone := slices.Collect(maps.Keys(s.gone))
 	changes := s.sorted(func(c *change) bool {
 		keep := !c.spent || kept[c] != 0 || c.unknown != 0
-		if !keep && c.copied {
+		if !keep && (c.copied || c.hearsay) {
 			gone = append(gone, c.id)
 		}
 		return keep
@@ -55,14 +55,14 @@ func (s *State) pieces(kept map[*change]uint64) (pieces [][]byte, chunks []forma
 	}
 	groups := split(entries, limit, 63)
 	if len(groups) <= 1 {
-		return s.blowsToKeep().appendPiece([][]byte{encodePiece(s.clock, gone, entries)}), s.attachments(kept)
+		return s.appendAwaited([][]byte{encodePiece(s.clock, gone, entries)}), s.attachments(kept)
 	}
 	// The clock moves with every edit, so it has a piece to itself.
 	pieces = [][]byte{encodePiece(s.clock, gone, nil)}
 	for _, group := range groups {
 		pieces = append(pieces, encodePiece(0, nil, group))
 	}
-	return s.blowsToKeep().appendPiece(pieces), s.attachments(kept)
+	return s.appendAwaited(pieces), s.attachments(kept)
 }
 
 // AppliedAttachments returns the chunks that Snapshot would, but for those of held values.

@@ -189,8 +189,8 @@ func byID(a, b *change) int { return bytes.Compare(a.id[:], b.id[:]) }
 
 func (s *State) readPiece(r *reader, base Base) ([]change, error) {
 	v := r.byte()
-	if v == blowsPiece {
-		return nil, s.readBlows(r)
+	if v == awaitedPiece {
+		return nil, s.readAwaited(r)
 	}
 	clock := r.uvarint()
 	if v > version && !r.bad {
@@ -243,14 +243,16 @@ func join(bases []Base, doubt *doubt) ([]*change, *State, error) {
 	// Of equally good copies of a change the first stays, so the order of the bases must not be the caller's.
 	bases = slices.Clone(bases)
 	slices.SortStableFunc(bases, func(a, b Base) int { return bytes.Compare(a.Snapshot, b.Snapshot) })
-	lists := make([][]*change, len(bases))
+	lists, theirLacks := make([][]*change, len(bases)), make([]lacks, len(bases))
 	for i, base := range bases {
 		var err error
 		if lists[i], err = s.readSnapshot(base); err != nil {
 			return nil, nil, err
 		}
 		lists[i] = doubt.note(base, lists[i])
+		bases[i].Saw, theirLacks[i], s.lacks = s.lacks.except(base.Saw), s.lacks, nil
 	}
+	s.lacks = stillLacking(bases, theirLacks)
 	holdDoubted(bases, lists)
 	dropped := func(c *change, own int) bool {
 		for i, base := range bases {

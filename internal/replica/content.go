@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/crypt"
@@ -54,6 +55,7 @@ func (r *Replica) beginRecords() (work func(), err error) {
 		return begun.work, err
 	}
 	r.records.Complete()
+	r.records.DoWithout(slices.Collect(maps.Values(r.holes.edits)))
 	r.salvage(r.records)
 	return nil, r.err
 }

@@ -97,6 +97,9 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 			count, settle.After = max(count, 1), append(settle.After, k.Hash)
 		}
 	}
+	if r.mayMakeUp() {
+		count = max(count, 1) // No settle has seen what makes up for a hole.
+	}
 	for _, n := range r.doubtfulSeals() {
 		if !answered[n.Hash] && len(settle.After) < format.MaxMembers {
 			count, settle.After = max(count, 1), append(settle.After, n.Hash)

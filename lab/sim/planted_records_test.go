@@ -14,6 +14,9 @@ var plantedInRecords = []bug{
 	{"stand-in answers to one ID", "records/standin.go", "range s.waiting[*alias] {", "range s.waiting[*alias][:0] {"},
 	{"stand-in stays beside its original", "records/merge.go", "	s.unmask(c)\n", ""},
 	{"only one held source remembered", "records/merge.go", "		c.also = src\n", ""},
+	{"snapshot drops what it did without", "records/lacks.go", "if len(l) == 0 || saw == nil {", "if true {"},
+	{"salvaged and purged value not remembered", "records/pieces.go", "(c.copied || c.hearsay) {", "c.copied {"},
+	{"blows on holes forgotten", "records/hearsay.go", " || s.hasHoles", ""},
 	{"purge names only live changes", "records/editor.go", "slices.ContainsFunc(slices.Collect(c.writes()), r.remembers)", "false"},
 	{"purge misses a held twin", "records/editor.go", "p := s.changes[id]; p != nil {", "p := s.changes[id]; p != nil && false {"},
 }

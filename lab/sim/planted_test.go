@@ -51,7 +51,7 @@ var planted = []bug{
 	{"thief's snapshot trusted", "replica/handover.go", "return !h.lost(e) && h.trusts(e, o.Ref.Author) && !slices.ContainsFunc(e.Summarizers, distrusted)", "return distrusted != nil"},
 	{"store's own acts handed over", "replica/handover.go", "if !harmless &&", "if false && !harmless &&"},
 	{"copy escapes a late removal", "replica/handover.go", "case stillPaired &&", "case false && stillPaired &&"},
-	{"purged copy comes back", "records/pieces.go", "if !keep && c.copied {", "if false {"},
+	{"purged copy comes back", "records/pieces.go", "if !keep && (c.copied || c.hearsay) {", "if false {"},
 	{"copy outlives its purged original", "records/merge.go", "return b.Saw != nil && ref.Seq != 0 &&", "return false &&"},
 	{"accepting overwrites", "records/accept.go", "again := staged{cell: w.cell, replaces: []changeID{c.id}}", "again := staged{cell: w.cell, replaces: append(a.heads.over(w.cell).replaces, c.id)}"},
 	{"locked device silent on held edits", "replica/unshown.go", "return max(count, r.state.Held)", "return min(count, r.state.Held)"},

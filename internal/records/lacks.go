@@ -1,0 +1,70 @@
+package records
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+)
+
+// A change that a snapshot lacks, although its checkpoint covers it, was replaced or purged. The exception is
+// an edit that the checkpoint's author had only as a link. A snapshot lists those, so that it drops nothing
+// of theirs from another snapshot that has them.
+
+// lacks is a set of revisions whose contents have not gone into a state.
+type lacks map[format.Ref]bool
+
+// DoWithout notes revisions that a snapshot of s will cover, although s has not merged them.
+func (s *State) DoWithout(holes []format.Ref) {
+	if s.lacks == nil {
+		s.lacks = lacks{}
+	}
+	for _, ref := range holes {
+		s.lacks[ref], s.hasHoles = true, true
+	}
+}
+
+// except returns Saw for a base that has these lacks.
+func (l lacks) except(saw func(Origin) bool) func(Origin) bool {
+	if len(l) == 0 || saw == nil {
+		return saw
+	}
+	return func(o Origin) bool { return !l[format.Ref{Author: o.Author, Seq: o.Seq, Hash: o.Rev}] && saw(o) }
+}
+
+// stillLacking returns those of the bases' lacks that no base has.
+func stillLacking(bases []Base, theirs []lacks) lacks {
+	all := lacks{}
+	for _, l := range theirs {
+		for ref := range l {
+			if !slices.ContainsFunc(bases, func(b Base) bool { return b.sawOriginal(ref) }) {
+				all[ref] = true
+			}
+		}
+	}
+	return all
+}
+
+func (l lacks) append(b []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(len(l)))
+	for _, ref := range slices.SortedFunc(maps.Keys(l), format.Ref.Compare) {
+		b = appendRef(b, ref)
+	}
+	return b
+}
+
+func (l lacks) read(r *reader) {
+	for range r.count(hashSize) {
+		l[r.ref()] = true
+	}
+}
+
+func appendRef(b []byte, ref format.Ref) []byte {
+	return append(binary.AppendUvarint(append(b, ref.Author[:]...), ref.Seq), ref.Hash[:]...)
+}
+
+func (r *reader) ref() format.Ref {
+	author := format.DeviceID(r.take(len(format.DeviceID{})))
+	return format.Ref{Author: author, Seq: r.uvarint(), Hash: format.Hash(r.take(hashSize))}
+}
