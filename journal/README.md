@@ -8,6 +8,7 @@ their figures are of the commits that they name. For the product as it is, read 
 | Topic | File | Is about |
 |---|---|---|
 | History | [exact-history](exact-history.md) | erasing old revisions and still knowing which they were |
+| | [late-history](late-history.md) | keeping records the same whether an edit comes before a checkpoint or after |
 | | [fork-consistency](fork-consistency.md) † | what comes from SUNDR and Depot, and why mailboxes sign |
 | | [last-losses](last-losses.md) | edits erased unread, skipped attachments, and a removal ahead of its cut |
 | | [record-merge](record-merge.md) † | merging edits into records |
