@@ -299,6 +299,13 @@ func AgreeBeyondDoubt(a, b *State, old func(Origin) bool) bool {
 	return a.digest(certain) == b.digest(certain)
 }
 
+// AgreeBeyondOld reports whether two merges apply the same writes, but for the old ones and copies. No other
+// write depends on which seals of version 1 a merge has read.
+func AgreeBeyondOld(a, b *State, old func(Origin) bool) bool {
+	isNew := func(c *change) bool { return !c.spent && c.applied() && !c.copied && !old(c.src.Origin) }
+	return a.digest(isNew) == b.digest(isNew)
+}
+
 func (c *change) heldForGood() bool { return !c.spent && c.src.standing >= quarantined }
 
 // HoldsForGood reports whether a change from a revision that passes is held, and no keep can lift it.

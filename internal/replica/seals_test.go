@@ -187,6 +187,28 @@ func TestAFalseCheckpointOverASealAndACheckpointIsDisputed(t *testing.T) {
 	}
 }
 
+// Nothing proves a summary, so a thief can say that its checkpoint has read a seal which others lack.
+func TestAMadeUpSealHidesNoLaterEdit(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.set("mail", "new")
+	phone.catchUp(laptop)
+	madeUp := &legacy.Seal{Revisions: []*format.Revision{laptop.oldEdit("bank", "old", phone.author.Sign)}}
+	old := legacy.Merge(legacy.Sources{Seals: []*legacy.Seal{madeUp}, Open: func(*format.Revision) []byte { return nil }})
+	empty, _, err := old.Begin(nil, nil)
+	phone.ok(err)
+	empty.Complete()
+	h, chunks := phone.draftCheckpoint(&scope{phone.graph.Frontier(), replaying{state: empty, old: old}})
+	for id, data := range chunks {
+		phone.storeChunk(id, data)
+	}
+	_, err = phone.write(phone.asSelf(), h, nil)
+	phone.ok(err)
+	laptop.catchUp(phone)
+	if laptop.expect([]string{"new"}); !laptop.raised(Disputed) {
+		t.Error("nothing is disputed")
+	}
+}
+
 func (f *folder) giveChunks(to *folder) {
 	to.review()
 	letter := new(format.Letter)

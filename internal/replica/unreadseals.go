@@ -173,7 +173,8 @@ func (r *Replica) sealsAsReadBy(k *checkpoint, inputs []*checkpoint, nodes []*hi
 	return slices.DeleteFunc(append(nodes, r.missedSeals(inputs...)...), func(n *history.Node) bool { return slices.Contains(missed, n) })
 }
 
-// readMoreSeals reports whether a checkpoint's author has merged a seal that this device could not, and so cannot check.
+// readMoreSeals reports whether a checkpoint's author has merged a seal that this device could not. That is
+// only its author's word.
 func (r *Replica) readMoreSeals(k *checkpoint, ours replaying) bool {
 	return ours.old != nil && r.summaryOf(k).KnowsMoreThan(ours.old.Summary)
 }

@@ -58,7 +58,7 @@ func (r *Replica) check(k *checkpoint) {
 		}
 		switch {
 		case ours.state.AppliedDigest() == theirs.state.AppliedDigest() || r.differsOnlyInDoubt(k, len(inputs), ours, theirs.state):
-		case r.readMoreSeals(k, ours):
+		case r.readMoreSeals(k, ours) && records.AgreeBeyondOld(ours.state, theirs.state, r.isOld):
 		case k.Op.After == nil:
 			r.refute(k, !r.mayRestOnFalsehood(k))
 			return

@@ -27,6 +27,7 @@ var plantedInUpgrade = []bug{
 	{"seal that a checkpoint missed is erased", "replica/olderasure.go", "r.missedSeals(k) != nil || ", ""},
 	{"checkpoint judged by a seal that it missed", "replica/unreadseals.go", "missed := r.missedSeals(k)", "missed := r.missedSeals()"},
 	{"checkpoint judged without a seal that it read", "replica/unreadseals.go", "return ours.old != nil &&", "return false &&"},
+	{"any claim of a seal escapes the check", "records/doubt.go", "return a.digest(isNew) == b.digest(isNew)", "return isNew != nil"},
 	{"snapshot handed over as later edits left it", "replica/oldrecords.go", "if by.snapshotsOnly {", "if false {"},
 
 	// What is synced.
