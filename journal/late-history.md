@@ -21,7 +21,7 @@ a merge of the whole history. Another 19 had failed as `converge`, with one head
 | A bare copy was forgotten before its ancestors arrived | a replaced or purged password came back | `TestPurgedCopyLeavesNothingOfItsLateAncestors` |
 | Salvaged values were worked out once, and not again after an edit | other records after a restart | `edit-beside-salvaged-values` |
 | The holder of a checkpoint that made up for a hole had other holes, and a peer was gone | two devices differed for good | `made-up-for-beside-open-holes` |
-| A bare copy went into a snapshot under the hash that it has while held, and its signer was then approved. Found by reading | later edits missed it | `bare-copy-held-then-approved` |
+| A bare copy went into a snapshot under the hash that it has while held, and its revision then came to apply | later edits missed it | `bare-copy-held-then-approved` |
 | A snapshot kept one of two held revisions that carry a change, and the other came to apply. Found by reading | a value stayed held | `TestCheckpointsDoNotChangeWhatLiftedCopiesAmountTo` |
 | A checkpoint that had given up an edit dropped it from one that had it, if it had not been salvaged | a held purge was missing; it could as well have been a password | `hole-made-up-for-by-its-edit` |
 
@@ -50,8 +50,8 @@ Each change takes about 32 bytes more of memory (a record, 452 bytes for 420). O
 ## Finding such faults sooner
 
 `sim --tangles` makes short scripts over one or two records, with removals, approvals and erased history in each. After the first four cures it failed
-3 of 300 seeds, where the long runs had found such faults once in thousands. It showed five more faults: the line of a salvaged value was followed through other keys, or was
-spoilt by a new path; a purge missed the history of a twin, or what a bare copy lacked; and the last row above.
+3 of 300 seeds, where the long runs had found such faults once in thousands. It showed six more faults: the line of a salvaged value was followed through other keys, or was
+spoilt by a new path; a purge missed the history of a twin, what a bare copy lacked, or a value accepted with it; and the last row above.
 
 `TestCheckpointsDoNotChangeWhatCopiesAmountTo` asks the same of `internal/records` alone, at 400 histories a second. It passed 20,000 once, and runs 500.
 

@@ -82,8 +82,11 @@ func (a *accepting) accept(c *change, chosen []write) {
 	a.step++
 	h := a.header(c.header().record, a.step)
 	if chosen[0].key == keyPurge {
-		purge := cell{key: keyPurge, value: numberValue(min(number(chosen[0].value), h.clock-1))}
-		a.emit(h, []staged{{cell: purge, replaces: a.purged(c), fresh: true}}, nil)
+		parents, through := a.purged(c), min(number(chosen[0].value), h.clock-1)
+		if len(parents) > 1 {
+			through = h.clock - 1 // Acceptances are newer than all that the held purge saw, and must not stay as history.
+		}
+		a.emit(h, []staged{{cell: cell{key: keyPurge, value: numberValue(through)}, replaces: parents, fresh: true}}, nil)
 		return
 	}
 	// Marks such as that of an edit, which beats a concurrent delete, come along.

@@ -51,3 +51,14 @@ func TestPurgeDoesNotDependOnTheEditsBetween(t *testing.T) {
 		equal(t, "values", liveValues(load(t, rest)), map[[3]string]bool{})
 	}
 }
+
+func TestAcceptedPurgeErasesWhatWasAcceptedBeforeIt(t *testing.T) {
+	a, b := pairOf(t)
+	b.set("bank", "password", "secret")
+	b.purge("bank")
+	a.set("bank", "note", "keeps the record")
+	a.receive(b.batches...)
+	a.hold(b, 0)
+	a.accept(a.Held()...)
+	equal(t, "it is remembered", remembers(a.State, "secret"), false)
+}

@@ -17,6 +17,7 @@ var plantedInRecords = []bug{
 	{"snapshot drops what it did without", "records/lacks.go", "if len(l) == 0 || saw == nil {", "if true {"},
 	{"salvaged and purged value not remembered", "records/pieces.go", "(c.copied || c.hearsay) {", "c.copied {"},
 	{"blows on holes forgotten", "records/hearsay.go", " || s.hasHoles", ""},
+	{"accepted purge leaves accepted values as history", "records/accept.go", "if len(parents) > 1 {", "if false {"},
 	{"purge names only live changes", "records/editor.go", "slices.ContainsFunc(slices.Collect(c.writes()), r.remembers)", "false"},
 	{"purge misses a held twin", "records/editor.go", "p := s.changes[id]; p != nil {", "p := s.changes[id]; p != nil && false {"},
 }
