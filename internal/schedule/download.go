@@ -153,6 +153,16 @@ func (s *Scheduler) awaitsAbsent(kind int) bool {
 	return l.pull != 0 && s.probablyGone(l.source) && s.anyPeer(isHere)
 }
 
+// pagesMove reports whether chunks must wait. A pull to a peer that has already failed may never be answered.
+func (s *Scheduler) pagesMove() bool {
+	l := &s.lanes[pageLane]
+	if l.source == nil || s.awaitsAbsent(pageLane) {
+		return false
+	}
+	failed := func(src *source) bool { return src.fails[pageLane] > 0 }
+	return l.pull == 0 || l.gave || !slices.ContainsFunc(l.source.peer.sources, failed)
+}
+
 // giveUp ends a lane's requests for lack of progress, and notes them in case their answers still come.
 func (s *Scheduler) giveUp(kind int) {
 	l := &s.lanes[kind]
@@ -217,7 +227,7 @@ func (s *Scheduler) ask(kind int) bool {
 			return true
 		}
 	}
-	if kind == chunkLane && len(items) > 0 && s.lanes[pageLane].source != nil && !s.awaitsAbsent(pageLane) {
+	if kind == chunkLane && len(items) > 0 && s.pagesMove() {
 		return true
 	}
 	for _, item := range items {
