@@ -18,6 +18,9 @@ import (
 func (r *Replica) retired() map[format.DeviceID]bool {
 	superseded := map[format.Hash]bool{}
 	for _, a := range r.roster.Of(format.Remove) {
+		if !r.graph.Holds(a.Ref()) {
+			continue // It has come ahead of its history.
+		}
 		for _, h := range a.Op.After {
 			superseded[h] = true
 		}

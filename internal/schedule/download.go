@@ -257,11 +257,11 @@ func (s *Scheduler) drips(src *source) bool {
 	return src.pace.rate != 0 && src.pace.rate < tuning.dripRate/2 && !s.full()
 }
 
-// halfPage returns the page to finish before another source gets the lane. That one may cut its pages otherwise,
-// and what has come of this one would then be wasted.
+// halfPage returns the page to finish before another source gets the lane. Unless that one has the same offer,
+// it may cut its pages otherwise, and what has come of this one would then be wasted.
 func (s *Scheduler) halfPage(kind int) []format.Item {
-	src := s.lanes[kind].source
-	if kind != pageLane {
+	src, next := s.lanes[kind].source, s.lanes[kind].next
+	if kind != pageLane || next.offer(kind) == src.offer(kind) {
 		return nil
 	}
 	items := s.needed(src, kind)
