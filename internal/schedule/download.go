@@ -153,6 +153,15 @@ func (s *Scheduler) awaitsAbsent(kind int) bool {
 	return l.pull != 0 && s.probablyGone(l.source) && s.anyPeer(isHere)
 }
 
+// askAgain follows a peer's first greeting on a path. Ranges that were asked for there before it came are lost.
+func (s *Scheduler) askAgain(src *source) {
+	for kind := range lanes {
+		if l := &s.lanes[kind]; l.source == src && l.pull == 0 {
+			l.release()
+		}
+	}
+}
+
 // pagesMove reports whether chunks must wait. A pull to a peer that has already failed may never be answered.
 func (s *Scheduler) pagesMove() bool {
 	l := &s.lanes[pageLane]

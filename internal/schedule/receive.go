@@ -151,6 +151,8 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 	}
 	if src := p.source(from.link, false); src.heard && src.conn != from.conn && p.Stated.Counter > before && !s.mayBeCopied(p) {
 		s.reconnected(src)
+	} else if !src.heard && m.Purpose == format.Ask {
+		s.askAgain(src)
 	}
 	s.heardOn(p, from).revive(m.Purpose)
 	if m.SpellOut {
