@@ -119,9 +119,21 @@ func (r *Replica) holesAreForGood() bool {
 	if r.awaitsKeyOfBase() {
 		return false
 	}
+	if len(r.peers) == 0 && r.awaitsRecoveredDevice() {
+		return false
+	}
 	frontier := r.graph.Frontier()
 	return !slices.ContainsFunc(r.peers, func(p *Peer) bool {
 		return p.Stated.Roster != r.roster.Digest || !slices.Equal(p.Frontier, frontier) || !slices.Equal(p.Stated.Holes, r.holes.digest)
+	})
+}
+
+// awaitsRecoveredDevice reports whether a removal by the paper key has lately come ahead of its history.
+// The device that was recovered with it may be unknown here, and able to fill the holes.
+func (r *Replica) awaitsRecoveredDevice() bool {
+	return slices.ContainsFunc(r.roster.Of(format.Remove), func(a *format.Revision) bool {
+		ahead := a.Author == r.roster.Paper.ID && a.Version == format.Version && !r.graph.Holds(a.Ref())
+		return ahead && r.Since(r.acts[a.Hash].stored) < checkpointGrace
 	})
 }
 

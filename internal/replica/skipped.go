@@ -16,16 +16,30 @@ func (k *checkpoint) names(attachment format.Hash) bool {
 	return named
 }
 
+// stillNeeded returns a revision's attachments, less those that an active checkpoint has ended, as after a purge.
+func (r *Replica) stillNeeded(n *history.Node) []format.Hash {
+	needed := slices.Clone(n.Chunks)
+	for _, k := range r.active {
+		if r.appliedBy(k).Has(n.Ref) {
+			needed = slices.DeleteFunc(needed, func(h format.Hash) bool { return !k.names(h) })
+		} else if n.Author != r.id && r.setOf(k).Has(n.Ref) && r.merged() {
+			// It may have left out a held one only as lost. The records know whether that was purged or discarded.
+			kept := r.records.AttachmentsWithout(func(format.Hash) bool { return false })
+			needed = slices.DeleteFunc(needed, func(h format.Hash) bool {
+				_, stays := slices.BinarySearchFunc(kept, h, format.Hash.Compare)
+				return !stays && !k.names(h)
+			})
+		}
+	}
+	return needed
+}
+
 // mayHaveSkipped reports whether a peer may hold an edit only as a link, without an attachment that is still needed.
 func (r *Replica) mayHaveSkipped(p *Peer, n *history.Node) bool {
 	if !r.hasUnknownBase(p) && !r.setOf(r.basesOf(p)...).Has(n.Ref) {
 		return false
 	}
-	needed := func(h format.Hash) bool {
-		ended := func(k *checkpoint) bool { return !k.names(h) && r.appliedBy(k).Has(n.Ref) }
-		return !slices.ContainsFunc(r.active, ended)
-	}
-	return slices.ContainsFunc(n.Chunks, func(h format.Hash) bool { return needed(h) && r.neverAskedFor(p, h) })
+	return slices.ContainsFunc(r.stillNeeded(n), func(h format.Hash) bool { return r.neverAskedFor(p, h) })
 }
 
 // mayHaveSkippedErased is mayHaveSkipped for the edits that this device has erased. Which of them had which

@@ -46,6 +46,9 @@ func (r *Replica) highestHole(p *Peer, row *format.Row) uint64 {
 
 // mayLackChunks reports whether a peer that holds an edit may lack its attachments.
 func (r *Replica) mayLackChunks(p *Peer, row *format.Row, n *history.Node) bool {
+	if n.Kind == format.Edit && len(r.stillNeeded(n)) == 0 {
+		return false
+	}
 	if r.mayHaveSkipped(p, n) {
 		return true
 	}
