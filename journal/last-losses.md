@@ -52,6 +52,7 @@ had erased, while `converge` demands synced even if an absent device delays that
 
 One seed had no purge. A suspended device's attachment was left out as lost, and the device was approved afterwards. Nothing named the chunks any more, so nobody asked for them, and
 the author would have dropped them with its attic. Now a checkpoint is due in that case, and devices fetch what it names without waiting to erase to it.
+So it is if the value is still held and a device turns out to have its chunks.
 
 ## The hand-over
 
@@ -75,3 +76,46 @@ could not be kept. Then the removal came, ahead of the backlog that leads to its
 The first version waited only while a peer's statement had the tip. One run in six still failed: the other restored device passed the removal on ahead of its own keep, and had no tip to promise.
 Now any peer that has more to give is a reason to wait. The wait ends when a peer holds exactly the same and those others have been silent for ten seconds, since two such devices must show the same records.
 If no device within reach has the tip or a keep, the edits are held, as they must be: nothing tells them from a thief's branch.
+
+On the build with that rule, seed 69 passed 6 runs of 6.
+
+## What is left
+
+Of about 22,000 varied scripts on the fixed code, one lost an edit. A device heard that the paper key had removed all its peers, and had not heard of the recovered devices. With no peer it gave up its holes at once,
+and the recovered devices then dropped the whole edits that would have filled them. It now waits for them.
+
+The wider fault is not fixed: a checkpoint that gives up holes counts as having seen those edits, so a device that comes later with one drops it. This script fails `lost-edit` on every seed tried:
+
+```
+vault A B C Z
+backup A
+cut C servers
+set A mail precious
+set A bank good
+wait 5s
+backup Z
+destroy Z
+cut B servers
+stop A
+rollback mailboxes
+restore A disk
+remove A B
+remove A Z
+wait 1m
+lan B 1
+pair B P
+cut P servers
+purge B mail
+repeat 8 stop all ; wait 25h ; start B,P ; wait 2s
+start C
+lan C 1
+wait 3s
+destroy B,P
+settle
+wait 5s
+expect C holes 0
+rescue Z R keep
+settle
+```
+
+The cure would be for such a checkpoint to list the edits that it lacks, and for a device that has one to hand it over as a held copy. It must be held, since the snapshot may have forgotten a purge of it.

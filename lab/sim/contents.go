@@ -203,7 +203,9 @@ func (w *world) deleted(old *write) bool {
 
 func (w *world) checkReplaced(d *device, state *records.State, by *write, current []string) {
 	// An edit that a deletion did not see brings the whole record back.
-	unseen := func(o *write) bool { return o.path == by.path && o != by && !slices.Contains(by.replaces, o) }
+	unseen := func(o *write) bool {
+		return o.path == by.path && o != by && (!slices.Contains(by.replaces, o) || w.acceptedBeside(d, o, by.revision))
+	}
 	if by.value == "" && (slices.ContainsFunc(w.writes, unseen) || w.replanted(d, state, by)) {
 		return
 	}
