@@ -375,7 +375,7 @@ Read by a model that had written none of it, as the difference between f97c062 a
 ## Upgrades, slow links and large fleets
 
 Read by a model that had written none of it: tests and the simulator from 217930c, and both checkers and `converge` from f97c062, up to 0ba5f45.
-The counts come from copies of the simulator that also counted each excuse. Nobody else has checked the three tightenings.
+The counts come from copies of the simulator that also counted each excuse. [The last section](#the-second-reading-of-those) checks the three tightenings.
 
 **Weaker, and tightened**
 
@@ -426,7 +426,7 @@ The counts come from copies of the simulator that also counted each excuse. Nobo
 
 ## Lost edits and attachments
 
-These were written by the model that made the changes, and await a second check. [last-losses](last-losses.md) has the causes.
+These were written by the model that made the changes, and are [checked below](#the-second-reading-of-those). [last-losses](last-losses.md) has the causes.
 
 | Change | Why |
 |---|---|
@@ -441,7 +441,7 @@ These were written by the model that made the changes, and await a second check.
 
 ## The upgrade checks
 
-Written by the model that made the changes, and awaiting a second check. [version-1-migration](version-1-migration.md) has the causes.
+Written by the model that made the changes, and [checked below](#the-second-reading-of-those). [version-1-migration](version-1-migration.md) has the causes.
 The two upgrade rows under "Asks less than was promised" above no longer hold.
 
 | Change | Why |
@@ -457,9 +457,66 @@ The two upgrade rows under "Asks less than was promised" above no longer hold.
 
 ## Full boxes and lost files
 
-Written by the model that made the changes, and awaiting a second check.
+Written by the model that made the changes, and [checked below](#the-second-reading-of-those).
 
 | Change | Why |
 |---|---|
 | Stricter: the outside check removes an attachment that has not come only if no member can read it | It asked one device. The row above on that no longer holds |
 | Three mailbox tests expect a full box to give up one expired slot after seven days, not all idle ones after 30. `TestTheFullestReplyFitsAFrame` expects its refusal on day 6, not 8 | The [rule changed](beyond-peers.md). The box now stays at exactly 64 slots, and live slots must still be refused |
+
+## History in the trash
+
+Where some edits are omitted, `replay` compares values with those of several replays. It counted the old values of a trashed record among them, and now counts only the live ones (285714f).
+Which history survives a concurrent purge depends on when checkpoints were written, so three seeds failed with right records.
+
+## The second reading of those
+
+A model that wrote none of them read every change to a test, check or scenario from 05bda3e on, and the three tightenings before it (84b6a5f).
+The verdicts come from reading unless they give a count. Nothing under `workloads/` or `lab/checker` changed, and no limit of `TestCosts` rose.
+
+**Wider than needed, and narrowed.** Nobody else has checked these. With all of the first three, 600 tangled seeds pass.
+
+| Change | What it let through | Now |
+|---|---|---|
+| `revived` and `purged` pass over a value that was accepted beside the edit that ends it | The old check was wrong, since an acceptance is a write. But the excuse also held on a device that never got the acceptance | The device must hold it, or a copy of it |
+| `synced` does not ask for an attachment that a checkpoint in use has ended | The old check was wrong for a purge. But a checkpoint that had given the edit up as a hole also counted as ending its attachment | Not if the checkpoint omits that edit |
+| Accepts and discards were left out of tangled scripts (7f8b773) | The model was at fault, and was repaired minutes later. They stayed out | They are back |
+| `TestOutage` gave way to tests of a budget of redials | Stricter on the rate of dials, and it adds silent servers. But all servers had 10 s to be found again, where two had 4 s and more had 9 s. The product needs 2.35 s at worst in 40 runs of each size | Left so, and the product meets the old limits |
+
+**Asks less, with reason**
+
+| Change | Verdict |
+|---|---|
+| The model accepts and discards one value on two devices (f4361bb) | Mostly stricter: a discard once excused the value for good, and must now have reached the device with no acceptance beside it. `hand-over` passes over a value that was ever accepted, which is right, since a discard beside it does not win |
+| An acceptance beside a deletion brings back the whole record | Sound, as for any edit that the deletion had not seen. It uses the narrowed rule |
+| [History in the trash](#history-in-the-trash) | Sound: the same comparison without omitted edits already left history out, and `purged` still searches all of it |
+| `replay` takes provisional edits as applied | It follows a new rule, and new checks bound the edits and require a warning. Two gaps remain: an edit that came in the same step as the removal passes in either order, and only agreement with a peer bounds how long the state lasts |
+| `fork` takes a left-out row at the tip that it stands for (fb72d38) | Sound: a given row was already judged so. The side that is further along must still flag it |
+| Three mailbox tests follow the rule of seven days | As exact under the new rule. Live slots are still refused, and no two receipts may contradict |
+| Beside a suspect snapshot, an old value of a trashed record may be gone | Sound: an applied edit must have replaced it, and the replay must not have it in force |
+| `revived` and `purged` pass over an edit that follows an unread seal | Sound for what that seal links. It excuses every later edit of that device's, in any record, but `replay` still requires the exact merge |
+| The model's roster leaves out acts whose signer is known only by introduction | It applies only while a device is joining, and the model could not build that roster at all |
+
+**As strict, or stricter**
+
+| Change | Why |
+|---|---|
+| `settle` runs `recover keep` where only the paper key opens something | Stricter: such edits were excused, and must now be warned of and then read. The recovery also signs keeps, so in those runs it could cover a keep that was missing |
+| `converge` flushes, and requires agreement again | The same 30 s |
+| `removeLostFiles` asks every member | Stricter |
+| `paired_again.txt` waits for any line's end | It only waits for the code. The join that reads it is asserted as before |
+| `converge` waits for seals; only two seals share number 1; a third order is pinned (84b6a5f) | Each is stricter. The first has since been widened to every seal that a survivor could read |
+| The replay beside missing seals and suspect snapshots, and two property tests of `legacy` | Stricter: no replaced value may show |
+| The planted bugs' runner, entries that follow moved text, and `FuzzShortStatement` | No planted bug was dropped. The fuzzer now also requires that an expanded statement parses to itself |
+| The simulator's dials | They follow the product's new budget, and no limit moved |
+
+### What reading the new rules found
+
+| Effect | Cause | Test |
+|---|---|---|
+| In an upgraded vault, a thief's checkpoint hid every record and nothing was disputed | A checkpoint passed its check if its summary named a revision that the checker lacked, and nothing proves a summary. Changes of version 2 are now compared all the same. Those of version 1 cannot be | `TestAMadeUpSealHidesNoLaterEdit` |
+| A removed device got 30 answers in three seconds where strangers get 3, and each reopened the path to costly trials | Chain pages that alternate two stored admissions counted as progress | `TestPagesOfKnownAdmissionsShareTheStrangersAllowance` |
+| Forged acts were dropped and not logged | A chain page never reached the code that logs a stranger | `TestAForgedPageOfAdmissionsIsLogged` |
+
+Reading found no way to apply an edit, call one synced or convict an honest mailbox through provisional edits, mentions, exchange between copies, left-out rows, the freeing of slots or the store's
+cheaper checks. A chain page takes no keeps, so a locked thief cannot use it to pass its allowance. Letters from strangers and from copies had no fuzzer, and each now has one.
