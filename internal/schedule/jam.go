@@ -74,8 +74,10 @@ func (s *Scheduler) noteSent(message wire.Message) {
 }
 
 func (s *Scheduler) noteReceived(message wire.Message) {
-	// A long message shows only when all of it has come, so what is seen counts twice.
-	s.filledUntil = min(max(s.filledUntil, s.now)+2*slowestTime(message), s.now+tuning.filledFor)
+	// A long message shows only when all of it has come, so what is seen counts twice. A short one may have
+	// waited for the processor instead.
+	takes := max(2*slowestTime(message), tuning.gather)
+	s.filledUntil = min(max(s.filledUntil, s.now)+takes, s.now+tuning.filledFor)
 	// The answers that would show the link to be narrow may never come.
 	overdue := func(l *link) bool {
 		return l.box != nil && l.box.Outstanding() && !s.within(l.box.sentAt, tuning.filledFor) && l.box.sentAt > s.quickAt

@@ -29,7 +29,8 @@ type link struct {
 	promptAt  time.Duration        // when a peer last answered promptly by it
 	heardAt   time.Duration        // when it last carried anything to this device
 
-	greet bool // it has yet to be greeted in this round
+	greet   bool          // it has yet to be greeted in this round
+	greetAt time.Duration // before which that waits
 	// calledBy says when each peer's call was last answered here, and hushed until when another device calls for each.
 	calledBy, hushed map[format.DeviceID]time.Duration
 	// After a costly failure, strangers' letters and their pages of admissions are not checked until these times.
@@ -137,6 +138,9 @@ func (s *Scheduler) openLink(l *link, roundTrip time.Duration) {
 		s.newRound = true
 	}
 	l.open, l.rtt, l.firstDial = true, roundTrip, false
+	if l.greetAt = 0; l.Role == wire.Mailbox && roundTrip > tuning.liveFor/2 && s.relayOpen() {
+		l.greetAt = s.now + tuning.maxStall // Peers' answers by relay are probably just as late.
+	}
 	if l.Role == wire.Mailbox {
 		l.box = &box{Mailbox: s.x.Mailbox(l.Path, l.place)}
 	}

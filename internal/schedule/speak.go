@@ -191,7 +191,7 @@ func (s *Scheduler) push() {
 // speak sends what is owed on live paths, besides new revisions.
 func (s *Scheduler) speak() {
 	for _, l := range s.links {
-		if l.greet && (!s.narrow() || !s.jammed()) {
+		if l.greet && l.greetAt <= s.now && (!s.narrow() || !s.jammed()) {
 			l.greet = false
 			s.greet(l)
 		}
