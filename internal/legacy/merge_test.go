@@ -55,6 +55,25 @@ func TestAnEditThatOnlyItsNumberPlacesIsHeld(t *testing.T) {
 	expect(t, &upgraded{past: p, seals: []*Seal{a.seal(), restored.seal()}}, []string{last}, []string{branch})
 }
 
+func TestAPurgeEndsEvenTheHistoryThatItsAuthorHadForgotten(t *testing.T) {
+	p := newPast(8, wholeTrail)
+	a := p.device()
+	for range records.HistoryDepth + 3 {
+		a.set("bank")
+	}
+	snapshot, _ := a.replay(nil).Snapshot()
+	purge := must(must(records.Load([]records.Base{{Snapshot: snapshot}}, nil)).Purge(99, p.random, "bank"))
+	// A checkpoint takes in the purge, and has missed the seal.
+	u := &upgraded{past: p}
+	state, m := u.merge()
+	state.Apply(records.Batch{Body: purge.Bodies[0].Data})
+	u.snapshot, _ = state.Snapshot()
+	u.summary, u.seals = m.MarshalSummary(), []*Seal{a.seal()}
+	if u.checkpoint(); bytes.Contains(u.snapshot, []byte("password")) {
+		t.Error("the next snapshot keeps a purged password")
+	}
+}
+
 func TestASalvagedEditAppliesOnceItsSealComes(t *testing.T) {
 	p := newPast(7, wholeTrail)
 	a := p.device()
