@@ -40,7 +40,7 @@ func (s *Scheduler) urgentActs(on occasion, readers ...*peer) []*format.Revision
 	if len(replica.Within(acts, replica.ActSize, tuning.freeActs)) == len(acts) {
 		return acts // A plain removal costs little, so it rides in every letter.
 	}
-	due := map[*format.Revision]bool{}
+	due := plainRemovals(acts)
 	for _, p := range readers {
 		if on == onChance && !s.within(p.spokeAt, tuning.briefFor) && s.throttle(&p.briefedAt, tuning.briefFor) {
 			p.sent[on] = nil // It was probably not there.
@@ -52,6 +52,18 @@ func (s *Scheduler) urgentActs(on occasion, readers ...*peer) []*format.Revision
 		p.sent[on] = needed
 	}
 	return slices.DeleteFunc(acts, func(a *format.Revision) bool { return !due[a] })
+}
+
+// plainRemovals picks the latest removals that a reader can check without the other acts, as many as cost little.
+func plainRemovals(acts []*format.Revision) map[*format.Revision]bool {
+	plain, room := map[*format.Revision]bool{}, tuning.freeActs
+	for _, a := range slices.Backward(acts) {
+		admitsSigner := func(o *format.Revision) bool { return o.Kind == format.Admit && o.Op.Device.ID() == a.Author }
+		if a.Kind == format.Remove && replica.ActSize(a) <= room && !slices.ContainsFunc(acts, admitsSigner) {
+			plain[a], room = true, room-replica.ActSize(a)
+		}
+	}
+	return plain
 }
 
 // askWho answers a device that is unknown here, with an envelope that has no reader. Strangers can make up keys,
