@@ -28,7 +28,6 @@ var plantedInHistory = []bug{
 	{"checkpoint used before its snapshot", "replica/review.go", "!r.hasChunks(k.snapshotChunks()) ||", ""},
 	{"piece reused although it has changed", "replica/summarize.go", "chunk, ok := sealed[sha256.Sum256(part)]",
 		"chunk, ok := sealed[sha256.Sum256(part)]\nfor sum, other := range sealed {\nif !ok && sum[0] < 64 {\nchunk, ok = other, true\n}\n}"},
-	{"checkpoint written ahead of a late keep", "replica/summarize.go", "if r.awaitsLateKeep() {", "if false {"},
 	{"checkpoint written on stale word", "replica/summarize.go", " || !r.heardSinceDue() {", " {"},
 	{"salvaged values merged only once", "replica/content.go", "case r.holes.digest != nil:", "case false:"},
 	{"checkpoint written without word", "replica/summarize.go", ") && r.myTurn()", ")"},

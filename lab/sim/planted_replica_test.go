@@ -16,6 +16,7 @@ var plantedInReplica = []bug{
 	{"backup's signature leaves out its time", "replica/backup_signature.go", "entries.Sum(nil), format.Encode(time))", "entries.Sum(nil))"},
 
 	// Checkpoints.
+	{"checkpoint written ahead of a late keep", "replica/summarize.go", "if r.awaitsLateKeep() {", "if false {"},
 	{"spine unreadable until it is on disk", "replica/replica.go", "\tr.committed = true\n", "\tclear(r.pending)\n"},
 	{"erased to a checkpoint that a peer has replaced", "replica/erase.go", "return slices.Contains(later.Op.After, k.Hash) })", "return false })"},
 	{"erased on the word of a peer with other acts", "replica/erase.go", "return !r.lacksActsOf(p) && slices", "return slices"},
