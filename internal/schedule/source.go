@@ -176,6 +176,9 @@ func (s *Scheduler) promising(kind int) bool {
 // is lost, and its failures say nothing of this one.
 func (s *Scheduler) reconnected(src *source) {
 	src.peer.repeats, src.peer.briefing = repeats{}, briefing{}
+	for _, other := range src.peer.sources {
+		other.conn = 0 // It has probably connected again there too, and need not say so.
+	}
 	for kind := range lanes {
 		src.retry[kind], src.peer.offers[kind] = retry{}, nil
 		if s.lanes[kind].source == src {
