@@ -84,6 +84,9 @@ func (d *device) start() {
 	}
 	c := must(core.Open(d.config()))
 	c.CheckMark(d)
+	if d.mark != (kv.Mark{}) {
+		c.CompareTenant(d.mark.Device) // as the library does, by the mark that it keeps for the folder
+	}
 	if !d.locked {
 		c.Unlock(d.w.keys[c.ID()].Author)
 	}
