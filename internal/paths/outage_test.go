@@ -56,15 +56,18 @@ func TestAnOutageCostsTheSameHoweverManyServersAndHoweverSilent(t *testing.T) {
 
 func TestServersThatReturnTogetherAreFoundWithinATurn(t *testing.T) {
 	forEachOutage(t, func(t *testing.T, w *world) {
-		turn := TurnGap
-		if w.servers[0].unreachable.Load() && len(w.servers) <= 2 {
-			turn = longDial / 2 // the longest between two of the kernel's SYNs
+		const betweenSYNs = longDial / 2 // at the longest, for a dial that hangs
+		first, rest := TurnGap, AfterOutage
+		if w.servers[0].unreachable.Load() {
+			if rest = betweenSYNs; len(w.servers) <= 2 {
+				first = betweenSYNs
+			}
 		}
 		for _, s := range w.servers {
 			s.resume()
 		}
-		within(t, turn, "the first", func() bool { return w.up() > 0 })
-		within(t, longDial/2, "the rest", func() bool { return w.up() == len(w.servers) })
+		within(t, first, "the first", func() bool { return w.up() > 0 })
+		within(t, rest, "the rest", func() bool { return w.up() == len(w.servers) })
 	})
 }
 

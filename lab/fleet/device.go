@@ -223,6 +223,9 @@ func (d *device) perform(steps []step) error {
 				err = d.takeCopy(s.fault)
 			}
 		case strike:
+			if s.fault.Do == workload.Offline {
+				d.net.cut(true) // at once, since recording the fault may wait for the disk
+			}
 			if d.faultLog.struck(s.fault); crashes(s.fault) {
 				d.stop(true)
 				err = d.faultLog.disk.strike(s.fault)
