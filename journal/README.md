@@ -27,6 +27,7 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [envelopes](envelopes.md) | one message format with no handshake |
 | | [relay-copies](relay-copies.md) †, [mailbox-watching](mailbox-watching.md) † | why a device uses two relays and three mailboxes at once |
 | | [bulk-sources](bulk-sources.md) | fetching an attachment from one source or three |
+| | [redials](redials.md) | how often a device dials servers that are down or crowded |
 | | [storms](storms.md) † | every device returning at once |
 | | [push](push.md) | waking a sleeping phone |
 | | [roundups](roundups.md), [chatter](chatter.md) | **replaced** by exchange: who told whom after an edit in version 1 |

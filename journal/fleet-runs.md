@@ -4,8 +4,9 @@
 fleet records 2% of its vaults in full and the rest in brief, keeps each vault on one machine, and gives relays and mailboxes machines
 of their own. Waits across a time with no possible path are reported apart.
 
-**Where it stands.** 600,000 devices ran once, through two outages of every server. Nothing was lost, but the targets were missed, there were 26 missed
-deadlines, and most devices did not get their mailboxes back. See [the whole fleet](#the-whole-fleet). No fix for that has been tried.
+**Where it stands.** 600,000 devices ran once, through two outages of every server. Nothing was lost, but the targets were missed and most devices did not get their
+mailboxes back ([the whole fleet](#the-whole-fleet)). Dials were then [paced anew](redials.md), and all four events ran on [a 27th of the fleet](#a-27th-of-the-fleet) with no
+violation. One p99 is missed by a second, and a crowd that wakes in one instant still misses deadlines, as does `offline-week`. The whole fleet has not run again.
 
 ## Clocks
 
@@ -53,9 +54,10 @@ Seeding a small vault takes about 16 ms of processor time for each device. Sprea
 | `217930c` | 301-400 | 3 | See below. |
 
 - **377:** one in 256 of a flood's packets began like a hole-punching signal, and was dropped unlogged. Fixed.
-- **345:** a mailbox's false notice of a change is never logged. Other runs pass only because half of a flood is owed. **Open.**
-- **314:** after all 12 devices of a vault were restored, one stored nothing for 29 s though it kept hearing its peers. It passed three repeats, and
-  the cause is unknown. **Open.** Eight more repeats at once, on eight cores at a load of 300, all failed on deadlines, and were not traced.
+- **345:** a mailbox's false notice of a change was never logged. It now is, and the workload passes.
+- **314:** after all 12 devices of a vault were restored, one stored nothing for 29 s though it kept hearing its peers. **Open**, and the cause is unknown. Eight repeats at
+  once, at a load of 300, all failed on deadlines, and were not traced. Five others passed. A sixth, on two starved threads, raised `restored` after 5.5 s where 5 are allowed,
+  once it had the revision that proves it. 200 simulated histories of the same shape passed, 180 of them with a limit of 12 s.
 
 ## Steps
 
@@ -125,7 +127,59 @@ devices' machines were over 90% busy for at most 8 s. On one of them, opening so
 
 The second outage thus began with most mailboxes already out of reach, and says little about the power loss itself.
 
-A run of `fleet-wakes` on the same machines never began: the command reached them after its start time. `fleet-relay-outage` and `many-machines` were not run on this version.
+A run of `fleet-wakes` on the same machines never began: the command reached them after its start time.
+
+## A 27th of the fleet
+
+A request for 7 machines was refused. Of the 12 that we then asked for in two steps, 10 came, which set the share at 3/80: 22,500 devices on four machines of eight cores, 11 relays on two
+of four, and 6 mailboxes on three machines that each gave them one core. Two relays and a mailbox lied. Three sites were 40 ms across and 80, 120 and 150 ms apart, with 0.5% loss. One
+vault in 20 was recorded in full. Each fault's window was taken from its command before the records were read.
+
+| | Code | Event | Path back to current | A mailbox is connected | Violations |
+|---|---|---|---|---|---|
+| 1 | `245a7b3`, with counters of why paths end | every server down for a minute | 4.2 / 9.9 / 12.9 s | 5.4 / 19.2 / 24.3 s | 0 |
+| | | again, and two mailboxes lose power | 3.7 / 9.6 / 10.6 s | 4.7 / 16.6 / 20.7 s | 0 |
+| 3 | `d167ac0` | every server down for a minute | 4.1 / **11.2** / 12.1 s | 3.9 / 11.4 / 14.4 s | 0 |
+| | | again, and two mailboxes lose power | 4.2 / 8.6 / 9.7 s | 3.8 / 13.4 / 17.7 s | 0 |
+| 5 | `fdb689a`, the old dials | every server down; all mailboxes on one machine | 5.3 / **12.4** / 14.4 s | 5.6 / 21.1 / 28.1 s | 0 |
+| 6 | `d167ac0` | the same | 5.2 / **10.9** / 12.1 s | 3.7 / 11.3 / 13.9 s | 0 |
+
+| | Code | Event | Result | Violations |
+|---|---|---|---|---|
+| 2 | `245a7b3` | every relay down for ten minutes | edits meanwhile 47 / 129 / 896 ms; afterwards 49 ms / 817 ms / 1.3 s; a relay is connected 1.4 / 4.0 / 4.6 s | 0 |
+| 4 | `d167ac0` | 131 wakes a second | wake to current 131 ms / 609 ms / 12.5 s | 0 before settling |
+| | | at settling, all sleepers wake at once | 8.6 / 17.8 / 30 s | 13 `fork_flagged`, 2 `converged` |
+
+**Runs 5 and 6** gave one machine the load of a mailbox machine of the whole fleet: 22,500 devices, and six mailboxes on three of its four cores.
+
+| On that machine | Old dials | New |
+|---|---|---|
+| Resets a second during the outage | 16,100 | about 7,000 |
+| Connections at the peak, where 67,500 are needed | 104,000 | 67,600 |
+| Connections accepted after the return | about 195,000 | about 76,000 |
+| Seconds until it was quiet | about 35 | about 20 |
+| The mailboxes' processor time, for the run | 189 s | 108 s |
+
+The old code thrashed, but **did not stay swamped** as it had in the whole fleet, where each tunnel had 191 peers and not 9. So these runs show less load, and not that the collapse is gone.
+
+**The p99 of 10 s** was met in three returns of five on the new dials, and missed by 0.9 and 1.2 s in the others. The devices' machines, with 700 devices a core, were over 90% busy for 6 to 10 s
+of each return, and a relay's connection alone had a p99 of 7.6 to 8.8 s, against 4.0 s when only the relays returned. Run 3's profile has no hot spot: 30% in the core, 18% in opening sockets and 8% in TLS.
+
+**The crowd of wakes** filled the mailboxes' cores for all 30 s, and kept the devices' over 80% busy for 16. In the one `fork_flagged` that we traced, the device recorded nothing but traffic between the exchange and 5.6 s later, and then showed the
+finding. Both `converged` are of one device, which took 19 s to get a relay and still lacked one edit when the run ended 10 s later. Wakes are not paced, and late mailboxes still draw spares: a machine went from 22,500 connections to 27,800.
+The wakes' p99 is over all three distances, and was not split by them.
+
+**`offline-week` failed badly** at `d167ac0`. Our own machine was never quiet, so it ran on the four device machines, with its 150 servers on the same 32 cores. That is harder than
+the one-machine run: there are round trips and loss, and 5,000 devices and the lab's full record fsync to each disk. The machines were over 80% busy from the return to the end, 70 s later, and a
+save took up to 70 s. Half of the deliveries had finished after 26 s, and 32,521 never did. The profile has no hot spot: 34% in the core's steps, 15% in the lab's edits and 9% in dials.
+
+| Violations | Cause |
+|---|---|
+| 78,834 `converged`, 67,543 `fork_flagged` | deadlines |
+| 44 `no_loss` | In the five vaults that we traced, a device had an edit and not yet its attachment when the run ended. |
+| 5 `no_false_alarm` | The lab's, in the one that we traced: it recorded that a device was offline, waited 2 s for the disk, and only then cut it off. It now cuts first. |
+
+A rehearsal of `many-machines` on six machines, with 250 devices, two power losses, a pause, a partition and a destroyed machine, had no violation.
 
 ## Where a mailbox gives out
 

@@ -1,6 +1,6 @@
 # When every device returns at once
 
-**Decision now.** The order of dials after an outage, and nods, stay. The rest has been replaced: see [exchange.md](exchange.md).
+**Decision now.** The order of dials after an outage, and nods, stay. The rest has been replaced: see [exchange.md](exchange.md) and [redials.md](redials.md).
 
 **Decision.** After an outage a device dials its usual servers one at a time, waits longer when answers are slow, and adds a fourth
 mailbox while every relay is down. [docs/tuning.md](../docs/tuning.md) has the paces. The pokes, and the check-in at every wake, that
