@@ -73,10 +73,11 @@ func TestServersThatReturnTogetherAreFoundWithinATurn(t *testing.T) {
 
 func TestTheOneServerThatReturnsIsFoundWithinThePromise(t *testing.T) {
 	forEachOutage(t, func(t *testing.T, w *world) {
+		silently := w.servers[0].unreachable.Load()
 		for _, s := range w.servers {
 			s.resume()
 			within(t, MaxBackoff, "recovery", func() bool { return w.up() == 1 })
-			s.unreachable.Store(w.servers[0].unreachable.Load())
+			s.unreachable.Store(silently)
 			s.stop()
 			time.Sleep(time.Minute)
 		}

@@ -98,7 +98,8 @@ func (w *Writer) drain(last bool) error {
 	pending := w.codec.buf
 	w.codec.buf = nil
 	w.mu.Unlock()
-	if w.err != nil {
+	// With nothing pending, the flush that this one waited for has made everything durable.
+	if w.err != nil || len(pending) == 0 && !last {
 		return w.err
 	}
 	finish := w.zw.Flush
