@@ -481,7 +481,7 @@ The verdicts come from reading unless they give a count. Nothing under `workload
 | `revived` and `purged` pass over a value that was accepted beside the edit that ends it | The old check was wrong, since an acceptance is a write. But the excuse also held on a device that never got the acceptance | The device must hold it, or a copy of it |
 | `synced` does not ask for an attachment that a checkpoint in use has ended | The old check was wrong for a purge. But a checkpoint that had given the edit up as a hole also counted as ending its attachment | Not if the checkpoint omits that edit |
 | Accepts and discards were left out of tangled scripts (7f8b773) | The model was at fault, and was repaired minutes later. They stayed out | They are back |
-| `TestOutage` gave way to tests of a budget of redials | Stricter on the rate of dials, and it adds silent servers. But all servers had 10 s to be found again, where two had 4 s and more had 9 s. The product needs 2.35 s at worst in 40 runs of each size | Left so, and the product meets the old limits |
+| `TestOutage` gave way to tests of a budget of redials | Stricter on the rate of dials, and it adds silent servers. But all servers had 10 s to be found again, where two had 4 s and more had 9 s. The product needs 2.35 s at worst in 40 runs of each size | Where servers refuse, all must be back in 2.5 s |
 
 **Asks less, with reason**
 

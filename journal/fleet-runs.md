@@ -172,6 +172,7 @@ The wakes' p99 is over all three distances, and was not split by them.
 **`offline-week` failed badly** at `d167ac0`. Our own machine was never quiet, so it ran on the four device machines, with its 150 servers on the same 32 cores. That is harder than
 the one-machine run: there are round trips and loss, and 5,000 devices and the lab's full record fsync to each disk. The machines were over 80% busy from the return to the end, 70 s later, and a
 save took up to 70 s. Half of the deliveries had finished after 26 s, and 32,521 never did. The profile has no hot spot: 34% in the core's steps, 15% in the lab's edits and 9% in dials.
+The lab shares the blame, by an amount that we have not measured: each process flushed its record once for every waiting device, one after another. It now skips a flush that has nothing to write.
 
 | Violations | Cause |
 |---|---|
@@ -179,7 +180,8 @@ save took up to 70 s. Half of the deliveries had finished after 26 s, and 32,521
 | 44 `no_loss` | In the five vaults that we traced, a device had an edit and not yet its attachment when the run ended. |
 | 5 `no_false_alarm` | The lab's, in the one that we traced: it recorded that a device was offline, waited 2 s for the disk, and only then cut it off. It now cuts first. |
 
-A rehearsal of `many-machines` on six machines, with 250 devices, two power losses, a pause, a partition and a destroyed machine, had no violation.
+A rehearsal of `many-machines` on six machines, with 250 devices, two power losses, a pause, a partition and a destroyed machine, had no violation. Its edits' p99 was 11.6 s and a path came back in at most 18.8 s, with its only mailbox machine among those struck; we did not trace those.
+The test at full size has not run on this version.
 
 ## Where a mailbox gives out
 
