@@ -11,12 +11,18 @@ import (
 // saw reports whether other was made with knowledge of a revision.
 func (s *State) Salvage(other *State, saw, pass func(Origin) bool) {
 	for _, c := range other.sorted(func(c *change) bool { return !c.spent && pass(c.src.Origin) }) {
-		if s.changes[c.id] != nil {
+		if known := s.changes[c.id]; known != nil {
+			if known.copied && !known.applied() {
+				// A held copy has come, but it too lacks the changes in between.
+				known.raw = withMoreParents(known.raw, s.replacedIn(other, c, saw))
+				s.spread(known)
+				s.refresh(s.records[known.header().record])
+			}
 			continue
 		}
 		src := *c.src
 		src.standing = quarantined
-		raw := c.withMoreParents(s.replacedIn(other, c, saw))
+		raw := withMoreParents(c.without(c.dead), s.replacedIn(other, c, saw))
 		if r := s.add(&change{id: c.id, hearsay: true, dead: c.dead, unknown: c.dead, raw: raw, src: &src}); r != nil {
 			s.refresh(r)
 		}
@@ -53,11 +59,14 @@ type line struct {
 	known map[changeID]bool
 	// breaksAt is the highest clock of a write in the line that replaced a forgotten one.
 	breaksAt uint64
+	// twins lists the IDs of the write's record.
+	twins []uint64
 }
 
-// lineOf follows a write back through the changes that either state knows.
+// lineOf follows a write of the first state back through the changes that either state knows.
 func lineOf(last write, first, second *State) line {
-	l := line{known: map[changeID]bool{}}
+	shown := first.shown(last.of.header().record)
+	l := line{known: map[changeID]bool{}, twins: append(shown.ties(shown.heads(nil)), shown.id)}
 	for todo := []write{last}; len(todo) > 0; todo = todo[1:] {
 		h := todo[0].of.header()
 		for i, id := range slices.Collect(h.parentIDs()) {
@@ -75,12 +84,15 @@ func lineOf(last write, first, second *State) line {
 	return l
 }
 
-// mayLeadTo reports whether a change is in the line, or is old enough to lie beyond a break in it.
-func (l line) mayLeadTo(c *change) bool { return l.known[c.id] || c.header().clock < l.breaksAt }
+// mayLeadTo reports whether a change is in the line, or is of its record and old enough to lie beyond a break.
+func (l line) mayLeadTo(c *change) bool {
+	h := c.header()
+	return l.known[c.id] || h.clock < l.breaksAt && slices.Contains(l.twins, h.record)
+}
 
-// withMoreParents returns a change's bytes with parents after its own, and without its dead writes.
-func (c *change) withMoreParents(ids []changeID) []byte {
-	r := reader{rest: c.without(c.dead)}
+// withMoreParents returns a change's bytes with parents after its own.
+func withMoreParents(raw []byte, ids []changeID) []byte {
+	r := reader{rest: raw}
 	h := r.header()
 	own := slices.Collect(h.parentIDs())
 	h.parents = slices.Clone(h.parents)

@@ -18,6 +18,8 @@ var plantedInRecords = []bug{
 	{"salvaged and purged value not remembered", "records/pieces.go", "(c.copied || c.hearsay) {", "c.copied {"},
 	{"blows on holes forgotten", "records/hearsay.go", " || s.hasHoles", ""},
 	{"accepted purge leaves accepted values as history", "records/accept.go", "if len(parents) > 1 {", "if false {"},
+	{"broken line leads to another record", "records/salvage.go", " && slices.Contains(l.twins, h.record)", ""},
+	{"held copy of a hole passes on no blow", "records/salvage.go", "if known.copied && !known.applied() {", "if false {"},
 	{"purge names only live changes", "records/editor.go", "slices.ContainsFunc(slices.Collect(c.writes()), r.remembers)", "false"},
 	{"purge misses a held twin", "records/editor.go", "p := s.changes[id]; p != nil {", "p := s.changes[id]; p != nil && false {"},
 }
