@@ -51,7 +51,7 @@ Each change takes about 32 bytes more of memory (a record, 452 bytes for 420). O
 
 `sim --tangles` makes short scripts over one or two records, with removals, approvals and erased history in each. After the first four cures it failed
 3 of 300 seeds, where the long runs had found such faults once in thousands. It showed eight more faults: the line of a salvaged value was followed through other keys, or was
-spoilt by a new path, led into another record, or was lost when a held copy came; a purge missed the history of a twin, what a bare copy lacked, or a value accepted with it; and the last row above.
+spoilt by a new path, led into another record, or was lost when a held copy came; a purge missed the history of a twin, what a bare copy lacked, or a value accepted with it; and the last row above. The cure for that one let a hole's history outlive a purge, which the next run showed.
 
 `TestCheckpointsDoNotChangeWhatCopiesAmountTo` asks the same of `internal/records` alone, at 400 histories a second. It passed 20,000 once, and runs 500.
 

@@ -36,6 +36,7 @@ func TestPurgedHoleDoesNotReturnFromASnapshotThatHasIt(t *testing.T) {
 	for _, salvaged := range []bool{false, true} {
 		a, b := pairOf(t)
 		b.set("mail", "password", "secret")
+		b.set("mail", "password", "secret too")
 		whole, unusable := checkpoint(t, b.batches), load(t, b.batches)
 		a.receive(b.batches...)
 		a.purge("mail")
@@ -45,4 +46,16 @@ func TestPurgedHoleDoesNotReturnFromASnapshotThatHasIt(t *testing.T) {
 		without := givingUp(t, a.batches, b.id, unusable)
 		equal(t, "records", load(t, nil, without, whole).Paths(true), []string{"bank"})
 	}
+}
+
+func TestHistoryOfAHoleDoesNotOutliveAPurge(t *testing.T) {
+	a, b := pairOf(t)
+	b.set("bank", "password", "secret")
+	b.set("bank", "password", "between")
+	b.set("bank", "password", "last")
+	whole := checkpoint(t, b.batches)
+	a.Salvage(b.State, func(Origin) bool { return true }, func(o Origin) bool { return o.Author == b.id })
+	a.purge("bank")
+	without := givingUp(t, append(a.batches, b.batches[1:]...), b.id, b.State)
+	equal(t, "it is remembered", remembers(load(t, nil, without, whole), "secret"), false)
 }

@@ -270,9 +270,19 @@ func join(bases []Base, doubt *doubt) ([]*change, *State, error) {
 		out = slices.Grow(out, len(list))
 		for _, c := range list {
 			if !dropped(c, i) {
+				c.forgetHistoryIfIn(theirLacks)
 				out = append(out, c)
 			}
 		}
 	}
 	return out, s, nil
+}
+
+// forgetHistoryIfIn blanks the dead writes of a change that some base did without. That base may have seen a purge of
+// its record, which could not erase them.
+func (c *change) forgetHistoryIfIn(all []lacks) {
+	ref := format.Ref{Author: c.src.Author, Seq: c.src.Seq, Hash: c.src.Rev}
+	if !c.hearsay && slices.ContainsFunc(all, func(l lacks) bool { return l[ref] }) {
+		c.raw = c.without(c.dead)
+	}
 }
