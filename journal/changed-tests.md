@@ -520,3 +520,11 @@ The verdicts come from reading unless they give a count. Nothing under `workload
 
 Reading found no way to apply an edit, call one synced or convict an honest mailbox through provisional edits, mentions, exchange between copies, left-out rows, the freeing of slots or the store's
 cheaper checks. A chain page takes no keeps, so a locked thief cannot use it to pass its allowance. Letters from strangers and from copies had no fuzzer, and each now has one.
+
+## History in the trash
+
+Written by the model that made the change, and awaiting a second check. [late-history](late-history.md) has the rest of that work.
+
+| Change | Why |
+|---|---|
+| Where edits are omitted, `replay` compares the live values of a record in the trash, and no longer its history | It counted old values there as the record's, in both directions. A snapshot may forget them, and a concurrent purge may or may not erase them, so with no edit omitted history was never compared. Stricter too: a replaced value that is alive again in the trash, or a live one that has become history, used to pass. `purged` still searches all history |
