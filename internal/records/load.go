@@ -50,7 +50,8 @@ func (h Hindsight) Begin(bases []Base, batches []Batch) (s *State, work func(), 
 	}
 	batches = slices.Clone(batches)
 	for i, b := range batches {
-		batches[i].seen = slices.ContainsFunc(bases, func(base Base) bool { return base.sawOriginal(b.Original) })
+		covered := slices.ContainsFunc(bases, func(base Base) bool { return base.sawOriginal(b.Original) })
+		batches[i].seen = covered && !merged.lacks[b.Original]
 	}
 	if err := doubt.prepare(suspects, bases, entries, batches); err != nil {
 		return nil, nil, err

@@ -33,6 +33,7 @@ func (r *Replica) ripe(k *checkpoint) bool {
 		return false
 	}
 	confirmed := !slices.ContainsFunc(r.peers, func(p *Peer) bool { return !r.uses(p, k) })
+	confirmed = confirmed && !r.mayHaveGivenUpEdits()
 	overdue := r.ageOf(k.Age) > checkpointGrace && r.informed()
 	if !confirmed && !overdue {
 		r.waiting = true

@@ -214,12 +214,17 @@ func (h *handing) copyAll() error {
 	if !announce && len(h.brought) == 0 {
 		return nil
 	}
+	return h.announce()
+}
+
+// announce signs the act that counts the copies.
+func (h *handing) announce() error {
 	op := new(format.Op)
 	for _, id := range slices.SortedFunc(maps.Keys(h.brought), format.DeviceID.Compare) {
 		op.Brought = append(op.Brought, *h.brought[id])
 	}
 	op.Brought = op.Brought[:min(len(op.Brought), format.MaxMembers)]
-	_, err = h.write(h.asSelf(), format.Header{Kind: format.HandOver, Op: op}, nil)
+	_, err := h.write(h.asSelf(), format.Header{Kind: format.HandOver, Op: op}, nil)
 	return err
 }
 

@@ -32,6 +32,7 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	r.endProvisional()
 	r.clearLateKeeps()
 	r.review()
+	r.copyGivenUp()
 	r.eraseHistory()
 	r.expireAttic()
 	if r.waiting {

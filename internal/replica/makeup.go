@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/records"
+)
+
+// Holes are given up when no paired device has their edits. A device that comes later, as from a backup, may have
+// one after all. The checkpoint covers that edit, so erasing would drop it. The device writes a copy of it first.
+
+// copyGivenUp writes copies of the edits that the active checkpoints have done without, and that this device has.
+func (r *Replica) copyGivenUp() {
+	if r.stillWithout() == nil || r.writable() != nil || r.IsRestored() {
+		return
+	}
+	state, err := r.Records()
+	if err != nil {
+		return
+	}
+	h := handing{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
+	// All are drafted before any is saved, since saving one may call for merging the records anew.
+	var copies []copied
+	for _, b := range r.givenUp(state) {
+		o := leftover{Ref: refOf(b.Origin)}
+		if b.Original.Seq != 0 {
+			o.Original = &b.Original
+		}
+		if draft, held := state.Copy(b.Body, records.Copying{Hold: b.Held}); len(draft.Bodies) > 0 {
+			h.count(&o, held)
+			copies = append(copies, copied{draft, &format.Op{Original: new(o.original())}})
+		}
+	}
+	if copies == nil {
+		return
+	}
+	for _, c := range copies {
+		if _, err := r.save(c.draft, c.op); err != nil {
+			r.fail(err)
+			return
+		}
+	}
+	r.fail(h.announce())
+}
+
+// givenUp returns what this device has of the edits that some records lack: whole, or in a superseded snapshot.
+func (r *Replica) givenUp(state *records.State) (batches []records.Batch) {
+	applies, covered := r.applier(), r.setOf(r.active...)
+	erased := map[format.Ref]bool{}
+	for _, ref := range state.Lacks() {
+		if n := r.graph.Get(ref.Hash); n == nil {
+			erased[ref] = true
+		} else if n.Kind == format.Edit && covered.Has(ref) {
+			if b, err := r.openEdit(n, r.body(n), !applies(ref)); err == nil {
+				batches = append(batches, b)
+			}
+		}
+	}
+	superseded := slices.DeleteFunc(slices.Clone(r.usable), func(k *checkpoint) bool { return slices.Contains(r.active, k) })
+	for _, k := range r.latest(superseded) {
+		set := r.setOf(k)
+		if !slices.ContainsFunc(state.Lacks(), func(ref format.Ref) bool { return erased[ref] && set.Has(ref) }) {
+			continue
+		}
+		if earlier, _, err := r.replay([]*checkpoint{k}, nil, applies); err == nil {
+			// What it holds may be only salvaged, as the records' own is.
+			known := func(b records.Batch) bool { return b.Held || !erased[refOf(b.Origin)] }
+			batches = append(batches, slices.DeleteFunc(earlier.Bare(), known)...)
+		}
+	}
+	return batches
+}
+
+// mayHaveGivenUpEdits reports whether this device has come late to a checkpoint that did without some edits,
+// and cannot yet find out whether it has any of them.
+func (r *Replica) mayHaveGivenUpEdits() bool {
+	cameLate := func(k *checkpoint) bool { return k.Base && !k.Erased && k.Op.Without != nil }
+	return (r.author == nil || r.IsRestored()) && slices.ContainsFunc(r.usable, cameLate)
+}
