@@ -26,7 +26,9 @@ func (s *State) DoWithout(holes []format.Ref) {
 }
 
 // Lacks returns, in order, the revisions that s covers and has not merged.
-func (s *State) Lacks() []format.Ref { return slices.SortedFunc(maps.Keys(s.lacks), format.Ref.Compare) }
+func (s *State) Lacks() []format.Ref {
+	return slices.SortedFunc(maps.Keys(s.lacks), format.Ref.Compare)
+}
 
 // except returns Saw for a base that has these lacks.
 func (l lacks) except(saw func(Origin) bool) func(Origin) bool {
