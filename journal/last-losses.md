@@ -79,43 +79,13 @@ If no device within reach has the tip or a keep, the edits are held, as they mus
 
 On the build with that rule, seed 69 passed 6 runs of 6.
 
-## What is left
+## Edits that were given up
 
 Of about 22,000 varied scripts on the fixed code, one lost an edit. A device heard that the paper key had removed all its peers, and had not heard of the recovered devices. With no peer it gave up its holes at once,
 and the recovered devices then dropped the whole edits that would have filled them. It now waits for them.
 
-The wider fault is not fixed: a checkpoint that gives up holes counts as having seen those edits, so a device that comes later with one drops it. This script fails `lost-edit` on every seed tried:
+The wider fault was that a checkpoint which gives up holes counts as having seen those edits, so any device that came later with one dropped it. A script with a backup showed that on every seed.
+Snapshots had meanwhile come to list the edits that they lack, and to remember what has replaced them ([late-history](late-history.md)). So the late device now writes a copy.
+Merging the edit itself into the next checkpoint was rejected by reasoning: peers that lack it could not check that checkpoint, and would dispute it.
 
-```
-vault A B C Z
-backup A
-cut C servers
-set A mail precious
-set A bank good
-wait 5s
-backup Z
-destroy Z
-cut B servers
-stop A
-rollback mailboxes
-restore A disk
-remove A B
-remove A Z
-wait 1m
-lan B 1
-pair B P
-cut P servers
-purge B mail
-repeat 8 stop all ; wait 25h ; start B,P ; wait 2s
-start C
-lan C 1
-wait 3s
-destroy B,P
-settle
-wait 5s
-expect C holes 0
-rescue Z R keep
-settle
-```
-
-The cure would be for such a checkpoint to list the edits that it lacks, and for a device that has one to hand it over as a held copy. It must be held, since the snapshot may have forgotten a purge of it.
+What is left: a locked device cannot read the list. It waits seven days, and then erases. Waiting for ever would keep purged values on a device that is never unlocked.
