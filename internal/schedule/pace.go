@@ -16,7 +16,7 @@ type pace struct {
 	// quickest is the least time that a range has taken, and gap a fading memory of the longest between two.
 	quickest, gap time.Duration
 	queued        bool // a range has had to wait behind others
-	eager         bool // no password can be waiting for the link
+	eager         bool // the device is joining
 	rising        bool // the rate grew much while the last range was under way
 	measuredAt    time.Duration
 }
@@ -104,12 +104,14 @@ func (f *flight) answered(p *pace, now time.Duration) {
 	rate := int(int64(s.ahead) * int64(time.Second) / int64(took))
 	fits := int(int64(s.ahead) * int64(p.target()) / int64(took))
 	// TCP starts by doubling its rate in each round trip, but only while it has enough to send. So a rate
-	// that has risen is expected to rise as much again.
+	// that has risen is expected to rise as much again. When it stops, seconds of data are left queued, which
+	// only a newcomer can afford: they would hold up a password, and cost a reader its turn.
 	p.rising = s.rate > 0 && rate > s.rate*5/4 && (p.eager || rate > tuning.risingRate)
-	if p.rising {
+	runsAhead := p.rising && p.eager
+	if runsAhead {
 		fits = int(int64(fits) * int64(min(rate, maxRise*s.rate)) / int64(s.rate))
 	}
-	if took > p.target() && !p.rising {
+	if took > p.target() && !runsAhead {
 		p.window, p.rate = fits, rate
 	} else {
 		// The first of a burst has little ahead of it, and so shows only that the link is no slower.

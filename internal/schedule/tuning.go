@@ -58,7 +58,7 @@ var tuning = struct {
 	// A transfer starts with firstWindow bytes in flight, and keeps as many as queue for queueTarget.
 	firstWindow, minWindow, maxWindow, maxRanges int
 	queueTarget                                  time.Duration
-	// Above risingRate the window runs ahead of a rising rate. On a slower link a password would feel that queue.
+	// Above risingRate, no other source is tried while the rate rises.
 	risingRate int
 	// paceLife is how long a source's measured pace holds.
 	paceLife time.Duration
