@@ -194,21 +194,20 @@ func (s *Scheduler) repeatByMailbox(peers []*peer) {
 	s.broadcast(slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return l.box == nil }), s.seal(letter, nodes, facts(peers...)...))
 }
 
-// call asks some peers, on every path, to greet this device. With yield, it leaves out those that another device calls there.
+// call asks some peers, on every path, to greet this device. With yield, it skips a path where other devices call them all.
 func (s *Scheduler) call(peers []*peer, yield bool) {
 	for _, l := range s.links {
 		if !l.open {
 			continue
 		}
-		var called []*peer
-		for _, p := range peers {
-			if until := l.hushed[p.ID]; yield && until > s.now {
-				p.calls.at = min(p.calls.at, until)
-			} else {
-				called = append(called, p)
-			}
+		// A packet that goes anyway names them all, so that two devices do not share the calling between them.
+		if !yield || slices.ContainsFunc(peers, func(p *peer) bool { return l.hushed[p.ID] <= s.now }) {
+			s.callOn(l, peers)
+			continue
 		}
-		s.callOn(l, called)
+		for _, p := range peers {
+			p.calls.at = min(p.calls.at, l.hushed[p.ID])
+		}
 	}
 }
 
