@@ -434,7 +434,7 @@ These were written by the model that made the changes, and are [checked below](#
 | Looser: `revived` and `purged` pass over a value that was accepted apart from the edit that ends it | An acceptance is a write, and concurrent writes are kept. One that comes before or after is judged as before |
 | Looser: `replay` takes provisional edits as applied, and `same-records` passes over a device that has some | The product's rule changed. New checks at each line bound which edits those may be, and require a warning |
 | Looser: `revived` lets such an acceptance bring back its whole record after a deletion | So does any edit that the deletion had not seen |
-| `lost-edit` counts a discarded value as ended only if the discarding reached a survivor, and no acceptance beside it did | It went by the last command, also one that never left its device |
+| `lost-edit` and `hand-over` count a discarded value as ended only if the discarding reached a survivor, and no acceptance beside it did | It went by the last command, also one that never left its device |
 | `settle` waits for agreement again after its last flush, within the same 30 s | It judged peers before a hand-over of that step could reach them. A new check forbids a readable folder that has not handed over |
 | Stricter: `settle` recovers with the paper key, in place of excusing an edit whose key no survivor was owed | A device that needs that may show edits as local-only until then |
 | The model's roster leaves out removals and keeps whose signers a joining device knows only by introduction | It panicked |

@@ -107,7 +107,9 @@ func (w *world) checkHandOvers(d *device) {
 		}
 		for _, write := range h.shown {
 			kept := slices.Contains(slices.Concat(current, trash, held(state, "", "")), write.value)
-			if !kept && !write.replacedIn(w.allRevisions()) {
+			// An acceptance that never came here does not undo the owner's discarding.
+			unheard := write.accepted.minus(w.withOriginals(d.disk.holds))
+			if !kept && !write.replacedIn(w.allRevisions().minus(unheard)) {
 				fail("hand-over", "%s neither shows nor holds %s=%.20s, which %s brought", d.name, write.path, write.value, w.name(h.heir))
 			}
 			w.stats["edits found after a hand-over"]++
