@@ -53,6 +53,9 @@ Each change takes about 32 bytes more of memory (a record, 452 bytes for 420). O
 3 of 300 seeds, where the long runs had found such faults once in thousands. It showed eight more faults: the line of a salvaged value was followed through other keys, or was
 spoilt by a new path, led into another record, or was lost when a held copy came; a purge missed the history of a twin, what a bare copy lacked, or a value accepted with it; and the last row above. The cure for that one let a hole's history outlive a purge, which the next run showed.
 
+Its runs, each on the code of its time, failed `replay` or `purged` in 5 of 7,000 seeds, 3 of 6,000, 3 of 9,000 and 5 of 8,000. Each of those was cured or traced to the check,
+and the last run passed 5,000 of 5,000. That does not show that none is left. Two seeds failed `converge`, with devices at different heads, and were not traced.
+
 `TestCheckpointsDoNotChangeWhatCopiesAmountTo` asks the same of `internal/records` alone, at 400 histories a second. It passed 20,000 once, and runs 500.
 
 ## Who writes a checkpoint that is due by size
@@ -64,3 +67,4 @@ be from after the threshold. Devices that return in the same second can still ea
 
 - If a thief's purge has also broken a salvaged value's history, we cannot tell what that value had replaced. Older values of its key count as replaced, and stay in the record's history.
 - A snapshot remembers two held revisions for a change. If a third carries it, and only that one comes to apply, the value stays held. No seed has shown this.
+- No bug is planted in the rule that a settle waits for a late keep. Without that rule its scenario fails in 1 seed of 200, and the tests run 20.
