@@ -89,9 +89,10 @@ func (c *conn) handle(messages int, do func(*core.Core)) {
 
 // transferTime is what the fifth promise adds on slow links: the time for all that some
 // survivor lacks to go up one link and down another, at half as much again as the bytes need.
-func (w *world) transferTime() time.Duration {
+// Chunks that it is told to skip do not count.
+func (w *world) transferTime(skip map[string]bool) time.Duration {
 	var up, down time.Duration
-	size := w.unevenBytes() * 3 / 2
+	size := w.unevenBytes(skip) * 3 / 2
 	for _, d := range w.survivors() {
 		h := d.hardware()
 		up, down = max(up, h.up.timeFor(size)), max(down, h.down.timeFor(size))
@@ -101,7 +102,7 @@ func (w *world) transferTime() time.Duration {
 
 // unevenBytes is the size of the revisions and chunks that some survivors hold and others do not,
 // or have yet to hand over.
-func (w *world) unevenBytes() (size int) {
+func (w *world) unevenBytes(skip map[string]bool) (size int) {
 	survivors := w.survivors()
 	uneven := func(holds func(*disk) bool) bool {
 		count := 0
@@ -127,7 +128,7 @@ func (w *world) unevenBytes() (size int) {
 	seen := map[string]bool{}
 	for _, d := range survivors {
 		for key, chunk := range d.disk.Tables[kv.Chunks] {
-			if !seen[key] && uneven(func(d *disk) bool { return d.Tables[kv.Chunks][key] != nil }) {
+			if !seen[key] && !skip[key] && uneven(func(d *disk) bool { return d.Tables[kv.Chunks][key] != nil }) {
 				size += len(chunk)
 			}
 			seen[key] = true

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -79,11 +80,30 @@ func recognises(a, b *device) bool {
 	return m == nil || m.Paired()
 }
 
+// otherHeads says that two devices differ in their revisions, which must not wait for attachments.
+type otherHeads struct{ error }
+
+// attachments returns the chunks of the files that the script has attached.
+func (w *world) attachments() map[string]bool {
+	chunks := map[string]bool{}
+	for _, write := range w.writes {
+		for _, h := range write.revision.Chunks {
+			chunks[string(h[:])] = true
+		}
+	}
+	return chunks
+}
+
 // converge is the fifth promise: each survivor soon agrees with those that it counts as paired.
 func (w *world) converge(applies func(a, b *device) bool) {
-	limit := convergeWithin + w.transferTime()
+	limit, headLimit := convergeWithin+w.transferTime(nil), convergeWithin+w.transferTime(w.attachments())
+	start, headsDue := w.now, true
 	agreed := func() error {
 		if err := w.converged(applies); err != nil {
+			// Once heads have agreed, the arrival of an attachment may lead to more revisions.
+			if headsDue = headsDue && errors.As(err, new(otherHeads)); headsDue && w.now-start >= headLimit {
+				fail("converge", "after %v: %v", headLimit, err)
+			}
 			return err
 		}
 		// As in the library, a read follows the flush of what has arrived. That may write more, such as a hand-over.
@@ -125,7 +145,8 @@ func (w *world) converged(applies func(a, b *device) bool) error {
 func (w *world) agree(a, b *device) error {
 	x, y := a.core, b.core
 	if x.Graph().Head() != y.Graph().Head() {
-		return fmt.Errorf("%s is at%s and %s at%s", a.name, w.frontier(x.Graph().Frontier()), b.name, w.frontier(y.Graph().Frontier()))
+		ours, theirs := w.frontier(x.Graph().Frontier()), w.frontier(y.Graph().Frontier())
+		return otherHeads{fmt.Errorf("%s is at%s and %s at%s", a.name, ours, b.name, theirs)}
 	}
 	if x.Roster().Digest != y.Roster().Digest {
 		return fmt.Errorf("%s and %s hold different acts", a.name, b.name)
