@@ -22,7 +22,8 @@ func (w *world) needsPaperKey(d *device) bool {
 		}
 	}
 	for _, o := range w.survivors() {
-		if d.core.Roster().Get(o.id).Paired() {
+		// A device that is still joining, as when its sponsor is gone, can grant nothing.
+		if d.core.Roster().Get(o.id).Paired() && !o.core.Joining() {
 			had = append(had, w.keysOf(disk.acts, o.id)...)
 		}
 	}
