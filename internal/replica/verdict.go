@@ -59,16 +59,25 @@ func (r *Replica) check(k *checkpoint) {
 		switch {
 		case ours.state.AppliedDigest() == theirs.state.AppliedDigest() || r.differsOnlyInDoubt(k, len(inputs), ours, theirs.state):
 		case r.readMoreSeals(k, ours) && records.AgreeBeyondOld(ours.state, theirs.state, r.isOld):
+		case !containsAll(theirs.state.Lacks(), ours.state.Lacks()):
+			// Its author had edits that were given up here, so there is nothing whole to compare it with.
 		case k.Op.After == nil:
-			r.refute(k, !r.mayRestOnFalsehood(k))
+			r.refute(k, !r.mayRestOnFalsehood(k) && !lackedMore(inputs, ours.state, theirs.state))
 			return
-		case !r.mayRestOnFalsehood(k):
+		case !r.mayRestOnFalsehood(k) && !lackedMore(inputs, ours.state, theirs.state):
 			// Either it or what it replaces is false. Replacing a replacement could go on for ever.
 			r.Report(Finding{Kind: Disputed, Devices: []format.DeviceID{k.Author}})
 		}
 	}
 	k.Verdict = accepted
 	r.saveCheckpoint(k)
+}
+
+// lackedMore reports whether a checkpoint's author still had to do without edits that had been given up, which a
+// concurrent checkpoint has brought here.
+func lackedMore(inputs []*checkpoint, ours, theirs *records.State) bool {
+	gaveUp := func(k *checkpoint) bool { return k.Op.Without != nil }
+	return slices.ContainsFunc(inputs, gaveUp) && !containsAll(ours.Lacks(), theirs.Lacks())
 }
 
 // namesAttachments reports whether a checkpoint keeps alive every chunk that its snapshot needs.
