@@ -23,7 +23,7 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [transfers](transfers.md) | backlogs and attachments on slow links |
 | | [first-sync](first-sync.md) | a newcomer, and any transfer, on a fast and distant link |
 | | [floors](floors.md) | the costs that miss their targets, how low they could go, and what was tried |
-| | [jams](jams.md) | why a slow link does not answer every retry |
+| | [jams](jams.md) | where a slow link's bytes went, and why an act now crosses it once |
 | | [envelopes](envelopes.md) | one message format with no handshake |
 | | [relay-copies](relay-copies.md) †, [mailbox-watching](mailbox-watching.md) † | why a device uses two relays and three mailboxes at once |
 | | [bulk-sources](bulk-sources.md) | fetching an attachment from one source or three |

@@ -528,3 +528,12 @@ Written by the model that made the change, and awaiting a second check. [late-hi
 | Change | Why |
 |---|---|
 | Where edits are omitted, `replay` compares the live values of a record in the trash, and no longer its history | It counted old values there as the record's, in both directions. A snapshot may forget them, and a concurrent purge may or may not erase them, so with no edit omitted history was never compared. Stricter too: a replaced value that is alive again in the trash, or a live one that has become history, used to pass. `purged` still searches all history |
+
+## Slow links
+
+Changed by the model that wrote the [rules for slow links](jams.md). Nobody else has checked these.
+
+| Change | Why |
+|---|---|
+| `converge` gives heads no time for attachments | Stricter. It applies until heads first agree |
+| The bug planted for `backlog-goes-up-once` takes out every refusal of a range, not only the author's turns | A narrow link now serves one reader at a time by a second rule, so the scenario passed without the first. `attachment-goes-up-once` still needs that one |
