@@ -5,7 +5,7 @@ gets large urgent acts twice at most before it must ask. A device on a narrow li
 link, and if peers' chatter fills it the device closes all but the paths that it needs. The code is `brief.go`, `jam.go`, `focus.go` and `repeat.go` in
 `internal/schedule`, and `internal/replica/listed.go`.
 
-This does not end the failures of `converge`. It makes them about 1 in 24,000 random histories, from 1 in 260 ([what is left](#what-is-left)).
+This does not end the failures of `converge`. The last sample had one in 24,000 random histories, where there had been 1 in 260 ([what is left](#what-is-left)).
 
 ## The problem
 
@@ -93,7 +93,7 @@ A removal whose signer the reader knows still rides in every letter that carried
 | A device rested on an approval that the dismissing device had never stored, so the dismissal did not convince it | the dismissal also answers the approvals in the letter |
 | Another's edit whose attachment was lost everywhere was local-only for ever | it is not counted |
 | A pull from a peer that had gone held up chunks that another peer had | such a peer is asked last, and yields the lane |
-| Servers that dripped kept a transfer, while the source took them for a queue of its own | paths are raced. Of 60 seeds of the shrunk script, 14 failed before, and about 2 do now |
+| Servers that dripped kept a transfer, while the source took them for a queue of its own | paths are raced. Of the shrunk script, 14 of 60 seeds failed before, and 1 of 120 after |
 | Overloaded devices called by every mailbox before the relays' answers were read | those calls wait 5 s. Of 120 seeds none misses 30 s; 2 of 24 did |
 
 ## What is left
@@ -107,7 +107,7 @@ A removal whose signer the reader knows still rides in every letter that carried
 These are of 0ce2f08, with stubbed signatures. Any change of bytes picks other failing seeds.
 
 - Most have a 64 kbit/s link and several renewals or recoveries within seconds. Three to six mailboxes each return tens of kilobytes of heads, which are asked for before the device
-  knows that its link is narrow. A script with four renewals and sixteen edits in four seconds, beside one such device, failed 14 of 24 seeds.
+  knows that its link is narrow. A script with four renewals and sixteen edits in four seconds, beside one such device, failed 14 to 16 of 24 seeds when last run, a few commits earlier.
 - In `--checkpoint 2` seed 504419, a device that is still joining never accepts its dismissal. The vault has 97 acts. This is not diagnosed.
 - A device admitted by one that has since been removed is unknown to the others, who keep only one relay and one mailbox at home. If both of those lie, the two sides do not meet.
 
