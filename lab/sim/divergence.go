@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/replica"
 )
 
@@ -40,8 +41,12 @@ func (w *world) noteDivergence(d *device, x labhook.Exchange, acts set) {
 		}
 	}
 	// A statement may leave out the row of a removed author, unless that was its only removal. The row
-	// then follows from the removals, so the reader must have them.
-	given := func(t format.Ref) bool { return along(t) && !w.removedIn(removals, t.Author) }
+	// then follows from the removals, so the reader must have them. It needs them as much to tell that from
+	// a suspended author, which has no row if the signer holds nothing of its.
+	hasRow := func(author format.DeviceID) bool {
+		return history.TopOf(theirs, author) > 0 || !w.suspendedBy(d.disk.acts, w.closure(theirs), author)
+	}
+	given := func(t format.Ref) bool { return along(t) && !w.removedIn(removals, t.Author) && hasRow(t.Author) }
 	if removals.count() < 2 || exceeds(ours, theirs, given) {
 		removals = set{}
 	}
@@ -76,4 +81,15 @@ func (w *world) topUnder(frontier []format.Ref, author format.DeviceID) uint64 {
 		}
 	}
 	return history.TopOf(under, author)
+}
+
+// suspendedBy reports whether some acts, with those among some revisions, leave a device suspended.
+func (w *world) suspendedBy(acts, revisions set, id format.DeviceID) bool {
+	for r := range w.in(revisions) {
+		if r.Kind.IsAct() {
+			acts = acts.with(r)
+		}
+	}
+	m := w.rosterOf(acts).Get(id)
+	return m != nil && m.Standing() == membership.Suspended
 }
