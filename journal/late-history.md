@@ -24,6 +24,7 @@ a merge of the whole history. Another 19 had failed as `converge`, with one head
 | A bare copy went into a snapshot under the hash that it has while held, and its revision then came to apply | later edits missed it | `bare-copy-held-then-approved` |
 | A snapshot kept one of two held revisions that carry a change, and the other came to apply. Found by reading | a value stayed held | `TestCheckpointsDoNotChangeWhatLiftedCopiesAmountTo` |
 | A checkpoint that had given up an edit dropped it from one that had it, if it had not been salvaged | a held purge was missing; it could as well have been a password | `hole-made-up-for-by-its-edit` |
+| With that cured, a checkpoint's author and its checker differed in which edits they still lacked | a false `disputed` | `checked-with-other-lacks` |
 
 With the first four cured, 8 of the 81 seeds still failed one of the three checks. Two of those were a checkpoint written without a key, which is cured by waiting for it,
 and three were [the check's own fault](changed-tests.md#history-in-the-trash).
@@ -51,7 +52,7 @@ Each change takes about 32 bytes more of memory (a record, 452 bytes for 420). O
 
 `sim --tangles` makes short scripts over one or two records, with removals, approvals and erased history in each. After the first four cures it failed
 3 of 300 seeds, where the long runs had found such faults once in thousands. It showed eight more faults: the line of a salvaged value was followed through other keys, or was
-spoilt by a new path, led into another record, or was lost when a held copy came; a purge missed the history of a twin, what a bare copy lacked, or a value accepted with it; and the last row above. The cure for that one let a hole's history outlive a purge, which the next run showed.
+spoilt by a new path, led into another record, or was lost when a held copy came; a purge missed the history of a twin, what a bare copy lacked, or a value accepted with it; and the edit that was dropped for having been given up. The cure for that one let a hole's history outlive a purge, which the next run showed.
 
 Its runs, each on the code of its time, failed `replay` or `purged` in 5 of 7,000 seeds, 3 of 6,000, 3 of 9,000 and 5 of 8,000. Each of those was cured or traced to the check,
 and the last run passed 5,000 of 5,000. That does not show that none is left. Two seeds failed `converge`, with devices at different heads, and were not traced.
