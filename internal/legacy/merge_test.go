@@ -74,6 +74,22 @@ func TestAPurgeEndsEvenTheHistoryThatItsAuthorHadForgotten(t *testing.T) {
 	}
 }
 
+func TestASalvagedEditOfVersion2IsNotHeldForVersion1sSake(t *testing.T) {
+	a := newPast(9, wholeTrail).device()
+	value := a.set("bank")
+	every, none := func(records.Origin) bool { return true }, func(records.Origin) bool { return false }
+	salvaged := must(records.Load(nil, nil))
+	salvaged.Salvage(a.replay(nil), every, every)
+	var bases []records.Base
+	for _, state := range []*records.State{salvaged, a.replay(nil)} {
+		snapshot, _ := state.Snapshot()
+		bases = append(bases, records.Base{Snapshot: snapshot, Saw: every, Doubts: none, Old: none})
+	}
+	if shown, held := passwords(must(records.Load(bases, nil))); !slices.Equal(shown, []string{value}) {
+		t.Errorf("shows %v and holds %v", shown, held)
+	}
+}
+
 func TestASalvagedEditAppliesOnceItsSealComes(t *testing.T) {
 	p := newPast(7, wholeTrail)
 	a := p.device()

@@ -142,8 +142,8 @@ func (r *Replica) salvage(state *records.State) {
 	inHole := func(o records.Origin) bool { return r.holes.edits[o.Rev] == refOf(o) || r.mayBeInSealHole(refOf(o)) }
 	for _, k := range r.unusableBases() {
 		if theirs, _, err := r.replay([]*checkpoint{k}, nil, r.applier()); err == nil {
-			set := r.setOf(k)
-			state.Salvage(theirs, func(o records.Origin) bool { return set.Has(refOf(o)) }, inHole)
+			set, old := r.setOf(k), r.summaryOf(k)
+			state.Salvage(theirs, func(o records.Origin) bool { return set.Has(refOf(o)) || old.Names(o) }, inHole)
 		}
 	}
 }

@@ -1,6 +1,9 @@
 package sim
 
-import "testing"
+import (
+	"strconv"
+	"testing"
+)
 
 // rules lists, for each rule of the exchange, a change that takes it out and the scenario that then fails.
 var rules = []struct{ scenario, file, old, new string }{
@@ -44,7 +47,11 @@ func TestPlantedRules(t *testing.T) {
 				return
 			}
 			m := mutant{t: t, overlay: b.overlay(t)}
-			if catcher, _ := m.simulate([]string{"--seeds", "3", "scenarios/" + rule.scenario + ".txt"}); catcher == nil {
+			file, seeds := "scenarios/"+rule.scenario+".txt", 3
+			if isRace(file) {
+				seeds = raceSeeds
+			}
+			if catcher, _ := m.simulate([]string{"--seeds", strconv.Itoa(seeds), file}); catcher == nil {
 				t.Error("the scenario does not need the rule")
 			}
 		})

@@ -32,6 +32,10 @@ type table struct {
 	attempts []attempt
 }
 
+func isRace(scenario string) bool {
+	return strings.Contains(string(must(os.ReadFile(scenario))), "\n# a race\n")
+}
+
 func tables() []table {
 	scenarios := must(filepath.Glob("scenarios/*.txt"))
 	only := func(pass func(file string) bool) []string {
@@ -39,10 +43,9 @@ func tables() []table {
 	}
 	// The first failure is enough, so the slowest scenarios come last.
 	slow := func(file string) bool { return strings.Contains(file, "kills") }
-	race := func(file string) bool { return strings.Contains(string(must(os.ReadFile(file))), "\n# a race\n") }
 	simulator := []attempt{
 		append(attempt{"sim", "--seeds", "1"}, only(func(file string) bool { return !slow(file) })...),
-		append(attempt{"sim", "--seeds", fmt.Sprint(raceSeeds)}, only(race)...),
+		append(attempt{"sim", "--seeds", fmt.Sprint(raceSeeds)}, only(isRace)...),
 		{"sim", "--seeds", "100"},
 		{"sim", "--seeds", "100", "--traitor", "statements,checkpoints"},
 		append(attempt{"sim", "--seeds", "1"}, only(slow)...),

@@ -43,6 +43,7 @@ var plantedInUpgrade = []bug{
 	{"old checkpoint doubts new edits", "legacy/merge.go", "{ return s.guesses(r) && !m.isNew(r) }", "{ return s.guesses(r) }"},
 	{"summary lifts new edits", "legacy/merge.go", "\t\t\treturn lifted(o)\n", "\t\t\treturn lifted(o) || m.applies(o)\n"},
 	{"salvaged new edit stays held", "records/doubt.go", "return b.Old(o) && (", "return ("},
+	{"old value under a salvaged one comes back", "replica/holes.go", " || old.Names(o)", " || old == nil"},
 	{"salvaged old edit stays held", "records/doubt.go", "(b.Saw(o) || b.Doubts(o) ||", "(true ||"},
 
 	// Removals.

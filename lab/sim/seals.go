@@ -74,9 +74,25 @@ func (w *world) noteSeals(d *device, before *holdings, written []*revision) {
 	for _, k := range written {
 		if k.Kind == format.Checkpoint {
 			inputs := before.used.union(d.disk.accepted.minus(before.accepted)).intersect(w.setOf(k))
-			w.upgrades.merges[k] = w.mergeOld(d.disk, k.Author, w.setOf(k), inputs)
+			w.upgrades.merges[k] = w.mergeOld(d.disk, k.Author, w.setOf(k), inputs.union(w.usedUnchecked(d.disk, k)))
 		}
 	}
+}
+
+// usedUnchecked returns the checkpoints that a new one was made from without a verdict, as happens while a seal
+// under them is on its way. Their use may have begun and ended within one step.
+func (w *world) usedUnchecked(disk *disk, k *revision) (used set) {
+	applied := w.takenAsApplied(k)
+	for earlier := range w.in(disk.checkpoints.minus(disk.accepted).intersect(applied)) {
+		whole := !slices.ContainsFunc(earlier.Chunks[:earlier.Op.Snapshot], func(h format.Hash) bool { return !disk.hasChunk(h) })
+		old := w.upgrades.merges[earlier]
+		stillApplies := w.edits.intersect(w.takenAsApplied(earlier)).minus(applied).empty() &&
+			w.oldApplied(earlier).minus(w.applied(old.named, disk.acts)).empty()
+		if whole && stillApplies {
+			used = used.with(earlier)
+		}
+	}
+	return used
 }
 
 // canRead reports whether a disk has a seal with its pack and snapshots.
