@@ -103,7 +103,12 @@ func (b *Mailbox) dismissed() []*membership.Member {
 
 // LacksDismissal reports whether word of a removal has yet to be left here.
 func (b *Mailbox) LacksDismissal() bool {
-	return slices.ContainsFunc(b.dismissed(), func(m *membership.Member) bool { return b.held[b.replyID(m.LinkDH)] == 0 })
+	return slices.ContainsFunc(b.dismissed(), b.lacksDismissalOf)
+}
+
+// lacksDismissalOf takes no reply for word of a removal. One under the same ID may be from when m was only suspended.
+func (b *Mailbox) lacksDismissalOf(m *membership.Member) bool {
+	return b.held[b.replyID(m.LinkDH)] == 0 || slices.Contains(b.memory().RepliedTo, m.LinkDH)
 }
 
 // Room returns the quota for a plan.
@@ -154,7 +159,7 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	for _, m := range b.dismissed() {
 		id := b.replyID(m.LinkDH)
 		request.Keep = append(request.Keep, id)
-		if b.held[id] == 0 {
+		if b.lacksDismissalOf(m) {
 			request.Upload = append(request.Upload, wire.Part{ID: id, Data: x.Dismissal(m.LinkDH, m.Removals)})
 		}
 	}

@@ -32,6 +32,7 @@ var rules = []struct{ scenario, file, old, new string }{
 	{"crowded-mailbox-gets-no-stand-in", "schedule/dial.go", "c.Slow || s.crowdUntil > s.now", "c.Slow"},
 	{"crowded-mailbox-gets-no-stand-in", "schedule/dial.go", "crowdFor = 25 * time.Second", "crowdFor = time.Minute"},
 	{"split-at-a-new-address", "schedule/deposit.go", "		s.showNewSlots()\n", ""},
+	{"removed-after-a-reply", "exchange/deposit.go", " || slices.Contains(b.memory().RepliedTo, m.LinkDH)\n", "\n"},
 	{"unanswered-reads", "exchange/mailbox.go", "	b.releaseAwaited()\n", ""},
 	{"removal-ahead-of-admission", "replica/retired.go", "return len(all) > len(ofMembers) &&", "return false &&"},
 	{"receipt-survives-crash", "schedule/deposit.go", "		write.Receipts = s.receipts()\n", ""},
