@@ -138,7 +138,7 @@ func (d *device) rescue(l *line) error {
 		return errors.New("there is no backup")
 	}
 	n := l.newDevice(l.word())
-	n.disk = d.backup.disk.clone()
+	n.disk, n.id = d.backup.disk.clone(), d.backup.id // It has the statements that the old device read.
 	must(0, replica.Dump(d.backup.disk, func(w kv.Write) error { n.disk.Apply(w); return nil }))
 	c := must(core.Open(n.config()))
 	if err := c.Recover(l.paper, n.newKeys(n.name), crypt.Wrapped{}, l.optional("") == "keep"); err != nil {
