@@ -47,10 +47,14 @@ func (r *Replica) supersedesABase(k *checkpoint) bool {
 	return slices.ContainsFunc(r.bases(), func(base *checkpoint) bool { return r.supersedes(k, base) })
 }
 
-// uses reports whether a peer's records start from a checkpoint, or from a usable one that supersedes it,
-// and the peer knows of no act that could change that here.
+// uses is startsFrom, for a peer that knows of no act which could change that here.
 func (r *Replica) uses(p *Peer, k *checkpoint) bool {
-	return !r.lacksActsOf(p) && slices.ContainsFunc(r.usable, func(used *checkpoint) bool {
+	return !r.lacksActsOf(p) && r.startsFrom(p, k)
+}
+
+// startsFrom reports whether a peer's records start from a checkpoint, or from a usable one that supersedes it.
+func (r *Replica) startsFrom(p *Peer, k *checkpoint) bool {
+	return slices.ContainsFunc(r.usable, func(used *checkpoint) bool {
 		return slices.Contains(p.Stated.Uses, used.Hash.Short()) && (used == k || r.supersedes(used, k))
 	})
 }

@@ -22,12 +22,16 @@ func (r *Replica) copyGivenUp() {
 	h := handing{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
 	// All are drafted before any is saved, since saving one may call for merging the records anew.
 	var copies []copied
+	agreed := r.setOf(r.usedByAll()...)
 	for _, b := range r.givenUp(state) {
 		o := leftover{Ref: refOf(b.Origin)}
 		if b.Original.Seq != 0 {
 			o.Original = &b.Original
 		}
-		if draft, held := state.Copy(b.Body, records.Copying{Hold: b.Held}); len(draft.Bodies) > 0 {
+		// A removed device may have made up a checkpoint to get its late edits signed here. Its remover will not use
+		// that. So the copy is held until every peer has agreed that the edit was given up, and is then written again.
+		hold := b.Held || !agreed.Has(o.Ref) || len(r.provisional) > 0
+		if draft, held := state.Copy(b.Body, records.Copying{Hold: hold}); len(draft.Bodies) > 0 {
 			h.count(&o, held)
 			copies = append(copies, copied{draft, &format.Op{Original: new(o.original())}})
 		}
@@ -42,6 +46,13 @@ func (r *Replica) copyGivenUp() {
 		}
 	}
 	r.fail(h.announce())
+}
+
+// usedByAll returns the usable checkpoints that every peer uses, or has built on.
+func (r *Replica) usedByAll() []*checkpoint {
+	return slices.DeleteFunc(slices.Clone(r.usable), func(k *checkpoint) bool {
+		return slices.ContainsFunc(r.peers, func(p *Peer) bool { return !r.startsFrom(p, k) })
+	})
 }
 
 // givenUp returns what this device has of the edits that some records lack: whole, or in a superseded snapshot.

@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/records"
+)
+
+// signWithout signs a checkpoint of some records, which says that it has done without a revision.
+func (f *folder) signWithout(state *records.State, lacked format.Ref) {
+	f.ok(f.shareKeys(true))
+	state.DoWithout([]format.Ref{lacked})
+	h, chunks := f.draftCheckpoint(&scope{f.graph.Frontier(), replaying{state: state}})
+	for id, data := range chunks {
+		f.storeChunk(id, data)
+	}
+	h.Op.Without = append(h.Op.Without, lacked)
+	_, err := f.write(f.asSelf(), h, nil)
+	f.ok(err)
+	f.review()
+}
+
+// A removed device says that its checkpoint did without its own late edit, so that another device will sign a copy.
+func TestAGivenUpEditIsNoWayPastARemoval(t *testing.T) {
+	laptop := firstFolder(t)
+	phone, desk := laptop.pair("phone", nil), laptop.pair("desk", nil)
+	phone.take(laptop)
+	desk.ok(desk.Remove(phone.id))
+	laptop.wait(time.Hour)
+	// A first checkpoint that lacks a made-up edit keeps the second from being checked.
+	phone.signWithout(phone.state(), format.Ref{Author: phone.id, Seq: 99})
+	laptop.catchUp(phone)
+	phone.set("bank", "stolen")
+	empty, err := records.Load(nil, nil)
+	phone.ok(err)
+	phone.signWithout(empty, phone.graph.Tips(phone.id)[0])
+	laptop.catchUp(phone)
+	laptop.Upkeep(false)
+	laptop.take(desk)
+	laptop.Upkeep(false)
+	if _, err := laptop.state().Get("bank"); err == nil {
+		t.Error("the removed device's edit applies")
+	}
+}
