@@ -495,6 +495,8 @@ The verdicts come from reading unless they give a count. Nothing under `workload
 | Three mailbox tests follow the rule of seven days | As exact under the new rule. Live slots are still refused, and no two receipts may contradict |
 | Beside a suspect snapshot, an old value of a trashed record may be gone | Sound: an applied edit must have replaced it, and the replay must not have it in force |
 | `revived` and `purged` pass over an edit that follows an unread seal | Sound for what that seal links. It excuses every later edit of that device's, in any record, but `replay` still requires the exact merge |
+| `hand-over` passes over an acceptance that never reached the device (37b6bfb) | Sound: the owner's discard then stands, as in `lost-edit` |
+| `settle` uses the paper key if only a joining device has a key (16b05eb) | Sound: such a device grants nothing. The warning is still required first |
 | The model's roster leaves out acts whose signer is known only by introduction | It applies only while a device is joining, and the model could not build that roster at all |
 
 **As strict, or stricter**
@@ -503,6 +505,8 @@ The verdicts come from reading unless they give a count. Nothing under `workload
 |---|---|
 | `settle` runs `recover keep` where only the paper key opens something | Stricter: such edits were excused, and must now be warned of and then read. The recovery also signs keeps, so in those runs it could cover a keep that was missing |
 | `converge` flushes, and requires agreement again | The same 30 s |
+| `converge` gives heads no time for attachments (6e7e65a); the simulator checks a folder's own mark | Stricter; and as the library does |
+| `unanswered-reads.txt` has a slower link and more rounds | Harder, so that its planted bug is caught in every run |
 | `removeLostFiles` asks every member | Stricter |
 | `paired_again.txt` waits for any line's end | It only waits for the code. The join that reads it is asserted as before |
 | `converge` waits for seals; only two seals share number 1; a third order is pinned (84b6a5f) | Each is stricter. The first has since been widened to every seal that a survivor could read |
@@ -515,6 +519,7 @@ The verdicts come from reading unless they give a count. Nothing under `workload
 | Effect | Cause | Test |
 |---|---|---|
 | In an upgraded vault, a thief's checkpoint hid every record and nothing was disputed | A checkpoint passed its check if its summary named a revision that the checker lacked, and nothing proves a summary. Changes of version 2 are now compared all the same. Those of version 1 cannot be | `TestAMadeUpSealHidesNoLaterEdit` |
+| A removed device's late edit applied for good, with no alarm, on a device that had not heard of the removal | Its checkpoint listed the edit as given up, and that device signed a copy. An earlier checkpoint with a made-up lack kept it from being checked. The copy is now held until every peer uses the checkpoint, which the remover never does. By reading, a device that knows of no peer but the thief is still fooled | `TestAGivenUpEditIsNoWayPastARemoval` |
 | A removed device got 30 answers in three seconds where strangers get 3, and each reopened the path to costly trials | Chain pages that alternate two stored admissions counted as progress | `TestPagesOfKnownAdmissionsShareTheStrangersAllowance` |
 | Forged acts were dropped and not logged | A chain page never reached the code that logs a stranger | `TestAForgedPageOfAdmissionsIsLogged` |
 
