@@ -58,6 +58,7 @@ const (
 	promisePush       = "push"
 	promiseLists      = "lists"
 	promiseChurn      = "churn"
+	promiseApart      = "apart"
 )
 
 var checks = []struct {
@@ -94,6 +95,7 @@ var checks = []struct {
 	{promisePush, "a push wakes a phone; a lost, altered or repeated one changes nothing; a service learns nothing", nil},
 	{promiseLists, "vaults follow their publisher or owner to new servers, leave nobody behind, and take no false list", checkTrials},
 	{promiseChurn, "no acknowledged edit is lost as devices renew, recover, purge and are paired again under faults", checkTrials},
+	{promiseApart, "sleepers, lone copies and restored disks catch up; suspended and removed devices hear by mailbox", checkTrials},
 }
 
 func judge(h *history) (verdicts []verdict) {

@@ -97,7 +97,9 @@ func newStory(t *testing.T) *story {
 }
 
 // trialChecks are judged by their trials and expectations alone.
-var trialChecks = []string{promiseSlow, promiseRejoin, promiseRenew, promiseOld, promisePurge, promiseLists, promiseChurn}
+var trialChecks = []string{
+	promiseSlow, promiseRejoin, promiseRenew, promiseOld, promisePurge, promiseLists, promiseChurn, promiseApart,
+}
 
 // addTrial has devices agree on one edit in a vault that is named after its check.
 func (s *story) addTrial(t *testing.T, tr trial, alarms ...finding) {
@@ -252,6 +254,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"purge", "heads differ", func(_ *story, c calls) { c["purge status b"].Stdout = says(t, status{Head: "g"}) }},
 		{"lists", "a device is left behind", func(_ *story, c calls) { clear(c["lists export a"].State) }},
 		{"churn", "an edit is rolled back", func(_ *story, c calls) { c["churn export a"].State["once"] = "older" }},
+		{"apart", "a sleeper stays behind", func(_ *story, c calls) { clear(c["apart export a"].State) }},
 		{"push", "its size varies", func(s *story, _ calls) { s.Seen[0].Got = "400" }},
 		{"push", "an old value shows", func(_ *story, c calls) { c["woken"].Stdout = "old" }},
 		{"push", "no warning", func(_ *story, c calls) { c["woken"].Stderr = "" }},

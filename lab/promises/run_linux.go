@@ -41,6 +41,7 @@ var scripts = map[string]func(*world){
 	promisePush:       (*world).pushScripts,
 	promiseLists:      (*world).listsScripts,
 	promiseChurn:      (*world).churnScripts,
+	promiseApart:      (*world).apartScripts,
 }
 
 var errFinished = errors.New("finished")
