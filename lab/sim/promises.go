@@ -116,6 +116,10 @@ func (w *world) checkVouched(d *device, r *revision, before *holdings) {
 			return
 		}
 	}
+	copyHad := func(o *device) bool { return o != d && o.id == d.id && o.disk.had.has(r) }
+	if slices.ContainsFunc(w.devices, copyHad) && !w.removedIn(before.acts, d.id) {
+		return
+	}
 	fail("authentic", "%s stored %s on a removed device's word", d.name, w.label(r))
 }
 
