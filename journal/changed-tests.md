@@ -453,6 +453,9 @@ The two upgrade rows under "Asks less than was promised" above no longer hold.
 | Looser: `revived` and `purged` pass over an edit that follows a seal which the device has not read | The change that links it to the older value is in that seal. `replay` still requires the exact merge of what the device has. `purged` used to skip these records whole |
 | `hand-over` counts an original that came in a seal | It looked only at version 2's revisions, and so blamed a held copy for an edit that a keep applied |
 | The model's set of a checkpoint follows each author's own chain | It took all ancestors, which is wrong once a seal is left out |
+| The planted bugs "checkpoint written ahead of a late keep" and "holes given up ahead of a recovered device" are caught by unit tests | Their scenarios, which stay, caught them in 1 of 120 runs and 0 of 100 |
+| `unanswered-reads` has a slower link and more wakes; a rule whose scenario is a race gets 20 seeds to fail in | They no longer failed without their rules |
+| Looser: beside a suspect snapshot, a value that the owner discarded may be gone | As in any other vault |
 | The planted bug "spine unreadable until it is on disk" is caught by a unit test | Its scenario no longer reached it. A seed that failed without the bug had hidden that |
 
 ## Full boxes and lost files

@@ -135,6 +135,16 @@ Two were caught only by a scenario and two only by seeds, so both are needed.
 
 An early shrink had no bound on a run's work, and two of them grew to 36 and 22 GB.
 
+## Keeping the planted bugs caught
+
+The table has grown to some 270 entries. Four whole runs in two hours each found entries that were no longer caught, for three reasons:
+
+- **Timing moved.** A scenario sprang its trap in a few seeds only, and a change to the exchange moved those. Such rules now have a unit test or a surer scenario.
+- **A later rule covered the same fault.** The test then had to reach what only the first rule does.
+- **A seed failed anyway.** Seed 68 had a jam of its own, and so "caught" whatever nothing else did. A run now counts only if it passes without the bug.
+
+Trying first what caught a bug last time, and building only the simulator, leaves a whole run at about 39 minutes of processor time.
+
 ## A planted bug that escaped
 
 At 1c0eb2a the planted bug "nod's proof unchecked" passed the simulator, though five tests of the core fail on it. `replayed-nod.txt` caught it in only 29 of 40 seeds, and

@@ -125,6 +125,17 @@ was merged. So a seal that adds names to it is simply treated as outside the set
 So nine were the checks' own. The worse faults showed only once the model replayed over missing seals, and under short scripts dense in removals, recoveries
 and devices that go offline in mid-seal. Those ran twice as fast as the usual ones, and showed six more kinds of failure in 11,500 runs.
 
+## Known faults
+
+`--upgrades` ran 40,000 seeds on three commits after those fixes, and seven failed. Three were fixed, one of them in the model. The last 11,000, at 6cc1852, had these:
+
+| Seed | Check | What is known |
+|---|---|---|
+| 42559 | `warning` | A settle answers one seal, which has a suspect snapshot. Another seal, which looks harmless alone, then brings values that this snapshot has purged. They are held, and a locked device does not say so. The likely cure is for `doubtfulSeals` to return all the seals if any is doubtful. |
+| 41294 | `warning` | Two checkpoints that each hold nothing for good give a held deletion when they are merged. Neither header says so. |
+| 41753 | `replay` | After two recoveries, a device applies old edits that the model holds, a purge among them. Not diagnosed. |
+| 43930 | `replay` | The mark of an edit is alive in a held change, and dead in the replay. No value that is shown or held differs. Not diagnosed. |
+
 ## What remains
 
 No design can remove these:

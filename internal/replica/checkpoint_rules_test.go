@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 
+	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/records"
 )
@@ -119,5 +121,21 @@ func TestNoCheckpointIsWrittenAheadOfALateKeep(t *testing.T) {
 	laptop.Upkeep(false)
 	if laptop.WriteCheckpoint(); len(laptop.checkpoints) != 2 {
 		t.Error("it is not written after the keep")
+	}
+}
+
+// The device that was recovered with that key is unknown here, and may be able to fill them.
+func TestHolesAreNotGivenUpAheadOfARecoveredDevice(t *testing.T) {
+	laptop := firstFolder(t)
+	phone, desk := laptop.pair("phone", nil), laptop.pair("desk", nil)
+	desk.set("bank", "unseen")
+	_, err := desk.Overrule(crypt.PaperDevice(crypt.Secret{1}), phone.id)
+	laptop.ok(errors.Join(err, laptop.Remove(desk.id)))
+	laptop.enact(desk.roster.Of(format.Remove)...)
+	if len(laptop.peers) > 0 || laptop.holesAreForGood() {
+		t.Errorf("with %d peers, holes would be given up at once", len(laptop.peers))
+	}
+	if laptop.wait(checkpointGrace); !laptop.holesAreForGood() {
+		t.Error("holes would never be given up")
 	}
 }

@@ -12,7 +12,6 @@ var plantedInLosses = []bug{
 	{"skipped attachment of an erased edit acknowledged", "replica/synced.go", "if r.mayHaveSkippedErased(p) {", "if false {"},
 	{"ended attachment stays local-only", "replica/synced.go", "&& len(r.stillNeeded(n)) == 0 {", "&& false {"},
 	{"discarded attachment stays local-only", "replica/skipped.go", "return !stays && !k.names(h)", "return !stays && false"},
-	{"holes given up ahead of a recovered device", "replica/holes.go", "&& r.awaitsRecoveredDevice() {", "&& false {"},
 	{"given-up edit not copied", "replica/upkeep.go", "	r.copyGivenUp()\n", ""},
 	{"given-up edit in a snapshot not copied", "replica/makeup.go", "erased[ref] = true", "erased[ref] = false"},
 	{"given-up edit erased while locked", "replica/erase.go", " && !r.mayHaveGivenUpEdits()", ""},

@@ -16,6 +16,7 @@ var plantedInReplica = []bug{
 	{"backup's signature leaves out its time", "replica/backup_signature.go", "entries.Sum(nil), format.Encode(time))", "entries.Sum(nil))"},
 
 	// Checkpoints.
+	{"holes given up ahead of a recovered device", "replica/holes.go", "&& r.awaitsRecoveredDevice() {", "&& false {"},
 	{"checkpoint written ahead of a late keep", "replica/summarize.go", "if r.awaitsLateKeep() {", "if false {"},
 	{"spine unreadable until it is on disk", "replica/replica.go", "\tr.committed = true\n", "\tclear(r.pending)\n"},
 	{"erased to a checkpoint that a peer has replaced", "replica/erase.go", "return slices.Contains(later.Op.After, k.Hash) })", "return false })"},
