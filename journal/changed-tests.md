@@ -469,12 +469,24 @@ Written by the model that made the changes, and [checked below](#the-second-read
 
 ## History in the trash
 
-Where some edits are omitted, `replay` compares values with those of several replays. It counted the old values of a trashed record among them, and now counts only the live ones (285714f).
-Which history survives a concurrent purge depends on when checkpoints were written, so three seeds failed with right records.
+Written by the model that made the change, and [checked below](#the-second-reading-of-those). [late-history](late-history.md) has the rest of that work.
+
+| Change | Why |
+|---|---|
+| Where edits are omitted, `replay` compares the live values of a record in the trash, and no longer its history | It counted old values there as the record's, in both directions. A snapshot may forget them, and a concurrent purge may or may not erase them, so with no edit omitted history was never compared. Stricter too: a replaced value that is alive again in the trash, or a live one that has become history, used to pass. `purged` still searches all history |
+
+## Slow links
+
+Changed by the model that wrote the [rules for slow links](jams.md). [The next section](#the-second-reading-of-those) checks them.
+
+| Change | Why |
+|---|---|
+| `converge` gives heads no time for attachments | Stricter. It applies until heads first agree |
+| The bug planted for `backlog-goes-up-once` takes out every refusal of a range, not only the author's turns | A narrow link now serves one reader at a time by a second rule, so the scenario passed without the first. `attachment-goes-up-once` still needs that one |
 
 ## The second reading of those
 
-A model that wrote none of them read every change to a test, check or scenario from 05bda3e on, and the three tightenings before it (84b6a5f).
+A model that wrote none of them read every change to a test, check or scenario from 05bda3e to 9e53af2, and the three tightenings before it (84b6a5f).
 The verdicts come from reading unless they give a count. Nothing under `workloads/` or `lab/checker` changed, and no limit of `TestCosts` rose.
 
 **Wider than needed, and narrowed.** Nobody else has checked these. With all of the first three, 600 tangled seeds pass.
@@ -500,6 +512,10 @@ The verdicts come from reading unless they give a count. Nothing under `workload
 | `revived` and `purged` pass over an edit that follows an unread seal | Sound for what that seal links. It excuses every later edit of that device's, in any record, but `replay` still requires the exact merge |
 | `hand-over` passes over an acceptance that never reached the device (37b6bfb) | Sound: the owner's discard then stands, as in `lost-edit` |
 | `settle` uses the paper key if only a joining device has a key (16b05eb) | Sound: such a device grants nothing. The warning is still required first |
+| `fork` waits for the removals where a suspended author has no row (8730e40) | Sound: until then the reader cannot tell that from a left-out row. The finding is still owed |
+| `authentic` lets a paired copy of a device vouch for a removed author's revision (05a19c3) | Sound: a copy is the paired device, signs the pin, and must have had the revision |
+| A rescued device inherits the statements that its backup had read (4cec407) | Sound: they are on its disk, as after a recovery in place |
+| Beside a suspect snapshot, a discarded value may be gone; a checkpoint's inputs include one that was used without a verdict | Sound, though the first does not ask, as `lost-edit` does, that no acceptance was made beside the discard |
 | The model's roster leaves out acts whose signer is known only by introduction | It applies only while a device is joining, and the model could not build that roster at all |
 
 **As strict, or stricter**
@@ -514,7 +530,7 @@ The verdicts come from reading unless they give a count. Nothing under `workload
 | `paired_again.txt` waits for any line's end | It only waits for the code. The join that reads it is asserted as before |
 | `converge` waits for seals; only two seals share number 1; a third order is pinned (84b6a5f) | Each is stricter. The first has since been widened to every seal that a survivor could read |
 | The replay beside missing seals and suspect snapshots, and two property tests of `legacy` | Stricter: no replaced value may show |
-| The planted bugs' runner, entries that follow moved text, and `FuzzShortStatement` | No planted bug was dropped. The fuzzer now also requires that an expanded statement parses to itself |
+| The planted bugs' runner, entries that follow moved text, and `FuzzShortStatement` | No planted bug was dropped. Three moved to unit tests, one got wider, and races get 20 seeds to catch theirs. The fuzzer now also requires that an expanded statement parses to itself |
 | The simulator's dials | They follow the product's new budget, and no limit moved |
 
 ### What reading the new rules found
@@ -526,22 +542,8 @@ The verdicts come from reading unless they give a count. Nothing under `workload
 | A removed device got 30 answers in three seconds where strangers get 3, and each reopened the path to costly trials | Chain pages that alternate two stored admissions counted as progress | `TestPagesOfKnownAdmissionsShareTheStrangersAllowance` |
 | Forged acts were dropped and not logged | A chain page never reached the code that logs a stranger | `TestAForgedPageOfAdmissionsIsLogged` |
 
+**Left open.** A thief's checkpoint also escapes its check if an earlier one of his lists a made-up edit as given up (aa2673d), in any vault. `TestAGivenUpEditIsNoWayPastARemoval` uses that.
+By reading, it gives him no more than withholding an edit does: the checkpoint is taken on his word, and is void once he turns out to have been removed.
+
 Reading found no way to apply an edit, call one synced or convict an honest mailbox through provisional edits, mentions, exchange between copies, left-out rows, the freeing of slots or the store's
 cheaper checks. A chain page takes no keeps, so a locked thief cannot use it to pass its allowance. Letters from strangers and from copies had no fuzzer, and each now has one.
-
-## History in the trash
-
-Written by the model that made the change, and awaiting a second check. [late-history](late-history.md) has the rest of that work.
-
-| Change | Why |
-|---|---|
-| Where edits are omitted, `replay` compares the live values of a record in the trash, and no longer its history | It counted old values there as the record's, in both directions. A snapshot may forget them, and a concurrent purge may or may not erase them, so with no edit omitted history was never compared. Stricter too: a replaced value that is alive again in the trash, or a live one that has become history, used to pass. `purged` still searches all history |
-
-## Slow links
-
-Changed by the model that wrote the [rules for slow links](jams.md). Nobody else has checked these.
-
-| Change | Why |
-|---|---|
-| `converge` gives heads no time for attachments | Stricter. It applies until heads first agree |
-| The bug planted for `backlog-goes-up-once` takes out every refusal of a range, not only the author's turns | A narrow link now serves one reader at a time by a second rule, so the scenario passed without the first. `attachment-goes-up-once` still needs that one |
