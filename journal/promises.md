@@ -4,7 +4,7 @@ The simulator and the fleet drive the library, and share its authors' idea of wh
 a model that read the project's goals, the README and the manual, and none of the product's source. It knows only the command
 lines of the two programs and the example phone. From the lab it borrows the process that hosts a lying server, and a slow link.
 Another model, which had written none of the product, extended it for [version 2](#version-2). It read the source only to
-explain failures, and then made five of the fixes itself.
+explain failures, and then made five of the fixes itself. A third made [the latest runs](#the-latest-runs), at 05a19c3, and all of them passed.
 
     go run ./cmd/keystead-lab promises [--seed N] [--out DIR] [--only CHECK]    # Linux, as root; about 4 minutes on 8 cores
     go run ./cmd/keystead-lab promises judge DIR/record.json
@@ -28,10 +28,52 @@ that random faults seldom reach. The seed fixes the choices, but not their inter
   is "not checked", which also fails the run. No run had a gap over 0.5 s, at load averages up to 216.
 - Two losses are excused: an edit never yet reported synced when its device was removed or its folder replaced, and a
   restored device's edit that ends as held.
-- Unit tests doctor a good record in 72 ways, and each must fail its check.
+- Unit tests doctor a good record in 73 ways, and each must fail its check.
 - No fault here excuses `disputed`, not even a restore or a clone: any such alarm in a recorded status counts as false.
 
 It cannot see a missing `fsync`, since a killed process leaves its writes in the page cache. It uses no direct links.
+
+## The latest runs
+
+A model that wrote none of the product, and read none of its source, made these runs at **05a19c3**, as root. Each ran once, and none failed.
+They shared 32 cores with each other and with other work: the load average reached 371, with no stall.
+
+| What | Runs | Size | Slowest agreement |
+|---|---|---|---|
+| This check, seed 101 | all 31 checks held | 26,271 commands, 15,569 acknowledged saves | 2.3 s after a round; 13.6 s in a script (`apart`) |
+| This check, seed 102 | all 31 checks held | 26,721 commands, 15,843 acknowledged saves | 5.0 s after a round; 10.0 s in a script (`deeper`) |
+| The [second harness](#version-2), seeds 51 to 70 | 20 of 20 | 182,202 commands, 2,308 faults, 79,073 edits due at the end | 15.7 s, of 741 timed |
+| Single cases of wrong results, by command | 29 of 29 | | |
+| Single cases of slow links, costs in bytes and damaged servers | 17 of 17 | | |
+| Three simulator scenarios, three seeds each | 9 of 9 | | 0.2 s |
+
+The last four rows are not in this repository, and were known to the authors of the fixes. The second harness allows three things that it counted:
+
+- 449 edits that their author showed as synced, though it had been removed, ended as held. None was gone.
+- Two attachments stayed listed although their bytes had died with their author.
+- Of 40 forked mailboxes, 39 were proved. The other (seed 62) went unnoticed, which passes only if one of its two copies took no more than 20 kB.
+  That record was not kept, so we do not know whether the lie cost any device anything.
+
+In both runs of this check, the device that is removed under load acknowledged no save afterwards. So only `refused` and the second harness tested such saves.
+
+### The check `apart`
+
+It was added for promises that the manual has made since the runs below. To see whether it can fail, it also ran once on the programs of 05bda3e, from before their fixes.
+
+| Script | At 05bda3e | At 05a19c3 |
+|---|---|---|
+| A folder and its copy run while their only peer is away. Each gets the other's edit in 30 s, and still counts edits as local-only | **failed**, with a relay and with none | held |
+| A suspended device learns so by mailbox, never online with a paired one | **failed** | held |
+| A device sleeps through 40 renewals of its only peer, with only a relay or only mailboxes | held | held |
+| A disk is restored to before its peer's recovery, and the mailboxes are empty | held | held |
+| Each of three mailboxes in turn withholds during a recovery, with no relay. The removed devices hear in 30 s | held | held |
+
+So the last three test their promise, but do not reach the faults that were fixed; only the simulator does.
+While it was written it ran twice more, on programs from just before 05a19c3. The first of those failed `available` by the script's own fault: it had not recorded the
+suspension, so the right refusal of `sync` on that device had no cause in the record.
+
+Rows 81 to 90 of [the promises](#the-promises) are the new ones. Every row there that says "not checked" still is, and no trial marked "once" was repeated.
+The [gaps](#gaps) remain too, above all power loss and anything that takes days.
 
 ## Version 2
 
@@ -59,7 +101,7 @@ not in this repository: it runs three vaults for 90 s behind proxies that cut, f
 | N | A lasting `contested` alarm, with no cause | A restored device got a removal before the history that it cuts, and signed a late keep for old edits | fixed by the history's author; the scenario had failed 17 of 30 seeds |
 | O | An idle original never got its running copy's edit | It calls once, and the copy's echo cancelled the answer | fixed. The simulator shows only the lost call, as 2 s of delay: `original-calls-once.txt` |
 | P | `join` never ended in a busy vault with a lost attachment | The newcomer waited to fall idle | fixed: `join-beside-lost-attachment.txt` |
-| Q | While a restored device was being refilled, five values that it had shown turned held. They applied again within 10 s, and nothing was lost | Probably N's: it has a removal before the history that leads to the cut, so the removed device's earlier edits look late | **open** |
+| Q | While a restored device was being refilled, five values that it had shown turned held. They applied again within 10 s, and nothing was lost | Probably N's: it has a removal before the history that leads to the cut, so the removed device's earlier edits look late | [fixed](last-losses.md#a-removal-ahead-of-its-cut). Not seen in 20 runs at 05a19c3 |
 
 Three things in the check itself changed:
 
@@ -297,7 +339,7 @@ and not repeated since, unless a commit is named: so all of those were on versio
 | 2 | goal | A local-only edit survives a crash | held | `saved`; once, `strace` showed `fdatasync` before "saved" |
 | 3 | goal, README | Nothing is accepted that a paired device did not sign | held | `genuine`, `removed`, `refused`, `bundles`. Forged membership changes not checked |
 | 4 | goal | Forged or altered data is logged | held | `detected` |
-| 5 | goal, README | A head never moves backward | held after A; but values can turn held for a moment (Q) | `forward` |
+| 5 | goal, README | A head never moves backward | held after A and Q | `forward` |
 | 6 | goal, README | A fork is flagged on the first exchange | held after J | `forks`, `bundles`; once over a direct link. Twice at 6ceec6f, 9,500 edits: the peer had `diverged`, in one run read 0.4 s after the copy's start |
 | 7 | goal, README | One head within 30 s, also beside liars | held after F and I | `converge`, `identical`, `copies`, `deeper`, `lies` |
 | 8 | goal | Catch-up is incremental and bounded; 600,000 reconnect | not checked | needs the fleet |
@@ -347,7 +389,7 @@ and not repeated since, unless a commit is named: so all of those were on versio
 | 52 | README, security | A copy that branches off over 8,192 revisions back keeps its own new edits | held | three times at 6b3acb9 and twice at 6ceec6f, 9,500 edits. The limit's held edits and returning values were not reached |
 | 53 | guide | Every other device announces a newcomer | held | once at 6b3acb9: a peer named both newcomers and their sponsor |
 | 54 | changelog | A full mailbox reclaims expired space; idle devices fall silent | not checked | the programs' clocks cannot be set; traffic is not recorded |
-| 55 | security, protocol | A folder and its running copy get each other's edits through a third device | held | `copies`, with and without relays; four times by command |
+| 55 | security, protocol | A folder and its running copy get each other's edits | held | `copies` through a third device, and `apart` with none; each with and without relays |
 | 56 | security, protocol | A second branch past a checkpoint raises `equivocation`, proved if its author signed the checkpoint | held within the trail (J) | `copies` at 1,200 edits, with the proof verified; once at 6b3acb9 at 5,000. The alarm without a proof was not reached |
 | 57 | protocol | A fourth mailbox is added once every relay has failed for 3 to 11 s | held | once at 6b3acb9; `deeper`, where the three in use all lie |
 | 58 | protocol | After crossed removals a dismissal waits in the mailboxes | held | `contested`, with no daemons |
@@ -373,3 +415,13 @@ and not repeated since, unless a commit is named: so all of those were on versio
 | 78 | server-lists | Vaults follow editions, also locked or through a peer, and take no false one | held | `lists`. Retiring, `convict` and the publisher's load not checked |
 | 79 | history | Erasing after seven days; holes; a thief's checkpoint | not checked | needs a clock that can be set, or a device's keys |
 | 80 | upgrading | Version 1's folders and backups open | not checked | `lab/upgrade` does that |
+| 81 | changelog, protocol | A suspended device, or one removed over 30 days ago, learns of that by mailbox | in part | `apart`. The 30 days not checked |
+| 82 | changelog, security | One lying mailbox cannot hide a recovery from the devices that it removes | held | `apart`, for withholding. Other lies, and a lying relay beside it, not checked |
+| 83 | protocol | A device catches up after sleeping through renewals, or being restored to before a recovery | held | `apart`, with 40 renewals. Chains of pairings not checked |
+| 84 | changelog, security | A full box frees a slot after seven days | not checked | needs a clock that can be set |
+| 85 | guide, security | Reads warn of an edit whose key is missing; `recover --keep-others` gets a key that no device has | in part | a single case at 05a19c3 showed no old value without a warning. The recovered key not checked |
+| 86 | security, protocol | Edits that were showing stay while a removal is ahead of their history | in part | `forward` and the second harness would see it, but no script aims at it |
+| 87 | history | An edit that was given up is copied when a device comes back with it; salvaged values end what they replaced | not checked | the simulator only |
+| 88 | upgrading | A field that a held edit of version 1 would change reads as unset, or warns | not checked | the authors' tests only |
+| 89 | changelog, README | Fewer dials in an outage; 22,500 devices recover in 12 s; a faster first sync | not checked | needs the fleet and the benchmarks |
+| 90 | security | A slow link gets 30 s plus 1.5 times what it needs for the bytes | in part | `slow` and the single cases. Not at 64 kbit/s with changes of membership, which is a [known fault](../docs/security.md#known-faults) |
