@@ -1,7 +1,25 @@
 # The figures on real links
 
-**Decision.** [The performance page](../docs/performance.md) leads with a phone's link, where people wait, and holds one commit's figures (`71273cd`) beside
+**Decision.** [The performance page](../docs/performance.md) leads with a phone's link, where people wait, and holds one commit's figures (`aa2673d`) beside
 peers from the same runs. An edit on loopback stays about half a millisecond slower than at `f97c062`, as a stated miss.
+
+## The runs of `aa2673d`
+
+| Three runs | `aa2673d` | `f97c062` | git |
+|---|---|---|---|
+| First sync at 150 ms, s | 1.91, 1.92, 1.91 | 2.27, 2.28, 2.27 | 2.02, 2.00, 1.99 |
+| First sync at 370 ms | 5.30, 5.30, 5.33 | 7.39, 7.39, 7.00 | 5.17, 5.14, 5.11 |
+| 2,200 records at 256 kbit/s | 46, 47, 46 | 135 once, twice over 150 | 40, 40, 40 |
+| A password 5 s behind 2 MB | 0.9, 0.6, 0.9 | 1.6, 1.7, 1.7 | 64, 64, 64 |
+| An edit on loopback, p99 in ms | 5.21, 6.67, 5.38 | 4.65, 4.86, 4.80 | |
+| With a relay dead | 5.66, 6.39, 5.76 | 4.91, 4.80, 4.81 | |
+| Frozen | 6.06, 7.28, 5.64 | 5.74, 5.79, 4.82 | |
+| Tampering | 6.05, 6.85, 5.68 | 5.66, 4.81, 4.73 | |
+| Processor time for a return, ms | 27.6, 29.3, 27.2 | 40.4, 34.0, 36.2 | |
+
+Every comparison of records passed for `aa2673d`, git and Syncthing. For `f97c062` eight runs failed it, all of which had reached their time limit.
+Two earlier sets of loopback runs, of three and seven pairs, put the ratio of the p99s at 1.03 and 1.00, and two with timing added at 1.16 and 1.12. The p50 was mostly
+0.4 to 0.6 ms higher, so we take the first two for noise, and call the target missed. The sections below are of earlier commits.
 
 ## A link that nobody had tuned for
 

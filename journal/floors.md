@@ -1,7 +1,7 @@
 # Costs that stay above their targets
 
 **Decision.** An empty wake and a joint return cost more bytes than their targets, and a return more processor time. Each is near the floor of a design
-that listens on five servers and signs what it says, and we keep that design. An edit on loopback stays about 0.4 ms slower than in version 1, mostly for the store's checks.
+that listens on five servers and signs what it says, and we keep that design. An edit on loopback stays about half a millisecond slower than in version 1, half of that for the store's checks.
 
 ## Bytes
 
