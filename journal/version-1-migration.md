@@ -131,10 +131,11 @@ and devices that go offline in mid-seal. Those ran twice as fast as the usual on
 
 | Seed | Check | What is known |
 |---|---|---|
-| 42559 | `warning` | A settle answers one seal, which has a suspect snapshot. Another seal, which looks harmless alone, then brings values that this snapshot has purged. They are held, and a locked device does not say so. The likely cure is for `doubtfulSeals` to return all the seals if any is doubtful. |
-| 41294 | `warning` | Two checkpoints that each hold nothing for good give a held deletion when they are merged. Neither header says so. |
+| 42559 | `warning` | A settle answers one seal, which has a suspect snapshot. Another seal, which looks harmless alone, then brings values that this snapshot has purged. They are held, and a locked device does not say so. Fixed: if any seal is doubtful, all count. |
+| 41294 | `warning` | Two checkpoints that each hold nothing for good give a held deletion when they are merged. Neither header says so. Warning whenever their summaries differ was tried, and did not cure it. |
 | 41753 | `replay` | After two recoveries, a device applies old edits that the model holds, a purge among them. Not diagnosed. |
 | 43930 | `replay` | The mark of an edit is alive in a held change, and dead in the replay. No value that is shown or held differs. Not diagnosed. |
+| 52047 | `replay` | Of 2,500 later seeds, at 05a19c3. A device holds values that the replay applies. Not diagnosed. |
 
 ## What remains
 

@@ -190,5 +190,10 @@ func (r *Replica) doubtfulSeals() []*history.Node {
 		doubts := func(k *checkpoint) bool { return t.summaries[k.Hash].Doubts(ref) }
 		return !applies(ref) || t.TooOld(ref) || slices.ContainsFunc(r.active, doubts)
 	}
-	return slices.DeleteFunc(r.sealsOutside(r.active), func(n *history.Node) bool { return !slices.ContainsFunc(t.brought[n.Hash], doubtful) })
+	// One that is harmless alone may bring values that another's suspect snapshot has purged.
+	seals := r.sealsOutside(r.active)
+	if !slices.ContainsFunc(seals, func(n *history.Node) bool { return slices.ContainsFunc(t.brought[n.Hash], doubtful) }) {
+		return nil
+	}
+	return seals
 }

@@ -59,6 +59,7 @@ var plantedInUpgrade = []bug{
 	{"suspect snapshot merged twice", "legacy/merge.go", "if again ||", "if again && false ||"},
 	{"hearsay hides a suspect snapshot's value", "records/doubt.go", "known.unknown == 0 ||", "true ||"},
 	{"locked device silent on a doubtful seal", "replica/unshown.go", "range r.doubtfulSeals() {", "range r.doubtfulSeals()[:0] {"},
+	{"only the doubtful seal is counted", "replica/oldcuts.go", "\treturn seals\n", "\treturn seals[:1]\n"},
 	{"copy escapes a purge in a suspect snapshot", "records/doubt.go", "p.ask(src.claim().Origin)", "p.ask(src.Origin)"},
 	{"discarded value still eclipses", "records/eclipse.go", " || h.has(discardKey(w))", " || w.key == \"\""},
 	{"any forgery eclipses", "legacy/suspect.go", "&tooLate != 0 ||", "&tooLate >= 0 ||"},
