@@ -547,3 +547,5 @@ By reading, it gives him no more than withholding an edit does: the checkpoint i
 
 Reading found no way to apply an edit, call one synced or convict an honest mailbox through provisional edits, mentions, exchange between copies, left-out rows, the freeing of slots or the store's
 cheaper checks. A chain page takes no keeps, so a locked thief cannot use it to pass its allowance. Letters from strangers and from copies had no fuzzer, and each now has one.
+
+The reader's own three changes (dfc5ab5) were read by another model. Each only narrows an excuse or adds commands to scripts.

@@ -196,3 +196,11 @@ The test at full size has not run on this version.
 | 6,000 | 1,866 | 1,492 | 12.0 / 19.6 s | 490 MiB |
 
 Past its limit it queued, answered everything correctly and did not grow. But this load holds at most 2,048 connections open and never gives up, so it cannot show the collapse above.
+
+## `offline-week` on one machine
+
+At `165c103` it had 21 `fork_flagged` and 3 `converged` violations, and `f97c062`, run straight after, had none. Both delivered every edit, and both kept the processors full for 15 s.
+
+- In the one `fork_flagged` that we traced, the finding was shown 6.0 s after the exchange, where 5 are allowed. That device showed nothing in between.
+- All three `converged` are of one device. It closed its paths one by one until it had a single relay, while one of its mailboxes lied. That looks like the rule by which
+  a [flooded device](jams.md) closes spare paths, set off by a busy processor and not a narrow link. We have not confirmed that.

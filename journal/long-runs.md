@@ -1,43 +1,92 @@
 # The long runs on version 2
 
-**Decision.** Version 2 does not pass 100,000 seeds. What fails is listed here with seeds that replay it, and in
-[docs/security.md](../docs/security.md#known-faults). No check was loosened after these runs.
+**Decision.** Version 2 does not yet pass 100,000 seeds. What fails is listed here with seeds that replay it, and in
+[docs/security.md](../docs/security.md#known-faults). Each change to a check had a [second reading](changed-tests.md).
 
-## The simulator
+## Where it stands
 
-The runs were of e365083, on 35 machines of four cores. Replay a seed at that commit with `keystead-lab sim --seed N` and its column's flag; `--shrink` shortens it.
-The second and third runs were stopped early. On the machines that had finished, 394 of 72,500 and 18 of 6,300 seeds failed. The table counts every failure seen.
+These runs were of 05a19c3, on one machine. Replay a seed at that commit with `keystead-lab sim --seed N` and its row's flag; `--shrink` shortens it.
 
-| Check | Default, 101,500 seeds | `--checkpoint 2` | `--upgrades` |
-|---|---|---|---|
-| `converge` | 387: 100199, 100335 | 444: 103115, 103220 | 4: 336107 |
-| `replay` | 22: 350122, 102616, 280308 | 42: 204611 | 4: 106227 |
-| `synced` | 8: 230864, 471064, 231790 | 7: 333355 | |
-| `size` | 7: 270253 | 4: 324461 | |
-| `lost-edit` | 4: 320897, 322732, 410694, 510581 | 8: 234682 | 5: 216175, 246220 |
-| `hand-over` | 4: 211215, 520113 | 3: 285560 | 3: 246068 |
-| `false-alarm` | 4: 280099, 380012 | 9: 213251 | 2: 106117 |
-| `purged` | 2: 211464, 410626 | 2: 343757 | |
-| `fork` | 2: 481986, 192019 | 3: 275190 | |
-| others | | 2 `warning`: 333494; 1 panic: 184575 | 1 `same-records`: 286147; 1 `exact`: 196067 |
+| Scripts | Seeds | Failed |
+|---|---|---|
+| default | 21,000 | `converge` 1022223, `converge` 1036894 |
+| `--checkpoint 2` | 12,000 | `converge` 1014988 |
+| `--upgrades` | 2,000 | none |
+| `--phones` | 1,000 | none |
+| `--tangles` | 1,000 | none |
+| `--copies` | 500 | none |
+| `--traitor statements,checkpoints` | 500 | none |
 
-What is known of them:
+Other runs have found faults that are still open:
 
-- The `converge` failures that were traced have a 64 kbit/s device and changes of membership ([jams](jams.md)).
-- In `synced` 230864 and 471064 the history has an attachment and a purge of its record. A peer has stored the edit, so it seems to be the attachment that never arrived.
-- `replay` 350122 shrinks to 19 lines: two devices renew, one of them on a slow link, and one erases its history alone.
-- An earlier `hand-over` failure was judged just as the returning device finished joining, before its hand-over was due. That may be the check's fault.
-- The panic is in the model, which builds a roster from the acts of a device that is still joining.
-- The rest are not diagnosed, the lost edits among them.
+- Late or stalled agreement: see [jams](jams.md#what-is-left). On relays that are seconds late, a transfer can also stay away from one that has become prompt again.
+  The first script below failed 5 of 300 seeds at 3be9efc.
+- Upgraded vaults: see [the migration](version-1-migration.md#known-faults).
+- A false `disputed`. A's checkpoint says that it did without B's, which is true. A device recovered from B's backup has B's edit but has never held that
+  checkpoint, so it sees no reason for the mismatch. Taking the author's word would let any thief avoid the alarm, so we left it. The second script failed 15 of 20 seeds at e4ac2d4.
 
-**Wrong guess.** A few thousand seeds without a wrong value looked like the end of the tail. Each of the faults above comes once in 5,000 to 50,000 seeds.
+```
+setup relays=2 mailboxes=1 checkpoint=2
+vault A B C
+lie relays,m1 slow
+repeat 8 stop all ; wait 25h ; start C ; wait 2s
+start all
+edits A 2 30k
+wait 6s
+settle r1
+```
+
+```
+setup relays=0 mailboxes=2 checkpoint=2
+vault A B C
+try cut B,C servers
+try remove A B
+try wait 1m
+try lan B 1
+try pair B P
+try set B bank late
+try backup B
+try repeat 8 stop all ; wait 25h ; start B,P ; wait 2s
+try lock C
+try start C
+try lan C 1
+try wait 3s
+try start A
+try mend C servers
+try wait 3s
+try recover P keep
+try lock P
+try wait 30s
+try rescue B R1001 keep
+try wait 3s
+```
+
+## The first long run
+
+At e365083, 440 of 101,500 default seeds failed, 394 of 72,500 with `--checkpoint 2`, and 18 of 6,300 with `--upgrades`.
+
+| Check | Of the 440 | Causes |
+|---|---|---|
+| `converge` | 387 | mostly acts sent again over a slow link: [jams](jams.md) |
+| `replay`, `purged`, `false-alarm` | 28 | [late history](late-history.md) |
+| `synced`, `lost-edit`, `hand-over` | 16 | [the last losses](last-losses.md) |
+| `size` | 7 | Each read of a mailbox pinned the peers' receipts that it had committed to. If none was ever answered, they piled up. |
+| `fork` | 2 | A removal travels ahead of its target's admission, so a reader with every removal still could not fill in a statement's rows. |
+
+While the fixes landed, 58,500 more seeds ran on whichever commit was the latest, and 14 failed. Four of those were faults of a check or the model.
+One showed that pulls to a peer that had gone could hold up every attachment.
+
+## Wrong guesses
+
+- A few thousand seeds without a wrong value looked like the end of the tail. Most faults then came once in 5,000 to 50,000 seeds.
+- We expected the rule for giving up holes to be behind most `replay` failures. The main cause was a checkpoint written before a late keep.
+- We took the `fork` failures for a check that asked too much, and had begun to loosen it. With the looser check they still failed, which led to the fault in the product.
+- We looked for a way to make the simulator quicker. Its profile is flat: checking signatures, the largest part, is a fifth.
 
 ## Fuzzing
 
 48 targets ran for up to ten minutes each, at 7d4fb64. One failed, after 86 s: an envelope still opened with its version byte changed from 2 to 1, since that
-byte was not authenticated and both versions are now read. It is part of the sender's context from version 2 on. That target was not given another ten minutes.
+byte was not authenticated and both versions are now read. It is part of the sender's context from version 2 on.
 
-## The outside check
-
-One of 20 runs of random faults on real processes failed: a restored device listed a removed device's old values as held for under ten seconds, and then applied them
-again ([promises](promises.md)).
+That target and the 11 whose decoders have changed since ran for ten minutes each at 05a19c3, on one core of a busy machine, and none failed. Those that feed letters to
+a whole device managed only 40,000 to 64,000 inputs each.
