@@ -9,15 +9,15 @@ These runs were of 05a19c3, on one machine. Replay a seed at that commit with `k
 
 | Scripts | Seeds | Failed |
 |---|---|---|
-| default | 21,000 | `converge` 1022223, `converge` 1036894 |
-| `--checkpoint 2` | 12,000 | `converge` 1014988 |
+| default | 39,000 | `converge` 1022223, `converge` 1036894, `false-alarm` 1061005, `converge` 1066158 |
+| `--checkpoint 2` | 24,000 | `converge` 1014988 |
 | `--upgrades` | 2,000 | none |
 | `--phones` | 1,000 | none |
 | `--tangles` | 1,000 | none |
 | `--copies` | 500 | none |
 | `--traitor statements,checkpoints` | 500 | none |
 
-Other runs have found faults that are still open:
+None of these is diagnosed. Other runs have found faults that are still open:
 
 - Late or stalled agreement: see [jams](jams.md#what-is-left). On relays that are seconds late, a transfer can also stay away from one that has become prompt again.
   The first script below failed 5 of 300 seeds at 3be9efc.
