@@ -65,18 +65,10 @@ func TestATwinGetsNothingUntilItHasShownItself(t *testing.T) {
 func TestPagesOfKnownAdmissionsShareTheStrangersAllowance(t *testing.T) {
 	r, d := newRig(t, 3)
 	r.ok(d[0].Remove(d[1].ID()))
-	relay, answers := d[0].openRelays()[0], 0
-	for i := range 30 {
-		r.elapsed += 100 * time.Millisecond
-		page := &format.Letter{Serial: 1, Acts: []format.Signed{d[0].Roster().Get(d[1+i%2].ID()).Admission.Raw}}
-		d[0].Receive(relay, &wire.Packet{Peer: 7, Data: madeUp(d[1]).seal(d[0], page)})
-		for _, s := range d[0].flush().Sends {
-			if packet, ok := s.Message.(*wire.Packet); ok && packet.Peer == 7 {
-				answers++
-			}
-		}
+	page := func(i int) *format.Letter {
+		return &format.Letter{Serial: 1, Acts: []format.Signed{d[0].Roster().Get(d[1+i%2].ID()).Admission.Raw}}
 	}
-	if answers != 3 {
+	if answers := d[0].answersToStrangers(d[1], page); answers != 3 {
 		t.Errorf("%d answers in three seconds", answers)
 	}
 }

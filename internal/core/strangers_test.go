@@ -29,19 +29,24 @@ func madeUp(former *member) *thief {
 func TestMadeUpKeysShareOneDismissalASecond(t *testing.T) {
 	r, d := newRig(t, 2)
 	r.ok(d[0].Remove(d[1].ID()))
-	relay, answers := d[0].openRelays()[0], 0
-	for range 30 {
-		r.elapsed += 100 * time.Millisecond
-		d[0].Receive(relay, &wire.Packet{Peer: 7, Data: madeUp(d[1]).seal(d[0], new(format.Letter))})
-		for _, s := range d[0].flush().Sends {
+	if answers := d[0].answersToStrangers(d[1], func(int) *format.Letter { return new(format.Letter) }); answers != 3 {
+		t.Fatalf("%d dismissals in three seconds", answers)
+	}
+}
+
+// answersToStrangers counts the answers to 30 letters in three seconds, each under a key that a past member has made up.
+func (m *member) answersToStrangers(past *member, letter func(i int) *format.Letter) (answers int) {
+	relay := m.openRelays()[0]
+	for i := range 30 {
+		m.rig.elapsed += 100 * time.Millisecond
+		m.Receive(relay, &wire.Packet{Peer: 7, Data: madeUp(past).seal(m, letter(i))})
+		for _, s := range m.flush().Sends {
 			if packet, ok := s.Message.(*wire.Packet); ok && packet.Peer == 7 {
 				answers++
 			}
 		}
 	}
-	if answers != 3 {
-		t.Fatalf("%d dismissals in three seconds", answers)
-	}
+	return answers
 }
 
 // Whether a real newcomer's admission is read shows whether a path's strangers are checked at all.

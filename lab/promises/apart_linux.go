@@ -70,11 +70,7 @@ func (w *world) missedRecoveryScript(relays int) {
 
 // suspendedByMailScript has a removed device pair another, which is never online together with a paired one.
 func (w *world) suspendedByMailScript() {
-	a, b, c, _, _ := w.ownVault("suspended-by-mail", 0)
-	inStep(a, b, c)
-	a.remove(b)
-	d := w.spare(a.vault, "d")
-	d.pairAgain(b)
+	a, _, d := w.pairedByTheRemoved("suspended-by-mail", 0)
 	own := d.save()
 	// The removal of its sponsor ends d's membership too, so its alarm has a cause and `sync` may refuse.
 	w.inflict(fault{Harm: removeDevice, Vault: d.vault, Target: d.name, Detail: a.name}, func() {})

@@ -66,13 +66,19 @@ func (w *world) finish(promise string, devices ...*device) {
 	stopDaemons(devices...)
 }
 
-// suspendedScript pairs again a device that was paired by one that had been removed. It keeps its edits.
-func (w *world) suspendedScript() {
-	a, b, c, _, _ := w.ownVault("rejoin-suspended", 1)
+// pairedByTheRemoved makes a vault in which a and c are paired, and d has been paired by a device that a had removed.
+func (w *world) pairedByTheRemoved(name string, relays int) (a, c, d *device) {
+	a, b, c, _, _ := w.ownVault(name, relays)
 	inStep(a, b, c)
 	a.remove(b)
-	d := w.spare(a.vault, "d")
+	d = w.spare(a.vault, "d")
 	d.pairAgain(b)
+	return a, c, d
+}
+
+// suspendedScript pairs again a device that was paired by one that had been removed. It keeps its edits.
+func (w *world) suspendedScript() {
+	a, c, d := w.pairedByTheRemoved("rejoin-suspended", 1)
 	own := d.save()
 	inStep(a, c)
 	d.pairAgain(a)
