@@ -3,11 +3,14 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -97,6 +100,19 @@ func (o *output) choose(args []string) error {
 	return nil
 }
 
+// numbered returns so many files: this one, and then vault.2.kdbx and so on. It refuses early what write would refuse late.
+func (o *output) numbered(count int) ([]output, error) {
+	all, ext := []output{*o}, filepath.Ext(o.name)
+	for n := 2; n <= count; n++ {
+		next := output{fmt.Sprintf("%s.%d%s", strings.TrimSuffix(o.name, ext), n, ext), o.force}
+		if err := next.choose(nil); err != nil {
+			return nil, err
+		}
+		all = append(all, next)
+	}
+	return all, nil
+}
+
 // write makes the file from what fill writes, showing progress under label.
 func (o *output) write(label string, fill func(io.Writer) error) error {
 	if o.name == "-" {
@@ -158,12 +174,14 @@ func writePrivate(name string, replace bool, fill func(io.Writer) error) error {
 	return err
 }
 
-// renameIfFree stands in for a hard link, since memory sticks have none.
+// renameIfFree gives a file a name that no other has. Memory sticks have no hard links, so there it looks
+// and then renames. Claiming the name first would leave an empty file after a crash.
 func renameIfFree(from, to string) error {
-	claim, err := os.OpenFile(to, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
-	if err != nil {
-		return err
+	if os.Link(from, to) == nil {
+		return nil
 	}
-	_ = claim.Close() // nothing was written
+	if _, err := os.Lstat(to); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or[error](err, &fs.PathError{Op: "create", Path: to, Err: fs.ErrExist})
+	}
 	return wholefile.Rename(from, to)
 }

@@ -108,7 +108,7 @@ func sizeOf(name string) int64 {
 func (a *app) exportCmd() *cobra.Command {
 	var out output
 	var format string
-	var yes bool
+	var yes, split bool
 	cmd := a.command("export [FILE]", "Write every record for another program, as KDBX 4 or JSON", 0, 1, func(args []string) error {
 		if err := out.choose(args); err != nil {
 			return err
@@ -123,6 +123,9 @@ func (a *app) exportCmd() *cobra.Command {
 		if format != "kdbx" && format != "json" {
 			return usagef("--format is kdbx or json")
 		}
+		if split && out.name == "-" {
+			return usagef("--split needs a file's name")
+		}
 		var entries daemon.Entries
 		if _, err := stream(a, daemon.Export, daemon.None{}, daemon.Streams{Out: &entries}); err != nil {
 			return fmt.Errorf("export: %w", err)
@@ -134,28 +137,40 @@ func (a *app) exportCmd() *cobra.Command {
 		if format == "kdbx" {
 			warnings = exporter.KDBXLosses(entries)
 		}
+		parts := exporter.Parts(entries)
+		if len(parts) > 1 && !split {
+			warnings = append(warnings, fmt.Sprintf("the export may pass what one `keystead import` takes; --split writes it as %d files that each fit", len(parts)))
+			parts = [][]keystead.Entry{entries}
+		}
+		outs, err := out.numbered(len(parts))
+		if err != nil {
+			return err
+		}
 		for _, warning := range warnings {
 			a.warn("%s", warning)
 		}
 		if err := a.confirm(yes || len(warnings) == 0 || !isTerminal(os.Stdin), "Export anyway?"); err != nil {
 			return err
 		}
-		write := func(w io.Writer) error { return exporter.JSON(w, entries) }
+		write := exporter.JSON
 		if format == "kdbx" {
 			password, err := a.chooseSecret("Choose a password for the export")
 			if err != nil {
 				return err
 			}
-			write = func(w io.Writer) error { return exporter.KDBX(w, entries, password) }
+			write = func(w io.Writer, part []keystead.Entry) error { return exporter.KDBX(w, part, password) }
 		}
-		if err := out.write("exporting", write); err != nil {
-			return fmt.Errorf("export: %w", err)
+		for i, part := range parts {
+			if err := outs[i].write("exporting", func(w io.Writer) error { return write(w, part) }); err != nil {
+				return fmt.Errorf("export: %w", err)
+			}
+			a.say("exported %s%s", count(len(part), "record"), when(len(parts) > 1, " to "+outs[i].name))
 		}
-		a.say("exported %s", count(len(entries), "record"))
 		return nil
 	})
 	cmd.Long = "Write every record for another program. KDBX 4 is encrypted, under a password\nfrom a prompt or stdin. JSON is not encrypted."
 	cmd.Flags().StringVar(&format, "format", "kdbx", "kdbx, or json (implied by a file name that ends in .json)")
+	cmd.Flags().BoolVar(&split, "split", false, "go on in further files, if one import could not take it all")
 	out.register(cmd)
 	yesFlag(cmd, &yes)
 	return cmd

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -162,5 +164,40 @@ func TestJSONIsOneDocument(t *testing.T) {
 		if err != nil || got.String() != string(want)+"\n" {
 			t.Errorf("%d entries: %v, and %d bytes for %d", count, err, got.Len(), len(want)+1)
 		}
+	}
+}
+
+// A path and a name may have 1,024 bytes, which is more folders and longer names than other products' files get.
+func TestTheLongestPathsAndNamesSurviveKDBX(t *testing.T) {
+	at, long := time.Unix(1e9, 0).UTC(), strings.Repeat("n", 1024)
+	fields := map[string]string{long: "x", " spaced ": "y", "spaced": "z"}
+	var entries []keystead.Entry
+	for _, path := range []string{strings.Repeat("f/", 64) + "x", strings.Repeat("f/", 65) + "x", strings.Repeat("f/", 511) + "x", strings.Repeat("/", 1024)} {
+		for _, trashed := range []bool{false, true} {
+			entries = append(entries, keystead.Entry{
+				Path: path, Fields: fields, Created: at, Modified: at, Trashed: trashed, History: []keystead.Past{{Time: at, Fields: fields}},
+				Files: []keystead.File{{Name: long, Data: []byte("1")}, {Name: "a/b", Data: []byte("2")}},
+			})
+		}
+	}
+	var out bytes.Buffer
+	if err := exporter.KDBX(&out, entries, []byte(secret)); err != nil {
+		t.Fatal(err)
+	}
+	same(t, read(t, out.Bytes()), entries)
+}
+
+// The file is what the release before wrote, with a group for each folder.
+func TestADeepExportOfTheEarlierReleaseIsRead(t *testing.T) {
+	file, err := os.ReadFile("testdata/deep.kdbx")
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := map[string]string{}
+	for _, e := range read(t, file) {
+		got[e.Path] = e.Fields["password"]
+	}
+	if want := map[string]string{strings.Repeat("f/", 65) + "x": "deep", strings.Repeat("g/", 511) + "x": "deepest"}; !maps.Equal(got, want) {
+		t.Errorf("got %q", got)
 	}
 }

@@ -104,8 +104,7 @@ func database(entries []keystead.Entry) *kp.Database {
 	inner := db.Content.InnerHeader
 	var live, trash folder
 	for _, e := range entries {
-		path := strings.Split(e.Path, "/")
-		path, title := path[:len(path)-1], path[len(path)-1]
+		title := e.Path[strings.LastIndexByte(e.Path, '/')+1:]
 		entry := version(kp.NewUUID(), title, e.Fields, e.Created, e.Modified)
 		var history kp.History
 		for _, past := range e.History {
@@ -126,7 +125,7 @@ func database(entries []keystead.Entry) *kp.Database {
 		if e.Trashed {
 			top = &trash
 		}
-		f := top.at(path)
+		f := top.at(groupsOf(e.Path))
 		f.entries = append(f.entries, entry)
 	}
 	root, bin := live.group("Root"), trash.group("Recycle Bin")
@@ -143,9 +142,18 @@ func database(entries []keystead.Entry) *kp.Database {
 	return db
 }
 
+// groupsOf returns the groups above a record's entry. The last one stands for all folders past MaxDepth.
+func groupsOf(path string) []string {
+	end := strings.LastIndexByte(path, '/')
+	if end < 0 {
+		return nil
+	}
+	return strings.SplitN(path[:end], "/", MaxDepth)
+}
+
 func untidy(path string) bool {
 	const long = 200
-	return len(path) > long || slices.ContainsFunc(strings.Split(path, "/"), func(name string) bool {
+	return len(path) > long || strings.Count(path, "/") > MaxDepth || slices.ContainsFunc(strings.Split(path, "/"), func(name string) bool {
 		return strings.Trim(name, ".") == "" || strings.TrimSpace(name) != name
 	})
 }

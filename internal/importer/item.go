@@ -30,6 +30,7 @@ type item struct {
 	category string
 	favorite bool
 	where    string // "line 4", if the format has lines
+	ours     bool   // from our own export
 
 	oldValues  []oldValue
 	sections   []string
@@ -85,6 +86,10 @@ func (it *item) add(name, value string) {
 // custom stores a field that the owner made, even an empty one, since its name may
 // be all that it has to say. It returns the name used: url, then url2, url3.
 func (it *item) custom(name, value string) string {
+	if it.keepsName(it.fieldNames, name) {
+		it.Fields[name] = value
+		return name
+	}
 	clean := cmp.Or(cleanName(name), "field")
 	stored := it.fieldNames.claim(clean, func(n string) string {
 		if last := clean[len(clean)-1]; last >= '0' && last <= '9' {
@@ -99,6 +104,17 @@ func (it *item) custom(name, value string) string {
 	return stored
 }
 
+// keepsName claims a name of our own export as it is, if a vault can hold it. Other products' names are tidied.
+func (it *item) keepsName(taken names, name string) bool {
+	if !it.ours || taken[name] > 0 || name == "" || len(name) > records.MaxName || strings.ContainsFunc(name, unprintable) {
+		return false
+	}
+	taken[name] = 1
+	return true
+}
+
+func unprintable(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Zl, unicode.Zp) }
+
 // section records which fields stood under a heading.
 func (it *item) section(heading string, fields []string) {
 	if heading != "" && len(fields) > 0 {
@@ -109,6 +125,10 @@ func (it *item) section(heading string, fields []string) {
 func (it *item) attach(name string, data []byte) {
 	if len(data) > records.MaxFile {
 		it.leaveLarge(name)
+		return
+	}
+	if it.keepsName(it.fileNames, name) {
+		it.Files = append(it.Files, keystead.File{Name: name, Data: data})
 		return
 	}
 	clean := cmp.Or(segment(name), "file")
@@ -164,7 +184,7 @@ func (it *item) time(name, text string) time.Time {
 
 // finish gives the item its path and adds it to the result.
 func (r *reader) finish(it *item) error {
-	if len(it.folder) > maxDepth {
+	if len(it.folder) > maxDepth && !it.ours {
 		return errTooDeep
 	}
 	it.place()
@@ -308,7 +328,7 @@ func segment(name string) string {
 
 func cleanName(name string) string {
 	name = strings.TrimSpace(strings.Map(func(r rune) rune {
-		if unicode.In(r, unicode.Cc, unicode.Zl, unicode.Zp) {
+		if unprintable(r) {
 			return ' '
 		}
 		return r

@@ -5,9 +5,11 @@ import (
 	"fmt"
 
 	"keystead.example/keystead/internal/kdbx"
+	"keystead.example/keystead/internal/records"
 )
 
-var kdbxLimits = kdbx.Limits{Size: MaxFile, Entries: MaxFile / entryCost, Files: maxFiles, Depth: maxDepth}
+// The tree is read as deep as a path can be, and keepassTree.group holds other programs to maxDepth.
+var kdbxLimits = kdbx.Limits{Size: MaxFile, Entries: MaxFile / entryCost, Files: maxFiles, Depth: records.MaxPath}
 
 func (r *reader) kdbx(data []byte) error {
 	file, err := kdbx.Parse(data)

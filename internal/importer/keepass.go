@@ -33,7 +33,7 @@ func (r *reader) keepass(db *kdbx.Database) error {
 }
 
 func (t keepassTree) group(g *kdbx.Group, folder []string, trashed bool) error {
-	if len(folder) > maxDepth {
+	if len(folder) > maxDepth && !t.ours { // An earlier release made a group of every folder.
 		return errTooDeep
 	}
 	first := len(t.Entries)
@@ -147,6 +147,7 @@ func (it *item) keepassTime(name string, written kdbx.Time) time.Time {
 // fields reads one version of an entry.
 func (t keepassTree) fields(e *kdbx.Entry) *item {
 	it := newItem()
+	it.ours = t.ours
 	var urls, custom []kdbx.Pair
 	for _, s := range e.Strings {
 		switch name, standard := exporter.KDBXFields[s.Key]; {

@@ -1,9 +1,13 @@
 package importer
 
-import "errors"
+import (
+	"errors"
+
+	"keystead.example/keystead/internal/exporter"
+)
 
 // MaxFile bounds a file, and separately all that it unpacks to.
-const MaxFile = 1 << 30
+const MaxFile = exporter.MaxSize
 
 const (
 	// maxText bounds another product's CSV or JSON, which takes many times its size
@@ -11,9 +15,9 @@ const (
 	maxText = 128 << 20
 	// maxFiles bounds the files in an archive, maxColumns the cells of a CSV row,
 	// and maxDepth the folders above an entry.
-	maxFiles   = 100_000
+	maxFiles   = exporter.MaxFiles
 	maxColumns = 16384
-	maxDepth   = 64
+	maxDepth   = exporter.MaxDepth
 	// maxWarnings bounds the warnings that are spelled out; the rest are counted.
 	maxWarnings = 1000
 	// entryCost and fieldCost are charged against MaxFile on top of the text, so

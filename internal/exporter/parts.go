@@ -1,0 +1,107 @@
+package exporter
+
+import (
+	"slices"
+
+	"keystead.example/keystead"
+)
+
+// What one import takes.
+const (
+	// MaxSize bounds a file, and separately all that it unpacks to.
+	MaxSize = 1 << 30
+	// MaxFiles bounds its attachments.
+	MaxFiles = 100_000
+	// MaxDepth bounds the groups above an entry.
+	MaxDepth = 64
+)
+
+// Parts divides entries so that one import takes the export of each part, in either format. A record
+// that is too large by itself appears in several, each time with some of its history and attachments.
+func Parts(entries []keystead.Entry) [][]keystead.Entry {
+	const frame = 1 << 20 // what surrounds the entries
+	return parts(entries, load{MaxSize - frame, MaxFiles})
+}
+
+// load is the most that something counts for against an import's limits.
+type load struct{ bytes, files int64 }
+
+func (l load) plus(o load) load     { return load{l.bytes + o.bytes, l.files + o.files} }
+func (l load) within(max load) bool { return l.bytes <= max.bytes && l.files <= max.files }
+
+// piece is a record, or as much of it as one part can hold.
+type piece struct {
+	keystead.Entry
+	load
+}
+
+func parts(entries []keystead.Entry, limit load) [][]keystead.Entry {
+	all, used := [][]keystead.Entry{nil}, load{}
+	for _, e := range entries {
+		for _, p := range pieces(e, limit) {
+			if used = used.plus(p.load); !used.within(limit) && all[len(all)-1] != nil {
+				all, used = append(all, nil), p.load
+			}
+			all[len(all)-1] = append(all[len(all)-1], p.Entry)
+		}
+	}
+	return all
+}
+
+func pieces(e keystead.Entry, limit load) []piece {
+	const perFolder = 1 << 10
+	bare := piece{e, versionLoad(e.Path, e.Fields)}
+	bare.bytes += perFolder * int64(len(groupsOf(e.Path)))
+	bare.History, bare.Files = nil, nil
+	all := []piece{bare}
+	withRoom := func(more load) *piece {
+		if !all[len(all)-1].plus(more).within(limit) {
+			all = append(all, bare)
+		}
+		last := &all[len(all)-1]
+		last.load = last.plus(more)
+		return last
+	}
+	for _, past := range slices.Backward(e.History) { // The first piece gets the record's path, so it gets the latest.
+		p := withRoom(versionLoad(e.Path, past.Fields))
+		p.History = append(p.History, past)
+	}
+	for _, f := range e.Files {
+		p := withRoom(load{textLoad(f.Name) + int64(len(f.Data))/3*4, 1})
+		p.Files = append(p.Files, f)
+	}
+	for _, p := range all {
+		slices.Reverse(p.History)
+	}
+	return all
+}
+
+func versionLoad(path string, fields map[string]string) load {
+	const markup = 2 << 10
+	size := markup + 2*textLoad(path)
+	for name, value := range fields {
+		size += 2*textLoad(name) + textLoad(value)
+	}
+	return load{bytes: size}
+}
+
+func textLoad(text string) int64 {
+	const (
+		markup  = 256
+		plain   = 3   // as Base64, and twice if it is a one-time-code key
+		escaped = 8   // as in \u0000, and again under "raw"
+		brace   = 128 // what the importer of JSON reckons for each
+	)
+	size := int64(markup)
+	for _, c := range []byte(text) {
+		switch {
+		case c == '{':
+			size += brace
+		case c < ' ' || c > '~' || c == '"' || c == '\'' || c == '&' || c == '<' || c == '>':
+			size += escaped
+		default:
+			size += plain
+		}
+	}
+	return size
+}
