@@ -185,8 +185,12 @@ func (p *peer) send(messages ...wire.Message) {
 	p.write(b)
 }
 
+// wait gives the next read or write all the patience, however long the test has run.
+func (p *peer) wait() { _ = p.SetDeadline(time.Now().Add(patience)) }
+
 func (p *peer) write(b []byte) {
 	p.t.Helper()
+	p.wait()
 	if _, err := p.Write(b); err != nil {
 		p.t.Fatal(err)
 	}
@@ -194,6 +198,7 @@ func (p *peer) write(b []byte) {
 
 func next[M wire.Message](p *peer) M {
 	p.t.Helper()
+	p.wait()
 	m, err := wire.Read(p.in)
 	typed, ok := m.(M)
 	if !ok {
@@ -218,6 +223,7 @@ func (p *peer) quiet() {
 
 func (p *peer) expectClosed() {
 	p.t.Helper()
+	p.wait()
 	if m, err := wire.Read(p.in); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
 		p.t.Fatalf("got %#v, %v; want the end of the connection", m, err)
 	}

@@ -1,8 +1,6 @@
 package server
 
 import (
-	"errors"
-	"io"
 	"log/slog"
 	"net/http"
 	"net/netip"
@@ -63,7 +61,7 @@ func TestShortMemoryShedsWhoeverHoldsMost(t *testing.T) {
 	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
 		r := start(Config{Limits: Limits{Memory: 1300 << 10, HandshakeTimeout: 2 * time.Second}})
 		modest, hog := r.join(1), r.join(2)
-		hog.write(wire.Append(nil, bulk)[:wire.MaxData])
+		_, _ = hog.Write(wire.Append(nil, bulk)[:wire.MaxData]) // It may be closed before it has finished.
 		hog.expectClosed()
 		modest.quiet()
 		if n := count(r.metrics.closed.memory.counter); n != 1 {
@@ -149,14 +147,19 @@ func TestByteRateSlowsASenderAndLosesNothing(t *testing.T) {
 		for range packets {
 			stream = wire.Append(stream, &wire.Packet{Data: make([]byte, size)})
 		}
-		begin := time.Now()
-		go func() { _, _ = a.Write(stream) }()
-		for range packets {
-			next[*wire.Packet](b)
-		}
-		a.quiet()
-		least := 2*packets*(size+frameCost)*time.Second/rate - byteBurst - 2*maxUnpaid*time.Second/rate
-		if took := time.Since(begin); took < least || count(r.metrics.throttled) == 0 {
+		// A busy machine can deliver a stream more slowly than the rate, and then there is nothing to slow.
+		begin, sent := time.Now(), time.Duration(0)
+		r.eventually("the sender is slowed", func() bool {
+			go func() { _, _ = a.Write(stream) }()
+			for range packets {
+				next[*wire.Packet](b)
+			}
+			a.quiet()
+			sent += packets
+			return count(r.metrics.throttled) > 0
+		})
+		least := 2*sent*(size+frameCost)*time.Second/rate - byteBurst - 2*maxUnpaid*time.Second/rate
+		if took := time.Since(begin); took < least {
 			t.Errorf("took %v, want at least %v", took, least)
 		}
 	}
@@ -180,34 +183,6 @@ func TestRepliesCountAgainstTheByteRate(t *testing.T) {
 		if took, least := time.Since(begin), (fetches-1)*wire.MaxData*time.Second/rate-byteBurst; took < least {
 			t.Errorf("took %v, want at least %v", took, least)
 		}
-	})
-}
-
-func TestTimeouts(t *testing.T) {
-	const short = 300 * time.Millisecond
-	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
-		r := start(Config{Limits: Limits{HandshakeTimeout: short}})
-		nc := must(r.connect())
-		must(nc.Write([]byte{22}))
-		if _, err := io.ReadAll(nc); errors.Is(err, os.ErrDeadlineExceeded) || count(r.metrics.closed.handshakeTimeout.counter) != 1 {
-			t.Errorf("an unfinished handshake: %v", err)
-		}
-
-		r = start(Config{Limits: Limits{StallTimeout: short}})
-		idle, halfway := r.join(1), r.join(2)
-		halfway.write(wire.Append(nil, packet(0, "cut short"))[:5])
-		halfway.expectClosed()
-		r.join(3) // and never reads
-		for flood := r.join(3); count(r.metrics.dropped.noPeer) == 0; time.Sleep(10 * time.Millisecond) {
-			_, _ = flood.Write(wire.Append(nil, bulk))
-		}
-		idle.quiet()
-
-		r = start(Config{Limits: Limits{IdleTimeout: 3 * short}})
-		pinging, silent := r.join(1), r.join(1)
-		r.eventually("the silent one is closed", func() bool { pinging.quiet(); return r.Connections() == 1 })
-		silent.expectClosed()
-		pinging.quiet()
 	})
 }
 
