@@ -30,6 +30,8 @@ var (
 	atticKey = []byte("attic")
 	// finalKey holds the log's position when the owner last made purges final.
 	finalKey = []byte("final")
+	// atticKeys describe files that a backup does not hold, and so stay out of it.
+	atticKeys = [][]byte{atticKey, finalKey}
 )
 
 // atticEntry is what the store remembers of an AtticFile.
@@ -103,8 +105,14 @@ func openAttic(vault format.Hash, paper *crypt.Author, data []byte) (erased []kv
 }
 
 func (r *Replica) loadAttic() error {
+	if r.backup {
+		for _, key := range atticKeys {
+			r.put(kv.Meta, key, nil) // Backups of the second release have them.
+		}
+		return nil
+	}
 	data, err := r.cfg.Disk.Get(kv.Meta, atticKey)
-	if data != nil && !r.backup && format.Decode(data, &r.attic) != nil {
+	if data != nil && format.DecodeLong(data, &r.attic) != nil {
 		return kv.ErrDamaged
 	}
 	return err

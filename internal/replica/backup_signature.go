@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"slices"
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
@@ -24,11 +25,12 @@ type backupSignature struct {
 
 var errBackupSignature = errors.New("the backup is not signed by the device that it names")
 
-// hashDump is Dump, and returns what a signature of it at some time covers.
-func (r *Replica) hashDump(time int64, visit func(kv.Write) error) (format.Hash, error) {
+// hashDump is Dump without some keys of the Meta table, and returns what a signature of it at some time covers.
+func (r *Replica) hashDump(time int64, omit [][]byte, visit func(kv.Write) error) (format.Hash, error) {
 	entries := sha256.New()
 	err := Dump(r.cfg.Disk, func(w kv.Write) error {
-		if w.Table == kv.Meta && bytes.Equal(w.Key, signatureKey) {
+		isKey := func(key []byte) bool { return bytes.Equal(w.Key, key) }
+		if w.Table == kv.Meta && (isKey(signatureKey) || slices.ContainsFunc(omit, isKey)) {
 			return nil
 		}
 		entries.Write(format.Encode([]any{w.Table, w.Key, len(w.Value)}))
@@ -40,8 +42,12 @@ func (r *Replica) hashDump(time int64, visit func(kv.Write) error) (format.Hash,
 
 // DumpSigned is Dump of this device's disk, followed by its signature. It works while locked.
 func (r *Replica) DumpSigned(visit func(kv.Write) error) error {
+	return r.dumpSigned(atticKeys, visit)
+}
+
+func (r *Replica) dumpSigned(omit [][]byte, visit func(kv.Write) error) error {
 	r.Tick()
-	sum, err := r.hashDump(r.wall, visit)
+	sum, err := r.hashDump(r.wall, omit, visit)
 	if err != nil {
 		return err
 	}
@@ -60,7 +66,7 @@ func (r *Replica) BackupSigner() (signer *membership.Member, time int64, err err
 	if format.Decode(data, &signature) != nil {
 		return nil, 0, errBackupSignature
 	}
-	sum, err := r.hashDump(signature.Time, func(kv.Write) error { return nil })
+	sum, err := r.hashDump(signature.Time, nil, func(kv.Write) error { return nil })
 	if err != nil {
 		return nil, 0, err
 	}
