@@ -123,6 +123,8 @@ type Op struct {
 	Salvaged bool `cbor:"41,keyasint,omitempty"`
 	// Without lists the checkpoints in a Checkpoint's set that had edits which it has had to do without.
 	Without []Ref `cbor:"42,keyasint,omitempty"`
+	// Lacks numbers those edits, so that a locked device can tell whether it has one. If it is empty they may be any.
+	Lacks []Run `cbor:"43,keyasint,omitempty"`
 
 	// Original is the revision of which an Edit is a copy, handed over by a store that was paired again.
 	Original *Ref      `cbor:"30,keyasint,omitempty"`
@@ -139,6 +141,13 @@ type Cut struct {
 	Tips   []Ref
 	// Acts are listed by hash, so that they can be judged after the chain is erased.
 	Acts []Hash
+}
+
+// Run is the revisions of one author with the numbers First to Last.
+type Run struct {
+	_           struct{} `cbor:",toarray"`
+	Author      DeviceID
+	First, Last uint64
 }
 
 // KeyID is the truncated hash of a content key.

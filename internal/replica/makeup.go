@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
+	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/records"
 )
@@ -12,7 +14,7 @@ import (
 
 // copyGivenUp writes copies of the edits that the active checkpoints have done without, and that this device has.
 func (r *Replica) copyGivenUp() {
-	if r.stillWithout() == nil || r.writable() != nil || r.IsRestored() {
+	if r.stillWithout() == nil || !r.canCopy() {
 		return
 	}
 	state, err := r.Records()
@@ -23,7 +25,8 @@ func (r *Replica) copyGivenUp() {
 	// All are drafted before any is saved, since saving one may call for merging the records anew.
 	var copies []copied
 	agreed := r.setOf(r.usedByAll()...)
-	for _, b := range r.givenUp(state) {
+	batches, all := r.givenUp(state)
+	for _, b := range batches {
 		o := leftover{Ref: refOf(b.Origin)}
 		if b.Original.Seq != 0 {
 			o.Original = &b.Original
@@ -36,17 +39,21 @@ func (r *Replica) copyGivenUp() {
 			copies = append(copies, copied{draft, &format.Op{Original: new(o.original())}})
 		}
 	}
-	if copies == nil {
-		return
-	}
 	for _, c := range copies {
 		if _, err := r.save(c.draft, c.op); err != nil {
 			r.fail(err)
 			return
 		}
 	}
-	r.fail(h.announce())
+	if copies != nil {
+		r.fail(h.announce())
+	}
+	if all {
+		r.markSearched()
+	}
 }
+
+func (r *Replica) canCopy() bool { return r.writable() == nil && !r.IsRestored() }
 
 // usedByAll returns the usable checkpoints that every peer uses, or has built on.
 func (r *Replica) usedByAll() []*checkpoint {
@@ -56,15 +63,20 @@ func (r *Replica) usedByAll() []*checkpoint {
 }
 
 // givenUp returns what this device has of the edits that some records lack: whole, or in a superseded snapshot.
-func (r *Replica) givenUp(state *records.State) (batches []records.Batch) {
+// all is false if the key of one has yet to come.
+func (r *Replica) givenUp(state *records.State) (batches []records.Batch, all bool) {
+	all = true
 	applies, covered := r.applier(), r.setOf(r.active...)
 	erased := map[format.Ref]bool{}
 	for _, ref := range state.Lacks() {
 		if n := r.graph.Get(ref.Hash); n == nil {
 			erased[ref] = true
 		} else if n.Kind == format.Edit && covered.Has(ref) {
-			if b, err := r.openEdit(n, r.body(n), !applies(ref)); err == nil {
+			body := r.body(n)
+			if b, err := r.openEdit(n, body, !applies(ref)); err == nil {
 				batches = append(batches, b)
+			} else if errors.Is(err, crypt.ErrNoKey) && r.mayComeToRead(n, body) {
+				all = false
 			}
 		}
 	}
@@ -80,12 +92,5 @@ func (r *Replica) givenUp(state *records.State) (batches []records.Batch) {
 			batches = append(batches, slices.DeleteFunc(earlier.Bare(), known)...)
 		}
 	}
-	return batches
-}
-
-// mayHaveGivenUpEdits reports whether this device has come late to a checkpoint that did without some edits,
-// and cannot yet find out whether it has any of them.
-func (r *Replica) mayHaveGivenUpEdits() bool {
-	cameLate := func(k *checkpoint) bool { return k.Base && !k.Erased && k.Op.Without != nil }
-	return (r.author == nil || r.IsRestored()) && slices.ContainsFunc(r.usable, cameLate)
+	return batches, all
 }

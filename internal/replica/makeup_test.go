@@ -9,7 +9,7 @@ import (
 )
 
 // signWithout signs a checkpoint of some records, which says that it has done without a revision.
-func (f *folder) signWithout(state *records.State, lacked format.Ref) {
+func (f *folder) signWithout(state *records.State, lacked format.Ref, numbered bool) {
 	f.ok(f.shareKeys(true))
 	state.DoWithout([]format.Ref{lacked})
 	h, chunks := f.draftCheckpoint(&scope{f.graph.Frontier(), replaying{state: state}})
@@ -17,6 +17,9 @@ func (f *folder) signWithout(state *records.State, lacked format.Ref) {
 		f.storeChunk(id, data)
 	}
 	h.Op.Without = append(h.Op.Without, lacked)
+	if numbered {
+		h.Op.Lacks = runsOf(state.Lacks())
+	}
 	_, err := f.write(f.asSelf(), h, nil)
 	f.ok(err)
 	f.review()
@@ -30,12 +33,12 @@ func TestAGivenUpEditIsNoWayPastARemoval(t *testing.T) {
 	desk.ok(desk.Remove(phone.id))
 	laptop.wait(time.Hour)
 	// A first checkpoint that lacks a made-up edit keeps the second from being checked.
-	phone.signWithout(phone.state(), format.Ref{Author: phone.id, Seq: 99})
+	phone.signWithout(phone.state(), format.Ref{Author: phone.id, Seq: 99}, true)
 	laptop.catchUp(phone)
 	phone.set("bank", "stolen")
 	empty, err := records.Load(nil, nil)
 	phone.ok(err)
-	phone.signWithout(empty, phone.graph.Tips(phone.id)[0])
+	phone.signWithout(empty, phone.graph.Tips(phone.id)[0], true)
 	laptop.catchUp(phone)
 	laptop.Upkeep(false)
 	laptop.take(desk)
