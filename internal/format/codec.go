@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -21,6 +22,15 @@ var (
 		MaxArrayElements: 2 * MaxChunksPerCheckpoint,
 		MaxMapPairs:      MaxMembers,
 	}.DecMode())
+	// storedDecoder takes all that encoder can make of our types.
+	storedDecoder = must(cbor.DecOptions{
+		DupMapKey:        cbor.DupMapKeyEnforcedAPF,
+		IndefLength:      cbor.IndefLengthForbidden,
+		TagsMd:           cbor.TagsForbidden,
+		MaxArrayElements: math.MaxInt32,
+		MaxMapPairs:      math.MaxInt32,
+		UTF8:             cbor.UTF8DecodeInvalid,
+	}.DecMode())
 )
 
 func must[T any](v T, err error) T {
@@ -34,8 +44,14 @@ func must[T any](v T, err error) T {
 func Encode(v any) []byte { return must(encoder.Marshal(v)) }
 
 // Decode is the inverse of Encode, for untrusted bytes.
-func Decode(data []byte, v any) error {
-	if err := decoder.Unmarshal(data, v); err != nil {
+func Decode(data []byte, v any) error { return decode(decoder, data, v) }
+
+// DecodeStored is the inverse of Encode, for what a device has stored for itself. It has no limits of its
+// own, so however a list has grown and whatever a text holds, nothing can be saved that cannot be read.
+func DecodeStored(data []byte, v any) error { return decode(storedDecoder, data, v) }
+
+func decode(mode cbor.DecMode, data []byte, v any) error {
+	if err := mode.Unmarshal(data, v); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	return nil

@@ -22,7 +22,7 @@ func Dump(d kv.Disk, visit func(kv.Write) error) error {
 			}
 			if t == kv.Meta && slices.Equal(key, identityKey) {
 				var self identity
-				if format.Decode(value, &self) != nil {
+				if format.DecodeStored(value, &self) != nil {
 					return kv.ErrDamaged
 				}
 				value = format.Encode(&identity{Vault: self.Vault, Device: self.Device})

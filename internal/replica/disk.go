@@ -68,7 +68,7 @@ type entry struct {
 // header reads a stored revision without its body.
 func (r *Replica) header(n *history.Node) format.Signed {
 	var e entry
-	if data := r.get(kv.Log, posKey(n.Pos)); data != nil && format.Decode(data, &e) != nil {
+	if data := r.get(kv.Log, posKey(n.Pos)); data != nil && format.DecodeStored(data, &e) != nil {
 		r.fail(kv.ErrDamaged)
 	}
 	return e.Signed

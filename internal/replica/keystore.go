@@ -55,7 +55,7 @@ func (d guardedDisk) Get(t kv.Table, key []byte) ([]byte, error) {
 		return value, err
 	}
 	var self storedIdentity
-	if format.Decode(value, &self) != nil {
+	if format.DecodeStored(value, &self) != nil {
 		return nil, kv.ErrDamaged
 	}
 	g := d.guard
@@ -102,7 +102,7 @@ func (g *LinkGuard) Writes(writes []kv.Write) ([]kv.Write, error) {
 			continue
 		}
 		var self storedIdentity
-		if err := format.Decode(w.Value, &self); err != nil {
+		if err := format.DecodeStored(w.Value, &self); err != nil {
 			return nil, err
 		}
 		if g.missing = self.Link == (crypt.Secret{}); g.missing || g.Keystore == nil {

@@ -31,7 +31,7 @@ func (r *Replica) loadProvisional() error {
 		return err
 	}
 	unknown := func(t format.Ref) bool { return r.roster.Get(t.Author) == nil }
-	if format.Decode(data, &r.provisional) != nil || slices.ContainsFunc(r.provisional, unknown) {
+	if format.DecodeStored(data, &r.provisional) != nil || slices.ContainsFunc(r.provisional, unknown) {
 		return kv.ErrDamaged
 	}
 	return nil

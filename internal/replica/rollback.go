@@ -125,6 +125,9 @@ func (r *Replica) CompareTenant(last format.DeviceID) {
 	}
 }
 
+// FoundBehind says that the store itself shows that it is older than something which this device has written.
+func (r *Replica) FoundBehind() { r.swappedBack(0) }
+
 // swappedBack raises an alarm that no other copy's renewal can explain.
 func (r *Replica) swappedBack(counter uint64) {
 	r.suspect(math.MaxUint64)

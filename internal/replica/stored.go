@@ -90,7 +90,7 @@ func (r *Replica) expandStored(p *peerState) {
 	}
 	var short format.ShortStatement
 	var full *format.SignedStatement
-	err := format.Decode(p.Short, &short)
+	err := format.DecodeStored(p.Short, &short)
 	if p.Short = nil; err == nil {
 		full, err = short.Expand(r.self.Vault, r.MemberIDs(), r.HashAt)
 	}

@@ -36,6 +36,8 @@ type boltFile struct {
 	// info and stamp describe the file as this process last left it.
 	info  fs.FileInfo
 	stamp stamp
+	// opened is the tally of what the file held when it was opened.
+	opened tally
 
 	turn sync.Mutex
 	// wedged says that bbolt has panicked with its locks held, so any call of it would hang.
@@ -46,12 +48,16 @@ type boltFile struct {
 type stamp struct {
 	transaction int
 	generation  string
+	tally       tally
+	tallied     bool
 }
 
 func stampOf(tx *bolt.Tx) stamp {
 	s := stamp{transaction: tx.ID()}
 	if versions := tx.Bucket(versionKey); versions != nil {
-		s.generation = string(versions.Get(generationKey))
+		generation := versions.Get(generationKey)
+		s.generation = string(generation)
+		s.tally, s.tallied = readTally(versions.Get(tallyKey), generation)
 	}
 	return s
 }
@@ -67,15 +73,18 @@ func guard(f func() error) (err error) {
 	return f()
 }
 
-// openBolt opens a file with the flags of [os.OpenFile].
-func openBolt(path string, flag int, noSync bool) (*boltFile, error) {
+// openBolt opens a file with the flags of [os.OpenFile]. One that is not new is audited first, unless the folder has been.
+func openBolt(f *Folder, name string, flag int, noSync bool) (*boltFile, error) {
+	path := f.path(name)
 	file, err := os.OpenFile(path, flag, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	b := &boltFile{file: file}
 	if b.info, err = file.Stat(); err == nil && flag&os.O_CREATE == 0 {
-		err = b.screen()
+		if err = b.screen(); err == nil && !f.audited {
+			err = b.audit(flag != os.O_RDONLY)
+		}
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -117,6 +126,15 @@ func (b *boltFile) screen() error {
 		return err
 	}
 	return nil
+}
+
+// audit refuses a damaged file before bbolt can act on it.
+func (b *boltFile) audit(forWriting bool) error {
+	found, err := audit(b.file)
+	if b.opened = found.tally; err == nil && found.badFreeList && forWriting {
+		return abandonFreeList(b.file, found.meta)
+	}
+	return err
 }
 
 // explain says why bbolt could not open the file. Only what the file holds can make it damaged.
@@ -248,7 +266,22 @@ func (b *boltFile) judgeFailure(tried stamp, cause error) error {
 	case shown == tried:
 		b.stamp = tried
 	}
+	_ = b.rewriteMetas() // for the next process to flush, if this one writes no more
 	return maybeSaved(cause)
+}
+
+// rewriteMetas puts the meta pages back on the system's list of work. Linux drops them from it when their flush
+// fails, but goes on showing them, and a second flush then succeeds without writing them.
+func (b *boltFile) rewriteMetas() error {
+	m, err := latestMeta(b.file)
+	if err != nil {
+		return err
+	}
+	pages := make([]byte, 2*m.PageSize)
+	if _, err = b.file.ReadAt(pages, 0); err == nil {
+		_, err = b.file.WriteAt(pages, 0)
+	}
+	return err
 }
 
 // mirrorMeta copies the latest meta page over the other. bbolt writes the two in turn, and if the

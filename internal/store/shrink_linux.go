@@ -14,6 +14,9 @@ func (s *Store) Shrink() error {
 	if err := s.beforeWriting(); err != nil {
 		return err
 	}
+	if err := s.secureMetas(); err != nil {
+		return err
+	}
 	file := s.db.file // bbolt makes no use of its offset.
 	return s.view(func(tx *bolt.Tx) error {
 		// Holes are passed over: on tmpfs, reading one through the memory map fills it.

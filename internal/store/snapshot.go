@@ -36,6 +36,7 @@ type Snapshot struct {
 	tables [kv.NumTables]map[string][]byte
 	chunks map[string]int // their sizes
 	moment moment
+	behind bool
 }
 
 // moment tells one state of the vault's two files from any other.
@@ -54,10 +55,16 @@ func TakeSnapshot(ctx context.Context, dir string) (*Snapshot, error) {
 	if !s.folder.HasVault() {
 		return nil, kv.ErrNoVault
 	}
-	return s, s.look(ctx, s.copyFrom)
+	err = s.look(ctx, s.copyFrom)
+	s.folder.audited = true
+	return s, err
 }
 
+// Behind is Store.Behind.
+func (s *Snapshot) Behind() bool { return s.behind }
+
 func (s *Snapshot) copyFrom(from *Store) error {
+	s.behind = from.Behind()
 	s.moment, s.chunks = moment{from.db.stamp, from.tail.end}, map[string]int{}
 	for t := range kv.NumTables {
 		if s.tables[t] = map[string][]byte{}; t == kv.Chunks {

@@ -63,7 +63,7 @@ func (s *Store) beforeWriting() error { return cmp.Or(s.Check(), s.writable()) }
 // openNew makes an empty file, which nothing flushes until it is sealed.
 func (s *Store) openNew(name string) (err error) {
 	s.name = name
-	s.db, err = openBolt(s.folder.path(name), os.O_RDWR|os.O_CREATE, true)
+	s.db, err = openBolt(s.folder, name, os.O_RDWR|os.O_CREATE, true)
 	return err
 }
 
@@ -71,11 +71,11 @@ func (s *Store) openNew(name string) (err error) {
 func (s *Store) openExisting(name string) (err error) {
 	s.name = name
 	if s.folder.locked != nil {
-		if s.db, err = openBolt(s.folder.path(name), os.O_RDWR, s.folder.NoSync); !refusesWrites(err) {
+		if s.db, err = openBolt(s.folder, name, os.O_RDWR, s.folder.NoSync); !refusesWrites(err) {
 			return err
 		}
 	}
-	s.db, err = openBolt(s.folder.path(name), os.O_RDONLY, s.folder.NoSync)
+	s.db, err = openBolt(s.folder, name, os.O_RDONLY, s.folder.NoSync)
 	return err
 }
 
@@ -106,16 +106,31 @@ func layOut(tx *bolt.Tx) error {
 // lacks reports whether a table is one that the file's earlier version did not have.
 func (s *Store) lacks(t kv.Table) bool { return s.old && t > kv.Leftovers }
 
+func checkVersion(stored []byte) error {
+	switch {
+	case len(stored) != 1 || stored[0] == 0:
+		return fmt.Errorf("%w: it has no version", kv.ErrDamaged)
+	case stored[0] > format.Version:
+		return fmt.Errorf("the vault's store has %w", format.VersionError{Got: int(stored[0])})
+	}
+	return nil
+}
+
 func (s *Store) open(name string) error {
 	if err := s.openExisting(name); err != nil {
 		return err
 	}
 	err := s.view(func(tx *bolt.Tx) error {
-		version := tx.Bucket(versionKey).Get(versionKey)[0]
-		if version == 0 || version > format.Version {
-			return fmt.Errorf("the vault's store has %w", format.VersionError{Got: int(version)})
+		version := tx.Bucket(versionKey).Get(versionKey)
+		if err := checkVersion(version); err != nil {
+			return err
 		}
-		s.old = version < format.Version
+		s.old = version[0] < format.Version
+		for t := range kv.NumTables {
+			if tx.Bucket(bucketName(t)) == nil && !s.lacks(t) {
+				return fmt.Errorf("%w: a table is missing", kv.ErrDamaged)
+			}
+		}
 		s.unscrubbed = tx.Bucket(versionKey).Get(scrubKey) != nil
 		return s.findTail(tx)
 	})
@@ -163,6 +178,10 @@ func (s *Store) findTail(tx *bolt.Tx) (err error) {
 	s.tail.doubt = doubt
 	return s.tail.load(s.folder)
 }
+
+// Behind reports whether the tail is from a later time than bbolt's file, as in a copy of an open folder that
+// took the two one after the other. What the tail held in between is then in neither.
+func (s *Store) Behind() bool { return s.tail.ahead }
 
 // Settle leaves all that is stored in the one file. Nothing is lost if it fails.
 func (s *Store) Settle() error {
@@ -239,6 +258,9 @@ func (s *Store) Scrub() error {
 	}
 	if err := cmp.Or(s.writable(), s.Settle()); err != nil {
 		return err
+	}
+	if err := s.Audit(); err != nil {
+		return err // A copy would lack what the damage hides, and replace the only file that has it.
 	}
 	if err := s.folder.discard(stagedName); err != nil {
 		return err

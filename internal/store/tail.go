@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"slices"
 
@@ -41,6 +42,22 @@ const (
 	writesAt       = generationAt + generationSize
 )
 
+// A generation is a number a random step past the one before. One within reach past another is taken to
+// descend from it. Earlier releases drew all 64 bits, and one of theirs is within reach once in 2^32 times.
+const generationStep, generationReach = 1 << 18, 1 << 32
+
+func generationAfter(last []byte) []byte {
+	next := rand.Uint64()
+	if len(last) == generationSize {
+		next = binary.BigEndian.Uint64(last) + 1 + next%generationStep
+	}
+	return binary.BigEndian.AppendUint64(nil, next)
+}
+
+func descends(later, earlier []byte) bool {
+	return len(earlier) == generationSize && binary.BigEndian.Uint64(later)-binary.BigEndian.Uint64(earlier)-1 < generationReach
+}
+
 type cell struct {
 	table kv.Table
 	key   string
@@ -65,6 +82,7 @@ type tail struct {
 	// files show. Only a fold ends that.
 	doubt  bool
 	last   bool // the next commit goes to bbolt
+	ahead  bool // the file was found to be of a later generation
 	buffer []byte
 	values map[cell][]byte // nil for a deletion
 }
@@ -85,7 +103,7 @@ func (t *tail) take(writes []kv.Write, record []byte) {
 		t.values[cell{w.Table, string(w.Key)}] = w.Value
 	}
 	t.end += wholeBlocks(len(record))
-	t.lastHeader = header(record)
+	t.lastHeader, t.ahead = header(record), false
 }
 
 func (t *tail) restart(generation []byte) {
@@ -131,11 +149,12 @@ func (t *tail) replay(data []byte) error {
 		if record == nil {
 			continue
 		}
-		if !bytes.Equal(record[generationAt:writesAt], t.generation) {
+		if generation := record[generationAt:writesAt]; !bytes.Equal(generation, t.generation) {
+			t.ahead = at == 0 && descends(generation, t.generation)
 			break
 		}
 		var writes []kv.Write
-		if at != t.end || format.Decode(record[writesAt:], &writes) != nil {
+		if at != t.end || format.DecodeStored(record[writesAt:], &writes) != nil {
 			return fmt.Errorf("%w: a recent change in %s cannot be read", kv.ErrDamaged, tailName)
 		}
 		t.take(writes, record)
