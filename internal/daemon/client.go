@@ -156,7 +156,7 @@ func knock(ctx context.Context, cfg Config) (net.Conn, welcome, error) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	_ = conn.SetDeadline(time.Now().Add(helloTimeout))
 	var w welcome
-	if err = writeValue(conn, frameHello, hello{protocolVersion, cfg.Role}); err == nil {
+	if err = writeValue(conn, frameHello, hello{protocolVersion, cfg.Role, cfg.Options.Version}); err == nil {
 		err = readValue(conn, frameHello, &w)
 	}
 	switch {
@@ -164,7 +164,7 @@ func knock(ctx context.Context, cfg Config) (net.Conn, welcome, error) {
 		err = ErrSilent
 	case err != nil:
 		err = ctx.Err() // nil if the host was just leaving
-	case w.Version != protocolVersion:
+	case w.Version != protocolVersion, w.Verdict == foreign:
 		err = ErrVersion
 	default:
 		_ = conn.SetDeadline(time.Time{})

@@ -217,6 +217,15 @@ func TestOtherVersionIsNamed(t *testing.T) {
 	check(t, get(t, mockHost(t, welcome{Version: protocolVersion + 1}, func(net.Conn) {})), ErrVersion)
 }
 
+func TestADaemonOfAnotherReleaseIsNotUsed(t *testing.T) {
+	check(t, get(t, mockHost(t, welcome{Version: 1}, func(net.Conn) {})), ErrVersion)
+	cfg := newVault(t)
+	cfg.Options.Version = "keystead 1"
+	newHost(t, cfg)
+	cfg.Options.Version = "keystead 2"
+	check(t, get(t, newClient(t, cfg, Brief, "horse")), ErrVersion)
+}
+
 func TestStartedCallIsNotRepeated(t *testing.T) {
 	c := mockHost(t, welcome{Version: protocolVersion}, func(conn net.Conn) {
 		if _, err := readFrame(conn); err == nil {

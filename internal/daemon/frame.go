@@ -10,8 +10,8 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// protocolVersion changes whenever a frame or an operation changes its meaning.
-const protocolVersion = 1
+// protocolVersion changes with the frames. What an operation means is settled by the release, which hosts of version 1 did not compare.
+const protocolVersion = 2
 
 const (
 	// maxFrame bounds one frame. The largest is a whole import.
@@ -45,6 +45,7 @@ const (
 type hello struct {
 	Version int
 	Role    Role
+	Release string
 }
 
 type welcome struct {
@@ -60,6 +61,7 @@ const (
 	admitted verdict = iota
 	yielding         // the host is closing the vault for this caller
 	occupied         // the caller must wait until the host has finished
+	foreign          // the host is of another release, and might not do what the caller tells the owner
 )
 
 type request struct {

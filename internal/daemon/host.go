@@ -43,6 +43,7 @@ type host struct {
 	vault    *keystead.Vault
 	keys     *keyring
 	role     Role
+	release  string
 	dir      string
 	log      *slog.Logger
 	autoLock time.Duration
@@ -64,7 +65,7 @@ func openHost(ctx context.Context, cfg Config) (*host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &host{vault: vault, role: cfg.Role, dir: cfg.Options.Dir, log: cfg.logger(), autoLock: cfg.AutoLock, conns: map[net.Conn]struct{}{}}
+	h := &host{vault: vault, role: cfg.Role, release: cfg.Options.Version, dir: cfg.Options.Dir, log: cfg.logger(), autoLock: cfg.AutoLock, conns: map[net.Conn]struct{}{}}
 	h.keys = &keyring{vault: vault, log: h.log, resident: cfg.Role == resident}
 	h.closing, h.stop = context.WithCancel(context.WithoutCancel(ctx))
 	h.close = sync.OnceValue(h.shutDown)
@@ -125,7 +126,9 @@ func (h *host) mendSocket() {
 func (h *host) greet(conn net.Conn) {
 	v, err := answerHello(conn, h.role, func(guest hello) verdict {
 		switch {
-		case guest.Version != protocolVersion, guest.Role > h.role && h.role == Inviting:
+		case guest.Version != protocolVersion, guest.Release != h.release:
+			return foreign
+		case guest.Role > h.role && h.role == Inviting:
 			return occupied
 		case guest.Role > h.role:
 			return yielding
@@ -133,7 +136,7 @@ func (h *host) greet(conn net.Conn) {
 		return admitted
 	})
 	switch {
-	case err != nil || v == occupied:
+	case err != nil || v == occupied || v == foreign:
 		_ = conn.Close()
 	case v == yielding:
 		h.yield(conn)

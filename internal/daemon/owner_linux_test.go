@@ -36,7 +36,7 @@ func stranger(dir string) string {
 	if err != nil {
 		return fmt.Sprint("permissions refuse: ", errors.Is(err, os.ErrPermission))
 	}
-	_ = writeValue(conn, frameHello, hello{protocolVersion, Brief})
+	_ = writeValue(conn, frameHello, hello{Version: protocolVersion, Role: Brief})
 	hostErr := readValue(conn, frameHello, new(welcome))
 	return fmt.Sprint("client refuses: ", errors.Is(clientErr, ErrNotOwner), ", host refuses: ", hostErr != nil)
 }
