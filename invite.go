@@ -36,6 +36,8 @@ type Newcomer struct {
 	Returning bool `json:"returning,omitempty"`
 	// Brought is what it did hand over. It is set when Wait returns.
 	Brought *HandOver `json:"brought,omitempty"`
+	// Incomplete says, when Wait returns, that it still lacks part of the vault, such as attachments that it has no room for.
+	Incomplete bool `json:"incomplete,omitempty"`
 }
 
 // JoinProgress reports on a Join.
@@ -186,7 +188,7 @@ func canAdmit(c *core.Core, name string) error {
 }
 
 // Wait waits for a device to present the code, asks confirm about it, pairs it, and
-// returns once it holds the whole vault.
+// returns once it holds the whole vault, or all that it can get from this device: see Newcomer.Incomplete.
 func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (Newcomer, error) {
 	defer i.end()
 	defer i.expiry.Stop()
@@ -222,14 +224,30 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 	}); viewErr != nil {
 		return n, viewErr
 	}
-	if err := v.await(ctx, func(c *core.Core) bool { return c.Reached(device.ID(), frontier) }); err != nil {
-		return n, fmt.Errorf("%q is paired, but has not confirmed that it holds the vault: %w", n.Name, err)
+	if err := v.awaitNewcomer(ctx, &n, device.ID(), frontier); err != nil {
+		return n, err
 	}
 	if n.Returning {
 		n.Brought = v.awaitHandOver(ctx, device.ID(), func(c *core.Core) bool { return c.HoldsHandOver(device.ID()) })
 	}
 	v.tellOthers(ctx, frontier)
 	return n, nil
+}
+
+// awaitNewcomer waits until a device that has been admitted has signed that it holds a frontier.
+func (v *Vault) awaitNewcomer(ctx context.Context, n *Newcomer, id format.DeviceID, frontier []format.Ref) error {
+	out := false
+	err := v.await(ctx, func(c *core.Core) bool {
+		out, n.Incomplete = !c.Roster().Get(id).Paired(), c.LacksParts(id)
+		return out || c.Reached(id, frontier)
+	})
+	switch {
+	case err != nil:
+		return fmt.Errorf("%q is paired, but has not confirmed that it holds the vault: %w", n.Name, err)
+	case out:
+		return fmt.Errorf("%q was removed or suspended before it held the vault", n.Name)
+	}
+	return nil
 }
 
 // tellOthers gets a pairing to the other devices, or to their mailboxes, since the process may end as soon as Wait returns.

@@ -23,6 +23,8 @@ const sponsorSilence = 30 * time.Second
 
 // Join pairs a new device in o.Dir with the device that showed the code, and returns
 // once it holds the whole vault, unlocked and connected. progress may be nil.
+// It does not wait for attachments that the inviting device lacks too, or that have no room here: the last
+// JoinProgress.Missing counts those. If that device goes away before it has sent the rest, the error is ErrJoining.
 //
 // If o.Dir holds an earlier device of the same vault, such as a removed one, its
 // passphrase must be the one in s. It hands over every edit that the vault lacks, whoever wrote it.
@@ -99,22 +101,10 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 		v.hooks.OnJoin(v)
 	}
 	v.Connect()
-	for done := false; !done; j.progress(state) {
-		var fault error
-		err := v.await(ctx, func(c *core.Core) bool {
-			done, fault = c.Joined(), v.fault
-			if !c.Roster().Get(c.ID()).Paired() {
-				fault = ErrNotPaired
-			}
-			changed := state.Missing != c.Missing()
-			state.Missing = c.Missing()
-			return done || changed || fault != nil
-		})
-		if err = cmp.Or(err, fault); errors.Is(err, ErrNotPaired) {
-			return err
-		} else if err != nil {
-			return fmt.Errorf("%w (syncing will complete it): %w", ErrJoining, err)
-		}
+	if err := j.fetch(ctx, &state); errors.Is(err, ErrNotPaired) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w (syncing will complete it): %w", ErrJoining, err)
 	}
 	if j.earlier != nil {
 		// The sponsor waits for the edits, and this process may end as soon as Join returns.
@@ -122,6 +112,30 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 			return c.Reached(c.Self().Admission.Author, c.Graph().Tips(c.ID()))
 		})
 		j.progress(state)
+	}
+	return nil
+}
+
+var errSponsorLeft = errors.New("the inviting device stopped before it had sent all the attachments")
+
+// fetch waits until the newcomer has all that it can get.
+func (j *joining) fetch(ctx context.Context, state *JoinProgress) error {
+	for done := false; !done; j.progress(*state) {
+		var fault error
+		err := j.vault.await(ctx, func(c *core.Core) bool {
+			done, fault = c.Joined(), j.vault.fault
+			if !c.Roster().Get(c.ID()).Paired() {
+				fault = ErrNotPaired
+			} else if done && fault == nil && c.AwaitsSponsor() {
+				fault = errSponsorLeft
+			}
+			changed := state.Missing != c.Missing()
+			state.Missing = c.Missing()
+			return done || changed || fault != nil
+		})
+		if err = cmp.Or(err, fault); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ type Status struct {
 	Joining bool `json:"joining"`
 	// Fault says why the device cannot write to its disk, if its last try failed or the folder is read-only.
 	Fault string `json:"fault,omitempty"`
-	// LocalOnly counts this device's edits that no paired peer is known to hold.
+	// LocalOnly counts the edits here, whoever wrote them, that no paired peer is known to hold.
 	LocalOnly int `json:"local_only"`
 	// Conflicts and Held count records and edited fields that await the owner. A locked
 	// device cannot count them: if edits have arrived since it last could, Uncounted is set,

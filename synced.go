@@ -29,7 +29,7 @@ func (e Edit) hash() (format.Hash, error) {
 	return format.Hash(hash), nil
 }
 
-// Synced reports whether another paired device has verified an edit that was saved on
+// Synced reports whether another paired device has verified an edit that is stored on
 // this one, and stored it with its attachments. A server's word never counts. It turns
 // false again if that device is removed or rolled back.
 func (v *Vault) Synced(e Edit) (synced bool) {

@@ -37,7 +37,7 @@ func (a *app) devicesCmd() *cobra.Command {
 func (a *app) removeDeviceCmd() *cobra.Command {
 	var yes, paper bool
 	cmd := a.command("remove NAME", "Remove a device for good, by name or ID", 1, 1, func(args []string) error {
-		if err := a.confirm(yes, "Remove %q for good? It would have to be paired again.", args[0]); err != nil {
+		if err := a.confirm(yes, "Remove %q for good? It would have to be paired again, and edits that are local-only there stay behind.", args[0]); err != nil {
 			return err
 		}
 		if err := a.removeDevice(args[0], paper); err != nil {
@@ -46,6 +46,7 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 		a.saved("removed %q", args[0])
 		a.say("The removal is pending until every other device has confirmed it; `keystead status` names those that have not.")
 		a.say("The removed device keeps what it already held. If it was stolen, change those passwords.")
+		a.say("Edits that it had not synced stay behind. If you still have it, look at its `keystead status` before you wipe it: pairing its folder again brings them.")
 		a.warnUnprotected()
 		return nil
 	})

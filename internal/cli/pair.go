@@ -111,7 +111,11 @@ func (a *app) inviteCmd() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("invite: %w", cmp.Or(refusal, err))
 		}
-		a.say("paired %q, which now holds the whole vault", newcomer.Name)
+		if newcomer.Incomplete {
+			a.say("paired %q, which still lacks part of the vault: keep this device until `keystead sync` exits 0 there", newcomer.Name)
+		} else {
+			a.say("paired %q, which now holds the whole vault", newcomer.Name)
+		}
 		if a.sayBrought("it", newcomer.Brought); yes || newcomer.Brought == nil {
 			return nil
 		}
@@ -190,11 +194,11 @@ func (a *app) joinCmd() *cobra.Command {
 		p := startProgress("joining")
 		defer p.stop()
 		var showCheck sync.Once
-		var brought *keystead.HandOver
+		var last keystead.JoinProgress
 		err = a.replaceDevice(cfg, func(waiting func()) (*keystead.Vault, error) {
 			return keystead.Join(a.ctx, cfg.Options, setup, code, func(step keystead.JoinProgress) {
 				waiting()
-				brought = step.Brought
+				last = step
 				if step.Check != "" {
 					showCheck.Do(func() { p.say("check code %s: the inviting device must show the same", step.Check) })
 					p.set(cmp.Or(when(step.Missing > 0, count(step.Missing, "piece")+" to come"), "waiting for the inviting device"))
@@ -208,8 +212,12 @@ func (a *app) joinCmd() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("join: %w", err)
 		}
-		a.say("paired as %q; this device holds the whole vault", setup.Name)
-		a.sayBrought("this folder", brought)
+		if last.Missing > 0 {
+			a.say("paired as %q, but this device still lacks %s of the vault: keep the others until `keystead sync` exits 0 here", setup.Name, count(last.Missing, "piece"))
+		} else {
+			a.say("paired as %q; this device holds the whole vault", setup.Name)
+		}
+		a.sayBrought("this folder", last.Brought)
 		return a.keepSettings(cfg.Options.Dir)
 	})
 	device.register(a, cmd, true)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/membership"
 )
 
@@ -90,11 +89,3 @@ func (r *Replica) Missing() int {
 
 // Joining reports whether the device has yet to reach its sponsor's frontier.
 func (r *Replica) Joining() bool { return r.state.Joining != nil }
-
-// Reached reports whether a peer has said that it holds a frontier, and wants no
-// chunk that this device could give it.
-func (r *Replica) Reached(id format.DeviceID, frontier []format.Ref) bool {
-	p := r.peer(id)
-	unreached := func(t format.Ref) bool { return t.Seq > history.TopOf(p.Frontier, t.Author) }
-	return p != nil && !slices.ContainsFunc(frontier, unreached) && !slices.ContainsFunc(p.Wants, r.HoldsChunk)
-}

@@ -18,7 +18,7 @@ func (r *Replica) acknowledger(author format.DeviceID) func(*history.Node) bool 
 	}
 	var acks []ack
 	for _, p := range r.peers {
-		if row := p.Stated.Row(author); row != nil && !p.Stated.Restored {
+		if row := p.Stated.Row(author); row != nil && r.vouches(p) {
 			acks = append(acks, ack{p, row, r.graph.Cover(author, p.Frontier, history.Proved), r.highestHole(p, row)})
 		}
 	}
@@ -71,7 +71,7 @@ func (r *Replica) mayLackChunks(p *Peer, row *format.Row, n *history.Node) bool 
 // vouchingTips returns the tips of the peers whose word counts for an author's erased edits.
 func (r *Replica) vouchingTips(author format.DeviceID, pass func(*Peer) bool) (tips []format.Ref) {
 	for _, p := range r.peers {
-		if row := p.Stated.Row(author); row != nil && r.highestHole(p, row) == 0 && !p.Stated.Restored && pass(p) {
+		if row := p.Stated.Row(author); row != nil && r.highestHole(p, row) == 0 && r.vouches(p) && pass(p) {
 			tips = append(tips, history.Of(p.Frontier, author)...)
 		}
 	}
@@ -92,34 +92,35 @@ func (r *Replica) erasedAlone(author format.DeviceID) int {
 		}
 		return count
 	}
-	if count := outside(r.vouchingTips(author, func(*Peer) bool { return true })); count > 0 || author != r.id {
+	if count := outside(r.vouchingTips(author, func(*Peer) bool { return true })); count > 0 {
 		return count
 	}
 	// Which of them had attachments is no longer known.
-	return min(outside(r.vouchingTips(author, r.hasErasedChunks)), 1)
+	return min(outside(r.tipsWithChunks(author)), 1)
+}
+
+// tipsWithChunks is vouchingTips for the peers that also have the attachments.
+func (r *Replica) tipsWithChunks(author format.DeviceID) []format.Ref {
+	return r.vouchingTips(author, func(p *Peer) bool { return r.hasErasedChunks(p, author) })
 }
 
 // hasErasedChunks reports whether a peer is known to lack no attachment that this device holds
-// for an edit which it has erased.
-func (r *Replica) hasErasedChunks(p *Peer) bool {
+// for an author's edit which it has erased.
+func (r *Replica) hasErasedChunks(p *Peer, author format.DeviceID) bool {
 	if r.mayHaveSkippedErased(p) {
 		return false
 	}
-	row := p.Stated.Row(r.id)
-	gap := p.lacksBaseChunks() || row != nil && row.Gap != 0 && row.Gap <= r.graph.Floor(r.id)
+	row := p.Stated.Row(author)
+	gap := p.lacksBaseChunks() || row != nil && row.Gap != 0 && row.Gap <= r.graph.Floor(author)
 	// Where chunks are missing here too, as an erased seal's are, only what the peer asks for tells them apart.
 	goneHereToo := r.lacksBaseChunks() || r.state.OwnSeal != nil && r.graph.Get(r.state.OwnSeal.Hash) == nil
 	return !gap || goneHereToo && p.Sated >= p.News
 }
 
-// LocalOnly counts the edits that no paired peer is known to hold. Besides this
-// device's own, those are the edits of devices that are no longer paired.
+// LocalOnly counts the edits, whoever wrote them, that no paired peer is known to hold.
 func (r *Replica) LocalOnly() int {
 	count := r.toHandOver() + r.oldLocalOnly()
 	for _, author := range r.graph.Authors() {
-		if r.peer(author) != nil {
-			continue
-		}
 		count += r.erasedAlone(author)
 		acknowledged := r.acknowledger(author)
 		for _, n := range r.graph.Chain(author) {
@@ -131,8 +132,8 @@ func (r *Replica) LocalOnly() int {
 	return count
 }
 
-// Synced reports whether a paired peer has signed that it holds an edit saved on
-// this device, with the revisions saved together with it.
+// Synced reports whether a paired peer has signed that it holds an edit,
+// with the revisions saved together with it.
 func (r *Replica) Synced(edit format.Hash) bool {
 	n := r.graph.Get(edit)
 	if n == nil {
@@ -148,14 +149,14 @@ func (r *Replica) Synced(edit format.Hash) bool {
 	return n.Kind == format.Edit
 }
 
-// erasedAndSynced looks for an edit among the links that peers vouch for. It may be by an earlier identity of this device's.
+// erasedAndSynced looks for an edit among the links that peers vouch for.
 func (r *Replica) erasedAndSynced(edit format.Hash) bool {
 	for _, author := range r.graph.Authors() {
 		if r.graph.Floor(author) == 0 {
 			continue
 		}
 		if l, ok := r.graph.Find(author, edit); ok {
-			return l.Imprint.Kind() == format.Edit && r.graph.Under(r.vouchingTips(author, r.hasErasedChunks)).Has(l.Ref)
+			return l.Imprint.Kind() == format.Edit && r.graph.Under(r.tipsWithChunks(author)).Has(l.Ref)
 		}
 	}
 	return false

@@ -139,7 +139,7 @@ func (r *Replica) noteAcknowledgements(old *oldStore, statements map[format.Devi
 	lineage := legacy.Trace([]*legacy.Seal{&old.Seal}, nil)
 	lacks := func(s *legacy.Statement) (count int) {
 		for _, m := range r.roster.Members {
-			if r.peer(m.ID) == nil && !m.Paper {
+			if !m.Paper {
 				count += s.Lacks(&old.Seal, lineage, m.ID, old.Upkeep[m.ID])
 			}
 		}
@@ -154,9 +154,6 @@ func (r *Replica) noteAcknowledgements(old *oldStore, statements map[format.Devi
 		p.OldEdits, p.OldActs = max(r.state.OldEdits-lacks(s), 0), r.state.Pos
 		var digests []byte
 		for _, m := range r.roster.Members {
-			if r.peer(m.ID) != nil {
-				continue // Only this device's own edits are asked about, under any of its identities.
-			}
 			for _, d := range s.Acknowledged(&old.Seal, lineage, m.ID) {
 				digests = append(digests, d[:]...)
 			}
@@ -174,7 +171,9 @@ func (r *Replica) noteAcknowledgements(old *oldStore, statements map[format.Devi
 func (r *Replica) oldLocalOnly() int {
 	count := r.state.OldEdits
 	for _, p := range r.peers {
-		count = min(count, r.state.OldEdits-p.OldEdits)
+		if !p.Stated.Restored {
+			count = min(count, r.state.OldEdits-p.OldEdits)
+		}
 	}
 	if count == 0 || r.sealAcknowledged() {
 		return 0
@@ -187,7 +186,7 @@ func (r *Replica) sealAcknowledged() bool {
 	if n := r.graph.Get(seal.Hash); n != nil {
 		return r.acknowledger(n.Author)(n) && !r.mayBeMissedByPeers(n)
 	}
-	return r.graph.Under(r.vouchingTips(seal.Author, r.hasErasedChunks)).Has(seal)
+	return r.graph.Under(r.tipsWithChunks(seal.Author)).Has(seal)
 }
 
 // acknowledgedKey names the digests of the revisions that a peer had signed for before the upgrade.
@@ -201,7 +200,7 @@ func (r *Replica) oldSynced(edit format.Hash) bool {
 	digest := edit.Short()
 	for _, p := range r.peers {
 		for listed := range slices.Chunk(r.optionalMeta(acknowledgedKey(p.ID)), len(digest)) {
-			if bytes.Equal(listed, digest[:]) {
+			if bytes.Equal(listed, digest[:]) && !p.Stated.Restored {
 				return true
 			}
 		}

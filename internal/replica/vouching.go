@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+)
+
+// Only a peer's latest statement shows what it holds. That it wrote an edit shows nothing: its disk may have
+// been put back, or the edit may come from a backup or a copy of its folder that it never saw.
+
+// vouches reports whether a peer's statement counts at all. One that is still joining can be neither read nor recovered.
+func (r *Replica) vouches(p *Peer) bool {
+	admission := p.Admission.Ref()
+	joining := p.Admission.Version == format.Version && r.graph.Holds(admission) &&
+		history.TopOf(p.Frontier, admission.Author) < admission.Seq && history.TopOf(p.Frontier, p.ID) == 0
+	return !p.Stated.Restored && !joining
+}
+
+// Reached reports whether a peer has said that it holds a frontier, and wants no
+// chunk that this device could give it.
+func (r *Replica) Reached(id format.DeviceID, frontier []format.Ref) bool {
+	p := r.peer(id)
+	unreached := func(t format.Ref) bool { return !r.graph.Cover(t.Author, p.Frontier, history.Likely).HasRef(t) }
+	return p != nil && !p.Stated.Restored && !slices.ContainsFunc(frontier, unreached) && !slices.ContainsFunc(p.Wants, r.HoldsChunk)
+}
+
+// LacksParts reports whether a peer's statement has a gap or a hole, so that it holds less than its tips say.
+func (r *Replica) LacksParts(id format.DeviceID) bool {
+	p := r.peer(id)
+	return p == nil || p.hasGap() || len(p.Stated.Holes) > 0
+}
+
+// AwaitsSponsor reports whether a newcomer lacks chunks that it has room for, and that its sponsor is known to hold.
+func (r *Replica) AwaitsSponsor() bool {
+	p := r.peer(r.Self().Admission.Author)
+	return p != nil && r.chunksToCome() > 0 && !r.WaitsForRoom() && (!p.hasGap() || listsAll(p.Wants) && r.HasChunksFor(p))
+}

@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+)
+
+// claim is what a paired peer's latest statement says that it holds, as far as it really has had that on a disk.
+type claim struct {
+	peer  format.DeviceID
+	holds set
+}
+
+// claimsTo returns the claims that count for a device. An earlier statement does not, nor that of a peer which says that it was restored.
+func (w *world) claimsTo(d *device) (claims []claim) {
+	for _, p := range d.core.Peers() {
+		if !p.Stated.Restored && !w.removedIn(d.disk.acts, p.ID) {
+			claims = append(claims, claim{p.ID, w.closure(p.Frontier).intersect(w.ever[p.ID])})
+		}
+	}
+	return claims
+}
+
+// checkSynced is the first promise: an edit is synced, whoever wrote it, only if another paired device has
+// had it on disk, and says in its latest statement that it still has.
+func (w *world) checkSynced(d *device) {
+	if w.misled(d.disk.acts) {
+		return
+	}
+	w.checkOldSynced(d)
+	alone, claims := 0, w.claimsTo(d)
+	var elsewhere set
+	for _, c := range claims {
+		elsewhere = elsewhere.union(c.holds)
+	}
+	var example *revision
+	for _, write := range w.writes {
+		r := write.revision
+		if !d.disk.holds.has(r) || r.Chunks == nil && w.falsehoods.empty() && elsewhere.has(r) || w.shared(d, r, claims) {
+			continue
+		}
+		if alone, example = alone+1, r; d.core.Synced(r.Hash) {
+			fail("synced", "%s calls %s synced, but no paired device holds it", d.name, w.label(r))
+		}
+	}
+	if alone > 0 && d.core.LocalOnly() == 0 {
+		fail("synced", "%s shows nothing as local-only, but is alone with %d edits, such as %s", d.name, alone, w.label(example))
+	}
+}
+
+func (w *world) shared(d *device, r *revision, claims []claim) bool {
+	// An attachment that has been purged stays on disk only for the attic's sake.
+	needed := func(h format.Hash) bool {
+		names := func(k *revision) bool { return slices.Contains(k.Chunks, h) }
+		// So does one that the checkpoints in use have ended, until the device erases to them. A peer may do that first.
+		ends := func(k *revision) bool { return !names(k) && w.takenAsApplied(k).minus(k.omits).has(r) }
+		if slices.ContainsFunc(slices.Collect(w.in(d.disk.used)), ends) {
+			return false
+		}
+		return d.disk.hasChunk(h) && (d.disk.whole.has(r) || slices.ContainsFunc(slices.Collect(w.in(d.disk.checkpoints)), names))
+	}
+	return slices.ContainsFunc(claims, func(c claim) bool {
+		lacks := func(h format.Hash) bool { return !w.everChunks[heldChunk{c.peer, h}] && needed(h) }
+		return c.holds.has(r) && !slices.ContainsFunc(r.Chunks, lacks) && !w.hollow(d, c.peer, r)
+	})
+}

@@ -1,0 +1,112 @@
+package keystead_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"testing"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/labhook"
+)
+
+func (w *world) expectLocalOnly(d *device, path string) {
+	w.Helper()
+	r, err := d.Get(path)
+	w.ok(err)
+	listed, err := d.List(false)
+	w.ok(err)
+	if count := w.status(d).LocalOnly; r.Sync != keystead.RecordLocalOnly || listed[0].Sync != r.Sync || count == 0 {
+		w.Fatalf("%s is %s, is listed as %s, and %d edits are local-only", path, r.Sync, listed[0].Sync, count)
+	}
+}
+
+func TestAnEditOfACopyStaysLocalOnlyWhenTheCopyIsRenewed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all, moved := w.fleet(2), w.blank()
+	w.ok(all[0].Close())
+	all[1].Disconnect()
+	w.ok(os.CopyFS(moved.options.Dir, os.DirFS(all[0].options.Dir)))
+	var err error
+	moved.Vault, err = keystead.Open(w.context(moved), moved.options)
+	w.ok(err)
+	w.ok(moved.Unlock(passphrase))
+	w.set(moved, "bank", "one")
+	w.ok(moved.Renew("moved", passphrase, true))
+	w.expectLocalOnly(moved, "bank")
+
+	all[1].Connect()
+	moved.Connect()
+	w.converge(moved, all[1])
+}
+
+// admit runs an invitation in the background, and returns its code and the end of its Wait.
+func (w *world) admit(ctx context.Context, sponsor *device) (code string, wait func() (keystead.Newcomer, error)) {
+	w.Helper()
+	invitation, err := sponsor.Invite()
+	w.ok(err)
+	wait = sync.OnceValues(func() (keystead.Newcomer, error) {
+		return invitation.Wait(ctx, func(keystead.Newcomer) bool { return true })
+	})
+	go func() { _, _ = wait() }()
+	return invitation.Code, wait
+}
+
+func (w *world) withAttachment(size int) *device {
+	w.Helper()
+	d := w.create("laptop")
+	w.set(d, "bank", "one")
+	_, err := d.Attach("bank", "file", bytes.NewReader(noise(size)))
+	w.ok(err)
+	return d
+}
+
+func TestJoinFailsIfTheSponsorLeavesBeforeItHasSentTheAttachments(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	laptop, phone := w.withAttachment(40<<20), w.blank()
+	code, _ := w.admit(t.Context(), laptop)
+	crash := sync.OnceFunc(laptop.hooks.Crash)
+	phone.hooks.OnCommit = func(c labhook.Commit) {
+		if len(c.Chunks) > 0 {
+			crash()
+		}
+	}
+	var err error
+	if phone.Vault, err = keystead.Join(w.context(phone), phone.options, w.setup("phone"), code, nil); !errors.Is(err, keystead.ErrJoining) {
+		t.Fatalf("joining ended with: %v", err)
+	}
+}
+
+func TestBothSidesSayThatANewcomerHasNoRoomForTheAttachments(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	laptop, phone := w.withAttachment(4<<20), w.blank()
+	smallDisk(phone, reserve)
+	code, wait := w.admit(w.context(laptop), laptop)
+	var last keystead.JoinProgress
+	var err error
+	phone.Vault, err = keystead.Join(w.context(phone), phone.options, w.setup("phone"), code, func(p keystead.JoinProgress) { last = p })
+	w.ok(err)
+	newcomer, err := wait()
+	if w.ok(err); !newcomer.Incomplete || last.Missing == 0 {
+		t.Errorf("the sponsor has %+v, and the newcomer %+v", newcomer, last)
+	}
+}
+
+func TestAnInvitationEndsIfItsNewcomerIsRemoved(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	laptop, phone := w.create("laptop"), w.blank()
+	ctx := w.context(laptop)
+	code, wait := w.admit(ctx, laptop)
+	gone, cancel := context.WithCancel(w.context(phone))
+	phone.hooks.OnJoin = func(any) { w.ok(laptop.RemoveDevice("phone")); cancel() }
+	phone.Vault, _ = keystead.Join(gone, phone.options, w.setup("phone"), code, nil)
+	if _, err := wait(); err == nil || ctx.Err() != nil {
+		t.Fatalf("the invitation ended with: %v", err)
+	}
+}
