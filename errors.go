@@ -34,6 +34,7 @@ var (
 	// If its key is gone for good, Join or Recover in the same folder keeps all that the folder holds.
 	ErrKeystore = replica.ErrKeystore
 	// ErrChanged says that a Reader needs data that the app has erased since. Open another.
+	// From Resolve and PurgeVersions, it says that a record is no longer as the owner saw it. Ask again.
 	ErrChanged = store.ErrChanged
 
 	// These end a pairing. All but ErrNoAnswer reach both sides.

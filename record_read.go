@@ -22,6 +22,8 @@ func publicError(err error) error {
 		return kindError{err, ErrNotFound}
 	case errors.Is(err, records.ErrExists):
 		return kindError{err, ErrExists}
+	case errors.Is(err, records.ErrChanged):
+		return kindError{err, ErrChanged}
 	}
 	return err
 }
@@ -59,7 +61,8 @@ func publicRecord(r records.Record, localOnly bool) Record {
 	}
 	out := Record{
 		ID: r.ID, Path: r.Path, Fields: r.Fields, Created: recordTime(r.Created), Modified: recordTime(r.Modified),
-		Archived: r.Archived, Trashed: r.Trashed, Conflicts: r.Conflicts, Held: r.Held, Version: r.Version, Sync: sync,
+		Archived: r.Archived, Trashed: r.Trashed, Conflicts: r.Conflicts, Held: r.Held, Rivals: r.Rivals,
+		Version: r.Version, Sync: sync,
 	}
 	for _, f := range r.Files {
 		out.Attachments = append(out.Attachments, Attachment(f))
@@ -139,7 +142,7 @@ func (v *Vault) History(path string) ([]Value, error) {
 func (v *Vault) Conflicts() ([]Conflict, error) {
 	return query(v, func(s *records.State) ([]Conflict, error) {
 		return mapped(s.Conflicts(), func(c records.Conflict) Conflict {
-			return Conflict{Path: c.Path, Field: c.Field, Values: mapped(c.Values, v.publicValue)}
+			return Conflict{Path: c.Path, Field: c.Field, Values: mapped(c.Values, v.publicValue), Version: c.Version}
 		}), nil
 	})
 }

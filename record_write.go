@@ -54,8 +54,17 @@ func (v *Vault) Purge(paths ...string) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Purge(now, rand.Reader, paths...) })
 }
 
+// PurgeVersions is Purge for an app that asks first. It takes the Version of each record that the owner
+// was shown, and fails with ErrChanged, erasing nothing, if any has changed since.
+func (v *Vault) PurgeVersions(versions ...string) (Edit, error) {
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+		return s.PurgeVersions(now, rand.Reader, versions...)
+	})
+}
+
 // EmptyTrash purges the records with these IDs, which List gives, if they are still in
-// the trash. Their paths would not do: one may belong to a new record by now.
+// the trash. Their paths would not do: one may belong to a new record by now. An app that asks
+// first should give each Version in place of the ID, which also spares a record that has changed since.
 func (v *Vault) EmptyTrash(ids ...string) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
 		return s.EmptyTrash(now, rand.Reader, ids...)
@@ -73,6 +82,13 @@ func (v *Vault) Archive(path string, archived bool) (Edit, error) {
 // conflict, restores from history, or puts a held value in the place of whatever is shown.
 func (v *Vault) Choose(ids ...string) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Choose(now, rand.Reader, ids...) })
+}
+
+// Resolve is Choose for an app that asks first. It fails with ErrChanged, saving nothing, if a field
+// has gained a value since the owner looked, or its record has been deleted.
+func (v *Vault) Resolve(choices ...Choice) (Edit, error) {
+	in := mapped(choices, func(c Choice) records.Choice { return records.Choice(c) })
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Resolve(now, rand.Reader, in...) })
 }
 
 // Accept applies the held values with these IDs (or unique prefixes). Each replaces only what its

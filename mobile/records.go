@@ -57,7 +57,13 @@ func (v *Vault) Undelete(path string) (string, error) { return edit(v.vault.Unde
 // Purge erases the records in a JSON array of paths, with their history.
 func (v *Vault) Purge(paths string) (string, error) { return editAll(v.vault.Purge, paths) }
 
+// PurgeVersions erases the records in a JSON array of versions, or none if any has changed since.
+func (v *Vault) PurgeVersions(versions string) (string, error) {
+	return editAll(v.vault.PurgeVersions, versions)
+}
+
 // EmptyTrash purges the records in a JSON array of IDs, if they are still in the trash.
+// One that is given by its version is spared also if it has changed since.
 func (v *Vault) EmptyTrash(ids string) (string, error) { return editAll(v.vault.EmptyTrash, ids) }
 
 // ErasedFor returns for how many more milliseconds the paper key can bring back something erased.
@@ -81,6 +87,10 @@ func (v *Vault) ForgetPurged() error { return coded(v.vault.ForgetPurged()) }
 
 // Choose makes the values in a JSON array of IDs current.
 func (v *Vault) Choose(ids string) (string, error) { return editAll(v.vault.Choose, ids) }
+
+// Resolve is Choose for an app that asks first. It takes a JSON array such as [{"id": "...", "base": "..."}], where
+// "base" is the conflict's version, and saves nothing if a field has gained a value since.
+func (v *Vault) Resolve(choices string) (string, error) { return editAll(v.vault.Resolve, choices) }
 
 // Accept applies the held values in a JSON array of IDs.
 func (v *Vault) Accept(ids string) (string, error) { return editAll(v.vault.Accept, ids) }

@@ -36,6 +36,12 @@ func (a *app) attachmentCmd() *cobra.Command {
 		if err := out.choose(args[2:]); err != nil {
 			return err
 		}
+		record, err := call(a, daemon.Inspect, args[0])
+		if err != nil {
+			return err
+		}
+		a.warnOfNewer(record)
+		a.warnOfConflicts(record, keystead.FieldFile+args[1])
 		return download(a, out, daemon.ReadAttachment, daemon.FileName{Path: args[0], Name: args[1]})
 	})
 	out.register(get)
@@ -44,6 +50,7 @@ func (a *app) attachmentCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		a.warnOfNewer(record)
 		return list(a, record.Attachments, "no attachments", func(file keystead.Attachment) []string {
 			return []string{file.Name, count(int(file.Size), "byte")}
 		})

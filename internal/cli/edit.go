@@ -27,6 +27,8 @@ func (a *app) editCmd() *cobra.Command {
 		} else if err != nil {
 			return err
 		}
+		a.warnOfNewer(record)
+		a.warnOfConflicts(record, fieldNames(record.Fields)...)
 		if err := a.finish(); err != nil { // others may use the vault while the editor is open
 			return err
 		}
@@ -91,14 +93,27 @@ func (a *app) saveForm(file, path string, base keystead.Record, shown map[string
 	if err := a.put(change); err != nil {
 		return err
 	}
-	if now, err := call(a, daemon.Get, path); err == nil {
-		for _, name := range now.Conflicts {
-			if !slices.Contains(base.Conflicts, name) {
-				a.warn("%s was also changed while you were editing; both values are kept (see `keystead conflicts`)", name)
-			}
+	a.warnOfOvertaking(change, base)
+	return nil
+}
+
+// warnOfOvertaking says what others did to a record while its form was open, if that bears on what was saved.
+func (a *app) warnOfOvertaking(saved keystead.Change, base keystead.Record) {
+	now, err := call(a, daemon.Get, saved.Path)
+	if err != nil && !errors.Is(err, keystead.ErrNotFound) {
+		return
+	}
+	for _, name := range now.Conflicts {
+		if !slices.Contains(base.Conflicts, name) {
+			a.warn("%s was also changed while you were editing; both values are kept (see `keystead conflicts`)", name)
 		}
 	}
-	return nil
+	for typed, value := range saved.Set {
+		if name, ok := now.FieldName(typed); !ok || now.Fields[name] != value {
+			a.warn("%q was moved or replaced while you were editing; `keystead log` shows where your changes went", saved.Path)
+			return
+		}
+	}
 }
 
 // privateTempRoot prefers a folder that is in memory, so that no secret reaches a disk.

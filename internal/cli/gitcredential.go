@@ -126,6 +126,7 @@ func (a *app) gitGet(_ credential, records []keystead.Record) error {
 	if hasExpired(r) { // Git before 2.40 would send it. A later helper may use the refresh token.
 		attrs = []string{"username", gitRefreshToken}
 	}
+	a.warnOfConflicts(r, attrs...)
 	var answer strings.Builder
 	for _, name := range attrs {
 		value := r.Fields[name]

@@ -11,14 +11,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestSponsorIsAskedAboutHeldEdits(t *testing.T) {
-	t.Parallel()
+// homeWithServers returns a folder in which a relay and a mailbox will list themselves, in servers/servers.json.
+func homeWithServers(t *testing.T) string {
 	home := t.TempDir()
 	servers := exec.Command("keystead-server", "cluster", "--relays", "1", "--mailboxes", "1", "--dir", filepath.Join(home, "servers"))
 	if err := servers.Start(); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _, _ = servers.Process.Signal(unix.SIGTERM), servers.Wait() })
+	return home
+}
+
+func TestSponsorIsAskedAboutHeldEdits(t *testing.T) {
+	t.Parallel()
+	home := homeWithServers(t)
 	const prelude = `set -e; export KEYSTEAD_PASSPHRASE_FILE=p
 		laptop() { keystead --dir laptop "$@"; }; phone() { keystead --dir phone "$@"; }
 		join() { until test -s code; do sleep 0.02; done; phone join --name phone --servers servers/servers.json <code; rm code; }

@@ -118,9 +118,9 @@ func (a *app) resolveCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var ids []string
+		var choices []keystead.Choice
 		for _, arg := range args {
-			before := len(ids)
+			before := len(choices)
 			for _, c := range conflicts {
 				switch {
 				case names.Same(c.Path, arg) && names.Same(cmp.Or(field, c.Field), c.Field):
@@ -128,16 +128,16 @@ func (a *app) resolveCmd() *cobra.Command {
 					if err != nil {
 						return err
 					}
-					ids = append(ids, id)
+					choices = append(choices, keystead.Choice{ID: id, Base: c.Version})
 				case slices.ContainsFunc(c.Values, func(v keystead.Value) bool { return hasID(v, arg) }):
-					ids = append(ids, arg)
+					choices = append(choices, keystead.Choice{ID: arg, Base: c.Version})
 				}
 			}
-			if len(ids) == before {
+			if len(choices) == before {
 				return withHint(reword(keystead.ErrNotFound, "%q names no conflict", arg), "`keystead conflicts` lists them")
 			}
 		}
-		return save(a, daemon.Choose, ids, "resolve", "resolved "+count(len(ids), "conflict"))
+		return hintChanged(save(a, daemon.Resolve, choices, "resolve", "resolved "+count(len(choices), "conflict")))
 	})
 	fieldFlag(cmd, &field, "")
 	revealFlag(cmd, &reveal)
@@ -183,9 +183,13 @@ func (a *app) pickValue(c keystead.Conflict, keep string, reveal bool) (string, 
 // withIDs returns the value that each ID, or start of one, names.
 func withIDs(values []keystead.Value, ids []string) (found []keystead.Value, err error) {
 	for _, id := range ids {
-		i := slices.IndexFunc(values, func(v keystead.Value) bool { return strings.HasPrefix(v.ID, id) })
+		fits := func(v keystead.Value) bool { return id != "" && strings.HasPrefix(v.ID, id) }
+		i := slices.IndexFunc(values, fits)
 		if i < 0 {
-			return nil, fmt.Errorf("value %s: %w", id, keystead.ErrNotFound)
+			return nil, fmt.Errorf("value %q: %w", id, keystead.ErrNotFound)
+		}
+		if slices.ContainsFunc(values[i+1:], fits) {
+			return nil, fmt.Errorf("value %q: %w ID, since more than one starts with it", id, keystead.ErrInvalid)
 		}
 		found = append(found, values[i])
 	}

@@ -168,14 +168,20 @@ func (a *app) trashCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var ids []string
+		var versions []string
 		for _, r := range records {
-			ids = append(ids, r.ID)
+			versions = append(versions, r.Version)
 		}
-		if err := a.confirmPurge(yes || len(ids) == 0, count(len(ids), "record")); err != nil {
+		if err := a.confirmPurge(yes || len(records) == 0, count(len(records), "record")); err != nil {
 			return err
 		}
-		return save(a, daemon.EmptyTrash, ids, "empty the trash", "emptied the trash")
+		if err := save(a, daemon.EmptyTrash, versions, "empty the trash", "emptied the trash"); err != nil {
+			return err
+		}
+		if left, err := ask(a, daemon.Trash); err == nil && len(left) > 0 {
+			a.warn("the trash still has %s, deleted or changed meanwhile", count(len(left), "record"))
+		}
+		return nil
 	})
 	yesFlag(empty, &yes)
 	cmd.AddCommand(empty)

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"slices"
+
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/names"
 )
 
 // warnOfNewer says that this device may store a newer value of a record than the one that it shows.
@@ -9,8 +12,20 @@ func (a *app) warnOfNewer(r keystead.Record) {
 	if len(r.Held) > 0 {
 		a.warn("%q may have a newer value: an edit to its %s is held (see `keystead held`)", r.Path, phrases(r.Held...))
 	}
+	for _, rival := range r.Rivals {
+		a.warn("%q may have a newer value: another record was given its path, and is shown as %q (see `keystead conflicts`)", r.Path, rival)
+	}
 	if unread := unreadEdits(r.Unreadable, r.NewerFormat); unread != "" {
 		a.warn("%q may have a newer value: %s", r.Path, unread)
+	}
+}
+
+// warnOfConflicts says which of some fields have another value than the one that is about to be used.
+func (a *app) warnOfConflicts(r keystead.Record, fields ...string) {
+	for _, conflict := range r.Conflicts {
+		if slices.ContainsFunc(fields, func(field string) bool { return names.Same(field, conflict) }) {
+			a.warn("%q has another %s from another device (see `keystead conflicts`)", r.Path, conflict)
+		}
 	}
 }
 

@@ -17,11 +17,7 @@ func (a *app) purgeCmd() *cobra.Command {
 			return usagef("give the paths to purge, or --now")
 		}
 		if len(paths) > 0 {
-			records := count(len(paths), "record")
-			if err := a.confirmPurge(yes, records); err != nil {
-				return err
-			}
-			if err := save(a, daemon.Purge, paths, "purge", "purged "+records); err != nil {
+			if err := a.purge(paths, yes); err != nil {
 				return err
 			}
 		}
@@ -46,6 +42,26 @@ undone, it then keeps a copy for 30 days that only the paper key opens.`
 	cmd.Flags().BoolVar(&now, "now", false, "also destroy this device's sealed copy of all that has been purged")
 	yesFlag(cmd, &yes)
 	return cmd
+}
+
+// purge erases the records that have these paths now, and not whatever has them once the owner has answered.
+func (a *app) purge(paths []string, yes bool) error {
+	records := count(len(paths), "record")
+	if yes {
+		return save(a, daemon.Purge, paths, "purge", "purged "+records)
+	}
+	var versions []string
+	for _, path := range paths {
+		r, err := call(a, daemon.Inspect, path)
+		if err != nil {
+			return fmt.Errorf("purge: %w", err)
+		}
+		versions = append(versions, r.Version)
+	}
+	if err := a.confirmPurge(false, records); err != nil {
+		return err
+	}
+	return hintChanged(save(a, daemon.PurgeVersions, versions, "purge", "purged "+records))
 }
 
 func (a *app) confirmPurge(yes bool, what string) error {

@@ -118,6 +118,14 @@ func (a *app) reportEdit(edit keystead.Edit, err error, what, done string) error
 	return nil
 }
 
+// hintChanged explains a refusal to act on a record that is no longer as the owner saw it.
+func hintChanged(err error) error {
+	if errors.Is(err, keystead.ErrChanged) {
+		return withHint(err, "nothing was changed; look at it with `keystead history`, and run the command again")
+	}
+	return err
+}
+
 func (a *app) put(change keystead.Change) error {
 	return save(a, daemon.Put, []keystead.Change{change}, fmt.Sprintf("save %q", change.Path), fmt.Sprintf("saved %q", change.Path))
 }
@@ -168,9 +176,7 @@ func (a *app) field(path, field string) (string, error) {
 		return "", withHint(fmt.Errorf("field %q of %q: %w", field, path, keystead.ErrNotFound),
 			"its fields are: %s", cmp.Or(phrases(fieldNames(record.Fields)...), "none"))
 	}
-	if slices.Contains(record.Conflicts, name) {
-		a.warn("%q has another %s from another device (see `keystead conflicts`)", path, field)
-	}
+	a.warnOfConflicts(record, name)
 	return record.Fields[name], nil
 }
 

@@ -40,6 +40,7 @@ var (
 	Purge      = batch("purge", (*keystead.Vault).Purge)
 	EmptyTrash = batch("empty-trash", (*keystead.Vault).EmptyTrash)
 	Choose     = batch("choose", (*keystead.Vault).Choose)
+	Resolve    = batch("resolve", (*keystead.Vault).Resolve)
 	Accept     = batch("accept", (*keystead.Vault).Accept)
 	Discard    = batch("discard", (*keystead.Vault).Discard)
 	Undo       = batch("undo", (*keystead.Vault).Undo)
@@ -56,8 +57,9 @@ var (
 	MoveFolder = method("move-folder", func(v *keystead.Vault, in Renaming) (keystead.Edit, error) {
 		return v.MoveFolder(in.From, in.To)
 	})
-	DeleteFolder = method("delete-folder", (*keystead.Vault).DeleteFolder)
-	Archive      = method("archive", func(v *keystead.Vault, in Archiving) (keystead.Edit, error) {
+	PurgeVersions = batch("purge-versions", (*keystead.Vault).PurgeVersions)
+	DeleteFolder  = method("delete-folder", (*keystead.Vault).DeleteFolder)
+	Archive       = method("archive", func(v *keystead.Vault, in Archiving) (keystead.Edit, error) {
 		return v.Archive(in.Path, in.Archived)
 	})
 	Import = method("import", func(v *keystead.Vault, in Importing) (keystead.Imported, error) {

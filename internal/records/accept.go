@@ -1,164 +1,250 @@
 package records
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
-	"strings"
-
-	"keystead.example/keystead/internal/names"
 )
-
-// heldFields returns, in order, the names of the record's fields that have a held value.
-func (r *record) heldFields(h heads) (fields []string) {
-	if r.tally.held == 0 {
-		return nil
-	}
-	for _, w := range r.held(h) {
-		fields = append(fields, strings.Clone(label(w.key)))
-	}
-	slices.Sort(fields)
-	return slices.Compact(fields)
-}
-
-// HeldAt reports whether a held write belongs to a record with this path, or would move one there.
-func (s *State) HeldAt(path string) bool {
-	return s.total.held > 0 && slices.ContainsFunc(s.Held(), func(v Value) bool {
-		return names.Same(v.Path, path) || v.Field == FieldPath && names.Same(v.Value, path)
-	})
-}
 
 // Accept drafts applying the held values with these IDs, or unique prefixes. Each replaces only what
 // its author had seen, so a value that was written meanwhile stays, and conflicts with it.
 func (s *State) Accept(now int64, random io.Reader, ids ...string) (Draft, error) {
 	return s.draft(now, random, func(e *editor) error {
-		values, err := s.values(ids)
+		values, err := s.heldValues(ids)
 		if err != nil {
 			return err
 		}
+		// A held edit may have replaced values of any twin, whether or not they are shown as one record here.
+		families := map[family][]write{}
 		for _, id := range slices.Sorted(maps.Keys(values)) {
-			if i := slices.IndexFunc(values[id], func(w write) bool { return w.of.applied() }); i >= 0 {
-				return fmt.Errorf("%w ID: value %s is not held", ErrInvalid, values[id][i].handle())
-			}
-			a := accepting{editor: e, r: s.shown(id), made: map[*change]map[string]changeID{}}
-			a.run(values[id])
+			families[familyOf(id)] = append(families[familyOf(id)], values[id]...)
+		}
+		for _, f := range slices.Sorted(maps.Keys(families)) {
+			newAccepting(e, s.families[f]).run(families[f])
 		}
 		return nil
 	})
 }
 
-// accepting is the work of Accept on one record.
+// heldValues is values, for IDs that must all be of held ones.
+func (s *State) heldValues(ids []string) (map[uint64][]write, error) {
+	values, err := s.values(ids)
+	for _, id := range slices.Sorted(maps.Keys(values)) {
+		if i := slices.IndexFunc(values[id], func(w write) bool { return w.of.applied() }); i >= 0 {
+			return nil, fmt.Errorf("%w ID: value %s is not held", ErrInvalid, values[id][i].handle())
+		}
+	}
+	return values, err
+}
+
+// slot names one write.
+type slot struct {
+	id  changeID
+	key string
+}
+
+func (w write) slot() slot { return slot{w.of.id, w.key} }
+
+// accepting is the work of Accept on one family.
 type accepting struct {
 	*editor
-	r     *record
+	// heads is the current values of all the family, and held its changes that do not apply, oldest first.
 	heads heads
-	// made has, for each held change, the new change that has each of its keys.
-	made map[*change]map[string]changeID
+	held  []*change
+	// earlier lists the current values that are acceptances, by the held change of which each repeats a write.
+	earlier map[changeID][]write
+	chosen  map[slot]bool
+	// tips remembers the answers of inPlaceOf, so that each held write is visited once.
+	tips map[slot][]changeID
 	step int
 }
 
-// run accepts writes, which come newest first.
+func newAccepting(e *editor, r *record) *accepting {
+	a := &accepting{editor: e, earlier: map[changeID][]write{}, chosen: map[slot]bool{}, tips: map[slot][]changeID{}}
+	whole := new(record)
+	for m := range e.s.members(r) {
+		whole.live = append(whole.live, m.live...)
+	}
+	a.heads = whole.heads(nil)
+	a.held = slices.DeleteFunc(whole.live, (*change).applied)
+	slices.SortFunc(a.held, func(x, y *change) int { return newestFirst(y, x) })
+	for _, w := range a.heads {
+		if id, ok := w.of.accepts(); ok {
+			a.earlier[id] = append(a.earlier[id], w)
+		}
+	}
+	return a
+}
+
+// accepts returns the held change of which c repeats one write, if it is an acceptance.
+func (c *change) accepts() (id changeID, ok bool) {
+	h := c.header()
+	if h.flags&changeAccepted == 0 || h.count != 1 || len(h.parents) == 0 {
+		return id, false
+	}
+	return changeID(h.parents[len(h.parents)-idSize:]), true
+}
+
 func (a *accepting) run(chosen []write) {
-	a.heads = a.r.heads(nil)
-	byChange := map[*change][]write{}
+	// Purges go first. What they erase is then visited before it is chosen, and so is not written again.
+	purging := false
 	for _, w := range chosen {
-		byChange[w.of] = append(byChange[w.of], w)
+		if w.key == keyPurge {
+			purging = true
+			a.acceptPurge(w)
+		}
 	}
-	for _, c := range slices.Backward(slices.SortedFunc(maps.Keys(byChange), newestFirst)) {
-		a.accept(c, byChange[c])
+	writes := a.withMarks(slices.DeleteFunc(chosen, func(w write) bool { return w.key == keyPurge }))
+	for _, w := range writes {
+		a.chosen[w.slot()] = true
 	}
-	has := func(key string) bool { return slices.ContainsFunc(chosen, func(w write) bool { return w.key == key }) }
-	if !a.heads.has(keyPath) && !has(keyPath) && !has(keyPurge) {
-		// The record was purged, or is held as a whole, and its values need a path to be found under.
-		writes := []staged{a.r.adopt(a.heads.over(cell{key: keyPath, value: a.freePath(a.r.path, a.r)}))}
-		a.emit(a.header(a.r.id, a.step+1), writes, nil)
+	for _, w := range writes {
+		a.inPlaceOf(w)
+	}
+	if !purging {
+		a.name(writes)
 	}
 }
 
-// accept writes some values of one held change again, with that change as their parent. Once dead,
+// withMarks adds to some held values the bookkeeping of their edits, such as ties and the mark that beats a
+// concurrent delete. The result is oldest first.
+func (a *accepting) withMarks(values []write) (all []write) {
+	type part struct{ edit, record uint64 }
+	parts, picked := map[part]bool{}, map[slot]bool{}
+	for _, w := range values {
+		parts[part{w.of.src.edit, w.of.header().record}], picked[w.slot()] = true, true
+	}
+	for _, c := range a.held {
+		for _, w := range c.appendLive(nil) {
+			if picked[w.slot()] || !w.notable() && w.key[0] != tagDiscard && parts[part{c.src.edit, c.header().record}] {
+				all = append(all, w)
+			}
+		}
+	}
+	return all
+}
+
+// inPlaceOf returns the applied changes that a held write's successor has to replace: the write's
+// acceptance, or else whatever the write itself would replace.
+func (a *accepting) inPlaceOf(w write) []changeID {
+	ids, visited := a.tips[w.slot()]
+	if visited {
+		return ids
+	}
+	a.tips[w.slot()] = nil // A forged snapshot could have a loop.
+	ids = a.acceptedParents(w)
+	for p := range a.s.parentsOf(w.of) {
+		switch old, ok := p.find(w.key); {
+		case !ok || familyOf(p.header().record) != familyOf(w.of.header().record):
+		case !p.applied():
+			ids = append(ids, a.inPlaceOf(old)...)
+		case !old.dead():
+			ids = append(ids, p.id)
+		}
+	}
+	if ids = distinctIDs(ids); a.chosen[w.slot()] {
+		ids = []changeID{a.accept(w, ids)}
+	}
+	a.tips[w.slot()] = ids
+	return ids
+}
+
+// acceptedParents returns the earlier acceptances of what a held write replaces directly.
+func (a *accepting) acceptedParents(w write) (ids []changeID) {
+	// A checkpoint forgets a held write once it is accepted, so a parent may be known by its ID alone.
+	parents := slices.Collect(w.of.header().parentIDs())
+	for p := range a.s.parentsOf(w.of) {
+		parents = append(parents, p.id) // A stand-in has another.
+	}
+	for _, id := range parents {
+		for _, acceptance := range a.earlier[id] {
+			if w.key == acceptance.key || w.key == keyPurge {
+				ids = append(ids, acceptance.of.id)
+			}
+		}
+	}
+	return ids
+}
+
+func distinctIDs(ids []changeID) []changeID {
+	seen := map[changeID]bool{}
+	return slices.DeleteFunc(ids, func(id changeID) bool {
+		again := seen[id]
+		seen[id] = true
+		return again
+	})
+}
+
+// accept writes a held value again, as a change of its own whose last parent is the held one. Once dead,
 // a held write passes the blow on to what it had replaced.
-func (a *accepting) accept(c *change, chosen []write) {
-	a.step++
-	h := a.header(c.header().record, a.step)
-	if chosen[0].key == keyPurge {
-		parents, through := a.purged(c), min(number(chosen[0].value), h.clock-1)
-		if len(parents) > 1 {
-			through = h.clock - 1 // Acceptances are newer than all that the held purge saw, and must not stay as history.
-		}
-		a.emit(h, []staged{{cell: cell{key: keyPurge, value: numberValue(through)}, replaces: parents, fresh: true}}, nil)
-		return
-	}
-	// Marks such as that of an edit, which beats a concurrent delete, come along.
-	chosen = append(chosen, slices.DeleteFunc(c.appendLive(nil), func(w write) bool { return w.notable() || w.key[0] == tagDiscard })...)
-	a.made[c] = map[string]changeID{}
-	ancestors := a.heldAncestors(c)
-	// Each write is a change of its own, since a change replaces all its keys in all its parents.
-	for _, w := range chosen {
-		again := staged{cell: w.cell, replaces: []changeID{c.id}}
-		for _, old := range ancestors {
-			again.replaces = append(again.replaces, a.acceptances(old, w.key)...)
-		}
+func (a *accepting) accept(w write, replaces []changeID) changeID {
+	rivals := a.heads.of(w.key)
+	if len(rivals) > 0 {
 		// Undo should bring back the value that is shown now.
-		shown := a.heads.of(w.key)
-		if again.fresh = len(shown) == 0; !again.fresh && a.names(append(ancestors, c), shown[0].of) {
-			again.replaces = slices.Insert(again.replaces, 0, shown[0].of.id)
-		}
-		a.emit(a.beneathNewer(h, w, again), []staged{again}, a.made[c])
+		slices.SortStableFunc(replaces, func(x, y changeID) int { return falseFirst(x != rivals[0].of.id, y != rivals[0].of.id) })
 	}
-}
-
-// names reports whether one of some changes has parent as a parent.
-func (a *accepting) names(changes []*change, parent *change) bool {
-	return slices.ContainsFunc(changes, func(c *change) bool { return slices.Contains(slices.Collect(c.header().parentIDs()), parent.id) })
-}
-
-// beneathNewer returns a header under which an accepted write is not shown in place of a later one that it conflicts with.
-func (a *accepting) beneathNewer(h header, w write, again staged) header {
-	written := w.of.header().time
-	for _, rival := range a.heads.of(w.key) {
-		if theirs := rival.of.header(); theirs.time > written && !slices.Contains(again.replaces, rival.of.id) {
+	a.step++
+	h, written := a.header(w.of.header().record, a.step), w.of.header().time
+	h.flags = changeAccepted
+	// It must not be shown in place of a later value that it conflicts with.
+	for _, rival := range rivals {
+		if theirs := rival.of.header(); theirs.time > written && !slices.Contains(replaces, rival.of.id) {
 			h.clock, h.time = min(h.clock, theirs.clock), written
 		}
 	}
-	return h
+	made := map[string]changeID{}
+	a.emit(h, []staged{{cell: w.cell, replaces: append(replaces, w.of.id), fresh: len(replaces) == 0}}, made)
+	return made[w.key]
 }
 
-// heldAncestors returns the held changes that c was built on, directly or through others of them.
-func (a *accepting) heldAncestors(c *change) []*change {
-	found, seen := []*change{c}, map[*change]bool{c: true}
-	for i := 0; i < len(found); i++ {
-		for id := range found[i].header().parentIDs() {
-			if p := a.s.changes[id]; p != nil && !p.applied() && !seen[p] {
-				found, seen[p] = append(found, p), true
+// acceptPurge carries out a held purge, on what its author had seen and on the acceptances of that.
+func (a *accepting) acceptPurge(purge write) {
+	ids := a.acceptedParents(purge)
+	for p := range a.s.parentsOf(purge.of) {
+		if !p.applied() {
+			for w := range p.writes() {
+				ids = append(ids, a.inPlaceOf(w)...)
 			}
 		}
 	}
-	return found[1:]
+	through := min(number(purge.value), a.s.clock)
+	// A purge kills all the writes of a parent, so it names only acceptances, which have one.
+	ids = slices.DeleteFunc(distinctIDs(ids), func(id changeID) bool {
+		_, is := a.s.changes[id].accepts()
+		return !is
+	})
+	for _, id := range ids {
+		// They are newer than all that the held purge saw, and must not stay as history.
+		through = max(through, a.s.changes[id].header().clock)
+	}
+	a.emitPurge(purge.of.header().record, through, append(ids, purge.of.id))
 }
 
-// acceptances returns the changes by which a held change's write to a key has been accepted.
-func (a *accepting) acceptances(old *change, key string) (ids []changeID) {
-	if id, ok := a.made[old][key]; ok {
-		return []changeID{id}
+// name gives a path to each record that the accepted writes would leave without one, because it was
+// purged or is held as a whole.
+func (a *accepting) name(accepted []write) {
+	named, tied := map[*record]bool{}, map[*record][]*record{}
+	recordOf := func(w write) *record { return a.s.shown(w.of.header().record) }
+	for _, w := range slices.Concat(a.heads, accepted) {
+		named[recordOf(w)] = named[recordOf(w)] || w.key == keyPath
+		if id, ok := w.tie(); ok && a.s.shown(id) != nil {
+			r, twin := recordOf(w), a.s.shown(id)
+			tied[r], tied[twin] = append(tied[r], twin), append(tied[twin], r)
+		}
 	}
-	if was, ok := old.find(key); ok {
-		for _, w := range a.heads.of(key) {
-			if w.same(was.cell) && a.names([]*change{w.of}, old) {
-				ids = append(ids, w.of.id)
+	for _, w := range accepted {
+		r := recordOf(w)
+		if !named[r] && !slices.ContainsFunc(tied[r], func(twin *record) bool { return named[twin] }) {
+			path := a.adopt(r, staged{cell: cell{key: keyPath, value: r.path}, fresh: true})
+			// A twin joins the record that has its path, as it would have if it had never been held.
+			owner := cmp.Or(a.s.owner(r.path), r)
+			if len(path.replaces) == 0 || familyOf(owner.id) != familyOf(r.id) || !owner.neverMoved() {
+				path.value = a.freePath(r.path, r)
 			}
+			a.emit(a.header(r.id, a.step+1), []staged{path}, nil)
 		}
+		named[r] = true
 	}
-	return ids
-}
-
-// purged returns the parents for accepting a held purge: itself, and the acceptances of what it saw.
-func (a *accepting) purged(purge *change) []changeID {
-	ids := []changeID{purge.id}
-	for _, old := range a.heldAncestors(purge) {
-		for w := range old.writes() {
-			ids = append(ids, a.acceptances(old, w.key)...)
-		}
-	}
-	return ids
 }

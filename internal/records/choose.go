@@ -81,18 +81,55 @@ func (s *State) values(ids []string) (map[uint64][]write, error) {
 // resolves a conflict, restores from history or accepts a held write. Of several held
 // writes to one field the newest is taken.
 func (s *State) Choose(now int64, random io.Reader, ids ...string) (Draft, error) {
+	return s.draft(now, random, func(e *editor) error { return e.chooseAll(ids, func(*record, []write) error { return nil }) })
+}
+
+// Choice is the ID of a value, and the Version of its record that the owner was looking at.
+type Choice struct{ ID, Base string }
+
+// Resolve is Choose, but fails with ErrChanged rather than replace a value, or a delete, that is not in the choice's base.
+func (s *State) Resolve(now int64, random io.Reader, choices ...Choice) (Draft, error) {
 	return s.draft(now, random, func(e *editor) error {
-		values, err := s.values(ids)
-		if err != nil {
-			return err
-		}
-		for _, id := range slices.Sorted(maps.Keys(values)) {
-			if err := e.choose(s.shown(id), values[id]); err != nil {
-				return err
+		ids, seen := make([]string, len(choices)), map[changeID]bool{}
+		for i, c := range choices {
+			_, base, ok := parseVersion(c.Base)
+			if ids[i] = c.ID; !ok {
+				return fmt.Errorf("%w version for the value %.60q", ErrInvalid, c.ID)
+			}
+			for _, id := range base {
+				seen[id] = true
 			}
 		}
-		return nil
+		return e.chooseAll(ids, func(r *record, chosen []write) error {
+			keys := map[string]bool{}
+			for _, w := range chosen {
+				keys[w.key] = true
+			}
+			for _, w := range r.heads(nil) {
+				if !seen[w.of.id] && (keys[w.key] || keys[keyPurge] || w.key == keyState && w.removes()) {
+					return changed(s.name(r))
+				}
+			}
+			return nil
+		})
 	})
+}
+
+func (e *editor) chooseAll(ids []string, check func(*record, []write) error) error {
+	values, err := e.s.values(ids)
+	if err != nil {
+		return err
+	}
+	for _, id := range slices.Sorted(maps.Keys(values)) {
+		r := e.s.shown(id)
+		if err := check(r, values[id]); err != nil {
+			return err
+		}
+		if err := e.choose(r, values[id]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (e *editor) choose(r *record, chosen []write) error {
@@ -101,7 +138,7 @@ func (e *editor) choose(r *record, chosen []write) error {
 		return nil
 	}
 	var writes []staged
-	h, at := r.heads(nil), map[string]int{}
+	h, at, spill := r.heads(nil), map[string]int{}, e.s.spillFrom(r)
 	for _, w := range chosen {
 		i, again := at[w.key]
 		switch {
@@ -110,7 +147,11 @@ func (e *editor) choose(r *record, chosen []write) error {
 		case w.of.applied() && !w.same(writes[i].cell):
 			return fmt.Errorf("%w choice: two values for %q of %q", ErrInvalid, label(w.key), e.s.name(r))
 		}
-		if !w.of.applied() {
+		switch {
+		case w.of.applied():
+		case spill.of(w):
+			e.markDiscarded([]write{w})
+		default:
 			writes[i].replaces = append(writes[i].replaces, w.of.id)
 		}
 	}
@@ -119,37 +160,9 @@ func (e *editor) choose(r *record, chosen []write) error {
 	}
 	if _, ok := at[keyState]; !ok && r.trashed {
 		writes = append(writes, h.over(stateCell(stateRestored)))
+	} else if !ok && h.nameless() {
+		writes = append(writes, h.over(stateCell(stateEdited))) // With a state of its choosing, it gets a path too.
 	}
 	e.change(r, writes, nil)
 	return nil
-}
-
-// Discard drafts taking held values off the list. No current value is touched.
-func (s *State) Discard(now int64, random io.Reader, ids ...string) (Draft, error) {
-	return s.draft(now, random, func(e *editor) error {
-		values, err := s.values(ids)
-		if err != nil {
-			return err
-		}
-		for _, id := range slices.Sorted(maps.Keys(values)) {
-			r := s.shown(id)
-			h := r.heads(nil)
-			var marks []staged
-			for _, w := range values[id] {
-				if w.of.applied() {
-					return fmt.Errorf("%w ID: value %s is not held", ErrInvalid, w.handle())
-				}
-				// Replacing the write would kill what it replaces, so it is only marked.
-				if key := discardKey(w); !h.has(key) {
-					marks = append(marks, h.over(cell{key: key}))
-				}
-			}
-			if len(marks) == int(r.tally.held) && !slices.ContainsFunc(h, func(w write) bool { return w.key[0] != tagDiscard }) {
-				e.purge(r) // nothing else is left of it
-			} else {
-				e.emit(e.header(id, 1), marks, nil)
-			}
-		}
-		return nil
-	})
 }

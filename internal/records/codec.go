@@ -33,13 +33,17 @@ const (
 	bodyBareQuarantined
 )
 
-// changeImported, in a change's flags, exempts it from the history allowance.
-const changeImported = 1
+// A change's flags. Unknown ones are kept and ignored.
+const (
+	changeImported = 1 // it is exempt from the history allowance
+	changeAccepted = 2 // its one write repeats that of its last parent, which was held
+)
 
 // A write's flags. Unknown ones are kept and ignored.
 const (
 	writeUnset  = 1
 	writeChunks = 2
+	writeSpare  = 4    // see spare.go
 	writeBlank  = 0x80 // in a snapshot, the place of a forgotten write
 )
 

@@ -1,13 +1,10 @@
 package records
 
 import (
-	"encoding/base64"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
-	"strconv"
 
 	"keystead.example/keystead/internal/names"
 )
@@ -69,11 +66,10 @@ func (s *State) Put(now int64, random io.Reader, changes ...Change) (Draft, erro
 func (e *editor) target(c Change, created map[string]*record) (r *record, base []changeID, err error) {
 	path := names.Normal(c.Path)
 	if c.Base != "" && c.Base != NoRecord {
-		token, err := base64.RawURLEncoding.DecodeString(c.Base)
-		if err != nil || len(token) < 8+idSize || (len(token)-8)%idSize != 0 {
+		id, base, ok := parseVersion(c.Base)
+		if !ok {
 			return nil, nil, fmt.Errorf("%w version for %q", ErrInvalid, c.Path)
 		}
-		id, base := binary.BigEndian.Uint64(token), slices.Collect(changeIDs(token[8:]))
 		r = e.s.shown(id)
 		// A twin that has gone its own way since keeps its values.
 		base = slices.DeleteFunc(base, func(id changeID) bool {
@@ -143,14 +139,18 @@ func (p *pending) stage(s *State) (writes []staged) {
 			}
 			continue
 		}
-		// A version lists its changes newest first, so the first with the key had its value.
-		w := staged{cell: c, replaces: p.base, fresh: true}
+		// A version lists its changes newest first, so the first with the key had its value, unless that is a spare.
+		var shown write
 		for _, id := range p.base {
-			if old := s.changes[id]; old != nil && w.fresh {
-				if _, ok := old.find(c.key); ok {
-					w.replaces, w.fresh = append([]changeID{id}, p.base...), false
+			if old := s.changes[id]; old != nil && (shown.of == nil || shown.spare()) {
+				if w, ok := old.find(c.key); ok {
+					shown = w
 				}
 			}
+		}
+		w := staged{cell: c, replaces: p.base, fresh: true}
+		if shown.of != nil {
+			w.replaces, w.fresh = append([]changeID{shown.of.id}, p.base...), false
 		}
 		writes = append(writes, w)
 	}
@@ -253,35 +253,5 @@ func (s *State) Detach(now int64, random io.Reader, path, name string) (Draft, e
 	return s.edit(now, random, path, func(_ *editor, _ *record, h heads) ([]cell, error) {
 		_, err := s.File(path, name)
 		return []cell{unsetCell(h.keyFor(tagFile, name))}, err
-	})
-}
-
-// Purge drafts erasing records, in the trash or not, with their history and held writes.
-func (s *State) Purge(now int64, random io.Reader, paths ...string) (Draft, error) {
-	return s.draft(now, random, func(e *editor) error {
-		for _, path := range paths {
-			r := s.lookup(path)
-			if r == nil {
-				return notFound(path)
-			}
-			e.purge(r)
-		}
-		return nil
-	})
-}
-
-// EmptyTrash drafts erasing those of the records with these IDs that are in the trash.
-func (s *State) EmptyTrash(now int64, random io.Reader, ids ...string) (Draft, error) {
-	return s.draft(now, random, func(e *editor) error {
-		for _, text := range ids {
-			id, err := strconv.ParseUint(text, 16, 64)
-			if err != nil {
-				return fmt.Errorf("%w record ID %.60q", ErrInvalid, text)
-			}
-			if r := s.shown(id); r != nil && r.visible && r.trashed {
-				e.purge(r)
-			}
-		}
-		return nil
 	})
 }

@@ -31,6 +31,7 @@ type staged struct {
 // over stages a write that replaces all the current values of its key.
 func (h heads) over(c cell) staged {
 	w := staged{cell: c}
+	w.flags &^= writeSpare
 	for _, old := range h.of(c.key) {
 		w.replaces = append(w.replaces, old.of.id)
 	}
@@ -46,14 +47,16 @@ func createdCell(t int64) cell          { return cell{key: keyCreated, value: nu
 // editor builds one Draft. It reads the state and leaves it as it is.
 type editor struct {
 	packer
-	s   *State
-	now int64
-	err error
+	s     *State
+	now   int64
+	err   error
+	ticks int // by which its later changes come after its earlier ones
 	// Buffers that each change uses again.
 	scratch, cells, raw []byte
 	chunks              int
-	ids                 map[uint64]bool // of the records that it creates
-	paths               map[string]int  // that it gives out, with the last number tried after each
+	ids                 map[uint64]bool  // of the records that it creates
+	paths               map[string]int   // that it gives out, with the last number tried after each
+	leaving             map[*record]bool // the records whose paths it frees
 }
 
 func (s *State) editor(now int64) *editor {
@@ -84,13 +87,51 @@ func (e *editor) salt() []byte { return e.start[2:] }
 
 // header begins a change that comes step ticks after all that the state holds.
 func (e *editor) header(record uint64, step int) header {
-	return header{record: record, clock: min(e.s.clock+uint64(step), maxClock), time: e.now}
+	return header{record: record, clock: min(e.s.clock+uint64(e.ticks+step), maxClock), time: e.now}
 }
 
-// emit encodes writes to distinct keys as one change, or as several if they need more
-// room. It tells made, if not nil, which change has each key.
+// emit encodes writes so that each replaces the changes that it lists, and no others. It tells made,
+// if not nil, which change has each key.
 func (e *editor) emit(h header, writes []staged, made map[string]changeID) {
-	slices.SortFunc(writes, func(a, b staged) int { return strings.Compare(a.key, b.key) })
+	slices.SortStableFunc(writes, func(a, b staged) int { return strings.Compare(a.key, b.key) })
+	apart, together := e.mustStandApart(writes), writes[:0]
+	for _, w := range writes {
+		if apart[w.key] {
+			e.pack(h, []staged{w}, made)
+		} else {
+			together = append(together, w)
+		}
+	}
+	e.pack(h, together, made)
+}
+
+// mustStandApart returns the keys that cannot share a change with the rest of some sorted writes. The
+// writes of a change share its parents, so one would kill a value in a parent that only another has listed.
+func (e *editor) mustStandApart(writes []staged) map[string]bool {
+	apart, seen := map[string]bool{}, map[changeID]bool{}
+	for i, w := range writes {
+		if i > 0 && w.key == writes[i-1].key {
+			apart[w.key] = true
+		}
+		for _, id := range w.replaces {
+			parent := e.s.changes[id]
+			if parent == nil || seen[id] {
+				continue
+			}
+			seen[id] = true
+			for old := range parent.writes() {
+				j, ok := slices.BinarySearchFunc(writes, old.key, func(w staged, key string) int { return strings.Compare(w.key, key) })
+				if ok && !old.dead() && !slices.Contains(writes[j].replaces, id) {
+					apart[old.key] = true
+				}
+			}
+		}
+	}
+	return apart
+}
+
+// pack encodes sorted writes to distinct keys as one change, or as several if they need more room.
+func (e *editor) pack(h header, writes []staged, made map[string]changeID) {
 	for len(writes) > 0 {
 		cells, parents := e.cells[:0], map[changeID]uint64{}
 		h.parents, h.count = nil, 0
@@ -107,7 +148,9 @@ func (e *editor) emit(h header, writes []staged, made map[string]changeID) {
 			if w.prior = 0; !w.fresh {
 				w.prior = parents[w.replaces[0]]
 			}
-			cells, h.count, e.chunks = w.append(cells), h.count+1, e.chunks+len(w.chunks)/hashSize
+			if cells, h.count = w.append(cells), h.count+1; !w.spare() {
+				e.chunks += len(w.chunks) / hashSize
+			}
 		}
 		if len(parents) > maxParents {
 			e.err = fmt.Errorf("%w edit: it would replace more than %d values of one record; purge the record instead", ErrInvalid, maxParents)
@@ -135,6 +178,8 @@ func (e *editor) emit(h header, writes []staged, made map[string]changeID) {
 func (e *editor) change(r *record, writes []staged, base []changeID) {
 	h := r.heads(nil)
 	index := func(key string) int { return slices.IndexFunc(writes, func(w staged) bool { return w.key == key }) }
+	// A plain edit leaves a record under the name by which it was found.
+	staysNameless := index(keyState) < 0 && e.s.clashes(r)
 	if index(keyState) < 0 && (!r.trashed || base != nil) {
 		w := h.over(stateCell(stateEdited))
 		if base != nil {
@@ -144,18 +189,23 @@ func (e *editor) change(r *record, writes []staged, base []changeID) {
 	}
 	i := index(keyState)
 	active := i >= 0 && !writes[i].removes()
-	if index(keyPath) < 0 && (!h.has(keyPath) || active && r.trashed) {
+	if index(keyPath) < 0 && !staysNameless && (!h.has(keyPath) || active && r.trashed) {
 		// A record that comes back does not take the path of one made since.
 		path := r.path
 		if active {
 			path = e.freePath(path, r)
 		}
 		if path != r.path || !h.has(keyPath) {
-			writes = append(writes, r.adopt(h.over(cell{key: keyPath, value: path})))
+			writes = append(writes, e.adopt(r, h.over(cell{key: keyPath, value: path})))
 		}
 	}
 	if !h.has(keyCreated) {
-		writes = append(writes, r.adopt(h.over(createdCell(e.now))))
+		// The oldest record has a path, so one that is shown already keeps the age that it is shown with.
+		created := e.now
+		if r.visible {
+			created = r.created
+		}
+		writes = append(writes, h.over(createdCell(created)))
 	}
 	for _, id := range r.ties(h) {
 		writes = append(writes, h.over(tieCell(id)))
@@ -163,24 +213,29 @@ func (e *editor) change(r *record, writes []staged, base []changeID) {
 	if active && index(keyPath) < 0 {
 		writes[i].value = writes[i].value[:1] + r.path
 	}
+	if active && slices.ContainsFunc(h.of(keyState), write.removes) {
+		writes = append(writes, h.spares(writes)...)
+	}
 	e.emit(e.header(r.id, 1), writes, nil)
 }
 
-// adopt lets a write that names or dates a record settle the held write that did so.
-func (r *record) adopt(w staged) staged {
+// adopt lets a write that names a record settle the held write that did so.
+func (e *editor) adopt(r *record, w staged) staged {
+	spill := e.s.spillFrom(r)
 	for _, c := range r.live {
-		if old, ok := c.find(w.key); ok && !c.applied() && !old.dead() && (w.key == keyCreated || old.value == r.path) {
-			if w.replaces = append(w.replaces, c.id); w.key == keyCreated {
-				w.value = old.value
-			}
+		if old, ok := c.find(keyPath); ok && !c.applied() && !old.dead() && old.value == r.path && !spill.of(old) {
+			w.replaces = append(w.replaces, c.id)
 		}
 	}
 	return w
 }
 
 func (e *editor) taken(path string, self *record) bool {
-	owner := e.s.owner(path)
-	return e.paths[names.Normal(path)] > 0 || owner.active() && owner != self
+	path = names.Normal(path)
+	stays := func(r *record) bool { return r.active() && !e.leaving[r] }
+	claims := e.s.paths[path]
+	i := slices.IndexFunc(claims, stays)
+	return e.paths[path] > 0 || i >= 0 && claims[i] != self
 }
 
 // freePath reserves path for r, or "path (2)" or the like if another record has it.
@@ -227,59 +282,4 @@ func (e *editor) create(path string) *record {
 			return &record{id: id, path: path}
 		}
 	}
-}
-
-// purge kills all of a record's writes and erases its history.
-func (e *editor) purge(r *record) {
-	// A delete holds no value. Leaving it out spares the history of a concurrent edit.
-	var through uint64
-	for c := range r.all() {
-		if w, ok := c.find(keyState); !ok || !w.removes() || c.header().count > 1 {
-			through = max(through, c.header().clock)
-		}
-	}
-	seen := r.toPurge()
-	// A twin that this device has forgotten may still have history on another.
-	for _, id := range e.s.twinsToPurge(r, seen) {
-		var ids []changeID
-		for _, c := range seen {
-			if c.header().record == id {
-				ids = append(ids, c.id)
-			}
-		}
-		for first := true; first || len(ids) > 0; first = false {
-			n := min(len(ids), maxParents)
-			w := staged{cell: cell{key: keyPurge, value: numberValue(through)}, replaces: ids[:n], fresh: true}
-			e.emit(e.header(id, 1), []staged{w}, nil)
-			ids = ids[n:]
-		}
-	}
-}
-
-// twinsToPurge lists the IDs of the records whose history a purge of r erases. A twin to which only a held
-// write ties it is not shown with r, but what the purged changes replaced in it is part of their history.
-func (s *State) twinsToPurge(r *record, purged []*change) []uint64 {
-	ids := append(r.ties(r.heads(nil)), r.id)
-	for _, c := range purged {
-		for id := range c.header().parentIDs() {
-			if p := s.changes[id]; p != nil {
-				if twin := p.header().record; familyOf(twin) == familyOf(r.id) && !slices.Contains(ids, twin) {
-					ids = append(ids, twin)
-				}
-			}
-		}
-	}
-	return ids
-}
-
-// toPurge lists the changes that a purge names, newest first. The record's history is among them: an
-// old value is alive on a device that lacks the edit which replaced it, or holds that edit back.
-func (r *record) toPurge() (changes []*change) {
-	for c := range r.all() {
-		if !c.spent || c.unknown != 0 || slices.ContainsFunc(slices.Collect(c.writes()), r.remembers) {
-			changes = append(changes, c)
-		}
-	}
-	slices.SortFunc(changes, newestFirst)
-	return changes
 }

@@ -69,12 +69,12 @@ func (r *record) remembers(w write) bool {
 type heads []write
 
 func (r *record) heads(buf heads) heads {
-	eclipses := false
+	holds, eclipses := false, false
 	for _, c := range r.live {
 		if c.applied() {
 			buf = c.appendLive(buf)
 		}
-		eclipses = eclipses || c.presumed
+		holds, eclipses = holds || !c.applied(), eclipses || c.presumed
 	}
 	if len(r.live) > 1 {
 		slices.SortFunc(buf, func(a, b write) int {
@@ -83,6 +83,9 @@ func (r *record) heads(buf heads) heads {
 			}
 			return shownFirst(a, b)
 		})
+	}
+	if holds {
+		r.hideSparesOfHeld(buf)
 	}
 	if eclipses {
 		r.eclipse(buf)
@@ -99,9 +102,9 @@ func (c *change) appendLive(buf []write) []write {
 	return buf
 }
 
-// shownFirst orders concurrent writes to one key: a value beats its removal.
+// shownFirst orders concurrent writes to one key: a spare comes last, and a value beats its removal.
 func shownFirst(a, b write) int {
-	return cmp.Or(falseFirst(a.removes(), b.removes()), newestFirst(a.of, b.of))
+	return cmp.Or(falseFirst(a.spare(), b.spare()), falseFirst(a.removes(), b.removes()), newestFirst(a.of, b.of))
 }
 
 func falseFirst(a, b bool) int {
@@ -161,12 +164,13 @@ func (h heads) has(key string) bool {
 
 // conflicting reports whether the writes to one key leave the owner a choice.
 func (h heads) conflicting() bool {
+	h = h.inForce()
 	return len(h) > 1 && label(h[0].key) != "" && slices.ContainsFunc(h[1:], func(w write) bool { return !w.same(h[0].cell) })
 }
 
 // distinct returns the writes to one key, less those that mean the same as an earlier one.
 func (h heads) distinct() (out heads) {
-	for _, w := range h {
+	for _, w := range h.inForce() {
 		if !slices.ContainsFunc(out, func(o write) bool { return o.same(w.cell) }) {
 			out = append(out, w)
 		}
@@ -255,7 +259,7 @@ func (r *record) summarize(buf heads) heads {
 		if of.conflicting() {
 			r.tally.conflicts++
 		}
-		for _, w := range of {
+		for _, w := range of.inForce() {
 			r.tally.chunks += int32(len(w.chunks) / hashSize)
 		}
 	}

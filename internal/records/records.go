@@ -37,6 +37,7 @@ var (
 	ErrNotFound = errors.New("not found")
 	ErrExists   = errors.New("already exists")
 	ErrInvalid  = errors.New("invalid")
+	ErrChanged  = errors.New("has changed since it was shown")
 )
 
 // Origin says which revision carried a write.

@@ -349,10 +349,12 @@ func (r *record) versions() (out []Past) {
 		fields = map[string]string{}
 		last   *change
 	)
-	for _, c := range slices.Backward(r.history()) {
+	changes := r.history()
+	redundant := r.redundantSpares(changes)
+	for _, c := range slices.Backward(changes) {
 		h, news := c.header(), false
 		for w := range c.writes() {
-			if !r.remembers(w) {
+			if !r.remembers(w) || redundant[w.slot()] {
 				continue
 			}
 			news = news || w.key[0] == tagField || h.flags&changeImported != 0

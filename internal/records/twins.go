@@ -70,6 +70,15 @@ func (r *record) twin(id uint64) *record {
 
 func tieCell(id uint64) cell { return cell{key: string(tagTie) + numberValue(id)} }
 
+// tie returns the twin to which a write ties its record, if it does.
+func (w write) tie() (id uint64, ok bool) {
+	if w.key[0] != tagTie || len(w.key) != 1+8 {
+		return 0, false
+	}
+	id = number(w.key[1:])
+	return id, familyOf(id) == familyOf(w.of.header().record)
+}
+
 // ties returns, in order, the IDs other than its own that r stands for. A checkpoint forgets a twin
 // whose values have all been replaced, so some may be known from a tie alone.
 func (r *record) ties(h heads) (ids []uint64) {
@@ -77,8 +86,8 @@ func (r *record) ties(h heads) (ids []uint64) {
 		ids = append(ids, twin.id)
 	}
 	for _, w := range h {
-		if w.key[0] == tagTie && len(w.key) == 1+8 && familyOf(number(w.key[1:])) == familyOf(r.id) {
-			ids = append(ids, number(w.key[1:]))
+		if id, ok := w.tie(); ok {
+			ids = append(ids, id)
 		}
 	}
 	slices.Sort(ids)

@@ -1,102 +1,13 @@
 package records
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
-	"strings"
+
+	"keystead.example/keystead/internal/names"
 )
-
-// LogEntry is what one edit did to one record.
-type LogEntry struct {
-	// Origin is the last revision of the edit.
-	Origin Origin
-	Path   string
-	// Action is "create", "delete", "undelete", "move", "archive", "unarchive" or "edit".
-	Action string
-	Fields []string
-}
-
-// Log lists what the applied edits did, newest first, as far back as history is kept.
-// A limit of 0 means all.
-func (s *State) Log(limit int) (out []LogEntry) {
-	type key struct{ edit, record uint64 }
-	type item struct {
-		changes []*change
-		header  header // of the newest
-	}
-	var items []*item
-	byKey, last := map[key]*item{}, map[uint64]*source{}
-	for _, c := range s.changes {
-		h, edit := c.header(), c.src.edit
-		if !c.applied() {
-			continue
-		}
-		if last[edit] == nil || c.src.compare(last[edit]) > 0 {
-			last[edit] = c.src
-		}
-		h.record = s.shown(h.record).id
-		it := byKey[key{edit, h.record}]
-		if it == nil {
-			it = &item{header: h}
-			byKey[key{edit, h.record}], items = it, append(items, it)
-		}
-		it.changes, it.header.clock = append(it.changes, c), max(it.header.clock, h.clock)
-	}
-	slices.SortFunc(items, func(a, b *item) int {
-		x, y := last[a.changes[0].src.edit], last[b.changes[0].src.edit]
-		return cmp.Or(cmp.Compare(b.header.clock, a.header.clock), cmp.Compare(y.Time, x.Time),
-			cmp.Compare(x.edit, y.edit), cmp.Compare(a.header.record, b.header.record))
-	})
-	for _, it := range items {
-		if limit > 0 && len(out) == limit {
-			break
-		}
-		r := s.shown(it.header.record)
-		if action, fields := describe(r.written(it.changes)); r.visible && action != "" {
-			out = append(out, LogEntry{last[it.changes[0].src.edit].Origin, s.name(r), action, fields})
-		}
-	}
-	return out
-}
-
-// written returns what the record remembers of some changes, by key, newest first.
-func (r *record) written(changes []*change) (h heads) {
-	for _, c := range changes {
-		for w := range c.writes() {
-			if r.remembers(w) && (w.notable() || w.key == keyCreated) {
-				h = append(h, w)
-			}
-		}
-	}
-	slices.SortFunc(h, func(a, b write) int { return cmp.Or(strings.Compare(a.key, b.key), newestFirst(a.of, b.of)) })
-	return h
-}
-
-func describe(h heads) (action string, fields []string) {
-	for of := range h.byKey() {
-		if key := of[0].key; key[0] == tagField || key[0] == tagFile {
-			action, fields = "edit", append(fields, strings.Clone(label(key)))
-		}
-	}
-	switch state := h.of(keyState); {
-	case h.has(keyCreated):
-		action = "create"
-	case len(state) > 0 && state[0].removes():
-		action = "delete"
-	case len(state) > 0:
-		action = "undelete"
-	case h.has(keyPath):
-		action = "move"
-	case h.has(keyArchived):
-		action = "archive"
-	case len(h.of(keyArchived)) > 0:
-		action = "unarchive"
-	}
-	return action, fields
-}
 
 // Undo drafts reverting edits, each named by the hash, or a unique prefix, of any of
 // its revisions. What has been changed again since is left alone. A record that they
@@ -128,12 +39,20 @@ func (s *State) Undo(now int64, random io.Reader, edits ...string) (Draft, error
 			id := s.shown(c.header().record).id
 			byRecord[id] = append(byRecord[id], c)
 		}
+		// Every record is planned before any is written, since one may get back the path that another leaves.
+		var plans []*reverting
+		e.leaving = map[*record]bool{}
 		for _, id := range slices.Sorted(maps.Keys(byRecord)) {
 			if r := s.shown(id); r.visible {
-				if err := e.undo(r, r.written(byRecord[id]), undone); err != nil {
+				u := &reverting{s: s, r: r, heads: r.heads(nil), written: r.written(byRecord[id]), undone: undone}
+				if err := u.plan(); err != nil {
 					return err
 				}
+				plans, e.leaving[r] = append(plans, u), u.trashed || !names.Same(u.path(), r.path)
 			}
+		}
+		for _, u := range plans {
+			u.write(e)
 		}
 		if len(e.Bodies) == 0 && len(edits) > 0 {
 			return fmt.Errorf("%w undo: all that was changed has been changed again since", ErrInvalid)
@@ -142,84 +61,211 @@ func (s *State) Undo(now int64, random io.Reader, edits ...string) (Draft, error
 	})
 }
 
-// undo reverts the given writes to one record.
-func (e *editor) undo(r *record, written heads, undone map[uint64]bool) error {
-	h := r.heads(nil)
-	created := written.has(keyCreated)
-	if created && asWritten(h, written) {
-		if !r.trashed {
-			e.change(r, []staged{h.over(stateCell(stateTrashed))}, nil)
+// reverting is the work of Undo on one record.
+type reverting struct {
+	s              *State
+	r              *record
+	heads, written heads
+	undone         map[uint64]bool
+	// kept has the edit that created the record, if the record has to stay.
+	kept map[uint64]bool
+
+	// writes are the values to be shown, and beneath those that were in conflict with them.
+	writes, beneath []staged
+	trashed         bool
+}
+
+func (u *reverting) undoes(w write) bool { return u.undone[w.of.src.edit] && !u.kept[w.of.src.edit] }
+
+func (u *reverting) plan() error {
+	u.trashed = u.r.trashed
+	dates := u.heads.of(keyCreated)
+	if len(dates) > 0 && !slices.ContainsFunc(dates, func(w write) bool { return !u.undoes(w) }) {
+		if !u.othersWrote() {
+			if u.trashed = true; !u.r.trashed {
+				u.writes = []staged{u.heads.over(stateCell(stateTrashed))}
+			}
+			return nil
 		}
-		return nil
+		// The record stays for the sake of what others wrote in it, and they relied on what it was made with.
+		u.kept = map[uint64]bool{}
+		for _, w := range dates {
+			u.kept[w.of.src.edit] = w.creates()
+		}
 	}
-	var writes []staged
-	for of := range written.byKey() {
-		w, current := of[0], h.of(of[0].key)
-		if w.key == keyCreated || w.dead() && (len(current) == 0 || !current[0].same(w.cell)) {
-			continue
+	for of := range u.written.byKey() {
+		switch key := of[0].key; key {
+		case keyCreated:
+		case keyState:
+			u.planState(of[0])
+		default:
+			if err := u.planKey(key); err != nil {
+				return err
+			}
 		}
-		back, ok := e.before(r, of, undone)
-		// A concurrent value is better than the one that both replaced.
-		if i := slices.IndexFunc(current, func(o write) bool { return !undone[o.of.src.edit] && !o.same(w.cell) }); i >= 0 {
-			back, ok = current[i].cell, true
-		} else if created { // the record stays, for the sake of what others wrote in it
-			continue
-		}
-		if !ok {
-			return fmt.Errorf("the earlier value of %q in %q was %w: it is no longer kept", label(w.key), e.s.name(r), ErrNotFound)
-		}
-		if back.same(current[0].cell) && !current.conflicting() {
-			continue
-		}
-		if back.key == keyPath {
-			back.value = e.freePath(back.value, r)
-		}
-		writes = append(writes, h.over(back))
-	}
-	if len(writes) > 0 {
-		e.change(r, writes, nil)
 	}
 	return nil
 }
 
-// asWritten reports whether a record holds the written values and no others.
-func asWritten(h, written heads) bool {
-	for _, w := range h {
-		if w.key == keyState || !w.notable() {
+// othersWrote reports whether any value would be left of the record if the edits had never been made.
+func (u *reverting) othersWrote() bool {
+	for of := range u.heads.byKey() {
+		key := of[0].key
+		if key == keyState || !of[0].notable() {
 			continue
 		}
-		if of := written.of(w.key); len(of) == 0 && !w.unset() || len(of) > 0 && !of[0].same(w.cell) {
-			return false
+		bad, good := u.split(key)
+		earlier, _ := u.before(bad)
+		// Undoing another edit may have left the removal of a field that the record was not made with.
+		counts := func(w write) bool { return !w.unset() || len(u.written.of(key)) > 0 }
+		if slices.ContainsFunc(slices.Concat(good, earlier), counts) {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
-// before returns what a key held before the undone edits made the given writes to it.
-func (e *editor) before(r *record, written heads, undone map[uint64]bool) (cell, bool) {
-	w := written[0]
-	if w.key == keyState {
-		if written[len(written)-1].removes() {
-			return stateCell(stateRestored), true
-		}
-		return stateCell(stateTrashed), true
-	}
-	// The bound is for a forged snapshot, where IDs are not hashes and could form a loop.
-	for range written {
-		if w.prior == 0 {
-			return unsetCell(w.key), w.key != keyPath
-		}
-		parent := e.s.changes[changeID(w.of.header().parents[(w.prior-1)*idSize:])]
-		if parent == nil {
-			break
-		}
-		var ok bool
-		if w, ok = parent.find(w.key); !ok || w.of.applied() && !r.remembers(w) {
-			break
-		}
-		if !undone[parent.src.edit] {
-			return w.cell, true
+// split sorts a key's current values into those to revert and those to leave. Among the first is the edits' last value if
+// it was written again, as when a later edit was undone. Those are given as the write of the edits.
+func (u *reverting) split(key string) (bad, good heads) {
+	written := u.written.of(key)
+	last := slices.IndexFunc(written, u.undoes)
+	for _, w := range u.heads.of(key).inForce() {
+		switch {
+		case u.undoes(w) && !w.spare():
+			bad = append(bad, w)
+		case last >= 0 && written[last].dead() && w.same(written[last].cell) && newestFirst(w.of, written[last].of) < 0:
+			bad = append(bad, written[last])
+		default:
+			good = append(good, w)
 		}
 	}
-	return cell{}, false
+	return bad, good
+}
+
+// planKey puts back what the edits replaced in one key. Concurrent values stay, and so do their conflicts.
+func (u *reverting) planKey(key string) error {
+	bad, good := u.split(key)
+	if len(bad) == 0 {
+		return nil
+	}
+	earlier, whole := u.before(bad)
+	if !whole && len(good) == 0 {
+		return fmt.Errorf("the earlier value of %q in %q was %w: it is no longer kept", label(key), u.s.name(u.r), ErrNotFound)
+	}
+	values := slices.Concat(good, u.unreplaced(earlier, good))
+	slices.SortStableFunc(values, shownFirst)
+	values = values.distinct()
+	shown, current := unsetCell(key), u.heads.of(key)
+	if len(values) > 0 {
+		shown = values[0].cell
+	} else if key == keyPath {
+		return nil // The edit only named a record that had outlived a purge.
+	}
+	if len(values) <= 1 && !current.conflicting() && shown.same(current[0].cell) {
+		return nil
+	}
+	staying := func(w write) bool {
+		return slices.ContainsFunc(good, func(g write) bool { return g.of == w.of && !g.same(shown) })
+	}
+	replaced := slices.DeleteFunc(slices.Clone(current), staying)
+	u.writes = append(u.writes, replaced.over(shown))
+	for _, w := range values[min(1, len(values)):] {
+		if !staying(w) {
+			u.beneath = append(u.beneath, replaced.over(w.cell))
+		}
+	}
+	return nil
+}
+
+// before returns the writes of other edits that some undone writes replaced, directly or through undone and held ones.
+// It also reports whether the values that their authors saw are all still kept.
+func (u *reverting) before(bad heads) (earlier heads, whole bool) {
+	whole = true
+	seen := map[*change]bool{}
+	for todo := slices.Clone(bad); len(todo) > 0; todo = todo[1:] {
+		w := todo[0]
+		for i, id := range slices.Collect(w.of.header().parentIDs()) {
+			old, ok := write{}, false
+			if parent := u.s.changes[id]; parent != nil {
+				old, ok = parent.find(w.key)
+			}
+			switch {
+			case !ok || old.of.applied() && !u.r.remembers(old):
+				whole = whole && w.prior != uint64(i+1)
+			case seen[old.of]:
+			case u.undoes(old) && !old.spare() || !old.of.applied():
+				seen[old.of], todo = true, append(todo, old)
+			default:
+				seen[old.of], earlier = true, append(earlier, old)
+			}
+		}
+	}
+	return earlier, whole
+}
+
+// unreplaced returns those of some earlier writes that neither a current one nor another of them has replaced.
+func (u *reverting) unreplaced(earlier, current heads) heads {
+	if len(earlier)+len(current) <= 1 {
+		return earlier
+	}
+	left := slices.Clone(earlier)
+	for _, w := range slices.Concat(current, earlier) {
+		line := lineOf(w, u.s, u.s)
+		left = slices.DeleteFunc(left, func(old write) bool { return line.mayLeadTo(old.of) })
+	}
+	return left
+}
+
+// planState takes back the edits' last delete or restore, with those that they made just before it.
+func (u *reverting) planState(last write) {
+	current := u.heads.of(keyState)
+	if !u.undoes(last) || last.dead() && last.removes() != u.r.trashed {
+		return
+	}
+	reached := false
+	for _, c := range u.r.history() {
+		if w, ok := c.find(keyState); ok && w.notable() && (reached || c == last.of) {
+			if reached = true; !u.undoes(w) {
+				break
+			}
+			u.trashed = !w.removes()
+		}
+	}
+	if i := slices.IndexFunc(current, func(w write) bool { return !u.undoes(w) }); i >= 0 && !last.dead() {
+		u.trashed = current[i].removes() // Another device has had its own say meanwhile.
+	}
+	switch {
+	case u.trashed == u.r.trashed && !current.conflicting():
+	case u.trashed:
+		u.writes = append(u.writes, u.heads.over(stateCell(stateTrashed)))
+	default:
+		u.writes = append(u.writes, u.heads.over(stateCell(stateRestored)))
+	}
+}
+
+// path returns the path that the record is to claim.
+func (u *reverting) path() string {
+	for _, w := range u.writes {
+		if w.key == keyPath {
+			return w.value
+		}
+	}
+	return u.r.path
+}
+
+func (u *reverting) write(e *editor) {
+	if len(u.writes) == 0 {
+		return
+	}
+	for i, w := range u.writes {
+		if w.key == keyPath && !u.trashed {
+			u.writes[i].value = e.freePath(w.value, u.r)
+		}
+	}
+	if len(u.beneath) > 0 {
+		e.emit(e.header(u.r.id, 1), u.beneath, nil)
+		e.ticks++
+	}
+	e.change(u.r, u.writes, nil)
 }

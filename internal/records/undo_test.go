@@ -92,3 +92,69 @@ func TestUndoOfOneOfTwoCreationsKeepsTheOther(t *testing.T) {
 	a.want("bank", "password", "right")
 	a.wantCounts(2, 0, 0)
 }
+
+func TestUndoThatCoversACreationKeepsWhatOthersWrote(t *testing.T) {
+	a, b := newDevice(t, 1), newDevice(t, 2)
+	edits := []string{a.set("bank", "password", "first")}
+	meet(a, b)
+	b.set("bank", "password", "good")
+	meet(a, b)
+	edits = append(edits, a.set("bank", "password", "bad"), a.set("bank", "url", "bad.example"))
+	a.undo(edits...)
+	a.want("bank", "password", "good")
+}
+
+func TestUndoGivesBackThePathsThatItFrees(t *testing.T) {
+	a, _ := pair(t)
+	a.set("bank", "password", "bank's")
+	a.undo(a.remove("site"), a.save(a.Move(a.now, a.random, "bank", "old")),
+		a.set("site", "password", "junk"), a.set("bank", "password", "junk"))
+	a.want("site", "username", "me", "password", "first")
+	a.want("bank", "password", "bank's")
+	a.wantCounts(2, 0, 0)
+}
+
+func TestUndoLeavesAndRestoresOthersConflicts(t *testing.T) {
+	a, b := pair(t)
+	c := newDevice(t, 3)
+	meet(a, c)
+	bad := a.set("site", "password", "bad")
+	b.set("site", "password", "from b")
+	c.set("site", "password", "from c")
+	meet(a, b, c)
+	a.undo(bad)
+	a.wantCounts(1, 1, 0)
+	before := texts(a.Conflicts()[0].Values)
+	a.undo(a.set("site", "password", "settled by mistake"))
+	a.wantCounts(1, 1, 0)
+	equal(t, "conflict", texts(a.Conflicts()[0].Values), before)
+}
+
+func TestUndoOfTheFirstEditAfterAPurgeIsNoCreation(t *testing.T) {
+	for name, edit := range map[string]func(*device) string{
+		"set":    func(d *device) string { return d.set("site", "password", "mistake") },
+		"add":    func(d *device) string { return d.set("site", "notes", "mistake") },
+		"delete": func(d *device) string { return d.remove("site") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t)
+			a.set("site", "password", "survivor")
+			b.purge("site")
+			meet(a, b)
+			mistake := edit(a)
+			equal(t, "logged as a creation", a.Log(1)[0].Action == "create", false)
+			a.undo(mistake)
+			a.want("site", "password", "survivor")
+		})
+	}
+}
+
+func TestUndoDoesNotApplyAHeldValue(t *testing.T) {
+	a, thief := pairOf(t)
+	thief.set("bank", "password", "thief's")
+	meet(a, thief)
+	edit := a.set("bank", "password", "mistake")
+	a.hold(thief, 0)
+	a.undo(edit)
+	a.want("bank", "password", "old")
+}

@@ -3,7 +3,6 @@ package records
 import (
 	"bytes"
 	"cmp"
-	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -31,7 +30,8 @@ type Record struct {
 	Created, Modified int64
 	Archived, Trashed bool
 	Conflicts         []string
-	Held              []string // the fields that have a held value
+	Held              []string // the fields that have a held value, in this record or another that claims its path
+	Rivals            []string // the shown paths of the other records outside the trash that claim its path
 	Version           string
 }
 
@@ -56,6 +56,7 @@ type Value struct {
 type Conflict struct {
 	Path, Field string
 	Values      []Value
+	Version     string // of the record
 }
 
 // label returns the name under which a key is listed, or "" if it never is.
@@ -117,7 +118,7 @@ func (h heads) fields() map[string]string {
 }
 
 // summary is a record without its fields and version.
-func (s *State) summary(r named, h heads) Record {
+func (s *State) summary(r named, h heads, held heldClaims) Record {
 	out := Record{
 		ID: hexID(r.id), Path: r.path,
 		Created: r.created, Modified: r.modified, Archived: r.archived, Trashed: r.trashed,
@@ -130,7 +131,7 @@ func (s *State) summary(r named, h heads) Record {
 	for _, c := range s.conflicts(r.record, h) {
 		out.Conflicts = append(out.Conflicts, c.Field)
 	}
-	out.Held = r.heldFields(h)
+	out.Held, out.Rivals = held.on(r.record), s.rivals(r.record)
 	return out
 }
 
@@ -141,15 +142,8 @@ func (s *State) Get(path string) (Record, error) {
 		return Record{}, notFound(path)
 	}
 	h := r.heads(make(heads, 0, 16))
-	out := s.summary(named{s.name(r), r}, h)
-	out.Fields = h.fields()
-	token := binary.BigEndian.AppendUint64(nil, r.id)
-	for _, c := range slices.SortedFunc(slices.Values(r.live), newestFirst) {
-		if c.applied() {
-			token = append(token, c.id[:]...)
-		}
-	}
-	out.Version = base64.RawURLEncoding.EncodeToString(token)
+	out := s.summary(named{s.name(r), r}, h, s.heldClaims())
+	out.Fields, out.Version = h.fields(), r.version(h)
 	return out, nil
 }
 
@@ -195,9 +189,12 @@ func (s *State) list(keep func(*record) bool) []Record {
 	found := s.inOrder(keep)
 	out := make([]Record, len(found))
 	var h heads
+	held := s.heldClaims()
 	for i, r := range found {
 		h = r.heads(h[:0])
-		out[i] = s.summary(r, h)
+		if out[i] = s.summary(r, h, held); r.trashed {
+			out[i].Version = r.version(h)
+		}
 	}
 	return out
 }
@@ -206,8 +203,8 @@ func listed(all bool) func(*record) bool {
 	return func(r *record) bool { return all || !r.trashed && !r.archived }
 }
 
-// List returns records in order of path, without fields and versions. Those in the
-// trash or the archive are left out unless all is set.
+// List returns records in order of path, without fields, and with versions only in the trash. That and
+// the archive are left out unless all is set.
 func (s *State) List(all bool) []Record { return s.list(listed(all)) }
 
 // Paths returns the paths of the records that List would.
@@ -266,10 +263,12 @@ func (s *State) History(path string) ([]Value, error) {
 	}
 	h := r.heads(nil)
 	var out []Value
-	for _, c := range r.history() {
+	changes := r.history()
+	redundant := r.redundantSpares(changes)
+	for _, c := range changes {
 		for w := range c.writes() {
 			// The path that a record has had from the start is not news.
-			if r.remembers(w) && w.notable() && (w.key != keyPath || w.dead() || w.prior != 0) {
+			if r.remembers(w) && w.notable() && !redundant[w.slot()] && (w.key != keyPath || w.dead() || w.prior != 0) {
 				out = append(out, w.show(path, !w.dead() && h.of(w.key)[0].of == c))
 			}
 		}
@@ -304,7 +303,7 @@ func (s *State) conflicts(r *record, h heads) (out []Conflict) {
 		}
 		v := h.of(key)[0].show(path, true)
 		v.Field, v.Value = FieldPath, strings.Clone(r.path)
-		out = append(out, Conflict{path, FieldPath, []Value{v}})
+		out = append(out, Conflict{Path: path, Field: FieldPath, Values: []Value{v}})
 	}
 	if h.nameless() {
 		alone(keyState)
@@ -319,7 +318,12 @@ func (s *State) conflicts(r *record, h heads) (out []Conflict) {
 func (s *State) Conflicts() (out []Conflict) {
 	for r := range s.allShown() {
 		if s.inConflict(r) {
-			out = append(out, s.conflicts(r, r.heads(nil))...)
+			h := r.heads(nil)
+			version := r.version(h)
+			for _, c := range s.conflicts(r, h) {
+				c.Version = version
+				out = append(out, c)
+			}
 		}
 	}
 	slices.SortStableFunc(out, func(a, b Conflict) int { return strings.Compare(a.Path, b.Path) })

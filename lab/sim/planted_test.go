@@ -53,7 +53,7 @@ var planted = []bug{
 	{"copy escapes a late removal", "replica/handover.go", "case stillPaired &&", "case false && stillPaired &&"},
 	{"purged copy comes back", "records/pieces.go", "if !keep && (c.copied || c.hearsay) {", "if false {"},
 	{"copy outlives its purged original", "records/merge.go", "return b.Saw != nil && ref.Seq != 0 &&", "return false &&"},
-	{"accepting overwrites", "records/accept.go", "again := staged{cell: w.cell, replaces: []changeID{c.id}}", "again := staged{cell: w.cell, replaces: append(a.heads.over(w.cell).replaces, c.id)}"},
+	{"accepting overwrites", "records/accept.go", "replaces: append(replaces, w.of.id)", "replaces: append(a.heads.over(w.cell).replaces, w.of.id)"},
 	{"locked device silent on held edits", "replica/unshown.go", "return max(count, r.state.Held)", "return min(count, r.state.Held)"},
 	{"locked device silent on a missing key", "replica/unshown.go", "case lacksKey && r.expectsKey", "case false && lacksKey && r.expectsKey"},
 	{"settling not announced", "replica/upkeep.go", "		r.signSettle()\n", ""},

@@ -1,0 +1,125 @@
+package records
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+)
+
+// Purge drafts erasing records, in the trash or not, with their history and held writes.
+func (s *State) Purge(now int64, random io.Reader, paths ...string) (Draft, error) {
+	return s.draft(now, random, func(e *editor) error {
+		for _, path := range paths {
+			r := s.lookup(path)
+			if r == nil {
+				return notFound(path)
+			}
+			e.purge(r)
+		}
+		return nil
+	})
+}
+
+// PurgeVersions is Purge for the records that have these Versions. It fails with ErrChanged if any has another by now.
+func (s *State) PurgeVersions(now int64, random io.Reader, versions ...string) (Draft, error) {
+	return s.draft(now, random, func(e *editor) error {
+		for _, text := range versions {
+			r, err := s.unchanged(text)
+			if err != nil {
+				return err
+			}
+			e.purge(r)
+		}
+		return nil
+	})
+}
+
+// EmptyTrash drafts erasing those of some records that are in the trash. Each is given by its ID, or by its
+// Version, and is then spared also if it has changed.
+func (s *State) EmptyTrash(now int64, random io.Reader, records ...string) (Draft, error) {
+	return s.draft(now, random, func(e *editor) error {
+		for _, text := range records {
+			r, err := s.unchanged(text)
+			if id, notID := strconv.ParseUint(text, 16, 64); notID == nil {
+				r = s.shown(id)
+			} else if errors.Is(err, ErrInvalid) {
+				return fmt.Errorf("%w record ID %.60q", ErrInvalid, text)
+			}
+			if r != nil && r.visible && r.trashed {
+				e.purge(r)
+			}
+		}
+		return nil
+	})
+}
+
+// purge kills all of a record's writes and erases its history.
+func (e *editor) purge(r *record) {
+	// A delete holds no value. Leaving it out spares the history of a concurrent edit.
+	var through uint64
+	for c := range r.all() {
+		if w, ok := c.find(keyState); !ok || !w.removes() || c.header().count > 1 {
+			through = max(through, c.header().clock)
+		}
+	}
+	// A held edit that has also replaced a value of another record must stay alive, or that value would die with it.
+	spill := e.s.spillFrom(r)
+	spills := func(c *change) bool { return !c.applied() && slices.ContainsFunc(c.appendLive(nil), spill.of) }
+	seen := slices.DeleteFunc(r.toPurge(), spills)
+	// A twin that this device has forgotten may still have history on another.
+	for _, id := range e.s.twinsToPurge(r, seen) {
+		var ids []changeID
+		for _, c := range seen {
+			if c.header().record == id {
+				ids = append(ids, c.id)
+			}
+		}
+		e.emitPurge(id, through, ids)
+	}
+	for _, c := range r.live {
+		if spills(c) {
+			e.markDiscarded(slices.DeleteFunc(c.appendLive(nil), func(w write) bool { return !w.notable() }))
+		}
+	}
+}
+
+// emitPurge kills some changes, and erases one record's history up to a clock.
+func (e *editor) emitPurge(record, through uint64, ids []changeID) {
+	for first := true; first || len(ids) > 0; first = false {
+		n := min(len(ids), maxParents)
+		w := staged{cell: cell{key: keyPurge, value: numberValue(through)}, replaces: ids[:n], fresh: true}
+		e.emit(e.header(record, 1), []staged{w}, nil)
+		ids = ids[n:]
+	}
+}
+
+// twinsToPurge lists the IDs of the records whose history a purge of r erases. A twin to which only a held
+// write ties it is not shown with r, but what the purged changes replaced in it is part of their history,
+// unless it is shown as a record of its own.
+func (s *State) twinsToPurge(r *record, purged []*change) []uint64 {
+	ids := append(r.ties(r.heads(nil)), r.id)
+	for _, c := range purged {
+		for id := range c.header().parentIDs() {
+			if p := s.changes[id]; p != nil {
+				if twin := p.header().record; familyOf(twin) == familyOf(r.id) && !slices.Contains(ids, twin) && !s.shown(twin).visible {
+					ids = append(ids, twin)
+				}
+			}
+		}
+	}
+	return ids
+}
+
+// toPurge lists the changes that a purge names, newest first. The record's history is among them: an
+// old value is alive on a device that lacks the edit which replaced it, or holds that edit back.
+func (r *record) toPurge() (changes []*change) {
+	for c := range r.all() {
+		if !c.spent || c.unknown != 0 || slices.ContainsFunc(slices.Collect(c.writes()), r.remembers) {
+			changes = append(changes, c)
+		}
+	}
+	slices.SortFunc(changes, newestFirst)
+	return changes
+}

@@ -1,0 +1,84 @@
+package records
+
+import "slices"
+
+// A device that has not heard of a record's return may empty its trash, and that kills all the values which it knows.
+// So the edit that brings a record back writes each value once more, as a spare. A spare replaces no value, and
+// counts only while its key has none, so it cannot conflict with an edit that is made meanwhile.
+
+func (c cell) spare() bool { return c.flags&writeSpare != 0 }
+
+// inForce returns the writes to one key, less the spares that are not needed.
+func (h heads) inForce() heads {
+	if i := slices.IndexFunc(h, write.spare); i > 0 {
+		return h[:i]
+	}
+	return h
+}
+
+// spares stages a spare for each value of a field or attachment that other writes leave as it is.
+func (h heads) spares(others []staged) (spares []staged) {
+	written := map[string]bool{}
+	for _, w := range others {
+		written[w.key] = true
+	}
+	for of := range h.byKey() {
+		if key := of[0].key; key[0] != tagField && key[0] != tagFile || written[key] || of[0].unset() {
+			continue
+		}
+		earlier := slices.DeleteFunc(slices.Clone(of), func(w write) bool { return !w.spare() })
+		for _, w := range of.distinct() {
+			spare := earlier.over(w.cell)
+			spare.flags |= writeSpare
+			spares = append(spares, spare)
+		}
+	}
+	return spares
+}
+
+// hideSparesOfHeld makes a spare read as unset if the value that it repeats has turned out to be held.
+func (r *record) hideSparesOfHeld(h heads) {
+	for of := range h.byKey() {
+		if !of[0].spare() {
+			continue
+		}
+		for i, w := range of {
+			if slices.ContainsFunc(r.live, func(c *change) bool {
+				first, ok := c.find(w.key)
+				return ok && !c.applied() && !first.dead() && !first.spare() && first.same(w.cell) && c.header().clock < w.of.header().clock
+			}) {
+				of[i].cell = cell{flags: writeUnset | writeSpare, key: w.key}
+			}
+		}
+		slices.SortFunc(of, shownFirst)
+	}
+}
+
+// redundantSpares returns the spares in a record's history that only repeat another of its values.
+func (r *record) redundantSpares(history []*change) map[slot]bool {
+	var spares []write
+	for _, c := range history {
+		for w := range c.writes() {
+			if w.spare() && r.remembers(w) {
+				spares = append(spares, w)
+			}
+		}
+	}
+	if spares == nil {
+		return nil
+	}
+	known, redundant := map[[2]string]bool{}, map[slot]bool{}
+	for _, c := range history {
+		for w := range c.writes() {
+			if !w.spare() && r.remembers(w) {
+				known[[2]string{w.key, w.value}] = true
+			}
+		}
+	}
+	h := r.heads(nil)
+	for _, w := range spares {
+		needed := !w.dead() && h.of(w.key)[0].spare()
+		redundant[w.slot()], known[[2]string{w.key, w.value}] = known[[2]string{w.key, w.value}] && !needed, true
+	}
+	return redundant
+}
