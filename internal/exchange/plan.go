@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
@@ -17,7 +18,6 @@ type Part struct {
 	For []*replica.Peer
 	// Attachment says that no password waits for it, so that one mailbox is enough at first.
 	Attachment bool
-	rank       int // of the first peer that lacks it
 }
 
 // Plan lists the parts that this device's slot should hold, in the order to send them.
@@ -27,34 +27,71 @@ type Plan struct {
 	Cut bool
 }
 
-// Plan works out a deposit within a quota. It has all that each peer's own statement lacks, whatever authors
-// have said of that peer. The peer that lacks least is served first, and revisions get half the room at
-// most, so that no backlog crowds out today's edit or its attachment.
+// Plan works out a deposit within a quota. It has all that each peer's own statement lacks, whatever authors have said
+// of that peer. If that is too much, the peers share the room, so that one which stays away starves no other.
 func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
-	plan := new(Plan)
 	if len(peers) == 0 || !x.Self().Paired() {
-		return plan
+		return new(Plan)
 	}
+	// Where there is room for only one part, it goes to the peer that is likeliest to come for it.
 	peers = slices.Clone(peers)
-	slices.SortStableFunc(peers, func(a, b *replica.Peer) int { return x.Graph().Lead(a.Frontier) - x.Graph().Lead(b.Frontier) })
-	room := quota
-	take := func(parts []*Part, floor, count int) (cut bool) {
-		for i, p := range parts {
-			left := room - sealedSize(int(p.Size))
-			if len(plan.Parts) >= count || left < 0 || left < floor && i > 0 {
-				return true
-			}
-			plan.Parts, room = append(plan.Parts, p), left
-		}
-		return false
-	}
+	slices.SortStableFunc(peers, func(a, b *replica.Peer) int { return cmp.Compare(b.Arrived, a.Arrived) })
 	limit := min(format.PageSize, quota/4)
-	actsCut := take(x.actParts(peers, limit), 0, wire.MaxParts/4)
-	first := len(plan.Parts)
-	plan.Cut = take(x.revisionParts(peers, limit), quota/2, wire.MaxParts/2) || actsCut
-	slices.SortFunc(plan.Parts[first:], func(a, b *Part) int { return history.ByPos(a.nodes[0], b.nodes[0]) })
-	take(x.chunkParts(peers), 0, wire.MaxParts-maxDismissals-maxReplies)
+	acts, revisions, chunks := x.actParts(peers, limit), x.revisionParts(peers, limit), chunkParts{}
+	var queues [][]*Part
+	for _, p := range peers {
+		lacked := func(parts []*Part) []*Part {
+			return slices.DeleteFunc(slices.Clone(parts), func(part *Part) bool { return !slices.Contains(part.For, p) })
+		}
+		// Each is of use only after those before it.
+		queues = append(queues, slices.Concat(lacked(acts), chunks.list(x, p, x.snapshotChunksFor(p), false),
+			lacked(revisions), chunks.list(x, p, x.attachmentsFor(p), true)))
+	}
+	plan, taken := new(Plan), share(queues, quota, wire.MaxParts-maxDismissals-maxReplies)
+	for _, page := range slices.Concat(acts, revisions) {
+		if slices.Contains(taken, page) {
+			plan.Parts = append(plan.Parts, page)
+		} else {
+			plan.Cut = true
+		}
+	}
+	for _, attachments := range []bool{false, true} {
+		for _, p := range taken {
+			if p.Kind == format.ChunkItem && p.Attachment == attachments {
+				plan.Parts = append(plan.Parts, p)
+			}
+		}
+	}
 	return plan
+}
+
+// share takes parts from the fronts of some queues, within a number of bytes and of parts. The queue that has
+// had the least of either goes next. Nothing is taken from behind a part that did not fit.
+func share(queues [][]*Part, bytes, count int) (taken []*Part) {
+	type claim struct {
+		queue        []*Part
+		bytes, count int
+	}
+	var claims []*claim
+	for _, queue := range queues {
+		claims = append(claims, &claim{queue: queue})
+	}
+	had := func(c *claim) int64 { return max(int64(c.bytes)*int64(count), int64(c.count)*int64(bytes)) }
+	for room := bytes; len(taken) < count; {
+		if claims = slices.DeleteFunc(claims, func(c *claim) bool { return len(c.queue) == 0 }); len(claims) == 0 {
+			break
+		}
+		c := slices.MinFunc(claims, func(a, b *claim) int { return cmp.Compare(had(a), had(b)) })
+		part, size := c.queue[0], sealedSize(int(c.queue[0].Size))
+		switch c.queue = c.queue[1:]; {
+		case slices.Contains(taken, part):
+		case size > room:
+			c.queue = nil
+		default:
+			taken, room, c.bytes, c.count = append(taken, part), room-size, c.bytes+size, c.count+1
+		}
+	}
+	return taken
 }
 
 func (x *Exchange) actParts(peers []*replica.Peer, limit int) (parts []*Part) {
@@ -70,12 +107,12 @@ func (x *Exchange) actParts(peers []*replica.Peer, limit int) (parts []*Part) {
 func (x *Exchange) revisionParts(peers []*replica.Peer, limit int) (parts []*Part) {
 	type need struct {
 		node *history.Node
-		rank int
+		peer *replica.Peer
 	}
 	var needs []need
-	for rank, p := range peers {
+	for _, p := range peers {
 		for _, n := range append(x.RevisionsFor(p), x.RevisionsForCopyOf(p)...) {
-			needs = append(needs, need{n, rank})
+			needs = append(needs, need{n, p})
 		}
 	}
 	slices.SortStableFunc(needs, func(a, b need) int { return history.ByPos(a.node, b.node) })
@@ -94,18 +131,16 @@ func (x *Exchange) revisionParts(peers []*replica.Peer, limit int) (parts []*Par
 			// A large revision is a page of its own on every path, so that a transfer can go on by another.
 			alone := n.node.Size > livePage || part != nil && part.nodes[0].Size > livePage
 			if part == nil || alone || block(part.nodes[0].Pos) != block(n.node.Pos) || size+n.node.Size > limit {
-				part, size = &Part{Parcel: new(Parcel), rank: n.rank}, 0
+				part, size = &Part{Parcel: new(Parcel)}, 0
 				parts = append(parts, part)
 			}
 			part.nodes, size = append(part.nodes, n.node), size+n.node.Size
 		}
-		part.rank = min(part.rank, n.rank)
-		part.add(peers[n.rank])
+		part.add(n.peer)
 	}
 	for _, p := range parts {
 		p.Parcel = newPage(nil, p.nodes)
 	}
-	slices.SortStableFunc(parts, func(a, b *Part) int { return a.rank - b.rank })
 	return parts
 }
 
@@ -115,36 +150,45 @@ func (p *Part) add(peer *replica.Peer) {
 	}
 }
 
-// chunkParts lists the chunks that peers have asked for, and those that they will.
-func (x *Exchange) chunkParts(peers []*replica.Peer) (parts []*Part) {
-	listed := map[format.Hash]*Part{}
-	list := func(p *replica.Peer, chunks []format.Hash, attachment bool) {
-		for _, h := range chunks {
-			if listed[h] == nil && x.HoldsChunk(h) && len(parts) < wire.MaxParts {
-				listed[h] = &Part{Parcel: x.newChunk(h), Attachment: attachment}
-				parts = append(parts, listed[h])
-			}
-			if part := listed[h]; part != nil {
-				part.add(p)
-			}
+// chunkParts holds the part of each chunk that some peer lacks.
+type chunkParts map[format.Hash]*Part
+
+// list returns the parts of those chunks that are held here, as far as a slot could take them.
+func (all chunkParts) list(x *Exchange, p *replica.Peer, chunks []format.Hash, attachment bool) (parts []*Part) {
+	for _, h := range chunks {
+		if len(parts) == wire.MaxParts {
+			break
+		} else if !x.HoldsChunk(h) {
+			continue
 		}
-	}
-	for _, p := range peers {
-		essential, _ := x.CheckpointChunksFor(p)
-		if len(p.Wants) > 0 {
-			essential = slices.DeleteFunc(essential, func(h format.Hash) bool { return !slices.Contains(p.Wants, h) })
+		if all[h] == nil {
+			all[h] = &Part{Parcel: x.newChunk(h), Attachment: true}
 		}
-		list(p, essential, false)
-	}
-	for _, p := range peers {
-		list(p, p.Wants, true)
-		for _, n := range x.Graph().Outside(x.ID(), p.Frontier, history.Likely) {
-			if n.Local && n.Kind == format.Edit {
-				list(p, n.Chunks, true)
-			}
-		}
+		all[h].Attachment = all[h].Attachment && attachment
+		all[h].add(p)
+		parts = append(parts, all[h])
 	}
 	return parts
+}
+
+// snapshotChunksFor lists the chunks without which a peer can use no revision.
+func (x *Exchange) snapshotChunksFor(p *replica.Peer) []format.Hash {
+	essential, _ := x.CheckpointChunksFor(p)
+	if len(p.Wants) == 0 {
+		return essential
+	}
+	return slices.DeleteFunc(essential, func(h format.Hash) bool { return !slices.Contains(p.Wants, h) })
+}
+
+// attachmentsFor lists the chunks that a peer has asked for, and those that it will and that no other peer would deposit.
+func (x *Exchange) attachmentsFor(p *replica.Peer) []format.Hash {
+	chunks := slices.Clone(p.Wants)
+	for _, n := range x.Graph().Lacking(p.Frontier, history.Likely) {
+		if n.Kind == format.Edit && (n.Local || x.Peer(n.Author) == nil) {
+			chunks = append(chunks, n.Chunks...)
+		}
+	}
+	return chunks
 }
 
 // entry returns a part's line in the offer that goes with a statement.
