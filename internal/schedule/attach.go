@@ -23,7 +23,13 @@ type attaching struct {
 // spares reports whether a mailbox is not to get an attachment's part for now.
 func (s *Scheduler) spares(l *link, p *exchange.Part) bool {
 	had := s.attached[p.ID]
-	return len(had) > 0 && !s.spreading || slices.Contains(had, l)
+	return slices.ContainsFunc(had, s.isUsual) && !s.spreading || slices.Contains(had, l)
+}
+
+// isUsual reports whether every peer that has caught up will read a mailbox. It may never look at a stand-in, or stay at an earlier place.
+func (s *Scheduler) isUsual(l *link) bool {
+	place, _ := s.x.Rendezvous()
+	return l.wanted && !l.spare && l.place == place
 }
 
 // takesAttachments reports whether a mailbox is the one for some attachments now. That is the
@@ -70,6 +76,9 @@ func (s *Scheduler) finishAttaching(l *link, parts []*exchange.Part) {
 		if !s.spares(l, p) {
 			s.attached[p.ID] = append(s.attached[p.ID], l)
 		}
+	}
+	if !s.isUsual(l) {
+		s.reviewBoxes(0)
 	}
 	s.attachTo, s.spreading, s.spreadAt = nil, false, max(s.spreadAt, s.now)
 	if took := s.now - s.attachSince; took > tuning.quickUpload {
