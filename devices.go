@@ -147,13 +147,15 @@ func Recover(ctx context.Context, o Options, r Recovery, backup io.Reader) (*Vau
 		}
 		if backup == nil {
 			v.guard.Optional = true // The paper key must work after the keystore is lost.
+			recovery := func(c *core.Core) error { return c.Recover(paper, d, wrapped, r.KeepOthers) }
 			v.mu.Lock()
-			err := v.load()
-			v.mu.Unlock()
-			if err != nil {
-				return err
+			if err = v.load(); err == nil {
+				err = v.takeBackEarlier(recovery)
 			}
-			err = v.do(func(c *core.Core) error { return c.Recover(paper, d, wrapped, r.KeepOthers) })
+			v.mu.Unlock()
+			if err == nil {
+				err = v.do(recovery)
+			}
 			if errors.Is(err, replica.ErrPaperKey) {
 				return kindError{err, ErrPassphrase}
 			}

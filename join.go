@@ -29,6 +29,7 @@ const sponsorSilence = 30 * time.Second
 // If o.Dir holds an earlier device of the same vault, such as a removed one, its
 // passphrase must be the one in s. It hands over every edit that the vault lacks, whoever wrote it.
 // Those that a removed device may have made are held: see JoinProgress.Brought and Vault.Held.
+// If that Join ends with ErrJoining, reads, Backup and Recover use what the folder held before, until a sync completes it.
 func Join(ctx context.Context, o Options, s Setup, code string, progress func(JoinProgress)) (*Vault, error) {
 	c, err := pairing.ParseCode(code)
 	if err != nil {
@@ -168,6 +169,9 @@ func (j *joining) openEarlier(passphrase []byte) (err error) {
 func (j *joining) setEarlierAside() error {
 	if j.earlierStore == nil {
 		return nil
+	}
+	if j.earlier.Joining() {
+		return j.earlierStore.Vacate() // The store that it took over is still beside it.
 	}
 	return j.earlierStore.SetAside(j.vault.options.Now())
 }

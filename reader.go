@@ -99,6 +99,9 @@ func (r *Reader) unlock(open func(*Vault) error) error {
 		v := r.current.Load().Vault
 		err := open(v)
 		if err == nil {
+			err = v.view(func(c *core.Core) error { c.ShowHandOver(); return c.Err() })
+		}
+		if err == nil {
 			err = v.read(func(*records.State) error { return nil })
 		}
 		if !errors.Is(err, ErrChanged) {

@@ -29,6 +29,8 @@ type Status struct {
 	Fault string `json:"fault,omitempty"`
 	// LocalOnly counts the edits here, whoever wrote them, that no paired peer is known to hold.
 	LocalOnly int `json:"local_only"`
+	// AwaitsUnlock says that some of those can be passed on only while the device is unlocked.
+	AwaitsUnlock bool `json:"awaits_unlock,omitempty"`
 	// Conflicts and Held count records and edited fields that await the owner. A locked
 	// device cannot count them: if edits have arrived since it last could, Uncounted is set,
 	// and Held counts the edits that may have a held field.
@@ -42,7 +44,8 @@ type Status struct {
 	NoRoom bool `json:"no_room"`
 	// Unreadable counts stored edits whose key has yet to arrive, so that records may be out of date.
 	// Any unlocked peer that has the key passes it on. If none has it, a recovery with the paper key does.
-	// It also counts a removed device's edits that cannot be judged until more history has arrived.
+	// It also counts a removed device's edits that cannot be judged until more history has arrived, and those
+	// that the records lack while a folder is being paired again.
 	Unreadable int `json:"unreadable"`
 	// NewerFormat counts stored edits that only a later release can read.
 	NewerFormat int `json:"newer_format"`
@@ -145,6 +148,7 @@ func (v *Vault) Status() (s Status, err error) {
 			s.Fault = fault.Error()
 		}
 		s.NoRoom = c.WaitsForRoom()
+		s.AwaitsUnlock = s.Locked && !s.Joining && (c.HandingOver() || c.HoldsLastCopies())
 		for _, f := range c.Findings() {
 			switch severity := f.Kind.Severity(); {
 			case f.Acknowledged || f.Resolved:

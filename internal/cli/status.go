@@ -119,6 +119,9 @@ func (a *app) printChores(s keystead.Status) {
 	if s.Joining {
 		a.line("joining:    this device does not hold the whole vault yet; sync while another device is online")
 	}
+	if s.AwaitsUnlock {
+		a.line("unlock:     this device may have edits that no other has, and can pass them on only while it is unlocked")
+	}
 	if s.Restored {
 		a.line("restored:   this folder is an older copy, and may lack edits until another device has refilled it")
 	}
@@ -131,7 +134,7 @@ func (a *app) printChores(s keystead.Status) {
 	if s.Held > 0 {
 		a.line("held:       %s of removed devices (see `keystead held`)", count(s.Held, "edit"))
 	}
-	if s.Unreadable > 0 {
+	if s.Unreadable > 0 && !s.Joining {
 		a.line("unreadable: %s, until another device is unlocked and passes on the key", count(s.Unreadable, "edit"))
 		a.line("            (if no device has that key any more, `keystead recover --keep-others` gets it from the paper key)")
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/membership"
@@ -48,15 +49,15 @@ func (r *Replica) DumpSigned(visit func(kv.Write) error) error {
 func (r *Replica) dumpSigned(omit [][]byte, visit func(kv.Write) error) error {
 	r.Tick()
 	sum, err := r.hashDump(r.wall, omit, visit)
-	if err != nil {
-		return err
+	if err != nil || r.self.Link == (crypt.Secret{}) {
+		return err // A store whose keystore has lost its link key cannot sign.
 	}
 	signature := backupSignature{Time: r.wall, Sig: r.link.Sign(sum)}
 	return visit(kv.Write{Table: kv.Meta, Key: signatureKey, Value: format.Encode(&signature)})
 }
 
 // BackupSigner returns who signed the backup that was just loaded, and when. It returns nil
-// for one of an earlier release, which has no signature.
+// for one that has no signature, as those of an earlier release do not.
 func (r *Replica) BackupSigner() (signer *membership.Member, time int64, err error) {
 	data, err := r.cfg.Disk.Get(kv.Meta, signatureKey)
 	if data == nil || err != nil {

@@ -120,6 +120,9 @@ func (r *Replica) hasErasedChunks(p *Peer, author format.DeviceID) bool {
 // LocalOnly counts the edits, whoever wrote them, that no paired peer is known to hold.
 func (r *Replica) LocalOnly() int {
 	count := r.toHandOver() + r.oldLocalOnly()
+	if r.HoldsLastCopies() {
+		count++
+	}
 	for _, author := range r.graph.Authors() {
 		count += r.erasedAlone(author)
 		acknowledged := r.acknowledger(author)

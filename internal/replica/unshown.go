@@ -20,7 +20,7 @@ type Unread struct {
 // Unread is exact once Records has been called, and otherwise goes by headers.
 func (r *Replica) Unread() Unread {
 	later := len(r.peersThat(sentLater)) // Each has written at least one thing.
-	absent := len(r.holes.edits) + len(r.provisional)
+	absent := len(r.holes.edits) + len(r.provisional) + r.unshownByPairing()
 	if r.merged() {
 		return Unread{r.unreadable + absent, r.records.NewerCount() + later}
 	}

@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
-	"time"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -235,19 +234,6 @@ func (s *Store) Install() error {
 		return err
 	}
 	return s.reopen(staged.stamp)
-}
-
-// SetAside closes the vault and keeps it for KeptFor under a second name. It remains the
-// folder's vault until another is installed.
-func (s *Store) SetAside(now time.Time) error {
-	if err := s.seal(); err != nil {
-		return err
-	}
-	name := keptName(now, ".db")
-	if os.Link(s.folder.path(fileName), s.folder.path(name)) == nil {
-		return s.folder.flushNames()
-	}
-	return s.folder.copy(fileName, name) // Not every file system has links.
 }
 
 // Scrub rewrites the vault's file, so that deleted data is gone from it and its size

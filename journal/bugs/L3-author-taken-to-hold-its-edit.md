@@ -13,7 +13,7 @@ author paired whose store never had the edit, or no longer has it. The simulator
 
 **Fix.** Authorship counts for nothing. Every edit needs a peer's latest statement with a tip that leads to it by hashes. A reading found the same mistake in:
 
-- the attachments of erased edits, which were checked only for this device's present identity;
+- the attachments of erased edits, which were checked only for this device's present identity (a model tester, the core under load, showed this one too);
 - the acknowledgements kept from format 1, which skipped paired authors and outlived a peer's rollback. A record with a local-only edit of format 1 was also listed as synced;
 - a peer that is still joining, whose statement counted although its store can be neither read nor recovered. A statement now counts only once it reaches the peer's own admission;
 - `Reached`, on which `invite` ends: it compared numbers alone, and took a statement marked restored;

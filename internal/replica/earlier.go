@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/records"
+)
+
+// A folder that is paired again cannot be read until it has the vault, and its sponsor may never send that.
+// Meanwhile the store that it had before stands in for it.
+
+// Predecessors lists, oldest first, the devices whose stores this one has taken over and has yet to hand over.
+func (r *Replica) Predecessors() (ids []format.DeviceID) {
+	for _, o := range r.leftovers {
+		if o.Estate != nil && !o.Waiting && !slices.Contains(ids, *o.Store) {
+			ids = append(ids, *o.Store)
+		}
+	}
+	return ids
+}
+
+// RecordsOf merges the records of a predecessor's store with the keys that were taken from it, so that whatever
+// unlocks this device will do. The predecessor must be discarded afterwards.
+func (r *Replica) RecordsOf(old *Replica) (*records.State, error) {
+	if r.author == nil {
+		return nil, ErrLocked
+	}
+	old.unlocked = unlocked{author: r.author, keys: r.inheritedKeys(r.asSelf())}
+	old.retryChecks()
+	return old.Records()
+}
+
+// ShowHandOver hands over in memory, for a reader that never commits, so that it shows what the device will.
+func (r *Replica) ShowHandOver() { r.handOver(r.asSelf()) }
+
+// unshownByPairing counts the edits that an unlocked device's records lack because pairing again is not over.
+func (r *Replica) unshownByPairing() int {
+	switch {
+	case r.author == nil || !r.HandingOver():
+		return 0
+	case r.state.Joining != nil:
+		return max(r.graph.Lag(r.state.Joining), 1)
+	}
+	return r.toHandOver()
+}
+
+// giveUpJoining ends a pairing that is incomplete, if the leftovers are all that remains of an earlier store. A
+// recovery then hands them over to what has arrived. It reports whether it could.
+func (r *Replica) giveUpJoining() bool {
+	if r.Predecessors() == nil || r.intro != nil {
+		return false
+	}
+	r.state.Joining, r.mustSave = nil, true
+	return true
+}

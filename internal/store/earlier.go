@@ -1,0 +1,80 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// An earlier store is the one that a folder had before it was paired again. It may be the only copy of the
+// vault that can be read, so no timer deletes it.
+const (
+	earlierSuffix = ".db"
+	sealedSuffix  = ".backup"
+)
+
+func isEarlier(name string) bool {
+	return strings.HasPrefix(name, keptPrefix) && strings.HasSuffix(name, earlierSuffix)
+}
+
+// Vacate closes the vault, durable in its one file, so that another can take its place.
+func (s *Store) Vacate() error { return s.seal() }
+
+// SetAside is Vacate, and keeps the vault as an earlier store too. It remains the folder's vault until another is installed.
+func (s *Store) SetAside(now time.Time) error {
+	if err := s.seal(); err != nil {
+		return err
+	}
+	name := keptName(now, earlierSuffix)
+	if os.Link(s.folder.path(fileName), s.folder.path(name)) == nil {
+		return s.folder.flushNames()
+	}
+	return s.folder.copy(fileName, name) // Not every file system has links.
+}
+
+// Earlier names the earlier stores in dir.
+func Earlier(dir string) (names []string, err error) {
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if isEarlier(e.Name()) {
+			names = append(names, e.Name())
+		}
+	}
+	return names, err
+}
+
+// ErrNotEarlier says that a file is only a second name of the vault's own, which a pairing left when it was cut short.
+var ErrNotEarlier = errors.New("the store that was set aside is still the folder's vault")
+
+// OpenEarlier opens an earlier store for reading. It needs no lock on the folder, since nothing writes to one.
+func OpenEarlier(dir, name string) (*Store, error) {
+	f := &Folder{dir: dir}
+	info, err := os.Stat(f.path(name))
+	if err != nil {
+		return nil, err
+	}
+	if stillNamed(f.path(fileName), info) == nil {
+		return nil, ErrNotEarlier
+	}
+	s := &Store{folder: f}
+	return s, s.open(name)
+}
+
+// Reinstate makes an earlier store the folder's vault again. The present one must have been vacated.
+func (f *Folder) Reinstate(name string) error { return f.rename(name, fileName) }
+
+// KeepSealed writes a backup of an earlier store beside it, which expires KeptFor after that was set aside.
+func (f *Folder) KeepSealed(name string, backUp func(io.Writer) error) error {
+	return f.write(strings.TrimSuffix(name, filepath.Ext(name))+sealedSuffix, func(file *os.File) error { return backUp(file) })
+}
+
+// DropEarlier deletes an earlier store, durably.
+func (f *Folder) DropEarlier(name string) error {
+	if err := f.discard(name); err != nil {
+		return err
+	}
+	return f.flushNames()
+}
