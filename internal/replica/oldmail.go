@@ -106,6 +106,15 @@ func (r *Replica) FinishOldLetters() (err error) {
 	return err
 }
 
+// FinishOldDeposit is FinishOldLetters for a deposit that has been read to its end, since its attachments may not
+// have fitted the quota. A snapshot that it lacks may still be on its way from another mailbox.
+func (r *Replica) FinishOldDeposit() error {
+	if !r.hasChunks(r.old.loose.Snapshots()) {
+		return nil
+	}
+	return r.FinishOldLetters()
+}
+
 // OldParts lists the parts to fetch, in order, of a deposit of version 1 whose head has been taken.
 // Each is an envelope. It lists none for any other letter, or if the deposit has nothing new.
 func (r *Replica) OldParts(head *Mail) []wire.PartID {

@@ -1,0 +1,27 @@
+//go:build unix
+
+package upgrade
+
+import (
+	"crypto/rand"
+	"os"
+	"testing"
+)
+
+// The older release deposited only as much of an attachment as the quota took, and its author is now gone.
+func TestAnOldDepositIsTakenWithoutTheRestOfItsAttachment(t *testing.T) {
+	v, all := newVault(t, releases[len(releases)-1], "laptop", "phone")
+	laptop, phone := all[0], all[1]
+	laptop.set("bank", "old")
+	rounds(all...)
+	file := make([]byte, 18<<20)
+	_, _ = rand.Read(file)
+	v.ok(os.WriteFile(v.path("file"), file, 0o600))
+	phone.must("", "attach", "bank", v.path("file"))
+	phone.set("bank", "new")
+	phone.sync()
+	v.serve(today)
+	laptop.upgrade()
+	laptop.sync()
+	laptop.expect(map[string]string{"bank": "new"})
+}
