@@ -23,5 +23,7 @@ func TestAnOldDepositIsTakenWithoutTheRestOfItsAttachment(t *testing.T) {
 	v.serve(today)
 	laptop.upgrade()
 	laptop.sync()
-	laptop.expect(map[string]string{"bank": "new"})
+	if got := laptop.must("", "get", "bank"); got != "new" {
+		t.Errorf("the laptop shows %q", got)
+	}
 }
