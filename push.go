@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
@@ -78,6 +79,9 @@ func (v *Vault) Subscribe(s PushSubscription) error {
 		if err := told.Validate(); err != nil {
 			return kindError{err, ErrInvalid}
 		}
+		if !utf8.ValidString(s.Endpoint) { // Peers of earlier releases could not read it.
+			return fmt.Errorf("%w push endpoint: it is not UTF-8", ErrInvalid)
+		}
 		return c.Subscribe(format.Encode(&told))
 	})
 }
@@ -90,7 +94,7 @@ func (v *Vault) Unsubscribe() error {
 // subscriptionIn returns the subscription in an act, or nil if there is no act or it holds none.
 func subscriptionIn(act *format.Revision) *webpush.Subscription {
 	s := new(webpush.Subscription)
-	if act == nil || format.Decode(act.Raw.Body, s) != nil || s.Validate() != nil {
+	if act == nil || format.DecodeStored(act.Raw.Body, s) != nil || s.Validate() != nil {
 		return nil
 	}
 	return s

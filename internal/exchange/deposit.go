@@ -182,7 +182,7 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	if letter.Offer != nil {
 		letter.PartKey = new([32]byte(b.partKey))
 	}
-	request.Slot = wire.NewSlot(b.key, b.path.Channel, s.Counter+b.offset(x.ID()), x.SealFull(letter, x.Peers()...))
+	request.Slot = wire.NewSlot(b.key, b.path.Channel, s.Counter+b.offset(x.ID()), x.sealHead(letter, s.Counter))
 	b.sent.slot, b.spent = &request.Slot, s.Counter
 	return request
 }

@@ -89,7 +89,7 @@ func (r *Replica) everListed(mailbox wire.Key) bool {
 		if a.Kind != format.Servers {
 			continue
 		}
-		list, err := serverlist.Parse(a.Raw.Body)
+		list, err := serverlist.ParseWritten(a.Raw.Body)
 		if err != nil {
 			continue
 		}

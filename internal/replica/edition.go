@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
@@ -63,11 +65,11 @@ func unpackList(packed []byte) (*serverlist.List, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(io.LimitReader(unpacker, serverlist.MaxSize+1))
+	data, err := io.ReadAll(io.LimitReader(unpacker, serverlist.MaxWritten+1))
 	if err != nil {
 		return nil, err
 	}
-	return serverlist.Parse(data)
+	return serverlist.ParseWritten(data)
 }
 
 // currentEditions returns the editions of the list that the owner has pinned. Kept is empty if there is none.
@@ -92,20 +94,36 @@ func (r *Replica) loadEditions(act format.Hash, pinned *serverlist.List) *editio
 		return first
 	}
 	data, err := r.cfg.Disk.Get(kv.Meta, editionsKey)
-	var stored editions
-	if r.fail(err); data == nil || format.Decode(data, &stored) != nil || stored.Act != act || len(stored.Kept) == 0 {
-		first.Kept[0].Packed = packList(pinned)
-		return first
+	r.fail(err)
+	stored, err := readEditions(data, act, pinned)
+	if err != nil {
+		r.reject(fmt.Errorf("the stored edition of the server list, so the device is back on the one that was set: %w", err))
+	} else if stored != nil {
+		return stored
 	}
-	for i, e := range stored.Kept {
-		list, err := unpackList(e.Packed)
-		if err != nil || list.MayReplace(pinned) != nil {
-			first.Kept[0].Packed = packList(pinned)
-			return first
+	first.Kept[0].Packed = packList(pinned)
+	return first
+}
+
+// readEditions returns nil if no editions of this act are stored.
+func readEditions(data []byte, act format.Hash, pinned *serverlist.List) (stored *editions, err error) {
+	if data == nil {
+		return nil, nil
+	}
+	stored = new(editions)
+	if err := format.DecodeStored(data, stored); err != nil || stored.Act != act || len(stored.Kept) == 0 {
+		return nil, err
+	}
+	for i := range stored.Kept {
+		e := &stored.Kept[i]
+		if e.list, err = unpackList(e.Packed); err == nil {
+			err = e.list.MayReplace(pinned)
 		}
-		stored.Kept[i].list = list
+		if err != nil {
+			return nil, err
+		}
 	}
-	return &stored
+	return stored, nil
 }
 
 func (r *Replica) saveEditions() { r.put(kv.Meta, editionsKey, format.Encode(r.editions)) }
@@ -132,6 +150,12 @@ func (r *Replica) TakeEdition(list *serverlist.List) error {
 		return serverlist.ErrPublisher
 	}
 	if err := list.MayFollow(r.Servers()); err != nil {
+		return err
+	}
+	// The next start, like a newcomer, has only the pinned edition to check it against.
+	if _, pinned := r.pinnedLists(1); !list.SamePublisher(pinned[0]) {
+		return fmt.Errorf("%w: its succession leaves out the key %x", serverlist.ErrPublisher, pinned[0].Publisher)
+	} else if err := list.MayReplace(pinned[0]); err != nil {
 		return err
 	}
 	e := r.editions
@@ -267,6 +291,9 @@ func (r *Replica) EditionFetched(succeeded bool, validator string) {
 		return
 	}
 	wait := r.Servers().RefreshEvery()
+	if !utf8.ValidString(validator) {
+		validator = "" // Earlier releases could not read it back, nor the editions beside it.
+	}
 	if succeeded {
 		r.editions.Validator = validator
 	} else {

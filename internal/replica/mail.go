@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/legacy"
 	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/wire"
 )
 
 var (
@@ -200,10 +201,18 @@ func (r *Replica) TakeWants(p *Peer, m *Mail) (changed bool) {
 	return changed
 }
 
+var errOwnLetter = errors.New("a letter of this device's own that passes the limits of its readers")
+
 // Seal closes a letter for some readers.
 func (r *Replica) Seal(letter *format.Letter, readers ...format.PublicKey) []byte {
 	letter.Release = r.Release
-	return r.post.Seal(r.cfg.Rand, readers, format.Encode(letter))
+	data, err := letter.Marshal()
+	envelope := r.post.Seal(r.cfg.Rand, readers, data)
+	// Each list is bounded where it is made. If one is not, the sender's log must say so, and not only the readers'.
+	if err != nil || len(envelope) > wire.MaxData {
+		r.reject(errOwnLetter)
+	}
+	return envelope
 }
 
 // trial returns the acts of a letter that pass and are authentic, and the roster

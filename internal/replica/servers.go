@@ -31,7 +31,7 @@ func (r *Replica) pinnedLists(limit int) (acts []*format.Revision, lists []*serv
 		if len(lists) == limit {
 			break
 		}
-		if list, err := serverlist.Parse(a.Raw.Body); err == nil {
+		if list, err := serverlist.ParseWritten(a.Raw.Body); err == nil {
 			acts, lists = append(acts, a), append(lists, list)
 		}
 	}
@@ -81,7 +81,7 @@ func (r *Replica) ousted(m *membership.Member) bool {
 
 // announceServers tells the owner of a new server list, and whether it has another publisher than those that it replaces.
 func (r *Replica) announceServers(rev *format.Revision) {
-	list, err := serverlist.Parse(rev.Raw.Body)
+	list, err := serverlist.ParseWritten(rev.Raw.Body)
 	if err != nil || !r.roster.Counts(rev) || len(r.roster.Members) <= 2 { // the first device and the paper key
 		return
 	}
@@ -90,7 +90,7 @@ func (r *Replica) announceServers(rev *format.Revision) {
 		if !slices.Contains(rev.Op.After, a.Hash) {
 			continue
 		}
-		if old, err := serverlist.Parse(a.Raw.Body); err == nil && !list.SamePublisher(old) {
+		if old, err := serverlist.ParseWritten(a.Raw.Body); err == nil && !list.SamePublisher(old) {
 			detail = "publisher"
 		}
 	}

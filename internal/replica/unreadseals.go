@@ -17,8 +17,11 @@ const (
 	sealPatience = 24 * time.Hour
 	// urgentSealChunks is how many chunks of one signer's seals may go where attachments have no room.
 	urgentSealChunks = 256
-	// maxSealedChunks bounds the chunks that one signer's stored seals name. Version 1 kept half as many alive.
+	// maxSealedChunks bounds the essential chunks that one signer's stored seals name. An honest one has fewer than half as many.
 	maxSealedChunks = 2 * format.MaxChunksPerCheckpoint
+	// maxUnseenAttachments bounds the other chunks of its stored seals that are missing here. Unerased history can name
+	// any number, so there is no bound on the rest: a further seal waits until enough of these have come.
+	maxUnseenAttachments = 8 * format.MaxChunksPerCheckpoint
 )
 
 // urgentInSeal reports whether the records wait for a chunk, and its seal's signer is within urgentSealChunks.
@@ -39,11 +42,17 @@ func (r *Replica) urgentInSeal(h format.Hash) bool {
 
 // checkSealSize says why a seal that comes from its own signer names too much.
 func (r *Replica) checkSealSize(seal *format.Revision) error {
-	named := len(seal.Chunks)
+	named, unseen := seal.Op.Packed+seal.Op.Snapshot, 0
 	for _, n := range sealsAmong(r.graph.Chain(seal.Author)) {
-		named += len(n.Chunks)
+		chunks := r.chunksOfSeal(n)
+		named += len(chunks.essential)
+		for _, h := range chunks.attachments {
+			if !r.hasChunk(h) {
+				unseen++
+			}
+		}
 	}
-	if named > maxSealedChunks {
+	if named > maxSealedChunks || unseen >= maxUnseenAttachments {
 		return errSeal
 	}
 	return nil

@@ -1,6 +1,7 @@
 package serverlist
 
 import (
+	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -30,11 +31,13 @@ func entryOf(s wire.Server, retiring bool) entry {
 }
 
 func marshal(v any) []byte {
-	b, err := json.Marshal(v)
-	if err != nil {
+	var b bytes.Buffer
+	e := json.NewEncoder(&b)
+	e.SetEscapeHTML(false) // That would make a token up to six times as long.
+	if err := e.Encode(v); err != nil {
 		panic(err) // strings always encode
 	}
-	return b
+	return bytes.TrimSpace(b.Bytes())
 }
 
 // ParseEntry reads a line that Entry wrote.

@@ -24,6 +24,8 @@ const (
 	MaxSize    = 512 << 10
 	MaxServers = 2000 // relays and mailboxes together
 	maxText    = 255  // an address, operator or token
+	// MaxWritten bounds a list in a vault. Earlier releases added spaces to one that had MaxSize, and this is the most that they could sign.
+	MaxWritten = 640 << 10
 )
 
 // byteOrderMark starts the files of some Windows programs.
@@ -64,7 +66,19 @@ type file struct {
 
 // Parse reads a list and, if it names a publisher, verifies the signature.
 func Parse(data []byte) (*List, error) {
-	l, err := parse(data)
+	l, err := parseSigned(data, MaxSize)
+	// Marshal adds defaults, and spells out what is not UTF-8.
+	if err == nil && len(data) > MaxSize/4 && len(l.Marshal()) > MaxSize {
+		return nil, fmt.Errorf("server list: larger than %d KiB once its defaults are filled in", MaxSize>>10)
+	}
+	return l, err
+}
+
+// ParseWritten is Parse for what Marshal has returned, in this release or an earlier one.
+func ParseWritten(data []byte) (*List, error) { return parseSigned(data, MaxWritten) }
+
+func parseSigned(data []byte, limit int) (*List, error) {
+	l, err := parse(data, limit)
 	if err != nil {
 		return nil, fmt.Errorf("server list: %w", err)
 	}
@@ -77,7 +91,7 @@ func Parse(data []byte) (*List, error) {
 // ParseDraft reads a list that is about to be signed, dropping any earlier
 // publisher and signature, which an edit will have broken.
 func ParseDraft(data []byte) (*List, error) {
-	l, err := parse(data)
+	l, err := parse(data, MaxSize)
 	if err != nil {
 		return nil, fmt.Errorf("server list: %w", err)
 	}
@@ -85,9 +99,9 @@ func ParseDraft(data []byte) (*List, error) {
 	return l, nil
 }
 
-func parse(data []byte) (*List, error) {
-	if len(data) > MaxSize {
-		return nil, fmt.Errorf("larger than %d KiB", MaxSize>>10)
+func parse(data []byte, limit int) (*List, error) {
+	if len(data) > limit {
+		return nil, fmt.Errorf("larger than %d KiB", limit>>10)
 	}
 	if bytes.HasPrefix(data, []byte{0xff, 0xfe}) || bytes.HasPrefix(data, []byte{0xfe, 0xff}) {
 		return nil, errors.New("the file is in UTF-16; save it as UTF-8")
@@ -148,8 +162,17 @@ func (s source) servers(field string, role wire.Role, entries []entry) ([]wire.S
 	return out, nil
 }
 
-// Marshal returns the list as a file, one server to a line.
+// Marshal returns the list as a file, one server to a line. If that would pass MaxSize, it leaves out all spaces.
 func (l *List) Marshal() []byte {
+	lines := l.lines()
+	var compact bytes.Buffer
+	if len(lines) <= MaxSize || json.Compact(&compact, lines) != nil {
+		return lines
+	}
+	return compact.Bytes()
+}
+
+func (l *List) lines() []byte {
 	version := 1
 	if l.needsVersion2() {
 		version = 2
