@@ -167,7 +167,10 @@ func TestACopyWhoseFilesAreFromTwoMomentsSaysSo(t *testing.T) {
 	w.set(d, "late", "over it")
 	files["vault.tail"] = w.fileOf(d, "vault.tail")
 	c := w.copyOf(files)
-	var err error
+	reader, err := keystead.OpenReader(w.context(c), c.options)
+	if w.ok(err); len(reader.Findings()) != 1 {
+		t.Errorf("a Reader finds %+v", reader.Findings())
+	}
 	c.Vault, err = keystead.Open(w.context(c), c.options)
 	w.ok(err)
 	if w.reopen(c); found(c, "restored") == nil {

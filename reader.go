@@ -75,6 +75,9 @@ func freeze(ctx context.Context, o Options) (*frozen, error) {
 	known := v.core.IsRestored()
 	v.core.CheckMark(machine{v})
 	v.checkTenant(v.core)
+	if snapshot.Behind() {
+		v.core.FoundBehind()
+	}
 	return &frozen{v, snapshot, v.core.IsRestored() && !known}, nil
 }
 

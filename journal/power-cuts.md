@@ -83,8 +83,8 @@ are now kept or lost whole.
 
 ## Not covered
 
-- A disk that lies about a flush, tears inside a sector, harms a neighbouring one, or returns errors. If the flush of a
-  bbolt meta page fails and the power then fails too, the store can still be damaged.
+- A disk that lies about a flush, tears inside a sector, harms a neighbouring one, or returns errors. A failed flush of a
+  bbolt meta page [has a test of its own](bugs/L7-failed-flush-then-power-cut.md).
 - Other file systems, kernels and systems, a full disk, and more than one processor in the guest.
 - `join`, `recover`, `renew`, kept backups and `Shrink` were read, but the load does not aim at them. Nor does it reach the mailbox's expiry or reclaiming.
 - A kill between a write and its flush. The window is too short for random kills, so only the tests above cover it.

@@ -34,4 +34,11 @@ A vault whose only damage is in a value that nothing reads any more is now refus
 false alarms: `TestALargeHealthyStoreIsNotDamaged`, `TestAnEarlierReleaseMayWriteInBetween`, and the tests on earlier releases' folders.
 
 **Cost.** The store has one more key, which earlier releases ignore. A transaction in `vault.db` looks up and hashes each entry that it changes; a save to the
-tail does not. Opening and locking read the file but for its chunks, and a backup checks every signature.
+tail does not. Opening and locking read the file but for its chunks, and a backup checks every signature. Means of 20 runs, twice each, on 32 cores at a load of about 30:
+
+| | 49c67af | Fixed |
+|---|---|---|
+| `status` without a daemon, 3,000 records with notes | 17, 19 ms | 27, 26 ms |
+| the same with 12,000 attachments of 20 kB | 127, 129 ms | 202, 191 ms |
+| `backup`, 3,000 records | 57, 54 ms | 107, 85 ms |
+| `BenchmarkCommit`, one run each time | 326, 263 µs | 271, 270 µs |
