@@ -169,8 +169,8 @@ func TestJSONIsOneDocument(t *testing.T) {
 
 // A path and a name may have 1,024 bytes, which is more folders and longer names than other products' files get.
 func TestTheLongestPathsAndNamesSurviveKDBX(t *testing.T) {
-	at, long := time.Unix(1e9, 0).UTC(), strings.Repeat("n", 1024)
-	fields := map[string]string{long: "x", " spaced ": "y", "spaced": "z"}
+	at, long, spaced := time.Unix(1e9, 0).UTC(), strings.Repeat("n", 1024), " spaced "
+	fields := map[string]string{long: "x", spaced: "y", strings.TrimSpace(spaced): "z"}
 	var entries []keystead.Entry
 	for _, path := range []string{strings.Repeat("f/", 64) + "x", strings.Repeat("f/", 65) + "x", strings.Repeat("f/", 511) + "x", strings.Repeat("/", 1024)} {
 		for _, trashed := range []bool{false, true} {
