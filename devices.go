@@ -1,6 +1,7 @@
 package keystead
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,7 +105,8 @@ func (v *Vault) ApproveDevice(nameOrID string) error {
 // leaves it unlocked. An empty name keeps the old one. The old identity is removed
 // unless keepOld, which is for a clone whose original is still in use.
 func (v *Vault) Renew(name string, passphrase []byte, keepOld bool) error {
-	if err := v.Unlock(passphrase); err != nil {
+	author, still, err := v.unwrap(passphrase)
+	if err != nil {
 		return err
 	}
 	if name == "" {
@@ -114,7 +116,22 @@ func (v *Vault) Renew(name string, passphrase []byte, keepOld bool) error {
 	if err != nil {
 		return err
 	}
-	return v.do(func(c *core.Core) error { return c.Renew(d, wrapped, keepOld) })
+	return v.view(func(c *core.Core) error {
+		if err := still(c); err != nil {
+			return err
+		}
+		if v.unlockAs(author); v.core != c {
+			return v.fault
+		}
+		old := c.ID()
+		c.WatchRecords()
+		err := c.Renew(d, wrapped, keepOld)
+		flushErr := v.flush()
+		if flushErr != nil && !v.closed && v.core.ID() == old { // The old keys went with the core that was dropped.
+			v.unlockAs(author)
+		}
+		return cmp.Or(flushErr, err)
+	})
 }
 
 // Recovery says how to take a vault back with its paper key.

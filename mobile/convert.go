@@ -58,6 +58,9 @@ func optionalReader(from Source) io.Reader {
 }
 
 func (r reader) Read(p []byte) (int, error) {
+	if r.from == nil {
+		return 0, fmt.Errorf("%w source: there is none", keystead.ErrInvalid)
+	}
 	const longestRead = 1 << 20
 	limit := min(len(p), longestRead)
 	if limit == 0 {
@@ -78,6 +81,9 @@ func (r reader) Read(p []byte) (int, error) {
 type writer struct{ to Sink }
 
 func (w writer) Write(p []byte) (int, error) {
+	if w.to == nil {
+		return 0, fmt.Errorf("%w sink: there is none", keystead.ErrInvalid)
+	}
 	if err := w.to.Write(p); err != nil {
 		return 0, err
 	}
@@ -121,6 +127,9 @@ func fromJSON[T any](text string) (value T, err error) {
 	}
 	if strings.TrimSpace(text[decoder.InputOffset():]) != "" {
 		return value, fmt.Errorf("%w JSON: text follows the value", keystead.ErrInvalid)
+	}
+	if err := checkExact(text); err != nil {
+		return value, fmt.Errorf("%w JSON: %w", keystead.ErrInvalid, err)
 	}
 	return value, nil
 }

@@ -21,7 +21,7 @@ func (r *Reader) Unlock(passphrase []byte) error { return coded(r.reader.Unlock(
 func (r *Reader) UnlockWithKey(key []byte) error { return coded(r.reader.UnlockWithKey(key)) }
 
 // Get returns a record, as JSON.
-func (r *Reader) Get(path string) (string, error) { return asJSON(r.reader.Get(path)) }
+func (r *Reader) Get(path string) (string, error) { return recordJSON(r.reader.Get(path)) }
 
 // List returns a JSON array of records without their fields; all includes trash and archive.
 func (r *Reader) List(all bool) (string, error) { return asJSON(r.reader.List(all)) }

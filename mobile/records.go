@@ -3,10 +3,10 @@ package mobile
 import "keystead.example/keystead"
 
 // Get returns a record, as JSON.
-func (v *Vault) Get(path string) (string, error) { return asJSON(v.vault.Get(path)) }
+func (v *Vault) Get(path string) (string, error) { return recordJSON(v.vault.Get(path)) }
 
 // Inspect is Get for any path that List gives, the trash included.
-func (v *Vault) Inspect(path string) (string, error) { return asJSON(v.vault.Inspect(path)) }
+func (v *Vault) Inspect(path string) (string, error) { return recordJSON(v.vault.Inspect(path)) }
 
 // List returns a JSON array of records without their fields; all includes trash and archive.
 func (v *Vault) List(all bool) (string, error) { return asJSON(v.vault.List(all)) }
@@ -15,13 +15,13 @@ func (v *Vault) List(all bool) (string, error) { return asJSON(v.vault.List(all)
 func (v *Vault) Search(words string) (string, error) { return asJSON(v.vault.Search(words)) }
 
 // History returns a JSON array of a record's values, newest first.
-func (v *Vault) History(path string) (string, error) { return asJSON(v.vault.History(path)) }
+func (v *Vault) History(path string) (string, error) { return valuesJSON(v.vault.History(path)) }
 
 // Conflicts returns a JSON array of the fields that have concurrent values.
-func (v *Vault) Conflicts() (string, error) { return asJSON(v.vault.Conflicts()) }
+func (v *Vault) Conflicts() (string, error) { return conflictsJSON(v.vault.Conflicts()) }
 
 // Held returns a JSON array of the values that take effect only if they are accepted.
-func (v *Vault) Held() (string, error) { return asJSON(v.vault.Held()) }
+func (v *Vault) Held() (string, error) { return valuesJSON(v.vault.Held()) }
 
 // Log returns a JSON array of changes, newest first. A limit of 0 means all that are kept.
 func (v *Vault) Log(limit int32) (string, error) { return asJSON(v.vault.Log(int(limit))) }
@@ -117,7 +117,7 @@ func (v *Vault) Detach(path, name string) (string, error) { return edit(v.vault.
 // ImportEntries is the library's Import, a name that Java reserves. It takes a JSON array of
 // entries, and returns the counts as JSON.
 func (v *Vault) ImportEntries(entries string, dryRun bool) (string, error) {
-	all, err := fromJSON[[]keystead.Entry](entries)
+	all, err := parseEntries(entries)
 	if err != nil {
 		return "", coded(err)
 	}
@@ -125,4 +125,4 @@ func (v *Vault) ImportEntries(entries string, dryRun bool) (string, error) {
 }
 
 // ExportEntries is the library's Export. It returns a JSON array of every record, with its files and history.
-func (v *Vault) ExportEntries() (string, error) { return asJSON(v.vault.Export()) }
+func (v *Vault) ExportEntries() (string, error) { return entriesJSON(v.vault.Export()) }

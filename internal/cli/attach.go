@@ -1,33 +1,70 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/daemon"
+	"keystead.example/keystead/internal/names"
+	"keystead.example/keystead/internal/records"
 )
 
 func (a *app) attachCmd() *cobra.Command {
 	var name string
+	var allowEmpty bool
 	cmd := a.pathCommand("attach PATH FILE", "Attach a file to a record", 2, 2, func(args []string) error {
 		if args[1] == "-" && name == "" {
 			return usagef("a file from stdin needs --name")
 		}
 		file := daemon.FileName{Path: args[0], Name: cmp.Or(name, filepath.Base(args[1]))}
 		var edit keystead.Edit
-		err := a.streamFile(args[1], "attaching", func(r io.Reader) (err error) {
-			edit, err = stream(a, daemon.Attach, file, daemon.Streams{In: r})
+		err := a.streamFile(args[1], "attaching", func(r io.Reader) error {
+			// A pipe is read before the vault is opened. It may pause for any time, or be fed by a command that has the vault.
+			ahead := int64(1)
+			if sizeOf(args[1]) == 0 {
+				ahead += records.MaxFile
+			}
+			start, err := io.ReadAll(io.LimitReader(r, ahead))
+			if err == nil && len(start) == 0 && !allowEmpty {
+				err = a.refuseToEmpty(file)
+			}
+			if err != nil {
+				return err
+			}
+			whole := io.Reader(bytes.NewReader(start))
+			if int64(len(start)) == ahead {
+				whole = io.MultiReader(whole, r)
+			}
+			edit, err = stream(a, daemon.Attach, file, daemon.Streams{In: whole})
 			return err
 		})
 		return a.reportEdit(edit, err, fmt.Sprintf("attach %q", file.Name), fmt.Sprintf("attached %q to %q", file.Name, file.Path))
 	})
 	cmd.Flags().StringVar(&name, "name", "", "the attachment's name (default: the file's)")
+	cmd.Flags().BoolVar(&allowEmpty, "allow-empty", false, "let an empty file replace one that is not")
 	return cmd
+}
+
+// refuseToEmpty is refuseToBlank for an attachment.
+func (a *app) refuseToEmpty(file daemon.FileName) error {
+	record, err := call(a, daemon.Get, file.Path)
+	if err != nil && !errors.Is(err, keystead.ErrNotFound) {
+		return err
+	}
+	if slices.ContainsFunc(record.Attachments, func(old keystead.Attachment) bool { return old.Size > 0 && names.Same(old.Name, file.Name) }) {
+		return withHint(errors.New("the input is empty, so the attachment was left as it is"),
+			"pass --allow-empty to empty it, or remove it with `keystead attachment rm PATH NAME`")
+	}
+	a.warn("the file is empty")
+	return nil
 }
 
 func (a *app) attachmentCmd() *cobra.Command {

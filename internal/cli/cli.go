@@ -47,12 +47,15 @@ type app struct {
 	alarmsShown bool
 	// editing is set while an editor has the terminal, and with it Control-C.
 	editing atomic.Bool
+	signals chan os.Signal
+	marked  chan struct{} // gets a value when markerSignal has come through signals
 }
 
 // Main runs the command in os.Args and returns its exit code.
 func Main(ctx context.Context, version string) int {
 	headStart(os.Args[1:])
-	a := &app{version: version, stdin: bufio.NewReader(os.Stdin)}
+	a := &app{version: version}
+	a.stdin = bufio.NewReader(&input{a: a, file: os.Stdin})
 	root := make(chan *cobra.Command, 1)
 	go func() { root <- a.root() }() // while signals are set up, which waits for other threads
 
@@ -149,7 +152,11 @@ func stream[In, Out any](a *app, op daemon.Op[In, Out], in In, s daemon.Streams)
 		var none Out
 		return none, err
 	}
-	return op.Stream(a.ctx, a.client, in, s)
+	out, err := op.Stream(a.ctx, a.client, in, s)
+	if errors.Is(err, keystead.ErrPassphrase) {
+		a.passphrase = nil // so that another try asks again
+	}
+	return out, err
 }
 
 // attach reaches the vault, through a daemon or by opening it.

@@ -106,7 +106,8 @@ func (a *app) report(cmd *cobra.Command, err error) int {
 	if status, ok := errors.AsType[exitStatus](err); ok {
 		return int(status)
 	}
-	if a.ctx.Err() != nil && errors.Is(err, context.Canceled) {
+	interrupted := a.ctx.Err() != nil && errors.Is(err, context.Canceled)
+	if interrupted && !errors.Is(err, daemon.ErrInterrupted) {
 		a.say("interrupted")
 		return exitInterrupted
 	}
@@ -125,7 +126,12 @@ func (a *app) report(cmd *cobra.Command, err error) int {
 			f.hint = own.hint
 		}
 	}
-	a.say("error: %s", strings.Join(strings.Fields(err.Error()), " "))
+	if interrupted {
+		a.say("interrupted before the vault answered, so a change may have been saved")
+		f.code = exitInterrupted
+	} else {
+		a.say("error: %s", strings.Join(strings.Fields(err.Error()), " "))
+	}
 	if f.hint != "" {
 		a.say("hint: %s", f.hint)
 	}

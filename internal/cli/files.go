@@ -23,7 +23,11 @@ func (a *app) open(name string) (io.ReadCloser, error) {
 	if name == "-" {
 		return io.NopCloser(a.stdin), nil
 	}
-	return os.Open(name)
+	f, err := os.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return &input{a: a, file: f}, nil
 }
 
 func (a *app) readFile(name string, limit int64) ([]byte, error) {

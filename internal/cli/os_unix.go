@@ -5,6 +5,7 @@ package cli
 import (
 	"os"
 	"os/exec"
+	"os/signal"
 	"strings"
 	"syscall"
 )
@@ -13,6 +14,15 @@ const (
 	terminalDevice = "/dev/tty"
 	defaultEditor  = "vi"
 )
+
+// markerSignal does no harm, and waiting signals are delivered lowest first, so it follows those that end a command.
+const markerSignal = syscall.SIGWINCH
+
+// sendMarker reports whether markerSignal is on its way to signals.
+func sendMarker(signals chan<- os.Signal) bool {
+	signal.Notify(signals, markerSignal)
+	return syscall.Kill(os.Getpid(), markerSignal) == nil
+}
 
 // editorCommand lets the shell split editor, as git does, but not file. The shell
 // leaves the terminal's signals to the editor.

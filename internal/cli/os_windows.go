@@ -14,6 +14,11 @@ const (
 	defaultEditor  = "notepad"
 )
 
+// A Windows process cannot signal itself.
+const markerSignal = syscall.Signal(-1)
+
+func sendMarker(chan<- os.Signal) bool { return false }
+
 // editorCommand splits editor into words by the rules of Windows.
 func editorCommand(editor, file string) *exec.Cmd {
 	words, err := windows.DecomposeCommandLine(editor)

@@ -67,23 +67,38 @@ func (a *app) initCmd() *cobra.Command {
 		if setup.Passphrase, err = a.firstPassphrase(); err != nil {
 			return err
 		}
-		vault, paperKey, err := keystead.Create(a.ctx, cfg.Options, setup)
-		if err != nil {
-			return fmt.Errorf("make a vault: %w", err)
+		shown := false
+		setup.ShowPaperKey = func(key string) error {
+			a.say("This is the new vault's paper key, shown only this once:")
+			shown = true
+			return printDurably(key)
 		}
-		// The key is shown before anything else can fail: it cannot be shown again.
-		a.say("Made a vault in %s. This is its paper key, shown only this once:", cfg.Options.Dir)
-		_, printErr := fmt.Println(paperKey)
+		vault, _, err := keystead.Create(a.ctx, cfg.Options, setup)
+		if err != nil {
+			return fmt.Errorf("make a vault: %w%s", err, when(shown, "; that paper key is void"))
+		}
 		a.say("Write it down and keep it away from your devices: whoever has it can take over the vault.")
 		a.say("To recover you also need the data: any surviving device's folder, or a file from `keystead backup`.")
+		a.say("Made a vault in %s.", cfg.Options.Dir)
 		a.say("Next, pair a second device with `keystead invite`; until then every edit is local-only.")
 		if setup.Servers == nil {
 			a.say("With no server list, devices sync on the local network; `keystead servers set FILE` adds one.")
 		}
-		return cmp.Or(printErr, vault.Close(), a.keepSettings(cfg.Options.Dir))
+		return cmp.Or(vault.Close(), a.keepSettings(cfg.Options.Dir))
 	})
 	device.register(a, cmd, true)
 	return cmd
+}
+
+// printDurably prints a line at once. If stdout is a file, the line outlasts a power cut.
+func printDurably(line string) error {
+	if _, err := fmt.Println(line); err != nil {
+		return err
+	}
+	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
+		return os.Stdout.Sync()
+	}
+	return nil
 }
 
 type writerFunc func([]byte) (int, error)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
@@ -61,6 +62,9 @@ func (a *app) readHiddenTwice(tty *os.File, prompt string) ([]byte, error) {
 		return nil, err
 	}
 	second, err := a.readHidden(tty, "Once more")
+	if err == nil && len(first) == terminalLine {
+		return nil, withHint(errors.New("the terminal may have cut that short, so nothing was done"), "give a long value on stdin, or use `keystead edit`")
+	}
 	if err == nil && !bytes.Equal(first, second) {
 		err = errors.New("the two entries differ, so nothing was done")
 	}
@@ -76,12 +80,26 @@ func (a *app) readSecret(prompt string) ([]byte, error) {
 	return []byte(line), err
 }
 
-// chooseSecret reads a new secret: twice at a prompt, or as one line of stdin.
+// chooseSecret reads a new secret: twice at a prompt, or as the only line of stdin.
 func (a *app) chooseSecret(prompt string) ([]byte, error) {
 	if isTerminal(os.Stdin) {
 		return nonEmpty(a.readHiddenTwice(os.Stdin, prompt))
 	}
-	return nonEmpty(a.readSecret(prompt))
+	secret, err := a.readSecretFile("-")
+	if bytes.Contains(secret, []byte("\n")) {
+		return nil, errors.New("stdin holds more than one line, which no prompt could take, so nothing was done")
+	}
+	return nonEmpty(secret, err)
+}
+
+// readSecretFile returns all of a file less one final line ending.
+func (a *app) readSecretFile(name string) ([]byte, error) {
+	data, err := a.readFile(name, maxInput)
+	return trimLineEnding(data), err
+}
+
+func trimLineEnding(line []byte) []byte {
+	return bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))
 }
 
 func nonEmpty(secret []byte, err error) ([]byte, error) {
@@ -94,11 +112,7 @@ func nonEmpty(secret []byte, err error) ([]byte, error) {
 // readValue reads a field's value: twice at a prompt, or all of stdin less one final line ending.
 func (a *app) readValue(prompt string) ([]byte, error) {
 	if isTerminal(os.Stdin) {
-		value, err := a.readHiddenTwice(os.Stdin, prompt)
-		if err == nil && len(value) == terminalLine {
-			err = withHint(errors.New("the terminal may have cut the value short, so nothing was saved"), "give a long value on stdin, or use `keystead edit`")
-		}
-		return value, err
+		return a.readHiddenTwice(os.Stdin, prompt)
 	}
 	value, err := a.readFile("-", maxInput)
 	if line, ended := bytes.CutSuffix(value, []byte("\n")); ended {
@@ -119,15 +133,15 @@ func (a *app) readLine() (string, error) {
 	return interruptible(a, func() (string, error) {
 		var line []byte
 		for more := true; more; {
-			part, isPrefix, err := a.stdin.ReadLine()
-			if err != nil && !errors.Is(err, io.EOF) {
+			part, err := a.stdin.ReadSlice('\n') // ReadLine would hide an error that cuts a line short
+			if more = errors.Is(err, bufio.ErrBufferFull); err != nil && !more && !errors.Is(err, io.EOF) {
 				return "", err
 			}
-			if line, more = append(line, part...), isPrefix; len(line) > maxInput {
+			if line = append(line, part...); len(line) > maxInput {
 				return "", errors.New("a line of the input is too long")
 			}
 		}
-		return string(line), nil
+		return string(trimLineEnding(line)), nil
 	})
 }
 
@@ -153,7 +167,7 @@ func (a *app) confirm(yes bool, format string, args ...any) error {
 	return err
 }
 
-// currentPassphrase returns this device's passphrase, asking at most once.
+// currentPassphrase returns this device's passphrase, asking again only after it has proved wrong.
 func (a *app) currentPassphrase() (_ []byte, err error) {
 	if a.passphrase == nil {
 		a.passphrase, err = a.findPassphrase(a.readHidden, "Passphrase")
@@ -174,11 +188,11 @@ func (a *app) firstPassphrase() ([]byte, error) {
 // terminal, since stdin may be carrying a value.
 func (a *app) findPassphrase(read func(*os.File, string) ([]byte, error), prompt string) ([]byte, error) {
 	if name := os.Getenv(envPassphraseFile); name != "" {
-		data, err := a.readFile(name, maxInput)
+		passphrase, err := a.readSecretFile(name)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", envPassphraseFile, err)
 		}
-		return bytes.TrimSuffix(bytes.TrimSuffix(data, []byte("\n")), []byte("\r")), nil
+		return passphrase, nil
 	}
 	if os.Getenv(envNoPrompt) != "" {
 		return nil, keystead.ErrLocked

@@ -33,7 +33,7 @@ type Config struct {
 	Role    Role
 	// AutoLock is how long a daemon stays unlocked while unused; zero is for good.
 	AutoLock time.Duration
-	// Passphrase is called, at most once, when a call needs the keys.
+	// Passphrase is called whenever a host needs it, so it should remember what it was told.
 	Passphrase func() ([]byte, error)
 	// Waiting, if set, is called once when another process keeps this one waiting.
 	Waiting func()
@@ -49,11 +49,10 @@ func (cfg Config) logger() *slog.Logger {
 // Client makes calls on a vault, through its host or by becoming it. It finds
 // another host whenever one goes away. It is not safe for concurrent use.
 type Client struct {
-	cfg        Config
-	conn       net.Conn
-	hostRole   Role
-	own        *host // nil if another process is the host
-	passphrase []byte
+	cfg      Config
+	conn     net.Conn
+	hostRole Role
+	own      *host // nil if another process is the host
 }
 
 // NewClient returns a client that will attach at its first call.
@@ -212,13 +211,12 @@ func (c *Client) call(ctx context.Context, req request, s Streams, result any) e
 }
 
 // prove gets this session a lease on the keys.
-func (c *Client) prove(ctx context.Context) (err error) {
-	if c.passphrase == nil {
-		if c.passphrase, err = c.cfg.Passphrase(); err != nil {
-			return err
-		}
+func (c *Client) prove(ctx context.Context) error {
+	passphrase, err := c.cfg.Passphrase()
+	if err != nil {
+		return err
 	}
-	req, err := lease.request(c.passphrase)
+	req, err := lease.request(passphrase)
 	if err != nil {
 		return err
 	}
@@ -231,6 +229,9 @@ func (c *Client) prove(ctx context.Context) (err error) {
 
 // exchange makes one attempt at a request.
 func (c *Client) exchange(ctx context.Context, req request, s Streams, result any) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	conn := c.conn
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	lost := errAgain
@@ -261,10 +262,13 @@ func (c *Client) exchange(ctx context.Context, req request, s Streams, result an
 			}
 		}
 	}
-	if ctx.Err() != nil {
-		return ctx.Err()
+	switch {
+	case ctx.Err() == nil:
+		return lost
+	case operations[req.Op].access == needsKeys && s.Out == nil: // as every change is, which the host may yet finish
+		return errors.Join(ctx.Err(), ErrInterrupted)
 	}
-	return lost
+	return ctx.Err()
 }
 
 // answer handles a frame in the middle of a call. It leaves a broken connection
