@@ -140,6 +140,9 @@ func (e *editor) choose(r *record, chosen []write) error {
 	var writes []staged
 	h, at, spill := r.heads(nil), map[string]int{}, e.s.spillFrom(r)
 	for _, w := range chosen {
+		if w.content() && w.dead() {
+			w.key = h.keyFor(w.key[0], w.key[1:]) // The name may have been given another spelling since.
+		}
 		i, again := at[w.key]
 		switch {
 		case !again:

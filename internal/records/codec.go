@@ -37,6 +37,7 @@ const (
 const (
 	changeImported = 1 // it is exempt from the history allowance
 	changeAccepted = 2 // its one write repeats that of its last parent, which was held
+	changeRepeats  = 4 // its one write repeats that of its parent, to keep it in the history
 )
 
 // A write's flags. Unknown ones are kept and ignored.

@@ -54,13 +54,13 @@ type editor struct {
 	// Buffers that each change uses again.
 	scratch, cells, raw []byte
 	chunks              int
-	ids                 map[uint64]bool  // of the records that it creates
+	families            map[family]bool  // of the records that it creates
 	paths               map[string]int   // that it gives out, with the last number tried after each
-	leaving             map[*record]bool // the records whose paths it frees
+	leaving             map[*record]bool // in an undo, the records whose paths it frees
 }
 
 func (s *State) editor(now int64) *editor {
-	return &editor{s: s, now: clampTime(now), ids: map[uint64]bool{}, paths: map[string]int{}}
+	return &editor{s: s, now: clampTime(now), families: map[family]bool{}, paths: map[string]int{}}
 }
 
 // draft runs build and returns what it wrote.
@@ -201,11 +201,12 @@ func (e *editor) change(r *record, writes []staged, base []changeID) {
 	}
 	if !h.has(keyCreated) {
 		// The oldest record has a path, so one that is shown already keeps the age that it is shown with.
-		created := e.now
+		date := h.over(createdCell(e.now))
 		if r.visible {
-			created = r.created
+			date.cell = createdCell(r.created)
+			date.flags = writeSpare // It stands in for the true date, and the edit is no creation.
 		}
-		writes = append(writes, h.over(createdCell(created)))
+		writes = append(writes, date)
 	}
 	for _, id := range r.ties(h) {
 		writes = append(writes, h.over(tieCell(id)))
@@ -216,6 +217,7 @@ func (e *editor) change(r *record, writes []staged, base []changeID) {
 	if active && slices.ContainsFunc(h.of(keyState), write.removes) {
 		writes = append(writes, h.spares(writes)...)
 	}
+	e.keepAsHistory(r, h, writes)
 	e.emit(e.header(r.id, 1), writes, nil)
 }
 
@@ -230,18 +232,22 @@ func (e *editor) adopt(r *record, w staged) staged {
 	return w
 }
 
-func (e *editor) taken(path string, self *record) bool {
-	path = names.Normal(path)
-	stays := func(r *record) bool { return r.active() && !e.leaving[r] }
-	claims := e.s.paths[path]
-	i := slices.IndexFunc(claims, stays)
-	return e.paths[path] > 0 || i >= 0 && claims[i] != self
+// occupied reports whether another record has a path, and keeps it.
+func (e *editor) occupied(path string, self *record) bool {
+	claims := e.s.paths[names.Normal(path)]
+	i := slices.IndexFunc(claims, func(r *record) bool { return r.active() && !e.leaving[r] })
+	return i >= 0 && claims[i] != self
 }
 
 // freePath reserves path for r, or "path (2)" or the like if another record has it.
 func (e *editor) freePath(path string, r *record) string {
 	free, normal := path, names.Normal(path)
-	for e.taken(free, r) {
+	if e.leaving != nil && !e.occupied(path, r) {
+		// Records that one undo takes back to one path had both claimed it, and the older has it again.
+		e.paths[normal] = max(e.paths[normal], 1)
+		return path
+	}
+	for e.paths[names.Normal(free)] > 0 || e.occupied(free, r) {
 		e.paths[normal] = max(e.paths[normal], 1) + 1
 		free = numbered(path, e.paths[normal], MaxPath)
 	}
@@ -271,15 +277,22 @@ func probe(label string, data []byte, n int) uint64 {
 // create returns a record for a new path. Its family follows from the path, so that two devices
 // that create one path make twins and see each other's values. The rest of its ID is random.
 func (e *editor) create(path string) *record {
-	own := uint32(derive("keystead twin 1", e.salt()))
 	for n, seed := 0, []byte(path); ; n++ {
 		if n == pathProbes {
 			seed = append(slices.Clone(e.salt()), path...)
 		}
-		f := familyOf(probe("keystead record 1", seed, n))
-		if id := uint64(f)<<32 | uint64(own); e.s.families[f] == nil && !e.ids[id] {
-			e.ids[id] = true
-			return &record{id: id, path: path}
+		if f := familyOf(probe("keystead record 1", seed, n)); e.claimFamily(f) {
+			return &record{id: uint64(f)<<32 | uint64(e.ownHalf()), path: path}
 		}
 	}
+}
+
+// ownHalf is the random half of the IDs of the records that the draft creates.
+func (e *editor) ownHalf() uint32 { return uint32(derive("keystead twin 1", e.salt())) }
+
+// claimFamily reserves a family for a new record, unless it is in use.
+func (e *editor) claimFamily(f family) bool {
+	free := e.s.families[f] == nil && !e.families[f]
+	e.families[f] = true
+	return free
 }

@@ -28,6 +28,8 @@ type File struct {
 	Digest format.Hash // of the contents
 	Size   int64
 	Chunks []format.Hash
+	// copies are the same contents as other devices attached them, each with its own key and chunks.
+	copies []File
 }
 
 func (f File) cell(name string) cell {
@@ -48,6 +50,18 @@ func fileOf(c cell) (f File) {
 func wholeFile(c cell) File {
 	f := fileOf(c)
 	f.Chunks = c.appendChunks(nil)
+	return f
+}
+
+// file returns one of an attachment's concurrent values. Those that are equal to it are no conflict, and nobody
+// chooses between them, so any of them may supply a chunk that has been lost.
+func (h heads) file(w write) File {
+	f := wholeFile(w.cell)
+	for _, other := range h {
+		if other.value != w.value && other.same(w.cell) && fileOf(other.cell).Size == f.Size {
+			f.copies = append(f.copies, wholeFile(other.cell))
+		}
+	}
 	return f
 }
 
@@ -109,21 +123,34 @@ func Seal(r, random io.Reader, store func(chunk []byte) error) (File, error) {
 
 // Open writes the file's contents to w, each chunk after it has been verified.
 func (f File) Open(w io.Writer, load func(id format.Hash) ([]byte, error)) error {
-	aead, left := f.aead(), f.Size
-	var plain []byte
-	for i, id := range f.Chunks {
-		chunk, err := load(id)
+	var buf []byte
+	for i := range f.Chunks {
+		plain, err := f.openChunk(buf, i, load)
+		for rest := f.copies; err != nil && len(rest) > 0; rest = rest[1:] {
+			if other, failed := rest[0].openChunk(buf, i, load); failed == nil {
+				plain, err = other, nil
+			}
+		}
 		if err != nil {
 			return err
 		}
-		n := min(left, format.ChunkSize)
-		if plain, err = aead.Open(plain[:0], chunkNonce(i), chunk, nil); err != nil || int64(len(plain)) < n || sha256.Sum256(chunk) != id {
-			return errChunk
-		}
-		if _, err := w.Write(plain[:n]); err != nil {
+		if _, err := w.Write(plain); err != nil {
 			return err
 		}
-		left -= n
+		buf = plain
 	}
 	return nil
+}
+
+func (f File) openChunk(buf []byte, i int, load func(id format.Hash) ([]byte, error)) ([]byte, error) {
+	chunk, err := load(f.Chunks[i])
+	if err != nil {
+		return nil, err
+	}
+	n := min(f.Size-int64(i)*format.ChunkSize, format.ChunkSize)
+	plain, err := f.aead().Open(buf[:0], chunkNonce(i), chunk, nil)
+	if err != nil || int64(len(plain)) < n || sha256.Sum256(chunk) != f.Chunks[i] {
+		return nil, errChunk
+	}
+	return plain[:n], nil
 }

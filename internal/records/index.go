@@ -114,15 +114,19 @@ func (s *State) lookup(path string) *record {
 }
 
 // keyFor returns the key of the field or attachment with this name: in the spelling that the record
-// has, or else the normal one.
+// has, or had until it was removed, or else the normal one.
 func (h heads) keyFor(tag byte, name string) string {
 	if key := string(tag) + name; h.has(key) {
 		return key
 	}
+	key := string(tag) + names.Normal(name)
 	for of := range h.byKey() {
-		if w := of[0]; w.key[0] == tag && !w.unset() && names.Same(w.key[1:], name) {
-			return w.key
+		if w := of[0]; w.key[0] == tag && names.Same(w.key[1:], name) {
+			if !w.unset() {
+				return w.key
+			}
+			key = w.key
 		}
 	}
-	return string(tag) + names.Normal(name)
+	return key
 }

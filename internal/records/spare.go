@@ -4,16 +4,31 @@ import "slices"
 
 // A device that has not heard of a record's return may empty its trash, and that kills all the values which it knows.
 // So the edit that brings a record back writes each value once more, as a spare. A spare replaces no value, and
-// counts only while its key has none, so it cannot conflict with an edit that is made meanwhile.
+// yields to the value itself and to whatever replaces that, so it cannot conflict with an edit that is made meanwhile.
 
 func (c cell) spare() bool { return c.flags&writeSpare != 0 }
 
+// content reports whether a write is to a field or an attachment.
+func (c cell) content() bool { return c.key[0] == tagField || c.key[0] == tagFile }
+
+// repeats reports whether a write only says again what another did, so that its edit has not changed that key.
+func (w write) repeats() bool { return w.spare() || w.of.header().flags&changeRepeats != 0 }
+
 // inForce returns the writes to one key, less the spares that are not needed.
 func (h heads) inForce() heads {
-	if i := slices.IndexFunc(h, write.spare); i > 0 {
-		return h[:i]
+	n := slices.IndexFunc(h, write.spare)
+	if n <= 0 {
+		return h
 	}
-	return h
+	return slices.DeleteFunc(slices.Clone(h), func(w write) bool { return w.spare() && slices.ContainsFunc(h[:n], w.yieldsTo) })
+}
+
+// yieldsTo reports whether another write has a spare's value, or has replaced a value of the spare's record.
+// Any other was made without knowledge of it, and the two conflict.
+func (w write) yieldsTo(other write) bool {
+	id := w.of.header().record
+	_, tied := other.of.find(tieCell(id).key)
+	return other.same(w.cell) || other.prior != 0 && (tied || other.of.header().record == id)
 }
 
 // spares stages a spare for each value of a field or attachment that other writes leave as it is.
@@ -23,7 +38,7 @@ func (h heads) spares(others []staged) (spares []staged) {
 		written[w.key] = true
 	}
 	for of := range h.byKey() {
-		if key := of[0].key; key[0] != tagField && key[0] != tagFile || written[key] || of[0].unset() {
+		if key := of[0].key; !of[0].content() || written[key] || of[0].unset() {
 			continue
 		}
 		earlier := slices.DeleteFunc(slices.Clone(of), func(w write) bool { return !w.spare() })
@@ -36,10 +51,30 @@ func (h heads) spares(others []staged) (spares []staged) {
 	return spares
 }
 
+// keepAsHistory has the values that outlived a purge stay in the history when some writes replace them. The purge erases
+// every dead write up to its clock, so each of them is first written again, and that write is the one replaced.
+func (e *editor) keepAsHistory(r *record, h heads, writes []staged) {
+	made := map[string]changeID{}
+	for i, w := range writes {
+		if !w.notable() || w.key == keyState || w.spare() {
+			continue
+		}
+		for _, old := range slices.Backward(h.of(w.key).distinct()) {
+			if at := old.of.header(); at.clock <= r.twin(at.record).erased && slices.Contains(w.replaces, old.of.id) {
+				again := e.header(r.id, 1)
+				again.flags, again.time = changeRepeats, at.time
+				e.emit(again, []staged{{cell: old.cell, replaces: []changeID{old.of.id}}}, made)
+				writes[i].replaces = slices.Insert(slices.Clone(writes[i].replaces), 0, made[w.key])
+				e.ticks++
+			}
+		}
+	}
+}
+
 // hideSparesOfHeld makes a spare read as unset if the value that it repeats has turned out to be held.
 func (r *record) hideSparesOfHeld(h heads) {
 	for of := range h.byKey() {
-		if !of[0].spare() {
+		if !of[0].spare() || !of[0].content() {
 			continue
 		}
 		for i, w := range of {
@@ -77,7 +112,7 @@ func (r *record) redundantSpares(history []*change) map[slot]bool {
 	}
 	h := r.heads(nil)
 	for _, w := range spares {
-		needed := !w.dead() && h.of(w.key)[0].spare()
+		needed := slices.ContainsFunc(h.of(w.key).inForce(), func(o write) bool { return o.of == w.of })
 		redundant[w.slot()], known[[2]string{w.key, w.value}] = known[[2]string{w.key, w.value}] && !needed, true
 	}
 	return redundant

@@ -61,3 +61,13 @@ func TestSearchIgnoresAccents(t *testing.T) {
 	equal(t, "without", paths(a.Search("societe")), []string{"Société Générale"})
 	equal(t, "with", paths(a.Search(composed)), []string{"Société Générale", "plain"})
 }
+
+func TestRemovedNameKeepsItsSpelling(t *testing.T) {
+	a := newDevice(t, 1)
+	a.load(Entry{Path: "r", Fields: map[string]string{decomposed: "good"}})
+	good := must(a.History("r"))[0]
+	a.save(a.Put(a.now, a.random, Change{Path: "r", Unset: []string{composed}}))
+	a.set("r", composed, "wrong")
+	a.choose(good)
+	a.want("r", decomposed, "good")
+}

@@ -144,6 +144,7 @@ type importer struct {
 	*editor
 	known  map[string]*record // by fingerprint; one outside the trash if there is any
 	probes map[string]int     // the next number to try for each seed of an ID
+	own    uint32             // the random half of the IDs
 }
 
 // duplicate reports whether the vault has a clean entry. Its fingerprint finds it again
@@ -161,23 +162,28 @@ func (im importer) duplicate(in Entry, fingerprint string) bool {
 		slices.EqualFunc(h.files(), in.Files, func(a, b NamedFile) bool { return a.Name == b.Name && a.Digest == b.Digest })
 }
 
-// id returns a new record ID for an entry. It is derived, so that one file imported on
-// two devices makes one set of records; and not from secrets, because IDs are shown.
+// id returns a new record ID for an entry. Its family is derived, so that one file imported on two devices makes
+// twins; and not from secrets, because IDs are shown. The rest is random, since two entries with one name may be unrelated.
 func (im importer) id(in Entry) uint64 {
 	seed := appendList(appendList(appendList(nil, in.Path, 1), in.Fields["username"], 1), in.Fields["url"], 1)
+	own := im.own
+	if in.Trashed {
+		// Twins are not joined in the trash, so there its dates tell one entry from another.
+		own = uint32(derive("keystead trash 1", binary.AppendVarint(binary.AppendVarint(nil, in.Created), in.Modified)))
+	}
 	for n := im.probes[string(seed)]; ; n++ {
-		if id := probe("keystead import 1", seed, n); im.s.records[id] == nil && !im.ids[id] {
-			if im.ids[id] = true; n > 0 {
+		if f := familyOf(probe("keystead import 1", seed, n)); im.claimFamily(f) {
+			if n > 0 {
 				im.probes[string(seed)] = n + 1
 			}
-			return id
+			return uint64(f)<<32 | uint64(own)
 		}
 	}
 }
 
 // plan calls add for each entry that the vault lacks, cleaned and with a free path.
 func (e *editor) plan(entries []Entry, add func(id uint64, in Entry, fingerprint string) error) ([]Outcome, error) {
-	im := importer{e, make(map[string]*record, len(entries)), map[string]int{}}
+	im := importer{e, make(map[string]*record, len(entries)), map[string]int{}, e.ownHalf()}
 	var h heads
 	for r := range e.s.allShown() {
 		h = r.heads(h[:0])
@@ -288,7 +294,7 @@ func difference(before, after map[string]string) (cells []cell) {
 func (h heads) files() (files []NamedFile) {
 	for of := range h.byKey() {
 		if w := of[0]; w.key[0] == tagFile && !w.unset() {
-			files = append(files, NamedFile{strings.Clone(w.key[1:]), wholeFile(w.cell)})
+			files = append(files, NamedFile{strings.Clone(w.key[1:]), of.file(w)})
 		}
 	}
 	return files
@@ -306,7 +312,7 @@ func (h heads) allFiles() []NamedFile {
 		}
 		for _, w := range of.distinct()[1:] {
 			if !w.unset() {
-				files = append(files, NamedFile{uniqueName(w.key[1:], taken), wholeFile(w.cell)})
+				files = append(files, NamedFile{uniqueName(w.key[1:], taken), of.file(w)})
 			}
 		}
 	}

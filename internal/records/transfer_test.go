@@ -85,7 +85,7 @@ func TestImportNeitherOverwritesNorRepeats(t *testing.T) {
 	a.wantCounts(4, 0, 0)
 
 	// IDs are shown, so they must not help to guess a password.
-	c, d := newDevice(t, 3), newDevice(t, 4)
+	c, d := newDevice(t, 3), newDevice(t, 3)
 	c.load(entry("one"))
 	d.load(entry("another"))
 	equal(t, "ID", c.List(true)[0].ID, d.List(true)[0].ID)
@@ -163,4 +163,40 @@ func TestExportKeepsBothAttachmentsOfAConflict(t *testing.T) {
 		got[f.Name] = data.String()
 	}
 	equal(t, "files", got, map[string]string{"scan": "shown", "scan (2)": "another", "scan (3)": "hidden"})
+}
+
+func TestUnrelatedImportsOfOneNameStayApart(t *testing.T) {
+	a, b := newDevice(t, 1), newDevice(t, 2)
+	a.load(Entry{Path: "wifi", Fields: map[string]string{"password": "home's", "notes": "in the hall"}})
+	b.load(Entry{Path: "wifi", Fields: map[string]string{"password": "office's"}})
+	a.move("wifi", "home")
+	b.move("wifi", "office")
+	meet(a, b)
+	a.want("home", "password", "home's", "notes", "in the hall")
+	a.want("office", "password", "office's")
+}
+
+func TestOneTrashImportedOnTwoDevicesIsListedOnce(t *testing.T) {
+	a, b := newDevice(t, 1), newDevice(t, 2)
+	for _, d := range []*device{a, b} {
+		d.load(Entry{Path: "old", Fields: map[string]string{"password": "x"}, Trashed: true, Created: 1000})
+	}
+	meet(a, b)
+	equal(t, "paths", a.Paths(true), []string{"old"})
+}
+
+func TestEitherOfTwoEqualAttachmentsCanBeRead(t *testing.T) {
+	a, b := pair(t)
+	stores, contents := []chunkStore{{}, {}}, bytes.Repeat([]byte("scan"), format.ChunkSize/2+1)
+	for i, d := range []*device{a, b} {
+		d.save(d.Attach(d.now, d.random, "site", "scan", stores[i].seal(d, contents)))
+	}
+	meet(a, b)
+	for _, only := range stores {
+		for _, f := range []File{must(a.File("site", "scan")), a.Export()[0].Files[0].File} {
+			var read bytes.Buffer
+			equal(t, "error", f.Open(&read, only.load), nil)
+			equal(t, "whole", bytes.Equal(read.Bytes(), contents), true)
+		}
+	}
 }

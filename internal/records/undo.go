@@ -75,7 +75,9 @@ type reverting struct {
 	trashed         bool
 }
 
-func (u *reverting) undoes(w write) bool { return u.undone[w.of.src.edit] && !u.kept[w.of.src.edit] }
+func (u *reverting) undoes(w write) bool {
+	return u.undone[w.of.src.edit] && !u.kept[w.of.src.edit] && !w.repeats()
+}
 
 func (u *reverting) plan() error {
 	u.trashed = u.r.trashed
@@ -115,7 +117,10 @@ func (u *reverting) othersWrote() bool {
 			continue
 		}
 		bad, good := u.split(key)
-		earlier, _ := u.before(bad)
+		earlier, whole := u.before(bad)
+		if !whole && !slices.ContainsFunc(u.heads.of(keyCreated), write.creates) {
+			return true
+		}
 		// Undoing another edit may have left the removal of a field that the record was not made with.
 		counts := func(w write) bool { return !w.unset() || len(u.written.of(key)) > 0 }
 		if slices.ContainsFunc(slices.Concat(good, earlier), counts) {
@@ -132,7 +137,7 @@ func (u *reverting) split(key string) (bad, good heads) {
 	last := slices.IndexFunc(written, u.undoes)
 	for _, w := range u.heads.of(key).inForce() {
 		switch {
-		case u.undoes(w) && !w.spare():
+		case u.undoes(w):
 			bad = append(bad, w)
 		case last >= 0 && written[last].dead() && w.same(written[last].cell) && newestFirst(w.of, written[last].of) < 0:
 			bad = append(bad, written[last])
@@ -194,7 +199,7 @@ func (u *reverting) before(bad heads) (earlier heads, whole bool) {
 			case !ok || old.of.applied() && !u.r.remembers(old):
 				whole = whole && w.prior != uint64(i+1)
 			case seen[old.of]:
-			case u.undoes(old) && !old.spare() || !old.of.applied():
+			case u.undoes(old) || !old.of.applied():
 				seen[old.of], todo = true, append(todo, old)
 			default:
 				seen[old.of], earlier = true, append(earlier, old)
@@ -212,7 +217,10 @@ func (u *reverting) unreplaced(earlier, current heads) heads {
 	left := slices.Clone(earlier)
 	for _, w := range slices.Concat(current, earlier) {
 		line := lineOf(w, u.s, u.s)
-		left = slices.DeleteFunc(left, func(old write) bool { return line.mayLeadTo(old.of) })
+		left = slices.DeleteFunc(left, func(old write) bool {
+			// Only imported history is kept when the values that came after it are forgotten.
+			return line.known[old.of.id] || old.of.header().flags&changeImported != 0 && line.mayLeadTo(old.of)
+		})
 	}
 	return left
 }
@@ -223,15 +231,7 @@ func (u *reverting) planState(last write) {
 	if !u.undoes(last) || last.dead() && last.removes() != u.r.trashed {
 		return
 	}
-	reached := false
-	for _, c := range u.r.history() {
-		if w, ok := c.find(keyState); ok && w.notable() && (reached || c == last.of) {
-			if reached = true; !u.undoes(w) {
-				break
-			}
-			u.trashed = !w.removes()
-		}
-	}
+	u.trashed = u.trashedBefore(last)
 	if i := slices.IndexFunc(current, func(w write) bool { return !u.undoes(w) }); i >= 0 && !last.dead() {
 		u.trashed = current[i].removes() // Another device has had its own say meanwhile.
 	}
@@ -242,6 +242,24 @@ func (u *reverting) planState(last write) {
 	default:
 		u.writes = append(u.writes, u.heads.over(stateCell(stateRestored)))
 	}
+}
+
+// trashedBefore reports whether the record was in the trash before the run of undone edits that ends with a write.
+func (u *reverting) trashedBefore(last write) (trashed bool) {
+	if earlier, whole := u.before(heads{last}); whole && len(earlier) > 0 {
+		return !slices.ContainsFunc(u.unreplaced(earlier, nil), func(w write) bool { return !w.removes() })
+	}
+	// A checkpoint forgets the marks of plain edits, and keeps deletes and restores.
+	reached := false
+	for _, c := range u.r.history() {
+		if w, ok := c.find(keyState); ok && w.notable() && (reached || c == last.of) {
+			if reached = true; !u.undoes(w) {
+				break
+			}
+			trashed = !w.removes()
+		}
+	}
+	return trashed
 }
 
 // path returns the path that the record is to claim.

@@ -158,3 +158,47 @@ func TestUndoDoesNotApplyAHeldValue(t *testing.T) {
 	a.undo(edit)
 	a.want("bank", "password", "old")
 }
+
+func TestUndoGivesASharedPathBackToTheRecordThatHadIt(t *testing.T) {
+	for _, remove := range []bool{false, true} {
+		eachOrder(t, func(a, b *device) {
+			one, two := fmt.Sprint("one", a.id[0]), fmt.Sprint("two", a.id[0])
+			a.set(one, "password", "older")
+			a.set(two, "password", "younger")
+			meet(a, b)
+			a.move(one, "work/bank")
+			b.move(two, "work/bank")
+			meet(a, b)
+			before := a.Paths(false)
+			if remove {
+				a.undo(a.save(a.DeleteFolder(a.now, a.random, "work")))
+			} else {
+				a.undo(a.save(a.MoveFolder(a.now, a.random, "work", "job")))
+			}
+			a.want("work/bank", "password", "older")
+			equal(t, "paths", a.Paths(false), before)
+		})
+	}
+}
+
+// The purge erases history up to a clock that is later than the survivor's.
+func TestValueThatOutlivedAPurgeStaysInTheHistory(t *testing.T) {
+	a, b := pair(t)
+	a.set("site", "password", "survivor")
+	b.set("site", "notes", "one")
+	b.set("site", "notes", "two")
+	b.purge("site")
+	meet(a, b)
+	mistake := a.set("site", "password", "mistake")
+	equal(t, "history", texts(must(a.History("site"))), []string{"mistake", "survivor"})
+	a.undo(mistake)
+	a.want("site", "password", "survivor")
+}
+
+func TestUndoOfASecondDeleteLeavesTheRecordInTheTrash(t *testing.T) {
+	a, _ := pair(t)
+	a.remove("site")
+	again := a.save(a.Choose(a.now, a.random, must(a.History("site"))[0].ID))
+	a.undo(again, a.set("other", "password", "junk"))
+	a.wantCounts(0, 0, 0)
+}

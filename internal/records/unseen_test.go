@@ -119,3 +119,29 @@ func TestHeldTwinIsNamedInTheRecordThatIsShown(t *testing.T) {
 		equal(t, "held, as listed", owner.List(false)[0].Held, []string{FieldPath, "password"})
 	})
 }
+
+func TestSettlingAPathLeavesAFieldsConflict(t *testing.T) {
+	a, b := pairOf(t)
+	c := newDevice(t, 3)
+	meet(a, c)
+	a.purge("bank")
+	a.set("bank", "password", "new record")
+	b.now, c.now = b.now+60_000, c.now+60_000
+	b.set("bank", "password", "from b")
+	c.set("bank", "password", "from c")
+	meet(a, b, c)
+	conflicts := a.Conflicts()
+	a.choose(conflicts[len(conflicts)-1].Values[0])
+	equal(t, "conflicts", must(a.Get("bank (2)")).Conflicts, []string{"password"})
+}
+
+func TestSaveThatNeverSawARestoredValueConflictsWithIt(t *testing.T) {
+	a, b := pairOf(t)
+	a.remove("bank")
+	meet(a, b)
+	a.restore("bank")
+	b.purge("bank")
+	meet(a, b)
+	a.save(a.Put(a.now, a.random, Change{Path: "bank", Set: map[string]string{"password": "typed"}, Base: NoRecord}))
+	equal(t, "conflicts", must(a.Get("bank")).Conflicts, []string{"password"})
+}

@@ -158,7 +158,7 @@ func (s *State) File(path, name string) (File, error) {
 	if len(of) == 0 || of[0].unset() {
 		return File{}, fmt.Errorf("attachment %q of %q %w", name, path, ErrNotFound)
 	}
-	return wholeFile(of[0].cell), nil
+	return of.file(of[0]), nil
 }
 
 // named is a record and the path that is shown for it.
@@ -298,10 +298,8 @@ func (s *State) conflicts(r *record, h heads) (out []Conflict) {
 	}
 	// These two have one value. Choosing it keeps the record, under a path of its own.
 	alone := func(key string) {
-		if len(h.of(key)) == 0 {
-			key = h[0].key
-		}
-		v := h.of(key)[0].show(path, true)
+		// Without a path it lists the state, since choosing a field's value would settle that field's conflict too.
+		v := slices.Concat(h.of(key), h.of(keyState), h[:1])[0].show(path, true)
 		v.Field, v.Value = FieldPath, strings.Clone(r.path)
 		out = append(out, Conflict{Path: path, Field: FieldPath, Values: []Value{v}})
 	}
