@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"testing"
+	"time"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/labhook"
@@ -109,4 +110,16 @@ func TestAnInvitationEndsIfItsNewcomerIsRemoved(t *testing.T) {
 	if _, err := wait(); err == nil || ctx.Err() != nil {
 		t.Fatalf("the invitation ended with: %v", err)
 	}
+}
+
+func TestEditsOfTheFirstReleaseAreLocalOnlyWhereNoPeerHoldsThem(t *testing.T) {
+	t.Parallel()
+	r := unpackRelease(t, time.Hour)
+	desk := r.upgrade("desk")
+	if only, err := desk.Get("only/tail"); err != nil || only.Sync != keystead.RecordLocalOnly {
+		t.Errorf("an edit that never left is %s (%v)", only.Sync, err)
+	}
+	var backup bytes.Buffer
+	r.ok(desk.Backup(&backup))
+	r.expectLocalOnly(r.recoverFrom(r.blank(), backup.Bytes()), "only/tail")
 }

@@ -210,11 +210,33 @@ func (h *handing) copyAll() error {
 			return err
 		}
 	}
+	if err := h.nameAttachments(); err != nil {
+		return err
+	}
 	h.dropLeftovers(waiting)
 	if !announce && len(h.brought) == 0 {
 		return nil
 	}
 	return h.announce()
+}
+
+// nameAttachments saves the leftovers' chunks that the records have and the history no longer names. A checkpoint
+// leaves out a held attachment that no device could fetch, and its edit needs no copy.
+func (h *handing) nameAttachments() error {
+	state, err := h.Records()
+	if err != nil {
+		return err
+	}
+	brought := map[format.Hash]bool{}
+	for _, o := range h.leftovers {
+		for _, chunk := range o.Chunks {
+			brought[chunk] = h.hasChunk(chunk)
+		}
+	}
+	chunks := state.AttachmentsWithout(func(chunk format.Hash) bool { return !h.hasChunk(chunk) })
+	chunks = slices.DeleteFunc(chunks, func(chunk format.Hash) bool { return !brought[chunk] })
+	_, err = h.save(records.Naming(unnamedBy(chunks, h.active, h.outside(h.active))), nil)
+	return err
 }
 
 // announce signs the act that counts the copies.

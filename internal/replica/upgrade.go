@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/legacy"
 )
@@ -167,8 +168,37 @@ func (r *Replica) noteAcknowledgements(old *oldStore, statements map[format.Devi
 	}
 }
 
-// oldLocalOnly counts the edits of version 1 that no peer had before the upgrade, until one has this device's seal.
+// oldLocalOnly counts the edits of version 1 that no peer is known to hold. Only those of this device's own seal
+// were ever counted, so any other seal stands for one.
 func (r *Replica) oldLocalOnly() int {
+	if count := r.ownSealLacks(); count > 0 || !r.beganOld() || !slices.ContainsFunc(r.graph.Authors(), r.aloneWithSealOf) {
+		return count
+	}
+	return 1
+}
+
+// aloneWithSealOf reports whether no peer vouches for one of an author's seals, stored or erased.
+func (r *Replica) aloneWithSealOf(author format.DeviceID) bool {
+	// What peers had before the upgrade speaks for this device's seal. Until a removal, so do the edits' authors, which the last release left uncounted.
+	removedSince := slices.ContainsFunc(r.roster.Of(format.Remove), func(a *format.Revision) bool { return a.Version == format.Version })
+	if own := r.state.OwnSeal; own != nil && own.Author == author && !removedSince {
+		return false
+	}
+	acknowledged := r.acknowledger(author)
+	unvouched := func(n *history.Node) bool { return r.hasChunks(r.chunksOfSeal(n).essential) && !acknowledged(n) }
+	if slices.ContainsFunc(sealsAmong(r.graph.Chain(author)), unvouched) {
+		return true
+	}
+	for l := range r.graph.Between(author, r.vouchingTips(author, func(*Peer) bool { return true }), r.graph.Tips(author)) {
+		if l.Imprint.Kind() == format.Seal && r.graph.Get(l.Hash) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// ownSealLacks counts the edits of version 1 that no peer had before the upgrade, until one has this device's seal.
+func (r *Replica) ownSealLacks() int {
 	count := r.state.OldEdits
 	for _, p := range r.peers {
 		if !p.Stated.Restored {

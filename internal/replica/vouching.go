@@ -37,3 +37,13 @@ func (r *Replica) AwaitsSponsor() bool {
 	p := r.peer(r.Self().Admission.Author)
 	return p != nil && r.chunksToCome() > 0 && !r.WaitsForRoom() && (!p.hasGap() || listsAll(p.Wants) && r.HasChunksFor(p))
 }
+
+// doubtSated withdraws the peers' word that they lack nothing held here, if they may lack a chunk that has come since.
+func (r *Replica) doubtSated(chunk format.Hash) {
+	for _, p := range r.peers {
+		// What a peer asks for is not stored, so after a start it is unknown.
+		if p.hasGap() && (p.Wants == nil || slices.Contains(p.Wants, chunk)) {
+			p.Sated = 0
+		}
+	}
+}

@@ -15,6 +15,8 @@ author paired whose store never had the edit, or no longer has it. The simulator
 
 - the attachments of erased edits, which were checked only for this device's present identity (a model tester, the core under load, showed this one too);
 - the acknowledgements kept from format 1, which skipped paired authors and outlived a peer's rollback. A record with a local-only edit of format 1 was also listed as synced;
+- other devices' seals of format 1, which were never looked at, so that a removal or a recovery left all their edits synced (a model tester, the operator's tools, showed this and the one before). A seal that no peer vouches for now counts as one local-only edit;
+- a peer's letter that asked for no chunk held here, which went on counting after such a chunk had come (the stricter simulator, `--copies --checkpoint 2 --seed 700046`);
 - a peer that is still joining, whose statement counted although its store can be neither read nor recovered. A statement now counts only once it reaches the peer's own admission;
 - `Reached`, on which `invite` ends: it compared numbers alone, and took a statement marked restored;
 - erasing, which waited for a peer only for edits under this device's present keys.
@@ -27,7 +29,7 @@ a copy or a restored disk had overtaken the chain on another branch. It was take
 
 A wrong guess: that a renewed folder could read its own earlier deposit as the old identity's word. It cannot, since letters are sealed to their recipients.
 
-**Tests.** The scenarios `synced-not-by-*.txt` and `erases-nothing-of-an-earlier-identity.txt`, and `TestAnEditOfACopyStaysLocalOnlyWhenTheCopyIsRenewed`.
+**Tests.** The scenarios `synced-not-by-*.txt` and `erases-nothing-of-an-earlier-identity.txt`, `TestAnEditOfACopyStaysLocalOnlyWhenTheCopyIsRenewed` and `TestEditsOfTheFirstReleaseAreLocalOnlyWhereNoPeerHoldsThem`.
 
 **Changed tests.** The simulator's `synced` check (now `lab/sim/synced.go`) covers edits of any author, and counts a peer only as far as its latest statement reaches. That is stricter in both ways:
 the old code fails it in at least 12 of the first 60 seeds. One planted bug's text followed its line.
