@@ -70,3 +70,35 @@ func TestAFolderThatALargeErasureRuinedOpensWhole(t *testing.T) {
 	r.ok(err)
 	r.expect(d, "mail", "mail-password")
 }
+
+func TestAnAtticOfTheSecondReleaseGivesBackItsRecordsOnce(t *testing.T) {
+	t.Parallel()
+	r := unpackAttics(t)
+	d := r.open("laptop")
+	r.ok(d.Unlock(passphrase))
+	r.unpurge(d, "bank", "mail") // That release has brought back the third.
+	r.unpurge(d)
+	r.expect(d, "bank", "new-bank")
+	r.expect(d, "bank (2)", "second")
+	r.expect(d, "mail", "mail-password")
+	history, err := d.History("bank (2)")
+	if r.ok(err); !slices.ContainsFunc(history, func(v keystead.Value) bool { return v.Value == "first" }) {
+		t.Errorf("the history is %+v", history)
+	}
+	if codes := r.attached(d, "bank (2)", "codes.txt"); codes != "recovery codes\n" {
+		t.Errorf("the attachment is %q", codes)
+	}
+}
+
+func TestPurgesThatTheSecondReleaseMadeFinalSpareLaterOnes(t *testing.T) {
+	t.Parallel()
+	r := unpackAttics(t)
+	d := r.open("phone")
+	r.ok(d.Unlock(passphrase))
+	r.unpurge(d)
+	r.ok(d.RemoveDevice("laptop"))
+	r.purgeAndErase([]*device{d}, "kept", "shop")
+	r.unpurge(d, "kept", "shop")
+	r.expect(d, "kept", "kept-password")
+	r.expect(d, "shop", "shop-password")
+}

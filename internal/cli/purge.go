@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
@@ -25,14 +26,7 @@ func (a *app) purgeCmd() *cobra.Command {
 			a.say("for 30 days, `keystead undo --paper` can undo this with the paper key; `keystead purge --now` ends that on one device")
 			return nil
 		}
-		if err := a.confirm(yes, "Make every purge so far final on this device? Not even the paper key can undo one here then."); err != nil {
-			return err
-		}
-		if _, err := ask(a, daemon.ForgetPurged); err != nil {
-			return fmt.Errorf("purge: %w", err)
-		}
-		a.say("purges so far are final here; other devices keep a sealed copy for 30 days, unless you run `keystead purge --now` there too")
-		return nil
+		return a.makePurgesFinal(yes)
 	})
 	cmd.Long = `Erase records and their history, on every device.
 
@@ -64,6 +58,36 @@ func (a *app) purge(paths []string, yes bool) error {
 	return hintChanged(save(a, daemon.PurgeVersions, versions, "purge", "purged "+records))
 }
 
+// makePurgesFinal is `purge --now`.
+func (a *app) makePurgesFinal(yes bool) error {
+	if err := a.forgetPurged(yes); err != nil {
+		return fmt.Errorf("purge: %w", err)
+	}
+	a.say("purges so far are final here; other devices keep a sealed copy for 30 days, unless you run `keystead purge --now` there too")
+	if stores, _ := ask(a, daemon.StoresPurged); stores { // The vault has just answered.
+		a.say("their bytes leave this device's store once every device has synced, or after seven days")
+	}
+	return nil
+}
+
+func (a *app) forgetPurged(yes bool) error {
+	if yes {
+		_, err := ask(a, daemon.ForgetPurged)
+		return err
+	}
+	edits, err := ask(a, daemon.EditCount)
+	if err != nil {
+		return err
+	}
+	if err := a.confirm(false, "Make every purge so far final on this device? Not even the paper key can undo one here then."); err != nil {
+		return err
+	}
+	if _, err = call(a, daemon.ForgetPurgedAt, edits); errors.Is(err, keystead.ErrChanged) {
+		return withHint(err, "nothing was made final; see what `keystead undo --paper` lists, and run the command again")
+	}
+	return err
+}
+
 func (a *app) confirmPurge(yes bool, what string) error {
 	return a.confirm(yes, "Erase %s, history too, on every device? Only the paper key can undo this, for 30 days.", what)
 }
@@ -91,6 +115,9 @@ func (a *app) unpurge(paths []string, filter logFilter, yes bool) (err error) {
 		return withHint(reword(keystead.ErrNotFound, "this device has no purged record to bring back"), "another of your devices may have it")
 	}
 	writeTable(os.Stderr, found.Paths, func(path string) []string { return []string{path} })
+	for _, name := range found.Damaged {
+		a.warn("%s is damaged, so records may be missing here or lack values; another of your devices may have them whole", name)
+	}
 	if err := a.confirm(yes, "Bring back %s?", count(len(found.Paths), "record")); err != nil {
 		return err
 	}

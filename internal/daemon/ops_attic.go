@@ -16,4 +16,7 @@ var (
 	ForgetPurged = define("forget-purged", needsKeys, func(_ context.Context, s *session, _ None) (None, error) {
 		return None{}, s.vault.ForgetPurged()
 	})
+	ForgetPurgedAt = method("forget-purged-at", func(v *keystead.Vault, edits int) (None, error) { return None{}, v.ForgetPurgedAt(edits) })
+	EditCount      = method("edit-count", func(v *keystead.Vault, _ None) (int, error) { return v.EditCount() })
+	StoresPurged   = method("stores-purged", func(v *keystead.Vault, _ None) (bool, error) { return v.StoresPurged() })
 )

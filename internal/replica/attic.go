@@ -1,14 +1,16 @@
 package replica
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/kv"
 )
 
@@ -28,19 +30,20 @@ const atticTime = "20060102T150405Z"
 
 var (
 	atticKey = []byte("attic")
-	// finalKey holds the log's position when the owner last made purges final.
-	finalKey = []byte("final")
 	// atticKeys describe files that a backup does not hold, and so stay out of it.
-	atticKeys = [][]byte{atticKey, finalKey}
+	atticKeys = [][]byte{atticKey, finalKey, oldFinalKey}
 )
 
 // atticEntry is what the store remembers of an AtticFile.
 type atticEntry struct {
 	_           struct{} `cbor:",toarray"`
 	Name        string
-	Age         int64
+	Age         int64 // the store's, when its time began
 	Attachments []format.Hash
 }
+
+// notYet is the Age of a floor, whose time begins when a checkpoint takes its place.
+const notYet = math.MinInt64
 
 // erasure gathers what one transaction erases.
 type erasure struct {
@@ -58,14 +61,26 @@ func (e *erasure) add(t kv.Table, key, value []byte) {
 	*last, e.size = append(*last, kv.Write{Table: t, Key: key, Value: value}), e.size+len(value)+overhead
 }
 
-func (r *Replica) erase(e *erasure, t kv.Table, key []byte) {
-	e.add(t, key, r.get(t, key))
-	r.put(t, key, nil)
+func (r *Replica) addRevision(e *erasure, n *history.Node) {
+	e.add(kv.Log, posKey(n.Pos), r.get(kv.Log, posKey(n.Pos)))
+	e.add(kv.Bodies, posKey(n.Pos), r.body(n))
+	if n.Kind == format.Edit {
+		e.attachments = append(e.attachments, n.Chunks...)
+	}
+}
+
+// addCheckpoint returns the chunks of the snapshot, which the caller must add.
+func (r *Replica) addCheckpoint(e *erasure, k *checkpoint) []format.Hash {
+	e.add(kv.Checkpoints, posKey(k.pos), r.get(kv.Checkpoints, posKey(k.pos)))
+	e.attachments = append(e.attachments, k.attachments()...)
+	return k.snapshotChunks()
 }
 
 func atticContext(vault format.Hash) format.Hash { return format.Sum("attic", vault[:]) }
 
-func (r *Replica) storeInAttic(e *erasure) {
+func (r *Replica) storeInAttic(e *erasure) { r.storeInAtticFrom(e, r.state.Age) }
+
+func (r *Replica) storeInAtticFrom(e *erasure, age int64) {
 	if e.parts == nil {
 		return
 	}
@@ -78,11 +93,24 @@ func (r *Replica) storeInAttic(e *erasure) {
 	file := AtticFile{Data: append([]byte{format.Version}, format.Encode(sealed)...)}
 	file.Name = fmt.Sprintf("%s-%.16s", time.UnixMilli(r.wall).UTC().Format(atticTime), format.Sum("attic file", file.Data))
 	r.out.Attic = append(r.out.Attic, file)
-	r.attic = append(r.attic, atticEntry{Name: file.Name, Age: r.state.Age, Attachments: e.attachments})
-	r.put(kv.Meta, atticKey, format.Encode(r.attic))
+	r.attic = append(r.attic, atticEntry{Name: file.Name, Age: age, Attachments: e.attachments})
+	r.saveAttic()
 }
 
-// openAttic returns what an AtticFile holds.
+func (r *Replica) saveAttic() {
+	r.put(kv.Meta, atticKey, format.Encode(r.attic))
+	r.out.StatusChanged = true
+}
+
+// releaseFloor starts the time of the floor, if there is one.
+func (r *Replica) releaseFloor() {
+	if i := slices.IndexFunc(r.attic, func(e atticEntry) bool { return e.Age == notYet }); i >= 0 {
+		r.attic[i].Age = r.state.Age
+		r.saveAttic()
+	}
+}
+
+// openAttic returns what an AtticFile holds. With an error, that is the parts that are sound.
 func openAttic(vault format.Hash, paper *crypt.Author, data []byte) (erased []kv.Write, err error) {
 	if len(data) == 0 || data[0] != format.Version {
 		return nil, format.ErrMalformed
@@ -93,15 +121,13 @@ func openAttic(vault format.Hash, paper *crypt.Author, data []byte) (erased []kv
 	}
 	for _, data := range sealed {
 		var part []kv.Write
-		if data, err = paper.Open(atticContext(vault), data); err == nil {
-			err = format.Decode(data, &part)
+		data, failure := paper.Open(atticContext(vault), data)
+		if failure == nil {
+			failure = format.Decode(data, &part)
 		}
-		if err != nil {
-			return nil, err
-		}
-		erased = append(erased, part...)
+		erased, err = append(erased, part...), cmp.Or(err, failure)
 	}
-	return erased, nil
+	return erased, err
 }
 
 func (r *Replica) loadAttic() error {
@@ -112,7 +138,7 @@ func (r *Replica) loadAttic() error {
 		return nil
 	}
 	data, err := r.cfg.Disk.Get(kv.Meta, atticKey)
-	if data != nil && format.DecodeLong(data, &r.attic) != nil {
+	if data != nil && format.DecodeStored(data, &r.attic) != nil {
 		return kv.ErrDamaged
 	}
 	return err
@@ -127,49 +153,32 @@ func (r *Replica) KeepsInAttic(name string) bool {
 	return recent || slices.ContainsFunc(r.attic, func(e atticEntry) bool { return e.Name == name })
 }
 
-// AtticLasts returns how much longer the attic will hold anything, or 0 if it is empty.
-func (r *Replica) AtticLasts() time.Duration {
-	if len(r.attic) == 0 {
-		return 0
+// AtticLasts returns how much longer the attic will hold anything that was erased, or 0 if it holds nothing.
+func (r *Replica) AtticLasts() (left time.Duration) {
+	for _, e := range r.attic {
+		if e.Age != notYet {
+			left = max(left, AtticFor-r.ageOf(e.Age), time.Minute)
+		}
 	}
-	return max(AtticFor-r.ageOf(r.attic[len(r.attic)-1].Age), time.Minute)
-}
-
-// EmptyAttic makes all purges so far final on this device, also those whose history it has yet to erase.
-func (r *Replica) EmptyAttic() {
-	r.dropFromAttic(len(r.attic))
-	r.put(kv.Meta, finalKey, posKey(r.state.Pos))
-}
-
-// isFinal returns the test of whether what is stored at a position must not go to the attic.
-func (r *Replica) isFinal() func(pos uint64) bool {
-	upTo, ok := r.pending[cell{kv.Meta, string(finalKey)}]
-	if !ok {
-		var err error
-		upTo, err = r.cfg.Disk.Get(kv.Meta, finalKey)
-		r.fail(err)
-	}
-	return func(pos uint64) bool { return bytes.Compare(posKey(pos), upTo) <= 0 }
+	return left
 }
 
 func (r *Replica) expireAttic() {
-	expired := 0
-	for expired < len(r.attic) && r.ageOf(r.attic[expired].Age) >= AtticFor {
-		expired++
-	}
-	r.dropFromAttic(expired)
-	r.waiting = r.waiting || len(r.attic) > 0
+	r.dropFromAttic(func(e atticEntry) bool { return e.Age != notYet && r.ageOf(e.Age) >= AtticFor })
+	r.waiting = r.waiting || r.AtticLasts() > 0
 }
 
-func (r *Replica) dropFromAttic(oldest int) {
-	if oldest == 0 {
+func (r *Replica) dropFromAttic(drop func(atticEntry) bool) {
+	if !slices.ContainsFunc(r.attic, drop) {
 		return
 	}
-	for _, e := range r.attic[:oldest] {
-		r.out.Expired = append(r.out.Expired, e.Name)
-		r.out.Scrub = r.out.Scrub || e.Attachments != nil
+	for _, e := range r.attic {
+		if drop(e) {
+			r.out.Expired = append(r.out.Expired, e.Name)
+			r.out.Scrub = r.out.Scrub || e.Attachments != nil
+		}
 	}
-	r.attic, r.out.StatusChanged = r.attic[oldest:], true
-	r.put(kv.Meta, atticKey, format.Encode(r.attic))
+	r.attic = slices.DeleteFunc(r.attic, drop)
+	r.saveAttic()
 	r.dropChunks()
 }

@@ -1,8 +1,38 @@
 package replica
 
-import "keystead.example/keystead/internal/kv"
+import (
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
+)
 
 // DumpSignedWithAtticNotes is DumpSigned as the second release had it.
 func (r *Replica) DumpSignedWithAtticNotes(visit func(kv.Write) error) error {
 	return r.dumpSigned(nil, visit)
+}
+
+// Plaintexts returns all the records' bytes that this device's keys and the paper key open, on its disk and in its attic.
+func (r *Replica) Plaintexts(paper *crypt.Device, attic []AtticFile) (all []byte) {
+	contexts := []format.Hash{r.snapshotContext(), r.floorContext()}
+	for _, m := range r.roster.Members {
+		contexts = append(contexts, r.contentContext("body", m.ID))
+	}
+	open := func(_, value []byte) error {
+		for _, context := range contexts {
+			plain, _ := r.keys.Open(context, value)
+			all = append(all, plain...)
+		}
+		return nil
+	}
+	for t := range kv.NumTables {
+		r.fail(r.cfg.Disk.Scan(t, open))
+	}
+	for _, file := range attic {
+		erased, err := openAttic(r.self.Vault, paper.Author, file.Data)
+		r.fail(err)
+		for _, w := range erased {
+			_ = open(w.Key, w.Value)
+		}
+	}
+	return all
 }

@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/records"
 	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/serverlist"
 	"keystead.example/keystead/internal/wire"
@@ -98,7 +99,7 @@ func FuzzAttic(f *testing.F) {
 	d[0].put("bank")
 	edit := d[0].forge(format.Header{Kind: format.Edit})
 	f.Add(format.Encode([]kv.Write{
-		{Table: kv.Checkpoints, Value: format.Encode(map[int]any{1: edit.Raw})}, {Table: kv.Bodies, Value: []byte("body")}, {Table: kv.Chunks},
+		{Table: kv.Checkpoints, Value: format.Encode(map[int]any{1: edit.Raw})}, {Table: kv.Bodies, Value: []byte("body")}, {Table: kv.Chunks}, {Table: kv.Meta},
 	}))
 	vault := d[0].Vault()
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -107,14 +108,12 @@ func FuzzAttic(f *testing.F) {
 			t.Fatal(err)
 		}
 		for _, file := range [][]byte{data, append([]byte{format.Version}, format.Encode([][]byte{sealed})...)} {
-			states, err := d[0].PastRecords(v.paper, [][]byte{file}, nil)
+			vanished, _, err := d[0].Vanished(v.paper, slices.Values([]replica.AtticFile{{Data: file}}))
 			if err != nil {
-				continue
+				t.Fatal(err)
 			}
-			for state := range states {
-				if len(state.List(true)) != 1 {
-					t.Fatal("a file that the history does not name changed the records")
-				}
+			if _, found, err := vanished.Unpurge(0, rand.Reader, records.Unpurging{}); err != nil || len(found) > 0 {
+				t.Fatalf("a file that the history does not name brings back %v: %v", found, err)
 			}
 		}
 	})

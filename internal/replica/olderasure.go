@@ -30,10 +30,11 @@ func (r *Replica) aloneWithSealUnder(k *checkpoint) bool {
 	})
 }
 
-// sealsIn returns the chunks of the stored seals in a set.
+// sealsIn returns the chunks of the stored seals in a set that are not final.
 func (r *Replica) sealsIn(set history.Set) (all []sealChunks) {
+	final := r.finality()
 	for _, n := range sealsAmong(r.graph.Log()) {
-		if set.Has(n.Ref) {
+		if set.Has(n.Ref) && !final.hasSeal(n) {
 			all = append(all, r.chunksOfSeal(n))
 		}
 	}
@@ -84,17 +85,6 @@ func (r *Replica) pastChunks(p *past) func(format.Hash) []byte {
 		}
 		return p.pieces[h]
 	}
-}
-
-// pastBase returns a checkpoint of a past, with what it has seen of version 1.
-func (r *Replica) pastBase(p *past, k *checkpoint) records.Base {
-	return records.Base{Snapshot: r.pastSnapshot(p, k), Saw: readSummary(k, r.pastChunks(p)).Names}
-}
-
-// loadAfter merges a snapshot and the batches that it has not seen.
-func loadAfter(base records.Base, batches []records.Batch) (*records.State, error) {
-	seen := func(b records.Batch) bool { return base.Saw(b.Origin) }
-	return records.Load([]records.Base{base}, slices.DeleteFunc(slices.Clone(batches), seen))
 }
 
 // sealedLeftovers returns what the seals outside the bases have: their edits, and the signers of their snapshots.

@@ -30,6 +30,7 @@ type device struct {
 	disk  *memdisk.Tables
 	// stateBytes is the size of the anti-rollback state, as last written.
 	stateBytes int
+	attic      []replica.AtticFile
 }
 
 type unobserved struct{}
@@ -84,6 +85,7 @@ func (d *device) commit() {
 	out, err := d.Commit(true)
 	d.vault.ok(err)
 	d.disk.Apply(out.Writes...)
+	d.attic = slices.DeleteFunc(append(d.attic, out.Attic...), func(f replica.AtticFile) bool { return slices.Contains(out.Expired, f.Name) })
 	d.stateBytes = out.Trace.StateBytes
 }
 
@@ -91,6 +93,7 @@ func (d *device) commit() {
 func (d *device) reopened() *device {
 	d.vault.Helper()
 	c := d.vault.device(d.keys, d.disk.Clone())
+	c.attic = slices.Clone(d.attic)
 	d.vault.ok(c.Load())
 	c.Unlock(c.keys.Author)
 	return c

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"iter"
 	"slices"
@@ -12,98 +12,107 @@ import (
 	"keystead.example/keystead/internal/records"
 )
 
-// past is the history in the store and the attic together.
+// past is the history in the store and the attic together, but for what is final.
 type past struct {
+	final       *finality
 	checkpoints []*checkpoint
 	edits       []*format.Revision
 	seals       []*format.Revision
 	pieces      map[format.Hash][]byte // those that are in the attic
+	floor       [][]byte
 }
 
-// PastRecords yields the records as they would be without any purge, once for each point that the store and
-// the attic let them be merged from: the beginning, and then each checkpoint in turn. One false checkpoint
-// thus spoils only its own result. Edits that leave says to leave out are left out. The replica must be unlocked.
-func (r *Replica) PastRecords(paper *crypt.Device, attic [][]byte, leave func(records.Origin) bool) (iter.Seq[*records.State], error) {
+// Vanished gathers the history in the store and in some files of the attic, from which purged records can be brought
+// back. It also names the files that are damaged, of which it takes what is sound. The replica must be unlocked.
+func (r *Replica) Vanished(paper *crypt.Device, attic iter.Seq[AtticFile]) (v *records.Vanished, damaged []string, err error) {
 	if paper.Identity.ID() != r.roster.Paper.ID {
-		return nil, ErrPaperKey
+		return nil, nil, ErrPaperKey
 	}
-	if r.author == nil {
-		return nil, ErrLocked
-	}
-	p, err := r.gatherPast(paper.Author, attic)
+	present, err := r.Records()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var batches []records.Batch
+	p := &past{final: r.finality(), pieces: map[format.Hash][]byte{}}
+	for file := range attic {
+		erased, err := openAttic(r.self.Vault, paper.Author, file.Data)
+		if r.addErased(p, erased); err != nil {
+			damaged = append(damaged, file.Name)
+		}
+	}
+	r.addStored(p)
+	v = present.Vanished()
+	r.fill(v, p)
+	return v, damaged, r.err
+}
+
+func (r *Replica) fill(v *records.Vanished, p *past) {
 	applies, oldSnapshots := r.pastOfSeals(p)
 	for _, rev := range p.edits {
-		o := records.Origin{Author: rev.Author, Seq: rev.Seq, Rev: rev.Hash, Time: rev.Time}
-		if body, err := r.keys.Open(r.contentContext("body", rev.Author), rev.Raw.Body); err == nil && (leave == nil || !leave(o)) {
-			batches = append(batches, records.Batch{Origin: o, Held: !applies(rev.Ref()), WithoutPurges: true, Body: body})
+		body, err := r.keys.Open(r.contentContext("body", rev.Author), rev.Raw.Body)
+		if err == nil && !p.final.has(rev.Ref()) {
+			o := records.Origin{Author: rev.Author, Seq: rev.Seq, Rev: rev.Hash, Time: rev.Time}
+			foreign := rev.Version == format.Version && !r.graph.Holds(rev.Ref())
+			v.AddEdit(records.Batch{Origin: o, Held: !foreign && !applies(rev.Ref()), Body: body})
 		}
 	}
-	return func(yield func(*records.State) bool) {
-		if state, err := records.Load(nil, batches); err == nil && !yield(state) {
-			return
+	lifted := func(o records.Origin) bool { return applies(refOf(o)) }
+	final, none := func(o records.Origin) bool { return p.final.has(refOf(o)) }, func(records.Origin) bool { return false }
+	for _, base := range oldSnapshots {
+		v.AddSnapshot(base, [][]byte{base.Snapshot}, final)
+	}
+	v.AddSnapshot(records.Base{Saw: none, Lifted: lifted}, p.floor, none)
+	slices.SortStableFunc(p.checkpoints, func(a, b *checkpoint) int { return cmp.Compare(a.stored, b.stored) })
+	for _, k := range p.checkpoints {
+		set, old, skip := r.setOf(k), readSummary(k, r.pastChunks(p)), final
+		if p.final.below(k) {
+			skip = none
 		}
-		for _, snapshot := range oldSnapshots {
-			if state, err := loadAfter(snapshot, batches); err == nil && !yield(state) {
-				return
-			}
-		}
-		for _, k := range p.checkpoints {
-			set := r.setOf(k)
-			later := slices.DeleteFunc(slices.Clone(batches), func(b records.Batch) bool { return set.Has(refOf(b.Origin)) })
-			if state, err := loadAfter(r.pastBase(p, k), later); err == nil && !yield(state) {
-				return
-			}
-		}
-	}, r.err
+		saw := func(o records.Origin) bool { return set.Has(refOf(o)) || old.Names(o) }
+		v.AddSnapshot(records.Base{Saw: saw, Lifted: lifted}, r.pastPieces(p, k), skip)
+	}
 }
 
-func (r *Replica) gatherPast(paper *crypt.Author, attic [][]byte) (*past, error) {
-	p := &past{pieces: map[format.Hash][]byte{}}
-	for _, file := range attic {
-		erased, err := openAttic(r.self.Vault, paper, file)
-		if err != nil {
-			return nil, err
-		}
-		var last format.Signed
-		for _, w := range erased {
-			switch w.Table {
-			case kv.Log:
-				var e entry
-				err = format.Decode(w.Value, &e)
-				last = e.Signed
-			case kv.Bodies:
-				last.Body = w.Value
-				r.addToPast(p, last)
-			case kv.Checkpoints:
-				var k storedCheckpoint
-				err = format.Decode(w.Value, &k)
-				r.addToPast(p, k.Signed)
-			case kv.Chunks:
-				p.pieces[sha256.Sum256(w.Value)] = w.Value
-			default:
+// addErased passes over what is malformed, which no device wrote.
+func (r *Replica) addErased(p *past, erased []kv.Write) {
+	var last entry
+	for _, w := range erased {
+		switch w.Table {
+		case kv.Log:
+			last = entry{}
+			_ = format.Decode(w.Value, &last)
+		case kv.Bodies:
+			last.Signed.Body = w.Value
+			r.addToPast(p, last.Signed, last.Stored)
+		case kv.Checkpoints:
+			var k storedCheckpoint
+			if format.Decode(w.Value, &k) == nil {
+				r.addToPast(p, k.Signed, k.Stored)
 			}
-			if err != nil {
-				return nil, err
+		case kv.Chunks:
+			p.pieces[sha256.Sum256(w.Value)] = w.Value
+		case kv.Meta:
+			if piece, err := r.keys.Open(r.floorContext(), w.Value); err == nil {
+				p.floor = append(p.floor, piece)
 			}
+		default:
 		}
 	}
+}
+
+func (r *Replica) addStored(p *past) {
 	for _, n := range r.graph.Log() {
 		if n.Kind == format.Edit {
 			p.edits = append(p.edits, &format.Revision{Header: format.Header{Author: n.Author, Seq: n.Seq, Time: n.Time}, Hash: n.Hash, Raw: r.signed(n)})
 		}
 	}
 	p.checkpoints = append(p.checkpoints, r.checkpoints...)
-	return p, nil
 }
 
-// addToPast takes only what the history names, since anyone can seal a file to the paper key.
-func (r *Replica) addToPast(p *past, signed format.Signed) {
+// addToPast takes only what the history names or a member has signed, since anyone can seal a file to the paper key.
+// A folder that was paired again can have erased what a vault that was recovered from a backup never had.
+func (r *Replica) addToPast(p *past, signed format.Signed, stored int64) {
 	rev, err := format.ParseRevision(r.self.Vault, signed)
-	if err != nil || !rev.Whole() || !r.graph.Holds(rev.Ref()) {
+	if err != nil || !rev.Whole() || !r.graph.Holds(rev.Ref()) && r.authentic(r.roster, rev) != nil {
 		return
 	}
 	if rev.Kind == format.Edit {
@@ -113,24 +122,20 @@ func (r *Replica) addToPast(p *past, signed format.Signed) {
 		p.seals = append(p.seals, rev)
 	}
 	known := func(k *checkpoint) bool { return k.Hash == rev.Hash }
-	if rev.Kind == format.Checkpoint && !slices.ContainsFunc(p.checkpoints, known) {
-		p.checkpoints = append(p.checkpoints, &checkpoint{act: &act{Revision: rev}})
+	if rev.Kind == format.Checkpoint && r.checkpoint(rev.Hash) == nil && !slices.ContainsFunc(p.checkpoints, known) {
+		p.checkpoints = append(p.checkpoints, &checkpoint{act: &act{Revision: rev, stored: stored}})
 	}
 }
 
-// pastSnapshot returns nil if a piece is missing or does not open.
-func (r *Replica) pastSnapshot(p *past, k *checkpoint) []byte {
-	var pieces [][]byte
+// pastPieces cuts a snapshot where a piece is sure to end, so that a missing chunk spoils little else.
+func (r *Replica) pastPieces(p *past, k *checkpoint) (pieces [][]byte) {
+	var piece []byte
+	chunk := r.pastChunks(p)
 	for _, h := range k.pieces() {
-		sealed := p.pieces[h]
-		if r.hasChunk(h) {
-			sealed = r.readChunk(h)
+		part, err := r.keys.Open(r.snapshotContext(), chunk(h))
+		if piece = append(piece, part...); err != nil || len(part) < format.ChunkSize {
+			pieces, piece = append(pieces, piece), nil
 		}
-		piece, err := r.keys.Open(r.snapshotContext(), sealed)
-		if err != nil {
-			return nil
-		}
-		pieces = append(pieces, piece)
 	}
-	return bytes.Join(pieces, nil)
+	return append(pieces, piece)
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,9 +10,12 @@ import (
 // The attic is the files in a vault's folder that hold erased history, sealed to the paper key.
 const atticPrefix = "attic-"
 
+// AtticFileName returns the name that an attic file has in the folder.
+func AtticFileName(name string) string { return atticPrefix + filepath.Base(name) }
+
 // AddToAttic makes an attic file whole and durable.
 func (f *Folder) AddToAttic(name string, data []byte) error {
-	return f.write(atticPrefix+name, func(file *os.File) error {
+	return f.write(AtticFileName(name), func(file *os.File) error {
 		_, err := file.Write(data)
 		return err
 	})
@@ -32,17 +34,18 @@ func (f *Folder) Attic() (names []string, err error) {
 
 // ReadAttic returns the contents of an attic file.
 func (f *Folder) ReadAttic(name string) ([]byte, error) {
-	return os.ReadFile(f.path(atticPrefix + filepath.Base(name)))
+	return os.ReadFile(f.path(AtticFileName(name)))
 }
 
-// RemoveFromAttic deletes attic files, if they are there.
+// RemoveFromAttic deletes attic files, if they are there, so that a power cut does not bring them back.
 func (f *Folder) RemoveFromAttic(names ...string) (err error) {
-	for _, name := range names {
-		if e := os.Remove(f.path(atticPrefix + filepath.Base(name))); !errors.Is(e, fs.ErrNotExist) {
-			err = errors.Join(err, e)
-		}
+	if len(names) == 0 {
+		return nil
 	}
-	return err
+	for _, name := range names {
+		err = errors.Join(err, f.discard(AtticFileName(name)))
+	}
+	return errors.Join(err, f.flushDir(f.dir))
 }
 
 // RemoveKept deletes the earlier stores and backups that have been set aside, however young.

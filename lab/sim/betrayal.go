@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/replica"
 )
 
 // What docs/security.md concedes to a member that lies. Every other check stands.
@@ -92,18 +94,30 @@ func (w *world) disputable(d *device, author format.DeviceID) bool {
 	})
 }
 
-// recoverable reports whether the paper key finds a value in what a survivor has stored or erased.
+// recoverable reports whether the paper key brings back a value from what a survivor has stored or erased.
+// A false checkpoint may have replaced the value first, and it is then found in its record's history.
 func (w *world) recoverable(value string) bool {
 	for _, d := range w.survivors() {
-		var attic [][]byte
+		var attic []replica.AtticFile
 		for _, file := range d.disk.attic {
-			attic = append(attic, file.data)
+			attic = append(attic, replica.AtticFile{Name: file.name, Data: file.data})
 		}
-		for state := range must(d.core.PastRecords(w.paper, attic, nil)) {
-			if current, trash := everything(state); slices.Contains(slices.Concat(current, trash, held(state, "", "")), value) {
-				return true
-			}
+		vanished, _, err := d.core.Vanished(w.paper, slices.Values(attic))
+		draft, _, err := must(vanished, err).Unpurge(0, bytes.NewReader(make([]byte, 16)), records.Unpurging{Holds: func(format.Hash) bool { return true }})
+		state := must(records.Load(nil, nil))
+		for _, b := range must(draft, err).Bodies {
+			state.Apply(records.Batch{Body: b.Data})
+		}
+		if inHistory(state, value) || inHistory(must(d.core.Records()), value) {
+			return true
 		}
 	}
 	return false
+}
+
+// inHistory includes the current values.
+func inHistory(state *records.State, value string) bool {
+	return slices.ContainsFunc(state.Paths(true), func(path string) bool {
+		return slices.ContainsFunc(must(state.History(path)), func(v records.Value) bool { return v.Value == value })
+	})
 }

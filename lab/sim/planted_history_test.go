@@ -67,7 +67,7 @@ var plantedInHistory = []bug{
 	{"keep for what came after the removal was made", "replica/keeps.go", "pos > r.acts[a.Hash].pos || stored > a.Time", "pos > r.acts[a.Hash].pos"},
 
 	// The attic.
-	{"bodies not in the attic", "replica/erase.go", "r.erase(&erased, kv.Bodies, posKey(n.Pos))", "r.put(kv.Bodies, posKey(n.Pos), nil)"},
+	{"bodies not in the attic", "replica/attic.go", "	e.add(kv.Bodies, posKey(n.Pos), r.body(n))\n", ""},
 	{"snapshots not in the attic", "replica/erase.go", "range r.unnamed(slices.Values(pieces)) {", "range r.unnamed(slices.Values(pieces))[:0] {"},
 	{"attic's attachments deleted", "replica/chunks.go", "inAttic[h] = true", "inAttic[h] = false"},
 	{"attic emptied early", "replica/attic.go", "const AtticFor = 30 * day", "const AtticFor = 28 * day"},

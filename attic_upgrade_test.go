@@ -1,0 +1,15 @@
+package keystead_test
+
+import "testing"
+
+// Each device that is upgraded seals all its history, and so brings the purged record again.
+func TestAFinalPurgeStaysFinalWhenLaterSealsCome(t *testing.T) {
+	r := servedRelease(t)
+	laptop := r.upgrade("laptop")
+	r.purge(laptop, "bank")
+	r.ok(laptop.ForgetPurged())
+	all := connect(laptop, r.upgrade("nas"), r.upgrade("desk"), r.upgrade("tablet"))
+	r.converge(all...)
+	r.awaitCheckpoint(all...)
+	r.unpurge(laptop)
+}

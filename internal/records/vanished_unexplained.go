@@ -1,0 +1,94 @@
+package records
+
+import "slices"
+
+// unexplained returns the records that have lost a value which no known edit replaced and no known purge named.
+func (s *search) unexplained() (found []casualty) {
+	// A snapshot's word that it has replaced a value is not taken, since it may be false.
+	edited := s.merged(func(r *relic) bool { return r.written && !s.leave(r.src.Origin) })
+	families, missing := map[family][]*relic{}, selection{}
+	for _, r := range s.all {
+		if !r.applied() || r.isPurge() || s.purged[r] || s.leave(r.src.Origin) {
+			continue
+		}
+		f := familyOf(r.header().record)
+		families[f] = append(families[f], r)
+		for _, w := range edited.changes[r.id].appendLive(nil) {
+			if s.recalled[r]&w.bit() == 0 && s.lostValue(w) {
+				missing[r] |= w.bit()
+			}
+		}
+	}
+	isMissing := func(r *relic) bool { return missing[r] != 0 }
+	for _, relics := range families {
+		if !slices.ContainsFunc(relics, isMissing) {
+			continue
+		}
+		for _, group := range s.byEnd(relics) {
+			if slices.ContainsFunc(group, isMissing) {
+				found = append(found, s.remains(group, missing)...)
+			}
+		}
+	}
+	return found
+}
+
+// byEnd splits a family's changes by the snapshot at which their record went, if it did. Twins that went
+// together stay together.
+func (s *search) byEnd(relics []*relic) map[int][]*relic {
+	slices.SortFunc(relics, func(a, b *relic) int { return newestFirst(&b.change, &a.change) })
+	// A purge frees a record's ID, which can so have several lives. Each lasts as long as its first change.
+	var lives [][]*relic
+	living := map[uint64]int{} // from 1
+	for _, r := range relics {
+		id := r.header().record
+		if _, creates := r.find(keyCreated); living[id] == 0 || creates && s.endOf(lives[living[id]-1][0]) >= 0 {
+			lives = append(lives, nil)
+			living[id] = len(lives)
+		}
+		lives[living[id]-1] = append(lives[living[id]-1], r)
+	}
+	groups := map[int][]*relic{}
+	for _, life := range lives {
+		end := s.endOf(life[0])
+		groups[end] = append(groups[end], life...)
+	}
+	return groups
+}
+
+// endOf returns the number of the first snapshot that has seen a change and lacks it for good, or -1.
+func (s *search) endOf(r *relic) int {
+	for i := r.until; i < len(s.saw); i++ {
+		if s.saw[i](r.src.Origin) {
+			return i
+		}
+	}
+	return -1
+}
+
+// remains returns the records of a group of changes that show a missing value.
+func (s *search) remains(group []*relic, missing selection) (found []casualty) {
+	keys, chosen, clock := map[string]uint64{}, selection{}, uint64(0)
+	for _, r := range group {
+		for w := range r.writes() {
+			if missing[r]&w.bit() != 0 {
+				keys[w.key] = max(keys[w.key], r.header().clock)
+			}
+		}
+	}
+	for _, r := range group {
+		chosen[r], clock = r.header().all(), max(clock, r.header().clock)
+		for w := range r.writes() {
+			// What the present has in place of a missing value must not hide it again.
+			if last, is := keys[w.key]; is && r.header().clock >= last && !s.lost(w) {
+				chosen[r] &^= w.bit()
+			}
+		}
+	}
+	for r := range s.build(chosen).allShown() {
+		if slices.ContainsFunc(r.heads(nil), s.lostValue) {
+			found = append(found, casualty{r, r, clock})
+		}
+	}
+	return found
+}

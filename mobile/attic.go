@@ -1,0 +1,16 @@
+package mobile
+
+// EditCount returns how many edits this device has ever had, for ForgetPurgedAt.
+func (v *Vault) EditCount() (int, error) {
+	count, err := v.vault.EditCount()
+	return count, coded(err)
+}
+
+// ForgetPurgedAt is ForgetPurged, unless an edit has come since EditCount gave this number.
+func (v *Vault) ForgetPurgedAt(editCount int) error { return coded(v.vault.ForgetPurgedAt(editCount)) }
+
+// StoresPurged reports whether the store still has history that ForgetPurged has made final.
+func (v *Vault) StoresPurged() (bool, error) {
+	stores, err := v.vault.StoresPurged()
+	return stores, coded(err)
+}
