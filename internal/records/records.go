@@ -56,8 +56,6 @@ type Batch struct {
 	Repeat bool
 	// Doubted says that a base may have seen and forgotten its changes, so they are held for good.
 	Doubted bool
-	// WithoutPurges leaves out its purges, to show what they removed.
-	WithoutPurges bool
 	// Original is the revision of which it is a copy, or zero.
 	Original format.Ref
 	Body     []byte

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/names"
 )
 
 // Unpurging says which vanished records to bring back, and how.
@@ -45,7 +46,7 @@ func (v *Vanished) Unpurge(now int64, random io.Reader, u Unpurging) (d Draft, d
 		for i, r := range due {
 			if r.trashed {
 				due[i].to = r.path
-			} else if !e.taken(r.path, nil) {
+			} else if e.paths[names.Normal(r.path)] == 0 && !e.occupied(r.path, nil) {
 				due[i].to = e.freePath(r.path, nil)
 			}
 		}
@@ -215,8 +216,7 @@ func revivable(c *change, current heads, lacks func(write) bool) [][]write {
 // revivedID follows from the mark, so that two devices that bring one record back make one record.
 func (e *editor) revivedID(mark string) uint64 {
 	for n := 0; ; n++ {
-		if id := probe("keystead unpurge 1", []byte(mark), n); e.s.records[id] == nil && !e.ids[id] {
-			e.ids[id] = true
+		if id := probe("keystead unpurge 1", []byte(mark), n); e.claimFamily(familyOf(id)) {
 			return id
 		}
 	}

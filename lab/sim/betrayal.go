@@ -108,14 +108,14 @@ func (w *world) recoverable(value string) bool {
 		for _, b := range must(draft, err).Bodies {
 			state.Apply(records.Batch{Body: b.Data})
 		}
-		if inHistory(state, value) || inHistory(must(d.core.Records()), value) {
+		current, trash := everything(state)
+		if slices.Contains(slices.Concat(current, trash), value) || inHistory(state, value) || inHistory(must(d.core.Records()), value) {
 			return true
 		}
 	}
 	return false
 }
 
-// inHistory includes the current values.
 func inHistory(state *records.State, value string) bool {
 	return slices.ContainsFunc(state.Paths(true), func(path string) bool {
 		return slices.ContainsFunc(must(state.History(path)), func(v records.Value) bool { return v.Value == value })
