@@ -178,9 +178,10 @@ func (e *editor) pack(h header, writes []staged, made map[string]changeID) {
 func (e *editor) change(r *record, writes []staged, base []changeID) {
 	h := r.heads(nil)
 	index := func(key string) int { return slices.IndexFunc(writes, func(w staged) bool { return w.key == key }) }
+	plain := index(keyState) < 0
 	// A plain edit leaves a record under the name by which it was found.
-	staysNameless := index(keyState) < 0 && e.s.clashes(r)
-	if index(keyState) < 0 && (!r.trashed || base != nil) {
+	staysNameless := plain && e.s.clashes(r)
+	if plain && (!r.trashed || base != nil) {
 		w := h.over(stateCell(stateEdited))
 		if base != nil {
 			w.replaces, w.fresh = base, true
@@ -214,7 +215,7 @@ func (e *editor) change(r *record, writes []staged, base []changeID) {
 	if active && index(keyPath) < 0 {
 		writes[i].value = writes[i].value[:1] + r.path
 	}
-	if active && slices.ContainsFunc(h.of(keyState), write.removes) {
+	if !plain && active && slices.ContainsFunc(h.of(keyState), write.removes) {
 		writes = append(writes, h.spares(writes)...)
 	}
 	e.keepAsHistory(r, h, writes)

@@ -199,6 +199,8 @@ func (u *reverting) before(bad heads) (earlier heads, whole bool) {
 			case !ok || old.of.applied() && !u.r.remembers(old):
 				whole = whole && w.prior != uint64(i+1)
 			case seen[old.of]:
+			case old.spare() && u.undone[old.of.src.edit] && w.prior != uint64(i+1):
+				// It is the edits' own repetition of a value that is found by itself.
 			case u.undoes(old) || !old.of.applied():
 				seen[old.of], todo = true, append(todo, old)
 			default:

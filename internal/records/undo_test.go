@@ -202,3 +202,9 @@ func TestUndoOfASecondDeleteLeavesTheRecordInTheTrash(t *testing.T) {
 	a.undo(again, a.set("other", "password", "junk"))
 	a.wantCounts(0, 0, 0)
 }
+
+func TestUndoTrashesARecordThatTheEditsMadeDeletedAndRestored(t *testing.T) {
+	a := newDevice(t, 1)
+	a.undo(a.set("junk", "password", "one"), a.remove("junk"), a.restore("junk"), a.set("junk", "password", "two"))
+	a.wantCounts(0, 0, 0)
+}

@@ -145,3 +145,14 @@ func TestSaveThatNeverSawARestoredValueConflictsWithIt(t *testing.T) {
 	a.save(a.Put(a.now, a.random, Change{Path: "bank", Set: map[string]string{"password": "typed"}, Base: NoRecord}))
 	equal(t, "conflicts", must(a.Get("bank")).Conflicts, []string{"password"})
 }
+
+func TestPlainEditOfARecordThatWasAlsoDeletedOutlivesAPurgeAlone(t *testing.T) {
+	a, b := pair(t)
+	a.remove("site")
+	b.set("site", "notes", "beats the delete")
+	meet(a, b)
+	a.purge("site")
+	b.set("site", "url", "example.org")
+	meet(a, b)
+	a.want("site", "url", "example.org")
+}
