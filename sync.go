@@ -13,8 +13,12 @@ import (
 	"keystead.example/keystead/internal/serverlist"
 )
 
-// localSearch is how long Sync waits for a link to a peer on the local network.
-const localSearch = 200 * time.Millisecond
+const (
+	// localSearch is how long Sync waits for a link to a peer on the local network.
+	localSearch = 200 * time.Millisecond
+	// It waits for knockWait at a configured address, and for linkWait if a device answers there.
+	knockWait, linkWait = 2 * time.Second, 10 * time.Second
+)
 
 // round is how things stood when a Sync began.
 type round struct {
@@ -106,6 +110,8 @@ func (r round) lacks(status replica.Status, peers []replica.DeviceStatus) (what 
 		// Ahead does not count a change of membership, but Current does.
 		if peer.Ahead > 0 || r.heard(peer) && !peer.Current && !status.Restored {
 			what = append(what, fmt.Sprintf("changes that %q has", peer.Name))
+		} else if peer.Unopened {
+			what = append(what, fmt.Sprintf("any changes that %q made before it heard of this device's new keys", peer.Name))
 		}
 	}
 	if status.MissingChunks > 0 {
@@ -117,22 +123,38 @@ func (r round) lacks(status replica.Status, peers []replica.DeviceStatus) (what 
 	return what
 }
 
-// finishRound waits for the servers, and then looks on the local network for the peers
-// that they have not brought.
+// finishRound waits for the servers, and then looks on the local network and at the configured
+// addresses for the peers that they have not brought.
 func (v *Vault) finishRound(ctx context.Context, began *core.Core) error {
 	over := func(c *core.Core) bool { return c != began || c.Idle() }
-	searching := false
+	start, linking := time.Now(), false
 	err := v.await(ctx, over)
-	if err == nil && !v.options.Network.NoDiscovery {
-		err = v.view(func(c *core.Core) error { searching = c == began && v.seek(true); return nil })
+	for first := true; err == nil; first = false {
+		// A link that has just been made reaches the core a moment later, so one more pause follows it.
+		searching := linking
+		err = v.view(func(c *core.Core) error {
+			searching = first && c == began && !v.options.Network.NoDiscovery && v.seek(true) || searching
+			linking = c == began && v.isLinking(time.Since(start))
+			return nil
+		})
+		if err != nil || !searching && !linking {
+			break
+		}
+		select {
+		case <-time.After(localSearch):
+			err = v.await(ctx, over)
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
 	}
-	if !searching {
-		return err
+	return err
+}
+
+// isLinking reports whether a configured address may yet bring a peer that has not answered. It needs the lock.
+func (v *Vault) isLinking(waited time.Duration) bool {
+	if v.manager == nil || !slices.ContainsFunc(v.core.Peers(), func(p *replica.Peer) bool { return !v.core.Answered(p.ID) }) {
+		return false
 	}
-	select {
-	case <-time.After(localSearch):
-		return v.await(ctx, over)
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	some, answered := v.manager.Unlinked()
+	return some && (waited < knockWait || answered && waited < linkWait)
 }

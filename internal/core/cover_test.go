@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"crypto/rand"
+	"slices"
 	"testing"
 
 	"keystead.example/keystead/internal/exchange"
@@ -10,55 +11,99 @@ import (
 	"keystead.example/keystead/internal/wire"
 )
 
+// sharedBox is a mailbox as two of a vault's devices see it.
+type sharedBox struct {
+	*rig
+	box              *postbox
+	reader, writer   *exchange.Exchange
+	readers, writers *exchange.Mailbox
+}
+
+func newSharedBox(r *rig, reader, writer *member) *sharedBox {
+	s := &sharedBox{rig: r, box: newPostbox(reader), reader: exchange.New(reader.Replica, rand.Reader), writer: exchange.New(writer.Replica, rand.Reader)}
+	s.readers, s.writers = s.connect(s.reader), s.connect(s.writer)
+	return s
+}
+
+func (s *sharedBox) connect(x *exchange.Exchange) *exchange.Mailbox {
+	return x.Mailbox(s.box.path, x.HomeSecret())
+}
+
+func (s *sharedBox) ask(b *exchange.Mailbox, request wire.Message) exchange.Answer {
+	a := b.TakeAnswer(s.answer(s.box.Boxes, s.box.path, request).(*wire.CheckedIn))
+	s.ok(a.Err)
+	return a
+}
+
+func (s *sharedBox) read() {
+	heads, _ := s.readers.OpenSlots(s.ask(s.readers, s.readers.Read(false, true)))
+	s.readers.TakeOffer(s.reader.Peer(s.writer.ID()), heads[0])
+}
+
 // If two devices each took the other's deposit to be complete, neither would leave an edit for a third that is away.
-func TestANoticeShowsOnlyACompleteDepositAsComplete(t *testing.T) {
-	for name, c := range map[string]struct{ complete, toldBefore, toldAfter bool }{
-		"complete, and told before":      {complete: true, toldBefore: true},
-		"incomplete, and told before":    {toldBefore: true},
-		"incomplete, and told after":     {toldAfter: true},
-		"incomplete, and read elsewhere": {},
+func TestOnlyACompleteDepositThatWasReadSparesAnother(t *testing.T) {
+	for name, c := range map[string]struct{ complete, read bool }{
+		"complete, and read":      {true, true},
+		"complete, but a notice":  {true, false},
+		"incomplete, and read":    {false, true},
+		"incomplete, and noticed": {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, d := newRig(t, 3)
-			box := newPostbox(d[0])
-			reader, writer := exchange.New(d[0].Replica, rand.Reader), exchange.New(d[1].Replica, rand.Reader)
-			readers, writers := reader.Mailbox(box.path, reader.HomeSecret()), writer.Mailbox(box.path, writer.HomeSecret())
-			ask := func(b *exchange.Mailbox, request wire.Message) exchange.Answer {
-				a := b.TakeAnswer(r.answer(box.Boxes, box.path, request).(*wire.CheckedIn))
-				r.ok(a.Err)
-				return a
-			}
-			tell := func() {
-				m, _, err := reader.OpenLive(writer.SealLive(writer.Letter(format.Tell), nil, writer.Peers()...))
-				r.ok(err)
-				reader.Vet(m, true)
-				reader.Take(m)
-			}
+			s := newSharedBox(r, d[0], d[1])
 			// A first deposit shows the reader whose slot is whose.
-			ask(writers, writers.CheckIn(exchange.Write{Plan: new(exchange.Plan)}))
-			heads, _ := readers.OpenSlots(ask(readers, readers.Read(false, true)))
-			readers.TakeOffer(reader.Peer(writer.ID()), heads[0])
+			s.ask(s.writers, s.writers.CheckIn(exchange.Write{Plan: new(exchange.Plan)}))
+			s.read()
 
 			d[0].put("bank")
 			meet(d[0], d[1])
-			writer.Outdate()
-			if c.toldBefore {
-				tell()
-			}
-			write := exchange.Write{Plan: writer.Plan(writer.Peers(), mailbox.DefaultQuota)}
+			s.writer.Outdate()
+			m, _, err := s.reader.OpenLive(s.writer.SealLive(s.writer.Letter(format.Tell), nil, s.writer.Peers()...))
+			r.ok(err)
+			s.reader.Vet(m, true)
+			s.reader.Take(m)
+			write := exchange.Write{Plan: s.writer.Plan(s.writer.Peers(), mailbox.DefaultQuota)}
 			if c.complete {
 				write.Due, write.Inline = write.Plan.Parts, write.Plan.Parts
 			}
-			deposit := writers.CheckIn(write)
-			if c.toldAfter {
-				tell()
-			} else if !c.toldBefore {
-				d[0].take(deposit.Slot.Head)
+			deposit := s.writers.CheckIn(write)
+			s.ask(s.writers, deposit)
+			s.readers.Notice(wire.Position{Slot: deposit.Slot.ID(), Counter: deposit.Slot.Counter})
+			if s.readers.Unread(); c.read {
+				s.read()
 			}
-			readers.Notice(wire.Position{Slot: deposit.Slot.ID(), Counter: deposit.Slot.Counter})
-			if readers.Unread(); readers.Covered() != c.complete {
-				t.Errorf("the deposit is taken as complete: %v", readers.Covered())
+			away := s.reader.Peer(d[2].ID())
+			if got := s.readers.Covers(away); got != (c.complete && c.read) {
+				t.Fatalf("the deposit spares another: %v", got)
+			}
+			away.Arrived = s.reader.Now() + 1
+			if s.readers.Covers(away) {
+				t.Error("it spares another although its reader has spoken since, and is still behind")
 			}
 		})
+	}
+}
+
+// A check-in can reach the mailbox after its connection has ended, or by a second way to the same mailbox.
+func TestADeviceKnowsItsOwnLateDeposit(t *testing.T) {
+	for _, newerFirst := range []bool{false, true} {
+		r, d := newRig(t, 2)
+		s := newSharedBox(r, d[0], d[1])
+		second := s.connect(s.writer)
+		boxes := []*exchange.Mailbox{s.writers, second}
+		var requests []*wire.CheckIn
+		for _, b := range boxes {
+			requests = append(requests, b.CheckIn(exchange.Write{Plan: new(exchange.Plan)}))
+		}
+		if newerFirst {
+			slices.Reverse(boxes)
+			slices.Reverse(requests)
+		}
+		for i, b := range boxes {
+			b.OpenSlots(s.ask(b, requests[i]))
+		}
+		if s.writer.IsRestored() {
+			t.Errorf("newer first: %v; it takes itself to be restored", newerFirst)
+		}
 	}
 }

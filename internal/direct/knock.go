@@ -225,6 +225,18 @@ func (e *Endpoint) seek(ctx context.Context, index int) {
 	}
 }
 
+// Unlinked reports whether a configured address has no link, and whether a device has answered at such an address.
+func (e *Endpoint) Unlinked() (some, answered bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, p := range e.peers {
+		if e.err == nil && !e.linked(p.node) {
+			some, answered = true, answered || p.node != nodeID{}
+		}
+	}
+	return some, answered
+}
+
 // resolve returns a host's first IPv4 and first IPv6 address.
 func resolve(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
 	if literal, err := netip.ParseAddrPort(hostPort); err == nil {

@@ -142,15 +142,11 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	x := b.x
 	absent := func(p *Part) bool { return !p.Attachment && !b.Holds(p) && !slices.Contains(w.Inline, p) }
 	complete := !w.Plan.Cut && !slices.ContainsFunc(w.Plan.Parts, absent)
-	// Readers take a deposit under a statement that they have heard to be complete, without reading it.
-	if last := x.LastStatement(); last != nil && (last.Counter <= max(b.spent, b.Written()) || !complete && last == x.sentLive) {
+	if last := x.LastStatement(); last != nil && last.Counter <= max(b.spent(), b.Written()) {
 		x.Outdate()
 	}
 	s := x.Statement()
-	if !complete {
-		x.depositedInPart = s
-	}
-	letter := x.Enclose(x.letter(format.Tell), x.UrgentActs(x.Peers()), nil)
+	letter := x.Enclose(x.Letter(format.Tell), x.UrgentActs(x.Peers()), nil)
 	letter.Gossip, letter.Complete = w.Gossip, complete
 	letter.Receipts = slices.DeleteFunc(slices.Clone(w.Receipts), func(r format.Receipt) bool { return r.Box == b.path.Channel })
 
@@ -183,8 +179,32 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 		letter.PartKey = new([32]byte(b.partKey))
 	}
 	request.Slot = wire.NewSlot(b.key, b.path.Channel, s.Counter+b.offset(x.ID()), x.sealHead(letter, s.Counter))
-	b.sent.slot, b.spent = &request.Slot, s.Counter
+	earlier := x.deposited[b.path.Channel]
+	x.deposited[b.path.Channel] = append(earlier[max(len(earlier)-depositsKept+1, 0):], request.Slot.Mark())
+	b.sent.slot = &request.Slot
 	return request
+}
+
+// depositsKept is far more than a device can have on their way to one box.
+const depositsKept = 16
+
+// spent returns the counter of the last statement that was sent to this slot, by any connection.
+func (b *Mailbox) spent() (counter uint64) {
+	for _, mark := range b.x.deposited[b.path.Channel] {
+		if mark.Slot == b.own {
+			counter = mark.Counter - b.offset(b.x.ID())
+		}
+	}
+	return counter
+}
+
+// TakeFull ends the check-in that a full mailbox has refused, and reports whether there was one.
+func (b *Mailbox) TakeFull() bool {
+	if b.sent == nil || b.sent.slot == nil {
+		return false
+	}
+	b.sent, b.listed = nil, map[wire.PartID]bool{}
+	return true
 }
 
 // Upload returns the request that appends a range of a listed part, or nil if what it held has been erased.

@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/wire"
 )
 
 // Sizes.
@@ -45,14 +46,12 @@ type Exchange struct {
 	vouched  word // the last that this device gave
 	reported holdings
 	encoded  encodedItem
-	// A statement that has gone by a live path vouches for every deposit under it as complete. So none is
-	// ever both sentLive and depositedInPart.
-	sentLive, depositedInPart *format.SignedStatement
+	// deposited holds the latest deposits that were sent to each box. One may arrive after its connection has ended.
+	deposited map[wire.Name][]wire.Mark
 }
 
 // note is what is remembered of a peer until the device stops.
 type note struct {
-	heard    uint64                     // the counter of its latest statement that came from it by a live path
 	spellOut bool                       // it could not expand a short statement
 	vouched  map[format.DeviceID]uint64 // per author, the number up to which that author says it holds its edits
 	word     word                       // the last that it gave
@@ -61,7 +60,7 @@ type note struct {
 
 // New returns a replica's exchange. Call Begin once the replica has been filled.
 func New(r *replica.Replica, rand io.Reader) *Exchange {
-	return &Exchange{Replica: r, rand: rand, notes: map[format.DeviceID]*note{}, names: map[named][]byte{}}
+	return &Exchange{Replica: r, rand: rand, notes: map[format.DeviceID]*note{}, names: map[named][]byte{}, deposited: map[wire.Name][]wire.Mark{}}
 }
 
 // Begin takes what the replica holds to be no news.
@@ -89,13 +88,6 @@ func (x *Exchange) Peer(id format.DeviceID) *replica.Peer {
 
 // Letter starts a letter with this device's statement and needs. A request gets a new serial.
 func (x *Exchange) Letter(purpose format.Purpose) *format.Letter {
-	if x.depositedInPart != nil && x.LastStatement() == x.depositedInPart {
-		x.Outdate()
-	}
-	return x.letter(purpose)
-}
-
-func (x *Exchange) letter(purpose format.Purpose) *format.Letter {
 	letter := &format.Letter{Purpose: purpose, Statement: x.Statement().Raw, Want: x.WantedChunks(), Marks: x.Hints(), Copied: x.Copied}
 	if purpose != format.Tell {
 		x.serial++
@@ -121,9 +113,6 @@ func (x *Exchange) SealFull(letter *format.Letter, readers ...*replica.Peer) []b
 // SealLive closes a letter for a live path. Its statement leaves out what all the readers should know, and
 // the revisions in enclosed.
 func (x *Exchange) SealLive(letter *format.Letter, enclosed []*history.Node, readers ...*replica.Peer) []byte {
-	if letter.Statement != nil {
-		x.sentLive = x.LastStatement()
-	}
 	needsAll := func(p *replica.Peer) bool { return x.note(p).spellOut || p.Stranger }
 	if letter.Statement == nil || slices.ContainsFunc(readers, needsAll) {
 		return x.SealFull(letter, readers...)
@@ -156,11 +145,6 @@ func (x *Exchange) OpenLive(envelope []byte) (m *replica.Mail, unexpanded bool, 
 	}
 	if errors.Is(err, format.ErrUnexpanded) {
 		return m, true, nil
-	}
-	if err == nil && m.Stated != nil && m.Sender != nil {
-		if p := x.Peer(m.Sender.ID); p != nil {
-			x.note(p).heard = max(x.note(p).heard, m.Stated.Counter)
-		}
 	}
 	return m, false, err
 }

@@ -37,7 +37,6 @@ type Mailbox struct {
 	offsets map[format.DeviceID]uint64
 
 	sent       *request // the one that is outstanding
-	spent      uint64   // the last counter deposited
 	offers     map[format.DeviceID]*Offer
 	notices    map[wire.SlotID]uint64
 	claimed    []wire.Position        // the notices since the last request, which its answer must bear out
@@ -48,10 +47,11 @@ type Mailbox struct {
 
 type request struct {
 	*wire.ReadBox
-	slot    *wire.Slot // nil for a read
-	probe   *wire.Probe
-	claimed []wire.Position
-	foreign int // how many of peers' receipts were held when it was sent
+	slot     *wire.Slot // nil for a read
+	probe    *wire.Probe
+	claimed  []wire.Position
+	position uint64 // of this device's log
+	foreign  int    // how many of peers' receipts were held when it was sent
 }
 
 // Mailbox begins the dealings on a new connection. place is the secret that the path follows from.
@@ -105,7 +105,7 @@ func (b *Mailbox) Read(backlog, deposits bool) *wire.ReadBox {
 	if backlog {
 		read.Backlog = backlogRoom
 	}
-	b.sent = &request{ReadBox: read, probe: probe, foreign: len(memory.Foreign)}
+	b.sent = &request{ReadBox: read, probe: probe, position: b.x.Position(), foreign: len(memory.Foreign)}
 	clear(b.notices)
 	b.sent.claimed, b.claimed = b.claimed, nil
 	return read
@@ -157,17 +157,11 @@ const maxClaims = 4096
 
 var errNotice = errors.New("a notice of a deposit that nobody has made")
 
-// Unread drops the notices that tell of nothing new, and reports whether any is left. A deposit under a
-// statement that its writer has sent by a live path is complete, so such a notice says all.
+// Unread drops the notices that tell of nothing new, and reports whether any is left.
 func (b *Mailbox) Unread() bool {
 	for slot, counter := range b.notices {
 		p := b.x.Peer(b.memory().Owners[slot])
-		if counter <= b.memory().Receipt.Find(slot).Counter {
-			delete(b.notices, slot)
-		} else if p != nil && b.hasNothing(p) && counter <= p.Stated.Counter+b.offset(p.ID) {
-			if counter == p.Stated.Counter+b.offset(p.ID) && b.x.note(p).heard == p.Stated.Counter {
-				b.cover(&Deposit{Stated: p.Stated, Complete: true, madeAt: b.x.Now()})
-			}
+		if counter <= b.memory().Receipt.Find(slot).Counter || p != nil && b.hasNothing(p) && counter <= p.Stated.Counter+b.offset(p.ID) {
 			delete(b.notices, slot)
 		}
 	}
@@ -214,11 +208,12 @@ func (b *Mailbox) TakeAnswer(reply *wire.CheckedIn) (a Answer) {
 		}
 	}
 	own := receipt.Find(b.own)
-	a.Overtaken = sent.slot != nil && own != sent.slot.Mark()
-	if sent.slot != nil && !a.Overtaken {
-		b.memory().WroteAt = b.x.Now()
+	replaced := sent.slot != nil && own != sent.slot.Mark()
+	a.Overtaken = replaced && !slices.Contains(b.x.deposited[b.path.Channel], own)
+	if sent.slot != nil && !replaced {
+		b.memory().WroteAt, b.memory().WrotePos = b.x.Now(), sent.position
 	}
-	b.noteHeld(reply.Held, a.Overtaken || sent.slot == nil && own != before)
+	b.noteHeld(reply.Held, replaced || sent.slot == nil && own != before)
 	if early {
 		a.Err, a.Doubtful = errExpired, true
 	}
@@ -305,6 +300,9 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 func (b *Mailbox) noteUnreadable(s *wire.Slot, m *replica.Mail) {
 	if _, listed := b.memory().Owners[s.ID()]; listed && m.Letter == nil && m.Sender.Paired() {
 		b.memory().Owners[s.ID()], b.unreadable[s.ID()] = m.Sender.ID, s.Counter
+		if offset := b.offset(m.Sender.ID); s.Counter > offset {
+			b.x.NoteUnopened(m.Sender.ID, s.Counter-offset)
+		}
 	}
 }
 
@@ -339,13 +337,14 @@ func (b *Mailbox) SortBacklog(slot wire.Backlog) {
 	}
 }
 
-// Covered reports whether this device has seen, in this mailbox, a peer's deposit of all that it could deposit itself.
-func (b *Mailbox) Covered() bool {
+// Covers reports whether this device has read, in this mailbox, another's deposit of all that it could leave there for
+// a peer. If that peer has spoken since and still lacks it, the deposit has not served, whatever its head says.
+func (b *Mailbox) Covers(p *replica.Peer) bool {
 	for _, o := range b.offers {
 		b.cover(o.Deposit)
 	}
 	memory := b.memory()
-	return memory.Covered >= b.x.Position() && b.x.Since(memory.CoveredAt) < wire.Retention/2
+	return memory.Covered >= b.x.Position() && b.x.Since(memory.CoveredAt) < wire.Retention/2 && p.Arrived <= memory.CoveredAt
 }
 
 func (b *Mailbox) cover(d *Deposit) {

@@ -171,13 +171,12 @@ func (all chunkParts) list(x *Exchange, p *replica.Peer, chunks []format.Hash, a
 	return parts
 }
 
-// snapshotChunksFor lists the chunks without which a peer can use no revision.
+// snapshotChunksFor lists the chunks without which a peer can use no revision. It has those ahead of the first that it
+// wants, unless its letter is older than the checkpoint, so they come last.
 func (x *Exchange) snapshotChunksFor(p *replica.Peer) []format.Hash {
 	essential, _ := x.CheckpointChunksFor(p)
-	if len(p.Wants) == 0 {
-		return essential
-	}
-	return slices.DeleteFunc(essential, func(h format.Hash) bool { return !slices.Contains(p.Wants, h) })
+	first := max(slices.IndexFunc(essential, func(h format.Hash) bool { return slices.Contains(p.Wants, h) }), 0)
+	return slices.Concat(essential[first:], essential[:first])
 }
 
 // attachmentsFor lists the chunks that a peer has asked for, and those that it will and that no other peer would deposit.

@@ -142,6 +142,9 @@ func (m *Manager) Meet(secrets ...[32]byte) { m.direct.Meet(secrets...) }
 // Searches reports whether Need has any effect.
 func (m *Manager) Searches() bool { return m.direct.Searches() }
 
+// Unlinked reports whether one of Config.Peers has no link, and whether a device has answered at such an address.
+func (m *Manager) Unlinked() (some, answered bool) { return m.direct.Unlinked() }
+
 // Need says with which devices to make direct links; until then, with all. With again,
 // it looks for them afresh.
 func (m *Manager) Need(need direct.Need, again bool) { m.direct.SetNeed(need, again) }

@@ -18,6 +18,8 @@ type Box struct {
 	Foreign []ForeignReceipt `cbor:"5,keyasint,omitempty"`
 	// WroteAt is when this device last wrote its slot.
 	WroteAt int64 `cbor:"6,keyasint,omitempty"`
+	// WrotePos is the position of its log then.
+	WrotePos uint64 `cbor:"20,keyasint,omitempty"`
 	// Covered is the position up to which, as of CoveredAt, a peer's deposit here held all that others lack.
 	Covered   uint64 `cbor:"7,keyasint,omitempty"`
 	CoveredAt int64  `cbor:"8,keyasint,omitempty"`

@@ -31,7 +31,7 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 		p.News, p.NewsAt = s.Counter, r.wall
 	}
 	if r.regressed(p.Frontier, frontier) {
-		p.Twin, p.TwinAt = p.Stated.Statement.Frontier(), r.wall
+		p.Twin, p.TwinAt = r.sharedTips(p.Stated.Statement.Frontier(), frontier), r.wall
 	}
 	r.rememberBranch(p)
 	p.Stated, p.Frontier, p.Statement, p.Arrived = s, frontier, s.Raw, r.wall
@@ -69,6 +69,16 @@ func (r *Replica) regressed(old, next []format.Ref) bool {
 	return slices.ContainsFunc(old, func(t format.Ref) bool {
 		return !slices.Contains(next, t) && r.graph.Holds(t) && !r.graph.Cover(t.Author, next, history.Likely).HasRef(t)
 	})
+}
+
+// sharedTips returns those tips of two frontiers that both contain. The next statement may come from either copy of a device.
+func (r *Replica) sharedTips(a, b []format.Ref) []format.Ref {
+	outside := func(t format.Ref) bool {
+		return !r.graph.Cover(t.Author, a, history.Likely).HasRef(t) || !r.graph.Cover(t.Author, b, history.Likely).HasRef(t)
+	}
+	shared := slices.DeleteFunc(slices.Concat(a, b), outside)
+	slices.SortFunc(shared, format.Ref.Compare)
+	return slices.Compact(shared)
 }
 
 // hearOfSelf takes in what a peer says about this device. A tip that is unknown here is only a reason to fetch.

@@ -85,7 +85,7 @@ func (r *Replica) RevisionsFor(p *Peer) []*history.Node {
 // RevisionsForCopyOf returns what a peer's clone may lack. The two share a slot and a counter, so
 // the latest statement speaks for only one of them.
 func (r *Replica) RevisionsForCopyOf(p *Peer) []*history.Node {
-	if p.Twin == nil || r.Since(p.TwinAt) > wire.Retention {
+	if p.TwinAt == 0 || r.Since(p.TwinAt) > wire.Retention {
 		return nil
 	}
 	return r.graph.Lacking(slices.Concat(p.Twin, format.TipsOf(p.Stated.Implied)), history.Likely)

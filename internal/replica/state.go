@@ -96,7 +96,7 @@ type peerState struct {
 	Told       uint64 `cbor:"10,keyasint,omitempty"`
 	Route      string `cbor:"11,keyasint,omitempty"`
 	Skew       int64  `cbor:"12,keyasint,omitempty"`
-	// Twin is a frontier of its that a later statement did not contain. It may be a clone's.
+	// Twin is what two of its statements had in common, of which the later lacked something. A clone may have no more.
 	Twin   []format.Ref `cbor:"13,keyasint,omitempty"`
 	TwinAt int64        `cbor:"14,keyasint,omitempty"`
 	// Sated is the counter of its last letter that asked for no chunk held here.
@@ -107,6 +107,9 @@ type peerState struct {
 	Spared uint64 `cbor:"30,keyasint,omitempty"`
 	// WaitsFor is the first of our counters with news that it waits to hear, or 0.
 	WaitsFor uint64 `cbor:"31,keyasint,omitempty"`
+	// Unopened is the counter of a deposit of its that was not for this device's keys, and UnopenedAt when that was met.
+	Unopened   uint64 `cbor:"80,keyasint,omitempty"`
+	UnopenedAt int64  `cbor:"81,keyasint,omitempty"`
 	// Short stands in for Statement on disk.
 	Short []byte `cbor:"32,keyasint,omitempty"`
 }

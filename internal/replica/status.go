@@ -27,11 +27,13 @@ type DeviceStatus struct {
 	Heard         time.Time // zero if never
 	Behind, Ahead int
 	Current       bool
-	NotUpgraded   bool
-	Route         string
-	Release       string
-	Reads         uint8
-	Skew          time.Duration
+	// Unopened says that it has left word which was sealed to other keys than this device's.
+	Unopened    bool
+	NotUpgraded bool
+	Route       string
+	Release     string
+	Reads       uint8
+	Skew        time.Duration
 }
 
 // Status describes the device. While unlocked it reads the records, to count conflicts.
@@ -64,7 +66,7 @@ func (r *Replica) deviceStatus(m *membership.Member) DeviceStatus {
 	if p == nil {
 		return d
 	}
-	d.Release, d.Reads = p.Release, p.Stated.Reads
+	d.Release, d.Reads, d.Unopened = p.Release, p.Stated.Reads, r.leftUnopened(p)
 	d.Behind, d.Ahead = r.graph.Lead(p.Frontier), r.graph.Lag(p.Frontier)
 	if d.NotUpgraded = r.NotUpgraded(p); p.Echoed != 0 {
 		d.Heard = time.UnixMilli(p.Heard)

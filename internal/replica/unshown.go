@@ -97,7 +97,7 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 			count, settle.After = max(count, 1), append(settle.After, k.Hash)
 		}
 	}
-	if r.mayMakeUp() {
+	if r.mayMakeUp() || r.showsGivenUpEdits() {
 		count = max(count, 1) // No settle has seen what makes up for a hole.
 	}
 	for _, n := range r.doubtfulSeals() {

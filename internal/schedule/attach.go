@@ -26,6 +26,13 @@ func (s *Scheduler) spares(l *link, p *exchange.Part) bool {
 	return slices.ContainsFunc(had, s.isUsual) && !s.spreading || slices.Contains(had, l)
 }
 
+// forgetAttached follows a mailbox's loss of what it held.
+func (s *Scheduler) forgetAttached(l *link) {
+	for id, had := range s.attached {
+		s.attached[id] = slices.DeleteFunc(had, func(o *link) bool { return o == l })
+	}
+}
+
 // isUsual reports whether every peer that has caught up will read a mailbox. It may never look at a stand-in, or stay at an earlier place.
 func (s *Scheduler) isUsual(l *link) bool {
 	place, _ := s.x.Rendezvous()
@@ -57,7 +64,7 @@ func (s *Scheduler) takesAttachments(l *link, parts []*exchange.Part) bool {
 			s.sooner(&l.box.reviewAt, s.patience()/2) // It may have begun on them.
 			return false
 		}
-		usable := b != nil && b.Answered() && o.works() && b.pause.at <= s.now && lacks(o) > 0
+		usable := b != nil && b.Answered() && o.works() && s.writes(o) && b.pause.at <= s.now && lacks(o) > 0
 		if usable && (s.attachTo == nil || lacks(o) < lacks(s.attachTo)) {
 			s.attachTo = o
 		}
@@ -75,10 +82,10 @@ func (s *Scheduler) finishAttaching(l *link, parts []*exchange.Part) {
 	for _, p := range parts {
 		if !s.spares(l, p) {
 			s.attached[p.ID] = append(s.attached[p.ID], l)
+			if !s.isUsual(l) {
+				s.reviewBoxes(0)
+			}
 		}
-	}
-	if !s.isUsual(l) {
-		s.reviewBoxes(0)
 	}
 	s.attachTo, s.spreading, s.spreadAt = nil, false, max(s.spreadAt, s.now)
 	if took := s.now - s.attachSince; took > tuning.quickUpload {

@@ -96,6 +96,7 @@ func (o observer) Heard(known *replica.Peer, moved bool) {
 	s.x.SetSpellOut(known, s.copied(p))
 	if p.Stated.Restored {
 		p.restoredAt = s.now
+		s.waitsForNews(p) // Only an echo of this statement can end that.
 	}
 	s.sooner(&s.wordAt, tuning.wordWait)
 	if known.News == known.Stated.Counter {
