@@ -14,9 +14,9 @@ type Check struct {
 	Name   string `json:"name"`
 	OK     bool   `json:"ok"`
 	Detail string `json:"detail"`
-	Hint   string `json:"hint,omitempty"`
+	Hint   string `json:"hint"`
 	// Remedy is Hint for a program. It is set if OK is not.
-	Remedy Remedy `json:"remedy,omitempty"`
+	Remedy Remedy `json:"remedy"`
 }
 
 // Doctor tries a round of sync and every path, and says what stands in the way.

@@ -18,15 +18,15 @@ type Finding struct {
 	Kind string `json:"kind"`
 	// Severity is "info", "warning" or "alarm".
 	Severity  string   `json:"severity"`
-	Devices   []string `json:"devices,omitempty"`
+	Devices   []string `json:"devices"`
 	DeviceIDs []string `json:"device_ids,omitempty"`
-	Server    string   `json:"server,omitempty"`
+	Server    string   `json:"server"`
 	// What happened, what is still safe, and the command that comes next.
 	What string `json:"what"`
 	Safe string `json:"safe"`
-	Next string `json:"next,omitempty"`
+	Next string `json:"next"`
 	// Remedy is Next for a program.
-	Remedy Remedy `json:"remedy,omitempty"`
+	Remedy Remedy `json:"remedy"`
 
 	First        time.Time `json:"first"`
 	Last         time.Time `json:"last"`

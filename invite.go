@@ -49,7 +49,7 @@ type JoinProgress struct {
 }
 
 // Invitation is an open offer to pair one device. It ends when Wait returns, at Close,
-// or after ten minutes.
+// or after ten minutes, time asleep included.
 type Invitation struct {
 	// Code is the one-time secret to give to Join on the new device, as a QR code or by pasting.
 	// It names the servers at which the two meet, so that the new device needs no server list.
@@ -62,6 +62,7 @@ type Invitation struct {
 	code    *pairing.Code
 	paths   []wire.Path
 	expiry  *time.Timer
+	ends    time.Time // by the time of day, since expiry stands still during sleep
 	expired chan struct{}
 	asked   chan struct{} // closed when request is set
 
@@ -74,6 +75,7 @@ type Invitation struct {
 // Invite opens an invitation. The vault must be unlocked, and stays online until it ends.
 func (v *Vault) Invite() (*Invitation, error) {
 	i := &Invitation{vault: v, expired: make(chan struct{}), asked: make(chan struct{}), replied: map[wire.Path]time.Time{}}
+	i.ends = v.options.Now().Round(0).Add(codeLifetime)
 	err := v.view(func(c *core.Core) error {
 		i.code = pairing.NewCode(crypt.NewSecret(rand.Reader), c.Vault(), c.ID())
 		if !v.options.Network.NoServers {
@@ -109,6 +111,28 @@ func (i *Invitation) Close() {
 func (i *Invitation) expire() {
 	close(i.expired)
 	i.end()
+}
+
+func (i *Invitation) overdue() bool { return i.vault.options.Now().After(i.ends) }
+
+// awaitRequest waits for a device to present the code.
+func (i *Invitation) awaitRequest(ctx context.Context) error {
+	for {
+		select {
+		case <-i.asked:
+			return nil
+		case <-i.expired:
+			return ErrExpired
+		case <-i.vault.done:
+			return ErrClosed
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(clockCheck):
+			if i.overdue() {
+				return ErrExpired
+			}
+		}
+	}
 }
 
 func (i *Invitation) direct() [32]byte { return i.code.Direct() }
@@ -192,22 +216,16 @@ func canAdmit(c *core.Core, name string) error {
 func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (Newcomer, error) {
 	defer i.end()
 	defer i.expiry.Stop()
-	select {
-	case <-i.asked:
-	case <-i.expired:
-		return Newcomer{}, ErrExpired
-	case <-i.vault.done:
-		return Newcomer{}, ErrClosed
-	case <-ctx.Done():
-		return Newcomer{}, ctx.Err()
+	if err := i.awaitRequest(ctx); err != nil {
+		return Newcomer{}, err
 	}
 	v, device := i.vault, i.request.Device
 	n := Newcomer{Name: device.Name, Check: pairing.Check(device), Returning: i.request.Returning}
 	err := v.view(func(c *core.Core) error { return canAdmit(c, n.Name) })
-	if err == nil && !confirm(n) {
+	if err == nil && !i.overdue() && !confirm(n) {
 		err = ErrDeclined
 	}
-	if err == nil && !i.expiry.Stop() {
+	if err == nil && (i.overdue() || !i.expiry.Stop()) {
 		err = ErrExpired
 	}
 	if err == nil {

@@ -26,7 +26,7 @@ type Status struct {
 	// Joining is set until a new device has received the whole vault.
 	Joining bool `json:"joining"`
 	// Fault says why the device cannot write to its disk, if its last try failed or the folder is read-only.
-	Fault string `json:"fault,omitempty"`
+	Fault string `json:"fault"`
 	// LocalOnly counts the edits here, whoever wrote them, that no paired peer is known to hold.
 	LocalOnly int `json:"local_only"`
 	// AwaitsUnlock says that some of those can be passed on only while the device is unlocked.
@@ -75,9 +75,9 @@ type Device struct {
 	State DeviceState `json:"state"`
 	// AddedBy and RemovedBy name the signers of those changes.
 	AddedBy   string `json:"added_by"`
-	RemovedBy string `json:"removed_by,omitempty"`
+	RemovedBy string `json:"removed_by"`
 	// Pending names the paired devices that have not yet confirmed this device's removal.
-	Pending []string `json:"pending,omitempty"`
+	Pending []string `json:"pending"`
 	// LastHeard is the latest moment, by this device's clock, at or after which the
 	// peer provably spoke. It is nil if it never has. A replay cannot advance it.
 	LastHeard *time.Time `json:"last_heard"`
@@ -103,7 +103,7 @@ type Device struct {
 	PushService string    `json:"push_service,omitempty"`
 	PushError   string    `json:"push_error,omitempty"`
 	// ClockSkew is how far the peer's clock is ahead, when that is over five minutes either way.
-	ClockSkew time.Duration `json:"clock_skew_ns,omitempty"`
+	ClockSkew time.Duration `json:"clock_skew_ns"`
 }
 
 // PathInfo is the state of one connection that the device wants.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -117,6 +118,18 @@ func startClearer(secret string, after time.Duration) error {
 	return errors.Join(err, pipe.Close())
 }
 
+// waitOut returns after delay by a timer or by the time of day, since one stops during sleep and the other can be set back.
+func waitOut(ctx context.Context, delay time.Duration, now func() time.Time) {
+	ctx, cancel := context.WithTimeout(ctx, delay)
+	defer cancel()
+	for end := now().Round(0).Add(delay); ctx.Err() == nil && now().Before(end); {
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+		}
+	}
+}
+
 func (a *app) clearClipboardCmd() *cobra.Command {
 	cmd := a.command("clear-clipboard DELAY", "Clear the clipboard later, unless something else has been copied", 1, 1, func(args []string) error {
 		delay, err := time.ParseDuration(args[0])
@@ -131,10 +144,7 @@ func (a *app) clearClipboardCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		select {
-		case <-time.After(delay):
-		case <-a.ctx.Done(): // told to stop, so it is now or never
-		}
+		waitOut(a.ctx, delay, time.Now) // if it is told to stop, it is now or never
 		text, err := exec.Command(tool.paste[0], tool.paste[1:]...).Output()
 		if now := sha256.Sum256(text); err == nil && !bytes.Equal(now[:], digest) {
 			return nil

@@ -48,7 +48,9 @@ func (a *app) generateCmd() *cobra.Command {
 	flags.BoolVar(&options.NoLower, "no-lower", false, "no small letters")
 	flags.BoolVar(&options.NoLookalikes, "no-lookalikes", false, "none of 0, O, 1, l and I")
 	flags.StringVar(&options.Exclude, "exclude", "", "none of these `characters`")
-	cmd.MarkFlagsMutuallyExclusive("length", "words")
+	for _, ofCharacters := range []string{"length", "no-symbols", "no-digits", "no-upper", "no-lower", "no-lookalikes", "exclude"} {
+		cmd.MarkFlagsMutuallyExclusive(ofCharacters, "words")
+	}
 	fieldFlag(cmd, &field, defaultField)
 	clip.register(cmd)
 	return cmd

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -19,8 +17,8 @@ import (
 const (
 	// gitFolder holds the records that git has stored. Git may change no others.
 	gitFolder = "git"
-	// gitRefusals is the record that lists which of those others a host has refused. Each of its
-	// fields is named by a record's ID, and holds the version of it that was tried.
+	// gitRefusals is the record that lists the logins that a host has refused and git may not remove. Each of its fields
+	// is named by a record's ID, perhaps with a digest of the repository, and holds the version that was tried.
 	gitRefusals = gitFolder + "/refused logins"
 
 	// These attributes of a token are kept in fields of the same names.
@@ -46,63 +44,18 @@ func (a *app) readCredential() (credential, error) {
 	}
 }
 
-// fits reports whether a record is a login for c. Scheme, host and port must be
-// equal, so that no password goes to a lookalike or over plain HTTP.
-func (c credential) fits(r keystead.Record) bool {
-	u, err := url.Parse(r.Fields["url"])
-	if err != nil || u.Scheme != c.protocol || !strings.EqualFold(u.Host, c.host) || r.Fields["password"] == "" {
-		return false
-	}
-	if path := strings.Trim(u.Path, "/"); c.path != "" && path != "" && !inFolder(c.path, path) {
-		return false
-	}
-	return c.username == "" || c.username == r.Fields["username"]
-}
-
-// logins returns the records that fit c: git's own first, then the most specific.
-func (a *app) logins(c credential) ([]keystead.Record, error) {
-	found, err := call(a, daemon.Search, c.host)
-	if err != nil {
-		return nil, err
-	}
-	var own, others []keystead.Record
-	for _, r := range found {
-		if r, err = call(a, daemon.Get, r.Path); err != nil {
-			return nil, err
-		}
-		switch {
-		case r.Archived || !c.fits(r):
-		case inFolder(r.Path, gitFolder):
-			own = append(own, r)
-		default:
-			others = append(others, r)
-		}
-	}
-	slices.SortStableFunc(own, func(x, y keystead.Record) int { return cmp.Compare(len(y.Fields["url"]), len(x.Fields["url"])) })
-	// Git asks the owner only if no helper answers. A host that refuses one web password
-	// is likely to refuse them all, so none is offered until that record changes.
-	refusals, err := call(a, daemon.Get, gitRefusals)
-	if err != nil && !errors.Is(err, keystead.ErrNotFound) {
-		return nil, err
-	}
-	if slices.ContainsFunc(others, func(r keystead.Record) bool { return refusals.Fields[r.ID] == r.Version }) {
-		return own, nil
-	}
-	return append(own, others...), nil
-}
-
 func (a *app) gitCredentialCmd() *cobra.Command {
 	cmd := a.command("git-credential get|store|erase", "Act as git's credential helper", 1, 1, func(args []string) error {
-		act := map[string]func(credential, []keystead.Record) error{"get": a.gitGet, "store": a.gitStore, "erase": a.gitErase}[args[0]]
+		act := map[string]func(credential, []login) error{"get": a.gitGet, "store": a.gitStore, "erase": a.gitErase}[args[0]]
 		c, err := a.readCredential()
 		if err != nil || act == nil || c.host == "" { // git asks helpers to ignore what they do not know
 			return err
 		}
-		records, err := a.logins(c)
+		logins, err := a.logins(c)
 		if err != nil {
 			return err
 		}
-		return act(c, records)
+		return act(c, logins)
 	})
 	cmd.Example = "  git config --global credential.helper '!keystead git-credential'"
 	return cmd
@@ -113,16 +66,17 @@ func hasExpired(r keystead.Record) bool {
 	return err == nil && expiry > 0 && expiry < time.Now().Unix()
 }
 
-func (a *app) gitGet(_ credential, records []keystead.Record) error {
-	if len(records) == 0 {
+func (a *app) gitGet(c credential, logins []login) error {
+	l, ok := c.offer(logins)
+	if !ok {
 		// The login may be in an edit that is not shown.
 		if status, err := ask(a, daemon.Status); err == nil && unshown(status) != nil {
 			a.warn("%v", unshown(status))
 		}
 		return nil
 	}
-	a.warnOfNewer(records[0])
-	r, attrs := records[0], []string{"username", "password", gitExpiry, gitRefreshToken}
+	a.warnOfNewer(l.Record)
+	r, attrs := l.Record, []string{"username", "password", gitExpiry, gitRefreshToken}
 	if hasExpired(r) { // Git before 2.40 would send it. A later helper may use the refresh token.
 		attrs = []string{"username", gitRefreshToken}
 	}
@@ -147,13 +101,16 @@ func (c credential) isIn(r keystead.Record) bool {
 	return !hasExpired(r) && holds("password", c.password) && holds(gitExpiry, c.expiry) && holds(gitRefreshToken, c.refreshToken)
 }
 
-func (a *app) gitStore(c credential, records []keystead.Record) error {
-	if c.password == "" || slices.ContainsFunc(records, c.isIn) {
+func (a *app) gitStore(c credential, logins []login) error {
+	if l, ok := c.offer(logins); c.password == "" || ok && c.isIn(l.Record) {
 		return nil
 	}
 	site := url.URL{Scheme: c.protocol, Host: c.host, Path: c.path}
 	parts := []string{gitFolder, when(c.protocol != "https", c.protocol), c.host, c.path, c.username}
 	path := strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "/")
+	if i := slices.IndexFunc(logins, func(l login) bool { return l.exact && l.Fields["username"] == c.username }); i >= 0 {
+		path = logins[i].Path
+	}
 	change := keystead.Change{Path: path, Set: map[string]string{"url": site.String(), "username": c.username, "password": c.password}}
 	for field, value := range map[string]string{gitExpiry: c.expiry, gitRefreshToken: c.refreshToken} {
 		if value == "" { // what the record has belongs to the last password
@@ -172,16 +129,19 @@ func (a *app) gitStore(c credential, records []keystead.Record) error {
 	return err
 }
 
-func (a *app) gitErase(c credential, records []keystead.Record) error {
-	for _, r := range records {
+// gitErase trashes a login only where it was stored, and only if no other value would go with it. Any other is noted as refused.
+func (a *app) gitErase(c credential, logins []login) error {
+	for _, l := range logins {
 		var err error
-		switch {
-		case c.password != "" && c.password != r.Fields["password"]:
-		case inFolder(r.Path, gitFolder):
-			err = a.trash(r.Path)
+		switch disputed := len(l.Conflicts)+len(l.Held) > 0; {
+		case !c.cameFrom(l):
+		case l.exact && !disputed:
+			err = a.trashRecord(l.Record)
 		default:
-			a.say("keystead: %s refused the password in %q. That record is unchanged, and git will ask you next time.", c.host, r.Path)
-			_, err = call(a, daemon.Put, []keystead.Change{{Path: gitRefusals, Set: map[string]string{r.ID: r.Version}}})
+			a.say("keystead: %s refused the password in %q. That record is unchanged, and is not offered again until it changes.", c.host, l.Path)
+			a.warnOfNewer(l.Record)
+			a.warnOfConflicts(l.Record, "password")
+			_, err = call(a, daemon.Put, []keystead.Change{{Path: gitRefusals, Set: map[string]string{l.refusal: l.Version}}})
 		}
 		if err != nil {
 			return err

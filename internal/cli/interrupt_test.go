@@ -4,10 +4,13 @@ package cli_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"os/exec"
 	"syscall"
 	"testing"
+
+	"keystead.example/keystead/internal/knownbug"
 )
 
 // unlockedVault makes a vault with a running daemon, and returns a way to prepare shell scripts that use it.
@@ -82,4 +85,14 @@ func TestEditAsksAgainForAMistypedPassphrase(t *testing.T) {
 	term.secret("y\r\nlocked\r\nPassphrase", "horse\n")
 	term.expect("typed\r\n")
 	term.exits(0)
+}
+
+func TestRunPassesOnEveryIgnoredSignal(t *testing.T) {
+	t.Parallel()
+	sh := unlockedVault(t)
+	var wrong error
+	if out := output(t, sh(`trap "" TERM; keystead run -- sh -c 'echo started; kill -s TERM $$; echo alive'; true`)); out == "started\n" {
+		wrong = errors.New("the program no longer ignores SIGTERM")
+	}
+	knownbug.Shows(t, "W8-run-resets-ignored-signals", wrong)
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -70,42 +71,86 @@ func (a *app) mvCmd() *cobra.Command {
 	return cmd
 }
 
-func (a *app) trash(path string) error {
-	return save(a, daemon.Delete, path, fmt.Sprintf("remove %q", path), fmt.Sprintf("moved %q to the trash", path))
+// trashRecord moves a record to the trash. One of several that were given one path is renamed when another goes.
+func (a *app) trashRecord(r keystead.Record) error {
+	path := r.Path
+	if len(r.Rivals) > 0 {
+		all, err := call(a, daemon.List, true)
+		if err != nil {
+			return err
+		}
+		i := slices.IndexFunc(all, func(now keystead.Record) bool { return now.ID == r.ID && !now.Trashed })
+		if i < 0 {
+			return fmt.Errorf("remove %q: %w", r.Path, keystead.ErrNotFound)
+		}
+		path = all[i].Path
+	}
+	return save(a, daemon.Delete, path, fmt.Sprintf("remove %q", r.Path), fmt.Sprintf("moved %q to the trash", r.Path))
 }
 
-// remove moves a record to the trash, or a whole folder if that is plainly meant.
-func (a *app) remove(paths tree, name string, recursive bool) error {
-	switch {
-	case !paths.isFolder(name):
-		return a.trash(name)
-	case !recursive && !strings.HasSuffix(name, "/"):
-		return withHint(reword(keystead.ErrNotFound, "%q is a folder, not a record", name),
-			"pass -r to move all that is in it to the trash")
+// remove moves records to the trash, and whole folders where that is plainly meant. It looks up every name first.
+func (a *app) remove(typed []string, recursive bool) error {
+	paths, err := a.tree()
+	if err != nil {
+		return err
 	}
-	return save(a, daemon.DeleteFolder, name,
-		fmt.Sprintf("remove the folder %q", name), fmt.Sprintf("moved the folder %q to the trash", name))
+	var records []keystead.Record
+	var folders []string
+	for _, name := range typed {
+		switch {
+		case !paths.isFolder(name):
+			r, err := call(a, daemon.Get, name)
+			if err != nil {
+				return a.explainMiss(fmt.Errorf("remove %q: %w", name, err), name)
+			}
+			if !slices.ContainsFunc(records, func(earlier keystead.Record) bool { return earlier.ID == r.ID }) {
+				records = append(records, r)
+			}
+		case !recursive && !strings.HasSuffix(name, "/"):
+			return withHint(reword(keystead.ErrNotFound, "%q is a folder, not a record", name),
+				"pass -r to move all that is in it to the trash")
+		default:
+			folders = append(folders, name)
+		}
+	}
+	for _, r := range records {
+		if err := a.trashRecord(r); err != nil {
+			return err
+		}
+	}
+	for _, name := range folders {
+		err := save(a, daemon.DeleteFolder, name,
+			fmt.Sprintf("remove the folder %q", name), fmt.Sprintf("moved the folder %q to the trash", name))
+		if err != nil && !errors.Is(err, keystead.ErrNotFound) { // all in it may have gone under other names
+			return err
+		}
+	}
+	return nil
+}
+
+// removeField removes a field from records, if each of them has it.
+func (a *app) removeField(paths []string, field string) error {
+	for _, path := range paths {
+		if _, err := a.field(path, field); err != nil {
+			return a.explainMiss(err, path)
+		}
+	}
+	for _, path := range paths {
+		if err := a.put(keystead.Change{Path: path, Unset: []string{field}}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *app) rmCmd() *cobra.Command {
 	var field string
 	var recursive bool
 	cmd := a.pathCommand("rm PATH...", "Move records or folders to the trash, or remove one field", 1, many, func(args []string) error {
-		paths, err := a.tree()
-		if err != nil {
-			return err
+		if a.flags.Changed("field") {
+			return a.removeField(args, field)
 		}
-		for _, path := range args {
-			if !a.flags.Changed("field") {
-				err = a.remove(paths, path, recursive)
-			} else if _, err = a.field(path, field); err == nil {
-				err = a.put(keystead.Change{Path: path, Unset: []string{field}})
-			}
-			if err != nil {
-				return a.explainMiss(err, path)
-			}
-		}
-		return nil
+		return a.remove(args, recursive)
 	})
 	fieldFlag(cmd, &field, "")
 	cmd.Flags().BoolVarP(&recursive, "recursive", "r", false, "remove a folder with all that is in it; a final / does the same")

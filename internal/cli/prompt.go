@@ -42,6 +42,15 @@ func interruptible[T any](a *app, read func() (T, error)) (T, error) {
 
 // readHidden prompts on a terminal with echo off.
 func (a *app) readHidden(tty *os.File, prompt string) ([]byte, error) {
+	defer a.takeTurn()()
+	return a.promptHidden(tty, prompt)
+}
+
+// promptHidden is readHidden for a caller whose turn it is.
+func (a *app) promptHidden(tty *os.File, prompt string) ([]byte, error) {
+	if a.ctx.Err() != nil {
+		return nil, a.ctx.Err()
+	}
 	fd := int(tty.Fd())
 	state, err := term.GetState(fd)
 	if err != nil {
@@ -49,19 +58,20 @@ func (a *app) readHidden(tty *os.File, prompt string) ([]byte, error) {
 	}
 	prompting.Store(true)
 	defer prompting.Store(false)
-	fmt.Fprint(os.Stderr, safe(prompt)+": ")
 	defer fmt.Fprintln(os.Stderr)
-	defer term.Restore(fd, state) //nolint:errcheck // it matters only after an interrupt, when nothing more can be done
+	defer term.Restore(fd, state) //nolint:errcheck // nothing more can be done
+	defer hideTyping(tty, func() { fmt.Fprint(os.Stderr, safe(prompt)+": ") })()
 	return interruptible(a, func() ([]byte, error) { return term.ReadPassword(fd) })
 }
 
 // readHiddenTwice is readHidden for a secret that is being chosen.
 func (a *app) readHiddenTwice(tty *os.File, prompt string) ([]byte, error) {
-	first, err := a.readHidden(tty, prompt)
+	defer a.takeTurn()()
+	first, err := a.promptHidden(tty, prompt)
 	if err != nil {
 		return nil, err
 	}
-	second, err := a.readHidden(tty, "Once more")
+	second, err := a.promptHidden(tty, "Once more")
 	if err == nil && len(first) == terminalLine {
 		return nil, withHint(errors.New("the terminal may have cut that short, so nothing was done"), "give a long value on stdin, or use `keystead edit`")
 	}
@@ -147,6 +157,9 @@ func (a *app) readLine() (string, error) {
 
 // readAnswer prompts for a line that is no secret.
 func (a *app) readAnswer(prompt string) (string, error) {
+	if isTerminal(os.Stdin) {
+		defer a.takeTurn()()
+	}
 	fmt.Fprint(os.Stderr, safe(prompt)+" ")
 	answer, err := a.readLine()
 	if !isTerminal(os.Stdin) {

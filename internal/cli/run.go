@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"slices"
 	"strings"
 
@@ -37,6 +38,9 @@ func (a *app) runCmd() *cobra.Command {
 		}
 		if err := a.finish(); err != nil {
 			return err
+		}
+		if interruptWasIgnored {
+			signal.Ignore(os.Interrupt)
 		}
 		return handOver(program, args, env)
 	})

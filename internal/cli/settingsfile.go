@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+
+	"keystead.example/keystead/internal/wholefile"
 )
 
 const (
@@ -73,6 +75,10 @@ func parseSettingsFile(data []byte) (map[string]string, error) {
 }
 
 func updateSettings(dir string, change func(saved map[string]string)) error {
+	return wholefile.Update(filepath.Join(dir, settingsName), func() error { return rewriteSettings(dir, change) })
+}
+
+func rewriteSettings(dir string, change func(saved map[string]string)) error {
 	saved, err := readSettings(dir)
 	if err != nil {
 		return err

@@ -20,6 +20,9 @@ func endSignals() []os.Signal {
 	return []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}
 }
 
+// interruptWasIgnored is noted before the command listens for SIGINT. A shell ignores it for a background job.
+var interruptWasIgnored = signal.Ignored(os.Interrupt)
+
 // stopOnSignal calls stop at the first signal. A second one kills.
 func (a *app) stopOnSignal(stop func()) {
 	a.signals, a.marked = make(chan os.Signal, 8), make(chan struct{}, 1)

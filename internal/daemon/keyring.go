@@ -30,6 +30,7 @@ type keyring struct {
 	leases    int
 	shared    bool
 	running   int           // calls that are using the keys
+	lapsed    bool          // the vault was last closed by auto-lock, which lets those calls finish
 	idleLimit time.Duration // zero: never lock
 	lastUse   time.Time
 	timer     *time.Timer
@@ -61,7 +62,7 @@ func (k *keyring) settle(record func()) bool {
 	defer k.change.Unlock()
 	k.mu.Lock()
 	record()
-	lock := !k.shared && k.leases == 0 && !k.retired
+	lock := !k.shared && k.leases == 0 && !k.retired && (!k.lapsed || k.running == 0)
 	k.mu.Unlock()
 	if lock {
 		k.vault.Lock()
@@ -91,7 +92,7 @@ func (k *keyring) share(ctx context.Context, passphrase []byte, idleLimit time.D
 
 func (k *keyring) unshare() {
 	k.settle(func() {
-		k.shared = false
+		k.shared, k.lapsed = false, false
 		k.arm()
 	})
 	k.log.Info("locked")
@@ -118,7 +119,7 @@ func (k *keyring) arm() {
 func (k *keyring) autoLock() {
 	k.settle(func() {
 		if k.shared && !k.openToAll() {
-			k.shared = false
+			k.shared, k.lapsed = false, true
 			k.log.Info("locked after going unused", "for", k.idleLimit)
 		}
 		k.arm()
@@ -128,9 +129,6 @@ func (k *keyring) autoLock() {
 // idle is the time since the keys were last used, by whichever clock has moved
 // further: one stops during sleep and the other can be set back.
 func (k *keyring) idle() time.Duration {
-	if k.running > 0 {
-		return 0
-	}
 	return max(time.Since(k.lastUse), time.Since(k.lastUse.Round(0)))
 }
 
@@ -145,7 +143,8 @@ func (k *keyring) locked() bool {
 	return !k.openToAll()
 }
 
-// use reports whether a session may use the keys. If so, done ends the use.
+// use reports whether a session may use the keys. If so, done ends the use, and may be called again.
+// Only its start and its end put off auto-lock: a call may wait for a person who has left.
 func (k *keyring) use(leased bool) (done func(), ok bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -153,10 +152,17 @@ func (k *keyring) use(leased bool) (done func(), ok bool) {
 		return func() {}, leased
 	}
 	k.running++
-	return func() {
+	k.lastUse = time.Now()
+	return sync.OnceFunc(func() {
 		k.mu.Lock()
-		defer k.mu.Unlock()
 		k.running--
-		k.lastUse = time.Now()
-	}, true
+		if k.openToAll() {
+			k.lastUse = time.Now()
+		}
+		closed := !k.shared
+		k.mu.Unlock()
+		if closed {
+			k.settle(func() {})
+		}
+	}), true
 }

@@ -13,6 +13,7 @@ const exportBatch = 256
 // the two ends work at once and no frame has to hold all the attachments.
 var Export = define("export-batches", needsKeys, func(_ context.Context, s *session, _ None) (None, error) {
 	entries, err := s.vault.Export()
+	s.doneWithKeys()
 	for len(entries) > 0 && err == nil {
 		n := 1
 		for n < min(len(entries), exportBatch) && len(entries[n-1].Files) == 0 {

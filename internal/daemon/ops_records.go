@@ -72,7 +72,7 @@ var (
 		return s.vault.Attach(in.Path, in.Name, s)
 	})
 	ReadAttachment = define("read-attachment", needsKeys, func(_ context.Context, s *session, in FileName) (None, error) {
-		return None{}, s.vault.ReadAttachment(in.Path, in.Name, s)
+		return None{}, s.vault.ReadAttachment(in.Path, in.Name, handOut{s})
 	})
 )
 

@@ -19,6 +19,8 @@ type session struct {
 	frames <-chan frame // closed when the client has gone
 
 	leased bool
+	// doneWithKeys tells the keyring that the running call needs the keys no more.
+	doneWithKeys func()
 
 	input     []byte // received and not yet read
 	inputDone bool
@@ -94,6 +96,7 @@ func (s *session) run(ctx context.Context, req request) (any, error) {
 			return nil, errUnproven
 		}
 		defer done()
+		s.doneWithKeys = done
 	}
 	// Until this frame, a client that loses the host knows that nothing was done.
 	if err := writeFrame(s.writer(), frameStarted, nil); err != nil {
@@ -152,6 +155,15 @@ func (s *session) Read(p []byte) (int, error) {
 	n := copy(p, s.input)
 	s.input = s.input[n:]
 	return n, nil
+}
+
+// handOut is the client's output stream for what a call has read from the vault. Once that flows, the call
+// needs no keys, and a client that stops reading must not keep them in memory.
+type handOut struct{ *session }
+
+func (h handOut) Write(p []byte) (int, error) {
+	h.doneWithKeys()
+	return h.session.Write(p)
 }
 
 // Write writes to the client's output stream.

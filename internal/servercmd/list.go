@@ -23,7 +23,7 @@ import (
 func listCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "Make, sign and check a server list", Args: cobra.NoArgs, RunE: showHelp}
 	sign := &cobra.Command{
-		Use: "sign FILE --key KEYFILE", Short: "Sign a list as a new edition", Args: cobra.ExactArgs(1), RunE: listSign,
+		Use: "sign FILE --key KEYFILE", Short: "Sign a list as a new edition", Args: cobra.ExactArgs(1), RunE: inTurn(listSign),
 	}
 	sign.Flags().String("key", "", "the publisher's key `file`, from list keygen")
 	sign.Flags().String("url", "", "the https `address` at which editions are published, so that vaults follow them")
@@ -36,7 +36,7 @@ func listCommand() *cobra.Command {
 			Args: cobra.ExactArgs(2), RunE: listAdd,
 		},
 		&cobra.Command{
-			Use: "remove FILE ADDRESS|KEY", Short: "Remove a server", Args: cobra.ExactArgs(2), RunE: listRemove,
+			Use: "remove FILE ADDRESS|KEY", Short: "Remove a server", Args: cobra.ExactArgs(2), RunE: inTurn(listRemove),
 		},
 		&cobra.Command{
 			Use: "keygen KEYFILE", Short: "Make a publisher's key, and print its public half", Args: cobra.ExactArgs(1), RunE: listKeygen,
@@ -56,16 +56,16 @@ func listCommand() *cobra.Command {
 	return cmd
 }
 
+// inTurn makes a command that changes the list in its first argument wait for any other that does.
+func inTurn(run func(*cobra.Command, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		return wholefile.Update(args[0], func() error { return run(cmd, args) })
+	}
+}
+
 func listAdd(cmd *cobra.Command, args []string) error {
 	path, role := args[0], args[1]
-	list, err := readDraft(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		list = new(serverlist.List)
-	} else if err != nil {
-		return err
-	}
-	servers, ok := map[string]*[]wire.Server{"relay": &list.Relays, "mailbox": &list.Mailboxes}[role]
-	if !ok {
+	if role != "relay" && role != "mailbox" {
 		return fmt.Errorf("%q is neither relay nor mailbox", role)
 	}
 	input, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), serverlist.MaxSize+1))
@@ -74,8 +74,19 @@ func listAdd(cmd *cobra.Command, args []string) error {
 	} else if len(input) > serverlist.MaxSize {
 		return fmt.Errorf("a list can have at most %d bytes", serverlist.MaxSize)
 	}
+	return wholefile.Update(path, func() error { return addServers(cmd, path, role, string(input)) })
+}
+
+func addServers(cmd *cobra.Command, path, role, lines string) error {
+	list, err := readDraft(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		list = new(serverlist.List)
+	} else if err != nil {
+		return err
+	}
+	servers := map[string]*[]wire.Server{"relay": &list.Relays, "mailbox": &list.Mailboxes}[role]
 	added := false
-	for n, line := range strings.Split(string(input), "\n") {
+	for n, line := range strings.Split(lines, "\n") {
 		if strings.TrimSpace(line) == "" {
 			continue
 		}

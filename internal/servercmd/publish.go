@@ -25,19 +25,25 @@ import (
 
 func publisherCommands() []*cobra.Command {
 	probe := &cobra.Command{
-		Use: "probe FILE", Short: "Check that each server answers, with its key and in its role", Args: cobra.ExactArgs(1), RunE: listProbe,
+		Use: "probe FILE", Short: "Check that each server answers, with its key and in its role", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if retire, _ := cmd.Flags().GetBool("retire"); retire {
+				return inTurn(listProbe)(cmd, args)
+			}
+			return listProbe(cmd, args)
+		},
 	}
 	probe.Flags().Bool("retire", false, "mark those that fail as retiring")
 	roll := &cobra.Command{
-		Use: "roll FILE --key KEYFILE --to KEYFILE", Short: "Pass a list on to a new key, and sign it with that", Args: cobra.ExactArgs(1), RunE: listRoll,
+		Use: "roll FILE --key KEYFILE --to KEYFILE", Short: "Pass a list on to a new key, and sign it with that", Args: cobra.ExactArgs(1), RunE: inTurn(listRoll),
 	}
 	roll.Flags().String("key", "", "the key `file` that has signed the list so far")
 	roll.Flags().String("to", "", "the key `file` that signs it from now on")
 	cobra.CheckErr(errors.Join(roll.MarkFlagRequired("key"), roll.MarkFlagRequired("to")))
 	return []*cobra.Command{
 		probe, roll,
-		{Use: "retire FILE ADDRESS|KEY", Short: "Have vaults move off a server that is about to stop", Args: cobra.ExactArgs(2), RunE: listRetire},
-		{Use: "convict FILE PROOF...", Short: "Remove the mailboxes that proofs show to have lied", Args: cobra.MinimumNArgs(2), RunE: listConvict},
+		{Use: "retire FILE ADDRESS|KEY", Short: "Have vaults move off a server that is about to stop", Args: cobra.ExactArgs(2), RunE: inTurn(listRetire)},
+		{Use: "convict FILE PROOF...", Short: "Remove the mailboxes that proofs show to have lied", Args: cobra.MinimumNArgs(2), RunE: inTurn(listConvict)},
 	}
 }
 
@@ -139,8 +145,12 @@ func listProbe(cmd *cobra.Command, args []string) error {
 	}
 	_ = probes.Wait()
 	var failed []wire.Key
+	inService := 0
 	for i, s := range servers {
-		if faults[i] != nil && !slices.Contains(list.Retiring, s.Key) {
+		if slices.Contains(list.Retiring, s.Key) {
+			continue
+		}
+		if inService++; faults[i] != nil {
 			failed = append(failed, s.Key)
 			fmt.Fprintf(cmd.OutOrStdout(), "%q: %q\n", s.Addr, faults[i].Error())
 		}
@@ -150,8 +160,8 @@ func listProbe(cmd *cobra.Command, args []string) error {
 		_, err := fmt.Fprintln(cmd.OutOrStdout(), "every server in service answers")
 		return err
 	case !retire:
-		return fmt.Errorf("%d of %d servers do not answer as listed", len(failed), len(servers))
-	case 2*len(failed) > len(servers):
+		return fmt.Errorf("%d of %d servers do not answer as listed", len(failed), inService)
+	case 2*len(failed) > inService:
 		return errors.New("most servers do not answer, so the fault may be at this end; none was retired")
 	}
 	list.Retiring = append(list.Retiring, failed...)

@@ -2,12 +2,15 @@ package servercmd
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/serverlist"
@@ -77,5 +80,29 @@ func TestOnlyAProofRemovesAMailbox(t *testing.T) {
 	}
 	if out, after, err := onList(t, list, "convict", proof(liar.Key)); err != nil || !slices.Equal(after.Mailboxes, []wire.Server{honest}) {
 		t.Fatal(out)
+	}
+}
+
+func TestProbeCountsOnlyServersInService(t *testing.T) {
+	inService, retiring := serving(t, wire.Relay), serving(t, wire.Relay)
+	inService.Key = wire.Key{1} // so it fails
+	list := &serverlist.List{Relays: []wire.Server{inService, retiring}, Retiring: []wire.Key{retiring.Key}}
+	if out, after, err := onList(t, list, "probe", "--retire"); err == nil || len(after.Retiring) != 1 {
+		t.Fatal(out)
+	}
+}
+
+func TestServersThatAreAddedAtOnceAreAllKept(t *testing.T) {
+	const servers = 16
+	path := filepath.Join(t.TempDir(), "servers.json")
+	var all errgroup.Group
+	for n := range byte(servers) {
+		cmd := exec.CommandContext(t.Context(), "keystead-server", "list", "add", path, "relay")
+		cmd.Stdin = strings.NewReader(fmt.Sprintf(`{"addr": "relay%d.example:1", "key": "%x"}`, n, wire.Key{n + 1}))
+		all.Go(cmd.Run)
+	}
+	must(0, all.Wait())
+	if kept := len(must(serverlist.Parse(must(os.ReadFile(path)))).Relays); kept != servers {
+		t.Errorf("%d of %d servers are kept", kept, servers)
 	}
 }

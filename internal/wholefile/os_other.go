@@ -5,10 +5,27 @@ package wholefile
 import (
 	"errors"
 	"os"
+	"syscall"
 )
 
 func createPrivate(name string) (*os.File, error) {
-	return os.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	f, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err == nil {
+		hold(f)
+	}
+	return f, err
+}
+
+// hold marks a file as in use until it is closed. Where there are no locks, no file counts as abandoned.
+func hold(f *os.File) { _ = syscall.Flock(int(f.Fd()), syscall.LOCK_EX) }
+
+func abandoned(name string) bool {
+	f, err := os.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	return syscall.Flock(int(f.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) == nil
 }
 
 // MakeDir makes a folder whose files only its owner can read, and any folders above it.

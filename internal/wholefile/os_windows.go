@@ -47,6 +47,9 @@ func createPrivate(name string) (file *os.File, err error) {
 	return file, err
 }
 
+// abandoned leaves it to Windows, which removes no file that its writer has open.
+func abandoned(string) bool { return true }
+
 // MakeDir makes a folder whose files only its owner can read, and any folders above it.
 // One that exists is left as it is.
 func MakeDir(dir string) error {

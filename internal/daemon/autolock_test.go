@@ -1,0 +1,60 @@
+package daemon
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"keystead.example/keystead"
+)
+
+// lapse makes it as if the vault had gone unused for long, and the timer had fired.
+func lapse(h *host) {
+	h.keys.mu.Lock()
+	h.keys.lastUse = time.Now().Add(-2 * time.Hour)
+	h.keys.mu.Unlock()
+	h.keys.autoLock()
+}
+
+// pager takes a stream, and calls stalled while the first part waits.
+type pager struct {
+	bytes.Buffer
+	stalled func()
+}
+
+func (p *pager) Write(part []byte) (int, error) {
+	if p.Len() == 0 {
+		p.stalled()
+	}
+	return p.Buffer.Write(part)
+}
+
+func TestAStalledReaderDoesNotPutOffAutoLock(t *testing.T) {
+	cfg, file := newVault(t), make([]byte, 4<<20)
+	h := newHost(t, cfg)
+	check(t, h.keys.share(t.Context(), []byte("horse"), time.Hour), nil)
+	_, err := h.vault.Attach("mail", "file", bytes.NewReader(file))
+	check(t, err, nil)
+	out := &pager{stalled: func() {
+		lapse(h)
+		check(t, get(t, newClient(t, cfg, Brief, "")), keystead.ErrLocked)
+		waitUntilLocked(t, h)
+	}}
+	_, err = ReadAttachment.Stream(t.Context(), newClient(t, cfg, Brief, ""), FileName{"mail", "file"}, Streams{Out: out})
+	if check(t, err, nil); !bytes.Equal(out.Bytes(), file) {
+		t.Error("the stream was cut short")
+	}
+}
+
+func TestALongCallKeepsTheKeysForItselfAlone(t *testing.T) {
+	cfg := newVault(t)
+	h := newHost(t, cfg)
+	check(t, h.keys.share(t.Context(), []byte("horse"), time.Hour), nil)
+	done, _ := h.keys.use(false)
+	lapse(h)
+	check(t, get(t, newClient(t, cfg, Brief, "")), keystead.ErrLocked)
+	_, err := h.vault.Get("mail")
+	check(t, err, nil)
+	done()
+	waitUntilLocked(t, h)
+}

@@ -1,0 +1,49 @@
+package wholefile
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestAKillLeavesNothingOfAnUnfinishedFile(t *testing.T) {
+	dir := t.TempDir()
+	if probe := createUnnamed(filepath.Join(dir, "probe")); probe == nil {
+		t.Skip("this file system has no unnamed files")
+	} else {
+		_ = probe.Close()
+	}
+	err := Write(filepath.Join(dir, "export"), Rename, func(f *os.File) error {
+		if files, _ := os.ReadDir(dir); len(files) > 0 {
+			t.Errorf("a kill now would leave %v", files)
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestLeftoversGoAndFilesInUseStay(t *testing.T) {
+	dir := t.TempDir()
+	left, owners := filepath.Join(dir, ".keystead-"+strings.Repeat("A", 26)), filepath.Join(dir, ".keystead-notes")
+	busy, err := createPrivate(filepath.Join(dir, ".keystead-"+strings.Repeat("B", 26)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer busy.Close()
+	for _, name := range []string{left, owners, busy.Name()} {
+		if err := os.WriteFile(name, []byte("password"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := Write(filepath.Join(dir, "export"), Rename, func(*os.File) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	for name, stays := range map[string]bool{left: false, owners: true, busy.Name(): true} {
+		if _, err := os.Stat(name); stays != (err == nil) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

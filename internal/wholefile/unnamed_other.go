@@ -1,0 +1,14 @@
+//go:build !linux
+
+package wholefile
+
+import (
+	"errors"
+	"os"
+)
+
+// Only Linux can give a name to a file that has none.
+
+func createUnnamed(string) *os.File { return nil }
+
+func link(*os.File, string) error { return errors.ErrUnsupported }
