@@ -23,3 +23,10 @@ Having been put in one mailbox, it was spared the others. Only a usual mailbox a
 
 **Cost.** While an absent peer lacks more than its share, a backlog larger than the other's share takes more turns than the whole quota would need: the case's 50 MiB took 6.
 An attachment may be uploaded to several mailboxes while the usual ones are down, or a peer has not confirmed a removal. No format changed.
+
+## What followed
+
+- **My second fix spun.** A stand-in that had finished asked every mailbox to look again, each time it was looked at. With two plans that differed, they did that for ever without a message. Other models' sweeps found it as `silence`
+  in about 1 seed of 250 (695 and 938; with `--upgrades` 208, 454, 760 and 844), after my 800 seeds had passed. It now asks only when it has a new part to its name.
+- **A model tester (the core under load) found one more starvation**, in `fortnightly-device-never-catches-up`. If a peer's last letter wanted any chunk, only the pieces of a snapshot that it named were deposited. That letter can be older than the checkpoint,
+  so a phone that synced every ten days never got an edit again. All pieces now go, from the first one wanted. `old-wants-hide-no-snapshot` fails 20 of 20 seeds on 49c67af.

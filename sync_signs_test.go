@@ -1,0 +1,61 @@
+package keystead_test
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"keystead.example/keystead"
+)
+
+func TestADepositForOldKeysIsASignOfBeingBehind(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 1)
+	all := w.fleet(2)
+	a, b := all[0], all[1]
+	a.Disconnect()
+	b.Disconnect()
+	w.set(b, "bank", "new")
+	_ = b.Sync(t.Context())
+	w.ok(a.Renew("", passphrase, false))
+	for range 2 {
+		if err := a.Sync(t.Context()); !errors.Is(err, keystead.ErrBehind) {
+			t.Errorf("Sync returned %v", err)
+		}
+		w.reopen(a)
+	}
+	_ = b.Sync(t.Context())
+	if err := a.Sync(t.Context()); errors.Is(err, keystead.ErrBehind) {
+		t.Errorf("after the peer's turn, Sync returned %v", err)
+	}
+	w.expect(a, "bank", "new")
+}
+
+// distant delays what a socket sends.
+type distant struct{ net.PacketConn }
+
+func (d distant) WriteTo(p []byte, to net.Addr) (int, error) {
+	p = bytes.Clone(p)
+	time.AfterFunc(150*time.Millisecond, func() { _, _ = d.PacketConn.WriteTo(p, to) })
+	return len(p), nil
+}
+
+func TestSyncWaitsForAConfiguredPeerThatIsSlowerThanTheMailbox(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 1)
+	all := w.fleet(2)
+	laptop, nas := all[0], all[1]
+	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
+	w.ok(err)
+	nas.options.Network.NoServers, nas.options.Network.Listen = true, socket.LocalAddr().String()
+	nas.options.Network.ListenPacket = func(string, string) (net.PacketConn, error) { return distant{socket}, nil }
+	laptop.options.Network.Peers = []string{socket.LocalAddr().String()}
+	w.reopen(laptop)
+	w.reopen(nas)
+	w.set(nas, "bank", "one")
+	nas.Connect()
+	_ = laptop.Sync(t.Context())
+	w.expect(laptop, "bank", "one")
+}
