@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"keystead.example/keystead"
@@ -207,4 +208,55 @@ func TestALikenessDoesNotStandInForAPurgedRecord(t *testing.T) {
 	w.set(d, "bank", "planted")
 	w.unpurge(d, "bank")
 	w.expect(d, "bank (2)", "real")
+}
+
+func TestAPurgeOnAFullPhoneIsErased(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	laptop, phone := w.create("laptop"), w.blank()
+	laptop.Connect()
+	smallDisk(phone, reserve+1<<20)
+	w.pair(laptop, phone, "phone")
+	w.set(laptop, "junk", "junk")
+	w.set(laptop, "scans", "scans")
+	_, err := laptop.Attach("scans", "file", bytes.NewReader(noise(3<<20)))
+	w.ok(err)
+	w.eventually("the phone runs out of room", func() bool { return w.status(phone).NoRoom })
+	w.purge(phone, "junk")
+	w.eventually("both have erased", func() bool { return w.atticFiles(laptop) != nil && w.atticFiles(phone) != nil })
+}
+
+func TestErasingWaitsForRoomInTheAttic(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	laptop, phone := w.create("laptop"), w.blank()
+	laptop.Connect()
+	var free atomic.Int64
+	free.Store(reserve/2 + 100<<10)
+	phone.hooks.DiskSpace = func() (int64, int64) { return free.Load(), 64 << 20 }
+	w.pair(laptop, phone, "phone")
+	w.set(laptop, "large", strings.Repeat("x", 200<<10))
+	w.converge(laptop, phone)
+	w.purgeAndErase([]*device{laptop, phone}, "large")
+	w.set(laptop, "later", "arrives")
+	if w.converge(laptop, phone); w.atticFiles(phone) != nil {
+		t.Fatal("the attic took the room that records need")
+	}
+	free.Store(reserve)
+	w.reopen(phone)
+	phone.Connect()
+	w.eventually("the phone has erased", func() bool { return w.atticFiles(phone) != nil })
+}
+
+func TestUndoTakesBackAnUnpurge(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("only")
+	w.setWithPast(d, "bank")
+	w.purge(d, "bank")
+	_, err := d.Undo(w.unpurge(d, "bank").Edit)
+	w.ok(err)
+	if r, err := d.Inspect("bank"); err != nil || !r.Trashed {
+		t.Errorf("the record is %+v: %v", r, err)
+	}
 }

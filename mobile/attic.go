@@ -14,3 +14,6 @@ func (v *Vault) StoresPurged() (bool, error) {
 	stores, err := v.vault.StoresPurged()
 	return stores, coded(err)
 }
+
+// Purges returns a JSON array of the library's LogEntry, one for each purge that is not final here.
+func (v *Vault) Purges() (string, error) { return asJSON(v.vault.Purges()) }

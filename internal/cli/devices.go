@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -48,6 +49,8 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 		a.say("The removed device keeps what it already held. If it was stolen, change those passwords.")
 		a.say("Edits that it had not synced stay behind. If you still have it, look at its `keystead status` before you wipe it: pairing its folder again brings them.")
 		a.warnUnprotected()
+		purges, _ := ask(a, daemon.Purges) // The removal is saved even if this fails.
+		a.tellOfPurges(logFilter{device: args[0]}.apply(purges, time.Time{}))
 		return nil
 	})
 	yesFlag(cmd, &yes)

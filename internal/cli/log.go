@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -81,13 +82,51 @@ func (a *app) changes(f logFilter, limit int) ([]keystead.LogEntry, error) {
 		return nil, err
 	}
 	entries, err := call(a, daemon.Log, 0)
-	entries = slices.DeleteFunc(entries, func(e keystead.LogEntry) bool {
+	return newest(f.apply(entries, since), limit), err
+}
+
+func (f logFilter) apply(entries []keystead.LogEntry, since time.Time) []keystead.LogEntry {
+	return slices.DeleteFunc(entries, func(e keystead.LogEntry) bool {
 		return e.Time.Before(since) || f.device != "" && !f.names(e.Device, e.DeviceID)
 	})
+}
+
+func newest(entries []keystead.LogEntry, limit int) []keystead.LogEntry {
 	if limit > 0 && limit < len(entries) {
-		entries = entries[:limit]
+		return entries[:limit]
 	}
-	return entries, err
+	return entries
+}
+
+// withPurges adds to the log, by their times, the purges that pass the filter. It warns of them too, since a thief
+// could push one past the limit.
+func (a *app) withPurges(entries []keystead.LogEntry, f logFilter, limit int) ([]keystead.LogEntry, error) {
+	since, err := parseSince(f.since)
+	if err != nil {
+		return nil, err
+	}
+	purges, err := ask(a, daemon.Purges)
+	purges = f.apply(purges, since)
+	if f.device != "" {
+		a.tellOfPurges(purges)
+	}
+	at := 0
+	for _, p := range purges {
+		for at < len(entries) && entries[at].Time.After(p.Time) {
+			at++
+		}
+		entries, at = slices.Insert(entries, at, p), at+1
+	}
+	return newest(entries, limit), err
+}
+
+// tellOfPurges says what to do about one device's purges, if there are any.
+func (a *app) tellOfPurges(purges []keystead.LogEntry) {
+	if len(purges) == 0 {
+		return
+	}
+	sure := slices.ContainsFunc(purges, func(e keystead.LogEntry) bool { return e.Action == keystead.ActionPurge })
+	a.say("%q %s purged records; `keystead undo --paper` lists them, and brings them back within 30 days.", purges[0].Device, cmp.Or(when(sure, "has"), "may have"))
 }
 
 func logRow(e keystead.LogEntry) []string {
@@ -100,6 +139,9 @@ func (a *app) logCmd() *cobra.Command {
 	cmd := a.command("log", "List changes to the whole vault, newest first", 0, 0, func([]string) error {
 		entries, err := a.changes(filter, int(limit))
 		if err != nil {
+			return err
+		}
+		if entries, err = a.withPurges(entries, filter, int(limit)); err != nil {
 			return err
 		}
 		return list(a, entries, "no changes", logRow)

@@ -17,6 +17,7 @@ var (
 		return None{}, s.vault.ForgetPurged()
 	})
 	ForgetPurgedAt = method("forget-purged-at", func(v *keystead.Vault, edits int) (None, error) { return None{}, v.ForgetPurgedAt(edits) })
+	Purges         = listing("purges", (*keystead.Vault).Purges)
 	EditCount      = method("edit-count", func(v *keystead.Vault, _ None) (int, error) { return v.EditCount() })
 	StoresPurged   = method("stores-purged", func(v *keystead.Vault, _ None) (bool, error) { return v.StoresPurged() })
 )

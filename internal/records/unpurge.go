@@ -156,9 +156,15 @@ func (e *editor) revive(r revival, lacks func(write) bool) {
 	id := e.revivedID(r.mark)
 	// dead and live have the new changes whose writes are yet to be replaced, and those that are to stay.
 	dead, live, step := map[string][]changeID{}, map[string][]changeID{}, 0
-	h := r.heads(nil)
+	h, history := r.heads(nil), r.history()
+	// A spare counts by what its author had seen, which is lost here. So one that counts becomes a plain value.
+	redundant := r.redundantSpares(history)
+	idle := func(w write) bool {
+		counts := func(o write) bool { return o.slot() == w.slot() }
+		return w.spare() && (w.dead() && redundant[w.slot()] || !w.dead() && !slices.ContainsFunc(h.of(w.key).inForce(), counts))
+	}
 	var last *change
-	for _, c := range slices.Backward(r.history()) {
+	for _, c := range slices.Backward(history) {
 		old := c.header()
 		if last == nil || last.src.edit != c.src.edit || last.header().clock != old.clock {
 			step++
@@ -168,7 +174,9 @@ func (e *editor) revive(r revival, lacks func(write) bool) {
 		at.flags, at.time = old.flags&changeImported, old.time
 		for _, writes := range revivable(c, h, lacks) {
 			var again []staged
+			writes = slices.DeleteFunc(writes, idle)
 			for _, w := range writes {
+				w.flags &^= writeSpare
 				again = append(again, staged{cell: w.cell, replaces: dead[w.key], fresh: dead[w.key] == nil})
 			}
 			made, chunks := map[string]changeID{}, e.chunks
@@ -222,7 +230,7 @@ func (e *editor) revivedID(mark string) uint64 {
 	}
 }
 
-// Purges reports whether a body has a purge.
-func Purges(body []byte) bool {
+// HasPurge reports whether a body has a purge.
+func HasPurge(body []byte) bool {
 	return slices.ContainsFunc(Batch{Body: body}.decode(new([]byte)), func(c change) bool { return c.isPurge() })
 }

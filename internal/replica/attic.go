@@ -31,7 +31,7 @@ const atticTime = "20060102T150405Z"
 var (
 	atticKey = []byte("attic")
 	// atticKeys describe files that a backup does not hold, and so stay out of it.
-	atticKeys = [][]byte{atticKey, finalKey, oldFinalKey}
+	atticKeys = [][]byte{atticKey, finalKey, oldFinalKey, purgesKey}
 )
 
 // atticEntry is what the store remembers of an AtticFile.
@@ -74,6 +74,42 @@ func (r *Replica) addCheckpoint(e *erasure, k *checkpoint) []format.Hash {
 	e.add(kv.Checkpoints, posKey(k.pos), r.get(kv.Checkpoints, posKey(k.pos)))
 	e.attachments = append(e.attachments, k.attachments()...)
 	return k.snapshotChunks()
+}
+
+// atticHasRoomFor reports whether all that erasing to a checkpoint would put in the attic fits on the disk.
+// If not, the erasing waits, since a write that fails takes the rest of its transaction with it.
+func (r *Replica) atticHasRoomFor(k *checkpoint) bool {
+	if r.cfg.AtticRoom == nil {
+		return true
+	}
+	const perRevision, perRef = 512, 64
+	size, set, final := 0, r.setOf(k), r.finality()
+	var pieces []format.Hash
+	for _, n := range r.graph.Log() {
+		if set.Has(n.Ref) && !n.Kind.IsAct() && !final.has(n.Ref) {
+			size += perRevision + n.Size + perRef*(len(n.Parents)+len(n.Chunks))
+		}
+	}
+	for _, seal := range r.sealsIn(set) {
+		pieces = append(pieces, seal.essential...)
+	}
+	for _, earlier := range r.checkpoints {
+		if r.supersedes(k, earlier) && final.spares(earlier) {
+			size, pieces = size+perRevision+perRef*(len(earlier.Parents)+len(earlier.Chunks)), append(pieces, earlier.snapshotChunks()...)
+		}
+	}
+	for _, h := range r.storedOf(pieces) {
+		if !slices.Contains(k.snapshotChunks(), h) {
+			size += r.chunks[h]
+		}
+	}
+	room := r.cfg.AtticRoom()
+	for _, file := range r.out.Attic {
+		room -= int64(len(file.Data))
+	}
+	fits := size == 0 || int64(size) <= room
+	r.waiting = r.waiting || !fits
+	return fits
 }
 
 func atticContext(vault format.Hash) format.Hash { return format.Sum("attic", vault[:]) }

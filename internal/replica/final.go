@@ -131,6 +131,7 @@ func (r *Replica) EmptyAttic() error {
 	}
 	r.put(kv.Meta, finalKey, format.Encode(&line))
 	r.put(kv.Meta, oldFinalKey, nil)
+	r.put(kv.Meta, purgesKey, nil)
 	r.dropFromAttic(func(atticEntry) bool { return true })
 	if floor != nil {
 		r.storeInAtticFrom(floor, notYet)
@@ -153,7 +154,7 @@ func (r *Replica) readOutside() (purges bool, unread []format.Hash, err error) {
 			if errors.Is(err, crypt.ErrNoKey) || records.IsNewer(b.Body) {
 				unread = append(unread, n.Hash)
 			}
-			purges = purges || records.Purges(b.Body)
+			purges = purges || records.HasPurge(b.Body)
 		}
 	}
 	return purges, unread, r.err

@@ -79,13 +79,13 @@ func (r *Replica) addErased(p *past, erased []kv.Write) {
 		switch w.Table {
 		case kv.Log:
 			last = entry{}
-			_ = format.Decode(w.Value, &last)
+			_ = format.DecodeStored(w.Value, &last)
 		case kv.Bodies:
 			last.Signed.Body = w.Value
 			r.addToPast(p, last.Signed, last.Stored)
 		case kv.Checkpoints:
 			var k storedCheckpoint
-			if format.Decode(w.Value, &k) == nil {
+			if format.DecodeStored(w.Value, &k) == nil {
 				r.addToPast(p, k.Signed, k.Stored)
 			}
 		case kv.Chunks:

@@ -39,7 +39,7 @@ type purge struct {
 	heard, back, final map[*device]bool
 	// rivals are the purges that its device had not heard of.
 	rivals []*purge
-	// doubled says that it was taken for another purge of the same values.
+	// doubled says that it shares values with another purge, and so may come back again from a device that has more of it.
 	doubled bool
 }
 
@@ -260,7 +260,7 @@ func (m *purgeModel) undoAll(d *device) {
 		if named && !p.trashed && !taken[p.path] && !paths[p.path] && !p.hasDouble() {
 			m.failf("%+v did not get its free path, but %q", p.picture, back[i].path)
 		}
-		back, p.back[d] = slices.Delete(back, i, i+1), true
+		back, p.back[d], p.doubled = slices.Delete(back, i, i+1), true, p.doubled || isPartlyFinal(p)
 		m.undone++
 	}
 	for _, p := range unmatched {
@@ -270,7 +270,7 @@ func (m *purgeModel) undoAll(d *device) {
 			return p.conflicts && maps.Equal(r.fields, p.fields) && containsAll(r.all, p.all) || r.sameAs(p.picture) && containsAll(p.all, r.all)
 		})
 		if i >= 0 && m.drewLine[d] {
-			back, p.back[d] = slices.Delete(back, i, i+1), true
+			back, p.back[d], p.doubled = slices.Delete(back, i, i+1), true, p.doubled || isPartlyFinal(p)
 			continue
 		}
 		// Two purges of the same values at once give them back once.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,6 +20,16 @@ func (f *Folder) AddToAttic(name string, data []byte) error {
 		_, err := file.Write(data)
 		return err
 	})
+}
+
+// AtticRoom returns how large a new attic file may be. It may take half of what attachments leave for
+// records, or a disk that is full of those could never erase a purge.
+func (f *Folder) AtticRoom() int64 {
+	disk := f.Space(f.dir)
+	if disk.Total == 0 {
+		return math.MaxInt64
+	}
+	return max(disk.Free-leastReserve/2, 0)
 }
 
 // Attic lists the names of the attic's files, oldest first.

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/records"
+)
+
+// This file follows the purges that a device has heard of: that each gets its checkpoint, and who made it.
+
+// purgePatience is how long a purge's author has to write the checkpoint that lets it be erased.
+const purgePatience = time.Hour
+
+// adoptPurges makes a checkpoint due here for a purge whose author has written none. The records must be merged.
+func (r *Replica) adoptPurges() {
+	if r.state.Purge == 0 && slices.ContainsFunc(r.records.Purges(), r.isOrphan) {
+		r.state.Purge, r.chores = r.state.Pos, true
+		r.cfg.Observer.CheckpointDue()
+	}
+}
+
+func (r *Replica) isOrphan(purge records.Origin) bool {
+	n := r.graph.Get(purge.Rev)
+	if n == nil || n.Local {
+		return false
+	}
+	// A checkpoint that has come since is on its way to being used, or else calls for repair.
+	if slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return history.TopOf(k.Parents, n.Author) >= n.Seq }) {
+		return false
+	}
+	author := r.peer(n.Author)
+	if author != nil && r.MustFetchFrom(author) {
+		return false
+	}
+	lacksChunks := func(row format.Row) bool { return row.Gap != 0 }
+	return r.Since(n.Stored) > purgePatience || author != nil && slices.ContainsFunc(author.Stated.Rows, lacksChunks)
+}
+
+// purgesKey holds a PurgeNote for each purge in the attic.
+var purgesKey = []byte("purges")
+
+// PurgeNote says who purged something, and when. It names no record.
+type PurgeNote struct {
+	_      struct{} `cbor:",toarray"`
+	Author format.DeviceID
+	Rev    format.Hash
+	Time   int64
+	// Unsure says that it is only a checkpoint, of edits that this device has not read.
+	Unsure bool
+	Age    int64 // the store's, when it was erased
+}
+
+// Purges lists the purges in the store and the attic that are not final, newest first.
+func (r *Replica) Purges() ([]PurgeNote, error) {
+	if r.author == nil {
+		return nil, ErrLocked
+	}
+	r.review()
+	all := append(r.erasedPurges(), r.storedPurges(r.graph.Under(r.graph.Frontier()), r.usable)...)
+	slices.SortFunc(all, func(a, b PurgeNote) int { return cmp.Or(cmp.Compare(b.Time, a.Time), a.Rev.Compare(b.Rev)) })
+	return all, r.err
+}
+
+func (r *Replica) erasedPurges() (notes []PurgeNote) {
+	if data := r.optional(purgesKey); data != nil && format.DecodeStored(data, &notes) != nil {
+		r.fail(kv.ErrDamaged)
+	}
+	return slices.DeleteFunc(notes, func(n PurgeNote) bool { return r.ageOf(n.Age) >= AtticFor })
+}
+
+// storedPurges returns the purges in a set, and those of some checkpoints that may stand for one which cannot be read.
+func (r *Replica) storedPurges(set history.Set, checkpoints []*checkpoint) (notes []PurgeNote) {
+	final, applies := r.finality(), r.applier()
+	for _, n := range r.graph.Log() {
+		if r.author == nil || n.Kind != format.Edit || !set.Has(n.Ref) || final.has(n.Ref) || !applies(n.Ref) {
+			continue
+		}
+		if b, err := r.openEdit(n, r.body(n), false); err == nil && records.HasPurge(b.Body) {
+			notes = append(notes, PurgeNote{Author: n.Author, Rev: n.Hash, Time: n.Time, Age: r.state.Age})
+		}
+	}
+	for _, k := range checkpoints {
+		// A newcomer's first checkpoint has taken nothing from it.
+		crossed := k.Base && r.hadValuesBefore(k)
+		if !k.Erased && (r.author == nil || crossed) && !holdsAll(final.set, k.Parents) {
+			notes = append(notes, PurgeNote{Author: k.Author, Rev: k.Hash, Time: k.Time, Unsure: true, Age: r.state.Age})
+		}
+	}
+	return notes
+}
+
+func (r *Replica) hadValuesBefore(k *checkpoint) bool {
+	return slices.ContainsFunc(r.checkpoints, func(earlier *checkpoint) bool { return earlier.pos < k.pos }) ||
+		slices.ContainsFunc(r.graph.Log(), func(n *history.Node) bool { return n.Pos < k.pos && n.Kind.HasValues() })
+}
+
+// notePurges remembers the purges that are about to be erased to a checkpoint.
+func (r *Replica) notePurges(k *checkpoint, superseded []*checkpoint) {
+	if notes := r.storedPurges(r.setOf(k), append(slices.Clip(superseded), k)); notes != nil {
+		r.put(kv.Meta, purgesKey, format.Encode(append(r.erasedPurges(), notes...)))
+	}
+}
