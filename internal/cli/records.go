@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/daemon"
 	"keystead.example/keystead/internal/names"
+	"keystead.example/keystead/internal/records"
 )
 
 const (
@@ -32,16 +33,7 @@ func fieldNames(fields map[string]string) []string {
 	})
 }
 
-// openFields are shown without --reveal, also with a number after them.
-var openFields = []string{
-	"username", "email", "url", "title", "tags", "category", "favorite", "folder", "expires",
-	keystead.FieldPath, keystead.FieldState, keystead.FieldArchived, keystead.FieldPurge,
-}
-
-// isSecret errs towards hiding: an imported field of any name may hold a PIN.
-func isSecret(field string) bool {
-	return !slices.Contains(openFields, strings.TrimRight(field, "0123456789"))
-}
+func isSecret(field string) bool { return records.IsSecret(field) }
 
 // pathCommand describes a command whose first argument is a record's path.
 func (a *app) pathCommand(use, short string, least, most int, run func(args []string) error) *cobra.Command {

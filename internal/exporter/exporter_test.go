@@ -113,8 +113,12 @@ func TestUntidyPathsSurviveKDBX(t *testing.T) {
 }
 
 func TestLossesAreNamed(t *testing.T) {
-	if got := exporter.KDBXLosses([]keystead.Entry{{Path: "a", Fields: map[string]string{"password": "\x00"}}}); got != nil {
+	if got := exporter.KDBXLosses([]keystead.Entry{{Path: "a", Fields: map[string]string{"password": "\x01"}}}); got != nil {
 		t.Errorf("an exact export loses %q", got)
+	}
+	cut := []keystead.Entry{{Path: "a", History: []keystead.Past{{Fields: map[string]string{"password": "x\x00y"}}}}}
+	if got := exporter.KDBXLosses(cut); len(got) != 1 || !strings.HasPrefix(got[0], `"a": a value holds a zero byte`) {
+		t.Errorf("a zero byte: %q", got)
 	}
 	got := exporter.KDBXLosses([]keystead.Entry{
 		{Path: "a", Fields: map[string]string{"key": "\xff"}, Archived: true},

@@ -22,15 +22,19 @@ func KDBXLosses(entries []keystead.Entry) []string {
 			archived++
 		}
 		fine = fine || e.Created.Nanosecond() != 0
-		names, binary := []string{e.Path}, false
+		names, binary, cut := []string{e.Path}, false, false
 		for _, past := range versions(e) {
 			for name, value := range past.Fields {
 				names, binary = append(names, name), binary || !utf8.ValidString(value)
+				cut = cut || strings.Contains(value, "\x00")
 			}
 			fine = fine || past.Time.Nanosecond() != 0
 		}
 		if binary {
 			losses = append(losses, fmt.Sprintf("%q: a value is not UTF-8 text, so KeePass will alter it", e.Path))
+		}
+		if cut {
+			losses = append(losses, fmt.Sprintf("%q: a value holds a zero byte, and KeePassXC drops all that follows it", e.Path))
 		}
 		losses = append(losses, misreadings(e)...)
 		for _, f := range e.Files {

@@ -10,6 +10,8 @@ var bitwardenCategories = categories{
 	"1": "", "2": "", "3": "card", "4": "identity", "5": "ssh key", "6": "bank account", "7": "driving licence", "8": "passport",
 }
 
+const bitwardenHidden = "1" // a type of custom field
+
 func isBitwarden(doc object) bool {
 	if doc["encrypted"] == false {
 		return hasBitwardenItems(doc)
@@ -74,7 +76,7 @@ func (r *reader) bitwardenItem(o object, export bitwardenExport, attachments bit
 	for _, uri := range login.children("uris") {
 		it.add("url", uri.text("uri"))
 		r.leave("autofill settings", uri.drop("match"))
-		uri.drop("uriChecksum")
+		r.leave(derivedValues, uri.drop("uriChecksum"))
 	}
 	it.add("notes", o.text("notes"))
 	it.passkeys(login, "fido2Credentials")
@@ -83,11 +85,11 @@ func (r *reader) bitwardenItem(o object, export bitwardenExport, attachments bit
 		it.lift(o, part)
 	}
 	for _, field := range o.children("fields") {
-		stored := it.custom(field.text("name"), field.text("value"))
+		kind := field.text("type")
+		stored := it.custom(it.typed(field.text("name"), cmp.Or(kind, "0") == "0", kind == bitwardenHidden), field.text("value"))
 		if field.drop("linkedId") {
 			it.doubt("%q only told Bitwarden where to fill in another of its fields, so it is empty", stored)
 		}
-		field.drop("type")
 	}
 	for _, old := range o.children("passwordHistory") {
 		it.oldValues = append(it.oldValues, oldValue{"password", it.time("last used", old.text("lastUsedDate")), old.text("password")})
@@ -95,11 +97,11 @@ func (r *reader) bitwardenItem(o object, export bitwardenExport, attachments bit
 
 	var folders []string
 	for _, id := range append([]string{o.text("folderId")}, o.texts("collectionIds")...) {
-		if name := export.folders[id]; name != "" {
+		if name := export.folders[id]; name != "" && it.afford(len(name)) {
 			folders = append(folders, name)
 		}
 	}
-	if folders != nil {
+	if folders != nil && it.afford(0) {
 		it.folder = splitFolder(folders[0], "/")
 		it.add("collections", strings.Join(folders[1:], ", "))
 	}
@@ -110,7 +112,7 @@ func (r *reader) bitwardenItem(o object, export bitwardenExport, attachments bit
 
 	r.leave("autofill settings", login.drop("autofillOnPageLoad"))
 	r.leave("password re-prompts", o.drop("reprompt"))
-	login.drop("passwordRevisionDate") // the time of the newest old password
+	r.leave(derivedValues, login.drop("passwordRevisionDate")) // the time of the newest old password
 	o.child("secureNote").drop("type")
 	o.drop("id", "attachments", "organizationId", "key", "object")
 	it.rest("", o)
@@ -122,13 +124,20 @@ func (r *reader) bitwardenRow(it *item, row *row) {
 	if it.folder == nil {
 		first, others, _ := strings.Cut(row.take("collections"), ",")
 		it.folder = splitFolder(first, "/")
-		it.add("collections", others)
+		if it.add("collections", others); strings.HasPrefix(others, " ") {
+			it.doubt("a comma in a collection's name was taken to end it; the rest of the name is in %q", "collections")
+		}
 	}
 	it.add("username", row.take("loginusername"))
 	it.add("password", row.take("loginpassword"))
 	it.add("totp", row.take("logintotp"))
-	for _, address := range splitURLs(row.take("loginuri")) {
+	joined := row.take("loginuri")
+	addresses, sure := splitURLs(joined)
+	for _, address := range addresses {
 		it.add("url", address)
+	}
+	if !sure {
+		it.keepWhole("addresses", joined)
 	}
 	row.login(it)
 	if kind := row.take("type"); fold(kind) != "login" && fold(kind) != "note" {
@@ -139,25 +148,29 @@ func (r *reader) bitwardenRow(it *item, row *row) {
 
 	// The fields are lines of "name: value", with nothing escaped.
 	text := row.take("fields")
-	fields := splitFields(text, ": ")
+	fields := splitFields(text, ": ", func(_, _ string) bool { return true })
 	doubtful := false
 	for _, f := range fields {
 		doubtful = doubtful || f.name == "" || strings.Contains(f.value, ": ") || strings.Contains(f.value, "\n")
 		it.custom(f.name, f.value)
 	}
 	if doubtful {
-		it.doubt("its custom fields can be split in more than one way, so their text is also kept whole in %q", it.custom("fields", text))
+		it.keepWhole("fields", text)
 	}
 }
 
 // splitURLs splits addresses that were joined by commas, which an address may also hold.
-func splitURLs(joined string) []string {
-	var out []string
-	start, end, inPath := 0, -1, false
+// It is sure only of a comma before a scheme and outside a query, and of one between two bare hosts.
+func splitURLs(joined string) (out []string, sure bool) {
+	start, end, inPath, before := 0, -1, false, ""
+	sure = true
 	for piece := range strings.SplitSeq(joined, ",") {
 		scheme, rest, hasScheme := strings.Cut(strings.TrimPrefix(piece, " "), "://")
 		hasScheme = hasScheme && !strings.ContainsAny(scheme, "/?=&")
-		if end >= 0 && (hasScheme || !inPath) {
+		if end >= 0 && (strings.ContainsAny(before, "?#{") || !hasScheme && (inPath || !strings.Contains(piece, "."))) {
+			sure = false
+		}
+		if before = piece; end >= 0 && (hasScheme || !inPath) {
 			out = append(out, joined[start:end])
 			start, inPath = end+1, false
 			if strings.HasPrefix(piece, " ") {
@@ -170,5 +183,5 @@ func splitURLs(joined string) []string {
 			inPath = true
 		}
 	}
-	return append(out, joined[start:])
+	return append(out, joined[start:]), sure
 }

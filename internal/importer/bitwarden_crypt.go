@@ -41,7 +41,10 @@ func (r *reader) bitwardenProtected(doc object) error {
 	if err != nil {
 		return errBitwardenDamaged
 	}
-	inner, err := parseObject(text)
+	inner, err := r.parseObject(text)
+	if errors.Is(err, errTooBig) {
+		return err
+	}
 	if err != nil || inner["items"] == nil {
 		return errBitwardenDamaged
 	}

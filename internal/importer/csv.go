@@ -22,6 +22,9 @@ type table struct {
 	layout layout
 	header []string       // as written
 	column map[string]int // the first with each key
+	names  []string       // the header without outer spaces
+	keys   []string       // the header as fold spells it
+	width  int            // the columns up to the last that has a name
 	above  []int          // the lines above the header that hold text
 	// bareAmpersand is hasBareAmpersand for the whole file.
 	bareAmpersand func() bool
@@ -62,10 +65,7 @@ func findTable(text string) (*table, error) {
 			if err != nil {
 				break
 			}
-			t.header, t.column = cells, map[string]int{}
-			for i, name := range slices.Backward(cells) {
-				t.column[fold(name)] = i
-			}
+			t.setHeader(cells)
 			if i := slices.IndexFunc(layouts, t.fits); i >= 0 {
 				t.layout = layouts[i]
 				t.spaced = !slices.ContainsFunc(cells[1:], func(c string) bool { return !strings.HasPrefix(c, " ") })
@@ -81,6 +81,18 @@ func findTable(text string) (*table, error) {
 	}
 	return nil, fmt.Errorf("%w: no header row names known columns, such as title, url, username and password; "+
 		"if the program can export JSON or KDBX, try that", ErrUnknownFormat)
+}
+
+// setHeader does once whatever takes as long as the header is, which no row may repeat.
+func (t *table) setHeader(cells []string) {
+	t.header, t.column, t.width = cells, map[string]int{}, 0
+	t.names, t.keys = make([]string, len(cells)), make([]string, len(cells))
+	for i, name := range slices.Backward(cells) {
+		t.names[i], t.keys[i] = strings.TrimSpace(name), fold(name)
+		if t.column[t.keys[i]] = i; name != "" {
+			t.width = max(t.width, i+1)
+		}
+	}
 }
 
 func (t *table) fits(l layout) bool {
@@ -138,8 +150,15 @@ func (r *reader) csv(text []byte, source string) error {
 		if t.spaced && len(r.Entries) == 0 {
 			it.doubt("the header has a space after each separator, so one such space is dropped in every row")
 		}
+		if row.isTotals(it) {
+			r.warn("%s: it is taken for a spreadsheet's row of totals, so it was not imported", it.where)
+			continue
+		}
 		row.check(it)
 		if t.layout.read(r, it, row); row.skip {
+			if err := r.spend(it.work + len(strings.Join(it.doubts, ""))); err != nil {
+				return err
+			}
 			continue
 		}
 		for i, cell := range row.cells {
@@ -155,7 +174,7 @@ func (r *reader) csv(text []byte, source string) error {
 func (t *table) name(column int) string {
 	name := ""
 	if column < len(t.header) {
-		name = strings.TrimSpace(t.header[column])
+		name = t.names[column]
 	}
 	return cmp.Or(name, "column "+strconv.Itoa(column+1))
 }
@@ -209,12 +228,32 @@ var mangled = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`^(-?\d([.,]\d+)?E[+-]\d\d+|#(NAME\?|VALUE!|REF!|DIV/0!|NUM!|N/A|ERROR!)|Err:5\d\d|="[^"]*")$`)
 })
 
+// isTotals reports whether the row is the last, and has only a word such as "Total" and numbers. A login
+// may have that title, so one with a password is kept, and gets a warning.
+func (row *row) isTotals(it *item) bool {
+	first := slices.IndexFunc(row.cells, func(c string) bool { return strings.TrimSpace(c) != "" })
+	if !slices.Contains([]string{"total", "totals", "grandtotal", "sum"}, fold(row.cells[first])) {
+		return false
+	}
+	password := false
+	for i, cell := range row.cells {
+		if i > first && strings.Trim(cell, "0123456789.,-+E ") != "" {
+			return false
+		}
+		password = password || cell != "" && i < len(row.keys) && strings.Contains(row.keys[i], "pass")
+	}
+	for range row.rows() {
+		return false
+	}
+	if password {
+		it.doubt("it may be a spreadsheet's row of totals; delete the record if it is")
+	}
+	return !password
+}
+
 // check notes what suggests that a row is not as the product wrote it.
 func (row *row) check(it *item) {
-	width := len(row.header)
-	for width > 0 && row.header[width-1] == "" {
-		width--
-	}
+	width := row.width
 	if row.layout.ragged {
 		width = len(row.cells)
 	}
@@ -226,8 +265,6 @@ func (row *row) check(it *item) {
 	for i, cell := range row.cells {
 		if mangled().MatchString(cell) {
 			it.doubt("a spreadsheet seems to have turned %q into a number or a formula; import the product's own export instead", row.name(i))
-		} else if strings.ContainsRune(cell, '\uFFFD') {
-			it.doubt("%q holds a character that an earlier program could not read; import the product's own export instead", row.name(i))
 		}
 	}
 }

@@ -67,7 +67,8 @@ func TestSplitURLs(t *testing.T) {
 		"https://a.example/@1,2,3,https://b":    "https://a.example/@1,2,3 https://b",
 		"https://a.example/?a,to=https://b":     "https://a.example/?a,to=https://b",
 	} {
-		if got := strings.Join(splitURLs(joined), " "); got != want {
+		addresses, _ := splitURLs(joined)
+		if got := strings.Join(addresses, " "); got != want {
 			t.Errorf("splitURLs(%q) = %q", joined, got)
 		}
 	}

@@ -47,11 +47,14 @@ func (r *reader) enpassItem(o object, folders folderTree) *item {
 	for i, id := range o.texts("folders") {
 		if path := folders.path(it, id); i == 0 {
 			it.folder = path
-		} else if path != nil {
-			tags = append(tags, strings.Join(path, "/"))
+		} else if path != nil && it.afford(0) {
+			tag := strings.Join(path, "/")
+			tags, it.work = append(tags, tag), it.work+len(tag)
 		}
 	}
-	it.add("tags", strings.Join(tags, ","))
+	if it.afford(0) {
+		it.add("tags", strings.Join(tags, ","))
+	}
 	r.enpassFields(it, o.children("fields"))
 	for _, file := range o.children("attachments") {
 		name := file.text("name")
@@ -62,7 +65,10 @@ func (r *reader) enpassItem(o object, folders folderTree) *item {
 		}
 		file.drop("kind", "uuid", "order", "size", "updated_at")
 	}
-	o.drop("uuid", "template_type", "subtitle", "icon", "auto_submit") // IDs, and what follows from the fields
+	r.leave(derivedValues, o.drop("subtitle"))
+	r.leave("icons", o.drop("icon"))
+	r.leave("autofill settings", o.drop("auto_submit"))
+	o.drop("uuid", "template_type")
 	it.rest("", o)
 	return it
 }
@@ -71,6 +77,7 @@ func (r *reader) enpassItem(o object, folders folderTree) *item {
 type enpassField struct {
 	kind, label, value string
 	order              int
+	hidden             bool
 	history            []object
 	stored             string // its name in the record, once it has one
 }
@@ -85,7 +92,8 @@ func (r *reader) enpassFields(it *item, objects []object) {
 			clear(o)
 			continue
 		}
-		o.drop("sensitive", "uid", "updated_at", "value_updated_at")
+		f.hidden = o.drop("sensitive")
+		o.drop("uid", "updated_at", "value_updated_at")
 		fields = append(fields, f)
 	}
 	slices.SortStableFunc(fields, func(a, b *enpassField) int { return a.order - b.order })
@@ -101,7 +109,7 @@ func (r *reader) enpassFields(it *item, objects []object) {
 			f.label = "passkey"
 		}
 		if f.stored == "" && (f.value != "" || f.history != nil) {
-			f.stored = it.custom(cmp.Or(f.label, f.kind), f.value)
+			f.stored = it.custom(it.typed(cmp.Or(f.label, f.kind), f.kind == "text" && !f.hidden, f.hidden), f.value)
 		}
 		if f.stored != "" {
 			under = append(under, f.stored)

@@ -51,8 +51,8 @@ func Read(data []byte, o Options) (Result, error) {
 	if err := r.file(data); err != nil {
 		return Result{}, err
 	}
-	if extra := r.warned - maxWarnings; extra > 0 {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("and %d more warnings", extra))
+	if err := r.spend(0); err != nil { // the last warnings
+		return Result{}, err
 	}
 	var left []string
 	for _, what := range slices.Sorted(maps.Keys(r.left)) {
@@ -70,7 +70,6 @@ type reader struct {
 	options Options
 	room    int            // bytes that the entries may still take
 	left    map[string]int // what has no place in a vault, counted by kind
-	warned  int
 }
 
 func (r *reader) file(data []byte) error {
@@ -126,11 +125,19 @@ func (r *reader) password() ([]byte, error) {
 	return r.options.Password()
 }
 
+// warn leaves no warning out, since any may be the one that matters. A file whose warnings do not fit is refused.
 func (r *reader) warn(format string, args ...any) {
-	if r.warned++; r.warned <= maxWarnings {
-		r.Warnings = append(r.Warnings, fmt.Sprintf(format, args...))
+	if r.room >= 0 {
+		warning := fmt.Sprintf(format, args...)
+		r.Warnings, r.room = append(r.Warnings, warning), r.room-fieldCost-len(warning)
 	}
 }
+
+// What several products have and a vault has not.
+const (
+	fieldTypes    = "types of fields, such as hidden or date"
+	derivedValues = "values that the product derives from others"
+)
 
 // leave counts something that was there and has no place in a vault.
 func (r *reader) leave(what string, present bool) {

@@ -37,6 +37,15 @@ type item struct {
 	fieldNames names
 	fileNames  names
 	doubts     []string
+	work       int // bytes handled so far
+	types      int // fields whose type is left behind
+}
+
+// afford reports whether the item is within the limits after n more bytes. A file can have a long
+// name repeated for each of many short values, so the work must stop before finish refuses it.
+func (it *item) afford(n int) bool {
+	it.work = min(it.work+fieldCost+n, MaxFile+1)
+	return it.work <= MaxFile
 }
 
 // oldValue is what one field held earlier.
@@ -86,6 +95,9 @@ func (it *item) add(name, value string) {
 // custom stores a field that the owner made, even an empty one, since its name may
 // be all that it has to say. It returns the name used: url, then url2, url3.
 func (it *item) custom(name, value string) string {
+	if !it.afford(len(name)) {
+		return ""
+	}
 	if it.keepsName(it.fieldNames, name) {
 		it.Fields[name] = value
 		return name
@@ -102,6 +114,18 @@ func (it *item) custom(name, value string) string {
 		it.custom(cleanName("name of "+stored), name)
 	}
 	return stored
+}
+
+// typed notes that a field is not plain text in the product, and returns its name. One that the product
+// hides must not take a name that Keystead shows, such as "email".
+func (it *item) typed(name string, plain, hidden bool) string {
+	if !plain {
+		it.types++
+	}
+	if hidden && !records.IsSecret(cleanName(name)) {
+		return "hidden " + name
+	}
+	return name
 }
 
 // keepsName claims a name of our own export as it is, if a vault can hold it. Other products' names are tidied.
@@ -184,6 +208,9 @@ func (it *item) time(name, text string) time.Time {
 
 // finish gives the item its path and adds it to the result.
 func (r *reader) finish(it *item) error {
+	if !it.afford(0) {
+		return errTooBig
+	}
 	if len(it.folder) > maxDepth && !it.ours {
 		return errTooDeep
 	}
@@ -199,6 +226,7 @@ func (r *reader) finish(it *item) error {
 		}
 	}
 	it.checkPasskey()
+	it.checkCharacters()
 	it.attachLongValues(it.Fields, "")
 	for _, past := range it.History {
 		it.attachLongValues(past.Fields, "earlier ")
@@ -223,6 +251,9 @@ func (r *reader) finish(it *item) error {
 		}
 		it.attachLongValues(fields, "earlier ")
 		it.History = append(it.History, keystead.Past{Time: old.time, Fields: fields})
+	}
+	if it.types > 0 {
+		r.left[fieldTypes] += it.types
 	}
 	for _, doubt := range it.doubts {
 		r.warn("%s: %s", it.name(), doubt)
@@ -250,6 +281,23 @@ func (it *item) checkPasskey() {
 	}
 	if names != nil {
 		it.doubt("a passkey is kept in the field %q, but Keystead cannot sign in with it", slices.Min(names))
+	}
+}
+
+// checkCharacters notices the mark that a decoder leaves for what it could not read, as JSON's does for half a surrogate pair.
+func (it *item) checkCharacters() {
+	var marked []string
+	for name, value := range it.Fields {
+		if !it.ours && strings.Contains(value, "\uFFFD") {
+			marked = append(marked, name)
+		}
+	}
+	if strings.Contains(it.Path, "\uFFFD") && !it.ours {
+		marked = append(marked, "title")
+	}
+	slices.Sort(marked)
+	for _, name := range slices.Compact(marked) {
+		it.doubt("%q holds the mark of a character that could not be read; compare it with the other program's", name)
 	}
 }
 

@@ -13,7 +13,36 @@ import (
 // it reads, unless the value is of another type, so what remains has not been read.
 type object map[string]any
 
-func parseObject(text []byte) (object, error) {
+// census counts what valid JSON holds, without building any of it.
+func census(text []byte) (objects, values, elements int) {
+	keys, quoted := 0, false
+	for i := 0; i < len(text); i++ {
+		switch c := text[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			quoted = !quoted
+		case quoted:
+		case c == '{':
+			objects++
+			values++
+		case c == '[', c == ',':
+			values++
+		case c == ':':
+			keys++
+		}
+	}
+	return objects, values, values - keys
+}
+
+// parseObject first makes sure that there is room: a small object takes fifty times its text.
+func (r *reader) parseObject(text []byte) (object, error) {
+	objects, values, _ := census(text)
+	cost := int64(objects)*objectCost + int64(values)*valueCost
+	if cost > int64(r.room) {
+		return nil, errTooBig
+	}
+	r.room -= int(cost)
 	var o object
 	d := json.NewDecoder(bytes.NewReader(text))
 	d.UseNumber() // a card number must not pass through a float
@@ -128,9 +157,10 @@ func (it *item) flatten(name string, v any, depth int) {
 		for _, element := range list {
 			it.flatten(name, element, depth+1)
 		}
-	} else if o, ok := v.(map[string]any); ok {
+	} else if o, ok := v.(map[string]any); ok && it.afford(len(name)) {
+		above := cleanName(name)
 		for _, key := range slices.Sorted(maps.Keys(o)) {
-			it.flatten(strings.TrimPrefix(cleanName(name)+"."+key, "."), o[key], depth+1)
+			it.flatten(strings.TrimPrefix(above+"."+key, "."), o[key], depth+1)
 		}
 	}
 }

@@ -29,8 +29,10 @@ func (r *reader) json(text []byte, files *archive) error {
 	if len(text) > maxText {
 		return errTooLong
 	}
-	doc, err := parseObject(text)
-	if err != nil {
+	doc, err := r.parseObject(text)
+	if errors.Is(err, errTooBig) {
+		return err
+	} else if err != nil {
 		return syntaxError(text, err)
 	}
 	err = r.product(doc, files)
@@ -94,8 +96,8 @@ func (r *reader) keystead(text []byte, version string) error {
 			exporter.JSONVersion)
 	}
 	// An entry of two bytes takes a hundred once decoded.
-	if err := r.spend(bytes.Count(text, []byte("{")) * 2 * fieldCost); err != nil {
-		return err
+	if objects, _, elements := census(text); max(objects, elements) > r.room/(2*fieldCost) {
+		return errTooBig
 	}
 	doc, err := decodeDocument(text)
 	if err != nil {

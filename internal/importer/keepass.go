@@ -169,7 +169,8 @@ func (t keepassTree) fields(e *kdbx.Entry) *item {
 	}
 	it.keepassTOTP(e, t.ours)
 	for _, s := range custom {
-		it.custom(strings.TrimPrefix(s.Key, exporter.KDBXEscape), s.Value)
+		hidden := s.Protected && !t.ours // our export protects every one
+		it.custom(it.typed(strings.TrimPrefix(s.Key, exporter.KDBXEscape), !hidden, hidden), s.Value)
 	}
 	it.add("tags", e.Tags)
 	if e.Times.Expires.True() {
@@ -199,6 +200,11 @@ func (r *reader) expand(it *item, e *kdbx.Entry, x *kdbx.Expander, ours bool) er
 			return written
 		}
 		value, ok := x.Expand(e, written)
+		if x.Secret && !records.IsSecret(name) {
+			it.doubt("%q holds a KeePass placeholder for a password or a protected field; it is kept as written, "+
+				"since Keystead would show the value there", name)
+			return written
+		}
 		if !ok {
 			it.doubt("%q holds a KeePass reference or placeholder that cannot be filled in from this file; "+
 				"it is kept as written, so copy the value from KeePass", name)

@@ -20,6 +20,9 @@ var recycleBins = []string{
 	"ゴミ箱", "ごみ箱", "回收桶", "回收站", "資源回收筒", "휴지통",
 }
 
+const unmarkedBin = "KeePassXC's CSV does not mark the recycle bin; if you renamed it, its entries arrive in a folder of that name, " +
+	"and not in the trash"
+
 func isRecycleBin(group string) bool {
 	return slices.ContainsFunc(recycleBins, func(name string) bool { return strings.EqualFold(name, group) })
 }

@@ -21,9 +21,11 @@ func (it *item) keepassTOTP(e *kdbx.Entry, ours bool) {
 		return // our own export, unchanged: the exact value follows as a field
 	}
 	key := otp
-	if keeOtp, _ := url.ParseQuery(otp); keeOtp.Has("key") && !strings.Contains(otp, "://") { // whatever parses is enough
+	if keeOtp, err := url.ParseQuery(decodeEntities(otp)); keeOtp.Has("key") && !strings.Contains(otp, "://") {
 		it.add("otp", otp)
-		key = it.keeOtpURI(keeOtp)
+		if key = it.keeOtpURI(keeOtp); err != nil && key != "" {
+			it.doubt(`a setting of the KeeOtp key in "otp" cannot be read, so compare its codes with KeePass's`)
+		}
 	}
 	if seed := e.Get("TOTP Seed"); seed != "" {
 		settings := append(strings.SplitN(e.Get("TOTP Settings"), ";", 3), "")

@@ -24,8 +24,8 @@ var layouts = []layout{
 		lacks: "Bitwarden's CSV export holds no cards, identities, passkeys or attachments; its ZIP export does"},
 	{product: "LastPass", needs: "url,password,extra,grouping", read: (*reader).lastPassRow},
 	{product: "Proton Pass", needs: "type,name,password,note,createtime", read: (*reader).protonRow},
-	{product: "KeePassXC", needs: "group,title,username,password,icon,lastmodified", read: (*reader).keepassRow},
-	{product: "KeePassXC", needs: "group,title,username,password,url", confirm: (*table).hasOneRoot, read: (*reader).keepassRow},
+	{product: "KeePassXC", needs: "group,title,username,password,icon,lastmodified", lacks: unmarkedBin, read: (*reader).keepassRow},
+	{product: "KeePassXC", needs: "group,title,username,password,url", confirm: (*table).hasOneRoot, lacks: unmarkedBin, read: (*reader).keepassRow},
 	{product: "Enpass", needs: "title,field,value,note", only: "note", ragged: true,
 		confirm: func(t *table) bool { return t.column["title"] == 0 }, read: (*reader).enpassRow},
 	{product: "Firefox", needs: "url,username,password,httprealm", read: (*reader).firefoxRow},
@@ -88,8 +88,8 @@ func (r *reader) unknownRow(it *item, row *row) {
 	if it.title == "" {
 		it.title = row.take("label", "entryname", "nickname")
 	}
-	for i, cell := range row.cells {
-		if name := commonNames[fold(row.name(i))]; name != "" && it.Fields[name] == "" {
+	for i, cell := range row.cells[:min(len(row.cells), len(row.keys))] {
+		if name := commonNames[row.keys[i]]; name != "" && it.Fields[name] == "" {
 			it.add(name, cell)
 			row.cells[i] = ""
 		}

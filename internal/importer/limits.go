@@ -18,12 +18,13 @@ const (
 	maxFiles   = exporter.MaxFiles
 	maxColumns = 16384
 	maxDepth   = exporter.MaxDepth
-	// maxWarnings bounds the warnings that are spelled out; the rest are counted.
-	maxWarnings = 1000
 	// entryCost and fieldCost are charged against MaxFile on top of the text, so
 	// that millions of empty entries count for the memory that they take.
 	entryCost = 1024
 	fieldCost = 64
+	// objectCost and valueCost are about what an object and a value take in parsed JSON, beside their text.
+	objectCost = 384
+	valueCost  = 48
 
 	// The key derivation limits are several times the highest setting that the
 	// products offer or tune to, and keep the wait to about a minute.

@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"errors"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -79,9 +80,46 @@ func TestHistoryCannotMultiplyAFile(t *testing.T) {
 	}
 }
 
-func TestWarningsAreBounded(t *testing.T) {
-	got := mustRead(t, []byte("name,url,username,password\n"+strings.Repeat("a,,,#NAME?\n", maxWarnings+5)), Options{})
-	if len(got.Warnings) != maxWarnings+1 || got.Warnings[maxWarnings] != "and 5 more warnings" {
+func TestEveryDoubtfulRecordIsNamed(t *testing.T) {
+	const rows = 5000
+	got := mustRead(t, []byte("name,url,username,password\n"+strings.Repeat("a,,,#NAME?\n", rows-1)+"last,,,#NAME?\n"), Options{})
+	if len(got.Warnings) != rows || !strings.Contains(got.Warnings[rows-1], `"last"`) {
 		t.Errorf("got %d warnings", len(got.Warnings))
+	}
+}
+
+func TestWarningsAreBounded(t *testing.T) {
+	r := &reader{room: 1 << 20, left: map[string]int{}}
+	row := "a,,,p" + strings.Repeat(",#NAME?", 10_000) + "\n"
+	if err := r.file([]byte("name,url,username,password\n" + row + row)); !errors.Is(err, errTooBig) || len(r.Warnings) > 2000 {
+		t.Errorf("got %d warnings and %v", len(r.Warnings), err)
+	}
+}
+
+func allocated(f func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+func TestSmallValuesAreRefusedBeforeTheyAreBuilt(t *testing.T) {
+	for _, file := range []string{
+		`{"encrypted":false,"items":[` + strings.Repeat(`{"a":1},`, 3<<20) + `{}]}`,
+		`{"format":"keystead","version":1,"entries":[` + strings.Repeat(`null,`, 9<<20) + `{}]}`,
+	} {
+		var err error
+		if used := allocated(func() { _, err = Read([]byte(file), Options{}) }); !errors.Is(err, errTooBig) || used > 8*uint64(len(file)) {
+			t.Errorf("%.30s: %v, after %d MiB", file, err, used>>20)
+		}
+	}
+}
+
+// A row may cost as much as it is long, and not as much as the header is.
+func TestALongHeaderIsReadOnce(t *testing.T) {
+	file := "password,username," + strings.Repeat(" ", 1<<20) + "extra\n" + strings.Repeat("p,ann,\n", 500)
+	if used := allocated(func() { mustRead(t, []byte(file), Options{}) }); used > 32<<20 {
+		t.Errorf("it took %d MiB", used>>20)
 	}
 }

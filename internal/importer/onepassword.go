@@ -121,8 +121,10 @@ func (r *reader) onePasswordItem(o object, files *archive) *item {
 		section.drop("name", "hideAddAnotherField")
 	}
 	for _, field := range logins { // the rest of a saved web form
-		it.add(cmp.Or(field.text("name"), field.text("id")), field.text("value"))
-		field.drop("fieldType", "type")
+		name, kind := cmp.Or(field.text("name"), field.text("id")), cmp.Or(field.text("fieldType"), field.text("type"), "T")
+		if value := field.text("value"); value != "" {
+			it.custom(it.typed(name, kind == "T", kind == "P"), value)
+		}
 	}
 	if document := details.child("documentAttributes"); document != nil {
 		it.onePasswordFile(document, files)
@@ -139,7 +141,8 @@ func (r *reader) onePasswordItem(o object, files *archive) *item {
 	r.onePasswordIcon(overview.child("icons").child("detail").text("fileId"), files)
 	r.leave("Watchtower settings", overview.drop("watchtowerExclusions"))
 	r.leave("autofill settings", details.drop("htmlForm"))
-	overview.drop("icons", "subtitle", "ainfo", "ps", "pbe", "pgrng") // derived from the fields
+	r.leave(derivedValues, overview.drop("subtitle", "ainfo", "ps", "pbe", "pgrng"))
+	overview.drop("icons")
 	o.drop("uuid")
 	it.rest("", o)
 	return it
@@ -183,7 +186,7 @@ func (it *item) onePasswordField(field object, files *archive) string {
 	}
 	stored := ""
 	if text != "" {
-		stored = it.custom(name, text)
+		stored = it.custom(it.typed(name, kind == "string", kind == "concealed"), text)
 	}
 	it.rest(name, value[kind]) // the parts of an address or an SSH key
 	clear(value)

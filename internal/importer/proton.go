@@ -70,7 +70,11 @@ func (r *reader) protonItem(o object, files *archive) *item {
 	it.Modified = it.time("modified", o.text("modifyTime"))
 	it.Trashed = o.text("state") == protonTrashed
 
-	it.protonUser(cmp.Or(content.text("itemUsername"), content.text("username")), content.text("itemEmail"))
+	username := content.text("itemUsername")
+	if username == "" || username == content.peek("username") { // another one stays, to become a field
+		username = content.text("username")
+	}
+	it.protonUser(username, content.text("itemEmail"))
 	it.add("email", o.text("aliasEmail"))
 	it.add("password", content.text("password"))
 	it.add("totp", content.text("totpUri"))
@@ -145,11 +149,12 @@ func (it *item) protonFields(fields []object) (stored []string) {
 			continue
 		}
 		name, data := field.text("fieldName"), field.child("data")
-		if field.text("type") == "totp" && data["totpUri"] != nil {
+		if kind := field.text("type"); kind == "totp" && data["totpUri"] != nil {
 			code := it.custom("totp", data.text("totpUri"))
 			it.add(code+" label", name)
 			stored = append(stored, code)
 		} else {
+			name = it.typed(name, kind == "text", kind == "hidden")
 			stored = append(stored, it.custom(name, cmp.Or(data.text("content"), data.text("timestamp"))))
 		}
 	}
@@ -166,16 +171,18 @@ func (r *reader) protonRow(it *item, row *row) {
 		it.protonUser(row.take("username"), row.take("email"))
 	}
 	rules := row.take("autofillurls")
-	parsed, err := parseObject([]byte(`{"rules":` + cmp.Or(rules, "null") + "}"))
+	parsed, err := r.parseObject([]byte(`{"rules":` + cmp.Or(rules, "null") + "}"))
 	if _, notRules := parsed.list("rules"); err != nil || notRules != nil {
 		it.add("autofillUrls", rules)
 	}
 	r.protonURLs(it, strings.Split(row.take("url"), ", "), parsed.children("rules"))
 	// A card or an identity is written as JSON in the note.
 	note := row.take("note")
-	content, err := parseObject([]byte(note))
-	if kind != "creditCard" && kind != "identity" || err != nil || !json.Valid([]byte(note)) {
-		content = object{"note": note}
+	content := object{"note": note}
+	if (kind == "creditCard" || kind == "identity") && json.Valid([]byte(note)) {
+		if parsed, err := r.parseObject([]byte(note)); err == nil {
+			content = parsed
+		}
 	}
 	it.add("notes", content.text("note"))
 	row.login(it)

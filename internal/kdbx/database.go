@@ -2,6 +2,7 @@ package kdbx
 
 import (
 	"encoding/hex"
+	"encoding/xml"
 	"strings"
 	"time"
 )
@@ -48,7 +49,24 @@ type Entry struct {
 }
 
 // Pair is a named text.
-type Pair struct{ Key, Value string }
+type Pair struct {
+	Key, Value string
+	Protected  bool // KeePass shows stars for it
+}
+
+// UnmarshalXML takes Protected from the attribute of a database, or from that of an export.
+func (p *Pair) UnmarshalXML(d *xml.Decoder, start xml.StartElement) error {
+	var pair struct {
+		Key   string
+		Value struct {
+			Protected, ProtectInMemory Bool   `xml:",attr"`
+			Text                       string `xml:",chardata"`
+		}
+	}
+	err := d.DecodeElement(&pair, &start)
+	*p = Pair{pair.Key, pair.Value.Text, pair.Value.Protected.True() || pair.Value.ProtectInMemory.True()}
+	return err
+}
 
 // Get returns the value of one of the entry's strings.
 func (e *Entry) Get(key string) string {

@@ -3,6 +3,7 @@ package kdbx
 import (
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -43,6 +44,8 @@ const (
 type Expander struct {
 	// Work is the effort so far, in about the bytes that were handled.
 	Work int
+	// Secret says that the last expansion drew on a password or a protected custom field.
+	Secret bool
 
 	roots []Group
 	index map[search]*Entry // built at the first reference
@@ -58,7 +61,7 @@ func (db *Database) Expander() *Expander { return &Expander{roots: db.Roots} }
 // Expand returns text as it is shown for e. It fails if any placeholder leads nowhere,
 // leads in a circle, or has no fixed value, as a date has not.
 func (x *Expander) Expand(e *Entry, text string) (shown string, ok bool) {
-	x.limit = x.Work + maxWork
+	x.limit, x.Secret = x.Work+maxWork, false
 	return x.expand(e, text, 0)
 }
 
@@ -84,17 +87,24 @@ func (x *Expander) replace(e *Entry, name string, depth int) (string, bool) {
 	case kind == "REF":
 		return x.follow(argument, depth)
 	case kind == "S":
-		if value, found := e.Lookup(argument); found {
-			return x.expand(e, value, depth)
+		if _, found := e.Lookup(argument); found {
+			return x.field(e, argument, depth)
 		}
 	case kind == "URL" && hasArgument:
 		if address, ok := x.expand(e, e.Get("URL"), depth); ok {
 			return urlPart(address, strings.ToUpper(argument))
 		}
 	case fieldByName[kind] != "":
-		return x.expand(e, e.Get(fieldByName[kind]), depth)
+		return x.field(e, fieldByName[kind], depth)
 	}
 	return "", false
+}
+
+// field gives the value of one of an entry's strings.
+func (x *Expander) field(e *Entry, key string, depth int) (string, bool) {
+	protected := slices.ContainsFunc(e.Strings, func(s Pair) bool { return s.Key == key && s.Protected })
+	x.Secret = x.Secret || key == "Password" || protected && key != "Title" && key != "UserName" && key != "URL"
+	return x.expand(e, e.Get(key), depth)
 }
 
 // follow reads a reference such as "P@T:mail", the password of the first entry titled "mail".
@@ -114,7 +124,7 @@ func (x *Expander) follow(reference string, depth int) (string, bool) {
 	case wanted == "I":
 		return strings.ToLower(target.UUID.Hex()), true
 	case fieldByLetter[wanted] != "":
-		return x.expand(target, target.Get(fieldByLetter[wanted]), depth)
+		return x.field(target, fieldByLetter[wanted], depth)
 	}
 	return "", false
 }

@@ -45,9 +45,9 @@ func TestPlaceholdersShowAsInKeePassXC(t *testing.T) {
 }
 
 func TestPlaceholdersWithoutAFixedValueFail(t *testing.T) {
-	e := &Entry{Strings: []Pair{{"circle", "{S:circle}"}, {"0", "x"}}}
+	e := &Entry{Strings: []Pair{{Key: "circle", Value: "{S:circle}"}, {Key: "0", Value: "x"}}}
 	for i := range 9 { // a billion bytes, if it were followed
-		e.Strings = append(e.Strings, Pair{fmt.Sprint(i + 1), strings.Repeat(fmt.Sprintf("{S:%d}", i), 10)})
+		e.Strings = append(e.Strings, Pair{Key: fmt.Sprint(i + 1), Value: strings.Repeat(fmt.Sprintf("{S:%d}", i), 10)})
 	}
 	for _, written := range []string{
 		"{S:circle}", "{S:9}", "{S:none}", "{REF:P@T:none}", "{REF:}", "{TOTP}", "{DT_YEAR}", "{T-CONV:/{TITLE}/Upper/}", "{URL:PORT}",

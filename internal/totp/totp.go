@@ -12,9 +12,11 @@ import (
 	"errors"
 	"hash"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 )
@@ -53,14 +55,9 @@ func Parse(s string) (Key, error) {
 	// The label is skipped, not parsed: sites put a raw %, # or ? in it.
 	kind, _, _ := strings.Cut(strings.ToLower(rest), "/")
 	kind, _, _ = strings.Cut(kind, "?")
-	query := strings.ReplaceAll(rest, "?", "&")
-	params := url.Values{}
-	for pair := range strings.SplitSeq(query, "&") {
-		name, value, _ := strings.Cut(pair, "=")
-		if unescaped, err := url.QueryUnescape(value); err == nil {
-			value = unescaped
-		}
-		params.Add(strings.ToLower(name), value)
+	params, err := parseQuery(rest)
+	if err != nil {
+		return Key{}, err
 	}
 	switch kind {
 	case "totp":
@@ -72,6 +69,37 @@ func Parse(s string) (Key, error) {
 		return Key{}, errors.New("the otpauth:// URI is not of type totp")
 	}
 	return fromParams(params)
+}
+
+var (
+	// escapedAmpersand matches what a page's source or JSON makes of the "&" between two parameters.
+	escapedAmpersand = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?i)(?:&|\\u0026)(?:amp;|#0*38;|#x0*26;)*`) })
+	// setting matches a parameter that decides the codes, wherever it stands.
+	setting = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?i)(secret|algorithm|digits|period|encoder)\s*=`) })
+)
+
+// parseQuery reads the parameters of a URI. A setting that went unread would give wrong codes, so
+// it fails for one that is not a parameter of its own, or that has two values.
+func parseQuery(uri string) (url.Values, error) {
+	params := url.Values{}
+	pairs := strings.Split(escapedAmpersand().ReplaceAllString(strings.ReplaceAll(uri, "?", "&"), "&"), "&")
+	for _, pair := range pairs[1:] { // after the label
+		name, value, _ := strings.Cut(pair, "=")
+		name = strings.ToLower(strings.TrimSpace(name))
+		if unescaped, err := url.QueryUnescape(value); err == nil {
+			value = unescaped
+		}
+		switch found := setting().FindAllStringSubmatch(pair, 2); {
+		case found == nil:
+		case len(found) > 1 || !strings.EqualFold(found[0][1], name):
+			return nil, errors.New(`the parameters of the otpauth:// URI are not joined by "&"`)
+		case params.Has(name) && !strings.EqualFold(params.Get(name), value):
+			return nil, errors.New("the otpauth:// URI has two values for its " + name)
+		default:
+			params.Set(name, value)
+		}
+	}
+	return params, nil
 }
 
 func fromParams(p url.Values) (Key, error) {

@@ -60,6 +60,22 @@ func TestSpellingsOfOneKey(t *testing.T) {
 	}
 }
 
+func TestASettingIsNeverIgnored(t *testing.T) {
+	link := func(and string) string {
+		return "otpauth://totp/x?secret=GEZDGNBVGY3TQOJQGEZDGNBVGY3TQOJQ&issuer=shop" + and + "digits=8"
+	}
+	for _, and := range []string{"&amp;", "&amp;amp;", "&#38;", "&#x26;", `\u0026`, `\u0026amp;`, "& ", "&digits=8&"} {
+		if got := code(t, link(and), 59); got != "94287082" {
+			t.Errorf("joined by %q, it gives %s", and, got)
+		}
+	}
+	for _, and := range []string{";", "%26", " ", "&amp", "&digits=6&"} {
+		if _, err := Parse(link(and)); err == nil {
+			t.Errorf("joined by %q, it is accepted", and)
+		}
+	}
+}
+
 func TestTimeLeft(t *testing.T) {
 	key, _ := Parse("otpauth://totp/x?secret=AAAA&period=60")
 	if _, left := key.Code(time.Unix(100, 0)); left != 20*time.Second {
