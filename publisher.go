@@ -60,6 +60,7 @@ func (v *Vault) followPublisher() {
 
 func (v *Vault) fetchEdition(ctx context.Context, fetch replica.EditionFetch) (list *serverlist.List, validator string, err error) {
 	via := transport.Dialer{Dial: v.options.Network.Dial}.HTTPS()
+	defer via.CloseIdleConnections() // and any whose handshake has outlived its request
 	via.TLSClientConfig = v.hooks.PublisherTLS
 	for i, url := range fetch.URLs {
 		// An address that never answers must leave the next one its time.

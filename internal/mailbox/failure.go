@@ -19,6 +19,11 @@ var (
 
 func noSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
+// shortage reports whether the system lacks space or descriptors, which may be freed at any moment.
+func shortage(err error) bool {
+	return noSpace(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
 // isDamage reports whether a failure of the store lies in its files, so that an empty
 // store would not have it. Pebble has many ways to say so, and marks only some of them
 // as corruption. So it is the other causes that are listed: ours, and the system's.

@@ -2,17 +2,21 @@ package mailbox
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"keystead.example/keystead/internal/server"
@@ -116,5 +120,65 @@ func TestEachLimitIsNamedToTheDeviceAndInTheLog(t *testing.T) {
 		if must(t, s.Close()); got != want || !strings.Contains(log.String(), "flag="+c.flag+" client=192.0.2.1") {
 			t.Errorf("want %q, got %q and the log %s", want, got, &log)
 		}
+	}
+}
+
+// A new store's first write is its version, which comes after Pebble has opened.
+func TestANewStoreThatCannotWriteItsLogExits(t *testing.T) {
+	for _, cause := range []syscall.Errno{syscall.EIO, syscall.ENOSPC} {
+		disk := errorfs.Wrap(newDisk(vfs.NewMem()), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".log") {
+				return &fs.PathError{Op: "write", Path: op.Path, Err: cause}
+			}
+			return nil
+		}))
+		done := make(chan error, 1)
+		go func() {
+			_, err := tryOpen(t, disk, Config{})
+			done <- err
+		}()
+		select {
+		case err := <-done:
+			if !errors.Is(err, cause) || !strings.Contains(err.Error(), "hint: ") {
+				t.Errorf("%v: %v", cause, err)
+			}
+		case <-time.After(30 * time.Second):
+			t.Fatalf("%v: the mailbox has neither started nor failed", cause)
+		}
+	}
+}
+
+func TestAStoreInALaterFormatOfPebbleIsRefusedAndKept(t *testing.T) {
+	disk := newDisk(vfs.NewMem())
+	must(t, open(t, disk, Config{}).Close())
+	marker, _, err := atomicfs.LocateMarker(disk, storeDir, "format-version")
+	must(t, err)
+	must(t, errors.Join(marker.Move("099"), marker.Close()))
+	before := files(t, disk)
+	if _, err := tryOpen(t, disk, Config{}); !errors.Is(err, errFormat) || !slices.Equal(files(t, disk), before) {
+		t.Errorf("got %v and the files %q", err, files(t, disk))
+	}
+}
+
+func TestALackOfDescriptorsIsWaitedOut(t *testing.T) {
+	var failures atomic.Int64
+	s := open(t, errorfs.Wrap(newDisk(vfs.NewMem()), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && failures.Add(-1) >= 0 {
+			return &fs.PathError{Op: "open", Path: op.Path, Err: syscall.EMFILE}
+		}
+		return nil
+	})), Config{})
+	vaults := fill(t, s, 1, 100, 2)
+	failures.Store(2)
+	flushed := make(chan error, 1)
+	go func() { flushed <- s.store.db.Flush() }()
+	select {
+	case err := <-flushed:
+		must(t, err)
+	case <-s.Alive().Done():
+	}
+	must(t, context.Cause(s.store.broken))
+	if !vaults[0].exchange(t, s) {
+		t.Error("a deposit failed")
 	}
 }

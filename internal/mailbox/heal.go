@@ -82,11 +82,20 @@ func (s *Service) openLife() error {
 		return err
 	}
 	s.store = store
-	if s.boxes, err = NewBoxes(store, s.config.Key, rand.Reader, s.config.Quota); err == nil {
+	var boxes *Boxes
+	err = store.starting(func() (err error) {
+		boxes, err = NewBoxes(store, s.config.Key, rand.Reader, s.config.Quota)
+		return err
+	})
+	if err == nil {
+		s.boxes = boxes
 		err = s.measure()
 	}
 	if err != nil {
 		s.store = nil
+		if cause := context.Cause(store.broken); errors.Is(err, errLogWrite) || cause != nil && !isDamage(cause) {
+			return err // The store is left open: Pebble cannot close after a failed write.
+		}
 		return errors.Join(err, store.close())
 	}
 	ctx, stop := context.WithCancel(context.Background())

@@ -28,16 +28,16 @@ type patientFS struct {
 
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
-// retry runs op until there is space for it. A write to a table only pauses and
+// retry runs op until there is space, or a descriptor, for it. A write to a table only pauses and
 // then fails: Pebble survives that, and frees the partial file.
 func (fs *patientFS) retry(name string, op func() error) error {
 	err := op()
-	if !noSpace(err) || !fs.patient.Load() {
+	if !shortage(err) || !fs.patient.Load() {
 		return err
 	}
 	fs.waiting.Add(1)
 	defer fs.waiting.Add(-1)
-	for noSpace(err) {
+	for shortage(err) {
 		time.Sleep(fullDiskRetry)
 		if isTable(name) {
 			break

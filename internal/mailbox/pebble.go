@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -34,33 +35,46 @@ func newDiskStore(fs *patientFS, dir string) *diskStore {
 
 // openDiskStore makes dir if need be. Report is given the failures that the store survives.
 func openDiskStore(fs *patientFS, dir string, cache int64, report func(error)) (*diskStore, error) {
-	s, opened := newDiskStore(fs, dir), make(chan error, 1)
-	fs.patient.Store(false)
-	// Pebble's Open does not return for as long as it cannot flush the log that it has replayed.
-	go func() {
-		var err error
-		defer func() { opened <- err }()
-		defer catch(&err)
+	s := newDiskStore(fs, dir)
+	err := s.starting(func() (err error) {
 		s.db, err = pebble.Open(dir, s.options(cache, report))
-	}()
-	var err error
-	select {
-	case err = <-opened:
-	case <-s.broken.Done():
-		if cause := context.Cause(s.broken); !isDamage(cause) {
-			return nil, cause
-		}
-		select { // Damage found this early is healed like any other, once Open has returned.
-		case err = <-opened:
-		case <-time.After(closeWithin):
-			return nil, fmt.Errorf("%w: %w", errLogWrite, context.Cause(s.broken))
-		}
+		return err
+	})
+	// Pebble has no value for this error.
+	if err != nil && strings.Contains(err.Error(), "unknown format major version") {
+		err = fmt.Errorf("%w: %w", errFormat, err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	fs.patient.Store(true)
 	return s, nil
+}
+
+// starting runs a step of the start, which must fail and not hang, since nothing supervises the store yet.
+// Pebble does not return for as long as it cannot write its log, or flush the one that it has replayed.
+func (s *diskStore) starting(step func() error) (err error) {
+	s.fs.patient.Store(false)
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		defer func() { done <- err }()
+		defer catch(&err)
+		err = step()
+	}()
+	select {
+	case err = <-done:
+	case <-s.broken.Done():
+		if cause := context.Cause(s.broken); !isDamage(cause) {
+			return cause
+		}
+		select { // Damage found this early is healed like any other, once the step has returned.
+		case err = <-done:
+		case <-time.After(closeWithin):
+			return fmt.Errorf("%w: %w", errLogWrite, context.Cause(s.broken))
+		}
+	}
+	s.fs.patient.Store(err == nil)
+	return err
 }
 
 // catch turns a panic of Pebble's into an error. It has those for some bad files and failed writes.
@@ -95,10 +109,12 @@ func (s *diskStore) checked(err error) error {
 }
 
 // backgroundFailed hears of a flush or compaction that failed, which Pebble retries at once
-// and for ever. Only a full disk is worth waiting out, and patientFS has paused for that.
+// and for ever. Only a shortage is worth waiting out, and patientFS has paused for that.
 func (s *diskStore) backgroundFailed(err error, report func(error)) {
-	if noSpace(err) && s.fs.patient.Load() {
-		report(err)
+	if shortage(err) && s.fs.patient.Load() {
+		if report(err); !noSpace(err) { // as when a table could not be opened for reading
+			time.Sleep(fullDiskRetry)
+		}
 		return
 	}
 	s.stop(err)

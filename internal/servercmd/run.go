@@ -60,12 +60,14 @@ type Options struct {
 	Now         func() time.Time
 	WrapHandler func(server.Handler, ed25519.PrivateKey) server.Handler
 	Intercept   func(server.Client) server.Interceptor
+
+	waiting int // how many connections may wait to become WebSockets
 }
 
 // Run serves until ctx ends, and then drains.
 func Run(ctx context.Context, o Options) (err error) {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.Limits.Conns = o.connLimit()
+	o.Limits.Conns, o.waiting = o.connLimits(openFileLimit())
 	key := o.Key
 	if key == nil {
 		key, err = server.LoadKey(o.Dir, mailbox.StoreDir)
@@ -127,7 +129,7 @@ func (o *Options) serve(ctx context.Context, srv *server.Server, key wire.Key, r
 	group, ctx := errgroup.WithContext(ctx)
 	started := []any{"role", o.Role.String(), "listen", ln.Addr().String(), "max_connections", o.Limits.Conns}
 	if o.WSListen != "" {
-		ws, err := o.startHTTP(ctx, o.WSListen, o.Limits.Conns, srv.WebSocket(o.TrustedProxies))
+		ws, err := o.startHTTP(ctx, o.WSListen, o.Limits.Conns, srv.WebSocket(o.TrustedProxies), limitWaiting(o.waiting))
 		if err != nil {
 			return err
 		}
@@ -139,7 +141,7 @@ func (o *Options) serve(ctx context.Context, srv *server.Server, key wire.Key, r
 	}
 	if o.MetricsListen != "" {
 		const maxScrapers = 16
-		status, err := o.startHTTP(ctx, o.MetricsListen, maxScrapers, statusHandler(ctx, registry, health))
+		status, err := o.startHTTP(ctx, o.MetricsListen, maxScrapers, statusHandler(ctx, registry, health), nil)
 		if err != nil {
 			return err
 		}
@@ -186,14 +188,14 @@ func (o *Options) entry(listening net.Addr, key wire.Key) (wire.Server, error) {
 	return serverlist.ParseEntry(serverlist.Entry(wire.Server{Addr: addr, Key: key, Operator: o.Operator}))
 }
 
-func (o *Options) startHTTP(ctx context.Context, addr string, maxConns int, handler http.Handler) (*http.Server, error) {
+func (o *Options) startHTTP(ctx context.Context, addr string, maxConns int, handler http.Handler, hook func(net.Conn, http.ConnState)) (*http.Server, error) {
 	ln, err := server.Listen(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
 	const timeout = 10 * time.Second
 	srv := &http.Server{
-		Addr: ln.Addr().String(), Handler: handler,
+		Addr: ln.Addr().String(), Handler: handler, ConnState: hook,
 		ReadTimeout: timeout, WriteTimeout: timeout, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug),
 	}
@@ -221,13 +223,4 @@ func statusHandler(serving context.Context, registry prometheus.Gatherer, health
 		fmt.Fprintln(w, "ok")
 	})
 	return mux
-}
-
-// connLimit keeps connections from taking the descriptors that all else needs.
-func (o *Options) connLimit() int {
-	files, spare := openFileLimit(), 128
-	if o.Role == wire.Mailbox {
-		spare += 1024 // the store's tables
-	}
-	return min(cmp.Or(o.Limits.Conns, server.DefaultLimits().Conns), max(files-spare, files/2))
 }
