@@ -168,7 +168,7 @@ func TestALackOfDescriptorsIsWaitedOut(t *testing.T) {
 		}
 		return nil
 	})), Config{})
-	vaults := fill(t, s, 1, 100, 2)
+	vaults := fill(t, s, 1, 100, 1)
 	failures.Store(2)
 	flushed := make(chan error, 1)
 	go func() { flushed <- s.store.db.Flush() }()
@@ -178,6 +178,9 @@ func TestALackOfDescriptorsIsWaitedOut(t *testing.T) {
 	case <-s.Alive().Done():
 	}
 	must(t, context.Cause(s.store.broken))
+	if failures.Load() > 0 {
+		t.Fatal("no file was created")
+	}
 	if !vaults[0].exchange(t, s) {
 		t.Error("a deposit failed")
 	}
