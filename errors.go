@@ -30,6 +30,9 @@ var (
 	ErrInvalid = records.ErrInvalid
 	// ErrIncomplete says that an attachment has not wholly arrived yet. Such an error is an ErrNotFound too.
 	ErrIncomplete = errors.New("an attachment has not arrived yet")
+	// ErrPartial says that an export might lack records or have old values: this device has edits that are
+	// held or that it cannot read, or is joining, or was restored. ExportPartial gives what there is.
+	ErrPartial = errors.New("the export would not be the whole vault")
 	// ErrKeystore says that the link key is wrapped, and that Options.Keystore is missing or has failed.
 	// If its key is gone for good, Join or Recover in the same folder keeps all that the folder holds.
 	ErrKeystore = replica.ErrKeystore

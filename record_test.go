@@ -69,14 +69,14 @@ func TestRecordsMoveBetweenVaults(t *testing.T) {
 		Created: day(1), Modified: day(3), Archived: true,
 	}}
 	v := recordVault(t)
-	if got := orPanic(v.Import(entries, true)); got != (keystead.Imported{Added: 1}) || len(orPanic(v.List(true))) != 0 {
+	if got := orPanic(v.Import(entries, true)); !reflect.DeepEqual(got, keystead.Imported{Added: 1}) || len(orPanic(v.List(true))) != 0 {
 		t.Errorf("dry run: %+v", got)
 	}
 	orPanic(v.Import(entries, false))
 	if !reflect.DeepEqual(orPanic(v.Export()), entries) {
 		t.Error("the export differs from what was imported")
 	}
-	if got := orPanic(v.Import(entries, false)); got != (keystead.Imported{Duplicates: 1}) {
+	if got := orPanic(v.Import(entries, false)); !reflect.DeepEqual(got, keystead.Imported{Duplicates: 1}) {
 		t.Errorf("second import: %+v", got)
 	}
 

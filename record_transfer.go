@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"time"
 
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/records"
 )
 
@@ -32,13 +35,13 @@ func unsealed(e Entry) records.Entry {
 // Import adds the entries that the vault lacks, all or none, and changes no record.
 // An entry whose path is taken is added as "path (2)". Values are kept exactly; control
 // characters in paths and names become spaces. A dry run only counts.
+// If the vault has an entry but not all that it holds, Imported.Warnings names the record.
 func (v *Vault) Import(entries []Entry, dryRun bool) (Imported, error) {
 	in := mapped(entries, unsealed)
-	outcomes, err := query(v, func(s *records.State) ([]records.Outcome, error) {
-		if !dryRun && !slices.ContainsFunc(entries, func(e Entry) bool { return len(e.Files) > 0 }) {
-			return nil, nil // Only files must be planned ahead, so as to store none in vain.
-		}
-		return s.PlanImport(in)
+	var skipped []records.Skipped
+	outcomes, err := query(v, func(s *records.State) (outcomes []records.Outcome, err error) {
+		outcomes, skipped, err = s.ReviewImport(in)
+		return outcomes, err
 	})
 	var done Imported
 	if err == nil && !dryRun {
@@ -62,6 +65,9 @@ func (v *Vault) Import(entries []Entry, dryRun bool) (Imported, error) {
 			done.Duplicates++
 		}
 	}
+	for _, s := range skipped {
+		v.makeUp(&done, s, entries[s.Index].Files, in[s.Index].Files, dryRun)
+	}
 	return done, nil
 }
 
@@ -80,29 +86,52 @@ func (b *chunkBatch) sealFiles(entries []Entry, in []records.Entry, outcomes []r
 	return nil
 }
 
-// Export returns every record, trash and archive too, with its files and history. It
-// fails with ErrNotFound rather than leave out an attachment that has not arrived yet.
-func (v *Vault) Export() ([]Entry, error) {
-	entries, err := query(v, func(s *records.State) ([]records.Entry, error) { return s.Export(), nil })
-	if err != nil {
-		return nil, err
+// makeUp fills in, from a skipped entry, the attachments that have not reached this device,
+// and warns of all else that the vault lacks of it.
+func (v *Vault) makeUp(done *Imported, s records.Skipped, files []File, sums []records.NamedFile, dryRun bool) {
+	warn := func(format string, args ...any) {
+		done.Warnings = append(done.Warnings, fmt.Sprintf("%q is in the vault already, so it is skipped, but ", s.Path)+fmt.Sprintf(format, args...))
 	}
-	out := make([]Entry, len(entries))
-	for i, e := range entries {
-		out[i] = Entry{
-			Path: e.Path, Fields: e.Fields, Archived: e.Archived, Trashed: e.Trashed,
-			Created: recordTime(e.Created), Modified: recordTime(e.Modified),
+	const remedy = "; to get all of it, move the record to the trash and import again"
+	if s.LacksValues {
+		warn("its history lacks some values that the file has" + remedy)
+	}
+	had := map[format.Hash][]records.File{}
+	for _, f := range s.Files {
+		had[f.Digest] = append(had[f.Digest], f.File)
+	}
+	for i, f := range files {
+		same := had[sums[i].Digest]
+		if same == nil {
+			warn("it lacks the attachment %q"+remedy, f.Name)
 		}
-		for _, p := range e.History {
-			out[i].History = append(out[i].History, Past{Time: recordTime(p.Time), Fields: p.Fields})
-		}
-		for _, f := range e.Files {
-			data := bytes.NewBuffer(make([]byte, 0, f.Size))
-			if err := v.openFile(e.Path, f.Name, f.File, data); err != nil {
-				return nil, err
+		for _, stored := range same {
+			if v.holds(stored) {
+				continue
 			}
-			out[i].Files = append(out[i].Files, File{Name: f.Name, Data: data.Bytes()})
+			if dryRun || v.refill(stored, f.Data) {
+				done.Completed++
+			} else {
+				warn("the attachment %q has not reached this device, and could not be stored; is the disk full?", f.Name)
+			}
 		}
 	}
-	return out, nil
+}
+
+// holds reports whether all of a file has reached this device.
+func (v *Vault) holds(f records.File) (all bool) {
+	err := v.view(func(c *core.Core) error {
+		all = !slices.ContainsFunc(f.Chunks, func(h format.Hash) bool { return !c.HoldsChunk(h) })
+		return nil
+	})
+	return all && err == nil
+}
+
+// refill seals a file's contents under its own key again, which gives the very chunks that the record names.
+// Only those are stored, so the key never comes to cover other contents.
+func (v *Vault) refill(f records.File, data []byte) bool {
+	_, err := records.Seal(bytes.NewReader(data), bytes.NewReader(f.Key[:]), func(chunk []byte) error {
+		return v.do(func(c *core.Core) error { c.Refill(chunk); return nil })
+	})
+	return err == nil && v.holds(f)
 }

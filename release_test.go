@@ -255,10 +255,12 @@ func (r *release) awaitCheckpoint(all ...*device) {
 func (r *release) agree(all []*device, want map[string]string) {
 	r.Helper()
 	for _, d := range all {
-		entries, err := d.Export()
-		r.ok(err)
+		exported, err := d.ExportPartial(false)
+		if r.ok(err); len(exported.Warnings) != 1 || !strings.Contains(exported.Warnings[0], "held") {
+			r.Errorf("the export warns of %q", exported.Warnings)
+		}
 		got := map[string]string{}
-		for _, e := range entries {
+		for _, e := range exported.Entries {
 			if got[e.Path] = e.Fields["password"]; e.Trashed != strings.HasPrefix(e.Path, "trash/") {
 				r.Errorf("%s: trashed is %t", e.Path, e.Trashed)
 			}

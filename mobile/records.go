@@ -126,3 +126,14 @@ func (v *Vault) ImportEntries(entries string, dryRun bool) (string, error) {
 
 // ExportEntries is the library's Export. It returns a JSON array of every record, with its files and history.
 func (v *Vault) ExportEntries() (string, error) { return entriesJSON(v.vault.Export()) }
+
+// ExportPartial returns a JSON object with "entries", as ExportEntries gives them, and "warnings",
+// which say why they may not be the whole vault. It works where ExportEntries fails with the code "partial",
+// and with skipMissing also where that fails with "incomplete".
+func (v *Vault) ExportPartial(skipMissing bool) (string, error) {
+	all, err := v.vault.ExportPartial(skipMissing)
+	return asJSON(struct {
+		keystead.Exported
+		Entries []entry `json:"entries"`
+	}{all, each(all.Entries, newEntry)}, err)
+}

@@ -36,6 +36,9 @@ func (a *app) importCmd() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("import %s: %w", args[0], err)
 		}
+		for _, warning := range result.Warnings {
+			a.warn("%s", warning)
+		}
 		if result.Edit != "" && !dryRun {
 			a.saved("saved as edit %s", shortID(result.Edit))
 		}
@@ -45,11 +48,12 @@ func (a *app) importCmd() *cobra.Command {
 				Format   string   `json:"format"`
 				DryRun   bool     `json:"dry_run"`
 				Warnings []string `json:"warnings"`
-			}{result, file.Format, dryRun, orEmpty(file.Warnings)})
+			}{result, file.Format, dryRun, orEmpty(append(file.Warnings, result.Warnings...))})
 		}
 		a.line("%s: %s", file.Format, phrases(when(dryRun, "would add ")+when(!dryRun, "added ")+count(result.Added, "record"),
 			when(result.Renamed > 0, fmt.Sprintf("%d of them renamed because the path was taken", result.Renamed)),
-			when(result.Duplicates > 0, fmt.Sprintf("%d already in the vault", result.Duplicates))))
+			when(result.Duplicates > 0, fmt.Sprintf("%d already in the vault", result.Duplicates)),
+			when(result.Completed > 0, count(result.Completed, "missing attachment")+" filled in")))
 		return nil
 	})
 	cmd.Long = "Add the records from another password manager's export, whose format is told\nfrom its content. An encrypted file's password is read from a prompt or stdin."
@@ -108,7 +112,7 @@ func sizeOf(name string) int64 {
 func (a *app) exportCmd() *cobra.Command {
 	var out output
 	var format string
-	var yes, split bool
+	var yes, split, skipMissing bool
 	cmd := a.command("export [FILE]", "Write every record for another program, as KDBX 4 or JSON", 0, 1, func(args []string) error {
 		if err := out.choose(args); err != nil {
 			return err
@@ -127,7 +131,11 @@ func (a *app) exportCmd() *cobra.Command {
 			return usagef("--split needs a file's name")
 		}
 		var entries daemon.Entries
-		if _, err := stream(a, daemon.Export, daemon.None{}, daemon.Streams{Out: &entries}); err != nil {
+		lacks, err := stream(a, daemon.Export, skipMissing, daemon.Streams{Out: &entries})
+		if errors.Is(err, keystead.ErrIncomplete) {
+			err = withHint(err, "run `keystead sync`, or pass --skip-missing to export all the rest")
+		}
+		if err != nil {
 			return fmt.Errorf("export: %w", err)
 		}
 		if err := a.finish(); err != nil {
@@ -137,6 +145,7 @@ func (a *app) exportCmd() *cobra.Command {
 		if format == "kdbx" {
 			warnings = exporter.KDBXLosses(entries)
 		}
+		warnings = append(warnings, lacks...)
 		parts := exporter.Parts(entries)
 		if len(parts) > 1 && !split {
 			warnings = append(warnings, fmt.Sprintf("the export may pass what one `keystead import` takes; --split writes it as %d files that each fit", len(parts)))
@@ -164,13 +173,14 @@ func (a *app) exportCmd() *cobra.Command {
 			if err := outs[i].write("exporting", func(w io.Writer) error { return write(w, part) }); err != nil {
 				return fmt.Errorf("export: %w", err)
 			}
-			a.say("exported %s%s", count(len(part), "record"), when(len(parts) > 1, " to "+outs[i].name))
+			a.say("exported %s%s", count(len(part), "record"), when(len(parts) > 1, " to "+outs[i].name)+when(len(lacks) > 0, "; this may not be the whole vault"))
 		}
 		return nil
 	})
 	cmd.Long = "Write every record for another program. KDBX 4 is encrypted, under a password\nfrom a prompt or stdin. JSON is not encrypted."
 	cmd.Flags().StringVar(&format, "format", "kdbx", "kdbx, or json (implied by a file name that ends in .json)")
 	cmd.Flags().BoolVar(&split, "split", false, "go on in further files, if one import could not take it all")
+	cmd.Flags().BoolVar(&skipMissing, "skip-missing", false, "leave out, and name, the attachments that have not reached this device")
 	out.register(cmd)
 	yesFlag(cmd, &yes)
 	return cmd

@@ -308,7 +308,7 @@ func TestExportSendsAttachmentsApart(t *testing.T) {
 	_, err := Import.Call(t.Context(), c, Importing{Entries: in})
 	check(t, err, nil)
 	var out largestWrite
-	_, err = Export.Stream(t.Context(), c, None{}, Streams{Out: &out})
+	_, err = Export.Stream(t.Context(), c, false, Streams{Out: &out})
 	if err != nil || len(out.Entries) != len(in)+1 || out.largest > 2*size {
 		t.Fatalf("%d entries in frames of up to %d bytes, %v", len(out.Entries), out.largest, err)
 	}

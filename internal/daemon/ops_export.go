@@ -11,8 +11,10 @@ const exportBatch = 256
 
 // Export writes the vault's entries to an [Entries]. They travel in batches, so that
 // the two ends work at once and no frame has to hold all the attachments.
-var Export = define("export-batches", needsKeys, func(_ context.Context, s *session, _ None) (None, error) {
-	entries, err := s.vault.Export()
+// Its argument and the warnings that it returns are those of ExportPartial.
+var Export = define("export-partial", needsKeys, func(_ context.Context, s *session, skipMissing bool) ([]string, error) {
+	all, err := s.vault.ExportPartial(skipMissing)
+	entries := all.Entries
 	s.doneWithKeys()
 	for len(entries) > 0 && err == nil {
 		n := 1
@@ -22,7 +24,7 @@ var Export = define("export-batches", needsKeys, func(_ context.Context, s *sess
 		err = writeValue(s.writer(), frameData, entries[:n])
 		entries = entries[n:]
 	}
-	return None{}, err
+	return all.Warnings, err
 })
 
 // Entries gathers what Export sends.

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	kp "github.com/tobischo/gokeepasslib/v3"
 
@@ -118,8 +119,20 @@ func TestSmallValuesAreRefusedBeforeTheyAreBuilt(t *testing.T) {
 
 // A row may cost as much as it is long, and not as much as the header is.
 func TestALongHeaderIsReadOnce(t *testing.T) {
-	file := "password,username," + strings.Repeat(" ", 1<<20) + "extra\n" + strings.Repeat("p,ann,\n", 500)
-	if used := allocated(func() { mustRead(t, []byte(file), Options{}) }); used > 32<<20 {
-		t.Errorf("it took %d MiB", used>>20)
+	for _, padding := range []string{" ", "!"} {
+		file := "password,username," + strings.Repeat(padding, 8<<20) + "extra\n" + strings.Repeat("p,ann,\n", 50_000)
+		done := make(chan error, 1)
+		go func() {
+			_, err := Read([]byte(file), Options{})
+			done <- err
+		}()
+		select {
+		case err := <-done:
+			if err != nil {
+				t.Error(err)
+			}
+		case <-time.After(time.Minute):
+			t.Fatalf("a header padded with %q is read for every row", padding)
+		}
 	}
 }

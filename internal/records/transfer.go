@@ -136,30 +136,13 @@ func (in Entry) fingerprint() string {
 	return string(sum[:16])
 }
 
-// covers reports whether the record makes it needless to import an entry that it equals.
-func (r *record) covers(in Entry) bool { return r != nil && r.visible && (!r.trashed || in.Trashed) }
-
 // importer decides where entries go.
 type importer struct {
 	*editor
 	known  map[string]*record // by fingerprint; one outside the trash if there is any
 	probes map[string]int     // the next number to try for each seed of an ID
-	own    uint32             // the random half of the IDs
-}
-
-// duplicate reports whether the vault has a clean entry. Its fingerprint finds it again
-// after it was renamed or edited.
-func (im importer) duplicate(in Entry, fingerprint string) bool {
-	if im.known[fingerprint].covers(in) {
-		return true
-	}
-	r := im.s.lookup(in.Path)
-	if !r.covers(in) {
-		return false
-	}
-	h := r.heads(nil)
-	return maps.Equal(h.fields(), in.Fields) &&
-		slices.EqualFunc(h.files(), in.Files, func(a, b NamedFile) bool { return a.Name == b.Name && a.Digest == b.Digest })
+	byPath map[string]map[string]*alike
+	own    uint32 // the random half of the IDs
 }
 
 // id returns a new record ID for an entry. Its family is derived, so that one file imported on two devices makes
@@ -181,9 +164,10 @@ func (im importer) id(in Entry) uint64 {
 	}
 }
 
-// plan calls add for each entry that the vault lacks, cleaned and with a free path.
-func (e *editor) plan(entries []Entry, add func(id uint64, in Entry, fingerprint string) error) ([]Outcome, error) {
-	im := importer{e, make(map[string]*record, len(entries)), map[string]int{}, e.ownHalf()}
+// plan calls add for each entry that the vault lacks, cleaned and with a free path, and skip for
+// each that a record of the vault has.
+func (e *editor) plan(entries []Entry, add func(id uint64, in Entry, fingerprint string) error, skip func(int, Entry, *alike)) ([]Outcome, error) {
+	im := importer{e, make(map[string]*record, len(entries)), map[string]int{}, map[string]map[string]*alike{}, e.ownHalf()}
 	var h heads
 	for r := range e.s.allShown() {
 		h = r.heads(h[:0])
@@ -200,8 +184,10 @@ func (e *editor) plan(entries []Entry, add func(id uint64, in Entry, fingerprint
 			return nil, fmt.Errorf("%q: %w", in.Path, err)
 		}
 		fingerprint := in.fingerprint()
-		if im.duplicate(in, fingerprint) {
-			outcomes[i] = Duplicate
+		if same := im.duplicate(in, fingerprint); same != nil {
+			if outcomes[i] = Duplicate; same.records[0] != added {
+				skip(i, in, same)
+			}
 			continue
 		}
 		id, path := im.id(in), in.Path
@@ -218,15 +204,10 @@ func (e *editor) plan(entries []Entry, add func(id uint64, in Entry, fingerprint
 	return outcomes, nil
 }
 
-// PlanImport says what Import would do. Files need only their digest and size.
-func (s *State) PlanImport(entries []Entry) ([]Outcome, error) {
-	return s.editor(0).plan(entries, func(uint64, Entry, string) error { return nil })
-}
-
 // Import drafts adding the entries that the vault lacks. It never changes a record.
 func (s *State) Import(now int64, random io.Reader, entries []Entry) (d Draft, outcomes []Outcome, err error) {
 	d, err = s.draft(now, random, func(e *editor) error {
-		outcomes, err = e.plan(entries, e.importEntry)
+		outcomes, err = e.plan(entries, e.importEntry, func(int, Entry, *alike) {})
 		return err
 	})
 	return d, outcomes, err
@@ -339,6 +320,9 @@ func (s *State) Export() []Entry {
 
 func (r named) entry(h heads) Entry {
 	e := Entry{r.path, h.fields(), h.allFiles(), r.created, r.modified, r.archived, r.trashed, nil}
+	if r.trashed { // It shares its path with others, and needs an ID after it only to be named in a command.
+		e.Path = strings.Clone(r.record.path)
+	}
 	if r.twins == nil && r.changes.next == nil && r.changes.dead == 0 {
 		return e // as most imported records are, with no past to replay
 	}

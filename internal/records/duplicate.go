@@ -1,0 +1,112 @@
+package records
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"keystead.example/keystead/internal/names"
+)
+
+// Skipped is an entry that an import skips, with what the vault has of it. The record may have
+// been edited since it was imported, or have come from a poorer export.
+type Skipped struct {
+	Index int    // among the entries
+	Path  string // as the record is shown now
+	// LacksValues says that some value of the entry is neither in the record nor in its history.
+	LacksValues bool
+	// Files are the record's attachments.
+	Files []NamedFile
+}
+
+// covers reports whether the record makes it needless to import an entry that it equals.
+func (r *record) covers(in Entry) bool { return r != nil && r.visible && (!r.trashed || in.Trashed) }
+
+// alike is some records with the same fields and attachments, those outside the trash first.
+type alike struct {
+	records []*record
+	values  map[string]bool // all that they remember, once that is needed
+}
+
+// contents hashes fields and attachments.
+func contents(fields map[string]string, files []NamedFile) string {
+	slices.SortFunc(files, func(a, b NamedFile) int { return strings.Compare(a.Name, b.Name) })
+	return Entry{Fields: fields, Files: files}.fingerprint()
+}
+
+// at returns, by their contents, the records that were given a path or are shown with it.
+func (im importer) at(path string) map[string]*alike {
+	found, ok := im.byPath[path]
+	first := im.s.lookup(path)
+	if ok || first == nil {
+		return found
+	}
+	found = map[string]*alike{}
+	for i, r := range append([]*record{first}, im.s.paths[names.Normal(path)]...) {
+		if i > 0 && r == first || !r.visible {
+			continue
+		}
+		h := r.heads(nil)
+		// An export also has the attachments that a conflict hides.
+		for _, key := range slices.Compact([]string{contents(h.fields(), h.files()), contents(h.fields(), h.allFiles())}) {
+			if found[key] == nil {
+				found[key] = &alike{}
+			}
+			found[key].records = append(found[key].records, r)
+		}
+	}
+	im.byPath[path] = found
+	return found
+}
+
+// duplicate returns what the vault has of a clean entry, or nil. Its fingerprint finds it again
+// after it was renamed or edited.
+func (im importer) duplicate(in Entry, fingerprint string) *alike {
+	if there := im.at(in.Path); there != nil {
+		if same := there[contents(in.Fields, in.Files)]; same != nil && same.records[0].covers(in) {
+			return same
+		}
+	}
+	if r := im.known[fingerprint]; r.covers(in) {
+		return &alike{records: []*record{r}}
+	}
+	return nil
+}
+
+// lacksValues reports whether an entry has a value, now or earlier, that none of the records remembers.
+func (a *alike) lacksValues(in Entry) bool {
+	present := a.records[0].heads(nil).fields()
+	for _, past := range append([]Past{{Fields: in.Fields}}, in.History...) {
+		for name, value := range past.Fields {
+			if value != "" && value != present[name] && !a.remembers(value) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (a *alike) remembers(value string) bool {
+	if a.values == nil {
+		a.values = map[string]bool{}
+		for _, r := range a.records {
+			for _, past := range r.versions() {
+				for value := range maps.Values(past.Fields) {
+					a.values[value] = true
+				}
+			}
+		}
+	}
+	return a.values[value]
+}
+
+// ReviewImport says what Import would do, and what the vault has of the entries that it would
+// skip. Files need only their digest and size.
+func (s *State) ReviewImport(entries []Entry) (outcomes []Outcome, skipped []Skipped, err error) {
+	add := func(uint64, Entry, string) error { return nil }
+	outcomes, err = s.editor(0).plan(entries, add, func(i int, in Entry, same *alike) {
+		r := same.records[0]
+		skipped = append(skipped, Skipped{i, strings.Clone(s.name(r)), same.lacksValues(in), r.heads(nil).allFiles()})
+	})
+	return outcomes, skipped, err
+}
