@@ -48,6 +48,9 @@ func (it *item) afford(n int) bool {
 	return it.work <= MaxFile
 }
 
+// crowded reports whether the item has more fields than another product's may.
+func (it *item) crowded() bool { return len(it.Fields) > maxFields && !it.ours }
+
 // oldValue is what one field held earlier.
 type oldValue struct {
 	field string
@@ -95,7 +98,7 @@ func (it *item) add(name, value string) {
 // custom stores a field that the owner made, even an empty one, since its name may
 // be all that it has to say. It returns the name used: url, then url2, url3.
 func (it *item) custom(name, value string) string {
-	if !it.afford(len(name)) {
+	if !it.afford(len(name)) || it.crowded() {
 		return ""
 	}
 	if it.keepsName(it.fieldNames, name) {
@@ -210,6 +213,9 @@ func (it *item) time(name, text string) time.Time {
 func (r *reader) finish(it *item) error {
 	if !it.afford(0) {
 		return errTooBig
+	}
+	if it.crowded() {
+		return errTooWide
 	}
 	if len(it.folder) > maxDepth && !it.ours {
 		return errTooDeep

@@ -18,6 +18,8 @@ const (
 	maxFiles   = exporter.MaxFiles
 	maxColumns = 16384
 	maxDepth   = exporter.MaxDepth
+	// maxFields bounds the fields of one item, which are all built before they are charged.
+	maxFields = 100_000
 	// entryCost and fieldCost are charged against MaxFile on top of the text, so
 	// that millions of empty entries count for the memory that they take.
 	entryCost = 1024
@@ -38,6 +40,7 @@ const (
 var (
 	errTooBig   = errors.New("the file holds more than the 1 GiB that one import takes; export it in parts")
 	errTooLong  = errors.New("the file holds more than the 128 MiB of text that one import takes; export it in parts")
+	errTooWide  = errors.New("an item has more than 100,000 fields")
 	errTooDeep  = errors.New("folders are nested more than 64 deep")
 	errKDFCosts = errors.New("the file's key derivation settings are out of range; lower them in the program that wrote it")
 	errPGP      = errors.New("the export is encrypted with PGP; decrypt it with gpg first, or export it again without encryption")

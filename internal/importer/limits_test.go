@@ -47,6 +47,7 @@ func TestBadInputIsRefusedBeforeAnyPrompt(t *testing.T) {
 		{"{\"items\":[\nHUSH]}", "line 2: the JSON is damaged"},
 		{`{"items":` + strings.Repeat("[", 1e6), "nested too deep"},
 		{`{"encrypted":false,"items":["HUSH"]}`, "not a list of objects"},
+		{`{"encrypted":false,"items":[{"type":2,"name":"","k":[1` + strings.Repeat(",1", maxFields) + `]}]}`, "100,000 fields"},
 		{`{"encrypted":true,"items":[]}`, "account restricted"},
 		{bitwarden(`"kdfType":0,"kdfIterations":1e3`), "out of range"},
 		{bitwarden(`"kdfType":0,"kdfIterations":4000000000`), "out of range"},

@@ -8,7 +8,7 @@ State: fixed
 | bitwarden-csv-joins-two-addresses | a model tester (guards) | two addresses became one | `splitURLs` guessed, and did not say so | it says when it guessed; the text is kept whole, with a warning |
 | import-stops-naming-damaged-records | a model tester (guards) | 1,000 warnings about dates hid one about a password | a cap on warnings | no cap; warnings count against the 1 GiB, so a file that has too many is refused |
 | padded-csv-header-stalls-import | a model tester (guards) | 20 MiB took minutes | each row trimmed and folded the header again | `setHeader` does that once; an item also stops work once its names pass the limit |
-| a ZIP of 183 kB | a model tester (guards), with no case | out of memory under 3 GB | a small JSON object takes fifty times its text, and only text was bounded | `census` counts objects and values before any is built, in our own JSON too |
+| a ZIP of 183 kB | a model tester (guards), with no case | out of memory under 3 GB | a small JSON object takes fifty times its text, and only text was bounded | `census` counts objects and values before any is built, in our own JSON too; an item has at most 100,000 fields, since one list of 20 million numbers still took 3.7 GB |
 | kdbx-export-cuts-value-at-zero-byte | a model tester (guards) | KeePassXC showed half a value | it ends a protected value at a zero byte | `export` names the record first |
 | totp-ignores-escaped-parameters | a model tester (leads) | a wrong code | `amp;digits` was an unknown parameter | escaped ampersands are read; a setting anywhere else in the query, or given two values, is an error |
 | S4 keepass-url-shows-password | a public bug report, tried by a model | `show` printed the password in the URL | `{PASSWORD}` was filled in everywhere | in a field that is shown openly, a placeholder that draws on a secret stays as written |
