@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -26,6 +27,8 @@ const (
 	refetchAfter = 15 * time.Minute
 	// anyoneAfter is after how many refresh periods each device fetches, in case the usual one keeps editions back.
 	anyoneAfter = 4
+	// formerKept is of how many replaced lists the editions are kept, besides those that a peer is still on.
+	formerKept = 8
 )
 
 var (
@@ -41,6 +44,9 @@ type editions struct {
 	// NextFetch is a time of day. Validator lets the publisher answer that nothing has changed.
 	NextFetch int64  `cbor:"3,keyasint,omitempty"`
 	Validator string `cbor:"4,keyasint,omitempty"`
+	// Former holds what followed from other acts, the latest first: a peer may still be there, and such
+	// an act is in force again if its successor turns out to be a thief's.
+	Former []*editions `cbor:"5,keyasint,omitempty"`
 
 	refused []uint64 // serials of peers' editions that did not follow
 }
@@ -87,43 +93,68 @@ func (r *Replica) currentEditions() *editions {
 	return r.editions
 }
 
-// loadEditions checks what is stored again, since it may have come from a backup.
+// loadEditions returns the editions of an act that has come into force, and puts the others aside.
 func (r *Replica) loadEditions(act format.Hash, pinned *serverlist.List) *editions {
+	known := r.knownEditions()
+	e := r.editionsFor(act, pinned, known)
+	for _, other := range known {
+		statedBy := func(p *Peer) bool { a := r.statedList(p); return a != nil && a.Hash == other.Act }
+		if other.Act != act && len(other.Kept) > 1 && (len(e.Former) < formerKept || slices.ContainsFunc(r.peers, statedBy)) {
+			e.Former = append(e.Former, &editions{Act: other.Act, Kept: other.Kept})
+		}
+	}
+	return e
+}
+
+// knownEditions returns what is stored of any act, unchecked.
+func (r *Replica) knownEditions() []*editions {
+	last := r.editions
+	if last == nil || last.Kept == nil {
+		data, err := r.cfg.Disk.Get(kv.Meta, editionsKey)
+		if r.fail(err); data == nil {
+			return nil
+		}
+		last = new(editions)
+		if err := format.DecodeStored(data, last); err != nil {
+			r.rejectEditions(err)
+			return nil
+		}
+	}
+	return slices.DeleteFunc(append([]*editions{last}, last.Former...), func(e *editions) bool { return e == nil })
+}
+
+// editionsFor picks an act's editions from those that are known. It checks them again, since they may have come from a backup.
+func (r *Replica) editionsFor(act format.Hash, pinned *serverlist.List, known []*editions) *editions {
 	first := &editions{Act: act, Kept: []edition{{list: pinned}}}
 	if !pinned.Followed() {
 		return first
 	}
-	data, err := r.cfg.Disk.Get(kv.Meta, editionsKey)
-	r.fail(err)
-	stored, err := readEditions(data, act, pinned)
-	if err != nil {
-		r.reject(fmt.Errorf("the stored edition of the server list, so the device is back on the one that was set: %w", err))
-	} else if stored != nil {
-		return stored
+	if i := slices.IndexFunc(known, func(e *editions) bool { return e.Act == act && len(e.Kept) > 0 }); i >= 0 {
+		kept, err := unpackEditions(known[i].Kept, pinned)
+		if err == nil {
+			return &editions{Act: act, Kept: kept, NextFetch: known[i].NextFetch, Validator: known[i].Validator}
+		}
+		r.rejectEditions(err)
 	}
 	first.Kept[0].Packed = packList(pinned)
 	return first
 }
 
-// readEditions returns nil if no editions of this act are stored.
-func readEditions(data []byte, act format.Hash, pinned *serverlist.List) (stored *editions, err error) {
-	if data == nil {
-		return nil, nil
-	}
-	stored = new(editions)
-	if err := format.DecodeStored(data, stored); err != nil || stored.Act != act || len(stored.Kept) == 0 {
-		return nil, err
-	}
-	for i := range stored.Kept {
-		e := &stored.Kept[i]
+func (r *Replica) rejectEditions(err error) {
+	r.reject(fmt.Errorf("the stored edition of the server list, so the device is back on the one that was set: %w", err))
+}
+
+func unpackEditions(stored []edition, pinned *serverlist.List) (kept []edition, err error) {
+	for _, e := range stored {
 		if e.list, err = unpackList(e.Packed); err == nil {
 			err = e.list.MayReplace(pinned)
 		}
 		if err != nil {
 			return nil, err
 		}
+		kept = append(kept, e)
 	}
-	return stored, nil
+	return kept, nil
 }
 
 func (r *Replica) saveEditions() { r.put(kv.Meta, editionsKey, format.Encode(r.editions)) }
@@ -160,14 +191,13 @@ func (r *Replica) TakeEdition(list *serverlist.List) error {
 	}
 	e := r.editions
 	e.Kept[len(e.Kept)-1].Left = r.state.Age
+	e.Kept = append(e.Kept, edition{Packed: packList(list), list: list})
 	var kept []edition
-	for i, earlier := range e.Kept {
-		needed := func(p *Peer) bool { return r.EditionOf(p) == earlier.list }
-		if i == len(e.Kept)-1 || slices.ContainsFunc(r.peers, needed) {
-			kept = append(kept, earlier)
+	for i, k := range e.Kept {
+		if e.recent(i) || slices.ContainsFunc(r.peers, func(p *Peer) bool { return e.statedBy(p) == i }) {
+			kept = append(kept, k)
 		}
 	}
-	kept = append(kept, edition{Packed: packList(list), list: list})
 	e.Kept = kept
 	r.saveEditions()
 	r.takeStock()
@@ -176,38 +206,16 @@ func (r *Replica) TakeEdition(list *serverlist.List) error {
 	return nil
 }
 
-// EditionOf returns the kept edition that is nearest to the one that a peer last confirmed.
-func (r *Replica) EditionOf(p *Peer) *serverlist.List {
-	kept := r.currentEditions().Kept
-	for i, e := range slices.Backward(kept) {
-		given := i < len(kept)-1 && r.ageOf(e.Left) > earlierFor
-		if given {
-			return kept[i+1].list
-		}
-		if e.list.Serial <= p.Stated.Edition || i == 0 {
-			return e.list
-		}
-	}
-	return nil
-}
-
-// EarlierEditions returns the editions on which a peer may still be.
-func (r *Replica) EarlierEditions() (lists []*serverlist.List) {
-	kept := r.currentEditions().Kept
-	for _, e := range kept[:max(len(kept)-1, 0)] {
-		lists = append(lists, e.list)
-	}
-	return lists
-}
-
 func editionID(serial uint64) format.Hash {
 	return format.Sum("edition", binary.BigEndian.AppendUint64(nil, serial))
 }
 
-// laterEditionOf returns the ID of a peer's edition, if this device should ask for it.
+// laterEditionOf returns the ID of a peer's edition, if this device should ask for it. One with a lower serial
+// may be a new key's. But mostly it is one that this device skipped, so a peer that stays away is not asked for ever.
 func (r *Replica) laterEditionOf(p *Peer) (format.Hash, bool) {
 	own, theirs := r.editionSerial(), p.Stated.Edition
-	if own == 0 || theirs <= own || p.Stated.Roster != r.roster.Digest || slices.Contains(r.editions.refused, theirs) {
+	if own == 0 || theirs == 0 || p.Stated.Roster != r.roster.Digest || r.editions.index(theirs) >= 0 ||
+		slices.Contains(r.editions.refused, theirs) || theirs < own && r.Since(p.Arrived) > staleAfter {
 		return format.Hash{}, false
 	}
 	return editionID(theirs), true
@@ -249,7 +257,9 @@ func (r *Replica) takePackedEdition(m *Mail, data []byte) bool {
 		return false
 	}
 	if err := r.TakeEdition(list); err != nil {
-		m.refuse(err)
+		if !errors.Is(err, serverlist.ErrOlder) {
+			m.refuse(err)
+		}
 		r.editions.refused = append(r.editions.refused[max(len(r.editions.refused)-format.MaxPaired, 0):], list.Serial)
 		r.takeStock()
 	}
@@ -275,7 +285,8 @@ func (r *Replica) EditionDue(cutOff bool) (EditionFetch, bool) {
 		return EditionFetch{}, false
 	}
 	leftToPeer := slices.ContainsFunc(r.peers, func(p *Peer) bool {
-		return p.ID.Compare(r.id) < 0 && r.Since(p.Arrived) < every && p.Stated.Edition >= r.editionSerial()
+		lags := p.Stated.Edition < r.editionSerial() || r.editions.index(p.Stated.Edition) >= 0 && p.Stated.Edition != r.editionSerial()
+		return p.ID.Compare(r.id) < 0 && r.Since(p.Arrived) < every && !lags
 	})
 	if leftToPeer && !cutOff && r.Since(next) < anyoneAfter*every {
 		return EditionFetch{}, false

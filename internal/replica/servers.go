@@ -22,12 +22,17 @@ func (r *Replica) ServerLists(limit int) (acts []*format.Revision, lists []*serv
 	return acts, lists
 }
 
-// pinnedLists returns the acts that name a valid list, newest first, and the lists.
-func (r *Replica) pinnedLists(limit int) (acts []*format.Revision, lists []*serverlist.List) {
+// serverActs returns the acts that set a list and count: the one in force first, and then the newest.
+func (r *Replica) serverActs() []*format.Revision {
 	heads := r.roster.Heads(format.Servers, r.roster.Counts)
 	older := slices.DeleteFunc(r.roster.Of(format.Servers), func(a *format.Revision) bool { return !r.roster.Counts(a) || slices.Contains(heads, a) })
 	slices.SortFunc(older, func(a, b *format.Revision) int { return byArrival(r.acts[b.Hash], r.acts[a.Hash]) })
-	for _, a := range append(heads, older...) {
+	return append(heads, older...)
+}
+
+// pinnedLists returns the acts that name a valid list, newest first, and the lists.
+func (r *Replica) pinnedLists(limit int) (acts []*format.Revision, lists []*serverlist.List) {
+	for _, a := range r.serverActs() {
 		if len(lists) == limit {
 			break
 		}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/serverlist"
 	"keystead.example/keystead/internal/wire"
@@ -16,8 +15,6 @@ import (
 const (
 	relayCount, relayDepth     = 2, 5
 	mailboxCount, mailboxDepth = 3, 6
-	// oldLists bounds the earlier server lists kept in use for unconfirmed peers.
-	oldLists = 3
 )
 
 // Route is a server path, and the secret of the place that it belongs to.
@@ -41,6 +38,9 @@ type place struct {
 	mayBeHere func(*replica.Peer) bool
 	// lasting says that one relay and one mailbox stay in use when no peer does.
 	lasting bool
+	// visited says that its mailboxes are read and written with those at home. A device that is
+	// restored to the time of an earlier list knows no other place.
+	visited bool
 }
 
 // Map is every way to a vault's other devices that follows from its acts.
@@ -60,28 +60,26 @@ func New(r *replica.Replica, noServers bool) *Map {
 	if noServers {
 		return m
 	}
-	acts, lists := r.ServerLists(1 + oldLists)
-	if lists == nil {
+	list := r.Servers()
+	if list == nil {
 		return m
 	}
-	lacks := func(act *format.Revision) func(*replica.Peer) bool {
-		return func(p *replica.Peer) bool { return !r.Confirmed(p, act) }
-	}
-	m.addPlace(secret, lists[0])
+	unmoved := func(p *replica.Peer) bool { return removal != nil && !r.Confirmed(p, removal) }
+	m.addPlace(secret, list)
 	if removal != nil {
-		home := m.addPlace(r.HomeSecret(), lists[0])
-		home.mayBeHere, home.lasting = lacks(removal), true
+		home := m.addPlace(r.HomeSecret(), list)
+		home.mayBeHere, home.lasting = unmoved, true
 	}
-	for _, edition := range r.EarlierEditions() {
-		m.addPlace(secret, edition).mayBeHere = func(p *replica.Peer) bool { return r.EditionOf(p) == edition }
-		if removal != nil {
-			m.addPlace(r.HomeSecret(), edition).mayBeHere = func(p *replica.Peer) bool {
-				return r.EditionOf(p) == edition && !r.Confirmed(p, removal)
-			}
+	for _, earlier := range r.EarlierLists() {
+		home := m.addPlace(r.HomeSecret(), earlier.List)
+		home.mayBeHere, home.visited = earlier.MayUse, earlier.Visited
+		if removal == nil {
+			continue
 		}
-	}
-	for i, list := range lists[1:] {
-		m.addPlace(r.HomeSecret(), list).mayBeHere = lacks(acts[i])
+		m.addPlace(secret, earlier.List).mayBeHere = earlier.MayUse
+		if !earlier.Replaced {
+			home.mayBeHere = func(p *replica.Peer) bool { return earlier.MayUse(p) && unmoved(p) }
+		}
 	}
 	return m
 }

@@ -23,7 +23,14 @@ func (s *Scheduler) visitHome() {
 		b := l.box
 		return atHome(l) && b != nil && b.Answered() && (!b.LacksDismissal() || b.pause.at > s.now)
 	}
-	if s.anyLink(done) && !s.anyLink(func(l *link) bool { return atHome(l) && !l.failing && !done(l) }) {
+	// An earlier list's servers may be gone for good, so they get only as long as the visit lasts.
+	awaited := func(l *link) bool { return atHome(l) && !l.failing && !done(l) && !s.OnlyVisits(l.Path) }
+	if s.anyLink(done) && !s.anyLink(awaited) {
 		s.x.NoteHomeVisit()
 	}
+}
+
+// OnlyVisits reports whether a mailbox is on a list that the vault has left, so that its answer says nothing of peers' news.
+func (s *Scheduler) OnlyVisits(path wire.Path) bool {
+	return s.atlas != nil && s.atlas.OnlyVisited(path)
 }

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/serverlist"
+)
+
+// A peer that lags is on the list and edition that it last stated, or has since taken a later one from someone
+// else. The first stays in use however many came after it. Of the others only the latest do, since a thief or
+// a publisher can make any number.
+const recentLists = 3
+
+// EarlierList is a list, or an edition of one, that the vault has moved on from.
+type EarlierList struct {
+	*serverlist.List
+	// Replaced says that the owner has set another list. Otherwise it is an edition of the one in force.
+	Replaced bool
+	// Visited says that it is worth a look now and then, for a device that was restored to its time.
+	Visited bool
+	// MayUse reports whether a peer may still be on it.
+	MayUse func(*Peer) bool
+}
+
+// EarlierLists returns the lists on which a peer may be. They hold until the roster changes.
+func (r *Replica) EarlierLists() (earlier []EarlierList) {
+	acts := r.serverActs()
+	inForce, _ := r.pinnedLists(1)
+	if inForce == nil {
+		return nil
+	}
+	add := func(e *editions, count int, mayFollow func(*Peer) bool) {
+		for i, edition := range e.Kept[:count] {
+			mayUse := func(p *Peer) bool { return mayFollow(p) && r.mayBeOn(p, e, i) }
+			earlier = append(earlier, EarlierList{List: edition.list, Replaced: e != r.editions, MayUse: mayUse})
+		}
+	}
+	current := r.currentEditions()
+	add(current, len(current.Kept)-1, func(*Peer) bool { return true })
+	stated := r.statedLists()
+	for i, act := range acts[slices.Index(acts, inForce[0])+1:] {
+		if i >= recentLists && !slices.ContainsFunc(r.peers, func(p *Peer) bool { return stated(p) == act }) {
+			continue
+		}
+		if pinned, err := serverlist.ParseWritten(act.Raw.Body); err == nil {
+			e := r.editionsFor(act.Hash, pinned, current.Former)
+			add(e, len(e.Kept), func(p *Peer) bool {
+				return !r.Confirmed(p, inForce[0]) && (stated(p) == act || !r.Confirmed(p, act) && i < recentLists)
+			})
+			earlier[len(earlier)-1].Visited = i < recentLists
+		}
+	}
+	return earlier
+}
+
+// statedList returns the act that is in force for a peer, as far as is known, or nil.
+func (r *Replica) statedList(p *Peer) *format.Revision {
+	heads := r.roster.Heads(format.Servers, func(a *format.Revision) bool { return r.roster.Counts(a) && r.Confirmed(p, a) })
+	if len(heads) == 0 { // It has said nothing yet, and was given a list with its welcome.
+		admitted := r.acts[p.Admission.Hash]
+		heads = r.roster.Heads(format.Servers, func(a *format.Revision) bool {
+			return r.roster.Counts(a) && admitted != nil && byArrival(r.acts[a.Hash], admitted) < 0
+		})
+	}
+	if len(heads) == 0 {
+		return nil
+	}
+	return heads[0]
+}
+
+// statedLists is statedList with a memory, since paths are chosen at every step.
+func (r *Replica) statedLists() func(*Peer) *format.Revision {
+	type answer struct {
+		stated  *format.SignedStatement
+		changes uint64
+		act     *format.Revision
+	}
+	answers := map[*Peer]answer{}
+	return func(p *Peer) *format.Revision {
+		if a := answers[p]; a.stated != p.Stated || a.changes != r.changes {
+			answers[p] = answer{p.Stated, r.changes, r.statedList(p)}
+		}
+		return answers[p].act
+	}
+}
+
+// mayBeOn reports whether a peer that follows some editions may be on one of them.
+func (r *Replica) mayBeOn(p *Peer, e *editions, i int) bool {
+	expired := func(i int) bool { return i < len(e.Kept)-1 && r.ageOf(e.Kept[i].Left) > earlierFor }
+	stated := e.statedBy(p)
+	for expired(stated) {
+		stated++
+	}
+	return i == stated || i > stated && e.recent(i)
+}
+
+// statedBy returns the index of the edition that a peer last stated. Serials give no order, as a new key may start
+// lower. So one that is not kept counts as the oldest, which the two are the likeliest to have had in common.
+func (e *editions) statedBy(p *Peer) int { return max(e.index(p.Stated.Edition), 0) }
+
+func (e *editions) index(serial uint64) int {
+	// Two keys may have used one serial. A peer is then taken to lag, which costs only connections.
+	return slices.IndexFunc(e.Kept, func(k edition) bool { return k.list.Serial == serial })
+}
+
+func (e *editions) recent(i int) bool { return i >= len(e.Kept)-1-recentLists }
