@@ -22,7 +22,7 @@ type Check struct {
 // Doctor tries a round of sync and every path, and says what stands in the way.
 func (v *Vault) Doctor(ctx context.Context) []Check {
 	_ = v.use(func() { v.users++ })
-	defer v.release()
+	defer v.release(ctx)
 	round, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	_ = v.Sync(round) // What went wrong shows in the status.

@@ -69,11 +69,13 @@ func (v *Vault) PushServerKey() (key []byte, err error) {
 
 // Subscribe has the other devices push to this one whenever it does not acknowledge their edits. They
 // learn of it when it next syncs. It works while locked, and costs nothing if the subscription is the same.
+// An endpoint that is PushStale stays so.
 func (v *Vault) Subscribe(s PushSubscription) error {
 	return v.do(func(c *core.Core) error {
-		told := webpush.Subscription{Endpoint: s.Endpoint, Key: s.PublicKey, Auth: s.Auth, Signer: pushSigner(c).Key.Bytes()}
+		removals, signer := firstTold(c, s.Endpoint)
+		told := webpush.Subscription{Endpoint: s.Endpoint, Key: s.PublicKey, Auth: s.Auth, Signer: signer}
 		if len(s.PublicKey)+len(s.Auth) == 0 {
-			own := pushKeys(c.PushSecret(c.Removals()))
+			own := pushKeys(c.PushSecret(removals))
 			told.Key, told.Auth = own.Key.PublicKey().Bytes(), own.Auth[:]
 		}
 		if err := told.Validate(); err != nil {
@@ -82,13 +84,29 @@ func (v *Vault) Subscribe(s PushSubscription) error {
 		if !utf8.ValidString(s.Endpoint) { // Peers of earlier releases could not read it.
 			return fmt.Errorf("%w push endpoint: it is not UTF-8", ErrInvalid)
 		}
-		return c.Subscribe(format.Encode(&told))
+		return c.Subscribe(format.Encode(&told), removals)
 	})
+}
+
+// firstTold returns how many removals there had been when the vault first learned an endpoint, and the signer that
+// went with it. Telling it again changes neither who knows it nor which key its service takes.
+func firstTold(c *core.Core, endpoint string) (removals uint64, signer []byte) {
+	removals, signer = c.Removals(), pushSigner(c).Key.Bytes()
+	for _, act := range c.Roster().Of(format.Subscribe) {
+		// Another author is an earlier identity of this device. A removed device's word could only do harm.
+		if act.Op.Generation >= removals || !c.Roster().Counts(act) {
+			continue
+		}
+		if s := subscriptionIn(act); s != nil && s.Endpoint == endpoint {
+			removals, signer = act.Op.Generation, s.Signer
+		}
+	}
+	return removals, signer
 }
 
 // Unsubscribe ends this device's subscription.
 func (v *Vault) Unsubscribe() error {
-	return v.do(func(c *core.Core) error { return c.Subscribe(nil) })
+	return v.do(func(c *core.Core) error { return c.Subscribe(nil, c.Removals()) })
 }
 
 // subscriptionIn returns the subscription in an act, or nil if there is no act or it holds none.
@@ -169,7 +187,7 @@ func (v *Vault) receivePush(ctx context.Context, message []byte, changed *atomic
 		return err
 	}
 	defer look()
-	defer v.release()
+	defer v.release(ctx)
 	if err := v.use(func() { v.users++ }); err != nil {
 		return err
 	}

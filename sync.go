@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/paths"
 	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/serverlist"
 )
@@ -18,6 +19,8 @@ const (
 	localSearch = 200 * time.Millisecond
 	// It waits for knockWait at a configured address, and for linkWait if a device answers there.
 	knockWait, linkWait = 2 * time.Second, 10 * time.Second
+	// It waits for redialWait after connections from before it have turned out to be dead.
+	redialWait = 5 * time.Second
 )
 
 // round is how things stood when a Sync began.
@@ -25,6 +28,7 @@ type round struct {
 	core     *core.Core
 	checkIns uint64
 	servers  *serverlist.List
+	open     paths.Connections
 }
 
 // Sync does one round by every path, connecting for as long as that takes or ctx allows.
@@ -36,19 +40,24 @@ type round struct {
 //
 // A failed write ends the round with its error.
 func (v *Vault) Sync(ctx context.Context) error {
-	defer v.release()
+	defer v.release(ctx)
 	var r round
 	err := v.use(func() {
 		v.users++
-		r, v.pausedUntil = round{v.core, v.checkIns, v.core.Servers()}, time.Time{}
+		r, v.pausedUntil = round{v.core, v.checkIns, v.core.Servers(), nil}, time.Time{}
+		if v.manager != nil {
+			r.open = v.manager.Connections()
+		}
 		r.core.Refresh(true)
 	})
 	if err == nil {
 		err = v.finishRound(ctx, r.core)
 	}
+	if err == nil && v.awaitRedial(ctx, r) {
+		err = v.repeatRound(ctx, r)
+	}
 	if err == nil && r.servers.Followed() && v.awaitEdition(ctx, r) {
-		_ = v.do(func(c *core.Core) error { c.Refresh(true); return nil })
-		err = v.finishRound(ctx, r.core)
+		err = v.repeatRound(ctx, r)
 	}
 	if err == nil {
 		v.wakePeers(ctx)
@@ -78,9 +87,7 @@ func (v *Vault) verdict(r round) error {
 	if status.LocalOnly > 0 {
 		shortfalls = append(shortfalls, ErrLocalOnly)
 	}
-	// An open connection is not enough: a relay holds nothing, and a dead network may look open.
-	reached := v.checkIns > r.checkIns || slices.ContainsFunc(peers, r.heard)
-	if !reached && (len(peers) > 0 || hasServers) {
+	if !v.reached(r) && (len(peers) > 0 || hasServers) {
 		shortfalls = append(shortfalls, ErrUnreached)
 	}
 	if lacks := r.lacks(status, peers); len(lacks) > 0 {
@@ -90,6 +97,32 @@ func (v *Vault) verdict(r round) error {
 		return nil
 	}
 	return sentence(shortfalls)
+}
+
+// reached reports whether a mailbox or a peer has answered in a round. It needs the lock.
+// An open connection is not enough: a relay holds nothing, and a dead network may look open.
+func (v *Vault) reached(r round) bool {
+	return v.checkIns > r.checkIns || slices.ContainsFunc(r.core.Peers(), func(p *replica.Peer) bool { return r.core.Answered(p.ID) })
+}
+
+// awaitRedial reports whether a round has reached nobody because its connections were dead,
+// and gives new ones a while. A round ends sooner than a silent connection is given up.
+func (v *Vault) awaitRedial(ctx context.Context, r round) bool {
+	over := func(c *core.Core) bool { return c != r.core || v.reached(r) }
+	done := true
+	_ = v.view(func(c *core.Core) error { done = over(c); return nil })
+	if done || !r.open.Verify(ctx) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, redialWait)
+	defer cancel()
+	_ = v.await(ctx, over)
+	return true
+}
+
+func (v *Vault) repeatRound(ctx context.Context, r round) error {
+	_ = v.do(func(c *core.Core) error { c.Refresh(true); return nil })
+	return v.finishRound(ctx, r.core)
 }
 
 // sentence is several errors on one line.

@@ -51,7 +51,7 @@ func (v *Vault) WaitSynced(ctx context.Context, e Edit) error {
 	if err != nil {
 		return err
 	}
-	defer v.release()
+	defer v.release(ctx)
 	if err := v.use(func() { v.users++ }); err != nil {
 		return err
 	}

@@ -21,8 +21,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -74,7 +72,7 @@ type Endpoint struct {
 	stop    context.CancelFunc
 	wg      sync.WaitGroup
 	changed chan struct{} // wakes run
-	knocks  *rate.Limiter
+	knocks  *knockLimit
 	peers   []*peer
 	mirror  mirror
 	socket  atomic.Pointer[socket] // nil while there is none; set under mu
@@ -100,7 +98,7 @@ type Endpoint struct {
 // New returns an Endpoint that opens no socket until Meet.
 func New(config Config) *Endpoint {
 	e := &Endpoint{
-		config: config, id: newNodeID(config.Self), changed: make(chan struct{}, 1), knocks: rate.NewLimiter(100, 500),
+		config: config, id: newNodeID(config.Self), changed: make(chan struct{}, 1), knocks: newKnockLimit(),
 		links: map[nodeID]*link{}, calls: map[nodeID]*call{}, dialling: map[nodeID]bool{},
 		barred: map[nodeID]bool{}, expected: map[netip.AddrPort]bool{}, cards: map[Tag]*card{},
 	}

@@ -61,7 +61,7 @@ func dialerTLS() *tls.Config {
 func (e *Endpoint) admit(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if !e.expected[addrPort(client.RemoteAddr)] || !e.knocks.AllowN(time.Now(), 5) {
+	if !e.expected[addrPort(client.RemoteAddr)] || !e.knocks.allow(time.Now(), addrPort(client.RemoteAddr), 5) {
 		return nil, errStranger
 	}
 	return ctx, nil

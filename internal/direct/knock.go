@@ -80,7 +80,7 @@ func (e *Endpoint) readPackets(s *socket) error {
 			e.mirror.answered(id, observed)
 		} else if n > 0 && b[0] == knockV1 {
 			plain, key := unseal(e.currentKeys(), forKnock, b[1:n])
-			if k, ok := decodeKnock(plain); ok && e.knocks.Allow() {
+			if k, ok := decodeKnock(plain); ok && e.knocks.allow(time.Now(), addrPort(from), 1) {
 				for _, reply := range e.knocked(addrPort(from), key, k) {
 					e.knock(addrPort(from), key, reply)
 				}

@@ -73,7 +73,7 @@ func isSpared(list []byte, from nodeID, tag Tag) bool {
 func (e *Endpoint) heardName(name, spared []byte, addr netip.AddrPort) {
 	keys := e.currentKeys()
 	plain, key := unseal(keys, forName, name)
-	if len(plain) != len(e.id) || nodeID(plain) == e.id || !e.knocks.Allow() {
+	if len(plain) != len(e.id) || nodeID(plain) == e.id || !e.knocks.allow(time.Now(), addr, 1) {
 		return
 	}
 	node := nodeID(plain)

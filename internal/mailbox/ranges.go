@@ -98,12 +98,14 @@ func (b *Boxes) Upload(now time.Time, box wire.Name, u *wire.Upload, room Room) 
 	if err != nil {
 		return fail(err)
 	}
+	worth := e.worth(now.Unix())
 	e.parts = append(slices.DeleteFunc(e.parts, func(p part) bool { return p.id == u.Part }), next)
 	value := x.encode()
 	if err := b.apply(append(writes, Write{Key: indexKey(box), Value: value})); err != nil {
 		return fail(err)
 	}
 	r := uploaded(next, 0)
+	r.Cost = e.worth(now.Unix()) - worth
 	r.Wrote, r.Grew, r.Index = true, grew, len(value)+int(u.Offset)%partBlock
 	return r
 }

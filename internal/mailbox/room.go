@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/server"
+	"keystead.example/keystead/internal/wire"
 )
 
 // usage is the size of the store, and the free space and size of its disk.
@@ -26,9 +27,28 @@ func (u usage) room(maxDisk int64) Room {
 
 func clampRoom(n int64) int { return int(max(0, min(n, int64(Ample().Head)))) }
 
-// allowances limits what one network address adds to the store. It charges net
-// growth, so that the many devices behind one carrier NAT, which replace their
-// heads and drop their parts all day, use little of it.
+const (
+	// refundFor is how long it takes for contents to be worth nothing to whoever replaces or drops them.
+	refundFor = 24 * time.Hour
+	// maxDebtDays is enough for all that an address wrote to expire before it may add more.
+	maxDebtDays = float64(wire.Retention/(24*time.Hour)) + 1
+)
+
+// worth is the size of a slot's contents, each counted by how new it is. A write costs what it adds to that.
+// If old contents earned back their whole size, an address could renew all that it holds for nothing, and add to it every day.
+func (e *entry) worth(now int64) int {
+	const whole = int64(refundFor / time.Second)
+	left := func(i item, size int) int64 { return int64(size) * min(max(whole-(now-i.written), 0), whole) / whole }
+	sum := left(e.head, max(e.head.size, baseHead))
+	for _, p := range e.parts {
+		sum += left(p.item, p.size+partOverhead)
+	}
+	return int(sum)
+}
+
+// allowances limits what one network address adds to the store. What is soon replaced or
+// dropped is paid back, so that the many devices behind one carrier NAT, which do that all
+// day, use little of it. An address can come to hold nine days' worth at most.
 //
 // Addresses share a fixed number of accounts by a secret hash, which bounds the
 // memory without evicting anyone's debt.
@@ -71,7 +91,7 @@ func (a *allowances) charge(now time.Duration, addr server.Source, r *Result) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	id, c := a.settle(now, addr)
-	c.bytes = max(0, c.bytes+float64(r.Grew))
+	c.bytes = min(max(0, c.bytes+float64(r.Cost)), a.bytes*maxDebtDays)
 	if r.NewBox {
 		c.boxes++
 	}

@@ -209,7 +209,7 @@ func (s *Service) write(c server.Client, change func(Room) Result) (r Result) {
 		}
 		s.mend(box, r.Err, c)
 	})
-	if r.Grew != 0 && !source.Exempt() {
+	if r.Wrote && !source.Exempt() {
 		s.sources.charge(time.Since(s.started), source, &r)
 	}
 	c.Spend(r.Index)

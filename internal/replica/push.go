@@ -45,7 +45,8 @@ func (r *Replica) PushSecret(removals uint64) crypt.Secret {
 }
 
 // Subscribe tells the other devices a subscription, unless they have been told. An empty one ends the last.
-func (r *Replica) Subscribe(body []byte) error {
+// removals is how many there had been when its endpoint was first told.
+func (r *Replica) Subscribe(body []byte, removals uint64) error {
 	r.Tick()
 	last := r.Subscription(r.id)
 	switch {
@@ -55,7 +56,7 @@ func (r *Replica) Subscribe(body []byte) error {
 		return ErrJoining
 	case last == nil && len(body) == 0:
 		return nil
-	case last != nil && bytes.Equal(last.Raw.Body, body) && last.Op.Generation == r.Removals():
+	case last != nil && bytes.Equal(last.Raw.Body, body) && last.Op.Generation == removals:
 		return nil
 	case r.IsRestored():
 		return errNotRefilled // What it signed now would fork its chain.
@@ -69,7 +70,7 @@ func (r *Replica) Subscribe(body []byte) error {
 	if len(body) > 0 && used > subscribeAllowance {
 		return errSubscribed
 	}
-	_, err := r.write(r.asSelf(), format.Header{Kind: format.Subscribe, Op: &format.Op{Generation: r.Removals()}}, body)
+	_, err := r.write(r.asSelf(), format.Header{Kind: format.Subscribe, Op: &format.Op{Generation: removals}}, body)
 	return err
 }
 
@@ -81,13 +82,30 @@ func (r *Replica) NewsFor(p *Peer) (seq uint64) {
 	}
 	for _, n := range slices.Backward(r.graph.Chain(r.id)) {
 		if n.Kind == format.Edit || n.Kind == format.Servers || n.Kind.IsMembership() {
-			if !r.graph.Covers(p.Frontier, n, history.Likely) {
+			if !r.graph.Covers(p.Frontier, n, history.Likely) || r.lacksOwnAttachments(p) {
 				seq = n.Seq
 			}
 			break
 		}
 	}
 	return seq
+}
+
+// lacksOwnAttachments reports whether a peer has stated that it lacks an attachment of this device's edits, and could be given it.
+func (r *Replica) lacksOwnAttachments(p *Peer) bool {
+	row := p.Stated.Row(r.id)
+	if row == nil || row.Gap == 0 {
+		return false
+	}
+	for _, n := range slices.Backward(r.graph.Chain(r.id)) {
+		if n.Seq < row.Gap {
+			break
+		}
+		if n.Kind == format.Edit && len(n.Chunks) > 0 && r.hasChunks(n.Chunks) && r.mayLackChunks(p, row, n) {
+			return true
+		}
+	}
+	return false
 }
 
 // Push returns an envelope of at most limit bytes for a peer. It holds this device's statement and all that

@@ -59,8 +59,14 @@ func NewClient(dial DialFunc, private []string) (*Client, error) {
 // newTransport is used without an http.Client, which would follow redirects.
 func newTransport(dial DialFunc) *http.Transport {
 	return &http.Transport{
-		DialContext:       func(ctx context.Context, _, addr string) (net.Conn, error) { return dial(ctx, addr) },
+		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, Timeout) // The request's own deadline does not reach a dial.
+			defer cancel()
+			return dial(ctx, addr)
+		},
 		ForceAttemptHTTP2: true, DisableCompression: true,
+		// A request that times out leaves its HTTP/2 connection in use, so only a ping ends a dead one.
+		HTTP2:           &http.HTTP2Config{SendPingTimeout: Timeout / 2, PingTimeout: Timeout / 2},
 		IdleConnTimeout: keepConnection, TLSHandshakeTimeout: Timeout, MaxResponseHeaderBytes: maxAnswer,
 	}
 }
@@ -76,7 +82,7 @@ func (c *Client) Close() {
 
 // dialPublic returns the first connection to any address of a public host.
 func (c *Client) dialPublic(ctx context.Context, target string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	host, port, err := net.SplitHostPort(target)
 	if err != nil {
