@@ -141,7 +141,11 @@ func (v *Vault) plannedPushes(hurry bool) (plan []duePush) {
 		if t.since.IsZero() && news != t.ration.News {
 			t.since = now
 		}
-		at, ever := t.ration.Due(now, news, hurry)
+		due := t.ration.Due
+		if slices.ContainsFunc(peer.Wants, v.core.HoldsChunk) {
+			due = t.ration.DueWhileFetching
+		}
+		at, ever := due(now, news, hurry)
 		if answer := t.since.Add(answerWait); !hurry && v.core.Since(peer.Arrived) < lately && answer.After(at) {
 			at = answer
 		}

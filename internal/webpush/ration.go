@@ -16,6 +16,11 @@ const (
 // repeats are the waits after which news that was accepted, and never acknowledged, is pushed again.
 var repeats = [...]time.Duration{30 * time.Second, 10 * time.Minute}
 
+// fetchRepeats take their place while the peer asks for attachments. It gets only a few seconds from each wake.
+var fetchRepeats = [...]time.Duration{
+	30 * time.Second, 30 * time.Second, 30 * time.Second, time.Minute, time.Minute, 2 * time.Minute, 5 * time.Minute, 10 * time.Minute,
+}
+
 // Ration decides when one subscription may be sent a push. It has no clock, and can be stored
 // between processes. News is named by a number that is never zero.
 type Ration struct {
@@ -36,6 +41,15 @@ type Ration struct {
 // Due returns when to push some news, if ever. With hurry it does not wait for more news to
 // join it, as suits a process that is about to end.
 func (r *Ration) Due(now time.Time, news uint64, hurry bool) (at time.Time, ever bool) {
+	return r.due(now, news, hurry, repeats[:])
+}
+
+// DueWhileFetching is Due for a peer that has asked for attachments.
+func (r *Ration) DueWhileFetching(now time.Time, news uint64, hurry bool) (at time.Time, ever bool) {
+	return r.due(now, news, hurry, fetchRepeats[:])
+}
+
+func (r *Ration) due(now time.Time, news uint64, hurry bool, repeats []time.Duration) (at time.Time, ever bool) {
 	if r.Last.After(now) {
 		r.Last = now // The clock has gone back.
 	}

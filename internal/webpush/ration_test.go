@@ -120,3 +120,20 @@ func TestPushesThatAreNeverAnsweredBackOff(t *testing.T) {
 		t.Fatalf("the next push is due in %v", at.Sub(now))
 	}
 }
+
+func TestAPeerThatIsFetchingIsWokenMoreOftenButNotForEver(t *testing.T) {
+	var r Ration
+	began := time.Unix(1_800_000_000, 0)
+	now, pushes, soon := began, 0, 0
+	for at, ever := now, true; ever && pushes < 100; at, ever = r.DueWhileFetching(now, 1, false) {
+		now = at
+		r.Spend(now, now)
+		r.Note(now, 1, Result{Verdict: Accepted})
+		if pushes++; now.Sub(began) <= 90*time.Second {
+			soon++
+		}
+	}
+	if soon != 4 || pushes != 9 {
+		t.Fatalf("%d pushes, %d of them in the first 90 s", pushes, soon)
+	}
+}
