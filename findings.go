@@ -134,6 +134,11 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 	case replica.Outdated:
 		return outdatedWording(f, first, second, remove)
 	case replica.Contested:
+		if f.Detail == replica.ErasedEarly {
+			return "This device had erased its history before it heard of a removal, and the summary that it kept has edits that no longer apply.",
+				"Other devices send it what they have. The rest is held, or in this device's attic for 30 days, and until then a record may show an older value.",
+				"run `keystead sync` on every device, then `keystead undo --paper` here, which takes back the erased edits; then look at `keystead held --reveal`"
+		}
 		if f.Detail == replica.LateKeep {
 			return first + " had erased its history before it heard that " + second + " was removed, so edits that " + second + " made after its removal may apply.",
 				"What they replaced is in each record's history, and the paper key brings back what they purged.",

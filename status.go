@@ -124,7 +124,10 @@ const (
 	fingerprintWords = 8
 )
 
-func deviceState(m *membership.Member) DeviceState {
+func (v *Vault) deviceState(m *membership.Member) DeviceState {
+	if v.core.Roster().RenewsRemoved(m) {
+		return Removed // It cannot be approved.
+	}
 	return [...]DeviceState{Paired, Suspended, Removed}[m.Standing()]
 }
 
@@ -136,7 +139,7 @@ func (v *Vault) Status() (s Status, err error) {
 		}
 		self, state := c.Roster().Get(c.ID()), c.Status()
 		s = Status{
-			Vault: c.Vault().String(), Device: self.Name, Standing: deviceState(self),
+			Vault: c.Vault().String(), Device: self.Name, Standing: v.deviceState(self),
 			Head: state.Head.String(), Fingerprint: words.Show(state.Head[:], fingerprintWords),
 			Locked: state.Locked, Restored: state.Restored, Joining: state.Joining,
 			LocalOnly: state.LocalOnly, Conflicts: state.Conflicts, Held: state.Held, Uncounted: state.Uncounted, MissingChunks: state.MissingChunks,
@@ -165,7 +168,7 @@ func (v *Vault) Status() (s Status, err error) {
 
 func (v *Vault) device(s replica.DeviceStatus) Device {
 	d := Device{
-		ID: s.ID.String(), Name: s.Name, Self: s.ID == v.core.ID(), State: deviceState(s.Member), AddedBy: v.deviceName(s.Admission.Author),
+		ID: s.ID.String(), Name: s.Name, Self: s.ID == v.core.ID(), State: v.deviceState(s.Member), AddedBy: v.deviceName(s.Admission.Author),
 		Behind: s.Behind, Ahead: s.Ahead, Current: s.Current, NotUpgraded: s.NotUpgraded, Route: s.Route, ClockSkew: s.Skew,
 	}
 	if d.Version, d.Format = s.Release, int(s.Reads); d.Self {

@@ -117,8 +117,10 @@ type Op struct {
 	Packed int `cbor:"20,keyasint,omitempty"`
 	// Summary is how many of a Checkpoint's snapshot chunks, at their end, say what it has seen of version 1.
 	Summary int `cbor:"21,keyasint,omitempty"`
-	// Late marks a Keep for what its signer stored only after the removal, and has erased the history under.
+	// Late marks a Keep that an earlier release signed for what it had erased, whenever that came. It does nothing.
 	Late bool `cbor:"40,keyasint,omitempty"`
+	// Outright marks a Keep whose signer knew that its targets were not admitted.
+	Outright bool `cbor:"53,keyasint,omitempty"`
 	// Salvaged marks a Checkpoint that may hold values of edits which were lost or are in doubt, for a locked device to see.
 	Salvaged bool `cbor:"41,keyasint,omitempty"`
 	// Without lists the checkpoints in a Checkpoint's set that had edits which it has had to do without.
@@ -127,9 +129,11 @@ type Op struct {
 	Lacks []Run `cbor:"43,keyasint,omitempty"`
 
 	// Original is the revision of which an Edit is a copy, handed over by a store that was paired again.
-	Original *Ref      `cbor:"30,keyasint,omitempty"`
-	Brought  []Brought `cbor:"31,keyasint,omitempty"` // HandOver
-	Settled  []Ref     `cbor:"32,keyasint,omitempty"` // Settle: tips of unpaired authors. After lists hand-overs.
+	Original *Ref `cbor:"30,keyasint,omitempty"`
+	// Follows lists the revisions that must apply for that copy to.
+	Follows []Ref     `cbor:"54,keyasint,omitempty"`
+	Brought []Brought `cbor:"31,keyasint,omitempty"` // HandOver
+	Settled []Ref     `cbor:"32,keyasint,omitempty"` // Settle: tips of unpaired authors. After lists hand-overs.
 	// BodyVersion is the version of an Edit's plaintext if that is above 1, for a locked device to see.
 	BodyVersion uint8 `cbor:"33,keyasint,omitempty"`
 }

@@ -17,27 +17,36 @@ func (r *Roster) Overruling(a *format.Revision) bool {
 func (r *Roster) Void(removal *format.Revision) bool { return r.void[removal] }
 
 func (r *Roster) voidOverruled(founders []*Member) {
-	overruled := map[format.DeviceID]*Member{}
+	overruled := listings{}
 	for _, a := range r.byKind[format.Remove] {
 		if !r.Overruling(a) {
 			continue
 		}
 		for _, c := range a.Op.Cuts {
-			if overruled[c.Device] == nil {
-				overruled[c.Device] = new(Member)
-			}
-			overruled[c.Device].addRemoval(a, c)
+			overruled.add(a, c)
 		}
 	}
 	if len(overruled) == 0 {
 		return
 	}
-	stands := func(a *format.Revision) bool {
-		return overruled[a.Author] == nil || overruled[a.Author].signedInTime(a.Hash)
-	}
-	credited := r.vouchers(founders, stands)
+	credited := r.vouchers(founders, overruled.allow)
 	r.void = map[*format.Revision]bool{}
 	for _, a := range r.byKind[format.Remove] {
-		r.void[a] = !stands(a) || credited[r.byID[a.Author]] == nil
+		r.void[a] = !overruled.allow(a) || credited[r.byID[a.Author]] == nil
 	}
+}
+
+// listings is the cuts of some of the removals, by their targets.
+type listings map[format.DeviceID]*Member
+
+func (l listings) add(removal *format.Revision, c format.Cut) {
+	if l[c.Device] == nil {
+		l[c.Device] = new(Member)
+	}
+	l[c.Device].addRemoval(removal, c)
+}
+
+// allow reports whether each of those cuts of an act's signer lists it.
+func (l listings) allow(act *format.Revision) bool {
+	return l[act.Author] == nil || l[act.Author].signedInTime(act.Hash)
 }

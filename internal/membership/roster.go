@@ -29,8 +29,8 @@ type Member struct {
 	// makes it admitted, or nil.
 	Admission, Voucher *format.Revision
 	Removals           []*format.Revision
-	// Kept holds the tips up to which its edits apply although it is not paired.
-	Kept []format.Ref
+	// Bounds is empty if it is paired. Otherwise its edits apply as far as each of them allows.
+	Bounds []*Bound
 
 	cuts []format.Cut
 	// listed says, for an act, how many of the cuts list it, from the first to the first that does not.
@@ -133,7 +133,7 @@ func (r *Roster) build(vouched []*format.Identity) {
 	for m, voucher := range r.vouchers(founders, r.inTime) {
 		m.Voucher = voucher
 	}
-	r.applyKeeps()
+	r.setBounds(founders)
 }
 
 // addMembers lists every device, and returns those that need nobody to vouch for them.
@@ -195,42 +195,6 @@ func (r *Roster) target(a *format.Revision) *Member {
 	return r.byID[r.ids[a.Op.Device]]
 }
 
-// applyKeeps fills in Kept. A suspended device's cuts and keeps apply nothing, so
-// a thief gains nothing by having a puppet remove it generously.
-func (r *Roster) applyKeeps() {
-	covered := map[format.Hash]bool{}
-	extend := func(m *Member, c format.Cut) {
-		m.Kept = append(m.Kept, c.Tips...)
-		for _, h := range c.Acts {
-			covered[h] = true
-		}
-	}
-	for _, m := range r.Members {
-		for i, c := range m.cuts {
-			if m.Voucher != nil && r.byID[m.Removals[i].Author].Voucher != nil {
-				extend(m, c)
-			}
-		}
-	}
-	for keeps, grew := r.Of(format.Keep), true; grew; {
-		grew = false
-		keeps = slices.DeleteFunc(keeps, func(k *format.Revision) bool {
-			if !r.byID[k.Author].Paired() && !covered[k.Hash] {
-				return false
-			}
-			for _, c := range k.Op.Cuts {
-				// A keep signed in advance would leave no edit to hold.
-				answers := func(a *format.Revision) bool { return slices.Contains(k.Op.After, a.Hash) }
-				if m := r.byID[c.Device]; m != nil && slices.ContainsFunc(r.Against(m), answers) {
-					extend(m, c)
-				}
-			}
-			grew = true
-			return true
-		})
-	}
-}
-
 // Get returns a member, or nil.
 func (r *Roster) Get(id format.DeviceID) *Member { return r.byID[id] }
 
@@ -262,10 +226,14 @@ func (r *Roster) Counts(act *format.Revision) bool {
 }
 
 func (r *Roster) inTime(act *format.Revision) bool {
-	author := r.byID[act.Author]
+	return r.byID[act.Author].signedInTime(act.Hash) && !r.takenOver(act)
+}
+
+// takenOver reports whether an act is the paper key's, and a later recovery has left it out.
+func (r *Roster) takenOver(act *format.Revision) bool {
 	// Only the paper key's own clock is compared here, and it is trusted.
 	voids := func(t *format.Revision) bool { return t.Time > act.Time && !slices.Contains(t.Op.Takeover, act.Hash) }
-	return author.signedInTime(act.Hash) && (!author.Paper || !slices.ContainsFunc(r.takeovers, voids))
+	return act.Author == r.Paper.ID && slices.ContainsFunc(r.takeovers, voids)
 }
 
 // Against returns the removals that may explain why m is not paired: its own, or if
@@ -277,6 +245,10 @@ func (r *Roster) Against(m *Member) []*format.Revision {
 	if m.Standing() != Suspended {
 		return m.Removals
 	}
+	return r.againstSponsors(m)
+}
+
+func (r *Roster) againstSponsors(m *Member) []*format.Revision {
 	removals := slices.Clone(r.takeovers)
 	chain := r.Chain(m)
 	// An approval is void if it came too late, or if its signer's own admission did.

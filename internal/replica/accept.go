@@ -193,7 +193,9 @@ func (r *Replica) attach(rev *format.Revision, local bool) error {
 	if err := r.graph.Add(n); err != nil {
 		return err
 	}
-	r.changes++
+	if r.changes++; hole {
+		r.refilled(n)
+	}
 	r.put(kv.Log, posKey(r.nextPos()), format.Encode(&e))
 	if !rev.Kind.IsAct() {
 		r.put(kv.Bodies, posKey(n.Pos), nonNil(rev.Raw.Body))

@@ -105,25 +105,6 @@ func TestWhatIsCommittedCanBeReadBeforeItIsWritten(t *testing.T) {
 	}
 }
 
-// Its snapshot would apply an edit that its header lists as held.
-func TestNoCheckpointIsWrittenAheadOfALateKeep(t *testing.T) {
-	laptop := firstFolder(t)
-	phone, desk := laptop.pair("phone", nil), laptop.pair("desk", nil)
-	phone.set("bank", "late")
-	laptop.take(phone)
-	laptop.eraseTo(laptop.checkpoint(laptop.signCheckpoint(unaltered).Hash))
-	desk.ok(desk.Remove(phone.id))
-	laptop.take(desk)
-	laptop.Replica.state.Purge = 1
-	if laptop.WriteCheckpoint(); len(laptop.checkpoints) != 1 {
-		t.Error("it is written before the keep")
-	}
-	laptop.Upkeep(false)
-	if laptop.WriteCheckpoint(); len(laptop.checkpoints) != 2 {
-		t.Error("it is not written after the keep")
-	}
-}
-
 // The device that was recovered with that key is unknown here, and may be able to fill them.
 func TestHolesAreNotGivenUpAheadOfARecoveredDevice(t *testing.T) {
 	laptop := firstFolder(t)

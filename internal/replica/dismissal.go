@@ -61,7 +61,7 @@ func (r *Replica) takeDismissal(m *Mail) {
 }
 
 // contest looks in a letter from a removed device for a removal that contradicts
-// ours. Such a removal is reported and not stored.
+// ours. Such a removal is reported and set aside, and has no effect.
 func (r *Replica) contest(m *Mail) {
 	if m.Sender == nil || m.Sender.Standing() != removed {
 		return
@@ -71,6 +71,7 @@ func (r *Replica) contest(m *Mail) {
 		if rev.Kind != format.Remove || rev.Author != m.Sender.ID || r.acts[rev.Hash] != nil {
 			continue
 		}
+		r.turnAway(rev)
 		strikes := func(cut format.Cut) bool { return cut.Device == r.id || m.Sender.RemovedBy(cut.Device) }
 		i := slices.IndexFunc(rev.Op.Cuts, strikes)
 		if i < 0 {

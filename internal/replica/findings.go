@@ -29,9 +29,13 @@ const (
 	Membership    Kind = "membership"
 )
 
-// LateKeep is the Detail of a Contested finding whose first device had erased its history to
-// a checkpoint with what the second wrote after its removal, so that this applies after all.
-const LateKeep = "keep"
+// The Details of a Contested finding that is not about two removals.
+const (
+	// ErasedEarly says that this device had erased its history in favour of a checkpoint that no longer applies.
+	ErasedEarly = "erased"
+	// LateKeep was raised by earlier releases, in which the second device's later edits then applied.
+	LateKeep = "keep"
+)
 
 // Severity says how much a finding matters.
 type Severity uint8
@@ -188,12 +192,6 @@ func (r *Replica) announceAct(rev *format.Revision) {
 		r.Report(Finding{Kind: Membership, Devices: []format.DeviceID{rev.Author}, Detail: rev.Kind.String()})
 	case rev.Kind == format.Approve:
 		change(*rev.Op.Target)
-	case rev.Kind == format.Keep && rev.Op.Late:
-		for _, cut := range rev.Op.Cuts {
-			if target := r.roster.Get(cut.Device); target != nil && !target.Paired() && r.roster.Get(rev.Author).Paired() {
-				r.Report(Finding{Kind: Contested, Devices: []format.DeviceID{rev.Author, cut.Device}, Detail: LateKeep})
-			}
-		}
 	case rev.Kind == format.Remove && !r.roster.Void(rev):
 		for _, cut := range rev.Op.Cuts {
 			change(cut.Device)

@@ -14,7 +14,7 @@ import (
 
 // copyGivenUp writes copies of the edits that the active checkpoints have done without, and that this device has.
 func (r *Replica) copyGivenUp() {
-	if r.stillWithout() == nil || !r.canCopy() {
+	if r.stillWithout() == nil && r.holes.digest == nil || !r.canCopy() {
 		return
 	}
 	state, err := r.Records()
@@ -24,19 +24,24 @@ func (r *Replica) copyGivenUp() {
 	h := handing{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
 	// All are drafted before any is saved, since saving one may call for merging the records anew.
 	var copies []copied
-	agreed := r.setOf(r.usedByAll()...)
+	agreed, applies := r.setOf(r.usedByAll()...), r.applier()
 	batches, all := r.givenUp(state)
+	// A removed device may have made up a checkpoint to get its late edits signed here. Its remover will not use
+	// that. So the copy is held until every peer has agreed that the edit was given up, and is then written again.
+	for i, b := range batches {
+		batches[i].Held = b.Held || !allApply(b.follows, applies) || !agreed.Has(refOf(b.Origin)) || len(r.provisional) > 0
+	}
+	if len(r.provisional) == 0 {
+		batches = append(batches, r.genuineValues(state)...)
+	}
 	for _, b := range batches {
 		o := leftover{Ref: refOf(b.Origin)}
 		if b.Original.Seq != 0 {
 			o.Original = &b.Original
 		}
-		// A removed device may have made up a checkpoint to get its late edits signed here. Its remover will not use
-		// that. So the copy is held until every peer has agreed that the edit was given up, and is then written again.
-		hold := b.Held || !agreed.Has(o.Ref) || len(r.provisional) > 0
-		if draft, held := state.Copy(b.Body, records.Copying{Hold: hold}); len(draft.Bodies) > 0 {
+		if draft, held := state.Copy(b.Body, records.Copying{Hold: b.Held}); len(draft.Bodies) > 0 {
 			h.count(&o, held)
-			copies = append(copies, copied{draft, &format.Op{Original: new(o.original())}})
+			copies = append(copies, copied{draft, &format.Op{Original: new(o.original()), Follows: b.follows}})
 		}
 	}
 	for _, c := range copies {
@@ -64,7 +69,7 @@ func (r *Replica) usedByAll() []*checkpoint {
 
 // givenUp returns what this device has of the edits that some records lack: whole, or in a superseded snapshot.
 // all is false if the key of one has yet to come.
-func (r *Replica) givenUp(state *records.State) (batches []records.Batch, all bool) {
+func (r *Replica) givenUp(state *records.State) (batches []find, all bool) {
 	all = true
 	applies, covered := r.applier(), r.setOf(r.active...)
 	erased := map[format.Ref]bool{}
@@ -74,7 +79,7 @@ func (r *Replica) givenUp(state *records.State) (batches []records.Batch, all bo
 		} else if n.Kind == format.Edit && covered.Has(ref) {
 			body := r.body(n)
 			if b, err := r.openEdit(n, body, !applies(ref)); err == nil {
-				batches = append(batches, b)
+				batches = append(batches, r.found(b, applies, r.followed(n)...))
 			} else if errors.Is(err, crypt.ErrNoKey) && r.mayComeToRead(n, body) {
 				all = false
 			}
@@ -89,7 +94,7 @@ func (r *Replica) givenUp(state *records.State) (batches []records.Batch, all bo
 		if earlier, _, err := r.replay([]*checkpoint{k}, nil, applies); err == nil {
 			// What it holds may be only salvaged, as the records' own is.
 			known := func(b records.Batch) bool { return b.Held || !erased[refOf(b.Origin)] }
-			batches = append(batches, slices.DeleteFunc(earlier.Bare(), known)...)
+			batches = append(batches, r.foundIn(k, slices.DeleteFunc(earlier.Bare(), known))...)
 		}
 	}
 	return batches, all

@@ -43,21 +43,29 @@ func (r *Replica) beginProvisional(before *membership.Roster) {
 		if m.Removals == nil || m.ID == r.id || !before.Get(m.ID).Paired() || r.state.Joining != nil {
 			continue
 		}
-		if r.graph.Top(m.ID) > 0 && r.cutIsAhead(m) {
+		if slices.ContainsFunc(r.graph.Tips(m.ID), r.awaitsCut) {
 			r.setProvisional(append(r.provisional, r.graph.Tips(m.ID)...))
 		}
 	}
 }
 
-// cutIsAhead reports whether a tip that is kept of a device's may yet turn out to follow all that is held of it.
-func (r *Replica) cutIsAhead(m *membership.Member) bool {
-	return slices.ContainsFunc(m.Kept, func(t format.Ref) bool { return t.Seq > r.graph.Top(m.ID) })
+// awaitsCut reports whether a revision is not kept, and each bound that leaves it out has a tip
+// which may yet turn out to follow all that is held of its author.
+func (r *Replica) awaitsCut(ref format.Ref) (awaits bool) {
+	for _, b := range r.roster.Get(ref.Author).Bounds {
+		if r.graph.Under(b.Tips).Has(ref) {
+			continue
+		}
+		if awaits = history.TopOf(b.Tips, ref.Author) > r.graph.Top(ref.Author); !awaits {
+			break
+		}
+	}
+	return awaits
 }
 
 // isDecided reports whether a provisional tip need wait no longer: it is kept, or the cut's tip has come or will not.
 func (r *Replica) isDecided(provisional format.Ref) bool {
-	m := r.roster.Get(provisional.Author)
-	if !r.cutIsAhead(m) || m.Paired() || r.graph.Under(m.Kept).Has(provisional) {
+	if !r.awaitsCut(provisional) {
 		return true
 	}
 	sources := r.peersThat(r.MustFetchFrom)
@@ -83,5 +91,5 @@ func (r *Replica) Provisional() []format.Ref { return r.provisional }
 
 // appliesUpTo returns the tips up to which an unpaired device's edits apply here.
 func (r *Replica) appliesUpTo(m *membership.Member) []format.Ref {
-	return slices.Concat(m.Kept, history.Of(r.provisional, m.ID))
+	return slices.Concat(r.kept(m), history.Of(r.provisional, m.ID))
 }

@@ -38,7 +38,7 @@ func (r *Replica) chooseCheckpoints() {
 		if k.Spine == nil || !r.hasChunks(k.snapshotChunks()) || !r.hasKeys(k.Op.Keys) {
 			continue
 		}
-		if !k.Erased && !r.checkpointApplies(k, applies) {
+		if !k.exempt() && !r.checkpointApplies(k, applies) {
 			continue
 		}
 		if r.author != nil && k.Verdict == unchecked && !k.tried {

@@ -106,7 +106,7 @@ func (r *Replica) heldWhatNowApplies(k *checkpoint) bool {
 		if m.Paired() {
 			return true
 		}
-		kept := r.graph.Under(m.Kept)
+		kept := r.graph.Under(r.kept(m))
 		for l := range r.graph.Between(m.ID, k.applied(m.ID), k.Parents) {
 			if kept.Has(l.Ref) && l.Imprint.Kind().HasValues() {
 				return true

@@ -60,6 +60,10 @@ type state struct {
 	// ChainEnd is the last admission of the latest page of a stranger's chain.
 	ChainEnd *format.Hash `cbor:"71,keyasint,omitempty"`
 	Twin     twinState    `cbor:"72,keyasint,omitzero"`
+	// PeerUnpaired is the store's age when another device last unpaired a peer that lacked an edit.
+	PeerUnpaired *int64 `cbor:"80,keyasint,omitempty"`
+	// TurnedAway says that the store has removals which are set aside.
+	TurnedAway bool `cbor:"81,keyasint,omitempty"`
 	// Layout is stateLayout. Earlier layouts also used the keys 7, 12, 16 and 19 to 22.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }

@@ -114,6 +114,8 @@ func (r *Replica) hasErasedChunks(p *Peer, author format.DeviceID) bool {
 	gap := p.lacksBaseChunks() || row != nil && row.Gap != 0 && row.Gap <= r.graph.Floor(author)
 	// Where chunks are missing here too, as an erased seal's are, only what the peer asks for tells them apart.
 	goneHereToo := r.lacksBaseChunks() || r.state.OwnSeal != nil && r.graph.Get(r.state.OwnSeal.Hash) == nil
+	// The peer may have erased to a checkpoint that this device only uses so far.
+	goneHereToo = goneHereToo || slices.ContainsFunc(r.active, func(k *checkpoint) bool { return !r.hasChunks(k.attachments()) })
 	return !gap || goneHereToo && p.Sated >= p.News
 }
 

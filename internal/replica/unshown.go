@@ -84,7 +84,7 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 		if m.Paired() || m.ID == r.id {
 			continue
 		}
-		late := r.graph.EditsOutside(m.ID, slices.Concat(m.Kept, history.Of(tips, m.ID)))
+		late := r.graph.EditsOutside(m.ID, slices.Concat(r.kept(m), history.Of(tips, m.ID)))
 		if count += late; late > 0 {
 			settle.Settled = append(settle.Settled, r.graph.Tips(m.ID)...)
 		}
@@ -119,9 +119,6 @@ func (r *Replica) signSettle() {
 		return // Peers go on holding the salvaged values until they have the checkpoint that is due.
 	}
 	state, err := r.Records()
-	if r.awaitsLateKeep() {
-		return // It shows edits that its peers are holding.
-	}
 	if err != nil || r.Unread() != (Unread{}) {
 		return
 	}

@@ -39,22 +39,23 @@ type model struct {
 	everWhole  map[format.DeviceID]set
 	everChunks map[heldChunk]bool
 	// forked identities have signed two revisions with one number; copied ones were restored or cloned.
-	forked, copied   map[format.DeviceID]bool
-	claims           map[[2]format.DeviceID][][]format.Ref // by reader and signer: the signer's own tips in each statement
-	genuine          map[uint64]bool                       // hashes of the packets that devices sent
-	writes           []*write
-	values           map[string]*write
-	homecomings      []homecoming
-	clocksWrong      bool
-	expired          set // the edits that some attic has kept for its whole time
-	edits, lateKeeps set
-	branches         int                           // how many revisions have started one
-	used             map[format.DeviceID]set       // the checkpoints that each identity has ever used
-	rosters          map[string]*membership.Roster // by their acts
-	sightings        map[premises]sighting
-	keyring          crypt.Keyring
-	upgrades         *upgrades
+	forked, copied map[format.DeviceID]bool
+	claims         map[[2]format.DeviceID][][]format.Ref // by reader and signer: the signer's own tips in each statement
+	genuine        map[uint64]bool                       // hashes of the packets that devices sent
+	writes         []*write
+	values         map[string]*write
+	homecomings    []homecoming
+	clocksWrong    bool
+	expired        set // the edits that some attic has kept for its whole time
+	edits          set
+	branches       int                           // how many revisions have started one
+	used           map[format.DeviceID]set       // the checkpoints that each identity has ever used
+	rosters        map[string]*membership.Roster // by their acts
+	sightings      map[premises]sighting
+	keyring        crypt.Keyring
+	upgrades       *upgrades
 	betrayal
+	theft
 }
 
 type heldChunk struct {
@@ -69,6 +70,7 @@ func newModel() model {
 		forked: map[format.DeviceID]bool{}, copied: map[format.DeviceID]bool{},
 		claims: map[[2]format.DeviceID][][]format.Ref{}, genuine: map[uint64]bool{}, values: map[string]*write{},
 		used: map[format.DeviceID]set{}, rosters: map[string]*membership.Roster{}, sightings: map[premises]sighting{}, keyring: crypt.Keyring{},
+		theft:    theft{thiefs: map[format.DeviceID]bool{}},
 		betrayal: betrayal{traitors: map[format.DeviceID]uint64{}, invented: map[format.Hash]bool{}, planting: map[format.Hash]bool{}},
 	}
 }
@@ -106,7 +108,10 @@ func removes(r *revision, id format.DeviceID) bool {
 
 // removedIn reports whether some acts include a removal of a device.
 func (w *world) removedIn(acts set, id format.DeviceID) bool {
-	return slices.ContainsFunc(w.removals, func(r *revision) bool { return acts.has(r) && removes(r, id) }) && id != w.paper.Identity.ID()
+	stands := func(r *revision) bool {
+		return acts.has(r) && removes(r, id) && (w.banished == nil || !acts.has(w.revisions[0]) || !w.rosterOf(acts).Void(r.Revision))
+	}
+	return slices.ContainsFunc(w.removals, stands) && id != w.paper.Identity.ID()
 }
 
 func (w *world) allRevisions() (all set) {
@@ -209,13 +214,13 @@ func (w *world) commit(d *device, out *core.Output) {
 			w.noteCheckpoint(d, &before, r)
 		}
 	}
+	w.noteTheft(d, w.revisions[known:])
 	w.noteSeals(d, &before, w.revisions[known:])
 	if w.noteUse(d, &before); moved && w.honest(d) {
 		w.checkBelief(d, &before)
 		w.checkErasure(d, &before)
 		w.checkKeeps(d, &before, w.revisions[known:])
 		w.checkSettles(d, &before, w.revisions[known:])
-		w.checkLateKeepsAlarm(d, &before, d.joining || d.core.Joining())
 		w.checkForkProved(d, &before)
 	}
 	d.uninspected, d.joining = d.uninspected || moved || d.joining != d.core.Joining(), d.core.Joining()
@@ -230,7 +235,8 @@ func (w *world) commit(d *device, out *core.Output) {
 func (w *world) store(d *device, write kv.Write, before *holdings) {
 	var e storedEntry
 	r := w.identify(d, must(&e, format.Decode(write.Value, &e)))
-	if !e.Local && !before.acts.has(r) {
+	// The paper key vouches for the removal that it sides with.
+	if !e.Local && !before.acts.has(r) && (!d.overruling || r.Kind != format.Remove) {
 		w.checkVouched(d, r, before)
 	}
 	if write.Table == kv.Acts {

@@ -60,11 +60,7 @@ var plantedInHistory = []bug{
 	{"erased without looking", "replica/erase.go", "checkpointGrace && r.informed()", "checkpointGrace"},
 	{"erased what no peer has", "replica/erase.go", "len(r.peers) == 0 || !r.aloneUnder(k)", "true"},
 	{"a stop counts in full", "replica/age.go", "min(r.Since(r.state.AgedAt), day)", "r.Since(r.state.AgedAt)"},
-	{"keep for a base that was not erased", "replica/keeps.go", "} else if k.Erased && k.Verdict != refuted {", "} else if k.Verdict != refuted {"},
-	{"no keep for erased history", "replica/keeps.go", "	r.writeKeeps(late, true)\n", ""},
-	{"late keep not marked", "replica/keeps.go", "r.writeKeeps(late, true)", "r.writeKeeps(late, false)"},
-	{"late keep raises no alarm", "replica/findings.go", "case rev.Kind == format.Keep && rev.Op.Late:", "case false:"},
-	{"keep for what came after the removal was made", "replica/keeps.go", "pos > r.acts[a.Hash].pos || stored > a.Time", "pos > r.acts[a.Hash].pos"},
+	{"keep for what came after the removal was made", "replica/vouch.go", " && stored <= a.Time", ""},
 
 	// The attic.
 	{"bodies not in the attic", "replica/attic.go", "	e.add(kv.Bodies, posKey(n.Pos), r.body(n))\n", ""},

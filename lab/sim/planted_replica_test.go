@@ -6,7 +6,7 @@ var plantedInReplica = []bug{
 
 	// Removal by the paper key.
 	{"paper key overrules nothing", "replica/overrule.go", "Overrules: true}", "Overrules: false}"},
-	{"overruling takes in the thief's later acts", "replica/overrule.go", "if len(removals) == 0 {", "if len(removals) >= 0 {"},
+	{"overruling takes in the thief's later acts", "replica/overrule.go", "overruling(r.adoptFirstCut(target))", "overruling(r.cutOf(id))"},
 	{"any paper key overrules", "replica/overrule.go", "case w.id != r.roster.Paper.ID:", "case false:"},
 
 	{"crossed removals keep a known address", "replica/upkeep.go", "\t\tr.moveOn()\n", ""},
@@ -17,11 +17,10 @@ var plantedInReplica = []bug{
 
 	// Checkpoints.
 	{"holes given up ahead of a recovered device", "replica/holes.go", "&& r.awaitsRecoveredDevice() {", "&& false {"},
-	{"checkpoint written ahead of a late keep", "replica/summarize.go", "if r.awaitsLateKeep() {", "if false {"},
 	{"spine unreadable until it is on disk", "replica/replica.go", "\tr.committed = true\n", "\tclear(r.pending)\n"},
 	{"erased to a checkpoint that a peer has replaced", "replica/erase.go", "return slices.Contains(later.Op.After, k.Hash) })", "return false })"},
 	{"erased on the word of a peer with other acts", "replica/erase.go", "return !r.lacksActsOf(p) && r.startsFrom", "return r.startsFrom"},
-	{"given-up edit copied on one device's word", "replica/makeup.go", "!agreed.Has(o.Ref) ||", "false && !agreed.Has(o.Ref) ||"},
+	{"given-up edit copied on one device's word", "replica/makeup.go", "!agreed.Has(refOf(b.Origin)) ||", "false && !agreed.Has(refOf(b.Origin)) ||"},
 	{"checkpoint may leave out attachments", "replica/verdict.go", " || !namesAttachments(k, theirs.state)", ""},
 	{"parents' signatures unchecked without a gap", "replica/review.go", " || !r.parentsSigned(k, r.graph)", ""},
 }

@@ -59,7 +59,7 @@ func tables() []table {
 		{"sim", "--seeds", "200", "--upgrades"},
 	}
 	return []table{
-		{slices.Concat(planted, plantedInHistory, plantedInLosses), simulator},
+		{slices.Concat(planted, plantedInHistory, plantedInLosses, plantedInTheft), simulator},
 		{plantedInRecords, append([]attempt{{"test", "../../internal/records"}}, simulator...)},
 		{plantedInUpgrade, upgrades},
 		{plantedInReplica, []attempt{{"test", "../../internal/replica"}}},

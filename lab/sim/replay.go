@@ -55,8 +55,8 @@ func (w *world) checkRecords(d *device, c *core.Core) (mustWarn bool) {
 		w.checkSameRecords(d, premises{disk.holds.key(), disk.acts.key(), used.key(), omitted.union(old.edits).union(old.read).key()}, state)
 	}
 	applied := w.applied(disk.holds, disk.acts).union(old.applied).union(provisional)
-	// What has been erased cannot be judged again. The device answers for that with a late keep.
-	known := w.falsehoodsIn(used).empty() && !w.awaitsKeep(disk, used, applied)
+	w.checkLateEdits(d, state, applied, provisional)
+	known := w.falsehoodsIn(used).empty()
 	merged, omitted := w.edits.intersect(disk.holds).minus(omitted).union(old.edits), omitted.union(old.salvaged)
 	switch {
 	case known && old.suspects.empty():
@@ -70,17 +70,6 @@ func (w *world) checkRecords(d *device, c *core.Core) (mustWarn bool) {
 		fail("warning", "%s does not say that it stores values which it does not show", d.name)
 	}
 	return mustWarn && used.key() == disk.used.key()
-}
-
-// awaitsKeep reports whether a disk has erased to a checkpoint that took as applied an edit which no longer does.
-func (w *world) awaitsKeep(disk *disk, used, applied set) bool {
-	for k := range w.in(used.intersect(disk.erased)) {
-		if !w.edits.intersect(w.takenAsApplied(k).union(w.oldApplied(k))).minus(applied).empty() {
-			w.stats["records not replayed for want of a keep"]++
-			return true
-		}
-	}
-	return false
 }
 
 func (w *world) takenAsApplied(k *revision) (taken set) {
@@ -171,7 +160,10 @@ func (w *world) replay(edits, applied set) *records.State {
 		if r.Op != nil && r.Op.Original != nil {
 			b.Original = *r.Op.Original
 		}
-		if b.Body = w.plaintext(r); b.Body != nil {
+		if b.Body = slices.Clone(w.plaintext(r)); b.Body != nil {
+			if r.Op != nil && slices.ContainsFunc(r.Op.Follows, func(t format.Ref) bool { return !applied.has(w.byHash[t.Hash]) }) {
+				records.Quarantine(b.Body)
+			}
 			batches = append(batches, b)
 		}
 	}

@@ -1,0 +1,111 @@
+package membership
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+)
+
+// An unpaired device's edit applies only if every removal of it that binds allows that edit. A thief can add
+// removals, and can have honest devices sign keeps for those. So one more removal must never allow more.
+
+// Bound is what one removal allows of its target's: all that its cut lists, and the keeps that answer it.
+type Bound struct {
+	// Removal is nil for a device that is not admitted, of which only an outright keep allows anything.
+	Removal *format.Revision
+	Tips    []format.Ref
+
+	acts map[format.Hash]bool
+}
+
+func (b *Bound) extend(c format.Cut) {
+	b.Tips = append(b.Tips, c.Tips...)
+	for _, h := range c.Acts {
+		b.acts[h] = true
+	}
+}
+
+// Lists reports whether the bound allows a keep that its device signed.
+func (b *Bound) Lists(keep format.Hash) bool { return b.acts[keep] }
+
+// setBounds gives each unpaired member at least one bound.
+func (r *Roster) setBounds(founders []*Member) {
+	discredited := r.discredited(founders)
+	for _, m := range r.Members {
+		if m.Voucher == nil {
+			m.Bounds = []*Bound{{acts: map[format.Hash]bool{}}}
+			continue
+		}
+		// An overruling repeats another removal, and is no reason to set that one aside.
+		better := slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return !discredited(a) && !r.Overruling(a) })
+		for i, a := range m.Removals {
+			if !better || !discredited(a) {
+				b := &Bound{Removal: a, acts: map[format.Hash]bool{}}
+				b.extend(m.cuts[i])
+				m.Bounds = append(m.Bounds, b)
+			}
+		}
+	}
+	r.applyKeeps()
+}
+
+// discredited returns the test of whether an act came too late even by the removals that count. That it does
+// not count is too little: a thief brings that about for the owner's removal by removing the owner's device.
+func (r *Roster) discredited(founders []*Member) func(*format.Revision) bool {
+	if !slices.ContainsFunc(r.Members, func(m *Member) bool { return len(m.Removals) > 1 }) {
+		return func(*format.Revision) bool { return false } // A device's only removal binds in any case.
+	}
+	cutBy := listings{}
+	for _, m := range r.Members {
+		for i, a := range m.Removals {
+			if r.Counts(a) {
+				cutBy.add(a, m.cuts[i])
+			}
+		}
+	}
+	stands := func(a *format.Revision) bool { return cutBy.allow(a) && !r.takenOver(a) }
+	admitted := r.vouchers(founders, stands)
+	return func(a *format.Revision) bool { return admitted[r.byID[a.Author]] == nil || !cutBy.allow(a) }
+}
+
+// applyKeeps works outwards from the keeps of paired devices, so that unpaired ones cannot vouch for each other.
+func (r *Roster) applyKeeps() {
+	for keeps, grew := r.Of(format.Keep), true; grew; {
+		grew = false
+		keeps = slices.DeleteFunc(keeps, func(k *format.Revision) bool {
+			// A late keep says only that its signer had erased its history.
+			if k.Op.Late || slices.ContainsFunc(r.byID[k.Author].Bounds, func(b *Bound) bool { return !b.Lists(k.Hash) }) {
+				return false
+			}
+			r.applyKeep(k)
+			grew = true
+			return true
+		})
+	}
+}
+
+func (r *Roster) applyKeep(k *format.Revision) {
+	// A keep signed in advance would leave no edit to hold.
+	answers := func(a *format.Revision) bool { return slices.Contains(k.Op.After, a.Hash) }
+	for _, c := range k.Op.Cuts {
+		m := r.byID[c.Device]
+		if m == nil {
+			continue
+		}
+		for _, b := range m.Bounds {
+			switch {
+			case b.Removal != nil && answers(b.Removal):
+				b.extend(c)
+			case b.Removal == nil && r.outright(k) && slices.ContainsFunc(append(r.againstSponsors(m), m.Removals...), answers):
+				b.extend(c)
+			}
+		}
+	}
+}
+
+// outright reports whether a keep's signer knew that the target was not admitted. Earlier releases
+// did not say so, and signed such a keep only in the step of a recovery.
+func (r *Roster) outright(k *format.Revision) bool {
+	admission := r.byID[k.Author].Admission
+	return k.Op.Outright || admission.Author == r.Paper.ID && k.Time <= admission.Time
+}

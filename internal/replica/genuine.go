@@ -1,0 +1,180 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/records"
+)
+
+// One late edit makes a whole checkpoint unusable, and the owner's edits under it may be erased everywhere. A value
+// in its snapshot is genuine if no device that was already removed can have forged it. Such values are copied.
+
+// provenance is what a device has found out about the values in a snapshot.
+type provenance struct {
+	// Merged says that it has itself merged them from edits, except those under Trusted.
+	Merged bool `cbor:"1,keyasint,omitempty"`
+	// Trusted has the tips of what it has only on the word of earlier checkpoints, with those checkpoints.
+	Trusted []format.Ref `cbor:"2,keyasint,omitempty"`
+	// Stray says that some checkpoint has given values from outside its set, so that Trusted means nothing.
+	Stray bool `cbor:"3,keyasint,omitempty"`
+	// Purges are the latest that it has merged. The snapshot has no trace of them.
+	Purges []pastPurge `cbor:"4,keyasint,omitempty"`
+}
+
+type pastPurge struct {
+	_     struct{} `cbor:",toarray"`
+	Ref   format.Ref
+	Ended []byte
+}
+
+// pastPurgeBytes bounds what a checkpoint remembers of them, at about 600 records.
+const pastPurgeBytes = 64 << 10
+
+// trusted returns the tips of the revisions whose values a snapshot has on some checkpoint's word.
+func (k *checkpoint) trusted() []format.Ref {
+	if k.Provenance.Merged && !k.Provenance.Stray {
+		return k.Provenance.Trusted
+	}
+	return append(slices.Clip(k.Parents), k.Ref())
+}
+
+// madeFrom returns the provenance of some records that were merged from some checkpoints and from whole edits.
+func (r *Replica) madeFrom(inputs []*checkpoint, merged *records.State) provenance {
+	p := provenance{Merged: true}
+	var purges []pastPurge
+	for _, k := range inputs {
+		p.Trusted, p.Stray = append(p.Trusted, k.trusted()...), p.Stray || k.Provenance.Stray
+		purges = append(purges, k.Provenance.Purges...)
+	}
+	inSnapshot := r.setOf(inputs...)
+	for _, made := range merged.PurgesMade() {
+		if !p.Stray && !inSnapshot.Has(refOf(made.Origin)) { // A snapshot's may be forged.
+			purges = append(purges, pastPurge{Ref: refOf(made.Origin), Ended: made.Ended})
+		}
+	}
+	room, seen := pastPurgeBytes, map[string]bool{}
+	for _, purge := range slices.Backward(purges) {
+		if key := string(format.Encode(&purge)); !seen[key] && len(key) <= room {
+			p.Purges, room, seen[key] = append(p.Purges, purge), room-len(key), true
+		}
+	}
+	slices.Reverse(p.Purges)
+	slices.SortFunc(p.Trusted, format.Ref.Compare)
+	p.Trusted = r.graph.Ends(slices.Compact(p.Trusted))
+	return p
+}
+
+// noteProvenance gives a checkpoint the provenance of this device's own merge, if that has all the values of its snapshot.
+func (r *Replica) noteProvenance(k *checkpoint, snapshot *records.State, inputs []*checkpoint, merged *records.State) {
+	if merged.Confirms(snapshot) {
+		k.Provenance = r.madeFrom(inputs, merged)
+	}
+}
+
+func (r *Replica) hasStrayValues(k *checkpoint, snapshot *records.State) bool {
+	set, old := r.setOf(k), r.summaryOf(k)
+	return !snapshot.AllFrom(func(o records.Origin) bool { return set.Has(refOf(o)) || old.Names(o) })
+}
+
+// vouchersOf returns the last of the checkpoints on whose word a snapshot has some of its values.
+func (r *Replica) vouchersOf(k *checkpoint) (vouchers []format.Ref) {
+	applied := r.appliedBy(k)
+	for _, author := range r.graph.Authors() {
+		for l := range r.graph.Between(author, nil, k.trusted()) {
+			if l.Imprint.Kind() == format.Checkpoint && (applied.Has(l.Ref) || l.Ref == k.Ref()) {
+				vouchers = append(vouchers, l.Ref)
+			}
+		}
+	}
+	slices.SortFunc(vouchers, format.Ref.Compare)
+	return r.graph.Ends(vouchers)
+}
+
+// spoiltBases returns the unusable checkpoints that may have genuine values.
+func (r *Replica) spoiltBases() []*checkpoint {
+	return slices.DeleteFunc(r.unusableBases(), func(k *checkpoint) bool {
+		return k.Verdict == refuted || !r.hasChunks(k.snapshotChunks()) || !k.Provenance.Merged && !allApply(r.vouchersOf(k), r.applier())
+	})
+}
+
+func allApply(refs []format.Ref, applies func(format.Ref) bool) bool {
+	return !slices.ContainsFunc(refs, func(ref format.Ref) bool { return !applies(ref) })
+}
+
+// genuineValues returns what their snapshots have of the edits that apply, and that some records lack. The device
+// that erased them does not wait for peers to give them up: one that is away would leave its whole vault held.
+func (r *Replica) genuineValues(state *records.State) (all []find) {
+	applies, lacked := r.applier(), map[format.Ref]bool{}
+	for _, ref := range state.Lacks() {
+		lacked[ref] = r.graph.Get(ref.Hash) == nil && applies(ref)
+	}
+	for _, k := range r.latest(r.spoiltBases()) {
+		applied := r.appliedBy(k)
+		unfit := func(b records.Batch) bool {
+			_, open := r.holes.edits[b.Rev]
+			return b.Held || !lacked[refOf(b.Origin)] || !applied.Has(refOf(b.Origin)) || open && !k.Judged
+		}
+		if theirs, _, err := r.replay([]*checkpoint{k}, nil, applies); err == nil {
+			all = append(all, r.foundIn(k, slices.DeleteFunc(theirs.Bare(), unfit))...)
+		}
+		for _, purge := range k.Provenance.Purges {
+			if lacked[purge.Ref] {
+				all = append(all, r.purgeAgain(state, purge)...)
+			}
+		}
+	}
+	return slices.DeleteFunc(all, func(f find) bool { return !allApply(f.follows, applies) || r.graph.Holds(f.Original) && !applies(f.Original) })
+}
+
+func (r *Replica) purgeAgain(state *records.State, purge pastPurge) (all []find) {
+	draft, err := state.PurgeAgain(r.wall, r.cfg.Rand, purge.Ended)
+	r.fail(err)
+	for _, body := range draft.Bodies {
+		from := records.Origin{Author: purge.Ref.Author, Seq: purge.Ref.Seq, Rev: purge.Ref.Hash}
+		all = append(all, find{records.Batch{Origin: from, Body: body.Data}, []format.Ref{purge.Ref}})
+	}
+	return all
+}
+
+// find is an edit that is to be copied.
+type find struct {
+	records.Batch
+	// follows lists what must apply for the copy to. A device may have been removed unknown to this one,
+	// and must not get a late edit or a false snapshot applied by having it signed anew.
+	follows []format.Ref
+}
+
+func (r *Replica) found(b records.Batch, applies func(format.Ref) bool, restsOn ...format.Ref) find {
+	f := find{b, append([]format.Ref{refOf(b.Origin)}, restsOn...)}
+	if r.graph.Holds(b.Original) && applies(b.Original) {
+		f.follows = append(f.follows, b.Original)
+	}
+	return f
+}
+
+// foundIn is found for the values of a snapshot.
+func (r *Replica) foundIn(k *checkpoint, batches []records.Batch) (all []find) {
+	applies, trusted, vouchers := r.applier(), r.graph.Under(k.trusted()), r.vouchersOf(k)
+	for _, b := range batches {
+		if ref := refOf(b.Origin); r.graph.Holds(ref) && !trusted.Has(ref) {
+			all = append(all, r.found(b, applies))
+		} else {
+			all = append(all, r.found(b, applies, vouchers...))
+		}
+	}
+	return all
+}
+
+// followed returns what must apply for a stored edit to, beside itself.
+func (r *Replica) followed(n *history.Node) []format.Ref {
+	if n.Original == nil {
+		return nil
+	}
+	rev, err := format.ParseRevision(r.self.Vault, r.header(n))
+	if r.fail(err); err != nil {
+		return nil
+	}
+	return rev.Op.Follows
+}

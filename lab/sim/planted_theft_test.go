@@ -1,0 +1,17 @@
+package sim
+
+// plantedInTheft breaks the rule of when an unpaired device's edit applies, mostly as earlier releases did.
+var plantedInTheft = []bug{
+	{"any removal's bound lets an edit apply", "replica/keeps.go", "tips = r.graph.Meet(m.ID, tips, b.Tips)", "tips = slices.Concat(tips, b.Tips)"},
+	{"a keep answers every removal", "membership/bounds.go", "case b.Removal != nil && answers(b.Removal):", "case b.Removal != nil:"},
+	{"any keep applies to a suspended device", "membership/bounds.go", "b.Removal == nil && r.outright(k) &&", "b.Removal == nil &&"},
+	{"a removal that does not count does not bind", "membership/bounds.go", "|| !cutBy.allow(a) }", "|| !r.Counts(a) }"},
+	{"having erased is a reason to use a checkpoint", "replica/carryover.go", "return k.Erased && !k.Judged", "return k.Erased"},
+	{"removing a peer hastens erasing", "replica/erase.go", " && !r.waitsForUnpairedPeer()", ""},
+	{"postdated removal left open", "replica/members.go", "r.withPostdated(id)", "[]format.DeviceID{id}"},
+	{"owner's removal is not set aside", "replica/dismissal.go", "		r.turnAway(rev)\n", ""},
+	{"renewal of a removed device approved", "replica/members.go", "case r.roster.RenewsRemoved(m):", "case false:"},
+	{"approval pairs other devices too", "replica/members.go", "if others != nil {", "if false {"},
+	{"genuine values not copied", "replica/makeup.go", "batches = append(batches, r.genuineValues(state)...)", ""},
+	{"purge forgotten with its checkpoint", "replica/genuine.go", "if lacked[purge.Ref] {", "if false {"},
+}

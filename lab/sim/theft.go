@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/replica"
+)
+
+// The model knows what no device does: who is in the thief's hands, and when the owner shut him out. The checks
+// in this file go by that alone, and not by the product's reading of cuts and keeps.
+
+type theft struct {
+	thiefs     map[format.DeviceID]bool // the identities that have signed on a stolen device, or been on one
+	banishment set                      // the removals by which the owner shut him out
+	banished   []format.DeviceID
+	late       set // what he has signed since
+}
+
+// noteTheft runs after a device has committed, and signed some revisions.
+func (w *world) noteTheft(d *device, signed []*revision) {
+	if !d.stolen {
+		return
+	}
+	w.thiefs[d.id] = true
+	for _, r := range signed {
+		if !w.banishment.empty() {
+			w.late = w.late.with(r)
+			w.stats["revisions of a banished thief: "+r.Kind.String()]++
+		}
+	}
+}
+
+// banish removes each of the thief's devices that this one lists, as the owner would.
+func (d *device) banish(l *line) error {
+	for _, o := range l.devices {
+		l.thiefs[o.id] = l.thiefs[o.id] || o.stolen
+	}
+	known := len(l.revisions)
+	err := d.command(func(c *core.Core) (err error) {
+		for _, m := range c.Roster().Members {
+			if l.thiefs[m.ID] && c.Roster().Get(m.ID).Removals == nil {
+				err, l.banished = errors.Join(err, c.Remove(m.ID)), append(l.banished, m.ID)
+			}
+		}
+		return err
+	})
+	for _, r := range l.revisions[known:] {
+		if r.Kind == format.Remove {
+			l.banishment = l.banishment.with(r)
+		}
+	}
+	return err
+}
+
+// overrule has the paper key remove those devices again.
+func (d *device) overrule(l *line) error {
+	d.overruling = true
+	defer func() { d.overruling = false }()
+	return d.command(func(c *core.Core) error {
+		for _, id := range l.banished {
+			if c.Roster().Get(id) == nil {
+				continue
+			}
+			if _, err := c.Overrule(l.paper, id); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// takeBackFromAttics does what the owner is told to on a device that says it has erased too early.
+func (w *world) takeBackFromAttics() {
+	for _, d := range w.survivors() {
+		says := func(f replica.Finding) bool { return f.Detail == replica.ErasedEarly && !f.Resolved }
+		if w.lateFor(d).empty() || !slices.ContainsFunc(d.core.Findings(), says) {
+			continue
+		}
+		var attic []replica.AtticFile
+		for _, file := range d.disk.attic {
+			attic = append(attic, replica.AtticFile{Name: file.name, Data: file.data})
+		}
+		w.logf("%s is refilled from its attic", d.name)
+		w.stats["refills from the attic"]++
+		must(0, d.command(func(c *core.Core) error { return c.TakeBack(w.paper, slices.Values(attic)) }))
+		w.pass(convergeWithin)
+		w.converge(func(_, _ *device) bool { return true })
+	}
+}
+
+// withOverrulings adds the paper key's removals that a disk has stored since, which may have paired a device again.
+func (w *world) withOverrulings(acts set, disk *disk) set {
+	for r := range w.in(disk.acts.minus(acts)) {
+		if r.Kind == format.Remove && r.Op.Overrules && r.Author == w.paper.Identity.ID() {
+			acts = acts.with(r)
+		}
+	}
+	return acts
+}
+
+// lateFor returns what the thief has signed since his banishment, if a device of the owner's has heard of that.
+func (w *world) lateFor(d *device) set {
+	if d.stolen || !w.banishment.minus(d.disk.acts).empty() {
+		return set{}
+	}
+	return w.late
+}
+
+// checkLateEdits requires that nothing of a banished thief's has effect on a device that has heard of that.
+func (w *world) checkLateEdits(d *device, state *records.State, applied, provisional set) {
+	if w.lateFor(d).empty() {
+		return
+	}
+	for r := range w.in(w.late.intersect(applied).minus(provisional)) {
+		if r.Kind == format.Edit || r.Kind == format.Checkpoint {
+			fail("late-edit", "%s applies %s, which the thief signed after his removal", d.name, w.label(r))
+		}
+	}
+	// Another device may have signed the value anew.
+	current, trash := everything(state)
+	for _, value := range slices.Concat(current, trash) {
+		write := w.values[value]
+		if value != "" && write != nil && w.late.minus(provisional).has(write.revision) && write.accepted.minus(w.late).empty() {
+			fail("late-edit", "%s shows %s=%.20s, which the thief wrote after his removal", d.name, write.path, value)
+		}
+	}
+	w.stats["late edits found to have no effect"] += w.late.intersect(w.edits).intersect(d.disk.holds).count()
+}
