@@ -59,7 +59,7 @@ func (r *Replica) mayLackChunks(p *Peer, row *format.Row, n *history.Node) bool 
 		lacksOnlyLostChunks := p.Sated >= p.News && r.gap(n.Author) != 0 && (r.hasChunks(n.Chunks) || foreign)
 		return !lacksOnlyLostChunks
 	}
-	if !p.lacksBaseChunks() {
+	if !p.lacksBaseChunks() || r.lacksActiveChunks() && p.Sated >= p.News && r.hasChunks(n.Chunks) {
 		return false
 	}
 	// They may be those of any edit under its bases.
@@ -114,9 +114,12 @@ func (r *Replica) hasErasedChunks(p *Peer, author format.DeviceID) bool {
 	gap := p.lacksBaseChunks() || row != nil && row.Gap != 0 && row.Gap <= r.graph.Floor(author)
 	// Where chunks are missing here too, as an erased seal's are, only what the peer asks for tells them apart.
 	goneHereToo := r.lacksBaseChunks() || r.state.OwnSeal != nil && r.graph.Get(r.state.OwnSeal.Hash) == nil
-	// The peer may have erased to a checkpoint that this device only uses so far.
-	goneHereToo = goneHereToo || slices.ContainsFunc(r.active, func(k *checkpoint) bool { return !r.hasChunks(k.attachments()) })
-	return !gap || goneHereToo && p.Sated >= p.News
+	return !gap || (goneHereToo || r.lacksActiveChunks()) && p.Sated >= p.News
+}
+
+// lacksActiveChunks reports whether this device would have a gap in its base if it had erased, as a peer may have.
+func (r *Replica) lacksActiveChunks() bool {
+	return slices.ContainsFunc(r.active, func(k *checkpoint) bool { return !r.hasChunks(k.attachments()) })
 }
 
 // LocalOnly counts the edits, whoever wrote them, that no paired peer is known to hold.
