@@ -274,11 +274,16 @@ func join(bases []Base, doubt *doubt) ([]*change, *State, error) {
 			if !dropped(c, i) {
 				c.forgetHistoryIfIn(theirLacks)
 				out = append(out, c)
+			} else if c.dead != c.header().all() {
+				s.crossed = true
 			}
 		}
 	}
 	return out, s, nil
 }
+
+// Crossed reports whether one of the snapshots that s began from has a value which another has seen and forgotten, as after a purge.
+func (s *State) Crossed() bool { return s.crossed }
 
 // forgetHistoryIfIn blanks the dead writes of a change that some base did without. That base may have seen a purge of
 // its record, which could not erase them.

@@ -41,6 +41,16 @@ func (r *Replica) isOrphan(purge records.Origin) bool {
 	return r.Since(n.Stored) > purgePatience || author != nil && slices.ContainsFunc(author.Stated.Rows, lacksChunks)
 }
 
+// mustJoin reports whether a purge may have crossed another checkpoint, whose snapshot then keeps the purged record
+// on every disk until one supersedes both. One of their authors sees to that, and others only if it fails to.
+func (r *Replica) mustJoin() bool {
+	if len(r.active) < 2 || r.merged() && !r.records.Crossed() {
+		return false
+	}
+	first := slices.MinFunc(r.active, func(a, b *checkpoint) int { return a.Hash.Compare(b.Hash) })
+	return first.Author == r.id || r.Since(r.active[len(r.active)-1].stored) > purgePatience
+}
+
 // purgesKey holds a PurgeNote for each purge in the attic.
 var purgesKey = []byte("purges")
 

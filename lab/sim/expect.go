@@ -67,6 +67,7 @@ var facts = map[string]func(*device, *line) string{
 	"erased":     func(d *device, _ *line) string { return yes(!d.disk.erased.empty()) },
 	"holes":      func(d *device, _ *line) string { return fmt.Sprint(d.disk.holes.count()) },
 	"attic":      func(d *device, _ *line) string { return yes(len(d.disk.attic) > 0) },
+	"snapshots":  func(d *device, _ *line) string { return fmt.Sprint(d.disk.checkpoints.count()) },
 	// How many it holds, whole or as links.
 	"checkpoints": func(d *device, _ *line) string {
 		held := slices.Collect(d.w.in(d.disk.holds))
