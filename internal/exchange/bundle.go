@@ -39,7 +39,7 @@ func (x *Exchange) WriteBundle(all bool, receipts []format.Receipt, emit func(en
 	for _, p := range readers {
 		first, later := x.CheckpointChunksFor(p)
 		nodes, essential = append(nodes, x.RevisionsFor(p)...), append(essential, first...)
-		chunks = slices.Concat(chunks, p.Wants, later)
+		chunks = slices.Concat(chunks, p.Wants, later, x.MayWantUnsaid(p))
 		for _, n := range x.Graph().Log() {
 			if row := p.Stated.Row(n.Author); row != nil && row.Gap != 0 && n.Seq >= row.Gap {
 				chunks = append(chunks, n.Chunks...)

@@ -94,8 +94,9 @@ func (x *Exchange) Letter(purpose format.Purpose) *format.Letter {
 		letter.Serial = x.serial
 	}
 	if purpose == format.Pull && slices.ContainsFunc(x.Peers(), x.otherActs) || purpose == format.Ask && x.Joining() {
-		letter.Held = x.ListActs()
+		x.ListActs(letter)
 	}
+	letter.Lacks = x.Lacks(x.serial)
 	return letter
 }
 

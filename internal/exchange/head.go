@@ -26,6 +26,12 @@ func fitHead(letter *format.Letter, counter uint64, seal func() []byte) []byte {
 	}
 	if head = seal(); len(head) > wire.MaxHead {
 		letter.Receipts = nil
+		head = seal()
+	}
+	// Without these, attachments only take more turns.
+	if len(head) > wire.MaxHead {
+		letter.Lacks = nil
+		letter.Offer = slices.DeleteFunc(letter.Offer, func(item format.Item) bool { return item.Kind == format.PackItem })
 		return seal()
 	}
 	return head

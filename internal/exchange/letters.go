@@ -91,7 +91,7 @@ func union(first, more []*format.Revision) []*format.Revision {
 func (x *Exchange) OfferChunks(letter *format.Letter, want []format.Hash, room int) {
 	for _, h := range want {
 		switch size := x.ChunkSize(h); {
-		case size == 0:
+		case size == 0 || len(letter.Offer) == format.MaxWant:
 		case size <= room:
 			x.EncloseChunk(letter, h)
 			room -= size

@@ -78,7 +78,7 @@ func (o *Offer) Pass(id format.Hash) { o.tried[id] = true }
 // RetryPages makes the pages that were given up worth another try.
 func (o *Offer) RetryPages() {
 	for _, item := range o.items {
-		if item.Kind != format.ChunkItem {
+		if !item.HoldsChunks() {
 			delete(o.tried, item.ID)
 		}
 	}
@@ -99,19 +99,27 @@ func (o *Offer) pick(needed func(format.Item) bool) (items []format.Item) {
 	return items
 }
 
-// NeededChunks returns the chunks of an offer that this device waits for.
+// NeededChunks returns the chunks and packs of an offer that this device waits for.
 func (x *Exchange) NeededChunks(o *Offer) []format.Item {
-	wanted := x.MissingChunks()
-	return o.pick(func(item format.Item) bool {
-		return item.Kind == format.ChunkItem && x.MissesChunk(item.ID) && slices.Contains(wanted, item.ID)
-	})
+	missing := map[uint64]bool{}
+	if slices.ContainsFunc(o.items, func(item format.Item) bool { return item.Kind == format.PackItem }) {
+		for _, h := range x.MissingChunks() {
+			missing[briefName(h)] = true
+		}
+	}
+	return x.ThatFit(o.pick(func(item format.Item) bool {
+		if item.Kind == format.PackItem {
+			return slices.ContainsFunc(item.Last, func(name uint64) bool { return missing[name] })
+		}
+		return item.Kind == format.ChunkItem && x.MissesChunk(item.ID)
+	}))
 }
 
 // NeededPages returns the pages of an offer to fetch, in order.
 func (x *Exchange) NeededPages(o *Offer) []format.Item {
 	if o.Deposit == nil {
 		// It was made for this device.
-		return o.pick(func(item format.Item) bool { return item.Kind != format.ChunkItem })
+		return o.pick(func(item format.Item) bool { return !item.HoldsChunks() })
 	}
 	var items []format.Item
 	if x.MayLackActsOf(o.Stated) {

@@ -31,8 +31,9 @@ var errPageShape = errors.New("a page of impossible shape")
 // Parcel is an item that this device can send.
 type Parcel struct {
 	format.Item
-	acts  []*format.Revision
-	nodes []*history.Node
+	acts   []*format.Revision
+	nodes  []*history.Node
+	chunks []format.Hash // of a pack
 	// mentioned holds the acts among the nodes that its reader has, or gets from an earlier page.
 	mentioned mentions
 }
@@ -78,7 +79,7 @@ func (m mentions) page(acts []*format.Revision, nodes []*history.Node) *Parcel {
 	if len(acts) > 0 {
 		item.Kind = format.ActsItem
 	}
-	return &Parcel{item, acts, nodes, m}
+	return &Parcel{Item: item, acts: acts, nodes: nodes, mentioned: m}
 }
 
 func actPages(acts []*format.Revision, limit int) (pages []*Parcel) {
@@ -100,6 +101,8 @@ func (x *Exchange) encode(p *Parcel) []byte {
 	}
 	var data []byte
 	switch erased := func(n *history.Node) bool { return x.Graph().Get(n.Hash) == nil }; {
+	case p.Kind == format.PackItem:
+		data = x.encodePack(p.chunks)
 	case p.Kind == format.ChunkItem:
 		if x.HoldsChunk(p.ID) {
 			data = x.ChunkData(p.ID)

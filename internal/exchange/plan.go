@@ -43,9 +43,10 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 		lacked := func(parts []*Part) []*Part {
 			return slices.DeleteFunc(slices.Clone(parts), func(part *Part) bool { return !slices.Contains(part.For, p) })
 		}
+		snapshots := x.chunkParcels(x.snapshotChunksFor(p), 0, 0)
+		attachments := x.chunkParcels(x.attachmentsFor(p), maxPacked, min(packSize, limit))
 		// Each is of use only after those before it.
-		queues = append(queues, slices.Concat(lacked(acts), chunks.list(x, p, x.snapshotChunksFor(p), false),
-			lacked(revisions), chunks.list(x, p, x.attachmentsFor(p), true)))
+		queues = append(queues, slices.Concat(lacked(acts), chunks.list(p, snapshots, false), lacked(revisions), chunks.list(p, attachments, true)))
 	}
 	plan, taken := new(Plan), share(queues, quota, wire.MaxParts-maxDismissals-maxReplies)
 	for _, page := range slices.Concat(acts, revisions) {
@@ -57,7 +58,7 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 	}
 	for _, attachments := range []bool{false, true} {
 		for _, p := range taken {
-			if p.Kind == format.ChunkItem && p.Attachment == attachments {
+			if p.HoldsChunks() && p.Attachment == attachments {
 				plan.Parts = append(plan.Parts, p)
 			}
 		}
@@ -77,6 +78,7 @@ func share(queues [][]*Part, bytes, count int) (taken []*Part) {
 		claims = append(claims, &claim{queue: queue})
 	}
 	had := func(c *claim) int64 { return max(int64(c.bytes)*int64(count), int64(c.count)*int64(bytes)) }
+	packed := 0
 	for room := bytes; len(taken) < count; {
 		if claims = slices.DeleteFunc(claims, func(c *claim) bool { return len(c.queue) == 0 }); len(claims) == 0 {
 			break
@@ -85,10 +87,11 @@ func share(queues [][]*Part, bytes, count int) (taken []*Part) {
 		part, size := c.queue[0], sealedSize(int(c.queue[0].Size))
 		switch c.queue = c.queue[1:]; {
 		case slices.Contains(taken, part):
-		case size > room:
+		case size > room || packed+len(part.chunks) > maxPacked:
 			c.queue = nil
 		default:
 			taken, room, c.bytes, c.count = append(taken, part), room-size, c.bytes+size, c.count+1
+			packed += len(part.chunks)
 		}
 	}
 	return taken
@@ -153,16 +156,12 @@ func (p *Part) add(peer *replica.Peer) {
 // chunkParts holds the part of each chunk that some peer lacks.
 type chunkParts map[format.Hash]*Part
 
-// list returns the parts of those chunks that are held here, as far as a slot could take them.
-func (all chunkParts) list(x *Exchange, p *replica.Peer, chunks []format.Hash, attachment bool) (parts []*Part) {
-	for _, h := range chunks {
-		if len(parts) == wire.MaxParts {
-			break
-		} else if !x.HoldsChunk(h) {
-			continue
-		}
+// list returns the parts of some chunks and packs, as far as a slot could take them.
+func (all chunkParts) list(p *replica.Peer, parcels []*Parcel, attachment bool) (parts []*Part) {
+	for _, parcel := range parcels[:min(len(parcels), wire.MaxParts)] {
+		h := parcel.ID
 		if all[h] == nil {
-			all[h] = &Part{Parcel: x.newChunk(h), Attachment: true}
+			all[h] = &Part{Parcel: parcel, Attachment: true}
 		}
 		all[h].Attachment = all[h].Attachment && attachment
 		all[h].add(p)

@@ -22,7 +22,11 @@ const (
 	ActsItem ItemKind = iota
 	RevisionsItem
 	ChunkItem
+	PackItem // several small chunks; Item.Last has the first eight bytes of each one's hash
 )
+
+// HoldsChunks reports whether an item is no page.
+func (i Item) HoldsChunks() bool { return i.Kind == ChunkItem || i.Kind == PackItem }
 
 // PageID names a page by what it holds, so that every device that cuts the same page gives it the same name.
 // A removal counts differently with and without its body.

@@ -129,16 +129,13 @@ func (r *Replica) chunksToCome() int {
 	return len(r.missing) - len(spare) - len(r.awaitedEditions)
 }
 
-func (r *Replica) WantedChunks() []format.Hash {
-	return r.wantList()
-}
-
 func (r *Replica) storeChunk(h format.Hash, data []byte) {
 	if _, awaited := r.chunks[h]; awaited {
 		r.missing = slices.DeleteFunc(r.missing, func(o format.Hash) bool { return o == h })
 	}
 	r.chunks[h] = len(data)
 	r.doubtSated(h)
+	r.noteWanted(h)
 	r.put(kv.Chunks, h[:], data)
 	r.out.Trace.Chunks = append(r.out.Trace.Chunks, h)
 }

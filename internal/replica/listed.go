@@ -16,15 +16,17 @@ type actList struct {
 	acts   map[format.Digest]bool
 }
 
-// ListActs names the latest acts that are stored whole.
-func (r *Replica) ListActs() (names []format.Digest) {
-	acts := slices.SortedFunc(maps.Values(r.acts), byArrival)
-	for _, a := range acts[max(len(acts)-format.MaxListed, 0):] {
+// ListActs names in a letter the acts that are stored whole. An answer offers only so many pages, and
+// would offer the same ones for ever if any were left out.
+func (r *Replica) ListActs(letter *format.Letter) {
+	var names []format.Digest
+	for _, a := range slices.SortedFunc(maps.Values(r.acts), byArrival) {
 		if r.holdsAct(a.Hash) {
 			names = append(names, a.Hash.Short())
 		}
 	}
-	return names
+	latest := max(len(names)-format.MaxListed, 0)
+	letter.Held, letter.HeldEarlier = names[latest:], names[:min(latest, format.MaxListedEarlier)]
 }
 
 // TakeList notes the acts that a peer's letter lists. That is only a reason not to send them.
@@ -33,7 +35,7 @@ func (p *Peer) TakeList(m *Mail) {
 		return
 	}
 	p.listed = actList{m.Stated.Roster, map[format.Digest]bool{}}
-	for _, name := range m.Held {
+	for _, name := range slices.Concat(m.Held, m.HeldEarlier) {
 		p.listed.acts[name] = true
 	}
 }

@@ -189,18 +189,6 @@ func (r *Replica) takeGossip(m *Mail) {
 	}
 }
 
-// TakeWants notes what a peer's latest letter asks for, and reports whether that has changed.
-func (r *Replica) TakeWants(p *Peer, m *Mail) (changed bool) {
-	changed = !slices.Equal(p.Wants, m.Want) || !slices.Equal(p.Hints, m.Marks)
-	if p.AsOf = m.Stated.Counter; changed {
-		p.Wants, p.Hints = m.Want, m.Marks
-	}
-	if listsAll(m.Want) && !slices.ContainsFunc(m.Want, r.HoldsChunk) {
-		p.Sated = m.Stated.Counter
-	}
-	return changed
-}
-
 var errOwnLetter = errors.New("a letter of this device's own that passes the limits of its readers")
 
 // Seal closes a letter for some readers.

@@ -11,7 +11,7 @@ import (
 
 // MayHaveChunks reports whether some missing chunk is not one that the peer asks for itself.
 func (r *Replica) MayHaveChunks(p *Peer) bool {
-	return slices.ContainsFunc(r.MissingChunks(), func(h format.Hash) bool { return !slices.Contains(p.Wants, h) })
+	return slices.ContainsFunc(r.MissingChunks(), func(h format.Hash) bool { return !p.lacks.has(h) })
 }
 
 // HasChunksFor reports whether a peer's statement shows that it holds a chunk missing here.
@@ -20,7 +20,7 @@ func (r *Replica) HasChunksFor(p *Peer) bool {
 		row := p.Stated.Row(ref.Author)
 		return row != nil && history.TopOf(p.Frontier, ref.Author) >= ref.Seq && (row.Gap == 0 || row.Gap > ref.Seq)
 	}
-	offered := func(h format.Hash) bool { return r.missesChunk(h) && !slices.Contains(p.Wants, h) }
+	offered := func(h format.Hash) bool { return r.missesChunk(h) && !p.lacks.has(h) }
 	return slices.ContainsFunc(r.incomplete, func(n *history.Node) bool { return holds(n.Ref) }) ||
 		slices.ContainsFunc(r.holes.wanted, offered) || slices.Contains(r.awaitedEditions, editionID(p.Stated.Edition)) ||
 		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {

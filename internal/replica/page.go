@@ -58,3 +58,10 @@ func (r *Replica) TakeChunk(id format.Hash, data []byte) bool {
 	r.takeChunks(&Mail{Letter: &format.Letter{Chunks: [][]byte{data}}})
 	return r.HoldsChunk(id)
 }
+
+// TakeChunks stores those of some chunks that are missing, and reports whether there were any.
+func (r *Replica) TakeChunks(chunks [][]byte) bool {
+	m := &Mail{Letter: &format.Letter{Chunks: chunks}}
+	r.takeChunks(m)
+	return m.Progress
+}

@@ -28,43 +28,47 @@ func (r *Replica) inSnapshot(h format.Hash) bool {
 		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return slices.Contains(k.essentialChunks(), h) })
 }
 
-func (r *Replica) missingThatFit() []format.Hash {
-	if len(r.missing) == 0 || int64(len(r.missing)) <= r.chunksThatFit() {
-		return r.missing
-	}
-	var wanted []format.Hash
-	fit := r.chunksThatFit()
-	for _, h := range r.missing {
-		if r.inSnapshot(h) {
-			wanted = append(wanted, h)
-		} else if fit > 0 {
-			wanted, fit = append(wanted, h), fit-1
+// missingInSnapshots is inSnapshot for all missing chunks at once.
+func (r *Replica) missingInSnapshots() []format.Hash {
+	urgent := map[format.Hash]bool{}
+	add := func(chunks []format.Hash) {
+		for _, h := range chunks {
+			urgent[h] = true
 		}
 	}
-	return wanted
-}
-
-// moreWanted ends a list of wanted chunks that leaves some out for lack of room. No chunk has this hash.
-var moreWanted format.Hash
-
-// wantList is what a letter asks for.
-func (r *Replica) wantList() []format.Hash {
-	wanted := r.MissingChunks()
-	if len(wanted) < len(r.missing) {
-		wanted = append(wanted, moreWanted)
+	add(r.holes.wanted)
+	add(r.awaitedEditions)
+	for _, k := range r.checkpoints {
+		add(k.essentialChunks())
 	}
-	return wanted[:min(len(wanted), format.MaxWant)]
+	return slices.DeleteFunc(slices.Clone(r.missing), func(h format.Hash) bool { return !urgent[h] && !r.urgentInSeal(h) })
 }
 
-// listsAll reports whether the sender of a letter lacks no chunks but those that it asks for.
-func listsAll(wanted []format.Hash) bool {
-	return len(wanted) < format.MaxWant && !slices.Contains(wanted, moreWanted)
+// missingThatFit leaves out no attachment while any would fit, since those that it kept might be the lost ones.
+func (r *Replica) missingThatFit() []format.Hash {
+	if len(r.missing) == 0 || r.chunksThatFit() > 0 {
+		return r.missing
+	}
+	return r.missingInSnapshots()
+}
+
+// ThatFit returns those of some offered chunks and packs for which there is room.
+func (r *Replica) ThatFit(items []format.Item) []format.Item {
+	if len(items) == 0 {
+		return nil
+	}
+	left := r.roomLeft()
+	return slices.DeleteFunc(items, func(item format.Item) bool {
+		if left < format.MaxChunk {
+			return !r.inSnapshot(item.ID)
+		}
+		left -= int64(item.Size)
+		return false
+	})
 }
 
 // WaitsForRoom reports whether part of an attachment is missing, and no more of any will fit.
-func (r *Replica) WaitsForRoom() bool {
-	return slices.ContainsFunc(r.missing, func(h format.Hash) bool { return !r.inSnapshot(h) }) && r.chunksThatFit() == 0
-}
+func (r *Replica) WaitsForRoom() bool { return len(r.missingThatFit()) < len(r.missing) }
 
 // takeRoom reports whether a chunk that has come may be stored, and if so counts it.
 func (r *Replica) takeRoom(h format.Hash, size int) bool {
