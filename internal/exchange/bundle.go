@@ -22,6 +22,11 @@ func (x *Exchange) WriteBundle(all bool, receipts []format.Receipt, emit func(en
 			err = emit(x.SealFull(letter, x.Peers()...))
 		}
 	}
+	for _, envelope := range x.Introductions() {
+		if err := emit(envelope); err != nil {
+			return err
+		}
+	}
 	readers := x.Peers()
 	if all {
 		readers = []*replica.Peer{replica.Asker(new(format.SignedStatement), nil)}

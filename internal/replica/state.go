@@ -64,6 +64,10 @@ type state struct {
 	PeerUnpaired *int64 `cbor:"80,keyasint,omitempty"`
 	// TurnedAway says that the store has removals which are set aside.
 	TurnedAway bool `cbor:"81,keyasint,omitempty"`
+	// HolesAge is the store's age when it came to have holes, plus one. It is zero while there are none.
+	HolesAge int64 `cbor:"90,keyasint,omitempty"`
+	// Strangers are the link keys of the latest writers of bundles that neither knew this device nor were known to it.
+	Strangers []format.PublicKey `cbor:"91,keyasint,omitempty"`
 	// Layout is stateLayout. Earlier layouts also used the keys 7, 12, 16 and 19 to 22.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }

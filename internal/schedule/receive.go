@@ -325,6 +325,8 @@ func (s *Scheduler) Unbundle(envelope []byte) error {
 		s.reject(nil, err)
 	case m.Sender != nil && m.Sender.ID == s.x.ID():
 		return errors.New("this device wrote the bundle itself")
+	case m.Letter == nil && s.x.NoteStranger(opened):
+		return errors.New("the bundle's writer and this device do not know each other: if both have new keys, carry bundles both ways until they do")
 	case m.Letter == nil:
 		return errors.New("the bundle's writer did not count this device as paired")
 	case s.x.IsChainPage(opened):
