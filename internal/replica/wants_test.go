@@ -14,9 +14,10 @@ func numbered(from, to int) (chunks []format.Hash) {
 	return chunks
 }
 
-// stocked returns a replica that knows only which chunks it holds and lacks.
-func stocked(room int64, held, missing []format.Hash) *Replica {
-	r := New(Config{Room: func() int64 { return room }, Wall: func() int64 { return 1 }})
+// stocked returns a replica that holds some chunks and lacks others.
+func stocked(t *testing.T, room int64, held, missing []format.Hash) *Replica {
+	r := firstFolder(t).Replica
+	r.cfg.Room, r.room = func() int64 { return room }, nil
 	for _, h := range held {
 		r.chunks[h] = 1
 	}
@@ -46,7 +47,7 @@ func TestLostChunksHideNoOthers(t *testing.T) {
 	for _, count := range []int{format.MaxWant - 1, format.MaxWant, format.MaxLacks, 3 * format.MaxLacks} {
 		for _, room := range []int64{roomy, format.MaxChunk} {
 			lost, good := numbered(0, count), numbered(count, count+1)
-			holder, asker := stocked(roomy, good, lost), stocked(room, nil, slices.Concat(lost, good))
+			holder, asker := stocked(t, roomy, good, lost), stocked(t, room, nil, slices.Concat(lost, good))
 			asked := false
 			for turn := range uint64(20) {
 				p := hear(t, holder, asker, turn)
@@ -57,7 +58,7 @@ func TestLostChunksHideNoOthers(t *testing.T) {
 			if !asked {
 				t.Errorf("beside %d lost chunks, with room for %d bytes, the good one is never asked for", count, room)
 			}
-			if p := hear(t, holder, stocked(room, good, lost), 0); p.Sated == 0 || holder.MayHaveChunks(p) {
+			if p := hear(t, holder, stocked(t, room, good, lost), 0); p.Sated == 0 || holder.MayHaveChunks(p) {
 				t.Errorf("a peer that lacks the same %d chunks is not known to", count)
 			}
 		}
@@ -66,8 +67,8 @@ func TestLostChunksHideNoOthers(t *testing.T) {
 
 func TestAPeerWithNoRoomAsksForNoAttachmentAndIsNotSated(t *testing.T) {
 	chunks := numbered(0, 100)
-	holder := stocked(1<<40, chunks, nil)
-	if p := hear(t, holder, stocked(0, nil, chunks), 0); p.Sated != 0 || slices.ContainsFunc(p.Wants, holder.hasChunk) {
+	holder := stocked(t, 1<<40, chunks, nil)
+	if p := hear(t, holder, stocked(t, 0, nil, chunks), 0); p.Sated != 0 || slices.ContainsFunc(p.Wants, holder.hasChunk) {
 		t.Fatalf("sated at %d, with %d wants", p.Sated, len(p.Wants))
 	}
 }
@@ -75,7 +76,7 @@ func TestAPeerWithNoRoomAsksForNoAttachmentAndIsNotSated(t *testing.T) {
 // Sizing each missing chunk as the largest made a small disk search every checkpoint for each of them, at every step.
 func TestRoomIsCountedByOfferedSizes(t *testing.T) {
 	chunks := numbered(0, 100)
-	r := stocked(format.MaxChunk+50, nil, chunks)
+	r := stocked(t, format.MaxChunk+50, nil, chunks)
 	var items []format.Item
 	for _, h := range chunks {
 		items = append(items, format.Item{ID: h, Kind: format.ChunkItem, Size: 10})
