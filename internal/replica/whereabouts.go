@@ -23,12 +23,13 @@ type EarlierList struct {
 	MayUse func(*Peer) bool
 }
 
-// EarlierLists returns the lists on which a peer may be. They hold until the roster changes.
-func (r *Replica) EarlierLists() (earlier []EarlierList) {
+// EarlierLists returns the lists on which a peer may be. They hold until the roster
+// changes, or until outdated reports that a peer has stated one that was left out.
+func (r *Replica) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 	acts := r.serverActs()
 	inForce, _ := r.pinnedLists(1)
 	if inForce == nil {
-		return nil
+		return nil, func() bool { return false }
 	}
 	add := func(e *editions, count int, mayFollow func(*Peer) bool) {
 		for i, edition := range e.Kept[:count] {
@@ -38,9 +39,10 @@ func (r *Replica) EarlierLists() (earlier []EarlierList) {
 	}
 	current := r.currentEditions()
 	add(current, len(current.Kept)-1, func(*Peer) bool { return true })
-	stated := r.statedLists()
+	stated, leftOut := r.statedLists(), map[*format.Revision]bool{}
 	for i, act := range acts[slices.Index(acts, inForce[0])+1:] {
 		if i >= recentLists && !slices.ContainsFunc(r.peers, func(p *Peer) bool { return stated(p) == act }) {
+			leftOut[act] = true
 			continue
 		}
 		if pinned, err := serverlist.ParseWritten(act.Raw.Body); err == nil {
@@ -51,7 +53,9 @@ func (r *Replica) EarlierLists() (earlier []EarlierList) {
 			earlier[len(earlier)-1].Visited = i < recentLists
 		}
 	}
-	return earlier
+	return earlier, func() bool {
+		return len(leftOut) > 0 && slices.ContainsFunc(r.peers, func(p *Peer) bool { return leftOut[stated(p)] })
+	}
 }
 
 // statedList returns the act that is in force for a peer, as far as is known, or nil.

@@ -49,11 +49,15 @@ type Map struct {
 	// Meet holds the secrets by which devices recognise each other for direct links.
 	Meet [][32]byte
 
-	replica *replica.Replica
-	places  []*place // the current one first
+	replica  *replica.Replica
+	places   []*place // the current one first
+	outdated func() bool
 }
 
-// New works out a replica's map. It holds until the replica's roster changes.
+// Outdated reports whether a peer has turned out to be on a list that the map leaves out.
+func (m *Map) Outdated() bool { return m.outdated != nil && m.outdated() }
+
+// New works out a replica's map. It holds until the replica's roster changes, or it is Outdated.
 func New(r *replica.Replica, noServers bool) *Map {
 	secret, removal := r.Rendezvous()
 	m := &Map{replica: r, Meet: slices.Compact([][32]byte{secret.Derive("direct"), r.HomeSecret().Derive("direct")})}
@@ -70,7 +74,9 @@ func New(r *replica.Replica, noServers bool) *Map {
 		home := m.addPlace(r.HomeSecret(), list)
 		home.mayBeHere, home.lasting = unmoved, true
 	}
-	for _, earlier := range r.EarlierLists() {
+	var lists []replica.EarlierList
+	lists, m.outdated = r.EarlierLists()
+	for _, earlier := range lists {
 		home := m.addPlace(r.HomeSecret(), earlier.List)
 		home.mayBeHere, home.visited = earlier.MayUse, earlier.Visited
 		if removal == nil {

@@ -1,6 +1,13 @@
 package schedule
 
-import "keystead.example/keystead/internal/wire"
+import (
+	"time"
+
+	"keystead.example/keystead/internal/wire"
+)
+
+// earlierListsFor is how long the mailboxes of earlier lists have, once the others at home have been read.
+const earlierListsFor = 15 * time.Second
 
 // hasMoved reports whether a link is at the vault's first address, and that is no longer its current one.
 func (s *Scheduler) hasMoved(l *link) bool {
@@ -23,10 +30,13 @@ func (s *Scheduler) visitHome() {
 		b := l.box
 		return atHome(l) && b != nil && b.Answered() && (!b.LacksDismissal() || b.pause.at > s.now)
 	}
-	// An earlier list's servers may be gone for good, so they get only as long as the visit lasts.
+	// An earlier list's servers may be gone for good, so the visit does not wait for them.
 	awaited := func(l *link) bool { return atHome(l) && !l.failing && !done(l) && !s.OnlyVisits(l.Path) }
 	if s.anyLink(done) && !s.anyLink(awaited) {
 		s.x.NoteHomeVisit()
+		if s.anyLink(func(l *link) bool { return l.wanted && s.OnlyVisits(l.Path) }) {
+			s.visitEnds = s.now + earlierListsFor
+		}
 	}
 }
 

@@ -18,6 +18,10 @@ A serial only names an edition. One that is not kept counts as the oldest, and i
 so an act that is in force again, once its successor turns out to be a thief's, also resumes at its last edition (by reading; no test).
 The six-hourly visit home now takes in the mailboxes of the three previous lists. Their answers do not count as having reached anyone.
 
+**Mistakes in the first fix,** which 100 seeds of each scenario showed and the one seed of the test suite did not. The older lists were picked once, so a peer whose
+late statement moved it to one that had been left out was stranded after all; the map is now drawn again. And nothing ended a visit, so old mailboxes
+stayed open until something else happened; they are now left after 15 s.
+
 **Not taken.** Putting the number of handovers in the statement's serial would order editions exactly, but a device on the earlier release would ask for that number for ever.
 Keeping every unconfirmed list open would let a thief make a device hold any number of connections.
 
