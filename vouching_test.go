@@ -123,3 +123,21 @@ func TestEditsOfTheFirstReleaseAreLocalOnlyWhereNoPeerHoldsThem(t *testing.T) {
 	r.ok(desk.Backup(&backup))
 	r.expectLocalOnly(r.recoverFrom(r.blank(), backup.Bytes()), "only/tail")
 }
+
+func TestAFolderThatBringsAnEditWithoutItsAttachmentIsPairedAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	laptop, phone := w.create("laptop"), w.blank()
+	smallDisk(phone, reserve)
+	w.set(laptop, "bank", "one")
+	w.pair(laptop, phone, "phone")
+	var backup bytes.Buffer
+	w.ok(laptop.Backup(&backup))
+	_, err := laptop.Attach("bank", "file", bytes.NewReader(noise(1<<20)))
+	w.ok(err)
+	laptop.Connect()
+	w.eventually("the phone has the edit", func() bool { return w.status(phone).NoRoom })
+	w.ok(errors.Join(laptop.Close(), phone.Close()))
+	phone.hooks.DiskSpace = nil
+	w.pair(w.recoverFrom(w.blank(), backup.Bytes()), phone, "again")
+}

@@ -41,8 +41,12 @@ func (r *Replica) keepsLostAttachment() bool {
 	var named []format.Hash
 	set := r.setOf(r.active...)
 	for _, n := range r.incomplete {
-		if n.Kind == format.Edit && !set.Has(n.Ref) {
+		switch {
+		case set.Has(n.Ref):
+		case n.Kind == format.Edit:
 			named = append(named, n.Chunks...)
+		case n.Kind == format.Seal:
+			named = append(named, r.chunksOfSeal(n).attachments...)
 		}
 	}
 	for _, k := range r.active {

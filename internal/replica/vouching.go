@@ -35,7 +35,7 @@ func (r *Replica) LacksParts(id format.DeviceID) bool {
 // AwaitsSponsor reports whether a newcomer lacks chunks that it has room for, and that its sponsor is known to hold.
 func (r *Replica) AwaitsSponsor() bool {
 	p := r.peer(r.Self().Admission.Author)
-	return p != nil && r.chunksToCome() > 0 && !r.WaitsForRoom() && (!p.hasGap() || listsAll(p.Wants) && r.HasChunksFor(p))
+	return p != nil && r.chunksToCome() > 0 && !r.WaitsForRoom() && r.HasChunksFor(p) && (!p.hasGap() || listsAll(p.Wants))
 }
 
 // doubtSated withdraws the peers' word that they lack nothing held here, if they may lack a chunk that has come since.

@@ -33,6 +33,7 @@ A wrong guess: that a renewed folder could read its own earlier deposit as the o
 
 **Changed tests.** The simulator's `synced` check (now `lab/sim/synced.go`) covers edits of any author, and counts a peer only as far as its latest statement reaches. That is stricter in both ways:
 the old code fails it in at least 12 of the first 60 seeds. One planted bug's text followed its line.
+The check never asked for an attachment that a checkpoint in use has ended. Others' edits can be held, so that now includes a held one which was purged, replaced or discarded (`--tangles --seed 907`).
 
 **Cost.** While a device knows of a peer's newer edits and has not fetched them, that author's earlier edits count as local-only unless a third device's statement covers them,
 so `sync` may exit 4 where it gave 7. After a recovery from a backup, all edits are local-only until a peer is heard. `LocalOnly` looks at every stored edit, not only this device's (time not measured). No format changed.

@@ -14,8 +14,10 @@ pairing succeeds and both sides say what is lacking (`JoinProgress.Missing`, `Ne
 
 The guide now has both machines sync until each exits 0 with one head. `devices remove` says, in its question and afterwards, that local-only edits stay behind, and how to get them.
 
+**What failed.** At first any missing chunk counted as the sponsor's if its statement had no gap. That failed the pairing of a folder which itself brought an edit without its attachment.
+
 **Not done.** `devices remove` does not sync first. For a stolen device that would apply whatever the thief had left in the mailbox, and the remover cannot know of an edit that it has not read.
 
-**Tests.** `TestJoinFailsIfTheSponsorLeavesBeforeItHasSentTheAttachments`, `TestBothSidesSayThatANewcomerHasNoRoomForTheAttachments`, `TestAnInvitationEndsIfItsNewcomerIsRemoved`, and the transcript `moving.txt`.
+**Tests.** `TestJoinFailsIfTheSponsorLeavesBeforeItHasSentTheAttachments`, `TestBothSidesSayThatANewcomerHasNoRoomForTheAttachments`, `TestAFolderThatBringsAnEditWithoutItsAttachmentIsPairedAgain`, `TestAnInvitationEndsIfItsNewcomerIsRemoved`, and the transcript `moving.txt`.
 
 **Cost.** `join` can now fail where it used to succeed. No format changed.

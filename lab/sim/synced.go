@@ -37,7 +37,7 @@ func (w *world) checkSynced(d *device) {
 	var example *revision
 	for _, write := range w.writes {
 		r := write.revision
-		if !d.disk.holds.has(r) || r.Chunks == nil && w.falsehoods.empty() && elsewhere.has(r) || w.shared(d, r, claims) {
+		if !d.disk.holds.has(r) || r.Chunks == nil && w.falsehoods.empty() && elsewhere.has(r) || w.shared(d, write, claims) {
 			continue
 		}
 		if alone, example = alone+1, r; d.core.Synced(r.Hash) {
@@ -49,12 +49,16 @@ func (w *world) checkSynced(d *device) {
 	}
 }
 
-func (w *world) shared(d *device, r *revision, claims []claim) bool {
+func (w *world) shared(d *device, edit *write, claims []claim) bool {
+	r := edit.revision
 	// An attachment that has been purged stays on disk only for the attic's sake.
 	needed := func(h format.Hash) bool {
 		names := func(k *revision) bool { return slices.Contains(k.Chunks, h) }
 		// So does one that the checkpoints in use have ended, until the device erases to them. A peer may do that first.
-		ends := func(k *revision) bool { return !names(k) && w.takenAsApplied(k).minus(k.omits).has(r) }
+		// They may leave out a held one only as lost, so that must have been purged, replaced or discarded too.
+		ends := func(k *revision) bool {
+			return !names(k) && (w.takenAsApplied(k).minus(k.omits).has(r) || k.past.has(r) && edit.replacedIn(d.disk.holds))
+		}
 		if slices.ContainsFunc(slices.Collect(w.in(d.disk.used)), ends) {
 			return false
 		}
