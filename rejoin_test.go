@@ -1,7 +1,9 @@
 package keystead_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"testing"
 
 	"keystead.example/keystead"
@@ -49,4 +51,46 @@ func (w *world) acceptAll(d *device) {
 	}
 	_, err = d.Accept(ids...)
 	w.ok(err)
+}
+
+func TestAFolderOfTheFirstReleaseThatIsStillPairedBringsItsEditsAsTheyAre(t *testing.T) {
+	r := servedRelease(t)
+	sponsor, desk := r.folder("new"), r.folder("desk")
+	recovery := keystead.Recovery{PaperKey: r.paper, Name: "new", Passphrase: passphrase, KeepOthers: true}
+	var err error
+	sponsor.Vault, err = keystead.Recover(r.context(sponsor), sponsor.options, recovery, bytes.NewReader(r.file("backup")))
+	r.ok(err)
+	code, wait := r.admit(r.context(sponsor), sponsor)
+	desk.Vault, err = keystead.Join(r.context(desk), desk.options, r.setup("again"), code, nil)
+	r.ok(err)
+	newcomer, err := wait()
+	if r.ok(err); newcomer.Brought.String() != `2 edits by "desk" (applied)` {
+		t.Errorf("it brought %s", newcomer.Brought)
+	}
+	r.eventually("the sponsor shows the edit", func() bool { _, err := sponsor.Get("only/tail"); return err == nil })
+}
+
+func TestAPurgeThatAFolderHadErasedIsHeldWhenItIsPairedAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	laptop, phone := all[0], all[1]
+	w.set(laptop, "secret", "must go")
+	w.set(laptop, "mail", "stays")
+	var backup bytes.Buffer
+	w.ok(laptop.Backup(&backup))
+	_, err := laptop.Purge("secret")
+	w.ok(err)
+	w.eventually("the phone erases", func() bool { left, _ := phone.ErasedFor(); return left > 0 })
+	w.ok(errors.Join(laptop.Close(), phone.Close()))
+	rescued := w.recoverFrom(w.blank(), backup.Bytes())
+	w.set(rescued, "later", "stays")
+	w.pair(rescued, phone, "again")
+	held, err := rescued.Held()
+	if w.ok(err); len(held) != 1 || held[0].Path != "secret" {
+		t.Fatalf("the held values are %+v", held)
+	}
+	w.acceptAll(rescued)
+	_, err = rescued.Inspect("secret")
+	w.is(err, keystead.ErrNotFound)
 }

@@ -64,6 +64,7 @@ func (r *Replica) handOver(w writer) {
 			h.estates[*o.Store] = o.Estate
 		}
 	}
+	h.lackedOld = h.lackedOldEdits()
 	h.attachOriginals()
 	if r.writable() != nil {
 		return // One of them has unpaired this device.
@@ -82,6 +83,18 @@ type handing struct {
 	keys    crypt.Keyring // this device's and the estates'
 	estates map[format.DeviceID]*estate
 	brought map[format.DeviceID]*format.Brought
+	// lackedOld are the edits that only a seal can bring as they are, and that the vault lacked before any was attached.
+	lackedOld map[format.Hash]bool
+}
+
+func (h *handing) lackedOldEdits() map[format.Hash]bool {
+	lacked := map[format.Hash]bool{}
+	for _, o := range h.leftovers {
+		if h.beganOld() && o.Source == fromEdit && !h.hasRevision(o.Ref) {
+			lacked[o.Ref.Hash] = true
+		}
+	}
+	return lacked
 }
 
 func (h *handing) estateOf(o *leftover) *estate {
@@ -160,7 +173,10 @@ func (h *handing) attachOriginals() {
 		if err != nil || rev.Version < format.Version || !h.graph.HoldsAll(rev.Parents) || h.authentic(h.roster, rev) != nil {
 			continue
 		}
-		harmless := slices.Contains([]format.Kind{format.Edit, format.Keys, format.Evidence, format.HandOver}, rev.Kind)
+		if rev.Kind == format.Seal && slices.ContainsFunc(h.estateOf(o).OldActs, func(a format.Hash) bool { return h.acts[a] == nil }) {
+			continue
+		}
+		harmless := slices.Contains([]format.Kind{format.Edit, format.Seal, format.Keys, format.Evidence, format.HandOver}, rev.Kind)
 		if !harmless && slices.Contains(h.estateOf(o).Lineage, rev.Author) {
 			continue
 		}
@@ -197,7 +213,16 @@ func (h *handing) copyAll() error {
 	waiting := map[*leftover]bool{}
 	for i := range h.leftovers {
 		o := &h.leftovers[i]
-		if !o.isEdit() || h.needsNoCopy(o) {
+		if o.Estate != nil {
+			copies = append(copies, h.erasedPurges(state, o)...)
+		}
+		if !o.isEdit() {
+			continue
+		}
+		if h.needsNoCopy(o) {
+			if h.lackedOld[o.Ref.Hash] && h.hasOld(o.Ref) {
+				h.count(o, !h.oldShown()(o.Ref))
+			}
 			continue
 		}
 		data, err := h.openLeftover(o, h.keys)

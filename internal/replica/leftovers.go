@@ -45,7 +45,7 @@ type source uint8
 const (
 	fromVersion1 source = iota
 	fromEdit
-	fromAct
+	fromAct // or a seal, whose edits are leftovers of their own
 	fromSnapshot
 	fromStore // an estate
 )

@@ -392,3 +392,17 @@ func TestALockedDeviceWarnsOfASealWithSettledEdits(t *testing.T) {
 		t.Error("the phone does not warn")
 	}
 }
+
+func TestALostAttachmentOfASealCallsForACheckpoint(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.ok(laptop.shareKeys(true))
+	// The edit names a chunk that no record has any more, and that no device holds.
+	edit := laptop.oldEdit("bank", "old", laptop.author.Sign)
+	edit.Chunks = []format.Hash{{1}}
+	laptop.old.loose = legacy.Seal{Revisions: []*format.Revision{laptop.signOld(edit.Header, edit.Raw.Body, laptop.author.Sign)}}
+	laptop.sealLoose()
+	laptop.ok(laptop.Remove(phone.id))
+	if laptop.WriteCheckpoint(); len(laptop.checkpoints) != 1 || laptop.chunksToCome() > 0 {
+		t.Errorf("there are %d checkpoints, and %d chunks to come", len(laptop.checkpoints), laptop.chunksToCome())
+	}
+}
