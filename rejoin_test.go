@@ -94,3 +94,22 @@ func TestAPurgeThatAFolderHadErasedIsHeldWhenItIsPairedAgain(t *testing.T) {
 	_, err = rescued.Inspect("secret")
 	w.is(err, keystead.ErrNotFound)
 }
+
+func TestAnInvitationStaysForTheAttachmentsThatAreHandedOver(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all, file := w.fleet(2), noise(8<<20)
+	laptop, phone := all[0], all[1]
+	phone.Disconnect()
+	w.set(phone, "bank", "one")
+	_, err := phone.Attach("bank", "file", bytes.NewReader(file))
+	w.ok(errors.Join(err, phone.Close(), laptop.RemoveDevice("d1")))
+	laptop.Disconnect() // It is online only while it invites.
+	code, wait := w.admit(w.context(laptop), laptop)
+	phone.Vault, err = keystead.Join(w.context(phone), phone.options, w.setup("again"), code, nil)
+	w.ok(err)
+	_, err = wait()
+	w.ok(err)
+	w.acceptAll(laptop)
+	w.expectFile(laptop, "bank", file)
+}

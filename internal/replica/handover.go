@@ -43,8 +43,11 @@ func (r *Replica) HandedOver(id format.DeviceID) (brought []format.Brought, ok b
 	return brought, ok
 }
 
-// HoldsHandOver reports whether every edit that a device's hand-overs count is stored.
+// HoldsHandOver reports whether every edit that a device's hand-overs count is stored, with the attachments that it can give.
 func (r *Replica) HoldsHandOver(id format.DeviceID) bool {
+	if p := r.peer(id); p != nil && r.HasChunksFor(p) && !r.WaitsForRoom() {
+		return false
+	}
 	return !slices.ContainsFunc(r.roster.Of(format.HandOver), func(a *format.Revision) bool { return a.Author == id && !r.graph.Holds(a.Ref()) })
 }
 

@@ -47,3 +47,20 @@ func (r *Replica) doubtSated(chunk format.Hash) {
 		}
 	}
 }
+
+// aloneWithOthersUnder reports whether a checkpoint includes a stored edit that no peer holds, and that this
+// folder wrote under an earlier identity or has handed over.
+func (r *Replica) aloneWithOthersUnder(k *checkpoint) bool {
+	var tips []format.Ref
+	for _, p := range r.peersThat(r.vouches) {
+		tips = append(tips, p.Frontier...)
+	}
+	brought, _ := r.HandedOver(r.id)
+	ours := func(n *history.Node) bool {
+		return n.Local || slices.ContainsFunc(brought, func(b format.Brought) bool { return b.Author == n.Author })
+	}
+	set, vouched := r.setOf(k), r.graph.Under(tips)
+	return slices.ContainsFunc(r.graph.Log(), func(n *history.Node) bool {
+		return n.Author != r.id && n.Kind.HasValues() && ours(n) && set.Has(n.Ref) && !vouched.Has(n.Ref)
+	})
+}

@@ -19,7 +19,7 @@ author paired whose store never had the edit, or no longer has it. The simulator
 - a peer's letter that asked for no chunk held here, which went on counting after such a chunk had come (the stricter simulator, `--copies --checkpoint 2 --seed 700046`);
 - a peer that is still joining, whose statement counted although its store can be neither read nor recovered. A statement now counts only once it reaches the peer's own admission;
 - `Reached`, on which `invite` ends: it compared numbers alone, and took a statement marked restored;
-- erasing, which waited for a peer only for edits under this device's present keys.
+- erasing, which waited for a peer only for edits under this device's present keys (a model tester, the core under load, showed this too). It now also waits for those of the folder's earlier identities, and those that it handed over.
 
 Deposits and pushes go by statements, and needed no change.
 
@@ -32,8 +32,9 @@ A wrong guess: that a renewed folder could read its own earlier deposit as the o
 **Tests.** The scenarios `synced-not-by-*.txt` and `erases-nothing-of-an-earlier-identity.txt`, `TestAnEditOfACopyStaysLocalOnlyWhenTheCopyIsRenewed` and `TestEditsOfTheFirstReleaseAreLocalOnlyWhereNoPeerHoldsThem`.
 
 **Changed tests.** The simulator's `synced` check (now `lab/sim/synced.go`) covers edits of any author, and counts a peer only as far as its latest statement reaches. That is stricter in both ways:
-the old code fails it in at least 12 of the first 60 seeds. One planted bug's text followed its line.
+the old code fails it in at least 12 of the first 60 seeds. Three planted bugs' texts followed their lines.
 The check never asked for an attachment that a checkpoint in use has ended. Others' edits can be held, so that now includes a held one which was purged, replaced or discarded (`--tangles --seed 907`).
+It passes over another's edit that the device has only as a hole (`--traitor statements,checkpoints --seed 386`).
 
 **Cost.** While a device knows of a peer's newer edits and has not fetched them, that author's earlier edits count as local-only unless a third device's statement covers them,
 so `sync` may exit 4 where it gave 7. After a recovery from a backup, all edits are local-only until a peer is heard. `LocalOnly` looks at every stored edit, not only this device's (time not measured). No format changed.

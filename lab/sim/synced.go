@@ -37,7 +37,9 @@ func (w *world) checkSynced(d *device) {
 	var example *revision
 	for _, write := range w.writes {
 		r := write.revision
-		if !d.disk.holds.has(r) || r.Chunks == nil && w.falsehoods.empty() && elsewhere.has(r) || w.shared(d, write, claims) {
+		// Another's edit that is a hole here is not on this device at all.
+		here := d.disk.holds.has(r) && (r.Author == d.id || !d.disk.holes.has(r))
+		if !here || r.Chunks == nil && w.falsehoods.empty() && elsewhere.has(r) || w.shared(d, write, claims) {
 			continue
 		}
 		if alone, example = alone+1, r; d.core.Synced(r.Hash) {
