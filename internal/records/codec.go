@@ -35,9 +35,9 @@ const (
 
 // A change's flags. Unknown ones are kept and ignored.
 const (
-	changeImported = 1 // it is exempt from the history allowance
-	changeAccepted = 2 // its one write repeats that of its last parent, which was held
-	changeRepeats  = 4 // its one write repeats that of its parent, to keep it in the history
+	changeImported   = 1 // it is exempt from the history allowance
+	changeAccepted   = 2 // its one write repeats that of its last parent, which was held
+	changeAfterPurge = 4 // what it replaces had outlived a purge; see survivors.go
 )
 
 // A write's flags. Unknown ones are kept and ignored.

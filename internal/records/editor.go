@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -103,6 +104,13 @@ func (e *editor) emit(h header, writes []staged, made map[string]changeID) {
 		}
 	}
 	e.pack(h, together, made)
+}
+
+// emitEach emits the writes to each of some records.
+func (e *editor) emitEach(writes map[uint64][]staged) {
+	for _, id := range slices.Sorted(maps.Keys(writes)) {
+		e.emit(e.header(id, 1), writes[id], nil)
+	}
 }
 
 // mustStandApart returns the keys that cannot share a change with the rest of some sorted writes. The
@@ -216,10 +224,13 @@ func (e *editor) change(r *record, writes []staged, base []changeID) {
 		writes[i].value = writes[i].value[:1] + r.path
 	}
 	if !plain && active && slices.ContainsFunc(h.of(keyState), write.removes) {
-		writes = append(writes, h.spares(writes)...)
+		e.writeSpares(h, writes)
 	}
-	e.keepAsHistory(r, h, writes)
-	e.emit(e.header(r.id, 1), writes, nil)
+	header := e.header(r.id, 1)
+	if e.s.erasedIn(r) > 0 || h.nameless() {
+		header.flags = changeAfterPurge
+	}
+	e.emit(header, writes, nil)
 }
 
 // adopt lets a write that names a record settle the held write that did so.

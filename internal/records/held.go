@@ -48,9 +48,7 @@ func (e *editor) markDiscarded(writes []write) {
 		id := w.of.header().record
 		marks[id] = append(marks[id], staged{cell: cell{key: discardKey(w)}, fresh: true})
 	}
-	for _, id := range slices.Sorted(maps.Keys(marks)) {
-		e.emit(e.header(id, 1), marks[id], nil)
-	}
+	e.emitEach(marks)
 }
 
 // spill tells which held writes would take a current value of another record with them if they died. Their author

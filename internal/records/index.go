@@ -22,14 +22,16 @@ func (s *State) refresh(r *record) {
 
 // enter adds a summarized record, with all its family, to the path index and the counts.
 func (s *State) enter(r *record) {
-	switch {
-	case r.shown != nil: // it came in with its family
-	case s.alone(r):
+	if r.shown != nil {
+		return // It came in with its family.
+	}
+	s.noteSurvivors(r)
+	if s.alone(r) {
 		s.show(r)
-	default:
-		for _, whole := range s.regroup(r) {
-			s.show(whole)
-		}
+		return
+	}
+	for _, whole := range s.regroup(r) {
+		s.show(whole)
 	}
 }
 

@@ -63,7 +63,7 @@ func (s *State) Log(limit int) (out []LogEntry) {
 func (r *record) written(changes []*change) (h heads) {
 	for _, c := range changes {
 		for w := range c.writes() {
-			if r.remembers(w) && !w.repeats() && (w.notable() || w.key == keyCreated) {
+			if r.remembers(w) && !w.spare() && (w.notable() || w.key == keyCreated) {
 				h = append(h, w)
 			}
 		}

@@ -28,6 +28,8 @@ type record struct {
 	erased  uint64    // dead writes at or below this clock were purged
 	stale   bool      // what follows is yet to be refreshed
 
+	outlived map[slot]bool // dead writes that were not purged, whatever their clocks
+
 	sibling *record   // the next of its family
 	shown   *record   // what the owner sees: this record, or one that stands for it and its twins
 	twins   []*record // those that it stands for; it then has no changes of its own
@@ -62,7 +64,8 @@ func (r *record) remembers(w write) bool {
 		return true
 	}
 	h := w.of.header()
-	return h.clock > r.twin(h.record).erased
+	twin := r.twin(h.record)
+	return h.clock > twin.erased || twin.outlived[w.slot()]
 }
 
 // heads is a record's applied writes that are not dead, by key, the shown one first.

@@ -164,3 +164,12 @@ func TestHeldEditOfOneTwinDoesNotTakeTheOtherWithIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAcceptingReplacesTheSpareOfWhatItReplaces(t *testing.T) {
+	eachOrder(t, func(owner, phone *device) {
+		holdTwin(owner, phone)
+		owner.undo(owner.remove("bank"))
+		owner.accept(owner.Held()...)
+		equal(t, "values", liveValues(owner.State), map[[3]string]bool{{"bank", "password", "last"}: true})
+	})
+}

@@ -11,9 +11,6 @@ func (c cell) spare() bool { return c.flags&writeSpare != 0 }
 // content reports whether a write is to a field or an attachment.
 func (c cell) content() bool { return c.key[0] == tagField || c.key[0] == tagFile }
 
-// repeats reports whether a write only says again what another did, so that its edit has not changed that key.
-func (w write) repeats() bool { return w.spare() || w.of.header().flags&changeRepeats != 0 }
-
 // inForce returns the writes to one key, less the spares that are not needed.
 func (h heads) inForce() heads {
 	n := slices.IndexFunc(h, write.spare)
@@ -31,9 +28,9 @@ func (w write) yieldsTo(other write) bool {
 	return other.same(w.cell) || other.prior != 0 && (tied || other.of.header().record == id)
 }
 
-// spares stages a spare for each value of a field or attachment that other writes leave as it is.
-func (h heads) spares(others []staged) (spares []staged) {
-	written := map[string]bool{}
+// writeSpares repeats each value of a field or attachment that other writes leave as it is, in the value's own twin.
+func (e *editor) writeSpares(h heads, others []staged) {
+	written, spares := map[string]bool{}, map[uint64][]staged{}
 	for _, w := range others {
 		written[w.key] = true
 	}
@@ -45,30 +42,11 @@ func (h heads) spares(others []staged) (spares []staged) {
 		for _, w := range of.distinct() {
 			spare := earlier.over(w.cell)
 			spare.flags |= writeSpare
-			spares = append(spares, spare)
+			id := w.of.header().record
+			spares[id] = append(spares[id], spare)
 		}
 	}
-	return spares
-}
-
-// keepAsHistory has the values that outlived a purge stay in the history when some writes replace them. The purge erases
-// every dead write up to its clock, so each of them is first written again, and that write is the one replaced.
-func (e *editor) keepAsHistory(r *record, h heads, writes []staged) {
-	made := map[string]changeID{}
-	for i, w := range writes {
-		if !w.notable() || w.key == keyState || w.spare() {
-			continue
-		}
-		for _, old := range slices.Backward(h.of(w.key).distinct()) {
-			if at := old.of.header(); at.clock <= r.twin(at.record).erased && slices.Contains(w.replaces, old.of.id) {
-				again := e.header(r.id, 1)
-				again.flags, again.time = changeRepeats, at.time
-				e.emit(again, []staged{{cell: old.cell, replaces: []changeID{old.of.id}}}, made)
-				writes[i].replaces = slices.Insert(slices.Clone(writes[i].replaces), 0, made[w.key])
-				e.ticks++
-			}
-		}
-	}
+	e.emitEach(spares)
 }
 
 // hideSparesOfHeld makes a spare read as unset if the value that it repeats has turned out to be held.

@@ -76,7 +76,7 @@ type reverting struct {
 }
 
 func (u *reverting) undoes(w write) bool {
-	return u.undone[w.of.src.edit] && !u.kept[w.of.src.edit] && !w.repeats()
+	return u.undone[w.of.src.edit] && !u.kept[w.of.src.edit] && !w.spare()
 }
 
 func (u *reverting) plan() error {
@@ -220,8 +220,9 @@ func (u *reverting) unreplaced(earlier, current heads) heads {
 	for _, w := range slices.Concat(current, earlier) {
 		line := lineOf(w, u.s, u.s)
 		left = slices.DeleteFunc(left, func(old write) bool {
-			// Only imported history is kept when the values that came after it are forgotten.
-			return line.known[old.of.id] || old.of.header().flags&changeImported != 0 && line.mayLeadTo(old.of)
+			// Imported history, deletes and restores are kept even when the writes that came after them are forgotten.
+			outlasts := old.of.header().flags&changeImported != 0 || old.key == keyState
+			return line.known[old.of.id] || outlasts && line.mayLeadTo(old.of)
 		})
 	}
 	return left

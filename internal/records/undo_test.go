@@ -208,3 +208,18 @@ func TestUndoTrashesARecordThatTheEditsMadeDeletedAndRestored(t *testing.T) {
 	a.undo(a.set("junk", "password", "one"), a.remove("junk"), a.restore("junk"), a.set("junk", "password", "two"))
 	a.wantCounts(0, 0, 0)
 }
+
+func TestValueThatOutlivedOnePurgeIsErasedByAnother(t *testing.T) {
+	a, b := pair(t)
+	c := newDevice(t, 3)
+	a.set("site", "password", "survivor")
+	meet(a, c)
+	b.set("site", "notes", "one")
+	b.set("site", "notes", "two")
+	b.purge("site")
+	c.purge("site")
+	meet(a, b)
+	a.set("site", "password", "later")
+	meet(a, c)
+	equal(t, "it is remembered", remembers(a.State, "survivor"), false)
+}

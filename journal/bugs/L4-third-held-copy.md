@@ -1,0 +1,14 @@
+# A value stays held if only the third revision that carries it comes to apply
+
+State: open
+
+**Found by** a reading. No seed and no run of the programs has shown it.
+
+**How it shows.** Three held revisions carry one change, a checkpoint is written, and then only the last of the three comes to apply. The value stays held. Reads warn, and `held accept` applies it.
+
+**Cause.** A snapshot's entry has room for two sources.
+
+**What was considered.** 49c67af refuses an entry with an unknown mark, an ID listed twice, and an unknown piece, so a third source needs a new version of the snapshot, which devices on that release cannot read.
+Keeping a better pair cannot work, since nothing says which revision will be lifted. No change was tried.
+
+**Test.** `TestChangeAppliesOnceAnyOfThreeHeldRevisionsDoes`, expected to fail.

@@ -1,0 +1,24 @@
+# Fixing the record commands without changing the merge
+
+**Decision.** Which writes are dead is as it was at 49c67af. The fixes are in what the commands draft and in what is shown, with three flags that that release keeps and ignores.
+
+Devices check each other's checkpoints by a digest of the live writes. Any new rule of death would have two honest releases raise `disputed` against each other, and could change what an old folder shows.
+The price is that a draft must work round the one awkward rule, that a dead held write passes its blow on.
+
+Most of the bugs had one of three causes, and each now has one place:
+
+| Cause | Place |
+|---|---|
+| A change's writes share its parents | `emit` splits the change |
+| A held write that dies takes another twin's value | `spill` |
+| A change's purpose was guessed from its looks | flags: acceptance, spare, after a purge |
+
+## The model
+
+`TestCommandsDoWhatTheGuideSays` plays 60 commands on three devices, one of which is removed, with checkpoints, imports and open editors. It compares what is shown before and after each: nothing goes that the owner did not replace,
+`get` gives what `set` saved, undo restores the records, a discard changes none, a purge changes no other, accepting everything is like syncing, and rivals and held values are named. A failure is cut down to the steps that matter.
+
+It runs 100 seeds; `-model-seeds` gives more. It has no copies, holes or attachments, which `hearsay_test.go` and the simulator cover.
+
+On code that passed all 18 cases it found two more old bugs ([a survivor's history, and a path that settled a field](bugs/W3-survivor-of-a-purge-has-no-history.md)), and about eight faults of the new undo and of spares.
+Several showed in fewer than 1 of 500 seeds. It missed two that the simulator found, both purged values that stayed: it does not check that a concurrent purge erases.
