@@ -24,6 +24,8 @@ const (
 	pairingDepth = 3
 	// requestEvery is how often a newcomer repeats itself.
 	requestEvery = 250 * time.Millisecond
+	// refusalWait is how long a sponsor that has refused stays to say so again, since a packet may be lost.
+	refusalWait = 4 * requestEvery
 	// tellWait is the longest that a sponsor stays to pass a pairing on.
 	tellWait = 3 * time.Second
 )
@@ -240,6 +242,11 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 		i.answer(welcome, err)
 		return err
 	}); viewErr != nil {
+		select {
+		case <-time.After(refusalWait):
+		case <-v.done:
+		case <-ctx.Done():
+		}
 		return n, viewErr
 	}
 	if err := v.awaitNewcomer(ctx, &n, device.ID(), frontier); err != nil {

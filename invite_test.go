@@ -40,3 +40,25 @@ func TestACodeExpiresDuringSleep(t *testing.T) {
 		})
 	}
 }
+
+// A packet may be lost, and the newcomer asks again only four times a second.
+func TestASponsorStaysToRepeatARefusal(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	sponsor, d := w.create("a"), w.blank()
+	invitation, err := sponsor.Invite()
+	w.ok(err)
+	joined := make(chan error)
+	go func() {
+		_, err := keystead.Join(w.context(d), d.options, w.setup("b"), invitation.Code, nil)
+		joined <- err
+	}()
+	var refused time.Time
+	_, err = invitation.Wait(w.context(sponsor), func(keystead.Newcomer) bool { refused = time.Now(); return false })
+	if stayed := time.Since(refused); stayed < time.Second {
+		t.Errorf("the sponsor left after %v", stayed)
+	}
+	if joinErr := <-joined; !errors.Is(err, keystead.ErrDeclined) || !errors.Is(joinErr, keystead.ErrDeclined) {
+		t.Fatalf("the sponsor got %v, and the newcomer %v", err, joinErr)
+	}
+}
