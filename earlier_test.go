@@ -158,8 +158,12 @@ func (w *world) expectSealed(d *device, path, password string) {
 
 // pairedAgain returns the folders of testdata/paired-again by name, some days after they were made.
 func pairedAgain(t *testing.T, days int) (*world, func(name string) *device) {
+	return storedFolders(t, "paired-again", days)
+}
+
+func storedFolders(t *testing.T, set string, days int) (*world, func(name string) *device) {
 	w, dir := &world{TB: t}, t.TempDir()
-	packed, err := os.ReadFile("testdata/paired-again/data.zip.zst")
+	packed, err := os.ReadFile(filepath.Join("testdata", set, "data.zip.zst"))
 	w.ok(err)
 	data, err := zstd.DecodeTo(nil, packed)
 	w.ok(err)
