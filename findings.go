@@ -160,6 +160,11 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 			"Its records can still be read and exported. It gets no new ones and cannot edit.",
 			"`keystead devices` says who did it; `keystead join` pairs it again, and `keystead recover` overrules a thief"
 	default:
+		if f.Detail == format.Keep.String() {
+			return first + " says that it had some edits of " + second + " before that was removed, so they apply.",
+				"Only a paired device can say this, and what they replaced is in each record's history.",
+				"if " + first + " is not in your hands: `" + remove(0) + "`, then check `keystead log --device " + f.Devices[1].String()[:shortID] + "`"
+		}
 		what = first + map[string]string{
 			"admit": " paired ", "approve": " approved ", "remove": " removed ", "hand-over": " was paired again, and brought ",
 			"servers": " changed the server list", "publisher": " changed the server list to one from another publisher",

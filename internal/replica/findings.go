@@ -192,6 +192,13 @@ func (r *Replica) announceAct(rev *format.Revision) {
 		r.Report(Finding{Kind: Membership, Devices: []format.DeviceID{rev.Author}, Detail: rev.Kind.String()})
 	case rev.Kind == format.Approve:
 		change(*rev.Op.Target)
+	case rev.Kind == format.Keep && rev.Author != r.id && !rev.Op.Late:
+		// A stolen device can sign one while it is locked.
+		for _, cut := range rev.Op.Cuts {
+			if cut.Tips != nil {
+				change(cut.Device)
+			}
+		}
 	case rev.Kind == format.Remove && !r.roster.Void(rev):
 		for _, cut := range rev.Op.Cuts {
 			change(cut.Device)

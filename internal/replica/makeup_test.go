@@ -47,3 +47,45 @@ func TestAGivenUpEditIsNoWayPastARemoval(t *testing.T) {
 		t.Error("the removed device's edit applies")
 	}
 }
+
+// The laptop knows of no peer but the thief, who agrees to his own checkpoint. Its copy must fall with his edit.
+func TestACopyFallsWithTheEditThatItWasMadeFrom(t *testing.T) {
+	laptop := firstFolder(t)
+	phone := laptop.pair("phone", nil)
+	desk := laptop.pair("desk", nil)
+	phone.take(laptop)
+	desk.ok(desk.Remove(phone.id))
+	laptop.wait(time.Hour)
+	phone.signWithout(phone.state(), format.Ref{Author: phone.id, Seq: 99}, true)
+	laptop.catchUp(phone)
+	phone.set("bank", "stolen")
+	empty, err := records.Load(nil, nil)
+	phone.ok(err)
+	phone.signWithout(empty, phone.graph.Tips(phone.id)[0], true)
+	laptop.catchUp(phone)
+	laptop.peers = nil // as if all had agreed
+	laptop.copyGivenUp()
+	if _, err := laptop.state().Get("bank"); err != nil {
+		t.Fatal("the copy was meant to apply until the removal came")
+	}
+	laptop.take(desk)
+	laptop.Upkeep(false)
+	if _, err := laptop.state().Get("bank"); err == nil {
+		t.Error("the removed device's edit applies")
+	}
+}
+
+func TestAKeepIsAnnounced(t *testing.T) {
+	laptop := firstFolder(t)
+	phone, nas := laptop.pair("phone", nil), laptop.pair("nas", nil)
+	phone.set("bank", "unseen")
+	nas.take(phone)
+	laptop.ok(laptop.Remove(phone.id))
+	nas.take(laptop)
+	nas.Upkeep(false)
+	laptop.take(nas)
+	notice := Finding{Kind: Membership, Devices: []format.DeviceID{nas.id, phone.id}, Detail: format.Keep.String()}
+	if laptop.finding(notice.id()) == nil {
+		t.Error("the laptop does not say who has made the removed phone's edit apply")
+	}
+}

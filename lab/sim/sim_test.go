@@ -64,6 +64,15 @@ func TestRunningCopiesConverge(t *testing.T) {
 	}
 }
 
+func TestThievesGainNothingAfterTheirRemoval(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		if r := Run(t.Context(), ThievesScript(seed), seed, nil); r.Failure != nil {
+			t.Errorf("%v\nreplay: keystead-lab sim --thieves --seed %d", r.Failure, seed)
+		}
+	}
+}
+
 func TestUpgradesLoseNothing(t *testing.T) {
 	t.Parallel()
 	upgrades := 0
