@@ -125,7 +125,9 @@ func (r *Replica) genuineValues(state *records.State) (all []find) {
 			}
 		}
 	}
-	return slices.DeleteFunc(all, func(f find) bool { return !allApply(f.follows, applies) || r.graph.Holds(f.Original) && !applies(f.Original) })
+	return slices.DeleteFunc(all, func(f find) bool {
+		return !allApply(f.follows, applies) || r.graph.Holds(f.Original) && !applies(f.Original)
+	})
 }
 
 func (r *Replica) purgeAgain(state *records.State, purge pastPurge) (all []find) {
