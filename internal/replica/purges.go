@@ -13,8 +13,8 @@ import (
 
 // This file follows the purges that a device has heard of: that each gets its checkpoint, and who made it.
 
-// purgePatience is how long a purge's author has to write the checkpoint that lets it be erased.
-const purgePatience = time.Hour
+// PurgePatience is how long a purge's author has to write the checkpoint that lets it be erased.
+const PurgePatience = 10 * time.Minute
 
 // adoptPurges makes a checkpoint due here for a purge whose author has written none. The records must be merged.
 func (r *Replica) adoptPurges() {
@@ -24,21 +24,29 @@ func (r *Replica) adoptPurges() {
 	}
 }
 
-func (r *Replica) isOrphan(purge records.Origin) bool {
+// AwaitsPurgeCheckpoint reports whether this device will write a checkpoint unless another does within PurgePatience.
+func (r *Replica) AwaitsPurgeCheckpoint() bool {
+	return r.merged() && (len(r.active) > 1 && r.records.Crossed() || slices.ContainsFunc(r.records.Purges(), r.lacksCheckpoint))
+}
+
+// lacksCheckpoint reports whether another device's purge is under none. One that has come
+// since is on its way to being used, or else calls for repair.
+func (r *Replica) lacksCheckpoint(purge records.Origin) bool {
 	n := r.graph.Get(purge.Rev)
-	if n == nil || n.Local {
+	return n != nil && !n.Local && !slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return history.TopOf(k.Parents, n.Author) >= n.Seq })
+}
+
+func (r *Replica) isOrphan(purge records.Origin) bool {
+	if !r.lacksCheckpoint(purge) {
 		return false
 	}
-	// A checkpoint that has come since is on its way to being used, or else calls for repair.
-	if slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return history.TopOf(k.Parents, n.Author) >= n.Seq }) {
-		return false
-	}
+	n := r.graph.Get(purge.Rev)
 	author := r.peer(n.Author)
 	if author != nil && r.MustFetchFrom(author) {
 		return false
 	}
 	lacksChunks := func(row format.Row) bool { return row.Gap != 0 }
-	return r.Since(n.Stored) > purgePatience || author != nil && slices.ContainsFunc(author.Stated.Rows, lacksChunks)
+	return r.Since(n.Stored) > PurgePatience || author != nil && slices.ContainsFunc(author.Stated.Rows, lacksChunks)
 }
 
 // mustJoin reports whether a purge may have crossed another checkpoint, whose snapshot then keeps the purged record
@@ -48,7 +56,7 @@ func (r *Replica) mustJoin() bool {
 		return false
 	}
 	first := slices.MinFunc(r.active, func(a, b *checkpoint) int { return a.Hash.Compare(b.Hash) })
-	return first.Author == r.id || r.Since(r.active[len(r.active)-1].stored) > purgePatience
+	return first.Author == r.id || r.Since(r.active[len(r.active)-1].stored) > PurgePatience
 }
 
 // purgesKey holds a PurgeNote for each purge in the attic.

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Each purge's checkpoint has the other's record in its snapshot. Neither supersedes the other, and nothing asked for a third.
 
-**Fix.** The merge of snapshots notes when one has a live value that another has seen and forgotten. A checkpoint is then due, from the author of the one with the lowest hash, or after an hour from any unlocked device.
+**Fix.** The merge of snapshots notes when one has a live value that another has seen and forgotten. A checkpoint is then due, from the author of the one with the lowest hash, or after ten minutes from any unlocked device.
 
 The case had come to pass before this, through the new `purge --now`, which writes a checkpoint. Without that flag the bytes still stayed, so the case alone would have misled me.
 

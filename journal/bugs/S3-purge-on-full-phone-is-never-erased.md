@@ -15,3 +15,6 @@ State: fixed
 **Tests.** `TestAPurgeOnAFullPhoneIsErased` and `TestAnotherDeviceWritesTheCheckpointOfAPurgeWhoseAuthorDoesNot`.
 
 **Cost.** Several devices may each write that checkpoint. Not measured. If every other device stays locked, the purge still waits.
+
+**What followed.** Nothing woke a device when that hour was up, so the checkpoint came with whatever read the records next. The simulator showed it as `silence` (seed 187), since the write fell into an hour that should have been idle.
+The wait is now ten minutes, and has a timer. The scenario `handed-over-purge-is-erased` fails without it.
