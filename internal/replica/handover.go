@@ -112,7 +112,7 @@ func (e *estate) removedByAnother(m *membership.Member) bool {
 	return m != nil && slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return !slices.Contains(e.Lineage, a.Author) })
 }
 
-// lost reports whether another device or the paper key removed a store, so that a thief may have had it.
+// lost reports whether another device or the paper key removed a store or its sponsor, so that a thief may have had it.
 func (h *handing) lost(e *estate) bool {
 	if e.Unproved || slices.ContainsFunc(e.RemovedBy, func(id format.DeviceID) bool { return h.roster.Get(id).Paired() }) {
 		return true
@@ -125,6 +125,15 @@ func (h *handing) lost(e *estate) bool {
 		}
 		if m != nil && m.Voucher != nil {
 			return false
+		}
+	}
+	// The vault has not admitted it. If its sponsor is out, a thief may have paired it.
+	for _, id := range slices.Concat(e.Lineage, e.Sponsors) {
+		if m := h.roster.Get(id); m != nil {
+			if !m.Paired() {
+				return true
+			}
+			break
 		}
 	}
 	// A recovery removes every device, those that it had not heard of too.

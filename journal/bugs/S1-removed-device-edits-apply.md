@@ -17,6 +17,7 @@ core: `overrule-applies-thiefs-late-edit`, `thief-removes-remover-and-nas-erases
 - A copy of a given-up edit is held once its original is (K42).
 - By reading, a seventh route: the thief renews with his clock ahead and keeps the old keys, whose edits are then in time until that date. A removal now also cuts what its target removed with a future date.
 - Keeps are announced (F12).
+- A folder that a removed device paired has its edits held when it is paired again (F13).
 
 **Not fixable.**
 
@@ -41,6 +42,7 @@ By hand, with either of those two folders left on 49c67af and purges on each sid
 - `TestNoCheckpointIsWrittenAheadOfALateKeep` and five planted bugs went with the late keep. So did two excuses, in `keep` and `replay`.
 - `keep` asks that the edit was in time for the removal that the keep names, not for all. `late-edit` checks the outcome.
 - `settle` takes edits back from the attic of a device that raises the new alarm, if it erased while locked or a thief was banished.
+- `rejoin-suspended` required that folder's edit to apply. It now requires it to be held, and to apply once accepted. Its planted bug is turned round.
 - A stolen device's clock no longer excuses a held edit. The model knows of void removals.
 
 **Cost.** Two new fields in revisions (`53`, `54`), which 49c67af ignores. Up to 4,096 arrivals and 64 KiB of purges in a stored checkpoint. One keep for each removal, where several cross.

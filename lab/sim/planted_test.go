@@ -46,7 +46,7 @@ var planted = []bug{
 	{"removed store trusted", "replica/handover.go", "return !h.lost(e) && !e.removedByAnother(h.roster.Get(author))", "return true"},
 	{"removed author trusted", "replica/handover.go", "	return h.roster.Get(author).Paired()\n", "	return true\n"},
 	{"paired author's edit held", "replica/handover.go", "	return h.roster.Get(author).Paired()\n", "	return false\n"},
-	{"suspended store's edits held", "replica/handover.go", "		if m != nil && m.Voucher != nil {\n			return false", "		if m == nil || m.Voucher == nil {\n			return true"},
+	{"suspended store's edits applied", "replica/handover.go", "range slices.Concat(e.Lineage, e.Sponsors) {", "range e.Sponsors[:0] {"},
 	{"recovery spares unknown devices", "replica/handover.go", "return a.Op.Takeover != nil &&", "return false &&"},
 	{"thief's snapshot trusted", "replica/handover.go", "return !h.lost(e) && h.trusts(e, o.Ref.Author) && !slices.ContainsFunc(e.Summarizers, distrusted)", "return distrusted != nil"},
 	{"store's own acts handed over", "replica/handover.go", "if !harmless &&", "if false && !harmless &&"},
