@@ -1,0 +1,148 @@
+//go:build linux
+
+package cli_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/servercmd"
+	"keystead.example/keystead/internal/serverlist"
+	"keystead.example/keystead/internal/wire"
+)
+
+// household is a laptop that the command is run on, after the library has set the scene: only there can a clock be wrong.
+type household struct {
+	*testing.T
+	ctx    context.Context
+	home   string
+	list   []byte
+	laptop *keystead.Vault
+}
+
+func (h *household) ok(err error) {
+	h.Helper()
+	if err != nil {
+		h.Fatal(err)
+	}
+}
+
+func newHousehold(t *testing.T) *household {
+	h := &household{T: t, ctx: labhook.With(t.Context(), &labhook.Hooks{CheapKDF: true}), home: t.TempDir()}
+	ready, done := make(chan wire.Server, 1), make(chan error, 1)
+	relay := servercmd.Options{Role: wire.Relay, Dir: t.TempDir(), Listen: "127.0.0.1:0", Ready: func(s wire.Server) { ready <- s }}
+	go func() { done <- servercmd.Run(h.ctx, relay); close(ready) }()
+	t.Cleanup(func() { h.ok(<-done) })
+	h.list = (&serverlist.List{Serial: 1, Relays: []wire.Server{<-ready}}).Marshal()
+	h.ok(os.WriteFile(filepath.Join(h.home, "passphrase"), []byte("horse\n"), 0o600))
+	options, setup := h.device("laptop", time.Now)
+	var err error
+	h.laptop, _, err = keystead.Create(h.ctx, options, setup)
+	h.ok(err)
+	t.Cleanup(func() { _ = h.laptop.Close() })
+	h.laptop.Connect()
+	return h
+}
+
+func (h *household) device(name string, now func() time.Time) (keystead.Options, keystead.Setup) {
+	return keystead.Options{
+		Dir: filepath.Join(h.home, name), StateDir: filepath.Join(h.home, "keystead"), Now: now,
+		Network: keystead.Network{NoDiscovery: true, NoPunching: true},
+	}, keystead.Setup{Name: name, Passphrase: []byte("horse"), Servers: h.list}
+}
+
+func (h *household) pair(sponsor *keystead.Vault, name string, now func() time.Time) *keystead.Vault {
+	invitation, err := sponsor.Invite()
+	h.ok(err)
+	done := make(chan error, 1)
+	go func() {
+		_, err := invitation.Wait(h.ctx, func(keystead.Newcomer) bool { return true })
+		done <- err
+	}()
+	options, setup := h.device(name, now)
+	v, err := keystead.Join(h.ctx, options, setup, invitation.Code, nil)
+	h.ok(err)
+	h.Cleanup(func() { _ = v.Close() })
+	h.ok(<-done)
+	return v
+}
+
+// set saves a password on a device, and waits until the laptop has it.
+func (h *household) set(on *keystead.Vault, path, password string) {
+	_, err := on.Put(keystead.Change{Path: path, Set: map[string]string{"password": password}})
+	h.ok(err)
+	if !poll(func() bool { r, _ := h.laptop.Get(path); return r.Fields["password"] == password }) {
+		h.Fatalf("the laptop does not get %s", path)
+	}
+}
+
+// run runs the command on the laptop's folder, and returns all that it has printed.
+func (h *household) run(args ...string) string {
+	h.Helper()
+	_ = h.laptop.Close()
+	cmd := exec.Command("keystead", args...)
+	cmd.Dir = h.home
+	cmd.Env = []string{
+		"HOME=" + h.home, "XDG_STATE_HOME=" + h.home, "KEYSTEAD_DIR=laptop", "KEYSTEAD_PASSPHRASE_FILE=passphrase", "KEYSTEAD_NETWORK=servers-only",
+	}
+	said, err := cmd.CombinedOutput()
+	if err != nil {
+		h.Fatalf("%s: %v\n%s", args, err, said)
+	}
+	return string(said)
+}
+
+func TestTheOwnerIsToldOfADeviceThatAStolenOneHasPaired(t *testing.T) {
+	t.Parallel()
+	h := newHousehold(t)
+	intruder := h.pair(h.pair(h.laptop, "phone", time.Now), "intruder", time.Now)
+	h.set(intruder, "sign", "of life")
+	findings := h.laptop.Findings()
+	i := slices.IndexFunc(findings, func(f keystead.Finding) bool { return slices.Equal(f.Devices, []string{"phone", "intruder"}) })
+	if i < 0 {
+		t.Fatalf("no notice of the pairing: %+v", findings)
+	}
+	h.run("status") // Each notice is printed once.
+	said := findings[i].Next + "\n" + h.run("devices", "remove", "phone", "--yes")
+	var wrong error
+	if !strings.Contains(said, "intruder") && !strings.Contains(said, findings[i].DeviceIDs[1][:12]) {
+		wrong = fmt.Errorf("neither the advice nor the removal names it:\n%s", said)
+	}
+	knownbug.Shows(t, "S2-advice-leaves-the-thiefs-device-paired", wrong)
+}
+
+func TestUndoSinceGoesByWhenEditsWereMade(t *testing.T) {
+	t.Parallel()
+	undoes := func(fast time.Duration) error {
+		h := newHousehold(t)
+		phone := h.pair(h.laptop, "phone", func() time.Time { return time.Now().Add(fast) })
+		h.set(h.laptop, "bank", "retired")
+		if !poll(func() bool { _, err := phone.Get("bank"); return err == nil }) {
+			t.Fatal("the phone does not get the record")
+		}
+		h.set(phone, "bank", "current")
+		time.Sleep(2 * time.Millisecond) // Edits are stamped to the millisecond.
+		since := time.Now()
+		time.Sleep(2 * time.Millisecond)
+		h.set(phone, "mail", "garbage")
+		said := h.run("undo", "--device", "phone", "--since", since.Format(time.RFC3339Nano), "--yes")
+		if got := h.run("get", "bank"); !strings.Contains(got, "current") && !strings.Contains(said, "clock") {
+			return fmt.Errorf("an earlier edit is undone too, and the password is %q", got)
+		}
+		return nil
+	}
+	if err := undoes(0); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, "W5-undo-since-trusts-a-wrong-clock", undoes(time.Hour))
+}

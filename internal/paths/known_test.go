@@ -1,0 +1,37 @@
+package paths
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/wire"
+)
+
+func TestOneSlowHandshakeDoesNotSlowALaterFailover(t *testing.T) {
+	after := func(handshake time.Duration) (wrong error) {
+		inWorld(t, 1, func(t *testing.T, w *world) {
+			s := w.servers[0]
+			w.Want(nil)
+			s.queue.Store(int64(handshake))
+			w.Want(w.paths)
+			time.Sleep(time.Minute)
+			if w.up() != 1 {
+				t.Fatalf("the path is not up: %v", w.Info())
+			}
+			s.silent.Store(true)
+			w.Send(s.path, &wire.Packet{Data: make([]byte, 1000)})
+			start := time.Now()
+			within(t, time.Hour, "giving the path up", func() bool { return w.up() == 0 })
+			if took := time.Since(start); took > 13*time.Second {
+				wrong = fmt.Errorf("a silent path was given up after %v", took)
+			}
+		})
+		return wrong
+	}
+	if err := after(0); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, "H5-slow-handshake-slows-later-failover", after(7*time.Second))
+}

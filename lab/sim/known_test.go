@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"keystead.example/keystead/internal/knownbug"
+)
+
+// A script in known/ asks for the right behaviour, and fails today at its last line. Its header names
+// the bug's file in the journal, how many seeds to try, and a pattern for the failure. There are several
+// times the seeds that it needs, since any change to the product may shift what a seed does.
+var knownHeader = regexp.MustCompile(`(?m)^# bug: (.+)\n# seeds: (\d+)\n# fails: (.+)\n`)
+
+// triggers matches the lines without which such a script must pass.
+var triggers = regexp.MustCompile(`(?m)^.+ # trigger$`)
+
+func TestKnownBugs(t *testing.T) {
+	files, err := filepath.Glob("known/*.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, file := range files {
+		t.Run(strings.TrimSuffix(filepath.Base(file), ".txt"), func(t *testing.T) {
+			t.Parallel()
+			script := string(must(os.ReadFile(file)))
+			header := knownHeader.FindStringSubmatch(script)
+			if header == nil {
+				t.Fatal(`the script lacks its lines "bug", "seeds" and "fails"`)
+			}
+			seeds := must(strconv.ParseUint(header[2], 10, 64))
+			knownbug.Shows(t, header[1], firstShowing(t, script, seeds, regexp.MustCompile(header[3])))
+		})
+	}
+}
+
+// firstShowing returns the failure of the first seed that shows the bug, and passes without the trigger.
+// A seed that fails in another way shows nothing, and fails the test if no seed does.
+func firstShowing(t *testing.T, script string, seeds uint64, bug *regexp.Regexp) error {
+	var other error
+	for seed := uint64(1); seed <= seeds; seed++ {
+		failure := Run(t.Context(), script, seed, nil).Failure
+		if failure == nil {
+			continue
+		}
+		if failure.Line != strings.Count(script, "\n") || !bug.MatchString(failure.Check+": "+failure.Detail) {
+			other = fmt.Errorf("seed %d fails, but not by this bug: %w", seed, failure)
+			continue
+		}
+		if triggers.MatchString(script) {
+			if without := Run(t.Context(), triggers.ReplaceAllString(script, ""), seed, nil).Failure; without != nil {
+				other = fmt.Errorf("seed %d fails without the trigger too: %w", seed, without)
+				continue
+			}
+		}
+		return fmt.Errorf("seed %d: %w", seed, failure)
+	}
+	if other != nil {
+		t.Fatal(other)
+	}
+	return nil
+}
+
+func TestAPasswordOvertakesManySmallAttachments(t *testing.T) {
+	t.Parallel()
+	var script strings.Builder
+	script.WriteString("vault A B C\nset A keys holder\nwait 5s\nlink B 100ms 256\nwait 10s\n")
+	for i := range 200 {
+		fmt.Fprintf(&script, "repeat 1 attach A keys k%d 5k ; wait 30ms # trigger\n", i)
+	}
+	script.WriteString("set A pin fresh\nwithin 30s expect B value pin fresh\n")
+	wrong := firstShowing(t, script.String(), 5, regexp.MustCompile("expect B value pin fresh: B has none"))
+	knownbug.Shows(t, "H5-password-waits-behind-small-attachments", wrong)
+}
