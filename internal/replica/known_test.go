@@ -1,12 +1,14 @@
 package replica_test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/knownbug"
@@ -151,4 +153,48 @@ func TestAPurgeIsErasedAfterTwoLargeImportsHaveMerged(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownbug.Shows(t, "S3-merged-attachments-end-all-erasing", withFiles(format.MaxChunksPerCheckpoint/2+20))
+}
+
+func TestAFinalPurgeLeavesNoBytesInAPeersSnapshot(t *testing.T) {
+	t.Parallel()
+	afterDaysApart := func(days int) error {
+		v, all := newVault(t, 3)
+		purge := func(d *device, path string) {
+			d.edit(func(s *records.State) (records.Draft, error) { return s.Purge(v.wall, rand.Reader, path) })
+		}
+		meetDaily := func(days int, some ...*device) {
+			for range days {
+				v.wall += (25 * time.Hour).Milliseconds()
+				for _, d := range some {
+					meet(some...)
+					d.WriteCheckpoint()
+					d.commit()
+				}
+				meet(some...)
+			}
+		}
+		laptop := all[0]
+		laptop.edit(func(s *records.State) (records.Draft, error) {
+			return s.Put(v.wall, rand.Reader, records.Change{Path: "secret", Set: map[string]string{"password": "must be gone"}})
+		})
+		meet(all...)
+		purge(laptop, "secret")
+		v.ok(laptop.EmptyAttic())
+		laptop.commit()
+		all[1].put("scrap")
+		purge(all[1], "scrap")
+		meetDaily(days, all[1:]...)
+		meetDaily(3, all...)
+		if laptop.StoresFinalHistory() {
+			t.Fatal("the laptop has not erased")
+		}
+		if bytes.Contains(laptop.Plaintexts(v.paper, laptop.attic), []byte("must be gone")) {
+			return errors.New("the paper key opens the purged password on the laptop")
+		}
+		return nil
+	}
+	if err := afterDaysApart(1); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, "L5-final-bytes-reach-the-attic", afterDaysApart(9))
 }
