@@ -39,7 +39,7 @@ func (r *Replica) copyGivenUp() {
 		if b.Original.Seq != 0 {
 			o.Original = &b.Original
 		}
-		if draft, held := state.Copy(b.Body, records.Copying{Hold: b.Held}); len(draft.Bodies) > 0 {
+		if draft, held := state.Copy(b.Body, records.Copying{Hold: b.Held, Links: !b.Held}); len(draft.Bodies) > 0 {
 			h.count(&o, held)
 			copies = append(copies, copied{draft, &format.Op{Original: new(o.original()), Follows: b.follows}})
 		}
