@@ -90,3 +90,23 @@ func TestRecordsMoveBetweenVaults(t *testing.T) {
 		t.Errorf("a detached file: %v", err)
 	}
 }
+
+func TestAppThatAsksActsOnlyOnWhatItShowed(t *testing.T) {
+	v := recordVault(t)
+	save := func(password, base string) {
+		orPanic(v.Put(keystead.Change{Path: "site", Set: map[string]string{"password": password}, Base: base}))
+	}
+	save("one", "")
+	save("two", keystead.NoRecord)
+	shown := orPanic(v.Conflicts())[0]
+	save("unseen", "")
+	if _, err := v.Resolve(keystead.Choice{ID: shown.Values[0].ID, Base: shown.Version}); !errors.Is(err, keystead.ErrChanged) {
+		t.Errorf("Resolve: %v", err)
+	}
+	if _, err := v.PurgeVersions(shown.Version); !errors.Is(err, keystead.ErrChanged) {
+		t.Errorf("PurgeVersions: %v", err)
+	}
+	if got := orPanic(v.Get("site")).Fields["password"]; got != "unseen" {
+		t.Errorf("the password is %q", got)
+	}
+}

@@ -21,4 +21,4 @@ Most of the bugs had one of three causes, and each now has one place:
 It runs 100 seeds; `-model-seeds` gives more. It has no copies, holes or attachments, which `hearsay_test.go` and the simulator cover.
 
 On code that passed all 18 cases it found two more old bugs ([a survivor's history, and a path that settled a field](bugs/W3-survivor-of-a-purge-has-no-history.md)), and about eight faults of the new undo and of spares.
-Several showed in fewer than 1 of 500 seeds. It missed two that the simulator found, both purged values that stayed: it does not check that a concurrent purge erases.
+Several showed in fewer than 1 of 500 seeds. It was run on 6,000 seeds. It missed two that the simulator found, both purged values that stayed: it does not check that a concurrent purge erases.

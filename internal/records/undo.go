@@ -190,6 +190,9 @@ func (u *reverting) before(bad heads) (earlier heads, whole bool) {
 	seen := map[*change]bool{}
 	for todo := slices.Clone(bad); len(todo) > 0; todo = todo[1:] {
 		w := todo[0]
+		if w.prior == 0 {
+			continue // Its author saw no value, whatever else it has settled.
+		}
 		for i, id := range slices.Collect(w.of.header().parentIDs()) {
 			old, ok := write{}, false
 			if parent := u.s.changes[id]; parent != nil {

@@ -223,3 +223,18 @@ func TestValueThatOutlivedOnePurgeIsErasedByAnother(t *testing.T) {
 	meet(a, c)
 	equal(t, "it is remembered", remembers(a.State, "survivor"), false)
 }
+
+// The edit gives the survivor the path of a held move, whose own past has been purged.
+func TestUndoOfAnEditThatNamedARecordNeedsNoEarlierPath(t *testing.T) {
+	a, phone := pairOf(t)
+	b := newDevice(t, 3)
+	meet(a, b)
+	phone.move("bank", "moved")
+	b.receive(phone.batches...)
+	b.set("moved", "password", "survivor")
+	a.purge("bank")
+	meet(a, b)
+	a.hold(phone, 0)
+	a.undo(a.set("moved", "password", "mistake"))
+	a.want("moved", "password", "survivor")
+}
