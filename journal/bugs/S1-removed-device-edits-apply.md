@@ -26,6 +26,8 @@ core: `overrule-applies-thiefs-late-edit`, `thief-removes-remover-and-nas-erases
 - F9, K41: a paired thief's checkpoint that claims a withheld edit looks exactly like an honest purge across a gap, since a purge leaves no trace. Warning of one would warn of all. A claim of a given-up edit adds nothing to that.
 - An honest edit that only a misled device had, and that the thief purged or replaced there a week before it heard, is in its attic alone. Purges must be erased in seven days, and it cannot know whose is late. It raises an alarm, and `undo --paper` takes the edit back.
 
+[What is left](S1-after-erasing-too-early.md) has a file of its own.
+
 **Wrong guesses.** I first kept the week after any removal by another device. Five scenarios showed that this delays ordinary purges, so it now needs a peer that lacked an edit.
 I first judged a snapshot genuine as a whole, which failed for a device's own edits on top of a thief's checkpoint. Copies first waited until every peer had given the holes up, which a dead peer never does.
 Erasing at different times also exposed an old fault: an attachment stayed local-only beside a lost one if only the peer had erased.
@@ -41,7 +43,7 @@ By hand, with either of those two folders left on 49c67af and purges on each sid
 - `salvaged-then-kept` and `made-up-for-beside-open-holes` got their keep from a late keep. The puppet now hears of the removal before it is recovered, and so signs it knowingly.
 - `TestNoCheckpointIsWrittenAheadOfALateKeep` and five planted bugs went with the late keep. So did two excuses, in `keep` and `replay`.
 - `keep` asks that the edit was in time for the removal that the keep names, not for all. `late-edit` checks the outcome.
-- `settle` takes edits back from the attic of a device that raises the new alarm, if it erased while locked or a thief was banished.
+- `settle` takes edits back from the attic of a device that raises the new alarm, as that tells the owner to. Two scenarios require the right values before that.
 - `rejoin-suspended` required that folder's edit to apply. It now requires it to be held, and to apply once accepted. Its planted bug is turned round.
 - A stolen device's clock no longer excuses a held edit. The model knows of void removals.
 

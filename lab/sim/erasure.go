@@ -65,7 +65,6 @@ func (w *world) checkErasure(d *device, before *holdings) {
 			fail("erasure", "%s erased to %s after %v, without %s", d.name, w.label(k), waited, waitsFor)
 		}
 		if d.locked {
-			d.erasedLocked = true
 			w.stats["erasures while locked"]++
 		}
 	}

@@ -74,11 +74,10 @@ func (d *device) overrule(l *line) error {
 }
 
 // takeBackFromAttics does what the owner is told to on a device that says it has erased too early.
-// An unlocked device with no thief about must manage without.
 func (w *world) takeBackFromAttics() {
 	for _, d := range w.survivors() {
 		says := func(f replica.Finding) bool { return f.Detail == replica.ErasedEarly && !f.Resolved }
-		if w.lateFor(d).empty() && !d.erasedLocked || !slices.ContainsFunc(d.core.Findings(), says) {
+		if !slices.ContainsFunc(d.core.Findings(), says) {
 			continue
 		}
 		var attic []replica.AtticFile
