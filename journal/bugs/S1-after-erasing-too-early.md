@@ -12,7 +12,7 @@ Each needs a device that has erased to a checkpoint over a removed device's late
 | A replaced password is back, in a conflict with the current one where I looked | The late edits that linked the two are erased, and a copy of a held edit that has been replaced is not written. By reading, not confirmed | `older-value-beside-a-copy`, `older-value-under-a-late-edit` |
 | A held value that a later held one replaced is not listed | The salvaged change is known without it, and only a copy that applies completes one. By reading | `held-edit-under-a-held-one` |
 | Values from version 1 are held, and older ones shown | Copies and the attic bring back edits, not seals. It may also be the model; not diagnosed | `seal-erased-too-early` |
-| A held purge that has nothing left to purge is listed by a replay and not by a device | It repeats a purge, and its signer was removed. Not diagnosed further | `repeated-purge-is-held` |
+| A held purge that has nothing left to purge is listed by a replay and not by a device, or a locked device does not warn of it | It repeats a purge, and its signer was removed. Not diagnosed further | `repeated-purge-is-held` |
 
 **Tried.** Copying replaced edits that apply cured the commonest kind of the first row (`taken-back-from-the-attic`). There was no time to try the same for held ones.
 The cure for all of them is probably to send what comes from the attic as the original revisions, before the holes are given up, and not as copies.
