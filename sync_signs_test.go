@@ -12,25 +12,34 @@ import (
 
 func TestADepositForOldKeysIsASignOfBeingBehind(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 0, 1)
-	all := w.fleet(2)
-	a, b := all[0], all[1]
-	a.Disconnect()
-	b.Disconnect()
-	w.set(b, "bank", "new")
-	_ = b.Sync(t.Context())
-	w.ok(a.Renew("", passphrase, false))
-	for range 2 {
-		if err := a.Sync(t.Context()); !errors.Is(err, keystead.ErrBehind) {
-			t.Errorf("Sync returned %v", err)
+	for _, bothRenew := range []bool{false, true} {
+		w := newWorld(t, 0, 1)
+		all := w.fleet(2)
+		a, b := all[0], all[1]
+		a.Disconnect()
+		b.Disconnect()
+		w.set(b, "bank", "new")
+		if bothRenew {
+			w.ok(b.Renew("", passphrase, false))
 		}
-		w.reopen(a)
+		_ = b.Sync(t.Context())
+		w.ok(a.Renew("", passphrase, false))
+		for range 2 {
+			if err := a.Sync(t.Context()); !errors.Is(err, keystead.ErrBehind) {
+				t.Errorf("both renew: %v; Sync returned %v", bothRenew, err)
+			}
+			w.reopen(a)
+		}
+		if _ = b.Sync(t.Context()); bothRenew {
+			a.Connect()
+			b.Connect()
+			w.converge(a, b)
+		}
+		if err := a.Sync(t.Context()); errors.Is(err, keystead.ErrBehind) {
+			t.Errorf("both renew: %v; after the peer's turn, Sync returned %v", bothRenew, err)
+		}
+		w.expect(a, "bank", "new")
 	}
-	_ = b.Sync(t.Context())
-	if err := a.Sync(t.Context()); errors.Is(err, keystead.ErrBehind) {
-		t.Errorf("after the peer's turn, Sync returned %v", err)
-	}
-	w.expect(a, "bank", "new")
 }
 
 // distant delays what a socket sends.

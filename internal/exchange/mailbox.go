@@ -298,6 +298,9 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 // noteUnreadable notes whose a slot seems to be, if its head is not for this device. That is unproved, and serves
 // only to make sense of the slot's notices.
 func (b *Mailbox) noteUnreadable(s *wire.Slot, m *replica.Mail) {
+	if m.Letter == nil && m.Sender == nil {
+		b.x.NoteUnopenedStranger()
+	}
 	if _, listed := b.memory().Owners[s.ID()]; listed && m.Letter == nil && m.Sender.Paired() {
 		b.memory().Owners[s.ID()], b.unreadable[s.ID()] = m.Sender.ID, s.Counter
 		if offset := b.offset(m.Sender.ID); s.Counter > offset {

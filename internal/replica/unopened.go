@@ -16,6 +16,15 @@ func (r *Replica) NoteUnopened(id format.DeviceID, counter uint64) {
 	}
 }
 
+// NoteUnopenedStranger is NoteUnopened for a writer that is unknown here. It may be any peer under new keys of its own.
+func (r *Replica) NoteUnopenedStranger() {
+	for _, p := range r.peers {
+		if p.Stated.Row(r.id) == nil {
+			r.NoteUnopened(p.ID, p.Stated.Counter+1)
+		}
+	}
+}
+
 // leftUnopened reports whether a peer may have changed since the last statement of its that is known here.
 // The sign is unproved, so it ends as soon as the peer shows that it knows this device.
 func (r *Replica) leftUnopened(p *Peer) bool {

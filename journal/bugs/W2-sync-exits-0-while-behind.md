@@ -15,6 +15,9 @@ All three tests fail on 49c67af.
 For the second I did not keep the old link key for reading. A recovery has no old key, so the sign is needed anyway, and a key that outlives its renewal is one more secret to guard.
 My first idea, to take any slot that a receipt shows as newer than the statement held, would have made `sync` fail for good after a dead peer's deposit had expired.
 
+A model tester (the fixes to deposits) then renewed both devices, in `two-renewals-sync-exits-0-behind`. The writer of the unopened head was then unknown, and I had counted only known peers.
+Such a head is now a sign for every peer that does not know this device's keys. The same test covers it.
+
 **Cost.** A check-in at each mailbox when a device that has received something goes offline. After `renew` or `recover`, `sync` can exit 7 until each peer with an unread slot has synced, seven days at most.
 With a configured peer that is off, `sync` takes 2 s.
 
