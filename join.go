@@ -117,7 +117,7 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 	return nil
 }
 
-var errSponsorLeft = errors.New("the inviting device stopped before it had sent all the attachments")
+var errSponsorLeft = errors.New("the inviting device stopped before it had sent the whole vault")
 
 // fetch waits until the newcomer has all that it can get.
 func (j *joining) fetch(ctx context.Context, state *JoinProgress) error {

@@ -28,9 +28,9 @@ func fitHead(letter *format.Letter, counter uint64, seal func() []byte) []byte {
 		letter.Receipts = nil
 		head = seal()
 	}
-	// Without these, attachments only take more turns.
+	// Without these, a transfer takes more turns, or needs another path.
 	if len(head) > wire.MaxHead {
-		letter.Lacks = nil
+		letter.Lacks, letter.Held, letter.HeldEarlier = nil, nil, nil
 		letter.Offer = slices.DeleteFunc(letter.Offer, func(item format.Item) bool { return item.Kind == format.PackItem })
 		return seal()
 	}

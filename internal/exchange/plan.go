@@ -37,7 +37,7 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 	peers = slices.Clone(peers)
 	slices.SortStableFunc(peers, func(a, b *replica.Peer) int { return cmp.Compare(b.Arrived, a.Arrived) })
 	limit := min(format.PageSize, quota/4)
-	acts, revisions, chunks := x.actParts(peers, limit), x.revisionParts(peers, limit), chunkParts{}
+	acts, revisions, chunks := x.actParts(peers, limit, quota/2), x.revisionParts(peers, limit), chunkParts{}
 	var queues [][]*Part
 	for _, p := range peers {
 		lacked := func(parts []*Part) []*Part {
@@ -97,10 +97,24 @@ func share(queues [][]*Part, bytes, count int) (taken []*Part) {
 	return taken
 }
 
-func (x *Exchange) actParts(peers []*replica.Peer, limit int) (parts []*Part) {
+// actParts gives all peers the same pages, if those fit in some room. Otherwise each has its own, or the first pages
+// would for ever be those that only an absent peer lacks.
+func (x *Exchange) actParts(peers []*replica.Peer, limit, room int) (parts []*Part) {
 	lacking := slices.DeleteFunc(slices.Clone(peers), func(p *replica.Peer) bool { return len(x.ActsFor(p)) == 0 })
-	for _, page := range actPages(x.ActsFor(lacking...), limit) {
-		parts = append(parts, &Part{Parcel: page, For: lacking})
+	if acts := x.ActsFor(lacking...); sizeOf(acts, nil) <= room {
+		for _, page := range actPages(acts, limit) {
+			parts = append(parts, &Part{Parcel: page, For: lacking})
+		}
+		return parts
+	}
+	for _, p := range lacking {
+		for _, page := range actPages(x.ActsFor(p), limit) {
+			i := slices.IndexFunc(parts, func(part *Part) bool { return part.ID == page.ID })
+			if i < 0 {
+				i, parts = len(parts), append(parts, &Part{Parcel: page})
+			}
+			parts[i].add(p)
+		}
 	}
 	return parts
 }

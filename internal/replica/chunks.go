@@ -134,7 +134,6 @@ func (r *Replica) storeChunk(h format.Hash, data []byte) {
 		r.missing = slices.DeleteFunc(r.missing, func(o format.Hash) bool { return o == h })
 	}
 	r.chunks[h] = len(data)
-	r.doubtSated(h)
 	r.noteWanted(h)
 	r.put(kv.Chunks, h[:], data)
 	r.out.Trace.Chunks = append(r.out.Trace.Chunks, h)

@@ -112,7 +112,7 @@ func (r *Replica) CheckpointChunksFor(p *Peer) (essential, attachments []format.
 
 // MayWant reports whether a peer's letter may ask for more than its statement shows.
 func (r *Replica) MayWant(p *Peer) bool {
-	if p.hasGap() || p.Stated.Holes != nil || !slices.Equal(p.Stated.Uses, digestsOf(r.active)) {
+	if p.hasGap() || p.Stated.Holes != nil || p.Stated.Roster != r.roster.Digest || !slices.Equal(p.Stated.Uses, digestsOf(r.active)) {
 		return true
 	}
 	hasAttachments := func(k *checkpoint) bool { return k.Base && len(k.attachments()) > 0 }

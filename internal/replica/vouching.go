@@ -32,20 +32,18 @@ func (r *Replica) LacksParts(id format.DeviceID) bool {
 	return p == nil || p.hasGap() || len(p.Stated.Holes) > 0
 }
 
-// AwaitsSponsor reports whether a newcomer lacks chunks that it has room for, and that its sponsor is known to hold.
+// AwaitsSponsor reports whether a newcomer lacks chunks that it has room for, and that its sponsor is known to hold,
+// or has given up waiting for that device's history.
 func (r *Replica) AwaitsSponsor() bool {
-	p := r.peer(r.Self().Admission.Author)
-	return p != nil && r.chunksToCome() > 0 && !r.WaitsForRoom() && r.HasChunksFor(p) && (!p.hasGap() || listsAll(p.Wants))
-}
-
-// doubtSated withdraws the peers' word that they lack nothing held here, if they may lack a chunk that has come since.
-func (r *Replica) doubtSated(chunk format.Hash) {
-	for _, p := range r.peers {
-		// What a peer asks for is not stored, so after a start it is unknown.
-		if p.hasGap() && (p.Wants == nil || slices.Contains(p.Wants, chunk)) {
-			p.Sated = 0
-		}
+	admission := r.Self().Admission
+	p := r.peer(admission.Author)
+	if p == nil {
+		return false
 	}
+	if !r.graph.Holds(admission.Ref()) && r.Since(p.Arrived) >= sponsorWait {
+		return true
+	}
+	return r.chunksToCome() > 0 && !r.WaitsForRoom() && r.HasChunksFor(p) && (!p.hasGap() || p.lacks.whole)
 }
 
 // aloneWithOthersUnder reports whether a checkpoint includes a stored edit that no peer holds, and that this

@@ -39,12 +39,18 @@ func (s *Scheduler) isUsual(l *link) bool {
 	return l.wanted && !l.spare && l.place == place
 }
 
+// hasRoomFor reports whether a part may be in a mailbox's own plan. Mailboxes differ in room, and one that was given
+// the turn for another's parts would give it back at once, without end.
+func (s *Scheduler) hasRoomFor(l *link, p *exchange.Part) bool {
+	return !l.welcomed || slices.ContainsFunc(s.plan(l.box).Parts, func(o *exchange.Part) bool { return o.ID == p.ID })
+}
+
 // takesAttachments reports whether a mailbox is the one for some attachments now. That is the
 // one which has most of them, and not all.
 func (s *Scheduler) takesAttachments(l *link, parts []*exchange.Part) bool {
 	lacks := func(l *link) (size int) {
 		for _, p := range parts {
-			if !s.spares(l, p) {
+			if !s.spares(l, p) && s.hasRoomFor(l, p) {
 				size += int(p.Size) - l.box.Held(p)
 			}
 		}

@@ -87,7 +87,10 @@ func (s *Scheduler) read(m mail) *peer {
 // readStored takes in a letter from a mailbox or a bundle, which shows nothing of where its sender is now.
 func (s *Scheduler) readStored(m mail, route string) *peer {
 	p := s.read(m)
-	if p != nil && m.Stated != nil && m.Stated.Counter == p.Stated.Counter && !s.within(p.spokeAt, tuning.liveFor) {
+	if p == nil || m.Stated == nil || m.Stated.Counter != p.Stated.Counter {
+		return p
+	}
+	if p.TakeList(m.Mail); !s.within(p.spokeAt, tuning.liveFor) {
 		p.Route = route
 	}
 	return p
