@@ -149,7 +149,8 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	letter := x.Enclose(x.Letter(format.Tell), x.UrgentActs(x.Peers()), nil)
 	letter.Gossip, letter.Complete = w.Gossip, complete
 	// If a peer's acts are more than its slot holds, it must be told which to leave out next time.
-	if slices.ContainsFunc(x.Peers(), x.otherActs) {
+	cut := func(p *replica.Peer) bool { return x.otherActs(p) && b.offers[p.ID] != nil && !b.offers[p.ID].Complete }
+	if slices.ContainsFunc(x.Peers(), cut) {
 		x.ListActs(letter)
 	}
 	letter.Receipts = slices.DeleteFunc(slices.Clone(w.Receipts), func(r format.Receipt) bool { return r.Box == b.path.Channel })

@@ -18,7 +18,8 @@ func (r *Replica) NoteStranger(m *Mail) bool {
 		return false
 	}
 	others := slices.DeleteFunc(r.state.Strangers, func(key format.PublicKey) bool { return key == m.Key })
-	r.state.Strangers, r.mustSave = append(others[max(len(others)-maxStrangers+1, 0):], m.Key), true
+	others = append(others, m.Key)
+	r.state.Strangers, r.mustSave = others[max(len(others)-maxStrangers, 0):], true
 	return true
 }
 

@@ -16,8 +16,8 @@ Each scenario file named here failed 5 seeds of 5 without its fix.
 
 ## An old vault cannot pair
 **Found by** a model tester (sizes), in `old-vault-cannot-pair`. The asker listed its latest 512 acts, and was offered the same first pages each time.
-**Fix.** It lists them all (letter key 42). A deposit lists them too while act digests differ, since acts that pass the quota stall in the same way.
-**Test.** `TestEveryActIsListed`, which uses the new call and so was not run without it. **Cost.** 9 bytes for each act, in a pull or deposit while digests differ. A head that is too large goes without the list.
+**Fix.** It lists them all (letter key 42). A deposit lists them too if a peer with other acts has left an incomplete one, since acts that pass the quota would stall in the same way; no test shows that. Listing them whenever digests differ filled the room for heads at home, and failed `first-address-fills-up`.
+**Test.** `TestEveryActIsListed`, which uses the new call and so was not run without it. **Cost.** 9 bytes for each act, in such a pull or deposit. A head that is too large goes without the list.
 
 ## A newcomer refuses its dismissal
 **Found by** the simulator (`joining-device-refuses-dismissal`, `joining-through-suspended-sponsor`). A short welcome vouched for the newcomer and its sponsor, so neither could turn out to be suspended.
