@@ -45,4 +45,4 @@ Two mailboxes had different room, and so different plans. One gave the other the
 **Fix.** A mailbox lacks only what its own plan has. **Test.** `TestTurns` runs seed 43.
 
 ## Acts that pass the quota
-By a reading: all peers shared one run of pages, whose first might be only for an absent one. Past half the quota each now has its own. No test shows this, and it did not cure the seed that suggested it (89).
+By a reading: all peers shared one run of pages, whose first might be only for an absent one. Past half the quota each now has its own. No test shows this. Seed 89 suggested it, and had [another cause](../simulated-turns.md).
