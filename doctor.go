@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/paths"
 )
 
@@ -26,9 +27,13 @@ func (v *Vault) Doctor(ctx context.Context) []Check {
 	round, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	_ = v.Sync(round) // What went wrong shows in the status.
+	damage := v.Verify()
 	s, err := v.Status()
 	if err != nil {
 		return []Check{{Name: "store", Detail: err.Error(), Remedy: RemedyCheckDisk}}
+	}
+	if damage != nil {
+		s.Fault = damage.Error()
 	}
 	checks := []Check{
 		verdict("store", s.Fault == "", "readable and writable", s.Fault,
@@ -70,6 +75,17 @@ func (v *Vault) Doctor(ctx context.Context) []Check {
 		checks = append(checks, Check{Name: f.Kind, Detail: f.What, Hint: f.Next, Remedy: f.Remedy})
 	}
 	return checks
+}
+
+// Verify reads the whole store, attachments too, and fails with ErrDamaged if any of it has rotted. Otherwise a chunk
+// is checked only when it is used. It works while locked, and the vault waits meanwhile.
+func (v *Vault) Verify() error {
+	return v.view(func(*core.Core) error {
+		if err := v.store.Audit(); err != nil {
+			return err
+		}
+		return v.store.Scan(kv.Chunks, func(_, _ []byte) error { return nil })
+	})
 }
 
 func pathCheck(c paths.Check) Check {

@@ -116,7 +116,10 @@ func (a *app) unpurge(paths []string, filter logFilter, yes bool) (err error) {
 	}
 	writeTable(os.Stderr, found.Paths, func(path string) []string { return []string{path} })
 	for _, name := range found.Damaged {
-		a.warn("%s is damaged, so records may be missing here or lack values; another of your devices may have them whole", name)
+		a.warn("%s is damaged or missing, so records may be missing here or lack values; another of your devices may have them whole", name)
+	}
+	for _, path := range found.Unsure {
+		a.warn("this device may lack the last edits of a record, so it comes back as %q; `keystead undo --paper` on another of your devices may have a newer password", path)
 	}
 	if err := a.confirm(yes, "Bring back %s?", count(len(found.Paths), "record")); err != nil {
 		return err

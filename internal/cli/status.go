@@ -36,11 +36,12 @@ func (a *app) statusCmd() *cobra.Command {
 		case len(status.Alarms) > 0:
 			return exitStatus(exitAlarm)
 		case check:
-			return cmp.Or(localOnly(status), unshown(status))
+			_, err := ask(a, daemon.Verify)
+			return cmp.Or(err, localOnly(status), unshown(status))
 		}
 		return nil
 	})
-	cmd.Flags().BoolVar(&check, "check", false, "also exit 4 if an edit is local-only, or 7 if one is held or cannot be read")
+	cmd.Flags().BoolVar(&check, "check", false, "also read the whole store; exit 1 if it is damaged, 4 if an edit is local-only, or 7 if one is held or cannot be read")
 	return cmd
 }
 

@@ -95,6 +95,9 @@ var (
 
 // Operations on syncing and its findings. None needs the passphrase.
 var (
+	Verify = define("verify", worksLocked, func(_ context.Context, s *session, _ None) (None, error) {
+		return None{}, s.vault.Verify()
+	})
 	// Status reports the vault as locked unless it is open to every command.
 	Status = define("status", worksLocked, func(_ context.Context, s *session, _ None) (keystead.Status, error) {
 		status, err := s.vault.Status()

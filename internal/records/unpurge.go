@@ -27,15 +27,23 @@ type Unpurging struct {
 
 // Unpurged is a record that comes back.
 type Unpurged struct {
-	// Path is the one that it had.
-	Path string
+	// Path is the one that it had, and To the one that it gets.
+	Path, To string
+	// Unsure says that it may have had later edits, which this device lacks.
+	Unsure bool
 	// Incomplete says that it comes without an attachment, of which a chunk is missing.
 	Incomplete bool
 }
 
-// A mark is the value of keyImported in a record that has been brought back. Its first half stands for the record
+// A mark is a value of keyImported in a record that has been brought back. Its first half stands for the record
 // as it was purged, and its second for what came back of that.
 const halfMark = 8
+
+// lastSeen returns the path for a record that may be out of date. Its own stays free for the one that is not.
+func lastSeen(path string) string {
+	const suffix = " (last seen)"
+	return truncate(path, MaxPath-len(suffix)) + suffix
+}
 
 // Unpurge drafts bringing back, as new records, those that have vanished and have not been brought back before.
 // Of several with one path, the last to go gets it. The result is in order of path.
@@ -44,18 +52,25 @@ func (v *Vanished) Unpurge(now int64, random io.Reader, u Unpurging) (d Draft, d
 		due := v.due(u)
 		// Each first gets its own path, so that no numbered one takes another's.
 		for i, r := range due {
-			if r.trashed {
-				due[i].to = r.path
-			} else if e.paths[names.Normal(r.path)] == 0 && !e.occupied(r.path, nil) {
-				due[i].to = e.freePath(r.path, nil)
+			if path := r.wants(); r.trashed {
+				due[i].to = path
+			} else if e.paths[names.Normal(path)] == 0 && !e.occupied(path, nil) {
+				due[i].to = e.freePath(path, nil)
 			}
 		}
 		for _, r := range due {
-			if r.to == "" {
-				r.to = e.freePath(r.path, nil)
+			switch {
+			case r.guessed == nil:
+				if r.to == "" {
+					r.to = e.freePath(r.wants(), nil)
+				}
+				e.revive(r, u.lacks)
+			case r.to == "":
+				continue
+			default:
+				e.change(r.guessed, []staged{r.guessed.heads(nil).over(cell{key: keyPath, value: r.to})}, nil)
 			}
-			e.revive(r, u.lacks)
-			done = append(done, Unpurged{strings.Clone(r.path), slices.ContainsFunc(r.heads(nil), u.lacks)})
+			done = append(done, Unpurged{strings.Clone(r.path), strings.Clone(r.to), r.unsure, slices.ContainsFunc(r.heads(nil), u.lacks)})
 		}
 		return nil
 	})
@@ -67,6 +82,16 @@ func (v *Vanished) Unpurge(now int64, random io.Reader, u Unpurging) (d Draft, d
 type revival struct {
 	*record
 	mark, to string
+	unsure   bool
+	// guessed is the record, if a device that was unsure has brought it back and was right. It needs only its path.
+	guessed *record
+}
+
+func (r revival) wants() string {
+	if r.unsure {
+		return lastSeen(r.path)
+	}
+	return r.path
 }
 
 func (v *Vanished) due(u Unpurging) (due []revival) {
@@ -84,13 +109,25 @@ func (v *Vanished) due(u Unpurging) (due []revival) {
 			return marks[mark] || mark[:halfMark] == mark[halfMark:] && marks[mark[:halfMark]]
 		}
 		mark := u.mark(c, u.lacks)
+		if r := v.guessOf(c, mark); r != nil && !slices.ContainsFunc(due, func(o revival) bool { return o.guessed == r }) {
+			due = append(due, revival{record: c.record, guessed: r})
+		}
 		if came(mark) || came(u.mark(c, func(write) bool { return false })) || v.cameUnmarked(c.record) {
 			continue
 		}
 		marks[mark], marks[mark[:halfMark]] = true, true // Two devices may have purged it at once.
-		due = append(due, revival{record: c.record, mark: mark})
+		due = append(due, revival{record: c.record, mark: mark, unsure: c.unsure})
 	}
 	return due
+}
+
+// guessOf returns the record that has come back for a casualty from a device that was unsure of it, if this one is sure.
+func (v *Vanished) guessOf(c casualty, mark string) *record {
+	r := v.present.lookup(lastSeen(c.path))
+	if c.unsure || c.trashed || !r.active() || !slices.ContainsFunc(r.heads(nil).of(keyImported), func(w write) bool { return w.value == mark }) {
+		return nil
+	}
+	return r
 }
 
 func (u Unpurging) picks(c casualty) bool {
@@ -137,8 +174,10 @@ func (v *Vanished) cameUnmarked(r *record) bool {
 	if v.imported == nil {
 		v.imported = map[string][]*record{}
 		for now := range v.present.allShown() {
-			for _, w := range now.heads(nil).of(keyImported) {
-				v.imported[w.value] = append(v.imported[w.value], now)
+			// One with a mark beside its fingerprint has come back from a purge that the mark names.
+			of := now.heads(nil).of(keyImported)
+			if len(of) > 0 && !slices.ContainsFunc(of, func(w write) bool { return w.value != of[0].value }) {
+				v.imported[of[0].value] = append(v.imported[of[0].value], now)
 			}
 		}
 	}
@@ -193,6 +232,12 @@ func (e *editor) revive(r revival, lacks func(write) bool) {
 	}
 	e.chunks += int(r.tally.chunks)
 	closing := []staged{{cell: cell{key: keyImported, value: r.mark}, fresh: true}}
+	// Import must still know the record, so the mark stands beside its fingerprint.
+	for _, w := range h.of(keyImported) {
+		if !slices.ContainsFunc(closing, func(o staged) bool { return o.value == w.value }) {
+			closing = append(closing, staged{cell: cell{key: keyImported, value: w.value}, fresh: true})
+		}
+	}
 	if paths := live[keyPath]; r.to != r.path || paths == nil {
 		slices.Reverse(paths)
 		closing = append(closing, staged{cell: cell{key: keyPath, value: r.to}, replaces: paths, fresh: paths == nil})

@@ -11,6 +11,11 @@ import (
 
 // Vanished gathers every change that a device still has, to find the records of which the present has no trace.
 type Vanished struct {
+	// Unseen returns the edits that are known to exist and have not been added.
+	Unseen func() []Origin
+	// Partial says that a change which a purge names may be missing although no snapshot has let go of it.
+	Partial bool
+
 	present *State
 	relics  map[changeID]*relic // also under their second IDs
 	all     []*relic
@@ -30,7 +35,9 @@ type relic struct {
 }
 
 // Vanished starts a search for what s has lost. Add all edits first, and then the snapshots, oldest first.
-func (s *State) Vanished() *Vanished { return &Vanished{present: s, relics: map[changeID]*relic{}} }
+func (s *State) Vanished() *Vanished {
+	return &Vanished{Unseen: func() []Origin { return nil }, present: s, relics: map[changeID]*relic{}}
+}
 
 // AddEdit adds the changes of an edit.
 func (v *Vanished) AddEdit(b Batch) {

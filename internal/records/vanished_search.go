@@ -12,6 +12,8 @@ type casualty struct {
 	// last is the record as it stood at the end, with the edits that are to be left out.
 	last  *record
 	clock uint64 // about when it went
+	// unsure says that it may have had later edits, which this device lacks.
+	unsure bool
 }
 
 // search is one look through what has been gathered.
@@ -23,6 +25,7 @@ type search struct {
 	purged   map[*relic]bool
 	// recalled has the earlier writes that come back in place of those which are left out.
 	recalled selection
+	doubts   map[blindSpot]bool
 }
 
 // selection is some writes of some changes.
@@ -30,7 +33,7 @@ type selection map[*relic]uint64
 
 // find returns the records that have vanished, the latest first, without the edits that leave reports.
 func (v *Vanished) find(leave func(Origin) bool) []casualty {
-	s := &search{Vanished: v, leave: leave, purged: map[*relic]bool{}, recalled: selection{}}
+	s := &search{Vanished: v, leave: leave, purged: map[*relic]bool{}, recalled: selection{}, doubts: map[blindSpot]bool{}}
 	s.replaced = v.merged(func(*relic) bool { return true })
 	purges := s.purges()
 	var found []casualty
@@ -82,6 +85,8 @@ func withoutParents(raw []byte) []byte {
 type purging struct {
 	named selection
 	clock uint64
+	// broken says that it names a change which has not been gathered.
+	broken bool
 }
 
 func (s *search) purges() (all []*purging) {
@@ -97,18 +102,21 @@ func (s *search) purges() (all []*purging) {
 		h := r.header()
 		k := key{r.src.edit, familyOf(h.record)}
 		if byKey[k] == nil {
-			byKey[k] = &purging{selection{}, h.clock}
+			byKey[k] = &purging{named: selection{}, clock: h.clock}
 			all = append(all, byKey[k])
 		}
-		s.name(byKey[k].named, r)
+		s.name(byKey[k], r)
 	}
 	return all
 }
 
 // name adds the changes that a purge names, also by way of a held purge that it has accepted.
-func (s *search) name(named selection, purge *relic) {
+func (s *search) name(by *purging, purge *relic) {
+	named := by.named
 	for todo := []*relic{purge}; len(todo) > 0; todo = todo[1:] {
-		for _, p := range s.parents(&todo[0].change) {
+		parents := s.parents(&todo[0].change)
+		by.broken = by.broken || len(parents) < len(todo[0].header().parents)/idSize
+		for _, p := range parents {
 			if named[p] != 0 {
 				continue
 			}
@@ -138,7 +146,7 @@ func (s *search) before(p *purging) (found []casualty) {
 	}
 	for r := range wanted.allShown() {
 		if r.visible && slices.ContainsFunc(r.heads(nil), s.lost) {
-			found = append(found, casualty{r, cmp.Or(last.shown(r.id), r), p.clock})
+			found = append(found, casualty{r, cmp.Or(last.shown(r.id), r), p.clock, p.broken && s.Partial})
 		}
 	}
 	return found

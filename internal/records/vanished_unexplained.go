@@ -24,9 +24,9 @@ func (s *search) unexplained() (found []casualty) {
 		if !slices.ContainsFunc(relics, isMissing) {
 			continue
 		}
-		for _, group := range s.byEnd(relics) {
+		for end, group := range s.byEnd(relics) {
 			if slices.ContainsFunc(group, isMissing) {
-				found = append(found, s.remains(group, missing)...)
+				found = append(found, s.remains(group, missing, s.mayLackEdits(group, missing, end))...)
 			}
 		}
 	}
@@ -66,8 +66,44 @@ func (s *search) endOf(r *relic) int {
 	return -1
 }
 
+// blindSpot is all that mayLackEdits depends on.
+type blindSpot struct {
+	end       int
+	accounted string // a byte for each snapshot
+}
+
+// mayLackEdits reports whether an unseen edit may have changed a group's record between the last that is known of it
+// and its end. One such edit does no harm if the record has gone, since that must be the purge.
+func (s *search) mayLackEdits(group []*relic, missing selection, end int) bool {
+	until := 0
+	for _, r := range group {
+		if missing[r] != 0 {
+			until = max(until, r.until)
+		}
+	}
+	// The last snapshot with the record shows what its edits did to it, and one from before the record has none that did anything.
+	accounted := make([]byte, len(s.saw))
+	var accounts []func(Origin) bool
+	for i, saw := range s.saw {
+		if i == until-1 || !slices.ContainsFunc(group, func(r *relic) bool { return saw(r.src.Origin) }) {
+			accounted[i], accounts = 1, append(accounts, saw)
+		}
+	}
+	spot := blindSpot{end, string(accounted)}
+	if _, known := s.doubts[spot]; !known {
+		count := 0
+		for _, o := range s.Unseen() {
+			if (end < 0 || s.saw[end](o)) && !slices.ContainsFunc(accounts, func(saw func(Origin) bool) bool { return saw(o) }) {
+				count++
+			}
+		}
+		s.doubts[spot] = count > 1 || count == 1 && end < 0
+	}
+	return s.doubts[spot]
+}
+
 // remains returns the records of a group of changes that show a missing value.
-func (s *search) remains(group []*relic, missing selection) (found []casualty) {
+func (s *search) remains(group []*relic, missing selection, unsure bool) (found []casualty) {
 	keys, chosen, clock := map[string]uint64{}, selection{}, uint64(0)
 	for _, r := range group {
 		for w := range r.writes() {
@@ -87,7 +123,7 @@ func (s *search) remains(group []*relic, missing selection) (found []casualty) {
 	}
 	for r := range s.build(chosen).allShown() {
 		if slices.ContainsFunc(r.heads(nil), s.lostValue) {
-			found = append(found, casualty{r, r, clock})
+			found = append(found, casualty{r, r, clock, unsure})
 		}
 	}
 	return found

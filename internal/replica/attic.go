@@ -31,7 +31,7 @@ const atticTime = "20060102T150405Z"
 var (
 	atticKey = []byte("attic")
 	// atticKeys describe files that a backup does not hold, and so stay out of it.
-	atticKeys = [][]byte{atticKey, finalKey, oldFinalKey, purgesKey}
+	atticKeys = [][]byte{atticKey, purgesKey, readKey}
 )
 
 // atticEntry is what the store remembers of an AtticFile.
@@ -138,11 +138,13 @@ func (r *Replica) saveAttic() {
 	r.out.StatusChanged = true
 }
 
-// releaseFloor starts the time of the floor, if there is one.
+// releaseFloor starts the time of any floor.
 func (r *Replica) releaseFloor() {
-	if i := slices.IndexFunc(r.attic, func(e atticEntry) bool { return e.Age == notYet }); i >= 0 {
-		r.attic[i].Age = r.state.Age
-		r.saveAttic()
+	for i, e := range r.attic {
+		if e.Age == notYet {
+			r.attic[i].Age = r.state.Age
+			r.saveAttic()
+		}
 	}
 }
 
@@ -183,10 +185,25 @@ func (r *Replica) loadAttic() error {
 // KeepsInAttic reports whether an AtticFile is still to be kept. One that the store has no
 // note of, as after a crash or a restore, goes by the time in its name.
 func (r *Replica) KeepsInAttic(name string) bool {
+	if slices.Contains(r.line().Ended, name) {
+		return false
+	}
 	stamp, _, _ := strings.Cut(name, "-")
 	made, err := time.Parse(atticTime, stamp)
 	recent := err != nil || time.UnixMilli(r.wall).Sub(made).Abs() < AtticFor
 	return recent || slices.ContainsFunc(r.attic, func(e atticEntry) bool { return e.Name == name })
+}
+
+// AtticToRead takes the names of the folder's attic files, and returns those that Vanished is to be given, oldest
+// first. It adds those that the folder has lost, so that they count as damaged.
+func (r *Replica) AtticToRead(listed []string) []string {
+	ended := r.line().Ended
+	names := slices.DeleteFunc(slices.Clone(listed), func(name string) bool { return slices.Contains(ended, name) })
+	for _, e := range r.attic {
+		names = append(names, e.Name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // AtticLasts returns how much longer the attic will hold anything that was erased, or 0 if it holds nothing.

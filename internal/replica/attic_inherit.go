@@ -16,10 +16,10 @@ func (r *Replica) inheritAttic(old *Replica) (attachments []format.Hash) {
 		}
 		r.attic = append(r.attic, e)
 	}
-	// The line under final purges stays behind, since the vault may never have the history that it names.
 	r.releaseFloor()
 	r.saveAttic()
 	r.storeInAttic(old.unerased())
+	r.inheritLine(old)
 	for _, e := range r.attic {
 		attachments = append(attachments, e.Attachments...)
 	}

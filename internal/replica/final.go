@@ -33,6 +33,8 @@ type finalLine struct {
 	Unread []format.Hash `cbor:"2,keyasint,omitempty"`
 	// Old is the summary of what the records had seen of version 1. Those edits may come again in another seal.
 	Old []byte `cbor:"3,keyasint,omitempty"`
+	// Ended names the attic's files of the time. They are deleted only once the line is durable, so a kill can leave them.
+	Ended []string `cbor:"4,keyasint,omitempty"`
 }
 
 // finality answers what lies under the line. It is valid until the graph is rebuilt.
@@ -43,17 +45,23 @@ type finality struct {
 	old *legacy.Summary
 }
 
-func (r *Replica) finality() *finality {
-	f := &finality{r: r, old: new(legacy.Summary)}
-	if data := r.optional(finalKey); data != nil && format.DecodeStored(data, &f.finalLine) != nil {
+func (r *Replica) line() (line finalLine) {
+	if data := r.optional(finalKey); data != nil && format.DecodeStored(data, &line) != nil {
 		r.fail(kv.ErrDamaged)
 	}
+	return line
+}
+
+func (r *Replica) saveLine(line finalLine) {
+	r.put(kv.Meta, finalKey, format.Encode(&line))
+	r.put(kv.Meta, oldFinalKey, nil)
+}
+
+func (r *Replica) finality() *finality {
+	f := &finality{finalLine: r.line(), r: r, old: new(legacy.Summary)}
+	f.Tips = r.heldPart(f.Tips)
 	if upTo := r.optional(oldFinalKey); upTo != nil {
-		for _, k := range r.usable {
-			if bytes.Compare(posKey(k.pos), upTo) <= 0 {
-				f.Tips = k.Parents
-			}
-		}
+		f.Tips = r.checkpointAt(upTo)
 	}
 	if old, err := legacy.ParseSummary(f.Old); err == nil {
 		f.old = old
@@ -91,7 +99,9 @@ func (f *finality) hasSeal(n *history.Node) bool {
 }
 
 // below reports whether the line lies below a checkpoint, whose snapshot then has nothing that is final.
-func (f *finality) below(k *checkpoint) bool { return holdsAll(f.r.setOf(k), f.Tips) }
+func (f *finality) below(k *checkpoint) bool {
+	return holdsAll(f.r.graph.Under(f.r.heldPart(k.Parents)), f.Tips)
+}
 
 // spares reports whether a checkpoint must go to the attic. One that has not seen all the final purges does so only
 // if it is the last copy of something above the line.
@@ -107,8 +117,9 @@ func holdsAll(set history.Set, refs []format.Ref) bool {
 }
 
 // EmptyAttic makes all purges so far final on this device, also those whose history it has yet to erase.
-// A locked device can do so only if it has no edit outside its checkpoint.
-func (r *Replica) EmptyAttic() error {
+// A locked device can do so only if it has no edit outside its checkpoint. The caller names the attic's files, and
+// deletes them after the commit.
+func (r *Replica) EmptyAttic(files ...string) error {
 	r.WriteCheckpoint() // The one for a purge that was just made spares a floor.
 	purges, unread, err := r.readOutside()
 	if err != nil {
@@ -129,8 +140,8 @@ func (r *Replica) EmptyAttic() error {
 	} else if len(r.active) == 1 {
 		line.Old = bytes.Join(slices.Collect(contentsOf(r.active[0].summaryChunks(), r.readChunk)), nil)
 	}
-	r.put(kv.Meta, finalKey, format.Encode(&line))
-	r.put(kv.Meta, oldFinalKey, nil)
+	line.Ended = files
+	r.saveLine(line)
 	r.put(kv.Meta, purgesKey, nil)
 	r.dropFromAttic(func(atticEntry) bool { return true })
 	if floor != nil {

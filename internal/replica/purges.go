@@ -62,6 +62,26 @@ func (r *Replica) mustJoin() bool {
 // purgesKey holds a PurgeNote for each purge in the attic.
 var purgesKey = []byte("purges")
 
+// readKey lists this device's own stored checkpoints and the stored purges under them. It has read all that those stand
+// for, and may be locked by the time that it erases them.
+var readKey = []byte("purges read")
+
+func (r *Replica) readPurges() (read []format.Hash) {
+	if data := r.optional(readKey); data != nil && format.DecodeStored(data, &read) != nil {
+		r.fail(kv.ErrDamaged)
+	}
+	return read
+}
+
+// noteRead follows the writing of a checkpoint.
+func (r *Replica) noteRead(k *checkpoint) {
+	read := slices.DeleteFunc(r.readPurges(), func(h format.Hash) bool { return r.checkpoint(h) == nil })
+	for _, n := range r.storedPurges(r.setOf(k), nil) {
+		read = append(read, n.Rev)
+	}
+	r.put(kv.Meta, readKey, format.Encode(append(read, k.Hash)))
+}
+
 // PurgeNote says who purged something, and when. It names no record.
 type PurgeNote struct {
 	_      struct{} `cbor:",toarray"`
@@ -93,19 +113,23 @@ func (r *Replica) erasedPurges() (notes []PurgeNote) {
 
 // storedPurges returns the purges in a set, and those of some checkpoints that may stand for one which cannot be read.
 func (r *Replica) storedPurges(set history.Set, checkpoints []*checkpoint) (notes []PurgeNote) {
-	final, applies := r.finality(), r.applier()
-	for _, n := range r.graph.Log() {
-		if r.author == nil || n.Kind != format.Edit || !set.Has(n.Ref) || final.has(n.Ref) || !applies(n.Ref) {
-			continue
+	final, applies, read := r.finality(), r.applier(), r.readPurges()
+	isPurge := func(n *history.Node) bool {
+		if r.author == nil {
+			return slices.Contains(read, n.Hash)
 		}
-		if b, err := r.openEdit(n, r.body(n), false); err == nil && records.HasPurge(b.Body) {
+		b, err := r.openEdit(n, r.body(n), false)
+		return err == nil && records.HasPurge(b.Body)
+	}
+	for _, n := range r.graph.Log() {
+		if n.Kind == format.Edit && set.Has(n.Ref) && !final.has(n.Ref) && applies(n.Ref) && isPurge(n) {
 			notes = append(notes, PurgeNote{Author: n.Author, Rev: n.Hash, Time: n.Time, Age: r.state.Age})
 		}
 	}
 	for _, k := range checkpoints {
 		// A newcomer's first checkpoint has taken nothing from it.
 		crossed := k.Base && r.hadValuesBefore(k)
-		if !k.Erased && (r.author == nil || crossed) && !holdsAll(final.set, k.Parents) {
+		if !k.Erased && (r.author == nil && !slices.Contains(read, k.Hash) || crossed) && !holdsAll(final.set, k.Parents) {
 			notes = append(notes, PurgeNote{Author: k.Author, Rev: k.Hash, Time: k.Time, Unsure: true, Age: r.state.Age})
 		}
 	}

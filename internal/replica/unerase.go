@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"iter"
 	"slices"
+	"sync"
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
@@ -41,16 +42,20 @@ func (r *Replica) Vanished(paper *crypt.Device, attic iter.Seq[AtticFile]) (v *r
 	}
 	r.addStored(p)
 	v = present.Vanished()
+	v.Partial = damaged != nil || r.holes.digest != nil
 	r.fill(v, p)
 	return v, damaged, r.err
 }
 
 func (r *Replica) fill(v *records.Vanished, p *past) {
 	applies, oldSnapshots := r.pastOfSeals(p)
+	read := map[format.Hash]bool{}
+	v.Unseen = sync.OnceValue(func() []records.Origin { return r.editsBut(read, p.final) })
 	for _, rev := range p.edits {
 		body, err := r.keys.Open(r.contentContext("body", rev.Author), rev.Raw.Body)
 		if err == nil && !p.final.has(rev.Ref()) {
 			o := records.Origin{Author: rev.Author, Seq: rev.Seq, Rev: rev.Hash, Time: rev.Time}
+			read[rev.Hash] = true
 			foreign := rev.Version == format.Version && !r.graph.Holds(rev.Ref())
 			v.AddEdit(records.Batch{Origin: o, Held: !foreign && !applies(rev.Ref()), Body: body})
 		}
@@ -70,6 +75,18 @@ func (r *Replica) fill(v *records.Vanished, p *past) {
 		saw := func(o records.Origin) bool { return set.Has(refOf(o)) || old.Names(o) }
 		v.AddSnapshot(records.Base{Saw: saw, Lifted: lifted}, r.pastPieces(p, k), skip)
 	}
+}
+
+// editsBut returns the edits above the line that this device holds, if only as links, and has not read.
+func (r *Replica) editsBut(read map[format.Hash]bool, final *finality) (unseen []records.Origin) {
+	for _, author := range r.graph.Authors() {
+		for l := range r.graph.Between(author, nil, r.graph.Tips(author)) {
+			if l.Imprint.Kind() == format.Edit && !read[l.Hash] && !final.has(l.Ref) {
+				unseen = append(unseen, records.Origin{Author: author, Seq: l.Seq, Rev: l.Hash})
+			}
+		}
+	}
+	return unseen
 }
 
 // addErased passes over what is malformed, which no device wrote.

@@ -27,6 +27,7 @@ All but the first were seen to fail on the old code. The first uses the new inte
 
 **Changed tests.** The simulator's `recoverable` asked whether a value was shown or held in some merge of the past. It now asks whether `undo --paper` would bring it back or
 `history` lists it, so that the owner can really get at it. `FuzzAttic` required that a foreign file leaves the number of records alone, and now that it brings nothing back. The planted fault "bodies not in the attic" moved with its line.
+A second model read the change to `recoverable`, and asked that a live record's history count only after a false checkpoint. It now counts only on a survivor whose own records rest on one that covers the value.
 
 **Cost.** Pairing again writes one more file, as large as the old store's records and history. A record that 49c67af brought back has no mark: if it has been edited since, it is offered
 once more, as `PATH (2)`. Speed was not measured.

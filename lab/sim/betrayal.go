@@ -95,8 +95,9 @@ func (w *world) disputable(d *device, author format.DeviceID) bool {
 }
 
 // recoverable reports whether the paper key brings back a value from what a survivor has stored or erased.
-// A false checkpoint may have replaced the value first, and it is then found in its record's history.
-func (w *world) recoverable(value string) bool {
+// A false checkpoint may have replaced the value first, and it is then found in its live record's history. That counts
+// only on a survivor whose own records rest on a false checkpoint over the value's revision.
+func (w *world) recoverable(r *revision, value string) bool {
 	for _, d := range w.survivors() {
 		var attic []replica.AtticFile
 		for _, file := range d.disk.attic {
@@ -109,7 +110,8 @@ func (w *world) recoverable(value string) bool {
 			state.Apply(records.Batch{Body: b.Data})
 		}
 		current, trash := everything(state)
-		if slices.Contains(slices.Concat(current, trash), value) || inHistory(state, value) || inHistory(must(d.core.Records()), value) {
+		if slices.Contains(slices.Concat(current, trash), value) || inHistory(state, value) ||
+			w.forfeit(d).has(r) && inHistory(must(d.core.Records()), value) {
 			return true
 		}
 	}
