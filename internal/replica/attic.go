@@ -169,6 +169,7 @@ func openAttic(vault format.Hash, paper *crypt.Author, data []byte) (erased []kv
 }
 
 func (r *Replica) loadAttic() error {
+	r.oldLine = r.optional(oldFinalKey)
 	if r.backup {
 		for _, key := range atticKeys {
 			r.put(kv.Meta, key, nil) // Backups of the second release have them.

@@ -55,13 +55,14 @@ func (r *Replica) line() (line finalLine) {
 func (r *Replica) saveLine(line finalLine) {
 	r.put(kv.Meta, finalKey, format.Encode(&line))
 	r.put(kv.Meta, oldFinalKey, nil)
+	r.oldLine = nil
 }
 
 func (r *Replica) finality() *finality {
 	f := &finality{finalLine: r.line(), r: r, old: new(legacy.Summary)}
 	f.Tips = r.heldPart(f.Tips)
-	if upTo := r.optional(oldFinalKey); upTo != nil {
-		f.Tips = r.checkpointAt(upTo)
+	if r.oldLine != nil {
+		f.Tips = r.checkpointAt(r.oldLine)
 	}
 	if old, err := legacy.ParseSummary(f.Old); err == nil {
 		f.old = old

@@ -47,7 +47,7 @@ func (r *Replica) inheritLine(old *Replica) {
 
 // upgradeLine redraws the second release's line, once that can be done.
 func (r *Replica) upgradeLine() {
-	if r.author != nil && r.optional(oldFinalKey) != nil {
+	if r.author != nil && r.oldLine != nil {
 		r.redrawLine()
 	}
 }
@@ -56,7 +56,7 @@ func (r *Replica) upgradeLine() {
 func (r *Replica) redrawLine() {
 	r.review()
 	line := r.finality().finalLine
-	upTo := r.optional(oldFinalKey)
+	upTo := r.oldLine
 	if upTo == nil && line.Tips == nil {
 		return
 	}
