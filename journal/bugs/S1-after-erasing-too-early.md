@@ -19,3 +19,6 @@ The cure for all of them is probably to send what comes from the attic as the or
 
 **Other failures of `--thieves`** in those 4,000 seeds, not diagnosed: 768 (`fork`, on a device whose removal has just been voided), 2379 (`granted`, in the step of an overruling), 1615 (a value in the trash that its deleter had not seen),
 and 3791 and 3861 (`stale` on the thief's own devices, beside his wrong clock). None is `late-edit`.
+
+Seeds 4001 to 10000 then gave 13 failures, again none of `late-edit`: five `revived`, three `stale` on the thief's devices, one `fork` and four `lost-edit`. One of those four is the second row. In the other three (6075, 8836, 9562)
+a device hears only the thief for five weeks or more, so that an edit which he had replaced or purged there has left its attic too. That edit is lost. No rule can prevent it while purges must end: until it hears, he is a paired device.
