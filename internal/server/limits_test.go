@@ -148,7 +148,7 @@ func TestByteRateSlowsASenderAndLosesNothing(t *testing.T) {
 			stream = wire.Append(stream, &wire.Packet{Data: make([]byte, size)})
 		}
 		// A busy machine can deliver a stream more slowly than the rate, and then there is nothing to slow.
-		begin, sent := time.Now(), time.Duration(0)
+		begin, sent := time.Now(), 0
 		r.eventually("the sender is slowed", func() bool {
 			go func() { _, _ = a.Write(stream) }()
 			for range packets {
@@ -158,7 +158,7 @@ func TestByteRateSlowsASenderAndLosesNothing(t *testing.T) {
 			sent += packets
 			return count(r.metrics.throttled) > 0
 		})
-		least := 2*sent*(size+frameCost)*time.Second/rate - byteBurst - 2*maxUnpaid*time.Second/rate
+		least := time.Duration(2*sent*(size+frameCost))*time.Second/rate - byteBurst - 2*maxUnpaid*time.Second/rate
 		if took := time.Since(begin); took < least {
 			t.Errorf("took %v, want at least %v", took, least)
 		}
