@@ -5,7 +5,8 @@ export PATH=$1:$PATH KEYSTEAD_PASSPHRASE_FILE=$PWD/passphrase KEYSTEAD_NO_PROMPT
 echo 'correct horse' >passphrase
 on() { HOME=$PWD/$1 KEYSTEAD_DIR=$PWD/$1/vault XDG_STATE_HOME=$PWD/$1/state "${@:2}"; }
 keystead-server cluster --relays 1 --mailboxes 0 --dir servers &>/dev/null &
-trap "kill $!" EXIT
+servers_pid=$!
+trap 'kill "$servers_pid"' EXIT
 until [[ -s servers/servers.json ]]; do sleep 0.1; done
 
 invite() { : >code; on laptop exec keystead invite --yes >code & sponsor=$!; until [[ -s code ]]; do sleep 0.1; done; }
@@ -15,7 +16,7 @@ cut() {
   invite; : >trace
   on "$1" exec strace -f -o trace -P "$PWD/$1/vault/vault.db.new" -e trace=renameat -e "inject=renameat:delay_$3=20s" keystead join --name "$2" <code & tracer=$!
   until grep -q renameat trace; do sleep 0.1; done
-  sleep 1; kill -KILL $(ps -o pid= --ppid $tracer) $tracer; kill $sponsor; wait $tracer $sponsor || true
+  sleep 1; kill -KILL "$(pgrep -P "$tracer")" $tracer; kill $sponsor; wait $tracer $sponsor || true
 }
 
 on laptop keystead init --name laptop --servers servers/servers.json >paper-key

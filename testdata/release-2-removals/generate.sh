@@ -5,7 +5,8 @@ export PATH=$1:$PATH KEYSTEAD_PASSPHRASE_FILE=$PWD/passphrase KEYSTEAD_NO_PROMPT
 echo 'correct horse' >passphrase
 on() { HOME=$PWD/$1 KEYSTEAD_DIR=$PWD/$1/vault XDG_STATE_HOME=$PWD/$1/state keystead "${@:2}"; }
 keystead-server cluster --relays 1 --mailboxes 0 --dir servers &>/dev/null &
-trap "kill $!" EXIT
+servers_pid=$!
+trap 'kill "$servers_pid"' EXIT
 until [[ -s servers/servers.json ]]; do sleep 0.1; done
 
 pair() { : >code; on laptop invite --yes >code & until [[ -s code ]]; do sleep 0.1; done; on "$1" join --name "$1" <code; wait $!; }
