@@ -25,6 +25,9 @@ type Keystore interface {
 // platform's keystore, behind the owner's fingerprint or face.
 //
 // The passphrase goes on working, and changing it leaves the key as it is. Renew, Recover and Join end the key.
+//
+// A device has no such key at first, since only the app can keep one safe. Make one where Argon2id's 64 MiB
+// is too much, as in an autofill extension. The time saved was not measured. See journal/apps.md.
 func (v *Vault) NewUnlockKey() ([]byte, error) {
 	key := crypt.NewSecret(rand.Reader)
 	if err := v.do(func(c *core.Core) error { return c.SetUnlockKey(key) }); err != nil {

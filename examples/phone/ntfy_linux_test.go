@@ -27,6 +27,8 @@ func isolate(t *testing.T) bool {
 		return true
 	}
 	skip := t.Skip
+	// With "require", a skip cannot pass for a success. It is off because few machines have the tool. Set it
+	// where the test must run, as CI does. Nothing was measured. Nearest entry: journal/push.md.
 	if os.Getenv("KEYSTEAD_PUSH_TOOLS") == "require" {
 		skip = t.Fatal
 	}

@@ -33,7 +33,12 @@ func (a *app) daemonCmd() *cobra.Command {
 		}
 		return daemon.Run(a.ctx, cfg, passphrase)
 	})
+	// --unlock spares commands the passphrase and its hashing until the daemon locks; the flag's own gain was
+	// not measured. It is off because syncing needs no passphrase, and an unlocked daemon has every password
+	// in memory. Turn it on where scripts read secrets from the start. See journal/daemon.md.
 	cmd.Flags().BoolVar(&unlock, "unlock", false, "start unlocked")
+	// --verbose also logs paths that come up and direct links that fail or end. It is off because that is routine.
+	// Turn it on to see why a peer is not reached. Its cost was not measured, and no journal entry covers it.
 	cmd.Flags().BoolVarP(&verbose, "verbose", "v", false, "log more")
 	a.settings.register(cmd, networkSettings...)
 	a.settings.register(cmd, "always-on", "auto-lock")

@@ -25,6 +25,8 @@ func (d *newDevice) register(a *app, cmd *cobra.Command, withServers bool) {
 	hostname, _ := os.Hostname() // without one, the library asks for a name
 	cmd.Flags().StringVar(&d.name, "name", hostname, "what your other devices call this one")
 	if withServers {
+		// No server is built in: keystead.Setup.Servers says why, and when to give a list.
+		// Nearest entry: journal/server-lists.md.
 		cmd.Flags().StringVar(&d.servers, "servers", "", "server list `file` (default: the local network only)")
 	}
 	a.settings.register(cmd, networkSettings...)

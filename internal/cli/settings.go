@@ -23,10 +23,16 @@ import (
 
 // The environment that keystead reads.
 const (
-	envDir            = "KEYSTEAD_DIR"
+	envDir = "KEYSTEAD_DIR"
+	// envPassphraseFile lets commands run with nobody at the terminal. It is unset because whoever can
+	// read the file can unlock the vault. Set it for scripts. Nothing was measured.
+	// Nearest entry: journal/daemon.md.
 	envPassphraseFile = "KEYSTEAD_PASSPHRASE_FILE"
-	envNoPrompt       = "KEYSTEAD_NO_PROMPT"
-	envNetwork        = "KEYSTEAD_NETWORK"
+	// envNoPrompt makes a command fail where it would ask for the passphrase. It is unset because a person
+	// wants to be asked. Set it for scripts that must not wait. Nothing was measured, and no journal entry covers it.
+	envNoPrompt = "KEYSTEAD_NO_PROMPT"
+	// envNetwork holds settings, which settings.flags explains.
+	envNetwork = "KEYSTEAD_NETWORK"
 )
 
 const defaultAutoLock = 15 * time.Minute
@@ -51,6 +57,9 @@ type settings struct {
 }
 
 // flags returns the settings as flags, which also parse them from elsewhere.
+//
+// Those that fill a field of [keystead.Network] are off by default. That field's comment says
+// what each gains, why it is off and when to turn it on, and names the journal entry.
 func (s *settings) flags() *pflag.FlagSet {
 	if s.set != nil {
 		return s.set
@@ -59,11 +68,17 @@ func (s *settings) flags() *pflag.FlagSet {
 	s.set.BoolVar(&s.network.NoDiscovery, "no-discovery", false, "do not look for devices on the local network")
 	s.set.BoolVar(&s.network.NoPunching, "no-punching", false, "do not try for direct links through NATs")
 	s.set.BoolVar(&s.network.NoServers, "no-servers", false, "contact no relay or mailbox: direct links only")
+	// servers-only opens no UDP socket and sends no push but to a push-server. With direct links off, a first wake took
+	// 16.1-20.6 kB against 19.6-25.3, and later ones about the same (journal/direct-links.md, an earlier build).
+	// It is off because nothing then syncs when the servers fail. Turn it on where only they may be contacted.
 	s.set.BoolVar(&s.serversOnly, "servers-only", false, "contact the vault's own servers and nothing else")
 	s.set.StringVar(&s.network.Listen, "listen", "", "UDP `address` for direct links (default: any free port)")
 	s.set.StringSliceVar(&s.network.Peers, "peer", nil, "fixed UDP `address` of another device; may be repeated")
 	s.set.BoolVar(&s.network.NoPush, "no-push", false, "wake no phone, except through a --push-server")
 	s.set.StringSliceVar(&s.network.PushServers, "push-server", nil, "allow the private push server at this `URL`; may be repeated")
+	// always-on has peers warn after 15 hours of silence, not three days; its cost was not measured by itself.
+	// It is off because a machine that sleeps would set off that warning. Turn it on for a NAS.
+	// Nearest entry: journal/fork-consistency.md.
 	s.set.BoolVar(&s.alwaysOn, "always-on", false, "promise the other devices a regular beacon, so they warn early if it stops")
 	s.set.DurationVar(&s.autoLock, "auto-lock", defaultAutoLock, "lock the daemon after this long unused; 0 never does")
 	return s.set

@@ -15,6 +15,8 @@ import (
 
 // samplesDir holds other projects' exports, which their licences keep out of this
 // repository. Its README lists, for each, the password, the count and exact values.
+// That is why the test is off. Set it after a change to an importer, to try what other programs really
+// write. The coverage gained was not measured. See journal/import-export.md.
 var samplesDir = os.Getenv("KEYSTEAD_IMPORT_SAMPLES")
 
 // ourNames maps the names that the README uses to fields, where they differ by more than case.

@@ -47,9 +47,13 @@ type Commit struct {
 // Hooks are the lab's handles on one device.
 type Hooks struct {
 	// CheapKDF wraps new keys with a minimal Argon2id cost.
+	// It spares each unlocking 64 MiB; the time saved was not measured by itself. It is off because it makes
+	// a passphrase cheap to guess. Turn it on only for throwaway vaults. Nearest entry: journal/device-speed.md.
 	CheapKDF bool
 	// NoSync leaves commits in the page cache, where they survive a kill but not
 	// a power loss. It is for thousands of devices that share one disk.
+	// With 2,136 on one, an edit's median to a peer fell from 738 ms to 4.3 (journal/lab-fleet.md).
+	// It is off because a saved edit must survive a power loss.
 	NoSync bool
 	// DiskSpace replaces the measuring of the disk, in bytes.
 	DiskSpace func() (free, total int64)

@@ -392,6 +392,8 @@ func (m *purgeModel) checkBytes(d *device) {
 
 func TestEachPurgeGivesBackItsRecordOnce(t *testing.T) {
 	seeds, undone := 40, 0
+	// More seeds try more orders of purges; the gain was not measured. It is unset to keep the test quick. Set it after
+	// a change to purging or undoing. See journal/bugs/L5-undo-gives-back-the-wrong-record.md.
 	if n, err := strconv.Atoi(os.Getenv("KEYSTEAD_PURGE_SEEDS")); err == nil {
 		seeds = n
 	}

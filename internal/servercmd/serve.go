@@ -47,12 +47,24 @@ func ServeCommand(role wire.Role, adjust func(*Options) error) *cobra.Command {
 	f.StringVar(&o.Listen, "listen", listen, "`address` for devices")
 	f.StringVar(&o.Advertise, "advertise", "", "host:port or wss:// `address` that devices dial (default: --listen)")
 	f.StringVar(&o.Operator, "operator", "", "`name` of whoever runs it; a vault spreads over operators")
+	// Tokens keep strangers from filling or crowding the server; their cost was not measured. They are off because
+	// a public server must admit anyone. Use them for a private one.
+	// Nearest entry: journal/bugs/S5-one-address-denies-service.md.
 	f.StringVar(&tokenFile, "token-file", "", "admit only devices with a token from this `file`, one to a line")
+	// --ws-listen lets the server share port 443 with a web site. It is off because it needs a reverse proxy, and
+	// each WebSocket needs a goroutine: an idle TCP client took 16.2 KiB that way, against 8.2 (journal/relay-event-loop.md).
+	// Turn it on behind such a proxy; journal/idle-behind-proxies.md has what that costs devices.
 	f.StringVar(&o.WSListen, "ws-listen", "", "plain-HTTP `address` for WebSockets from a reverse proxy")
+	// --trusted-proxy gives each client of a proxy its own limits; nothing was measured. It is empty because anyone
+	// can write that header. With --ws-listen, name your own proxy. Nearest entry: journal/idle-behind-proxies.md.
 	f.StringSliceVar(&proxies, "trusted-proxy", nil, "`address` or CIDR whose X-Forwarded-For is believed")
 	f.StringVar(&o.MetricsListen, "metrics-listen", "127.0.0.1:0", "`address` for /metrics and /healthz, noted in DIR/"+MetricsFile+"; empty for none")
+	// --log-json is for a log collector, and is off because pairs are easier for people to read.
+	// Nothing was measured, and no journal entry covers it.
 	f.BoolVar(&logJSON, "log-json", false, "log JSON instead of key=value pairs")
 	f.DurationVar(&o.Drain, "drain", defaultDrain, "how long to wait for devices to leave when stopping")
+	// --until-stdin-closes keeps a server from outliving the program that started it on a pipe, which is when to
+	// use it. It is off because a service's input is closed from the start. Nothing was measured, and no journal entry covers it.
 	f.BoolVar(&untilStdin, "until-stdin-closes", false, "also stop when standard input closes")
 	limitFlags(f, &o)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), f.MarkHidden("until-stdin-closes")))
@@ -96,6 +108,7 @@ func limitFlags(f *pflag.FlagSet, o *Options) {
 	f.Var(count(&l.Conns), "max-connections", "connections in all, lowered to fit the open-file limit")
 	f.Var(count(&l.Handshakes), "max-handshakes", "TLS handshakes under way")
 	f.Var(mebibytes(&l.Memory), "max-memory", "buffers and queues in all")
+	// --max-rate is off by default: server.Limits.ByteRate says why, and when to set it. See journal/servers-third-reading.md.
 	f.Var(mebibytes(&l.ByteRate), "max-rate", "traffic a second in all (default: no limit)")
 	f.Var(count(&l.AddrConns), "address-connections", "connections from one address")
 	f.Var(count(&l.AddrHandshakes), "address-handshakes", "unfinished handshakes from one address")

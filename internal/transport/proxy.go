@@ -29,6 +29,9 @@ func (d Dialer) proxyFor(target string) (*url.URL, error) {
 	if d.Proxy != nil {
 		return d.Proxy(&http.Request{URL: site})
 	}
+	// A proxy reaches the servers from a network that allows nothing else; set HTTPS_PROXY there. Elsewhere it
+	// only costs: by arithmetic an idle hour took 29 kB through one, against 16.3 measured without
+	// (journal/figures-on-a-quiet-machine.md, version 1).
 	setting := cmp.Or(os.Getenv("HTTPS_PROXY"), os.Getenv("https_proxy"))
 	if setting == "" || exemptFromProxy(site) {
 		return nil, nil

@@ -100,6 +100,8 @@ console.log(JSON.stringify({
 func TestAnIndependentImplementationAgrees(t *testing.T) {
 	if err := exec.CommandContext(t.Context(), "node", "-e", `require("http_ece")`).Run(); err != nil {
 		const needs = "needs node, and npm's http_ece on NODE_PATH"
+		// With "require", a skip cannot pass for a success. It is off because few machines have the tool. Set it
+		// where the test must run, as CI does. Nothing was measured. Nearest entry: journal/push.md.
 		if os.Getenv("KEYSTEAD_PUSH_TOOLS") == "require" {
 			t.Fatal(needs)
 		}

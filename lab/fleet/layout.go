@@ -20,10 +20,15 @@ type Layout struct {
 	Hosts []string `json:"hosts"`
 	// ServerHosts is how many of Hosts, from the first, run servers and no
 	// devices. With 0, every machine runs both.
+	// This and MailboxHosts keep one role's load out of another's figures; the gain was not measured. They are 0
+	// because they take more machines. Set them for a very large fleet. See journal/fleet-runs.md.
 	ServerHosts int `json:"server_hosts"`
 	// MailboxHosts is how many of those, from the last, run the mailboxes and no relays. With 0, each runs both.
 	MailboxHosts int `json:"mailbox_hosts"`
 	// WholeVaults keeps each vault's devices on one machine, which then seeds it alone.
+	// That saves about 16 ms of processor time a device on each further machine that would seed the vault. It is off
+	// because a vault's devices then share a clock and fail together. Turn it on for a very large fleet.
+	// See journal/fleet-runs.md.
 	WholeVaults bool `json:"whole_vaults"`
 	Port        int  `json:"port"`
 }

@@ -47,8 +47,13 @@ type Share struct {
 	// Force skips the check that the machine is large enough.
 	Force bool
 	// Fsync makes devices sync their writes even if very many share the disk.
+	// Latencies then include the flush. It is off for over 500 devices on one machine, where it measures the lab's
+	// disk: with 2,136, an edit's median to a peer was 738 ms with it and 4.3 without (journal/lab-fleet.md).
+	// Turn it on if the disk can keep up.
 	Fsync bool
 	// Profile has each process write profiles under Out.
+	// They show where the processor's time goes. It is off because profiling takes some of that time; how much
+	// was not measured. Turn it on to explain a slow run, as in journal/lab-fleet.md.
 	Profile bool
 }
 

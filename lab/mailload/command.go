@@ -56,6 +56,8 @@ Any wrong answer ends the run. The filled store stays in DIR for the next run.`,
 	f.IntVar(&o.rate, "rate", 3000, "check-ins a second when paced")
 	f.IntVar(&o.wakeRate, "wake-rate", 1000, "wakes a second")
 	f.DurationVar(&o.duration, "duration", 20*time.Second, "length of each timed phase")
+	// --even gives the store's worst case. It is off because some vaults are far busier than others. Turn it on after
+	// a change to the store's reads or cache. journal/mailbox-tail.md has one such run, and no paired comparison.
 	f.BoolVar(&o.even, "even", false, "draw boxes evenly, which defeats caches, instead of by Zipf's law")
 	return cmd
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 )
 
+// idle counts an idle daemon's real traffic. It is off because it needs minutes of waiting. Set it after a change to
+// probes or pings. It gains a figure, not speed. Nearest entry: journal/liveness.md.
 var idle = flag.Duration("idle", 0, "measure a daemon's traffic for this long")
 
 // silence drops matching packets on arrival and in transit, telling nobody,

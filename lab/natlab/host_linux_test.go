@@ -45,6 +45,8 @@ var build = sync.OnceValues(func() ([]byte, error) {
 func begin(t *testing.T, tools ...string) {
 	t.Helper()
 	skip := t.Skipf
+	// With "require", a skip cannot pass for a success. It is off because these tests need root and several tools. Set it
+	// where they must run, as CI does. Nothing was measured, and no journal entry covers it.
 	if os.Getenv("KEYSTEAD_NATLAB") == "require" {
 		skip = t.Fatalf
 	} else if testing.Short() {

@@ -205,6 +205,8 @@ func (s situation) measure(t *testing.T) (figures, error) {
 	if r := w.run(s.before); r.Failure != nil {
 		t.Fatal(r.Failure)
 	}
+	// The trace shows where a cost comes from, and is off because it is long. Set it when a figure moves.
+	// Its cost was not measured, and no journal entry covers it.
 	if os.Getenv("COSTS_TRACE") != "" {
 		w.trace = t.Output()
 	}

@@ -18,6 +18,8 @@ import (
 	"testing"
 )
 
+// plant shows that the checks can fail. It is off because a whole run took about 39 minutes of processor time, with some
+// 270 bugs. Turn it on after a change to a check, a scenario or the exchange's timing. See journal/simulator.md.
 var plant = flag.Bool("plant", false, "build with each planted bug in turn, and require that it is caught")
 
 // catchersFile lists what last caught each bug. That is tried first, and a run with -plant brings the file up to date.

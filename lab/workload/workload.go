@@ -37,6 +37,8 @@ type Workload struct {
 	Malicious       []Malicious     `json:"malicious,omitempty"`
 	Events          []Event         `json:"events,omitempty"`
 	// RecordedInFull is the share of vaults whose every step is recorded. Zero means all.
+	// The rest leave about 100 bytes a device, but escape two of the checker's rules, so by default there are none.
+	// Set it for a fleet too large to record: 600,000 devices ran with 0.02. See journal/fleet-runs.md.
 	RecordedInFull float64 `json:"recorded_in_full,omitempty"`
 }
 
