@@ -3,12 +3,14 @@ package keystead_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/knownbug"
 )
 
 func (w *world) expectPaths(d *device, want ...string) {
@@ -18,20 +20,41 @@ func (w *world) expectPaths(d *device, want ...string) {
 	}
 }
 
+// missChangeAndPurge returns a laptop that has changed a record and purged "bank", and a phone that had neither edit.
+func (w *world) missChangeAndPurge(changed string) (laptop, phone *device) {
+	all := w.fleet(2)
+	laptop, phone = all[0], all[1]
+	w.set(laptop, "bank", "old")
+	w.converge(all...)
+	w.ok(phone.Close())
+	w.ok(laptop.RemoveDevice("d1"))
+	w.set(laptop, changed, "new")
+	w.purgeAndErase(all[:1], "bank")
+	w.converge(laptop, w.pair(laptop, phone, "again"))
+	return laptop, phone
+}
+
+func TestAGuessIsNotOfferedOnceTheRecordHasComeBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	laptop, phone := w.missChangeAndPurge("bank")
+	w.unpurge(laptop, "bank")
+	w.converge(laptop, phone)
+	done, err := phone.Unpurge(keystead.Unpurging{PaperKey: w.paper})
+	w.ok(err)
+	w.expect(phone, "bank", "new")
+	var wrong error
+	if done.Paths != nil {
+		wrong = fmt.Errorf("it came back again, as %q", done.Unsure)
+	}
+	knownbug.Shows(t, "L5-guess-after-the-record-is-back", wrong)
+}
+
 func TestARecordThatMayBeOutOfDateLeavesItsPathFree(t *testing.T) {
 	t.Parallel()
 	for changed, want := range map[string][]string{"bank": {"bank", "bank (last seen)"}, "mail": {"bank", "mail"}} {
 		w := newWorld(t, 1, 0)
-		all := w.fleet(2)
-		laptop, phone := all[0], all[1]
-		w.set(laptop, "bank", "old")
-		w.converge(all...)
-		w.ok(phone.Close())
-		w.ok(laptop.RemoveDevice("d1"))
-		w.set(laptop, changed, "new")
-		w.purgeAndErase(all[:1], "bank")
-		w.converge(laptop, w.pair(laptop, phone, "again"))
-
+		laptop, phone := w.missChangeAndPurge(changed)
 		if done := w.unpurge(phone, "bank"); !slices.Equal(done.Unsure, []string{"bank (last seen)"}) {
 			t.Fatalf("the phone is unsure of %q", done.Unsure)
 		}
