@@ -8,7 +8,7 @@ import (
 	"keystead.example/keystead/internal/format"
 )
 
-// A slot has few parts, so where many small attachments would use them up, one part holds several:
+// A slot has few parts, so where many small attachments or pieces of a snapshot would use them up, one part holds several:
 //
 //	length (4 bytes) | chunk | length (4 bytes) | chunk ...
 //

@@ -43,7 +43,7 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 		lacked := func(parts []*Part) []*Part {
 			return slices.DeleteFunc(slices.Clone(parts), func(part *Part) bool { return !slices.Contains(part.For, p) })
 		}
-		snapshots := x.chunkParcels(x.snapshotChunksFor(p), 0, 0)
+		snapshots := x.chunkParcels(x.snapshotChunksFor(p), maxPacked, min(packSize, limit))
 		attachments := x.chunkParcels(x.attachmentsFor(p), maxPacked, min(packSize, limit))
 		// Each is of use only after those before it.
 		queues = append(queues, slices.Concat(lacked(acts), chunks.list(p, snapshots, false), lacked(revisions), chunks.list(p, attachments, true)))

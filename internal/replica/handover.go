@@ -54,6 +54,7 @@ func (r *Replica) HoldsHandOver(id format.DeviceID) bool {
 // handOver gives the vault what the leftovers have and it lacks. All of it is one transaction with
 // dropping them, so a crash leaves either the leftovers or their copies. w opens the estates' keys.
 func (r *Replica) handOver(w writer) {
+	r.showJoined()
 	readable := func(o leftover) bool { return !o.Waiting || o.isEdit() && r.keys.Fits(o.Body) }
 	if r.writable() != nil || r.state.Restored != 0 || !slices.ContainsFunc(r.leftovers, readable) {
 		return

@@ -16,12 +16,16 @@ func (r *Replica) MayHaveChunks(p *Peer) bool {
 
 // HasChunksFor reports whether a peer's statement shows that it holds a chunk missing here.
 func (r *Replica) HasChunksFor(p *Peer) bool {
-	holds := func(ref format.Ref) bool {
-		row := p.Stated.Row(ref.Author)
-		return row != nil && history.TopOf(p.Frontier, ref.Author) >= ref.Seq && (row.Gap == 0 || row.Gap > ref.Seq)
-	}
 	offered := func(h format.Hash) bool { return r.missesChunk(h) && !p.lacks.has(h) }
-	return slices.ContainsFunc(r.incomplete, func(n *history.Node) bool { return holds(n.Ref) }) ||
+	holds := func(n *history.Node) bool {
+		row := p.Stated.Row(n.Author)
+		if row == nil || history.TopOf(p.Frontier, n.Author) < n.Seq {
+			return false
+		}
+		// Behind a gap, only a whole list of what it lacks shows what it has.
+		return row.Gap == 0 || row.Gap > n.Seq || p.lacks.whole && p.AsOf == p.Stated.Counter && slices.ContainsFunc(n.Chunks, offered)
+	}
+	return slices.ContainsFunc(r.incomplete, holds) ||
 		slices.ContainsFunc(r.holes.wanted, offered) || slices.Contains(r.awaitedEditions, editionID(p.Stated.Edition)) ||
 		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
 			listed := slices.Contains(p.Stated.Bases, k.Hash.Short()) || slices.Contains(p.Stated.Uses, k.Hash.Short())

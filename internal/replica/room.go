@@ -60,7 +60,8 @@ func (r *Replica) ThatFit(items []format.Item) []format.Item {
 	left := r.roomLeft()
 	return slices.DeleteFunc(items, func(item format.Item) bool {
 		if left < format.MaxChunk {
-			return !r.inSnapshot(item.ID)
+			// With no room at all, a pack is needed only for a snapshot's pieces.
+			return !r.inSnapshot(item.ID) && (item.Kind != format.PackItem || r.chunksThatFit() > 0)
 		}
 		left -= int64(item.Size)
 		return false

@@ -21,6 +21,9 @@ type Unread struct {
 func (r *Replica) Unread() Unread {
 	later := len(r.peersThat(sentLater)) // Each has written at least one thing.
 	absent := len(r.holes.edits) + len(r.provisional) + r.unshownByPairing()
+	if r.gaveUpOnSponsor() {
+		absent++
+	}
 	if r.merged() {
 		return Unread{r.unreadable + absent, r.records.NewerCount() + later}
 	}

@@ -13,9 +13,29 @@ import (
 // vouches reports whether a peer's statement counts at all. One that is still joining can be neither read nor recovered.
 func (r *Replica) vouches(p *Peer) bool {
 	admission := p.Admission.Ref()
-	joining := p.Admission.Version == format.Version && r.graph.Holds(admission) &&
+	joining := p.Admission.Version == format.Version &&
 		history.TopOf(p.Frontier, admission.Author) < admission.Seq && history.TopOf(p.Frontier, p.ID) == 0
 	return !p.Stated.Restored && !joining
+}
+
+// lacksOwnAdmission reports whether this device has ended joining without the history that led to its admission.
+func (r *Replica) lacksOwnAdmission() bool {
+	admission := r.Self().Admission
+	return r.state.Joining == nil && admission.Version == format.Version && !r.graph.Holds(admission.Ref())
+}
+
+// showJoined has such a device sign an empty hand-over, since its statements show no other sign that they count.
+func (r *Replica) showJoined() {
+	if r.lacksOwnAdmission() && r.graph.Top(r.id) == 0 && !r.HandingOver() && !r.IsRestored() && r.writable() == nil {
+		r.fail((&handing{Replica: r}).announce())
+	}
+}
+
+// gaveUpOnSponsor reports whether this device lacks edits that its sponsor had, which is silent and still paired.
+// A sponsor that has answered with less has been restored, and what it had is gone.
+func (r *Replica) gaveUpOnSponsor() bool {
+	p := r.peer(r.Self().Admission.Author)
+	return p != nil && r.lacksOwnAdmission() && (p.Echoed == 0 || r.Since(p.Arrived) >= sponsorWait && !r.isLevelWith(p))
 }
 
 // Reached reports whether a peer has said that it holds a frontier, and wants no
@@ -35,13 +55,9 @@ func (r *Replica) LacksParts(id format.DeviceID) bool {
 // AwaitsSponsor reports whether a newcomer lacks chunks that it has room for, and that its sponsor is known to hold,
 // or has given up waiting for that device's history.
 func (r *Replica) AwaitsSponsor() bool {
-	admission := r.Self().Admission
-	p := r.peer(admission.Author)
-	if p == nil {
-		return false
-	}
-	if !r.graph.Holds(admission.Ref()) && r.Since(p.Arrived) >= sponsorWait {
-		return true
+	p := r.peer(r.Self().Admission.Author)
+	if p == nil || r.gaveUpOnSponsor() {
+		return p != nil
 	}
 	return r.chunksToCome() > 0 && !r.WaitsForRoom() && r.HasChunksFor(p) && (!p.hasGap() || p.lacks.whole)
 }

@@ -28,6 +28,8 @@ Each scenario file named here failed 5 seeds of 5 without its fix.
 ## The sponsor is gone
 **Found by** the simulator (`sponsor-is-gone`; E2). Only the sponsor's statement could end joining, unless it was removed.
 **Fix.** After an hour's silence any level peer will do. A `join` that is still running then fails, since the sponsor may have had more. An hour, and not seconds, so that a closed lid does not make a newcomer show older values.
+That first fix was wrong by itself: a model tester (pairing) showed an old password with no warning, in `late-joiner-shows-old-password`. The newcomer now counts an edit as unread, and so warns, until it has the history behind its admission or the sponsor is removed.
+The warning's words are those for a missing key, and do not name the sponsor.
 **Test.** `sponsor-is-gone-for-good`. The simulator's `settle` still does not require that joining has ended.
 
 ## A suspended device is not told
@@ -46,3 +48,7 @@ Two mailboxes had different room, and so different plans. One gave the other the
 
 ## Acts that pass the quota
 By a reading: all peers shared one run of pages, whose first might be only for an absent one. Past half the quota each now has its own. No test shows this. Seed 89 suggested it, and had [another cause](../simulated-turns.md).
+
+## `join` leaves, and `invite` waits
+**Found by** a model tester (pairing), in `join-leaves-and-invite-hangs`. A peer was taken to hold no chunk behind its gap, so the newcomer thought them all lost and left.
+**Fix.** Behind a gap, a peer holds what its whole list does not name. **Test.** `newcomer-gets-what-is-behind-a-gap`.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
 )
 
 // claim is what a paired peer's latest statement says that it holds, as far as it really has had that on a disk.
@@ -12,10 +13,14 @@ type claim struct {
 	holds set
 }
 
-// claimsTo returns the claims that count for a device. An earlier statement does not, nor that of a peer which says that it was restored.
+// claimsTo returns the claims that count for a device. An earlier statement does not, nor that of a peer which says that it was restored,
+// or is joining and has yet to reach its admission.
 func (w *world) claimsTo(d *device) (claims []claim) {
 	for _, p := range d.core.Peers() {
-		if !p.Stated.Restored && !w.removedIn(d.disk.acts, p.ID) {
+		// Copies of a device may differ in this, and joining ends only once, unless a backup is put back.
+		joining := func(o *device) bool { return o.id == p.ID && o.joining && o.backup == nil && !w.copied[o.id] }
+		lacksAdmission := history.TopOf(p.Frontier, p.Admission.Author) < p.Admission.Seq
+		if !p.Stated.Restored && !w.removedIn(d.disk.acts, p.ID) && !(lacksAdmission && slices.ContainsFunc(w.devices, joining)) {
 			claims = append(claims, claim{p.ID, w.closure(p.Frontier).intersect(w.ever[p.ID])})
 		}
 	}
