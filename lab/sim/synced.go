@@ -20,7 +20,7 @@ func (w *world) claimsTo(d *device) (claims []claim) {
 		// Copies of a device may differ in this, and joining ends only once, unless a backup is put back.
 		joining := func(o *device) bool { return o.id == p.ID && o.joining && o.backup == nil && !w.copied[o.id] }
 		lacksAdmission := history.TopOf(p.Frontier, p.Admission.Author) < p.Admission.Seq
-		if !p.Stated.Restored && !w.removedIn(d.disk.acts, p.ID) && !(lacksAdmission && slices.ContainsFunc(w.devices, joining)) {
+		if !p.Stated.Restored && !w.removedIn(d.disk.acts, p.ID) && (!lacksAdmission || !slices.ContainsFunc(w.devices, joining)) {
 			claims = append(claims, claim{p.ID, w.closure(p.Frontier).intersect(w.ever[p.ID])})
 		}
 	}
