@@ -16,7 +16,7 @@ core: `overrule-applies-thiefs-late-edit`, `thief-removes-remover-and-nas-erases
 - Removing a peer that lacks an edit does not shorten the week before erasing.
 - A copy of a given-up edit is held once its original is (K42).
 - By reading, a seventh route: the thief renews with his clock ahead and keeps the old keys, whose edits are then in time until that date. A removal now also cuts what its target removed with a future date.
-- Keeps are announced (F12).
+- Keeps are announced (F12). A locked device stops warning of edits that a keep has made apply; a model tester saw it go on until the next unlock (`keep-ends-a-locked-warning`).
 - A folder that a removed device paired has its edits held when it is paired again (F13).
 
 **Not fixable.**
