@@ -3,11 +3,13 @@ package keystead
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/paths"
+	"keystead.example/keystead/internal/replica"
 )
 
 // Check is one line of a diagnosis.
@@ -20,6 +22,17 @@ type Check struct {
 	Remedy Remedy `json:"remedy"`
 }
 
+// awaitLaggards gives the peers that seem to differ more time than a round does. One on a busy machine
+// would otherwise be reported by a statement that it is about to replace.
+func (v *Vault) awaitLaggards(ctx context.Context) {
+	const patience = 3 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_ = v.await(ctx, func(c *core.Core) bool { // Those that stay silent show in the status.
+		return !slices.ContainsFunc(c.Peers(), func(p *replica.Peer) bool { return c.HasRevisionsFor(p) || c.MustFetchFrom(p) })
+	})
+}
+
 // Doctor tries a round of sync and every path, and says what stands in the way.
 func (v *Vault) Doctor(ctx context.Context) []Check {
 	_ = v.use(func() { v.users++ })
@@ -27,6 +40,7 @@ func (v *Vault) Doctor(ctx context.Context) []Check {
 	round, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	_ = v.Sync(round) // What went wrong shows in the status.
+	v.awaitLaggards(round)
 	damage := v.Verify()
 	s, err := v.Status()
 	if err != nil {
