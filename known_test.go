@@ -2,14 +2,18 @@ package keystead_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"reflect"
 	"testing"
 	"time"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/wire"
 )
 
 // originOf returns what a recovery says of the device's backup, less the ID and the date, which tell an owner who has lost every device nothing.
@@ -64,4 +68,52 @@ func TestACopyOfAnOpenFolderWithoutItsTailSaysSo(t *testing.T) {
 		}
 	}
 	knownbug.Shows(t, "L7-a-copy-without-its-tail-looks-whole", wrong)
+}
+
+// The same with a lower serial is TestANewKeysEditionWithALowerSerialReachesAPeer.
+func TestANewKeysEditionWithTheSameSerialReachesAPeer(t *testing.T) {
+	t.Parallel()
+	c := newCommunity(t, 1, 1)
+	all := c.devices(2)
+	ahead, behind := all[0], all[1]
+	const serial = 9e12
+	c.edition.Serial = serial
+	c.moveOn(all...)
+	c.takeTurns(all...)
+
+	next := newKey()
+	c.edition.HandOver(c.key, wire.Key(next[ed25519.SeedSize:]))
+	c.key, c.edition.Serial = next, serial
+	c.replaceAll()
+	c.pass(5 * time.Hour)
+	c.eventually("the new key's edition", func() bool { c.sync(ahead); return c.hasLatest(ahead) })
+	c.site.Close()
+	c.reopen(ahead)
+	c.takeTurns(ahead, behind)
+	var wrong error
+	if !c.hasLatest(behind) {
+		wrong = errors.New("the peer is still on the old key's edition")
+	}
+	knownbug.Shows(t, "W2-two-keys-sign-one-serial", wrong)
+}
+
+func TestARottedChunkIsFetchedAgainFromAPeer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	d := all[1]
+	w.set(all[0], "scans", "x")
+	_, err := all[0].Attach("scans", "file", bytes.NewReader(noise(1000)))
+	w.ok(err)
+	w.converge(all...)
+	w.ok(d.Close())
+	w.rewrite(d, kv.Chunks, func(value []byte) []byte { value[len(value)/2] ^= 1; return value })
+	w.openLocked(d)
+	w.ok(d.Unlock(passphrase))
+	if d.ReadAttachment("scans", "file", io.Discard) == nil {
+		t.Fatal("the damage goes unnoticed")
+	}
+	w.converge(connect(all...)...)
+	w.ok(all[0].ReadAttachment("scans", "file", io.Discard))
+	knownbug.Shows(t, "L7-a-rotted-chunk-is-not-fetched-again", d.ReadAttachment("scans", "file", io.Discard))
 }

@@ -13,4 +13,4 @@ State: open
 
 **Tried.** Nothing beyond those fixes.
 
-**Test.** `lab/sim/known/restored-after-two-kills.txt` and `lab/sim/known/restored-to-an-old-list.txt`.
+**Test.** `lab/sim/known/restored-after-two-kills.txt`, `restored-to-an-old-list.txt` and `restored-four-lists-back.txt`.
