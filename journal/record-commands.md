@@ -11,7 +11,7 @@ Most of the bugs had one of three causes, and each now has one place:
 |---|---|
 | A change's writes share its parents | `emit` splits the change |
 | A held write that dies takes another twin's value | `spill` |
-| A change's purpose was guessed from its looks | flags: acceptance, spare, after a purge |
+| A change's purpose was guessed from its looks | flags: acceptance, a survivor's date, after a purge |
 
 ## The model
 
@@ -20,5 +20,10 @@ Most of the bugs had one of three causes, and each now has one place:
 
 It runs 100 seeds; `-model-seeds` gives more. It has no copies, holes or attachments, which `hearsay_test.go` and the simulator cover.
 
-On code that passed all 18 cases it found two more old bugs ([a survivor's history, and a path that settled a field](bugs/W3-survivor-of-a-purge-has-no-history.md)), and about eight faults of the new undo and of spares.
+On code that passed all 18 cases it found two more old bugs ([a survivor's history, and a path that settled a field](bugs/W3-survivor-of-a-purge-has-no-history.md)), and about eight faults of the new undo and of spares, which were [taken out again](bugs/L8-emptied-trash-wipes-a-restored-record.md).
 Several showed in fewer than 1 of 500 seeds. It was run on 6,000 seeds. It missed two that the simulator found, both purged values that stayed: it does not check that a concurrent purge erases.
+
+## A second reading of the changed tests
+
+A model that had not written these fixes found that nothing caught the planted bug "accepted purge leaves accepted values as history" any more. `TestAcceptedPurgeErasesWhatWasAcceptedBeforeIt` accepted a value and
+its purge in one call, and since the fixes such a value is never written again, so the test passed whatever the purge erased. It now also accepts the value first and the purge in a second call, and fails with the bug planted.

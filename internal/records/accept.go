@@ -181,12 +181,6 @@ func distinctIDs(ids []changeID) []changeID {
 // a held write passes the blow on to what it had replaced.
 func (a *accepting) accept(w write, replaces []changeID) changeID {
 	rivals := a.heads.of(w.key)
-	for _, spare := range rivals {
-		repeated := func(old write) bool { return old.same(spare.cell) && slices.Contains(replaces, old.of.id) }
-		if spare.spare() && !slices.Contains(replaces, spare.of.id) && slices.ContainsFunc(rivals, repeated) {
-			replaces = append(replaces, spare.of.id) // It goes with the value that it stands in for.
-		}
-	}
 	if len(rivals) > 0 {
 		// Undo should bring back the value that is shown now.
 		slices.SortStableFunc(replaces, func(x, y changeID) int { return falseFirst(x != rivals[0].of.id, y != rivals[0].of.id) })

@@ -44,7 +44,7 @@ const (
 const (
 	writeUnset  = 1
 	writeChunks = 2
-	writeSpare  = 4    // see spare.go
+	writeRedate = 4    // it dates a record that has outlived a purge, and is no creation
 	writeBlank  = 0x80 // in a snapshot, the place of a forgotten write
 )
 

@@ -139,18 +139,15 @@ func (p *pending) stage(s *State) (writes []staged) {
 			}
 			continue
 		}
-		// A version lists its changes newest first, so the first with the key had its value, unless that is a spare.
-		var shown write
+		// A version lists its changes newest first, so the first with the key had its value.
+		w := staged{cell: c, replaces: p.base, fresh: true}
 		for _, id := range p.base {
-			if old := s.changes[id]; old != nil && (shown.of == nil || shown.spare()) {
-				if w, ok := old.find(c.key); ok {
-					shown = w
+			if old := s.changes[id]; old != nil {
+				if _, ok := old.find(c.key); ok {
+					w.replaces, w.fresh = append([]changeID{id}, p.base...), false
+					break
 				}
 			}
-		}
-		w := staged{cell: c, replaces: p.base, fresh: true}
-		if shown.of != nil {
-			w.replaces, w.fresh = append([]changeID{shown.of.id}, p.base...), false
 		}
 		writes = append(writes, w)
 	}

@@ -32,7 +32,6 @@ type staged struct {
 // over stages a write that replaces all the current values of its key.
 func (h heads) over(c cell) staged {
 	w := staged{cell: c}
-	w.flags &^= writeSpare
 	for _, old := range h.of(c.key) {
 		w.replaces = append(w.replaces, old.of.id)
 	}
@@ -156,9 +155,8 @@ func (e *editor) pack(h header, writes []staged, made map[string]changeID) {
 			if w.prior = 0; !w.fresh {
 				w.prior = parents[w.replaces[0]]
 			}
-			if cells, h.count = w.append(cells), h.count+1; !w.spare() {
-				e.chunks += len(w.chunks) / hashSize
-			}
+			cells, h.count = w.append(cells), h.count+1
+			e.chunks += len(w.chunks) / hashSize
 		}
 		if len(parents) > maxParents {
 			e.err = fmt.Errorf("%w edit: it would replace more than %d values of one record; purge the record instead", ErrInvalid, maxParents)
@@ -213,7 +211,7 @@ func (e *editor) change(r *record, writes []staged, base []changeID) {
 		date := h.over(createdCell(e.now))
 		if r.visible {
 			date.cell = createdCell(r.created)
-			date.flags = writeSpare // It stands in for the true date, and the edit is no creation.
+			date.flags = writeRedate
 		}
 		writes = append(writes, date)
 	}
@@ -222,9 +220,6 @@ func (e *editor) change(r *record, writes []staged, base []changeID) {
 	}
 	if active && index(keyPath) < 0 {
 		writes[i].value = writes[i].value[:1] + r.path
-	}
-	if !plain && active && slices.ContainsFunc(h.of(keyState), write.removes) {
-		e.writeSpares(h, writes)
 	}
 	header := e.header(r.id, 1)
 	if e.s.erasedIn(r) > 0 || h.nameless() {

@@ -63,7 +63,7 @@ func (s *State) Log(limit int) (out []LogEntry) {
 func (r *record) written(changes []*change) (h heads) {
 	for _, c := range changes {
 		for w := range c.writes() {
-			if r.remembers(w) && !w.spare() && (w.notable() || w.key == keyCreated) {
+			if r.remembers(w) && !w.redates() && (w.notable() || w.key == keyCreated) {
 				h = append(h, w)
 			}
 		}
@@ -73,11 +73,13 @@ func (r *record) written(changes []*change) (h heads) {
 }
 
 // creates reports whether the write of a date made its record. The first edit of a record that has outlived a purge
-// dates it too: with a spare, or in an earlier release, in a change that replaces something.
+// dates it too: with a flag that says so, or in an earlier release, in a change that replaces something.
 func (w write) creates() bool {
 	_, accepted := w.of.accepts()
-	return !w.spare() && (accepted || len(w.of.header().parents) == 0)
+	return !w.redates() && (accepted || len(w.of.header().parents) == 0)
 }
+
+func (c cell) redates() bool { return c.key == keyCreated && c.flags&writeRedate != 0 }
 
 func describe(h heads) (action string, fields []string) {
 	for of := range h.byKey() {

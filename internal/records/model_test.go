@@ -134,18 +134,13 @@ func look(s *State) map[string]sight {
 		}
 		for _, v := range must(s.History(path)) {
 			r.past[v.Field] = append(r.past[v.Field], v.Value)
-			if !v.Replaced && !v.Unset && v.Field[0] != '@' && !slices.Contains(r.values[v.Field], v.Value) && !hiddenSpare(s, v) {
+			if !v.Replaced && !v.Unset && v.Field[0] != '@' && !slices.Contains(r.values[v.Field], v.Value) {
 				r.values[v.Field] = append(r.values[v.Field], v.Value)
 			}
 		}
 		all[path] = r
 	}
 	return all
-}
-
-func hiddenSpare(s *State, v Value) bool {
-	of := s.lookup(v.Path).heads(nil).of(string(tagField) + v.Field)
-	return !slices.ContainsFunc(of.inForce(), func(w write) bool { return w.handle() == v.ID })
 }
 
 func (r sight) all() (values []string) {

@@ -53,12 +53,18 @@ func TestPurgeDoesNotDependOnTheEditsBetween(t *testing.T) {
 }
 
 func TestAcceptedPurgeErasesWhatWasAcceptedBeforeIt(t *testing.T) {
-	a, b := pairOf(t)
-	b.set("bank", "password", "secret")
-	b.purge("bank")
-	a.set("bank", "note", "keeps the record")
-	a.receive(b.batches...)
-	a.hold(b, 0)
-	a.accept(a.Held()...)
-	equal(t, "it is remembered", remembers(a.State, "secret"), false)
+	for _, apart := range []bool{false, true} {
+		a, b := pairOf(t)
+		b.set("bank", "password", "secret")
+		b.purge("bank")
+		a.set("bank", "note", "keeps the record")
+		a.receive(b.batches...)
+		a.hold(b, 0)
+		if apart { // The acceptance is then newer than all that the purge saw.
+			a.accept(heldValue(a, "secret"))
+			a.want("bank", "password", "secret", "note", "keeps the record")
+		}
+		a.accept(a.Held()...)
+		equal(t, "it is remembered", remembers(a.State, "secret"), false)
+	}
 }

@@ -72,12 +72,12 @@ func (r *record) remembers(w write) bool {
 type heads []write
 
 func (r *record) heads(buf heads) heads {
-	holds, eclipses := false, false
+	eclipses := false
 	for _, c := range r.live {
 		if c.applied() {
 			buf = c.appendLive(buf)
 		}
-		holds, eclipses = holds || !c.applied(), eclipses || c.presumed
+		eclipses = eclipses || c.presumed
 	}
 	if len(r.live) > 1 {
 		slices.SortFunc(buf, func(a, b write) int {
@@ -86,9 +86,6 @@ func (r *record) heads(buf heads) heads {
 			}
 			return shownFirst(a, b)
 		})
-	}
-	if holds {
-		r.hideSparesOfHeld(buf)
 	}
 	if eclipses {
 		r.eclipse(buf)
@@ -105,9 +102,9 @@ func (c *change) appendLive(buf []write) []write {
 	return buf
 }
 
-// shownFirst orders concurrent writes to one key: a spare comes last, and a value beats its removal.
+// shownFirst orders concurrent writes to one key: a value beats its removal.
 func shownFirst(a, b write) int {
-	return cmp.Or(falseFirst(a.spare(), b.spare()), falseFirst(a.removes(), b.removes()), newestFirst(a.of, b.of))
+	return cmp.Or(falseFirst(a.removes(), b.removes()), newestFirst(a.of, b.of))
 }
 
 func falseFirst(a, b bool) int {
@@ -119,6 +116,9 @@ func falseFirst(a, b bool) int {
 	}
 	return 1
 }
+
+// content reports whether a write is to a field or an attachment.
+func (c cell) content() bool { return c.key[0] == tagField || c.key[0] == tagFile }
 
 func (c cell) removes() bool { return c.unset() || c.key == keyState && c.value[0] == stateTrashed }
 
@@ -167,13 +167,12 @@ func (h heads) has(key string) bool {
 
 // conflicting reports whether the writes to one key leave the owner a choice.
 func (h heads) conflicting() bool {
-	h = h.inForce()
 	return len(h) > 1 && label(h[0].key) != "" && slices.ContainsFunc(h[1:], func(w write) bool { return !w.same(h[0].cell) })
 }
 
 // distinct returns the writes to one key, less those that mean the same as an earlier one.
 func (h heads) distinct() (out heads) {
-	for _, w := range h.inForce() {
+	for _, w := range h {
 		if !slices.ContainsFunc(out, func(o write) bool { return o.same(w.cell) }) {
 			out = append(out, w)
 		}
@@ -262,7 +261,7 @@ func (r *record) summarize(buf heads) heads {
 		if of.conflicting() {
 			r.tally.conflicts++
 		}
-		for _, w := range of.inForce() {
+		for _, w := range of {
 			r.tally.chunks += int32(len(w.chunks) / hashSize)
 		}
 	}

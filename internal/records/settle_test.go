@@ -165,7 +165,7 @@ func TestHeldEditOfOneTwinDoesNotTakeTheOtherWithIt(t *testing.T) {
 	}
 }
 
-func TestAcceptingReplacesTheSpareOfWhatItReplaces(t *testing.T) {
+func TestAcceptingReplacesTheValueOfARestoredRecord(t *testing.T) {
 	eachOrder(t, func(owner, phone *device) {
 		holdTwin(owner, phone)
 		owner.undo(owner.remove("bank"))

@@ -79,13 +79,11 @@ func (s *State) allowance() map[*change]uint64 {
 			size += len(c.raw)
 		}
 		clear(depths)
-		changes := r.history()
-		redundant := r.redundantSpares(changes)
-		for _, c := range changes {
+		for _, c := range r.history() {
 			imported := c.header().flags&changeImported != 0
 			for w := range c.writes() {
 				switch {
-				case !w.dead() || !r.remembers(w) || redundant[w.slot()]:
+				case !w.dead() || !r.remembers(w):
 				case imported && len(w.chunks) == 0:
 					kept[c] |= w.bit()
 				case (w.key != keyState || w.notable()) && depths[w.key] < HistoryDepth:

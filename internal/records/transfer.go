@@ -339,12 +339,10 @@ func (r *record) versions() (out []Past) {
 		fields = map[string]string{}
 		last   *change
 	)
-	changes := r.history()
-	redundant := r.redundantSpares(changes)
-	for _, c := range slices.Backward(changes) {
+	for _, c := range slices.Backward(r.history()) {
 		h, news := c.header(), false
 		for w := range c.writes() {
-			if !r.remembers(w) || redundant[w.slot()] {
+			if !r.remembers(w) {
 				continue
 			}
 			news = news || w.key[0] == tagField || h.flags&changeImported != 0

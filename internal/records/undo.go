@@ -76,7 +76,7 @@ type reverting struct {
 }
 
 func (u *reverting) undoes(w write) bool {
-	return u.undone[w.of.src.edit] && !u.kept[w.of.src.edit] && !w.spare()
+	return u.undone[w.of.src.edit] && !u.kept[w.of.src.edit] && !w.redates()
 }
 
 func (u *reverting) plan() error {
@@ -135,7 +135,7 @@ func (u *reverting) othersWrote() bool {
 func (u *reverting) split(key string) (bad, good heads) {
 	written := u.written.of(key)
 	last := slices.IndexFunc(written, u.undoes)
-	for _, w := range u.heads.of(key).inForce() {
+	for _, w := range u.heads.of(key) {
 		switch {
 		case u.undoes(w):
 			bad = append(bad, w)
@@ -202,8 +202,6 @@ func (u *reverting) before(bad heads) (earlier heads, whole bool) {
 			case !ok || old.of.applied() && !u.r.remembers(old):
 				whole = whole && w.prior != uint64(i+1)
 			case seen[old.of]:
-			case old.spare() && u.undone[old.of.src.edit] && w.prior != uint64(i+1):
-				// It is the edits' own repetition of a value that is found by itself.
 			case u.undoes(old) || !old.of.applied():
 				seen[old.of], todo = true, append(todo, old)
 			default:

@@ -196,12 +196,6 @@ func (e *editor) revive(r revival, lacks func(write) bool) {
 	// dead and live have the new changes whose writes are yet to be replaced, and those that are to stay.
 	dead, live, step := map[string][]changeID{}, map[string][]changeID{}, 0
 	h, history := r.heads(nil), r.history()
-	// A spare counts by what its author had seen, which is lost here. So one that counts becomes a plain value.
-	redundant := r.redundantSpares(history)
-	idle := func(w write) bool {
-		counts := func(o write) bool { return o.slot() == w.slot() }
-		return w.spare() && (w.dead() && redundant[w.slot()] || !w.dead() && !slices.ContainsFunc(h.of(w.key).inForce(), counts))
-	}
 	var last *change
 	for _, c := range slices.Backward(history) {
 		old := c.header()
@@ -213,9 +207,8 @@ func (e *editor) revive(r revival, lacks func(write) bool) {
 		at.flags, at.time = old.flags&changeImported, old.time
 		for _, writes := range revivable(c, h, lacks) {
 			var again []staged
-			writes = slices.DeleteFunc(writes, idle)
 			for _, w := range writes {
-				w.flags &^= writeSpare
+				w.flags &^= writeRedate // This edit does create the record.
 				again = append(again, staged{cell: w.cell, replaces: dead[w.key], fresh: dead[w.key] == nil})
 			}
 			made, chunks := map[string]changeID{}, e.chunks

@@ -17,29 +17,6 @@ func TestSavingAnOldVersionOfTwinsOverwritesNothing(t *testing.T) {
 	equal(t, "values", texts(a.Conflicts()[0].Values), []string{"typed", "meanwhile"})
 }
 
-func TestRecordThatCameBackOutlivesAnEmptiedTrash(t *testing.T) {
-	for name, bringBack := range map[string]func(d *device, deletion string){
-		"restore": func(d *device, _ string) { d.restore("site") },
-		"undo":    func(d *device, deletion string) { d.undo(deletion) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			a, b := pair(t)
-			a.save(a.Attach(a.now, a.random, "site", "codes", chunkStore{}.seal(a, []byte("123"))))
-			deletion := a.remove("site")
-			meet(a, b)
-			bringBack(a, deletion)
-			b.save(b.EmptyTrash(b.now, b.random, must(b.Get("site")).ID))
-			emptied := checkpoint(t, b.batches)
-			b.State = load(t, above(a.batches, emptied), emptied)
-			b.want("site", "username", "me", "password", "first")
-			equal(t, "files", must(b.Get("site")).Files, []FileInfo{{"codes", 3}})
-			equal(t, "conflicts", must(b.Get("site")).Conflicts, []string{FieldPath})
-			b.undo(b.set("site", "password", "mistake"))
-			b.want("site", "username", "me", "password", "first")
-		})
-	}
-}
-
 func TestRestoringNeitherConflictsNorRepeatsHistory(t *testing.T) {
 	a, b := pair(t)
 	a.set("site", "password", "second")
@@ -135,11 +112,12 @@ func TestSettlingAPathLeavesAFieldsConflict(t *testing.T) {
 	equal(t, "conflicts", must(a.Get("bank (2)")).Conflicts, []string{"password"})
 }
 
-func TestSaveThatNeverSawARestoredValueConflictsWithIt(t *testing.T) {
+func TestSaveThatNeverSawAPurgesSurvivorConflictsWithIt(t *testing.T) {
 	a, b := pairOf(t)
 	a.remove("bank")
 	meet(a, b)
 	a.restore("bank")
+	a.set("bank", "password", "survivor")
 	b.purge("bank")
 	meet(a, b)
 	a.save(a.Put(a.now, a.random, Change{Path: "bank", Set: map[string]string{"password": "typed"}, Base: NoRecord}))

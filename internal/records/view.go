@@ -263,12 +263,10 @@ func (s *State) History(path string) ([]Value, error) {
 	}
 	h := r.heads(nil)
 	var out []Value
-	changes := r.history()
-	redundant := r.redundantSpares(changes)
-	for _, c := range changes {
+	for _, c := range r.history() {
 		for w := range c.writes() {
 			// The path that a record has had from the start is not news.
-			if r.remembers(w) && w.notable() && !redundant[w.slot()] && (w.key != keyPath || w.dead() || w.prior != 0) {
+			if r.remembers(w) && w.notable() && (w.key != keyPath || w.dead() || w.prior != 0) {
 				out = append(out, w.show(path, !w.dead() && h.of(w.key)[0].of == c))
 			}
 		}

@@ -1,24 +1,43 @@
-# `trash empty` erased a record that another device had restored
+# `trash empty` erases a record that another device has restored
 
-State: fixed
+State: open
 
 **Found by** a model tester (leads): `trash-empty-wipes-restored-record`.
 
-**How it showed.** A restore had synced. A phone that had not heard of it emptied its trash, and the record was gone everywhere, with no word.
+**How it shows.** A restore has synced. A phone that has not heard of it empties its trash, and the record is gone everywhere, with no word. `undo --paper` brings it back for 30 days.
 
-**Cause.** A restore wrote only the state. The purge killed every value, and a state alone is no record.
+**Cause.** A restore writes only the state. The purge kills every value, and a state alone is no record.
 
-**Fix.** An edit that brings a record back writes each value again, as a spare. The record then survives whole, with a conflict on `@path`.
+## The fix that was undone
 
-**Not chosen.** A purge that yields to a restore: the purging device may have erased the values by then, and it changes the merge. Writing the values again in the ordinary way: they would conflict with a concurrent
-edit, and show the older password.
+An edit that brought a record back wrote each value again, as a **spare**, which the purge had not seen and so could not kill. Plain copies would have conflicted with a concurrent edit and shown the older password,
+so a spare had a flag, and counted only where the value that it repeated was gone. The case passed. Three rules had to be added at once:
 
-**Wrong guesses.**
-- A spare first yielded to any other write. The model showed a save that had never seen it hiding it. It now yields to an equal value, or to one that replaced something in its own twin.
+- A spare first yielded to any other write. The model showed a save that had never seen it hiding it. It then yielded only to an equal value, or to one that replaced something in its own twin.
 - Any edit that replaced a delete wrote spares, so a plain `set` of a record whose delete was in conflict kept everything from a purge. The simulator's `purged` check failed in 4 of 400 upgrade seeds.
-- A device that has not heard of a removal would vouch for a thief's new field by restoring the record. A spare does not count while the value that it repeats is held.
+- A device that had not heard of a removal vouched for a thief's new field by restoring the record. So a spare did not count while the value that it repeated was held.
 
-**Tests.** `TestRecordThatCameBackOutlivesAnEmptiedTrash`, and in the same file those on restoring.
+Accepting, undo, history, export, snapshots and `undo --paper` each needed a rule too. A model tester (the fixes to the record commands) then found four more faults, none of which 49c67af has:
 
-**Cost.** A restored record's fields are stored twice until they are next set; chunks are not. The history before the purge is still erased. 49c67af takes a spare for an ordinary value: beside a concurrent edit it shows a conflict,
-and may show the older value, with a warning. A restore made by that release is not protected.
+- [A thief's held password applied](L8-restore-applies-a-held-password.md).
+- [`undo` left a bad value](L8-undo-after-a-restore-keeps-a-bad-value.md).
+- [A device on 49c67af showed a replaced password](L8-restore-shows-an-old-password-on-the-last-release.md).
+- [A restore was never called synced](L8-restore-stays-local-only.md).
+
+They have one cause. A copy is a new write by the restoring device, and has lost who wrote the value and what may replace it. Every reader had to guess that back from equal text, and the last release cannot be taught to.
+The old bug can be undone for 30 days, and the new ones let a thief's password in with the owner's name on it. So spares were taken out. No release wrote them, and no code reads them.
+Their flag remains for one use: the date of a record that has outlived a purge.
+
+## Considered, and not built
+
+- **A purge that yields to a restore.** The purging device may have erased the values by then. It also changes which writes are dead, so [two releases would dispute each other's checkpoints](../record-commands.md).
+- **The restoring device writes the record again when it sees the purge.** The purge may arrive inside a checkpoint, which replaces the history that is needed, and the attic opens only with the paper key.
+  The values would have to be saved outside the merged state before the checkpoint is used. The new writes would again be copies under the owner's name, made now with nobody asking, and a thief's restore must not start them.
+- **Showing the bare restore as an empty record with a conflict.** That would end the silence but not the loss, and `undo --paper` would have to learn that such a record has vanished.
+
+The second is the one left to try, with the copies held until the owner accepts them.
+
+**Test.** `TestRecordThatCameBackOutlivesAnEmptiedTrash`, expected to fail.
+
+**Changed tests.** That test was a plain one. `TestSaveThatNeverSawARestoredValueConflictsWithIt` needed a spare; as `TestSaveThatNeverSawAPurgesSurvivorConflictsWithIt` it sets the value that survives.
+The model no longer excuses a live value that is not shown.

@@ -12,7 +12,7 @@ Besides: a conflict that an edit had settled did not come back, undoing an edit 
 **Cause.** Undo went record by record against the state before it, followed one parent of one write, and replaced all current values. It knew a creation by the date that it wrote.
 
 **Fix.** It plans every record first. For each key it finds what other edits wrote beneath the undone and held writes, and replaces only the undone ones. A record goes to the trash only if nothing of another edit's would be left.
-A survivor's date is marked as a spare.
+A survivor's date has a flag of its own.
 
 A record whose path another has taken for good still comes back as `PATH (2)`, and the command exits 0: to refuse would block the undoing of a thief's other edits.
 
