@@ -146,7 +146,7 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 		}
 		return first + " tried to remove " + second + " although it was being removed itself. One of them may be in a thief's hands.",
 			"No device has been wiped, and the paper key overrules both.",
-			"check `keystead devices`; if it lists a device that you do not hold, run `keystead recover` on one that you do"
+			"run `keystead devices remove NAME --paper` for whichever of the two you do not hold; if `keystead devices` then still lists one that is not yours, run `keystead recover`"
 	case replica.Disputed:
 		return first + " signed a summary of the vault that does not match this device's history. That device is in other hands or was misled by one that is.",
 			"This device has erased nothing that the paper key cannot bring back for 30 days. Once unlocked, it corrects the others where it can.",

@@ -11,7 +11,7 @@ import (
 
 // Bound is what one removal allows of its target's: all that its cut lists, and the keeps that answer it.
 type Bound struct {
-	// Removal is nil for a device that is not admitted, of which only an outright keep allows anything.
+	// Removal is nil for a device that was paired too late, of which only an outright keep allows anything.
 	Removal *format.Revision
 	Tips    []format.Ref
 
@@ -32,6 +32,13 @@ func (b *Bound) Lists(keep format.Hash) bool { return b.acts[keep] }
 func (r *Roster) setBounds(founders []*Member) {
 	discredited := r.discredited(founders)
 	for _, m := range r.Members {
+		if m.Voucher == nil && r.continuesRemoved(m) {
+			// It is the removed device under new keys, so what others had stored in time is kept as that one's is.
+			for _, a := range r.removalsOfLineage(m) {
+				m.Bounds = append(m.Bounds, &Bound{Removal: a, acts: map[format.Hash]bool{}})
+			}
+			continue
+		}
 		if m.Voucher == nil {
 			m.Bounds = []*Bound{{acts: map[format.Hash]bool{}}}
 			continue
@@ -96,7 +103,7 @@ func (r *Roster) applyKeep(k *format.Revision) {
 			switch {
 			case b.Removal != nil && answers(b.Removal):
 				b.extend(c)
-			case b.Removal == nil && r.outright(k) && slices.ContainsFunc(append(r.againstSponsors(m), m.Removals...), answers):
+			case m.Voucher == nil && r.outright(k) && slices.ContainsFunc(append(r.againstSponsors(m), m.Removals...), answers):
 				b.extend(c)
 			}
 		}

@@ -27,15 +27,28 @@ func (r *Roster) Renews(later, earlier format.DeviceID) bool {
 // RenewsRemoved reports whether a device that is not admitted is the renewal of one that
 // another has removed. Whoever renewed it had the keys which that removal was meant to shut out.
 func (r *Roster) RenewsRemoved(m *Member) bool {
+	return slices.ContainsFunc(r.removalsOfLineage(m), func(a *format.Revision) bool { return !slices.Contains(m.Removals, a) })
+}
+
+// removalsOfLineage returns the removals by other devices of m, and of those that it was
+// renewed from, back to the last that is admitted.
+func (r *Roster) removalsOfLineage(m *Member) (removals []*format.Revision) {
 	line := r.lineage(m)
-	for i, earlier := range line[1:] {
-		if line[i].Voucher != nil {
+	for _, earlier := range line {
+		for _, a := range earlier.Removals {
+			if !slices.Contains(line, r.byID[a.Author]) {
+				removals = append(removals, a)
+			}
+		}
+		if earlier.Voucher != nil {
 			break
 		}
-		byAnother := func(a *format.Revision) bool { return !slices.Contains(line, r.byID[a.Author]) }
-		if slices.ContainsFunc(earlier.Removals, byAnother) {
-			return true
-		}
 	}
-	return false
+	return removals
+}
+
+// continuesRemoved reports whether a device is not admitted only because a removal has missed its renewal.
+func (r *Roster) continuesRemoved(m *Member) bool {
+	line := r.lineage(m)
+	return r.RenewsRemoved(m) && slices.ContainsFunc(line, func(earlier *Member) bool { return earlier.Voucher != nil })
 }

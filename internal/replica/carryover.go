@@ -21,7 +21,24 @@ func (v vouching) carriesOver(k *checkpoint) bool {
 	})
 }
 
+// joinedTips returns what an earlier release applied because another removal that counts allowed it. That release
+// joined the cuts, so a device that had an edit in time signed no keep for it, and may be gone by now.
+func (v vouching) joinedTips() (tips []format.Ref) {
+	if v.state.Rejudged {
+		return nil
+	}
+	for _, b := range v.target.Bounds {
+		if v.target.Voucher != nil && v.roster.Counts(b.Removal) && v.contentBetween(v.target.ID, v.bound.Tips, b.Tips) {
+			tips = append(tips, slices.DeleteFunc(slices.Clone(b.Tips), func(t format.Ref) bool { return !v.graph.Holds(t) })...)
+		}
+	}
+	return tips
+}
+
 func (r *Replica) endExemptions() {
+	if !r.state.Rejudged {
+		r.state.Rejudged, r.state.Uncounted, r.mustSave = true, true, true // More may be held than was counted.
+	}
 	for _, k := range r.checkpointsThat((*checkpoint).exempt) {
 		k.Judged, r.unreviewed = true, true
 		r.saveCheckpoint(k)

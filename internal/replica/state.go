@@ -60,8 +60,14 @@ type state struct {
 	// ChainEnd is the last admission of the latest page of a stranger's chain.
 	ChainEnd *format.Hash `cbor:"71,keyasint,omitempty"`
 	Twin     twinState    `cbor:"72,keyasint,omitzero"`
-	// PeerUnpaired is the store's age when another device last unpaired a peer that lacked an edit.
-	PeerUnpaired *int64 `cbor:"80,keyasint,omitempty"`
+	// PeerUnpaired is the store's age when another device last unpaired a peer. Unpairer is that device, or zero
+	// if there were several or the peer lacked an edit.
+	PeerUnpaired *int64          `cbor:"80,keyasint,omitempty"`
+	Unpairer     format.DeviceID `cbor:"85,keyasint,omitzero"`
+	// UnpairedAt is the position up to which that peer had every edit, unless Unpairer is zero.
+	UnpairedAt uint64 `cbor:"87,keyasint,omitempty"`
+	// Rejudged is false in a store of an earlier release, until it has signed for what that applied.
+	Rejudged bool `cbor:"86,keyasint,omitempty"`
 	// TurnedAway says that the store has removals which are set aside.
 	TurnedAway bool `cbor:"81,keyasint,omitempty"`
 	// HolesAge is the store's age when it came to have holes, plus one. It is zero while there are none.

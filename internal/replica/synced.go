@@ -59,7 +59,7 @@ func (r *Replica) mayLackChunks(p *Peer, row *format.Row, n *history.Node) bool 
 		lacksOnlyLostChunks := p.Sated >= p.News && r.gap(n.Author) != 0 && (r.hasChunks(n.Chunks) || foreign)
 		return !lacksOnlyLostChunks
 	}
-	if !p.lacksBaseChunks() || r.lacksActiveChunks() && p.Sated >= p.News && r.hasChunks(n.Chunks) {
+	if !p.lacksBaseChunks() || r.gapMayBeLost(p) && p.Sated >= p.News && r.hasChunks(n.Chunks) {
 		return false
 	}
 	// They may be those of any edit under its bases.
@@ -114,11 +114,14 @@ func (r *Replica) hasErasedChunks(p *Peer, author format.DeviceID) bool {
 	gap := p.lacksBaseChunks() || row != nil && row.Gap != 0 && row.Gap <= r.graph.Floor(author)
 	// Where chunks are missing here too, as an erased seal's are, only what the peer asks for tells them apart.
 	goneHereToo := r.lacksBaseChunks() || r.state.OwnSeal != nil && r.graph.Get(r.state.OwnSeal.Hash) == nil
-	return !gap || (goneHereToo || r.lacksActiveChunks()) && p.Sated >= p.News
+	return !gap || (goneHereToo || r.gapMayBeLost(p)) && p.Sated >= p.News
 }
 
-// lacksActiveChunks reports whether this device would have a gap in its base if it had erased, as a peer may have.
-func (r *Replica) lacksActiveChunks() bool {
+// gapMayBeLost reports whether a peer's gap in its base may be one that this device would have too, if both had erased as far.
+func (r *Replica) gapMayBeLost(p *Peer) bool {
+	if slices.ContainsFunc(p.Stated.Bases, func(base format.Digest) bool { return !slices.Contains(p.Stated.Uses, base) }) {
+		return true
+	}
 	return slices.ContainsFunc(r.active, func(k *checkpoint) bool { return !r.hasChunks(k.attachments()) })
 }
 

@@ -19,6 +19,18 @@ core: `overrule-applies-thiefs-late-edit`, `thief-removes-remover-and-nas-erases
 - Keeps are announced (F12). A locked device stops warning of edits that a keep has made apply; a model tester saw it go on until the next unlock (`keep-ends-a-locked-warning`).
 - A folder that a removed device paired has its edits held when it is paired again (F13).
 
+**A model tester then found five ways round**, of which the third was new with the fix:
+
+| Find | Fix | Test |
+|---|---|---|
+| A rightly dated renewal hid a postdated one, and `--paper` did not look for either | The search follows every removal, in both commands | `thief-postdates-one-of-two-renewals`; `--paper` only by the tester's case |
+| `contested` advised `recover`, which keeps all that a misled device shows | It advises `--paper` first. `recover` cannot know which of two removers is the thief | the tester's case only |
+| An upgrade held an edit that one of two removers had seen, if that one was gone | A store of 49c67af signs once for what any removal that counts allows | the tester's case only |
+| A removal that missed a renewal held all the synced edits since | The renewal is bound by that removal, so keeps apply | `removal-misses-a-renewal` |
+| The thief removed the remover before anything was edited, and so still hastened erasing | Later edits of other devices also keep the week | `thief-removes-the-remover-first` |
+
+The fourth has a variant that is not fixed: if the removal misses a `recover --keep-others`, it names an identity that is out already, and the phone stays paired under its new one.
+
 **Not fixable.**
 
 - F12, K44: a stolen locked device that is still paired can sign a false keep, or acknowledge an edit and destroy it. A NAS must do both while locked, and nobody can check what it stored when.
