@@ -23,9 +23,9 @@ core: `overrule-applies-thiefs-late-edit`, `thief-removes-remover-and-nas-erases
 
 | Find | Fix | Test |
 |---|---|---|
-| A rightly dated renewal hid a postdated one, and `--paper` did not look for either | The search follows every removal, in both commands | `thief-postdates-one-of-two-renewals`; `--paper` only by the tester's case |
+| A rightly dated renewal hid a postdated one, and `--paper` did not look for either | The search follows every removal, in both commands | `thief-postdates-one-of-two-renewals`; `TestThePaperKeyAlsoCutsWhatItsTargetPostdated` |
 | `contested` advised `recover`, which keeps all that a misled device shows | It advises `--paper` first. `recover` cannot know which of two removers is the thief | the tester's case only |
-| An upgrade held an edit that one of two removers had seen, if that one was gone | A store of 49c67af signs once for what any removal that counts allows | the tester's case only |
+| An upgrade held an edit that one of two removers had seen, if that one was gone | A store of 49c67af signs once for what any removal that counts allows | `TestAnUpgradeKeepsWhatOneOfTwoRemoversHadSeen` |
 | A removal that missed a renewal held all the synced edits since | The renewal is bound by that removal, so keeps apply | `removal-misses-a-renewal` |
 | The thief removed the remover before anything was edited, and so still hastened erasing | Later edits of other devices also keep the week | `thief-removes-the-remover-first` |
 
