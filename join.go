@@ -117,10 +117,26 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 	return nil
 }
 
-var errSponsorLeft = errors.New("the inviting device stopped before it had sent the whole vault")
+var (
+	errSponsorLeft      = errors.New("the inviting device stopped before it had sent the whole vault")
+	errSponsorWithholds = errors.New("the inviting device answers, but does not send all of the vault")
+)
 
-// fetch waits until the newcomer has all that it can get.
+// fetch waits until the newcomer has all that it can get. A pause does not show that the sponsor has gone,
+// so it is asked again in a round of its own, for as long as those bring anything.
 func (j *joining) fetch(ctx context.Context, state *JoinProgress) error {
+	for before := -1; ; before = state.Missing {
+		if err := j.awaitPause(ctx, state); !errors.Is(err, errSponsorLeft) && !errors.Is(err, errSponsorWithholds) || state.Missing == before {
+			return err
+		}
+		if err := j.vault.do(func(c *core.Core) error { c.Refresh(true); return nil }); err != nil {
+			return err
+		}
+	}
+}
+
+// awaitPause waits until nothing more is on its way, and fails if the sponsor has more.
+func (j *joining) awaitPause(ctx context.Context, state *JoinProgress) error {
 	for done := false; !done; j.progress(*state) {
 		var fault error
 		err := j.vault.await(ctx, func(c *core.Core) bool {
@@ -128,7 +144,9 @@ func (j *joining) fetch(ctx context.Context, state *JoinProgress) error {
 			if !c.Roster().Get(c.ID()).Paired() {
 				fault = ErrNotPaired
 			} else if done && fault == nil && c.AwaitsSponsor() {
-				fault = errSponsorLeft
+				if fault = errSponsorLeft; c.Answered(c.Self().Admission.Author) {
+					fault = errSponsorWithholds
+				}
 			}
 			changed := state.Missing != c.Missing()
 			state.Missing = c.Missing()

@@ -20,6 +20,9 @@ type source struct {
 	pace     pace
 	fails    [lanes]int
 	retry    [lanes]retry
+	// askedFor is the chunks that were missing at its last pull, and lacked the same once it has answered with none.
+	askedFor []format.Hash
+	lacked   map[format.Hash]bool
 }
 
 func (p *peer) source(l *link, deposit bool) *source {
@@ -97,6 +100,9 @@ func (s *Scheduler) candidates(kind int) (sources []*source) {
 		}
 		for _, src := range p.sources {
 			src.pace.expire(s.now)
+			if kind == chunkLane && unlikely[p] < 2 {
+				s.excuse(src)
+			}
 			reachable := src.deposit || (src.heard || p.presence == here) && p.busyUntil <= s.now
 			if reachable && src.fails[kind] < tuning.maxFails && src.retry[kind].at <= s.now {
 				sources = append(sources, src)
@@ -228,10 +234,37 @@ func (s *Scheduler) failLane(kind int) {
 
 // failPeer is failLane for a peer that has answered that it has nothing, which says nothing against the link.
 func (s *Scheduler) failPeer(kind int) {
-	l := s.lanes[kind].source.link
-	failedAt := l.failedAt[kind]
+	src := s.lanes[kind].source
+	failedAt := src.link.failedAt[kind]
 	s.failLane(kind)
-	l.failedAt[kind] = failedAt
+	src.link.failedAt[kind] = failedAt
+	if kind == chunkLane && src.askedFor != nil {
+		src.lacked = map[format.Hash]bool{}
+		for _, h := range src.askedFor {
+			src.lacked[h] = true
+		}
+	}
+}
+
+// excuse ends the wait of a source that had none of the chunks it was asked for, once others are missing. A newcomer
+// asks while pages still come, and the early ones may name only chunks that have been erased since.
+func (s *Scheduler) excuse(src *source) {
+	if src.lacked != nil && slices.ContainsFunc(s.x.MissingChunks(), func(h format.Hash) bool { return !src.lacked[h] }) {
+		src.fails[chunkLane], src.retry[chunkLane], src.askedFor, src.lacked = 0, retry{}, nil, nil
+	}
+}
+
+// nextChunkPull returns when a peer that holds missing chunks is next asked for them, or 0 if it is given up.
+func (s *Scheduler) nextChunkPull(p *peer) (at time.Duration) {
+	for _, src := range p.sources {
+		if retry := src.retry[chunkLane].at; !src.deposit && src.fails[chunkLane] < tuning.maxFails && retry > s.now && (at == 0 || retry < at) {
+			at = retry
+		}
+	}
+	if at == 0 || len(s.x.MissingChunks()) == 0 || !s.hasMore(p, chunkLane) || !s.x.HasChunksFor(p.Peer) {
+		return 0
+	}
+	return at
 }
 
 // failSource follows bad data.
