@@ -15,10 +15,12 @@ A bundle that is written with no letter at hand carries all that the peer's stat
 
 **What remains.** With over 2,048 chunks missing, a given one is asked for by chance, in one letter of 16 at worst for 32,768. Nothing is concluded then unless both lack the same. A device on 49c67af ignores the names, so what it gives is still rationed.
 
-**Tests.** The scenarios `many-lost-chunks-hide-no-others` and `erased-attachment-by-bundle` (5 of 5 seeds fail without the fix), and `replica/wants_test.go`, which uses the new calls and so was not run without it.
+**Tests.** The scenarios `many-lost-chunks-hide-no-others` and `erased-attachment-by-bundle` (5 of 5 seeds fail without the fix), `replica/wants_test.go` and `replica/listed_test.go`. Their author never saw those two files fail. Each of their four tests has since been seen to, with its part of the fix taken out: no brief names, a cut list taken as whole, every chunk sized as the largest, wants cut to the room, and no earlier acts listed.
 
 **Cost.** Letter key 41: 9 bytes for each missing chunk, 18 kB at most, only while 64 or more are missing or there is no room. While a peer has a gap in erased history, each bundle carries every attachment of the checkpoints.
 
 ## Changed tests
 
 The simulator's `converge` excused every local-only edit on a device that lacked any chunk (E1). It now excuses one only beside an attachment that no survivor has, or holes and a peer that is gone.
+
+A second reading, by a model that had not written it, found that the excuse for holes never ended, though its comment named a week. It now ends once the disk has lived through a week of holes and nothing new has come from that peer for a week, both by the simulator's own count (`lab/sim/hearing.go`).

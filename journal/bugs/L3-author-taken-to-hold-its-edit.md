@@ -34,6 +34,7 @@ A wrong guess: that a renewed folder could read its own earlier deposit as the o
 **Changed tests.** The simulator's `synced` check (now `lab/sim/synced.go`) covers edits of any author, and counts a peer only as far as its latest statement reaches. That is stricter in both ways:
 the old code fails it in at least 12 of the first 60 seeds. Three planted bugs' texts followed their lines.
 The check never asked for an attachment that a checkpoint in use has ended. Others' edits can be held, so that now includes a held one which was purged, replaced or discarded (`--tangles --seed 907`).
+A second reading, by a model that had not written it, found that this also covered the device's own edits, which the old check did not excuse. It now covers only other devices'.
 It passes over another's edit that the device has only as a hole (`--traitor statements,checkpoints --seed 386`).
 
 **Cost.** While a device knows of a peer's newer edits and has not fetched them, that author's earlier edits count as local-only unless a third device's statement covers them,

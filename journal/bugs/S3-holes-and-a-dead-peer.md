@@ -17,4 +17,6 @@ A peer that turns up later with a given-up edit keeps it and writes it again (`r
 
 ## Changed tests
 
-The simulator's `holes` check refused any giving up of a hole that a paired peer could fill. It now allows it after such a week, which it times by its own clock. It takes the peer's silence from the device. `lost-edit` is unchanged.
+The simulator's `holes` check refused any giving up of a hole that a paired peer could fill. It now allows it after such a week, which it times by its own clock. `lost-edit` is unchanged.
+
+A second reading, by a model that had not written it, found that the check took the peer's silence from the device under test. The simulator now notes who sent each packet, deposit and bundle, and when it came (`lab/sim/hearing.go`). The peer counts as silent only if nothing that it sent in that week has reached the device.

@@ -41,7 +41,7 @@ type model struct {
 	// forked identities have signed two revisions with one number; copied ones were restored or cloned.
 	forked, copied map[format.DeviceID]bool
 	claims         map[[2]format.DeviceID][][]format.Ref // by reader and signer: the signer's own tips in each statement
-	genuine        map[uint64]bool                       // hashes of the packets that devices sent
+	genuine        map[uint64]utterance                  // the packets and slots that devices sent, by hash
 	writes         []*write
 	values         map[string]*write
 	homecomings    []homecoming
@@ -68,7 +68,7 @@ func newModel() model {
 		byHeader: map[string]*revision{}, byHash: map[format.Hash]*revision{},
 		ever: map[format.DeviceID]set{}, everWhole: map[format.DeviceID]set{}, everChunks: map[heldChunk]bool{},
 		forked: map[format.DeviceID]bool{}, copied: map[format.DeviceID]bool{},
-		claims: map[[2]format.DeviceID][][]format.Ref{}, genuine: map[uint64]bool{}, values: map[string]*write{},
+		claims: map[[2]format.DeviceID][][]format.Ref{}, genuine: map[uint64]utterance{}, values: map[string]*write{},
 		used: map[format.DeviceID]set{}, rosters: map[string]*membership.Roster{}, sightings: map[premises]sighting{}, keyring: crypt.Keyring{},
 		theft:    theft{thiefs: map[format.DeviceID]bool{}},
 		betrayal: betrayal{traitors: map[format.DeviceID]uint64{}, invented: map[format.Hash]bool{}, planting: map[format.Hash]bool{}},
@@ -92,10 +92,11 @@ type holdings struct {
 	unsealed  *oldHoldings // nil unless it is of version 1
 	readSeals set          // those that it has ever had with their packs and snapshots
 
-	moments []moment // never changed in place, nor is attic
-	attic   []atticFile
-	age     time.Duration
-	agedAt  time.Time
+	moments  []moment // never changed in place, nor is attic
+	attic    []atticFile
+	age      time.Duration
+	agedAt   time.Time
+	wholeAge time.Duration // its age when it last began a step with no holes
 }
 
 func (w *world) label(r *revision) string {

@@ -62,9 +62,9 @@ func (w *world) shared(d *device, edit *write, claims []claim) bool {
 	needed := func(h format.Hash) bool {
 		names := func(k *revision) bool { return slices.Contains(k.Chunks, h) }
 		// So does one that the checkpoints in use have ended, until the device erases to them. A peer may do that first.
-		// They may leave out a held one only as lost, so that must have been purged, replaced or discarded too.
+		// They may leave out another device's held one only as lost, so that must have been purged, replaced or discarded too.
 		ends := func(k *revision) bool {
-			return !names(k) && (w.takenAsApplied(k).minus(k.omits).has(r) || k.past.has(r) && edit.replacedIn(d.disk.holds))
+			return !names(k) && (w.takenAsApplied(k).minus(k.omits).has(r) || r.Author != d.id && k.past.has(r) && edit.replacedIn(d.disk.holds))
 		}
 		if slices.ContainsFunc(slices.Collect(w.in(d.disk.used)), ends) {
 			return false
