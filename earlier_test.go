@@ -83,7 +83,7 @@ func TestAFolderWhosePairingWasCutShortIsReadBackedUpAndRecovered(t *testing.T) 
 	w.openLocked(phone)
 	w.reopen(phone)
 	whole(phone)
-	if r, _ := phone.Get("bank"); !r.MayBeOutdated() || r.Sync != keystead.RecordLocalOnly {
+	if r, _ := phone.Get("bank"); !r.MayBeOutdated() || r.AwaitHistory != r.Unreadable || r.Sync != keystead.RecordLocalOnly {
 		t.Errorf("the record is shown as %+v", r)
 	}
 	_, err := phone.Put(keystead.Change{Path: "new", Set: map[string]string{"password": "x"}})

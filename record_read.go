@@ -92,7 +92,7 @@ func (v *Vault) Inspect(path string) (Record, error) {
 	return query(v, func(s *records.State) (Record, error) {
 		found, err := s.Get(path)
 		r, unread := publicRecord(found, v.core.IsLocalOnly(found.Path)), v.core.Unread()
-		r.Unreadable, r.NewerFormat = unread.Unreadable, unread.Newer
+		r.Unreadable, r.AwaitHistory, r.NewerFormat = unread.Unreadable, unread.Absent, unread.Newer
 		if err == nil {
 			return r, nil
 		}

@@ -47,6 +47,8 @@ type Status struct {
 	// It also counts a removed device's edits that cannot be judged until more history has arrived, and those
 	// that the records lack while a folder is being paired again.
 	Unreadable int `json:"unreadable"`
+	// AwaitHistory is how many of Unreadable wait for history that another device holds, and not for a key.
+	AwaitHistory int `json:"await_history,omitempty"`
 	// NewerFormat counts stored edits that only a later release can read.
 	NewerFormat int `json:"newer_format"`
 	// Alarms and Warnings are the open, unacknowledged findings of each severity.
@@ -143,7 +145,7 @@ func (v *Vault) Status() (s Status, err error) {
 			Head: state.Head.String(), Fingerprint: words.Show(state.Head[:], fingerprintWords),
 			Locked: state.Locked, Restored: state.Restored, Joining: state.Joining,
 			LocalOnly: state.LocalOnly, Conflicts: state.Conflicts, Held: state.Held, Uncounted: state.Uncounted, MissingChunks: state.MissingChunks,
-			Unreadable: state.Unreadable, NewerFormat: state.Newer,
+			Unreadable: state.Unreadable, AwaitHistory: state.Absent, NewerFormat: state.Newer,
 			Alarms: []Finding{}, Warnings: []Finding{}, Devices: mapped(state.Devices, v.device), Paths: v.pathInfo(),
 		}
 		slices.SortStableFunc(s.Devices, func(a, b Device) int { return cmp.Compare(a.Name, b.Name) })

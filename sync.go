@@ -150,7 +150,10 @@ func (r round) lacks(status replica.Status, peers []replica.DeviceStatus) (what 
 	if status.MissingChunks > 0 {
 		what = append(what, "parts of attachments")
 	}
-	if status.Unreadable > 0 {
+	if status.Absent > 0 {
+		what = append(what, "part of the vault's history")
+	}
+	if status.Unreadable > status.Absent {
 		what = append(what, "the key to some edits")
 	}
 	return what

@@ -15,7 +15,7 @@ func (a *app) warnOfNewer(r keystead.Record) {
 	for _, rival := range r.Rivals {
 		a.warn("%q may have a newer value: another record was given its path, and is shown as %q (see `keystead conflicts`)", r.Path, rival)
 	}
-	if unread := unreadEdits(r.Unreadable, r.NewerFormat); unread != "" {
+	if unread := unreadEdits(r.Unreadable, r.AwaitHistory, r.NewerFormat); unread != "" {
 		a.warn("%q may have a newer value: %s", r.Path, unread)
 	}
 }
@@ -29,16 +29,21 @@ func (a *app) warnOfConflicts(r keystead.Record, fields ...string) {
 	}
 }
 
+const untilHistory = "until this device has synced with one that holds the history it lacks"
+
 // unreadEdits puts into words the edits that a device stores and cannot read, or returns "".
-func unreadEdits(unreadable, newerFormat int) string {
+func unreadEdits(unreadable, awaitHistory, newerFormat int) string {
+	keyless := unreadable - awaitHistory
 	return phrases(
-		when(unreadable > 0, count(unreadable, "edit")+" cannot be read until another device is unlocked and passes on the key"),
+		when(awaitHistory > 0, count(awaitHistory, "edit")+" cannot be read "+untilHistory),
+		when(keyless > 0, count(keyless, "edit")+" cannot be read until another device is unlocked and passes on the key"),
 		when(newerFormat > 0, count(newerFormat, "edit")+" cannot be read until Keystead is upgraded on this device"))
 }
 
-// unshown fails if the device stores edits that its records do not show.
+// unshown fails if the device stores edits that its records do not show, or is still joining.
 func unshown(s keystead.Status) error {
-	text := phrases(when(s.Held > 0, count(s.Held, "edit")+" held (see `keystead held`)"), unreadEdits(s.Unreadable, s.NewerFormat))
+	text := phrases(when(s.Held > 0, count(s.Held, "edit")+" held (see `keystead held`)"), unreadEdits(s.Unreadable, s.AwaitHistory, s.NewerFormat),
+		when(s.Joining, "this device does not hold the whole vault yet"))
 	if text == "" {
 		return nil
 	}

@@ -41,7 +41,7 @@ func (a *app) statusCmd() *cobra.Command {
 		}
 		return nil
 	})
-	cmd.Flags().BoolVar(&check, "check", false, "also read the whole store; exit 1 if it is damaged, 4 if an edit is local-only, or 7 if one is held or cannot be read")
+	cmd.Flags().BoolVar(&check, "check", false, "also read the whole store; exit 1 if it is damaged, 4 if an edit is local-only, or 7 if one is held or cannot be read, or while joining")
 	return cmd
 }
 
@@ -135,8 +135,11 @@ func (a *app) printChores(s keystead.Status) {
 	if s.Held > 0 {
 		a.line("held:       %s of removed devices (see `keystead held`)", count(s.Held, "edit"))
 	}
-	if s.Unreadable > 0 && !s.Joining {
-		a.line("unreadable: %s, until another device is unlocked and passes on the key", count(s.Unreadable, "edit"))
+	if s.AwaitHistory > 0 && !s.Joining {
+		a.line("incomplete: %s cannot be read %s", count(s.AwaitHistory, "edit"), untilHistory)
+	}
+	if keyless := s.Unreadable - s.AwaitHistory; keyless > 0 && !s.Joining {
+		a.line("unreadable: %s, until another device is unlocked and passes on the key", count(keyless, "edit"))
 		a.line("            (if no device has that key any more, `keystead recover --keep-others` gets it from the paper key)")
 	}
 	if s.NewerFormat > 0 {

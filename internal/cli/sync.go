@@ -63,7 +63,7 @@ func shortfall(verdict error, status keystead.Status) error {
 		return verdict
 	}
 	if status.LocalOnly == 0 && status.Unreadable > 0 { // which the round could not tell if it ran locked
-		return fmt.Errorf("%w: it lacks the key to %s", keystead.ErrBehind, count(status.Unreadable, "edit"))
+		return fmt.Errorf("%w: %s", keystead.ErrBehind, unreadEdits(status.Unreadable, status.AwaitHistory, 0))
 	}
 	return localOnly(status)
 }

@@ -15,6 +15,8 @@ import (
 type Unread struct {
 	// Unreadable counts those whose key or contents have not arrived, and Newer those in a later format.
 	Unreadable, Newer int
+	// Absent is how many of Unreadable wait for more history, and not for a key.
+	Absent int
 }
 
 // Unread is exact once Records has been called, and otherwise goes by headers.
@@ -25,9 +27,10 @@ func (r *Replica) Unread() Unread {
 		absent++
 	}
 	if r.merged() {
-		return Unread{r.unreadable + absent, r.records.NewerCount() + later}
+		return Unread{Unreadable: r.unreadable + absent, Newer: r.records.NewerCount() + later, Absent: absent + min(r.awaitedSeals(), r.unreadable)}
 	}
-	u := Unread{Unreadable: absent + r.awaitedSeals()}
+	absent += r.awaitedSeals()
+	u := Unread{Unreadable: absent, Absent: absent}
 	applies, lacksKey := r.applier(), r.lacksExpectedKey()
 	for _, n := range r.graph.Log() {
 		switch {
