@@ -54,9 +54,10 @@ type editor struct {
 	// Buffers that each change uses again.
 	scratch, cells, raw []byte
 	chunks              int
-	families            map[family]bool  // of the records that it creates
-	paths               map[string]int   // that it gives out, with the last number tried after each
-	leaving             map[*record]bool // in an undo, the records whose paths it frees
+	families            map[family]bool    // of the records that it creates
+	paths               map[string]int     // that it gives out, with the last number tried after each
+	leaving             map[*record]bool   // in an undo, the records whose paths it frees
+	left                map[*record]uint64 // in an undo, the clock at which the edits first moved or deleted each record
 }
 
 func (s *State) editor(now int64) *editor {
@@ -239,12 +240,28 @@ func (e *editor) adopt(r *record, w staged) staged {
 	return w
 }
 
-// occupied reports whether another record has a path, and keeps it.
+// occupied reports whether another record has a path, and keeps it. One that was self's rival before self left does not count.
 func (e *editor) occupied(path string, self *record) bool {
 	claims := e.s.paths[names.Normal(path)]
-	i := slices.IndexFunc(claims, func(r *record) bool { return r.active() && !e.leaving[r] })
+	wasRival := func(r *record) bool { return r != self && e.left[self] > 0 && r.claimedAt() < e.left[self] }
+	i := slices.IndexFunc(claims, func(r *record) bool { return r.active() && !e.leaving[r] && !wasRival(r) })
 	return i >= 0 && claims[i] != self
 }
+
+// claimedAt returns the clock at which a record last got its path or came back from the trash.
+func (r *record) claimedAt() (clock uint64) {
+	for c := range r.all() {
+		for w := range c.writes() {
+			if w.places() && r.remembers(w) {
+				clock = max(clock, c.header().clock)
+			}
+		}
+	}
+	return clock
+}
+
+// places reports whether a write names, deletes or restores its record.
+func (c cell) places() bool { return c.key == keyPath || c.key == keyState && c.notable() }
 
 // freePath reserves path for r, or "path (2)" or the like if another record has it.
 func (e *editor) freePath(path string, r *record) string {

@@ -41,7 +41,7 @@ func (s *State) Undo(now int64, random io.Reader, edits ...string) (Draft, error
 		}
 		// Every record is planned before any is written, since one may get back the path that another leaves.
 		var plans []*reverting
-		e.leaving = map[*record]bool{}
+		e.leaving, e.left = map[*record]bool{}, map[*record]uint64{}
 		for _, id := range slices.Sorted(maps.Keys(byRecord)) {
 			if r := s.shown(id); r.visible {
 				u := &reverting{s: s, r: r, heads: r.heads(nil), written: r.written(byRecord[id]), undone: undone}
@@ -49,6 +49,7 @@ func (s *State) Undo(now int64, random io.Reader, edits ...string) (Draft, error
 					return err
 				}
 				plans, e.leaving[r] = append(plans, u), u.trashed || !names.Same(u.path(), r.path)
+				e.left[r] = u.leftAt()
 			}
 		}
 		for _, u := range plans {
@@ -106,6 +107,7 @@ func (u *reverting) plan() error {
 			}
 		}
 	}
+	u.planOverruledDelete()
 	return nil
 }
 
@@ -232,7 +234,7 @@ func (u *reverting) unreplaced(earlier, current heads) heads {
 // planState takes back the edits' last delete or restore, with those that they made just before it.
 func (u *reverting) planState(last write) {
 	current := u.heads.of(keyState)
-	if !u.undoes(last) || last.dead() && last.removes() != u.r.trashed {
+	if !u.undoes(last) || last.dead() && (last.removes() != u.r.trashed || u.otherDidToo(last)) {
 		return
 	}
 	u.trashed = u.trashedBefore(last)
@@ -245,6 +247,45 @@ func (u *reverting) planState(last write) {
 		u.writes = append(u.writes, u.heads.over(stateCell(stateTrashed)))
 	default:
 		u.writes = append(u.writes, u.heads.over(stateCell(stateRestored)))
+	}
+}
+
+// otherDidToo reports whether another edit made the same delete or restore, neither knowing of the other.
+func (u *reverting) otherDidToo(last write) bool {
+	earlier := lineOf(last, u.s, u.s)
+	for _, c := range u.r.history() {
+		w, ok := c.find(keyState)
+		if ok && w.notable() && w.same(last.cell) && !u.undoes(w) && !earlier.mayLeadTo(c) && !lineOf(w, u.s, u.s).known[last.of.id] {
+			return true
+		}
+	}
+	return false
+}
+
+// planOverruledDelete gives its say back to another edit's delete, which the undone ones beat just by editing the record.
+// The record goes to the trash if it is known that nothing else crossed the delete. Otherwise the two conflict.
+func (u *reverting) planOverruledDelete() {
+	if u.trashed || slices.ContainsFunc(u.writes, func(w staged) bool { return w.key == keyState }) {
+		return
+	}
+	current := u.heads.of(keyState)
+	bad := slices.DeleteFunc(slices.Clone(current), func(w write) bool { return !u.undoes(w) })
+	good := slices.DeleteFunc(slices.Clone(current), u.undoes)
+	earlier, whole := u.before(bad)
+	left := slices.Concat(good, u.unreplaced(earlier, good))
+	deletes := slices.DeleteFunc(left, func(w write) bool { return !w.removes() })
+	crossed := func(w write) bool {
+		return !w.removes() && !slices.ContainsFunc(deletes, func(d write) bool { return lineOf(d, u.s, u.s).known[w.of.id] })
+	}
+	switch {
+	case len(deletes) == 0:
+	case whole && len(earlier) > 0 && !slices.ContainsFunc(slices.Concat(good, earlier), crossed):
+		u.trashed, u.writes = true, append(u.writes, current.over(stateCell(stateTrashed)))
+	case len(u.writes) > 0:
+		if !slices.ContainsFunc(good, write.removes) {
+			u.beneath = append(u.beneath, current.over(stateCell(stateTrashed)))
+		}
+		u.writes = append(u.writes, slices.DeleteFunc(slices.Clone(current), write.removes).over(stateCell(stateEdited)))
 	}
 }
 
@@ -264,6 +305,16 @@ func (u *reverting) trashedBefore(last write) (trashed bool) {
 		}
 	}
 	return trashed
+}
+
+// leftAt returns the clock of the edits' first move, delete or restore of the record, or 0.
+func (u *reverting) leftAt() (clock uint64) {
+	for _, w := range u.written {
+		if at := w.of.header().clock; w.places() && u.undoes(w) && (clock == 0 || at < clock) {
+			clock = at
+		}
+	}
+	return clock
 }
 
 // path returns the path that the record is to claim.
