@@ -4,7 +4,7 @@ State: open
 
 **Found by** a model tester (leads): `trash-empty-wipes-restored-record`.
 
-**How it shows.** A restore has synced. A phone that has not heard of it empties its trash, and the record is gone everywhere, with no word. `undo --paper` brings it back for 30 days.
+**How it shows.** A restore has synced. A phone that has not heard of it empties its trash, and the record is gone everywhere, with no word. For 30 days `undo --paper` brings it back, into the trash, and `restore` takes it out.
 
 **Cause.** A restore writes only the state. The purge kills every value, and a state alone is no record.
 
