@@ -3,6 +3,8 @@
 Each file records one design decision: the problem, the options with their numbers, the wrong guesses, and the choice. The files are history, and
 their figures are of the commits that they name. For the product as it is, read the [architecture](../docs/architecture.md) and the rest of `docs/`.
 
+[bugs/](bugs/README.md) has a file for each bug, and an index of which are open.
+
 **Replaced** marks a design that is gone. **†** marks a decision that stands, but whose details or figures are from before format version 2.
 
 | Topic | File | Is about |
@@ -14,7 +16,9 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [record-merge](record-merge.md) † | merging edits into records |
 | | [version-1-migration](version-1-migration.md) | carrying old vaults into version 2 |
 | | [checkpoints](checkpoints.md), [branches-under-checkpoints](branches-under-checkpoints.md) | **replaced** by exact-history: erasing by number, then by trails |
+| | [record-commands](record-commands.md), [bringing-records-back](bringing-records-back.md) | acting only on what the owner saw, and undoing a purge |
 | Devices | [acts-and-places](acts-and-places.md) † | membership apart from history, and a vault's addresses |
+| | [removal-bounds](removal-bounds.md) | when a removed device's edit applies |
 | | [hand-over](hand-over.md) | what a folder brings when it is paired again |
 | | [copies-and-locked-thieves](copies-and-locked-thieves.md), [running-copies](running-copies.md) | restored, copied and stolen devices |
 | | [beyond-peers](beyond-peers.md) | suspended devices, long sleepers, and copies with no peer |
@@ -46,7 +50,7 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [public-api](public-api.md) †, [apps](apps.md) | the library's calls, and what a phone app needs |
 | | [daemon](daemon.md) | sharing one vault between commands |
 | | [import-export](import-export.md) | other password managers' files |
-| Testing | [simulator](simulator.md) †, [simulated-links](simulated-links.md), [long-runs](long-runs.md) | the simulator, and what it found |
+| Testing | [simulator](simulator.md) †, [simulated-links](simulated-links.md), [simulated-turns](simulated-turns.md), [long-runs](long-runs.md) | the simulator, and what it found |
 | | [lab-fleet](lab-fleet.md), [checker](checker.md), [fleet-runs](fleet-runs.md) | running real devices by the thousand, and judging them |
 | | [promises](promises.md) | checking the manual's promises from outside |
 | | [changed-tests](changed-tests.md) | the second check of each test that was changed |
@@ -54,6 +58,7 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [review](review.md) † | the protocol code of version 1 |
 | | [relay-second-reading](relay-second-reading.md) †, [servers-third-reading](servers-third-reading.md) † | the servers |
 | Figures | [figures-on-real-links](figures-on-real-links.md) | slow links, loopback and a return, beside version 1 |
+| | [cost-of-the-fixes](cost-of-the-fixes.md) | an edit, and the links, beside 49c67af |
 | Earlier figures | [baseline](baseline.md) †, [device-speed](device-speed.md) †, [figures-on-a-quiet-machine](figures-on-a-quiet-machine.md) † | one vault on one machine |
 | | [figures-of-version-1](figures-of-version-1.md) † | the whole performance page of version 1 |
 | | [lab-full-size](lab-full-size.md) †, [many-machines](many-machines.md) † | 20,000 devices |

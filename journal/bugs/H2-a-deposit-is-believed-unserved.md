@@ -22,7 +22,7 @@ It now remembers what the two frontiers share. And `hole-made-up-for-by-its-edit
 
 **Tests.** `TestOnlyACompleteDepositThatWasReadSparesAnother`, `TestAReaderThatADepositLetDownSaysSo`, `TestAFullMailboxIsStillRead` and the scenario `emptied-mailbox-gets-its-attachment`. All fail on 49c67af.
 
-**Cost.** An edit with two of five devices online takes 38.2 kB in the simulator, over the aim of 35, and 24 signature checks against a former limit of 18. A device on 49c67af still believes notices, and may be told by one of an incomplete deposit.
+**Cost.** An edit with two of five devices online takes 38.2 kB in the simulator and [67 to 74 kB](../cost-of-the-fixes.md) on the real programs, where it took 32, and 24 signature checks against a former limit of 18. A device on 49c67af still believes notices, and may be told by one of an incomplete deposit.
 
 ## Changed tests
 

@@ -1,0 +1,27 @@
+# What the fixes cost
+
+Each [bug's file](bugs/README.md) has its own cost. These measurements cover several, against 49c67af.
+
+## An edit
+
+`keystead-lab bench edit --count 600 --settle 30ms`, on a quiet machine of 32 cores, the two builds in turn. Five devices, with fsync. Each figure is one run.
+
+| Build | p50, ms | p99, ms | Bytes an edit |
+|---|---|---|---|
+| 49c67af | 3.97, 3.71, 3.54 | 6.45, 5.72, 5.47 | 14,551, 14,606, 14,734 |
+| 2dd9168 | 3.90, 3.54, 3.79 | 6.12, 5.70, 5.94 | 14,579, 14,696, 14,476 |
+
+No difference shows. This is the library's path. A `set` from a pipe waits 5 ms longer, and opening a vault checks its store first.
+
+## Real links
+
+Of 17 outside checks of bytes and time on shaped links, 16 were within their limits at a83287f. The other is an edit with two of five devices online, and the three minutes after it:
+
+| Build | kB, limit 35 |
+|---|---|
+| 49c67af | 32 |
+| the parent of f9e76ab | 31 |
+| f9e76ab, which stops believing a mailbox's notices ([H2](bugs/H2-a-deposit-is-believed-unserved.md)) | 70 |
+| three later builds, four runs | 69, 67, 72, 74 |
+
+The simulator shows only 38 kB for the same. I did not trace the gap. My guess is that the second device's read brings the heads of all absent peers, which now write their slots as they leave; the simulator's devices stop without that.
