@@ -90,7 +90,7 @@ func (v *Vault) describe(f replica.Finding) Finding {
 		out.Devices, out.DeviceIDs = append(out.Devices, v.deviceName(id)), append(out.DeviceIDs, id.String())
 		names[i] = strconv.Quote(out.Devices[i])
 	}
-	if f.Detail == format.HandOver.String() {
+	if f.Detail == format.HandOver.String() || f.Detail == replica.MadeUp {
 		names[1] = fmt.Sprint(handedOver(v.core, f.Devices[0]))
 	}
 	out.What, out.Safe, out.Next = wording(f, names[0], names[1])
@@ -167,7 +167,8 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 		}
 		what = first + map[string]string{
 			"admit": " paired ", "approve": " approved ", "remove": " removed ", "hand-over": " was paired again, and brought ",
-			"servers": " changed the server list", "publisher": " changed the server list to one from another publisher",
+			replica.MadeUp: " found edits that the vault had lost, and brought back ",
+			"servers":      " changed the server list", "publisher": " changed the server list to one from another publisher",
 		}[f.Detail] + second + "."
 		next = "if it was not you: `" + remove(0) + "`"
 		if f.Detail == "servers" || f.Detail == "publisher" {

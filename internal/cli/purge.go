@@ -111,6 +111,12 @@ func (a *app) unpurge(paths []string, filter logFilter, yes bool) (err error) {
 	if err != nil {
 		return fmt.Errorf("undo: %w", hintPaperKey(err))
 	}
+	if found.TakenBack > 0 {
+		a.saved("took back the edits that this device had erased too early (%d)", found.TakenBack)
+		if len(found.Paths) == 0 {
+			return nil
+		}
+	}
 	if len(found.Paths) == 0 {
 		return withHint(reword(keystead.ErrNotFound, "this device has no purged record to bring back"), "another of your devices may have it")
 	}

@@ -122,6 +122,7 @@ type Op struct {
 	// Outright marks a Keep whose signer knew that its targets were not admitted.
 	Outright bool `cbor:"53,keyasint,omitempty"`
 	// Salvaged marks a Checkpoint that may hold values of edits which were lost or are in doubt, for a locked device to see.
+	// It also marks a HandOver of edits that were given up, and did not come with a folder.
 	Salvaged bool `cbor:"41,keyasint,omitempty"`
 	// Without lists the checkpoints in a Checkpoint's set that had edits which it has had to do without.
 	Without []Ref `cbor:"42,keyasint,omitempty"`

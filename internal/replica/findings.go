@@ -37,6 +37,9 @@ const (
 	LateKeep = "keep"
 )
 
+// MadeUp is the Detail of a Membership finding whose device has copied edits that were erased or given up.
+const MadeUp = "made-up-for"
+
 // Severity says how much a finding matters.
 type Severity uint8
 
@@ -188,6 +191,8 @@ func (r *Replica) announceAct(rev *format.Revision) {
 		change(rev.Op.Device.ID())
 	case rev.Kind == format.Servers:
 		r.announceServers(rev)
+	case rev.Kind == format.HandOver && len(rev.Op.Brought) > 0 && rev.Op.Salvaged:
+		r.Report(Finding{Kind: Membership, Devices: []format.DeviceID{rev.Author}, Detail: MadeUp})
 	case rev.Kind == format.HandOver && len(rev.Op.Brought) > 0:
 		r.Report(Finding{Kind: Membership, Devices: []format.DeviceID{rev.Author}, Detail: rev.Kind.String()})
 	case rev.Kind == format.Approve:

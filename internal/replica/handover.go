@@ -279,7 +279,7 @@ func (h *handing) nameAttachments() error {
 
 // announce signs the act that counts the copies.
 func (h *handing) announce() error {
-	op := new(format.Op)
+	op := &format.Op{Salvaged: h.estates == nil && h.brought != nil}
 	for _, id := range slices.SortedFunc(maps.Keys(h.brought), format.DeviceID.Compare) {
 		op.Brought = append(op.Brought, *h.brought[id])
 	}

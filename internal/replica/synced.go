@@ -135,7 +135,7 @@ func (r *Replica) LocalOnly() int {
 		count += r.erasedAlone(author)
 		acknowledged := r.acknowledger(author)
 		for _, n := range r.graph.Chain(author) {
-			if n.Kind == format.Edit && !acknowledged(n) {
+			if n.Kind == format.Edit && !acknowledged(n) && !r.isCopied(n) {
 				count++
 			}
 		}

@@ -29,6 +29,8 @@ core: `overrule-applies-thiefs-late-edit`, `thief-removes-remover-and-nas-erases
 | A removal that missed a renewal held all the synced edits since | The renewal is bound by that removal, so keeps apply | `removal-misses-a-renewal` |
 | The thief removed the remover before anything was edited, and so still hastened erasing | Later edits of other devices also keep the week | `thief-removes-the-remover-first` |
 
+The tester also saw `undo --paper` take edits back and then report failure, with a false notice of a pairing, and the alarm left standing. All three are fixed, and were checked by hand only: the project has no test of the command's output for this.
+
 The fourth has a variant that is not fixed: if the removal misses a `recover --keep-others`, it names an identity that is out already, and the phone stays paired under its new one.
 
 **Not fixable.**

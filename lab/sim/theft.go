@@ -86,7 +86,7 @@ func (w *world) takeBackFromAttics() {
 		}
 		w.logf("%s is refilled from its attic", d.name)
 		w.stats["refills from the attic"]++
-		must(0, d.command(func(c *core.Core) error { return c.TakeBack(w.paper, slices.Values(attic)) }))
+		must(0, d.command(func(c *core.Core) error { _, err := c.TakeBack(w.paper, slices.Values(attic)); return err }))
 		w.pass(convergeWithin)
 		w.converge(func(_, _ *device) bool { return true })
 	}
