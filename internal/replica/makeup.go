@@ -34,12 +34,16 @@ func (r *Replica) copyGivenUp() {
 	if len(r.provisional) == 0 {
 		batches = append(batches, r.genuineValues(state)...)
 	}
+	purged := map[uint64]bool{}
+	for _, b := range batches {
+		state.NotePurged(b.Body, purged)
+	}
 	for _, b := range batches {
 		o := leftover{Ref: refOf(b.Origin)}
 		if b.Original.Seq != 0 {
 			o.Original = &b.Original
 		}
-		if draft, held := state.Copy(b.Body, records.Copying{Hold: b.Held, Links: !b.Held}); len(draft.Bodies) > 0 {
+		if draft, held := state.Copy(b.Body, records.Copying{Hold: b.Held, Links: !b.Held, Purged: purged}); len(draft.Bodies) > 0 {
 			h.count(&o, held)
 			copies = append(copies, copied{draft, &format.Op{Original: new(o.original()), Follows: b.follows}})
 		}

@@ -31,7 +31,7 @@ core: `overrule-applies-thiefs-late-edit`, `thief-removes-remover-and-nas-erases
 
 The tester also saw `undo --paper` take edits back and then report failure, with a false notice of a pairing, and the alarm left standing. All three are fixed, and were checked by hand only: the project has no test of the command's output for this.
 
-The fourth has a variant that is not fixed: if the removal misses a `recover --keep-others`, it names an identity that is out already, and the phone stays paired under its new one.
+The fourth has [a variant](S2-removal-misses-a-recovery.md) that is not fixed.
 
 **Not fixable.**
 
@@ -60,6 +60,14 @@ By hand, with either of those two folders left on 49c67af and purges on each sid
 - `settle` takes edits back from the attic of a device that raises the new alarm, as that tells the owner to. Two scenarios require the right values before that.
 - `rejoin-suspended` required that folder's edit to apply. It now requires it to be held, and to apply once accepted. Its planted bug is turned round.
 - A stolen device's clock no longer excuses a held edit. The model knows of void removals.
+
+- `false-alarm` allows the new alarm, and no longer knows the one about late keeps.
+
+The tester gave these a second reading, and had three objections.
+
+1. Taking edits back before the last check could hide a thief who hastens erasing. `erasure` now fails if he gets an edit that the remover lacks erased within a week, and `settle` checks the records first too. `lost-edit` and `revived` still run only afterwards.
+2. The new alarm was allowed after any removal and any erasure. It now needs a base that took as applied what does not apply.
+3. The model takes void removals from the product. That stands, as for all its reading of acts; `late-edit` does not depend on it.
 
 **Cost.** Two new fields in revisions (`53`, `54`), which 49c67af ignores. Up to 4,096 arrivals and 64 KiB of purges in a stored checkpoint. One keep for each removal, where several cross.
 After a removal, other devices may take seven days to erase a purge. A spoilt checkpoint costs a copy of each live value under it. Speed was not measured; an ordinary edit takes the same path as before.

@@ -64,6 +64,7 @@ func (w *world) checkErasure(d *device, before *holdings) {
 		default:
 			fail("erasure", "%s erased to %s after %v, without %s", d.name, w.label(k), waited, waitsFor)
 		}
+		w.checkHastened(d, before, k)
 		if d.locked {
 			w.stats["erasures while locked"]++
 		}

@@ -73,6 +73,38 @@ func (d *device) overrule(l *line) error {
 	})
 }
 
+// checkHastened requires that a banished thief needs a week to have an edit of the owner's erased that his remover lacks.
+func (w *world) checkHastened(d *device, before *holdings, k *revision) {
+	first := slices.IndexFunc(d.disk.moments, func(m moment) bool { return !m.holds.union(m.acts).intersect(w.late).empty() })
+	if d.stolen || w.setOf(k).with(k).intersect(w.late).empty() || first < 0 || d.disk.age-d.disk.moments[first].age+ageSlack >= erasesAfter || !w.lateFor(d).empty() {
+		return
+	}
+	for removal := range w.in(w.banishment) {
+		for _, write := range w.writes {
+			r := write.revision
+			if !write.device.stolen && before.whole.has(r) && w.setOf(k).has(r) && !w.ever[removal.Author].has(r) {
+				fail("erasure", "the thief has had %s erase %s within a week", d.name, w.label(r))
+			}
+		}
+	}
+}
+
+// restsOnSpoilt reports whether a disk has a base that took as applied an edit or a checkpoint which does not apply.
+func (w *world) restsOnSpoilt(d *device) bool {
+	applied := w.applied(d.disk.holds, d.disk.acts)
+	for k := range w.in(d.disk.bases) {
+		for r := range w.in(w.takenAsApplied(k).with(k).minus(applied)) {
+			if r.Kind.HasValues() || r.Kind == format.Checkpoint {
+				return true
+			}
+		}
+		if w.upgrades != nil && !w.oldApplied(k).minus(w.applied(w.oldApplied(k), d.disk.acts)).empty() {
+			return true
+		}
+	}
+	return false
+}
+
 // takeBackFromAttics does what the owner is told to on a device that says it has erased too early.
 func (w *world) takeBackFromAttics() {
 	for _, d := range w.survivors() {
@@ -80,6 +112,7 @@ func (w *world) takeBackFromAttics() {
 		if !slices.ContainsFunc(d.core.Findings(), says) {
 			continue
 		}
+		w.checkRecords(d, d.core)
 		var attic []replica.AtticFile
 		for _, file := range d.disk.attic {
 			attic = append(attic, replica.AtticFile{Name: file.name, Data: file.data})
