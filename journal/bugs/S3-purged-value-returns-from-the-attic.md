@@ -1,6 +1,6 @@
 # S3. A purged password comes back as held when edits are taken back from the attic
 
-State: fixed
+State: open
 
 **Found by** the simulator, `--tangles --seed 58`. The shrunk script fails 29 of 40 seeds, and none on 49c67af.
 
@@ -8,6 +8,9 @@ State: fixed
 
 **Cause.** A purge names the changes that its author has. This one was in the attic then, so nothing ended its copy.
 
-**Fix.** Nothing is copied of a record that has no live write left, if one of the edits to be copied has a change there that the vault has had and ended. A record that only a late purge has hidden has no such change.
+**Fixed in part.** Nothing is copied of a record that has no live write left, if one of the edits to be copied has a change there that the vault has had and ended. A record that only a late purge has hidden has no such change.
 
-**Test.** The scenario `purged-record-is-not-taken-back`, which was its test as a known bug.
+**Left.** If an edit beside the purge keeps the record alive, as in seed 58 itself, the old value still returns as held. I tried leaving out whatever is as old as a change that a remembered purge has named.
+That cured seed 58, and its shrunk script still failed 18 of 20 seeds, so I took it out again.
+
+**Test.** `lab/sim/known/purged-value-returns-beside-an-edit.txt` shows what is left. The scenario `purged-record-is-not-taken-back` shows the part that is fixed.
