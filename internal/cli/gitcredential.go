@@ -101,13 +101,18 @@ func (c credential) isIn(r keystead.Record) bool {
 	return !hasExpired(r) && holds("password", c.password) && holds(gitExpiry, c.expiry) && holds(gitRefreshToken, c.refreshToken)
 }
 
+// recordPath is where git stores a login.
+func (c credential) recordPath() string {
+	parts := []string{gitFolder, when(c.protocol != "https", c.protocol), c.host, c.path, c.username}
+	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "/")
+}
+
 func (a *app) gitStore(c credential, logins []login) error {
 	if l, ok := c.offer(logins); c.password == "" || ok && c.isIn(l.Record) {
 		return nil
 	}
 	site := url.URL{Scheme: c.protocol, Host: c.host, Path: c.path}
-	parts := []string{gitFolder, when(c.protocol != "https", c.protocol), c.host, c.path, c.username}
-	path := strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "/")
+	path := c.recordPath()
 	if i := slices.IndexFunc(logins, func(l login) bool { return l.exact && l.Fields["username"] == c.username }); i >= 0 {
 		path = logins[i].Path
 	}

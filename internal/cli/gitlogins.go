@@ -19,8 +19,9 @@ type login struct {
 	keystead.Record
 	// scope is the path in its url: a repository, a folder of them, or "" for the whole host.
 	scope string
-	// own says that git has stored it, and exact that it did so for this very address.
-	own, exact bool
+	// own says that it is in git's folder, where the owner may keep logins too. So only one with the path that git
+	// gives it counts as stored by git, and exact says that it was for this very address.
+	own, stored, exact bool
 	// refusal is its field in gitRefusals, and refused says that the record has not changed since that was set.
 	refusal string
 	refused bool
@@ -35,7 +36,9 @@ func (c credential) match(r keystead.Record) (login, bool) {
 	}
 	l, path := login{Record: r, scope: strings.Trim(u.Path, "/"), refusal: r.ID}, strings.Trim(c.path, "/")
 	_, l.own = names.InFolder(r.Path, gitFolder)
-	l.exact = l.own && l.scope == path
+	at := credential{protocol: u.Scheme, host: u.Host, path: strings.TrimPrefix(u.Path, "/"), username: r.Fields["username"]}
+	l.stored = names.Same(lowerASCII(r.Path), lowerASCII(at.recordPath()))
+	l.exact = l.stored && l.scope == path
 	// One repository's refusal says nothing of the others, except of a web password.
 	if path != "" && (l.own || l.scope != "") {
 		l.refusal += fmt.Sprintf(" %.8x", sha256.Sum256([]byte(path)))
@@ -76,11 +79,14 @@ func (a *app) logins(c credential) ([]login, error) {
 	}
 	rank := func(l login) (n int) {
 		if c.path != "" {
-			n = -2 * len(l.scope)
+			n = -3 * len(l.scope)
 		} else if l.scope != "" { // Git has not said which repository it wants, so it may be another.
-			n = 2
+			n = 3
 		}
 		if !l.own {
+			n++
+		}
+		if !l.stored {
 			n++
 		}
 		return n
