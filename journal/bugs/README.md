@@ -10,7 +10,6 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 
 - [Devices pass the idle budget in the second hour after a sponsor has gone](H4-chatter-after-a-gone-sponsor.md)
 - [A newcomer never learns that it is suspended, if the removed device is far back in its chain](H4-newcomer-cannot-check-a-distant-dismissal.md)
-- [After a tangled history, an edit is still shown as local-only when all devices agree](H5-an-edit-stays-local-only.md)
 - [Devices stop asking a silent relay, and miss that it has resumed](H5-devices-stop-asking.md)
 - [Two devices that reach different servers of the list do not meet](H5-firewall-hides-shared-servers.md)
 - [On very slow paths, agreement is sometimes late](H5-late-on-slow-paths.md)
@@ -27,13 +26,14 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A copy of an open folder that lacks `vault.tail` looks whole](L7-a-copy-without-its-tail-looks-whole.md)
 - [A damaged attachment is not fetched again from a peer](L7-a-rotted-chunk-is-not-fetched-again.md)
 - [`trash empty` erases a record that another device has restored](L8-emptied-trash-wipes-a-restored-record.md)
-- [A removal that has missed a recovery leaves the stolen device paired](S1-a-removal-misses-a-recovery.md)
 - [S1. What a device erased too early does not always come back whole](S1-after-erasing-too-early.md)
 - [`undo --paper` takes back what was erased too early, and says that it found nothing](S1-taking-back-reports-failure.md)
+- [S1. Three histories with holes fail since the fixes](S1-tangles-after-the-new-rule.md)
 - [Removing or renewing a device undoes its latest acts, once it has signed over 448](S2-a-cut-lists-only-the-oldest-acts.md)
 - [A removed device's backup can pass for the owner's](S2-a-thiefs-backup-passes-for-the-owners.md)
 - [Following the advice leaves a thief's own machine paired](S2-advice-leaves-the-thiefs-device-paired.md)
 - [Pairing a folder again drops its removal of a thief, and hands him the new passwords](S2-rejoin-gives-the-thief-new-passwords.md)
+- [S2. A removal that has missed a recovery leaves the device paired](S2-removal-misses-a-recovery.md)
 - [A thief's rubbish key stops all erasing, even after his removal](S3-a-rubbish-key-stops-erasing.md)
 - [Past 16,384 chunks of attachments, no purge is ever erased](S3-merged-attachments-end-all-erasing.md)
 - [A purged record of version 1 returns when its folder is paired with an older vault](S3-pairing-again-drops-the-purge-of-an-old-record.md)
@@ -69,6 +69,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [H4. `join` gave up on a sponsor that was there](H4-join-gives-up-on-a-live-sponsor.md)
 - [H4. A restored device waits for ever between turns](H4-restored-device-is-never-released.md)
 - [H4. Waits with no end](H4-waits-with-no-end.md)
+- [After a tangled history, an edit is still shown as local-only when all devices agree](H5-an-edit-stays-local-only.md)
 - [With no room for an attic file, every `sync` failed](H6-attic-without-room-fails-every-sync.md)
 - [Pushes that were owed were not sent, or were given up on](H7-pushes-are-not-sent.md)
 - [`import` refused Keystead's own export](L1-export-does-not-read-back.md)
