@@ -26,24 +26,19 @@ func (a *app) attachCmd() *cobra.Command {
 		}
 		file := daemon.FileName{Path: args[0], Name: cmp.Or(name, filepath.Base(args[1]))}
 		var edit keystead.Edit
-		err := a.streamFile(args[1], "attaching", func(r io.Reader) error {
-			// A pipe is read before the vault is opened. It may pause for any time, or be fed by a command that has the vault.
-			ahead := int64(1)
-			if sizeOf(args[1]) == 0 {
-				ahead += records.MaxFile
+		err := a.streamFile(args[1], "attaching", func(r io.Reader) (err error) {
+			if sizeOf(args[1]) == 0 && !a.daemonIsUnlocked() {
+				// With a daemon that is unlocked, the call begins at once instead, and so outlasts auto-lock.
+				if r, err = readAhead(r); err != nil {
+					return err
+				}
 			}
-			start, err := io.ReadAll(io.LimitReader(r, ahead))
-			if err == nil && len(start) == 0 && !allowEmpty {
-				err = a.refuseToEmpty(file)
+			edit, err = stream(a, daemon.Attach, file, daemon.Streams{In: &emptyCheck{r: r, ok: allowEmpty}})
+			if errors.Is(err, errEmptyInput) {
+				if err = a.refuseToEmpty(file); err == nil {
+					edit, err = stream(a, daemon.Attach, file, daemon.Streams{In: bytes.NewReader(nil)})
+				}
 			}
-			if err != nil {
-				return err
-			}
-			whole := io.Reader(bytes.NewReader(start))
-			if int64(len(start)) == ahead {
-				whole = io.MultiReader(whole, r)
-			}
-			edit, err = stream(a, daemon.Attach, file, daemon.Streams{In: whole})
 			return err
 		})
 		return a.reportEdit(edit, err, fmt.Sprintf("attach %q", file.Name), fmt.Sprintf("attached %q to %q", file.Name, file.Path))
@@ -51,6 +46,40 @@ func (a *app) attachCmd() *cobra.Command {
 	cmd.Flags().StringVar(&name, "name", "", "the attachment's name (default: the file's)")
 	cmd.Flags().BoolVar(&allowEmpty, "allow-empty", false, "let an empty file replace one that is not")
 	return cmd
+}
+
+func (a *app) daemonIsUnlocked() bool {
+	cfg, err := a.config()
+	if err != nil || !daemon.Runs(a.ctx, cfg) {
+		return false
+	}
+	status, err := ask(a, daemon.Status)
+	return err == nil && !status.Locked
+}
+
+// readAhead reads a pipe before the vault is opened. It may pause for any time, or be fed by a command that has the vault.
+func readAhead(r io.Reader) (io.Reader, error) {
+	start, err := io.ReadAll(io.LimitReader(r, records.MaxFile+1))
+	if len(start) > records.MaxFile {
+		return io.MultiReader(bytes.NewReader(start), r), err
+	}
+	return bytes.NewReader(start), err
+}
+
+var errEmptyInput = errors.New("the input is empty")
+
+// emptyCheck is a reader that fails with errEmptyInput if it ends before its first byte, unless ok is set.
+type emptyCheck struct {
+	r  io.Reader
+	ok bool
+}
+
+func (e *emptyCheck) Read(p []byte) (int, error) {
+	n, err := e.r.Read(p)
+	if e.ok = e.ok || n > 0; !e.ok && errors.Is(err, io.EOF) {
+		err = errEmptyInput
+	}
+	return n, err
 }
 
 // refuseToEmpty is refuseToBlank for an attachment.

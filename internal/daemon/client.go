@@ -104,6 +104,17 @@ func (c *Client) Attach(ctx context.Context) error {
 	})
 }
 
+// Runs reports whether a daemon serves the vault. It never opens the vault.
+func Runs(ctx context.Context, cfg Config) bool {
+	cfg.Role = Brief // to which no host yields
+	conn, w, _ := knock(ctx, cfg)
+	if conn == nil {
+		return false
+	}
+	_ = conn.Close()
+	return w.Verdict == admitted && w.Role == resident
+}
+
 // AwaitDaemon attaches to a daemon, allowing for one that is only just starting.
 func (c *Client) AwaitDaemon(ctx context.Context) error {
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); {

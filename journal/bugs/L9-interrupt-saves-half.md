@@ -18,7 +18,7 @@ Cases: `L9-control-c-saves-half-a-file`, `L9-attach-from-failed-pipe-empties-fil
 
 **Fix.** Every file that a command reads goes through `input`. At the end of anything but a plain file it waits 5 ms, sends itself SIGWINCH, and
 waits for that to come down the same channel. Signals are delivered lowest first, so an earlier SIGINT, SIGTERM or SIGHUP has been acted on by then.
-`attach` reads a pipe whole before it opens the vault, and refuses to empty a file without `--allow-empty`, as `set` does.
+`attach` reads a pipe whole before it opens the vault (but see H6-slow-pipe-meets-auto-lock.md), and refuses to empty a file without `--allow-empty`, as `set` does.
 A call that is abandoned after its request is an `ErrInterrupted`, and the command says that the change may have been saved.
 
 **Not taken.** A pause alone is a guess about the scheduler. The marker alone misses a signal that is sent a moment after the pipe closes.
