@@ -189,10 +189,30 @@ func (r *Replica) KeepsInAttic(name string) bool {
 	if slices.Contains(r.line().Ended, name) {
 		return false
 	}
-	stamp, _, _ := strings.Cut(name, "-")
-	made, err := time.Parse(atticTime, stamp)
+	made, err := atticFileTime(name)
 	recent := err != nil || time.UnixMilli(r.wall).Sub(made).Abs() < AtticFor
 	return recent || slices.ContainsFunc(r.attic, func(e atticEntry) bool { return e.Name == name })
+}
+
+func atticFileTime(name string) (time.Time, error) {
+	stamp, _, _ := strings.Cut(name, "-")
+	return time.Parse(atticTime, stamp)
+}
+
+// atticBegan returns the time of the recovery that made this device, unless the folder has attic files from before it.
+// The second release kept a backup's notes when it recovered, and those name files that the folder never had.
+func (r *Replica) atticBegan(listed []string) (began time.Time) {
+	self := r.Self()
+	if self == nil || self.Admission == nil || self.Admission.Author != r.roster.Paper.ID {
+		return time.Time{}
+	}
+	began = time.UnixMilli(self.Admission.Time).Truncate(time.Second)
+	for _, name := range listed {
+		if made, err := atticFileTime(name); err == nil && made.Before(began) {
+			return time.Time{}
+		}
+	}
+	return began
 }
 
 // AtticToRead takes the names of the folder's attic files, and returns those that Vanished is to be given, oldest
@@ -200,8 +220,11 @@ func (r *Replica) KeepsInAttic(name string) bool {
 func (r *Replica) AtticToRead(listed []string) []string {
 	ended := r.line().Ended
 	names := slices.DeleteFunc(slices.Clone(listed), func(name string) bool { return slices.Contains(ended, name) })
+	began := r.atticBegan(listed)
 	for _, e := range r.attic {
-		names = append(names, e.Name)
+		if made, err := atticFileTime(e.Name); err != nil || made.After(began) {
+			names = append(names, e.Name)
+		}
 	}
 	slices.Sort(names)
 	return slices.Compact(names)

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
@@ -35,4 +37,11 @@ func (r *Replica) Plaintexts(paper *crypt.Device, attic []AtticFile) (all []byte
 		}
 	}
 	return all
+}
+
+// NoteAtticFile gives the store a note of a file, as one from a backup of the second release.
+func (r *Replica) NoteAtticFile(made time.Time) string {
+	name := made.UTC().Format(atticTime) + "-0123456789abcdef"
+	r.attic = append(r.attic, atticEntry{Name: name, Age: r.state.Age})
+	return name
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"testing"
+	"time"
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
@@ -76,4 +77,24 @@ func TestARecoveryDropsTheNotesOfAnotherDevicesAttic(t *testing.T) {
 	if again.expect("bank"); again.AtticLasts() != 0 {
 		t.Error("the recovered device claims to have an attic")
 	}
+}
+
+// The second release kept those notes when it recovered.
+func TestFilesThatARecoveredFolderNeverHadAreNotLost(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 1)
+	expect := func(listed []string, want ...string) {
+		t.Helper()
+		if got := d[0].AtticToRead(listed); !slices.Equal(got, want) {
+			t.Errorf("with %q in the folder, it reads %q, want %q", listed, got, want)
+		}
+	}
+	at := time.UnixMilli(d[0].Self().Admission.Time)
+	first, second := d[0].NoteAtticFile(at.Add(-2*time.Hour)), d[0].NoteAtticFile(at.Add(-time.Hour))
+	expect(nil, first, second)
+	v.ok(d[0].Recover(v.paper, crypt.NewDevice(rand.Reader, "new"), crypt.Wrapped{}, false))
+	expect(nil)
+	later := d[0].NoteAtticFile(time.UnixMilli(d[0].Self().Admission.Time).Add(time.Hour))
+	expect(nil, later)
+	expect([]string{first}, first, second, later) // It was recovered in place, and has had them all.
 }
