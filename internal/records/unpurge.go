@@ -223,6 +223,12 @@ func (e *editor) revive(r revival, lacks func(write) bool) {
 			}
 		}
 	}
+	if last != nil && !h.has(keyState) { // A snapshot forgets the mark that dates a record once a later edit has replaced it.
+		step++
+		at := e.header(id, step)
+		at.time = last.header().time
+		e.emit(at, []staged{{cell: stateCell(stateEdited), fresh: true}}, nil)
+	}
 	e.chunks += int(r.tally.chunks)
 	closing := []staged{{cell: cell{key: keyImported, value: r.mark}, fresh: true}}
 	// Import must still know the record, so the mark stands beside its fingerprint.

@@ -146,7 +146,10 @@ func (s *search) before(p *purging) (found []casualty) {
 	}
 	for r := range wanted.allShown() {
 		if r.visible && slices.ContainsFunc(r.heads(nil), s.lost) {
-			found = append(found, casualty{r, cmp.Or(last.shown(r.id), r), p.clock, p.broken && s.Partial})
+			end := cmp.Or(last.shown(r.id), r)
+			// No snapshot lets go of a record's creation, so without it more is missing, as after a final purge of the same record.
+			unsure := p.broken && (s.Partial || !end.heads(nil).has(keyCreated))
+			found = append(found, casualty{r, end, p.clock, unsure})
 		}
 	}
 	return found
