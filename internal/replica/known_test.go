@@ -198,3 +198,32 @@ func TestAFinalPurgeLeavesNoBytesInAPeersSnapshot(t *testing.T) {
 	}
 	knownbug.Shows(t, "L5-final-bytes-reach-the-attic", afterDaysApart(9))
 }
+
+func TestThePaperKeyBringsBackTheVictimOfAPostdatedRemoval(t *testing.T) {
+	t.Parallel()
+	with := func(ahead time.Duration) error {
+		v, d := newVault(t, 4)
+		laptop, thief, nas, tablet := d[0], d[1], d[2], d[3]
+		v.ok(laptop.Remove(thief.ID()))
+		laptop.commit()
+		v.wall += ahead.Milliseconds()
+		v.ok(thief.Remove(nas.ID()))
+		thief.commit()
+		v.wall -= ahead.Milliseconds()
+		meet(thief, tablet)
+		for range 2 {
+			_, err := tablet.Overrule(v.paper, thief.ID())
+			v.ok(err)
+			tablet.commit()
+			meet(tablet, laptop)
+		}
+		if !tablet.Roster().Get(nas.ID()).Paired() {
+			return errors.New("the thief's victim stays removed")
+		}
+		return nil
+	}
+	if err := with(0); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, "S2-paper-key-removes-the-thiefs-victim", with(time.Hour))
+}

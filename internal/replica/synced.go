@@ -114,7 +114,9 @@ func (r *Replica) hasErasedChunks(p *Peer, author format.DeviceID) bool {
 	gap := p.lacksBaseChunks() || row != nil && row.Gap != 0 && row.Gap <= r.graph.Floor(author)
 	// Where chunks are missing here too, as an erased seal's are, only what the peer asks for tells them apart.
 	goneHereToo := r.lacksBaseChunks() || r.state.OwnSeal != nil && r.graph.Get(r.state.OwnSeal.Hash) == nil
-	return !gap || (goneHereToo || r.gapMayBeLost(p)) && p.Sated >= p.News
+	// A peer that still stores the edit asks for each chunk of it that it lacks, so its word is exact.
+	storesEdit := !p.lacksBaseChunks()
+	return !gap || (goneHereToo || storesEdit || r.gapMayBeLost(p)) && p.Sated >= p.News
 }
 
 // gapMayBeLost reports whether a peer's gap in its base may be one that this device would have too, if both had erased as far.

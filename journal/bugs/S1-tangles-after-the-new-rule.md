@@ -12,3 +12,6 @@ I have not found which fix causes each. All three have holes from a removed devi
 | 900668 | `holes` | 6 | A recovered device gives up an edit that a paired peer has. Not traced | `recovered-device-gives-up-too-soon` |
 
 **Tried.** No fix. The rule stays, since the bug that it ends let a thief change passwords with ordinary commands.
+
+Later sweeps, at 43810e2: of 1,000 default seeds, 910777 fails `authentic` in the same words, and 910740 `silence` by four messages. Of 1,000 `--upgrades`, four are [the seal that only an heir stored](W6-a-seal-is-first-stored-by-the-heir.md),
+and 920153 fails `converge`, with part of a seal missing after 30 s. I did not shrink these, or run them on 49c67af.
