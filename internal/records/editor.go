@@ -243,7 +243,10 @@ func (e *editor) adopt(r *record, w staged) staged {
 // occupied reports whether another record has a path, and keeps it. One that was self's rival before self left does not count.
 func (e *editor) occupied(path string, self *record) bool {
 	claims := e.s.paths[names.Normal(path)]
-	wasRival := func(r *record) bool { return r != self && e.left[self] > 0 && r.claimedAt() < e.left[self] }
+	left := e.left[self]
+	wasRival := func(r *record) bool {
+		return r != self && left > 0 && (r.claimedAt() < left || r.claimedBefore(path, left))
+	}
 	i := slices.IndexFunc(claims, func(r *record) bool { return r.active() && !e.leaving[r] && !wasRival(r) })
 	return i >= 0 && claims[i] != self
 }
@@ -258,6 +261,24 @@ func (r *record) claimedAt() (clock uint64) {
 		}
 	}
 	return clock
+}
+
+// claimedBefore reports whether the history shows a record at a path, and out of the trash, just before a clock.
+func (r *record) claimedBefore(path string, clock uint64) bool {
+	history := r.history()
+	last := func(key string) (write, bool) {
+		for _, c := range history {
+			if w, ok := c.find(key); ok && c.header().clock < clock && w.places() && r.remembers(w) {
+				return w, true
+			}
+		}
+		return write{}, false
+	}
+	if state, ok := last(keyState); ok && state.removes() {
+		return false
+	}
+	name, ok := last(keyPath)
+	return ok && names.Same(name.value, path)
 }
 
 // places reports whether a write names, deletes or restores its record.

@@ -274,12 +274,9 @@ func (u *reverting) planOverruledDelete() {
 	earlier, whole := u.before(bad)
 	left := slices.Concat(good, u.unreplaced(earlier, good))
 	deletes := slices.DeleteFunc(left, func(w write) bool { return !w.removes() })
-	crossed := func(w write) bool {
-		return !w.removes() && !slices.ContainsFunc(deletes, func(d write) bool { return lineOf(d, u.s, u.s).known[w.of.id] })
-	}
 	switch {
 	case len(deletes) == 0:
-	case whole && len(earlier) > 0 && !slices.ContainsFunc(slices.Concat(good, earlier), crossed):
+	case whole && len(earlier) > 0 && !u.crossed(deletes, slices.Concat(good, earlier)):
 		u.trashed, u.writes = true, append(u.writes, current.over(stateCell(stateTrashed)))
 	case len(u.writes) > 0:
 		if !slices.ContainsFunc(good, write.removes) {
@@ -289,10 +286,19 @@ func (u *reverting) planOverruledDelete() {
 	}
 }
 
+// crossed reports whether some states include an edit or restore that none of some deletes is known to have seen.
+// To guess past a forgotten write, as unreplaced does, could put a wanted record in the trash.
+func (u *reverting) crossed(deletes, states heads) bool {
+	return slices.ContainsFunc(states, func(w write) bool {
+		saw := func(d write) bool { return d.removes() && lineOf(d, u.s, u.s).known[w.of.id] }
+		return !w.removes() && !slices.ContainsFunc(deletes, saw)
+	})
+}
+
 // trashedBefore reports whether the record was in the trash before the run of undone edits that ends with a write.
 func (u *reverting) trashedBefore(last write) (trashed bool) {
 	if earlier, whole := u.before(heads{last}); whole && len(earlier) > 0 {
-		return !slices.ContainsFunc(u.unreplaced(earlier, nil), func(w write) bool { return !w.removes() })
+		return !u.crossed(earlier, earlier)
 	}
 	// A checkpoint forgets the marks of plain edits, and keeps deletes and restores.
 	reached := false

@@ -120,3 +120,56 @@ func TestUndoDoesNotGuessThatADeleteHadSeenAnEdit(t *testing.T) {
 	a.undo(a.set("bank", "password", "bad"))
 	a.want("bank", "password", "old", "notes", "good", "url", "two")
 }
+
+func TestUndoOfADeleteDoesNotGuessThatAnEarlierOneHadSeenAnEdit(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		a, b := pairOf(t)
+		a.set("bank", "password", "good")
+		b.set("bank", "notes", "one")
+		b.set("bank", "notes", "two")
+		b.remove("bank")
+		meet(a, b)
+		a.compact()
+		edits := []string{a.set("junk", "password", "bad"), a.remove("bank")}
+		if restored {
+			edits = append(edits, a.restore("bank"))
+		}
+		a.undo(edits...)
+		equal(t, "paths", a.Paths(false), []string{"bank"})
+		a.want("bank", "password", "good", "notes", "two")
+	}
+}
+
+func TestUndoStepByStepGivesAPathBackBesideARival(t *testing.T) {
+	for name, leave := range map[string]func(d *device, to string) string{
+		"move":   func(d *device, to string) string { return d.save(d.Move(d.now, d.random, "bank", to)) },
+		"delete": func(d *device, _ string) string { return d.remove("bank") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := newDevice(t, 1), newDevice(t, 2)
+			a.set("bank", "password", "current")
+			b.now += 60_000
+			b.load(Entry{Path: "bank", Fields: map[string]string{"password": "stale", "username": "me"}})
+			meet(a, b)
+			before := a.Paths(false)
+			first, second := leave(a, "one"), leave(a, "two")
+			a.undo(second)
+			a.undo(first)
+			equal(t, "paths", a.Paths(false), before)
+			a.want("bank", "password", "current")
+			equal(t, "rivals", must(a.Get("bank")).Rivals, before[1:])
+		})
+	}
+}
+
+func TestUndoLeavesAPathToARecordMovedBackSince(t *testing.T) {
+	a := newDevice(t, 1)
+	a.set("bank", "password", "moved back")
+	a.save(a.Move(a.now, a.random, "bank", "old"))
+	a.set("bank", "password", "deleted")
+	remove := a.remove("bank")
+	a.save(a.Move(a.now, a.random, "old", "bank"))
+	a.undo(remove)
+	a.want("bank", "password", "moved back")
+	a.want("bank (2)", "password", "deleted")
+}
