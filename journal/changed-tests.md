@@ -549,3 +549,21 @@ Reading found no way to apply an edit, call one synced or convict an honest mail
 cheaper checks. A chain page takes no keeps, so a locked thief cannot use it to pass its allowance. Letters from strangers and from copies had no fuzzer, and each now has one.
 
 The reader's own three changes (dfc5ab5) were read by another model. Each only narrows an excuse or adds commands to scripts.
+
+## The tests that changed with the fixes in bugs/
+
+Each bug's file lists its own. A model tester that had not written the change read each of these against 49c67af.
+
+| Change | Verdict | Done about it |
+|---|---|---|
+| The server's timeouts and rate (C1) | The old ones depended on timing. As strict, or stricter | |
+| A notice that counts (H2) | The old one required the bug. Stricter | |
+| `TestCosts`, two of five online (H2) | Looser, and the old one was not wrong | Recorded as [a cost](cost-of-the-fixes.md) |
+| `recoverable` (L5) | Looser where no checkpoint was false | Narrowed |
+| The importer's warnings and fixtures (W7) | As strict | |
+| `release.agree` (W7) | As strict, but the old one used `Export` as documented | An upgrade step in the changelog |
+| A planted bug in accepting purges (L4) | No longer caught | The test was restored |
+| `synced` (L3) | Stricter, but for one exemption that covered a device's own edits | Narrowed |
+| `converge`, and `holes` with a gone peer (S3) | First too wide. Then acceptable, but `holes` counted days in which the device was off | It now goes by the device's age. It still does not require recent contact, and this last change has had no reading |
+| The checks of removals (S1) | `settle` was weaker, and one excuse loose. Void removals come from the product itself | Two of three mended. `lost-edit` and `revived` still run only after the attic is restored. `checkHastened` and `restsOnSpoilt` came after the reading |
+| The tests of restores, after that fix was undone (L8) | Acceptable | |

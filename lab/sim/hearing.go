@@ -61,7 +61,8 @@ func (d *device) hear(u utterance) {
 
 // hasAwaited reports whether a device has had holes for a week, and nothing that a peer sent meanwhile.
 func (d *device) hasAwaited(peer *device) bool {
-	return d.w.now-max(d.wholeAt, d.heard[peer.id].sent) > holesWait
+	lived := d.disk.age-d.disk.wholeAge > holesWait-ageSlack // Time in which it was off does not count.
+	return lived && d.w.now-max(d.wholeAt, d.heard[peer.id].sent) > holesWait
 }
 
 // mayAwait reports whether a device has yet to live through a week of holes, or to go a week without word of a peer.
