@@ -32,6 +32,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Removing or renewing a device undoes its latest acts, once it has signed over 448](S2-a-cut-lists-only-the-oldest-acts.md)
 - [A removed device's backup can pass for the owner's](S2-a-thiefs-backup-passes-for-the-owners.md)
 - [Following the advice leaves a thief's own machine paired](S2-advice-leaves-the-thiefs-device-paired.md)
+- [S2. The paper key removes a thief's victim, if his clock was ahead](S2-paper-key-removes-the-thiefs-victim.md)
 - [Pairing a folder again drops its removal of a thief, and hands him the new passwords](S2-rejoin-gives-the-thief-new-passwords.md)
 - [S2. A removal that has missed a recovery leaves the device paired](S2-removal-misses-a-recovery.md)
 - [A thief's rubbish key stops all erasing, even after his removal](S3-a-rubbish-key-stops-erasing.md)
@@ -65,12 +66,14 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [H1. An absent device takes all the room in each deposit](H1-absent-device-starves-the-others.md)
 - [H1. Small attachments take many syncs](H1-small-attachments-take-many-syncs.md)
 - [H2. A mailbox that refused or lost a deposit does not get it again](H2-a-deposit-is-believed-unserved.md)
+- [H3. The wait before erasing keeps a lost attachment's edit local-only](H3-lost-attachment-stays-local-only-again.md)
 - [H3. The list of wanted chunks stops at 64](H3-wanted-chunks-stop-at-64.md)
 - [H4. `join` gave up on a sponsor that was there](H4-join-gives-up-on-a-live-sponsor.md)
 - [H4. A restored device waits for ever between turns](H4-restored-device-is-never-released.md)
 - [H4. Waits with no end](H4-waits-with-no-end.md)
 - [After a tangled history, an edit is still shown as local-only when all devices agree](H5-an-edit-stays-local-only.md)
 - [With no room for an attic file, every `sync` failed](H6-attic-without-room-fails-every-sync.md)
+- [A slow pipe to `attach` met auto-lock](H6-slow-pipe-meets-auto-lock.md)
 - [Pushes that were owed were not sent, or were given up on](H7-pushes-are-not-sent.md)
 - [`import` refused Keystead's own export](L1-export-does-not-read-back.md)
 - [One large erasure made every store, and its backups, "damaged"](L1-large-erasure-ruins-every-store.md)
@@ -84,13 +87,16 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [The owner was told too soon that the old device could go](L3-old-device-can-go-too-soon.md)
 - [Accepting held edits replaced the wrong values, at a quadratic cost](L4-accept-replaces-too-much.md)
 - [`held discard` erased the owner's own password](L4-discard-destroys-a-twin.md)
+- [Two crossed purges, one of them final, gave back half a record](L5-crossed-purge-gives-half-a-record.md)
 - [A `purge --now` that failed spoilt the undoing of later purges](L5-failed-purge-now-takes-the-floor.md)
 - [A final purge came back from a backup, after pairing again, or after an upgrade](L5-final-purge-comes-back.md)
 - [Importing a file again doubled a record that `undo --paper` had brought back](L5-import-after-undo-duplicates.md)
 - [`purge --now` ended later purges, and not the ones so far](L5-purge-now-ends-the-wrong-purges.md)
 - [L5. A purge through an older daemon is final](L5-purge-through-an-older-daemon.md)
+- [A folder that the second release had recovered called its attic damaged](L5-recovered-folder-calls-attic-damaged.md)
 - [`undo --paper` missed records, mixed them, or gave back a thief's values](L5-undo-gives-back-the-wrong-record.md)
 - [`undo --paper` passed an old password off as the purged record](L5-undo-passes-off-an-old-password.md)
+- [`undo --paper --since` dated a record 1970](L5-undo-since-dates-record-1970.md)
 - [Pairing a folder again deleted the only copy of a held attachment](L6-pairing-again-drops-a-held-attachment.md)
 - [Pairing a folder again put its only copy out of reach](L6-pairing-again-hides-the-only-copy.md)
 - [One flipped bit went unnoticed, and a save then destroyed records](L7-damage-spreads.md)
@@ -127,7 +133,9 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`undo` left a path to the record's rival](W3-undo-gives-a-path-to-a-rival.md)
 - [`undo` left the bad value, or dropped a good one](W3-undo-leaves-the-bad-value.md)
 - [`undo` of an edit that had crossed a delete overruled the delete](W3-undo-overrules-a-delete.md)
+- [Two undos in a row left a path to the record's rival](W3-undo-step-by-step-gives-a-path-to-a-rival.md)
 - [`undo` of one device's restore took back another's too](W3-undo-trashes-a-record-restored-twice.md)
+- [`undo` of a delete and a restore put the record in the trash](W3-undo-trashes-a-record-that-beat-a-delete.md)
 - [W4. A device takes its own deposit for a copy's](W4-own-deposit-raises-restored.md)
 - [W4. A restored device signs a grant, and forks itself](W4-restored-device-forks-itself.md)
 - [W4. A locked device does not warn of a held edit that was given up](W4-settle-covers-a-given-up-edit.md)
@@ -140,5 +148,6 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Commands that lost a change, ignored a flag or stopped halfway](W8-commands-that-did-something-else.md)
 - [A failed `backup` left an empty file under the backup's name](W8-failed-backup-leaves-empty-file.md)
 - [The git helper gave out and trashed the wrong login](W8-git-helper-matching.md)
+- [The git helper wrote a token over the owner's record in `git/`](W8-git-store-overwrites-owners-record.md)
 - [A refused newcomer was told that nobody had answered](W8-refusal-never-reaches-the-newcomer.md)
 - [A mailbox hung at its first write, ran out of files, or emptied a later store; a fetch leaked its socket](servers-start-and-descriptors.md)
