@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** a model tester (the fixes to the commands and to purges). Case: `t9-slow-pipe-to-attach-meets-auto-lock`.
+**Found by** a model tester (the fixes to the commands and to purges). Case: `slow-pipe-to-attach-meets-auto-lock`.
 
 **How it showed.** A program fed `attach` for longer than auto-lock. `attach` read it all, and then failed because the vault was locked.
 

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** a model tester (the fixes to the commands and to purges). Case: `t9-crossed-purge-now-gives-half-a-record`.
+**Found by** a model tester (the fixes to the commands and to purges). Case: `crossed-purge-now-gives-half-a-record`.
 
 **How it showed.** A phone changed a password and purged the record, while a laptop purged it with `--now`. The laptop's `undo --paper`
 brought back the new password with no user name, under the record's own path and with no warning.

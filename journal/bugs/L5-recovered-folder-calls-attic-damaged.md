@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** a model tester (the fixes to the commands and to purges). Case: `t9-recovered-folder-calls-attic-damaged`.
+**Found by** a model tester (the fixes to the commands and to purges). Case: `recovered-folder-calls-attic-damaged`.
 
 **How it showed.** After an upgrade, `undo --paper` named a missing attic file that the folder had never had.
 

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** a model tester (the fixes to the commands and to purges). Case: `t9-undo-since-dates-record-1970`.
+**Found by** a model tester (the fixes to the commands and to purges). Case: `undo-since-dates-record-1970`.
 
 **How it showed.** A record came back with the right values, modified on 1970-01-01.
 

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** a model tester (the fixes to the commands and to purges). Case: `t9-git-store-overwrites-owners-record`.
+**Found by** a model tester (the fixes to the commands and to purges). Case: `git-store-overwrites-owners-record`.
 
 **How it showed.** The owner kept a web login as `git/forge`. Git stored a token for that host and user, and it replaced the web password.
 
