@@ -10,8 +10,10 @@ Each [bug's file](bugs/README.md) has its own cost. These measurements cover sev
 |---|---|---|---|
 | 49c67af | 3.97, 3.71, 3.54 | 6.45, 5.72, 5.47 | 14,551, 14,606, 14,734 |
 | 2dd9168 | 3.90, 3.54, 3.79 | 6.12, 5.70, 5.94 | 14,579, 14,696, 14,476 |
+| 49c67af, an hour later | 3.56, 3.07, 3.01 | 5.53, 5.40, 5.04 | 14,566, 14,678, 14,654 |
+| 4393473, beside that | 3.37, 3.05, 3.49 | 5.12, 6.09, 6.06 | 14,618, 14,643, 14,703 |
 
-No difference shows. This is the library's path. A `set` from a pipe waits 5 ms longer, and opening a vault checks its store first.
+The medians of p50 lie inside 49c67af's range both times. In the second set p99 is 12% higher, outside its range; three runs do not show whether that is real. This is the library's path. A `set` from a pipe waits 5 ms longer, and opening a vault checks its store first.
 
 ## Real links
 
