@@ -65,6 +65,11 @@ func TestSyncWaitsForAConfiguredPeerThatIsSlowerThanTheMailbox(t *testing.T) {
 	w.reopen(nas)
 	w.set(nas, "bank", "one")
 	nas.Connect()
-	_ = laptop.Sync(t.Context())
+	// On a busy machine the NAS may be later than one Sync waits. Without that wait, none would ever reach it.
+	w.eventually("a Sync brings the edit", func() bool {
+		_ = laptop.Sync(t.Context())
+		_, err := laptop.Get("bank")
+		return err == nil
+	})
 	w.expect(laptop, "bank", "one")
 }

@@ -8,6 +8,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 
 ## Open
 
+- [C1. Three tests failed once each on a busy machine](C1-three-tests-fail-in-a-stall.md)
 - [Devices pass the idle budget in the second hour after a sponsor has gone](H4-chatter-after-a-gone-sponsor.md)
 - [A newcomer never learns that it is suspended, if the removed device is far back in its chain](H4-newcomer-cannot-check-a-distant-dismissal.md)
 - [Devices stop asking a silent relay, and miss that it has resumed](H5-devices-stop-asking.md)

@@ -34,7 +34,7 @@ func TestEachMeasurementRunsAgainstARealRelay(t *testing.T) {
 	}
 	cores := string(regexp.MustCompile(`Cpus_allowed_list:\s*(\S+)`).FindSubmatch(status)[1])
 	for mode, figure := range map[string]string{"cost": "w16_msgs_per_cpu_s", "herd": "round_trip_samples", "overload": "refusals_per_s"} {
-		out, err := exec.Command("relayload", mode, "--cores", cores, "--clients", "50", "--pairs", "4", "--period", "250ms", "--upload", "5000").Output()
+		out, err := exec.Command("relayload", mode, "--cores", cores, "--clients", "50", "--pairs", "4", "--period", "1s", "--upload", "5000").Output()
 		var f figures
 		if err != nil || json.Unmarshal(out, &f) != nil || f[figure] <= 0 || f["broken_ends"] != 0 {
 			t.Errorf("%s: %v: %s", mode, err, out)

@@ -1,0 +1,13 @@
+# C1. Three tests failed once each on a busy machine
+
+State: open
+
+**Found by** running all tests four times, beside a second run on two cores. Two of the four passed.
+
+| Test | What happened | Done |
+|---|---|---|
+| `TestSyncWaitsForAConfiguredPeerThatIsSlowerThanTheMailbox` | One `Sync` ended without the edit. Not traced: either the NAS was later than the 2 s allowed, or the round ended between the link and the first answer | The test now syncs until the edit comes, within 30 s, as the tester's case does. It still fails on 49c67af. The second cause would be a fault of the product, and is not ruled out |
+| `TestScripts/killed` | In the same run, a daemon did not answer for 5 s, and `sync` exited 4. Not traced | Nothing. It passed 72 runs of 72 afterwards |
+| `TestEachMeasurementRunsAgainstARealRelay` | The relay was charged no processor time in a window of 250 ms, so a rate was missing | The window is 1 s |
+
+Neither changed test has had a second reading. There is no test of this entry, since I could not repeat the failures.
