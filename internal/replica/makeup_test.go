@@ -25,6 +25,18 @@ func (f *folder) signWithout(state *records.State, lacked format.Ref, numbered b
 	f.review()
 }
 
+// giveUpOwnEdit has a thief write a password, and show another device a checkpoint that did without it.
+func (f *folder) giveUpOwnEdit(to *folder) {
+	// A first checkpoint that lacks a made-up edit keeps the second from being checked.
+	f.signWithout(f.state(), format.Ref{Author: f.id, Seq: 99}, true)
+	to.catchUp(f)
+	f.set("bank", "stolen")
+	empty, err := records.Load(nil, nil)
+	f.ok(err)
+	f.signWithout(empty, f.graph.Tips(f.id)[0], true)
+	to.catchUp(f)
+}
+
 // A removed device says that its checkpoint did without its own late edit, so that another device will sign a copy.
 func TestAGivenUpEditIsNoWayPastARemoval(t *testing.T) {
 	laptop := firstFolder(t)
@@ -32,14 +44,7 @@ func TestAGivenUpEditIsNoWayPastARemoval(t *testing.T) {
 	phone.take(laptop)
 	desk.ok(desk.Remove(phone.id))
 	laptop.wait(time.Hour)
-	// A first checkpoint that lacks a made-up edit keeps the second from being checked.
-	phone.signWithout(phone.state(), format.Ref{Author: phone.id, Seq: 99}, true)
-	laptop.catchUp(phone)
-	phone.set("bank", "stolen")
-	empty, err := records.Load(nil, nil)
-	phone.ok(err)
-	phone.signWithout(empty, phone.graph.Tips(phone.id)[0], true)
-	laptop.catchUp(phone)
+	phone.giveUpOwnEdit(laptop)
 	laptop.Upkeep(false)
 	laptop.take(desk)
 	laptop.Upkeep(false)
@@ -56,13 +61,7 @@ func TestACopyFallsWithTheEditThatItWasMadeFrom(t *testing.T) {
 	phone.take(laptop)
 	desk.ok(desk.Remove(phone.id))
 	laptop.wait(time.Hour)
-	phone.signWithout(phone.state(), format.Ref{Author: phone.id, Seq: 99}, true)
-	laptop.catchUp(phone)
-	phone.set("bank", "stolen")
-	empty, err := records.Load(nil, nil)
-	phone.ok(err)
-	phone.signWithout(empty, phone.graph.Tips(phone.id)[0], true)
-	laptop.catchUp(phone)
+	phone.giveUpOwnEdit(laptop)
 	laptop.peers = nil // as if all had agreed
 	laptop.copyGivenUp()
 	if _, err := laptop.state().Get("bank"); err != nil {

@@ -9,11 +9,6 @@ import (
 
 func TestAKillLeavesNothingOfAnUnfinishedFile(t *testing.T) {
 	dir := t.TempDir()
-	if probe := createUnnamed(filepath.Join(dir, "probe")); probe == nil {
-		t.Skip("this file system has no unnamed files")
-	} else {
-		_ = probe.Close()
-	}
 	err := Write(filepath.Join(dir, "export"), Rename, func(f *os.File) error {
 		if files, _ := os.ReadDir(dir); len(files) > 0 {
 			t.Errorf("a kill now would leave %v", files)

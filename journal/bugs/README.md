@@ -20,6 +20,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A suspended `backup` freezes every other command](H6-suspended-backup-freezes-the-daemon.md)
 - [A suspended autofill process can close the app's vault](H6-suspended-reader-closes-the-app.md)
 - [When thousands of devices return at once, some miss the deadlines](H8-crowds-miss-the-deadlines.md)
+- [L1. An export of over 1 GiB still does not import](L1-large-export-needs-an-option.md)
 - [Accepting a salvaged value can move one that it never replaced into the history](L4-salvaged-value-with-a-broken-line.md)
 - [A value stays held if only the third revision that carries it comes to apply](L4-third-held-copy.md)
 - [A value purged with `--now` can stay in the attic, inside a peer's snapshot](L5-final-bytes-reach-the-attic.md)
