@@ -177,3 +177,24 @@ func TestACopyWhoseFilesAreFromTwoMomentsSaysSo(t *testing.T) {
 		t.Error("the copy raises no alarm")
 	}
 }
+
+func TestACopyOfAnOpenFolderWithoutItsTailSaysSo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("only")
+	w.set(d, "first", "in vault.db")
+	w.set(d, "second", "only in the tail")
+	open := w.fileOf(d, "vault.db")
+	w.ok(d.Close())
+	for _, files := range []map[string][]byte{{"vault.db": open}, {"vault.db": open, "vault.tail": nil}, {"vault.db": w.fileOf(d, "vault.db")}} {
+		c := w.copyOf(files)
+		var err error
+		c.Vault, err = keystead.Open(w.context(c), c.options)
+		w.ok(err)
+		w.ok(c.Unlock(passphrase))
+		w.expect(c, "first", "in vault.db")
+		if _, err := c.Get("second"); (err != nil) != (found(c, "restored") != nil) {
+			t.Errorf("the last edit gives %v, and the alarm is %v", err, found(c, "restored"))
+		}
+	}
+}

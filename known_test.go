@@ -51,25 +51,6 @@ func TestARemovedDevicesBackupDoesNotPassForItsRemovers(t *testing.T) {
 	knownbug.Shows(t, "S2-a-thiefs-backup-passes-for-the-owners", wrong)
 }
 
-func TestACopyOfAnOpenFolderWithoutItsTailSaysSo(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 0, 0)
-	d := w.create("only")
-	w.set(d, "first", "in vault.db")
-	w.set(d, "second", "only in the tail")
-	c := w.copyOf(map[string][]byte{"vault.db": w.fileOf(d, "vault.db")})
-	var err, wrong error
-	if c.Vault, err = keystead.Open(w.context(c), c.options); !errors.Is(err, keystead.ErrDamaged) {
-		w.ok(err)
-		w.ok(c.Unlock(passphrase))
-		w.expect(c, "first", "in vault.db")
-		if _, err := c.Get("second"); err != nil && found(c, "restored") == nil {
-			wrong = fmt.Errorf("with no alarm: %w", err)
-		}
-	}
-	knownbug.Shows(t, "L7-a-copy-without-its-tail-looks-whole", wrong)
-}
-
 // The same with a lower serial is TestANewKeysEditionWithALowerSerialReachesAPeer.
 func TestANewKeysEditionWithTheSameSerialReachesAPeer(t *testing.T) {
 	t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 
+	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
 )
 
@@ -17,13 +18,16 @@ type audited struct {
 	badFreeList bool
 }
 
+// keeper is given each entry of the tables: where it lies and, unless it is a chunk, its bytes, which it must copy.
+type keeper func(t kv.Table, key []byte, at extent, stored []byte)
+
 // audit checks the file's pages, every value's checksum, and the tally. It leaves out what is inside
-// chunks, which may be gigabytes: each is checked when it is read, and no write depends on it.
-func audit(file *os.File) (found audited, err error) {
+// chunks, which may be gigabytes: each is checked when it is read, and no write depends on it. keep may be nil.
+func audit(file *os.File, keep keeper) (found audited, err error) {
 	if found.meta, err = latestMeta(file); err != nil {
 		return found, err
 	}
-	err = found.read(file)
+	err = found.read(file, keep)
 	// A reader takes no lock.
 	if now, metaErr := latestMeta(file); err != nil && metaErr == nil && now != found.meta {
 		return found, ErrChanged
@@ -31,19 +35,20 @@ func audit(file *os.File) (found audited, err error) {
 	return found, err
 }
 
-func (a *audited) read(file *os.File) error {
-	walk, err := newPageWalk(file, a.meta)
-	if err != nil {
-		return err
-	}
-	c := contents{walk: walk, notes: map[string][]byte{}}
-	walk.visit = c.visit
-	if err := walk.tree(a.meta.Root, place{}); err != nil {
+func (a *audited) read(file *os.File, keep keeper) error {
+	c := &contents{keep: keep}
+	if err := c.gather(file, a.meta); err != nil {
 		return err
 	}
 	// A later release may keep other things, in other ways.
-	if err := checkVersion(c.notes[string(versionKey)]); err != nil {
+	version := c.notes[string(versionKey)]
+	if err := checkVersion(version); err != nil {
 		return err
+	}
+	for t := range kv.NumTables {
+		if !c.tables[t] && (version[0] == format.Version || !isNewTable(t)) {
+			return fmt.Errorf("%w: a table is missing", kv.ErrDamaged)
+		}
 	}
 	stored, tallied := readTally(c.notes[string(tallyKey)], c.notes[string(generationKey)])
 	if c.fault != nil {
@@ -53,7 +58,8 @@ func (a *audited) read(file *os.File) error {
 	}
 	a.tally = c.tally
 	// Without a tally, the fault could as well be in the tree.
-	if err = walk.freeList(); tallied && errors.Is(err, kv.ErrDamaged) {
+	err := c.walk.freeList()
+	if tallied && errors.Is(err, kv.ErrDamaged) {
 		a.badFreeList, err = true, nil
 	}
 	return err
@@ -61,10 +67,37 @@ func (a *audited) read(file *os.File) error {
 
 // contents takes in the values that a walk visits.
 type contents struct {
-	walk  *pageWalk
-	notes map[string][]byte // the bucket "version"
-	tally tally
-	fault error // the first value that is not as this release stores it
+	walk *pageWalk
+	keep keeper
+	// notesOnly passes over the tables.
+	notesOnly bool
+
+	tables [kv.NumTables]bool // those that the file has
+	notes  map[string][]byte  // the bucket "version"
+	tally  tally
+	fault  error // the first value that is not as this release stores it
+}
+
+func (c *contents) gather(file *os.File, m meta) (err error) {
+	if c.walk, err = newPageWalk(file, m); err != nil {
+		return err
+	}
+	c.notes, c.walk.visit, c.walk.enter = map[string][]byte{}, c.visit, c.enter
+	return c.walk.tree(m.Root, place{})
+}
+
+func (c *contents) enter(bucket []byte) bool {
+	t, isTable := tableOf(bucket)
+	if isTable {
+		c.tables[t] = true
+	}
+	return !isTable || !c.notesOnly
+}
+
+func (c *contents) take(t kv.Table, key []byte, at extent, stored []byte) {
+	if c.tally += tallyOf(t, key, at.size, stored); c.keep != nil {
+		c.keep(t, key, at, stored)
+	}
 }
 
 var errStray = fmt.Errorf("%w: it has an entry that belongs nowhere", kv.ErrDamaged)
@@ -79,7 +112,7 @@ func (c *contents) visit(buckets [][]byte, key []byte, value extent) error {
 	}
 	t, isTable := tableOf(buckets[0])
 	if isTable && t == kv.Chunks {
-		c.tally += tallyOf(t, key, value.size, nil)
+		c.take(t, key, value, nil)
 		return nil
 	}
 	stored, err := c.walk.read(value)
@@ -87,7 +120,7 @@ func (c *contents) visit(buckets [][]byte, key []byte, value extent) error {
 	case err != nil:
 		return err
 	case isTable:
-		c.tally += tallyOf(t, key, value.size, stored)
+		c.take(t, key, value, stored)
 	case !bytes.Equal(buckets[0], versionKey):
 		c.fault = errStray
 	default:
@@ -117,6 +150,6 @@ func (s *Store) Audit() error {
 	} else if s.db == nil {
 		return errClosed
 	}
-	_, err := audit(s.db.file)
+	_, err := audit(s.db.file, nil)
 	return err
 }

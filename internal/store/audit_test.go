@@ -149,7 +149,7 @@ func TestALargeHealthyStoreIsNotDamaged(t *testing.T) {
 			writes = append(writes, w)
 		}
 		ok(t, errors.Join(s.Commit(writes), s.Shrink()))
-		if found, err := audit(s.db.file); err != nil || found.badFreeList {
+		if found, err := audit(s.db.file, nil); err != nil || found.badFreeList {
 			t.Fatalf("round %d: %+v, %v", round, found, err)
 		}
 		if want = want.with(writes); round%16 == 15 {
@@ -171,16 +171,21 @@ func TestDamageSinceOpeningIsNotScrubbedAway(t *testing.T) {
 	}
 }
 
-func TestOnlyATailFromALaterTimeLeavesTheStoreBehind(t *testing.T) {
+func TestTheStoreIsBehindOnlyIfItsFilesLackWhatWasStored(t *testing.T) {
 	s := fresh(t)
 	ok(t, s.Commit(put("only in the tail")))
 	earlier := snap(t, s.folder.dir)
 	ok(t, errors.Join(s.Tidy(), s.Commit(put(large)), s.Scrub(), s.Commit(put("later"))))
 	later := snap(t, s.folder.dir)
+	ok(t, s.Tidy())
+	folded := snap(t, s.folder.dir)
 	for _, c := range []struct {
 		db, tail snapshot
 		behind   bool
-	}{{earlier, earlier, false}, {later, later, false}, {later, earlier, false}, {earlier, later, true}} {
+	}{
+		{earlier, earlier, false}, {later, later, false}, {folded, earlier, false}, {folded, later, false}, {folded, nil, false},
+		{earlier, later, true}, {later, earlier, true}, {later, nil, true},
+	} {
 		dir := t.TempDir()
 		snapshot{fileName: c.db[fileName], tailName: c.tail[tailName]}.writeTo(t, dir)
 		copied, err := openIn(t, dir)
@@ -220,7 +225,7 @@ func FuzzAudit(f *testing.F) {
 		defer file.Close()
 		_, err = file.Write(bad)
 		ok(t, err)
-		_, err = audit(file)
+		_, err = audit(file, nil)
 		if _, later := errors.AsType[format.VersionError](err); err != nil && !later && !errors.Is(err, kv.ErrDamaged) {
 			t.Fatal(err)
 		}

@@ -73,7 +73,7 @@ func guard(f func() error) (err error) {
 	return f()
 }
 
-// openBolt opens a file with the flags of [os.OpenFile]. One that is not new is audited first, unless the folder has been.
+// openBolt opens a file with the flags of [os.OpenFile]. One that is not new is audited first.
 func openBolt(f *Folder, name string, flag int, noSync bool) (*boltFile, error) {
 	path := f.path(name)
 	file, err := os.OpenFile(path, flag, 0o600)
@@ -82,7 +82,7 @@ func openBolt(f *Folder, name string, flag int, noSync bool) (*boltFile, error) 
 	}
 	b := &boltFile{file: file}
 	if b.info, err = file.Stat(); err == nil && flag&os.O_CREATE == 0 {
-		if err = b.screen(); err == nil && !f.audited {
+		if err = b.screen(); err == nil {
 			err = b.audit(flag != os.O_RDONLY)
 		}
 	}
@@ -103,10 +103,6 @@ func openBolt(f *Folder, name string, flag int, noSync bool) (*boltFile, error) 
 		return nil, b.explain(err)
 	}
 	b.AllocSize = 1 << 20
-	if flag != os.O_RDONLY {
-		// That still keeps out a second writer, and lets a Snapshot in. If it fails, only they are refused.
-		_ = shareLock(file)
-	}
 	if b.stamp, err = b.readStamp(); err != nil {
 		return nil, errors.Join(err, b.close())
 	}
@@ -130,7 +126,7 @@ func (b *boltFile) screen() error {
 
 // audit refuses a damaged file before bbolt can act on it.
 func (b *boltFile) audit(forWriting bool) error {
-	found, err := audit(b.file)
+	found, err := audit(b.file, nil)
 	if b.opened = found.tally; err == nil && found.badFreeList && forWriting {
 		return abandonFreeList(b.file, found.meta)
 	}

@@ -103,6 +103,8 @@ type pageWalk struct {
 	used []bool // for each page that the file has
 	// visit is given each value and the buckets above it. It may keep none of them.
 	visit func(buckets [][]byte, key []byte, value extent) error
+	// enter is asked whether to walk each bucket that is in no other.
+	enter func(bucket []byte) bool
 	// buffers has a page for each level of the walk.
 	buffers [maxTreeDepth][]byte
 }
@@ -205,6 +207,7 @@ func (w *pageWalk) node(page extent, p place) error {
 			err = badPage(page, "has keys out of order")
 		case branch:
 			err = w.tree(e.child, place{p.buckets, p.depth + 1, e.key, limit})
+		case e.isBucket && p.buckets == nil && !w.enter(e.key):
 		case e.isBucket:
 			err = w.bucket(e.value, place{buckets: append(p.buckets, e.key), depth: p.depth + 1})
 		default:

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keystead.example/keystead/internal/kv"
@@ -28,21 +29,30 @@ var ErrChanged = errors.New("another process changed the vault while it was bein
 
 // Snapshot is a vault's tables as they stood at one moment. It implements kv.Disk.
 //
-// It takes no part in the folder's locking and writes nothing, so another process may have the vault
-// open, and is never kept waiting. Chunks stay on disk until they are asked for, since they are large
-// and never change.
+// It takes no lock and writes nothing, so another process may have the vault open, and is never kept waiting
+// wherever this one is suspended. bbolt locks every file that it opens, so the pages are read without it.
+// Chunks stay on disk until they are asked for, since they are large and never change.
 type Snapshot struct {
 	folder *Folder
-	tables [kv.NumTables]map[string][]byte
-	chunks map[string]int // their sizes
+	tables [kv.NumTables]map[string][]byte   // a chunk's value is nil unless the tail had it
+	sizes  map[string]int                    // of the chunks
+	places atomic.Pointer[map[string]extent] // where the chunks lay when last seen
 	moment moment
 	behind bool
 }
 
 // moment tells one state of the vault's two files from any other.
 type moment struct {
-	stamp
-	tailEnd int
+	meta              meta
+	generation, tally string
+	tailEnd           int
+}
+
+// glimpse is the vault's files while a Snapshot has them open.
+type glimpse struct {
+	file *os.File
+	tail tail
+	moment
 }
 
 // TakeSnapshot reads the vault in dir.
@@ -55,41 +65,55 @@ func TakeSnapshot(ctx context.Context, dir string) (*Snapshot, error) {
 	if !s.folder.HasVault() {
 		return nil, kv.ErrNoVault
 	}
-	err = s.look(ctx, s.copyFrom)
-	s.folder.audited = true
-	return s, err
+	return s, s.look(ctx, s.copyFrom)
 }
 
 // Behind is Store.Behind.
 func (s *Snapshot) Behind() bool { return s.behind }
 
-func (s *Snapshot) copyFrom(from *Store) error {
-	s.behind = from.Behind()
-	s.moment, s.chunks = moment{from.db.stamp, from.tail.end}, map[string]int{}
+func (s *Snapshot) copyFrom(from *glimpse) error {
+	s.moment, s.behind, s.sizes = from.moment, from.tail.behind(), map[string]int{}
 	for t := range kv.NumTables {
-		if s.tables[t] = map[string][]byte{}; t == kv.Chunks {
-			continue
+		s.tables[t] = map[string][]byte{}
+	}
+	err := s.survey(from, func(t kv.Table, key []byte, at extent, stored []byte) {
+		if s.tables[t][string(key)] = bytes.Clone(stored[:max(len(stored)-checksumSize, 0)]); t == kv.Chunks {
+			s.sizes[string(key)] = int(at.size) - checksumSize
 		}
-		err := from.Scan(t, func(key, value []byte) error {
-			s.tables[t][string(key)] = value
-			return nil
-		})
-		if err != nil {
-			return err
+	})
+	for c, value := range from.tail.values {
+		if s.tables[c.table][c.key] = value; value == nil {
+			delete(s.tables[c.table], c.key)
+		} else if c.table == kv.Chunks {
+			s.sizes[c.key] = len(value)
 		}
 	}
-	return from.Sizes(kv.Chunks, func(key []byte, size int) { s.chunks[string(key)] = size })
+	return err
+}
+
+// survey audits the file, and notes where its chunks lie.
+func (s *Snapshot) survey(from *glimpse, keep keeper) error {
+	places := map[string]extent{}
+	_, err := audit(from.file, func(t kv.Table, key []byte, at extent, stored []byte) {
+		if keep(t, key, at, stored); t == kv.Chunks {
+			places[string(key)] = extent{at: at.at, size: at.size}
+		}
+	})
+	if err == nil {
+		s.places.Store(&places)
+	}
+	return err
 }
 
 // look runs read on the files, again and again until no writer has got in its way.
-func (s *Snapshot) look(ctx context.Context, read func(*Store) error) error {
+func (s *Snapshot) look(ctx context.Context, read func(*glimpse) error) error {
 	giveUp := time.Now().Add(snapshotWait)
 	for failures := 0; ; {
 		err := s.lookOnce(read)
 		if !errors.Is(err, ErrChanged) {
 			failures++
 		}
-		if err == nil || errors.Is(err, ErrInUse) || failures == sameFailures || time.Now().After(giveUp) {
+		if err == nil || failures == sameFailures || time.Now().After(giveUp) {
 			return err
 		}
 		select {
@@ -102,32 +126,49 @@ func (s *Snapshot) look(ctx context.Context, read func(*Store) error) error {
 
 // lookOnce relies on bbolt's never writing over the pages of its latest transaction. If that
 // transaction is still the latest afterwards, then what was read is whole.
-func (s *Snapshot) lookOnce(read func(*Store) error) error {
+func (s *Snapshot) lookOnce(read func(*glimpse) error) error {
 	path := s.folder.path(fileName)
-	before, _ := os.Stat(path)
-	from := &Store{folder: s.folder}
-	err := from.open(fileName)
-	if err == nil {
-		defer from.Close()
-		// A reader that the system suspends must not keep the app from opening its vault.
-		if err := dropLock(from.db.file); err != nil {
-			return err
-		}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	before, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	from := &glimpse{file: file}
+	if err = from.begin(s.folder); err == nil {
 		err = read(from)
-		if now, stampErr := from.db.readStamp(); stampErr != nil || now != from.db.stamp {
-			return ErrChanged
-		}
-		if stillNamed(path, from.db.info) != nil {
-			return ErrChanged
-		}
-		from.secure()
 	}
-	if after, statErr := os.Stat(path); err != nil && before != nil && statErr == nil && !sameState(before, after) {
+	if now, _ := latestMeta(file); now != from.meta || stillNamed(path, before) != nil {
 		return ErrChanged
 	}
-	if errors.Is(err, ErrReplaced) {
+	if after, statErr := file.Stat(); err != nil && statErr == nil && !sameState(before, after) {
 		return ErrChanged
 	}
+	if err == nil {
+		s.folder.flushVault(&from.tail) // as in Store.secure
+	}
+	return err
+}
+
+// begin reads what tells the moment.
+func (g *glimpse) begin(f *Folder) (err error) {
+	if g.meta, err = latestMeta(g.file); err != nil {
+		return err
+	}
+	c := &contents{notesOnly: true}
+	if err := c.gather(g.file, g.meta); err != nil {
+		return err
+	}
+	if err := checkVersion(c.notes[string(versionKey)]); err != nil {
+		return err
+	}
+	if g.tail.generation, err = readGeneration(c.notes[string(generationKey)]); g.tail.generation != nil {
+		err = g.tail.load(f, g.file)
+	}
+	g.generation, g.tally, g.tailEnd = string(g.tail.generation), string(c.notes[string(tallyKey)]), g.tail.end
 	return err
 }
 
@@ -135,20 +176,26 @@ func sameState(a, b os.FileInfo) bool { return a.Size() == b.Size() && a.ModTime
 
 // Outdated reports whether anything has been stored since the snapshot was taken.
 func (s *Snapshot) Outdated() (outdated bool) {
-	err := s.lookOnce(func(from *Store) error {
-		outdated = s.moment != moment{from.db.stamp, from.tail.end}
+	err := s.lookOnce(func(from *glimpse) error {
+		outdated = s.moment != from.moment
 		return nil
 	})
 	return outdated || err != nil
 }
 
-// Get implements kv.Disk. It fails with ErrChanged for a chunk that has been erased since.
+// Get implements kv.Disk. It can fail with ErrChanged for a chunk that has been erased since.
 func (s *Snapshot) Get(t kv.Table, key []byte) (value []byte, err error) {
-	if _, listed := s.chunks[string(key)]; t != kv.Chunks || !listed {
-		return bytes.Clone(s.tables[t][string(key)]), nil
+	if value, listed := s.tables[t][string(key)]; t != kv.Chunks || !listed || value != nil {
+		return bytes.Clone(value), nil
 	}
-	err = s.look(context.Background(), func(from *Store) (err error) {
-		value, err = from.Get(t, key)
+	err = s.look(context.Background(), func(from *glimpse) (err error) {
+		if value, err = s.chunkIn(from.file, key); err == nil {
+			return nil
+		}
+		// It may have moved.
+		if err = s.survey(from, func(kv.Table, []byte, extent, []byte) {}); err == nil {
+			value, err = s.chunkIn(from.file, key)
+		}
 		return err
 	})
 	if err == nil && value == nil {
@@ -157,12 +204,20 @@ func (s *Snapshot) Get(t kv.Table, key []byte) (value []byte, err error) {
 	return value, err
 }
 
-func (s *Snapshot) keys(t kv.Table) []string {
-	if t == kv.Chunks {
-		return slices.Sorted(maps.Keys(s.chunks))
+// chunkIn reads a chunk where it was last seen, or returns nil if it was gone then. Its checksum covers its name.
+func (s *Snapshot) chunkIn(file *os.File, key []byte) ([]byte, error) {
+	place, ok := (*s.places.Load())[string(key)]
+	if !ok {
+		return nil, nil
 	}
-	return slices.Sorted(maps.Keys(s.tables[t]))
+	stored := make([]byte, place.size)
+	if _, err := file.ReadAt(stored, place.at); err != nil {
+		return nil, err
+	}
+	return checked(key, stored)
 }
+
+func (s *Snapshot) keys(t kv.Table) []string { return slices.Sorted(maps.Keys(s.tables[t])) }
 
 // Scan implements kv.Disk.
 func (s *Snapshot) Scan(t kv.Table, visit func(key, value []byte) error) error {
@@ -182,7 +237,7 @@ func (s *Snapshot) Scan(t kv.Table, visit func(key, value []byte) error) error {
 func (s *Snapshot) Sizes(t kv.Table, visit func(key []byte, size int)) error {
 	for _, key := range s.keys(t) {
 		if t == kv.Chunks {
-			visit([]byte(key), s.chunks[key])
+			visit([]byte(key), s.sizes[key])
 		} else {
 			visit([]byte(key), len(s.tables[t][key]))
 		}

@@ -103,7 +103,9 @@ func layOut(tx *bolt.Tx) error {
 }
 
 // lacks reports whether a table is one that the file's earlier version did not have.
-func (s *Store) lacks(t kv.Table) bool { return s.old && t > kv.Leftovers }
+func (s *Store) lacks(t kv.Table) bool { return s.old && isNewTable(t) }
+
+func isNewTable(t kv.Table) bool { return t > kv.Leftovers }
 
 func checkVersion(stored []byte) error {
 	switch {
@@ -125,11 +127,6 @@ func (s *Store) open(name string) error {
 			return err
 		}
 		s.old = version[0] < format.Version
-		for t := range kv.NumTables {
-			if tx.Bucket(bucketName(t)) == nil && !s.lacks(t) {
-				return fmt.Errorf("%w: a table is missing", kv.ErrDamaged)
-			}
-		}
 		s.unscrubbed = tx.Bucket(versionKey).Get(scrubKey) != nil
 		return s.findTail(tx)
 	})
@@ -156,31 +153,33 @@ func (s *Store) reopen(left stamp) error {
 // its flush can be read and yet not outlast a power cut, so nothing may be shown from it,
 // written after it, or written over the pages that it freed. A failure leaves the vault readable.
 func (s *Store) secure() {
-	if s.usesTail() && (s.folder.flushFile(fileName) != nil || s.tail.end > 0 && s.folder.flushFile(tailName) != nil) {
+	if s.usesTail() && !s.folder.flushVault(&s.tail) {
 		s.tail.doubt = true
 	}
 }
 
-// findTail reads the tail that goes with bbolt's contents, unless it is in memory.
-func (s *Store) findTail(tx *bolt.Tx) (err error) {
-	var generation []byte
-	if stored := tx.Bucket(versionKey).Get(generationKey); stored != nil {
-		if generation, err = checked(generationKey, stored); err != nil {
-			return err
-		}
+func readGeneration(stored []byte) ([]byte, error) {
+	if stored == nil {
+		return nil, nil
 	}
-	if s.name != fileName || bytes.Equal(generation, s.tail.generation) {
-		return nil
+	return checked(generationKey, stored)
+}
+
+// findTail reads the tail that goes with bbolt's contents, unless it is in memory.
+func (s *Store) findTail(tx *bolt.Tx) error {
+	generation, err := readGeneration(tx.Bucket(versionKey).Get(generationKey))
+	if err != nil || s.name != fileName || bytes.Equal(generation, s.tail.generation) {
+		return err
 	}
 	doubt := s.tail.doubt // A second flush can succeed without writing what the first dropped.
 	s.tail.restart(generation)
 	s.tail.doubt = doubt
-	return s.tail.load(s.folder)
+	return s.tail.load(s.folder, s.db.file)
 }
 
-// Behind reports whether the tail is from a later time than bbolt's file, as in a copy of an open folder that
-// took the two one after the other. What the tail held in between is then in neither.
-func (s *Store) Behind() bool { return s.tail.ahead }
+// Behind reports whether the tail does not go with bbolt's file, as in a copy of an open folder that missed
+// it, or took the two one after the other. What the tail held is then in neither.
+func (s *Store) Behind() bool { return s.tail.behind() }
 
 // Settle leaves all that is stored in the one file. Nothing is lost if it fails.
 func (s *Store) Settle() error {

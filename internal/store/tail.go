@@ -83,6 +83,7 @@ type tail struct {
 	doubt  bool
 	last   bool // the next commit goes to bbolt
 	ahead  bool // the file was found to be of a later generation
+	signed bool // bbolt's file says that this generation has records
 	buffer []byte
 	values map[cell][]byte // nil for a deletion
 }
@@ -163,7 +164,10 @@ func (t *tail) replay(data []byte) error {
 	return nil
 }
 
-func (t *tail) load(f *Folder) error {
+func (t *tail) load(f *Folder, db *os.File) error {
+	if err := t.readSign(db); err != nil {
+		return err
+	}
 	data, err := os.ReadFile(f.path(tailName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -13,8 +13,8 @@ edits that were saved before the copying began, and `status` exited 0.
 store is behind. The device opens and raises `restored`, so peers refill it; calling it damaged would have put a last copy out of reach.
 Two machines that share a folder are now told apart by 18 random bits, so the tally has become part of the file's stamp.
 
-**Left.** A copy that has no `vault.tail` at all looks like a closed vault. Telling them apart would take another transaction at each start.
+**Left.** A copy with no `vault.tail` at all, [fixed later](L7-a-copy-without-its-tail-looks-whole.md).
 
-**Tests.** `TestOnlyATailFromALaterTimeLeavesTheStoreBehind`, `TestACopyWhoseFilesAreFromTwoMomentsSaysSo`.
+**Tests.** `TestTheStoreIsBehindOnlyIfItsFilesLackWhatWasStored`, `TestACopyWhoseFilesAreFromTwoMomentsSaysSo`.
 
 **Cost.** No change of format. A void tail of an earlier release raises a false alarm once in 2^32 times.
