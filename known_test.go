@@ -2,7 +2,6 @@ package keystead_test
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -13,7 +12,6 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/kv"
-	"keystead.example/keystead/internal/wire"
 )
 
 // originOf returns what a recovery says of the device's backup, less the ID and the date, which tell an owner who has lost every device nothing.
@@ -49,33 +47,6 @@ func TestARemovedDevicesBackupDoesNotPassForItsRemovers(t *testing.T) {
 		wrong = fmt.Errorf("both backups are introduced as %+v", genuine)
 	}
 	knownbug.Shows(t, "S2-a-thiefs-backup-passes-for-the-owners", wrong)
-}
-
-// The same with a lower serial is TestANewKeysEditionWithALowerSerialReachesAPeer.
-func TestANewKeysEditionWithTheSameSerialReachesAPeer(t *testing.T) {
-	t.Parallel()
-	c := newCommunity(t, 1, 1)
-	all := c.devices(2)
-	ahead, behind := all[0], all[1]
-	const serial = 9e12
-	c.edition.Serial = serial
-	c.moveOn(all...)
-	c.takeTurns(all...)
-
-	next := newKey()
-	c.edition.HandOver(c.key, wire.Key(next[ed25519.SeedSize:]))
-	c.key, c.edition.Serial = next, serial
-	c.replaceAll()
-	c.pass(5 * time.Hour)
-	c.eventually("the new key's edition", func() bool { c.sync(ahead); return c.hasLatest(ahead) })
-	c.site.Close()
-	c.reopen(ahead)
-	c.takeTurns(ahead, behind)
-	var wrong error
-	if !c.hasLatest(behind) {
-		wrong = errors.New("the peer is still on the old key's edition")
-	}
-	knownbug.Shows(t, "W2-two-keys-sign-one-serial", wrong)
 }
 
 func TestARottedChunkIsFetchedAgainFromAPeer(t *testing.T) {

@@ -60,6 +60,42 @@ func TestANewKeysEditionWithALowerSerialReachesAPeer(t *testing.T) {
 	c.expectMoved(all[0], all[1])
 }
 
+func TestANewKeysEditionWithTheOldSerialReachesAPeer(t *testing.T) {
+	t.Parallel()
+	t.Run("both had the old key's", func(t *testing.T) { reuseSerial(t, false) })
+	t.Run("one skipped the old key's", func(t *testing.T) { reuseSerial(t, true) })
+}
+
+func reuseSerial(t *testing.T, skips bool) {
+	t.Parallel()
+	c := newCommunity(t, 1, 1)
+	all := c.devices(2)
+	ahead, behind := all[0], all[1]
+	const serial = 9e12
+	c.edition.Serial = serial
+	if skips {
+		c.replaceAll()
+		c.pass(5 * time.Hour)
+		c.eventually("the old key's edition", func() bool { c.sync(behind); return c.hasLatest(behind) })
+	} else {
+		c.moveOn(all...)
+		c.takeTurns(all...)
+	}
+
+	next := newKey()
+	c.edition.HandOver(c.key, wire.Key(next[ed25519.SeedSize:]))
+	c.key, c.edition.Serial = next, serial
+	c.replaceAll()
+	c.pass(5 * time.Hour)
+	c.eventually("the new key's edition", func() bool { c.sync(ahead); return c.hasLatest(ahead) })
+	c.site.Close()
+	c.reopen(ahead)
+	c.takeTurns(ahead, behind)
+	if !c.hasLatest(behind) {
+		t.Error("the peer is still on the old key's edition")
+	}
+}
+
 func TestAPeerIsLookedForOnTheLastEditionOfAListThatWasReplaced(t *testing.T) {
 	t.Parallel()
 	c := newCommunity(t, 1, 1)

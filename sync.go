@@ -163,17 +163,17 @@ func (r round) lacks(status replica.Status, peers []replica.DeviceStatus) (what 
 // addresses for the peers that they have not brought.
 func (v *Vault) finishRound(ctx context.Context, began *core.Core) error {
 	over := func(c *core.Core) bool { return c != began || c.Idle() }
-	start, linking := time.Now(), false
+	start := time.Now()
 	err := v.await(ctx, over)
 	for first := true; err == nil; first = false {
-		// A link that has just been made reaches the core a moment later, so one more pause follows it.
-		searching := linking
+		var searching, linking, idle bool
 		err = v.view(func(c *core.Core) error {
-			searching = first && c == began && !v.options.Network.NoDiscovery && v.seek(true) || searching
-			linking = c == began && v.isLinking(time.Since(start))
+			searching = first && c == began && !v.options.Network.NoDiscovery && v.seek(true)
+			// The core waits for the first answer on a link, which may have come up since it was last idle.
+			linking, idle = c == began && v.isLinking(time.Since(start)), over(c)
 			return nil
 		})
-		if err != nil || !searching && !linking {
+		if err != nil || !searching && !linking && idle {
 			break
 		}
 		select {

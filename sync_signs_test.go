@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"net"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,20 +44,34 @@ func TestADepositForOldKeysIsASignOfBeingBehind(t *testing.T) {
 	}
 }
 
-// distant delays what a socket sends.
+// distant delays the QUIC packets that a socket sends, for longer than Sync pauses between two looks at its links.
 type distant struct{ net.PacketConn }
 
 func (d distant) WriteTo(p []byte, to net.Addr) (int, error) {
+	const quicBit = 0x40
+	if p[0]&quicBit == 0 {
+		return d.PacketConn.WriteTo(p, to)
+	}
 	p = bytes.Clone(p)
-	time.AfterFunc(150*time.Millisecond, func() { _, _ = d.PacketConn.WriteTo(p, to) })
+	time.AfterFunc(500*time.Millisecond, func() { _, _ = d.PacketConn.WriteTo(p, to) })
 	return len(p), nil
 }
 
 func TestSyncWaitsForAConfiguredPeerThatIsSlowerThanTheMailbox(t *testing.T) {
 	t.Parallel()
+	// The device with the lower ID dials, and the other's first letter follows its handshake more closely.
+	t.Run("the NAS dials", func(t *testing.T) { syncWithDistantNAS(t, true) })
+	t.Run("the laptop dials", func(t *testing.T) { syncWithDistantNAS(t, false) })
+}
+
+func syncWithDistantNAS(t *testing.T, nasDials bool) {
+	t.Parallel()
 	w := newWorld(t, 0, 1)
 	all := w.fleet(2)
 	laptop, nas := all[0], all[1]
+	if first := slices.MinFunc(w.status(nas).Devices, func(a, b keystead.Device) int { return strings.Compare(a.ID, b.ID) }); first.Self != nasDials {
+		laptop, nas = nas, laptop
+	}
 	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
 	w.ok(err)
 	nas.options.Network.NoServers, nas.options.Network.Listen = true, socket.LocalAddr().String()
@@ -65,11 +81,6 @@ func TestSyncWaitsForAConfiguredPeerThatIsSlowerThanTheMailbox(t *testing.T) {
 	w.reopen(nas)
 	w.set(nas, "bank", "one")
 	nas.Connect()
-	// On a busy machine the NAS may be later than one Sync waits. Without that wait, none would ever reach it.
-	w.eventually("a Sync brings the edit", func() bool {
-		_ = laptop.Sync(t.Context())
-		_, err := laptop.Get("bank")
-		return err == nil
-	})
+	w.ok(laptop.Sync(t.Context()))
 	w.expect(laptop, "bank", "one")
 }

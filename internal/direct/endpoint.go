@@ -235,11 +235,15 @@ func (e *Endpoint) search(round int, last time.Time) (due bool) {
 	case round == len(announceGaps):
 		// The servers have had their turn, so whoever still seeks this device has a reason.
 		return true
-	case len(e.punch.relays) == 0:
-		for _, l := range e.links {
+	}
+	relayed := len(e.punch.relays) > 0
+	for _, l := range e.links {
+		// A device at a configured address may use no server, and know no way back once it has lost the link.
+		if !relayed || slices.ContainsFunc(e.peers, func(p *peer) bool { return p.node == l.node }) {
 			l.probeIfQuiet()
 		}
-	case (e.need == nil || !e.need.Pressing) && time.Since(last) < relayedSearchEvery:
+	}
+	if relayed && (e.need == nil || !e.need.Pressing) && time.Since(last) < relayedSearchEvery {
 		return false
 	}
 	e.knockAtCards(false)

@@ -195,6 +195,7 @@ func (e *Endpoint) adopt(l *link) bool {
 func (e *Endpoint) serve(l *link) {
 	e.config.Logger.Debug("path up", "role", "direct", "addr", l.remote())
 	e.config.Handle(Event{Link: l.number, Up: true})
+	l.handled.Store(true)
 	err := l.receive(func(p *wire.Packet) { e.config.Handle(Event{Link: l.number, Message: p}) })
 	e.config.Logger.Debug("path down", "role", "direct", "addr", l.remote(), "error", err)
 

@@ -225,12 +225,13 @@ func (e *Endpoint) seek(ctx context.Context, index int) {
 	}
 }
 
-// Unlinked reports whether a configured address has no link, and whether a device has answered at such an address.
+// Unlinked reports whether a configured address has no link that Config.Handle knows of, and whether
+// a device has answered at such an address.
 func (e *Endpoint) Unlinked() (some, answered bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, p := range e.peers {
-		if e.err == nil && !e.linked(p.node) {
+		if l := e.links[p.node]; e.err == nil && p.node != e.id && (l == nil || !l.handled.Load()) {
 			some, answered = true, answered || p.node != nodeID{}
 		}
 	}

@@ -43,6 +43,7 @@ type link struct {
 	bulkStream  *quic.SendStream
 	small, bulk *transport.Outbox
 	closing     atomic.Bool
+	handled     atomic.Bool // its Up event has been
 
 	mu       sync.Mutex
 	timer    *time.Timer

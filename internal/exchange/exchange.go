@@ -41,11 +41,12 @@ type Exchange struct {
 	notes  map[format.DeviceID]*note
 	names  map[named][]byte
 	// gist is that of the latest statement, and of each one from gistFrom on.
-	gist     format.Hash
-	gistFrom uint64
-	vouched  word // the last that this device gave
-	reported holdings
-	encoded  encodedItem
+	gist          format.Hash
+	gistFrom      uint64
+	gistHandovers uint8
+	vouched       word // the last that this device gave
+	reported      holdings
+	encoded       encodedItem
 	// deposited holds the latest deposits that were sent to each box. One may arrive after its connection has ended.
 	deposited map[wire.Name][]wire.Mark
 }
@@ -96,7 +97,7 @@ func (x *Exchange) Letter(purpose format.Purpose) *format.Letter {
 	if purpose == format.Pull && slices.ContainsFunc(x.Peers(), x.otherActs) || purpose == format.Ask && x.Joining() {
 		x.ListActs(letter)
 	}
-	letter.Lacks = x.Lacks(x.serial)
+	letter.Lacks, letter.Handovers = x.Lacks(x.serial), x.Handovers()
 	return letter
 }
 

@@ -11,9 +11,12 @@ import (
 type holdings struct {
 	format.Statement
 	position, changes uint64
+	handovers         uint8
 }
 
-func (x *Exchange) holdings() holdings { return holdings{x.Draft(), x.Position(), x.Changes()} }
+func (x *Exchange) holdings() holdings {
+	return holdings{x.Draft(), x.Position(), x.Changes(), x.Handovers()}
+}
 
 // general hashes what a statement says apart from its rows.
 func (h holdings) general() format.Hash {
@@ -37,7 +40,7 @@ func (x *Exchange) TakeNews() (news News) {
 	}
 	before, now := x.reported, x.holdings()
 	x.reported = now
-	news.General = before.general() != now.general()
+	news.General = before.general() != now.general() || before.handovers != now.handovers
 	for _, n := range slices.Backward(x.Graph().Log()) {
 		if n.Pos <= before.position {
 			break

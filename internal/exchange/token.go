@@ -154,8 +154,9 @@ func gistOf(s format.Statement) format.Hash {
 
 // Signed notes a new statement of this device's.
 func (x *Exchange) Signed(s *format.SignedStatement) {
-	if gist := gistOf(s.Statement); gist != x.gist {
-		x.gist, x.gistFrom = gist, s.Counter
+	// A new key's edition may change nothing in the statement, and a nod would not tell of it.
+	if gist := gistOf(s.Statement); gist != x.gist || x.Handovers() != x.gistHandovers {
+		x.gist, x.gistFrom, x.gistHandovers = gist, s.Counter, x.Handovers()
 	}
 }
 
@@ -174,7 +175,7 @@ func (x *Exchange) Nod(channel wire.Name, p *replica.Peer, greeting *format.Sign
 	case greeting.Hash != p.Stated.Hash || p.Stated.Restored || x.Copied || p.Stranger:
 	case p.Diverged != 0 || row.Diverged != 0:
 	case x.HasAnythingFor(p) || x.MustFetchFrom(p) || len(x.MissingChunks()) > 0:
-	case gistOf(x.Draft()) == x.gist:
+	case gistOf(x.Draft()) == x.gist && x.Handovers() == x.gistHandovers:
 		return x.token(Nod, channel, x.nodProof(p, x.gist, replica.Issued{Counter: greeting.Counter, Time: greeting.Time}))
 	}
 	return nil

@@ -19,6 +19,8 @@ const (
 	// pongWithin how long that Ping may. Both grow with the round trip.
 	pingAfter  = 2 * time.Second
 	pongWithin = 3 * time.Second
+	// A round trip over doubtfulTrip may have been a stall, so it is measured again.
+	doubtfulTrip = time.Second
 	// A Ping may sit behind up to maxQueued bytes, of this connection and the
 	// device's others, on a link as slow as slowRate: 64 kbit/s, less headers.
 	maxQueued = 96 << 10
@@ -54,6 +56,9 @@ type session struct {
 	written   time.Time
 	tested    time.Time // by the heartbeat
 	pinged    bool
+	rtt       time.Duration // the least of the handshake's and the Pings'
+	pongsOwed int
+	timedFrom time.Time          // when a Ping was queued with no other before it; zero once it is answered
 	onlyCalls bool               // since the timer was armed, nothing larger than callSize has been written
 	moved     time.Time          // when the Ping was queued, or bulk last made way for it
 	carriedAt int64              // carried, when the Ping was queued
@@ -63,7 +68,7 @@ type session struct {
 }
 
 func newSession(conn *transport.Conn, carried *atomic.Int64) *session {
-	s := &session{conn: conn, carried: carried, heard: time.Now(), written: time.Now()}
+	s := &session{conn: conn, carried: carried, rtt: conn.RTT, heard: time.Now(), written: time.Now()}
 	s.outbox = transport.NewOutbox(s, s.fail)
 	s.timer = time.AfterFunc(time.Hour, s.check)
 	s.timer.Stop()
@@ -90,6 +95,9 @@ func (s *session) fail(err error) {
 func (s *session) receive(ctx context.Context, deliver func(wire.Message)) error {
 	limit := rate.NewLimiter(receiveRate, receiveRate)
 	var farewell error
+	if s.doubtsTrip() {
+		s.probe()
+	}
 	for {
 		_ = s.setReading(true)
 		message, err := wire.Read(s)
@@ -109,6 +117,7 @@ func (s *session) receive(ctx context.Context, deliver func(wire.Message)) error
 		farewell = nil
 		switch message := message.(type) {
 		case *wire.Pong:
+			s.timePong()
 		case *wire.Ping:
 			s.send(&wire.Pong{})
 		case *wire.Refusal:
@@ -122,6 +131,20 @@ func (s *session) receive(ctx context.Context, deliver func(wire.Message)) error
 			s.fail(fmt.Errorf("%w: unexpected %T", wire.ErrMalformed, message))
 		}
 	}
+}
+
+func (s *session) timePong() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.pongsOwed = max(s.pongsOwed-1, 0); !s.timedFrom.IsZero() {
+		s.rtt, s.timedFrom = min(s.rtt, time.Since(s.timedFrom)), time.Time{}
+	}
+}
+
+func (s *session) doubtsTrip() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.rtt > doubtfulTrip
 }
 
 // setReading returns the reason why the session failed, if it has.
@@ -158,7 +181,7 @@ func (s *session) Write(p []byte) (written int, err error) {
 		s.written = time.Now()
 		// A small reply to something just heard needs no proof that the connection lives.
 		if s.inFlight += len(piece); s.due.IsZero() && (s.inFlight > replySize || s.written.Sub(s.heard) > pingAfter/2) {
-			s.arm(pingAfter + 2*s.conn.RTT)
+			s.arm(pingAfter + 2*s.rtt)
 			s.onlyCalls = true
 		}
 		s.onlyCalls = s.onlyCalls && len(piece) <= callSize
@@ -188,7 +211,7 @@ func (s *session) patience() time.Duration {
 	if meanwhile := s.carried.Load() - s.carriedAt; meanwhile < fastLink {
 		queued += meanwhile
 	}
-	return pongWithin + 2*s.conn.RTT + time.Duration(min(queued, maxQueued))*time.Second/slowRate
+	return pongWithin + 2*s.rtt + time.Duration(min(queued, maxQueued))*time.Second/slowRate
 }
 
 // moving reports whether the kernel has seen progress that reads and writes do not
@@ -212,6 +235,9 @@ func (s *session) probe() {
 	already := s.pinged
 	if !already {
 		s.pinged, s.moved = true, time.Now()
+		if s.pongsOwed++; s.pongsOwed == 1 {
+			s.timedFrom = s.moved
+		}
 		s.carriedAt, s.progress = s.carried.Load(), s.conn.Progress()
 		s.arm(s.patience())
 	}
@@ -278,7 +304,7 @@ func (s *session) test(busy bool) {
 	s.tested = time.Now()
 	overdue := s.owesPing()
 	s.mu.Unlock()
-	if overdue || busy || !s.conn.Nudge() {
+	if overdue || busy || s.doubtsTrip() || !s.conn.Nudge() {
 		s.probe()
 	}
 }

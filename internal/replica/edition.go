@@ -48,7 +48,7 @@ type editions struct {
 	// an act is in force again if its successor turns out to be a thief's.
 	Former []*editions `cbor:"5,keyasint,omitempty"`
 
-	refused []uint64 // serials of peers' editions that did not follow
+	refused []format.Hash // IDs of peers' editions that did not follow
 }
 
 type edition struct {
@@ -206,19 +206,56 @@ func (r *Replica) TakeEdition(list *serverlist.List) error {
 	return nil
 }
 
-func editionID(serial uint64) format.Hash {
-	return format.Sum("edition", binary.BigEndian.AppendUint64(nil, serial))
+// Handovers counts the publisher's keys before the one that signed the edition in use.
+func (r *Replica) Handovers() uint8 {
+	if r.editionSerial() == 0 {
+		return 0
+	}
+	return handoversOf(r.Servers())
 }
 
-// laterEditionOf returns the ID of a peer's edition, if this device should ask for it. One with a lower serial
-// may be a new key's. But mostly it is one that this device skipped, so a peer that stays away is not asked for ever.
+func handoversOf(list *serverlist.List) uint8 { return uint8(len(list.Succession)) }
+
+// noteHandovers keeps what a letter with a peer's latest statement says of its edition's key.
+func (r *Replica) noteHandovers(p *Peer, m *Mail) {
+	if m.Stated != nil && m.Stated.Counter == p.Stated.Counter && m.Handovers != p.Handovers {
+		p.Handovers = m.Handovers
+		r.cfg.Observer.Unsaved(true)
+	}
+}
+
+// editionID names an edition by its serial, and with handovers above zero also by its key.
+func editionID(serial uint64, handovers uint8) format.Hash {
+	name := binary.BigEndian.AppendUint64(nil, serial)
+	if handovers > 0 {
+		name = append(name, handovers)
+	}
+	return format.Sum("edition", name)
+}
+
+func editionIDs(list *serverlist.List) []format.Hash {
+	return []format.Hash{editionID(list.Serial, 0), editionID(list.Serial, handoversOf(list))}
+}
+
+// laterEditionOf returns the ID of a peer's edition, if this device should ask for it. One with a lower serial may be a new
+// key's, though the peer does not say so. But mostly it is one that this device skipped, so a peer that stays away is not asked for ever.
 func (r *Replica) laterEditionOf(p *Peer) (format.Hash, bool) {
 	own, theirs := r.editionSerial(), p.Stated.Edition
-	if own == 0 || theirs == 0 || p.Stated.Roster != r.roster.Digest || r.editions.index(theirs) >= 0 ||
-		slices.Contains(r.editions.refused, theirs) || theirs < own && r.Since(p.Arrived) > staleAfter {
+	if own == 0 || theirs == 0 || p.Stated.Roster != r.roster.Digest {
 		return format.Hash{}, false
 	}
-	return editionID(theirs), true
+	id := editionID(theirs, 0)
+	if p.Handovers > r.Handovers() {
+		id = editionID(theirs, p.Handovers)
+	} else if r.editions.index(p) >= 0 || theirs < own && r.Since(p.Arrived) > staleAfter {
+		return format.Hash{}, false
+	}
+	return id, !slices.Contains(r.editions.refused, id)
+}
+
+func (r *Replica) awaitsEditionOf(p *Peer) bool {
+	return slices.Contains(r.awaitedEditions, editionID(p.Stated.Edition, 0)) ||
+		slices.Contains(r.awaitedEditions, editionID(p.Stated.Edition, p.Handovers))
 }
 
 func (r *Replica) wantedEditions() (ids []format.Hash) {
@@ -239,7 +276,7 @@ func (r *Replica) wantEditions() {
 
 // packedEdition returns the edition in use if that has the ID, and otherwise nil.
 func (r *Replica) packedEdition(id format.Hash) []byte {
-	if serial := r.editionSerial(); serial == 0 || editionID(serial) != id {
+	if r.editionSerial() == 0 || !slices.Contains(editionIDs(r.Servers()), id) {
 		return nil
 	}
 	return r.editions.Kept[len(r.editions.Kept)-1].Packed
@@ -253,14 +290,18 @@ func (r *Replica) takePackedEdition(m *Mail, data []byte) bool {
 	}
 	m.hadEdition = true // A peer has only one to give, and each can unpack to a thousand times its size.
 	list, err := unpackList(data)
-	if err != nil || !slices.Contains(wanted, editionID(list.Serial)) {
+	if err != nil {
+		return false
+	}
+	asked := slices.DeleteFunc(editionIDs(list), func(id format.Hash) bool { return !slices.Contains(wanted, id) })
+	if len(asked) == 0 {
 		return false
 	}
 	if err := r.TakeEdition(list); err != nil {
 		if !errors.Is(err, serverlist.ErrOlder) {
 			m.refuse(err)
 		}
-		r.editions.refused = append(r.editions.refused[max(len(r.editions.refused)-format.MaxPaired, 0):], list.Serial)
+		r.editions.refused = append(r.editions.refused[max(len(r.editions.refused)-2*format.MaxPaired, 0):], asked...)
 		r.takeStock()
 	}
 	return true
@@ -285,7 +326,7 @@ func (r *Replica) EditionDue(cutOff bool) (EditionFetch, bool) {
 		return EditionFetch{}, false
 	}
 	leftToPeer := slices.ContainsFunc(r.peers, func(p *Peer) bool {
-		lags := p.Stated.Edition < r.editionSerial() || r.editions.index(p.Stated.Edition) >= 0 && p.Stated.Edition != r.editionSerial()
+		lags := p.Stated.Edition < r.editionSerial() || r.editions.index(p) >= 0 && r.editions.index(p) < len(r.editions.Kept)-1
 		return p.ID.Compare(r.id) < 0 && r.Since(p.Arrived) < every && !lags
 	})
 	if leftToPeer && !cutOff && r.Since(next) < anyoneAfter*every {

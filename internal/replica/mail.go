@@ -161,6 +161,7 @@ func (r *Replica) Take(m *Mail) *Peer {
 	}
 	r.noteLater(p, m.later)
 	r.noteRelease(p, m)
+	r.noteHandovers(p, m)
 	if m.Stated != nil && m.Stated != p.Stated {
 		r.completeAfter(p.Stated, m.Stated) // A request is answered from the statement that came with it.
 	}

@@ -93,6 +93,8 @@ type Issued struct {
 type peerState struct {
 	// Release is the program that it last said it runs.
 	Release string `cbor:"70,keyasint,omitempty"`
+	// Handovers is as in its latest letter.
+	Handovers uint8 `cbor:"77,keyasint,omitempty"`
 
 	Statement []byte `cbor:"1,keyasint,omitempty"`
 	// Arrived is when that statement came, or else when the peer became known.

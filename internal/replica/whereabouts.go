@@ -101,11 +101,20 @@ func (r *Replica) mayBeOn(p *Peer, e *editions, i int) bool {
 
 // statedBy returns the index of the edition that a peer last stated. Serials give no order, as a new key may start
 // lower. So one that is not kept counts as the oldest, which the two are the likeliest to have had in common.
-func (e *editions) statedBy(p *Peer) int { return max(e.index(p.Stated.Edition), 0) }
+func (e *editions) statedBy(p *Peer) int {
+	i := max(e.index(p), 0)
+	if i == len(e.Kept)-1 && handoversOf(e.Kept[i].list) != p.Handovers {
+		return 0 // It may be on an earlier key's, which this device skipped.
+	}
+	return i
+}
 
-func (e *editions) index(serial uint64) int {
-	// Two keys may have used one serial. A peer is then taken to lag, which costs only connections.
-	return slices.IndexFunc(e.Kept, func(k edition) bool { return k.list.Serial == serial })
+// index finds the edition that a peer has stated. Two keys may have used one serial, and a peer that
+// does not say which is taken to lag. That costs only connections.
+func (e *editions) index(p *Peer) int {
+	return slices.IndexFunc(e.Kept, func(k edition) bool {
+		return k.list.Serial == p.Stated.Edition && handoversOf(k.list) >= p.Handovers
+	})
 }
 
 func (e *editions) recent(i int) bool { return i >= len(e.Kept)-1-recentLists }

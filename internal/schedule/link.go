@@ -23,7 +23,7 @@ type link struct {
 	rank      int
 	spare     bool          // it is not one of the usual servers
 	released  bool          // its turn after an outage has come
-	since     time.Duration // when it was last wanted or unwanted
+	since     time.Duration // when it was last wanted or unwanted, or a direct link came up
 	rtt       time.Duration
 	failedAt  [lanes]time.Duration // so that paths which brought nothing take turns
 	promptAt  time.Duration        // when a peer last answered promptly by it
@@ -115,6 +115,7 @@ func (s *Scheduler) Up(path wire.Path, welcome *wire.Welcome) {
 	l := s.byPath[path]
 	if path.Role == wire.Direct && l == nil && s.online {
 		l = s.addLink(path, s.x.HomeSecret())
+		l.since = s.now
 	} else if l == nil || !l.wanted {
 		return
 	}

@@ -6,7 +6,7 @@ State: open
 
 | Test | What happened | Done |
 |---|---|---|
-| `TestSyncWaitsForAConfiguredPeerThatIsSlowerThanTheMailbox` | One `Sync` ended without the edit. Not traced: either the NAS was later than the 2 s allowed, or the round ended between the link and the first answer | The test now syncs until the edit comes, within 30 s, as the tester's case does. It still fails on 49c67af. The second cause would be a fault of the product, and is not ruled out |
+| `TestSyncWaitsForAConfiguredPeerThatIsSlowerThanTheMailbox` | One `Sync` ended without the edit | It was a [fault of the product](W2-sync-ends-before-a-links-first-answer.md), now fixed. The test has a single `Sync` again |
 | `TestScripts/killed` | In the same run, a daemon did not answer for 5 s, and `sync` exited 4. Not traced | Nothing. It passed 72 runs of 72 afterwards |
 | `TestEachMeasurementRunsAgainstARealRelay` | The relay was charged no processor time in a window of 250 ms, so a rate was missing | The window is 1 s |
 

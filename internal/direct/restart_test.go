@@ -9,7 +9,6 @@ import (
 
 	"github.com/quic-go/quic-go/testutils/simnet"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -49,8 +48,9 @@ func TestAConfiguredPeerIsFoundAgainAfterAPowerCut(t *testing.T) {
 		})
 		return wrong
 	}
-	if err := findsIt(false); err != nil {
-		t.Fatal(err)
+	for _, hasRelay := range []bool{false, true} {
+		if err := findsIt(hasRelay); err != nil {
+			t.Errorf("with a relay: %v; %v", hasRelay, err)
+		}
 	}
-	knownbug.Shows(t, "H5-restarted-peer-is-not-found", findsIt(true))
 }

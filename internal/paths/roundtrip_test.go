@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -16,7 +15,7 @@ func TestOneSlowHandshakeDoesNotSlowALaterFailover(t *testing.T) {
 			w.Want(nil)
 			s.queue.Store(int64(handshake))
 			w.Want(w.paths)
-			time.Sleep(time.Minute)
+			time.Sleep(handshake + 3*time.Second)
 			if w.up() != 1 {
 				t.Fatalf("the path is not up: %v", w.Info())
 			}
@@ -30,8 +29,9 @@ func TestOneSlowHandshakeDoesNotSlowALaterFailover(t *testing.T) {
 		})
 		return wrong
 	}
-	if err := after(0); err != nil {
-		t.Fatal(err)
+	for _, handshake := range []time.Duration{0, 3 * time.Second, 7 * time.Second} {
+		if err := after(handshake); err != nil {
+			t.Errorf("after a handshake of %v: %v", handshake, err)
+		}
 	}
-	knownbug.Shows(t, "H5-slow-handshake-slows-later-failover", after(7*time.Second))
 }
