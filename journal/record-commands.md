@@ -13,6 +13,8 @@ Most of the bugs had one of three causes, and each now has one place:
 | A held write that dies takes another twin's value | `spill` |
 | A change's purpose was guessed from its looks | flags: acceptance, a survivor's date, after a purge |
 
+A restore that crosses a purge was fixed later in the same way, with [reserves](restores-and-purges.md).
+
 ## The model
 
 `TestCommandsDoWhatTheGuideSays` plays 60 commands on three devices, one of which is removed, with checkpoints, imports and open editors. It compares what is shown before and after each: nothing goes that the owner did not replace,

@@ -16,7 +16,7 @@ import (
 
 func (a *app) heldCmd() *cobra.Command {
 	var reveal bool
-	cmd := a.command("held", "List edits from removed devices, which wait for your word", 0, 0, func([]string) error {
+	cmd := a.command("held", "List values that wait for your word: of removed devices, or of a restore that crossed a purge", 0, 0, func([]string) error {
 		values, err := ask(a, daemon.Held)
 		if err != nil {
 			return err

@@ -133,7 +133,7 @@ func (a *app) printChores(s keystead.Status) {
 		a.line("conflicts:  %s (see `keystead conflicts`)", count(s.Conflicts, "record"))
 	}
 	if s.Held > 0 {
-		a.line("held:       %s of removed devices (see `keystead held`)", count(s.Held, "edit"))
+		a.line("held:       %s (see `keystead held`)", count(s.Held, "edit"))
 	}
 	if s.AwaitHistory > 0 && !s.Joining {
 		a.line("incomplete: %s cannot be read %s", count(s.AwaitHistory, "edit"), untilHistory)

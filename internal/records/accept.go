@@ -32,7 +32,7 @@ func (s *State) Accept(now int64, random io.Reader, ids ...string) (Draft, error
 func (s *State) heldValues(ids []string) (map[uint64][]write, error) {
 	values, err := s.values(ids)
 	for _, id := range slices.Sorted(maps.Keys(values)) {
-		if i := slices.IndexFunc(values[id], func(w write) bool { return w.of.applied() }); i >= 0 {
+		if i := slices.IndexFunc(values[id], func(w write) bool { return w.of.applied() && !w.isReserve() }); i >= 0 {
 			return nil, fmt.Errorf("%w ID: value %s is not held", ErrInvalid, values[id][i].handle())
 		}
 	}
@@ -96,7 +96,9 @@ func (a *accepting) run(chosen []write) {
 			a.acceptPurge(w)
 		}
 	}
-	writes := a.withMarks(slices.DeleteFunc(chosen, func(w write) bool { return w.key == keyPurge }))
+	reserves := slices.DeleteFunc(slices.Clone(chosen), func(w write) bool { return !w.isReserve() })
+	a.acceptReserves(reserves)
+	writes := a.withMarks(slices.DeleteFunc(chosen, func(w write) bool { return w.key == keyPurge || w.isReserve() }))
 	for _, w := range writes {
 		a.chosen[w.slot()] = true
 	}
@@ -104,7 +106,7 @@ func (a *accepting) run(chosen []write) {
 		a.inPlaceOf(w)
 	}
 	if !purging {
-		a.name(writes)
+		a.name(append(writes, reserves...))
 	}
 }
 
@@ -118,7 +120,7 @@ func (a *accepting) withMarks(values []write) (all []write) {
 	}
 	for _, c := range a.held {
 		for _, w := range c.appendLive(nil) {
-			if picked[w.slot()] || !w.notable() && w.key[0] != tagDiscard && parts[part{c.src.edit, c.header().record}] {
+			if picked[w.slot()] || !w.notable() && w.key[0] != tagDiscard && (!w.isReserve() || a.s.hasChunks(w)) && parts[part{c.src.edit, c.header().record}] {
 				all = append(all, w)
 			}
 		}

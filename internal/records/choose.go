@@ -58,9 +58,14 @@ func (s *State) values(ids []string) (map[uint64][]write, error) {
 		conflict := s.inConflict(r)
 		for c := range r.all() {
 			for w := range c.writes() {
-				if (r.remembers(w) || !w.dead()) && w.notable() || conflict && c.applied() && !w.dead() {
+				if (r.remembers(w) || !w.dead()) && w.notable() || conflict && c.applied() && !w.dead() && !w.isReserve() {
 					p.offer(w.handle(), place{c, w.index})
 				}
+			}
+		}
+		if r.tally.held > 0 {
+			for _, w := range r.stranded(r.heads(nil)) {
+				p.offer(w.handle(), place{w.of, w.index})
 			}
 		}
 	}
@@ -103,7 +108,7 @@ func (s *State) Resolve(now int64, random io.Reader, choices ...Choice) (Draft, 
 		return e.chooseAll(ids, func(r *record, chosen []write) error {
 			keys := map[string]bool{}
 			for _, w := range chosen {
-				keys[w.key] = true
+				keys[w.plain().key] = true
 			}
 			for _, w := range r.heads(nil) {
 				if !seen[w.of.id] && (keys[w.key] || keys[keyPurge] || w.key == keyState && w.removes()) {
@@ -140,7 +145,7 @@ func (e *editor) choose(r *record, chosen []write) error {
 	var writes []staged
 	h, at, spill := r.heads(nil), map[string]int{}, e.s.spillFrom(r)
 	for _, w := range chosen {
-		if w.content() && w.dead() {
+		if w = w.plain(); w.content() && w.dead() {
 			w.key = h.keyFor(w.key[0], w.key[1:]) // The name may have been given another spelling since.
 		}
 		i, again := at[w.key]

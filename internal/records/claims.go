@@ -38,7 +38,7 @@ func (s *State) heldClaims() heldClaims {
 		}
 		own := names.Normal(r.path)
 		for _, w := range r.held(r.heads(nil)) {
-			if claims[own] = append(claims[own], label(w.key)); w.key == keyPath {
+			if claims[own] = append(claims[own], label(w.plain().key)); w.key == keyPath {
 				target := names.Normal(w.value)
 				claims[target] = append(claims[target], FieldPath)
 			}

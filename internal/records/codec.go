@@ -60,6 +60,10 @@ const (
 	keyCreated  = "c"
 	keyImported = "i" // the fingerprint of the entry that the record was made from
 	keyPurge    = "x"
+
+	// These are followed by the name of a field or of an attachment; see reserve.go. They sort before all others.
+	tagFileReserve  = 'A'
+	tagFieldReserve = 'F'
 )
 
 // The first byte of a keyState value. The record's path may follow, so that an edit

@@ -222,6 +222,10 @@ func (e *editor) change(r *record, writes []staged, base []changeID) {
 	if active && index(keyPath) < 0 {
 		writes[i].value = writes[i].value[:1] + r.path
 	}
+	e.settleReserves(r, h, writes, i >= 0 && !active)
+	if active && (r.trashed || !plain && slices.ContainsFunc(h.of(keyState), write.removes)) {
+		e.keepReserves(r, h, writes)
+	}
 	header := e.header(r.id, 1)
 	if e.s.erasedIn(r) > 0 || h.nameless() {
 		header.flags = changeAfterPurge

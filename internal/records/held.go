@@ -17,10 +17,11 @@ func (s *State) Discard(now int64, random io.Reader, ids ...string) (Draft, erro
 			r := s.shown(id)
 			h := r.heads(nil)
 			listed := slices.DeleteFunc(values[id], func(w write) bool { return h.has(discardKey(w)) })
-			if len(listed) == int(r.tally.held) && s.whollyHeld(r, h) {
+			if len(listed) == int(r.tally.held) && (s.whollyHeld(r, h) || r.onlyReserves()) {
 				e.purge(r) // nothing else is left of it
 			} else {
-				e.markDiscarded(listed)
+				e.discardReserves(r, h, listed)
+				e.markDiscarded(slices.DeleteFunc(listed, write.isReserve))
 			}
 		}
 		return nil

@@ -165,6 +165,17 @@ func currentValues(s *State) map[string]bool {
 	return values
 }
 
+// currentOrHeld adds the values that a restore has saved from a purge, which are held whoever wrote them.
+func currentOrHeld(s *State) map[string]bool {
+	values := currentValues(s)
+	for r := range s.allShown() {
+		for _, w := range r.stranded(r.heads(nil)) {
+			values[w.value] = true
+		}
+	}
+	return values
+}
+
 func claimed(path string) string { before, _, _ := strings.Cut(path, "~"); return before }
 
 // do saves a draft, unless the command is refused, and notes what it replaces.
@@ -390,14 +401,14 @@ func (m *model) accept(o *owner) {
 		last = max(last, v.Origin.Seq)
 	}
 	seen := slices.Collect(maps.Keys(m.seenBy(func(by Origin) bool { return by.Author == m.phone && by.Seq <= last })))
-	synced := currentValues(load(m, hold(o.batches, format.DeviceID{}, 0)))
+	synced := currentOrHeld(load(m, hold(o.batches, format.DeviceID{}, 0)))
 	draft, err := o.Accept(o.now, o.random, idsOf(some)...)
 	if m.do(o, "", seen, draft, err) == "" {
 		return
 	}
 	m.checkOnlyReplaces(o, before, seen)
 	if all && !m.settled {
-		equal(m, "values after accepting everything, and after syncing", currentValues(o.State), synced)
+		equal(m, "values after accepting everything, and after syncing", currentOrHeld(o.State), synced)
 	}
 	for _, v := range o.Held() {
 		equal(m, "still held", slices.Contains(idsOf(some), v.ID), false)

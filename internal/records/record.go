@@ -35,6 +35,7 @@ type record struct {
 	twins   []*record // those that it stands for; it then has no changes of its own
 
 	visible, trashed, archived bool
+	hollow                     bool // it is visible only so that the owner sees its stranded reserves
 
 	tally             tally
 	path              string // the path that it claims; see State.name
@@ -190,8 +191,9 @@ func discardKey(w write) string {
 	return string(append(append([]byte{tagDiscard}, w.of.id[:]...), byte(w.index)))
 }
 
-// held returns the held writes that the owner has yet to choose or discard.
+// held returns the held writes and stranded reserves that the owner has yet to choose or discard.
 func (r *record) held(h heads) (out []write) {
+	out = r.stranded(h)
 	for _, c := range r.live {
 		if c.applied() {
 			continue
@@ -261,10 +263,15 @@ func (r *record) summarize(buf heads) heads {
 		if of.conflicting() {
 			r.tally.conflicts++
 		}
+		if w.isReserve() {
+			continue
+		}
 		for _, w := range of {
 			r.tally.chunks += int32(len(w.chunks) / hashSize)
 		}
 	}
+	r.hollow = !r.visible && len(r.stranded(h)) > 0
+	r.visible = r.visible || r.hollow
 	if r.created > maxTime {
 		r.created = r.modified
 	}
@@ -293,5 +300,5 @@ func ownerFirst(a, b *record) int {
 	if a.trashed {
 		age = cmp.Compare(b.modified, a.modified)
 	}
-	return cmp.Or(falseFirst(a.trashed, b.trashed), age, cmp.Compare(a.id, b.id))
+	return cmp.Or(falseFirst(a.trashed, b.trashed), falseFirst(a.hollow, b.hollow), age, cmp.Compare(a.id, b.id))
 }

@@ -1,11 +1,8 @@
 package records
 
 import (
-	"fmt"
 	"slices"
 	"testing"
-
-	"keystead.example/keystead/internal/knownbug"
 )
 
 // eachReturn runs a test for each way to bring "site" back from the trash.
@@ -22,32 +19,13 @@ func (d *device) lastWrites() (all []write) {
 	return all
 }
 
-func TestRecordThatCameBackOutlivesAnEmptiedTrash(t *testing.T) {
-	eachReturn(t, func(t *testing.T, bringBack func(*device, string)) {
-		a, b := pair(t)
-		a.save(a.Attach(a.now, a.random, "site", "codes", chunkStore{}.seal(a, []byte("123"))))
-		deletion := a.remove("site")
-		meet(a, b)
-		bringBack(a, deletion)
-		a.want("site", "username", "me", "password", "first")
-		b.save(b.EmptyTrash(b.now, b.random, must(b.Get("site")).ID))
-		emptied := checkpoint(t, b.batches)
-		b.State = load(t, above(a.batches, emptied), emptied)
-		got, wrong := b.Get("site")
-		if wrong == nil && (got.Fields["username"] != "me" || got.Fields["password"] != "first" || len(got.Files) != 1) {
-			wrong = fmt.Errorf("it has only %v and %v", got.Fields, got.Files)
-		}
-		knownbug.Shows(t, "L8-emptied-trash-wipes-a-restored-record", wrong)
-	})
-}
-
 // A device on an earlier release would show a repeated value in place of a concurrent, newer one.
 func TestRestoringRepeatsNoValue(t *testing.T) {
 	eachReturn(t, func(t *testing.T, bringBack func(*device, string)) {
 		a, _ := pair(t)
 		bringBack(a, a.remove("site"))
 		for _, w := range a.lastWrites() {
-			equal(t, "key written", w.key, keyState)
+			equal(t, "an earlier release shows "+w.key, w.notable(), w.key == keyState)
 		}
 	})
 }

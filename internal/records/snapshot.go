@@ -83,7 +83,7 @@ func (s *State) allowance() map[*change]uint64 {
 			imported := c.header().flags&changeImported != 0
 			for w := range c.writes() {
 				switch {
-				case !w.dead() || !r.remembers(w):
+				case !w.dead() || !r.remembers(w) || w.isReserve():
 				case imported && len(w.chunks) == 0:
 					kept[c] |= w.bit()
 				case (w.key != keyState || w.notable()) && depths[w.key] < HistoryDepth:

@@ -303,7 +303,8 @@ func (h heads) allFiles() []NamedFile {
 // Export returns every record, the trash too, in order of path. The values that are
 // not shown in a conflict are in the history, or among the files. Held values are left out.
 func (s *State) Export() []Entry {
-	all := s.inOrder(listed(true))
+	all := s.inOrder(func(r *record) bool { return !r.hollow })
+	slices.SortStableFunc(all, func(a, b named) int { return strings.Compare(a.record.path, b.record.path) })
 	out := make([]Entry, len(all))
 	shares := slices.Collect(slices.Chunk(all, shareRecords))
 	parallel.Share(shares, len(shares), func(shares iter.Seq2[int, []named]) {

@@ -254,7 +254,7 @@ func revivable(c *change, current heads, lacks func(write) bool) [][]write {
 	for w := range c.writes() {
 		of := current.of(w.key)
 		switch {
-		case w.key == keyImported || w.key[0] == tagTie || w.key[0] == tagDiscard:
+		case w.key == keyImported || w.key[0] == tagTie || w.key[0] == tagDiscard || w.isReserve():
 		case len(of) == 0 || lacks(w) || w.dead() && slices.ContainsFunc(of, lacks): // An old attachment must not pass for the current one.
 		case len(of) > 1:
 			groups = append(groups, []write{w})

@@ -340,7 +340,7 @@ func (s *State) Held() (out []Value) {
 		writes := r.held(r.heads(nil))
 		slices.SortStableFunc(writes, func(a, b write) int { return newestFirst(a.of, b.of) })
 		for _, w := range writes {
-			out = append(out, w.show(s.name(r), false))
+			out = append(out, w.plain().show(s.name(r), false))
 		}
 	}
 	return out

@@ -1,12 +1,22 @@
 # `trash empty` erases a record that another device has restored
 
-State: open
+State: fixed
 
 **Found by** a model tester (leads): `trash-empty-wipes-restored-record`.
 
 **How it shows.** A restore has synced. A phone that has not heard of it empties its trash, and the record is gone everywhere, with no word. For 30 days `undo --paper` brings it back, into the trash, and `restore` takes it out.
 
 **Cause.** A restore writes only the state. The purge kills every value, and a state alone is no record.
+
+**Fix.** A restore carries a reserve of each value, under a key that no release shows. If a purge leaves the field with no write, the record is listed and the reserve is offered as a held value.
+[The decision](../restores-and-purges.md) says why. The purge itself is as it was.
+
+**Wrong at first.** The record that held only reserves took its path from a newer, real record, and went into exports as an empty entry. The property test found it.
+
+**Cost.** A restored record takes twice its bytes until it is deleted or its fields are set again; attachments are named again, not stored again. A restore of a record with an attachment is synced only once a peer has that too.
+Two new kinds of key, which 49c67af keeps and ignores. Time: not measured.
+
+**What is left.** The record's old values and its date come back only with `undo --paper`. A restore that is made on 49c67af has no reserves, and is lost as before.
 
 ## The fix that was undone
 
@@ -35,9 +45,10 @@ Their flag remains for one use: the date of a record that has outlived a purge.
   The values would have to be saved outside the merged state before the checkpoint is used. The new writes would again be copies under the owner's name, made now with nobody asking, and a thief's restore must not start them.
 - **Showing the bare restore as an empty record with a conflict.** That would end the silence but not the loss, and `undo --paper` would have to learn that such a record has vanished.
 
-The second is the one left to try, with the copies held until the owner accepts them.
+**Test.** `TestRecordThatCameBackOutlivesAnEmptiedTrash` and the rest of `reserve_test.go`; the transcript `trash_crossed`.
 
-**Test.** `TestRecordThatCameBackOutlivesAnEmptiedTrash`, expected to fail.
+**Changed tests.** For reserves: the first of those now accepts the held values before it reads them. `TestRestoringRepeatsNoValue` allowed no key but the state, and now allows none that a release shows but the state.
+The model's "accepting everything is like syncing" counts reserves that a purge has stranded on both sides, since syncing leaves those held too.
 
-**Changed tests.** That test was a plain one. `TestSaveThatNeverSawARestoredValueConflictsWithIt` needed a spare; as `TestSaveThatNeverSawAPurgesSurvivorConflictsWithIt` it sets the value that survives.
+When spares were taken out: `TestSaveThatNeverSawARestoredValueConflictsWithIt` needed a spare; as `TestSaveThatNeverSawAPurgesSurvivorConflictsWithIt` it sets the value that survives.
 The model no longer excuses a live value that is not shown.
