@@ -22,7 +22,7 @@ func (s *State) Salvage(other *State, saw, pass func(Origin) bool) {
 		}
 		src := *c.src
 		src.standing = quarantined
-		raw := withMoreParents(c.without(c.dead), s.replacedIn(other, c, saw))
+		raw := withMoreParents(c.without(c.dead), append(s.replacedIn(other, c, saw), s.absentAncestors(other, c)...))
 		if r := s.add(&change{id: c.id, hearsay: true, dead: c.dead, unknown: c.dead, raw: raw, src: &src}); r != nil {
 			s.refresh(r)
 		}
@@ -52,6 +52,12 @@ func (s *State) replacedIn(other *State, by *change, saw func(Origin) bool) (ids
 		}
 	}
 	return ids
+}
+
+// absentAncestors lists the changes that s lacks, and from which one of other's descends. Any of them may yet come,
+// without those in between.
+func (s *State) absentAncestors(other *State, c *change) []changeID {
+	return slices.DeleteFunc(other.replacedAncestors(c), func(id changeID) bool { return s.changes[id] != nil })
 }
 
 // line is the changes through which a write descends from earlier ones to its key.

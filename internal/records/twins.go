@@ -24,7 +24,7 @@ func (s *State) newRecord(id uint64) *record {
 	if s.families == nil {
 		s.families = map[family]*record{}
 	}
-	r := &record{id: id, sibling: s.families[familyOf(id)]}
+	r := &record{id: id, erased: s.purgedUpTo(id), sibling: s.families[familyOf(id)]}
 	s.records[id], s.families[familyOf(id)] = r, r
 	return r
 }

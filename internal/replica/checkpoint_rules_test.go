@@ -14,7 +14,7 @@ import (
 // signCheckpoint signs a true checkpoint, after alter has had its way with the header.
 func (f *folder) signCheckpoint(alter func(*format.Header)) *format.Revision {
 	state := f.state()
-	h, chunks := f.draftCheckpoint(&scope{f.graph.Frontier(), replaying{state: state, old: f.old.merged}})
+	h, chunks := f.draftCheckpoint(&scope{frontier: f.graph.Frontier(), replaying: replaying{state: state, old: f.old.merged}})
 	for id, data := range chunks {
 		f.storeChunk(id, data)
 	}

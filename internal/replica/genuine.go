@@ -20,16 +20,16 @@ type provenance struct {
 	// Stray says that some checkpoint has given values from outside its set, so that Trusted means nothing.
 	Stray bool `cbor:"3,keyasint,omitempty"`
 	// Purges are the latest that it has merged. The snapshot has no trace of them.
-	Purges []pastPurge `cbor:"4,keyasint,omitempty"`
+	Purges []pastPurge `cbor:"5,keyasint,omitempty"`
 }
 
 type pastPurge struct {
-	_     struct{} `cbor:",toarray"`
-	Ref   format.Ref
-	Ended []byte
+	_      struct{} `cbor:",toarray"`
+	Ref    format.Ref
+	Change []byte
 }
 
-// pastPurgeBytes bounds what a checkpoint remembers of them, at about 600 records.
+// pastPurgeBytes bounds what a checkpoint remembers of them, at about 500 records.
 const pastPurgeBytes = 64 << 10
 
 // trusted returns the tips of the revisions whose values a snapshot has on some checkpoint's word.
@@ -51,7 +51,7 @@ func (r *Replica) madeFrom(inputs []*checkpoint, merged *records.State) provenan
 	inSnapshot := r.setOf(inputs...)
 	for _, made := range merged.PurgesMade() {
 		if !p.Stray && !inSnapshot.Has(refOf(made.Origin)) { // A snapshot's may be forged.
-			purges = append(purges, pastPurge{Ref: refOf(made.Origin), Ended: made.Ended})
+			purges = append(purges, pastPurge{Ref: refOf(made.Origin), Change: made.Change})
 		}
 	}
 	room, seen := pastPurgeBytes, map[string]bool{}
@@ -121,7 +121,7 @@ func (r *Replica) genuineValues(state *records.State) (all []find) {
 		}
 		for _, purge := range k.Provenance.Purges {
 			if lacked[purge.Ref] {
-				all = append(all, r.purgeAgain(state, purge)...)
+				all = append(all, purge.again(state)...)
 			}
 		}
 	}
@@ -130,14 +130,14 @@ func (r *Replica) genuineValues(state *records.State) (all []find) {
 	})
 }
 
-func (r *Replica) purgeAgain(state *records.State, purge pastPurge) (all []find) {
-	draft, err := state.PurgeAgain(r.wall, r.cfg.Rand, purge.Ended)
-	r.fail(err)
-	for _, body := range draft.Bodies {
-		from := records.Origin{Author: purge.Ref.Author, Seq: purge.Ref.Seq, Rev: purge.Ref.Hash}
-		all = append(all, find{records.Batch{Origin: from, Body: body.Data}, []format.Ref{purge.Ref}})
+// again returns the purge, unless some records have nothing left that it named.
+func (p pastPurge) again(state *records.State) []find {
+	body := state.PurgeAgain(p.Change)
+	if body == nil {
+		return nil
 	}
-	return all
+	from := records.Origin{Author: p.Ref.Author, Seq: p.Ref.Seq, Rev: p.Ref.Hash}
+	return []find{{records.Batch{Origin: from, Body: body}, []format.Ref{p.Ref}}}
 }
 
 // find is an edit that is to be copied.

@@ -6,14 +6,97 @@ import (
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/records"
 )
 
-// Holes are given up when no paired device has their edits. A device that comes later, as from a backup, may have
-// one after all. The checkpoint covers that edit, so erasing would drop it. The device writes a copy of it first.
+// Holes are given up when no paired device has their edits. A device may have one after all: from a backup, after a
+// long absence, or from its attic. It merges the edit as its author signed it, and writes a checkpoint that lacks less.
+// So the edit applies or is held as it always would have, and whatever has replaced or purged it since still does.
 
-// copyGivenUp writes copies of the edits that the active checkpoints have done without, and that this device has.
-func (r *Replica) copyGivenUp() {
+// recovered is what this device has of the edits that the records lack.
+type recovered struct {
+	// snapshots are superseded checkpoints that have some of them, and edits the others.
+	snapshots []*checkpoint
+	edits     []*history.Node
+	// awaitsKey says that one more is stored, whose key has yet to come.
+	awaitsKey bool
+}
+
+func (g recovered) any() bool { return g.snapshots != nil || g.edits != nil }
+
+// findGivenUp must be called while unlocked.
+func (r *Replica) findGivenUp() (found recovered) {
+	state, err := r.Records()
+	if err != nil || r.stillWithout() == nil {
+		return found
+	}
+	covered := r.setOf(r.active...)
+	lacked := slices.DeleteFunc(state.Lacks(), func(ref format.Ref) bool { return !covered.Has(ref) })
+	for _, k := range slices.Backward(r.usable) {
+		set := r.setOf(k)
+		if slices.Contains(r.active, k) || !slices.ContainsFunc(lacked, set.Has) {
+			continue
+		}
+		earlier, _, err := r.replay([]*checkpoint{k}, nil, r.applier())
+		if err != nil {
+			continue
+		}
+		has := func(ref format.Ref) bool { return set.Has(ref) && !earlier.DoesWithout(ref) }
+		if slices.ContainsFunc(lacked, has) {
+			found.snapshots, lacked = append(found.snapshots, k), slices.DeleteFunc(lacked, has)
+		}
+	}
+	for _, ref := range lacked {
+		n := r.graph.Get(ref.Hash)
+		if n == nil || n.Kind != format.Edit {
+			continue
+		}
+		body := r.body(n)
+		if _, err := r.openEdit(n, body, false); err == nil {
+			found.edits = append(found.edits, n)
+		} else if errors.Is(err, crypt.ErrNoKey) && r.mayComeToRead(n, body) {
+			found.awaitsKey = true
+		}
+	}
+	return found
+}
+
+// searchGivenUp works out whether this device owes the vault such a checkpoint. If not, it may erase.
+func (r *Replica) searchGivenUp() {
+	if r.owesGivenUp = false; r.stillWithout() == nil || !r.canCopy() {
+		return
+	}
+	found := r.findGivenUp()
+	if r.owesGivenUp = found.any(); r.owesGivenUp {
+		r.forgetSearches()
+	} else if !found.awaitsKey {
+		r.markSearched()
+	}
+}
+
+func (r *Replica) canCopy() bool { return r.writable() == nil && !r.IsRestored() }
+
+// scopeWith returns the whole history, with some edits that had been given up.
+func (r *Replica) scopeWith(found recovered) *scope {
+	merged, err := r.replayAs(slices.Concat(r.active, found.snapshots), slices.Concat(r.outside(r.active), found.edits), r.judgeNow())
+	if err != nil {
+		return nil
+	}
+	r.doWithoutHoles(merged.state)
+	return &scope{frontier: r.graph.Frontier(), replaying: merged, makesUp: true}
+}
+
+// aloneWithMadeUp reports whether this device has merged given-up edits into a checkpoint that no peer uses yet.
+// Peers held those edits as links all along, so their tips do not tell.
+func (r *Replica) aloneWithMadeUp() bool {
+	return slices.ContainsFunc(r.usable, func(k *checkpoint) bool {
+		return k.MadeUp && !slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.vouches(p) && r.startsFrom(p, k) })
+	})
+}
+
+// copyGenuine writes copies of the genuine values that the records lack.
+func (r *Replica) copyGenuine() {
 	if r.stillWithout() == nil && r.holes.digest == nil || !r.canCopy() {
 		return
 	}
@@ -21,16 +104,7 @@ func (r *Replica) copyGivenUp() {
 	if err != nil {
 		return
 	}
-	h := handing{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
-	// All are drafted before any is saved, since saving one may call for merging the records anew.
-	var copies []copied
-	agreed, applies := r.setOf(r.usedByAll()...), r.applier()
-	batches, all := r.givenUp(state)
-	// A removed device may have made up a checkpoint to get its late edits signed here. Its remover will not use
-	// that. So the copy is held until every peer has agreed that the edit was given up, and is then written again.
-	for i, b := range batches {
-		batches[i].Held = b.Held || !allApply(b.follows, applies) || !agreed.Has(refOf(b.Origin)) || len(r.provisional) > 0
-	}
+	var batches []find
 	if len(r.provisional) == 0 {
 		batches = append(batches, r.genuineValues(state)...)
 	}
@@ -38,12 +112,15 @@ func (r *Replica) copyGivenUp() {
 	for _, b := range batches {
 		state.NotePurged(b.Body, purged)
 	}
+	h := handing{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
+	// All are drafted before any is saved, since saving one may call for merging the records anew.
+	var copies []copied
 	for _, b := range batches {
 		o := leftover{Ref: refOf(b.Origin)}
 		if b.Original.Seq != 0 {
 			o.Original = &b.Original
 		}
-		if draft, held := state.Copy(b.Body, records.Copying{Hold: b.Held, Links: !b.Held, Purged: purged}); len(draft.Bodies) > 0 {
+		if draft, held := state.Copy(b.Body, records.Copying{Links: true, Purged: purged}); len(draft.Bodies) > 0 {
 			h.count(&o, held)
 			copies = append(copies, copied{draft, &format.Op{Original: new(o.original()), Follows: b.follows}})
 		}
@@ -57,49 +134,4 @@ func (r *Replica) copyGivenUp() {
 	if copies != nil {
 		r.fail(h.announce())
 	}
-	if all {
-		r.markSearched()
-	}
-}
-
-func (r *Replica) canCopy() bool { return r.writable() == nil && !r.IsRestored() }
-
-// usedByAll returns the usable checkpoints that every peer uses, or has built on.
-func (r *Replica) usedByAll() []*checkpoint {
-	return slices.DeleteFunc(slices.Clone(r.usable), func(k *checkpoint) bool {
-		return slices.ContainsFunc(r.peers, func(p *Peer) bool { return !r.startsFrom(p, k) })
-	})
-}
-
-// givenUp returns what this device has of the edits that some records lack: whole, or in a superseded snapshot.
-// all is false if the key of one has yet to come.
-func (r *Replica) givenUp(state *records.State) (batches []find, all bool) {
-	all = true
-	applies, covered := r.applier(), r.setOf(r.active...)
-	erased := map[format.Ref]bool{}
-	for _, ref := range state.Lacks() {
-		if n := r.graph.Get(ref.Hash); n == nil {
-			erased[ref] = true
-		} else if n.Kind == format.Edit && covered.Has(ref) {
-			body := r.body(n)
-			if b, err := r.openEdit(n, body, !applies(ref)); err == nil {
-				batches = append(batches, r.found(b, applies, r.followed(n)...))
-			} else if errors.Is(err, crypt.ErrNoKey) && r.mayComeToRead(n, body) {
-				all = false
-			}
-		}
-	}
-	superseded := slices.DeleteFunc(slices.Clone(r.usable), func(k *checkpoint) bool { return slices.Contains(r.active, k) })
-	for _, k := range r.latest(superseded) {
-		set := r.setOf(k)
-		if !slices.ContainsFunc(state.Lacks(), func(ref format.Ref) bool { return erased[ref] && set.Has(ref) }) {
-			continue
-		}
-		if earlier, _, err := r.replay([]*checkpoint{k}, nil, applies); err == nil {
-			// What it holds may be only salvaged, as the records' own is.
-			known := func(b records.Batch) bool { return b.Held || !erased[refOf(b.Origin)] }
-			batches = append(batches, r.foundIn(k, slices.DeleteFunc(earlier.Bare(), known))...)
-		}
-	}
-	return batches, all
 }

@@ -12,7 +12,7 @@ import (
 func (f *folder) signWithout(state *records.State, lacked format.Ref, numbered bool) {
 	f.ok(f.shareKeys(true))
 	state.DoWithout([]format.Ref{lacked})
-	h, chunks := f.draftCheckpoint(&scope{f.graph.Frontier(), replaying{state: state}})
+	h, chunks := f.draftCheckpoint(&scope{frontier: f.graph.Frontier(), replaying: replaying{state: state}})
 	for id, data := range chunks {
 		f.storeChunk(id, data)
 	}
@@ -63,7 +63,8 @@ func TestACopyFallsWithTheEditThatItWasMadeFrom(t *testing.T) {
 	laptop.wait(time.Hour)
 	phone.giveUpOwnEdit(laptop)
 	laptop.peers = nil // as if all had agreed
-	laptop.copyGivenUp()
+	laptop.searchGivenUp()
+	laptop.WriteCheckpoint()
 	if _, err := laptop.state().Get("bank"); err != nil {
 		t.Fatal("the copy was meant to apply until the removal came")
 	}

@@ -197,7 +197,7 @@ func TestAMadeUpSealHidesNoLaterEdit(t *testing.T) {
 	empty, _, err := old.Begin(nil, nil)
 	phone.ok(err)
 	empty.Complete()
-	h, chunks := phone.draftCheckpoint(&scope{phone.graph.Frontier(), replaying{state: empty, old: old}})
+	h, chunks := phone.draftCheckpoint(&scope{frontier: phone.graph.Frontier(), replaying: replaying{state: empty, old: old}})
 	for id, data := range chunks {
 		phone.storeChunk(id, data)
 	}

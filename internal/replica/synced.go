@@ -24,7 +24,7 @@ func (r *Replica) acknowledger(author format.DeviceID) func(*history.Node) bool 
 	}
 	return func(n *history.Node) bool {
 		return slices.ContainsFunc(acks, func(a ack) bool {
-			return a.cover.Has(n) && n.Seq > a.hole && (len(n.Chunks) == 0 || !r.mayLackChunks(a.peer, a.row, n))
+			return a.cover.Has(n) && n.Seq > a.hole && !r.givenUpOn(a.peer, n.Ref) && (len(n.Chunks) == 0 || !r.mayLackChunks(a.peer, a.row, n))
 		})
 	}
 }
@@ -130,14 +130,14 @@ func (r *Replica) gapMayBeLost(p *Peer) bool {
 // LocalOnly counts the edits, whoever wrote them, that no paired peer is known to hold.
 func (r *Replica) LocalOnly() int {
 	count := r.toHandOver() + r.oldLocalOnly()
-	if r.HoldsLastCopies() {
+	if r.HoldsLastCopies() || r.aloneWithMadeUp() {
 		count++
 	}
 	for _, author := range r.graph.Authors() {
 		count += r.erasedAlone(author)
 		acknowledged := r.acknowledger(author)
 		for _, n := range r.graph.Chain(author) {
-			if n.Kind == format.Edit && !acknowledged(n) && !r.isCopied(n) {
+			if n.Kind == format.Edit && !acknowledged(n) {
 				count++
 			}
 		}

@@ -71,8 +71,8 @@ func (r *Replica) overdueSeals() []*history.Node {
 
 // scopeWithout returns what a checkpoint stands for that leaves out some seals, and all that their signers
 // wrote after them. It returns nil if that would be of no use, or would forget what was done to their values.
-func (r *Replica) scopeWithout(seals []*history.Node) *scope {
-	s := &scope{frontier: parentsOf(r.active)}
+func (r *Replica) scopeWithout(seals []*history.Node, found recovered) *scope {
+	s := &scope{frontier: parentsOf(r.active), makesUp: found.any()}
 	var nodes []*history.Node
 	for _, n := range r.outside(r.active) {
 		follows := func(seal *history.Node) bool {
@@ -88,14 +88,14 @@ func (r *Replica) scopeWithout(seals []*history.Node) *scope {
 	slices.SortFunc(s.frontier, format.Ref.Compare)
 	s.frontier = r.graph.Ends(slices.Compact(s.frontier))
 	var err error
-	if s.replaying, err = r.beginReplay(r.active, nodes, r.judgeNow()); err != nil || r.holes.digest != nil {
+	if s.replaying, err = r.beginReplay(slices.Concat(r.active, found.snapshots), append(nodes, found.edits...), r.judgeNow()); err != nil || r.holes.digest != nil {
 		return nil
 	}
 	s.state.Complete()
 	covered := r.setOf(r.active...)
 	isNewEdit := func(o records.Origin) bool { return r.graph.Holds(refOf(o)) && !covered.Has(refOf(o)) }
 	// The seals that are left out may be all that calls for a checkpoint, and would call for the next one too.
-	useful := r.state.Purge != 0 || r.needsRepair() && r.repairs(s.frontier) || r.longEnough() || s.old.Erasable
+	useful := r.state.Purge != 0 || s.makesUp || r.needsRepair() && r.repairs(s.frontier) || r.longEnough() || s.old.Erasable
 	if !useful || s.state.BuildsOnUnknown(isNewEdit) {
 		return nil
 	}

@@ -103,7 +103,7 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 			count, settle.After = max(count, 1), append(settle.After, k.Hash)
 		}
 	}
-	if r.mayMakeUp() || r.showsGivenUpEdits() {
+	if r.mayMakeUp() || r.owesGivenUp || r.showsGivenUpEdits() {
 		count = max(count, 1) // No settle has seen what makes up for a hole.
 	}
 	for _, n := range r.doubtfulSeals() {
@@ -121,7 +121,7 @@ func (r *Replica) signSettle() {
 	if settle.After == nil && settle.Settled == nil || r.writable() != nil {
 		return
 	}
-	if r.mayMakeUp() {
+	if r.mayMakeUp() || r.owesGivenUp {
 		return // Peers go on holding the salvaged values until they have the checkpoint that is due.
 	}
 	state, err := r.Records()

@@ -45,7 +45,7 @@ var plantedInHistory = []bug{
 	{"settled in spite of holes", "replica/unshown.go", "r.Unread() != (Unread{}) {", "r.unreadable > 0 {"},
 	{"holes given up for ever", "replica/checkpoint.go", " || r.makesUpFor(earlier, k) {", " {"},
 	{"nothing fetched to make up for holes", "replica/holes.go", "if r.stillWithout() == nil {", "if true {"},
-	{"nothing salvaged", "replica/content.go", "	r.salvage(r.records)\n", ""},
+	{"nothing salvaged", "replica/holes.go", "		r.salvage(state)\n", ""},
 	{"salvaged values applied", "records/salvage.go", "src.standing = quarantined", "src.standing = applied"},
 	{"value under a salvaged one comes back", "records/salvage.go", "if !slices.Contains(own, id) {", "if own == nil && false {"},
 	{"salvaged value replaces what a thief purged", "records/salvage.go", " && lines[w.key].mayLeadTo(c) }", " }"},

@@ -21,7 +21,6 @@ var plantedInReplica = []bug{
 	{"spine unreadable until it is on disk", "replica/replica.go", "\tr.committed = true\n", "\tclear(r.pending)\n"},
 	{"erased to a checkpoint that a peer has replaced", "replica/erase.go", "return slices.Contains(later.Op.After, k.Hash) })", "return false })"},
 	{"erased on the word of a peer with other acts", "replica/erase.go", "return !r.lacksActsOf(p) && r.startsFrom", "return r.startsFrom"},
-	{"given-up edit copied on one device's word", "replica/makeup.go", "!agreed.Has(refOf(b.Origin)) ||", "false && !agreed.Has(refOf(b.Origin)) ||"},
 	{"checkpoint may leave out attachments", "replica/verdict.go", " || !namesAttachments(k, theirs.state)", ""},
 	{"parents' signatures unchecked without a gap", "replica/review.go", " || !r.parentsSigned(k, r.graph)", ""},
 }

@@ -92,17 +92,17 @@ func (w *world) checkHastened(d *device, before *holdings, k *revision) {
 // restsOnSpoilt reports whether a disk has a base that took as applied an edit or a checkpoint which does not apply.
 func (w *world) restsOnSpoilt(d *device) bool {
 	applied := w.applied(d.disk.holds, d.disk.acts)
-	for k := range w.in(d.disk.bases) {
-		for r := range w.in(w.takenAsApplied(k).with(k).minus(applied)) {
-			if r.Kind.HasValues() || r.Kind == format.Checkpoint {
-				return true
-			}
-		}
-		if w.upgrades != nil && !w.oldApplied(k).minus(w.applied(w.oldApplied(k), d.disk.acts)).empty() {
+	return slices.ContainsFunc(slices.Collect(w.in(d.disk.bases)), func(k *revision) bool { return w.spoilt(k, applied, d.disk.acts) })
+}
+
+// spoilt reports whether a checkpoint, or an edit or checkpoint that it took as applied, does not apply.
+func (w *world) spoilt(k *revision, applied, acts set) bool {
+	for r := range w.in(w.takenAsApplied(k).with(k).minus(applied)) {
+		if r.Kind.HasValues() || r.Kind == format.Checkpoint {
 			return true
 		}
 	}
-	return false
+	return w.upgrades != nil && !w.oldApplied(k).minus(w.applied(w.oldApplied(k), acts)).empty()
 }
 
 // takeBackFromAttics does what the owner is told to on a device that says it has erased too early.

@@ -1,0 +1,46 @@
+package records
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// A purge erases a record's history up to a clock, and is then forgotten. An edit that was given up can come later,
+// with old values of that record. So while a snapshot lacks edits, it keeps that clock for each purged record. The
+// mark goes among the blows, under an ID that no change has, and earlier releases carry it on like those.
+
+// markPrefix is how many zeros begin a mark's ID. A hash of the record's follows.
+const markPrefix = idSize - 8
+
+func purgeMark(record uint64) (id changeID) {
+	binary.BigEndian.PutUint64(id[markPrefix:], derive("keystead purged 1", binary.BigEndian.AppendUint64(nil, record)))
+	return id
+}
+
+func isPurgeMark(id changeID) bool { return [markPrefix]byte(id[:]) == [markPrefix]byte{} }
+
+// purgedUpTo returns the clock up to which the bases say that a record's history has been erased.
+func (s *State) purgedUpTo(record uint64) uint64 {
+	if len(s.blows) == 0 {
+		return 0
+	}
+	return uint64(slices.Max(append(slices.Clip(s.blows[purgeMark(record)]), 0)))
+}
+
+// withPurgeMarks adds to some blows the marks that a snapshot of s must keep.
+func (s *State) withPurgeMarks(kept blows) blows {
+	if len(s.lacks) == 0 {
+		return kept
+	}
+	for id, clocks := range s.blows {
+		if isPurgeMark(id) {
+			kept[id] = []blow{slices.Max(clocks)}
+		}
+	}
+	for id, r := range s.records {
+		if r.erased != 0 {
+			kept[purgeMark(id)] = []blow{blow(r.erased)}
+		}
+	}
+	return kept
+}
