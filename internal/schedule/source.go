@@ -187,8 +187,9 @@ func (s *Scheduler) reconnected(src *source) {
 	}
 	for kind := range lanes {
 		src.retry[kind], src.peer.offers[kind] = retry{}, nil
-		if s.lanes[kind].source == src {
-			s.lanes[kind].release()
+		// Without the offer, even what still comes by another link is of no use.
+		if l := &s.lanes[kind]; l.source != nil && l.source.peer == src.peer && !l.source.deposit {
+			l.release()
 		}
 	}
 }

@@ -7,7 +7,7 @@ State: open
 | Test | What happened | Done |
 |---|---|---|
 | `TestSyncWaitsForAConfiguredPeerThatIsSlowerThanTheMailbox` | One `Sync` ended without the edit | It was a [fault of the product](W2-sync-ends-before-a-links-first-answer.md), now fixed. The test has a single `Sync` again |
-| `TestScripts/killed` | In the same run, a daemon did not answer for 5 s, and `sync` exited 4. Not traced | Nothing. It passed 72 runs of 72 afterwards |
+| `TestScripts/killed` | In the same run, a daemon did not answer for 5 s, and `sync` exited 4. It was a fault of the product | [Fixed](H5-a-transfer-waits-for-a-killed-process.md) |
 | `TestEachMeasurementRunsAgainstARealRelay` | The relay was charged no processor time in a window of 250 ms, so a rate was missing | The window is 1 s |
 
-Neither changed test has had a second reading. There is no test of this entry, since I could not repeat the failures.
+Neither changed test has had a second reading. There is no test of this entry, since the other two failures have not been repeated.

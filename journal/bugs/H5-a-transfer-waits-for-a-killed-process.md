@@ -1,0 +1,18 @@
+# After a kill, `sync` could exit 4 beside a peer that was online
+
+State: fixed
+
+**Found by** `TestScripts/killed`, which [failed once](C1-three-tests-fail-in-a-stall.md) on a busy machine.
+
+**How it showed.** A daemon was killed while its peer was fetching from it. The next `sync` heard that peer, waited 5 s, and exited 4 with 77 edits local-only.
+
+**Wrong guess.** A stalled disk. With six copies of the test on two cores, beside a writer, it failed 1 run in 198, and the slowest flush of a probe took 180 ms.
+
+**Cause.** A build that logged the peer's requests showed it in three slow runs. The peer had a request outstanding on relay 0, and first heard the new process on relay 1. `reconnected` ended only a transfer on the relay
+where the new process was heard, and the same greeting on relay 0 no longer counted as a new connection. So the peer waited out its timeout, which the earlier kills had stretched to 5 s: just as long as `sync` waits.
+
+**Fix.** `reconnected` ends every transfer from that peer itself. It already dropped the peer's offers, without which no piece is taken.
+
+**Test.** `TestATransferDoesNotWaitForAPeersKilledProcess`, seen to fail before. `killed.txt` is unchanged.
+
+**Cost.** None measured.
