@@ -32,7 +32,12 @@ func fitHead(letter *format.Letter, counter uint64, seal func() []byte) []byte {
 	if len(head) > wire.MaxHead {
 		letter.Lacks, letter.Held, letter.HeldEarlier = nil, nil, nil
 		letter.Offer = slices.DeleteFunc(letter.Offer, func(item format.Item) bool { return item.Kind == format.PackItem })
-		return seal()
+		head = seal()
+	}
+	// The parts have the acts too. Only a reader that does not know this device yet needs them here.
+	if len(head) > wire.MaxHead {
+		letter.Acts, letter.Pin = nil, nil
+		head = seal()
 	}
 	return head
 }

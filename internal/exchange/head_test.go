@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -27,5 +28,16 @@ func TestAHeadFitsItsSlotAndLeavesOutNoStatementForGood(t *testing.T) {
 	}
 	if len(told) != len(gossip) {
 		t.Errorf("only %d statements were ever passed on", len(told))
+	}
+}
+
+func TestAHeadFitsWithTheLargestStatement(t *testing.T) {
+	letter := &format.Letter{
+		Statement: make([]byte, format.MaxStatement), Acts: []format.Signed{{Header: make([]byte, 80<<10)}}, Pin: new(format.Signature),
+		Offer: slices.Repeat([]format.Item{{Size: wire.MaxPart}}, wire.MaxParts),
+	}
+	head := fitHead(letter, 0, func() []byte { return append(format.Encode(letter), make([]byte, replica.PartOverhead)...) })
+	if len(head) > wire.MaxHead || len(letter.Offer) != wire.MaxParts || letter.Pin != nil {
+		t.Errorf("the head has %d bytes, offers %d parts, and has the pin %v", len(head), len(letter.Offer), letter.Pin)
 	}
 }

@@ -12,8 +12,15 @@ import (
 	"keystead.example/keystead/internal/format"
 )
 
-// MaxFrame bounds one frame.
-const MaxFrame = 4 << 20
+// MaxFrame bounds one frame of a bundle. A backup's may be larger, since a stored value is not split.
+const MaxFrame, maxBackupFrame = 4 << 20, 1 << 30
+
+func limit(kind string) int {
+	if kind == "backup" {
+		return maxBackupFrame
+	}
+	return MaxFrame
+}
 
 func magic(kind string) string { return "keystead " + kind + "\n" }
 
@@ -26,7 +33,7 @@ func Write(w io.Writer, kind string, fill func(emit func(frame []byte) error) er
 		return err
 	}
 	emit := func(frame []byte) error {
-		if len(frame) == 0 || len(frame) > MaxFrame {
+		if len(frame) == 0 || len(frame) > limit(kind) {
 			return fmt.Errorf("the %s would be unreadable: it has a frame of %d bytes", kind, len(frame))
 		}
 		return put(frame)
@@ -43,8 +50,14 @@ func Write(w io.Writer, kind string, fill func(emit func(frame []byte) error) er
 func Read(r io.Reader, kind string, take func(frame []byte) error) error {
 	b := bufio.NewReader(r)
 	read := func(n int) ([]byte, error) {
-		data := make([]byte, n)
+		// A false length costs no more memory than the file has bytes.
+		data := make([]byte, min(n, MaxFrame))
 		_, err := io.ReadFull(b, data)
+		for err == nil && len(data) < n {
+			have := len(data)
+			data = append(data, make([]byte, min(n-have, have))...)
+			_, err = io.ReadFull(b, data[have:])
+		}
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			err = fmt.Errorf("the %s is cut short", kind)
 		}
@@ -69,7 +82,7 @@ func Read(r io.Reader, kind string, take func(frame []byte) error) error {
 		if size == 0 {
 			return nil
 		}
-		if size > MaxFrame {
+		if int64(size) > int64(limit(kind)) {
 			return fmt.Errorf("the %s is damaged", kind)
 		}
 		frame, err := read(int(size))

@@ -24,7 +24,7 @@ func FuzzRead(f *testing.F) {
 
 func TestWriteRefusesWhatReadWould(t *testing.T) {
 	for size, readable := range map[int]bool{0: false, 1: true, frames.MaxFrame: true, frames.MaxFrame + 1: false} {
-		err := frames.Write(io.Discard, "backup", func(emit func([]byte) error) error { return emit(make([]byte, size)) })
+		err := frames.Write(io.Discard, "bundle", func(emit func([]byte) error) error { return emit(make([]byte, size)) })
 		if (err == nil) != readable {
 			t.Errorf("a frame of %d bytes gives %v", size, err)
 		}

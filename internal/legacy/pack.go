@@ -41,6 +41,10 @@ func (s *Seal) Pack() (chunks [][]byte) {
 	all := slices.Concat(s.Revisions, s.Bases)
 	slices.SortFunc(all, byRef)
 	all = slices.CompactFunc(all, same)
+	var size int64
+	for _, rev := range all {
+		size += int64(rev.Raw.Size())
+	}
 	var stream []byte
 	for i, rev := range all {
 		it := item{Signed: rev.Raw, Base: slices.ContainsFunc(s.Bases, func(k *format.Revision) bool { return same(k, rev) })}
@@ -50,10 +54,18 @@ func (s *Seal) Pack() (chunks [][]byte) {
 		data := format.Encode(&it)
 		stream = append(binary.BigEndian.AppendUint32(stream, uint32(len(data))), data...)
 		if i == len(all)-1 || all[i+1].Author != rev.Author {
-			chunks, stream = slices.AppendSeq(chunks, slices.Chunk(stream, packChunk)), nil
+			chunks, stream = slices.AppendSeq(chunks, slices.Chunk(stream, chunkSizeFor(size))), nil
 		}
 	}
 	return chunks
+}
+
+// chunkSizeFor keeps a large pack within what one seal can name.
+func chunkSizeFor(packSize int64) int {
+	if packSize > packChunk*format.MaxChunksPerCheckpoint/2 {
+		return format.ChunkSize
+	}
+	return packChunk
 }
 
 func byRef(a, b *format.Revision) int { return a.Ref().Compare(b.Ref()) }

@@ -13,7 +13,10 @@ while they are missing: a signer's next seal waits while 131,072 are. So a locke
 
 **Not chosen.** Leaving attachments out of the seal: a locked device cannot tell which are live, and would drop them. No bound at all: a locked thief could have every device look for four million chunks.
 
-**Left.** A peer that has no room for 131,072 such chunks waits for the rest of the seals. A pack of over 1 GiB, which is edits alone, does not fit its seal, and the upgrade fails with an error.
+**Left.** A peer that has no room for 131,072 such chunks waits for the rest of the seals. A pack of over about 3.5 GiB, which is edits alone, does not fit its seal, and the upgrade fails with an error.
+
+**That limit was 1 GiB.** 2,800 made-up edits of the largest size packed into 16,804 chunks, more than a seal names. A pack of over 512 MiB now has chunks of 256 KiB, which every reader takes, and the same edits make 4,201.
+No whole upgrade of that size was run. `TestALargePackLeavesItsSealRoomForSnapshots` checks the arithmetic.
 
 **Test.** `TestASealOfAnyNumberOfAttachmentsIsTaken`.
 

@@ -20,7 +20,14 @@ dropping the letter would help nobody. With that log turned into a panic, 500 si
 
 **Checked, and right.** Subscriptions take at most half of what a link key may sign, so they do not stop keeps. Tail records, backup batches, packed links and a summary's runs stay under the array limit by their sizes.
 
-**Left.** A statement of over about 27 KiB, beside the longest chain and the most removals, still passes a head's size. A stored value of over 4 MiB fails `backup` with an error. The records' own codec was not part of this pass.
+**Two more, fixed later.** Each was repeated in a test with a made-up letter or value, and not on the real programs.
+
+- The largest statement, beside the longest chain and the most removals, made a head of 195,225 bytes. The acts now give way last. The deposit's parts have them too, so only a reader that has never heard of the writer is left waiting, where before every reader was. `TestAHeadFitsWithTheLargestStatement`.
+- A stored value of 5 MiB failed `backup`. A backup's frame may now have 1 GiB, and is read as it comes, so a false length costs no memory. Earlier releases call such a backup damaged; they could not write it. `TestABackupTakesAStoredValueOfAnySize`.
+
+**Changed tests.** `TestWriteRefusesWhatReadWould` checks the same sizes on a bundle, whose limit is still 4 MiB.
+
+**Left.** The records' own codec was not part of this pass.
 
 **Tests.** `TestWhateverIsStoredIsReadAgain`, `TestAnEndpointThatPeersCannotReadIsRefused`, `TestAHeadFitsItsSlotAndLeavesOutNoStatementForGood`
 (of the trimming alone, with letters of those sizes), `TestALetterPastItsReadersLimitsIsLogged`. The backup's frame has none.

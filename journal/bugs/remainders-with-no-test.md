@@ -10,5 +10,4 @@ State: open
 | A final purge can be undone after a recovery or a new pairing, if edits cannot be read then. One try, through a backup, did not show it | [L5](L5-final-purge-comes-back.md) |
 | A replaced value of a suspect snapshot returns as held, once it has left the history | [S3](S3-purged-old-value-returns-held.md) |
 | A locked device does not warn of an edit by 49c67af whose key has not arrived | [L2](L2-key-ahead-of-its-history.md) |
-| A statement of over about 27 KiB passes a head's size; a stored value of over 4 MiB fails `backup`, and over 1 GiB of edits an upgrade, each with an error | [L1](L1-stored-and-sent.md), [L1](L1-large-upgrade-is-refused.md) |
 | A sleeping phone is not woken if the edit's author cannot reach the push service | [H7](H7-pushes-are-not-sent.md) |
