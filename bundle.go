@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/frames"
 )
 
@@ -14,15 +15,51 @@ const bundleKind = "bundle"
 
 // WriteBundle writes a file that carries a sync to the other devices with no network:
 // all that some peer is not known to hold, or with all everything. Only they can
-// open it. It works while locked. The vault waits while w does.
+// open it. It works while locked. The vault does not wait for w.
 func (v *Vault) WriteBundle(w io.Writer, all bool) error {
-	return v.view(func(c *core.Core) error {
+	var writer format.DeviceID
+	var history [][]byte
+	var attachments []format.Hash
+	err := v.view(func(c *core.Core) (err error) {
 		c.Restate()
 		if err := v.flush(); err != nil {
 			return err
 		}
-		return frames.Write(w, bundleKind, func(emit func([]byte) error) error { return c.Bundle(all, emit) })
+		writer = c.ID()
+		attachments, err = c.BeginBundle(all, func(envelope []byte) error { history = append(history, envelope); return nil })
+		return err
 	})
+	if err != nil {
+		return err
+	}
+	return frames.Write(w, bundleKind, func(emit func([]byte) error) error {
+		for _, envelope := range history {
+			if err := emit(envelope); err != nil {
+				return err
+			}
+		}
+		for _, h := range attachments {
+			envelope, err := v.bundleChunk(writer, h)
+			if err == nil && envelope != nil {
+				err = emit(envelope)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (v *Vault) bundleChunk(writer format.DeviceID, h format.Hash) (envelope []byte, err error) {
+	err = v.view(func(c *core.Core) (err error) {
+		if c.ID() != writer || len(c.Peers()) == 0 {
+			return errors.New("this device's identity or peers changed while the bundle was being written: write it again")
+		}
+		envelope, err = c.BundleChunk(h)
+		return err
+	})
+	return envelope, err
 }
 
 // ReadBundle takes in another device's bundle, checked like anything from a server.

@@ -9,13 +9,13 @@ import (
 	"keystead.example/keystead/internal/replica"
 )
 
-// WriteBundle seals, in envelopes for every peer, this device's statement and all that
+// BeginBundle seals, in envelopes for every peer, this device's statement and all that
 // some peer lacks, or with all everything. Call Restate and Flush first, so that
-// the statement is new and its counter durable.
-func (x *Exchange) WriteBundle(all bool, receipts []format.Receipt, emit func(envelope []byte) error) (err error) {
+// the statement is new and its counter durable. It leaves the attachments, which may be gigabytes, to BundleChunk.
+func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(envelope []byte) error) (later []format.Hash, err error) {
 	x.Tick()
 	if len(x.Peers()) == 0 {
-		return errors.New("this vault has no other device to make a bundle for")
+		return nil, errors.New("this vault has no other device to make a bundle for")
 	}
 	seal := func(letter *format.Letter) {
 		if err == nil && x.Err() == nil {
@@ -24,7 +24,7 @@ func (x *Exchange) WriteBundle(all bool, receipts []format.Receipt, emit func(en
 	}
 	for _, envelope := range x.Introductions() {
 		if err := emit(envelope); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	readers := x.Peers()
@@ -42,9 +42,9 @@ func (x *Exchange) WriteBundle(all bool, receipts []format.Receipt, emit func(en
 	first.Gossip = x.StatementsOf(func(*replica.Peer) bool { return true })
 	seal(first)
 	for _, p := range readers {
-		first, later := x.CheckpointChunksFor(p)
+		first, attachments := x.CheckpointChunksFor(p)
 		nodes, essential = append(nodes, x.RevisionsFor(p)...), append(essential, first...)
-		chunks = slices.Concat(chunks, p.Wants, later, x.MayWantUnsaid(p))
+		chunks = slices.Concat(chunks, p.Wants, attachments, x.MayWantUnsaid(p))
 		for _, n := range x.Graph().Log() {
 			if row := p.Stated.Row(n.Author); row != nil && row.Gap != 0 && n.Seq >= row.Gap {
 				chunks = append(chunks, n.Chunks...)
@@ -56,20 +56,28 @@ func (x *Exchange) WriteBundle(all bool, receipts []format.Receipt, emit func(en
 	for _, n := range nodes {
 		chunks = append(chunks, n.Chunks...)
 	}
-	sent := map[format.Hash]bool{}
-	sealChunks := func(chunks []format.Hash) {
-		for _, h := range chunks {
-			if !sent[h] && x.HoldsChunk(h) {
-				sent[h] = true
-				seal(x.EncloseChunk(new(format.Letter), h))
-			}
-		}
+	taken := map[format.Hash]bool{}
+	held := func(chunks []format.Hash) []format.Hash {
+		return slices.DeleteFunc(chunks, func(h format.Hash) bool {
+			repeat := taken[h]
+			taken[h] = true
+			return repeat || !x.HoldsChunk(h)
+		})
 	}
 	// Revisions are of use only after the snapshots under them, and chunks after the revisions.
 	sealPage := func(letter *format.Letter, _ bool) { seal(letter) }
 	x.Paginate(x.ActsFor(readers...), nil, -1, sealPage)
-	sealChunks(essential)
+	for _, h := range held(essential) {
+		seal(x.EncloseChunk(new(format.Letter), h))
+	}
 	x.Paginate(nil, nodes, -1, sealPage)
-	sealChunks(chunks)
-	return errors.Join(err, x.Err())
+	return held(chunks), errors.Join(err, x.Err())
+}
+
+// BundleChunk seals a chunk that BeginBundle has left, or returns nil if that has been erased since.
+func (x *Exchange) BundleChunk(h format.Hash) (envelope []byte, err error) {
+	if x.HoldsChunk(h) {
+		envelope = x.SealFull(x.EncloseChunk(new(format.Letter), h), x.Peers()...)
+	}
+	return envelope, x.Err()
 }

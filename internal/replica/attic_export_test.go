@@ -8,9 +8,12 @@ import (
 	"keystead.example/keystead/internal/kv"
 )
 
+// DumpSigned dumps this device's own disk.
+func (r *Replica) DumpSigned(visit func(kv.Write) error) error { return r.DumpOf(r.cfg.Disk)(visit) }
+
 // DumpSignedWithAtticNotes is DumpSigned as the second release had it.
 func (r *Replica) DumpSignedWithAtticNotes(visit func(kv.Write) error) error {
-	return r.dumpSigned(nil, visit)
+	return r.dumpWithout(r.cfg.Disk, nil)(visit)
 }
 
 // Plaintexts returns all the records' bytes that this device's keys and the paper key open, on its disk and in its attic.

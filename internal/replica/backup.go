@@ -13,8 +13,13 @@ import (
 
 var backupTables = []kv.Table{kv.Meta, kv.Log, kv.Bodies, kv.Acts, kv.Chunks, kv.Leftovers, kv.Checkpoints}
 
+// Scanner is the part of kv.Disk that Dump needs.
+type Scanner interface {
+	Scan(t kv.Table, visit func(key, value []byte) error) error
+}
+
 // Dump visits what a backup holds: the store, without this device's keys and findings.
-func Dump(d kv.Disk, visit func(kv.Write) error) error {
+func Dump(d Scanner, visit func(kv.Write) error) error {
 	for _, t := range backupTables {
 		err := d.Scan(t, func(key, value []byte) error {
 			if t == kv.Meta && slices.Equal(key, keyedAuthorKey) {

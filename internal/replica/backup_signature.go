@@ -27,9 +27,9 @@ type backupSignature struct {
 var errBackupSignature = errors.New("the backup is not signed by the device that it names")
 
 // hashDump is Dump without some keys of the Meta table, and returns what a signature of it at some time covers.
-func (r *Replica) hashDump(time int64, omit [][]byte, visit func(kv.Write) error) (format.Hash, error) {
+func hashDump(d Scanner, vault format.Hash, time int64, omit [][]byte, visit func(kv.Write) error) (format.Hash, error) {
 	entries := sha256.New()
-	err := Dump(r.cfg.Disk, func(w kv.Write) error {
+	err := Dump(d, func(w kv.Write) error {
 		isKey := func(key []byte) bool { return bytes.Equal(w.Key, key) }
 		if w.Table == kv.Meta && (isKey(signatureKey) || slices.ContainsFunc(omit, isKey)) {
 			return nil
@@ -38,22 +38,27 @@ func (r *Replica) hashDump(time int64, omit [][]byte, visit func(kv.Write) error
 		entries.Write(w.Value)
 		return visit(w)
 	})
-	return format.Sum("backup signature", r.self.Vault[:], entries.Sum(nil), format.Encode(time)), err
+	return format.Sum("backup signature", vault[:], entries.Sum(nil), format.Encode(time)), err
 }
 
-// DumpSigned is Dump of this device's disk, followed by its signature. It works while locked.
-func (r *Replica) DumpSigned(visit func(kv.Write) error) error {
-	return r.dumpSigned(atticKeys, visit)
-}
+// A SignedDump is Dump of a device's disk, followed by its signature.
+type SignedDump func(visit func(kv.Write) error) error
 
-func (r *Replica) dumpSigned(omit [][]byte, visit func(kv.Write) error) error {
+// DumpOf works while locked. d must show this device's disk. The result touches nothing of the replica's,
+// which may take input meanwhile.
+func (r *Replica) DumpOf(d Scanner) SignedDump { return r.dumpWithout(d, atticKeys) }
+
+func (r *Replica) dumpWithout(d Scanner, omit [][]byte) SignedDump {
 	r.Tick()
-	sum, err := r.hashDump(r.wall, omit, visit)
-	if err != nil || r.self.Link == (crypt.Secret{}) {
-		return err // A store whose keystore has lost its link key cannot sign.
+	self, link, now := r.self, r.link, r.wall
+	return func(visit func(kv.Write) error) error {
+		sum, err := hashDump(d, self.Vault, now, omit, visit)
+		if err != nil || self.Link == (crypt.Secret{}) {
+			return err // A store whose keystore has lost its link key cannot sign.
+		}
+		signature := backupSignature{Time: now, Sig: link.Sign(sum)}
+		return visit(kv.Write{Table: kv.Meta, Key: signatureKey, Value: format.Encode(&signature)})
 	}
-	signature := backupSignature{Time: r.wall, Sig: r.link.Sign(sum)}
-	return visit(kv.Write{Table: kv.Meta, Key: signatureKey, Value: format.Encode(&signature)})
 }
 
 // BackupSigner returns who signed the backup that was just loaded, and when. It returns nil
@@ -67,7 +72,7 @@ func (r *Replica) BackupSigner() (signer *membership.Member, time int64, err err
 	if format.Decode(data, &signature) != nil {
 		return nil, 0, errBackupSignature
 	}
-	sum, err := r.hashDump(signature.Time, nil, func(kv.Write) error { return nil })
+	sum, err := hashDump(r.cfg.Disk, r.self.Vault, signature.Time, nil, func(kv.Write) error { return nil })
 	if err != nil {
 		return nil, 0, err
 	}

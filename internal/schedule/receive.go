@@ -315,8 +315,23 @@ func (s *Scheduler) takeToken(from contact, data []byte) {
 // Bundle seals, in envelopes for every peer, this device's statement and all that some peer lacks, or
 // with all everything. Call Restate and Flush first, so that the statement is new and its counter durable.
 func (s *Scheduler) Bundle(all bool, emit func(envelope []byte) error) error {
-	return s.x.WriteBundle(all, s.receipts(), emit)
+	later, err := s.BeginBundle(all, emit)
+	for i := 0; i < len(later) && err == nil; i++ {
+		var envelope []byte
+		if envelope, err = s.BundleChunk(later[i]); err == nil {
+			err = emit(envelope)
+		}
+	}
+	return err
 }
+
+// BeginBundle is Bundle, but for the chunks that it returns. Input may be taken between those.
+func (s *Scheduler) BeginBundle(all bool, emit func(envelope []byte) error) (later []format.Hash, err error) {
+	return s.x.BeginBundle(all, s.receipts(), emit)
+}
+
+// BundleChunk seals one of those chunks, or returns nil if it has been erased since.
+func (s *Scheduler) BundleChunk(h format.Hash) ([]byte, error) { return s.x.BundleChunk(h) }
 
 // Unbundle takes in one envelope of a bundle. Flush after each.
 func (s *Scheduler) Unbundle(envelope []byte) error {

@@ -4,11 +4,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"errors"
 	"testing"
 	"time"
-
-	"keystead.example/keystead/internal/knownbug"
 )
 
 func TestAStalledBackupDoesNotHoldUpOtherCommands(t *testing.T) {
@@ -22,16 +19,14 @@ func TestAStalledBackupDoesNotHoldUpOtherCommands(t *testing.T) {
 	other := newClient(t, cfg, Brief, "")
 	check(t, get(t, other), nil)
 
-	var wrong error
 	out := &pager{stalled: func() {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
-		if _, wrong = Get.Call(ctx, other, "mail"); !errors.Is(wrong, context.DeadlineExceeded) {
-			check(t, wrong, nil)
-		}
+		_, err := Get.Call(ctx, other, "mail")
+		check(t, err, nil)
+		_, err = Lock.Call(ctx, other, None{})
+		check(t, err, nil)
 	}}
 	_, err = Backup.Stream(t.Context(), newClient(t, cfg, Brief, ""), None{}, Streams{Out: out})
 	check(t, err, nil)
-	check(t, get(t, newClient(t, cfg, Brief, "")), nil)
-	knownbug.Shows(t, "H6-suspended-backup-freezes-the-daemon", wrong)
 }
