@@ -110,10 +110,12 @@ type Device struct {
 
 // PathInfo is the state of one connection that the device wants.
 type PathInfo struct {
-	Role  string `json:"role"` // "relay", "mailbox" or "direct"
-	Addr  string `json:"addr"`
-	Up    bool   `json:"up"`
-	Error string `json:"error,omitempty"` // why it is down, or what the server refuses although it is up
+	Role string `json:"role"` // "relay", "mailbox" or "direct"
+	Addr string `json:"addr"`
+	Up   bool   `json:"up"`
+	// Standby says that the server is open only in case another device can reach none of the usual ones.
+	Standby bool   `json:"standby,omitempty"`
+	Error   string `json:"error,omitempty"` // why it is down, or what the server refuses although it is up
 }
 
 // Edit identifies a saved change, to ask later whether it is synced. It is the
@@ -195,7 +197,7 @@ func (v *Vault) pathInfo() []PathInfo {
 		return all
 	}
 	for _, p := range v.manager.Info() {
-		info := PathInfo{Role: p.Path.Role.String(), Addr: p.Addr, Up: p.Up}
+		info := PathInfo{Role: p.Path.Role.String(), Addr: p.Addr, Up: p.Up, Standby: v.core.OnStandby(p.Path)}
 		if p.Err != nil {
 			info.Error = p.Err.Error()
 		}

@@ -87,7 +87,7 @@ func (a *app) printStatus(s keystead.Status) {
 	if len(s.Paths) > 0 {
 		a.line("")
 		writeTable(&a.out, s.Paths, func(p keystead.PathInfo) []string {
-			return []string{p.Role, p.Addr, phrases(cmp.Or(when(p.Up, "up"), "down"), p.Error)}
+			return []string{p.Role, p.Addr, phrases(cmp.Or(when(p.Up && p.Standby, "standby"), when(p.Up, "up"), "down"), p.Error)}
 		})
 	}
 	for _, f := range slices.Concat(s.Alarms, s.Warnings) {

@@ -60,7 +60,7 @@ func (s *Scheduler) takesAttachments(l *link, parts []*exchange.Part) bool {
 		s.finishAttaching(l, parts)
 		return false
 	}
-	if s.attachTo != nil || !s.anyLink(func(o *link) bool { return o.box != nil && lacks(o) > 0 }) {
+	if s.attachTo != nil || !s.anyLink(func(o *link) bool { return o.box != nil && !o.standby && lacks(o) > 0 }) {
 		return s.attachTo == l
 	}
 	for _, o := range s.links {

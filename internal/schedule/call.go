@@ -76,10 +76,10 @@ func (s *Scheduler) peerMoved(p *peer) {
 	}
 }
 
-// unsettled reports whether a peer is worth calling. One that is merely silent is probably asleep,
-// and will speak when it wakes.
+// unsettled reports whether a peer is worth calling. One that is merely silent is probably asleep. But it may
+// be behind a path that drops everything, and nothing but a call shows when that path delivers again.
 func (s *Scheduler) unsettled(p *peer) bool {
-	silent := !s.answered(p) && s.within(s.roundAt, tuning.callSilent)
+	silent := !s.answered(p) && (s.x.Self().Paired() || s.within(s.roundAt, tuning.callSilent))
 	// One copy's acknowledgement says nothing of what the others have missed.
 	return silent || s.outstanding(p) || s.copied(p) && s.within(s.advancedAt, tuning.callLagging)
 }
@@ -88,6 +88,20 @@ func (s *Scheduler) unsettled(p *peer) bool {
 func (s *Scheduler) longestGap(since, usual time.Duration) time.Duration {
 	if s.now-since > tuning.callLagging {
 		return tuning.beacon
+	}
+	return max(usual, 2*s.patience())
+}
+
+// longestCallGap bounds the time between calls for a peer. They slow down only if it answers them and has
+// the same history, since the attachment that one of the two lacks may be lost for good. A suspended device's
+// slow down too: peers that approve it do the calling.
+func (s *Scheduler) longestCallGap(p *peer, usual time.Duration) time.Duration {
+	switch {
+	case s.within(s.changedAt(), tuning.callLagging):
+	case !s.x.Self().Paired(), p.presence == here && s.answered(p) && !s.mustFetchFrom(p) && !s.x.HasRevisionsFor(p.Peer):
+		return tuning.beacon
+	default:
+		usual = tuning.awayGap
 	}
 	return max(usual, 2*s.patience())
 }
@@ -135,9 +149,9 @@ func (s *Scheduler) callPeers() {
 	})
 	for _, p := range due {
 		if p.presence == away {
-			p.calls.backOff(s.now, s.awayGap(p), s.longestGap(s.changedAt(), s.awayGap(p)))
+			p.calls.backOff(s.now, s.awayGap(p), s.longestCallGap(p, s.awayGap(p)))
 		} else {
-			p.calls.backOff(s.now, 2*tuning.liveFor, s.longestGap(s.changedAt(), tuning.presentGap))
+			p.calls.backOff(s.now, 2*tuning.liveFor, s.longestCallGap(p, tuning.presentGap))
 		}
 		if p.presence != away && p.askedAt == 0 {
 			p.askedAt = s.now + s.recallWait() // It may put off its answer for that long.
@@ -147,7 +161,7 @@ func (s *Scheduler) callPeers() {
 		s.pushedAt = 0
 		s.repeatByMailbox(lost)
 	}
-	s.call(due, s.within(s.changedAt(), tuning.callLagging))
+	s.call(due)
 }
 
 func (s *Scheduler) wentAway(p *peer) {
@@ -171,7 +185,7 @@ func (s *Scheduler) setCallClock(p *peer) {
 		wait := tuning.liveFor + 2*s.patience()
 		p.calls.at = s.now + max(wait+time.Duration(s.turn())*tuning.callStagger, p.calls.gap)
 	}
-	p.calls.at = min(p.calls.at, s.now+s.longestGap(s.changedAt(), tuning.awayGap)+tuning.callSlack)
+	p.calls.at = min(p.calls.at, s.now+s.longestCallGap(p, tuning.awayGap)+tuning.callSlack)
 }
 
 // sharesChunks reports whether this device and a peer differ only in chunks, while this one is getting its own.
@@ -194,19 +208,29 @@ func (s *Scheduler) repeatByMailbox(peers []*peer) {
 	s.broadcast(slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return l.box == nil }), s.seal(letter, nodes, facts(peers...)...))
 }
 
-// call asks some peers, on every path, to greet this device. With yield, it skips a path where other devices call them all.
-func (s *Scheduler) call(peers []*peer, yield bool) {
+// call asks some peers, on every path, to greet this device. It skips a path where other devices call them all.
+func (s *Scheduler) call(peers []*peer) {
 	for _, l := range s.links {
-		if !l.open {
+		if !l.open || l.standby {
 			continue
 		}
 		// A packet that goes anyway names them all, so that two devices do not share the calling between them.
-		if !yield || slices.ContainsFunc(peers, func(p *peer) bool { return l.hushed[p.ID] <= s.now }) {
+		if slices.ContainsFunc(peers, func(p *peer) bool { return l.hushed[p.ID] <= s.now }) {
 			s.callOn(l, peers)
+			s.hushRoutine(l, peers)
 			continue
 		}
 		for _, p := range peers {
 			p.calls.at = min(p.calls.at, l.hushed[p.ID])
+		}
+	}
+}
+
+// hushRoutine follows a call. Long after the last change, taking over another path is no reason to call on this one again.
+func (s *Scheduler) hushRoutine(l *link, peers []*peer) {
+	for _, p := range peers {
+		if p.presence == away && !s.within(s.changedAt(), tuning.callLagging) {
+			l.hushed[p.ID] = s.now + tuning.awayGap
 		}
 	}
 }
@@ -231,9 +255,6 @@ func (s *Scheduler) takeCall(caller *peer, from contact, t exchange.Token) {
 			s.askWho(from)
 		}
 		return
-	}
-	if l.calledBy == nil {
-		l.calledBy, l.hushed = map[format.DeviceID]time.Duration{}, map[format.DeviceID]time.Duration{}
 	}
 	s.overhear(caller)
 	for _, other := range others {

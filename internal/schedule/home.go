@@ -25,7 +25,9 @@ func (s *Scheduler) visitHome() {
 	if s.visitingHome = s.x.OwesHomeVisit(); !s.visitingHome || !chosen {
 		return
 	}
-	atHome := func(l *link) bool { return l.Role == wire.Mailbox && l.wanted && l.place == s.x.HomeSecret() }
+	atHome := func(l *link) bool {
+		return l.Role == wire.Mailbox && l.wanted && !l.standby && l.place == s.x.HomeSecret()
+	}
 	done := func(l *link) bool {
 		b := l.box
 		return atHome(l) && b != nil && b.Answered() && (!b.LacksDismissal() || b.pause.at > s.now)

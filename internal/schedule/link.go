@@ -22,6 +22,7 @@ type link struct {
 	firstDial bool // since it was wanted
 	rank      int
 	spare     bool          // it is not one of the usual servers
+	standby   bool          // it is open only in case a peer can reach no other
 	released  bool          // its turn after an outage has come
 	since     time.Duration // when it was last wanted or unwanted, or a direct link came up
 	rtt       time.Duration
@@ -139,6 +140,7 @@ func (s *Scheduler) openLink(l *link, roundTrip time.Duration) {
 		s.newRound = true
 	}
 	l.open, l.rtt, l.firstDial = true, roundTrip, false
+	l.calledBy, l.hushed = map[format.DeviceID]time.Duration{}, map[format.DeviceID]time.Duration{}
 	if l.greetAt = 0; l.Role == wire.Mailbox && roundTrip > tuning.liveFor/2 && s.relayOpen() {
 		l.greetAt = s.now + tuning.maxStall // Peers' answers by relay are probably just as late.
 	}

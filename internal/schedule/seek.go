@@ -19,7 +19,7 @@ type Search struct {
 	Sought, Spared []format.DeviceID
 	// Unsettled says that a peer which is sought is silent or differs, and does not just lack a relay.
 	Unsettled bool
-	// Pressing says that one has lately come to differ, and is not just silent.
+	// Pressing says that one differs, and is not just silent.
 	Pressing bool
 	// Heard says that one has just spoken, so that some path carries its packets.
 	Heard bool
@@ -49,7 +49,7 @@ func (k *Seeker) Look(s *Scheduler, now bool) (search Search) {
 		if k.due[p.ID] = due; due != 0 && due <= s.now {
 			search.Sought = append(search.Sought, p.ID)
 			search.Unsettled = search.Unsettled || !settled
-			search.Pressing = search.Pressing || differs && s.now-s.changedAt() < tuning.seekFor
+			search.Pressing = search.Pressing || differs
 			search.Heard = search.Heard || s.within(p.spokeAt, tuning.liveFor)
 			continue
 		}

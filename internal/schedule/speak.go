@@ -68,7 +68,7 @@ func (s *Scheduler) carriers() (links []*link) {
 	relayed := s.relayOpen()
 	for _, l := range s.links {
 		reaches := func(p *peer) bool { return p.presence == here && p.via != nil && p.via.link == l }
-		if l.open && (l.box == nil || !relayed || s.anyPeer(reaches)) {
+		if l.open && (!l.standby && (l.box == nil || !relayed) || s.anyPeer(reaches)) {
 			links = append(links, l)
 		}
 	}
@@ -205,6 +205,10 @@ func (s *Scheduler) speak() {
 
 // greet asks the peers that have not answered in this round, or that differ, for their statements.
 func (s *Scheduler) greet(l *link) {
+	if l.standby {
+		s.callStandby(l)
+		return
+	}
 	readers := s.peersThat(func(p *peer) bool {
 		return l.Role == wire.Direct || !s.answered(p) || p.presence != here || s.outstanding(p) && !s.within(p.spokeAt, tuning.liveFor)
 	})

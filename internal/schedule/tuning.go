@@ -35,7 +35,7 @@ var tuning = struct {
 	holderWait time.Duration
 
 	// A peer with which something is unsettled is called every presentGap if it is here, and otherwise every awayGap.
-	// That goes on for callLagging after the last change, or callSilent after waking. Then the gaps grow to the beacon.
+	// What may never succeed slows down to the beacon, callLagging after the last change. A wake is over after callSilent.
 	presentGap, awayGap     time.Duration
 	callLagging, callSilent time.Duration
 	// callSlack is how late another device's call may be before this one takes over, and callStagger parts their first ones.
@@ -109,10 +109,10 @@ var tuning = struct {
 	// After an outage the usual servers have spareWait before others are asked, and each may hold up the
 	// dialling of the next for rampStep, or slowRampStep once the vault agrees. Vaults spread their turn to a fourth mailbox over stagger.
 	spareWait, rampStep, slowRampStep, stagger time.Duration
-	// followFor is how long a peer's reach is followed, and sweepFor how long every rank stays open.
-	followFor, sweepFor time.Duration
-	// A direct link to a peer is sought once the servers have had seekAfter, and pressingly for seekFor after a change.
-	seekAfter, seekFor time.Duration
+	// sweepFor is how long every rank stays in use.
+	sweepFor time.Duration
+	// A direct link to a peer is sought once the servers have had seekAfter.
+	seekAfter time.Duration
 }{
 	idleWake: time.Minute, clockJump: time.Minute,
 	ackSave: time.Second, lazySave: 5 * time.Minute,
@@ -167,8 +167,8 @@ var tuning = struct {
 	chatterLimit: 3 * time.Second, focusFor: 20 * time.Second,
 
 	spareWait: 3 * time.Second, rampStep: 3 * time.Second, slowRampStep: 5 * time.Second, stagger: 8 * time.Second,
-	followFor: 10 * time.Minute, sweepFor: 30 * time.Second,
-	seekAfter: 2 * time.Second, seekFor: 10 * time.Minute,
+	sweepFor:  30 * time.Second,
+	seekAfter: 2 * time.Second,
 }
 
 // Beacon is how often a device that is always on promises its peers a statement.

@@ -37,7 +37,7 @@ func (s *Scheduler) uploadDeadline() time.Duration {
 func (s *Scheduler) upload() {
 	if l := s.uploadTo; l != nil {
 		drips := s.uploadPace.rate < tuning.dripRate && !s.within(s.uploadSince, tuning.holderWait)
-		othersWait := s.anyLink(func(o *link) bool { return o != l && o.box != nil && o.works() && o.box.pause.gap == 0 })
+		othersWait := s.anyLink(func(o *link) bool { return o != l && o.box != nil && o.works() && !o.standby && o.box.pause.gap == 0 })
 		if s.passed(s.uploadDeadline()) || drips && othersWait {
 			s.pauseBox(l)
 		}

@@ -1,6 +1,6 @@
 # Two devices that reach different servers of the list do not meet
 
-State: open
+State: fixed
 
 **Found by** a model tester (the servers): `firewall-hides-shared-servers`.
 
@@ -9,6 +9,17 @@ State: open
 **Cause.** `Choose` in `internal/routes/choose.go` goes down the ranking only while the device's own servers fail, or a peer has said that it had to. The laptop can say so only where the phone does not listen.
 The phone tries further ranks after six hours of silence, even with an edit that nobody confirms.
 
-**Tried.** Nothing yet.
+**Fix.** A device keeps the further ranks open on standby (`schedule/standby.go`). It listens and answers there and reads the mailboxes, but does not greet, push or deposit.
+Once a peer's statement says that it had to go that deep, they are in use, and now for as long as its latest statement says so: ten minutes did not do for devices that take turns.
+A `sync` opens them when it would otherwise end with a peer unheard. They stay closed after an outage and while servers are slow, for two minutes at most.
 
-**Test.** `lab/sim/known/firewall.txt`.
+**Not taken.** Searching further when an edit goes unconfirmed. That passes the tester's case, in which both devices edit. But if only the laptop does, the phone has no sign at all.
+
+**Left.** A device that can reach none of the first five relays and six mailboxes has no server.
+
+**Tests.** The scenarios `firewall`, `firewall-with-no-sign` and `firewall-and-turns`. Each failed before.
+
+**Changed tests.** The simulator's `expect uses` does not count a server on standby.
+
+**Cost.** Nothing with a list of two relays and three mailboxes. With a longer one, up to 11 connections for 5, and so as many handshakes in a `sync` that some peer does not answer, which takes a dial longer.
+The operators of six more servers see the device's address. Not measured in a fleet.

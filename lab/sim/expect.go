@@ -98,7 +98,9 @@ var facts = map[string]func(*device, *line) string{
 	},
 	"uses": func(d *device, l *line) string {
 		servers := l.someServers()
-		return yes(slices.ContainsFunc(d.routes, func(r *route) bool { return slices.Contains(servers, r.server) }))
+		return yes(slices.ContainsFunc(d.routes, func(r *route) bool {
+			return slices.Contains(servers, r.server) && !d.core.OnStandby(r.path)
+		}))
 	},
 	"finding": func(d *device, l *line) string { return yes(d.raised(replica.Kind(l.word()), l.word(), false)) },
 	// The kinds of warning and alarm that stand.

@@ -208,14 +208,7 @@ func (s *server) inject(l *liar.Liar) {
 	}
 }
 
-// quietFor is how long a lie may last and still end unannounced. Devices stop asking
-// a silent path every few seconds after 20 minutes, so a longer one ends with a hang-up.
-const quietFor = 19 * time.Minute
-
 func (s *server) truth() {
-	if (s.frozen || s.dripping || s.liar != nil || s.twin != nil) && s.w.now-s.faultAt > quietFor {
-		s.hangUp()
-	}
 	for _, c := range s.conns {
 		c.dripAll()
 	}

@@ -111,7 +111,7 @@ func (w *world) stream(name string) *rand.ChaCha8 {
 func (w *world) time() time.Time { return epoch.Add(w.now) }
 
 // maxEvents bounds a run's time and memory.
-const maxEvents = 2_000_000
+const maxEvents = 10_000_000
 
 // The ways in which a run is cut short.
 const (

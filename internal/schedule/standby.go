@@ -1,0 +1,49 @@
+package schedule
+
+import (
+	"time"
+
+	"keystead.example/keystead/internal/wire"
+)
+
+// A peer behind a firewall may reach none of the servers that this device uses, and cannot say so there. Nor does
+// this device know when a peer has moved behind one. So it keeps the further ranks open too, on standby: it
+// listens and answers there, and reads the mailboxes. It uses them once a peer's statement says that it has to.
+
+// standbyAt is when a device that has found all its peers goes on standby.
+func (s *Scheduler) standbyAt() time.Duration { return s.roundAt + tuning.roundLimit }
+
+// startStandby opens the further ranks, unless that would add to a crowd. It reports whether it has done so just now.
+func (s *Scheduler) startStandby() bool {
+	crowded := s.slow() || s.rampAt != 0 || s.trustUntil != 0
+	if s.standingBy || len(s.peers) == 0 || crowded && !s.passed(s.roundAt+tuning.callSilent) {
+		return false
+	}
+	s.standingBy, s.again = true, true
+	return true
+}
+
+// setStandby says whether a link is only on standby. One that comes into use is treated as if it had just opened.
+func (s *Scheduler) setStandby(l *link, standby bool) {
+	if l.standby && !standby && l.open {
+		s.visit(l)
+		s.again = true
+	}
+	s.out.StatusChanged = s.out.StatusChanged || l.standby != standby
+	l.standby = standby
+}
+
+// callStandby stands in for the greeting on a link that is on standby.
+func (s *Scheduler) callStandby(l *link) {
+	silent := s.peersThat(func(p *peer) bool { return !s.answered(p) })
+	s.callOn(l, silent)
+	if len(silent) > 0 {
+		s.standbyCalledAt = s.now
+	}
+}
+
+// OnStandby reports whether a server is open only in case a peer can reach no other.
+func (s *Scheduler) OnStandby(path wire.Path) bool {
+	l := s.byPath[path]
+	return l != nil && l.standby
+}

@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/exchange"
+	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/wire"
+)
+
+const (
+	// idleBudget is the most messages that a device sends in an idle hour: one beacon round,
+	// with a sweep. Any retry that never slows down sends more.
+	idleBudget = 60
+	// callBudget is the most calls an hour on one path. The fifth promise needs one every
+	// 30 s for a peer that is out of reach, and those do not count against idleBudget.
+	callBudget = int(time.Hour / (25 * time.Second))
+)
+
+// idleness is what a device has sent.
+type idleness struct {
+	messages int // but for calls
+	calls    map[wire.Path]int
+}
+
+func (i *idleness) count(c *conn, m wire.Message) {
+	if p, ok := m.(*wire.Packet); !ok || len(p.Data) == 0 || exchange.TokenKind(p.Data[0]) != exchange.Call {
+		i.messages++
+	} else if i.calls != nil {
+		i.calls[c.path]++
+	}
+}
+
+// idle lets retries die down, and then requires near silence for an hour.
+func (w *world) idle(budget int) {
+	w.pass(time.Hour)
+	// A newcomer waits that long for a sponsor that has gone. What it then hands over is news, and no retry.
+	if slices.ContainsFunc(w.devices, func(d *device) bool { return d.running() && d.core.Joining() }) {
+		w.pass(time.Hour)
+	}
+	missed := map[*device]bool{}
+	for _, d := range w.devices {
+		d.idleness, missed[d] = idleness{calls: map[wire.Path]int{}}, w.missesPeer(d)
+	}
+	w.pass(time.Hour)
+	for _, d := range w.devices {
+		sent, most := d.idleness.messages, 0
+		for _, calls := range d.idleness.calls {
+			if most = max(most, calls); !missed[d] && !w.missesPeer(d) {
+				sent += calls
+			}
+		}
+		if sent > budget {
+			fail("silence", "%s sent %d messages in an idle hour", d.name, sent)
+		}
+		if most > callBudget {
+			fail("silence", "%s sent %d calls on one path in an idle hour", d.name, most)
+		}
+	}
+}
+
+// missesPeer reports whether a device counts one as paired with which it cannot talk.
+func (w *world) missesPeer(d *device) bool {
+	return d.running() && slices.ContainsFunc(d.core.Peers(), func(p *replica.Peer) bool {
+		return !slices.ContainsFunc(w.devices, func(o *device) bool {
+			return o.id == p.ID && o.running() && recognises(d, o) && sharePath(d, o)
+		})
+	})
+}
+
+// sharePath reports whether two devices have a direct link, or a channel on a server that tells no lie.
+func sharePath(a, b *device) bool {
+	return slices.ContainsFunc(a.conns(), func(c *conn) bool {
+		if c.route == nil {
+			return c.other.device == b
+		}
+		s := c.route.server
+		return s.liar == nil && s.twin == nil && !s.frozen && b.conn(c.path) != nil
+	})
+}
