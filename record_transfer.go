@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -20,14 +21,21 @@ func entryTime(t time.Time) int64 {
 	return t.UnixMilli()
 }
 
+// FileSum describes the contents of an attachment.
+type FileSum struct {
+	SHA256 [sha256.Size]byte
+	Size   int64
+}
+
 // unsealed converts an entry, with enough of each file to tell whether the vault has it.
-func unsealed(e Entry) records.Entry {
+func unsealed(e Entry, sums []FileSum) records.Entry {
+	files := make([]records.NamedFile, len(e.Files))
+	for i, f := range e.Files {
+		files[i] = records.NamedFile{Name: f.Name, File: records.File{Digest: sums[i].SHA256, Size: sums[i].Size}}
+	}
 	return records.Entry{
 		Path: e.Path, Fields: e.Fields, Archived: e.Archived, Trashed: e.Trashed,
-		Created: entryTime(e.Created), Modified: entryTime(e.Modified),
-		Files: mapped(e.Files, func(f File) records.NamedFile {
-			return records.NamedFile{Name: f.Name, File: records.File{Digest: sha256.Sum256(f.Data), Size: int64(len(f.Data))}}
-		}),
+		Created: entryTime(e.Created), Modified: entryTime(e.Modified), Files: files,
 		History: mapped(e.History, func(p Past) records.Past { return records.Past{Time: entryTime(p.Time), Fields: p.Fields} }),
 	}
 }
@@ -37,16 +45,75 @@ func unsealed(e Entry) records.Entry {
 // characters in paths and names become spaces. A dry run only counts.
 // If the vault has an entry but not all that it holds, Imported.Warnings names the record.
 func (v *Vault) Import(entries []Entry, dryRun bool) (Imported, error) {
-	in := mapped(entries, unsealed)
+	in := mapped(entries, func(e Entry) records.Entry {
+		return unsealed(e, mapped(e.Files, func(f File) FileSum { return FileSum{sha256.Sum256(f.Data), int64(len(f.Data))} }))
+	})
+	return v.importFrom(in, dryRun, func(entry, file int) ([]byte, error) { return entries[entry].Files[file].Data, nil })
+}
+
+// ImportStream is Import for attachments that do not fit in memory together. It ignores each File's Data.
+// Sums describes all the entries' files, in order, and contents holds them one after another. A dry run reads none.
+func (v *Vault) ImportStream(entries []Entry, sums []FileSum, contents io.Reader, dryRun bool) (Imported, error) {
+	in := make([]records.Entry, len(entries))
+	for i, e := range entries {
+		if len(sums) < len(e.Files) {
+			return Imported{}, fmt.Errorf("%w import: a file of %q has no sum", ErrInvalid, e.Path)
+		}
+		in[i], sums = unsealed(e, sums), sums[len(e.Files):]
+	}
+	var data bytes.Buffer
+	return v.importFrom(in, dryRun, func(entry, file int) ([]byte, error) {
+		f := in[entry].Files[file]
+		data.Reset()
+		_, err := data.ReadFrom(io.LimitReader(contents, min(f.Size, records.MaxFile)))
+		if err == nil && sha256.Sum256(data.Bytes()) != f.Digest {
+			err = fmt.Errorf("%w import: the attachment %q of %q does not match its sum", ErrInvalid, f.Name, in[entry].Path)
+		}
+		return data.Bytes(), err
+	})
+}
+
+// importFrom calls contents once for each file, in order, unless it is a dry run.
+func (v *Vault) importFrom(in []records.Entry, dryRun bool, contents func(entry, file int) ([]byte, error)) (Imported, error) {
 	var skipped []records.Skipped
 	outcomes, err := query(v, func(s *records.State) (outcomes []records.Outcome, err error) {
 		outcomes, skipped, err = s.ReviewImport(in)
 		return outcomes, err
 	})
+	if err != nil {
+		return Imported{}, err
+	}
+	slices.SortFunc(skipped, func(a, b records.Skipped) int { return a.Index - b.Index })
 	var done Imported
-	if err == nil && !dryRun {
-		seal := func(b *chunkBatch) error { return b.sealFiles(entries, in, outcomes) }
-		done.Edit, err = v.withFiles(seal, func(s *records.State, now int64) (d records.Draft, err error) {
+	takeFiles := func(b *chunkBatch) error {
+		for i, e := range in {
+			var had *records.Skipped
+			if len(skipped) > 0 && skipped[0].Index == i {
+				had, skipped = &skipped[0], skipped[1:]
+				done.warnIf(had.LacksValues, had, "its history lacks some values that the file has"+importAgain)
+			}
+			for j, f := range e.Files {
+				var data []byte
+				if !dryRun {
+					data, err = contents(i, j)
+				}
+				if err == nil && !dryRun && outcomes[i] != records.Duplicate {
+					e.Files[j].File, err = b.seal(bytes.NewReader(data))
+				}
+				if err != nil {
+					return err
+				}
+				if had != nil {
+					v.makeUp(&done, had, f, data, dryRun)
+				}
+			}
+		}
+		return nil
+	}
+	if dryRun {
+		err = takeFiles(nil)
+	} else {
+		done.Edit, err = v.withFiles(takeFiles, func(s *records.State, now int64) (d records.Draft, err error) {
 			d, outcomes, err = s.Import(now, rand.Reader, in)
 			return d, err
 		})
@@ -65,57 +132,34 @@ func (v *Vault) Import(entries []Entry, dryRun bool) (Imported, error) {
 			done.Duplicates++
 		}
 	}
-	for _, s := range skipped {
-		v.makeUp(&done, s, entries[s.Index].Files, in[s.Index].Files, dryRun)
-	}
 	return done, nil
 }
 
-// sealFiles stores the files of the entries that will be added, and completes in.
-func (b *chunkBatch) sealFiles(entries []Entry, in []records.Entry, outcomes []records.Outcome) (err error) {
-	for i, e := range entries {
-		if len(e.Files) == 0 || outcomes[i] == records.Duplicate {
-			continue
-		}
-		for j, f := range e.Files {
-			if in[i].Files[j].File, err = b.seal(bytes.NewReader(f.Data)); err != nil {
-				return err
-			}
-		}
+const importAgain = "; to get all of it, move the record to the trash and import again"
+
+func (done *Imported) warnIf(applies bool, s *records.Skipped, but string) {
+	if applies {
+		done.Warnings = append(done.Warnings, fmt.Sprintf("%q is in the vault already, so it is skipped, but %s", s.Path, but))
 	}
-	return nil
 }
 
-// makeUp fills in, from a skipped entry, the attachments that have not reached this device,
-// and warns of all else that the vault lacks of it.
-func (v *Vault) makeUp(done *Imported, s records.Skipped, files []File, sums []records.NamedFile, dryRun bool) {
-	warn := func(format string, args ...any) {
-		done.Warnings = append(done.Warnings, fmt.Sprintf("%q is in the vault already, so it is skipped, but ", s.Path)+fmt.Sprintf(format, args...))
-	}
-	const remedy = "; to get all of it, move the record to the trash and import again"
-	if s.LacksValues {
-		warn("its history lacks some values that the file has" + remedy)
-	}
-	had := map[format.Hash][]records.File{}
-	for _, f := range s.Files {
-		had[f.Digest] = append(had[f.Digest], f.File)
-	}
-	for i, f := range files {
-		same := had[sums[i].Digest]
-		if same == nil {
-			warn("it lacks the attachment %q"+remedy, f.Name)
+// makeUp fills in an attachment of a skipped entry if it has not reached this device, and warns if the vault lacks it.
+func (v *Vault) makeUp(done *Imported, s *records.Skipped, f records.NamedFile, data []byte, dryRun bool) {
+	found := false
+	for _, stored := range s.Files {
+		if stored.Digest != f.Digest {
+			continue
 		}
-		for _, stored := range same {
-			if v.holds(stored) {
-				continue
-			}
-			if dryRun || v.refill(stored, f.Data) {
-				done.Completed++
-			} else {
-				warn("the attachment %q has not reached this device, and could not be stored; is the disk full?", f.Name)
-			}
+		if found = true; v.holds(stored.File) {
+			continue
 		}
+		filled := dryRun || v.refill(stored.File, data)
+		if filled {
+			done.Completed++
+		}
+		done.warnIf(!filled, s, fmt.Sprintf("the attachment %q has not reached this device, and could not be stored; is the disk full?", f.Name))
 	}
+	done.warnIf(!found, s, fmt.Sprintf("it lacks the attachment %q", f.Name)+importAgain)
 }
 
 // holds reports whether all of a file has reached this device.

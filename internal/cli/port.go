@@ -31,7 +31,7 @@ func (a *app) importCmd() *cobra.Command {
 			p.say("warning: %s", warning)
 		}
 		p.set(count(len(file.Entries), "record"))
-		result, err := call(a, daemon.Import, daemon.Importing{Entries: file.Entries, DryRun: dryRun})
+		result, err := a.importEntries(file, dryRun)
 		p.stop()
 		if err != nil {
 			return fmt.Errorf("import %s: %w", args[0], err)
@@ -62,23 +62,46 @@ func (a *app) importCmd() *cobra.Command {
 	return cmd
 }
 
+func (a *app) importEntries(file importer.Result, dryRun bool) (keystead.Imported, error) {
+	if file.Stash == nil {
+		return call(a, daemon.Import, daemon.Importing{Entries: file.Entries, DryRun: dryRun})
+	}
+	defer file.Stash.Close()
+	sums, contents := file.Stash.Files(file.Entries)
+	return stream(a, daemon.ImportStream, daemon.Importing{Entries: file.Entries, DryRun: dryRun, Sums: sums}, daemon.Streams{In: contents})
+}
+
 func (a *app) readExport(name, keyFile string) (importer.Result, error) {
 	options := importer.Options{Password: func() ([]byte, error) { return a.readSecret("Password of " + name) }}
-	data, err := a.loadFile(name, func(r io.Reader) ([]byte, error) { return importer.Load(r, sizeOf(name)) })
-	if err == nil && keyFile != "" {
-		options.KeyFile, err = a.loadFile(keyFile, kdbx.ReadKeyFile)
+	if keyFile != "" {
+		var err error
+		if options.KeyFile, err = a.loadFile(keyFile, kdbx.ReadKeyFile); err != nil {
+			return importer.Result{}, err
+		}
 	}
+	f, err := interruptible(a, func() (io.ReadCloser, error) { return a.open(name) })
 	if err != nil {
 		return importer.Result{}, err
 	}
-	result, err := importer.Read(data, options)
+	defer f.Close()
+	result, err := importer.ReadFrom(interruptibleReader{a, f}, sizeOf(name), options)
 	if name == "-" && errors.Is(err, importer.ErrWrongPassword) {
 		err = withHint(err, "name the file, so that stdin or a prompt can give its password")
 	}
-	if err != nil {
+	if _, named := errors.AsType[*os.PathError](err); err != nil && !named {
 		err = fmt.Errorf("%s: %w", name, err)
 	}
 	return result, err
+}
+
+// interruptibleReader lets a signal end the wait for a pipe. After that, what was given to Read must not be used.
+type interruptibleReader struct {
+	a *app
+	r io.Reader
+}
+
+func (r interruptibleReader) Read(p []byte) (int, error) {
+	return interruptible(r.a, func() (int, error) { return r.r.Read(p) })
 }
 
 // loadFile is readFile for a reader that sets its own limit.
@@ -146,10 +169,11 @@ func (a *app) exportCmd() *cobra.Command {
 			warnings = exporter.KDBXLosses(entries)
 		}
 		warnings = append(warnings, lacks...)
-		parts := exporter.Parts(entries)
-		if len(parts) > 1 && !split {
-			warnings = append(warnings, fmt.Sprintf("the export may pass what one `keystead import` takes; --split writes it as %d files that each fit", len(parts)))
-			parts = [][]keystead.Entry{entries}
+		parts := [][]keystead.Entry{entries}
+		if split {
+			parts = exporter.Parts(entries)
+		} else if !exporter.TextFits(entries) {
+			warnings = append(warnings, "the export's text may pass what one `keystead import` takes; --split writes it as files that each fit")
 		}
 		outs, err := out.numbered(len(parts))
 		if err != nil {
@@ -179,7 +203,7 @@ func (a *app) exportCmd() *cobra.Command {
 	})
 	cmd.Long = "Write every record for another program. KDBX 4 is encrypted, under a password\nfrom a prompt or stdin. JSON is not encrypted."
 	cmd.Flags().StringVar(&format, "format", "kdbx", "kdbx, or json (implied by a file name that ends in .json)")
-	cmd.Flags().BoolVar(&split, "split", false, "go on in further files, if one import could not take it all")
+	cmd.Flags().BoolVar(&split, "split", false, "go on in further files, each of at most 1 GiB")
 	cmd.Flags().BoolVar(&skipMissing, "skip-missing", false, "leave out, and name, the attachments that have not reached this device")
 	out.register(cmd)
 	yesFlag(cmd, &yes)

@@ -22,6 +22,7 @@ type (
 	Importing struct {
 		Entries []keystead.Entry
 		DryRun  bool
+		Sums    []keystead.FileSum // only for ImportStream
 	}
 )
 
@@ -64,6 +65,9 @@ var (
 	})
 	Import = method("import", func(v *keystead.Vault, in Importing) (keystead.Imported, error) {
 		return v.Import(in.Entries, in.DryRun)
+	})
+	ImportStream = define("import-stream", needsKeys, func(_ context.Context, s *session, in Importing) (keystead.Imported, error) {
+		return s.vault.ImportStream(in.Entries, in.Sums, s, in.DryRun)
 	})
 	Detach = method("detach", func(v *keystead.Vault, in FileName) (keystead.Edit, error) {
 		return v.Detach(in.Path, in.Name)

@@ -23,6 +23,11 @@ func Parts(entries []keystead.Entry) [][]keystead.Entry {
 	return parts(entries, load{MaxSize - frame, MaxFiles})
 }
 
+// TextFits reports whether one import takes the export of all the entries. Their attachments' contents do not count.
+func TextFits(entries []keystead.Entry) bool {
+	return len(Parts(emptied(entries))) == 1
+}
+
 // load is the most that something counts for against an import's limits.
 type load struct{ bytes, files int64 }
 

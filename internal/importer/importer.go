@@ -43,12 +43,18 @@ type Result struct {
 	// Warnings name what was doubtful or left behind. They hold no secret and are
 	// safe to print.
 	Warnings []string
+	// Stash, if not nil, has the contents of the entries' files. Only ReadFrom sets it.
+	Stash *Stash
 }
 
 // Read tells the format of data from its content and reads all of it.
 func Read(data []byte, o Options) (Result, error) {
+	return read(o, func(r *reader) error { return r.file(data) })
+}
+
+func read(o Options, file func(*reader) error) (Result, error) {
 	r := &reader{options: o, room: MaxFile, left: map[string]int{}}
-	if err := r.file(data); err != nil {
+	if err := file(r); err != nil {
 		return Result{}, err
 	}
 	if err := r.spend(0); err != nil { // the last warnings

@@ -14,6 +14,8 @@ import (
 	"keystead.example/keystead/internal/exporter"
 )
 
+const ourJSON = "Keystead JSON"
+
 var errUnknownJSON = fmt.Errorf("%w: the JSON is not that of Bitwarden, 1Password, Proton Pass, Enpass, Dashlane or Keystead; "+
 	"if its program can export CSV, try that", ErrUnknownFormat)
 
@@ -103,7 +105,7 @@ func (r *reader) keystead(text []byte, version string) error {
 	if err != nil {
 		return documentError(text)
 	}
-	r.Format, r.Entries = "Keystead JSON", doc.Entries
+	r.Format, r.Entries = ourJSON, doc.Entries
 	return doc.Restore()
 }
 

@@ -16,7 +16,14 @@ func (r *reader) kdbx(data []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := checkKDBXCosts(file.KDF); err != nil {
+	return r.openKDBX(file, func(password []byte) (*kdbx.Database, error) {
+		return file.Open(password, r.options.KeyFile, kdbxLimits)
+	})
+}
+
+func (r *reader) openKDBX(file *kdbx.File, open func(password []byte) (*kdbx.Database, error)) error {
+	err := checkKDBXCosts(file.KDF)
+	if err != nil {
 		return err
 	}
 	r.Format = fmt.Sprintf("KeePass KDBX %d.%d", file.Major, file.Minor)
@@ -26,7 +33,7 @@ func (r *reader) kdbx(data []byte) error {
 			return err
 		}
 	}
-	db, err := file.Open(password, r.options.KeyFile, kdbxLimits)
+	db, err := open(password)
 	if err == nil {
 		err = r.keepass(db)
 	}

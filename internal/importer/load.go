@@ -10,14 +10,17 @@ import (
 	"keystead.example/keystead/internal/kdbx"
 )
 
-// Load reads a file for Read. Size is its length, or 0 if that is not known, as for a pipe.
-// A file that is too large for its kind is refused on its size and its first bytes.
-func Load(r io.Reader, size int64) ([]byte, error) {
-	const startSize, chunkSize = 4 << 10, 1 << 20
-	in := bufio.NewReaderSize(r, startSize)
+// startSize is how much of a file tells its kind.
+const startSize = 4 << 10
+
+// load reads a file for Read. Size is its length, or 0 if that is not known, as for a pipe. A file that is too
+// large for its kind is refused on its size and its first bytes. Even then it returns all that it has taken from in.
+func load(in *bufio.Reader, size int64) (chunks [][]byte, err error) {
+	const chunkSize = 1 << 20
 	start, err := in.Peek(startSize)
 	if err != nil {
-		return start, unlessEnd(err)
+		start, _ = io.ReadAll(io.LimitReader(in, int64(len(start))))
+		return [][]byte{start}, unlessEnd(err)
 	}
 	limit, tooLarge := int64(maxText), errTooLong
 	if mayBeLarge(start) {
@@ -26,21 +29,24 @@ func Load(r io.Reader, size int64) ([]byte, error) {
 	if size > limit {
 		return nil, tooLarge
 	}
-	// A file fits the first chunk, and is not copied. A pipe is joined only if it ends in time.
-	var chunks [][]byte
 	for want, total := size+1, int64(0); ; want = chunkSize {
 		chunk := make([]byte, want)
 		n, err := io.ReadFull(in, chunk)
 		chunks = append(chunks, chunk[:n])
-		switch total += int64(n); {
-		case total > limit:
-			return nil, tooLarge
-		case err != nil && len(chunks) == 1:
-			return chunks[0], unlessEnd(err)
-		case err != nil:
-			return slices.Concat(chunks...), unlessEnd(err)
+		if total += int64(n); total > limit {
+			return chunks, tooLarge
+		} else if err != nil {
+			return chunks, unlessEnd(err)
 		}
 	}
+}
+
+// joined copies only what came from a pipe, since a file fits the first chunk.
+func joined(chunks [][]byte) []byte {
+	if len(chunks) == 1 {
+		return chunks[0]
+	}
+	return slices.Concat(chunks...)
 }
 
 func unlessEnd(err error) error {
@@ -54,7 +60,7 @@ func unlessEnd(err error) error {
 func mayBeLarge(start []byte) bool {
 	text := bytes.ReplaceAll(start, []byte{0}, nil) // enough to find ASCII in UTF-16
 	holds := func(s string) bool { return bytes.Contains(text, []byte(s)) }
-	ourJSON := holds(`"keystead"`) || holds(`"entries"`) // in either order, if it was reformatted
+	ours := holds(`"keystead"`) || holds(`"entries"`) // in either order, if it was reformatted
 	packed := bytes.HasPrefix(start, []byte(kdbx.Magic)) || bytes.HasPrefix(start, []byte(zipMagic))
-	return packed || holds("<KeePassFile") || ourJSON
+	return packed || holds("<KeePassFile") || ours
 }

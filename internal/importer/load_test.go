@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"io"
@@ -28,12 +29,12 @@ func TestOversizedFileIsNotRead(t *testing.T) {
 		if limit == MaxFile {
 			want = errTooBig
 		}
-		if _, err := Load(io.MultiReader(strings.NewReader(start), rest), limit+1); !errors.Is(err, want) || rest.read > 1<<20 {
+		if _, err := loadWhole(io.MultiReader(strings.NewReader(start), rest), limit+1); !errors.Is(err, want) || rest.read > 1<<20 {
 			t.Errorf("%q: %v, after %d bytes", start, err, rest.read)
 		}
 	}
 	pipe := &endless{}
-	if _, err := Load(pipe, 0); !errors.Is(err, errTooLong) || pipe.read > maxText+2<<20 {
+	if _, err := loadWhole(pipe, 0); !errors.Is(err, errTooLong) || pipe.read > maxText+2<<20 {
 		t.Errorf("a pipe: %v, after %d bytes", err, pipe.read)
 	}
 }
@@ -42,11 +43,11 @@ func TestLoadIsExactWhateverTheSizeSays(t *testing.T) {
 	for _, length := range []int{0, 1, 4095, 4096, 4097, 3<<20 + 1} {
 		want := bytes.Repeat([]byte("abcdefg"), length)[:length]
 		for _, size := range []int{0, length / 2, length, 2 * length} {
-			if got, err := Load(iotest.HalfReader(bytes.NewReader(want)), int64(size)); err != nil || !bytes.Equal(got, want) {
+			if got, err := loadWhole(iotest.HalfReader(bytes.NewReader(want)), int64(size)); err != nil || !bytes.Equal(got, want) {
 				t.Errorf("%d bytes, said to be %d: got %d, %v", length, size, len(got), err)
 			}
 		}
-		if _, err := Load(io.MultiReader(bytes.NewReader(want), iotest.ErrReader(io.ErrClosedPipe)), 0); !errors.Is(err, io.ErrClosedPipe) {
+		if _, err := loadWhole(io.MultiReader(bytes.NewReader(want), iotest.ErrReader(io.ErrClosedPipe)), 0); !errors.Is(err, io.ErrClosedPipe) {
 			t.Errorf("%d bytes and an error: got %v", length, err)
 		}
 	}
@@ -57,4 +58,12 @@ func TestOversizedTextInAnArchiveIsNotUnpacked(t *testing.T) {
 	if _, err := Read([]byte(claiming(t, maxText+1)), Options{}); !errors.Is(err, errTooLong) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func loadWhole(r io.Reader, size int64) ([]byte, error) {
+	chunks, err := load(bufio.NewReaderSize(r, startSize), size)
+	if err != nil {
+		return nil, err
+	}
+	return joined(chunks), nil
 }

@@ -43,23 +43,33 @@ func (f *File) Open(password, keyFile []byte, limits Limits) (*Database, error) 
 	if f.Major == 4 {
 		decrypt = f.decrypt4
 	}
+	var content []byte
+	err := f.withKey(password, keyFile, func(derived []byte) (err error) {
+		content, err = decrypt(derived)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return f.read(content, limits)
+}
+
+// withKey calls try with each key that the secrets may stand for, until one is not wrong.
+func (f *File) withKey(password, keyFile []byte, try func(derived []byte) error) error {
 	keys, damagedKeyFile := compositeKeys(password, keyFile)
 	for _, composite := range keys {
 		derived, err := f.KDF.derive(composite)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		content, err := decrypt(derived)
-		if err == nil {
-			return f.read(content, limits)
-		} else if !errors.Is(err, ErrWrongKey) {
-			return nil, err
+		if err := try(derived); !errors.Is(err, ErrWrongKey) {
+			return err
 		}
 	}
 	if damagedKeyFile {
-		return nil, errKeyFileDamaged
+		return errKeyFileDamaged
 	}
-	return nil, ErrWrongKey
+	return ErrWrongKey
 }
 
 func (f *File) cipher() string { return hex.EncodeToString(f.fields[fieldCipher]) }
@@ -125,29 +135,46 @@ func (f *File) decrypt3(derived []byte) ([]byte, error) {
 	}
 }
 
-// decrypt4 opens KDBX 4, which has a MAC on the header and on each encrypted block.
-func (f *File) decrypt4(derived []byte) ([]byte, error) {
-	macKey := sha512.Sum512(slices.Concat(f.fields[fieldMasterSeed], derived, []byte{1}))
-	mac := func(index uint64, parts ...[]byte) []byte {
-		key := sha512.Sum512(append(binary.LittleEndian.AppendUint64(nil, index), macKey[:]...))
-		h := hmac.New(sha256.New, key[:])
-		for _, part := range parts {
-			h.Write(part)
-		}
-		return h.Sum(nil)
+// blockMAC is the key of KDBX 4's MACs, which are on the header and on each encrypted block.
+type blockMAC [sha512.Size]byte
+
+func (m blockMAC) sum(index uint64, parts ...[]byte) []byte {
+	key := sha512.Sum512(append(binary.LittleEndian.AppendUint64(nil, index), m[:]...))
+	h := hmac.New(sha256.New, key[:])
+	for _, part := range parts {
+		h.Write(part)
 	}
+	return h.Sum(nil)
+}
+
+func (m blockMAC) seals(tag []byte, index uint64, block []byte) bool {
+	prefix := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, index), uint32(len(block)))
+	return hmac.Equal(tag, m.sum(index, prefix, block))
+}
+
+// checkKey4 checks the MAC of KDBX 4's header, and returns what follows it.
+func (f *File) checkKey4(derived []byte) (mac blockMAC, blocks []byte, err error) {
+	mac = sha512.Sum512(slices.Concat(f.fields[fieldMasterSeed], derived, []byte{1}))
 	c := &cursor{rest: f.body}
 	c.take(sha256.Size) // Parse has checked this hash
 	if tag := c.take(sha256.Size); c.short {
-		return nil, ErrDamaged
-	} else if !hmac.Equal(tag, mac(math.MaxUint64, f.header)) {
-		return nil, ErrWrongKey
+		return mac, nil, ErrDamaged
+	} else if !hmac.Equal(tag, mac.sum(math.MaxUint64, f.header)) {
+		return mac, nil, ErrWrongKey
 	}
-	sealed := make([]byte, 0, len(c.rest))
+	return mac, c.rest, nil
+}
+
+// decrypt4 opens KDBX 4.
+func (f *File) decrypt4(derived []byte) ([]byte, error) {
+	mac, blocks, err := f.checkKey4(derived)
+	if err != nil {
+		return nil, err
+	}
+	c, sealed := &cursor{rest: blocks}, make([]byte, 0, len(blocks))
 	for index := uint64(0); ; index++ {
 		tag, block := c.take(sha256.Size), c.sized(4)
-		prefix := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, index), uint32(len(block)))
-		if c.short || !hmac.Equal(tag, mac(index, prefix, block)) {
+		if c.short || !mac.seals(tag, index, block) {
 			return nil, ErrDamaged
 		}
 		if len(block) == 0 {
@@ -165,6 +192,12 @@ func (f *File) read(content []byte, limits Limits) (*Database, error) {
 			return nil, err
 		}
 	}
+	return f.parse(content, limits)
+}
+
+// parse reads the unpacked content.
+func (f *File) parse(content []byte, limits Limits) (*Database, error) {
+	var err error
 	inner := innerHeader{streamID: f.fields[fieldStreamID], streamKey: f.fields[fieldStreamKey], files: map[string][]byte{}}
 	if f.Major == 4 {
 		if content, err = inner.read(content, limits); err != nil {
@@ -196,23 +229,25 @@ type innerHeader struct {
 	files               map[string][]byte // by their number, as the XML spells it
 }
 
+// The fields of the inner header.
+const innerEnd, innerStreamID, innerStreamKey, innerFile = 0, 1, 2, 3
+
 // read returns what follows the header.
 func (h *innerHeader) read(content []byte, limits Limits) ([]byte, error) {
-	const end, streamID, streamKey, file = 0, 1, 2, 3
 	for c := (&cursor{rest: content}); ; {
 		id, value := c.number(1), c.sized(4)
 		switch {
-		case c.short, id == file && len(value) == 0:
+		case c.short, id == innerFile && len(value) == 0:
 			return nil, ErrDamaged
-		case id == end:
+		case id == innerEnd:
 			return c.rest, nil
-		case id == streamID:
+		case id == innerStreamID:
 			h.streamID = value
-		case id == streamKey:
+		case id == innerStreamKey:
 			h.streamKey = value
-		case id == file && len(h.files) == limits.Files:
+		case id == innerFile && len(h.files) == limits.Files:
 			return nil, ErrTooBig
-		case id == file:
+		case id == innerFile:
 			h.files[strconv.Itoa(len(h.files))] = value[1:] // after a byte of flags
 		}
 	}
