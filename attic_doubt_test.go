@@ -3,14 +3,12 @@ package keystead_test
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 )
 
 func (w *world) expectPaths(d *device, want ...string) {
@@ -43,11 +41,9 @@ func TestAGuessIsNotOfferedOnceTheRecordHasComeBack(t *testing.T) {
 	done, err := phone.Unpurge(keystead.Unpurging{PaperKey: w.paper})
 	w.ok(err)
 	w.expect(phone, "bank", "new")
-	var wrong error
 	if done.Paths != nil {
-		wrong = fmt.Errorf("it came back again, as %q", done.Unsure)
+		t.Fatalf("it came back again, as %q", done.Unsure)
 	}
-	knownbug.Shows(t, "L5-guess-after-the-record-is-back", wrong)
 }
 
 func TestARecordThatMayBeOutOfDateLeavesItsPathFree(t *testing.T) {

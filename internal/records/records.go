@@ -68,6 +68,8 @@ const Version = version
 
 // Base is a checkpoint to start from. A State keeps slices of Snapshot.
 type Base struct {
+	// Author is who wrote it. Only Vanished asks.
+	Author format.DeviceID
 	// Saw, if not nil, reports whether Snapshot was made with knowledge of a revision.
 	Saw func(Origin) bool
 	// Doubts, if not nil, reports whether it may have been, where Saw cannot tell.

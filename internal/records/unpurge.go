@@ -68,7 +68,7 @@ func (v *Vanished) Unpurge(now int64, random io.Reader, u Unpurging) (d Draft, d
 			case r.to == "":
 				continue
 			default:
-				e.change(r.guessed, []staged{r.guessed.heads(nil).over(cell{key: keyPath, value: r.to})}, nil)
+				e.change(r.guessed, append(stageMarks(r.lives), r.guessed.heads(nil).over(cell{key: keyPath, value: r.to})), nil)
 			}
 			done = append(done, Unpurged{strings.Clone(r.path), strings.Clone(r.to), r.unsure, slices.ContainsFunc(r.heads(nil), u.lacks)})
 		}
@@ -83,6 +83,8 @@ type revival struct {
 	*record
 	mark, to string
 	unsure   bool
+	// lives has its marks of life, if it comes back whole and as it surely ended.
+	lives []string
 	// guessed is the record, if a device that was unsure has brought it back and was right. It needs only its path.
 	guessed *record
 }
@@ -109,14 +111,22 @@ func (v *Vanished) due(u Unpurging) (due []revival) {
 			return marks[mark] || mark[:halfMark] == mark[halfMark:] && marks[mark[:halfMark]]
 		}
 		mark := u.mark(c, u.lacks)
-		if r := v.guessOf(c, mark); r != nil && !slices.ContainsFunc(due, func(o revival) bool { return o.guessed == r }) {
-			due = append(due, revival{record: c.record, guessed: r})
+		whole, lives := u.mark(c, func(write) bool { return false }), u.lives(c)
+		asItEnded := whole[:halfMark] == whole[halfMark:]
+		if c.unsure && asItEnded && lives != nil && !slices.ContainsFunc(lives, func(life string) bool { return !marks[life] }) {
+			continue
 		}
-		if came(mark) || came(u.mark(c, func(write) bool { return false })) || v.cameUnmarked(c.record) {
+		if c.unsure || !asItEnded || mark != whole {
+			lives = nil
+		}
+		if r := v.guessOf(c, mark); r != nil && !slices.ContainsFunc(due, func(o revival) bool { return o.guessed == r }) {
+			due = append(due, revival{record: c.record, guessed: r, lives: lives})
+		}
+		if came(mark) || came(whole) || v.cameUnmarked(c.record) {
 			continue
 		}
 		marks[mark], marks[mark[:halfMark]] = true, true // Two devices may have purged it at once.
-		due = append(due, revival{record: c.record, mark: mark, unsure: c.unsure})
+		due = append(due, revival{record: c.record, mark: mark, unsure: c.unsure, lives: lives})
 	}
 	return due
 }
@@ -162,6 +172,24 @@ func (u Unpurging) mark(c casualty, without func(write) bool) string {
 		return string(mac.Sum(nil)[:halfMark])
 	}
 	return half(c.last) + half(c.record)
+}
+
+// lives returns a mark for each change that created a record. Every device that has had the record knows these,
+// whichever of its later edits it lacks, so one that can only guess at them can tell that there is no need.
+func (u Unpurging) lives(c casualty) (marks []string) {
+	for _, w := range c.last.heads(nil).of(keyCreated) {
+		mac := hmac.New(sha256.New, u.Secret)
+		mac.Write(append([]byte("life"), w.of.id[:]...))
+		marks = append(marks, string(mac.Sum(nil)[:2*halfMark]))
+	}
+	return marks
+}
+
+func stageMarks(marks []string) (writes []staged) {
+	for _, mark := range marks {
+		writes = append(writes, staged{cell: cell{key: keyImported, value: mark}, fresh: true})
+	}
+	return writes
 }
 
 func (u Unpurging) lacks(w write) bool {
@@ -230,7 +258,7 @@ func (e *editor) revive(r revival, lacks func(write) bool) {
 		e.emit(at, []staged{{cell: stateCell(stateEdited), fresh: true}}, nil)
 	}
 	e.chunks += int(r.tally.chunks)
-	closing := []staged{{cell: cell{key: keyImported, value: r.mark}, fresh: true}}
+	closing := stageMarks(append([]string{r.mark}, r.lives...))
 	// Import must still know the record, so the mark stands beside its fingerprint.
 	for _, w := range h.of(keyImported) {
 		if !slices.ContainsFunc(closing, func(o staged) bool { return o.value == w.value }) {

@@ -2,6 +2,8 @@ package records
 
 import (
 	"bytes"
+
+	"keystead.example/keystead/internal/format"
 )
 
 // A record is found again from its own changes, and never from a merge of the whole past: that would mix it with
@@ -21,6 +23,7 @@ type Vanished struct {
 	all     []*relic
 	// saw has, for each snapshot in turn, the test of whether it was made with knowledge of a revision.
 	saw     []func(Origin) bool
+	authors []format.DeviceID // of those snapshots
 	scratch []byte
 	// imported lists the present records by their fingerprints; nil until needed.
 	imported map[string][]*record
@@ -48,9 +51,9 @@ func (v *Vanished) AddEdit(b Batch) {
 }
 
 // AddSnapshot adds the changes of a snapshot, but for those of the revisions that skip reports. The base gives
-// only its tests. A malformed piece is left out, and spoils no other.
+// only its author and its tests. A malformed piece is left out, and spoils no other.
 func (v *Vanished) AddSnapshot(base Base, pieces [][]byte, skip func(Origin) bool) {
-	v.saw = append(v.saw, base.Saw)
+	v.saw, v.authors = append(v.saw, base.Saw), append(v.authors, base.Author)
 	for _, base.Snapshot = range pieces {
 		changes, _ := base.changes()
 		for _, c := range changes {

@@ -73,7 +73,8 @@ type blindSpot struct {
 }
 
 // mayLackEdits reports whether an unseen edit may have changed a group's record between the last that is known of it
-// and its end. One such edit does no harm if the record has gone, since that must be the purge.
+// and its end. One such edit does no harm if its author wrote the snapshot that lacks the record, as whoever purges does:
+// that must be the purge. Another's snapshot may be false, and the edit a new password.
 func (s *search) mayLackEdits(group []*relic, missing selection, end int) bool {
 	until := 0
 	for _, r := range group {
@@ -91,13 +92,13 @@ func (s *search) mayLackEdits(group []*relic, missing selection, end int) bool {
 	}
 	spot := blindSpot{end, string(accounted)}
 	if _, known := s.doubts[spot]; !known {
-		count := 0
+		var unread []Origin
 		for _, o := range s.Unseen() {
 			if (end < 0 || s.saw[end](o)) && !slices.ContainsFunc(accounts, func(saw func(Origin) bool) bool { return saw(o) }) {
-				count++
+				unread = append(unread, o)
 			}
 		}
-		s.doubts[spot] = count > 1 || count == 1 && end < 0
+		s.doubts[spot] = len(unread) > 1 || len(unread) == 1 && (end < 0 || unread[0].Author != s.authors[end])
 	}
 	return s.doubts[spot]
 }

@@ -122,7 +122,8 @@ func holdsAll(set history.Set, refs []format.Ref) bool {
 // deletes them after the commit.
 func (r *Replica) EmptyAttic(files ...string) error {
 	r.WriteCheckpoint() // The one for a purge that was just made spares a floor.
-	purges, unread, err := r.readOutside()
+	r.review()
+	purges, unread, err := r.readAll(r.outside(r.active))
 	if err != nil {
 		return err
 	}
@@ -151,10 +152,9 @@ func (r *Replica) EmptyAttic(files ...string) error {
 	return r.err
 }
 
-// readOutside reports whether the edits outside the active checkpoints may have a purge, and lists those that it cannot read.
-func (r *Replica) readOutside() (purges bool, unread []format.Hash, err error) {
-	r.review()
-	for _, n := range r.outside(r.active) {
+// readAll reports whether some revisions may have a purge, and lists those that it cannot read.
+func (r *Replica) readAll(nodes []*history.Node) (purges bool, unread []format.Hash, err error) {
+	for _, n := range nodes {
 		switch {
 		case !n.Kind.HasValues():
 		case r.author == nil:

@@ -76,10 +76,13 @@ func (r *Replica) redrawLine() {
 	inputs := r.latest(slices.DeleteFunc(slices.Clone(r.usable), func(k *checkpoint) bool { return !k.Base && !holdsAll(final.set, k.Parents) }))
 	edits := slices.DeleteFunc(r.outside(inputs), func(n *history.Node) bool { return !final.set.Has(n.Ref) })
 	merged, err := r.replayAs(inputs, edits, r.judgeNow())
-	if err != nil || merged.unreadable > 0 {
+	_, unread, locked := r.readAll(edits)
+	if err != nil || locked != nil || merged.unreadable > len(unread) {
 		r.saveLine(finalLine{Ended: line.Ended}) // To keep too much is better than to lose a living record.
 		return
 	}
+	line.Unread = slices.Concat(line.Unread, unread)
+	r.saveLine(line)
 	r.storeInAtticFrom(r.floorOf(merged.state), notYet)
 }
 

@@ -73,7 +73,7 @@ func (r *Replica) fill(v *records.Vanished, p *past) {
 			skip = none
 		}
 		saw := func(o records.Origin) bool { return set.Has(refOf(o)) || old.Names(o) }
-		v.AddSnapshot(records.Base{Saw: saw, Lifted: lifted}, r.pastPieces(p, k), skip)
+		v.AddSnapshot(records.Base{Author: k.Author, Saw: saw, Lifted: lifted}, r.pastPieces(p, k), skip)
 	}
 }
 

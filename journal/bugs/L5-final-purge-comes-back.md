@@ -13,7 +13,11 @@ The old position becomes a line in the same way at the first unlock. Until then 
 **Tests.** `TestAFinalPurgeStaysFinalInABackup`, `TestAFinalPurgeStaysFinalInAFolderThatIsPairedAgain` and `TestAPurgeThatTheSecondReleaseMadeFinalBeforeItsCheckpointStaysFinal`, each seen to fail before.
 The last was also run by hand on folders that 49c67af's programs wrote. `TestALineAboveWhatTheVaultHasHindersNothing` guards the reason for which the line had been dropped.
 
-**What is left.** Each of these errs towards keeping a record. A backup from before `purge --now` knows nothing of it. A line is dropped if edits cannot be read when its floor is made. A line of 49c67af's with no
+**Fixed later.** The line was dropped if an edit could not be read when its floor was made. It now stays, and lists such edits as not final, as `purge --now` does.
+`TestAPurgeStaysFinalIfAnEditCannotBeReadWhenItsLineIsRedrawn` showed it with a line of 49c67af's. A recovery runs the same code, but has every key that was granted to the paper key, and a new pairing never dropped the line for this.
+The line is still dropped if a seal of version 1 cannot be read.
+
+**What is left.** Each of these errs towards keeping a record. A backup from before `purge --now` knows nothing of it. A line of 49c67af's with no
 checkpoint on it is lost if the device erases before its first unlock. A purge that had reached no peer when the folder was paired again is handed over as a new edit, and may count as a later purge.
 
 **Cost.** A backup has one more key. A recovery or a new pairing may write one more snapshot to the attic.

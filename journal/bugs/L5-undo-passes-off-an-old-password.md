@@ -18,6 +18,8 @@ A device that is sure then brings the right record to the free path. If the gues
 
 **Tests.** `TestARecordThatMayBeOutOfDateLeavesItsPathFree` and `TestALostAtticFileIsNamedAndNoOldPasswordTakesThePath`, both seen to fail before.
 
-**What is left.** A device that is unsure cannot tell that a newer state has already come back, and still offers its own as `(last seen)`. One unread edit is taken for the purge even if a false checkpoint hid the record instead.
+**Fixed later.** A device that was unsure [offered its guess after the record had come back](L5-guess-after-the-record-is-back.md). And one unread edit was taken for the purge even if it was a new password, and a thief's false checkpoint hid the record.
+Whoever purges writes the checkpoint, so that edit now passes for the purge only if the two have one author. `TestAnUnreadEditPassesForThePurgeOnlyIfTheSnapshotIsItsAuthors` failed before; no run of the programs can show it, since they write no false checkpoint.
+If another device wrote the checkpoint of an honest purge, the record now comes back as a guess.
 
 **Cost.** A device that missed two or more edits, of any records, gives a record that is right a path that the owner must correct. The undo may read every link. Speed was not measured.

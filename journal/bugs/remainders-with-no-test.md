@@ -2,12 +2,10 @@
 
 State: open
 
-**Found by** readings of those fixes. Nobody has reproduced these; but for one, there was no time to try. Each link has the cause.
+**Found by** readings of those fixes. Nobody has reproduced these. Each link has the cause.
 
 | How it would show | Recorded in |
 |---|---|
-| `undo --paper` takes one unread edit for the purge, although a false checkpoint hid the record, and may offer an older state as sure | [L5](L5-undo-passes-off-an-old-password.md) |
-| A final purge can be undone after a recovery or a new pairing, if edits cannot be read then. One try, through a backup, did not show it | [L5](L5-final-purge-comes-back.md) |
 | A replaced value of a suspect snapshot returns as held, once it has left the history | [S3](S3-purged-old-value-returns-held.md) |
 | A locked device does not warn of an edit by 49c67af whose key has not arrived | [L2](L2-key-ahead-of-its-history.md) |
 | A sleeping phone is not woken if the edit's author cannot reach the push service | [H7](H7-pushes-are-not-sent.md) |
