@@ -124,6 +124,28 @@ func (v *Vault) ImportEntries(entries string, dryRun bool) (string, error) {
 	return asJSON(v.vault.Import(all, dryRun))
 }
 
+// ImportStream is ImportEntries for attachments that do not fit in memory together. Sums is a JSON array with each
+// file's "sha256", as Base64, and "size", in order. Contents holds the files one after another.
+func (v *Vault) ImportStream(entries, sums string, contents Source, dryRun bool) (string, error) {
+	all, err := parseEntries(entries)
+	if err != nil {
+		return "", coded(err)
+	}
+	given, err := fromJSON[[]struct {
+		SHA256 []byte `json:"sha256"`
+		Size   int64  `json:"size"`
+	}](sums)
+	if err != nil {
+		return "", coded(err)
+	}
+	parsed := make([]keystead.FileSum, len(given))
+	for i, sum := range given {
+		parsed[i].Size = sum.Size
+		copy(parsed[i].SHA256[:], sum.SHA256)
+	}
+	return asJSON(v.vault.ImportStream(all, parsed, reader{contents}, dryRun))
+}
+
 // ExportEntries is the library's Export. It returns a JSON array of every record, with its files and history.
 func (v *Vault) ExportEntries() (string, error) { return entriesJSON(v.vault.Export()) }
 

@@ -49,7 +49,8 @@ func readLarge(in io.Reader, o Options) (Result, error) {
 		return Result{}, err
 	}
 	isKDBX := bytes.HasPrefix(start, []byte(kdbx.Magic))
-	if !isKDBX && !(bytes.HasPrefix(bytes.TrimSpace(start), []byte("{")) && mayBeLarge(start)) {
+	isJSON := bytes.HasPrefix(bytes.TrimSpace(start), []byte("{")) && mayBeLarge(start)
+	if !isKDBX && !isJSON {
 		return Result{}, errTooBig
 	}
 	stash, err := newStash()
