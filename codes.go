@@ -67,7 +67,7 @@ const (
 	RemedyRenew Remedy = "renew"
 	// RemedyRenewOrRemove: if the owner restored or copied that device, Renew there; if not, RemoveDevice.
 	RemedyRenewOrRemove Remedy = "renew-or-remove"
-	// RemedyConfirmOrRemove: ask whether the owner did this; if not, RemoveDevice on that device.
+	// RemedyConfirmOrRemove: ask whether the owner did this; if not, RemoveDevice on that device, and on one that it has paired.
 	RemedyConfirmOrRemove Remedy = "confirm-or-remove"
 	// RemedyReviewHeld: show Held, and offer RemoveDevice on that device.
 	RemedyReviewHeld Remedy = "review-held"
@@ -115,7 +115,7 @@ var errorCodes = []struct {
 	{ErrNoVault, "no-vault"}, {ErrInUse, "in-use"}, {ErrChanged, "changed"},
 	{ErrPassphrase, "passphrase"}, {ErrLocked, "locked"}, {ErrNotPaired, "not-paired"}, {ErrJoining, "joining"},
 	{ErrNameTaken, "name-taken"}, {ErrDeclined, "declined"}, {ErrExpired, "expired"}, {ErrNoAnswer, "no-answer"},
-	{ErrListOrder, "list-order"}, {ErrPartial, "partial"},
+	{ErrDropsRemoval, "drops-removal"}, {ErrListOrder, "list-order"}, {ErrPartial, "partial"},
 	{ErrIncomplete, "incomplete"}, {ErrNotFound, "not-found"}, {ErrExists, "exists"}, {ErrInvalid, "invalid"},
 	{ErrUnreached, "unreached"}, {ErrBehind, "behind"}, {ErrLocalOnly, "local-only"},
 	{context.DeadlineExceeded, "timeout"}, {context.Canceled, "canceled"},

@@ -59,8 +59,44 @@ func (v *Vault) changeDevice(nameOrID string, change func(*core.Core, format.Dev
 	})
 }
 
+// Removal says what removing a device would do.
+type Removal struct {
+	// ID names that device, whichever has its name later.
+	ID   string `json:"id"`
+	Name string `json:"name"`
+	// Stays lists the other paired devices that it has paired, itself or through others. A removal leaves them paired.
+	Stays []DeviceName `json:"stays"`
+}
+
+// DeviceName names a device.
+type DeviceName struct {
+	ID   string `json:"id"`
+	Name string `json:"name"`
+}
+
+// PlanRemoval finds the device that RemoveDevice would remove, or with overrule, OverruleDevice. It changes nothing.
+// By its ID, it also tells what stays paired after a device's removal.
+func (v *Vault) PlanRemoval(nameOrID string, overrule bool) (plan Removal, err error) {
+	err = v.view(func(c *core.Core) error {
+		id, err := findDeviceAmong(c, nameOrID, func(m *membership.Member) bool { return overrule || m.Standing() != membership.Removed })
+		if err != nil {
+			return err
+		}
+		target := c.Roster().Get(id)
+		plan = Removal{ID: id.String(), Name: target.Name, Stays: []DeviceName{}}
+		for _, m := range c.Roster().PairedThrough(target) {
+			if m.ID != c.ID() {
+				plan.Stays = append(plan.Stays, DeviceName{m.ID.String(), m.Name})
+			}
+		}
+		return nil
+	})
+	return plan, err
+}
+
 // RemoveDevice removes another device for good, and moves the vault to a new content
 // key and new addresses. Status shows the removal as pending until every peer has it.
+// The devices that it is known to have paired stay paired: see PlanRemoval.
 func (v *Vault) RemoveDevice(nameOrID string) error {
 	return v.changeDevice(nameOrID, (*core.Core).Remove)
 }

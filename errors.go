@@ -45,6 +45,8 @@ var (
 	ErrNameTaken = replica.ErrNameTaken
 	ErrDeclined  = errors.New("the pairing was declined")
 	ErrExpired   = errors.New("the code has expired")
+	// ErrDropsRemoval refuses to pair a folder again while a device that it had removed is paired.
+	ErrDropsRemoval = errors.New("pairing the folder again would drop a removal")
 
 	// ErrListOrder refuses a server list that is older than the vault's, or is not from its publisher.
 	// ReplaceServers adopts such a list.

@@ -139,6 +139,16 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 				"Other devices send it what they have. The rest is held, or in this device's attic for 30 days, and until then a record may show an older value.",
 				"run `keystead sync` on every device, then `keystead undo --paper` here, which takes back the erased edits; then look at `keystead held --reveal`"
 		}
+		if f.Detail == replica.Recovered {
+			return "A device that you removed here has been given new keys with the paper key, and is paired as " + first + ".",
+				"Only the paper key can do this. If it is in your hands, nothing is wrong.",
+				"if it is not in your hands, `" + remove(0) + "` before you change passwords"
+		}
+		if f.Detail == replica.TwoRecoveries {
+			return "The vault was recovered twice, and a wrong clock hides which recovery is the later. The two do not sync.",
+				"Neither side reads what the other writes.",
+				"if you hold a device of the other side, pair it again with `keystead invite` and `keystead join`; if not, `keystead forks ack " + f.ID + "`"
+		}
 		if f.Detail == replica.LateKeep {
 			return first + " had erased its history before it heard that " + second + " was removed, so edits that " + second + " made after its removal may apply.",
 				"What they replaced is in each record's history, and the paper key brings back what they purged.",
@@ -171,6 +181,9 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 			"servers":      " changed the server list", "publisher": " changed the server list to one from another publisher",
 		}[f.Detail] + second + "."
 		next = "if it was not you: `" + remove(0) + "`"
+		if f.Detail == format.Admit.String() || f.Detail == format.Approve.String() {
+			next += " and `" + remove(1) + "`" // A removal leaves in force the pairings that it knows of.
+		}
 		if f.Detail == "servers" || f.Detail == "publisher" {
 			next += ", then `keystead servers set FILE`"
 		}

@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/pairing"
 	"keystead.example/keystead/internal/paths"
@@ -36,6 +37,9 @@ type Newcomer struct {
 	Check string `json:"check"`
 	// Returning says that its folder has been in the vault before, and will hand over the edits that the vault lacks.
 	Returning bool `json:"returning,omitempty"`
+	// Removed names the paired devices that its folder had removed, or that those have paired. They stay paired,
+	// and can read what it hands over.
+	Removed []string `json:"removed,omitempty"`
 	// Brought is what it did hand over. It is set when Wait returns.
 	Brought *HandOver `json:"brought,omitempty"`
 	// Incomplete says, when Wait returns, that it still lacks part of the vault, such as attachments that it has no room for.
@@ -213,6 +217,12 @@ func canAdmit(c *core.Core, name string) error {
 	return c.CanAdmit(name)
 }
 
+// dropsRemoval must fit the 200 characters of a refusal.
+func dropsRemoval(m *membership.Member) error {
+	return kindError{fmt.Errorf("the folder had removed %.32q (%.*s), which is paired, and would read what the folder has saved since",
+		m.Name, shortID, m.ID.String()), ErrDropsRemoval}
+}
+
 // Wait waits for a device to present the code, asks confirm about it, pairs it, and
 // returns once it holds the whole vault, or all that it can get from this device: see Newcomer.Incomplete.
 func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (Newcomer, error) {
@@ -223,7 +233,14 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 	}
 	v, device := i.vault, i.request.Device
 	n := Newcomer{Name: device.Name, Check: pairing.Check(device), Returning: i.request.Returning}
-	err := v.view(func(c *core.Core) error { return canAdmit(c, n.Name) })
+	err := v.view(func(c *core.Core) error {
+		members, blamed := c.Dropped(i.request.Verdicts)
+		n.Removed = mapped(members, func(m *membership.Member) string { return m.Name })
+		if members != nil && !blamed && !i.request.DropRemovals {
+			return dropsRemoval(members[0])
+		}
+		return canAdmit(c, n.Name)
+	})
 	if err == nil && !i.overdue() && !confirm(n) {
 		err = ErrDeclined
 	}

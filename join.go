@@ -29,6 +29,7 @@ const sponsorSilence = 30 * time.Second
 // If o.Dir holds an earlier device of the same vault, such as a removed one, its
 // passphrase must be the one in s. It hands over every edit that the vault lacks, whoever wrote it.
 // Those that a removed device may have made are held: see JoinProgress.Brought and Vault.Held.
+// Its removals that the vault lacks are dropped. That fails with ErrDropsRemoval if they may be the owner's: see Setup.DropRemovals.
 // If that Join ends with ErrJoining, reads, Backup and Recover use what the folder held before, until a sync completes it.
 func Join(ctx context.Context, o Options, s Setup, code string, progress func(JoinProgress)) (*Vault, error) {
 	c, err := pairing.ParseCode(code)
@@ -78,7 +79,7 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 	}
 	state := JoinProgress{Check: pairing.Check(d.Identity)}
 	j.progress(state)
-	reply, err := j.ask(ctx, d, wrapping)
+	reply, err := j.ask(ctx, j.request(d, s), wrapping)
 	if err != nil {
 		return err
 	}
@@ -194,11 +195,18 @@ func (j *joining) setEarlierAside() error {
 	return j.earlierStore.SetAside(j.vault.options.Now())
 }
 
+func (j *joining) request(d *crypt.Device, s Setup) *pairing.Message {
+	m := &pairing.Message{Device: d.Identity, Consent: d.Consent(j.code.Vault, j.code.Token())}
+	if j.earlier != nil {
+		m.Returning, m.Verdicts, m.DropRemovals = true, j.earlier.Verdicts(), s.DropRemovals
+	}
+	return m
+}
+
 // ask repeats the request on every path until the sponsor has decided. The passphrase is hashed while they
 // are dialled, and before any request leaves: a phone that lacks the memory for it must not be admitted first.
-func (j *joining) ask(ctx context.Context, d *crypt.Device, wrapping func() crypt.Wrapped) (*pairing.Message, error) {
-	id := d.Identity.ID()
-	request := j.code.Seal(rand.Reader, &pairing.Message{Device: d.Identity, Consent: d.Consent(j.code.Vault, j.code.Token()), Returning: j.earlier != nil})
+func (j *joining) ask(ctx context.Context, m *pairing.Message, wrapping func() crypt.Wrapped) (*pairing.Message, error) {
+	id, request := m.Device.ID(), j.code.Seal(rand.Reader, m)
 	var up sync.Map
 	var manager *paths.Manager
 	send := func(path wire.Path) { wrapping(); manager.Send(path, request) }
@@ -271,7 +279,7 @@ var errNoSponsor = kindError{errors.New("no answer from the inviting device: it 
 // refusal turns a sponsor's refusal into the error that the sponsor had, if a newcomer can act on that.
 func refusal(m *pairing.Message) error {
 	err := fmt.Errorf("the inviting device refused: %.200q", m.Refusal)
-	for _, kind := range []error{ErrDeclined, ErrExpired, ErrNameTaken} {
+	for _, kind := range []error{ErrDeclined, ErrExpired, ErrNameTaken, ErrDropsRemoval} {
 		if m.Reason == ErrorCode(kind) {
 			return kindError{err, kind}
 		}

@@ -11,7 +11,7 @@ type JoinListener interface {
 // Join pairs a new device with the one that showed the code, and returns once it holds the whole vault,
 // unlocked and connected. servers is nil unless the code names none. listener may be nil.
 func Join(task *Task, o *Options, name string, passphrase, servers []byte, code string, listener JoinListener) (*Vault, error) {
-	setup := keystead.Setup{Name: name, Passphrase: passphrase, Servers: servers}
+	setup := keystead.Setup{Name: name, Passphrase: passphrase, Servers: servers, DropRemovals: o != nil && o.DropRemovals}
 	return opened(keystead.Join(task.context(), o.convert(), setup, code, func(p keystead.JoinProgress) {
 		if brought, err := asJSON(p.Brought, nil); listener != nil && err == nil {
 			listener.OnProgress(p.Check, int32(p.Missing), brought)
@@ -52,6 +52,11 @@ func (i *Invitation) Await(task *Task, confirmer Confirmer) (string, error) {
 
 // Close withdraws the code.
 func (i *Invitation) Close() { i.invitation.Close() }
+
+// PlanRemoval returns, as JSON, the device that a removal would remove, and those that it has paired.
+func (v *Vault) PlanRemoval(nameOrID string, overrule bool) (string, error) {
+	return asJSON(v.vault.PlanRemoval(nameOrID, overrule))
+}
 
 // RemoveDevice removes another device for good.
 func (v *Vault) RemoveDevice(nameOrID string) error { return coded(v.vault.RemoveDevice(nameOrID)) }

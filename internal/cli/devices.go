@@ -38,16 +38,22 @@ func (a *app) devicesCmd() *cobra.Command {
 func (a *app) removeDeviceCmd() *cobra.Command {
 	var yes, paper bool
 	cmd := a.command("remove NAME", "Remove a device for good, by name or ID", 1, 1, func(args []string) error {
-		if err := a.confirm(yes, "Remove %q for good? It would have to be paired again, and edits that are local-only there stay behind.", args[0]); err != nil {
+		plan, err := call(a, daemon.PlanRemoval, daemon.Planning{Device: args[0], Overrule: paper})
+		if err != nil {
+			return fmt.Errorf("remove %q: %w", args[0], err)
+		}
+		if err := a.confirm(yes, "Remove %q for good? It would have to be paired again, and edits that are local-only there stay behind.", plan.Name); err != nil {
 			return err
 		}
-		if err := a.removeDevice(args[0], paper); err != nil {
+		// The name may be another device's by now.
+		if err := a.removeDevice(plan.ID, paper); err != nil {
 			return fmt.Errorf("remove %q: %w", args[0], err)
 		}
 		a.saved("removed %q", args[0])
 		a.say("The removal is pending until every other device has confirmed it; `keystead status` names those that have not.")
 		a.say("The removed device keeps what it already held. If it was stolen, change those passwords.")
 		a.say("Edits that it had not synced stay behind. If you still have it, look at its `keystead status` before you wipe it: pairing its folder again brings them.")
+		a.warnOfStaying(plan)
 		a.warnUnprotected()
 		purges, _ := ask(a, daemon.Purges) // The removal is saved even if this fails.
 		a.tellOfPurges(logFilter{device: args[0]}.apply(purges, time.Time{}))
@@ -58,16 +64,26 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 	return cmd
 }
 
-func (a *app) removeDevice(name string, withPaperKey bool) error {
+// warnOfStaying names the devices that a removed one had paired. It asks anew, since one may have come meanwhile.
+func (a *app) warnOfStaying(plan keystead.Removal) {
+	if now, err := call(a, daemon.PlanRemoval, daemon.Planning{Device: plan.ID}); err == nil {
+		plan = now
+	}
+	for _, d := range plan.Stays {
+		a.warn("%q was paired through %q, and stays paired; if it is not yours, run `keystead devices remove %s` before you change passwords", d.Name, plan.Name, shortID(d.ID))
+	}
+}
+
+func (a *app) removeDevice(id string, withPaperKey bool) error {
 	if !withPaperKey {
-		_, err := call(a, daemon.RemoveDevice, name)
+		_, err := call(a, daemon.RemoveDevice, id)
 		return err
 	}
 	key, err := a.readPaperKey()
 	if err != nil {
 		return err
 	}
-	back, err := call(a, daemon.OverruleDevice, daemon.Overruling{Device: name, PaperKey: key})
+	back, err := call(a, daemon.OverruleDevice, daemon.Overruling{Device: id, PaperKey: key})
 	for _, name := range back {
 		a.say("%q is paired again; remove it if it is not in your hands.", name)
 	}

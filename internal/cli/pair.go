@@ -121,6 +121,9 @@ func (a *app) inviteCmd() *cobra.Command {
 				if n.Returning {
 					a.say("Its folder has been in this vault before, and brings any edits that the vault lacks.")
 				}
+				for _, name := range n.Removed {
+					a.say("Its folder had removed %q. That is dropped: %[1]q stays paired, and can read what the folder brings.", name)
+				}
 				refusal = a.confirm(yes, "Does that device show the same check code?")
 				return refusal == nil
 			},
@@ -181,11 +184,13 @@ func writeQR(w io.Writer, text string) error {
 
 func (a *app) joinCmd() *cobra.Command {
 	var device newDevice
+	var dropRemovals bool
 	cmd := a.command("join", "Pair this device, with a code from `keystead invite`", 0, 0, func([]string) error {
 		cfg, setup, err := device.prepare(a)
 		if err != nil {
 			return err
 		}
+		setup.DropRemovals = dropRemovals
 		var code string
 		if isTerminal(os.Stdin) {
 			code, err = a.readAnswer("Code from `keystead invite`:")
@@ -238,6 +243,7 @@ func (a *app) joinCmd() *cobra.Command {
 		return a.keepSettings(cfg.Options.Dir)
 	})
 	device.register(a, cmd, true)
+	cmd.Flags().BoolVar(&dropRemovals, "drop-removals", false, "pair this folder again even if devices that it had removed stay paired")
 	return cmd
 }
 

@@ -113,6 +113,8 @@ func (a *app) sayOrigin(o keystead.BackupOrigin) {
 		return
 	}
 	a.say("This backup was signed by %q (%.12s, added by %q) on %s.", o.Device, o.DeviceID, o.AddedBy, o.Time.Local().Format("2006-01-02 15:04"))
+	a.say("That device descends, by pairings and new keys, from these, the earliest first: %q. Stop if one was stolen before it paired the next.", o.Line)
+	a.say("Devices that this backup shows as removed: %q. Stop if you did not remove one, or a stolen one is missing.", o.Removed)
 }
 
 // readPaperKey takes the words from a prompt, or from stdin on any number of lines.

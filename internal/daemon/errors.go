@@ -41,7 +41,7 @@ var knownErrors = []error{
 	keystead.ErrListOrder,
 	keystead.ErrInvalid, keystead.ErrIncomplete, keystead.ErrKeystore,
 	keystead.ErrNameTaken, keystead.ErrDeclined, keystead.ErrExpired,
-	keystead.ErrChanged,
+	keystead.ErrChanged, keystead.ErrDropsRemoval,
 }
 
 // remoteError is an error as the host reported it.

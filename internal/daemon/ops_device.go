@@ -20,6 +20,11 @@ type (
 	Rekeying struct{ Old, New []byte }
 	// Overruling removes a device with the paper key.
 	Overruling struct{ Device, PaperKey string }
+	// Planning asks what a removal would do.
+	Planning struct {
+		Device   string
+		Overrule bool
+	}
 	// Renewing gives the device a new identity.
 	Renewing struct {
 		Name       string
@@ -68,6 +73,9 @@ var (
 	ReplaceServers = action("replace-servers", needsKeys, (*keystead.Vault).ReplaceServers)
 	Servers        = define("servers", worksLocked, func(_ context.Context, s *session, _ None) ([]byte, error) {
 		return s.vault.Servers()
+	})
+	PlanRemoval = define("plan-removal", worksLocked, func(_ context.Context, s *session, in Planning) (keystead.Removal, error) {
+		return s.vault.PlanRemoval(in.Device, in.Overrule)
 	})
 	OverruleDevice = define("overrule-device", needsKeys, func(_ context.Context, s *session, in Overruling) ([]string, error) {
 		return s.vault.OverruleDevice(in.Device, in.PaperKey)

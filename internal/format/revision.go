@@ -81,7 +81,7 @@ type Op struct {
 	Device     *Identity `cbor:"1,keyasint,omitempty"`  // Genesis, Admit
 	Paper      *Identity `cbor:"2,keyasint,omitempty"`  // Genesis
 	Consent    *Consent  `cbor:"3,keyasint,omitempty"`  // Admit
-	Target     *DeviceID `cbor:"4,keyasint,omitempty"`  // Approve
+	Target     *DeviceID `cbor:"4,keyasint,omitempty"`  // Approve; Admit by the paper key: the paired device whose folder this was
 	Cuts       []Cut     `cbor:"5,keyasint,omitempty"`  // Remove, Keep
 	Generation uint64    `cbor:"6,keyasint,omitempty"`  // Servers: its serial; Keys: how many removals Fresh was made after
 	Grants     []Grant   `cbor:"7,keyasint,omitempty"`  // Keys
@@ -91,7 +91,7 @@ type Op struct {
 	Trails     Trails    `cbor:"11,keyasint,omitempty"` // Checkpoint of version 1: ascending by author
 	// After lists acts that the signer had seen. Remove and Servers: the latest of their
 	// kind, which this one supersedes. Keep: the removals that it answers. Checkpoint: the false
-	// ones that it replaces.
+	// ones that it replaces. Admit by the paper key: the admissions of Undated recoveries.
 	After []Hash `cbor:"12,keyasint,omitempty"`
 	// Fresh is the key that a Keys revision makes, if any.
 	Fresh *KeyID `cbor:"13,keyasint,omitempty"`
@@ -103,6 +103,11 @@ type Op struct {
 	Renewal uint64 `cbor:"50,keyasint,omitempty"`
 	// Takeover, in a removal by the paper key, voids that key's earlier admissions but these.
 	Takeover []Hash `cbor:"14,keyasint,omitempty"`
+	// Undated, beside a Takeover, is the recovery's own admission, if its clock was known to be behind. It then
+	// voids every admission that does not name that one, whatever its time.
+	Undated *Hash `cbor:"56,keyasint,omitempty"`
+	// Repeats lists removals that a Remove only gives a true date. It is void unless one of them stands.
+	Repeats []Hash `cbor:"57,keyasint,omitempty"`
 	// Carries is the edit that an Edit of version 1 writes again.
 	Carries *Ref `cbor:"15,keyasint,omitempty"`
 	// Hearsay is the number up to which the author of a Checkpoint of version 1 has its own trail from another's word.

@@ -43,8 +43,8 @@ func (r *Roster) setBounds(founders []*Member) {
 			m.Bounds = []*Bound{{acts: map[format.Hash]bool{}}}
 			continue
 		}
-		// An overruling repeats another removal, and is no reason to set that one aside.
-		better := slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return !discredited(a) && !r.Overruling(a) })
+		// A removal that repeats another, as an overruling does too, is no reason to set that one aside.
+		better := slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return !discredited(a) && !r.Overruling(a) && a.Op.Repeats == nil })
 		for i, a := range m.Removals {
 			if !better || !discredited(a) {
 				b := &Bound{Removal: a, acts: map[format.Hash]bool{}}
@@ -65,7 +65,7 @@ func (r *Roster) discredited(founders []*Member) func(*format.Revision) bool {
 	cutBy := listings{}
 	for _, m := range r.Members {
 		for i, a := range m.Removals {
-			if r.Counts(a) {
+			if r.Counts(a) && a.Op.Repeats == nil { // A repeat may be of the thief's removal of the owner's device.
 				cutBy.add(a, m.cuts[i])
 			}
 		}

@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"slices"
+
 	"keystead.example/keystead/internal/format"
 )
 
@@ -13,16 +15,17 @@ func (r *Roster) Overruling(a *format.Revision) bool {
 	return a.Kind == format.Remove && a.Op.Overrules && a.Author == r.Paper.ID
 }
 
-// Void reports whether the paper key has overruled a removal, which then removes nobody.
+// Void reports whether the paper key has overruled a removal, or all that it repeats. It then removes nobody.
 func (r *Roster) Void(removal *format.Revision) bool { return r.void[removal] }
 
 func (r *Roster) voidOverruled(founders []*Member) {
+	r.void = map[*format.Revision]bool{}
 	overruled := listings{}
 	for _, a := range r.byKind[format.Remove] {
 		if !r.Overruling(a) {
 			continue
 		}
-		for _, c := range a.Op.Cuts {
+		for _, c := range r.cutsOf(a) {
 			overruled.add(a, c)
 		}
 	}
@@ -30,9 +33,21 @@ func (r *Roster) voidOverruled(founders []*Member) {
 		return
 	}
 	credited := r.vouchers(founders, overruled.allow)
-	r.void = map[*format.Revision]bool{}
 	for _, a := range r.byKind[format.Remove] {
 		r.void[a] = !overruled.allow(a) || credited[r.byID[a.Author]] == nil
+	}
+}
+
+// voidRepeats lets a removal fall with those that it repeats, so that it keeps out no victim of a thief's.
+func (r *Roster) voidRepeats() {
+	stands := map[format.Hash]bool{}
+	for _, a := range r.byKind[format.Remove] {
+		stands[a.Hash] = !r.void[a] && a.Op.Repeats == nil
+	}
+	for _, a := range r.byKind[format.Remove] {
+		if a.Op.Repeats != nil && !slices.ContainsFunc(a.Op.Repeats, func(h format.Hash) bool { return stands[h] }) {
+			r.void[a] = true
+		}
 	}
 }
 

@@ -29,6 +29,8 @@ type Member struct {
 	// makes it admitted, or nil.
 	Admission, Voucher *format.Revision
 	Removals           []*format.Revision
+	// Outlived are the removals of its folder's earlier identities that knew nothing of its recovery, and have earlier times.
+	Outlived []*format.Revision
 	// Bounds is empty if it is paired. Otherwise its edits apply as far as each of them allows.
 	Bounds []*Bound
 
@@ -86,6 +88,7 @@ type Roster struct {
 	ids       map[*format.Identity]format.DeviceID
 	takeovers []*format.Revision
 	void      map[*format.Revision]bool
+	carried   map[*format.Revision][]format.Cut
 }
 
 // Build computes the roster. The acts must include the genesis, and each must be signed by a device that
@@ -116,7 +119,9 @@ func (r *Roster) build(vouched []*format.Identity) {
 	}
 	r.Digest = format.Sum("roster", hashes).Short()
 	founders := r.addMembers(vouched)
+	r.missedRecoveries()
 	r.voidOverruled(founders)
+	r.voidRepeats()
 	for _, a := range r.Of(format.Remove) {
 		if r.Void(a) {
 			continue
@@ -124,7 +129,7 @@ func (r *Roster) build(vouched []*format.Identity) {
 		if a.Author == r.Paper.ID && a.Op.Takeover != nil {
 			r.takeovers = append(r.takeovers, a)
 		}
-		for _, c := range a.Op.Cuts {
+		for _, c := range r.cutsOf(a) {
 			if m := r.byID[c.Device]; m != nil && !m.Paper {
 				m.addRemoval(a, c)
 			}
@@ -229,13 +234,6 @@ func (r *Roster) inTime(act *format.Revision) bool {
 	return r.byID[act.Author].signedInTime(act.Hash) && !r.takenOver(act)
 }
 
-// takenOver reports whether an act is the paper key's, and a later recovery has left it out.
-func (r *Roster) takenOver(act *format.Revision) bool {
-	// Only the paper key's own clock is compared here, and it is trusted.
-	voids := func(t *format.Revision) bool { return t.Time > act.Time && !slices.Contains(t.Op.Takeover, act.Hash) }
-	return act.Author == r.Paper.ID && slices.ContainsFunc(r.takeovers, voids)
-}
-
 // Against returns the removals that may explain why m is not paired: its own, or if
 // it is suspended its sponsors'.
 func (r *Roster) Against(m *Member) []*format.Revision {
@@ -263,11 +261,21 @@ func (r *Roster) againstSponsors(m *Member) []*format.Revision {
 
 // Heads returns the acts of one kind that pass and that no other such act supersedes,
 // the one in force first. Naming them is how the next act wins, whatever they claim.
+// A server list also supersedes through lists that do not pass, since a cut has no room for all of those.
 func (r *Roster) Heads(kind format.Kind, pass func(*format.Revision) bool) []*format.Revision {
 	acts := slices.DeleteFunc(r.Of(kind), func(a *format.Revision) bool { return !pass(a) })
 	superseded := map[format.Hash]bool{}
-	for _, a := range acts {
-		for _, h := range a.Op.After {
+	between := map[format.Hash]*format.Revision{}
+	if kind == format.Servers {
+		for _, a := range r.byKind[kind] {
+			between[a.Hash] = a
+		}
+	}
+	for todo := slices.Clone(acts); len(todo) > 0; todo = todo[1:] {
+		for _, h := range todo[0].Op.After {
+			if a := between[h]; a != nil && !superseded[h] {
+				todo = append(todo, a)
+			}
 			superseded[h] = true
 		}
 	}

@@ -104,6 +104,9 @@ type Message struct {
 	Reason string `cbor:"40,keyasint,omitempty"`
 	// Returning, in a request, says that the newcomer's folder has been in the vault before.
 	Returning bool `cbor:"7,keyasint,omitempty"`
+	// Verdicts go with that, and DropRemovals says that the owner has agreed to lose them.
+	Verdicts     *format.Verdicts `cbor:"8,keyasint,omitempty"`
+	DropRemovals bool             `cbor:"9,keyasint,omitempty"`
 }
 
 // Seal encrypts a message under the code.

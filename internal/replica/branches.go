@@ -11,10 +11,11 @@ import (
 
 // equivocated raises the alarm for an author of whom two revisions with one number are held.
 func (r *Replica) equivocated(author format.DeviceID) {
-	if r.forkExplained(author, nil) || r.onlySealedTwice(author) {
+	// The paper key has no store, so two uses that have not seen each other take the same numbers. Each is announced.
+	if author == r.roster.Paper.ID || r.forkExplained(author, nil) || r.onlySealedTwice(author) {
 		return
 	}
-	if m := r.roster.Get(author); r.state.Joining != nil && (!m.Paired() || m.Paper) {
+	if r.state.Joining != nil && !r.roster.Get(author).Paired() {
 		return // That was dealt with before this device came.
 	}
 	f := Finding{Kind: Equivocation, Devices: []format.DeviceID{author}}

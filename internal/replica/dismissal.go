@@ -63,6 +63,7 @@ func (r *Replica) takeDismissal(m *Mail) {
 // contest looks in a letter from a removed device for a removal that contradicts
 // ours. Such a removal is reported and set aside, and has no effect.
 func (r *Replica) contest(m *Mail) {
+	r.contestRecovery(m)
 	if m.Sender == nil || m.Sender.Standing() != removed {
 		return
 	}
@@ -126,6 +127,12 @@ func (r *Replica) RemovalsAgainst(m *Mail) (removals []*format.Revision) {
 		for _, a := range m.acts[:min(len(m.acts), maxTrial)] {
 			if sponsor := r.roster.Get(a.Author); vouches(a) && sponsor != nil && !slices.Contains(concerned, sponsor) {
 				concerned = append(concerned, sponsor)
+			}
+			if a.Author != r.roster.Paper.ID {
+				continue
+			}
+			if earlier := r.roster.Predecessor(a); earlier != nil && !slices.Contains(concerned, earlier) {
+				concerned = append(concerned, earlier)
 			}
 		}
 	}

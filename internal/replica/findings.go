@@ -35,6 +35,10 @@ const (
 	ErasedEarly = "erased"
 	// LateKeep was raised by earlier releases, in which the second device's later edits then applied.
 	LateKeep = "keep"
+	// Recovered says that the device is the folder of one that this device has removed, under keys from the paper key.
+	Recovered = "recovered"
+	// TwoRecoveries says that another recovery has crossed this device's, and that no clock tells which is the later.
+	TwoRecoveries = "recoveries"
 )
 
 // MadeUp is the Detail of a Membership finding whose device has copied edits that were erased or given up.
@@ -204,7 +208,7 @@ func (r *Replica) announceAct(rev *format.Revision) {
 				change(cut.Device)
 			}
 		}
-	case rev.Kind == format.Remove && !r.roster.Void(rev):
+	case rev.Kind == format.Remove && !r.roster.Void(rev) && rev.Op.Repeats == nil:
 		for _, cut := range rev.Op.Cuts {
 			change(cut.Device)
 		}
@@ -226,6 +230,7 @@ func (r *Replica) standingChanged(before *membership.Roster) {
 			}
 		}
 	}
+	r.reportOutlived()
 	switch was, is := before.Get(r.id), r.Self(); {
 	case was == nil || was.Standing() == is.Standing():
 	case is.Paired():

@@ -128,6 +128,15 @@ func (h *handing) lost(e *estate) bool {
 			return false
 		}
 	}
+	// The vault has not heard of its recovery, and may have removed it under the keys that it had before.
+	for _, id := range e.Earlier {
+		if m := h.roster.Get(id); m != nil && m.Voucher != nil {
+			if e.removedByAnother(m) {
+				return true
+			}
+			break
+		}
+	}
 	// The vault has not admitted it. If its sponsor is out, a thief may have paired it.
 	for _, id := range slices.Concat(e.Lineage, e.Sponsors) {
 		if m := h.roster.Get(id); m != nil {
@@ -188,6 +197,9 @@ func (h *handing) attachOriginals() {
 		}
 		if rev.Kind == format.Seal && slices.ContainsFunc(h.estateOf(o).OldActs, func(a format.Hash) bool { return h.acts[a] == nil }) {
 			continue
+		}
+		if h.crossesUndated(rev) {
+			continue // The owner has chosen the recovery that goes on.
 		}
 		harmless := slices.Contains([]format.Kind{format.Edit, format.Seal, format.Keys, format.Evidence, format.HandOver}, rev.Kind)
 		if !harmless && slices.Contains(h.estateOf(o).Lineage, rev.Author) {

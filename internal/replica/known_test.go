@@ -13,63 +13,9 @@ import (
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/records"
-	"keystead.example/keystead/internal/serverlist"
-	"keystead.example/keystead/internal/wire"
 )
 
 // Each test here tries a case below a limit, which must pass, and then the same case past it.
-
-// relist has the device adopt so many server lists, and returns the serial of the last.
-func (d *device) relist(times int) (serial uint64) {
-	d.vault.Helper()
-	for range times {
-		serial = d.Servers().Serial + 1
-		list := serverlist.List{Serial: serial, Mailboxes: []wire.Server{{Addr: fmt.Sprint("mailbox.invalid:", serial), Key: wire.Key{1}}}}
-		d.vault.ok(d.SetServers(list.Marshal()))
-	}
-	d.commit()
-	return serial
-}
-
-func TestARenewalKeepsTheLatestOfManyServerLists(t *testing.T) {
-	t.Parallel()
-	after := func(lists int) error {
-		_, d := newVault(t, 1)
-		latest := d[0].relist(lists)
-		if d[0].renew(); d[0].Servers().Serial != latest {
-			return fmt.Errorf("the vault is back on list %d of %d", d[0].Servers().Serial, latest)
-		}
-		return nil
-	}
-	if err := after(5); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, "S2-a-cut-lists-only-the-oldest-acts", after(460))
-}
-
-func TestRemovingADeviceWithThePaperKeyKeepsItsEarlierRemovals(t *testing.T) {
-	t.Parallel()
-	after := func(lists int) error {
-		v, d := newVault(t, 3)
-		laptop, nas, phone := d[0], d[1], d[2]
-		laptop.relist(lists)
-		meet(d...)
-		v.ok(laptop.Remove(phone.ID()))
-		if meet(laptop, nas); nas.Status().Head != laptop.Status().Head || nas.peer(phone) != nil {
-			t.Fatal("the NAS has not heard of the removal")
-		}
-		_, err := nas.Overrule(v.paper, laptop.ID())
-		v.ok(err)
-		if nas.commit(); nas.peer(phone) != nil {
-			return errors.New("the removed phone is paired again")
-		}
-		return nil
-	}
-	if err := after(5); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, "S2-a-cut-lists-only-the-oldest-acts", after(460))
-}
 
 func (d *device) importAll(entries []records.Entry) {
 	d.vault.Helper()
@@ -197,33 +143,4 @@ func TestAFinalPurgeLeavesNoBytesInAPeersSnapshot(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownbug.Shows(t, "L5-final-bytes-reach-the-attic", afterDaysApart(9))
-}
-
-func TestThePaperKeyBringsBackTheVictimOfAPostdatedRemoval(t *testing.T) {
-	t.Parallel()
-	with := func(ahead time.Duration) error {
-		v, d := newVault(t, 4)
-		laptop, thief, nas, tablet := d[0], d[1], d[2], d[3]
-		v.ok(laptop.Remove(thief.ID()))
-		laptop.commit()
-		v.wall += ahead.Milliseconds()
-		v.ok(thief.Remove(nas.ID()))
-		thief.commit()
-		v.wall -= ahead.Milliseconds()
-		meet(thief, tablet)
-		for range 2 {
-			_, err := tablet.Overrule(v.paper, thief.ID())
-			v.ok(err)
-			tablet.commit()
-			meet(tablet, laptop)
-		}
-		if !tablet.Roster().Get(nas.ID()).Paired() {
-			return errors.New("the thief's victim stays removed")
-		}
-		return nil
-	}
-	if err := with(0); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, "S2-paper-key-removes-the-thiefs-victim", with(time.Hour))
 }

@@ -110,9 +110,27 @@ func removes(r *revision, id format.DeviceID) bool {
 // removedIn reports whether some acts include a removal of a device.
 func (w *world) removedIn(acts set, id format.DeviceID) bool {
 	stands := func(r *revision) bool {
-		return acts.has(r) && removes(r, id) && (w.banished == nil || !acts.has(w.revisions[0]) || !w.rosterOf(acts).Void(r.Revision))
+		return acts.has(r) && removes(r, id) && (w.banished == nil && r.Op.Repeats == nil || !acts.has(w.revisions[0]) || !w.rosterOf(acts).Void(r.Revision))
 	}
-	return slices.ContainsFunc(w.removals, stands) && id != w.paper.Identity.ID()
+	return slices.ContainsFunc(w.removals, stands) && id != w.paper.Identity.ID() || w.recoveredAndRemoved(acts, id)
+}
+
+// recoveredAndRemoved reports whether a recovery has given a folder the keys of a device which some revisions
+// remove. They may name only its earlier keys.
+func (w *world) recoveredAndRemoved(some set, id format.DeviceID) bool {
+	recovers := func(r *revision) bool {
+		return r.Kind == format.Admit && r.Op.Target != nil && some.has(r) && r.Op.Device.ID() == id
+	}
+	if !some.has(w.revisions[0]) || !slices.ContainsFunc(w.revisions, recovers) {
+		return false
+	}
+	var acts set
+	for r := range w.in(some) {
+		if r.Kind.IsMembership() {
+			acts = acts.with(r)
+		}
+	}
+	return w.rosterOf(acts).Get(id).Removals != nil
 }
 
 func (w *world) allRevisions() (all set) {
@@ -250,7 +268,8 @@ func (w *world) store(d *device, write kv.Write, before *holdings) {
 		w.logf("%s stores %s", d.name, w.label(r))
 	}
 	d.disk.log[string(write.Key)], d.disk.had = r, d.disk.had.with(r)
-	if !slices.ContainsFunc(w.removals, func(o *revision) bool { return removes(o, r.Author) }) {
+	named := slices.ContainsFunc(w.removals, func(o *revision) bool { return removes(o, r.Author) })
+	if !named && (w.removals == nil || !w.recoveredAndRemoved(w.allRevisions(), r.Author)) {
 		d.disk.early = d.disk.early.with(r)
 	}
 }

@@ -8,7 +8,7 @@ var plantedInTheft = []bug{
 	{"a removal that does not count does not bind", "membership/bounds.go", "|| !cutBy.allow(a) }", "|| !r.Counts(a) }"},
 	{"having erased is a reason to use a checkpoint", "replica/carryover.go", "return k.Erased && !k.Judged", "return k.Erased"},
 	{"removing a peer hastens erasing", "replica/erase.go", " && !r.waitsForUnpairedPeer(k)", ""},
-	{"postdated removal left open", "replica/members.go", "r.postdatedBy(id)...", "r.postdatedBy(id)[:0]..."},
+	{"postdated removal left open", "replica/cuts.go", "b.Removal.Time <= r.wall && (", "true || ("},
 	{"owner's removal is not set aside", "replica/dismissal.go", "		r.turnAway(rev)\n", ""},
 	{"renewal of a removed device approved", "replica/members.go", "case r.roster.RenewsRemoved(m):", "case false:"},
 	{"approval pairs other devices too", "replica/members.go", "if others != nil {", "if false {"},

@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/membership"
+)
+
+// Pairing a folder again drops its removals, since they may be a thief's. They may also be the owner's, and then the thief
+// would read all that the folder has saved since. Only the owner can tell, so the sponsor looks before it admits the folder.
+
+// Verdicts returns what this folder thinks of the other devices.
+func (r *Replica) Verdicts() *format.Verdicts {
+	v := &format.Verdicts{Own: r.identities()}
+	for _, m := range r.roster.Members {
+		if m.Paired() && len(v.Paired) < format.MaxVerdicts {
+			v.Paired = append(v.Paired, m.ID)
+		}
+		for i, a := range m.Removals {
+			if !slices.Contains(v.Own, m.ID) && !r.roster.Replaces(a, m.CutOf(i)) {
+				v.Removed = append(v.Removed, format.Verdict{Device: m.ID, Removal: a.Hash})
+			}
+		}
+	}
+	slices.SortStableFunc(v.Removed, func(a, b format.Verdict) int { return byArrival(r.acts[b.Removal], r.acts[a.Removal]) })
+	v.Removed = v.Removed[:min(len(v.Removed), format.MaxVerdicts)]
+	return v
+}
+
+// Dropped returns the other paired devices that a returning folder has shut out, by removals that are not stored here.
+// blamed says that a device which is beyond those has removed the folder: the owner has taken it for the stolen one.
+func (r *Replica) Dropped(v *format.Verdicts) (members []*membership.Member, blamed bool) {
+	if v == nil {
+		return nil, false
+	}
+	unheard := map[format.DeviceID]bool{}
+	for _, o := range v.Removed {
+		unheard[o.Device] = unheard[o.Device] || r.acts[o.Removal] == nil
+	}
+	shutOut := func(m *membership.Member) bool {
+		known := m.ID == r.id || slices.Contains(v.Paired, m.ID) || slices.Contains(v.Own, m.ID)
+		return !known && r.roster.Descends(m, func(o *membership.Member) bool { return unheard[o.ID] })
+	}
+	independent := func(a *format.Revision) bool {
+		signer := r.roster.Get(a.Author)
+		return !slices.Contains(v.Own, a.Author) && !shutOut(signer) && (!signer.Paper || a.Op.Takeover != nil || a.Op.Overrules)
+	}
+	for _, m := range r.roster.Members {
+		if m.Paired() && shutOut(m) {
+			members = append(members, m)
+		}
+		blamed = blamed || slices.Contains(v.Own, m.ID) && slices.ContainsFunc(m.Removals, independent)
+	}
+	return members, blamed
+}
+
+// identities returns this device, and then the latest of those that its folder has been.
+func (r *Replica) identities() (ids []format.DeviceID) {
+	for m := r.Self(); m != nil && len(ids) < format.MaxVerdicts; m = r.roster.Predecessor(m.Admission) {
+		ids = append(ids, m.ID)
+	}
+	return ids
+}
