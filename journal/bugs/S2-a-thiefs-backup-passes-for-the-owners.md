@@ -1,6 +1,6 @@
 # A removed device's backup can pass for the owner's
 
-State: open
+State: fixed
 
 **Found by** a model tester (the guards): `removed-phone-signs-backup-as-laptop`.
 
@@ -9,6 +9,11 @@ Only the ID and the date differ, and an owner who has lost every device knows ne
 
 **Cause.** `originOf` in `backup.go` gives the names of the signer and of its sponsor, and the thief chooses both. It does not say that the signer descends from the phone, or that another device had its name.
 
-**Tried.** Nothing yet.
+**Fix.** `BackupOrigin` has the signer's whole line of names back to the first device, and the devices that the backup shows as removed. `recover` prints both. Every key of the thief's descends from the stolen device by signed admissions, so he cannot leave it out.
+
+**Not fixable.** If the stolen device was the first, the owner's line starts with it too. With ordinary commands the thief must still remove the true laptop to take its name, which shows. With a program of his own he can leave that
+out and rebuild the owner's whole history of names. Only the IDs then differ, and the paper key does not carry those.
 
 **Test.** `TestARemovedDevicesBackupDoesNotPassForItsRemovers`.
+
+**Cost.** Two more lines from `recover`. `BackupOrigin` has slices, so `==` no longer compiles on it.

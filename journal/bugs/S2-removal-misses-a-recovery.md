@@ -1,6 +1,6 @@
 # S2. A removal that has missed a recovery leaves the device paired
 
-State: open
+State: fixed
 
 **Found by** a model tester (removals), as a variant of `stale-removal-holds-renewed-phones-edits`. 49c67af has it too.
 
@@ -8,6 +8,16 @@ State: open
 
 **Cause.** The removal names the old identity. The new one is admitted by the paper key, and nothing signed says that it is the same folder.
 
-**Fix.** None was tried, for lack of time. A removal must not simply carry over, or a thief who removes the owner's device would undo its recovery. The remover should at least raise an alarm when it hears of the recovery.
+**Fix.** The recovery's admission names the device whose folder it was (field `4`). A removal of that device or an earlier one, whose cut does not list the next admission, removes the new device too, on every device that holds both, locked or not.
+Its edits are judged as the old identity's would be. It is sent a dismissal, and its folder counts as lost when it is paired again.
 
-**Test.** `lab/sim/known/removal-misses-a-recovery.txt`.
+Three things keep a removal from undoing a recovery that the owner meant. One that removes all others names no device. Nor does one on a device that knows it is removed, so recovering once more always works.
+And a recovery with a later time than the removal stands, as when a lost phone is found: the remover then raises `contested`, in case its own clock was slow.
+
+**Not chosen.** Having the remover sign a second removal. It may be locked or gone when the news comes, and the others would go on writing for the thief.
+
+**Tests.** The scenarios `removal-misses-a-recovery`, `removal-misses-a-recovery-unseen`, `removal-misses-a-chain-of-new-keys`, `recovery-after-an-unheard-removal` and `rejoin-after-a-missed-recovery`.
+
+**Changed tests.** The model takes such a removal from the product's reading of acts, as it does void ones. `late-edit` does not depend on that, and fails without the fix.
+
+**Cost.** 18 bytes in the admission. A recovery by 49c67af names no device, and 49c67af goes on taking the new device for paired and granting it keys: upgrade every device.

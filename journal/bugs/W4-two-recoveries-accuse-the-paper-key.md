@@ -1,6 +1,6 @@
 # Two recoveries raise an alarm about the paper key that nothing ends
 
-State: open
+State: fixed
 
 **Found by** a model tester (recovery): `two-recoveries-accuse-the-paper-key`.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** Each recovery signs the paper key's next revision, so `equivocated` in `internal/replica/branches.go` sees a fork. The alarm is worded as for a device, but the paper key can be neither renewed nor removed.
 
-**Tried.** Nothing yet.
+**Fix.** The paper key draws no such alarm, and one that is stored is resolved. It has no store, so two uses that have not met always share numbers. A thief who has it need not fork, and each of its acts is announced.
 
-**Test.** `lab/sim/known/two-recoveries.txt`. It asks for no alarm. A fix that keeps one, with a remedy that works, needs another test.
+**Test.** The scenario `two-recoveries`. `false-alarm` now fails on any `equivocation` about the paper key.
+
+**Cost.** None.

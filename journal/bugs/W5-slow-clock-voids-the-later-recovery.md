@@ -1,6 +1,6 @@
 # A slow clock lets the earlier of two recoveries win
 
-State: open
+State: fixed
 
 **Found by** a model tester (leads): `slow-clock-voids-later-recovery`.
 
@@ -8,6 +8,15 @@ State: open
 
 **Cause.** `inTime` in `internal/membership/roster.go` orders two recoveries that have not seen each other by the clocks of the machines that ran them.
 
-**Tried.** Nothing yet.
+**Fix.** A recovery whose clock is behind a time at which its own copy stored something is marked undated (field `56`). Its takeover voids every admission that does not name it. So it stands on its own devices, and gives the lost machine no key.
+If the two meet, both raise `contested`, and the owner pairs one folder again.
 
-**Test.** `lab/sim/known/slow-recovery.txt`.
+**Wrong guess.** Pairing the other folder again first brought its takeover along, and then nobody was paired. The hand-over leaves that out.
+
+**Not chosen.** Marking every recovery so. With right clocks, the devices of an earlier recovery would then no longer yield to a later one, and a NAS would go on syncing with a stolen laptop.
+
+**Not fixable** while they do yield: a clock that is slow by less than the backup's age, or one that was fast in the earlier recovery, gives the very bytes of two right clocks in the other order. The device that loses raises `removed`, and one more recovery there stands.
+
+**Test.** The scenario `slow-recovery`.
+
+**Cost.** 36 bytes in such a removal, and 34 in each later recovery. 49c67af still goes by the times.
