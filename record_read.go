@@ -153,12 +153,13 @@ func (v *Vault) Held() ([]Value, error) {
 	return query(v, func(s *records.State) ([]Value, error) { return mapped(s.Held(), v.publicValue), nil })
 }
 
-// Log lists changes, newest first. A limit of 0 means all that are kept.
+// Log lists changes, newest first. A limit of 0 means all that are kept. Times are by this device's clock: another
+// device's are corrected by its ClockSkew, and are never later than the edit's arrival.
 func (v *Vault) Log(limit int) ([]LogEntry, error) {
 	return query(v, func(s *records.State) ([]LogEntry, error) {
 		return mapped(s.Log(limit), func(e records.LogEntry) LogEntry {
 			return LogEntry{
-				Edit: Edit(e.Origin.Rev.String()), Time: recordTime(e.Origin.Time),
+				Edit: Edit(e.Origin.Rev.String()), Time: recordTime(v.core.MadeAt(e.Origin)),
 				Device: v.deviceName(e.Origin.Author), DeviceID: e.Origin.Author.String(),
 				Path: e.Path, Action: e.Action, Fields: e.Fields,
 			}

@@ -69,6 +69,21 @@ func (a *app) devicesOf(f logFilter) (ids []string, err error) {
 	return ids, nil
 }
 
+// warnOfClocks names the devices whose edits may fall on the wrong side of --since. Their times are corrected by
+// how far their clocks are off now, which need not be how far they were then.
+func (a *app) warnOfClocks(f logFilter) error {
+	if f.since == "" {
+		return nil
+	}
+	status, err := ask(a, daemon.Status)
+	for _, d := range status.Devices {
+		if d.ClockSkew != 0 && (f.device == "" || f.names(d.Name, d.ID)) {
+			a.warn("the clock of %q is off by %s, so the times of its edits are estimates", d.Name, span(d.ClockSkew.Abs()))
+		}
+	}
+	return err
+}
+
 // changes returns the newest entries of the log that pass the filter; all of them if limit is 0.
 func (a *app) changes(f logFilter, limit int) ([]keystead.LogEntry, error) {
 	if f.empty() {
@@ -155,6 +170,9 @@ func (a *app) undoCmd() *cobra.Command {
 	var filter logFilter
 	var yes, paper bool
 	cmd := a.command("undo [EDIT...]", "Revert changes from the log, by ID or by device and time", 0, many, func(args []string) error {
+		if err := a.warnOfClocks(filter); err != nil {
+			return err
+		}
 		if paper {
 			return a.unpurge(args, filter, yes)
 		}

@@ -73,9 +73,7 @@ func (r *Replica) deviceStatus(m *membership.Member) DeviceStatus {
 		d.Current = p.Heard <= r.wall && r.Since(p.Heard) < currentFor && !r.MustFetchFrom(p) && r.state.Restored == 0 && r.Self().Paired()
 		d.Current = d.Current && p.Statement != nil && !r.outdated()
 	}
-	if skew := time.Duration(min(max(p.Skew, -1<<42), 1<<42)) * time.Millisecond; skew.Abs() > skewLimit {
-		d.Skew = skew
-	}
+	d.Skew = p.knownSkew()
 	return d
 }
 

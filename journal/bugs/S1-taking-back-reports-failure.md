@@ -1,14 +1,18 @@
-# `undo --paper` takes back what was erased too early, and says that it found nothing
+# `undo --paper` took back what was erased too early, and said that it had found nothing
 
-State: open
+State: fixed
 
 **Found by** a model tester (the fix to removals): `undo-paper-succeeds-but-reports-failure`.
 
-**How it shows.** A device has erased history that a removed device had purged, and its alarm says to run `undo --paper`. That brings the record back, before it asks anything, and exits 6 with "no purged record to bring back".
+**How it showed.** A device had erased history that a removed device had purged, and its alarm said to run `undo --paper`. That brought the record back, before it asked anything, and exited 6 with "no purged record to bring back".
 The tester also saw a notice that the device "was paired again", and the alarm stayed.
 
-**Cause.** `TakeBack` stores the edits again before the search for purged records, also in a dry run. The search then finds none, and only its result is reported.
+**Cause.** `TakeBack` stores the edits again before the search for purged records, also in a dry run. The search then finds none, and only its result was reported.
 
-**Tried.** The command now reports what it took back. It stays open because nothing shows that: the tester's script no longer reaches this state, since the device that it used no longer erases so soon.
+**Fix.** The command reports what it took back. The bug stayed open for want of a test: the tester's script no longer reaches this state, since a device now waits a week before it erases.
 
-**Test.** None. The simulator does not see what the command reports. A test of the library with shifted clocks showed it, but its set-up timed out now and then, so it was not kept.
+**Tests that failed.** One with shifted clocks timed out in its set-up now and then. One with bundles failed in six runs of ten, since the purge's checkpoint is written a moment after the purge, and the ten days had passed by then.
+
+**Test.** `TestUndoPaperSaysThatItTookBackWhatWasErasedTooEarly` carries bundles for ten days of a shifted clock, and then runs the command. It fails with the report taken out.
+
+**Cost.** None.

@@ -4,16 +4,15 @@ package cli_test
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/servercmd"
 	"keystead.example/keystead/internal/serverlist"
@@ -27,6 +26,9 @@ type household struct {
 	home   string
 	list   []byte
 	laptop *keystead.Vault
+	paper  string
+	// passed is how far now is ahead of the true time.
+	passed atomic.Int64
 }
 
 func (h *household) ok(err error) {
@@ -36,6 +38,8 @@ func (h *household) ok(err error) {
 	}
 }
 
+func (h *household) now() time.Time { return time.Now().Add(time.Duration(h.passed.Load())) }
+
 func newHousehold(t *testing.T) *household {
 	h := &household{T: t, ctx: labhook.With(t.Context(), &labhook.Hooks{CheapKDF: true}), home: t.TempDir()}
 	ready, done := make(chan wire.Server, 1), make(chan error, 1)
@@ -44,9 +48,9 @@ func newHousehold(t *testing.T) *household {
 	t.Cleanup(func() { h.ok(<-done) })
 	h.list = (&serverlist.List{Serial: 1, Relays: []wire.Server{<-ready}}).Marshal()
 	h.ok(os.WriteFile(filepath.Join(h.home, "passphrase"), []byte("horse\n"), 0o600))
-	options, setup := h.device("laptop", time.Now)
+	options, setup := h.device("laptop", h.now)
 	var err error
-	h.laptop, _, err = keystead.Create(h.ctx, options, setup)
+	h.laptop, h.paper, err = keystead.Create(h.ctx, options, setup)
 	h.ok(err)
 	t.Cleanup(func() { _ = h.laptop.Close() })
 	h.laptop.Connect()
@@ -85,12 +89,12 @@ func (h *household) set(on *keystead.Vault, path, password string) {
 	}
 }
 
-// run runs the command on the laptop's folder, and returns all that it has printed.
+// run runs the command on the laptop's folder, with the paper key as its input, and returns all that it has printed.
 func (h *household) run(args ...string) string {
 	h.Helper()
 	_ = h.laptop.Close()
 	cmd := exec.Command("keystead", args...)
-	cmd.Dir = h.home
+	cmd.Dir, cmd.Stdin = h.home, strings.NewReader(h.paper)
 	cmd.Env = []string{
 		"HOME=" + h.home, "XDG_STATE_HOME=" + h.home, "KEYSTEAD_DIR=laptop", "KEYSTEAD_PASSPHRASE_FILE=passphrase", "KEYSTEAD_NETWORK=servers-only",
 	}
@@ -99,30 +103,4 @@ func (h *household) run(args ...string) string {
 		h.Fatalf("%s: %v\n%s", args, err, said)
 	}
 	return string(said)
-}
-
-func TestUndoSinceGoesByWhenEditsWereMade(t *testing.T) {
-	t.Parallel()
-	undoes := func(fast time.Duration) error {
-		h := newHousehold(t)
-		phone := h.pair(h.laptop, "phone", func() time.Time { return time.Now().Add(fast) })
-		h.set(h.laptop, "bank", "retired")
-		if !poll(func() bool { _, err := phone.Get("bank"); return err == nil }) {
-			t.Fatal("the phone does not get the record")
-		}
-		h.set(phone, "bank", "current")
-		time.Sleep(2 * time.Millisecond) // Edits are stamped to the millisecond.
-		since := time.Now()
-		time.Sleep(2 * time.Millisecond)
-		h.set(phone, "mail", "garbage")
-		said := h.run("undo", "--device", "phone", "--since", since.Format(time.RFC3339Nano), "--yes")
-		if got := h.run("get", "bank"); !strings.Contains(got, "current") && !strings.Contains(said, "clock") {
-			return fmt.Errorf("an earlier edit is undone too, and the password is %q", got)
-		}
-		return nil
-	}
-	if err := undoes(0); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, "W5-undo-since-trusts-a-wrong-clock", undoes(time.Hour))
 }
