@@ -58,20 +58,3 @@ func TestAcceptedSalvageSparesAValueThatItNeverReplaced(t *testing.T) {
 	}
 	knownbug.Shows(t, "L4-salvaged-value-with-a-broken-line", wrong)
 }
-
-func TestHandingOverManyErasedEditsMakesNoConflict(t *testing.T) {
-	a, b := pairOf(t)
-	a.set("bank", "password", "the vault's")
-	meet(a, b)
-	for i := range HistoryDepth + 2 {
-		b.set("bank", "password", fmt.Sprint(i))
-	}
-	b.compact()
-	a.handOver(Copying{}, b.Bare()...)
-	a.want("bank", "password", fmt.Sprint(HistoryDepth+1))
-	var wrong error
-	if conflicts := a.Conflicts(); conflicts != nil {
-		wrong = fmt.Errorf("%q conflict", texts(conflicts[0].Values))
-	}
-	knownbug.Shows(t, "W1-false-conflict-after-a-hand-over", wrong)
-}

@@ -22,16 +22,15 @@ func (r *Replica) summarized() []format.Ref {
 
 // erasedPurges drafts a held purge of each record that an estate's snapshots had seen, and lacked.
 func (h *handing) erasedPurges(state *records.State, store *leftover) (copies []copied) {
-	if store.Waiting || store.Estate.Summarized == nil {
+	folder := h.folderOf(*store.Store)
+	if store.Waiting || folder == nil {
 		return nil
 	}
-	had, err := h.recordsIn(*store.Store)
-	if err != nil {
-		return nil
+	had := map[string]bool{}
+	for _, record := range folder.List(true) {
+		had[record.ID], had[record.Path] = true, true
 	}
-	unseen := func(o records.Origin) bool {
-		return !h.graph.Holds(refOf(o)) || !h.graph.Cover(o.Author, store.Estate.Summarized, history.Likely).HasRef(refOf(o))
-	}
+	unseen := func(o records.Origin) bool { return !folder.Saw(o) }
 	for _, record := range state.List(true) {
 		if had[record.ID] || had[record.Path] || slices.ContainsFunc(state.Origins(record.Path), unseen) {
 			continue
@@ -46,8 +45,24 @@ func (h *handing) erasedPurges(state *records.State, store *leftover) (copies []
 	return copies
 }
 
-// recordsIn returns the IDs and paths of the records that an earlier store's snapshots had, held ones too.
-func (h *handing) recordsIn(store format.DeviceID) (map[string]bool, error) {
+// folderOf returns all that an earlier store's snapshots had, held values too, or nil if that is not known.
+func (h *handing) folderOf(store format.DeviceID) *records.Folder {
+	folder, known := h.folders[store]
+	if !known {
+		if h.folders == nil {
+			h.folders = map[format.DeviceID]*records.Folder{}
+		}
+		folder = h.readFolder(store)
+		h.folders[store] = folder
+	}
+	return folder
+}
+
+func (h *handing) readFolder(store format.DeviceID) *records.Folder {
+	e := h.estates[store]
+	if e == nil || e.Summarized == nil {
+		return nil
+	}
 	var batches []records.Batch
 	for _, o := range h.leftovers {
 		if o.Source != fromSnapshot || *o.Store != store {
@@ -55,17 +70,15 @@ func (h *handing) recordsIn(store format.DeviceID) (map[string]bool, error) {
 		}
 		data, err := h.openLeftover(&o, h.keys)
 		if err != nil {
-			return nil, err
+			return nil
 		}
 		batches = append(batches, records.Batch{Origin: records.Origin{Author: o.Ref.Author, Seq: o.Ref.Seq, Rev: o.Ref.Hash, Time: o.Time}, Body: data})
 	}
 	state, err := records.Load(nil, batches)
 	if err != nil {
-		return nil, err
+		return nil
 	}
-	had := map[string]bool{}
-	for _, record := range state.List(true) {
-		had[record.ID], had[record.Path] = true, true
-	}
-	return had, nil
+	return &records.Folder{State: state, Saw: func(o records.Origin) bool {
+		return h.graph.Holds(refOf(o)) && h.graph.Cover(o.Author, e.Summarized, history.Likely).HasRef(refOf(o))
+	}}
 }

@@ -89,6 +89,7 @@ type handing struct {
 	brought map[format.DeviceID]*format.Brought
 	// lackedOld are the edits that only a seal can bring as they are, and that the vault lacked before any was attached.
 	lackedOld map[format.Hash]bool
+	folders   map[format.DeviceID]*records.Folder // the answers of folderOf
 }
 
 func (h *handing) lackedOldEdits() map[format.Hash]bool {
@@ -320,6 +321,9 @@ func (h *handing) copy(state *records.State, o *leftover, data []byte) (c copied
 	if o.Source != fromVersion1 { // of which the vault may only seem to have the original
 		c.op = &format.Op{Original: new(o.original())}
 		how.Had = h.hasRevision(o.Ref) || h.hasRevision(o.original())
+	}
+	if o.Source == fromSnapshot {
+		how.Folder = h.folderOf(*o.Store)
 	}
 	var held bool
 	if c.draft, held = state.Copy(data, how); len(c.draft.Bodies) > 0 {

@@ -9,6 +9,9 @@ State: open
 **Cause.** A snapshot's entry has room for two sources.
 
 **What was considered.** 49c67af refuses an entry with an unknown mark, an ID listed twice, and an unknown piece, so a third source needs a new version of the snapshot, which devices on that release cannot read.
-Keeping a better pair cannot work, since nothing says which revision will be lifted. No change was tried.
+Keeping a better pair cannot work, since nothing says which revision will be lifted.
+
+A third source could ride in an entry of its own, all dead, which 49c67af would read and drop. But the two releases would then lift different changes from one snapshot, and that one would raise `disputed` against the next checkpoint.
+A false alarm is worse than a value that stays held with a warning. The same holds for any fix that applies more than 49c67af does. No change was tried.
 
 **Test.** `TestChangeAppliesOnceAnyOfThreeHeldRevisionsDoes`, expected to fail.

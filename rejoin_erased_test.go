@@ -1,0 +1,35 @@
+package keystead_test
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestAFolderWithManyErasedEditsOfAFieldIsPairedAgainWithNoConflict(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	laptop, phone := all[0], all[1]
+	w.set(laptop, "bank", "the vault's")
+	w.converge(all...)
+	laptop.Disconnect()
+	w.ok(phone.RemoveDevice("d0")) // With no peer, it erases at once.
+	for i := range 13 {
+		w.set(phone, "bank", fmt.Sprint(i))
+	}
+	w.set(phone, "junk", "x")
+	w.purgeAndErase(all[1:], "junk")
+	w.ok(phone.Close())
+	laptop.Connect()
+	w.converge(laptop, w.pair(laptop, phone, "again"))
+	held, err := laptop.Held()
+	if err != nil || len(held) != 1 {
+		t.Fatalf("%+v are held (%v)", held, err)
+	}
+	_, err = laptop.Accept(held[0].ID)
+	w.ok(err)
+	w.expect(laptop, "bank", "12")
+	if conflicts, err := laptop.Conflicts(); err != nil || len(conflicts) > 0 {
+		t.Fatalf("%+v, %v", conflicts, err)
+	}
+}
