@@ -22,7 +22,8 @@ type Unread struct {
 // Unread is exact once Records has been called, and otherwise goes by headers.
 func (r *Replica) Unread() Unread {
 	later := len(r.peersThat(sentLater)) // Each has written at least one thing.
-	absent := len(r.holes.edits) + len(r.provisional) + r.unshownByPairing()
+	_, unfinished := r.unfinished()
+	absent := len(r.holes.edits) + len(r.provisional) + r.unshownByPairing() + unfinished
 	if r.gaveUpOnSponsor() {
 		absent++
 	}

@@ -95,10 +95,14 @@ func (r *Replica) save(draft records.Draft, op *format.Op) (last format.Hash, er
 		_, _, held := r.records.Counts()
 		r.chores = r.chores || held > 0 // This may settle the last of them.
 	}
-	for _, b := range draft.Bodies {
+	for i, b := range draft.Bodies {
+		h := format.Header{Kind: format.Edit, Chunks: b.Chunks, Op: op}
+		if op == nil && i < len(draft.Bodies)-1 {
+			h.Op = &format.Op{More: true}
+		}
 		body := r.keys.Seal(r.cfg.Rand, *r.writeKey, r.contentContext("body", r.id), b.Data)
 		r.saving = b.Data
-		rev, err := r.write(r.asSelf(), format.Header{Kind: format.Edit, Chunks: b.Chunks, Op: op}, body)
+		rev, err := r.write(r.asSelf(), h, body)
 		if r.saving = nil; err != nil {
 			// Part of the draft may be in memory, so this core must not be flushed.
 			r.fail(err)
