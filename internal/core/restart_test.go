@@ -11,6 +11,12 @@ import (
 
 // A request to a process that has since been killed is lost, whichever relay its successor is first heard on.
 func TestATransferDoesNotWaitForAPeersKilledProcess(t *testing.T) {
+	t.Run("heard first on a relay that it had used", func(t *testing.T) { killWriter(t, true, true) })
+	t.Run("heard first on one that it had not", func(t *testing.T) { killWriter(t, false, true) })
+	t.Run("not back on the relay of the transfer", func(t *testing.T) { killWriter(t, true, false) })
+}
+
+func killWriter(t *testing.T, usedBoth, backOnBoth bool) {
 	r, d := newRig(t, 2)
 	writer, reader := d[0], d[1]
 	for i := range 200 {
@@ -30,8 +36,9 @@ func TestATransferDoesNotWaitForAPeersKilledProcess(t *testing.T) {
 	}
 	relays := start(writer)
 	start(reader)
-	// step carries a millisecond's packets on some relays, and returns the one on which the reader has asked for a range.
-	step := func(conn uint32, open []wire.Path) (asked wire.Path) {
+	var greeting []byte // the writer's last envelope
+	// step carries a millisecond's packets on some relays, and reports whether the reader has asked for a range.
+	step := func(conn uint32, open []wire.Path) (asked bool) {
 		r.elapsed += time.Millisecond
 		for _, pair := range [][2]*member{{writer, reader}, {reader, writer}} {
 			for _, s := range pair[0].flush().Sends {
@@ -40,27 +47,33 @@ func TestATransferDoesNotWaitForAPeersKilledProcess(t *testing.T) {
 					continue
 				}
 				if tag := packet.Data[0]; pair[0] == reader && tag != callTag && tag != nodTag && steal(writer).letterIn(packet.Data).Range != nil {
-					asked = s.Path
+					asked = true
+				} else if pair[0] == writer && tag != callTag && tag != nodTag {
+					greeting = packet.Data
 				}
 				pair[1].Receive(s.Path, &wire.Packet{Peer: conn, Data: packet.Data})
 			}
 		}
 		return asked
 	}
-	var asked wire.Path
-	for i := 0; asked == (wire.Path{}); i++ {
-		if asked = step(1, relays); i == 5000 {
+	open := relays[:1]
+	for i := 0; !step(1, open); i++ {
+		if i == 5000 {
 			t.Fatal("no transfer began")
 		}
 	}
-	other := slices.DeleteFunc(slices.Clone(relays), func(path wire.Path) bool { return path == asked })
-	// The reader has heard the first process on the other relay too.
-	reader.Receive(other[0], &wire.Packet{Peer: 1, Data: writer.envelopes()[0]})
+	if usedBoth {
+		reader.Receive(relays[1], &wire.Packet{Peer: 1, Data: writer.envelopes()[0]})
+	}
 	writer = writer.copy()
 	start(writer)
-	step(2, other)
+	open = relays[1:]
+	if step(2, open); backOnBoth {
+		open = relays
+		reader.Receive(relays[0], &wire.Packet{Peer: 2, Data: greeting})
+	}
 	for waited := 0; !reader.has("199"); waited++ {
-		if step(2, relays); waited == 500 {
+		if step(2, open); waited == 90 {
 			t.Fatal("the reader still waits for the killed process")
 		}
 	}

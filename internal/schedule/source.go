@@ -16,6 +16,8 @@ type source struct {
 	peer     *peer
 	deposit  bool
 	heard    bool          // the peer itself has been heard here
+	counter  uint64        // of its latest statement at that time
+	outlived bool          // it has since been heard on a new connection elsewhere, and may not be back here
 	gaveUpOn time.Duration // when the range was asked for that it was last given up on
 	pace     pace
 	fails    [lanes]int
@@ -139,7 +141,7 @@ func (s *Scheduler) doubt(src *source) int {
 	switch {
 	case s.probablyGone(src):
 		return 2
-	case !src.deposit && src.heard && src.fails == [lanes]int{} && (s.prompt(src.link) || src.link.Role == wire.Direct):
+	case !src.deposit && src.heard && !src.outlived && src.fails == [lanes]int{} && (s.prompt(src.link) || src.link.Role == wire.Direct):
 		return 0
 	}
 	return 1
@@ -183,7 +185,8 @@ func (s *Scheduler) promising(kind int) bool {
 func (s *Scheduler) reconnected(src *source) {
 	src.peer.repeats, src.peer.briefing = repeats{}, briefing{}
 	for _, other := range src.peer.sources {
-		other.conn = 0 // It has probably connected again there too, and need not say so.
+		// It has probably connected again there too, and need not say so.
+		other.conn, other.outlived = 0, other.link.Role == wire.Relay
 	}
 	for kind := range lanes {
 		src.retry[kind], src.peer.offers[kind] = retry{}, nil

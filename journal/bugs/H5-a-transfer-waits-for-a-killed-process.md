@@ -11,8 +11,12 @@ State: fixed
 **Cause.** A build that logged the peer's requests showed it in three slow runs. The peer had a request outstanding on relay 0, and first heard the new process on relay 1. `reconnected` ended only a transfer on the relay
 where the new process was heard, and the same greeting on relay 0 no longer counted as a new connection. So the peer waited out its timeout, which the earlier kills had stretched to 5 s: just as long as `sync` waits.
 
-**Fix.** `reconnected` ends every transfer from that peer itself. It already dropped the peer's offers, without which no piece is taken.
+**Fix.** Three parts, since the first alone left the last step over 2 s in 14 runs of 211, against 15 of 186 before. The log showed two more ways there.
 
-**Test.** `TestATransferDoesNotWaitForAPeersKilledProcess`, seen to fail before. `killed.txt` is unchanged.
+- `reconnected` ends every transfer from that peer itself. It already dropped the peer's offers, without which no piece is taken.
+- A new connection counts on each relay, although its statement has come by another first. Each statement counts once for each relay, so replays cannot keep ending a transfer.
+- Until the new process is heard on a relay, that relay is only a guess: it is asked last, and waited for a second at most.
+
+**Test.** `TestATransferDoesNotWaitForAPeersKilledProcess`. It was seen to fail without each of the first two parts. Its third row passes without the third part too, which only the real runs showed. `killed.txt` is unchanged.
 
 **Cost.** None measured.
