@@ -95,7 +95,7 @@ func (r *Replica) atticHasRoomFor(k *checkpoint) bool {
 	}
 	for _, earlier := range r.checkpoints {
 		if r.supersedes(k, earlier) && final.spares(earlier) {
-			size, pieces = size+perRevision+perRef*(len(earlier.Parents)+len(earlier.Chunks)), append(pieces, earlier.snapshotChunks()...)
+			size, pieces = size+perRevision+perRef*(len(earlier.Parents)+len(earlier.Chunks)+len(earlier.indexed)), append(pieces, earlier.snapshotChunks()...)
 		}
 	}
 	for _, h := range r.storedOf(pieces) {

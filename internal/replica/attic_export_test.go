@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"time"
 
 	"keystead.example/keystead/internal/crypt"
@@ -36,6 +37,9 @@ func (r *Replica) Plaintexts(paper *crypt.Device, attic []AtticFile) (all []byte
 		erased, err := openAttic(r.self.Vault, paper.Author, file.Data)
 		r.fail(err)
 		for _, w := range erased {
+			if k, ok := bytes.CutPrefix(w.Key, []byte(trimmedKey)); ok {
+				contexts = append(contexts, r.trimmedContext(format.Hash(k)))
+			}
 			_ = open(w.Key, w.Value)
 		}
 	}

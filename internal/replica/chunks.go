@@ -228,6 +228,7 @@ func (r *Replica) unused(among iter.Seq[format.Hash]) []format.Hash {
 	}
 	for _, k := range r.checkpoints {
 		name(k.Chunks)
+		name(k.indexed)
 	}
 	for _, n := range r.graph.Log() {
 		if n.Kind != format.Checkpoint {

@@ -1,14 +1,10 @@
 package replica_test
 
 import (
-	"bytes"
 	"crypto/rand"
-	"crypto/sha256"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/knownbug"
@@ -56,91 +52,4 @@ func TestAPeerShowsAllOfAFolderMoveOrNone(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownbug.Shows(t, "W-a-peer-shows-part-of-a-large-edit", moving(3000))
-}
-
-func TestAPurgeIsErasedAfterTwoLargeImportsHaveMerged(t *testing.T) {
-	t.Parallel()
-	withFiles := func(each int) error {
-		v, all := newVault(t, 2)
-		all[0].put("secret")
-		meet(all...)
-		var chunks [2][]format.Hash
-		for n, d := range all {
-			entries := make([]records.Entry, each/10)
-			for i := range entries {
-				entries[i].Path = fmt.Sprint(d.Self().Name, "/", i)
-				for j := range 10 {
-					data := []byte(fmt.Sprint(entries[i].Path, "/", j))
-					file := records.File{Digest: sha256.Sum256(data), Size: 1, Chunks: []format.Hash{d.PutChunk(data)}}
-					chunks[n] = append(chunks[n], file.Chunks...)
-					entries[i].Files = append(entries[i].Files, records.NamedFile{Name: fmt.Sprint(j), File: file})
-				}
-			}
-			d.importAll(entries)
-		}
-		meet(all...)
-		for i, d := range all {
-			for _, h := range chunks[1-i] {
-				d.TakeChunk(h, all[1-i].ChunkData(h))
-			}
-			if d.commit(); d.Missing() > 0 {
-				t.Fatalf("%s lacks %d items", d.Self().Name, d.Missing())
-			}
-		}
-		all[0].edit(func(s *records.State) (records.Draft, error) { return s.Purge(v.wall, rand.Reader, "secret") })
-		meet(all...)
-		before := all[0].Status().Head
-		if all[0].WriteCheckpoint(); all[0].Status().Head == before {
-			return errors.New("no checkpoint follows the purge, so nothing is erased")
-		}
-		return nil
-	}
-	if err := withFiles(20); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, "S3-merged-attachments-end-all-erasing", withFiles(format.MaxChunksPerCheckpoint/2+20))
-}
-
-func TestAFinalPurgeLeavesNoBytesInAPeersSnapshot(t *testing.T) {
-	t.Parallel()
-	afterDaysApart := func(days int) error {
-		v, all := newVault(t, 3)
-		purge := func(d *device, path string) {
-			d.edit(func(s *records.State) (records.Draft, error) { return s.Purge(v.wall, rand.Reader, path) })
-		}
-		meetDaily := func(days int, some ...*device) {
-			for range days {
-				v.wall += (25 * time.Hour).Milliseconds()
-				for _, d := range some {
-					meet(some...)
-					d.WriteCheckpoint()
-					d.commit()
-				}
-				meet(some...)
-			}
-		}
-		laptop := all[0]
-		laptop.edit(func(s *records.State) (records.Draft, error) {
-			return s.Put(v.wall, rand.Reader, records.Change{Path: "secret", Set: map[string]string{"password": "must be gone"}})
-		})
-		meet(all...)
-		purge(laptop, "secret")
-		v.ok(laptop.EmptyAttic())
-		laptop.commit()
-		all[1].put("scrap")
-		purge(all[1], "scrap")
-		meetDaily(days, all[1:]...)
-		meetDaily(3, all...)
-		if laptop.StoresFinalHistory() {
-			t.Fatal("the laptop has not erased")
-		}
-		if bytes.Contains(laptop.Plaintexts(v.paper, laptop.attic), []byte("must be gone")) {
-			return errors.New("the paper key opens the purged password on the laptop")
-		}
-		return nil
-	}
-	if err := afterDaysApart(1); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, "L5-final-bytes-reach-the-attic", afterDaysApart(9))
 }

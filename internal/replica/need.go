@@ -29,7 +29,7 @@ func (r *Replica) HasChunksFor(p *Peer) bool {
 		slices.ContainsFunc(r.holes.wanted, offered) || r.awaitsEditionOf(p) ||
 		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
 			listed := slices.Contains(p.Stated.Bases, k.Hash.Short()) || slices.Contains(p.Stated.Uses, k.Hash.Short())
-			return (k.Author == p.ID || listed) && slices.ContainsFunc(k.Chunks, offered)
+			return (k.Author == p.ID || listed) && (slices.ContainsFunc(k.Chunks, offered) || slices.ContainsFunc(k.indexed, offered))
 		})
 }
 

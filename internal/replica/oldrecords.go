@@ -15,9 +15,14 @@ import (
 
 // This file merges what seals and summaries hold of version 1 into the records.
 
-// A checkpoint's snapshot chunks are its encrypted pieces, and then its summary of version 1, if any.
-func (k *checkpoint) pieces() []format.Hash        { return k.Chunks[:k.Op.Snapshot-k.Op.Summary] }
-func (k *checkpoint) summaryChunks() []format.Hash { return k.snapshotChunks()[len(k.pieces()):] }
+// A checkpoint's snapshot chunks are its index, if any, its encrypted pieces, and then its summary of version 1, if any.
+func (k *checkpoint) pieces() []format.Hash {
+	return k.Chunks[len(k.indexChunks()) : k.Op.Snapshot-k.Op.Summary]
+}
+
+func (k *checkpoint) summaryChunks() []format.Hash {
+	return k.snapshotChunks()[k.Op.Snapshot-k.Op.Summary:]
+}
 
 // summaryOf returns what a checkpoint has seen of version 1. One that does not say has seen nothing.
 func (r *Replica) summaryOf(k *checkpoint) *legacy.Summary {

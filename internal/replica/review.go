@@ -35,7 +35,8 @@ func (r *Replica) chooseCheckpoints() {
 	r.usable = nil
 	applies := r.applier()
 	for _, k := range r.checkpoints {
-		if k.Spine == nil || !r.hasChunks(k.snapshotChunks()) || !r.hasKeys(k.Op.Keys) {
+		r.readIndex(k)
+		if k.Spine == nil || !r.hasChunks(k.snapshotChunks()) || !r.hasKeys(k.contentKeys()) {
 			continue
 		}
 		if !k.exempt() && !r.checkpointApplies(k, applies) {

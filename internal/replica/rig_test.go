@@ -153,7 +153,9 @@ func (d *device) tell(to *device) {
 	page := func(letter *format.Letter, _ bool) { d.send(to, letter) }
 	d.Paginate(d.ActsFor(p), nil, -1, page)
 	chunks, _ := d.CheckpointChunksFor(p)
-	for _, some := range slices.Collect(slices.Chunk(slices.Concat(chunks, to.WantedChunks()), 64)) {
+	for chunks = slices.Concat(chunks, to.WantedChunks()); len(chunks) > 0; {
+		some := replica.Page(chunks[:min(len(chunks), 64)], d.ChunkSize, format.MaxRevision)
+		chunks = chunks[len(some):]
 		letter := new(format.Letter)
 		for _, h := range some {
 			if d.HoldsChunk(h) {

@@ -21,6 +21,7 @@ type past struct {
 	seals       []*format.Revision
 	pieces      map[format.Hash][]byte // those that are in the attic
 	floor       [][]byte
+	trimmed     map[format.Hash][][]byte // the pieces of some checkpoints, in place of their own
 }
 
 // Vanished gathers the history in the store and in some files of the attic, from which purged records can be brought
@@ -111,6 +112,7 @@ func (r *Replica) addErased(p *past, erased []kv.Write) {
 			if piece, err := r.keys.Open(r.floorContext(), w.Value); err == nil {
 				p.floor = append(p.floor, piece)
 			}
+			r.addTrimmed(p, w)
 		default:
 		}
 	}
@@ -146,6 +148,9 @@ func (r *Replica) addToPast(p *past, signed format.Signed, stored int64) {
 
 // pastPieces cuts a snapshot where a piece is sure to end, so that a missing chunk spoils little else.
 func (r *Replica) pastPieces(p *past, k *checkpoint) (pieces [][]byte) {
+	if trimmed, ok := p.trimmed[k.Hash]; ok {
+		return trimmed
+	}
 	var piece []byte
 	chunk := r.pastChunks(p)
 	for _, h := range k.pieces() {

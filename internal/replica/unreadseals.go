@@ -69,17 +69,15 @@ func (r *Replica) overdueSeals() []*history.Node {
 	})
 }
 
-// scopeWithout returns what a checkpoint stands for that leaves out some seals, and all that their signers
-// wrote after them. It returns nil if that would be of no use, or would forget what was done to their values.
-func (r *Replica) scopeWithout(seals []*history.Node, found recovered) *scope {
+// scopeWithout returns what a checkpoint stands for that leaves out some seals and unread edits, and all that their signers
+// wrote after them. It returns nil if that would be of no use, or would forget what was done to the seals' values.
+func (r *Replica) scopeWithout(seals, unread []*history.Node, found recovered) *scope {
 	s := &scope{frontier: parentsOf(r.active), makesUp: found.any()}
 	var nodes []*history.Node
 	for _, n := range r.outside(r.active) {
-		follows := func(seal *history.Node) bool {
-			return seal.Author == n.Author && r.graph.Under([]format.Ref{n.Ref}).Has(seal.Ref)
-		}
 		switch {
-		case !slices.ContainsFunc(seals, follows):
+		case r.followsAny(n, unread):
+		case !r.followsAny(n, seals):
 			nodes, s.frontier = append(nodes, n), append(s.frontier, n.Ref)
 		case n.Kind == format.Edit || n.Kind == format.Checkpoint:
 			return nil // Its signer was unlocked, and is waited for like the author of an attachment.
@@ -94,12 +92,23 @@ func (r *Replica) scopeWithout(seals []*history.Node, found recovered) *scope {
 	s.state.Complete()
 	covered := r.setOf(r.active...)
 	isNewEdit := func(o records.Origin) bool { return r.graph.Holds(refOf(o)) && !covered.Has(refOf(o)) }
-	// The seals that are left out may be all that calls for a checkpoint, and would call for the next one too.
-	useful := r.state.Purge != 0 || s.makesUp || r.needsRepair() && r.repairs(s.frontier) || r.longEnough() || s.old.Erasable
-	if !useful || s.state.BuildsOnUnknown(isNewEdit) {
+	if unread != nil {
+		s.state.MissSeal() // The snapshot must remember what has replaced or purged the values that it leaves out.
+	}
+	// What is left out may be all that calls for a checkpoint, and would call for the next one too.
+	useful := r.state.Purge != 0 || s.makesUp || r.needsRepair() && r.repairs(s.frontier) || r.longEnough() ||
+		s.old != nil && s.old.Erasable || unread != nil && r.mustJoin()
+	if !useful || unread == nil && s.state.BuildsOnUnknown(isNewEdit) {
 		return nil
 	}
 	return s
+}
+
+// followsAny reports whether a revision is one of some, or comes after one in its author's chain.
+func (r *Replica) followsAny(n *history.Node, some []*history.Node) bool {
+	return slices.ContainsFunc(some, func(earlier *history.Node) bool {
+		return earlier.Author == n.Author && r.graph.Under([]format.Ref{n.Ref}).Has(earlier.Ref)
+	})
 }
 
 // repairs reports whether a checkpoint with some parents would supersede one that is not usable, and that none does yet.

@@ -1,14 +1,20 @@
 # A value purged with `--now` can stay in the attic, inside a peer's snapshot
 
-State: open
+State: fixed
 
 **Found by** a reading: the [fix of `purge --now`](L5-purge-now-ends-the-wrong-purges.md) names it as left.
 
-**How it shows.** A device makes a purge final while it is away for over a week, and its peers erase history meanwhile. It then takes their snapshot, which still has the record, and later moves that to its attic.
+**How it showed.** A device makes a purge final while it is away for over a week, and its peers erase history meanwhile. It then takes their snapshot, which still has the record, and later moves that to its attic.
 `undo --paper` passes over the record, but for 30 days the paper key opens its bytes there. A later seal of version 1 that also has new edits can bring them likewise.
 
 **Cause.** That snapshot or seal is the device's only copy of other edits, whose purges may yet be undone. A locked device cannot take it apart.
 
-**Tried.** Nothing beyond that fix.
+**Fix** (`internal/replica/final_trim.go`). Such a snapshot goes to the attic without the changes from under the line, sealed anew. `undo --paper` passed over just those, so it finds all that it did.
+A locked device waits to erase until it is next unlocked, and meanwhile `purge --now` says that the store still has the history.
 
-**Test.** `TestAFinalPurgeLeavesNoBytesInAPeersSnapshot`. The seal has none.
+**Left.** The seal, which [has no test](remainders-with-no-test.md): its edits and snapshots are in version 1's form, and there was no time to trim those.
+
+**Tests.** `TestAPeersSnapshotGoesToTheAtticWithoutWhatIsFinal`, which is the known-bug test with a locked run added, and `TestAPurgeIsUndoneFromATrimmedSnapshot`, seen to fail when the trimmed pieces are not read.
+`TestAPurgedPasswordLeavesNoBytesOnAnyDisk` searches the raw bytes of every file of every device with every key, in eight situations, after `purge --now` and after 30 days. It found nothing more.
+
+**Cost.** That wait. A trimmed snapshot is no longer its author's, so this device cannot take it back whole if a later checkpoint turns out to be spoilt; the peers that erased its edits can. Earlier releases ignore the trimmed pieces.

@@ -1,0 +1,20 @@
+package records
+
+import "slices"
+
+// Trim returns the pieces of a snapshot, without the changes of the revisions that drop reports.
+func Trim(snapshot []byte, drop func(Origin) bool) (pieces [][]byte, err error) {
+	for r := (reader{rest: snapshot}); len(r.rest) > 0; {
+		s := &State{gone: map[changeID]struct{}{}}
+		changes, err := s.readPiece(&r, Base{})
+		if err != nil {
+			return nil, err
+		}
+		var entries []entry
+		for i := range changes {
+			entries = append(entries, entry{&changes[i], changes[i].header().record, changes[i].raw})
+		}
+		pieces = append(pieces, encodePiece(s.clock, nil, slices.DeleteFunc(entries, func(e entry) bool { return drop(e.src.Origin) })))
+	}
+	return pieces, nil
+}
