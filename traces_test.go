@@ -121,9 +121,9 @@ func TestAPurgedPasswordLeavesNoBytesOnAnyDisk(t *testing.T) {
 		"after 30 days": func(w *world, all []*device) {
 			w.awaitDoomedOnlyIn(all, "attic-", "kept-")
 			// A device counts a day at most for each step of its clock.
-			for day := range time.Duration(31) {
+			for day := range 31 {
 				for _, d := range all {
-					d.options.Now = func() time.Time { return time.Now().Add((day + 1) * 24 * time.Hour) }
+					d.options.Now = func() time.Time { return time.Now().Add(time.Duration(day+1) * 24 * time.Hour) }
 					w.reopen(d)
 				}
 			}

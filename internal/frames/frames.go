@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"keystead.example/keystead/internal/format"
 )
@@ -55,7 +56,7 @@ func Read(r io.Reader, kind string, take func(frame []byte) error) error {
 		_, err := io.ReadFull(b, data)
 		for err == nil && len(data) < n {
 			have := len(data)
-			data = append(data, make([]byte, min(n-have, have))...)
+			data = slices.Concat(data, make([]byte, min(n-have, have)))
 			_, err = io.ReadFull(b, data[have:])
 		}
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {

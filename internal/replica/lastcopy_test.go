@@ -22,8 +22,19 @@ func TestAnEditAheadOfItsKeyIsNotSummedUpUnread(t *testing.T) {
 	laptop.ok(laptop.Remove(phone.id))
 	laptop.purge("junk")
 	laptop.WriteCheckpoint()
-	if unread := laptop.Status().Unreadable; unread != 1 || len(laptop.checkpoints) > 0 {
-		t.Errorf("it warns of %d edits, and has written %d checkpoints", unread, len(laptop.checkpoints))
+	laptop.Upkeep(false)
+	edit := phone.graph.Tips(phone.id)[0]
+	if unread := laptop.Status().Unreadable; unread != 1 || laptop.setOf(laptop.checkpoints...).Has(edit) || laptop.graph.Get(edit.Hash) == nil {
+		t.Fatalf("it warns of %d edits, or has summed up or erased the one that it cannot read", unread)
+	}
+	laptop.Replica.keys[key.ID()], laptop.records = key, nil
+	state, err := laptop.Records()
+	laptop.ok(err)
+	if _, err := state.Get("bank"); err != nil {
+		t.Fatalf("with the key, the edit gives %v", err)
+	}
+	if laptop.WriteCheckpoint(); !laptop.setOf(laptop.active...).Has(edit) {
+		t.Error("no checkpoint follows the key, so a purge of that edit's values would never be erased")
 	}
 }
 

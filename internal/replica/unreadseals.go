@@ -98,7 +98,7 @@ func (r *Replica) scopeWithout(seals, unread []*history.Node, found recovered) *
 	// What is left out may be all that calls for a checkpoint, and would call for the next one too.
 	useful := r.state.Purge != 0 || s.makesUp || r.needsRepair() && r.repairs(s.frontier) || r.longEnough() ||
 		s.old != nil && s.old.Erasable || unread != nil && r.mustJoin()
-	if !useful || unread == nil && s.state.BuildsOnUnknown(isNewEdit) {
+	if !useful || s.state.BuildsOnUnknown(isNewEdit) && unread == nil {
 		return nil
 	}
 	return s

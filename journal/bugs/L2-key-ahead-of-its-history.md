@@ -14,7 +14,7 @@ State: fixed
 **Fix.** Both, since either is enough alone but the first does nothing for edits that 49c67af writes.
 
 - A device writes only under a key whose act is in its history, and otherwise makes a new one. The trial patch exempted keys of version 1, which left that variant open; I dropped the exemption.
-- An edit with no key is unreadable, with a warning and no checkpoint, until a recovery on this device that came after it. The trial patch did this only for edits that apply. A held edit can be accepted or come to apply, so it counts too.
+- An edit with no key is unreadable, with a warning and no checkpoint [over it](S3-a-rubbish-key-stops-erasing.md), until a recovery on this device that came after it. The trial patch did this only for edits that apply. A held edit can be accepted or come to apply, so it counts too.
   A thief gains nothing by that: a grant of rubbish to the paper key already had the same effect.
 
 **Tests.** The scenario `saved-while-catching-up` fails 8 of 10 seeds at 49c67af, and fails with only the first rule taken out. `TestAnEditAheadOfItsKeyIsNotSummedUpUnread` fails without the second.

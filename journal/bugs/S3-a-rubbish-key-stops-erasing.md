@@ -17,4 +17,7 @@ The snapshot remembers what has replaced or purged their values, so those do not
 
 **Test.** `TestAPurgeIsErasedOnceTheAuthorOfARubbishKeyIsRemoved`. It now also has readable edits after the rubbish that the owner keeps, replaces and purges, a newcomer, a second checkpoint and the recovery.
 
+**Changed tests.** `TestAnEditAheadOfItsKeyIsNotSummedUpUnread` wanted no checkpoint at all beside a removed device's unread edit, which is this bug. It now wants that no checkpoint covers the edit, that it is still stored after erasing,
+that it is read once its key comes, and that a checkpoint then follows.
+
 **Cost.** Such a checkpoint takes one more merge of the records. No change of format.
