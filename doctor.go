@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/paths"
 	"keystead.example/keystead/internal/replica"
 )
@@ -92,13 +91,14 @@ func (v *Vault) Doctor(ctx context.Context) []Check {
 }
 
 // Verify reads the whole store, attachments too, and fails with ErrDamaged if any of it has rotted. Otherwise a chunk
-// is checked only when it is used. It works while locked, and the vault waits meanwhile.
+// is checked only when it is used. A rotted chunk is fetched again at the next sync.
+// It works while locked, and the vault waits meanwhile.
 func (v *Vault) Verify() error {
-	return v.view(func(*core.Core) error {
+	return v.view(func(c *core.Core) error {
 		if err := v.store.Audit(); err != nil {
 			return err
 		}
-		return v.store.Scan(kv.Chunks, func(_, _ []byte) error { return nil })
+		return c.FindRot()
 	})
 }
 

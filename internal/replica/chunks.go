@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 type stock struct {
 	chunks          map[format.Hash]int  // sizes; zero for one that is missing
 	staged          map[format.Hash]bool // stored for an edit that is not saved yet
+	rotted          map[format.Hash]rot  // stored, and damaged (rot.go)
 	missing         []format.Hash        // in the order to ask for them
 	awaitedEditions []format.Hash        // those of missing that are server lists
 	incomplete      []*history.Node      // edits with a chunk missing
@@ -24,7 +26,7 @@ type stock struct {
 	wereLost        bool                 // missingAreLost, at the last Upkeep
 }
 
-func (r *Replica) hasChunk(h format.Hash) bool { return r.chunks[h] > 0 }
+func (r *Replica) hasChunk(h format.Hash) bool { return r.chunks[h] > 0 || r.rotted[h] == inRecords }
 
 func (r *Replica) hasChunks(chunks []format.Hash) bool {
 	return !slices.ContainsFunc(chunks, func(h format.Hash) bool { return !r.hasChunk(h) })
@@ -54,6 +56,7 @@ func (r *Replica) takeStock() {
 		delete(r.chunks, h)
 	}
 	r.missing, r.incomplete = nil, nil
+	r.await(slices.DeleteFunc(r.rottedChunks(), func(h format.Hash) bool { return !r.hasChunk(h) }))
 	applies := r.applier()
 	for _, k := range r.checkpoints {
 		switch {
@@ -134,6 +137,7 @@ func (r *Replica) storeChunk(h format.Hash, data []byte) {
 		r.missing = slices.DeleteFunc(r.missing, func(o format.Hash) bool { return o == h })
 	}
 	r.chunks[h] = len(data)
+	delete(r.rotted, h)
 	r.noteWanted(h)
 	r.put(kv.Chunks, h[:], data)
 	r.out.Trace.Chunks = append(r.out.Trace.Chunks, h)
@@ -152,7 +156,7 @@ func (r *Replica) takeChunks(m *Mail) {
 			continue
 		}
 		h := sha256.Sum256(data)
-		if size, awaited := r.chunks[h]; awaited && size == 0 && len(data) <= format.MaxChunk && r.takeRoom(h, len(data)) {
+		if r.missesChunk(h) && len(data) <= format.MaxChunk && r.takeRoom(h, len(data)) {
 			if r.storeChunk(h, data); r.inSeal(h) {
 				r.sealsChanged()
 			}
@@ -179,11 +183,18 @@ func (r *Replica) PutChunk(data []byte) format.Hash {
 
 // Chunk returns a stored chunk.
 func (r *Replica) Chunk(h format.Hash) ([]byte, error) {
-	if !r.hasChunk(h) {
+	if r.rotted[h] != sound {
+		return nil, errRotted
+	} else if !r.hasChunk(h) {
 		return nil, fmt.Errorf("%w: part of the attachment has not reached this device yet", ErrNotFound)
 	}
-	data := r.get(kv.Chunks, h[:])
-	return data, r.err
+	data, err := r.soundChunk(h)
+	if errors.Is(err, errRotted) {
+		_ = r.checkChunks([]format.Hash{h})
+	} else {
+		r.fail(err)
+	}
+	return data, cmp.Or(r.err, err)
 }
 
 // Abandon erases chunks that were stored for an edit which was then not saved.
@@ -198,11 +209,18 @@ func (r *Replica) Abandon(chunks []format.Hash) {
 func (r *Replica) Strays() []format.Hash { return r.unnamed(maps.Keys(r.chunks)) }
 
 // dropChunks erases the chunks that nothing names any more.
-func (r *Replica) dropChunks() { r.dropUnnamed(maps.Keys(r.chunks)) }
+func (r *Replica) dropChunks() {
+	r.dropUnnamed(maps.Keys(r.chunks))
+	if len(r.rotted) > 0 {
+		r.dropUnnamed(maps.Keys(r.rotted))
+		r.takeStock()
+	}
+}
 
 func (r *Replica) dropUnnamed(among iter.Seq[format.Hash]) {
 	for _, h := range r.unnamed(among) {
 		delete(r.chunks, h)
+		delete(r.rotted, h)
 		r.put(kv.Chunks, h[:], nil)
 	}
 }
@@ -240,7 +258,7 @@ func (r *Replica) unused(among iter.Seq[format.Hash]) []format.Hash {
 	}
 	var unused []format.Hash
 	for h := range among {
-		if r.hasChunk(h) && !named[h] && !r.staged[h] {
+		if (r.hasChunk(h) || r.rotted[h] != sound) && !named[h] && !r.staged[h] {
 			unused = append(unused, h)
 		}
 	}
@@ -252,7 +270,7 @@ func (r *Replica) unused(among iter.Seq[format.Hash]) []format.Hash {
 // So the next three methods also take the hash of a stored edit or checkpoint, or the ID of the edition in use.
 
 // HoldsChunk reports whether this device can give a peer something that it wants.
-func (r *Replica) HoldsChunk(h format.Hash) bool { return r.hasChunk(h) || r.givesWhole(h) }
+func (r *Replica) HoldsChunk(h format.Hash) bool { return r.chunks[h] > 0 || r.givesWhole(h) }
 
 // ChunkSize returns the length of ChunkData, or 0.
 func (r *Replica) ChunkSize(h format.Hash) int {

@@ -10,6 +10,6 @@ State: fixed
 
 **Tests.** `TestDoctorFindsTheRottedChunkThatFailsABackup`, seen to fail before, and the end of the transcript `damage.txt`.
 
-**What is left.** The rotted chunk is reported, and not fetched again from a peer.
+**What is left.** The rotted chunk was not fetched again from a peer, which was [fixed later](L7-a-rotted-chunk-is-not-fetched-again.md).
 
 **Cost.** Both commands take as long as reading the store, and the vault waits meanwhile; not measured. Plain `status` is as before.
