@@ -132,9 +132,11 @@ type Write struct {
 	Plan *Plan
 	// Due are the parts of the plan to offer here, besides those that the mailbox has. Of them, Inline go with the check-in.
 	Due, Inline []*Part
-	Receipts    []format.Receipt
-	Gossip      [][]byte
-	Notify      bool
+	// Acts go in the head, beside the urgent ones.
+	Acts     []*format.Revision
+	Receipts []format.Receipt
+	Gossip   [][]byte
+	Notify   bool
 }
 
 // CheckIn returns the request that writes this device's slot, and reads the others.
@@ -146,7 +148,7 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 		x.Outdate()
 	}
 	s := x.Statement()
-	letter := x.Enclose(x.Letter(format.Tell), x.UrgentActs(x.Peers()), nil)
+	letter := x.Enclose(x.Letter(format.Tell), x.HeadActs(w.Acts), nil)
 	letter.Gossip, letter.Complete = w.Gossip, complete
 	// If a peer's acts are more than its slot holds, it must be told which to leave out next time.
 	cut := func(p *replica.Peer) bool { return x.otherActs(p) && b.offers[p.ID] != nil && !b.offers[p.ID].Complete }

@@ -18,6 +18,20 @@ func (x *Exchange) Push(fresh []*history.Node) []byte {
 	return x.SealLive(letter, fresh, x.Peers()...)
 }
 
+// Unacknowledged returns how many bytes Push needs for this device's revisions that a peer lacks, but for the fresh ones.
+func (x *Exchange) Unacknowledged(p *replica.Peer, fresh []*history.Node) (size int) {
+	lacked := x.Graph().Outside(x.ID(), p.Frontier, history.Likely)
+	for _, n := range lacked[:max(len(lacked)-len(fresh), 0)] {
+		size += n.Size
+		for _, h := range n.Chunks {
+			if chunk := x.ChunkSize(h); n.Kind == format.Edit && chunk <= InlineLimit {
+				size += chunk
+			}
+		}
+	}
+	return size
+}
+
 func (x *Exchange) encloseSmallChunks(letter *format.Letter, nodes []*history.Node, room int) {
 	for _, n := range nodes {
 		for _, h := range n.Chunks {

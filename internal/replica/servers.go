@@ -90,6 +90,7 @@ func (r *Replica) announceServers(rev *format.Revision) {
 	if err != nil || !r.roster.Counts(rev) || len(r.roster.Members) <= 2 { // the first device and the paper key
 		return
 	}
+	r.state.VisitedHome = 0 // The mailboxes that the vault leaves must say where it has gone.
 	detail := "servers"
 	for _, a := range r.roster.Of(format.Servers) {
 		if !slices.Contains(rev.Op.After, a.Hash) {

@@ -12,11 +12,14 @@ import (
 // a publisher can make any number.
 const recentLists = 3
 
+// Older lists take turns to be visited, so many at a time.
+const olderPerVisit = 8
+
 // EarlierList is a list, or an edition of one, that the vault has moved on from.
 type EarlierList struct {
 	*serverlist.List
-	// Replaced says that the owner has set another list. Otherwise it is an edition of the one in force.
-	Replaced bool
+	// Replaced is the act that set it, if the owner has since set another. Otherwise it is an edition of the list in force.
+	Replaced *format.Revision
 	// Visited says that it is worth a look now and then, for a device that was restored to its time.
 	Visited bool
 	// MayUse reports whether a peer may still be on it.
@@ -31,31 +34,75 @@ func (r *Replica) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 	if inForce == nil {
 		return nil, func() bool { return false }
 	}
-	add := func(e *editions, count int, mayFollow func(*Peer) bool) {
+	add := func(e *editions, count int, replaced *format.Revision, mayFollow func(*Peer) bool) {
 		for i, edition := range e.Kept[:count] {
 			mayUse := func(p *Peer) bool { return mayFollow(p) && r.mayBeOn(p, e, i) }
-			earlier = append(earlier, EarlierList{List: edition.list, Replaced: e != r.editions, MayUse: mayUse})
+			earlier = append(earlier, EarlierList{List: edition.list, Replaced: replaced, MayUse: mayUse})
 		}
 	}
 	current := r.currentEditions()
-	add(current, len(current.Kept)-1, func(*Peer) bool { return true })
+	add(current, len(current.Kept)-1, nil, func(*Peer) bool { return true })
 	stated, leftOut := r.statedLists(), map[*format.Revision]bool{}
-	for i, act := range acts[slices.Index(acts, inForce[0])+1:] {
-		if i >= recentLists && !slices.ContainsFunc(r.peers, func(p *Peer) bool { return stated(p) == act }) {
+	acts = acts[slices.Index(acts, inForce[0])+1:]
+	turn := r.visitTurn(len(acts))
+	for i, act := range acts {
+		visited := i < recentLists || (i-recentLists)/olderPerVisit == turn
+		if !visited && !slices.ContainsFunc(r.peers, func(p *Peer) bool { return stated(p) == act }) {
 			leftOut[act] = true
 			continue
 		}
 		if pinned, err := serverlist.ParseWritten(act.Raw.Body); err == nil {
 			e := r.editionsFor(act.Hash, pinned, current.Former)
-			add(e, len(e.Kept), func(p *Peer) bool {
+			add(e, len(e.Kept), act, func(p *Peer) bool {
 				return !r.Confirmed(p, inForce[0]) && (stated(p) == act || !r.Confirmed(p, act) && i < recentLists)
 			})
-			earlier[len(earlier)-1].Visited = i < recentLists
+			earlier[len(earlier)-1].Visited = visited
 		}
 	}
 	return earlier, func() bool {
-		return len(leftOut) > 0 && slices.ContainsFunc(r.peers, func(p *Peer) bool { return leftOut[stated(p)] })
+		return len(leftOut) > 0 && (r.visitTurn(len(acts)) != turn || slices.ContainsFunc(r.peers, func(p *Peer) bool { return leftOut[stated(p)] }))
 	}
+}
+
+// visitTurn returns which of the older lists are now visited, of so many earlier ones.
+func (r *Replica) visitTurn(earlier int) int {
+	turns := max(earlier-recentLists+olderPerVisit-1, olderPerVisit) / olderPerVisit
+	return int(max(r.wall, 0) / homeVisitEvery.Milliseconds() % int64(turns))
+}
+
+// ListsAfter returns what leads a device that was restored to the time of one list to the present one: the later
+// lists, and who has signed them. A head has little room, so if they are too large it returns nil.
+func (r *Replica) ListsAfter(list *format.Revision) (acts []*format.Revision) {
+	known := func(a *format.Revision) bool {
+		return byArrival(r.acts[a.Hash], r.acts[list.Hash]) <= 0 || slices.Contains(acts, a)
+	}
+	acts = r.roster.ChainSince(r.Self(), known)
+	for _, a := range r.serverActs() {
+		if !known(a) {
+			acts = append(append(acts, r.roster.ChainSince(r.roster.Get(a.Author), known)...), a)
+		}
+	}
+	if len(Within(acts, ActSize, UrgentLimit)) < len(acts) {
+		return nil
+	}
+	return acts
+}
+
+// HeadActs returns the urgent acts for every peer, and some more if a head has room for both.
+func (r *Replica) HeadActs(more []*format.Revision) []*format.Revision {
+	urgent := r.UrgentActs(r.peers)
+	if more == nil || r.intro != nil {
+		return urgent
+	}
+	all := slices.Concat(urgent, slices.DeleteFunc(slices.Clone(more), func(a *format.Revision) bool { return slices.Contains(urgent, a) }))
+	if len(Within(all, ActSize, UrgentLimit)) < len(all) {
+		return urgent
+	}
+	stored := make([]*act, len(all))
+	for i, a := range all {
+		stored[i] = r.acts[a.Hash]
+	}
+	return revisionsOf(inSendingOrder(stored))
 }
 
 // statedList returns the act that is in force for a peer, as far as is known, or nil.

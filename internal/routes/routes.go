@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/serverlist"
 	"keystead.example/keystead/internal/wire"
@@ -41,6 +42,8 @@ type place struct {
 	// visited says that its mailboxes are read and written with those at home. A device that is
 	// restored to the time of an earlier list knows no other place.
 	visited bool
+	// act is the one that set its list, if the owner has since set another.
+	act *format.Revision
 }
 
 // Map is every way to a vault's other devices that follows from its acts.
@@ -78,16 +81,34 @@ func New(r *replica.Replica, noServers bool) *Map {
 	lists, m.outdated = r.EarlierLists()
 	for _, earlier := range lists {
 		home := m.addPlace(r.HomeSecret(), earlier.List)
-		home.mayBeHere, home.visited = earlier.MayUse, earlier.Visited
+		home.mayBeHere, home.visited, home.act = earlier.MayUse, earlier.Visited, earlier.Replaced
 		if removal == nil {
 			continue
 		}
 		m.addPlace(secret, earlier.List).mayBeHere = earlier.MayUse
-		if !earlier.Replaced {
+		if earlier.Replaced == nil {
 			home.mayBeHere = func(p *replica.Peer) bool { return earlier.MayUse(p) && unmoved(p) }
 		}
 	}
 	return m
+}
+
+// FormerList returns the oldest act whose list has a mailbox that the list in force does not, or nil.
+func (m *Map) FormerList(path wire.Path) (act *format.Revision) {
+	for _, p := range m.places {
+		if !m.hasMailbox(p, path) {
+			continue
+		}
+		if p.act == nil {
+			return nil
+		}
+		act = p.act
+	}
+	return act
+}
+
+func (m *Map) hasMailbox(p *place, path wire.Path) bool {
+	return slices.ContainsFunc(p.mailboxes, func(route int) bool { return m.Routes[route].Path == path })
 }
 
 func (m *Map) addPlace(secret crypt.Secret, list *serverlist.List) *place {

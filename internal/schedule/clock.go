@@ -79,7 +79,7 @@ func (s *Scheduler) nextWake() time.Duration {
 	}
 	add(s.roundDeadlines()...)
 	add(s.pathDeadlines()...)
-	add(s.spreadAt)
+	add(s.spreadAt, s.traceAt)
 	add(s.loadDeadlines()...)
 	if s.focusedUntil > s.now {
 		add(s.focusedUntil, s.idleAt())

@@ -3,6 +3,7 @@ package schedule
 import (
 	"time"
 
+	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -40,6 +41,17 @@ func (s *Scheduler) visitHome() {
 			s.visitEnds = s.now + earlierListsFor
 		}
 	}
+}
+
+// forwarding returns the acts to leave in a mailbox of a list that the owner has replaced, or nil.
+func (s *Scheduler) forwarding(l *link) []*format.Revision {
+	if s.atlas == nil || len(s.peers) == 0 {
+		return nil
+	}
+	if act := s.atlas.FormerList(l.Path); act != nil {
+		return s.x.ListsAfter(act)
+	}
+	return nil
 }
 
 // OnlyVisits reports whether a mailbox is on a list that the vault has left, so that its answer says nothing of peers' news.

@@ -169,7 +169,7 @@ func (s *Scheduler) push() {
 		return
 	}
 	// While much is unacknowledged, peers pull at their links' pace. They need only hear now and then that there is more.
-	few := len(s.x.Unsent()) > 0
+	few := len(s.x.Unsent()) > 0 && !s.anyPeer(s.swamped)
 	if !few && s.pushAt > s.now && !s.hurry {
 		return
 	}
@@ -186,6 +186,12 @@ func (s *Scheduler) push() {
 		s.expect(p)
 	}
 	s.depositOwn()
+}
+
+// swamped reports whether a peer that has lately spoken has yet to acknowledge much that was pushed. A server
+// queues each push for every peer, so the slowest sets the pace, or a password would wait behind all that.
+func (s *Scheduler) swamped(p *peer) bool {
+	return s.within(p.spokeAt, tuning.partnerFor) && s.x.Unacknowledged(p.Peer, s.fresh) > 2*exchange.InlineLimit
 }
 
 // speak sends what is owed on live paths, besides new revisions.

@@ -50,6 +50,8 @@ var tuning = struct {
 	mailboxLate, mailboxDead, mailboxDeadest time.Duration
 	// A wake writes this device's slot again once it is slotLife old, or longestSlotLife if every peer is here.
 	slotLife, longestSlotLife time.Duration
+	// An edit that went by a live path shows in one of its author's slots after traceWait.
+	traceWait time.Duration
 	// A deposit's receipts are passed on after shareWait, and at most every shareEvery.
 	shareWait, shareEvery time.Duration
 	// A peer's receipt is held against the mailbox after recheckWait. What may be a replay is looked into every recheckEvery.
@@ -139,6 +141,7 @@ var tuning = struct {
 	mailboxLate: 5 * time.Second, mailboxDead: 10 * time.Second, mailboxDeadest: 80 * time.Second,
 	slotLife:        time.Hour,
 	longestSlotLife: 5 * time.Hour,
+	traceWait:       2 * time.Second,
 	shareWait:       time.Second, shareEvery: 5 * time.Second,
 	recheckWait: time.Second, recheckEvery: 10 * time.Minute,
 

@@ -1,6 +1,6 @@
 # On a slow link a password waits behind many small attachments
 
-State: open
+State: fixed
 
 **Found by** a model tester (load): `password-behind-small-attachments`.
 
@@ -8,6 +8,11 @@ State: open
 
 **Cause.** A chunk of up to 16 KiB goes inside its edit's envelope, and that is pushed to all peers on two relays while any one of them acknowledges. Nothing paces it to the slow peer, so the password's parents lie in the relays' queues.
 
-**Tried.** Nothing yet.
+**Fix.** Revisions are pushed only while no peer that has spoken in the last 15 s has over 32 KiB of them unacknowledged, small chunks included. Otherwise only the statement goes,
+four times a second at most, and each peer pulls at its own pace, revisions before chunks. That was already the rule when no peer at all kept up.
 
-**Test.** `TestAPasswordOvertakesManySmallAttachments`.
+**Not taken.** Leaving out only the chunks. Enough revisions would fill the queue by themselves.
+
+**Test.** The scenario `password-overtakes-small-attachments`, which failed 6 seeds of 6 before.
+
+**Cost.** During such a burst, quick peers get an edit a round trip and up to 250 ms later. Not measured.

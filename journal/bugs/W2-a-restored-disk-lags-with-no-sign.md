@@ -1,6 +1,6 @@
 # A disk that was put back can show an old password with no sign
 
-State: open
+State: fixed
 
 **Found by** a reading of two fixes: [W2](W2-sync-exits-0-while-behind.md) and [lagging peers](W2-lagging-peer-is-looked-for-elsewhere.md) name these as left.
 
@@ -11,6 +11,21 @@ State: open
 
 **Cause.** A device brings its slot up to date only when it goes offline in good order, or in a `sync` that a peer does not answer. It visits the mailboxes of earlier lists every six hours.
 
-**Tried.** Nothing beyond those fixes.
+**Fix.**
 
-**Test.** `lab/sim/known/restored-after-two-kills.txt`, `restored-to-an-old-list.txt` and `restored-four-lists-back.txt`.
+- Two seconds after an edit, its author brings its slot up to date in the first usual mailbox that works. It does so too 10 s into a round, if an earlier run did not.
+- A device that hears of a new list visits the old mailboxes at once. Its head there carries the later lists and their signers' admissions, so a restored device follows them with nobody online.
+- Lists more than three back take turns to be visited, eight at a time, which keeps those heads from expiring.
+
+**Tried first.** Writing to all three mailboxes, and on every device that had received anything: an edit with two of five online went from under 41 kB to 74.
+Standing connections to the old servers were not taken: an owner who leaves a server does not expect that.
+
+**Left.** No sign can exist if every old mailbox is gone, or if the author is killed within the two seconds and stays off; closing that would make every edit wait for a mailbox.
+If the later lists and admissions pass 32 KiB, or no device has been online for seven days, the restored device waits for the next visit.
+
+**Tests.** The scenarios `restored-after-two-kills`, `restored-to-an-old-list`, `restored-four-lists-back` (now in 30 s, not 13 hours) and `restored-and-forwarded`. Each failed before.
+In about one seed of 30 the first gets the password from a deposit, made because the acknowledgement was late, and then has no need of the `restored` that it asks for.
+
+**Changed tests.** `TestCosts` allows the cost below: one mailbox flush for an edit with all online (it was none), 9 signatures for 8, and 56 for 50 when six return (51 measured).
+
+**Cost.** One check-in after each edit or burst, at most every 2 s. A vault that has had many lists visits up to 33 old mailboxes every six hours, not 9. The format is unchanged.

@@ -127,14 +127,14 @@ var situations = []situation{
 		before: servers + vaultOf(5),
 		action: "edits A 1 300", after: "wait 25s",
 		limits:  figures{"all kB": 22, "state kB": 6.1},
-		reached: spent{23, 9, 8, 15, 8, 0},
+		reached: spent{23, 9, 9, 15, 8, 1},
 	},
 	{
 		name:   "edit, 32 of 32",
 		before: servers + vaultOf(32),
 		action: "edits A 1 300", after: "wait 25s",
 		limits:  figures{"all kB": 400, "state kB": 33.8},
-		reached: spent{380, 41, 40, 115, 40, 0},
+		reached: spent{380, 41, 40, 115, 40, 1},
 	},
 	{
 		name:   "edit, 2 of 5",
@@ -149,7 +149,7 @@ var situations = []situation{
 		action: "start all", after: "wait 25s",
 		// Missed: it should take 150 kB at most.
 		limits:  figures{"mailbox fsyncs": 18},
-		reached: spent{260, 75, 50, 190, 42, 18},
+		reached: spent{260, 75, 56, 190, 42, 18},
 	},
 	{
 		name:   "empty wake",

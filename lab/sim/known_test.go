@@ -65,15 +65,3 @@ func firstShowing(t *testing.T, script string, seeds uint64, bug *regexp.Regexp)
 	}
 	return nil
 }
-
-func TestAPasswordOvertakesManySmallAttachments(t *testing.T) {
-	t.Parallel()
-	var script strings.Builder
-	script.WriteString("vault A B C\nset A keys holder\nwait 5s\nlink B 100ms 256\nwait 10s\n")
-	for i := range 200 {
-		fmt.Fprintf(&script, "repeat 1 attach A keys k%d 5k ; wait 30ms # trigger\n", i)
-	}
-	script.WriteString("set A pin fresh\nwithin 30s expect B value pin fresh\n")
-	wrong := firstShowing(t, script.String(), 5, regexp.MustCompile("expect B value pin fresh: B has none"))
-	knownbug.Shows(t, "H5-password-waits-behind-small-attachments", wrong)
-}
