@@ -32,7 +32,7 @@ func (r *route) dial(ctx context.Context) (*session, error) {
 		s.fail(err)
 		return s, err
 	}
-	r.endsOutage = r.err != nil && !m.roleUp(r.path.Role)
+	r.endsOutage = m.roleFailed(r.path.Role) && !m.roleUp(r.path.Role)
 	m.log.Debug("path up", "role", r.path.Role.String(), "addr", r.path.Server.Addr)
 	r.session, r.err = s, nil
 	return s, nil

@@ -19,7 +19,7 @@ type route struct {
 	done   chan struct{}
 	hurry  chan time.Duration // asks for the next dial within this long
 
-	endsOutage bool // the latest session is the first of its role to have come back
+	endsOutage bool // the latest session is the first of its role since they failed
 
 	// Guarded by m.mu.
 	session *session
@@ -186,6 +186,16 @@ func (r *route) redial(within time.Duration) {
 	case r.hurry <- within:
 	default:
 	}
+}
+
+// roleFailed reports whether a path of a role is down after a failure. It needs m.mu.
+func (m *Manager) roleFailed(role wire.Role) bool {
+	for path, r := range m.wanted {
+		if r.err != nil && path.Role == role {
+			return true
+		}
+	}
+	return false
 }
 
 // roleUp needs m.mu.

@@ -25,7 +25,7 @@ func (s *Scheduler) noteChatter(message wire.Message) {
 	}
 	s.chatterUntil = min(max(s.chatterUntil, s.now)+2*slowestTime(message), s.now+2*tuning.chatterLimit)
 	if s.chatterUntil > s.now+tuning.chatterLimit && s.catchesUp() {
-		s.focusedUntil = s.now + tuning.focusFor
+		s.focusedUntil, s.standingBy = s.now+tuning.focusFor, false
 	}
 }
 

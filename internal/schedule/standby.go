@@ -15,7 +15,7 @@ func (s *Scheduler) standbyAt() time.Duration { return s.roundAt + tuning.roundL
 
 // startStandby opens the further ranks, unless that would add to a crowd. It reports whether it has done so just now.
 func (s *Scheduler) startStandby() bool {
-	crowded := s.slow() || s.rampAt != 0 || s.trustUntil != 0
+	crowded := s.slow() || s.narrow() || s.rampAt != 0 || s.trustUntil != 0
 	if s.standingBy || len(s.peers) == 0 || crowded && !s.passed(s.roundAt+tuning.callSilent) {
 		return false
 	}

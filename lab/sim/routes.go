@@ -189,7 +189,8 @@ func (d *device) hurry(r *route, within time.Duration) {
 
 // cameUp hurries the other routes if this one ends an outage.
 func (d *device) cameUp(r *route) {
-	if r.failing && !d.roleUp(r.path.Role) && d.hardware().budget.EndsOutage(d.w.time()) {
+	failed := slices.ContainsFunc(d.routes, func(o *route) bool { return o.failing && o.path.Role == r.path.Role })
+	if failed && !d.roleUp(r.path.Role) && d.hardware().budget.EndsOutage(d.w.time()) {
 		for _, o := range d.routes {
 			if o != r {
 				d.hurry(o, paths.AfterOutage)
