@@ -16,11 +16,17 @@ import (
 type focus struct {
 	chatterUntil time.Duration // when half of the slowest link would have carried it
 	focusedUntil time.Duration
+	// chatterSince is since when the link has been full of it, with no piece of a transfer and no new revision.
+	chatterSince time.Duration
 }
 
 // noteChatter follows a message that has come. Packets as long as a piece are not counted, since most were asked for.
 func (s *Scheduler) noteChatter(message wire.Message) {
-	if p, ok := message.(*wire.Packet); !ok || len(p.Data) >= exchange.Segment {
+	p, ok := message.(*wire.Packet)
+	if _, isRange := message.(*wire.Range); isRange || ok && len(p.Data) >= exchange.Segment || s.chatterUntil < s.now+tuning.chatterLimit {
+		s.chatterSince = s.now
+	}
+	if !ok || len(p.Data) >= exchange.Segment {
 		return
 	}
 	s.chatterUntil = min(max(s.chatterUntil, s.now)+2*slowestTime(message), s.now+2*tuning.chatterLimit)
@@ -39,8 +45,13 @@ func (s *Scheduler) focusPaths(want []*link) []*link {
 	}
 	partners := s.peersThat(s.isPartner)
 	// A server that drips makes the link seem narrow, but does not keep it busy.
-	if len(partners) == 0 || s.hurry || !s.narrow() || s.passed(s.idleAt()) {
+	// Once it has caught up, others may need it for an attachment, on paths that it has closed.
+	if !slices.ContainsFunc(partners, s.mustFetchFrom) || s.hurry || !s.narrow() || s.passed(s.idleAt()) {
 		s.focusedUntil = 0
+		return want
+	}
+	if s.passed(max(s.chatterSince, s.advancedAt) + tuning.longestJam) {
+		s.discardQueues()
 		return want
 	}
 	// The path that has last brought something new has the shortest queue.
@@ -61,4 +72,16 @@ func (s *Scheduler) focusPaths(want []*link) []*link {
 		return want
 	}
 	return slices.DeleteFunc(want, func(l *link) bool { return !slices.Contains(kept, l) })
+}
+
+// discardQueues connects afresh, when even the paths that were kept bring only chatter. The answers that this
+// device waits for lie behind all that its servers have queued.
+func (s *Scheduler) discardQueues() {
+	s.chatterSince = s.now
+	for _, l := range s.links {
+		if l.open && l.Role != wire.Direct {
+			s.out.Drop = append(s.out.Drop, l.Path)
+			s.lose(l)
+		}
+	}
 }
