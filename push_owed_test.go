@@ -27,6 +27,31 @@ func TestWaitSyncedPushesBeforeItGoesOffline(t *testing.T) {
 	w.next()
 }
 
+func TestAHolderWakesAPhoneThatTheAuthorCannot(t *testing.T) {
+	w := newPushWorld(t, keystead.PushSubscription{})
+	author := w.blank()
+	author.options.Network.NoPush = true
+	w.pair(w.laptop, author, "d2").Connect()
+	w.laptop.Disconnect()
+	w.wake(w.next())
+	w.ok(w.laptop.Sync(w.context(w.laptop)))
+	for len(w.bodies) > 0 {
+		w.next()
+	}
+	var ahead atomic.Int64
+	w.laptop.options.Now = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+	w.reopen(w.laptop)
+	w.laptop.Connect()
+	w.set(author, "bank", "one")
+	w.converge(author, w.laptop)
+
+	ahead.Store(int64(30 * time.Second))
+	w.ok(w.laptop.Sync(w.context(w.laptop)))
+	if changed, _, _ := w.wakeOffline(w.next()); !changed {
+		t.Fatal("the push did not carry the edit")
+	}
+}
+
 func TestAPhoneThatLacksAnAttachmentIsPushedToAgain(t *testing.T) {
 	w := newPushWorld(t, keystead.PushSubscription{})
 	w.set(w.laptop, "passport", "one")

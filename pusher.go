@@ -20,12 +20,15 @@ import (
 const (
 	// A peer that has spoken within lately may be awake, and gets answerWait to acknowledge before it is pushed to.
 	lately, answerWait = 5 * time.Minute, 300 * time.Millisecond
+	// Another device's edit is left to its author for authorWait. Its other holders follow, holderStep apart.
+	authorWait, holderStep = 15 * time.Second, 5 * time.Second
 	// wakeWait is how long Sync waits for a peer that it has just woken, and Close for a push to leave.
 	wakeWait = 3 * time.Second
 )
 
 // pusher wakes the peers that have a subscription, when they do not acknowledge what this device has
-// written. It only watches the replica, so syncing knows nothing of it. The vault's lock guards it.
+// written, or an edit whose author has not woken them. It only watches the replica, so syncing knows nothing
+// of it. The vault's lock guards it.
 type pusher struct {
 	client *webpush.Client
 	ctx    context.Context // ends when the vault closes
@@ -131,7 +134,12 @@ func (v *Vault) plannedPushes(hurry bool) (plan []duePush) {
 		if t == nil || v.options.Network.NoPush && !v.pusher.client.Allows(t.Subscription) {
 			continue
 		}
-		news := v.core.NewsFor(peer)
+		news, wait := v.core.NewsFor(peer), time.Duration(0)
+		if news == 0 {
+			news, wait = v.core.OthersNewsFor(peer), v.holderWait()
+		} else if !hurry && v.core.Since(peer.Arrived) < lately {
+			wait = answerWait
+		}
 		if news == 0 || t.since.After(now) {
 			t.since = time.Time{}
 		}
@@ -146,7 +154,7 @@ func (v *Vault) plannedPushes(hurry bool) (plan []duePush) {
 			due = t.ration.DueWhileFetching
 		}
 		at, ever := due(now, news, hurry)
-		if answer := t.since.Add(answerWait); !hurry && v.core.Since(peer.Arrived) < lately && answer.After(at) {
+		if answer := t.since.Add(wait); wait > 0 && answer.After(at) {
 			at = answer
 		}
 		if ever {
@@ -154,6 +162,13 @@ func (v *Vault) plannedPushes(hurry bool) (plan []duePush) {
 		}
 	}
 	return plan
+}
+
+// holderWait is how long this device leaves another's edit to its author, and to the holders before it. A
+// woken peer greets them all, so that the rest have no need to push.
+func (v *Vault) holderWait() time.Duration {
+	before, _ := slices.BinarySearchFunc(v.core.Peers(), v.core.ID(), func(p *replica.Peer, id format.DeviceID) int { return p.ID.Compare(id) })
+	return authorWait + time.Duration(before)*holderStep
 }
 
 // armPusher follows every step of the core.

@@ -91,6 +91,22 @@ func (r *Replica) NewsFor(p *Peer) (seq uint64) {
 	return seq
 }
 
+// OthersNewsFor names the latest edit of another device's that a peer lacks, or returns 0. No name is also one of NewsFor's.
+func (r *Replica) OthersNewsFor(p *Peer) uint64 {
+	if !r.Self().Paired() || !r.compare(p).excess {
+		return 0
+	}
+	for _, n := range slices.Backward(r.graph.Log()) {
+		if n.Kind == format.Edit && n.Author != r.id && n.Author != p.ID {
+			if r.graph.Covers(p.Frontier, n, history.Likely) {
+				break
+			}
+			return format.MaxCount + n.Pos
+		}
+	}
+	return 0
+}
+
 // lacksOwnAttachments reports whether a peer has stated that it lacks an attachment of this device's edits, and could be given it.
 func (r *Replica) lacksOwnAttachments(p *Peer) bool {
 	row := p.Stated.Row(r.id)

@@ -166,7 +166,7 @@ func (s *Scheduler) seal(letter *format.Letter, enclosed []*history.Node, reader
 // noteFull follows a letter that is no replay.
 func (s *Scheduler) noteFull(p *peer, m mail) {
 	if p.fullUntil = 0; m.Full {
-		p.fullUntil = s.now + tuning.longestJam
+		p.fullUntil, p.saidFullAt = s.now+tuning.longestJam, s.now
 	}
 }
 

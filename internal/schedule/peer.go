@@ -63,6 +63,7 @@ type peer struct {
 	idleAt               time.Duration // when its word of that last came so promptly that its link must be idle
 	racedAt              time.Duration // when it was last greeted by every path
 	fullUntil            time.Duration // it has said that its link is full
+	saidFullAt           time.Duration
 	busyUntil            time.Duration // it is giving its attachments to another peer
 
 	copiedAt    time.Duration // when it last said that a copy of it is running

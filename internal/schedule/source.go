@@ -96,7 +96,7 @@ func (s *Scheduler) candidates(kind int) (sources []*source) {
 			unlikely[p] = 1
 		}
 		for _, l := range s.links {
-			if l.open && l.Role == wire.Relay && p.presence == here {
+			if l.open && l.Role == wire.Relay && !l.standby && p.presence == here {
 				p.source(l, false)
 			}
 		}
@@ -114,7 +114,8 @@ func (s *Scheduler) candidates(kind int) (sources []*source) {
 	gone := func(src *source) int { return s.doubt(src) / 2 }
 	slices.SortStableFunc(sources, func(a, b *source) int {
 		return cmp.Or(
-			gone(a)-gone(b), unlikely[a.peer]-unlikely[b.peer], s.doubt(a)-s.doubt(b), cmp.Compare(a.link.failedAt[kind], b.link.failedAt[kind]),
+			gone(a)-gone(b), unlikely[a.peer]-unlikely[b.peer], s.doubt(a)-s.doubt(b), s.mayHaveLeft(a)-s.mayHaveLeft(b),
+			cmp.Compare(a.link.failedAt[kind], b.link.failedAt[kind]),
 			a.fails[kind]-b.fails[kind], a.cost()-b.cost(),
 		)
 	})
@@ -145,6 +146,14 @@ func (s *Scheduler) doubt(src *source) int {
 		return 0
 	}
 	return 1
+}
+
+// mayHaveLeft is 1 for a path that a peer may have closed to spare its link, and otherwise 0. It keeps the one by which it last spoke.
+func (s *Scheduler) mayHaveLeft(src *source) int {
+	if p := src.peer; !src.deposit && src != p.via && s.within(p.saidFullAt, tuning.focusFor) {
+		return 1
+	}
+	return 0
 }
 
 func (src *source) cost() int {

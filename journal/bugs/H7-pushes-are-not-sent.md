@@ -16,7 +16,7 @@ State: fixed
 at 256 kbit/s, and the third push was ten minutes away. Repeating for as long as the peer answers was rejected, since one that can never finish would be woken for ever.
 
 **Not changed (K40).** Only an edit's author pushes, so if it cannot reach the push service the phone gets the edit at its next scheduled sync. Having every holder push would be
-a new protocol, with a wake from each. The entry's other two parts, an attachment left in one mailbox and a server frozen behind a proxy, are not about pushes and were not worked on here.
+a new protocol, with a wake from each. ([Later](H7-only-the-author-pushes.md) it turned out to need none.) The entry's other two parts, an attachment left in one mailbox and a server frozen behind a proxy, are not about pushes and were not worked on here.
 
 **Cost.** Up to six more pushes for an attachment. `WaitSynced` may return up to 3 s later on a device that is not connected and owes a push. A `Sync` on dead connections
 takes longer: its test takes about 8 s. An idle HTTP/2 connection is pinged every 10 s of the 30 that it is kept.

@@ -1,6 +1,6 @@
 # A mailbox that shows online devices different boxes is not found out
 
-State: open
+State: fixed
 
 **Found by** a reading of the documented limits.
 
@@ -8,6 +8,11 @@ State: open
 
 **Cause.** The proof is two receipts that contradict each other. To save traffic, devices that hear each other deposit nothing, so the mailbox is not asked to sign anything that differs.
 
-**Tried.** Nothing yet.
+**Fix.** Devices already rewrite their slots at each beacon, and already passed their receipts round a ring when a slot was first written. They now do so whenever they rewrite one that is over an hour old.
+So a mailbox that goes on showing two boxes signs a contradiction within six hours.
 
-**Test.** `lab/sim/known/mailbox-splits-online.txt`.
+**Left.** A lie that ends before then, or is only silence, leaves no signature to prove it with.
+
+**Test.** The scenario `mailbox-splits-online`.
+
+**Cost.** One letter with three receipts from each device at a beacon, or at a wake after over an hour. Not measured.
