@@ -26,6 +26,6 @@ If the later lists and admissions pass 32 KiB, or no device has been online for 
 **Tests.** The scenarios `restored-after-two-kills`, `restored-to-an-old-list`, `restored-four-lists-back` (now in 30 s, not 13 hours) and `restored-and-forwarded`. Each failed before.
 In about one seed of 30 the first gets the password from a deposit, made because the acknowledgement was late, and then has no need of the `restored` that it asks for.
 
-**Changed tests.** `TestCosts` allows the cost below: one mailbox flush for an edit with all online (it was none), 9 signatures for 8, and 56 for 50 when six return (51 measured).
+**Changed tests.** `TestCosts` allows the cost below: one mailbox flush for an edit with all online (it was none), 9 signatures for 8, and when six return, 56 for 50 and 215 checks for 190 (53 and 199 measured, with the [receipts at a wake](W4-split-of-online-devices-is-unproved.md)).
 
 **Cost.** One check-in after each edit or burst, at most every 2 s. A vault that has had many lists visits up to 33 old mailboxes every six hours, not 9. The format is unchanged.

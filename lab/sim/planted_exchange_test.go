@@ -18,7 +18,7 @@ var rules = []struct{ scenario, file, old, new string }{
 	{"acts-cross-once", "replica/listed.go", "return p.HasListed() && p.listed", "return false && p.listed"},
 	{"acts-are-mentioned", "exchange/letters.go", "	pages := actPages(acts, livePage)", "	clear(mentioned)\n	pages := actPages(acts, livePage)"},
 	{"urgent-acts-go-once", "schedule/brief.go", "{ return !due[a] }", "{ return false }"},
-	{"chatter-fills-a-slow-link", "schedule/focus.go", "if len(partners) == 0 ||", "if true ||"},
+	{"chatter-fills-a-slow-link", "schedule/focus.go", "if !slices.ContainsFunc(partners, s.mustFetchFrom) ||", "if true ||"},
 	{"restored-device-calls-old-name", "schedule/call.go", "self = self || unpaired &&", "self = self || false && unpaired &&"},
 	{"restored-device-knows-nobody", "schedule/brief.go", "if l.open && slices", "if false && slices"},
 	{"dismissal-answers-unknown-approval", "replica/dismissal.go", " || m.Sender.Standing() == membership.Suspended", ""},
