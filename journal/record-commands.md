@@ -20,6 +20,8 @@ A restore that crosses a purge was fixed later in the same way, with [reserves](
 `TestCommandsDoWhatTheGuideSays` plays 60 commands on three devices, one of which is removed, with checkpoints, imports and open editors. It compares what is shown before and after each: nothing goes that the owner did not replace,
 `get` gives what `set` saved, undo restores the records, a discard changes none, a purge changes no other, accepting everything is like syncing, and rivals and held values are named. A failure is cut down to the steps that matter.
 
+Its [checks of undo](bugs/W3-undo-does-not-check-its-result.md) were later made exact.
+
 It runs 100 seeds; `-model-seeds` gives more. It has no copies, holes or attachments, which `hearsay_test.go` and the simulator cover.
 
 On code that passed all 18 cases it found two more old bugs ([a survivor's history, and a path that settled a field](bugs/W3-survivor-of-a-purge-has-no-history.md)), and about eight faults of the new undo and of spares, which were [taken out again](bugs/L8-emptied-trash-wipes-a-restored-record.md).

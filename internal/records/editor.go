@@ -54,10 +54,9 @@ type editor struct {
 	// Buffers that each change uses again.
 	scratch, cells, raw []byte
 	chunks              int
-	families            map[family]bool    // of the records that it creates
-	paths               map[string]int     // that it gives out, with the last number tried after each
-	leaving             map[*record]bool   // in an undo, the records whose paths it frees
-	left                map[*record]uint64 // in an undo, the clock at which the edits first moved or deleted each record
+	families            map[family]bool  // of the records that it creates
+	paths               map[string]int   // that it gives out, with the last number tried after each
+	returning           map[*record]bool // that an undo gives their paths back, whoever else claims them
 }
 
 func (s *State) editor(now int64) *editor {
@@ -244,56 +243,16 @@ func (e *editor) adopt(r *record, w staged) staged {
 	return w
 }
 
-// occupied reports whether another record has a path, and keeps it. One that was self's rival before self left does not count.
+// occupied reports whether another record has a path.
 func (e *editor) occupied(path string, self *record) bool {
-	claims := e.s.paths[names.Normal(path)]
-	left := e.left[self]
-	wasRival := func(r *record) bool {
-		return r != self && left > 0 && (r.claimedAt() < left || r.claimedBefore(path, left))
-	}
-	i := slices.IndexFunc(claims, func(r *record) bool { return r.active() && !e.leaving[r] && !wasRival(r) })
-	return i >= 0 && claims[i] != self
+	owner := e.s.owner(path)
+	return owner.active() && owner != self
 }
-
-// claimedAt returns the clock at which a record last got its path or came back from the trash.
-func (r *record) claimedAt() (clock uint64) {
-	for c := range r.all() {
-		for w := range c.writes() {
-			if w.places() && r.remembers(w) {
-				clock = max(clock, c.header().clock)
-			}
-		}
-	}
-	return clock
-}
-
-// claimedBefore reports whether the history shows a record at a path, and out of the trash, just before a clock.
-func (r *record) claimedBefore(path string, clock uint64) bool {
-	history := r.history()
-	last := func(key string) (write, bool) {
-		for _, c := range history {
-			if w, ok := c.find(key); ok && c.header().clock < clock && w.places() && r.remembers(w) {
-				return w, true
-			}
-		}
-		return write{}, false
-	}
-	if state, ok := last(keyState); ok && state.removes() {
-		return false
-	}
-	name, ok := last(keyPath)
-	return ok && names.Same(name.value, path)
-}
-
-// places reports whether a write names, deletes or restores its record.
-func (c cell) places() bool { return c.key == keyPath || c.key == keyState && c.notable() }
 
 // freePath reserves path for r, or "path (2)" or the like if another record has it.
 func (e *editor) freePath(path string, r *record) string {
 	free, normal := path, names.Normal(path)
-	if e.leaving != nil && !e.occupied(path, r) {
-		// Records that one undo takes back to one path had both claimed it, and the older has it again.
-		e.paths[normal] = max(e.paths[normal], 1)
+	if e.returning[r] {
 		return path
 	}
 	for e.paths[names.Normal(free)] > 0 || e.occupied(free, r) {

@@ -207,7 +207,7 @@ func (m *model) step() {
 	o := m.owners[i]
 	o.now += m.Int64N(20_000) - 5000
 	m.say("device %d, showing %v, holding %v:", i, look(o.State), texts(o.Held()))
-	switch n := m.IntN(20); {
+	switch n := m.IntN(21); {
 	case n < 5:
 		from := m.IntN(len(m.owners))
 		o.heard = o.heard || i != 0 && m.IntN(3) == 0
@@ -216,8 +216,8 @@ func (m *model) step() {
 		m.reload(o)
 	case n < 12:
 		m.edit(o)
-	case n < 14:
-		m.editAndUndo(o)
+	case n < 15:
+		oneOf(m, m.editAndUndo, m.undoEarlier)(o)
 	default:
 		oneOf(m, m.purge, m.discard, m.accept, m.open, m.saveForm, m.importEntry, m.checkpoint)(o)
 	}
@@ -289,48 +289,6 @@ func (m *model) checkOnlyReplaces(o *owner, before map[string]sight, replaced []
 			}
 		}
 	}
-}
-
-// outsideTrash describes the records that are in use. Where a path is in conflict, a record may be given
-// another, or join its twin, so only the values are listed.
-func outsideTrash(all map[string]sight, byPath bool) (records []string) {
-	for path, r := range all {
-		switch {
-		case r.Trashed || len(r.values) == 0:
-		case byPath:
-			records = append(records, path+r.String())
-		default:
-			records = append(records, r.all()...)
-		}
-	}
-	slices.Sort(records)
-	return slices.Compact(records)
-}
-
-func (m *model) editAndUndo(o *owner) {
-	before, plain := look(o.State), true
-	for _, c := range o.Conflicts() {
-		plain = plain && c.Field != FieldPath
-	}
-	var edits []string
-	for range 1 + m.IntN(4) {
-		if edit := m.edit(o); edit != "" {
-			edits = append(edits, edit)
-		}
-	}
-	m.say("  undoes them, from %v", look(o.State))
-	kept := currentValues(o.State)
-	draft, err := o.Undo(o.now, o.random, edits...)
-	if errors.Is(err, ErrNotFound) && o.bases != nil {
-		return // A checkpoint may have forgotten the earlier value.
-	}
-	for _, r := range before {
-		for _, v := range r.all() {
-			delete(kept, v)
-		}
-	}
-	m.do(o, "", slices.Collect(maps.Keys(kept)), draft, err)
-	equal(m, "records after undo", outsideTrash(look(o.State), plain), outsideTrash(before, plain))
 }
 
 func (m *model) purge(o *owner) {
@@ -437,7 +395,7 @@ func (m *model) saveForm(o *owner) {
 }
 
 func (m *model) importEntry(o *owner) {
-	entry := Entry{Path: m.path(), Fields: map[string]string{"password": m.value()}}
+	entry := Entry{Path: m.path(), Fields: map[string]string{"password": m.value()}, Trashed: m.IntN(4) == 0}
 	m.say("  imports %v", entry)
 	draft, _, err := o.Import(o.now, o.random, []Entry{entry})
 	m.do(o, entry.Fields["password"], nil, draft, err)

@@ -1,17 +1,16 @@
 package records
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
-
-	"keystead.example/keystead/internal/names"
 )
 
 // Undo drafts reverting edits, each named by the hash, or a unique prefix, of any of
 // its revisions. What has been changed again since is left alone. A record that they
-// created goes to the trash.
+// created goes to the trash. It refuses a draft whose result fails checkUndo.
 func (s *State) Undo(now int64, random io.Reader, edits ...string) (Draft, error) {
 	return s.draft(now, random, func(e *editor) error {
 		p, seen := newPrefixes[uint64]("edit", edits), map[*source]bool{}
@@ -41,24 +40,23 @@ func (s *State) Undo(now int64, random io.Reader, edits ...string) (Draft, error
 		}
 		// Every record is planned before any is written, since one may get back the path that another leaves.
 		var plans []*reverting
-		e.leaving, e.left = map[*record]bool{}, map[*record]uint64{}
 		for _, id := range slices.Sorted(maps.Keys(byRecord)) {
 			if r := s.shown(id); r.visible {
 				u := &reverting{s: s, r: r, heads: r.heads(nil), written: r.written(byRecord[id]), undone: undone}
 				if err := u.plan(); err != nil {
 					return err
 				}
-				plans, e.leaving[r] = append(plans, u), u.trashed || !names.Same(u.path(), r.path)
-				e.left[r] = u.leftAt()
+				plans = append(plans, u)
 			}
 		}
+		e.grantPaths(plans)
 		for _, u := range plans {
 			u.write(e)
 		}
 		if len(e.Bodies) == 0 && len(edits) > 0 {
 			return fmt.Errorf("%w undo: all that was changed has been changed again since", ErrInvalid)
 		}
-		return nil
+		return cmp.Or(e.err, s.checkUndo(plans, e.Bodies))
 	})
 }
 
@@ -80,10 +78,15 @@ func (u *reverting) undoes(w write) bool {
 	return u.undone[w.of.src.edit] && !u.kept[w.of.src.edit] && !w.redates()
 }
 
+// madeIt reports whether the edits created the record, and nobody else did.
+func (u *reverting) madeIt() bool {
+	dates := u.heads.of(keyCreated)
+	return len(dates) > 0 && !slices.ContainsFunc(dates, func(w write) bool { return !u.undoes(w) })
+}
+
 func (u *reverting) plan() error {
 	u.trashed = u.r.trashed
-	dates := u.heads.of(keyCreated)
-	if len(dates) > 0 && !slices.ContainsFunc(dates, func(w write) bool { return !u.undoes(w) }) {
+	if u.madeIt() {
 		if !u.othersWrote() {
 			if u.trashed = true; !u.r.trashed {
 				u.writes = []staged{u.heads.over(stateCell(stateTrashed))}
@@ -92,23 +95,32 @@ func (u *reverting) plan() error {
 		}
 		// The record stays for the sake of what others wrote in it, and they relied on what it was made with.
 		u.kept = map[uint64]bool{}
-		for _, w := range dates {
-			u.kept[w.of.src.edit] = w.creates()
+		for _, w := range u.heads.of(keyCreated) {
+			u.kept[w.of.src.edit] = w.creates() && !u.writtenBefore(w)
 		}
 	}
 	for of := range u.written.byKey() {
-		switch key := of[0].key; key {
-		case keyCreated:
-		case keyState:
-			u.planState(of[0])
-		default:
+		if key := of[0].key; key != keyCreated && key != keyState {
 			if err := u.planKey(key); err != nil {
 				return err
 			}
 		}
 	}
-	u.planOverruledDelete()
+	u.planState()
 	return nil
+}
+
+// writtenBefore reports whether another edit wrote to the record before it was given a date, as when its creation was held.
+func (u *reverting) writtenBefore(date write) bool {
+	return slices.ContainsFunc(u.r.history(), func(c *change) bool { return !u.undone[c.src.edit] && c.precedes(date.of) })
+}
+
+// precedes reports whether a change may have been seen by the author of another. An acceptance's clock can be too low to tell.
+func (c *change) precedes(later *change) bool {
+	if _, accepted := later.accepts(); accepted && c.src.Author == later.src.Author {
+		return c.src.Seq < later.src.Seq
+	}
+	return c.header().clock < later.header().clock
 }
 
 // othersWrote reports whether any value would be left of the record if the edits had never been made.
@@ -124,7 +136,10 @@ func (u *reverting) othersWrote() bool {
 			return true
 		}
 		// Undoing another edit may have left the removal of a field that the record was not made with.
-		counts := func(w write) bool { return !w.unset() || len(u.written.of(key)) > 0 }
+		// A first path is no value either.
+		counts := func(w write) bool {
+			return (!w.unset() || len(u.written.of(key)) > 0) && (key != keyPath || w.prior != 0)
+		}
 		if slices.ContainsFunc(slices.Concat(good, earlier), counts) {
 			return true
 		}
@@ -158,7 +173,7 @@ func (u *reverting) planKey(key string) error {
 	}
 	earlier, whole := u.before(bad)
 	if !whole && len(good) == 0 {
-		return fmt.Errorf("the earlier value of %q in %q was %w: it is no longer kept", label(key), u.s.name(u.r), ErrNotFound)
+		return u.notKept(key)
 	}
 	values := slices.Concat(good, u.unreplaced(earlier, good))
 	slices.SortStableFunc(values, shownFirst)
@@ -167,7 +182,7 @@ func (u *reverting) planKey(key string) error {
 	if len(values) > 0 {
 		shown = values[0].cell
 	} else if key == keyPath {
-		return nil // The edit only named a record that had outlived a purge.
+		return u.planFirstName()
 	}
 	if len(values) <= 1 && !current.conflicting() && shown.same(current[0].cell) {
 		return nil
@@ -183,6 +198,10 @@ func (u *reverting) planKey(key string) error {
 		}
 	}
 	return nil
+}
+
+func (u *reverting) notKept(key string) error {
+	return fmt.Errorf("the earlier value of %q in %q was %w: it is no longer kept", label(key), u.s.name(u.r), ErrNotFound)
 }
 
 // before returns the writes of other edits that some undone writes replaced, directly or through undone and held ones.
@@ -229,108 +248,6 @@ func (u *reverting) unreplaced(earlier, current heads) heads {
 		})
 	}
 	return left
-}
-
-// planState takes back the edits' last delete or restore, with those that they made just before it.
-func (u *reverting) planState(last write) {
-	current := u.heads.of(keyState)
-	if !u.undoes(last) || last.dead() && (last.removes() != u.r.trashed || u.otherDidToo(last)) {
-		return
-	}
-	u.trashed = u.trashedBefore(last)
-	if i := slices.IndexFunc(current, func(w write) bool { return !u.undoes(w) }); i >= 0 && !last.dead() {
-		u.trashed = current[i].removes() // Another device has had its own say meanwhile.
-	}
-	switch {
-	case u.trashed == u.r.trashed && !current.conflicting():
-	case u.trashed:
-		u.writes = append(u.writes, u.heads.over(stateCell(stateTrashed)))
-	default:
-		u.writes = append(u.writes, u.heads.over(stateCell(stateRestored)))
-	}
-}
-
-// otherDidToo reports whether another edit made the same delete or restore, neither knowing of the other.
-func (u *reverting) otherDidToo(last write) bool {
-	earlier := lineOf(last, u.s, u.s)
-	for _, c := range u.r.history() {
-		w, ok := c.find(keyState)
-		if ok && w.notable() && w.same(last.cell) && !u.undoes(w) && !earlier.mayLeadTo(c) && !lineOf(w, u.s, u.s).known[last.of.id] {
-			return true
-		}
-	}
-	return false
-}
-
-// planOverruledDelete gives its say back to another edit's delete, which the undone ones beat just by editing the record.
-// The record goes to the trash if it is known that nothing else crossed the delete. Otherwise the two conflict.
-func (u *reverting) planOverruledDelete() {
-	if u.trashed || slices.ContainsFunc(u.writes, func(w staged) bool { return w.key == keyState }) {
-		return
-	}
-	current := u.heads.of(keyState)
-	bad := slices.DeleteFunc(slices.Clone(current), func(w write) bool { return !u.undoes(w) })
-	good := slices.DeleteFunc(slices.Clone(current), u.undoes)
-	earlier, whole := u.before(bad)
-	left := slices.Concat(good, u.unreplaced(earlier, good))
-	deletes := slices.DeleteFunc(left, func(w write) bool { return !w.removes() })
-	switch {
-	case len(deletes) == 0:
-	case whole && len(earlier) > 0 && !u.crossed(deletes, slices.Concat(good, earlier)):
-		u.trashed, u.writes = true, append(u.writes, current.over(stateCell(stateTrashed)))
-	case len(u.writes) > 0:
-		if !slices.ContainsFunc(good, write.removes) {
-			u.beneath = append(u.beneath, current.over(stateCell(stateTrashed)))
-		}
-		u.writes = append(u.writes, slices.DeleteFunc(slices.Clone(current), write.removes).over(stateCell(stateEdited)))
-	}
-}
-
-// crossed reports whether some states include an edit or restore that none of some deletes is known to have seen.
-// To guess past a forgotten write, as unreplaced does, could put a wanted record in the trash.
-func (u *reverting) crossed(deletes, states heads) bool {
-	return slices.ContainsFunc(states, func(w write) bool {
-		saw := func(d write) bool { return d.removes() && lineOf(d, u.s, u.s).known[w.of.id] }
-		return !w.removes() && !slices.ContainsFunc(deletes, saw)
-	})
-}
-
-// trashedBefore reports whether the record was in the trash before the run of undone edits that ends with a write.
-func (u *reverting) trashedBefore(last write) (trashed bool) {
-	if earlier, whole := u.before(heads{last}); whole && len(earlier) > 0 {
-		return !u.crossed(earlier, earlier)
-	}
-	// A checkpoint forgets the marks of plain edits, and keeps deletes and restores.
-	reached := false
-	for _, c := range u.r.history() {
-		if w, ok := c.find(keyState); ok && w.notable() && (reached || c == last.of) {
-			if reached = true; !u.undoes(w) {
-				break
-			}
-			trashed = !w.removes()
-		}
-	}
-	return trashed
-}
-
-// leftAt returns the clock of the edits' first move, delete or restore of the record, or 0.
-func (u *reverting) leftAt() (clock uint64) {
-	for _, w := range u.written {
-		if at := w.of.header().clock; w.places() && u.undoes(w) && (clock == 0 || at < clock) {
-			clock = at
-		}
-	}
-	return clock
-}
-
-// path returns the path that the record is to claim.
-func (u *reverting) path() string {
-	for _, w := range u.writes {
-		if w.key == keyPath {
-			return w.value
-		}
-	}
-	return u.r.path
 }
 
 func (u *reverting) write(e *editor) {
