@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/parallel"
 )
 
@@ -54,9 +53,7 @@ func (h Hindsight) Begin(bases []Base, batches []Batch) (s *State, work func(), 
 		covered := slices.ContainsFunc(bases, func(base Base) bool { return base.sawOriginal(b.Original) })
 		batches[i].seen = covered && !merged.lacks[b.Original]
 	}
-	for _, b := range batches {
-		delete(merged.lacks, format.Ref{Author: b.Author, Seq: b.Seq, Hash: b.Rev})
-	}
+	merged.makeUp(batches)
 	if err := doubt.prepare(suspects, bases, entries, batches); err != nil {
 		return nil, nil, err
 	}

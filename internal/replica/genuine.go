@@ -103,6 +103,43 @@ func allApply(refs []format.Ref, applies func(format.Ref) bool) bool {
 	return !slices.ContainsFunc(refs, func(ref format.Ref) bool { return !applies(ref) })
 }
 
+// copyGenuine writes copies of the genuine values that the records lack.
+func (r *Replica) copyGenuine() {
+	if r.stillWithout() == nil && r.holes.digest == nil || !r.canCopy() || len(r.provisional) > 0 {
+		return
+	}
+	state, err := r.Records()
+	if err != nil {
+		return
+	}
+	batches, purged := r.genuineValues(state), map[uint64]bool{}
+	for _, b := range batches {
+		state.NotePurged(b.Body, purged)
+	}
+	h := handing{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
+	// All are drafted before any is saved, since saving one may call for merging the records anew.
+	var copies []copied
+	for _, b := range batches {
+		o := leftover{Ref: refOf(b.Origin)}
+		if b.Original.Seq != 0 {
+			o.Original = &b.Original
+		}
+		if draft, held := state.Copy(b.Body, records.Copying{Links: true, Purged: purged}); len(draft.Bodies) > 0 {
+			h.count(&o, held)
+			copies = append(copies, copied{draft, &format.Op{Original: new(o.original()), Follows: b.follows}})
+		}
+	}
+	for _, c := range copies {
+		if _, err := r.save(c.draft, c.op); err != nil {
+			r.fail(err)
+			return
+		}
+	}
+	if copies != nil {
+		r.fail(h.announce())
+	}
+}
+
 // genuineValues returns what their snapshots have of the edits that apply, and that some records lack. The device
 // that erased them does not wait for peers to give them up: one that is away would leave its whole vault held.
 func (r *Replica) genuineValues(state *records.State) (all []find) {

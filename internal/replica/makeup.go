@@ -7,7 +7,6 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
-	"keystead.example/keystead/internal/records"
 )
 
 // Holes are given up when no paired device has their edits. A device may have one after all: from a backup, after a
@@ -93,45 +92,4 @@ func (r *Replica) aloneWithMadeUp() bool {
 	return slices.ContainsFunc(r.usable, func(k *checkpoint) bool {
 		return k.MadeUp && !slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.vouches(p) && r.startsFrom(p, k) })
 	})
-}
-
-// copyGenuine writes copies of the genuine values that the records lack.
-func (r *Replica) copyGenuine() {
-	if r.stillWithout() == nil && r.holes.digest == nil || !r.canCopy() {
-		return
-	}
-	state, err := r.Records()
-	if err != nil {
-		return
-	}
-	var batches []find
-	if len(r.provisional) == 0 {
-		batches = append(batches, r.genuineValues(state)...)
-	}
-	purged := map[uint64]bool{}
-	for _, b := range batches {
-		state.NotePurged(b.Body, purged)
-	}
-	h := handing{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
-	// All are drafted before any is saved, since saving one may call for merging the records anew.
-	var copies []copied
-	for _, b := range batches {
-		o := leftover{Ref: refOf(b.Origin)}
-		if b.Original.Seq != 0 {
-			o.Original = &b.Original
-		}
-		if draft, held := state.Copy(b.Body, records.Copying{Links: true, Purged: purged}); len(draft.Bodies) > 0 {
-			h.count(&o, held)
-			copies = append(copies, copied{draft, &format.Op{Original: new(o.original()), Follows: b.follows}})
-		}
-	}
-	for _, c := range copies {
-		if _, err := r.save(c.draft, c.op); err != nil {
-			r.fail(err)
-			return
-		}
-	}
-	if copies != nil {
-		r.fail(h.announce())
-	}
 }

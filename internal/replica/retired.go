@@ -93,8 +93,12 @@ type removalCut struct {
 }
 
 // cuts returns those that list tips, of the removals that stand, in order of the removals' hashes.
-func (r *Replica) cuts() (cuts []removalCut) {
-	for _, a := range slices.DeleteFunc(r.roster.Of(format.Remove), r.roster.Void) {
+func (r *Replica) cuts() []removalCut {
+	return r.cutsIn(slices.DeleteFunc(r.roster.Of(format.Remove), r.roster.Void))
+}
+
+func (r *Replica) cutsIn(removals []*format.Revision) (cuts []removalCut) {
+	for _, a := range removals {
 		for _, c := range a.Op.Cuts {
 			if len(c.Tips) > 0 && c.Device != r.roster.Paper.ID {
 				cuts = append(cuts, removalCut{c, a})
@@ -167,6 +171,10 @@ func (r *Replica) Complete(s *format.SignedStatement) bool {
 	}
 	// A removal travels ahead of its target's admission.
 	all := r.cuts()
+	// And the signer may not have heard that one is void.
+	if withVoid := r.cutsIn(r.roster.Of(format.Remove)); len(withVoid) > len(all) && fitButForATwin(withVoid) {
+		return true
+	}
 	return len(all) > len(ofMembers) && fitButForATwin(all)
 }
 

@@ -10,4 +10,4 @@ State: open
 
 **Tried.** A trial corrected both, and both seeds passed. It has not been taken: it changes a check, which needs a second reading, and it would hide [a fault of the product](W6-removal-holds-old-passwords.md) from random runs.
 
-**Test.** `lab/sim/known/model-cut-tip-in-a-hole.txt` and `lab/sim/known/model-checkpoint-done-without.txt`.
+**Test.** `lab/sim/known/model-cut-tip-in-a-hole.txt`. The second fault is [corrected](S1-after-erasing-too-early.md), and its script is the scenario `upgrade-checkpoint-done-without`.

@@ -43,6 +43,11 @@ func (h *holdings) growOlder(wall time.Time) {
 	h.agedAt = wall
 }
 
+// clockMoved reports whether a disk was once written by a clock that was half a day out, as a clone's may have been.
+func (h *holdings) clockMoved() bool {
+	return slices.ContainsFunc(h.moments, func(m moment) bool { return m.wall.Sub(h.agedAt).Abs() > day/2 })
+}
+
 // checkErasure requires that each paired peer has used a checkpoint, or else that it has been stored for seven days.
 func (w *world) checkErasure(d *device, before *holdings) {
 	for k := range w.in(d.disk.erased.minus(before.erased)) {

@@ -48,6 +48,7 @@ type model struct {
 	clocksWrong    bool
 	expired        set // the edits that some attic has kept for its whole time
 	edits          set
+	madeUp         set                           // the checkpoints that have merged edits which had been given up
 	branches       int                           // how many revisions have started one
 	used           map[format.DeviceID]set       // the checkpoints that each identity has ever used
 	rosters        map[string]*membership.Roster // by their acts

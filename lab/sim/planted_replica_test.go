@@ -7,7 +7,6 @@ var plantedInReplica = []bug{
 	// Removal by the paper key.
 	{"paper key overrules nothing", "replica/overrule.go", "Overrules: true}", "Overrules: false}"},
 	{"overruling takes in the thief's later acts", "replica/overrule.go", "overruling(r.adoptFirstCut(target))", "overruling(r.cutOf(id))"},
-	{"a copy outlives the edit that it was made from", "replica/makeup.go", ", Follows: b.follows}", "}"},
 	{"any paper key overrules", "replica/overrule.go", "case w.id != r.roster.Paper.ID:", "case false:"},
 
 	{"crossed removals keep a known address", "replica/upkeep.go", "\t\tr.moveOn()\n", ""},

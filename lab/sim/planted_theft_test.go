@@ -12,6 +12,6 @@ var plantedInTheft = []bug{
 	{"owner's removal is not set aside", "replica/dismissal.go", "		r.turnAway(rev)\n", ""},
 	{"renewal of a removed device approved", "replica/members.go", "case r.roster.RenewsRemoved(m):", "case false:"},
 	{"approval pairs other devices too", "replica/members.go", "if others != nil {", "if false {"},
-	{"genuine values not copied", "replica/makeup.go", "batches = append(batches, r.genuineValues(state)...)", ""},
+	{"genuine values not copied", "replica/upkeep.go", "	r.copyGenuine()\n", ""},
 	{"purge forgotten with its checkpoint", "replica/genuine.go", "if lacked[purge.Ref] {", "if false {"},
 }

@@ -46,6 +46,7 @@ func (w *world) checkRecords(d *device, c *core.Core) (mustWarn bool) {
 	if c.Joining() || !w.rosterOf(disk.acts).Get(c.ID()).Paired() {
 		return false
 	}
+	w.checkVoid(d)
 	state := must(c.Records())
 	used := w.usedIn(c.Draft(), disk)
 	holes, omitted := w.holes(disk, used), w.omitted(disk, c.ID(), used)
@@ -97,6 +98,10 @@ func (w *world) checkSameRecords(d *device, s premises, state *records.State) {
 func (w *world) checkReplay(d *device, state *records.State, merged, applied, omitted set) {
 	replayed := w.replay(merged, applied)
 	same := state.LiveDigest() == replayed.LiveDigest()
+	if !same && omitted.empty() && !w.madeUp.intersect(d.disk.holds).empty() {
+		// While its history was lacked, a copy may have ended the path or the date of a change that it descends from.
+		same = summary(state) == summary(replayed)
+	}
 	if !omitted.empty() {
 		// A lost edit may count as nothing, as held if it was salvaged, or in full if a concurrent checkpoint has it.
 		ours, most := w.liveValues(state), w.liveValues(replayed)

@@ -86,7 +86,8 @@ func (w *world) usedUnchecked(disk *disk, k *revision) (used set) {
 	for earlier := range w.in(disk.checkpoints.minus(disk.accepted).intersect(applied)) {
 		whole := !slices.ContainsFunc(earlier.Chunks[:earlier.Op.Snapshot], func(h format.Hash) bool { return !disk.hasChunk(h) })
 		old := w.upgrades.merges[earlier]
-		stillApplies := w.edits.intersect(w.takenAsApplied(earlier)).minus(applied).empty() &&
+		lapsed := slices.ContainsFunc(slices.Collect(w.in(w.takenAsApplied(earlier).minus(applied))), func(r *revision) bool { return r.Kind.HasValues() })
+		stillApplies := !lapsed &&
 			w.oldApplied(earlier).minus(w.applied(old.named, disk.acts)).empty()
 		if whole && stillApplies {
 			used = used.with(earlier)

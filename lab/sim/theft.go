@@ -107,6 +107,7 @@ func (w *world) spoilt(k *revision, applied, acts set) bool {
 
 // takeBackFromAttics does what the owner is told to on a device that says it has erased too early.
 func (w *world) takeBackFromAttics() {
+	w.checkAheadOfAttics()
 	for _, d := range w.survivors() {
 		says := func(f replica.Finding) bool { return f.Detail == replica.ErasedEarly && !f.Resolved }
 		if !slices.ContainsFunc(d.core.Findings(), says) {
@@ -119,9 +120,27 @@ func (w *world) takeBackFromAttics() {
 		}
 		w.logf("%s is refilled from its attic", d.name)
 		w.stats["refills from the attic"]++
+		d.takingBack = true
 		must(0, d.command(func(c *core.Core) error { _, err := c.TakeBack(w.paper, slices.Values(attic)); return err }))
+		d.takingBack = false
 		w.pass(convergeWithin)
 		w.converge(func(_, _ *device) bool { return true })
+	}
+}
+
+// checkAheadOfAttics requires that only what is in some attic is missing, before the owner has fetched the paper key.
+func (w *world) checkAheadOfAttics() {
+	var erased set
+	for _, d := range w.survivors() {
+		for _, file := range d.disk.attic {
+			erased = erased.union(file.edits)
+		}
+	}
+	for _, d := range w.survivors() {
+		if inAttic := w.omitted(d.disk, d.id, d.disk.used).intersect(erased); !inAttic.empty() && !d.core.Joining() {
+			w.stats["contents checked ahead of an attic"]++
+			w.checkContentsBut(d, inAttic)
+		}
 	}
 }
 
@@ -133,6 +152,39 @@ func (w *world) withOverrulings(acts set, disk *disk) set {
 		}
 	}
 	return acts
+}
+
+// checkVoid holds the product's word on which removals are void against who really signed them, and when.
+func (w *world) checkVoid(d *device) {
+	roster, overruled := w.rosterOf(d.disk.acts), map[format.DeviceID]bool{}
+	for _, r := range w.removals {
+		if d.disk.acts.has(r) && r.Op.Overrules && r.Author == w.paper.Identity.ID() {
+			cut := r.Op.Cuts[0]
+			repeats := func(first *revision) bool {
+				return slices.ContainsFunc(first.Op.Cuts, func(c format.Cut) bool { return c.Device == cut.Device && slices.Equal(c.Tips, cut.Tips) })
+			}
+			overruled[cut.Device] = overruled[cut.Device] || slices.ContainsFunc(slices.Collect(w.in(w.banishment)), repeats)
+		}
+	}
+	// One that repeats the banishment reaches its target, and the devices that one has paired since it was banished.
+	var reached func(format.DeviceID) bool
+	reached = func(id format.DeviceID) bool {
+		m := roster.Get(id)
+		return overruled[id] || m != nil && w.late.has(w.byHash[m.Admission.Hash]) && reached(m.Admission.Author)
+	}
+	for _, r := range w.removals {
+		if !d.disk.acts.has(r) || r.Op.Repeats != nil {
+			continue
+		}
+		switch void := roster.Void(r.Revision); {
+		case void && (len(overruled) == 0 || !w.thiefs[r.Author]):
+			fail("void", "%s takes %s for void, which is no overruled thief's", d.name, w.label(r))
+		case !void && w.lateFor(d).has(r) && reached(r.Author):
+			fail("void", "%s lets %s stand, which the thief signed after the removal that the paper key has repeated", d.name, w.label(r))
+		case void:
+			w.stats["removals found void"]++
+		}
+	}
 }
 
 // lateFor returns what the thief has signed since his banishment, if a device of the owner's has heard of that.
