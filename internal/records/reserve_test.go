@@ -145,3 +145,21 @@ func TestARemovedDevicesRestoreUndoesNoPurge(t *testing.T) {
 	a.wantCounts(0, 0, 0)
 	equal(t, "keeps the password", a.keeps("first"), false)
 }
+
+// The purge has erased what would show whether the held value replaced the other.
+func TestAReserveConflictsWithAHeldValueThatIsAcceptedWithIt(t *testing.T) {
+	a, b := pair(t)
+	late := newDevice(t, 3)
+	meet(a, late)
+	late.set("site", "password", "newer")
+	a.remove("site")
+	meet(a, b)
+	a.restore("site")
+	emptyTrashApart(t, a, b)
+	a.receive(late.batches...)
+	a.hold(late, 0)
+	a.accept(a.Held()...)
+	a.want("site", "username", "me", "password", "newer")
+	a.wantCounts(1, 1, 0)
+	equal(t, "conflict", texts(a.Conflicts()[0].Values), []string{"newer", "first"})
+}

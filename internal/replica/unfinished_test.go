@@ -12,6 +12,14 @@ import (
 
 const folderSize = 3000
 
+func (d *device) importAll(entries []records.Entry) {
+	d.vault.Helper()
+	d.edit(func(s *records.State) (records.Draft, error) {
+		draft, _, err := s.Import(d.vault.wall, rand.Reader, entries)
+		return draft, err
+	})
+}
+
 // moveLargeFolder returns two devices, and the pages of an edit by the first that the second has yet to get.
 func moveLargeFolder(t *testing.T) (laptop, phone *device, pages []*format.Letter) {
 	v, d := newVault(t, 2)
@@ -20,10 +28,7 @@ func moveLargeFolder(t *testing.T) (laptop, phone *device, pages []*format.Lette
 	for i := range entries {
 		entries[i] = records.Entry{Path: fmt.Sprint("old/", strings.Repeat("n", 200), i), Fields: map[string]string{"password": "p"}}
 	}
-	laptop.edit(func(s *records.State) (draft records.Draft, err error) {
-		draft, _, err = s.Import(v.wall, rand.Reader, entries)
-		return draft, err
-	})
+	laptop.importAll(entries)
 	meet(d...)
 	laptop.edit(func(s *records.State) (records.Draft, error) { return s.MoveFolder(v.wall, rand.Reader, "old", "new") })
 	laptop.Paginate(nil, laptop.RevisionsFor(laptop.peer(phone)), -1, func(page *format.Letter, _ bool) { pages = append(pages, page) })

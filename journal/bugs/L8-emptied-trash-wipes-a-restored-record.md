@@ -17,6 +17,7 @@ State: fixed
 Two new kinds of key, which 49c67af keeps and ignores. Time: not measured.
 
 **What is left.** The record's old values and its date come back only with `undo --paper`. A restore that is made on 49c67af has no reserves, and is lost as before.
+If a removed device had also changed a field, and the owner accepts both that value and the reserve, the two conflict, although one may have replaced the other.
 
 ## The fix that was undone
 
