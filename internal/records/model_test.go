@@ -168,6 +168,12 @@ func currentValues(s *State) map[string]bool {
 // currentOrHeld adds the values that a restore has saved from a purge, which are held whoever wrote them.
 func currentOrHeld(s *State) map[string]bool {
 	values := currentValues(s)
+	maps.Copy(values, strandedValues(s))
+	return values
+}
+
+func strandedValues(s *State) map[string]bool {
+	values := map[string]bool{}
 	for r := range s.allShown() {
 		for _, w := range r.stranded(r.heads(nil)) {
 			values[w.value] = true
@@ -360,6 +366,8 @@ func (m *model) accept(o *owner) {
 	}
 	seen := slices.Collect(maps.Keys(m.seenBy(func(by Origin) bool { return by.Author == m.phone && by.Seq <= last })))
 	synced := currentOrHeld(load(m, hold(o.batches, format.DeviceID{}, 0)))
+	// A purge has erased what would show that a held edit replaced one of these, so accepting both keeps both.
+	maps.Copy(synced, strandedValues(o.State))
 	draft, err := o.Accept(o.now, o.random, idsOf(some)...)
 	if m.do(o, "", seen, draft, err) == "" {
 		return

@@ -49,7 +49,7 @@ Their flag remains for one use: the date of a record that has outlived a purge.
 **Test.** `TestRecordThatCameBackOutlivesAnEmptiedTrash` and the rest of `reserve_test.go`; the transcript `trash_crossed`.
 
 **Changed tests.** For reserves: the first of those now accepts the held values before it reads them. `TestRestoringRepeatsNoValue` allowed no key but the state, and now allows none that a release shows but the state.
-The model's "accepting everything is like syncing" counts reserves that a purge has stranded on both sides, since syncing leaves those held too.
+The model's "accepting everything is like syncing" counts reserves that a purge has stranded on both sides, since syncing leaves those held too. One that is stranded before the accepting must be current after it, even beside a held value.
 
 When spares were taken out: `TestSaveThatNeverSawARestoredValueConflictsWithIt` needed a spare; as `TestSaveThatNeverSawAPurgesSurvivorConflictsWithIt` it sets the value that survives.
 The model no longer excuses a live value that is not shown.
