@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// gitFolder holds the records that git has stored. Git may change no others.
+	// gitFolder is where git stores logins. It may change no other record, there or elsewhere.
 	gitFolder = "git"
 	// gitRefusals is the record that lists the logins that a host has refused and git may not remove. Each of its fields
 	// is named by a record's ID, perhaps with a digest of the repository, and holds the version that was tried.
@@ -101,7 +101,11 @@ func (c credential) isIn(r keystead.Record) bool {
 	return !hasExpired(r) && holds("password", c.password) && holds(gitExpiry, c.expiry) && holds(gitRefreshToken, c.refreshToken)
 }
 
-// recordPath is where git stores a login.
+func (c credential) url() string {
+	return (&url.URL{Scheme: c.protocol, Host: c.host, Path: c.path}).String()
+}
+
+// recordPath is where git stores a login, if that is free.
 func (c credential) recordPath() string {
 	parts := []string{gitFolder, when(c.protocol != "https", c.protocol), c.host, c.path, c.username}
 	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "/")
@@ -111,25 +115,22 @@ func (a *app) gitStore(c credential, logins []login) error {
 	if l, ok := c.offer(logins); c.password == "" || ok && c.isIn(l.Record) {
 		return nil
 	}
-	site := url.URL{Scheme: c.protocol, Host: c.host, Path: c.path}
-	path := c.recordPath()
-	if i := slices.IndexFunc(logins, func(l login) bool { return l.exact && l.Fields["username"] == c.username }); i >= 0 {
-		path = logins[i].Path
-	}
-	change := keystead.Change{Path: path, Set: map[string]string{"url": site.String(), "username": c.username, "password": c.password}}
-	for field, value := range map[string]string{gitExpiry: c.expiry, gitRefreshToken: c.refreshToken} {
-		if value == "" { // what the record has belongs to the last password
-			change.Unset = append(change.Unset, field)
-		} else {
-			change.Set[field] = value
-		}
-	}
-	if err := a.put(change); err != nil {
+	r, err := a.recordFor(c, logins)
+	if err != nil {
 		return err
 	}
-	r, err := call(a, daemon.Get, path)
-	if err == nil && r.Archived { // or git would never be given it
-		_, err = call(a, daemon.Archive, daemon.Archiving{Path: path})
+	change := keystead.Change{Path: r.Path, Base: r.Version, Set: map[string]string{
+		"url": c.url(), "username": c.username, "password": c.password, gitMark: gitMarkValue,
+	}}
+	for field, value := range map[string]string{gitExpiry: c.expiry, gitRefreshToken: c.refreshToken} {
+		if value != "" {
+			change.Set[field] = value
+		} else if _, has := r.Fields[field]; has { // It belongs to the last password.
+			change.Unset = append(change.Unset, field)
+		}
+	}
+	if err = a.put(change); err == nil && r.Archived { // or git would never be given it
+		_, err = call(a, daemon.Archive, daemon.Archiving{Path: r.Path})
 	}
 	return err
 }

@@ -19,8 +19,8 @@ type login struct {
 	keystead.Record
 	// scope is the path in its url: a repository, a folder of them, or "" for the whole host.
 	scope string
-	// own says that it is in git's folder, where the owner may keep logins too. So only one with the path that git
-	// gives it counts as stored by git, and exact says that it was for this very address.
+	// own says that it is in git's folder, where the owner may keep logins too. stored is what storedByGit says,
+	// and exact adds that it was for this very address.
 	own, stored, exact bool
 	// refusal is its field in gitRefusals, and refused says that the record has not changed since that was set.
 	refusal string
@@ -36,9 +36,6 @@ func (c credential) match(r keystead.Record) (login, bool) {
 	}
 	l, path := login{Record: r, scope: strings.Trim(u.Path, "/"), refusal: r.ID}, strings.Trim(c.path, "/")
 	_, l.own = names.InFolder(r.Path, gitFolder)
-	at := credential{protocol: u.Scheme, host: u.Host, path: strings.TrimPrefix(u.Path, "/"), username: r.Fields["username"]}
-	l.stored = names.Same(lowerASCII(r.Path), lowerASCII(at.recordPath()))
-	l.exact = l.stored && l.scope == path
 	// One repository's refusal says nothing of the others, except of a web password.
 	if path != "" && (l.own || l.scope != "") {
 		l.refusal += fmt.Sprintf(" %.8x", sha256.Sum256([]byte(path)))
@@ -73,6 +70,10 @@ func (a *app) logins(c credential) ([]login, error) {
 			return nil, err
 		}
 		if l, ok := c.match(r); ok {
+			if l.stored, err = a.storedByGit(r); err != nil {
+				return nil, err
+			}
+			l.exact = l.stored && l.scope == strings.Trim(c.path, "/")
 			l.refused = refusals.Fields[l.refusal] == r.Version
 			all = append(all, l)
 		}
