@@ -30,8 +30,10 @@ const atticTime = "20060102T150405Z"
 
 var (
 	atticKey = []byte("attic")
+	// atticBeganKey holds what oldRecovery returned when the device last changed its identity.
+	atticBeganKey = []byte("attic began")
 	// atticKeys describe files that a backup does not hold, and so stay out of it.
-	atticKeys = [][]byte{atticKey, purgesKey, readKey}
+	atticKeys = [][]byte{atticKey, atticBeganKey, purgesKey, readKey}
 )
 
 // atticEntry is what the store remembers of an AtticFile.
@@ -199,14 +201,31 @@ func atticFileTime(name string) (time.Time, error) {
 	return time.Parse(atticTime, stamp)
 }
 
-// atticBegan returns the time of the recovery that made this device, unless the folder has attic files from before it.
-// The second release kept a backup's notes when it recovered, and those name files that the folder never had.
+// oldRecovery returns the time in Unix milliseconds of a recovery that the second release made in this folder, or 0.
+// That release kept a backup's notes when it recovered, and those name files that the folder never had.
+func (r *Replica) oldRecovery() (at int64) {
+	if data := r.optional(atticBeganKey); data != nil {
+		if format.DecodeStored(data, &at) != nil {
+			r.fail(kv.ErrDamaged)
+		}
+		return at
+	}
+	if self := r.Self(); !r.backup && self != nil && self.Admission != nil && self.Admission.Author == r.roster.Paper.ID {
+		return self.Admission.Time
+	}
+	return 0
+}
+
+// keepOldRecovery is called before the device changes its identity, after which its admission no longer tells.
+func (r *Replica) keepOldRecovery(at int64) { r.put(kv.Meta, atticBeganKey, format.Encode(at)) }
+
+// atticBegan returns the time of oldRecovery, unless the folder has attic files from before it.
 func (r *Replica) atticBegan(listed []string) (began time.Time) {
-	self := r.Self()
-	if self == nil || self.Admission == nil || self.Admission.Author != r.roster.Paper.ID {
+	at := r.oldRecovery()
+	if at == 0 {
 		return time.Time{}
 	}
-	began = time.UnixMilli(self.Admission.Time).Truncate(time.Second)
+	began = time.UnixMilli(at).Truncate(time.Second)
 	for _, name := range listed {
 		if made, err := atticFileTime(name); err == nil && made.Before(began) {
 			return time.Time{}

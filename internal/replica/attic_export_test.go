@@ -52,3 +52,6 @@ func (r *Replica) NoteAtticFile(made time.Time) string {
 	r.attic = append(r.attic, atticEntry{Name: name, Age: r.state.Age})
 	return name
 }
+
+// ForgetWhenAtticBegan leaves the store as a recovery by the second release did.
+func (r *Replica) ForgetWhenAtticBegan() { r.put(kv.Meta, atticBeganKey, nil) }

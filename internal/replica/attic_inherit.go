@@ -16,6 +16,7 @@ func (r *Replica) inheritAttic(old *Replica) (attachments []format.Hash) {
 		}
 		r.attic = append(r.attic, e)
 	}
+	r.keepOldRecovery(old.oldRecovery())
 	r.releaseFloor()
 	r.saveAttic()
 	r.storeInAttic(old.unerased())

@@ -93,8 +93,12 @@ func TestFilesThatARecoveredFolderNeverHadAreNotLost(t *testing.T) {
 	first, second := d[0].NoteAtticFile(at.Add(-2*time.Hour)), d[0].NoteAtticFile(at.Add(-time.Hour))
 	expect(nil, first, second)
 	v.ok(d[0].Recover(v.paper, crypt.NewDevice(rand.Reader, "new"), crypt.Wrapped{}, false))
+	expect(nil, first, second)
+	d[0].ForgetWhenAtticBegan() // as the second release would have left it
 	expect(nil)
 	later := d[0].NoteAtticFile(time.UnixMilli(d[0].Self().Admission.Time).Add(time.Hour))
 	expect(nil, later)
 	expect([]string{first}, first, second, later) // It was recovered in place, and has had them all.
+	v.ok(d[0].Recover(v.paper, crypt.NewDevice(rand.Reader, "newer"), crypt.Wrapped{}, false))
+	expect(nil, later)
 }

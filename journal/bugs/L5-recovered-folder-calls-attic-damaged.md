@@ -15,6 +15,6 @@ as one that was recovered in place does. Later notes always count.
 
 **Test.** `TestFilesThatARecoveredFolderNeverHadAreNotLost`.
 
-**Cost.** A folder that was recovered in place and loses all its earlier attic files is taken for one from a backup, and does not name them.
-The rule goes by the times in the names, to the second. The false alarm stays, until the notes expire, if the backup's writer had a clock that was ahead of the
-recovery, or if the device has since been renewed or paired again. Those two are from a reading, and have no test.
+**Cost.** A folder that the second release recovered in place, and that loses all its earlier attic files, is taken for one from a backup, and does not name them.
+At first that [held for every recovery](L5-lost-attic-unnamed-after-recover.md). The rule goes by the times in the names, to the second. The false alarm stays, until the notes expire, if the backup's writer had a clock that was ahead of the
+recovery, or if the second release has since renewed the device or paired it again. Those two are from a reading, and have no test.
