@@ -198,8 +198,13 @@ func version(id kp.UUID, title string, fields map[string]string, created, modifi
 		e.Times.Expires, e.Times.ExpiryTime = wrappers.NewBoolWrapper(true), &wrappers.TimeWrapper{Time: t}
 		delete(rest, "expires")
 	}
+	stale := staleTimeOtp(fields)
 	for _, name := range slices.Sorted(maps.Keys(rest)) {
-		put(escape(name), rest[name], true)
+		key := escape(name)
+		if stale && strings.HasPrefix(name, timeOtp) {
+			key = KDBXEscape + name
+		}
+		put(key, rest[name], true)
 	}
 	return e
 }

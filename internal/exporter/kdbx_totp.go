@@ -1,7 +1,13 @@
 package exporter
 
 import (
+	"cmp"
+	"encoding/base32"
+	"encoding/base64"
+	"encoding/hex"
+	"net/url"
 	"regexp"
+	"strings"
 	"sync"
 
 	"keystead.example/keystead/internal/totp"
@@ -31,4 +37,33 @@ func KDBXOneTimeCode(field string) string {
 		return field
 	}
 	return key.URI("Keystead")
+}
+
+// timeOtp begins the names of the fields from which KeePass 2 computes its codes.
+const timeOtp = "TimeOtp-"
+
+// KDBXTimeOtpSecret returns KeePass's own secret among an entry's fields, in Base32.
+func KDBXTimeOtpSecret(get func(string) string) string {
+	const name = timeOtp + "Secret"
+	raw := []byte(get(name))
+	var err error
+	if text := get(name + "-Hex"); text != "" {
+		raw, err = hex.DecodeString(strings.ReplaceAll(text, " ", ""))
+	} else if text := get(name + "-Base64"); text != "" {
+		raw, err = base64.StdEncoding.DecodeString(text)
+	}
+	if err != nil {
+		return "?" // not Base32 either, so it is reported
+	}
+	return cmp.Or(get(name+"-Base32"), base32.StdEncoding.EncodeToString(raw))
+}
+
+// staleTimeOtp reports whether an import has left such fields beside a totp field that now gives other codes.
+func staleTimeOtp(fields map[string]string) bool {
+	get := func(name string) string { return fields[name] }
+	key := url.Values{
+		"secret": {KDBXTimeOtpSecret(get)}, "period": {get(timeOtp + "Period")},
+		"digits": {get(timeOtp + "Length")}, "algorithm": {get(timeOtp + "Algorithm")},
+	}
+	return fields["totp"] != "" && !totp.SameCodes(fields["totp"], "otpauth://totp/?"+key.Encode())
 }

@@ -2,9 +2,6 @@ package importer
 
 import (
 	"cmp"
-	"encoding/base32"
-	"encoding/base64"
-	"encoding/hex"
 	"net/url"
 	"strings"
 
@@ -32,13 +29,13 @@ func (it *item) keepassTOTP(e *kdbx.Entry, ours bool) {
 		seeded := it.totpURI(seed, settings[0], settings[1], "")
 		if key == "" {
 			key = seeded
-		} else if !ours && e.Get("TOTP Settings") != "" && !sameCodes(key, seeded) {
+		} else if !ours && e.Get("TOTP Settings") != "" && !totp.SameCodes(key, seeded) {
 			it.add("totp", seeded) // KeePassXC prefers it
 			it.doubt("it has two different one-time-code keys; the one that KeePassXC does not use is in %q", it.custom("totp", key))
 			return
 		}
 	} else if otp == "" {
-		key = it.totpURI(timeOtpSecret(e), e.Get("TimeOtp-Period"), e.Get("TimeOtp-Length"), e.Get("TimeOtp-Algorithm"))
+		key = it.totpURI(exporter.KDBXTimeOtpSecret(e.Get), e.Get("TimeOtp-Period"), e.Get("TimeOtp-Length"), e.Get("TimeOtp-Algorithm"))
 	}
 	it.add("totp", key)
 }
@@ -67,26 +64,4 @@ func (it *item) totpURI(secret, period, digits, algorithm string) string {
 		return ""
 	}
 	return key.URI(it.title)
-}
-
-func sameCodes(a, b string) bool {
-	keyA, errA := totp.Parse(a)
-	keyB, errB := totp.Parse(b)
-	return errA == nil && errB == nil && keyA.URI("") == keyB.URI("")
-}
-
-// timeOtpSecret returns KeePass's own secret, in Base32.
-func timeOtpSecret(e *kdbx.Entry) string {
-	const name = "TimeOtp-Secret"
-	raw := []byte(e.Get(name))
-	var err error
-	if text := e.Get(name + "-Hex"); text != "" {
-		raw, err = hex.DecodeString(strings.ReplaceAll(text, " ", ""))
-	} else if text := e.Get(name + "-Base64"); text != "" {
-		raw, err = base64.StdEncoding.DecodeString(text)
-	}
-	if err != nil {
-		return "?" // not Base32 either, so it is reported
-	}
-	return cmp.Or(e.Get(name+"-Base32"), base32.StdEncoding.EncodeToString(raw))
 }
