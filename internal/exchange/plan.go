@@ -44,9 +44,12 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 			return slices.DeleteFunc(slices.Clone(parts), func(part *Part) bool { return !slices.Contains(part.For, p) })
 		}
 		snapshots := x.chunkParcels(x.snapshotChunksFor(p), maxPacked, min(packSize, limit))
+		sealed := x.chunkParcels(x.SealedChunksFor(p), maxPacked, min(packSize, limit))
 		attachments := x.chunkParcels(x.attachmentsFor(p), maxPacked, min(packSize, limit))
 		// Each is of use only after those before it.
-		queues = append(queues, slices.Concat(lacked(acts), chunks.list(p, snapshots, false), lacked(revisions), chunks.list(p, attachments, true)))
+		queues = append(queues, slices.Concat(
+			lacked(acts), chunks.list(p, snapshots, false), lacked(revisions), chunks.list(p, sealed, false), chunks.list(p, attachments, true),
+		))
 	}
 	plan, taken := new(Plan), share(queues, quota, wire.MaxParts-maxDismissals-maxReplies)
 	for _, page := range slices.Concat(acts, revisions) {
@@ -196,8 +199,8 @@ func (x *Exchange) snapshotChunksFor(p *replica.Peer) []format.Hash {
 func (x *Exchange) attachmentsFor(p *replica.Peer) []format.Hash {
 	chunks := slices.Clone(p.Wants)
 	for _, n := range x.Graph().Lacking(p.Frontier, history.Likely) {
-		if n.Kind == format.Edit && (n.Local || x.Peer(n.Author) == nil) {
-			chunks = append(chunks, n.Chunks...)
+		if n.Local || x.Peer(n.Author) == nil {
+			chunks = append(chunks, x.AttachmentsOf(n, p)...)
 		}
 	}
 	return chunks

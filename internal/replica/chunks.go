@@ -119,12 +119,19 @@ func (r *Replica) awaited(n *history.Node) bool {
 }
 
 // chunksToCome counts the missing chunks, but for snapshots of history that this device holds anyway,
-// and attachments that it no longer needs.
+// attachments that it no longer needs, and holes for which it needs only a snapshot's key.
 func (r *Replica) chunksToCome() int {
 	spare := r.forgottenChunks()
 	for _, k := range r.checkpoints {
 		for _, h := range k.snapshotChunks() {
 			if r.missesChunk(h) && k.Spine != nil && r.holes.digest == nil {
+				spare[h] = true
+			}
+		}
+	}
+	if r.awaitsKeyOfBase() {
+		for _, h := range r.holes.wanted {
+			if r.missesChunk(h) {
 				spare[h] = true
 			}
 		}

@@ -43,7 +43,7 @@ func (r *Replica) keepsLostAttachment() bool {
 	for _, n := range r.incomplete {
 		switch {
 		case set.Has(n.Ref):
-		case n.Kind == format.Edit:
+		case n.Kind == format.Edit, n.Kind == format.Seal && !r.awaitsSeal(n):
 			named = append(named, n.Chunks...)
 		case n.Kind == format.Seal:
 			named = append(named, r.chunksOfSeal(n).attachments...)

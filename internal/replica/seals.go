@@ -133,17 +133,26 @@ func (r *Replica) sealsChanged() {
 
 // awaitsSeal reports whether a seal's revisions have yet to arrive, and some peer may have them.
 func (r *Replica) awaitsSeal(n *history.Node) bool {
-	mayHave := func(p *Peer) bool {
-		row := p.Stated.Row(n.Author)
-		return p.ID == n.Author || row != nil && (row.Gap == 0 || row.Gap > n.Seq)
-	}
+	mayHave := func(p *Peer) bool { return p.ID == n.Author || statesWhole(p, n) }
 	return !r.hasChunks(r.chunksOfSeal(n).essential) && slices.ContainsFunc(r.peers, mayHave)
 }
 
-// awaitedSeals counts the seals that the records lack for want of their chunks.
+// sealsToCome returns the seals that the records lack for want of their chunks.
+func (r *Replica) sealsToCome() []*history.Node {
+	return slices.DeleteFunc(sealsAmong(r.incomplete), func(n *history.Node) bool {
+		return !r.awaitsSeal(n) || r.setOf(r.active...).Has(n.Ref)
+	})
+}
+
+// awaitedSeals counts those that a newcomer waits for: its sources may hold a missing chunk. Of any other, reads warn.
 func (r *Replica) awaitedSeals() (count int) {
-	for _, n := range sealsAmong(r.incomplete) {
-		if r.awaitsSeal(n) && !r.setOf(r.active...).Has(n.Ref) {
+	for _, n := range r.sealsToCome() {
+		mayGive := func(p *Peer) bool {
+			offered := func(h format.Hash) bool { return r.missesChunk(h) && !p.lacks.has(h) }
+			holds := history.TopOf(slices.Concat(r.state.Joining, p.Frontier), n.Author) >= n.Seq
+			return holds && r.Since(p.Arrived) < sponsorWait && slices.ContainsFunc(r.chunksOfSeal(n).essential, offered)
+		}
+		if slices.ContainsFunc(r.sources(), mayGive) {
 			count++
 		}
 	}

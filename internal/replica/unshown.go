@@ -24,14 +24,18 @@ func (r *Replica) Unread() Unread {
 	later := len(r.peersThat(sentLater)) // Each has written at least one thing.
 	_, unfinished := r.unfinished()
 	absent := len(r.holes.edits) + len(r.provisional) + r.unshownByPairing() + unfinished
+	keyless := 0
+	if r.awaitsKeyOfBase() {
+		keyless = len(r.holes.edits) // The snapshot that has them needs only its key.
+	}
 	if r.gaveUpOnSponsor() {
 		absent++
 	}
 	if r.merged() {
-		return Unread{Unreadable: r.unreadable + absent, Newer: r.records.NewerCount() + later, Absent: absent + min(r.awaitedSeals(), r.unreadable)}
+		return Unread{Unreadable: r.unreadable + absent, Newer: r.records.NewerCount() + later, Absent: absent - keyless + min(len(r.sealsToCome()), r.unreadable)}
 	}
-	absent += r.awaitedSeals()
-	u := Unread{Unreadable: absent, Absent: absent}
+	absent += len(r.sealsToCome())
+	u := Unread{Unreadable: absent, Absent: absent - keyless}
 	applies, lacksKey := r.applier(), r.lacksExpectedKey()
 	for _, n := range r.graph.Log() {
 		switch {

@@ -8,7 +8,7 @@ Found by a model tester (the operator's tools).
 
 **Cause.** A seal names every attachment of the old history, so it was never whole or acknowledged. The checkpoint that ends such a wait was called for only by incomplete edits.
 
-**Fix.** A seal's attachments call for it too. Its pack and snapshots do not, since records wait for those.
+**Fix.** A seal's attachments call for it too. Its pack and snapshots do [once no peer may have them](L3-a-seal-is-deposited-without-its-edits.md).
 
 **Test.** `TestALostAttachmentOfASealCallsForACheckpoint`.
 

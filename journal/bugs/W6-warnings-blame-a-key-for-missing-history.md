@@ -13,3 +13,6 @@ State: fixed
 **Tests.** `TestUnshownSaysWhatIsAwaited`, and the count in `TestAFolderWhosePairingWasCutShortIsReadBackedUpAndRecovered`.
 
 **Cost.** One more JSON field, left out when it is zero.
+
+**A regression.** That fix counted every hole as missing history. A model tester (the operator's tools) found a tablet whose holes lay under a snapshot that lacked only its key, in `missing-key-is-called-missing-history`.
+It was told to find history that nobody had. Such holes now wait for the key, and are not counted as pieces to come. `TestHolesUnderASnapshotWithoutItsKeyWaitForTheKey` shows it.

@@ -27,3 +27,23 @@ func TestAnOldDepositIsTakenWithoutTheRestOfItsAttachment(t *testing.T) {
 		t.Errorf("the laptop shows %q", got)
 	}
 }
+
+// The phone is lost after its first upgraded sync.
+func TestOneSyncDepositsTheEditsOfASeal(t *testing.T) {
+	v, all := newVault(t, releases[len(releases)-1], "laptop", "phone")
+	laptop, phone := all[0], all[1]
+	laptop.set("bank", "old")
+	rounds(all...)
+	phone.set("bank", "new")
+	v.ok(os.WriteFile(v.path("file"), []byte("codes"), 0o600))
+	phone.must("", "attach", "bank", v.path("file"))
+	v.serve(today)
+	phone.upgrade()
+	phone.sync()
+	laptop.upgrade()
+	laptop.sync()
+	laptop.expect(map[string]string{"bank": "new"})
+	if got := laptop.must("", "attachment", "get", "bank", "file"); got != "codes" {
+		t.Errorf("the attachment has %q", got)
+	}
+}

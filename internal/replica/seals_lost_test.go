@@ -1,0 +1,36 @@
+package replica
+
+import (
+	"testing"
+
+	"keystead.example/keystead/internal/format"
+)
+
+func TestANewcomerWaitsOnlyForSealsThatItsSponsorHas(t *testing.T) {
+	for _, sponsorHasIt := range []bool{false, true} {
+		laptop, phone := oldVault(t)
+		laptop.ok(laptop.shareKeys(true))
+		chunks := phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
+		if sponsorHasIt {
+			phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
+		}
+		tablet := laptop.pair("tablet", nil)
+		tablet.take(laptop)
+		tablet.Replica.state.Joining = laptop.graph.Frontier()
+		tablet.peer(laptop.id).lacks = tablet.lackingIn(&format.Letter{Want: laptop.WantedChunks()})
+		if tablet.Upkeep(false); tablet.Joining() != sponsorHasIt || tablet.Unread().Absent != 1 {
+			t.Errorf("the sponsor has the pack: %t; joining: %t; %+v", sponsorHasIt, tablet.Joining(), tablet.Unread())
+		}
+	}
+}
+
+func TestALostPackCallsForACheckpoint(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.set("mail", "new")
+	phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
+	laptop.ok(laptop.Remove(phone.id))
+	if laptop.WriteCheckpoint(); len(laptop.checkpoints) != 1 || laptop.chunksToCome() > 0 {
+		t.Errorf("there are %d checkpoints, and %d chunks to come", len(laptop.checkpoints), laptop.chunksToCome())
+	}
+	laptop.expect([]string{"new"})
+}
