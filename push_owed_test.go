@@ -27,6 +27,20 @@ func TestWaitSyncedPushesBeforeItGoesOffline(t *testing.T) {
 	w.next()
 }
 
+func TestWhatAnEarlierIdentityWroteIsPushed(t *testing.T) {
+	w := newPushWorld(t, keystead.PushSubscription{})
+	w.laptop.Disconnect()
+	w.set(w.laptop, "bank", "one")
+	w.ok(w.laptop.Renew("renewed", passphrase, true))
+	for len(w.bodies) > 0 {
+		w.next()
+	}
+	_ = w.laptop.Sync(w.context(w.laptop))
+	w.wake(w.next())
+	w.reopen(w.phone)
+	w.expect(w.phone, "bank", "one")
+}
+
 func TestAHolderWakesAPhoneThatTheAuthorCannot(t *testing.T) {
 	w := newPushWorld(t, keystead.PushSubscription{})
 	author := w.blank()

@@ -74,37 +74,62 @@ func (r *Replica) Subscribe(body []byte, removals uint64) error {
 	return err
 }
 
-// NewsFor returns the number of this device's latest revision that a peer has not acknowledged and is
-// worth waking it for, or 0. Upkeep is not, or devices would wake each other in turn.
-func (r *Replica) NewsFor(p *Peer) (seq uint64) {
+// NewsFor names the latest revision written on this device that a peer has not acknowledged and is worth waking
+// it for, or returns 0. That includes what the paper key or an earlier identity has signed here.
+func (r *Replica) NewsFor(p *Peer) uint64 {
 	if !r.Self().Paired() {
 		return 0
 	}
-	for _, n := range slices.Backward(r.graph.Chain(r.id)) {
-		if n.Kind == format.Edit || n.Kind == format.Servers || n.Kind.IsMembership() {
-			if !r.graph.Covers(p.Frontier, n, history.Likely) || r.lacksOwnAttachments(p) {
-				seq = n.Seq
-			}
-			break
-		}
+	if news := r.latestNews(p, true); news != 0 || !r.lacksOwnAttachments(p) {
+		return news
 	}
-	return seq
+	return r.newsName(latestOf(r.graph.Chain(r.id), worthWaking))
 }
 
-// OthersNewsFor names the latest edit of another device's that a peer lacks, or returns 0. No name is also one of NewsFor's.
+// OthersNewsFor is NewsFor for what other devices have written.
 func (r *Replica) OthersNewsFor(p *Peer) uint64 {
-	if !r.Self().Paired() || !r.compare(p).excess {
+	if !r.Self().Paired() {
 		return 0
 	}
-	for _, n := range slices.Backward(r.graph.Log()) {
-		if n.Kind == format.Edit && n.Author != r.id && n.Author != p.ID {
-			if r.graph.Covers(p.Frontier, n, history.Likely) {
-				break
-			}
-			return format.MaxCount + n.Pos
+	return r.latestNews(p, false)
+}
+
+func (r *Replica) latestNews(p *Peer, own bool) uint64 {
+	if !r.compare(p).excess {
+		return 0
+	}
+	n := latestOf(r.graph.Log(), func(n *history.Node) bool {
+		return worthWaking(n) && (n.Local || n.Author == r.id) == own && n.Author != p.ID
+	})
+	if n == nil || r.graph.Covers(p.Frontier, n, history.Likely) {
+		return 0
+	}
+	return r.newsName(n)
+}
+
+// worthWaking leaves out upkeep, or devices would wake each other in turn.
+func worthWaking(n *history.Node) bool {
+	return n.Kind == format.Edit || n.Kind == format.Servers || n.Kind.IsMembership()
+}
+
+func latestOf(nodes []*history.Node, pass func(*history.Node) bool) *history.Node {
+	for _, n := range slices.Backward(nodes) {
+		if pass(n) {
+			return n
 		}
 	}
-	return 0
+	return nil
+}
+
+// newsName is stored between runs, so for this device's own chain it stays the revision's number.
+func (r *Replica) newsName(n *history.Node) uint64 {
+	switch {
+	case n == nil:
+		return 0
+	case n.Author == r.id:
+		return n.Seq
+	}
+	return format.MaxCount + n.Pos
 }
 
 // lacksOwnAttachments reports whether a peer has stated that it lacks an attachment of this device's edits, and could be given it.

@@ -86,7 +86,7 @@ func (s *Scheduler) nextWake() time.Duration {
 	}
 	add(s.answerAt, s.announceAt, s.rival.hint.at, s.wordAt, s.pushAt, s.depositAt, s.shareAt, s.pullAt, s.uploadDeadline(), after(s.servedAt, tuning.turnFor))
 	for i := range s.lanes {
-		add(s.stallAt(&s.lanes[i]), s.lanes[i].trialAt)
+		add(s.stallAt(&s.lanes[i]), s.lanes[i].trialAt, s.lanes[i].tardyAt())
 	}
 	for _, p := range s.peers {
 		add(s.replyBy(p), p.calls.at, p.recallAt, p.introduceAt, p.unconfirmedAt, p.stalledAt, p.busyUntil)

@@ -15,4 +15,21 @@ State: open
 
 **Tried.** Moving to the answer's path gave 5 failures of 100 for 9, which may be chance. Bounding the size of a page changed nothing (11 of 600). Hurrying the paths that are down cured a short script but not its seed, and adds dials to an outage.
 
-**Test.** `lab/sim/known/ranges-on-a-closed-path.txt` and `lab/sim/known/slow-liars-keep-a-transfer.txt`. The other causes have none: no script is known that takes them past 30 s in more than a rare seed.
+**Done since.** The third cause is fixed, and the first two are rarer. Counts are failing seeds.
+
+| Change | Measured |
+|---|---|
+| The first path of a role to come up hurries those that have failed, even if it is new | the tester's script: 7 of 40 before, 0 after. Scenario `new-path-ends-an-outage` |
+| A device opens its paths again once it has caught up, and a reader keeps to the path by which a busy source last spoke | ranges: 9 of 100 before, 4 of 200 now. [Standby](H5-firewall-hides-shared-servers.md) had first made it 19 of 100, until it stayed closed on a narrow link |
+| A transfer that has waited 2.5 s looks for a prompt path | slow liars: 10 of 1,500 before, 5 after. It was 5 of 200 before the other changes |
+| A device whose kept paths bring only chatter for 10 s dials afresh, to discard the queues | `chatter-fills-a-slow-link`, which allows 75 s: 37 to 72 s before, 33 to 46 after, in six seeds |
+
+The last came from a failure: that scenario had 3 s to spare, and an unrelated change pushed it over.
+
+**Tried in vain.** Always keeping the vault's first path (7 and 13 of 100, against 6). Closing paths only after twice the chatter (15 of 100), or for 8 s (no better than ending it on catching up).
+Trusting a prompt path despite one failure (3 of 1,500 against 5, which may be chance).
+
+**Still open.** In the failing seeds two narrow devices have closed each other's paths, or slow servers have made a quick link seem narrow, so that it does not race its paths.
+The simulator also still allows 30 s plus 1.5 times the bytes' time on the slowest links, where the promise has only the 30 s (F4, E5). Some of that is physics. The sum was not tightened, since these cases fail even with it.
+
+**Test.** `lab/sim/known/ranges-on-a-closed-path.txt` and `lab/sim/known/slow-liars-keep-a-transfer.txt`, with more seeds now that they are rarer. The last cause has none.

@@ -8,6 +8,11 @@ State: open
 
 **Cause.** In the first two the mailbox has truly signed two histories, or lost one, and no device can tell an accident from a lie. In the third, one source finishes a transfer that another began.
 
-**Tried.** Nothing yet.
+**No fix is possible for the first two.** A device sees only signed receipts. A mailbox that is resumed from a snapshot, or run twice, signs byte for byte what a liar signs who shows an old
+view or two. So a rule that spares one spares the other, and the promise that tampering is detected would fail. The harm is the same too: a device is shown a box without a deposit that was accepted.
+After a bad bit the mailbox has in fact lost deposits, which is all that `server-reset` says.
 
-**Test.** None. For the first two no other behaviour is known to be right. The third touches only a line of the log, and has not been reproduced.
+**The third** is not fixed. By a reading, it is wider than shared transfers: each piece is sealed by a peer, so a whole item that fails its check is never the fault of the server that the log names.
+`takeItem` and `keepArrivals` in `schedule/download.go` should name no path. It raises no finding and convicts nobody.
+
+**Test.** None. The third needs a paired device that seals bad bytes, or a damaged partial transfer, and there was no time to build either.
