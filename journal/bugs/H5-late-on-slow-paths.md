@@ -33,3 +33,5 @@ Trusting a prompt path despite one failure (3 of 1,500 against 5, which may be c
 The simulator also still allows 30 s plus 1.5 times the bytes' time on the slowest links, where the promise has only the 30 s (F4, E5). Some of that is physics. The sum was not tightened, since these cases fail even with it.
 
 **Test.** `lab/sim/known/ranges-on-a-closed-path.txt` and `lab/sim/known/slow-liars-keep-a-transfer.txt`, with more seeds now that they are rarer. The last cause has none.
+
+**Changed tests.** `TestCosts` allows a backlog 150 device flushes on its way up, not 135. It took 135 before the look for a prompt path, and 139 after.

@@ -91,7 +91,7 @@ var situations = []situation{
 		before: servers + vaultOf(2) + "link B 150ms 256",
 		action: fmt.Sprintf(backlog, "B"), after: "wait 10s",
 		limits:  figures{"seconds": 54, "B's kB": 1500},
-		reached: spent{3300, 420, 160, 145, 135, 17},
+		reached: spent{3300, 420, 160, 145, 150, 17},
 	},
 	{
 		name:    "backlog up to the absent",
