@@ -148,9 +148,9 @@ func (s *Scheduler) doubt(src *source) int {
 	return 1
 }
 
-// mayHaveLeft is 1 for a path that a peer may have closed to spare its link, and otherwise 0. It keeps the one by which it last spoke.
+// mayHaveLeft is 1 for a path that a peer may have closed to spare its link, or not be back on yet, and otherwise 0. It keeps the one by which it last spoke.
 func (s *Scheduler) mayHaveLeft(src *source) int {
-	if p := src.peer; !src.deposit && src != p.via && s.within(p.saidFullAt, tuning.focusFor) {
+	if p := src.peer; !src.deposit && (src.outlived || src != p.via && s.within(p.saidFullAt, tuning.focusFor)) {
 		return 1
 	}
 	return 0

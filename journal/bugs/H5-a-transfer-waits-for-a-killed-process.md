@@ -15,7 +15,7 @@ where the new process was heard, and the same greeting on relay 0 no longer coun
 
 - `reconnected` ends every transfer from that peer itself. It already dropped the peer's offers, without which no piece is taken.
 - A new connection counts on each relay, although its statement has come by another first. Each statement counts once for each relay, so replays cannot keep ending a transfer.
-- Until the new process is heard on a relay, that relay is only a guess: it is asked last, and waited for a second at most.
+- Until the new process is heard on a relay, that relay is only a guess: it is asked last (a first try ranked it lower only among prompt relays, and left 4 slow runs in 190), and waited for a second at most.
 
 **Test.** `TestATransferDoesNotWaitForAPeersKilledProcess`. It was seen to fail without each of the first two parts. Its third row passes without the third part too, which only the real runs showed. `killed.txt` is unchanged.
 
