@@ -26,7 +26,9 @@ func TestAnAbsentDevicesUnsentAttachmentPutsOffNoErasingAndIsNotLost(t *testing.
 	}
 	sendEditsOnly(laptop)
 	meet(present...)
-	laptop.edit(func(s *records.State) (records.Draft, error) { return s.Purge(v.wall, rand.Reader, "secret", "after the scan") })
+	laptop.edit(func(s *records.State) (records.Draft, error) {
+		return s.Purge(v.wall, rand.Reader, "secret", "after the scan")
+	})
 	for range 8 {
 		v.wall += time.Hour.Milliseconds()
 		for _, d := range present {

@@ -17,6 +17,8 @@ where the new process was heard, and the same greeting on relay 0 no longer coun
 - A new connection counts on each relay, although its statement has come by another first. Each statement counts once for each relay, so replays cannot keep ending a transfer.
 - Until the new process is heard on a relay, that relay is only a guess: it is asked last (a first try ranked it lower only among prompt relays, and left 4 slow runs in 190), and waited for a second at most.
 
+With all three, none of 352 runs failed or took 2 s. Those had four cores, and the machine's other load varied.
+
 **Test.** `TestATransferDoesNotWaitForAPeersKilledProcess`. It was seen to fail without each of the first two parts. Its third row passes without the third part too, which only the real runs showed. `killed.txt` is unchanged.
 
 **Cost.** None measured.
