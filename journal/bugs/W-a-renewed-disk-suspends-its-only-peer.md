@@ -1,0 +1,13 @@
+# Renewing a disk that was put back suspends a device that no third one has heard of
+
+State: open
+
+**Found by** a reading, as what is left of [the case with a witness](W-renewal-of-an-unnoticed-restore-suspends-others.md).
+
+**How it shows.** A whole disk is put back to before it paired a phone, and is renewed before any sync. No other device that it knows has heard of the phone. The phone is no longer paired. Pairing it again brings its edits.
+
+**Cause.** The cut of the old keys lacks the pairing, and only the phone says that it came in time.
+
+**Why it is open.** A machine that a thief pairs with the old keys after the renewal says exactly the same.
+
+**Test.** `lab/sim/known/renewal-suspends-the-only-peer.txt`.
