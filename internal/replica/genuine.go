@@ -21,6 +21,8 @@ type provenance struct {
 	Stray bool `cbor:"3,keyasint,omitempty"`
 	// Purges are the latest that it has merged. The snapshot has no trace of them.
 	Purges []pastPurge `cbor:"5,keyasint,omitempty"`
+	// OtherHistory says that the old values in the snapshot, or in one that it was made from, are not those that it has merged.
+	OtherHistory bool `cbor:"6,keyasint,omitempty"`
 }
 
 type pastPurge struct {
@@ -46,7 +48,7 @@ func (r *Replica) madeFrom(inputs []*checkpoint, merged *records.State) provenan
 	var purges []pastPurge
 	for _, k := range inputs {
 		p.Trusted, p.Stray = append(p.Trusted, k.trusted()...), p.Stray || k.Provenance.Stray
-		purges = append(purges, k.Provenance.Purges...)
+		purges, p.OtherHistory = append(purges, k.Provenance.Purges...), p.OtherHistory || k.Provenance.OtherHistory
 	}
 	inSnapshot := r.setOf(inputs...)
 	for _, made := range merged.PurgesMade() {
@@ -70,6 +72,7 @@ func (r *Replica) madeFrom(inputs []*checkpoint, merged *records.State) provenan
 func (r *Replica) noteProvenance(k *checkpoint, snapshot *records.State, inputs []*checkpoint, merged *records.State) {
 	if merged.Confirms(snapshot) {
 		k.Provenance = r.madeFrom(inputs, merged)
+		k.Provenance.OtherHistory = k.Provenance.OtherHistory || !merged.ConfirmsHistory(snapshot)
 	}
 }
 
@@ -154,6 +157,10 @@ func (r *Replica) genuineValues(state *records.State) (all []find) {
 			return b.Held || !lacked[refOf(b.Origin)] || !applied.Has(refOf(b.Origin)) || open && !k.Judged
 		}
 		if theirs, _, err := r.replay([]*checkpoint{k}, nil, applies); err == nil {
+			if !k.Provenance.OtherHistory {
+				// An edit of version 1 is not in the graph, so nothing here says that it does not apply.
+				theirs.Reinstate(func(o records.Origin) bool { return !r.graph.Holds(refOf(o)) || applies(refOf(o)) })
+			}
 			all = append(all, r.foundIn(k, slices.DeleteFunc(theirs.Bare(), unfit))...)
 		}
 		for _, purge := range k.Provenance.Purges {

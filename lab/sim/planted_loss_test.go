@@ -23,6 +23,7 @@ var plantedInLosses = []bug{
 	{"given-up edit synced before a peer has it", "replica/synced.go", " && !r.givenUpOn(a.peer, n.Ref)", ""},
 	{"holes awaited while unpaired", "replica/holes.go", " && r.Self().Paired()", ""},
 	{"recovery ends the attic alarm", "replica/identity.go", " && !isErasedEarly(f)", ""},
+	{"value that a late edit replaced stays dead", "replica/genuine.go", "if !k.Provenance.OtherHistory {", "if false {"},
 	{"seal not taken back", "replica/takeback.go", "if lacked[seal.Ref()] &&", "if false &&"},
 	{"void removal implies no row", "replica/retired.go", "len(withVoid) > len(all) &&", "false &&"},
 	{"given-up edits not numbered", "replica/summarize.go", "op.Lacks = runsOf(state.Lacks())", "op.Lacks = nil"},
