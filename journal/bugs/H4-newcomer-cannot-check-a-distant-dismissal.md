@@ -10,4 +10,8 @@ State: open
 
 **Tried.** Carrying 24 KiB passed the limit on a welcome's size.
 
-**Test.** `lab/sim/known/distant-dismissal.txt`.
+**How far it goes.** It also needs a sponsor that vanishes between the welcome and the first sync. The newcomer then stays joining, and neither reads nor writes. Once it reaches its sponsor it is told.
+Until then the links from it to the removed device are on no device that it can reach, so no message between it and its peers can prove anything.
+A fix must put a short digest of every unconfirmed admission in the welcome, whose form 49c67af reads strictly. That has not been tried.
+
+**Test.** `lab/sim/known/distant-dismissal.txt`. The scenario `distant-dismissal-by-the-sponsor` shows that the sponsor ends it.

@@ -2,23 +2,52 @@
 
 State: open
 
-**Found by** the simulator, with the fix for [S1](S1-removed-device-edits-apply.md) in place: `--thieves` seeds 266, 1058, 3329 and 3850 of 4,000, `--tangles` 793, 3358 and 3362, and `--upgrades` 2826.
-The fix brought these in. Before it the same histories ended with the thief's edits applied, which is worse.
+**Found by** the simulator, with the fix for [S1](S1-removed-device-edits-apply.md) in place: 22 of the first 10,000 `--thieves` seeds, `--tangles` 793, 3358 and 3362, and `--upgrades` 2826.
+Most need a device that has erased to a checkpoint over a removed device's later edits, as a rule after a week without hearing the remover. No late edit applied in any of them.
 
-Each needs a device that has erased to a checkpoint over a removed device's later edits, as a rule after a week without hearing the remover. That device raises `contested`. No late edit applies in any of them.
+## What is left
 
-| How it shows | Cause | Script in `lab/sim/known` |
+Both need a device that hears only the thief for 37 days or more, so that what he has **purged** there has left its attic too.
+
+| How it shows | Script in `lab/sim/known` |
+|---|---|
+| An edit that only he and that device had is lost (6075). So is one that he has replaced more than ten times, or a held one that he replaced (21567) | `purged-by-a-thief-for-six-weeks` |
+| A replaced password is back, in a conflict with the current one (3329) | `link-purged-by-a-thief-for-six-weeks` |
+
+**The first cannot be fixed while purges end.** Take two histories. In one, B is the owner's and purges a record while A lies in a drawer. In the other, B is stolen, A has removed it, and no server tells C.
+C receives the same bytes at the same times in both. In the first it must keep nothing of the record after 7 and 30 days. So it keeps nothing in the second, and the only other copy was the thief's.
+Keeping the attic while a peer is silent would break the first and not cure the second, since he can remove A, as the owner would a lost phone.
+
+This file once made that claim for *replaced* values too, which was wrong: see the last row below.
+The second could be fixed by remembering the IDs of purged ancestors. I have not tried it.
+
+## What is fixed
+
+| How it showed | Cause | Fix | Scenario |
+|---|---|---|---|
+| A replaced password was back, or a held one not listed | Copies left out held edits that had been replaced, and those were the links | [The edits are merged as signed](../given-up-edits.md) | `older-value-beside-a-copy`, `older-value-under-a-late-edit`, `held-edit-under-a-held-one` |
+| A held purge of nothing was listed on some devices | A repeated purge had a new ID | It keeps its ID | `repeated-purge-is-one-change` |
+| Values of version 1 stayed held | The attic gave back no seals | It does | `upgrade-seal-taken-back` |
+| An old password stayed, and the alarm ended (4079) | Two checkpoints gave up the same edits under different names, and each seemed to make up for the other | Their numbers are compared | `holes-given-up-twice-apart` |
+| The same, after a recovery (default seed 900811) | A recovery ended every `contested` | Not this one | `recovery-keeps-the-attic-alarm` |
+| No `diverged` beside an overruling (768, 7490) | The statement's rows followed from a removal that had become void | Void ones are tried too | `statement-ahead-of-an-overruling` |
+| A password that the thief had replaced needed the paper key, and was lost after five weeks (8836, 9562) | Only live values were copied from the snapshot | So are old ones that only late edits replaced, if its history matched the device's own merge | `replaced-by-a-thief-for-ten-weeks`, `TestAHistoryWithAGapIsNotConfirmed` |
+
+**Failed tries.** Calling every edit with a given-up number unsynced never ended where a cloned device had used the number twice. Comparing the numbers only in `stillWithout` made devices write checkpoints for ever (107).
+For 900811 I first blamed the model, and excused edits that a backup had left behind; the lost alarm was the cause, and the excuse is gone.
+
+**Cost.** See [the design](../given-up-edits.md). A checkpoint remembers about 500 purges, not 600.
+
+## Changed tests
+
+| Check | Change | Why |
 |---|---|---|
-| A replaced password is back, in a conflict with the current one where I looked | The late edits that linked the two are erased, and a copy of a held edit that has been replaced is not written. By reading, not confirmed | `older-value-beside-a-copy`, `older-value-under-a-late-edit` |
-| A held value that a later held one replaced is not listed | The salvaged change is known without it, and only a copy that applies completes one. By reading | `held-edit-under-a-held-one` |
-| Values from version 1 are held, and older ones shown | Copies and the attic bring back edits, not seals. It may also be the model; not diagnosed | `seal-erased-too-early` |
-| A held purge that has nothing left to purge is listed by a replay and not by a device, or a locked device does not warn of it | It repeats a purge, and its signer was removed. Not diagnosed further | `repeated-purge-is-held` |
-
-**Tried.** Copying replaced edits that apply cured the commonest kind of the first row (`taken-back-from-the-attic`). There was no time to try the same for held ones.
-The cure for all of them is probably to send what comes from the attic as the original revisions, before the holes are given up, and not as copies.
-
-**Other failures of `--thieves`** in those 4,000 seeds, not diagnosed: 768 (`fork`, on a device whose removal has just been voided), 2379 (`granted`, in the step of an overruling), 1615 (a value in the trash that its deleter had not seen),
-and 3791 and 3861 (`stale` on the thief's own devices, beside his wrong clock). None is `late-edit`.
-
-Seeds 4001 to 10000 then gave 13 failures, again none of `late-edit`: five `revived`, three `stale` on the thief's devices, one `fork` and four `lost-edit`. One of those four is the second row. In the other three (6075, 8836, 9562)
-a device hears only the thief for five weeks or more, so that an edit which he had replaced or purged there has left its attic too. That edit is lost. No rule can prevent it while purges must end: until it hears, he is a paired device.
+| `lost-edit` (1615) | A value may be in the trash if its deleter had its edit, and a purge that hid it | The purge was held later. A replay of the whole history gives the same |
+| `granted` (2379) | Not asked of an overruling that leaves its device unpaired | Its grants would not count |
+| `false-alarm` (3791, 3861, 4304, 6651, 9066) | `stale` has a cause on a disk that a wrong clock has written | A clone of a device that was 30 days slow got a right clock |
+| `replay` | Once given-up edits have all been merged, shown, trashed and held values are compared, if the digest differs | A copy may have ended an ancestor's path or date. Before, such records had the looser check for omitted edits |
+| `replay` | A checkpoint over a late seal is not counted as used | The model looked only at edits |
+| `replay` and others | A new checkpoint must have each given-up edit that its author stores | The new rule |
+| `lost-edit`, `revived` | Also run before any attic is read, for all that is in none | New |
+| `void` | The product's void removals are held against who signed them | New |
+| planted bugs | "given-up edit copied on one device's word" is gone with its code; the one for `Follows` has the scenario `copy-falls-with-a-second-removal` | |
