@@ -37,7 +37,7 @@ type Send struct {
 
 // Rejection records input that was refused. It holds no secret.
 type Rejection struct {
-	Path wire.Path // zero for a bundle
+	Path wire.Path // zero for a bundle, or if no path is to blame
 	Err  error
 }
 

@@ -26,4 +26,4 @@ The simulator no longer hangs up for a liar.
 and only for a device with a peer that the simulator knows to be out of its reach. Any other device has the old budget, calls included. A run may have 10 million events, not 2.
 
 **Cost.** The idle budget, whenever a paired device is offline: 138 calls an hour on each server in use, from one device of the vault and delivered to the others.
-By arithmetic that is about 110 kB an hour with five servers. Simulated days with a device away take several times as long.
+A daemon with five servers and its one peer off went from 14 to 115 kB an hour (one run each, of 130 s). Simulated days with a device away take several times as long.

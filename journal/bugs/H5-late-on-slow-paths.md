@@ -30,7 +30,7 @@ The last came from a failure: that scenario had 3 s to spare, and an unrelated c
 Trusting a prompt path despite one failure (3 of 1,500 against 5, which may be chance).
 
 **Still open.** In the failing seeds two narrow devices have closed each other's paths, or slow servers have made a quick link seem narrow, so that it does not race its paths.
-The simulator also still allows 30 s plus 1.5 times the bytes' time on the slowest links, where the promise has only the 30 s (F4, E5). Some of that is physics. The sum was not tightened, since these cases fail even with it.
+The simulator also still allows 30 s plus 1.5 times the bytes' time on the slowest links, where the promise has only the 30 s (F4, E5). Some of that is physics. The sum was not tightened, since these cases fail even with it. With the greater of the two in its place, 3 of 300 `--phones` seeds fail (1168, 1267, 1298) and none of 300 default ones; those were not traced.
 
 **Test.** `lab/sim/known/ranges-on-a-closed-path.txt` and `lab/sim/known/slow-liars-keep-a-transfer.txt`, with more seeds now that they are rarer. The last cause has none.
 

@@ -13,6 +13,6 @@ four times a second at most, and each peer pulls at its own pace, revisions befo
 
 **Not taken.** Leaving out only the chunks. Enough revisions would fill the queue by themselves.
 
-**Test.** The scenario `password-overtakes-small-attachments`, which failed 6 seeds of 6 before.
+**Test.** The scenario `password-overtakes-small-attachments`, which failed 6 seeds of 6 before. In the tester's case the password took 81 s before, and 2 s after.
 
 **Cost.** During such a burst, quick peers get an edit a round trip and up to 250 ms later. Not measured.

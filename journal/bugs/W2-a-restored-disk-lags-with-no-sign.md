@@ -28,4 +28,4 @@ In about one seed of 30 the first gets the password from a deposit, made because
 
 **Changed tests.** `TestCosts` allows the cost below: one mailbox flush for an edit with all online (it was none), 9 signatures for 8, and when six return, 56 for 50 and 215 checks for 190 (53 and 199 measured, with the [receipts at a wake](W4-split-of-online-devices-is-unproved.md)).
 
-**Cost.** One check-in after each edit or burst, at most every 2 s. A vault that has had many lists visits up to 33 old mailboxes every six hours, not 9. The format is unchanged.
+**Cost.** One check-in after each edit or burst, at most every 2 s: an edit with five online went from 17 to 18 kB. A vault that has had many lists visits up to 33 old mailboxes every six hours, not 9. The format is unchanged.

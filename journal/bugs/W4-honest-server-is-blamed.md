@@ -12,7 +12,9 @@ State: open
 view or two. So a rule that spares one spares the other, and the promise that tampering is detected would fail. The harm is the same too: a device is shown a box without a deposit that was accepted.
 After a bad bit the mailbox has in fact lost deposits, which is all that `server-reset` says.
 
-**The third** is not fixed. By a reading, it is wider than shared transfers: each piece is sealed by a peer, so a whole item that fails its check is never the fault of the server that the log names.
-`takeItem` and `keepArrivals` in `schedule/download.go` should name no path. It raises no finding and convicts nobody.
+**The third is fixed.** It was wider than shared transfers: each piece is sealed by a peer, so a whole item that fails its check is never the fault of the server that carried it.
+The log now names no path, and says which device sent the last piece.
 
-**Test.** None. The third needs a paired device that seals bad bytes, or a damaged partial transfer, and there was no time to build either.
+**Test.** `TestABadPageIsNotLoggedAgainstAServer`, which failed before. The first two have none, since no other behaviour is right.
+
+**Cost.** None.
