@@ -34,4 +34,4 @@ The simulator also still allows 30 s plus 1.5 times the bytes' time on the slowe
 
 **Test.** `lab/sim/known/ranges-on-a-closed-path.txt` and `lab/sim/known/slow-liars-keep-a-transfer.txt`, with more seeds now that they are rarer. The last cause has none.
 
-**Changed tests.** `TestCosts` allows a backlog 150 device flushes on its way up, not 135. It took 135 before the look for a prompt path, and 139 after.
+**Changed tests.** `TestCosts` allows a backlog 150 device flushes on its way up, not 135. It took 135 before these changes, and 139 after. The likely one is the reader that keeps to the path of a busy source; that was not isolated.
