@@ -103,3 +103,24 @@ func TestARottedChunkIsFetchedAgainHoweverItIsFound(t *testing.T) {
 		})
 	}
 }
+
+// A failed step takes a device offline for a while, so one for each read would keep it from ever fetching the chunk.
+func TestReadsOfARottedSnapshotDoNotKeepTheDeviceOffline(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	d, value := all[1], hex.EncodeToString(noise(4000))
+	w.set(all[0], "bank", value)
+	w.set(all[0], "scrap", "x")
+	w.converge(all...)
+	w.purgeAndErase([]*device{d, all[0]}, "scrap")
+	w.ok(d.Close())
+	w.rot(d, func(chunk []byte) bool { return len(chunk) > len(value) }, false)
+	w.openLocked(d)
+	_ = d.Unlock(passphrase)
+	_, err := d.Get("bank")
+	w.is(err, keystead.ErrDamaged)
+	d.Connect()
+	w.eventually("the repair", func() bool { _, err := d.Get("bank"); return err == nil })
+	w.expect(d, "bank", value)
+}

@@ -92,6 +92,12 @@ func (r *Replica) isEssential(h format.Hash) bool {
 		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return slices.Contains(k.essentialChunks(), h) })
 }
 
+// startsFromRot reports whether a snapshot that the records start from is known to have rotted.
+func (r *Replica) startsFromRot() bool {
+	rotted := func(h format.Hash) bool { return r.rotted[h] != sound }
+	return len(r.rotted) > 0 && slices.ContainsFunc(r.active, func(k *checkpoint) bool { return slices.ContainsFunc(k.snapshotChunks(), rotted) })
+}
+
 func (r *Replica) rottedChunks() []format.Hash {
 	return slices.SortedFunc(maps.Keys(r.rotted), format.Hash.Compare)
 }

@@ -15,6 +15,9 @@ The note is stored because, with no daemon, another process does the sync. Each 
 - Part of an attachment counts as missing, so the device stops acknowledging it and peers leave it in the mailboxes.
 - Part of a snapshot or seal is asked for, but does not count as missing. Otherwise the checkpoint would be unusable, and the records would go on without it and might give up its edits. They fail to be read instead.
 
+**A first version failed** on the real programs: each read of a rotted snapshot failed the step, which takes a device offline for 5 s, so an app that kept reading kept it from ever fetching the chunk.
+Once the rot is known, reads now fail without touching it. `TestReadsOfARottedSnapshotDoNotKeepTheDeviceOffline` was seen to fail before. A rotted seal or spine still fails the step when it is read.
+
 **Limits.** Nothing looks for rot unasked. With no sound copy anywhere, the read and `backup` go on failing.
 
 **Test.** `TestARottedChunkIsFetchedAgainHoweverItIsFound`, which replaces the known-bug test with six ways of finding it, and a restart before the sync.
