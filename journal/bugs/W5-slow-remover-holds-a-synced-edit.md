@@ -19,6 +19,6 @@ A thief could now stretch a removal of his own copy by showing a slow clock, as 
 
 **Tests.** The scenarios `slow-remover`, `remover-turns-slow-later` and `thief-hides-a-removal-and-slows-his-clock`.
 
-**Changed tests.** `keep` allows for the true difference of the two clocks. `locked-device-misses-held.txt` relied on this bug to have edits held. Both of its clocks are now slow, and it shows its own bug as before.
+**Changed tests.** `keep` allows for the true difference of the two clocks. The remover's may have been changed since (`--thieves`, seed 1695, where the keep was right), so it also allows an edit that was truly signed before the removal, has the later time, and arrived first. `locked-device-misses-held.txt` relied on this bug to have edits held. Both of its clocks are now slow, and it shows its own bug as before.
 
 **Cost.** Nothing is stored or sent. Each statement costs three comparisons more.
