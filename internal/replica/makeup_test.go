@@ -89,3 +89,24 @@ func TestAKeepIsAnnounced(t *testing.T) {
 		t.Error("the laptop does not say who has made the removed phone's edit apply")
 	}
 }
+
+// Each says that it did without something else, so by those lists alone each has what the other lacks.
+func TestCheckpointsThatLackOneEditDoNotMakeUpForEachOther(t *testing.T) {
+	laptop := firstFolder(t)
+	phone := laptop.pair("phone", nil)
+	first, second := laptop.set("bank", "first"), laptop.set("mail", "second")
+	phone.take(laptop)
+	laptop.take(phone)
+	laptop.signWithout(laptop.state(), first.Ref, true)
+	state := phone.state()
+	state.DoWithout([]format.Ref{first.Ref})
+	phone.signWithout(state, second.Ref, true)
+	if laptop.catchUp(phone); len(laptop.active) != 2 {
+		t.Fatalf("%d checkpoints are in use", len(laptop.active))
+	}
+	laptop.Upkeep(false)
+	laptop.WriteCheckpoint()
+	if lacks := laptop.state().Lacks(); lacks != nil || laptop.checkpointDue() {
+		t.Errorf("%d edits are still given up; another checkpoint is due: %v", len(lacks), laptop.checkpointDue())
+	}
+}
