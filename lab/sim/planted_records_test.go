@@ -3,6 +3,7 @@ package sim
 // plantedInRecords breaks the rules for hearsay and purges that docs/records.md gives. The tests of
 // internal/records or a scenario must catch each.
 var plantedInRecords = []bug{
+	{"given-up edit brings back purged history", "records/twins.go", "erased: s.purgedUpTo(id), ", ""},
 	{"hearsay's gaps count as deaths", "records/merge.go", "dead, forgotten := c.dead&^c.unknown, uint64(0)", "dead, forgotten := c.dead, uint64(0)"},
 	{"hearsay merged first", "records/load.go", "		if c.hearsay {\n", "		if false {\n"},
 	{"spent hearsay forgotten", "records/pieces.go", " || c.unknown != 0", ""},

@@ -2,6 +2,7 @@ package sim
 
 // plantedInReplica breaks rules that no script can reach, so that the tests of internal/replica must catch each.
 var plantedInReplica = []bug{
+	{"checkpoints that lack the same make up for each other", "replica/holes.go", " && !overlap(k.Op.Lacks, other.Op.Lacks)", ""},
 	{"control of the replica's tests", "replica/overrule.go", "package replica\n", "package replica\n"},
 
 	// Removal by the paper key.
