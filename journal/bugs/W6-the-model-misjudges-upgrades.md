@@ -1,13 +1,16 @@
-# The simulator's model is wrong about two kinds of upgraded history
+# The simulator's model was wrong about two kinds of upgraded history
 
-State: open
+State: fixed
 
 **Found by** the simulator (`--upgrades`), and traced by a model tester.
 
-**How it shows.** The check `replay` fails where the model is at fault. No user sees this, but it can hide or mimic a real fault.
+**How it showed.** The check `replay` failed where the model was at fault. No user saw this, but it could hide or mimic a real fault.
 
-**Cause.** `mergeOld` in `lab/sim/seals.go` holds edits that a cut covers, if the cut's tip is in a seal that is a hole. `usedUnchecked` counts as used a checkpoint that a later one lists as done without.
+**Cause.** `mergeOld` in `lab/sim/seals.go` held edits that a cut covers, if the cut's tip was in a seal that is a hole. The device went on applying them from its own checkpoint, which the cut leaves usable.
+The whole history agrees with the device: the tip descends from those edits. The other fault, in `usedUnchecked`, is [recorded elsewhere](S1-after-erasing-too-early.md).
 
-**Tried.** A trial corrected both, and both seeds passed. It has not been taken: it changes a check, which needs a second reading, and it would hide [a fault of the product](W6-removal-holds-old-passwords.md) from random runs.
+**Changed tests.** For edits that a used checkpoint took as applied, the model now follows a cut's tip through seals that are holes. It still uses the true ancestry, so it applies nothing past a cut, and it requires those edits to apply.
 
-**Test.** `lab/sim/known/model-cut-tip-in-a-hole.txt`. The second fault is [corrected](S1-after-erasing-too-early.md), and its script is the scenario `upgrade-checkpoint-done-without`.
+**Tried before.** A trial was not taken, since it would have hidden [a fault of the product](W6-removal-holds-old-passwords.md). That is fixed, and has its own scenario.
+
+**Tests.** `upgrade-cut-tip-in-a-hole`, which failed 3 of its 20 seeds, and `upgrade-checkpoint-done-without`.

@@ -38,6 +38,7 @@ func (d *device) rejoin(l *line) error {
 		return errCrashed // before the new store was in place
 	}
 	old := must(core.Open(n.config()))
+	l.noteUnstoredSeals(n, old)
 	old.Unlock(l.keys[old.ID()].Author)
 	h := homecoming{heir: keys.Identity.ID(), barred: l.barred(old, d)}
 	if state, err := old.Records(); err == nil {

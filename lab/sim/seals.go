@@ -79,6 +79,22 @@ func (w *world) noteSeals(d *device, before *holdings, written []*revision) {
 	}
 }
 
+// noteUnstoredSeals runs when a folder of version 1 is paired again. Its store is upgraded only in memory, so
+// the seals that it has just signed reach a disk first as its heir's.
+func (w *world) noteUnstoredSeals(d *device, old *core.Core) {
+	if d.disk.unsealed == nil {
+		return
+	}
+	for _, signed := range old.Enclose(new(format.Letter), nil, old.Graph().Chain(old.ID())).Revisions {
+		if rev := must(format.ParseRevision(old.Vault(), signed)); rev.Kind == format.Seal {
+			if w.byHash[rev.Hash] == nil {
+				w.learn(rev)
+			}
+			w.upgrades.seals[w.byHash[rev.Hash]] = d.disk.unsealed
+		}
+	}
+}
+
 // usedUnchecked returns the checkpoints that a new one was made from without a verdict, as happens while a seal
 // under them is on its way. Their use may have begun and ended within one step.
 func (w *world) usedUnchecked(disk *disk, k *revision) (used set) {
@@ -149,7 +165,7 @@ func (w *world) mergeOld(disk *disk, id format.DeviceID, revisions, used set) (m
 		m.read, m.named, m.edits = m.read.union(e.read), m.named.union(e.named), m.edits.union(e.edits)
 		m.salvaged, m.suspects = m.salvaged.union(e.salvaged), m.suspects.union(e.suspects)
 	}
-	var bases set
+	var bases, inHoles set
 	covered, summed := w.under(used), m.named
 	keys, roster := w.keysOf(disk.acts, id), w.rosterOf(disk.acts)
 	for seal := range w.in(revisions.minus(m.read)) {
@@ -157,7 +173,7 @@ func (w *world) mergeOld(disk *disk, id format.DeviceID, revisions, used set) (m
 		switch {
 		case has == nil, covered.has(seal) && has.holds.minus(summed).empty():
 		case !disk.whole.has(seal) && !covered.has(seal):
-			m.salvaged = m.salvaged.union(has.holds.intersect(w.edits))
+			m.salvaged, inHoles = m.salvaged.union(has.holds.intersect(w.edits)), inHoles.union(has.holds)
 		case disk.canRead(seal) && !slices.ContainsFunc(slices.Collect(w.in(has.holds)), func(r *revision) bool { return roster.Get(r.Author) == nil }):
 			m.read, m.named = m.read.with(seal), m.named.union(has.holds)
 			for r := range w.in(has.holds.minus(w.under(has.bases)).union(has.bases)) {
@@ -173,6 +189,10 @@ func (w *world) mergeOld(disk *disk, id format.DeviceID, revisions, used set) (m
 	}
 	m.salvaged = m.salvaged.minus(m.edits)
 	m.applied = w.applied(m.named, disk.acts).union(w.applied(m.named.union(m.salvaged), disk.acts).intersect(m.salvaged))
+	// A checkpoint stays usable if a cut covers what it applied, though only an unusable one shows the way from the cut's tip.
+	for k := range w.in(used) {
+		m.applied = m.applied.union(w.applied(m.named.union(inHoles), disk.acts).intersect(w.upgrades.merges[k].applied))
+	}
 	for k := range w.in(bases) {
 		if !w.takenAsApplied(k).with(k).minus(m.applied).empty() {
 			m.suspects = m.suspects.with(k)
