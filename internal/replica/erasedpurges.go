@@ -5,19 +5,34 @@ import (
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/legacy"
 	"keystead.example/keystead/internal/records"
 )
 
 // A purge that an earlier store had erased is in none of its leftovers. It shows only in that the store's snapshots
 // had seen a record, and lacked it. That is an inference which no author has signed, so such a purge is always held.
 
-// summarized returns the tips up to which the snapshots have merged every edit, or nil if they lack some.
-func (r *Replica) summarized() []format.Ref {
+// noteSummarized notes in an estate what the snapshots have merged, unless one does not say which edits it has given up.
+func (r *Replica) noteSummarized(e *estate) {
 	bases := r.usableBases()
-	if r.holes.digest != nil || slices.ContainsFunc(bases, func(k *checkpoint) bool { return k.Op.Without != nil }) {
-		return nil
+	if slices.ContainsFunc(bases, func(k *checkpoint) bool { return k.Op.Without != nil && k.Op.Lacks == nil }) {
+		return
 	}
-	return parentsOf(bases)
+	e.Summarized = parentsOf(bases)
+	for _, k := range bases {
+		if e.Lacks = append(e.Lacks, k.Op.Lacks...); k.Op.Summary > 0 {
+			e.Summaries = append(e.Summaries, r.summaryOf(k).Marshal())
+		}
+	}
+}
+
+func (e *estate) oldSummaries() (summaries []*legacy.Summary) {
+	for _, data := range e.Summaries {
+		if s, err := legacy.ParseSummary(data); err == nil {
+			summaries = append(summaries, s)
+		}
+	}
+	return summaries
 }
 
 // erasedPurges drafts a held purge of each record that an estate's snapshots had seen, and lacked.
@@ -30,7 +45,12 @@ func (h *handing) erasedPurges(state *records.State, store *leftover) (copies []
 	for _, record := range folder.List(true) {
 		had[record.ID], had[record.Path] = true, true
 	}
-	unseen := func(o records.Origin) bool { return !folder.Saw(o) }
+	// Version 1 named only its newest revisions. For a purge that is held, the number of an older one will do.
+	summaries := store.Estate.oldSummaries()
+	unseen := func(o records.Origin) bool {
+		tooOld := func(s *legacy.Summary) bool { return h.isOld(o) && s.TooOld(refOf(o)) }
+		return !folder.Saw(o) && !slices.ContainsFunc(summaries, tooOld)
+	}
 	for _, record := range state.List(true) {
 		if had[record.ID] || had[record.Path] || slices.ContainsFunc(state.Origins(record.Path), unseen) {
 			continue
@@ -65,7 +85,7 @@ func (h *handing) readFolder(store format.DeviceID) *records.Folder {
 	}
 	var batches []records.Batch
 	for _, o := range h.leftovers {
-		if o.Source != fromSnapshot || *o.Store != store {
+		if o.Source != fromSnapshot && o.Source != besideSeal || *o.Store != store {
 			continue
 		}
 		data, err := h.openLeftover(&o, h.keys)
@@ -78,7 +98,11 @@ func (h *handing) readFolder(store format.DeviceID) *records.Folder {
 	if err != nil {
 		return nil
 	}
+	summaries := e.oldSummaries()
 	return &records.Folder{State: state, Saw: func(o records.Origin) bool {
-		return h.graph.Holds(refOf(o)) && h.graph.Cover(o.Author, e.Summarized, history.Likely).HasRef(refOf(o))
+		if h.isOld(o) {
+			return slices.ContainsFunc(summaries, func(s *legacy.Summary) bool { return s.Names(o) })
+		}
+		return !numbers(e.Lacks, runOf(refOf(o))) && h.graph.Cover(o.Author, e.Summarized, history.Likely).HasRef(refOf(o))
 	}}
 }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 )
@@ -47,7 +49,8 @@ const (
 	fromEdit
 	fromAct // or a seal, whose edits are leftovers of their own
 	fromSnapshot
-	fromStore // an estate
+	fromStore  // an estate
+	besideSeal // what a snapshot kept of an edit that a seal has too; it only shows what the snapshot had
 )
 
 func (o *leftover) key() []byte {
@@ -57,7 +60,9 @@ func (o *leftover) key() []byte {
 	return posKey(o.Place)
 }
 
-func (o *leftover) isEdit() bool { return o.Source != fromAct && o.Source != fromStore }
+func (o *leftover) isEdit() bool {
+	return !slices.Contains([]source{fromAct, fromStore, besideSeal}, o.Source)
+}
 
 // original returns the revision that first had a leftover's changes.
 func (o *leftover) original() format.Ref {

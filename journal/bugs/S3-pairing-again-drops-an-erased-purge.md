@@ -11,7 +11,7 @@ Case: `S3-rejoin-drops-erased-purge` (a model tester, core).
 **Fix.** The estate notes the tips that those snapshots stood for. The hand-over writes a held purge for each record of the vault whose present values are all under those tips, and which the snapshots lacked
 by ID and by path. It is held whoever made it, since no signature says who did, and a tip that the vault lacks is compared by number. Reads of that record warn until the owner accepts or discards it.
 
-Nothing is inferred from snapshots with holes or given-up edits, for a record with a value of format 1, or for a pairing that 49c67af began. Such a purge is still dropped.
+[A later fix](S3-pairing-again-drops-the-purge-of-an-old-record.md) extends this to records of format 1, and to snapshots with holes or given-up edits.
 
 **Test.** `TestAPurgeThatAFolderHadErasedIsHeldWhenItIsPairedAgain`.
 

@@ -1,14 +1,19 @@
-# A purged record of version 1 returns when its folder is paired with an older vault
+# A purged record of version 1 returned when its folder was paired with an older vault
 
-State: open
+State: fixed
 
-**Found by** a reading: the [fix for other records](S3-pairing-again-drops-an-erased-purge.md) names it as left.
+**Found by** a reading: the [fix for other records](S3-pairing-again-drops-an-erased-purge.md) named it as left.
 
-**How it shows.** A record with a value from version 1 is purged after a backup, and erased. The vault is recovered from that backup, and a surviving folder is paired again. The record is back on both, with no warning.
-The same holds for any record if the folder's snapshot has holes or given-up edits, or if 49c67af began the pairing.
+**How it showed.** A record with a value from version 1 was purged after a backup, and erased. The vault was recovered from that backup, and a surviving folder was paired again. The record was back on both, with no warning.
+The same held for any record if the folder had holes or given-up edits.
 
-**Cause.** An erased purge shows only as an absence from a snapshot, and in these cases the hand-over infers nothing from that.
+**Cause.** An erased purge shows only as an absence from a snapshot, and in these cases the hand-over inferred nothing from that.
 
-**Tried.** Nothing beyond that fix.
+**Fix.** The estate keeps the snapshots' summaries of version 1, and the numbers of the edits that they gave up. An edit too old for a summary to name goes by its number, since the purge is only held.
+Values that a seal has too are now noted beside the others, or their records would seem purged. Holes lie outside the usable snapshots, and need no exception.
 
-**Test.** `lab/sim/known/rejoin-drops-an-old-purge.txt`. The other two cases have none.
+**What cannot be inferred.** If 49c67af began the pairing, it noted nothing of the snapshots. Nor does a checkpoint that gave up edits without numbering them say what it has seen.
+
+**Tests.** `upgrade-rejoin-with-an-erased-purge`, `TestAnErasedPurgeOfAnEditTooOldToBeNamedIsInferred` and `TestASnapshotThatGaveUpEditsShowsOnlyTheOtherPurges`. None is for holes.
+
+**Cost.** Two more local fields and one more kind of leftover, until the hand-over. Not measured.
