@@ -1,6 +1,7 @@
 package legacy
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -81,6 +82,31 @@ func TestAPurgeInASuspectSnapshotIsNotUndone(t *testing.T) {
 	own := s.dormant.set("own")
 	s.dormant.purge("mail")
 	s.expectInAnyOrder(t, []string{s.bank, s.inTime, own}, []string{s.mail, stolen})
+}
+
+func TestAReplacedValueOfASuspectSnapshotStaysReplaced(t *testing.T) {
+	s := newTheft()
+	stolen := s.thief.set("bank")
+	s.dormant.fetch(s.thief)
+	s.dormant.set("own")
+	s.dormant.set("own")
+	late := s.dormant.clone()
+	s.dormant.purge("none")
+
+	u := s.together()
+	state, m := u.merge()
+	var last string
+	for i := range records.HistoryDepth + 2 {
+		last = fmt.Sprint("v", 100+i)
+		s.paths[last] = "own"
+		draft := must(state.Put(int64(100+i), s.random, records.Change{Path: "own", Set: map[string]string{"password": last}}))
+		state.Apply(records.Batch{Body: draft.Bodies[0].Data})
+	}
+	u.snapshot, _ = state.Snapshot()
+	u.summary, u.seals = m.MarshalSummary(), nil
+	u.checkpoint()
+	u.seals = []*Seal{late.seal()}
+	expect(t, u, []string{s.bank, s.mail, s.inTime, last}, []string{stolen})
 }
 
 func TestAForgedSnapshotAppliesNothing(t *testing.T) {

@@ -13,4 +13,6 @@ The second script had stopped failing within its 20 seeds, through unrelated cha
 
 **Cost.** Such snapshots are a few bytes longer. The format is unchanged.
 
-**Left.** By that model's reading, a value of a suspect snapshot that was replaced, and has left the ten-deep history, could return as held in the same way. There is no script for it.
+**A replaced value too.** That model's reading said that a value of a suspect snapshot which was replaced, and had left the ten-deep history, could return as held in the same way. It did, when a late seal brought its edit.
+A checkpoint now keeps the blows of every applied change on such a value, at 24 bytes or so for each field. Listing the value as gone would have been shorter, but a forged snapshot could then end a genuine change by its ID.
+`TestAReplacedValueOfASuspectSnapshotStaysReplaced` shows it. Sixteen scripts for the simulator's stored vaults did not.
