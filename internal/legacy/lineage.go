@@ -6,6 +6,7 @@ package legacy
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
@@ -145,6 +146,19 @@ func (l *Lineage) Tips(author format.DeviceID) []format.Ref {
 		}
 	}
 	return l.tipsOf(all)
+}
+
+// Frontier returns the tips of every author.
+func (l *Lineage) Frontier() []format.Ref { return l.tipsOf(slices.Collect(maps.Keys(l.parents))) }
+
+// AnyEdit reports whether one of the edits passes a test. They are as in Edits.
+func (l *Lineage) AnyEdit(pass func(format.Ref) bool) bool {
+	for n := range l.edits {
+		if pass(n.ref()) {
+			return true
+		}
+	}
+	return false
 }
 
 // Highest returns those of one author's revisions that no other of them is known to follow, ascending.

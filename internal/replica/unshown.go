@@ -35,7 +35,7 @@ func (r *Replica) Unread() Unread {
 		return Unread{Unreadable: r.unreadable + absent, Newer: r.records.NewerCount() + later, Absent: absent - keyless + min(len(r.sealsToCome()), r.unreadable)}
 	}
 	absent += len(r.sealsToCome())
-	u := Unread{Unreadable: absent, Absent: absent - keyless}
+	u := Unread{Unreadable: absent + r.aheadOfTheirKeys(), Absent: absent - keyless}
 	applies, lacksKey := r.applier(), r.lacksExpectedKey()
 	for _, n := range r.graph.Log() {
 		switch {
@@ -111,10 +111,8 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 	if r.mayMakeUp() || r.owesGivenUp || r.showsGivenUpEdits() {
 		count = max(count, 1) // No settle has seen what makes up for a hole.
 	}
-	for _, n := range r.doubtfulSeals() {
-		if !answered[n.Hash] && len(settle.After) < format.MaxMembers {
-			count, settle.After = max(count, 1), append(settle.After, n.Hash)
-		}
+	if merge, doubtful := r.doubtfulMerge(); doubtful && !answered[merge] && len(settle.After) < format.MaxMembers {
+		count, settle.After = max(count, 1), append(settle.After, merge)
 	}
 	settle.Settled = settle.Settled[:min(len(settle.Settled), format.MaxMembers)]
 	return count, settle

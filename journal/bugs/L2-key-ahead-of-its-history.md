@@ -21,4 +21,5 @@ State: fixed
 
 **Cost.** One more act of keys, from a device that writes while it catches up, and from the first writer after an upgrade from version 1. No format changed.
 
-**Left.** A locked device does not warn of such an edit from a device on 49c67af until the act arrives, since it would have to read every body to know. It cannot show a value or write a checkpoint meanwhile.
+**Locked devices.** At first a locked device did not warn of such an edit from a device on 49c67af, since it seemed that it would have to read every body. Each author's latest edit is enough, because an author that has caught up descends from the act.
+`TestALockedDeviceWarnsOfAnEditAheadOfItsKeysAct` shows it. A locked `status` reads one body for each author.

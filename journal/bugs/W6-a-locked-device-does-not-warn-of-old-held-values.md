@@ -1,13 +1,18 @@
-# A locked device does not warn of held values of version 1
+# A locked device did not warn of held values of version 1
 
-State: open
+State: fixed
 
-**Found by** the simulator (`--upgrades`). [The journal](../version-1-migration.md) had called its seed fixed.
+**Found by** the simulator (`--upgrades`, seed 42559). [The journal](../version-1-migration.md) had called that seed fixed.
 
-**How it shows.** In an upgraded vault, a device whose clock is slow removes another. After a third is upgraded, old values are held, and the locked device's status does not say so. Unlocked, it does, so no read is silent.
+**How it showed.** In an upgraded vault, a device whose clock was slow removed another. After a third was upgraded, old values were held, and the locked device's status did not say so. Unlocked, it did.
 
-**Cause.** Not traced. A locked device's warning is a list of cases (`unsettled` in `internal/replica/unshown.go`), and cannot see what only a merge of snapshots holds.
+**Cause.** A settle answered for seals one by one. The third device had signed one for its own seal, truly, before it had the remover's. What version 1 holds depends on all the seals, checkpoints and cuts together.
 
-**Tried.** An earlier fix cured its own scenario, and not the seed.
+**Fix.** One rule replaces the list of seals. If any edit of version 1 does not apply or is in doubt, and no one checkpoint has merged it all, a locked device warns until a settle names that very merge by a hash of its inputs.
+This also covers two checkpoints that read different seals, which nothing did.
 
-**Test.** `lab/sim/known/locked-device-misses-held.txt`.
+**Tried before.** Naming every seal outside the checkpoints once one was doubtful. That cured its own scenario, and not the seed.
+
+**Test.** `upgrade-locked-device-warns-after-a-settle` failed 5 of its 20 seeds.
+
+**Cost.** In such a vault, one more settle whenever the inputs change, and a warning on locked devices until it comes. Settles of 49c67af do not end that warning, nor do ours end its own.
