@@ -112,7 +112,11 @@ func (u *reverting) plan() error {
 
 // writtenBefore reports whether another edit wrote to the record before it was given a date, as when its creation was held.
 func (u *reverting) writtenBefore(date write) bool {
-	return slices.ContainsFunc(u.r.history(), func(c *change) bool { return !u.undone[c.src.edit] && c.precedes(date.of) })
+	held, accepted := date.of.accepts()
+	return slices.ContainsFunc(u.r.history(), func(c *change) bool {
+		onHeld := accepted && slices.Contains(slices.Collect(c.header().parentIDs()), held)
+		return !u.undone[c.src.edit] && (onHeld || c.precedes(date.of))
+	})
 }
 
 // precedes reports whether a change may have been seen by the author of another. An acceptance's clock can be too low to tell.
@@ -254,14 +258,15 @@ func (u *reverting) write(e *editor) {
 	if len(u.writes) == 0 {
 		return
 	}
-	for i, w := range u.writes {
+	writes := slices.Clone(u.writes) // The editor changes them, and the check needs the plan.
+	for i, w := range writes {
 		if w.key == keyPath && !u.trashed {
-			u.writes[i].value = e.freePath(w.value, u.r)
+			writes[i].value = e.freePath(w.value, u.r)
 		}
 	}
 	if len(u.beneath) > 0 {
 		e.emit(e.header(u.r.id, 1), u.beneath, nil)
 		e.ticks++
 	}
-	e.change(u.r, u.writes, nil)
+	e.change(u.r, writes, nil)
 }

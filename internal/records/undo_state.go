@@ -107,9 +107,14 @@ func (u *reverting) statesBefore(bad heads) (earlier heads, whole bool) {
 		shown, known := u.shownTo(todo[0])
 		inTrash := known && shown.removes()
 		whole = whole && (known || todo[0].prior == 0)
+		// A checkpoint since the write would have forgotten every mark beneath it. Without one, any that is gone had ended before.
+		fresh := slices.ContainsFunc(parents, func(id changeID) bool {
+			old, ok := u.stateIn(id)
+			return ok && old.of.applied() && !old.notable() && old.of.header().flags&changeImported == 0
+		})
 		for _, id := range parents {
 			switch old, ok := u.stateIn(id); {
-			case inTrash && (!ok || !old.removes()):
+			case inTrash && (!ok || !old.removes()), fresh && !ok:
 			case !ok:
 				whole = whole && u.s.changes[id] != nil && u.s.changes[id].blanks() == 0
 			case seen[id]:

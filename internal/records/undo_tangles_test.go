@@ -200,3 +200,45 @@ func TestCheckOfAnUndoFindsWhatWasNotPlanned(t *testing.T) {
 		equal(t, "the state after a preview", present(t, a.State), before)
 	}
 }
+
+func TestUndoOfAFormLeavesOthersConflictAndDelete(t *testing.T) {
+	a, b := pairOf(t)
+	form := must(a.Get("bank")).Version
+	a.set("bank", "password", "one")
+	b.set("bank", "password", "first try")
+	b.set("bank", "password", "two")
+	b.remove("bank")
+	meet(a, b)
+	a.undo(a.save(a.Put(a.now, a.random, Change{Path: "bank", Set: map[string]string{"password": "typed"}, Base: form})))
+	equal(t, "values", look(a.State)["bank"].values["password"], []string{"two", "one"})
+	equal(t, "conflicts", must(a.Get("bank")).Conflicts, []string{"password", FieldState})
+}
+
+// The twin in the trash makes the acceptance take a low clock.
+func TestUndoOfAnAcceptedRecordTakesItsValuesThoughAnotherEditCameFirst(t *testing.T) {
+	a, b, phone := newDevice(t, 1), newDevice(t, 2), newDevice(t, 3)
+	phone.set("bank", "password", "held")
+	b.receive(phone.batches...)
+	b.save(b.Archive(b.now, b.random, "bank", true))
+	a.now += 60_000
+	a.set("bank", "password", "twin")
+	a.remove("bank")
+	a.receive(b.batches...)
+	a.hold(phone, 0)
+	a.accept(a.Held()...)
+	a.want("bank", "password", "held")
+	a.undo(a.lastEdit())
+	a.want("bank")
+}
+
+func TestUndoLetsADeleteStandThoughACheckpointCameBeforeBoth(t *testing.T) {
+	a, b := pairOf(t)
+	a.set("bank", "notes", "later than the password")
+	meet(a, b)
+	a.compact()
+	a.remove("bank")
+	bad := b.set("bank", "password", "bad")
+	a.receive(b.batches...)
+	a.undo(bad)
+	a.wantCounts(0, 0, 0)
+}

@@ -26,14 +26,16 @@ The check did not let the planning go. It can say that a plan is wrong but not w
 **Wrong guesses.** The model found each of these in the first version.
 - That an acceptance's clock says what its author had seen. It is lowered so that a later value stays shown. Between one author's edits the sequence number now decides; otherwise undo refuses if a path depends on it.
 - That a survivor's first path is always a move, and then that it never is one if the edit wrote anything else. Such an edit may have given it `PATH (2)`.
+- That any parent with a forgotten mark may have crossed a delete. After one checkpoint that is most parents, so deletes came back as conflicts.
+- That the plan outlasts the writing. The editor reorders what it is given, and the check refused sound undos.
 - That every delete in the history still counts. A purge can end one.
 
 **What stays.** Undo cannot take back a tie or a creation date. Twins that an acceptance joined stay one record, with their conflicts, and undo refuses if such a date decides who has a path.
 The fourth lead, a refused undo of an imported record's restore, was not reproduced; `TestUndoOfTheRestoreOfAnImportedRecord` passes on the old code too.
 
 **Tests.** `undo_tangles_test.go`. The model now undoes forms, imports and acceptances too, compares paths where there are rivals, undoes any edit in the log, and undoes that undo, perhaps after a checkpoint.
-The old code fails 87 of its first 1,500 seeds, with merges, records wrongly trashed and deletes overruled among them. The new code fails 2 of 3,000, and both look like the model's mistakes:
-in 2160 a nameless record was listed at the path of a held move until that was accepted and undone, and in 210 the owner accepts both a reserve and the held value that replaced it, and gets a conflict.
+The old code fails 87 of its first 1,500 seeds, with merges, records wrongly trashed and deletes overruled among them. The new code fails 3 of 6,000. In 2160 and 3769 a nameless record was listed at the path of a held move until that was
+accepted and undone, which looks like the model's mistake. 5839 is not undo's: `set` on a record that had only reserves. Of 61,700 undos there, the check refused 31, all after a held value had been settled.
 
 **Changed tests.** The model's histories differ, since it has new steps. `editAndUndo` moved to `model_undo_test.go`. It compared only values wherever a path was in conflict; now it does so only if its edits joined or parted twins, and then asks that none is missing.
 It excuses "no longer kept" after a purge as well as after a checkpoint, and the new refusal only once a held value has been settled.
