@@ -25,6 +25,9 @@ import (
 // releases are the commits that stored format version 1.
 var releases = []string{"72bdadd", "29536ac", "f97c062"}
 
+// fourth is the first release that stored version 2. It syncs with today's.
+const fourth = "49c67af"
+
 // programs has, for each release and for today, a function that builds its programs once and returns their folder.
 var programs = map[string]func() (string, error){}
 
@@ -37,7 +40,7 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		panic(err)
 	}
-	for _, release := range append(releases, today) {
+	for _, release := range append(releases, fourth, today) {
 		programs[release] = sync.OnceValues(func() (string, error) { return build(release, filepath.Join(dir, release)) })
 	}
 	m.Run()

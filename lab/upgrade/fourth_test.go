@@ -1,0 +1,93 @@
+//go:build unix
+
+package upgrade
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+// Servers and devices leave the fourth release one at a time. After each step, devices of both releases work and sync.
+func TestFromTheFourthReleaseOneAtATime(t *testing.T) {
+	v, all := newVault(t, fourth, "laptop", "desk", "nas", "phone")
+	laptop, desk, nas, phone := all[0], all[1], all[2], all[3]
+	nas.locked = true
+	want, files := map[string]string{}, map[string]string{}
+	set := func(d *device, path, value string) { d.set(path, value); want[path] = value }
+	purge := func(d *device, path string) { d.purge(path); delete(want, path) }
+	attach := func(d *device, name string) {
+		files[name] = strings.Repeat(name, 40_000)
+		v.ok(os.WriteFile(v.path(name), []byte(files[name]), 0o600))
+		d.must("", "attach", "bank", v.path(name))
+	}
+	expect := func(d *device, held ...string) {
+		t.Helper()
+		d.expect(want, held...)
+		for name, file := range files {
+			if d.must("", "attachment", "get", "bank", name) != file {
+				t.Errorf("%s has another %s", d.name, name)
+			}
+		}
+	}
+
+	for _, path := range []string{"bank", "mail", "shop", "purged/before", "purged/new-side", "purged/old-side"} {
+		set(laptop, path, "first "+path)
+	}
+	attach(laptop, "before")
+	purge(laptop, "purged/before")
+	rounds(all...)
+	laptop.must("", "backup", v.path("backup"))
+	inBackup := laptop.passwords()
+	set(laptop, "laptop/local", "never left")
+
+	// One device, with the earlier servers. Each side edits, attaches and purges, and so writes a checkpoint.
+	laptop.upgrade()
+	if n := laptop.status().LocalOnly; n != 1 {
+		t.Errorf("%d edits are local-only after the upgrade, want 1", n)
+	}
+	expect(laptop)
+	set(laptop, "mail", "new side")
+	attach(laptop, "new-side")
+	purge(laptop, "purged/new-side")
+	set(desk, "shop", "old side")
+	attach(desk, "old-side")
+	purge(desk, "purged/old-side")
+	rounds(all...)
+	expect(laptop)
+	expect(desk)
+	v.expectInStep(all...)
+
+	// The servers, while a deposit waits in them, and the locked device. The new side removes a device of the old.
+	set(phone, "phone", "before its removal")
+	phone.sync()
+	v.serve(today)
+	nas.upgrade()
+	rounds(laptop, desk, nas)
+	laptop.must("", "devices", "remove", "phone", "--yes")
+	phone.set("bank", "thief")
+	v.ok(phone.carry(desk))
+	set(desk, "desk", "beside the removal")
+	rounds(laptop, desk, nas)
+	expect(laptop, "thief")
+	expect(desk, "thief")
+	if nas.status().Held == 0 {
+		t.Error("the locked device does not warn of the held edit")
+	}
+
+	// The last device, with an edit that has not left it. Then a newcomer.
+	set(desk, "desk/local", "never left")
+	desk.upgrade()
+	newcomer := desk.pair(v.device("new", today))
+	rounds(desk, newcomer, laptop, nas)
+	nas.locked = false
+	for _, d := range []*device{laptop, desk, nas, newcomer} {
+		expect(d, "thief")
+	}
+	v.expectInStep(laptop, desk, nas, newcomer)
+
+	v.stopServers()
+	recovered := v.device("recovered", today)
+	recovered.must(v.paperKey, "recover", "--backup", v.path("backup"), "--name", "recovered", "--yes", "--no-servers")
+	recovered.expect(inBackup)
+}
