@@ -271,8 +271,9 @@ func (h *handing) copyAll() error {
 	return h.announce()
 }
 
-// nameAttachments saves the leftovers' chunks that the records have and the history no longer names. A checkpoint
-// leaves out a held attachment that no device could fetch, and its edit needs no copy.
+// nameAttachments saves the leftovers' chunks that the records have and the history may not go on naming. A checkpoint
+// leaves out a held attachment that no device could fetch, and its edit needs no copy. Such a checkpoint may be
+// on its way, and this device locked by then, so only an edit of its own is sure to keep a held one.
 func (h *handing) nameAttachments() error {
 	state, err := h.Records()
 	if err != nil {
@@ -286,7 +287,14 @@ func (h *handing) nameAttachments() error {
 	}
 	chunks := state.AttachmentsWithout(func(chunk format.Hash) bool { return !h.hasChunk(chunk) })
 	chunks = slices.DeleteFunc(chunks, func(chunk format.Hash) bool { return !brought[chunk] })
-	_, err = h.save(records.Naming(unnamedBy(chunks, h.active, h.outside(h.active))), nil)
+	applied := state.AttachmentsWithout(func(format.Hash) bool { return true })
+	held := slices.DeleteFunc(slices.Clone(chunks), func(chunk format.Hash) bool {
+		_, applies := slices.BinarySearchFunc(applied, chunk, format.Hash.Compare)
+		return applies
+	})
+	chunks = slices.Concat(unnamedBy(chunks, h.active, h.outside(h.active)), unnamedBy(held, nil, h.graph.Chain(h.id)))
+	slices.SortFunc(chunks, format.Hash.Compare)
+	_, err = h.save(records.Naming(slices.Compact(chunks)), nil)
 	return err
 }
 

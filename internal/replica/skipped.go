@@ -84,8 +84,7 @@ func (r *Replica) revivedAttachments() []format.Hash {
 // mustReviveAttachment reports whether the active checkpoints left out a held attachment which has
 // come to apply, or which this device turns out to have.
 func (r *Replica) mustReviveAttachment() bool {
-	heldAny := func(k *checkpoint) bool { return k.Op.Applied != nil }
-	stillHolds := slices.ContainsFunc(r.active, heldAny) && r.held() > 0
+	stillHolds := len(r.active) > 0 && r.held() > 0
 	if !stillHolds && !slices.ContainsFunc(r.active, r.heldWhatNowApplies) {
 		return false
 	}
