@@ -34,7 +34,11 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 		p.Twin, p.TwinAt = r.sharedTips(p.Stated.Statement.Frontier(), frontier), r.wall
 	}
 	r.rememberBranch(p)
+	otherGaps := !sameGaps(p.Stated, s)
 	p.Stated, p.Frontier, p.Statement, p.Arrived = s, frontier, s.Raw, r.wall
+	if otherGaps {
+		r.unsate(p)
+	}
 	r.out.StatusChanged = true
 	r.chores = r.chores || moved && r.checkpointWaits()
 	// A checkpoint that no peer offers any more may never come whole.

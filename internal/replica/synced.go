@@ -44,6 +44,9 @@ func (r *Replica) highestHole(p *Peer, row *format.Row) uint64 {
 	return highest
 }
 
+// One rule says whether a peer has the attachments of the edits that it holds. Ahead of the gaps in its statement it
+// has them. Behind a gap, which may never close, it has those that are held here if it is sated (wants.go).
+
 // mayLackChunks reports whether a peer that holds an edit may lack its attachments.
 func (r *Replica) mayLackChunks(p *Peer, row *format.Row, n *history.Node) bool {
 	if n.Kind == format.Edit && len(r.stillNeeded(n)) == 0 {
@@ -52,14 +55,18 @@ func (r *Replica) mayLackChunks(p *Peer, row *format.Row, n *history.Node) bool 
 	if r.mayHaveSkipped(p, n) {
 		return true
 	}
+	// Another's edit whose attachment never came here either is no safer on this device than on the peer.
+	foreign := !n.Local && n.Author != r.id || n.Original != nil
+	hasAsMuch := p.sated() && (r.hasChunks(n.Chunks) || foreign)
+	return !hasAsMuch && r.behindGap(p, row, n)
+}
+
+// behindGap reports whether a peer's statement leaves it open that it lacks a chunk of an edit.
+func (r *Replica) behindGap(p *Peer, row *format.Row, n *history.Node) bool {
 	if row.Gap != 0 && n.Seq >= row.Gap {
-		// A gap that this device has too may never close. Then only what the peer asks for shows what it has beyond it.
-		// Another's edit whose attachment never came here either is no safer on this device than on the peer.
-		foreign := !n.Local && n.Author != r.id || n.Original != nil
-		lacksOnlyLostChunks := p.Sated >= p.News && r.gap(n.Author) != 0 && (r.hasChunks(n.Chunks) || foreign)
-		return !lacksOnlyLostChunks
+		return true
 	}
-	if !p.lacksBaseChunks() || r.gapMayBeLost(p) && p.Sated >= p.News && r.hasChunks(n.Chunks) {
+	if !p.lacksBaseChunks() {
 		return false
 	}
 	// They may be those of any edit under its bases.
@@ -111,20 +118,8 @@ func (r *Replica) hasErasedChunks(p *Peer, author format.DeviceID) bool {
 		return false
 	}
 	row := p.Stated.Row(author)
-	gap := p.lacksBaseChunks() || row != nil && row.Gap != 0 && row.Gap <= r.graph.Floor(author)
-	// Where chunks are missing here too, as an erased seal's are, only what the peer asks for tells them apart.
-	goneHereToo := r.lacksBaseChunks() || r.state.OwnSeal != nil && r.graph.Get(r.state.OwnSeal.Hash) == nil
-	// A peer that still stores the edit asks for each chunk of it that it lacks, so its word is exact.
-	storesEdit := !p.lacksBaseChunks()
-	return !gap || (goneHereToo || storesEdit || r.gapMayBeLost(p)) && p.Sated >= p.News
-}
-
-// gapMayBeLost reports whether a peer's gap in its base may be one that this device would have too, if both had erased as far.
-func (r *Replica) gapMayBeLost(p *Peer) bool {
-	if slices.ContainsFunc(p.Stated.Bases, func(base format.Digest) bool { return !slices.Contains(p.Stated.Uses, base) }) {
-		return true
-	}
-	return slices.ContainsFunc(r.active, func(k *checkpoint) bool { return !r.hasChunks(k.attachments()) })
+	behindGap := p.lacksBaseChunks() || row != nil && row.Gap != 0 && row.Gap <= r.graph.Floor(author)
+	return !behindGap || p.sated()
 }
 
 // LocalOnly counts the edits, whoever wrote them, that no paired peer is known to hold.

@@ -116,8 +116,29 @@ func (r *Replica) TakeWants(p *Peer, m *Mail) (changed bool) {
 	}
 	if p.lacks.whole && !slices.ContainsFunc(wants, r.HoldsChunk) && (!p.lacks.noRoom || r.heldOf(p.lacks) == nil) {
 		p.Sated = m.Stated.Counter
+	} else {
+		r.unsate(p)
 	}
 	return changed
+}
+
+// sated reports whether a peer has listed all the chunks that it lacks, none of them is held here, and nothing
+// has been heard or stored since that may change this.
+func (p *Peer) sated() bool { return p.Sated != 0 && p.Sated >= p.News }
+
+// unsate takes back a peer's word that it lacks nothing held here. A restart must not bring it back.
+func (r *Replica) unsate(p *Peer) {
+	if p.sated() && p.hasGap() {
+		r.mustSave, r.out.StatusChanged = true, true
+	}
+	p.Sated = 0
+}
+
+func sameGaps(a, b *format.SignedStatement) bool {
+	gaps := func(s *format.SignedStatement) (rows []format.Row) {
+		return slices.DeleteFunc(slices.Clone(s.Rows), func(row format.Row) bool { return row.Gap == 0 })
+	}
+	return slices.EqualFunc(gaps(a), gaps(b), func(x, y format.Row) bool { return x.Device == y.Device && x.Gap == y.Gap })
 }
 
 // noteWanted adds a chunk that has come to the wants of the peers that had named it briefly.
@@ -126,8 +147,7 @@ func (r *Replica) noteWanted(chunk format.Hash) {
 		if !p.lacks.has(chunk) && (p.lacks.whole || !p.hasGap()) {
 			continue
 		}
-		// Its word that it lacks nothing held here no longer stands.
-		p.Sated = 0
+		r.unsate(p)
 		if p.lacks.has(chunk) && !p.lacks.noRoom && !slices.Contains(p.Wants, chunk) {
 			p.Wants = append(p.Wants, chunk)
 		}
