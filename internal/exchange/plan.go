@@ -44,7 +44,7 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 			return slices.DeleteFunc(slices.Clone(parts), func(part *Part) bool { return !slices.Contains(part.For, p) })
 		}
 		snapshots := x.chunkParcels(x.snapshotChunksFor(p), maxPacked, min(packSize, limit))
-		sealed := x.chunkParcels(x.SealedChunksFor(p), maxPacked, min(packSize, limit))
+		sealed := x.chunkParcels(slices.Concat(x.SealedChunksFor(p), x.NewSnapshotsFor(p)), maxPacked, min(packSize, limit))
 		attachments := x.chunkParcels(x.attachmentsFor(p), maxPacked, min(packSize, limit))
 		// Each is of use only after those before it.
 		queues = append(queues, slices.Concat(

@@ -24,29 +24,51 @@ func (r *Replica) adoptPurges() {
 	}
 }
 
+// lookUnderStalled merges the records if a checkpoint has stopped coming, since only they tell whether it was for a purge.
+func (r *Replica) lookUnderStalled() {
+	stalled := func(k *checkpoint) bool {
+		return !slices.Contains(r.usable, k) && !r.isComing(k) && !r.supersededBy(r.active, k)
+	}
+	if !r.merged() && slices.ContainsFunc(r.checkpoints, stalled) {
+		_, _ = r.Records()
+	}
+}
+
+// isComing reports whether the rest of a checkpoint is still expected.
+func (r *Replica) isComing(k *checkpoint) bool {
+	return r.Since(k.stored).Abs() <= PurgePatience || r.speaks(r.peer(k.Author))
+}
+
+func (r *Replica) speaks(p *Peer) bool { return p != nil && r.Since(p.Arrived).Abs() <= PurgePatience }
+
 // AwaitsPurgeCheckpoint reports whether this device will write a checkpoint unless another does within PurgePatience.
 func (r *Replica) AwaitsPurgeCheckpoint() bool {
 	return r.merged() && (len(r.active) > 1 && r.records.Crossed() || slices.ContainsFunc(r.records.Purges(), r.lacksCheckpoint))
 }
 
-// lacksCheckpoint reports whether another device's purge is under none. One that has come
-// since is on its way to being used, or else calls for repair.
+// lacksCheckpoint reports whether another device's purge is under none that is usable.
 func (r *Replica) lacksCheckpoint(purge records.Origin) bool {
 	n := r.graph.Get(purge.Rev)
-	return n != nil && !n.Local && !slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return history.TopOf(k.Parents, n.Author) >= n.Seq })
+	return n != nil && !n.Local && !slices.ContainsFunc(r.usable, func(k *checkpoint) bool { return k.mayCover(n) })
 }
 
+func (k *checkpoint) mayCover(n *history.Node) bool {
+	return history.TopOf(k.Parents, n.Author) >= n.Seq
+}
+
+// isOrphan reports whether a purge's checkpoint is no longer expected. A device that has one to give is waited
+// for only while it speaks: it may have left for good with part of that unsent.
 func (r *Replica) isOrphan(purge records.Origin) bool {
 	if !r.lacksCheckpoint(purge) {
 		return false
 	}
 	n := r.graph.Get(purge.Rev)
+	coming := func(k *checkpoint) bool { return k.mayCover(n) && r.isComing(k) }
 	author := r.peer(n.Author)
-	if author != nil && r.MustFetchFrom(author) {
+	if slices.ContainsFunc(r.checkpoints, coming) || r.speaks(author) && r.MustFetchFrom(author) {
 		return false
 	}
-	lacksChunks := func(row format.Row) bool { return row.Gap != 0 }
-	return r.Since(n.Stored) > PurgePatience || author != nil && slices.ContainsFunc(author.Stated.Rows, lacksChunks)
+	return r.Since(n.Stored).Abs() > PurgePatience || author != nil && author.hasGap()
 }
 
 // mustJoin reports whether a purge may have crossed another checkpoint, whose snapshot then keeps the purged record
