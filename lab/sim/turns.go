@@ -2,14 +2,19 @@ package sim
 
 import (
 	"errors"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
 
 	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/replica"
 )
 
-// settle has all devices online together, which phones seldom are. Here they only take turns, through the mailboxes.
+// settle has all devices online together, which phones seldom are. Here they only take turns, through the mailboxes
+// or by bundle. Some may stay locked, and some away.
 
 const (
 	// maxRounds is how often each device may have its turn before they must agree.
@@ -20,33 +25,139 @@ const (
 
 var errBusy = errors.New("its round is not over")
 
+// rota says who takes turns, and how.
+type rota struct {
+	away, locked []*device
+	byBundle     bool
+	bundles      map[*device]bundleFile // the latest of each
+	takers       []*device
+	limit        time.Duration
+	// goOn asks for the check that erasing and joining go on (absence.go).
+	goOn bool
+	// keysWanted says that a taker has warned of edits that it cannot read, so that the owner unlocks the others.
+	keysWanted bool
+	newcomer   *device
+}
+
+// rota reads the words of the turns command.
+func (l *line) rota() *rota {
+	r := &rota{bundles: map[*device]bundleFile{}, goOn: len(l.words) > 0}
+	for len(l.words) > 0 {
+		switch word := l.word(); word {
+		case "away":
+			r.away = l.someDevices()
+		case "locked":
+			r.locked = l.someDevices()
+		case "bundles":
+			r.byBundle = true
+		case "any":
+			l.drawRota(r)
+		default:
+			fail("script", "turns cannot be %q", word)
+		}
+	}
+	return r
+}
+
+// drawRota has the seed choose. Each device is away or locked in one run of four.
+func (w *world) drawRota(r *rota) {
+	dice := rand.New(w.stream("rota"))
+	r.byBundle = dice.IntN(4) == 0
+	for _, d := range w.devices {
+		switch dice.IntN(4) {
+		case 0:
+			r.away = append(r.away, d)
+		case 1:
+			r.locked = append(r.locked, d)
+		}
+	}
+}
+
 // takeTurns heals the world, and requires that the devices come to agree with no two of them running at once.
-func (w *world) takeTurns() {
+func (w *world) takeTurns(r *rota) {
 	if w.misled(w.allRevisions()) {
 		fail("script", "nothing is promised until each device that has lied is removed")
 	}
 	w.heal(w.servers, false)
-	limit := turnLimit + w.transferTime(nil)
+	r.limit = turnLimit + w.transferTime(nil)
 	for _, d := range w.devices {
 		d.stop()
-	}
-	takers := slices.DeleteFunc(slices.Clone(w.devices), func(d *device) bool { return d.destroyed })
-	var err error
-	for round := range maxRounds {
-		for _, d := range takers {
-			d.takeTurn(limit)
+		d.locked = slices.Contains(r.locked, d)
+		if !d.destroyed && !slices.Contains(r.away, d) {
+			r.takers = append(r.takers, d)
 		}
-		if err = w.agreeApart(takers); err == nil {
+	}
+	w.logf("turns: %d away, %d locked, by bundle %v", len(r.away), len(r.locked), r.byBundle)
+	w.leave(r)
+	w.agreeInTurns(r)
+	if r.goOn {
+		w.checkGoesOn(r)
+	}
+}
+
+func (w *world) agreeInTurns(r *rota) {
+	var err error
+	for round := 0; round < maxRounds; round++ {
+		had := r.newcomersStock()
+		r.round()
+		if err = w.agreeApart(r); err == nil {
 			w.stats["most rounds of turns"] = max(w.stats["most rounds of turns"], round+1)
 			return
+		}
+		if r.newcomersStock() > had {
+			round-- // A whole vault may be many times the quota.
 		}
 	}
 	fail("turns", "after %d rounds: %v", maxRounds, err)
 }
 
+func (r *rota) round() {
+	for _, d := range r.takers {
+		r.byBundle = r.byBundle || r.goOn && d.outgrowsQuota()
+		r.turn(d)
+	}
+}
+
+// outgrowsQuota reports whether a device has a chunk or an edit that no deposit could hold. Word of removals
+// may take half of a slot.
+func (d *device) outgrowsQuota() bool {
+	room := d.w.quota
+	if len(d.w.removals) > 0 {
+		room /= 2
+	}
+	items := slices.AppendSeq(slices.Collect(maps.Values(d.disk.Tables[kv.Chunks])), maps.Values(d.disk.Tables[kv.Bodies]))
+	return room != 0 && slices.ContainsFunc(items, func(item []byte) bool { return len(item)+replica.PartOverhead > room })
+}
+
+func (r *rota) turn(d *device) {
+	d.offline = r.byBundle
+	// What only this device has, it can pass on only while unlocked. It says so, and the owner obliges.
+	if d.start(); d.locked && (d.core.HandingOver() || d.core.HoldsLastCopies() || r.keysWanted) {
+		must(0, d.unlock())
+		d.w.stats["unlocked for a turn"]++
+		defer func() { d.locked = true }()
+	}
+	if !r.byBundle {
+		d.takeTurn(r.limit)
+		return
+	}
+	for _, writer := range d.w.devices {
+		if file, ok := r.bundles[writer]; ok && writer != d {
+			_ = d.readBundle(file) // It may be for other devices, or from one that has been removed.
+		}
+	}
+	d.w.pass(time.Second)
+	must(0, d.command(settleNow))
+	if file, err := d.writeBundle(false); err == nil {
+		r.bundles[d] = file
+		d.w.stats["bundles carried in turns"]++
+	}
+	d.stop()
+	d.w.pass(time.Minute)
+}
+
 // takeTurn does what `keystead sync` does with no daemon.
 func (d *device) takeTurn(limit time.Duration) {
-	d.start()
 	d.input(func(c *core.Core) { c.Refresh(true) })
 	err := d.w.await(limit, func() error {
 		if d.flushing || !d.core.Idle() {
@@ -65,20 +176,30 @@ func (d *device) takeTurn(limit time.Duration) {
 }
 
 // agreeApart opens the folders of some devices, with no time for them to speak, and checks that they agree.
-func (w *world) agreeApart(devices []*device) error {
-	for _, d := range devices {
+func (w *world) agreeApart(r *rota) error {
+	for _, d := range r.takers {
 		d.start()
 		defer d.stop()
+		r.keysWanted = r.keysWanted || !d.locked && d.core.Unread().Unreadable > 0
 	}
-	return w.converged(recognises)
+	return w.converged(func(a, b *device) bool { return recognises(a, b) && (!r.byBundle || !strangerOfTheRemoved(a, b)) })
+}
+
+// strangerOfTheRemoved reports whether b knows a only as descending from a device that is out. No bundle would tell a so.
+func strangerOfTheRemoved(a, b *device) bool {
+	m := a.core.Self()
+	for b.core.Roster().Get(m.ID) == nil {
+		m = a.core.Roster().Get(m.Admission.Author)
+	}
+	return !b.core.Roster().Get(m.ID).Paired()
 }
 
 // withTurns has a script end with turns, in place of the first of its closing settles.
-func withTurns(script string) string {
+func withTurns(script, turns string) string {
 	lines := strings.Split(strings.TrimSpace(script), "\n")
 	closing := func(line string) bool { return strings.HasPrefix(line, "settle") || line == "idle" }
 	for closing(lines[len(lines)-1]) {
 		lines = lines[:len(lines)-1]
 	}
-	return strings.Join(append(lines, "turns", "settle", ""), "\n")
+	return strings.Join(append(lines, turns, "settle", ""), "\n")
 }

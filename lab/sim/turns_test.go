@@ -6,7 +6,17 @@ import "testing"
 func TestTurns(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{1, 2, 3, 4, 40, 43} {
-		if r := Run(t.Context(), withTurns(Script(seed)), seed, nil); r.Failure != nil {
+		if r := Run(t.Context(), withTurns(Script(seed), "turns"), seed, nil); r.Failure != nil {
+			t.Errorf("seed %d: %v", seed, r.Failure)
+		}
+	}
+}
+
+// In seeds 13 and 69 a device leaves with part of an attachment sent. Seed 81 goes by bundle.
+func TestTurnsWithDevicesAwayOrLocked(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{1, 2, 13, 69, 81} {
+		if r := Run(t.Context(), withTurns(Script(seed), "turns any"), seed, nil); r.Failure != nil {
 			t.Errorf("%v\nreplay: keystead-lab sim --turns --seed %d", r.Failure, seed)
 		}
 	}

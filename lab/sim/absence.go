@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/kv"
+)
+
+// A device that stays away may have said more than it has sent. This file requires that the others do without it.
+
+// daysToErase is a week's wait for what an absent device might give, the week before erasing, and slack.
+const daysToErase = 17
+
+func (w *world) words(words ...string) *line { return &line{w, words} }
+
+func settleNow(c *core.Core) error {
+	c.Settle()
+	return nil
+}
+
+// leave lets each device that will stay away do a last thing, and have one turn, which may be cut short.
+func (w *world) leave(r *rota) {
+	dice := rand.New(w.stream("leaving"))
+	for _, d := range r.away {
+		if d.destroyed {
+			continue
+		}
+		d.offline = r.byBundle
+		d.start()
+		path := "left-by-" + d.name
+		_ = d.put(path, d.unique()) // A device that is out refuses all of these.
+		switch dice.IntN(4) {
+		case 0:
+			_ = d.purge(w.words(path))
+			_ = d.command(settleNow)
+		case 1:
+			_ = d.attach(w.words(path, d.unique(), "300k"))
+		case 2:
+			_ = d.renew(w.words())
+		}
+		if dice.IntN(2) == 0 {
+			r.turn(d)
+		} else {
+			w.pass(time.Duration(dice.IntN(3000)) * time.Millisecond)
+			d.stop()
+		}
+		w.stats["devices that stay away"]++
+	}
+}
+
+// circle returns an unlocked taker that can write, and the other takers that it counts as paired.
+func (w *world) circle(r *rota) (owner *device, others []*device) {
+	for _, d := range r.takers {
+		d.start()
+		defer d.stop()
+	}
+	survivors := w.survivors()
+	i := slices.IndexFunc(survivors, func(d *device) bool {
+		out := slices.ContainsFunc(survivors, func(o *device) bool { return !recognises(d, o) })
+		return !d.locked && !out && !d.core.Joining() && !d.core.IsRestored()
+	})
+	if i < 0 {
+		return nil, nil
+	}
+	owner = survivors[i]
+	return owner, slices.DeleteFunc(survivors, func(d *device) bool { return d == owner || !owner.core.Roster().Get(d.id).Paired() })
+}
+
+// checkGoesOn has a taker purge a record and pair a device. With a turn each a day, that must join, and all must erase.
+func (w *world) checkGoesOn(r *rota) {
+	owner, others := w.circle(r)
+	if owner == nil {
+		return
+	}
+	owner.start()
+	path, name := "goes-on-"+owner.unique(), fmt.Sprint("newcomer", len(w.devices))
+	if owner.put(path, owner.unique()) != nil {
+		owner.stop()
+		return
+	}
+	secret := w.writes[len(w.writes)-1].revision
+	must(0, owner.purge(w.words(path)))
+	must(0, owner.command(settleNow))
+	must(0, owner.pair(w.words(name)))
+	newcomer := w.device(name)
+	owner.stop()
+	newcomer.stop()
+	r.takers, r.newcomer = append(r.takers, newcomer), newcomer
+	w.agreeInTurns(r)
+	if newcomer.joining {
+		fail("turns", "%s agrees with its sponsor, and is still joining", name)
+	}
+	var waiting []*device
+	for range daysToErase {
+		waiting = slices.DeleteFunc(slices.Concat(others, []*device{owner, newcomer}), func(d *device) bool { return !d.disk.whole.has(secret) })
+		if len(waiting) == 0 {
+			w.stats["purges erased in turns"]++
+			return
+		}
+		w.pass(day)
+		r.round()
+	}
+	// An edit whose key no taker has stops checkpoints, and the device says so. See the known script erasing-waits-for-a-key.
+	owner.start()
+	defer owner.stop()
+	if owner.core.Unread().Unreadable > 0 && w.needsKeyOfNoTaker(owner, r) {
+		w.stats["purges that wait for an absent key"]++
+		return
+	}
+	fail("turns", "%s has not erased %s after %d days", waiting[0].name, w.label(secret), daysToErase)
+}
+
+// needsKeyOfNoTaker is needsPaperKey, as if the devices that are away were gone.
+func (w *world) needsKeyOfNoTaker(d *device, r *rota) bool {
+	for _, o := range r.takers {
+		o.start()
+		defer o.stop()
+	}
+	return w.needsPaperKey(d)
+}
+
+// newcomersStock counts what the device that checkGoesOn has paired has received while joining.
+func (r *rota) newcomersStock() int {
+	if r.newcomer == nil || !r.newcomer.joining {
+		return 0
+	}
+	disk := r.newcomer.disk
+	return disk.holds.count() + disk.acts.count() + len(disk.Tables[kv.Chunks])
+}
