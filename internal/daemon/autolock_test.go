@@ -58,3 +58,17 @@ func TestALongCallKeepsTheKeysForItselfAlone(t *testing.T) {
 	done()
 	waitUntilLocked(t, h)
 }
+
+func TestLockWaitsForARunningCallButNotForEver(t *testing.T) {
+	h := newHost(t, newVault(t))
+	check(t, h.keys.share(t.Context(), []byte("horse"), time.Hour), nil)
+	done, _ := h.keys.use(false)
+	defer done()
+	began := time.Now()
+	h.keys.unshare()
+	if waited := time.Since(began); waited < lockGrace {
+		t.Errorf("the call lost the keys after %v", waited)
+	}
+	_, err := h.vault.Get("mail")
+	check(t, err, keystead.ErrLocked)
+}

@@ -13,6 +13,9 @@ import (
 // sleep that outlasted the auto-lock time. Timers do not run during sleep.
 const idleCheck = 30 * time.Second
 
+// lockGrace bounds how long the lock command waits for calls that are using the keys. One may be waiting for its input.
+const lockGrace = 3 * time.Second
+
 // keyring decides who may read the vault, and keeps it locked when nobody may.
 //
 // The unlock command opens the vault to every session. A session that brings
@@ -30,7 +33,7 @@ type keyring struct {
 	leases    int
 	shared    bool
 	running   int           // calls that are using the keys
-	lapsed    bool          // the vault was last closed by auto-lock, which lets those calls finish
+	lapsed    bool          // the vault is closed to new calls, and those may finish
 	idleLimit time.Duration // zero: never lock
 	lastUse   time.Time
 	timer     *time.Timer
@@ -90,12 +93,24 @@ func (k *keyring) share(ctx context.Context, passphrase []byte, idleLimit time.D
 	return err
 }
 
+// unshare refuses new calls at once, and returns when the keys have gone. Calls that are under way were not
+// asked for a passphrase, so they get a moment to finish.
 func (k *keyring) unshare() {
 	k.settle(func() {
-		k.shared, k.lapsed = false, false
+		k.shared, k.lapsed = false, true
 		k.arm()
 	})
+	for end := time.Now().Add(lockGrace); k.inUse() && time.Now().Before(end); {
+		time.Sleep(5 * time.Millisecond)
+	}
+	k.settle(func() { k.lapsed = false })
 	k.log.Info("locked")
+}
+
+func (k *keyring) inUse() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.running > 0 && !k.shared
 }
 
 // retire stops the timer and leaves the last locking to Close.
