@@ -44,6 +44,19 @@ func (s *Store) CanMap(size int64) error {
 	return nil
 }
 
+// copyCannotFit reports whether the disk lacks room for the store's entries, however tightly they are packed.
+func (s *Store) copyCannotFit() bool {
+	var least int64
+	_ = s.view(func(tx *bolt.Tx) error { // If they cannot be counted, the copy is tried.
+		return tx.ForEach(func(_ []byte, b *bolt.Bucket) error {
+			least += int64(b.Stats().LeafInuse)
+			return nil
+		})
+	})
+	disk := s.folder.Space(s.folder.dir)
+	return disk.Total != 0 && disk.Free < least
+}
+
 // measure leaves the disk unknown.
 func (s *Store) measure() measures {
 	m := measures{addressBits: bits.UintSize, used: s.db.info.Size()}

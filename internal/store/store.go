@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
+	"syscall"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -249,6 +250,9 @@ func (s *Store) Scrub() error {
 	}
 	if err := s.folder.discard(stagedName); err != nil {
 		return err
+	}
+	if s.copyCannotFit() {
+		return errors.Join(syscall.ENOSPC, s.Shrink()) // Trying would fill the disk for a while, at every Open.
 	}
 	next := &Store{folder: s.folder}
 	if err := next.openNew(stagedName); err != nil {

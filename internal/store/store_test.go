@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -216,6 +217,17 @@ func TestScrubLeavesNoOldValue(t *testing.T) {
 		}
 	}
 	model{}.with(put("kept")).check(t, s)
+}
+
+func TestScrubBeginsNoCopyThatCannotFit(t *testing.T) {
+	s := fresh(t)
+	ok(t, s.Commit([]kv.Write{{Table: kv.Chunks, Key: []byte("file"), Value: make([]byte, 1<<20)}}))
+	s.folder.Space = func(string) Space { return Space{Free: 1 << 19, Total: 1 << 30} }
+	if err := s.Scrub(); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("with room for half of it: %v", err)
+	}
+	s.folder.Space = func(string) Space { return Space{Free: 2 << 20, Total: 1 << 30} }
+	ok(t, s.Scrub())
 }
 
 func FuzzReplay(f *testing.F) {
