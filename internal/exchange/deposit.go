@@ -233,15 +233,20 @@ func (b *Mailbox) TakeUploaded(u *wire.Uploaded) {
 
 // Gossip returns the statements with news that their authors cannot have left here themselves.
 func (b *Mailbox) Gossip() [][]byte {
-	memory := b.memory()
 	return b.x.StatementsOf(func(p *replica.Peer) bool {
-		var deposited uint64
-		for slot, owner := range memory.Owners {
-			if owner == p.ID {
-				deposited = max(deposited, memory.Receipt.Find(slot).Counter)
-			}
-		}
 		isNews := func(reader *replica.Peer) bool { return NewsTo(p, reader) }
-		return OffServers(p) && deposited < p.News+b.offset(p.ID) && slices.ContainsFunc(b.x.Peers(), isNews)
+		return OffServers(p) && b.LacksNewsOf(p) && slices.ContainsFunc(b.x.Peers(), isNews)
 	})
+}
+
+// LacksNewsOf reports whether a peer's slot is older than the news that has come from it by another way.
+func (b *Mailbox) LacksNewsOf(p *replica.Peer) bool {
+	var deposited uint64
+	memory := b.memory()
+	for slot, owner := range memory.Owners {
+		if owner == p.ID {
+			deposited = max(deposited, memory.Receipt.Find(slot).Counter)
+		}
+	}
+	return deposited < p.News+b.offset(p.ID)
 }

@@ -18,6 +18,8 @@ type Part struct {
 	For []*replica.Peer
 	// Attachment says that no password waits for it, so that one mailbox is enough at first.
 	Attachment bool
+	// stated lists those of For whose latest statement lacks it. The others may have a copy that does.
+	stated []*replica.Peer
 }
 
 // Plan lists the parts that this device's slot should hold, in the order to send them.
@@ -46,9 +48,13 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 		snapshots := x.chunkParcels(x.snapshotChunksFor(p), maxPacked, min(packSize, limit))
 		sealed := x.chunkParcels(slices.Concat(x.SealedChunksFor(p), x.NewSnapshotsFor(p)), maxPacked, min(packSize, limit))
 		attachments := x.chunkParcels(x.attachmentsFor(p), maxPacked, min(packSize, limit))
+		// What a copy of the peer may lack comes second, or it could fill the room with what the peer already has.
+		pages := lacked(revisions)
+		forCopy := slices.DeleteFunc(slices.Clone(pages), func(part *Part) bool { return slices.Contains(part.stated, p) })
+		pages = slices.DeleteFunc(pages, func(part *Part) bool { return !slices.Contains(part.stated, p) })
 		// Each is of use only after those before it.
 		queues = append(queues, slices.Concat(
-			lacked(acts), chunks.list(p, snapshots, false), lacked(revisions), chunks.list(p, sealed, false), chunks.list(p, attachments, true),
+			lacked(acts), chunks.list(p, snapshots, false), pages, chunks.list(p, sealed, false), forCopy, chunks.list(p, attachments, true),
 		))
 	}
 	plan, taken := new(Plan), share(queues, quota, wire.MaxParts-maxDismissals-maxReplies)
@@ -126,13 +132,17 @@ func (x *Exchange) actParts(peers []*replica.Peer, limit, room int) (parts []*Pa
 // revisions for the newest, so that one more edit changes few parts.
 func (x *Exchange) revisionParts(peers []*replica.Peer, limit int) (parts []*Part) {
 	type need struct {
-		node *history.Node
-		peer *replica.Peer
+		node   *history.Node
+		peer   *replica.Peer
+		stated bool
 	}
 	var needs []need
 	for _, p := range peers {
-		for _, n := range append(x.RevisionsFor(p), x.RevisionsForCopyOf(p)...) {
-			needs = append(needs, need{n, p})
+		for _, n := range x.RevisionsFor(p) {
+			needs = append(needs, need{n, p, true})
+		}
+		for _, n := range x.RevisionsForCopyOf(p) {
+			needs = append(needs, need{n, p, false})
 		}
 	}
 	slices.SortStableFunc(needs, func(a, b need) int { return history.ByPos(a.node, b.node) })
@@ -156,7 +166,9 @@ func (x *Exchange) revisionParts(peers []*replica.Peer, limit int) (parts []*Par
 			}
 			part.nodes, size = append(part.nodes, n.node), size+n.node.Size
 		}
-		part.add(n.peer)
+		if part.add(n.peer); n.stated && !slices.Contains(part.stated, n.peer) {
+			part.stated = append(part.stated, n.peer)
+		}
 	}
 	for _, p := range parts {
 		p.Parcel = newPage(nil, p.nodes)

@@ -24,7 +24,7 @@ var rules = []struct{ scenario, file, old, new string }{
 	{"dismissal-answers-unknown-approval", "replica/dismissal.go", " || m.Sender.Standing() == membership.Suspended", ""},
 	{"lost-attachment-is-not-local-only", "replica/synced.go", "|| foreign)", "|| false && foreign)"},
 	{"holder-deposits-for-lost-author", "schedule/deposit.go", "leftToOthers := b.Covers(p.Peer) ||", "leftToOthers := !s.ownNews ||"},
-	{"deposit-has-ancestors", "exchange/plan.go", "			needs = append(needs, need{n, p})\n", "if n.Local { needs = append(needs, need{n, p}) }\n"},
+	{"deposit-has-ancestors", "exchange/plan.go", "			needs = append(needs, need{n, p, true})\n", "if n.Local { needs = append(needs, need{n, p, true}) }\n"},
 	{"acknowledgement-waits-in-mailbox", "schedule/deposit.go", "(s.absent(p) || s.passed(p.unconfirmedAt))", "s.absent(p)"},
 	{"statement-voids-word", "schedule/observer.go", "	s.x.Unspare(known)\n", ""},
 	{"another-takes-over-calling", "schedule/call.go", "s.now + tuning.awayGap + tuning.callSlack\n", "s.now + tuning.beacon\n"},
