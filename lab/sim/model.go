@@ -52,6 +52,7 @@ type model struct {
 	branches       int                           // how many revisions have started one
 	used           map[format.DeviceID]set       // the checkpoints that each identity has ever used
 	rosters        map[string]*membership.Roster // by their acts
+	sets           map[*revision]set             // the answers of setOf
 	sightings      map[premises]sighting
 	keyring        crypt.Keyring
 	upgrades       *upgrades
@@ -71,6 +72,7 @@ func newModel() model {
 		forked: map[format.DeviceID]bool{}, copied: map[format.DeviceID]bool{},
 		claims: map[[2]format.DeviceID][][]format.Ref{}, genuine: map[uint64]utterance{}, values: map[string]*write{},
 		used: map[format.DeviceID]set{}, rosters: map[string]*membership.Roster{}, sightings: map[premises]sighting{}, keyring: crypt.Keyring{},
+		sets:     map[*revision]set{},
 		theft:    theft{thiefs: map[format.DeviceID]bool{}},
 		betrayal: betrayal{traitors: map[format.DeviceID]uint64{}, invented: map[format.Hash]bool{}, planting: map[format.Hash]bool{}},
 	}
