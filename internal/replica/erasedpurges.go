@@ -26,6 +26,14 @@ func (r *Replica) noteSummarized(e *estate) {
 	}
 }
 
+// noteShared adds those of the vault's tips that the snapshots have merged. The vault may lack the snapshots' own
+// tips, and cannot tell by numbers whether they continue its chains or branch off.
+func (r *Replica) noteShared(e *estate, tips []format.Ref) {
+	merged := r.graph.Under(e.Summarized)
+	shared := slices.DeleteFunc(slices.Clone(tips), func(t format.Ref) bool { return !merged.Has(t) })
+	e.Summarized = append(slices.Clip(e.Summarized), shared...)
+}
+
 func (e *estate) oldSummaries() (summaries []*legacy.Summary) {
 	for _, data := range e.Summaries {
 		if s, err := legacy.ParseSummary(data); err == nil {
@@ -49,7 +57,8 @@ func (h *handing) erasedPurges(state *records.State, store *leftover) (copies []
 	summaries := store.Estate.oldSummaries()
 	unseen := func(o records.Origin) bool {
 		tooOld := func(s *legacy.Summary) bool { return h.isOld(o) && s.TooOld(refOf(o)) }
-		return !folder.Saw(o) && !slices.ContainsFunc(summaries, tooOld)
+		likely := !h.isOld(o) && h.summarized(store.Estate, o, history.Likely)
+		return !folder.Saw(o) && !likely && !slices.ContainsFunc(summaries, tooOld)
 	}
 	for _, record := range state.List(true) {
 		if had[record.ID] || had[record.Path] || slices.ContainsFunc(state.Origins(record.Path), unseen) {
@@ -103,6 +112,11 @@ func (h *handing) readFolder(store format.DeviceID) *records.Folder {
 		if h.isOld(o) {
 			return slices.ContainsFunc(summaries, func(s *legacy.Summary) bool { return s.Names(o) })
 		}
-		return !numbers(e.Lacks, runOf(refOf(o))) && h.graph.Cover(o.Author, e.Summarized, history.Likely).HasRef(refOf(o))
+		return h.summarized(e, o, history.Proved)
 	}}
+}
+
+// summarized reports whether an estate's snapshots have merged an edit. Only proof will do for ending a value.
+func (h *handing) summarized(e *estate, o records.Origin, trust history.Trust) bool {
+	return !numbers(e.Lacks, runOf(refOf(o))) && h.graph.Cover(o.Author, e.Summarized, trust).HasRef(refOf(o))
 }

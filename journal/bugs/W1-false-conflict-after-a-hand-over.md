@@ -13,6 +13,9 @@ And the field has one live write, so no other can have replaced it. If any of th
 
 **Not chosen.** Taking every value that the snapshot has seen and lacks for replaced. A thief's purge, or a thief's concurrent value, would then [hide a good password](L4-salvaged-value-with-a-broken-line.md).
 
+**The first fix lost a value**, which the simulator found (default seed 141). It took a snapshot to have seen every edit with a lower number, also one on a restored disk's other branch.
+Now hashes must show it: the folder notes which of the vault's tips its snapshots have. The scenario is `hand-over-beside-another-branch`.
+
 **Tests.** `TestAFolderWithManyErasedEditsOfAFieldIsPairedAgainWithNoConflict`, seen to fail without the fix, and `forgotten_test.go`, which also has the three cases in which the value must stay.
 
 **Changed tests.** `TestHandingOverManyErasedEditsMakesNoConflict`, which was expected to fail, now gives the copy the folder's snapshot, as a hand-over does.
