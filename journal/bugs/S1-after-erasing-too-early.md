@@ -14,7 +14,7 @@ All need a late **purge**, or a hole that stays open. The first two also need a 
 | An edit that only he and that device had is lost (6075, 44718, 45047). So is one that he has replaced more than ten times, or a held one that he replaced (21567) | `purged-by-a-thief-for-six-weeks` |
 | A replaced password is back, in a conflict with the current one (3329) | `link-purged-by-a-thief-for-six-weeks` |
 | A purged password shows again until `undo --paper`, since the link to it is in the attic (44983) | `purged-value-waits-for-the-attic` |
-| A concurrent password goes to the history and not into a conflict, by the guess that salvaging makes where history breaks off (`--tangles` 40105) | `salvage-ends-a-concurrent-value` |
+| A concurrent password goes to the history and not into a conflict, by the guess that salvaging makes where history breaks off (`--tangles` 40105, 930191) | `salvage-ends-a-concurrent-value` |
 | While a hole is open, one device shows an old password in a conflict and another does not, since they salvage from different snapshots (`--tangles` 40124) | `holes-salvaged-from-different-snapshots` |
 
 **The first cannot be fixed while purges end.** Take two histories. In one, B is the owner's and purges a record while A lies in a drawer. In the other, B is stolen, A has removed it, and no server tells C.
@@ -53,5 +53,7 @@ For 900811 I first blamed the model, and excused edits that a backup had left be
 | `replay` | A checkpoint over a late seal is not counted as used | The model looked only at edits |
 | `replay` and others | A new checkpoint must have each given-up edit that its author stores | The new rule |
 | `lost-edit`, `revived` | Also run before any attic is read, for all that is in none | New |
+| `converge`, `holes` (`--tangles` 180) | A device's week with holes begins when it is paired | The new rule. `holes` is the stricter for it |
+| `same-records` (1469, default 194) | An unread edit that a checkpoint leaves out of its set is not taken for given up | The model took all ancestors for the set |
 | `void` | The product's void removals are held against who signed them | New |
 | planted bugs | "given-up edit copied on one device's word" is gone with its code; the one for `Follows` has the scenario `copy-falls-with-a-second-removal` | |
