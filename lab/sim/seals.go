@@ -17,7 +17,6 @@ import (
 type upgrades struct {
 	seals  map[*revision]*oldHoldings
 	merges map[*revision]oldMerge // by checkpoint
-	sets   map[*revision]set      // the answers of setOf
 }
 
 // oldHoldings is the revisions of version 1 on a disk, erased ones too, and the checkpoints that it had erased to.
@@ -40,7 +39,7 @@ type oldMerge struct {
 }
 
 func newUpgrades() *upgrades {
-	return &upgrades{seals: map[*revision]*oldHoldings{}, merges: map[*revision]oldMerge{}, sets: map[*revision]set{}}
+	return &upgrades{seals: map[*revision]*oldHoldings{}, merges: map[*revision]oldMerge{}}
 }
 
 // dropUnsealed runs before a transaction is applied. What an upgrade deletes goes into a seal, and not to the attic.
