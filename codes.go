@@ -18,6 +18,7 @@ const (
 	FindingStale         = "stale"
 	FindingContested     = "contested"
 	FindingDisputed      = "disputed"
+	FindingCutEdit       = "cut-edit"
 	FindingRestored      = "restored"
 	FindingRemoved       = "removed"
 	FindingOutdated      = "outdated"
@@ -99,6 +100,7 @@ var remedies = map[replica.Kind]Remedy{
 	FindingStale:         RemedySync,
 	FindingContested:     RemedyRecover,
 	FindingDisputed:      RemedyReviewHeld,
+	FindingCutEdit:       RemedyAcknowledge,
 	FindingRestored:      RemedyRenew,
 	FindingRemoved:       RemedyJoin,
 	FindingOutdated:      RemedyUpgrade,

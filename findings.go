@@ -13,7 +13,7 @@ import (
 // Finding is something that the device noticed about the history, a peer or a server.
 type Finding struct {
 	ID string `json:"id"`
-	// Kind is "diverged", "equivocation", "server-fault", "server-reset", "server-refusal", "stale", "outdated" or "disputed";
+	// Kind is "diverged", "equivocation", "server-fault", "server-reset", "server-refusal", "stale", "outdated", "disputed" or "cut-edit";
 	// or, about membership, "contested", "restored", "removed" or "membership".
 	Kind string `json:"kind"`
 	// Severity is "info", "warning" or "alarm".
@@ -161,6 +161,10 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 		return first + " signed a summary of the vault that does not match this device's history. That device is in other hands or was misled by one that is.",
 			"This device has erased nothing that the paper key cannot bring back for 30 days. Once unlocked, it corrects the others where it can.",
 			"if it is not in your hands, `" + remove(0) + "`; then `keystead undo --paper` lists any record that it hid"
+	case replica.CutEdit:
+		return "Only the first part of a large edit by " + first + " has arrived, and it now shows. An import may lack records, a folder may be in two places, and one very large record may show older values.",
+			"No value that this device had is lost, and the rest applies or is held if it still comes.",
+			"check `keystead log --device " + f.Devices[0].String()[:shortID] + "`, and `keystead undo` that edit or make it again; then `keystead forks ack " + f.ID + "`"
 	case replica.Restored:
 		return "This device holds less than it once did. Its data was restored from a backup, or copied to a second machine.",
 			"Edits that had reached another device come back from it. Any that had not are missing here, so keep every other copy of this folder.",

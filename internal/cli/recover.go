@@ -25,8 +25,8 @@ func (a *app) backupCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if status.MissingChunks > 0 || status.Restored {
-			a.warn("this device lacks some %s, and so will the backup; sync, then back up again", cmp.Or(when(status.Restored, "edits"), "attachments"))
+		if lacksEdits := status.Restored || status.AwaitHistory > 0; lacksEdits || status.MissingChunks > 0 {
+			a.warn("this device lacks some %s, and so will the backup; sync, then back up again", cmp.Or(when(lacksEdits, "edits"), "attachments"))
 		}
 		if err := downloadSealed(a, out, daemon.Backup, daemon.None{}); err != nil {
 			return fmt.Errorf("back up: %w", err)

@@ -142,8 +142,9 @@ type Op struct {
 	Settled []Ref     `cbor:"32,keyasint,omitempty"` // Settle: tips of unpaired authors. After lists hand-overs.
 	// BodyVersion is the version of an Edit's plaintext if that is above 1, for a locked device to see.
 	BodyVersion uint8 `cbor:"33,keyasint,omitempty"`
-	// More says that an Edit goes on in its author's next revision.
-	More bool `cbor:"70,keyasint,omitempty"`
+	// More says that an Edit goes on in its author's next revision, and Continues that this is such a revision.
+	More      bool `cbor:"70,keyasint,omitempty"`
+	Continues bool `cbor:"71,keyasint,omitempty"`
 }
 
 // Cut is what the signer had seen of one device.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
+	"slices"
 	"unsafe"
 
 	"keystead.example/keystead/internal/format"
@@ -327,6 +328,13 @@ func parseBody(data []byte) (b body, ok bool) {
 type packer struct {
 	Draft
 	start [bodyStart]byte
+	run   run
+}
+
+// run is the changes to one family of records with which the last body ends.
+type run struct {
+	family       family
+	data, chunks int // where they begin
 }
 
 func (p *packer) begin(kind byte, salt []byte) {
@@ -334,7 +342,8 @@ func (p *packer) begin(kind byte, salt []byte) {
 	copy(p.start[2:], salt)
 }
 
-// add appends a change, which in a bare body starts with its ID.
+// add appends a change, which in a bare body starts with its ID. A device may get only the first bodies of an edit, and
+// some of a record's changes can give it an old value, so those that follow each other share a body if they fit one.
 func (p *packer) add(raw []byte) {
 	var chunks []format.Hash
 	c := change{raw: raw}
@@ -345,16 +354,34 @@ func (p *packer) add(raw []byte) {
 		chunks = w.appendChunks(chunks)
 		p.Purges = p.Purges || w.key == keyPurge && !isQuarantined(p.start[1])
 	}
-	var b *Body
-	if n := len(p.Bodies); n > 0 {
-		b = &p.Bodies[n-1]
+	if len(p.Bodies) == 0 || [bodyStart]byte(p.last().Data) != p.start {
+		p.open(nil, nil)
 	}
-	if b == nil || [bodyStart]byte(b.Data) != p.start ||
-		len(b.Data)+binary.MaxVarintLen32+len(raw) > format.MaxBody || len(b.Chunks)+len(chunks) > format.MaxChunksPerEdit {
-		p.Bodies = append(p.Bodies, Body{Data: append([]byte(nil), p.start[:]...)})
-		b = &p.Bodies[len(p.Bodies)-1]
+	b := p.last()
+	if f := familyOf(c.header().record); f != p.run.family {
+		p.run = run{f, len(b.Data), len(b.Chunks)}
+	}
+	fits := func(size, named int) bool {
+		return size+binary.MaxVarintLen32+len(raw) <= format.MaxBody && named+len(chunks) <= format.MaxChunksPerEdit
+	}
+	if len(b.Data) > bodyStart && !fits(len(b.Data), len(b.Chunks)) {
+		data, named := b.Data[p.run.data:], b.Chunks[p.run.chunks:]
+		if !fits(bodyStart+len(data), len(named)) {
+			data, named = nil, nil
+		}
+		b.Data, b.Chunks = b.Data[:len(b.Data)-len(data)], b.Chunks[:len(b.Chunks)-len(named)]
+		p.open(data, named)
+		b = p.last()
 	}
 	b.Data, b.Chunks = appendList(b.Data, raw, 1), append(b.Chunks, chunks...)
+}
+
+func (p *packer) last() *Body { return &p.Bodies[len(p.Bodies)-1] }
+
+// open begins a body with some changes of the present run.
+func (p *packer) open(data []byte, chunks []format.Hash) {
+	p.Bodies = append(p.Bodies, Body{Data: slices.Concat(p.start[:], data), Chunks: slices.Concat(chunks)})
+	p.run.data, p.run.chunks = bodyStart, 0
 }
 
 func clampTime(t int64) int64 { return min(max(t, minTime), maxTime) }

@@ -222,6 +222,7 @@ func (r *Replica) attach(rev *format.Revision, local bool) error {
 		r.noteBody(n)
 		r.merge(n, rev.Raw.Body)
 	}
+	r.noteSequel(n, rev)
 	r.expect(n)
 	if !hole && n.Seq <= top {
 		r.equivocated(n.Author)

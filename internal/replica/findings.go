@@ -24,6 +24,7 @@ const (
 	Outdated      Kind = "outdated"
 	Contested     Kind = "contested"
 	Disputed      Kind = "disputed"
+	CutEdit       Kind = "cut-edit"
 	Restored      Kind = "restored"
 	Unpaired      Kind = "removed"
 	Membership    Kind = "membership"
@@ -74,7 +75,7 @@ type Finding struct {
 	// For Membership and Contested, Devices are the signer and then the target.
 	Devices []format.DeviceID `cbor:"3,keyasint,omitempty"`
 	Server  string            `cbor:"4,keyasint,omitempty"`
-	// Detail is the kind of a membership change, the limit behind a refusal, or resetAgain.
+	// Detail is the kind of a membership change, the limit behind a refusal, resetAgain, or the last revision of a CutEdit.
 	Detail       string `cbor:"5,keyasint,omitempty"`
 	Proof        []byte `cbor:"6,keyasint,omitempty"`
 	First        int64  `cbor:"7,keyasint"`

@@ -253,7 +253,9 @@ func (h *handing) copyAll() error {
 		}
 		data, err := h.openLeftover(o, h.keys)
 		if waiting[o] = errors.Is(err, crypt.ErrNoKey); err == nil {
-			copies = append(copies, h.copy(state, o, data))
+			if copies = append(copies, h.copy(state, o, data)); len(copies) > 1 {
+				h.linkCopies(copies[len(copies)-2], copies[len(copies)-1], o)
+			}
 		}
 	}
 	for _, c := range copies {

@@ -14,28 +14,101 @@ import (
 // shownRecords is the records without the unfinished edits.
 type shownRecords struct {
 	state *records.State // nil if there are none
-	// from and rest say what it was made beside: the merged records, and how many other revisions.
-	from *records.State
-	rest int
+	// from, pos and parts say what it was made beside: the merged records, the log's position, and how many were left out.
+	from  *records.State
+	pos   uint64
+	parts int
 	// served says that it has been read, so that nobody knows which records will seem to change at the end.
 	served bool
 }
 
-// unfinished returns the stored revisions of the edits whose last has yet to come, and how many edits those are.
-// Nothing more will come of a device that is not paired, and what is under a base can no longer be left out.
-func (r *Replica) unfinished() (parts []*history.Node, edits int) {
+// loose yields each chain's last revisions, newest first, if they say that more follows.
+func (r *Replica) loose(yield func([]*history.Node) bool) {
 	for _, author := range r.graph.Authors() {
 		for _, tip := range r.graph.Tips(author) {
 			var run []*history.Node
 			for n := r.graph.Get(tip.Hash); n != nil && n.More; n = r.previous(n) {
 				run = append(run, n)
 			}
-			if run != nil && r.roster.Get(author).Paired() && !r.coversAny(run, r.bases()...) {
-				parts, edits = append(parts, run...), edits+1
+			if run != nil && !yield(run) {
+				return
 			}
 		}
 	}
+}
+
+// hides reports whether the rest of an edit may still come, and the records can be merged without the part that has.
+func (r *Replica) hides(run []*history.Node) bool {
+	tip := run[0]
+	hasMore := func(p *Peer) bool { return history.TopOf(p.Frontier, tip.Author) > tip.Seq }
+	renewing := func(a *format.Revision) bool { return a.Seq > tip.Seq && r.peer(a.Op.Device.ID()) != nil }
+	mayCome := r.roster.Get(tip.Author).Paired() || slices.ContainsFunc(r.peers, hasMore) || slices.ContainsFunc(r.renewalsBy(tip.Author), renewing)
+	return mayCome && !r.coversAny(run, r.bases()...)
+}
+
+// unfinished returns the stored revisions that are hidden until the last of their edits has come, and how many edits those are.
+func (r *Replica) unfinished() (parts []*history.Node, edits int) {
+	for run := range r.loose {
+		if r.hides(run) {
+			parts, edits = append(parts, run...), edits+1
+		}
+	}
 	return parts, edits
+}
+
+// A part that cannot be hidden is shown, since it may be the last copy of its values. That raises an alarm.
+
+func cutAt(last *history.Node) Finding {
+	f := Finding{Kind: CutEdit, Devices: []format.DeviceID{last.Author}, Detail: last.Hash.String()}
+	f.ID = f.id()
+	return f
+}
+
+// reportCut raises one alarm at a time for each author, or a thief could crowd out all others.
+func (r *Replica) reportCut(last *history.Node) {
+	cut := cutAt(last)
+	told := func(f *Finding) bool {
+		return f.ID == cut.ID || f.Kind == CutEdit && f.Devices[0] == last.Author && !f.Acknowledged && !f.Resolved
+	}
+	if r.state.Joining == nil && !slices.ContainsFunc(r.findings, told) {
+		r.Report(cut)
+	}
+}
+
+func (r *Replica) reportCutEdits() {
+	for run := range r.loose {
+		if !r.hides(run) && r.applier()(run[len(run)-1].Ref) {
+			r.reportCut(run[0])
+		}
+	}
+}
+
+// noteSequel takes in a revision that may follow part of an edit. An author that was restored goes on without the rest.
+func (r *Replica) noteSequel(n *history.Node, rev *format.Revision) {
+	part := r.previous(n)
+	if part == nil || !part.More {
+		return
+	}
+	continued := func(m *history.Node) bool { return m != n && m.Seq == n.Seq && r.previous(m) == part }
+	if rev.Kind != format.Edit || rev.Op == nil || !rev.Op.Continues {
+		if !slices.ContainsFunc(r.graph.Chain(n.Author), continued) {
+			r.reportCut(part)
+		}
+	} else if f := r.finding(cutAt(part).ID); f != nil && !f.Resolved {
+		f.Resolved = true
+		r.saveFinding(f)
+	}
+}
+
+// linkCopies marks the copies of two revisions as one edit, if the originals were and neither copy is empty.
+func (r *Replica) linkCopies(before, c copied, of *leftover) {
+	if of.Signed == nil || before.op == nil || c.op == nil || len(before.draft.Bodies) == 0 || len(c.draft.Bodies) == 0 {
+		return
+	}
+	rev, err := format.ParseRevision(r.self.Vault, format.Signed{Header: of.Signed.Header, Sig: of.Signed.Sig, Body: of.Body})
+	if err == nil && rev.Op != nil && rev.Op.Continues && before.op.Original != nil && before.op.Original.Author == c.op.Original.Author {
+		before.op.More, c.op.Continues = true, true
+	}
 }
 
 func (r *Replica) previous(n *history.Node) *history.Node {
@@ -62,7 +135,7 @@ func (r *Replica) Shown() (*records.State, error) {
 		r.shown.state, r.shown.from = nil, nil
 		return merged, nil
 	}
-	if rest := len(r.graph.Log()) - len(parts); r.shown.from != merged || r.shown.rest != rest {
+	if r.shown.from != merged || r.shown.pos != r.state.Pos || r.shown.parts != len(parts) {
 		before := r.latest(slices.DeleteFunc(slices.Clone(r.usable), func(k *checkpoint) bool { return r.coversAny(parts, k) }))
 		nodes := slices.DeleteFunc(r.outside(before), func(n *history.Node) bool { return slices.Contains(parts, n) })
 		whole, err := r.replayAs(before, nodes, r.judgeNow())
@@ -72,7 +145,7 @@ func (r *Replica) Shown() (*records.State, error) {
 		if r.holes.digest != nil {
 			r.doWithoutHoles(whole.state)
 		}
-		r.shown = shownRecords{state: whole.state, from: merged, rest: rest}
+		r.shown = shownRecords{state: whole.state, from: merged, pos: r.state.Pos, parts: len(parts)}
 	}
 	r.shown.served = true
 	return r.shown.state, r.err

@@ -3,11 +3,13 @@ package replica_test
 import (
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/replica"
 )
 
 const folderSize = 3000
@@ -22,7 +24,12 @@ func (d *device) importAll(entries []records.Entry) {
 
 // moveLargeFolder returns two devices, and the pages of an edit by the first that the second has yet to get.
 func moveLargeFolder(t *testing.T) (laptop, phone *device, pages []*format.Letter) {
-	v, d := newVault(t, 2)
+	laptop, phone = largeFolder(t)
+	return laptop, phone, laptop.moveFolderFor(phone)
+}
+
+func largeFolder(t *testing.T) (laptop, phone *device) {
+	_, d := newVault(t, 2)
 	laptop, phone = d[0], d[1]
 	entries := make([]records.Entry, folderSize)
 	for i := range entries {
@@ -30,12 +37,18 @@ func moveLargeFolder(t *testing.T) (laptop, phone *device, pages []*format.Lette
 	}
 	laptop.importAll(entries)
 	meet(d...)
-	laptop.edit(func(s *records.State) (records.Draft, error) { return s.MoveFolder(v.wall, rand.Reader, "old", "new") })
-	laptop.Paginate(nil, laptop.RevisionsFor(laptop.peer(phone)), -1, func(page *format.Letter, _ bool) { pages = append(pages, page) })
+	return laptop, phone
+}
+
+func (d *device) moveFolderFor(peer *device) (pages []*format.Letter) {
+	d.edit(func(s *records.State) (records.Draft, error) {
+		return s.MoveFolder(d.vault.wall, rand.Reader, "old", "new")
+	})
+	d.Paginate(nil, d.RevisionsFor(d.peer(peer)), -1, func(page *format.Letter, _ bool) { pages = append(pages, page) })
 	if len(pages) < 2 {
-		t.Fatal("the edit fits one page")
+		d.vault.Fatal("the edit fits one page")
 	}
-	return laptop, phone, pages
+	return pages
 }
 
 // expectUnder checks how many records a device shows in a folder, and whether it warns that more is to come.
@@ -98,4 +111,98 @@ func TestWhatCameOfARemovedDevicesEditIsNotHidden(t *testing.T) {
 	if shown, _ := phone.Shown(); shown != merged || phone.Unread().Absent > 0 {
 		t.Errorf("the phone still waits: %+v", phone.Unread())
 	}
+	phone.expectCut(true)
+}
+
+func (d *device) expectCut(want bool) {
+	d.vault.Helper()
+	if slices.ContainsFunc(d.Findings(), func(f replica.Finding) bool { return f.Kind == replica.CutEdit && !f.Resolved }) != want {
+		d.vault.Errorf("an alarm for a cut edit is due: %v; the findings are %+v", want, d.Findings())
+	}
+}
+
+func TestAPartThatItsRestoredAuthorLeavesBehindRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
+	laptop, phone, pages := moveLargeFolder(t)
+	laptop.send(phone, pages[0])
+	phone.expectCut(false)
+	tip := phone.Graph().Tips(laptop.ID())
+	next := laptop.forge(format.Header{Kind: format.HandOver, Op: new(format.Op), Parents: tip, Time: laptop.vault.wall})
+	laptop.send(phone, &format.Letter{Revisions: []format.Signed{next.Raw}})
+	phone.expectCut(true)
+	for _, page := range pages[1:] {
+		laptop.send(phone, page)
+	}
+	phone.expectCut(false)
+}
+
+func TestARenewalThatOvertakesALargeEditShowsNoPartOfIt(t *testing.T) {
+	t.Parallel()
+	laptop, phone, pages := moveLargeFolder(t)
+	laptop.send(phone, pages[0])
+	laptop.renew()
+	laptop.Paginate(laptop.ActsFor(laptop.peer(phone)), nil, -1, func(page *format.Letter, _ bool) { laptop.send(phone, page) })
+	if phone.peer(laptop) == nil {
+		t.Fatal("the renewal has not arrived")
+	}
+	phone.expectUnder("new/", 0, true)
+	meet(laptop, phone)
+	phone.expectUnder("new/", folderSize, false)
+	phone.expectQuiet()
+}
+
+func TestAnUnfinishedEditStaysHiddenWhileItsAuthorIsAway(t *testing.T) {
+	t.Parallel()
+	laptop, phone, pages := moveLargeFolder(t)
+	laptop.send(phone, pages[0])
+	desk, _ := phone.welcome("desk")
+	meet(phone, desk)
+	meet(phone, desk)
+	phone.put("junk")
+	phone.purge("junk")
+	phone.WriteCheckpoint()
+	for range 10 {
+		phone.vault.wall += 24 * 3600_000
+		meet(phone, desk)
+		for _, d := range []*device{phone, desk} {
+			d.Upkeep(false)
+			d.commit()
+			d.expectUnder("new/", 0, true)
+		}
+	}
+	phone.vault.ok(phone.Remove(laptop.ID()))
+	for range 2 {
+		meet(phone, desk)
+		phone.Upkeep(false)
+		phone.commit()
+	}
+	if phone.expectCut(true); phone.AtticLasts() == 0 {
+		t.Error("the purge is not erased")
+	}
+}
+
+func TestRecordsBesideAnUnfinishedEditFollowNewsAfterErasing(t *testing.T) {
+	t.Parallel()
+	laptop, phone := largeFolder(t)
+	phone.put("junk")
+	phone.purge("junk")
+	phone.WriteCheckpoint()
+	phone.commit()
+	for round := 0; round < 10 && len(laptop.Statement().Uses) == 0; round++ {
+		laptop.tell(phone)
+		phone.tell(laptop)
+	}
+	laptop.send(phone, laptop.moveFolderFor(phone)[0])
+	phone.expectUnder("own/", 0, true)
+	before := len(phone.Graph().Log())
+	laptop.Restate()
+	laptop.send(phone, &format.Letter{Statement: laptop.Statement().Raw})
+	erased := before - len(phone.Graph().Log())
+	if erased <= 0 {
+		t.Fatal("nothing is erased")
+	}
+	for i := range erased {
+		phone.put(fmt.Sprint("own/", i))
+	}
+	phone.expectUnder("own/", erased, true)
 }

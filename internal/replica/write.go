@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -97,8 +98,9 @@ func (r *Replica) save(draft records.Draft, op *format.Op) (last format.Hash, er
 	}
 	for i, b := range draft.Bodies {
 		h := format.Header{Kind: format.Edit, Chunks: b.Chunks, Op: op}
-		if op == nil && i < len(draft.Bodies)-1 {
-			h.Op = &format.Op{More: true}
+		if len(draft.Bodies) > 1 {
+			h.Op = new(*cmp.Or(op, &format.Op{}))
+			h.Op.More, h.Op.Continues = h.Op.More || i < len(draft.Bodies)-1, h.Op.Continues || i > 0
 		}
 		body := r.keys.Seal(r.cfg.Rand, *r.writeKey, r.contentContext("body", r.id), b.Data)
 		r.saving = b.Data

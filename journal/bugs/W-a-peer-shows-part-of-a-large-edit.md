@@ -17,7 +17,29 @@ What is merged for checkpoints is as before, so no digest depends on the release
 
 **Changed tests.** The first replaces `TestAPeerShowsAllOfAFolderMoveOrNone`, which was expected to fail. It reads what the owner is shown, where that read the merged records, and also after a restart.
 
-**What is left.** The part that came is shown once its author is removed, or once it is erased under a checkpoint, which takes a week without the author: it may be the last copy of those values. Both devices must run this release.
-Copies that a folder hands over are not marked.
+## What the first fix missed
 
-**Cost.** Four bytes in the header of such a revision, which 49c67af ignores. While an edit is unfinished, the records are in memory twice, and a read after any other revision merges them anew. Every read looks at each author's tips. Not measured.
+**Found by** a model tester (the fixes to records).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After the author of a cut import was removed, one record had a password from its history. | A body was closed in the middle of a record, whose old values come first. | The changes to one record share a body if they fit one. |
+| That part showed in silence. So it did after recovery from a backup, or once a restored author wrote again. | The warning ended with the hiding. | The alarm `cut-edit`, which ends when it is acknowledged or the rest comes. A revision says that it continues an edit, so one that does not shows the cut. `backup` warns. |
+| Half a folder showed after a week. | The parts were erased under a checkpoint. | Erasing waits while it would take a hidden part. |
+| A password from a third device did not show. | The second merge was kept by the length of the log, which erasing shortens. | It is kept by the log's position. |
+| A renewal that overtook the edit showed the part. | The author was no longer paired. | A part also stays hidden while its author's successor is a peer, or a peer says that it has more. |
+
+Handed-over copies of one edit are now marked as its revisions were.
+
+**Wrong guess.** The list of renewals whose branches are arriving seemed to say what is still to come. It drops one as soon as the old identity is removed, which a renewal does at once.
+
+**Not chosen.** A checkpoint that leaves the parts out: later edits name them as parents. A private snapshot without them: a locked device, which also erases, cannot make one.
+
+**Tests.** `TestTheFirstBodiesOfAnImportHaveOnlyWholeRecords`, `TestAnUnfinishedEditStaysHiddenWhileItsAuthorIsAway`, `TestAPartThatItsRestoredAuthorLeavesBehindRaisesAnAlarm`,
+`TestARenewalThatOvertakesALargeEditShowsNoPartOfIt`, `TestRecordsBesideAnUnfinishedEditFollowNewsAfterErasing`. The marks of copies have none.
+
+**What is left.** A record whose changes in one edit pass 384 KiB is still split, and the alarm says that it may show older values. Both devices must run this release.
+A device that is sent a checkpoint in place of the parts, because its peer had the whole edit and erased, shows them until the rest comes.
+
+**Cost.** A purge is not erased while a device has part of an edit by an absent paired one; every read warns meanwhile, and removing that device ends the wait. Up to six more bytes in the header of a part, which 49c67af ignores.
+While an edit is unfinished, the records are in memory twice, and a read after any revision merges them anew. Every read, and every commit that changes the status, looks at each author's tips. Not measured.
