@@ -23,6 +23,9 @@ func TestAnEditAheadOfItsKeyIsNotSummedUpUnread(t *testing.T) {
 	laptop.purge("junk")
 	laptop.WriteCheckpoint()
 	laptop.Upkeep(false)
+	if len(laptop.bases()) == 0 {
+		t.Fatal("it has erased nothing, so what follows proves nothing")
+	}
 	edit := phone.graph.Tips(phone.id)[0]
 	if unread := laptop.Status().Unreadable; unread != 1 || laptop.setOf(laptop.checkpoints...).Has(edit) || laptop.graph.Get(edit.Hash) == nil {
 		t.Fatalf("it warns of %d edits, or has summed up or erased the one that it cannot read", unread)

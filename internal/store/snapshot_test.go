@@ -17,6 +17,14 @@ func TestASuspendedReaderDoesNotKeepTheAppOut(t *testing.T) {
 	if !reader.Outdated() {
 		t.Error("the reader does not notice the app's write")
 	}
+	ok(t, app.Close())
+	ok(t, reader.lookOnce(func(*glimpse) error {
+		opened, err := app.folder.Open()
+		if err == nil {
+			*app = *opened
+		}
+		return err
+	}))
 }
 
 // The app holds bbolt's exclusive lock, so a reader that took any lock, for however short a time, would fail here.

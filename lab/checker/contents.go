@@ -240,6 +240,8 @@ func (v *vault) checkEffect(l ledger, s store, e *edit) {
 		case state == record.Held:
 			if !v.expelled(e.by, never-1) && !v.blindBy(v.end) {
 				v.blame(NoLoss, s.member, v.end, "holds back %s, though its author is paired", v.describe(e.rev.Ref))
+			} else if v.seenByAllRemovers(e) && !v.blindBy(v.end) {
+				v.blame(NoLoss, s.member, v.end, "holds back %s, though its author's remover had seen it", v.describe(e.rev.Ref))
 			}
 		case !v.mayApply(e):
 			v.blame(Authentic, s.member, v.end, "applied %s, which no paired device had before that device was removed", v.describe(e.rev.Ref))
@@ -247,6 +249,16 @@ func (v *vault) checkEffect(l ledger, s store, e *edit) {
 			v.blame(NoLoss, s.member, v.end, "offers the value that %s wrote to record %v, though a later edit replaced it", v.describe(e.rev.Ref), e.Record)
 		}
 	}
+}
+
+// seenByAllRemovers reports whether an edit's author was removed, and only by devices that had the edit.
+// A device whose sponsor was removed may be suspended as well, and its edits held for that.
+func (v *vault) seenByAllRemovers(e *edit) bool {
+	missed := func(r *removal) bool {
+		return r.key == e.rev.Author && (r.rev == nil || !v.covers(r.rev.seen, e.rev.Ref))
+	}
+	sponsorOut := func(p *member) bool { return e.by.sponsoredBy(p) && v.expelled(p, never-1) }
+	return v.insideCut(e.rev) && !slices.ContainsFunc(v.removals, missed) && !slices.ContainsFunc(v.members, sponsorOut)
 }
 
 // mayApply reports whether an edit may take effect: its author is paired, its remover had seen it,

@@ -208,6 +208,13 @@ func TestNoLoss(t *testing.T) {
 				f.Values = append(f.Values, pick(bad, []record.Value{{Record: item, Write: old.edit.Writes[0]}}, nil)...)
 			})
 		}},
+		{"held inside its cut", "remover had seen it", func(s *story, bad bool) {
+			s.c.put()
+			s.c.spread()
+			s.a.remove(s.c)
+			s.b.hear(s.a)
+			s.doctor(func(f *record.Final) { f.Values[0].State = pick(bad, record.Shown, record.Held) })
+		}},
 		{"the lab left a copy", "no surviving store", func(s *story, bad bool) {
 			s.a.put()
 			if bad {

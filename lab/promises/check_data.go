@@ -38,27 +38,7 @@ func (h *history) atRisk(edit *call) bool {
 	})
 }
 
-// setAside returns the keys and values that restored devices wrote and that
-// ended as held edits, as the manual says they may under a checkpoint.
-func (h *history) setAside() map[[2]string]bool {
-	held := map[string]bool{}
-	for _, c := range h.find(func(c *call) bool { return c.Op == opHeld }) {
-		for keyAndValue := range c.State {
-			held[keyAndValue] = true
-		}
-	}
-	aside := map[[2]string]bool{}
-	for _, c := range h.find((*call).writes) {
-		_, restored := h.struck(c.Vault, c.Device, restoreDisk)
-		if restored && (held[c.Key+c.Value] || c.Op == opAttach && held[c.Key]) {
-			aside[[2]string{c.Key, c.Value}] = true
-		}
-	}
-	return aside
-}
-
 func checkSaved(h *history, v *verdict) {
-	aside := h.setAside()
 	for vault := range h.Vaults {
 		finals := h.finals(vault)
 		for _, c := range h.find(func(c *call) bool { return c.Vault == vault && c.Exit == 0 }) {
@@ -68,13 +48,10 @@ func checkSaved(h *history, v *verdict) {
 			i := slices.IndexFunc(finals, func(f *call) bool { return f.State[c.Key] != c.Value })
 			if i < 0 {
 				v.Checked++
-			} else if !aside[[2]string{c.Key, c.Value}] && !h.atRisk(c) {
+			} else if !h.atRisk(c) {
 				v.require(false, "%v: %s ends with %q", c, finals[i].Device, finals[i].State[c.Key])
 			}
 		}
-	}
-	if len(aside) > 0 {
-		v.note("%d edits of a restored device ended as held", len(aside))
 	}
 }
 

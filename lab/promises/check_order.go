@@ -14,7 +14,7 @@ import (
 // Heads, as growing sets, obey the same rule.
 func checkForward(h *history, v *verdict) {
 	const headKey = "@head"
-	seen, aside := h.sightings(), h.setAside()
+	seen, aside := h.sightings(), map[[2]string]bool{}
 	for _, c := range h.Calls {
 		if s, ok := c.status(); ok {
 			seen = append(seen, sighting{c, headKey, s.Head})

@@ -46,7 +46,8 @@ func (d *device) put(target, value string) error {
 	}
 	path, field := splitField(target)
 	noted := &write{path: path, value: value}
-	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
+	able := d.running() && !d.locked && !d.core.Joining() && d.core.Self().Paired()
+	err := d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
 		made, err := state.Put(now, d.random, records.Change{Path: path, Set: map[string]string{field: value}})
 		// A held value is replaced only by a change that names it as a parent.
 		_, noted.parents = changesOf(made)
@@ -54,6 +55,11 @@ func (d *device) put(target, value string) error {
 		noted.replaces = d.w.seen(append(shown(state, path, field), named...))
 		return made, err
 	})
+	// Random scripts only try their commands, so a device that refused every save would pass them.
+	if able && err != nil && !errors.Is(err, errCrashed) && d.w.honest(d) {
+		fail("refused", "%s is paired and unlocked, and cannot save: %v", d.name, err)
+	}
+	return err
 }
 
 // open notes the version of a record that the owner is looking at.

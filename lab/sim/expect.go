@@ -98,9 +98,11 @@ var facts = map[string]func(*device, *line) string{
 	},
 	"uses": func(d *device, l *line) string {
 		servers := l.someServers()
-		return yes(slices.ContainsFunc(d.routes, func(r *route) bool {
-			return slices.Contains(servers, r.server) && !d.core.OnStandby(r.path)
-		}))
+		routes := slices.DeleteFunc(slices.Clone(d.routes), func(r *route) bool { return !slices.Contains(servers, r.server) })
+		if len(routes) > 0 && !slices.ContainsFunc(routes, func(r *route) bool { return !d.core.OnStandby(r.path) }) {
+			return "standby"
+		}
+		return yes(len(routes) > 0)
 	},
 	"finding": func(d *device, l *line) string { return yes(d.raised(replica.Kind(l.word()), l.word(), false)) },
 	// The kinds of warning and alarm that stand.

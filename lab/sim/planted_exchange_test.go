@@ -9,6 +9,7 @@ import (
 var rules = []struct{ scenario, file, old, new string }{
 	{"download-in-short-wakes", "schedule/download.go", "		s.partial().Save()\n", ""},
 	{"upload-in-short-wakes", "exchange/deposit.go", "b.held[p.Part] = int(p.Size)\n", "b.held[p.Part] = 0\n"},
+	{"restored-after-two-kills", "schedule/deposit.go", "		s.traceUpTo = own[len(own)-1].Pos\n", ""},
 	{"transfer-changes-path", "schedule/download.go", "		s.partial().Save()\n", ""},
 	{"password-passes-attachment", "schedule/pace.go", "return p.window\n", "return tuning.maxWindow\n"},
 	{"attachment-goes-up-once", "schedule/serve.go", "return s.readerRate >", "return true || s.readerRate >"},

@@ -157,6 +157,10 @@ type mutant struct {
 // hunt returns the least that must be run to see the first failure, and that failure. It returns nil if all pass.
 func (m *mutant) hunt(last attempt, attempts []attempt) (catcher attempt, failure string) {
 	if len(last) > 0 {
+		// A change of timing often moves a bug to another seed of the same scenario.
+		if file := last[len(last)-1]; strings.HasSuffix(file, ".txt") {
+			attempts = append([]attempt{{"sim", "--seeds", fmt.Sprint(raceSeeds), file}}, attempts...)
+		}
 		attempts = append([]attempt{last}, attempts...)
 	}
 	for _, a := range attempts {

@@ -96,6 +96,14 @@ func (w *world) execute(words []string) error {
 			}
 		}
 		return err
+	case "either":
+		first, second, _ := strings.Cut(strings.Join(l.words, " "), ";")
+		if err := w.execute(strings.Fields(first)); err != nil {
+			if also := w.execute(strings.Fields(second)); also != nil {
+				return fmt.Errorf("%w, and %w", err, also)
+			}
+		}
+		return nil
 	case "expect":
 		return l.expect()
 	}
