@@ -208,12 +208,17 @@ func (x *Exchange) snapshotChunksFor(p *replica.Peer) []format.Hash {
 }
 
 // attachmentsFor lists the chunks that a peer has asked for, and those that it will and that no other peer would deposit.
+// Authors have done with what a restored peer once had.
 func (x *Exchange) attachmentsFor(p *replica.Peer) []format.Hash {
 	chunks := slices.Clone(p.Wants)
 	for _, n := range x.Graph().Lacking(p.Frontier, history.Likely) {
-		if n.Local || x.Peer(n.Author) == nil {
+		if n.Local || x.Peer(n.Author) == nil || p.Stated.Restored {
 			chunks = append(chunks, x.AttachmentsOf(n, p)...)
 		}
+	}
+	if p.Stated.Restored {
+		_, erased := x.CheckpointChunksFor(p)
+		chunks = append(chunks, erased...)
 	}
 	return chunks
 }
