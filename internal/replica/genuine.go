@@ -108,7 +108,6 @@ func allApply(refs []format.Ref, applies func(format.Ref) bool) bool {
 
 // copyGenuine writes copies of the genuine values that the records lack.
 func (r *Replica) copyGenuine() {
-	r.copyLostSeals()
 	if r.stillWithout() == nil && r.holes.digest == nil || !r.canCopy() || len(r.provisional) > 0 {
 		return
 	}
@@ -133,18 +132,14 @@ func (r *Replica) copyGenuine() {
 			copies = append(copies, copied{draft, &format.Op{Original: new(o.original()), Follows: b.follows}})
 		}
 	}
-	h.saveAndAnnounce(copies)
-}
-
-func (h *handing) saveAndAnnounce(copies []copied) {
 	for _, c := range copies {
-		if _, err := h.save(c.draft, c.op); err != nil {
-			h.fail(err)
+		if _, err := r.save(c.draft, c.op); err != nil {
+			r.fail(err)
 			return
 		}
 	}
 	if copies != nil {
-		h.fail(h.announce())
+		r.fail(h.announce())
 	}
 }
 

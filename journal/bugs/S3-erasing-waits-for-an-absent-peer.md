@@ -16,11 +16,13 @@ State: fixed
 | erasing after the week, giving up holes or lost attachments, any checkpoint by size | an act that a peer's statement showed | when it has been silent for seven days |
 | a checkpoint by size, or for a lost attachment | a peer's revisions, or its turn as the last writer | the same |
 | erasing what version 1 had purged | a peer's revisions, or the history under its removal of another | the same |
+| any checkpoint | the key of an edit, which only absent or locked devices have | after seven days, when checkpoints leave that edit out |
 
 Doing without the act is as safe as the week itself: a server that withholds an act could as well have withheld the statement. What turns up later is still fetched and merged.
 
 **Wrong guess.** The ten minutes alone passed the case, whose `sync` reads the records, and failed in the simulator: only merged records show a purge. Upkeep now merges them if a checkpoint has stalled.
 
-**Tests.** `TestWhatAnAbsentPeerHasNotSentPutsOffNoErasing`, and the scenarios `purge-of-a-device-that-leaves` and `snapshot-goes-with-its-checkpoint`. Each failed before. The last two rows have no test of their own.
+**Tests.** `TestWhatAnAbsentPeerHasNotSentPutsOffNoErasing`, and the scenarios `purge-of-a-device-that-leaves`, `snapshot-goes-with-its-checkpoint` and `key-of-an-absent-device`. Each failed before. The third and fourth rows have no test of their own.
+[Two waits remain](S3-erasing-waits-for-a-peer-or-a-key.md).
 
 **Cost.** A snapshot's new pieces are deposited also for a peer that never comes for them. If a snapshot is over the quota and its author slow to return, another device writes a second checkpoint. Not measured.

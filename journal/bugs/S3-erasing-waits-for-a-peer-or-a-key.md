@@ -1,0 +1,21 @@
+# Erasing still waits for a device's only peer, or for the key of a snapshot
+
+State: open
+
+**Found by** a reading of the waits for [absent peers](S3-erasing-waits-for-an-absent-peer.md), and the simulator (`--turns`, seed 38).
+
+**How it shows.** A purged value stays on disk past its seven days in two cases.
+
+| While | The device says | It ends when |
+|---|---|---|
+| no peer has the device's own edits up to the purge, as when the only other device is in a drawer | that edits are local-only | a peer syncs, or the owner removes the absent ones |
+| it has holes under a snapshot whose key no present device has | that something cannot be read | a device with the key is unlocked, or after `recover --keep-others` |
+
+A device with provisional edits likewise waits until some peer is present.
+
+**Cause.** Both waits prevent a loss. A device that erased edits which only it has, and was then removed, would leave them only in a void snapshot (`erases-nothing-that-only-it-has`).
+A checkpoint over holes gives up edits that the unread snapshot may have (`only-the-paper-key-opens-a-snapshot`).
+
+**Considered, not tried.** Erasing if the only local edits are purges would seldom apply. Keeping the local edits and erasing the rest needs a checkpoint that has the purge and not its author's earlier edits, which the format cannot say.
+
+**Tests.** The known scripts `erasing-waits-for-the-only-peer` and `erasing-waits-for-a-key`.
