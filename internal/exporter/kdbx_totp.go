@@ -58,12 +58,15 @@ func KDBXTimeOtpSecret(get func(string) string) string {
 	return cmp.Or(get(name+"-Base32"), base32.StdEncoding.EncodeToString(raw))
 }
 
-// staleTimeOtp reports whether an import has left such fields beside a totp field that now gives other codes.
+// staleTimeOtp reports whether an import has left such fields beside a totp field that now gives other codes, or is gone.
+// Those that an import makes no key of stay as they are, since KeePass 2 may read them.
 func staleTimeOtp(fields map[string]string) bool {
 	get := func(name string) string { return fields[name] }
 	key := url.Values{
 		"secret": {KDBXTimeOtpSecret(get)}, "period": {get(timeOtp + "Period")},
 		"digits": {get(timeOtp + "Length")}, "algorithm": {get(timeOtp + "Algorithm")},
 	}
-	return fields["totp"] != "" && !totp.SameCodes(fields["totp"], "otpauth://totp/?"+key.Encode())
+	uri := "otpauth://totp/?" + key.Encode()
+	_, err := totp.Parse(uri)
+	return (fields["totp"] != "" || err == nil) && !totp.SameCodes(fields["totp"], uri)
 }

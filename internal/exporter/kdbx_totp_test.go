@@ -18,8 +18,12 @@ func TestKeePassIsNotLeftAnOldOneTimeCodeKey(t *testing.T) {
 		"otpauth://totp/x?secret=JBSWY3DPEHPK3PXP&digits=8&algorithm=SHA256": true,
 		"otpauth://totp/x?secret=GEZDGNBVGY3TQOJQ&digits=8&algorithm=SHA256": false,
 		"JBSWY3DPEHPK3PXP": false,
+		"":                 false, // removed
 	} {
 		fields := map[string]string{"totp": key, "TimeOtp-Secret-Hex": hex, "TimeOtp-Length": "8", "TimeOtp-Algorithm": "HMAC-SHA-256"}
+		if key == "" {
+			delete(fields, "totp")
+		}
 		entries := []keystead.Entry{{Path: "bank", Created: at, Modified: at, Fields: fields}}
 		var file bytes.Buffer
 		if err := exporter.KDBX(&file, entries, []byte(secret)); err != nil {
