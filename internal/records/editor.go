@@ -210,7 +210,7 @@ func (e *editor) change(r *record, writes []staged, base []changeID) {
 		// The oldest record has a path, so one that is shown already keeps the age that it is shown with.
 		date := h.over(createdCell(e.now))
 		if r.visible {
-			date.cell = createdCell(r.created)
+			date.cell = createdCell(e.s.shownAge(r))
 			date.flags = writeRedate
 		}
 		writes = append(writes, date)

@@ -50,7 +50,7 @@ func (m *model) undo(o *owner, edits ...string) (edit string, excused bool) {
 // editAndUndo requires that an undo which follows its edits at once gives back all that was in use.
 func (m *model) editAndUndo(o *owner) {
 	before, seq := look(o.State), o.seq
-	regrouped := false
+	regrouped, borrowed := false, heldNames(o.State)
 	for i := range 1 + m.IntN(4) {
 		was := twinsShownAsOne(o.State)
 		command := oneOf(m, m.saveForm, m.accept, m.importEntry, m.anyEdit, m.anyEdit, m.anyEdit, m.anyEdit, m.anyEdit)
@@ -72,13 +72,26 @@ func (m *model) editAndUndo(o *owner) {
 	if _, excused := m.undo(o, edits...); excused {
 		return
 	}
-	if regrouped { // Undo neither joins nor parts twins, so only the values come back.
+	// Undo neither joins nor parts twins, nor writes a held path, so only the values come back.
+	if regrouped || heldNames(o.State) < borrowed {
 		after := valuesInUse(look(o.State))
 		lost := slices.DeleteFunc(valuesInUse(before), func(v string) bool { return slices.Contains(after, v) })
 		equal(m, "values missing after undo", len(lost), 0)
 	} else {
 		equal(m, "records after undo", inUse(look(o.State)), inUse(before))
 	}
+}
+
+// heldNames counts the records that have lost their paths to a purge, and go by those of held moves.
+func heldNames(s *State) (n int) {
+	for r := range s.allShown() {
+		h := r.heads(nil)
+		names := func(w write) bool { return w.key == keyPath && w.value == r.path }
+		if r.active() && !h.has(keyPath) && slices.ContainsFunc(r.held(h), names) {
+			n++
+		}
+	}
+	return n
 }
 
 func twinsShownAsOne(s *State) map[[2]uint64]bool {

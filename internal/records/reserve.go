@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/names"
 )
 
 // A device that has not heard of a restore may purge the record, which it still sees in the trash. That kills every
@@ -54,7 +55,7 @@ func (r *record) stranded(h heads) (out heads) {
 	written := map[string]bool{}
 	for _, c := range r.live {
 		for _, w := range c.appendLive(nil) {
-			written[w.key] = true
+			written[w.key] = written[w.key] || !w.uncovers(reserves)
 		}
 	}
 	for of := range reserves.byKey() {
@@ -69,6 +70,22 @@ func (r *record) stranded(h heads) (out heads) {
 		}
 	}
 	return out
+}
+
+// uncovers reports whether a write removes a field so that its reserves are held again. Only an undo writes both in one edit.
+func (w write) uncovers(reserves heads) bool {
+	return w.content() && w.unset() && slices.ContainsFunc(reserves.of(reserveKey(w.key)), func(o write) bool { return o.of.src.edit == w.of.src.edit })
+}
+
+// shownAge returns the date that leaves a record where it is among the claims to its path. One with only reserves is the last.
+func (s *State) shownAge(r *record) int64 {
+	age := r.created
+	for _, other := range s.paths[names.Normal(r.path)] {
+		if r.hollow && other.active() && !other.hollow {
+			age = max(age, other.created+1)
+		}
+	}
+	return clampTime(age)
 }
 
 func (w write) sameReserve(o write) bool { return w.key == o.key && w.plain().same(o.plain().cell) }
@@ -133,12 +150,33 @@ func (e *editor) settleReserves(r *record, h heads, writes []staged, deletes boo
 func (e *editor) takeUp(r *record, h, stranded heads) (ids []changeID) {
 	for _, w := range slices.Backward(stranded) {
 		value, made := w.plain().cell, map[string]changeID{}
-		e.emit(e.header(r.id, 1), []staged{{cell: value, fresh: true}}, made)
+		taken := h.over(value) // An undo may have left a removal.
+		taken.fresh = true
+		e.emit(e.header(r.id, 1), []staged{taken}, made)
 		e.ticks++
 		ids = slices.Insert(ids, 0, made[value.key])
 	}
 	e.dropReserves(h.reserves().of(stranded[0].key))
 	return ids
+}
+
+// takenUp returns, as reserves, the held values that the undone edits wrote into a field by accepting or replacing them.
+func (u *reverting) takenUp(key string) (reserves []cell) {
+	if !(cell{key: key}).content() {
+		return nil
+	}
+	held := u.r.stranded(u.heads).of(reserveKey(key))
+	for _, w := range u.written.of(key) {
+		drops := func(c *change) bool {
+			drop, ok := c.find(reserveKey(key))
+			return ok && drop.unset() && c.src.edit == w.of.src.edit
+		}
+		alone := w.prior == 0 && !w.unset() && w.of.header().count == 1 && w.of.header().flags&changeAccepted == 0
+		if w.key = reserveKey(key); alone && u.undoes(w) && slices.ContainsFunc(slices.Collect(u.r.all()), drops) && !slices.ContainsFunc(held, w.sameReserve) {
+			held, reserves = append(slices.Clip(held), w), append(reserves, w.cell)
+		}
+	}
+	return reserves
 }
 
 // acceptReserves takes up the fields of some stranded reserves. One that was in conflict is so again.

@@ -163,3 +163,43 @@ func TestAReserveConflictsWithAHeldValueThatIsAcceptedWithIt(t *testing.T) {
 	a.wantCounts(1, 1, 0)
 	equal(t, "conflict", texts(a.Conflicts()[0].Values), []string{"newer", "first"})
 }
+
+func TestUndoHoldsAReserveAgain(t *testing.T) {
+	set := func(d *device) string { return d.set("site", "password", "typo") }
+	accept := func(d *device) string { return d.save(d.Accept(d.now, d.random, idsOf(d.Held())...)) }
+	for _, edit := range []func(*device) string{set, accept} {
+		for _, forgets := range []bool{false, true} {
+			a, _ := crossedRestore(t)
+			held := texts(a.Held())
+			for range 2 {
+				made := edit(a)
+				if forgets {
+					a.compact()
+				}
+				a.undo(made)
+				equal(t, "held", slices.Sorted(slices.Values(texts(a.Held()))), slices.Sorted(slices.Values(held)))
+				a.want("site")
+			}
+			accept(a)
+			a.want("site", "username", "me", "password", "first")
+			a.wantCounts(1, 0, 0)
+		}
+	}
+}
+
+func TestEditingARecordOfReservesLeavesItsPathToTheLiveOne(t *testing.T) {
+	a, b := pair(t)
+	a.remove("site")
+	meet(a, b)
+	a.restore("site")
+	b.purge("site")
+	b.now += 60_000
+	b.compact()
+	b.save(b.Put(b.now, b.random, Change{Path: "other", Set: map[string]string{"password": "live"}}))
+	b.save(b.Move(b.now, b.random, "other", "site"))
+	meet(a, b)
+	rival := must(a.Get("site")).Rivals[0]
+	a.set(rival, "password", "typed")
+	a.want("site", "password", "live")
+	a.want(rival, "password", "typed")
+}

@@ -188,8 +188,15 @@ func (u *reverting) planKey(key string) error {
 	} else if key == keyPath {
 		return u.planFirstName()
 	}
-	if len(values) <= 1 && !current.conflicting() && shown.same(current[0].cell) {
+	var reserves []cell
+	if shown.unset() && len(good) == 0 {
+		reserves = u.takenUp(key)
+	}
+	if reserves == nil && len(values) <= 1 && !current.conflicting() && shown.same(current[0].cell) {
 		return nil
+	}
+	for _, c := range reserves {
+		u.beneath = append(u.beneath, u.heads.over(c))
 	}
 	staying := func(w write) bool {
 		return slices.ContainsFunc(good, func(g write) bool { return g.of == w.of && !g.same(shown) })
