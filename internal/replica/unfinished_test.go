@@ -206,3 +206,27 @@ func TestRecordsBesideAnUnfinishedEditFollowNewsAfterErasing(t *testing.T) {
 	}
 	phone.expectUnder("own/", erased, true)
 }
+
+func TestADeviceThatIsBehindHasNothingLocalOnly(t *testing.T) {
+	t.Parallel()
+	for _, erased := range []bool{false, true} {
+		laptop, phone := largeFolder(t)
+		if erased {
+			laptop.put("junk")
+			laptop.purge("junk")
+			laptop.WriteCheckpoint()
+			laptop.commit()
+			for range 3 {
+				meet(laptop, phone)
+			}
+		}
+		pages := laptop.moveFolderFor(phone)
+		laptop.vault.wall++
+		laptop.Restate()
+		for i, letter := range []*format.Letter{{Statement: laptop.Statement().Raw}, pages[0]} {
+			if laptop.send(phone, letter); phone.LocalOnly() != 0 || erased != (phone.AtticLasts() > 0) {
+				t.Errorf("after letter %d, with history erased %v, %d edits are local-only", i, phone.AtticLasts() > 0, phone.LocalOnly())
+			}
+		}
+	}
+}
