@@ -158,11 +158,21 @@ func (v *Vault) Held() ([]Value, error) {
 func (v *Vault) Log(limit int) ([]LogEntry, error) {
 	return query(v, func(s *records.State) ([]LogEntry, error) {
 		return mapped(s.Log(limit), func(e records.LogEntry) LogEntry {
-			return LogEntry{
-				Edit: Edit(e.Origin.Rev.String()), Time: recordTime(v.core.MadeAt(e.Origin)),
-				Device: v.deviceName(e.Origin.Author), DeviceID: e.Origin.Author.String(),
-				Path: e.Path, Action: e.Action, Fields: e.Fields,
-			}
+			entry := v.logEntry(e.Origin, e.Action)
+			entry.Path, entry.Fields = e.Path, e.Fields
+			return entry
 		}), nil
 	})
+}
+
+// logEntry must be called under the lock.
+func (v *Vault) logEntry(o records.Origin, action string) LogEntry {
+	e := LogEntry{
+		Edit: Edit(o.Rev.String()), Time: recordTime(v.core.MadeAt(o)),
+		Device: v.deviceName(o.Author), DeviceID: o.Author.String(), Action: action,
+	}
+	if stamped := recordTime(v.core.StampedAt(o)); stamped.After(e.Time) {
+		e.Stamped = stamped
+	}
+	return e
 }

@@ -56,7 +56,7 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 		a.warnOfStaying(plan)
 		a.warnUnprotected()
 		purges, _ := ask(a, daemon.Purges) // The removal is saved even if this fails.
-		a.tellOfPurges(logFilter{device: args[0]}.apply(purges, time.Time{}))
+		a.tellOfPurges(a.passing(logFilter{device: args[0]}, purges, time.Time{}))
 		return nil
 	})
 	yesFlag(cmd, &yes)

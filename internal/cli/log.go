@@ -97,13 +97,36 @@ func (a *app) changes(f logFilter, limit int) ([]keystead.LogEntry, error) {
 		return nil, err
 	}
 	entries, err := call(a, daemon.Log, 0)
-	return newest(f.apply(entries, since), limit), err
+	return newest(a.passing(f, entries, since), limit), err
 }
 
-func (f logFilter) apply(entries []keystead.LogEntry, since time.Time) []keystead.LogEntry {
-	return slices.DeleteFunc(entries, func(e keystead.LogEntry) bool {
-		return e.Time.Before(since) || f.device != "" && !f.names(e.Device, e.DeviceID)
-	})
+// passing returns the entries that pass a filter, and warns of those that would by their own times.
+func (a *app) passing(f logFilter, entries []keystead.LogEntry, since time.Time) (passed []keystead.LogEntry) {
+	var inDoubt []keystead.LogEntry
+	passed = entries[:0]
+	for _, e := range entries {
+		switch {
+		case f.device != "" && !f.names(e.Device, e.DeviceID):
+		case !e.Time.Before(since):
+			passed = append(passed, e)
+		case !e.Stamped.Before(since):
+			inDoubt = append(inDoubt, e)
+		}
+	}
+	a.warnOfDoubt(inDoubt)
+	return passed
+}
+
+// warnOfDoubt names, once each, the edits that one clock puts before --since and another after.
+func (a *app) warnOfDoubt(entries []keystead.LogEntry) {
+	named := map[keystead.Edit]bool{}
+	for _, e := range entries {
+		if !named[e.Edit] {
+			named[e.Edit] = true
+			a.warn("edit %s by %q%s counts as from before --since, but a clock was wrong: it arrived at %s, and is stamped %s",
+				shortID(e.Edit), e.Device, when(e.Path != "", fmt.Sprintf(", to %q,", e.Path)), stamp(e.Time), stamp(e.Stamped))
+		}
+	}
 }
 
 func newest(entries []keystead.LogEntry, limit int) []keystead.LogEntry {
@@ -121,7 +144,7 @@ func (a *app) withPurges(entries []keystead.LogEntry, f logFilter, limit int) ([
 		return nil, err
 	}
 	purges, err := ask(a, daemon.Purges)
-	purges = f.apply(purges, since)
+	purges = a.passing(f, purges, since)
 	if f.device != "" {
 		a.tellOfPurges(purges)
 	}

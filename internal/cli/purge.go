@@ -124,6 +124,7 @@ func (a *app) unpurge(paths []string, filter logFilter, yes bool) (err error) {
 	for _, name := range found.Damaged {
 		a.warn("%s is damaged or missing, so records may be missing here or lack values; another of your devices may have them whole", name)
 	}
+	a.warnOfDoubt(found.InDoubt)
 	for _, path := range found.Unsure {
 		a.warn("this device may lack the last edits of a record, so it comes back as %q; `keystead undo --paper` on another of your devices may have a newer password", path)
 	}

@@ -76,3 +76,24 @@ func TestUndoPaperSaysThatItTookBackWhatWasErasedTooEarly(t *testing.T) {
 		t.Errorf("get says:\n%s", got)
 	}
 }
+
+func TestUndoSinceNamesAnEditThatArrivedUnderASlowClock(t *testing.T) {
+	t.Parallel()
+	h := newHousehold(t)
+	phone := h.pair(h.laptop, "phone", time.Now)
+	h.laptop.Disconnect()
+	phone.Disconnect()
+	for _, path := range []string{"bank", "mail"} {
+		if h.passed.Store(0); path == "bank" {
+			h.passed.Store(int64(-48 * time.Hour))
+		}
+		_, err := phone.Put(keystead.Change{Path: path, Set: map[string]string{"password": "bad"}})
+		h.ok(err)
+		h.carry(phone, h.laptop)
+	}
+	for _, args := range [][]string{{"log"}, {"undo", "--yes"}} {
+		if said := h.run(append(args, "--device", "phone", "--since", "1h")...); !strings.Contains(said, `to "bank", counts as from before`) {
+			t.Errorf("%s says:\n%s", args[0], said)
+		}
+	}
+}

@@ -16,12 +16,18 @@ func (p *Peer) knownSkew() time.Duration {
 	return 0
 }
 
+// StampedAt returns an edit's own time, by this device's clock. If that is after MadeAt, either its author's clock
+// was fast or this device's was slow when it arrived, and nothing tells which.
+func (r *Replica) StampedAt(o records.Origin) int64 {
+	if p := r.peer(o.Author); p != nil {
+		return o.Time - p.knownSkew().Milliseconds()
+	}
+	return o.Time
+}
+
 // MadeAt returns when an edit was made, by this device's clock, as well as that is known.
 func (r *Replica) MadeAt(o records.Origin) int64 {
-	made := o.Time
-	if p := r.peer(o.Author); p != nil {
-		made -= p.knownSkew().Milliseconds()
-	}
+	made := r.StampedAt(o)
 	// The author's clock may have been wrong by another amount then, but no edit arrives before it is made.
 	if n := r.graph.Get(o.Rev); n != nil {
 		return min(made, n.Stored)
