@@ -19,7 +19,7 @@ func (r *Replica) acknowledger(author format.DeviceID) func(*history.Node) bool 
 	var acks []ack
 	for _, p := range r.peers {
 		if row := p.Stated.Row(author); row != nil && r.vouches(p) {
-			acks = append(acks, ack{p, row, r.graph.Cover(author, r.tipsHeldBy(p, author), history.Proved), r.highestHole(p, row)})
+			acks = append(acks, ack{p, row, r.graph.Cover(author, p.Frontier, history.Proved), r.highestHole(p, row)})
 		}
 	}
 	return func(n *history.Node) bool {
@@ -27,27 +27,6 @@ func (r *Replica) acknowledger(author format.DeviceID) func(*history.Node) bool 
 			return a.cover.Has(n) && n.Seq > a.hole && !r.givenUpOn(a.peer, n.Ref) && (len(n.Chunks) == 0 || !r.mayLackChunks(a.peer, a.row, n))
 		})
 	}
-}
-
-// tipsHeldBy returns the tips of an author's that a peer holds. One that has yet to come here proves nothing, since the
-// peer may have been restored and gone another way. But it then hears so from any statement that has the branch which it
-// lost. So it holds what this device had of its own chain when it signed the statement that the peer echoes.
-func (r *Replica) tipsHeldBy(p *Peer, author format.DeviceID) []format.Ref {
-	tips, echo := history.Of(p.Frontier, author), p.Stated.Row(r.id)
-	if author != p.ID || echo == nil || p.Twin != nil || len(tips) != 1 || tips[0].Seq <= r.graph.Top(author) || len(r.graph.Tips(author)) != 1 {
-		return tips
-	}
-	for _, n := range slices.Backward(r.graph.Chain(author)) {
-		if n.Stored <= echo.EchoTime {
-			return append(tips, n.Ref)
-		}
-	}
-	for _, k := range r.bases() {
-		if k.stored <= echo.EchoTime {
-			tips = append(tips, history.Of(k.Parents, author)...)
-		}
-	}
-	return tips
 }
 
 // highestHole returns the highest number in a row of a peer's that it may hold only as a link. Besides the holes
@@ -100,7 +79,7 @@ func (r *Replica) behindGap(p *Peer, row *format.Row, n *history.Node) bool {
 func (r *Replica) vouchingTips(author format.DeviceID, pass func(*Peer) bool) (tips []format.Ref) {
 	for _, p := range r.peers {
 		if row := p.Stated.Row(author); row != nil && r.highestHole(p, row) == 0 && r.vouches(p) && pass(p) {
-			tips = append(tips, r.tipsHeldBy(p, author)...)
+			tips = append(tips, history.Of(p.Frontier, author)...)
 		}
 	}
 	return tips
@@ -149,12 +128,11 @@ func (r *Replica) LocalOnly() int {
 	if r.HoldsLastCopies() || r.aloneWithMadeUp() {
 		count++
 	}
-	parts, _ := r.unfinished() // They are not shown, and the device is said to be behind.
 	for _, author := range r.graph.Authors() {
 		count += r.erasedAlone(author)
 		acknowledged := r.acknowledger(author)
 		for _, n := range r.graph.Chain(author) {
-			if n.Kind == format.Edit && !acknowledged(n) && !slices.Contains(parts, n) {
+			if n.Kind == format.Edit && !acknowledged(n) {
 				count++
 			}
 		}
