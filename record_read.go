@@ -50,8 +50,12 @@ func recordTime(ms int64) time.Time { return time.UnixMilli(ms).UTC() }
 
 // publicRecords must be called under the lock.
 func (v *Vault) publicRecords(all ...records.Record) []Record {
-	localOnly := v.core.LocalOnlyTest()
-	return mapped(all, func(r records.Record) Record { return publicRecord(r, localOnly(r.Path)) })
+	localOnly, unchecked := v.core.LocalOnlyTest(), v.core.UncheckedTest()
+	return mapped(all, func(r records.Record) Record {
+		out := publicRecord(r, localOnly(r.Path))
+		out.Unchecked = out.Sync == RecordLocalOnly && unchecked(r.Path)
+		return out
+	})
 }
 
 func publicRecord(r records.Record, localOnly bool) Record {
@@ -92,6 +96,7 @@ func (v *Vault) Inspect(path string) (Record, error) {
 	return query(v, func(s *records.State) (Record, error) {
 		found, err := s.Get(path)
 		r, unread := publicRecord(found, v.core.IsLocalOnly(found.Path)), v.core.Unread()
+		r.Unchecked = r.Sync == RecordLocalOnly && v.core.UncheckedTest()(found.Path)
 		r.Unreadable, r.AwaitHistory, r.NewerFormat = unread.Unreadable, unread.Absent, unread.Newer
 		if err == nil {
 			return r, nil

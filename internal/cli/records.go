@@ -246,7 +246,7 @@ func (a *app) printRecord(r keystead.Record, fields []string) {
 
 func recordMarks(r keystead.Record) string {
 	return phrases(when(r.Trashed, "in the trash"), when(r.Archived, "archived"), when(len(r.Conflicts) > 0, "conflict"),
-		when(len(r.Held) > 0, "held edit"), when(r.Sync == keystead.RecordLocalOnly, "local-only"))
+		when(len(r.Held) > 0, "held edit"), when(r.Sync == keystead.RecordLocalOnly, cmp.Or(when(r.Unchecked, "unchecked"), "local-only")))
 }
 
 // listRecords prints bare paths unless long is set, so that scripts can read them.

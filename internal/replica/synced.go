@@ -129,12 +129,33 @@ func (r *Replica) LocalOnly() int {
 		count++
 	}
 	for _, author := range r.graph.Authors() {
-		count += r.erasedAlone(author)
-		acknowledged := r.acknowledger(author)
-		for _, n := range r.graph.Chain(author) {
-			if n.Kind == format.Edit && !acknowledged(n) {
-				count++
-			}
+		count += r.localOnlyBy(author)
+	}
+	return count
+}
+
+func (r *Replica) localOnlyBy(author format.DeviceID) int {
+	count, acknowledged := r.erasedAlone(author), r.acknowledger(author)
+	for _, n := range r.graph.Chain(author) {
+		if n.Kind == format.Edit && !acknowledged(n) {
+			count++
+		}
+	}
+	return count
+}
+
+// awaitsTipOf reports whether a peer's own chain has gone on beyond what is stored here. Its word cannot be checked until
+// the rest has come, since a copy of it may have gone another way. It has probably lost nothing, and this device is behind.
+func (r *Replica) awaitsTipOf(author format.DeviceID) bool {
+	p := r.peer(author)
+	return p != nil && r.vouches(p) && p.Twin == nil && history.TopOf(p.Frontier, author) > r.graph.Top(author)
+}
+
+// Unchecked is how many of LocalOnly are by peers whose word cannot be checked yet.
+func (r *Replica) Unchecked() (count int) {
+	for _, p := range r.peers {
+		if r.awaitsTipOf(p.ID) {
+			count += r.localOnlyBy(p.ID)
 		}
 	}
 	return count

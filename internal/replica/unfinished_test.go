@@ -207,7 +207,7 @@ func TestRecordsBesideAnUnfinishedEditFollowNewsAfterErasing(t *testing.T) {
 	phone.expectUnder("own/", erased, true)
 }
 
-func TestADeviceThatIsBehindHasNothingLocalOnly(t *testing.T) {
+func TestADeviceThatIsOnlyBehindCallsItsRecordsUnchecked(t *testing.T) {
 	t.Parallel()
 	for _, erased := range []bool{false, true} {
 		laptop, phone := largeFolder(t)
@@ -224,9 +224,17 @@ func TestADeviceThatIsBehindHasNothingLocalOnly(t *testing.T) {
 		laptop.vault.wall++
 		laptop.Restate()
 		for i, letter := range []*format.Letter{{Statement: laptop.Statement().Raw}, pages[0]} {
-			if laptop.send(phone, letter); phone.LocalOnly() != 0 || erased != (phone.AtticLasts() > 0) {
-				t.Errorf("after letter %d, with history erased %v, %d edits are local-only", i, phone.AtticLasts() > 0, phone.LocalOnly())
+			laptop.send(phone, letter)
+			state, err := phone.Shown()
+			phone.vault.ok(err)
+			if n := phone.Unchecked(); n == 0 || n != phone.LocalOnly() || !phone.UncheckedTest()(state.Paths(false)[0]) || erased != (phone.AtticLasts() > 0) {
+				t.Errorf("after letter %d, with history erased %v, %d of %d edits are unchecked", i, phone.AtticLasts() > 0, n, phone.LocalOnly())
 			}
+		}
+		phone.put("own")
+		phone.expectUnder("own", 1, true)
+		if phone.LocalOnly() != phone.Unchecked()+1 || phone.UncheckedTest()("own") {
+			t.Error("the phone's own edit is not plainly local-only")
 		}
 	}
 }

@@ -8,14 +8,12 @@ State: fixed
 
 **Cause.** An edit is synced only by a peer's latest statement, and a tip that is not stored proves nothing.
 
-**Fix.** While a peer's own tip has yet to come, it is taken to hold what this device had of its chain when it signed the statement that the peer echoes. A restored peer that had read that statement would say that it is restored or fetch what it lost.
-This is not assumed of a peer that has been seen to go back, or whose chain has forked. The hidden parts of a large edit are not counted.
+**Fix.** Nothing can be proved until the tip comes, so nothing more is called synced. But a peer's edits that wait only for its own tip are now told apart, as **unchecked**:
+`sync` exits 7 for them and not 4, and `ls --long` has that word. `Record.Sync` and the count in `status` still include them, so that no app takes them for safe.
 
-**Not chosen.** Taking any higher tip to extend the chain: a peer that was restored and then wrote more would vouch for edits that it has lost.
+**A fix that failed.** The peer was taken to hold what this device had of its chain when it signed the statement that the peer echoes, on the guess that a restored peer would then say so.
+The simulator found a false `synced` in 3 of 400 runs (seed 62, and 40 and 72 with `--tangles`). In seed 40 a copy of a device had gone another way, and echoed without calling itself restored.
 
-**Test.** `TestADeviceThatIsBehindHasNothingLocalOnly`.
+**Test.** `TestADeviceThatIsOnlyBehindCallsItsRecordsUnchecked`.
 
-**What is left.** Edits that came after the echoed statement stay local-only until the peer's tip comes, which errs on the safe side. The rule compares two times of this device's clock, and is no proof:
-a peer that was restored, has not noticed, and has written past its lost edits is believed until its tip comes. `sync` exits 7 meanwhile.
-
-**Cost.** Not measured.
+**Cost.** A record's JSON has `unchecked`. Not measured.
