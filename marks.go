@@ -8,12 +8,9 @@ import (
 	"keystead.example/keystead/internal/kv"
 )
 
-// A device has one second copy of its head, so that a store is checked against it wherever that is put back. But a copy of
-// the folder that is only opened writes there too, with a higher counter, and the live folder would seem rolled back. So
-// a folder that takes the mark over sets the last one aside, and that still holds for its owner while the other stores no more history.
-
-// place names the folder among the marks.
-func (v *Vault) place() format.DeviceID { return markName("place", v.path()) }
+// The second copy of the head is kept twice. Each folder has its own, which no other folder writes, so nothing that is done
+// with a copy can lower it. The device has one too, for a store that is put back under another path. That one only rises.
+// A copy that is merely opened raises its counter, so a folder with a mark of its own heeds only the device's history.
 
 func (v *Vault) path() []byte {
 	path, err := filepath.Abs(v.options.Dir)
@@ -28,45 +25,47 @@ func markName(label string, parts ...[]byte) format.DeviceID {
 	return format.DeviceID(sum[:])
 }
 
-// writerName is that of the mark whose Device is the place that wrote a device's mark last. Earlier releases wrote none.
-func writerName(id format.DeviceID) format.DeviceID { return markName("mark writer", id[:]) }
+func (v *Vault) ownMarkName(id format.DeviceID) format.DeviceID {
+	return markName("own mark", id[:], v.path())
+}
 
-func asideName(id, place format.DeviceID) format.DeviceID {
-	return markName("mark aside", id[:], place[:])
+// heededMarkName is that of the device's mark as this folder was last compared with it, so that one loss raises one alarm.
+func (v *Vault) heededMarkName(id format.DeviceID) format.DeviceID {
+	return markName("heeded mark", id[:], v.path())
+}
+
+// further reports whether one of a device's marks shows more history than another. Its successor's is past all of its own.
+func further(id format.DeviceID, a, b kv.Mark) bool {
+	switch {
+	case a == kv.Mark{} || b == kv.Mark{}:
+		return a != kv.Mark{}
+	case a.Device != b.Device:
+		return b.Device == id
+	}
+	return a.Pos > b.Pos
 }
 
 func (v *Vault) readMark(id format.DeviceID) kv.Mark {
-	latest, writer := v.marks.Read(id), v.marks.Read(writerName(id))
-	if writer == (kv.Mark{}) || writer.Device == v.place() {
-		return latest
-	}
-	own := v.marks.Read(asideName(id, v.place()))
-	if own == (kv.Mark{}) {
-		own = v.marks.Read(asideName(id, format.DeviceID{}))
-	}
-	if own.Device == latest.Device && (latest.Pos < own.Pos || latest.Pos == own.Pos && latest.Head == own.Head) {
+	own, shared := v.marks.Read(v.ownMarkName(id)), v.marks.Read(id)
+	if !further(id, shared, own) || own != (kv.Mark{}) && !further(id, shared, v.marks.Read(v.heededMarkName(id))) {
 		return own
 	}
-	return latest
+	v.heeded = shared
+	shared.Counter = max(shared.Counter, own.Counter)
+	return shared
 }
 
-func (v *Vault) writeMark(id format.DeviceID, mark kv.Mark) (err error) {
-	if v.marking != id {
-		err = v.takeOverMark(id)
-		v.marking = id
+// writeMark follows a commit, so any alarm that readMark's answer called for is on disk.
+func (v *Vault) writeMark(id format.DeviceID, mark kv.Mark) error {
+	err := v.marks.Write(v.ownMarkName(id), mark)
+	if v.heeded != (kv.Mark{}) && further(id, v.heeded, mark) {
+		err = errors.Join(err, v.marks.Write(v.heededMarkName(id), v.heeded))
 	}
-	return errors.Join(err, v.marks.Write(id, mark))
-}
-
-func (v *Vault) takeOverMark(id format.DeviceID) error {
-	last, writer := v.marks.Read(id), v.marks.Read(writerName(id)).Device
-	if writer == v.place() {
-		return nil
+	v.heeded = kv.Mark{}
+	shared := v.marks.Read(id)
+	level := mark.Device == shared.Device && mark.Pos == shared.Pos && mark.Head == shared.Head
+	if further(id, mark, shared) || level && mark.Counter > shared.Counter {
+		err = errors.Join(err, v.marks.Write(id, mark))
 	}
-	if last != (kv.Mark{}) {
-		if err := v.marks.Write(asideName(id, writer), last); err != nil {
-			return err
-		}
-	}
-	return v.marks.Write(writerName(id), kv.Mark{Version: kv.MarkVersion, Device: v.place()})
+	return err
 }

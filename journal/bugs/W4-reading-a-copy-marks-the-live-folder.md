@@ -1,17 +1,23 @@
-# Reading an old copy of a folder made the live one raise `restored`
+# Reading an old copy of a folder made the live one raise `restored`, and then hid a rollback
 
 State: fixed
 
-**Found by** a model tester (the operator's tools): `reading-an-old-copy-marks-live-folder-restored`.
+**Found by** two model testers (the operator's tools; the store): `reading-an-old-copy-marks-live-folder-restored`, `reading-a-copy-hides-a-rollback`.
 
 **How it showed.** After `keystead get bank --dir COPY`, the live folder raised `restored`, and `sync` exited 7 until a peer answered.
 
-**Cause.** The second copy of the head is kept by device. The copy found itself behind it, raised its counter by 1,000 leases and wrote that there. The live folder was then behind.
+**Cause.** The second copy of the head was kept by device. The copy found itself behind it, raised its counter by 1,000 leases and wrote that there. The live folder was then behind.
 
-**Fix** (`marks.go`). A record beside the mark says which folder wrote it last. A folder that takes the mark over first sets it aside under its owner's name. The owner is compared with that one, unless the other folder has since stored history beyond it.
+**A first fix was worse than the bug.** A folder took the mark over, and set the last one aside for its owner. It did so once in a process, so a running daemon went on writing under the copy's name, and the copy's next read
+overwrote the only true mark. The live folder could then be put back with no alarm, and gave an old password. A stale copy's own set-aside mark also silenced its alarm once an older copy had lowered the shared one.
 
-**Not taken.** One mark for each folder: a backup that is put back under another path would raise no alarm. A copy that is behind never writing: it may be the owner's only vault, and would then have no guard.
+**Fix** (`marks.go`). No mark changes hands. Each folder has its own, by path, which no other writes. The device's mark only rises: by successor, then position, then counter.
+A folder with no mark of its own is compared with the device's. One that has its own is compared with the device's only if that shows more history, and only once for each rise, or a true restore would raise its alarm at every start.
 
-**Test.** `TestReadingACopyOfTheFolderLeavesTheLiveOneAsItWas`, seen to fail before. It also wants the alarm on each copy, and on the live folder when that is truly put back.
+**Not taken.** Only a mark for each folder: a backup that is put back under another path would raise no alarm. A copy that is behind never writing: it may be the owner's only vault, and would then have no guard.
 
-**Cost.** Up to a few small files in the state folder, and one more read at each start; not measured. A copy that is opened by 49c67af still causes the alarm.
+**Tests.** In `oldcopy_test.go`. `TestReadingACopyOfTheFolderLeavesTheLiveOneAsItWas` was seen to fail before the first fix, and `TestReadingACopyBesideARunningDeviceHidesNoRollback` and `TestACopyThatWasCurrentOnceIsAlarmedAfterAnOlderOneIsRead` with it.
+
+**Cost.** Up to two more small files for each folder. Each commit that moves the head reads one small file and writes one more, without fsync; not measured.
+False alarms that remain: a folder at a new path, if a copy with the same history and a lower counter was read first, or if it was once restored and has stored less than before since.
+A copy that 49c67af opens still lowers the device's mark, but not the folder's.
