@@ -56,6 +56,7 @@ func TestFromTheFourthReleaseOneAtATime(t *testing.T) {
 	rounds(all...)
 	expect(laptop)
 	expect(desk)
+	rounds(all...) // A read unlocks a device, which may then join the two checkpoints.
 	v.expectInStep(all...)
 
 	// The servers, while a deposit waits in them, and the locked device. The new side removes a device of the old.
@@ -84,6 +85,7 @@ func TestFromTheFourthReleaseOneAtATime(t *testing.T) {
 	for _, d := range []*device{laptop, desk, nas, newcomer} {
 		expect(d, "thief")
 	}
+	rounds(laptop, desk, nas, newcomer)
 	v.expectInStep(laptop, desk, nas, newcomer)
 
 	v.stopServers()
