@@ -108,6 +108,7 @@ func allApply(refs []format.Ref, applies func(format.Ref) bool) bool {
 
 // copyGenuine writes copies of the genuine values that the records lack.
 func (r *Replica) copyGenuine() {
+	r.copyLostSeals()
 	if r.stillWithout() == nil && r.holes.digest == nil || !r.canCopy() || len(r.provisional) > 0 {
 		return
 	}
@@ -132,14 +133,18 @@ func (r *Replica) copyGenuine() {
 			copies = append(copies, copied{draft, &format.Op{Original: new(o.original()), Follows: b.follows}})
 		}
 	}
+	h.saveAndAnnounce(copies)
+}
+
+func (h *handing) saveAndAnnounce(copies []copied) {
 	for _, c := range copies {
-		if _, err := r.save(c.draft, c.op); err != nil {
-			r.fail(err)
+		if _, err := h.save(c.draft, c.op); err != nil {
+			h.fail(err)
 			return
 		}
 	}
 	if copies != nil {
-		r.fail(h.announce())
+		h.fail(h.announce())
 	}
 }
 

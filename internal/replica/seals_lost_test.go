@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"keystead.example/keystead/internal/format"
 )
@@ -33,4 +34,34 @@ func TestALostPackCallsForACheckpoint(t *testing.T) {
 		t.Errorf("there are %d checkpoints, and %d chunks to come", len(laptop.checkpoints), laptop.chunksToCome())
 	}
 	laptop.expect([]string{"new"})
+}
+
+func TestALockedDeviceKeepsTheOnlySnapshotOfASeal(t *testing.T) {
+	laptop, phone := oldVault(t)
+	nas := laptop.pair("nas", nil)
+	phone.take(laptop)
+	chunks := phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
+	nas.take(phone)
+	phone.ok(phone.tell(nas, &format.Letter{Chunks: chunks}))
+	laptop.ok(laptop.Remove(phone.id))
+	phone.unlock()
+	nas.wait(time.Hour)
+	spoilt := phone.signCheckpoint(unaltered)
+	nas.catchUp(phone)
+	nas.eraseTo(nas.checkpoint(spoilt.Hash))
+	nas.Lock()
+
+	laptop.take(phone)
+	laptop.WriteCheckpoint()
+	nas.catchUp(laptop)
+	laptop.take(nas)
+	laptop.greet(nas)
+	if nas.Upkeep(false); nas.checkpoint(spoilt.Hash) == nil || !nas.HoldsLastCopies() {
+		t.Fatal("the snapshot is erased, or nothing asks for an unlock")
+	}
+	nas.unlock()
+	nas.Upkeep(false)
+	if nas.expect(nil, "old"); nas.HoldsLastCopies() {
+		t.Error("it still waits")
+	}
 }

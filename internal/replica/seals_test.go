@@ -213,7 +213,9 @@ func (f *folder) giveChunks(to *folder) {
 	to.review()
 	letter := new(format.Letter)
 	for _, h := range to.MissingChunks() {
-		letter.Chunks = append(letter.Chunks, f.readChunk(h))
+		if f.hasChunk(h) {
+			letter.Chunks = append(letter.Chunks, f.readChunk(h))
+		}
 	}
 	f.ok(f.tell(to, letter))
 }

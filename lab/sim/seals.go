@@ -128,11 +128,31 @@ func (w *world) sealToCome(a, b *device) *revision {
 	}
 	ours := w.mergeOld(a.disk, a.id, a.disk.holds, a.disk.used)
 	for seal := range w.in(theirs) {
-		if !w.upgrades.seals[seal].holds.intersect(w.edits).minus(ours.named).minus(ours.salvaged).empty() {
+		lacked := w.upgrades.seals[seal].holds.intersect(w.edits).minus(ours.named).minus(ours.salvaged)
+		if !lacked.empty() && (!w.sealIsLost(seal) || !w.keepsValues(a, lacked, ours.named.union(lacked))) {
 			return seal
 		}
 	}
 	return nil
+}
+
+// sealIsLost reports whether no survivor can read a seal, or uses a checkpoint that has.
+func (w *world) sealIsLost(seal *revision) bool {
+	return !slices.ContainsFunc(w.survivors(), func(d *device) bool {
+		return d.disk.canRead(seal) || slices.ContainsFunc(slices.Collect(w.in(d.disk.used)), func(k *revision) bool { return w.upgrades.merges[k].read.has(seal) })
+	})
+}
+
+// keepsValues reports whether a device shows or holds each value of some edits that nothing has replaced. old is all of version 1 that counts.
+func (w *world) keepsValues(d *device, edits, old set) bool {
+	state, err := d.core.Records()
+	if err != nil {
+		return true // It is checked once it is unlocked.
+	}
+	kept, reached := slices.Concat(inForce(state), held(state, "", "")), w.withOriginals(d.disk.holds).union(old)
+	return !slices.ContainsFunc(w.writes, func(o *write) bool {
+		return edits.has(o.revision) && o.value != "" && !o.replacedIn(reached) && !slices.Contains(kept, o.value)
+	})
 }
 
 // withSealsRead returns those of some edits that follow no seal which the records lack. What the
