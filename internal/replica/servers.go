@@ -114,7 +114,8 @@ func (r *Replica) Convict(server wire.Server, earlier, later format.Receipt) {
 		r.reportFault(fault)
 		return
 	}
-	if !r.writeIfAllowed(format.Evidence, &format.Op{Fault: fault}) {
+	// A restored device would sign under a number that it has used before.
+	if r.IsRestored() || !r.writeIfAllowed(format.Evidence, &format.Op{Fault: fault}) {
 		r.reportFault(fault)
 		r.Distrust(server)
 	}

@@ -1,0 +1,35 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
+)
+
+// Until its refill, a restored device's next number may be one that it has used before.
+func TestARestoredDeviceSignsNoKeepAndNoEvidence(t *testing.T) {
+	r, d := newRig(t, 3)
+	laptop, phone, tablet := d[0], d[1], d[2]
+	tablet.put("late")
+	phone.take(tablet.envelopes()...)
+	restored := phone.copy()
+	phone.put("mine")
+	restored.Compare(phone.Mark())
+	top := restored.Graph().Top(restored.ID())
+	r.elapsed += time.Minute
+	r.ok(laptop.Remove(tablet.ID()))
+	restored.take(laptop.envelopes()...)
+	if !restored.IsRestored() || restored.Graph().Top(restored.ID()) != top {
+		t.Fatal("it has signed a keep before its refill")
+	}
+	restored.Convict(r.list.Mailboxes[0], format.Receipt{}, format.Receipt{})
+	if restored.Graph().Top(restored.ID()) != top || len(restored.found(replica.ServerReset)) != 1 {
+		t.Fatalf("it must report the mailbox and sign nothing, and has the findings %v", restored.Findings())
+	}
+	meet(laptop, restored)
+	if !laptop.has("late") {
+		t.Fatal("no keep followed the refill")
+	}
+}
