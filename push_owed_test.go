@@ -147,3 +147,31 @@ func TestSyncOutlastsConnectionsThatHaveDied(t *testing.T) {
 	era.Add(1)
 	w.ok(d.Sync(w.context(d)))
 }
+
+func TestAHoldersOwnOldNewsDoesNotHideAnothersEdit(t *testing.T) {
+	w := newPushWorld(t, keystead.PushSubscription{})
+	author := w.blank()
+	author.options.Network.NoPush = true
+	w.pair(w.laptop, author, "d2").Connect()
+	var ahead atomic.Int64
+	w.laptop.options.Now = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+	w.reopen(w.laptop)
+	w.laptop.Connect()
+	pass := func(d time.Duration) {
+		ahead.Add(int64(d))
+		w.ok(w.laptop.Sync(w.context(w.laptop)))
+	}
+	w.set(w.laptop, "own", "missed")
+	w.converge(author, w.laptop)
+	for range 4 { // until its repeats are used up
+		pass(time.Hour)
+	}
+	for len(w.bodies) > 0 {
+		w.next()
+	}
+	w.set(author, "bank", "one")
+	w.converge(author, w.laptop)
+	pass(30 * time.Second)
+	w.wake(w.next())
+	w.phoneHas("bank", "one")
+}

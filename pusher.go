@@ -1,6 +1,7 @@
 package keystead
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -120,6 +121,7 @@ type duePush struct {
 	*pushTarget
 	peer *replica.Peer
 	news uint64
+	own  uint64 // this device's latest news, which the push covers too
 	at   time.Time
 }
 
@@ -134,9 +136,11 @@ func (v *Vault) plannedPushes(hurry bool) (plan []duePush) {
 		if t == nil || v.options.Network.NoPush && !v.pusher.client.Allows(t.Subscription) {
 			continue
 		}
-		news, wait := v.core.NewsFor(peer), time.Duration(0)
-		if news == 0 {
-			news, wait = v.core.OthersNewsFor(peer), v.holderWait()
+		own := v.core.NewsFor(peer)
+		news, wait := own, time.Duration(0)
+		// What has been pushed already must not hide another's later edit.
+		if own == 0 || own == t.ration.Own && v.core.OthersNewsIsLater(peer) {
+			news, wait = cmp.Or(v.core.OthersNewsFor(peer), own), v.holderWait()
 		} else if !hurry && v.core.Since(peer.Arrived) < lately {
 			wait = answerWait
 		}
@@ -158,7 +162,7 @@ func (v *Vault) plannedPushes(hurry bool) (plan []duePush) {
 			at = answer
 		}
 		if ever {
-			plan = append(plan, duePush{t, peer, news, at})
+			plan = append(plan, duePush{t, peer, news, own, at})
 		}
 	}
 	return plan
@@ -220,6 +224,9 @@ func (v *Vault) post(d duePush, topic string, envelope []byte, size int) {
 		}
 		d.busy = false
 		d.ration.Note(v.options.Now(), d.news, result)
+		if result.Verdict == webpush.Accepted {
+			d.ration.Own = d.own
+		}
 		v.saveRations()
 		v.armPusher()
 		v.signal()

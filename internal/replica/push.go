@@ -94,6 +94,12 @@ func (r *Replica) OthersNewsFor(p *Peer) uint64 {
 	return r.latestNews(p, false)
 }
 
+// OthersNewsIsLater reports whether the last thing worth waking a peer for was written by another device.
+func (r *Replica) OthersNewsIsLater(p *Peer) bool {
+	n := latestOf(r.graph.Log(), func(n *history.Node) bool { return worthWaking(n) && n.Author != p.ID })
+	return n != nil && !n.Local && n.Author != r.id
+}
+
 func (r *Replica) latestNews(p *Peer, own bool) uint64 {
 	if !r.compare(p).excess {
 		return 0

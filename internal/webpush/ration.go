@@ -27,6 +27,8 @@ type Ration struct {
 	News     uint64 `json:"news"`     // the last that was accepted
 	Repeats  int    `json:"repeats"`  // how often it has been accepted again
 	Failures int    `json:"failures"` // since the last that was accepted
+	// Own is the sender's own latest news as of the last that was accepted, which may have been another's.
+	Own uint64 `json:"own"`
 	// Small says that the service has refused a body of BodySize.
 	Small bool          `json:"small"`
 	Last  time.Time     `json:"last"`

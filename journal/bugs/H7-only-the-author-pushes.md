@@ -11,6 +11,9 @@ State: fixed
 **Fix.** Any device that holds an edit pushes it once the phone has lacked it for 15 s, and 5 s more for each device with a lower ID. A woken phone greets all that are online, so the rest do not push.
 No new message was needed: a push may already carry another author's edits.
 
+**Missed at first.** A model tester (the fixes to paths) found `holder-with-own-old-news-does-not-push`: a holder looked at others' edits only if the phone lacked none of its own, even once those had been pushed.
+The ration now remembers which of its own a push has covered. `TestAHoldersOwnOldNewsDoesNotHideAnothersEdit` failed before.
+
 **Left.** A holder that runs only one `sync` does not stay that long.
 
 **Test.** `TestAHolderWakesAPhoneThatTheAuthorCannot`. Without the fix no push came.
