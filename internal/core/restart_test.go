@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"keystead.example/keystead/internal/schedule"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -16,26 +17,28 @@ func TestATransferDoesNotWaitForAPeersKilledProcess(t *testing.T) {
 	t.Run("not back on the relay of the transfer", func(t *testing.T) { killWriter(t, true, false) })
 }
 
+// openRelays brings a device online with its relays, and no mailbox.
+func openRelays(m *member) (relays []wire.Path) {
+	m.SetOnline(true)
+	for _, path := range m.flush().Want {
+		if path.Role == wire.Relay {
+			relays = append(relays, path)
+			m.Up(path, new(wire.Welcome))
+		} else {
+			m.Down(path)
+		}
+	}
+	return relays
+}
+
 func killWriter(t *testing.T, usedBoth, backOnBoth bool) {
 	r, d := newRig(t, 2)
 	writer, reader := d[0], d[1]
 	for i := range 200 {
 		writer.put(fmt.Sprint(i))
 	}
-	start := func(m *member) (relays []wire.Path) {
-		m.SetOnline(true)
-		for _, path := range m.flush().Want {
-			if path.Role == wire.Relay {
-				relays = append(relays, path)
-				m.Up(path, new(wire.Welcome))
-			} else {
-				m.Down(path)
-			}
-		}
-		return relays
-	}
-	relays := start(writer)
-	start(reader)
+	relays := openRelays(writer)
+	openRelays(reader)
 	var greeting []byte // the writer's last envelope
 	// step carries a millisecond's packets on some relays, and reports whether the reader has asked for a range.
 	step := func(conn uint32, open []wire.Path) (asked bool) {
@@ -66,7 +69,7 @@ func killWriter(t *testing.T, usedBoth, backOnBoth bool) {
 		reader.Receive(relays[1], &wire.Packet{Peer: 1, Data: writer.envelopes()[0]})
 	}
 	writer = writer.copy()
-	start(writer)
+	openRelays(writer)
 	open = relays[1:]
 	if step(2, open); backOnBoth {
 		open = relays
@@ -76,5 +79,41 @@ func killWriter(t *testing.T, usedBoth, backOnBoth bool) {
 		if step(2, open); waited == 90 {
 			t.Fatal("the reader still waits for the killed process")
 		}
+	}
+}
+
+// A connection's number is only a relay's word, and must cost a transfer on another relay nothing.
+func TestARelayCannotEndATransferOnAnother(t *testing.T) {
+	r, d := newRig(t, 2)
+	writer, reader := d[0], d[1]
+	for i := range 200 {
+		writer.put(fmt.Sprint(i))
+	}
+	relays := openRelays(writer)
+	openRelays(reader)
+	honest, liar := relays[0], relays[1]
+	statement := func() []byte {
+		letter := steal(reader).letterIn(writer.envelopes()[0])
+		letter.Revisions = nil
+		return steal(writer).seal(reader, letter)
+	}
+	old := statement()
+	for conn := uint32(2); !reader.has("199"); conn++ {
+		if r.elapsed += time.Millisecond; conn == 300 {
+			t.Fatal("the transfer never ends")
+		}
+		asked := reader.flush().Sends
+		// While the requests are on their way, the liar shows a new statement and an old one under new numbers.
+		reader.Receive(liar, &wire.Packet{Peer: 2 * conn, Data: statement()})
+		reader.Receive(liar, &wire.Packet{Peer: 2*conn + 1, Data: old})
+		carry := func(sends []schedule.Send, to *member) {
+			for _, s := range sends {
+				if packet, ok := s.Message.(*wire.Packet); ok && s.Path == honest {
+					to.Receive(honest, &wire.Packet{Peer: 1, Data: packet.Data})
+				}
+			}
+		}
+		carry(asked, writer)
+		carry(writer.flush().Sends, reader)
 	}
 }

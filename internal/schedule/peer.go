@@ -158,7 +158,7 @@ func (s *Scheduler) spoke(p *peer, from contact) {
 // heardOn notes the connection that a peer seems to be on. It may be a replay's.
 func (s *Scheduler) heardOn(p *peer, from contact) *source {
 	src := p.source(from.link, false)
-	// The statement may have come by another link first. One that this link has had before may be a replay.
+	// The statement may have come by another link first.
 	if src.conn != 0 && src.conn != from.conn && p.Stated.Counter > src.counter && !s.mayBeCopied(p) {
 		s.reconnected(src)
 	}

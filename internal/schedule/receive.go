@@ -152,8 +152,10 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 	if p = s.read(m); p == nil {
 		return
 	}
-	if src := p.source(from.link, false); src.heard && src.conn != from.conn && p.Stated.Counter > before && !s.mayBeCopied(p) {
-		s.reconnected(src)
+	if src := p.source(from.link, false); p.showsRestart(m) && !s.mayBeCopied(p) {
+		s.restarted(p)
+	} else if src.heard && src.conn != from.conn && p.Stated.Counter > before && !s.mayBeCopied(p) {
+		p.repeats, p.briefing = repeats{}, briefing{} // It may have missed them. heardOn does the rest.
 	} else if !src.heard && m.Purpose == format.Ask {
 		s.askAgain(src)
 	}

@@ -17,7 +17,7 @@ type source struct {
 	deposit  bool
 	heard    bool          // the peer itself has been heard here
 	counter  uint64        // of its latest statement at that time
-	outlived bool          // it has since been heard on a new connection elsewhere, and may not be back here
+	outlived bool          // its next process has since been heard elsewhere, and may not be back here
 	gaveUpOn time.Duration // when the range was asked for that it was last given up on
 	pace     pace
 	fails    [lanes]int
@@ -187,23 +187,6 @@ func (s *Scheduler) promising(kind int) bool {
 	l := &s.lanes[kind]
 	failed := func(src *source) bool { return src.fails[kind] > 0 && !s.within(src.peer.spokeAt, tuning.maxStall) }
 	return l.source != nil && (l.gave || !slices.ContainsFunc(l.source.peer.sources, failed))
-}
-
-// reconnected follows a peer's new statement on another connection than its last. What was asked of the old one
-// is lost, and its failures say nothing of this one.
-func (s *Scheduler) reconnected(src *source) {
-	src.peer.repeats, src.peer.briefing = repeats{}, briefing{}
-	for _, other := range src.peer.sources {
-		// It has probably connected again there too, and need not say so.
-		other.conn, other.outlived = 0, other.link.Role == wire.Relay
-	}
-	for kind := range lanes {
-		src.retry[kind], src.peer.offers[kind] = retry{}, nil
-		// Without the offer, even what still comes by another link is of no use.
-		if l := &s.lanes[kind]; l.source != nil && l.source.peer == src.peer && !l.source.deposit {
-			l.release()
-		}
-	}
 }
 
 // preferLiveLinks follows a lane's stall. If its link has carried nothing at all meanwhile, others may be as dead,
