@@ -26,7 +26,7 @@ const (
 // round is how things stood when a Sync began.
 type round struct {
 	core     *core.Core
-	checkIns uint64
+	answers  uint64
 	servers  *serverlist.List
 	open     paths.Connections
 }
@@ -35,7 +35,7 @@ type round struct {
 // Its error then matches each of these that holds:
 //
 //   - ErrLocalOnly: an edit is still on this device alone.
-//   - ErrUnreached: no mailbox and no other device answered. A device with no peers and no servers has nobody to reach.
+//   - ErrUnreached: no other device answered, and no mailbox that they use. A device with no peers and no servers has nobody to reach.
 //   - ErrBehind: the device knows of changes or attachments that it lacks or cannot read yet.
 //
 // A failed write ends the round with its error.
@@ -44,7 +44,7 @@ func (v *Vault) Sync(ctx context.Context) error {
 	var r round
 	err := v.use(func() {
 		v.users++
-		r, v.pausedUntil = round{v.core, v.checkIns, v.core.Servers(), nil}, time.Time{}
+		r, v.pausedUntil = round{v.core, v.core.TellingAnswers(), v.core.Servers(), nil}, time.Time{}
 		if v.manager != nil {
 			r.open = v.manager.Connections()
 		}
@@ -99,10 +99,10 @@ func (v *Vault) verdict(r round) error {
 	return sentence(shortfalls)
 }
 
-// reached reports whether a mailbox or a peer has answered in a round. It needs the lock.
+// reached reports whether a peer, or a mailbox that peers use, has answered in a round. It needs the lock.
 // An open connection is not enough: a relay holds nothing, and a dead network may look open.
 func (v *Vault) reached(r round) bool {
-	return v.checkIns > r.checkIns || slices.ContainsFunc(r.core.Peers(), func(p *replica.Peer) bool { return r.core.Answered(p.ID) })
+	return r.core.TellingAnswers() > r.answers || slices.ContainsFunc(r.core.Peers(), func(p *replica.Peer) bool { return r.core.Answered(p.ID) })
 }
 
 // awaitRedial reports whether a round has reached nobody because its connections were dead,

@@ -13,10 +13,11 @@ import (
 // standbyAt is when a device that has found all its peers goes on standby.
 func (s *Scheduler) standbyAt() time.Duration { return s.roundAt + tuning.roundLimit }
 
-// startStandby opens the further ranks, unless that would add to a crowd. It reports whether it has done so just now.
+// startStandby opens the further ranks, unless that would add to a crowd and the device will stay. It reports whether it has done so just now.
 func (s *Scheduler) startStandby() bool {
-	crowded := s.slow() || s.narrow() || s.rampAt != 0 || s.trustUntil != 0
-	if s.standingBy || len(s.peers) == 0 || crowded && !s.passed(s.roundAt+tuning.callSilent) {
+	// Answers that are slow and yet never late show only distance, and a narrow link has room while it is idle.
+	crowded := s.slow() && s.strained() || s.narrow() && s.anyPeer(s.isPartner) || s.rampAt != 0 || s.trustUntil != 0
+	if s.standingBy || len(s.peers) == 0 || crowded && !s.hurry && !s.passed(s.roundAt+tuning.callSilent) {
 		return false
 	}
 	s.standingBy, s.again = true, true

@@ -26,4 +26,7 @@ The simulator no longer hangs up for a liar.
 and only for a device with a peer that the simulator knows to be out of its reach. Any other device has the old budget, calls included. A run may have 10 million events, not 2.
 
 **Cost.** The idle budget, whenever a paired device is offline: 138 calls an hour on each server in use, from one device of the vault and delivered to the others.
-A daemon with five servers and its one peer off went from 14 to 115 kB an hour (one run each, of 130 s). Simulated days with a device away take several times as long.
+A daemon with five servers and its one peer off went from 14 to 115 kB an hour (one run each, of 130 s). That cannot be had for much less, by this reckoning (not measured). Any one path may be the one that resumes, and it gives no sign, so each must carry something at least every 30 s.
+A call is 17 bytes of the 145 or so that each adds. The rest is the frame, the TLS record, TCP and IP headers and the acknowledgement, so an empty call would still cost about 100 kB an hour.
+Calling on the five paths in turn would meet neither the budget nor the promise. So nothing was changed.
+Simulated days with a device away take several times as long.

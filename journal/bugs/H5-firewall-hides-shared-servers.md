@@ -11,7 +11,8 @@ The phone tries further ranks after six hours of silence, even with an edit that
 
 **Fix.** A device keeps the further ranks open on standby (`schedule/standby.go`). It listens and answers there and reads the mailboxes, but does not greet, push or deposit.
 Once a peer's statement says that it had to go that deep, they are in use, and now for as long as its latest statement says so: ten minutes did not do for devices that take turns.
-A `sync` opens them when it would otherwise end with a peer unheard. They stay closed after an outage and while servers are slow, for two minutes at most.
+A `sync` opens them when it would otherwise end with a peer unheard. Otherwise they stay closed after an outage and while answers are late, for two minutes at most.
+The first version [let `sync` exit 0 while behind](W2-a-further-mailbox-vouches-for-nothing.md).
 
 **Not taken.** Searching further when an edit goes unconfirmed. That passes the tester's case, in which both devices edit. But if only the laptop does, the phone has no sign at all.
 
@@ -22,4 +23,4 @@ A `sync` opens them when it would otherwise end with a peer unheard. They stay c
 **Changed tests.** The simulator's `expect uses` does not count a server on standby.
 
 **Cost.** Nothing with a list of two relays and three mailboxes. With a longer one, up to 11 connections for 5, and so as many handshakes in a `sync` that some peer does not answer, which takes a dial longer.
-The operators of six more servers see the device's address. Not measured in a fleet.
+The operators of six more servers see the device's address. A tester measured a wake with 11 servers and a peer away at 19.7 kB, against 9.3. Not measured in a fleet.

@@ -1,0 +1,37 @@
+package schedule
+
+import "keystead.example/keystead/internal/wire"
+
+// A mailbox's answer tells of peers' news only if they deposit there. They all do in the usual ones. Any other
+// is empty or out of date unless they had a reason to use it, however promptly it answers.
+
+// TellingAnswers counts the answers that have come from mailboxes where peers deposit.
+func (s *Scheduler) TellingAnswers() uint64 { return s.tellingAnswers }
+
+// noteAnswer follows a mailbox's answer, once its slots have been read.
+func (s *Scheduler) noteAnswer(l *link) {
+	elsewhere := func(p *peer) bool { return !l.box.HoldsLatestOf(p.Peer) }
+	if s.isUsual(l) || !s.OnlyVisits(l.Path) && !s.anyPeer(elsewhere) {
+		s.tellingAnswers++
+	}
+	s.usualRead = s.usualRead || s.isUsual(l)
+}
+
+// mustSettle reports whether the round has to see a mailbox work or fail. Until one of the usual ones has
+// answered, it can know neither its peers' news nor whether to ask them to go further.
+func (s *Scheduler) mustSettle(l *link) bool {
+	return l.Role == wire.Mailbox && !s.usualRead && s.isUsual(l) && !s.allAnswered()
+}
+
+// askToFollow has the stand-ins show how deep this device has had to go, if peers can read that nowhere else.
+// Its slots there may have been written before it knew.
+func (s *Scheduler) askToFollow() {
+	if s.anyLink(func(l *link) bool { return l.box != nil && s.isUsual(l) && l.works() }) {
+		return
+	}
+	for _, p := range s.peers {
+		if p.presence != here {
+			s.waitsForNews(p)
+		}
+	}
+}

@@ -1,0 +1,27 @@
+# `sync` exited 0 with an old password, on the word of a mailbox that no peer uses
+
+State: fixed
+
+**Found by** a model tester (the fixes to paths), in `standby-mailbox-makes-sync-exit-0-behind`, `firewalled-sync-exits-0-and-never-gets-edits` and `distant-device-never-goes-on-standby`.
+The exit code was a regression from [standby](H5-firewall-hides-shared-servers.md).
+
+**How it showed.** The usual mailboxes were busy for 3 s, or behind a firewall that drops packets. A further one answered with an empty box, and `sync` said "in step". Behind the firewall that never ended.
+And a device 400 ms from its servers never read what a firewalled peer had deposited.
+
+**Cause.** Any mailbox's answer counted. The round ended after 2 s, before a dial could fail, so the device never said that it had to go further. And distance was taken for a crowd, which put standby off for longer than a `sync` lasts.
+
+**Fix.** One rule, in `schedule/telling.go`: an answer counts only from a mailbox where peers deposit. That is a usual one at the current address, or one that holds the latest known statement of every peer.
+So a mailbox at the vault's first address no longer vouches after a removal, which was the same mistake. The round then does what it takes to get such an answer:
+
+- With a peer unheard, it waits until a usual mailbox has answered or all have failed.
+- A device states its depth whenever it uses a further server, and writes that to the stand-ins if no usual mailbox works.
+- A `sync` always goes on standby before it ends with a peer unheard. A daemon puts that off only while answers are late, not just slow, or a narrow link has work to do. Putting it off on any narrow link failed 10 of 10 seeds at a round trip of 1.2 s.
+
+**Not taken.** Counting only the usual mailboxes: a firewalled device would exit 7 for ever. Depositing in all six, with no standby: twice the uploads for everyone.
+Waiting for every dial: one dead mailbox would cost each `sync` 8 s.
+
+**Left.** A further mailbox still counts if a peer was last heard of there, and has since deposited only in usual ones that this device cannot reach. That peer follows again at its next round.
+
+**Tests.** `TestSyncWaitsForTheUsualMailboxes`, `TestSyncBehindAFirewallSucceedsOnlyOnceItsPeerFollows`, and the scenario `firewall-and-a-distant-peer`. Each failed before.
+
+**Cost.** With a peer away and every usual mailbox silent, `sync` takes up to 10 s where it took 2. It exits 7, not 0, while only stand-ins answer and some peer has not been there.

@@ -1,0 +1,72 @@
+package keystead_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"keystead.example/keystead"
+)
+
+// hindered returns two devices that are offline, in a vault with further mailboxes. The laptop has deposited a new
+// password. Each of the phone's dials to a usual mailbox first goes through hinder.
+func hindered(t *testing.T, hinder func(context.Context) error) (w *world, laptop, phone *device) {
+	t.Parallel()
+	w = newWorld(t, 1, 5)
+	all := w.fleet(2)
+	laptop, phone = all[0], all[1]
+	var usual []string
+	w.eventually("three mailboxes are in use", func() bool {
+		usual = nil
+		for _, p := range w.status(laptop).Paths {
+			if p.Role == "mailbox" && p.Up && !p.Standby {
+				usual = append(usual, p.Addr)
+			}
+		}
+		return len(usual) == 3
+	})
+	phone.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if slices.Contains(usual, addr) {
+			if err := hinder(ctx); err != nil {
+				return nil, err
+			}
+		}
+		return new(net.Dialer).DialContext(ctx, network, addr)
+	}
+	laptop.Disconnect()
+	w.reopen(phone)
+	w.set(laptop, "bank", "new")
+	if err := laptop.Sync(w.context(laptop)); !errors.Is(err, keystead.ErrLocalOnly) {
+		t.Fatalf("the laptop's Sync returned %v", err)
+	}
+	return w, laptop, phone
+}
+
+func TestSyncWaitsForTheUsualMailboxes(t *testing.T) {
+	w, _, phone := hindered(t, func(context.Context) error { time.Sleep(3 * time.Second); return nil })
+	w.ok(phone.Sync(w.context(phone)))
+	w.expect(phone, "bank", "new")
+}
+
+func TestSyncBehindAFirewallSucceedsOnlyOnceItsPeerFollows(t *testing.T) {
+	for name, firewall := range map[string]func(context.Context) error{
+		"refuses": func(context.Context) error { return errors.New("prohibited") },
+		"drops":   func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, laptop, phone := hindered(t, firewall)
+			if err := phone.Sync(w.context(phone)); !errors.Is(err, keystead.ErrUnreached) {
+				t.Fatalf("with only empty mailboxes in reach, Sync returned %v", err)
+			}
+			for _, password := range []string{"newer", "newest"} {
+				w.set(laptop, "bank", password)
+				_ = laptop.Sync(w.context(laptop)) // The edit is local-only.
+				w.ok(phone.Sync(w.context(phone)))
+				w.expect(phone, "bank", password)
+			}
+		})
+	}
+}
