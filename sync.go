@@ -25,10 +25,10 @@ const (
 
 // round is how things stood when a Sync began.
 type round struct {
-	core     *core.Core
-	answers  uint64
-	servers  *serverlist.List
-	open     paths.Connections
+	core    *core.Core
+	answers uint64
+	servers *serverlist.List
+	open    paths.Connections
 }
 
 // Sync does one round by every path, connecting for as long as that takes or ctx allows.
