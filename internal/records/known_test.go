@@ -2,7 +2,6 @@ package records
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"keystead.example/keystead/internal/knownbug"
@@ -30,31 +29,4 @@ func TestChangeAppliesOnceAnyOfThreeHeldRevisionsDoes(t *testing.T) {
 		wrong = fmt.Errorf("the password is %q", got.Fields["password"])
 	}
 	knownbug.Shows(t, "L4-third-held-copy", wrong)
-}
-
-func TestAcceptedSalvageSparesAValueThatItNeverReplaced(t *testing.T) {
-	a, thief := pairOf(t)
-	c := newDevice(t, 3)
-	meet(a, c)
-	c.set("bank", "password", "concurrent")
-	for i := range HistoryDepth + 2 {
-		thief.set("bank", "password", fmt.Sprint(i))
-	}
-	a.receive(c.batches...)
-	thief.receive(c.batches...)
-	// The thief's purge of the other value leaves a snapshot that looks as if his own had replaced it.
-	thief.save(thief.draft(thief.now, thief.random, func(e *editor) error {
-		other := c.batches[1].decode(new([]byte))[0]
-		e.emitPurge(other.header().record, other.header().clock, []changeID{other.id})
-		return nil
-	}))
-	thief.compact()
-	a.Salvage(thief.State, everything, func(o Origin) bool { return o.Author == thief.id })
-	a.accept(a.Held()...)
-	var wrong error
-	if !liveValues(a.State)[[3]string{"bank", "password", "concurrent"}] {
-		equal(t, "it is in the history", slices.Contains(texts(must(a.History("bank"))), "concurrent"), true)
-		wrong = fmt.Errorf("the values are %v", liveValues(a.State))
-	}
-	knownbug.Shows(t, "L4-salvaged-value-with-a-broken-line", wrong)
 }

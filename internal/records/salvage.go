@@ -14,7 +14,8 @@ func (s *State) Salvage(other *State, saw, pass func(Origin) bool) {
 		if known := s.changes[c.id]; known != nil {
 			if known.copied && !known.applied() {
 				// A held copy has come, but it too lacks the changes in between.
-				known.raw = withMoreParents(known.raw, s.replacedIn(other, c, saw))
+				replaced, _ := s.replacedIn(other, c, saw)
+				known.raw = withMoreParents(known.raw, replaced)
 				s.spread(known)
 				s.refresh(s.records[known.header().record])
 			}
@@ -22,7 +23,8 @@ func (s *State) Salvage(other *State, saw, pass func(Origin) bool) {
 		}
 		src := *c.src
 		src.standing = quarantined
-		raw := withMoreParents(c.without(c.dead), append(s.replacedIn(other, c, saw), s.absentAncestors(other, c)...))
+		replaced, guessed := s.replacedIn(other, c, saw)
+		raw := withMoreParents(c.without(c.dead), slices.Concat(replaced, s.absentAncestors(other, c), guessed))
 		if r := s.add(&change{id: c.id, hearsay: true, dead: c.dead, unknown: c.dead, raw: raw, src: &src}); r != nil {
 			s.refresh(r)
 		}
@@ -30,8 +32,8 @@ func (s *State) Salvage(other *State, saw, pass func(Origin) bool) {
 }
 
 // replacedIn lists the changes of s whose live writes those of by have replaced in other.
-// by's own parents will not do, since s lacks the changes in between.
-func (s *State) replacedIn(other *State, by *change, saw func(Origin) bool) (ids []changeID) {
+// by's own parents will not do, since s lacks the changes in between. guessed is those of them that lie beyond a break in a line.
+func (s *State) replacedIn(other *State, by *change, saw func(Origin) bool) (ids, guessed []changeID) {
 	var live []*change
 	for twin := s.families[familyOf(by.header().record)]; twin != nil; twin = twin.sibling {
 		live = append(live, twin.live...)
@@ -48,10 +50,20 @@ func (s *State) replacedIn(other *State, by *change, saw func(Origin) bool) (ids
 		replaced := func(w write) bool { return (theirs == nil || theirs.dead&w.bit() != 0) && lines[w.key].mayLeadTo(c) }
 		spared := func(w write) bool { return (w.key[0] == tagField || w.key[0] == tagFile) && !replaced(w) }
 		if saw(c.src.Origin) && slices.ContainsFunc(rivals, replaced) && !slices.ContainsFunc(rivals, spared) {
-			ids = append(ids, c.id)
+			if ids = append(ids, c.id); slices.ContainsFunc(rivals, func(w write) bool { return w.content() && !lines[w.key].known[c.id] }) {
+				guessed = append(guessed, c.id)
+			}
 		}
 	}
-	return ids
+	return ids, guessed
+}
+
+// guesses reports whether a salvaged change is only thought to replace another. It then names that twice, which
+// a snapshot keeps and which means nothing to the merge of any release.
+func (c *change) guesses(id changeID) bool {
+	parents := slices.Collect(c.header().parentIDs())
+	i := slices.Index(parents, id)
+	return c.hearsay && c.alias == nil && i >= 0 && slices.Contains(parents[i+1:], id)
 }
 
 // absentAncestors lists the changes that s lacks, and from which one of other's descends. Any of them may yet come,

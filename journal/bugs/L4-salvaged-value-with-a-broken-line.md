@@ -1,6 +1,6 @@
 # Accepting a salvaged value can move one that it never replaced into the history
 
-State: open
+State: fixed
 
 **Found by** a reading, while [late history](../late-history.md) was being fixed.
 
@@ -9,10 +9,15 @@ goes into the history, where it should be a conflict. It is not erased.
 
 **Cause.** Only the removed device's snapshot is left. One in which its value replaced the other, and one in which it purged the other, can have the same changes, so no rule is right for both.
 
-**What was considered.** The other guess, that nothing beyond the break was replaced, makes the common case wrong: every field that such a device changed often would conflict with a password
-that it had replaced, and purging the salvaged value would leave that old password current.
+**Fix.** Since no guess is right, the owner chooses. A salvaged change names twice a parent that it is only guessed to replace. Snapshots keep that, and no release's merge heeds it.
+Accepting the change first writes that parent's value again, so the two are in conflict, with the accepted one shown.
 
-The [deduction that mended hand-overs](W1-false-conflict-after-a-hand-over.md) does not help here. It rests on a purge taking the whole record, and this one, which no command writes, takes one value.
-A thief who can write that can as well write a snapshot in which his value plainly replaces the other. No change was tried.
+**Fixes that were not kept.** Dropping the guess passed the tests of `internal/records` and `internal/replica`. But, by a reading, a purge of the salvaged value on another device would then leave an old password current,
+and 49c67af would merge the same edits otherwise. The [deduction that mended hand-overs](W1-false-conflict-after-a-hand-over.md) rests on a purge taking the whole record, and this one takes one value.
 
-**Test.** `TestAcceptedSalvageSparesAValueThatItNeverReplaced`, expected to fail.
+**Test.** `TestAcceptedSalvageSparesAValueThatItNeverReplaced`, which was expected to fail. It now also passes the records through a snapshot, and wants the conflict.
+
+**What is left.** If a device that had the removed one's real history replaces the value, the guess still stands, and the other goes into the history. So it does if 49c67af salvaged or accepts it,
+or if the other is an attachment that the accepting device lacks.
+
+**Cost.** Accepting a salvaged field that was changed more than ten times gives a conflict with the value that it did replace. 20 bytes for each guess in a snapshot.

@@ -12,6 +12,10 @@ State: open
 Keeping a better pair cannot work, since nothing says which revision will be lifted.
 
 A third source could ride in an entry of its own, all dead, which 49c67af would read and drop. But the two releases would then lift different changes from one snapshot, and that one would raise `disputed` against the next checkpoint.
-A false alarm is worse than a value that stays held with a warning. The same holds for any fix that applies more than 49c67af does. No change was tried.
+A false alarm is worse than a value that stays held with a warning. The same holds for any fix that applies more than 49c67af does.
+
+**What was tried.** That was built: each further source rode in a dead entry whose parent is the change. The test then passed. The code of 49c67af read the same snapshot without complaint,
+but showed the old password where the new code showed the new one, and their applied digests differed, which is what raises `disputed`. It was taken out.
+What could work is for a device to accept the value by itself when it reads such an entry. That was not tried: it would sign, as its own, a held value on a snapshot's word.
 
 **Test.** `TestChangeAppliesOnceAnyOfThreeHeldRevisionsDoes`, expected to fail.

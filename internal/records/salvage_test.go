@@ -1,0 +1,32 @@
+package records
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestAcceptedSalvageSparesAValueThatItNeverReplaced(t *testing.T) {
+	a, thief := pairOf(t)
+	c := newDevice(t, 3)
+	meet(a, c)
+	c.set("bank", "password", "concurrent")
+	for i := range HistoryDepth + 2 {
+		thief.set("bank", "password", fmt.Sprint(i))
+	}
+	a.receive(c.batches...)
+	thief.receive(c.batches...)
+	// The thief's purge of the other value leaves a snapshot that looks as if his own had replaced it.
+	thief.save(thief.draft(thief.now, thief.random, func(e *editor) error {
+		other := c.batches[1].decode(new([]byte))[0]
+		e.emitPurge(other.header().record, other.header().clock, []changeID{other.id})
+		return nil
+	}))
+	thief.compact()
+	a.Salvage(thief.State, everything, func(o Origin) bool { return o.Author == thief.id })
+	snapshot, _ := a.Snapshot()
+	a.State = load(t, nil, Base{Snapshot: snapshot})
+	a.accept(a.Held()...)
+	a.want("bank", "password", fmt.Sprint(HistoryDepth+1))
+	equal(t, "the other value is current", liveValues(a.State)[[3]string{"bank", "password", "concurrent"}], true)
+	equal(t, "conflicts", must(a.Get("bank")).Conflicts, []string{"password"})
+}
