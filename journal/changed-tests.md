@@ -567,3 +567,60 @@ Each bug's file lists its own. A model tester that had not written the change re
 | `converge`, and `holes` with a gone peer (S3) | First too wide. Then acceptable, but `holes` counted days in which the device was off | It now goes by the device's age. It still does not require recent contact, and this last change has had no reading |
 | The checks of removals (S1) | `settle` was weaker, and one excuse loose. Void removals come from the product itself | Two of three mended. `lost-edit` and `revived` still run only after the attic is restored. `checkHastened` and `restsOnSpoilt` came after the reading |
 | The tests of restores, after that fix was undone (L8) | Acceptable | |
+
+## From ef2ce3b on
+
+A model that wrote none of them read each change to an existing test, check, limit or known-bug script. It also ran the scripts that had left `lab/sim/known` in their old form, with 30 or 40 seeds each.
+All passed but two: `restored-after-two-kills`, below, and `rejoin-drops-removal`, whose fix is in the pairing handshake, which the simulator lacks.
+
+**Not as strict, and mended.** Nobody else has checked these.
+
+| Change | What it let through | Now |
+|---|---|---|
+| `restored-after-two-kills` got another edit at its start, and one seed | Its workload was changed. The first form fails 98 seeds of 400 and the second 38, not 1 in 30. The script was wrong, though: each of those has the password from a deposit | The first workload, with 20 seeds. It asks for the password or the alarm, and none of 400 seeds has neither |
+| `expect uses` passed over a server on standby | A connection to a retired or convicted server, in each scenario that forbids one | `standby` is an answer of its own. Two scenarios expect it of a spare mailbox, and the rest `no` as before |
+| `silence` counts calls apart for a peer out of reach | The old budget was wrong, since the fifth promise needs those calls. But a suspended device, which nobody owes an answer, could call for ever, and the planted "retries never slow down" went uncaught | Only a paired device has that allowance. Two scenarios guard it and its limit |
+| `TestASuspendedReaderDoesNotKeepTheAppOut` | It no longer had the app open the vault, which was the bug | It does again, while the reader stands still |
+| `TestAnEditAheadOfItsKeyIsNotSummedUpUnread` | Nothing: it required no checkpoint at all, which was a bug, and now that none covers the edit and that it is read later. But it would have passed with nothing erased | It requires that the device has erased |
+
+**Asks less, with reason**
+
+| Change | Verdict |
+|---|---|
+| `idle` waits another hour if a device is joining | The check was wrong: the hand-over after a newcomer's hour of waiting fell into the measured hour. A retry that never slows down still shows in the next |
+| A run may have 10 million events | It bounds a run's time, and no promise. The 30,000 in ten seconds are unchanged |
+| `TestCosts`: 150 flushes for 135, one mailbox flush for none, 9, 56 and 215 for 8, 50 and 190 | Looser, and the old limits were not wrong. They are recorded costs of fixes, with up to 8% to spare. The cause of the first was not isolated |
+| `TestRecordThatCameBackOutlivesAnEmptiedTrash`, and the model's "accepting everything is like syncing" | **Asks less than the known-bug test**, which wanted the values shown. They are held, with nothing lost, and the attachment and both devices are now checked too |
+| `TestRestoringRepeatsNoValue` | Sound: its reason is what an earlier release would show, and it asks exactly that |
+| The undo model's excuses | Stricter about paths. It excuses "no longer kept" after a purge of any record, and a refusal once anything was settled. Both are refusals, so neither hides a wrong value |
+| `keep` allows for a slower remover, and for an edit that was truly signed before the removal and is dated after it | Sound: it goes by the true clocks and order, and `late-edit` is unchanged |
+| The model takes a removal that reaches a recovery from the product | It shares the reading of acts already. `late-edit` does not depend on it |
+| `false-alarm`: `stale` on a disk that a wrong clock wrote; two new causes of `contested` | Sound: each needs its event in the run. `equivocation` by the paper key is now never excused |
+| `authentic` while a device reads its attic; `granted` for an overruling that leaves its device unpaired | Sound: that disk had stored the edit before; such grants would not count |
+| `lost-edit` lets a value be in the trash if a purge hid it from its deleter | Sound: it can be restored, and `replay` must agree |
+| `replay` compares values, and not paths or dates, once given-up edits are merged | Stricter than the rule for omitted edits, which those runs had. A lost rename would pass if every device lost it |
+| `holes` starts a device's week only once it is paired | Stricter for giving up. `converge` then waits as much longer for a peer that is gone, as the product does |
+| `TestRenewingADiskThatWasPutBackLeavesTheOthersPaired` gave way to scenarios | They ask for more, on a simulated clock. No test now runs it through the library |
+| `TestAStalledBackupDoesNotHoldUpOtherCommands` waits 30 s for 2 | As strict: the backup stays stalled until the commands return |
+
+**As strict, or stricter**
+
+| Change | Why |
+|---|---|
+| The race of `sync` with a slow link; the slow handshake | One `Sync` must do, with either side dialling; a shorter wait, and more handshakes |
+| `TestTheStoreIsBehindOnlyIfItsFilesLackWhatWasStored` | The row that changed lacks a confirmed commit, so the old one required the bug |
+| `TestWriteRefusesWhatReadWould` | The same sizes, on the kind of file that still has that limit. A backup's frame has no such test |
+| `TestAFolderMoveIsShownWholeOrNotAtAll`, `TestHandingOverManyErasedEditsMakesNoConflict`, `TestUndoSinceGoesByWhenEditsWereMade` | Each asks what its known-bug test did, and more: a restart, the counts, a slow clock |
+| `TestFilesThatARecoveredFolderNeverHadAreNotLost`; the replica rig's `tell` | Only how the state is reached has changed |
+| More seeds for two known scripts | They must fail in one seed, so more seeds keep a rarer bug in sight |
+| `locked-device-misses-held` with two slow clocks | Its first form passes too, in 40 seeds |
+| The model's sets of checkpoints, and its seals (8be13f2) | They follow what a checkpoint really covers |
+| The liar no longer hangs up; `void`; the check ahead of the attic | New or stricter |
+| Planted entries that follow moved text | One was dropped with its code. [Others had stopped being caught](bugs/C2-planted-bugs-go-uncaught.md) |
+| The 1 s period in `TestEachMeasurementRunsAgainstARealRelay` | No fault test: it asks only that each figure is above zero |
+| `holes` by a device's age (02d883f); `checkHastened`; `restsOnSpoilt` | The first adds a condition, and the second a check. The third gives one alarm a cause, which the model works out from the applied sets |
+
+**The tester's case for a suspended backup** ends in its set-up through no fault of the product: it waits for a file that now has no name until it is whole.
+Made to wait for the first megabyte that the process writes, it fails at 49c67af and passes now.
+
+**Seen on the way.** `stale-mailbox-one-honest-path` fails 10 seeds of 200, and 9 at 49c67af: the victim has its proof, and 30 s after it has gone the others have not. Its one seed in the tests passes. This was not traced.

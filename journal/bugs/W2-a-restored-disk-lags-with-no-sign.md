@@ -24,7 +24,7 @@ Standing connections to the old servers were not taken: an owner who leaves a se
 If the later lists and admissions pass 32 KiB, or no device has been online for seven days, the restored device waits for the next visit.
 
 **Tests.** The scenarios `restored-after-two-kills`, `restored-to-an-old-list`, `restored-four-lists-back` (now in 30 s, not 13 hours) and `restored-and-forwarded`. Each failed before.
-In about one seed of 30 the first gets the password from a deposit, made because the acknowledgement was late, and then has no need of the `restored` that it asks for.
+In about one seed of four the first gets the password from a deposit, made because the acknowledgement was late. So it asks for the password or the alarm, and each of 400 seeds has one of them.
 
 **Changed tests.** `TestCosts` allows the cost below: one mailbox flush for an edit with all online (it was none), 9 signatures for 8, and when six return, 56 for 50 and 215 checks for 190 (53 and 199 measured, with the [receipts at a wake](W4-split-of-online-devices-is-unproved.md)).
 

@@ -60,9 +60,9 @@ func (w *world) idle(budget int) {
 	}
 }
 
-// missesPeer reports whether a device counts one as paired with which it cannot talk.
+// missesPeer reports whether a paired device counts one as paired with which it cannot talk.
 func (w *world) missesPeer(d *device) bool {
-	return d.running() && slices.ContainsFunc(d.core.Peers(), func(p *replica.Peer) bool {
+	return d.running() && d.core.Self().Paired() && slices.ContainsFunc(d.core.Peers(), func(p *replica.Peer) bool {
 		return !slices.ContainsFunc(w.devices, func(o *device) bool {
 			return o.id == p.ID && o.running() && recognises(d, o) && sharePath(d, o)
 		})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 )
@@ -10,6 +11,7 @@ var rules = []struct{ scenario, file, old, new string }{
 	{"download-in-short-wakes", "schedule/download.go", "		s.partial().Save()\n", ""},
 	{"upload-in-short-wakes", "exchange/deposit.go", "b.held[p.Part] = int(p.Size)\n", "b.held[p.Part] = 0\n"},
 	{"restored-after-two-kills", "schedule/deposit.go", "		s.traceUpTo = own[len(own)-1].Pos\n", ""},
+	{"calls-for-an-absent-peer-slow-down", "schedule/tuning.go", "awayGap: 26 * time.Second", "awayGap: 20 * time.Second"},
 	{"transfer-changes-path", "schedule/download.go", "		s.partial().Save()\n", ""},
 	{"password-passes-attachment", "schedule/pace.go", "return p.window\n", "return tuning.maxWindow\n"},
 	{"attachment-goes-up-once", "schedule/serve.go", "return s.readerRate >", "return true || s.readerRate >"},
@@ -41,6 +43,10 @@ var rules = []struct{ scenario, file, old, new string }{
 
 // TestPlantedRules requires that each rule's text is where the list says, and with -plant that its scenario fails without it.
 func TestPlantedRules(t *testing.T) {
+	var cache buildCache
+	if *plant {
+		cache = warmCache(t)
+	}
 	for _, rule := range rules {
 		t.Run(rule.scenario, func(t *testing.T) {
 			t.Parallel()
@@ -48,12 +54,11 @@ func TestPlantedRules(t *testing.T) {
 			if b.source(t); !*plant {
 				return
 			}
-			m := mutant{t: t, overlay: b.overlay(t)}
-			file, seeds := "scenarios/"+rule.scenario+".txt", 3
-			if isRace(file) {
-				seeds = raceSeeds
-			}
-			if catcher, _ := m.simulate([]string{"--seeds", strconv.Itoa(seeds), file}); catcher == nil {
+			m := mutant{t: t, cache: cache.linkedCopy(t), overlay: b.overlay(t)}
+			catcher, _ := m.simulate([]string{"--seeds", strconv.Itoa(raceSeeds), "scenarios/" + rule.scenario + ".txt"})
+			if slices.Contains(uncaught, b.name) {
+				expectUncaught(t, catcher)
+			} else if catcher == nil {
 				t.Error("the scenario does not need the rule")
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -16,10 +17,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"keystead.example/keystead/internal/knownbug"
 )
 
-// plant shows that the checks can fail. It is off because a whole run took about 39 minutes of processor time, with some
-// 270 bugs. Turn it on after a change to a check, a scenario or the exchange's timing. See journal/simulator.md.
+// plant shows that the checks can fail. It is off because a whole run takes about an hour of processor time, with some 300
+// bugs. .ci/run turns it on. Do so after a change to a check, a scenario or the exchange's timing. See journal/simulator.md.
 var plant = flag.Bool("plant", false, "build with each planted bug in turn, and require that it is caught")
 
 // catchersFile lists what last caught each bug. That is tried first, and a run with -plant brings the file up to date.
@@ -62,6 +65,7 @@ func tables() []table {
 	}
 	return []table{
 		{slices.Concat(planted, plantedInHistory, plantedInLosses, plantedInTheft), simulator},
+		{oldRulesOfRemoval, []attempt{{"sim", "--seeds", "400", "--thieves"}}},
 		{plantedInRecords, append([]attempt{{"test", "../../internal/records"}}, simulator...)},
 		{plantedInUpgrade, upgrades},
 		{plantedInReplica, []attempt{{"test", "../../internal/replica"}}},
@@ -84,12 +88,18 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	var mu sync.Mutex
 	before, after := readCatchers(), map[string]attempt{}
 	t.Cleanup(func() { writeCatchers(t, after) })
+	cache := warmCache(t, "../../internal/replica", "../../internal/records", "../../internal/legacy", "../..")
 	for _, table := range tables() {
 		for _, b := range table.bugs {
 			after[b.name] = before[b.name]
 			t.Run(b.name, func(t *testing.T) {
 				t.Parallel()
-				m := mutant{t: t, overlay: b.overlay(t), control: b.old == b.new}
+				m := mutant{t: t, cache: cache.linkedCopy(t), overlay: b.overlay(t), control: b.old == b.new}
+				if slices.Contains(uncaught, b.name) {
+					catcher, _ := m.hunt(before[b.name], nil)
+					expectUncaught(t, catcher)
+					return
+				}
 				catcher, failure := m.hunt(before[b.name], table.attempts)
 				if t.Logf("%.160s", failure); (catcher == nil) != m.control {
 					t.Error("wrong verdict")
@@ -101,6 +111,14 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			})
 		}
 	}
+}
+
+func expectUncaught(t *testing.T, catcher attempt) {
+	var wrong error
+	if catcher == nil {
+		wrong = errors.New("what was written to catch it passes")
+	}
+	knownbug.Shows(t, "C2-planted-bugs-go-uncaught", wrong)
 }
 
 func readCatchers() map[string]attempt {
@@ -149,6 +167,7 @@ func (b bug) overlay(t *testing.T) string {
 // mutant is the product with one bug planted.
 type mutant struct {
 	t         *testing.T
+	cache     buildCache
 	overlay   string
 	control   bool   // the overlay changes nothing
 	simulator string // built when it is first needed
@@ -181,7 +200,7 @@ var (
 )
 
 func (m *mutant) test(args []string) (catcher attempt, failure string) {
-	out, err := exec.Command("go", append([]string{"test", "-vet=off", "-failfast", "-overlay", m.overlay}, args...)...).CombinedOutput()
+	out, err := m.cache.goCommand(append([]string{"test", "-vet=off", "-failfast", "-overlay", m.overlay}, args...)...).CombinedOutput()
 	if found := failedTest.FindStringSubmatch(string(out)); found != nil {
 		return attempt{"test", args[0], "-run", "^" + found[1] + "$"}, found[0]
 	}
@@ -195,7 +214,7 @@ func (m *mutant) test(args []string) (catcher attempt, failure string) {
 func (m *mutant) simulate(args []string) (catcher attempt, failure string) {
 	if m.simulator == "" {
 		m.simulator = filepath.Join(m.t.TempDir(), "sim")
-		build := exec.Command("go", "build", "-ldflags=-s -w", "-overlay", m.overlay, "-o", m.simulator, "./testdata/alone")
+		build := m.cache.goCommand("build", "-ldflags=-s -w", "-overlay", m.overlay, "-o", m.simulator, "./testdata/alone")
 		if out, err := build.CombinedOutput(); err != nil {
 			m.t.Fatalf("%v\n%s", err, out)
 		}

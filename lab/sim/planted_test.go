@@ -41,7 +41,7 @@ var planted = []bug{
 	{"only a store's own edits handed over", "replica/inherit.go", "if n.Kind.HasValues() || n.Kind.IsAct() {", "if n.Local && n.Kind == format.Edit {"},
 	{"snapshots not handed over", "replica/inherit.go", "range erased {", "range erased[:0] {"},
 	{"attachments not handed over", "replica/inherit.go", "if r.hasChunk(h) || !old.hasChunk(h) {", "if true {"},
-	{"renewing undoes a removal", "replica/inherit.go", "!r.renewed(m.Admission) {", "true {"},
+	{"renewing undoes a removal", "replica/handover.go", "return !h.lost(e) && !e.removedByAnother(", "return !e.removedByAnother("},
 	{"recovery loses what waits to be handed over", "replica/identity.go", "	r.handOver(w)\n", ""},
 	{"removed store trusted", "replica/handover.go", "return !h.lost(e) && !e.removedByAnother(h.roster.Get(author))", "return true"},
 	{"removed author trusted", "replica/handover.go", "	return h.roster.Get(author).Paired()\n", "	return true\n"},

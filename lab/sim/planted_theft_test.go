@@ -1,13 +1,17 @@
 package sim
 
-// plantedInTheft breaks the rule of when an unpaired device's edit applies, mostly as earlier releases did.
-var plantedInTheft = []bug{
+// oldRulesOfRemoval puts back rules by which earlier releases let a removed device's edit apply. Random thieves must find each.
+var oldRulesOfRemoval = []bug{
 	{"any removal's bound lets an edit apply", "replica/keeps.go", "tips = r.graph.Meet(m.ID, tips, b.Tips)", "tips = slices.Concat(tips, b.Tips)"},
 	{"a keep answers every removal", "membership/bounds.go", "case b.Removal != nil && answers(b.Removal):", "case b.Removal != nil:"},
 	{"any keep applies to a suspended device", "membership/bounds.go", "m.Voucher == nil && r.outright(k) &&", "m.Voucher == nil &&"},
-	{"a removal that does not count does not bind", "membership/bounds.go", "|| !cutBy.allow(a) }", "|| !r.Counts(a) }"},
 	{"having erased is a reason to use a checkpoint", "replica/carryover.go", "return k.Erased && !k.Judged", "return k.Erased"},
 	{"removing a peer hastens erasing", "replica/erase.go", " && !r.waitsForUnpairedPeer(k)", ""},
+}
+
+// plantedInTheft breaks the rules of removal in ways that those scripts have not been seen to reach.
+var plantedInTheft = []bug{
+	{"a removal that does not count does not bind", "membership/bounds.go", "|| !cutBy.allow(a) }", "|| !r.Counts(a) }"},
 	{"postdated removal left open", "replica/cuts.go", "b.Removal.Time <= r.wall && (", "true || ("},
 	{"owner's removal is not set aside", "replica/dismissal.go", "		r.turnAway(rev)\n", ""},
 	{"renewal of a removed device approved", "replica/members.go", "case r.roster.RenewsRemoved(m):", "case false:"},

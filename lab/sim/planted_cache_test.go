@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+)
+
+// buildCache is a folder for the go command's cache. Each planted bug adds about 60 MB, which
+// would fill a small disk if it went into the user's cache and stayed there.
+type buildCache string
+
+// warmCache returns a cache with what the simulator needs, and the tests of some packages.
+func warmCache(t *testing.T, tested ...string) buildCache {
+	c := buildCache(t.TempDir())
+	commands := [][]string{{"build", "-o", os.DevNull, "./testdata/alone"}}
+	if tested != nil {
+		commands = append(commands, append([]string{"test", "-vet=off", "-run", "^$"}, tested...))
+	}
+	for _, args := range commands {
+		if out, err := c.goCommand(args...).CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, out)
+		}
+	}
+	return c
+}
+
+// linkedCopy returns a cache that starts with the same files, and is deleted when the test ends.
+func (c buildCache) linkedCopy(t *testing.T) buildCache {
+	dir := t.TempDir()
+	must(0, fs.WalkDir(os.DirFS(string(c)), ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.MkdirAll(filepath.Join(dir, name), 0o700)
+		}
+		return os.Link(filepath.Join(string(c), name), filepath.Join(dir, name))
+	}))
+	return buildCache(dir)
+}
+
+func (c buildCache) goCommand(args ...string) *exec.Cmd {
+	cmd := exec.Command("go", args...)
+	cmd.Env = append(os.Environ(), "GOCACHE="+string(c))
+	return cmd
+}

@@ -1,0 +1,16 @@
+package sim
+
+// uncaught names the planted bugs that nothing is known to catch. Each is tried only with what was written to catch it.
+var uncaught = []string{
+	"suspect snapshot merged twice",
+	"hearsay hides a suspect snapshot's value",
+	"purge of what a missed seal has is forgotten",
+	"checkpoint waits for an erased seal",
+	"history of a hole outlives a purge",
+	"copy of a given-up edit left out",
+	"salvaged values merged only once",
+	"recovery spares unknown devices",
+	"ended attachment stays local-only",
+	"lost-attachment-is-not-local-only",
+	"sleeper-misses-a-renewal-on-relays",
+}
