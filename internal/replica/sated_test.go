@@ -76,3 +76,22 @@ func TestAPeerThatHasLostAnAttachmentNoLongerVouchesForIt(t *testing.T) {
 		}
 	}
 }
+
+func TestACopysLetterSaysNothingOfAnotherStatementWithItsCounter(t *testing.T) {
+	t.Parallel()
+	_, all := newVault(t, 2)
+	laptop, desktop := all[0], all[1]
+	clone := desktop.reopened()
+	laptop.importFiles(10)
+	laptop.tellWithoutChunks(desktop)
+	desktop.tellWithoutChunks(laptop)
+	for clone.Counter()+1 < desktop.Counter() {
+		clone.Restate()
+	}
+	if clone.tellWithoutChunks(laptop); clone.Counter() != desktop.Counter() {
+		t.Fatal("the counters differ")
+	}
+	if laptop.LocalOnly() == 0 {
+		t.Error("an attachment that neither copy has counts as synced")
+	}
+}

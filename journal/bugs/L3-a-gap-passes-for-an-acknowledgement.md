@@ -13,6 +13,9 @@ statement whose gaps alone had changed. And it was heeded in three places, each 
 **Fix.** The word is exact now: either of those takes it back, and that is saved at once. So the conditions could go. One rule is left: ahead of its gaps a peer has the attachments, and behind them
 it has those held here if it is sated.
 
+**What followed.** The conditions had hidden a third way to be wrong, which the simulator found (`--copies`, seed 13). A clone without the edit asked for nothing, under the counter of its original's statement.
+The letter must now bring the very statement that is held: `TestACopysLetterSaysNothingOfAnotherStatementWithItsCounter`.
+
 **Tests.** `TestAPeerThatHasLostAnAttachmentNoLongerVouchesForIt` and `TestALostAttachmentIsNotLocalOnlyBesideAPeerThatHasErasedItsEdit`. Both failed before.
 
 **Cost.** One write to the disk when a peer with a gap stops being sated. Not measured.
