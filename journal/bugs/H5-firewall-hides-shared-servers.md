@@ -24,3 +24,5 @@ The first version [let `sync` exit 0 while behind](W2-a-further-mailbox-vouches-
 
 **Cost.** Nothing with a list of two relays and three mailboxes. With a longer one, up to 11 connections for 5, and so as many handshakes in a `sync` that some peer does not answer, which takes a dial longer.
 The operators of six more servers see the device's address. A tester measured a wake with 11 servers and a peer away at 19.7 kB, against 9.3. Not measured in a fleet.
+Each of 11 idle connections is probed every 275 s, not 125, so a NAT with a timeout between the two now costs redials. By a reading it costs no promise: the probe goes to the one that has been silent longest,
+which is the first that such a NAT forgets, and its loss has all tested. Probing more often would cost 18 kB an hour, and was not done.

@@ -11,4 +11,6 @@ State: open
 | `--tangles` 31437 | `revived`: a held password that the owner has accepted is shown | The model's fault. It takes an edit to replace a held value if any of its changes names that one, even for the path alone | `model-accepted-value-is-replaced` |
 
 Default seed 930395 converges in 33 s and not 30, on four slow links. Shrunk, it fails 1 seed of 30 without the fix.
-Default seeds 940143 (`revived`, also without the fix) and 941471 (`converge`) are not diagnosed.
+Default seed 940143 (`revived`, also without the fix) looks like the model's fault of 31437. Shrunk, A writes a password while another is held there. A recovery then lifts that one, and A shows both as a conflict,
+which is right for a value that it never showed. Why the model takes it for replaced was not traced.
+Default seed 941471 (`converge`) is not diagnosed. It and 930395 have since stopped failing, probably only because timings shifted.
