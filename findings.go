@@ -140,14 +140,9 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 				"run `keystead sync` on every device, then `keystead undo --paper` here, which takes back the erased edits; then look at `keystead held --reveal`"
 		}
 		if f.Detail == replica.Recovered {
-			return "A device that you removed here has been given new keys with the paper key, and is paired as " + first + ".",
+			return "A removed device has been given new keys with the paper key, and is paired as " + first + ".",
 				"Only the paper key can do this. If it is in your hands, nothing is wrong.",
 				"if it is not in your hands, `" + remove(0) + "` before you change passwords"
-		}
-		if f.Detail == replica.TwoRecoveries {
-			return "The vault was recovered twice, and a wrong clock hides which recovery is the later. The two do not sync.",
-				"Neither side reads what the other writes.",
-				"if you hold a device of the other side, pair it again with `keystead invite` and `keystead join`; if not, `keystead forks ack " + f.ID + "`"
 		}
 		if f.Detail == replica.LateKeep {
 			return first + " had erased its history before it heard that " + second + " was removed, so edits that " + second + " made after its removal may apply.",

@@ -1,33 +1,42 @@
 package keystead_test
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/knownbug"
 )
 
-// putBack returns a closed laptop whose folder is as it was before it paired the phone, and the other two devices.
-func (w *world) putBack() (laptop, nas, phone *device) {
+// putBack returns a closed laptop whose folders are as they were before it paired the phone, and the other two devices.
+func (w *world) putBack(wholeDisk bool) (laptop, nas, phone *device) {
 	w.Helper()
 	all := w.fleet(2)
 	laptop, nas = all[0], all[1]
+	dirs := []string{laptop.options.Dir}
+	if wholeDisk {
+		dirs = append(dirs, laptop.options.StateDir)
+	}
 	w.reopen(laptop)
-	dir := laptop.options.Dir
-	w.ok(os.CopyFS(dir+".old", os.DirFS(dir)))
+	for _, dir := range dirs {
+		w.ok(os.CopyFS(dir+".old", os.DirFS(dir)))
+	}
 	laptop.Connect()
 	phone = w.pair(laptop, w.blank(), "phone")
 	w.converge(laptop, nas, phone)
 	w.ok(laptop.Close())
-	w.ok(os.RemoveAll(dir))
-	w.ok(os.Rename(dir+".old", dir))
+	for _, dir := range dirs {
+		w.ok(os.RemoveAll(dir))
+		w.ok(os.Rename(dir+".old", dir))
+	}
 	return laptop, nas, phone
 }
 
 func TestARecoveryThatKeepsTheOthersWaitsUntilARestoredFolderIsRefilled(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 0)
-	laptop, nas, phone := w.putBack()
+	laptop, nas, phone := w.putBack(false)
 	recovery := keystead.Recovery{PaperKey: w.paper, Name: "back", Passphrase: passphrase, KeepOthers: true}
 	var err error
 	if laptop.Vault, err = keystead.Recover(w.context(laptop), laptop.options, recovery, nil); err == nil {
@@ -42,4 +51,20 @@ func TestARecoveryThatKeepsTheOthersWaitsUntilARestoredFolderIsRefilled(t *testi
 	if standing := w.status(phone).Standing; standing != keystead.Paired {
 		t.Errorf("the phone is %s", standing)
 	}
+}
+
+func TestRenewingADiskThatWasPutBackLeavesTheOthersPaired(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	laptop, nas, _ := w.putBack(true)
+	w.openLocked(laptop)
+	w.ok(laptop.Renew("", passphrase, false))
+	w.converge(connect(laptop, nas)...)
+	var wrong error
+	for _, d := range w.status(nas).Devices {
+		if d.Name == "phone" && d.State != keystead.Paired {
+			wrong = fmt.Errorf("the phone is %s", d.State)
+		}
+	}
+	knownbug.Shows(t, "W-renewal-of-an-unnoticed-restore-suspends-others", wrong)
 }

@@ -11,7 +11,7 @@ More rounds would set more aside, at a cost that the thief chooses; fewer set as
 
 **A keep answers one removal.** I first meant a keep to name all the removals whose bounds already had the edit. That launders: a bound can have it through a thief's keep that later falls.
 
-**Who is paired has not changed.** Admissions still need every cut. So old and new releases agree on members, except after a [missed recovery](bugs/S2-removal-misses-a-recovery.md), an [undated one](bugs/W5-slow-clock-voids-the-later-recovery.md) or a [void repeat](bugs/S2-paper-key-removes-the-thiefs-victim.md).
+**Who is paired has not changed.** Admissions still need every cut. So old and new releases agree on members, except after a [missed recovery](bugs/S2-removal-misses-a-recovery.md) or a [void repeat](bugs/S2-paper-key-removes-the-thiefs-victim.md).
 
 **Having erased is no argument.** The late keep is gone. That costs the honest case, a remover that is away for a week with its removal unsent, where one late edit spoils a checkpoint that has everybody's work.
 The simulator found the parts of the answer one by one: arrival times for erased edits, copies of genuine values, repeated purges, and last the attic.
@@ -20,4 +20,4 @@ Demoting the late edits inside the snapshot would avoid the holes. I did not try
 **Stores of 49c67af.** Judging their erased checkpoints anew would hold a whole vault for one old edit. Marking new removals, and reading unmarked ones by the old rule, fails because the thief picks his own program.
 So each device signs, once, a keep for what its erased checkpoints had applied, unless the remover is known not to have gone along.
 
-**The remover's clock** is compared in one place, `vouching.inTime`, and keeps are reconsidered at every upkeep. A slow one is [allowed for](bugs/W5-slow-remover-holds-a-synced-edit.md).
+**The remover's clock** is compared in one place, `vouching.inTime`, and keeps are reconsidered at every upkeep. Allowing for a slow one was [tried and undone](bugs/W5-slow-remover-holds-a-synced-edit.md).

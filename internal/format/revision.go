@@ -91,7 +91,7 @@ type Op struct {
 	Trails     Trails    `cbor:"11,keyasint,omitempty"` // Checkpoint of version 1: ascending by author
 	// After lists acts that the signer had seen. Remove and Servers: the latest of their
 	// kind, which this one supersedes. Keep: the removals that it answers. Checkpoint: the false
-	// ones that it replaces. Admit by the paper key: the admissions of Undated recoveries.
+	// ones that it replaces.
 	After []Hash `cbor:"12,keyasint,omitempty"`
 	// Fresh is the key that a Keys revision makes, if any.
 	Fresh *KeyID `cbor:"13,keyasint,omitempty"`
@@ -103,9 +103,6 @@ type Op struct {
 	Renewal uint64 `cbor:"50,keyasint,omitempty"`
 	// Takeover, in a removal by the paper key, voids that key's earlier admissions but these.
 	Takeover []Hash `cbor:"14,keyasint,omitempty"`
-	// Undated, beside a Takeover, is the recovery's own admission, if its clock was known to be behind. It then
-	// voids every admission that does not name that one, whatever its time.
-	Undated *Hash `cbor:"56,keyasint,omitempty"`
 	// Repeats lists removals that a Remove only gives a true date. It is void unless one of them stands.
 	Repeats []Hash `cbor:"57,keyasint,omitempty"`
 	// Carries is the edit that an Edit of version 1 writes again.

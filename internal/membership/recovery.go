@@ -24,18 +24,11 @@ func (r *Roster) Predecessor(admission *format.Revision) *Member {
 }
 
 // missedRecoveries notes, for each device that such a recovery made, the removals of its folder that knew nothing of it.
-func (r *Roster) missedRecoveries() {
-	type named struct {
-		removal *format.Revision
-		acts    []format.Hash
-	}
-	cuts := map[format.DeviceID][]named{}
+func (r *Roster) missedRecoveries(founders []*Member) {
+	cuts := map[format.DeviceID][]namedCut{}
 	for _, a := range r.byKind[format.Remove] {
-		// Another recovery removes a folder's old identity only to take its place.
-		if a.Author != r.Paper.ID || r.Overruling(a) {
-			for _, c := range a.Op.Cuts {
-				cuts[c.Device] = append(cuts[c.Device], named{a, c.Acts})
-			}
+		for _, c := range a.Op.Cuts {
+			cuts[c.Device] = append(cuts[c.Device], namedCut{a, c})
 		}
 	}
 	r.carried = map[*format.Revision][]format.Cut{}
@@ -43,48 +36,56 @@ func (r *Roster) missedRecoveries() {
 		if m.Admission.Author != r.Paper.ID {
 			continue
 		}
-		seen := map[*Member]bool{nil: true, m: true}
-		for step := m.Admission; !seen[r.Predecessor(step)]; {
-			earlier := r.Predecessor(step)
-			for _, c := range cuts[earlier.ID] {
-				switch {
-				case slices.Contains(c.acts, step.Hash) || c.removal.Author == m.ID:
-				case c.removal.Time > m.Admission.Time:
-					r.carried[c.removal] = append(r.carried[c.removal], format.Cut{Device: m.ID})
-				default:
-					m.Outlived = append(m.Outlived, c.removal)
-				}
+		for _, a := range r.missedBy(m, cuts, founders) {
+			if a.Time > m.Admission.Time {
+				r.carried[a] = append(r.carried[a], format.Cut{Device: m.ID})
+			} else {
+				m.Outlived = append(m.Outlived, a)
 			}
-			seen[earlier], step = true, earlier.Admission
 		}
 	}
+}
+
+// namedCut is one cut of a removal.
+type namedCut struct {
+	removal *format.Revision
+	format.Cut
+}
+
+// missedBy returns the removals of a recovered device's earlier identities that had not seen the next one.
+// Whoever has a copy of those earlier keys can renew them, or pair a machine that removes them. The recovery was
+// meant to shut him out, so a removal is left out if its signer was admitted only by keys that had been replaced.
+func (r *Roster) missedBy(m *Member, cuts map[format.DeviceID][]namedCut, founders []*Member) (missed []*format.Revision) {
+	replaced, seen := listings{}, map[*Member]bool{nil: true, m: true}
+	for later := m; !seen[r.Predecessor(later.Admission)]; {
+		earlier, replacer := r.Predecessor(later.Admission), later.ID
+		if later.Admission.Author == r.Paper.ID {
+			replacer = r.Paper.ID
+		}
+		for _, c := range cuts[earlier.ID] {
+			switch a := c.removal; {
+			case r.Replaces(a, c.Cut):
+				// Another copy's new keys are no verdict on this folder.
+				if a.Author == replacer && slices.Contains(c.Acts, later.Admission.Hash) {
+					replaced.add(a, c.Cut)
+				}
+			case a.Author == r.Paper.ID && !r.Overruling(a) || a.Author == m.ID:
+			case !slices.Contains(c.Acts, later.Admission.Hash):
+				missed = append(missed, a)
+			}
+		}
+		seen[earlier], later = true, earlier
+	}
+	if missed == nil {
+		return nil
+	}
+	admitted := r.vouchers(founders, replaced.allow)
+	return slices.DeleteFunc(missed, func(a *format.Revision) bool { return admitted[r.byID[a.Author]] == nil })
 }
 
 // cutsOf returns the cuts of a removal, and an empty one for each recovery that it has missed.
 func (r *Roster) cutsOf(removal *format.Revision) []format.Cut {
 	return append(slices.Clip(removal.Op.Cuts), r.carried[removal]...)
-}
-
-// takenOver reports whether an act is the paper key's, and a recovery that may be later has left it out.
-func (r *Roster) takenOver(act *format.Revision) bool {
-	voids := func(t *format.Revision) bool {
-		later := t.Time > act.Time
-		if t.Op.Undated != nil && act.Kind == format.Admit {
-			later = !slices.Contains(act.Op.After, *t.Op.Undated)
-		}
-		return later && !slices.Contains(t.Op.Takeover, act.Hash)
-	}
-	return act.Author == r.Paper.ID && slices.ContainsFunc(r.takeovers, voids)
-}
-
-// Undated returns the admissions of the recoveries whose clocks were known to be wrong.
-func (r *Roster) Undated() (admissions []format.Hash) {
-	for _, t := range r.takeovers {
-		if t.Op.Undated != nil && !slices.Contains(admissions, *t.Op.Undated) {
-			admissions = append(admissions, *t.Op.Undated)
-		}
-	}
-	return admissions
 }
 
 // PairedThrough returns the paired devices that one has paired or approved, itself or through others, under any of its identities.

@@ -119,7 +119,7 @@ func (r *Roster) build(vouched []*format.Identity) {
 	}
 	r.Digest = format.Sum("roster", hashes).Short()
 	founders := r.addMembers(vouched)
-	r.missedRecoveries()
+	r.missedRecoveries(founders)
 	r.voidOverruled(founders)
 	r.voidRepeats()
 	for _, a := range r.Of(format.Remove) {
@@ -232,6 +232,13 @@ func (r *Roster) Counts(act *format.Revision) bool {
 
 func (r *Roster) inTime(act *format.Revision) bool {
 	return r.byID[act.Author].signedInTime(act.Hash) && !r.takenOver(act)
+}
+
+// takenOver reports whether an act is the paper key's, and a later recovery has left it out.
+func (r *Roster) takenOver(act *format.Revision) bool {
+	// Only the paper key's own clock is compared here, and it is trusted.
+	voids := func(t *format.Revision) bool { return t.Time > act.Time && !slices.Contains(t.Op.Takeover, act.Hash) }
+	return act.Author == r.Paper.ID && slices.ContainsFunc(r.takeovers, voids)
 }
 
 // Against returns the removals that may explain why m is not paired: its own, or if

@@ -95,9 +95,9 @@ func (r *Replica) remove(w writer, op format.Op, ids ...format.DeviceID) error {
 	return nil
 }
 
-// repeatRemovals removes again the devices that one has removed, itself or through others, if their edits could still
-// be kept as in time. A thief could remove a copy of his own with a date that is yet to come, or hide that removal from
-// a peer and then show it a slow clock. Each new removal stands only while one that it repeats does.
+// repeatRemovals removes again the devices that one has removed, itself or through others, only with dates that are
+// yet to come. A thief could do that to a copy of his own, whose edits would then be in time until that date.
+// Each new removal stands only while one that it repeats does.
 func (r *Replica) repeatRemovals(w writer, id format.DeviceID) error {
 	removedBy := map[format.DeviceID][]*membership.Member{}
 	for _, m := range r.roster.Members {
@@ -114,10 +114,7 @@ func (r *Replica) repeatRemovals(w writer, id format.DeviceID) error {
 			}
 		}
 	}
-	closed := func(b *membership.Bound) bool {
-		lacks := func(p *Peer) bool { return !r.Confirmed(p, b.Removal) }
-		return b.Removal == nil || b.Removal.Time <= r.wall && (!suspect[b.Removal.Author] || !slices.ContainsFunc(r.peers, lacks))
-	}
+	closed := func(b *membership.Bound) bool { return b.Removal == nil || b.Removal.Time <= r.wall }
 	for _, m := range slices.DeleteFunc(victims, func(m *membership.Member) bool { return slices.ContainsFunc(m.Bounds, closed) }) {
 		first := slices.DeleteFunc(slices.Clone(m.Removals), func(a *format.Revision) bool { return a.Op.Repeats != nil })
 		if err := r.remove(w, format.Op{Repeats: hashesOf(first[:min(len(first), maxTrial)])}, m.ID); err != nil {

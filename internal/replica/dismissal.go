@@ -63,7 +63,6 @@ func (r *Replica) takeDismissal(m *Mail) {
 // contest looks in a letter from a removed device for a removal that contradicts
 // ours. Such a removal is reported and set aside, and has no effect.
 func (r *Replica) contest(m *Mail) {
-	r.contestRecovery(m)
 	if m.Sender == nil || m.Sender.Standing() != removed {
 		return
 	}

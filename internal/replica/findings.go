@@ -36,10 +36,8 @@ const (
 	ErasedEarly = "erased"
 	// LateKeep was raised by earlier releases, in which the second device's later edits then applied.
 	LateKeep = "keep"
-	// Recovered says that the device is the folder of one that this device has removed, under keys from the paper key.
+	// Recovered says that the device is the folder of a removed one, under keys from the paper key.
 	Recovered = "recovered"
-	// TwoRecoveries says that another recovery has crossed this device's, and that no clock tells which is the later.
-	TwoRecoveries = "recoveries"
 )
 
 // MadeUp is the Detail of a Membership finding whose device has copied edits that were erased or given up.
@@ -231,7 +229,7 @@ func (r *Replica) standingChanged(before *membership.Roster) {
 			}
 		}
 	}
-	r.reportOutlived()
+	r.reportOutlived(before)
 	switch was, is := before.Get(r.id), r.Self(); {
 	case was == nil || was.Standing() == is.Standing():
 	case is.Paired():

@@ -199,9 +199,6 @@ func (h *handing) attachOriginals() {
 		if rev.Kind == format.Seal && slices.ContainsFunc(h.estateOf(o).OldActs, func(a format.Hash) bool { return h.acts[a] == nil }) {
 			continue
 		}
-		if h.crossesUndated(rev) {
-			continue // The owner has chosen the recovery that goes on.
-		}
 		harmless := slices.Contains([]format.Kind{format.Edit, format.Seal, format.Keys, format.Evidence, format.HandOver}, rev.Kind)
 		if !harmless && slices.Contains(h.estateOf(o).Lineage, rev.Author) {
 			continue

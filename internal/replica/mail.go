@@ -228,9 +228,11 @@ const maxTrial = 4 * format.MaxPaired
 // introduce stores the admission chain of a sender that is not paired in our view,
 // and any removal by which the paper key overrules its own, if those make it paired.
 func (r *Replica) introduce(m *Mail) {
-	acts, roster := r.trial(m, func(rev *format.Revision) bool {
-		return (rev.Kind != format.Remove || r.roster.Overruling(rev)) && rev.Whole()
-	})
+	// These removals by the paper key can show that another, which is stored, does not reach the sender.
+	clears := func(rev *format.Revision) bool {
+		return r.roster.Overruling(rev) || rev.Kind == format.Remove && rev.Author == r.roster.Paper.ID && r.roster.Replaces(rev, format.Cut{})
+	}
+	acts, roster := r.trial(m, func(rev *format.Revision) bool { return (rev.Kind != format.Remove || clears(rev)) && rev.Whole() })
 	sender := roster.ByLinkKey(m.Key, m.claimed())
 	if !sender.Paired() {
 		// The deposits of a renewed device's earlier identities repeat stored acts, and must not use up its successor's turn.
@@ -239,6 +241,6 @@ func (r *Replica) introduce(m *Mail) {
 		return
 	}
 	chain := roster.Chain(sender)
-	r.enact(slices.DeleteFunc(acts, func(rev *format.Revision) bool { return !slices.Contains(chain, rev) && !roster.Overruling(rev) })...)
+	r.enact(slices.DeleteFunc(acts, func(rev *format.Revision) bool { return !slices.Contains(chain, rev) && !clears(rev) })...)
 	m.Sender = r.roster.Get(sender.ID)
 }

@@ -107,7 +107,6 @@ func (r *Replica) hearOfSelf(p *Peer, row *format.Row) {
 		}
 		return
 	}
-	r.noteLag(p, row.EchoTime)
 	if r.echoed(p, row.Echo, row.EchoTime) && r.Since(p.Heard) < time.Minute {
 		p.Skew = p.Stated.Time - r.wall
 	}

@@ -1,10 +1,15 @@
 package replica_test
 
 import (
+	"crypto/rand"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/serverlist"
 	"keystead.example/keystead/internal/wire"
 )
@@ -80,4 +85,80 @@ func TestThePaperKeyBringsBackTheVictimOfAPostdatedRemoval(t *testing.T) {
 			t.Errorf("the thief's victim stays removed; the paper key came first: %v", paperFirst)
 		}
 	}
+}
+
+func (d *device) recover() {
+	d.vault.Helper()
+	d.keys = crypt.NewDevice(rand.Reader, d.keys.Identity.Name)
+	d.vault.ok(d.Recover(d.vault.paper, d.keys, crypt.Wrapped{}, true))
+	d.commit()
+}
+
+func (d *device) expectNo(path string) {
+	d.vault.Helper()
+	state, err := d.Records()
+	d.vault.ok(err)
+	if _, err := state.Get(path); err == nil {
+		d.vault.Errorf("%s shows %s", d.Self().Name, path)
+	}
+}
+
+// at does something with the clock set wrong.
+func (v *vault) at(skew time.Duration, do func()) {
+	v.wall += skew.Milliseconds()
+	do()
+	v.wall -= skew.Milliseconds()
+}
+
+func TestARecoveryThatOutlivesThePaperKeysRemovalRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 3)
+	laptop, phone, nas := d[0], d[1], d[2]
+	old := phone.ID()
+	v.at(time.Hour, phone.recover)
+	meet(phone, nas)
+	_, err := laptop.Overrule(v.paper, old)
+	v.ok(err)
+	laptop.commit()
+	meet(laptop, nas)
+	for _, on := range []*device{laptop, nas} {
+		if !slices.ContainsFunc(on.Findings(), func(f replica.Finding) bool { return f.Detail == replica.Recovered && !f.Resolved }) {
+			t.Errorf("%s has no alarm", on.Self().Name)
+		}
+	}
+}
+
+// The last release would take a repeat for a removal that the paper key cannot undo.
+func TestARemovalWithATrueDateIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 4)
+	thief, nas, tablet := d[1], d[2], d[3]
+	v.ok(thief.Remove(nas.ID()))
+	thief.commit()
+	meet(thief, tablet)
+	v.ok(tablet.Remove(thief.ID()))
+	if removals := tablet.Roster().Get(nas.ID()).Removals; len(removals) != 1 {
+		t.Errorf("the NAS has %d removals", len(removals))
+	}
+}
+
+func TestAClockThatWasOnceFastPutsNoThiefsEditInTime(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 3)
+	laptop, thief, nas := d[0], d[1], d[2]
+	v.at(2*time.Hour, func() { nas.put("note"); nas.tell(laptop) })
+	v.ok(laptop.Remove(thief.ID()))
+	laptop.commit()
+	laptop.Restate()
+	letter := &format.Letter{Statement: laptop.Statement().Raw}
+	v.wall += time.Hour.Milliseconds()
+	thief.put("evil")
+	meet(thief, nas)
+	nas.expect("evil")
+	v.wall += 2 * time.Hour.Milliseconds()
+	nas.Tick()
+	laptop.send(nas, laptop.Enclose(new(format.Letter), laptop.Roster().Of(format.Remove), nil))
+	laptop.send(nas, letter)
+	meet(laptop, nas)
+	nas.expectNo("evil")
 }

@@ -13,7 +13,7 @@ State: fixed
 The plain `devices remove` had the same fault, and has the same fix. A repeat is not announced, since it removes nobody new.
 
 **Wrong guess.** A repeat at first counted like any removal when others were weighed. Repeating the thief's removal of the owner's laptop then discredited the laptop's removal of the thief, and his late edit applied.
-`removed-again-after-the-remover` showed that once repeats had become [more common](W5-slow-remover-holds-a-synced-edit.md); a thief with his clock ahead could have done it before.
+`removed-again-after-the-remover` showed that while repeats were [more common](W5-slow-remover-holds-a-synced-edit.md); a thief with his clock ahead could have done it before.
 
 **Test.** `TestThePaperKeyBringsBackTheVictimOfAPostdatedRemoval`.
 

@@ -12,7 +12,8 @@ State: fixed
 Its edits are judged as the old identity's would be. It is sent a dismissal, and its folder counts as lost when it is paired again.
 
 Three things keep a removal from undoing a recovery that the owner meant. One that removes all others names no device. Nor does one on a device that knows it is removed, so recovering once more always works.
-And a recovery with a later time than the removal stands, as when a lost phone is found: the remover then raises `contested`, in case its own clock was slow.
+And a recovery with a later time than the removal stands, as when a lost phone is found: the others then raise `contested`, in case a clock was wrong.
+Two faults of this fix are mended: [a copy could undo a recovery](S2-a-copy-undoes-the-owners-recovery.md), and [the alarm could be missing](S2-an-outlived-removal-raises-no-alarm.md).
 
 **Not chosen.** Having the remover sign a second removal. It may be locked or gone when the news comes, and the others would go on writing for the thief.
 

@@ -2,7 +2,7 @@
 
 State: open
 
-**Found by** a reading, as what is left of [the case with a witness](W-renewal-of-an-unnoticed-restore-suspends-others.md).
+**Found by** a reading, beside [the case with a witness](W-renewal-of-an-unnoticed-restore-suspends-others.md).
 
 **How it shows.** A whole disk is put back to before it paired a phone, and is renewed before any sync. No other device that it knows has heard of the phone. The phone is no longer paired. Pairing it again brings its edits.
 

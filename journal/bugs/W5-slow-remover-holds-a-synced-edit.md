@@ -1,6 +1,6 @@
 # A slow clock on the remover turns a synced password into a held one
 
-State: fixed
+State: open
 
 **Found by** a reading of the documented limits, and an [outside check](../promises.md).
 
@@ -8,17 +8,14 @@ State: fixed
 
 **Cause.** A peer keeps such an edit only if it stored it before the time in the removal, which is by the remover's clock. The skew is measured, but not used here.
 
-**Fix.** A statement is made after the one that it echoes. If its time is earlier, its signer's clock is slow by at least the difference, whatever the delay. A peer adds that to the removal's time (`internal/replica/slowclock.go`).
-It uses only statements between the removal and the first echo of something that it said after storing it. A clock that was wrong yesterday, or goes wrong next year, must not make a thief's edits apply.
+**A fix that was undone.** A statement is made after the one that it echoes. If its time is earlier, its signer's clock seemed slow by at least the difference, and a peer added that to the removal's time.
+It used only statements between the removal and the first echo of something that it said after storing it. (At first it used only the latest; in 1 seed of 20 two came in one step, and the second hid the first.)
+That [applied a thief's edits](S1-a-measured-clock-applies-a-thiefs-edits.md) in two ways, with no alarm, which is worse than an edit that is held with a warning.
+It also let a thief stretch a removal of his own copy, so that more removals had to be repeated, and [the last release misread those](S2-the-last-release-takes-a-repeat-for-a-removal.md).
 
-A thief could now stretch a removal of his own copy by showing a slow clock, as he could by a future date. So removing a device also repeats those of its removals that some peer has not confirmed.
+**Why it is open.** No hash or echo orders the edit and the removal: the remover heard nothing in between. A clock that was slow at the removal, and one that was right then and slipped before the next meeting, sign the same bytes from the removal on.
+Requiring the same difference before and after would narrow that, and still let clocks apply a thief's edit. It was not tried.
 
-**Wrong guess.** Only the latest statement was used at first. In 1 seed of 20 two came in one step, and the second hid the first.
+**Test.** `lab/sim/known/slow-remover.txt`. The scenarios `remover-turns-slow-later` and `thief-hides-a-removal-and-slows-his-clock` stay, for the next try.
 
-**What is left.** If the clock is set right before the two meet, nothing shows that it was slow, and the edit is held. If it is put back between the removal and that meeting, a thief's edits of that long apply, as they do if it is fast.
-
-**Tests.** The scenarios `slow-remover`, `remover-turns-slow-later` and `thief-hides-a-removal-and-slows-his-clock`.
-
-**Changed tests.** `keep` allows for the true difference of the two clocks. The remover's may have been changed since (`--thieves`, seed 1695, where the keep was right), so it also allows an edit that was truly signed before the removal, has the later time, and arrived first. `locked-device-misses-held.txt` relied on this bug to have edits held. Both of its clocks are now slow, and it shows its own bug as before.
-
-**Cost.** Nothing is stored or sent. Each statement costs three comparisons more.
+**Changed tests.** `keep` allowed for the difference of the two clocks while that fix stood. It is as strict as before again.

@@ -60,7 +60,7 @@ var plantedInHistory = []bug{
 	{"erased without looking", "replica/erase.go", "checkpointGrace && r.informed()", "checkpointGrace"},
 	{"erased what no peer has", "replica/erase.go", "len(r.peers) == 0 || !r.aloneUnder(k)", "true"},
 	{"a stop counts in full", "replica/age.go", "min(r.Since(r.state.AgedAt), day)", "r.Since(r.state.AgedAt)"},
-	{"keep for what came after the removal was made", "replica/vouch.go", " && stored <= v.madeAt(a)", ""},
+	{"keep for what came after the removal was made", "replica/vouch.go", " && stored <= a.Time", ""},
 
 	// The attic.
 	{"bodies not in the attic", "replica/attic.go", "	e.add(kv.Bodies, posKey(n.Pos), r.body(n))\n", ""},
