@@ -84,7 +84,7 @@ func (v *Vault) verdict(r round) error {
 	peers := slices.DeleteFunc(status.Devices, func(d replica.DeviceStatus) bool { return d.ID == v.core.ID() || !d.Paired() })
 	hasServers := v.core.Servers() != nil && !v.options.Network.NoServers
 	var shortfalls []error
-	if status.LocalOnly > 0 {
+	if status.LocalOnly > v.core.Unchecked() { // For those it is only behind.
 		shortfalls = append(shortfalls, ErrLocalOnly)
 	}
 	if !v.reached(r) && (len(peers) > 0 || hasServers) {
