@@ -29,4 +29,5 @@ and only for a device with a peer that the simulator knows to be out of its reac
 A daemon with five servers and its one peer off went from 14 to 115 kB an hour (one run each, of 130 s). That cannot be had for much less, by this reckoning (not measured). Any one path may be the one that resumes, and it gives no sign, so each must carry something at least every 30 s.
 A call is 17 bytes of the 145 or so that each adds. The rest is the frame, the TLS record, TCP and IP headers and the acknowledgement, so an empty call would still cost about 100 kB an hour.
 Calling on the five paths in turn would meet neither the budget nor the promise. So nothing was changed.
+One edit with two of five devices online costs 73 kB in three minutes, where the limit was 35.
 Simulated days with a device away take several times as long.
