@@ -593,14 +593,14 @@ All passed but two: `restored-after-two-kills`, below, and `rejoin-drops-removal
 | `TestRecordThatCameBackOutlivesAnEmptiedTrash`, and the model's "accepting everything is like syncing" | **Asks less than the known-bug test**, which wanted the values shown. They are held, with nothing lost, and the attachment and both devices are now checked too |
 | `TestRestoringRepeatsNoValue` | Sound: its reason is what an earlier release would show, and it asks exactly that |
 | The undo model's excuses | Stricter about paths. It excuses "no longer kept" after a purge of any record, and a refusal once anything was settled. Both are refusals, so neither hides a wrong value |
-| `keep` allows for a slower remover, and for an edit that was truly signed before the removal and is dated after it | Sound: it goes by the true clocks and order, and `late-edit` is unchanged |
+| The undo model compares only values once a held move has been settled | Sound as far as loss goes. A wrong path, or a value too many, would pass in those histories |
+| Four scenarios went to `known` when three fixes were undone | They are open bugs again, and `keep` is as it was before them |
 | The model takes a removal that reaches a recovery from the product | It shares the reading of acts already. `late-edit` does not depend on it |
-| `false-alarm`: `stale` on a disk that a wrong clock wrote; two new causes of `contested` | Sound: each needs its event in the run. `equivocation` by the paper key is now never excused |
+| `false-alarm`: `stale` on a disk that a wrong clock wrote; `contested` for a removal that a recovery outlived | Sound, though the second is the product's own reading of the acts. `equivocation` by the paper key is now never excused |
 | `authentic` while a device reads its attic; `granted` for an overruling that leaves its device unpaired | Sound: that disk had stored the edit before; such grants would not count |
 | `lost-edit` lets a value be in the trash if a purge hid it from its deleter | Sound: it can be restored, and `replay` must agree |
 | `replay` compares values, and not paths or dates, once given-up edits are merged | Stricter than the rule for omitted edits, which those runs had. A lost rename would pass if every device lost it |
 | `holes` starts a device's week only once it is paired | Stricter for giving up. `converge` then waits as much longer for a peer that is gone, as the product does |
-| `TestRenewingADiskThatWasPutBackLeavesTheOthersPaired` gave way to scenarios | They ask for more, on a simulated clock. No test now runs it through the library |
 | `TestAStalledBackupDoesNotHoldUpOtherCommands` waits 30 s for 2 | As strict: the backup stays stalled until the commands return |
 
 **As strict, or stricter**
@@ -612,6 +612,8 @@ All passed but two: `restored-after-two-kills`, below, and `rejoin-drops-removal
 | `TestWriteRefusesWhatReadWould` | The same sizes, on the kind of file that still has that limit. A backup's frame has no such test |
 | `TestAFolderMoveIsShownWholeOrNotAtAll`, `TestHandingOverManyErasedEditsMakesNoConflict`, `TestUndoSinceGoesByWhenEditsWereMade` | Each asks what its known-bug test did, and more: a restart, the counts, a slow clock |
 | `TestFilesThatARecoveredFolderNeverHadAreNotLost`; the replica rig's `tell` | Only how the state is reached has changed |
+| `TestRenewingADiskThatWasPutBackLeavesTheOthersPaired` | It gave way to scenarios, and came back when its fix was undone |
+| `recovery-after-an-unheard-removal`; the tests of a folder's copy | One more alarm is required; new cases, and the old one keeps its steps |
 | More seeds for two known scripts | They must fail in one seed, so more seeds keep a rarer bug in sight |
 | `locked-device-misses-held` with two slow clocks | Its first form passes too, in 40 seeds |
 | The model's sets of checkpoints, and its seals (8be13f2) | They follow what a checkpoint really covers |

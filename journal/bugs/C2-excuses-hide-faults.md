@@ -15,7 +15,7 @@ State: fixed
 | E1, any missing chunk excused local-only edits | Narrowed with its bug: an attachment that no survivor has, or a week's wait for a peer that is gone | |
 | E2, a joining device was exempt for ever | `settle` requires that joining ends: in 30 s, or an hour more if the sponsor is gone. The contents are then checked | Nothing |
 | E3, a liar hung up after 19 minutes | Gone with [its bug](H5-devices-stop-asking.md) | |
-| E4, one `clock` command excused every held edit of a removed device | Only an edit that each survivor stored, by its clock, after the date in a removal | Nothing |
+| E4, one `clock` command excused every held edit of a removed device | Only an edit that each survivor stored, by its clock, after the date in a removal | Nothing. What it still excuses is [an open bug](W5-slow-remover-holds-a-synced-edit.md), with a script |
 | E5, 30 s plus 1.5 times the bytes, up and down | **Stays** | It hides [an open bug](H5-late-on-slow-paths.md), which now has a script |
 | E6, the fleet's checker let any edit of a removed device be held | Not if each remover had seen it | A doctored record. No fleet was run |
 | E7, `settle` unlocked every device first | It judges agreement first with locks as they are | Three seeds showed local-only edits until an unlock, which is true and documented. That is excused only for a hand-over, a last copy or a peer's holes |
@@ -26,7 +26,7 @@ State: fixed
 | Any removal excused `removed` on any device | The device's own acts must unpair it, unless it is joining | Nothing |
 | The outside check let a restored device's synced edit end as held | Deleted | Its doctored records still fail. It was not run on the programs |
 
-"Nothing" is from the scenarios and the seeds listed at the end. What stays is in [the simulator's](../../docs/simulator.md#what-the-checks-leave-out) and [the checker's](../../docs/checker.md#what-it-cannot-see) manuals.
+"Nothing" is from the scenarios, and 150 to 450 seeds each of the default scripts, `--tangles`, `--thieves` and `--upgrades`. What stays is in [the simulator's](../../docs/simulator.md#what-the-checks-leave-out) and [the checker's](../../docs/checker.md#what-it-cannot-see) manuals.
 The outside check still deletes an attachment that no member has, as the guide tells an owner to, compares only the number of local-only edits, and takes one log line for all of a liar's forgeries.
 
 **Wrong guesses.** The narrowed rule for deletions first missed edits of version 1, which arrive inside a seal. `refused` first went by the acts on disk, and so blamed a device whose removal was a millisecond from its flush.

@@ -11,6 +11,9 @@ var uncaught = []string{
 	"salvaged values merged only once",
 	"recovery spares unknown devices",
 	"ended attachment stays local-only",
+	"salvaged value forgets its absent ancestors",
 	"lost-attachment-is-not-local-only",
 	"sleeper-misses-a-renewal-on-relays",
+	"removed-after-a-reply",
+	"attachment-goes-up-once",
 }
