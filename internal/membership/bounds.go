@@ -30,7 +30,9 @@ func (b *Bound) Lists(keep format.Hash) bool { return b.acts[keep] }
 
 // setBounds gives each unpaired member at least one bound.
 func (r *Roster) setBounds(founders []*Member) {
-	discredited := r.discredited(founders)
+	doubted := r.discredited(founders, func(*format.Revision, format.Cut) bool { return true })
+	// A disk that was put back may have forgotten its own removal of a thief, so its renewal sets none aside.
+	discredited := r.discredited(founders, func(a *format.Revision, c format.Cut) bool { return !r.Replaces(a, c) })
 	for _, m := range r.Members {
 		if m.Voucher == nil && r.continuesRemoved(m) {
 			// It is the removed device under new keys, so what others had stored in time is kept as that one's is.
@@ -44,7 +46,7 @@ func (r *Roster) setBounds(founders []*Member) {
 			continue
 		}
 		// A removal that repeats another, as an overruling does too, is no reason to set that one aside.
-		better := slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return !discredited(a) && !r.Overruling(a) && a.Op.Repeats == nil })
+		better := slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return !doubted(a) && !r.Overruling(a) && a.Op.Repeats == nil })
 		for i, a := range m.Removals {
 			if !better || !discredited(a) {
 				b := &Bound{Removal: a, acts: map[format.Hash]bool{}}
@@ -56,16 +58,16 @@ func (r *Roster) setBounds(founders []*Member) {
 	r.applyKeeps()
 }
 
-// discredited returns the test of whether an act came too late even by the removals that count. That it does
-// not count is too little: a thief brings that about for the owner's removal by removing the owner's device.
-func (r *Roster) discredited(founders []*Member) func(*format.Revision) bool {
+// discredited returns the test of whether an act came too late even by those cuts that pass, of the removals that count.
+// That it does not count is too little: a thief brings that about for the owner's removal by removing the owner's device.
+func (r *Roster) discredited(founders []*Member, pass func(*format.Revision, format.Cut) bool) func(*format.Revision) bool {
 	if !slices.ContainsFunc(r.Members, func(m *Member) bool { return len(m.Removals) > 1 }) {
 		return func(*format.Revision) bool { return false } // A device's only removal binds in any case.
 	}
 	cutBy := listings{}
 	for _, m := range r.Members {
 		for i, a := range m.Removals {
-			if r.Counts(a) && a.Op.Repeats == nil { // A repeat may be of the thief's removal of the owner's device.
+			if r.Counts(a) && a.Op.Repeats == nil && pass(a, m.cuts[i]) { // A repeat may be of the thief's removal of the owner's device.
 				cutBy.add(a, m.cuts[i])
 			}
 		}

@@ -69,7 +69,7 @@ func (r *Roster) missedBy(m *Member, cuts map[format.DeviceID][]namedCut, founde
 				if a.Author == replacer && slices.Contains(c.Acts, later.Admission.Hash) {
 					replaced.add(a, c.Cut)
 				}
-			case a.Author == r.Paper.ID && !r.Overruling(a) || a.Author == m.ID:
+			case a.Author == r.Paper.ID && !r.Overruling(a) || a.Author == m.ID || a.Op.Repeats != nil:
 			case !slices.Contains(c.Acts, later.Admission.Hash):
 				missed = append(missed, a)
 			}

@@ -237,7 +237,10 @@ func (r *Roster) inTime(act *format.Revision) bool {
 // takenOver reports whether an act is the paper key's, and a later recovery has left it out.
 func (r *Roster) takenOver(act *format.Revision) bool {
 	// Only the paper key's own clock is compared here, and it is trusted.
-	voids := func(t *format.Revision) bool { return t.Time > act.Time && !slices.Contains(t.Op.Takeover, act.Hash) }
+	voids := func(t *format.Revision) bool {
+		follows := act.Kind == format.Remove && act.Op.Takeover == nil && act.Seq > t.Seq // Its time may go back.
+		return t.Time > act.Time && !follows && !slices.Contains(t.Op.Takeover, act.Hash)
+	}
 	return act.Author == r.Paper.ID && slices.ContainsFunc(r.takeovers, voids)
 }
 

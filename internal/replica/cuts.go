@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/membership"
 )
 
 // An act that a cut leaves out counts as signed too late. However many a thief signs, his removal must fit in a
@@ -89,35 +88,6 @@ func (r *Replica) remove(w writer, op format.Op, ids ...format.DeviceID) error {
 			next.Cuts, listed = append(next.Cuts, cut), listed+len(cut.Acts)
 		}
 		if err := r.signRemoval(w, &next); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// repeatRemovals removes again the devices that one has removed, itself or through others, only with dates that are
-// yet to come. A thief could do that to a copy of his own, whose edits would then be in time until that date.
-// Each new removal stands only while one that it repeats does.
-func (r *Replica) repeatRemovals(w writer, id format.DeviceID) error {
-	removedBy := map[format.DeviceID][]*membership.Member{}
-	for _, m := range r.roster.Members {
-		for _, a := range m.Removals {
-			removedBy[a.Author] = append(removedBy[a.Author], m)
-		}
-	}
-	var victims []*membership.Member
-	suspect := map[format.DeviceID]bool{id: true}
-	for todo := []format.DeviceID{id}; len(todo) > 0; todo = todo[1:] {
-		for _, m := range removedBy[todo[0]] {
-			if !suspect[m.ID] && m.ID != r.id {
-				suspect[m.ID], todo, victims = true, append(todo, m.ID), append(victims, m)
-			}
-		}
-	}
-	closed := func(b *membership.Bound) bool { return b.Removal == nil || b.Removal.Time <= r.wall }
-	for _, m := range slices.DeleteFunc(victims, func(m *membership.Member) bool { return slices.ContainsFunc(m.Bounds, closed) }) {
-		first := slices.DeleteFunc(slices.Clone(m.Removals), func(a *format.Revision) bool { return a.Op.Repeats != nil })
-		if err := r.remove(w, format.Op{Repeats: hashesOf(first[:min(len(first), maxTrial)])}, m.ID); err != nil {
 			return err
 		}
 	}

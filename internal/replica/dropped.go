@@ -12,7 +12,7 @@ import (
 
 // Verdicts returns what this folder thinks of the other devices.
 func (r *Replica) Verdicts() *format.Verdicts {
-	v := &format.Verdicts{Own: r.identities()}
+	v := &format.Verdicts{Own: r.ownIdentities()}
 	for _, m := range r.roster.Members {
 		if m.Paired() && len(v.Paired) < format.MaxVerdicts {
 			v.Paired = append(v.Paired, m.ID)
@@ -61,4 +61,19 @@ func (r *Replica) identities() (ids []format.DeviceID) {
 		ids = append(ids, m.ID)
 	}
 	return ids
+}
+
+// ownIdentities is identities without those that a renewal has left in use on another machine.
+func (r *Replica) ownIdentities() []format.DeviceID {
+	all := r.identities()
+	own := []format.DeviceID{r.id}
+	for i, id := range all[1:] {
+		replaces := func(a *format.Revision) bool {
+			return (a.Author == all[i] || a.Author == r.roster.Paper.ID) && r.roster.Replaces(a, format.Cut{Device: id})
+		}
+		if slices.ContainsFunc(r.roster.Get(id).Removals, replaces) {
+			own = append(own, id)
+		}
+	}
+	return own
 }

@@ -152,6 +152,7 @@ func TestAClockThatWasOnceFastPutsNoThiefsEditInTime(t *testing.T) {
 	laptop.Restate()
 	letter := &format.Letter{Statement: laptop.Statement().Raw}
 	v.wall += time.Hour.Milliseconds()
+	nas.Tick()
 	thief.put("evil")
 	meet(thief, nas)
 	nas.expect("evil")
@@ -161,4 +162,92 @@ func TestAClockThatWasOnceFastPutsNoThiefsEditInTime(t *testing.T) {
 	laptop.send(nas, letter)
 	meet(laptop, nas)
 	nas.expectNo("evil")
+}
+
+func TestThePaperKeysRemovalDoesNotInheritAFastClock(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 3)
+	laptop, thief, nas := d[0], d[1], d[2]
+	v.at(365*24*time.Hour, laptop.recover)
+	laptop.Tick()
+	meet(d...)
+	_, err := laptop.Overrule(v.paper, thief.ID())
+	v.ok(err)
+	laptop.commit()
+	v.wall += time.Minute.Milliseconds()
+	nas.Tick()
+	thief.put("evil")
+	meet(thief, nas)
+	nas.expect("evil")
+	meet(laptop, nas)
+	nas.expectNo("evil")
+}
+
+func TestThePaperKeyOnASecondRemoverBringsBackTheVictim(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 4)
+	laptop, thief, nas, tablet := d[0], d[1], d[2], d[3]
+	v.ok(laptop.Remove(thief.ID()))
+	laptop.commit()
+	v.ok(thief.Remove(nas.ID()))
+	thief.commit()
+	meet(thief, tablet)
+	v.ok(tablet.Remove(thief.ID()))
+	tablet.commit()
+	meet(tablet, laptop)
+	_, err := tablet.Overrule(v.paper, thief.ID())
+	if v.ok(err); !tablet.Roster().Get(nas.ID()).Paired() {
+		t.Error("the thief's victim stays removed")
+	}
+}
+
+// The last release knows only of removals that name their target.
+func TestARemoverNamesTheRecoveryThatItHadMissed(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 3)
+	laptop, phone, nas := d[0], d[1], d[2]
+	old := phone.ID()
+	phone.recover()
+	meet(phone, nas)
+	v.wall += time.Minute.Milliseconds()
+	v.ok(laptop.Remove(old))
+	laptop.commit()
+	meet(laptop, nas)
+	names := func(a *format.Revision) bool { return len(a.Op.Cuts) == 1 && a.Op.Cuts[0].Device == phone.ID() }
+	if !slices.ContainsFunc(nas.Roster().Of(format.Remove), names) {
+		t.Error("no removal names the phone's new keys")
+	}
+}
+
+func TestARepeatedRemovalOfAFolderDoesNotBlameIt(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 3)
+	laptop, thief, nas := d[0], d[1], d[2]
+	v.ok(laptop.Remove(thief.ID()))
+	laptop.commit()
+	thief.welcome("intruder")
+	v.at(time.Hour, func() { v.ok(thief.Remove(laptop.ID())) })
+	thief.commit()
+	meet(thief, nas)
+	v.ok(nas.Remove(thief.ID()))
+	if dropped, blamed := nas.Dropped(laptop.Verdicts()); len(dropped) != 1 || blamed {
+		t.Errorf("pairing the laptop again would let in %d devices; blamed: %v", len(dropped), blamed)
+	}
+}
+
+func TestAFolderKeepsItsVerdictOnTheMachineThatItWasCopiedFrom(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 2)
+	old, nas, moved := d[0], d[1], d[0].reopened()
+	moved.keys = crypt.NewDevice(rand.Reader, "moved")
+	v.ok(moved.Renew(moved.keys, crypt.Wrapped{}, true))
+	moved.commit()
+	meet(moved, old, nas)
+	v.ok(moved.Remove(old.ID()))
+	v.ok(old.Remove(moved.ID()))
+	old.commit()
+	meet(old, nas)
+	if dropped, blamed := nas.Dropped(moved.Verdicts()); len(dropped) != 1 || blamed {
+		t.Errorf("pairing the folder again would let in %d devices; blamed: %v", len(dropped), blamed)
+	}
 }

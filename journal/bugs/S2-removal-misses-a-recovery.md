@@ -15,10 +15,10 @@ Three things keep a removal from undoing a recovery that the owner meant. One th
 And a recovery with a later time than the removal stands, as when a lost phone is found: the others then raise `contested`, in case a clock was wrong.
 Two faults of this fix are mended: [a copy could undo a recovery](S2-a-copy-undoes-the-owners-recovery.md), and [the alarm could be missing](S2-an-outlived-removal-raises-no-alarm.md).
 
-**Not chosen.** Having the remover sign a second removal. It may be locked or gone when the news comes, and the others would go on writing for the thief.
+**Not chosen.** Relying on a second removal by the remover. It may be locked or gone when the news comes, and the others would go on writing for the thief.
 
 **Tests.** The scenarios `removal-misses-a-recovery`, `removal-misses-a-recovery-unseen`, `removal-misses-a-chain-of-new-keys`, `recovery-after-an-unheard-removal` and `rejoin-after-a-missed-recovery`.
 
 **Changed tests.** The model takes such a removal from the product's reading of acts, as it does void ones. `late-edit` does not depend on that, and fails without the fix.
 
-**Cost.** 18 bytes in the admission. A recovery by 49c67af names no device, and 49c67af goes on taking the new device for paired and granting it keys: upgrade every device.
+**Cost.** 18 bytes in the admission. A recovery by 49c67af names no device, and 49c67af takes the new device for paired [until a removal names it](S2-the-last-release-feeds-a-recovered-thief.md): upgrade every device.

@@ -12,7 +12,7 @@ var oldRulesOfRemoval = []bug{
 // plantedInTheft breaks the rules of removal in ways that those scripts have not been seen to reach.
 var plantedInTheft = []bug{
 	{"a removal that does not count does not bind", "membership/bounds.go", "|| !cutBy.allow(a) }", "|| !r.Counts(a) }"},
-	{"postdated removal left open", "replica/cuts.go", "b.Removal.Time <= r.wall }", "true }"},
+	{"postdated removal left open", "replica/repeats.go", "b.Removal.Time <= r.wall }", "true }"},
 	{"owner's removal is not set aside", "replica/dismissal.go", "		r.turnAway(rev)\n", ""},
 	{"renewal of a removed device approved", "replica/members.go", "case r.roster.RenewsRemoved(m):", "case false:"},
 	{"approval pairs other devices too", "replica/members.go", "if others != nil {", "if false {"},

@@ -1,0 +1,18 @@
+# A NAS on 49c67af confirmed a removal, and went on serving the thief
+
+State: fixed
+
+**Found by** a model tester (the fixes to removals).
+
+**How it showed.** A removal had [missed a recovery](S2-removal-misses-a-recovery.md) of its target. The remover listed the new keys as removed, and that as confirmed. A NAS on 49c67af took them for paired, and gave them the new password.
+
+**Cause.** That release knows only of removals that name their target.
+
+**Fix.** Once the remover is unlocked and has heard of the recovery, it repeats its removal under the new name, with an empty cut. Any unlocked device does so for a removal by the paper key.
+A repeat does not itself reach a later recovery, so recovering once more still works.
+
+**What is left.** Until the repeat reaches it, such a NAS still serves the thief, and if it is unlocked it grants him the keys that it has. Upgrade every device.
+
+**Test.** `TestARemoverNamesTheRecoveryThatItHadMissed`. The tester's script, with 49c67af's real programs, passes.
+
+**Cost.** One more act and change of address. An edit that a peer had kept is held until that peer has answered the repeat too.
