@@ -7,7 +7,7 @@ The intersection is taken on the graph of hashes. By numbers alone it would be a
 
 **Not every removal may bind.** If all did, a late, backdated removal from an old copy would hold everything that the phone ever wrote. If only those that count did, the thief would switch the
 owner's off by removing the owner's device. So a removal is set aside only if removals that count put it too late, and a better one exists. That is one round of an alternating fixed point.
-More rounds would set more aside, at a cost that the thief chooses; fewer set aside only means more held.
+More rounds would set more aside, at a cost that the thief chooses; fewer set aside only means more held. A [renewal's cut](bugs/S1-a-renewed-disk-sets-aside-its-own-removal.md) sets none aside.
 
 **A keep answers one removal.** I first meant a keep to name all the removals whose bounds already had the edit. That launders: a bound can have it through a thief's keep that later falls.
 
