@@ -226,14 +226,22 @@ func (r *Replica) trial(m *Mail, pass func(*format.Revision) bool) ([]*format.Re
 const maxTrial = 4 * format.MaxPaired
 
 // introduce stores the admission chain of a sender that is not paired in our view,
-// and any removal by which the paper key overrules its own, if those make it paired.
+// and any removal that overrules its own or keeps that from reaching it, if those make it paired.
 func (r *Replica) introduce(m *Mail) {
-	// These removals by the paper key can show that another, which is stored, does not reach the sender.
-	clears := func(rev *format.Revision) bool {
-		return r.roster.Overruling(rev) || rev.Kind == format.Remove && rev.Author == r.roster.Paper.ID && r.roster.Replaces(rev, format.Cut{})
-	}
-	acts, roster := r.trial(m, func(rev *format.Revision) bool { return (rev.Kind != format.Remove || clears(rev)) && rev.Whole() })
+	clears := r.roster.Overruling
+	pass := func(rev *format.Revision) bool { return (rev.Kind != format.Remove || clears(rev)) && rev.Whole() }
+	acts, roster := r.trial(m, pass)
 	sender := roster.ByLinkKey(m.Key, m.claimed())
+	// The cuts that ended a recovered folder's earlier keys can show that a stored removal of those does not reach it.
+	first := roster
+	endsKeys := func(rev *format.Revision) bool {
+		return rev.Kind == format.Remove && len(rev.Op.Cuts) > 0 && r.acts[rev.Hash] == nil && first.Get(rev.Author) != nil && first.Replaces(rev, rev.Op.Cuts[0])
+	}
+	if sender != nil && !sender.Paired() && slices.ContainsFunc(m.acts[:min(len(m.acts), maxTrial)], endsKeys) {
+		clears = func(rev *format.Revision) bool { return r.roster.Overruling(rev) || endsKeys(rev) }
+		acts, roster = r.trial(m, pass)
+		sender = roster.ByLinkKey(m.Key, m.claimed())
+	}
 	if !sender.Paired() {
 		// The deposits of a renewed device's earlier identities repeat stored acts, and must not use up its successor's turn.
 		stored := func(rev *format.Revision) bool { return r.acts[rev.Hash] != nil }
@@ -241,6 +249,9 @@ func (r *Replica) introduce(m *Mail) {
 		return
 	}
 	chain := roster.Chain(sender)
-	r.enact(slices.DeleteFunc(acts, func(rev *format.Revision) bool { return !slices.Contains(chain, rev) && !clears(rev) })...)
+	needed := func(rev *format.Revision) bool {
+		return slices.Contains(chain, rev) || clears(rev) && r.roster.Get(rev.Author) != nil
+	}
+	r.enact(slices.DeleteFunc(acts, func(rev *format.Revision) bool { return !needed(rev) })...)
 	m.Sender = r.roster.Get(sender.ID)
 }

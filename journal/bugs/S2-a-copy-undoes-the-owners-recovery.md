@@ -11,10 +11,9 @@ State: fixed
 **Fix.** A renewal's removal never reaches a recovery. Nor does one whose signer is admitted only through acts that the folder's own change of keys has cut off.
 
 **Wrong guesses.** The first rule alone is too little: he can pair a machine, and remove the old keys from there. The second then failed as well, since the NAS judged the recovered device by its admission alone,
-and never read the cut that came with it. `introduce` now takes both.
+and never read the cut that came with it. Taking the paper key's cut with it was still too little, if the thief had keys from before an earlier renewal.
+`introduce` now tries once more with all the cuts of replaced keys that the letter has.
 
-**What is left.** If the thief has keys from before an earlier renewal, and the NAS has heard of neither that nor the recovery, it lacks the renewal's cut when it judges. Reasoned, not run.
-
-**Tests.** The scenarios `copy-renews-after-a-recovery` and `copys-machine-removes-recovered-keys`.
+**Tests.** The scenarios `copy-renews-after-a-recovery`, `copys-machine-removes-recovered-keys` and `copys-machine-removes-renewed-keys`.
 
 **Cost.** One more walk over the admissions for each recovery that some removal has missed; not measured.
