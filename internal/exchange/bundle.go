@@ -67,11 +67,12 @@ func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(en
 	// Revisions are of use only after the snapshots under them, and chunks after the revisions.
 	sealPage := func(letter *format.Letter, _ bool) { seal(letter) }
 	x.Paginate(x.ActsFor(readers...), nil, -1, sealPage)
-	for _, h := range held(essential) {
+	essential = held(essential)
+	for _, h := range essential {
 		seal(x.EncloseChunk(new(format.Letter), h))
 	}
 	x.Paginate(nil, nodes, -1, sealPage)
-	return held(chunks), errors.Join(err, x.Err())
+	return held(chunks), errors.Join(err, x.Err(), x.RotIn(essential...))
 }
 
 // BundleChunk seals a chunk that BeginBundle has left, or returns nil if that has been erased since.
@@ -79,5 +80,5 @@ func (x *Exchange) BundleChunk(h format.Hash) (envelope []byte, err error) {
 	if x.HoldsChunk(h) {
 		envelope = x.SealFull(x.EncloseChunk(new(format.Letter), h), x.Peers()...)
 	}
-	return envelope, x.Err()
+	return envelope, errors.Join(x.Err(), x.RotIn(h))
 }

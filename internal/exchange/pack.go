@@ -60,13 +60,16 @@ func (x *Exchange) chunkParcels(chunks []format.Hash, most, limit int) (parcels 
 	return parcels
 }
 
-// encodePack returns nil if one of the chunks has been erased.
+// encodePack returns nil if one of the chunks has been erased, or has rotted.
 func (x *Exchange) encodePack(chunks []format.Hash) (data []byte) {
 	for _, h := range chunks {
 		if !x.HoldsChunk(h) {
 			return nil
 		}
 		chunk := x.ChunkData(h)
+		if chunk == nil {
+			return nil
+		}
 		data = append(binary.BigEndian.AppendUint32(data, uint32(len(chunk))), chunk...)
 	}
 	return data

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/kv"
 )
 
 // inheritAttic takes over the attic of this folder's earlier store, and adds to it the history that
@@ -39,15 +38,13 @@ func (r *Replica) unerased() *erasure {
 	for _, k := range r.checkpointsThat(final.spares) {
 		pieces = append(pieces, r.addCheckpoint(all, k)...)
 	}
-	for _, h := range r.storedOf(pieces) {
-		all.add(kv.Chunks, h[:], r.readChunk(h))
-	}
+	r.addPieces(all, r.storedOf(pieces))
 	all.attachments = r.storedOf(all.attachments)
 	return all
 }
 
-// storedOf returns those of some chunks that are stored, each once.
+// storedOf returns those of some chunks that are stored, sound or not, each once.
 func (r *Replica) storedOf(chunks []format.Hash) []format.Hash {
 	slices.SortFunc(chunks, format.Hash.Compare)
-	return slices.DeleteFunc(slices.Compact(chunks), func(h format.Hash) bool { return !r.hasChunk(h) })
+	return slices.DeleteFunc(slices.Compact(chunks), func(h format.Hash) bool { return !r.hasChunk(h) && r.rotted[h] == sound })
 }

@@ -48,7 +48,7 @@ func (k *checkpoint) contentKeys() []format.KeyID {
 // readIndex must precede any use of a checkpoint, and follow the arrival of its chunks.
 func (r *Replica) readIndex(k *checkpoint) {
 	index := k.indexChunks()
-	if k.indexed != nil || !r.hasChunks(index) {
+	if k.indexed != nil || !r.hasChunks(index) || r.anyRotted(index) {
 		return
 	}
 	for _, h := range index {
@@ -57,6 +57,12 @@ func (r *Replica) readIndex(k *checkpoint) {
 		}
 	}
 	slices.SortFunc(k.indexed, format.Hash.Compare)
+}
+
+// lacksIndex reports whether rot hides which attachments a checkpoint names.
+func (r *Replica) lacksIndex() bool {
+	unread := func(k *checkpoint) bool { return k.indexed == nil && r.anyRotted(k.indexChunks()) }
+	return slices.ContainsFunc(r.checkpoints, unread)
 }
 
 func fitsCheckpoint(h *format.Header) bool {

@@ -19,6 +19,7 @@ type stock struct {
 	chunks          map[format.Hash]int  // sizes; zero for one that is missing
 	staged          map[format.Hash]bool // stored for an edit that is not saved yet
 	rotted          map[format.Hash]rot  // stored, and damaged (rot.go)
+	rotNews         bool                 // peers have yet to be asked for them
 	missing         []format.Hash        // in the order to ask for them
 	awaitedEditions []format.Hash        // those of missing that are server lists
 	incomplete      []*history.Node      // edits with a chunk missing
@@ -80,6 +81,7 @@ func (r *Replica) takeStock() {
 	}
 	r.revived = r.revivedAttachments()
 	r.await(r.revived)
+	r.await(r.rottedChunks())
 }
 
 // standsIn reports whether a checkpoint may name attachments that no stored edit does.
@@ -92,7 +94,7 @@ const baseGap = format.MaxCount
 
 func (r *Replica) lacksBaseChunks() bool {
 	incomplete := func(k *checkpoint) bool { return r.standsIn(k) && !r.hasChunks(k.attachments()) }
-	return len(r.missing) > 0 && (!r.hasChunks(r.revived) || slices.ContainsFunc(r.checkpoints, incomplete))
+	return len(r.missing) > 0 && (r.lacksIndex() || !r.hasChunks(r.revived) || slices.ContainsFunc(r.checkpoints, incomplete))
 }
 
 // gap returns the lowest sequence number of an author's with a chunk missing, or 0.
@@ -124,10 +126,14 @@ func (r *Replica) chunksToCome() int {
 	spare := r.forgottenChunks()
 	for _, k := range r.checkpoints {
 		for _, h := range k.snapshotChunks() {
-			if r.missesChunk(h) && k.Spine != nil && r.holes.digest == nil {
+			needed := r.rotted[h] != sound && r.RestsOnRot()
+			if r.missesChunk(h) && k.Spine != nil && r.holes.digest == nil && !needed {
 				spare[h] = true
 			}
 		}
+	}
+	for _, h := range r.RottedInAttic() {
+		spare[h] = true
 	}
 	if r.awaitsKeyOfBase() {
 		for _, h := range r.holes.wanted {
@@ -144,7 +150,7 @@ func (r *Replica) storeChunk(h format.Hash, data []byte) {
 		r.missing = slices.DeleteFunc(r.missing, func(o format.Hash) bool { return o == h })
 	}
 	r.chunks[h] = len(data)
-	delete(r.rotted, h)
+	r.repaired(h)
 	r.noteWanted(h)
 	r.put(kv.Chunks, h[:], data)
 	r.out.Trace.Chunks = append(r.out.Trace.Chunks, h)
@@ -190,18 +196,11 @@ func (r *Replica) PutChunk(data []byte) format.Hash {
 
 // Chunk returns a stored chunk.
 func (r *Replica) Chunk(h format.Hash) ([]byte, error) {
-	if r.rotted[h] != sound {
-		return nil, errRotted
-	} else if !r.hasChunk(h) {
+	if r.rotted[h] == sound && !r.hasChunk(h) {
 		return nil, fmt.Errorf("%w: part of the attachment has not reached this device yet", ErrNotFound)
 	}
-	data, err := r.soundChunk(h)
-	if errors.Is(err, errRotted) {
-		_ = r.checkChunks([]format.Hash{h})
-	} else {
-		r.fail(err)
-	}
-	return data, cmp.Or(r.err, err)
+	data := r.chunkIfSound(h)
+	return data, cmp.Or(r.err, r.RotIn(h))
 }
 
 // Abandon erases chunks that were stored for an edit which was then not saved.
@@ -226,6 +225,9 @@ func (r *Replica) dropChunks() {
 
 func (r *Replica) dropUnnamed(among iter.Seq[format.Hash]) {
 	for _, h := range r.unnamed(among) {
+		if r.missesChunk(h) {
+			r.missing = slices.DeleteFunc(r.missing, func(o format.Hash) bool { return o == h })
+		}
 		delete(r.chunks, h)
 		delete(r.rotted, h)
 		r.put(kv.Chunks, h[:], nil)
@@ -245,6 +247,9 @@ func (r *Replica) unnamed(among iter.Seq[format.Hash]) []format.Hash {
 
 // unused returns those of some stored chunks that nothing but the attic may need.
 func (r *Replica) unused(among iter.Seq[format.Hash]) []format.Hash {
+	if r.lacksIndex() {
+		return nil // It may name any of them.
+	}
 	named := map[format.Hash]bool{}
 	name := func(chunks []format.Hash) {
 		for _, h := range chunks {
@@ -287,13 +292,13 @@ func (r *Replica) ChunkSize(h format.Hash) int {
 	return r.chunks[h]
 }
 
-// ChunkData returns what a peer wants, which this device must hold.
+// ChunkData returns what a peer wants, which this device must hold, or nil if that turns out to have rotted.
 func (r *Replica) ChunkData(h format.Hash) []byte {
 	switch k := r.checkpoint(h); {
 	case r.packedEdition(h) != nil:
 		return r.packedEdition(h)
 	case !r.givesWhole(h):
-		return r.readChunk(h)
+		return r.chunkIfSound(h)
 	case k != nil:
 		return format.Encode(&k.Raw)
 	}

@@ -24,7 +24,9 @@ func (r *Replica) Enclose(letter *format.Letter, acts []*format.Revision, nodes 
 }
 
 func (r *Replica) EncloseChunk(letter *format.Letter, h format.Hash) *format.Letter {
-	letter.Chunks = append(letter.Chunks, r.ChunkData(h))
+	if data := r.ChunkData(h); data != nil {
+		letter.Chunks = append(letter.Chunks, data)
+	}
 	return letter
 }
 

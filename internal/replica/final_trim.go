@@ -35,6 +35,9 @@ func (r *Replica) addSpared(e *erasure, k *checkpoint, final *finality) []format
 	if !final.mustTrim(k) || !r.hasChunks(whole) || !r.hasKeys(k.contentKeys()) {
 		return whole
 	}
+	if r.anyRotted(k.pieces()) {
+		return k.summaryChunks() // It cannot be trimmed, and its sound pieces may hold what is final.
+	}
 	snapshot, err := r.openSnapshot(k)
 	if err != nil {
 		return whole

@@ -19,6 +19,7 @@ func (r *Replica) review() {
 	active, holes := r.active, r.holes.digest
 	for r.unreviewed {
 		r.unreviewed = false
+		r.remakeSpines()
 		for _, k := range slices.Clone(r.checkpoints) {
 			r.connect(k)
 		}
@@ -42,7 +43,7 @@ func (r *Replica) chooseCheckpoints() {
 		if !k.exempt() && !r.checkpointApplies(k, applies) {
 			continue
 		}
-		if r.author != nil && k.Verdict == unchecked && !k.tried {
+		if r.author != nil && k.Verdict == unchecked && !k.tried && !r.recordsHaveRot() && !r.spineHasRot() {
 			r.check(k)
 		}
 		if k.Verdict != refuted {
@@ -86,7 +87,7 @@ func (r *Replica) anyBetween(author format.DeviceID, lower, upper []format.Ref, 
 // connect proves a checkpoint's spine and attaches it to the history, once that is possible.
 func (r *Replica) connect(k *checkpoint) {
 	switch {
-	case k.Spine != nil:
+	case k.Spine != nil, r.spineHasRot():
 	case k.Verdict != refuted && r.graph.HoldsAll(k.Parents):
 		r.proveFromHistory(k)
 	case !r.graph.Holds(k.Ref()) && !r.offered(k.Hash):

@@ -15,6 +15,10 @@ import (
 // A chunk that has rotted is asked for again. Its bytes stay until a sound copy replaces them, since they may be the last
 // and the fault may pass. Part of an attachment counts as missing meanwhile. Part of a snapshot does not, or the records
 // would go on without it: they fail to be read instead.
+//
+// There are two ways to read a chunk. chunkIfSound is for work that can do without it. readChunk fails the step, so that
+// nothing rests on a wrong answer, and the driver then calls FindRot. A failed step takes the device offline, so work
+// that uses readChunk must be put off while the rot is known, or the chunk could never be fetched.
 
 // rot says what a rotted chunk is part of.
 type rot uint8
@@ -37,6 +41,20 @@ func (r *Replica) soundChunk(h format.Hash) ([]byte, error) {
 		return nil, errRotted
 	}
 	return data, err
+}
+
+// chunkIfSound returns a chunk, or nil if it is not held. If it has rotted, that is noted.
+func (r *Replica) chunkIfSound(h format.Hash) []byte {
+	if r.chunks[h] == 0 {
+		return nil
+	}
+	data, err := r.soundChunk(h)
+	if errors.Is(err, errRotted) {
+		_ = r.checkChunks([]format.Hash{h})
+	} else {
+		r.fail(err)
+	}
+	return data
 }
 
 // FindRot reads every chunk, and fails with kv.ErrDamaged if any has rotted.
@@ -78,6 +96,7 @@ func (r *Replica) noteRotted(among []format.Hash) error {
 			r.rotted = map[format.Hash]rot{}
 		}
 		delete(r.chunks, h)
+		r.rotNews = true
 		if r.rotted[h] = inAttachment; r.isEssential(h) {
 			r.rotted[h] = inRecords
 		}
@@ -92,10 +111,92 @@ func (r *Replica) isEssential(h format.Hash) bool {
 		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return slices.Contains(k.essentialChunks(), h) })
 }
 
-// startsFromRot reports whether a snapshot that the records start from is known to have rotted.
-func (r *Replica) startsFromRot() bool {
-	rotted := func(h format.Hash) bool { return r.rotted[h] != sound }
-	return len(r.rotted) > 0 && slices.ContainsFunc(r.active, func(k *checkpoint) bool { return slices.ContainsFunc(k.snapshotChunks(), rotted) })
+// RotIn fails with kv.ErrDamaged if one of some chunks is known to have rotted.
+func (r *Replica) RotIn(chunks ...format.Hash) error {
+	if r.anyRotted(chunks) {
+		return errRotted
+	}
+	return nil
+}
+
+func (r *Replica) anyRotted(chunks []format.Hash) bool {
+	return len(r.rotted) > 0 && slices.ContainsFunc(chunks, func(h format.Hash) bool { return r.rotted[h] != sound })
+}
+
+// rotOf reports whether some part of one of some checkpoints is known to have rotted.
+func (r *Replica) rotOf(checkpoints []*checkpoint, part func(*checkpoint) []format.Hash) bool {
+	return len(r.rotted) > 0 && slices.ContainsFunc(checkpoints, func(k *checkpoint) bool { return r.anyRotted(part(k)) })
+}
+
+// startsFromRot reports whether the records that start from some checkpoints need a rotted chunk, of theirs or of a seal's.
+func (r *Replica) startsFromRot(checkpoints []*checkpoint) bool {
+	inSeal := func(n *history.Node) bool { return r.anyRotted(r.chunksOfSeal(n).essential) }
+	return len(r.rotted) > 0 &&
+		(r.rotOf(checkpoints, (*checkpoint).snapshotChunks) || slices.ContainsFunc(sealsAmong(r.outside(checkpoints)), inSeal))
+}
+
+// recordsHaveRot reports whether any snapshot or seal has rotted, even one that has been superseded.
+func (r *Replica) recordsHaveRot() bool {
+	return r.startsFromRot(nil) || r.rotOf(r.checkpoints, (*checkpoint).snapshotChunks)
+}
+
+func (r *Replica) spineHasRot() bool { return r.rotOf(r.checkpoints, (*checkpoint).spineChunks) }
+
+// RestsOnRot reports whether the records or the history need a rotted chunk. Upkeep and WriteCheckpoint must then wait.
+func (r *Replica) RestsOnRot() bool { return r.spineHasRot() || r.startsFromRot(r.active) }
+
+// TakeRotNews reports whether there is rot that peers have not been told of since the start.
+func (r *Replica) TakeRotNews() (news bool) {
+	news, r.rotNews = r.rotNews && len(r.rotted) > 0, false
+	return news
+}
+
+// RottedInAttic lists the rotted chunks that only purged records need.
+func (r *Replica) RottedInAttic() []format.Hash {
+	if len(r.rotted) == 0 {
+		return nil
+	}
+	return r.unused(maps.Keys(r.rotted))
+}
+
+// repaired takes up what a rotted chunk had put off, now that a sound copy has come.
+func (r *Replica) repaired(h format.Hash) {
+	if r.rotted[h] == inRecords {
+		r.unreviewed, r.chores = true, true
+	}
+	delete(r.rotted, h)
+}
+
+// remakeSpines packs the rotted blocks of spines anew from the links of others. A peer that has gone on to a later
+// checkpoint has erased the block, but has all its links in a longer one.
+func (r *Replica) remakeSpines() {
+	if !r.spineHasRot() {
+		return
+	}
+	for _, k := range r.checkpoints {
+		for _, b := range k.Spine {
+			if r.rotted[b.Chunk] != sound {
+				r.remakeBlock(b)
+			}
+		}
+	}
+}
+
+func (r *Replica) remakeBlock(b history.Block) {
+	outside := func(l format.Link) bool { return l.Author != b.Author || l.Seq < b.First || l.Seq > b.Last }
+	for _, k := range r.checkpoints {
+		for _, h := range k.spineChunks() {
+			links, _ := format.UnpackLinks(r.chunkIfSound(h))
+			if links = slices.DeleteFunc(links, outside); len(links) == 0 {
+				continue
+			}
+			if data := format.PackLinks(links); sha256.Sum256(data) == b.Chunk {
+				r.storeChunk(b.Chunk, data)
+				r.advanced()
+				return
+			}
+		}
+	}
 }
 
 func (r *Replica) rottedChunks() []format.Hash {
@@ -106,6 +207,10 @@ func (r *Replica) loadRotted() error {
 	var listed []format.Hash
 	if data := r.optional(rottedKey); data != nil && format.DecodeStored(data, &listed) != nil {
 		return kv.ErrDamaged
+	}
+	// A start reads the indexes, so one that failed it could never be noted.
+	for _, k := range r.checkpoints {
+		listed = append(listed, k.indexChunks()...)
 	}
 	return r.noteRotted(slices.DeleteFunc(listed, func(h format.Hash) bool { return !r.hasChunk(h) }))
 }

@@ -115,6 +115,7 @@ func (s *Scheduler) Flush() (Output, error) {
 		s.noteLate(min(s.now-s.wakeAt, tuning.liveFor)) // Answers wait for the same processor.
 	}
 	s.watchRoom()
+	s.watchRot()
 	s.speakUp()
 	if s.newRound {
 		s.startRound()

@@ -39,6 +39,11 @@ func (s *Store) Freeze(owner sync.Locker) (*Frozen, error) {
 	return f, nil
 }
 
+// OmitChunk leaves a chunk out of the scan. It must be called under the lock.
+func (f *Frozen) OmitChunk(key []byte) {
+	f.tables[kv.Chunks] = slices.DeleteFunc(f.tables[kv.Chunks], func(w kv.Write) bool { return slices.Equal(w.Key, key) })
+}
+
 // Close ends the keeping of erased chunks.
 func (f *Frozen) Close() {
 	f.owner.Lock()
