@@ -1,0 +1,195 @@
+package keystead_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/store"
+	"keystead.example/keystead/internal/wire"
+)
+
+// chunksOf returns the chunks of a closed device.
+func (w *world) chunksOf(d *device) (chunks [][]byte) {
+	folder, err := store.Lock(d.options.Dir, false)
+	w.ok(err)
+	s, err := folder.Open()
+	w.ok(err)
+	w.ok(s.Scan(kv.Chunks, func(_, chunk []byte) error {
+		chunks = append(chunks, bytes.Clone(chunk))
+		return nil
+	}))
+	w.ok(errors.Join(s.Close(), folder.Unlock()))
+	return chunks
+}
+
+// rotAndNotice flips a bit of a closed device's chunk, and leaves it open and aware of that.
+func (w *world) rotAndNotice(d *device, chunk []byte) {
+	w.Helper()
+	w.rot(d, func(c []byte) bool { return bytes.Equal(c, chunk) }, false)
+	w.openLocked(d)
+	w.is(d.Verify(), keystead.ErrDamaged)
+	_ = d.Unlock(passphrase)
+}
+
+func (w *world) attach(d *device, path string, size int) []byte {
+	w.Helper()
+	file := noise(size)
+	w.set(d, path, "x")
+	_, err := d.Attach(path, "file", bytes.NewReader(file))
+	w.ok(err)
+	return file
+}
+
+func (w *world) eventuallyShows(d *device, path, password string) {
+	w.Helper()
+	w.eventually(path+" is "+password, func() bool {
+		r, err := d.Get(path)
+		return err == nil && r.Fields["password"] == password
+	})
+}
+
+// rotEach rots every chunk of a device in turn. The two never run together, so each repair must go by mailbox.
+func (w *world) rotEach(d, peer *device, least int) {
+	w.ok(errors.Join(d.Close(), peer.Close()))
+	chunks := w.chunksOf(d)
+	if len(chunks) < least {
+		w.Fatalf("there are only %d chunks", len(chunks))
+	}
+	turn := func(d *device) {
+		w.openLocked(d)
+		_ = d.Sync(w.Context())
+		w.ok(d.Close())
+	}
+	for _, chunk := range chunks {
+		w.rotAndNotice(d, chunk)
+		w.ok(d.Close())
+		turn(d)
+		turn(peer)
+		turn(d)
+		if w.openLocked(d); d.Verify() != nil {
+			w.Fatalf("a chunk of %d bytes was not fetched again", len(chunk))
+		}
+		w.ok(d.Close())
+	}
+	w.openLocked(d)
+	w.ok(d.Unlock(passphrase))
+}
+
+func TestEachKindOfChunkIsFetchedAgainByMailbox(t *testing.T) {
+	t.Parallel()
+	t.Run("an attachment, a held one, one in the attic, a snapshot and a spine", func(t *testing.T) {
+		t.Parallel()
+		w := newWorld(t, 1, 1)
+		all := w.fleet(3)
+		d, peer, stolen := all[0], all[1], all[2]
+		file := w.attach(d, "scans", 20_000)
+		w.attach(d, "scrap", 30_000)
+		w.converge(all...)
+		w.purgeAndErase(all, "scrap")
+		stolen.Disconnect()
+		w.attach(stolen, "late", 10_000)
+		w.ok(d.RemoveDevice("d2"))
+		w.converge(d, peer)
+		_ = stolen.Sync(t.Context())
+		w.ok(stolen.Close())
+		w.converge(d, peer)
+		w.rotEach(d, peer, 4)
+		w.hasAttachment(d, "scans", file)
+		w.unpurge(d, "scrap")
+		w.ok(d.ReadAttachment("scrap", "file", io.Discard))
+	})
+	t.Run("the seals of an upgraded vault", func(t *testing.T) {
+		t.Parallel()
+		r := unpackRelease(t, time.Hour)
+		r.run(wire.Relay)
+		r.run(wire.Mailbox)
+		d, peer := r.open("laptop"), r.open("desk")
+		d.Connect()
+		peer.Connect()
+		r.eventually("one head", func() bool {
+			a, b := r.status(d), r.status(peer)
+			return a.Head == b.Head && a.MissingChunks+b.MissingChunks == 0
+		})
+		r.ok(d.Unlock(passphrase))
+		before := r.contents(d)
+		if r.rotEach(d, peer, 2); r.contents(d) != before {
+			t.Error("the records have changed")
+		}
+	})
+}
+
+func TestRotThatPeersHaveErasedIsMadeUpForByTheirLaterCheckpoint(t *testing.T) {
+	t.Parallel()
+	for i := range 2 { // The snapshot, and the spine.
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 0)
+			all := w.fleet(2)
+			peer, d := all[0], all[1]
+			for _, path := range []string{"bank", "scrap", "junk"} {
+				w.set(peer, path, "old")
+			}
+			w.converge(all...)
+			w.purgeAndErase(all, "scrap")
+			w.eventually("erasing", func() bool { return len(w.atticFiles(d)) > 0 })
+			w.ok(d.Close())
+			chunks := w.chunksOf(d)
+			if len(chunks) != 2 {
+				t.Fatalf("there are %d chunks", len(chunks))
+			}
+			// The peer erases once the other uses its new checkpoint, which that does before it looks at the old one.
+			w.set(peer, "bank", "new")
+			w.openLocked(d)
+			w.ok(d.Close())
+			third := w.pair(peer, w.blank(), "third")
+			w.purge(peer, "junk")
+			w.converge(peer, third)
+			w.rotAndNotice(d, chunks[i])
+			d.Connect()
+			w.eventuallyShows(d, "bank", "new")
+			w.eventually("the rot is gone", func() bool { return d.Verify() == nil })
+			w.quiet(d)
+		})
+	}
+}
+
+func TestRotFailsOnlyWhatNeedsIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	d := w.create("only")
+	w.set(d, "bank", "old")
+	w.attach(d, "scrap", 30_000)
+	w.purgeAndErase([]*device{d}, "scrap")
+	w.ok(d.Close())
+	w.rot(d, func(chunk []byte) bool { return len(chunk) >= 30_000 }, false)
+	w.openLocked(d)
+	w.is(d.Verify(), keystead.ErrDamaged)
+	var backup bytes.Buffer
+	w.ok(d.Backup(&backup))
+	w.expect(w.recoverFrom(w.blank(), backup.Bytes()), "bank", "old")
+}
+
+func TestASponsorWithUnnoticedRotPairsANewcomer(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{500, 600_000} { // One goes in a letter, and one is asked for in parts.
+		w := newWorld(t, 1, 0)
+		d := w.create("sponsor")
+		w.set(d, "bank", "old")
+		w.attach(d, "scans", size)
+		w.ok(d.Close())
+		w.rot(d, func([]byte) bool { return true }, false)
+		w.openLocked(d)
+		w.ok(d.Unlock(passphrase))
+		d.Connect()
+		newcomer := w.pair(d, w.blank(), "newcomer")
+		if w.expect(newcomer, "bank", "old"); w.status(newcomer).MissingChunks != 1 {
+			t.Errorf("it lacks %d chunks", w.status(newcomer).MissingChunks)
+		}
+	}
+}
