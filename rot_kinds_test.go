@@ -2,9 +2,10 @@ package keystead_test
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
-	"fmt"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,16 +55,20 @@ func (w *world) eventuallyShows(d *device, path, password string) {
 	})
 }
 
-// rotEach rots every chunk of a device in turn. The two never run together, so each repair must go by mailbox.
+// rotEach rots in turn every chunk of a device that a peer has too. The two never run together, so each repair must go by mailbox.
 func (w *world) rotEach(d, peer *device, least int) {
 	w.ok(errors.Join(d.Close(), peer.Close()))
-	chunks := w.chunksOf(d)
+	theirs := w.chunksOf(peer)
+	chunks := slices.DeleteFunc(w.chunksOf(d), func(chunk []byte) bool {
+		return !slices.ContainsFunc(theirs, func(c []byte) bool { return bytes.Equal(c, chunk) })
+	})
+	w.Log(len(chunks), len(theirs), len(w.chunksOf(d)))
 	if len(chunks) < least {
 		w.Fatalf("there are only %d chunks", len(chunks))
 	}
 	turn := func(d *device) {
 		w.openLocked(d)
-		_ = d.Sync(w.Context())
+		w.Log(d.Sync(w.Context()))
 		w.ok(d.Close())
 	}
 	for _, chunk := range chunks {
@@ -124,39 +129,78 @@ func TestEachKindOfChunkIsFetchedAgainByMailbox(t *testing.T) {
 	})
 }
 
+// withSnapshotAndSpine returns devices that have erased a purge. The last is closed, and those are its two chunks.
+func withSnapshotAndSpine(t *testing.T, n int) (w *world, all []*device, snapshot, spine []byte) {
+	w = newWorld(t, 1, 0)
+	all = w.fleet(n)
+	w.set(all[0], "notes", hex.EncodeToString(noise(4000)))
+	for _, path := range []string{"bank", "scrap", "junk"} {
+		w.set(all[0], path, "old")
+	}
+	w.converge(all...)
+	w.purgeAndErase(all, "scrap")
+	d := all[n-1]
+	w.eventually("erasing", func() bool { return len(w.atticFiles(d)) > 0 })
+	w.ok(d.Close())
+	chunks := w.chunksOf(d)
+	if slices.SortFunc(chunks, func(a, b []byte) int { return len(b) - len(a) }); len(chunks) != 2 {
+		t.Fatalf("there are %d chunks", len(chunks))
+	}
+	return w, all, chunks[0], chunks[1]
+}
+
+// eraseWithout has some devices erase a purge, by letting days pass while the others are off.
+func (w *world) eraseWithout(all []*device, path string) {
+	before := len(w.atticFiles(all[0]))
+	w.purge(all[0], path)
+	w.converge(all...)
+	for day := 1; len(w.atticFiles(all[0])) == before || len(w.atticFiles(all[1])) == before; day++ {
+		if day > 20 {
+			w.Fatal("nothing is erased")
+		}
+		for _, d := range all {
+			d.options.Now = func() time.Time { return time.Now().AddDate(0, 0, day) }
+			w.reopen(d)
+			d.Connect()
+		}
+		for _, d := range all {
+			_ = d.Sync(w.Context())
+		}
+	}
+}
+
 func TestRotThatPeersHaveErasedIsMadeUpForByTheirLaterCheckpoint(t *testing.T) {
 	t.Parallel()
-	for i := range 2 { // The snapshot, and the spine.
-		t.Run(fmt.Sprint(i), func(t *testing.T) {
+	for _, kind := range []string{"snapshot", "spine"} {
+		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, 1, 0)
-			all := w.fleet(2)
-			peer, d := all[0], all[1]
-			for _, path := range []string{"bank", "scrap", "junk"} {
-				w.set(peer, path, "old")
+			w, all, chunk, spine := withSnapshotAndSpine(t, 3)
+			if kind == "spine" {
+				chunk = spine
 			}
-			w.converge(all...)
-			w.purgeAndErase(all, "scrap")
-			w.eventually("erasing", func() bool { return len(w.atticFiles(d)) > 0 })
-			w.ok(d.Close())
-			chunks := w.chunksOf(d)
-			if len(chunks) != 2 {
-				t.Fatalf("there are %d chunks", len(chunks))
-			}
-			// The peer erases once the other uses its new checkpoint, which that does before it looks at the old one.
-			w.set(peer, "bank", "new")
-			w.openLocked(d)
-			w.ok(d.Close())
-			third := w.pair(peer, w.blank(), "third")
-			w.purge(peer, "junk")
-			w.converge(peer, third)
-			w.rotAndNotice(d, chunks[i])
+			d := all[2]
+			w.set(all[0], "bank", "new")
+			w.eraseWithout(all[:2], "junk")
+			d.options.Now = all[0].options.Now
+			w.rotAndNotice(d, chunk)
 			d.Connect()
 			w.eventuallyShows(d, "bank", "new")
 			w.eventually("the rot is gone", func() bool { return d.Verify() == nil })
-			w.quiet(d)
+			w.converge(all...)
 		})
 	}
+}
+
+func TestASpineThatRotsWhileAPeerIsBehindItIsFetchedAgain(t *testing.T) {
+	t.Parallel()
+	w, all, _, _ := withSnapshotAndSpine(t, 3)
+	d := all[1]
+	w.set(all[0], "bank", "new")
+	w.eraseWithout(all[:2], "junk")
+	w.ok(d.Close())
+	w.rotAndNotice(d, slices.MinFunc(w.chunksOf(d), func(a, b []byte) int { return len(a) - len(b) }))
+	_ = d.Sync(t.Context())
+	w.ok(d.Verify())
 }
 
 func TestRotFailsOnlyWhatNeedsIt(t *testing.T) {

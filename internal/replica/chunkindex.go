@@ -48,7 +48,7 @@ func (k *checkpoint) contentKeys() []format.KeyID {
 // readIndex must precede any use of a checkpoint, and follow the arrival of its chunks.
 func (r *Replica) readIndex(k *checkpoint) {
 	index := k.indexChunks()
-	if k.indexed != nil || !r.hasChunks(index) || r.anyRotted(index) {
+	if k.indexed != nil || !r.canRead(index) {
 		return
 	}
 	for _, h := range index {

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/membership"
 )
 
 // A chunk that has rotted is asked for again. Its bytes stay until a sound copy replaces them, since they may be the last
@@ -123,6 +124,10 @@ func (r *Replica) anyRotted(chunks []format.Hash) bool {
 	return len(r.rotted) > 0 && slices.ContainsFunc(chunks, func(h format.Hash) bool { return r.rotted[h] != sound })
 }
 
+func (r *Replica) canRead(chunks []format.Hash) bool {
+	return r.hasChunks(chunks) && !r.anyRotted(chunks)
+}
+
 // rotOf reports whether some part of one of some checkpoints is known to have rotted.
 func (r *Replica) rotOf(checkpoints []*checkpoint, part func(*checkpoint) []format.Hash) bool {
 	return len(r.rotted) > 0 && slices.ContainsFunc(checkpoints, func(k *checkpoint) bool { return r.anyRotted(part(k)) })
@@ -203,14 +208,25 @@ func (r *Replica) rottedChunks() []format.Hash {
 	return slices.SortedFunc(maps.Keys(r.rotted), format.Hash.Compare)
 }
 
+// readAtStart lists the chunks that a start may read. They are checked first, since rot that failed every start could never be noted.
+func (r *Replica) readAtStart() (chunks []format.Hash) {
+	tracesLineage := r.beganOld() && slices.ContainsFunc(r.roster.Members, func(m *membership.Member) bool { return !m.Paired() })
+	for _, k := range r.checkpoints {
+		chunks = slices.Concat(chunks, k.indexChunks(), k.summaryChunks())
+	}
+	if tracesLineage {
+		for _, n := range sealsAmong(r.graph.Log()) {
+			chunks = append(chunks, r.chunksOfSeal(n).pack...)
+		}
+	}
+	return chunks
+}
+
 func (r *Replica) loadRotted() error {
 	var listed []format.Hash
 	if data := r.optional(rottedKey); data != nil && format.DecodeStored(data, &listed) != nil {
 		return kv.ErrDamaged
 	}
-	// A start reads the indexes, so one that failed it could never be noted.
-	for _, k := range r.checkpoints {
-		listed = append(listed, k.indexChunks()...)
-	}
+	listed = append(listed, r.readAtStart()...)
 	return r.noteRotted(slices.DeleteFunc(listed, func(h format.Hash) bool { return !r.hasChunk(h) }))
 }

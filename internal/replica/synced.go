@@ -180,6 +180,9 @@ func (r *Replica) Synced(edit format.Hash) bool {
 
 // erasedAndSynced looks for an edit among the links that peers vouch for.
 func (r *Replica) erasedAndSynced(edit format.Hash) bool {
+	if r.spineHasRot() {
+		return false // Each read of a record asks, and must not fail the step.
+	}
 	for _, author := range r.graph.Authors() {
 		if r.graph.Floor(author) == 0 {
 			continue

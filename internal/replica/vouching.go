@@ -21,6 +21,9 @@ func (r *Replica) vouches(p *Peer) bool {
 // lacksOwnAdmission reports whether this device has ended joining without the history that led to its admission.
 func (r *Replica) lacksOwnAdmission() bool {
 	admission := r.Self().Admission
+	if r.spineHasRot() && admission.Seq <= r.graph.Floor(admission.Author) {
+		return false // Each read asks, and only the spine could tell it from another branch's revision.
+	}
 	return r.state.Joining == nil && admission.Version == format.Version && !r.graph.Holds(admission.Ref())
 }
 
