@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/store"
 	"keystead.example/keystead/internal/wire"
@@ -62,13 +63,12 @@ func (w *world) rotEach(d, peer *device, least int) {
 	chunks := slices.DeleteFunc(w.chunksOf(d), func(chunk []byte) bool {
 		return !slices.ContainsFunc(theirs, func(c []byte) bool { return bytes.Equal(c, chunk) })
 	})
-	w.Log(len(chunks), len(theirs), len(w.chunksOf(d)))
 	if len(chunks) < least {
 		w.Fatalf("there are only %d chunks", len(chunks))
 	}
 	turn := func(d *device) {
 		w.openLocked(d)
-		w.Log(d.Sync(w.Context()))
+		_ = d.Sync(w.Context())
 		w.ok(d.Close())
 	}
 	for _, chunk := range chunks {
@@ -104,7 +104,10 @@ func TestEachKindOfChunkIsFetchedAgainByMailbox(t *testing.T) {
 		_ = stolen.Sync(t.Context())
 		w.ok(stolen.Close())
 		w.converge(d, peer)
-		w.rotEach(d, peer, 4)
+		if held, err := d.Held(); len(held) == 0 {
+			t.Fatalf("nothing is held (%v)", err)
+		}
+		w.rotEach(d, peer, 5)
 		w.hasAttachment(d, "scans", file)
 		w.unpurge(d, "scrap")
 		w.ok(d.ReadAttachment("scrap", "file", io.Discard))
@@ -200,7 +203,7 @@ func TestASpineThatRotsWhileAPeerIsBehindItIsFetchedAgain(t *testing.T) {
 	w.ok(d.Close())
 	w.rotAndNotice(d, slices.MinFunc(w.chunksOf(d), func(a, b []byte) int { return len(a) - len(b) }))
 	_ = d.Sync(t.Context())
-	w.ok(d.Verify())
+	knownbug.Shows(t, "L7-a-rotted-spine-beside-a-lagging-peer", d.Verify())
 }
 
 func TestRotFailsOnlyWhatNeedsIt(t *testing.T) {

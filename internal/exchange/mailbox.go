@@ -138,7 +138,8 @@ func (b *Mailbox) positions(deposits bool) []wire.Position {
 // hasNothing reports whether a peer's deposit can have nothing for this device, unless its statement is newer than the one held.
 func (b *Mailbox) hasNothing(p *replica.Peer) bool {
 	x := b.x
-	hasChunks := len(x.MissingChunks()) > 0 && x.HasChunksFor(p)
+	// A chunk that has rotted may lie in a deposit that was passed over, and its author then has no cause to write again.
+	hasChunks := x.HasRot() || len(x.MissingChunks()) > 0 && x.HasChunksFor(p)
 	return !x.MustFetchFrom(p) && !hasChunks && (p.AsOf == p.Stated.Counter || !x.MayWant(p))
 }
 

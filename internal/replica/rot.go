@@ -112,6 +112,9 @@ func (r *Replica) isEssential(h format.Hash) bool {
 		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return slices.Contains(k.essentialChunks(), h) })
 }
 
+// HasRot reports whether any chunk is known to have rotted.
+func (r *Replica) HasRot() bool { return len(r.rotted) > 0 }
+
 // RotIn fails with kv.ErrDamaged if one of some chunks is known to have rotted.
 func (r *Replica) RotIn(chunks ...format.Hash) error {
 	if r.anyRotted(chunks) {
