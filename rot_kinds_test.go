@@ -97,10 +97,14 @@ func TestEachKindOfChunkIsFetchedAgainByMailbox(t *testing.T) {
 		w.attach(d, "scrap", 30_000)
 		w.converge(all...)
 		w.purgeAndErase(all, "scrap")
+		d.options.Now = func() time.Time { return time.Now().Add(-time.Hour) } // So that the next edit is too late for a keep.
 		w.reopen(d)
+		w.ok(d.RemoveDevice("d2"))
 		w.attach(stolen, "late", 10_000)
 		w.converge(stolen, peer)
-		w.ok(errors.Join(stolen.Close(), d.RemoveDevice("d2")))
+		w.ok(stolen.Close())
+		d.options.Now = nil
+		w.reopen(d)
 		d.Connect()
 		w.converge(d, peer)
 		if held, err := d.Held(); len(held) == 0 {
