@@ -147,7 +147,9 @@ func (r round) lacks(status replica.Status, peers []replica.DeviceStatus) (what 
 			what = append(what, fmt.Sprintf("any changes that %q made before it heard of this device's new keys", peer.Name))
 		}
 	}
-	if status.MissingChunks > 0 {
+	if r.core.RestsOnRot() {
+		what = append(what, "a sound copy of data that has rotted on its disk")
+	} else if status.MissingChunks > 0 {
 		what = append(what, "parts of attachments")
 	}
 	if status.Absent > 0 {
