@@ -64,7 +64,7 @@ var plantedInHistory = []bug{
 
 	// The attic.
 	{"bodies not in the attic", "replica/attic.go", "	e.add(kv.Bodies, posKey(n.Pos), r.body(n))\n", ""},
-	{"snapshots not in the attic", "replica/erase.go", "range r.unnamed(slices.Values(pieces)) {", "range r.unnamed(slices.Values(pieces))[:0] {"},
+	{"snapshots not in the attic", "replica/erase.go", "r.unnamed(slices.Values(pieces)))", "r.unnamed(slices.Values(pieces))[:0])"},
 	{"attic's attachments deleted", "replica/chunks.go", "inAttic[h] = true", "inAttic[h] = false"},
 	{"attic emptied early", "replica/attic.go", "const AtticFor = 30 * day", "const AtticFor = 28 * day"},
 	{"attic never emptied", "replica/upkeep.go", "	r.expireAttic()\n", ""},
