@@ -11,6 +11,7 @@ var uncaught = []string{
 	"salvaged values merged only once",
 	"recovery spares unknown devices",
 	"ended attachment stays local-only",
+	"locked device silent on doubted values",
 	"salvaged value forgets its absent ancestors",
 	"lost-attachment-is-not-local-only",
 	"sleeper-misses-a-renewal-on-relays",
