@@ -79,6 +79,7 @@ func newVault(tb testing.TB, n int) (*vault, []*device) {
 
 func (d *device) commit() {
 	d.vault.Helper()
+	d.Tick() // As the scheduler does, before each step and each letter.
 	for d.UpkeepDue() {
 		d.Upkeep(false)
 	}
@@ -123,6 +124,7 @@ func (d *device) renew() {
 // send gives a letter to one reader, and returns what it refused.
 func (d *device) send(to *device, letter *format.Letter) []error {
 	d.vault.Helper()
+	to.Tick()
 	m, err := to.Open(d.Seal(letter, to.keys.Identity.LinkDH))
 	d.vault.ok(err)
 	if to.Vet(m, true) {
