@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"maps"
@@ -74,7 +75,8 @@ func (w *world) readCheckpoints(d *disk) {
 type changeID [20]byte
 
 // changesOf returns the IDs of a draft's changes and of their parents, as docs/records.md lays them out.
-func changesOf(draft records.Draft) (ids, parents []changeID) {
+// It lists the parents only of the changes that mention a field, which may be empty for all.
+func changesOf(draft records.Draft, field string) (ids, parents []changeID) {
 	number := func(data *[]byte) int {
 		n, size := binary.Uvarint(*data)
 		*data = (*data)[size:]
@@ -87,8 +89,10 @@ func changesOf(draft records.Draft) (ids, parents []changeID) {
 			change := rest[9:size] // after its record and flags
 			number(&change)        // its clock
 			number(&change)        // its time
-			for i := range number(&change) {
-				parents = append(parents, changeID(change[i*len(changeID{}):]))
+			if end := number(&change) * len(changeID{}); bytes.Contains(change[end:], []byte(field)) {
+				for id := range slices.Chunk(change[:end], len(changeID{})) {
+					parents = append(parents, changeID(id))
+				}
 			}
 			ids, rest = append(ids, changeID(sum[:])), rest[size:]
 		}

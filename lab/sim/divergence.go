@@ -42,9 +42,11 @@ func (w *world) noteDivergence(d *device, x labhook.Exchange, acts set) {
 	}
 	// A statement may leave out the row of a removed author, unless that was its only removal. The row
 	// then follows from the removals, so the reader must have them. It needs them as much to tell that from
-	// a suspended author, which has no row if the signer holds nothing of its.
+	// a suspended author, which has no row if the signer holds nothing of its. Nor has one whose
+	// removal has reached the signer ahead of its history, and so is not under the statement.
 	hasRow := func(author format.DeviceID) bool {
-		return history.TopOf(theirs, author) > 0 || !w.suspendedBy(d.disk.acts, w.closure(theirs), author)
+		removedIt := func(signer *device) bool { return signer.id == x.Peer && w.removedIn(signer.disk.acts, author) }
+		return history.TopOf(theirs, author) > 0 || !w.suspendedBy(d.disk.acts, w.closure(theirs), author) && !slices.ContainsFunc(w.devices, removedIt)
 	}
 	given := func(t format.Ref) bool { return along(t) && !w.removedIn(removals, t.Author) && hasRow(t.Author) }
 	if removals.count() < 2 || exceeds(ours, theirs, given) {

@@ -25,7 +25,7 @@ func (d *device) edit(noted *write, draft func(state *records.State, now int64) 
 		hash, err := c.Save(made)
 		if err == nil && noted != nil && len(made.Bodies) > 0 {
 			noted.device, noted.hash, d.saving = d, hash, append(d.saving, noted)
-			noted.changes, noted.parents = changesOf(made)
+			noted.changes, noted.parents = changesOf(made, "")
 		}
 		return err
 	})
@@ -49,8 +49,8 @@ func (d *device) put(target, value string) error {
 	able := d.running() && !d.locked && !d.core.Joining() && d.core.Self().Paired()
 	err := d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
 		made, err := state.Put(now, d.random, records.Change{Path: path, Set: map[string]string{field: value}})
-		// A held value is replaced only by a change that names it as a parent.
-		_, noted.parents = changesOf(made)
+		// A held value is replaced only by a change to its field that names it as a parent.
+		_, noted.parents = changesOf(made, field)
 		named := slices.DeleteFunc(held(state, path, field), func(v string) bool { return !noted.names(d.w.values[v]) })
 		noted.replaces = d.w.seen(append(shown(state, path, field), named...))
 		return made, err
