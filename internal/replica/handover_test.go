@@ -80,6 +80,13 @@ func firstFolder(t *testing.T) *folder {
 
 // pair admits a new device, in old's folder unless that is nil.
 func (f *folder) pair(name string, old *folder) *folder {
+	n := f.pairLocked(name, old)
+	n.unlock()
+	return n
+}
+
+// pairLocked is pair as far as the hand-over.
+func (f *folder) pairLocked(name string, old *folder) *folder {
 	n := newFolder(f.t, name)
 	f.ok(f.Admit(n.keys.Identity, n.keys.Consent(f.Vault().Hint(), format.Hash{1})))
 	welcome, err := f.Welcome(n.keys.Identity.ID())
@@ -89,7 +96,6 @@ func (f *folder) pair(name string, old *folder) *folder {
 	}
 	n.restart()
 	n.take(f)
-	n.unlock()
 	return n
 }
 

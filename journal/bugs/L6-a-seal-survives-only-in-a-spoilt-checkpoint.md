@@ -10,7 +10,7 @@ Its unsynced edits of version 1 were then gone on every device. In one stored va
 **Cause.** What a spoilt snapshot has is salvaged only for holes. The seal stopped being one when a peer gave its bare header, or a checkpoint that had missed it.
 
 **Fix** (`internal/replica/lostseals.go`). An unlocked device searches each unusable base that has read more of version 1 than the active checkpoints. It writes held copies of the values that the records know nothing of.
-It does not erase that base first. Nor does a locked device that erased the seal itself, which asks to be unlocked. A purge in such a seal is still not carried over, since no snapshot names it.
+It does not erase that base first. Nor does a locked device that erased the seal itself, which asks to be unlocked. A purge in such a seal is [still not carried over](S3-a-purge-in-a-lost-seal-is-dropped.md), since no snapshot names it.
 
 **Wrong guesses.** I first took it for the attic's fault, but the seal does not count as lacked, so nothing asks for it there. Keeping it a hole would make devices wait for peers to have the same holes, which those with the header never have.
 

@@ -13,7 +13,7 @@ The snapshot remembers what has replaced or purged their values, so those do not
 
 **Not taken.** Letting the owner discard the edit: he cannot tell rubbish from a lost device's real password either. Refusing, as for seals, when a later edit builds on what is left out: one `undo` of the thief's edits would stop erasing again.
 
-**Limits.** Values that the removed device itself wrote after the unreadable edit stay on disk, purged or not, until `recover --keep-others`. So does the warning, which says to run that. While the thief is paired, checkpoints wait for a week first.
+**Limits.** Values that the removed device itself wrote after the unreadable edit [stay on disk](S3-edits-after-a-rubbish-key-stay-on-disk.md), purged or not, until `recover --keep-others`. So does the warning, which says to run that. While the thief is paired, checkpoints wait for a week first.
 
 **Test.** `TestAPurgeIsErasedOnceTheAuthorOfARubbishKeyIsRemoved`. It now also has readable edits after the rubbish that the owner keeps, replaces and purges, a newcomer, a second checkpoint and the recovery.
 

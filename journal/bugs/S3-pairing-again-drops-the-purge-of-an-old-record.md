@@ -12,7 +12,7 @@ The same held for any record if the folder had holes or given-up edits.
 **Fix.** The estate keeps the snapshots' summaries of version 1, and the numbers of the edits that they gave up. An edit too old for a summary to name goes by its number, since the purge is only held.
 Values that a seal has too are now noted beside the others, or their records would seem purged. Holes lie outside the usable snapshots, and need no exception.
 
-**What cannot be inferred.** If 49c67af began the pairing, it noted nothing of the snapshots. Nor does a checkpoint that gave up edits without numbering them say what it has seen.
+**What cannot be inferred.** If 49c67af began the pairing, it noted nothing of the snapshots. Nor does a checkpoint that gave up edits without numbering them say what it has seen. Both are [open](S3-pairing-again-drops-a-purge-of-the-last-release.md).
 
 **Tests.** `upgrade-rejoin-with-an-erased-purge`, `TestAnErasedPurgeOfAnEditTooOldToBeNamedIsInferred` and `TestASnapshotThatGaveUpEditsShowsOnlyTheOtherPurges`. None is for holes.
 

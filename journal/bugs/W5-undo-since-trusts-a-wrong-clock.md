@@ -20,6 +20,6 @@ State: fixed
 A fast author and a slow receiver leave the same two times, so either guess undoes the wrong edits for someone. `log`, `undo` and `undo --paper` now name each edit that arrived before `--since` and is stamped after it;
 `undo EDIT` takes it back. The log's JSON has the second time as `stamped`. Test: `TestUndoSinceNamesAnEditThatArrivedUnderASlowClock`.
 
-**What is left.** An edit that this device made under its own slow clock has only that time. A slow clock that this device has never measured, as of a device that it meets only by mailbox, is still believed. A skew of under five minutes is not corrected.
+**What is left.** An edit that this device made under its own slow clock [has only that time](W5-undo-since-misses-an-edit-under-a-slow-clock.md). A slow clock that this device has never measured, as of a device that it meets only by mailbox, is still believed. A skew of under five minutes is not corrected.
 
 **Cost.** One look-up for each line of the log. Not measured.

@@ -1,0 +1,14 @@
+# What a thief wrote after an unreadable edit stays on disk, though it is purged
+
+State: open
+
+**Found by** a reading of the [fix that lets all else be erased](S3-a-rubbish-key-stops-erasing.md). A test of the core has since reproduced it. It needs a thief who signs revisions with a program of his own.
+
+**How it shows.** A stolen device writes an edit under a rubbish key, and then readable ones. The owner removes it, and purges one of those records. It leaves every listing, but its edit stays in the store until `recover --keep-others`.
+Reads warn meanwhile, and say to run that.
+
+**Cause.** No checkpoint may cover an edit that applies and was not read. A checkpoint's set is closed under parents, so it also leaves out all that the author wrote later, and only what is in a set is erased.
+
+**A fix, not tried.** Keep the unreadable edit whole beside a checkpoint that covers its successors. That changes what a checkpoint stands for, and so the format.
+
+**Test.** `TestWhatAThiefWroteAfterARubbishKeyIsErasedWhenPurged`, expected to fail. It first passes without the rubbish.
