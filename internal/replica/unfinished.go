@@ -85,18 +85,24 @@ func (r *Replica) reportCutEdits() {
 
 // noteSequel takes in a revision that may follow part of an edit. An author that was restored goes on without the rest.
 func (r *Replica) noteSequel(n *history.Node, rev *format.Revision) {
-	part := r.previous(n)
-	if part == nil || !part.More {
-		return
-	}
-	continued := func(m *history.Node) bool { return m != n && m.Seq == n.Seq && r.previous(m) == part }
-	if rev.Kind != format.Edit || rev.Op == nil || !rev.Op.Continues {
-		if !slices.ContainsFunc(r.graph.Chain(n.Author), continued) {
-			r.reportCut(part)
+	// A forked author names the tips of all its branches, and the part may be on a shorter one.
+	for _, parent := range n.Parents {
+		if parent.Author != n.Author {
+			continue
 		}
-	} else if f := r.finding(cutAt(part).ID); f != nil && !f.Resolved {
-		f.Resolved = true
-		r.saveFinding(f)
+		part := r.graph.Get(parent.Hash)
+		if part == nil || !part.More {
+			continue
+		}
+		continued := func(m *history.Node) bool { return m != n && m.Seq == part.Seq+1 && r.previous(m) == part }
+		if rev.Kind != format.Edit || rev.Op == nil || !rev.Op.Continues || r.previous(n) != part {
+			if !slices.ContainsFunc(r.graph.Chain(n.Author), continued) {
+				r.reportCut(part)
+			}
+		} else if f := r.finding(cutAt(part).ID); f != nil && !f.Resolved {
+			f.Resolved = true
+			r.saveFinding(f)
+		}
 	}
 }
 

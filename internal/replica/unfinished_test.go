@@ -238,3 +238,19 @@ func TestADeviceThatIsOnlyBehindCallsItsRecordsUnchecked(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartOnTheShorterBranchOfAForkedAuthorRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
+	laptop, phone := largeFolder(t)
+	restored := laptop.reopened()
+	pages := laptop.moveFolderFor(phone)
+	laptop.send(phone, pages[0])
+	for i := range 8 {
+		restored.put(fmt.Sprint("own/", i))
+	}
+	meet(restored, phone)
+	phone.expectCut(false)
+	restored.put("own/last")
+	meet(restored, phone)
+	phone.expectCut(true)
+}
