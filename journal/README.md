@@ -17,6 +17,8 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [version-1-migration](version-1-migration.md) | carrying old vaults into version 2 |
 | | [checkpoints](checkpoints.md), [branches-under-checkpoints](branches-under-checkpoints.md) | **replaced** by exact-history: erasing by number, then by trails |
 | | [record-commands](record-commands.md), [bringing-records-back](bringing-records-back.md) | acting only on what the owner saw, and undoing a purge |
+| | [restores-and-purges](restores-and-purges.md) | keeping a restored record from a purge that had not heard of it |
+| | [given-up-edits](given-up-edits.md) | bringing back edits that a checkpoint did without |
 | Devices | [acts-and-places](acts-and-places.md) † | membership apart from history, and a vault's addresses |
 | | [removal-bounds](removal-bounds.md) | when a removed device's edit applies |
 | | [hand-over](hand-over.md) | what a folder brings when it is paired again |
@@ -25,6 +27,7 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [thousands-of-devices](thousands-of-devices.md) | keeping messages small as devices come and go |
 | Exchanges | [exchange](exchange.md) | who tells whom, and when a mailbox is written |
 | | [transfers](transfers.md) | backlogs and attachments on slow links |
+| | [taking-turns](taking-turns.md) | what devices that are never online together still wait for |
 | | [first-sync](first-sync.md) | a newcomer, and any transfer, on a fast and distant link |
 | | [floors](floors.md) | the costs that miss their targets, how low they could go, and what was tried |
 | | [jams](jams.md) | where a slow link's bytes went, and why an act now crosses it once |
