@@ -14,8 +14,8 @@ All need a late **purge**, or a hole that stays open. The first two also need a 
 | An edit that only he and that device had is lost (6075, 44718, 45047). So is one that he has replaced more than ten times, or a held one that he replaced (21567) | `purged-by-a-thief-for-six-weeks` |
 | A replaced password is back, in a conflict with the current one (3329) | `link-purged-by-a-thief-for-six-weeks` |
 | A purged password shows again until `undo --paper`, since the link to it is in the attic (44983) | `purged-value-waits-for-the-attic` |
-| A concurrent password goes to the history and not into a conflict, by the guess that salvaging makes where history breaks off (`--tangles` 40105, 930191) | `salvage-ends-a-concurrent-value` |
-| While a hole is open, one device shows an old password in a conflict and another does not, since they salvage from different snapshots (`--tangles` 40124) | `holes-salvaged-from-different-snapshots` |
+| A concurrent password [goes to the history](S1-salvaging-ends-a-concurrent-value.md) and not into a conflict, by the guess that salvaging makes where history breaks off (`--tangles` 40105, 930191) | `salvage-ends-a-concurrent-value` |
+| While a hole is open, one device shows an old password in a conflict and another does not, since they [salvage from different snapshots](S1-holes-are-salvaged-from-different-snapshots.md) (`--tangles` 40124) | `holes-salvaged-from-different-snapshots` |
 
 **The first cannot be fixed while purges end.** Take two histories. In one, B is the owner's and purges a record while A lies in a drawer. In the other, B is stolen, A has removed it, and no server tells C.
 C receives the same bytes at the same times in both. In the first it must keep nothing of the record after 7 and 30 days. So it keeps nothing in the second, and the only other copy was the thief's.
