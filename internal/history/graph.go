@@ -29,6 +29,7 @@ type Node struct {
 	Original    *format.Ref // of an edit that is a copy
 	BodyVersion uint8
 	More        bool // the edit goes on in its author's next revision
+	Continues   bool // the edit began in its author's previous revision
 
 	strand *strand
 }

@@ -40,8 +40,10 @@ func (r *Replica) loose(yield func([]*history.Node) bool) {
 // hides reports whether the rest of an edit may still come, and the records can be merged without the part that has.
 func (r *Replica) hides(run []*history.Node) bool {
 	tip := run[0]
-	hasMore := func(p *Peer) bool { return history.TopOf(p.Frontier, tip.Author) > tip.Seq }
-	renewing := func(a *format.Revision) bool { return a.Seq > tip.Seq && r.peer(a.Op.Device.ID()) != nil }
+	// A later revision that is here already is on another branch, or the part would be no tip.
+	mayFollow := func(t format.Ref) bool { return t.Author == tip.Author && t.Seq > tip.Seq && !r.graph.Holds(t) }
+	hasMore := func(p *Peer) bool { return slices.ContainsFunc(p.Frontier, mayFollow) }
+	renewing := func(a *format.Revision) bool { return mayFollow(a.Ref()) && r.peer(a.Op.Device.ID()) != nil }
 	mayCome := r.roster.Get(tip.Author).Paired() || slices.ContainsFunc(r.peers, hasMore) || slices.ContainsFunc(r.renewalsBy(tip.Author), renewing)
 	return mayCome && !r.coversAny(run, r.bases()...)
 }
@@ -76,6 +78,8 @@ func (r *Replica) reportCut(last *history.Node) {
 }
 
 func (r *Replica) reportCutEdits() {
+	r.resolveCuts()
+	r.reportHeldRests()
 	for run := range r.loose {
 		if !r.hides(run) && r.applier()(run[len(run)-1].Ref) {
 			r.reportCut(run[0])
@@ -99,9 +103,6 @@ func (r *Replica) noteSequel(n *history.Node, rev *format.Revision) {
 			if !slices.ContainsFunc(r.graph.Chain(n.Author), continued) {
 				r.reportCut(part)
 			}
-		} else if f := r.finding(cutAt(part).ID); f != nil && !f.Resolved {
-			f.Resolved = true
-			r.saveFinding(f)
 		}
 	}
 }

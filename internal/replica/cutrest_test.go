@@ -1,0 +1,138 @@
+package replica_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/knownbug"
+)
+
+func largeFolderOnThree(t *testing.T) (laptop, phone, desk *device) {
+	laptop, phone = largeFolder(t)
+	desk, _ = phone.welcome("desk")
+	meet(laptop, phone, desk)
+	meet(laptop, phone, desk)
+	return laptop, phone, desk
+}
+
+// purgeAndWaitWith writes a checkpoint for a purge, and lets ten days pass in touch with one peer.
+func (d *device) purgeAndWaitWith(peer *device) {
+	d.vault.Helper()
+	d.put("junk")
+	d.purge("junk")
+	d.WriteCheckpoint()
+	d.commit()
+	for range 10 {
+		d.vault.wall += 24 * 3600_000
+		meet(d, peer)
+		for _, each := range []*device{d, peer} {
+			each.Upkeep(false)
+			each.commit()
+		}
+	}
+	if d.AtticLasts() == 0 {
+		d.vault.Fatal("the purge is not erased")
+	}
+}
+
+func TestAPartWhoseRestIsHeldHasTheAlarm(t *testing.T) {
+	t.Parallel()
+	laptop, phone, desk := largeFolderOnThree(t)
+	pages := laptop.moveFolderFor(phone)
+	laptop.send(phone, pages[0])
+	phone.vault.ok(phone.Remove(laptop.ID()))
+	phone.commit()
+	phone.vault.wall += 1000 // What came before the removal would be kept.
+	for _, page := range pages {
+		laptop.send(desk, page)
+	}
+	desk.expectCut(false)
+	phone.Paginate(phone.ActsFor(phone.peer(desk)), nil, -1, func(page *format.Letter, _ bool) { phone.send(desk, page) })
+	meet(phone, desk)
+	phone.expectCut(true)
+	desk.expectCut(true)
+}
+
+func TestTheAlarmEndsWhenTheRestOfAnErasedPartComes(t *testing.T) {
+	t.Parallel()
+	laptop, phone, desk := largeFolderOnThree(t)
+	first := laptop.moveFolderFor(phone)[0]
+	laptop.send(phone, first)
+	laptop.send(desk, first)
+	phone.purgeAndWaitWith(laptop)
+	for range 10 {
+		desk.tell(phone)
+		phone.tellWithoutRest(desk)
+		desk.vault.wall += 24 * 3600_000
+		phone.tellWithoutRest(desk)
+		desk.Upkeep(false)
+		desk.commit()
+	}
+	if desk.expectCut(true); desk.AtticLasts() == 0 {
+		t.Fatal("the part is not erased")
+	}
+	for range 4 {
+		meet(desk, phone, laptop)
+	}
+	desk.expectUnder("new/", folderSize, false)
+	desk.expectCut(false)
+}
+
+func TestAnotherBranchOfARemovedAuthorIsNotTheRestOfItsEdit(t *testing.T) {
+	t.Parallel()
+	for _, renews := range []bool{false, true} {
+		laptop, phone, desk := largeFolderOnThree(t)
+		restored := laptop.reopened()
+		laptop.send(phone, laptop.moveFolderFor(phone)[0])
+		for i := range 8 {
+			restored.put(fmt.Sprint("own/", i))
+		}
+		if renews {
+			restored.renew()
+		}
+		meet(restored, phone, desk)
+		if !renews {
+			phone.vault.ok(phone.Remove(laptop.ID()))
+			phone.commit()
+		}
+		meet(restored, phone, desk)
+		phone.expectUnder("own/", 8, false)
+		phone.expectCut(true)
+		phone.purgeAndWaitWith(desk)
+	}
+}
+
+func TestAPartThatComesInACheckpointIsHiddenOrWarnedOf(t *testing.T) {
+	t.Parallel()
+	laptop, phone, desk := largeFolderOnThree(t)
+	laptop.send(phone, laptop.moveFolderFor(phone)[0])
+	phone.purgeAndWaitWith(laptop)
+	var silent error
+	for range 10 {
+		desk.tell(phone)
+		phone.tellWithoutRest(desk)
+		state, err := desk.Shown()
+		desk.vault.ok(err)
+		moved := strings.Count(strings.Join(state.Paths(false), " "), "new/")
+		if moved > 0 && moved < folderSize && desk.Unread().Absent == 0 {
+			silent = fmt.Errorf("%d of %d records have moved, with no warning", moved, folderSize)
+		}
+	}
+	knownbug.Shows(t, "W-a-checkpoint-brings-part-of-an-edit", silent)
+}
+
+// tellWithoutRest gives a peer acts, checkpoints and their chunks, and then the connection breaks.
+func (d *device) tellWithoutRest(to *device) {
+	d.Restate()
+	d.send(to, &format.Letter{Statement: d.Statement().Raw})
+	d.Paginate(d.ActsFor(d.peer(to)), nil, -1, func(page *format.Letter, _ bool) { d.send(to, page) })
+	chunks, _ := d.CheckpointChunksFor(d.peer(to))
+	for _, h := range append(chunks, to.WantedChunks()...) {
+		if letter := new(format.Letter); d.HoldsChunk(h) {
+			d.EncloseChunk(letter, h)
+			d.send(to, letter)
+		}
+	}
+}
