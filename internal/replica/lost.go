@@ -10,8 +10,22 @@ import (
 // An attachment is lost if its edit left a device and its chunks did not, before that device was restored or
 // removed. Unless it is a present value that applies, a checkpoint leaves it out, so that no device goes on waiting.
 
-// missingAreLost reports whether chunks are missing that neither their author nor any peer has, as far as is known.
+// missingAreLost reports whether chunks are missing that no paired device may have, so that a checkpoint can leave them out.
 func (r *Replica) missingAreLost() bool {
+	return r.missingHaveNoHolder() && !slices.ContainsFunc(r.peers, r.mayHaveErasedChunks)
+}
+
+// mayHaveErasedChunks reports whether a peer has yet to say that it lacks a missing attachment of erased history. No edit
+// is left to show who wrote or received that, and a peer shows what it has of a checkpoint only once it starts from it.
+func (r *Replica) mayHaveErasedChunks(p *Peer) bool {
+	return slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
+		return r.standsIn(k) && !r.startsFrom(p, k) &&
+			slices.ContainsFunc(k.attachments(), func(h format.Hash) bool { return r.missesChunk(h) && !p.lacks.has(h) })
+	})
+}
+
+// missingHaveNoHolder reports whether chunks are missing that neither their author nor any peer is known to have.
+func (r *Replica) missingHaveNoHolder() bool {
 	if len(r.missing) == 0 || r.IsRestored() || !r.informed() || slices.ContainsFunc(r.incomplete, r.awaited) {
 		return false
 	}
@@ -20,7 +34,7 @@ func (r *Replica) missingAreLost() bool {
 
 // LacksOnlyLostAttachments reports whether every missing chunk is part of an attachment that no device is known to hold.
 func (r *Replica) LacksOnlyLostAttachments() bool {
-	return r.missingAreLost() && r.holes.wanted == nil && !slices.ContainsFunc(r.missing, r.inSnapshot)
+	return r.missingHaveNoHolder() && r.holes.wanted == nil && !slices.ContainsFunc(r.missing, r.inSnapshot)
 }
 
 // lostChunks returns the test of whether a chunk will never come: nothing names it any more, or nobody has it.

@@ -1,0 +1,56 @@
+package replica_test
+
+import (
+	"crypto/rand"
+	"slices"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/records"
+)
+
+// Once the edit is erased, nothing stored says who wrote it. One file has been removed, so a checkpoint could leave it out.
+func TestASecondCheckpointKeepsTheAttachmentsOfAnAbsentDevice(t *testing.T) {
+	t.Parallel()
+	v, all := newVault(t, 3)
+	laptop, phone, present := all[0], all[2], all[:2]
+	meet(all...)
+	scan := phone.importFiles(10)
+	phone.tellWithoutChunks(laptop)
+	laptop.edit(func(s *records.State) (records.Draft, error) {
+		return s.Detach(v.wall, rand.Reader, phone.Self().Name+"/0", "0")
+	})
+	for _, secret := range []string{"first", "second"} {
+		laptop.put(secret)
+		laptop.purge(secret)
+		for range 9 {
+			v.wall += time.Hour.Milliseconds()
+			for _, d := range present {
+				meet(present...)
+				all[0].tellWithoutChunks(all[1]) // Each says what it lacks.
+				all[1].tellWithoutChunks(all[0])
+				d.RequestUpkeep()
+				d.WriteCheckpoint()
+				d.commit()
+			}
+			meet(present...)
+			v.wall += (23 * time.Hour).Milliseconds()
+		}
+		for _, d := range present {
+			if slices.ContainsFunc(d.Graph().Log(), func(n *history.Node) bool { return n.Kind == format.Edit }) {
+				t.Fatalf("%s has not erased the %s purge", d.Self().Name, secret)
+			}
+			if d.Missing() != len(scan) {
+				t.Fatalf("after the %s purge, %s asks for %d of %d chunks", secret, d.Self().Name, d.Missing(), len(scan))
+			}
+		}
+	}
+	meet(all...)
+	for _, d := range all {
+		if slices.ContainsFunc(scan, func(h format.Hash) bool { return !d.HoldsChunk(h) }) {
+			t.Errorf("%s lacks an attachment", d.Self().Name)
+		}
+	}
+}
