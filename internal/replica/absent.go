@@ -13,6 +13,9 @@ import (
 // isAbsent reports whether no word of a peer has come for as long as history is kept for one.
 func (r *Replica) isAbsent(p *Peer) bool { return r.Since(p.Arrived).Abs() > checkpointGrace }
 
+// knownAbsent is isAbsent for a caller that has not checked that this device is in touch. After a week off, all peers look absent.
+func (r *Replica) knownAbsent(p *Peer) bool { return r.isAbsent(p) && r.informed() }
+
 // expectsActsOf reports whether a peer has acts that this device lacks and should wait for. One that is absent
 // withholds no more than if it had never spoken of them.
 func (r *Replica) expectsActsOf(p *Peer) bool { return r.lacksActsOf(p) && !r.isAbsent(p) }

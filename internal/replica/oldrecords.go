@@ -129,7 +129,7 @@ func (r *Replica) suspicionMayLift(old *legacy.Merged) bool {
 	}
 	recent := slices.ContainsFunc(r.sealsOutside(r.active), func(n *history.Node) bool { return r.Since(n.Stored) < sealPatience })
 	for _, a := range r.roster.Of(format.Remove) {
-		if p := r.peer(a.Author); a.Version == format.Version && p != nil && !r.isAbsent(p) && !r.graph.Holds(a.Ref()) {
+		if p := r.peer(a.Author); a.Version == format.Version && p != nil && !r.knownAbsent(p) && !r.graph.Holds(a.Ref()) {
 			return true
 		}
 		recent = recent || r.Since(r.acts[a.Hash].stored) < sealPatience

@@ -15,4 +15,4 @@ and the author's edit stays local-only until they come.
 
 **Test.** `TestAnAbsentDevicesUnsentAttachmentPutsOffNoErasingAndIsNotLost`, seen to fail before.
 
-**Cost.** If such an attachment is also removed or replaced before it arrives, it can leave the record's history as a lost one does. A current one is kept.
+**Cost.** As first written, the fix [lost such an attachment](L3-an-absent-devices-attachment-is-taken-for-lost.md) if it was held, removed or replaced.
