@@ -9,7 +9,8 @@ import (
 )
 
 // The second copy of the head is kept twice. Each folder has its own, which no other folder writes, so nothing that is done
-// with a copy can lower it. The device has one too, for a store that is put back under another path. That one only rises.
+// with a copy can lower it. The device has one too, for a store that is put back under another path. That one only rises:
+// in history, or in its counter when a restored folder goes on with less history than it had.
 // A copy that is merely opened raises its counter, so a folder with a mark of its own heeds only the device's history.
 
 func (v *Vault) path() []byte {
@@ -55,16 +56,23 @@ func (v *Vault) readMark(id format.DeviceID) kv.Mark {
 	return shared
 }
 
+// goesOn reports whether this folder has stored history since its last mark, which a copy that is only read does not.
+func (v *Vault) goesOn(id format.DeviceID, mark kv.Mark) bool {
+	own := v.marks.Read(v.ownMarkName(id))
+	return own != (kv.Mark{}) && further(id, mark, own)
+}
+
 // writeMark follows a commit, so any alarm that readMark's answer called for is on disk.
 func (v *Vault) writeMark(id format.DeviceID, mark kv.Mark) error {
+	shared := v.marks.Read(id)
+	level := mark.Device == shared.Device && mark.Pos == shared.Pos && mark.Head == shared.Head
+	latest := further(id, mark, shared) || mark.Counter > shared.Counter && (level || mark.Device == shared.Device && v.goesOn(id, mark))
 	err := v.marks.Write(v.ownMarkName(id), mark)
 	if v.heeded != (kv.Mark{}) && further(id, v.heeded, mark) {
 		err = errors.Join(err, v.marks.Write(v.heededMarkName(id), v.heeded))
 	}
 	v.heeded = kv.Mark{}
-	shared := v.marks.Read(id)
-	level := mark.Device == shared.Device && mark.Pos == shared.Pos && mark.Head == shared.Head
-	if further(id, mark, shared) || level && mark.Counter > shared.Counter {
+	if latest {
 		err = errors.Join(err, v.marks.Write(id, mark))
 	}
 	return err

@@ -120,3 +120,22 @@ func TestOneRollbackRaisesOneAlarm(t *testing.T) {
 		t.Error("the alarm is raised again")
 	}
 }
+
+func TestAFolderThatWasKeptAtARestoreIsAlarmedOnceTheDeviceGoesOn(t *testing.T) {
+	t.Parallel()
+	w, live := aloneWithBank(t)
+	older := w.copyFolder(live)
+	for _, path := range []string{"a", "b", "c", "d", "e"} {
+		w.set(live, path, "unsynced")
+	}
+	kept := w.copyFolder(live)
+	w.ok(live.Close())
+	w.overwriteStore(live, older)
+	w.openLocked(live)
+	w.ok(live.Unlock(passphrase))
+	w.ok(live.Acknowledge(found(live, "restored").ID))
+	w.set(live, "bank", "new")
+	if !w.alarmedOnRead(kept) {
+		t.Error("the kept folder raises no alarm")
+	}
+}

@@ -14,10 +14,14 @@ overwrote the only true mark. The live folder could then be put back with no ala
 **Fix** (`marks.go`). No mark changes hands. Each folder has its own, by path, which no other writes. The device's mark only rises: by successor, then position, then counter.
 A folder with no mark of its own is compared with the device's. One that has its own is compared with the device's only if that shows more history, and only once for each rise, or a true restore would raise its alarm at every start.
 
+**That fix had a regression too**, which a model tester (the fixes to marks) showed in `kept-folder-gives-old-password-with-no-alarm`. After a restore that lost edits, the device's mark stayed on the abandoned branch, which was longer.
+The kept folder then gave an old password with no alarm, and the live one raised a false alarm if it was moved. Now a folder with a higher counter also takes the device's mark when it stores more history, which a copy that is only read does not.
+`TestAFolderThatWasKeptAtARestoreIsAlarmedOnceTheDeviceGoesOn` failed before.
+
 **Not taken.** Only a mark for each folder: a backup that is put back under another path would raise no alarm. A copy that is behind never writing: it may be the owner's only vault, and would then have no guard.
 
 **Tests.** In `oldcopy_test.go`. `TestReadingACopyOfTheFolderLeavesTheLiveOneAsItWas` was seen to fail before the first fix, and `TestReadingACopyBesideARunningDeviceHidesNoRollback` and `TestACopyThatWasCurrentOnceIsAlarmedAfterAnOlderOneIsRead` with it.
 
 **Cost.** Up to two more small files for each folder. Each commit that moves the head reads one small file and writes one more, without fsync; not measured.
-False alarms that remain: a folder at a new path, if a copy with the same history and a lower counter was read first, or if it was once restored and has stored less than before since.
+False alarms that remain: a folder at a new path, if a copy with the same history and a lower counter was read first, or if it was once restored and has stored nothing since.
 A copy that 49c67af opens still lowers the device's mark, but not the folder's.
