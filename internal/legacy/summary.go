@@ -88,9 +88,6 @@ func (s *Summary) Names(o records.Origin) bool {
 	return s.marks[nameOf(refOf(o))]&(merged|covered) != 0
 }
 
-// TooOld reports whether a revision's number is below those that the summary names.
-func (s *Summary) TooOld(r format.Ref) bool { return r.Seq < s.unnamed[r.Author] }
-
 // Knows reports whether a seal or a summary that went into the snapshot has named a revision. s may be nil.
 func (s *Summary) Knows(r format.Ref) bool {
 	if s == nil {

@@ -53,13 +53,8 @@ func (h *handing) erasedPurges(state *records.State, store *leftover) (copies []
 	for _, record := range folder.List(true) {
 		had[record.ID], had[record.Path] = true, true
 	}
-	// Version 1 named only its newest revisions. For a purge that is held, the number of an older one will do.
-	summaries := store.Estate.oldSummaries()
-	unseen := func(o records.Origin) bool {
-		tooOld := func(s *legacy.Summary) bool { return h.isOld(o) && s.TooOld(refOf(o)) }
-		likely := !h.isOld(o) && h.summarized(store.Estate, o, history.Likely)
-		return !folder.Saw(o) && !likely && !slices.ContainsFunc(summaries, tooOld)
-	}
+	// Only hashes will do. A restored device uses a number twice, and the owner cannot tell a wrong guess from a purge.
+	unseen := func(o records.Origin) bool { return !folder.Saw(o) }
 	for _, record := range state.List(true) {
 		if had[record.ID] || had[record.Path] || slices.ContainsFunc(state.Origins(record.Path), unseen) {
 			continue
@@ -112,11 +107,6 @@ func (h *handing) readFolder(store format.DeviceID) *records.Folder {
 		if h.isOld(o) {
 			return slices.ContainsFunc(summaries, func(s *legacy.Summary) bool { return s.Names(o) })
 		}
-		return h.summarized(e, o, history.Proved)
+		return !numbers(e.Lacks, runOf(refOf(o))) && h.graph.Cover(o.Author, e.Summarized, history.Proved).HasRef(refOf(o))
 	}}
-}
-
-// summarized reports whether an estate's snapshots have merged an edit. Only proof will do for ending a value.
-func (h *handing) summarized(e *estate, o records.Origin, trust history.Trust) bool {
-	return !numbers(e.Lacks, runOf(refOf(o))) && h.graph.Cover(o.Author, e.Summarized, trust).HasRef(refOf(o))
 }

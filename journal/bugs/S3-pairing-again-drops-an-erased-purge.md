@@ -9,7 +9,7 @@ Case: `S3-rejoin-drops-erased-purge` (a model tester, core).
 **Cause.** Only what is alive in the old store's snapshots became leftovers. An erased purge shows only as an absence.
 
 **Fix.** The estate notes the tips that those snapshots stood for. The hand-over writes a held purge for each record of the vault whose present values are all under those tips, and which the snapshots lacked
-by ID and by path. It is held whoever made it, since no signature says who did, and a tip that the vault lacks is compared by number. Reads of that record warn until the owner accepts or discards it.
+by ID and by path. It is held whoever made it, since no signature says who did. A tip that the vault lacks was compared by number, [which was wrong](S3-pairing-again-invents-a-purge.md). Reads of that record warn until the owner accepts or discards it.
 
 [A later fix](S3-pairing-again-drops-the-purge-of-an-old-record.md) extends this to records of format 1, and to snapshots with holes or given-up edits.
 

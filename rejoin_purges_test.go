@@ -1,0 +1,93 @@
+package keystead_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"keystead.example/keystead/internal/knownbug"
+)
+
+func (w *world) backupOf(d *device) []byte {
+	var backup bytes.Buffer
+	w.ok(d.Backup(&backup))
+	return backup.Bytes()
+}
+
+// purgeUntilErasedOn purges a record, and waits until a peer has erased it.
+func (w *world) purgeUntilErasedOn(d, peer *device, path string) {
+	_, err := d.Purge(path)
+	w.ok(err)
+	w.eventually("the peer erases", func() bool { left, _ := peer.ErasedFor(); return left > 0 })
+}
+
+// rejoinAfterARestore has a laptop's folder put back after a purge of "leaked", which the phone has erased. The laptop
+// then saves "wallet" under a number that it has used before. It returns a vault from that laptop's backup, with all that the phone brings accepted.
+func rejoinAfterARestore(t *testing.T) (*world, *device) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	laptop, phone := all[0], all[1]
+	w.set(laptop, "leaked", "dead")
+	w.converge(all...)
+	image := w.copyFolder(laptop)
+	image.options.StateDir = t.TempDir() // The marks are put back too.
+	laptop.Connect()
+	w.set(laptop, "mail", "kept")
+	w.purgeUntilErasedOn(laptop, phone, "leaked")
+	w.ok(errors.Join(laptop.Close(), phone.Close()))
+	w.openLocked(image)
+	w.ok(image.Unlock(passphrase))
+	w.set(image, "wallet", "precious")
+	rescued := w.recoverFrom(w.blank(), w.backupOf(image))
+	w.pair(rescued, phone, "again")
+	w.acceptAll(rescued)
+	w.expect(rescued, "mail", "kept")
+	return w, rescued
+}
+
+func TestPairingAgainPurgesNoRecordThatTheFolderNeverSaw(t *testing.T) {
+	w, rescued := rejoinAfterARestore(t)
+	w.expect(rescued, "wallet", "precious")
+}
+
+func TestKnownPairingAgainDropsAPurgeBelowAFork(t *testing.T) {
+	_, rescued := rejoinAfterARestore(t)
+	var wrong error
+	if _, err := rescued.Inspect("leaked"); err == nil {
+		wrong = errors.New("the purged record is back")
+	}
+	knownbug.Shows(t, "S3-pairing-again-drops-a-purge-that-it-cannot-prove", wrong)
+}
+
+func TestKnownPairingAgainDropsThePurgeOfAReusedPath(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	laptop, phone := all[0], all[1]
+	w.set(laptop, "bank", "dead")
+	backup := w.backupOf(laptop)
+	laptop.Disconnect()
+	_, err := laptop.Purge("bank")
+	w.ok(err)
+	w.set(laptop, "bank", "live")
+	w.set(laptop, "junk", "x")
+	_, err = laptop.Purge("junk")
+	w.ok(err)
+	laptop.Connect()
+	w.converge(all...)
+	w.eventually("the phone erases", func() bool { left, _ := phone.ErasedFor(); return left > 0 })
+	w.ok(errors.Join(laptop.Close(), phone.Close()))
+	rescued := w.recoverFrom(w.blank(), backup)
+	w.pair(rescued, phone, "again")
+	w.acceptAll(rescued)
+	record, err := rescued.Get("bank")
+	w.ok(err)
+	var wrong error
+	if shown := fmt.Sprintf("%+v", record); strings.Contains(shown, "dead") {
+		wrong = fmt.Errorf("the purged password is back: %s", shown)
+	}
+	knownbug.Shows(t, "S3-pairing-again-drops-a-purge-that-it-cannot-prove", wrong)
+}
