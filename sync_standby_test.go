@@ -5,10 +5,12 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/knownbug"
 )
 
 // hindered returns two devices that are offline, in a vault with further mailboxes. The laptop has deposited a new
@@ -69,4 +71,43 @@ func TestSyncBehindAFirewallSucceedsOnlyOnceItsPeerFollows(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSyncAfterAChangeOfServersWaitsForTheMailboxesThatPeersKnow(t *testing.T) {
+	w, _, phone := hindered(t, func(context.Context) error { time.Sleep(3 * time.Second); return nil })
+	w.ok(phone.ReplaceServers(newWorld(t, 1, 1).list))
+	w.ok(phone.Sync(w.context(phone)))
+	w.expect(phone, "bank", "new")
+}
+
+func TestKnownAMailboxThatAPeerHasLeftLetsSyncSucceed(t *testing.T) {
+	var atHome atomic.Bool
+	w, laptop, phone := hindered(t, func(context.Context) error {
+		if atHome.Load() {
+			return nil
+		}
+		return errors.New("prohibited")
+	})
+	// These rounds fall short in various ways, since the two are never online together.
+	inTurn := func(all ...*device) {
+		for _, d := range all {
+			_ = d.Sync(w.context(d))
+			w.reopen(d)
+		}
+	}
+	inTurn(phone, laptop, phone)
+	w.expect(phone, "bank", "new")
+	atHome.Store(true)
+	inTurn(phone, laptop)
+	w.set(laptop, "bank", "newer")
+	inTurn(laptop)
+	atHome.Store(false)
+	err := phone.Sync(w.context(phone))
+	record, getErr := phone.Get("bank")
+	w.ok(getErr)
+	var wrong error
+	if err == nil && record.Fields["password"] != "newer" {
+		wrong = errors.New("the round succeeded with the old password")
+	}
+	knownbug.Shows(t, "W2-a-mailbox-that-a-peer-has-left-vouches", wrong)
 }
