@@ -9,11 +9,11 @@ The same held for any record if the folder had holes or given-up edits.
 
 **Cause.** An erased purge shows only as an absence from a snapshot, and in these cases the hand-over inferred nothing from that.
 
-**Fix.** The estate keeps the snapshots' summaries of version 1, and the numbers of the edits that they gave up. An edit too old for a summary to name goes by its number, since the purge is only held.
+**Fix.** The estate keeps the snapshots' summaries of version 1, and the numbers of the edits that they gave up. An edit too old for a summary to name went by its number, [until that guess was undone](S3-pairing-again-invents-a-purge.md).
 Values that a seal has too are now noted beside the others, or their records would seem purged. Holes lie outside the usable snapshots, and need no exception.
 
 **What cannot be inferred.** If 49c67af began the pairing, it noted nothing of the snapshots. Nor does a checkpoint that gave up edits without numbering them say what it has seen. Both are [open](S3-pairing-again-drops-a-purge-of-the-last-release.md).
 
-**Tests.** `upgrade-rejoin-with-an-erased-purge`, `TestAnErasedPurgeOfAnEditTooOldToBeNamedIsInferred` and `TestASnapshotThatGaveUpEditsShowsOnlyTheOtherPurges`. None is for holes.
+**Tests.** `upgrade-rejoin-with-an-erased-purge` and `TestASnapshotThatGaveUpEditsShowsOnlyTheOtherPurges`. None is for holes.
 
 **Cost.** Two more local fields and one more kind of leftover, until the hand-over. Not measured.
