@@ -142,7 +142,7 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 		if f.Detail == replica.Recovered {
 			return "A removed device has been given new keys with the paper key, and is paired as " + first + ".",
 				"Only the paper key can do this. If it is in your hands, nothing is wrong.",
-				"if it is not in your hands, `" + remove(0) + "` before you change passwords"
+				"if it is not in your hands, `" + remove(0) + "`, and any device that it has since become or paired, before you change passwords"
 		}
 		if f.Detail == replica.LateKeep {
 			return first + " had erased its history before it heard that " + second + " was removed, so edits that " + second + " made after its removal may apply.",

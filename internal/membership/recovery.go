@@ -52,7 +52,7 @@ type namedCut struct {
 	format.Cut
 }
 
-// missedBy returns the removals of a recovered device's earlier identities that had not seen the next one.
+// missedBy returns the removals of a recovered device's earlier identities that list neither the next one nor the recovery.
 // Whoever has a copy of those earlier keys can renew them, or pair a machine that removes them. The recovery was
 // meant to shut him out, so a removal is left out if its signer was admitted only by keys that had been replaced.
 func (r *Roster) missedBy(m *Member, cuts map[format.DeviceID][]namedCut, founders []*Member) (missed []*format.Revision) {
@@ -70,7 +70,7 @@ func (r *Roster) missedBy(m *Member, cuts map[format.DeviceID][]namedCut, founde
 					replaced.add(a, c.Cut)
 				}
 			case a.Author == r.Paper.ID && !r.Overruling(a) || a.Author == m.ID || a.Op.Repeats != nil:
-			case !slices.Contains(c.Acts, later.Admission.Hash):
+			case !slices.Contains(c.Acts, later.Admission.Hash) && !slices.Contains(c.Acts, m.Admission.Hash):
 				missed = append(missed, a)
 			}
 		}
@@ -88,12 +88,25 @@ func (r *Roster) cutsOf(removal *format.Revision) []format.Cut {
 	return append(slices.Clip(removal.Op.Cuts), r.carried[removal]...)
 }
 
-// PairedThrough returns the paired devices that one has paired or approved, itself or through others, under any of its identities.
-func (r *Roster) PairedThrough(sponsor *Member) (members []*Member) {
+// Folder returns the set of a device and the earlier identities of its folder.
+func (r *Roster) Folder(m *Member) map[format.DeviceID]bool {
 	folder := map[format.DeviceID]bool{}
-	for m := sponsor; m != nil && !folder[m.ID]; m = r.Predecessor(m.Admission) {
+	for ; m != nil && !folder[m.ID]; m = r.Predecessor(m.Admission) {
 		folder[m.ID] = true
 	}
+	return folder
+}
+
+// LivesOn reports whether a device is paired, or any later identity of its is, or any device admitted through those.
+func (r *Roster) LivesOn(id format.DeviceID) bool {
+	return slices.ContainsFunc(r.Members, func(m *Member) bool {
+		return m.Paired() && r.Descends(m, func(o *Member) bool { return o.ID == id })
+	})
+}
+
+// PairedThrough returns the paired devices that one has paired or approved, itself or through others, under any of its identities.
+func (r *Roster) PairedThrough(sponsor *Member) (members []*Member) {
+	folder := r.Folder(sponsor)
 	for _, m := range r.Members {
 		if m.Paired() && m != sponsor && r.Descends(m, func(o *Member) bool { return folder[o.ID] }) {
 			members = append(members, m)
@@ -104,7 +117,15 @@ func (r *Roster) PairedThrough(sponsor *Member) (members []*Member) {
 
 // Descends reports whether a device, or one through which it or an earlier identity of its was admitted, passes a test.
 func (r *Roster) Descends(m *Member, pass func(*Member) bool) bool {
+	return r.DescendsAround(m, nil, pass)
+}
+
+// DescendsAround is Descends, but looks neither at some devices nor beyond them.
+func (r *Roster) DescendsAround(m *Member, around []format.DeviceID, pass func(*Member) bool) bool {
 	seen := map[*Member]bool{nil: true, r.Paper: true}
+	for _, id := range around {
+		seen[r.byID[id]] = true
+	}
 	for todo := []*Member{m}; len(todo) > 0; todo = todo[1:] {
 		if m = todo[0]; seen[m] {
 			continue

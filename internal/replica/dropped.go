@@ -38,9 +38,10 @@ func (r *Replica) Dropped(v *format.Verdicts) (members []*membership.Member, bla
 	for _, o := range v.Removed {
 		unheard[o.Device] = unheard[o.Device] || r.acts[o.Removal] == nil
 	}
+	// What a device that the folder trusts has paired owes nothing to that device's own sponsor.
+	trusted := slices.Concat(v.Paired, v.Own)
 	shutOut := func(m *membership.Member) bool {
-		known := m.ID == r.id || slices.Contains(v.Paired, m.ID) || slices.Contains(v.Own, m.ID)
-		return !known && r.roster.Descends(m, func(o *membership.Member) bool { return unheard[o.ID] })
+		return m.ID != r.id && r.roster.DescendsAround(m, trusted, func(o *membership.Member) bool { return unheard[o.ID] })
 	}
 	independent := func(a *format.Revision) bool {
 		signer := r.roster.Get(a.Author)

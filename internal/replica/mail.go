@@ -243,6 +243,7 @@ func (r *Replica) introduce(m *Mail) {
 		sender = roster.ByLinkKey(m.Key, m.claimed())
 	}
 	if !sender.Paired() {
+		r.noteRecovered(m, sender)
 		// The deposits of a renewed device's earlier identities repeat stored acts, and must not use up its successor's turn.
 		stored := func(rev *format.Revision) bool { return r.acts[rev.Hash] != nil }
 		m.Wasted = len(slices.DeleteFunc(slices.Clone(m.acts[:min(len(m.acts), maxTrial)]), stored))

@@ -9,22 +9,41 @@ import (
 
 // reportOutlived says that a removed device is paired under new keys. By the clocks, the owner had it back by then.
 // Every device that learns of it says so, since the remover may be the paper key, or have other keys by now.
+// A thief must not end the alarm by renewing those keys, or by handing on to a machine of his own.
 func (r *Replica) reportOutlived(before *membership.Roster) {
 	for _, m := range r.roster.Members {
-		if m.Outlived == nil || m.ID == r.id {
+		if m.Outlived == nil || r.roster.Folder(r.Self())[m.ID] {
 			continue
 		}
 		f := Finding{Kind: Contested, Devices: []format.DeviceID{m.ID}, Detail: Recovered}
-		was := before.Get(m.ID)
+		lives, lived := r.roster.LivesOn(m.ID), before.LivesOn(m.ID)
 		news := func(a *format.Revision) bool {
-			return a.Author == r.id || r.state.Joining == nil && (!was.Paired() || !slices.Contains(was.Outlived, a))
+			return a.Author == r.id || r.state.Joining == nil && (!lived || !slices.Contains(before.Get(m.ID).Outlived, a))
 		}
 		switch known := r.finding(f.id()); {
-		case known == nil && m.Paired() && slices.ContainsFunc(m.Outlived, news):
+		case known == nil && lives && slices.ContainsFunc(m.Outlived, news):
 			r.Report(f)
-		case known != nil && !known.Resolved && !m.Paired():
+		case known != nil && !known.Resolved && !lives:
 			known.Resolved = true
 			r.saveFinding(known)
 		}
+	}
+}
+
+// recoveriesAfter returns the admissions by which the paper key has given new keys to a device, or to a later identity of its.
+func (r *Replica) recoveriesAfter(id format.DeviceID) []*format.Revision {
+	return r.actsBy(r.roster.Paper.ID, func(a *act) bool { return r.roster.Folder(r.roster.Predecessor(a.Revision))[id] })
+}
+
+// noteRecovered stores the admission of a sender that a removal of its earlier keys has reached, if it has signed a removal
+// too. The two may have crossed, and only a known device's is reported and set aside for the paper key to choose.
+func (r *Replica) noteRecovered(m *Mail, sender *membership.Member) {
+	if sender == nil || sender.Standing() != removed || sender.Admission.Author != r.roster.Paper.ID || r.roster.Get(sender.ID) != nil {
+		return
+	}
+	removes := func(a *format.Revision) bool { return a.Kind == format.Remove && a.Author == sender.ID }
+	if slices.ContainsFunc(m.acts, removes) || slices.ContainsFunc(m.revisions, removes) {
+		r.enact(sender.Admission)
+		m.Sender = r.roster.Get(sender.ID)
 	}
 }

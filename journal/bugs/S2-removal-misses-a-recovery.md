@@ -13,7 +13,8 @@ Its edits are judged as the old identity's would be. It is sent a dismissal, and
 
 Three things keep a removal from undoing a recovery that the owner meant. One that removes all others names no device. Nor does one on a device that knows it is removed, so recovering once more always works.
 And a recovery with a later time than the removal stands, as when a lost phone is found: the others then raise `contested`, in case a clock was wrong.
-Two faults of this fix are mended: [a copy could undo a recovery](S2-a-copy-undoes-the-owners-recovery.md), and [the alarm could be missing](S2-an-outlived-removal-raises-no-alarm.md).
+Faults of this fix that are mended: [a copy could undo a recovery](S2-a-copy-undoes-the-owners-recovery.md), [the alarm could be missing](S2-an-outlived-removal-raises-no-alarm.md) or [be ended by a renewal](S2-a-renewal-ends-the-outlived-alarm.md),
+[the owner's crossing removal was ignored](S2-a-carried-removal-silences-the-owner.md), and [the paper key could remove the device that used it](S2-overruling-old-keys-removes-the-own-device.md).
 
 **Not chosen.** Relying on a second removal by the remover. It may be locked or gone when the news comes, and the others would go on writing for the thief.
 
