@@ -30,7 +30,11 @@ func (r *Replica) lacksOwnAdmission() bool {
 // showJoined has such a device sign an empty hand-over, since its statements show no other sign that they count.
 func (r *Replica) showJoined() {
 	if r.lacksOwnAdmission() && r.graph.Top(r.id) == 0 && !r.HandingOver() && !r.IsRestored() && r.writable() == nil {
-		r.fail((&handing{Replica: r}).announce())
+		err := r.shareKeys(false) // Upkeep puts grants off during a transfer, and the device may be locked before that ends.
+		if err == nil {
+			err = (&handing{Replica: r}).announce()
+		}
+		r.fail(err)
 	}
 }
 

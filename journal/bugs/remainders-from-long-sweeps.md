@@ -2,11 +2,10 @@
 
 State: open
 
-**Found by** the simulator, in the sweeps for [erasing too early](S1-after-erasing-too-early.md). Each fails as often without that fix. None loses an edit. I tried no fix.
+**Found by** the simulator, in the sweeps for [erasing too early](S1-after-erasing-too-early.md). Each fails as often without that fix. None loses an edit. I tried no fix. A third, `--thieves` 41715, [is fixed](H4-newcomer-signs-before-it-grants.md).
 
 | Seed | How it shows | Cause, by a reading of the trace | Script in `lab/sim/known` |
 |---|---|---|---|
-| `--thieves` 41715 | `granted`: a newcomer signs its hand-over, and leaves another without a key | The hand-over does not wait for a transfer, and grants do | `newcomer-signs-before-it-grants` |
 
 Default seed 930395 converges in 33 s and not 30, on four slow links. Shrunk, it fails 1 seed of 30 without the fix.
 Default seed 941471 (`converge`) is not diagnosed. It and 930395 have since stopped failing, probably only because timings shifted.
