@@ -16,3 +16,5 @@ Chunks are at most about 256 KiB and the default quota is 16 MiB, so by arithmet
 **No fix was tried**, since it would change every deposit that meets the quota. A lead: reserve room for the first chunk or page that the most recently heard peer asks for, before sharing the rest.
 
 **Test.** `lab/sim/known/large-part-never-fits-beside-an-absent-peer.txt`.
+
+**Perhaps the same.** `--turns` 7170 and 7180 also fail to agree in 12 rounds, with a quota of 48 kB. Partly shrunk, both get through their turns with 96 kB. Their cause was not traced, and they have no script.
