@@ -166,9 +166,11 @@ func (r *Replica) DismissalOfDepositor(m *Mail) []byte {
 // Dismissed returns the devices for which this one leaves word of their removal: those that it or the
 // paper key has lately removed, and those that will not listen to their remover, having removed it.
 func (r *Replica) Dismissed() (members []*membership.Member) {
+	folder := r.roster.Folder(r.Self())
 	for _, m := range r.roster.Members {
 		lately := func(a *format.Revision) bool {
 			ours := a.Author == r.id || a.Author == r.roster.Paper.ID || r.roster.Get(a.Author).RemovedBy(m.ID)
+			ours = ours || folder[a.Author] && !folder[m.ID] // Its earlier keys may have been replaced before they left word.
 			return ours && r.Since(r.acts[a.Hash].stored) < dismissFor
 		}
 		if slices.ContainsFunc(m.Removals, lately) {
