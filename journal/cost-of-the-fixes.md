@@ -27,3 +27,8 @@ Of 17 outside checks of bytes and time on shaped links, 16 were within their lim
 | three later builds, four runs | 69, 67, 72, 74 |
 
 The simulator shows only 38 kB for the same. I did not trace the gap. My guess is that the second device's read brings the heads of all absent peers, which now write their slots as they leave; the simulator's devices stop without that.
+
+## Idle devices
+
+Calling an absent peer every 26 s ([H5](bugs/H5-devices-stop-asking.md)) took an idle daemon from 14 to 115 kB an hour while a peer is offline, against a budget of 20.
+With eleven servers and a peer away, a model tester measured a wake at 19.8 kB, against 9.3 kB for 49c67af.

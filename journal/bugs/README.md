@@ -8,104 +8,110 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 
 ## Open
 
-- [C1. Three tests failed once each on a busy machine](C1-three-tests-fail-in-a-stall.md)
-- [Devices pass the idle budget in the second hour after a sponsor has gone](H4-chatter-after-a-gone-sponsor.md)
+- [Some planted bugs are no longer caught](C2-planted-bugs-go-uncaught.md)
 - [A newcomer never learns that it is suspended, if the removed device is far back in its chain](H4-newcomer-cannot-check-a-distant-dismissal.md)
-- [Devices stop asking a silent relay, and miss that it has resumed](H5-devices-stop-asking.md)
-- [Two devices that reach different servers of the list do not meet](H5-firewall-hides-shared-servers.md)
 - [On very slow paths, agreement is sometimes late](H5-late-on-slow-paths.md)
-- [On a slow link a password waits behind many small attachments](H5-password-waits-behind-small-attachments.md)
-- [A direct link to a restarted peer stays "up" while a relay is](H5-restarted-peer-is-not-found.md)
-- [One slow handshake slows every later failover on that connection](H5-slow-handshake-slows-later-failover.md)
-- [A suspended `backup` freezes every other command](H6-suspended-backup-freezes-the-daemon.md)
-- [A suspended autofill process can close the app's vault](H6-suspended-reader-closes-the-app.md)
 - [When thousands of devices return at once, some miss the deadlines](H8-crowds-miss-the-deadlines.md)
-- [L1. An export of over 1 GiB still does not import](L1-large-export-needs-an-option.md)
-- [Accepting a salvaged value can move one that it never replaced into the history](L4-salvaged-value-with-a-broken-line.md)
 - [A value stays held if only the third revision that carries it comes to apply](L4-third-held-copy.md)
-- [A value purged with `--now` can stay in the attic, inside a peer's snapshot](L5-final-bytes-reach-the-attic.md)
-- [A device that missed a record's last edits offers its older copy after the right one has come back](L5-guess-after-the-record-is-back.md)
-- [A copy of an open folder that lacks `vault.tail` looks whole](L7-a-copy-without-its-tail-looks-whole.md)
-- [A damaged attachment is not fetched again from a peer](L7-a-rotted-chunk-is-not-fetched-again.md)
-- [`trash empty` erases a record that another device has restored](L8-emptied-trash-wipes-a-restored-record.md)
+- [A later seal of version 1 takes a value that was purged with `--now` to the attic](L5-a-later-seal-takes-final-bytes-to-the-attic.md)
+- [A rotted spine stops a device that must look inside it](L7-a-rotted-spine-beside-a-lagging-peer.md)
+- [A restored device with no peer does not show an edit that it has taken back](S1-a-restored-device-hides-a-given-up-edit.md)
 - [S1. What a device erased too early does not always come back whole](S1-after-erasing-too-early.md)
-- [`undo --paper` takes back what was erased too early, and says that it found nothing](S1-taking-back-reports-failure.md)
-- [S1. Three histories with holes fail since the fixes](S1-tangles-after-the-new-rule.md)
-- [Removing or renewing a device undoes its latest acts, once it has signed over 448](S2-a-cut-lists-only-the-oldest-acts.md)
-- [A removed device's backup can pass for the owner's](S2-a-thiefs-backup-passes-for-the-owners.md)
-- [Following the advice leaves a thief's own machine paired](S2-advice-leaves-the-thiefs-device-paired.md)
-- [S2. The paper key removes a thief's victim, if his clock was ahead](S2-paper-key-removes-the-thiefs-victim.md)
-- [Pairing a folder again drops its removal of a thief, and hands him the new passwords](S2-rejoin-gives-the-thief-new-passwords.md)
-- [S2. A removal that has missed a recovery leaves the device paired](S2-removal-misses-a-recovery.md)
-- [A thief's rubbish key stops all erasing, even after his removal](S3-a-rubbish-key-stops-erasing.md)
-- [Past 16,384 chunks of attachments, no purge is ever erased](S3-merged-attachments-end-all-erasing.md)
-- [A purged record of version 1 returns when its folder is paired with an older vault](S3-pairing-again-drops-the-purge-of-an-old-record.md)
-- [S3. A purged password comes back as held when edits are taken back from the attic](S3-purged-value-returns-from-the-attic.md)
-- [A peer can show part of a very large edit](W-a-peer-shows-part-of-a-large-edit.md)
+- [While a hole is open, two devices with one head show different records](S1-holes-are-salvaged-from-different-snapshots.md)
+- [Salvaging moves a concurrent password into the history, where it should be a conflict](S1-salvaging-ends-a-concurrent-value.md)
+- [A purge of version 1 is dropped when only a spoilt checkpoint had read its seal](S3-a-purge-in-a-lost-seal-is-dropped.md)
+- [What a thief wrote after an unreadable edit stays on disk, though it is purged](S3-edits-after-a-rubbish-key-stay-on-disk.md)
+- [Erasing still waits for a device's only peer, or for the key of a snapshot](S3-erasing-waits-for-a-peer-or-a-key.md)
+- [Pairing again drops an erased purge, if 49c67af began it or gave up edits](S3-pairing-again-drops-a-purge-of-the-last-release.md)
+- [A purged record returns when its folder is paired again and cannot prove the purge](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md)
+- [No purge is erased while a device has part of an absent device's large edit](S3-part-of-an-edit-stops-erasing.md)
+- [Part of a large edit that comes inside a checkpoint shows with no warning](W-a-checkpoint-brings-part-of-an-edit.md)
+- [Renewing a disk that was put back suspends a device that no third one has heard of](W-a-renewed-disk-suspends-its-only-peer.md)
 - [Renewing a disk that was put back, before it has synced, suspends the devices paired since](W-renewal-of-an-unnoticed-restore-suspends-others.md)
-- [A hand-over of more than ten erased edits of one field leaves a false conflict](W1-false-conflict-after-a-hand-over.md)
-- [A disk that was put back can show an old password with no sign](W2-a-restored-disk-lags-with-no-sign.md)
-- [A new key's edition does not reach a peer if it has the old key's serial](W2-two-keys-sign-one-serial.md)
-- [A device recovered from a removed device's backup raises `disputed` without cause](W4-false-disputed-after-a-rescue.md)
+- [`sync` exits 0 with an old password, on the word of a further mailbox that a peer has left](W2-a-mailbox-that-a-peer-has-left-vouches.md)
 - [An honest server can be blamed](W4-honest-server-is-blamed.md)
-- [A mailbox that shows online devices different boxes is not found out](W4-split-of-online-devices-is-unproved.md)
-- [Two recoveries raise an alarm about the paper key that nothing ends](W4-two-recoveries-accuse-the-paper-key.md)
 - [A slow clock lets the earlier of two recoveries win](W5-slow-clock-voids-the-later-recovery.md)
 - [A slow clock on the remover turns a synced password into a held one](W5-slow-remover-holds-a-synced-edit.md)
-- [`undo --since` goes by the author's clock, even if that is known to be wrong](W5-undo-since-trusts-a-wrong-clock.md)
-- [A locked device does not warn of held values of version 1](W6-a-locked-device-does-not-warn-of-old-held-values.md)
-- [The simulator fails a folder of version 1 that is paired again without ever being started](W6-a-seal-is-first-stored-by-the-heir.md)
-- [After an upgrade, a removal can hold old passwords that its cut covers](W6-removal-holds-old-passwords.md)
-- [The simulator's model is wrong about two kinds of upgraded history](W6-the-model-misjudges-upgrades.md)
+- [`undo --since` passes over an edit that this device made while its own clock was slow](W5-undo-since-misses-an-edit-under-a-slow-clock.md)
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
-- [What some fixes left open, and no test shows yet](remainders-with-no-test.md)
+- [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
 
 ## Fixed
 
 - [C1. `doctor` fails a peer that is about to answer](C1-doctor-judges-a-busy-peer-too-soon.md)
 - [C1. Two server tests fail on a busy machine](C1-server-tests-on-a-busy-machine.md)
+- [C1. Three tests failed once each on a busy machine](C1-three-tests-fail-in-a-stall.md)
+- [Excuses in the checks hide faults](C2-excuses-hide-faults.md)
+- [The simulator failed right behaviour in two kinds of tangle](C2-the-model-misjudges-two-tangles.md)
 - [The wait for an attachment that was lost before the upgrade never ended](H-lost-attachment-of-a-seal.md)
 - [H1. An absent device takes all the room in each deposit](H1-absent-device-starves-the-others.md)
+- [A restored device that only took turns was refilled late, or not for a week](H1-restored-device-is-not-refilled-in-turns.md)
 - [H1. Small attachments take many syncs](H1-small-attachments-take-many-syncs.md)
 - [H2. A mailbox that refused or lost a deposit does not get it again](H2-a-deposit-is-believed-unserved.md)
 - [H3. The wait before erasing keeps a lost attachment's edit local-only](H3-lost-attachment-stays-local-only-again.md)
 - [H3. The list of wanted chunks stops at 64](H3-wanted-chunks-stop-at-64.md)
+- [Devices pass the idle budget in the second hour after a sponsor has gone](H4-chatter-after-a-gone-sponsor.md)
 - [H4. `join` gave up on a sponsor that was there](H4-join-gives-up-on-a-live-sponsor.md)
 - [H4. A restored device waits for ever between turns](H4-restored-device-is-never-released.md)
 - [H4. Waits with no end](H4-waits-with-no-end.md)
+- [After a kill, `sync` could exit 4 beside a peer that was online](H5-a-transfer-waits-for-a-killed-process.md)
 - [After a tangled history, an edit is still shown as local-only when all devices agree](H5-an-edit-stays-local-only.md)
+- [Devices stop asking a silent relay, and miss that it has resumed](H5-devices-stop-asking.md)
+- [Two devices that reach different servers of the list do not meet](H5-firewall-hides-shared-servers.md)
+- [On a slow link a password waits behind many small attachments](H5-password-waits-behind-small-attachments.md)
+- [A direct link to a restarted peer stays "up" while a relay is](H5-restarted-peer-is-not-found.md)
+- [One slow handshake slows every later failover on that connection](H5-slow-handshake-slows-later-failover.md)
+- [A rewrite of the store that lacked room filled the disk at every open](H6-a-rewrite-without-room-fills-the-disk.md)
 - [With no room for an attic file, every `sync` failed](H6-attic-without-room-fails-every-sync.md)
+- [`lock` failed a command that had a passphrase to give](H6-lock-fails-a-running-command.md)
 - [A slow pipe to `attach` met auto-lock](H6-slow-pipe-meets-auto-lock.md)
+- [A suspended `backup` freezes every other command](H6-suspended-backup-freezes-the-daemon.md)
+- [A suspended autofill process can close the app's vault](H6-suspended-reader-closes-the-app.md)
+- [A sleeping phone was not woken if an edit's author could not reach the push service](H7-only-the-author-pushes.md)
+- [What the paper key or an earlier identity had signed woke nobody](H7-other-signers-news-is-not-pushed.md)
 - [Pushes that were owed were not sent, or were given up on](H7-pushes-are-not-sent.md)
 - [`import` refused Keystead's own export](L1-export-does-not-read-back.md)
 - [One large erasure made every store, and its backups, "damaged"](L1-large-erasure-ruins-every-store.md)
+- [L1. An export of over 1 GiB did not import](L1-large-export-needs-an-option.md)
 - [Peers refused the seals of a large upgrade, and so all that followed](L1-large-upgrade-is-refused.md)
 - [A server list or an edition was stored, and then passed over in silence](L1-server-list-is-dropped.md)
 - [Other things that could be written and not read](L1-stored-and-sent.md)
 - [L2. A checkpoint drops an edit that it never read](L2-key-ahead-of-its-history.md)
 - [L2. A locked device erases the last copy of a given-up edit](L2-timer-erases-a-last-copy.md)
+- [Beside a lost attachment, "synced" was wrong both ways](L3-a-gap-passes-for-an-acknowledgement.md)
+- [A seal was deposited without its edits, and others then waited for them without end](L3-a-seal-is-deposited-without-its-edits.md)
+- [An absent device's attachment was taken for lost](L3-an-absent-devices-attachment-is-taken-for-lost.md)
 - [An edit was called synced because its author was a peer](L3-author-taken-to-hold-its-edit.md)
 - [L3. A joining peer confirms an edit](L3-joining-peer-confirms-an-edit.md)
 - [The owner was told too soon that the old device could go](L3-old-device-can-go-too-soon.md)
 - [Accepting held edits replaced the wrong values, at a quadratic cost](L4-accept-replaces-too-much.md)
 - [`held discard` erased the owner's own password](L4-discard-destroys-a-twin.md)
+- [Accepting a salvaged value can move one that it never replaced into the history](L4-salvaged-value-with-a-broken-line.md)
 - [Two crossed purges, one of them final, gave back half a record](L5-crossed-purge-gives-half-a-record.md)
 - [A `purge --now` that failed spoilt the undoing of later purges](L5-failed-purge-now-takes-the-floor.md)
+- [A value purged with `--now` can stay in the attic, inside a peer's snapshot](L5-final-bytes-reach-the-attic.md)
 - [A final purge came back from a backup, after pairing again, or after an upgrade](L5-final-purge-comes-back.md)
+- [A device that missed a record's last edits offered its older copy after the right one had come back](L5-guess-after-the-record-is-back.md)
 - [Importing a file again doubled a record that `undo --paper` had brought back](L5-import-after-undo-duplicates.md)
+- [After `recover` in the same folder, a lost attic file was not named](L5-lost-attic-unnamed-after-recover.md)
 - [`purge --now` ended later purges, and not the ones so far](L5-purge-now-ends-the-wrong-purges.md)
 - [L5. A purge through an older daemon is final](L5-purge-through-an-older-daemon.md)
 - [A folder that the second release had recovered called its attic damaged](L5-recovered-folder-calls-attic-damaged.md)
 - [`undo --paper` missed records, mixed them, or gave back a thief's values](L5-undo-gives-back-the-wrong-record.md)
 - [`undo --paper` passed an old password off as the purged record](L5-undo-passes-off-an-old-password.md)
 - [`undo --paper --since` dated a record 1970](L5-undo-since-dates-record-1970.md)
+- [Edits of version 1 vanished when only a spoilt checkpoint had read their seal](L6-a-seal-survives-only-in-a-spoilt-checkpoint.md)
+- [A held attachment was given up while its folder was handing it over](L6-held-attachment-is-given-up-during-a-hand-over.md)
 - [Pairing a folder again deleted the only copy of a held attachment](L6-pairing-again-drops-a-held-attachment.md)
 - [Pairing a folder again put its only copy out of reach](L6-pairing-again-hides-the-only-copy.md)
+- [A copy of an open folder that lacks `vault.tail` looks whole](L7-a-copy-without-its-tail-looks-whole.md)
+- [A damaged attachment is not fetched again from a peer](L7-a-rotted-chunk-is-not-fetched-again.md)
 - [One flipped bit went unnoticed, and a save then destroyed records](L7-damage-spreads.md)
 - [`doctor` and `status --check` passed a store that `backup` refused](L7-doctor-misses-a-rotted-chunk.md)
 - [A failed flush of a meta page, and then a power cut, damaged the store](L7-failed-flush-then-power-cut.md)
 - [A slow copy of an open folder lacked records, and said nothing](L7-slow-copy.md)
 - [`resolve` and `purge` acted on values that arrived while they asked](L8-command-acts-on-what-it-never-showed.md)
+- [`trash empty` erases a record that another device has restored](L8-emptied-trash-wipes-a-restored-record.md)
 - [A restore applied a thief's held password](L8-restore-applies-a-held-password.md)
 - [A restore made a device on 49c67af show a replaced password](L8-restore-shows-an-old-password-on-the-last-release.md)
 - [A restore stayed local-only](L8-restore-stays-local-only.md)
@@ -115,41 +121,97 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`mobile` altered values on their way through JSON](L9-mobile-alters-values.md)
 - [A passphrase that was confirmed did not work, and a mistyped one was never asked for again](L9-passphrase-locks-the-owner-out.md)
 - [A failed `init` left a vault whose paper key nobody had seen](L9-vault-without-paper-key.md)
+- [Allowing for a remover's slow clock applied a thief's edits](S1-a-measured-clock-applies-a-thiefs-edits.md)
+- [A thief kept his own machine's edits in time by removing it with a later date](S1-a-postdated-removal-arrives-late.md)
+- [Renewing a disk that was put back applied a thief's edit](S1-a-renewed-disk-sets-aside-its-own-removal.md)
 - [S1. A removed device's later edits apply](S1-removed-device-edits-apply.md)
+- [`undo --paper` took back what was erased too early, and said that it had found nothing](S1-taking-back-reports-failure.md)
+- [S1. Three histories with holes failed after the fixes](S1-tangles-after-the-new-rule.md)
+- [One use of the paper key with a fast clock let later thieves' edits apply](S1-the-paper-key-inherits-a-fast-clock.md)
+- [A removal that reached a recovered device silenced that device's own](S2-a-carried-removal-silences-the-owner.md)
+- [A thief's copy of the old keys undid the owner's recovery](S2-a-copy-undoes-the-owners-recovery.md)
+- [Removing or renewing a device undoes its latest acts, once it has signed over 448](S2-a-cut-lists-only-the-oldest-acts.md)
+- [A renewed disk approved a thief's machine by itself](S2-a-renewal-approves-a-thiefs-machine.md)
+- [A thief's renewal ended the alarm about his recovered device](S2-a-renewal-ends-the-outlived-alarm.md)
+- [A removed device's backup can pass for the owner's](S2-a-thiefs-backup-passes-for-the-owners.md)
+- [Following the advice leaves a thief's own machine paired](S2-advice-leaves-the-thiefs-device-paired.md)
+- [A recovery outlived a removal with no alarm](S2-an-outlived-removal-raises-no-alarm.md)
+- [Pairing a folder again was refused over a device that it had never removed](S2-join-accuses-a-replacement.md)
+- [One edit with a fast clock kept a stolen machine paired after a later recovery](S2-one-fast-edit-keeps-a-stolen-recovery-paired.md)
+- [The paper key's removal of earlier keys removed the device that ran it](S2-overruling-old-keys-removes-the-own-device.md)
 - [A device listed its own purge as a `possible-purge`](S2-own-purge-listed-as-possible.md)
+- [Pairing a folder again still dropped its removal of a thief, in two cases](S2-pairing-again-misses-two-dropped-removals.md)
+- [S2. The paper key removes a thief's victim, if his clock was ahead](S2-paper-key-removes-the-thiefs-victim.md)
+- [Pairing a folder again drops its removal of a thief, and hands him the new passwords](S2-rejoin-gives-the-thief-new-passwords.md)
+- [S2. A removal that has missed a recovery leaves the device paired](S2-removal-misses-a-recovery.md)
+- [A NAS on 49c67af confirmed a removal, and went on serving the thief](S2-the-last-release-feeds-a-recovered-thief.md)
+- [A device on 49c67af kept out a victim whom the paper key had brought back](S2-the-last-release-takes-a-repeat-for-a-removal.md)
+- [The paper key left a thief's victim out, on a device that had removed him second](S2-the-paper-key-on-a-second-remover.md)
 - [A thief's purge left no trace](S2-thiefs-purge-leaves-no-trace.md)
+- [Part of a forked author's edit stopped erasing for good](S3-a-forked-authors-cut-edit-stops-erasing.md)
+- [A thief's rubbish key stops all erasing, even after his removal](S3-a-rubbish-key-stops-erasing.md)
+- [An absent device's half-sent attachment stopped all erasing](S3-an-unsent-attachment-stops-erasing.md)
 - [S3. Two purges that cross are never erased](S3-crossed-purges-are-never-erased.md)
+- [Erasing waited without limit for what an absent peer had not sent](S3-erasing-waits-for-an-absent-peer.md)
 - [S3. Holes and a dead peer stop all erasing](S3-holes-and-a-dead-peer.md)
+- [Past 16,384 chunks of attachments, no purge is ever erased](S3-merged-attachments-end-all-erasing.md)
 - [A purge that a folder had erased was dropped when it was paired again](S3-pairing-again-drops-an-erased-purge.md)
+- [A purged record of version 1 returned when its folder was paired with an older vault](S3-pairing-again-drops-the-purge-of-an-old-record.md)
+- [Pairing again held a purge that nobody had made](S3-pairing-again-invents-a-purge.md)
 - [A purge on a full phone was never erased](S3-purge-on-full-phone-is-never-erased.md)
 - [S3 and W6. A checkpoint of an upgraded vault forgets what was ended](S3-purged-old-value-returns-held.md)
+- [S3. A purged password came back as held when edits were taken back from the attic](S3-purged-value-returns-from-the-attic.md)
 - [Secrets stayed open, on the screen or on the disk](S4-secrets-exposed.md)
 - [One address could fill a mailbox, or use up a device's knocks](S5-one-address-denies-service.md)
+- [A device that was behind called every record local-only](W-a-device-that-is-behind-calls-all-local-only.md)
+- [Part of a large edit showed with no alarm after its author's chain forked](W-a-forked-author-shows-part-of-an-edit.md)
+- [A peer showed part of a very large edit](W-a-peer-shows-part-of-a-large-edit.md)
 - [`recover --keep-others` on a restored folder suspended the devices paired since](W-recovery-of-a-restored-folder-suspends-others.md)
+- [The alarm `cut-edit` was missing beside a held rest, and stayed after a whole edit](W-the-alarm-for-a-cut-edit-went-by-what-was-stored.md)
 - [A lost copy of an attachment hid the good one](W1-equal-attachment-hides-a-good-one.md)
+- [A hand-over of more than ten erased edits of one field left a false conflict](W1-false-conflict-after-a-hand-over.md)
 - [`get` printed an old password with no warning when two records claimed its path](W1-two-records-claim-one-path.md)
+- [`sync` exited 0 with an old password, on the word of a mailbox that no peer uses](W2-a-further-mailbox-vouches-for-nothing.md)
+- [A disk that was put back can show an old password with no sign](W2-a-restored-disk-lags-with-no-sign.md)
 - [A peer that lagged was looked for on servers that it did not use](W2-lagging-peer-is-looked-for-elsewhere.md)
 - [W2. A deposit of version 1 is dropped if an attachment did not fit](W2-old-deposit-with-a-large-attachment.md)
+- [`sync` could end between a direct link's start and its first answer](W2-sync-ends-before-a-links-first-answer.md)
 - [W2. `sync` exits 0 on a device that is behind](W2-sync-exits-0-while-behind.md)
+- [A new key's edition does not reach a peer if it has the old key's serial](W2-two-keys-sign-one-serial.md)
 - [A password that had outlived a purge was erased by the next `set`](W3-survivor-of-a-purge-has-no-history.md)
+- [`undo` merged two records, trashed a live one, or left a deleted one at its path](W3-undo-does-not-check-its-result.md)
+- [Undo dropped a held reserve, and an edit to a record of reserves took another's path](W3-undo-drops-a-held-reserve.md)
 - [`undo` left a path to the record's rival](W3-undo-gives-a-path-to-a-rival.md)
 - [`undo` left the bad value, or dropped a good one](W3-undo-leaves-the-bad-value.md)
 - [`undo` of an edit that had crossed a delete overruled the delete](W3-undo-overrules-a-delete.md)
 - [Two undos in a row left a path to the record's rival](W3-undo-step-by-step-gives-a-path-to-a-rival.md)
 - [`undo` of one device's restore took back another's too](W3-undo-trashes-a-record-restored-twice.md)
 - [`undo` of a delete and a restore put the record in the trash](W3-undo-trashes-a-record-that-beat-a-delete.md)
+- [A device recovered from a removed device's backup raises `disputed` without cause](W4-false-disputed-after-a-rescue.md)
 - [W4. A device takes its own deposit for a copy's](W4-own-deposit-raises-restored.md)
+- [Reading an old copy of a folder made the live one raise `restored`, and then hid a rollback](W4-reading-a-copy-marks-the-live-folder.md)
 - [W4. A restored device signs a grant, and forks itself](W4-restored-device-forks-itself.md)
 - [W4. A locked device does not warn of a held edit that was given up](W4-settle-covers-a-given-up-edit.md)
+- [A mailbox that shows online devices different boxes is not found out](W4-split-of-online-devices-is-unproved.md)
+- [Two recoveries raise an alarm about the paper key that nothing ends](W4-two-recoveries-accuse-the-paper-key.md)
+- [`undo --since` went by the author's clock, even if that was known to be wrong](W5-undo-since-trusts-a-wrong-clock.md)
+- [A locked device did not warn of held values of version 1](W6-a-locked-device-does-not-warn-of-old-held-values.md)
+- [The simulator failed a folder of version 1 that was paired again without ever being started](W6-a-seal-is-first-stored-by-the-heir.md)
 - [The edits of a paired folder of format 1 were held when it was paired again](W6-old-folder-paired-again-is-held.md)
+- [After an upgrade, a removal could hold old passwords that its cut covers](W6-removal-holds-old-passwords.md)
+- [The simulator's model was wrong about two kinds of upgraded history](W6-the-model-misjudges-upgrades.md)
 - [W6. Warnings blamed a key for missing history, and `status --check` passed while joining](W6-warnings-blame-a-key-for-missing-history.md)
 - [An export that lacked edits passed for whole](W7-export-passes-for-whole.md)
 - [Import and export changed values without a word](W7-import-changes-values.md)
 - [Import skipped entries of which the vault lacked a part](W7-import-skips-what-the-vault-lacks.md)
 - [Two imports mixed unrelated records, and an imported accent made two fields](W7-imports-mix-and-double.md)
+- [A removed one-time-code key came back through KDBX](W7-removed-totp-key-returns-through-kdbx.md)
 - [Commands that lost a change, ignored a flag or stopped halfway](W8-commands-that-did-something-else.md)
 - [A failed `backup` left an empty file under the backup's name](W8-failed-backup-leaves-empty-file.md)
+- [The git helper overwrote or trashed the owner's login](W8-git-helper-guesses-whose-record-it-is.md)
 - [The git helper gave out and trashed the wrong login](W8-git-helper-matching.md)
 - [The git helper wrote a token over the owner's record in `git/`](W8-git-store-overwrites-owners-record.md)
+- [A KDBX export kept an old one-time-code key for KeePass 2](W8-kdbx-export-keeps-an-old-otp-key.md)
 - [A refused newcomer was told that nobody had answered](W8-refusal-never-reaches-the-newcomer.md)
+- [What some fixes left open, and no test showed](remainders-with-no-test.md)
 - [A mailbox hung at its first write, ran out of files, or emptied a later store; a fetch leaked its socket](servers-start-and-descriptors.md)
