@@ -12,8 +12,12 @@ Each [bug's file](bugs/README.md) has its own cost. These measurements cover sev
 | 2dd9168 | 3.90, 3.54, 3.79 | 6.12, 5.70, 5.94 | 14,579, 14,696, 14,476 |
 | 49c67af, an hour later | 3.56, 3.07, 3.01 | 5.53, 5.40, 5.04 | 14,566, 14,678, 14,654 |
 | 4393473, beside that | 3.37, 3.05, 3.49 | 5.12, 6.09, 6.06 | 14,618, 14,643, 14,703 |
+| 49c67af, a third time | 4.16, 3.73, 3.38 | 6.58, 5.93, 5.55 | 14,621, 14,492, 14,455 |
+| 328fc77, beside that | 4.21, 3.75, 3.66 | 6.96, 6.02, 5.74 | 14,790, 14,659, 14,702 |
+| 49c67af, a fourth time | 3.35, 3.44, 3.16 | 5.44, 5.53, 5.05 | 14,572, 14,633, 14,621 |
+| 4a8f31f, beside that | 3.56, 3.32, 3.40 | 5.77, 5.25, 5.35 | 14,696, 14,686, 14,807 |
 
-The medians of p50 lie inside 49c67af's range both times. In the second set p99 is 12% higher, outside its range; three runs do not show whether that is real. This is the library's path. A `set` from a pipe waits 5 ms longer, and opening a vault checks its store first.
+The medians of p50 lie inside 49c67af's range each time. In the last set the whole run took 7% longer and used 3% more processor time, both above that range. In the second set p99 is 12% higher, outside its range; three runs do not show whether that is real. This is the library's path. A `set` from a pipe waits 5 ms longer, and opening a vault checks its store first.
 
 ## Real links
 
@@ -25,6 +29,7 @@ Of 17 outside checks of bytes and time on shaped links, 16 were within their lim
 | the parent of f9e76ab | 31 |
 | f9e76ab, which stops believing a mailbox's notices ([H2](bugs/H2-a-deposit-is-believed-unserved.md)) | 70 |
 | three later builds, four runs | 69, 67, 72, 74 |
+| 4a8f31f | 71 |
 
 The simulator shows only 38 kB for the same. I did not trace the gap. My guess is that the second device's read brings the heads of all absent peers, which now write their slots as they leave; the simulator's devices stop without that.
 

@@ -9,6 +9,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 ## Open
 
 - [Some planted bugs are no longer caught](C2-planted-bugs-go-uncaught.md)
+- [H1. A part that is larger than its peer's share never fits beside an absent peer](H1-a-large-part-never-fits-beside-an-absent-peer.md)
 - [A newcomer never learns that it is suspended, if the removed device is far back in its chain](H4-newcomer-cannot-check-a-distant-dismissal.md)
 - [On very slow paths, agreement is sometimes late](H5-late-on-slow-paths.md)
 - [When thousands of devices return at once, some miss the deadlines](H8-crowds-miss-the-deadlines.md)
@@ -52,7 +53,9 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [H3. The list of wanted chunks stops at 64](H3-wanted-chunks-stop-at-64.md)
 - [Devices pass the idle budget in the second hour after a sponsor has gone](H4-chatter-after-a-gone-sponsor.md)
 - [H4. `join` gave up on a sponsor that was there](H4-join-gives-up-on-a-live-sponsor.md)
+- [H4. A newcomer signs its empty hand-over before it grants its keys](H4-newcomer-signs-before-it-grants.md)
 - [H4. A restored device waits for ever between turns](H4-restored-device-is-never-released.md)
+- [H4. A newcomer waits more than an hour for a sponsor that has gone](H4-sponsors-hour-is-put-off.md)
 - [H4. Waits with no end](H4-waits-with-no-end.md)
 - [After a kill, `sync` could exit 4 beside a peer that was online](H5-a-transfer-waits-for-a-killed-process.md)
 - [After a tangled history, an edit is still shown as local-only when all devices agree](H5-an-edit-stays-local-only.md)
@@ -133,6 +136,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Removing or renewing a device undoes its latest acts, once it has signed over 448](S2-a-cut-lists-only-the-oldest-acts.md)
 - [A renewed disk approved a thief's machine by itself](S2-a-renewal-approves-a-thiefs-machine.md)
 - [A thief's renewal ended the alarm about his recovered device](S2-a-renewal-ends-the-outlived-alarm.md)
+- [A removed device was not told if its remover had taken new keys](S2-a-renewed-remover-leaves-no-word.md)
 - [A removed device's backup can pass for the owner's](S2-a-thiefs-backup-passes-for-the-owners.md)
 - [Following the advice leaves a thief's own machine paired](S2-advice-leaves-the-thiefs-device-paired.md)
 - [A recovery outlived a removal with no alarm](S2-an-outlived-removal-raises-no-alarm.md)
@@ -213,5 +217,4 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [The git helper wrote a token over the owner's record in `git/`](W8-git-store-overwrites-owners-record.md)
 - [A KDBX export kept an old one-time-code key for KeePass 2](W8-kdbx-export-keeps-an-old-otp-key.md)
 - [A refused newcomer was told that nobody had answered](W8-refusal-never-reaches-the-newcomer.md)
-- [What some fixes left open, and no test showed](remainders-with-no-test.md)
 - [A mailbox hung at its first write, ran out of files, or emptied a later store; a fetch leaked its socket](servers-start-and-descriptors.md)
