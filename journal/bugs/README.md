@@ -34,6 +34,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A slow clock lets the earlier of two recoveries win](W5-slow-clock-voids-the-later-recovery.md)
 - [A slow clock on the remover turns a synced password into a held one](W5-slow-remover-holds-a-synced-edit.md)
 - [`undo --since` passes over an edit that this device made while its own clock was slow](W5-undo-since-misses-an-edit-under-a-slow-clock.md)
+- [After two removals in a vault from version 1, a recovered device disagrees with the replay](W6-a-recovered-device-disagrees-with-the-replay.md)
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
 
