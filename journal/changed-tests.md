@@ -626,3 +626,17 @@ All passed but two: `restored-after-two-kills`, below, and `rejoin-drops-removal
 Made to wait for the first megabyte that the process writes, it fails at 49c67af and passes now.
 
 **Seen on the way.** `stale-mailbox-one-honest-path` fails 10 seeds of 200, and 9 at 49c67af: the victim has its proof, and 30 s after it has gone the others have not. Its one seed in the tests passes. This was not traced.
+
+## The mends, and changes after 5b4771d
+
+Another model read these, and ran nothing. It found the following looser than before. None has been tightened again yet.
+
+| Change | What it could hide |
+|---|---|
+| `revived` (8c38a79), which a narrower form had failed in `--traitor statements,checkpoints --seed 76` | Once any false checkpoint exists, a later write excuses a revived value. That seed is not traced, and may be a fault of the product. **This does not pass the check** |
+| `false-alarm` for an outlived removal | It excuses every device, even the recovered one |
+| The undo model's seeds 2160 and 3769 | The reason is sound, but that case leaves every record's path and extra values unchecked |
+| `awaitsUnlock` (01dfd5b) | It also excuses local-only edits when devices take turns |
+| `divergence.go` | A late flag. Its scenario's 20 seeds are not shown to include one that failed |
+| `rot_kinds_test.go` (6e028a9) | It no longer asks for quiet, and skips chunks that the peer lacks |
+| `restored-after-two-kills` | It asks for the password or the alarm, with reason |

@@ -10,4 +10,6 @@ Default seed 941471 (`converge`) is not diagnosed. It and 930395 have since stop
 
 The scenario `stale-mailbox-one-honest-path` fails 10 of 200 seeds, and 9 on 49c67af. In the two that I looked at, devices that start after the victim has gone do not learn of its proof within 30 s. That is not traced.
 
-**Test.** `lab/sim/known/proof-is-not-left-for-others.txt` shows the last. The two seeds no longer fail, and have none.
+`--traitor statements,checkpoints --seed 76` fails a narrower form of `revived`. It is not traced, and the check [keeps its wider form](../changed-tests.md#the-mends-and-changes-after-5b4771d) for false checkpoints, so no test shows it.
+
+**Test.** `lab/sim/known/proof-is-not-left-for-others.txt` shows the proof that is late. The two seeds no longer fail, and have none.
