@@ -21,6 +21,8 @@ const (
 	knockWait, linkWait = 2 * time.Second, 10 * time.Second
 	// It waits for redialWait after connections from before it have turned out to be dead.
 	redialWait = 5 * time.Second
+	// It waits for lateWait on a mailbox that is connected and has not answered, if nobody else has.
+	lateWait = 18 * time.Second
 )
 
 // round is how things stood when a Sync began.
@@ -53,7 +55,7 @@ func (v *Vault) Sync(ctx context.Context) error {
 	if err == nil {
 		err = v.finishRound(ctx, r.core)
 	}
-	if err == nil && v.awaitRedial(ctx, r) {
+	if err == nil && v.awaitSomebody(ctx, r) {
 		err = v.repeatRound(ctx, r)
 	}
 	if err == nil && r.servers.Followed() && v.awaitEdition(ctx, r) {
@@ -105,16 +107,22 @@ func (v *Vault) reached(r round) bool {
 	return r.core.TellingAnswers() > r.answers || slices.ContainsFunc(r.core.Peers(), func(p *replica.Peer) bool { return r.core.Answered(p.ID) })
 }
 
-// awaitRedial reports whether a round has reached nobody because its connections were dead,
-// and gives new ones a while. A round ends sooner than a silent connection is given up.
-func (v *Vault) awaitRedial(ctx context.Context, r round) bool {
+// awaitSomebody gives a round that has reached nobody a while longer, and reports whether there was a reason to.
+// A round ends sooner than a silent connection is given up, and sooner than a mailbox with a busy disk may answer.
+func (v *Vault) awaitSomebody(ctx context.Context, r round) bool {
 	over := func(c *core.Core) bool { return c != r.core || v.reached(r) }
-	done := true
-	_ = v.view(func(c *core.Core) error { done = over(c); return nil })
-	if done || !r.open.Verify(ctx) {
+	done, late := true, false
+	_ = v.view(func(c *core.Core) error { done, late = over(c), c.AwaitsMailbox(); return nil })
+	if done {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, redialWait)
+	wait := lateWait
+	if r.open.Verify(ctx) {
+		wait = redialWait
+	} else if !late {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	_ = v.await(ctx, over)
 	return true

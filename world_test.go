@@ -52,9 +52,11 @@ func newWorld(tb testing.TB, relays, mailboxes int) *world {
 	return w
 }
 
-func (w *world) serve(role wire.Role) wire.Server {
+func (w *world) serve(role wire.Role) wire.Server { return w.serveWith(servercmd.Options{Role: role}) }
+
+func (w *world) serveWith(options servercmd.Options) wire.Server {
 	ready, done := make(chan wire.Server, 1), make(chan error, 1)
-	options := servercmd.Options{Role: role, Dir: w.TempDir(), Listen: "127.0.0.1:0", Ready: func(s wire.Server) { ready <- s }}
+	options.Dir, options.Listen, options.Ready = w.TempDir(), "127.0.0.1:0", func(s wire.Server) { ready <- s }
 	go func() { done <- servercmd.Run(w.Context(), options) }()
 	select {
 	case s := <-ready:

@@ -40,3 +40,8 @@ func (s *Scheduler) askToFollow() {
 		}
 	}
 }
+
+// AwaitsMailbox reports whether a mailbox where peers deposit has taken a request and not answered it yet.
+func (s *Scheduler) AwaitsMailbox() bool {
+	return s.anyLink(func(l *link) bool { return l.box != nil && l.box.Outstanding() && s.isShared(l) })
+}
