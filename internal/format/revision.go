@@ -142,6 +142,8 @@ type Op struct {
 	// More says that an Edit goes on in its author's next revision, and Continues that this is such a revision.
 	More      bool `cbor:"70,keyasint,omitempty"`
 	Continues bool `cbor:"71,keyasint,omitempty"`
+	// Unfinished lists revisions in a Checkpoint's set that say More, and whose rest its snapshot lacks.
+	Unfinished []Ref `cbor:"72,keyasint,omitempty"`
 }
 
 // Cut is what the signer had seen of one device.
@@ -351,7 +353,7 @@ func (r *Revision) validCheckpoint() bool {
 	if op.Summary < 0 || op.Summary >= op.Snapshot {
 		return false
 	}
-	if len(op.Without) > MaxBases {
+	if len(op.Without) > MaxBases || len(op.Unfinished) > MaxMembers {
 		return false
 	}
 	return op.Spine > 0 && op.Spine <= len(r.Chunks)-op.Snapshot && len(op.Signatures) == len(r.Parents)

@@ -22,8 +22,8 @@ func (r *Replica) reportHeldRests() {
 			}
 			applies := r.applier()
 			goesOn := func(n *history.Node) bool { return n.Continues && r.previous(n) == last && applies(n.Ref) }
-			if hidden, _ := r.unfinished(); !slices.Contains(hidden, last) && !slices.ContainsFunc(r.graph.Chain(m.ID), goesOn) {
-				r.reportCut(last)
+			if !r.isHidden(last) && !slices.ContainsFunc(r.graph.Chain(m.ID), goesOn) {
+				r.reportCut(last.Ref)
 			}
 		}
 	}

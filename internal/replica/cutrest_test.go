@@ -1,12 +1,13 @@
 package replica_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"strings"
 	"testing"
 
 	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/records"
 )
 
 func largeFolderOnThree(t *testing.T) (laptop, phone, desk *device) {
@@ -23,6 +24,11 @@ func (d *device) purgeAndWaitWith(peer *device) {
 	d.put("junk")
 	d.purge("junk")
 	d.WriteCheckpoint()
+	d.waitWith(peer)
+}
+
+func (d *device) waitWith(peer *device) {
+	d.vault.Helper()
 	d.commit()
 	for range 10 {
 		d.vault.wall += 24 * 3600_000
@@ -61,7 +67,10 @@ func TestTheAlarmEndsWhenTheRestOfAnErasedPartComes(t *testing.T) {
 	first := laptop.moveFolderFor(phone)[0]
 	laptop.send(phone, first)
 	laptop.send(desk, first)
-	phone.purgeAndWaitWith(laptop)
+	phone.put("junk")
+	phone.purge("junk")
+	phone.vault.ok(phone.WriteCheckpointOverParts())
+	phone.waitWith(laptop)
 	for range 10 {
 		desk.tell(phone)
 		phone.tellWithoutRest(desk)
@@ -104,23 +113,76 @@ func TestAnotherBranchOfARemovedAuthorIsNotTheRestOfItsEdit(t *testing.T) {
 	}
 }
 
-func TestAPartThatComesInACheckpointIsHiddenOrWarnedOf(t *testing.T) {
+func TestACheckpointBringsNoPartOfAnEdit(t *testing.T) {
 	t.Parallel()
 	laptop, phone, desk := largeFolderOnThree(t)
 	laptop.send(phone, laptop.moveFolderFor(phone)[0])
 	phone.purgeAndWaitWith(laptop)
-	var silent error
 	for range 10 {
 		desk.tell(phone)
 		phone.tellWithoutRest(desk)
 		state, err := desk.Shown()
 		desk.vault.ok(err)
 		moved := strings.Count(strings.Join(state.Paths(false), " "), "new/")
-		if moved > 0 && moved < folderSize && desk.Unread().Absent == 0 {
-			silent = fmt.Errorf("%d of %d records have moved, with no warning", moved, folderSize)
+		if moved > 0 && moved < folderSize {
+			t.Fatalf("%d of %d records have moved", moved, folderSize)
 		}
 	}
-	knownbug.Shows(t, "W-a-checkpoint-brings-part-of-an-edit", silent)
+	if len(desk.Statement().Bases) == 0 {
+		t.Fatal("the desk has not taken the checkpoint")
+	}
+	for range 4 {
+		meet(desk, phone, laptop)
+	}
+	desk.expectUnder("new/", folderSize, false)
+	desk.expectQuiet()
+}
+
+func TestARemovedDevicesPartThatComesInACheckpointHasTheAlarm(t *testing.T) {
+	t.Parallel()
+	laptop, phone, desk := largeFolderOnThree(t)
+	nas, _ := phone.welcome("nas")
+	meet(laptop, phone, desk, nas)
+	laptop.send(phone, laptop.moveFolderFor(phone)[0])
+	phone.vault.ok(phone.Remove(laptop.ID()))
+	phone.commit()
+	phone.purgeAndWaitWith(nas)
+	phone.purgeAndWaitWith(nas) // This checkpoint's author has the part only as a link.
+	for range 4 {
+		meet(desk, phone)
+	}
+	desk.expectCut(true)
+}
+
+func TestAPurgeInsideAPartCallsForNoCheckpointUntilTheRestComes(t *testing.T) {
+	t.Parallel()
+	laptop, phone := largeFolder(t)
+	purge, err := laptop.Shown()
+	laptop.vault.ok(err)
+	draft, err := purge.Purge(laptop.vault.wall, rand.Reader, purge.Paths(false)[0])
+	laptop.vault.ok(err)
+	laptop.edit(func(s *records.State) (records.Draft, error) {
+		move, err := s.MoveFolder(laptop.vault.wall, rand.Reader, "old", "new")
+		return records.Draft{Bodies: append(draft.Bodies, move.Bodies...)}, err
+	})
+	first := true
+	laptop.Paginate(nil, laptop.RevisionsFor(laptop.peer(phone)), -1, func(page *format.Letter, _ bool) {
+		if first {
+			laptop.send(phone, page)
+		}
+		first = false
+	})
+	phone.expectUnder("old/", folderSize, true)
+	before := phone.Graph().Top(phone.ID())
+	for range 3 {
+		phone.vault.wall += 3600_000
+		phone.expectUnder("old/", folderSize, true)
+		phone.WriteCheckpoint()
+		phone.commit()
+	}
+	if written := phone.Graph().Top(phone.ID()) - before; written > 0 {
+		t.Errorf("the phone has written %d revisions", written)
+	}
 }
 
 // tellWithoutRest gives a peer acts, checkpoints and their chunks, and then the connection breaks.

@@ -46,10 +46,10 @@ func (r *Replica) AwaitsPurgeCheckpoint() bool {
 	return r.merged() && (len(r.active) > 1 && r.records.Crossed() || slices.ContainsFunc(r.records.Purges(), r.lacksCheckpoint))
 }
 
-// lacksCheckpoint reports whether another device's purge is under none that is usable.
+// lacksCheckpoint reports whether another device's purge is under none that is usable, and could be.
 func (r *Replica) lacksCheckpoint(purge records.Origin) bool {
 	n := r.graph.Get(purge.Rev)
-	return n != nil && !n.Local && !slices.ContainsFunc(r.usable, func(k *checkpoint) bool { return k.mayCover(n) })
+	return n != nil && !n.Local && !r.isHidden(n) && !slices.ContainsFunc(r.usable, func(k *checkpoint) bool { return k.mayCover(n) })
 }
 
 func (k *checkpoint) mayCover(n *history.Node) bool {

@@ -9,7 +9,7 @@ import (
 )
 
 // A large edit is several revisions, which arrive one by one. The merged records have each as it comes, since
-// checkpoints are written and checked by what is held. The owner is shown records without them until the last has come.
+// checkpoints are checked by what is held. The owner is shown records without them until the last has come.
 
 // shownRecords is the records without the unfinished edits.
 type shownRecords struct {
@@ -58,16 +58,24 @@ func (r *Replica) unfinished() (parts []*history.Node, edits int) {
 	return parts, edits
 }
 
+func (r *Replica) isHidden(n *history.Node) bool {
+	if !n.More {
+		return false
+	}
+	parts, _ := r.unfinished()
+	return slices.Contains(parts, n)
+}
+
 // A part that cannot be hidden is shown, since it may be the last copy of its values. That raises an alarm.
 
-func cutAt(last *history.Node) Finding {
+func cutAt(last format.Ref) Finding {
 	f := Finding{Kind: CutEdit, Devices: []format.DeviceID{last.Author}, Detail: last.Hash.String()}
 	f.ID = f.id()
 	return f
 }
 
 // reportCut raises one alarm at a time for each author, or a thief could crowd out all others.
-func (r *Replica) reportCut(last *history.Node) {
+func (r *Replica) reportCut(last format.Ref) {
 	cut := cutAt(last)
 	told := func(f *Finding) bool {
 		return f.ID == cut.ID || f.Kind == CutEdit && f.Devices[0] == last.Author && !f.Acknowledged && !f.Resolved
@@ -80,9 +88,10 @@ func (r *Replica) reportCut(last *history.Node) {
 func (r *Replica) reportCutEdits() {
 	r.resolveCuts()
 	r.reportHeldRests()
+	r.reportPartsInSnapshots()
 	for run := range r.loose {
 		if !r.hides(run) && r.applier()(run[len(run)-1].Ref) {
-			r.reportCut(run[0])
+			r.reportCut(run[0].Ref)
 		}
 	}
 }
@@ -101,7 +110,7 @@ func (r *Replica) noteSequel(n *history.Node, rev *format.Revision) {
 		continued := func(m *history.Node) bool { return m != n && m.Seq == part.Seq+1 && r.previous(m) == part }
 		if rev.Kind != format.Edit || rev.Op == nil || !rev.Op.Continues || r.previous(n) != part {
 			if !slices.ContainsFunc(r.graph.Chain(n.Author), continued) {
-				r.reportCut(part)
+				r.reportCut(part.Ref)
 			}
 		}
 	}

@@ -1,17 +1,19 @@
-# No purge is erased while a device has part of an absent device's large edit
+# No purge was erased while a device had part of an absent device's large edit
 
-State: open
+State: fixed
 
-**Found by** a reading of the [fix that hides such a part](W-a-peer-shows-part-of-a-large-edit.md), which brought it. A test of the replica has since reproduced it.
+**Found by** a reading of the [fix that hides such a part](W-a-peer-shows-part-of-a-large-edit.md), which brought it. A test of the replica then reproduced it.
 
-**How it shows.** A device sends part of an edit of over 384 KiB, and stays away while it is still paired. A device that has the part erases no later purge, where seven days are promised.
-Every read warns meanwhile. The wait ends when the rest comes, or when the absent device is removed.
+**How it showed.** A device sent part of an edit of over 384 KiB, and stayed away while it was still paired. A device that had the part erased no later purge, where seven days are promised. Every read warned meanwhile.
 
-**Cause.** `ripe` refuses a checkpoint that covers a hidden part, since only the edits themselves let the records be shown without it.
+**Cause.** `ripe` refuses a checkpoint that covers a hidden part, since only the edits themselves let the records be shown without it. And each checkpoint covered all that its author held.
 
-**Not taken: ending the wait after a week,** as [other waits for an absent peer](S3-erasing-waits-for-an-absent-peer.md) end. The part would then show, with the alarm `cut-edit`. That brings back the half-moved folder which
-`TestAnUnfinishedEditStaysHiddenWhileItsAuthorIsAway` forbids, so it trades one broken promise for another, and a wrong answer is the worse.
+**Fix.** A checkpoint [leaves the part out](W-a-checkpoint-brings-part-of-an-edit.md), so that locked devices can erase to it too.
 
-**A fix, not tried.** An unlocked device could keep a private snapshot without the parts, and then erase. A locked one would still wait.
+**Not taken.** Ending the wait after a week, as [other waits for an absent peer](S3-erasing-waits-for-an-absent-peer.md) end: the part would then show. A private snapshot without the parts: a locked device cannot make one.
 
-**Test.** `TestAPurgeIsErasedBesidePartOfAnAbsentDevicesEdit`, expected to fail. It first passes with no part sent.
+**What is left.** The wait remains for a checkpoint that has the part: one by 49c67af, or by a device that had holes then.
+
+**Test.** `TestAPurgeIsErasedBesidePartOfAnAbsentDevicesEdit`, which failed before.
+
+**Cost.** As for that fix.
