@@ -54,7 +54,7 @@ func TestAFolderThatALargeErasureRuinedOpensWhole(t *testing.T) {
 	r.ok(d.Unlock(passphrase))
 	var backup bytes.Buffer
 	r.ok(d.Backup(&backup))
-	recovered := r.blank()
+	recovered := r.blankBeside(d)
 	var err error
 	recovery := keystead.Recovery{PaperKey: r.paper, Name: "new", Passphrase: passphrase}
 	recovered.Vault, err = keystead.Recover(r.context(recovered), recovered.options, recovery, &backup)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
@@ -178,6 +179,10 @@ type Recovery struct {
 	// KeepOthers leaves the other devices paired, as after a forgotten passphrase.
 	// By default all of them are removed.
 	KeepOthers bool
+	// TrustClock goes on although the clock is over five minutes behind the date of the backup or the folder.
+	// Of two recoveries that have not seen each other the later time wins, so by default that is an ErrClock,
+	// unless KeepOthers. Set it if the owner says that the clock is right: see journal/bugs/W5-slow-clock-voids-the-later-recovery.md.
+	TrustClock bool
 	// CheckBackup, if set, is told where a backup came from before anything is made of it. An error ends the recovery.
 	CheckBackup func(BackupOrigin) error
 }
@@ -198,9 +203,15 @@ func Recover(ctx context.Context, o Options, r Recovery, backup io.Reader) (*Vau
 		if err != nil {
 			return err
 		}
+		recoverFrom := func(c *core.Core, signed time.Time) error {
+			if err := c.CheckClock(signed); err != nil && !r.KeepOthers && !r.TrustClock {
+				return err
+			}
+			return c.Recover(paper, d, wrapped, r.KeepOthers)
+		}
 		if backup == nil {
 			v.guard.Optional = true // The paper key must work after the keystore is lost.
-			recovery := func(c *core.Core) error { return c.Recover(paper, d, wrapped, r.KeepOthers) }
+			recovery := func(c *core.Core) error { return recoverFrom(c, time.Time{}) }
 			v.mu.Lock()
 			if err = v.load(); err == nil {
 				err = v.takeBackEarlier(recovery)
@@ -229,7 +240,7 @@ func Recover(ctx context.Context, o Options, r Recovery, backup io.Reader) (*Vau
 			if err != nil {
 				return nil, err
 			}
-			return c, c.Recover(paper, d, wrapped, r.KeepOthers)
+			return c, recoverFrom(c, origin.Time)
 		}, nil)
 	})
 }

@@ -29,6 +29,13 @@ func (w *world) openLocked(d *device) {
 	w.ok(err)
 }
 
+// blankBeside returns an empty folder on another's clock, since a recovery refuses a backup from the future.
+func (w *world) blankBeside(d *device) *device {
+	b := w.blank()
+	b.options.Now = d.options.Now
+	return b
+}
+
 func (w *world) recoverFrom(d *device, backup []byte) *device {
 	w.Helper()
 	var err error
@@ -153,7 +160,7 @@ func (w *world) expectSealed(d *device, path, password string) {
 	}
 	backup, err := os.ReadFile(kept[0])
 	w.ok(err)
-	w.expect(w.recoverFrom(w.blank(), backup), path, password)
+	w.expect(w.recoverFrom(w.blankBeside(d), backup), path, password)
 }
 
 // pairedAgain returns the folders of testdata/paired-again by name, some days after they were made.
@@ -208,7 +215,7 @@ func TestFoldersThatTheLastReleasePairedAgainAreWhole(t *testing.T) {
 			w.expectWhole(d, name)
 			var backup bytes.Buffer
 			w.ok(d.Backup(&backup))
-			w.expectWhole(w.recoverFrom(w.blank(), backup.Bytes()), name)
+			w.expectWhole(w.recoverFrom(w.blankBeside(d), backup.Bytes()), name)
 			w.ok(d.Close())
 			if w.expectWhole(w.recoverFrom(d, nil), name); w.keptFiles(d, ".db") != nil {
 				t.Errorf("the folder keeps %q", w.keptFiles(d, ""))

@@ -48,6 +48,9 @@ var (
 	// ErrDropsRemoval refuses to pair a folder again while a device that it had removed is paired.
 	ErrDropsRemoval = errors.New("pairing the folder again would drop a removal")
 
+	// ErrClock refuses a recovery on a device whose clock is behind the date of the copy. See Recovery.TrustClock.
+	ErrClock = replica.ErrClock
+
 	// ErrListOrder refuses a server list that is older than the vault's, or is not from its publisher.
 	// ReplaceServers adopts such a list.
 	ErrListOrder = replica.ErrListOrder

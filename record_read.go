@@ -176,7 +176,7 @@ func (v *Vault) logEntry(o records.Origin, action string) LogEntry {
 		Edit: Edit(o.Rev.String()), Time: recordTime(v.core.MadeAt(o)),
 		Device: v.deviceName(o.Author), DeviceID: o.Author.String(), Action: action,
 	}
-	if stamped := recordTime(v.core.StampedAt(o)); stamped.After(e.Time) {
+	if stamped := recordTime(v.core.MadeBy(o)); stamped.After(e.Time) {
 		e.Stamped = stamped
 	}
 	return e

@@ -40,8 +40,11 @@ func (h *household) ok(err error) {
 
 func (h *household) now() time.Time { return time.Now().Add(time.Duration(h.passed.Load())) }
 
-func newHousehold(t *testing.T) *household {
+func newHousehold(t *testing.T) *household { return newHouseholdAt(t, 0) }
+
+func newHouseholdAt(t *testing.T, passed time.Duration) *household {
 	h := &household{T: t, ctx: labhook.With(t.Context(), &labhook.Hooks{CheapKDF: true}), home: t.TempDir()}
+	h.passed.Store(int64(passed))
 	ready, done := make(chan wire.Server, 1), make(chan error, 1)
 	relay := servercmd.Options{Role: wire.Relay, Dir: t.TempDir(), Listen: "127.0.0.1:0", Ready: func(s wire.Server) { ready <- s }}
 	go func() { done <- servercmd.Run(h.ctx, relay); close(ready) }()
@@ -92,6 +95,14 @@ func (h *household) set(on *keystead.Vault, path, password string) {
 // run runs the command on the laptop's folder, with the paper key as its input, and returns all that it has printed.
 func (h *household) run(args ...string) string {
 	h.Helper()
+	said, err := h.try(args...)
+	if err != nil {
+		h.Fatalf("%s: %v\n%s", args, err, said)
+	}
+	return said
+}
+
+func (h *household) try(args ...string) (string, error) {
 	_ = h.laptop.Close()
 	cmd := exec.Command("keystead", args...)
 	cmd.Dir, cmd.Stdin = h.home, strings.NewReader(h.paper)
@@ -99,8 +110,5 @@ func (h *household) run(args ...string) string {
 		"HOME=" + h.home, "XDG_STATE_HOME=" + h.home, "KEYSTEAD_DIR=laptop", "KEYSTEAD_PASSPHRASE_FILE=passphrase", "KEYSTEAD_NETWORK=servers-only",
 	}
 	said, err := cmd.CombinedOutput()
-	if err != nil {
-		h.Fatalf("%s: %v\n%s", args, err, said)
-	}
-	return string(said)
+	return string(said), err
 }

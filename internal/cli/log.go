@@ -123,7 +123,7 @@ func (a *app) warnOfDoubt(entries []keystead.LogEntry) {
 	for _, e := range entries {
 		if !named[e.Edit] {
 			named[e.Edit] = true
-			a.warn("edit %s by %q%s counts as from before --since, but a clock was wrong: it arrived at %s, and is stamped %s",
+			a.warn("edit %s by %q%s counts as from before --since, but a clock was wrong: it was made at %s, or as late as %s",
 				shortID(e.Edit), e.Device, when(e.Path != "", fmt.Sprintf(", to %q,", e.Path)), stamp(e.Time), stamp(e.Stamped))
 		}
 	}

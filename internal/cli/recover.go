@@ -43,6 +43,7 @@ func (a *app) recoverCmd() *cobra.Command {
 		device          newDevice
 		backup          string
 		keepOthers, yes bool
+		trustClock      bool
 	)
 	cmd := a.command("recover", "Take the vault back with the paper key", 0, 0, func([]string) error {
 		if backup == "-" {
@@ -56,7 +57,7 @@ func (a *app) recoverCmd() *cobra.Command {
 		if err := a.confirm(yes || !asks, "This removes every other device (--keep-others would not). Go on?"); err != nil {
 			return err
 		}
-		r := keystead.Recovery{Name: setup.Name, KeepOthers: keepOthers}
+		r := keystead.Recovery{Name: setup.Name, KeepOthers: keepOthers, TrustClock: trustClock}
 		r.CheckBackup = func(origin keystead.BackupOrigin) error {
 			a.sayOrigin(origin)
 			return a.confirm(yes || !isTerminal(os.Stdin), "Is that the backup that you expect?")
@@ -96,6 +97,7 @@ and a new passphrase.`
 	device.register(a, cmd, false)
 	cmd.Flags().StringVar(&backup, "backup", "", "start from this `file` written by keystead backup")
 	cmd.Flags().BoolVar(&keepOthers, "keep-others", false, "leave the other devices paired, as after a forgotten passphrase")
+	cmd.Flags().BoolVar(&trustClock, "trust-clock", false, "go on although this clock is behind the date of the backup or the folder")
 	yesFlag(cmd, &yes)
 	return cmd
 }

@@ -7,6 +7,7 @@ import "time"
 
 func (r *Replica) growOlder() {
 	if r.state.AgedAt != 0 {
+		r.noteSlips(r.state.AgedAt)
 		r.state.Age += min(r.Since(r.state.AgedAt), day).Milliseconds()
 	}
 	r.state.AgedAt = r.wall

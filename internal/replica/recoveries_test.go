@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/replica"
 )
 
@@ -73,4 +74,43 @@ func TestThePaperKeyBringsBackARecoveredDeviceWhoseEarlierKeysAThiefRemoved(t *t
 	}
 	nas.commit()
 	nas.expectNo("evil")
+}
+
+// The thief's postdated renewal removes the old keys, and the owner's removal of him repeats that.
+func TestARepeatedRemovalDoesNotReachARecovery(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 2)
+	laptop, nas, thief := d[0], d[1], d[0].reopened()
+	laptop.recover()
+	v.wall += time.Minute.Milliseconds()
+	v.at(time.Hour, func() { thief.renewKeys(v) })
+	meet(thief, nas)
+	v.ok(nas.Remove(thief.ID()))
+	nas.commit()
+	if !slices.ContainsFunc(nas.Roster().Of(format.Remove), func(a *format.Revision) bool { return a.Op.Repeats != nil }) {
+		t.Fatal("the NAS has repeated no removal")
+	}
+	if meet(laptop, nas); !laptop.Self().Paired() || nas.peer(laptop) == nil {
+		t.Error("the recovered laptop is not paired")
+	}
+}
+
+func TestARetiredMachinesRemovalDoesNotBlameTheFolderThatWasCopiedFromIt(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 3)
+	old, nas, thief, laptop := d[0], d[1], d[2], d[0].reopened()
+	laptop.keys = crypt.NewDevice(rand.Reader, "moved")
+	v.ok(laptop.Renew(laptop.keys, crypt.Wrapped{}, true))
+	laptop.commit()
+	meet(laptop, old, nas, thief)
+	v.ok(nas.Remove(old.ID()))
+	nas.commit()
+	meet(nas, laptop, thief)
+	v.ok(laptop.Remove(thief.ID()))
+	v.ok(thief.Remove(laptop.ID()))
+	thief.commit()
+	meet(thief, nas)
+	if dropped, blamed := nas.Dropped(laptop.Verdicts()); len(dropped) != 1 || blamed {
+		t.Errorf("pairing the laptop again would let in %d devices; blamed: %v", len(dropped), blamed)
+	}
 }

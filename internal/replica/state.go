@@ -46,6 +46,8 @@ type state struct {
 	// Age is the store's as of the time of day AgedAt.
 	Age    int64 `cbor:"23,keyasint,omitempty"`
 	AgedAt int64 `cbor:"24,keyasint,omitempty"`
+	// Slips are the latest times that the clock has stepped back.
+	Slips []slip `cbor:"125,keyasint,omitempty"`
 	// Introduced says that the store has an introduction.
 	Introduced bool `cbor:"51,keyasint,omitempty"`
 	// Copy is what the device has met of another copy of itself.

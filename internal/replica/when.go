@@ -1,6 +1,10 @@
 package replica
 
 import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/records"
@@ -16,9 +20,8 @@ func (p *Peer) knownSkew() time.Duration {
 	return 0
 }
 
-// StampedAt returns an edit's own time, by this device's clock. If that is after MadeAt, either its author's clock
-// was fast or this device's was slow when it arrived, and nothing tells which.
-func (r *Replica) StampedAt(o records.Origin) int64 {
+// stampedAt returns an edit's own time, by this device's clock.
+func (r *Replica) stampedAt(o records.Origin) int64 {
 	if p := r.peer(o.Author); p != nil {
 		return o.Time - p.knownSkew().Milliseconds()
 	}
@@ -27,17 +30,94 @@ func (r *Replica) StampedAt(o records.Origin) int64 {
 
 // MadeAt returns when an edit was made, by this device's clock, as well as that is known.
 func (r *Replica) MadeAt(o records.Origin) int64 {
-	made := r.StampedAt(o)
 	// The author's clock may have been wrong by another amount then, but no edit arrives before it is made.
-	if n := r.graph.Get(o.Rev); n != nil {
-		return min(made, n.Stored)
+	_, stored := r.arrivalOf(o)
+	return min(r.stampedAt(o), stored)
+}
+
+// MadeBy returns how late an edit may have been made. If that is after MadeAt, one of two readings of a clock
+// was wrong, and nothing tells which.
+func (r *Replica) MadeBy(o records.Origin) int64 {
+	latest := r.stampedAt(o)
+	for _, s := range r.state.Slips {
+		if o.Time >= s.From || s.Until <= latest {
+			continue
+		}
+		if pos, _ := r.arrivalOf(o); pos > s.Pos && r.roster.Folder(r.Self())[o.Author] {
+			latest = s.Until
+		}
 	}
+	return latest
+}
+
+// arrivalOf returns the position and the time by which an edit had come, or the greatest values if nothing says.
+func (r *Replica) arrivalOf(o records.Origin) (pos uint64, stored int64) {
+	if n := r.graph.Get(o.Rev); n != nil {
+		return n.Pos, n.Stored
+	}
+	pos, stored = math.MaxUint64, math.MaxInt64
 	for _, k := range r.checkpoints {
 		for _, a := range k.Arrivals {
 			if a.Ref.Author == o.Author && (a.Ref.Hash == o.Rev || a.Ref.Seq > o.Seq) {
-				made = min(made, a.Stored)
+				pos, stored = min(pos, a.Pos), min(stored, a.Stored)
 			}
 		}
 	}
-	return made
+	return pos, stored
+}
+
+// A slip is a step back of this device's clock. Its own edits get both their times from that clock,
+// so nothing else shows that those may be too early.
+type slip struct {
+	_ struct{} `cbor:",toarray"`
+	// Pos and From are the position and the clock's reading before the step.
+	Pos  uint64
+	From int64
+	// Until is the first reading that was no longer behind From, or zero.
+	Until int64
+}
+
+const maxSlips = 16
+
+// noteSlips compares the clock with its last reading.
+func (r *Replica) noteSlips(last int64) {
+	for i, s := range r.state.Slips {
+		if s.Until == 0 && r.wall >= s.From {
+			r.state.Slips[i].Until = r.wall
+			for _, p := range r.state.Peers {
+				p.Skew = 0 // It may have been measured by the slow clock.
+			}
+		}
+	}
+	if r.behind(last) > 0 {
+		// One during which nothing was stored must not push out one that matters.
+		slips := slices.DeleteFunc(r.state.Slips, func(s slip) bool { return s.Until != 0 && s.Pos == r.state.Pos })
+		r.state.Slips = append(slips[max(len(slips)+1-maxSlips, 0):], slip{Pos: r.state.Pos, From: last})
+	}
+}
+
+// behind returns how far the clock is behind a time, or zero if that is too little to report.
+func (r *Replica) behind(then int64) time.Duration {
+	if lag := time.UnixMilli(then).Sub(time.UnixMilli(r.wall)); lag > skewLimit {
+		return lag
+	}
+	return 0
+}
+
+// ErrClock refuses a recovery that would be dated before the copy from which it is made.
+var ErrClock = errors.New("this device's clock is behind")
+
+// CheckClock fails if the clock is behind the date of this copy: that of a backup's signature, or if signed is zero,
+// the time when the last revision was stored. The latest of all times would not do, since the clock may once have been fast.
+func (r *Replica) CheckClock(signed time.Time) error {
+	r.Tick()
+	date := signed
+	if log := r.graph.Log(); date.IsZero() && len(log) > 0 {
+		date = time.UnixMilli(log[len(log)-1].Stored)
+	}
+	if r.behind(date.UnixMilli()) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: it reads %s, and this copy of the vault is from %s", ErrClock,
+		time.UnixMilli(r.wall).UTC().Format(time.RFC3339), date.UTC().Format(time.RFC3339))
 }

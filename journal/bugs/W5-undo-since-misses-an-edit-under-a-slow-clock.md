@@ -2,13 +2,26 @@
 
 State: open
 
-**Found by** a reading of the [fix for peers' clocks](W5-undo-since-trusts-a-wrong-clock.md). A test of the command has since reproduced it.
+It is fixed where the device has seen its clock step back. What is left cannot be fixed.
 
-**How it shows.** The clock is two days slow while a bad edit is made, and is then put right. `undo --since` with a time just before that edit undoes the later ones, exits 0, and says nothing of it. `undo EDIT` takes it back.
+**Found by** a reading of the [fix for peers' clocks](W5-undo-since-trusts-a-wrong-clock.md). A test of the command then reproduced it.
+
+**How it showed.** The clock is two days slow while a bad edit is made, and is then put right. `undo --since` with a time just before that edit undid the later ones, exited 0, and said nothing of it.
 
 **Cause.** The edit's stamp and its time of arrival both come from the one wrong clock, so they agree.
 
-**A fix, not tried.** Name each edit that is dated before `--since`, and was stored after one that is dated after it. That would miss the first edits of the period, as in the test, and would name good ones after a fast clock.
-To catch those, a device must note when its clock steps back.
+**Fix.** The device compares each reading of its clock with the last, also across a restart. It notes a step back of over five minutes, and the first reading that has caught up. An edit of its own between the two may be
+as late as that reading, so `log`, `undo` and `undo --paper` name it, and `undo EDIT` takes it back. It is not undone unasked: a fast clock that is put right makes the same step, and the edits after that are good.
 
-**Test.** `TestUndoSinceFindsAnEditMadeUnderThisDevicesSlowClock`, expected to fail. It first passes with a right clock.
+**Not chosen.** Looking for the step among the stored edits' times. That needs an edit in the hours before the step, where this needs only that the device ran.
+
+**Found on the way.** A peer's skew that was measured by the slow clock stayed in use, and dated that peer's edits two days early as well. Skews are now forgotten when the clock catches up.
+
+**What is left, and why no fix exists.** A device that was last used a week ago starts two days slow, saves an edit, and has its clock put right. Another is right throughout, saves the edit two days ago, and is then switched off.
+Both read the same times in the same order, and store the same bytes. The edit must be undone in the first and kept in the second. Naming it in both would name the last edits before every pause.
+Other devices are not told of a step, so run `undo --since` on the device that made the edits.
+
+**Tests.** `TestUndoSinceNamesAnEditMadeAfterThisDevicesClockSteppedBack`, which was expected to fail, and `TestUndoPaperSinceNamesAnEditThatTwoClocksDateApart`.
+`TestUndoSinceFindsAnEditMadeUnderAClockThatNeverSteppedBack` is expected to fail, and first passes with a right clock.
+
+**Cost.** About 25 bytes of state for each of the last 16 steps (field `125`, which 49c67af passes over). After a fast clock, good edits are named until `--since` is past the time that it showed.

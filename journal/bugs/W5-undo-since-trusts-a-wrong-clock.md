@@ -19,7 +19,8 @@ State: fixed
 **A regression.** A model tester (the fixes to records) let an edit arrive while this device's clock was two days slow. The cap dated it two days ago for good, and `undo --since 1h` passed over it in silence.
 A fast author and a slow receiver leave the same two times, so either guess undoes the wrong edits for someone. `log`, `undo` and `undo --paper` now name each edit that arrived before `--since` and is stamped after it;
 `undo EDIT` takes it back. The log's JSON has the second time as `stamped`. Test: `TestUndoSinceNamesAnEditThatArrivedUnderASlowClock`.
+For `undo --paper`: `TestUndoPaperSinceGoesByWhenEditsWereMade` and `TestUndoPaperSinceNamesAnEditThatTwoClocksDateApart`.
 
-**What is left.** An edit that this device made under its own slow clock [has only that time](W5-undo-since-misses-an-edit-under-a-slow-clock.md). A slow clock that this device has never measured, as of a device that it meets only by mailbox, is still believed. A skew of under five minutes is not corrected.
+**What is left.** An edit that this device made under its own slow clock [is named only if the clock stepped back](W5-undo-since-misses-an-edit-under-a-slow-clock.md). A slow clock that this device has never measured, as of a device that it meets only by mailbox, is still believed. A skew of under five minutes is not corrected.
 
 **Cost.** One look-up for each line of the log. Not measured.

@@ -1,0 +1,101 @@
+package keystead_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"reflect"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/knownbug"
+)
+
+// shiftClock reopens a device with a clock that is ahead by what is stored in the result.
+func (w *world) shiftClock(d *device) *atomic.Int64 {
+	ahead := new(atomic.Int64)
+	d.options.Now = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+	if d.Vault != nil {
+		w.reopen(d)
+	}
+	return ahead
+}
+
+func (w *world) recoverAs(backup []byte, d *device, name string) (err error) {
+	d.Vault, err = keystead.Recover(w.context(d), d.options, keystead.Recovery{PaperKey: w.paper, Name: name, Passphrase: passphrase}, bytes.NewReader(backup))
+	return err
+}
+
+func TestASlowClockDoesNotLetTheEarlierOfTwoRecoveriesWin(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	laptop := w.create("laptop")
+	// A clock that was once fast must not make a right one seem slow.
+	fast := w.shiftClock(laptop)
+	fast.Store(int64(365 * 24 * time.Hour))
+	w.set(laptop, "bank", "good")
+	fast.Store(0)
+	var backup bytes.Buffer
+	w.ok(laptop.Backup(&backup))
+	w.ok(laptop.Close())
+
+	lost, later := w.blank(), w.blank()
+	w.ok(w.recoverAs(backup.Bytes(), lost, "lost"))
+	ahead := w.shiftClock(later)
+	ahead.Store(int64(-24 * time.Hour))
+	w.is(w.recoverAs(backup.Bytes(), later, "later"), keystead.ErrClock)
+	ahead.Store(int64(time.Second))
+	w.ok(w.recoverAs(backup.Bytes(), later, "later"))
+	connect(lost, later)
+	w.eventually("the earlier recovery gives way", func() bool { return found(lost, "removed") != nil })
+	w.set(later, "bank", "new")
+}
+
+func TestAFolderIsNotTakenBackUnderASlowClock(t *testing.T) {
+	t.Parallel()
+	for _, r := range []keystead.Recovery{{TrustClock: true}, {KeepOthers: true}} {
+		w := newWorld(t, 1, 0)
+		laptop := w.create("laptop")
+		ahead := w.shiftClock(laptop)
+		w.set(laptop, "bank", "good")
+		w.ok(laptop.Close())
+		ahead.Store(int64(-time.Hour))
+		attempt := func(r keystead.Recovery) (err error) {
+			r.PaperKey, r.Name, r.Passphrase = w.paper, "new", passphrase
+			laptop.Vault, err = keystead.Recover(w.context(laptop), laptop.options, r, nil)
+			return err
+		}
+		for range 2 { // The first must leave nothing by which the second passes.
+			w.is(attempt(keystead.Recovery{}), keystead.ErrClock)
+		}
+		w.ok(attempt(r))
+		w.expect(laptop, "bank", "good")
+	}
+}
+
+// Owner and thief start from one folder, and each pairs a tablet that removes it.
+func TestAThiefWithTheFirstDeviceCannotImitateTheOwnersBackup(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	laptop, stolen := w.create("laptop"), w.blank()
+	w.ok(laptop.Close())
+	w.ok(os.CopyFS(stolen.options.Dir, os.DirFS(laptop.options.Dir)))
+	var origins []keystead.BackupOrigin
+	for _, first := range []*device{laptop, stolen} {
+		w.openLocked(first)
+		w.ok(first.Unlock(passphrase))
+		first.Connect()
+		tablet := w.pair(first, w.blank(), "tablet")
+		w.ok(first.Close())
+		w.ok(tablet.RemoveDevice("laptop"))
+		origins = append(origins, w.originOf(tablet))
+		w.ok(tablet.Close())
+	}
+	var wrong error
+	if reflect.DeepEqual(origins[0], origins[1]) {
+		wrong = fmt.Errorf("both backups are introduced as %+v", origins[0])
+	}
+	knownbug.Shows(t, "S2-a-thief-imitates-the-backup-of-his-own-line", wrong)
+}
