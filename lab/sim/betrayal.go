@@ -77,10 +77,12 @@ func (w *world) checkBelief(d *device, before *holdings) {
 	}
 }
 
-// replanted reports whether a deleted record shows a password that a false checkpoint planted.
-// Like an edit, one that the deletion did not see brings the whole record back.
+// replanted reports whether a deleted record shows a password that a false checkpoint planted, or did until the owner
+// replaced that. Like an edit, one that the deletion did not see brings the whole record back.
 func (w *world) replanted(d *device, state *records.State, deletion *write) bool {
-	return slices.Contains(shown(state, deletion.path, ""), plantedValue) &&
+	holds := w.withOriginals(d.disk.holds)
+	uprooted := func(o *write) bool { return o.uproots && o.path == deletion.path && holds.has(o.revision) }
+	return (slices.Contains(shown(state, deletion.path, ""), plantedValue) || slices.ContainsFunc(w.writes, uprooted)) &&
 		slices.ContainsFunc(slices.Collect(w.in(w.falsehoodsIn(d.disk.used))), func(k *revision) bool {
 			return w.planting[k.Chunks[0]] && !deletion.revision.past.has(k)
 		})
