@@ -15,11 +15,7 @@ type buildCache string
 // warmCache returns a cache with what the simulator needs, and the tests of some packages.
 func warmCache(t *testing.T, tested ...string) buildCache {
 	c := buildCache(t.TempDir())
-	commands := [][]string{{"build", "-o", os.DevNull, "./testdata/alone"}}
-	if tested != nil {
-		commands = append(commands, append([]string{"test", "-vet=off", "-run", "^$"}, tested...))
-	}
-	for _, args := range commands {
+	for _, args := range [][]string{{"build", "-o", os.DevNull, "./testdata/alone"}, append([]string{"test", "-vet=off", "-run", "^$"}, tested...)} {
 		if out, err := c.goCommand(args...).CombinedOutput(); err != nil {
 			t.Fatalf("%v\n%s", err, out)
 		}
@@ -42,8 +38,9 @@ func (c buildCache) linkedCopy(t *testing.T) buildCache {
 	return buildCache(dir)
 }
 
+// goCommand builds without debugging information, since compiling is most of a run.
 func (c buildCache) goCommand(args ...string) *exec.Cmd {
-	cmd := exec.Command("go", args...)
+	cmd := exec.Command("go", append([]string{args[0], "-gcflags=all=-dwarf=false"}, args[1:]...)...)
 	cmd.Env = append(os.Environ(), "GOCACHE="+string(c))
 	return cmd
 }

@@ -1,11 +1,5 @@
 package sim
 
-import (
-	"slices"
-	"strconv"
-	"testing"
-)
-
 // rules lists, for each rule of the exchange, a change that takes it out and the scenario that then fails.
 var rules = []struct{ scenario, file, old, new string }{
 	{"download-in-short-wakes", "schedule/download.go", "		s.partial().Save()\n", ""},
@@ -39,28 +33,4 @@ var rules = []struct{ scenario, file, old, new string }{
 	{"unanswered-reads", "exchange/mailbox.go", "	b.releaseAwaited()\n", ""},
 	{"removal-ahead-of-admission", "replica/retired.go", "return len(all) > len(ofMembers) &&", "return false &&"},
 	{"receipt-survives-crash", "schedule/deposit.go", "		write.Receipts = s.receipts()\n", ""},
-}
-
-// TestPlantedRules requires that each rule's text is where the list says, and with -plant that its scenario fails without it.
-func TestPlantedRules(t *testing.T) {
-	var cache buildCache
-	if *plant {
-		cache = warmCache(t)
-	}
-	for _, rule := range rules {
-		t.Run(rule.scenario, func(t *testing.T) {
-			t.Parallel()
-			b := bug{rule.scenario, rule.file, rule.old, rule.new}
-			if b.source(t); !*plant {
-				return
-			}
-			m := mutant{t: t, cache: cache.linkedCopy(t), overlay: b.overlay(t)}
-			catcher, _ := m.simulate([]string{"--seeds", strconv.Itoa(raceSeeds), "scenarios/" + rule.scenario + ".txt"})
-			if slices.Contains(uncaught, b.name) {
-				expectUncaught(t, catcher)
-			} else if catcher == nil {
-				t.Error("the scenario does not need the rule")
-			}
-		})
-	}
 }

@@ -31,10 +31,18 @@ const catchersFile = "testdata/catchers.txt"
 // attempt is a way to catch a bug: "sim" or "test", and then the arguments of that command.
 type attempt []string
 
-// table is some bugs, and the attempts of which one must catch each.
+// table is some bugs, and the attempts of which one must catch each. A control must pass the usual ones. The
+// further ones take long, and keep a change of timing that hides a bug from a few seeds from failing the run.
 type table struct {
-	bugs     []bug
-	attempts []attempt
+	bugs           []bug
+	usual, further []attempt
+}
+
+// manySeeds is how many a scenario gets once it has missed its bug with those of a race.
+const manySeeds = 300
+
+func seedsOf(scenario string, n int) attempt {
+	return attempt{"sim", "--seeds", fmt.Sprint(n), scenario}
 }
 
 func isRace(scenario string) bool {
@@ -60,16 +68,31 @@ func tables() []table {
 		{"test", "../../internal/replica"},
 		{"test", "../../internal/legacy"},
 		append(attempt{"sim", "--seeds", "3"}, only(func(file string) bool { return strings.Contains(file, "/upgrade-") })...),
-		{"test", "../..", "-run", "Release|Old|Upgrade"},
 		{"sim", "--seeds", "200", "--upgrades"},
 	}
-	return []table{
-		{slices.Concat(planted, plantedInHistory, plantedInLosses, plantedInTheft), simulator},
-		{oldRulesOfRemoval, []attempt{{"sim", "--seeds", "400", "--thieves"}}},
-		{plantedInRecords, append([]attempt{{"test", "../../internal/records"}}, simulator...)},
-		{plantedInUpgrade, upgrades},
-		{plantedInReplica, []attempt{{"test", "../../internal/replica"}}},
+	// The library's tests run in real time, so a busy machine could fail a control by them.
+	moreUpgrades := []attempt{{"test", "../..", "-run", "Release|Old|Upgrade"}, {"sim", "--seeds", "1000", "--upgrades"}}
+	sweeps := []attempt{{"sim", "--seeds", "400", "--tangles"}, {"sim", "--seeds", "400", "--thieves"}, {"sim", "--seeds", "600"}}
+	atRandom := slices.Clone(oldRulesOfRemoval)
+	for i := range atRandom {
+		atRandom[i].name += ", at random"
 	}
+	all := []table{
+		{slices.Concat(planted, plantedInHistory, plantedInLosses, plantedInTheft, oldRulesOfRemoval), simulator, sweeps},
+		{atRandom, []attempt{{"sim", "--seeds", "2000", "--thieves"}}, nil},
+		{plantedInRecords, append([]attempt{{"test", "../../internal/records"}}, simulator...), sweeps},
+		{plantedInUpgrade, upgrades, moreUpgrades},
+		{plantedInReplica, []attempt{{"test", "../../internal/replica"}}, nil},
+	}
+	for _, rule := range rules {
+		own := "scenarios/" + rule.scenario + ".txt"
+		b := bug{rule.scenario + " in " + rule.file, rule.file, rule.old, rule.new}
+		for slices.ContainsFunc(all, func(t table) bool { return t.bugs[0].name == b.name }) {
+			b.name += " again"
+		}
+		all = append(all, table{[]bug{b}, []attempt{seedsOf(own, raceSeeds), seedsOf(own, manySeeds)}, simulator})
+	}
+	return all
 }
 
 // A planted bug whose text has moved guards nothing, and the run that would show that takes minutes.
@@ -96,11 +119,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				t.Parallel()
 				m := mutant{t: t, cache: cache.linkedCopy(t), overlay: b.overlay(t), control: b.old == b.new}
 				if slices.Contains(uncaught, b.name) {
-					catcher, _ := m.hunt(before[b.name], nil)
+					catcher, _ := m.hunt(append(retries(before[b.name]), table.usual...)[:1])
 					expectUncaught(t, catcher)
 					return
 				}
-				catcher, failure := m.hunt(before[b.name], table.attempts)
+				attempts := table.usual
+				if !m.control {
+					attempts = slices.Concat(retries(before[b.name]), table.usual, table.further)
+				}
+				catcher, failure := m.hunt(attempts)
 				if t.Logf("%.160s", failure); (catcher == nil) != m.control {
 					t.Error("wrong verdict")
 					return
@@ -173,15 +200,19 @@ type mutant struct {
 	simulator string // built when it is first needed
 }
 
-// hunt returns the least that must be run to see the first failure, and that failure. It returns nil if all pass.
-func (m *mutant) hunt(last attempt, attempts []attempt) (catcher attempt, failure string) {
-	if len(last) > 0 {
-		// A change of timing often moves a bug to another seed of the same scenario.
-		if file := last[len(last)-1]; strings.HasSuffix(file, ".txt") {
-			attempts = append([]attempt{{"sim", "--seeds", fmt.Sprint(raceSeeds), file}}, attempts...)
-		}
-		attempts = append([]attempt{last}, attempts...)
+// retries returns what last caught a bug, and then more seeds of that scenario: a change of timing often moves a bug to another.
+func retries(last attempt) []attempt {
+	if len(last) == 0 {
+		return nil
 	}
+	if file := last[len(last)-1]; strings.HasSuffix(file, ".txt") {
+		return []attempt{last, seedsOf(file, manySeeds)}
+	}
+	return []attempt{last}
+}
+
+// hunt returns the least that must be run to see the first failure, and that failure. It returns nil if all pass.
+func (m *mutant) hunt(attempts []attempt) (catcher attempt, failure string) {
 	for _, a := range attempts {
 		run := m.simulate
 		if a[0] == "test" {

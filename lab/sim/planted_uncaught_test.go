@@ -13,8 +13,8 @@ var uncaught = []string{
 	"ended attachment stays local-only",
 	"locked device silent on doubted values",
 	"salvaged value forgets its absent ancestors",
-	"lost-attachment-is-not-local-only",
-	"sleeper-misses-a-renewal-on-relays",
-	"removed-after-a-reply",
-	"attachment-goes-up-once",
+	"lost-attachment-is-not-local-only in replica/synced.go",
+	"sleeper-misses-a-renewal-on-relays in schedule/strangers.go",
+	"removed-after-a-reply in exchange/deposit.go",
+	"attachment-goes-up-once in schedule/serve.go",
 }
