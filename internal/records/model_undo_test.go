@@ -7,11 +7,16 @@ import (
 )
 
 // inUse describes the records outside the trash: the path that each claims, whether it has it, and its values.
-func inUse(all map[string]sight) (records []string) {
+// It gives no path for those whose IDs are in nameless.
+func inUse(all map[string]sight, nameless ...string) (records []string) {
 	for path, r := range all {
-		if !r.Trashed && len(r.values) > 0 {
+		switch {
+		case r.Trashed || len(r.values) == 0:
+		case slices.Contains(nameless, r.ID):
+			records = append(records, r.String())
+		default:
 			holder := all[claimed(path)]
-			rival := holder.ID != r.ID && len(holder.values) > 0
+			rival := holder.ID != r.ID && len(holder.values) > 0 && !slices.Contains(nameless, holder.ID)
 			records = append(records, claimed(path)+map[bool]string{true: "~"}[rival]+r.String())
 		}
 	}
@@ -72,26 +77,28 @@ func (m *model) editAndUndo(o *owner) {
 	if _, excused := m.undo(o, edits...); excused {
 		return
 	}
-	// Undo neither joins nor parts twins, nor writes a held path, so only the values come back.
-	if regrouped || heldNames(o.State) < borrowed {
+	if regrouped { // Undo neither joins nor parts twins, so only the values come back.
 		after := valuesInUse(look(o.State))
 		lost := slices.DeleteFunc(valuesInUse(before), func(v string) bool { return slices.Contains(after, v) })
 		equal(m, "values missing after undo", len(lost), 0)
-	} else {
-		equal(m, "records after undo", inUse(look(o.State)), inUse(before))
+		return
 	}
+	// Nor does it write a held path, so a record that went by one which has been settled since may have another.
+	still := heldNames(o.State)
+	settled := slices.DeleteFunc(borrowed, func(id string) bool { return slices.Contains(still, id) })
+	equal(m, "records after undo", inUse(look(o.State), settled...), inUse(before, settled...))
 }
 
-// heldNames counts the records that have lost their paths to a purge, and go by those of held moves.
-func heldNames(s *State) (n int) {
+// heldNames lists the records that have lost their paths to a purge, and go by those of held moves.
+func heldNames(s *State) (ids []string) {
 	for r := range s.allShown() {
 		h := r.heads(nil)
 		names := func(w write) bool { return w.key == keyPath && w.value == r.path }
 		if r.active() && !h.has(keyPath) && slices.ContainsFunc(r.held(h), names) {
-			n++
+			ids = append(ids, hexID(r.id))
 		}
 	}
-	return n
+	return ids
 }
 
 func twinsShownAsOne(s *State) map[[2]uint64]bool {
