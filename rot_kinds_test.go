@@ -56,13 +56,10 @@ func (w *world) eventuallyShows(d *device, path, password string) {
 	})
 }
 
-// rotEach rots in turn every chunk of a device that a peer has too. The two never run together, so each repair must go by mailbox.
+// rotEach rots in turn every chunk of a device. The two never run together, so each repair must go by mailbox.
 func (w *world) rotEach(d, peer *device, least int) {
 	w.ok(errors.Join(d.Close(), peer.Close()))
-	theirs := w.chunksOf(peer)
-	chunks := slices.DeleteFunc(w.chunksOf(d), func(chunk []byte) bool {
-		return !slices.ContainsFunc(theirs, func(c []byte) bool { return bytes.Equal(c, chunk) })
-	})
+	chunks := w.chunksOf(d)
 	if len(chunks) < least {
 		w.Fatalf("there are only %d chunks", len(chunks))
 	}
@@ -127,9 +124,10 @@ func TestEachKindOfChunkIsFetchedAgainByMailbox(t *testing.T) {
 			a, b := r.status(d), r.status(peer)
 			return a.Head == b.Head && a.MissingChunks+b.MissingChunks == 0
 		})
-		r.ok(d.Unlock(passphrase))
-		before := r.contents(d)
-		if r.rotEach(d, peer, 2); r.contents(d) != before {
+		// Both are locked until now, so neither has written a checkpoint that the other lacks.
+		r.rotEach(d, peer, 2)
+		r.openLocked(peer)
+		if r.ok(peer.Unlock(passphrase)); r.contents(d) != r.contents(peer) {
 			t.Error("the records have changed")
 		}
 	})
@@ -193,6 +191,7 @@ func TestRotThatPeersHaveErasedIsMadeUpForByTheirLaterCheckpoint(t *testing.T) {
 			w.eventuallyShows(d, "bank", "new")
 			w.eventually("the rot is gone", func() bool { return d.Verify() == nil })
 			w.converge(all...)
+			w.quiet(d)
 		})
 	}
 }
