@@ -264,4 +264,8 @@ func TestASecondSealWithOneSuspectSnapshotBringsNothingBack(t *testing.T) {
 	u.snapshot, _ = state.Snapshot()
 	u.summary, u.seals = m.MarshalSummary(), []*Seal{s.dormant.seal()}
 	expect(t, u, []string{s.mail, s.inTime}, nil)
+	// The checkpoint also remembers this purge, so the values alone would not tell.
+	if _, m = u.merge(); len(m.Bases) > 0 {
+		t.Error("the snapshot is merged again")
+	}
 }

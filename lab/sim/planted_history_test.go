@@ -29,7 +29,6 @@ var plantedInHistory = []bug{
 	{"piece reused although it has changed", "replica/summarize.go", "chunk, ok := sealed[sha256.Sum256(part)]",
 		"chunk, ok := sealed[sha256.Sum256(part)]\nfor sum, other := range sealed {\nif !ok && sum[0] < 64 {\nchunk, ok = other, true\n}\n}"},
 	{"checkpoint written on stale word", "replica/summarize.go", " || !r.heardSinceDue() {", " {"},
-	{"salvaged values merged only once", "replica/content.go", "case r.holes.digest != nil:", "case false:"},
 	{"checkpoint written without word", "replica/summarize.go", ") && r.myTurn()", ")"},
 
 	// Checking one.

@@ -9,7 +9,7 @@ func init() {
 		{"recovery-past-lying-servers", "routes/choose.go", "if m.replica.VisitsHome() {", "if false {"},
 		{"recovery-past-lying-servers-after-a-move", "replica/home.go", "= 6 * time.Hour", "= 600 * time.Hour"},
 		{"first-address-fills-up", "schedule/mailbox.go", " || !s.hasMoved(l) {", " || true {"},
-		{"sleeper-misses-a-renewal-on-relays", "schedule/strangers.go", "		s.takeWho(p, from)\n", ""},
+		{"sleepers-miss-a-renewal-on-relays", "schedule/strangers.go", "		s.takeWho(p, from)\n", ""},
 		{"long-chain-by-relay", "schedule/strangers.go", "			answer(page)\n", ""},
 		{"long-chain-by-mailbox", "schedule/strangers.go", "case head.Sender == nil && head.Letter != nil:", "case false:"},
 		{"long-chain-by-bundle", "exchange/bundle.go", "		seal(page)\n", "		_ = page\n"},

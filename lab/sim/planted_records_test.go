@@ -25,4 +25,6 @@ var plantedInRecords = []bug{
 	{"honest lack disputed", "replica/verdict.go", "return slices.ContainsFunc(inputs, gaveUp) &&", "return false && slices.ContainsFunc(inputs, gaveUp) &&"},
 	{"purge names only live changes", "records/purge.go", "slices.ContainsFunc(slices.Collect(c.writes()), r.remembers)", "false"},
 	{"purge misses a held twin", "records/purge.go", "p := s.changes[id]; p != nil {", "p := s.changes[id]; p != nil && false {"},
+	{"salvaged value forgets its absent ancestors", "records/salvage.go", "return s.changes[id] != nil })", "return true })"},
+	{"copy of a given-up edit left out", "records/load.go", " && !merged.lacks[b.Original]", ""},
 }

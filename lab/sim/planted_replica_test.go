@@ -23,4 +23,5 @@ var plantedInReplica = []bug{
 	{"erased on the word of a peer with other acts", "replica/erase.go", "return !r.lacksActsOf(p) && r.startsFrom", "return r.startsFrom"},
 	{"checkpoint may leave out attachments", "replica/verdict.go", " || !namesAttachments(k, theirs.state)", ""},
 	{"parents' signatures unchecked without a gap", "replica/review.go", " || !r.parentsSigned(k, r.graph)", ""},
+	{"salvaged values merged only once", "replica/content.go", "case r.holes.digest != nil:", "case false:"},
 }

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -17,8 +16,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-
-	"keystead.example/keystead/internal/knownbug"
 )
 
 // plant shows that the checks can fail. It is off because a whole run takes about an hour of processor time, with some 300
@@ -67,6 +64,7 @@ func tables() []table {
 	upgrades := []attempt{
 		{"test", "../../internal/replica"},
 		{"test", "../../internal/legacy"},
+		{"test", "../../internal/records"},
 		append(attempt{"sim", "--seeds", "3"}, only(func(file string) bool { return strings.Contains(file, "/upgrade-") })...),
 		{"sim", "--seeds", "200", "--upgrades"},
 	}
@@ -118,11 +116,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Run(b.name, func(t *testing.T) {
 				t.Parallel()
 				m := mutant{t: t, cache: cache.linkedCopy(t), overlay: b.overlay(t), control: b.old == b.new}
-				if slices.Contains(uncaught, b.name) {
-					catcher, _ := m.hunt(append(retries(before[b.name]), table.usual...)[:1])
-					expectUncaught(t, catcher)
-					return
-				}
 				attempts := table.usual
 				if !m.control {
 					attempts = slices.Concat(retries(before[b.name]), table.usual, table.further)
@@ -138,14 +131,6 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			})
 		}
 	}
-}
-
-func expectUncaught(t *testing.T, catcher attempt) {
-	var wrong error
-	if catcher == nil {
-		wrong = errors.New("what was written to catch it passes")
-	}
-	knownbug.Shows(t, "C2-planted-bugs-go-uncaught", wrong)
 }
 
 func readCatchers() map[string]attempt {
