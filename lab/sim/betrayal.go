@@ -67,7 +67,7 @@ func (w *world) checkBelief(d *device, before *holdings) {
 			continue
 		}
 		edits := w.edits.intersect(k.past)
-		if k.contradicts && k.Op.After == nil && d.disk.accepted.has(k) && edits.minus(before.whole).empty() && before.used.empty() {
+		if k.contradicts && k.Op.After == nil && d.disk.accepted.has(k) && edits.minus(before.whole).empty() && w.falsehoodsIn(before.used).empty() {
 			fail("believed", "%s accepted the false %s, and had all that it stands for", d.name, w.label(k))
 		}
 		if !d.fooled {
