@@ -29,6 +29,19 @@ State: fixed
 "Nothing" is from the scenarios, and 150 to 450 seeds each of the default scripts, `--tangles`, `--thieves` and `--upgrades`. What stays is in [the simulator's](../../docs/simulator.md#what-the-checks-leave-out) and [the checker's](../../docs/checker.md#what-it-cannot-see) manuals.
 The outside check still deletes an attachment that no member has, as the guide tells an owner to, compares only the number of local-only edits, and takes one log line for all of a liar's forgeries.
 
+## A second pass
+
+Each row of that reading was held against the code and the manuals again. These were still wider than their reasons.
+
+| Excuse | Now | What then failed |
+|---|---|---|
+| Once any checkpoint was false, a later write excused a deleted record's return | Only a write that replaced a planted password | Nothing in 1,000 traitor seeds. Seed 76, for which it had been widened, is right behaviour: see `planted-password-undoes-a-deletion` |
+| Any device could raise `contested` for a recovery that outlived a removal | Not the recovered one | Two scenarios: [a false alarm](W4-a-device-announces-its-own-recovery.md) |
+| `believed` passed over any device that used a checkpoint | Only one that rests on a false one | Nothing in those 1,000 seeds |
+
+Seed 672 of those fails `lost-edit`, with the old excuses too. A device erases to a removed liar's checkpoint, and hears of the removal only after its attic has expired.
+By its trace that is [the bug of erasing too early](S1-after-erasing-too-early.md).
+
 **Wrong guesses.** The narrowed rule for deletions first missed edits of version 1, which arrive inside a seal. `refused` first went by the acts on disk, and so blamed a device whose removal was a millisecond from its flush.
 
 **Not done.** The simulator still has no `restore` from the trash, `undo` or `purge --now`.

@@ -64,12 +64,15 @@ func tables() []table {
 	upgrades := []attempt{
 		{"test", "../../internal/replica"},
 		{"test", "../../internal/legacy"},
-		{"test", "../../internal/records"},
 		append(attempt{"sim", "--seeds", "3"}, only(func(file string) bool { return strings.Contains(file, "/upgrade-") })...),
 		{"sim", "--seeds", "200", "--upgrades"},
 	}
 	// The library's tests run in real time, so a busy machine could fail a control by them.
-	moreUpgrades := []attempt{{"test", "../..", "-run", "Release|Old|Upgrade"}, {"sim", "--seeds", "1000", "--upgrades"}}
+	moreUpgrades := []attempt{
+		{"test", "../../internal/records"},
+		{"test", "../..", "-run", "Release|Old|Upgrade"},
+		{"sim", "--seeds", "1000", "--upgrades"},
+	}
 	sweeps := []attempt{{"sim", "--seeds", "400", "--tangles"}, {"sim", "--seeds", "400", "--thieves"}, {"sim", "--seeds", "600"}}
 	atRandom := slices.Clone(oldRulesOfRemoval)
 	for i := range atRandom {
