@@ -33,7 +33,7 @@ Each script caught its bug in every seed tried, 4 for the wide link and 8 for th
 `thief-renews-and-is-kept-while-suspended`, `erasing-does-not-vouch-for-a-thief` and `thief-cannot-hasten-erasing`. `--thieves` itself still finds only those five, and is required to.
 
 **The run.** A bug that its last catcher misses gets 300 seeds of that scenario, then every scenario, then sweeps. Four more bugs that only a random seed caught have scripts.
-Six are caught in at most 2 of a scenario's first 8 seeds, and rest on those 300. The control of the upgrades ran the library's tests, in real time, so a busy machine could have failed it; it no longer does.
+Five are caught in at most 2 of a scenario's first 8 seeds, and rest on those 300. The control of the upgrades ran the library's tests, in real time, so a busy machine could have failed it; it no longer does.
 Each bug is built in a cache of its own, which is deleted, and the rules of the exchange no longer warm a second one.
 
 **Tries that failed.**
@@ -42,7 +42,7 @@ Each bug is built in a cache of its own, which is deleted, and the rules of the 
 - Shrinking a seed that catches a bug. Two shrunk scripts failed without the bug too: the thief's edit had come to share a millisecond with his removal. Run a shrunk script on the sound product before keeping it.
 - A thief who has a puppet remove him, to widen his cut. That removal is discredited and binds nothing. The paper key's repeat is the second removal that reaches those two rules.
 
-**Changed tests.** Four entries of `rules` name a new scenario, and their old ones stay as tests. An entry of `rules` now passes if any scenario catches it, once its own has missed it in 300 seeds.
+**Changed tests.** Five entries of `rules` name a new scenario, and their old ones stay as tests. An entry of `rules` now passes if any scenario catches it, once its own has missed it in 300 seeds.
 Three bugs moved to tables that Go tests may catch.
 
 **Cost.** None in the product.

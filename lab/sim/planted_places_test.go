@@ -7,7 +7,7 @@ func init() {
 		{"suspended-by-unknown-recovery", "replica/dismissal.go", "case m.Sender == nil && m.Letter == nil:", "case false:"},
 		{"removed-hears-after-months", "replica/dismissal.go", " && !slices.ContainsFunc(removals, long):", ":"},
 		{"recovery-past-lying-servers", "routes/choose.go", "if m.replica.VisitsHome() {", "if false {"},
-		{"recovery-past-lying-servers-after-a-move", "replica/home.go", "= 6 * time.Hour", "= 600 * time.Hour"},
+		{"recovery-is-found-on-a-visit-home", "replica/home.go", "= 6 * time.Hour", "= 600 * time.Hour"},
 		{"first-address-fills-up", "schedule/mailbox.go", " || !s.hasMoved(l) {", " || true {"},
 		{"sleepers-miss-a-renewal-on-relays", "schedule/strangers.go", "		s.takeWho(p, from)\n", ""},
 		{"long-chain-by-relay", "schedule/strangers.go", "			answer(page)\n", ""},
