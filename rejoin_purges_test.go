@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"keystead.example/keystead/internal/knownbug"
 )
 
 func (w *world) backupOf(d *device) []byte {
@@ -53,16 +51,14 @@ func TestPairingAgainPurgesNoRecordThatTheFolderNeverSaw(t *testing.T) {
 	w.expect(rescued, "wallet", "precious")
 }
 
-func TestKnownPairingAgainDropsAPurgeBelowAFork(t *testing.T) {
+func TestPairingAgainHandsOverAPurgeBelowAFork(t *testing.T) {
 	_, rescued := rejoinAfterARestore(t)
-	var wrong error
 	if _, err := rescued.Inspect("leaked"); err == nil {
-		wrong = errors.New("the purged record is back")
+		t.Error("the purged record is back")
 	}
-	knownbug.Shows(t, "S3-pairing-again-drops-a-purge-that-it-cannot-prove", wrong)
 }
 
-func TestKnownPairingAgainDropsThePurgeOfAReusedPath(t *testing.T) {
+func TestPairingAgainHandsOverThePurgeOfAReusedPath(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
@@ -85,9 +81,8 @@ func TestKnownPairingAgainDropsThePurgeOfAReusedPath(t *testing.T) {
 	w.acceptAll(rescued)
 	record, err := rescued.Get("bank")
 	w.ok(err)
-	var wrong error
 	if shown := fmt.Sprintf("%+v", record); strings.Contains(shown, "dead") {
-		wrong = fmt.Errorf("the purged password is back: %s", shown)
+		t.Errorf("the purged password is back: %s", shown)
 	}
-	knownbug.Shows(t, "S3-pairing-again-drops-a-purge-that-it-cannot-prove", wrong)
+	w.expect(rescued, "bank", "live")
 }

@@ -88,6 +88,11 @@ func (s *Summary) Names(o records.Origin) bool {
 	return s.marks[nameOf(refOf(o))]&(merged|covered) != 0
 }
 
+// MayCover reports whether the snapshot may have seen a revision: it names that, doubts it, or is too much later to name it.
+func (s *Summary) MayCover(o records.Origin) bool {
+	return s.Names(o) || s.Doubts(refOf(o)) || o.Seq < s.unnamed[o.Author]
+}
+
 // Knows reports whether a seal or a summary that went into the snapshot has named a revision. s may be nil.
 func (s *Summary) Knows(r format.Ref) bool {
 	if s == nil {

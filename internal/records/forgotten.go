@@ -11,6 +11,8 @@ type Folder struct {
 	*State
 	// Saw reports whether those were made with knowledge of a revision.
 	Saw func(Origin) bool
+	// Doubts, if not nil, reports whether they may have been, where Saw cannot tell.
+	Doubts func(Origin) bool
 }
 
 // replacedBy lists the changes of s whose live writes one of the folder's has replaced there.

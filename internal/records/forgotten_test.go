@@ -12,7 +12,7 @@ func handOverErased(t *testing.T, vault, folder *device) {
 	}
 	base := checkpoint(t, folder.batches)
 	bare := load(t, nil, base).Bare()
-	vault.handOver(Copying{Folder: &Folder{load(t, bare), base.Saw}}, bare...)
+	vault.handOver(Copying{Folder: &Folder{State: load(t, bare), Saw: base.Saw}}, bare...)
 }
 
 func TestHandingOverManyErasedEditsMakesNoConflict(t *testing.T) {
@@ -49,7 +49,7 @@ func TestHandingOverDoesNotGuessWhichOfTwoValuesReplacedAThird(t *testing.T) {
 	b.receive(thief.batches...)
 	bare := b.Bare()
 	for _, batch := range bare {
-		a.handOver(Copying{Hold: batch.Author == thief.id, Folder: &Folder{load(t, bare), everything}}, batch)
+		a.handOver(Copying{Hold: batch.Author == thief.id, Folder: &Folder{State: load(t, bare), Saw: everything}}, batch)
 	}
 	equal(t, "it is current", currentValues(a.State)["the vault's"], true)
 }

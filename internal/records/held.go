@@ -62,6 +62,11 @@ type spill struct {
 
 func (s *State) spillFrom(r *record) spill { return spill{s, r, map[slot]bool{}} }
 
+// spills reports whether a purge must leave a held change alive, since a value of another record would die with it.
+func (sp spill) spills(c *change) bool {
+	return !c.applied() && slices.ContainsFunc(c.appendLive(nil), sp.of)
+}
+
 func (sp spill) of(w write) bool {
 	spills, known := sp.known[w.slot()]
 	if known {

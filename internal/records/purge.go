@@ -64,9 +64,7 @@ func (e *editor) purge(r *record) {
 			through = max(through, c.header().clock)
 		}
 	}
-	// A held edit that has also replaced a value of another record must stay alive, or that value would die with it.
-	spill := e.s.spillFrom(r)
-	spills := func(c *change) bool { return !c.applied() && slices.ContainsFunc(c.appendLive(nil), spill.of) }
+	spills := e.s.spillFrom(r).spills
 	seen := slices.DeleteFunc(r.toPurge(), spills)
 	// A twin that this device has forgotten may still have history on another.
 	for _, id := range e.s.twinsToPurge(r, seen) {

@@ -11,27 +11,27 @@ import (
 
 // A purge that an earlier store had erased is in none of its leftovers. It shows only in that the store's snapshots
 // had seen a record, and lacked it. That is an inference which no author has signed, so such a purge is always held.
+// Only hashes prove what was seen, since a restored device uses a number twice. What numbers suggest is held as a delete.
 
-// noteSummarized notes in an estate what the snapshots have merged, unless one does not say which edits it has given up.
-func (r *Replica) noteSummarized(e *estate) {
+// noteSummarized notes in an estate what the snapshots have merged. lacks is what they say that they have given up.
+func (r *Replica) noteSummarized(e *estate, lacks []format.Ref) {
 	bases := r.usableBases()
-	if slices.ContainsFunc(bases, func(k *checkpoint) bool { return k.Op.Without != nil && k.Op.Lacks == nil }) {
-		return
-	}
 	e.Summarized = parentsOf(bases)
 	for _, k := range bases {
-		if e.Lacks = append(e.Lacks, k.Op.Lacks...); k.Op.Summary > 0 {
+		if k.Op.Summary > 0 {
 			e.Summaries = append(e.Summaries, r.summaryOf(k).Marshal())
+		}
+		e.Lacks, e.Spines = append(e.Lacks, k.Op.Lacks...), append(e.Spines, k.Spine)
+		// The second release numbers nothing in the header.
+		if k.Op.Without != nil && k.Op.Lacks == nil {
+			runs := runsOf(lacks)
+			e.Lacks, e.Unnumbered = append(e.Lacks, runs...), e.Unnumbered || runs == nil
 		}
 	}
 }
 
-// noteShared adds those of the vault's tips that the snapshots have merged. The vault may lack the snapshots' own
-// tips, and cannot tell by numbers whether they continue its chains or branch off.
-func (r *Replica) noteShared(e *estate, tips []format.Ref) {
-	merged := r.graph.Under(e.Summarized)
-	shared := slices.DeleteFunc(slices.Clone(tips), func(t format.Ref) bool { return !merged.Has(t) })
-	e.Summarized = append(slices.Clip(e.Summarized), shared...)
+func (e *estate) spineChunks() []format.Hash {
+	return history.Spine(slices.Concat(e.Spines...)).Chunks()
 }
 
 func (e *estate) oldSummaries() (summaries []*legacy.Summary) {
@@ -43,30 +43,40 @@ func (e *estate) oldSummaries() (summaries []*legacy.Summary) {
 	return summaries
 }
 
-// erasedPurges drafts a held purge of each record that an estate's snapshots had seen, and lacked.
-func (h *handing) erasedPurges(state *records.State, store *leftover) (copies []copied) {
-	folder := h.folderOf(*store.Store)
-	if store.Waiting || folder == nil {
-		return nil
-	}
-	had := map[string]bool{}
-	for _, record := range folder.List(true) {
-		had[record.ID], had[record.Path] = true, true
-	}
-	// Only hashes will do. A restored device uses a number twice, and the owner cannot tell a wrong guess from a purge.
-	unseen := func(o records.Origin) bool { return !folder.Saw(o) }
-	for _, record := range state.List(true) {
-		if had[record.ID] || had[record.Path] || slices.ContainsFunc(state.Origins(record.Path), unseen) {
+// handOverPurges saves the purges that the earlier stores had erased. It follows the copies, which have those that they had not.
+func (h *handing) handOverPurges() error {
+	for _, o := range h.leftovers {
+		if o.Estate == nil || o.Waiting || h.folderOf(*o.Store) == nil {
 			continue
 		}
-		purge, _ := state.Purge(h.wall, h.cfg.Rand, record.Path)
+		state, err := h.Records()
+		if err != nil {
+			return err
+		}
+		copies, err := h.repeatPurges(state, h.folderOf(*o.Store), *o.Store)
+		if err != nil {
+			return err
+		}
+		for _, c := range copies {
+			if _, err := h.save(c.draft, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// repeatPurges drafts as held edits the purges that a folder shows, and counts them as a device's.
+func (h *handing) repeatPurges(state *records.State, folder *records.Folder, whose format.DeviceID) (copies []copied, err error) {
+	purges, err := state.RepeatPurges(h.wall, h.cfg.Rand, *folder)
+	for _, purge := range purges {
 		for _, body := range purge.Bodies {
 			draft, _ := state.Copy(body.Data, records.Copying{Hold: true})
 			copies = append(copies, copied{draft: draft})
 		}
-		h.count(&leftover{Ref: format.Ref{Author: *store.Store}, Store: store.Store}, true)
+		h.count(&leftover{Ref: format.Ref{Author: whose}, Store: &whose}, true)
 	}
-	return copies
+	return copies, err
 }
 
 // folderOf returns all that an earlier store's snapshots had, held values too, or nil if that is not known.
@@ -84,12 +94,12 @@ func (h *handing) folderOf(store format.DeviceID) *records.Folder {
 
 func (h *handing) readFolder(store format.DeviceID) *records.Folder {
 	e := h.estates[store]
-	if e == nil || e.Summarized == nil {
+	if e == nil || e.Unread || e.Summarized == nil && e.Summarizers == nil {
 		return nil
 	}
 	var batches []records.Batch
 	for _, o := range h.leftovers {
-		if o.Source != fromSnapshot && o.Source != besideSeal || *o.Store != store {
+		if o.Source != fromSnapshot && o.Source != besideEdit || *o.Store != store {
 			continue
 		}
 		data, err := h.openLeftover(&o, h.keys)
@@ -102,11 +112,72 @@ func (h *handing) readFolder(store format.DeviceID) *records.Folder {
 	if err != nil {
 		return nil
 	}
+	if e.Summarized == nil {
+		return &records.Folder{State: state, Saw: func(records.Origin) bool { return false }, Doubts: h.mayHaveErased(store)}
+	}
+	saw, doubts := h.summarizedIn(e)
+	return &records.Folder{State: state, Saw: saw, Doubts: doubts}
+}
+
+// summarizedIn returns the tests of whether an estate's snapshots have merged a revision, and whether they may have.
+func (h *handing) summarizedIn(e *estate) (saw, doubts func(records.Origin) bool) {
+	// The vault may lack the snapshots' tips, or have another branch.
+	links := h.graph
+	hasSpines := e.Spines != nil && !slices.ContainsFunc(e.spineChunks(), func(c format.Hash) bool { return h.chunkIfSound(c) == nil })
+	if hasSpines {
+		links = history.New(h.readChunk, e.Spines...)
+	}
 	summaries := e.oldSummaries()
-	return &records.Folder{State: state, Saw: func(o records.Origin) bool {
+	// Saving the copies changes the vault's graph, so no cover of it is kept.
+	under := func(o records.Origin) bool {
+		return links.Cover(o.Author, e.Summarized, history.Proved).HasRef(refOf(o))
+	}
+	saw = func(o records.Origin) bool {
 		if h.isOld(o) {
 			return slices.ContainsFunc(summaries, func(s *legacy.Summary) bool { return s.Names(o) })
 		}
-		return !numbers(e.Lacks, runOf(refOf(o))) && h.graph.Cover(o.Author, e.Summarized, history.Proved).HasRef(refOf(o))
-	}}
+		return !e.Unnumbered && !numbers(e.Lacks, runOf(refOf(o))) && under(o)
+	}
+	return saw, func(o records.Origin) bool {
+		if h.isOld(o) {
+			return slices.ContainsFunc(summaries, func(s *legacy.Summary) bool { return s.MayCover(o) })
+		}
+		return !numbers(e.Lacks, runOf(refOf(o))) && (under(o) || !hasSpines && o.Seq <= history.TopOf(e.Summarized, o.Author))
+	}
+}
+
+// mayHaveErased is for a store whose estate does not say what its snapshots had seen. It had each author's revisions
+// up to the latest that is known of it, and those that it did not leave whole can only have been in a snapshot.
+func (h *handing) mayHaveErased(store format.DeviceID) func(records.Origin) bool {
+	// The two versions of the format number their revisions apart.
+	type chain struct {
+		author format.DeviceID
+		old    bool
+	}
+	top, whole := map[chain]uint64{}, map[format.Hash]bool{}
+	had := func(old bool, refs ...format.Ref) {
+		for _, ref := range refs {
+			top[chain{ref.Author, old}] = max(top[chain{ref.Author, old}], ref.Seq)
+		}
+	}
+	hadWithParents := func(rev *format.Revision) {
+		had(rev.Version == legacy.Version, append(slices.Clip(rev.Parents), rev.Ref())...)
+	}
+	for _, id := range h.estates[store].Lineage {
+		if m := h.roster.Get(id); m != nil {
+			hadWithParents(m.Admission)
+		}
+	}
+	for _, o := range h.leftovers {
+		if o.Store == nil || *o.Store != store || o.Estate != nil {
+			continue
+		}
+		whole[o.Ref.Hash] = whole[o.Ref.Hash] || o.Source != fromSnapshot
+		if o.Signed == nil {
+			had(h.beganOld() && !h.graph.Holds(o.Ref), o.Ref)
+		} else if rev, err := format.ParseRevision(h.self.Vault, format.Signed{Header: o.Signed.Header, Sig: o.Signed.Sig, Body: o.Body}); err == nil {
+			hadWithParents(rev)
+		}
+	}
+	return func(o records.Origin) bool { return !whole[o.Rev] && o.Seq <= top[chain{o.Author, h.isOld(o)}] }
 }

@@ -1,22 +1,65 @@
 package replica
 
 import (
-	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/legacy"
+	"keystead.example/keystead/internal/records"
 )
 
-// purgesInferred counts the held purges for an earlier store whose snapshots were empty.
+const (
+	heldPurge  = "bank " + records.FieldPurge
+	heldDelete = "bank " + records.FieldState
+)
+
+// purgesInferred counts the held purges and deletes for an earlier store whose snapshots were empty.
 func (f *folder) purgesInferred(e *estate) int {
 	store := format.DeviceID{1}
 	h := handing{Replica: f.Replica, estates: map[format.DeviceID]*estate{store: e}, brought: map[format.DeviceID]*format.Brought{}}
-	return len(h.erasedPurges(f.state(), &leftover{Store: &store, Estate: e}))
+	copies, err := h.repeatPurges(f.state(), h.folderOf(store), store)
+	f.ok(err)
+	f.ok(f.shareKeys(true))
+	for _, c := range copies {
+		_, err := f.Save(c.draft)
+		f.ok(err)
+	}
+	return len(copies)
 }
 
-func TestKnownAnErasedPurgeOfAnEditTooOldToBeNamedIsDropped(t *testing.T) {
+// expectHeld checks the path and field of each held value.
+func (f *folder) expectHeld(want ...string) {
+	f.t.Helper()
+	var got []string
+	for _, v := range f.state().Held() {
+		got = append(got, v.Path+" "+v.Field)
+	}
+	if !slices.Equal(got, want) {
+		f.t.Errorf("holds %q, want %q", got, want)
+	}
+}
+
+func (f *folder) expectActive(want ...string) {
+	f.t.Helper()
+	if got := f.state().Paths(false); !slices.Equal(got, want) {
+		f.t.Errorf("has %q outside the trash, want %q", got, want)
+	}
+}
+
+func (f *folder) acceptAll() {
+	var ids []string
+	for _, v := range f.state().Held() {
+		ids = append(ids, v.ID)
+	}
+	draft, err := f.state().Accept(f.wall, f.cfg.Rand, ids...)
+	f.ok(err)
+	_, err = f.Save(draft)
+	f.ok(err)
+}
+
+func TestAnErasedPurgeOfAnEditTooOldToBeNamedIsHeldAsADelete(t *testing.T) {
 	laptop, phone := oldVault(t)
 	laptop.ok(laptop.shareKeys(true))
 	edit := laptop.oldEdit("bank", "old", laptop.author.Sign)
@@ -29,11 +72,12 @@ func TestKnownAnErasedPurgeOfAnEditTooOldToBeNamedIsDropped(t *testing.T) {
 	if got := inferred(edit.Seq - 1); got != 0 {
 		t.Errorf("a snapshot from before the edit gives %d purges", got)
 	}
-	var wrong error
-	if got := inferred(edit.Seq + 300); got != 1 {
-		wrong = fmt.Errorf("a much later snapshot gives %d purges", got)
-	}
-	knownbug.Shows(t, "S3-pairing-again-drops-a-purge-that-it-cannot-prove", wrong)
+	inferred(edit.Seq + 300)
+	inferred(edit.Seq + 300)
+	laptop.expectHeld(heldDelete)
+	laptop.acceptAll()
+	laptop.expectActive()
+	laptop.expect([]string{"old"})
 }
 
 func TestASnapshotThatGaveUpEditsShowsOnlyTheOtherPurges(t *testing.T) {
@@ -45,7 +89,101 @@ func TestASnapshotThatGaveUpEditsShowsOnlyTheOtherPurges(t *testing.T) {
 	}).Hash)
 	laptop.eraseTo(k)
 	e := new(estate)
-	if laptop.noteSummarized(e); laptop.purgesInferred(e) != 1 {
-		t.Errorf("%d purges are inferred", laptop.purgesInferred(e))
+	laptop.noteSummarized(e, nil)
+	laptop.purgesInferred(e)
+	laptop.expectHeld("mail " + records.FieldPurge)
+}
+
+func TestAnErasedPurgeIsHandedOverFromWhatTheSecondReleaseWrote(t *testing.T) {
+	for name, c := range map[string]struct {
+		inHeader, inSnapshot, noted bool // where the given-up edit is listed, and whether the estate says what was seen
+		held                        []string
+	}{
+		"this release":                  {true, true, true, []string{heldPurge}},
+		"it numbered no given-up edits": {false, true, true, []string{heldPurge}},
+		"it listed them nowhere":        {false, false, true, []string{heldDelete, "mail " + records.FieldState}},
+		"it began the pairing":          {true, true, false, []string{heldDelete, "mail " + records.FieldState}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			laptop := firstFolder(t)
+			givenUp := laptop.set("mail", "given up")
+			laptop.set("bank", "old")
+			laptop.set("shop", "kept")
+			phone := laptop.pair("phone", nil)
+			laptop.ok(laptop.Remove(phone.id))
+			laptop.set("wallet", "never seen")
+			phone.purge("bank")
+			phone.purge("mail") // This leaves the snapshot as if it had never had the edit.
+			if c.inSnapshot {
+				phone.state().DoWithout([]format.Ref{givenUp.Ref})
+			}
+			phone.eraseTo(phone.checkpoint(phone.signCheckpoint(func(h *format.Header) {
+				if h.Op.Without, h.Op.Lacks = []format.Ref{givenUp.Ref}, nil; c.inHeader {
+					h.Op.Lacks = runsOf([]format.Ref{givenUp.Ref})
+				}
+			}).Hash))
+			phone.restart()
+			phone.unlock()
+			again := laptop.pairLocked("again", phone)
+			for _, o := range again.leftovers {
+				if e := o.Estate; e != nil && !c.noted {
+					e.Summarized, e.Lacks, e.Spines = nil, nil, nil
+				}
+			}
+			again.unlock()
+			again.expectHeld(c.held...)
+			again.acceptAll()
+			if c.held[0] == heldPurge {
+				again.expect([]string{"given up", "kept", "never seen"})
+			} else {
+				again.expect([]string{"old", "given up", "kept", "never seen"})
+				again.expectActive("shop", "wallet")
+			}
+		})
 	}
+}
+
+func TestAFolderWithHolesHandsOverItsErasedPurges(t *testing.T) {
+	laptop := firstFolder(t)
+	laptop.set("bank", "old")
+	phone, thief := laptop.pair("phone", nil), laptop.pair("thief", nil)
+	phone.take(laptop)
+	laptop.ok(laptop.Remove(thief.id))
+	phone.wait(time.Hour)
+	phone.purge("bank")
+	phone.eraseTo(phone.checkpoint(phone.signCheckpoint(unaltered).Hash))
+	thief.set("mail", "stolen")
+	spoilt := thief.signCheckpoint(unaltered)
+	phone.catchUp(thief)
+	phone.eraseTo(phone.checkpoint(spoilt.Hash))
+	phone.take(laptop)
+	if phone.review(); len(phone.holes.edits) == 0 {
+		t.Fatal("the phone has no holes")
+	}
+	laptop.ok(laptop.Remove(phone.id))
+	again := laptop.pair("again", phone)
+	again.expectHeld(heldPurge, "mail password", "mail "+records.FieldPath)
+}
+
+func TestAPurgeThatCameAcrossAGapIsHandedOverBeforeItIsErased(t *testing.T) {
+	laptop := firstFolder(t)
+	laptop.set("bank", "old")
+	laptop.set("mail", "kept")
+	phone, desk := laptop.pair("phone", nil), laptop.pair("desk", nil)
+	phone.take(laptop)
+	desk.purge("bank")
+	k := desk.checkpoint(desk.signCheckpoint(unaltered).Hash)
+	stored := phone.storeCheckpoint(k.Revision)
+	for _, h := range k.essentialChunks() {
+		phone.storeChunk(h, desk.readChunk(h))
+	}
+	phone.crossGap(stored)
+	if phone.expect([]string{"kept"}); stored.Erased {
+		t.Fatal("the phone has erased")
+	}
+	laptop.ok(laptop.Remove(phone.id))
+	again := laptop.pair("again", phone)
+	again.expectHeld(heldPurge)
+	again.acceptAll()
+	again.expect([]string{"kept"})
 }

@@ -236,9 +236,6 @@ func (h *handing) copyAll() error {
 	waiting := map[*leftover]bool{}
 	for i := range h.leftovers {
 		o := &h.leftovers[i]
-		if o.Estate != nil {
-			copies = append(copies, h.erasedPurges(state, o)...)
-		}
 		if !o.isEdit() {
 			continue
 		}
@@ -259,6 +256,9 @@ func (h *handing) copyAll() error {
 		if _, err := h.save(c.draft, c.op); err != nil {
 			return err
 		}
+	}
+	if err := h.handOverPurges(); err != nil {
+		return err
 	}
 	if err := h.nameAttachments(); err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
@@ -22,14 +21,6 @@ func (f *folder) oldSequel(before *format.Revision, draft records.Draft) *format
 	body := f.Replica.keys.Seal(f.cfg.Rand, *f.writeKey, f.contentContext("body", f.id), draft.Bodies[0].Data)
 	h := format.Header{Kind: format.Edit, Author: f.id, Seq: before.Seq + 1, Parents: []format.Ref{before.Ref()}}
 	return f.signOld(h, body, f.author.Sign)
-}
-
-// purgeIsLost returns an error if a record is there, and nothing is held against it.
-func (f *folder) purgeIsLost(path string) error {
-	if _, err := f.state().Get(path); err == nil && len(f.state().Held()) == 0 {
-		return errors.New("the purged record is shown, and its purge is not held")
-	}
-	return nil
 }
 
 func TestALaterSealTakesNothingFinalToTheAttic(t *testing.T) {
@@ -65,78 +56,4 @@ func TestALaterSealTakesNothingFinalToTheAttic(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownbug.Shows(t, "L5-a-later-seal-takes-final-bytes-to-the-attic", run(true))
-}
-
-func TestAPurgeInALostSealIsCarriedOver(t *testing.T) {
-	run := func(lost bool) error {
-		laptop, phone := oldVault(t)
-		nas := laptop.pair("nas", nil)
-		edit := laptop.oldEdit("bank", "old", laptop.author.Sign)
-		laptop.old.loose = legacy.Seal{Revisions: []*format.Revision{edit}}
-		laptop.sealLoose()
-		phone.catchUp(laptop)
-		nas.catchUp(laptop)
-		purge, err := laptop.state().Purge(laptop.wall, laptop.cfg.Rand, "bank")
-		laptop.ok(err)
-		chunks := phone.withholdSeal(laptop, laptop.oldSequel(edit, purge))
-		nas.take(phone)
-		phone.ok(phone.tell(nas, &format.Letter{Chunks: chunks}))
-		nas.expect(nil)
-		if !lost {
-			phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
-		}
-		laptop.ok(laptop.Remove(phone.id))
-		phone.unlock()
-		nas.wait(time.Hour)
-		spoilt := phone.signCheckpoint(unaltered)
-		nas.catchUp(phone)
-		nas.eraseTo(nas.checkpoint(spoilt.Hash))
-
-		laptop.take(phone)
-		laptop.signCheckpoint(unaltered)
-		nas.catchUp(laptop)
-		laptop.take(nas)
-		laptop.greet(nas)
-		nas.Upkeep(false)
-		return nas.purgeIsLost("bank")
-	}
-	if err := run(false); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, "S3-a-purge-in-a-lost-seal-is-dropped", run(true))
-}
-
-func TestAnErasedPurgeIsHandedOverFromWhatTheSecondReleaseWrote(t *testing.T) {
-	run := func(alter func(*format.Header), note func(*estate)) error {
-		laptop := firstFolder(t)
-		givenUp := laptop.set("mail", "other")
-		laptop.set("bank", "old")
-		phone := laptop.pair("phone", nil)
-		laptop.ok(laptop.Remove(phone.id))
-		phone.purge("bank")
-		phone.eraseTo(phone.checkpoint(phone.signCheckpoint(func(h *format.Header) {
-			h.Op.Without, h.Op.Lacks = []format.Ref{givenUp.Ref}, runsOf([]format.Ref{givenUp.Ref})
-			alter(h)
-		}).Hash))
-		phone.restart()
-		phone.unlock()
-		again := laptop.pairLocked("again", phone)
-		for _, o := range again.leftovers {
-			if o.Estate != nil {
-				note(o.Estate)
-			}
-		}
-		again.unlock()
-		return again.purgeIsLost("bank")
-	}
-	const bug = "S3-pairing-again-drops-a-purge-of-the-last-release"
-	if err := run(unaltered, func(*estate) {}); err != nil {
-		t.Fatal(err)
-	}
-	t.Run("it began the pairing", func(t *testing.T) {
-		knownbug.Shows(t, bug, run(unaltered, func(e *estate) { e.Summarized, e.Lacks = nil, nil }))
-	})
-	t.Run("it gave up edits without numbering them", func(t *testing.T) {
-		knownbug.Shows(t, bug, run(func(h *format.Header) { h.Op.Lacks = nil }, func(*estate) {}))
-	})
 }

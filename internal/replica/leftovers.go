@@ -50,7 +50,7 @@ const (
 	fromAct // or a seal, whose edits are leftovers of their own
 	fromSnapshot
 	fromStore  // an estate
-	besideSeal // what a snapshot kept of an edit that a seal has too; it only shows what the snapshot had
+	besideEdit // what a snapshot kept of an edit that is stored too, or in a seal; it only shows what the snapshot had
 )
 
 func (o *leftover) key() []byte {
@@ -61,7 +61,7 @@ func (o *leftover) key() []byte {
 }
 
 func (o *leftover) isEdit() bool {
-	return !slices.Contains([]source{fromAct, fromStore, besideSeal}, o.Source)
+	return !slices.Contains([]source{fromAct, fromStore, besideEdit}, o.Source)
 }
 
 // original returns the revision that first had a leftover's changes.

@@ -45,8 +45,12 @@ func (r *Replica) copyLostSeals() {
 			return
 		}
 		h := handing{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
-		var copies []copied
-		for _, b := range r.unmergedOld(base) {
+		theirs, _, err := r.replay([]*checkpoint{base}, nil, r.applier())
+		if err != nil {
+			theirs = nil
+		}
+		copies := h.lostPurges(state, base, theirs)
+		for _, b := range r.unmergedOld(theirs) {
 			o := leftover{Ref: refOf(b.Origin)}
 			if b.Original.Seq != 0 {
 				o.Original = &b.Original
@@ -63,12 +67,27 @@ func (r *Replica) copyLostSeals() {
 }
 
 // unmergedOld returns what a snapshot has of the edits of version 1 that the records know nothing of.
-func (r *Replica) unmergedOld(k *checkpoint) []records.Batch {
-	theirs, _, err := r.replay([]*checkpoint{k}, nil, r.applier())
-	if err != nil {
+func (r *Replica) unmergedOld(theirs *records.State) []records.Batch {
+	if theirs == nil {
 		return nil
 	}
 	return slices.DeleteFunc(theirs.Bare(), func(b records.Batch) bool {
 		return !r.isOld(b.Origin) || r.hasOld(refOf(b.Origin)) || r.doubtsOld(refOf(b.Origin))
 	})
+}
+
+// lostPurges drafts a held delete of each record of version 1 that a snapshot has seen and lacks. It is no purge, since
+// the snapshot may be a thief's, who can leave out what he likes.
+func (h *handing) lostPurges(state *records.State, k *checkpoint, theirs *records.State) []copied {
+	if theirs == nil {
+		return nil
+	}
+	summary := h.summaryOf(k)
+	folder := &records.Folder{
+		State: theirs, Saw: func(records.Origin) bool { return false },
+		Doubts: func(o records.Origin) bool { return h.isOld(o) && summary.MayCover(o) },
+	}
+	copies, err := h.repeatPurges(state, folder, k.Author)
+	h.fail(err)
+	return copies
 }

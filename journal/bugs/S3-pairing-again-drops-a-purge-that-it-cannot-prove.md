@@ -1,18 +1,32 @@
-# A purged record returns when its folder is paired again and cannot prove the purge
+# A purged record returned when its folder was paired again and could not prove the purge
 
-State: open
+State: fixed
 
-**Found by** a model tester (the fixes to upgrades), in `rejoin-drops-purge-of-a-reused-path`, and a reading for the other two ways. 49c67af handed over no erased purge at all.
+**Found by** a model tester (the fixes to upgrades), in `rejoin-drops-purge-of-a-reused-path`, and a reading for the other ways. 49c67af handed over no erased purge at all.
 
-**How it shows.** A vault is recovered from a backup made before a purge. A folder that has erased that purge is paired again, and no purge is held, if:
+**How it showed.** A vault is recovered from a backup made before a purge. A folder that has that purge only in a snapshot is paired again, and nothing was held against the record.
 
-1. the folder has another record at that path, or with that ID. The purged values are then merged into the new record, or take its path;
-2. the record's last author was restored between the purge and the backup, so that its chain has forked; or
-3. the record has a value from version 1 that is too old for a snapshot's summary to name.
+| If | Because | Now |
+|---|---|---|
+| the folder has another record at that path, or a concurrent edit has outlived the purge | only a record that was absent by ID and by path counted | each twin is judged by its writes: the snapshot has seen one, and has neither the twin's creation nor a write that may have replaced it |
+| the vault has a value there that the folder never saw | the record was passed over | the purge names only what the folder had seen, so that value outlives it |
+| the record's author was restored, so that its chain has forked | the vault's own links did not lead to the snapshot's tips | the folder's spines go with its leftovers, and prove what it had seen |
+| the folder took the snapshot across a gap, and has not erased to it | the leftovers lacked the values of edits that were still stored | they have those too, only to show what the snapshot had |
+| a value from version 1 is too old for a summary to name | no hash shows that the folder had seen it | a **delete** is held |
 
-**Cause.** An erased purge shows only as an absence (`erasedpurges.go`). In the first case the record does not seem absent, since an ID comes from the path. In the others no hash shows that the folder had seen the value.
+**The rule** (`internal/records/absence.go`). What hashes prove is held as a purge. What only numbers suggest is held as a delete: reads warn, and accepting it moves the record to the trash, from where `restore` takes it.
+So no guess destroys a value. Purges are inferred after the copies are saved, and not for a record that has a held purge already.
 
-**Tried.** Comparing numbers covered the last two, and [purged records that the folder had never seen](S3-pairing-again-invents-a-purge.md). Nothing was tried for the first, for lack of time: a purge by ID would have to spare the new record's values.
-For the second, the estate could keep the hashes of the folder's own spine.
+**Tried before.** Holding a purge on the strength of numbers [purged records that the folder had never seen](S3-pairing-again-invents-a-purge.md).
 
-**Tests.** `TestKnownPairingAgainDropsThePurgeOfAReusedPath`, `TestKnownPairingAgainDropsAPurgeBelowAFork` and `TestKnownAnErasedPurgeOfAnEditTooOldToBeNamedIsDropped`.
+**Wrong at first.** Judging tied twins together missed the purge of one that crossed the tie. The property test found that after 11,000 histories.
+
+**What is left.** An accepted delete leaves the purged value in the trash until the owner empties it. Nothing is held on a guess if the record is in the trash already, or has a value that the folder surely never saw.
+
+**Tests.** `TestPairingAgainHandsOverThePurgeOfAReusedPath`, `TestPairingAgainHandsOverAPurgeBelowAFork`, `TestAPurgeThatCameAcrossAGapIsHandedOverBeforeItIsErased` and `TestAnErasedPurgeOfAnEditTooOldToBeNamedIsHeldAsADelete`.
+`TestRepeatedPurgesEndWhatTheErasedOnesWouldAndNothingElse` compares with the merge of both whole histories; 20,000 of them passed.
+
+**Changed tests.** The first, second and fourth were expected to fail, as `TestKnown...`. The first now also checks the new password. The fourth asks for a held delete where it counted any held edit.
+`TestASnapshotThatGaveUpEditsShowsOnlyTheOtherPurges` now checks which purge is held, where it counted them.
+
+**Cost.** Until the hand-over the folder keeps its spines, and a second copy of the values whose edits it had not erased. Three more local fields. Not measured.

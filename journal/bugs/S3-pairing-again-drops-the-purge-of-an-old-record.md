@@ -12,8 +12,8 @@ The same held for any record if the folder had holes or given-up edits.
 **Fix.** The estate keeps the snapshots' summaries of version 1, and the numbers of the edits that they gave up. An edit too old for a summary to name went by its number, [until that guess was undone](S3-pairing-again-invents-a-purge.md).
 Values that a seal has too are now noted beside the others, or their records would seem purged. Holes lie outside the usable snapshots, and need no exception.
 
-**What cannot be inferred.** If 49c67af began the pairing, it noted nothing of the snapshots. Nor does a checkpoint that gave up edits without numbering them say what it has seen. Both are [open](S3-pairing-again-drops-a-purge-of-the-last-release.md).
+**What this could not infer.** If 49c67af began the pairing, it noted nothing of the snapshots. Nor does a checkpoint that gave up edits without numbering them say what it has seen. Both were [fixed later](S3-pairing-again-drops-a-purge-of-the-last-release.md).
 
-**Tests.** `upgrade-rejoin-with-an-erased-purge` and `TestASnapshotThatGaveUpEditsShowsOnlyTheOtherPurges`. None is for holes.
+**Tests.** `upgrade-rejoin-with-an-erased-purge` and `TestASnapshotThatGaveUpEditsShowsOnlyTheOtherPurges`. `TestAFolderWithHolesHandsOverItsErasedPurges` was added later, and fails if a folder with holes notes nothing.
 
 **Cost.** Two more local fields and one more kind of leftover, until the hand-over. Not measured.

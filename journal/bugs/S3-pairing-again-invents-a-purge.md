@@ -14,4 +14,4 @@ State: fixed
 
 **Changed tests.** `TestAnErasedPurgeOfAnEditTooOldToBeNamedIsInferred` asked for the guess. It is now `TestKnownAnErasedPurgeOfAnEditTooOldToBeNamedIsDropped`, with the same input.
 
-**Cost.** [Some real purges are no longer handed over](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md), as in 49c67af. The owner can purge again, but cannot get an erased record back.
+**Cost.** Some real purges were no longer handed over, as in 49c67af, [until a later fix](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md). The owner can purge again, but cannot get an erased record back.

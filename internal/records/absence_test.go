@@ -1,0 +1,67 @@
+package records
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"keystead.example/keystead/internal/format"
+)
+
+// liveWrites returns the current writes of some records, by their records' IDs.
+func liveWrites(s *State) map[slot]uint64 {
+	live := map[slot]uint64{}
+	for id, r := range s.records {
+		for _, w := range r.heads(nil) {
+			live[w.slot()] = id
+		}
+	}
+	return live
+}
+
+// The oracle is the merge of both whole histories, which still has the purges themselves.
+func TestRepeatedPurgesEndWhatTheErasedOnesWouldAndNothingElse(t *testing.T) {
+	for seed := range 4 * *modelSeeds {
+		if wrong := rapid.Custom(repeatPurges).Example(seed); wrong != "" {
+			t.Errorf("seed %d: %s", seed, wrong)
+		}
+	}
+}
+
+// repeatPurges hands over a snapshot of one random history to another, and says what went wrong.
+func repeatPurges(t *rapid.T) string {
+	w := newWorld(t)
+	theirs := hold(pick(t, w.cuts), format.DeviceID{}, 0)
+	base := checkpoint(t, theirs)
+	bare := load(t, nil, base).Bare()
+	folder := Folder{State: load(t, bare), Saw: base.Saw}
+	vault := newDevice(t, 7)
+	vault.receive(hold(pick(t, w.cuts), format.DeviceID{}, 0)...)
+	whole := load(t, slices.Concat(vault.batches, theirs))
+	for _, b := range bare {
+		had := slices.ContainsFunc(vault.batches, func(own Batch) bool { return own.Origin == b.Origin })
+		vault.handOver(Copying{Folder: &folder, Had: had}, b)
+	}
+	before, truth := liveWrites(vault.State), liveWrites(whole)
+	purges := must(vault.RepeatPurges(vault.now, vault.random, folder))
+	if len(purges) > 0 && len(load(t, theirs).Purges()) == 0 {
+		return "a purge is repeated where none was made"
+	}
+	for _, purge := range purges {
+		vault.save(purge, nil)
+	}
+	after := liveWrites(vault.State)
+	for write, id := range before {
+		_, should := truth[write]
+		_, does := after[write]
+		if should && !does {
+			return fmt.Sprintf("the write to %q has died", write.key)
+		}
+		if vanished := len(whole.records[id].live) == 0; vanished && does && (cell{key: write.key}).content() && vault.shown(id).visible {
+			return fmt.Sprintf("the write to %q has outlived its purge", write.key)
+		}
+	}
+	return ""
+}
