@@ -61,6 +61,12 @@ func (s *sight) guesses(r format.Ref) bool {
 	return r.Seq < s.unnamed[r.Author] && s.certain.mayHave(r) && !s.names(r)
 }
 
+// SeenBy returns the test of whether a snapshot has seen a revision, or may have so that a merge would hold it for good.
+func (l *Lineage) SeenBy(s *Summary) func(format.Ref) bool {
+	sight := l.sight(s)
+	return func(r format.Ref) bool { return sight.names(r) || sight.guesses(r) }
+}
+
 func (s *sight) includes(k *format.Revision) bool {
 	return !slices.ContainsFunc(k.Parents, func(tip format.Ref) bool { return !s.certain.Has(tip) })
 }

@@ -36,7 +36,7 @@ func (r *Replica) unerased() *erasure {
 	}
 	pieces := r.eraseSeals(all, r.sealsIn(r.graph.Under(r.graph.Frontier())))
 	for _, k := range r.checkpointsThat(final.spares) {
-		pieces = append(pieces, r.addCheckpoint(all, k)...)
+		pieces = append(pieces, r.addSpared(all, k, final)...)
 	}
 	r.addPieces(all, r.storedOf(pieces))
 	all.attachments = r.storedOf(all.attachments)

@@ -165,6 +165,16 @@ func TestAFolderWithHolesHandsOverItsErasedPurges(t *testing.T) {
 	again.expectHeld(heldPurge, "mail password", "mail "+records.FieldPath)
 }
 
+// takeOnlyCheckpointOf has another device sign a checkpoint, and takes that without the edits that it stands for.
+func (f *folder) takeOnlyCheckpointOf(from *folder) *checkpoint {
+	k := f.storeCheckpoint(from.signCheckpoint(unaltered))
+	for _, h := range k.essentialChunks() {
+		f.storeChunk(h, from.readChunk(h))
+	}
+	f.crossGap(k)
+	return k
+}
+
 func TestAPurgeThatCameAcrossAGapIsHandedOverBeforeItIsErased(t *testing.T) {
 	laptop := firstFolder(t)
 	laptop.set("bank", "old")
@@ -172,12 +182,7 @@ func TestAPurgeThatCameAcrossAGapIsHandedOverBeforeItIsErased(t *testing.T) {
 	phone, desk := laptop.pair("phone", nil), laptop.pair("desk", nil)
 	phone.take(laptop)
 	desk.purge("bank")
-	k := desk.checkpoint(desk.signCheckpoint(unaltered).Hash)
-	stored := phone.storeCheckpoint(k.Revision)
-	for _, h := range k.essentialChunks() {
-		phone.storeChunk(h, desk.readChunk(h))
-	}
-	phone.crossGap(stored)
+	stored := phone.takeOnlyCheckpointOf(desk)
 	if phone.expect([]string{"kept"}); stored.Erased {
 		t.Fatal("the phone has erased")
 	}

@@ -24,9 +24,8 @@ func (f *finality) mustTrim(k *checkpoint) bool { return f.spares(k) && !f.below
 // waitsToTrim reports whether erasing to a checkpoint must wait for the keys. The store says meanwhile that it has final history.
 func (r *Replica) waitsToTrim(k *checkpoint) bool {
 	final := r.finality()
-	return r.author == nil && slices.ContainsFunc(r.checkpoints, func(earlier *checkpoint) bool {
-		return r.supersedes(k, earlier) && final.mustTrim(earlier)
-	})
+	mustTrim := func(earlier *checkpoint) bool { return r.supersedes(k, earlier) && final.mustTrim(earlier) }
+	return r.author == nil && (slices.ContainsFunc(r.checkpoints, mustTrim) || final.mustTrimSealIn(r.setOf(k)))
 }
 
 // addSpared adds a superseded checkpoint to an erasure, and returns the chunks of its snapshot that the caller must add.
@@ -46,11 +45,15 @@ func (r *Replica) addSpared(e *erasure, k *checkpoint, final *finality) []format
 	if err != nil {
 		return whole // It may be a later release's, and the last copy.
 	}
+	r.addTrimmedPieces(e, k.Hash, pieces)
+	return k.summaryChunks()
+}
+
+func (r *Replica) addTrimmedPieces(e *erasure, k format.Hash, pieces [][]byte) {
 	key := sortedKeyIDs(r.keys)[0]
 	for _, piece := range pieces {
-		e.add(kv.Meta, append([]byte(trimmedKey), k.Hash[:]...), r.keys.Seal(r.cfg.Rand, key, r.trimmedContext(k.Hash), piece))
+		e.add(kv.Meta, append([]byte(trimmedKey), k[:]...), r.keys.Seal(r.cfg.Rand, key, r.trimmedContext(k), piece))
 	}
-	return k.summaryChunks()
 }
 
 // addTrimmed takes an entry of an AtticFile into a past, if it is such a piece.

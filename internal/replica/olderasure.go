@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
@@ -30,21 +29,30 @@ func (r *Replica) aloneWithSealUnder(k *checkpoint) bool {
 	})
 }
 
-// sealsIn returns the chunks of the stored seals in a set that are not final.
-func (r *Replica) sealsIn(set history.Set) (all []sealChunks) {
+type storedSeal struct {
+	node *history.Node
+	sealChunks
+}
+
+// sealsIn returns the stored seals in a set that are not final.
+func (r *Replica) sealsIn(set history.Set) (all []storedSeal) {
 	final := r.finality()
 	for _, n := range sealsAmong(r.graph.Log()) {
 		if set.Has(n.Ref) && !final.hasSeal(n) {
-			all = append(all, r.chunksOfSeal(n))
+			all = append(all, storedSeal{n, r.chunksOfSeal(n)})
 		}
 	}
 	return all
 }
 
 // eraseSeals adds the attachments of some seals to an erasure, and returns the chunks that must move to the attic.
-func (r *Replica) eraseSeals(e *erasure, seals []sealChunks) (moved []format.Hash) {
-	for _, chunks := range seals {
-		moved, e.attachments = append(moved, chunks.essential...), append(e.attachments, chunks.attachments...)
+func (r *Replica) eraseSeals(e *erasure, seals []storedSeal) (moved []format.Hash) {
+	final := r.finality()
+	for _, seal := range seals {
+		e.attachments = append(e.attachments, seal.attachments...)
+		if above := final.above(seal.node); above == nil || !r.addAbove(e, above) {
+			moved = append(moved, seal.essential...)
+		}
 	}
 	return moved
 }
@@ -67,15 +75,8 @@ func (r *Replica) pastOfSeals(p *past) (applies func(format.Ref) bool, snapshots
 		}
 	}
 	p.edits = append(p.edits, legacy.EditsIn(seals)...)
-	bases := legacy.BasesIn(seals)
-	slices.SortStableFunc(bases, func(a, b *format.Revision) int { return cmp.Compare(a.Time, b.Time) })
-	for _, k := range bases {
-		if snapshot, _ := r.openOld(r.keys.Opener(), k, chunk); snapshot != nil {
-			snapshots = append(snapshots, records.Base{Snapshot: snapshot, Saw: legacy.Summarize(k).Names})
-		}
-	}
 	newApplies, oldApplies := r.applier(), r.oldShown()
-	return func(ref format.Ref) bool { return oldApplies(ref) || r.graph.Holds(ref) && newApplies(ref) }, snapshots
+	return func(ref format.Ref) bool { return oldApplies(ref) || r.graph.Holds(ref) && newApplies(ref) }, r.oldSnapshots(p, seals)
 }
 
 func (r *Replica) pastChunks(p *past) func(format.Hash) []byte {

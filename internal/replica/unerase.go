@@ -21,6 +21,7 @@ type past struct {
 	seals       []*format.Revision
 	pieces      map[format.Hash][]byte // those that are in the attic
 	floor       [][]byte
+	oldBases    []*format.Revision       // of seals that were taken apart
 	trimmed     map[format.Hash][][]byte // the pieces of some checkpoints, in place of their own
 }
 
@@ -113,6 +114,7 @@ func (r *Replica) addErased(p *past, erased []kv.Write) {
 				p.floor = append(p.floor, piece)
 			}
 			r.addTrimmed(p, w)
+			r.addOldBase(p, w)
 		default:
 		}
 	}

@@ -12,7 +12,7 @@ State: fixed
 **Fix** (`internal/replica/final_trim.go`). Such a snapshot goes to the attic without the changes from under the line, sealed anew. `undo --paper` passed over just those, so it finds all that it did.
 A locked device waits to erase until it is next unlocked, and meanwhile `purge --now` says that the store still has the history.
 
-**Left.** The seal, which is [still open](L5-a-later-seal-takes-final-bytes-to-the-attic.md): its edits and snapshots are in version 1's form, and there was no time to trim those.
+**Left.** The seal, which was [fixed later](L5-a-later-seal-takes-final-bytes-to-the-attic.md): its edits and snapshots are in version 1's form, and there was no time to trim those.
 
 **Tests.** `TestAPeersSnapshotGoesToTheAtticWithoutWhatIsFinal`, which is the known-bug test with a locked run added, and `TestAPurgeIsUndoneFromATrimmedSnapshot`, seen to fail when the trimmed pieces are not read.
 `TestAPurgedPasswordLeavesNoBytesOnAnyDisk` searches the raw bytes of every file of every device with every key, in eight situations, after `purge --now` and after 30 days. It found nothing more.

@@ -11,6 +11,6 @@ So the remover's own snapshot turned suspect. Keeps chose their tips in the same
 
 **Fix.** A cut or a keep also lists each seal's and summary's own tips, where its other tips cover them. That vouches for nothing more. Letting the merge read unusable summaries would have let a thief supply ancestry.
 
-**Test.** `upgrade-cut-tip-out-of-reach` failed 11 of its 20 seeds. No test shows it for a keep.
+**Test.** `upgrade-cut-tip-out-of-reach` failed 11 of its 20 seeds. `TestAKeepNamesAnOldTipThatAMergeCanReach` was added later, and fails without the further tips of a keep.
 
 **Cost.** A few more tips in such an act; the format is unchanged. A cut that 49c67af has signed stays as it is, and its held values must be accepted.
