@@ -11,4 +11,7 @@ Reads warn meanwhile, and say to run that.
 
 **A fix, not tried.** Keep the unreadable edit whole beside a checkpoint that covers its successors. That changes what a checkpoint stands for, and so the format.
 
+**Considered, not built.** Cover the unreadable edit and list it as given up, which the format can say. A device that takes that checkpoint would neither fetch the edit nor warn of it, and 49c67af would erase it.
+If it was a lost device's real password, `recover --keep-others` there would miss it: the [loss](../last-losses.md) that the rule ended. What stays now is only what the stolen device wrote after the theft.
+
 **Test.** `TestWhatAThiefWroteAfterARubbishKeyIsErasedWhenPurged`, expected to fail. It first passes without the rubbish.

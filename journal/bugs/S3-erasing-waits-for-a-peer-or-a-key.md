@@ -18,4 +18,13 @@ A checkpoint over holes gives up edits that the unread snapshot may have (`only-
 
 **Considered, not tried.** Erasing if the only local edits are purges would seldom apply. Keeping the local edits and erasing the rest needs a checkpoint that has the purge and not its author's earlier edits, which the format cannot say.
 
+**The first wait is itself a promise.** [The manual](../../docs/history.md#erasing) says that a device never erases while an edit of its own in the set is on no peer. The purge is such an edit, and is in the set.
+So with the only peer away, no rule keeps both that promise and the seven days.
+
+**Tried: ending that wait after the seven days.** In a scratch build, 150 seeds each of plain, `--turns` and `--tangles` scripts gave the same results as before.
+With the device then removed, a peer that had taken its checkpoint first still held its one new password, now by salvaging. By a reading, the device's purges and the values that it had replaced meanwhile would be lost, since a snapshot shows neither as held.
+It was not taken: it breaks the other promise, and trades a value on disk for a lost edit.
+
+**The second wait** cannot end without the key. The snapshot may be the only copy of edits that apply, and nobody who cannot open it can take a purged value out of it, or tell that it has none.
+
 **Tests.** The known scripts `erasing-waits-for-the-only-peer` and `erasing-waits-for-a-key`.
