@@ -31,7 +31,7 @@ func (r *Replica) noteSummarized(e *estate, lacks []format.Ref) {
 }
 
 func (e *estate) spineChunks() []format.Hash {
-	return history.Spine(slices.Concat(e.Spines...)).Chunks()
+	return slices.Concat(e.Spines...).Chunks()
 }
 
 func (e *estate) oldSummaries() (summaries []*legacy.Summary) {
