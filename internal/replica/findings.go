@@ -183,15 +183,10 @@ func (r *Replica) Acknowledge(id string) error {
 // announceAct tells the owner of a newly stored act. What happened before a device
 // joined is not news to it.
 func (r *Replica) announceAct(rev *format.Revision) {
-	change := func(target format.DeviceID) {
-		if r.roster.Get(target) != nil {
-			r.Report(Finding{Kind: Membership, Devices: []format.DeviceID{rev.Author, target}, Detail: rev.Kind.String()})
-		}
-	}
 	switch {
 	case r.state.Joining != nil:
 	case rev.Kind == format.Admit:
-		change(rev.Op.Device.ID())
+		r.announceChange(rev, rev.Op.Device.ID())
 	case rev.Kind == format.Servers:
 		r.announceServers(rev)
 	case rev.Kind == format.HandOver && len(rev.Op.Brought) > 0 && rev.Op.Salvaged:
@@ -199,18 +194,28 @@ func (r *Replica) announceAct(rev *format.Revision) {
 	case rev.Kind == format.HandOver && len(rev.Op.Brought) > 0:
 		r.Report(Finding{Kind: Membership, Devices: []format.DeviceID{rev.Author}, Detail: rev.Kind.String()})
 	case rev.Kind == format.Approve:
-		change(*rev.Op.Target)
+		r.announceChange(rev, *rev.Op.Target)
 	case rev.Kind == format.Keep && rev.Author != r.id && !rev.Op.Late:
 		// A stolen device can sign one while it is locked.
 		for _, cut := range rev.Op.Cuts {
 			if cut.Tips != nil {
-				change(cut.Device)
+				r.announceChange(rev, cut.Device)
 			}
 		}
 	case rev.Kind == format.Remove && !r.roster.Void(rev) && rev.Op.Repeats == nil:
-		for _, cut := range rev.Op.Cuts {
-			change(cut.Device)
-		}
+		r.announceRemoval(rev)
+	}
+}
+
+func (r *Replica) announceRemoval(rev *format.Revision) {
+	for _, cut := range rev.Op.Cuts {
+		r.announceChange(rev, cut.Device)
+	}
+}
+
+func (r *Replica) announceChange(rev *format.Revision, target format.DeviceID) {
+	if r.roster.Get(target) != nil {
+		r.Report(Finding{Kind: Membership, Devices: []format.DeviceID{rev.Author, target}, Detail: rev.Kind.String()})
 	}
 }
 
@@ -230,10 +235,13 @@ func (r *Replica) standingChanged(before *membership.Roster) {
 		}
 	}
 	r.reportOutlived(before)
+	r.announceRepeats(before)
 	switch was, is := before.Get(r.id), r.Self(); {
 	case was == nil || was.Standing() == is.Standing():
 	case is.Paired():
 		r.resolve(Unpaired, r.id)
+		// One letter may bring a suspension and then the approval that ends it.
+		r.out.Findings = slices.DeleteFunc(r.out.Findings, func(f Finding) bool { return f.Kind == Unpaired })
 		r.cfg.Observer.Readmitted()
 	default:
 		r.Report(Finding{Kind: Unpaired, Devices: []format.DeviceID{r.id}})

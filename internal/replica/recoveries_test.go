@@ -114,3 +114,60 @@ func TestARetiredMachinesRemovalDoesNotBlameTheFolderThatWasCopiedFromIt(t *test
 		t.Errorf("pairing the laptop again would let in %d devices; blamed: %v", len(dropped), blamed)
 	}
 }
+
+// forgeRemoval signs a removal as a thief's own program would.
+func (d *device) forgeRemoval(op *format.Op) *format.Revision {
+	secret, header := crypt.NewSecret(rand.Reader), d.forge(format.Header{Kind: format.Remove, Parents: d.Graph().Frontier(), Op: op}).Header
+	return format.NewRevision(d.Vault(), header, secret[:], d.keys.Author.Sign)
+}
+
+func (d *device) announcesRemovalBy(signer *device) bool {
+	return slices.ContainsFunc(d.Findings(), func(f replica.Finding) bool {
+		return f.Kind == replica.Membership && f.Detail == format.Remove.String() && f.Devices[0] == signer.ID()
+	})
+}
+
+// The thief names a removal that he sends before or after, and strikes the NAS or the removed device that had paired it.
+func TestARemovalThatPassesForARepeatIsAnnounced(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ repeatFirst, throughSponsor bool }{{false, false}, {true, false}, {false, true}} {
+		v, d := newVault(t, 3)
+		laptop, thief, retired := d[0], d[1], d[2]
+		nas, _ := retired.welcome("nas")
+		meet(laptop, thief, retired, nas)
+		v.ok(laptop.Remove(retired.ID()))
+		laptop.commit()
+		meet(laptop, thief, nas)
+		target := nas.ID()
+		if c.throughSponsor {
+			target = retired.ID()
+		}
+		harmless := thief.forgeRemoval(new(format.Op))
+		acts := []*format.Revision{harmless, thief.forgeRemoval(&format.Op{Cuts: []format.Cut{{Device: target}}, Repeats: []format.Hash{harmless.Hash}})}
+		if c.repeatFirst {
+			slices.Reverse(acts)
+		}
+		for _, a := range acts {
+			thief.send(laptop, thief.Enclose(new(format.Letter), []*format.Revision{a}, nil))
+		}
+		if laptop.peer(nas) == nil && !laptop.announcesRemovalBy(thief) {
+			t.Errorf("%+v: the NAS is out, and the laptop says nothing of it", c)
+		}
+	}
+}
+
+func TestAnHonestRepeatIsNotAnnounced(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 4)
+	laptop, thief, nas, tablet := d[0], d[1], d[2], d[3]
+	v.at(time.Hour, func() { v.ok(thief.Remove(nas.ID())) })
+	thief.commit()
+	meet(thief, tablet)
+	v.ok(tablet.Remove(thief.ID()))
+	tablet.commit()
+	meet(tablet, laptop)
+	blamesTablet := func(f replica.Finding) bool { return slices.Equal(f.Devices, []format.DeviceID{tablet.ID(), nas.ID()}) }
+	if !laptop.Roster().Get(nas.ID()).RemovedBy(tablet.ID()) || slices.ContainsFunc(laptop.Findings(), blamesTablet) {
+		t.Errorf("the laptop lacks the repeat, or announces it: %v", laptop.Findings())
+	}
+}

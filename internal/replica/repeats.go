@@ -74,3 +74,27 @@ func (r *Replica) repeatCarriedRemovals() error {
 	}
 	return nil
 }
+
+// announceRepeats tells the owner of the repeats that have just taken effect, if a device would be paired without them.
+// An honest one is no news, but a thief can mark any removal as a repeat.
+func (r *Replica) announceRepeats(before *membership.Roster) {
+	stood := map[format.Hash]bool{}
+	for _, a := range before.Of(format.Remove) {
+		stood[a.Hash] = !before.Void(a)
+	}
+	fresh := func(a *format.Revision) bool {
+		return a.Kind == format.Remove && a.Op.Repeats != nil && !stood[a.Hash] && !r.roster.Void(a)
+	}
+	if r.state.Joining != nil || !slices.ContainsFunc(r.roster.Acts, fresh) {
+		return
+	}
+	without := r.rosterOf(slices.DeleteFunc(slices.Clone(r.roster.Acts), fresh))
+	if !slices.ContainsFunc(without.Members, func(m *membership.Member) bool { return m.Paired() && !r.roster.Get(m.ID).Paired() }) {
+		return
+	}
+	for _, a := range r.roster.Acts {
+		if fresh(a) {
+			r.announceRemoval(a)
+		}
+	}
+}
