@@ -7,7 +7,10 @@ import (
 )
 
 // A recovery that keeps the other devices gives one folder new keys, as a renewal does. The paper key signs it, so no
-// cut of the old identity can make it late. A removal that has missed it therefore removes the new identity too.
+// cut of the old identity can make it late. One rule decides what becomes of it: a verdict on the folder that knew nothing
+// of the recovery, and has the later time, removes the new identity too. With the earlier time it is Outlived, which the
+// owner is told. A verdict is a removal by which someone whom the folder had not shut out judged it. So it is not one that only
+// replaces keys or repeats another, nor one by the new identity, nor one whose signer only replaced keys have admitted.
 
 // Predecessor returns the device whose folder an admission gave new keys, by a renewal or by such a recovery, or nil.
 func (r *Roster) Predecessor(admission *format.Revision) *Member {

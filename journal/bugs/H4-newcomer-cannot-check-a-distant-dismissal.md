@@ -13,5 +13,7 @@ State: open
 **How far it goes.** It also needs a sponsor that vanishes between the welcome and the first sync. The newcomer then stays joining, and neither reads nor writes. Once it reaches its sponsor it is told.
 Until then the links from it to the removed device are on no device that it can reach, so no message between it and its peers can prove anything.
 A fix must put a short digest of every unconfirmed admission in the welcome, whose form 49c67af reads strictly. That has not been tried.
+It would also need a standing that no stored act shows, and a way for peers to choose the removal for a stranger whose sponsor they do not know.
+Having the sponsor refuse until some peer has confirmed its chain does not help: here the removed device has. Waiting for every peer would end all pairing beside one that is switched off.
 
 **Test.** `lab/sim/known/distant-dismissal.txt`. The scenario `distant-dismissal-by-the-sponsor` shows that the sponsor ends it.

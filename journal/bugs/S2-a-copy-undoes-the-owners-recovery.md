@@ -15,5 +15,6 @@ and never read the cut that came with it. Taking the paper key's cut with it was
 `introduce` now tries once more with all the cuts of replaced keys that the letter has.
 
 **Tests.** The scenarios `copy-renews-after-a-recovery`, `copys-machine-removes-recovered-keys` and `copys-machine-removes-renewed-keys`.
+A repeat of his postdated renewal did the same, and reaches no recovery either: `TestARepeatedRemovalDoesNotReachARecovery`.
 
 **Cost.** One more walk over the admissions for each recovery that some removal has missed; not measured.

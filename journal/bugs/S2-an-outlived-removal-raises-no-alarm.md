@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Only the device whose present keys had signed the removal raised it.
 
-**Fix.** Every other device raises it when it learns of both, unless it is still joining.
+**Fix.** Every other device raises it when it learns of both, unless it is still joining. That the phone stays paired is [open](S2-a-recovery-outlives-a-removal-by-its-clock.md).
 
 **Tests.** `TestARecoveryThatOutlivesThePaperKeysRemovalRaisesAnAlarm` and the scenario `renewed-remover-misses-a-recovery`.
 

@@ -10,6 +10,7 @@ or if the sponsor had repeated the thief's removal of the folder.
 **Causes.** The old machine counted as one of the folder's own identities. A repeat counted as the owner's word that the folder was the stolen one.
 
 **Fix.** Only keys that a renewal or recovery has removed are the folder's own. A repeat blames nobody.
+The first also mends a folder that was blamed for the removal of the machine it had been copied from: `TestARetiredMachinesRemovalDoesNotBlameTheFolderThatWasCopiedFromIt`.
 
 **Tests.** `TestAFolderKeepsItsVerdictOnTheMachineThatItWasCopiedFrom`, `TestARepeatedRemovalOfAFolderDoesNotBlameIt`.
 

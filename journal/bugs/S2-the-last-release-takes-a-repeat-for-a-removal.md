@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** Only a removal with a date that is yet to come is repeated, as before.
 
-**What is left.** If the thief's clock was ahead, a device on 49c67af still keeps his victim out until it is upgraded. Without the mark on repeats, every device would, and his late edits could apply.
+**What is left.** If the thief's clock was ahead, a device on 49c67af still keeps his victim out until it is upgraded. Without the mark on repeats, every device would, and his late edits could apply. That is [open](S2-the-last-release-misreads-two-kinds-of-removal.md).
 
 **Test.** `TestARemovalWithATrueDateIsNotRepeated`.
 

@@ -12,7 +12,7 @@ State: fixed
 
 **Not chosen.** The earliest time, or the smallest cut of any signer. A thief's own machine could sign either, and so bring back a device that the target had rightly removed.
 
-**What is left.** If the first remover was paired through the stolen device, run the command on that remover.
+**What is left.** If the first remover was paired through the stolen device, the command must be run on that remover. That is [open](S2-a-first-remover-that-the-stolen-device-paired.md).
 
 **Test.** `TestThePaperKeyOnASecondRemoverBringsBackTheVictim`.
 

@@ -9,5 +9,6 @@ State: open
 **Cause.** The cut of the old keys lacks the pairing, and only the phone says that it came in time.
 
 **Why it is open.** A machine that a thief pairs with the old keys after the renewal says exactly the same.
+Syncing first [lets his machine in](W-renewal-of-an-unnoticed-restore-suspends-others.md). Nor could `renew` know to wait: this disk has no peer, like that of a vault with one device.
 
 **Test.** `lab/sim/known/renewal-suspends-the-only-peer.txt`.

@@ -13,6 +13,10 @@ are suspended, their edits are held, and a server list that it had set is undone
 That [approved a thief's machine](S2-a-renewal-approves-a-thiefs-machine.md), even with right clocks. (A forgotten act was first known by a number above the cut's. The renewal itself uses that number again.)
 
 **Why it is open.** A pairing that the disk has forgotten, and one that a thief made with a copy of its keys, are the same to every device, whenever they were made. Only the owner knows, and `status` names the device and `devices approve`.
-Letting a keep count by itself would let a stolen locked device admit. Refusing until a peer has been heard would stop the renewal of a device whose peers are gone, and would take in the thief's pairing as the folder's own.
+Letting a keep count by itself would let a stolen locked device admit.
+
+**Tried: syncing first.** The tester's script for the undone fix was run with a `sync` before the `renew`, on the real programs. The thief's machine stayed paired, his password applied, and he read the next one, with no alarm.
+The folder takes in whatever its old keys have signed, and its cut then lists that. Refusing until a peer has been heard has the same end, and also stops the renewal of a device whose peers are gone.
+So each way of sparing the forgotten phone spares the thief's machine. Suspending both and asking the owner is the cautious side.
 
 **Tests.** `TestRenewingADiskThatWasPutBackLeavesTheOthersPaired`, and `renewed-after-an-unnoticed-restore.txt` and `recovered-after-an-unnoticed-restore.txt` in `lab/sim/known`. They pass while the bug shows.
