@@ -92,7 +92,8 @@ func (r *Replica) noteSlips(last int64) {
 	if r.behind(last) > 0 {
 		// One during which nothing was stored must not push out one that matters.
 		slips := slices.DeleteFunc(r.state.Slips, func(s slip) bool { return s.Until != 0 && s.Pos == r.state.Pos })
-		r.state.Slips = append(slips[max(len(slips)+1-maxSlips, 0):], slip{Pos: r.state.Pos, From: last})
+		slips = append(slips, slip{Pos: r.state.Pos, From: last})
+		r.state.Slips = slips[max(len(slips)-maxSlips, 0):]
 	}
 }
 
