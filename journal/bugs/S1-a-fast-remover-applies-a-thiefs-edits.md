@@ -18,6 +18,7 @@ A [slow remover](W5-slow-remover-holds-a-synced-edit.md) still gets no allowance
 
 **What is left.** A difference that the device has not measured: under five minutes, new since the two last exchanged statements within a minute, or that of the paper key or of keys that it has not met.
 The edit then reached it, by every clock that it can read, before the removal was signed, just as the owner's last edit does. Keeping nothing would hold every synced edit that a remover had missed.
+A device on 49c67af still keeps such an edit. Its programs open a folder and a backup that have the new entry, and then apply the edit.
 
 **Tests.** The scenario `fast-remover`. `lab/sim/known/unmeasured-fast-remover.txt` shows what is left.
 
