@@ -34,7 +34,8 @@ func (r *Replica) acknowledger(author format.DeviceID) func(*history.Node) bool 
 func (r *Replica) highestHole(p *Peer, row *format.Row) uint64 {
 	highest := row.Hole
 	for _, k := range r.basesOf(p) {
-		if slices.Contains(r.usable, k) || !slices.Contains(p.Stated.Uses, k.Hash.Short()) {
+		// A locked peer goes on using a false checkpoint beside its replacement, but that leaves it no holes.
+		if slices.Contains(r.usable, k) || !slices.Contains(p.Stated.Uses, k.Hash.Short()) || r.startsFrom(p, k) {
 			continue
 		}
 		if k.Verdict == refuted || !r.checkpointApplies(k, r.applier()) {
