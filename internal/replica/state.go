@@ -66,6 +66,8 @@ type state struct {
 	// if there were several or the peer lacked an edit.
 	PeerUnpaired *int64          `cbor:"80,keyasint,omitempty"`
 	Unpairer     format.DeviceID `cbor:"85,keyasint,omitzero"`
+	// RemovedPeers are the peers that were removed in that week, and not just suspended.
+	RemovedPeers []format.DeviceID `cbor:"187,keyasint,omitempty"`
 	// UnpairedAt is the position up to which that peer had every edit, unless Unpairer is zero.
 	UnpairedAt uint64 `cbor:"87,keyasint,omitempty"`
 	// Rejudged is false in a store of an earlier release, until it has signed for what that applied.
