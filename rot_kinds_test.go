@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/store"
 	"keystead.example/keystead/internal/wire"
@@ -204,8 +203,12 @@ func TestASpineThatRotsWhileAPeerIsBehindItIsFetchedAgain(t *testing.T) {
 	w.eraseWithout(all[:2], "junk")
 	w.ok(d.Close())
 	w.rotAndNotice(d, slices.MinFunc(w.chunksOf(d), func(a, b []byte) int { return len(a) - len(b) }))
-	_ = d.Sync(t.Context())
-	knownbug.Shows(t, "L7-a-rotted-spine-beside-a-lagging-peer", d.Verify())
+	d.Connect()
+	w.eventually("the repair", func() bool { return d.Verify() == nil })
+	w.set(d, "bank", "newer")
+	w.reopen(all[2])
+	all[2].Connect()
+	w.eventuallyShows(all[2], "bank", "newer")
 }
 
 func TestRotFailsOnlyWhatNeedsIt(t *testing.T) {

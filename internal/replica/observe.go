@@ -22,8 +22,12 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 		m.refuse(errStatement)
 		return
 	}
-	p.incomplete = !r.completeAfter(p.Stated, s)
+	incomplete := !r.completeAfter(p.Stated, s)
 	frontier := s.Frontier()
+	if slices.ContainsFunc(frontier, r.liesInRot) {
+		return // It cannot be compared yet. The peer's next one will be.
+	}
+	p.incomplete = incomplete
 	r.traceExchange(p, s.Counter, frontier)
 	moved := !slices.Equal(frontier, p.Frontier) || s.Roster != p.Stated.Roster || s.Restored != p.Stated.Restored ||
 		!slices.Equal(s.Bases, p.Stated.Bases) || !slices.Equal(s.Uses, p.Stated.Uses) || !slices.Equal(s.Holes, p.Stated.Holes)

@@ -100,6 +100,7 @@ func (r *Replica) noteRotted(among []format.Hash) error {
 		r.rotNews = true
 		if r.rotted[h] = inAttachment; r.isEssential(h) {
 			r.rotted[h] = inRecords
+			r.rereadFrontiers()
 		}
 	}
 	return nil
@@ -169,10 +170,11 @@ func (r *Replica) RottedInAttic() []format.Hash {
 
 // repaired takes up what a rotted chunk had put off, now that a sound copy has come.
 func (r *Replica) repaired(h format.Hash) {
-	if r.rotted[h] == inRecords {
+	essential := r.rotted[h] == inRecords
+	if delete(r.rotted, h); essential {
 		r.unreviewed, r.chores = true, true
+		r.rereadFrontiers()
 	}
-	delete(r.rotted, h)
 }
 
 // remakeSpines packs the rotted blocks of spines anew from the links of others. A peer that has gone on to a later

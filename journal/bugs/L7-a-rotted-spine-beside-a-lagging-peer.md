@@ -1,11 +1,11 @@
 # A rotted spine stops a device that must look inside it
 
-State: open
+State: fixed
 
 **Found by** a test that was written for the [fix of rotted chunks](L7-a-rotted-chunk-is-not-fetched-again.md).
 
-**How it shows.** A bit rots in a checkpoint's spine, on a device one of whose peers has been off since before that checkpoint. Every step fails with "a chunk has rotted", so the device never gets online to fetch it.
-Nothing wrong is shown, signed or sent. By a reading, the same holds where the block is of a chain that has forked, since a start reads those.
+**How it showed.** A bit rots in a checkpoint's spine, on a device one of whose peers has been off since before that checkpoint. Every step fails with "a chunk has rotted", so the device never gets online to fetch it.
+Nothing wrong is shown, signed or sent.
 
 A save also fails while the spine is rotted, since choosing its key looks there. That ends with the repair, but each try takes the device offline for 5 s.
 
@@ -13,6 +13,12 @@ A save also fails while the spine is rotted, since choosing its key looks there.
 
 **Tried.** Putting off each reader in turn cured upkeep, reads and the warning about a sponsor. It cannot cure this one. To answer "not held" would report a fork that is none. To answer "held" would hide one, and count edits as synced on a false branch.
 
-**Not tried.** A state in which a device only asks for chunks, and takes in and states nothing else. Or a second copy of each block in the store.
+**Fix.** There is a third answer: that the peer has not spoken. While a block is rotted, a stored statement counts without its tips inside that block, so it acknowledges nothing by them.
+A new statement with such a tip is passed over, as if it had been lost on the way. Both are compared in full once the block is back (`replica/rot_tips.go`).
 
-**Test.** `TestASpineThatRotsWhileAPeerIsBehindItIsFetchedAgain`, as a known bug.
+**Limits,** by a reading. A request from the lagging peer itself still fails a step while the block is rotted, and so delays the repair. The block of a chain that has forked is read at each start,
+so rot there is refused as damage to the store, like rot in the log.
+
+**Test.** `TestASpineThatRotsWhileAPeerIsBehindItIsFetchedAgain`, which was expected to fail. It now also brings the lagging peer up to date.
+
+**Cost.** A fork that only such a statement shows is flagged with the first one after the repair.
