@@ -86,6 +86,29 @@ func (r *Replica) scopeWith(found recovered) *scope {
 	return &scope{frontier: r.graph.Frontier(), replaying: merged, makesUp: true}
 }
 
+// showsAhead reports whether the records have the given-up edits that are stored, ahead of any checkpoint. A restored
+// device signs none until a peer has refilled it, and that peer may never come.
+func (r *Replica) showsAhead() bool { return r.IsRestored() && r.stillWithout() != nil }
+
+// showGivenUp merges those edits into the records.
+func (r *Replica) showGivenUp() {
+	if !r.showsAhead() {
+		return
+	}
+	if found := r.findGivenUp(); found.any() {
+		if s := r.scopeWith(found); s != nil {
+			r.records = s.state
+		}
+	}
+}
+
+// restoredChanged follows the start or the end of being restored.
+func (r *Replica) restoredChanged() {
+	if r.stillWithout() != nil {
+		r.records, r.out.Changed, r.state.Uncounted = nil, true, true
+	}
+}
+
 // aloneWithMadeUp reports whether this device has merged given-up edits into a checkpoint that no peer uses yet.
 // Peers held those edits as links all along, so their tips do not tell.
 func (r *Replica) aloneWithMadeUp() bool {

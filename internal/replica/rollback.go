@@ -57,6 +57,7 @@ func (r *Replica) rolledBack(counter uint64) {
 		}
 		r.counter += firstLeap - laterLeap
 		r.state.Lease, r.state.Restored, r.mustSave, r.out.StatusChanged = r.counter, r.counter+1, true, true
+		r.restoredChanged()
 	}
 	r.state.Copy.Leap = r.counter
 	r.cfg.Observer.RolledBack(r.leapt)
@@ -71,6 +72,7 @@ func (r *Replica) CatchUp() {
 	refilled := func(p *Peer) bool { return r.refills(p) && !r.MustFetchFrom(p) }
 	if r.state.Restored != 0 && (len(r.peers) == 0 || slices.ContainsFunc(r.peers, refilled)) {
 		r.state.Restored, r.chores, r.mustSave = 0, true, true
+		r.restoredChanged()
 		r.advanced()
 		r.handOver(r.asSelf())
 	}

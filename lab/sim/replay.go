@@ -52,7 +52,8 @@ func (w *world) checkRecords(d *device, c *core.Core) (mustWarn bool) {
 	holes, omitted := w.holes(disk, used), w.omitted(disk, c.ID(), used)
 	old := w.mergeOld(disk, c.ID(), disk.holds, used)
 	provisional := w.provisional(d, c)
-	if holes.empty() && old.salvaged.empty() && provisional.empty() {
+	ahead := c.IsRestored() && !omitted.empty() // It shows the given-up edits that it has.
+	if holes.empty() && old.salvaged.empty() && provisional.empty() && !ahead {
 		w.checkSameRecords(d, premises{disk.holds.key(), disk.acts.key(), used.key(), omitted.union(old.edits).union(old.read).key()}, state)
 	}
 	applied := w.applied(disk.holds, disk.acts).union(old.applied).union(provisional)
