@@ -13,6 +13,6 @@ The whole history agrees with the device: the tip descends from those edits. The
 
 **Tried before.** A trial was not taken, since it would have hidden [a fault of the product](W6-removal-holds-old-passwords.md). That is fixed, and has its own scenario.
 
-**What is left.** Other seeds of the same script [still fail](W6-a-recovered-device-disagrees-with-the-replay.md).
+Other seeds of the same script showed [the rest of the fault](W6-a-recovered-device-disagrees-with-the-replay.md).
 
 **Tests.** `upgrade-cut-tip-in-a-hole`, which failed 3 of its 20 seeds, and `upgrade-checkpoint-done-without`.

@@ -19,6 +19,8 @@ type homecoming struct {
 	shown []*write
 	// barred are the edits that must not apply, since another device had removed their author.
 	barred []*write
+	// own are the devices that the folder has been.
+	own []format.DeviceID
 }
 
 // rejoin has this device pair another's folder again, under a new identity. A stolen one is back with its owner.
@@ -40,7 +42,8 @@ func (d *device) rejoin(l *line) error {
 	old := must(core.Open(n.config()))
 	l.noteUnstoredSeals(n, old)
 	old.Unlock(l.keys[old.ID()].Author)
-	h := homecoming{heir: keys.Identity.ID(), barred: l.barred(old, d)}
+	h := homecoming{heir: keys.Identity.ID(), own: l.identitiesOf(old)}
+	h.barred = l.barred(h.own, d)
 	if state, err := old.Records(); err == nil {
 		current, _ := everything(state)
 		h.shown = slices.DeleteFunc(slices.Clone(l.writes), func(o *write) bool { return o.value == "" || !slices.Contains(current, o.value) })
@@ -59,12 +62,22 @@ func (d *device) rejoin(l *line) error {
 	return nil
 }
 
-// barred returns the edits whose author, as the sponsor knows, was removed by a device that the store has never been.
-func (w *world) barred(store *core.Core, sponsor *device) []*write {
+// identitiesOf returns the devices that a store has been, and those of an earlier one that it has yet to hand over.
+func (w *world) identitiesOf(store *core.Core) []format.DeviceID {
 	own := []format.DeviceID{store.ID()}
 	for a := store.Self().Admission; a.Kind == format.Admit && a.Op.Consent.Token != pairingToken; a = store.Roster().Get(a.Author).Admission {
 		own = append(own, a.Author)
 	}
+	for _, h := range w.homecomings {
+		if h.heir == store.ID() && store.HandingOver() {
+			own = append(own, h.own...)
+		}
+	}
+	return own
+}
+
+// barred returns the edits whose author, as the sponsor knows, was removed by a device that the store has never been.
+func (w *world) barred(own []format.DeviceID, sponsor *device) []*write {
 	return slices.DeleteFunc(slices.Clone(w.writes), func(o *write) bool {
 		return !slices.ContainsFunc(w.removals, func(r *revision) bool {
 			return sponsor.disk.acts.has(r) && removes(r, o.revision.Author) && !slices.Contains(own, r.Author)

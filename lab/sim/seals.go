@@ -204,6 +204,8 @@ func (w *world) mergeOld(disk *disk, id format.DeviceID, revisions, used set) (m
 					m.edits, bases = m.edits.union(w.setOf(r).intersect(w.edits)), bases.with(r)
 				}
 			}
+		default:
+			inHoles = inHoles.union(has.holds) // Its header has come, and its chunks have yet to.
 		}
 	}
 	m.salvaged = m.salvaged.minus(m.edits)
