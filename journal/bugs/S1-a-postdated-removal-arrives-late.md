@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** Any unlocked device repeats a postdated removal whose signer is unpaired and signed it too late (`internal/replica/repeats.go`).
 
-**What is left.** The repeat has the time at which an unlocked device first hears. Until then the machine's edits are in time, as they would be if it were still paired.
+**What is left.** The repeat [waits for an unlocked device](S1-a-postdated-removal-waits-for-an-unlock.md).
 
 **Test.** The scenario `postdated-removal-arrives-late`.
 
