@@ -10,6 +10,7 @@ import (
 // or purged a salvaged write did so in place of what it had replaced, and that blow is passed on.
 // saw reports whether other was made with knowledge of a revision.
 func (s *State) Salvage(other *State, saw, pass func(Origin) bool) {
+	s.reviveLinks(other, pass)
 	for _, c := range other.sorted(func(c *change) bool { return !c.spent && pass(c.src.Origin) }) {
 		if known := s.changes[c.id]; known != nil {
 			if known.copied && !known.applied() {
@@ -25,8 +26,47 @@ func (s *State) Salvage(other *State, saw, pass func(Origin) bool) {
 		src.standing = quarantined
 		replaced, guessed := s.replacedIn(other, c, saw)
 		raw := withMoreParents(c.without(c.dead), slices.Concat(replaced, s.absentAncestors(other, c), guessed))
-		if r := s.add(&change{id: c.id, hearsay: true, dead: c.dead, unknown: c.dead, raw: raw, src: &src}); r != nil {
+		salvaged, passesState := &change{id: c.id, hearsay: true, dead: c.dead, unknown: c.dead, raw: raw, src: &src}, s.passesState(c)
+		if r := s.add(salvaged); r != nil {
+			if passesState {
+				s.endStates(salvaged, other)
+			}
 			s.refresh(r)
+		}
+	}
+}
+
+// reviveLinks makes alive in other the old values that s lacks and has replaced, so that they are salvaged too. They
+// die again at once, and pass the blow on. Otherwise that would depend on which snapshot a device happens to have.
+func (s *State) reviveLinks(other *State, pass func(Origin) bool) {
+	for _, c := range other.changes {
+		if c.dead != 0 && s.changes[c.id] == nil && pass(c.src.Origin) {
+			if links := s.struck(c) & c.dead &^ c.blanks(); links != 0 {
+				c.dead, c.spent = c.dead&^links, false
+			}
+		}
+	}
+}
+
+// passesState reports whether s has replaced a change's state, which its snapshot has left out as no news.
+func (s *State) passesState(c *change) bool {
+	_, has := c.find(keyState)
+	writesState := func(child *change) bool {
+		w, ok := child.find(keyState)
+		return ok && (child.applied() || w.dead())
+	}
+	replaced := s.purged(c) || slices.Contains(s.blows[c.id], blowAt(c, keyState)) || slices.ContainsFunc(s.waiting[c.id], writesState)
+	return !has && c.blanks() != 0 && replaced
+}
+
+// endStates passes that blow on to those of its parents' states that other has replaced, and that are no news either.
+func (s *State) endStates(c *change, other *State) {
+	for p := range s.parentsOf(c) {
+		w, ok := p.find(keyState)
+		sameFamily := familyOf(p.header().record) == familyOf(c.header().record)
+		if theirs := other.changes[p.id]; ok && sameFamily && !w.notable() && (theirs == nil || theirs.dead&w.bit() != 0) {
+			p.kill(w.bit())
+			s.spread(p)
 		}
 	}
 }
@@ -40,8 +80,14 @@ func (s *State) replacedIn(other *State, by *change, saw func(Origin) bool) (ids
 	}
 	slices.SortFunc(live, byID)
 	lines := map[string]line{}
+	edited := s.struck(by) != 0 && !s.purged(by)
 	for _, w := range by.appendLive(nil) {
-		lines[w.key] = lineOf(w, other, s)
+		l := lineOf(w, other, s)
+		if edited && w.content() {
+			// A purge in other may have taken a concurrent value, which the author of that edit never saw.
+			l.mayGuess = Folder{State: other}.neverPurged
+		}
+		lines[w.key] = l
 	}
 	for _, c := range live {
 		theirs := other.changes[c.id]
@@ -79,6 +125,8 @@ type line struct {
 	breaksAt uint64
 	// twins lists the IDs of the write's record.
 	twins []uint64
+	// mayGuess, if not nil, picks the changes that can lie beyond a break.
+	mayGuess func(*change) bool
 }
 
 // lineOf follows a write of the first state back through the changes that either state knows.
@@ -105,7 +153,7 @@ func lineOf(last write, first, second *State) line {
 // mayLeadTo reports whether a change is in the line, or is of its record and old enough to lie beyond a break.
 func (l line) mayLeadTo(c *change) bool {
 	h := c.header()
-	return l.known[c.id] || h.clock < l.breaksAt && slices.Contains(l.twins, h.record)
+	return l.known[c.id] || h.clock < l.breaksAt && slices.Contains(l.twins, h.record) && (l.mayGuess == nil || l.mayGuess(c))
 }
 
 // withMoreParents returns a change's bytes with parents after its own.

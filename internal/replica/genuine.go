@@ -23,6 +23,8 @@ type provenance struct {
 	Purges []pastPurge `cbor:"5,keyasint,omitempty"`
 	// OtherHistory says that the old values in the snapshot, or in one that it was made from, are not those that it has merged.
 	OtherHistory bool `cbor:"6,keyasint,omitempty"`
+	// Lines say what the latest changes that the snapshot leaves out had replaced.
+	Lines [][]byte `cbor:"7,keyasint,omitempty"`
 }
 
 type pastPurge struct {
@@ -31,7 +33,7 @@ type pastPurge struct {
 	Change []byte
 }
 
-// pastPurgeBytes bounds what a checkpoint remembers of them, at about 500 records.
+// pastPurgeBytes bounds what a checkpoint remembers of them, at about 500 records, and of lines, at about 1,500 changes.
 const pastPurgeBytes = 64 << 10
 
 // trusted returns the tips of the revisions whose values a snapshot has on some checkpoint's word.
@@ -46,9 +48,11 @@ func (k *checkpoint) trusted() []format.Ref {
 func (r *Replica) madeFrom(inputs []*checkpoint, merged *records.State) provenance {
 	p := provenance{Merged: true}
 	var purges []pastPurge
+	var lines [][]byte
 	for _, k := range inputs {
 		p.Trusted, p.Stray = append(p.Trusted, k.trusted()...), p.Stray || k.Provenance.Stray
 		purges, p.OtherHistory = append(purges, k.Provenance.Purges...), p.OtherHistory || k.Provenance.OtherHistory
+		lines = append(lines, k.Provenance.Lines...)
 	}
 	inSnapshot := r.setOf(inputs...)
 	for _, made := range merged.PurgesMade() {
@@ -56,16 +60,22 @@ func (r *Replica) madeFrom(inputs []*checkpoint, merged *records.State) provenan
 			purges = append(purges, pastPurge{Ref: refOf(made.Origin), Change: made.Change})
 		}
 	}
-	room, seen := pastPurgeBytes, map[string]bool{}
-	for _, purge := range slices.Backward(purges) {
-		if key := string(format.Encode(&purge)); !seen[key] && len(key) <= room {
-			p.Purges, room, seen[key] = append(p.Purges, purge), room-len(key), true
-		}
-	}
-	slices.Reverse(p.Purges)
+	p.Purges, p.Lines = latestThatFit(purges), latestThatFit(append(lines, merged.ForgottenLines()...))
 	slices.SortFunc(p.Trusted, format.Ref.Compare)
 	p.Trusted = r.graph.Ends(slices.Compact(p.Trusted))
 	return p
+}
+
+// latestThatFit returns the last of some items, once each, up to pastPurgeBytes.
+func latestThatFit[T any](items []T) (kept []T) {
+	room, seen := pastPurgeBytes, map[string]bool{}
+	for _, item := range slices.Backward(items) {
+		if key := string(format.Encode(&item)); !seen[key] && len(key) <= room {
+			kept, room, seen[key] = append(kept, item), room-len(key), true
+		}
+	}
+	slices.Reverse(kept)
+	return kept
 }
 
 // noteProvenance gives a checkpoint the provenance of this device's own merge, if that has all the values of its snapshot.
@@ -128,7 +138,7 @@ func (r *Replica) copyGenuine() {
 		if b.Original.Seq != 0 {
 			o.Original = &b.Original
 		}
-		if draft, held := state.Copy(b.Body, records.Copying{Links: true, Purged: purged}); len(draft.Bodies) > 0 {
+		if draft, held := state.Copy(b.Body, records.Copying{Links: true, Purged: purged, Snapshot: b.snapshot}); len(draft.Bodies) > 0 {
 			h.count(&o, held)
 			copies = append(copies, copied{draft, &format.Op{Original: new(o.original()), Follows: b.follows}})
 		}
@@ -166,7 +176,8 @@ func (r *Replica) genuineValues(state *records.State) (all []find) {
 				// An edit of version 1 is not in the graph, so nothing here says that it does not apply.
 				theirs.Reinstate(func(o records.Origin) bool { return !r.graph.Holds(refOf(o)) || applies(refOf(o)) })
 			}
-			all = append(all, r.foundIn(k, slices.DeleteFunc(theirs.Bare(), unfit))...)
+			theirs.Recall(k.Provenance.Lines)
+			all = append(all, r.foundIn(k, theirs, slices.DeleteFunc(theirs.Bare(), unfit))...)
 		}
 		for _, purge := range k.Provenance.Purges {
 			if lacked[purge.Ref] {
@@ -186,7 +197,7 @@ func (p pastPurge) again(state *records.State) []find {
 		return nil
 	}
 	from := records.Origin{Author: p.Ref.Author, Seq: p.Ref.Seq, Rev: p.Ref.Hash}
-	return []find{{records.Batch{Origin: from, Body: body}, []format.Ref{p.Ref}}}
+	return []find{{Batch: records.Batch{Origin: from, Body: body}, follows: []format.Ref{p.Ref}}}
 }
 
 // find is an edit that is to be copied.
@@ -195,10 +206,12 @@ type find struct {
 	// follows lists what must apply for the copy to. A device may have been removed unknown to this one,
 	// and must not get a late edit or a false snapshot applied by having it signed anew.
 	follows []format.Ref
+	// snapshot is where its values were found, or nil.
+	snapshot *records.State
 }
 
 func (r *Replica) found(b records.Batch, applies func(format.Ref) bool, restsOn ...format.Ref) find {
-	f := find{b, append([]format.Ref{refOf(b.Origin)}, restsOn...)}
+	f := find{Batch: b, follows: append([]format.Ref{refOf(b.Origin)}, restsOn...)}
 	if r.graph.Holds(b.Original) && applies(b.Original) {
 		f.follows = append(f.follows, b.Original)
 	}
@@ -206,7 +219,7 @@ func (r *Replica) found(b records.Batch, applies func(format.Ref) bool, restsOn 
 }
 
 // foundIn is found for the values of a snapshot.
-func (r *Replica) foundIn(k *checkpoint, batches []records.Batch) (all []find) {
+func (r *Replica) foundIn(k *checkpoint, snapshot *records.State, batches []records.Batch) (all []find) {
 	applies, trusted, vouchers := r.applier(), r.graph.Under(k.trusted()), r.vouchersOf(k)
 	for _, b := range batches {
 		if ref := refOf(b.Origin); r.graph.Holds(ref) && !trusted.Has(ref) {
@@ -214,6 +227,7 @@ func (r *Replica) foundIn(k *checkpoint, batches []records.Batch) (all []find) {
 		} else {
 			all = append(all, r.found(b, applies, vouchers...))
 		}
+		all[len(all)-1].snapshot = snapshot
 	}
 	return all
 }

@@ -17,7 +17,6 @@ and 49c67af would merge the same edits otherwise. The [deduction that mended han
 
 **Test.** `TestAcceptedSalvageSparesAValueThatItNeverReplaced`, which was expected to fail. It now also passes the records through a snapshot, and wants the conflict.
 
-**What is left.** If a device that had the removed one's real history replaces the value, the guess still stands, and the other goes into the history. So it does if 49c67af salvaged or accepts it,
-or if the other is an attachment that the accepting device lacks.
+**What is left.** [An edit that replaces the value](L4-a-kept-guess-ends-a-concurrent-value.md) can still pass the guess on.
 
 **Cost.** Accepting a salvaged field that was changed more than ten times gives a conflict with the value that it did replace. 20 bytes for each guess in a snapshot.

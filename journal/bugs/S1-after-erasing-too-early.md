@@ -7,23 +7,17 @@ Most need a device that has erased to a checkpoint over a removed device's later
 
 ## What is left
 
-All need a late **purge**, or a hole that stays open. The first two also need a device that hears only the thief for 37 days, so that its attic has expired.
+One loss, which needs a device that hears only the thief for 37 days, so that its attic has expired. An edit that only he and that device had is lost if he purged it (6075, 44718, 45047, 7106144),
+replaced it more than ten times, or replaced it while it was held (21567). The script is `lab/sim/known/purged-by-a-thief-for-six-weeks.txt`.
 
-| How it shows | Script in `lab/sim/known` |
-|---|---|
-| An edit that only he and that device had is lost (6075, 44718, 45047). So is one that he has replaced more than ten times, or a held one that he replaced (21567) | `purged-by-a-thief-for-six-weeks` |
-| A replaced password is back, in a conflict with the current one (3329) | `link-purged-by-a-thief-for-six-weeks` |
-| A purged password shows again until `undo --paper`, since the link to it is in the attic (44983) | `purged-value-waits-for-the-attic` |
-| A concurrent password [goes to the history](S1-salvaging-ends-a-concurrent-value.md) and not into a conflict, by the guess that salvaging makes where history breaks off (`--tangles` 40105, 930191) | `salvage-ends-a-concurrent-value` |
-| While a hole is open, one device shows an old password in a conflict and another does not, since they [salvage from different snapshots](S1-holes-are-salvaged-from-different-snapshots.md) (`--tangles` 40124) | `holes-salvaged-from-different-snapshots` |
-
-**The first cannot be fixed while purges end.** Take two histories. In one, B is the owner's and purges a record while A lies in a drawer. In the other, B is stolen, A has removed it, and no server tells C.
+**It cannot be fixed while purges end.** Take two histories. In one, B is the owner's and purges a record while A lies in a drawer. In the other, B is stolen, A has removed it, and no server tells C.
 C receives the same bytes at the same times in both. In the first it must keep nothing of the record after 7 and 30 days. So it keeps nothing in the second, and the only other copy was the thief's.
-Keeping the attic while a peer is silent would break the first and not cure the second, since he can remove A, as the owner would a lost phone.
+Keeping the attic while a peer is silent would break the promise in the first history and not help in the second, since he can remove A, as the owner would a lost phone.
 
-This file once made that claim for *replaced* values too, which was wrong: see the last row below.
-The second could be fixed by remembering the IDs of purged ancestors. I have not tried it. The last three fail without this fix too.
-For the last I tried salvaging the old values that the records have replaced, as links. It cured nothing, and ended a live value in `--tangles` 40179, so I took it out.
+This file once made that claim for *replaced* values too, which was wrong: see the table below.
+
+The same argument rules out the simple cure for all the rest, which is not to erase on a thief's word: for seven days his word and the owner's are the same bytes.
+What a purge must end is values, though, and not their order. So [the links outlast the values](S1-links-are-erased-with-the-values.md), and where [the thief hastens erasing](S1-a-thief-removes-an-edits-author.md) the week is kept.
 
 ## What is fixed
 

@@ -1,0 +1,43 @@
+package records
+
+import (
+	"math"
+	"slices"
+)
+
+// A snapshot leaves out purged changes, and all but the latest old ones. If it then has to be given up, its values must
+// still end the older ones that they descend from, and only the changes that it left out led to those.
+
+// ForgottenLines returns, oldest first, the ID of each change that a snapshot of s leaves out, followed by its
+// parents' IDs. So it says nothing of any record.
+func (s *State) ForgottenLines() (lines [][]byte) {
+	kept := s.allowance()
+	forgotten := s.sorted(func(c *change) bool { return c.spent && kept[c] == 0 && len(c.header().parents) > 0 && !c.isPurge() })
+	slices.SortFunc(forgotten, newestFirst)
+	for _, c := range slices.Backward(forgotten) {
+		lines = append(lines, slices.Concat(c.id[:], c.header().parents))
+	}
+	return lines
+}
+
+// Recall lets a value's ancestors be followed through some ForgottenLines.
+func (s *State) Recall(lines [][]byte) {
+	s.lines = map[changeID][]changeID{}
+	for _, line := range lines {
+		if len(line) > idSize && len(line)%idSize == 0 {
+			s.lines[changeID(line)] = slices.Collect(changeIDs(line[idSize:]))
+		}
+	}
+}
+
+// ancestorsAliveIn lists the changes that another state has yet to replace, and from which one of s descends by any distance.
+func (s *State) ancestorsAliveIn(other *State, id changeID) []changeID {
+	c := s.changes[id]
+	if c == nil {
+		return nil
+	}
+	return slices.DeleteFunc(s.ancestors(c, math.MaxInt-1, c.mayPassThrough), func(id changeID) bool {
+		ours, theirs := s.changes[id], other.changes[id]
+		return theirs == nil || !c.rivals(theirs) || ours != nil && c.rivals(ours)
+	})
+}

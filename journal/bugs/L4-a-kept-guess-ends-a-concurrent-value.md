@@ -1,0 +1,17 @@
+# A guess that a checkpoint has kept can move a concurrent password into the history
+
+State: open
+
+**Found by** a reading, as what is left of [accepting a salvaged value](L4-salvaged-value-with-a-broken-line.md) and of [salvaging](S1-salvaging-ends-a-concurrent-value.md). No seed and no run of the programs has shown it.
+
+**How it shows.** A thief's purge breaks the line of a value that is later salvaged, and takes a concurrent password too. The holes are given up. Only then does an edit come that replaces the salvaged value,
+from a device that has been silent for a week and has not heard of the removal. The concurrent password goes into the record's history, where it should be a conflict. It is not erased.
+The same happens if 49c67af salvages or accepts the value, or if the other is an attachment that the accepting device lacks.
+
+**Cause.** The checkpoint keeps the guess as a parent of the salvaged change, and every release passes any blow on to every parent.
+
+**Tried.** Keeping no guess brings a purged password back when the late edit is a purge (`purge-of-a-hole-then-its-copy`), which is worse.
+
+**Why it is left.** The cure is for a guessed parent to take only a purge's blow. 49c67af would merge the same checkpoint and edit otherwise, and each release would raise `disputed` against the other's next checkpoint.
+
+**Test.** `TestEditAfterAKeptGuessSparesAValueThatItNeverSaw`, expected to fail.
