@@ -86,3 +86,25 @@ func TestPairingAgainHandsOverThePurgeOfAReusedPath(t *testing.T) {
 	}
 	w.expect(rescued, "bank", "live")
 }
+
+func TestAPairingThatTheLastReleaseBeganHoldsItsErasedPurgeAsADelete(t *testing.T) {
+	t.Parallel()
+	w, folder := storedFolders(t, "paired-again-purged", 1)
+	sponsor, phone := folder("new"), folder("phone")
+	w.openLocked(sponsor)
+	w.openLocked(phone)
+	var bundle bytes.Buffer
+	w.ok(sponsor.WriteBundle(&bundle, true))
+	w.ok(phone.ReadBundle(&bundle))
+	if len(w.keptFiles(phone, ".db")) > 0 {
+		t.Fatal("the earlier store is still there")
+	}
+	w.reopen(phone)
+	held, err := phone.Held()
+	if err != nil || len(held) != 1 || held[0].Path != "bank" || held[0].Value != "deleted" {
+		t.Fatalf("%+v are held (%v)", held, err)
+	}
+	w.acceptAll(phone)
+	w.expect(phone, "mail", "kept")
+	w.expect(phone, "wallet", "never-seen")
+}

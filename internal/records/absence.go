@@ -8,9 +8,9 @@ import (
 
 // A purge that has been erased shows only as an absence: a snapshot has seen a write, and has nothing under its key,
 // where an edit would have left a value or a removal. Where it is not sure that the snapshot has seen the record, the
-// purge is carried over as a delete, which can be undone.
+// purge is carried over as a delete, or as the removal of fields, which can be undone.
 
-// RepeatPurges drafts, for each record that a folder has purged and s still has, a purge or else a delete. The
+// RepeatPurges drafts, for each record that a folder has purged and s still has, a purge or else such removals. The
 // drafts are to be held, since no author has signed them.
 func (s *State) RepeatPurges(now int64, random io.Reader, f Folder) (drafts []Draft, err error) {
 	for _, id := range slices.Sorted(maps.Keys(s.families)) {
@@ -44,18 +44,34 @@ func (f Folder) absenceOf(r *record) func(*editor) {
 	saw := func(w write) bool { return f.Saw(w.of.src.Origin) }
 	doubts := func(w write) bool { return !saw(w) && f.Doubts != nil && f.Doubts(w.of.src.Origin) }
 	unseen := func(w write) bool { return !saw(w) && !doubts(w) }
-	if slices.ContainsFunc(h, doubts) && !slices.ContainsFunc(h, unseen) {
-		deletes := func(w write) bool { return w.key == keyState && w.removes() }
+	if slices.ContainsFunc(h, doubts) && !slices.ContainsFunc(h.of(keyCreated), unseen) {
 		remains := func(w write) bool { return f.records[w.of.header().record] != nil }
-		if r.trashed || slices.ContainsFunc(h, remains) || slices.ContainsFunc(held, deletes) {
+		removals := h.removalsSparing(unseen)
+		asked := func(w write) bool {
+			return w.removes() && slices.ContainsFunc(removals, func(removal staged) bool { return removal.key == w.key })
+		}
+		if removals == nil || slices.ContainsFunc(h, remains) || slices.ContainsFunc(held, asked) {
 			return nil
 		}
-		return func(e *editor) { e.emit(e.header(r.id, 1), []staged{h.over(stateCell(stateTrashed))}, nil) }
+		return func(e *editor) { e.emit(e.header(r.id, 1), removals, nil) }
 	}
 	if !slices.ContainsFunc(h, func(w write) bool { return suspect(w) && saw(w) && f.hasNothingFor(w) }) {
 		return nil
 	}
 	return func(e *editor) { e.purgeOnly(r, f.hasEnded) }
+}
+
+// removalsSparing stages a delete of a record, or if some of its writes are to be spared, the removal of its other fields.
+func (h heads) removalsSparing(spared func(write) bool) (removals []staged) {
+	if !slices.ContainsFunc(h, spared) {
+		return []staged{h.over(stateCell(stateTrashed))}
+	}
+	for of := range h.byKey() {
+		if of[0].content() && !of[0].unset() && !slices.ContainsFunc(of, spared) {
+			removals = append(removals, h.over(unsetCell(of[0].key)))
+		}
+	}
+	return removals
 }
 
 // hasEnded reports whether the folder has seen a change, and has neither that nor the creation of its twin.

@@ -65,3 +65,35 @@ func repeatPurges(t *rapid.T) string {
 	}
 	return ""
 }
+
+func TestAnUnprovedPurgeSparesAValueThatTheFolderNeverSaw(t *testing.T) {
+	a, _ := pair(t)
+	earlier := a.batches[len(a.batches)-1].Seq
+	a.set("site", "password", "second")
+	folder := Folder{State: load(t, nil), Saw: func(Origin) bool { return false }, Doubts: func(o Origin) bool { return o.Seq <= earlier }}
+	for range 2 {
+		for _, removal := range must(a.RepeatPurges(a.now, a.random, folder)) {
+			held, _ := a.Copy(removal.Bodies[0].Data, Copying{Hold: true})
+			a.save(held, nil)
+		}
+	}
+	a.want("site", "username", "me", "password", "second")
+	a.wantCounts(1, 0, 1)
+	a.accept(a.Held()...)
+	a.want("site", "password", "second")
+	equal(t, "the history has the removed value", slices.Contains(texts(must(a.History("site"))), "me"), true)
+}
+
+func TestAnUnprovedPurgeOfARecordInTheTrashIsHeldToo(t *testing.T) {
+	a, _ := pair(t)
+	a.remove("site")
+	folder := Folder{State: load(t, nil), Saw: func(Origin) bool { return false }, Doubts: everything}
+	for _, removal := range must(a.RepeatPurges(a.now, a.random, folder)) {
+		held, _ := a.Copy(removal.Bodies[0].Data, Copying{Hold: true})
+		a.save(held, nil)
+	}
+	a.wantCounts(0, 0, 1)
+	a.accept(a.Held()...)
+	a.wantCounts(0, 0, 0)
+	equal(t, "the password in the trash", must(a.Get("site")).Fields["password"], "first")
+}

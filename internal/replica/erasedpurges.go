@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/legacy"
 	"keystead.example/keystead/internal/records"
 )
@@ -26,6 +27,30 @@ func (r *Replica) noteSummarized(e *estate, lacks []format.Ref) {
 		if k.Op.Without != nil && k.Op.Lacks == nil {
 			runs := runsOf(lacks)
 			e.Lacks, e.Unnumbered = append(e.Lacks, runs...), e.Unnumbered || runs == nil
+		}
+	}
+}
+
+// asksForReach reports whether a leftover is an estate that does not say how far its snapshots went.
+func (o *leftover) asksForReach() bool {
+	e := o.Estate
+	return e != nil && !o.Waiting && !e.Unread && e.Summarizers != nil && e.Summarized == nil && e.Reached == nil
+}
+
+// AsksForPredecessors reports whether NoteReachOf has something to learn, as when the second release began the pairing.
+func (r *Replica) AsksForPredecessors() bool {
+	return slices.ContainsFunc(r.leftovers, func(o leftover) bool { return o.asksForReach() })
+}
+
+// NoteReachOf notes what a predecessor's snapshots stood for. That proves no purge, since the leftovers may not have all their values.
+func (r *Replica) NoteReachOf(old *Replica) {
+	for _, o := range r.leftovers {
+		if o.asksForReach() && *o.Store == old.id {
+			var found estate
+			old.review()
+			old.noteSummarized(&found, nil)
+			o.Estate.Reached, o.Estate.Summaries = found.Summarized, found.Summaries
+			r.put(kv.Leftovers, o.key(), format.Encode(&o))
 		}
 	}
 }
@@ -140,7 +165,7 @@ func (h *handing) summarizedIn(e *estate) (saw, doubts func(records.Origin) bool
 	}
 	return saw, func(o records.Origin) bool {
 		if h.isOld(o) {
-			return slices.ContainsFunc(summaries, func(s *legacy.Summary) bool { return s.MayCover(o) })
+			return anyMayCover(summaries, o)
 		}
 		return !numbers(e.Lacks, runOf(refOf(o))) && (under(o) || !hasSpines && o.Seq <= history.TopOf(e.Summarized, o.Author))
 	}
@@ -163,7 +188,9 @@ func (h *handing) mayHaveErased(store format.DeviceID) func(records.Origin) bool
 	hadWithParents := func(rev *format.Revision) {
 		had(rev.Version == legacy.Version, append(slices.Clip(rev.Parents), rev.Ref())...)
 	}
-	for _, id := range h.estates[store].Lineage {
+	e := h.estates[store]
+	had(false, e.Reached...)
+	for _, id := range e.Lineage {
 		if m := h.roster.Get(id); m != nil {
 			hadWithParents(m.Admission)
 		}
@@ -179,5 +206,12 @@ func (h *handing) mayHaveErased(store format.DeviceID) func(records.Origin) bool
 			hadWithParents(rev)
 		}
 	}
-	return func(o records.Origin) bool { return !whole[o.Rev] && o.Seq <= top[chain{o.Author, h.isOld(o)}] }
+	summaries := e.oldSummaries()
+	return func(o records.Origin) bool {
+		return !whole[o.Rev] && (o.Seq <= top[chain{o.Author, h.isOld(o)}] || h.isOld(o) && anyMayCover(summaries, o))
+	}
+}
+
+func anyMayCover(summaries []*legacy.Summary, o records.Origin) bool {
+	return slices.ContainsFunc(summaries, func(s *legacy.Summary) bool { return s.MayCover(o) })
 }

@@ -9,11 +9,9 @@ The record was then shown again, and nothing was held.
 
 **Cause.** `copyLostSeals` copied what the spoilt snapshot has. A purge shows there only as an absence.
 
-**Fix.** It also [holds a delete](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md) of each record that has only values of version 1, and that the snapshot has seen and lacks.
+**Fix.** It also [holds a delete](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md) of each record of version 1 that the snapshot has seen and lacks, or if it has been edited since the upgrade, the removal of its old fields.
 
 **Not chosen.** A held purge. The snapshot may be a thief's, who could leave out every record and have an honest device offer to purge them under its own name.
-
-**What is left.** A record that has been edited since the upgrade keeps its old values, since that edit would beat a delete.
 
 **Test.** `TestAPurgeInALostSealIsCarriedOver`.
 

@@ -13,15 +13,17 @@ State: fixed
 
 **Fix.** 49c67af does list the given-up edits, inside the snapshot, and the estate now numbers them from there. If they are listed nowhere, or are too scattered, [a delete is held](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md) in place of each purge.
 
-In the second case a delete is held too. A store has each author's revisions up to the latest that its leftovers or its admission name. Those that it did not leave whole were in a snapshot.
+In the second case a delete is held too. A store has each author's revisions up to the latest that its checkpoints, its leftovers or its admission name. Those that it did not leave whole were in a snapshot.
 
 **Not chosen.** Holding purges on that guess: accepting all that is held would destroy records whose edits were given up.
 
-**What no rule can find.** Take a record that was written after the folder was paired, and was its author's last trace there. If it is purged and erased, and 49c67af then begins the pairing, the leftovers are just those of a folder that never had it.
-To hold a delete for it would mean one for every record that the vault has gained since. The checkpoint that tells the two apart is only in the old store, which this release does not read again.
+**Wrong at first.** The leftovers and the admission alone miss a record that was its author's last trace in the folder. That seemed beyond any rule, but the old store is still beside the new one when this release first opens the folder.
+The estate now takes the checkpoints' parents from there. They prove no purge, since 49c67af's leftovers lack the values of edits that were still stored.
 
-**Test.** `TestAnErasedPurgeIsHandedOverFromWhatTheSecondReleaseWrote`.
+**What is left.** If 49c67af has also deleted the old store, after 30 days of a pairing that never ended, only the leftovers and the admission remain to go by.
 
-**Changed tests.** It was expected to fail, and asked only that something be held. It now says what is held and what is left after accepting, beside a record that was given up, one that is kept and one that was never seen.
+**Tests.** `TestAnErasedPurgeIsHandedOverFromWhatTheSecondReleaseWrote`, and `TestAPairingThatTheLastReleaseBeganHoldsItsErasedPurgeAsADelete` on folders that 49c67af's programs wrote.
+
+**Changed tests.** The first was expected to fail, and asked only that something be held. It now says what is held and what is left after accepting, beside a record that was given up, one that is kept and one that was never seen.
 
 **Cost.** A delete may be offered for a record whose edits were only given up.

@@ -15,18 +15,18 @@ State: fixed
 | a value from version 1 is too old for a summary to name | no hash shows that the folder had seen it | a **delete** is held |
 
 **The rule** (`internal/records/absence.go`). What hashes prove is held as a purge. What only numbers suggest is held as a delete: reads warn, and accepting it moves the record to the trash, from where `restore` takes it.
-So no guess destroys a value. Purges are inferred after the copies are saved, and not for a record that has a held purge already.
+If the record has a value that the folder surely never saw, the removal of its other fields is held instead. So no guess destroys a value. Purges are inferred after the copies are saved, and not for a record that has a held purge already.
 
 **Tried before.** Holding a purge on the strength of numbers [purged records that the folder had never seen](S3-pairing-again-invents-a-purge.md).
 
 **Wrong at first.** Judging tied twins together missed the purge of one that crossed the tie. The property test found that after 11,000 histories.
 
-**What is left.** An accepted delete leaves the purged value in the trash until the owner empties it. Nothing is held on a guess if the record is in the trash already, or has a value that the folder surely never saw.
+**What is left.** An accepted delete leaves the purged value in the trash until the owner empties it, and a removed field stays in the record's history.
 
 **Tests.** `TestPairingAgainHandsOverThePurgeOfAReusedPath`, `TestPairingAgainHandsOverAPurgeBelowAFork`, `TestAPurgeThatCameAcrossAGapIsHandedOverBeforeItIsErased` and `TestAnErasedPurgeOfAnEditTooOldToBeNamedIsHeldAsADelete`.
-`TestRepeatedPurgesEndWhatTheErasedOnesWouldAndNothingElse` compares with the merge of both whole histories; 20,000 of them passed.
+`TestRepeatedPurgesEndWhatTheErasedOnesWouldAndNothingElse` compares with the merge of both whole histories; 20,000 of them passed. The rest of `absence_test.go` is for the guesses.
 
 **Changed tests.** The first, second and fourth were expected to fail, as `TestKnown...`. The first now also checks the new password. The fourth asks for a held delete where it counted any held edit.
 `TestASnapshotThatGaveUpEditsShowsOnlyTheOtherPurges` now checks which purge is held, where it counted them.
 
-**Cost.** Until the hand-over the folder keeps its spines, and a second copy of the values whose edits it had not erased. Three more local fields. Not measured.
+**Cost.** Until the hand-over the folder keeps its spines, and a second copy of the values whose edits it had not erased. Four more local fields. Not measured.

@@ -10,7 +10,7 @@ It showed half a folder move. Reads did not warn and there was no alarm, though 
 **Cause.** A checkpoint stood for all that its author held. The other device holds the part only as a link, which does not say that more follows, and the snapshot has it merged in.
 
 **Fix.** A checkpoint leaves out the hidden parts, as it does [an unreadable edit](S3-a-rubbish-key-stops-erasing.md) (`partscope.go`). They stay stored, and merge like a concurrent edit. A purge among them calls for no checkpoint until the rest has come.
-A checkpoint that has a part all the same names it, and a device that has the part only through it raises `cut-edit`. That is so if the rest cannot come, or if its author has holes, or must replace a checkpoint that has the part.
+A checkpoint that has a part all the same names it, and a device that has the part only through it raises `cut-edit`. That is so if the rest cannot come, or if its author has holes, must replace a checkpoint that has the part, or writes it only for an attachment's sake.
 It names none whose alarm its author has acknowledged.
 
 **Wrong at first.** Leaving the parts out [had been rejected](W-a-peer-shows-part-of-a-large-edit.md) because later edits name them as parents. But a checkpoint's set is closed only along each author's own chain.
@@ -22,6 +22,6 @@ It names none whose alarm its author has acknowledged.
 **Changed tests.** The first was `TestAPartThatComesInACheckpointIsHiddenOrWarnedOf`, expected to fail. It no longer lets a warning pass.
 `TestTheAlarmEndsWhenTheRestOfAnErasedPartComes` needs a checkpoint over a part, and now signs one as 49c67af would. Its checks are the same.
 
-**What is left.** A checkpoint that 49c67af writes neither leaves out a part nor names it. If the rest of a named part comes inside a snapshot too, the alarm stays until it is acknowledged.
+**What is left.** A checkpoint that 49c67af writes [neither leaves out a part nor names it](W-a-checkpoint-of-the-last-release-has-part-of-an-edit.md). If the rest of a named part comes inside a snapshot too, the alarm stays until it is acknowledged.
 
 **Cost.** A new optional field in a checkpoint's header, which 49c67af ignores. Writing a checkpoint beside a part merges the records once more. Not measured.
