@@ -35,12 +35,12 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 	if len(peers) == 0 || !x.Self().Paired() {
 		return new(Plan)
 	}
-	// Where there is room for only one part, it goes to the peer that is likeliest to come for it.
+	// Where there is room for only one peer, it goes to the one that is likeliest to come.
 	peers = slices.Clone(peers)
 	slices.SortStableFunc(peers, func(a, b *replica.Peer) int { return cmp.Compare(b.Arrived, a.Arrived) })
 	limit := min(format.PageSize, quota/4)
 	acts, revisions, chunks := x.actParts(peers, limit, quota/2), x.revisionParts(peers, limit), chunkParts{}
-	var queues [][]*Part
+	var claims []*claim
 	for _, p := range peers {
 		lacked := func(parts []*Part) []*Part {
 			return slices.DeleteFunc(slices.Clone(parts), func(part *Part) bool { return !slices.Contains(part.For, p) })
@@ -53,11 +53,12 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 		forCopy := slices.DeleteFunc(slices.Clone(pages), func(part *Part) bool { return slices.Contains(part.stated, p) })
 		pages = slices.DeleteFunc(pages, func(part *Part) bool { return !slices.Contains(part.stated, p) })
 		// Each is of use only after those before it.
-		queues = append(queues, slices.Concat(
-			lacked(acts), chunks.list(p, snapshots, false), pages, chunks.list(p, sealed, false), forCopy, chunks.list(p, attachments, true),
-		))
+		first := lacked(acts)
+		queue := slices.Concat(first, chunks.list(p, snapshots, false), pages, chunks.list(p, sealed, false), forCopy, chunks.list(p, attachments, true))
+		// A peer may have the acts already, and be unable to show it. So only the part after them is sure to help.
+		claims = append(claims, &claim{queue: queue, least: min(len(first)+1, len(queue))})
 	}
-	plan, taken := new(Plan), share(queues, quota, wire.MaxParts-maxDismissals-maxReplies)
+	plan, taken := new(Plan), share(claims, quota, wire.MaxParts-maxDismissals-maxReplies)
 	for _, page := range slices.Concat(acts, revisions) {
 		if slices.Contains(taken, page) {
 			plan.Parts = append(plan.Parts, page)
@@ -73,37 +74,6 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 		}
 	}
 	return plan
-}
-
-// share takes parts from the fronts of some queues, within a number of bytes and of parts. The queue that has
-// had the least of either goes next. Nothing is taken from behind a part that did not fit.
-func share(queues [][]*Part, bytes, count int) (taken []*Part) {
-	type claim struct {
-		queue        []*Part
-		bytes, count int
-	}
-	var claims []*claim
-	for _, queue := range queues {
-		claims = append(claims, &claim{queue: queue})
-	}
-	had := func(c *claim) int64 { return max(int64(c.bytes)*int64(count), int64(c.count)*int64(bytes)) }
-	packed := 0
-	for room := bytes; len(taken) < count; {
-		if claims = slices.DeleteFunc(claims, func(c *claim) bool { return len(c.queue) == 0 }); len(claims) == 0 {
-			break
-		}
-		c := slices.MinFunc(claims, func(a, b *claim) int { return cmp.Compare(had(a), had(b)) })
-		part, size := c.queue[0], sealedSize(int(c.queue[0].Size))
-		switch c.queue = c.queue[1:]; {
-		case slices.Contains(taken, part):
-		case size > room || packed+len(part.chunks) > maxPacked:
-			c.queue = nil
-		default:
-			taken, room, c.bytes, c.count = append(taken, part), room-size, c.bytes+size, c.count+1
-			packed += len(part.chunks)
-		}
-	}
-	return taken
 }
 
 // actParts gives all peers the same pages, if those fit in some room. Otherwise each has its own, or the first pages

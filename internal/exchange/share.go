@@ -1,0 +1,60 @@
+package exchange
+
+import (
+	"cmp"
+	"slices"
+)
+
+// claim is what one peer lacks, in the order in which it can use it.
+type claim struct {
+	queue []*Part
+	// least is how many parts it takes to get the peer any further.
+	least        int
+	bytes, count int // that it has had
+}
+
+// slot is a deposit that is being filled.
+type slot struct {
+	taken               []*Part
+	bytes, count, packed int // that are left
+}
+
+// take adds all of some parts on behalf of a claim, or none if they do not fit.
+func (s *slot) take(c *claim, n int) bool {
+	fresh := slices.DeleteFunc(slices.Clone(c.queue[:n]), func(p *Part) bool { return slices.Contains(s.taken, p) })
+	var bytes, packed int
+	for _, p := range fresh {
+		bytes, packed = bytes+sealedSize(int(p.Size)), packed+len(p.chunks)
+	}
+	if bytes > s.bytes || len(fresh) > s.count || packed > s.packed {
+		return false
+	}
+	s.taken, s.bytes, s.count, s.packed = append(s.taken, fresh...), s.bytes-bytes, s.count-len(fresh), s.packed-packed
+	c.queue, c.bytes, c.count = c.queue[n:], c.bytes+bytes, c.count+len(fresh)
+	return true
+}
+
+// share takes parts from the fronts of some queues, within a number of bytes and of parts. First each in turn gets the
+// least that helps, since a plan has no memory and a share that is too small would stay so. Then the one that has
+// had the least bytes or parts goes next. Nothing is taken from behind a part that did not fit.
+func share(claims []*claim, bytes, count int) []*Part {
+	s := slot{bytes: bytes, count: count, packed: maxPacked}
+	for i, c := range claims {
+		if s.take(c, c.least) {
+			continue
+		}
+		// Acts may fill several deposits. The first claim then has all the room, and no later one goes ahead of another.
+		for i == 0 && len(c.queue) > 0 && s.take(c, 1) {
+		}
+		break
+	}
+	had := func(c *claim) int64 { return max(int64(c.bytes)*int64(count), int64(c.count)*int64(bytes)) }
+	for {
+		if claims = slices.DeleteFunc(claims, func(c *claim) bool { return len(c.queue) == 0 }); len(claims) == 0 {
+			return s.taken
+		}
+		if c := slices.MinFunc(claims, func(a, b *claim) int { return cmp.Compare(had(a), had(b)) }); !s.take(c, 1) {
+			c.queue = nil
+		}
+	}
+}
