@@ -25,7 +25,7 @@ Doing without the act is as safe as the week itself: a server that withholds an 
 **A regression.** The wait for the history under a peer's removal ended without asking whether this device was in touch. After a week off, every peer looks absent, so it could hold version 1's suspect values for good
 before it had read its mailboxes. A model tester suspected it from a reading. `TestADeviceThatWakesLooksBeforeItGivesUpOnARemover` showed it in `suspicionMayLift`; it was not tried on the real programs.
 
-**Tests.** `TestWhatAnAbsentPeerHasNotSentPutsOffNoErasing`, and the scenarios `purge-of-a-device-that-leaves`, `snapshot-goes-with-its-checkpoint` and `key-of-an-absent-device`. Each failed before. The third and fourth rows have no test of their own.
+**Tests.** `TestWhatAnAbsentPeerHasNotSentPutsOffNoErasing`, and the scenarios `purge-of-a-device-that-leaves`, `snapshot-goes-with-its-checkpoint` and `key-of-an-absent-device`. Each failed before. The third and fourth rows got theirs later: `TestACheckpointBySizeWaitsAWeekForAnAbsentPeer` and `TestErasingWhatVersion1HadPurgedWaitsAWeekForAnAbsentPeer`, which fail with the limits taken out.
 [Two waits remain](S3-erasing-waits-for-a-peer-or-a-key.md).
 
 **Cost.** A snapshot's new pieces are deposited also for a peer that never comes for them. If a snapshot is over the quota and its author slow to return, another device writes a second checkpoint. Not measured.
