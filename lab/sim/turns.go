@@ -182,7 +182,9 @@ func (w *world) agreeApart(r *rota) error {
 		defer d.stop()
 		r.keysWanted = r.keysWanted || !d.locked && d.core.Unread().Unreadable > 0
 	}
-	return w.converged(func(a, b *device) bool { return recognises(a, b) && (!r.byBundle || !strangerOfTheRemoved(a, b)) })
+	applies := func(a, b *device) bool { return recognises(a, b) && (!r.byBundle || !strangerOfTheRemoved(a, b)) }
+	// A lock excuses nothing here, since turn unlocks each device that says it needs that.
+	return w.converged(applies, func(*device) bool { return false })
 }
 
 // strangerOfTheRemoved reports whether b knows a only as descending from a device that is out. No bundle would tell a so.
