@@ -32,7 +32,19 @@ Trusting a prompt path despite one failure (3 of 1,500 against 5, which may be c
 **Still open.** In the failing seeds two narrow devices have closed each other's paths, or slow servers have made a quick link seem narrow, so that it does not race its paths.
 The simulator also still allows 30 s plus 1.5 times the bytes' time on the slowest links, where the promise has only the 30 s (F4, E5). Some of that is physics. The sum was not tightened, since these cases fail even with it. With the greater of the two in its place, 3 of 300 `--phones` seeds fail (1168, 1267, 1298) and none of 300 default ones.
 Shrunk, each is one attachment beside two or more slow links. One was traced: a source at 64 kbit/s answers three readers' first requests at once, so all get the 100 kB only after about three times the link's time.
-Against 30 s plus one sending, that script fails 33 seeds of 200. No fix was tried.
+Against 30 s plus one sending, that script fails 36 seeds of 200.
+
+Traced again, the source loses count of its own queue. A reader that has measured its rate asks for the next range, which is taken to show that the link has drained, though another reader's pieces fill it. The source then sends ranges twice, and the turn
+passes to the slow reader, from which the quick ones must fetch it all again. None of these tries ended that, so none was kept:
+
+| Try | Failing seeds of 200 |
+|---|---|
+| A request confirms nothing while another reader's pieces are unconfirmed | 32 |
+| Only the request of the reader that was served last confirms | 29 |
+| That, and the turn lasts until the reader's pieces should have left | 17 |
+| Those, and a request confirms only up to that reader's oldest piece. By a reading, this makes quick links seem jammed | 13 |
+
+A source whose own link is the narrowest sees the same rate from every reader, so it cannot tell which is quick. Once the slow one has the turn, two sendings are needed.
 
 **Test.** `lab/sim/known/ranges-on-a-closed-path.txt` and `lab/sim/known/slow-liars-keep-a-transfer.txt`, with more seeds now that they are rarer, and `attachment-goes-up-three-times.txt` beside them. The last cause in the list has none.
 
