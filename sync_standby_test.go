@@ -10,15 +10,19 @@ import (
 	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 )
 
 // hindered returns two devices that are offline, in a vault with further mailboxes. The laptop has deposited a new
 // password. Each of the phone's dials to a usual mailbox first goes through hinder.
 func hindered(t *testing.T, hinder func(context.Context) error) (w *world, laptop, phone *device) {
+	return hinderedAmong(t, 2, hinder)
+}
+
+// hinderedAmong is hindered for a vault of so many devices. The others are offline too.
+func hinderedAmong(t *testing.T, devices int, hinder func(context.Context) error) (w *world, laptop, phone *device) {
 	t.Parallel()
 	w = newWorld(t, 1, 5)
-	all := w.fleet(2)
+	all := w.fleet(devices)
 	laptop, phone = all[0], all[1]
 	var usual []string
 	w.eventually("three mailboxes are in use", func() bool {
@@ -39,7 +43,9 @@ func hindered(t *testing.T, hinder func(context.Context) error) (w *world, lapto
 		return new(net.Dialer).DialContext(ctx, network, addr)
 	}
 	laptop.Disconnect()
-	w.reopen(phone)
+	for _, d := range all[1:] {
+		w.reopen(d)
+	}
 	w.set(laptop, "bank", "new")
 	if err := laptop.Sync(w.context(laptop)); !errors.Is(err, keystead.ErrLocalOnly) {
 		t.Fatalf("the laptop's Sync returned %v", err)
@@ -80,7 +86,14 @@ func TestSyncAfterAChangeOfServersWaitsForTheMailboxesThatPeersKnow(t *testing.T
 	w.expect(phone, "bank", "new")
 }
 
-func TestKnownAMailboxThatAPeerHasLeftLetsSyncSucceed(t *testing.T) {
+func TestSyncAfterARemovalWaitsForTheMailboxesThatPeersKnow(t *testing.T) {
+	w, _, phone := hinderedAmong(t, 3, func(context.Context) error { time.Sleep(5 * time.Second); return nil })
+	w.ok(phone.RemoveDevice("d2"))
+	w.ok(phone.Sync(w.context(phone)))
+	w.expect(phone, "bank", "new")
+}
+
+func TestAMailboxThatAPeerHasLeftCountsOnlyOnceItFollowsAgain(t *testing.T) {
 	var atHome atomic.Bool
 	w, laptop, phone := hindered(t, func(context.Context) error {
 		if atHome.Load() {
@@ -102,12 +115,24 @@ func TestKnownAMailboxThatAPeerHasLeftLetsSyncSucceed(t *testing.T) {
 	w.set(laptop, "bank", "newer")
 	inTurn(laptop)
 	atHome.Store(false)
-	err := phone.Sync(w.context(phone))
-	record, getErr := phone.Get("bank")
-	w.ok(getErr)
-	var wrong error
-	if err == nil && record.Fields["password"] != "newer" {
-		wrong = errors.New("the round succeeded with the old password")
+	for range 2 {
+		if err := phone.Sync(w.context(phone)); !errors.Is(err, keystead.ErrUnreached) {
+			t.Fatalf("with only the mailboxes that its peer has left, Sync returned %v", err)
+		}
+		w.reopen(phone)
 	}
-	knownbug.Shows(t, "W2-a-mailbox-that-a-peer-has-left-vouches", wrong)
+	// A request outlasts a restart, so one turn of the peer's is enough for good.
+	inTurn(laptop)
+	for range 2 {
+		w.ok(phone.Sync(w.context(phone)))
+		w.expect(phone, "bank", "newer")
+		w.reopen(phone)
+	}
+	// The peer has nothing to deposit, and never sees that the request had ended.
+	inTurn(laptop, phone)
+	atHome.Store(true)
+	inTurn(phone)
+	atHome.Store(false)
+	inTurn(phone, laptop)
+	w.ok(phone.Sync(w.context(phone)))
 }

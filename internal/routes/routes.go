@@ -42,6 +42,8 @@ type place struct {
 	// visited says that its mailboxes are read and written with those at home. A device that is
 	// restored to the time of an earlier list knows no other place.
 	visited bool
+	// retired says that a later edition of its list is known.
+	retired bool
 	// act is the one that set its list, if the owner has since set another.
 	act *format.Revision
 }
@@ -79,13 +81,15 @@ func New(r *replica.Replica, noServers bool) *Map {
 	}
 	var lists []replica.EarlierList
 	lists, m.outdated = r.EarlierLists()
-	for _, earlier := range lists {
+	for i, earlier := range lists {
+		retired := earlier.Replaced == nil || i+1 < len(lists) && lists[i+1].Replaced == earlier.Replaced
 		home := m.addPlace(r.HomeSecret(), earlier.List)
-		home.mayBeHere, home.visited, home.act = earlier.MayUse, earlier.Visited, earlier.Replaced
+		home.mayBeHere, home.visited, home.act, home.retired = earlier.MayUse, earlier.Visited, earlier.Replaced, retired
 		if removal == nil {
 			continue
 		}
-		m.addPlace(secret, earlier.List).mayBeHere = earlier.MayUse
+		moved := m.addPlace(secret, earlier.List)
+		moved.mayBeHere, moved.retired = earlier.MayUse, retired
 		if earlier.Replaced == nil {
 			home.mayBeHere = func(p *replica.Peer) bool { return earlier.MayUse(p) && unmoved(p) }
 		}

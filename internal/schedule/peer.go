@@ -55,6 +55,7 @@ type peer struct {
 	indulgedAt time.Duration
 	repeats
 	briefing
+	following
 
 	pulls  [lanes]latePull
 	offers [lanes]*exchange.Offer // from the peer itself

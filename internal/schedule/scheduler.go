@@ -93,6 +93,7 @@ func New(cfg Config, config replica.Config, fill func(*replica.Replica) error) (
 	if err := fill(r); err != nil {
 		return nil, nil, err
 	}
+	r.Reach = routes.Reach{Mailboxes: r.AskedDepth()}.Byte()
 	s.x.Begin()
 	return s, r, nil
 }

@@ -1,31 +1,57 @@
 package schedule
 
-import "keystead.example/keystead/internal/wire"
+import "slices"
 
-// A mailbox's answer tells of peers' news only if they deposit there. They all do in the usual ones. Any other
-// is empty or out of date unless they had a reason to use it, however promptly it answers.
+// A mailbox's answer tells of peers' news only if they deposit there. They do in the usual ones of the place where
+// they are, which is an earlier one until they hear of a removal or a new list. So a round needs an answer from each
+// place where a peer may be. Any other mailbox is empty or out of date, however promptly it answers, unless peers follow.
 
-// TellingAnswers counts the answers that have come from mailboxes where peers deposit.
-func (s *Scheduler) TellingAnswers() uint64 { return s.tellingAnswers }
-
-// isShared reports whether a mailbox is a usual one for peers too, which one of a new list is not until they have heard of that.
-func (s *Scheduler) isShared(l *link) bool {
-	return s.isUsual(l) && (s.atlas == nil || !s.atlas.Unannounced(l.Path))
+// telling is what the mailboxes have shown in a round.
+type telling struct {
+	read []*link // those that have answered
+	// awaited lists the usual mailboxes of the places where none has answered.
+	awaited []*link
+	counted bool
 }
 
-// noteAnswer follows a mailbox's answer, once its slots have been read.
+// TellingAnswers counts the rounds in which mailboxes have answered wherever peers may deposit.
+func (s *Scheduler) TellingAnswers() uint64 { return s.tellingAnswers }
+
+// noteAnswer follows a mailbox's answer.
 func (s *Scheduler) noteAnswer(l *link) {
-	elsewhere := func(p *peer) bool { return !l.box.HoldsLatestOf(p.Peer) }
-	if s.isShared(l) || !s.OnlyVisits(l.Path) && !s.anyPeer(elsewhere) {
+	t := &s.telling
+	if !slices.Contains(t.read, l) {
+		t.read = append(t.read, l)
+	}
+}
+
+// reviewAnswers works out which places have yet to answer. It waits for the map, since an answer may have moved the vault.
+func (s *Scheduler) reviewAnswers() {
+	if s.atlas == nil {
+		return
+	}
+	t := &s.telling
+	told := len(t.read) > 0
+	t.awaited = nil
+	for i, depot := range s.atlas.Depots() {
+		if slices.ContainsFunc(depot.Routes, func(route int) bool { return slices.Contains(t.read, s.routed[route]) }) {
+			continue
+		}
+		for _, route := range depot.Routes {
+			t.awaited = append(t.awaited, s.routed[route])
+		}
+		told = told && (depot.Retired || len(depot.Routes) == 0 || i == 0 && slices.ContainsFunc(t.read, s.isFollowed))
+	}
+	if told && !t.counted {
+		t.counted = true
 		s.tellingAnswers++
 	}
-	s.usualRead = s.usualRead || s.isShared(l)
 }
 
 // mustSettle reports whether the round has to see a mailbox work or fail. Until one of the usual ones has
 // answered, it can know neither its peers' news nor whether to ask them to go further.
 func (s *Scheduler) mustSettle(l *link) bool {
-	return l.Role == wire.Mailbox && !s.usualRead && s.isShared(l) && !s.allAnswered()
+	return slices.Contains(s.telling.awaited, l) && !s.allAnswered()
 }
 
 // askToFollow has the stand-ins show how deep this device has had to go, if peers can read that nowhere else.
@@ -43,5 +69,5 @@ func (s *Scheduler) askToFollow() {
 
 // AwaitsMailbox reports whether a mailbox where peers deposit has taken a request and not answered it yet.
 func (s *Scheduler) AwaitsMailbox() bool {
-	return s.anyLink(func(l *link) bool { return l.box != nil && l.box.Outstanding() && s.isShared(l) })
+	return slices.ContainsFunc(s.telling.awaited, func(l *link) bool { return l.box != nil && l.box.Outstanding() })
 }

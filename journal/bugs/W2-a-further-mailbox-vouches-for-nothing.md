@@ -20,7 +20,7 @@ So a mailbox at the vault's first address no longer vouches after a removal, whi
 **Not taken.** Counting only the usual mailboxes: a firewalled device would exit 7 for ever. Depositing in all six, with no standby: twice the uploads for everyone.
 Waiting for every dial: one dead mailbox would cost each `sync` 8 s.
 
-**Left.** A further mailbox still counts if a peer was last heard of there, and has since deposited only in usual ones that this device cannot reach. That peer follows again at its next round. [This is open](W2-a-mailbox-that-a-peer-has-left-vouches.md).
+**What followed.** A further mailbox still counted if a peer was last heard of there, and had since deposited only in usual ones that this device could not reach. [That is fixed too](W2-a-mailbox-that-a-peer-has-left-vouches.md).
 
 **What this missed.** A model tester (the fixes to `sync`) showed in `empty-new-mailbox-makes-sync-exit-0` that the empty mailboxes of a list that the owner had just set counted as usual.
 They now count only once some peer is known to have heard of the list, so until then `sync` exits 7 if the old mailboxes and all peers are out of reach. A peer that has not heard, beside one that has, is still not waited for.

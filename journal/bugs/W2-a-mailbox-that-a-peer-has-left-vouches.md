@@ -1,13 +1,26 @@
-# `sync` exits 0 with an old password, on the word of a further mailbox that a peer has left
+# `sync` exited 0 with an old password, on the word of a further mailbox that a peer had left
 
-State: open
+State: fixed
 
 **Found by** a model tester (the fixes to `sync`): `mailbox-that-peer-has-left-makes-sync-exit-0`. 49c67af has it too.
 
-**How it shows.** A firewall at work refuses the usual mailboxes, and the laptop follows the phone to further ones. At home it stops following, and then changes a password. Back at work, the phone's `sync` exits 0 with the old one, until the laptop has synced and followed again.
+**How it showed.** A firewall at work refuses the usual mailboxes, and the laptop follows the phone to further ones. At home it stops following, and then changes a password. Back at work, the phone's `sync` exited 0 with the old one.
 
-**Cause.** [A further mailbox counts](W2-a-further-mailbox-vouches-for-nothing.md) if it holds the latest statement of each peer that this device knows. One that a peer has left still does.
+**Cause.** [A further mailbox counted](W2-a-further-mailbox-vouches-for-nothing.md) if it held the latest statement of each peer that this device knew. One that a peer has left still does.
 
-**Tried.** Nothing, for lack of time. A device could note when it last told its peers that they need not follow, and count a further mailbox only for statements that answer a later request. That must outlast a restart.
+**Fix.** A peer follows for as long as the last statement that it has of this device asks for that. So the device stores, for each further mailbox, the counter since which *all* its statements have asked for it
+(`internal/replica/follow.go`). The mailbox counts only if each peer's statement there echoes that counter or a later one. The request ends when a usual mailbox answers, and that is on disk before any peer can hear of it.
+Two things follow from that:
 
-**Test.** `TestKnownAMailboxThatAPeerHasLeftLetsSyncSucceed`.
+- A new process states the stored depth from its first statement. It used to begin at none, which would have ended the request at every `sync`, and so made each exit 7.
+- A peer answers a request in the further mailboxes even with nothing to deposit, once in each round in which it hears one. It may never have seen the last one end.
+
+**Not taken.** A farewell that the peer writes as it leaves. If that one write fails, the answer is wrong again.
+
+[A move of the whole vault](W2-a-moved-vault-vouches-for-peers-that-stayed.md) had the same fault.
+
+**Left, by a reading.** A disk that is put back to the time of a request still believes in it, until it meets a sign of the restore. That was not tried.
+
+**Test.** `TestAMailboxThatAPeerHasLeftCountsOnlyOnceItFollowsAgain` failed before.
+
+**Cost.** Each time that a device comes back behind such a firewall, its `sync` exits 7 until every peer has had a turn. A peer that follows writes the further mailboxes once more in a round. The state has one new optional field for each.

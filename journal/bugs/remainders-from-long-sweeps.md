@@ -8,8 +8,8 @@ Default seed 930395 converges in 33 s and not 30, on four slow links. Shrunk, it
 Default seed 941471 (`converge`) is not diagnosed. It and 930395 have since stopped failing, probably only because timings shifted.
 `--thieves` 42507, `--tangles` 31437 and default seed 940143 were [the model's faults](C2-the-model-misjudges-two-tangles.md).
 
-The scenario `stale-mailbox-one-honest-path` fails 10 of 200 seeds, and 9 on 49c67af. In the two that I looked at, devices that start after the victim has gone do not learn of its proof within 30 s. That is not traced.
+The proof that was late in `stale-mailbox-one-honest-path` [is fixed](H5-own-edit-waits-for-another-author.md). In seed 14 of 400 that scenario still fails at a later line: a peer takes a second proof from a deposit and does not say so within 30 s, so its author keeps the convicted mailboxes open for that peer. No edit waits. I tried no fix.
 
 `--traitor statements,checkpoints --seed 76` fails a narrower form of `revived`. It is not traced, and the check [keeps its wider form](../changed-tests.md#the-mends-and-changes-after-5b4771d) for false checkpoints, so no test shows it.
 
-**Test.** `lab/sim/known/proof-is-not-left-for-others.txt` shows the proof that is late. The two seeds no longer fail, and have none.
+**Test.** The two seeds no longer fail, and have none.
