@@ -9,3 +9,5 @@ It found [two stalls](bugs/H4-waits-with-no-end.md). With those fixed, 299 of 30
 - **Seed 414, without turns, failed once** under the narrower excuse for local-only edits, and passed when given five more minutes. A checkpoint was written during `settle`, and its snapshot had to cross a link of 256 kbit/s. Later changes moved the timing, and its script then passed 30 seeds. The cause is not established.
 
 Not covered: devices that stay locked or away, turns by bundle, and progress in each single round.
+
+`awaitsUnlock` once excused local-only edits here too, though turns never ask again after unlocking. It is now only for `settle`. The same 300 seeds pass without it.

@@ -15,7 +15,7 @@ type claim struct {
 
 // slot is a deposit that is being filled.
 type slot struct {
-	taken               []*Part
+	taken                []*Part
 	bytes, count, packed int // that are left
 }
 
