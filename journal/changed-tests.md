@@ -636,7 +636,7 @@ Another model read these, and ran nothing. It found the following looser than be
 | `revived` (8c38a79), which a narrower form had failed in `--traitor statements,checkpoints --seed 76` | Once any false checkpoint existed, a later write excused a revived value | The narrow form is back. In that seed a planted password undid a deletion, as the manual concedes, and the owner then replaced it, so the check no longer saw it. Only a write that replaced a planted password now counts |
 | `false-alarm` for an outlived removal | It excused every device, even the recovered one | Not that one. This showed [a false alarm](bugs/W4-a-device-announces-its-own-recovery.md) |
 | The undo model's seeds 2160 and 3769 | That case left every record's path and extra values unchecked | All is compared but the path of the one record that went by a held move. 4,000 seeds pass |
-| `awaitsUnlock` (01dfd5b) | It also excused local-only edits when devices take turns | See [the simulated turns](simulated-turns.md) |
+| `awaitsUnlock` (01dfd5b) | It also excused local-only edits when devices take turns | It no longer applies when [devices take turns](simulated-turns.md) |
 | `divergence.go` | A late flag. Its scenario's 20 seeds were not shown to include one that failed | Unchanged. With the old form, seed 8 of those 20 fails. The flag is still owed, in the step that stores the removals, as the protocol has it |
 | `rot_kinds_test.go` (6e028a9) | It no longer asked for quiet, and skipped chunks that the peer lacks | It asks for quiet, and rots every chunk. Both devices stay locked until those are listed, so the records are compared with the peer's, and not with the device's own from before |
 | `restored-after-two-kills` | It asks for the password or the alarm, with reason | It must also end with the password, and settle. A second script has the acknowledgement come in time, and requires the alarm |

@@ -35,6 +35,7 @@ Each script caught its bug in every seed tried, 4 for the wide link and 8 for th
 **The run.** A bug that its last catcher misses gets 300 seeds of that scenario, then every scenario, then sweeps. Four more bugs that only a random seed caught have scripts.
 Five are caught in at most 2 of a scenario's first 8 seeds, and rest on those 300. The control of the upgrades ran the library's tests, in real time, so a busy machine could have failed it; it no longer does.
 Each bug is built in a cache of its own, which is deleted, and the rules of the exchange no longer warm a second one.
+At 733aa7c all 297 bugs were caught and the three controls passed, in 112 minutes of processor time on an overloaded machine. The time on an idle one was not measured.
 
 **Tries that failed.**
 
