@@ -8,8 +8,25 @@ State: open
 so the regression is unconfirmed. Flooded devices also hung up with forgeries unread, and logged 14,376 of 19,904. Once, after all 12 devices of a vault were restored, one stored nothing for 29 s.
 The return of 600,000 devices has not been shown to work.
 
-**Cause.** Not traced. Part is the machine, whose processors are full. A busy processor may also look like a narrow link, so that a device closes paths that it needs.
+**This round's fixes made it worse.** Three runs each, in turn, on a quiet machine of 32 cores:
 
-**Tried.** Dials were [paced](../redials.md).
+| | `49c67af` | `3e8a436` |
+|---|---|---|
+| `converged` | 716, 2,189, 407 | 3,389, 4,767, 4,396 |
+| `fork_flagged` | 169, 187, 330 | 774, 588, 697 |
+| Any other kind | 0 | 0 |
+| Processor seconds of the whole run | 3,606, 3,662, 3,485 | 4,135, 4,509, 4,361 |
+| Seconds with the processors over 90% busy | 30, 35, 30 | 39, 45, 44 |
+
+**Causes,** from a sixteenth of the workload (210 vaults) with profiles, on a busy machine.
+
+- *Logic, fixed.* A vault whose devices had found each other went on [standby](H5-firewall-hides-shared-servers.md) some 25 s after the outage, while others were still returning: 13,500 connections, where `49c67af` had 6,400.
+  Dials were 6.6 of the 31 added seconds in the devices' profile, and the rest was spread thinly. Such a vault now waits one to two minutes, by its ID, and the same run had 6,500 connections.
+  The scenario `standby-waits-after-an-outage` failed 20 seeds of 20 before. The cost: a peer that moves behind such a firewall just after a device's outage is found up to two minutes later.
+- *The processor.* In the one `fork_flagged` that was traced, the lab's reader took three findings out of the queue 5.3 s after their exchanges, all in the same instant.
+  The device queues a finding in the step that makes the exchange, so the delay was the reader's wait for a processor. The checker was left as it is.
+- *Not traced.* Whether a busy processor looks like a narrow link, so that a device closes paths that it needs.
+
+**Tried before.** Dials were [paced](../redials.md).
 
 **Test.** None that CI can run: it takes a full machine for minutes, and depends on timing. `keystead-lab run workloads/offline-week.json` shows it.
