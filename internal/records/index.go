@@ -107,9 +107,17 @@ func (s *State) lookup(path string) *record {
 		exact := slices.IndexFunc(claims, func(r *record) bool { return r.path == path && !r.trashed })
 		return claims[max(exact, 0)]
 	}
+	if r := s.bySuffix(path); r != nil && names.Same(s.name(r), path) {
+		return r
+	}
+	return nil
+}
+
+// bySuffix returns the visible record whose ID ends a path, as it does in a name, or nil.
+func (s *State) bySuffix(path string) *record {
 	trimmed := strings.TrimRight(path, "~")
 	id, err := strconv.ParseUint(trimmed[strings.LastIndexByte(trimmed, '~')+1:], 16, 64)
-	if r := s.shown(id); err == nil && r != nil && r.visible && names.Same(s.name(r), path) {
+	if r := s.shown(id); err == nil && r != nil && r.visible {
 		return r
 	}
 	return nil

@@ -28,6 +28,10 @@ func (s *State) noteClaims(path string) {
 	for _, claim := range s.paths[path] {
 		s.watched[s.name(claim)] = struct{}{}
 	}
+	// A record that is shown with its ID moves aside for one that claims that name, and back when it is free.
+	if r := s.bySuffix(path); r != nil {
+		s.watched[s.name(r)] = struct{}{}
+	}
 }
 
 // Origins lists the revisions that hold the current values of the record with this path.
