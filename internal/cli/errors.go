@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -124,6 +125,7 @@ func (a *app) report(cmd *cobra.Command, err error) int {
 		if own.code == exitUsage {
 			f = failure{code: exitUsage, hint: "see `" + cmd.CommandPath() + " --help`"}
 		}
+		f.code = cmp.Or(own.code, f.code)
 		if own.hint != "" {
 			f.hint = own.hint
 		}

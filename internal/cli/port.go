@@ -173,7 +173,11 @@ func (a *app) exportCmd() *cobra.Command {
 		if split {
 			parts = exporter.Parts(entries)
 		} else if !exporter.TextFits(entries) {
-			warnings = append(warnings, "the export's text may pass what one `keystead import` takes; --split writes it as files that each fit")
+			// That is only an upper bound, which vaults well within the limit pass.
+			trial := func(w io.Writer, password []byte) error { return writeExport(w, format, entries, password) }
+			if _, err := interruptible(a, func() (any, error) { return nil, checkImportable(trial) }); err != nil {
+				return err
+			}
 		}
 		outs, err := out.numbered(len(parts))
 		if err != nil {
@@ -185,16 +189,14 @@ func (a *app) exportCmd() *cobra.Command {
 		if err := a.confirm(yes || len(warnings) == 0 || !isTerminal(os.Stdin), "Export anyway?"); err != nil {
 			return err
 		}
-		write := exporter.JSON
+		var password []byte
 		if format == "kdbx" {
-			password, err := a.chooseSecret("Choose a password for the export")
-			if err != nil {
+			if password, err = a.chooseSecret("Choose a password for the export"); err != nil {
 				return err
 			}
-			write = func(w io.Writer, part []keystead.Entry) error { return exporter.KDBX(w, part, password) }
 		}
 		for i, part := range parts {
-			if err := outs[i].write("exporting", func(w io.Writer) error { return write(w, part) }); err != nil {
+			if err := outs[i].write("exporting", func(w io.Writer) error { return writeExport(w, format, part, password) }); err != nil {
 				return fmt.Errorf("export: %w", err)
 			}
 			a.say("exported %s%s", count(len(part), "record"), when(len(parts) > 1, " to "+outs[i].name)+when(len(lacks) > 0, "; this may not be the whole vault"))
@@ -208,4 +210,27 @@ func (a *app) exportCmd() *cobra.Command {
 	out.register(cmd)
 	yesFlag(cmd, &yes)
 	return cmd
+}
+
+func writeExport(w io.Writer, format string, entries []keystead.Entry, password []byte) error {
+	if format == "kdbx" {
+		return exporter.KDBX(w, entries, password)
+	}
+	return exporter.JSON(w, entries)
+}
+
+// checkImportable gives an export straight to the importer, and refuses it if that does.
+func checkImportable(write func(w io.Writer, password []byte) error) error {
+	password := []byte("trial") // This export goes no further than the pipe.
+	r, w := io.Pipe()
+	defer r.Close()
+	go func() { w.CloseWithError(write(w, password)) }()
+	file, err := importer.ReadFrom(r, 0, importer.Options{Password: func() ([]byte, error) { return password, nil }})
+	if err != nil {
+		return withHint(fmt.Errorf("nothing was exported, since `keystead import` would fail: %w", err), "--split writes it as files that each fit")
+	}
+	if file.Stash != nil {
+		file.Stash.Close()
+	}
+	return nil
 }

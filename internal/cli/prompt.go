@@ -185,6 +185,9 @@ func (a *app) currentPassphrase() (_ []byte, err error) {
 	if a.passphrase == nil {
 		a.passphrase, err = a.findPassphrase(a.readHidden, "Passphrase")
 	}
+	if err != nil && os.Getenv(envPassphraseFile) != "" {
+		err = failure{error: err, code: exitPassphrase}
+	}
 	return a.passphrase, err
 }
 

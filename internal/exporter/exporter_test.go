@@ -120,6 +120,10 @@ func TestLossesAreNamed(t *testing.T) {
 	if got := exporter.KDBXLosses(cut); len(got) != 1 || !strings.HasPrefix(got[0], `"a": a value holds a zero byte`) {
 		t.Errorf("a zero byte: %q", got)
 	}
+	marked := []keystead.Entry{{Path: "a", Fields: map[string]string{"password": "\ufeffx"}}, {Path: "b", Fields: map[string]string{"password": "x\ufeff"}}}
+	if got := exporter.KDBXLosses(marked); len(got) != 1 || !strings.HasPrefix(got[0], `"a": a value begins with a byte order mark`) {
+		t.Errorf("a byte order mark: %q", got)
+	}
 	got := exporter.KDBXLosses([]keystead.Entry{
 		{Path: "a", Fields: map[string]string{"key": "\xff"}, Archived: true},
 		{Path: "b", Files: []keystead.File{{Name: "\uffff"}}, Modified: time.UnixMilli(1)},

@@ -22,11 +22,11 @@ func KDBXLosses(entries []keystead.Entry) []string {
 			archived++
 		}
 		fine = fine || e.Created.Nanosecond() != 0
-		names, binary, cut := []string{e.Path}, false, false
+		names, binary, cut, marked := []string{e.Path}, false, false, false
 		for _, past := range versions(e) {
 			for name, value := range past.Fields {
 				names, binary = append(names, name), binary || !utf8.ValidString(value)
-				cut = cut || strings.Contains(value, "\x00")
+				cut, marked = cut || strings.Contains(value, "\x00"), marked || strings.HasPrefix(value, "\ufeff")
 			}
 			fine = fine || past.Time.Nanosecond() != 0
 		}
@@ -35,6 +35,9 @@ func KDBXLosses(entries []keystead.Entry) []string {
 		}
 		if cut {
 			losses = append(losses, fmt.Sprintf("%q: a value holds a zero byte, and KeePassXC drops all that follows it", e.Path))
+		}
+		if marked {
+			losses = append(losses, fmt.Sprintf("%q: a value begins with a byte order mark (U+FEFF), which KeePassXC drops", e.Path))
 		}
 		losses = append(losses, misreadings(e)...)
 		for _, f := range e.Files {

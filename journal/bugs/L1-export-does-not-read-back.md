@@ -17,7 +17,7 @@ bound of what each record counts for against an import's limits. Past them `expo
 
 **Not chosen.** Raising the importer's limit: it is a promise about memory, and the daemon takes an import in one frame of at most 2 GiB.
 Refusing a large export: KeePass reads it, and it is the owner's way out. Splitting unasked: a script that picks up `vault.kdbx` would
-keep a part of the vault, and not know. Large attachments were [fixed later](L1-large-export-needs-an-option.md).
+keep a part of the vault, and not know. Large attachments were [fixed later](L1-large-export-needs-an-option.md), and the warning [became a refusal](L1-export-writes-what-import-refuses.md).
 
 **Tests.** `TestTheLongestPathsAndNamesSurviveKDBX`, `TestADeepExportOfTheEarlierReleaseIsRead` (a file written by 49c67af),
 `TestPartsStayWithinTheLimitAndLoseNothing`, `TestOnlyALargeVaultHasParts`.

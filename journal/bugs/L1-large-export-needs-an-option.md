@@ -23,6 +23,6 @@ State: fixed
 | JSON, dry run | 20 s | 654 MiB |
 | JSON from a pipe, dry run | 32 s | 2.3 GiB, since the first 1 GiB is read before the size is known |
 
-**What is left.** A vault with over 1 GiB of text, apart from attachments, still needs `--split`, and `export` warns of that. `export` itself holds the whole vault in memory.
+**What is left.** A vault with over 1 GiB of text, apart from attachments, needs `--split`, and `export` [refuses](L1-export-writes-what-import-refuses.md) it without. `export` itself holds the whole vault in memory.
 
 **Cost.** Room in the temporary folder. A KDBX that proves too large only once it is unpacked has its key derived twice. One more method in the library, and one more request to the daemon.
