@@ -122,11 +122,19 @@ func (r *Replica) copyGenuine() {
 	if r.stillWithout() == nil && r.holes.digest == nil || !r.canCopy() || len(r.provisional) > 0 {
 		return
 	}
-	state, err := r.Records()
-	if err != nil {
-		return
+	if state, err := r.Records(); err == nil {
+		r.copyFinds(state, r.genuineValues(state, r.latest(r.spoiltBases()), r.readSpoilt))
 	}
-	batches, purged := r.genuineValues(state), map[uint64]bool{}
+}
+
+func (r *Replica) readSpoilt(k *checkpoint) (*records.State, error) {
+	theirs, _, err := r.replay([]*checkpoint{k}, nil, r.applier())
+	return theirs, err
+}
+
+// copyFinds writes copies of what some records lack of some edits, and counts them.
+func (r *Replica) copyFinds(state *records.State, batches []find) int {
+	purged := map[uint64]bool{}
 	for _, b := range batches {
 		state.NotePurged(b.Body, purged)
 	}
@@ -144,6 +152,7 @@ func (r *Replica) copyGenuine() {
 		}
 	}
 	h.saveAndAnnounce(copies)
+	return len(copies)
 }
 
 func (h *handing) saveAndAnnounce(copies []copied) {
@@ -158,20 +167,20 @@ func (h *handing) saveAndAnnounce(copies []copied) {
 	}
 }
 
-// genuineValues returns what their snapshots have of the edits that apply, and that some records lack. The device
+// genuineValues returns what some snapshots have of the edits that apply, and that some records lack. The device
 // that erased them does not wait for peers to give them up: one that is away would leave its whole vault held.
-func (r *Replica) genuineValues(state *records.State) (all []find) {
+func (r *Replica) genuineValues(state *records.State, spoilt []*checkpoint, read func(*checkpoint) (*records.State, error)) (all []find) {
 	applies, lacked := r.applier(), map[format.Ref]bool{}
 	for _, ref := range state.Lacks() {
 		lacked[ref] = r.graph.Get(ref.Hash) == nil && applies(ref)
 	}
-	for _, k := range r.latest(r.spoiltBases()) {
+	for _, k := range spoilt {
 		applied := r.appliedBy(k)
 		unfit := func(b records.Batch) bool {
 			_, open := r.holes.edits[b.Rev]
 			return b.Held || !lacked[refOf(b.Origin)] || !applied.Has(refOf(b.Origin)) || open && !k.Judged
 		}
-		if theirs, _, err := r.replay([]*checkpoint{k}, nil, applies); err == nil {
+		if theirs, err := read(k); err == nil {
 			if !k.Provenance.OtherHistory {
 				// An edit of version 1 is not in the graph, so nothing here says that it does not apply.
 				theirs.Reinstate(func(o records.Origin) bool { return !r.graph.Holds(refOf(o)) || applies(refOf(o)) })
