@@ -9,6 +9,10 @@ Most need a device that has erased to a checkpoint over a removed device's later
 
 One loss, which needs a device that hears only the thief for 37 days, so that its attic has expired. An edit that only he and that device had is lost if he purged it (6075, 44718, 45047, 7106144),
 replaced it more than ten times, or replaced it while it was held (21567). The script is `lab/sim/known/purged-by-a-thief-for-six-weeks.txt`.
+A false checkpoint of his can do what a purge does (`--traitor statements,checkpoints` 672). The value that the lost one had replaced is then shown, once a peer has brought it.
+
+The 37 days can begin before his purge. If the edit has left the attic, its value comes back from a snapshot there only if the device had merged that itself, and so not if it was locked or crossed a gap.
+That looks like the cause in 7203144, which still fails. Such a value could be listed as held. I have not tried that.
 
 **It cannot be fixed while purges end.** Take two histories. In one, B is the owner's and purges a record while A lies in a drawer. In the other, B is stolen, A has removed it, and no server tells C.
 C receives the same bytes at the same times in both. In the first it must keep nothing of the record after 7 and 30 days. So it keeps nothing in the second, and the only other copy was the thief's.
@@ -30,6 +34,8 @@ What a purge must end is values, though, and not their order. So [the links outl
 | The same, after a recovery (default seed 900811) | A recovery ended every `contested` | Not this one | `recovery-keeps-the-attic-alarm` |
 | No `diverged` beside an overruling (768, 7490) | The statement's rows followed from a removal that had become void | Void ones are tried too | `statement-ahead-of-an-overruling` |
 | A password that the thief had replaced needed the paper key, and was lost after five weeks (8836, 9562) | Only live values were copied from the snapshot | So are old ones that only late edits replaced, if its history matched the device's own merge | `replaced-by-a-thief-for-ten-weeks`, `TestAHistoryWithAGapIsNotConfirmed` |
+| A password that he purged only 16 days before was lost, and the one before it shown (7203144, shrunk) | Its edit had left the attic, and the snapshot there that had it was his, and so was passed over | `undo --paper` copies its genuine values, after the edits that may have ended them are back | `purged-by-a-thief-after-four-weeks`, `own-purge-outlasts-a-spoilt-snapshot` |
+| The same, for a record that no peer had | His held purge counted as one that forbids a copy | Only a purge that applies does | `held-purge-stops-no-copy` |
 
 **Failed tries.** Calling every edit with a given-up number unsynced never ended where a cloned device had used the number twice. Comparing the numbers only in `stillWithout` made devices write checkpoints for ever (107).
 For 900811 I first blamed the model, and excused edits that a backup had left behind; the lost alarm was the cause, and the excuse is gone.
