@@ -11,4 +11,4 @@ It then rejects some letters as from a device that is not paired.
 
 **Tried.** Nothing yet.
 
-**Test.** `lab/sim/known/overruled-removal-stands.txt`, which fails 2 of 300 seeds.
+**Test.** `lab/sim/known/overruled-removal-stands.txt`, which fails 5 of 150 seeds.
