@@ -53,7 +53,7 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 		a.say("The removal is pending until every other device has confirmed it; `keystead status` names those that have not.")
 		a.say("The removed device keeps what it already held. If it was stolen, change those passwords.")
 		a.say("Edits that it had not synced stay behind. If you still have it, look at its `keystead status` before you wipe it: pairing its folder again brings them.")
-		a.warnOfStaying(plan)
+		a.warnOfStaying(plan, paper)
 		a.warnUnprotected()
 		purges, _ := ask(a, daemon.Purges) // The removal is saved even if this fails.
 		a.tellOfPurges(a.passing(logFilter{device: args[0]}, purges, time.Time{}))
@@ -65,12 +65,14 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 }
 
 // warnOfStaying names the devices that a removed one had paired. It asks anew, since one may have come meanwhile.
-func (a *app) warnOfStaying(plan keystead.Removal) {
+// After the paper key, a plain removal would confirm the removals that such a device has signed.
+func (a *app) warnOfStaying(plan keystead.Removal, paper bool) {
 	if now, err := call(a, daemon.PlanRemoval, daemon.Planning{Device: plan.ID}); err == nil {
 		plan = now
 	}
 	for _, d := range plan.Stays {
-		a.warn("%q was paired through %q, and stays paired; if it is not yours, run `keystead devices remove %s` before you change passwords", d.Name, plan.Name, shortID(d.ID))
+		a.warn("%q was paired through %q, and stays paired; if it is not yours, run `keystead devices remove %s%s` before you change passwords",
+			d.Name, plan.Name, shortID(d.ID), when(paper, " --paper"))
 	}
 }
 

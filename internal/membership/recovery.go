@@ -26,6 +26,22 @@ func (r *Roster) Predecessor(admission *format.Revision) *Member {
 	return nil
 }
 
+// lacksPast reports whether an act is such a recovery, and the admission of some earlier identity of its folder is not stored.
+// Nobody can then tell whether a removal reaches it, and a thief would only have to leave that admission out.
+func (r *Roster) lacksPast(act *format.Revision) bool {
+	if act.Kind != format.Admit || act.Author != r.Paper.ID {
+		return false
+	}
+	for range r.Members { // Admissions could form a ring.
+		earlier := r.Predecessor(act)
+		if earlier == nil {
+			return act.Author == r.Paper.ID && act.Op.Target != nil
+		}
+		act = earlier.Admission
+	}
+	return false
+}
+
 // missedRecoveries notes, for each device that such a recovery made, the removals of its folder that knew nothing of it.
 func (r *Roster) missedRecoveries(founders []*Member) {
 	cuts := map[format.DeviceID][]namedCut{}
@@ -98,6 +114,17 @@ func (r *Roster) Folder(m *Member) map[format.DeviceID]bool {
 		folder[m.ID] = true
 	}
 	return folder
+}
+
+// Latest returns the latest that passes a test of a device and the earlier identities of its folder, or nil.
+func (r *Roster) Latest(m *Member, pass func(*Member) bool) *Member {
+	for range r.Members { // Admissions could form a ring.
+		if m == nil || pass(m) {
+			return m
+		}
+		m = r.Predecessor(m.Admission)
+	}
+	return nil
 }
 
 // LivesOn reports whether a device is paired, or any later identity of its is, or any device admitted through those.

@@ -27,7 +27,18 @@ func (r *Roster) Renews(later, earlier format.DeviceID) bool {
 // RenewsRemoved reports whether a device that is not admitted is the renewal of one that
 // another has removed. Whoever renewed it had the keys which that removal was meant to shut out.
 func (r *Roster) RenewsRemoved(m *Member) bool {
-	return slices.ContainsFunc(r.removalsOfLineage(m), func(a *format.Revision) bool { return !slices.Contains(m.Removals, a) })
+	return len(r.Reaching(m)) > len(m.Removals)
+}
+
+// Reaching returns the removals that shut m out: its own, and those that have missed its renewal.
+func (r *Roster) Reaching(m *Member) []*format.Revision {
+	missed := slices.DeleteFunc(r.removalsOfLineage(m), func(a *format.Revision) bool { return slices.Contains(m.Removals, a) })
+	return slices.Concat(m.Removals, missed)
+}
+
+// SignedByFolderOf reports whether one of some acts was signed by a device, or by a later identity of its folder.
+func (r *Roster) SignedByFolderOf(id format.DeviceID, acts []*format.Revision) bool {
+	return slices.ContainsFunc(acts, func(a *format.Revision) bool { return r.Folder(r.byID[a.Author])[id] })
 }
 
 // removalsOfLineage returns the removals by other devices of m, and of those that it was

@@ -231,7 +231,7 @@ func (r *Roster) Counts(act *format.Revision) bool {
 }
 
 func (r *Roster) inTime(act *format.Revision) bool {
-	return r.byID[act.Author].signedInTime(act.Hash) && !r.takenOver(act)
+	return r.byID[act.Author].signedInTime(act.Hash) && !r.takenOver(act) && !r.lacksPast(act)
 }
 
 // takenOver reports whether an act is the paper key's, and a later recovery has left it out.
@@ -297,7 +297,7 @@ func (r *Roster) Heads(kind format.Kind, pass func(*format.Revision) bool) []*fo
 	return acts
 }
 
-// Chain returns the acts that show a stranger why m is a member, oldest first,
+// Chain returns the acts that show a stranger why m is a member, and which devices its folder has been, oldest first,
 // without the genesis.
 func (r *Roster) Chain(m *Member) []*format.Revision {
 	return r.ChainSince(m, func(*format.Revision) bool { return false })
@@ -306,21 +306,31 @@ func (r *Roster) Chain(m *Member) []*format.Revision {
 // ChainSince is the end of Chain. It asks stop about each act, the latest first, and leaves
 // out one at which it stops, with all that lead to that one alone.
 func (r *Roster) ChainSince(m *Member, stop func(*format.Revision) bool) []*format.Revision {
+	return r.LeadingTo(stop, m.Admission, m.Voucher)
+}
+
+// LeadingTo is ChainSince for some acts, which end it.
+func (r *Roster) LeadingTo(stop func(*format.Revision) bool, acts ...*format.Revision) []*format.Revision {
 	var chain []*format.Revision
 	seen := map[*format.Revision]bool{}
-	var visit func(*Member)
-	visit = func(m *Member) {
-		for _, a := range []*format.Revision{m.Admission, m.Voucher} {
+	var visit func(...*format.Revision)
+	visit = func(acts ...*format.Revision) {
+		for _, a := range acts {
 			if a == nil || a.Kind == format.Genesis || seen[a] {
 				continue
 			}
-			if seen[a] = true; !stop(a) {
-				visit(r.byID[a.Author])
-				chain = append(chain, a)
+			if seen[a] = true; stop(a) {
+				continue
 			}
+			for _, m := range []*Member{r.byID[a.Author], r.Predecessor(a)} {
+				if m != nil {
+					visit(m.Admission, m.Voucher)
+				}
+			}
+			chain = append(chain, a)
 		}
 	}
-	visit(m)
+	visit(acts...)
 	return chain
 }
 

@@ -60,25 +60,35 @@ func (r *Replica) takeDismissal(m *Mail) {
 	}
 }
 
-// contest looks in a letter from a removed device for a removal that contradicts
-// ours. Such a removal is reported and set aside, and has no effect.
-func (r *Replica) contest(m *Mail) {
-	if m.Sender == nil || m.Sender.Standing() != removed {
+// contest looks in a letter from a removed folder for a removal that contradicts ours, under whichever of its keys.
+// Such a removal is reported and set aside, and has no effect. roster may have admissions that only the letter has.
+func (r *Replica) contest(m *Mail, roster *membership.Roster, sender *membership.Member) {
+	if sender == nil {
+		return
+	}
+	against, folder := roster.Reaching(sender), roster.Folder(sender)
+	known := roster.Latest(sender, func(o *membership.Member) bool { return r.roster.Get(o.ID) != nil })
+	if len(against) == 0 || known == nil {
 		return
 	}
 	offered := slices.Concat(m.acts, m.revisions)
 	for _, rev := range offered[:min(len(offered), maxTrial)] {
-		if rev.Kind != format.Remove || rev.Author != m.Sender.ID || r.acts[rev.Hash] != nil {
+		if rev.Kind != format.Remove || !folder[rev.Author] || r.acts[rev.Hash] != nil || roster.Get(rev.Author).Paired() {
 			continue
 		}
-		r.turnAway(rev)
-		strikes := func(cut format.Cut) bool { return cut.Device == r.id || m.Sender.RemovedBy(cut.Device) }
+		if len(rev.Op.Cuts) == 1 && folder[rev.Op.Cuts[0].Device] && roster.Replaces(rev, rev.Op.Cuts[0]) {
+			continue
+		}
+		r.turnAway(rev, roster, known.ID)
+		strikes := func(cut format.Cut) bool {
+			return cut.Device == r.id || r.roster.Get(cut.Device) != nil && !folder[cut.Device] && roster.SignedByFolderOf(cut.Device, against)
+		}
 		i := slices.IndexFunc(rev.Op.Cuts, strikes)
 		if i < 0 {
 			continue
 		}
-		f := Finding{Kind: Contested, Devices: []format.DeviceID{m.Sender.ID, rev.Op.Cuts[i].Device}}
-		if r.finding(f.id()) == nil && rev.SignedBy(m.Sender.Identity) {
+		f := Finding{Kind: Contested, Devices: []format.DeviceID{known.ID, rev.Op.Cuts[i].Device}}
+		if r.finding(f.id()) == nil && rev.SignedBy(roster.Get(rev.Author).Identity) {
 			r.Report(f)
 		}
 	}

@@ -229,7 +229,7 @@ func (r *Replica) standingChanged(before *membership.Roster) {
 		}
 		for _, a := range r.roster.Contested(m) {
 			f := Finding{Kind: Contested, Devices: []format.DeviceID{a.Author, m.ID}}
-			if (m.ID == r.id || r.roster.Get(a.Author).RemovedBy(m.ID)) && r.state.Joining == nil && r.finding(f.id()) == nil {
+			if (m.ID == r.id || r.roster.SignedByFolderOf(m.ID, r.roster.Get(a.Author).Removals)) && r.state.Joining == nil && r.finding(f.id()) == nil {
 				r.Report(f)
 			}
 		}

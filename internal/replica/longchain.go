@@ -11,14 +11,16 @@ import (
 // cannot check that end, so it says in its dismissal which admissions it has, and is sent the next page of the chain.
 // It stores from such a page only what counts by its own roster, so the page's sender need not be trusted.
 
-// hasLooseChain reports whether a letter from an unknown sender has an admission by an unknown signer.
+// hasLooseChain reports whether a letter from an unknown sender has an admission by an unknown signer, or
+// the recovery of an unknown device.
 func (r *Replica) hasLooseChain(m *Mail) bool {
 	if m.Sender != nil {
 		return false
 	}
 	known := signers{roster: r.roster}
 	for _, a := range m.acts[:min(len(m.acts), maxTrial)] {
-		if vouches(a) && known.identity(a.Author) == nil {
+		recovers := a.Kind == format.Admit && a.Author == r.roster.Paper.ID && a.Op.Target != nil
+		if vouches(a) && known.identity(a.Author) == nil || recovers && known.identity(*a.Op.Target) == nil {
 			return true
 		}
 		known.learn(a)
@@ -55,7 +57,7 @@ func (r *Replica) NextChainPage(m *Mail) []byte {
 	isHeld := func(a *format.Revision) bool { return held[a] }
 	for _, h := range m.Want {
 		if a := r.acts[h]; a != nil && vouches(a.Revision) {
-			for _, earlier := range append(r.roster.ChainSince(r.roster.Get(a.Author), isHeld), a.Revision) {
+			for _, earlier := range r.roster.LeadingTo(isHeld, a.Revision) {
 				held[earlier] = true
 			}
 		}
@@ -127,7 +129,7 @@ func thatCount(acts []*format.Revision, roster *membership.Roster) []*format.Rev
 	done := func(a *format.Revision) bool { return needed[a] || !slices.Contains(acts, a) }
 	for _, a := range acts {
 		if roster.Counts(a) {
-			for _, earlier := range append(roster.ChainSince(roster.Get(a.Author), done), a) {
+			for _, earlier := range roster.LeadingTo(done, a) {
 				needed[earlier] = true
 			}
 		}

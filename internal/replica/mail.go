@@ -128,7 +128,7 @@ func (r *Replica) Vet(m *Mail, strangers bool) bool {
 	switch {
 	case !m.Sender.Paired() || m.Sender.Paper:
 		m.refuse(errUnpaired)
-		r.contest(m)
+		r.contest(m, r.roster, m.Sender)
 	case r.peer(m.Sender.ID) == nil: // The welcome did not name it, and its removal may be yet to come.
 	case m.Stated != nil && m.Stated.Device != m.Sender.ID:
 		m.refuse(errImpostor)
@@ -243,7 +243,9 @@ func (r *Replica) introduce(m *Mail) {
 		sender = roster.ByLinkKey(m.Key, m.claimed())
 	}
 	if !sender.Paired() {
-		r.noteRecovered(m, sender)
+		if m.Sender == nil {
+			r.contest(m, roster, sender)
+		}
 		// The deposits of a renewed device's earlier identities repeat stored acts, and must not use up its successor's turn.
 		stored := func(rev *format.Revision) bool { return r.acts[rev.Hash] != nil }
 		m.Wasted = len(slices.DeleteFunc(slices.Clone(m.acts[:min(len(m.acts), maxTrial)]), stored))

@@ -34,16 +34,3 @@ func (r *Replica) reportOutlived(before *membership.Roster) {
 func (r *Replica) recoveriesAfter(id format.DeviceID) []*format.Revision {
 	return r.actsBy(r.roster.Paper.ID, func(a *act) bool { return r.roster.Folder(r.roster.Predecessor(a.Revision))[id] })
 }
-
-// noteRecovered stores the admission of a sender that a removal of its earlier keys has reached, if it has signed a removal
-// too. The two may have crossed, and only a known device's is reported and set aside for the paper key to choose.
-func (r *Replica) noteRecovered(m *Mail, sender *membership.Member) {
-	if sender == nil || sender.Standing() != removed || sender.Admission.Author != r.roster.Paper.ID || r.roster.Get(sender.ID) != nil {
-		return
-	}
-	removes := func(a *format.Revision) bool { return a.Kind == format.Remove && a.Author == sender.ID }
-	if slices.ContainsFunc(m.acts, removes) || slices.ContainsFunc(m.revisions, removes) {
-		r.enact(sender.Admission)
-		m.Sender = r.roster.Get(sender.ID)
-	}
-}

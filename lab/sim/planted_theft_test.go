@@ -13,7 +13,7 @@ var oldRulesOfRemoval = []bug{
 var plantedInTheft = []bug{
 	{"a removal that does not count does not bind", "membership/bounds.go", "|| !cutBy.allow(a) }", "|| !r.Counts(a) }"},
 	{"postdated removal left open", "replica/repeats.go", "b.Removal.Time <= r.wall }", "true }"},
-	{"owner's removal is not set aside", "replica/dismissal.go", "		r.turnAway(rev)\n", ""},
+	{"owner's removal is not set aside", "replica/dismissal.go", "		r.turnAway(rev, roster, known.ID)\n", ""},
 	{"renewal of a removed device approved", "replica/members.go", "case r.roster.RenewsRemoved(m):", "case false:"},
 	{"approval pairs other devices too", "replica/members.go", "if others != nil {", "if false {"},
 	{"genuine values not copied", "replica/upkeep.go", "	r.copyGenuine()\n", ""},

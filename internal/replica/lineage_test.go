@@ -1,0 +1,153 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/replica"
+)
+
+// forEachChain runs a test for each way to change keys up to three times: n is a renewal, and r a recovery.
+func forEachChain(t *testing.T, test func(t *testing.T, rekey func(*device))) {
+	t.Helper()
+	for _, chain := range []string{"n", "r", "nn", "nr", "rn", "rr", "nnr", "nrn", "nrr", "rnn", "rnr", "rrn", "rrr"} {
+		t.Run(chain, func(t *testing.T) {
+			t.Parallel()
+			test(t, func(d *device) {
+				for _, step := range chain {
+					map[rune]func(){'n': d.renew, 'r': d.recover}[step]()
+				}
+				d.vault.wall += time.Minute.Milliseconds()
+			})
+		})
+	}
+}
+
+func (d *device) removes(id format.DeviceID) {
+	d.vault.Helper()
+	d.Tick()
+	d.vault.ok(d.Remove(id))
+	d.commit()
+}
+
+func (d *device) overrules(id format.DeviceID) {
+	d.vault.Helper()
+	_, err := d.Overrule(d.vault.paper, id)
+	d.vault.ok(err)
+	d.commit()
+}
+
+func (d *device) contests() bool {
+	return slices.ContainsFunc(d.Findings(), func(f replica.Finding) bool { return f.Kind == replica.Contested && !f.Resolved })
+}
+
+func TestARemovalReachesAFolderThroughAnyChainOfNewKeys(t *testing.T) {
+	t.Parallel()
+	forEachChain(t, func(t *testing.T, rekey func(*device)) {
+		_, d := newVault(t, 2)
+		phone, thief := d[0], d[1]
+		old := thief.ID()
+		rekey(thief)
+		phone.removes(old)
+		thief.removes(phone.ID())
+		acts := append(thief.Roster().Chain(thief.Self()), thief.Roster().Of(format.Remove)...)
+		thief.send(phone, thief.Enclose(new(format.Letter), acts, nil))
+		if !phone.Self().Paired() || phone.peer(thief) != nil || !phone.contests() {
+			t.Errorf("paired: the phone %v, the thief %v; alarm: %v", phone.Self().Paired(), phone.peer(thief) != nil, phone.contests())
+		}
+	})
+}
+
+func TestAThiefGainsNothingByLeavingOutAnAdmission(t *testing.T) {
+	t.Parallel()
+	forEachChain(t, func(t *testing.T, rekey func(*device)) {
+		_, d := newVault(t, 2)
+		phone, thief := d[0], d[1]
+		old := thief.ID()
+		rekey(thief)
+		phone.removes(old)
+		var admissions []*format.Revision
+		for m := thief.Self(); m.ID != old; m = thief.Roster().Predecessor(m.Admission) {
+			admissions = slices.Insert(admissions, 0, m.Admission)
+		}
+		for i := range admissions {
+			some := slices.Delete(slices.Clone(admissions), i, i+1)
+			thief.send(phone, thief.Enclose(new(format.Letter), some, nil))
+			page, err := phone.Open(thief.Seal(thief.Enclose(&format.Letter{Serial: 1}, some, nil), phone.keys.Identity.LinkDH))
+			if phone.vault.ok(err); phone.IsChainPage(page) {
+				phone.TakeChainPage(page)
+			}
+			if len(phone.Peers()) > 0 {
+				t.Fatalf("he is paired without admission %d", i)
+			}
+		}
+	})
+}
+
+func TestThePaperKeyBringsBackARemoverWithNewKeys(t *testing.T) {
+	t.Parallel()
+	forEachChain(t, func(t *testing.T, rekey func(*device)) {
+		_, d := newVault(t, 3)
+		laptop, nas, thief := d[0], d[1], d[2]
+		old := laptop.ID()
+		rekey(laptop)
+		laptop.removes(thief.ID())
+		thief.put("evil")
+		thief.removes(old)
+		meet(thief, nas)
+		acts := len(nas.Roster().Acts)
+		if laptop.tell(nas); !nas.contests() || len(nas.Roster().Acts) != acts {
+			t.Errorf("alarm: %v; %d acts were stored", nas.contests(), len(nas.Roster().Acts)-acts)
+		}
+		nas = nas.reopened()
+		nas.Unlock(nas.keys.Author)
+		if nas.overrules(thief.ID()); nas.peer(laptop) == nil {
+			t.Error("the laptop stays out")
+		}
+		nas.expectNo("evil")
+	})
+}
+
+func TestThePaperKeyOverrulesAThiefUnderHisNewKeys(t *testing.T) {
+	t.Parallel()
+	forEachChain(t, func(t *testing.T, rekey func(*device)) {
+		_, d := newVault(t, 3)
+		phone, nas, thief := d[0], d[1], d[2]
+		old := thief.ID()
+		rekey(thief)
+		phone.removes(old)
+		thief.removes(phone.ID())
+		meet(thief, nas)
+		if phone.tell(nas); !nas.contests() {
+			t.Error("there is no alarm")
+		}
+		if nas.overrules(thief.ID()); nas.peer(phone) == nil || nas.peer(thief) != nil {
+			t.Errorf("paired: the phone %v, the thief %v", nas.peer(phone) != nil, nas.peer(thief) != nil)
+		}
+	})
+}
+
+func TestARemovedFolderHasOneShareOfWhatIsSetAside(t *testing.T) {
+	t.Parallel()
+	_, d := newVault(t, 4)
+	laptop, nas, thief, flooder := d[0], d[1], d[2], d[3]
+	nas.removes(flooder.ID())
+	meet(laptop, nas, thief)
+	for range 20 {
+		flooder.renew()
+		acts := flooder.Roster().Chain(flooder.Self())
+		for i := range uint64(8) {
+			acts = append(acts, flooder.forgeRemoval(&format.Op{Cuts: []format.Cut{{Device: nas.ID()}}, Generation: i}))
+		}
+		flooder.send(nas, flooder.Enclose(new(format.Letter), acts, nil))
+	}
+	laptop.removes(thief.ID())
+	thief.removes(laptop.ID())
+	meet(thief, nas)
+	laptop.tell(nas)
+	if nas.overrules(thief.ID()); nas.peer(laptop) == nil {
+		t.Error("the flood has crowded out the owner's removal")
+	}
+}
