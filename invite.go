@@ -40,6 +40,8 @@ type Newcomer struct {
 	// Removed names the paired devices that its folder had removed, or that those have paired. They stay paired,
 	// and can read what it hands over.
 	Removed []string `json:"removed,omitempty"`
+	// Was lists the paired devices that its folder says it has been. They stay paired, since it may be a copy of one that is in use.
+	Was []DeviceName `json:"was,omitempty"`
 	// Brought is what it did hand over. It is set when Wait returns.
 	Brought *HandOver `json:"brought,omitempty"`
 	// Incomplete says, when Wait returns, that it still lacks part of the vault, such as attachments that it has no room for.
@@ -233,7 +235,16 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 	}
 	v, device := i.vault, i.request.Device
 	n := Newcomer{Name: device.Name, Check: pairing.Check(device), Returning: i.request.Returning}
+	var was []format.DeviceID
+	if i.request.Verdicts != nil {
+		was = i.request.Verdicts.Own
+	}
 	err := v.view(func(c *core.Core) error {
+		for _, id := range was {
+			if m := c.Roster().Get(id); m.Paired() && !m.Paper && id != c.ID() {
+				n.Was = append(n.Was, DeviceName{id.String(), m.Name})
+			}
+		}
 		members, blamed := c.Dropped(i.request.Verdicts)
 		n.Removed = mapped(members, func(m *membership.Member) string { return m.Name })
 		if members != nil && !blamed && !i.request.DropRemovals {
@@ -248,7 +259,7 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 		err = ErrExpired
 	}
 	if err == nil {
-		err = v.do(func(c *core.Core) error { return c.Admit(device, i.request.Consent) })
+		err = v.do(func(c *core.Core) error { return c.Admit(device, i.request.Consent, was...) })
 	}
 	var frontier []format.Ref
 	if viewErr := v.view(func(c *core.Core) error {

@@ -93,3 +93,25 @@ func TestARemovedDevicesBackupDoesNotPassForItsRemovers(t *testing.T) {
 		t.Errorf("the thief's descends from %q, and the owner's has removed %q", line, genuine.Removed)
 	}
 }
+
+func TestAFolderThatWasPairedAgainAndRemovedHoldsNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	laptop, phone := all[0], all[1]
+	w.set(laptop, "bank", "secret")
+	localOnly := func() int {
+		status, err := laptop.Status()
+		w.ok(err)
+		return status.LocalOnly
+	}
+	w.eventually("the edit is synced", func() bool { return localOnly() == 0 })
+	newcomer, err := w.pairAgain(laptop, phone)
+	if w.ok(err); len(newcomer.Was) != 1 || newcomer.Was[0].Name != "d1" {
+		t.Errorf("the folder was %v", newcomer.Was)
+	}
+	w.ok(phone.Close())
+	if w.ok(laptop.RemoveDevice("again")); localOnly() == 0 {
+		t.Error("the edit is synced, and on one disk")
+	}
+}

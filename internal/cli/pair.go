@@ -121,6 +121,9 @@ func (a *app) inviteCmd() *cobra.Command {
 				if n.Returning {
 					a.say("Its folder has been in this vault before, and brings any edits that the vault lacks.")
 				}
+				for _, d := range n.Was {
+					a.say("Its folder was %q, which stays paired. Unless another machine still uses that, run `keystead devices remove %s` afterwards.", d.Name, shortID(d.ID))
+				}
 				for _, name := range n.Removed {
 					a.say("Its folder had removed %q. That is dropped: %[1]q stays paired, and can read what the folder brings.", name)
 				}

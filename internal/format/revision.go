@@ -101,6 +101,8 @@ type Op struct {
 	Overrules bool `cbor:"52,keyasint,omitempty"`
 	// Renewal marks an Admit whose signer becomes the new device. No statement that it signed has a higher counter.
 	Renewal uint64 `cbor:"50,keyasint,omitempty"`
+	// Was, in an Admit of a folder that is paired again, lists the identities under which that is still paired.
+	Was []DeviceID `cbor:"58,keyasint,omitempty"`
 	// Takeover, in a removal by the paper key, voids that key's earlier admissions but these.
 	Takeover []Hash `cbor:"14,keyasint,omitempty"`
 	// Repeats lists removals that a Remove only gives a true date. It is void unless one of them stands.

@@ -24,6 +24,18 @@ func (r *Roster) Renews(later, earlier format.DeviceID) bool {
 	return slices.Contains(r.lineage(r.byID[later])[1:], r.byID[earlier])
 }
 
+// FirstUnadmitted returns the earliest identity that is not admitted, of a device and those whose keys its renewals have ended.
+// One that a renewal has left in use is another machine.
+func (r *Roster) FirstUnadmitted(m *Member) *Member {
+	for _, earlier := range r.lineage(m)[1:] {
+		if earlier.Voucher != nil || !earlier.RemovedBy(m.ID) {
+			break
+		}
+		m = earlier
+	}
+	return m
+}
+
 // RenewsRemoved reports whether a device that is not admitted is the renewal of one that
 // another has removed. Whoever renewed it had the keys which that removal was meant to shut out.
 func (r *Roster) RenewsRemoved(m *Member) bool {

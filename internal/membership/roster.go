@@ -31,6 +31,8 @@ type Member struct {
 	Removals           []*format.Revision
 	// Outlived are the removals of its folder's earlier identities that knew nothing of its recovery, and have earlier times.
 	Outlived []*format.Revision
+	// PairedAgain are the admissions that gave its folder, or a copy of that, a new store while it was paired.
+	PairedAgain []*format.Revision
 	// Bounds is empty if it is paired. Otherwise its edits apply as far as each of them allows.
 	Bounds []*Bound
 
@@ -152,6 +154,13 @@ func (r *Roster) addMembers(vouched []*format.Identity) (founders []*Member) {
 	}
 	for _, id := range vouched {
 		founders = append(founders, r.add(id, genesis))
+	}
+	for _, a := range r.byKind[format.Admit] {
+		for _, id := range a.Op.Was {
+			if m := r.byID[id]; m != nil {
+				m.PairedAgain = append(m.PairedAgain, a)
+			}
+		}
 	}
 	slices.SortFunc(r.Members, func(a, b *Member) int { return a.ID.Compare(b.ID) })
 	return founders

@@ -1,10 +1,12 @@
 package replica_test
 
 import (
+	"crypto/rand"
 	"slices"
 	"testing"
 	"time"
 
+	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/replica"
 )
@@ -149,5 +151,64 @@ func TestARemovedFolderHasOneShareOfWhatIsSetAside(t *testing.T) {
 	laptop.tell(nas)
 	if nas.overrules(thief.ID()); nas.peer(laptop) == nil {
 		t.Error("the flood has crowded out the owner's removal")
+	}
+}
+
+func TestAnApprovalAppliesWhatADeviceWroteBeforeItsRenewals(t *testing.T) {
+	t.Parallel()
+	_, d := newVault(t, 3)
+	desktop, laptop, nas := d[0], d[1], d[2]
+	phone, _ := laptop.welcome("phone")
+	meet(laptop, phone, nas)
+	for _, path := range []string{"first", "second"} {
+		phone.put(path)
+		phone.renew()
+	}
+	meet(laptop, phone, nas)
+	desktop.removes(laptop.ID())
+	meet(desktop, nas)
+	desktop.expectNo("first")
+	desktop.vault.ok(desktop.Approve(phone.ID()))
+	desktop.commit()
+	meet(desktop, nas, phone)
+	for _, on := range []*device{desktop, nas, phone} {
+		if on.expect("first", "second"); len(on.Peers()) != 2 {
+			t.Errorf("%s has %d peers", on.Self().Name, len(on.Peers()))
+		}
+	}
+}
+
+func TestAnApprovalLeavesTheOriginalOfACopySuspended(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 3)
+	desktop, laptop, nas := d[0], d[1], d[2]
+	phone, _ := laptop.welcome("phone")
+	meet(laptop, phone, nas)
+	original := phone.ID()
+	phone.keys = crypt.NewDevice(rand.Reader, "copy")
+	v.ok(phone.Renew(phone.keys, crypt.Wrapped{}, true))
+	phone.commit()
+	meet(laptop, phone, nas)
+	desktop.removes(laptop.ID())
+	meet(desktop, nas)
+	if v.ok(desktop.Approve(phone.ID())); desktop.Roster().Get(original).Paired() {
+		t.Error("the original is paired too")
+	}
+}
+
+func TestAFolderThatIsPairedAgainIsNoWitnessUntilItSpeaksAnew(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 2)
+	laptop, phone := d[0], d[1]
+	laptop.put("bank")
+	meet(laptop, phone)
+	heir := crypt.NewDevice(rand.Reader, "heir")
+	v.ok(laptop.Admit(heir.Identity, heir.Consent(laptop.Vault().Hint(), format.Hash{1}), phone.ID()))
+	laptop.removes(heir.Identity.ID())
+	if laptop.Status().LocalOnly != 1 {
+		t.Error("the edit is synced to a folder that is gone")
+	}
+	if meet(laptop, phone); laptop.Status().LocalOnly != 0 {
+		t.Error("only a copy was paired again, but the original's word does not count")
 	}
 }

@@ -15,7 +15,13 @@ func (r *Replica) vouches(p *Peer) bool {
 	admission := p.Admission.Ref()
 	joining := p.Admission.Version == format.Version &&
 		history.TopOf(p.Frontier, admission.Author) < admission.Seq && history.TopOf(p.Frontier, p.ID) == 0
-	return !p.Stated.Restored && !joining
+	return !p.Stated.Restored && !joining && !r.mayBeGone(p)
+}
+
+// mayBeGone reports whether a peer's folder has been paired again since its latest statement. The disk that it spoke
+// of is then the newcomer's. If only a copy was paired again, the peer will hear of that, and say so.
+func (r *Replica) mayBeGone(p *Peer) bool {
+	return slices.ContainsFunc(p.PairedAgain, func(a *format.Revision) bool { return !r.Confirmed(p, a) && !p.Lists(a.Hash) })
 }
 
 // lacksOwnAdmission reports whether this device has ended joining without the history that led to its admission.
