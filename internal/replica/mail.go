@@ -253,7 +253,8 @@ func (r *Replica) introduce(m *Mail) {
 	}
 	chain := roster.Chain(sender)
 	needed := func(rev *format.Revision) bool {
-		return slices.Contains(chain, rev) || clears(rev) && r.roster.Get(rev.Author) != nil
+		signerIsKnown := r.roster.Get(rev.Author) != nil || slices.Contains(chain, roster.Get(rev.Author).Admission)
+		return slices.Contains(chain, rev) || clears(rev) && signerIsKnown
 	}
 	r.enact(slices.DeleteFunc(acts, func(rev *format.Revision) bool { return !needed(rev) })...)
 	m.Sender = r.roster.Get(sender.ID)
