@@ -139,11 +139,6 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 				"Other devices send it what they have. The rest is held, or in this device's attic for 30 days, and until then a record may show an older value.",
 				"run `keystead sync` on every device, then `keystead undo --paper` here, which takes back the erased edits; then look at `keystead held --reveal`"
 		}
-		if f.Detail == replica.Recovered {
-			return "A removed device has been given new keys with the paper key, and is paired as " + first + ".",
-				"Only the paper key can do this. If it is in your hands, nothing is wrong.",
-				"if it is not in your hands, `" + remove(0) + "`, and any device that it has since become or paired, before you change passwords"
-		}
 		if f.Detail == replica.LateKeep {
 			return first + " had erased its history before it heard that " + second + " was removed, so edits that " + second + " made after its removal may apply.",
 				"What they replaced is in each record's history, and the paper key brings back what they purged.",
@@ -165,6 +160,12 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 			"Edits that had reached another device come back from it. Any that had not are missing here, so keep every other copy of this folder.",
 			"run `keystead sync`, then `keystead renew`; on a copy whose original is still in use, `keystead renew --keep-old`"
 	case replica.Unpaired:
+		if f.Detail == replica.Recovered {
+			return "This device is no longer paired: it was removed under the keys that it had before its recovery, and had not heard of that.",
+				"Its records can still be read and exported. It gets no new ones and cannot edit.",
+				"`keystead devices` says who did it. If that was you, run `keystead recover --keep-others` once more, which keeps this device's edits; " +
+					"if a thief, `keystead devices remove NAME --paper` for his device"
+		}
 		return "This device is no longer paired: it was removed, or the device that paired it was.",
 			"Its records can still be read and exported. It gets no new ones and cannot edit.",
 			"`keystead devices` says who did it; `keystead join` pairs it again, and `keystead recover` overrules a thief"

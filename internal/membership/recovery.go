@@ -8,8 +8,8 @@ import (
 
 // A recovery that keeps the other devices gives one folder new keys, as a renewal does. The paper key signs it, so no
 // cut of the old identity can make it late. One rule decides what becomes of it: a verdict on the folder that knew nothing
-// of the recovery, and has the later time, removes the new identity too. With the earlier time it is Outlived, which the
-// owner is told. A verdict is a removal by which someone whom the folder had not shut out judged it. So it is not one that only
+// of the recovery removes the new identity too, whatever the clocks say: a wrong one must not keep a thief in, and the
+// owner can recover once more. A verdict is a removal by which someone whom the folder had not shut out judged it. So it is not one that only
 // replaces keys or repeats another, nor one by the new identity, nor one whose signer only replaced keys have admitted.
 
 // Predecessor returns the device whose folder an admission gave new keys, by a renewal or by such a recovery, or nil.
@@ -56,11 +56,7 @@ func (r *Roster) missedRecoveries(founders []*Member) {
 			continue
 		}
 		for _, a := range r.missedBy(m, cuts, founders) {
-			if a.Time > m.Admission.Time {
-				r.carried[a] = append(r.carried[a], format.Cut{Device: m.ID})
-			} else {
-				m.Outlived = append(m.Outlived, a)
-			}
+			r.carried[a] = append(r.carried[a], format.Cut{Device: m.ID})
 		}
 	}
 }
@@ -125,13 +121,6 @@ func (r *Roster) Latest(m *Member, pass func(*Member) bool) *Member {
 		m = r.Predecessor(m.Admission)
 	}
 	return nil
-}
-
-// LivesOn reports whether a device is paired, or any later identity of its is, or any device admitted through those.
-func (r *Roster) LivesOn(id format.DeviceID) bool {
-	return slices.ContainsFunc(r.Members, func(m *Member) bool {
-		return m.Paired() && r.Descends(m, func(o *Member) bool { return o.ID == id })
-	})
 }
 
 // PairedThrough returns the paired devices that one has paired or approved, itself or through others, under any of its identities.

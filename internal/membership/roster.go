@@ -29,8 +29,6 @@ type Member struct {
 	// makes it admitted, or nil.
 	Admission, Voucher *format.Revision
 	Removals           []*format.Revision
-	// Outlived are the removals of its folder's earlier identities that knew nothing of its recovery, and have earlier times.
-	Outlived []*format.Revision
 	// PairedAgain are the admissions that gave its folder, or a copy of that, a new store while it was paired.
 	PairedAgain []*format.Revision
 	// Bounds is empty if it is paired. Otherwise its edits apply as far as each of them allows.

@@ -36,9 +36,10 @@ const (
 	ErasedEarly = "erased"
 	// LateKeep was raised by earlier releases, in which the second device's later edits then applied.
 	LateKeep = "keep"
-	// Recovered says that the device is the folder of a removed one, under keys from the paper key.
-	Recovered = "recovered"
 )
+
+// Recovered is the Detail of an Unpaired finding whose device was removed under the keys that it had before a recovery.
+const Recovered = "recovered"
 
 // MadeUp is the Detail of a Membership finding whose device has copied edits that were erased or given up.
 const MadeUp = "made-up-for"
@@ -234,7 +235,6 @@ func (r *Replica) standingChanged(before *membership.Roster) {
 			}
 		}
 	}
-	r.reportOutlived(before)
 	r.announceRepeats(before)
 	switch was, is := before.Get(r.id), r.Self(); {
 	case was == nil || was.Standing() == is.Standing():
@@ -244,6 +244,6 @@ func (r *Replica) standingChanged(before *membership.Roster) {
 		r.out.Findings = slices.DeleteFunc(r.out.Findings, func(f Finding) bool { return f.Kind == Unpaired })
 		r.cfg.Observer.Readmitted()
 	default:
-		r.Report(Finding{Kind: Unpaired, Devices: []format.DeviceID{r.id}})
+		r.Report(r.unpairedFinding())
 	}
 }

@@ -31,25 +31,6 @@ func (d *device) rosterOfTheLastRelease() *membership.Roster {
 	return membership.Build(acts)
 }
 
-func TestARemovalReachesARecoveryThatAFastClockHasDated(t *testing.T) {
-	t.Parallel()
-	stays := func(ahead time.Duration) bool {
-		v, d := newVault(t, 2)
-		laptop, phone := d[0], d[1]
-		old := phone.ID()
-		v.at(ahead, phone.recover)
-		v.wall += time.Minute.Milliseconds()
-		v.ok(laptop.Remove(old))
-		laptop.commit()
-		meet(phone, laptop)
-		return laptop.peer(phone) != nil
-	}
-	if stays(0) {
-		t.Fatal("the phone stays paired with right clocks")
-	}
-	knownbug.Shows(t, "S2-a-recovery-outlives-a-removal-by-its-clock", wrongIf(stays(time.Hour), "the stolen phone is paired"))
-}
-
 func TestThePaperKeyTrustsAFirstRemoverThatTheStolenDevicePaired(t *testing.T) {
 	t.Parallel()
 	v, d := newVault(t, 4)

@@ -212,3 +212,25 @@ func TestAFolderThatIsPairedAgainIsNoWitnessUntilItSpeaksAnew(t *testing.T) {
 		t.Error("only a copy was paired again, but the original's word does not count")
 	}
 }
+
+func TestASecondRecoveryAnswersARemovalThatTheFirstHadMissed(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 2)
+	laptop, nas := d[0], d[1]
+	nas.removes(laptop.ID())
+	v.wall += time.Minute.Milliseconds()
+	laptop.recover()
+	laptop.put("between")
+	m, err := laptop.Open(nas.Dismissal(laptop.keys.Identity.LinkDH, nas.Roster().Of(format.Remove)))
+	if v.ok(err); laptop.Vet(m, true) {
+		laptop.Take(m)
+	}
+	if !slices.ContainsFunc(laptop.Findings(), func(f replica.Finding) bool { return f.Kind == replica.Unpaired && f.Detail == replica.Recovered }) {
+		t.Error("the laptop is not told why it is out")
+	}
+	laptop.recover()
+	if meet(laptop, nas); nas.peer(laptop) == nil {
+		t.Fatal("the second recovery does not stand")
+	}
+	nas.expect("between")
+}

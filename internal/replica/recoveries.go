@@ -4,30 +4,18 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/membership"
 )
 
-// reportOutlived says that a removed device is paired under new keys. By the clocks, the owner had it back by then.
-// Every device that learns of it says so, since the remover may be the paper key, or have other keys by now.
-// A thief must not end the alarm by renewing those keys, or by handing on to a machine of his own.
-func (r *Replica) reportOutlived(before *membership.Roster) {
-	for _, m := range r.roster.Members {
-		if m.Outlived == nil || r.roster.Folder(r.Self())[m.ID] {
-			continue
-		}
-		f := Finding{Kind: Contested, Devices: []format.DeviceID{m.ID}, Detail: Recovered}
-		lives, lived := r.roster.LivesOn(m.ID), before.LivesOn(m.ID)
-		news := func(a *format.Revision) bool {
-			return a.Author == r.id || r.state.Joining == nil && (!lived || !slices.Contains(before.Get(m.ID).Outlived, a))
-		}
-		switch known := r.finding(f.id()); {
-		case known == nil && lives && slices.ContainsFunc(m.Outlived, news):
-			r.Report(f)
-		case known != nil && !known.Resolved && !lives:
-			known.Resolved = true
-			r.saveFinding(known)
-		}
+// unpairedFinding says that this device is out. If that is for a removal which missed its recovery, the owner may have made both.
+func (r *Replica) unpairedFinding() Finding {
+	f := Finding{Kind: Unpaired, Devices: []format.DeviceID{r.id}}
+	names := func(a *format.Revision) bool {
+		return a.Op.Repeats == nil && slices.ContainsFunc(a.Op.Cuts, func(c format.Cut) bool { return c.Device == r.id })
 	}
+	if removals := r.Self().Removals; removals != nil && !slices.ContainsFunc(removals, names) {
+		f.Detail = Recovered
+	}
+	return f
 }
 
 // recoveriesAfter returns the admissions by which the paper key has given new keys to a device, or to a later identity of its.

@@ -22,10 +22,6 @@ func TestOverrulingEarlierKeysSparesARecoveryAfterARenewal(t *testing.T) {
 	v, d := newVault(t, 2)
 	laptop, nas := d[0], d[1]
 	old := laptop.ID()
-	v.ok(nas.Remove(old))
-	nas.commit()
-	v.wall += time.Minute.Milliseconds()
-	laptop.Tick()
 	laptop.renewKeys(v)
 	laptop.recover()
 	meet(laptop, nas)

@@ -9,7 +9,6 @@ import (
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/serverlist"
 	"keystead.example/keystead/internal/wire"
 )
@@ -110,20 +109,20 @@ func (v *vault) at(skew time.Duration, do func()) {
 	v.wall -= skew.Milliseconds()
 }
 
-func TestARecoveryThatOutlivesThePaperKeysRemovalRaisesAnAlarm(t *testing.T) {
+func TestARemovalReachesARecoveryWhateverTheClocksSay(t *testing.T) {
 	t.Parallel()
-	v, d := newVault(t, 3)
-	laptop, phone, nas := d[0], d[1], d[2]
-	old := phone.ID()
-	v.at(time.Hour, phone.recover)
-	meet(phone, nas)
-	_, err := laptop.Overrule(v.paper, old)
-	v.ok(err)
-	laptop.commit()
-	meet(laptop, nas)
-	for _, on := range []*device{laptop, nas} {
-		if !slices.ContainsFunc(on.Findings(), func(f replica.Finding) bool { return f.Detail == replica.Recovered && !f.Resolved }) {
-			t.Errorf("%s has no alarm", on.Self().Name)
+	for _, remove := range []func(*device, format.DeviceID){(*device).removes, (*device).overrules} {
+		for _, ahead := range []time.Duration{-time.Hour, 0, time.Hour} {
+			v, d := newVault(t, 3)
+			laptop, phone, nas := d[0], d[1], d[2]
+			old := phone.ID()
+			v.at(ahead, phone.recover)
+			meet(phone, nas)
+			v.wall += time.Minute.Milliseconds()
+			remove(laptop, old)
+			if meet(laptop, nas); laptop.peer(phone) != nil || nas.peer(phone) != nil {
+				t.Errorf("a phone that was %v ahead stays paired", ahead)
+			}
 		}
 	}
 }
