@@ -15,3 +15,5 @@ State: fixed
 **Test.** `TestThePaperKeyBringsBackARecoveredDeviceWhoseEarlierKeysAThiefRemoved`.
 
 **Cost.** In 49c67af the recovery shielded the laptop from this removal. Now the thief wins the race, as he does against any other device, until the owner answers the alarm with the paper key.
+
+**Since then.** That covered one recovery. The admission is now [set aside with the removal](S2-a-device-is-judged-by-part-of-its-chain.md), for any chain of new keys.

@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** It lasts while that, a later identity, or a device admitted through one of those is paired. Its advice says to remove those too; it still gives only the recovered identity's ID.
 
-**Test.** The scenario `thief-renews-an-outlived-recovery`.
+**Test.** The scenario `thief-renews-a-missed-recovery`.
 
 **Cost.** If the phone had paired a device of the owner's, removing the phone no longer ends the alarm, and the owner acknowledges it.
+
+**Since then.** A removal [reaches such a recovery whatever the clocks say](S2-a-recovery-outlives-a-removal-by-its-clock.md), so this alarm is gone, and its tests require that the thief is out.

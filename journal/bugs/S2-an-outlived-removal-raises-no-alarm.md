@@ -8,10 +8,12 @@ State: fixed
 
 **Cause.** Only the device whose present keys had signed the removal raised it.
 
-**Fix.** Every other device raises it when it learns of both, unless it is still joining. That the phone stays paired is [open](S2-a-recovery-outlives-a-removal-by-its-clock.md).
+**Fix.** Every other device raises it when it learns of both, unless it is still joining.
 
-**Tests.** `TestARecoveryThatOutlivesThePaperKeysRemovalRaisesAnAlarm` and the scenario `renewed-remover-misses-a-recovery`.
+**Tests.** `TestARemovalReachesARecoveryWhateverTheClocksSay` and the scenario `renewed-remover-misses-a-recovery`.
 
 **Changed tests.** `recovery-after-an-unheard-removal` required no alarm on the third device, and now requires one. `false-alarm` allows it on any device that holds both acts.
 
 **Cost.** An owner who recovers a phone that he had removed acknowledges the alarm on each device.
+
+**Since then.** A removal [reaches such a recovery whatever the clocks say](S2-a-recovery-outlives-a-removal-by-its-clock.md), so this alarm is gone, and its tests require that the thief is out.

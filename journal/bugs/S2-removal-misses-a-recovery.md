@@ -11,8 +11,8 @@ State: fixed
 **Fix.** The recovery's admission names the device whose folder it was (field `4`). A removal of that device or an earlier one, whose cut does not list the next admission, removes the new device too, on every device that holds both, locked or not.
 Its edits are judged as the old identity's would be. It is sent a dismissal, and its folder counts as lost when it is paired again.
 
-Three things keep a removal from undoing a recovery that the owner meant. One that removes all others names no device. Nor does one on a device that knows it is removed, so recovering once more always works.
-And a recovery with a later time than the removal stands, as when a lost phone is found: the others then raise `contested`, in case a clock was wrong.
+Two things keep a removal from undoing a recovery that the owner meant. One that removes all others names no device. Nor does one on a device that knows it is removed, so recovering once more always works.
+At first a recovery with a later time than the removal stood too, [which trusted a clock](S2-a-recovery-outlives-a-removal-by-its-clock.md).
 Faults of this fix that are mended: [a copy could undo a recovery](S2-a-copy-undoes-the-owners-recovery.md), [the alarm could be missing](S2-an-outlived-removal-raises-no-alarm.md) or [be ended by a renewal](S2-a-renewal-ends-the-outlived-alarm.md),
 [the owner's crossing removal was ignored](S2-a-carried-removal-silences-the-owner.md), and [the paper key could remove the device that used it](S2-overruling-old-keys-removes-the-own-device.md).
 
