@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
@@ -77,7 +78,7 @@ func (r *Replica) ChainPages(readers []*Peer) []*format.Letter {
 }
 
 // chainPages splits this device's chain after what is held, oldest first. Each admission comes with the
-// removals of its signer, or the reader would take every device of the chain for a peer.
+// removals of its signer or of the keys that it replaces, or the reader would take every device of the chain for a peer.
 func (r *Replica) chainPages(held func(*format.Revision) bool, most int) (pages []*format.Letter) {
 	if whole := r.roster.Chain(r.Self()); len(Within(whole, ActSize, chainLimit)) == len(whole) {
 		return nil
@@ -87,7 +88,7 @@ func (r *Replica) chainPages(held func(*format.Revision) bool, most int) (pages 
 		rest = rest[len(page):]
 		var removals []*format.Revision
 		for _, a := range page {
-			if of := r.roster.Get(a.Author).Removals; len(of) > 0 && of[0].Whole() && !slices.Contains(removals, of[0]) {
+			if of := cmp.Or(r.roster.Predecessor(a), r.roster.Get(a.Author)).Removals; len(of) > 0 && of[0].Whole() && !slices.Contains(removals, of[0]) {
 				removals = append(removals, of[0])
 			}
 		}

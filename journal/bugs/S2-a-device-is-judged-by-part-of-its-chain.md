@@ -25,7 +25,9 @@ And an overruling looked only for removals that named its target. [Earlier](S2-r
 **Not chosen.** Storing a removed folder's renewals as acts, as was done for one recovery. A thief could then use up the vault's 3,500 identities.
 Nor does an overruling of new keys void what earlier ones signed: `--keep-old` may have left those with the owner. He overrules them by their own ID.
 
+A folder that is paired again starts a new chain, since the owner has approved it at `invite`. If that was done where a removal of its earlier identity had not arrived, the new device stays paired, and is announced.
+
 **Tests.** Each of these runs 13 chains of up to three renewals and recoveries, and failed before: `TestARemovalReachesAFolderThroughAnyChainOfNewKeys`, `TestAThiefGainsNothingByLeavingOutAnAdmission`,
-`TestThePaperKeyBringsBackARemoverWithNewKeys` and `TestThePaperKeyOverrulesAThiefUnderHisNewKeys`. `TestARemovedFolderHasOneShareOfWhatIsSetAside` guards the room.
+`TestThePaperKeyBringsBackARemoverWithNewKeys` and `TestThePaperKeyOverrulesAThiefUnderHisNewKeys`. `TestARemovedFolderHasOneShareOfWhatIsSetAside` guards the room, and the scenario `long-chain-of-recoveries` the paging.
 
 **Cost.** A first letter from a recovered device carries its earlier admissions too; not measured. A removal after more than 32 unheard renewals raises the alarm and is not set aside. No format has changed.
