@@ -30,6 +30,7 @@ Upgraded before or after they synced, all three devices stayed paired and showed
 | `renewed-remover-misses-a-recovery`, `thief-renews-a-missed-recovery` | an alarm | the thief is out |
 | `recovery-after-an-unheard-removal` | the first recovery stands | it falls with an alarm, and the second stands |
 | `TestOverrulingEarlierKeysSparesARecoveryAfterARenewal` | began with a removal that the recovery outlived | begins without that removal |
+| seven scenarios and `known/erasing-waits-for-a-key`, which recover a removed device's backup | the simulator's `rescue` opened it as a folder, so the removal now reached it | the same results, with `rescue … keep file`, which opens it as `recover --backup` does. `removed-folder-has-a-given-up-edit` keeps the folder's case, with a second recovery |
 | the tester's script for [overruling earlier keys](S2-overruling-old-keys-removes-the-own-device.md) | the first recovery stands, so it now ends in its set-up | in an adapted copy: the advice, the second recovery, and that the paper key spares the device that uses it |
 
 **Cost.** That second recovery. On 49c67af the first one stood.
