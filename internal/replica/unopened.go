@@ -19,8 +19,9 @@ func (r *Replica) NoteUnopened(id format.DeviceID, counter uint64) {
 // NoteUnopenedStranger is NoteUnopened for a writer that is unknown here. It may be any peer under new keys of its own.
 func (r *Replica) NoteUnopenedStranger() {
 	for _, p := range r.peers {
-		if p.Stated.Row(r.id) == nil {
-			r.NoteUnopened(p.ID, p.Stated.Counter+1)
+		// A newcomer has yet to learn who has been removed, and whose slots those are.
+		if p.Stated.Row(r.id) == nil && (p.Stated.Counter != 0 || r.state.Joining == nil) {
+			r.NoteUnopened(p.ID, r.accountedFor(p)+1)
 		}
 	}
 }
@@ -28,5 +29,19 @@ func (r *Replica) NoteUnopenedStranger() {
 // leftUnopened reports whether a peer may have changed since the last statement of its that is known here.
 // The sign is unproved, so it ends as soon as the peer shows that it knows this device.
 func (r *Replica) leftUnopened(p *Peer) bool {
-	return p.Stated.Counter != 0 && p.Unopened > p.Stated.Counter && p.Stated.Row(r.id) == nil && r.Since(p.UnopenedAt) < wire.Retention
+	return p.Stated.Row(r.id) == nil && r.Since(p.UnopenedAt) < wire.Retention && p.Unopened > r.accountedFor(p)
+}
+
+// accountedFor returns the counter of a peer's last statement that is known here. A newcomer has none
+// of a peer that was away, and goes by the last that the others have heard.
+func (r *Replica) accountedFor(p *Peer) (counter uint64) {
+	if p.Stated.Counter != 0 {
+		return p.Stated.Counter
+	}
+	for _, other := range r.peers {
+		if row := other.Stated.Row(p.ID); row != nil {
+			counter = max(counter, row.Echo)
+		}
+	}
+	return counter
 }
