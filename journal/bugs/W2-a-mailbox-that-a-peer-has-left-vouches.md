@@ -15,6 +15,9 @@ Two things follow from that:
 - A new process states the stored depth from its first statement. It used to begin at none, which would have ended the request at every `sync`, and so made each exit 7.
 - A peer answers a request in the further mailboxes even with nothing to deposit, once in each round in which it hears one. It may never have seen the last one end.
 
+**What I missed.** The test then failed once under load. The peer had signed a statement on reading an earlier request in a usual mailbox, and answered the later one with it, so its echo was too old and `sync` exited 7 for one more turn.
+With the peer's dials delayed that was 6 runs of 48. The answer is now signed after its mailbox has been read: 0 of 48.
+
 **Not taken.** A farewell that the peer writes as it leaves. If that one write fails, the answer is wrong again.
 
 [A move of the whole vault](W2-a-moved-vault-vouches-for-peers-that-stayed.md) had the same fault.
