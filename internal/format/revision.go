@@ -146,6 +146,8 @@ type Op struct {
 	Continues bool `cbor:"71,keyasint,omitempty"`
 	// Unfinished lists revisions in a Checkpoint's set that say More, and whose rest its snapshot lacks.
 	Unfinished []Ref `cbor:"72,keyasint,omitempty"`
+	// Purges encodes the latest purges that a Checkpoint's snapshot has merged, by their edits and the IDs of changes.
+	Purges []byte `cbor:"77,keyasint,omitempty"`
 }
 
 // Cut is what the signer had seen of one device.

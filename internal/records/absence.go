@@ -37,8 +37,7 @@ func (f Folder) absenceOf(r *record) func(*editor) {
 	if !r.visible || !slices.ContainsFunc(h, suspect) {
 		return nil
 	}
-	held := r.held(h)
-	if slices.ContainsFunc(held, func(w write) bool { return w.key == keyPurge }) {
+	if slices.ContainsFunc(r.held(h), func(w write) bool { return w.key == keyPurge }) {
 		return nil // The owner has been asked already.
 	}
 	saw := func(w write) bool { return f.Saw(w.of.src.Origin) }
@@ -47,10 +46,8 @@ func (f Folder) absenceOf(r *record) func(*editor) {
 	if slices.ContainsFunc(h, doubts) && !slices.ContainsFunc(h.of(keyCreated), unseen) {
 		remains := func(w write) bool { return f.records[w.of.header().record] != nil }
 		removals := h.removalsSparing(unseen)
-		asked := func(w write) bool {
-			return w.removes() && slices.ContainsFunc(removals, func(removal staged) bool { return removal.key == w.key })
-		}
-		if removals == nil || slices.ContainsFunc(h, remains) || slices.ContainsFunc(held, asked) {
+		deletedSince := r.trashed && slices.ContainsFunc(h.of(keyState), unseen)
+		if deletedSince || removals == nil || slices.ContainsFunc(h, remains) || r.wasOffered(removals) {
 			return nil
 		}
 		return func(e *editor) { e.emit(e.header(r.id, 1), removals, nil) }
@@ -72,6 +69,19 @@ func (h heads) removalsSparing(spared func(write) bool) (removals []staged) {
 		}
 	}
 	return removals
+}
+
+// wasOffered reports whether a purge, a delete or one of some removals has been held for a record, whatever the owner made of it.
+func (r *record) wasOffered(removals []staged) bool {
+	for c := range r.all() {
+		for w := range c.writes() {
+			same := w.key == keyState || slices.ContainsFunc(removals, func(removal staged) bool { return removal.key == w.key })
+			if !c.applied() && (w.key == keyPurge || w.removes() && same) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // hasEnded reports whether the folder has seen a change, and has neither that nor the creation of its twin.
@@ -118,4 +128,15 @@ func (e *editor) purgeOnly(r *record, pass func(*change) bool) {
 	for _, id := range slices.Sorted(maps.Keys(ids)) {
 		e.emitPurge(id, through, ids[id])
 	}
+}
+
+// ShowsPurge reports whether a body has only purges, and s nothing alive of what they name.
+func (s *State) ShowsPurge(data []byte) bool {
+	for _, c := range (Batch{Body: data}).decode(new([]byte)) {
+		alive := func(id changeID) bool { return s.changes[id] != nil && !s.changes[id].spent }
+		if !c.isPurge() || slices.ContainsFunc(slices.Collect(c.header().parentIDs()), alive) {
+			return false
+		}
+	}
+	return true
 }

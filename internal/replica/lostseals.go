@@ -83,11 +83,5 @@ func (h *handing) lostPurges(state *records.State, k *checkpoint, theirs *record
 		return nil
 	}
 	summary := h.summaryOf(k)
-	folder := &records.Folder{
-		State: theirs, Saw: func(records.Origin) bool { return false },
-		Doubts: func(o records.Origin) bool { return h.isOld(o) && summary.MayCover(o) },
-	}
-	copies, err := h.repeatPurges(state, folder, k.Author)
-	h.fail(err)
-	return copies
+	return h.deletesFor(state, k, theirs, func(o records.Origin) bool { return h.isOld(o) && summary.MayCover(o) })
 }

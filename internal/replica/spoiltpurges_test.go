@@ -1,0 +1,87 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+
+	"keystead.example/keystead/internal/records"
+)
+
+// removeFromADrawer has a tablet that is far behind remove the laptop. That suspends a phone with an edit under the
+// laptop's checkpoint, to which the locked nas has erased. purge must purge "leaked", and leave the laptop a checkpoint.
+func removeFromADrawer(t *testing.T, purge func(laptop, phone *device)) (tablet, nas *device) {
+	v, all := newVault(t, 3)
+	laptop, nas, tablet := all[0], all[1], all[2]
+	laptop.put("leaked")
+	laptop.put("mail")
+	meet(all...)
+	nas.Lock()
+	phone, _ := laptop.welcome("phone")
+	meet(laptop, phone, nas)
+	meet(laptop, phone, nas)
+	phone.put("shop")
+	meet(laptop, phone, nas)
+	purge(laptop, phone)
+	laptop.waitWith(nas)
+	if nas.AtticLasts() == 0 {
+		t.Fatal("the nas has not erased")
+	}
+	tablet.put("wallet")
+	v.ok(tablet.Remove(laptop.ID()))
+	tablet.commit()
+	for range 4 {
+		meet(tablet, nas)
+		tablet.Upkeep(false)
+		tablet.WriteCheckpoint()
+		tablet.commit()
+	}
+	return tablet, nas
+}
+
+// heldAt returns what is held against a record.
+func (d *device) heldAt(path string) []records.Value {
+	state, err := d.Records()
+	d.vault.ok(err)
+	return slices.DeleteFunc(state.Held(), func(v records.Value) bool { return v.Path != path })
+}
+
+func TestAPurgeThatMayHaveBeenGivenUpIsHeldAsADelete(t *testing.T) {
+	t.Parallel()
+	tablet, nas := removeFromADrawer(t, func(laptop, _ *device) {
+		laptop.purge("leaked")
+		laptop.vault.ok(laptop.WriteCheckpointOverParts())
+	})
+	nas.Unlock(nas.keys.Author)
+	meet(tablet, nas)
+	for _, d := range []*device{tablet, nas} {
+		d.expect("leaked", "mail", "wallet")
+		if held := d.heldAt("leaked"); len(held) != 1 || held[0].Value != "deleted" || len(d.heldAt("mail"))+len(d.heldAt("wallet")) > 0 {
+			t.Errorf("%+v is held against the purged record, or something against another", held)
+		}
+	}
+}
+
+func TestASuspendedDevicesPurgeIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	tablet, _ := removeFromADrawer(t, func(laptop, phone *device) {
+		phone.purge("leaked")
+		meet(laptop, phone)
+		laptop.put("junk")
+		laptop.purge("junk")
+		laptop.WriteCheckpoint()
+	})
+	tablet.expect("leaked", "mail", "wallet")
+}
+
+func TestASuspendedDeviceCannotPutItsPurgeDownToAnother(t *testing.T) {
+	t.Parallel()
+	tablet, _ := removeFromADrawer(t, func(laptop, phone *device) {
+		laptop.put("later")
+		meet(laptop, phone)
+		phone.purge("leaked")
+		phone.vault.ok(phone.WriteCheckpointBlaming(phone.Graph().Tips(laptop.ID())[0]))
+		phone.commit()
+		meet(laptop, phone)
+	})
+	tablet.expect("leaked", "mail", "wallet")
+}
