@@ -10,4 +10,4 @@ It found [two stalls](bugs/H4-waits-with-no-end.md). With those fixed, 299 of 30
 
 Not covered: devices that stay locked or away, turns by bundle, and progress in each single round.
 
-`awaitsUnlock` once excused local-only edits here too, though turns never ask again after unlocking. It is now only for `settle`. The same 300 seeds pass without it.
+`awaitsUnlock` once excused local-only edits here too, though turns never ask again after unlocking. It is now only for `settle`. The same 300 seeds pass without it, and 998 of 1,000 fresh ones; [the other two](bugs/H1-attachments-stall-in-turns.md) fail with it too.
