@@ -10,4 +10,4 @@ State: open
 **Seed 500396**, with the default quota. The one device that has the file plans it, but lists it only in the check-in with which it leaves, too late to upload. Each turn before that goes on fetching parts that end short,
 which look like an absent peer's unfinished uploads. My guess is that the round ends when the last of those fails, before the mailboxes are reviewed. No fix was tried.
 
-**Test.** `lab/sim/known/pages-for-a-copy-crowd-out-an-attachment.txt` shows the first. The second has none: its shrunk script passed 40 other seeds.
+**Test.** `lab/sim/known/pages-for-a-copy-crowd-out-an-attachment.txt` shows the first. The second has none: its shrunk script showed it in none of 290 other seeds. One of those, 128, fails to agree on an edit instead, as it does at c71e8c6. That is not traced.
