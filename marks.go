@@ -46,8 +46,17 @@ func further(id format.DeviceID, a, b kv.Mark) bool {
 	return a.Pos > b.Pos
 }
 
+// wentAside reports whether the device has gone on in another folder since a folder's own mark, with no more history.
+// Only storing history takes the device's mark off a branch, so a copy that is merely read cannot cause this.
+func wentAside(shared, own kv.Mark) bool {
+	return shared.Device == own.Device && shared.Counter > own.Counter && shared.Pos <= own.Pos && shared.Head != own.Head
+}
+
 func (v *Vault) readMark(id format.DeviceID) kv.Mark {
 	own, shared := v.marks.Read(v.ownMarkName(id)), v.marks.Read(id)
+	if wentAside(shared, own) {
+		return shared // The alarm takes the folder's counter past it, so it is raised once.
+	}
 	if !further(id, shared, own) || own != (kv.Mark{}) && !further(id, shared, v.marks.Read(v.heededMarkName(id))) {
 		return own
 	}

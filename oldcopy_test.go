@@ -139,3 +139,27 @@ func TestAFolderThatWasKeptAtARestoreIsAlarmedOnceTheDeviceGoesOn(t *testing.T) 
 		t.Error("the kept folder raises no alarm")
 	}
 }
+
+func TestAFolderThatStaysInItsPlaceIsAlarmedOnceAnOlderCopyGoesOn(t *testing.T) {
+	t.Parallel()
+	for unsynced := 1; unsynced <= 3; unsynced += 2 { // As much history as the copy will have, and more.
+		w, kept := aloneWithBank(t)
+		older := w.copyFolder(kept)
+		for _, path := range []string{"a", "b", "c"}[:unsynced] {
+			w.set(kept, path, "unsynced")
+		}
+		w.ok(kept.Close())
+		w.openLocked(older)
+		w.ok(older.Unlock(passphrase))
+		w.ok(older.Acknowledge(found(older, "restored").ID))
+		w.set(older, "bank", "new")
+		if w.ok(older.Close()); !w.alarmedOnRead(kept) {
+			t.Fatalf("with %d edits, the kept folder raises no alarm", unsynced)
+		}
+		w.openLocked(kept)
+		w.ok(kept.Acknowledge(found(kept, "restored").ID))
+		if w.alarmedOnRead(kept) || w.alarmedOnRead(older) {
+			t.Errorf("with %d edits, an alarm is raised again", unsynced)
+		}
+	}
+}

@@ -18,6 +18,10 @@ A folder with no mark of its own is compared with the device's. One that has its
 The kept folder then gave an old password with no alarm, and the live one raised a false alarm if it was moved. Now a folder with a higher counter also takes the device's mark when it stores more history, which a copy that is only read does not.
 `TestAFolderThatWasKeptAtARestoreIsAlarmedOnceTheDeviceGoesOn` failed before.
 
+**It was incomplete**, as a model tester (the later fixes to marks) showed in `kept-folder-in-its-own-place-has-no-alarm`. The mark moved to the shorter branch, but a folder with a mark of its own heeded it only if it showed more history.
+So a folder that stayed in its place, while an older copy went on elsewhere, gave an old password with no alarm. It now also heeds a mark with another head, no more history and a higher counter (`wentAside`).
+`TestAFolderThatStaysInItsPlaceIsAlarmedOnceAnOlderCopyGoesOn` failed before. By a reading, a copy that 49c67af opens now gives the live folder a false alarm, as it did in that release.
+
 **Not taken.** Only a mark for each folder: a backup that is put back under another path would raise no alarm. A copy that is behind never writing: it may be the owner's only vault, and would then have no guard.
 
 **Tests.** In `oldcopy_test.go`. `TestReadingACopyOfTheFolderLeavesTheLiveOneAsItWas` was seen to fail before the first fix, and `TestReadingACopyBesideARunningDeviceHidesNoRollback` and `TestACopyThatWasCurrentOnceIsAlarmedAfterAnOlderOneIsRead` with it.
