@@ -39,6 +39,11 @@ func (r *Replica) resolveCuts() {
 	}
 }
 
+// mayBeCutAgain reports whether an edit that was whole may have ceased to be. Its rest may merely have been erased.
+func (r *Replica) mayBeCutAgain(last format.Ref) bool {
+	return !allApply(r.graph.Tips(last.Author), r.applier()) && !r.restApplies(last.Author, last.Hash.String())
+}
+
 // restApplies reports whether all of an edit after one part applies. It goes by the part's hash, since that may be erased.
 func (r *Replica) restApplies(author format.DeviceID, part string) bool {
 	applies, parts := r.applier(), map[string]bool{part: true}

@@ -198,3 +198,28 @@ func (d *device) tellWithoutRest(to *device) {
 		}
 	}
 }
+
+func TestTheAlarmReturnsWhenTheKeepOfTheRestStopsApplying(t *testing.T) {
+	t.Parallel()
+	laptop, phone, desk := largeFolderOnThree(t)
+	v := phone.vault
+	nas, _ := phone.welcome("nas")
+	meet(laptop, phone, desk, nas)
+	pages := laptop.moveFolderFor(phone)
+	laptop.send(phone, pages[0])
+	for _, page := range pages {
+		laptop.send(desk, page)
+	}
+	v.wall += 1000
+	v.ok(phone.Remove(laptop.ID()))
+	phone.commit()
+	phone.expectCut(true)
+	v.wall += 1000
+	v.ok(nas.Remove(desk.ID()))
+	nas.commit()
+	v.wall += 1000
+	meet(phone, desk)
+	phone.expectCut(false)
+	meet(nas, phone)
+	phone.expectCut(true)
+}

@@ -75,10 +75,14 @@ func cutAt(last format.Ref) Finding {
 }
 
 // reportCut raises one alarm at a time for each author, or a thief could crowd out all others.
+// One that has ended comes again if the rest stops applying.
 func (r *Replica) reportCut(last format.Ref) {
 	cut := cutAt(last)
 	told := func(f *Finding) bool {
-		return f.ID == cut.ID || f.Kind == CutEdit && f.Devices[0] == last.Author && !f.Acknowledged && !f.Resolved
+		if f.ID == cut.ID {
+			return !f.Resolved || !r.mayBeCutAgain(last)
+		}
+		return f.Kind == CutEdit && f.Devices[0] == last.Author && !f.Acknowledged && !f.Resolved
 	}
 	if r.state.Joining == nil && !slices.ContainsFunc(r.findings, told) {
 		r.Report(cut)

@@ -15,6 +15,9 @@ State: fixed
 
 **Tests.** `TestAPartWhoseRestIsHeldHasTheAlarm` and `TestTheAlarmEndsWhenTheRestOfAnErasedPartComes`, which failed before.
 
+**The alarm did not return**, as a model tester showed in `cut-edit-alarm-does-not-return`. A keep made the edit whole, its signer turned out to be removed, and half of the edit showed again in silence: any finding with that ID counted as told.
+One that has ended is now raised again if the rest does not apply and the author's last revisions are held. Without the second test, erasing the rest could raise it. `TestTheAlarmReturnsWhenTheKeepOfTheRestStopsApplying` failed before.
+
 **What is left.** [A part that comes only inside a checkpoint](W-a-checkpoint-brings-part-of-an-edit.md). Accepting the held rest does not end the alarm; acknowledging it does.
 
 **Cost.** Nothing that is stored or sent changes. A commit that changes the status looks at each removed device's cut, and at an author's chain while its alarm is unresolved. Not measured.
