@@ -2,9 +2,12 @@ package keystead_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -21,8 +24,10 @@ func (w *world) chunksOf(d *device) (chunks [][]byte) {
 	w.ok(err)
 	s, err := folder.Open()
 	w.ok(err)
-	w.ok(s.Scan(kv.Chunks, func(_, chunk []byte) error {
-		chunks = append(chunks, bytes.Clone(chunk))
+	w.ok(s.Scan(kv.Chunks, func(key, chunk []byte) error {
+		if len(key) == sha256.Size { // The others are spares.
+			chunks = append(chunks, bytes.Clone(chunk))
+		}
 		return nil
 	}))
 	w.ok(errors.Join(s.Close(), folder.Unlock()))
@@ -243,5 +248,91 @@ func TestASponsorWithUnnoticedRotPairsANewcomer(t *testing.T) {
 		if w.expect(newcomer, "bank", "old"); w.status(newcomer).MissingChunks != 1 {
 			t.Errorf("it lacks %d chunks", w.status(newcomer).MissingChunks)
 		}
+	}
+}
+
+// rotOneCopy flips a bit of a chunk or of its spare, and reports whether a closed device has that.
+func (w *world) rotOneCopy(d *device, chunk []byte, spare bool) (hit bool) {
+	data, name := w.fileOf(d, "vault.db"), sha256.Sum256(chunk)
+	stored := slices.Concat(name[:], chunk)
+	for at := range data {
+		if bytes.HasPrefix(data[at:], stored) && bytes.HasSuffix(data[:at], []byte("spare ")) == spare {
+			data[at+len(name)+len(chunk)/2] ^= 1
+			hit = true
+		}
+	}
+	w.ok(os.WriteFile(filepath.Join(d.options.Dir, "vault.db"), data, 0o600))
+	return hit
+}
+
+func TestAVaultWithCrossedPurgesOpensWhicheverChunkRots(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	d := all[0]
+	w.set(d, "bank", "old")
+	w.converge(all...)
+	for i, each := range all {
+		w.reopen(each)
+		path := []string{"junk", "scrap"}[i]
+		w.ok(all[1-i].Close())
+		w.set(each, path, "x")
+		w.purge(each, path)
+		w.ok(each.Close())
+	}
+	for _, each := range all {
+		w.reopen(each)
+		each.Connect()
+	}
+	w.eventually("erasing to both", func() bool { return len(w.atticFiles(d)) > 1 })
+	w.converge(all...)
+	w.ok(d.Close())
+	spares := 0
+	for _, chunk := range w.chunksOf(d) {
+		for _, spare := range []bool{false, true} {
+			if hit := w.rotOneCopy(d, chunk, spare); spare && hit {
+				spares++
+			}
+			w.openLocked(d)
+			_, _ = d.Verify(), d.Unlock(passphrase)
+			d.Connect()
+			w.eventually("the repair", func() bool { return d.Verify() == nil && d.Backup(io.Discard) == nil })
+			w.eventuallyShows(d, "bank", "old")
+			w.ok(d.Close())
+		}
+	}
+	if spares == 0 {
+		t.Error("no block has a spare")
+	}
+}
+
+func TestACheckpointThatRotsBeforeAPeerHasItIsReplaced(t *testing.T) {
+	t.Parallel()
+	for i, count := 0, 1; i < count; i++ {
+		w := newWorld(t, 1, 0)
+		all := w.fleet(2)
+		d, peer := all[0], all[1]
+		w.set(d, "bank", "old")
+		w.set(d, "junk", "x")
+		w.converge(all...)
+		w.ok(peer.Close())
+		w.purge(d, "junk")
+		w.ok(d.Close())
+		chunks := w.chunksOf(d)
+		if count = len(chunks); count < 2 {
+			t.Fatalf("there are %d chunks", count)
+		}
+		slices.SortFunc(chunks, func(a, b []byte) int { return len(a) - len(b) })
+		w.rotOneCopy(d, chunks[i], false)
+		w.openLocked(d)
+		_, _ = d.Verify(), d.Unlock(passphrase)
+		w.set(d, "bank", "new") // No peer is needed for that.
+		w.reopen(peer)
+		d.Connect()
+		peer.Connect()
+		w.eventually("erasing", func() bool { return len(w.atticFiles(d)) > 0 && len(w.atticFiles(peer)) > 0 })
+		w.eventually("the rot is gone", func() bool { return d.Verify() == nil })
+		w.eventuallyShows(peer, "bank", "new")
+		w.quiet(all...)
 	}
 }

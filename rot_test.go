@@ -37,6 +37,7 @@ func TestDoctorFindsTheRottedChunkThatFailsABackup(t *testing.T) {
 }
 
 // rot flips a bit of a closed device's chunk in its file. With rewritten, the store's checksum is made to fit.
+// It hits the spare copy of a block too.
 func (w *world) rot(d *device, pick func(chunk []byte) bool, rewritten bool) {
 	folder, err := store.Lock(d.options.Dir, false)
 	w.ok(err)

@@ -41,6 +41,7 @@ func ByPos(a, b *Node) int { return cmp.Compare(a.Pos, b.Pos) }
 type Graph struct {
 	read    func(chunk format.Hash) []byte
 	opened  map[format.Hash][]format.Link // blocks that were read lately
+	needed  map[format.Hash]bool          // blocks that answers have needed since TakeNeeded
 	nodes   map[format.Hash]*Node
 	log     []*Node
 	chains  map[format.DeviceID]*chain

@@ -71,6 +71,10 @@ func (s Spine) Chunks() []format.Hash {
 
 // open returns a block's links, or none if its chunk cannot be read. The reader reports that.
 func (g *Graph) open(b *Block) []format.Link {
+	if g.needed == nil {
+		g.needed = map[format.Hash]bool{}
+	}
+	g.needed[b.Chunk] = true
 	links, ok := g.opened[b.Chunk]
 	if !ok {
 		links, _ = format.UnpackLinks(g.read(b.Chunk))
@@ -80,6 +84,12 @@ func (g *Graph) open(b *Block) []format.Link {
 		g.opened[b.Chunk] = links
 	}
 	return links
+}
+
+// TakeNeeded returns the blocks whose links have been looked at since the last call, or since New.
+func (g *Graph) TakeNeeded() (blocks map[format.Hash]bool) {
+	blocks, g.needed = g.needed, nil
+	return blocks
 }
 
 // Release frees the blocks that have been read, if they are more than the few that peers' tips lie in.

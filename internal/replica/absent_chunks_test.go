@@ -54,3 +54,48 @@ func TestASecondCheckpointKeepsTheAttachmentsOfAnAbsentDevice(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovedDevicesAttachmentIsLostOnlyOnceEveryPeerHasSaidThatItLacksIt(t *testing.T) {
+	t.Parallel()
+	for _, nas := range []string{"has it", "got it after saying that it lacked it", "lacks it"} {
+		t.Run(nas, func(t *testing.T) {
+			t.Parallel()
+			v, all := newVault(t, 4)
+			laptop, desk, holder, phone := all[0], all[1], all[2], all[3]
+			meet(all...)
+			scan := phone.importFiles(10)
+			phone.edit(func(s *records.State) (records.Draft, error) {
+				return s.Detach(v.wall, rand.Reader, phone.Self().Name+"/0", "0")
+			})
+			for _, d := range all[:3] {
+				phone.tellWithoutChunks(d)
+			}
+			if nas == "got it after saying that it lacked it" {
+				holder.tellWithoutChunks(laptop)
+			}
+			if nas != "lacks it" {
+				holder.fetchAll(phone)
+			}
+			v.ok(laptop.Remove(phone.ID()))
+			laptop.commit()
+			meet(laptop, desk)
+			if desk.tellWithoutChunks(laptop); nas == "lacks it" {
+				meet(laptop, holder)
+				holder.tellWithoutChunks(laptop)
+			}
+			laptop.put("junk")
+			laptop.purge("junk")
+			laptop.WriteCheckpoint()
+			laptop.commit()
+			state, err := laptop.Records()
+			v.ok(err)
+			kept, want := len(state.AttachmentsWithout(func(format.Hash) bool { return false })), len(scan)
+			if nas == "lacks it" {
+				want--
+			}
+			if kept != want {
+				t.Errorf("the checkpoint keeps %d files, want %d", kept, want)
+			}
+		})
+	}
+}

@@ -190,7 +190,7 @@ func (r *Replica) attach(rev *format.Revision, local bool) error {
 	e := entry{Signed: format.Signed{Header: rev.Raw.Header, Sig: rev.Raw.Sig}, Size: rev.Raw.Size(), Stored: r.wall, Local: local}
 	n := newNode(rev, r.state.Pos+1, &e)
 	hole, top := r.graph.Holds(n.Ref), r.graph.Top(n.Author)
-	if err := r.graph.Add(n); err != nil {
+	if err := r.addNode(n); err != nil {
 		return err
 	}
 	if r.changes++; hole {

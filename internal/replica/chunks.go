@@ -19,12 +19,13 @@ type stock struct {
 	chunks          map[format.Hash]int  // sizes; zero for one that is missing
 	staged          map[format.Hash]bool // stored for an edit that is not saved yet
 	rotted          map[format.Hash]rot  // stored, and damaged (rot.go)
-	rotNews         bool                 // peers have yet to be asked for them
-	missing         []format.Hash        // in the order to ask for them
-	awaitedEditions []format.Hash        // those of missing that are server lists
-	incomplete      []*history.Node      // edits with a chunk missing
-	revived         []format.Hash        // the answer of revivedAttachments
-	wereLost        bool                 // missingAreLost, at the last Upkeep
+	spares          spares
+	rotNews         bool            // peers have yet to be asked for them
+	missing         []format.Hash   // in the order to ask for them
+	awaitedEditions []format.Hash   // those of missing that are server lists
+	incomplete      []*history.Node // edits with a chunk missing
+	revived         []format.Hash   // the answer of revivedAttachments
+	lastOutlook     outlook         // at the last Upkeep
 }
 
 func (r *Replica) hasChunk(h format.Hash) bool { return r.chunks[h] > 0 || r.rotted[h] == inRecords }
@@ -150,7 +151,7 @@ func (r *Replica) storeChunk(h format.Hash, data []byte) {
 		r.missing = slices.DeleteFunc(r.missing, func(o format.Hash) bool { return o == h })
 	}
 	r.chunks[h] = len(data)
-	r.repaired(h)
+	r.repaired(h, data)
 	r.noteWanted(h)
 	r.put(kv.Chunks, h[:], data)
 	r.out.Trace.Chunks = append(r.out.Trace.Chunks, h)
@@ -221,6 +222,7 @@ func (r *Replica) dropChunks() {
 		r.dropUnnamed(maps.Keys(r.rotted))
 		r.takeStock()
 	}
+	r.dropSpares()
 }
 
 func (r *Replica) dropUnnamed(among iter.Seq[format.Hash]) {

@@ -10,17 +10,22 @@ import (
 // An attachment is lost if its edit left a device and its chunks did not, before that device was restored or
 // removed. Unless it is a present value that applies, a checkpoint leaves it out, so that no device goes on waiting.
 
-// missingAreLost reports whether chunks are missing that no paired device may have, so that a checkpoint can leave them out.
-func (r *Replica) missingAreLost() bool {
-	return r.missingHaveNoHolder() && !slices.ContainsFunc(r.peers, r.mayHaveErasedChunks)
+// missingAreLost reports whether chunks are missing that no paired device has, so that a checkpoint can leave them out.
+func (r *Replica) missingAreLost() bool { return r.outlook().lost }
+
+// outlook is what is known of the missing chunks. A checkpoint may be waiting for either part to change.
+type outlook struct{ noHolder, lost bool }
+
+func (r *Replica) outlook() outlook {
+	noHolder := r.missingHaveNoHolder()
+	return outlook{noHolder, noHolder && slices.ContainsFunc(r.missing, r.allLack)}
 }
 
-// mayHaveErasedChunks reports whether a peer has yet to say that it lacks a missing attachment of erased history. No edit
-// is left to show who wrote or received that, and a peer shows what it has of a checkpoint only once it starts from it.
-func (r *Replica) mayHaveErasedChunks(p *Peer) bool {
-	return slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
-		return r.standsIn(k) && !r.startsFrom(p, k) &&
-			slices.ContainsFunc(k.attachments(), func(h format.Hash) bool { return r.missesChunk(h) && !p.lacks.has(h) })
+// allLack reports whether every peer's latest letter asks for a chunk. Silence shows nothing, since a peer may have got
+// it since it last spoke. So may one that had yet to hear of a removal, from the removed device.
+func (r *Replica) allLack(h format.Hash) bool {
+	return !slices.ContainsFunc(r.peers, func(p *Peer) bool {
+		return !p.lacks.has(h) || p.AsOf != p.Stated.Counter || p.Stated.Roster != r.roster.Digest
 	})
 }
 
@@ -40,7 +45,9 @@ func (r *Replica) LacksOnlyLostAttachments() bool {
 // lostChunks returns the test of whether a chunk will never come: nothing names it any more, or nobody has it.
 func (r *Replica) lostChunks() records.Lost {
 	missingAreLost := r.missingAreLost()
-	return func(h format.Hash) bool { return !r.hasChunk(h) && (missingAreLost || !r.missesChunk(h)) }
+	return func(h format.Hash) bool {
+		return !r.hasChunk(h) && (!r.missesChunk(h) || missingAreLost && r.allLack(h))
+	}
 }
 
 // keepsLostAttachment reports whether a checkpoint would end the wait for a lost attachment.

@@ -34,17 +34,17 @@ func (r *Replica) review() {
 // chooseCheckpoints works out which checkpoints are usable, what none of them covers, and what to fetch.
 func (r *Replica) chooseCheckpoints() {
 	r.usable = nil
+	r.graph.TakeNeeded()
 	applies := r.applier()
 	for _, k := range r.checkpoints {
 		r.readIndex(k)
-		if k.Spine == nil || !r.hasChunks(k.snapshotChunks()) || !r.hasKeys(k.contentKeys()) {
-			continue
-		}
-		if !k.exempt() && !r.checkpointApplies(k, applies) {
+		if !r.mayUse(k, applies) || r.doesWithout(k) {
 			continue
 		}
 		if r.author != nil && k.Verdict == unchecked && !k.tried && !r.recordsHaveRot() && !r.spineHasRot() {
+			r.spareNeeded()
 			r.check(k)
+			r.graph.TakeNeeded() // No start repeats that.
 		}
 		if k.Verdict != refuted {
 			r.usable = append(r.usable, k)
@@ -53,6 +53,15 @@ func (r *Replica) chooseCheckpoints() {
 	r.active = r.latest(r.usable)
 	r.findHoles()
 	r.takeStock()
+	r.spareNeeded()
+}
+
+// mayUse reports whether a checkpoint is usable, unless a check or rot shows otherwise.
+func (r *Replica) mayUse(k *checkpoint, applies func(format.Ref) bool) bool {
+	if k.Spine == nil || !r.hasChunks(k.snapshotChunks()) || !r.hasKeys(k.contentKeys()) {
+		return false
+	}
+	return k.Verdict != refuted && (k.exempt() || r.checkpointApplies(k, applies))
 }
 
 // checkpointApplies reports whether a checkpoint would apply if it were an edit, and all that it took as applied does.

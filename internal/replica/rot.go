@@ -15,7 +15,7 @@ import (
 
 // A chunk that has rotted is asked for again. Its bytes stay until a sound copy replaces them, since they may be the last
 // and the fault may pass. Part of an attachment counts as missing meanwhile. Part of a snapshot does not, or the records
-// would go on without it: they fail to be read instead.
+// would go on without it: they fail to be read instead, unless all that it sums up is still here (doesWithout).
 //
 // There are two ways to read a chunk. chunkIfSound is for work that can do without it. readChunk fails the step, so that
 // nothing rests on a wrong answer, and the driver then calls FindRot. A failed step takes the device offline, so work
@@ -39,9 +39,9 @@ var errRotted = fmt.Errorf("%w: a chunk has rotted, and a sync fetches it again 
 func (r *Replica) soundChunk(h format.Hash) ([]byte, error) {
 	data, err := r.own(kv.Chunks, h[:])
 	if errors.Is(err, kv.ErrDamaged) || err == nil && sha256.Sum256(data) != h {
-		return nil, errRotted
+		data, err = nil, errRotted
 	}
-	return data, err
+	return r.withSpare(h, data, err)
 }
 
 // chunkIfSound returns a chunk, or nil if it is not held. If it has rotted, that is noted.
@@ -99,7 +99,7 @@ func (r *Replica) noteRotted(among []format.Hash) error {
 		delete(r.chunks, h)
 		r.rotNews = true
 		if r.rotted[h] = inAttachment; r.isEssential(h) {
-			r.rotted[h] = inRecords
+			r.rotted[h], r.unreviewed = inRecords, true
 			r.rereadFrontiers()
 		}
 	}
@@ -144,9 +144,24 @@ func (r *Replica) startsFromRot(checkpoints []*checkpoint) bool {
 		(r.rotOf(checkpoints, (*checkpoint).snapshotChunks) || slices.ContainsFunc(sealsAmong(r.outside(checkpoints)), inSeal))
 }
 
-// recordsHaveRot reports whether any snapshot or seal has rotted, even one that has been superseded.
+// doesWithout reports whether a checkpoint's snapshot has rotted, and the records can be merged as before it came.
+// It is then unusable, like one that has not arrived. No peer may have a copy, so its author writes another.
+func (r *Replica) doesWithout(k *checkpoint) bool {
+	if k.Base || k.Op.Without != nil || k.MadeUp || !r.anyRotted(k.snapshotChunks()) || len(sealsAmong(r.incomplete)) > 0 {
+		return false
+	}
+	applies := r.applier()
+	needsIt := func(other *checkpoint) bool {
+		replaced := slices.Contains(k.Op.After, other.Hash) && other.Verdict != refuted
+		return replaced || other.Base && !r.mayUse(other, applies)
+	}
+	return !slices.ContainsFunc(r.checkpoints, needsIt)
+}
+
+// recordsHaveRot reports whether any snapshot or seal that may be read has rotted, even one that has been superseded.
 func (r *Replica) recordsHaveRot() bool {
-	return r.startsFromRot(nil) || r.rotOf(r.checkpoints, (*checkpoint).snapshotChunks)
+	mayBeRead := func(k *checkpoint) bool { return r.anyRotted(k.snapshotChunks()) && !r.doesWithout(k) }
+	return r.startsFromRot(nil) || slices.ContainsFunc(r.checkpoints, mayBeRead)
 }
 
 func (r *Replica) spineHasRot() bool { return r.rotOf(r.checkpoints, (*checkpoint).spineChunks) }
@@ -169,7 +184,10 @@ func (r *Replica) RottedInAttic() []format.Hash {
 }
 
 // repaired takes up what a rotted chunk had put off, now that a sound copy has come.
-func (r *Replica) repaired(h format.Hash) {
+func (r *Replica) repaired(h format.Hash, data []byte) {
+	if r.spares.stored[h] {
+		r.spares.owe(h, data) // That has rotted too, or the chunk would not have been asked for.
+	}
 	essential := r.rotted[h] == inRecords
 	if delete(r.rotted, h); essential {
 		r.unreviewed, r.chores = true, true
@@ -177,8 +195,8 @@ func (r *Replica) repaired(h format.Hash) {
 	}
 }
 
-// remakeSpines packs the rotted blocks of spines anew from the links of others. A peer that has gone on to a later
-// checkpoint has erased the block, but has all its links in a longer one.
+// remakeSpines packs the rotted blocks of spines anew from the links of others, or from the history. A peer that has
+// gone on to a later checkpoint has erased the block, but has all its links in a longer one.
 func (r *Replica) remakeSpines() {
 	if !r.spineHasRot() {
 		return
@@ -188,6 +206,16 @@ func (r *Replica) remakeSpines() {
 			if r.rotted[b.Chunk] != sound {
 				r.remakeBlock(b)
 			}
+		}
+	}
+	for _, k := range r.checkpoints {
+		if k.Spine != nil && r.anyRotted(k.spineChunks()) && !r.rotOf(r.bases(), (*checkpoint).spineChunks) {
+			r.graph.Spine(k.Parents, r.cfg.SpineSpan, func(b history.Block, data []byte) {
+				if r.rotted[b.Chunk] != sound {
+					r.storeChunk(b.Chunk, data)
+					r.advanced()
+				}
+			})
 		}
 	}
 }

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"slices"
 	"testing"
 
@@ -49,5 +50,67 @@ func TestARottedIndexIsFetchedAgainAndCostsNoAttachment(t *testing.T) {
 	d.fetchAll(all[0])
 	if _, err := d.Records(); err != nil || len(d.Strays()) > 0 || d.FindRot() != nil {
 		t.Errorf("it is not repaired (%v)", err)
+	}
+}
+
+func (d *device) storedChunks() (chunks []format.Hash) {
+	d.vault.ok(d.disk.Sizes(kv.Chunks, func(key []byte, _ int) {
+		if len(key) == len(format.Hash{}) {
+			chunks = append(chunks, format.Hash(key))
+		}
+	}))
+	return chunks
+}
+
+func TestAVaultWithAForkedChainOpensWhicheverChunkRots(t *testing.T) {
+	t.Parallel()
+	v, all := newVault(t, 3)
+	meet(all...)
+	restored := all[2].reopened()
+	all[2].put("one")
+	all[2].tell(all[0])
+	restored.put("other")
+	restored.tell(all[1])
+	meet(all[:2]...)
+	all[0].purgeAndWaitWith(all[1])
+	for _, h := range all[0].storedChunks() {
+		d := all[0].reopened()
+		d.rot(h)
+		d = d.reopened()
+		_ = d.FindRot()
+		d.fetchAll(all[1])
+		d = d.reopened()
+		_, err := d.Records()
+		v.ok(errors.Join(err, d.FindRot()))
+	}
+}
+
+func TestAnUnsharedCheckpointWithARottedIndexIsReplacedOnce(t *testing.T) {
+	t.Parallel()
+	v, all := newVault(t, 2)
+	const each = format.MaxChunksPerCheckpoint/2 + 20
+	meet(all...)
+	chunks := slices.Concat(all[0].importFiles(each), all[1].importFiles(each))
+	meet(all...)
+	all[0].fetchAll(all[1])
+	all[0].put("secret")
+	all[0].purge("secret")
+	all[0].WriteCheckpoint()
+	all[0].commit()
+	least := slices.MinFunc(chunks, format.Hash.Compare)
+	for _, h := range all[0].storedChunks() {
+		if bytes.HasPrefix(all[0].ChunkData(h), least[:]) {
+			all[0].rot(h)
+		}
+	}
+	d := all[0].reopened()
+	before := d.Graph().Top(d.ID())
+	for range 3 {
+		d.WriteCheckpoint()
+		d.commit()
+	}
+	_, err := d.Records()
+	if v.ok(errors.Join(err, d.FindRot())); d.Graph().Top(d.ID()) != before+1 || len(d.Strays()) > 0 {
+		t.Errorf("it has written %d checkpoints, and would drop %d chunks", d.Graph().Top(d.ID())-before, len(d.Strays()))
 	}
 }

@@ -16,8 +16,7 @@ A save also fails while the spine is rotted, since choosing its key looks there.
 **Fix.** There is a third answer: that the peer has not spoken. While a block is rotted, a stored statement counts without its tips inside that block, so it acknowledges nothing by them.
 A new statement with such a tip is passed over, as if it had been lost on the way. Both are compared in full once the block is back (`replica/rot_tips.go`).
 
-**Limits,** by a reading. A request from the lagging peer itself still fails a step while the block is rotted, and so delays the repair. The block of a chain that has forked is read at each start,
-so rot there is refused as damage to the store, like rot in the log.
+**Limits,** by a reading. A request from the lagging peer itself still fails a step while the block is rotted, and so delays the repair. A block that each start reads [is stored twice](L7-rot-in-a-block-that-a-start-reads.md).
 
 **Test.** `TestASpineThatRotsWhileAPeerIsBehindItIsFetchedAgain`, which was expected to fail. It now also brings the lagging peer up to date.
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/sha256"
 	"strconv"
 	"strings"
 	"time"
@@ -128,7 +129,8 @@ func (w *world) unevenBytes(skip map[string]bool) (size int) {
 	seen := map[string]bool{}
 	for _, d := range survivors {
 		for key, chunk := range d.disk.Tables[kv.Chunks] {
-			if !seen[key] && !skip[key] && uneven(func(d *disk) bool { return d.Tables[kv.Chunks][key] != nil }) {
+			sent := len(key) == sha256.Size // A spare copy is not.
+			if sent && !seen[key] && !skip[key] && uneven(func(d *disk) bool { return d.Tables[kv.Chunks][key] != nil }) {
 				size += len(chunk)
 			}
 			seen[key] = true
