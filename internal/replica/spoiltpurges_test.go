@@ -61,6 +61,24 @@ func TestAPurgeThatMayHaveBeenGivenUpIsHeldAsADelete(t *testing.T) {
 	}
 }
 
+func TestAPurgeThatItsSpoiltCheckpointTellsOfIsRepeated(t *testing.T) {
+	t.Parallel()
+	tablet, nas := removeFromADrawer(t, func(laptop, _ *device) {
+		laptop.purge("leaked")
+		laptop.WriteCheckpoint()
+		laptop.put("junk")
+		laptop.purge("junk")
+		laptop.WriteCheckpoint()
+	})
+	nas.Unlock(nas.keys.Author)
+	meet(tablet, nas)
+	for _, d := range []*device{tablet, nas} {
+		if d.expect("mail", "wallet"); len(d.heldAt("leaked")) > 0 {
+			t.Errorf("%+v is held", d.heldAt("leaked"))
+		}
+	}
+}
+
 func TestASuspendedDevicesPurgeIsNotRepeated(t *testing.T) {
 	t.Parallel()
 	tablet, _ := removeFromADrawer(t, func(laptop, phone *device) {
