@@ -71,7 +71,7 @@ func (c *community) run(v *volunteer) wire.Server {
 	ctx, cancel := context.WithCancel(context.Background())
 	ready, done := make(chan wire.Server, 1), make(chan error, 1)
 	v.options.Ready = func(s wire.Server) { ready <- s }
-	go func() { done <- servercmd.Run(ctx, v.options) }()
+	go func() { done <- runServer(ctx, v.options) }()
 	v.stop = sync.OnceFunc(func() { cancel(); c.ok(<-done) })
 	select {
 	case s := <-ready:

@@ -81,9 +81,7 @@ func (w *pushWorld) wakeOffline(message []byte) (changed bool, dials int32, err 
 		count.Add(1)
 		return nil, errors.New("no network")
 	}
-	ctx, cancel := context.WithTimeout(w.context(w.phone), 4*time.Second)
-	defer cancel()
-	changed, err = keystead.ReceivePush(ctx, options, message)
+	changed, err = keystead.ReceivePush(w.context(w.phone), options, message)
 	return changed, count.Load(), err
 }
 

@@ -74,7 +74,7 @@ func (r *release) run(role wire.Role) (stop func()) {
 	ctx, cancel := context.WithCancel(r.Context())
 	ready, done := make(chan wire.Server, 1), make(chan error, 1)
 	go func() {
-		done <- servercmd.Run(ctx, servercmd.Options{
+		done <- runServer(ctx, servercmd.Options{
 			Role: role, Dir: filepath.Join(r.dir, role.String()), Listen: "127.0.0.1:0", Now: r.now, Ready: func(s wire.Server) { ready <- s },
 		})
 		close(ready)

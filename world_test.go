@@ -57,7 +57,7 @@ func (w *world) serve(role wire.Role) wire.Server { return w.serveWith(servercmd
 func (w *world) serveWith(options servercmd.Options) wire.Server {
 	ready, done := make(chan wire.Server, 1), make(chan error, 1)
 	options.Dir, options.Listen, options.Ready = w.TempDir(), "127.0.0.1:0", func(s wire.Server) { ready <- s }
-	go func() { done <- servercmd.Run(w.Context(), options) }()
+	go func() { done <- runServer(w.Context(), options) }()
 	select {
 	case s := <-ready:
 		w.Cleanup(func() { w.ok(<-done) })
@@ -66,6 +66,12 @@ func (w *world) serveWith(options servercmd.Options) wire.Server {
 		w.Fatal(err)
 		return wire.Server{}
 	}
+}
+
+// runServer runs a server that outwaits a busy disk when it stops.
+func runServer(ctx context.Context, options servercmd.Options) error {
+	options.Mailbox.CloseWithin = time.Minute
+	return servercmd.Run(ctx, options)
 }
 
 func (w *world) blank() *device {

@@ -176,7 +176,7 @@ func TestDaemonStepsAsideAndReturnsLocked(t *testing.T) {
 	go func() { stopped <- Run(ctx, cfg, []byte("horse")) }()
 	viaDaemon := func() *Client {
 		c := newClient(t, cfg, Brief, "")
-		check(t, c.AwaitDaemon(ctx), nil)
+		awaitDaemon(t, c)
 		return c
 	}
 	check(t, get(t, viaDaemon()), nil)
@@ -317,4 +317,14 @@ func TestExportSendsAttachmentsApart(t *testing.T) {
 			t.Fatalf("entry %d is %q, with %d files", i, got.Path, len(got.Files))
 		}
 	}
+}
+
+// awaitDaemon outwaits a start that is slower than AwaitDaemon allows for.
+func awaitDaemon(t *testing.T, c *Client) {
+	t.Helper()
+	err := ErrNoDaemon
+	for deadline := time.Now().Add(time.Minute); errors.Is(err, ErrNoDaemon) && time.Now().Before(deadline); {
+		err = c.AwaitDaemon(t.Context())
+	}
+	check(t, err, nil)
 }

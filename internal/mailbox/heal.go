@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -127,7 +128,7 @@ func (s *Service) endLife() error {
 	case <-ended:
 		s.disk.pacer.off.Store(false)
 		return nil
-	case <-time.After(closeWithin):
+	case <-time.After(cmp.Or(s.config.CloseWithin, closeWithin)):
 		close(givenUp)
 		return errHeldUp
 	}

@@ -50,6 +50,9 @@ type Config struct {
 	// Connected devices must be told, or they would not refill it for hours.
 	Emptied func()
 
+	// CloseWithin replaces closeWithin. Tests that are not about stopping set it, to outlast a busy disk.
+	CloseWithin time.Duration
+
 	Now     func() time.Time // the wall clock
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer

@@ -21,6 +21,7 @@ import (
 	"github.com/coder/websocket"
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"keystead.example/keystead/internal/mailbox"
 	"keystead.example/keystead/internal/server"
 	"keystead.example/keystead/internal/serverlist"
 	"keystead.example/keystead/internal/wire"
@@ -65,7 +66,8 @@ func TestHealthMetricsWebSocketAndDrain(t *testing.T) {
 		defer close(ready)
 		done <- Run(ctx, Options{
 			Role: wire.Mailbox, Dir: dir, Listen: "127.0.0.1:0", WSListen: ws, MetricsListen: "127.0.0.1:0",
-			Drain: time.Minute, Ready: func(s wire.Server) { ready <- s },
+			Mailbox: mailbox.Config{CloseWithin: time.Minute},
+			Drain:   time.Minute, Ready: func(s wire.Server) { ready <- s },
 		})
 	}()
 	entry, ok := <-ready

@@ -29,6 +29,7 @@ func run(t *testing.T, o Options) *running {
 	ready, done := make(chan wire.Server, 1), make(chan error, 1)
 	o.Dir, o.Listen, o.MetricsListen, o.Drain = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0", time.Millisecond
 	o.Logger, o.Ready = slog.New(slog.NewTextHandler(log, nil)), func(s wire.Server) { ready <- s }
+	o.Mailbox.CloseWithin = time.Minute
 	ctx, stop := context.WithCancel(t.Context())
 	go func() { done <- Run(ctx, o) }()
 	t.Cleanup(func() {

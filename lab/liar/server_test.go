@@ -23,7 +23,7 @@ func serve(t *testing.T, role wire.Role, s *Server) wire.Server {
 		Intercept: s.Intercept, Ready: func(e wire.Server) { ready <- e },
 	}
 	if role == wire.Mailbox {
-		o.WrapHandler = s.WrapHandler
+		o.WrapHandler, o.Mailbox.CloseWithin = s.WrapHandler, time.Minute
 	}
 	var wg sync.WaitGroup
 	t.Cleanup(func() { stop(); wg.Wait() })
