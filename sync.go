@@ -146,6 +146,8 @@ func (r round) heard(peer replica.DeviceStatus) bool { return r.core.Answered(pe
 func (r round) lacks(status replica.Status, peers []replica.DeviceStatus) (what []string) {
 	if status.Restored {
 		what = append(what, "what it held before it was restored")
+	} else if r.core.KnowsOnlyRestoredSponsor() {
+		what = append(what, "what the device that paired it held before that was restored")
 	}
 	for _, peer := range peers {
 		// Ahead does not count a change of membership, but Current does.

@@ -55,6 +55,9 @@ func (r *Replica) rolledBack(counter uint64) {
 		for _, p := range r.peers {
 			p.refills = r.leapt && r.refills(p)
 		}
+		if r.state.Restored == 0 {
+			r.state.Newcomers = nil
+		}
 		r.counter += firstLeap - laterLeap
 		r.state.Lease, r.state.Restored, r.mustSave, r.out.StatusChanged = r.counter, r.counter+1, true, true
 		r.restoredChanged()
@@ -67,15 +70,48 @@ func (r *Replica) rolledBack(counter uint64) {
 // refills reports whether a peer has heard from this device since it was rolled back.
 func (r *Replica) refills(p *Peer) bool { return p.refills || p.Echoed >= r.state.Restored }
 
-// CatchUp ends the state of being restored, once the device has reached a peer's fresh frontier.
+// noteNewcomer notes a device that this one has just paired.
+func (r *Replica) noteNewcomer(id format.DeviceID) {
+	if r.IsRestored() {
+		r.state.Newcomers, r.mustSave = append(r.state.Newcomers, id), true
+	}
+}
+
+// mayHoldPast reports whether a peer had another source than this restored device: it is no newcomer, and descends from none.
+func (r *Replica) mayHoldPast(p *Peer) bool {
+	m := p.Member
+	for range r.roster.Members { // The founder admits itself.
+		if slices.Contains(r.state.Newcomers, m.ID) {
+			return false
+		}
+		if m = r.roster.Get(m.Admission.Author); m == nil {
+			break
+		}
+	}
+	return true
+}
+
+// CatchUp ends the state of being restored, once the device has reached the fresh frontier of a peer
+// that may hold its past, or has no such peer.
 func (r *Replica) CatchUp() {
+	if !r.IsRestored() {
+		return
+	}
+	sources := r.peersThat(r.mayHoldPast)
 	refilled := func(p *Peer) bool { return r.refills(p) && !r.MustFetchFrom(p) }
-	if r.state.Restored != 0 && (len(r.peers) == 0 || slices.ContainsFunc(r.peers, refilled)) {
+	if len(sources) == 0 || slices.ContainsFunc(sources, refilled) {
 		r.state.Restored, r.chores, r.mustSave = 0, true, true
 		r.restoredChanged()
 		r.advanced()
 		r.handOver(r.asSelf())
 	}
+}
+
+// KnowsOnlyRestoredSponsor reports whether all that this device holds came from a sponsor that is not refilled yet.
+func (r *Replica) KnowsOnlyRestoredSponsor() bool {
+	sponsor := r.peer(r.Self().Admission.Author)
+	return sponsor != nil && sponsor.Stated.Restored && len(r.peers) > 1 && !r.HasRevisionsFor(sponsor) &&
+		!slices.ContainsFunc(r.peers, func(p *Peer) bool { return p != sponsor && p.Echoed != 0 })
 }
 
 // Outrun notes a counter that this device's own key has signed, in a deposit that it did not make.

@@ -31,6 +31,8 @@ type state struct {
 	Boxes  map[wire.Name]*Box             `cbor:"6,keyasint"`
 	// Restored is the first counter after a rollback, until a peer has refilled the device.
 	Restored uint64 `cbor:"8,keyasint,omitempty"`
+	// Newcomers are the devices that it has paired since.
+	Newcomers []format.DeviceID `cbor:"163,keyasint,omitempty"`
 	// Joining is the sponsor's frontier, until the device has reached it.
 	Joining []format.Ref `cbor:"9,keyasint,omitempty"`
 	// Acked is the position of the newest local edit that a peer is known to have stored.

@@ -1,0 +1,22 @@
+# A restored device took a newcomer for its refill
+
+State: fixed
+
+**Found by** a model tester, as a lead. It repeated on the real programs, and a control that paired nobody passed.
+
+**How it showed.** A laptop's folder was put back while the phone, which had the newer password, was away. The laptop paired a tablet. Its `status` then stopped saying
+that it was restored, although the alarm stood and its `sync` still exited 7. That state is what makes `export` warn, and holds back `renew`, keeps and checkpoints.
+The tablet's `sync` exited 0 with the old password.
+
+**Cause.** Any peer that echoed a new statement and had nothing more ended the state. A newcomer has only what its sponsor gave it.
+
+**Fix.** A restored device notes whom it pairs. Those, and the devices that they admit, do not refill it. The state ends by another peer, or when none is left, as after the phone's removal.
+A newcomer's `sync` says that it is behind while its sponsor is restored and no other peer has answered it.
+
+**Not chosen.** Refusing to pair until the refill: an owner whose other device is away could add none.
+
+**What is left.** A device that is paired before the restore is noticed is not noted, and can still end the state. `renew --keep-old` ends it too.
+
+**Tests.** `TestANewcomerDoesNotRefillItsRestoredSponsor`, `TestANewcomerIsBehindUntilItsRestoredSponsorHasNobodyToWaitFor`. Both failed without the note.
+
+**Cost.** The laptop stays restored, and so vouches for no edit, until an earlier peer answers it or all are removed, even if the tablet has met one. One more optional key in the stored state, 163.

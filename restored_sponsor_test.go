@@ -1,0 +1,50 @@
+package keystead_test
+
+import (
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+// restoredSponsor returns a laptop that lacks a password which only the offline phone has, and a tablet that it has paired since.
+func restoredSponsor(t *testing.T) (w *world, laptop, phone, tablet *device) {
+	t.Parallel()
+	w = newWorld(t, 1, 0)
+	all := w.fleet(2)
+	laptop, phone = all[0], all[1]
+	old := w.snapshot(laptop)
+	laptop.Connect()
+	w.set(laptop, "bank", "new")
+	w.converge(laptop, phone)
+	w.reopen(phone)
+	w.restore(laptop, old)
+	w.reopen(laptop)
+	laptop.Connect()
+	tablet = w.pair(laptop, w.blank(), "tablet")
+	w.eventually("the two have met", func() bool {
+		_, _ = tablet.Sync(w.context(tablet)), laptop.Sync(w.context(laptop))
+		return w.status(laptop).Head == w.status(tablet).Head
+	})
+	return w, laptop, phone, tablet
+}
+
+func TestANewcomerDoesNotRefillItsRestoredSponsor(t *testing.T) {
+	w, laptop, phone, tablet := restoredSponsor(t)
+	w.reopen(laptop)
+	w.ok(tablet.Renew("renewed", passphrase, true))
+	connect(laptop, tablet)
+	w.eventually("the renewal has arrived", func() bool { return w.status(laptop).Head == w.status(tablet).Head })
+	w.is(laptop.Sync(w.context(laptop)), keystead.ErrBehind)
+	if !w.status(laptop).Restored {
+		t.Fatal("the laptop is refilled, on the word of a device that has only what it gave")
+	}
+	w.converge(connect(laptop, phone, tablet)...)
+	w.expect(tablet, "bank", "new")
+}
+
+func TestANewcomerIsBehindUntilItsRestoredSponsorHasNobodyToWaitFor(t *testing.T) {
+	w, laptop, _, tablet := restoredSponsor(t)
+	w.is(tablet.Sync(w.context(tablet)), keystead.ErrBehind)
+	w.ok(laptop.RemoveDevice("d1"))
+	w.converge(connect(laptop, tablet)...)
+}
