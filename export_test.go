@@ -31,11 +31,15 @@ func (v *Vault) FailNextWrite() {
 }
 
 // FailAndRecoverSoon has one write fail and the next succeed, with nothing in between,
-// before any more comes from the network. It must be called under the lock.
-func (v *Vault) FailAndRecoverSoon() {
+// before any more comes from the network. It must be called under the lock. Offline it does nothing, and returns false.
+func (v *Vault) FailAndRecoverSoon() bool {
+	if v.manager == nil {
+		return false
+	}
 	v.manager.Abort()
 	go v.input(func() {
 		_ = v.recoverFrom(errors.New("the disk failed"))
 		v.core.Rewrap(v.core.Wrapped())
 	})
+	return true
 }

@@ -41,7 +41,11 @@ func TestSyncThatAFailedWriteCutsShortSaysSo(t *testing.T) {
 	d.Disconnect()
 	w.set(all[1], "in", strings.Repeat("too long for the first answer ", 1000))
 	// The disk fails once the round has begun, and works again before Sync can look.
-	d.hooks.OnCommit = func(labhook.Commit) { d.hooks.OnCommit = nil; d.FailAndRecoverSoon() }
+	d.hooks.OnCommit = func(labhook.Commit) {
+		if d.FailAndRecoverSoon() { // A timer's commit may come before the round.
+			d.hooks.OnCommit = nil
+		}
+	}
 	if err := d.Sync(w.context(d)); err == nil || !strings.Contains(err.Error(), "cut short") {
 		t.Fatalf("got %v", err)
 	}

@@ -71,7 +71,9 @@ func TestAProxysIdleLimitIsLearnt(t *testing.T) {
 				s.idleLimit.Store(int64(limit))
 				w.Drop(s.path)
 			}
-			time.Sleep(10 * time.Minute)
+			// A route learns from two closes, and each close has the others pinged, so they may learn one after
+			// another. That is six closes, and now and then one that meets a ping and teaches nothing.
+			time.Sleep(max(10*time.Minute, 10*limit))
 			dials, pings := w.dials(), make([]int64, 5)
 			for i, s := range w.servers {
 				pings[i] = s.pings.Load()
