@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/wire"
@@ -12,15 +11,7 @@ import (
 // listens and answers there, and reads the mailboxes. It uses them once a peer's statement says that it has to.
 
 // standbyAt is when a device that has found all its peers goes on standby.
-// After an outage other vaults are still returning, and these dials would double the crowd. So vaults take turns, later.
-func (s *Scheduler) standbyAt() time.Duration {
-	at, returnedAt := s.roundAt+tuning.roundLimit, slices.Max(s.retrusted[:])
-	if returnedAt == 0 || s.anyPeer(func(p *peer) bool { return p.spokeAt < returnedAt }) {
-		return at
-	}
-	half := tuning.callSilent / 2
-	return max(at, returnedAt+half+half*time.Duration(s.x.Vault()[0])/256)
-}
+func (s *Scheduler) standbyAt() time.Duration { return s.roundAt + tuning.roundLimit }
 
 // startStandby opens the further ranks, unless that would add to a crowd and the device will stay. It reports whether it has done so just now.
 func (s *Scheduler) startStandby() bool {

@@ -20,13 +20,15 @@ The return of 600,000 devices has not been shown to work.
 
 **Causes,** from a sixteenth of the workload (210 vaults) with profiles, on a busy machine.
 
-- *Logic, fixed.* A vault whose devices had found each other went on [standby](H5-firewall-hides-shared-servers.md) some 25 s after the outage, while others were still returning: 13,500 connections, where `49c67af` had 6,400.
-  Dials were 6.6 of the 31 added seconds in the devices' profile, and the rest was spread thinly. Such a vault now waits one to two minutes, by its ID, and the same run had 6,500 connections.
-  The scenario `standby-waits-after-an-outage` failed 20 seeds of 20 before. The cost: a peer that moves behind such a firewall just after a device's outage is found up to two minutes later.
+- *Standby.* A vault whose devices have found each other goes on [standby](H5-firewall-hides-shared-servers.md) some 25 s after the outage, while others are still returning: 13,500 connections, where `49c67af` had 6,400.
+  Dials were 6.6 of the 31 added seconds in the devices' profile, and the rest was spread thinly.
 - *The processor.* In the one `fork_flagged` that was traced, the lab's reader took three findings out of the queue 5.3 s after their exchanges, all in the same instant.
   The device queues a finding in the step that makes the exchange, so the delay was the reader's wait for a processor. The checker was left as it is.
 - *Not traced.* Whether a busy processor looks like a narrow link, so that a device closes paths that it needs.
 
-**Tried before.** Dials were [paced](../redials.md).
+**Tried.** Dials were [paced](../redials.md), before this round. In it, standby was put off for one to two minutes after an outage if every peer had spoken since. That brought the small run back to 6,500 connections.
+A model tester (the fixes) then restarted idle servers for 3 s and moved a phone behind a firewall: its password came after 104 s, not 10.
+A second form waited only if answers had been late since the outage, and no peer was missing. It still failed that case in 3 simulated seeds of 100, and missed the crowd in 43 of 100.
+A device has no sign that its peer has moved, so any such wait breaks the promise for some quiet vault in order to help a crowded one. It was undone, and the scenario `standby-returns-after-a-quiet-restart` keeps it out.
 
 **Test.** None that CI can run: it takes a full machine for minutes, and depends on timing. `keystead-lab run workloads/offline-week.json` shows it.
