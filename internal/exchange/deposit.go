@@ -20,6 +20,7 @@ type shelf struct {
 	// listed holds the parts that the slot's head offers. A part is listed before any of it is uploaded.
 	listed  map[wire.PartID]bool
 	brought []wire.PartID // by the last check-in
+	refused bool          // it has been too full for one
 	// partKey changes with each removal, since every reader of the head learns it.
 	partKey, rendezvous crypt.Secret
 	ids                 map[format.Hash]wire.PartID
@@ -148,7 +149,7 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 		x.Outdate()
 	}
 	s := x.Statement()
-	letter := x.Enclose(x.Letter(format.Tell), x.HeadActs(w.Acts), nil)
+	letter := x.Enclose(x.Letter(format.Tell), x.HeadActs(w.Acts, false), nil)
 	letter.Gossip, letter.Complete = w.Gossip, complete
 	// If a peer's acts are more than its slot holds, it must be told which to leave out next time.
 	cut := func(p *replica.Peer) bool { return x.otherActs(p) && b.offers[p.ID] != nil && !b.offers[p.ID].Complete }
@@ -185,7 +186,7 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	if letter.Offer != nil {
 		letter.PartKey = new([32]byte(b.partKey))
 	}
-	request.Slot = wire.NewSlot(b.key, b.path.Channel, s.Counter+b.offset(x.ID()), x.sealHead(letter, s.Counter))
+	request.Slot = wire.NewSlot(b.key, b.path.Channel, s.Counter+b.offset(x.ID()), b.sealHead(letter, w.Acts, s.Counter))
 	earlier := x.deposited[b.path.Channel]
 	x.deposited[b.path.Channel] = append(earlier[max(len(earlier)-depositsKept+1, 0):], request.Slot.Mark())
 	b.sent.slot = &request.Slot
@@ -210,7 +211,7 @@ func (b *Mailbox) TakeFull() bool {
 	if b.sent == nil || b.sent.slot == nil {
 		return false
 	}
-	b.sent, b.listed = nil, map[wire.PartID]bool{}
+	b.sent, b.listed, b.refused = nil, map[wire.PartID]bool{}, true
 	return true
 }
 

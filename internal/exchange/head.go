@@ -7,37 +7,73 @@ import (
 	"keystead.example/keystead/internal/wire"
 )
 
-// sealHead closes the letter of a slot. A mailbox refuses a whole check-in whose head is too large,
-// so others' statements and receipts give way, which also have other ways to travel.
-func (x *Exchange) sealHead(letter *format.Letter, counter uint64) []byte {
-	return fitHead(letter, counter, func() []byte { return x.SealFull(letter, x.Peers()...) })
+// The heads of a box share its room, and a mailbox refuses a whole check-in whose head does not fit. What makes heads
+// large is there for peers that have not answered, and a peer that is refused cannot. So each writer keeps to a share.
+
+// leastShare is what every slot of a full box can have.
+const leastShare = wire.MaxBoxHeads / wire.MaxSlots
+
+// headShare returns the room for one head among so many. It is a quarter of an even share, since
+// heads that were written while there were fewer stay for a week.
+func headShare(slots int) int {
+	return min(max(wire.MaxBoxHeads/(4*slots), leastShare), wire.MaxHead)
 }
 
-func fitHead(letter *format.Letter, counter uint64, seal func() []byte) []byte {
-	head := seal()
-	if len(head) <= wire.MaxHead {
+// sealHead closes the letter of a slot, which has some acts beside the urgent ones.
+func (b *Mailbox) sealHead(letter *format.Letter, more []*format.Revision, counter uint64) []byte {
+	x := b.x
+	fit := headFit{
+		share: headShare(max(len(x.Peers())+1, len(b.memory().Receipt.Marks))), most: wire.MaxHead,
+		seal: func() []byte { return x.SealFull(letter, x.Peers()...) },
+		fewerActs: func() {
+			letter.Acts, letter.Pin = nil, nil
+			x.Enclose(letter, x.HeadActs(more, true), nil)
+		},
+	}
+	if b.refused {
+		fit.share, fit.most = leastShare, leastShare
+	}
+	return fit.head(letter, counter)
+}
+
+// headFit leaves things out of a letter until it fits.
+type headFit struct {
+	// What has other ways to travel gives way past share. What a transfer needs does so only past most.
+	share, most int
+	seal        func() []byte
+	fewerActs   func()
+}
+
+func (f headFit) head(letter *format.Letter, counter uint64) []byte {
+	head := f.seal()
+	// The parts have the acts too, and a reader that needs more admissions asks for chain pages.
+	if len(head) > f.share && f.share < wire.MaxHead {
+		f.fewerActs()
+		head = f.seal()
+	}
+	if len(head) <= f.share {
 		return head
 	}
 	// Each deposit leaves out others, so that none is left out for good.
 	first := int(counter % uint64(max(len(letter.Gossip), 1)))
 	letter.Gossip = slices.Concat(letter.Gossip[first:], letter.Gossip[:first])
-	for over := len(head) - wire.MaxHead; over > 0 && len(letter.Gossip) > 0; letter.Gossip = letter.Gossip[1:] {
+	for over := len(head) - f.share; over > 0 && len(letter.Gossip) > 0; letter.Gossip = letter.Gossip[1:] {
 		over -= len(letter.Gossip[0])
 	}
-	if head = seal(); len(head) > wire.MaxHead {
+	if head = f.seal(); len(head) > f.most {
 		letter.Receipts = nil
-		head = seal()
+		head = f.seal()
 	}
 	// Without these, a transfer takes more turns, or needs another path.
-	if len(head) > wire.MaxHead {
+	if len(head) > f.most {
 		letter.Lacks, letter.Held, letter.HeldEarlier = nil, nil, nil
 		letter.Offer = slices.DeleteFunc(letter.Offer, func(item format.Item) bool { return item.Kind == format.PackItem })
-		head = seal()
+		head = f.seal()
 	}
-	// The parts have the acts too. Only a reader that does not know this device yet needs them here.
+	// Only a reader that does not know this device yet needs any acts here.
 	if len(head) > wire.MaxHead {
 		letter.Acts, letter.Pin = nil, nil
-		head = seal()
+		head = f.seal()
 	}
 	return head
 }

@@ -10,6 +10,22 @@ import (
 	"keystead.example/keystead/internal/wire"
 )
 
+// fitHead fits a head that has a slot's whole room.
+func fitHead(letter *format.Letter, counter uint64, seal func() []byte) []byte {
+	return headFit{share: wire.MaxHead, most: wire.MaxHead, seal: seal}.head(letter, counter)
+}
+
+// Each device writes its head as it is paired, and never again.
+func TestTheSharesOfAGrowingVaultFitOneBox(t *testing.T) {
+	total := 0
+	for slots := 1; slots <= format.MaxPaired; slots++ {
+		total += headShare(slots)
+	}
+	if total > wire.MaxBoxHeads || wire.MaxSlots*headShare(wire.MaxSlots) > wire.MaxBoxHeads {
+		t.Errorf("the heads take %d bytes", total)
+	}
+}
+
 // The sizes are those of 32 devices, with the longest chain and the most removals that a letter carries.
 func TestAHeadFitsItsSlotAndLeavesOutNoStatementForGood(t *testing.T) {
 	var gossip [][]byte

@@ -24,9 +24,6 @@ import (
 const (
 	// DefaultQuota is how many bytes of parts one slot may hold.
 	DefaultQuota = 16 << 20
-	// MaxBoxHeads bounds the heads of one box together, so that a reply that
-	// carries them all fits wire.MaxFrame.
-	MaxBoxHeads = 2 << 20
 	// BoxLifetime is how long a box outlives its last deposit.
 	BoxLifetime = 400 * 24 * time.Hour
 )

@@ -84,9 +84,9 @@ func TestSlotIDCollisionIsRefused(t *testing.T) {
 func TestTheFullestReplyFitsAFrame(t *testing.T) {
 	b := newTestBoxes(t, &MemStore{}, 0)
 	for device := range wire.MaxSlots {
-		accepted(t, b.CheckIn(epoch, testBox, deposit(testBox, device, 1<<63, MaxBoxHeads/wire.MaxSlots), Ample()).Reply)
+		accepted(t, b.CheckIn(epoch, testBox, deposit(testBox, device, 1<<63, wire.MaxBoxHeads/wire.MaxSlots), Ample()).Reply)
 	}
-	refused(t, b.CheckIn(epoch, testBox, deposit(testBox, 0, 1<<63+1, MaxBoxHeads/wire.MaxSlots+1), Ample()).Reply, wire.RefusedFull)
+	refused(t, b.CheckIn(epoch, testBox, deposit(testBox, 0, 1<<63+1, wire.MaxBoxHeads/wire.MaxSlots+1), Ample()).Reply, wire.RefusedFull)
 	all := deposit(testBox, 0, 1, 10)
 	all.Keep = make([]wire.PartID, wire.MaxParts)
 	reply := accepted(t, b.CheckIn(epoch, testBox, all, Ample()).Reply)

@@ -26,6 +26,8 @@ const (
 	welcomeLimit = 32 << 10
 	// chainLimit bounds the admissions by which a letter introduces its sender. A mailbox slot must hold them.
 	chainLimit = 48 << 10
+	// fewActs takes the place of that and of UrgentLimit in a head that must leave room for many others.
+	fewActs = 8 << 10
 	// PartOverhead covers an envelope, at the most readers.
 	PartOverhead = 4 << 10
 )

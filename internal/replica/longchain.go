@@ -54,6 +54,10 @@ func (r *Replica) NextChainPage(m *Mail) []byte {
 	if m.Letter == nil || m.Purpose != format.Dismissal || m.Want == nil || m.Sender == nil || r.peer(m.Sender.ID) == nil {
 		return nil
 	}
+	return r.chainPageFor(m)
+}
+
+func (r *Replica) chainPageFor(m *Mail) []byte {
 	held := map[*format.Revision]bool{}
 	isHeld := func(a *format.Revision) bool { return held[a] }
 	for _, h := range m.Want {
@@ -63,7 +67,7 @@ func (r *Replica) NextChainPage(m *Mail) []byte {
 			}
 		}
 	}
-	if pages := r.chainPages(isHeld, 1); pages != nil {
+	if pages := r.chainPagesPast(fewActs, isHeld, 1); pages != nil {
 		return r.Seal(pages[0], m.Key)
 	}
 	return nil
@@ -79,8 +83,13 @@ func (r *Replica) ChainPages(readers []*Peer) []*format.Letter {
 
 // chainPages splits this device's chain after what is held, oldest first. Each admission comes with the
 // removals of its signer or of the keys that it replaces, or the reader would take every device of the chain for a peer.
-func (r *Replica) chainPages(held func(*format.Revision) bool, most int) (pages []*format.Letter) {
-	if whole := r.roster.Chain(r.Self()); len(Within(whole, ActSize, chainLimit)) == len(whole) {
+func (r *Replica) chainPages(held func(*format.Revision) bool, most int) []*format.Letter {
+	return r.chainPagesPast(chainLimit, held, most)
+}
+
+// chainPagesPast is chainPages for readers of letters that have so much room for the chain.
+func (r *Replica) chainPagesPast(room int, held func(*format.Revision) bool, most int) (pages []*format.Letter) {
+	if whole := r.roster.Chain(r.Self()); len(Within(whole, ActSize, room)) == len(whole) {
 		return nil
 	}
 	for rest := r.roster.ChainSince(r.Self(), held); len(rest) > 0 && len(pages) < most; {

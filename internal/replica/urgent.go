@@ -12,6 +12,11 @@ import (
 // UrgentActs returns what some readers must learn before all else: who this device
 // is, and who has been removed.
 func (r *Replica) UrgentActs(readers []*Peer) []*format.Revision {
+	return r.urgentActs(readers, chainLimit, UrgentLimit)
+}
+
+// urgentActs is UrgentActs with so much room for this device's admissions, and for removals.
+func (r *Replica) urgentActs(readers []*Peer, chainRoom, room int) []*format.Revision {
 	chosen := map[*format.Revision]bool{}
 	known := func(a *format.Revision) bool {
 		return chosen[a] || !slices.ContainsFunc(readers, func(p *Peer) bool { return p.Stranger || !r.seemsToHave(p, a) })
@@ -23,10 +28,9 @@ func (r *Replica) UrgentActs(readers []*Peer) []*format.Revision {
 		}
 	}
 	if slices.ContainsFunc(readers, func(p *Peer) bool { return p.Stranger || p.Stated.Row(r.id) == nil }) {
-		chain, _ := r.chainEnd(r.Self(), known, chainLimit)
+		chain, _ := r.chainEnd(r.Self(), known, chainRoom)
 		choose(chain)
 	}
-	room := UrgentLimit
 	for _, a := range r.latestFirst(slices.DeleteFunc(r.roster.Of(format.Remove), known)) {
 		// A reader must know the signer to check a removal.
 		chain, size := r.chainEnd(r.roster.Get(a.Author), known, room-ActSize(a))

@@ -89,8 +89,13 @@ func (r *Replica) ListsAfter(list *format.Revision) (acts []*format.Revision) {
 }
 
 // HeadActs returns the urgent acts for every peer, and some more if a head has room for both.
-func (r *Replica) HeadActs(more []*format.Revision) []*format.Revision {
-	urgent := r.UrgentActs(r.peers)
+// With few, it has only the latest of the urgent ones.
+func (r *Replica) HeadActs(more []*format.Revision, few bool) []*format.Revision {
+	chainRoom, room := chainLimit, UrgentLimit
+	if few {
+		chainRoom, room = fewActs, fewActs
+	}
+	urgent := r.urgentActs(r.peers, chainRoom, room)
 	if more == nil || r.intro != nil {
 		return urgent
 	}

@@ -20,6 +20,8 @@ const (
 	SmallPacket = 6 << 10
 	// MaxHead bounds a slot's head, which every reader downloads.
 	MaxHead = 128 << 10
+	// MaxBoxHeads bounds the heads of one box together, so that a reply that carries them all fits MaxFrame.
+	MaxBoxHeads = 2 << 20
 	// MaxBacklog bounds the parts that come unasked in a CheckedIn, and MaxBacklogPart each of them.
 	MaxBacklog, MaxBacklogPart = 32 << 10, 16 << 10
 	// MaxSlots bounds the slots of a box and the connections of a channel.
