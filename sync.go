@@ -157,6 +157,9 @@ func (r round) lacks(status replica.Status, peers []replica.DeviceStatus) (what 
 			what = append(what, fmt.Sprintf("any changes that %q made before it heard of this device's new keys", peer.Name))
 		}
 	}
+	if r.core.HasUnmet() {
+		what = append(what, "any changes made by a device that it has yet to meet, which must sync again first")
+	}
 	if r.core.RestsOnRot() {
 		what = append(what, "a sound copy of data that has rotted on its disk")
 	} else if status.MissingChunks > 0 {

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/crypt"
@@ -118,9 +119,12 @@ func (b *Mailbox) positions(deposits bool) []wire.Position {
 	for _, mark := range memory.Receipt.Marks {
 		owner, known := memory.Owners[mark.Slot]
 		position := wire.Position{Slot: mark.Slot}
+		unmet, strange := memory.Unmet[mark.Slot]
 		switch p := x.Peer(owner); {
 		case !known || mark.Slot == b.own:
 			continue
+		case strange && b.unreadable[mark.Slot] != mark.Counter && x.MayBeMet(unmet):
+			continue // An earlier connection may have ended before the replies had crossed.
 		case p == nil || b.unreadable[mark.Slot] == mark.Counter:
 			position.Counter = mark.Counter
 		case !deposits && b.hasNothing(p):
@@ -284,23 +288,29 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 			memory.Owners[s.ID()] = format.DeviceID{}
 		}
 		if len(s.Head) == 0 {
+			x.NoteHead(memory, b.place, s, nil)
 			continue
 		}
-		if m, err := x.Open(s.Head); err != nil {
+		m, err := x.Open(s.Head)
+		if x.NoteHead(memory, b.place, s, m); err != nil {
 			rejected = append(rejected, err)
-		} else {
-			heads = append(heads, Head{m, s.ID()})
-			b.noteUnreadable(s, m)
+			continue
 		}
+		heads = append(heads, Head{m, s.ID()})
+		b.noteUnreadable(s, m)
 	}
+	maps.DeleteFunc(memory.Unmet, func(slot wire.SlotID, _ replica.Unmet) bool { return memory.Receipt.Find(slot).Counter == 0 })
 	return heads, rejected
 }
 
 // noteUnreadable notes whose a slot seems to be, if its head is not for this device. That is unproved, and serves
 // only to make sense of the slot's notices.
 func (b *Mailbox) noteUnreadable(s *wire.Slot, m *replica.Mail) {
-	if m.Letter == nil && m.Sender == nil {
+	if m.IsFromStranger() {
 		b.x.NoteUnopenedStranger()
+	}
+	if _, strange := b.memory().Unmet[s.ID()]; strange {
+		b.unreadable[s.ID()] = s.Counter
 	}
 	if _, listed := b.memory().Owners[s.ID()]; listed && m.Letter == nil && m.Sender.Paired() {
 		b.memory().Owners[s.ID()], b.unreadable[s.ID()] = m.Sender.ID, s.Counter

@@ -25,6 +25,8 @@ type Box struct {
 	CoveredAt int64  `cbor:"8,keyasint,omitempty"`
 	// RepliedTo lists the link keys for which this device's slot holds a reply.
 	RepliedTo []format.PublicKey `cbor:"9,keyasint,omitempty"`
+	// Unmet has the slots of strangers.
+	Unmet map[wire.SlotID]Unmet `cbor:"40,keyasint,omitempty"`
 	// Asked is zero unless this is a further mailbox to which peers are asked to follow.
 	Asked Request `cbor:"30,keyasint,omitzero"`
 }

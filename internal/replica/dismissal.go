@@ -27,13 +27,20 @@ func (r *Replica) DismissalOf(m *Mail) []byte {
 
 // dismissal is Dismissal, and with marks asks for the admissions that follow those.
 func (r *Replica) dismissal(key format.PublicKey, removals []*format.Revision, marks []format.Hash) []byte {
+	letter := r.dismissalLetter(removals, UrgentLimit/2)
+	letter.Want = marks
+	return r.Seal(letter, key)
+}
+
+// dismissalLetter has the last chainRoom bytes of this device's admissions, and as many removals as fit.
+func (r *Replica) dismissalLetter(removals []*format.Revision, chainRoom int) *format.Letter {
 	var acts []*format.Revision
-	room := UrgentLimit
+	room := chainRoom + UrgentLimit/2
 	add := func(m *membership.Member, limit int) {
 		chain, size := r.chainEnd(m, func(a *format.Revision) bool { return slices.Contains(acts, a) }, limit)
 		acts, room = append(acts, chain...), room-size
 	}
-	add(r.Self(), room/2)
+	add(r.Self(), chainRoom)
 	for _, a := range removals {
 		if room < 0 {
 			break
@@ -46,7 +53,7 @@ func (r *Replica) dismissal(key format.PublicKey, removals []*format.Revision, m
 		add(r.roster.Get(a.Author), room)
 		acts = append(acts, &bare)
 	}
-	return r.Seal(r.Enclose(&format.Letter{Purpose: format.Dismissal, Want: marks}, acts, nil), key)
+	return r.Enclose(&format.Letter{Purpose: format.Dismissal}, acts, nil)
 }
 
 // takeDismissal reads a dismissal from a peer. Its removals lack their bodies, so
@@ -153,24 +160,26 @@ func (r *Replica) RemovalsAgainst(m *Mail) (removals []*format.Revision) {
 
 // DismissalOfDepositor returns what to tell the writer of a deposit that is not paired, or nil.
 func (r *Replica) DismissalOfDepositor(m *Mail) []byte {
-	if m.Sender = r.roster.ByLinkKey(m.Key, m.claimed()); m.Sender.Paired() || !r.Self().Paired() || r.state.Joining != nil {
+	if m.Sender = r.roster.ByLinkKey(m.Key, m.claimed()); m.Sender.Paired() || !r.meetsStrangers() {
 		return nil
 	}
-	long := func(a *format.Revision) bool { return r.Since(r.acts[a.Hash].stored) >= dismissFor }
 	removals := r.RemovalsAgainst(m)
 	switch {
 	case r.hasLooseChain(m):
 		return r.DismissalOf(m)
-	case m.Sender == nil && m.Letter == nil:
-		// It does not know this device either, so nothing says who paired it.
-		removals = r.latestFirst(slices.DeleteFunc(r.roster.Of(format.Remove), long))
-	case m.Sender != nil && m.Sender.Standing() == removed && !slices.ContainsFunc(removals, long):
+	case m.IsFromStranger():
+		return r.credentials(m.Key)
+	case m.Sender != nil && m.Sender.Standing() == removed && !slices.ContainsFunc(removals, r.isLongStored):
 		return nil // Its remover has left word.
 	}
 	if len(removals) == 0 {
 		return nil
 	}
 	return r.Dismissal(m.Key, removals)
+}
+
+func (r *Replica) isLongStored(a *format.Revision) bool {
+	return r.Since(r.acts[a.Hash].stored) >= dismissFor
 }
 
 // Dismissed returns the devices for which this one leaves word of their removal: those that it or the

@@ -80,6 +80,8 @@ type state struct {
 	HolesAge int64 `cbor:"90,keyasint,omitempty"`
 	// Strangers are the link keys of the latest writers of bundles that neither knew this device nor were known to it.
 	Strangers []format.PublicKey `cbor:"91,keyasint,omitempty"`
+	// Doubted is when the latest week began in which strangers' deposits at an earlier address count.
+	Doubted int64 `cbor:"140,keyasint,omitempty"`
 	// Layout is stateLayout. Earlier layouts also used the keys 7, 12, 16 and 19 to 22.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }

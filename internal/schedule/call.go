@@ -251,9 +251,7 @@ func (s *Scheduler) takeCall(caller *peer, from contact, t exchange.Token) {
 	self = self || unpaired && caller != nil && !s.outstanding(caller)
 	l := from.link
 	if caller == nil {
-		if self {
-			s.askWho(from)
-		}
+		s.askWho(from) // If it calls only others, it may not know this device either.
 		return
 	}
 	s.overhear(caller)

@@ -44,7 +44,11 @@ func (s *Scheduler) Receive(path wire.Path, message wire.Message) {
 
 // vet decides whether to listen to the sender of a letter.
 func (s *Scheduler) vet(m mail) bool {
+	unknown := m.Sender == nil
 	heard := s.x.Vet(m.Mail, m.link == nil || s.now >= m.link.strangersAfter)
+	if heard && unknown && m.link != nil && m.Purpose == format.Tell && m.Statement == nil && m.Short == nil {
+		s.newRound = true // It has answered this device's credentials, and waits to be greeted.
+	}
 	// Anyone who was ever a member can make up keys, so after a costly failure a path must wait.
 	const cheapTrial, waitPerAct = 8, 10 * time.Millisecond
 	if m.link != nil && m.Wasted > cheapTrial {
@@ -191,7 +195,9 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 // answerStranger handles a letter that was not listened to. p is its sender, if that is a peer.
 func (s *Scheduler) answerStranger(m mail, p *peer) {
 	switch {
-	case m.Sender == nil && m.Letter != nil && m.Acts == nil && m.Purpose != format.Dismissal:
+	case m.IsFromStranger() && m.Unaddressed:
+		s.showCredentials(m)
+	case m.IsFromStranger(), m.Sender == nil && m.Acts == nil && m.Purpose != format.Dismissal:
 		s.askWho(m.contact)
 	case !m.Sender.Paired() && (m.Letter == nil || m.Purpose != format.Dismissal):
 		s.dismiss(m)
@@ -206,10 +212,6 @@ func (s *Scheduler) answerStranger(m mail, p *peer) {
 
 // dismiss answers a letter from a device that is not paired, now and then.
 func (s *Scheduler) dismiss(m mail) {
-	// A stranger's key is proved only by a letter that we could open.
-	if m.Sender == nil && m.Letter == nil {
-		return
-	}
 	if s.mayDismiss(m) {
 		s.sendTo(m.contact, s.x.DismissalOf(m.Mail))
 	}

@@ -69,6 +69,7 @@ type Scheduler struct {
 	atlas  *routes.Map // nil when it must be worked out again
 	// dismissed says when each removed device was last told so, and turnedAway each stranger.
 	dismissed, turnedAway map[format.PublicKey]time.Duration
+	meetings              map[meeting]time.Duration
 
 	round
 	speaking
@@ -86,6 +87,7 @@ type Scheduler struct {
 // New returns a scheduler for a replica that it makes from config, and that fill loads or creates.
 func New(cfg Config, config replica.Config, fill func(*replica.Replica) error) (*Scheduler, *replica.Replica, error) {
 	s := &Scheduler{cfg: cfg, byPath: map[wire.Path]*link{}}
+	s.meetings = map[meeting]time.Duration{}
 	s.dismissed, s.turnedAway = map[format.PublicKey]time.Duration{}, map[format.PublicKey]time.Duration{}
 	config.Wall, config.Rand, config.Observer = s.readClocks, cfg.Rand, observer{s}
 	r := replica.New(config)

@@ -2,10 +2,12 @@ package schedule
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/exchange"
+	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -24,6 +26,8 @@ func (s *Scheduler) takeAside(m mail, live bool, answer func(envelope []byte)) (
 	case s.x.IsChainPage(m.Mail):
 		s.takeChainPage(m, answer)
 		return true
+	case s.x.HasCredentials(m.Mail):
+		return s.takeCredentials(m, live, answer)
 	case m.Letter == nil && m.Sender != nil && live:
 		s.greetUnaware(s.peer(m.Sender.ID), m.contact)
 	case !live || !s.jammed():
@@ -50,6 +54,53 @@ func (s *Scheduler) takeChainPage(m mail, answer func(envelope []byte)) {
 		m.link.strangersAfter = 0 // Its sender's usual letters may now have enough of the chain.
 		answer(s.x.AskForChain(m.Key))
 	}
+}
+
+// meeting is a step towards a stranger by a live path.
+type meeting struct {
+	link   *link
+	key    format.PublicKey
+	answer bool
+}
+
+// mayMeet reports whether such a step is due, and counts it as taken. Strangers can make up keys, and a
+// relay can replay them, so each path has an allowance of its own.
+func (s *Scheduler) mayMeet(step meeting) bool {
+	const most = 4
+	maps.DeleteFunc(s.meetings, func(_ meeting, at time.Duration) bool { return !s.within(at, tuning.maxStall) })
+	taken := 0
+	for other := range s.meetings {
+		if other.link == step.link {
+			taken++
+		}
+	}
+	due := s.meetings[step] == 0 && taken < most
+	if due {
+		s.meetings[step] = s.now
+	}
+	return due
+}
+
+// showCredentials answers a stranger that asks who this device is.
+func (s *Scheduler) showCredentials(m mail) {
+	if s.jammed() || !s.mayMeet(meeting{link: m.link, key: m.Key}) {
+		return
+	}
+	if envelope := s.x.DismissalOfDepositor(m.Mail); envelope != nil {
+		s.sendTo(m.contact, envelope)
+	}
+}
+
+// takeCredentials answers a stranger that shows that it is paired, and reports whether that is all there is to its letter.
+func (s *Scheduler) takeCredentials(m mail, live bool, answer func(envelope []byte)) (done bool) {
+	if s.now < m.link.strangersAfter {
+		return false
+	}
+	envelope := s.x.AnswerCredentials(m.Mail)
+	if envelope != nil && (!live || !s.jammed() && (m.Want != nil || s.mayMeet(meeting{m.link, m.Key, true}))) {
+		answer(envelope)
+	}
+	return envelope != nil
 }
 
 // greetUnaware greets a peer that was away, is speaking to others, and has never heard of this device.
@@ -106,7 +157,14 @@ func (s *Scheduler) takeReply(l *link, r *wire.Range) {
 		b.Reply(m.Key, envelope)
 		s.sooner(&b.reviewAt, 0)
 	}
-	if !s.takeAside(m, false, reply) && s.vet(m) {
+	switch {
+	case s.takeAside(m, false, reply):
+	case s.vet(m):
 		s.read(m)
+	case m.Sender == nil && m.Letter != nil && m.Purpose != format.Dismissal:
+		// Only this answer to credentials says who paired its writer.
+		if envelope := s.x.DismissalOfDepositor(m.Mail); envelope != nil {
+			reply(envelope)
+		}
 	}
 }
