@@ -13,17 +13,17 @@ import (
 // leastShare is what every slot of a full box can have.
 const leastShare = wire.MaxBoxHeads / wire.MaxSlots
 
-// headShare returns the room for one head among so many. It is a quarter of an even share, since
-// heads that were written while there were fewer stay for a week.
-func headShare(slots int) int {
-	return min(max(wire.MaxBoxHeads/(4*slots), leastShare), wire.MaxHead)
+// headShare returns the room for one head in a box. A device gets a quarter of an even share, since heads that were
+// written while there were fewer stay for a week. The further slots of earlier identities have mostly expired.
+func headShare(devices, slots int) int {
+	return min(max(wire.MaxBoxHeads/max(4*devices, slots), leastShare), wire.MaxHead)
 }
 
 // sealHead closes the letter of a slot, which has some acts beside the urgent ones.
 func (b *Mailbox) sealHead(letter *format.Letter, more []*format.Revision, counter uint64) []byte {
 	x := b.x
 	fit := headFit{
-		share: headShare(max(len(x.Peers())+1, len(b.memory().Receipt.Marks))), most: wire.MaxHead,
+		share: headShare(len(x.Peers())+1, len(b.memory().Receipt.Marks)), most: wire.MaxHead,
 		seal: func() []byte { return x.SealFull(letter, x.Peers()...) },
 		fewerActs: func() {
 			letter.Acts, letter.Pin = nil, nil

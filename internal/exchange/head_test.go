@@ -19,9 +19,9 @@ func fitHead(letter *format.Letter, counter uint64, seal func() []byte) []byte {
 func TestTheSharesOfAGrowingVaultFitOneBox(t *testing.T) {
 	total := 0
 	for slots := 1; slots <= format.MaxPaired; slots++ {
-		total += headShare(slots)
+		total += headShare(slots, slots)
 	}
-	if total > wire.MaxBoxHeads || wire.MaxSlots*headShare(wire.MaxSlots) > wire.MaxBoxHeads {
+	if total > wire.MaxBoxHeads || wire.MaxSlots*headShare(2, wire.MaxSlots) > wire.MaxBoxHeads {
 		t.Errorf("the heads take %d bytes", total)
 	}
 }

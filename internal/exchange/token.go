@@ -50,6 +50,7 @@ type Token struct {
 	// From is nil if its sender is no peer of this device.
 	From    *replica.Peer
 	channel wire.Name
+	sender  []byte
 	body    []byte
 }
 
@@ -95,13 +96,17 @@ func (x *Exchange) token(kind TokenKind, channel wire.Name, body []byte) []byte 
 	return append(text, x.mac(channel, text)...)
 }
 
+// IsOwn reports whether a token is in this device's name, as a copy's is.
+func (x *Exchange) IsOwn(t Token) bool { return bytes.Equal(t.sender, x.name(t.channel, x.ID())) }
+
 // OpenToken checks a token that came through a channel.
 func (x *Exchange) OpenToken(channel wire.Name, data []byte) (Token, error) {
 	end := len(data) - macSize
 	if end < 1+nameSize || len(data) > maxToken || !hmac.Equal(data[end:], x.mac(channel, data[:end])) {
 		return Token{}, errToken
 	}
-	return Token{TokenKind(data[0]), x.peerNamed(channel, data[1:][:nameSize]), channel, data[1+nameSize : end]}, nil
+	sender := data[1:][:nameSize]
+	return Token{TokenKind(data[0]), x.peerNamed(channel, sender), channel, sender, data[1+nameSize : end]}, nil
 }
 
 // proof returns a MAC that only this device and a peer can make.

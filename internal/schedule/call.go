@@ -251,7 +251,9 @@ func (s *Scheduler) takeCall(caller *peer, from contact, t exchange.Token) {
 	self = self || unpaired && caller != nil && !s.outstanding(caller)
 	l := from.link
 	if caller == nil {
-		s.askWho(from) // If it calls only others, it may not know this device either.
+		if self || !s.x.IsOwn(t) { // If it calls only others, it may not know this device either.
+			s.askWho(from)
+		}
 		return
 	}
 	s.overhear(caller)

@@ -8,11 +8,13 @@ State: fixed
 
 **Cause.** A box holds 2 MiB of heads, and each could take 128 KiB. A head carries up to 80 KiB of admissions and removals while any peer has not answered, and a refused peer cannot answer.
 
-**Fix.** `internal/exchange/head.go`: a head has a share, which falls from 128 KiB with four slots or devices to 32 KiB with 16, so that even heads written while the vault grew fit together. Past its share a head keeps only the latest 8 KiB each of
+**Fix.** `internal/exchange/head.go`: a head has a share, which falls from 128 KiB with four devices to 32 KiB with 16 devices or 64 slots, so that even heads written while the vault grew fit together. Past its share a head keeps only the latest 8 KiB each of
 admissions and removals, and then leaves out others' statements. The parts have all the acts, and a reader that needs more admissions asks for chain pages, which are now served for any chain over 8 KiB. Receipts and the lists of a transfer may pass the share,
 until that mailbox refuses a check-in.
 
 **Rejected.** An even share of 2 MiB among the present slots: the heads of devices that wrote early and then slept add up to more than the box. Shrinking only after a refusal: the large heads are the ones that were accepted.
+
+**A fix that failed.** Counting slots like devices cut the heads of a two-device vault after 20 renewals, and `sleeper-misses-many-renewals` then needed another wake. Slots now count for an even share only.
 
 **Tests.** `TestAHeadLeavesRoomForEveryPeers` fails without the shorter acts. `TestTheSharesOfAGrowingVaultFitOneBox` checks the sum.
 

@@ -19,6 +19,8 @@ A removed device can make up keys, but only at an address that the vault has lef
 
 **Rejected.** Storing the admissions of the credentials at once would save a turn. But the reader would take a removed sponsor for a peer until the removal came, and deposit its edits and keys for him. A dismissal with a recent removal did just that before.
 
+**A fix that failed.** Asking every unknown caller who it is made two copies of one device ask each other for ever (`copies-far-apart`). A call in the device's own name is now passed over.
+
 **Wrong guess.** The simulator's `rescue … keep` does not show the bug: it removes the old device, which `recover --backup --keep-others` does not. The scenarios use two sponsors instead.
 
 **Tests.** `TestARecoveredDeviceMeetsAPhoneThatWasPairedAfterItsBackup`, `TestAStrangerAtAnEarlierAddressIsWaitedForOnlyAWeek`, `TestADeviceThatARecoveryLeftOutIsNotWaitedFor`, and the five scenarios `strangers-meet-*`, which all failed before.
