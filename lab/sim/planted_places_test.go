@@ -4,8 +4,8 @@ package sim
 func init() {
 	rules = append(rules, []struct{ scenario, file, old, new string }{
 		{"suspended-hears-by-mailbox", "exchange/replies.go", "if b.held[id] > 0 &&", "if false &&"},
-		{"suspended-by-unknown-recovery", "replica/dismissal.go", "case m.Sender == nil && m.Letter == nil:", "case false:"},
-		{"removed-hears-after-months", "replica/dismissal.go", " && !slices.ContainsFunc(removals, long):", ":"},
+		{"suspended-by-unknown-recovery", "replica/dismissal.go", "case m.IsFromStranger():", "case false:"},
+		{"removed-hears-after-months", "replica/dismissal.go", " && !slices.ContainsFunc(removals, r.isLongStored):", ":"},
 		{"recovery-past-lying-servers", "routes/choose.go", "if m.replica.VisitsHome() {", "if false {"},
 		{"recovery-is-found-on-a-visit-home", "replica/home.go", "= 6 * time.Hour", "= 600 * time.Hour"},
 		{"first-address-fills-up", "schedule/mailbox.go", " || !s.hasMoved(l) {", " || true {"},
