@@ -135,7 +135,8 @@ func (v *Vault) Search(words string) ([]Record, error) {
 	return query(v, func(s *records.State) ([]Record, error) { return v.publicRecords(s.Search(words)...), nil })
 }
 
-// History lists a record's values, newest first.
+// History lists a record's values, newest first. A checkpoint keeps the newest 10 old values of a field,
+// or fewer past the allowance in docs/records.md, and all that were imported.
 func (v *Vault) History(path string) ([]Value, error) {
 	return query(v, func(s *records.State) ([]Value, error) {
 		values, err := s.History(path)

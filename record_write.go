@@ -49,7 +49,8 @@ func (v *Vault) Undelete(path string) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Undelete(now, rand.Reader, path) })
 }
 
-// Purge erases records for good, with their history.
+// Purge erases records with their history, on every device. For 30 days after a device has erased them,
+// Unpurge there can bring them back with the paper key, unless ForgetPurged has ended that.
 func (v *Vault) Purge(paths ...string) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Purge(now, rand.Reader, paths...) })
 }

@@ -13,7 +13,8 @@ import (
 type (
 	record struct {
 		keystead.Record
-		Binary map[string][]byte `json:"binary,omitempty"`
+		Binary   map[string][]byte `json:"binary,omitempty"`
+		Outdated bool              `json:"may_be_outdated,omitempty"`
 	}
 	value struct {
 		keystead.Value
@@ -36,7 +37,7 @@ type (
 )
 
 func recordJSON(r keystead.Record, err error) (string, error) {
-	out := record{Record: r}
+	out := record{Record: r, Outdated: r.MayBeOutdated()}
 	out.Fields, out.Binary = splitFields(r.Fields)
 	return asJSON(out, err)
 }

@@ -14,7 +14,7 @@ import (
 func TestEveryMethodOfTheLibraryIsHere(t *testing.T) {
 	renamed := map[string]string{
 		"NewUnlockKey": "MakeUnlockKey", "Import": "ImportEntries", "Export": "ExportEntries", "Wait": "Await",
-		"Paths": "List", "Done": "Events",
+		"Done": "Events",
 	}
 	for face, library := range map[any]any{
 		new(Vault): new(keystead.Vault), new(Reader): new(keystead.Reader), new(Invitation): new(keystead.Invitation),

@@ -11,6 +11,9 @@ func (v *Vault) Inspect(path string) (string, error) { return recordJSON(v.vault
 // List returns a JSON array of records without their fields; all includes trash and archive.
 func (v *Vault) List(all bool) (string, error) { return asJSON(v.vault.List(all)) }
 
+// Paths returns a JSON array of the paths that List would give, several times sooner.
+func (v *Vault) Paths(all bool) (string, error) { return asJSON(v.vault.Paths(all)) }
+
 // Search returns a JSON array of the records that hold all the words.
 func (v *Vault) Search(words string) (string, error) { return asJSON(v.vault.Search(words)) }
 

@@ -50,7 +50,7 @@ func revealFlag(cmd *cobra.Command, reveal *bool) {
 func (a *app) historyCmd() *cobra.Command {
 	var reveal bool
 	var field string
-	cmd := a.pathCommand("history PATH", "List every value that a record has had, newest first", 1, 1, func(args []string) error {
+	cmd := a.pathCommand("history PATH", "List a record's present and earlier values, newest first", 1, 1, func(args []string) error {
 		values, err := call(a, daemon.History, args[0])
 		if err != nil {
 			return err
@@ -58,6 +58,11 @@ func (a *app) historyCmd() *cobra.Command {
 		values = slices.DeleteFunc(values, func(v keystead.Value) bool { return field != "" && !names.Same(v.Field, field) })
 		return list(a, showValues(values, reveal), "no values", shownValue.row)
 	})
+	cmd.Long = `List a record's present and earlier values, newest first.
+
+A checkpoint keeps the newest 10 old values of each field, and fewer once old
+values pass both 2 MiB and the size of the present ones. Imported history is all
+kept.`
 	revealFlag(cmd, &reveal)
 	fieldFlag(cmd, &field, "")
 	return cmd

@@ -71,7 +71,7 @@ func (s *settings) flags() *pflag.FlagSet {
 	// servers-only opens no UDP socket and sends no push but to a push-server. With direct links off, a first wake took
 	// 16.1-20.6 kB against 19.6-25.3, and later ones about the same (journal/direct-links.md, an earlier build).
 	// It is off because nothing then syncs when the servers fail. Turn it on where only they may be contacted.
-	s.set.BoolVar(&s.serversOnly, "servers-only", false, "contact the vault's own servers and nothing else")
+	s.set.BoolVar(&s.serversOnly, "servers-only", false, "contact only the vault's servers, their list's publisher and any --push-server")
 	s.set.StringVar(&s.network.Listen, "listen", "", "UDP `address` for direct links (default: any free port)")
 	s.set.StringSliceVar(&s.network.Peers, "peer", nil, "fixed UDP `address` of another device; may be repeated")
 	s.set.BoolVar(&s.network.NoPush, "no-push", false, "wake no phone, except through a --push-server")

@@ -131,7 +131,11 @@ public class Drive {
         ByteArrayOutputStream backup = new ByteArrayOutputStream();
         laptop.backup(backup::write);
         Source from = new ByteArrayInputStream(backup.toByteArray())::readNBytes;
-        Vault recovered = Mobile.recover(options("recovered"), paperKey, "recovered", PASSPHRASE, true, from);
+        Options options = options("recovered");
+        StringBuffer origin = new StringBuffer();
+        options.setBackupChecker(origin::append);
+        Vault recovered = Mobile.recover(options, paperKey, "recovered", PASSPHRASE, true, from);
+        expect(origin.toString(), "\"Device\":\"laptop\"");
         expect(recovered.get("mail"), "\"password\":\"two\"");
         recovered.close();
     }

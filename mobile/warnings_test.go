@@ -1,0 +1,67 @@
+package mobile
+
+import (
+	"encoding/json"
+	"errors"
+	"strings"
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+type backupFile struct{ file }
+
+func (f *backupFile) Write(data []byte) error {
+	_, err := f.Buffer.Write(data)
+	return err
+}
+
+type owner struct {
+	shown   keystead.BackupOrigin
+	refusal error
+}
+
+func (o *owner) CheckBackup(origin string) error {
+	return errors.Join(json.Unmarshal([]byte(origin), &o.shown), o.refusal)
+}
+
+func TestAnAppLearnsWhoSignedABackupAndCanRefuseIt(t *testing.T) {
+	created, err := Create(NewOptions(t.TempDir(), t.TempDir()), "laptop", []byte("passphrase"), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer created.Vault.Close()
+	o, asked := NewOptions(t.TempDir(), t.TempDir()), &owner{refusal: errors.New("not mine")}
+	o.BackupChecker = asked
+	recoverIt := func() (*Vault, error) {
+		backup := new(backupFile)
+		if err := created.Vault.Backup(backup); err != nil {
+			t.Fatal(err)
+		}
+		return Recover(o, created.PaperKey, "phone", []byte("passphrase"), false, backup)
+	}
+	if _, err := recoverIt(); !errors.Is(err, asked.refusal) {
+		t.Fatalf("a refused backup: %v", err)
+	}
+	if !asked.shown.Signed || asked.shown.Device != "laptop" || asked.shown.DeviceID == "" {
+		t.Errorf("the app was shown %+v", asked.shown)
+	}
+	if _, err := Open(o); ErrorCode(err) != "no-vault" {
+		t.Fatalf("after the refusal: %v", err)
+	}
+	asked.refusal = nil
+	v, err := recoverIt()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer v.Close()
+}
+
+func TestARecordSaysThatItMayBeOutdated(t *testing.T) {
+	for _, r := range []keystead.Record{{}, {Held: []string{"password"}}, {Unreadable: 1}} {
+		text, err := recordJSON(r, nil)
+		if err != nil || strings.Contains(text, `"may_be_outdated":true`) != r.MayBeOutdated() {
+			t.Errorf("%s, %v", text, err)
+		}
+	}
+}
