@@ -16,8 +16,11 @@ Each [bug's file](bugs/README.md) has its own cost. These measurements cover sev
 | 328fc77, beside that | 4.21, 3.75, 3.66 | 6.96, 6.02, 5.74 | 14,790, 14,659, 14,702 |
 | 49c67af, a fourth time | 3.35, 3.44, 3.16 | 5.44, 5.53, 5.05 | 14,572, 14,633, 14,621 |
 | 4a8f31f, beside that | 3.56, 3.32, 3.40 | 5.77, 5.25, 5.35 | 14,696, 14,686, 14,807 |
+| 49c67af, a fifth time | 3.23, 3.29, 3.21, 3.36 | 5.78, 5.26, 4.82, 5.29 | 14,703, 14,584, 14,668, 14,620 |
+| 6987954, beside that | 3.47, 3.59, 3.37, 3.97 | 5.27, 6.03, 5.41, 6.65 | 14,720, 14,671, 14,738, 14,688 |
 
-The medians of p50 lie inside 49c67af's range each time. In the last set the whole run took 7% longer and used 3% more processor time, both above that range. In the second set p99 is 12% higher, outside its range; three runs do not show whether that is real. This is the library's path. A `set` from a pipe waits 5 ms longer, and opening a vault checks its store first.
+In the fifth set the median of p50 is 8% higher (3.53 ms against 3.26) and processor time 7%, both above 49c67af's range. It was not traced to one fix.
+In the first four, the medians of p50 lie inside that range. In the fourth the whole run took 7% longer and used 3% more processor time, both above that range. In the second set p99 is 12% higher, outside its range; three runs do not show whether that is real. This is the library's path. A `set` from a pipe waits 5 ms longer, and opening a vault checks its store first.
 
 ## Real links
 
@@ -37,3 +40,7 @@ The simulator shows only 38 kB for the same. I did not trace the gap. My guess i
 
 Calling an absent peer every 26 s ([H5](bugs/H5-devices-stop-asking.md)) took an idle daemon from 14 to 115 kB an hour while a peer is offline, against a budget of 20.
 With eleven servers and a peer away, a model tester measured a wake at 19.8 kB, against 9.3 kB for 49c67af.
+
+## Crowds
+
+`offline-week` uses 21% more processor time, and misses 5,093 deadlines against 885 (medians of three). An online device holds up to 11 connections where it held 5. [H8](bugs/H8-crowds-miss-the-deadlines.md) has the runs.
