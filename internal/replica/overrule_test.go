@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/replica"
 )
 
@@ -85,5 +86,38 @@ func TestCrossedRemovalsEndAtAnAddressThatNeitherTargetKnows(t *testing.T) {
 	}
 	if meet(d[:2]...); len(d[0].Roster().Acts) != acts {
 		t.Error("the vault goes on moving")
+	}
+}
+
+// twoThieves has the laptop remove two stolen devices. The first then removes a victim, and the second the laptop.
+// The phone hears both of them before the laptop.
+func twoThieves(t *testing.T, victimIsPhone bool) (phone, victim *device, stolen []*device) {
+	v, d := newVault(t, 5)
+	phone, laptop, first, second, victim := d[0], d[1], d[2], d[3], d[4]
+	if victimIsPhone {
+		victim = phone
+	}
+	v.ok(laptop.Remove(first.ID()))
+	v.ok(laptop.Remove(second.ID()))
+	v.ok(second.Remove(laptop.ID()))
+	v.ok(first.Remove(victim.ID()))
+	for _, from := range []*device{second, laptop, first} {
+		from.commit()
+		from.send(phone, from.Enclose(new(format.Letter), from.Roster().Of(format.Remove), nil))
+	}
+	if phone.Roster().Get(victim.ID()).Paired() || phone.Roster().Get(laptop.ID()).Paired() {
+		t.Fatal("the thief was meant to win on the phone")
+	}
+	return phone, victim, []*device{first, second}
+}
+
+func TestOverrulingTwoThievesInEitherOrderBringsThisDeviceBack(t *testing.T) {
+	t.Parallel()
+	for first := range 2 {
+		phone, _, stolen := twoThieves(t, true)
+		phone.overrules(stolen[first].ID())
+		if phone.overrules(stolen[1-first].ID()); !phone.Self().Paired() || len(phone.Peers()) != 2 {
+			t.Errorf("beginning with thief %d, the phone is removed or has %d peers", first, len(phone.Peers()))
+		}
 	}
 }

@@ -1,0 +1,90 @@
+package replica_test
+
+import (
+	"crypto/rand"
+	"testing"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/knownbug"
+)
+
+const leftByChains = "S2-what-chains-of-keys-and-overrulings-leave"
+
+// admitsAgain admits new keys for a folder, and names the devices that it has been.
+func (d *device) admitsAgain(was ...format.DeviceID) format.DeviceID {
+	d.vault.Helper()
+	heir := crypt.NewDevice(rand.Reader, "heir")
+	d.vault.ok(d.Admit(heir.Identity, heir.Consent(d.Vault().Hint(), format.Hash{1}), was...))
+	d.commit()
+	return heir.Identity.ID()
+}
+
+func TestARemovalReachesAFolderThatWasPairedAgain(t *testing.T) {
+	t.Parallel()
+	_, d := newVault(t, 3)
+	laptop, phone, nas := d[0], d[1], d[2]
+	laptop.removes(phone.ID())
+	heir := nas.admitsAgain(phone.ID())
+	meet(laptop, nas)
+	knownbug.Shows(t, leftByChains, wrongIf(laptop.Roster().Get(heir).Paired(), "the removed folder is paired"))
+}
+
+func TestOverrulingNewKeysVoidsWhatTheEarlierOnesSigned(t *testing.T) {
+	t.Parallel()
+	_, d := newVault(t, 3)
+	phone, nas, thief := d[0], d[1], d[2]
+	old := thief.ID()
+	phone.removes(old)
+	thief.removes(phone.ID())
+	thief.renew()
+	meet(thief, nas)
+	phone.tell(nas)
+	nas.overrules(thief.ID())
+	stayedOut := nas.peer(phone) == nil
+	if nas.overrules(old); nas.peer(phone) == nil {
+		t.Fatal("overruling the earlier keys does not help")
+	}
+	knownbug.Shows(t, leftByChains, wrongIf(stayedOut, "the thief's victim stays removed"))
+}
+
+func TestARecoveredDevicesEarlierEditsOutlastItsSponsor(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 3)
+	desktop, laptop, nas := d[0], d[1], d[2]
+	phone, _ := laptop.welcome("phone")
+	meet(laptop, phone, nas)
+	phone.put("bank")
+	phone.recover()
+	meet(laptop, phone, nas)
+	desktop.removes(laptop.ID())
+	if meet(desktop, nas, phone); desktop.peer(phone) == nil {
+		t.Fatal("the recovered phone is not paired")
+	}
+	state, err := desktop.Records()
+	v.ok(err)
+	_, err = state.Get("bank")
+	knownbug.Shows(t, leftByChains, wrongIf(err != nil && len(state.Held()) > 0, "its earlier edit is held"))
+}
+
+func TestAFolderThatTheLastReleasePairedAgainIsNoWitness(t *testing.T) {
+	t.Parallel()
+	_, d := newVault(t, 2)
+	laptop, phone := d[0], d[1]
+	laptop.put("bank")
+	meet(laptop, phone)
+	laptop.removes(laptop.admitsAgain()) // That release names no earlier device.
+	knownbug.Shows(t, leftByChains, wrongIf(laptop.Status().LocalOnly == 0, "the edit is synced to a folder that is gone"))
+}
+
+func TestOverrulingTwoThievesInEitherOrderBringsAnotherDeviceBack(t *testing.T) {
+	t.Parallel()
+	phone, victim, stolen := twoThieves(t, false)
+	phone.overrules(stolen[0].ID())
+	phone.overrules(stolen[1].ID())
+	stayedOut := !phone.Roster().Get(victim.ID()).Paired()
+	if phone.overrules(stolen[0].ID()); !phone.Roster().Get(victim.ID()).Paired() {
+		t.Fatal("overruling the first once more does not help")
+	}
+	knownbug.Shows(t, leftByChains, wrongIf(stayedOut, "the thief's victim stays removed"))
+}

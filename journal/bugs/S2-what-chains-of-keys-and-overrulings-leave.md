@@ -1,0 +1,15 @@
+# Five things that chains of keys and overrulings leave
+
+State: open
+
+**Found by** a reading of the fixes that each row links to. Each has a test in `internal/replica/known_chains_test.go` that is expected to fail. The real programs have not been tried.
+
+| How it shows | The owner's way out | Why it is left |
+|---|---|---|
+| A folder is [paired again](S2-a-device-is-judged-by-part-of-its-chain.md) by a device that has not heard of its removal. The new identity stays paired, and is announced | Remove it too | The owner approved it at `invite`. Only the newcomer says what its folder was, so a thief would leave that out, as on a new machine |
+| A thief removes a device and then renews. [Overruling his new keys](S2-a-device-is-judged-by-part-of-its-chain.md) leaves the victim removed | Overrule the earlier keys by their ID | The owner's device may come from the same keys, and [overruling those can remove it](S2-overruling-old-keys-removes-the-own-device.md) |
+| Two thieves are [overruled in the wrong order](S2-a-removed-remover-lets-an-overruled-removal-stand.md), and a victim other than the device in use stays removed | Overrule the first again | The paper key would repeat, unasked, the cut of a device that may be a thief's |
+| A device runs `recover --keep-others`, and its sponsor is removed by one that had not seen it paired. Its [earlier edits are held](S1-an-approval-leaves-edits-of-earlier-keys-held.md), with a warning | `held accept` | It is never suspended, so the owner approves nothing. The paper key could approve the earlier keys at each recovery, but that would also keep in every device that they had paired |
+| A folder that 49c67af has [paired again](L3-a-folder-paired-again-vouches-for-itself.md) still vouches for itself, so an edit on one disk can show as synced | Remove the earlier identity | That release signed nothing which says that both are one folder |
+
+**Tried.** No fix was built for any of them.
