@@ -87,7 +87,7 @@ type Op struct {
 	Grants     []Grant   `cbor:"7,keyasint,omitempty"`  // Keys
 	Fault      *Fault    `cbor:"8,keyasint,omitempty"`  // Evidence
 	Snapshot   int       `cbor:"9,keyasint,omitempty"`  // Checkpoint: how many of Chunks are the snapshot
-	Applied    []Ref     `cbor:"10,keyasint,omitempty"` // Checkpoint: how far each unpaired author's edits applied
+	Applied    []Ref     `cbor:"10,keyasint,omitempty"` // Checkpoint, Settle: how far each unpaired author's edits applied
 	Trails     Trails    `cbor:"11,keyasint,omitempty"` // Checkpoint of version 1: ascending by author
 	// After lists acts that the signer had seen. Remove and Servers: the latest of their
 	// kind, which this one supersedes. Keep: the removals that it answers. Checkpoint: the false

@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/records"
 )
 
@@ -62,11 +63,11 @@ func (r *Replica) held() int {
 // unsettled counts the edits that do not apply and that no Settle act answers, and returns the act that would.
 func (r *Replica) unsettled() (count int, settle *format.Op) {
 	var tips []format.Ref
-	answered := map[format.Hash]bool{}
+	answered, roster := map[format.Hash]bool{}, r.lastRoster()
 	for _, a := range r.roster.Of(format.Settle) {
 		// It can arrive ahead of the edits that settled the values.
 		if r.roster.Counts(a) && r.graph.Holds(a.Ref()) {
-			tips = append(tips, a.Op.Settled...)
+			tips = append(tips, r.stillSettled(a, roster)...)
 			for _, h := range a.Op.After {
 				answered[h] = true
 			}
@@ -87,7 +88,7 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 			settle.After = append(settle.After, a.Hash)
 		}
 	}
-	for _, m := range r.lastRoster().Members {
+	for _, m := range roster.Members {
 		// Copies can also arrive ahead of the act, which always follows them.
 		if chain := r.graph.Chain(m.ID); len(chain) > 0 && chain[len(chain)-1].Original != nil {
 			count = max(count, 1)
@@ -98,6 +99,7 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 		late := r.graph.EditsOutside(m.ID, slices.Concat(r.kept(m), history.Of(tips, m.ID)))
 		if count += late; late > 0 {
 			settle.Settled = append(settle.Settled, r.graph.Tips(m.ID)...)
+			settle.Applied = append(settle.Applied, r.graph.Meet(m.ID, r.kept(m), r.graph.Tips(m.ID))...)
 		}
 		old := r.oldUnsettled(m, tips)
 		count, settle.Settled = count+len(old), append(settle.Settled, r.oldEnds(old)...)
@@ -115,7 +117,20 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 		count, settle.After = max(count, 1), append(settle.After, merge)
 	}
 	settle.Settled = settle.Settled[:min(len(settle.Settled), format.MaxMembers)]
+	settle.Applied = settle.Applied[:min(len(settle.Applied), format.MaxMembers)]
 	return count, settle
+}
+
+// stillSettled returns the tips of a settle, but for the authors of edits that applied when it was signed and are held now.
+// A tip leads to those too, and the owner has not been asked about them.
+func (r *Replica) stillSettled(settle *format.Revision, roster *membership.Roster) []format.Ref {
+	lapsed := map[format.DeviceID]bool{}
+	for _, t := range settle.Op.Applied {
+		if m := roster.Get(t.Author); m != nil && !m.Paired() && !lapsed[m.ID] {
+			lapsed[m.ID] = r.editBetween(m.ID, r.kept(m), []format.Ref{t})
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(settle.Op.Settled), func(t format.Ref) bool { return lapsed[t.Author] })
 }
 
 // signSettle tells locked devices that nothing is held any more, if they would think otherwise.
