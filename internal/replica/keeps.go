@@ -12,14 +12,25 @@ import (
 // if it is no longer paired, the one from before. It hears of no keeps after that, and
 // its removal must not take away what it was showing.
 func (r *Replica) lastRoster() *membership.Roster {
-	if r.Self().Paired() {
-		return r.roster
+	roster := r.roster
+	// One step back is too few if the removal that first unpaired it has since become void.
+	for self := r.Self(); self != nil && !self.Paired(); self = roster.Get(r.id) {
+		earlier := r.beforeUnpairing(roster)
+		if earlier == nil {
+			break
+		}
+		roster = earlier
 	}
+	return roster
+}
+
+// beforeUnpairing returns a roster as it was before the first of its removals that left this device unpaired, or nil.
+func (r *Replica) beforeUnpairing(roster *membership.Roster) *membership.Roster {
 	before := func(pos uint64) *membership.Roster {
-		return r.rosterOf(slices.DeleteFunc(slices.Clone(r.roster.Acts), func(a *format.Revision) bool { return r.acts[a.Hash].pos >= pos }))
+		return r.rosterOf(slices.DeleteFunc(slices.Clone(roster.Acts), func(a *format.Revision) bool { return r.acts[a.Hash].pos >= pos }))
 	}
 	var against []*act
-	for _, a := range r.roster.Against(r.Self()) {
+	for _, a := range roster.Against(roster.Get(r.id)) {
 		against = append(against, r.acts[a.Hash])
 	}
 	// Older removals of its sponsors may have left it paired.
@@ -28,7 +39,7 @@ func (r *Replica) lastRoster() *membership.Roster {
 			return before(a.pos)
 		}
 	}
-	return r.roster
+	return nil
 }
 
 // kept returns the tips up to which every bound of an unpaired device allows its edits. Of version 1, ask oldKept.
