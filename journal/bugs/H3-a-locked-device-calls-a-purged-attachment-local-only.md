@@ -9,6 +9,12 @@ Nothing is lost, and the count is right once it is unlocked.
 
 **Cause.** A checkpoint leaves out a held attachment both when it was purged and when no device could fetch it. Only the records tell which (`stillNeeded`), so a locked device takes the cautious answer.
 
-**Not tried.** Storing the answer while unlocked, for each such attachment.
+**Considered, and not built.**
+
+| Cure | Why not |
+|---|---|
+| Store the answer while unlocked | It holds only until the records change, and a device that stays locked never has it |
+| Take a settle over the edit as proof that nothing of it is needed | A peer that has given the attachment up as lost signs one too. The only copy would then show as synced |
+| Have a checkpoint list what it left out as lost | This would work. It needs a new field that each checkpoint inherits, and one by 49c67af would leave the list unknown from then on |
 
 **Test.** `lab/sim/known/locked-beside-a-purged-attachment.txt`, which fails 14 of 300 seeds.
