@@ -7,7 +7,7 @@ var plantedInReplica = []bug{
 
 	// Removal by the paper key.
 	{"paper key overrules nothing", "replica/overrule.go", "Overrules: true}", "Overrules: false}"},
-	{"overruling takes in the thief's later acts", "replica/overrule.go", "overruling(r.adoptFirstCut(target))", "overruling(r.cutOf(id))"},
+	{"overruling takes in the thief's later acts", "replica/overrule.go", "if !found {", "if found = false; !found {"},
 	{"any paper key overrules", "replica/overrule.go", "case w.id != r.roster.Paper.ID:", "case false:"},
 
 	{"crossed removals keep a known address", "replica/upkeep.go", "\t\tr.moveOn()\n", ""},
