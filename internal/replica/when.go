@@ -7,13 +7,14 @@ import (
 	"slices"
 	"time"
 
+	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/records"
 )
 
 // The owner names times by this device's clock, and an edit is stamped by its author's.
 
 // knownSkew returns how far a peer's clock is ahead, if that is more than a slow link could explain.
-func (p *Peer) knownSkew() time.Duration {
+func (p *peerState) knownSkew() time.Duration {
 	if skew := time.Duration(min(max(p.Skew, -1<<42), 1<<42)) * time.Millisecond; skew.Abs() > skewLimit {
 		return skew
 	}
@@ -75,6 +76,8 @@ type slip struct {
 	From int64
 	// Until is the first reading that was no longer behind From, or zero.
 	Until int64
+	// Skews are the peers' known ones before the step, for as long as Until is zero.
+	Skews map[format.DeviceID]int64
 }
 
 const maxSlips = 16
@@ -83,18 +86,31 @@ const maxSlips = 16
 func (r *Replica) noteSlips(last int64) {
 	for i, s := range r.state.Slips {
 		if s.Until == 0 && r.wall >= s.From {
-			r.state.Slips[i].Until = r.wall
-			for _, p := range r.state.Peers {
-				p.Skew = 0 // It may have been measured by the slow clock.
+			r.state.Slips[i].Until, r.state.Slips[i].Skews = r.wall, nil
+			// The clock was wrong either before the step or since, and a skew that it measured then has that error in it.
+			for id, p := range r.state.Peers {
+				if before := s.Skews[id]; max(before, -before) < max(p.Skew, -p.Skew) {
+					p.Skew = before
+				}
 			}
 		}
 	}
 	if r.behind(last) > 0 {
 		// One during which nothing was stored must not push out one that matters.
 		slips := slices.DeleteFunc(r.state.Slips, func(s slip) bool { return s.Until != 0 && s.Pos == r.state.Pos })
-		slips = append(slips, slip{Pos: r.state.Pos, From: last})
+		slips = append(slips, slip{Pos: r.state.Pos, From: last, Skews: r.knownSkews()})
 		r.state.Slips = slips[max(len(slips)-maxSlips, 0):]
 	}
+}
+
+func (r *Replica) knownSkews() map[format.DeviceID]int64 {
+	skews := map[format.DeviceID]int64{}
+	for id, p := range r.state.Peers {
+		if skew := p.knownSkew(); skew != 0 {
+			skews[id] = skew.Milliseconds()
+		}
+	}
+	return skews
 }
 
 // behind returns how far the clock is behind a time, or zero if that is too little to report.

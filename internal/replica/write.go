@@ -31,6 +31,9 @@ func (r *Replica) write(w writer, h format.Header, body []byte) (*format.Revisio
 			}
 		}
 	}
+	if w.id == r.roster.Paper.ID && h.Kind == format.Remove {
+		h.Op.Target = new(r.id) // Peers allow for what they have measured of this clock.
+	}
 	if h.Kind != format.Checkpoint { // A checkpoint's parents are what it stands for.
 		h.Parents = r.graph.Frontier()
 	}

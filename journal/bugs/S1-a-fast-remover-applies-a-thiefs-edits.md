@@ -16,7 +16,7 @@ A [slow remover](W5-slow-remover-holds-a-synced-edit.md) still gets no allowance
 
 **A wrong guess.** Using the latest measurement. The thief's edit was held at first, and applied once the laptop's clock was put right or the laptop was renewed.
 
-**What is left.** A difference that the device has not measured: under five minutes, new since the two last exchanged statements within a minute, or that of the paper key or of keys that it has not met.
+**What is left.** A difference that the device has not measured: under five minutes, new since the two last exchanged statements within a minute, or that of keys that it has not met or no longer counts as paired. [The paper key](S1-the-paper-key-has-no-clock.md) names the device whose clock it used.
 The edit then reached it, by every clock that it can read, before the removal was signed, just as the owner's last edit does. Keeping nothing would hold every synced edit that a remover had missed.
 A device on 49c67af still keeps such an edit. Its programs open a folder and a backup that have the new entry, and then apply the edit.
 

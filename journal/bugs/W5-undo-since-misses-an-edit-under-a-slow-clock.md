@@ -15,7 +15,7 @@ as late as that reading, so `log`, `undo` and `undo --paper` name it, and `undo 
 
 **Not chosen.** Looking for the step among the stored edits' times. That needs an edit in the hours before the step, where this needs only that the device ran.
 
-**Found on the way.** A peer's skew that was measured by the slow clock stayed in use, and dated that peer's edits two days early as well. Skews are now forgotten when the clock catches up.
+**Found on the way.** A peer's skew that was measured by the slow clock stayed in use, and dated that peer's edits two days early as well. Such skews are now [put back](W5-a-slip-of-the-own-clock-spoils-skews.md) when the clock catches up.
 
 **What is left, and why no fix exists.** A device that was last used a week ago starts two days slow, saves an edit, and has its clock put right. Another is right throughout, saves the edit two days ago, and is then switched off.
 Both read the same times in the same order, and store the same bytes. The edit must be undone in the first and kept in the second. Naming it in both would name the last edits before every pause.
