@@ -24,16 +24,7 @@ func hinderedAmong(t *testing.T, devices int, hinder func(context.Context) error
 	w = newWorld(t, 1, 5)
 	all := w.fleet(devices)
 	laptop, phone = all[0], all[1]
-	var usual []string
-	w.eventually("three mailboxes are in use", func() bool {
-		usual = nil
-		for _, p := range w.status(laptop).Paths {
-			if p.Role == "mailbox" && p.Up && !p.Standby {
-				usual = append(usual, p.Addr)
-			}
-		}
-		return len(usual) == 3
-	})
+	usual := w.mailboxesOf(laptop, 3)
 	phone.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
 		if slices.Contains(usual, addr) {
 			if err := hinder(ctx); err != nil {
@@ -135,4 +126,85 @@ func TestAMailboxThatAPeerHasLeftCountsOnlyOnceItFollowsAgain(t *testing.T) {
 	atHome.Store(false)
 	inTurn(phone, laptop)
 	w.ok(phone.Sync(w.context(phone)))
+}
+
+func TestAMailboxOfAnEarlierListDoesNotSpeakForAListOfRelays(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	all := w.fleet(2)
+	laptop, phone := all[0], all[1]
+	w.ok(laptop.ReplaceServers(newWorld(t, 1, 0).list))
+	w.set(laptop, "bank", "old")
+	w.eventually("the phone has the list", func() bool { _, err := phone.Get("bank"); return err == nil })
+	w.ok(phone.Sync(w.context(phone)))
+	w.ok(laptop.Close())
+	w.shiftClock(phone).Store(int64(24 * time.Hour)) // A visit to the earlier list is due.
+	if err := phone.Sync(w.context(phone)); !errors.Is(err, keystead.ErrUnreached) {
+		t.Fatalf("with no mailbox that its peer uses, Sync returned %v", err)
+	}
+}
+
+// mailboxesOf returns the addresses of the mailboxes that a device keeps open, once there are so many paths to them.
+func (w *world) mailboxesOf(d *device, count int) (addrs []string) {
+	w.Helper()
+	w.eventually("the usual mailboxes are in use", func() bool {
+		addrs = nil
+		for _, p := range w.status(d).Paths {
+			if p.Role == "mailbox" && p.Up && !p.Standby {
+				addrs = append(addrs, p.Addr)
+			}
+		}
+		return len(addrs) == count
+	})
+	return addrs
+}
+
+// The two are at different places, of which neither is the first. Only the mailboxes at home join them.
+func TestSyncAcrossASecondRemovalWaitsForTheMailboxAtHome(t *testing.T) {
+	t.Parallel()
+	for _, reader := range []string{"the remover", "its peer"} {
+		t.Run(reader, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 16)
+			all := w.fleet(4)
+			laptop, phone := all[0], all[1]
+			slow := w.mailboxesOf(laptop, 3)
+			w.ok(all[2].Close())
+			w.ok(laptop.RemoveDevice("d2"))
+			w.converge(laptop, phone, all[3])
+			w.ok(all[3].Close())
+			// The visits home that follow a removal come to an end.
+			clocks := []*atomic.Int64{w.shiftClock(laptop), w.shiftClock(phone)}
+			for _, ahead := range []time.Duration{time.Minute, 2 * time.Minute} {
+				for i, d := range all[:2] {
+					clocks[i].Store(int64(ahead))
+					w.ok(d.Sync(w.context(d)))
+				}
+			}
+			w.ok(laptop.RemoveDevice("d3"))
+			from, to := laptop, phone
+			if reader == "the remover" {
+				from, to = phone, laptop
+				phone.Connect()
+				slow = w.mailboxesOf(phone, 4)
+			}
+			w.set(from, "bank", "new")
+			if err := from.Sync(w.context(from)); !errors.Is(err, keystead.ErrLocalOnly) {
+				t.Fatalf("the writer's Sync returned %v", err)
+			}
+			w.ok(from.Close())
+			to.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+				if slices.Contains(slow, addr) {
+					time.Sleep(5 * time.Second)
+				}
+				return new(net.Dialer).DialContext(ctx, network, addr)
+			}
+			w.reopen(to)
+			if err := to.Sync(w.context(to)); err == nil {
+				w.expect(to, "bank", "new")
+			} else if !errors.Is(err, keystead.ErrUnreached) && !errors.Is(err, keystead.ErrLocalOnly) {
+				t.Fatal(err)
+			}
+		})
+	}
 }

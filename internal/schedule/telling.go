@@ -40,7 +40,11 @@ func (s *Scheduler) reviewAnswers() {
 		for _, route := range depot.Routes {
 			t.awaited = append(t.awaited, s.routed[route])
 		}
-		told = told && (depot.Retired || len(depot.Routes) == 0 || i == 0 && slices.ContainsFunc(t.read, s.isFollowed))
+		if i == 0 {
+			told = told && slices.ContainsFunc(t.read, s.isFollowed)
+		} else {
+			told = told && (depot.MayFail || len(depot.Routes) == 0)
+		}
 	}
 	if told && !t.counted {
 		t.counted = true
