@@ -81,7 +81,7 @@ type Op struct {
 	Device     *Identity `cbor:"1,keyasint,omitempty"`  // Genesis, Admit
 	Paper      *Identity `cbor:"2,keyasint,omitempty"`  // Genesis
 	Consent    *Consent  `cbor:"3,keyasint,omitempty"`  // Admit
-	Target     *DeviceID `cbor:"4,keyasint,omitempty"`  // Approve; Admit by the paper key: the paired device whose folder this was
+	Target     *DeviceID `cbor:"4,keyasint,omitempty"`  // Approve; Admit by the paper key: the paired device whose folder this was; Remove by it: the device that dated it
 	Cuts       []Cut     `cbor:"5,keyasint,omitempty"`  // Remove, Keep
 	Generation uint64    `cbor:"6,keyasint,omitempty"`  // Servers: its serial; Keys: how many removals Fresh was made after
 	Grants     []Grant   `cbor:"7,keyasint,omitempty"`  // Keys
