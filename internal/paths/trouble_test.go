@@ -95,6 +95,22 @@ func TestAProxysIdleLimitIsLearnt(t *testing.T) {
 	}
 }
 
+func TestALoneRouteLearnsItsIdleLimitAtTheSecondClose(t *testing.T) {
+	for _, limit := range []time.Duration{time.Minute, 100 * time.Second} {
+		inWorld(t, 1, func(t *testing.T, w *world) {
+			s, first := w.servers[0], w.dials()
+			s.idleLimit.Store(int64(limit))
+			w.Drop(s.path)
+			for _, wait := range []time.Duration{3 * limit, time.Hour} {
+				time.Sleep(wait)
+				if closes := w.dials() - first - 1; closes != 2 || w.up() != 1 {
+					t.Fatalf("with a limit of %v, %d closes", limit, closes)
+				}
+			}
+		})
+	}
+}
+
 func TestOneCrashTeachesNoIdleLimit(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w *world) {
 		s := w.servers[0]

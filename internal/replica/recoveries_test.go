@@ -17,18 +17,28 @@ func (d *device) renewKeys(v *vault) {
 	d.commit()
 }
 
+// The overruling repeats the cut of the first removal. If that is a copy's renewal, it lists nothing of the laptop's.
 func TestOverrulingEarlierKeysSparesARecoveryAfterARenewal(t *testing.T) {
 	t.Parallel()
-	v, d := newVault(t, 2)
-	laptop, nas := d[0], d[1]
-	old := laptop.ID()
-	laptop.renewKeys(v)
-	laptop.recover()
-	meet(laptop, nas)
-	v.wall += time.Minute.Milliseconds()
-	_, err := laptop.Overrule(v.paper, old)
-	if v.ok(err); !laptop.Self().Paired() {
-		t.Error("the laptop has removed itself")
+	for _, copyRenews := range []bool{false, true} {
+		v, d := newVault(t, 2)
+		laptop, nas := d[0], d[1]
+		old := laptop.ID()
+		if copyRenews {
+			copied := laptop.reopened()
+			copied.renewKeys(v)
+			meet(copied, nas)
+		}
+		v.wall += time.Minute.Milliseconds()
+		laptop.Tick()
+		laptop.renewKeys(v)
+		laptop.recover()
+		meet(laptop, nas)
+		v.wall += time.Minute.Milliseconds()
+		_, err := laptop.Overrule(v.paper, old)
+		if v.ok(err); !laptop.Self().Paired() {
+			t.Errorf("the laptop has removed itself (a copy renewed: %v)", copyRenews)
+		}
 	}
 }
 
