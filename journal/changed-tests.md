@@ -640,3 +640,48 @@ Another model read these, and ran nothing. It found the following looser than be
 | `divergence.go` | A late flag. Its scenario's 20 seeds were not shown to include one that failed | Unchanged. With the old form, seed 8 of those 20 fails. The flag is still owed, in the step that stores the removals, as the protocol has it |
 | `rot_kinds_test.go` (6e028a9) | It no longer asked for quiet, and skipped chunks that the peer lacks | It asks for quiet, and rots every chunk. Both devices stay locked until those are listed, so the records are compared with the peer's, and not with the device's own from before |
 | `restored-after-two-kills` | It asks for the password or the alarm, with reason | It must also end with the password, and settle. A second script has the acknowledgement come in time, and requires the alarm |
+
+## From c71e8c6 on
+
+A model that wrote none of these changes read them all. Where it doubted a test, it ran that without the fix. It also wrote the three mends below, which nobody else has read; each only adds a check.
+
+**Looser, and tightened**
+
+| Change | What it could hide | Now |
+|---|---|---|
+| `TestOverrulingEarlierKeysSparesARecoveryAfterARenewal` lost its first removal | The whole of its bug: it passed with the fix taken out | A second case, in which a copy's renewal is the first removal. That fails without the fix |
+| `wakeOffline` has a minute for 4 s | It alone required a wake with no network to end its work before its deadline. `TestAWakeReturnsAtItsDeadlineWhateverHangs` passes without that | `TestAWakeEndsItsWorkInTimeToLeave` requires it, on a virtual clock. How long the real closing takes is no longer checked |
+| `TestAProxysIdleLimitIsLearnt` waits 1,000 s for 600 | A route that needs more closes. The old wait was wrong for routes that learn in turn | `TestALoneRouteLearnsItsIdleLimitAtTheSecondClose` requires exactly two, as the manual says. It passed 400 runs |
+
+**Looser, and left so**
+
+| Change | Verdict |
+|---|---|
+| The fleet's `usable` waits 15 s for 5 | **Not as strict: a limit of a fault test was raised.** A restart that stalls for that long no longer fails a run. No promise sets a time for it, and the wait still counts in "Due to saved". It hides no loss or wrong value |
+| `overruled-removal-stands` has 20 seeds for 400 | **As a scenario it does not show its bug**, which took seeds 272 and 382. `TestOverrulingTwoThievesInEitherOrderBringsThisDeviceBack` does fail without the fix, and the 400 seeds pass |
+| The control of the planted upgrades no longer runs the library's tests | A chance failure there would pass for a catch. One bug rests on such a test, which was written for it |
+| A planted rule may be caught by any scenario, and a thief's by 2,000 seeds for 400 | Sound: a seed counts only if it passes without the bug. All 44 rules are on record as caught by their own scenarios. Fifteen excuses are gone |
+| `same-records` passes over a restored device whose checkpoints omit edits | Sound, since it now shows more than its peers by design. `replay` still bounds its values from both sides |
+| `barred` carries a folder's identities on | Sound: only until the hand-over, and only for removals that the folder itself signed |
+| `mergeOld` follows a cut through a seal that cannot be read yet | Sound: only for edits that a used checkpoint applied and the cut truly covers, which then must apply |
+| `authentic` lets an overruling only clear a device | Sound: it is judged as any other removal in the same step |
+| `seen` passes over the empty text | The old check was wrong: no script saves that text, and it named another record's purge |
+| `lost-attachment-removed` | The old form required a loss. The new one requires the wait, and then its end on all five devices in the same 30 s |
+| A mailbox has a minute to close in the tests of other packages; the daemon a minute to start | Neither was what those tests check, and the mailbox's own tests keep 4 s. No test, before or now, requires it to give up on a hung disk |
+
+**As strict, or stricter**
+
+| Change | Why |
+|---|---|
+| `revived` with `uproots` | Stricter: it needs a write that replaced a planted password in that record, and a false checkpoint that the deletion had not seen |
+| The undo model; `believed`; `awaitsUnlock`; `unevenBytes`; `false-alarm` without `outlived` | Each excuses less |
+| `rot_kinds_test.go` | It rots every chunk and asks for quiet. The peer that it compares with has no rot. Spares have a test of their own |
+| `rescue … keep file` in seven scenarios and one known script | The same results, by the way that `recover --backup` takes. The six about given-up edits also pass as folders with a second recovery, in 5 seeds each |
+| The three scenarios and the other Go tests of a recovery that a removal has missed | They require that the thief is out, where an alarm was enough. `recovery-after-an-unheard-removal` follows the new rule, and keeps its last check |
+| The adapted script for overruling earlier keys | It passes, and asks for more on the laptop. Its tablet has the steps of the Go test that passed without the fix, so only the new case above guards that |
+| `TestASlowClockDoesNotLetTheEarlierOfTwoRecoveriesWin`, for the case that ends in its set-up | As strict for that case. With the refusal and a second try put in, the case passes on the real programs. Both rest on a backup that is newer than the clock's error; `slightly-slow-recovery` keeps the rest in sight |
+| `proof-is-not-left-for-others` gave way to `own-edit-is-not-left-to-others` | Stricter: that fails 19 seeds of 20 at c71e8c6. The old script passes 600 seeds |
+| Ten other known scripts that became scenarios | Each fails before its fix within the seeds that it now gets |
+| Known-bug tests that became plain ones | Each asks what it did, or more. For `undo --since` after a clock has stepped back, naming the edit is enough, as before |
+| `TestSyncThatAFailedWriteCutsShortSaysSo`; `blankBeside`; `TestTheAlarmEndsWhenTheRestOfAnErasedPartComes` | Only how the state is reached has changed |
+| `restored-after-two-kills`; the other changed Go tests, the transcript and the Java driver | Checks were added, or helpers moved |

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** It adds every later recovery of the folder that the first removal left alone, and a cut that lists a recovery has not missed it. Listing the renewal instead would have made that one count.
 
-**Test.** `TestOverrulingEarlierKeysSparesARecoveryAfterARenewal`.
+**Test.** `TestOverrulingEarlierKeysSparesARecoveryAfterARenewal`. A removal [now reaches such a recovery](S2-a-recovery-outlives-a-removal-by-its-clock.md), so the test has a copy's renewal for the first removal.
 
 **Cost.** One hash in the cut for each such recovery.
