@@ -198,3 +198,29 @@ func TestACopyOfAnOpenFolderWithoutItsTailSaysSo(t *testing.T) {
 		}
 	}
 }
+
+// Such damage is found at opening, so no command can use the folder. The way back is a peer.
+func TestAFolderWithARottedEditIsRefusedUntouchedAndAPeerReplacesIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	d, peer := all[0], all[1]
+	w.set(d, "bank", "value")
+	w.converge(all...)
+	w.ok(d.Close())
+	var body []byte
+	w.rewrite(d, kv.Bodies, func(last []byte) []byte { body = bytes.Clone(last); return last })
+	rotted := bytes.Clone(body)
+	rotted[len(rotted)/2] ^= 1
+	bad := bytes.ReplaceAll(w.fileOf(d, "vault.db"), body, rotted)
+	w.ok(os.WriteFile(filepath.Join(d.options.Dir, "vault.db"), bad, 0o600))
+
+	_, err := keystead.Open(w.context(d), d.options)
+	w.is(err, keystead.ErrDamaged)
+	_, err = keystead.Recover(w.context(d), d.options, keystead.Recovery{PaperKey: w.paper, Name: "back", Passphrase: passphrase}, nil)
+	w.is(err, keystead.ErrDamaged)
+	if !bytes.Equal(w.fileOf(d, "vault.db"), bad) {
+		t.Error("the damaged store was written to")
+	}
+	w.expect(w.pair(peer, w.blank(), "fresh"), "bank", "value")
+}

@@ -1,6 +1,7 @@
 package keystead_test
 
 import (
+	"errors"
 	"testing"
 
 	"keystead.example/keystead"
@@ -47,4 +48,18 @@ func TestANewcomerIsBehindUntilItsRestoredSponsorHasNobodyToWaitFor(t *testing.T
 	w.is(tablet.Sync(w.context(tablet)), keystead.ErrBehind)
 	w.ok(laptop.RemoveDevice("d1"))
 	w.converge(connect(laptop, tablet)...)
+}
+
+func TestARenewalThatKeepsTheOldKeysIsNoRefill(t *testing.T) {
+	w, laptop, phone, tablet := restoredSponsor(t)
+	w.ok(laptop.Renew("renewed", passphrase, true))
+	w.reopen(laptop)
+	connect(laptop, tablet)
+	w.eventually("the renewal has arrived", func() bool { return w.status(laptop).Head == w.status(tablet).Head })
+	if err := laptop.Sync(w.context(laptop)); !errors.Is(err, keystead.ErrBehind) || !w.status(laptop).Restored {
+		t.Fatalf("the laptop is refilled by its new keys, and its sync gives %v", err)
+	}
+	w.converge(connect(laptop, phone, tablet)...)
+	w.expect(laptop, "bank", "new")
+	w.eventually("the refill", func() bool { return !w.status(laptop).Restored })
 }

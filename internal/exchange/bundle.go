@@ -22,7 +22,7 @@ func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(en
 			err = emit(x.SealFull(letter, x.Peers()...))
 		}
 	}
-	for _, envelope := range x.Introductions() {
+	if envelope := x.Introduction(); envelope != nil {
 		if err := emit(envelope); err != nil {
 			return nil, err
 		}

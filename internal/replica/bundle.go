@@ -23,23 +23,24 @@ func (r *Replica) NoteStranger(m *Mail) bool {
 	return true
 }
 
-// Introductions returns the envelopes that show those writers who this device is, and no more than a dismissal would.
-// Peers can open them too, since a reader stops at the first envelope that is not for it.
-func (r *Replica) Introductions() (envelopes [][]byte) {
+// Introduction returns the envelope that shows those writers who this device is, or nil. Any past member can make up
+// such a key, so it has no chain pages: their removals hold the vault's addresses.
+// Peers can open it too, since a reader stops at the first envelope that is not for it.
+func (r *Replica) Introduction() []byte {
 	r.state.Strangers = slices.DeleteFunc(r.state.Strangers, func(key format.PublicKey) bool {
 		return r.roster.ByLinkKey(key, format.DeviceID{}) != nil
 	})
 	if len(r.state.Strangers) == 0 {
 		return nil
 	}
-	none := func(*format.Revision) bool { return false }
-	chain, _ := r.chainEnd(r.Self(), none, chainLimit)
+	chain, _ := r.chainEnd(r.Self(), func(*format.Revision) bool { return false }, chainLimit)
+	letter := new(format.Letter)
+	if len(chain) < len(r.roster.Chain(r.Self())) {
+		letter.Serial = 1 // As a page it does not stop a peer that needs the pages behind it.
+	}
 	readers := slices.Clone(r.state.Strangers)
 	for _, p := range r.peers {
 		readers = append(readers, p.LinkDH)
 	}
-	for _, letter := range append(r.chainPages(none, format.MaxMembers), r.Enclose(new(format.Letter), chain, nil)) {
-		envelopes = append(envelopes, r.Seal(letter, readers...))
-	}
-	return envelopes
+	return r.Seal(r.Enclose(letter, chain, nil), readers...)
 }

@@ -27,7 +27,11 @@ func (r *Replica) DismissalOf(m *Mail) []byte {
 
 // dismissal is Dismissal, and with marks asks for the admissions that follow those.
 func (r *Replica) dismissal(key format.PublicKey, removals []*format.Revision, marks []format.Hash) []byte {
-	letter := r.dismissalLetter(removals, UrgentLimit/2)
+	chainRoom := UrgentLimit / 2
+	if marks != nil { // A stranger sends pages only to a device whose admissions it can check.
+		chainRoom = chainLimit
+	}
+	letter := r.dismissalLetter(removals, chainRoom)
 	letter.Want = marks
 	return r.Seal(letter, key)
 }

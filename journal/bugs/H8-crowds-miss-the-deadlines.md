@@ -31,4 +31,5 @@ A model tester (the fixes) then restarted idle servers for 3 s and moved a phone
 A second form waited only if answers had been late since the outage, and no peer was missing. It still failed that case in 3 simulated seeds of 100, and missed the crowd in 43 of 100.
 A device has no sign that its peer has moved, so any such wait breaks the promise for some quiet vault in order to help a crowded one. It was undone, and the scenario `standby-returns-after-a-quiet-restart` keeps it out.
 
-**Test.** None that CI can run: it takes a full machine for minutes, and depends on timing. `keystead-lab run workloads/offline-week.json` shows it.
+**Test.** `lab/sim/known/standby-joins-the-crowd.txt` shows the first cause alone: a vault dials its further servers within 30 s of its return. It does not show a missed deadline.
+That takes a full machine for minutes, and depends on timing: `keystead-lab run workloads/offline-week.json`.

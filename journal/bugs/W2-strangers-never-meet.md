@@ -26,4 +26,7 @@ A removed device can make up keys, but only at an address that the vault has lef
 **Tests.** `TestARecoveredDeviceMeetsAPhoneThatWasPairedAfterItsBackup`, `TestAStrangerAtAnEarlierAddressIsWaitedForOnlyAWeek`, `TestADeviceThatARecoveryLeftOutIsNotWaitedFor`, and the five scenarios `strangers-meet-*`, which all failed before.
 
 **Cost and limits.** By mailbox, edits have crossed both ways after five turns. A removed thief can keep `sync` at 7 for one week in five. A thief whose removal the stranger has not heard of can meet it too, as he could with any other device
-that has not heard. If each of the two has more than 48 KiB of admissions (about 30 renewals) that the other lacks, neither can check the other's, and they need a third device or a bundle. The same holds if one has that many and the other over 16 KiB. Bytes were not measured.
+that has not heard. If each of the two has more than 48 KiB of admissions (about 30 renewals) that the other lacks, [neither can check the other's](W2-two-very-long-chains-never-meet.md). Bytes were not measured.
+
+**A second fix.** They also never met if one had that many and the other over 16 KiB: a request for a page had room for only that much of its sender's chain, so it could not be checked.
+It now has the 48 KiB of credentials. The scenario `strangers-meet-with-two-long-chains` failed before. A request is up to 32 KiB larger, and only from a device with a chain over 16 KiB.

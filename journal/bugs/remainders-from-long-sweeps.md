@@ -10,6 +10,7 @@ Default seed 941471 (`converge`) is not diagnosed. It and 930395 have since stop
 
 The proof that was late in `stale-mailbox-one-honest-path` [is fixed](H5-own-edit-waits-for-another-author.md). In seed 14 of 400 that scenario still fails at a later line: a peer takes a second proof from a deposit and does not say so within 30 s, so its author keeps the convicted mailboxes open for that peer. No edit waits. I tried no fix.
 
-`--traitor statements,checkpoints --seed 76` fails a narrower form of `revived`. It is not traced, and the check [keeps its wider form](../changed-tests.md#the-mends-and-changes-after-5b4771d) for false checkpoints, so no test shows it.
+`--traitor statements,checkpoints --seed 76` failed a narrower form of `revived`. That was [the check's fault](../changed-tests.md), and it now passes the narrow form.
 
-**Test.** The two seeds no longer fail, and have none.
+**Test.** None. `keystead-lab sim --seeds 2000 lab/sim/scenarios/stale-mailbox-one-honest-path.txt` showed the open mailboxes in seeds 14 and 1747. In seed 1019, which is not traced, two devices lacked the proof after 30 s.
+That is too rare for a known script, which any change of timing would break, and 22 variants of the timing did not make it common. The two default seeds no longer fail.
