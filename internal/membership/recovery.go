@@ -26,9 +26,9 @@ func (r *Roster) Predecessor(admission *format.Revision) *Member {
 	return nil
 }
 
-// lacksPast reports whether an act is such a recovery, and the admission of some earlier identity of its folder is not stored.
+// LacksPast reports whether an act is such a recovery, and the admission of some earlier identity of its folder is not stored.
 // Nobody can then tell whether a removal reaches it, and a thief would only have to leave that admission out.
-func (r *Roster) lacksPast(act *format.Revision) bool {
+func (r *Roster) LacksPast(act *format.Revision) bool {
 	if act.Kind != format.Admit || act.Author != r.Paper.ID {
 		return false
 	}

@@ -238,7 +238,7 @@ func (r *Roster) Counts(act *format.Revision) bool {
 }
 
 func (r *Roster) inTime(act *format.Revision) bool {
-	return r.byID[act.Author].signedInTime(act.Hash) && !r.takenOver(act) && !r.lacksPast(act)
+	return r.byID[act.Author].signedInTime(act.Hash) && !r.takenOver(act) && !r.LacksPast(act)
 }
 
 // takenOver reports whether an act is the paper key's, and a later recovery has left it out.

@@ -9,7 +9,10 @@ import (
 	"keystead.example/keystead/internal/knownbug"
 )
 
-const leftByChains = "S2-what-chains-of-keys-and-overrulings-leave"
+const (
+	leftByChains = "S2-what-chains-of-keys-and-overrulings-leave"
+	cutShort     = "H4-a-chain-is-cut-short-of-a-recoverys-past"
+)
 
 // admitsAgain admits new keys for a folder, and names the devices that it has been.
 func (d *device) admitsAgain(was ...format.DeviceID) format.DeviceID {
@@ -87,4 +90,23 @@ func TestOverrulingTwoThievesInEitherOrderBringsAnotherDeviceBack(t *testing.T) 
 		t.Fatal("overruling the first once more does not help")
 	}
 	knownbug.Shows(t, leftByChains, wrongIf(stayedOut, "the thief's victim stays removed"))
+}
+
+// 49c67af ends its chain at the paper key.
+func TestAChainOfTheLastReleaseMayEndAtARecovery(t *testing.T) {
+	t.Parallel()
+	_, d := newVault(t, 2)
+	desktop, tablet := d[0], d[1]
+	laptop, _ := desktop.welcome("laptop")
+	meet(desktop, laptop)
+	laptop.recover()
+	nas, _ := laptop.welcome("nas")
+	meet(laptop, nas)
+	nas.send(tablet, nas.Enclose(new(format.Letter), []*format.Revision{laptop.Self().Admission, nas.Self().Admission}, nil))
+	knownbug.Shows(t, cutShort, wrongIf(tablet.peer(nas) == nil, "the NAS stays a stranger"))
+}
+
+func TestADismissalReachesBackOverALongChainToItsSigner(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, cutShort, wrongIf(!toldBehindALongChain(t, false), "the tablet takes itself for paired"))
 }

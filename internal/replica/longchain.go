@@ -133,6 +133,18 @@ func (r *Replica) TakeChainPage(m *Mail) (moved bool) {
 	return moved
 }
 
+// takeStrangersDismissal reads a dismissal that has no room for its sender's chain. As from a page, only what counts
+// here is stored, and as from any dismissal, only if that ends this device's membership.
+func (r *Replica) takeStrangersDismissal(m *Mail) {
+	if m.Purpose != format.Dismissal || !r.Self().Paired() || r.state.Joining != nil || !r.hasLooseChain(m) {
+		return
+	}
+	acts := thatCount(r.trial(m, func(rev *format.Revision) bool { return rev.Whole() || rev.Kind == format.Remove && len(rev.Raw.Body) == 0 }))
+	if len(acts) > 0 && !r.rosterOf(slices.Concat(r.roster.Acts, acts)).Get(r.id).Paired() {
+		r.enact(acts...)
+	}
+}
+
 // thatCount returns the acts that count in a roster, and those that show who signed them.
 func thatCount(acts []*format.Revision, roster *membership.Roster) []*format.Revision {
 	needed := map[*format.Revision]bool{}

@@ -245,6 +245,7 @@ func (r *Replica) introduce(m *Mail) {
 	if !sender.Paired() {
 		if m.Sender == nil {
 			r.contest(m, roster, sender)
+			r.takeStrangersDismissal(m)
 		}
 		// The deposits of a renewed device's earlier identities repeat stored acts, and must not use up its successor's turn.
 		stored := func(rev *format.Revision) bool { return r.acts[rev.Hash] != nil }

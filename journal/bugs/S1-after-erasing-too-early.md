@@ -13,7 +13,7 @@ A false checkpoint of his can do what a purge does (`--traitor statements,checkp
 That seed is this loss: shrunk, it passes if the device hears of the removal after 36 daily starts, and fails after 37 or 38. In the whole seed there are 46.
 
 The 37 days can begin before his purge. If the edit has left the attic, its value comes back from a snapshot there only if the device had merged that itself, and so not if it was locked or crossed a gap.
-That looked like the cause in 7203144. At e8bb631 the seed passes, and so does its script under 40 other seeds; which change ended it was not traced. Such a value could be listed as held. I have not tried that.
+That looked like the cause in 7203144. At e8bb631 the seed passes, and so does its script under 40 other seeds; which change ended it was not traced. `--thieves` 8101199 fails in that way or a like one: shrunk, it has 38 daily starts that hear only the thief, and his purge after the eighth. Such a value could be listed as held. I have not tried that.
 
 **It cannot be fixed while purges end.** Take two histories. In one, B is the owner's and purges a record while A lies in a drawer. In the other, B is stolen, A has removed it, and no server tells C.
 C receives the same bytes at the same times in both. In the first it must keep nothing of the record after 7 and 30 days. So it keeps nothing in the second, and the only other copy was the thief's.

@@ -1,0 +1,26 @@
+# A chain that was cut short of a recovery's past proved nothing
+
+State: open
+
+**Found by** a model tester (the fixes to chains of keys): `join-fails-three-devices-after-a-recovery`, `removed-device-is-not-told-behind-a-recovery` and `old-release-device-behind-a-recovery-stays-a-stranger`. c71e8c6 has none of the three.
+
+**Cause.** A recovery [does not count until its folder's past is stored](S2-a-device-is-judged-by-part-of-its-chain.md). A welcome, a dismissal and any letter of 49c67af may have only the end of a chain.
+
+## What is fixed
+
+| How it showed | Fix | Test |
+|---|---|---|
+| In an old vault, `join` failed at every try if the welcome's chain began with a recovery | The newcomer takes its sponsor's word for that device, as for the welcome's signers, until it has the acts. That needs nothing of the sponsor's release | `TestANewcomerJoinsWhereverItsWelcomeCutsARecoveredChain` |
+| A removed device was not told by mailbox, once its remover had had a dozen new keys | A dismissal from a sender that cannot be checked is read as a chain page is: what counts is stored, if it ends the reader's membership | `TestADismissalNeedsNoChainToItsSender`, `TestAStrangersDismissalNeedsARemovalThatCounts` |
+
+**Cost.** One more trial of such a stranger's acts; not measured. No format has changed.
+
+## What is left
+
+- A device of 49c67af that descends from a recovery stays a stranger to an upgraded one that has never heard of the recovered folder. That ends when either meets an upgraded device that knows both, or on its upgrade. Meanwhile `sync` fails.
+  The test is `TestAChainOfTheLastReleaseMayEndAtARecovery`.
+- If the removal was signed after the dozen new keys, its signer cannot be checked either, and only a live link tells the removed device. With renewals alone that was always so. The test is `TestADismissalReachesBackOverALongChainToItsSigner`.
+
+**Tried, and taken out.** A recovery listed the removals that had left its folder paired, and counted without its past wherever no other was stored. That let the device of 49c67af in.
+It also let a thief in without his past, at a device that had not heard of his removal. He removed the owner's phone there, and the paper key could not undo that, since nothing tied him to the keys that the phone had removed.
+His letter and that of 49c67af have the same acts. `TestThePaperKeyUndoesTheRemovalOfAThiefWhoHidesHisPast` failed with that rule, and guards against it.
