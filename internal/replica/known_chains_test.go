@@ -11,7 +11,7 @@ import (
 
 const (
 	leftByChains = "S2-what-chains-of-keys-and-overrulings-leave"
-	cutShort     = "H4-a-chain-is-cut-short-of-a-recoverys-past"
+	cutShort     = "H4-a-chain-is-cut-short-at-a-recovery"
 )
 
 // admitsAgain admits new keys for a folder, and names the devices that it has been.

@@ -139,7 +139,10 @@ func (r *Replica) takeStrangersDismissal(m *Mail) {
 	if m.Purpose != format.Dismissal || !r.Self().Paired() || r.state.Joining != nil || !r.hasLooseChain(m) {
 		return
 	}
-	acts := thatCount(r.trial(m, func(rev *format.Revision) bool { return rev.Whole() || rev.Kind == format.Remove && len(rev.Raw.Body) == 0 }))
+	intact := func(rev *format.Revision) bool {
+		return rev.Whole() || rev.Kind == format.Remove && len(rev.Raw.Body) == 0
+	}
+	acts := thatCount(r.trial(m, intact))
 	if len(acts) > 0 && !r.rosterOf(slices.Concat(r.roster.Acts, acts)).Get(r.id).Paired() {
 		r.enact(acts...)
 	}
