@@ -131,7 +131,10 @@ func (x *Exchange) NeededPages(o *Offer) []format.Item {
 	}
 	isRevisions := func(item format.Item) bool { return item.Kind == format.RevisionsItem }
 	newer := o.pick(func(item format.Item) bool { return isRevisions(item) && x.goesPastTips(item, o.Stated) })
-	branched := slices.ContainsFunc(frontier, func(t format.Ref) bool { return !g.Holds(t) && t.Seq <= g.Top(t.Author) })
+	// The pages that go past a branch's top may not have fitted, so a chain that has two tips here counts too.
+	branched := slices.ContainsFunc(frontier, func(t format.Ref) bool {
+		return !g.Holds(t) && (t.Seq <= g.Top(t.Author) || len(g.Tips(t.Author)) > 1)
+	})
 	if len(newer) == 0 && (branched || o.stuck) {
 		// Sequence numbers say nothing about the other branch of a chain.
 		newer = o.pick(isRevisions)

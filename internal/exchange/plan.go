@@ -48,13 +48,17 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 		snapshots := x.chunkParcels(x.snapshotChunksFor(p), maxPacked, min(packSize, limit))
 		sealed := x.chunkParcels(slices.Concat(x.SealedChunksFor(p), x.NewSnapshotsFor(p)), maxPacked, min(packSize, limit))
 		attachments := x.chunkParcels(x.attachmentsFor(p), maxPacked, min(packSize, limit))
-		// What a copy of the peer may lack comes second, or it could fill the room with what the peer already has.
+		// What a copy of the peer may lack comes last, or it could fill the room with what the peer already has.
 		pages := lacked(revisions)
 		forCopy := slices.DeleteFunc(slices.Clone(pages), func(part *Part) bool { return slices.Contains(part.stated, p) })
 		pages = slices.DeleteFunc(pages, func(part *Part) bool { return !slices.Contains(part.stated, p) })
 		// Each is of use only after those before it.
-		first := lacked(acts)
-		queue := slices.Concat(first, chunks.list(p, snapshots, false), pages, chunks.list(p, sealed, false), forCopy, chunks.list(p, attachments, true))
+		first, pieces := lacked(acts), chunks.list(p, snapshots, false)
+		if len(pieces) > 0 && slices.Contains(p.Wants, pieces[0].ID) && crowdsOut(first, pieces[0], quota) {
+			// A checkpoint is sent until the peer uses it, which it cannot without the piece that it has asked for.
+			first, pieces = nil, slices.Insert(pieces, 1, first...)
+		}
+		queue := slices.Concat(first, pieces, pages, chunks.list(p, sealed, false), chunks.list(p, attachments, true), forCopy)
 		// A peer may have the acts already, and be unable to show it. So only the part after them is sure to help.
 		claims = append(claims, &claim{queue: queue, least: min(len(first)+1, len(queue))})
 	}

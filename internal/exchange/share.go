@@ -34,6 +34,16 @@ func (s *slot) take(c *claim, n int) bool {
 	return true
 }
 
+// crowdsOut reports whether a part fits in a number of bytes by itself, and not behind some others.
+func crowdsOut(ahead []*Part, part *Part, bytes int) bool {
+	left := bytes - sealedSize(int(part.Size))
+	fits := left >= 0
+	for _, p := range ahead {
+		left -= sealedSize(int(p.Size))
+	}
+	return fits && left < 0
+}
+
 // share takes parts from the fronts of some queues, within a number of bytes and of parts. First each in turn gets the
 // least that helps, since a plan has no memory and a share that is too small would stay so. Then the one that has
 // had the least bytes or parts goes next. Nothing is taken from behind a part that did not fit.

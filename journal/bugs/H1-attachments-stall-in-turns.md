@@ -1,13 +1,16 @@
-# H1. An attachment does not arrive while devices only take turns
+# An attachment or a snapshot did not arrive while devices only took turns
 
-State: open
+State: fixed
 
-**Found by** the simulator: 2 of 1,000 fresh seeds of `--turns`, from 500000. Both fail at c71e8c6 too. Nothing is lost, and the reader says that it lacks the file.
+**Found by** the simulator, in `--turns` 500396, 500607 and 7249. Nothing was lost, and the reader said what it lacked. None was tried on the real programs. There were four causes.
 
-**Seed 500607.** A device has been restored, so for a week its peers also deposit what a copy of it may lack. Those pages come before attachments in its queue, and with a quota of 48 kB they fill it, though the device has them.
-*Tried:* putting them last. The attachment then arrives, but the seed fails later, with a newcomer that lacks an edit. That was not traced, so the change was not kept.
+| Seed | Cause | Fix | Scenario, and failures in 20 seeds before |
+|---|---|---|---|
+| 500396, with the default quota | Deposits wait while pages are fetched, and are considered when that ends. But an empty answer, for an absent peer's unfinished upload, ends a fetch between two steps, and nothing noticed | The scheduler remembers that it was fetching | `failed-fetch-does-not-end-a-turn`, 1 |
+| 7249, with a quota of 48 kB | A checkpoint is sent until its peer uses it. It took 20 kB, and the piece of 32 kB without which it cannot be used never fitted behind it | A piece that the peer has asked for goes first, if it fits only so | `wanted-piece-goes-before-its-checkpoint`, 6 |
+| 500607, likewise | What a copy of a restored device may lack came before attachments, and filled the room | It comes last | `pages-for-a-copy-leave-room-for-an-attachment`, 19 |
+| 500607, later on | A newcomer had the longer of two branches. The one page that fitted had a lower number, so it was taken for one already held | A reader that has two tips of a chain, and finds no page past them, fetches them all | only that seed |
 
-**Seed 500396**, with the default quota. The one device that has the file plans it, but lists it only in the check-in with which it leaves, too late to upload. Each turn before that goes on fetching parts that end short,
-which look like an absent peer's unfinished uploads. My guess is that the round ends when the last of those fails, before the mailboxes are reviewed. No fix was tried.
+**A try that failed.** The third fix was first tried alone, and dropped because the seed then failed by the fourth cause. [A near relative of that](H1-a-branch-larger-than-the-quota-stalls.md) is open.
 
-**Test.** `lab/sim/known/pages-for-a-copy-crowd-out-an-attachment.txt` shows the first. The second has none: its shrunk script showed it in none of 290 other seeds. One of those, 128, fails to agree on an edit instead, as it does at c71e8c6. That is not traced.
+**Cost.** A running copy of a device waits behind the other's attachments when a deposit is full. With a forked chain, a reader may fetch pages that it has. Not measured.

@@ -1,0 +1,12 @@
+# Edits stay local-only while locked devices take turns
+
+State: open
+
+**Found by** the simulator, in a script of `--turns` with many purges.
+
+**How it shows.** A device writes a checkpoint unknown to its remover. Another takes it, and is recovered with `--keep-others`. If all then take turns locked, that one goes on showing edits as local-only, in 20 of 20 seeds. Unlocked, 20 of 20 pass.
+The error is on the cautious side.
+
+**Cause.** Not traced. Both devices go on asking for three chunks, and a peer that rests on a void checkpoint acknowledges nothing under it. Probably one has to be unlocked to replace that checkpoint, and does not say so. No fix was tried.
+
+**Test.** `lab/sim/known/local-only-in-locked-turns.txt`.
