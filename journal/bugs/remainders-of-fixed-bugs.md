@@ -1,0 +1,53 @@
+# What fixed bugs have left
+
+State: open
+
+**Found by** a model's reading of the notes on what is left in the files that say `State: fixed`. The notes were found by a search for such words as "left", "limits", "still" and "by a reading", so one in other words may be missing.
+No fix was tried, and nothing was run on the real programs. Each link has the cause.
+
+## Shown by a test
+
+The worst are first. Go tests are in `sync_known_test.go`, with the real library and servers. Scripts are in `lab/sim/known`; each failed in 20 seeds of 20, and in none without its trigger.
+
+| | In a user's words | What to avoid, or do | Test |
+|---|---|---|---|
+| 1 | [`sync` exits 0 and I still have the old password](W2-sync-misjudges-where-peers-deposit.md). It takes a second removal that this device has not heard of, while it reaches none of the vault's first three mailboxes | After a removal, have the devices online together until `status` names none | `TestSyncFailsIfNoMailboxAtHomeAnswers` |
+| 2 | [The same on the remover](W2-sync-misjudges-where-peers-deposit.md), if the peer could not reach the first of those mailboxes, and the remover reaches only that one | The same | `TestSyncFailsIfAPeerHadToGoPastTheFirstMailboxAtHome` |
+| 3 | [The same after a change of servers](W2-a-moved-vault-vouches-for-peers-that-stayed.md), if a device that was silent for a week leaves an edit in an old mailbox, which then fails. A week's silence [has that effect after a second removal](W2-sync-misjudges-where-peers-deposit.md) too, by a reading | Keep the old servers running until every device has the new list | `TestSyncFailsIfALongSilentPeersMailboxDoesNotAnswer`, for the change of servers only |
+| 4 | [The same on a disk that was put back](W2-a-mailbox-that-a-peer-has-left-vouches.md), if it was copied and is now used behind a firewall that hides the usual mailboxes | After putting a disk back, sync while another device is online | `TestARestoredDiskDoesNotTrustAMailboxThatItsPeerHasLeft` |
+| 5 | [I put a disk back, and it shows an old password with no alarm](W2-a-restored-disk-lags-with-no-sign.md). The device that made the edit was killed within two seconds of it, and has stayed off | The same | `restored-after-a-quick-kill.txt` |
+| 6 | [A disk that I put back never catches up, and has no alarm](W2-a-restored-disk-lags-with-no-sign.md). The copy is from before a change of servers, and the old ones are gone. The manual has this as a limit | Meet a peer on a local network, or carry a bundle | `restored-with-its-old-servers-gone.txt` |
+| 7 | [Every device shows the password before my last one](S1-links-are-erased-with-the-values.md), with a warning, and mine is held. A locked device heard only a thief for six weeks, and he had purged the record. By a reading, 1,500 later changes do what the lock does | After a removal, sync every device. On `contested`, run `undo --paper` within 30 days; later, look at `held` | `locked-beside-a-thiefs-purge.txt` |
+| 8 | [Two devices never meet, though both reach some servers of the list](H5-firewall-hides-shared-servers.md). One reaches none of the five relays and six mailboxes that the vault ranks first | List only servers that every device can reach | `firewall-hides-the-first-eleven.txt` |
+
+**Not reproduced.** A first script for 3 passed 10 seeds of 10. The old mailbox had word of the new list there, and the returning device probably followed it. In the test that mailbox is out of reach at the change.
+
+**The Go tests** try up to five vaults each, since ranks are random. Each also requires that the edit comes once the mailboxes answer. The simulator cannot show 1 to 4: its `done` says that a round is over, and not what `sync` would return.
+
+## Known by a reading alone
+
+These have no test, and no reproduction was tried. The worst are first.
+
+| | In a user's words | What to avoid, or do |
+|---|---|---|
+| 9 | [A stolen device is paired again after `devices remove --paper`](S2-a-cut-lists-only-the-oldest-acts.md) of the device that had removed it. That one had removed about 2,000 others, or had over 448 acts and was cut by 49c67af. A device on 49c67af can also go back to an old server list | Upgrade first. Read whom the command names as paired again, and remove him again |
+| 10 | [`log --device` does not list a thief's purge](S2-thiefs-purge-leaves-no-trace.md), so the 30 days for undoing it pass. A locked device may list it under another name, and a folder that was paired again lists none | After a theft, read `log` without `--device`, and try `undo --paper` in any case |
+| 11 | [A copy of a running vault lacks my last edits, with no alarm](L7-a-copy-without-its-tail-looks-whole.md). It has an older `vault.tail`, or has none and was made after a power cut | Use `keystead backup`, or copy a closed folder |
+| 12 | [A record that I restored while another device emptied the trash has lost its old passwords](L8-emptied-trash-wipes-a-restored-record.md). Its present values stay | `undo --paper` within 30 days |
+| 13 | [The paper key still opens what I purged with `--now`](L5-final-purge-comes-back.md): after recovery from an older backup, after pairing again before any peer had the purge, or if the mark of 49c67af's `--now` is lost. The bytes can also reach the attic [in a peer's snapshot](L5-purge-now-ends-the-wrong-purges.md) or [an unreadable seal](L5-a-later-seal-takes-final-bytes-to-the-attic.md) | Change a password that must be dead |
+| 14 | [A purged record is back after pairing again](S3-pairing-again-drops-a-purge-of-the-last-release.md), if 49c67af began that pairing and left it unfinished for 30 days. Where a delete is held for it, [accepting that leaves the value in the trash](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md) | Purge it again |
+| 15 | [A killed export leaves plain text in a temporary file](S4-secrets-exposed.md), until Keystead next writes a file to that folder. On Linux only a kill between two system calls does | Look in the folder after an export that was cut short |
+| 16 | [One record shows older values after an import was cut off](W-a-peer-shows-part-of-a-large-edit.md), with an alarm, if its changes passed 384 KiB | Sync the importing device before you remove or restore it |
+| 17 | [A purge is not erased](S3-part-of-an-edit-stops-erasing.md) while a device with holes has put part of an absent device's large edit in its checkpoint. Reads warn | Sync or remove the absent device |
+| 18 | [A vault of version 1 cannot be upgraded](L1-large-upgrade-is-refused.md), with an error, if its edits pass about 3.5 GiB. A peer without room for a large seal waits for it | Export and import instead; make room on the peer |
+| 19 | [A false `restored` alarm](W4-reading-a-copy-marks-the-live-folder.md) on a folder at a new path, or after 49c67af has opened a copy | Sync with a peer |
+
+## The other notes
+
+| Verdict | Notes |
+|---|---|
+| Gone | A rotted chunk that [`doctor` found](L7-doctor-misses-a-rotted-chunk.md) is [fetched again](L7-a-rotted-chunk-is-not-fetched-again.md). A [copy with no tail](L7-slow-copy.md) [says so](L7-a-copy-without-its-tail-looks-whole.md). [Final bytes in a seal](L5-final-bytes-reach-the-attic.md) [are trimmed](L5-a-later-seal-takes-final-bytes-to-the-attic.md). [Two kills](W2-sync-exits-0-while-behind.md) and [earlier lists](W2-lagging-peer-is-looked-for-elsewhere.md) [leave a sign](W2-a-restored-disk-lags-with-no-sign.md), but for 5 and 6. [Two keys with one serial](W2-two-keys-sign-one-serial.md), [a peer that has not heard of a list](W2-a-moved-vault-vouches-for-peers-that-stayed.md), [a part inside a checkpoint](W-a-checkpoint-brings-part-of-an-edit.md), [a purge in a lost seal](S3-a-purge-in-a-lost-seal-is-dropped.md) and [a removal that misses a recovery](S2-removal-misses-a-recovery.md) have their own fixes |
+| In another file | [Distant dismissals](H4-newcomer-cannot-check-a-distant-dismissal.md), [kept guesses](L4-a-kept-guess-ends-a-concurrent-value.md), [postdated removals](S1-a-postdated-removal-waits-for-an-unlock.md), [a fast remover](S1-a-fast-remover-applies-a-thiefs-edits.md), [slow clocks and `undo`](W5-undo-since-misses-an-edit-under-a-slow-clock.md), [chains of keys](S2-what-chains-of-keys-and-overrulings-leave.md), [a first remover](S2-a-first-remover-that-the-stolen-device-paired.md), [a rubbish key](S3-edits-after-a-rubbish-key-stay-on-disk.md), [waits to erase](S3-erasing-waits-for-a-peer-or-a-key.md), [waits for a visit](C3-faults-that-were-filed-as-limits.md), and 49c67af's [removals](S2-the-last-release-misreads-two-kinds-of-removal.md), [restores](L8-a-restore-on-the-last-release-is-lost-to-a-purge.md) and [checkpoints](W-a-checkpoint-of-the-last-release-has-part-of-an-edit.md) |
+| A cost in time | [Over 2,048 missing chunks](H3-wanted-chunks-stop-at-64.md), [a silent peer's hour](H4-sponsors-hour-is-put-off.md), [a dropped notice](H5-devices-stop-asking.md), [a holder that does not stay to push](H7-only-the-author-pushes.md), [a flood from several addresses](S5-one-address-denies-service.md), [holes on 49c67af until it is upgraded](S3-merged-attachments-end-all-erasing.md) |
+| A cost in bother | [`--split` for a large export](L1-large-export-needs-an-option.md), [an own purge listed as possible](S2-own-purge-listed-as-possible.md), [an alarm that must be acknowledged](W-the-alarm-for-a-cut-edit-went-by-what-was-stored.md), [two records at one path](W1-two-records-claim-one-path.md), [a short lie that is not proved](W4-split-of-online-devices-is-unproved.md), [tests under a stall](C1-tests-under-a-stall.md) |
+| Not judged here | What is left of [a newcomer beside a restored sponsor](W-newcomer-refills-a-restored-sponsor.md), of [strangers with long chains](W2-strangers-never-meet.md), and of [rot](L7-rot-in-a-block-that-a-start-reads.md) and [other damage](L7-damage-spreads.md) |
