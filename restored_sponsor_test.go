@@ -63,3 +63,11 @@ func TestARenewalThatKeepsTheOldKeysIsNoRefill(t *testing.T) {
 	w.expect(laptop, "bank", "new")
 	w.eventually("the refill", func() bool { return !w.status(laptop).Restored })
 }
+
+func TestAPeersFolderThatIsPairedAgainRefillsItsRestoredSponsor(t *testing.T) {
+	w, laptop, phone, _ := restoredSponsor(t)
+	w.ok(phone.Close())
+	w.pair(laptop, phone, "again")
+	w.eventuallyShows(laptop, "bank", "new")
+	w.eventually("the refill", func() bool { return !w.status(laptop).Restored })
+}

@@ -70,9 +70,12 @@ func (r *Replica) rolledBack(counter uint64) {
 // refills reports whether a peer has heard from this device since it was rolled back.
 func (r *Replica) refills(p *Peer) bool { return p.refills || p.Echoed >= r.state.Restored }
 
-// noteNewcomer notes a device that this one has just paired.
+// noteNewcomer notes a device that this one has just paired, unless its folder was that of a peer which may hold the past.
 func (r *Replica) noteNewcomer(id format.DeviceID) {
-	if r.IsRestored() {
+	returns := func(p *Peer) bool {
+		return slices.Contains(r.roster.Get(id).Admission.Op.Was, p.ID) && r.mayHoldPast(p)
+	}
+	if r.IsRestored() && !slices.ContainsFunc(r.peers, returns) {
 		r.state.Newcomers, r.mustSave = append(r.state.Newcomers, id), true
 	}
 }

@@ -20,6 +20,10 @@ A newcomer's `sync` says that it is behind while its sponsor is restored and no 
 **A second fix.** `renew --keep-old` ended the state too, since new keys began with a clean one, and `sync` then exited 0 with the old password. The state now carries over, until a peer answers the new keys. The old keys count as a peer until they are removed.
 `TestARenewalThatKeepsTheOldKeysIsNoRefill` failed before.
 
+**A regression of the first fix,** found by a model tester (the fixes): `holder-paired-again-cannot-refill`. A peer's folder that was paired again counted as a newcomer, so the laptop stayed restored
+with everything back, and waited for keys that nobody had. A folder that was such a peer's is no longer noted. `TestAPeersFolderThatIsPairedAgainRefillsItsRestoredSponsor` failed before;
+`TestOnlyAnEarlierPeersFolderRefillsWhenPairedAgain` guards the other side. Pairing a newcomer's folder again takes 30 s while the sponsor is restored.
+
 **Tests.** `TestANewcomerDoesNotRefillItsRestoredSponsor`, `TestANewcomerIsBehindUntilItsRestoredSponsorHasNobodyToWaitFor`. Both failed without the note.
 
 **Cost.** The laptop stays restored, and so vouches for no edit, until an earlier peer answers it or all are removed, even if the tablet has met one. One more optional key in the stored state, 163.
