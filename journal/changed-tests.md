@@ -685,3 +685,4 @@ A model that wrote none of these changes read them all. Where it doubted a test,
 | Known-bug tests that became plain ones | Each asks what it did, or more. For `undo --since` after a clock has stepped back, naming the edit is enough, as before |
 | `TestSyncThatAFailedWriteCutsShortSaysSo`; `blankBeside`; `TestTheAlarmEndsWhenTheRestOfAnErasedPartComes` | Only how the state is reached has changed |
 | `restored-after-two-kills`; the other changed Go tests, the transcript and the Java driver | Checks were added, or helpers moved |
+| `pages-for-a-copy-leave-room-for-an-attachment`, the last change up to ffe3ac1 | The known script with the same steps, and 20 seeds for 10. It was read, and not run |
