@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
@@ -54,9 +56,30 @@ func (r *Replica) mayHideAPurge(k *checkpoint, state *records.State) bool {
 func (p *provenance) isFull() bool { return len(format.Encode(p.Purges)) > pastPurgeBytes/2 }
 
 // deletesFor drafts a held delete of each record that an unusable snapshot has seen, by its own account, and lacks.
+// It is listed under the snapshot's author, or the device whose late purge that tells of, since it may be a thief's.
 func (h *handing) deletesFor(state *records.State, k *checkpoint, theirs *records.State, seen func(records.Origin) bool) []copied {
 	folder := &records.Folder{State: theirs, Saw: func(records.Origin) bool { return false }, Doubts: seen}
 	copies, err := h.repeatPurges(state, folder, k.Author)
 	h.fail(err)
+	applies, suspects := h.applier(), map[uint64]format.DeviceID{}
+	for _, p := range k.toldPurges() {
+		// Only a device whose edit is late can be blamed, or a thief could put his purge down to the owner.
+		if h.graph.Holds(p.Ref) && !applies(p.Ref) {
+			suspects[records.RecordOf(state.PurgeAgain(p.Change))] = p.Ref.Author
+		}
+	}
+	for i, c := range copies {
+		whose := k.Author
+		for _, body := range c.draft.Bodies {
+			whose = cmp.Or(suspects[records.RecordOf(body.Data)], whose)
+		}
+		copies[i].op = &format.Op{Original: new(unknownEditOf(whose))}
+	}
 	return copies
+}
+
+// unknownEditOf is the original of a held edit that is listed under a device, but copies none of its revisions. No chain
+// reaches that number. A real one will not do, since a copy is left out once a checkpoint has seen its original.
+func unknownEditOf(author format.DeviceID) format.Ref {
+	return format.Ref{Author: author, Seq: math.MaxInt64}
 }

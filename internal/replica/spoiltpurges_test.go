@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/records"
 )
 
@@ -102,4 +103,31 @@ func TestASuspendedDeviceCannotPutItsPurgeDownToAnother(t *testing.T) {
 		meet(laptop, phone)
 	})
 	tablet.expect("leaked", "mail", "wallet")
+}
+
+func TestAHeldDeleteIsListedUnderWhoeverMayHavePurged(t *testing.T) {
+	t.Parallel()
+	for name, purge := range map[string]func(laptop, phone *device) *device{
+		"the author of a checkpoint that tells nothing": func(laptop, _ *device) *device {
+			laptop.purge("leaked")
+			laptop.vault.ok(laptop.WriteCheckpointOverParts())
+			return laptop
+		},
+		"the suspended device that a checkpoint tells of": func(laptop, phone *device) *device {
+			phone.purge("leaked")
+			meet(laptop, phone)
+			laptop.put("junk")
+			laptop.purge("junk")
+			laptop.WriteCheckpoint()
+			return phone
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var suspect format.DeviceID
+			tablet, _ := removeFromADrawer(t, func(laptop, phone *device) { suspect = purge(laptop, phone).ID() })
+			if held := tablet.heldAt("leaked"); len(held) != 1 || held[0].Writer != suspect {
+				t.Errorf("%+v is held, want one delete under %v", held, suspect)
+			}
+		})
+	}
 }
