@@ -41,3 +41,19 @@ func (s *State) ancestorsAliveIn(other *State, id changeID) []changeID {
 		return theirs == nil || !c.rivals(theirs) || ours != nil && c.rivals(ours)
 	})
 }
+
+// endedBy lists the changes of s that one from a spoilt snapshot has replaced. Without the lines, as on a device that
+// erased while locked, that is deduced as in a hand-over. But a thief may have purged a concurrent value from that
+// snapshot, so it is not enough that the snapshot has seen the value: the change's own author must have.
+func (how Copying) endedBy(s *State, c *change) []changeID {
+	ids := how.Snapshot.ancestorsAliveIn(s, c.id)
+	if how.AuthorSaw == nil {
+		return ids
+	}
+	for _, id := range (Folder{State: how.Snapshot, Saw: how.AuthorSaw}).replacedBy(s, c) {
+		if old := s.changes[id]; old.applied() && old.header().record == c.header().record && !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

@@ -146,13 +146,35 @@ func (r *Replica) copyFinds(state *records.State, batches []find) int {
 		if b.Original.Seq != 0 {
 			o.Original = &b.Original
 		}
-		if draft, held := state.Copy(b.Body, records.Copying{Links: true, Purged: purged, Snapshot: b.snapshot}); len(draft.Bodies) > 0 {
+		how := records.Copying{Links: true, Purged: purged, Snapshot: b.snapshot}
+		if o.Original == nil { // Who signs a copy has not chosen what it replaces.
+			how.AuthorSaw = func(earlier records.Origin) bool { return r.hadSeen(o.Ref, refOf(earlier)) }
+		}
+		if draft, held := state.Copy(b.Body, how); len(draft.Bodies) > 0 {
 			h.count(&o, held)
 			copies = append(copies, copied{draft, &format.Op{Original: new(o.original()), Follows: b.follows}})
 		}
 	}
 	h.saveAndAnnounce(copies)
 	return len(copies)
+}
+
+// hadSeen reports whether the author of an erased revision is proved to have had another by then. An erased
+// revision links only to its author's own, so another's shows only in the parents of those that are still whole.
+func (r *Replica) hadSeen(erased, earlier format.Ref) bool {
+	tips := []format.Ref{erased}
+	own := r.graph.Under(tips)
+	for _, n := range r.graph.Chain(erased.Author) {
+		if own.Has(n.Ref) {
+			tips = append(tips, n.Parents...)
+		}
+	}
+	for _, a := range r.roster.Acts {
+		if own.Has(a.Ref()) {
+			tips = append(tips, a.Parents...)
+		}
+	}
+	return r.graph.Under(tips).Has(earlier)
 }
 
 func (h *handing) saveAndAnnounce(copies []copied) {

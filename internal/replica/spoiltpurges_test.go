@@ -11,15 +11,26 @@ import (
 // removeFromADrawer has a tablet that is far behind remove the laptop. That suspends a phone with an edit under the
 // laptop's checkpoint, to which the locked nas has erased. purge must purge "leaked", and leave the laptop a checkpoint.
 func removeFromADrawer(t *testing.T, purge func(laptop, phone *device)) (tablet, nas *device) {
+	return removeFromADrawerAfter(t, nil, nil, purge)
+}
+
+// removeFromADrawerAfter also takes what happens before all three last meet, and just after the phone is paired.
+func removeFromADrawerAfter(t *testing.T, first, paired func(laptop, tablet *device), purge func(laptop, phone *device)) (tablet, nas *device) {
 	v, all := newVault(t, 3)
 	laptop, nas, tablet := all[0], all[1], all[2]
 	laptop.put("leaked")
 	laptop.put("mail")
+	if first != nil {
+		first(laptop, tablet)
+	}
 	meet(all...)
 	nas.Lock()
 	phone, _ := laptop.welcome("phone")
 	meet(laptop, phone, nas)
 	meet(laptop, phone, nas)
+	if paired != nil {
+		paired(laptop, tablet)
+	}
 	phone.put("shop")
 	meet(laptop, phone, nas)
 	purge(laptop, phone)

@@ -2,7 +2,8 @@
 
 State: open
 
-**Found by** the simulator (`--tangles` 7101465). The real programs have not been tried.
+**Found by** the simulator (`--tangles` 7101465). A model tester then saw what reads as the same fault on the real programs, with a file that the owner had discarded (`thiefs-discarded-file-is-local-only-for-a-week`).
+There `sync` exits 4 until the device erases, a week later. Unlocking between syncs does not help. That case was read and not traced.
 
 **How it shows.** A removed device attaches a file and purges the record. One device gets the file, and its peer does not. The owner accepts the purge. While the first device is locked, it counts one edit as local-only.
 Nothing is lost, and the count is right once it is unlocked.

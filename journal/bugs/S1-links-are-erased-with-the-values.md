@@ -18,6 +18,6 @@ It names an absent ancestor only if the changes on the way may have written one 
 **Not taken.** Naming a field's whole history in every edit would cost every edit bytes, and undo takes an edit's parents for the values to bring back. Keeping the keys of forgotten changes would leave
 hashes of a purged record's names outside the sealed data. Deducing the line, [as a hand-over does](W1-false-conflict-after-a-hand-over.md), would let a thief's purge of one value send it to the history.
 
-**Limits.** A device that erased while locked has no lines, and neither has one that has since left out about 1,500 more changes. The link is then only in the attic, and `contested` asks for `undo --paper`.
+**Limits.** A device that erased while locked has no lines, and neither has one that has since left out about 1,500 more changes. The link is then [deduced where that is safe](S1-a-locked-device-has-no-lines.md). Otherwise it is only in the attic, and `contested` asks for `undo --paper`.
 
 **Cost.** Up to 64 KiB in the store for each checkpoint, and one more pass over the history allowance when one is written or checked. Time was not measured. Nothing that is sent has a new form.

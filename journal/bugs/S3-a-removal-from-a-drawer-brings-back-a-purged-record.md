@@ -25,4 +25,4 @@ That suspends the phone, whose edit spoils the laptop's checkpoint. The purge ap
 `seen` now passes over the empty text, which no script saves.
 
 **Cost.** A checkpoint's header grows by about 130 bytes for each purged record, up to 4 KiB, under a new optional key that 49c67af ignores. It keeps when and by whom those purges were made, but nothing of the records.
-The held delete is listed under the device that wrote it, and may repeat a thief's purge; accepting it only moves the record to the trash. Time: not measured.
+The held delete is [listed under whoever may have purged](S1-a-thiefs-purge-is-held-as-the-owners-delete.md), and may repeat a thief's purge; accepting it only moves the record to the trash. Time: not measured.

@@ -1,0 +1,68 @@
+package replica_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"testing"
+
+	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/records"
+)
+
+// changeOften replaces a password more often than a snapshot remembers, and leaves a checkpoint to erase to.
+func (d *device) changeOften(path string) {
+	for i := range records.HistoryDepth + 2 {
+		d.edit(func(s *records.State) (records.Draft, error) {
+			return s.Put(d.vault.wall, rand.Reader, records.Change{Path: path, Set: map[string]string{"password": fmt.Sprint("new", i)}})
+		})
+	}
+	d.purge("leaked")
+	d.WriteCheckpoint()
+}
+
+func (d *device) conflictError() error {
+	state, err := d.Records()
+	d.vault.ok(err)
+	if _, conflicts, _ := state.Counts(); conflicts > 0 {
+		return fmt.Errorf("%d records are in conflict", conflicts)
+	}
+	return nil
+}
+
+func TestAValueThatItsAuthorReplacedLongAgoStaysReplaced(t *testing.T) {
+	t.Parallel()
+	tablet, _ := removeFromADrawer(t, func(laptop, _ *device) { laptop.changeOften("mail") })
+	if err := tablet.conflictError(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAValueThatAnotherReplacedLongAgoStaysReplaced(t *testing.T) {
+	t.Parallel()
+	// Pairing the phone is an act, which is never erased and shows what the laptop had seen.
+	tablet, _ := removeFromADrawerAfter(t, func(_, tablet *device) { tablet.put("bank") }, nil,
+		func(laptop, _ *device) { laptop.changeOften("bank") })
+	if err := tablet.conflictError(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAValueThatOnlyErasedEditsHadSeenStaysReplaced(t *testing.T) {
+	t.Parallel()
+	tablet, _ := removeFromADrawerAfter(t, nil, func(laptop, tablet *device) { tablet.put("bank"); meet(tablet, laptop) },
+		func(laptop, _ *device) { laptop.changeOften("bank") })
+	knownbug.Shows(t, "S1-a-locked-device-has-no-lines", tablet.conflictError())
+}
+
+func TestAValueThatWasNeverSeenStaysInConflictWithManyChanges(t *testing.T) {
+	t.Parallel()
+	tablet, _ := removeFromADrawerAfter(t, nil, func(_, tablet *device) {
+		tablet.edit(func(s *records.State) (records.Draft, error) {
+			return s.Put(tablet.vault.wall, rand.Reader, records.Change{Path: "mail", Set: map[string]string{"password": "apart"}})
+		})
+	},
+		func(laptop, _ *device) { laptop.changeOften("mail") })
+	if tablet.conflictError() == nil {
+		t.Error("the tablet's password is gone")
+	}
+}
