@@ -49,7 +49,7 @@ func TestAValueThatAnotherReplacedLongAgoStaysReplaced(t *testing.T) {
 
 func TestAValueThatOnlyErasedEditsHadSeenStaysReplaced(t *testing.T) {
 	t.Parallel()
-	tablet, _ := removeFromADrawerAfter(t, nil, func(laptop, tablet *device) { tablet.put("bank"); meet(tablet, laptop) },
+	tablet, _ := removeFromADrawerAfter(t, func(_, tablet *device) { tablet.put("bank") }, func(laptop, _ *device) { laptop.put("between") },
 		func(laptop, _ *device) { laptop.changeOften("bank") })
 	knownbug.Shows(t, "S1-a-locked-device-has-no-lines", tablet.conflictError())
 }

@@ -14,8 +14,8 @@ func removeFromADrawer(t *testing.T, purge func(laptop, phone *device)) (tablet,
 	return removeFromADrawerAfter(t, nil, nil, purge)
 }
 
-// removeFromADrawerAfter also takes what happens before all three last meet, and just after the phone is paired.
-func removeFromADrawerAfter(t *testing.T, first, paired func(laptop, tablet *device), purge func(laptop, phone *device)) (tablet, nas *device) {
+// removeFromADrawerAfter also takes what happens just before and just after all three last meet.
+func removeFromADrawerAfter(t *testing.T, first, apart func(laptop, tablet *device), purge func(laptop, phone *device)) (tablet, nas *device) {
 	v, all := newVault(t, 3)
 	laptop, nas, tablet := all[0], all[1], all[2]
 	laptop.put("leaked")
@@ -24,13 +24,13 @@ func removeFromADrawerAfter(t *testing.T, first, paired func(laptop, tablet *dev
 		first(laptop, tablet)
 	}
 	meet(all...)
+	if apart != nil {
+		apart(laptop, tablet)
+	}
 	nas.Lock()
 	phone, _ := laptop.welcome("phone")
 	meet(laptop, phone, nas)
 	meet(laptop, phone, nas)
-	if paired != nil {
-		paired(laptop, tablet)
-	}
 	phone.put("shop")
 	meet(laptop, phone, nas)
 	purge(laptop, phone)
