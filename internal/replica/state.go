@@ -82,6 +82,8 @@ type state struct {
 	Strangers []format.PublicKey `cbor:"91,keyasint,omitempty"`
 	// Doubted is when the latest week began in which strangers' deposits at an earlier address count.
 	Doubted int64 `cbor:"140,keyasint,omitempty"`
+	// FormerKeys are the link keys that the folder had before it was last paired again. The roster may not have them.
+	FormerKeys []format.PublicKey `cbor:"197,keyasint,omitempty"`
 	// Layout is stateLayout. Earlier layouts also used the keys 7, 12, 16 and 19 to 22.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }

@@ -30,7 +30,7 @@ func (r *Replica) NoteHead(box *Box, place crypt.Secret, slot *wire.Slot, m *Mai
 		r.state.Doubted = 0
 	}
 	switch {
-	case m == nil || m.Letter != nil || m.Sender != nil && !r.isUnheard(m.Key):
+	case m == nil || m.Letter != nil || m.Sender != nil && !r.isUnheard(m.Key) || m.Sender == nil && slices.Contains(r.state.FormerKeys, m.Key):
 		delete(box.Unmet, slot.ID())
 	case m.Sender == nil || noted:
 		if box.Unmet == nil {
@@ -47,6 +47,17 @@ func (r *Replica) NoteHead(box *Box, place crypt.Secret, slot *wire.Slot, m *Mai
 		r.out.StatusChanged = true
 		r.cfg.Observer.Unsaved(true)
 	}
+}
+
+// ownLinkKeys returns the latest link keys under which this folder may have written a slot.
+func (r *Replica) ownLinkKeys() []format.PublicKey {
+	keys, folder := slices.Clone(r.state.FormerKeys), r.roster.Folder(r.Self())
+	for _, m := range r.roster.Members {
+		if folder[m.ID] && m.ID != r.id {
+			keys = append(keys, m.LinkDH)
+		}
+	}
+	return append(keys[max(len(keys)-wire.MaxSlots, 0):], r.Self().LinkDH)
 }
 
 func (r *Replica) linkedPeer(key format.PublicKey) *Peer {
