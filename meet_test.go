@@ -5,10 +5,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/knownbug"
 )
 
 // strangers returns a phone, and a device that was recovered from a backup made before that was paired.
@@ -24,12 +26,7 @@ func strangers(t *testing.T, r keystead.Recovery) (c *community, phone, recovere
 	c.ok(laptop.Close())
 	c.reopen(phone)
 	c.sync(phone)
-
-	var err error
-	recovered, r.PaperKey, r.Name, r.Passphrase = c.blank(), c.paper, "new", passphrase
-	recovered.Vault, err = keystead.Recover(c.context(recovered), recovered.options, r, bytes.NewReader(backup))
-	c.ok(err)
-	return c, phone, recovered
+	return c, phone, c.recovered(backup, r)
 }
 
 // turn syncs a device in a new process, and reports whether it knows that it is behind.
@@ -89,4 +86,92 @@ func (c *community) wipeMailbox() {
 	mailbox.stop()
 	c.ok(os.RemoveAll(filepath.Join(mailbox.options.Dir, "boxes")))
 	c.run(mailbox)
+}
+
+// Slots are read in the order of their keys, which differ from vault to vault.
+func TestARemovedPhoneHearsOfItBeforeItMeetsARecoveredDevice(t *testing.T) {
+	for range 8 {
+		t.Run("", func(t *testing.T) {
+			c, phone, recovered := removedStranger(t, 1)
+			for range 3 {
+				c.turn(recovered)
+				c.reopen(phone)
+				_ = phone.Sync(c.context(phone)) // It fails once the phone has heard.
+			}
+			if isPaired(c.status(recovered), "phone") {
+				t.Fatal("the removed phone was taken for a peer")
+			}
+			if r, _ := phone.Get("bank"); r.Fields["password"] == "new" {
+				t.Fatal("the removed phone has the new password")
+			}
+		})
+	}
+}
+
+// With no mailbox, nothing that either device can reach has the removal.
+func TestARemovalThatDiedWithItsSignersKeepsAPhoneOut(t *testing.T) {
+	c, phone, recovered := removedStranger(t, 0)
+	recovered.Connect()
+	phone.Connect()
+	c.eventually("the owner is told that the phone has joined", func() bool {
+		return slices.ContainsFunc(recovered.Findings(), func(f keystead.Finding) bool {
+			return f.Kind == "membership" && slices.Contains(f.Devices, "phone")
+		})
+	})
+	c.eventually("the phone is in step", func() bool { r, _ := phone.Get("bank"); return r.Fields["password"] == "new" })
+	knownbug.Shows(t, "S4-a-removal-that-the-backup-lacks", errors.New("the removed phone has the new password"))
+}
+
+func TestAPhoneThatIsPairedAgainDoesNotWaitForItsEarlierKeys(t *testing.T) {
+	c, phone, recovered := strangers(t, keystead.Recovery{KeepOthers: true})
+	c.ok(recovered.RemoveDevice(c.status(recovered).Devices[0].ID))
+	c.turn(recovered)
+	_ = phone.Sync(c.context(phone)) // It hears that it is suspended.
+	c.ok(phone.Close())
+	recovered.Connect()
+	c.converge(recovered, c.pair(recovered, phone, "phone"))
+	c.turn(recovered)
+	if c.turn(phone) {
+		t.Fatal("the phone waits for itself")
+	}
+}
+
+func isPaired(s keystead.Status, name string) bool {
+	return slices.ContainsFunc(s.Devices, func(d keystead.Device) bool { return d.Name == name && d.State == "paired" })
+}
+
+// removedStranger returns a phone that was paired and removed after a backup, and a device that was recovered from that.
+func removedStranger(t *testing.T, mailboxes int) (c *community, phone, recovered *device) {
+	t.Parallel()
+	c = newCommunity(t, 1, mailboxes)
+	laptop := c.devices(1)[0]
+	c.set(laptop, "bank", "old")
+	backup := c.backupOf(laptop)
+	laptop.Connect()
+	phone = c.pair(laptop, c.blank(), "phone")
+	tablet := c.pair(laptop, c.blank(), "tablet")
+	c.converge(laptop, phone, tablet)
+	c.reopen(phone)
+	if mailboxes > 0 {
+		c.sync(phone)
+		c.reopen(phone)
+	}
+	devices := c.status(laptop).Devices
+	c.ok(laptop.RemoveDevice(devices[slices.IndexFunc(devices, func(d keystead.Device) bool { return d.Name == "phone" })].ID))
+	c.converge(laptop, tablet)
+	c.sync(laptop)
+	c.ok(laptop.Close())
+	c.ok(tablet.Close())
+	recovered = c.recovered(backup, keystead.Recovery{KeepOthers: true})
+	c.set(recovered, "bank", "new")
+	return c, phone, recovered
+}
+
+func (c *community) recovered(backup []byte, r keystead.Recovery) *device {
+	d := c.blank()
+	r.PaperKey, r.Name, r.Passphrase = c.paper, "new", passphrase
+	var err error
+	d.Vault, err = keystead.Recover(c.context(d), d.options, r, bytes.NewReader(backup))
+	c.ok(err)
+	return d
 }

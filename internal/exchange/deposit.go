@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 
@@ -27,7 +28,9 @@ type shelf struct {
 	roster              *membership.Roster // from which the key was last worked out
 
 	replies        []reply // for the next check-in
-	awaitedReplies int
+	awaitedReplies []wire.SlotID
+	// crowdedOut lists the removed devices for whose word the last check-in had no room. They call for no other.
+	crowdedOut []format.DeviceID
 	// turnedAway lists the keys that have had a dismissal as a reply, as of the roster turnedAwayBy.
 	turnedAway   []format.PublicKey
 	turnedAwayBy *membership.Roster
@@ -104,7 +107,32 @@ func (b *Mailbox) dismissed() []*membership.Member {
 
 // LacksDismissal reports whether word of a removal has yet to be left here.
 func (b *Mailbox) LacksDismissal() bool {
-	return slices.ContainsFunc(b.dismissed(), b.lacksDismissalOf)
+	return slices.ContainsFunc(b.dismissed(), func(m *membership.Member) bool {
+		return b.lacksDismissalOf(m) && !slices.Contains(b.crowdedOut, m.ID)
+	})
+}
+
+// addDismissals puts word of removals in a check-in, as far as the quota goes. The latest come first.
+func (b *Mailbox) addDismissals(request *wire.CheckIn) {
+	members, spare := b.dismissed(), b.Quota
+	removedAt := func(m *membership.Member) int64 { return m.Removals[0].Time }
+	slices.SortStableFunc(members, func(m, o *membership.Member) int { return cmp.Compare(removedAt(o), removedAt(m)) })
+	b.crowdedOut = nil
+	for _, m := range members {
+		part := wire.Part{ID: b.replyID(m.LinkDH)}
+		size := b.held[part.ID]
+		if b.lacksDismissalOf(m) {
+			part.Data = b.x.Dismissal(m.LinkDH, m.Removals)
+			size = len(part.Data)
+		}
+		if size > spare {
+			b.crowdedOut = append(b.crowdedOut, m.ID)
+			continue
+		}
+		if spare, request.Keep = spare-size, append(request.Keep, part.ID); part.Data != nil {
+			request.Upload = append(request.Upload, part)
+		}
+	}
 }
 
 // lacksDismissalOf takes no reply for word of a removal. One under the same ID may be from when m was only suspended.
@@ -160,14 +188,8 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 
 	read := b.Read(false, false)
 	request := &wire.CheckIn{Have: read.Have, Follows: read.Follows, Nonce: read.Nonce, Notify: w.Notify}
-	for _, m := range b.dismissed() {
-		id := b.replyID(m.LinkDH)
-		request.Keep = append(request.Keep, id)
-		if b.lacksDismissalOf(m) {
-			request.Upload = append(request.Upload, wire.Part{ID: id, Data: x.Dismissal(m.LinkDH, m.Removals)})
-		}
-	}
-	b.addReplies(request)
+	b.addDismissals(request)
+	b.addReplies(request, w.Plan)
 	b.listed = map[wire.PartID]bool{}
 	for _, p := range w.Plan.Parts {
 		if b.Held(p) == 0 && !slices.Contains(w.Due, p) {

@@ -55,15 +55,22 @@ func (b *Mailbox) TurnAway(head Head) {
 func (b *Mailbox) HasReplies() bool { return len(b.replies) > 0 }
 
 // addReplies puts the waiting replies in a check-in, and keeps those that are still of use until they expire.
-func (b *Mailbox) addReplies(request *wire.CheckIn) {
+// They get only what the quota has left beside the plan and word of removals, which would be sent again and again.
+func (b *Mailbox) addReplies(request *wire.CheckIn, plan *Plan) {
 	var readers []format.PublicKey
-	room := replyRoom
+	room, spare := replyRoom, b.Quota
+	for _, id := range request.Keep {
+		spare -= b.held[id]
+	}
 	for _, part := range request.Upload {
-		room -= len(part.Data)
+		room, spare = room-len(part.Data), spare+b.held[part.ID]-len(part.Data)
+	}
+	for _, p := range plan.Parts {
+		spare -= sealedSize(int(p.Size))
 	}
 	for _, r := range b.replies {
-		if id := b.replyID(r.to); len(r.envelope) <= room && !slices.Contains(request.Keep, id) {
-			room -= len(r.envelope)
+		if id := b.replyID(r.to); len(r.envelope) <= min(room, spare) && !slices.Contains(request.Keep, id) {
+			room, spare = room-len(r.envelope), spare-len(r.envelope)
 			readers, request.Upload = append(readers, r.to), append(request.Upload, wire.Part{ID: id, Data: r.envelope})
 		}
 	}
@@ -71,8 +78,8 @@ func (b *Mailbox) addReplies(request *wire.CheckIn) {
 	for _, key := range memory.RepliedTo {
 		id := b.replyID(key)
 		listed := slices.Contains(readers, key) || slices.Contains(request.Keep, id)
-		if b.held[id] > 0 && !b.knowsUs(key) && !listed && len(readers) < maxReplies {
-			readers = append(readers, key)
+		if b.held[id] > 0 && b.held[id] <= spare && !b.knowsUs(key) && !listed && len(readers) < maxReplies {
+			readers, spare = append(readers, key), spare-b.held[id]
 		}
 	}
 	for _, key := range readers {
@@ -103,19 +110,23 @@ func (b *Mailbox) FetchReply(a Answer, from wire.SlotID) *wire.FetchRange {
 	if slices.ContainsFunc(a.Slots, old) {
 		return b.FetchDismissal(from) // Version 1 left only that, and under another ID.
 	}
-	b.awaitedReplies++
+	b.awaitedReplies = append(b.awaitedReplies, from)
 	return &wire.FetchRange{Slot: from, Part: b.replyID(b.x.Self().LinkDH), Length: format.MaxItem}
 }
 
 // AwaitsReply reports whether FetchReply has yet to be answered.
-func (b *Mailbox) AwaitsReply() bool { return b.awaitedReplies > 0 }
+func (b *Mailbox) AwaitsReply() bool { return len(b.awaitedReplies) > 0 }
+
+// IsReply reports whether a part is one that FetchReply asks for.
+func (b *Mailbox) IsReply(part wire.PartID) bool { return part == b.replyID(b.x.Self().LinkDH) }
 
 // TakeReply reports whether a range answers FetchReply. Its data is then an envelope, if any.
 func (b *Mailbox) TakeReply(r *wire.Range) bool {
-	if !b.AwaitsReply() || r.Part != b.replyID(b.x.Self().LinkDH) {
+	i := slices.Index(b.awaitedReplies, r.Slot)
+	if i < 0 || !b.IsReply(r.Part) {
 		return false
 	}
-	b.awaitedReplies--
+	b.awaitedReplies = slices.Delete(b.awaitedReplies, i, i+1)
 	return true
 }
 

@@ -72,6 +72,7 @@ type Scheduler struct {
 	meetings              map[meeting]time.Duration
 
 	round
+	hearing
 	speaking
 	depositing
 	downloading
@@ -119,6 +120,7 @@ func (s *Scheduler) Flush() (Output, error) {
 	}
 	s.watchRoom()
 	s.watchRot()
+	s.meetWhenHeard()
 	s.speakUp()
 	if s.newRound {
 		s.startRound()

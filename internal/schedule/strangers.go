@@ -87,7 +87,7 @@ func (s *Scheduler) showCredentials(m mail) {
 		return
 	}
 	if envelope := s.x.DismissalOfDepositor(m.Mail); envelope != nil {
-		s.sendTo(m.contact, envelope)
+		s.afterMailboxes(m.link, func() { s.sendTo(m.contact, envelope) })
 	}
 }
 
@@ -98,7 +98,7 @@ func (s *Scheduler) takeCredentials(m mail, live bool, answer func(envelope []by
 	}
 	envelope := s.x.AnswerCredentials(m.Mail)
 	if envelope != nil && (!live || !s.jammed() && (m.Want != nil || s.mayMeet(meeting{m.link, m.Key, true}))) {
-		answer(envelope)
+		s.afterMailboxes(m.link, func() { answer(envelope) })
 	}
 	return envelope != nil
 }
@@ -152,7 +152,19 @@ func (s *Scheduler) takeReply(l *link, r *wire.Range) {
 		s.reject(l, err)
 		return
 	}
-	m, b := mail{opened, contact{link: l}}, l.box
+	m := mail{opened, contact{link: l}}
+	if m.Sender != nil || m.Letter == nil || m.Purpose == format.Dismissal {
+		s.readReply(m)
+		return
+	}
+	s.afterMailboxes(l, func() {
+		m.Sender = s.x.Roster().ByLinkKey(m.Key, format.DeviceID{}) // It may have become known meanwhile.
+		s.readReply(m)
+	})
+}
+
+func (s *Scheduler) readReply(m mail) {
+	b := m.link.box
 	reply := func(envelope []byte) {
 		b.Reply(m.Key, envelope)
 		s.sooner(&b.reviewAt, 0)
