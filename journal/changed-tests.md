@@ -657,7 +657,7 @@ A model that wrote none of these changes read them all. Where it doubted a test,
 
 | Change | Verdict |
 |---|---|
-| The fleet's `usable` waits 15 s for 5 | **Not as strict: a limit of a fault test was raised.** A restart that stalls for that long no longer fails a run. No promise sets a time for it, and the wait still counts in "Due to saved". It hides no loss or wrong value |
+| The fleet's `usable` waits 15 s for 5 | **Not as strict: a limit of a fault test was raised.** A restart that stalls for that long no longer fails a run. No promise sets a time for it, and the wait still counts in "Due to saved". It hides no loss or wrong value. It was put back to 5 s |
 | `overruled-removal-stands` has 20 seeds for 400 | **As a scenario it does not show its bug**, which took seeds 272 and 382. `TestOverrulingTwoThievesInEitherOrderBringsThisDeviceBack` does fail without the fix, and the 400 seeds pass |
 | The control of the planted upgrades no longer runs the library's tests | A chance failure there would pass for a catch. One bug rests on such a test, which was written for it |
 | A planted rule may be caught by any scenario, and a thief's by 2,000 seeds for 400 | Sound: a seed counts only if it passes without the bug. All 44 rules are on record as caught by their own scenarios. Fifteen excuses are gone |

@@ -16,7 +16,7 @@ Tests that are not about that limit now set `CloseWithin` to a minute. The progr
 | `wakeOffline`, in five tests of pushes | a wake had 4 s, after which it went on holding the folder | the minute of any other call. `TestAWakeReturnsAtItsDeadlineWhateverHangs` checks the deadline |
 | `TestDaemonStepsAsideAndReturnsLocked` | the daemon had 2 s to start | a minute |
 | `TestSyncThatAFailedWriteCutsShortSaysSo` | its fault came at the next commit, and a timer's commit before the round made the whole package panic | at the first commit that is online |
-| the fleet's `usable` | a device that took 5 s to restart had "refused an edit" | 15 s |
+| the fleet's `usable` | a device that took 5 s to restart had "refused an edit" | 15 s, then put back to 5 s, since it is a fault test's limit. A stall there still fails the run |
 | `TestAProxysIdleLimitIsLearnt` | three routes had 10 minutes to learn a limit of 100 s, and it failed 4 times in 400 with no stall | ten times the limit. The quiet hour that follows is unchanged |
 
 The last runs on a virtual clock. A close has the other routes pinged, so they may learn one after another, and six closes take just over 10 minutes.

@@ -95,7 +95,7 @@ func (d *device) makeEdits(ctx context.Context) {
 
 // usable returns the device's program at time t, or nil if it is not about to run.
 func (d *device) usable(ctx context.Context, t time.Duration) *session {
-	const restart = lastCall // Putting a disk back and opening it waits for the machine's own disk.
+	const restart = 5 * time.Second
 	if !d.log.wait(ctx, t) || d.plan.Down(d.log.now()) {
 		return nil
 	}

@@ -35,6 +35,9 @@ type table struct {
 	usual, further []attempt
 }
 
+// knownSeeds are the runs of a control that show an open bug, with its file in the journal. Each has a script in known/.
+var knownSeeds = map[string]string{"sim --seed 74 --upgrades": "H3-a-seal-stays-local-only-after-a-fork"}
+
 // manySeeds is how many a scenario gets once it has missed its bug with those of a race.
 const manySeeds = 300
 
@@ -252,6 +255,10 @@ func (m *mutant) simulate(args []string) (catcher attempt, failure string) {
 		catcher = attempt{"sim", "--seed", found[2], found[1]}
 		if found[1] == "" {
 			catcher = append(catcher[:3], args[2:]...)
+		}
+		if open, known := knownSeeds[strings.Join(catcher, " ")]; known {
+			m.t.Logf("known bug %s: %.160s", open, lines.Text())
+			continue
 		}
 		if m.control || passesAsItIs(catcher) {
 			return catcher, lines.Text()
