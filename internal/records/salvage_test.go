@@ -30,3 +30,22 @@ func TestAcceptedSalvageSparesAValueThatItNeverReplaced(t *testing.T) {
 	equal(t, "the other value is current", liveValues(a.State)[[3]string{"bank", "password", "concurrent"}], true)
 	equal(t, "conflicts", must(a.Get("bank")).Conflicts, []string{"password"})
 }
+
+// The value is replaced only once it has been salvaged. Had that come first, the old record's purge would spare it too.
+func TestSalvagedValueOfARecordMadeAnewSparesTheFirstRecord(t *testing.T) {
+	a, thief := pairOf(t)
+	a.set("bank", "password", "first record")
+	thief.receive(a.batches...)
+	thief.purge("bank")
+	thief.compact() // This frees the family, so the new record is a twin of the first.
+	for i := range HistoryDepth + 3 {
+		thief.set("bank", "password", fmt.Sprint(i))
+	}
+	last := thief.batches[len(thief.batches)-1]
+	thief.compact()
+	// The snapshot has forgotten the oldest values, so the line of the last one breaks.
+	a.Salvage(thief.State, everything, func(o Origin) bool { return o == last.Origin })
+	thief.set("bank", "password", "later")
+	a.receive(thief.batches[len(thief.batches)-1])
+	equal(t, "the first record's value is current", liveValues(a.State)[[3]string{"bank", "password", "first record"}], true)
+}

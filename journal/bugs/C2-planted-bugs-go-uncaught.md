@@ -47,3 +47,16 @@ At 733aa7c all 297 bugs were caught and the three controls passed, in 112 minute
 Three bugs moved to tables that Go tests may catch.
 
 **Cost.** None in the product.
+
+## Two more, at a5a4ead
+
+CI's run missed two bugs. Neither is harmless, and each now has a Go test that fails with it by construction.
+
+| Planted bug | Why its scenario passed | Caught by |
+|---|---|---|
+| broken line leads to another record | a value that was already replaced is guessed only over a record that was never purged (`mayGuess`, 644785e). With both rules out, the scenario fails in 8 seeds of 8 | `internal/records/salvage_test.go`, where the value is salvaged first and replaced later |
+| removal ahead of its admission implies no row | the scenario no longer reaches the rule: in 40 seeds, no device came to that try with a removal of a device unknown to it. Which change did that was not traced | `internal/replica/retired_test.go`, where a sleeper is given the removals alone |
+
+A wrong guess about the second: that the try which counts void removals stood in for it. With both out, the scenario still passed 8 seeds.
+
+**Changed tests.** The second was `removal-ahead-of-admission` in `rules`, and has moved to `plantedInReplica`. Both scenarios stay as tests.

@@ -31,6 +31,5 @@ var rules = []struct{ scenario, file, old, new string }{
 	{"split-at-a-new-address", "schedule/deposit.go", "		s.showNewSlots()\n", ""},
 	{"removed-after-a-reply-in-turns", "exchange/deposit.go", " || slices.Contains(b.memory().RepliedTo, m.LinkDH)\n", "\n"},
 	{"unanswered-reads", "exchange/mailbox.go", "	b.releaseAwaited()\n", ""},
-	{"removal-ahead-of-admission", "replica/retired.go", "return len(all) > len(ofMembers) &&", "return false &&"},
 	{"receipt-survives-crash", "schedule/deposit.go", "		write.Receipts = s.receipts()\n", ""},
 }

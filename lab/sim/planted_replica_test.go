@@ -10,6 +10,7 @@ var plantedInReplica = []bug{
 	{"overruling takes in the thief's later acts", "replica/overrule.go", "if !found {", "if found = false; !found {"},
 	{"any paper key overrules", "replica/overrule.go", "case w.id != r.roster.Paper.ID:", "case false:"},
 
+	{"removal ahead of its admission implies no row", "replica/retired.go", "return len(all) > len(ofMembers) &&", "return false &&"},
 	{"crossed removals keep a known address", "replica/upkeep.go", "\t\tr.moveOn()\n", ""},
 	{"locked signer's acts unbounded", "replica/allowance.go", "used+ActSize(rev) > allowed {", "used > allowed && false {"},
 	{"backup's signature unchecked", "replica/backup_signature.go", "if !r.Self().LinkSign.Signed(sum, signature.Sig) {", "if sum == (format.Hash{}) {"},
