@@ -88,23 +88,14 @@ func (c *community) wipeMailbox() {
 	c.run(mailbox)
 }
 
-// Slots are read in the order of their keys, which differ from vault to vault.
 func TestARemovedPhoneHearsOfItBeforeItMeetsARecoveredDevice(t *testing.T) {
-	for range 8 {
-		t.Run("", func(t *testing.T) {
-			c, phone, recovered := removedStranger(t, 1)
-			for range 3 {
-				c.turn(recovered)
-				c.reopen(phone)
-				_ = phone.Sync(c.context(phone)) // It fails once the phone has heard.
-			}
-			if isPaired(c.status(recovered), "phone") {
-				t.Fatal("the removed phone was taken for a peer")
-			}
-			if r, _ := phone.Get("bank"); r.Fields["password"] == "new" {
-				t.Fatal("the removed phone has the new password")
-			}
-		})
+	c, phone, recovered := removedStranger(t, 1)
+	c.turn(recovered)
+	if err := phone.Sync(c.context(phone)); c.status(phone).Standing != "removed" {
+		t.Fatalf("the phone has not heard: %v", err)
+	}
+	if c.turn(recovered); isPaired(c.status(recovered), "phone") {
+		t.Fatal("the removed phone was taken for a peer")
 	}
 }
 

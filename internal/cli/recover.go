@@ -84,6 +84,9 @@ func (a *app) recoverCmd() *cobra.Command {
 		a.say("recovered the vault as %q", r.Name)
 		if keepOthers {
 			a.say("The other devices are still paired; run `keystead sync` to tell them.")
+			if backup != "" {
+				a.say("Devices that were paired after the backup will join too, even some that you have since removed. Check `keystead devices` after each sync, and remove those again.")
+			}
 		} else {
 			a.say("Every other device is removed. Run `keystead sync`, then pair those you still have with `keystead invite`.")
 		}

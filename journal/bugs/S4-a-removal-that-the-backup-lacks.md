@@ -6,7 +6,7 @@ State: open
 
 **How it shows.** A laptop makes a backup, pairs a phone, removes it, and dies. The owner runs `recover --backup --keep-others`. If the phone has not heard of its removal,
 the two meet, and the phone reads what is written on the new device. That lasts until a device that has the removal reaches either, or the owner removes the phone again.
-The new device reports that the laptop paired the phone, and names the command that removes it. Plain `recover --backup` leaves the phone out.
+`recover` warns of this, and the new device gives a notice that the laptop paired the phone. Plain `recover --backup` leaves the phone out.
 
 **Cause.** All that the new device can read is the same as if the phone had never been removed, and then the two must meet ([W2](W2-strangers-never-meet.md)).
 P48 speaks only of a device that has heard. With a mailbox, [an honest program hears first](S4-word-of-a-removal-is-dropped.md) for as long as the word waits there.

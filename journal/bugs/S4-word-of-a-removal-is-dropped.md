@@ -12,6 +12,7 @@ And a device answered a stranger at once, while other slots and mailboxes were s
 **Fix.** Replies are awaited by slot, and those that come unasked are left out. `internal/schedule/hearing.go` puts off showing credentials live, answering them, and reading an answer,
 until each working mailbox has shown its slots and their replies. The steps are dropped if the device is by then no longer paired.
 
-**Test.** `TestARemovedPhoneHearsOfItBeforeItMeetsARecoveredDevice`. No test forces the order of two mailboxes.
+**Tests.** `TestAReplyThatComesTwiceCrowdsOutNoOther` failed before. `TestARemovedPhoneHearsOfItBeforeItMeetsARecoveredDevice` walks the whole path, but passed before too,
+since its dismissal also comes unasked. No test forces the order of two mailboxes, or of a relay and a mailbox.
 
 **Cost and limits.** A silent mailbox delays a meeting by a few seconds (not measured), after which it goes ahead. [What is left](S4-a-removal-that-the-backup-lacks.md).
