@@ -20,6 +20,7 @@ State: open
 - A device of 49c67af that descends from a recovery stays a stranger to an upgraded one that has never heard of the recovered folder. That ends when either meets an upgraded device that knows both, or on its upgrade. Meanwhile `sync` fails.
   The test is `TestAChainOfTheLastReleaseMayEndAtARecovery`.
 - If the removal was signed after the dozen new keys, its signer cannot be checked either, and only a live link tells the removed device. With renewals alone that was always so. The test is `TestADismissalReachesBackOverALongChainToItsSigner`.
+  With a recovery among them it is a regression from c71e8c6, as a model tester of the fix showed on the real programs (`removal-after-a-recovery-is-never-told`). The test has only the form with renewals.
 
 **Tried, and taken out.** A recovery listed the removals that had left its folder paired, and counted without its past wherever no other was stored. That let the device of 49c67af in.
 It also let a thief in without his past, at a device that had not heard of his removal. He removed the owner's phone there, and the paper key could not undo that, since nothing tied him to the keys that the phone had removed.

@@ -8,48 +8,66 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 
 ## Open
 
-- [Some planted bugs are no longer caught](C2-planted-bugs-go-uncaught.md)
-- [H1. A part that is larger than its peer's share never fits beside an absent peer](H1-a-large-part-never-fits-beside-an-absent-peer.md)
+- [Six faults that the manual had filed as limits](C3-faults-that-were-filed-as-limits.md)
+- [A restored device whose new edits pass the quota never agrees by mailbox](H1-a-branch-larger-than-the-quota-stalls.md)
+- [Edits stay local-only while locked devices take turns](H1-edits-stay-local-only-in-turns.md)
+- [A locked device calls a removed device's purged attachment local-only](H3-a-locked-device-calls-a-purged-attachment-local-only.md)
+- [A lost attachment that was removed is still "to come" while a device is away](H3-a-removed-attachment-waits-for-an-absent-device.md)
+- [After a forked upgrade, a device goes on showing one edit as local-only](H3-a-seal-stays-local-only-after-a-fork.md)
+- [A chain that was cut short of a recovery's past proved nothing](H4-a-chain-is-cut-short-at-a-recovery.md)
 - [A newcomer never learns that it is suspended, if the removed device is far back in its chain](H4-newcomer-cannot-check-a-distant-dismissal.md)
 - [On very slow paths, agreement is sometimes late](H5-late-on-slow-paths.md)
 - [When thousands of devices return at once, some miss the deadlines](H8-crowds-miss-the-deadlines.md)
+- [A guess that a checkpoint has kept can move a concurrent password into the history](L4-a-kept-guess-ends-a-concurrent-value.md)
 - [A value stays held if only the third revision that carries it comes to apply](L4-third-held-copy.md)
-- [A later seal of version 1 takes a value that was purged with `--now` to the attic](L5-a-later-seal-takes-final-bytes-to-the-attic.md)
-- [A rotted spine stops a device that must look inside it](L7-a-rotted-spine-beside-a-lagging-peer.md)
-- [A restored device with no peer does not show an edit that it has taken back](S1-a-restored-device-hides-a-given-up-edit.md)
+- [A restore that is made on 49c67af is lost to a purge that crosses it](L8-a-restore-on-the-last-release-is-lost-to-a-purge.md)
+- [A fast clock on the remover applies a thief's edits](S1-a-fast-remover-applies-a-thiefs-edits.md)
+- [A replaced value returns from a drawer, after a locked device has erased](S1-a-locked-device-has-no-lines.md)
+- [A machine that the thief has removed with a later date can edit until some device is unlocked](S1-a-postdated-removal-waits-for-an-unlock.md)
 - [S1. What a device erased too early does not always come back whole](S1-after-erasing-too-early.md)
-- [While a hole is open, two devices with one head show different records](S1-holes-are-salvaged-from-different-snapshots.md)
-- [Salvaging moves a concurrent password into the history, where it should be a conflict](S1-salvaging-ends-a-concurrent-value.md)
-- [A purge of version 1 is dropped when only a spoilt checkpoint had read its seal](S3-a-purge-in-a-lost-seal-is-dropped.md)
+- [The paper key leaves a thief's victim out, if the stolen device had paired its first remover](S2-a-first-remover-that-the-stolen-device-paired.md)
+- [A thief can imitate a backup that descends from the device he stole](S2-a-thief-imitates-the-backup-of-his-own-line.md)
+- [A device on 49c67af misreads two kinds of removal](S2-the-last-release-misreads-two-kinds-of-removal.md)
+- [Five things that chains of keys and overrulings leave](S2-what-chains-of-keys-and-overrulings-leave.md)
 - [What a thief wrote after an unreadable edit stays on disk, though it is purged](S3-edits-after-a-rubbish-key-stay-on-disk.md)
 - [Erasing still waits for a device's only peer, or for the key of a snapshot](S3-erasing-waits-for-a-peer-or-a-key.md)
-- [Pairing again drops an erased purge, if 49c67af began it or gave up edits](S3-pairing-again-drops-a-purge-of-the-last-release.md)
-- [A purged record returns when its folder is paired again and cannot prove the purge](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md)
-- [No purge is erased while a device has part of an absent device's large edit](S3-part-of-an-edit-stops-erasing.md)
-- [Part of a large edit that comes inside a checkpoint shows with no warning](W-a-checkpoint-brings-part-of-an-edit.md)
+- [A removed phone meets a device that was recovered from an earlier backup](S4-a-removal-that-the-backup-lacks.md)
+- [A checkpoint that 49c67af writes can have part of a large edit](W-a-checkpoint-of-the-last-release-has-part-of-an-edit.md)
+- [A device that was paired before a restore was noticed passes for the refill](W-a-newcomer-from-before-the-alarm-refills.md)
+- [A newcomer that hears of its sponsor's removal also says that it erased too early](W-a-removed-newcomer-says-that-it-erased-too-early.md)
 - [Renewing a disk that was put back suspends a device that no third one has heard of](W-a-renewed-disk-suspends-its-only-peer.md)
 - [Renewing a disk that was put back, before it has synced, suspends the devices paired since](W-renewal-of-an-unnoticed-restore-suspends-others.md)
-- [`sync` exits 0 with an old password, on the word of a further mailbox that a peer has left](W2-a-mailbox-that-a-peer-has-left-vouches.md)
+- [Two paired strangers never meet if each has a very long chain](W2-two-very-long-chains-never-meet.md)
 - [An honest server can be blamed](W4-honest-server-is-blamed.md)
 - [A slow clock lets the earlier of two recoveries win](W5-slow-clock-voids-the-later-recovery.md)
 - [A slow clock on the remover turns a synced password into a held one](W5-slow-remover-holds-a-synced-edit.md)
 - [`undo --since` passes over an edit that this device made while its own clock was slow](W5-undo-since-misses-an-edit-under-a-slow-clock.md)
-- [After two removals in a vault from version 1, a recovered device disagrees with the replay](W6-a-recovered-device-disagrees-with-the-replay.md)
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
+- [What fixed bugs have left](remainders-of-fixed-bugs.md)
 
 ## Fixed
 
 - [C1. `doctor` fails a peer that is about to answer](C1-doctor-judges-a-busy-peer-too-soon.md)
 - [C1. Two server tests fail on a busy machine](C1-server-tests-on-a-busy-machine.md)
+- [C1. `sync` gave up on mailboxes whose disk was busy](C1-sync-gives-up-on-a-busy-disk.md)
+- [C1. Tests that a stall of the disk failed](C1-tests-under-a-stall.md)
 - [C1. Three tests failed once each on a busy machine](C1-three-tests-fail-in-a-stall.md)
+- [A stolen device stores its puppet's removal on a removed device's word](C2-a-stolen-device-stores-its-puppets-removal.md)
 - [Excuses in the checks hide faults](C2-excuses-hide-faults.md)
+- [Some planted bugs were no longer caught](C2-planted-bugs-go-uncaught.md)
 - [The simulator failed right behaviour in two kinds of tangle](C2-the-model-misjudges-two-tangles.md)
+- [C3. The manual contradicts itself](C3-the-manual-contradicts-itself.md)
 - [The wait for an attachment that was lost before the upgrade never ended](H-lost-attachment-of-a-seal.md)
+- [Word of removals that outgrew the quota was written for ever](H-word-of-removals-outgrows-the-quota.md)
+- [H1. A part that was larger than its peer's share never fitted beside an absent peer](H1-a-large-part-never-fits-beside-an-absent-peer.md)
 - [H1. An absent device takes all the room in each deposit](H1-absent-device-starves-the-others.md)
+- [An attachment or a snapshot did not arrive while devices only took turns](H1-attachments-stall-in-turns.md)
 - [A restored device that only took turns was refilled late, or not for a week](H1-restored-device-is-not-refilled-in-turns.md)
 - [H1. Small attachments take many syncs](H1-small-attachments-take-many-syncs.md)
 - [H2. A mailbox that refused or lost a deposit does not get it again](H2-a-deposit-is-believed-unserved.md)
+- [`attachment rm` did not end the wait for a lost file when devices took turns](H3-a-peers-lack-is-forgotten-between-turns.md)
+- [Edits stayed local-only beside a locked peer that used a false checkpoint](H3-local-only-beside-a-locked-peer-and-a-lie.md)
 - [H3. The wait before erasing keeps a lost attachment's edit local-only](H3-lost-attachment-stays-local-only-again.md)
 - [H3. The list of wanted chunks stops at 64](H3-wanted-chunks-stop-at-64.md)
 - [Devices pass the idle budget in the second hour after a sponsor has gone](H4-chatter-after-a-gone-sponsor.md)
@@ -58,10 +76,12 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [H4. A restored device waits for ever between turns](H4-restored-device-is-never-released.md)
 - [H4. A newcomer waits more than an hour for a sponsor that has gone](H4-sponsors-hour-is-put-off.md)
 - [H4. Waits with no end](H4-waits-with-no-end.md)
+- [A device that was behind rewrote its slot without end after its clock went back](H5-a-slow-clock-rewrites-a-slot-without-end.md)
 - [After a kill, `sync` could exit 4 beside a peer that was online](H5-a-transfer-waits-for-a-killed-process.md)
 - [After a tangled history, an edit is still shown as local-only when all devices agree](H5-an-edit-stays-local-only.md)
 - [Devices stop asking a silent relay, and miss that it has resumed](H5-devices-stop-asking.md)
 - [Two devices that reach different servers of the list do not meet](H5-firewall-hides-shared-servers.md)
+- [H5. A device's own edit, or its proof against a mailbox, was not deposited for ten seconds](H5-own-edit-waits-for-another-author.md)
 - [On a slow link a password waits behind many small attachments](H5-password-waits-behind-small-attachments.md)
 - [A direct link to a restarted peer stays "up" while a relay is](H5-restarted-peer-is-not-found.md)
 - [One slow handshake slows every later failover on that connection](H5-slow-handshake-slows-later-failover.md)
@@ -75,6 +95,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [What the paper key or an earlier identity had signed woke nobody](H7-other-signers-news-is-not-pushed.md)
 - [Pushes that were owed were not sent, or were given up on](H7-pushes-are-not-sent.md)
 - [`import` refused Keystead's own export](L1-export-does-not-read-back.md)
+- [L1. `export` wrote a file that `import` refused](L1-export-writes-what-import-refuses.md)
 - [One large erasure made every store, and its backups, "damaged"](L1-large-erasure-ruins-every-store.md)
 - [L1. An export of over 1 GiB did not import](L1-large-export-needs-an-option.md)
 - [Peers refused the seals of a large upgrade, and so all that followed](L1-large-upgrade-is-refused.md)
@@ -82,8 +103,10 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Other things that could be written and not read](L1-stored-and-sent.md)
 - [L2. A checkpoint drops an edit that it never read](L2-key-ahead-of-its-history.md)
 - [L2. A locked device erases the last copy of a given-up edit](L2-timer-erases-a-last-copy.md)
+- [A folder that was paired again vouched for itself](L3-a-folder-paired-again-vouches-for-itself.md)
 - [Beside a lost attachment, "synced" was wrong both ways](L3-a-gap-passes-for-an-acknowledgement.md)
 - [A seal was deposited without its edits, and others then waited for them without end](L3-a-seal-is-deposited-without-its-edits.md)
+- [An attachment was taken for lost while a silent device had it](L3-a-silent-holders-attachment-is-taken-for-lost.md)
 - [An absent device's attachment was taken for lost](L3-an-absent-devices-attachment-is-taken-for-lost.md)
 - [An edit was called synced because its author was a peer](L3-author-taken-to-hold-its-edit.md)
 - [L3. A joining peer confirms an edit](L3-joining-peer-confirms-an-edit.md)
@@ -91,6 +114,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Accepting held edits replaced the wrong values, at a quadratic cost](L4-accept-replaces-too-much.md)
 - [`held discard` erased the owner's own password](L4-discard-destroys-a-twin.md)
 - [Accepting a salvaged value can move one that it never replaced into the history](L4-salvaged-value-with-a-broken-line.md)
+- [A later seal of version 1 took a value that was purged with `--now` to the attic](L5-a-later-seal-takes-final-bytes-to-the-attic.md)
 - [Two crossed purges, one of them final, gave back half a record](L5-crossed-purge-gives-half-a-record.md)
 - [A `purge --now` that failed spoilt the undoing of later purges](L5-failed-purge-now-takes-the-floor.md)
 - [A value purged with `--now` can stay in the attic, inside a peer's snapshot](L5-final-bytes-reach-the-attic.md)
@@ -110,9 +134,12 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Pairing a folder again put its only copy out of reach](L6-pairing-again-hides-the-only-copy.md)
 - [A copy of an open folder that lacks `vault.tail` looks whole](L7-a-copy-without-its-tail-looks-whole.md)
 - [A damaged attachment is not fetched again from a peer](L7-a-rotted-chunk-is-not-fetched-again.md)
+- [A rotted spine stops a device that must look inside it](L7-a-rotted-spine-beside-a-lagging-peer.md)
+- [A snapshot that rotted before any peer had it was never replaced](L7-an-unshared-snapshot-rots.md)
 - [One flipped bit went unnoticed, and a save then destroyed records](L7-damage-spreads.md)
 - [`doctor` and `status --check` passed a store that `backup` refused](L7-doctor-misses-a-rotted-chunk.md)
 - [A failed flush of a meta page, and then a power cut, damaged the store](L7-failed-flush-then-power-cut.md)
+- [One rotted bit in a spine kept the vault from opening](L7-rot-in-a-block-that-a-start-reads.md)
 - [A slow copy of an open folder lacked records, and said nothing](L7-slow-copy.md)
 - [`resolve` and `purge` acted on values that arrived while they asked](L8-command-acts-on-what-it-never-showed.md)
 - [`trash empty` erases a record that another device has restored](L8-emptied-trash-wipes-a-restored-record.md)
@@ -128,13 +155,25 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Allowing for a remover's slow clock applied a thief's edits](S1-a-measured-clock-applies-a-thiefs-edits.md)
 - [A thief kept his own machine's edits in time by removing it with a later date](S1-a-postdated-removal-arrives-late.md)
 - [Renewing a disk that was put back applied a thief's edit](S1-a-renewed-disk-sets-aside-its-own-removal.md)
+- [A restored device with no peer does not show an edit that it has taken back](S1-a-restored-device-hides-a-given-up-edit.md)
+- [A thief who removed other devices could still have history erased at once](S1-a-thief-removes-an-edits-author.md)
+- [A thief's purge was listed as a delete by the owner's own device](S1-a-thiefs-purge-is-held-as-the-owners-delete.md)
+- [An approval left a renewed device's earlier edits held](S1-an-approval-leaves-edits-of-earlier-keys-held.md)
+- [While a hole is open, two devices with one head show different records](S1-holes-are-salvaged-from-different-snapshots.md)
+- [A copy from a spoilt snapshot ended too few older values, or too many](S1-links-are-erased-with-the-values.md)
 - [S1. A removed device's later edits apply](S1-removed-device-edits-apply.md)
+- [Salvaging moves a concurrent password into the history, where it should be a conflict](S1-salvaging-ends-a-concurrent-value.md)
 - [`undo --paper` took back what was erased too early, and said that it had found nothing](S1-taking-back-reports-failure.md)
 - [S1. Three histories with holes failed after the fixes](S1-tangles-after-the-new-rule.md)
+- [A removal with the paper key ignored the remover's measured lead](S1-the-paper-key-has-no-clock.md)
 - [One use of the paper key with a fast clock let later thieves' edits apply](S1-the-paper-key-inherits-a-fast-clock.md)
 - [A removal that reached a recovered device silenced that device's own](S2-a-carried-removal-silences-the-owner.md)
 - [A thief's copy of the old keys undid the owner's recovery](S2-a-copy-undoes-the-owners-recovery.md)
 - [Removing or renewing a device undoes its latest acts, once it has signed over 448](S2-a-cut-lists-only-the-oldest-acts.md)
+- [A device that had changed its keys was judged by part of its chain](S2-a-device-is-judged-by-part-of-its-chain.md)
+- [A wrong clock lets a stolen device's recovery outlive its removal](S2-a-recovery-outlives-a-removal-by-its-clock.md)
+- [A thief could remove a device unannounced, by marking the removal as a repeat](S2-a-removal-passes-for-a-repeat.md)
+- [A device that the thief's machine has removed lets an overruled removal stand](S2-a-removed-remover-lets-an-overruled-removal-stand.md)
 - [A renewed disk approved a thief's machine by itself](S2-a-renewal-approves-a-thiefs-machine.md)
 - [A thief's renewal ended the alarm about his recovered device](S2-a-renewal-ends-the-outlived-alarm.md)
 - [A removed device was not told if its remover had taken new keys](S2-a-renewed-remover-leaves-no-word.md)
@@ -154,34 +193,54 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [The paper key left a thief's victim out, on a device that had removed him second](S2-the-paper-key-on-a-second-remover.md)
 - [A thief's purge left no trace](S2-thiefs-purge-leaves-no-trace.md)
 - [Part of a forked author's edit stopped erasing for good](S3-a-forked-authors-cut-edit-stops-erasing.md)
+- [A purge of version 1 was dropped when only a spoilt checkpoint had read its seal](S3-a-purge-in-a-lost-seal-is-dropped.md)
+- [A purged record returned after a removal from a device that was far behind](S3-a-removal-from-a-drawer-brings-back-a-purged-record.md)
 - [A thief's rubbish key stops all erasing, even after his removal](S3-a-rubbish-key-stops-erasing.md)
 - [An absent device's half-sent attachment stopped all erasing](S3-an-unsent-attachment-stops-erasing.md)
 - [S3. Two purges that cross are never erased](S3-crossed-purges-are-never-erased.md)
 - [Erasing waited without limit for what an absent peer had not sent](S3-erasing-waits-for-an-absent-peer.md)
 - [S3. Holes and a dead peer stop all erasing](S3-holes-and-a-dead-peer.md)
 - [Past 16,384 chunks of attachments, no purge is ever erased](S3-merged-attachments-end-all-erasing.md)
+- [Pairing again dropped an erased purge, if 49c67af began it or gave up edits](S3-pairing-again-drops-a-purge-of-the-last-release.md)
+- [A purged record returned when its folder was paired again and could not prove the purge](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md)
 - [A purge that a folder had erased was dropped when it was paired again](S3-pairing-again-drops-an-erased-purge.md)
 - [A purged record of version 1 returned when its folder was paired with an older vault](S3-pairing-again-drops-the-purge-of-an-old-record.md)
 - [Pairing again held a purge that nobody had made](S3-pairing-again-invents-a-purge.md)
+- [No purge was erased while a device had part of an absent device's large edit](S3-part-of-an-edit-stops-erasing.md)
 - [A purge on a full phone was never erased](S3-purge-on-full-phone-is-never-erased.md)
 - [S3 and W6. A checkpoint of an upgraded vault forgets what was ended](S3-purged-old-value-returns-held.md)
 - [S3. A purged password came back as held when edits were taken back from the attic](S3-purged-value-returns-from-the-attic.md)
+- [A bundle gave a removed device the vault's current address](S4-a-bundle-gives-a-stranger-the-address.md)
 - [Secrets stayed open, on the screen or on the disk](S4-secrets-exposed.md)
+- [Word of a removal was dropped, and the removed phone met a recovered device](S4-word-of-a-removal-is-dropped.md)
 - [One address could fill a mailbox, or use up a device's knocks](S5-one-address-denies-service.md)
+- [Part of a large edit that came inside a checkpoint showed with no warning](W-a-checkpoint-brings-part-of-an-edit.md)
 - [A device that was behind called every record local-only](W-a-device-that-is-behind-calls-all-local-only.md)
 - [Part of a large edit showed with no alarm after its author's chain forked](W-a-forked-author-shows-part-of-an-edit.md)
 - [A peer showed part of a very large edit](W-a-peer-shows-part-of-a-large-edit.md)
+- [A device raised `removed` for a suspension that the same letter ended](W-an-alarm-for-a-suspension-that-had-ended.md)
+- [`Changed` did not name a record that had moved aside](W-changed-omits-a-renamed-record.md)
+- [A restored device took a newcomer for its refill](W-newcomer-refills-a-restored-sponsor.md)
+- [A recovery held the edits that its folder had yet to hand over](W-recovery-before-the-hand-over.md)
 - [`recover --keep-others` on a restored folder suspended the devices paired since](W-recovery-of-a-restored-folder-suspends-others.md)
 - [The alarm `cut-edit` was missing beside a held rest, and stayed after a whole edit](W-the-alarm-for-a-cut-edit-went-by-what-was-stored.md)
+- [A missing passphrase file exited 1, and `export` did not name a loss](W-two-broken-promises-of-commands.md)
 - [A lost copy of an attachment hid the good one](W1-equal-attachment-hides-a-good-one.md)
 - [A hand-over of more than ten erased edits of one field left a false conflict](W1-false-conflict-after-a-hand-over.md)
 - [`get` printed an old password with no warning when two records claimed its path](W1-two-records-claim-one-path.md)
+- [A device that was paired again waited for its own earlier keys](W2-a-device-waits-for-its-earlier-keys.md)
 - [`sync` exited 0 with an old password, on the word of a mailbox that no peer uses](W2-a-further-mailbox-vouches-for-nothing.md)
+- [`sync` exited 0 with an old password, on the word of a further mailbox that a peer had left](W2-a-mailbox-that-a-peer-has-left-vouches.md)
+- [After a removal, `sync` exited 0 on the word of mailboxes that no peer had heard of](W2-a-moved-vault-vouches-for-peers-that-stayed.md)
+- [A newcomer's `sync` exited 0 beside a deposit that it could not open](W2-a-newcomer-ignores-a-deposit-it-cannot-open.md)
 - [A disk that was put back can show an old password with no sign](W2-a-restored-disk-lags-with-no-sign.md)
 - [A peer that lagged was looked for on servers that it did not use](W2-lagging-peer-is-looked-for-elsewhere.md)
+- [Large heads filled a mailbox's box for good](W2-large-heads-fill-the-box.md)
 - [W2. A deposit of version 1 is dropped if an attachment did not fit](W2-old-deposit-with-a-large-attachment.md)
+- [Two paired devices that did not know each other never met](W2-strangers-never-meet.md)
 - [`sync` could end between a direct link's start and its first answer](W2-sync-ends-before-a-links-first-answer.md)
 - [W2. `sync` exits 0 on a device that is behind](W2-sync-exits-0-while-behind.md)
+- [`sync` exited 0 with an old password after a second removal, or on a list of relays](W2-sync-misjudges-where-peers-deposit.md)
 - [A new key's edition does not reach a peer if it has the old key's serial](W2-two-keys-sign-one-serial.md)
 - [A password that had outlived a purge was erased by the next `set`](W3-survivor-of-a-purge-has-no-history.md)
 - [`undo` merged two records, trashed a live one, or left a deleted one at its path](W3-undo-does-not-check-its-result.md)
@@ -192,6 +251,8 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Two undos in a row left a path to the record's rival](W3-undo-step-by-step-gives-a-path-to-a-rival.md)
 - [`undo` of one device's restore took back another's too](W3-undo-trashes-a-record-restored-twice.md)
 - [`undo` of a delete and a restore put the record in the trash](W3-undo-trashes-a-record-that-beat-a-delete.md)
+- [A device announced its own recovery as contested](W4-a-device-announces-its-own-recovery.md)
+- [A removed copy of a stolen device says that it erased too early](W4-a-removed-copy-says-that-it-erased-too-early.md)
 - [A device recovered from a removed device's backup raises `disputed` without cause](W4-false-disputed-after-a-rescue.md)
 - [W4. A device takes its own deposit for a copy's](W4-own-deposit-raises-restored.md)
 - [Reading an old copy of a folder made the live one raise `restored`, and then hid a rollback](W4-reading-a-copy-marks-the-live-folder.md)
@@ -199,9 +260,12 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [W4. A locked device does not warn of a held edit that was given up](W4-settle-covers-a-given-up-edit.md)
 - [A mailbox that shows online devices different boxes is not found out](W4-split-of-online-devices-is-unproved.md)
 - [Two recoveries raise an alarm about the paper key that nothing ends](W4-two-recoveries-accuse-the-paper-key.md)
+- [A step back of a device's own clock was taken for its peers' error](W5-a-slip-of-the-own-clock-spoils-skews.md)
 - [`undo --since` went by the author's clock, even if that was known to be wrong](W5-undo-since-trusts-a-wrong-clock.md)
 - [A locked device did not warn of held values of version 1](W6-a-locked-device-does-not-warn-of-old-held-values.md)
+- [After two removals in a vault from version 1, a recovered device disagrees with the replay](W6-a-recovered-device-disagrees-with-the-replay.md)
 - [The simulator failed a folder of version 1 that was paired again without ever being started](W6-a-seal-is-first-stored-by-the-heir.md)
+- [A locked device does not warn of an edit that came to be held after a settle](W6-a-settle-hides-an-edit-that-is-held-later.md)
 - [The edits of a paired folder of format 1 were held when it was paired again](W6-old-folder-paired-again-is-held.md)
 - [After an upgrade, a removal could hold old passwords that its cut covers](W6-removal-holds-old-passwords.md)
 - [The simulator's model was wrong about two kinds of upgraded history](W6-the-model-misjudges-upgrades.md)
