@@ -18,36 +18,15 @@ type outlook struct{ noHolder, lost bool }
 
 func (r *Replica) outlook() outlook {
 	noHolder := r.missingHaveNoHolder()
-	return outlook{noHolder, noHolder && slices.ContainsFunc(r.missing, r.allLack())}
+	return outlook{noHolder, noHolder && slices.ContainsFunc(r.missing, r.allLack)}
 }
 
-// allLack returns the test of whether every peer's latest letter asks for a missing chunk. Silence shows nothing, since a
-// peer may have got it since it last spoke. So may one that had yet to hear of a removal, from the removed device.
-func (r *Replica) allLack() func(format.Hash) bool {
-	if slices.ContainsFunc(r.peers, func(p *Peer) bool { return p.Stated.Roster != r.roster.Digest }) {
-		return func(format.Hash) bool { return false }
-	}
-	others := slices.DeleteFunc(slices.Clone(r.peers), func(p *Peer) bool { return p.AlsoLacks != nil && *p.AlsoLacks == r.sharedLack(p) })
-	return func(h format.Hash) bool {
-		return !slices.ContainsFunc(others, func(p *Peer) bool { return !p.asksFor(h) })
-	}
-}
-
-func (p *Peer) asksFor(h format.Hash) bool { return p.AsOf == p.Stated.Counter && p.lacks.has(h) }
-
-// noteSharedLack keeps a peer's word that it lacks all that is missing here. Letters are not stored, and
-// the process that hears one is often locked, so the checkpoint is written by a later one.
-func (r *Replica) noteSharedLack(p *Peer) {
-	p.AlsoLacks = nil
-	if len(r.missing) > 0 && !slices.ContainsFunc(r.missing, func(h format.Hash) bool { return !p.asksFor(h) }) {
-		p.AlsoLacks = new(r.sharedLack(p))
-	}
-}
-
-// sharedLack changes with a peer's next statement, and with what is missing here.
-func (r *Replica) sharedLack(p *Peer) format.Digest {
-	missing := sumOfNames(r.missingNames())
-	return format.Sum("shared lack", slices.Concat(missing[:], p.Stated.Raw)).Short()
+// allLack reports whether every peer's latest letter asks for a chunk. Silence shows nothing, since a peer may have got
+// it since it last spoke. So may one that had yet to hear of a removal, from the removed device.
+func (r *Replica) allLack(h format.Hash) bool {
+	return !slices.ContainsFunc(r.peers, func(p *Peer) bool {
+		return !p.lacks.has(h) || p.AsOf != p.Stated.Counter || p.Stated.Roster != r.roster.Digest
+	})
 }
 
 // missingHaveNoHolder reports whether chunks are missing that neither their author nor any peer is known to have.
@@ -65,9 +44,9 @@ func (r *Replica) LacksOnlyLostAttachments() bool {
 
 // lostChunks returns the test of whether a chunk will never come: nothing names it any more, or nobody has it.
 func (r *Replica) lostChunks() records.Lost {
-	missingAreLost, allLack := r.missingAreLost(), r.allLack()
+	missingAreLost := r.missingAreLost()
 	return func(h format.Hash) bool {
-		return !r.hasChunk(h) && (!r.missesChunk(h) || missingAreLost && allLack(h))
+		return !r.hasChunk(h) && (!r.missesChunk(h) || missingAreLost && r.allLack(h))
 	}
 }
 

@@ -127,8 +127,6 @@ type peerState struct {
 	TwinAt int64        `cbor:"14,keyasint,omitempty"`
 	// Sated is the counter of its last letter that asked for no chunk held here.
 	Sated uint64 `cbor:"15,keyasint,omitempty"`
-	// AlsoLacks is sharedLack as of its last letter, if that asked for every chunk that is missing here.
-	AlsoLacks *format.Digest `cbor:"170,keyasint,omitempty"`
 	peerVersions
 	// Spared is the position up to which authors have said that it holds their edits. That is only a
 	// reason not to send them again.

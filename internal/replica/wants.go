@@ -114,7 +114,6 @@ func (r *Replica) TakeWants(p *Peer, m *Mail) (changed bool) {
 	if p.AsOf, p.lacks = m.Stated.Counter, r.lackingIn(m.Letter); changed {
 		p.Wants, p.Hints = wants, m.Marks
 	}
-	r.noteSharedLack(p)
 	// A copy of the peer may have made another statement under the same counter.
 	if bytes.Equal(m.Stated.Raw, p.Stated.Raw) && p.lacks.whole && !slices.ContainsFunc(wants, r.HoldsChunk) && (!p.lacks.noRoom || r.heldOf(p.lacks) == nil) {
 		p.Sated = m.Stated.Counter

@@ -12,7 +12,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A restored device whose new edits pass the quota never agrees by mailbox](H1-a-branch-larger-than-the-quota-stalls.md)
 - [Edits stay local-only while locked devices take turns](H1-edits-stay-local-only-in-turns.md)
 - [A locked device calls a removed device's purged attachment local-only](H3-a-locked-device-calls-a-purged-attachment-local-only.md)
-- [A lost attachment that was removed is still "to come" while a device is away](H3-a-removed-attachment-waits-for-an-absent-device.md)
+- [A lost attachment that was removed is still "to come" while a device is away, or devices take turns](H3-a-removed-attachment-waits-for-an-absent-device.md)
 - [After a forked upgrade, a device goes on showing one edit as local-only](H3-a-seal-stays-local-only-after-a-fork.md)
 - [A chain that was cut short of a recovery's past proved nothing](H4-a-chain-is-cut-short-at-a-recovery.md)
 - [A newcomer never learns that it is suspended, if the removed device is far back in its chain](H4-newcomer-cannot-check-a-distant-dismissal.md)
@@ -66,7 +66,6 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A restored device that only took turns was refilled late, or not for a week](H1-restored-device-is-not-refilled-in-turns.md)
 - [H1. Small attachments take many syncs](H1-small-attachments-take-many-syncs.md)
 - [H2. A mailbox that refused or lost a deposit does not get it again](H2-a-deposit-is-believed-unserved.md)
-- [`attachment rm` did not end the wait for a lost file when devices took turns](H3-a-peers-lack-is-forgotten-between-turns.md)
 - [Edits stayed local-only beside a locked peer that used a false checkpoint](H3-local-only-beside-a-locked-peer-and-a-lie.md)
 - [H3. The wait before erasing keeps a lost attachment's edit local-only](H3-lost-attachment-stays-local-only-again.md)
 - [H3. The list of wanted chunks stops at 64](H3-wanted-chunks-stop-at-64.md)

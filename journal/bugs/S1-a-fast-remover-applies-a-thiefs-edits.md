@@ -2,7 +2,7 @@
 
 State: open
 
-It is fixed where the device that stored the edit had measured that clock. What is left cannot be fixed.
+It is fixed where the device that stored the edit had measured that clock. What it has not measured cannot be fixed. A measurement that it has dropped could be.
 
 **Found by** a reading of the table of attackers against the code, and then the simulator. 49c67af has the same rule.
 
@@ -20,6 +20,9 @@ A [slow remover](W5-slow-remover-holds-a-synced-edit.md) still gets no allowance
 The edit then reached it, by every clock that it can read, before the removal was signed, just as the owner's last edit does. Keeping nothing would hold every synced edit that a remover had missed.
 A device on 49c67af still keeps such an edit. Its programs open a folder and a backup that have the new entry, and then apply the edit.
 
-**Tests.** The scenario `fast-remover`. `lab/sim/known/unmeasured-fast-remover.txt` shows what is left.
+**A measurement that is dropped.** A model tester of the fix showed that on the real programs (`overruling-ignores-the-measured-lead`). A skew is stored with a peer, and goes when the thief removes that peer, or it takes new keys.
+So the lead is 0 just when `--paper` is needed. The skew would have to be kept for the folder. That was not tried.
+
+**Tests.** The scenario `fast-remover`. `lab/sim/known/unmeasured-fast-remover.txt` shows what is left, and `renewed-fast-remover.txt` the dropped measurement.
 
 **Cost.** One small entry on disk for such a removal, which 49c67af passes over. If the remover's clock was put right after it was last measured, a synced edit that it had not seen may be held, with a warning.
