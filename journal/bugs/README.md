@@ -18,6 +18,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A newcomer never learns that it is suspended, if the removed device is far back in its chain](H4-newcomer-cannot-check-a-distant-dismissal.md)
 - [On very slow paths, agreement is sometimes late](H5-late-on-slow-paths.md)
 - [When thousands of devices return at once, some miss the deadlines](H8-crowds-miss-the-deadlines.md)
+- [An earlier attachment is lost if it arrives just as another device gives it up](L3-an-old-word-gives-up-a-file-that-came-since.md)
 - [A guess that a checkpoint has kept can move a concurrent password into the history](L4-a-kept-guess-ends-a-concurrent-value.md)
 - [A value stays held if only the third revision that carries it comes to apply](L4-third-held-copy.md)
 - [A restore that is made on 49c67af is lost to a purge that crosses it](L8-a-restore-on-the-last-release-is-lost-to-a-purge.md)
@@ -36,6 +37,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A device that was paired before a restore was noticed passes for the refill](W-a-newcomer-from-before-the-alarm-refills.md)
 - [A newcomer that hears of its sponsor's removal also says that it erased too early](W-a-removed-newcomer-says-that-it-erased-too-early.md)
 - [Renewing a disk that was put back suspends a device that no third one has heard of](W-a-renewed-disk-suspends-its-only-peer.md)
+- [After a thief's `renew`, a new device's `sync` exits 7 for a week](W-a-thiefs-new-keys-fail-a-newcomers-sync.md)
 - [Renewing a disk that was put back, before it has synced, suspends the devices paired since](W-renewal-of-an-unnoticed-restore-suspends-others.md)
 - [Two paired strangers never meet if each has a very long chain](W2-two-very-long-chains-never-meet.md)
 - [An honest server can be blamed](W4-honest-server-is-blamed.md)

@@ -1,0 +1,13 @@
+# After a thief's `renew`, a new device's `sync` exits 7 for a week
+
+State: open
+
+**Found by** a model tester (the last fixes): `thiefs-renew-fails-the-replacements-sync`. It came with [the meeting of strangers](W2-strangers-never-meet.md), which stays because an old password in silence was worse.
+
+**How it shows.** A thief renews the stolen phone and syncs once. The owner removes it and pairs a replacement. All is in step, but each `sync` there exits 7 for "a device that it has yet to meet". By the code that lasts a week.
+
+**Cause.** `MayBeMet` counts a slot that the newcomer cannot open, although a paired peer knows whose it is and has turned its writer away.
+
+**Not built.** A peer could say which slots it has judged. That is a change of the protocol, and was found too late to give to a tester.
+
+**Test.** `TestAThiefsNewKeysDoNotFailANewcomersSync`.
