@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -135,6 +136,69 @@ func TestTheEndOfASlipLeavesTheSkewThatARightClockMeasured(t *testing.T) {
 		made := laptop.MadeAt(records.Origin{Author: phone.ID(), Time: v.wall + slow.Milliseconds()})
 		if off := time.Duration(made-v.wall) * time.Millisecond; off.Abs() > time.Second {
 			t.Errorf("measured %s: an edit's time is off by %v", name, off)
+		}
+	}
+}
+
+func TestAMeasuredLeadOutlastsThePeerThatItWasMeasuredOf(t *testing.T) {
+	t.Parallel()
+	const lead = 2 * time.Hour
+	heard := func(laptop, nas *device) {
+		laptop.send(nas, laptop.Enclose(new(format.Letter), slices.Concat(laptop.Roster().Chain(laptop.Self()), laptop.Roster().Of(format.Remove)), nil))
+	}
+	for _, c := range []struct {
+		name                string
+		before              func(laptop, nas *device)
+		putRight, overruled bool
+	}{
+		{name: "renewed", before: func(laptop, _ *device) { laptop.renew() }},
+		{name: "renewed twice, and heard", before: func(laptop, nas *device) { laptop.renew(); laptop.renew(); heard(laptop, nas) }},
+		{name: "recovered", before: func(laptop, _ *device) { laptop.recover() }},
+		{name: "the measurer renewed", before: func(_, nas *device) { nas.renew() }},
+		{name: "removed by the thief", before: func(_, _ *device) {}, overruled: true},
+		{name: "put right between renewals", putRight: true, before: func(laptop, nas *device) {
+			laptop.renew()
+			heard(laptop, nas)
+			nas.measures(0, laptop, 0)
+			laptop.renew()
+			heard(laptop, nas)
+		}},
+	} {
+		for _, late := range []bool{false, true} {
+			v, d := newVault(t, 3)
+			laptop, phone, nas := d[0], d[1], d[2]
+			nas.measures(0, laptop, lead)
+			c.before(laptop, nas)
+			nas = nas.reopened()
+			ahead := lead
+			if c.putRight {
+				ahead = 0
+			}
+			steps := []func(){
+				func() { phone.put("bank"); nas.tell(phone); phone.tell(nas) },
+				func() { v.at(ahead, func() { laptop.removes(phone.ID()) }) },
+			}
+			if late {
+				slices.Reverse(steps)
+			}
+			for _, step := range steps {
+				step()
+				v.wall += time.Minute.Milliseconds()
+			}
+			if c.overruled {
+				phone.removes(laptop.ID())
+				nas.hearsRemovals(phone)
+				nas = nas.reopened()
+			}
+			if heard(laptop, nas); c.overruled {
+				nas.overrules(phone.ID())
+			}
+			nas.commit()
+			state, err := nas.Records()
+			v.ok(err)
+			if _, err := state.Get("bank"); (err == nil) == late {
+				t.Errorf("%s, edit after the removal %v: %v", c.name, late, err)
+			}
 		}
 	}
 }

@@ -112,7 +112,7 @@ func (r *Replica) hearOfSelf(p *Peer, row *format.Row) {
 		return
 	}
 	if r.echoed(p, row.Echo, row.EchoTime) && r.Since(p.Heard) < time.Minute {
-		p.Skew = p.Stated.Time - r.wall
+		p.Skew, p.Measured = p.Stated.Time-r.wall, true
 	}
 }
 

@@ -50,6 +50,8 @@ type state struct {
 	AgedAt int64 `cbor:"24,keyasint,omitempty"`
 	// Slips are the latest times that the clock has stepped back.
 	Slips []slip `cbor:"125,keyasint,omitempty"`
+	// FormerSkews are what was last measured of fast peers that are none now, or before this device took new keys.
+	FormerSkews map[format.DeviceID]int64 `cbor:"211,keyasint,omitempty"`
 	// Introduced says that the store has an introduction.
 	Introduced bool `cbor:"51,keyasint,omitempty"`
 	// Copy is what the device has met of another copy of itself.
@@ -122,6 +124,8 @@ type peerState struct {
 	Told       uint64 `cbor:"10,keyasint,omitempty"`
 	Route      string `cbor:"11,keyasint,omitempty"`
 	Skew       int64  `cbor:"12,keyasint,omitempty"`
+	// Measured tells a Skew of zero from none. Earlier releases did not set it.
+	Measured bool `cbor:"211,keyasint,omitempty"`
 	// Twin is what two of its statements had in common, of which the later lacked something. A clone may have no more.
 	Twin   []format.Ref `cbor:"13,keyasint,omitempty"`
 	TwinAt int64        `cbor:"14,keyasint,omitempty"`

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -76,7 +77,7 @@ type slip struct {
 	From int64
 	// Until is the first reading that was no longer behind From, or zero.
 	Until int64
-	// Skews are the peers' known ones before the step, for as long as Until is zero.
+	// Skews are the known ones before the step, for as long as Until is zero.
 	Skews map[format.DeviceID]int64
 }
 
@@ -89,8 +90,15 @@ func (r *Replica) noteSlips(last int64) {
 			r.state.Slips[i].Until, r.state.Slips[i].Skews = r.wall, nil
 			// The clock was wrong either before the step or since, and a skew that it measured then has that error in it.
 			for id, p := range r.state.Peers {
-				if before := s.Skews[id]; max(before, -before) < max(p.Skew, -p.Skew) {
-					p.Skew = before
+				if before, measured := s.Skews[id]; isNearer(before, p.Skew) {
+					p.Skew, p.Measured = before, measured
+				}
+			}
+			for id, skew := range r.state.FormerSkews {
+				if before, measured := s.Skews[id]; !measured {
+					delete(r.state.FormerSkews, id)
+				} else if isNearer(before, skew) {
+					r.state.FormerSkews[id] = before
 				}
 			}
 		}
@@ -103,11 +111,15 @@ func (r *Replica) noteSlips(last int64) {
 	}
 }
 
+func isNearer(skew, than int64) bool { return max(skew, -skew) < max(than, -than) }
+
+// knownSkews has an entry for each device whose clock has been measured, also if that was right.
 func (r *Replica) knownSkews() map[format.DeviceID]int64 {
 	skews := map[format.DeviceID]int64{}
+	maps.Copy(skews, r.state.FormerSkews)
 	for id, p := range r.state.Peers {
-		if skew := p.knownSkew(); skew != 0 {
-			skews[id] = skew.Milliseconds()
+		if p.Measured || p.Skew != 0 {
+			skews[id] = p.knownSkew().Milliseconds()
 		}
 	}
 	return skews

@@ -2,7 +2,7 @@
 
 State: open
 
-It is fixed where the device that stored the edit had measured that clock. What it has not measured cannot be fixed. A measurement that it has dropped could be.
+It is fixed where the device that stored the edit had measured that clock. What it has not measured cannot be fixed.
 
 **Found by** a reading of the table of attackers against the code, and then the simulator. 49c67af has the same rule.
 
@@ -16,13 +16,17 @@ A [slow remover](W5-slow-remover-holds-a-synced-edit.md) still gets no allowance
 
 **A wrong guess.** Using the latest measurement. The thief's edit was held at first, and applied once the laptop's clock was put right or the laptop was renewed.
 
-**What is left.** A difference that the device has not measured: under five minutes, new since the two last exchanged statements within a minute, or that of keys that it has not met or no longer counts as paired. [The paper key](S1-the-paper-key-has-no-clock.md) names the device whose clock it used.
+**What is left.** A difference that the device has not measured: under five minutes, new since the two last exchanged statements within a minute, or that of a folder that it has met under none of its keys. A device that was removed before it was recovered or paired again counts as a new folder, and a store that is paired again or made from a backup starts with no measurements. [The paper key](S1-the-paper-key-has-no-clock.md) names the device whose clock it used.
 The edit then reached it, by every clock that it can read, before the removal was signed, just as the owner's last edit does. Keeping nothing would hold every synced edit that a remover had missed.
 A device on 49c67af still keeps such an edit. Its programs open a folder and a backup that have the new entry, and then apply the edit.
 
-**A measurement that is dropped.** A model tester of the fix showed that on the real programs (`overruling-ignores-the-measured-lead`). A skew is stored with a peer, and goes when the thief removes that peer, or it takes new keys.
-So the lead is 0 just when `--paper` is needed. The skew would have to be kept for the folder. That was not tried.
+**A measurement that is dropped.** A model tester of the fix showed that on the real programs (`overruling-ignores-the-measured-lead`). A skew was stored with a peer, and went when the thief removed that peer, or either device took new keys.
+So the lead was 0 just when `--paper` was needed. That is fixed: a lead is remembered when its peer's state is dropped, and a removal takes that of the latest keys of its signer's folder that were measured.
+A clock that is measured to be right ends an earlier lead. The lead is now noted once the roster is rebuilt, since the renewal that names the folder may come in one letter with the removal.
 
-**Tests.** The scenario `fast-remover`. `lab/sim/known/unmeasured-fast-remover.txt` shows what is left, and `renewed-fast-remover.txt` the dropped measurement.
+**Not taken.** Starting a renewed peer with its predecessor's skew. `status` and `undo --since` would then go by another machine's clock after `renew --keep-old`.
+
+**Tests.** The scenarios `fast-remover` and `renewed-fast-remover`, and `TestAMeasuredLeadOutlastsThePeerThatItWasMeasuredOf`, five of whose six cases failed before; the sixth guards a clock that was put right. `lab/sim/known/unmeasured-fast-remover.txt` shows what is left.
 
 **Cost.** One small entry on disk for such a removal, which 49c67af passes over. If the remover's clock was put right after it was last measured, a synced edit that it had not seen may be held, with a warning.
+So may one if the remover is a copy on another machine, not yet measured, of a folder whose clock was fast. The state has 4 bytes more for each measured peer, and about 25 for each fast one that has gone.
