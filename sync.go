@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -90,7 +91,7 @@ func (v *Vault) verdict(r round) error {
 		shortfalls = append(shortfalls, ErrLocalOnly)
 	}
 	if !v.reached(r) && (len(peers) > 0 || hasServers) {
-		shortfalls = append(shortfalls, ErrUnreached)
+		shortfalls = append(shortfalls, v.unreached())
 	}
 	if lacks := r.lacks(status, peers); len(lacks) > 0 {
 		shortfalls = append(shortfalls, fmt.Errorf("%w: it lacks %s", ErrBehind, strings.Join(lacks, ", and ")))
@@ -99,6 +100,16 @@ func (v *Vault) verdict(r round) error {
 		return nil
 	}
 	return sentence(shortfalls)
+}
+
+// unreached names the peers that fail every round for as long as the servers of an earlier list are gone. It needs the lock.
+func (v *Vault) unreached() error {
+	stranded := mapped(v.core.Stranded(), func(p *replica.Peer) string { return strconv.Quote(p.Name) })
+	if len(stranded) == 0 {
+		return ErrUnreached
+	}
+	return fmt.Errorf("%w on the earlier list of servers that is still used by %s (if those servers are gone, sync with each such device nearby or by bundle, or remove it)",
+		ErrUnreached, strings.Join(stranded, ", "))
 }
 
 // reached reports whether a peer, or a mailbox that peers use, has answered in a round. It needs the lock.

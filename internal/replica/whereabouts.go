@@ -24,6 +24,8 @@ type EarlierList struct {
 	Visited bool
 	// MayUse reports whether a peer may still be on it.
 	MayUse func(*Peer) bool
+	// Stated reports whether Replaced is the act that a peer has last confirmed. Only a replaced list's last edition has it.
+	Stated func(*Peer) bool
 }
 
 // EarlierLists returns the lists on which a peer may be. They hold until the roster
@@ -56,7 +58,8 @@ func (r *Replica) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 			add(e, len(e.Kept), act, func(p *Peer) bool {
 				return !r.Confirmed(p, inForce[0]) && (stated(p) == act || !r.Confirmed(p, act) && i < recentLists)
 			})
-			earlier[len(earlier)-1].Visited = visited
+			last := &earlier[len(earlier)-1]
+			last.Visited, last.Stated = visited, func(p *Peer) bool { return stated(p) == act }
 		}
 	}
 	return earlier, func() bool {

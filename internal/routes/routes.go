@@ -37,6 +37,8 @@ type place struct {
 	few       bool
 	// mayBeHere reports whether a peer may not have moved on yet. It is nil for the current place.
 	mayBeHere func(*replica.Peer) bool
+	// stated reports whether a peer has last said that it is on its list. It is nil unless the owner has set another, or if it is retired.
+	stated func(*replica.Peer) bool
 	// lasting says that one relay and one mailbox stay in use when no peer does.
 	lasting bool
 	// visited says that its mailboxes are read and written with those at home. A device that is
@@ -47,6 +49,9 @@ type place struct {
 	// act is the one that set its list, if the owner has since set another.
 	act *format.Revision
 }
+
+// usual returns the mailboxes that devices use there while none fails.
+func (p *place) usual() []int { return p.mailboxes[:min(len(p.mailboxes), mailboxCount)] }
 
 // Map is every way to a vault's other devices that follows from its acts.
 type Map struct {
@@ -85,11 +90,12 @@ func New(r *replica.Replica, noServers bool) *Map {
 		retired := earlier.Replaced == nil || i+1 < len(lists) && lists[i+1].Replaced == earlier.Replaced
 		home := m.addPlace(r.HomeSecret(), earlier.List)
 		home.mayBeHere, home.visited, home.act, home.retired = earlier.MayUse, earlier.Visited, earlier.Replaced, retired
+		home.stated = earlier.Stated
 		if removal == nil {
 			continue
 		}
 		moved := m.addPlace(secret, earlier.List)
-		moved.mayBeHere, moved.retired = earlier.MayUse, retired
+		moved.mayBeHere, moved.stated, moved.retired = earlier.MayUse, earlier.Stated, retired
 		if earlier.Replaced == nil {
 			home.mayBeHere = func(p *replica.Peer) bool { return earlier.MayUse(p) && unmoved(p) }
 		}

@@ -1,6 +1,10 @@
 package schedule
 
-import "slices"
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/replica"
+)
 
 // A mailbox's answer tells of peers' news only if they deposit there. They do in the usual ones of the place where
 // they are, which is an earlier one until they hear of a removal or a new list. So a round needs an answer from each
@@ -34,7 +38,7 @@ func (s *Scheduler) reviewAnswers() {
 	told := len(t.read) > 0
 	t.awaited = nil
 	for i, depot := range s.atlas.Depots() {
-		if slices.ContainsFunc(depot.Routes, func(route int) bool { return slices.Contains(t.read, s.routed[route]) }) {
+		if slices.ContainsFunc(depot.Routes, s.wasRead) {
 			continue
 		}
 		for _, route := range depot.Routes {
@@ -50,6 +54,16 @@ func (s *Scheduler) reviewAnswers() {
 		t.counted = true
 		s.tellingAnswers++
 	}
+}
+
+func (s *Scheduler) wasRead(route int) bool { return slices.Contains(s.telling.read, s.routed[route]) }
+
+// Stranded returns the peers that are still on an earlier list, none of whose usual mailboxes has answered in this round.
+func (s *Scheduler) Stranded() []*replica.Peer {
+	if s.atlas == nil {
+		return nil
+	}
+	return s.atlas.Stranded(s.wasRead)
 }
 
 // mustSettle reports whether the round has to see a mailbox work or fail. Until one of the usual ones has

@@ -1,0 +1,200 @@
+package keystead_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/serverlist"
+)
+
+// refuse reopens a device behind a firewall that refuses these addresses, and no others.
+func (w *world) refuse(d *device, addrs ...string) {
+	w.Helper()
+	w.refuseIf(d, func(addr string) bool { return slices.Contains(addrs, addr) })
+}
+
+func (w *world) refuseIf(d *device, refused func(addr string) bool) {
+	w.Helper()
+	d.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if refused(addr) {
+			return nil, errors.New("prohibited")
+		}
+		return new(net.Dialer).DialContext(ctx, network, addr)
+	}
+	w.reopen(d)
+}
+
+// leaveNews has a device deposit a new password and go away.
+func (w *world) leaveNews(d *device) {
+	w.Helper()
+	w.set(d, "bank", "new")
+	if err := d.Sync(w.context(d)); !errors.Is(err, keystead.ErrLocalOnly) {
+		w.Fatalf("the writer's Sync returned %v", err)
+	}
+	w.ok(d.Close())
+}
+
+// succeedsWhileBehind returns an error if Sync succeeds without the news while these addresses are refused.
+// The news must then come once they answer, which shows that it was waiting there.
+func (w *world) succeedsWhileBehind(d *device, refused ...string) error {
+	w.Helper()
+	w.refuse(d, refused...)
+	if err := d.Sync(w.context(d)); err != nil {
+		w.Log("the round fell short:", err)
+		return nil
+	}
+	_, err := d.Get("bank")
+	if err == nil {
+		w.Log("the round brought the news")
+		return nil
+	}
+	w.refuse(d)
+	d.Connect()
+	w.eventually("the news comes from the mailboxes that were refused", func() bool { _, err := d.Get("bank"); return err == nil })
+	return fmt.Errorf("the round succeeded, and then: %w", err)
+}
+
+// afterARemoval returns two offline devices, and the mailboxes at home. Of their peers d2 is removed, and d3 closed.
+func afterARemoval(w *world) (remover, peer *device, home []string) {
+	all := w.fleet(4)
+	home = w.mailboxesOf(all[0], 3)
+	w.ok(all[2].Close())
+	w.ok(all[0].RemoveDevice("d2"))
+	w.converge(all[0], all[1], all[3])
+	w.ok(all[1].Sync(w.context(all[1]))) // It then knows of no peer that lags.
+	w.ok(all[3].Close())
+	for _, d := range all[:2] {
+		w.reopen(d)
+	}
+	return all[0], all[1], home
+}
+
+// endVisits lets the visits home that follow a removal come to an end.
+func (w *world) endVisits(all ...*device) {
+	w.Helper()
+	var clocks []*atomic.Int64
+	for _, d := range all {
+		clocks = append(clocks, w.shiftClock(d))
+	}
+	for _, ahead := range []time.Duration{time.Minute, 2 * time.Minute} {
+		for i, d := range all {
+			clocks[i].Store(int64(ahead))
+			w.ok(d.Sync(w.context(d)))
+		}
+	}
+}
+
+// firstAtHome returns the one mailbox of three to which a device keeps a second path, and the other two.
+func (w *world) firstAtHome(d *device) (first string, others []string) {
+	w.Helper()
+	d.Connect()
+	addrs := slices.Sorted(slices.Values(w.mailboxesOf(d, 4)))
+	for i, addr := range addrs[1:] {
+		if addr == addrs[i] {
+			first = addr
+		}
+	}
+	w.reopen(d)
+	return first, slices.DeleteFunc(addrs, func(addr string) bool { return addr == first })
+}
+
+// Ranks are random, so without the rule this passes when both places have the same mailboxes.
+func TestSyncFailsIfNoMailboxAtHomeAnswers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 8)
+	remover, peer, home := afterARemoval(w)
+	w.ok(remover.RemoveDevice("d3"))
+	w.leaveNews(remover)
+	w.ok(w.succeedsWhileBehind(peer, home...))
+}
+
+func TestSyncFailsIfAPeerHadToGoPastTheFirstMailboxAtHome(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3)
+	remover, peer, _ := afterARemoval(w)
+	w.endVisits(remover, peer)
+	first, others := w.firstAtHome(peer)
+	w.ok(remover.RemoveDevice("d3"))
+	w.refuse(peer, first)
+	w.leaveNews(peer)
+	w.ok(w.succeedsWhileBehind(remover, others...))
+	// The peer has written to both of the others, so either will do.
+	w.refuse(remover, others[0])
+	w.ok(remover.Sync(w.context(remover)))
+	w.expect(remover, "bank", "new")
+}
+
+func TestSyncReadsPastTheFirstMailboxAtHomeIfTheRemoverHadTo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3)
+	remover, peer, _ := afterARemoval(w)
+	w.endVisits(remover, peer)
+	first, _ := w.firstAtHome(peer)
+	w.refuse(remover, first)
+	w.ok(remover.RemoveDevice("d3"))
+	w.leaveNews(remover)
+	w.ok(peer.Sync(w.context(peer)))
+	w.expect(peer, "bank", "new")
+}
+
+func TestSyncAfterARemovalDoesWithoutAnyOneMailbox(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3)
+	remover, peer, home := afterARemoval(w)
+	w.endVisits(remover, peer)
+	for _, dead := range home {
+		w.refuse(peer, dead)
+		w.ok(peer.Sync(w.context(peer)))
+	}
+}
+
+func TestSyncFailsIfALongSilentPeersMailboxDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	all := w.fleet(3)
+	laptop, desktop, tablet := all[0], all[1], all[2]
+	old := w.mailboxesOf(laptop, 1)
+	w.reopen(tablet)
+	// The old mailbox is out of reach at the change, so no word of the new list waits there.
+	for _, d := range all[:2] {
+		w.refuse(d, old...)
+		d.Connect()
+	}
+	w.ok(laptop.ReplaceServers(newWorld(t, 1, 1).list))
+	w.converge(laptop, desktop)
+	w.shiftClock(laptop).Store(int64(8 * 24 * time.Hour))
+	w.ok(laptop.Sync(w.context(laptop)))
+	w.ok(desktop.Close())
+	w.leaveNews(tablet)
+	w.ok(w.succeedsWhileBehind(laptop, old...))
+	if err := laptop.Sync(w.context(laptop)); !errors.Is(err, keystead.ErrUnreached) || !strings.Contains(err.Error(), `by "d2" (`) {
+		t.Fatalf("Sync does not name the device that is left on the old list: %v", err)
+	}
+}
+
+func TestADeviceInADrawerIsWaitedForOnlyOnTheListThatItStated(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	all := w.fleet(3)
+	laptop, desktop := all[0], all[1]
+	w.ok(all[2].Close())
+	between := newWorld(t, 1, 1).list
+	w.ok(laptop.ReplaceServers(between))
+	w.converge(laptop, desktop)
+	w.ok(laptop.ReplaceServers(newWorld(t, 1, 1).list))
+	w.converge(laptop, desktop)
+	w.ok(desktop.Close())
+	w.shiftClock(laptop).Store(int64(8 * 24 * time.Hour))
+	list, err := serverlist.ParseWritten(between)
+	w.ok(err)
+	w.refuse(laptop, list.Mailboxes[0].Addr)
+	w.ok(laptop.Sync(w.context(laptop)))
+}
