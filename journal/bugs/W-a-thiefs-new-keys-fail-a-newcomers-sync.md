@@ -10,4 +10,12 @@ State: open
 
 **Not built.** A peer could say which slots it has judged. That is a change of the protocol, and was found too late to give to a tester.
 
+**Why nothing smaller is safe.** To the newcomer, the thief's slot and that of a paired stranger look alike: an unknown key, and a head sealed to others. Each sign at hand fits both:
+
+- *A peer has read the slot, or has replied to it.* It does that for a paired stranger too, with its credentials, turns before any edit crosses.
+- *The slot is at home, and the vault has moved.* So is that of a paired device which has not heard of the removal.
+- *The slot is older than the newcomer.* So is the last deposit of a phone that was paired after the backup.
+
+Going by any of them would bring back exit 0 with an old password. This is from a reading; none was built.
+
 **Test.** `TestAThiefsNewKeysDoNotFailANewcomersSync`.

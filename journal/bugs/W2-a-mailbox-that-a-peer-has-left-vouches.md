@@ -22,7 +22,12 @@ With the peer's dials delayed that was 6 runs of 48. The answer is now signed af
 
 [A move of the whole vault](W2-a-moved-vault-vouches-for-peers-that-stayed.md) had the same fault.
 
-**Left, by a reading.** A disk that is put back to the time of a request still believes in it, until it meets a sign of the restore. That was not tried.
+**Left.** A disk that is put back to the time of a request still believes in it, until it meets a sign of the restore. `TestARestoredDiskDoesNotTrustAMailboxThatItsPeerHasLeft` shows that.
+In that test nothing writes a further mailbox after the copy. So the disk, and every mailbox that answers, are just as if nothing had happened since, and there the manual promises exit 0. No rule can tell the two apart.
+
+- *Never believing a further mailbox* was tried. It ends the fault, and fails `TestSyncBehindAFirewallSucceedsOnlyOnceItsPeerFollows` and the test below: behind such a firewall every `sync` with no peer online would exit 7, for good.
+- *Asking on until the end of the request has been written to each further mailbox* was not built. It helps only if the peer still reaches them, and only if the restored disk has not passed that counter. Each start takes a new block of counters, so it often has.
+- *Asking for a week after the last need, and believing for no longer* was not built. It too needs a peer that reaches them, and each short outage would have all peers write up to six mailboxes for a week.
 
 **Test.** `TestAMailboxThatAPeerHasLeftCountsOnlyOnceItFollowsAgain` failed before.
 

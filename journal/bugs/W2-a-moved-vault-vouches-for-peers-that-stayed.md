@@ -14,8 +14,8 @@ It is judged after the answers have been read, so one that brings word of a move
 
 **Wrong guess.** I first required an answer from a publisher's earlier editions too. Three tests failed: peers leave those without a word, and their servers are then shut down. They are waited for, and may fail.
 
-**Left.** An earlier list's servers may be gone for good, and a device in a drawer would then make every `sync` exit 7. So they are not needed once some peer has left them and all that have not have been silent for seven days.
-If such a peer returns and deposits there, they still get 2 s. The first address after a removal is on the list in force, and has no such limit.
+**A second wrong guess.** An earlier list's servers may be gone for good, and a device in a drawer would then make every `sync` exit 7. So I did without them once some peer had left them and the rest had been silent for seven days.
+[That gave an old password](W2-sync-exits-0-beside-a-failed-mailbox.md), and the week now holds only for lists that the silent peer never stated.
 
 **Test.** `TestSyncAfterARemovalWaitsForTheMailboxesThatPeersKnow`. The ranks are random, so without the fix it passes when both places have the same three mailboxes, one time in ten.
 

@@ -21,6 +21,7 @@ State: fixed
 Standing connections to the old servers were not taken: an owner who leaves a server does not expect that.
 
 **Left.** No sign can exist if every old mailbox is gone, or if the author is killed within the two seconds and stays off; closing that would make every edit wait for a mailbox.
+A shorter wait would only narrow the gap: the peer has the edit by relay before any mailbox can have stored a sign of it, and the kill can fall between.
 If the later lists and admissions pass 32 KiB, or no device has been online for seven days, the restored device waits for the next visit.
 
 **Tests.** The scenarios `restored-after-two-kills`, `restored-to-an-old-list`, `restored-four-lists-back` (now in 30 s, not 13 hours) and `restored-and-forwarded`. Each failed before.

@@ -12,8 +12,7 @@ State: fixed
 
 **Not taken.** Putting the places of earlier removals in the map. It would give three mailboxes and not one, but adds links and messages for as long as any peer lags.
 
-**Left, by a reading.** `sync` can still exit 0 beside news that only a *failed* mailbox at home has: if a peer had to go past the first, if it was silent for seven days before, or if all three are down and the reader knows of no peer that lags.
-Requiring those answers would make every `sync` exit 7 for as long as one mailbox is dead, or a firewall blocks home. No test shows this.
+**What followed.** `sync` could still exit 0 beside news that only a *failed* mailbox at home had. [That is fixed too](W2-sync-exits-0-beside-a-failed-mailbox.md).
 
 **Tests.** `TestAMailboxOfAnEarlierListDoesNotSpeakForAListOfRelays`, and `TestSyncAcrossASecondRemovalWaitsForTheMailboxAtHome`, whose two halves each failed 2 runs of 2 before. Ranks are random, so without the fix it can pass when places overlap.
 

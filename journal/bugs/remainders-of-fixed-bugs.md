@@ -3,26 +3,21 @@
 State: open
 
 **Found by** a model's reading of the notes on what is left in the files that say `State: fixed`. The notes were found by a search for such words as "left", "limits", "still" and "by a reading", so one in other words may be missing.
-No fix was tried, and nothing was run on the real programs. Each link has the cause.
+Nothing was run on the real programs. Each link has the cause, and for 4 and 5 what was tried. Rows 1 to 3 [are fixed](W2-sync-exits-0-beside-a-failed-mailbox.md).
 
 ## Shown by a test
 
-The worst are first. Go tests are in `sync_known_test.go`, with the real library and servers. Scripts are in `lab/sim/known`; each failed in 20 seeds of 20, and in none without its trigger.
+The worst are first. The Go test is in `sync_known_test.go`, with the real library and servers. Scripts are in `lab/sim/known`; each failed in 20 seeds of 20, and in none without its trigger.
 
 | | In a user's words | What to avoid, or do | Test |
 |---|---|---|---|
-| 1 | [`sync` exits 0 and I still have the old password](W2-sync-misjudges-where-peers-deposit.md). It takes a second removal that this device has not heard of, while it reaches none of the vault's first three mailboxes | After a removal, have the devices online together until `status` names none | `TestSyncFailsIfNoMailboxAtHomeAnswers` |
-| 2 | [The same on the remover](W2-sync-misjudges-where-peers-deposit.md), if the peer could not reach the first of those mailboxes, and the remover reaches only that one | The same | `TestSyncFailsIfAPeerHadToGoPastTheFirstMailboxAtHome` |
-| 3 | [The same after a change of servers](W2-a-moved-vault-vouches-for-peers-that-stayed.md), if a device that was silent for a week leaves an edit in an old mailbox, which then fails. A week's silence [has that effect after a second removal](W2-sync-misjudges-where-peers-deposit.md) too, by a reading | Keep the old servers running until every device has the new list | `TestSyncFailsIfALongSilentPeersMailboxDoesNotAnswer`, for the change of servers only |
-| 4 | [The same on a disk that was put back](W2-a-mailbox-that-a-peer-has-left-vouches.md), if it was copied and is now used behind a firewall that hides the usual mailboxes | After putting a disk back, sync while another device is online | `TestARestoredDiskDoesNotTrustAMailboxThatItsPeerHasLeft` |
+| 4 | [`sync` exits 0 with an old password on a disk that was put back](W2-a-mailbox-that-a-peer-has-left-vouches.md), if it was copied and is now used behind a firewall that hides the usual mailboxes | After putting a disk back, sync while another device is online | `TestARestoredDiskDoesNotTrustAMailboxThatItsPeerHasLeft` |
 | 5 | [I put a disk back, and it shows an old password with no alarm](W2-a-restored-disk-lags-with-no-sign.md). The device that made the edit was killed within two seconds of it, and has stayed off | The same | `restored-after-a-quick-kill.txt` |
 | 6 | [A disk that I put back never catches up, and has no alarm](W2-a-restored-disk-lags-with-no-sign.md). The copy is from before a change of servers, and the old ones are gone. The manual has this as a limit | Meet a peer on a local network, or carry a bundle | `restored-with-its-old-servers-gone.txt` |
 | 7 | [Every device shows the password before my last one](S1-links-are-erased-with-the-values.md), with a warning, and mine is held. A locked device heard only a thief for six weeks, and he had purged the record. By a reading, 1,500 later changes do what the lock does | After a removal, sync every device. On `contested`, run `undo --paper` within 30 days; later, look at `held` | `locked-beside-a-thiefs-purge.txt` |
 | 8 | [Two devices never meet, though both reach some servers of the list](H5-firewall-hides-shared-servers.md). One reaches none of the five relays and six mailboxes that the vault ranks first | List only servers that every device can reach | `firewall-hides-the-first-eleven.txt` |
 
-**Not reproduced.** A first script for 3 passed 10 seeds of 10. The old mailbox had word of the new list there, and the returning device probably followed it. In the test that mailbox is out of reach at the change.
-
-**The Go tests** try up to five vaults each, since ranks are random. Each also requires that the edit comes once the mailboxes answer. The simulator cannot show 1 to 4: its `done` says that a round is over, and not what `sync` would return.
+**The Go test** tries up to five vaults, since ranks are random. It also requires that the edit comes once the mailboxes answer. The simulator cannot show 4: its `done` says that a round is over, and not what `sync` would return.
 
 ## Known by a reading alone
 
@@ -41,6 +36,7 @@ These have no test, and no reproduction was tried. The worst are first.
 | 17 | [A purge is not erased](S3-part-of-an-edit-stops-erasing.md) while a device with holes has put part of an absent device's large edit in its checkpoint. Reads warn | Sync or remove the absent device |
 | 18 | [A vault of version 1 cannot be upgraded](L1-large-upgrade-is-refused.md), with an error, if its edits pass about 3.5 GiB. A peer without room for a large seal waits for it | Export and import instead; make room on the peer |
 | 19 | [A false `restored` alarm](W4-reading-a-copy-marks-the-live-folder.md) on a folder at a new path, or after 49c67af has opened a copy | Sync with a peer |
+| 20 | [`sync` exits 0 and I still have the old password](W2-sync-exits-0-beside-a-failed-mailbox.md), if the other device could reach none of the mailboxes that answer me, or is on a publisher's earlier edition whose mailboxes all fail | List only servers that every device can reach |
 
 ## The other notes
 
