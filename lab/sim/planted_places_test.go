@@ -6,7 +6,7 @@ func init() {
 		{"suspended-hears-by-mailbox", "exchange/replies.go", "if b.held[id] > 0 &&", "if false &&"},
 		{"suspended-by-unknown-recovery", "replica/dismissal.go", "case m.IsFromStranger():", "case false:"},
 		{"removed-hears-after-months", "replica/dismissal.go", " && !slices.ContainsFunc(removals, r.isLongStored):", ":"},
-		{"recovery-past-lying-servers", "routes/choose.go", "if m.replica.VisitsHome() {", "if false {"},
+		{"recovery-past-lying-servers", "routes/choose.go", "case m.replica.VisitsHome():", "case false:"},
 		{"recovery-is-found-on-a-visit-home", "replica/home.go", "= 6 * time.Hour", "= 600 * time.Hour"},
 		{"first-address-fills-up", "schedule/mailbox.go", " || !s.hasMoved(l) {", " || true {"},
 		{"sleepers-miss-a-renewal-on-relays", "schedule/strangers.go", "		s.takeWho(p, from)\n", ""},
