@@ -686,3 +686,16 @@ A model that wrote none of these changes read them all. Where it doubted a test,
 | `TestSyncThatAFailedWriteCutsShortSaysSo`; `blankBeside`; `TestTheAlarmEndsWhenTheRestOfAnErasedPartComes` | Only how the state is reached has changed |
 | `restored-after-two-kills`; the other changed Go tests, the transcript and the Java driver | Checks were added, or helpers moved |
 | `pages-for-a-copy-leave-room-for-an-attachment`, the last change up to ffe3ac1 | The known script with the same steps, and 20 seeds for 10. It was read, and not run |
+
+## A known seed, two planted bugs and the three mends
+
+A model that wrote none of these read them, and ran each test with its rule taken out.
+
+| Change | Verdict |
+|---|---|
+| `knownSeeds` (0f71c37) | **Looser, and tightened.** It excused any failure of `--upgrades` 74, a lost edit too, and would have outlived its bug. It now excuses only the one message, and only while the journal lists the bug as open. A control in which that seed passes is still a pass: the known script is what fails once the bug is gone. Nobody else has read this mend |
+| "Removal ahead of its admission implies no row" moved to `plantedInReplica` (9e33bc2) | As strict for the rule: the same text is planted, and its test fails by construction, where the scenario no longer reached it. The scenario still runs. No script now shows that whole devices come to this rule |
+| "Broken line leads to another record" is caught by a test of `records` (9e33bc2) | As strict: its table already allowed that, and the test fails with the bug |
+| `TestOverrulingEarlierKeysSparesARecoveryAfterARenewal` (7ad96a9) | Stricter. The old case stays, a minute later, and the new one fails if no recovery is spared |
+| `TestAWakeEndsItsWorkInTimeToLeave` (7ad96a9) | Only adds a check. It fails if the work gets the whole of the deadline |
+| `TestALoneRouteLearnsItsIdleLimitAtTheSecondClose` (7ad96a9) | Only adds a check. It fails if no limit is learnt, and passed 300 runs. The other four tests passed 100 each |

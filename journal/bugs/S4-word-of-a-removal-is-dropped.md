@@ -13,6 +13,7 @@ And a device answered a stranger at once, while other slots and mailboxes were s
 until each working mailbox has shown its slots and their replies. The steps are dropped if the device is by then no longer paired.
 
 **Tests.** `TestAReplyThatComesTwiceCrowdsOutNoOther` failed before. `TestARemovedPhoneHearsOfItBeforeItMeetsARecoveredDevice` walks the whole path, but passed before too,
-since its dismissal also comes unasked. No test forces the order of two mailboxes, or of a relay and a mailbox.
+since its dismissal also comes unasked. The scenarios `removed-stranger-hears-every-mailbox` and `removed-stranger-hears-before-a-relay` test the order.
+With no wait they fail 7 and 3 of their 20 seeds. The first also fails 5 with any one of the three steps not put off, or with replies not awaited. Neither shows in those seeds that the steps are dropped.
 
-**Cost and limits.** A silent mailbox delays a meeting by a few seconds (not measured), after which it goes ahead. [What is left](S4-a-removal-that-the-backup-lacks.md).
+**Cost and limits.** A silent mailbox delays a meeting by a few seconds (not measured), after which it goes ahead. It also goes ahead of [a slow one](S4-a-slow-mailbox-is-not-waited-for.md). [What is left](S4-a-removal-that-the-backup-lacks.md).

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -16,6 +17,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"keystead.example/keystead/internal/knownbug"
 )
 
 // plant shows that the checks can fail. It is off because a whole run takes about an hour of processor time, with some 300
@@ -35,8 +38,11 @@ type table struct {
 	usual, further []attempt
 }
 
-// knownSeeds are the runs of a control that show an open bug, with its file in the journal. Each has a script in known/.
-var knownSeeds = map[string]string{"sim --seed 74 --upgrades": "H3-a-seal-stays-local-only-after-a-fork"}
+// knownSeeds are the runs of a control that show an open bug, with its file in the journal and how the failure ends.
+// Any other failure of that seed counts. Each has a script in known/, which fails once the bug is gone.
+var knownSeeds = map[string]struct{ bug, failure string }{
+	"sim --seed 74 --upgrades": {"H3-a-seal-stays-local-only-after-a-fork", "converge: after 30s: B still shows 1 edits as local-only"},
+}
 
 // manySeeds is how many a scenario gets once it has missed its bug with those of a race.
 const manySeeds = 300
@@ -256,8 +262,8 @@ func (m *mutant) simulate(args []string) (catcher attempt, failure string) {
 		if found[1] == "" {
 			catcher = append(catcher[:3], args[2:]...)
 		}
-		if open, known := knownSeeds[strings.Join(catcher, " ")]; known {
-			m.t.Logf("known bug %s: %.160s", open, lines.Text())
+		if open, known := knownSeeds[strings.Join(catcher, " ")]; known && strings.HasSuffix(lines.Text(), open.failure) {
+			knownbug.Shows(m.t, open.bug, errors.New(lines.Text()))
 			continue
 		}
 		if m.control || passesAsItIs(catcher) {
