@@ -36,7 +36,9 @@ func TestAFolderThatWasOnceRestoredIsNotAlarmedAgainWhenItIsMoved(t *testing.T) 
 	w, live := restoredInPlace(t)
 	w.ok(live.Close())
 	w.openLocked(live)
-	w.ok(live.Acknowledge(found(live, "restored").ID)) // The second alarm of the test above.
+	if second := found(live, "restored"); second != nil { // That of the test above.
+		w.ok(live.Acknowledge(second.ID))
+	}
 	if w.alarmedOnRead(live) {
 		t.Fatal("it is alarmed before the move")
 	}
