@@ -29,3 +29,5 @@ So a folder that stayed in its place, while an older copy went on elsewhere, gav
 **Cost.** Up to two more small files for each folder. Each commit that moves the head reads one small file and writes one more, without fsync; not measured.
 False alarms that remain: a folder at a new path, if a copy with the same history and a lower counter was read first, or if it was once restored and has stored nothing since.
 A copy that 49c67af opens still lowers the device's mark, but not the folder's.
+A store that is put back in its own place raises the alarm at two starts, if nothing is stored between them: the first goes by the folder's mark, and so does not note that the device's was heeded.
+That and the move after a restore [have tests](remainders-of-fixed-bugs.md). One try at the move after a copy was read raised no alarm, probably since the live folder had never gone online to raise its counter.
