@@ -169,15 +169,9 @@ func (a *app) exportCmd() *cobra.Command {
 			warnings = exporter.KDBXLosses(entries)
 		}
 		warnings = append(warnings, lacks...)
-		parts := [][]keystead.Entry{entries}
-		if split {
-			parts = exporter.Parts(entries)
-		} else if !exporter.TextFits(entries) {
-			// That is only an upper bound, which vaults well within the limit pass.
-			trial := func(w io.Writer, password []byte) error { return writeExport(w, format, entries, password) }
-			if _, err := interruptible(a, func() (any, error) { return nil, checkImportable(trial) }); err != nil {
-				return err
-			}
+		parts, err := interruptible(a, func() ([][]keystead.Entry, error) { return exportParts(entries, format, split) })
+		if err != nil {
+			return err
 		}
 		outs, err := out.numbered(len(parts))
 		if err != nil {
@@ -212,6 +206,25 @@ func (a *app) exportCmd() *cobra.Command {
 	return cmd
 }
 
+// exportParts returns the entries of each file to write. It fails if an empty vault would refuse one.
+func exportParts(entries []keystead.Entry, format string, split bool) ([][]keystead.Entry, error) {
+	whole := [][]keystead.Entry{entries}
+	switch {
+	case split:
+		return exporter.Parts(entries), nil
+	case !exporter.FilesFit(entries):
+		return nil, refusedByImport(errors.New("the attachments are more than one vault takes"))
+	case exporter.TextFits(entries):
+		return whole, nil
+	}
+	// That is only an upper bound, which vaults well within the limit pass.
+	return whole, checkImportable(func(w io.Writer, password []byte) error { return writeExport(w, format, entries, password) })
+}
+
+func refusedByImport(cause error) error {
+	return withHint(fmt.Errorf("nothing was exported, since `keystead import` would fail: %w", cause), "--split writes it as files that each fit")
+}
+
 func writeExport(w io.Writer, format string, entries []keystead.Entry, password []byte) error {
 	if format == "kdbx" {
 		return exporter.KDBX(w, entries, password)
@@ -227,7 +240,7 @@ func checkImportable(write func(w io.Writer, password []byte) error) error {
 	go func() { w.CloseWithError(write(w, password)) }()
 	file, err := importer.ReadFrom(r, 0, importer.Options{Password: func() ([]byte, error) { return password, nil }})
 	if err != nil {
-		return withHint(fmt.Errorf("nothing was exported, since `keystead import` would fail: %w", err), "--split writes it as files that each fit")
+		return refusedByImport(err)
 	}
 	if file.Stash != nil {
 		file.Stash.Close()

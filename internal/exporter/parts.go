@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/records"
 )
 
 // What one import takes.
@@ -16,11 +18,11 @@ const (
 	MaxDepth = 64
 )
 
-// Parts divides entries so that one import takes the export of each part, in either format. A record
+// Parts divides entries so that an empty vault takes the export of each part, in either format. A record
 // that is too large by itself appears in several, each time with some of its history and attachments.
 func Parts(entries []keystead.Entry) [][]keystead.Entry {
 	const frame = 1 << 20 // what surrounds the entries
-	return parts(entries, load{MaxSize - frame, MaxFiles})
+	return parts(entries, load{MaxSize - frame, MaxFiles, records.MaxChunks})
 }
 
 // TextFits reports whether one import takes the export of all the entries. Their attachments' contents do not count.
@@ -28,11 +30,27 @@ func TextFits(entries []keystead.Entry) bool {
 	return len(Parts(emptied(entries))) == 1
 }
 
-// load is the most that something counts for against an import's limits.
-type load struct{ bytes, files int64 }
+// FilesFit reports whether an empty vault takes all the entries' attachments. Devices that add theirs apart can pass its limit.
+func FilesFit(entries []keystead.Entry) bool {
+	var chunks int64
+	for _, e := range entries {
+		for _, f := range e.Files {
+			chunks += fileLoad(f).chunks
+		}
+	}
+	return chunks <= records.MaxChunks
+}
 
-func (l load) plus(o load) load     { return load{l.bytes + o.bytes, l.files + o.files} }
-func (l load) within(max load) bool { return l.bytes <= max.bytes && l.files <= max.files }
+// load is the most that something counts for against an import's limits.
+type load struct{ bytes, files, chunks int64 }
+
+func (l load) plus(o load) load {
+	return load{l.bytes + o.bytes, l.files + o.files, l.chunks + o.chunks}
+}
+
+func (l load) within(max load) bool {
+	return l.bytes <= max.bytes && l.files <= max.files && l.chunks <= max.chunks
+}
 
 // piece is a record, or as much of it as one part can hold.
 type piece struct {
@@ -72,13 +90,18 @@ func pieces(e keystead.Entry, limit load) []piece {
 		p.History = append(p.History, past)
 	}
 	for _, f := range e.Files {
-		p := withRoom(load{textLoad(f.Name) + int64(len(f.Data))/3*4, 1})
+		p := withRoom(fileLoad(f))
 		p.Files = append(p.Files, f)
 	}
 	for _, p := range all {
 		slices.Reverse(p.History)
 	}
 	return all
+}
+
+func fileLoad(f keystead.File) load {
+	size := int64(len(f.Data))
+	return load{textLoad(f.Name) + size/3*4, 1, (size + format.ChunkSize - 1) / format.ChunkSize}
 }
 
 func versionLoad(path string, fields map[string]string) load {

@@ -12,7 +12,7 @@ import (
 )
 
 func TestPartsStayWithinTheLimitAndLoseNothing(t *testing.T) {
-	limit := load{bytes: 2 << 20, files: 50}
+	limit := load{bytes: 2 << 20, files: 50, chunks: 50}
 	var entries []keystead.Entry
 	for i, text := range []string{"a", "\x00", "\xff", "&", "\n", "\\", "{", "\u2028"} {
 		fields := map[string]string{"notes": strings.Repeat(text, 4000), "username": strings.Repeat(text, 4000)}
@@ -35,7 +35,7 @@ func TestPartsStayWithinTheLimitAndLoseNothing(t *testing.T) {
 		for _, f := range files {
 			size += len(f.Content)
 		}
-		if !(load{int64(max(size, asJSON.Len())), int64(len(files))}).within(limit) {
+		if !(load{bytes: int64(max(size, asJSON.Len())), files: int64(len(files))}).within(limit) {
 			t.Fatalf("a part has %d bytes of JSON, %d of KDBX, and %d files", asJSON.Len(), size, len(files))
 		}
 		for _, e := range part {
