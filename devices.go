@@ -30,7 +30,7 @@ func findDevice(c *core.Core, nameOrID string) (format.DeviceID, error) {
 
 func findDeviceAmong(c *core.Core, nameOrID string, byName func(*membership.Member) bool) (format.DeviceID, error) {
 	matching := func(match func(*membership.Member) bool) []*membership.Member {
-		return slices.DeleteFunc(slices.Clone(c.Roster().Members), func(m *membership.Member) bool { return m.Paper || !match(m) })
+		return slices.DeleteFunc(c.Listed(), func(m *membership.Member) bool { return m.Paper || !match(m) })
 	}
 	found := matching(func(m *membership.Member) bool {
 		return len(nameOrID) >= shortID && strings.HasPrefix(m.ID.String(), nameOrID)
@@ -83,7 +83,8 @@ func (v *Vault) PlanRemoval(nameOrID string, overrule bool) (plan Removal, err e
 		if err != nil {
 			return err
 		}
-		target := c.Roster().Get(id)
+		listed := c.Listed()
+		target := listed[slices.IndexFunc(listed, func(m *membership.Member) bool { return m.ID == id })]
 		plan = Removal{ID: id.String(), Name: target.Name, Stays: []DeviceName{}}
 		for _, m := range c.Roster().PairedThrough(target) {
 			if m.ID != c.ID() {
@@ -133,7 +134,8 @@ func paperDevice(paperKey string) (*crypt.Device, error) {
 	return crypt.PaperDevice(crypt.Secret(secret)), nil
 }
 
-// ApproveDevice lifts the suspension of a device whose sponsor was removed.
+// ApproveDevice lifts the suspension of a device whose sponsor was removed, or that was paired after the backup
+// from which the vault was recovered.
 func (v *Vault) ApproveDevice(nameOrID string) error {
 	return v.changeDevice(nameOrID, (*core.Core).Approve)
 }
@@ -177,7 +179,8 @@ type Recovery struct {
 	Name       string
 	Passphrase []byte
 	// KeepOthers leaves the other devices paired, as after a forgotten passphrase.
-	// By default all of them are removed.
+	// By default all of them are removed. One that a backup lacks is Suspended when it turns up,
+	// unless a paired device knows it: it may have been removed since.
 	KeepOthers bool
 	// TrustClock goes on although the clock is over five minutes behind the date of the backup or the folder.
 	// Of two recoveries that have not seen each other the later time wins, so by default that is an ErrClock,

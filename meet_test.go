@@ -6,11 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 )
 
 // strangers returns a phone, and a device that was recovered from a backup made before that was paired.
@@ -50,6 +51,11 @@ func TestARecoveredDeviceMeetsAPhoneThatWasPairedAfterItsBackup(t *testing.T) {
 			t.Fatal("the phone is not behind a deposit that it cannot open")
 		}
 	}
+	c.expectUnapproved(recovered, "phone")
+	if !c.turn(phone) {
+		t.Fatal("the phone is not behind a device that has yet to approve it")
+	}
+	c.ok(recovered.ApproveDevice("phone"))
 	if !c.turn(recovered) {
 		t.Fatal("the recovered device is not behind a peer that it has yet to hear")
 	}
@@ -94,7 +100,7 @@ func TestARemovedPhoneHearsOfItBeforeItMeetsARecoveredDevice(t *testing.T) {
 	if err := phone.Sync(c.context(phone)); c.status(phone).Standing != "removed" {
 		t.Fatalf("the phone has not heard: %v", err)
 	}
-	if c.turn(recovered); isPaired(c.status(recovered), "phone") {
+	if c.turn(recovered); stateOf(c.status(recovered), "phone") == keystead.Paired {
 		t.Fatal("the removed phone was taken for a peer")
 	}
 }
@@ -104,13 +110,39 @@ func TestARemovalThatDiedWithItsSignersKeepsAPhoneOut(t *testing.T) {
 	c, phone, recovered := removedStranger(t, 0)
 	recovered.Connect()
 	phone.Connect()
-	c.eventually("the owner is told that the phone has joined", func() bool {
-		return slices.ContainsFunc(recovered.Findings(), func(f keystead.Finding) bool {
-			return f.Kind == "membership" && slices.Contains(f.Devices, "phone")
-		})
-	})
-	c.eventually("the phone is in step", func() bool { r, _ := phone.Get("bank"); return r.Fields["password"] == "new" })
-	knownbug.Shows(t, "S4-a-removal-that-the-backup-lacks", errors.New("the removed phone has the new password"))
+	c.eventually("the phone has shown its admission", func() bool { return stateOf(c.status(recovered), "phone") != "" })
+	c.expectUnapproved(recovered, "phone")
+
+	// A device that the recovered one pairs is no way round.
+	recovered.Connect()
+	desktop := c.pair(recovered, c.blank(), "desktop")
+	c.converge(recovered, desktop)
+	c.reopen(phone)
+	phone.Connect()
+	c.eventually("the phone has shown it there too", func() bool { return stateOf(c.status(desktop), "phone") != "" })
+	c.expectUnapproved(desktop, "phone")
+	c.expect(phone, "bank", "old")
+
+	plan, err := recovered.PlanRemoval("phone", false)
+	c.ok(err)
+	c.ok(recovered.RemoveDevice(plan.ID))
+	desktop.Connect()
+	c.converge(recovered, desktop)
+	c.sync(desktop)
+	c.eventually("the phone has heard", func() bool { return c.status(phone).Standing == keystead.Removed })
+	c.expect(phone, "bank", "old")
+}
+
+// expectUnapproved checks, in a new process, that a device lists another as suspended, and that its sync names that one.
+func (c *community) expectUnapproved(d *device, name string) {
+	c.Helper()
+	c.reopen(d)
+	if err := d.Sync(c.context(d)); !errors.Is(err, keystead.ErrBehind) || !strings.Contains(err.Error(), strconv.Quote(name)) {
+		c.Fatalf("sync does not wait for %s: %v", name, err)
+	}
+	if state := stateOf(c.status(d), name); state != keystead.Suspended {
+		c.Fatalf("%s is %q", name, state)
+	}
 }
 
 func TestAPhoneThatIsPairedAgainDoesNotWaitForItsEarlierKeys(t *testing.T) {
@@ -127,8 +159,12 @@ func TestAPhoneThatIsPairedAgainDoesNotWaitForItsEarlierKeys(t *testing.T) {
 	}
 }
 
-func isPaired(s keystead.Status, name string) bool {
-	return slices.ContainsFunc(s.Devices, func(d keystead.Device) bool { return d.Name == name && d.State == "paired" })
+// stateOf is empty if no device has the name.
+func stateOf(s keystead.Status, name string) keystead.DeviceState {
+	if i := slices.IndexFunc(s.Devices, func(d keystead.Device) bool { return d.Name == name }); i >= 0 {
+		return s.Devices[i].State
+	}
+	return ""
 }
 
 // removedStranger returns a phone that was paired and removed after a backup, and a device that was recovered from that.

@@ -25,7 +25,7 @@ func (a *app) devicesCmd() *cobra.Command {
 		})
 	})
 	cmd.AddCommand(a.removeDeviceCmd(),
-		a.command("approve NAME", "Vouch for a device that was suspended when its sponsor was removed", 1, 1, func(args []string) error {
+		a.command("approve NAME", "Vouch for a device that is suspended, as when its sponsor was removed", 1, 1, func(args []string) error {
 			if _, err := call(a, daemon.ApproveDevice, args[0]); err != nil {
 				return fmt.Errorf("approve %q: %w", args[0], err)
 			}

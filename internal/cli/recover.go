@@ -85,7 +85,7 @@ func (a *app) recoverCmd() *cobra.Command {
 		if keepOthers {
 			a.say("The other devices are still paired; run `keystead sync` to tell them.")
 			if backup != "" {
-				a.say("Devices that were paired after the backup will join too, even some that you have since removed. Check `keystead devices` after each sync, and remove those again.")
+				a.say("The backup knows of no later removal: check `keystead devices`, and remove again what you had removed. If `keystead sync` names a device that was paired after the backup, approve it only if it is still yours.")
 			}
 		} else {
 			a.say("Every other device is removed. Run `keystead sync`, then pair those you still have with `keystead invite`.")

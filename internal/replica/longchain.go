@@ -118,6 +118,9 @@ func (r *Replica) TakeChainPage(m *Mail) (moved bool) {
 	if acts = thatCount(acts, roster); len(acts) == 0 {
 		m.Wasted = len(slices.DeleteFunc(slices.Clone(m.acts), func(a *format.Revision) bool { return r.acts[a.Hash] != nil }))
 	}
+	if r.setsAside(roster.LeadingTo(func(*format.Revision) bool { return false }, acts...), roster) {
+		return false
+	}
 	if m.Progress = len(acts) > 0; m.Wasted > 0 {
 		m.refuse(errUnpaired)
 	}

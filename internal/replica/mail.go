@@ -253,6 +253,9 @@ func (r *Replica) introduce(m *Mail) {
 		return
 	}
 	chain := roster.Chain(sender)
+	if r.setsAside(chain, roster) {
+		return
+	}
 	needed := func(rev *format.Revision) bool {
 		signerIsKnown := r.roster.Get(rev.Author) != nil || slices.Contains(chain, roster.Get(rev.Author).Admission)
 		return slices.Contains(chain, rev) || clears(rev) && signerIsKnown

@@ -28,13 +28,13 @@ func (m *Mail) IsFromStranger() bool { return m.Sender == nil && m.Letter == nil
 func (r *Replica) meetsStrangers() bool { return r.Self().Paired() && r.state.Joining == nil }
 
 // AnswerCredentials returns the answer to a dismissal of an unknown sender's that has a serial, or that asks for a chain page.
-// It returns nil if the letter is another, if its sender has not shown that it is paired, or if it ends this device's membership.
+// It returns nil if the letter is another, if its sender has not shown that it is paired or must be approved, or if it ends this device's membership.
 func (r *Replica) AnswerCredentials(m *Mail) []byte {
 	if !r.HasCredentials(m) {
 		return nil
 	}
 	_, roster := r.trial(m, func(a *format.Revision) bool { return a.Kind != format.Remove && a.Whole() })
-	if sender := roster.ByLinkKey(m.Key, m.claimed()); !sender.Paired() || sender.Paper || !r.staysPairedBy(m) {
+	if sender := roster.ByLinkKey(m.Key, m.claimed()); !sender.Paired() || sender.Paper || !r.staysPairedBy(m) || r.setsAside(roster.Chain(sender), roster) {
 		return nil
 	}
 	if m.Want != nil {

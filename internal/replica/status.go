@@ -47,7 +47,7 @@ func (r *Replica) Status() Status {
 		Head:   r.graph.Head(), Locked: r.author == nil, Restored: r.state.Restored != 0, Joining: r.state.Joining != nil,
 		LocalOnly: r.LocalOnly(), Conflicts: r.state.Conflicts, Held: r.held(), MissingChunks: r.chunksToCome(), Uncounted: r.state.Uncounted,
 	}
-	for _, m := range r.roster.Members {
+	for _, m := range r.Listed() {
 		if !m.Paper {
 			s.Devices = append(s.Devices, r.deviceStatus(m))
 		}

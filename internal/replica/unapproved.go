@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/names"
+)
+
+// A backup lacks what its devices did afterwards. One of them may have paired a device and removed it again, and that
+// device would show only its admission. So after a recovery that keeps the others, a stranger's own word for such an
+// admission is set aside, until a peer passes it on or the owner decides.
+
+var unapprovedKey = []byte("unapproved")
+
+// backupRecovery returns the device from which this one descends, if a recovery made that from a backup and kept the others.
+func (r *Replica) backupRecovery() (recovered *membership.Member) {
+	r.roster.Descends(r.Self(), func(m *membership.Member) bool {
+		a := m.Admission
+		if a.Author != r.roster.Paper.ID || a.Op.Target != nil {
+			return false
+		}
+		if !slices.ContainsFunc(r.roster.Of(format.Remove), func(o *format.Revision) bool {
+			return o.Author == a.Author && slices.Contains(o.Op.Takeover, a.Hash)
+		}) {
+			recovered = m
+		}
+		return recovered != nil
+	})
+	return recovered
+}
+
+// firstUnapproved returns the first device that some acts would pair, in roster, on the word of a past that the backup lacks.
+func (r *Replica) firstUnapproved(acts []*format.Revision, roster *membership.Roster) *membership.Member {
+	recovered := r.backupRecovery()
+	if recovered == nil {
+		return nil
+	}
+	for _, a := range acts {
+		i := slices.IndexFunc(roster.Members, func(m *membership.Member) bool { return m.Voucher == a })
+		if i < 0 || r.acts[a.Hash] != nil {
+			continue
+		}
+		m := roster.Members[i]
+		if earlier := roster.Predecessor(a); earlier != nil && names.Same(earlier.Name, m.Name) {
+			continue // The owner knows it by that name already.
+		}
+		sponsor := roster.Get(a.Author)
+		if sponsor.Paper {
+			sponsor = roster.Predecessor(a)
+		}
+		sponsor = roster.Latest(sponsor, func(o *membership.Member) bool { return r.roster.Get(o.ID) != nil })
+		if sponsor == nil || r.roster.Descends(r.roster.Get(sponsor.ID), func(o *membership.Member) bool { return o == recovered }) {
+			continue
+		}
+		// A sponsor that has answered this device is there to tell of its removals.
+		if p := r.peer(sponsor.ID); p == nil || p.Echoed == 0 {
+			return m
+		}
+	}
+	return nil
+}
+
+// setsAside reports whether the checked acts of a stranger's, each after those that it rests on, must wait for the owner.
+// It notes the device on which he has to decide. Those that it has paired are asked about in their turn.
+func (r *Replica) setsAside(acts []*format.Revision, roster *membership.Roster) bool {
+	m := r.firstUnapproved(acts, roster)
+	if m == nil {
+		return false
+	}
+	waiting := r.unapproved()
+	if len(waiting) >= format.MaxPaired || slices.ContainsFunc(waiting, func(o candidate) bool { return o.ID == m.ID }) {
+		return true
+	}
+	var chains [][]format.Signed
+	for _, c := range append(waiting, candidate{m, roster.Chain(m)}) {
+		var chain []format.Signed
+		for _, a := range c.chain {
+			if r.acts[a.Hash] == nil {
+				chain = append(chain, a.Raw)
+			}
+		}
+		chains = append(chains, chain)
+	}
+	r.put(kv.Meta, unapprovedKey, format.Encode(chains))
+	r.out.StatusChanged = true
+	return true
+}
+
+// A candidate is a device whose admission is set aside, with the acts that would pair it.
+type candidate struct {
+	*membership.Member
+	chain []*format.Revision
+}
+
+// unapproved returns those that still wait. Their acts are checked anew, since a backup may have brought them.
+func (r *Replica) unapproved() (waiting []candidate) {
+	if r.backupRecovery() == nil {
+		return nil
+	}
+	var chains [][]format.Signed
+	if data := r.optional(unapprovedKey); data == nil || format.Decode(data, &chains) != nil {
+		return nil
+	}
+	for _, signed := range chains[:min(len(chains), format.MaxPaired)] {
+		offered, _ := parseRevisions(r.self.Vault, signed) // Its device would show them again.
+		acts, roster := r.trial(&Mail{acts: offered}, func(a *format.Revision) bool { return vouches(a) && a.Whole() })
+		if len(acts) == 0 {
+			continue
+		}
+		i := slices.IndexFunc(roster.Members, func(m *membership.Member) bool { return m.Voucher == acts[len(acts)-1] })
+		if i >= 0 && roster.Members[i].Paired() && !r.roster.Get(roster.Members[i].ID).Paired() {
+			waiting = append(waiting, candidate{roster.Members[i], acts})
+		}
+	}
+	return waiting
+}
+
+// Unapproved returns the devices that wait for the owner to approve or remove them, as suspended members.
+// The roster may not have them.
+func (r *Replica) Unapproved() (members []*membership.Member) {
+	for _, c := range r.unapproved() {
+		members = append(members, &membership.Member{Identity: c.Identity, ID: c.ID, Admission: c.Admission})
+	}
+	return members
+}
+
+// takeIn stores the acts of a device that waits, and reports whether id is one.
+func (r *Replica) takeIn(id format.DeviceID) bool {
+	for _, c := range r.unapproved() {
+		if c.ID == id {
+			r.enact(c.chain...)
+			return true
+		}
+	}
+	return false
+}
+
+// Listed returns the members, and then the Unapproved that are none, in a new slice.
+func (r *Replica) Listed() []*membership.Member {
+	return slices.Concat(r.roster.Members, slices.DeleteFunc(r.Unapproved(), func(m *membership.Member) bool { return r.roster.Get(m.ID) != nil }))
+}
