@@ -1,0 +1,113 @@
+package replica_test
+
+import (
+	"crypto/rand"
+	"slices"
+	"testing"
+
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/lab/memdisk"
+)
+
+// recoveredFromBackup returns a new device that is made from a backup of this one, and keeps the others.
+func (d *device) recoveredFromBackup() *device {
+	v, disk := d.vault, new(memdisk.Tables)
+	v.ok(replica.Dump(d.disk, func(w kv.Write) error { disk.Apply(w); return nil }))
+	n := v.device(crypt.NewDevice(rand.Reader, "new"), disk)
+	v.ok(n.LoadBackup())
+	v.ok(n.Recover(v.paper, n.keys, crypt.Wrapped{}, true))
+	n.commit()
+	return n
+}
+
+// showsChain sends all of a device's admissions, in pages if they are many.
+func (d *device) showsChain(to *device) {
+	for _, page := range d.ChainPages([]*replica.Peer{replica.Asker(new(format.SignedStatement), nil)}) {
+		m, err := to.Open(d.Seal(page, to.keys.Identity.LinkDH))
+		d.vault.ok(err)
+		if to.IsChainPage(m) {
+			to.TakeChainPage(m)
+		}
+	}
+	d.send(to, d.Enclose(new(format.Letter), d.Roster().Chain(d.Self()), nil))
+}
+
+func (d *device) expectWaiting(want ...string) {
+	d.vault.Helper()
+	var got []string
+	for _, m := range d.reopened().Unapproved() {
+		if got = append(got, m.Name); d.Roster().Get(m.ID).Paired() {
+			d.vault.Errorf("%s waits, and is paired", m.Name)
+		}
+	}
+	if !slices.Equal(got, want) {
+		d.vault.Errorf("%q wait for approval, want %q", got, want)
+	}
+}
+
+func TestADeviceThatTheBackupLacksWaitsUnderAnyKeys(t *testing.T) {
+	t.Parallel()
+	for name, disguise := range map[string]func(phone *device) *device{
+		"its own":   func(phone *device) *device { return phone },
+		"renewed":   func(phone *device) *device { phone.renew(); return phone },
+		"recovered": func(phone *device) *device { phone.recover(); return phone },
+		"a long chain": func(phone *device) *device {
+			for range 40 {
+				phone.renew()
+			}
+			return phone
+		},
+		"a machine that it paired": func(phone *device) *device { puppet, _ := phone.welcome("puppet"); return puppet },
+	} {
+		t.Run(name, func(t *testing.T) {
+			v, d := newVault(t, 1)
+			laptop := d[0]
+			recovered := laptop.recoveredFromBackup()
+			laptop.renew()
+			phone, _ := laptop.welcome("phone")
+			meet(laptop, phone)
+			stranger := disguise(phone)
+			stranger.showsChain(recovered)
+			if recovered.expectWaiting("phone"); len(recovered.Peers()) != 1 {
+				t.Fatalf("it has %d peers", len(recovered.Peers()))
+			}
+			id, refusing := recovered.Unapproved()[0].ID, recovered.reopened()
+			refusing.removes(id)
+			stranger.showsChain(refusing)
+			if refusing.expectWaiting(); refusing.peer(stranger) != nil {
+				t.Error("it is a peer after the removal")
+			}
+			for i := 0; i < 2 && len(recovered.Unapproved()) > 0; i++ {
+				v.ok(recovered.Approve(recovered.Unapproved()[0].ID))
+				stranger.showsChain(recovered)
+			}
+			if recovered.expectWaiting(); recovered.peer(stranger) == nil {
+				t.Error("it is no peer after the approval")
+			}
+		})
+	}
+}
+
+func TestADeviceThatAPeerKnowsNeedsNoApproval(t *testing.T) {
+	t.Parallel()
+	_, d := newVault(t, 2)
+	laptop, tablet := d[0], d[1]
+	recovered := laptop.recoveredFromBackup()
+	phone, _ := laptop.welcome("phone")
+	meet(laptop, phone, tablet)
+	phone.showsChain(recovered)
+	recovered.expectWaiting("phone")
+	meet(recovered, tablet)
+	if recovered.expectWaiting(); recovered.peer(phone) == nil {
+		t.Error("the phone is no peer")
+	}
+
+	watch, _ := tablet.welcome("watch")
+	meet(tablet, watch)
+	if watch.showsChain(recovered); recovered.peer(watch) == nil {
+		t.Error("a device whose sponsor has answered is no peer")
+	}
+}
