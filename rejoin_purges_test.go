@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+
+	"keystead.example/keystead"
 )
 
 func (w *world) backupOf(d *device) []byte {
@@ -107,4 +110,25 @@ func TestAPairingThatTheLastReleaseBeganHoldsItsErasedPurgeAsADelete(t *testing.
 	w.acceptAll(phone)
 	w.expect(phone, "mail", "kept")
 	w.expect(phone, "wallet", "never-seen")
+}
+
+func TestAFolderThatIsPairedAgainStillListsItsPurges(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(3)
+	laptop, phone, thief := all[0], all[1], all[2]
+	w.set(laptop, "bank", "precious")
+	w.converge(all...)
+	w.purgeUntilErasedOn(thief, phone, "bank")
+	w.converge(all...)
+	before, err := phone.Purges()
+	w.ok(err)
+	w.ok(phone.Close())
+	phone = w.pair(laptop, phone, "again")
+	w.converge(laptop, phone)
+	after, err := phone.Purges()
+	w.ok(err)
+	if len(before) == 0 || !slices.EqualFunc(before, after, func(a, b keystead.LogEntry) bool { return a.Edit == b.Edit && a.Device == b.Device }) {
+		t.Errorf("it lists %+v, and listed %+v", after, before)
+	}
 }

@@ -20,6 +20,7 @@ func (r *Replica) inheritAttic(old *Replica) (attachments []format.Hash) {
 	r.saveAttic()
 	r.storeInAttic(old.unerased())
 	r.inheritLine(old)
+	r.inheritPurges(old)
 	for _, e := range r.attic {
 		attachments = append(attachments, e.Attachments...)
 	}

@@ -123,7 +123,20 @@ func (r *Replica) Purges() ([]PurgeNote, error) {
 	r.review()
 	all := append(r.erasedPurges(), r.storedPurges(r.graph.Under(r.graph.Frontier()), r.usable)...)
 	slices.SortFunc(all, func(a, b PurgeNote) int { return cmp.Or(cmp.Compare(b.Time, a.Time), a.Rev.Compare(b.Rev)) })
-	return all, r.err
+	// One that came with the folder may be in this store's history too.
+	return slices.CompactFunc(all, func(a, b PurgeNote) bool { return a.Rev == b.Rev }), r.err
+}
+
+// inheritPurges takes over the notes of the folder's earlier store, whose attic and history are in this one's attic.
+func (r *Replica) inheritPurges(old *Replica) {
+	notes, err := old.Purges()
+	if r.fail(err); len(notes) == 0 {
+		return
+	}
+	for i := range notes {
+		notes[i].Age += r.state.Age - old.state.Age
+	}
+	r.put(kv.Meta, purgesKey, format.Encode(notes))
 }
 
 func (r *Replica) erasedPurges() (notes []PurgeNote) {

@@ -16,6 +16,8 @@ A device that erases while locked, or crosses a gap, cannot read the edits. It l
 **Tests.** `TestAPurgeIsListedUnderItsAuthorAlsoOnceErased`, and the transcript `undo_purge.txt`.
 
 **What is left.** On a locked device the note names the checkpoint's author. That is another device if a thief holds his own checkpoint back, and `log` without `--device` then shows it. A checkpoint
-that was written for the history's length is listed there too. A folder that is paired again keeps its attic, but not these notes.
+that was written for the history's length is listed there too.
+
+**A second fix.** A folder that was paired again kept its attic, but not these notes, so `log` listed no purge there. They now go with the attic. `TestAFolderThatIsPairedAgainStillListsItsPurges` failed before.
 
 **Cost.** A new key, `purges`, in the store. An unlocked device decrypts each edit once more as it erases; not measured. `log --json` has two new actions, with an empty path.
