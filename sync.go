@@ -168,6 +168,9 @@ func (r round) lacks(status replica.Status, peers []replica.DeviceStatus) (what 
 			what = append(what, fmt.Sprintf("any changes that %q made before it heard of this device's new keys", peer.Name))
 		}
 	}
+	for _, m := range r.core.Unapproved() {
+		what = append(what, fmt.Sprintf("any changes made by %q, which was paired after the backup and may have been removed since (approve it if it is still yours, or else remove it)", m.Name))
+	}
 	if r.core.HasUnmet() {
 		what = append(what, "any changes made by a device that it has yet to meet, which must sync again first")
 	}
