@@ -118,7 +118,7 @@ func (r *Replica) TakeChainPage(m *Mail) (moved bool) {
 	if acts = thatCount(acts, roster); len(acts) == 0 {
 		m.Wasted = len(slices.DeleteFunc(slices.Clone(m.acts), func(a *format.Revision) bool { return r.acts[a.Hash] != nil }))
 	}
-	if r.setsAside(roster.LeadingTo(func(*format.Revision) bool { return false }, acts...), roster) {
+	if r.setsAside(acts, roster) {
 		return false
 	}
 	if m.Progress = len(acts) > 0; m.Wasted > 0 {
@@ -145,8 +145,9 @@ func (r *Replica) takeStrangersDismissal(m *Mail) {
 	intact := func(rev *format.Revision) bool {
 		return rev.Whole() || rev.Kind == format.Remove && len(rev.Raw.Body) == 0
 	}
-	acts := thatCount(r.trial(m, intact))
-	if len(acts) > 0 && !r.rosterOf(slices.Concat(r.roster.Acts, acts)).Get(r.id).Paired() {
+	acts, roster := r.trial(m, intact)
+	acts = thatCount(acts, roster)
+	if len(acts) > 0 && !r.rosterOf(slices.Concat(r.roster.Acts, acts)).Get(r.id).Paired() && !r.setsAside(acts, roster) {
 		r.enact(acts...)
 	}
 }

@@ -38,7 +38,7 @@ func (r *Replica) firstUnapproved(acts []*format.Revision, roster *membership.Ro
 	if recovered == nil {
 		return nil
 	}
-	for _, a := range acts {
+	for _, a := range roster.LeadingTo(func(*format.Revision) bool { return false }, acts...) {
 		i := slices.IndexFunc(roster.Members, func(m *membership.Member) bool { return m.Voucher == a })
 		if i < 0 || r.acts[a.Hash] != nil {
 			continue
@@ -63,7 +63,7 @@ func (r *Replica) firstUnapproved(acts []*format.Revision, roster *membership.Ro
 	return nil
 }
 
-// setsAside reports whether the checked acts of a stranger's, each after those that it rests on, must wait for the owner.
+// setsAside reports whether the checked acts of a stranger's must wait for the owner.
 // It notes the device on which he has to decide. Those that it has paired are asked about in their turn.
 func (r *Replica) setsAside(acts []*format.Revision, roster *membership.Roster) bool {
 	m := r.firstUnapproved(acts, roster)

@@ -111,3 +111,25 @@ func TestADeviceThatAPeerKnowsNeedsNoApproval(t *testing.T) {
 		t.Error("a device whose sponsor has answered is no peer")
 	}
 }
+
+func TestADeviceThatTheBackupLacksCannotRemoveTheRecoveredOne(t *testing.T) {
+	t.Parallel()
+	_, d := newVault(t, 1)
+	laptop := d[0]
+	recovered := laptop.recoveredFromBackup()
+	phone, _ := laptop.welcome("phone")
+	meet(laptop, phone)
+	// An admission by an unknown signer makes the dismissal pass for one that had no room for its chain.
+	_, others := newVault(t, 2)
+	acts := slices.Concat(phone.Roster().Chain(phone.Self()), others[0].Roster().Of(format.Admit))
+	acts = append(acts, phone.forgeRemoval(&format.Op{Cuts: []format.Cut{{Device: recovered.ID()}}}))
+	phone.send(recovered, phone.Enclose(&format.Letter{Purpose: format.Dismissal}, acts, nil))
+	recovered.expectWaiting("phone")
+
+	puppet, _ := phone.welcome("puppet")
+	meet(phone, puppet)
+	puppet.send(recovered, puppet.Enclose(&format.Letter{Purpose: format.Dismissal}, acts, nil))
+	if recovered.expectWaiting("phone"); !recovered.Self().Paired() {
+		t.Error("the recovered device is removed")
+	}
+}

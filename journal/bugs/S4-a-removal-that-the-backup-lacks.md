@@ -12,12 +12,14 @@ P48 speaks only of a device that has heard. With a mailbox, [an honest program h
 That word is sealed to the phone alone, so a thief's changed program can ignore it.
 
 **Fix.** Only the owner can tell the two apart, so he is asked (`internal/replica/unapproved.go`). The rule holds on a device that descends from a recovery from a backup that kept the others, so also on those that it pairs.
-Such a device does not store an admission on a stranger's own word, if its signer neither descends from that recovery nor has answered this device. It sets the first such admission of the chain aside, in a letter, a chain page or credentials alike, and does not answer the credentials.
+Such a device does not store an admission on a stranger's own word, if its signer neither descends from that recovery nor has answered this device. It sets the first such admission of the chain aside, in a letter, a chain page, a dismissal or credentials alike, and does not answer the credentials.
 That device is listed as suspended, and `sync` fails and names it. `devices approve` stores the admission. `devices remove` stores it and removes the device in one step. A peer that passes the admission on ends the wait, since it passes on its removals too.
 New keys under the same name need no approval. No message or signed form changes.
 
 **Not taken.** Storing the admission, and withholding keys and letters from that device. Who is paired is a function of the stored acts, so each device that got the admission from here would grant it the keys.
 Taking any statement of the sponsor's as a sign of life: a tablet may pass on one from before the pairing.
+
+**Wrong at first.** A dismissal with a loose chain was still stored if it removed the reader, and the phone's admission with it. `TestADeviceThatTheBackupLacksCannotRemoveTheRecoveredOne` failed on that version.
 
 **What no rule can cover.** These are the case of P48, a device that has not heard, and `devices` lists each as paired.
 
