@@ -148,6 +148,10 @@ type Op struct {
 	Unfinished []Ref `cbor:"72,keyasint,omitempty"`
 	// Purges encodes the latest purges that a Checkpoint's snapshot has merged, by their edits and the IDs of changes.
 	Purges []byte `cbor:"77,keyasint,omitempty"`
+	// Unawaited has a bit for each of a Checkpoint's attachments, set if only old or held values need it and it seemed lost.
+	Unawaited []byte `cbor:"78,keyasint,omitempty"`
+	// NamesAll says that a Checkpoint names the attachments of all its values. Earlier releases left out held ones that seemed lost.
+	NamesAll bool `cbor:"79,keyasint,omitempty"`
 }
 
 // Cut is what the signer had seen of one device.

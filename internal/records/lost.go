@@ -7,36 +7,25 @@ import (
 )
 
 // An attachment's chunks can be lost for good, as when its author's disk dies before it has sent them.
-// If it is held, or has been removed or replaced, a snapshot that named them would have devices wait for nothing.
+// If it is held, or has been removed or replaced, a device can do without them.
 
 // Lost tells whether a chunk will never come.
 type Lost func(format.Hash) bool
 
-func (lost Lost) partOf(w write) bool {
-	return len(w.chunks) > 0 && slices.ContainsFunc(w.appendChunks(nil), lost)
-}
+// Attachments returns the chunks that a snapshot refers to.
+func (s *State) Attachments() []format.Hash { return s.attachments(s.allowance()) }
 
-// PiecesWithout is Pieces, less the old values that have a lost chunk, and with AttachmentsWithout's chunks.
-func (s *State) PiecesWithout(lost Lost) (pieces [][]byte, chunks []format.Hash) {
-	pieces, _ = s.pieces(s.allowanceWithout(lost))
-	return pieces, s.AttachmentsWithout(lost)
+// PresentAttachments returns those of them that belong to values which apply and have not been replaced.
+func (s *State) PresentAttachments() []format.Hash {
+	return s.attachmentsOf(nil, func(w write) bool { return w.of.applied() })
 }
 
 // AttachmentsWithout returns a snapshot's chunks, less those of old and held values that have a lost one.
 func (s *State) AttachmentsWithout(lost Lost) []format.Hash {
-	return s.attachmentsOf(s.allowanceWithout(lost), func(w write) bool {
-		return w.of.applied() || !s.discarded(w) && !lost.partOf(w)
-	})
-}
-
-func (s *State) allowanceWithout(lost Lost) map[*change]uint64 {
-	kept := s.allowance()
-	for c := range kept {
-		for w := range c.writes() {
-			if w.dead() && lost.partOf(w) {
-				kept[c] &^= w.bit()
-			}
+	return s.attachmentsOf(s.allowance(), func(w write) bool {
+		if w.of.applied() && !w.dead() {
+			return true
 		}
-	}
-	return kept
+		return (w.of.applied() || !s.discarded(w)) && !slices.ContainsFunc(w.appendChunks(nil), lost)
+	})
 }

@@ -11,7 +11,7 @@ import (
 	"keystead.example/keystead/internal/records"
 )
 
-// Once the edit is erased, nothing stored says who wrote it. One file has been removed, so a checkpoint could leave it out.
+// Once the edit is erased, nothing stored says who wrote it. One file has been removed, so a checkpoint could end the wait for it.
 func TestASecondCheckpointKeepsTheAttachmentsOfAnAbsentDevice(t *testing.T) {
 	t.Parallel()
 	v, all := newVault(t, 3)
@@ -55,7 +55,7 @@ func TestASecondCheckpointKeepsTheAttachmentsOfAnAbsentDevice(t *testing.T) {
 	}
 }
 
-func TestARemovedDevicesAttachmentIsLostOnlyOnceEveryPeerHasSaidThatItLacksIt(t *testing.T) {
+func TestARemovedDevicesAttachmentIsKeptWhateverPeersHaveSaid(t *testing.T) {
 	t.Parallel()
 	for _, nas := range []string{"has it", "got it after saying that it lacked it", "lacks it"} {
 		t.Run(nas, func(t *testing.T) {
@@ -89,12 +89,11 @@ func TestARemovedDevicesAttachmentIsLostOnlyOnceEveryPeerHasSaidThatItLacksIt(t 
 			laptop.commit()
 			state, err := laptop.Records()
 			v.ok(err)
-			kept, want := len(state.AttachmentsWithout(func(format.Hash) bool { return false })), len(scan)
-			if nas == "lacks it" {
-				want--
+			if kept := len(state.Attachments()); kept != len(scan) {
+				t.Errorf("the checkpoint keeps %d files, want %d", kept, len(scan))
 			}
-			if kept != want {
-				t.Errorf("the checkpoint keeps %d files, want %d", kept, want)
+			if toCome := laptop.Status().MissingChunks; nas == "lacks it" && toCome != len(scan)-1 {
+				t.Errorf("%d files are to come, want the %d that were not removed", toCome, len(scan)-1)
 			}
 		})
 	}

@@ -7,8 +7,8 @@ import (
 	"keystead.example/keystead/internal/history"
 )
 
-// A checkpoint leaves out attachments that were purged, and held ones that seemed lost. A device that erases to it
-// stops asking for them, and its statement then shows no gap. This file keeps that from passing for an
+// A checkpoint leaves out attachments that were purged, and one by an earlier release also held ones that seemed lost. A
+// device that erases to it stops asking for them, and its statement then shows no gap. This file keeps that from passing for an
 // acknowledgement, and has such an attachment fetched after all if it comes to apply or turns up.
 
 func (k *checkpoint) names(attachment format.Hash) bool {
@@ -20,7 +20,7 @@ func (k *checkpoint) names(attachment format.Hash) bool {
 func (r *Replica) stillNeeded(n *history.Node) []format.Hash {
 	needed := slices.Clone(n.Chunks)
 	for _, k := range r.active {
-		if r.appliedBy(k).Has(n.Ref) {
+		if r.appliedBy(k).Has(n.Ref) || k.Op.NamesAll && n.Author != r.id && r.setOf(k).Has(n.Ref) {
 			needed = slices.DeleteFunc(needed, func(h format.Hash) bool { return !k.names(h) })
 		} else if n.Author != r.id && r.setOf(k).Has(n.Ref) && r.merged() {
 			// It may have left out a held one only as lost. The records know whether that was purged or discarded.

@@ -25,4 +25,10 @@ var plantedInReplica = []bug{
 	{"checkpoint may leave out attachments", "replica/verdict.go", " || !namesAttachments(k, theirs.state)", ""},
 	{"parents' signatures unchecked without a gap", "replica/review.go", " || !r.parentsSigned(k, r.graph)", ""},
 	{"salvaged values merged only once", "replica/content.go", "case r.holes.digest != nil:", "case false:"},
+
+	// Checkpoints of the last release, which left out held attachments that seemed lost.
+	{"discarded attachment stays local-only", "replica/skipped.go", "return !stays && !k.names(h)", "return !stays && false"},
+	{"no checkpoint revives an attachment", "replica/summarize.go", " || r.mustReviveAttachment()", ""},
+	{"held attachment that turns up stays lost", "replica/skipped.go", "if !stillHolds && ", "if (stillHolds || true) && "},
+	{"revived attachment not fetched", "replica/chunks.go", "	r.await(r.revived)\n", ""},
 }

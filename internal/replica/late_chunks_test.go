@@ -2,11 +2,10 @@ package replica_test
 
 import (
 	"crypto/rand"
-	"fmt"
+	"slices"
 	"testing"
 
 	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/records"
 )
 
@@ -37,14 +36,21 @@ func TestAFileThatAPeerGotAfterSayingThatItLackedItIsKept(t *testing.T) {
 	laptop.purge("junk")
 	laptop.WriteCheckpoint()
 	laptop.commit()
+	before := laptop.Status().MissingChunks
+	nas.tellWithoutChunks(laptop)
+	if after := laptop.Status().MissingChunks; before != len(scan)-1 || after != len(scan) {
+		t.Errorf("of %d files, %d are to come before the NAS says that it has them, and %d after", len(scan), before, after)
+	}
 	meet(laptop, nas)
 	nas.fetchAll(laptop)
 
 	state, err := nas.Records()
 	v.ok(err)
-	var lost error
-	if kept := len(state.AttachmentsWithout(func(format.Hash) bool { return false })); kept != len(scan) {
-		lost = fmt.Errorf("the NAS held %d files, and its records now have %d", len(scan), kept)
+	if kept := len(state.Attachments()); kept != len(scan) {
+		t.Fatalf("the NAS held %d files, and its records now have %d", len(scan), kept)
 	}
-	knownbug.Shows(t, "L3-an-old-word-gives-up-a-file-that-came-since", lost)
+	laptop.fetchAll(nas)
+	if slices.ContainsFunc(scan, func(h format.Hash) bool { return !laptop.HoldsChunk(h) }) {
+		t.Error("the laptop lacks a file")
+	}
 }
