@@ -8,8 +8,8 @@ import (
 )
 
 // A checkpoint leaves out attachments that were purged, and one by an earlier release also held ones that seemed lost. A
-// device that erases to it stops asking for them, and its statement then shows no gap. This file keeps that from passing for an
-// acknowledgement, and has such an attachment fetched after all if it comes to apply or turns up.
+// device that erases to it stops asking for them, and its statement then shows no gap. This file keeps that from
+// passing for an acknowledgement, and has such an attachment fetched after all if it comes to apply or turns up.
 
 func (k *checkpoint) names(attachment format.Hash) bool {
 	_, named := slices.BinarySearchFunc(k.attachments(), attachment, format.Hash.Compare)
@@ -23,7 +23,7 @@ func (r *Replica) stillNeeded(n *history.Node) []format.Hash {
 		if r.appliedBy(k).Has(n.Ref) || k.Op.NamesAll && n.Author != r.id && r.setOf(k).Has(n.Ref) {
 			needed = slices.DeleteFunc(needed, func(h format.Hash) bool { return !k.names(h) })
 		} else if n.Author != r.id && r.setOf(k).Has(n.Ref) && r.merged() {
-			// It may have left out a held one only as lost. The records know whether that was purged or discarded.
+			// An earlier release may have left out a held one only as lost. The records know whether that was purged or discarded.
 			kept := r.records.AttachmentsWithout(func(format.Hash) bool { return false })
 			needed = slices.DeleteFunc(needed, func(h format.Hash) bool {
 				_, stays := slices.BinarySearchFunc(kept, h, format.Hash.Compare)

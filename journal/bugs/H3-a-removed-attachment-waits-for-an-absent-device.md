@@ -1,6 +1,6 @@
 # A lost attachment that was removed is still "to come" while a device is away, or devices take turns
 
-State: open
+State: fixed
 
 **Found by** a model tester (the fixes to restores and rot): `silent-device-makes-attachment-rm-useless` and `attachment-rm-never-ends-the-wait-in-turns`. Both came with [the fix of a loss](L3-a-silent-holders-attachment-is-taken-for-lost.md), which stays because the loss was worse.
 
@@ -15,7 +15,13 @@ A model tester of the fix lost a file with it in ten minutes (`stored-lack-drops
 I had taken "until its next statement" for a bound on that word's age, but a device that does not sync gets no next statement. A limit in minutes would only narrow that.
 The safe form is for a device that holds a file to refuse to erase to a checkpoint that has given it up. A daemon that goes offline may keep an old letter in the same way, by a reading.
 
-**Not built.** Going on asking, but not counting chunks that only old values need. A locked device cannot tell which those are. An answer stored while unlocked would lapse with the next edit, which may be an undo,
+**Not built at first.** Going on asking, but not counting chunks that only old values need. A locked device cannot tell which those are. An answer stored while unlocked would lapse with the next edit, which may be an undo,
 and would never reach a device that stays locked. It needs a field in the checkpoint that lists them.
 
-**Tests.** `removed-lost-attachment-beside-an-absent-device.txt` and `lost-attachment-removed-in-turns.txt`, in `lab/sim/known`.
+**Fix.** That field, which came with [the fix of the loss](L3-an-old-word-gives-up-a-file-that-came-since.md). Ending the wait now gives nothing up, so it needs no peer's letter.
+
+**Tests.** The scenarios `removed-lost-attachment-beside-an-absent-device` and `lost-attachment-removed-in-turns`, which showed the bug.
+
+**Changed tests.** The first gave the wait ten days to end, and now gives it 30 s.
+
+**Cost.** If the only holder is away and has not said so, no device shows the old value as to come until it returns.

@@ -14,7 +14,9 @@ since a peer that has not heard of a removal may yet get the chunk from the remo
 
 **A first version failed** `own-lost-attachment-is-purged`. Upkeep was made due by the change to "lost", and a purge's checkpoint had relied on that to be tried again once the author said that it lacked the file. Upkeep now follows both changes.
 
-**Test.** `TestARemovedDevicesAttachmentIsLostOnlyOnceEveryPeerHasSaidThatItLacksIt`. Both of its cases with a holder failed before.
+**Replaced** since by [a rule that gives nothing up](L3-an-old-word-gives-up-a-file-that-came-since.md).
+
+**Test.** `TestARemovedDevicesAttachmentIsKeptWhateverPeersHaveSaid`. Both of its cases with a holder failed before.
 
 **Changed tests.** The first half of `lost-attachment-removed.txt` expected the wait to end while D had been off since before the edit. No device can tell that run from one in which D has the only copy, so it demanded this loss.
 It now expects the wait to go on, starts D, and expects it to end on all five devices in the same 30 s. The second half, where D leaves after saying that it lacks the chunks, is unchanged.
