@@ -31,3 +31,5 @@ Keeping the value without naming its chunks: 49c67af calls such a checkpoint fal
 
 **Cost.** Two optional fields in a checkpoint, which 49c67af ignores. Devices ask for a lost file until it is purged, discarded or out of the history allowance, as they did for one that was never removed.
 Their letters list its chunks, and calls about it slow to one in six hours. `history` still lists it, and restoring it begins the wait again. Bytes and speed were not measured.
+A device on 49c67af ignores the marks, so on it `attachment rm` does not end the wait, as before. If more than 64 chunks are lost and it is the only peer, the other device also shows edits as local-only.
+On the real programs that raised no alarm. The upgrade ended the wait, and the next edit ended the false count.
