@@ -34,9 +34,12 @@ func (r *Replica) beforeUnpairing(roster *membership.Roster) *membership.Roster 
 		against = append(against, r.acts[a.Hash])
 	}
 	// Older removals of its sponsors may have left it paired.
-	for _, a := range inSendingOrder(against) {
+	against = inSendingOrder(against)
+	for _, a := range against {
 		if m := before(a.pos + 1).Get(r.id); m != nil && !m.Paired() {
-			return before(a.pos)
+			// One dismissal may have brought others ahead of it, whose cuts this device can now never prove.
+			came := func(o *act) bool { return o == a || !o.Whole() && o.stored == a.stored }
+			return before(against[slices.IndexFunc(against, came)].pos)
 		}
 	}
 	return nil
