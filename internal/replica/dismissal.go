@@ -28,8 +28,11 @@ func (r *Replica) DismissalOf(m *Mail) []byte {
 // dismissal is Dismissal, and with marks asks for the admissions that follow those.
 func (r *Replica) dismissal(key format.PublicKey, removals []*format.Revision, marks []format.Hash) []byte {
 	chainRoom := UrgentLimit / 2
-	if marks != nil { // A stranger sends pages only to a device whose admissions it can check.
+	switch {
+	case marks != nil: // A stranger sends pages only to a device whose admissions it can check.
 		chainRoom = chainLimit
+	case len(removals) == 1 && removals[0].Author == r.id: // It needs no other chain, and proves nothing without this one.
+		chainRoom = max(chainRoom, UrgentLimit-ActSize(removals[0]))
 	}
 	letter := r.dismissalLetter(removals, chainRoom)
 	letter.Want = marks

@@ -108,5 +108,5 @@ func TestAChainOfTheLastReleaseMayEndAtARecovery(t *testing.T) {
 
 func TestADismissalReachesBackOverALongChainToItsSigner(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, cutShort, wrongIf(!toldBehindALongChain(t, false), "the tablet takes itself for paired"))
+	knownbug.Shows(t, cutShort, wrongIf(!toldBehindALongChain(t, 24, false), "the tablet takes itself for paired"))
 }

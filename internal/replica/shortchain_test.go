@@ -44,13 +44,13 @@ func TestThePaperKeyUndoesTheRemovalOfAThiefWhoHidesHisPast(t *testing.T) {
 }
 
 // toldBehindALongChain reports whether a tablet learns of its removal from a laptop whose chain no dismissal has room for.
-func toldBehindALongChain(t *testing.T, removedFirst bool) bool {
+func toldBehindALongChain(t *testing.T, renewals int, removedFirst bool) bool {
 	_, d := newVault(t, 2)
 	laptop, tablet := d[0], d[1]
 	if removedFirst {
 		laptop.removes(tablet.ID())
 	}
-	for range 12 {
+	for range renewals {
 		laptop.renew()
 	}
 	if laptop.recover(); !removedFirst {
@@ -62,7 +62,14 @@ func toldBehindALongChain(t *testing.T, removedFirst bool) bool {
 
 func TestADismissalNeedsNoChainToItsSender(t *testing.T) {
 	t.Parallel()
-	if !toldBehindALongChain(t, true) {
+	if !toldBehindALongChain(t, 24, true) {
+		t.Error("the tablet takes itself for paired")
+	}
+}
+
+func TestADismissalGivesAllItsRoomToTheRemoversChain(t *testing.T) {
+	t.Parallel()
+	if !toldBehindALongChain(t, 12, false) {
 		t.Error("the tablet takes itself for paired")
 	}
 }
@@ -73,7 +80,7 @@ func TestAStrangersDismissalNeedsARemovalThatCounts(t *testing.T) {
 	phone, thief := d[0], d[1]
 	phone.removes(thief.ID())
 	thief.removes(phone.ID())
-	for range 12 {
+	for range 24 {
 		thief.renew()
 	}
 	if thief.sendDismissal(phone); !phone.Self().Paired() {

@@ -19,9 +19,17 @@ State: open
 
 - A device of 49c67af that descends from a recovery stays a stranger to an upgraded one that has never heard of the recovered folder. That ends when either meets an upgraded device that knows both, or on its upgrade. Meanwhile `sync` fails.
   The test is `TestAChainOfTheLastReleaseMayEndAtARecovery`.
-- If the removal was signed after the dozen new keys, its signer cannot be checked either, and only a live link tells the removed device. With renewals alone that was always so. The test is `TestADismissalReachesBackOverALongChainToItsSigner`.
-  With a recovery among them it is a regression from c71e8c6, as a model tester of the fix showed on the real programs (`removal-after-a-recovery-is-never-told`). The test has only the form with renewals.
+- If the removal was signed after some twenty new keys that the removed device has not heard of, its signer cannot be checked either, and only a live link tells it. Meanwhile its `sync` fails. The test is `TestADismissalReachesBackOverALongChainToItsSigner`.
+  With renewals alone that was always so. With a recovery among them it is a regression from c71e8c6, as a model tester of the fix showed on the real programs (`removal-after-a-recovery-is-never-told`).
+
+**Narrowed.** A dismissal kept half of its 32 KiB for other signers' chains, even where its one removal was the sender's own. That room now goes to the sender's chain, and the tester's case passes.
+Beside one recovery, 18 renewals now fit where 9 did. `TestADismissalGivesAllItsRoomToTheRemoversChain` failed before. Word of a removal can be 16 KiB larger, within what a deposit leaves free for it.
+This moves the limit and does not end it. The end is to send the chain in pages. By a reading, the word and any page wait under one ID in the mailbox, and a remover reads no reply of a removed device, so both would have to change. That was not tried.
 
 **Tried, and taken out.** A recovery listed the removals that had left its folder paired, and counted without its past wherever no other was stored. That let the device of 49c67af in.
 It also let a thief in without his past, at a device that had not heard of his removal. He removed the owner's phone there, and the paper key could not undo that, since nothing tied him to the keys that the phone had removed.
 His letter and that of 49c67af have the same acts. `TestThePaperKeyUndoesTheRemovalOfAThiefWhoHidesHisPast` failed with that rule, and guards against it.
+
+## Changed tests
+
+`TestADismissalNeedsNoChainToItsSender`, `TestAStrangersDismissalNeedsARemovalThatCounts` and `TestADismissalReachesBackOverALongChainToItsSigner` have 24 renewals, not 12, so that the chain still does not fit. What they require is the same.
