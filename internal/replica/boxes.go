@@ -66,6 +66,7 @@ func (r *Replica) KeepBoxes(inUse map[wire.Name]bool) {
 // NoteLooked says that this device has just read the mailboxes in which its peers would have left news.
 func (r *Replica) NoteLooked() {
 	r.state.Looked = r.wall
+	r.trustPairings()
 	r.Touch()
 }
 

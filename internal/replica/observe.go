@@ -93,6 +93,9 @@ func (r *Replica) sharedTips(a, b []format.Ref) []format.Ref {
 func (r *Replica) hearOfSelf(p *Peer, row *format.Row) {
 	// A peer that has a branch unknown here may have taken that one's word for part of ours.
 	foreign := slices.ContainsFunc(row.Tips, func(t format.Tip) bool { return !r.graph.Holds(format.Ref{Author: r.id, Seq: t.Seq, Hash: t.Hash}) })
+	if foreign {
+		r.trustPairingOf(p)
+	}
 	for _, t := range row.Tips {
 		if n := r.graph.Get(t.Hash); n != nil && n.Local && !foreign {
 			r.state.Acked = max(r.state.Acked, n.Pos)
@@ -107,6 +110,7 @@ func (r *Replica) hearOfSelf(p *Peer, row *format.Row) {
 		// A stamp is short, so a peer gets one guess. An honest one is never wrong.
 		p.falseEcho = p.falseEcho || row.EchoStamp != r.stamp(row.Echo, row.EchoTime)
 		if !p.falseEcho {
+			r.trustPairingOf(p)
 			r.metCounter(row.Echo)
 		}
 		return

@@ -100,7 +100,7 @@ func (r *Replica) CatchUp() {
 	if !r.IsRestored() {
 		return
 	}
-	sources := r.peersThat(r.mayHoldPast)
+	sources := r.withoutLatePaired(r.peersThat(r.mayHoldPast))
 	refilled := func(p *Peer) bool { return r.refills(p) && !r.MustFetchFrom(p) }
 	if len(sources) == 0 || slices.ContainsFunc(sources, refilled) {
 		r.state.Restored, r.chores, r.mustSave = 0, true, true
@@ -171,6 +171,7 @@ func (r *Replica) FoundBehind() { r.swappedBack(0) }
 
 // swappedBack raises an alarm that no other copy's renewal can explain.
 func (r *Replica) swappedBack(counter uint64) {
+	r.trustPairings() // This is noticed before the device can sign anything.
 	r.suspect(math.MaxUint64)
 	r.rolledBack(counter)
 }

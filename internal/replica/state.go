@@ -33,6 +33,8 @@ type state struct {
 	Restored uint64 `cbor:"8,keyasint,omitempty"`
 	// Newcomers are the devices that it has paired since.
 	Newcomers []format.DeviceID `cbor:"163,keyasint,omitempty"`
+	// Trusted is the position up to which its pairings did not follow a rollback that it had yet to notice.
+	Trusted uint64 `cbor:"164,keyasint,omitempty"`
 	// Joining is the sponsor's frontier, until the device has reached it.
 	Joining []format.Ref `cbor:"9,keyasint,omitempty"`
 	// Acked is the position of the newest local edit that a peer is known to have stored.

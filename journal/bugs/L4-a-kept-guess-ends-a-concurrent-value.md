@@ -14,4 +14,8 @@ The same happens if 49c67af salvages or accepts the value, or if the other is an
 
 **Why it is left.** The cure is for a guessed parent to take only a purge's blow. 49c67af would merge the same checkpoint and edit otherwise, and each release would raise `disputed` against the other's next checkpoint.
 
+**No choice of parents is right.** Take two histories that differ only in what the thief's purge has erased. In one the salvaged value had replaced the other, and the late edit is a purge, which must end both.
+In the other the two were concurrent, and the late edit is a save, which must end one. The checkpoint's author holds the same in both, and writes before the late edit exists.
+With the parent the second goes wrong, and without it the first. So keeping the guess only where no other value is live does not help: the guessed parent is that value. This is an argument, and no further code was tried.
+
 **Test.** `TestEditAfterAKeptGuessSparesAValueThatItNeverSaw`, expected to fail.

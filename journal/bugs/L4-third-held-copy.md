@@ -18,4 +18,7 @@ A false alarm is worse than a value that stays held with a warning. The same hol
 but showed the old password where the new code showed the new one, and their applied digests differed, which is what raises `disputed`. It was taken out.
 What could work is for a device to accept the value by itself when it reads such an entry. That was not tried: it would sign, as its own, a held value on a snapshot's word.
 
+**Holding the checkpoint back** would change no format: with no snapshot, no source is dropped. It was not built. The three revisions stay held until the owner acts, and until then no purge in the vault would be erased.
+A thief could bring that about by pairing his folder again twice. A checkpoint by 49c67af would drop the third source all the same.
+
 **Test.** `TestChangeAppliesOnceAnyOfThreeHeldRevisionsDoes`, expected to fail.

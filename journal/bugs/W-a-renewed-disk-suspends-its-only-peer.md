@@ -11,4 +11,7 @@ State: open
 **Why it is open.** A machine that a thief pairs with the old keys after the renewal says exactly the same.
 Syncing first [lets his machine in](W-renewal-of-an-unnoticed-restore-suspends-others.md). Nor could `renew` know to wait: this disk has no peer, like that of a vault with one device.
 
+**An earlier date proves nothing either.** A mailbox's receipt could show that the pairing came before the renewal. But take a laptop that is stolen after its disk was copied, and pairs the thief's phone.
+The owner puts the copy on a new machine and renews it. Every byte that reaches it is as it would be had the owner paired that phone, receipts included. One rule must serve both, and only suspending keeps the thief from new passwords. No further code was tried.
+
 **Test.** `lab/sim/known/renewal-suspends-the-only-peer.txt`.

@@ -15,7 +15,7 @@ A newcomer's `sync` says that it is behind while its sponsor is restored and no 
 
 **Not chosen.** Refusing to pair until the refill: an owner whose other device is away could add none.
 
-**What is left.** A device that is [paired before the restore is noticed](W-a-newcomer-from-before-the-alarm-refills.md) is not noted, and can still end the state.
+A device that is [paired before the restore is noticed](W-a-newcomer-from-before-the-alarm-refills.md) has a fix of its own.
 
 **A second fix.** `renew --keep-old` ended the state too, since new keys began with a clean one, and `sync` then exited 0 with the old password. The state now carries over, until a peer answers the new keys. The old keys count as a peer until they are removed.
 `TestARenewalThatKeepsTheOldKeysIsNoRefill` failed before.
