@@ -26,7 +26,7 @@ The worst are first. The test of 4 is in `sync_known_test.go`, with the real lib
 
 ## Known by a reading alone
 
-These have no test, and no reproduction was tried. The worst are first.
+These have no test. Only 11 to 13 were tried on the real programs, as told below the table. The worst are first.
 
 | | In a user's words | What to avoid, or do |
 |---|---|---|
@@ -37,6 +37,15 @@ These have no test, and no reproduction was tried. The worst are first.
 | 13 | [The paper key still opens what I purged with `--now`](L5-final-purge-comes-back.md): after recovery from an older backup, after pairing again before any peer had the purge, or if the mark of 49c67af's `--now` is lost. The bytes can also reach the attic [in a peer's snapshot](L5-purge-now-ends-the-wrong-purges.md) or [an unreadable seal](L5-a-later-seal-takes-final-bytes-to-the-attic.md) | Change a password that must be dead |
 | 14 | [A purged record is back after pairing again](S3-pairing-again-drops-a-purge-of-the-last-release.md), if 49c67af began that pairing and left it unfinished for 30 days. Where a delete is held for it, [accepting that leaves the value in the trash](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md) | Purge it again |
 | 20 | [`sync` exits 0 and I still have the old password](W2-sync-exits-0-beside-a-failed-mailbox.md), if the other device could reach none of the mailboxes that answer me, or is on a publisher's earlier edition whose mailboxes all fail | List only servers that every device can reach |
+
+**11 to 13,** each run once:
+
+- 11 shows with an older `vault.tail`. The copy gave the old password with no alarm, and after a sync had the new one and `restored`. `vault.db` was the same, byte for byte, before and after the edit.
+  So such a copy is exactly the vault of a moment earlier, and nothing in its files can tell. The power cut was not tried.
+- 12 shows. The present password is held, and the old one is not in `history`. If the held value is accepted first, `undo --paper` adds a second record, `bank~` and an ID, and the first gets no history.
+  The phone's owner asked for those values to be erased, and carrying them in the restore is [the kind of fix that was undone](L8-emptied-trash-wipes-a-restored-record.md).
+- 13 shows after a recovery from an older backup: `undo --paper` there gave the value that both other devices had made final. `--now` speaks for one device, and that backup with the paper key opens the value in any case.
+  It did not show after pairing again before any peer had the purge. The other forms were not tried.
 
 ## The other notes
 
