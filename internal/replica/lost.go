@@ -139,16 +139,17 @@ func (r *Replica) misjudgesWait() bool {
 		return false
 	}
 	// A checkpoint also gives up a seal's pack, and may leave out edits that the records lack. Those need every peer's word.
-	allLack := r.outlook().lost
-	if parts, _ := r.unfinished(); (parts != nil || r.unreadable > 0) && !allLack {
+	set := r.setOf(r.active...)
+	lacksPack := func(n *history.Node) bool { return !set.Has(n.Ref) && !r.hasChunks(r.chunksOfSeal(n).essential) }
+	parts, _ := r.unfinished()
+	if (parts != nil || r.unreadable > 0 || slices.ContainsFunc(sealsAmong(r.incomplete), lacksPack)) && !r.outlook().lost {
 		return false
 	}
 	var awaited, unawaited []format.Hash
-	set := r.setOf(r.active...)
 	for _, n := range r.incomplete {
 		switch {
 		case set.Has(n.Ref):
-		case n.Kind == format.Edit, n.Kind == format.Seal && !r.awaitsSeal(n) && allLack:
+		case n.Kind == format.Edit, n.Kind == format.Seal && !r.awaitsSeal(n):
 			awaited = append(awaited, n.Chunks...)
 		case n.Kind == format.Seal:
 			awaited = append(awaited, r.chunksOfSeal(n).attachments...)

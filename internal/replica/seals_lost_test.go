@@ -65,3 +65,17 @@ func TestALockedDeviceKeepsTheOnlySnapshotOfASeal(t *testing.T) {
 		t.Error("it still waits")
 	}
 }
+
+// The checkpoint that ends the wait for a seal's attachment would give up its pack too.
+func TestASealsAttachmentCallsForNoCheckpointWhileASilentPeerMayHaveItsPack(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.pair("nas", nil)
+	edit := laptop.oldEdit("bank", "old", laptop.author.Sign)
+	edit.Chunks = []format.Hash{{1}}
+	phone.withholdSeal(laptop, laptop.signOld(edit.Header, edit.Raw.Body, laptop.author.Sign))
+	laptop.ok(laptop.Remove(phone.id))
+	laptop.Replica.state.Looked = laptop.wall
+	if laptop.misjudgesWait() {
+		t.Error("a checkpoint is called for")
+	}
+}

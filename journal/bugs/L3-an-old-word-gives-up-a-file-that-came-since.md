@@ -20,6 +20,7 @@ So stale word can cost a warning, and no data. Marks are inherited, so two devic
 Keeping the value without naming its chunks: 49c67af calls such a checkpoint false.
 
 **What remains.** A device that still runs 49c67af leaves such a value out of its own checkpoints, as it always did. `allLack` stays only to time checkpoints that give up a seal's pack, or are written beside unread edits.
+The first version let a seal's attachment call for such a checkpoint without it (`TestASealsAttachmentCallsForNoCheckpointWhileASilentPeerMayHaveItsPack`).
 
 **Tests.** `TestAFileThatAPeerGotAfterSayingThatItLackedItIsKept`, which showed the bug. `skipped_old_test.go` takes over four planted bugs that only a checkpoint of 49c67af's can now reach.
 
