@@ -16,36 +16,24 @@ The worst are first. The test of 4 is in `sync_known_test.go`, with the real lib
 | 6 | [A disk that I put back never catches up, and has no alarm](W2-a-restored-disk-lags-with-no-sign.md). The copy is from before a change of servers, and the old ones are gone. The manual has this as a limit | Meet a peer on a local network, or carry a bundle | `restored-with-its-old-servers-gone.txt` |
 | 7 | [Every device shows the password before my last one](S1-links-are-erased-with-the-values.md), with a warning, and mine is held. A locked device heard only a thief for six weeks, and he had purged the record. By a reading, 1,500 later changes do what the lock does | After a removal, sync every device. On `contested`, run `undo --paper` within 30 days; later, look at `held` | `locked-beside-a-thiefs-purge.txt` |
 | 8 | [Two devices never meet, though both reach some servers of the list](H5-firewall-hides-shared-servers.md). One reaches none of the five relays and six mailboxes that the vault ranks first | List only servers that every device can reach | `firewall-hides-the-first-eleven.txt` |
+| 9 | [A stolen device is paired again after `devices remove --paper`](S2-a-cut-lists-only-the-oldest-acts.md) of the device that had removed it. That one had removed about 2,000 others, or had over 448 acts and was cut by 49c67af. A device on 49c67af can also go back to an old server list | Upgrade first. Read whom the command names as paired again, and remove him again | `TestOverrulingADeviceThatTheSecondReleaseCutKeepsItsEarlierRemovals`, which signs a cut as 49c67af does |
+| 10 | [`log --device` does not list a thief's purge](S2-thiefs-purge-leaves-no-trace.md), so the 30 days for undoing it pass. A locked device may list it under another name | After a theft, read `log` without `--device`, and try `undo --paper` in any case | `TestALockedDeviceListsAPurgeUnderAThiefWhoWroteNoCheckpoint` |
+| 11 | [A copy of a running vault lacks my last edits, with no alarm](L7-a-copy-without-its-tail-looks-whole.md). It has an older `vault.tail`, or has none and was made after a power cut | Use `keystead backup`, or copy a closed folder | `TestACopyOfAnOpenFolderWithAnOlderTailSaysSo` |
+| 12 | [A record that I restored while another device emptied the trash has lost its old passwords](L8-emptied-trash-wipes-a-restored-record.md). Its present values stay | `undo --paper` within 30 days | `TestARestoreThatCrossesAnEmptiedTrashKeepsOldPasswords` |
+| 13 | [The paper key still opens what I purged with `--now`](L5-final-purge-comes-back.md): after recovery from an older backup, after pairing again before any peer had the purge, or if the mark of 49c67af's `--now` is lost. The bytes can also reach the attic [in a peer's snapshot](L5-purge-now-ends-the-wrong-purges.md) or [an unreadable seal](L5-a-later-seal-takes-final-bytes-to-the-attic.md) | Change a password that must be dead | `TestAFinalPurgeStaysFinalAfterRecoveryFromAnOlderBackup` |
+| 14 | [A purged record is back after pairing again](S3-pairing-again-drops-a-purge-of-the-last-release.md), if 49c67af began that pairing and left it unfinished for 30 days. Where a delete is held for it, [accepting that leaves the value in the trash](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md) | Purge it again | `TestAcceptingAPurgeWhosePairingTheSecondReleaseBeganLeavesNoValue`, for the trash |
 | 15 | [A killed export leaves plain text in a temporary file](S4-secrets-exposed.md), until Keystead next writes a file to that folder. On Linux only a kill between two system calls does | Look in the folder after an export that was cut short | `TestAKillLeavesNothingOfAFileThatReplacesAnother`, which looks at the folder between the two calls |
 | 16 | [One record shows older values after an import was cut off](W-a-peer-shows-part-of-a-large-edit.md), with an alarm, if its changes passed 384 KiB | Sync the importing device before you remove or restore it | `TestTheFirstBodiesOfALargeRecordShowNoOldPassword` |
 | 17 | [A purge is not erased](S3-part-of-an-edit-stops-erasing.md) while a device with holes has put part of an absent device's large edit in its checkpoint. Reads warn | Sync or remove the absent device | `TestAPurgeIsErasedUnderACheckpointThatHasPartOfAnAbsentDevicesEdit`. The test signs that checkpoint; it makes no holes |
 | 18 | [A vault of version 1 cannot be upgraded](L1-large-upgrade-is-refused.md), with an error, if its edits pass about 3.5 GiB. A peer without room for a large seal waits for it | Export and import instead; make room on the peer | `TestAPackOfMoreChunksThanOneSealNamesIsSealed`, with as many chunks and far fewer bytes. None for the peer |
 | 19 | [A false `restored` alarm](W4-reading-a-copy-marks-the-live-folder.md) on a folder that was once restored and is then moved, at the second start after a store was put back, or after 49c67af has opened a copy | Sync with a peer | `TestAFolderThatWasOnceRestoredIsNotAlarmedAgainWhenItIsMoved`, `TestAStoreThatIsPutBackInItsPlaceRaisesOneAlarm`. None for 49c67af |
+| 20 | [`sync` exits 0 and I still have the old password](W2-sync-exits-0-beside-a-failed-mailbox.md), if the other device could reach none of the mailboxes that answer me, or is on a publisher's earlier edition whose mailboxes all fail | List only servers that every device can reach | `TestSyncFailsIfAPeerReachedOnlyAMailboxThatDoesNotAnswer` |
 
 **The test of 4** tries up to five vaults, since ranks are random. It also requires that the edit comes once the mailboxes answer. The simulator cannot show 4: its `done` says that a round is over, and not what `sync` would return.
 
-## Known by a reading alone
+**Rows 9 to 20** were found by a reading. Where a row lists several ways, its test shows the one that it names, and the others have none.
 
-These have no test. Only 11 to 13 were tried on the real programs, as told below the table. The worst are first.
-
-| | In a user's words | What to avoid, or do |
-|---|---|---|
-| 9 | [A stolen device is paired again after `devices remove --paper`](S2-a-cut-lists-only-the-oldest-acts.md) of the device that had removed it. That one had removed about 2,000 others, or had over 448 acts and was cut by 49c67af. A device on 49c67af can also go back to an old server list | Upgrade first. Read whom the command names as paired again, and remove him again |
-| 10 | [`log --device` does not list a thief's purge](S2-thiefs-purge-leaves-no-trace.md), so the 30 days for undoing it pass. A locked device may list it under another name, and a folder that was paired again lists none | After a theft, read `log` without `--device`, and try `undo --paper` in any case |
-| 11 | [A copy of a running vault lacks my last edits, with no alarm](L7-a-copy-without-its-tail-looks-whole.md). It has an older `vault.tail`, or has none and was made after a power cut | Use `keystead backup`, or copy a closed folder |
-| 12 | [A record that I restored while another device emptied the trash has lost its old passwords](L8-emptied-trash-wipes-a-restored-record.md). Its present values stay | `undo --paper` within 30 days |
-| 13 | [The paper key still opens what I purged with `--now`](L5-final-purge-comes-back.md): after recovery from an older backup, after pairing again before any peer had the purge, or if the mark of 49c67af's `--now` is lost. The bytes can also reach the attic [in a peer's snapshot](L5-purge-now-ends-the-wrong-purges.md) or [an unreadable seal](L5-a-later-seal-takes-final-bytes-to-the-attic.md) | Change a password that must be dead |
-| 14 | [A purged record is back after pairing again](S3-pairing-again-drops-a-purge-of-the-last-release.md), if 49c67af began that pairing and left it unfinished for 30 days. Where a delete is held for it, [accepting that leaves the value in the trash](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md) | Purge it again |
-| 20 | [`sync` exits 0 and I still have the old password](W2-sync-exits-0-beside-a-failed-mailbox.md), if the other device could reach none of the mailboxes that answer me, or is on a publisher's earlier edition whose mailboxes all fail | List only servers that every device can reach |
-
-**11 to 13,** each run once:
-
-- 11 shows with an older `vault.tail`. The copy gave the old password with no alarm, and after a sync had the new one and `restored`. `vault.db` was the same, byte for byte, before and after the edit.
-  So such a copy is exactly the vault of a moment earlier, and nothing in its files can tell. The power cut was not tried.
-- 12 shows. The present password is held, and the old one is not in `history`. If the held value is accepted first, `undo --paper` adds a second record, `bank~` and an ID, and the first gets no history.
-  The phone's owner asked for those values to be erased, and carrying them in the restore is [the kind of fix that was undone](L8-emptied-trash-wipes-a-restored-record.md).
-- 13 shows after a recovery from an older backup: `undo --paper` there gave the value that both other devices had made final. `--now` speaks for one device, and that backup with the paper key opens the value in any case.
-  It did not show after pairing again before any peer had the purge. The other forms were not tried.
+**Not reproduced.** Row 13's "after pairing again before any peer had the purge" was tried with the real library, with two devices and with a third away. The held purge was accepted, and the paper key then brought nothing back on that folder.
 
 ## The other notes
 
