@@ -1,0 +1,17 @@
+# A restored device waits for the old keys of a folder that was paired again
+
+State: open
+
+**Found by** the simulator, in default seeds 11001710 and 11001721. The real programs have not been tried.
+
+**How it shows.** B pairs C's folder again. A has not heard of that, is restored, removes B, and pairs B's folder again. A then stays restored, so its `sync` fails. Removing C's old keys should end that, as removing any last earlier peer does.
+
+**Cause.** [A newcomer does not refill its sponsor](W-newcomer-refills-a-restored-sponsor.md), unless its folder was a paired peer's. B was removed, so its folder counts as a newcomer. The only earlier peer is C under keys that nobody has.
+To A that is a peer which is switched off and may hold its lost edits.
+
+**The second seed is the simulator's.** Its `rejoin` does not name the folder's earlier keys in the admission, as `invite` does. With a trial patch that names them, the shrunk 11001721 passed 10 seeds of 10, and 11001710 none.
+The patch was not kept: it changes the signed bytes of every run that pairs a folder again, and there was no time to sweep that.
+
+**Not taken,** by reasoning. Counting a removed device's folder would let it end the state while C, were it only away, has the lost edits.
+
+**Test.** `lab/sim/known/restored-waits-for-keys-that-are-gone.txt`. It passes without B's pairing of C.
