@@ -88,6 +88,8 @@ type state struct {
 	Doubted int64 `cbor:"140,keyasint,omitempty"`
 	// FormerKeys are the link keys that the folder had before it was last paired again. The roster may not have them.
 	FormerKeys []format.PublicKey `cbor:"197,keyasint,omitempty"`
+	// FormerLeases are the counters up to which the folder holds all that its identities had before it was paired again.
+	FormerLeases map[format.DeviceID]uint64 `cbor:"231,keyasint,omitempty"`
 	// Layout is stateLayout. Earlier layouts also used the keys 7, 12, 16 and 19 to 22.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"cmp"
+	"maps"
+
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/wire"
 )
@@ -43,5 +46,17 @@ func (r *Replica) accountedFor(p *Peer) (counter uint64) {
 			counter = max(counter, row.Echo)
 		}
 	}
-	return counter
+	// Nobody echoes a statement of version 1. If its writer was this very folder, nobody ever will.
+	return cmp.Or(counter, r.state.FormerLeases[p.ID])
+}
+
+// ownLeases returns the FormerLeases of a successor in this folder. A change ends a lease, so no statement
+// under it shows more than this store has. But a store that was put back or copied has leapt past another's counters.
+func (r *Replica) ownLeases() map[format.DeviceID]uint64 {
+	leases := map[format.DeviceID]uint64{}
+	maps.Copy(leases, r.state.FormerLeases)
+	if !r.IsRestored() && !r.MetCopy() {
+		leases[r.id] = r.state.Lease
+	}
+	return leases
 }
