@@ -190,14 +190,14 @@ func (r *Replica) isLongStored(a *format.Revision) bool {
 }
 
 // Dismissed returns the devices for which this one leaves word of their removal: those that it or the
-// paper key has lately removed, and those that will not listen to their remover, having removed it.
+// paper key has lately removed, and those that may not listen to their remover, since that is out too.
 func (r *Replica) Dismissed() (members []*membership.Member) {
 	folder := r.roster.Folder(r.Self())
 	for _, m := range r.roster.Members {
 		lately := func(a *format.Revision) bool {
 			ours := a.Author == r.id || a.Author == r.roster.Paper.ID || r.roster.Get(a.Author).RemovedBy(m.ID)
 			ours = ours || folder[a.Author] && !folder[m.ID] // Its earlier keys may have been replaced before they left word.
-			return ours && r.Since(r.acts[a.Hash].stored) < dismissFor
+			return r.Since(r.acts[a.Hash].stored) < dismissFor && (ours || r.isByOutsider(a, m))
 		}
 		if slices.ContainsFunc(m.Removals, lately) {
 			members = append(members, m)
@@ -209,4 +209,13 @@ func (r *Replica) Dismissed() (members []*membership.Member) {
 		members = members[:format.MaxPaired]
 	}
 	return members
+}
+
+// isByOutsider reports whether a device was removed by another folder, which is paired under none of its keys.
+func (r *Replica) isByOutsider(removal *format.Revision, m *membership.Member) bool {
+	remover := r.roster.Get(removal.Author)
+	if remover.Paired() || r.roster.Folder(remover)[m.ID] {
+		return false
+	}
+	return !slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.roster.Folder(p.Member)[remover.ID] })
 }
