@@ -18,6 +18,15 @@ The return of 600,000 devices has not been shown to work.
 | Processor seconds of the whole run | 3,606, 3,662, 3,485 | 4,135, 4,509, 4,361 |
 | Seconds with the processors over 90% busy | 30, 35, 30 | 39, 45, 44 |
 
+Four more workloads of 20,000 devices ran once on each build, on the same kind of machine. None lost an edit.
+
+| `49c67af`, then `159262a` | Violations | Processor seconds | Also |
+|---|---|---|---|
+| `ordinary-day` | 0, 0 | 3,631, 4,111 | an edit's p99: 32 ms, 54 ms |
+| `relay-storm` | 0, 0 | 2,623, 3,312 | an edit's p99: 0.55 s, 2.8 s |
+| `total-outage` | 0, **8** `converged` | 2,669, 3,226 | path back to current, p99: 10.2 s, 11.9 s; maximum: 12.7 s, 31.3 s |
+| `stale-mailbox` | 0, **17** `fork_flagged` | 3,632, 4,674 | processors over 90% busy: 12 s, 22 s |
+
 **Causes,** from a sixteenth of the workload (210 vaults) with profiles, on a busy machine.
 
 - *Standby.* A vault whose devices have found each other goes on [standby](H5-firewall-hides-shared-servers.md) some 25 s after the outage, while others are still returning: 13,500 connections, where `49c67af` had 6,400.

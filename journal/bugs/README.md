@@ -11,14 +11,12 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Six faults that the manual had filed as limits](C3-faults-that-were-filed-as-limits.md)
 - [A restored device whose new edits pass the quota never agrees by mailbox](H1-a-branch-larger-than-the-quota-stalls.md)
 - [Edits stay local-only while locked devices take turns](H1-edits-stay-local-only-in-turns.md)
-- [A locked device calls a removed device's purged attachment local-only](H3-a-locked-device-calls-a-purged-attachment-local-only.md)
-- [A lost attachment that was removed is still "to come" while a device is away, or devices take turns](H3-a-removed-attachment-waits-for-an-absent-device.md)
 - [After a forked upgrade, a device goes on showing one edit as local-only](H3-a-seal-stays-local-only-after-a-fork.md)
 - [A chain that was cut short of a recovery's past proved nothing](H4-a-chain-is-cut-short-at-a-recovery.md)
+- [A thief's many renewals keep a sleeper from hearing a remover that has new keys](H4-a-thiefs-renewals-hide-a-renewed-remover.md)
 - [A newcomer never learns that it is suspended, if the removed device is far back in its chain](H4-newcomer-cannot-check-a-distant-dismissal.md)
 - [On very slow paths, agreement is sometimes late](H5-late-on-slow-paths.md)
 - [When thousands of devices return at once, some miss the deadlines](H8-crowds-miss-the-deadlines.md)
-- [An earlier attachment is lost if it arrives just as another device gives it up](L3-an-old-word-gives-up-a-file-that-came-since.md)
 - [A guess that a checkpoint has kept can move a concurrent password into the history](L4-a-kept-guess-ends-a-concurrent-value.md)
 - [A value stays held if only the third revision that carries it comes to apply](L4-third-held-copy.md)
 - [A restore that is made on 49c67af is lost to a purge that crosses it](L8-a-restore-on-the-last-release-is-lost-to-a-purge.md)
@@ -32,11 +30,11 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Five things that chains of keys and overrulings leave](S2-what-chains-of-keys-and-overrulings-leave.md)
 - [What a thief wrote after an unreadable edit stays on disk, though it is purged](S3-edits-after-a-rubbish-key-stay-on-disk.md)
 - [Erasing still waits for a device's only peer, or for the key of a snapshot](S3-erasing-waits-for-a-peer-or-a-key.md)
-- [A removed phone meets a device that was recovered from an earlier backup](S4-a-removal-that-the-backup-lacks.md)
+- [A removed phone meets a stranger while a slow mailbox is still sending word of its removal](S4-a-slow-mailbox-is-not-waited-for.md)
 - [A checkpoint that 49c67af writes can have part of a large edit](W-a-checkpoint-of-the-last-release-has-part-of-an-edit.md)
-- [A device that was paired before a restore was noticed passes for the refill](W-a-newcomer-from-before-the-alarm-refills.md)
-- [A newcomer that hears of its sponsor's removal also says that it erased too early](W-a-removed-newcomer-says-that-it-erased-too-early.md)
 - [Renewing a disk that was put back suspends a device that no third one has heard of](W-a-renewed-disk-suspends-its-only-peer.md)
+- [A restored device waits for the old keys of a folder that was paired again](W-a-restored-device-waits-for-keys-that-are-gone.md)
+- [A disk that was put back misses its own later deposit, if the counter is no higher than its own](W-a-restored-disk-takes-a-later-deposit-for-its-own.md)
 - [After a thief's `renew`, a new device's `sync` exits 7 for a week](W-a-thiefs-new-keys-fail-a-newcomers-sync.md)
 - [Renewing a disk that was put back, before it has synced, suspends the devices paired since](W-renewal-of-an-unnoticed-restore-suspends-others.md)
 - [Two paired strangers never meet if each has a very long chain](W2-two-very-long-chains-never-meet.md)
@@ -68,6 +66,8 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A restored device that only took turns was refilled late, or not for a week](H1-restored-device-is-not-refilled-in-turns.md)
 - [H1. Small attachments take many syncs](H1-small-attachments-take-many-syncs.md)
 - [H2. A mailbox that refused or lost a deposit does not get it again](H2-a-deposit-is-believed-unserved.md)
+- [A locked device calls a removed device's purged attachment local-only](H3-a-locked-device-calls-a-purged-attachment-local-only.md)
+- [A lost attachment that was removed is still "to come" while a device is away, or devices take turns](H3-a-removed-attachment-waits-for-an-absent-device.md)
 - [Edits stayed local-only beside a locked peer that used a false checkpoint](H3-local-only-beside-a-locked-peer-and-a-lie.md)
 - [H3. The wait before erasing keeps a lost attachment's edit local-only](H3-lost-attachment-stays-local-only-again.md)
 - [H3. The list of wanted chunks stops at 64](H3-wanted-chunks-stop-at-64.md)
@@ -96,6 +96,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [What the paper key or an earlier identity had signed woke nobody](H7-other-signers-news-is-not-pushed.md)
 - [Pushes that were owed were not sent, or were given up on](H7-pushes-are-not-sent.md)
 - [`import` refused Keystead's own export](L1-export-does-not-read-back.md)
+- [L1. An export had more attachments than a vault takes](L1-export-passes-the-limit-of-chunks.md)
 - [L1. `export` wrote a file that `import` refused](L1-export-writes-what-import-refuses.md)
 - [One large erasure made every store, and its backups, "damaged"](L1-large-erasure-ruins-every-store.md)
 - [L1. An export of over 1 GiB did not import](L1-large-export-needs-an-option.md)
@@ -109,6 +110,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A seal was deposited without its edits, and others then waited for them without end](L3-a-seal-is-deposited-without-its-edits.md)
 - [An attachment was taken for lost while a silent device had it](L3-a-silent-holders-attachment-is-taken-for-lost.md)
 - [An absent device's attachment was taken for lost](L3-an-absent-devices-attachment-is-taken-for-lost.md)
+- [An earlier attachment is lost if it arrives just as another device gives it up](L3-an-old-word-gives-up-a-file-that-came-since.md)
 - [An edit was called synced because its author was a peer](L3-author-taken-to-hold-its-edit.md)
 - [L3. A joining peer confirms an edit](L3-joining-peer-confirms-an-edit.md)
 - [The owner was told too soon that the old device could go](L3-old-device-can-go-too-soon.md)
@@ -212,13 +214,17 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [S3 and W6. A checkpoint of an upgraded vault forgets what was ended](S3-purged-old-value-returns-held.md)
 - [S3. A purged password came back as held when edits were taken back from the attic](S3-purged-value-returns-from-the-attic.md)
 - [A bundle gave a removed device the vault's current address](S4-a-bundle-gives-a-stranger-the-address.md)
+- [A removed phone meets a device that was recovered from an earlier backup](S4-a-removal-that-the-backup-lacks.md)
 - [Secrets stayed open, on the screen or on the disk](S4-secrets-exposed.md)
 - [Word of a removal was dropped, and the removed phone met a recovered device](S4-word-of-a-removal-is-dropped.md)
 - [One address could fill a mailbox, or use up a device's knocks](S5-one-address-denies-service.md)
 - [Part of a large edit that came inside a checkpoint showed with no warning](W-a-checkpoint-brings-part-of-an-edit.md)
 - [A device that was behind called every record local-only](W-a-device-that-is-behind-calls-all-local-only.md)
 - [Part of a large edit showed with no alarm after its author's chain forked](W-a-forked-author-shows-part-of-an-edit.md)
+- [A device that was paired before a restore was noticed passed for the refill](W-a-newcomer-from-before-the-alarm-refills.md)
 - [A peer showed part of a very large edit](W-a-peer-shows-part-of-a-large-edit.md)
+- [A newcomer that hears of its sponsor's removal also says that it erased too early](W-a-removed-newcomer-says-that-it-erased-too-early.md)
+- [A device that a thief had removed was not told by mailbox](W-a-thiefs-victim-is-not-told.md)
 - [A device raised `removed` for a suspension that the same letter ended](W-an-alarm-for-a-suspension-that-had-ended.md)
 - [`Changed` did not name a record that had moved aside](W-changed-omits-a-renamed-record.md)
 - [A restored device took a newcomer for its refill](W-newcomer-refills-a-restored-sponsor.md)
@@ -235,11 +241,13 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [After a removal, `sync` exited 0 on the word of mailboxes that no peer had heard of](W2-a-moved-vault-vouches-for-peers-that-stayed.md)
 - [A newcomer's `sync` exited 0 beside a deposit that it could not open](W2-a-newcomer-ignores-a-deposit-it-cannot-open.md)
 - [A disk that was put back can show an old password with no sign](W2-a-restored-disk-lags-with-no-sign.md)
+- [A folder of version 1 that was paired again waited for its own deposit](W2-an-upgraded-folder-waits-for-itself.md)
 - [A peer that lagged was looked for on servers that it did not use](W2-lagging-peer-is-looked-for-elsewhere.md)
 - [Large heads filled a mailbox's box for good](W2-large-heads-fill-the-box.md)
 - [W2. A deposit of version 1 is dropped if an attachment did not fit](W2-old-deposit-with-a-large-attachment.md)
 - [Two paired devices that did not know each other never met](W2-strangers-never-meet.md)
 - [`sync` could end between a direct link's start and its first answer](W2-sync-ends-before-a-links-first-answer.md)
+- [`sync` exited 0 with an old password that only a failed mailbox had replaced](W2-sync-exits-0-beside-a-failed-mailbox.md)
 - [W2. `sync` exits 0 on a device that is behind](W2-sync-exits-0-while-behind.md)
 - [`sync` exited 0 with an old password after a second removal, or on a list of relays](W2-sync-misjudges-where-peers-deposit.md)
 - [A new key's edition does not reach a peer if it has the old key's serial](W2-two-keys-sign-one-serial.md)
