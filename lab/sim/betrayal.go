@@ -88,6 +88,38 @@ func (w *world) replanted(d *device, state *records.State, deletion *write) bool
 		})
 }
 
+// behindPlanted returns the writes that a purge erases with a record's history, and that the owner would have been shown
+// but for a false checkpoint which has planted passwords over them.
+func (d *device) behindPlanted(state *records.State, purge *write) []*write {
+	var covered set
+	for k := range d.w.in(d.w.falsehoodsIn(d.disk.used)) {
+		if d.w.planting[k.Chunks[0]] {
+			covered = covered.union(k.past)
+		}
+	}
+	var values []string
+	history, _ := state.History(purge.path) // The purge refuses a path that has no record.
+	for _, v := range history {
+		if old := d.w.values[v.Value]; old != nil && v.Field == "password" && covered.has(old.revision) {
+			values = append(values, v.Value)
+		}
+	}
+	return slices.DeleteFunc(d.w.seen(values), func(old *write) bool {
+		return slices.Contains(purge.replaces, old) || old.replacedIn(covered)
+	})
+}
+
+// onlyBuriedIn reports whether some revisions end a value, and only by purges that found it behind a planted password.
+func (old *write) onlyBuriedIn(some set) bool {
+	others := some
+	for _, by := range old.replacedBy {
+		if slices.Contains(by.buries, old) {
+			others = others.minus(set{}.with(by.revision))
+		}
+	}
+	return old.replacedIn(some) && !old.replacedIn(others)
+}
+
 // disputable reports whether a device has a checkpoint of an author's that is false or was made from a false
 // one, or has itself accepted one. It cannot then tell which of two is the true one.
 func (w *world) disputable(d *device, author format.DeviceID) bool {

@@ -130,6 +130,8 @@ func (d *device) purge(l *line) error {
 	noted := &write{path: l.word()}
 	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
 		noted.replaces = l.seen(slices.Concat(shown(state, noted.path, ""), trashed(state, noted.path), held(state, noted.path, "")))
+		noted.buries = d.behindPlanted(state, noted)
+		noted.replaces = append(noted.replaces, noted.buries...)
 		return state.Purge(now, d.random, noted.path)
 	})
 }
