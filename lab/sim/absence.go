@@ -52,7 +52,8 @@ func (w *world) leave(r *rota) {
 	}
 }
 
-// circle returns an unlocked taker that can write, and the other takers that it counts as paired.
+// circle returns an unlocked taker that can write, and that no other knows to be out or to descend from one that is. It also returns
+// the other takers that it counts as paired.
 func (w *world) circle(r *rota) (owner *device, others []*device) {
 	for _, d := range r.takers {
 		d.start()
@@ -60,7 +61,7 @@ func (w *world) circle(r *rota) (owner *device, others []*device) {
 	}
 	survivors := w.survivors()
 	i := slices.IndexFunc(survivors, func(d *device) bool {
-		out := slices.ContainsFunc(survivors, func(o *device) bool { return !recognises(d, o) })
+		out := slices.ContainsFunc(survivors, func(o *device) bool { return strangerOfTheRemoved(d, o) })
 		return !d.locked && !out && !d.core.Joining() && !d.core.IsRestored()
 	})
 	if i < 0 {
