@@ -29,8 +29,9 @@ func (d *device) rejoin(l *line) error {
 	if n == nil || n == d || n.destroyed {
 		return errors.New("it needs another device that still exists")
 	}
-	keys := n.nextKeys()
-	welcome, err := d.admit(keys)
+	keys, cfg := n.nextKeys(), n.config()
+	cfg.Rand = l.stream("inspector")
+	welcome, err := d.admit(keys, must(core.Open(cfg)).Verdicts().Own...) // As in the library, the folder says who it has been.
 	if err != nil {
 		return err
 	}
