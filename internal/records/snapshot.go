@@ -63,6 +63,7 @@ func (s *State) sorted(keep func(*change) bool) (out []*change) {
 
 // allowance picks the dead writes that a snapshot keeps. Every field gets its newest
 // old value before any gets a second, so one busy field cannot crowd out the others.
+// Held ones, which may be a thief's, get only the room that is left.
 func (s *State) allowance() map[*change]uint64 {
 	type candidate struct {
 		write
@@ -74,16 +75,13 @@ func (s *State) allowance() map[*change]uint64 {
 		candidates []candidate
 		size       int
 	)
-	for _, r := range s.records {
-		for _, c := range r.live {
-			size += len(c.raw)
-		}
+	consider := func(changes []*change, wanted func(write) bool) {
 		clear(depths)
-		for _, c := range r.history() {
+		for _, c := range changes {
 			imported := c.header().flags&changeImported != 0
 			for w := range c.writes() {
 				switch {
-				case !w.dead() || !r.remembers(w) || w.isReserve():
+				case !w.dead() || !wanted(w) || w.isReserve():
 				case imported && len(w.chunks) == 0:
 					kept[c] |= w.bit()
 				case (w.key != keyState || w.notable()) && depths[w.key] < HistoryDepth:
@@ -93,7 +91,17 @@ func (s *State) allowance() map[*change]uint64 {
 			}
 		}
 	}
+	for _, r := range s.records {
+		for _, c := range r.live {
+			size += len(c.raw)
+		}
+		consider(r.history(), r.remembers)
+		consider(s.heldHistory(r), func(w write) bool { return w.key != keyPurge && !s.discarded(w) })
+	}
 	slices.SortFunc(candidates, func(a, b candidate) int {
+		if a.of.applied() != b.of.applied() {
+			return falseFirst(b.of.applied(), a.of.applied())
+		}
 		if a.depth != b.depth {
 			return a.depth - b.depth
 		}
@@ -107,6 +115,21 @@ func (s *State) allowance() map[*change]uint64 {
 		}
 	}
 	return kept
+}
+
+// heldHistory returns, newest first, the held changes whose dead writes join a record's history if their revisions come
+// to apply. After a purge there are none: it does not name them, and their clocks may be above any that it knew.
+func (s *State) heldHistory(r *record) (out []*change) {
+	for c := range r.all() {
+		if c.src.standing == held && c.dead != 0 && !c.hearsay {
+			out = append(out, c)
+		}
+	}
+	if out == nil || s.erasedIn(r) != 0 {
+		return nil
+	}
+	slices.SortFunc(out, newestFirst)
+	return out
 }
 
 func (src *source) append(b []byte) []byte {
