@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 )
 
 // inheritAttic takes over the attic of this folder's earlier store, and adds to it the history that
@@ -48,4 +50,63 @@ func (r *Replica) unerased() *erasure {
 func (r *Replica) storedOf(chunks []format.Hash) []format.Hash {
 	slices.SortFunc(chunks, format.Hash.Compare)
 	return slices.DeleteFunc(slices.Compact(chunks), func(h format.Hash) bool { return !r.hasChunk(h) && r.rotted[h] == sound })
+}
+
+// UnnotedAttic returns those of the folder's attic files that are still to be kept, and of which the store has no note.
+func (r *Replica) UnnotedAttic(listed []string) []string {
+	return slices.DeleteFunc(slices.Clone(listed), func(name string) bool {
+		return !r.KeepsInAttic(name) || slices.ContainsFunc(r.attic, func(e atticEntry) bool { return e.Name == name })
+	})
+}
+
+// AdoptAttic takes from an earlier store its notes of some UnnotedAttic files, and their attachments, which the second
+// release left there when it paired the folder again. Those go straight to commit, since they may not fit in memory.
+// A file's time still runs from that in its name.
+func (r *Replica) AdoptAttic(old *Replica, listed []string, commit func([]kv.Write) error) error {
+	unnoted := r.UnnotedAttic(listed)
+	for _, e := range old.attic {
+		made, err := atticFileTime(e.Name)
+		if err != nil || !slices.Contains(unnoted, e.Name) {
+			continue
+		}
+		e.Age = r.state.Age - r.Since(made.UnixMilli()).Milliseconds()
+		r.attic = append(r.attic, e)
+		r.saveAttic()
+		if err := r.adoptChunks(old, e.Attachments, commit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var errNoRoomToAdopt = errors.New("the disk has no room")
+
+// adoptChunks is inheritChunks for a store that is in use, and must stay so if the disk is full.
+func (r *Replica) adoptChunks(old *Replica, chunks []format.Hash, commit func([]kv.Write) error) error {
+	const batchChunks = 32
+	for some := range slices.Chunk(chunks, batchChunks) {
+		var batch []kv.Write
+		size := 0
+		for _, h := range some {
+			if _, known := r.chunks[h]; known || r.rotted[h] != sound || !old.hasChunk(h) {
+				continue
+			}
+			if data, err := old.soundChunk(h); err == nil {
+				batch, size = append(batch, kv.Write{Table: kv.Chunks, Key: h[:], Value: data}), size+len(data)
+			}
+		}
+		if batch == nil {
+			continue
+		}
+		if r.cfg.AtticRoom != nil && int64(size) > r.cfg.AtticRoom() {
+			return errNoRoomToAdopt
+		}
+		if err := commit(batch); err != nil {
+			return err
+		}
+		for _, w := range batch {
+			r.chunks[format.Hash(w.Key)] = len(w.Value)
+		}
+	}
+	return nil
 }
