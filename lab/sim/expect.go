@@ -40,6 +40,16 @@ var facts = map[string]func(*device, *line) string{
 		return d.values(path, field)
 	},
 	"record": func(d *device, l *line) string { return d.values(l.word(), "") },
+	"history": func(d *device, l *line) string {
+		var values []string
+		history, _ := must(d.core.Records()).History(l.word())
+		for _, v := range history {
+			if d.w.values[v.Value] != nil {
+				values = append(values, v.Value)
+			}
+		}
+		return list(values)
+	},
 	"held": func(d *device, _ *line) string {
 		var values []string
 		for _, v := range must(d.core.Records()).Held() {
