@@ -306,7 +306,7 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 // noteUnreadable notes whose a slot seems to be, if its head is not for this device. That is unproved, and serves
 // only to make sense of the slot's notices.
 func (b *Mailbox) noteUnreadable(s *wire.Slot, m *replica.Mail) {
-	if m.IsFromStranger() {
+	if m.IsFromStranger() && !b.x.WasOwnKey(m.Key) {
 		b.x.NoteUnopenedStranger()
 	}
 	if _, strange := b.memory().Unmet[s.ID()]; strange {

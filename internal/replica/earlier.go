@@ -20,11 +20,27 @@ func (r *Replica) Predecessors() (ids []format.DeviceID) {
 	return ids
 }
 
+// MaySucceed reports whether this store may have taken over another under version 1, which did not note whose edits
+// it took. The other is then a store of that version, and has every edit that this one has to hand over.
+func (r *Replica) MaySucceed(old *Replica) bool {
+	if old.old.mark == nil || old.self.Vault != r.self.Vault {
+		return false
+	}
+	left, lineage := map[format.Ref]bool{}, old.lineage()
+	for _, o := range old.leftovers {
+		left[o.Ref] = true
+	}
+	return !slices.ContainsFunc(r.leftovers, func(o leftover) bool { return o.isEdit() && !left[o.Ref] && !lineage.Knows(o.Ref) })
+}
+
 // RecordsOf merges the records of a predecessor's store with the keys that were taken from it, so that whatever
 // unlocks this device will do. The predecessor must be discarded afterwards.
 func (r *Replica) RecordsOf(old *Replica) (*records.State, error) {
 	if r.author == nil {
 		return nil, ErrLocked
+	}
+	if !slices.Contains(r.Predecessors(), old.id) {
+		return nil, ErrJoining // Version 1 took no keys from it, so it would show only part of its records.
 	}
 	old.unlocked = unlocked{author: r.author, keys: r.inheritedKeys(r.asSelf())}
 	old.retryChecks()

@@ -30,7 +30,7 @@ func (r *Replica) NoteHead(box *Box, place crypt.Secret, slot *wire.Slot, m *Mai
 		r.state.Doubted = 0
 	}
 	switch {
-	case m == nil || m.Letter != nil || m.Sender != nil && !r.isUnheard(m.Key) || m.Sender == nil && slices.Contains(r.state.FormerKeys, m.Key):
+	case m == nil || m.Letter != nil || m.Sender != nil && !r.isUnheard(m.Key) || m.Sender == nil && r.WasOwnKey(m.Key):
 		delete(box.Unmet, slot.ID())
 	case m.Sender == nil || noted:
 		if box.Unmet == nil {
@@ -49,8 +49,8 @@ func (r *Replica) NoteHead(box *Box, place crypt.Secret, slot *wire.Slot, m *Mai
 	}
 }
 
-// ownLinkKeys returns the latest link keys under which this folder may have written a slot.
-func (r *Replica) ownLinkKeys() []format.PublicKey {
+// OwnLinkKeys returns the latest link keys under which this folder may have written a slot.
+func (r *Replica) OwnLinkKeys() []format.PublicKey {
 	keys, folder := slices.Clone(r.state.FormerKeys), r.roster.Folder(r.Self())
 	for _, m := range r.roster.Members {
 		if folder[m.ID] && m.ID != r.id {
@@ -58,6 +58,20 @@ func (r *Replica) ownLinkKeys() []format.PublicKey {
 		}
 	}
 	return append(keys[max(len(keys)-wire.MaxSlots, 0):], r.Self().LinkDH)
+}
+
+// WasOwnKey reports whether this folder had a link key before it was paired again, or in a pairing that was undone.
+func (r *Replica) WasOwnKey(key format.PublicKey) bool {
+	return slices.Contains(r.state.FormerKeys, key)
+}
+
+// NoteFormerKeys takes the OwnLinkKeys of a store that had this one's place, in a pairing that has been undone.
+func (r *Replica) NoteFormerKeys(keys []format.PublicKey) {
+	for _, key := range keys {
+		if !r.WasOwnKey(key) {
+			r.state.FormerKeys, r.mustSave = append(r.state.FormerKeys, key), true
+		}
+	}
 }
 
 func (r *Replica) linkedPeer(key format.PublicKey) *Peer {
