@@ -2,6 +2,7 @@ package keystead
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
@@ -18,7 +19,7 @@ func entryTime(t time.Time) int64 {
 	if t.IsZero() {
 		return 0
 	}
-	return t.UnixMilli()
+	return cmp.Or(t.UnixMilli(), records.Epoch)
 }
 
 // FileSum describes the contents of an attachment.

@@ -3,8 +3,10 @@ package keystead_test
 import (
 	"bytes"
 	"errors"
+	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"keystead.example/keystead"
 )
@@ -122,4 +124,27 @@ func TestASkippedEntryIsMadeUpOrNamed(t *testing.T) {
 	entries[0].History = nil
 	orPanic(d.Detach("passport", "scan"))
 	warns(`"scan"`)
+}
+
+func TestAnImportKeepsTheFirstMomentOf1970(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("laptop")
+	epoch, later := time.Unix(0, 0).UTC(), time.Unix(1e9, 0).UTC()
+	fields := func(password string) map[string]string { return map[string]string{"password": password} }
+	want := []keystead.Entry{
+		{Path: "a", Fields: fields("x"), Created: epoch, Modified: epoch},
+		{Path: "b", Fields: fields("x"), Created: epoch, Modified: later},
+		{Path: "c", Fields: fields("x"), Created: epoch.AddDate(-1, 0, 0), Modified: later, History: []keystead.Past{{Time: epoch, Fields: fields("old")}}},
+	}
+	_, err := d.Import(want, false)
+	w.ok(err)
+	w.reopen(d)
+	got, err := d.Export()
+	w.ok(err)
+	for i, e := range want {
+		if g := got[i]; !g.Created.Equal(e.Created) || !g.Modified.Equal(e.Modified) || e.History != nil && !reflect.DeepEqual(g.History, e.History) {
+			t.Errorf("%+v came back as %+v", e, g)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/records"
 )
 
@@ -60,8 +61,12 @@ type piece struct {
 
 func parts(entries []keystead.Entry, limit load) [][]keystead.Entry {
 	all, used := [][]keystead.Entry{nil}, load{}
+	taken := map[string]bool{}
 	for _, e := range entries {
-		for _, p := range pieces(e, limit) {
+		taken[names.Normal(e.Path)] = true
+	}
+	for _, e := range entries {
+		for _, p := range pieces(e, limit, taken) {
 			if used = used.plus(p.load); !used.within(limit) && all[len(all)-1] != nil {
 				all, used = append(all, nil), p.load
 			}
@@ -71,27 +76,30 @@ func parts(entries []keystead.Entry, limit load) [][]keystead.Entry {
 	return all
 }
 
-func pieces(e keystead.Entry, limit load) []piece {
+// pieces gives each further stretch of history a path that is not taken. Under the record's own, an import would skip it as a duplicate.
+func pieces(e keystead.Entry, limit load, taken map[string]bool) []piece {
 	const perFolder = 1 << 10
-	bare := piece{e, versionLoad(e.Path, e.Fields)}
-	bare.bytes += perFolder * int64(len(groupsOf(e.Path)))
-	bare.History, bare.Files = nil, nil
-	all := []piece{bare}
-	withRoom := func(more load) *piece {
-		if !all[len(all)-1].plus(more).within(limit) {
-			all = append(all, bare)
-		}
-		last := &all[len(all)-1]
-		last.load = last.plus(more)
-		return last
+	var all []piece
+	begin := func(path string) *piece {
+		bare := piece{e, versionLoad(path, e.Fields)}
+		bare.bytes += perFolder * int64(len(groupsOf(path)))
+		bare.Path, bare.History, bare.Files = path, nil, nil
+		all = append(all, bare)
+		return &all[len(all)-1]
 	}
+	p := begin(e.Path)
 	for _, past := range slices.Backward(e.History) { // The first piece gets the record's path, so it gets the latest.
-		p := withRoom(versionLoad(e.Path, past.Fields))
-		p.History = append(p.History, past)
+		if !p.plus(versionLoad(p.Path, past.Fields)).within(limit) {
+			p = begin(records.NumberedPath(e.Path, func(path string) bool { return taken[names.Normal(path)] }))
+			taken[names.Normal(p.Path)] = true
+		}
+		p.History, p.load = append(p.History, past), p.plus(versionLoad(p.Path, past.Fields))
 	}
 	for _, f := range e.Files {
-		p := withRoom(fileLoad(f))
-		p.Files = append(p.Files, f)
+		if !p.plus(fileLoad(f)).within(limit) {
+			p = begin(e.Path)
+		}
+		p.Files, p.load = append(p.Files, f), p.plus(fileLoad(f))
 	}
 	for _, p := range all {
 		slices.Reverse(p.History)

@@ -3,12 +3,15 @@ package exporter
 import (
 	"bytes"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/records"
 )
 
 func TestPartsStayWithinTheLimitAndLoseNothing(t *testing.T) {
@@ -24,6 +27,7 @@ func TestPartsStayWithinTheLimitAndLoseNothing(t *testing.T) {
 		entries = append(entries, e, keystead.Entry{Path: fmt.Sprint("small", i), Fields: fields})
 	}
 	var joined []keystead.Entry
+	number := regexp.MustCompile(` \(\d+\)$`) // of a further stretch of history
 	for _, part := range parts(entries, limit) {
 		var asJSON bytes.Buffer
 		db := database(part)
@@ -39,7 +43,7 @@ func TestPartsStayWithinTheLimitAndLoseNothing(t *testing.T) {
 			t.Fatalf("a part has %d bytes of JSON, %d of KDBX, and %d files", asJSON.Len(), size, len(files))
 		}
 		for _, e := range part {
-			if n := len(joined) - 1; n >= 0 && joined[n].Path == e.Path {
+			if n := len(joined) - 1; n >= 0 && joined[n].Path == number.ReplaceAllString(e.Path, "") {
 				joined[n].History, joined[n].Files = append(e.History, joined[n].History...), append(joined[n].Files, e.Files...)
 			} else {
 				joined = append(joined, e)
@@ -62,5 +66,33 @@ func TestOnlyALargeVaultHasParts(t *testing.T) {
 	}
 	if a, b, c := len(Parts(usual)), len(Parts(large[:7])), len(Parts(large)); a != 1 || b != 1 || c != 2 {
 		t.Errorf("30,000 records have %d parts, 700 MiB have %d, and 800 MiB have %d", a, b, c)
+	}
+}
+
+func TestAHistoryThatFillsSeveralPartsIsImportedWhole(t *testing.T) {
+	for _, path := range []string{"notes", strings.Repeat("n", records.MaxPath)} {
+		long := keystead.Entry{Path: path, Fields: map[string]string{"notes": "now"}}
+		for i := range 40 {
+			long.History = append(long.History, keystead.Past{Fields: map[string]string{"notes": strings.Repeat(fmt.Sprint(i%2), 10_000)}})
+		}
+		other := keystead.Entry{Path: "notes (2)", Fields: long.Fields}
+		v, _, err := keystead.Create(t.Context(), keystead.Options{Dir: t.TempDir(), StateDir: t.TempDir()}, keystead.Setup{Name: "d", Passphrase: []byte("correct horse")})
+		if err != nil {
+			t.Fatal(err)
+		}
+		all := parts([]keystead.Entry{long, other}, load{bytes: 400_000})
+		for _, part := range all {
+			if done, err := v.Import(part, false); err != nil || done.Added != len(part) || done.Renamed > 0 {
+				t.Errorf("of a part with %d entries: %+v, %v", len(part), done, err)
+			}
+		}
+		got, err := v.Export()
+		versions := 0
+		for _, e := range got {
+			versions += len(e.History)
+		}
+		if err := errors.Join(err, v.Close()); err != nil || len(all) < 3 || versions != len(long.History) {
+			t.Errorf("%d of %d versions have arrived in %d parts: %v", versions, len(long.History), len(all), err)
+		}
 	}
 }

@@ -8,13 +8,25 @@ import (
 	"io"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
 	"keystead.example/keystead/internal/parallel"
 )
 
-// Entry is a whole record, for moving in and out. A time of 0 is unknown.
+// Epoch stands for the first moment of 1970 in an Entry that is imported, where a time of 0 is unknown.
+const Epoch = math.MinInt64
+
+// knownTime returns the first of some entry's times that is known.
+func knownTime(times ...int64) int64 {
+	if t := cmp.Or(times...); t != Epoch {
+		return t
+	}
+	return 0
+}
+
+// Entry is a whole record, for moving in and out.
 type Entry struct {
 	Path              string
 	Fields            map[string]string
@@ -67,6 +79,15 @@ func uniqueName(name string, taken func(string) bool) string {
 		free = numbered(name, n, MaxName)
 	}
 	return free
+}
+
+// NumberedPath returns the first of "path (2)", "path (3)" and so on that taken does not report.
+func NumberedPath(path string, taken func(string) bool) string {
+	for n := 2; ; n++ {
+		if free := numbered(path, n, MaxPath); !taken(free) {
+			return free
+		}
+	}
 }
 
 func cleanFields(fields map[string]string) (map[string]string, error) {
@@ -152,7 +173,7 @@ func (im importer) id(in Entry) uint64 {
 	own := im.own
 	if in.Trashed {
 		// Twins are not joined in the trash, so there its dates tell one entry from another.
-		own = uint32(derive("keystead trash 1", binary.AppendVarint(binary.AppendVarint(nil, in.Created), in.Modified)))
+		own = uint32(derive("keystead trash 1", binary.AppendVarint(binary.AppendVarint(nil, knownTime(in.Created)), knownTime(in.Modified))))
 	}
 	for n := im.probes[string(seed)]; ; n++ {
 		if f := familyOf(probe("keystead import 1", seed, n)); im.claimFamily(f) {
@@ -215,8 +236,8 @@ func (s *State) Import(now int64, random io.Reader, entries []Entry) (d Draft, o
 
 // importEntry writes each past version in turn, and then the present one.
 func (e *editor) importEntry(id uint64, in Entry, fingerprint string) error {
-	modified := clampTime(cmp.Or(in.Modified, in.Created, e.now))
-	created := clampTime(cmp.Or(in.Created, modified))
+	modified := clampTime(knownTime(in.Modified, in.Created, e.now))
+	created := clampTime(knownTime(in.Created, modified))
 	var (
 		made   map[string]changeID
 		before map[string]string
@@ -224,7 +245,7 @@ func (e *editor) importEntry(id uint64, in Entry, fingerprint string) error {
 	if len(in.History) > 0 {
 		made = map[string]changeID{}
 	}
-	for i, past := range append(in.History, Past{modified, in.Fields}) {
+	for i, past := range append(in.History, Past{cmp.Or(modified, Epoch), in.Fields}) {
 		cells := []cell{stateCell(stateEdited)}
 		if i == 0 {
 			cells = append(cells, cell{key: keyPath, value: in.Path}, createdCell(created), cell{key: keyImported, value: fingerprint})
@@ -251,7 +272,7 @@ func (e *editor) importEntry(id uint64, in Entry, fingerprint string) error {
 			writes = append(writes, w)
 		}
 		h := e.header(id, 1+i)
-		h.flags, h.time = changeImported, clampTime(cmp.Or(past.Time, created))
+		h.flags, h.time = changeImported, clampTime(knownTime(past.Time, created))
 		e.emit(h, writes, made)
 		before = past.Fields
 	}
