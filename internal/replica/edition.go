@@ -253,7 +253,8 @@ func (r *Replica) laterEditionOf(p *Peer) (format.Hash, bool) {
 	return id, !slices.Contains(r.editions.refused, id)
 }
 
-func (r *Replica) awaitsEditionOf(p *Peer) bool {
+// AwaitsEditionOf reports whether this device asks for the edition that a peer is on.
+func (r *Replica) AwaitsEditionOf(p *Peer) bool {
 	return slices.Contains(r.awaitedEditions, editionID(p.Stated.Edition, 0)) ||
 		slices.Contains(r.awaitedEditions, editionID(p.Stated.Edition, p.Handovers))
 }

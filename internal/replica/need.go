@@ -26,7 +26,7 @@ func (r *Replica) HasChunksFor(p *Peer) bool {
 		return row.Gap == 0 || row.Gap > n.Seq || p.lacks.whole && p.AsOf == p.Stated.Counter && slices.ContainsFunc(n.Chunks, offered)
 	}
 	return slices.ContainsFunc(r.incomplete, holds) ||
-		slices.ContainsFunc(r.holes.wanted, offered) || r.awaitsEditionOf(p) ||
+		slices.ContainsFunc(r.holes.wanted, offered) || r.AwaitsEditionOf(p) ||
 		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
 			listed := slices.Contains(p.Stated.Bases, k.Hash.Short()) || slices.Contains(p.Stated.Uses, k.Hash.Short())
 			return (k.Author == p.ID || listed) && (slices.ContainsFunc(k.Chunks, offered) || slices.ContainsFunc(k.indexed, offered))

@@ -42,6 +42,8 @@ type peer struct {
 	owedAck     bool // it waits for this device's statement
 	askedBack   bool // its greeting has been answered with one in this round
 	owedReceipt bool // something was deposited for it, and it has not had the receipts by a live path
+	// askedEdition says that a request for its edition of the server list has been left to the mailboxes.
+	askedEdition bool
 	// When it was last sent this device's statement, and last echoed one.
 	toldAt, echoedAt time.Duration
 	// calledOn holds the paths by which its calls have come. The next is answered at recallAt, unless it has echoed by then.

@@ -143,6 +143,12 @@ func (s *Scheduler) takeNews() {
 		if s.passOn && p.presence == away {
 			s.waitsForNews(p)
 		}
+		// A request for its edition changes nothing that is held here, so nothing else would have it deposited.
+		asks := p.presence != here && s.x.AwaitsEditionOf(p.Peer)
+		if asks && !p.askedEdition {
+			s.waitsForNews(p)
+		}
+		p.askedEdition = asks
 		if s.diverged && p.Diverged != 0 {
 			s.announce = true
 			s.waitsForNews(p)
