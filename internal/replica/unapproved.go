@@ -47,20 +47,36 @@ func (r *Replica) firstUnapproved(acts []*format.Revision, roster *membership.Ro
 		if earlier := roster.Predecessor(a); earlier != nil && names.Same(earlier.Name, m.Name) {
 			continue // The owner knows it by that name already.
 		}
-		sponsor := roster.Get(a.Author)
-		if sponsor.Paper {
-			sponsor = roster.Predecessor(a)
-		}
-		sponsor = roster.Latest(sponsor, func(o *membership.Member) bool { return r.roster.Get(o.ID) != nil })
-		if sponsor == nil || r.roster.Descends(r.roster.Get(sponsor.ID), func(o *membership.Member) bool { return o == recovered }) {
-			continue
-		}
-		// A sponsor that has answered this device is there to tell of its removals.
-		if p := r.peer(sponsor.ID); p == nil || p.Echoed == 0 {
+		if !r.wouldHearOfRemoval(a, roster, recovered) {
 			return m
 		}
 	}
 	return nil
+}
+
+// wouldHearOfRemoval reports whether an admission is the word of someone who is there to tell of a removal that followed it.
+// The admissions that lead to it in roster have passed already.
+func (r *Replica) wouldHearOfRemoval(a *format.Revision, roster *membership.Roster, recovered *membership.Member) bool {
+	sponsor := roster.Get(a.Author)
+	if sponsor.Paper {
+		sponsor = roster.Predecessor(a)
+	}
+	if sponsor == nil { // Another recovery from a backup. A later one is no past of this one's, and may be meant to end it.
+		return a.Time > recovered.Admission.Time
+	}
+	sponsor = roster.Latest(sponsor, func(o *membership.Member) bool {
+		return r.roster.Get(o.ID) != nil || roster.Predecessor(o.Admission) == nil
+	})
+	switch {
+	case sponsor == nil:
+		return false
+	case r.roster.Get(sponsor.ID) == nil: // It is as good as its own sponsor, but the paper key tells of nothing.
+		return sponsor.Admission.Author != roster.Paper.ID
+	case r.roster.Descends(r.roster.Get(sponsor.ID), func(o *membership.Member) bool { return o == recovered }):
+		return true
+	}
+	p := r.peer(sponsor.ID)
+	return p != nil && p.Echoed != 0
 }
 
 // setsAside reports whether the checked acts of a stranger's must wait for the owner.
@@ -110,12 +126,20 @@ func (r *Replica) unapproved() (waiting []candidate) {
 		if len(acts) == 0 {
 			continue
 		}
-		i := slices.IndexFunc(roster.Members, func(m *membership.Member) bool { return m.Voucher == acts[len(acts)-1] })
-		if i >= 0 && roster.Members[i].Paired() && !r.roster.Get(roster.Members[i].ID).Paired() {
-			waiting = append(waiting, candidate{roster.Members[i], acts})
+		// A removal of its sponsor is no verdict on it.
+		if m := vouchedBy(acts[len(acts)-1], roster); m != nil && len(roster.Reaching(m)) == 0 && !r.roster.Get(m.ID).Paired() {
+			waiting = append(waiting, candidate{m, acts})
 		}
 	}
 	return waiting
+}
+
+// vouchedBy returns the member that an admission or approval is for, or nil.
+func vouchedBy(a *format.Revision, roster *membership.Roster) *membership.Member {
+	if a.Kind == format.Approve {
+		return roster.Get(*a.Op.Target)
+	}
+	return roster.Get(a.Op.Device.ID())
 }
 
 // Unapproved returns the devices that wait for the owner to approve or remove them, as suspended members.
@@ -127,7 +151,8 @@ func (r *Replica) Unapproved() (members []*membership.Member) {
 	return members
 }
 
-// takeIn stores the acts of a device that waits, and reports whether id is one.
+// takeIn stores the acts of a device that waits, and reports whether id is one. Each verdict on a device begins
+// with it, since an act can name only a member.
 func (r *Replica) takeIn(id format.DeviceID) bool {
 	for _, c := range r.unapproved() {
 		if c.ID == id {

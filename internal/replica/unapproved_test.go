@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"slices"
 	"testing"
 
@@ -13,12 +14,14 @@ import (
 )
 
 // recoveredFromBackup returns a new device that is made from a backup of this one, and keeps the others.
-func (d *device) recoveredFromBackup() *device {
+func (d *device) recoveredFromBackup() *device { return d.recoveredAs("new", true) }
+
+func (d *device) recoveredAs(name string, keepOthers bool) *device {
 	v, disk := d.vault, new(memdisk.Tables)
 	v.ok(replica.Dump(d.disk, func(w kv.Write) error { disk.Apply(w); return nil }))
-	n := v.device(crypt.NewDevice(rand.Reader, "new"), disk)
+	n := v.device(crypt.NewDevice(rand.Reader, name), disk)
 	v.ok(n.LoadBackup())
-	v.ok(n.Recover(v.paper, n.keys, crypt.Wrapped{}, true))
+	v.ok(n.Recover(v.paper, n.keys, crypt.Wrapped{}, keepOthers))
 	n.commit()
 	return n
 }
@@ -131,5 +134,120 @@ func TestADeviceThatTheBackupLacksCannotRemoveTheRecoveredOne(t *testing.T) {
 	puppet.send(recovered, puppet.Enclose(&format.Letter{Purpose: format.Dismissal}, acts, nil))
 	if recovered.expectWaiting("phone"); !recovered.Self().Paired() {
 		t.Error("the recovered device is removed")
+	}
+}
+
+func TestWhatAnotherRecoveryOfTheBackupPairedWaits(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 1)
+	first := d[0].recoveredAs("first", true)
+	second := d[0].recoveredAs("second", true)
+	first.renew()
+	second.renew()
+	tablet, _ := first.welcome("tablet")
+	meet(first, tablet)
+	watch, _ := second.welcome("watch")
+	meet(second, watch)
+
+	// The tablet may have removed the first, or the first the tablet.
+	for _, name := range []string{"first", "tablet"} {
+		tablet.showsChain(second)
+		if second.expectWaiting(name); second.peer(tablet) != nil {
+			t.Fatalf("the tablet is a peer, and %s was not approved", name)
+		}
+		v.ok(second.Approve(second.Unapproved()[0].ID))
+		second.commit()
+	}
+	if second.expectWaiting(); second.peer(tablet) == nil {
+		t.Error("the tablet is no peer after the approvals")
+	}
+
+	watch.showsChain(first)
+	first.expectWaiting("watch")
+	if second.showsChain(first); first.peer(second) == nil {
+		t.Error("the later recovery is no peer")
+	}
+}
+
+func TestALaterRecoveryNeedsNoApprovalToTakeTheVaultBack(t *testing.T) {
+	t.Parallel()
+	_, d := newVault(t, 1)
+	first := d[0].recoveredAs("first", true)
+	second := d[0].recoveredAs("second", false)
+	m, err := first.Open(second.Dismissal(first.keys.Identity.LinkDH, second.Roster().Of(format.Remove)))
+	first.vault.ok(err)
+	if first.Vet(m, true) {
+		first.Take(m)
+	}
+	if first.Self().Paired() {
+		t.Error("the earlier recovery stands")
+	}
+}
+
+func TestADeviceStillWaitsAfterItsSponsorIsRemoved(t *testing.T) {
+	t.Parallel()
+	for _, remover := range []string{"the recovered device", "a peer"} {
+		t.Run(remover, func(t *testing.T) {
+			v, d := newVault(t, 2)
+			laptop, nas := d[0], d[1]
+			recovered := laptop.recoveredFromBackup()
+			tablet, _ := laptop.welcome("tablet")
+			meet(laptop, tablet)
+			tablet.put("bank")
+			tablet.showsChain(recovered)
+			if remover == "a peer" {
+				nas.removes(laptop.ID())
+			} else {
+				recovered.removes(laptop.ID())
+			}
+			meet(recovered, nas)
+			recovered.expectWaiting("tablet")
+
+			refusing := recovered.reopened()
+			refusing.removes(tablet.ID())
+			refusing.expectWaiting()
+
+			v.ok(recovered.Approve(tablet.ID()))
+			recovered.commit()
+			meet(recovered, tablet, nas)
+			recovered.expectWaiting()
+			recovered.expect("bank")
+			nas.expect("bank")
+		})
+	}
+}
+
+func TestARemovedSponsorUnderANewNameDoesNotWait(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 1)
+	laptop, old := d[0], d[0].ID()
+	recovered := laptop.recoveredFromBackup()
+	laptop.keys = crypt.NewDevice(rand.Reader, "tablet")
+	v.ok(laptop.Renew(laptop.keys, crypt.Wrapped{}, false))
+	laptop.commit()
+	laptop.showsChain(recovered)
+	recovered.expectWaiting("tablet")
+	recovered.removes(old)
+	recovered.expectWaiting()
+}
+
+func TestThePaperKeyRemovesADeviceThatWaits(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 1)
+	recovered := d[0].recoveredFromBackup()
+	tablet, _ := d[0].welcome("tablet")
+	meet(d[0], tablet)
+	tablet.showsChain(recovered)
+	if _, err := recovered.Overrule(crypt.NewDevice(rand.Reader, "wrong"), tablet.ID()); !errors.Is(err, replica.ErrPaperKey) {
+		t.Fatalf("with another key: %v", err)
+	}
+	recovered.commit()
+	recovered.expectWaiting("tablet")
+	back, err := recovered.Overrule(v.paper, tablet.ID())
+	v.ok(err)
+	recovered.commit()
+	tablet.showsChain(recovered)
+	if recovered.expectWaiting(); len(back) > 0 || recovered.peer(tablet) != nil {
+		t.Errorf("%d devices are back, and the tablet's peer is %v", len(back), recovered.peer(tablet))
 	}
 }

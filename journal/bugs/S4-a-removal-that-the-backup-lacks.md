@@ -21,12 +21,12 @@ Taking any statement of the sponsor's as a sign of life: a tablet may pass on on
 
 **Wrong at first.** A dismissal with a loose chain was still stored if it removed the reader, and the phone's admission with it. `TestADeviceThatTheBackupLacksCannotRemoveTheRecoveredOne` failed on that version.
 
-**What no rule can cover.** These are the case of P48, a device that has not heard, and `devices` lists each as paired.
+**What it does not cover.** These are the case of P48, a device that has not heard, and `devices` lists each as paired.
 
 - A device that the backup has, and that was removed later. `recover` says to remove it again.
-- A peer that has the phone's admission and not its removal passes the admission on, or meets the phone itself. So does a device that still runs 49c67af.
+- A peer that has the phone's admission and not its removal passes the admission on, or meets the phone itself, [even while the phone waits](S4-a-peer-lets-in-a-device-that-waits.md). So does a device that still runs 49c67af.
 
-An admission that only the paper key signed, by another recovery from a backup, is also taken at its word, as the paper key is everywhere.
+Of other recoveries from a backup, [only a later one](S4-what-a-second-recovery-takes-at-its-word.md) is taken at its word.
 
 **Tests.** `TestARemovalThatDiedWithItsSignersKeepsAPhoneOut` and `TestADeviceThatTheBackupLacksWaitsUnderAnyKeys` fail without the rule. `TestADeviceThatAPeerKnowsNeedsNoApproval` guards the other side.
 
