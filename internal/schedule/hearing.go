@@ -22,7 +22,7 @@ type putOff struct {
 
 // afterMailboxes puts off a step towards a stranger. It is dropped if its link closes, or this device is no longer paired.
 func (s *Scheduler) afterMailboxes(l *link, step func()) {
-	if s.goesAhead || !s.x.Self().Paired() || len(s.putOff) == 0 && !s.anyLink(isUnheard) {
+	if s.goesAhead || !s.x.Self().Paired() || len(s.putOff) == 0 && !s.awaitsMailboxes() {
 		step()
 		return
 	}
@@ -35,18 +35,26 @@ func (s *Scheduler) afterMailboxes(l *link, step func()) {
 	}
 	if waiting < wire.MaxSlots {
 		s.putOff = append(s.putOff, putOff{l, l.box, step})
-		s.sooner(&s.heardBy, tuning.liveFor+2*s.patience())
+		// Patience goes by the quickest server, which says nothing of how long the slowest takes to be dialled and read.
+		s.sooner(&s.heardBy, max(tuning.liveFor+2*s.patience(), s.settledAt()+tuning.hearFor-s.now))
 	}
 }
 
-// isUnheard reports whether a link is to a mailbox that has yet to show its slots, or their replies.
+// awaitsMailboxes reports whether a mailbox may yet bring word. After an outage, some wait their turn to be dialled.
+func (s *Scheduler) awaitsMailboxes() bool { return s.rampAt != 0 || s.anyLink(isUnheard) }
+
+// isUnheard reports whether a link is to a mailbox that has yet to show its slots, or their replies. One that counts as
+// failing may only be slow or full.
 func isUnheard(l *link) bool {
-	return l.Role == wire.Mailbox && l.wanted && !l.failing && (l.box == nil || !l.box.Answered() || l.box.AwaitsReply())
+	if l.box != nil {
+		return !l.box.Answered() || l.box.AwaitsReply()
+	}
+	return l.Role == wire.Mailbox && l.wanted && (!l.failing || l.lateDial)
 }
 
 // meetWhenHeard takes those steps together, so that nothing is sent to one stranger before another's removals are stored.
 func (s *Scheduler) meetWhenHeard() {
-	if len(s.putOff) == 0 || s.anyLink(isUnheard) && !s.passed(s.heardBy) {
+	if len(s.putOff) == 0 || s.awaitsMailboxes() && !s.passed(s.heardBy) {
 		return
 	}
 	steps := s.putOff

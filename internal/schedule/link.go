@@ -20,6 +20,7 @@ type link struct {
 	welcomed  bool // and the server has agreed to serve them
 	failing   bool // it could not be reached, or stopped doing its job
 	firstDial bool // since it was wanted
+	lateDial  bool // that dial was reported as down for taking long, and may yet succeed
 	rank      int
 	spare     bool          // it is not one of the usual servers
 	standby   bool          // it is open only in case a peer can reach no other
@@ -139,7 +140,7 @@ func (s *Scheduler) openLink(l *link, roundTrip time.Duration) {
 	if alone && l.failing && s.throttle(&s.reopenedAt, tuning.roundLimit) {
 		s.newRound = true
 	}
-	l.open, l.rtt, l.firstDial = true, roundTrip, false
+	l.open, l.rtt, l.firstDial, l.lateDial = true, roundTrip, false, false
 	l.calledBy, l.hushed = map[format.DeviceID]time.Duration{}, map[format.DeviceID]time.Duration{}
 	if l.greetAt = 0; l.Role == wire.Mailbox && roundTrip > tuning.liveFor/2 && s.relayOpen() {
 		l.greetAt = s.now + tuning.maxStall // Peers' answers by relay are probably just as late.
@@ -154,6 +155,7 @@ func (s *Scheduler) openLink(l *link, roundTrip time.Duration) {
 func (s *Scheduler) Down(path wire.Path) {
 	s.x.Tick()
 	if l := s.byPath[path]; l != nil {
+		l.lateDial = l.firstDial && !s.within(l.since, tuning.mailboxLate)
 		l.failing, l.firstDial = l.wanted, false
 		s.lose(l)
 	}

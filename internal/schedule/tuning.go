@@ -48,6 +48,8 @@ var tuning = struct {
 	// A mailbox that has not answered within mailboxLate gets a stand-in. Its connection is dropped after
 	// mailboxDead, which doubles each time up to mailboxDeadest, since the link may only be slow.
 	mailboxLate, mailboxDead, mailboxDeadest time.Duration
+	// Strangers wait for the mailboxes until hearFor into a round. That leaves them time to meet, if one never answers.
+	hearFor time.Duration
 	// A wake writes this device's slot again once it is slotLife old, or longestSlotLife if every peer is here.
 	slotLife, longestSlotLife time.Duration
 	// An edit that went by a live path shows in one of its author's slots after traceWait.
@@ -139,6 +141,7 @@ var tuning = struct {
 	beacon: 6 * time.Hour, roundLimit: 10 * time.Second, staleWait: 15 * time.Second,
 
 	mailboxLate: 5 * time.Second, mailboxDead: 10 * time.Second, mailboxDeadest: 80 * time.Second,
+	hearFor:         20 * time.Second,
 	slotLife:        time.Hour,
 	longestSlotLife: 5 * time.Hour,
 	traceWait:       2 * time.Second,
