@@ -187,6 +187,7 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	letter.Receipts = slices.DeleteFunc(slices.Clone(w.Receipts), func(r format.Receipt) bool { return r.Box == b.path.Channel })
 
 	read := b.Read(false, false)
+	read.Have[0].Counter = x.Counter() + b.offset(x.ID()) // The slot that is written here need not be shown.
 	request := &wire.CheckIn{Have: read.Have, Follows: read.Follows, Nonce: read.Nonce, Notify: w.Notify}
 	b.addDismissals(request)
 	b.addReplies(request, w.Plan)

@@ -112,10 +112,19 @@ func (b *Mailbox) Read(backlog, deposits bool) *wire.ReadBox {
 	return read
 }
 
+// accountedFor returns the highest counter that this device can have left in its slot. Until it has sent one, what it
+// has signed since it started does not count, for a disk that was put back signs the same counters again.
+func (b *Mailbox) accountedFor() uint64 {
+	if len(b.x.deposited[b.path.Channel]) == 0 {
+		return b.x.Resumed()
+	}
+	return b.x.Counter()
+}
+
 // positions lists the deposits that hold nothing new for this device.
 func (b *Mailbox) positions(deposits bool) []wire.Position {
 	x, memory := b.x, b.memory()
-	have := []wire.Position{{Slot: b.own, Counter: x.Counter() + b.offset(x.ID())}}
+	have := []wire.Position{{Slot: b.own, Counter: b.accountedFor() + b.offset(x.ID())}}
 	for _, mark := range memory.Receipt.Marks {
 		owner, known := memory.Owners[mark.Slot]
 		position := wire.Position{Slot: mark.Slot}
@@ -279,7 +288,7 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 	x, memory := b.x, b.memory()
 	for _, s := range a.Slots {
 		if b.isOwn(s) {
-			if counter := s.Counter - b.offset(x.ID()); a.Overtaken || counter > x.Counter() {
+			if counter := s.Counter - b.offset(x.ID()); a.Overtaken || counter > b.accountedFor() {
 				x.Outrun(counter)
 			}
 			continue

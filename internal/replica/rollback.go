@@ -43,6 +43,7 @@ func (r *Replica) pass(counter uint64) {
 		counter = min(counter, r.counter+maxJump)
 	}
 	r.counter, r.state.Issued, r.restate = max(r.counter, counter)+laterLeap, nil, true
+	r.resumed = r.counter
 }
 
 // rolledBack notes that this device's key has said, or written, more than the device knows of.
@@ -59,6 +60,7 @@ func (r *Replica) rolledBack(counter uint64) {
 			r.state.Newcomers = nil
 		}
 		r.counter += firstLeap - laterLeap
+		r.resumed = r.counter
 		r.state.Lease, r.state.Restored, r.mustSave, r.out.StatusChanged = r.counter, r.counter+1, true, true
 		r.restoredChanged()
 	}

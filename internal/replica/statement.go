@@ -83,6 +83,10 @@ func (r *Replica) LastStatement() *format.SignedStatement { return r.said }
 // Counter returns a number that no statement of this device's has passed.
 func (r *Replica) Counter() uint64 { return r.counter }
 
+// Resumed returns a number that no statement from before this device started has passed, unless its disk was put back
+// or copied: a lease is durable before anything is sent under it. A leap takes it past the counters that caused it.
+func (r *Replica) Resumed() uint64 { return r.resumed }
+
 // Recent lists this device's latest statements, oldest first.
 func (r *Replica) Recent() []Issued { return r.state.Issued }
 
