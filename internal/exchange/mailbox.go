@@ -43,6 +43,7 @@ type Mailbox struct {
 	claimed    []wire.Position        // the notices since the last request, which its answer must bear out
 	unreadable map[wire.SlotID]uint64 // the counters of heads that were for others
 	oldParts   []wire.PartID          // asked for
+	putOff     []Head                 // strangers', whose admissions have yet to be checked
 	shelf
 }
 
@@ -280,6 +281,8 @@ func (b *Mailbox) expiredEarly(slots []*wire.Slot) bool {
 type Head struct {
 	*replica.Mail
 	Slot wire.SlotID
+	// Waited says that it has been put off.
+	Waited bool
 }
 
 // OpenSlots opens the heads of an answer. A slot under this device's own key that it did not write shows
@@ -293,9 +296,7 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 			}
 			continue
 		}
-		if _, known := memory.Owners[s.ID()]; !known && memory.Receipt.Find(s.ID()).Counter != 0 {
-			memory.Owners[s.ID()] = format.DeviceID{}
-		}
+		b.noteShown(s.ID())
 		if len(s.Head) == 0 {
 			x.NoteHead(memory, b.place, s, nil)
 			continue
@@ -305,11 +306,42 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 			rejected = append(rejected, err)
 			continue
 		}
-		heads = append(heads, Head{m, s.ID()})
+		heads = append(heads, Head{Mail: m, Slot: s.ID()})
 		b.noteUnreadable(s, m)
 	}
 	maps.DeleteFunc(memory.Unmet, func(slot wire.SlotID, _ replica.Unmet) bool { return memory.Receipt.Find(slot).Counter == 0 })
 	return heads, rejected
+}
+
+// PutOff keeps a head that has not been checked, in place of an earlier one of its slot. The slot counts as unread
+// meanwhile, so that it is shown again if the connection ends first.
+func (b *Mailbox) PutOff(head Head) {
+	head.Waited = true
+	delete(b.memory().Owners, head.Slot)
+	b.putOff = slices.DeleteFunc(b.putOff, func(h Head) bool { return h.Slot == head.Slot })
+	if len(b.putOff) < wire.MaxSlots {
+		b.putOff = append(b.putOff, head)
+	}
+}
+
+// HasPutOff reports whether there are such heads.
+func (b *Mailbox) HasPutOff() bool { return len(b.putOff) > 0 }
+
+// TakePutOff hands them over to be read.
+func (b *Mailbox) TakePutOff() (heads []Head) {
+	heads, b.putOff = b.putOff, nil
+	for _, head := range heads {
+		b.noteShown(head.Slot)
+	}
+	return heads
+}
+
+// noteShown lists a slot as one that need not be shown again, and as nobody's unless its writer is known.
+func (b *Mailbox) noteShown(slot wire.SlotID) {
+	memory := b.memory()
+	if _, known := memory.Owners[slot]; !known && memory.Receipt.Find(slot).Counter != 0 {
+		memory.Owners[slot] = format.DeviceID{}
+	}
 }
 
 // noteUnreadable notes whose a slot seems to be, if its head is not for this device. That is unproved, and serves

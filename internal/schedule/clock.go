@@ -101,7 +101,7 @@ func (s *Scheduler) nextWake() time.Duration {
 	}
 	for _, l := range s.links {
 		if b := l.box; b != nil {
-			add(l.greetAt, b.readAt, b.reviewAt, b.recheckAt, b.pause.at, after(b.lateAt, s.patience()), after(b.deadAt, 2*s.patience()), b.backlogBy)
+			add(l.greetAt, b.readAt, b.reviewAt, b.recheckAt, b.pause.at, after(b.lateAt, s.patience()), after(b.deadAt, 2*s.patience()), b.backlogBy, b.strangersAfter)
 		}
 	}
 	return wake

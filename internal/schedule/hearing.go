@@ -47,7 +47,7 @@ func (s *Scheduler) awaitsMailboxes() bool { return s.rampAt != 0 || s.anyLink(i
 // failing may only be slow or full.
 func isUnheard(l *link) bool {
 	if l.box != nil {
-		return !l.box.Answered() || l.box.AwaitsReply()
+		return !l.box.Answered() || l.box.AwaitsReply() || l.box.HasPutOff()
 	}
 	return l.Role == wire.Mailbox && l.wanted && (!l.failing || l.lateDial)
 }

@@ -44,15 +44,23 @@ func (s *Scheduler) Receive(path wire.Path, message wire.Message) {
 
 // vet decides whether to listen to the sender of a letter.
 func (s *Scheduler) vet(m mail) bool {
+	if m.link == nil {
+		return s.vetInTurn(m, new(time.Duration))
+	}
+	return s.vetInTurn(m, &m.link.strangersAfter)
+}
+
+// vetInTurn is vet, and checks a stranger's admissions only from a time that a costly failure puts off.
+func (s *Scheduler) vetInTurn(m mail, strangersAfter *time.Duration) bool {
 	unknown := m.Sender == nil
-	heard := s.x.Vet(m.Mail, m.link == nil || s.now >= m.link.strangersAfter)
+	heard := s.x.Vet(m.Mail, s.now >= *strangersAfter)
 	if heard && unknown && m.link != nil && m.Purpose == format.Tell && m.Statement == nil && m.Short == nil {
 		s.newRound = true // It has answered this device's credentials, and waits to be greeted.
 	}
 	// Anyone who was ever a member can make up keys, so after a costly failure a path must wait.
 	const cheapTrial, waitPerAct = 8, 10 * time.Millisecond
-	if m.link != nil && m.Wasted > cheapTrial {
-		m.link.strangersAfter = s.now + time.Duration(m.Wasted)*waitPerAct
+	if m.Wasted > cheapTrial {
+		*strangersAfter = s.now + time.Duration(m.Wasted)*waitPerAct
 	}
 	s.reject(m.link, m.Refused...)
 	m.Refused = nil

@@ -120,6 +120,7 @@ func (s *Scheduler) Flush() (Output, error) {
 	}
 	s.watchRoom()
 	s.watchRot()
+	s.readPutOff()
 	s.meetWhenHeard()
 	s.speakUp()
 	if s.newRound {
