@@ -97,7 +97,12 @@ func (x *Exchange) token(kind TokenKind, channel wire.Name, body []byte) []byte 
 }
 
 // IsOwn reports whether a token is in this device's name, as a copy's is.
-func (x *Exchange) IsOwn(t Token) bool { return bytes.Equal(t.sender, x.name(t.channel, x.ID())) }
+func (x *Exchange) IsOwn(t Token) bool { return x.IsFrom(t, x.ID()) }
+
+// IsFrom reports whether a token is in a device's name. Any past member can make one that is.
+func (x *Exchange) IsFrom(t Token, id format.DeviceID) bool {
+	return bytes.Equal(t.sender, x.name(t.channel, id))
+}
 
 // OpenToken checks a token that came through a channel.
 func (x *Exchange) OpenToken(channel wire.Name, data []byte) (Token, error) {

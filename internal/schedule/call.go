@@ -251,7 +251,7 @@ func (s *Scheduler) takeCall(caller *peer, from contact, t exchange.Token) {
 	self = self || unpaired && caller != nil && !s.outstanding(caller)
 	l := from.link
 	if caller == nil {
-		if self || !s.x.IsOwn(t) { // If it calls only others, it may not know this device either.
+		if self || !s.x.IsOwn(t) && !s.asksInVain(t) { // If it calls only others, it may not know this device either.
 			s.askWho(from)
 		}
 		return
@@ -266,6 +266,23 @@ func (s *Scheduler) takeCall(caller *peer, from contact, t exchange.Token) {
 	}
 	l.calledBy[caller.ID] = last
 	s.greetInTurn(caller, from)
+}
+
+// asksInVain reports whether it is of no use to ask who it is that calls only others, long after the last change.
+// A removed device meets no stranger, and two that each count the other as out would only repeat a dismissal.
+func (s *Scheduler) asksInVain(t exchange.Token) bool {
+	if s.within(s.changedAt(), tuning.callLagging) {
+		return false
+	}
+	if s.x.Self().Standing() == removed {
+		return true
+	}
+	for id, at := range s.dismissedBy {
+		if s.within(at, tuning.dismissalLife) && s.x.IsFrom(t, id) {
+			return true
+		}
+	}
+	return false
 }
 
 // overhear follows a packet from a peer to others. If that peer seemed to be away, a path to it may have healed.

@@ -209,6 +209,8 @@ func (s *Scheduler) answerStranger(m mail, p *peer) {
 		s.askWho(m.contact)
 	case !m.Sender.Paired() && (m.Letter == nil || m.Purpose != format.Dismissal):
 		s.dismiss(m)
+	case m.Sender != nil && !m.Sender.Paired() && m.Sender.ID != s.x.ID():
+		s.dismissedBy[m.Sender.ID] = s.now
 	case m.Unaddressed && p != nil:
 		s.takeWho(p, m.contact)
 	case p != nil:

@@ -70,6 +70,8 @@ type Scheduler struct {
 	// dismissed says when each removed device was last told so, and turnedAway each stranger.
 	dismissed, turnedAway map[format.PublicKey]time.Duration
 	meetings              map[meeting]time.Duration
+	// dismissedBy says when each member that is not paired last sent this device a dismissal, to no effect.
+	dismissedBy map[format.DeviceID]time.Duration
 
 	round
 	hearing
@@ -88,7 +90,7 @@ type Scheduler struct {
 // New returns a scheduler for a replica that it makes from config, and that fill loads or creates.
 func New(cfg Config, config replica.Config, fill func(*replica.Replica) error) (*Scheduler, *replica.Replica, error) {
 	s := &Scheduler{cfg: cfg, byPath: map[wire.Path]*link{}}
-	s.meetings = map[meeting]time.Duration{}
+	s.meetings, s.dismissedBy = map[meeting]time.Duration{}, map[format.DeviceID]time.Duration{}
 	s.dismissed, s.turnedAway = map[format.PublicKey]time.Duration{}, map[format.PublicKey]time.Duration{}
 	config.Wall, config.Rand, config.Observer = s.readClocks, cfg.Rand, observer{s}
 	r := replica.New(config)

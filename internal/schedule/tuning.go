@@ -38,6 +38,8 @@ var tuning = struct {
 	// What may never succeed slows down to the beacon, callLagging after the last change. A wake is over after callSilent.
 	presentGap, awayGap     time.Duration
 	callLagging, callSilent time.Duration
+	// dismissalLife is how long a caller that has answered with a dismissal is then not asked again who it is.
+	dismissalLife time.Duration
 	// callSlack is how late another device's call may be before this one takes over, and callStagger parts their first ones.
 	callSlack, callStagger time.Duration
 
@@ -136,7 +138,8 @@ var tuning = struct {
 
 	presentGap: 10 * time.Second, awayGap: 26 * time.Second,
 	callLagging: 20 * time.Minute, callSilent: 2 * time.Minute,
-	callSlack: 2 * time.Second, callStagger: 50 * time.Millisecond,
+	dismissalLife: time.Hour,
+	callSlack:     2 * time.Second, callStagger: 50 * time.Millisecond,
 
 	beacon: 6 * time.Hour, roundLimit: 10 * time.Second, staleWait: 15 * time.Second,
 

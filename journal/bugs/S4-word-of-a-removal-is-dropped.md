@@ -16,4 +16,4 @@ until each working mailbox has shown its slots and their replies. The steps are 
 since its dismissal also comes unasked. The scenarios `removed-stranger-hears-every-mailbox` and `removed-stranger-hears-before-a-relay` test the order.
 With no wait they fail 7 and 3 of their 20 seeds. The first also fails 5 with any one of the three steps not put off, or with replies not awaited. Neither shows in those seeds that the steps are dropped.
 
-**Cost and limits.** A silent mailbox delays a meeting by a few seconds (not measured), after which it goes ahead. It also goes ahead of [a slow one](S4-a-slow-mailbox-is-not-waited-for.md). [What is left](S4-a-removal-that-the-backup-lacks.md).
+**Cost and limits.** A silent mailbox delays a meeting, as [a slow one must](S4-a-slow-mailbox-is-not-waited-for.md). [What is left](S4-a-removal-that-the-backup-lacks.md).

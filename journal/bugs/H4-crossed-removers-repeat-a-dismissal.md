@@ -1,0 +1,19 @@
+# After two removals that cross, devices repeat a dismissal every 26 seconds
+
+State: open
+
+**Found by** the simulator, in the default seeds 5217 and 11000764. The real programs have not been tried.
+
+**How it showed.** Two devices each count the other as out, and one of them goes on calling a third that is gone. The other sent 138 to 1,390 messages in an idle hour. Nothing is lost, and no answer is wrong.
+
+**Cause.** A call from a device that is no peer is answered with "who are you?", on every path. The caller answers that with a dismissal, which the asker rejects, since its sender is not paired. Neither remembered it.
+
+**Fixed so far.** From 20 minutes after the last change, a call for others is not answered by a device that is removed. Nor is it for an hour after its sender, a known member that is not paired, has sent a dismissal.
+A call that names the device is always answered. The scenarios `crossed-removers-call-a-third` and `removed-device-overhears-a-strangers-calls` failed before.
+
+**Cost.** Such a device can hear an hour later that the paper key has sided with the caller, if it missed the caller's word and no mailbox has that.
+
+**What is left.** The asker still counts itself as paired, and the caller has keys that it does not know. It sends about 700 messages an hour until one of the two is paired again or stopped, or the third is removed.
+A call does not show whether its sender is such a device or [a stranger that it must meet](W2-strangers-never-meet.md) within 30 s.
+
+**Test.** `lab/sim/known/crossed-remover-renews-and-calls.txt`.
