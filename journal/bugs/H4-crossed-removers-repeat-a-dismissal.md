@@ -15,5 +15,8 @@ A call that names the device is always answered. The scenarios `crossed-removers
 
 **What is left.** The asker still counts itself as paired, and the caller has keys that it does not know. It sends about 700 messages an hour until one of the two is paired again or stopped, or the third is removed.
 A call does not show whether its sender is such a device or [a stranger that it must meet](W2-strangers-never-meet.md) within 30 s.
+The default seed 12000321 gets there another way: a removed device pairs its remover's folder again, and a newcomer goes on calling that folder's earlier keys.
+
+**Left out.** Asking any caller only once an hour, after 20 minutes in vain. Strangers behind a server that passed only calls would then not meet within 30 s of its mending.
 
 **Test.** `lab/sim/known/crossed-remover-renews-and-calls.txt`.
