@@ -149,8 +149,12 @@ func (j *joining) awaitPause(ctx context.Context, state *JoinProgress) error {
 					fault = errSponsorWithholds
 				}
 			}
-			changed := state.Missing != c.Missing()
-			state.Missing = c.Missing()
+			missing := c.Missing()
+			if done && missing > 0 {
+				missing = c.Status().MissingChunks // It asks for some that nothing waits for.
+			}
+			changed := state.Missing != missing
+			state.Missing = missing
 			return done || changed || fault != nil
 		})
 		if err = cmp.Or(err, fault); err != nil {

@@ -85,3 +85,57 @@ func TestADeviceWithNoRoomForAttachmentsJoinsFromASnapshot(t *testing.T) {
 		t.Errorf("no room is %t, with %d chunks missing", s.NoRoom, s.MissingChunks)
 	}
 }
+
+func TestAJoinDoesNotCountALostAttachmentThatWasRemoved(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	laptop, phone := w.create("laptop"), w.blank()
+	laptop.Connect()
+	disk := smallDisk(phone, reserve)
+	w.pair(laptop, phone, "phone")
+	w.set(laptop, "bank", "one")
+	_, err := laptop.Attach("bank", "file", bytes.NewReader(noise(1<<20)))
+	w.ok(err)
+	w.eventually("the phone runs out of room", func() bool { return w.status(phone).NoRoom })
+	w.ok(errors.Join(laptop.Close(), phone.RemoveDevice("laptop")))
+	disk.Store(100 << 20)
+	_, err = phone.Detach("bank", "file")
+	w.ok(err)
+	phone.Connect()
+	w.eventually("the wait has ended", func() bool { return w.status(phone).MissingChunks == 0 })
+
+	tablet := w.pair(phone, w.blank(), "tablet")
+	if toCome := w.status(tablet).MissingChunks; tablet.joined.Missing > 0 || toCome > 0 {
+		t.Errorf("the join ends with %d pieces missing, and the status has %d", tablet.joined.Missing, toCome)
+	}
+}
+
+func TestAnOwnAttachmentThatWasLostAndRemovedIsNotLocalOnly(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	laptop, phone := w.create("laptop"), w.blank()
+	laptop.Connect()
+	disk := smallDisk(phone, reserve)
+	w.pair(laptop, phone, "phone")
+	inDrawer := w.pair(laptop, w.blank(), "tablet")
+	w.set(laptop, "bank", "one")
+	w.converge(laptop, phone, inDrawer)
+	w.ok(inDrawer.Close())
+	old := w.snapshot(laptop)
+	laptop.Connect()
+	_, err := laptop.Attach("bank", "file", bytes.NewReader(noise(1<<20)))
+	w.ok(err)
+	w.eventually("the phone runs out of room", func() bool { return w.status(phone).NoRoom })
+	w.restore(laptop, old)
+	w.reopen(laptop)
+	disk.Store(100 << 20)
+	connect(laptop, phone)
+	w.eventually("the edit is back", func() bool { s := w.status(laptop); return !s.Restored && s.MissingChunks > 0 })
+	if w.status(laptop).LocalOnly == 0 {
+		t.Error("a file that no device has is synced")
+	}
+
+	_, err = laptop.Detach("bank", "file")
+	w.ok(err)
+	w.converge(laptop, phone)
+}

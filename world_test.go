@@ -28,6 +28,7 @@ type device struct {
 	*keystead.Vault
 	options keystead.Options
 	hooks   *labhook.Hooks
+	joined  keystead.JoinProgress // the last that its pairing reported
 }
 
 func (w *world) ok(err error) {
@@ -116,7 +117,7 @@ func (w *world) pair(sponsor, d *device, name string) *device {
 		_, err := invitation.Wait(ctx, func(n keystead.Newcomer) bool { return n.Name == name })
 		done <- err
 	}()
-	d.Vault, err = keystead.Join(ctx, d.options, w.setup(name), invitation.Code, nil)
+	d.Vault, err = keystead.Join(ctx, d.options, w.setup(name), invitation.Code, func(p keystead.JoinProgress) { d.joined = p })
 	w.ok(err)
 	w.ok(<-done)
 	return d

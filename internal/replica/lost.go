@@ -32,12 +32,19 @@ func (r *Replica) allLack(h format.Hash) bool {
 
 // missingHaveNoHolder reports whether chunks are missing that neither their author nor any peer is known to have.
 func (r *Replica) missingHaveNoHolder() bool {
-	return r.missingHaveNoAuthor() && !slices.ContainsFunc(r.peers, r.HasChunksFor)
+	return r.missingHaveNoAuthor() && r.informed() && !slices.ContainsFunc(r.peers, r.HasChunksFor)
 }
 
 // missingHaveNoAuthor reports whether chunks are missing, and none can be expected from the author of its edit.
 func (r *Replica) missingHaveNoAuthor() bool {
-	return len(r.missing) > 0 && !r.IsRestored() && r.informed() && !slices.ContainsFunc(r.incomplete, r.awaited)
+	return len(r.missing) > 0 && !r.IsRestored() && !slices.ContainsFunc(r.incomplete, r.awaited)
+}
+
+// editedLast reports whether the newest revision is this device's edit. A command that ends a wait may be the only time
+// that the device is unlocked, so it cannot wait to be in touch.
+func (r *Replica) editedLast() bool {
+	log := r.graph.Log()
+	return len(log) > 0 && log[len(log)-1].Local && log[len(log)-1].Kind == format.Edit
 }
 
 // LacksOnlyLostAttachments reports whether every missing chunk is part of an attachment that no device is known to hold.
@@ -103,18 +110,33 @@ func (k *checkpoint) splitAttachments() (awaited, unawaited []format.Hash) {
 	return awaited, unawaited
 }
 
-// toLeaveUnawaited returns the chunks that a new checkpoint is to mark. A mark stays until a present value needs its
-// chunk, or two devices that lack different ones could answer each other's checkpoints for ever.
-func (r *Replica) toLeaveUnawaited(state *records.State) map[format.Hash]bool {
-	marked, held := map[format.Hash]bool{}, r.heldByPeers()
-	for _, h := range state.Attachments() {
-		if !r.hasChunk(h) && !held[h] {
+// awaitsAnyOf reports whether one of some chunks is not stored, and no active checkpoint marks it as unawaited.
+func (r *Replica) awaitsAnyOf(chunks []format.Hash) bool {
+	if r.hasChunks(chunks) {
+		return false
+	}
+	marked := r.unawaited()
+	return slices.ContainsFunc(chunks, func(h format.Hash) bool { return !marked[h] && !r.hasChunk(h) })
+}
+
+// unawaited returns the chunks that an active checkpoint marks.
+func (r *Replica) unawaited() map[format.Hash]bool {
+	marked := map[format.Hash]bool{}
+	for _, k := range r.active {
+		_, some := k.splitAttachments()
+		for _, h := range some {
 			marked[h] = true
 		}
 	}
-	for _, k := range r.active {
-		_, unawaited := k.splitAttachments()
-		for _, h := range unawaited {
+	return marked
+}
+
+// toLeaveUnawaited returns the chunks that a new checkpoint is to mark. A mark stays until a present value needs its
+// chunk, or two devices that lack different ones could answer each other's checkpoints for ever.
+func (r *Replica) toLeaveUnawaited(state *records.State) map[format.Hash]bool {
+	marked, held := r.unawaited(), r.heldByPeers()
+	for _, h := range state.Attachments() {
+		if !r.hasChunk(h) && !held[h] {
 			marked[h] = true
 		}
 	}

@@ -95,3 +95,20 @@ func TestACopysLetterSaysNothingOfAnotherStatementWithItsCounter(t *testing.T) {
 		t.Error("an attachment that neither copy has counts as synced")
 	}
 }
+
+// A bundle is written by a new process, which has no letter of the peer's at hand.
+func TestAPeerThatLacksOnlyALostAttachmentIsNotSentTheOthers(t *testing.T) {
+	t.Parallel()
+	laptop, desktop := besideALostAttachment(t)
+	mayWant := func() int {
+		again := desktop.reopened()
+		return len(again.MayWantUnsaid(again.peer(laptop)))
+	}
+	laptop.Restate()
+	if laptop.send(desktop, &format.Letter{Statement: laptop.Statement().Raw}); mayWant() == 0 {
+		t.Error("a peer that has not said what it lacks is sent nothing")
+	}
+	if laptop.tellWithoutChunks(desktop); mayWant() != 0 {
+		t.Errorf("it is sent %d chunks", mayWant())
+	}
+}

@@ -56,9 +56,10 @@ func (r *Replica) mayLackChunks(p *Peer, row *format.Row, n *history.Node) bool 
 	if r.mayHaveSkipped(p, n) {
 		return true
 	}
-	// Another's edit whose attachment never came here either is no safer on this device than on the peer.
+	// An edit whose attachment is not here either is no safer on this device than on the peer. If it is this device's own,
+	// the owner is told of the loss until he ends the wait.
 	foreign := !n.Local && n.Author != r.id || n.Original != nil
-	hasAsMuch := p.sated() && (r.hasChunks(n.Chunks) || foreign)
+	hasAsMuch := p.sated() && (!r.awaitsAnyOf(n.Chunks) || foreign)
 	return !hasAsMuch && r.behindGap(p, row, n)
 }
 

@@ -174,7 +174,8 @@ func (r *Replica) MayWantUnsaid(p *Peer) (chunks []format.Hash) {
 	erased := func(row format.Row) bool {
 		return row.Gap == baseGap || row.Gap != 0 && row.Gap <= r.graph.Floor(row.Device)
 	}
-	if slices.ContainsFunc(p.Stated.Rows, erased) {
+	// A lost attachment leaves such a gap for good.
+	if slices.ContainsFunc(p.Stated.Rows, erased) && !p.sated() {
 		for _, k := range r.checkpoints {
 			chunks = append(chunks, k.attachments()...)
 		}
