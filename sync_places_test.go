@@ -198,3 +198,21 @@ func TestADeviceInADrawerIsWaitedForOnlyOnTheListThatItStated(t *testing.T) {
 	w.refuse(laptop, list.Mailboxes[0].Addr)
 	w.ok(laptop.Sync(w.context(laptop)))
 }
+
+func TestANewcomerDoesNotWaitForAListThatAllHaveLeft(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	all := w.fleet(2)
+	laptop := all[0]
+	old := w.mailboxesOf(laptop, 1)
+	w.ok(laptop.ReplaceServers(newWorld(t, 1, 1).list))
+	w.converge(all...)
+	w.ok(all[1].Close())
+	w.reopen(laptop)
+	laptop.Connect()
+	phone := w.pair(laptop, w.blank(), "phone")
+	w.converge(laptop, phone)
+	w.ok(laptop.Close())
+	w.refuse(phone, old...)
+	w.ok(phone.Sync(w.context(phone)))
+}

@@ -173,3 +173,9 @@ func NewsTo(p, reader *replica.Peer) bool {
 func OffServers(p *replica.Peer) bool {
 	return p.Route != wire.Relay.String() && p.Route != wire.Mailbox.String()
 }
+
+// NeverHeardBy reports whether a reader has shown no statement of a peer's.
+func NeverHeardBy(p, reader *replica.Peer) bool {
+	row := reader.Stated.Row(p.ID)
+	return p != reader && (row == nil || row.Echo == 0)
+}

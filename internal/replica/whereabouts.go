@@ -67,6 +67,9 @@ func (r *Replica) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 	}
 }
 
+// HasChangedServers reports whether there is an earlier list on which a peer could be.
+func (r *Replica) HasChangedServers() bool { return len(r.roster.Of(format.Servers)) > 1 }
+
 // visitTurn returns which of the older lists are now visited, of so many earlier ones.
 func (r *Replica) visitTurn(earlier int) int {
 	turns := max(earlier-recentLists+olderPerVisit-1, olderPerVisit) / olderPerVisit
