@@ -132,3 +132,22 @@ func TestAFolderThatIsPairedAgainStillListsItsPurges(t *testing.T) {
 		t.Errorf("it lists %+v, and listed %+v", after, before)
 	}
 }
+
+func TestAFolderThatIsPairedAgainListsNoPurgeThatIsHeld(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	laptop, phone := all[0], all[1]
+	w.set(laptop, "bank", "precious")
+	w.converge(all...)
+	w.reopen(phone)
+	w.ok(laptop.RemoveDevice("d1"))
+	_, err := phone.Purge("bank")
+	w.ok(errors.Join(err, phone.Close()))
+	phone = w.pair(laptop, phone, "again")
+	w.converge(laptop, phone)
+	w.expect(phone, "bank", "precious")
+	if listed, err := phone.Purges(); err != nil || len(listed) > 0 {
+		t.Errorf("it lists %+v (%v)", listed, err)
+	}
+}

@@ -6,3 +6,9 @@ func Quarantine(body []byte) {
 		body[1] = copyKind(isBare(b.kind), true)
 	}
 }
+
+// IsHeldCopy reports whether a body was signed as a held copy.
+func IsHeldCopy(body []byte) bool {
+	b, ok := parseBody(body)
+	return ok && isQuarantined(b.kind)
+}

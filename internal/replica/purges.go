@@ -130,6 +130,12 @@ func (r *Replica) Purges() ([]PurgeNote, error) {
 // inheritPurges takes over the notes of the folder's earlier store, whose attic and history are in this one's attic.
 func (r *Replica) inheritPurges(old *Replica) {
 	notes, err := old.Purges()
+	// A folder that had not heard of its removal took its own later purges for done.
+	applies := r.applier()
+	notes = slices.DeleteFunc(notes, func(note PurgeNote) bool {
+		n := old.graph.Get(note.Rev)
+		return n != nil && n.Local && !applies(n.Ref)
+	})
 	if r.fail(err); len(notes) == 0 {
 		return
 	}
@@ -154,7 +160,7 @@ func (r *Replica) storedPurges(set history.Set, checkpoints []*checkpoint) (note
 			return slices.Contains(read, n.Hash)
 		}
 		b, err := r.openEdit(n, r.body(n), false)
-		return err == nil && records.HasPurge(b.Body)
+		return err == nil && records.HasPurge(b.Body) && !records.IsHeldCopy(b.Body) && allApply(r.followed(n), applies)
 	}
 	for _, n := range r.graph.Log() {
 		if n.Kind == format.Edit && set.Has(n.Ref) && !final.has(n.Ref) && applies(n.Ref) && isPurge(n) {

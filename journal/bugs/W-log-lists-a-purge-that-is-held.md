@@ -1,0 +1,17 @@
+# `log` listed a held purge as done
+
+State: fixed
+
+**Found by** a model tester (`sync` and the operator's tools): `log-lists-a-held-purge-as-done`. The test for it then showed a second entry.
+
+**How it showed.** A removed phone purged a record, and its folder was paired again. The purge was held and the record lived. `log` there said that it was purged, and `undo --paper` found nothing.
+
+**Cause.** [The notes of purges](S2-thiefs-purge-leaves-no-trace.md) went with the folder, as the old store had judged them. And the held copy that the new identity signs was listed as that identity's purge.
+
+**Fix.** A folder's own stored purge that the vault does not apply is not inherited, and a held copy is not listed.
+
+**Wrong guess.** That a copy is held only through what it follows. One that is handed over says so in its body.
+
+**Test.** `TestAFolderThatIsPairedAgainListsNoPurgeThatIsHeld` failed before.
+
+**Cost.** By a reading, a removed folder's purge that does apply can go unlisted on that folder, if it is paired again from a snapshot. The other devices list it.
