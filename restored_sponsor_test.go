@@ -71,3 +71,17 @@ func TestAPeersFolderThatIsPairedAgainRefillsItsRestoredSponsor(t *testing.T) {
 	w.eventuallyShows(laptop, "bank", "new")
 	w.eventually("the refill", func() bool { return !w.status(laptop).Restored })
 }
+
+func TestTwoNewcomersOfARestoredSponsorDoNotVouchForEachOther(t *testing.T) {
+	w, laptop, phone, tablet := restoredSponsor(t)
+	desktop := w.pair(laptop, w.blank(), "desktop")
+	w.eventually("the three have met", func() bool {
+		head := w.status(laptop).Head
+		return head == w.status(tablet).Head && head == w.status(desktop).Head
+	})
+	for _, d := range []*device{tablet, desktop, tablet, desktop} {
+		w.is(d.Sync(w.context(d)), keystead.ErrBehind)
+	}
+	w.converge(connect(laptop, phone, tablet, desktop)...)
+	w.ok(desktop.Sync(w.context(desktop)))
+}

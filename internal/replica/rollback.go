@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"math"
 	"slices"
@@ -115,8 +116,12 @@ func (r *Replica) CatchUp() {
 // KnowsOnlyRestoredSponsor reports whether all that this device holds came from a sponsor that is not refilled yet.
 func (r *Replica) KnowsOnlyRestoredSponsor() bool {
 	sponsor := r.peer(r.Self().Admission.Author)
-	return sponsor != nil && sponsor.Stated.Restored && len(r.peers) > 1 && !r.HasRevisionsFor(sponsor) &&
-		!slices.ContainsFunc(r.peers, func(p *Peer) bool { return p != sponsor && p.Echoed != 0 })
+	if sponsor == nil || !sponsor.Stated.Restored || len(r.peers) == 1 || r.HasRevisionsFor(sponsor) {
+		return false
+	}
+	// Any other peer but the earliest may have been paired since the restore too.
+	others := r.peersThat(func(p *Peer) bool { return p != sponsor })
+	return slices.MinFunc(others, func(p, q *Peer) int { return cmp.Compare(p.Admission.Time, q.Admission.Time) }).Echoed == 0
 }
 
 // Outrun notes a counter that this device's own key has signed, in a deposit that it did not make.
