@@ -699,3 +699,31 @@ A model that wrote none of these read them, and ran each test with its rule take
 | `TestOverrulingEarlierKeysSparesARecoveryAfterARenewal` (7ad96a9) | Stricter. The old case stays, a minute later, and the new one fails if no recovery is spared |
 | `TestAWakeEndsItsWorkInTimeToLeave` (7ad96a9) | Only adds a check. It fails if the work gets the whole of the deadline |
 | `TestALoneRouteLearnsItsIdleLimitAtTheSecondClose` (7ad96a9) | Only adds a check. It fails if no limit is learnt, and passed 300 runs. The other four tests passed 100 each |
+
+## Unawaited attachments, approvals and the mailboxes that a sync needs
+
+A model that wrote none of these changes read every test that was changed or removed from 159262a to 0a40274, and one of 2ca4b37.
+
+**Looser**
+
+| Change | Verdict |
+|---|---|
+| `locked-beside-a-purged-attachment` became a scenario | **Tightened.** It went from 300 seeds to one, and the first 20 all pass at 159262a. It now gets 150, of which 7 fail with the rule taken out |
+| `TestARemovedPhoneHearsOfItBeforeItMeetsARecoveredDevice` | Its words ask the same, that the phone is not paired, but an unapproved phone never is. At 159262a the recovered device ended with the phone removed (2 runs of 2), and at 30280dc with it waiting for approval (6 of 6). The strict form asks for removed |
+
+**As strict, or stricter**
+
+| Change | Why |
+|---|---|
+| `knownSeeds` | Stricter: it excuses one message of one seed, and only while the bug is open |
+| `TestARemovedDevicesAttachmentIsKeptWhateverPeersHaveSaid`; `TestAFileThatAPeerGotAfterSayingThatItLackedItIsKept` | The old case demanded that a value be dropped on a peer's old word, which is the loss. Both new forms fail at 159262a |
+| `missing 0` became `to-come 0` in three scenarios | The old line required that devices stop asking, which is now wrong by design. Their ends still require the file. They no longer reach the revival of an attachment, which the next row covers |
+| Four planted bugs moved to `plantedInReplica` | The same texts are planted. Only a checkpoint of 49c67af's reaches them, and two tests build one. No script now shows whole devices come to those rules |
+| "recovery-past-lying-servers" | The same rule, under its new text |
+| `lost-attachment-removed` | The old line required a wait that was itself a known bug. The new one fails 20 seeds of 20 at 159262a, and its later checks are unchanged |
+| Five other known scripts that became scenarios | Four fail 20 seeds of 20 at 159262a, and `removed-newcomer-erased-too-early` 6 of its 20. Three ask for more than they did |
+| `TestARecoveredDeviceMeetsAPhoneThatWasPairedAfterItsBackup`; `TestARemovalThatDiedWithItsSignersKeepsAPhoneOut` | The first adds the approval, and keeps each check. The second now requires that the removed phone never gets the new password, also by way of a newcomer |
+| Three known tests that moved to `sync_places_test.go` | The same steps, and two ask for more. Each fails 8 runs of 8 at 159262a. Any error of `Sync` passes their first check, as it did |
+| 24 renewals for 12 | The chain must not fit, and 12 now does. `TestADismissalNeedsNoChainToItsSender` fails without its rule, and the thief's test still reaches that rule. The case of 12 became a plain test |
+| The moved folder (f86d47e) | Only its set-up no longer needs another bug. It still requires no alarm before the move |
+| `TestPartsStayWithinTheLimitAndLoseNothing` | A limit of chunks was added, and numbered pieces are joined (2ca4b37). The last comparison is unchanged, and no path in it has such a number of its own |

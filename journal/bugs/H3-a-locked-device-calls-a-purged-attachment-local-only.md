@@ -21,6 +21,6 @@ Nothing is lost, and the count is right once it is unlocked.
 **Fix** (`stillNeeded`). A checkpoint [no longer leaves anything out as lost](L3-an-old-word-gives-up-a-file-that-came-since.md), and says so in a flag. What it does not name is then in none of its values, which is the answer that the records gave.
 Nothing has to be inherited: 49c67af kept a held value when it left out the chunks, so the next checkpoint names them again. Under a checkpoint without the flag, a locked device still takes the cautious answer.
 
-**Tests.** The scenario `locked-beside-a-purged-attachment` failed 14 of 300 seeds, and now none. `TestADiscardedAttachmentIsNotNeeded`.
+**Tests.** The scenario `locked-beside-a-purged-attachment` failed 14 of 300 seeds, and now none. It gets 150, of which 7 fail without the rule. `TestADiscardedAttachmentIsNotNeeded`.
 
 **Cost.** One flag in a checkpoint.

@@ -15,6 +15,9 @@ import (
 // raceSeeds is how many seeds a scenario gets if only some latencies spring its trap.
 const raceSeeds = 20
 
+// rareRaceSeeds is for a trap that about one seed in twenty springs.
+const rareRaceSeeds = 150
+
 func TestScenarios(t *testing.T) {
 	files, err := filepath.Glob("scenarios/*.txt")
 	if err != nil || len(files) == 0 {
@@ -30,6 +33,8 @@ func TestScenarios(t *testing.T) {
 			seeds := uint64(1)
 			if bytes.Contains(script, []byte("\n# a race\n")) {
 				seeds = raceSeeds
+			} else if bytes.Contains(script, []byte("\n# a rare race\n")) {
+				seeds = rareRaceSeeds
 			}
 			for seed := uint64(1); seed <= seeds; seed++ {
 				if r := Run(t.Context(), string(script), seed, nil); r.Failure != nil {
