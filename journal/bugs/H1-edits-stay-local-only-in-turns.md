@@ -9,4 +9,7 @@ The error is on the cautious side.
 
 **Cause.** Not traced. Both devices go on asking for three chunks, and a peer that rests on a void checkpoint acknowledges nothing under it. Probably one has to be unlocked to replace that checkpoint, and does not say so. No fix was tried.
 
+`--turns` 11000157 and 11001099 are this bug, with no recovery. Shrunk, a removed device purges and erases with one peer, and then all take turns locked: 9 and 10 of 10 seeds fail.
+With only that peer unlocked, 10 of 10 pass in each. So the device to unlock is the one that erased too early.
+
 **Test.** `lab/sim/known/local-only-in-locked-turns.txt`.

@@ -46,6 +46,9 @@ passes to the slow reader, from which the quick ones must fetch it all again. No
 
 A source whose own link is the narrowest sees the same rate from every reader, so it cannot tell which is quick. Once the slow one has the turn, two sendings are needed.
 
+Default seed 11001216 and `--turns` 11000846 and 11001259 are of this kind. Shrunk, each has changes of membership beside a link of 64 kbit/s, and passes without that link, or with 30 s more.
+In the first, a restored device spends its link on repeated acts before it fetches 60 kB of history; 15 of 20 seeds fail.
+
 **Test.** `lab/sim/known/ranges-on-a-closed-path.txt` and `lab/sim/known/slow-liars-keep-a-transfer.txt`, with more seeds now that they are rarer, and `attachment-goes-up-three-times.txt` beside them. The last cause in the list has none.
 
 **Changed tests.** `TestCosts` allows a backlog 150 device flushes on its way up, not 135. It took 135 before these changes, and 139 after. The likely one is the reader that keeps to the path of a busy source; that was not isolated.

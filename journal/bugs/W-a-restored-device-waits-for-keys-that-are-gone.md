@@ -9,8 +9,7 @@ State: open
 **Cause.** [A newcomer does not refill its sponsor](W-newcomer-refills-a-restored-sponsor.md), unless its folder was a paired peer's. B was removed, so its folder counts as a newcomer. The only earlier peer is C under keys that nobody has.
 To A that is a peer which is switched off and may hold its lost edits.
 
-**The second seed is the simulator's.** Its `rejoin` does not name the folder's earlier keys in the admission, as `invite` does. With a trial patch that names them, the shrunk 11001721 passed 10 seeds of 10, and 11001710 none.
-The patch was not kept: it changes the signed bytes of every run that pairs a folder again, and there was no time to sweep that.
+**The second seed was [the simulator's fault](C2-the-simulator-misjudges-a-purge-a-stranger-and-a-pairing.md).** Its `rejoin` did not name the folder's earlier keys in the admission, as `invite` does.
 
 **Not taken,** by reasoning. Counting a removed device's folder would let it end the state while C, were it only away, has the lost edits.
 
