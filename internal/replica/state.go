@@ -119,6 +119,8 @@ type peerState struct {
 	// Echoed is the latest of our counters that the peer has echoed, and Heard when we issued it.
 	Echoed uint64 `cbor:"4,keyasint,omitempty"`
 	Heard  int64  `cbor:"5,keyasint,omitempty"`
+	// EchoedEarlier says that it had echoed this folder's earlier keys.
+	EchoedEarlier bool `cbor:"212,keyasint,omitempty"`
 	// News is the counter from which its statement is worth passing on, as of NewsAt.
 	News   uint64 `cbor:"6,keyasint,omitempty"`
 	NewsAt int64  `cbor:"7,keyasint,omitempty"`

@@ -76,8 +76,10 @@ func (r *Replica) wouldHearOfRemoval(a *format.Revision, roster *membership.Rost
 		return true
 	}
 	p := r.peer(sponsor.ID)
-	return p != nil && p.Echoed != 0
+	return p != nil && p.hasEverEchoed()
 }
+
+func (p *peerState) hasEverEchoed() bool { return p.Echoed != 0 || p.EchoedEarlier }
 
 // setsAside reports whether the checked acts of a stranger's must wait for the owner.
 // It notes the device on which he has to decide. Those that it has paired are asked about in their turn.

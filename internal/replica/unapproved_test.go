@@ -251,3 +251,21 @@ func TestThePaperKeyRemovesADeviceThatWaits(t *testing.T) {
 		t.Errorf("%d devices are back, and the tablet's peer is %v", len(back), recovered.peer(tablet))
 	}
 }
+
+func TestASponsorThatAnsweredEarlierKeysNeedsNoApproval(t *testing.T) {
+	t.Parallel()
+	_, d := newVault(t, 2)
+	laptop, tablet := d[0], d[1]
+	recovered := laptop.recoveredFromBackup()
+	meet(recovered, tablet)
+	recovered.renew()
+	recovered.renew()
+	recovered = recovered.reopened()
+	watch, _ := tablet.welcome("watch")
+	meet(tablet, watch)
+	phone, _ := laptop.welcome("phone")
+	meet(laptop, phone)
+	watch.showsChain(recovered)
+	phone.showsChain(recovered)
+	recovered.expectWaiting("phone")
+}

@@ -4,6 +4,7 @@ State: fixed
 
 **Found by** a model tester (the record under load), on the real programs at 159262a, in 2 of about 45 runs with `renew` and `recover` going on at once. Its script and record are lost,
 so that this was its cause is an inference: the symptom, the commands and the rarity match.
+A second model tester (the record under load) met it in 3 of 73 runs, and traced it to the same line without having seen this fix. 49c67af has it too.
 
 **How it shows.** One device attaches a file, removes it or sets a field, and another writes over that. The first one's edits are then held for a while, and a checkpoint is written meanwhile.
 Once they apply again, `history` lacks them everywhere. Present values are right. A moment is enough: a renewal's removal can arrive ahead of the tip at which it cuts. A suspended device's edits are held until it is approved.
@@ -18,7 +19,7 @@ A removal is a write like any other, so it went the same way once the file was a
 | Real programs: a suspended tablet attaches and removes, a desktop attaches, a laptop purges another record and then approves | both entries are lost | the same; not without the purge | kept, also with the desktop on 49c67af |
 | Random scripts of attach, remove, set, `renew`, `recover`, approval and cut links, with each history held against a replay | 2 of 400 | 6 of 600, two of them removals | 0 of 1,500 |
 
-The race with `renew` was not reproduced on the real programs.
+The second tester showed the race with `renew` on the real programs, with a sync that is cut short and a purge of another record. Its scripts `checkpoint-forgets-a-value-after-renew` and `checkpoint-forgets-a-value-that-was-held` pass with the fix.
 
 **The other lead** was `allLack`, which is true of a device with no peers. At 159262a a script in which `recover` removes the only holder did lose the replaced attachment, in 3 seeds of 3, but never the removal, which has no chunks.
 [Keeping every value](L3-an-old-word-gives-up-a-file-that-came-since.md) had already ended that.
