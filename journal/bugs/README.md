@@ -13,12 +13,13 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Edits stay local-only while locked devices take turns](H1-edits-stay-local-only-in-turns.md)
 - [After a forked upgrade, a device goes on showing one edit as local-only](H3-a-seal-stays-local-only-after-a-fork.md)
 - [A chain that was cut short of a recovery's past proved nothing](H4-a-chain-is-cut-short-at-a-recovery.md)
-- [A thief's many renewals keep a sleeper from hearing a remover that has new keys](H4-a-thiefs-renewals-hide-a-renewed-remover.md)
+- [After two removals that cross, devices repeat a dismissal every 26 seconds](H4-crossed-removers-repeat-a-dismissal.md)
 - [A newcomer never learns that it is suspended, if the removed device is far back in its chain](H4-newcomer-cannot-check-a-distant-dismissal.md)
 - [On very slow paths, agreement is sometimes late](H5-late-on-slow-paths.md)
 - [When thousands of devices return at once, some miss the deadlines](H8-crowds-miss-the-deadlines.md)
 - [A guess that a checkpoint has kept can move a concurrent password into the history](L4-a-kept-guess-ends-a-concurrent-value.md)
 - [A value stays held if only the third revision that carries it comes to apply](L4-third-held-copy.md)
+- [Old values leave the history after a week beside a removed device](L6-old-values-under-a-spoilt-checkpoint.md)
 - [A restore that is made on 49c67af is lost to a purge that crosses it](L8-a-restore-on-the-last-release-is-lost-to-a-purge.md)
 - [A fast clock on the remover applies a thief's edits](S1-a-fast-remover-applies-a-thiefs-edits.md)
 - [A replaced value returns from a drawer, after a locked device has erased](S1-a-locked-device-has-no-lines.md)
@@ -30,7 +31,8 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Five things that chains of keys and overrulings leave](S2-what-chains-of-keys-and-overrulings-leave.md)
 - [What a thief wrote after an unreadable edit stays on disk, though it is purged](S3-edits-after-a-rubbish-key-stay-on-disk.md)
 - [Erasing still waits for a device's only peer, or for the key of a snapshot](S3-erasing-waits-for-a-peer-or-a-key.md)
-- [A removed phone meets a stranger while a slow mailbox is still sending word of its removal](S4-a-slow-mailbox-is-not-waited-for.md)
+- [A peer that has slept lets in a removed device that waits for approval](S4-a-peer-lets-in-a-device-that-waits.md)
+- [A first keystore does not cover a half-joined folder's earlier store](S4-an-earlier-store-is-not-wrapped.md)
 - [A checkpoint that 49c67af writes can have part of a large edit](W-a-checkpoint-of-the-last-release-has-part-of-an-edit.md)
 - [Renewing a disk that was put back suspends a device that no third one has heard of](W-a-renewed-disk-suspends-its-only-peer.md)
 - [A restored device waits for the old keys of a folder that was paired again](W-a-restored-device-waits-for-keys-that-are-gone.md)
@@ -57,6 +59,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Excuses in the checks hide faults](C2-excuses-hide-faults.md)
 - [Some planted bugs were no longer caught](C2-planted-bugs-go-uncaught.md)
 - [The simulator failed right behaviour in two kinds of tangle](C2-the-model-misjudges-two-tangles.md)
+- [The simulator failed right behaviour after a purge, a recovery and a pairing](C2-the-simulator-misjudges-a-purge-a-stranger-and-a-pairing.md)
 - [C3. The manual contradicts itself](C3-the-manual-contradicts-itself.md)
 - [The wait for an attachment that was lost before the upgrade never ended](H-lost-attachment-of-a-seal.md)
 - [Word of removals that outgrew the quota was written for ever](H-word-of-removals-outgrows-the-quota.md)
@@ -71,8 +74,11 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Edits stayed local-only beside a locked peer that used a false checkpoint](H3-local-only-beside-a-locked-peer-and-a-lie.md)
 - [H3. The wait before erasing keeps a lost attachment's edit local-only](H3-lost-attachment-stays-local-only-again.md)
 - [H3. The list of wanted chunks stops at 64](H3-wanted-chunks-stop-at-64.md)
+- [Four things still waited for a lost attachment that had been removed](H3-what-waits-for-an-unawaited-attachment.md)
+- [A thief's many renewals keep a sleeper from hearing a remover that has new keys](H4-a-thiefs-renewals-hide-a-renewed-remover.md)
 - [Devices pass the idle budget in the second hour after a sponsor has gone](H4-chatter-after-a-gone-sponsor.md)
 - [H4. `join` gave up on a sponsor that was there](H4-join-gives-up-on-a-live-sponsor.md)
+- [After new keys, a recovered device suspended what a known peer had paired](H4-new-keys-forget-who-has-answered.md)
 - [H4. A newcomer signs its empty hand-over before it grants its keys](H4-newcomer-signs-before-it-grants.md)
 - [H4. A restored device waits for ever between turns](H4-restored-device-is-never-released.md)
 - [H4. A newcomer waits more than an hour for a sponsor that has gone](H4-sponsors-hour-is-put-off.md)
@@ -80,6 +86,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A device that was behind rewrote its slot without end after its clock went back](H5-a-slow-clock-rewrites-a-slot-without-end.md)
 - [After a kill, `sync` could exit 4 beside a peer that was online](H5-a-transfer-waits-for-a-killed-process.md)
 - [After a tangled history, an edit is still shown as local-only when all devices agree](H5-an-edit-stays-local-only.md)
+- [An edition of the server list was not passed on between devices that took turns](H5-an-edition-waits-between-turns.md)
 - [Devices stop asking a silent relay, and miss that it has resumed](H5-devices-stop-asking.md)
 - [Two devices that reach different servers of the list do not meet](H5-firewall-hides-shared-servers.md)
 - [H5. A device's own edit, or its proof against a mailbox, was not deposited for ten seconds](H5-own-edit-waits-for-another-author.md)
@@ -102,6 +109,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [L1. An export of over 1 GiB did not import](L1-large-export-needs-an-option.md)
 - [Peers refused the seals of a large upgrade, and so all that followed](L1-large-upgrade-is-refused.md)
 - [A server list or an edition was stored, and then passed over in silence](L1-server-list-is-dropped.md)
+- [A split export lost part of a very long history](L1-split-export-loses-history.md)
 - [Other things that could be written and not read](L1-stored-and-sent.md)
 - [L2. A checkpoint drops an edit that it never read](L2-key-ahead-of-its-history.md)
 - [L2. A locked device erases the last copy of a given-up edit](L2-timer-erases-a-last-copy.md)
@@ -128,6 +136,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`purge --now` ended later purges, and not the ones so far](L5-purge-now-ends-the-wrong-purges.md)
 - [L5. A purge through an older daemon is final](L5-purge-through-an-older-daemon.md)
 - [A folder that the second release had recovered called its attic damaged](L5-recovered-folder-calls-attic-damaged.md)
+- [`undo --paper` gives no attachments in a folder that 49c67af paired again](L5-the-upgrade-seals-purged-attachments-away.md)
 - [`undo --paper` missed records, mixed them, or gave back a thief's values](L5-undo-gives-back-the-wrong-record.md)
 - [`undo --paper` passed an old password off as the purged record](L5-undo-passes-off-an-old-password.md)
 - [`undo --paper --since` dated a record 1970](L5-undo-since-dates-record-1970.md)
@@ -135,6 +144,8 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A held attachment was given up while its folder was handing it over](L6-held-attachment-is-given-up-during-a-hand-over.md)
 - [Pairing a folder again deleted the only copy of a held attachment](L6-pairing-again-drops-a-held-attachment.md)
 - [Pairing a folder again put its only copy out of reach](L6-pairing-again-hides-the-only-copy.md)
+- [A replaced attachment, and its removal, vanish from the history on every device](L6-values-replaced-while-held-leave-the-history.md)
+- [A pairing that version 1 began kept the earlier store out of reach](L6-version-1-pairing-hides-the-earlier-store.md)
 - [A copy of an open folder that lacks `vault.tail` looks whole](L7-a-copy-without-its-tail-looks-whole.md)
 - [A damaged attachment is not fetched again from a peer](L7-a-rotted-chunk-is-not-fetched-again.md)
 - [A rotted spine stops a device that must look inside it](L7-a-rotted-spine-beside-a-lagging-peer.md)
@@ -214,8 +225,11 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [S3 and W6. A checkpoint of an upgraded vault forgets what was ended](S3-purged-old-value-returns-held.md)
 - [S3. A purged password came back as held when edits were taken back from the attic](S3-purged-value-returns-from-the-attic.md)
 - [A bundle gave a removed device the vault's current address](S4-a-bundle-gives-a-stranger-the-address.md)
+- [A device that waits for approval is not found](S4-a-device-that-waits-is-not-found.md)
 - [A removed phone meets a device that was recovered from an earlier backup](S4-a-removal-that-the-backup-lacks.md)
+- [A removed phone meets a stranger while a slow mailbox is still sending word of its removal](S4-a-slow-mailbox-is-not-waited-for.md)
 - [Secrets stayed open, on the screen or on the disk](S4-secrets-exposed.md)
+- [A second recovery from one backup lets in a device that the first had removed](S4-what-a-second-recovery-takes-at-its-word.md)
 - [Word of a removal was dropped, and the removed phone met a recovered device](S4-word-of-a-removal-is-dropped.md)
 - [One address could fill a mailbox, or use up a device's knocks](S5-one-address-denies-service.md)
 - [Part of a large edit that came inside a checkpoint showed with no warning](W-a-checkpoint-brings-part-of-an-edit.md)
@@ -226,7 +240,9 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A newcomer that hears of its sponsor's removal also says that it erased too early](W-a-removed-newcomer-says-that-it-erased-too-early.md)
 - [A device that a thief had removed was not told by mailbox](W-a-thiefs-victim-is-not-told.md)
 - [A device raised `removed` for a suspension that the same letter ended](W-an-alarm-for-a-suspension-that-had-ended.md)
+- [A disk that was put back from before the upgrade stayed restored](W-an-old-disk-doubts-all-its-pairings.md)
 - [`Changed` did not name a record that had moved aside](W-changed-omits-a-renamed-record.md)
+- [`log` listed a held purge as done](W-log-lists-a-purge-that-is-held.md)
 - [A restored device took a newcomer for its refill](W-newcomer-refills-a-restored-sponsor.md)
 - [A recovery held the edits that its folder had yet to hand over](W-recovery-before-the-hand-over.md)
 - [`recover --keep-others` on a restored folder suspended the devices paired since](W-recovery-of-a-restored-folder-suspends-others.md)
@@ -240,7 +256,10 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`sync` exited 0 with an old password, on the word of a further mailbox that a peer had left](W2-a-mailbox-that-a-peer-has-left-vouches.md)
 - [After a removal, `sync` exited 0 on the word of mailboxes that no peer had heard of](W2-a-moved-vault-vouches-for-peers-that-stayed.md)
 - [A newcomer's `sync` exited 0 beside a deposit that it could not open](W2-a-newcomer-ignores-a-deposit-it-cannot-open.md)
+- [A new device waited for old servers that every other device had left](W2-a-newcomer-waits-for-a-list-that-all-have-left.md)
+- [A recovery waited for the pairing that it had undone](W2-a-recovery-waits-for-the-pairing-it-undid.md)
 - [A disk that was put back can show an old password with no sign](W2-a-restored-disk-lags-with-no-sign.md)
+- [`sync` said that no mailbox had answered, and had asked none](W2-a-round-skips-a-mailbox-with-a-notice.md)
 - [A folder of version 1 that was paired again waited for its own deposit](W2-an-upgraded-folder-waits-for-itself.md)
 - [A peer that lagged was looked for on servers that it did not use](W2-lagging-peer-is-looked-for-elsewhere.md)
 - [Large heads filled a mailbox's box for good](W2-large-heads-fill-the-box.md)
@@ -251,6 +270,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [W2. `sync` exits 0 on a device that is behind](W2-sync-exits-0-while-behind.md)
 - [`sync` exited 0 with an old password after a second removal, or on a list of relays](W2-sync-misjudges-where-peers-deposit.md)
 - [A new key's edition does not reach a peer if it has the old key's serial](W2-two-keys-sign-one-serial.md)
+- [Two newcomers of a restored sponsor vouched for each other](W2-two-newcomers-vouch-for-each-other.md)
 - [A password that had outlived a purge was erased by the next `set`](W3-survivor-of-a-purge-has-no-history.md)
 - [`undo` merged two records, trashed a live one, or left a deleted one at its path](W3-undo-does-not-check-its-result.md)
 - [Undo dropped a held reserve, and an edit to a record of reserves took another's path](W3-undo-drops-a-held-reserve.md)
@@ -281,6 +301,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [W6. Warnings blamed a key for missing history, and `status --check` passed while joining](W6-warnings-blame-a-key-for-missing-history.md)
 - [An export that lacked edits passed for whole](W7-export-passes-for-whole.md)
 - [Import and export changed values without a word](W7-import-changes-values.md)
+- [An import replaced a date of 1970-01-01](W7-import-replaces-the-first-moment-of-1970.md)
 - [Import skipped entries of which the vault lacked a part](W7-import-skips-what-the-vault-lacks.md)
 - [Two imports mixed unrelated records, and an imported accent made two fields](W7-imports-mix-and-double.md)
 - [A removed one-time-code key came back through KDBX](W7-removed-totp-key-returns-through-kdbx.md)
