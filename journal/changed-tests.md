@@ -709,7 +709,7 @@ A model that wrote none of these changes read every test that was changed or rem
 | Change | Verdict |
 |---|---|
 | `locked-beside-a-purged-attachment` became a scenario | **Tightened.** It went from 300 seeds to one, and the first 20 all pass at 159262a. It now gets 150, of which 7 fail with the rule taken out |
-| `TestARemovedPhoneHearsOfItBeforeItMeetsARecoveredDevice` | Its words ask the same, that the phone is not paired, but an unapproved phone never is. At 159262a the recovered device ended with the phone removed (2 runs of 2), and at 30280dc with it waiting for approval (6 of 6). The strict form asks for removed |
+| `TestARemovedPhoneHearsOfItBeforeItMeetsARecoveredDevice` | Its words ask the same, that the phone is not paired, but an unapproved phone never is. At 159262a the recovered device ended with the phone removed (2 runs of 2), and at 30280dc with it waiting for approval (6 of 6). The strict form, which asks for removed, is [expected to fail](bugs/remainders-from-long-sweeps.md) |
 
 **As strict, or stricter**
 

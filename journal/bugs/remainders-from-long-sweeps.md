@@ -33,7 +33,7 @@ None loses a value or brings one back. None was tried on the real programs, and 
 | default and `--turns` 12001872 | A locked device does not warn that it has held values | It had erased to a removed device's checkpoint, and its disk was put back. The held values are that device's edit and its purge. Not traced; it passes without the restore, and fails at 159262a too | `locked-and-restored-gives-no-warning` |
 | default 12000321 | About 700 messages in each idle hour, still after a day | A removed device pairs a folder again, which stays joining. A newcomer that the folder had just paired calls for its old keys, and it answers every call | `answers-calls-for-ever` |
 | `--upgrades` 12001188 | `held` lists the name of a purged attachment | A folder of version 1 that is paired again hands over a held removal of that file. It has the name and none of the contents | `held-removal-names-a-purged-file` |
-| `--upgrades` 12000953 | Two devices that were recovered at once do not agree until one approves the other | One had been removed, so its recovery is taken for one from a backup, and [sets the other aside](S4-a-removal-that-the-backup-lacks.md). That is waived for a device that keeps its name, which the simulator's never do. `settle` approves nobody | `two-recoveries-wait-for-approval` |
+| none; a reading of a changed test | A device that was recovered from a backup asks the owner to approve or remove a phone that has already heard of its own removal | The phone's admission is set aside, and its removal does not follow. At 159262a the recovered device learnt of that removal. The phone is not let in, and `sync` says that it may have been removed. Not traced | `TestARecoveredDeviceLearnsOfARemovalThatThePhoneHasHeardOf`, in the library |
 
 ## Seeds that belong elsewhere
 
@@ -43,6 +43,7 @@ None loses a value or brings one back. None was tried on the real programs, and 
 | `--turns` 11000157, 11001099 | [locked turns](H1-edits-stay-local-only-in-turns.md) |
 | `--checkpoint 2` 12001362 (`lost-edit`) | [a locked device that hears only a thief for six weeks](remainders-of-fixed-bugs.md). Its two edits are held, and none is gone. It passes unlocked, or with two weeks fewer |
 | `--turns` 12002019 | perhaps [a branch over the quota](H1-a-branch-larger-than-the-quota-stalls.md); not traced. Twelve rounds do not bring agreement at a quota of 48 kB. It passes with the default quota, or with all online, and fails at 159262a too |
+| `--upgrades` 12000953 | [the wait for approval](S4-a-removal-that-the-backup-lacks.md), which held apart two devices that were recovered at once. It no longer does, probably since feec532: the scenario `two-recoveries-meet` failed 10 seeds of 10, and passes 20 |
 | default 12001724 (`silence`) | no open bug: shrunk, it fails 8 seeds of 10 at 159262a, and none of 20 at 0a40196. Which change ended it was not traced |
 | default 7251 and 12001554 (still restored) | the cost of [waiting for an earlier peer](W-a-newcomer-from-before-the-alarm-refills.md). Both earlier peers are destroyed. Shrunk, the second passes once they are removed, which `settle` does not do |
 | `--upgrades` 11001794 (local-only) | [unawaited attachments](L3-an-old-word-gives-up-a-file-that-came-since.md), which ended it: shrunk, 11 of 20 seeds fail just before that change, and none after |
