@@ -727,3 +727,9 @@ A model that wrote none of these changes read every test that was changed or rem
 | 24 renewals for 12 | The chain must not fit, and 12 now does. `TestADismissalNeedsNoChainToItsSender` fails without its rule, and the thief's test still reaches that rule. The case of 12 became a plain test |
 | The moved folder (f86d47e) | Only its set-up no longer needs another bug. It still requires no alarm before the move |
 | `TestPartsStayWithinTheLimitAndLoseNothing` | A limit of chunks was added, and numbered pieces are joined (2ca4b37). The last comparison is unchanged, and no path in it has such a number of its own |
+
+## The read after a refill from the attic
+
+`settle` now reads the records between taking edits back from an attic and the commit, as `Unpurge` always does. The commit then counts the held values.
+Without that read, a restored device seemed not to warn once it was locked (default seed 12001872). No check has changed, and the planted bugs of a locked device's warnings are still caught.
+The known script `locked-and-restored-gives-no-warning` is now the scenario `restored-device-takes-back-held-edits`, with the same steps.

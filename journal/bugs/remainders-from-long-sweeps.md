@@ -30,7 +30,6 @@ None loses a value or brings one back. None was tried on the real programs, and 
 | `--copies` 11001125, 11000589 | A folder and its copy both run. The folder lacks the copy's edit, and has no alarm, still after ten minutes | The peer passes the edit on by one relay, which the folder reaches just afterwards. The copy's acknowledgement counts for both, since they are one device. A `sync` or the peer's next edit ends it, and so does a day's wait | `copy-misses-what-its-twin-confirms` |
 | `--traitor checkpoints` 11000589 | A locked device shows a thief's edit as local-only, still after nine days | He hid another edit with that number under a checkpoint, and the peer has given that one up. An unlock ends it. Probably `givenUpOn`, which goes by number | `locked-beside-a-forked-edit` |
 | default and `--turns` 12000432 | A locked device shows one edit as local-only, after its folder was paired again and its sponsor removed | Not traced. It passes unlocked | `locked-after-pairing-again` |
-| default and `--turns` 12001872 | A locked device does not warn that it has held values | It had erased to a removed device's checkpoint, and its disk was put back. The held values are that device's edit and its purge. Not traced; it passes without the restore, and fails at 159262a too | `locked-and-restored-gives-no-warning` |
 | default 12000321 | About 700 messages in each idle hour, still after a day | A removed device pairs a folder again, which stays joining. A newcomer that the folder had just paired calls for its old keys, and it answers every call | `answers-calls-for-ever` |
 | `--upgrades` 12001188 | `held` lists the name of a purged attachment | A folder of version 1 that is paired again hands over a held removal of that file. It has the name and none of the contents | `held-removal-names-a-purged-file` |
 | none; a reading of a changed test | A device that was recovered from a backup asks the owner to approve or remove a phone that has already heard of its own removal | The phone's admission is set aside, and its removal does not follow. At 159262a the recovered device learnt of that removal. The phone is not let in, and `sync` says that it may have been removed. Not traced | `TestARecoveredDeviceLearnsOfARemovalThatThePhoneHasHeardOf`, in the library |
@@ -44,7 +43,8 @@ None loses a value or brings one back. None was tried on the real programs, and 
 | `--checkpoint 2` 12001362 (`lost-edit`) | [a locked device that hears only a thief for six weeks](remainders-of-fixed-bugs.md). Its two edits are held, and none is gone. It passes unlocked, or with two weeks fewer |
 | `--turns` 12002019 | perhaps [a branch over the quota](H1-a-branch-larger-than-the-quota-stalls.md); not traced. Twelve rounds do not bring agreement at a quota of 48 kB. It passes with the default quota, or with all online, and fails at 159262a too |
 | `--upgrades` 12000953 | [the wait for approval](S4-a-removal-that-the-backup-lacks.md), which held apart two devices that were recovered at once. It no longer does, probably since feec532: the scenario `two-recoveries-meet` failed 10 seeds of 10, and passes 20 |
-| default 12001724 (`silence`) | no open bug: shrunk, it fails 8 seeds of 10 at 159262a, and none of 20 at 0a40196. Which change ended it was not traced |
+| default 12001724 (`silence`) | no open bug: shrunk, it fails 8 seeds of 10 at 159262a, and none of 20 at 0a40196. A removed device answered every call of one that it had removed; 56e18f5 alone ends that |
+| default and `--turns` 12001872 (`warning`) | [the simulator, which left out a read](../changed-tests.md#the-read-after-a-refill-from-the-attic) that the library makes |
 | default 7251 and 12001554 (still restored) | the cost of [waiting for an earlier peer](W-a-newcomer-from-before-the-alarm-refills.md). Both earlier peers are destroyed. Shrunk, the second passes once they are removed, which `settle` does not do |
 | `--upgrades` 11001794 (local-only) | [unawaited attachments](L3-an-old-word-gives-up-a-file-that-came-since.md), which ended it: shrunk, 11 of 20 seeds fail just before that change, and none after |
 | `--traitor` with `wrong-correction` (`lost-edit`); default 910022, 910205, 12000033; `--turns` 11000609, 12001444 | [the simulator's own faults](C2-the-simulator-misjudges-a-purge-a-stranger-and-a-pairing.md) |

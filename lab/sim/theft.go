@@ -121,7 +121,11 @@ func (w *world) takeBackFromAttics() {
 		w.logf("%s is refilled from its attic", d.name)
 		w.stats["refills from the attic"]++
 		d.takingBack = true
-		must(0, d.command(func(c *core.Core) error { _, err := c.TakeBack(w.paper, slices.Values(attic)); return err }))
+		must(0, d.command(func(c *core.Core) error {
+			must(c.TakeBack(w.paper, slices.Values(attic)))
+			_, err := c.Records() // As in the library, whose search for purged records reads them before the commit.
+			return err
+		}))
 		d.takingBack = false
 		w.pass(convergeWithin)
 		w.converge(func(_, _ *device) bool { return true })
