@@ -7,7 +7,7 @@ Most need a device that has erased to a checkpoint over a removed device's later
 
 ## What is left
 
-One loss, which needs a device that hears only the thief for 37 days, so that its attic has expired. An edit that only he and that device had is lost if he purged it (6075, 44718, 45047, 7106144),
+One loss, which needs a device that hears only the thief for 37 days, so that its attic has expired. An edit that only he and that device had is lost if he purged it (6075, 44718, 45047, 7106144, 13000963),
 replaced it more than ten times, or replaced it while it was held (21567). The script is `lab/sim/known/purged-by-a-thief-for-six-weeks.txt`.
 A false checkpoint of his can do what a purge does (`--traitor statements,checkpoints` 672). The value that the lost one had replaced is then shown, once a peer has brought it.
 That seed is this loss: shrunk, it passes if the device hears of the removal after 36 daily starts, and fails after 37 or 38. In the whole seed there are 46.
