@@ -151,3 +151,26 @@ func TestAFolderThatIsPairedAgainListsNoPurgeThatIsHeld(t *testing.T) {
 		t.Errorf("it lists %+v (%v)", listed, err)
 	}
 }
+
+func TestARemovedFolderThatIsPairedAgainListsItsPurgeThatApplies(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	all := w.fleet(2)
+	laptop, phone := all[0], all[1]
+	w.set(laptop, "bank", "precious")
+	w.converge(all...)
+	w.reopen(laptop)
+	_, err := phone.Purge("bank")
+	w.ok(err)
+	w.is(phone.Sync(w.context(phone)), keystead.ErrLocalOnly)
+	w.ok(phone.Close())
+	w.ok(laptop.Sync(w.context(laptop)))
+	w.ok(laptop.RemoveDevice("d1"))
+	w.reopen(laptop)
+	laptop.Connect()
+	phone = w.pair(laptop, phone, "again")
+	w.converge(laptop, phone)
+	if listed, err := phone.Purges(); err != nil || !slices.ContainsFunc(listed, func(e keystead.LogEntry) bool { return e.Action == "purge" }) {
+		t.Errorf("it lists %+v (%v)", listed, err)
+	}
+}

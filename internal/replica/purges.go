@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/records"
 )
 
@@ -131,10 +132,11 @@ func (r *Replica) Purges() ([]PurgeNote, error) {
 func (r *Replica) inheritPurges(old *Replica) {
 	notes, err := old.Purges()
 	// A folder that had not heard of its removal took its own later purges for done.
-	applies := r.applier()
+	// This store has no history yet, so only their numbers can be compared.
 	notes = slices.DeleteFunc(notes, func(note PurgeNote) bool {
-		n := old.graph.Get(note.Rev)
-		return n != nil && n.Local && !applies(n.Ref)
+		n, author := old.graph.Get(note.Rev), r.roster.Get(note.Author)
+		past := func(b *membership.Bound) bool { return n.Seq > history.TopOf(b.Tips, n.Author) }
+		return n != nil && n.Local && author != nil && !author.Paired() && slices.ContainsFunc(author.Bounds, past)
 	})
 	if r.fail(err); len(notes) == 0 {
 		return

@@ -12,6 +12,8 @@ State: fixed
 
 **Wrong guess.** That a copy is held only through what it follows. One that is handed over says so in its body.
 
-**Test.** `TestAFolderThatIsPairedAgainListsNoPurgeThatIsHeld` failed before.
+**A fix that failed.** I first asked the new store whether the purge applies. It has no history yet, so every purge of a removed folder was dropped, as a model tester of the fix showed (`log-forgets-a-purge-that-applies`). Now its number is held against the removal's cut.
 
-**Cost.** By a reading, a removed folder's purge that does apply can go unlisted on that folder, if it is paired again from a snapshot. The other devices list it.
+**Tests.** `TestAFolderThatIsPairedAgainListsNoPurgeThatIsHeld` failed before the first fix, and `TestARemovedFolderThatIsPairedAgainListsItsPurgeThatApplies` before the second.
+
+**Cost.** By a reading, a purge that applies only through a keep which the new store lacks as yet can go unlisted on that folder. The other devices list it.
