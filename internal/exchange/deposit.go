@@ -210,6 +210,7 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 		letter.PartKey = new([32]byte(b.partKey))
 	}
 	request.Slot = wire.NewSlot(b.key, b.path.Channel, s.Counter+b.offset(x.ID()), b.sealHead(letter, w.Acts, s.Counter))
+	x.AllowDeposits()
 	earlier := x.deposited[b.path.Channel]
 	x.deposited[b.path.Channel] = append(earlier[max(len(earlier)-depositsKept+1, 0):], request.Slot.Mark())
 	b.sent.slot = &request.Slot

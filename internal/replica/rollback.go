@@ -45,6 +45,7 @@ func (r *Replica) pass(counter uint64) {
 	}
 	r.counter, r.state.Issued, r.restate = max(r.counter, counter)+laterLeap, nil, true
 	r.resumed = r.counter
+	r.AllowDeposits() // The other copy's are accounted for.
 }
 
 // rolledBack notes that this device's key has said, or written, more than the device knows of.

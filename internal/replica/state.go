@@ -90,6 +90,8 @@ type state struct {
 	FormerKeys []format.PublicKey `cbor:"197,keyasint,omitempty"`
 	// FormerLeases are the counters up to which the folder holds all that its identities had before it was paired again.
 	FormerLeases map[format.DeviceID]uint64 `cbor:"231,keyasint,omitempty"`
+	// Undeposited is a counter from which no statement has gone into a mailbox's slot. Zero stands for the one after Lease.
+	Undeposited uint64 `cbor:"241,keyasint,omitempty"`
 	// Layout is stateLayout. Earlier layouts also used the keys 7, 12, 16 and 19 to 22.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }
