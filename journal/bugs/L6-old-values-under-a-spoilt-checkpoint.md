@@ -10,7 +10,23 @@ But a value that was replaced during that week is missing from `history` on ever
 **Cause,** by a reading and one trace. The copy leaves a [blow](../../docs/records.md#hearsay) on its absent parent, and a write that arrives with a blow on it is not kept as history.
 That is deliberate: what replaced it may since have been purged, with its history.
 
-**Tried.** Nothing. Keeping such a write needs proof that no purge has been forgotten meanwhile, and a mistake there would bring purged passwords back.
+There is a second cause in `State.add`. The checkpoint that gives the edit up keeps a salvaged copy of the change, in which the old value is blank and not marked unknown.
+When that meets the change as it was written, it blanks the value there too, for the same reason.
+
+**Tried,** and left out. Lifting only the first rule still failed the script in 20 seeds of 20. So each of these lifts both, unless the blow is a purge's. Each passed the script in 20 seeds of 20.
+
+| The old value is kept | How it failed |
+|---|---|
+| Always | `TestPurgedCopyLeavesNothingOfItsLateAncestors` finds a purged password |
+| If the base lacked its edit and lacks no other now, so that the purge marks say what to hide | The tests of `records` about purges, copies and holes pass. But the case below brings a purged password back into the history |
+| As before, and only if a live, applied write in the base names it as replaced | The same |
+
+The case: two devices each replace `secret`, apart. A third has a copy of one replacement, purges the record, and then gets a copy of the other, which keeps the record alive.
+It gives up the edit that wrote `secret`, and that edit comes later. A replay has no `secret`, nor has the present code. With purge marks in the snapshot the attempts have none either.
+Without marks, all three list it in `history`. And 49c67af writes no marks, but carries on those that it finds, so nothing in a snapshot proves that its marks are complete.
+This was run in `records` alone, with the marks switched off to stand for that release. The attempts were not swept in the simulator.
+
+**Not tried.** A statement, in each snapshot, that every snapshot before it since the edit was given up kept its marks. It would have to be one that 49c67af cannot carry on, which is a change of format.
 
 **What to do.** After a removal, sync every device within a week.
 

@@ -10,12 +10,18 @@ That was so in 40 seeds of 40. Five tries on the real programs, with a copied ho
 **Cause.** `OpenSlots` took its own slot for a sign only if the counter there was above the present one. The restored disk leases the same counters again, and signs a statement before it reads.
 
 **Fixed so far.** Until a process has sent a deposit to a box, it asks for any slot of its own above the lease that it started from, and takes that for a sign. A lease is durable before anything is sent under it,
-so no crash can leave such a slot. Nothing new is stored or sent, and no cost was measured. The scenarios `restored-to-an-equal-counter` and `restored-edits-before-it-reads` failed before.
+so no crash can leave such a slot. That stores and sends nothing new, and no cost was measured. The scenarios `restored-to-an-equal-counter` and `restored-edits-before-it-reads` failed before.
 `crashes-around-a-deposit-raise-no-alarm` guards against false alarms.
 
-**What is left.** The restored disk first runs with a relay but no mailbox, and is then started again. Its lease then covers the forgotten deposit: 99 seeds of 100. A first run with no server at all does no harm.
-The store cannot tell that from a deposit of its own that was under way at a crash.
+**A first run without a mailbox.** If the restored disk first ran with only a relay, its new lease covered the forgotten deposit, and the next run took that for its own.
+The store now keeps `Undeposited`, a counter from which no statement has gone into a slot. A start sets it, if it is not set, and it is saved with the next lease. It is cleared, durably, before a process's first deposit, and by a leap.
+So runs that deposit nothing do not raise the bound. An earlier release drops the field when it writes, and the bound is then the lease, as before.
+The cost is one optional field, and at most one more fsync in a process, before its first deposit. Its time was not measured.
 
-**Not tried.** Storing, before each process's first deposit, the lease under which it deposits. That is a new field, and one more fsync on the way of an edit.
+`restored-runs-once-without-a-mailbox` failed 40 seeds of 40 before, and none now. `crashes-after-runs-without-a-mailbox-raise-no-alarm` passes 100 seeds, and fails 40 of 40 if the clearing is not saved at once.
 
-**Test.** `lab/sim/known/restored-runs-once-without-a-mailbox.txt`.
+**What is left.** The forgotten deposit lies only in one mailbox. The restored disk deposits in another while that one is out of reach, and is then started again: 19 seeds of 20, before and after.
+
+**Not tried.** The same bound for each mailbox. That is one more fsync for each mailbox that a process writes to, and the bound would have to outlive `KeepBoxes`.
+
+**Test.** `lab/sim/known/restored-deposits-elsewhere-first.txt`.
