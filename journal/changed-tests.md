@@ -733,3 +733,20 @@ A model that wrote none of these changes read every test that was changed or rem
 `settle` now reads the records between taking edits back from an attic and the commit, as `Unpurge` always does. The commit then counts the held values.
 Without that read, a restored device seemed not to warn once it was locked (default seed 12001872). No check has changed, and the planted bugs of a locked device's warnings are still caught.
 The known script `locked-and-restored-gives-no-warning` is now the scenario `restored-device-takes-back-held-edits`, with the same steps.
+
+## Three changes to the simulator's model
+
+A model that wrote none of these read them, and ran each new scenario for 20 seeds with the change taken out.
+
+| Change | Verdict |
+|---|---|
+| A purge ends a value behind a planted password (98a38a4) | **Right, and looser in one place.** A purge does erase the history, so the old demand was wrong; its scenario fails 20 seeds without the change. The paper key must find the value in its place, but only where the edit `applies`. On a device that still rests on the false checkpoint it had to before, and now nothing is asked. With `applies \|\| forfeit.has(r)` in that case of `checkContentsBut`, 150 seeds of `--traitor checkpoints` reach it 16 times and pass, so it hid nothing there. That form is not in the tree |
+| A device that descends from a removed one is not asked to go on in turns (f51778b) | Right: it cannot pair or erase for the vault. Its scenario fails 7 seeds without the change. The check could now be skipped more often, but 60 seeds of `--turns` complete it 45 times with either rule |
+| Pairing a folder again names its earlier keys (30280dc) | Right, and as strict: no check changed, and it passes what `Join` and `Invite` do. Its scenarios fail 20 and 7 seeds without it. Scripts no longer reach a folder that comes back unnamed by this command |
+
+That model changed two tests itself, for [a restored disk's later deposit](bugs/W-a-restored-disk-takes-a-later-deposit-for-its-own.md). Nobody else has read these.
+
+| Change | Why |
+|---|---|
+| `TestCosts`, "six return": 48 device fsyncs for 42 | **Looser,** by the cost of the fix: one for each of six processes. The other limits stand |
+| `restored-runs-once-without-a-mailbox` became a scenario | The same steps and check |

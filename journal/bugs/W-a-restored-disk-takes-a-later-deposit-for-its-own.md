@@ -16,9 +16,10 @@ so no crash can leave such a slot. That stores and sends nothing new, and no cos
 **A first run without a mailbox.** If the restored disk first ran with only a relay, its new lease covered the forgotten deposit, and the next run took that for its own.
 The store now keeps `Undeposited`, a counter from which no statement has gone into a slot. A start sets it, if it is not set, and it is saved with the next lease. It is cleared, durably, before a process's first deposit, and by a leap.
 So runs that deposit nothing do not raise the bound. An earlier release drops the field when it writes, and the bound is then the lease, as before.
-The cost is one optional field, and at most one more fsync in a process, before its first deposit. Its time was not measured.
+The cost is one optional field, and at most one more fsync in a process, before its first deposit: six devices that return make 48 for 42 in the simulator. Its time was not measured.
 
 `restored-runs-once-without-a-mailbox` failed 40 seeds of 40 before, and none now. `crashes-after-runs-without-a-mailbox-raise-no-alarm` passes 100 seeds, and fails 40 of 40 if the clearing is not saved at once.
+On the real programs, a folder of 49c67af that went back and forth between the two builds, with kills and beside a device of 49c67af, raised no alarm (one run).
 
 **What is left.** The forgotten deposit lies only in one mailbox. The restored disk deposits in another while that one is out of reach, and is then started again: 19 seeds of 20, before and after.
 
