@@ -3,6 +3,7 @@ package records
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -79,4 +80,50 @@ func TestHeldValuesCrowdNothingOutOfTheHistory(t *testing.T) {
 	}
 	laptop.compact()
 	equal(t, "the history", idsOf(must(laptop.History("site"))), before)
+}
+
+func TestThePurgeOfAPartedTwinSparesValuesThatWereReplacedWhileHeld(t *testing.T) {
+	for name, part := range map[string]func(*device){
+		"trashed": func(d *device) { d.remove("site") },
+		"moved":   func(d *device) { d.move("site", "elsewhere") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			laptop, _ := replacedWhileHeld(t, func(phone *device) { phone.set("site", "password", "the phone's") })
+			tablet := newDevice(t, 3)
+			tablet.set("site", "password", "the twin's")
+			twin := must(tablet.Get("site")).ID
+			part(tablet)
+			laptop.receive(tablet.batches...)
+			for _, r := range laptop.List(true) {
+				if r.ID == twin {
+					laptop.purge(r.Path)
+				}
+			}
+			base := checkpoint(t, laptop.batches)
+			equal(t, "the purged value is kept", bytes.Contains(base.Snapshot, []byte("the twin's")), false)
+			history := texts(must(load(t, nil, lifted(base)).History("site")))
+			equal(t, "the held value is kept", slices.Contains(history, "the phone's"), true)
+		})
+	}
+}
+
+func TestAPurgeOfTiedTwinsErasesValuesThatWereReplacedWhileHeld(t *testing.T) {
+	for _, outlived := range []bool{false, true} {
+		laptop, phone := twinned(t)
+		phone.set("new", "password", "the phone's")
+		meet(laptop, phone)
+		laptop.set("new", "password", "latest")
+		tablet := newDevice(t, 3)
+		tablet.receive(laptop.batches...)
+		laptop.hold(phone, 0)
+		laptop.purge("new")
+		if outlived {
+			tablet.set("new", "note", "concurrent")
+			laptop.receive(tablet.batches...)
+		}
+		snapshot, _ := laptop.Snapshot()
+		for _, secret := range []string{"from a", "from b", "the phone's", "latest"} {
+			equal(t, secret+" in the snapshot", bytes.Contains(snapshot, []byte(secret)), false)
+		}
+	}
 }

@@ -125,11 +125,22 @@ func (s *State) heldHistory(r *record) (out []*change) {
 			out = append(out, c)
 		}
 	}
-	if out == nil || s.erasedIn(r) != 0 {
+	if out == nil || s.mayBePurged(r) {
 		return nil
 	}
 	slices.SortFunc(out, newestFirst)
 	return out
+}
+
+// mayBePurged reports whether a purge in r's family may have meant r. One that leaves r in sight, and has touched none of
+// the twins that are shown with it, was of a twin that had parted.
+func (s *State) mayBePurged(r *record) bool {
+	for m := range s.members(r) {
+		if m.erased != 0 && (m.shown == r.shown || !r.shown.visible) {
+			return true
+		}
+	}
+	return false
 }
 
 func (src *source) append(b []byte) []byte {
