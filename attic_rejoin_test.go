@@ -1,6 +1,9 @@
 package keystead_test
 
 import (
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,5 +39,47 @@ func TestPurgesThatAreFinalStaySoInAFolderThatTheLastReleasePairedAgain(t *testi
 	w.reopen(phone)
 	if done, _ := phone.Unpurge(keystead.Unpurging{PaperKey: w.paper}); done.Paths != nil {
 		t.Errorf("%q came back", done.Paths)
+	}
+}
+
+func TestAFullDiskPutsOffTheSealingOfAnEarlierStore(t *testing.T) {
+	t.Parallel()
+	for name, restarts := range map[string]bool{"restarted": true, "left running": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, folder := storedFolders(t, "paired-again-attic", 1)
+			phone := folder("phone")
+			disk := smallDisk(phone, 1)
+			w.openLocked(phone)
+			w.reopen(phone)
+			if w.keptFiles(phone, ".db") == nil {
+				t.Error("the earlier store is gone, and its attachments were not copied")
+			}
+			if disk.Store(100 << 20); restarts {
+				w.reopen(phone)
+			}
+			w.unpurge(phone, "bank")
+			if codes := w.attached(phone, "bank", "codes.txt"); codes != "recovery codes\n" {
+				t.Errorf("the attachment is %q", codes)
+			}
+			if w.reopen(phone); w.keptFiles(phone, ".db") != nil || w.keptFiles(phone, ".backup") == nil {
+				t.Errorf("with room, the folder keeps %q", w.keptFiles(phone, ""))
+			}
+		})
+	}
+}
+
+func TestAnEarlierStoreThatCannotBeBackedUpLastsAsLongAsItsBackupWould(t *testing.T) {
+	t.Parallel()
+	for days, stays := range map[int]bool{29: true, 31: false} {
+		w, folder := storedFolders(t, "paired-again-attic", days)
+		phone := folder("phone")
+		inTheWay := strings.TrimSuffix(w.keptFiles(phone, ".db")[0], ".db") + ".backup"
+		w.ok(os.MkdirAll(filepath.Join(inTheWay, "not empty"), 0o700))
+		w.openLocked(phone)
+		w.reopen(phone)
+		if kept := w.keptFiles(phone, ".db"); (kept != nil) != stays {
+			t.Errorf("after %d days the folder keeps %q", days, kept)
+		}
 	}
 }

@@ -61,7 +61,7 @@ func (r *Replica) UnnotedAttic(listed []string) []string {
 
 // AdoptAttic takes from an earlier store its notes of some UnnotedAttic files, and their attachments, which the second
 // release left there when it paired the folder again. Those go straight to commit, since they may not fit in memory.
-// A file's time still runs from that in its name.
+// A file is noted only once they are all in, so that a failure is tried again. Its time still runs from that in its name.
 func (r *Replica) AdoptAttic(old *Replica, listed []string, commit func([]kv.Write) error) error {
 	unnoted := r.UnnotedAttic(listed)
 	for _, e := range old.attic {
@@ -70,11 +70,11 @@ func (r *Replica) AdoptAttic(old *Replica, listed []string, commit func([]kv.Wri
 			continue
 		}
 		e.Age = r.state.Age - r.Since(made.UnixMilli()).Milliseconds()
-		r.attic = append(r.attic, e)
-		r.saveAttic()
 		if err := r.adoptChunks(old, e.Attachments, commit); err != nil {
 			return err
 		}
+		r.attic = append(r.attic, e)
+		r.saveAttic()
 	}
 	return nil
 }
@@ -84,6 +84,15 @@ var errNoRoomToAdopt = errors.New("the disk has no room")
 // adoptChunks is inheritChunks for a store that is in use, and must stay so if the disk is full.
 func (r *Replica) adoptChunks(old *Replica, chunks []format.Hash, commit func([]kv.Write) error) error {
 	const batchChunks = 32
+	var total int64
+	for _, h := range old.storedOf(slices.Clone(chunks)) {
+		if _, known := r.chunks[h]; !known {
+			total += int64(old.chunks[h])
+		}
+	}
+	if r.cfg.AtticRoom != nil && total > r.cfg.AtticRoom() {
+		return errNoRoomToAdopt // A part would only fill the disk.
+	}
 	for some := range slices.Chunk(chunks, batchChunks) {
 		var batch []kv.Write
 		size := 0

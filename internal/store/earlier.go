@@ -71,6 +71,12 @@ func (f *Folder) KeepSealed(name string, backUp func(io.Writer) error) error {
 	return f.write(strings.TrimSuffix(name, filepath.Ext(name))+sealedSuffix, func(file *os.File) error { return backUp(file) })
 }
 
+// HasExpired reports whether the backup of an earlier store would have expired by now.
+func HasExpired(name string, now time.Time) bool {
+	at, err := time.Parse(keptTime, strings.TrimPrefix(strings.TrimSuffix(name, earlierSuffix), keptPrefix))
+	return err == nil && now.Sub(at) >= KeptFor
+}
+
 // DropEarlier deletes an earlier store, durably.
 func (f *Folder) DropEarlier(name string) error {
 	if err := f.discard(name); err != nil {

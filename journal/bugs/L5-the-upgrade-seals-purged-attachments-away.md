@@ -15,4 +15,4 @@ A file's 30 days still run from the time in its name.
 
 **Cost.** The first start after the upgrade copies those attachments. Speed was not measured.
 
-**What remains.** If the disk has no room for the copy, the vault opens, logs a warning, and does without the rest. That has no test.
+If the disk has no room for the copy, it is [put off](L5-a-full-disk-drops-the-earlier-store.md).
