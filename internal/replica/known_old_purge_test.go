@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+
+	"keystead.example/keystead/internal/knownbug"
+)
+
+func TestAHeldAttachmentThatTheLastReleasePurgedIsNotNeededWhileLocked(t *testing.T) {
+	laptop, nas, edit := besideAHeldFile(t)
+	var ids []string
+	for _, v := range laptop.state().Held() {
+		ids = append(ids, v.ID)
+	}
+	draft, err := laptop.state().Discard(laptop.wall, laptop.cfg.Rand, ids...) // This purges a record that has nothing else.
+	laptop.ok(err)
+	_, err = laptop.Save(draft)
+	laptop.ok(err)
+	laptop.signCheckpoint(asTheLastRelease)
+	nas.catchUp(laptop)
+	if nas.state(); len(nas.stillNeeded(edit)) != 0 {
+		t.Fatal("it is still needed with the records merged")
+	}
+	var wrong error
+	if nas.Lock(); len(nas.stillNeeded(edit)) != 0 {
+		wrong = errors.New("a locked device counts the purged file as needed")
+	}
+	knownbug.Shows(t, "S1-beside-a-device-on-the-last-release", wrong)
+}

@@ -1,0 +1,40 @@
+# Beside a device on 49c67af: its `undo` applies a thief's password, and two waits do not end
+
+State: open
+
+**Found by** a model tester (the fixes to history and attachments), on the real programs. Each passes if every device runs this release. Only the first changes a value.
+
+## Its `undo` applies a held value
+
+**How it shows** (`old-undo-applies-a-thiefs-password`). A removed phone sets a password, which is held. A device on 49c67af replaces it, and the owner undoes that edit there. The thief's password is current on every device, with no warning.
+
+**Cause.** That release writes back an edit's parent even if it is held. To the others the result is an ordinary edit of a paired device.
+A checkpoint of this release used to end the risk, by dropping the value. Since [replaced held values are kept](L6-values-replaced-while-held-leave-the-history.md), it does not.
+
+**Considered, not built.** Dropping them again while such a device is paired would bring back the loss of synced passwords from the history, and the fault would remain until a checkpoint.
+
+**What to avoid.** After a removal, run `undo` only on an upgraded device.
+
+## It waits for a lost file that was removed
+
+**How it shows** (`old-device-waits-for-a-removed-lost-file`). An attachment is lost with a removed phone, and the owner runs `attachment rm` on an upgraded device. `sync` on a 49c67af peer goes on exiting 7, with nothing left to remove.
+
+**Cause.** The checkpoint [names the lost chunks as unawaited](L3-an-old-word-gives-up-a-file-that-came-since.md), and that release ignores the marks. Leaving the chunks out is the loss that the marks ended.
+
+**What ends it.** Upgrading that device, or a purge there.
+
+## Its purge of a held file leaves an edit local-only
+
+**How it shows** (`held-file-purged-on-old-stays-local-only`). A removed phone's attachment is held, and a device on 49c67af purges the record. An upgraded peer shows one edit as local-only, and its `sync` exits 4.
+Under an unlocked daemon it shows none. Later edits do not end it, nor does upgrading the other device.
+
+**Cause**, by a reading. That release's checkpoint leaves out a held file both when it is purged and when it seems lost. `stillNeeded` tells the two apart only once the records are merged, and otherwise counts the file as needed.
+
+**Considered, not built.** Trusting the checkpoint would call an edit synced whose file may be on this device alone.
+
+**What ends it.** A purge on an upgraded device, which writes a new checkpoint.
+
+## Tests
+
+Both are expected to fail, and imitate that release. `TestAnUndoOfTheSecondReleaseAppliesNoHeldValue` shows the first fault, and first passes with this release's `undo`.
+`TestAHeldAttachmentThatTheLastReleasePurgedIsNotNeededWhileLocked` shows the third. The second is all in that release's code, and has no test here.
