@@ -1,6 +1,7 @@
 package keystead_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -214,5 +215,29 @@ func TestANewcomerDoesNotWaitForAListThatAllHaveLeft(t *testing.T) {
 	w.converge(laptop, phone)
 	w.ok(laptop.Close())
 	w.refuse(phone, old...)
+	w.ok(phone.Sync(w.context(phone)))
+}
+
+func TestARecoveredDeviceLearnsInTurnsWhichListItsPeersAreOn(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	all := w.fleet(2)
+	laptop, tablet, phone := all[0], all[1], w.blank()
+	old := w.mailboxesOf(laptop, 1)
+	w.ok(laptop.ReplaceServers(newWorld(t, 1, 1).list))
+	w.converge(all...)
+	w.refuse(laptop, old...)
+	w.refuse(tablet, old...)
+	w.leaveNews(tablet)
+	w.ok(laptop.Sync(w.context(laptop)))
+	var err error
+	recovery := keystead.Recovery{PaperKey: w.paper, Name: "phone", Passphrase: passphrase, KeepOthers: true}
+	phone.Vault, err = keystead.Recover(w.context(phone), phone.options, recovery, bytes.NewReader(w.backupOf(laptop)))
+	w.ok(err)
+	w.refuse(phone, old...)
+	for range 2 {
+		_ = phone.Sync(w.context(phone))
+		_ = laptop.Sync(w.context(laptop))
+	}
 	w.ok(phone.Sync(w.context(phone)))
 }

@@ -256,11 +256,12 @@ func (b *Mailbox) TakeUploaded(u *wire.Uploaded) {
 	}
 }
 
-// Gossip returns the statements with news that their authors cannot have left here themselves.
+// Gossip returns the statements with news that their authors cannot have left here themselves, or not for a newcomer.
 func (b *Mailbox) Gossip() [][]byte {
 	return b.x.StatementsOf(func(p *replica.Peer) bool {
 		isNews := func(reader *replica.Peer) bool { return NewsTo(p, reader) }
-		return OffServers(p) && b.LacksNewsOf(p) && slices.ContainsFunc(b.x.Peers(), isNews)
+		isNewcomer := func(reader *replica.Peer) bool { return b.x.MayMisplace(p, reader) }
+		return OffServers(p) && b.LacksNewsOf(p) && slices.ContainsFunc(b.x.Peers(), isNews) || slices.ContainsFunc(b.x.Peers(), isNewcomer)
 	})
 }
 

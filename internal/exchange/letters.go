@@ -174,8 +174,9 @@ func OffServers(p *replica.Peer) bool {
 	return p.Route != wire.Relay.String() && p.Route != wire.Mailbox.String()
 }
 
-// NeverHeardBy reports whether a reader has shown no statement of a peer's.
-func NeverHeardBy(p, reader *replica.Peer) bool {
+// MayMisplace reports whether a reader could take a peer to be still on an earlier list, having shown no statement
+// of that peer's. A newcomer cannot open what was left in the mailboxes before it came.
+func (x *Exchange) MayMisplace(p, reader *replica.Peer) bool {
 	row := reader.Stated.Row(p.ID)
-	return p != reader && (row == nil || row.Echo == 0)
+	return p != reader && (row == nil || row.Echo == 0) && x.HasChangedServers()
 }

@@ -12,12 +12,17 @@ type hearing struct {
 	putOff    []putOff
 	heardBy   time.Duration // when those steps go ahead in any case
 	goesAhead bool          // they are being taken now
+	// answerBy is how long the round waits for strangers, after steps that a silent mailbox has held up.
+	answerBy time.Duration
+	// If the paths may close at leavesAt, the mailboxes have only until lastCall.
+	lastCall, leavesAt time.Duration
 }
 
 type putOff struct {
 	link *link
 	box  *box // of the connection on which it was put off
 	step func()
+	at   time.Duration
 }
 
 // afterMailboxes puts off a step towards a stranger. It is dropped if its link closes, or this device is no longer paired.
@@ -34,10 +39,27 @@ func (s *Scheduler) afterMailboxes(l *link, step func()) {
 		}
 	}
 	if waiting < wire.MaxSlots {
-		s.putOff = append(s.putOff, putOff{l, l.box, step})
-		// Patience goes by the quickest server, which says nothing of how long the slowest takes to be dialled and read.
-		s.sooner(&s.heardBy, max(tuning.liveFor+2*s.patience(), s.settledAt()+tuning.hearFor-s.now))
+		s.putOff = append(s.putOff, putOff{l, l.box, step, s.now})
+		s.sooner(&s.heardBy, max(s.shortestHearing(), s.hearUntil()-s.now))
 	}
+}
+
+// LeaveWithin says that the paths may close within a while, and with zero takes that back. A wait for the mailboxes
+// that outlasted it would begin anew in each such round, and no stranger would ever be met.
+func (s *Scheduler) LeaveWithin(while time.Duration) {
+	s.x.Tick()
+	s.lastCall, s.leavesAt = s.now+max(while-tuning.meetFor, while/2), s.now+while
+}
+
+func (s *Scheduler) shortestHearing() time.Duration { return tuning.liveFor + 2*s.patience() }
+
+// hearUntil is no matter of patience. That goes by the quickest server, and the slowest has to be dialled and read.
+func (s *Scheduler) hearUntil() time.Duration {
+	until := s.settledAt() + tuning.hearFor
+	if s.now < s.leavesAt {
+		return min(until, s.lastCall)
+	}
+	return until
 }
 
 // awaitsMailboxes reports whether a mailbox may yet bring word. After an outage, some wait their turn to be dialled.
@@ -58,10 +80,14 @@ func (s *Scheduler) meetWhenHeard() {
 		return
 	}
 	steps := s.putOff
-	s.hearing = hearing{goesAhead: true}
+	s.putOff, s.heardBy, s.goesAhead = nil, 0, true
 	for _, p := range steps {
 		if p.link.open && p.link.box == p.box && s.x.Self().Paired() {
 			p.step()
+			if !s.within(p.at, tuning.liveFor) {
+				// The round's other waits are over by now, and the stranger probably waits for that mailbox too.
+				s.answerBy = s.now + s.shortestHearing() + tuning.liveFor
+			}
 		}
 	}
 	s.goesAhead = false

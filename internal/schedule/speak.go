@@ -304,8 +304,7 @@ func (s *Scheduler) gossip(l *link, readers ...*peer) [][]byte {
 	shared := l.Role != wire.Direct && s.anyLink(func(l *link) bool { return l.box != nil })
 	return s.x.StatementsOf(func(p *replica.Peer) bool {
 		isNews := func(reader *peer) bool { return exchange.NewsTo(p, reader.Peer) }
-		// A newcomer cannot open what p left there earlier, and would take it to be still on an earlier list.
-		isNewcomer := func(reader *peer) bool { return s.x.HasChangedServers() && exchange.NeverHeardBy(p, reader.Peer) }
+		isNewcomer := func(reader *peer) bool { return s.x.MayMisplace(p, reader.Peer) }
 		passOn := !shared || exchange.OffServers(p) || slices.ContainsFunc(readers, isNewcomer)
 		return passOn && !s.within(s.peer(p.ID).spokeAt, tuning.liveFor) && slices.ContainsFunc(readers, isNews)
 	})

@@ -19,3 +19,4 @@ The bound counts from the round, not from each step, so a liar cannot add it up.
 
 **Cost and limits.** Beside a silent or dripping mailbox, honest strangers met within 5 s, and now take longer. They met within 30 s in all 40 seeds for each of five lies, with and without a relay.
 A mailbox that needs more than 20 s to be dialled and read is like [one without the word](S4-a-removal-that-the-backup-lacks.md). So is one that needs more than a few seconds on a new connection, later in a round.
+A `sync` with a short deadline [waits less](W2-a-short-sync-never-meets-a-stranger.md).

@@ -1,0 +1,45 @@
+package keystead_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestOneSyncMeetsAStrangerBesideSilentMailboxes(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		silent  int
+		timeout time.Duration
+	}{"a short one": {1, 14 * time.Second}, "with none that answers": {2, time.Minute}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 2)
+			all := w.fleet(2)
+			laptop, phone := all[0], all[1]
+			silent := w.mailboxesOf(laptop, 2)[:c.silent]
+			for _, d := range all {
+				w.reopen(d)
+				w.ok(d.Renew("", passphrase, false))
+			}
+			w.set(laptop, "bank", "new")
+			w.refuse(laptop, silent...)
+			laptop.Connect()
+			phone.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+				if slices.Contains(silent, addr) {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				return new(net.Dialer).DialContext(ctx, network, addr)
+			}
+			w.reopen(phone)
+			phone.Connect() // as the command does
+			ctx, cancel := context.WithTimeout(w.context(phone), c.timeout)
+			defer cancel()
+			w.ok(phone.Sync(ctx))
+			w.expect(phone, "bank", "new")
+		})
+	}
+}
