@@ -85,3 +85,19 @@ func TestTwoNewcomersOfARestoredSponsorDoNotVouchForEachOther(t *testing.T) {
 	w.converge(connect(laptop, phone, tablet, desktop)...)
 	w.ok(desktop.Sync(w.context(desktop)))
 }
+
+func TestANewcomersOwnEditDoesNotMakeUpForItsRestoredSponsor(t *testing.T) {
+	w, laptop, _, tablet := restoredSponsor(t)
+	w.ok(laptop.Close())
+	w.set(tablet, "mail", "unrelated")
+	w.is(tablet.Sync(w.context(tablet)), keystead.ErrBehind)
+}
+
+func TestANewcomersNewcomerIsBehindARestoredSponsorToo(t *testing.T) {
+	w, laptop, phone, tablet := restoredSponsor(t)
+	desktop := w.pair(tablet, w.blank(), "desktop")
+	w.eventually("the laptop has heard of the desktop", func() bool { return w.status(laptop).Head == w.status(desktop).Head })
+	w.eventually("the desktop is behind", func() bool { return errors.Is(desktop.Sync(w.context(desktop)), keystead.ErrBehind) })
+	w.converge(connect(laptop, phone, tablet, desktop)...)
+	w.ok(desktop.Sync(w.context(desktop)))
+}

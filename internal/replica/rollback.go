@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -114,15 +115,18 @@ func (r *Replica) CatchUp() {
 	}
 }
 
-// KnowsOnlyRestoredSponsor reports whether all that this device holds came from a sponsor that is not refilled yet.
+// KnowsOnlyRestoredSponsor reports whether all that this device holds may have come from a sponsor, or one of that one's,
+// which is not refilled yet. Of the other devices, only the earliest cannot have been paired since the restore.
 func (r *Replica) KnowsOnlyRestoredSponsor() bool {
-	sponsor := r.peer(r.Self().Admission.Author)
-	if sponsor == nil || !sponsor.Stated.Restored || len(r.peers) == 1 || r.HasRevisionsFor(sponsor) {
-		return false
-	}
-	// Any other peer but the earliest may have been paired since the restore too.
-	others := r.peersThat(func(p *Peer) bool { return p != sponsor })
-	return slices.MinFunc(others, func(p, q *Peer) int { return cmp.Compare(p.Admission.Time, q.Admission.Time) }).Echoed == 0
+	return r.roster.Descends(r.Self(), func(m *membership.Member) bool {
+		sponsor := r.peer(m.ID)
+		if sponsor == nil || !sponsor.Stated.Restored {
+			return false
+		}
+		others := r.peersThat(func(p *Peer) bool { return p != sponsor })
+		byTime := func(p, q *Peer) int { return cmp.Compare(p.Admission.Time, q.Admission.Time) }
+		return len(others) > 0 && !slices.MinFunc(others, byTime).hasEverEchoed()
+	})
 }
 
 // Outrun notes a counter that this device's own key has signed, in a deposit that it did not make.

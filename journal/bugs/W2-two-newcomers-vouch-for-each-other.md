@@ -10,11 +10,14 @@ State: fixed
 
 **Fix.** Only the earliest of the other peers counts, by the date of its admission. A restored sponsor has at least one peer from before, or it would not be waiting.
 
+**The first fix was too narrow.** A model tester of it got the same wrong answer in two more ways: a newcomer saved any record, or was paired by another newcomer. I had written the first down as left, and not seen the second.
+The rule now has no exception for what a device holds, and looks at every device from which it descends.
+
 **Not taken.** Counting no peer. Every device that the laptop had ever paired would then fail its `sync` between a restore and the laptop's next turn.
 A mark in a newcomer's statement would be exact, and changes a signed form.
 
-**Left, by a reading.** A sponsor whose clock is set to before all earlier pairings makes its first newcomer the earliest. A newcomer that holds an edit which its sponsor lacks, even its own, is not called behind.
+**Left, by a reading.** A sponsor whose clock is set to before all earlier pairings makes its first newcomer the earliest.
 
-**Test.** `TestTwoNewcomersOfARestoredSponsorDoNotVouchForEachOther` failed before.
+**Tests.** `TestTwoNewcomersOfARestoredSponsorDoNotVouchForEachOther`, `TestANewcomersOwnEditDoesNotMakeUpForItsRestoredSponsor` and `TestANewcomersNewcomerIsBehindARestoredSponsorToo` each failed before.
 
-**Cost.** If the earliest peer has never answered a device, that device's `sync` exits 7 until its restored sponsor has been refilled and has said so, or is removed.
+**Cost.** If the earliest peer has never answered a device, that device's `sync` exits 7 until its restored sponsor has been refilled and has said so, or is removed. That holds even for the device that refills it.
