@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
@@ -32,23 +33,22 @@ func (r *Replica) backupRecovery() (recovered *membership.Member) {
 	return recovered
 }
 
-// firstUnapproved returns the first device that some acts would pair, in roster, on the word of a past that the backup lacks.
-func (r *Replica) firstUnapproved(acts []*format.Revision, roster *membership.Roster) *membership.Member {
+// firstUnapproved returns the first admission or approval, of some acts and those that lead to them in roster, that is the word
+// of a past which the backup lacks. It need not count: the paper key may have given its device new keys, and those do.
+func (r *Replica) firstUnapproved(acts []*format.Revision, roster *membership.Roster) *format.Revision {
 	recovered := r.backupRecovery()
 	if recovered == nil {
 		return nil
 	}
 	for _, a := range roster.LeadingTo(func(*format.Revision) bool { return false }, acts...) {
-		i := slices.IndexFunc(roster.Members, func(m *membership.Member) bool { return m.Voucher == a })
-		if i < 0 || r.acts[a.Hash] != nil {
+		if !vouches(a) || r.acts[a.Hash] != nil || vouchedBy(a, roster) == nil {
 			continue
 		}
-		m := roster.Members[i]
-		if earlier := roster.Predecessor(a); earlier != nil && names.Same(earlier.Name, m.Name) {
+		if earlier := roster.Predecessor(a); earlier != nil && names.Same(earlier.Name, a.Op.Device.Name) {
 			continue // The owner knows it by that name already.
 		}
 		if !r.wouldHearOfRemoval(a, roster, recovered) {
-			return m
+			return a
 		}
 	}
 	return nil
@@ -72,11 +72,22 @@ func (r *Replica) wouldHearOfRemoval(a *format.Revision, roster *membership.Rost
 		return false
 	case r.roster.Get(sponsor.ID) == nil: // It is as good as its own sponsor, but the paper key tells of nothing.
 		return sponsor.Admission.Author != roster.Paper.ID
-	case r.roster.Descends(r.roster.Get(sponsor.ID), func(o *membership.Member) bool { return o == recovered }):
+	case r.cameAfter(r.roster.Get(sponsor.ID), recovered):
 		return true
 	}
 	p := r.peer(sponsor.ID)
 	return p != nil && p.hasEverEchoed()
+}
+
+// cameAfter reports whether admissions alone lead from the recovered device to m. One that it has only approved has a past of its own.
+func (r *Replica) cameAfter(m, recovered *membership.Member) bool {
+	for range r.roster.Members { // Admissions could form a ring.
+		if m == nil || m == recovered {
+			break
+		}
+		m = cmp.Or(r.roster.Predecessor(m.Admission), r.roster.Get(m.Admission.Author))
+	}
+	return m == recovered
 }
 
 func (p *peerState) hasEverEchoed() bool { return p.Echoed != 0 || p.EchoedEarlier }
@@ -84,16 +95,16 @@ func (p *peerState) hasEverEchoed() bool { return p.Echoed != 0 || p.EchoedEarli
 // setsAside reports whether the checked acts of a stranger's must wait for the owner.
 // It notes the device on which he has to decide. Those that it has paired are asked about in their turn.
 func (r *Replica) setsAside(acts []*format.Revision, roster *membership.Roster) bool {
-	m := r.firstUnapproved(acts, roster)
-	if m == nil {
+	first := r.firstUnapproved(acts, roster)
+	if first == nil {
 		return false
 	}
-	waiting := r.unapproved()
+	m, waiting := vouchedBy(first, roster), r.unapproved()
 	if len(waiting) >= format.MaxPaired || slices.ContainsFunc(waiting, func(o candidate) bool { return o.ID == m.ID }) {
 		return true
 	}
 	var chains [][]format.Signed
-	for _, c := range append(waiting, candidate{m, roster.Chain(m)}) {
+	for _, c := range append(waiting, candidate{m, roster.LeadingTo(func(*format.Revision) bool { return false }, first)}) {
 		var chain []format.Signed
 		for _, a := range c.chain {
 			if r.acts[a.Hash] == nil {

@@ -269,3 +269,63 @@ func TestASponsorThatAnsweredEarlierKeysNeedsNoApproval(t *testing.T) {
 	phone.showsChain(recovered)
 	recovered.expectWaiting("phone")
 }
+
+func TestRemovingItsSponsorDoesNotLetInARecoveredDevice(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"tablet", "other"} {
+		for when, early := range map[string]bool{"before it turns up": true, "while it waits": false} {
+			t.Run(name+" "+when, func(t *testing.T) {
+				v, d := newVault(t, 1)
+				laptop := d[0]
+				recovered := laptop.recoveredFromBackup()
+				tablet, _ := laptop.welcome("tablet")
+				meet(laptop, tablet)
+				first := tablet.ID()
+				tablet.keys = crypt.NewDevice(rand.Reader, name)
+				v.ok(tablet.Recover(v.paper, tablet.keys, crypt.Wrapped{}, true))
+				tablet.commit()
+				if !early {
+					tablet.showsChain(recovered)
+				}
+				recovered.removes(laptop.ID())
+				tablet.showsChain(recovered)
+				if recovered.expectWaiting("tablet"); recovered.peer(tablet) != nil {
+					t.Fatal("it is a peer, and was not approved")
+				}
+
+				refusing := recovered.reopened()
+				refusing.removes(first)
+				tablet.showsChain(refusing)
+				if refusing.expectWaiting(); refusing.peer(tablet) != nil {
+					t.Error("it is a peer after the removal")
+				}
+				for i := 0; i < 2 && len(recovered.Unapproved()) > 0; i++ {
+					v.ok(recovered.Approve(recovered.Unapproved()[0].ID))
+					tablet.showsChain(recovered)
+				}
+				if recovered.expectWaiting(); recovered.peer(tablet) == nil {
+					t.Error("it is no peer after the approval")
+				}
+			})
+		}
+	}
+}
+
+func TestAnApprovalDoesNotLetInWhatTheDeviceHadPaired(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 1)
+	laptop := d[0]
+	recovered := laptop.recoveredFromBackup()
+	tablet, _ := laptop.welcome("tablet")
+	meet(laptop, tablet)
+	watch, _ := tablet.welcome("watch")
+	meet(tablet, watch)
+	watch.showsChain(recovered)
+	recovered.removes(laptop.ID())
+	v.ok(recovered.Approve(tablet.ID()))
+	recovered.commit()
+	watch.showsChain(recovered)
+	if recovered.expectWaiting("watch"); recovered.peer(watch) != nil {
+		t.Error("the watch is a peer, and was not approved")
+	}
+}
