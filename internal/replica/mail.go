@@ -246,6 +246,7 @@ func (r *Replica) introduce(m *Mail) {
 		if m.Sender == nil {
 			r.contest(m, roster, sender)
 			r.takeStrangersDismissal(m)
+			r.notesSuspended(sender, roster)
 		}
 		// The deposits of a renewed device's earlier identities repeat stored acts, and must not use up its successor's turn.
 		stored := func(rev *format.Revision) bool { return r.acts[rev.Hash] != nil }

@@ -34,7 +34,8 @@ func (r *Replica) AnswerCredentials(m *Mail) []byte {
 		return nil
 	}
 	_, roster := r.trial(m, func(a *format.Revision) bool { return a.Kind != format.Remove && a.Whole() })
-	if sender := roster.ByLinkKey(m.Key, m.claimed()); !sender.Paired() || sender.Paper || !r.staysPairedBy(m) || r.setsAside(roster.Chain(sender), roster) {
+	sender := roster.ByLinkKey(m.Key, m.claimed())
+	if r.notesSuspended(sender, roster); !sender.Paired() || sender.Paper || !r.staysPairedBy(m) || r.setsAside(roster.Chain(sender), roster) {
 		return nil
 	}
 	if m.Want != nil {

@@ -118,6 +118,17 @@ func (r *Replica) setsAside(acts []*format.Revision, roster *membership.Roster) 
 	return true
 }
 
+// notesSuspended lists a stranger that would wait for the owner, had he not removed its sponsor first. sender may be nil.
+// A removed device can make up any number of those, and each fails a sync, so this ends some time after the recovery.
+func (r *Replica) notesSuspended(sender *membership.Member, roster *membership.Roster) {
+	if sender == nil || sender.Standing() != membership.Suspended || len(roster.Reaching(sender)) > 0 || !r.meetsStrangers() {
+		return
+	}
+	if recovered := r.backupRecovery(); recovered != nil && !r.isLongStored(recovered.Admission) {
+		r.setsAside(roster.Chain(sender), roster)
+	}
+}
+
 // A candidate is a device whose admission is set aside, with the acts that would pair it.
 type candidate struct {
 	*membership.Member

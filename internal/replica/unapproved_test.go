@@ -5,9 +5,11 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/kv"
 	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/lab/memdisk"
@@ -328,4 +330,65 @@ func TestAnApprovalDoesNotLetInWhatTheDeviceHadPaired(t *testing.T) {
 	if recovered.expectWaiting("watch"); recovered.peer(watch) != nil {
 		t.Error("the watch is a peer, and was not approved")
 	}
+}
+
+func TestADeviceThatTurnsUpAfterItsSponsorIsRemovedWaits(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 1)
+	laptop := d[0]
+	recovered := laptop.recoveredFromBackup()
+	tablet, _ := laptop.welcome("tablet")
+	meet(laptop, tablet)
+	watch, _ := tablet.welcome("watch")
+	meet(tablet, watch)
+	watch.put("bank")
+	recovered.removes(laptop.ID())
+	watch.showsChain(recovered)
+	recovered.expectWaiting("tablet")
+	recovered.removes(tablet.ID())
+	tablet.showsChain(recovered)
+	recovered.expectWaiting()
+	watch.showsChain(recovered)
+	if recovered.expectWaiting("watch"); recovered.peer(watch) != nil {
+		t.Fatal("the watch is a peer, and was not approved")
+	}
+	v.ok(recovered.Approve(watch.ID()))
+	recovered.commit()
+	meet(recovered, watch)
+	recovered.expectWaiting()
+	recovered.expect("bank")
+}
+
+func TestADeviceThatTurnsUpAfterAMonthWaits(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 1)
+	laptop := d[0]
+	recovered := laptop.recoveredFromBackup()
+	tablet, _ := laptop.welcome("tablet")
+	meet(laptop, tablet)
+	recovered.removes(laptop.ID())
+	v.at(31*24*time.Hour, func() { tablet.showsChain(recovered) })
+	var wrong error
+	if len(recovered.Unapproved()) == 0 {
+		wrong = errors.New("the tablet is not listed")
+	}
+	knownbug.Shows(t, "S4-what-the-wait-for-approval-gets-wrong", wrong)
+}
+
+func TestASponsorThatAnsweredUnderItsEarlierKeysNeedsNoApproval(t *testing.T) {
+	t.Parallel()
+	_, d := newVault(t, 2)
+	phone := d[1]
+	recovered := d[0].recoveredFromBackup()
+	meet(recovered, phone)
+	recovered.renew()
+	phone.renew()
+	phone.send(recovered, phone.Enclose(new(format.Letter), phone.Roster().Acts, nil))
+	tablet, _ := phone.welcome("tablet")
+	meet(phone, tablet)
+	var wrong error
+	if tablet.showsChain(recovered); recovered.peer(tablet) == nil {
+		wrong = errors.New("the tablet waits")
+	}
+	knownbug.Shows(t, "S4-what-the-wait-for-approval-gets-wrong", wrong)
 }

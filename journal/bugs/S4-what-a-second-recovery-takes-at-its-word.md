@@ -15,4 +15,4 @@ A later recovery is still taken at its word, since it may be meant to take the v
 **Tests.** `TestWhatAnotherRecoveryOfTheBackupPairedWaits` fails without the fix. `TestALaterRecoveryNeedsNoApprovalToTakeTheVaultBack` guards the other side.
 
 **Cost.** Two devices that were recovered from one backup meet only after `devices approve` on the later one, unless a peer knows both. Until then the later one does not learn of the other's removals.
-Devices are asked about in the order of their chain. If the owner removes the first while it waits, those that it had paired are suspended without being listed, and must be paired again.
+Devices are asked about in the order of their chain. If the owner removes the first while it waits, those that it had paired are [listed when they next sync](S4-a-device-that-turns-up-late.md).
