@@ -750,3 +750,9 @@ That model changed two tests itself, for [a restored disk's later deposit](bugs/
 |---|---|
 | `TestCosts`, "six return": 48 device fsyncs for 42 | **Looser,** by the cost of the fix: one for each of six processes. The other limits stand |
 | `restored-runs-once-without-a-mailbox` became a scenario | The same steps and check |
+
+One test changed with [the device that turns up late](bugs/S4-a-device-that-turns-up-late.md). Nobody else has read it.
+
+| Change | Why |
+|---|---|
+| `TestADeviceThatTheBackupLacksWaitsUnderAnyKeys`, "a machine that it paired": after its sponsor's removal the machine must be listed, and then is removed too | It required an empty list there, which is the bug. It still requires that the machine is no peer, now after each removal, and an empty list at the end |

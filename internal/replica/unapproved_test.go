@@ -82,6 +82,13 @@ func TestADeviceThatTheBackupLacksWaitsUnderAnyKeys(t *testing.T) {
 			id, refusing := recovered.Unapproved()[0].ID, recovered.reopened()
 			refusing.removes(id)
 			stranger.showsChain(refusing)
+			if stranger != phone { // It may be an honest device, so it is asked about in its turn.
+				if refusing.expectWaiting("puppet"); refusing.peer(stranger) != nil {
+					t.Error("it is a peer after its sponsor's removal")
+				}
+				refusing.removes(stranger.ID())
+				stranger.showsChain(refusing)
+			}
 			if refusing.expectWaiting(); refusing.peer(stranger) != nil {
 				t.Error("it is a peer after the removal")
 			}
