@@ -756,3 +756,5 @@ One test changed with [the device that turns up late](bugs/S4-a-device-that-turn
 | Change | Why |
 |---|---|
 | `TestADeviceThatTheBackupLacksWaitsUnderAnyKeys`, "a machine that it paired": after its sponsor's removal the machine must be listed, and then is removed too | It required an empty list there, which is the bug. It still requires that the machine is no peer, now after each removal, and an empty list at the end |
+A model that wrote none of them then read those two, and the read after a refill. The 48 is the fix's recorded cost, and no more than that. The scenario is unchanged. The library's `Unpurge` does read the records before it commits.
+It also put back what 98a38a4 had lost: the paper key is asked on a device that still rests on the false checkpoint too.
