@@ -744,17 +744,23 @@ A model that wrote none of these read them, and ran each new scenario for 20 see
 | A device that descends from a removed one is not asked to go on in turns (f51778b) | Right: it cannot pair or erase for the vault. Its scenario fails 7 seeds without the change. The check could now be skipped more often, but 60 seeds of `--turns` complete it 45 times with either rule |
 | Pairing a folder again names its earlier keys (30280dc) | Right, and as strict: no check changed, and it passes what `Join` and `Invite` do. Its scenarios fail 20 and 7 seeds without it. Scripts no longer reach a folder that comes back unnamed by this command |
 
-That model changed two tests itself, for [a restored disk's later deposit](bugs/W-a-restored-disk-takes-a-later-deposit-for-its-own.md). Nobody else has read these.
+That model changed two tests itself, for [a restored disk's later deposit](bugs/W-a-restored-disk-takes-a-later-deposit-for-its-own.md).
 
 | Change | Why |
 |---|---|
 | `TestCosts`, "six return": 48 device fsyncs for 42 | **Looser,** by the cost of the fix: one for each of six processes. The other limits stand |
 | `restored-runs-once-without-a-mailbox` became a scenario | The same steps and check |
 
-One test changed with [the device that turns up late](bugs/S4-a-device-that-turns-up-late.md). Nobody else has read it.
+A model that wrote none of them then read those two, and the read after a refill. The 48 is the fix's recorded cost, and no more than that. The scenario is unchanged. The library's `Unpurge` does read the records before it commits.
+It also put back what 98a38a4 had lost: the paper key is asked on a device that still rests on the false checkpoint too.
+
+One test changed with [the device that turns up late](bugs/S4-a-device-that-turns-up-late.md). A model that did not write it found it as strict: the machine is never a peer, and the list must still end empty.
 
 | Change | Why |
 |---|---|
 | `TestADeviceThatTheBackupLacksWaitsUnderAnyKeys`, "a machine that it paired": after its sponsor's removal the machine must be listed, and then is removed too | It required an empty list there, which is the bug. It still requires that the machine is no peer, now after each removal, and an empty list at the end |
-A model that wrote none of them then read those two, and the read after a refill. The 48 is the fix's recorded cost, and no more than that. The scenario is unchanged. The library's `Unpurge` does read the records before it commits.
-It also put back what 98a38a4 had lost: the paper key is asked on a device that still rests on the false checkpoint too.
+
+## A scenario that raced
+
+`lost-attachment-held` asked for no local-only edit in the instant at which `settle` ends. Beside a lost attachment `settle` does not wait for that, and since checkpoints keep lost values the last letters are then still on their way.
+It failed 13 seeds of 20, though not the one that CI runs, and none with 3 s more. It now gives the promised 30 s, and asks again an hour later.

@@ -25,6 +25,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A replaced value returns from a drawer, after a locked device has erased](S1-a-locked-device-has-no-lines.md)
 - [A machine that the thief has removed with a later date can edit until some device is unlocked](S1-a-postdated-removal-waits-for-an-unlock.md)
 - [S1. What a device erased too early does not always come back whole](S1-after-erasing-too-early.md)
+- [Beside a device on 49c67af: its `undo` applies a thief's password, and two waits do not end](S1-beside-a-device-on-the-last-release.md)
 - [The paper key leaves a thief's victim out, if the stolen device had paired its first remover](S2-a-first-remover-that-the-stolen-device-paired.md)
 - [A thief can imitate a backup that descends from the device he stole](S2-a-thief-imitates-the-backup-of-his-own-line.md)
 - [A device on 49c67af misreads two kinds of removal](S2-the-last-release-misreads-two-kinds-of-removal.md)
@@ -33,6 +34,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Erasing still waits for a device's only peer, or for the key of a snapshot](S3-erasing-waits-for-a-peer-or-a-key.md)
 - [A peer that has slept lets in a removed device that waits for approval](S4-a-peer-lets-in-a-device-that-waits.md)
 - [A first keystore does not cover a half-joined folder's earlier store](S4-an-earlier-store-is-not-wrapped.md)
+- [An honest device is not listed, or waits without need](S4-what-the-wait-for-approval-gets-wrong.md)
 - [A checkpoint that 49c67af writes can have part of a large edit](W-a-checkpoint-of-the-last-release-has-part-of-an-edit.md)
 - [Renewing a disk that was put back suspends a device that no third one has heard of](W-a-renewed-disk-suspends-its-only-peer.md)
 - [A restored device waits for the old keys of a folder that was paired again](W-a-restored-device-waits-for-keys-that-are-gone.md)
@@ -125,6 +127,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Accepting held edits replaced the wrong values, at a quadratic cost](L4-accept-replaces-too-much.md)
 - [`held discard` erased the owner's own password](L4-discard-destroys-a-twin.md)
 - [Accepting a salvaged value can move one that it never replaced into the history](L4-salvaged-value-with-a-broken-line.md)
+- [A full disk deletes the earlier store, with nothing in its place](L5-a-full-disk-drops-the-earlier-store.md)
 - [A later seal of version 1 took a value that was purged with `--now` to the attic](L5-a-later-seal-takes-final-bytes-to-the-attic.md)
 - [Two crossed purges, one of them final, gave back half a record](L5-crossed-purge-gives-half-a-record.md)
 - [A `purge --now` that failed spoilt the undoing of later purges](L5-failed-purge-now-takes-the-floor.md)
@@ -141,6 +144,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`undo --paper` passed an old password off as the purged record](L5-undo-passes-off-an-old-password.md)
 - [`undo --paper --since` dated a record 1970](L5-undo-since-dates-record-1970.md)
 - [Edits of version 1 vanished when only a spoilt checkpoint had read their seal](L6-a-seal-survives-only-in-a-spoilt-checkpoint.md)
+- [The purge of a parted twin takes a synced password out of the history](L6-a-twins-purge-forgets-a-held-value.md)
 - [A held attachment was given up while its folder was handing it over](L6-held-attachment-is-given-up-during-a-hand-over.md)
 - [Pairing a folder again deleted the only copy of a held attachment](L6-pairing-again-drops-a-held-attachment.md)
 - [Pairing a folder again put its only copy out of reach](L6-pairing-again-hides-the-only-copy.md)
@@ -225,9 +229,11 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [S3 and W6. A checkpoint of an upgraded vault forgets what was ended](S3-purged-old-value-returns-held.md)
 - [S3. A purged password came back as held when edits were taken back from the attic](S3-purged-value-returns-from-the-attic.md)
 - [A bundle gave a removed device the vault's current address](S4-a-bundle-gives-a-stranger-the-address.md)
+- [A device that turns up after its sponsor's removal is never listed](S4-a-device-that-turns-up-late.md)
 - [A device that waits for approval is not found](S4-a-device-that-waits-is-not-found.md)
 - [A removed phone meets a device that was recovered from an earlier backup](S4-a-removal-that-the-backup-lacks.md)
 - [A removed phone meets a stranger while a slow mailbox is still sending word of its removal](S4-a-slow-mailbox-is-not-waited-for.md)
+- [Removing the lost sponsor lets in a device that should wait for approval](S4-removing-a-sponsor-ends-the-wait.md)
 - [Secrets stayed open, on the screen or on the disk](S4-secrets-exposed.md)
 - [A second recovery from one backup lets in a device that the first had removed](S4-what-a-second-recovery-takes-at-its-word.md)
 - [Word of a removal was dropped, and the removed phone met a recovered device](S4-word-of-a-removal-is-dropped.md)
@@ -260,6 +266,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A recovery waited for the pairing that it had undone](W2-a-recovery-waits-for-the-pairing-it-undid.md)
 - [A disk that was put back can show an old password with no sign](W2-a-restored-disk-lags-with-no-sign.md)
 - [`sync` said that no mailbox had answered, and had asked none](W2-a-round-skips-a-mailbox-with-a-notice.md)
+- [Beside a hung mailbox, `sync` ended before it met a stranger](W2-a-short-sync-never-meets-a-stranger.md)
 - [A folder of version 1 that was paired again waited for its own deposit](W2-an-upgraded-folder-waits-for-itself.md)
 - [A peer that lagged was looked for on servers that it did not use](W2-lagging-peer-is-looked-for-elsewhere.md)
 - [Large heads filled a mailbox's box for good](W2-large-heads-fill-the-box.md)
