@@ -764,3 +764,4 @@ One test changed with [the device that turns up late](bugs/S4-a-device-that-turn
 
 `lost-attachment-held` asked for no local-only edit in the instant at which `settle` ends. Beside a lost attachment `settle` does not wait for that, and since checkpoints keep lost values the last letters are then still on their way.
 It failed 13 seeds of 20, though not the one that CI runs, and none with 3 s more. It now gives the promised 30 s, and asks again an hour later.
+A model that did not write this found it right: looser only by those 30 s, stricter by the hour, and unchanged in `to-come`, which shows its bug. It passes 20 seeds of 20. The old form fails 13 at df6d85b too.

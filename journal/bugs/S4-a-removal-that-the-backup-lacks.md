@@ -34,4 +34,6 @@ Of other recoveries from a backup, [only a later one](S4-what-a-second-recovery-
 The tester's `recovered-device-and-later-phone-never-meet` needs that step too: its vault and this bug's give the new device the same bytes.
 
 **Cost.** One command for each honest device that was paired after the backup, if no device that knows it syncs first. Until then that device gets nothing, and its own `sync` fails only while a mailbox has the recovered device's deposit, or if it reaches nobody.
+`recover --keep-others` on a folder that knows itself to be removed or suspended counts as a recovery from a backup, since its admission names no earlier keys either.
+So two recoveries that have not seen each other can stay apart until one `devices approve`, even with no backup (default seeds 13002704, 13003150 and 13003476).
 One more key in the store, `unapproved`, which 49c67af passes over. The signatures in it are checked at each `status`; not measured.

@@ -21,6 +21,21 @@ The proof that was late in `stale-mailbox-one-honest-path` [is fixed](H5-own-edi
 A script was too rare: `stale-mailbox-one-honest-path` showed the open mailboxes in seeds 14 and 1747 of 2,000, and over 50 variants did not make that common.
 In seed 1019, which is not traced and has no test, two devices lacked the proof after 30 s. The two default seeds no longer fail.
 
+## `undo --paper` brings back a password that the owner has purged since
+
+**Found by** the simulator, `--tangles` 13001605 (`purged`). It was not tried on the real programs.
+
+**How it shows.** A device hears only a removed one for eight days, and erases its own password, which that one has purged. A concurrent edit keeps the record alive, without the password.
+The device then hears of the removal, and the owner purges the record. When he takes the edits back from the attic, as `contested` asks, every device shows the record again with that password.
+Nothing is lost, and a second purge ends it. The script fails 10 seeds of 10, here and at df6d85b, and none in the simulator of 49c67af.
+
+**Cause.** By the trace and not by a fix: a purge names the changes that its author has, and that one was only in the attic. So it comes back as an edit that the purge never saw.
+[An earlier fix](S3-purged-value-returns-from-the-attic.md) covers the changes that a purge reaches through others. No fix was tried.
+
+**What to do.** On `contested`, run `undo --paper` before you purge.
+
+**Test.** `lab/sim/known/undo-brings-back-a-later-purge.txt`.
+
 ## Shrunk, and left open
 
 None loses a value or brings one back. None was tried on the real programs, and no fix was tried. The scripts are in `lab/sim/known`.
@@ -32,6 +47,9 @@ None loses a value or brings one back. None was tried on the real programs, and 
 | default and `--turns` 12000432 | A locked device shows one edit as local-only, after its folder was paired again and its sponsor removed | Not traced. It passes unlocked | `locked-after-pairing-again` |
 | default 12000321 | About 700 messages in each idle hour, still after a day | A removed device pairs a folder again, which stays joining. A newcomer that the folder had just paired calls for its old keys, and it answers every call | `answers-calls-for-ever` |
 | `--upgrades` 12001188 | `held` lists the name of a purged attachment | A folder of version 1 that is paired again hands over a held removal of that file. It has the name and none of the contents | `held-removal-names-a-purged-file` |
+| `--turns` 13003038 | A device at 64 kbit/s that only takes turns goes on showing two edits as local-only, in 5 seeds of 60 | Its peers have them. In the traced seed it reads six boxes at once, no answer comes whole within 26 s, and it drops them all, at every turn. It passes without that link, or with all online | `local-only-in-turns-on-a-slow-link` |
+| `--turns` 13003241 | A device is recovered before it hears of its removal, and by bundles alone it never learns of that | No bundle tells a removed device so, and the check allows for that after `renew`. It misses a recovery, whose admission is the paper key's. It passes with mailboxes | `no-bundle-tells-a-recovered-device` |
+| `--tangles` 13001392 | `lost-edit`, by the model's fault | A folder discards a held record and is paired again, so that is held as a purge. The owner accepts all that is listed, the purge too, and the model does not note that. The value stays if he accepts only its author's edits | `model-misses-an-accepted-purge` |
 | none; a reading of a changed test | A device that was recovered from a backup asks the owner to approve or remove a phone that has already heard of its own removal | The phone's admission is set aside, and its removal does not follow. At 159262a the recovered device learnt of that removal. The phone is not let in, and `sync` says that it may have been removed. Not traced | `TestARecoveredDeviceLearnsOfARemovalThatThePhoneHasHeardOf`, in the library |
 
 ## Seeds that belong elsewhere
@@ -42,6 +60,12 @@ None loses a value or brings one back. None was tried on the real programs, and 
 | `--turns` 11000157, 11001099 | [locked turns](H1-edits-stay-local-only-in-turns.md) |
 | `--checkpoint 2` 12001362 (`lost-edit`) | [a locked device that hears only a thief for six weeks](remainders-of-fixed-bugs.md). Its two edits are held, and none is gone. It passes unlocked, or with two weeks fewer |
 | `--turns` 12002019 | perhaps [a branch over the quota](H1-a-branch-larger-than-the-quota-stalls.md); not traced. Twelve rounds do not bring agreement at a quota of 48 kB. It passes with the default quota, or with all online, and fails at 159262a too |
+| `--turns` 13000046, 13000533 | [slow paths](H5-late-on-slow-paths.md). Shrunk, each passes without its link of 64 kbit/s, or with 30 s more |
+| `--turns` 13000884 | probably [locked turns](H1-edits-stay-local-only-in-turns.md). Shrunk, 10 seeds of 10 fail with two devices locked, and none with either unlocked |
+| `--turns` 13001377 | perhaps [a branch over the quota](H1-a-branch-larger-than-the-quota-stalls.md); not traced. A newcomer stays behind at a quota of 48 kB. It passes with the default quota, or with all online, and fails at df6d85b too |
+| `--turns` 13003469 | perhaps [slow paths](H5-late-on-slow-paths.md); not traced. Restored disks take turns beside a link of 64 kbit/s. It passes without that link, or with all online, and fails at df6d85b too |
+| `--thieves` 13003172 (`revived`) | [a locked device that hears only a thief for six weeks](remainders-of-fixed-bugs.md). Its delete is held, so the record shows, with a warning. It passes unlocked or after 36 daily starts, and fails 5 seeds of 10 after 37 |
+| default and `--turns` 13002704, 13003150, 13003476 | the cost of [the wait for approval](S4-a-removal-that-the-backup-lacks.md), which `settle` does not grant. Shrunk, each has two recoveries that have not seen each other, and passes 10 seeds of 10 once the waiting device is approved. The last two pass at df6d85b |
 | `--upgrades` 12000953 | [the wait for approval](S4-a-removal-that-the-backup-lacks.md), which held apart two devices that were recovered at once. It no longer does, probably since feec532: the scenario `two-recoveries-meet` failed 10 seeds of 10, and passes 20 |
 | default 12001724 (`silence`) | no open bug: shrunk, it fails 8 seeds of 10 at 159262a, and none of 20 at 0a40196. A removed device answered every call of one that it had removed; 56e18f5 alone ends that |
 | default and `--turns` 12001872 (`warning`) | [the simulator, which left out a read](../changed-tests.md#the-read-after-a-refill-from-the-attic) that the library makes |
