@@ -399,3 +399,21 @@ func TestASponsorThatAnsweredUnderItsEarlierKeysNeedsNoApproval(t *testing.T) {
 	}
 	knownbug.Shows(t, "S4-what-the-wait-for-approval-gets-wrong", wrong)
 }
+
+func TestWhatADeviceRemovedBeforeTheBackupPairsIsNotListed(t *testing.T) {
+	t.Parallel()
+	_, d := newVault(t, 2)
+	laptop, phone := d[0], d[1]
+	laptop.removes(phone.ID())
+	recovered := laptop.recoveredFromBackup()
+	machine, _ := phone.welcome("tablet")
+	meet(phone, machine)
+	if machine.showsChain(recovered); recovered.peer(machine) != nil {
+		t.Fatal("the thief's machine is a peer")
+	}
+	var wrong error
+	if len(recovered.Unapproved()) > 0 {
+		wrong = errors.New("the thief's machine is listed")
+	}
+	knownbug.Shows(t, "S4-what-the-wait-for-approval-gets-wrong", wrong)
+}
