@@ -51,13 +51,9 @@ func (v *Vault) Sync(ctx context.Context) error {
 		if v.manager != nil {
 			r.open = v.manager.Connections()
 		}
-		if deadline, ok := ctx.Deadline(); ok {
-			r.core.LeaveWithin(time.Until(deadline))
-		}
 		r.core.Refresh(true)
 	})
 	if err == nil {
-		defer func() { _ = v.view(func(c *core.Core) error { c.LeaveWithin(0); return nil }) }()
 		err = v.finishRound(ctx, r.core)
 	}
 	if err == nil && v.awaitSomebody(ctx, r) {

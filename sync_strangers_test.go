@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"keystead.example/keystead/internal/knownbug"
 )
 
 func TestOneSyncMeetsAStrangerBesideSilentMailboxes(t *testing.T) {
@@ -38,7 +40,13 @@ func TestOneSyncMeetsAStrangerBesideSilentMailboxes(t *testing.T) {
 			phone.Connect() // as the command does
 			ctx, cancel := context.WithTimeout(w.context(phone), c.timeout)
 			defer cancel()
-			w.ok(phone.Sync(ctx))
+			err := phone.Sync(ctx)
+			if c.timeout < time.Minute {
+				// Its deadline must not shorten the wait, or a removed device would be met before word of that has come.
+				knownbug.Shows(t, "W2-a-short-sync-never-meets-a-stranger", err)
+				return
+			}
+			w.ok(err)
 			w.expect(phone, "bank", "new")
 		})
 	}

@@ -14,8 +14,6 @@ type hearing struct {
 	goesAhead bool          // they are being taken now
 	// answerBy is how long the round waits for strangers, after steps that a silent mailbox has held up.
 	answerBy time.Duration
-	// If the paths may close at leavesAt, the mailboxes have only until lastCall.
-	lastCall, leavesAt time.Duration
 }
 
 type putOff struct {
@@ -40,27 +38,12 @@ func (s *Scheduler) afterMailboxes(l *link, step func()) {
 	}
 	if waiting < wire.MaxSlots {
 		s.putOff = append(s.putOff, putOff{l, l.box, step, s.now})
-		s.sooner(&s.heardBy, max(s.shortestHearing(), s.hearUntil()-s.now))
+		// Patience goes by the quickest server, which says nothing of how long the slowest takes to be dialled and read.
+		s.sooner(&s.heardBy, max(s.shortestHearing(), s.settledAt()+tuning.hearFor-s.now))
 	}
-}
-
-// LeaveWithin says that the paths may close within a while, and with zero takes that back. A wait for the mailboxes
-// that outlasted it would begin anew in each such round, and no stranger would ever be met.
-func (s *Scheduler) LeaveWithin(while time.Duration) {
-	s.x.Tick()
-	s.lastCall, s.leavesAt = s.now+max(while-tuning.meetFor, while/2), s.now+while
 }
 
 func (s *Scheduler) shortestHearing() time.Duration { return tuning.liveFor + 2*s.patience() }
-
-// hearUntil is no matter of patience. That goes by the quickest server, and the slowest has to be dialled and read.
-func (s *Scheduler) hearUntil() time.Duration {
-	until := s.settledAt() + tuning.hearFor
-	if s.now < s.leavesAt {
-		return min(until, s.lastCall)
-	}
-	return until
-}
 
 // awaitsMailboxes reports whether a mailbox may yet bring word. After an outage, some wait their turn to be dialled.
 func (s *Scheduler) awaitsMailboxes() bool { return s.rampAt != 0 || s.anyLink(isUnheard) }

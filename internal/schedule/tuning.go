@@ -51,8 +51,7 @@ var tuning = struct {
 	// mailboxDead, which doubles each time up to mailboxDeadest, since the link may only be slow.
 	mailboxLate, mailboxDead, mailboxDeadest time.Duration
 	// Strangers wait for the mailboxes until hearFor into a round. That leaves them time to meet, if one never answers.
-	// A device that must leave sooner keeps meetFor for that, or half of its time if that is less.
-	hearFor, meetFor time.Duration
+	hearFor time.Duration
 	// A wake writes this device's slot again once it is slotLife old, or longestSlotLife if every peer is here.
 	slotLife, longestSlotLife time.Duration
 	// An edit that went by a live path shows in one of its author's slots after traceWait.
@@ -146,7 +145,6 @@ var tuning = struct {
 
 	mailboxLate: 5 * time.Second, mailboxDead: 10 * time.Second, mailboxDeadest: 80 * time.Second,
 	hearFor:         20 * time.Second,
-	meetFor:         10 * time.Second,
 	slotLife:        time.Hour,
 	longestSlotLife: 5 * time.Hour,
 	traceWait:       2 * time.Second,

@@ -1,6 +1,8 @@
 # Beside a hung mailbox, `sync` ended before it met a stranger
 
-State: fixed
+State: open
+
+It is fixed for a `sync` with the default 30 s, and open for one with under 20 s.
 
 **Found by** a model tester (the fixes to mailboxes and restores): `short-syncs-never-meet-beside-a-hung-mailbox` and `sync-gives-up-as-it-meets-a-stranger`.
 Both came with [the wait for slow mailboxes](S4-a-slow-mailbox-is-not-waited-for.md), and were never released.
@@ -10,12 +12,15 @@ With all of them hung, a plain `sync` gave up after 20 s of its 30, and said tha
 
 **Cause.** Each process began the wait of 20 s anew, and dropped the steps that it had put off. And once it took those steps, nothing kept the round open for the stranger's answer.
 
-**Fix.** `Sync` tells the scheduler its deadline. The wait for mailboxes ends 10 s before it, or halfway if that is later. After a step that was held up, the round waits for the answer.
+**Tried, and undone.** `Sync` told the scheduler its deadline, and the wait for mailboxes ended 10 s before it, or halfway if that was later. The short `sync` then met its peer.
+A model tester of that fix ran `doctor`, which syncs for 5 s, beside a mailbox that answered 4 to 8 s late with word of a removal. The removed phone was met first, and read a new password, in 8 runs of 8 (`doctor-gives-a-removed-phone-the-new-password`).
+That is worse than a `sync` that fails and says so. The end would be to carry the time waited from one process to the next, which was not tried.
+
+**Fix of the rest.** After a step that was held up, the round waits for the answer.
 
 **Failed fixes.** Shortening the wait only for a vault that is not connected missed the command, which connects first.
 Waiting for the answer only while a mailbox was still unheard missed a dial that fails in the end.
 
-**Test.** Both cases of `TestOneSyncMeetsAStrangerBesideSilentMailboxes` failed before.
+**Test.** Both cases of `TestOneSyncMeetsAStrangerBesideSilentMailboxes` failed before. "A short one" is now expected to fail, and so also guards against a shorter wait.
 
-**Cost and limits.** During a `sync` with less than 30 s, also a daemon's, a slow mailbox has less time to bring word of a stranger's removal: 7.5 s of 15, and never less than 2 s and six round trips.
-One that needs more is like [one without the word](S4-a-removal-that-the-backup-lacks.md). By a reading, a deadline of a few seconds is still too short to meet beside a hung mailbox.
+**What to do.** Run one `sync` with the default timeout, or a daemon.
