@@ -47,3 +47,16 @@ With eleven servers and a peer away, a model tester measured a wake at 19.8 kB, 
 ## Crowds
 
 `offline-week` uses 21% more processor time, and misses 5,093 deadlines against 885 (medians of three). An online device holds up to 11 connections where it held 5. [H8](bugs/H8-crowds-miss-the-deadlines.md) has the runs.
+
+## The last proof
+
+All of this ran at 5e32839. One product change followed: [a shorter wait was undone](bugs/W2-a-short-sync-never-meets-a-stranger.md).
+
+| Check | Result |
+|---|---|
+| Records under load, by a model tester that wrote none of the code | 49 runs, about 2,000 faults. No value was lost, invented, rolled back or falsely called synced. Three runs on distant links [were late](bugs/H5-late-on-slow-paths.md#chunks-that-came-late). Fourteen more were flagged, and put down to the harness or to documented waits |
+| Upgrades of real folders, backups and mailbox stores of both releases, one device at a time | 16 histories, no violation |
+| Power cuts and kills during `join`, `recover` and `renew` | 8 kinds, no violation |
+| All 63 fuzzers, 20 s each | no failing input |
+| The simulator | [14 failures in about 22,000 runs](bugs/remainders-from-long-sweeps.md#the-last-sweep) |
+| Five workloads of 20,000 devices | [two fail](bugs/H8-crowds-miss-the-deadlines.md) |

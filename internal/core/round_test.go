@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"testing"
+	"time"
 
 	"keystead.example/keystead/internal/wire"
 )
@@ -38,4 +39,33 @@ func TestARoundReadsAMailboxWhoseNoticeIsExplained(t *testing.T) {
 		}
 	}
 	t.Error("the round does not read the mailbox")
+}
+
+// A disk that was put back, and has left no deposit since, has no other sign of the peer that it has forgotten.
+func TestADeviceAsksWhoseDepositItHasRead(t *testing.T) {
+	r, d := newRig(t, 1)
+	restored := d[0].copy()
+	forgotten := d[0].pair("phone")
+	meet(d[0], forgotten)
+	writer, reader := newPostbox(forgotten), newPostbox(restored)
+	reader.Boxes = writer.Boxes
+	writer.open()
+	for range 100 {
+		writer.serve()
+	}
+
+	reader.open()
+	read := false
+	for range 10 {
+		r.elapsed += 100 * time.Millisecond
+		for _, s := range restored.flush().Sends {
+			if _, asks := s.Message.(*wire.Packet); asks && read {
+				return
+			} else if reply, ok := r.answer(reader.Boxes, reader.path, s.Message).(*wire.CheckedIn); ok {
+				read = read || len(reply.Slots) > 0
+				restored.Receive(reader.path, reply)
+			}
+		}
+	}
+	t.Errorf("it asks nobody; that it has read the deposit is %t", read)
 }

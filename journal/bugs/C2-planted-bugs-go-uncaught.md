@@ -60,3 +60,6 @@ CI's run missed two bugs. Neither is harmless, and each now has a Go test that f
 A wrong guess about the second: that the try which counts void removals stood in for it. With both out, the scenario still passed 8 seeds.
 
 **Changed tests.** The second was `removal-ahead-of-admission` in `rules`, and has moved to `plantedInReplica`. Both scenarios stay as tests.
+
+**Once more.** The scenario `restored-device-knows-nobody` stopped catching its planted bug, probably once a restored disk [noticed its own deposit sooner](W-a-restored-disk-takes-a-later-deposit-for-its-own.md): in a trace it now calls for that reason.
+Sixteen other scripts did not catch it either. `TestADeviceAsksWhoseDepositItHasRead` does, and the scenario stays.

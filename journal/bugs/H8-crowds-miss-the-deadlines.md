@@ -27,6 +27,10 @@ Four more workloads of 20,000 devices ran once on each build, on the same kind o
 | `total-outage` | 0, **8** `converged` | 2,669, 3,226 | path back to current, p99: 10.2 s, 11.9 s; maximum: 12.7 s, 31.3 s |
 | `stale-mailbox` | 0, **17** `fork_flagged` | 3,632, 4,674 | processors over 90% busy: 12 s, 22 s |
 
+At 5e32839 each ran once more. `ordinary-day`, `relay-storm` and `total-outage` had no violation. `offline-week` had 4,861 `converged` and 676 `fork_flagged`.
+`stale-mailbox` had 24 `fork_flagged`, 11 `converged` and **one `no_loss`**: when the run ended, a device still lacked one chunk of an edit, of which a copy survived, and so did not show its value.
+That was not traced, and the run's files were not kept. The processors were over 90% busy for 27 s. It may be only lateness, or [the same as on slow paths](H5-late-on-slow-paths.md#chunks-that-came-late).
+
 **Causes,** from a sixteenth of the workload (210 vaults) with profiles, on a busy machine.
 
 - *Standby.* A vault whose devices have found each other goes on [standby](H5-firewall-hides-shared-servers.md) some 25 s after the outage, while others are still returning: 13,500 connections, where `49c67af` had 6,400.

@@ -19,6 +19,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [When thousands of devices return at once, some miss the deadlines](H8-crowds-miss-the-deadlines.md)
 - [A guess that a checkpoint has kept can move a concurrent password into the history](L4-a-kept-guess-ends-a-concurrent-value.md)
 - [A value stays held if only the third revision that carries it comes to apply](L4-third-held-copy.md)
+- [A tight disk keeps a store that the old passphrase opens, and every command fills it](L5-what-a-tight-disk-leaves.md)
 - [Old values leave the history after a week beside a removed device](L6-old-values-under-a-spoilt-checkpoint.md)
 - [A restore that is made on 49c67af is lost to a purge that crosses it](L8-a-restore-on-the-last-release-is-lost-to-a-purge.md)
 - [A fast clock on the remover applies a thief's edits](S1-a-fast-remover-applies-a-thiefs-edits.md)
@@ -41,7 +42,9 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A disk that was put back misses its own later deposit, if the counter is no higher than its own](W-a-restored-disk-takes-a-later-deposit-for-its-own.md)
 - [After a thief's `renew`, a new device's `sync` exits 7 for a week](W-a-thiefs-new-keys-fail-a-newcomers-sync.md)
 - [Renewing a disk that was put back, before it has synced, suspends the devices paired since](W-renewal-of-an-unnoticed-restore-suspends-others.md)
+- [Beside a hung mailbox, `sync` ended before it met a stranger](W2-a-short-sync-never-meets-a-stranger.md)
 - [Two paired strangers never meet if each has a very long chain](W2-two-very-long-chains-never-meet.md)
+- [A restored sponsor still makes `sync` exit 0 when behind, or 7 when in step](W2-what-a-restored-sponsor-leaves.md)
 - [An honest server can be blamed](W4-honest-server-is-blamed.md)
 - [A slow clock lets the earlier of two recoveries win](W5-slow-clock-voids-the-later-recovery.md)
 - [A slow clock on the remover turns a synced password into a held one](W5-slow-remover-holds-a-synced-edit.md)
@@ -266,7 +269,6 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A recovery waited for the pairing that it had undone](W2-a-recovery-waits-for-the-pairing-it-undid.md)
 - [A disk that was put back can show an old password with no sign](W2-a-restored-disk-lags-with-no-sign.md)
 - [`sync` said that no mailbox had answered, and had asked none](W2-a-round-skips-a-mailbox-with-a-notice.md)
-- [Beside a hung mailbox, `sync` ended before it met a stranger](W2-a-short-sync-never-meets-a-stranger.md)
 - [A folder of version 1 that was paired again waited for its own deposit](W2-an-upgraded-folder-waits-for-itself.md)
 - [A peer that lagged was looked for on servers that it did not use](W2-lagging-peer-is-looked-for-elsewhere.md)
 - [Large heads filled a mailbox's box for good](W2-large-heads-fill-the-box.md)

@@ -72,3 +72,15 @@ None loses a value or brings one back. None was tried on the real programs, and 
 | default 7251 and 12001554 (still restored) | the cost of [waiting for an earlier peer](W-a-newcomer-from-before-the-alarm-refills.md). Both earlier peers are destroyed. Shrunk, the second passes once they are removed, which `settle` does not do |
 | `--upgrades` 11001794 (local-only) | [unawaited attachments](L3-an-old-word-gives-up-a-file-that-came-since.md), which ended it: shrunk, 11 of 20 seeds fail just before that change, and none after |
 | `--traitor` with `wrong-correction` (`lost-edit`); default 910022, 910205, 12000033; `--turns` 11000609, 12001444 | [the simulator's own faults](C2-the-simulator-misjudges-a-purge-a-stranger-and-a-pairing.md) |
+
+## The last sweep
+
+At 5e32839, 14 of about 22,000 runs failed: 10,600 of `--thieves` (none failed), 5,600 of `--upgrades`, 3,600 default, 600 of `--turns`, and 300 of each other mode. None was `lost-edit`.
+
+| Seeds | How it shows | What is known |
+|---|---|---|
+| default 14000339 | A device has a password that a removed device had set and purged | Not traced, nor whether it is shown or held. It takes two removals that cross, weeks apart, and a recovery of a device that the removed one had paired. Shrunk, it fails 20 seeds of 20, also at df6d85b, and passes in 49c67af's simulator. The script is `purged-value-after-a-recovery` |
+| `--upgrades` 14004103 | A locked, renewed device shows one edit as local-only | Not traced, and no test. Shrunk, it fails at df6d85b too |
+| default 14001520; `--turns` 15000204 | Edits stay local-only | Not examined |
+| default 14000326, 14001634, 15000507 (also `--turns`); `--checkpoint 2` 15000238 | Still restored | Not examined. Those of this form that were examined waited for a dead peer |
+| default 14001643, 14002340, 15000318 (also `--turns`); `--turns` 15000330 | Devices stay apart after recoveries | Not examined. Most of this form that were examined waited for an approval, which `settle` never gives |

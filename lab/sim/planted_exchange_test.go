@@ -17,7 +17,6 @@ var rules = []struct{ scenario, file, old, new string }{
 	{"urgent-acts-go-once", "schedule/brief.go", "{ return !due[a] }", "{ return false }"},
 	{"chatter-fills-a-slow-link", "schedule/focus.go", "if !slices.ContainsFunc(partners, s.mustFetchFrom) ||", "if true ||"},
 	{"restored-device-calls-old-name", "schedule/call.go", "self = self || unpaired &&", "self = self || false && unpaired &&"},
-	{"restored-device-knows-nobody", "schedule/brief.go", "if l.open && slices", "if false && slices"},
 	{"dismissal-answers-unknown-approval", "replica/dismissal.go", " || m.Sender.Standing() == membership.Suspended", ""},
 	{"attachment-lost-with-its-author", "replica/synced.go", "|| foreign)", "|| false && foreign)"},
 	{"holder-deposits-for-lost-author", "schedule/deposit.go", "leftToOthers := b.Covers(p.Peer) ||", "leftToOthers := !s.ownNews ||"},

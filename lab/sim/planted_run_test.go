@@ -93,6 +93,12 @@ func tables() []table {
 		{plantedInRecords, append([]attempt{{"test", "../../internal/records"}}, simulator...), sweeps},
 		{plantedInUpgrade, upgrades, moreUpgrades},
 		{plantedInReplica, []attempt{{"test", "../../internal/replica"}}, nil},
+		// In scripts a restored device first finds its own deposit, and calls for that reason.
+		{
+			[]bug{{"unknown depositor not asked", "schedule/brief.go", "if l.open && slices", "if false && slices"}},
+			[]attempt{{"test", "../../internal/core", "-run", "^TestADeviceAsksWhoseDepositItHasRead$"}},
+			nil,
+		},
 	}
 	for _, rule := range rules {
 		own := "scenarios/" + rule.scenario + ".txt"
