@@ -207,6 +207,7 @@ func (w *world) commit(d *device, out *core.Output) {
 	w.stats["device commits"] += min(len(out.Writes), 1)
 	for _, write := range out.Writes {
 		disk.Apply(write)
+		w.digest.Write(slices.Concat([]byte{byte(write.Table)}, write.Key))
 		w.digest.Write(write.Value)
 		key := string(write.Key)
 		switch {

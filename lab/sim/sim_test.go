@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -57,6 +58,25 @@ func TestSeedsPassAndReplay(t *testing.T) {
 			t.Errorf("seed %d does not determine the bytes stored and sent", seed)
 		}
 		digests[first.Digest] = true
+	}
+}
+
+func TestDigestsComeInAFixedOrder(t *testing.T) {
+	t.Parallel()
+	const file = "scenarios/conflict.txt"
+	var got, want strings.Builder
+	cmd := Command()
+	cmd.SetArgs([]string{"--digests", "--seeds=4", file})
+	cmd.SetOut(&got)
+	if err := cmd.ExecuteContext(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for seed := uint64(1); seed <= 4; seed++ {
+		digest := Run(t.Context(), string(must(os.ReadFile(file))), seed, nil).Digest
+		fmt.Fprintf(&want, "%s, seed %d %x\n", file, seed, digest[:16])
+	}
+	if got.String() != want.String() {
+		t.Errorf("got\n%swant\n%s", &got, &want)
 	}
 }
 
