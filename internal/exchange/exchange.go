@@ -115,7 +115,7 @@ func (x *Exchange) SealFull(letter *format.Letter, readers ...*replica.Peer) []b
 // SealLive closes a letter for a live path. Its statement leaves out what all the readers should know, and
 // the revisions in enclosed.
 func (x *Exchange) SealLive(letter *format.Letter, enclosed []*history.Node, readers ...*replica.Peer) []byte {
-	needsAll := func(p *replica.Peer) bool { return x.note(p).spellOut || p.Stranger }
+	needsAll := func(p *replica.Peer) bool { return x.note(p).spellOut || p.Stranger || p.Stated.Outdated() }
 	if letter.Statement == nil || slices.ContainsFunc(readers, needsAll) {
 		return x.SealFull(letter, readers...)
 	}

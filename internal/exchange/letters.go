@@ -54,8 +54,12 @@ func (x *Exchange) Greeting(acts []*format.Revision, unsent bool) (*format.Lette
 }
 
 // EncloseBacklog adds some urgent acts and what an asker lacks to a letter for p, of which the asker may be a copy. A backlog
-// that is too long for that is offered. It returns the revisions that it enclosed.
+// that is too long for that is offered, and an earlier release gets none. It returns the revisions that it enclosed.
 func (x *Exchange) EncloseBacklog(letter *format.Letter, urgent []*format.Revision, p, asker *replica.Peer, room int) []*history.Node {
+	if asker.Stated.Outdated() {
+		x.Enclose(letter, urgent, nil)
+		return nil
+	}
 	acts, nodes := x.ActsFor(asker), x.RevisionsFor(asker)
 	if sizeOf(acts, nodes) <= room {
 		x.Enclose(letter, union(urgent, acts), nodes)

@@ -1,7 +1,14 @@
 package format
 
-// Version is the version of every object that this package writes. Stored objects of version 1 are still read.
+// Version is the version of every object that this package writes, statements aside. Stored objects of version 1 are still read.
 const Version = 2
+
+// Protocol is the first byte of a statement. It rises whenever devices must not sync with earlier releases, which
+// then say that they are outdated. The two share their numbers, so the next Version is above it.
+const Protocol = 3
+
+// oldestProtocol is the first byte of the oldest statement that is still read.
+const oldestProtocol = 2
 
 // Limits of the device protocol. Input past a limit is rejected whole.
 const (

@@ -20,7 +20,7 @@ func (h *Header) validSeal() bool {
 
 // LaterVersion returns the version of an encoded header or statement if this release cannot read it, and otherwise 0.
 func LaterVersion(encoded []byte) uint8 {
-	if len(encoded) == 0 || encoded[0] <= Version {
+	if len(encoded) == 0 || encoded[0] <= Protocol {
 		return 0
 	}
 	return encoded[0]

@@ -94,9 +94,11 @@ func (short *ShortStatement) Expand(vault Hash, members []DeviceID, hashOf func(
 		}
 		s.Rows = append(s.Rows, row)
 	}
-	full := NewStatement(vault, s, func(Hash) Signature { return short.Sig })
-	if [4]byte(full.Hash[:]) != short.Check {
-		return nil, ErrUnexpanded
+	// The short form leaves out the first byte too.
+	for protocol := byte(Protocol); protocol >= oldestProtocol; protocol-- {
+		if full := newStatement(protocol, vault, s, func(Hash) Signature { return short.Sig }); [4]byte(full.Hash[:]) == short.Check {
+			return full.checkShape()
+		}
 	}
-	return full.checkShape()
+	return nil, ErrUnexpanded
 }

@@ -26,7 +26,7 @@ type Statement struct {
 	Holes []byte
 	// Edition is the serial of its server list, if the vault follows a publisher.
 	Edition uint64
-	Reads   uint8 // the highest version that it reads
+	Reads   uint8 // the highest protocol that it reads
 }
 
 // Row is what a statement says about one device.
@@ -116,10 +116,14 @@ func (s *Statement) flipEchoTimes() {
 
 // NewStatement signs s.
 func NewStatement(vault Hash, s Statement, sign func(Hash) Signature) *SignedStatement {
+	return newStatement(Protocol, vault, s, sign)
+}
+
+func newStatement(protocol byte, vault Hash, s Statement, sign func(Hash) Signature) *SignedStatement {
 	sent := s
 	sent.Rows = slices.Clone(s.Rows)
 	sent.flipEchoTimes()
-	raw := encodeVersioned(&sent)
+	raw := append([]byte{protocol}, Encode(&sent)...)
 	h := Sum("statement", vault[:], raw)
 	sig := sign(h)
 	return &SignedStatement{Statement: s, Hash: h, Raw: append(raw, sig[:]...)}
@@ -132,7 +136,10 @@ func ParseStatement(vault Hash, raw []byte) (*SignedStatement, error) {
 	}
 	text := raw[:len(raw)-sigSize]
 	s := &SignedStatement{Hash: Sum("statement", vault[:], text), Raw: raw}
-	if err := decodeVersioned(text, Version, &s.Statement); err != nil {
+	if text[0] < oldestProtocol || text[0] > Protocol {
+		return nil, VersionError{int(text[0])}
+	}
+	if err := Decode(text[1:], &s.Statement); err != nil {
 		return nil, err
 	}
 	s.flipEchoTimes()

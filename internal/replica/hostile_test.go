@@ -21,7 +21,7 @@ import (
 // A page's bytes may come from any peer that had the item, or from a mailbox that knows a deposit's key.
 func TestAForgedPageDoesNotMakeItsOffererALaterVersion(t *testing.T) {
 	_, d := newVault(t, 2)
-	page := &format.Letter{Revisions: []format.Signed{{Header: []byte{format.Version + 1}}}}
+	page := &format.Letter{Revisions: []format.Signed{{Header: []byte{format.Protocol + 1}}}}
 	if m, err := d[0].OpenPage(d[0].peer(d[1]), format.Hash{1}, page); err == nil && d[0].Vet(m, false) {
 		d[0].Take(m)
 	}

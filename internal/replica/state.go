@@ -96,7 +96,9 @@ type state struct {
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }
 
-const stateLayout = 2
+// An earlier release refuses a state of stateLayout, since it would drop the keys that it does not know.
+// One of oldestLayout is read as it is.
+const stateLayout, oldestLayout = format.Protocol, 2
 
 func (s *state) makeMaps() {
 	s.Peers, s.Boxes = map[format.DeviceID]*peerState{}, map[wire.Name]*Box{}

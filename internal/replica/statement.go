@@ -45,7 +45,7 @@ func (r *Replica) Draft() format.Statement {
 		Device: r.id, Counter: r.counter, Time: r.wall,
 		Restored: r.state.Restored != 0, Reach: r.Reach,
 		Acts: uint32(len(r.acts)), Roster: r.roster.Digest,
-		Bases: digestsOf(r.basesByNeed()), Uses: digestsOf(r.active), Holes: r.holes.digest, Reads: format.Version,
+		Bases: digestsOf(r.basesByNeed()), Uses: digestsOf(r.active), Holes: r.holes.digest, Reads: format.Protocol,
 		Edition: r.editionSerial(),
 	}
 	s.Beacon = uint32(r.cfg.Beacon / time.Minute)

@@ -71,7 +71,7 @@ func (r *Replica) deviceStatus(m *membership.Member) DeviceStatus {
 	if d.NotUpgraded = r.NotUpgraded(p); p.Echoed != 0 {
 		d.Heard = time.UnixMilli(p.Heard)
 		d.Current = p.Heard <= r.wall && r.Since(p.Heard) < currentFor && !r.MustFetchFrom(p) && r.state.Restored == 0 && r.Self().Paired()
-		d.Current = d.Current && p.Statement != nil && !r.outdated()
+		d.Current = d.Current && p.Statement != nil && !p.Stated.Outdated() && !r.outdated()
 	}
 	d.Skew = p.knownSkew()
 	return d

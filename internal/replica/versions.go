@@ -8,7 +8,7 @@ import (
 	"keystead.example/keystead/internal/records"
 )
 
-// This file says which device must be upgraded: a peer that still runs version 1, or this one.
+// This file says which device must be upgraded: a peer that runs an earlier release, or this one.
 
 // peerVersions is the part of a peer's state that concerns other versions than this one.
 type peerVersions struct {
@@ -27,10 +27,16 @@ func (r *Replica) NotUpgraded(p *Peer) bool {
 	return p.Statement == nil && r.admittedOld(p.ID) && r.graph.Top(p.ID) == 0 && p.Wrote == 0
 }
 
-func wroteLater(p *Peer) bool { return p.Wrote > format.Version || p.WroteBody > records.Version }
+// runsEarlierRelease reports whether all that a peer has said shows a release which this one does not sync with.
+// If this device heard the present protocol from it before its own upgrade, it only awaits the peer's next statement.
+func (r *Replica) runsEarlierRelease(p *Peer) bool {
+	return r.NotUpgraded(p) || p.Stated.Outdated() && p.Wrote < format.Protocol
+}
+
+func wroteLater(p *Peer) bool { return sentLater(p) || p.WroteBody > records.Version }
 
 // sentLater reports whether a peer has sent something that could not even be stored.
-func sentLater(p *Peer) bool { return p.Wrote > format.Version }
+func sentLater(p *Peer) bool { return p.Wrote > format.Protocol }
 
 // outdated reports whether a peer has written what this release cannot read. Anything may then be
 // out of date here, so the device is current with nobody, erases nothing and writes no checkpoint.
@@ -74,7 +80,7 @@ func (r *Replica) noteVersions() {
 		f := Finding{Kind: Outdated, Devices: []format.DeviceID{p.ID}}
 		if wroteLater(p) {
 			f.Devices = []format.DeviceID{r.id, p.ID}
-		} else if !r.NotUpgraded(p) || r.state.Joining != nil || !r.Self().Paired() {
+		} else if !r.runsEarlierRelease(p) || r.state.Joining != nil || !r.Self().Paired() {
 			continue
 		}
 		if known := r.finding(f.id()); known == nil || known.Resolved {

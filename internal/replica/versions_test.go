@@ -45,7 +45,7 @@ func (f *folder) saysOutdated() bool {
 }
 
 func TestALaterVersionStopsADeviceUntilItsWriterIsRemoved(t *testing.T) {
-	later := []byte{format.Version + 1, 0xff}
+	later := []byte{format.Protocol + 1, 0xff}
 	for name, letter := range map[string]*format.Letter{
 		"statement": {Statement: later},
 		"revision":  {Revisions: []format.Signed{{Header: later}}},
@@ -110,11 +110,11 @@ func TestAnOutdatedDeviceErasesNothing(t *testing.T) {
 	}
 	phone.Upkeep(false)
 	phone.greet(laptop)
-	laptop.ok(phone.tell(laptop, &format.Letter{Statement: []byte{format.Version + 1}}))
+	laptop.ok(phone.tell(laptop, &format.Letter{Statement: []byte{format.Protocol + 1}}))
 	if laptop.Upkeep(false); laptop.graph.Get(edit.Hash) == nil {
 		t.Error("the edit is erased")
 	}
-	laptop.peers[0].Wrote = format.Version // as if this device had been upgraded
+	laptop.peers[0].Wrote = format.Protocol // as if this device had been upgraded
 	if laptop.Upkeep(false); laptop.graph.Get(edit.Hash) != nil || laptop.saysOutdated() {
 		t.Error("the upgrade does not end the warning")
 	}

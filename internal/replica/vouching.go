@@ -15,7 +15,7 @@ func (r *Replica) vouches(p *Peer) bool {
 	admission := p.Admission.Ref()
 	joining := p.Admission.Version == format.Version &&
 		history.TopOf(p.Frontier, admission.Author) < admission.Seq && history.TopOf(p.Frontier, p.ID) == 0
-	return !p.Stated.Restored && !joining && !r.mayBeGone(p)
+	return !p.Stated.Restored && !p.Stated.Outdated() && !joining && !r.mayBeGone(p)
 }
 
 // mayBeGone reports whether a peer's folder has been paired again since its latest statement. The disk that it spoke

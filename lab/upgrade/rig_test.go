@@ -25,8 +25,8 @@ import (
 // releases are the commits that stored format version 1.
 var releases = []string{"72bdadd", "29536ac", "f97c062"}
 
-// fourth is the first release that stored version 2. It syncs with today's.
-const fourth = "49c67af"
+// gated are the commits that stored version 2, and whose statements began with that byte.
+var gated = []string{"49c67af", "22f47cc"}
 
 // programs has, for each release and for today, a function that builds its programs once and returns their folder.
 var programs = map[string]func() (string, error){}
@@ -40,7 +40,7 @@ func TestMain(m *testing.M) {
 	if err != nil {
 		panic(err)
 	}
-	for _, release := range append(releases, fourth, today) {
+	for _, release := range slices.Concat(releases, gated, []string{today}) {
 		programs[release] = sync.OnceValues(func() (string, error) { return build(release, filepath.Join(dir, release)) })
 	}
 	m.Run()

@@ -3,14 +3,24 @@
 package upgrade
 
 import (
+	"maps"
 	"os"
 	"strings"
 	"testing"
 )
 
-// Servers and devices leave the fourth release one at a time. After each step, devices of both releases work and sync.
-func TestFromTheFourthReleaseOneAtATime(t *testing.T) {
-	v, all := newVault(t, fourth, "laptop", "desk", "nas", "phone")
+func forEachGated(t *testing.T, test func(t *testing.T, release string)) {
+	t.Parallel()
+	for _, release := range gated {
+		t.Run(release, func(t *testing.T) { test(t, release) })
+	}
+}
+
+// Servers and devices upgrade one at a time. Meanwhile edits cross only to the upgraded side, and removals both ways.
+func TestAcrossTheGateOneAtATime(t *testing.T) { forEachGated(t, acrossTheGate) }
+
+func acrossTheGate(t *testing.T, release string) {
+	v, all := newVault(t, release, "laptop", "desk", "nas", "phone")
 	laptop, desk, nas, phone := all[0], all[1], all[2], all[3]
 	nas.locked = true
 	want, files := map[string]string{}, map[string]string{}
@@ -43,9 +53,7 @@ func TestFromTheFourthReleaseOneAtATime(t *testing.T) {
 
 	// One device, with the earlier servers. Each side edits, attaches and purges, and so writes a checkpoint.
 	laptop.upgrade()
-	if n := laptop.status().LocalOnly; n != 1 {
-		t.Errorf("%d edits are local-only after the upgrade, want 1", n)
-	}
+	laptop.expectOutdated("desk", "nas", "phone")
 	expect(laptop)
 	set(laptop, "mail", "new side")
 	attach(laptop, "new-side")
@@ -55,9 +63,21 @@ func TestFromTheFourthReleaseOneAtATime(t *testing.T) {
 	purge(desk, "purged/old-side")
 	rounds(all...)
 	expect(laptop)
-	expect(desk)
-	rounds(all...) // A read unlocks a device, which may then join the two checkpoints.
-	v.expectInStep(all...)
+	v.ok(laptop.carry(desk))
+	oldSide := maps.Clone(inBackup)
+	oldSide["shop"] = "old side"
+	delete(oldSide, "purged/old-side")
+	desk.expect(oldSide)
+	desk.expectOutdated("desk")
+	laptop.expectOutdated("desk", "nas", "phone")
+	if laptop.status().LocalOnly == 0 {
+		t.Error("an earlier release's word counts as synced")
+	}
+	earlier := *laptop
+	earlier.release = release
+	if _, said, err := earlier.run("", "status"); err == nil || !strings.Contains(said, "upgrade") {
+		t.Errorf("the earlier release does not refuse the upgraded folder: %v: %s", err, said)
+	}
 
 	// The servers, while a deposit waits in them, and the locked device. The new side removes a device of the old.
 	set(phone, "phone", "before its removal")
@@ -70,8 +90,11 @@ func TestFromTheFourthReleaseOneAtATime(t *testing.T) {
 	v.ok(phone.carry(desk))
 	set(desk, "desk", "beside the removal")
 	rounds(laptop, desk, nas)
+	v.ok(desk.carry(laptop))
 	expect(laptop, "thief")
-	expect(desk, "thief")
+	if desk.peer("phone").State != "removed" {
+		t.Error("the earlier release has not heard of the removal")
+	}
 	if nas.status().Held == 0 {
 		t.Error("the locked device does not warn of the held edit")
 	}
