@@ -41,9 +41,10 @@ linters:
         safety:
           files:
             - "!$test"
-            - "**/internal/{replica,legacy,history,membership,records,format,crypt,kv}/*.go"
+            - "**/internal/{replica,agreement,legacy,history,membership,records,format,crypt,kv}/*.go"
           list-mode: lax
           allow:
+            - keystead.example/keystead/internal/agreement
             - keystead.example/keystead/internal/crypt
             - keystead.example/keystead/internal/format
             - keystead.example/keystead/internal/history
@@ -118,7 +119,7 @@ linters:
       - linters: [errcheck]
         source: '^\s*defer .*\.Close\(\)'
       - linters: [forbidigo]
-        path-except: ^internal/(replica|legacy|history|membership|records|format|kv)/
+        path-except: ^internal/(replica|agreement|legacy|history|membership|records|format|kv)/
       - linters: [forbidigo]
         path: _test\.go$
       # Test fixtures use loose file modes and weak parameters on purpose.

@@ -85,6 +85,7 @@ func (r *Replica) auditDisk() error {
 			return err
 		}
 	}
+	r.put(kv.Meta, confirmedKey, nil) // It could list removals that are yet to come.
 	return r.auditCheckpoints(roster)
 }
 
@@ -94,7 +95,7 @@ func (r *Replica) auditCheckpoints(roster *membership.Roster) error {
 	var proved []history.Spine
 	for _, k := range r.checkpoints {
 		proved = append(proved, k.Spine)
-		k.Spine, k.Age = nil, 0
+		k.Spine, k.Age, k.Agreed = nil, 0, false
 	}
 	for i, k := range r.checkpoints {
 		if proved[i] == nil && !k.Base {

@@ -45,7 +45,8 @@ func (r *Replica) beforeUnpairing(roster *membership.Roster) *membership.Roster 
 	return nil
 }
 
-// kept returns the tips up to which every bound of an unpaired device allows its edits. Of version 1, ask oldKept.
+// kept returns the tips up to which every bound of an unpaired device allows its edits, or an agreed checkpoint has them.
+// Of version 1, ask oldKept.
 func (r *Replica) kept(m *membership.Member) (tips []format.Ref) {
 	for i, b := range m.Bounds {
 		if i == 0 {
@@ -54,7 +55,7 @@ func (r *Replica) kept(m *membership.Member) (tips []format.Ref) {
 			tips = r.graph.Meet(m.ID, tips, b.Tips)
 		}
 	}
-	return slices.Clip(tips)
+	return slices.Clip(r.withAgreed(m.ID, tips))
 }
 
 // applier returns the test of whether an edit applies, or else is held. It is valid until the graph changes.

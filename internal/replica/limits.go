@@ -48,6 +48,6 @@ const (
 	// checkpointEvery is the least number of edits between checkpoints. A vault with
 	// more records than this waits for as many edits as it has records.
 	checkpointEvery = 1000
-	// checkpointGrace is how long history is kept for a peer that has not confirmed.
+	// checkpointGrace is how long a new checkpoint waits for what an absent peer has said that it holds.
 	checkpointGrace = 7 * day
 )

@@ -68,14 +68,6 @@ type state struct {
 	// ChainEnd is the last admission of the latest page of a stranger's chain.
 	ChainEnd *format.Hash `cbor:"71,keyasint,omitempty"`
 	Twin     twinState    `cbor:"72,keyasint,omitzero"`
-	// PeerUnpaired is the store's age when another device last unpaired a peer. Unpairer is that device, or zero
-	// if there were several or the peer lacked an edit.
-	PeerUnpaired *int64          `cbor:"80,keyasint,omitempty"`
-	Unpairer     format.DeviceID `cbor:"85,keyasint,omitzero"`
-	// RemovedPeers are the peers that were removed in that week, and not just suspended.
-	RemovedPeers []format.DeviceID `cbor:"187,keyasint,omitempty"`
-	// UnpairedAt is the position up to which that peer had every edit, unless Unpairer is zero.
-	UnpairedAt uint64 `cbor:"87,keyasint,omitempty"`
 	// Rejudged is false in a store of an earlier release, until it has signed for what that applied.
 	Rejudged bool `cbor:"86,keyasint,omitempty"`
 	// TurnedAway says that the store has removals which are set aside.
@@ -92,7 +84,7 @@ type state struct {
 	FormerLeases map[format.DeviceID]uint64 `cbor:"231,keyasint,omitempty"`
 	// Undeposited is a counter from which no statement has gone into a mailbox's slot. Zero stands for the one after Lease.
 	Undeposited uint64 `cbor:"241,keyasint,omitempty"`
-	// Layout is stateLayout. Earlier layouts also used the keys 7, 12, 16 and 19 to 22.
+	// Layout is stateLayout. Earlier layouts also used the keys 7, 12, 16, 19 to 22, 80, 85, 87 and 187.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }
 

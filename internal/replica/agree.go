@@ -1,0 +1,145 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"keystead.example/keystead/internal/agreement"
+	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/membership"
+)
+
+// Package agreement decides what may be erased. This file gives it the facts and stores its ledger, and sees to it that
+// no later cut reaches under a checkpoint that was agreed.
+
+var confirmedKey = []byte("confirmed removals")
+
+func (r *Replica) membershipFacts() agreement.Facts {
+	return agreement.Facts{Roster: r.roster, Self: r.id, Arrival: func(a *format.Revision) uint64 { return r.acts[a.Hash].pos }}
+}
+
+// ledger reads the confirmed removals when they are first needed.
+func (r *Replica) ledger() *agreement.Ledger {
+	if r.confirmed != nil {
+		return r.confirmed
+	}
+	var entries []format.Hash
+	if data := r.optional(confirmedKey); data == nil {
+		entries = agreement.Settled(r.membershipFacts(), r.erasedUnagreed)
+	} else if format.DecodeStored(data, &entries) != nil {
+		r.fail(kv.ErrDamaged)
+	}
+	r.confirmed = new(agreement.Ledger)
+	r.confirmed.Confirm(entries...)
+	return r.confirmed
+}
+
+// erasedUnagreed reports whether an earlier release has erased to a checkpoint that stands for an act.
+func (r *Replica) erasedUnagreed(a *format.Revision) bool {
+	return slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
+		// A thief can sign again under an old number, but cannot make that arrive earlier.
+		under := a.Version < format.Version || a.Seq <= history.TopOf(k.Parents, a.Author)
+		return (k.Erased || k.Judged) && !k.Agreed && under && r.acts[a.Hash].pos < k.pos
+	})
+}
+
+// confirm enters some removals in the ledger, and stores it.
+func (r *Replica) confirm(removals ...format.Hash) {
+	r.ledger().Confirm(removals...)
+	r.put(kv.Meta, confirmedKey, format.Encode(append([]format.Hash{}, r.ledger().Entries()...)))
+}
+
+// confirmIntroduced follows a short welcome, which names the devices that were paired and leaves out the removals.
+func (r *Replica) confirmIntroduced(heeded []*membership.Member) {
+	wasIn := func(m *membership.Member) bool {
+		return slices.ContainsFunc(heeded, func(h *membership.Member) bool { return h.ID == m.ID })
+	}
+	var removals []format.Hash
+	for _, u := range r.ledger().Unconfirmed(r.membershipFacts()) {
+		if !slices.ContainsFunc(u.Out, wasIn) {
+			removals = append(removals, u.Act.Hash)
+		}
+	}
+	r.confirm(removals...)
+}
+
+// Unconfirmed returns the removals that the owner has to confirm here before this device erases anything.
+func (r *Replica) Unconfirmed() []agreement.Removal {
+	if r.state.Joining != nil || !r.Self().Paired() {
+		return nil
+	}
+	return r.ledger().Unconfirmed(r.membershipFacts())
+}
+
+// ConfirmRemoval notes that the owner vouches for a removal. That is never sent, and needs no key.
+func (r *Replica) ConfirmRemoval(removal format.Hash) error {
+	if a := r.acts[removal]; a == nil || a.Kind != format.Remove {
+		return fmt.Errorf("removal: %w", ErrNotFound)
+	}
+	r.confirm(removal)
+	r.chores, r.out.StatusChanged = true, true
+	return r.err
+}
+
+// ErasingWait says which devices and removals hold up erasing.
+func (r *Replica) ErasingWait() agreement.Wait {
+	r.review()
+	return r.erasingPlan().Wait
+}
+
+func (r *Replica) erasingPlan() agreement.Plan {
+	if r.state.Joining != nil || !r.Self().Paired() {
+		return agreement.Plan{}
+	}
+	var waiting []agreement.Checkpoint
+	for _, k := range r.usable {
+		if !k.Erased {
+			waiting = append(waiting, agreement.Checkpoint{ID: k.Hash, Stored: k.stored, Silent: r.silentOn(k)})
+		}
+	}
+	if waiting == nil {
+		return agreement.Plan{}
+	}
+	return agreement.Decide(waiting, r.Unconfirmed())
+}
+
+// silentOn lists the peers that have not stated that they use a checkpoint, or a later one.
+func (r *Replica) silentOn(k *checkpoint) (silent []format.DeviceID) {
+	for _, p := range r.peers {
+		if !r.uses(p, k) {
+			silent = append(silent, p.ID)
+		}
+	}
+	return silent
+}
+
+// agreed reports whether this device has erased to a checkpoint by agreement. It is then never judged again: the device
+// goes on using it, and answers a removal that would cut it with a keep.
+func (k *checkpoint) agreed() bool { return k.Agreed && k.Verdict != refuted }
+
+// withAgreed adds to some tips of an unpaired device's what the agreed checkpoints have of it. The keep will say the
+// same, but a restored device cannot sign that until it has been refilled.
+func (r *Replica) withAgreed(id format.DeviceID, tips []format.Ref) []format.Ref {
+	for _, k := range r.checkpointsThat((*checkpoint).agreed) {
+		under := k.applied(id)
+		if k.Author == id {
+			under = append(slices.Clip(under), k.Ref())
+		}
+		if r.contentBetween(id, tips, under) {
+			tips = slices.Concat(tips, under)
+		}
+	}
+	return tips
+}
+
+// oldAgreed returns what those checkpoints have of an unpaired member's edits of version 1, and its bounds do not.
+func (r *Replica) oldAgreed(m *membership.Member) (tips []format.Ref) {
+	for _, k := range r.checkpointsThat((*checkpoint).agreed) {
+		if s := r.lineage().summaries[k.Hash]; s != nil {
+			tips = append(tips, slices.DeleteFunc(history.Of(s.Applied(m.ID), m.ID), r.oldAllowed(m.Bounds))...)
+		}
+	}
+	return tips
+}
