@@ -186,6 +186,9 @@ type Recovery struct {
 	// Of two recoveries that have not seen each other the later time wins, so by default that is an ErrClock,
 	// unless KeepOthers. Set it if the owner says that the clock is right: see journal/bugs/W5-slow-clock-voids-the-later-recovery.md.
 	TrustClock bool
+	// Signer, if set, is the ID of the device that must have signed the backup, as for BackupOrigin.CheckSigner.
+	// Set it if the owner has noted that ID: a thief can imitate all else that a backup says of its origin.
+	Signer string
 	// CheckBackup, if set, is told where a backup came from before anything is made of it. An error ends the recovery.
 	CheckBackup func(BackupOrigin) error
 }
@@ -197,6 +200,9 @@ func Recover(ctx context.Context, o Options, r Recovery, backup io.Reader) (*Vau
 	return start(ctx, o, backup != nil, func(v *Vault) error {
 		if backup != nil && v.folder.HasVault() {
 			return errVaultExists
+		}
+		if r.Signer != "" && backup == nil {
+			return fmt.Errorf("a signer without a backup: %w", ErrInvalid)
 		}
 		paper, err := paperDevice(r.PaperKey)
 		if err != nil {
@@ -237,6 +243,9 @@ func Recover(ctx context.Context, o Options, r Recovery, backup io.Reader) (*Vau
 				return nil, err
 			}
 			origin, err := originOf(c)
+			if err == nil && r.Signer != "" {
+				err = origin.CheckSigner(r.Signer)
+			}
 			if err == nil && r.CheckBackup != nil {
 				err = r.CheckBackup(origin)
 			}

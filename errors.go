@@ -50,6 +50,8 @@ var (
 
 	// ErrClock refuses a recovery on a device whose clock is behind the date of the copy. See Recovery.TrustClock.
 	ErrClock = replica.ErrClock
+	// ErrSigner refuses a backup that the device in Recovery.Signer did not sign.
+	ErrSigner = errors.New("another device signed this backup")
 
 	// ErrListOrder refuses a server list that is older than the vault's, or is not from its publisher.
 	// ReplaceServers adopts such a list.

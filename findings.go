@@ -28,6 +28,9 @@ type Finding struct {
 	// Remedy is Next for a program.
 	Remedy Remedy `json:"remedy"`
 
+	// Dated is when a pairing or removal was made, by its signer's clock, which a thief can set.
+	// First and Last are when this device noticed the finding.
+	Dated        time.Time `json:"dated,omitzero"`
 	First        time.Time `json:"first"`
 	Last         time.Time `json:"last"`
 	Count        int       `json:"count"`
@@ -94,6 +97,9 @@ func (v *Vault) describe(f replica.Finding) Finding {
 		names[1] = fmt.Sprint(handedOver(v.core, f.Devices[0]))
 	}
 	out.What, out.Safe, out.Next = wording(f, names[0], names[1])
+	if f.Kind == replica.Membership && len(f.Devices) == 2 {
+		describeChange(&out, f, v.core.Roster())
+	}
 	return out
 }
 

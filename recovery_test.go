@@ -2,15 +2,13 @@ package keystead_test
 
 import (
 	"bytes"
-	"fmt"
+	"io"
 	"os"
-	"reflect"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 )
 
 // shiftClock reopens a device with a clock that is ahead by what is stored in the result.
@@ -82,20 +80,31 @@ func TestAThiefWithTheFirstDeviceCannotImitateTheOwnersBackup(t *testing.T) {
 	laptop, stolen := w.create("laptop"), w.blank()
 	w.ok(laptop.Close())
 	w.ok(os.CopyFS(stolen.options.Dir, os.DirFS(laptop.options.Dir)))
-	var origins []keystead.BackupOrigin
-	for _, first := range []*device{laptop, stolen} {
+	var backups [2]bytes.Buffer
+	var ids []string
+	for i, first := range []*device{laptop, stolen} {
 		w.openLocked(first)
 		w.ok(first.Unlock(passphrase))
 		first.Connect()
 		tablet := w.pair(first, w.blank(), "tablet")
 		w.ok(first.Close())
 		w.ok(tablet.RemoveDevice("laptop"))
-		origins = append(origins, w.originOf(tablet))
+		w.ok(tablet.Backup(&backups[i]))
+		for _, d := range w.status(tablet).Devices {
+			if d.Self {
+				ids = append(ids, d.ID)
+			}
+		}
 		w.ok(tablet.Close())
 	}
-	var wrong error
-	if reflect.DeepEqual(origins[0], origins[1]) {
-		wrong = fmt.Errorf("both backups are introduced as %+v", origins[0])
+	fresh := w.blank()
+	attempt := func(signer string, backup io.Reader) (err error) {
+		r := keystead.Recovery{PaperKey: w.paper, Name: "new", Passphrase: passphrase, Signer: signer}
+		fresh.Vault, err = keystead.Recover(w.context(fresh), fresh.options, r, backup)
+		return err
 	}
-	knownbug.Shows(t, "S2-a-thief-imitates-the-backup-of-his-own-line", wrong)
+	w.is(attempt(ids[0], &backups[1]), keystead.ErrSigner)
+	w.is(attempt(ids[0][:11], bytes.NewReader(backups[0].Bytes())), keystead.ErrInvalid)
+	w.is(keystead.BackupOrigin{}.CheckSigner(ids[0]), keystead.ErrSigner) // not signed
+	w.ok(attempt(ids[0][:24], &backups[0]))
 }

@@ -78,6 +78,8 @@ type Device struct {
 	// AddedBy and RemovedBy name the signers of those changes.
 	AddedBy   string `json:"added_by"`
 	RemovedBy string `json:"removed_by"`
+	// Renewed says that these are the old keys of a device that has new ones, and that nobody else has removed it.
+	Renewed bool `json:"renewed,omitempty"`
 	// Pending names the paired devices that have not yet confirmed this device's removal.
 	Pending []string `json:"pending"`
 	// LastHeard is the latest moment, by this device's clock, at or after which the
@@ -108,7 +110,7 @@ type Device struct {
 	ClockSkew time.Duration `json:"clock_skew_ns"`
 }
 
-// PathInfo is the state of one connection that the device wants.
+// PathInfo is the state of one connection that the device wants. After a removal, which moves the vault to a new place on each server, it wants several to one.
 type PathInfo struct {
 	Role string `json:"role"` // "relay", "mailbox" or "direct"
 	Addr string `json:"addr"`
@@ -181,6 +183,7 @@ func (v *Vault) device(s replica.DeviceStatus) Device {
 	v.describePush(&d, s.ID)
 	if s.Removals != nil {
 		d.RemovedBy = v.deviceName(s.Removals[0].Author)
+		d.Renewed = onlyRenewed(v.core.Roster(), s.Member)
 	}
 	if s.Pending != nil {
 		d.Pending = mapped(s.Pending, v.deviceName)

@@ -225,7 +225,7 @@ func (a *app) joinCmd() *cobra.Command {
 				waiting()
 				last = step
 				if step.Check != "" {
-					showCheck.Do(func() { p.say("check code %s: the inviting device must show the same", step.Check) })
+					showCheck.Do(func() { a.say("check code %s: the inviting device must show the same", step.Check) })
 					p.set(cmp.Or(when(step.Missing > 0, count(step.Missing, "piece")+" to come"), "waiting for the inviting device"))
 				}
 			})

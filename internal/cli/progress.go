@@ -5,7 +5,6 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -16,14 +15,41 @@ const (
 	progressInLog      = 5 * time.Second
 )
 
-// progress reports on work that turns out to be long. Quick work prints nothing.
+// screen is the last line of standard error, which progress shares with questions and messages.
+var screen struct {
+	sync.Mutex
+	width   int // of the progress line that is there now
+	holders int // questions that wait for an answer, and messages being written
+}
+
+// eraseProgress clears the line. The caller holds screen.
+func eraseProgress() {
+	if screen.width > 0 {
+		fmt.Fprint(os.Stderr, "\r", strings.Repeat(" ", screen.width), "\r")
+		screen.width = 0
+	}
+}
+
+// holdScreen clears any progress line, and keeps it away until release is called.
+// Whatever writes to standard error while work may be running goes through it.
+func holdScreen() (release func()) {
+	screen.Lock()
+	defer screen.Unlock()
+	eraseProgress()
+	screen.holders++
+	return func() {
+		screen.Lock()
+		defer screen.Unlock()
+		screen.holders--
+	}
+}
+
+// progress reports on work that turns out to be long. Quick work prints nothing. screen guards it.
 type progress struct {
-	mu      sync.Mutex
 	timer   *time.Timer
 	stopped bool
 	detail  string
 	bytes   int64
-	width   int // of the line now on the terminal
 }
 
 func startProgress(label string) *progress {
@@ -32,21 +58,21 @@ func startProgress(label string) *progress {
 	if terminal {
 		pause = progressOnTerminal
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	screen.Lock()
+	defer screen.Unlock()
 	p.timer = time.AfterFunc(pause, func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
+		screen.Lock()
+		defer screen.Unlock()
 		if p.stopped {
 			return
 		}
 		p.timer.Reset(pause)
 		switch text := safe(label + ": " + phrases(p.detail, span(time.Since(start)))); {
-		case prompting.Load():
+		case screen.holders > 0:
 			start = time.Now()
 		case terminal:
-			p.erase()
-			p.width, _ = fmt.Fprint(os.Stderr, text)
+			eraseProgress()
+			screen.width, _ = fmt.Fprint(os.Stderr, text)
 		default:
 			fmt.Fprintln(os.Stderr, text)
 		}
@@ -54,43 +80,30 @@ func startProgress(label string) *progress {
 	return p
 }
 
-// prompting keeps progress from writing over a prompt that the work has raised.
-var prompting atomic.Bool
-
-// erase clears the line. The caller holds mu.
-func (p *progress) erase() {
-	if p.width > 0 {
-		fmt.Fprint(os.Stderr, "\r", strings.Repeat(" ", p.width), "\r")
-		p.width = 0
-	}
-}
-
 func (p *progress) stop() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	screen.Lock()
+	defer screen.Unlock()
 	p.stopped = true
 	p.timer.Stop()
-	p.erase()
+	eraseProgress()
 }
 
 // say prints a line that stays.
 func (p *progress) say(format string, args ...any) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.erase()
+	defer holdScreen()()
 	writeLine(os.Stderr, format, args...)
 }
 
 func (p *progress) set(detail string) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	screen.Lock()
+	defer screen.Unlock()
 	p.detail = detail
 }
 
 // Write counts the bytes of a stream.
 func (p *progress) Write(b []byte) (int, error) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	screen.Lock()
+	defer screen.Unlock()
 	p.bytes += int64(len(b))
 	p.detail = fmt.Sprintf("%.1f MB", float64(p.bytes)/1e6)
 	return len(b), nil

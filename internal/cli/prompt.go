@@ -42,6 +42,7 @@ func interruptible[T any](a *app, read func() (T, error)) (T, error) {
 
 // readHidden prompts on a terminal with echo off.
 func (a *app) readHidden(tty *os.File, prompt string) ([]byte, error) {
+	defer holdScreen()()
 	defer a.takeTurn()()
 	return a.promptHidden(tty, prompt)
 }
@@ -56,8 +57,6 @@ func (a *app) promptHidden(tty *os.File, prompt string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	prompting.Store(true)
-	defer prompting.Store(false)
 	defer fmt.Fprintln(os.Stderr)
 	defer term.Restore(fd, state) //nolint:errcheck // nothing more can be done
 	defer hideTyping(tty, func() { fmt.Fprint(os.Stderr, safe(prompt)+": ") })()
@@ -66,6 +65,7 @@ func (a *app) promptHidden(tty *os.File, prompt string) ([]byte, error) {
 
 // readHiddenTwice is readHidden for a secret that is being chosen.
 func (a *app) readHiddenTwice(tty *os.File, prompt string) ([]byte, error) {
+	defer holdScreen()()
 	defer a.takeTurn()()
 	first, err := a.promptHidden(tty, prompt)
 	if err != nil {
@@ -157,6 +157,7 @@ func (a *app) readLine() (string, error) {
 
 // readAnswer prompts for a line that is no secret.
 func (a *app) readAnswer(prompt string) (string, error) {
+	defer holdScreen()()
 	if isTerminal(os.Stdin) {
 		defer a.takeTurn()()
 	}

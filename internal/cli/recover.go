@@ -15,6 +15,9 @@ import (
 	"keystead.example/keystead/internal/daemon"
 )
 
+// signerDigits is how much of a device's ID the owner notes: too much for a thief to find keys that share it.
+const signerDigits = 24
+
 func (a *app) backupCmd() *cobra.Command {
 	var out output
 	cmd := a.command("backup [FILE]", "Write the whole vault to a file that only the paper key opens", 0, 1, func(args []string) error {
@@ -32,6 +35,11 @@ func (a *app) backupCmd() *cobra.Command {
 			return fmt.Errorf("back up: %w", err)
 		}
 		a.say("backed up; with the paper key, `keystead recover --backup FILE` restores the vault from it")
+		for _, d := range status.Devices {
+			if d.Self && !status.Joining { // Until a new pairing is complete, the folder's earlier keys sign.
+				a.say("Write this beside the paper key, unless it is there already, so that `recover` can refuse a thief's backup: --signer %.*s", signerDigits, d.ID)
+			}
+		}
 		return nil
 	})
 	out.register(cmd)
@@ -41,13 +49,21 @@ func (a *app) backupCmd() *cobra.Command {
 func (a *app) recoverCmd() *cobra.Command {
 	var (
 		device          newDevice
-		backup          string
+		backup, signer  string
 		keepOthers, yes bool
 		trustClock      bool
 	)
 	cmd := a.command("recover", "Take the vault back with the paper key", 0, 0, func([]string) error {
 		if backup == "-" {
 			return usagef("--backup needs a file, since stdin carries the paper key")
+		}
+		if a.flags.Changed("signer") {
+			if backup == "" {
+				return usagef("--signer needs --backup")
+			}
+			if err := (keystead.BackupOrigin{}).CheckSigner(signer); errors.Is(err, keystead.ErrInvalid) {
+				return usagef("--signer: %w", err)
+			}
 		}
 		cfg, setup, err := device.prepare(a)
 		if err != nil {
@@ -57,10 +73,9 @@ func (a *app) recoverCmd() *cobra.Command {
 		if err := a.confirm(yes || !asks, "This removes every other device (--keep-others would not). Go on?"); err != nil {
 			return err
 		}
-		r := keystead.Recovery{Name: setup.Name, KeepOthers: keepOthers, TrustClock: trustClock}
+		r := keystead.Recovery{Name: setup.Name, KeepOthers: keepOthers, TrustClock: trustClock, Signer: signer}
 		r.CheckBackup = func(origin keystead.BackupOrigin) error {
-			a.sayOrigin(origin)
-			return a.confirm(yes || !isTerminal(os.Stdin), "Is that the backup that you expect?")
+			return a.checkOrigin(origin, signer == "" && !yes && isTerminal(os.Stdin))
 		}
 		if r.PaperKey, err = a.readPaperKey(); err != nil {
 			return err
@@ -99,6 +114,7 @@ removed; or, with --backup, on an empty folder. The device gets a new identity
 and a new passphrase.`
 	device.register(a, cmd, false)
 	cmd.Flags().StringVar(&backup, "backup", "", "start from this `file` written by keystead backup")
+	cmd.Flags().StringVar(&signer, "signer", "", "refuse the backup unless the device with this `ID` signed it; keystead backup prints it")
 	cmd.Flags().BoolVar(&keepOthers, "keep-others", false, "leave the other devices paired, as after a forgotten passphrase")
 	cmd.Flags().BoolVar(&trustClock, "trust-clock", false, "go on although this clock is behind the date of the backup or the folder")
 	yesFlag(cmd, &yes)
@@ -112,14 +128,34 @@ func hintPaperKey(err error) error {
 	return err
 }
 
-func (a *app) sayOrigin(o keystead.BackupOrigin) {
+// checkOrigin says where a backup came from and, if it asks, has the owner vouch for it.
+// The signer's ID is then not shown, so that it comes from his note and not from the screen.
+func (a *app) checkOrigin(o keystead.BackupOrigin, asks bool) error {
+	const question = "Is that the backup that you expect?"
 	if !o.Signed {
 		a.warn("this backup is not signed: it is from an earlier release, or a device that you removed has replaced it")
-		return
+		return a.confirm(!asks, question)
 	}
-	a.say("This backup was signed by %q (%.12s, added by %q) on %s.", o.Device, o.DeviceID, o.AddedBy, o.Time.Local().Format("2006-01-02 15:04"))
+	id := when(!asks, o.DeviceID[:signerDigits])
+	a.say("This backup was signed by %q (%s) on %s.", o.Device, phrases(id, fmt.Sprintf("added by %q", o.AddedBy)), o.Time.Local().Format("2006-01-02 15:04"))
 	a.say("That device descends, by pairings and new keys, from these, the earliest first: %q. Stop if one was stolen before it paired the next.", o.Line)
-	a.say("Devices that this backup shows as removed: %q. Stop if you did not remove one, or a stolen one is missing.", o.Removed)
+	if len(o.Removed) == 0 {
+		a.say("This backup shows no device as removed. Stop if you had removed a stolen one before that date.")
+	} else {
+		a.say("Devices that this backup shows as removed: %q. Stop if you did not remove one, or a stolen one is missing.", o.Removed)
+	}
+	if !asks {
+		return nil
+	}
+	a.say("A thief can imitate all of that, but not the signer's ID, which you may have written beside the paper key.")
+	answer, err := a.readAnswer("Type that ID. If you have none: " + question + " [y/N]")
+	switch {
+	case err != nil || agrees(answer):
+		return err
+	case len(answer) <= len("no"):
+		return withHint(errDeclined, "type the signer's ID, or y to go on without it")
+	}
+	return o.CheckSigner(answer)
 }
 
 // readPaperKey takes the words from a prompt, or from stdin on any number of lines.

@@ -86,7 +86,7 @@ func (a *app) printStatus(s keystead.Status) {
 	a.printDevices(s)
 	if len(s.Paths) > 0 {
 		a.line("")
-		writeTable(&a.out, s.Paths, func(p keystead.PathInfo) []string {
+		writeTable(&a.out, byAddress(s.Paths), func(p keystead.PathInfo) []string {
 			return []string{p.Role, p.Addr, phrases(cmp.Or(when(p.Up && p.Standby, "standby"), when(p.Up, "up"), "down"), p.Error)}
 		})
 	}
@@ -94,6 +94,19 @@ func (a *app) printStatus(s keystead.Status) {
 		a.line("")
 		writeFinding(&a.out, f)
 	}
+}
+
+// byAddress sums up the connections to each server, which are listed together.
+func byAddress(paths []keystead.PathInfo) (all []keystead.PathInfo) {
+	for _, p := range paths {
+		if n := len(all); n > 0 && all[n-1].Role == p.Role && all[n-1].Addr == p.Addr {
+			other := all[n-1]
+			p.Up, p.Standby, p.Error = p.Up || other.Up, p.Standby && other.Standby, cmp.Or(other.Error, p.Error)
+			all = all[:n-1]
+		}
+		all = append(all, p)
+	}
+	return all
 }
 
 // recentMembership is how long status repeats a change of membership, whose one
@@ -108,8 +121,14 @@ func (a *app) printMembership() error {
 	if len(findings) > 0 {
 		a.line("")
 	}
-	writeTable(&a.out, findings, func(f keystead.Finding) []string { return []string{stamp(f.Last), f.What} })
+	writeTable(&a.out, findings, membershipRow)
 	return err
+}
+
+// membershipRow begins with the time by this device's own clock, since a thief can give his act any date.
+func membershipRow(f keystead.Finding) []string {
+	late := !f.Dated.IsZero() && f.Last.Sub(f.Dated).Abs() >= 10*time.Second
+	return []string{stamp(f.Last), "heard: " + f.What + when(late, " Its signer dated it "+stamp(f.Dated)+".")}
 }
 
 // printChores lists what is waiting for the owner or for a peer.
@@ -171,7 +190,7 @@ func describeDevice(d keystead.Device) string {
 	self := when(d.Self, "this device")
 	switch {
 	case d.State == keystead.Removed:
-		return phrases(self, "removed by "+d.RemovedBy,
+		return phrases(self, cmp.Or(when(d.Renewed, "old keys, now replaced"), "removed by "+d.RemovedBy),
 			when(len(d.Pending) > 0, "pending: not yet confirmed by "+strings.Join(d.Pending, ", ")))
 	case d.State == keystead.Suspended:
 		return phrases(self, "suspended until another device runs `keystead devices approve`")

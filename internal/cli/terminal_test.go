@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/creack/pty"
 	"golang.org/x/sys/unix"
@@ -144,4 +145,35 @@ func TestTerminalRefusesAValueThatItCut(t *testing.T) {
 	term.secret("Once more", long)
 	term.exits(1)
 	term.expect("stdin")
+}
+
+// The owner reads three lines before he answers, while the backup still counts as being read.
+func TestTerminalKeepsAQuestionOnTheScreenAndChecksTheSigner(t *testing.T) {
+	t.Parallel()
+	home := t.TempDir()
+	const prepare = "export KEYSTEAD_PASSPHRASE_FILE=p; "
+	term := startTerminal(t, home, prepare+"echo horse >p; keystead init --name a >paper && keystead backup file")
+	term.exits(0)
+	term.expect("--signer ")
+	_, signer, _ := strings.Cut(term.text(), "--signer ")
+	signer = signer[:24]
+	paper, err := os.ReadFile(filepath.Join(home, "paper"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for answer, code := range map[string]int{strings.Repeat("0", 24): 1, "": 1, "y": 0, strings.ToUpper(signer[:8]) + " " + signer[8:]: 0} {
+		term := startTerminal(t, home, prepare+"exec keystead recover --backup file --keep-others --name b --dir "+t.TempDir())
+		term.secret("Paper key", string(paper))
+		term.expect("[y/N]")
+		if answer == "y" {
+			time.Sleep(1200 * time.Millisecond) // two reports of progress
+		}
+		if !strings.HasSuffix(term.text(), "[y/N] ") || strings.Contains(term.text(), signer[:12]) {
+			t.Errorf("the question is not last on the screen, or its answer is there:\n%q", term.text())
+		}
+		if _, err := term.pty.WriteString(answer + "\n"); err != nil {
+			t.Fatal(err)
+		}
+		term.exits(code)
+	}
 }

@@ -46,7 +46,10 @@ func writeLine(w io.Writer, format string, args ...any) {
 func (a *app) line(format string, args ...any) { writeLine(&a.out, format, args...) }
 
 // say tells the person at the keyboard something, at once.
-func (a *app) say(format string, args ...any) { writeLine(os.Stderr, format, args...) }
+func (a *app) say(format string, args ...any) {
+	defer holdScreen()()
+	writeLine(os.Stderr, format, args...)
+}
 
 func (a *app) warn(format string, args ...any) { a.say("warning: "+format, args...) }
 

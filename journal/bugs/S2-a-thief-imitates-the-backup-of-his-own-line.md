@@ -1,6 +1,6 @@
 # A thief can imitate a backup that descends from the device he stole
 
-State: open
+State: fixed
 
 **Found by** a reading of the [fix for a thief's backup](S2-a-thiefs-backup-passes-for-the-owners.md).
 
@@ -9,7 +9,7 @@ State: open
 
 **Cause.** Every device that can follow the stolen one is its own work, in the thief's history as in the owner's.
 
-**Why no fix exists.** At the theft both sides hold the same keys and history. The owner's devices then use no secret that the thief cannot make an equal of, so he can run the same steps with keys of his own.
+**Why the file alone cannot decide.** At the theft both sides hold the same keys and history. The owner's devices then use no secret that the thief cannot make an equal of, so he can run the same steps with keys of his own.
 Swap who is called the owner, and the two files swap too. `recover` has only the file and the paper key, which is older than both, so it cannot prefer one. Something from outside the file must decide.
 
 | Way out | Why not |
@@ -17,6 +17,11 @@ Swap who is called the owner, and the two files swap too. `recover` has only the
 | Sign backups with the passphrase | a backup runs locked, from a timer, and a recovery must work when the passphrase is lost |
 | Have the paper key sign each removal | it would have to be at hand whenever a phone is lost; and the thief hands in a history from before, with no removal |
 | Ask the mailboxes | they keep seven days, and the thief writes there too |
-| The owner notes the signer's ID | this works today: `devices` shows it, and `recover` prints it. The guide says so |
+| The owner notes the signer's ID | **taken** |
 
-**Test.** `TestAThiefWithTheFirstDeviceCannotImitateTheOwnersBackup`, expected to fail, builds both files from one folder.
+**Fix.** `recover --signer ID` and `Recovery.Signer` refuse any other signer. A terminal asks for the ID, and does not show it first, or the owner would copy it from the screen.
+Every `backup` prints the ID, not only the first: the first may run from a timer, and new keys change the ID. It prints 24 digits, since a thief who knows the ID could search for keys that share the 12 of `devices` (2^48 tries).
+
+**Limit.** An owner who noted nothing is where he was. So is one whose signer is the stolen device.
+
+**Test.** `TestAThiefWithTheFirstDeviceCannotImitateTheOwnersBackup` builds both files from one folder; `backup_signer.txt`; `TestTerminalKeepsAQuestionOnTheScreenAndChecksTheSigner`.

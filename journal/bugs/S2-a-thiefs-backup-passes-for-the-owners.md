@@ -12,7 +12,7 @@ Only the ID and the date differ, and an owner who has lost every device knows ne
 **Fix.** `BackupOrigin` has the signer's whole line of names back to the first device, and the devices that the backup shows as removed. `recover` prints both. Every key of the thief's descends from the stolen device by signed admissions, so he cannot leave it out.
 
 **Not fixable.** If the stolen device was the first, the owner's line starts with it too. With ordinary commands the thief must still remove the true laptop to take its name, which shows. With a program of his own he can leave that
-out and rebuild the owner's whole history of names. Only the IDs then differ, and the paper key does not carry those. That is [open](S2-a-thief-imitates-the-backup-of-his-own-line.md).
+out and rebuild the owner's whole history of names. Only the IDs then differ, and the paper key does not carry those. That needed [the signer's ID](S2-a-thief-imitates-the-backup-of-his-own-line.md).
 
 **Test.** `TestARemovedDevicesBackupDoesNotPassForItsRemovers`.
 
