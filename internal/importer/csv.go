@@ -2,8 +2,6 @@ package importer
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"iter"
 	"regexp"
 	"slices"
@@ -13,12 +11,10 @@ import (
 	"unicode"
 )
 
-// headerRows is how far down the header is looked for.
-const headerRows = 20
-
 // table is a CSV file whose header has been found.
 type table struct {
 	scanner
+	start  scanner // just below the header
 	layout layout
 	header []string       // as written
 	column map[string]int // the first with each key
@@ -28,12 +24,19 @@ type table struct {
 	above  []int          // the lines above the header that hold text
 	// bareAmpersand is hasBareAmpersand for the whole file.
 	bareAmpersand func() bool
+	// folders has the values of the column "folder", once they are needed.
+	folders map[string]bool
 }
 
-// rows goes through the rows below the header without moving on, as far as they can be split.
-func (t *table) rows() iter.Seq[*row] {
+// rows goes through the rows that are still to be read without moving on, as far as they can be split.
+func (t *table) rows() iter.Seq[*row] { return t.rowsFrom(t.scanner) }
+
+// all is rows, from the header on.
+func (t *table) all() iter.Seq[*row] { return t.rowsFrom(t.start) }
+
+func (t *table) rowsFrom(start scanner) iter.Seq[*row] {
 	return func(yield func(*row) bool) {
-		for ahead := t.scanner; ahead.more(); {
+		for ahead := start; ahead.more(); {
 			cells, _, err := ahead.next()
 			if err != nil || t.isRecord(cells) && !yield(&row{table: t, cells: cells}) {
 				return
@@ -55,34 +58,6 @@ func fold(name string) string {
 	}, name)
 }
 
-// findTable tries each separator that spreadsheets write until a row is a known header.
-func findTable(text string) (*table, error) {
-	for _, comma := range []byte(",;\t|") {
-		t := &table{scanner: scanner{text: text, comma: comma, line: 1}}
-		t.bareAmpersand = sync.OnceValue(func() bool { return hasBareAmpersand(text) })
-		for n := 0; n < headerRows && t.more(); n++ {
-			cells, line, err := t.next()
-			if err != nil {
-				break
-			}
-			t.setHeader(cells)
-			if i := slices.IndexFunc(layouts, t.fits); i >= 0 {
-				t.layout = layouts[i]
-				t.spaced = !slices.ContainsFunc(cells[1:], func(c string) bool { return !strings.HasPrefix(c, " ") })
-				return t, nil
-			}
-			if !blank(cells) && !strings.HasPrefix(cells[0], "sep=") {
-				t.above = append(t.above, line)
-			}
-		}
-	}
-	if strings.HasPrefix(text, `"Account","Login Name"`) {
-		return nil, errors.New("KeePass's own CSV leaves out groups and custom fields; import the KDBX file itself")
-	}
-	return nil, fmt.Errorf("%w: no header row names known columns, such as title, url, username and password; "+
-		"if the program can export JSON or KDBX, try that", ErrUnknownFormat)
-}
-
 // setHeader does once whatever takes as long as the header is, which no row may repeat.
 func (t *table) setHeader(cells []string) {
 	t.header, t.column, t.width = cells, map[string]int{}, 0
@@ -93,25 +68,6 @@ func (t *table) setHeader(cells []string) {
 			t.width = max(t.width, i+1)
 		}
 	}
-}
-
-func (t *table) fits(l layout) bool {
-	if l.product == "" && t.above != nil { // too weak a sign, further down
-		return false
-	}
-	for need := range strings.SplitSeq(l.needs, ",") {
-		if _, ok := t.column[need]; !ok {
-			return false
-		}
-	}
-	if l.only != "" {
-		for name := range t.column {
-			if name != "" && !slices.Contains(strings.Split(l.needs+","+l.only, ","), name) {
-				return false
-			}
-		}
-	}
-	return l.confirm == nil || l.confirm(t)
 }
 
 func blank(cells []string) bool {
@@ -194,6 +150,14 @@ func (row *row) take(keys ...string) string {
 			row.cells[i] = ""
 			return cell
 		}
+	}
+	return ""
+}
+
+// peek returns a column's cell, and leaves it in the row.
+func (row *row) peek(key string) string {
+	if i, ok := row.column[key]; ok && i < len(row.cells) {
+		return row.cells[i]
 	}
 	return ""
 }

@@ -8,20 +8,26 @@ import (
 
 func TestLookalikesAreRefused(t *testing.T) {
 	for name, file := range map[string]string{
-		"items in folders":     `{"folders":[{"name":"a","items":[{"name":"b","password":"p"}]}],"items":[]}`,
-		"items of named types": `{"encrypted":false,"folders":[],"items":[{"type":"login","name":"a","password":"p"}]}`,
-		"flat numbered items":  `{"folders":[],"items":[{"type":1,"name":"a","password":"p"}]}`,
-		"accounts as logins":   `{"accounts":[{"label":"a","password":"p"}]}`,
-		"accounts of items":    `{"version":{"major":1},"accounts":[{"collections":[],"items":[{"title":"a","credentials":[]}]}]}`,
-		"a list of vaults":     `{"vaults":[{"name":"a","items":[]}]}`,
-		"vaults of flat items": `{"vaults":{"v":{"name":"a","items":[{"title":"b","password":"p"}]}}}`,
-		"vaults of entries":    `{"vaults":{"v":{"name":"a","entries":[{"title":"b"}]}}}`,
-		"encrypted":            `{"encrypted":true,"data":"AAAA"}`,
-		"a list":               "[\n\"title\",\"password\"\n]",
-		"XML that quotes":      `<database><!-- <KeePassFile> --><entry/></database>`,
-		"pairs, no header":     "shop,Username,ann,Password,p,Website,https://a.example\nmemo,text\n",
-		"pairs, no address":    "shop,Username,ann,Password,p\nwiki,Username,bo,Password,q\n",
-		"one row of pairs":     "shop,Username,ann,Password,p\n",
+		"items in folders":      `{"folders":[{"name":"a","items":[{"name":"b","password":"p"}]}],"items":[]}`,
+		"items of named types":  `{"encrypted":false,"folders":[],"items":[{"type":"login","name":"a","password":"p"}]}`,
+		"flat numbered items":   `{"folders":[],"items":[{"type":1,"name":"a","password":"p"}]}`,
+		"accounts as logins":    `{"accounts":[{"label":"a","password":"p"}]}`,
+		"accounts of items":     `{"version":{"major":1},"accounts":[{"collections":[],"items":[{"title":"a","credentials":[]}]}]}`,
+		"a list of vaults":      `{"vaults":[{"name":"a","items":[]}]}`,
+		"vaults of flat items":  `{"vaults":{"v":{"name":"a","items":[{"title":"b","password":"p"}]}}}`,
+		"vaults of entries":     `{"vaults":{"v":{"name":"a","entries":[{"title":"b"}]}}}`,
+		"encrypted":             `{"encrypted":true,"data":"AAAA"}`,
+		"a list":                "[\n\"title\",\"password\"\n]",
+		"XML that quotes":       `<database><!-- <KeePassFile> --><entry/></database>`,
+		"pairs, no header":      "shop,Username,ann,Password,p,Website,https://a.example\nmemo,text\n",
+		"pairs, no address":     "shop,Username,ann,Password,p\nwiki,Username,bo,Password,q\n",
+		"pairs, titled Login":   "Login,Username,ann,E-mail,,*Password,p,Website,https://a.example,\nshop,Username,bo,E-mail,,*Password,q,Website,,\n",
+		"pairs above a card":    "Password,Username,ann,*Password,p\nVisa,Number,4111,CVC,123\n",
+		"pairs of common words": "Name,Username,user,Password,password,PIN,7\nmemo,text\n",
+		"pairs of a product":    "home,SSID,ours,Passphrase,p\nwork,SSID,theirs,Passphrase,q\n",
+		"a row of common words": "town,router,username,password,https://a.example\ntown,shop,ann,p,https://b.example\n",
+		"such a row lower down": "town,shop,ann,p,\ntown,router,username,password,\ntown,wiki,bo,q,\n",
+		"one row of pairs":      "shop,Username,ann,Password,p\n",
 	} {
 		if got, err := Read([]byte(file), Options{}); !errors.Is(err, ErrUnknownFormat) {
 			t.Errorf("%s: %s", name, describe(got, err))
@@ -33,6 +39,20 @@ func TestUnknownCSVIsReadByItsNames(t *testing.T) {
 	got := mustRead(t, []byte("id,password,group,url,label,login\n1,password,a/b,u,shop,ann\n"), Options{})
 	if e := got.Entries[0]; e.Path != "a/b/shop" || e.Fields["username"] != "ann" || got.Format != "CSV" || len(got.Warnings) != 1 {
 		t.Errorf("got %s", describe(got, nil))
+	}
+}
+
+func TestUnknownCSVMayHaveATitleOrCommonValues(t *testing.T) {
+	for name, file := range map[string]string{
+		"a title":            "My passwords,,\n,,\ntitle,password,pin\nshop,p,7\n",
+		"a title and a date": "Export,2025-01-02\ntitle,login,password\nshop,ann,p\n",
+		"a folder's row":     "title,password,type\nshop,,folder\nshop,p,login\n",
+		"common values":      "title,user,password\nshop,ann,p\nrouter,user,password\n",
+	} {
+		got, err := Read([]byte(file), Options{})
+		if err != nil || got.Entries[0].Path != "shop" || got.Entries[0].Fields["password"] != "p" {
+			t.Errorf("%s: %s", name, describe(got, err))
+		}
 	}
 }
 

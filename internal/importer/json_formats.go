@@ -16,8 +16,8 @@ import (
 
 const ourJSON = "Keystead JSON"
 
-var errUnknownJSON = fmt.Errorf("%w: the JSON is not that of Bitwarden, 1Password, Proton Pass, Enpass, Dashlane or Keystead; "+
-	"if its program can export CSV, try that", ErrUnknownFormat)
+var errUnknownJSON = fmt.Errorf("%w: the JSON is not that of Bitwarden, 1Password, Proton Pass, Enpass, Dashlane, Keeper or Keystead; "+
+	"if its program can export CSV, try that, with a first row that names the columns", ErrUnknownFormat)
 
 // json reads a JSON export. Files is the archive that it came in, if any.
 func (r *reader) json(text []byte, files *archive) error {
@@ -60,6 +60,9 @@ func (r *reader) product(doc object, files *archive) error {
 	case isEnpass(doc):
 		r.Format = "Enpass JSON"
 		return r.enpass(doc)
+	case isKeeper(doc):
+		r.Format = "Keeper JSON"
+		return r.keeper(doc)
 	case isEncryptedBitwarden(doc):
 		r.Format = "Bitwarden password-protected JSON"
 		return r.bitwardenProtected(doc)

@@ -1,10 +1,5 @@
 package importer
 
-import (
-	"slices"
-	"strings"
-)
-
 // layout is the CSV of one product.
 type layout struct {
 	product  string
@@ -35,12 +30,15 @@ var layouts = []layout{
 	{product: "Dashlane", needs: "type,firstname,itemname", read: (*reader).dashlaneDetailsRow},
 	{product: "Dashlane", needs: "ssid,passphrase", read: (*reader).dashlaneDetailsRow},
 	{product: "Dashlane", needs: "title,note", only: "category", read: (*reader).dashlaneRow},
+	{product: "NordPass", needs: "name,password,cardholdername,cardnumber,folder", read: (*reader).nordPassRow},
+	{product: "RoboForm", needs: "name,url,login,pwd", ragged: true, read: (*reader).roboFormRow},
+	{product: "RoboForm", needs: "name,url,matchurl,login,password", ragged: true, read: (*reader).roboFormRow},
 	{product: "1Password", needs: "title,password,otpauth,archived", read: (*reader).plainRow},
 	{product: "Safari", needs: "title,url,username,password", only: "notes,otpauth", read: (*reader).plainRow},
 	{product: "Chrome", needs: "name,url,username,password", only: "note", optional: 1, read: (*reader).plainRow},
-	{needs: "password,username", confirm: (*table).hasHeader, read: (*reader).unknownRow},
-	{needs: "password,title", confirm: (*table).hasHeader, read: (*reader).unknownRow},
-	{needs: "password,url", confirm: (*table).hasHeader, read: (*reader).unknownRow},
+	{needs: "password,username", read: (*reader).unknownRow},
+	{needs: "password,title", read: (*reader).unknownRow},
+	{needs: "password,url", read: (*reader).unknownRow},
 }
 
 // commonNames gives our names for the labels, as fold spells them, that mean the same in any product.
@@ -51,36 +49,11 @@ var commonNames = map[string]string{
 	"totp": "totp", "otp": "totp", "twofasecret": "totp",
 }
 
-// hasHeader reports whether the first row names columns. Some products write no header, and
-// rows of a title and then pairs of label and value, which also hold the word "Password".
-func (t *table) hasHeader() bool {
-	for i, cell := range t.header {
-		name := fold(cell)
-		if known := commonNames[name] != "" || name == "title" || name == "name"; known && i%2 == 0 {
-			return true
-		}
-	}
-	if slices.ContainsFunc(t.header, func(cell string) bool { return strings.Contains(cell, "://") }) {
-		return false
-	}
-	rows := 0
-	for row := range t.rows() {
-		rows++
-		repeated := 0
-		for i, cell := range row.cells[:min(len(row.cells), len(t.header))] {
-			if cell != "" && cell == t.header[i] {
-				repeated++
-			}
-		}
-		if repeated > 1 { // one could be the password "password"
-			return false
-		}
-	}
-	return rows > 0
-}
-
 // unknownRow reads the CSV of a product that has no layout of its own.
 func (r *reader) unknownRow(it *item, row *row) {
+	if r.skipFolder(row) {
+		return
+	}
 	r.plainRow(it, row)
 	if it.folder == nil {
 		it.folder = splitFolder(row.take("group"), "/")
