@@ -108,6 +108,7 @@ func (a *app) attachmentCmd() *cobra.Command {
 		}
 		a.warnOfNewer(record)
 		a.warnOfConflicts(record, keystead.FieldFile+args[1])
+		out.plainText = true
 		return download(a, out, daemon.ReadAttachment, daemon.FileName{Path: args[0], Name: args[1]})
 	})
 	out.register(get)

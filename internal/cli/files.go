@@ -3,10 +3,8 @@ package cli
 import (
 	"bufio"
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -72,6 +70,8 @@ func (s stallable) Read(p []byte) (int, error) {
 type output struct {
 	name  string
 	force bool
+	// plainText says that the file has secrets that are not encrypted.
+	plainText bool
 }
 
 func (o *output) register(cmd *cobra.Command) {
@@ -108,7 +108,7 @@ func (o *output) choose(args []string) error {
 func (o *output) numbered(count int) ([]output, error) {
 	all, ext := []output{*o}, filepath.Ext(o.name)
 	for n := 2; n <= count; n++ {
-		next := output{fmt.Sprintf("%s.%d%s", strings.TrimSuffix(o.name, ext), n, ext), o.force}
+		next := output{fmt.Sprintf("%s.%d%s", strings.TrimSuffix(o.name, ext), n, ext), o.force, o.plainText}
 		if err := next.choose(nil); err != nil {
 			return nil, err
 		}
@@ -124,7 +124,7 @@ func (o *output) write(label string, fill func(io.Writer) error) error {
 	}
 	p := startProgress(label)
 	defer p.stop()
-	return writePrivate(o.name, o.force, func(w io.Writer) error { return fill(io.MultiWriter(w, p)) })
+	return o.writePrivate(func(w io.Writer) error { return fill(io.MultiWriter(w, p)) })
 }
 
 // download writes an operation's output stream to out.
@@ -160,32 +160,24 @@ func downloadSealed[In any](a *app, out output, op daemon.Op[In, daemon.None], i
 }
 
 // writePrivate makes a file that its owner alone can read, whole or not at all.
-func writePrivate(name string, replace bool, fill func(io.Writer) error) error {
-	place := renameIfFree
-	if replace {
-		place = wholefile.Rename
-	}
-	err := wholefile.Write(name, place, func(f *os.File) error {
+func (o *output) writePrivate(fill func(io.Writer) error) (err error) {
+	buffered := func(f *os.File) error {
 		w := bufio.NewWriter(f)
 		if err := fill(w); err != nil {
 			return err
 		}
 		return w.Flush()
-	})
+	}
+	switch {
+	case !o.force:
+		err = wholefile.Write(o.name, wholefile.RenameIfFree, buffered)
+	case o.plainText:
+		err = wholefile.ReplacePlainText(o.name, buffered)
+	default:
+		err = wholefile.Write(o.name, wholefile.Rename, buffered)
+	}
 	if err == nil {
-		_ = wholefile.SyncDir(filepath.Dir(name)) // not every file system can
+		_ = wholefile.SyncDir(filepath.Dir(o.name)) // not every file system can
 	}
 	return err
-}
-
-// renameIfFree gives a file a name that no other has. Memory sticks have no hard links, so there it looks
-// and then renames. Claiming the name first would leave an empty file after a crash.
-func renameIfFree(from, to string) error {
-	if os.Link(from, to) == nil {
-		return nil
-	}
-	if _, err := os.Lstat(to); !errors.Is(err, fs.ErrNotExist) {
-		return cmp.Or[error](err, &fs.PathError{Op: "create", Path: to, Err: fs.ErrExist})
-	}
-	return wholefile.Rename(from, to)
 }

@@ -88,7 +88,8 @@ func rewriteSettings(dir string, change func(saved map[string]string)) error {
 	if err := cmp.Or(trial.fill(saved), trial.check()); err != nil {
 		return usagef("%w", err)
 	}
-	return writePrivate(filepath.Join(dir, settingsName), true, func(w io.Writer) error {
+	file := output{name: filepath.Join(dir, settingsName), force: true}
+	return file.writePrivate(func(w io.Writer) error {
 		enc := json.NewEncoder(w)
 		enc.SetIndent("", "  ")
 		return enc.Encode(settingsFile{settingsVersion, saved})

@@ -120,7 +120,7 @@ func CreateKey(path string) error {
 	if err != nil {
 		return err
 	}
-	err = wholefile.Write(path, os.Link, func(f *os.File) error {
+	err = wholefile.Write(path, wholefile.RenameIfFree, func(f *os.File) error {
 		return pem.Encode(f, &pem.Block{Type: "PRIVATE KEY", Bytes: der})
 	})
 	if err != nil {

@@ -9,18 +9,26 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// createUnnamed makes a file that link can later put beside name. It returns nil if that cannot be
-// done here, as on a memory stick or with no /proc.
-func createUnnamed(name string) *os.File {
+// createUnnamed makes a file that link can later put beside name. It returns nil if that cannot be done here: on
+// a memory stick, with no /proc, or where links are forbidden, as on Android. An empty file tries that under the name trial.
+func createUnnamed(name, trial string) *os.File {
+	empty := openUnnamed(name)
+	if empty == nil {
+		return nil
+	}
+	defer empty.Close()
+	if link(empty, trial) != nil || os.Remove(trial) != nil {
+		return nil
+	}
+	return openUnnamed(name)
+}
+
+func openUnnamed(name string) *os.File {
 	fd, err := unix.Open(filepath.Dir(name), unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
 	if err != nil {
 		return nil
 	}
 	f := os.NewFile(uintptr(fd), name)
-	if _, err := os.Stat(procName(f)); err != nil {
-		_ = f.Close()
-		return nil
-	}
 	hold(f)
 	return f
 }

@@ -9,6 +9,6 @@ import (
 
 // Only Linux can give a name to a file that has none.
 
-func createUnnamed(string) *os.File { return nil }
+func createUnnamed(_, _ string) *os.File { return nil }
 
 func link(*os.File, string) error { return errors.ErrUnsupported }

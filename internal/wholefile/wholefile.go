@@ -2,6 +2,7 @@
 package wholefile
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"io/fs"
@@ -16,15 +17,26 @@ const temporaryPrefix = ".keystead-"
 var temporaryName = regexp.MustCompile(`^\.keystead-[A-Z2-7]{26}$`)
 
 // Write has fill write a temporary file that only its owner can read, flushes it, and gives it its name.
-// If that is taken, place decides: [Rename] replaces a file, and [os.Link] never does.
+// If that is taken, place decides: [Rename] replaces a file, and [RenameIfFree] never does.
 // The name is durable only after [SyncDir].
 //
 // The file may hold secrets, which a kill must not leave behind. So it has no name until it is whole,
 // where the system allows that, and each Write clears its folder of what earlier ones have left.
-func Write(name string, place func(temporary, name string) error, fill func(*os.File) error) (err error) {
+func Write(name string, place func(temporary, name string) error, fill func(*os.File) error) error {
+	return write(name, place, fill, false)
+}
+
+// ReplacePlainText is Write with [Rename], for secrets that are not encrypted and can be written again. To replace
+// a file in one step takes a second name, which a kill would leave behind. So where a file can do without one,
+// the old file goes just before the new one is named, and a kill between the two leaves neither.
+func ReplacePlainText(name string, fill func(*os.File) error) error {
+	return write(name, Rename, fill, true)
+}
+
+func write(name string, place func(temporary, name string) error, fill func(*os.File) error, removeFirst bool) (err error) {
 	removeLeftovers(filepath.Dir(name))
 	temporary := filepath.Join(filepath.Dir(name), temporaryPrefix+rand.Text())
-	f := createUnnamed(name)
+	f := createUnnamed(name, temporary)
 	unnamed := f != nil
 	if !unnamed {
 		if f, err = createPrivate(temporary); err != nil {
@@ -45,6 +57,9 @@ func Write(name string, place func(temporary, name string) error, fill func(*os.
 	switch {
 	case unnamed:
 		defer f.Sync() //nolint:errcheck // for its count of names; its contents are flushed already
+		if removeFirst {
+			_ = os.Remove(name) // if it stays, place replaces it or says why not
+		}
 		if link(f, name) == nil {
 			return nil
 		}
@@ -56,6 +71,18 @@ func Write(name string, place func(temporary, name string) error, fill func(*os.
 		return err
 	}
 	return place(temporary, name)
+}
+
+// RenameIfFree gives a file a name that no other has. Memory sticks have no hard links, so there it looks
+// and then renames. Claiming the name first would leave an empty file after a crash.
+func RenameIfFree(from, to string) error {
+	if os.Link(from, to) == nil {
+		return nil
+	}
+	if _, err := os.Lstat(to); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or[error](err, &fs.PathError{Op: "create", Path: to, Err: fs.ErrExist})
+	}
+	return Rename(from, to)
 }
 
 // removeLeftovers does what it can. An empty file may be one that its writer has yet to lock.
