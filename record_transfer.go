@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"keystead.example/keystead/internal/core"
@@ -44,7 +46,7 @@ func unsealed(e Entry, sums []FileSum) records.Entry {
 // Import adds the entries that the vault lacks, all or none, and changes no record.
 // An entry whose path is taken is added as "path (2)". Values are kept exactly; control
 // characters in paths and names become spaces. A dry run only counts.
-// If the vault has an entry but not all that it holds, Imported.Warnings names the record.
+// If the vault has an entry but not all that it holds, or another version of it, Imported.Warnings names the record.
 func (v *Vault) Import(entries []Entry, dryRun bool) (Imported, error) {
 	in := mapped(entries, func(e Entry) records.Entry {
 		return unsealed(e, mapped(e.Files, func(f File) FileSum { return FileSum{sha256.Sum256(f.Data), int64(len(f.Data))} }))
@@ -76,16 +78,17 @@ func (v *Vault) ImportStream(entries []Entry, sums []FileSum, contents io.Reader
 
 // importFrom calls contents once for each file, in order, unless it is a dry run.
 func (v *Vault) importFrom(in []records.Entry, dryRun bool, contents func(entry, file int) ([]byte, error)) (Imported, error) {
-	var skipped []records.Skipped
-	outcomes, err := query(v, func(s *records.State) (outcomes []records.Outcome, err error) {
-		outcomes, skipped, err = s.ReviewImport(in)
-		return outcomes, err
-	})
+	review, err := query(v, func(s *records.State) (records.Review, error) { return s.ReviewImport(in) })
 	if err != nil {
 		return Imported{}, err
 	}
+	outcomes, skipped := review.Outcomes, review.Skipped
 	slices.SortFunc(skipped, func(a, b records.Skipped) int { return a.Index - b.Index })
 	var done Imported
+	for _, c := range review.Changed {
+		done.Warnings = append(done.Warnings, fmt.Sprintf("%q is in the vault already and stays as it is, but the file has another %s; the file's version goes to %q",
+			c.Path, strings.Join(mapped(c.Fields, strconv.Quote), ", "), c.AddedAs))
+	}
 	takeFiles := func(b *chunkBatch) error {
 		for i, e := range in {
 			var had *records.Skipped

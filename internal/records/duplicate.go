@@ -100,13 +100,37 @@ func (a *alike) remembers(value string) bool {
 	return a.values[value]
 }
 
-// ReviewImport says what Import would do, and what the vault has of the entries that it would
-// skip. Files need only their digest and size.
-func (s *State) ReviewImport(entries []Entry) (outcomes []Outcome, skipped []Skipped, err error) {
-	add := func(uint64, Entry, string) error { return nil }
-	outcomes, err = s.editor(0).plan(entries, add, func(i int, in Entry, same *alike) {
+// Review is what an import would do.
+type Review struct {
+	Outcomes []Outcome
+	Skipped  []Skipped
+	Changed  []Changed
+}
+
+// ReviewImport says what Import would do, and what the vault has of the entries already.
+// Files need only their digest and size.
+func (s *State) ReviewImport(entries []Entry) (review Review, err error) {
+	var added []Entry
+	add := func(_ uint64, in Entry, _ string) error {
+		added = append(added, in)
+		return nil
+	}
+	review.Outcomes, err = s.editor(0).plan(entries, add, func(i int, in Entry, same *alike) {
 		r := same.records[0]
-		skipped = append(skipped, Skipped{i, strings.Clone(s.name(r)), same.lacksValues(in), r.heads(nil).allFiles()})
+		review.Skipped = append(review.Skipped, Skipped{i, strings.Clone(s.name(r)), same.lacksValues(in), r.heads(nil).allFiles()})
 	})
-	return outcomes, skipped, err
+	if err != nil {
+		return Review{}, err
+	}
+	logins := s.logins()
+	for i, outcome := range review.Outcomes {
+		if outcome == Duplicate {
+			continue
+		}
+		if changed, ok := logins.changed(entries[i].Path, added[0]); ok {
+			review.Changed = append(review.Changed, changed)
+		}
+		added = added[1:]
+	}
+	return review, nil
 }

@@ -10,7 +10,8 @@ import (
 // wantOwnExportSkipped checks that a vault has all of its own export.
 func wantOwnExportSkipped(t interface{ Fatalf(string, ...any) }, s *State) {
 	entries := s.Export()
-	outcomes, skipped, err := s.ReviewImport(entries)
+	review, err := s.ReviewImport(entries)
+	outcomes, skipped := review.Outcomes, review.Skipped
 	if i := slices.IndexFunc(outcomes, func(o Outcome) bool { return o != Duplicate }); i >= 0 || err != nil {
 		t.Fatalf("it would add %+v (%v)", entries[max(i, 0)], err)
 	}

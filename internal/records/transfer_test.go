@@ -73,7 +73,8 @@ func TestImportNeitherOverwritesNorRepeats(t *testing.T) {
 	}
 	entries := []Entry{entry("1"), entry("2"), entry("2"), {Path: "line\nbreak", Fields: map[string]string{"a\tb": "1", "a b": "2", "": "3"}}}
 	want := []Outcome{Renamed, Renamed, Duplicate, Added}
-	planned, _, err := a.ReviewImport(entries)
+	review, err := a.ReviewImport(entries)
+	planned := review.Outcomes
 	equal(t, "plan", []any{planned, err}, []any{want, nil})
 	_, outcomes := a.load(entries...)
 	equal(t, "outcomes", outcomes, want)
