@@ -58,10 +58,12 @@ func TestAnEditThatOnlyItsNumberPlacesIsHeld(t *testing.T) {
 func TestAPurgeEndsEvenTheHistoryThatItsAuthorHadForgotten(t *testing.T) {
 	p := newPast(8, wholeTrail)
 	a := p.device()
-	for range records.HistoryDepth + 3 {
+	for range records.FormerDepth + 3 {
 		a.set("bank")
 	}
-	snapshot, _ := a.replay(nil).Snapshot()
+	forgetful := a.replay(nil)
+	forgetful.KeepFormerDepth()
+	snapshot, _ := forgetful.Snapshot()
 	purge := must(must(records.Load([]records.Base{{Snapshot: snapshot}}, nil)).Purge(99, p.random, "bank"))
 	// A checkpoint takes in the purge, and has missed the seal.
 	u := &upgraded{past: p}

@@ -139,7 +139,9 @@ func (d *oldDevice) purge(path string) {
 		}
 		op.Trails = append(op.Trails, trail)
 	}
-	snapshot, _ := d.replay(nil).Snapshot()
+	state := d.replay(nil)
+	state.KeepFormerDepth()
+	snapshot, _ := state.Snapshot()
 	d.base = d.sign(format.Header{Kind: format.Checkpoint, Op: op, Chunks: []format.Hash{sha256.Sum256(snapshot)}}, nil)
 	d.snapshots[d.base.Hash] = snapshot
 }

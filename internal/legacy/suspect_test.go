@@ -96,12 +96,13 @@ func TestAReplacedValueOfASuspectSnapshotStaysReplaced(t *testing.T) {
 	u := s.together()
 	state, m := u.merge()
 	var last string
-	for i := range records.HistoryDepth + 2 {
+	for i := range records.FormerDepth + 2 {
 		last = fmt.Sprint("v", 100+i)
 		s.paths[last] = "own"
 		draft := must(state.Put(int64(100+i), s.random, records.Change{Path: "own", Set: map[string]string{"password": last}}))
 		state.Apply(records.Batch{Body: draft.Bodies[0].Data})
 	}
+	state.KeepFormerDepth()
 	u.snapshot, _ = state.Snapshot()
 	u.summary, u.seals = m.MarshalSummary(), nil
 	u.checkpoint()
@@ -213,7 +214,7 @@ func TestAnOldPasswordIsNotShownWhileItsSuccessorIsUnproved(t *testing.T) {
 
 func TestAnOldPasswordIsNotShownWhenTheSnapshotHasForgottenWhatReplacedIt(t *testing.T) {
 	s := newTheft()
-	s.rotate(records.HistoryDepth + 3)
+	s.rotate(records.FormerDepth + 3)
 	for _, u := range []*upgraded{s.together(), s.inTurn(s.owner, s.dormant), s.inTurn(s.dormant, s.owner)} {
 		state, _ := u.merge()
 		if shown, held := passwords(state); slices.Contains(shown, s.bank) || !slices.Contains(held, s.bank) {

@@ -36,7 +36,7 @@ const (
 
 // A change's flags. Unknown ones are kept and ignored.
 const (
-	changeImported   = 1 // it is exempt from the history allowance
+	changeImported   = 1 // it came from an imported file
 	changeAccepted   = 2 // its one write repeats that of its last parent, which was held
 	changeAfterPurge = 4 // what it replaces had outlived a purge; see survivors.go
 )

@@ -129,6 +129,16 @@ func above(batches []Batch, bases ...Base) []Batch {
 
 func (d *device) compact() { d.State = load(d.t, nil, checkpoint(d.t, d.batches)) }
 
+// compactShallow is compact as an earlier release did it.
+func (d *device) compactShallow() { d.State = load(d.t, nil, shallowCheckpoint(d.t, d.batches)) }
+
+func shallowCheckpoint(t tester, batches []Batch) Base {
+	base, s := checkpoint(t, batches), load(t, batches)
+	s.KeepFormerDepth()
+	base.Snapshot, _ = s.Snapshot()
+	return base
+}
+
 func (d *device) set(path, field, value string) string {
 	d.t.Helper()
 	return d.save(d.Put(d.now, d.random, Change{Path: path, Set: map[string]string{field: value}}))

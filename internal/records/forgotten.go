@@ -2,7 +2,7 @@ package records
 
 import "slices"
 
-// A snapshot keeps ten old values of a field. Beyond those, nothing names the value that a later one descends from.
+// A snapshot of an earlier release keeps ten old values of a field. Beyond those, nothing names the value that a later one descends from.
 // But a value that the snapshot has seen and lacks was replaced or purged, and a purge takes the record's creation
 // too. So if that is still there, and the field has one write, the line from the missing value ends in that write.
 

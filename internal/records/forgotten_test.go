@@ -5,12 +5,12 @@ import (
 	"testing"
 )
 
-// handOverErased changes a password more often than a snapshot remembers, and hands over only that snapshot.
+// handOverErased changes a password more often than an earlier release's snapshot remembers, and hands over only that snapshot.
 func handOverErased(t *testing.T, vault, folder *device) {
-	for i := range HistoryDepth + 2 {
+	for i := range FormerDepth + 2 {
 		folder.set("bank", "password", fmt.Sprint(i))
 	}
-	base := checkpoint(t, folder.batches)
+	base := shallowCheckpoint(t, folder.batches)
 	bare := load(t, nil, base).Bare()
 	vault.handOver(Copying{Folder: &Folder{State: load(t, bare), Saw: base.Saw}}, bare...)
 }
@@ -20,7 +20,7 @@ func TestHandingOverManyErasedEditsMakesNoConflict(t *testing.T) {
 	a.set("bank", "password", "the vault's")
 	meet(a, b)
 	handOverErased(t, a, b)
-	a.want("bank", "password", fmt.Sprint(HistoryDepth+1))
+	a.want("bank", "password", fmt.Sprint(FormerDepth+1))
 	a.wantCounts(1, 0, 0)
 }
 

@@ -27,7 +27,7 @@ func (f *forgetful) receive(batches ...Batch) {
 
 func (f *forgetful) state() *State { return load(f.t, f.batches, f.bases...) }
 
-// forget keeps no history at all, as a snapshot does once its allowance is used up.
+// forget keeps no history at all, as an earlier release's snapshot did once its room was used up.
 func (f *forgetful) forget() {
 	saw := map[format.Hash]bool{}
 	for _, b := range f.seen {

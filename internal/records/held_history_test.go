@@ -68,16 +68,13 @@ func TestHeldValuesCrowdNothingOutOfTheHistory(t *testing.T) {
 	}
 	meet(laptop, phone)
 	seq := phone.seq
-	for i := range 2 * HistoryDepth {
+	for i := range 2 * FormerDepth {
 		phone.set("site", "password", fmt.Sprint("held ", i, padding))
 	}
 	meet(laptop, phone)
 	laptop.set("site", "password", "latest")
 	laptop.hold(phone, seq)
 	before := idsOf(must(laptop.History("site")))
-	if snapshot, _ := laptop.Snapshot(); len(snapshot) > HistoryBytes+PieceSize {
-		t.Errorf("the snapshot has %d bytes", len(snapshot))
-	}
 	laptop.compact()
 	equal(t, "the history", idsOf(must(laptop.History("site"))), before)
 }

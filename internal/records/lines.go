@@ -5,13 +5,13 @@ import (
 	"slices"
 )
 
-// A snapshot leaves out purged changes, and all but the latest old ones. If it then has to be given up, its values must
+// A snapshot leaves out purged changes, and one of an earlier release all but the latest old ones. If it then has to be given up, its values must
 // still end the older ones that they descend from, and only the changes that it left out led to those.
 
 // ForgottenLines returns, oldest first, the ID of each change that a snapshot of s leaves out, followed by its
 // parents' IDs. So it says nothing of any record.
 func (s *State) ForgottenLines() (lines [][]byte) {
-	kept := s.allowance()
+	kept := s.oldValues()
 	forgotten := s.sorted(func(c *change) bool { return c.spent && kept[c] == 0 && len(c.header().parents) > 0 && !c.isPurge() })
 	slices.SortFunc(forgotten, newestFirst)
 	for _, c := range slices.Backward(forgotten) {

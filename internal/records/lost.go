@@ -13,7 +13,7 @@ import (
 type Lost func(format.Hash) bool
 
 // Attachments returns the chunks that a snapshot refers to.
-func (s *State) Attachments() []format.Hash { return s.attachments(s.allowance()) }
+func (s *State) Attachments() []format.Hash { return s.attachments(s.oldValues()) }
 
 // PresentAttachments returns those of them that belong to values which apply and have not been replaced.
 func (s *State) PresentAttachments() []format.Hash {
@@ -22,7 +22,7 @@ func (s *State) PresentAttachments() []format.Hash {
 
 // AttachmentsWithout returns a snapshot's chunks, less those of old and held values that have a lost one.
 func (s *State) AttachmentsWithout(lost Lost) []format.Hash {
-	return s.attachmentsOf(s.allowance(), func(w write) bool {
+	return s.attachmentsOf(s.oldValues(), func(w write) bool {
 		if w.of.applied() && !w.dead() {
 			return true
 		}

@@ -277,42 +277,6 @@ func TestUnknownKeysSurviveEditsAndCheckpoints(t *testing.T) {
 	equal(t, "newer", b.Newer(), true)
 }
 
-func TestSnapshotDoesNotGrowWithEdits(t *testing.T) {
-	a, _ := pair(t)
-	var sizes []int
-	for range 2 {
-		for i := range 2000 {
-			a.set("site", "password", fmt.Sprintf("%04d", i))
-			a.set("scratch", "notes", "x")
-			a.purge("scratch")
-		}
-		snapshot, _ := a.Snapshot()
-		sizes = append(sizes, len(snapshot))
-	}
-	equal(t, "size", sizes[1], sizes[0])
-	a.compact()
-	equal(t, "values", len(must(a.History("site"))), 2+HistoryDepth)
-}
-
-func TestHistoryAllowanceIsSharedAndSparesImports(t *testing.T) {
-	a, _ := pair(t)
-	imported := Entry{Path: "imported", Fields: map[string]string{"password": "now"}}
-	for i := range 3 * HistoryDepth {
-		imported.History = append(imported.History, Past{int64(i + 1), map[string]string{"password": fmt.Sprint(i)}})
-	}
-	a.load(imported)
-	a.set("site", "password", "second")
-	for i := range 40 {
-		a.set(fmt.Sprint("big", i%4), "notes", strings.Repeat(fmt.Sprint(i%10), MaxValue))
-	}
-	a.compact()
-	if snapshot, _ := a.Snapshot(); len(snapshot) > 4*MaxValue+HistoryBytes+16<<10 {
-		t.Fatalf("the snapshot has %d bytes", len(snapshot))
-	}
-	equal(t, "small history", texts(must(a.History("site"))), []string{"second", "first", "me"})
-	equal(t, "imported history", a.Export()[4].History, imported.History)
-}
-
 func TestLargeChangesAreSplit(t *testing.T) {
 	a := newDevice(t, 1)
 	fields := map[string]string{}

@@ -16,7 +16,7 @@ const (
 	maxPieces = 1024
 )
 
-// Snapshot encodes all that is not dead, and the history allowance. It also returns
+// Snapshot encodes all that is not dead, and the old values. It also returns
 // the attachment chunks that the snapshot refers to.
 func (s *State) Snapshot() (data []byte, chunks []format.Hash) {
 	pieces, chunks := s.Pieces()
@@ -32,7 +32,7 @@ type entry struct {
 
 // Pieces is Snapshot in parts, each for a range of record IDs. A part stays the same,
 // byte for byte, for as long as its records do.
-func (s *State) Pieces() (pieces [][]byte, chunks []format.Hash) { return s.pieces(s.allowance()) }
+func (s *State) Pieces() (pieces [][]byte, chunks []format.Hash) { return s.pieces(s.oldValues()) }
 
 func (s *State) pieces(kept map[*change]uint64) (pieces [][]byte, chunks []format.Hash) {
 	gone := slices.Collect(maps.Keys(s.gone))
@@ -53,8 +53,9 @@ func (s *State) pieces(kept map[*change]uint64) (pieces [][]byte, chunks []forma
 	for total := sizeOf(entries); total/limit > maxPieces; {
 		limit *= 2
 	}
-	groups := split(entries, limit, 63)
-	if len(groups) <= 1 {
+	entries, runs := splitOffRuns(entries, limit)
+	groups := append(split(entries, limit, 63), runs...)
+	if len(groups) <= 1 && runs == nil {
 		return s.appendAwaited([][]byte{encodePiece(s.clock, gone, entries)}), s.attachments(kept)
 	}
 	// The clock moves with every edit, so it has a piece to itself.
@@ -67,7 +68,7 @@ func (s *State) pieces(kept map[*change]uint64) (pieces [][]byte, chunks []forma
 
 // AppliedAttachments returns the chunks that Snapshot would, but for those of held values.
 func (s *State) AppliedAttachments() []format.Hash {
-	return s.attachmentsOf(s.allowance(), func(w write) bool { return w.of.applied() })
+	return s.attachmentsOf(s.oldValues(), func(w write) bool { return w.of.applied() })
 }
 
 func (s *State) attachments(kept map[*change]uint64) []format.Hash {
@@ -109,12 +110,44 @@ func (c *change) without(writes uint64) []byte {
 	return raw
 }
 
-func sizeOf(entries []entry) (size int) {
+func (e entry) size() int {
 	const overhead = 64 // its ID, and a share of a source
+	return overhead + len(e.kept)
+}
+
+func sizeOf(entries []entry) (size int) {
 	for _, e := range entries {
-		size += overhead + len(e.kept)
+		size += e.size()
 	}
 	return size
+}
+
+// splitOffRuns takes from each record's spent changes, oldest first, as many runs of about limit bytes as they fill.
+// A later edit leaves those as they are, so a long history is sent once and not with each checkpoint.
+func splitOffRuns(entries []entry, limit int) (rest []entry, runs [][]entry) {
+	spent := map[uint64][]entry{}
+	for _, e := range entries {
+		if e.spent {
+			spent[e.record] = append(spent[e.record], e)
+		}
+	}
+	taken := map[*change]bool{}
+	for _, record := range slices.Sorted(maps.Keys(spent)) {
+		slices.SortFunc(spent[record], func(a, b entry) int { return newestFirst(b.change, a.change) })
+		var run []entry
+		size := 0
+		for _, e := range spent[record] {
+			if run, size = append(run, e), size+e.size(); size < limit {
+				continue
+			}
+			for _, e := range run {
+				taken[e.change] = true
+			}
+			slices.SortFunc(run, func(a, b entry) int { return byID(a.change, b.change) })
+			runs, run, size = append(runs, run), nil, 0
+		}
+	}
+	return slices.DeleteFunc(entries, func(e entry) bool { return taken[e.change] }), runs
 }
 
 // split divides entries by the bits of their record IDs, from bit downwards, and keeps their order.

@@ -73,7 +73,7 @@ func (w *world) step(t *rapid.T, d *device, value string, versions map[*device]s
 	case "meet":
 		d.receive(pick(t, w.devices).batches...)
 	case "churn":
-		for i := range HistoryDepth + 2 {
+		for i := range FormerDepth + 2 {
 			d.set(path, field, fmt.Sprint(value, ".", i))
 		}
 	case "unset":

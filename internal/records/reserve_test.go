@@ -120,9 +120,10 @@ func TestAReserveGoesWithItsValue(t *testing.T) {
 	a.save(a.Attach(a.now, a.random, "site", "codes", chunkStore{}.seal(a, []byte("123"))))
 	a.remove("site")
 	a.restore("site")
-	for range HistoryDepth + 1 {
+	for range FormerDepth + 1 {
 		a.set("site", "password", "later")
 	}
+	a.KeepFormerDepth() // Then only a reserve could keep it.
 	equal(t, "keeps the first password", a.keeps("first"), false)
 	a.remove("site")
 	equal(t, "reserves in the trash", len(a.lookup("site").heads(nil).reserves()), 0)

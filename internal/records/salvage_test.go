@@ -10,7 +10,7 @@ func TestAcceptedSalvageSparesAValueThatItNeverReplaced(t *testing.T) {
 	c := newDevice(t, 3)
 	meet(a, c)
 	c.set("bank", "password", "concurrent")
-	for i := range HistoryDepth + 2 {
+	for i := range FormerDepth + 2 {
 		thief.set("bank", "password", fmt.Sprint(i))
 	}
 	a.receive(c.batches...)
@@ -21,12 +21,12 @@ func TestAcceptedSalvageSparesAValueThatItNeverReplaced(t *testing.T) {
 		e.emitPurge(other.header().record, other.header().clock, []changeID{other.id})
 		return nil
 	}))
-	thief.compact()
+	thief.compactShallow()
 	a.Salvage(thief.State, everything, func(o Origin) bool { return o.Author == thief.id })
 	snapshot, _ := a.Snapshot()
 	a.State = load(t, nil, Base{Snapshot: snapshot})
 	a.accept(a.Held()...)
-	a.want("bank", "password", fmt.Sprint(HistoryDepth+1))
+	a.want("bank", "password", fmt.Sprint(FormerDepth+1))
 	equal(t, "the other value is current", liveValues(a.State)[[3]string{"bank", "password", "concurrent"}], true)
 	equal(t, "conflicts", must(a.Get("bank")).Conflicts, []string{"password"})
 }
@@ -38,11 +38,11 @@ func TestSalvagedValueOfARecordMadeAnewSparesTheFirstRecord(t *testing.T) {
 	thief.receive(a.batches...)
 	thief.purge("bank")
 	thief.compact() // This frees the family, so the new record is a twin of the first.
-	for i := range HistoryDepth + 3 {
+	for i := range FormerDepth + 3 {
 		thief.set("bank", "password", fmt.Sprint(i))
 	}
 	last := thief.batches[len(thief.batches)-1]
-	thief.compact()
+	thief.compactShallow()
 	// The snapshot has forgotten the oldest values, so the line of the last one breaks.
 	a.Salvage(thief.State, everything, func(o Origin) bool { return o == last.Origin })
 	thief.set("bank", "password", "later")

@@ -2,28 +2,12 @@ package records
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
-)
-
-// The history allowance: what a snapshot keeps of values that have been replaced.
-// Imported history is kept besides.
-const (
-	// HistoryDepth is how many old values of one field are kept.
-	HistoryDepth = 10
-	// HistoryBytes is the least room for old values. A vault whose current values take
-	// more than this has as much room again.
-	HistoryBytes = 2 << 20
-	// HistoryChunks bounds the chunks that old attachments keep alive.
-	HistoryChunks = 512
-
-	// entryCost is roughly what a change adds to a snapshot besides its writes.
-	entryCost = 160
 )
 
 var errSnapshot = errors.New("malformed snapshot")
@@ -59,88 +43,6 @@ func (s *State) sorted(keep func(*change) bool) (out []*change) {
 	}
 	slices.SortFunc(out, byID)
 	return out
-}
-
-// allowance picks the dead writes that a snapshot keeps. Every field gets its newest
-// old value before any gets a second, so one busy field cannot crowd out the others.
-// Held ones, which may be a thief's, get only the room that is left.
-func (s *State) allowance() map[*change]uint64 {
-	type candidate struct {
-		write
-		depth int
-	}
-	var (
-		kept       = map[*change]uint64{}
-		depths     = map[string]int{}
-		candidates []candidate
-		size       int
-	)
-	consider := func(changes []*change, wanted func(write) bool) {
-		clear(depths)
-		for _, c := range changes {
-			imported := c.header().flags&changeImported != 0
-			for w := range c.writes() {
-				switch {
-				case !w.dead() || !wanted(w) || w.isReserve():
-				case imported && len(w.chunks) == 0:
-					kept[c] |= w.bit()
-				case (w.key != keyState || w.notable()) && depths[w.key] < HistoryDepth:
-					candidates = append(candidates, candidate{w, depths[w.key]})
-					depths[w.key]++
-				}
-			}
-		}
-	}
-	for _, r := range s.records {
-		for _, c := range r.live {
-			size += len(c.raw)
-		}
-		consider(r.history(), r.remembers)
-		consider(s.heldHistory(r), func(w write) bool { return w.key != keyPurge && !s.discarded(w) })
-	}
-	slices.SortFunc(candidates, func(a, b candidate) int {
-		if a.of.applied() != b.of.applied() {
-			return falseFirst(b.of.applied(), a.of.applied())
-		}
-		if a.depth != b.depth {
-			return a.depth - b.depth
-		}
-		return cmp.Or(newestFirst(a.of, b.of), a.index-b.index)
-	})
-	room, chunks := max(size, HistoryBytes), HistoryChunks*hashSize
-	for _, w := range candidates {
-		if cost := entryCost + len(w.key) + len(w.value) + len(w.chunks); cost <= room && len(w.chunks) <= chunks {
-			room, chunks = room-cost, chunks-len(w.chunks)
-			kept[w.of] |= w.bit()
-		}
-	}
-	return kept
-}
-
-// heldHistory returns, newest first, the held changes whose dead writes join a record's history if their revisions come
-// to apply. After a purge there are none: it does not name them, and their clocks may be above any that it knew.
-func (s *State) heldHistory(r *record) (out []*change) {
-	for c := range r.all() {
-		if c.src.standing == held && c.dead != 0 && !c.hearsay {
-			out = append(out, c)
-		}
-	}
-	if out == nil || s.mayBePurged(r) {
-		return nil
-	}
-	slices.SortFunc(out, newestFirst)
-	return out
-}
-
-// mayBePurged reports whether a purge in r's family may have meant r. One that leaves r in sight, and has touched none of
-// the twins that are shown with it, was of a twin that had parted.
-func (s *State) mayBePurged(r *record) bool {
-	for m := range s.members(r) {
-		if m.erased != 0 && (m.shown == r.shown || !r.shown.visible) {
-			return true
-		}
-	}
-	return false
 }
 
 func (src *source) append(b []byte) []byte {

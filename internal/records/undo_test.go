@@ -69,12 +69,12 @@ func TestUndoCoversEveryBodyOfAnImport(t *testing.T) {
 func TestUndoRefusesWhatItCannotRestore(t *testing.T) {
 	a, _ := pair(t)
 	var edits []string
-	for i := range HistoryDepth + 1 {
+	for i := range FormerDepth + 1 {
 		edits = append(edits, a.set("site", "password", fmt.Sprint(i)))
 	}
-	a.compact()
+	a.compactShallow()
 	if _, err := a.Undo(a.now, a.random, edits...); !errors.Is(err, ErrNotFound) {
-		t.Errorf("past the allowance: %v", err)
+		t.Errorf("past what an earlier release kept: %v", err)
 	}
 	if _, err := a.Undo(a.now, a.random, a.purge("site")); !errors.Is(err, ErrInvalid) {
 		t.Errorf("a purge: %v", err)

@@ -21,7 +21,7 @@ func TestRestoringNeitherConflictsNorRepeatsHistory(t *testing.T) {
 	a, b := pair(t)
 	a.set("site", "password", "second")
 	meet(a, b)
-	for range 2 * HistoryDepth {
+	for range 2 * FormerDepth {
 		a.remove("site")
 		a.restore("site")
 	}

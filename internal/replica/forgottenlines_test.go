@@ -5,19 +5,25 @@ import (
 	"fmt"
 	"testing"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/records"
 )
 
-// changeOften replaces a password more often than a snapshot remembers, and leaves a checkpoint to erase to.
+// changeOften replaces a password more often than an earlier release's snapshot remembers, and leaves such a checkpoint to erase to.
 func (d *device) changeOften(path string) {
-	for i := range records.HistoryDepth + 2 {
+	d.replaceOften(path)
+	state, err := d.Records()
+	d.vault.ok(err)
+	state.KeepFormerDepth()
+	d.WriteCheckpoint()
+}
+
+func (d *device) replaceOften(path string) {
+	for i := range records.FormerDepth + 2 {
 		d.edit(func(s *records.State) (records.Draft, error) {
 			return s.Put(d.vault.wall, rand.Reader, records.Change{Path: path, Set: map[string]string{"password": fmt.Sprint("new", i)}})
 		})
 	}
 	d.purge("leaked")
-	d.WriteCheckpoint()
 }
 
 func (d *device) conflictError() error {
@@ -50,8 +56,10 @@ func TestAValueThatAnotherReplacedLongAgoStaysReplaced(t *testing.T) {
 func TestAValueThatOnlyErasedEditsHadSeenStaysReplaced(t *testing.T) {
 	t.Parallel()
 	tablet, _ := removeFromADrawerAfter(t, func(_, tablet *device) { tablet.put("bank") }, func(laptop, _ *device) { laptop.put("between") },
-		func(laptop, _ *device) { laptop.changeOften("bank") })
-	knownbug.Shows(t, "S1-a-locked-device-has-no-lines", tablet.conflictError())
+		func(laptop, _ *device) { laptop.replaceOften("bank"); laptop.WriteCheckpoint() })
+	if err := tablet.conflictError(); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAValueThatWasNeverSeenStaysInConflictWithManyChanges(t *testing.T) {

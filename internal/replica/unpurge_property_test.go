@@ -54,8 +54,6 @@ type purgeModel struct {
 	undone  int
 	// drewLine lists the devices that have made purges final.
 	drewLine map[*device]bool
-	// surplus has the values of records that came back with more history than a snapshot keeps.
-	surplus []string
 }
 
 var modelPaths = []string{"bank", "mail", "bank (2)"}
@@ -216,11 +214,6 @@ func (m *purgeModel) undo(d *device, u records.Unpurging) (back []picture) {
 			back = append(back, m.picture(d, r.Path))
 		}
 	}
-	for _, r := range back {
-		if len(r.all) > records.HistoryDepth {
-			m.surplus = append(m.surplus, r.all...)
-		}
-	}
 	if len(back) != len(found) || damaged != nil {
 		m.failf("%d records came back, but %v are listed, and %q are damaged", len(back), found, damaged)
 	}
@@ -367,7 +360,7 @@ func (m *purgeModel) settle() {
 
 // checkBytes requires that no key opens a final value on a device, unless a record that is not final has it too.
 func (m *purgeModel) checkBytes(d *device) {
-	spared := slices.Clone(m.surplus)
+	var spared []string
 	for _, path := range m.state(d).Paths(true) {
 		spared = append(spared, m.picture(d, path).all...)
 	}
