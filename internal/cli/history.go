@@ -60,9 +60,7 @@ func (a *app) historyCmd() *cobra.Command {
 	})
 	cmd.Long = `List a record's present and earlier values, newest first.
 
-A checkpoint keeps the newest 10 old values of each field, and fewer once old
-values pass both 2 MiB and the size of the present ones. Imported history is all
-kept.`
+Every earlier value and attachment is kept until its record is purged.`
 	revealFlag(cmd, &reveal)
 	fieldFlag(cmd, &field, "")
 	return cmd

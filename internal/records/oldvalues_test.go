@@ -47,7 +47,7 @@ func TestASnapshotKeepsEveryOldValue(t *testing.T) {
 func TestASnapshotKeepsEveryOldAttachment(t *testing.T) {
 	a, _ := pair(t)
 	store, imported := chunkStore{}, Entry{Path: "imported"}
-	for i := range 600 {
+	for i := range 700 {
 		a.save(a.Attach(a.now, a.random, "site", fmt.Sprint("scan", i%100), store.seal(a, fmt.Append(nil, i))))
 	}
 	for i := range 3 * FormerDepth {
@@ -56,7 +56,7 @@ func TestASnapshotKeepsEveryOldAttachment(t *testing.T) {
 	a.load(imported)
 	a.compact()
 	_, chunks := a.Snapshot()
-	equal(t, "chunks", len(chunks), 600)
+	equal(t, "chunks", len(chunks), 700)
 	equal(t, "imported history", a.Export()[0].History, imported.History)
 }
 

@@ -1,6 +1,6 @@
 # A replaced value returns from a drawer, after a locked device has erased
 
-State: open
+State: fixed
 
 **Found by** a model tester (the latest fixes), in `drawer-removal-brings-back-a-replaced-value`. It takes no thief, backup or wrong clock.
 
@@ -12,7 +12,7 @@ The drawer's password was back, in a conflict with the current one. A field that
 **What is fixed.** The line is deduced, [as in a hand-over](W1-false-conflict-after-a-hand-over.md), where the later value's author is proved to have had the earlier one (`endedBy`, `hadSeen`).
 That is so if it wrote both, or if one of its acts or whole revisions before the later value has the earlier one under it. The tester's script passes.
 
-**What is left.** Another device wrote the earlier value, and only erased edits showed that the later author had it. An erased revision keeps no parents by other authors.
+**What was left, until [snapshots kept every old value](../old-values.md),** and so the lines. It can still happen under a stored snapshot of an earlier release. Another device wrote the earlier value, and only erased edits showed that the later author had it. An erased revision keeps no parents by other authors.
 
 | Cure | Why not |
 |---|---|
@@ -23,6 +23,6 @@ That is so if it wrote both, or if one of its acts or whole revisions before the
 **Wrong at first.** I looked for the proof only in the graph's whole revisions. An act that came across a gap is not among those.
 
 **Tests.** `TestAValueThatItsAuthorReplacedLongAgoStaysReplaced` and `TestAValueThatAnotherReplacedLongAgoStaysReplaced` failed before. `TestAValueThatWasNeverSeenStaysInConflictWithManyChanges` guards the other side.
-`TestAValueThatOnlyErasedEditsHadSeenStaysReplaced` shows what is left.
+`TestAValueThatOnlyErasedEditsHadSeenStaysReplaced` was expected to fail until then.
 
 **Cost.** One pass over an author's whole revisions and the acts, for each value that a copy might end. Not measured. Nothing has a new form.
