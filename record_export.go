@@ -78,6 +78,7 @@ func (v *Vault) unexported(s *records.State) []string {
 	warn(v.core.IsRestored(), "this device was restored from an older copy, and no other has refilled it yet"+so)
 	warn(unread.Unreadable > 0, "this device cannot read "+counted(unread.Unreadable, "edit")+" until a key or more history arrives"+so)
 	warn(unread.Newer > 0, "this device cannot read "+counted(unread.Newer, "edit")+" until Keystead is upgraded"+so)
+	warn(v.core.HasUnopened(), "this device cannot open what another has left until that has synced again"+so)
 	warn(held > 0, "the export leaves out "+counted(held, "held value")+", which may be newer; accept or discard what is held first")
 	return warnings
 }

@@ -98,6 +98,7 @@ func (v *Vault) Inspect(path string) (Record, error) {
 		r, unread := publicRecord(found, v.core.IsLocalOnly(found.Path)), v.core.Unread()
 		r.Unchecked = r.Sync == RecordLocalOnly && v.core.UncheckedTest()(found.Path)
 		r.Unreadable, r.AwaitHistory, r.NewerFormat = unread.Unreadable, unread.Absent, unread.Newer
+		r.Unopened = v.core.HasUnopened()
 		if err == nil {
 			return r, nil
 		}
@@ -113,6 +114,8 @@ func unlessShown(err error, r Record) error {
 	switch {
 	case len(r.Held) > 0:
 		return fmt.Errorf("%w, but a held edit has values for it", err)
+	case r.Unopened:
+		return fmt.Errorf("%w, but this device cannot open what another has left until that has synced again", err)
 	case r.MayBeOutdated():
 		return fmt.Errorf("%w, but this device cannot read %s yet", err, counted(r.Unreadable+r.NewerFormat, "edit"))
 	}
@@ -135,8 +138,7 @@ func (v *Vault) Search(words string) ([]Record, error) {
 	return query(v, func(s *records.State) ([]Record, error) { return v.publicRecords(s.Search(words)...), nil })
 }
 
-// History lists a record's values, newest first. A checkpoint keeps the newest 10 old values of a field,
-// or fewer past the allowance in docs/records.md, and all that were imported.
+// History lists a record's values, newest first. All are kept until the record is purged.
 func (v *Vault) History(path string) ([]Value, error) {
 	return query(v, func(s *records.State) ([]Value, error) {
 		values, err := s.History(path)

@@ -2,7 +2,6 @@ package keystead_test
 
 import (
 	"bytes"
-	"errors"
 	"net"
 	"slices"
 	"strings"
@@ -11,38 +10,6 @@ import (
 
 	"keystead.example/keystead"
 )
-
-func TestADepositForOldKeysIsASignOfBeingBehind(t *testing.T) {
-	t.Parallel()
-	for _, bothRenew := range []bool{false, true} {
-		w := newWorld(t, 0, 1)
-		all := w.fleet(2)
-		a, b := all[0], all[1]
-		a.Disconnect()
-		b.Disconnect()
-		w.set(b, "bank", "new")
-		if bothRenew {
-			w.ok(b.Renew("", passphrase, false))
-		}
-		_ = b.Sync(t.Context())
-		w.ok(a.Renew("", passphrase, false))
-		for range 2 {
-			if err := a.Sync(t.Context()); !errors.Is(err, keystead.ErrBehind) {
-				t.Errorf("both renew: %v; Sync returned %v", bothRenew, err)
-			}
-			w.reopen(a)
-		}
-		if _ = b.Sync(t.Context()); bothRenew {
-			a.Connect()
-			b.Connect()
-			w.converge(a, b)
-		}
-		if err := a.Sync(t.Context()); errors.Is(err, keystead.ErrBehind) {
-			t.Errorf("both renew: %v; after the peer's turn, Sync returned %v", bothRenew, err)
-		}
-		w.expect(a, "bank", "new")
-	}
-}
 
 // distant delays the QUIC packets that a socket sends, for longer than Sync pauses between two looks at its links.
 type distant struct{ net.PacketConn }

@@ -2,6 +2,7 @@ package keystead_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"testing"
@@ -22,9 +23,10 @@ func TestOneSyncMeetsAStrangerBesideSilentMailboxes(t *testing.T) {
 			all := w.fleet(2)
 			laptop, phone := all[0], all[1]
 			silent := w.mailboxesOf(laptop, 2)[:c.silent]
-			for _, d := range all {
+			// With the earlier identities still paired, neither keeps a key that opens the other's letters.
+			for i, d := range all {
 				w.reopen(d)
-				w.ok(d.Renew("", passphrase, false))
+				w.ok(d.Renew(fmt.Sprint("clone", i), passphrase, true))
 			}
 			w.set(laptop, "bank", "new")
 			w.refuse(laptop, silent...)

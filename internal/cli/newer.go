@@ -18,6 +18,9 @@ func (a *app) warnOfNewer(r keystead.Record) {
 	if unread := unreadEdits(r.Unreadable, r.AwaitHistory, r.NewerFormat); unread != "" {
 		a.warn("%q may have a newer value: %s", r.Path, unread)
 	}
+	if r.Unopened {
+		a.warn("%q may have a newer value: this device cannot open what another has left until that has synced again", r.Path)
+	}
 }
 
 // warnOfConflicts says which of some fields have another value than the one that is about to be used.

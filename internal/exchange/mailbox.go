@@ -281,6 +281,8 @@ func (b *Mailbox) expiredEarly(slots []*wire.Slot) bool {
 type Head struct {
 	*replica.Mail
 	Slot wire.SlotID
+	// Earlier is nil unless the head is for others, and this device was one of those before it took new keys.
+	Earlier *Earlier
 	// Waited says that it has been put off.
 	Waited bool
 }
@@ -306,8 +308,12 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 			rejected = append(rejected, err)
 			continue
 		}
-		heads = append(heads, Head{Mail: m, Slot: s.ID()})
-		b.noteUnreadable(s, m)
+		head := Head{Mail: m, Slot: s.ID()}
+		if m.Letter == nil {
+			head.Earlier = x.openEarlier(s.Head)
+		}
+		heads = append(heads, head)
+		b.noteUnreadable(s, head)
 	}
 	maps.DeleteFunc(memory.Unmet, func(slot wire.SlotID, _ replica.Unmet) bool { return memory.Receipt.Find(slot).Counter == 0 })
 	return heads, rejected
@@ -346,8 +352,8 @@ func (b *Mailbox) noteShown(slot wire.SlotID) {
 
 // noteUnreadable notes whose a slot seems to be, if its head is not for this device. That is unproved, and serves
 // only to make sense of the slot's notices.
-func (b *Mailbox) noteUnreadable(s *wire.Slot, m *replica.Mail) {
-	if m.IsFromStranger() && !b.x.WasOwnKey(m.Key) {
+func (b *Mailbox) noteUnreadable(s *wire.Slot, m Head) {
+	if m.IsFromStranger() && m.Earlier == nil && !b.x.WasOwnKey(m.Key) {
 		b.x.NoteUnopenedStranger()
 	}
 	if _, strange := b.memory().Unmet[s.ID()]; strange {

@@ -3,13 +3,19 @@ package replica
 import (
 	"cmp"
 	"maps"
+	"slices"
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/wire"
 )
 
-// A device that has taken new keys cannot open what a peer left for its old ones. The peer
-// writes again once it has heard of the change. Until then this device may be behind.
+// A device cannot open what a peer has left without knowing of it, unless that is for earlier keys which it has kept.
+// The peer writes again once it has heard of this device. Until then this one may be behind.
+
+// HasUnopened reports whether a mailbox has shown such a deposit, by a peer or by a stranger that may be one.
+func (r *Replica) HasUnopened() bool {
+	return slices.ContainsFunc(r.peers, r.leftUnopened) || r.HasUnmet()
+}
 
 // NoteUnopened notes that a mailbox has a peer's statement which this device cannot open.
 func (r *Replica) NoteUnopened(id format.DeviceID, counter uint64) {

@@ -352,6 +352,11 @@ func (s *Scheduler) Unbundle(envelope []byte) error {
 	s.x.Tick()
 	before := len(s.out.Rejections)
 	opened, err := s.x.Open(envelope)
+	if err == nil && opened.Letter == nil {
+		if earlier, _ := s.x.OpenEarlier(envelope); earlier != nil && s.x.Vet(earlier, true) {
+			opened = earlier
+		}
+	}
 	switch m := (mail{Mail: opened}); {
 	case err != nil:
 		s.reject(nil, err)
