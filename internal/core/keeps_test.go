@@ -76,8 +76,10 @@ func TestEditsApplyOnceTheTipOfTheirCutArrives(t *testing.T) {
 	d[0].take(d[1].envelopes()...)
 	r.ok(d[0].Remove(d[1].ID()))
 	backlog := steal(d[2]).revisionsIn(d[1].envelopes())
-	remover := steal(d[0])
-	d[2].take(remover.seal(d[2], &format.Letter{Acts: []format.Signed{d[0].Roster().Of(format.Remove)[0].Raw}}))
+	remover, removal := steal(d[0]), d[0].Roster().Of(format.Remove)[0]
+	removal.Op.Links = nil // As for a backlog that is longer than they reach.
+	bare := format.NewRevision(remover.Vault(), removal.Header, removal.Raw.Body, remover.keys.Author.Sign)
+	d[2].take(remover.seal(d[2], &format.Letter{Acts: []format.Signed{bare.Raw}}))
 	for i, rev := range backlog {
 		pin := remover.keys.Link.Sign(format.PinHash(remover.Vault(), []format.Hash{rev.Hash}))
 		d[2].take(remover.seal(d[2], &format.Letter{Revisions: []format.Signed{rev.Raw}, Pin: &pin}))

@@ -107,6 +107,12 @@ type Op struct {
 	Takeover []Hash `cbor:"14,keyasint,omitempty"`
 	// Repeats lists removals that a Remove only gives a true date. It is void unless one of them stands.
 	Repeats []Hash `cbor:"57,keyasint,omitempty"`
+	// Exact marks a Remove whose cuts no clock extends, and the only kind of Keep that may answer one.
+	Exact bool `cbor:"80,keyasint,omitempty"`
+	// Links, in a Remove, has for some of its cuts the packed links that lead up to the tips. Stated lists
+	// revisions further down, which the signer's peers had last stated as their tips.
+	Links  [][]byte `cbor:"81,keyasint,omitempty"`
+	Stated []Ref    `cbor:"82,keyasint,omitempty"`
 	// Carries is the edit that an Edit of version 1 writes again.
 	Carries *Ref `cbor:"15,keyasint,omitempty"`
 	// Hearsay is the number up to which the author of a Checkpoint of version 1 has its own trail from another's word.
@@ -218,7 +224,8 @@ type Revision struct {
 	Imprint Imprint // zero in version 1
 	Raw     Signed
 
-	signer *Identity // set by CheckAhead
+	signer *Identity          // set by CheckAhead
+	below  map[DeviceID][]Ref // see Below
 }
 
 // Ref returns the revision's name.
@@ -302,6 +309,7 @@ func NewRevision(vault Hash, h Header, body []byte, sign func(Hash) Signature) *
 	h.Body = sha256.Sum256(body)
 	r := &Revision{Header: h, Raw: Signed{Header: encodeVersioned(&h), Body: body}}
 	r.identify(vault)
+	r.readBelow()
 	r.Raw.Sig = sign(r.Hash)
 	return r
 }
@@ -328,7 +336,7 @@ func ParseRevision(vault Hash, s Signed) (*Revision, error) {
 	if r.Seq != last+1 || !ascending(r.Parents, Ref.Compare) || len(r.previous()) > MaxTips {
 		return nil, malformed("sequence number or parents")
 	}
-	if !r.validOp() || !r.validSize() || r.Kind == Checkpoint && !r.validCheckpoint() {
+	if !r.validOp() || !r.validSize() || !r.readBelow() || r.Kind == Checkpoint && !r.validCheckpoint() {
 		return nil, malformed(r.Kind.String() + " revision")
 	}
 	return r, nil

@@ -14,6 +14,8 @@ type Bound struct {
 	// Removal is nil for a device that was paired too late, of which only an outright keep allows anything.
 	Removal *format.Revision
 	Tips    []format.Ref
+	// Below lists earlier revisions under the cut's tips, for a device that lacks those. They ascend.
+	Below []format.Ref
 
 	acts map[format.Hash]bool
 }
@@ -49,7 +51,7 @@ func (r *Roster) setBounds(founders []*Member) {
 		better := slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return !doubted(a) && !r.Overruling(a) && a.Op.Repeats == nil })
 		for i, a := range m.Removals {
 			if !better || !discredited(a) {
-				b := &Bound{Removal: a, acts: map[format.Hash]bool{}}
+				b := &Bound{Removal: a, Below: a.Below(m.ID), acts: map[format.Hash]bool{}}
 				b.extend(m.cuts[i])
 				m.Bounds = append(m.Bounds, b)
 			}

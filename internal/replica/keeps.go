@@ -50,9 +50,9 @@ func (r *Replica) beforeUnpairing(roster *membership.Roster) *membership.Roster 
 func (r *Replica) kept(m *membership.Member) (tips []format.Ref) {
 	for i, b := range m.Bounds {
 		if i == 0 {
-			tips = b.Tips
+			tips = r.allowedBy(b)
 		} else {
-			tips = r.graph.Meet(m.ID, tips, b.Tips)
+			tips = r.graph.Meet(m.ID, tips, r.allowedBy(b))
 		}
 	}
 	return slices.Clip(r.withAgreed(m.ID, tips))

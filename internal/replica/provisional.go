@@ -10,8 +10,8 @@ import (
 	"keystead.example/keystead/internal/membership"
 )
 
-// A removal travels ahead of any backlog, so it can arrive before the tip at which it cuts. Until that tip comes,
-// nothing proves that the cut covers the target's earlier edits. Holding them would bring back old passwords for as
+// A removal travels ahead of any backlog, so it can arrive before the tip at which it cuts. Its links mostly prove
+// which earlier edits the cut covers. Where they do not reach, holding those edits would bring back old passwords for as
 // long as the backlog takes. So those that the device was already showing stay, as provisional, while a peer has
 // more to give, which may be the tip or a keep. Meanwhile the device warns, and neither writes a checkpoint nor erases.
 
@@ -53,10 +53,12 @@ func (r *Replica) beginProvisional(before *membership.Roster) {
 // which may yet turn out to follow all that is held of its author.
 func (r *Replica) awaitsCut(ref format.Ref) (awaits bool) {
 	for _, b := range r.roster.Get(ref.Author).Bounds {
-		if r.graph.Under(b.Tips).Has(ref) {
+		if r.graph.Under(r.allowedBy(b)).Has(ref) {
 			continue
 		}
-		if awaits = history.TopOf(b.Tips, ref.Author) > r.graph.Top(ref.Author); !awaits {
+		// Where the removal names another revision with its number, it is on a branch that the cut leaves out.
+		beside := slices.ContainsFunc(b.Below, func(t format.Ref) bool { return t.Seq == ref.Seq })
+		if awaits = !beside && history.TopOf(b.Tips, ref.Author) > r.graph.Top(ref.Author); !awaits {
 			break
 		}
 	}
