@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"context"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -168,23 +169,32 @@ func pairedAgain(t *testing.T, days int) (*world, func(name string) *device) {
 	return storedFolders(t, "paired-again", days)
 }
 
-func storedFolders(t *testing.T, set string, days int) (*world, func(name string) *device) {
-	w, dir := &world{TB: t}, t.TempDir()
+// unpackStored copies one folder of a set in testdata, takes its paper key, and returns the copy and when it was made.
+func (w *world) unpackStored(set, folder string) (dir string, made time.Time) {
+	dir = w.TempDir()
 	packed, err := os.ReadFile(filepath.Join("testdata", set, "data.zip.zst"))
 	w.ok(err)
 	data, err := zstd.DecodeTo(nil, packed)
 	w.ok(err)
 	archive, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
 	w.ok(err)
-	w.ok(os.CopyFS(dir, archive))
+	files, err := fs.Sub(archive, folder)
+	w.ok(err)
+	w.ok(os.CopyFS(dir, files))
 	line := func(name string) string {
 		data, err := os.ReadFile(filepath.Join(dir, name))
 		w.ok(err)
 		return strings.TrimSpace(string(data))
 	}
-	made, err := time.Parse(time.RFC3339, line("made"))
+	made, err = time.Parse(time.RFC3339, line("made"))
 	w.ok(err)
 	w.paper = line("paper-key")
+	return dir, made
+}
+
+func storedFolders(t *testing.T, set string, days int) (*world, func(name string) *device) {
+	w := &world{TB: t}
+	dir, made := w.unpackStored(set, ".")
 	return w, func(name string) *device {
 		d := w.blank()
 		d.options.Dir, d.options.Network.NoServers = filepath.Join(dir, name, "vault"), true

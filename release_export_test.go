@@ -1,6 +1,7 @@
 package keystead
 
 import (
+	"errors"
 	"slices"
 
 	"keystead.example/keystead/internal/core"
@@ -14,4 +15,14 @@ func (v *Vault) HoldsEdits() (holds bool) {
 		return nil
 	})
 	return holds
+}
+
+// ConfirmEveryRemoval says yes to all that holds up erasing.
+func (v *Vault) ConfirmEveryRemoval() error {
+	return v.do(func(c *core.Core) (err error) {
+		for _, removal := range c.Unconfirmed() {
+			err = errors.Join(err, c.ConfirmRemoval(removal.Act.Hash))
+		}
+		return err
+	})
 }

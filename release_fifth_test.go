@@ -1,0 +1,242 @@
+package keystead_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keystead.example/keystead"
+)
+
+// ending is what the devices of a story in testdata/release-5 must show once they have met.
+type ending struct {
+	devices   []string
+	passwords map[string]string // where they differ from firstPasswords; empty if the record is purged
+	held      []string
+	// lost lists the old values that the fifth release had erased into a checkpoint which turns out to be void.
+	lost []string
+}
+
+var firstPasswords = map[string]string{"bank": "bank-2", "mail": "mail-1", "shop": "shop-1", "junk": "junk-1"}
+
+func afterHoles(more ...string) ending {
+	e := ending{
+		devices:   append([]string{"laptop", "nas"}, more...),
+		passwords: map[string]string{"junk": "", "mail": "mail-3", "laptop/local": "never left", "nas/own": "beside the thief"},
+		held:      []string{"bank password=evil", "shop @state=deleted"},
+		lost:      []string{"mail password=mail-2"},
+	}
+	if more != nil {
+		e.passwords["phone/own"] = "on a spoilt base"
+	}
+	return e
+}
+
+var endings = map[string]ending{
+	"plain": {devices: []string{"laptop", "nas", "phone"}, passwords: map[string]string{
+		"junk": "", "mail": "mail-3", "binned": "binned-1", "laptop/local": "never left", "nas/local": "never left",
+	}},
+	"timeout": {devices: []string{"laptop", "nas", "phone"}, passwords: map[string]string{"junk": "", "bank": "bank-3", "mail": "mail-2"}},
+	"keeps": {
+		devices: []string{"laptop", "nas"}, held: []string{"bank password=evil"},
+		passwords: map[string]string{"junk": "", "kept/erased": "in time", "mail": "in time"},
+	},
+	"unheard-removal": {devices: []string{"laptop", "nas"}, passwords: map[string]string{"mail": "in time"}},
+	"holes-to-come":   afterHoles(),
+	"holes":           afterHoles(),
+	"holes-newcomer":  afterHoles("phone"),
+	"holes-mended":    afterHoles(),
+	"overruled": {
+		devices: []string{"laptop", "nas", "phone"}, held: []string{"bank password=evil"},
+		passwords: map[string]string{"mail": "by the victim", "phone/local": "has heard none of it"},
+	},
+	"waiting": {devices: []string{"nas", "desk", "phone"}, passwords: map[string]string{
+		"desk/local": "after the recovery", "nas/local": "has heard none of it", "phone/local": "paired after the backup",
+	}},
+}
+
+// fifth is a copy of one story, an hour after it was stored.
+type fifth struct {
+	*world
+	ending
+	dir   string
+	made  time.Time
+	later atomic.Int64
+}
+
+func unpackFifth(t *testing.T, story string) *fifth {
+	f := &fifth{world: &world{TB: t}, ending: endings[story]}
+	f.dir, f.made = f.unpackStored("release-5", story)
+	return f
+}
+
+func forEachStory(t *testing.T, test func(f *fifth)) {
+	t.Parallel()
+	for story := range endings {
+		t.Run(story, func(t *testing.T) { t.Parallel(); test(unpackFifth(t, story)) })
+	}
+}
+
+func (f *fifth) file(name string) []byte {
+	f.Helper()
+	data, err := os.ReadFile(filepath.Join(f.dir, name))
+	f.ok(err)
+	return data
+}
+
+func (f *fifth) showed(name string) (s shown) {
+	f.ok(json.Unmarshal(f.file(name+".json"), &s))
+	return s
+}
+
+func (f *fifth) folder(name string) *device {
+	d := f.blank()
+	d.options.Dir, d.options.Network.NoServers = filepath.Join(f.dir, name, "vault"), true
+	d.options.Now = func() time.Time { return f.made.Add(time.Hour + time.Duration(f.later.Load())) }
+	return d
+}
+
+func (f *fifth) open(name string) *device {
+	f.Helper()
+	d := f.folder(name)
+	f.openLocked(d)
+	f.ok(d.Unlock(passphrase))
+	return d
+}
+
+// meet carries bundles among some devices until they must have settled. A refusal shows in what they hold afterwards.
+func (f *fifth) meet(all ...*device) {
+	f.Helper()
+	for range 4 {
+		for _, from := range all {
+			f.later.Add(int64(5 * time.Second))
+			f.reopen(from)
+			var bundle bytes.Buffer
+			f.ok(from.WriteBundle(&bundle, true))
+			for _, to := range all {
+				if to != from {
+					_ = to.ReadBundle(bytes.NewReader(bundle.Bytes()))
+				}
+			}
+		}
+	}
+}
+
+// expectKept fails if a value that was shown, in a history or held is now none of those. Only a purge excuses that.
+func (f *fifth) expectKept(who string, before, now shown) {
+	f.Helper()
+	kept := slices.Concat(now.Values, now.Past, now.Held, f.lost)
+	for _, line := range slices.Concat(before.Values, before.Past, before.Held) {
+		path, _, _ := strings.Cut(line, " ")
+		if password, ends := f.passwords[path]; (!ends || password != "") && !slices.Contains(kept, line) {
+			f.Errorf("%s has lost %q", who, line)
+		}
+	}
+}
+
+func (f *fifth) expectEnding(all []*device) {
+	f.Helper()
+	want := maps.Clone(firstPasswords)
+	maps.Copy(want, f.passwords)
+	maps.DeleteFunc(want, func(_, password string) bool { return password == "" })
+	for i, d := range all {
+		name, now, got := f.devices[i], f.shown(d), map[string]string{}
+		for _, line := range now.Values {
+			if path, password, ok := strings.Cut(line, " password="); ok {
+				got[path] = password
+			}
+		}
+		if !maps.Equal(got, want) || !slices.Equal(now.Held, f.held) {
+			f.Errorf("%s shows %q and holds %q, want %q and %q", name, got, now.Held, want, f.held)
+		}
+		if s := f.status(d); s.Head != f.status(all[0]).Head || s.LocalOnly+s.Unreadable+s.MissingChunks > 0 || found(d, "disputed") != nil {
+			f.Errorf("%s is not in step: %+v", name, s)
+		}
+		for _, other := range f.devices {
+			f.expectKept(name+", from "+other+",", f.showed(other), now)
+		}
+	}
+}
+
+func TestFoldersOfTheFifthReleaseOpenWhole(t *testing.T) {
+	forEachStory(t, func(f *fifth) {
+		for _, name := range f.devices {
+			d, before := f.open(name), f.showed(name)
+			for range 2 { // as it was stored, and as this release has stored it
+				now := f.shown(d)
+				now.LocalOnly = before.LocalOnly // No peer's word counts until that is upgraded.
+				if !reflect.DeepEqual(now, before) {
+					f.Errorf("%s shows\n%+v, and showed\n%+v", name, now, before)
+				}
+				f.ok(d.Verify())
+				f.reopen(d)
+			}
+		}
+	})
+}
+
+func TestBackupsOfTheFifthReleaseAreRecoveredWhole(t *testing.T) {
+	forEachStory(t, func(f *fifth) {
+		f.passwords = nil
+		d, before := f.folder("recovered"), f.showed(f.devices[1])
+		var err error
+		recovery := keystead.Recovery{PaperKey: f.paper, Name: "recovered", Passphrase: passphrase}
+		d.Vault, err = keystead.Recover(f.context(d), d.options, recovery, bytes.NewReader(f.file("backup")))
+		f.ok(err)
+		now := f.shown(d)
+		if f.expectKept("the backup", before, now); !slices.Equal(now.Values, before.Values) {
+			f.Errorf("the backup shows %q, want %q", now.Values, before.Values)
+		}
+	})
+}
+
+func TestBundlesOfTheFifthReleaseAreReadWhole(t *testing.T) {
+	t.Parallel()
+	for _, story := range []string{"plain", "keeps", "holes"} {
+		f := unpackFifth(t, story)
+		laptop := f.open("laptop")
+		f.ok(laptop.ReadBundle(bytes.NewReader(f.file("nas.bundle"))))
+		f.reopen(laptop)
+		f.expectKept(story+": the laptop", f.showed("laptop"), f.shown(laptop))
+		f.expectKept(story+": the NAS's bundle", f.showed("nas"), f.shown(laptop))
+		if found(laptop, "outdated") == nil || f.status(laptop).LocalOnly == 0 {
+			t.Errorf("%s: the laptop counts the word of an earlier release", story)
+		}
+	}
+}
+
+func TestVaultsOfTheFifthReleaseSyncAndErase(t *testing.T) {
+	forEachStory(t, func(f *fifth) {
+		var all []*device
+		for _, name := range f.devices {
+			all = append(all, f.open(name))
+		}
+		if f.devices[1] == "desk" { // It was recovered from a lost laptop's backup.
+			f.ok(all[1].ApproveDevice("phone"))
+			f.ok(all[1].RemoveDevice("laptop"))
+		}
+		f.meet(all...)
+		f.expectEnding(all)
+
+		for _, d := range all {
+			f.ok(d.ConfirmEveryRemoval())
+		}
+		f.set(all[0], "doomed", "soon")
+		f.purge(all[0], "doomed")
+		f.meet(all...)
+		f.expectEnding(all)
+		for i, d := range all {
+			if d.HoldsEdits() {
+				f.Errorf("%s has not erased its history", f.devices[i])
+			}
+		}
+	})
+}
