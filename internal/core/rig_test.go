@@ -25,6 +25,8 @@ type rig struct {
 	paper   *crypt.Device
 	list    serverlist.List
 	servers map[wire.Key]ed25519.PrivateKey
+	// erasing is for the devices that start from now on.
+	erasing func(format.Hash, time.Duration, bool) bool
 }
 
 // member is an honest device.
@@ -45,7 +47,7 @@ func (r *rig) ok(err error) {
 func (r *rig) now() time.Time { return time.Unix(1_800_000_000, 0).Add(r.elapsed) }
 
 func (r *rig) config(disk *memdisk.Tables) core.Config {
-	return core.Config{Disk: disk, Wall: r.now, Mono: func() time.Duration { return r.elapsed }, Rand: rand.Reader}
+	return core.Config{Disk: disk, Wall: r.now, Mono: func() time.Duration { return r.elapsed }, Rand: rand.Reader, EarlierErasing: r.erasing}
 }
 
 func (r *rig) server() wire.Server {

@@ -53,6 +53,8 @@ func TestAPurgeIsErasedOnceTheAuthorOfARubbishKeyIsRemoved(t *testing.T) {
 	owner.purge("purged")
 	owner.purge("secret")
 	meet(owner, other)
+	r.ok(other.ConfirmRemoval(other.Unconfirmed()[0].Act.Hash))
+	other.flush()
 	check := func(unreadable int, all ...*member) {
 		t.Helper()
 		for _, m := range all {

@@ -41,8 +41,17 @@ func TestLaterGapDoesNotHideAnErasedAttachment(t *testing.T) {
 	}
 }
 
+// eraseOnTimeout restarts some devices with the rule of earlier releases, which leaves an absent one behind a gap.
+func (r *rig) eraseOnTimeout(all []*member) {
+	r.erasing = func(_ format.Hash, age time.Duration, used bool) bool { return used || age > 7*24*time.Hour }
+	for i, m := range all {
+		all[i] = m.copy()
+	}
+}
+
 func TestCheckpointTakenWhileLockedLeavesConflictsUncounted(t *testing.T) {
 	r, d := newRig(t, 3)
+	r.eraseOnTimeout(d)
 	d[0].put("both")
 	meet(d...)
 	d[2].Status()

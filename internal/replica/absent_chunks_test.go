@@ -15,6 +15,7 @@ import (
 func TestASecondCheckpointKeepsTheAttachmentsOfAnAbsentDevice(t *testing.T) {
 	t.Parallel()
 	v, all := newVault(t, 3)
+	v.timeout = true
 	laptop, phone, present := all[0], all[2], all[:2]
 	meet(all...)
 	scan := phone.importFiles(10)

@@ -7,13 +7,18 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/records"
 )
 
-func TestAnAbsentDevicesUnsentAttachmentPutsOffNoErasingAndIsNotLost(t *testing.T) {
+func TestAnAbsentDevicesUnsentAttachmentPutsOffNoCheckpointAndIsNotLost(t *testing.T) {
 	t.Parallel()
+	t.Run("by agreement", func(t *testing.T) { leaveAttachmentUnsent(t, false) })
+	t.Run("erased on a timeout", func(t *testing.T) { leaveAttachmentUnsent(t, true) })
+}
+
+func leaveAttachmentUnsent(t *testing.T, timeout bool) {
 	v, all := newVault(t, 3)
+	v.timeout = timeout
 	laptop, phone, present := all[0], all[2], all[:2]
 	laptop.put("secret")
 	meet(all...)
@@ -41,8 +46,11 @@ func TestAnAbsentDevicesUnsentAttachmentPutsOffNoErasingAndIsNotLost(t *testing.
 		v.wall += (23 * time.Hour).Milliseconds()
 	}
 	for _, d := range present {
-		if slices.ContainsFunc(d.Graph().Log(), func(n *history.Node) bool { return n.Kind == format.Edit }) || d.Missing() == 0 {
-			t.Fatalf("after eight days, %s has not erased, or no longer asks for the attachment", d.Self().Name)
+		if d.storesEdits() == timeout || d.Missing() == 0 {
+			t.Fatalf("after eight days, %s stores edits: %v, and asks for %d chunks", d.Self().Name, d.storesEdits(), d.Missing())
+		}
+		if !timeout {
+			d.expectWaitFor(phone)
 		}
 	}
 
@@ -58,6 +66,9 @@ func TestAnAbsentDevicesUnsentAttachmentPutsOffNoErasingAndIsNotLost(t *testing.
 	for _, d := range all {
 		if d.expectQuiet(); slices.ContainsFunc(scan, func(h format.Hash) bool { return !d.HoldsChunk(h) }) {
 			t.Errorf("%s lacks the attachment", d.Self().Name)
+		}
+		if d.storesEdits() {
+			t.Errorf("%s has not erased", d.Self().Name)
 		}
 	}
 }

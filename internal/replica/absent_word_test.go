@@ -8,7 +8,7 @@ import (
 )
 
 // Each time the phone leaves for good, with a statement that shows something which it has not sent.
-func TestWhatAnAbsentPeerHasNotSentPutsOffNoErasing(t *testing.T) {
+func TestWhatAnAbsentPeerHasNotSentPutsOffNoCheckpoint(t *testing.T) {
 	t.Parallel()
 	for name, leave := range map[string]func(laptop, phone *device){
 		"an act": func(laptop, phone *device) {
@@ -43,8 +43,11 @@ func TestWhatAnAbsentPeerHasNotSentPutsOffNoErasing(t *testing.T) {
 			meet(present...)
 			v.wall += (23 * time.Hour).Milliseconds()
 		}
-		if laptop.AtticLasts() == 0 {
-			t.Errorf("without %s, nothing is erased", name)
+		laptop.expectWaitFor(phone)
+		v.ok(laptop.Remove(phone.ID()))
+		laptop.commit()
+		if meet(present...); laptop.AtticLasts() == 0 {
+			t.Errorf("without %s, nothing is erased once the phone is removed", name)
 		}
 	}
 }

@@ -27,8 +27,10 @@ func (d *device) purgeAndWaitWith(peer *device) {
 	d.waitWith(peer)
 }
 
+// waitWith has them erase on an earlier release's timeout, so that the others are left behind a gap.
 func (d *device) waitWith(peer *device) {
 	d.vault.Helper()
+	d.vault.timeout = true
 	d.commit()
 	for range 10 {
 		d.vault.wall += 24 * 3600_000

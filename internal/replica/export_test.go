@@ -3,9 +3,11 @@ package replica
 import (
 	"bytes"
 	"compress/gzip"
+	"time"
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 )
 
 // For the tests outside the package.
@@ -13,6 +15,12 @@ var (
 	UnpackList  = unpackList
 	IdentityKey = identityKey
 )
+
+// EraseOnTimeout makes a device erase as earlier releases did: when every peer uses a checkpoint, or else after a week.
+// Their stores are still opened, and a newcomer or a restored disk is as far behind as one that they left out.
+func (r *Replica) EraseOnTimeout() {
+	r.cfg.EarlierErasing = func(_ format.Hash, age time.Duration, used bool) bool { return used || age > 7*day }
+}
 
 // Gzipped packs any bytes as an edition is packed.
 func Gzipped(data []byte) []byte {
@@ -32,3 +40,6 @@ func LinkIn(stored []byte) crypt.Secret {
 	_ = format.Decode(stored, &self)
 	return self.Link
 }
+
+// ForgetLedger leaves the store with no list of confirmed removals, as earlier releases did.
+func (r *Replica) ForgetLedger() { r.put(kv.Meta, confirmedKey, nil) }

@@ -13,6 +13,7 @@ func TestAPeersSnapshotGoesToTheAtticWithoutWhatIsFinal(t *testing.T) {
 	t.Parallel()
 	for _, locked := range []bool{false, true} {
 		v, all := newVault(t, 3)
+		v.timeout = true
 		laptop := all[0]
 		purge := func(d *device, path string) {
 			d.edit(func(s *records.State) (records.Draft, error) { return s.Purge(v.wall, rand.Reader, path) })
@@ -62,6 +63,7 @@ func TestAPeersSnapshotGoesToTheAtticWithoutWhatIsFinal(t *testing.T) {
 func TestAPurgeIsUndoneFromATrimmedSnapshot(t *testing.T) {
 	t.Parallel()
 	v, all := newVault(t, 3)
+	v.timeout = true
 	laptop := all[0]
 	purge := func(d *device, path string) {
 		d.edit(func(s *records.State) (records.Draft, error) { return s.Purge(v.wall, rand.Reader, path) })

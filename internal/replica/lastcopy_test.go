@@ -66,6 +66,7 @@ func TestALockedDeviceKeepsWhatAnOlderCheckpointMayLack(t *testing.T) {
 		edit := laptop.set("bank", "good")
 		nas.take(laptop)
 		nas.Lock()
+		nas.EraseOnTimeout()
 		laptop.signWithout(laptop.state(), format.Ref{Author: laptop.id, Seq: 99}, numbered)
 		nas.catchUp(laptop)
 		for range 9 {

@@ -21,6 +21,8 @@ type vault struct {
 	testing.TB
 	wall  int64
 	paper *crypt.Device
+	// timeout has all devices erase as earlier releases did.
+	timeout bool
 }
 
 type device struct {
@@ -79,6 +81,9 @@ func newVault(tb testing.TB, n int) (*vault, []*device) {
 
 func (d *device) commit() {
 	d.vault.Helper()
+	if d.vault.timeout {
+		d.EraseOnTimeout()
+	}
 	d.Tick() // As the scheduler does, before each step and each letter.
 	for d.UpkeepDue() {
 		d.Upkeep(false)

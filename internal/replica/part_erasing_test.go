@@ -1,15 +1,10 @@
 package replica_test
 
-import (
-	"errors"
-	"testing"
-
-	"keystead.example/keystead/internal/knownbug"
-)
+import "testing"
 
 // The second release writes such a checkpoint, and so does a device with holes.
 // TestAPurgeIsErasedBesidePartOfAnAbsentDevicesEdit has the same steps with one that leaves the part out.
-func TestAPurgeIsErasedUnderACheckpointThatHasPartOfAnAbsentDevicesEdit(t *testing.T) {
+func TestACheckpointThatHasPartOfAnAbsentDevicesEditWaitsForThatDevice(t *testing.T) {
 	t.Parallel()
 	laptop, phone, pages := moveLargeFolder(t)
 	v := phone.vault
@@ -29,11 +24,12 @@ func TestAPurgeIsErasedUnderACheckpointThatHasPartOfAnAbsentDevicesEdit(t *testi
 			d.commit()
 		}
 	}
-	var wrong error
-	if phone.AtticLasts() == 0 {
-		wrong = errors.New("the purge is not erased after ten days")
-	}
+	phone.expectWaitFor(laptop)
 	phone.expectUnder("new/", 0, true)
-	phone.waitWith(laptop) // It is erased once the rest has come.
-	knownbug.Shows(t, "remainders-of-fixed-bugs", wrong)
+	for range 4 {
+		meet(laptop, phone, desk)
+	}
+	if phone.AtticLasts() == 0 {
+		t.Error("the purge is not erased once the rest has come")
+	}
 }
