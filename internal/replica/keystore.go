@@ -137,3 +137,33 @@ func (g *LinkGuard) Adopt(r *Replica) {
 		r.Rewrap(r.self.Wrapped)
 	}
 }
+
+// Disarm returns the writes that take the keys out of a store which is no longer the folder's vault: the author keys under
+// an unlock key, the bare link key if there is a keystore, and if asked the author keys under the passphrase.
+func (g *LinkGuard) Disarm(d kv.Disk, passphrase bool) (writes []kv.Write, err error) {
+	stored, err := d.Get(kv.Meta, identityKey)
+	if err != nil {
+		return nil, err
+	}
+	var self storedIdentity
+	if format.DecodeStored(stored, &self) != nil {
+		return nil, kv.ErrDamaged
+	}
+	bare, opens := g.Keystore != nil && self.GuardedLink == nil, passphrase && len(self.Wrapped.Sealed) > 0
+	if bare {
+		if err := g.wrap(&self); err != nil {
+			return nil, err
+		}
+	}
+	if opens {
+		self.Wrapped.Sealed = nil
+	}
+	if bare || opens {
+		writes = append(writes, kv.Write{Table: kv.Meta, Key: identityKey, Value: format.Encode(&self)})
+	}
+	keyed, err := d.Get(kv.Meta, keyedAuthorKey)
+	if keyed != nil {
+		writes = append(writes, kv.Write{Table: kv.Meta, Key: keyedAuthorKey})
+	}
+	return writes, err
+}

@@ -68,5 +68,7 @@ func TestALockedDeviceListsAPurgeUnderAThiefWhoWroteNoCheckpoint(t *testing.T) {
 	if err := run(false); err != nil {
 		t.Fatalf("with the thief's own checkpoint: %v", err)
 	}
-	knownbug.Shows(t, "remainders-of-fixed-bugs", run(true))
+	if err := run(true); err != nil {
+		t.Error(err)
+	}
 }

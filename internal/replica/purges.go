@@ -111,7 +111,7 @@ type PurgeNote struct {
 	Author format.DeviceID
 	Rev    format.Hash
 	Time   int64
-	// Unsure says that it is only a checkpoint, of edits that this device has not read.
+	// Unsure says that a checkpoint stands for edits that this device has not read, and that Author wrote it or one of those.
 	Unsure bool
 	Age    int64 // the store's, when it was erased
 }
@@ -132,11 +132,12 @@ func (r *Replica) Purges() ([]PurgeNote, error) {
 func (r *Replica) inheritPurges(old *Replica) {
 	notes, err := old.Purges()
 	// A folder that had not heard of its removal took its own later purges for done.
-	// This store has no history yet, so only their numbers can be compared.
+	// This store has no history yet, so only their numbers can be compared. A purge by keys that the vault
+	// has never heard of is handed over as a copy, and that is listed if it applies.
 	notes = slices.DeleteFunc(notes, func(note PurgeNote) bool {
 		n, author := old.graph.Get(note.Rev), r.roster.Get(note.Author)
 		past := func(b *membership.Bound) bool { return n.Seq > history.TopOf(b.Tips, n.Author) }
-		return n != nil && n.Local && author != nil && !author.Paired() && slices.ContainsFunc(author.Bounds, past)
+		return n != nil && (author == nil || n.Local && !author.Paired() && slices.ContainsFunc(author.Bounds, past))
 	})
 	if r.fail(err); len(notes) == 0 {
 		return
@@ -174,9 +175,22 @@ func (r *Replica) storedPurges(set history.Set, checkpoints []*checkpoint) (note
 		crossed := k.Base && r.hadValuesBefore(k)
 		if !k.Erased && (r.author == nil && !slices.Contains(read, k.Hash) || crossed) && !holdsAll(final.set, k.Parents) {
 			notes = append(notes, PurgeNote{Author: k.Author, Rev: k.Hash, Time: k.Time, Unsure: true, Age: r.state.Age})
+			for _, t := range r.otherEditorsUnder(k) {
+				notes = append(notes, PurgeNote{Author: t.Author, Rev: t.Hash, Time: k.Time, Unsure: true, Age: r.state.Age})
+			}
 		}
 	}
 	return notes
+}
+
+// otherEditorsUnder returns a tip of each other device that has an edit which a checkpoint is the first to stand for.
+// Any of them may have purged, and have left the checkpoint to its author.
+func (r *Replica) otherEditorsUnder(k *checkpoint) []format.Ref {
+	before := parentsOf(r.checkpointsThat(func(earlier *checkpoint) bool { return earlier.Spine != nil && r.supersedes(k, earlier) }))
+	tips := slices.DeleteFunc(slices.Clone(k.Parents), func(t format.Ref) bool {
+		return t.Author == k.Author || t.Author == r.id || !r.editBetween(t.Author, before, k.Parents)
+	})
+	return slices.CompactFunc(tips, func(a, b format.Ref) bool { return a.Author == b.Author })
 }
 
 func (r *Replica) hadValuesBefore(k *checkpoint) bool {

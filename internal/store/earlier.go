@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -49,9 +50,12 @@ func Earlier(dir string) (names []string, err error) {
 // ErrNotEarlier says that a file is only a second name of the vault's own, which a pairing left when it was cut short.
 var ErrNotEarlier = errors.New("the store that was set aside is still the folder's vault")
 
-// OpenEarlier opens an earlier store for reading. It needs no lock on the folder, since nothing writes to one.
+// OpenEarlier opens an earlier store for reading. It needs no lock on the folder, since AmendEarlier waits for readers.
 func OpenEarlier(dir, name string) (*Store, error) {
-	f := &Folder{dir: dir}
+	return (&Folder{dir: dir}).openEarlier(name)
+}
+
+func (f *Folder) openEarlier(name string) (*Store, error) {
 	info, err := os.Stat(f.path(name))
 	if err != nil {
 		return nil, err
@@ -67,7 +71,12 @@ func OpenEarlier(dir, name string) (*Store, error) {
 func (f *Folder) Reinstate(name string) error { return f.rename(name, fileName) }
 
 // KeepSealed writes a backup of an earlier store beside it, which expires KeptFor after that was set aside.
-func (f *Folder) KeepSealed(name string, backUp func(io.Writer) error) error {
+// It does not begin one that would fill the disk.
+func (f *Folder) KeepSealed(earlier *Store, backUp func(io.Writer) error) error {
+	if !f.hasRoom(earlier.entriesSize() + leastReserve) {
+		return syscall.ENOSPC
+	}
+	name := earlier.name
 	return f.write(strings.TrimSuffix(name, filepath.Ext(name))+sealedSuffix, func(file *os.File) error { return backUp(file) })
 }
 

@@ -45,16 +45,21 @@ func (s *Store) CanMap(size int64) error {
 }
 
 // copyCannotFit reports whether the disk lacks room for the store's entries, however tightly they are packed.
-func (s *Store) copyCannotFit() bool {
-	var least int64
-	_ = s.view(func(tx *bolt.Tx) error { // If they cannot be counted, the copy is tried.
+func (s *Store) copyCannotFit() bool { return !s.folder.hasRoom(s.entriesSize()) }
+
+func (f *Folder) hasRoom(size int64) bool {
+	disk := f.Space(f.dir)
+	return disk.Total == 0 || disk.Free >= size
+}
+
+func (s *Store) entriesSize() (least int64) {
+	_ = s.view(func(tx *bolt.Tx) error { // If they cannot be counted, a copy is tried.
 		return tx.ForEach(func(_ []byte, b *bolt.Bucket) error {
 			least += int64(b.Stats().LeafInuse)
 			return nil
 		})
 	})
-	disk := s.folder.Space(s.folder.dir)
-	return disk.Total != 0 && disk.Free < least
+	return least
 }
 
 // measure leaves the disk unknown.

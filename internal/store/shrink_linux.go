@@ -37,17 +37,12 @@ func (s *Store) Shrink() error {
 	})
 }
 
-// punchUnused makes holes of the pages from start to end that are free, or that a
-// failed commit left past the last one in use.
+// punchUnused makes holes of the pages from start to end that are not in use.
 func punchUnused(tx *bolt.Tx, file *os.File, start, end int64) error {
 	size := int64(tx.DB().Info().PageSize)
-	unused := func(at int64) bool {
-		page, err := tx.Page(int(at / size))
-		return err == nil && (page == nil || page.Type == "free")
-	}
 	for at := start - start%size; at < end; at += size {
 		from := at
-		for at < end && unused(at) {
+		for at < end && isUnused(tx, at) {
 			at += size
 		}
 		if at == from {

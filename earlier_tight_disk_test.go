@@ -9,10 +9,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 )
-
-const tightDiskBug = "L5-what-a-tight-disk-leaves"
 
 func TestTheOldPassphraseOpensNothingOnATightDisk(t *testing.T) {
 	t.Parallel()
@@ -22,6 +19,9 @@ func TestTheOldPassphraseOpensNothingOnATightDisk(t *testing.T) {
 	w.openLocked(phone)
 	w.reopen(phone)
 	w.ok(phone.ChangePassphrase(passphrase, []byte("quite another")))
+	if w.keptFiles(phone, ".db") == nil {
+		t.Fatal("the earlier store is gone")
+	}
 	var wrong error
 	for _, kept := range w.keptFiles(phone, ".db") {
 		data, err := os.ReadFile(kept)
@@ -34,7 +34,7 @@ func TestTheOldPassphraseOpensNothingOnATightDisk(t *testing.T) {
 		}
 		w.ok(copied.Close())
 	}
-	knownbug.Shows(t, tightDiskBug, wrong)
+	w.ok(wrong)
 }
 
 // The small disk only reports its size, so the write that would fill a real one succeeds here.
@@ -55,7 +55,7 @@ func TestNoBackupOfAnEarlierStoreIsWrittenWithoutRoom(t *testing.T) {
 	if w.keptFiles(phone, ".backup") != nil {
 		wrong = errors.New("the backup was written to a disk that reports no room")
 	}
-	knownbug.Shows(t, tightDiskBug, wrong)
+	w.ok(wrong)
 }
 
 func TestARenewedFolderThatIsPairedAgainListsNoPurgeThatIsHeld(t *testing.T) {
@@ -79,5 +79,5 @@ func TestARenewedFolderThatIsPairedAgainListsNoPurgeThatIsHeld(t *testing.T) {
 	if slices.ContainsFunc(listed, func(e keystead.LogEntry) bool { return e.Action == "purge" }) {
 		wrong = fmt.Errorf("it lists %+v", listed)
 	}
-	knownbug.Shows(t, tightDiskBug, wrong)
+	w.ok(wrong)
 }
