@@ -19,7 +19,7 @@ type Kind uint8
 const (
 	Genesis    Kind = iota + 1 // body: the vault secret
 	Admit                      // adds a device
-	Approve                    // lifts a suspension
+	Approve                    // lifts a suspension, or has a Roll
 	Remove                     // body: the new address secret
 	Keep                       // applies a removed device's edits past its cut
 	Keys                       // seals content keys to members
@@ -82,7 +82,7 @@ type Op struct {
 	Paper      *Identity `cbor:"2,keyasint,omitempty"`  // Genesis
 	Consent    *Consent  `cbor:"3,keyasint,omitempty"`  // Admit
 	Target     *DeviceID `cbor:"4,keyasint,omitempty"`  // Approve; Admit by the paper key: the paired device whose folder this was; Remove by it: the device that dated it
-	Cuts       []Cut     `cbor:"5,keyasint,omitempty"`  // Remove, Keep
+	Cuts       []Cut     `cbor:"5,keyasint,omitempty"`  // Remove, Keep, and a roll
 	Generation uint64    `cbor:"6,keyasint,omitempty"`  // Servers: its serial; Keys: how many removals Fresh was made after
 	Grants     []Grant   `cbor:"7,keyasint,omitempty"`  // Keys
 	Fault      *Fault    `cbor:"8,keyasint,omitempty"`  // Evidence
@@ -91,7 +91,7 @@ type Op struct {
 	Trails     Trails    `cbor:"11,keyasint,omitempty"` // Checkpoint of version 1: ascending by author
 	// After lists acts that the signer had seen. Remove and Servers: the latest of their
 	// kind, which this one supersedes. Keep: the removals that it answers. Checkpoint: the false
-	// ones that it replaces.
+	// ones that it replaces. Admit and Approve: the rolls in force.
 	After []Hash `cbor:"12,keyasint,omitempty"`
 	// Fresh is the key that a Keys revision makes, if any.
 	Fresh *KeyID `cbor:"13,keyasint,omitempty"`
@@ -113,6 +113,10 @@ type Op struct {
 	// revisions further down, which the signer's peers had last stated as their tips.
 	Links  [][]byte `cbor:"81,keyasint,omitempty"`
 	Stated []Ref    `cbor:"82,keyasint,omitempty"`
+	// Roll makes an Approve by the paper key a roll. Ousts marks a Remove that comes with one, unless it only ends
+	// the signer's earlier keys. That is how a release which cannot read a roll hears who is out.
+	Roll  *Roll `cbor:"90,keyasint,omitempty"`
+	Ousts bool  `cbor:"91,keyasint,omitempty"`
 	// Carries is the edit that an Edit of version 1 writes again.
 	Carries *Ref `cbor:"15,keyasint,omitempty"`
 	// Hearsay is the number up to which the author of a Checkpoint of version 1 has its own trail from another's word.
@@ -394,7 +398,7 @@ func (h *Header) validOp() bool {
 	case Admit:
 		return valid(op.Device) && op.Consent != nil
 	case Approve:
-		return op.Target != nil
+		return op.Target != nil && (op.Roll == nil || validRoll(op))
 	case Remove, Keep:
 		// A removal of nobody only moves the vault to a new address.
 		fits := len(op.Cuts) <= MaxCuts && (h.Kind == Remove || len(op.Cuts) > 0 && len(op.After) <= MaxCuts)

@@ -47,9 +47,12 @@ func (r *Roster) setBounds(founders []*Member) {
 			m.Bounds = []*Bound{{acts: map[format.Hash]bool{}}}
 			continue
 		}
-		// A removal that repeats another, as an overruling does too, is no reason to set that one aside.
-		better := slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return !doubted(a) && !r.Overruling(a) && a.Op.Repeats == nil })
-		for i, a := range m.Removals {
+		// A removal that repeats another, as the paper key's may too, is no reason to set that one aside.
+		better := slices.ContainsFunc(m.binding(), func(a *format.Revision) bool {
+			return !doubted(a) && !r.Overruling(a) && !a.Op.Ousts && a.Op.Repeats == nil
+		})
+		m.Bounds = r.rollBounds(m)
+		for i, a := range m.binding() {
 			if !better || !discredited(a) {
 				b := &Bound{Removal: a, Below: a.Below(m.ID), acts: map[format.Hash]bool{}}
 				b.extend(m.cuts[i])
@@ -63,8 +66,9 @@ func (r *Roster) setBounds(founders []*Member) {
 // discredited returns the test of whether an act came too late even by those cuts that pass, of the removals that count.
 // That it does not count is too little: a thief brings that about for the owner's removal by removing the owner's device.
 func (r *Roster) discredited(founders []*Member, pass func(*format.Revision, format.Cut) bool) func(*format.Revision) bool {
-	if !slices.ContainsFunc(r.Members, func(m *Member) bool { return len(m.Removals) > 1 }) {
-		return func(*format.Revision) bool { return false } // A device's only removal binds in any case.
+	// A device's only removal binds in any case. Once there is a roll, only the next sets one aside.
+	if r.heads != nil || !slices.ContainsFunc(r.Members, func(m *Member) bool { return len(m.Removals) > 1 }) {
+		return func(*format.Revision) bool { return false }
 	}
 	cutBy := listings{}
 	for _, m := range r.Members {
@@ -107,7 +111,9 @@ func (r *Roster) applyKeep(k *format.Revision) {
 			switch {
 			case b.Removal != nil && answers(b.Removal):
 				b.extend(c)
-			case m.Voucher == nil && r.outright(k) && slices.ContainsFunc(append(r.againstSponsors(m), m.Removals...), answers):
+			case b.Removal != nil && r.IsRoll(b.Removal) && k.Op.Exact: // A roll takes the place of the removal that it answered.
+				b.extend(c)
+			case m.Voucher == nil && r.outright(k) && slices.ContainsFunc(slices.Concat(r.againstSponsors(m), m.Removals, r.settledVerdicts()), answers):
 				b.extend(c)
 			}
 		}

@@ -84,7 +84,7 @@ func (r *Roster) missedBy(m *Member, cuts map[format.DeviceID][]namedCut, founde
 				if a.Author == replacer && slices.Contains(c.Acts, later.Admission.Hash) {
 					replaced.add(a, c.Cut)
 				}
-			case a.Author == r.Paper.ID && !r.Overruling(a) || a.Author == m.ID || a.Op.Repeats != nil:
+			case a.Author == r.Paper.ID && !r.Overruling(a) && !a.Op.Ousts || a.Author == m.ID || a.Op.Repeats != nil:
 			case !slices.Contains(c.Acts, later.Admission.Hash) && !slices.Contains(c.Acts, m.Admission.Hash):
 				missed = append(missed, a)
 			}
@@ -100,7 +100,11 @@ func (r *Roster) missedBy(m *Member, cuts map[format.DeviceID][]namedCut, founde
 
 // cutsOf returns the cuts of a removal, and an empty one for each recovery that it has missed.
 func (r *Roster) cutsOf(removal *format.Revision) []format.Cut {
-	return append(slices.Clip(removal.Op.Cuts), r.carried[removal]...)
+	cuts := append(slices.Clip(removal.Op.Cuts), r.carried[removal]...)
+	if r.draft != nil {
+		cuts = slices.DeleteFunc(slices.Clone(cuts), func(c format.Cut) bool { return r.draft.strikes(removal, c) })
+	}
+	return cuts
 }
 
 // Folder returns the set of a device and the earlier identities of its folder.
@@ -164,7 +168,7 @@ func (r *Roster) DescendsAround(m *Member, around []format.DeviceID, pass func(*
 // Replaces reports whether one cut of a removal only ends a folder's earlier keys, after a renewal or a recovery there.
 func (r *Roster) Replaces(removal *format.Revision, c format.Cut) bool {
 	if removal.Author == r.Paper.ID {
-		return removal.Op.Takeover == nil && !removal.Op.Overrules && removal.Op.Repeats == nil
+		return removal.Op.Takeover == nil && !removal.Op.Overrules && !removal.Op.Ousts && removal.Op.Repeats == nil
 	}
 	return removal.Seq == 1 && r.Predecessor(r.byID[removal.Author].Admission) == r.byID[c.Device]
 }

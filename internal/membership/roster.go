@@ -37,6 +37,9 @@ type Member struct {
 	cuts []format.Cut
 	// listed says, for an act, how many of the cuts list it, from the first to the first that does not.
 	listed map[format.Hash]int
+	// leftOutBy are the rolls in force that remove it. They take the place of the last Removals, as many as settled says.
+	leftOutBy []*roll
+	settled   int
 }
 
 // Standing returns the member's standing. Removal is permanent; suspension is not.
@@ -55,7 +58,7 @@ func (m *Member) Paired() bool { return m != nil && m.Standing() == Paired }
 
 // signedInTime reports whether everyone who removed m had already seen this act of its.
 func (m *Member) signedInTime(act format.Hash) bool {
-	return m.listed[act] == len(m.cuts)
+	return m.listed[act] == len(m.binding())
 }
 
 func (m *Member) addRemoval(removal *format.Revision, c format.Cut) {
@@ -89,6 +92,10 @@ type Roster struct {
 	takeovers []*format.Revision
 	void      map[*format.Revision]bool
 	carried   map[*format.Revision][]format.Cut
+	founders  []*Member
+	// heads are those of the rolls that are in force.
+	rolls, heads []*roll
+	draft        *draft // nil unless this roster only shows what a new roll should say
 }
 
 // Build computes the roster. The acts must include the genesis, and each must be signed by a device that
@@ -119,14 +126,25 @@ func (r *Roster) build(vouched []*format.Identity) {
 	}
 	r.Digest = format.Sum("roster", hashes).Short()
 	founders := r.addMembers(vouched)
+	r.founders = founders
 	r.missedRecoveries(founders)
+	if r.findRolls(); r.heads != nil {
+		r.followRolls(founders)
+	} else {
+		r.followRemovals(founders)
+	}
+	r.setBounds(founders)
+}
+
+// followRemovals gives each device its standing in a vault that has no roll.
+func (r *Roster) followRemovals(founders []*Member) {
 	r.voidOverruled(founders)
 	r.voidRepeats()
 	for _, a := range r.Of(format.Remove) {
 		if r.Void(a) {
 			continue
 		}
-		if a.Author == r.Paper.ID && a.Op.Takeover != nil {
+		if r.isTakeover(a) {
 			r.takeovers = append(r.takeovers, a)
 		}
 		for _, c := range r.cutsOf(a) {
@@ -138,7 +156,6 @@ func (r *Roster) build(vouched []*format.Identity) {
 	for m, voucher := range r.vouchers(founders, r.inTime) {
 		m.Voucher = voucher
 	}
-	r.setBounds(founders)
 }
 
 // addMembers lists every device, and returns those that need nobody to vouch for them.
@@ -201,7 +218,10 @@ func (r *Roster) vouchers(founders []*Member, stands func(*format.Revision) bool
 
 // target returns the member that an admission or approval is for, or nil.
 func (r *Roster) target(a *format.Revision) *Member {
-	if a.Kind == format.Approve {
+	switch {
+	case r.IsRoll(a):
+		return nil
+	case a.Kind == format.Approve:
 		return r.byID[*a.Op.Target]
 	}
 	return r.byID[r.ids[a.Op.Device]]
@@ -238,7 +258,11 @@ func (r *Roster) Counts(act *format.Revision) bool {
 }
 
 func (r *Roster) inTime(act *format.Revision) bool {
-	return r.byID[act.Author].signedInTime(act.Hash) && !r.takenOver(act) && !r.LacksPast(act)
+	author := r.byID[act.Author]
+	if r.heads != nil {
+		return author.signedInTime(act.Hash) && !slices.ContainsFunc(author.leftOutBy, func(h *roll) bool { return !h.saw(act) })
+	}
+	return author.signedInTime(act.Hash) && !r.takenOver(act) && !r.LacksPast(act)
 }
 
 // takenOver reports whether an act is the paper key's, and a later recovery has left it out.
@@ -252,10 +276,10 @@ func (r *Roster) takenOver(act *format.Revision) bool {
 }
 
 // Against returns the removals that may explain why m is not paired: its own, or if
-// it is suspended its sponsors'.
+// it is suspended the rolls in force and its sponsors'.
 func (r *Roster) Against(m *Member) []*format.Revision {
 	if m.Paper {
-		return r.takeovers
+		return slices.Concat(r.Rolls(), r.takeovers)
 	}
 	if m.Standing() != Suspended {
 		return m.Removals
@@ -264,7 +288,7 @@ func (r *Roster) Against(m *Member) []*format.Revision {
 }
 
 func (r *Roster) againstSponsors(m *Member) []*format.Revision {
-	removals := slices.Clone(r.takeovers)
+	removals := slices.Concat(r.Rolls(), r.takeovers)
 	chain := r.Chain(m)
 	// An approval is void if it came too late, or if its signer's own admission did.
 	for _, a := range r.Of(format.Approve) {
@@ -305,7 +329,7 @@ func (r *Roster) Heads(kind format.Kind, pass func(*format.Revision) bool) []*fo
 }
 
 // Chain returns the acts that show a stranger why m is a member, and which devices its folder has been, oldest first,
-// without the genesis.
+// without the genesis. The rolls in force come first.
 func (r *Roster) Chain(m *Member) []*format.Revision {
 	return r.ChainSince(m, func(*format.Revision) bool { return false })
 }
@@ -313,7 +337,7 @@ func (r *Roster) Chain(m *Member) []*format.Revision {
 // ChainSince is the end of Chain. It asks stop about each act, the latest first, and leaves
 // out one at which it stops, with all that lead to that one alone.
 func (r *Roster) ChainSince(m *Member, stop func(*format.Revision) bool) []*format.Revision {
-	return r.LeadingTo(stop, m.Admission, m.Voucher)
+	return r.LeadingTo(stop, append(r.Rolls(), m.Admission, m.Voucher)...)
 }
 
 // LeadingTo is ChainSince for some acts, which end it.
@@ -344,7 +368,7 @@ func (r *Roster) LeadingTo(stop func(*format.Revision) bool, acts ...*format.Rev
 // Contested returns the removals of m that its remover's own removal contradicts:
 // someone had already cut that remover off.
 func (r *Roster) Contested(m *Member) []*format.Revision {
-	return slices.DeleteFunc(slices.Clone(m.Removals), func(a *format.Revision) bool { return r.byID[a.Author].signedInTime(a.Hash) })
+	return slices.DeleteFunc(slices.Clone(m.binding()), func(a *format.Revision) bool { return r.byID[a.Author].signedInTime(a.Hash) })
 }
 
 // RemovedBy reports whether remover signed a removal of m.
