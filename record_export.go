@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"keystead.example/keystead/internal/records"
@@ -14,6 +15,9 @@ type Exported struct {
 	Entries []Entry `json:"entries"`
 	// Warnings say why the entries may not be the whole vault. They hold no secret. Show them to the owner.
 	Warnings []string `json:"warnings"`
+	// Losses name the records that an entry cannot show as they are: those in conflict, and those with
+	// earlier attachments. They hold no secret. Show them to the owner too.
+	Losses []string `json:"losses,omitempty"`
 }
 
 // Export returns every record, trash and archive too, with its files and history. It fails rather than
@@ -33,6 +37,7 @@ func (v *Vault) ExportPartial(skipMissing bool) (Exported, error) {
 	var out Exported
 	entries, err := query(v, func(s *records.State) ([]records.Entry, error) {
 		out.Warnings = v.unexported(s)
+		out.Losses = exportLosses(s)
 		return s.Export(), nil
 	})
 	if err != nil {
@@ -62,6 +67,16 @@ func (v *Vault) ExportPartial(skipMissing bool) (Exported, error) {
 		}
 	}
 	return out, nil
+}
+
+func exportLosses(s *records.State) (losses []string) {
+	for _, path := range slices.Compact(mapped(s.Conflicts(), func(c records.Conflict) string { return c.Path })) {
+		losses = append(losses, fmt.Sprintf("%q is in conflict, and the export shows one side as if it were sure; resolve it first", path))
+	}
+	for _, f := range s.EarlierFiles() {
+		losses = append(losses, fmt.Sprintf("%q: the export leaves out an earlier attachment %q, which only the history has", f.Path, f.Name))
+	}
+	return losses
 }
 
 // unexported says what this device knows that its records lack. It must be called under the lock.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -150,11 +151,12 @@ func (a *app) exportCmd() *cobra.Command {
 		if format != "kdbx" && format != "json" {
 			return usagef("--format is kdbx or json")
 		}
+		out.plainText = format == "json"
 		if split && out.name == "-" {
 			return usagef("--split needs a file's name")
 		}
 		var entries daemon.Entries
-		lacks, err := stream(a, daemon.Export, skipMissing, daemon.Streams{Out: &entries})
+		said, err := stream(a, daemon.Export, skipMissing, daemon.Streams{Out: &entries})
 		if errors.Is(err, keystead.ErrIncomplete) {
 			err = withHint(err, "run `keystead sync`, or pass --skip-missing to export all the rest")
 		}
@@ -168,7 +170,7 @@ func (a *app) exportCmd() *cobra.Command {
 		if format == "kdbx" {
 			warnings = exporter.KDBXLosses(entries)
 		}
-		warnings = append(warnings, lacks...)
+		warnings = slices.Concat(warnings, said.Losses, said.Warnings)
 		parts, err := interruptible(a, func() ([][]keystead.Entry, error) { return exportParts(entries, format, split) })
 		if err != nil {
 			return err
@@ -193,7 +195,7 @@ func (a *app) exportCmd() *cobra.Command {
 			if err := outs[i].write("exporting", func(w io.Writer) error { return writeExport(w, format, part, password) }); err != nil {
 				return fmt.Errorf("export: %w", err)
 			}
-			a.say("exported %s%s", count(len(part), "record"), when(len(parts) > 1, " to "+outs[i].name)+when(len(lacks) > 0, "; this may not be the whole vault"))
+			a.say("exported %s%s", count(len(part), "record"), when(len(parts) > 1, " to "+outs[i].name)+when(len(said.Warnings) > 0, "; this may not be the whole vault"))
 		}
 		return nil
 	})

@@ -11,10 +11,11 @@ const exportBatch = 256
 
 // Export writes the vault's entries to an [Entries]. They travel in batches, so that
 // the two ends work at once and no frame has to hold all the attachments.
-// Its argument and the warnings that it returns are those of ExportPartial.
-var Export = define("export-partial", needsKeys, func(_ context.Context, s *session, skipMissing bool) ([]string, error) {
+// Its argument is that of ExportPartial, and it returns the rest of that one's result.
+var Export = define("export-partial", needsKeys, func(_ context.Context, s *session, skipMissing bool) (keystead.Exported, error) {
 	all, err := s.vault.ExportPartial(skipMissing)
 	entries := all.Entries
+	all.Entries = nil
 	s.doneWithKeys()
 	for len(entries) > 0 && err == nil {
 		n := 1
@@ -24,7 +25,7 @@ var Export = define("export-partial", needsKeys, func(_ context.Context, s *sess
 		err = writeValue(s.writer(), frameData, entries[:n])
 		entries = entries[n:]
 	}
-	return all.Warnings, err
+	return all, err
 })
 
 // Entries gathers what Export sends.
