@@ -22,7 +22,6 @@ The worst are first. The test of 4 is in `sync_known_test.go`, with the real lib
 | 12 | [A record that I restored while another device emptied the trash has lost its old passwords](L8-emptied-trash-wipes-a-restored-record.md). Its present values stay | `undo --paper` within 30 days | `TestARestoreThatCrossesAnEmptiedTrashKeepsOldPasswords` |
 | 13 | [The paper key still opens what I purged with `--now`](L5-final-purge-comes-back.md): after recovery from an older backup, after pairing again before any peer had the purge, or if the mark of 49c67af's `--now` is lost. The bytes can also reach the attic [in a peer's snapshot](L5-purge-now-ends-the-wrong-purges.md) or [an unreadable seal](L5-a-later-seal-takes-final-bytes-to-the-attic.md) | Change a password that must be dead | `TestAFinalPurgeStaysFinalAfterRecoveryFromAnOlderBackup` |
 | 14 | [A purged record is back after pairing again](S3-pairing-again-drops-a-purge-of-the-last-release.md), if 49c67af began that pairing and left it unfinished for 30 days. Where a delete is held for it, [accepting that leaves the value in the trash](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md) | Purge it again | `TestAcceptingAPurgeWhosePairingTheSecondReleaseBeganLeavesNoValue`, for the trash |
-| 15 | [A killed export leaves plain text in a temporary file](S4-secrets-exposed.md), until Keystead next writes a file to that folder. On Linux only a kill between two system calls does | Look in the folder after an export that was cut short | `TestAKillLeavesNothingOfAFileThatReplacesAnother`, which looks at the folder between the two calls |
 | 16 | [One record shows older values after an import was cut off](W-a-peer-shows-part-of-a-large-edit.md), with an alarm, if its changes passed 384 KiB | Sync the importing device before you remove or restore it | `TestTheFirstBodiesOfALargeRecordShowNoOldPassword` |
 | 17 | [A purge is not erased](S3-part-of-an-edit-stops-erasing.md) while a device with holes has put part of an absent device's large edit in its checkpoint. Reads warn | Sync or remove the absent device | `TestAPurgeIsErasedUnderACheckpointThatHasPartOfAnAbsentDevicesEdit`. The test signs that checkpoint; it makes no holes |
 | 18 | [A vault of version 1 cannot be upgraded](L1-large-upgrade-is-refused.md), with an error, if its edits pass about 3.5 GiB. A peer without room for a large seal waits for it | Export and import instead; make room on the peer | `TestAPackOfMoreChunksThanOneSealNamesIsSealed`, with as many chunks and far fewer bytes. None for the peer |
