@@ -37,7 +37,7 @@ func (r *Roster) setBounds(founders []*Member) {
 	discredited := r.discredited(founders, func(a *format.Revision, c format.Cut) bool { return !r.Replaces(a, c) })
 	for _, m := range r.Members {
 		if m.Voucher == nil && r.continuesRemoved(m) {
-			// It is the removed device under new keys, so what others had stored in time is kept as that one's is.
+			// It is the removed device under new keys, so the keeps that answer that one's removals count for it too.
 			for _, a := range r.removalsOfLineage(m) {
 				m.Bounds = append(m.Bounds, &Bound{Removal: a, acts: map[format.Hash]bool{}})
 			}
@@ -100,8 +100,11 @@ func (r *Roster) applyKeeps() {
 }
 
 func (r *Roster) applyKeep(k *format.Revision) {
-	// A keep signed in advance would leave no edit to hold.
-	answers := func(a *format.Revision) bool { return slices.Contains(k.Op.After, a.Hash) }
+	// A keep signed in advance would leave no edit to hold. One that is not marked exact went by its signer's
+	// clock, as earlier releases did, and counts only for the removals of those releases.
+	answers := func(a *format.Revision) bool {
+		return slices.Contains(k.Op.After, a.Hash) && (k.Op.Exact || !a.Op.Exact)
+	}
 	for _, c := range k.Op.Cuts {
 		m := r.byID[c.Device]
 		if m == nil {

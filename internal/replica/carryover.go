@@ -14,17 +14,18 @@ func (k *checkpoint) exempt() bool { return k.Erased && !k.Judged }
 
 // carriesOver reports whether this device vouches for what an exempt checkpoint took as applied. It does not if
 // the checkpoint knew nothing of the removal, and the remover has not gone along with it: that one has the history.
+// Nor does it against an exact cut, since not every device need have agreed to that checkpoint.
 func (v vouching) carriesOver(k *checkpoint) bool {
 	return k.exempt() && k.Verdict != refuted && !slices.ContainsFunc(v.removals(), func(a *format.Revision) bool {
 		remover := v.peer(a.Author)
-		return remover != nil && a.Version == format.Version && !v.setOf(k).Has(a.Ref()) && !v.startsFrom(remover, k)
+		return a.Op.Exact || remover != nil && a.Version == format.Version && !v.setOf(k).Has(a.Ref()) && !v.startsFrom(remover, k)
 	})
 }
 
 // joinedTips returns what an earlier release applied because another removal that counts allowed it. That release
 // joined the cuts, so a device that had an edit in time signed no keep for it, and may be gone by now.
 func (v vouching) joinedTips() (tips []format.Ref) {
-	if v.state.Rejudged {
+	if v.state.Rejudged || v.bound.Removal == nil || v.bound.Removal.Op.Exact {
 		return nil
 	}
 	for _, b := range v.target.Bounds {

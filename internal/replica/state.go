@@ -52,8 +52,6 @@ type state struct {
 	AgedAt int64 `cbor:"24,keyasint,omitempty"`
 	// Slips are the latest times that the clock has stepped back.
 	Slips []slip `cbor:"125,keyasint,omitempty"`
-	// FormerSkews are what was last measured of fast peers that are none now, or before this device took new keys.
-	FormerSkews map[format.DeviceID]int64 `cbor:"211,keyasint,omitempty"`
 	// Introduced says that the store has an introduction.
 	Introduced bool `cbor:"51,keyasint,omitempty"`
 	// Copy is what the device has met of another copy of itself.

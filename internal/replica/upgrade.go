@@ -19,21 +19,7 @@ import (
 type oldStore struct {
 	legacy.Seal
 	legacy.State
-	arrivals []arrival
 }
-
-// arrival says when a revision of version 1 was stored. A removal that comes later keeps those that were in time.
-type arrival struct {
-	_      struct{} `cbor:",toarray"`
-	Ref    format.Ref
-	Pos    uint64
-	Stored int64
-}
-
-// arrivalsKey names one of the lists of arrivals, which are split since the decoder bounds a list's length.
-func arrivalsKey(i int) []byte { return fmt.Appendf(nil, "arrivals %d", i) }
-
-const arrivalsPerKey = 4096
 
 // takeOldHistory reads and deletes all that version 2 does not keep in its tables. The rest then loads as usual.
 func (r *Replica) takeOldHistory() (*oldStore, error) {
@@ -49,9 +35,6 @@ func (r *Replica) takeOldHistory() (*oldStore, error) {
 			r.put(kv.Acts, posKey(pos), nil)
 			if slices.Contains(old.State.Bases, rev.Hash) {
 				old.Seal.Bases = append(old.Seal.Bases, rev)
-				for _, tip := range legacy.Applied(rev) {
-					old.arrivals = append(old.arrivals, arrival{Ref: tip, Pos: pos, Stored: e.Stored})
-				}
 			}
 			return nil
 		}),
@@ -61,9 +44,6 @@ func (r *Replica) takeOldHistory() (*oldStore, error) {
 			}
 			if rev.Kind == format.Edit {
 				rev.Raw.Body = r.get(kv.Bodies, posKey(pos))
-			}
-			if rev.Kind == format.Edit || rev.Kind == format.Checkpoint {
-				old.arrivals = append(old.arrivals, arrival{Ref: rev.Ref(), Pos: pos, Stored: e.Stored})
 			}
 			old.Revisions = append(old.Revisions, rev)
 			r.put(kv.Log, posKey(pos), nil)
@@ -114,9 +94,6 @@ func (r *Replica) loadOld(foreign bool) error {
 	err = r.loadTables(foreign)
 	if r.cfg.Disk = disk; err != nil {
 		return err
-	}
-	for i, some := range slices.Collect(slices.Chunk(old.arrivals, arrivalsPerKey)) {
-		r.put(kv.Meta, arrivalsKey(i), format.Encode(some))
 	}
 	r.old.loose = old.Seal
 	if foreign {
@@ -247,17 +224,6 @@ func (r *Replica) optionalMeta(key []byte) []byte {
 		r.fail(err)
 	}
 	return data
-}
-
-func (r *Replica) readArrivals() (all []arrival) {
-	for i := 0; ; i++ {
-		data := r.optionalMeta(arrivalsKey(i))
-		var some []arrival
-		if data == nil || format.Decode(data, &some) != nil {
-			return all
-		}
-		all = append(all, some...)
-	}
 }
 
 // sealBackup has the device that recovers from a backup of version 1 sign its seal.

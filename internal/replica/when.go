@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -94,13 +93,6 @@ func (r *Replica) noteSlips(last int64) {
 					p.Skew, p.Measured = before, measured
 				}
 			}
-			for id, skew := range r.state.FormerSkews {
-				if before, measured := s.Skews[id]; !measured {
-					delete(r.state.FormerSkews, id)
-				} else if isNearer(before, skew) {
-					r.state.FormerSkews[id] = before
-				}
-			}
 		}
 	}
 	if r.behind(last) > 0 {
@@ -116,7 +108,6 @@ func isNearer(skew, than int64) bool { return max(skew, -skew) < max(than, -than
 // knownSkews has an entry for each device whose clock has been measured, also if that was right.
 func (r *Replica) knownSkews() map[format.DeviceID]int64 {
 	skews := map[format.DeviceID]int64{}
-	maps.Copy(skews, r.state.FormerSkews)
 	for id, p := range r.state.Peers {
 		if p.Measured || p.Skew != 0 {
 			skews[id] = p.knownSkew().Milliseconds()

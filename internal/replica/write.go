@@ -22,17 +22,14 @@ func (r *Replica) asSelf() writer { return writer{r.id, r.link, r.author} }
 // write completes, signs and stores a new revision.
 func (r *Replica) write(w writer, h format.Header, body []byte) (*format.Revision, error) {
 	h.Author, h.Seq, h.Time = w.id, r.graph.Top(w.id)+1, r.wall
-	// Recoveries are told apart by their times, so the paper key's never go back. A plain removal's time says
-	// which edits were in time, and must not inherit a clock that was once fast.
+	// Recoveries are told apart by their times, so the paper key's never go back. A plain removal's time is only
+	// shown, and need not inherit a clock that was once fast.
 	if w.id == r.roster.Paper.ID && (h.Kind != format.Remove || h.Op.Takeover != nil) {
 		for _, a := range r.roster.Acts {
 			if a.Author == w.id {
 				h.Time = max(h.Time, a.Time)
 			}
 		}
-	}
-	if w.id == r.roster.Paper.ID && h.Kind == format.Remove {
-		h.Op.Target = new(r.id) // Peers allow for what they have measured of this clock.
 	}
 	if h.Kind != format.Checkpoint { // A checkpoint's parents are what it stands for.
 		h.Parents = r.graph.Frontier()
