@@ -49,7 +49,7 @@ var endings = map[string]ending{
 		devices: []string{"laptop", "nas"}, held: []string{"bank password=evil"},
 		passwords: map[string]string{"junk": "", "kept/erased": "in time", "mail": "in time"},
 	},
-	"unheard-removal": {devices: []string{"laptop", "nas"}, passwords: map[string]string{"mail": "in time"}},
+	"unheard-removal": {devices: []string{"laptop", "nas"}, held: []string{"mail password=in time"}},
 	"holes-to-come":   afterHoles(),
 	"holes":           afterHoles(),
 	"holes-newcomer":  afterHoles("phone"),

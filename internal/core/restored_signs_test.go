@@ -2,7 +2,6 @@ package core_test
 
 import (
 	"testing"
-	"time"
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/replica"
@@ -13,15 +12,17 @@ func TestARestoredDeviceSignsNoKeepAndNoEvidence(t *testing.T) {
 	r, d := newRig(t, 3)
 	laptop, phone, tablet := d[0], d[1], d[2]
 	tablet.put("late")
-	phone.take(tablet.envelopes()...)
+	tablet.purge("old")
+	meet(d...)
 	restored := phone.copy()
 	phone.put("mine")
 	restored.Compare(phone.Mark())
 	top := restored.Graph().Top(restored.ID())
-	r.elapsed += time.Minute
-	r.ok(laptop.Remove(tablet.ID()))
-	restored.take(laptop.envelopes()...)
-	if !restored.IsRestored() || restored.Graph().Top(restored.ID()) != top {
+	// This removal reaches under the checkpoint that all have agreed to, as one from a disk that has forgotten would.
+	forgetful := steal(laptop)
+	removal := forgetful.sign(format.Header{Kind: format.Remove, Op: &format.Op{Cuts: []format.Cut{{Device: tablet.ID()}}, Exact: true}}, make([]byte, 32))
+	forgetful.send(restored, removal)
+	if !restored.IsRestored() || restored.Roster().Get(tablet.ID()).Paired() || restored.Graph().Top(restored.ID()) != top {
 		t.Fatal("it has signed a keep before its refill")
 	}
 	restored.Convict(r.list.Mailboxes[0], format.Receipt{}, format.Receipt{})
@@ -29,7 +30,7 @@ func TestARestoredDeviceSignsNoKeepAndNoEvidence(t *testing.T) {
 		t.Fatalf("it must report the mailbox and sign nothing, and has the findings %v", restored.Findings())
 	}
 	meet(laptop, restored)
-	if !laptop.has("late") {
+	if len(restored.Roster().Of(format.Keep)) == 0 || !laptop.has("late") {
 		t.Fatal("no keep followed the refill")
 	}
 }

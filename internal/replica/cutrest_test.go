@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/records"
 )
@@ -100,8 +101,14 @@ func TestAnotherBranchOfARemovedAuthorIsNotTheRestOfItsEdit(t *testing.T) {
 		for i := range 8 {
 			restored.put(fmt.Sprint("own/", i))
 		}
-		if renews {
-			restored.renew()
+		if renews { // An earlier release, whose renewal left it to the phone to keep the part.
+			v := phone.vault
+			restored.keys = crypt.NewDevice(rand.Reader, "renewed")
+			v.ok(restored.Renew(restored.keys, crypt.Wrapped{}, true))
+			v.ok(restored.RemoveAsEarlier(laptop.ID()))
+			restored.commit()
+			restored.tell(phone)
+			v.ok(phone.KeepAsEarlier(laptop.ID()))
 		}
 		meet(restored, phone, desk)
 		if !renews {
@@ -213,13 +220,14 @@ func TestTheAlarmReturnsWhenTheKeepOfTheRestStopsApplying(t *testing.T) {
 		laptop.send(desk, page)
 	}
 	v.wall += 1000
-	v.ok(phone.Remove(laptop.ID()))
+	v.ok(phone.RemoveAsEarlier(laptop.ID()))
 	phone.commit()
 	phone.expectCut(true)
-	v.wall += 1000
 	v.ok(nas.Remove(desk.ID()))
 	nas.commit()
-	v.wall += 1000
+	desk.hearsRemovals(phone)
+	v.ok(desk.KeepAsEarlier(laptop.ID()))
+	desk.commit()
 	meet(phone, desk)
 	phone.expectCut(false)
 	meet(nas, phone)

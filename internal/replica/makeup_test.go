@@ -80,9 +80,9 @@ func TestAKeepIsAnnounced(t *testing.T) {
 	phone, nas := laptop.pair("phone", nil), laptop.pair("nas", nil)
 	phone.set("bank", "unseen")
 	nas.take(phone)
-	laptop.ok(laptop.Remove(phone.id))
+	laptop.ok(laptop.RemoveAsEarlier(phone.id))
 	nas.take(laptop)
-	nas.Upkeep(false)
+	nas.ok(nas.KeepAsEarlier(phone.id))
 	laptop.take(nas)
 	notice := Finding{Kind: Membership, Devices: []format.DeviceID{nas.id, phone.id}, Detail: format.Keep.String()}
 	if laptop.finding(notice.id()) == nil {

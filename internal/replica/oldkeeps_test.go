@@ -2,7 +2,8 @@ package replica
 
 import (
 	"testing"
-	"time"
+
+	"keystead.example/keystead/internal/format"
 )
 
 // The nas knows the laptop's last edit of version 1 only from a checkpoint that no merge reads.
@@ -17,12 +18,11 @@ func TestAKeepNamesAnOldTipThatAMergeCanReach(t *testing.T) {
 	laptop.ok(laptop.sealFor(nas, edit))
 	desk.catchUp(laptop)
 	desk.ok(desk.sealFor(laptop, laptop.oldSequel(edit, laptop.draft("mail", "later"))))
-	nas.wait(time.Hour)
 	nas.takeOnlyCheckpointOf(desk)
 
-	phone.wait(2 * time.Hour)
 	phone.ok(phone.Remove(laptop.id))
 	nas.take(phone)
-	nas.Upkeep(false)
+	// As a recovery does, which was showing all that the checkpoint has.
+	nas.signKeeps(func(ref format.Ref) bool { return !nas.graph.Holds(ref) })
 	nas.expect([]string{"old"}, "later")
 }

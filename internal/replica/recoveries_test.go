@@ -82,7 +82,7 @@ func TestThePaperKeyBringsBackARecoveredDeviceWhoseEarlierKeysAThiefRemoved(t *t
 	nas.expectNo("evil")
 }
 
-// The thief's postdated renewal removes the old keys, and the owner's removal of him repeats that.
+// The thief's postdated renewal removes the old keys, and an earlier release repeated that when the owner removed him.
 func TestARepeatedRemovalDoesNotReachARecovery(t *testing.T) {
 	t.Parallel()
 	v, d := newVault(t, 2)
@@ -91,11 +91,10 @@ func TestARepeatedRemovalDoesNotReachARecovery(t *testing.T) {
 	v.wall += time.Minute.Milliseconds()
 	v.at(time.Hour, func() { thief.renewKeys(v) })
 	meet(thief, nas)
-	v.ok(nas.Remove(thief.ID()))
+	postdated := nas.Roster().Of(format.Remove)[0]
+	v.ok(nas.RemoveAsEarlier(thief.ID()))
+	v.ok(nas.RemoveAsEarlier(postdated.Op.Cuts[0].Device, postdated.Hash))
 	nas.commit()
-	if !slices.ContainsFunc(nas.Roster().Of(format.Remove), func(a *format.Revision) bool { return a.Op.Repeats != nil }) {
-		t.Fatal("the NAS has repeated no removal")
-	}
 	if meet(laptop, nas); !laptop.Self().Paired() || nas.peer(laptop) == nil {
 		t.Error("the recovered laptop is not paired")
 	}
@@ -169,7 +168,8 @@ func TestAnHonestRepeatIsNotAnnounced(t *testing.T) {
 	v.at(time.Hour, func() { v.ok(thief.Remove(nas.ID())) })
 	thief.commit()
 	meet(thief, tablet)
-	v.ok(tablet.Remove(thief.ID()))
+	v.ok(tablet.RemoveAsEarlier(thief.ID()))
+	v.ok(tablet.RemoveAsEarlier(nas.ID(), tablet.Roster().Get(nas.ID()).Removals[0].Hash))
 	tablet.commit()
 	meet(tablet, laptop)
 	blamesTablet := func(f replica.Finding) bool { return slices.Equal(f.Devices, []format.DeviceID{tablet.ID(), nas.ID()}) }

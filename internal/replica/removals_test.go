@@ -3,7 +3,6 @@ package replica_test
 import (
 	"crypto/rand"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -197,24 +196,6 @@ func TestThePaperKeyOnASecondRemoverBringsBackTheVictim(t *testing.T) {
 	_, err := tablet.Overrule(v.paper, thief.ID())
 	if v.ok(err); !tablet.Roster().Get(nas.ID()).Paired() {
 		t.Error("the thief's victim stays removed")
-	}
-}
-
-// The last release knows only of removals that name their target.
-func TestARemoverNamesTheRecoveryThatItHadMissed(t *testing.T) {
-	t.Parallel()
-	v, d := newVault(t, 3)
-	laptop, phone, nas := d[0], d[1], d[2]
-	old := phone.ID()
-	phone.recover()
-	meet(phone, nas)
-	v.wall += time.Minute.Milliseconds()
-	v.ok(laptop.Remove(old))
-	laptop.commit()
-	meet(laptop, nas)
-	names := func(a *format.Revision) bool { return len(a.Op.Cuts) == 1 && a.Op.Cuts[0].Device == phone.ID() }
-	if !slices.ContainsFunc(nas.Roster().Of(format.Remove), names) {
-		t.Error("no removal names the phone's new keys")
 	}
 }
 

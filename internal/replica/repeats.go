@@ -7,30 +7,7 @@ import (
 	"keystead.example/keystead/internal/membership"
 )
 
-// A removal may repeat others, and then stands only while one of those does.
-
-// repeatCarriedRemovals names a recovered device that this folder's removal, or the paper key's, has reached under its
-// earlier keys. The last release would otherwise take that device for paired, and grant it the new keys.
-func (r *Replica) repeatCarriedRemovals() error {
-	for _, m := range r.roster.Members {
-		names := func(a *format.Revision) bool {
-			return slices.ContainsFunc(a.Op.Cuts, func(c format.Cut) bool { return c.Device == m.ID })
-		}
-		ours := func(a *format.Revision) bool {
-			return a.Author == r.roster.Paper.ID || slices.Contains(r.ownIdentities(), a.Author)
-		}
-		if slices.ContainsFunc(m.Removals, names) {
-			continue
-		}
-		if i := slices.IndexFunc(m.Removals, ours); i >= 0 {
-			op := &format.Op{Cuts: []format.Cut{m.CutOf(i)}, Repeats: []format.Hash{m.Removals[i].Hash}}
-			if err := r.signRemoval(r.asSelf(), op); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
+// Earlier releases signed removals that repeat others. Such a one stands only while one of those does.
 
 // announceRepeats tells the owner of the repeats that have just taken effect, if a device would be paired without them.
 // An honest one is no news, but a thief can mark any removal as a repeat.

@@ -39,8 +39,11 @@ func removeFromADrawerAfter(t *testing.T, first, apart func(laptop, tablet *devi
 		t.Fatal("the nas has not erased")
 	}
 	tablet.put("wallet")
-	v.ok(tablet.Remove(laptop.ID()))
+	v.ok(tablet.RemoveAsEarlier(laptop.ID()))
 	tablet.commit()
+	nas.hearsRemovals(tablet)
+	v.ok(nas.KeepAsEarlier(laptop.ID()))
+	nas.commit()
 	for range 4 {
 		meet(tablet, nas)
 		tablet.Upkeep(false)
