@@ -126,6 +126,9 @@ func (r *Reader) List(all bool) ([]Record, error) { return r.current.Load().List
 // Search lists the records that hold all the words.
 func (r *Reader) Search(words string) ([]Record, error) { return r.current.Load().Search(words) }
 
+// Logins returns the records that may be filled in at an address.
+func (r *Reader) Logins(address string) ([]Record, error) { return r.current.Load().Logins(address) }
+
 // ReadAttachment writes an attachment's contents to w.
 func (r *Reader) ReadAttachment(path, name string, w io.Writer) error {
 	return r.current.Load().ReadAttachment(path, name, w)

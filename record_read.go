@@ -95,10 +95,7 @@ func (v *Vault) Get(path string) (Record, error) {
 func (v *Vault) Inspect(path string) (Record, error) {
 	return query(v, func(s *records.State) (Record, error) {
 		found, err := s.Get(path)
-		r, unread := publicRecord(found, v.core.IsLocalOnly(found.Path)), v.core.Unread()
-		r.Unchecked = r.Sync == RecordLocalOnly && v.core.UncheckedTest()(found.Path)
-		r.Unreadable, r.AwaitHistory, r.NewerFormat = unread.Unreadable, unread.Absent, unread.Newer
-		r.Unopened = v.core.HasUnopened()
+		r := v.wholeRecord(found)
 		if err == nil {
 			return r, nil
 		}
@@ -107,6 +104,15 @@ func (v *Vault) Inspect(path string) (Record, error) {
 		}
 		return Record{}, unlessShown(err, r)
 	})
+}
+
+// wholeRecord adds to a record all that bears on whether it is up to date. It must be called under the lock.
+func (v *Vault) wholeRecord(found records.Record) Record {
+	r, unread := publicRecord(found, v.core.IsLocalOnly(found.Path)), v.core.Unread()
+	r.Unchecked = r.Sync == RecordLocalOnly && v.core.UncheckedTest()(found.Path)
+	r.Unreadable, r.AwaitHistory, r.NewerFormat = unread.Unreadable, unread.Absent, unread.Newer
+	r.Unopened = v.core.HasUnopened()
+	return r
 }
 
 // unlessShown adds to the error for a missing record that an edit which is not shown may have it.

@@ -36,10 +36,16 @@ type (
 	}
 )
 
-func recordJSON(r keystead.Record, err error) (string, error) {
+func newRecord(r keystead.Record) record {
 	out := record{Record: r, Outdated: r.MayBeOutdated()}
 	out.Fields, out.Binary = splitFields(r.Fields)
-	return asJSON(out, err)
+	return out
+}
+
+func recordJSON(r keystead.Record, err error) (string, error) { return asJSON(newRecord(r), err) }
+
+func recordsJSON(all []keystead.Record, err error) (string, error) {
+	return asJSON(each(all, newRecord), err)
 }
 
 func valuesJSON(all []keystead.Value, err error) (string, error) {

@@ -29,6 +29,9 @@ func (r *Reader) List(all bool) (string, error) { return asJSON(r.reader.List(al
 // Search returns a JSON array of the records that hold all the words.
 func (r *Reader) Search(words string) (string, error) { return asJSON(r.reader.Search(words)) }
 
+// Logins returns a JSON array of the records that may be filled in at an address, each as Get gives it.
+func (r *Reader) Logins(address string) (string, error) { return recordsJSON(r.reader.Logins(address)) }
+
 // ReadAttachment writes out an attachment's contents.
 func (r *Reader) ReadAttachment(path, name string, to Sink) error {
 	return coded(r.reader.ReadAttachment(path, name, writer{to}))

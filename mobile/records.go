@@ -17,6 +17,9 @@ func (v *Vault) Paths(all bool) (string, error) { return asJSON(v.vault.Paths(al
 // Search returns a JSON array of the records that hold all the words.
 func (v *Vault) Search(words string) (string, error) { return asJSON(v.vault.Search(words)) }
 
+// Logins returns a JSON array of the records that may be filled in at an address, each as Get gives it.
+func (v *Vault) Logins(address string) (string, error) { return recordsJSON(v.vault.Logins(address)) }
+
 // History returns a JSON array of a record's values, newest first.
 func (v *Vault) History(path string) (string, error) { return valuesJSON(v.vault.History(path)) }
 

@@ -41,7 +41,7 @@ func TestASecondProcessFillsFromAnOpenVaultWithinItsMemory(t *testing.T) {
 				path := fmt.Sprintf("sites/%d", 10*batch+i)
 				set := map[string]string{"password": fmt.Sprint(path, " password ", round)}
 				if round == 0 {
-					set["username"], set["url"], set["notes"] = "someone@example.org", "https://example.org/"+path, strings.Repeat(rand.Text(), 8)
+					set["username"], set["url"], set["notes"] = "someone@example.org", fmt.Sprintf("https://site-%d.example/login", 10*batch+i), strings.Repeat(rand.Text(), 8)
 				}
 				changes = append(changes, keystead.Change{Path: path, Set: set})
 			}
@@ -53,7 +53,7 @@ func TestASecondProcessFillsFromAnOpenVaultWithinItsMemory(t *testing.T) {
 	}
 
 	report := filepath.Join(dir, "peak")
-	got := m.run("", "/usr/bin/time", "-f", "%M", "-o", report, filepath.Join(m.programs, "phone"), dir, "fill", "sites/2999")
+	got := m.run("", "/usr/bin/time", "-f", "%M", "-o", report, filepath.Join(m.programs, "phone"), dir, "fill", "https://www.site-2999.example/")
 	text, err := os.ReadFile(report)
 	ok(t, err)
 	kibibytes, err := strconv.Atoi(strings.TrimSpace(string(text)))

@@ -3,7 +3,7 @@
 //
 //	phone DIR join NAME ENDPOINT   pairs and subscribes; reads the code, then a passphrase, from stdin
 //	phone DIR wake                 takes the pushed message on stdin, while locked
-//	phone DIR fill PATH            prints a password, as an autofill extension would
+//	phone DIR fill URL             prints the password for a site, as an autofill extension would
 package main
 
 import (
@@ -32,7 +32,7 @@ func main() {
 }
 
 func run(args []string) error {
-	errUsage := errors.New("usage: phone DIR join NAME ENDPOINT | phone DIR wake | phone DIR fill PATH")
+	errUsage := errors.New("usage: phone DIR join NAME ENDPOINT | phone DIR wake | phone DIR fill URL")
 	if len(args) < 2 {
 		return errUsage
 	}
@@ -97,7 +97,7 @@ func wake(options *mobile.Options) error {
 	return err
 }
 
-func fill(options *mobile.Options, keys keystore, path string) error {
+func fill(options *mobile.Options, keys keystore, address string) error {
 	reader, err := mobile.OpenReader(mobile.NewTask(wakeTime), options)
 	if err != nil {
 		return err
@@ -110,14 +110,17 @@ func fill(options *mobile.Options, keys keystore, path string) error {
 	if err := reader.UnlockWithKey(unlockKey); err != nil {
 		return err
 	}
-	text, err := reader.Get(path)
+	text, err := reader.Logins(address)
 	if err != nil {
 		return err
 	}
-	var record struct{ Fields map[string]string }
-	if err := json.Unmarshal([]byte(text), &record); err != nil {
+	var logins []struct{ Fields map[string]string }
+	if err := json.Unmarshal([]byte(text), &logins); err != nil {
 		return err
 	}
-	_, err = fmt.Println(record.Fields["password"])
+	if len(logins) != 1 { // A real extension lets the owner choose.
+		return fmt.Errorf("%d logins are for that site", len(logins))
+	}
+	_, err = fmt.Println(logins[0].Fields["password"])
 	return err
 }

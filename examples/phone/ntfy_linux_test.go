@@ -110,7 +110,7 @@ func TestALaptopsEditWakesThePhoneThroughNtfy(t *testing.T) {
 		case <-time.After(patience):
 			t.Fatalf("no push came: %s", m.run("", "keystead", "status"))
 		}
-		if got := m.run("", "phone", "phone", "fill", "bank"); got != password+"\n" {
+		if got := m.run("", "phone", "phone", "fill", "bank.example"); got != password+"\n" {
 			t.Fatalf("the phone fills in %.20q, want %.20q", got, password)
 		}
 		eventually(t, "the laptop shows the edit as synced", func() bool { return show().Sync == keystead.RecordSynced })

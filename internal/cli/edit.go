@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/text/encoding/unicode"
@@ -81,6 +82,9 @@ func (a *app) saveForm(file, path string, base keystead.Record, shown map[string
 		old, had := shown[name]
 		return had && old == value
 	})
+	for name, value := range change.Set {
+		change.Set[name] = withKeysLineEnd(value)
+	}
 	for _, name := range fieldNames(base.Fields) {
 		if _, kept := edited[name]; !kept {
 			change.Unset = append(change.Unset, name)
@@ -90,11 +94,19 @@ func (a *app) saveForm(file, path string, base keystead.Record, shown map[string
 		a.say("nothing changed")
 		return nil
 	}
-	if err := a.put(change); err != nil {
+	if err := a.saveTyped(change); err != nil {
 		return err
 	}
 	a.warnOfOvertaking(change, base)
 	return nil
+}
+
+// withKeysLineEnd ends the last line of a key that was pasted into a form, where nobody can see a line end. OpenSSH refuses a key without one.
+func withKeysLineEnd(value string) string {
+	if i := strings.LastIndexByte(value, '\n'); i >= 0 && strings.HasPrefix(value[i:], "\n-----END ") && strings.HasSuffix(value, "-----") {
+		return value + "\n"
+	}
+	return value
 }
 
 // warnOfOvertaking says what others did to a record while its form was open, if that bears on what was saved.

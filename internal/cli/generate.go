@@ -33,7 +33,7 @@ func (a *app) generateCmd() *cobra.Command {
 			}
 		}
 		if len(args) > 0 {
-			if err := a.put(keystead.Change{Path: args[0], Set: map[string]string{field: password}}); err != nil {
+			if err := a.saveTyped(keystead.Change{Path: args[0], Set: map[string]string{field: password}}); err != nil {
 				return err
 			}
 		}

@@ -19,12 +19,14 @@ import (
 type shownValue struct {
 	keystead.Value
 	Text *string `json:"value,omitempty"`
+	// masked stands in a table for a text that is absent.
+	masked string
 }
 
 func showValues(values []keystead.Value, reveal bool) []shownValue {
 	shown := make([]shownValue, len(values))
 	for i, v := range values {
-		if shown[i].Value = v; reveal || !isSecret(v.Field) {
+		if shown[i].Value, shown[i].masked = v, masked(v.Field, v.Value); reveal || !isSecret(v.Field, v.Value) {
 			shown[i].Text = &v.Value
 		}
 	}
@@ -32,7 +34,7 @@ func showValues(values []keystead.Value, reveal bool) []shownValue {
 }
 
 func (v shownValue) row() []string {
-	text := hiddenValue
+	text := v.masked
 	if v.Unset {
 		text = "(removed)"
 	} else if v.Text != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -119,16 +120,23 @@ func nonEmpty(secret []byte, err error) ([]byte, error) {
 	return secret, err
 }
 
-// readValue reads a field's value: twice at a prompt, or all of stdin less one final line ending.
+// readValue reads a field's value: twice at a prompt, or all of stdin. A single line of text loses its line end,
+// which `echo` adds. Anything else is a file, and programs such as OpenSSH need that whole.
 func (a *app) readValue(prompt string) ([]byte, error) {
 	if isTerminal(os.Stdin) {
 		return a.readHiddenTwice(os.Stdin, prompt)
 	}
 	value, err := a.readFile("-", maxInput)
-	if line, ended := bytes.CutSuffix(value, []byte("\n")); ended {
-		value = bytes.TrimSuffix(line, []byte("\r"))
-	} else if bytes.HasSuffix(value, []byte("\r")) {
+	switch line := trimLineEnding(value); {
+	case len(line) == len(value) || isBinary(line):
+	case !bytes.HasSuffix(value, []byte("\n")):
 		a.warn("the value ends in a carriage return, which is kept")
+	case !bytes.Contains(line, []byte("\n")):
+		if value = line; !utf8.Valid(line) {
+			a.warn("the value is not UTF-8, and was taken for a line of text, less its line end; `keystead attach` keeps every byte of a file")
+		}
+	case !bytes.Contains(bytes.TrimSpace(line), []byte("\n")):
+		a.warn("the input has blank lines, so it is kept whole, with its line ends")
 	}
 	if utf8.Valid(value) { // Windows programs may put a byte order mark before text
 		value = bytes.TrimPrefix(value, []byte("\ufeff"))
@@ -136,6 +144,11 @@ func (a *app) readValue(prompt string) ([]byte, error) {
 		a.warn("the value looks like UTF-16 text, and is kept byte for byte; to store the text, give it as UTF-8")
 	}
 	return value, err
+}
+
+// isBinary tells the bytes of a key from text, in UTF-8 or an older encoding.
+func isBinary(data []byte) bool {
+	return bytes.IndexByte(data, 0) >= 0 || !utf8.Valid(data) && slices.ContainsFunc(data, func(b byte) bool { return b < ' ' && b != '\t' })
 }
 
 // readLine returns the next line of stdin, which is empty at its end.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/daemon"
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/site"
 )
 
 const (
@@ -33,7 +33,21 @@ func fieldNames(fields map[string]string) []string {
 	})
 }
 
-func isSecret(field string) bool { return records.IsSecret(field) }
+// masked returns a value as it is shown without --reveal. An address may hold a password, also in a title.
+func masked(field, value string) string {
+	switch {
+	case records.IsSecret(field):
+		return hiddenValue
+	case site.IsField(field) || strings.Contains(value, "://"):
+		return site.Mask(value, hiddenValue)
+	}
+	return value
+}
+
+// isSecret reports whether any of a value is hidden. JSON then leaves all of it out, so that no program takes a mask for the value.
+func isSecret(field, value string) bool {
+	return records.IsSecret(field) || masked(field, value) != value
+}
 
 // pathCommand describes a command whose first argument is a record's path.
 func (a *app) pathCommand(use, short string, least, most int, run func(args []string) error) *cobra.Command {
@@ -64,10 +78,7 @@ func (a *app) suggestion(typed string) string {
 	}
 	paths, _ := a.tree() // on failure there is nothing to suggest
 	near := names.Near(typed, paths)
-	for i, path := range near {
-		near[i] = strconv.Quote(path)
-	}
-	return when(len(near) > 0, "did you mean "+strings.Join(near, " or ")+"?")
+	return when(len(near) > 0, "did you mean "+quotedOr(near)+"?")
 }
 
 // completePath offers paths if a daemon is unlocked. It never asks for a passphrase.
@@ -136,7 +147,7 @@ func (a *app) setCmd() *cobra.Command {
 			}
 			a.warn("the value is empty")
 		}
-		return a.put(keystead.Change{Path: args[0], Set: map[string]string{field: string(value)}})
+		return a.saveTyped(keystead.Change{Path: args[0], Set: map[string]string{field: string(value)}})
 	})
 	fieldFlag(cmd, &field, defaultField)
 	cmd.Flags().BoolVar(&allowEmpty, "allow-empty", false, "let an empty value replace one that is not")
@@ -195,24 +206,24 @@ func (a *app) showCmd() *cobra.Command {
 			return err
 		}
 		a.warnOfNewer(record)
-		fields, hidden := fieldNames(record.Fields), []string{}
-		for _, name := range fields {
-			if !reveal && isSecret(name) {
+		if !a.json {
+			a.printRecord(record, reveal)
+			return nil
+		}
+		hidden := []string{}
+		for _, name := range fieldNames(record.Fields) {
+			if !reveal && isSecret(name, record.Fields[name]) {
 				hidden = append(hidden, name)
 				delete(record.Fields, name)
 			}
 		}
-		if a.json {
-			return a.printJSON(struct {
-				keystead.Record
-				Fields      map[string]string     `json:"fields"`
-				Hidden      []string              `json:"hidden"`
-				Attachments []keystead.Attachment `json:"attachments"`
-				Conflicts   []string              `json:"conflicts"`
-			}{record, mapOrEmpty(record.Fields), hidden, orEmpty(record.Attachments), orEmpty(record.Conflicts)})
-		}
-		a.printRecord(record, fields)
-		return nil
+		return a.printJSON(struct {
+			keystead.Record
+			Fields      map[string]string     `json:"fields"`
+			Hidden      []string              `json:"hidden"`
+			Attachments []keystead.Attachment `json:"attachments"`
+			Conflicts   []string              `json:"conflicts"`
+		}{record, mapOrEmpty(record.Fields), hidden, orEmpty(record.Attachments), orEmpty(record.Conflicts)})
 	})
 	revealFlag(cmd, &reveal)
 	return cmd
@@ -225,14 +236,16 @@ func mapOrEmpty(m map[string]string) map[string]string {
 	return m
 }
 
-// printRecord lays out the named fields, as hidden if the record lacks them.
-func (a *app) printRecord(r keystead.Record, fields []string) {
+func (a *app) printRecord(r keystead.Record, reveal bool) {
 	a.line("%s", r.Path)
 	var rows [][]string
-	for _, name := range fields {
-		value, shown := r.Fields[name]
+	for _, name := range fieldNames(r.Fields) {
+		value := r.Fields[name]
+		if !reveal {
+			value = masked(name, value)
+		}
 		label := name + when(slices.Contains(r.Conflicts, name), " (conflict)") + ":"
-		for line := range strings.SplitSeq(value+when(!shown, hiddenValue), "\n") {
+		for line := range strings.SplitSeq(value, "\n") {
 			rows = append(rows, []string{"  " + label, line})
 			label = ""
 		}
@@ -290,7 +303,13 @@ func (a *app) lsCmd() *cobra.Command {
 }
 
 func (a *app) searchCmd() *cobra.Command {
-	return a.command("search TEXT...", "Find records", 1, many, func(args []string) error {
+	var address string
+	cmd := a.command("search TEXT... | --site URL", "Find records, by their words or by the site that they are for", 0, many, func(args []string) error {
+		if a.flags.Changed("site") == (len(args) > 0) {
+			return usagef("give either words or --site")
+		} else if len(args) == 0 {
+			return a.listLogins(address)
+		}
 		query := strings.Join(args, " ")
 		records, err := call(a, daemon.Search, query)
 		if err != nil {
@@ -302,6 +321,22 @@ func (a *app) searchCmd() *cobra.Command {
 		}
 		return a.listRecords(records, false, none)
 	})
+	cmd.Flags().StringVar(&address, "site", "", "list the logins that may be filled in at this `URL`, the nearest first")
+	return cmd
+}
+
+func (a *app) listLogins(address string) error {
+	if _, err := site.Parse(address); err != nil {
+		return usagef("--site: %w", err)
+	}
+	logins, err := call(a, daemon.Logins, address)
+	if err != nil {
+		return err
+	}
+	for i := range logins {
+		logins[i].Fields = nil
+	}
+	return a.listRecords(logins, false, "no login is for that site")
 }
 
 func (a *app) archiveCmd() *cobra.Command {

@@ -33,6 +33,7 @@ var (
 	List       = method("list", (*keystead.Vault).List)
 	Paths      = method("paths", (*keystead.Vault).Paths)
 	Search     = method("search", (*keystead.Vault).Search)
+	Logins     = method("logins", (*keystead.Vault).Logins)
 	Delete     = method("delete", (*keystead.Vault).Delete)
 	Undelete   = method("undelete", (*keystead.Vault).Undelete)
 	History    = method("history", (*keystead.Vault).History)

@@ -26,6 +26,8 @@ func (s *State) EarlierFiles() (out []EarlierFile) {
 			}
 		}
 	}
-	slices.SortFunc(out, func(a, b EarlierFile) int { return cmp.Or(strings.Compare(a.Path, b.Path), strings.Compare(a.Name, b.Name)) })
+	slices.SortFunc(out, func(a, b EarlierFile) int {
+		return cmp.Or(strings.Compare(a.Path, b.Path), strings.Compare(a.Name, b.Name))
+	})
 	return slices.Compact(out)
 }

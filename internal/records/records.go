@@ -3,7 +3,7 @@
 // depends only on the set of batches it was given, never on their order.
 // docs/records.md specifies the rules and the bytes.
 //
-// Only Apply and Complete change a State; all other methods may run at the same time.
+// Only Apply and Complete change a State, and Logins its index; all other methods may run at the same time.
 package records
 
 import (

@@ -141,10 +141,14 @@ func (s *State) Get(path string) (Record, error) {
 	if r == nil {
 		return Record{}, notFound(path)
 	}
+	return s.whole(r, s.heldClaims()), nil
+}
+
+func (s *State) whole(r *record, held heldClaims) Record {
 	h := r.heads(make(heads, 0, 16))
-	out := s.summary(named{s.name(r), r}, h, s.heldClaims())
+	out := s.summary(named{s.name(r), r}, h, held)
 	out.Fields, out.Version = h.fields(), r.version(h)
-	return out, nil
+	return out
 }
 
 // File returns an attachment of the record with this path.

@@ -1,0 +1,43 @@
+package site
+
+import (
+	"regexp"
+	"strings"
+	"sync"
+)
+
+// shortestToken is the length from which a user with no password is taken for a token, as in https://TOKEN@github.com.
+const shortestToken = 20
+
+// secretParameter matches a parameter whose name suggests a secret, as in the addresses of cameras and databases.
+var secretParameter = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?i)([?&;#/][\w.-]*(?:pass|pw|secret|token|key|auth|sig)[\w.-]*=)[^&]+`)
+})
+
+// Mask returns an address with mask in place of each secret that it holds. It errs towards hiding, and need not be given a valid
+// address: people do not escape their passwords, so one runs from the colon after the user to the last "@".
+func Mask(address, mask string) string {
+	lines := strings.Split(address, "\n")
+	for i, line := range lines {
+		lines[i] = secretParameter().ReplaceAllString(maskUser(line, mask), "${1}"+mask)
+	}
+	return strings.Join(lines, "\n")
+}
+
+func maskUser(address, mask string) string {
+	start, at := 0, strings.LastIndexByte(address, '@')
+	if i := strings.Index(address, "://"); i >= 0 && i < at && !strings.Contains(address[:i], "@") {
+		start = i + len("://")
+	}
+	if at < start {
+		return address
+	}
+	user := address[start:at]
+	switch i := strings.IndexAny(user, ":/?#"); {
+	case i >= 0 && user[i] == ':' && start > 0 && i >= shortestToken && !strings.Contains(user[:i], "."), i < 0 && start > 0 && len(user) >= shortestToken:
+		return address[:start] + mask + address[at:]
+	case i >= 0 && user[i] == ':':
+		return address[:start+i+1] + mask + address[at:]
+	}
+	return address
+}

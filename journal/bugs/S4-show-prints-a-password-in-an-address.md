@@ -1,0 +1,13 @@
+# `show` printed a password that was inside an address
+
+State: fixed
+
+**Found by** a model that reread the manual.
+
+**How it shows.** `ftp://ann:secret@host/` was shown whole without `--reveal`, also by `history`, `conflicts`, `resolve` and `held`, and in JSON.
+
+**Cause.** Only the name of a field decided whether it was secret.
+
+**Fix.** `site.Mask` hides the password, a long user with none, and parameters with names such as `pwd` or `token`, in any open field that holds an address. JSON leaves such a value out, as it does other secrets, so that no program takes the mask for it. A secret in a path, or under another name, is still shown.
+
+**Test.** `TestMask`, `FuzzMask`, `sites.txt`.
