@@ -70,6 +70,10 @@ const (
 	RemedyRenewOrRemove Remedy = "renew-or-remove"
 	// RemedyConfirmOrRemove: ask whether the owner did this; if not, RemoveDevice on that device, and on one that it has paired.
 	RemedyConfirmOrRemove Remedy = "confirm-or-remove"
+	// RemedyConfirmRemoval: ask the owner about each of Status.Unconfirmed, and ConfirmRemoval if it was his doing.
+	RemedyConfirmRemoval Remedy = "confirm-removal"
+	// RemedySyncOrRemove: bring each of ErasingWait.Devices online, or RemoveDevice on one that is gone for good.
+	RemedySyncOrRemove Remedy = "sync-or-remove"
 	// RemedyReviewHeld: show Held, and offer RemoveDevice on that device.
 	RemedyReviewHeld Remedy = "review-held"
 	// RemedyRecover: show the devices; if one is not the owner's, Recover.

@@ -28,6 +28,15 @@ func findDevice(c *core.Core, nameOrID string) (format.DeviceID, error) {
 	return findDeviceAmong(c, nameOrID, func(m *membership.Member) bool { return m.Standing() != membership.Removed })
 }
 
+// findRemovable is findDevice, but a name may also be that of a device whose removal is unconfirmed.
+func findRemovable(c *core.Core, nameOrID string) (format.DeviceID, error) {
+	id, err := findDevice(c, nameOrID)
+	if errors.Is(err, ErrNotFound) {
+		return findDeviceAmong(c, nameOrID, c.AwaitsConfirming)
+	}
+	return id, err
+}
+
 func findDeviceAmong(c *core.Core, nameOrID string, byName func(*membership.Member) bool) (format.DeviceID, error) {
 	matching := func(match func(*membership.Member) bool) []*membership.Member {
 		return slices.DeleteFunc(c.Listed(), func(m *membership.Member) bool { return m.Paper || !match(m) })
@@ -79,7 +88,10 @@ type DeviceName struct {
 // By its ID, it also tells what stays paired after a device's removal.
 func (v *Vault) PlanRemoval(nameOrID string, overrule bool) (plan Removal, err error) {
 	err = v.view(func(c *core.Core) error {
-		id, err := findDeviceAmong(c, nameOrID, func(m *membership.Member) bool { return overrule || m.Standing() != membership.Removed })
+		id, err := findRemovable(c, nameOrID)
+		if overrule {
+			id, err = findDeviceAmong(c, nameOrID, func(*membership.Member) bool { return true })
+		}
 		if err != nil {
 			return err
 		}
@@ -100,7 +112,13 @@ func (v *Vault) PlanRemoval(nameOrID string, overrule bool) (plan Removal, err e
 // key and new addresses. Status shows the removal as pending until every peer has it.
 // The devices that it is known to have paired stay paired: see PlanRemoval.
 func (v *Vault) RemoveDevice(nameOrID string) error {
-	return v.changeDevice(nameOrID, (*core.Core).Remove)
+	return v.do(func(c *core.Core) error {
+		id, err := findRemovable(c, nameOrID)
+		if err != nil {
+			return err
+		}
+		return c.Remove(id)
+	})
 }
 
 // OverruleDevice has the paper key remove a device, which may be removed already. Removals that the device

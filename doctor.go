@@ -84,6 +84,7 @@ func (v *Vault) Doctor(ctx context.Context) []Check {
 			Name: "peers", Detail: "no other device is paired, so every edit is local-only", Hint: "keystead invite", Remedy: RemedyInvite,
 		})
 	}
+	checks = append(checks, erasingChecks(s)...)
 	for _, f := range append(s.Alarms, s.Warnings...) {
 		checks = append(checks, Check{Name: f.Kind, Detail: f.What, Hint: f.Next, Remedy: f.Remedy})
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/wire"
 )
 
@@ -81,12 +82,12 @@ func TestAPurgeOutlivesALateUpgradeAndCanBeUndone(t *testing.T) {
 	r.converge(connect(laptop, nas)...)
 	_, err := laptop.Purge("bank")
 	r.ok(err)
-	// The others have had their seven days, so a checkpoint is all that is left of the early seals.
+	// Under an earlier release the others have had their seven days, so a checkpoint is all that is left of the early seals.
 	for range 9 {
 		now := r.now
 		r.now = func() time.Time { return now().Add(24 * time.Hour) }
 		for _, d := range []*device{laptop, nas} {
-			d.options.Now = r.now
+			d.options.Now, d.hooks.EarlierErasing = r.now, labhook.AfterAWeek
 			r.reopen(d)
 		}
 		r.converge(connect(laptop, nas)...)

@@ -14,6 +14,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/store"
 	"keystead.example/keystead/internal/wire"
 )
@@ -157,7 +158,7 @@ func withSnapshotAndSpine(t *testing.T, n int) (w *world, all []*device, snapsho
 	return w, all, chunks[0], chunks[1]
 }
 
-// eraseWithout has some devices erase a purge, by letting days pass while the others are off.
+// eraseWithout has some devices erase a purge, by letting days pass while the others are off, as earlier releases did.
 func (w *world) eraseWithout(all []*device, path string) {
 	before := len(w.atticFiles(all[0]))
 	w.purge(all[0], path)
@@ -167,7 +168,7 @@ func (w *world) eraseWithout(all []*device, path string) {
 			w.Fatal("nothing is erased")
 		}
 		for _, d := range all {
-			d.options.Now = func() time.Time { return time.Now().AddDate(0, 0, day) }
+			d.options.Now, d.hooks.EarlierErasing = func() time.Time { return time.Now().AddDate(0, 0, day) }, labhook.AfterAWeek
 			w.reopen(d)
 			d.Connect()
 		}

@@ -51,6 +51,10 @@ type Status struct {
 	AwaitHistory int `json:"await_history,omitempty"`
 	// NewerFormat counts stored edits that only a later release can read.
 	NewerFormat int `json:"newer_format"`
+	// Unconfirmed lists the removals that the owner has to confirm on this device.
+	Unconfirmed []UnconfirmedRemoval `json:"unconfirmed"`
+	// Erasing is nil unless a device or one of those removals holds up erasing.
+	Erasing *ErasingWait `json:"erasing"`
 	// Alarms and Warnings are the open, unacknowledged findings of each severity.
 	Alarms   []Finding `json:"alarms"`
 	Warnings []Finding `json:"warnings"`
@@ -157,6 +161,8 @@ func (v *Vault) Status() (s Status, err error) {
 			s.Fault = fault.Error()
 		}
 		s.NoRoom = c.WaitsForRoom()
+		s.Unconfirmed = mapped(c.Unconfirmed(), describeRemoval)
+		s.Erasing = v.erasingWait(s)
 		s.AwaitsUnlock = s.Locked && !s.Joining && (c.HandingOver() || c.HoldsLastCopies())
 		for _, f := range c.Findings() {
 			switch severity := f.Kind.Severity(); {

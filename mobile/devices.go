@@ -66,6 +66,9 @@ func (v *Vault) OverruleDevice(nameOrID, paperKey string) (string, error) {
 	return asJSON(v.vault.OverruleDevice(nameOrID, paperKey))
 }
 
+// ConfirmRemoval takes the owner's word that one of the status's unconfirmed removals was his doing.
+func (v *Vault) ConfirmRemoval(id string) error { return coded(v.vault.ConfirmRemoval(id)) }
+
 // ApproveDevice lifts the suspension of a device whose sponsor was removed.
 func (v *Vault) ApproveDevice(nameOrID string) error { return coded(v.vault.ApproveDevice(nameOrID)) }
 

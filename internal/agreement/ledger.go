@@ -129,10 +129,7 @@ func describe(roster *membership.Roster, a *format.Revision, out []*membership.M
 	signer := roster.Get(a.Author)
 	onlyKeys := func(m *membership.Member) bool {
 		renewed := roster.Predecessor(signer.Admission) == m && roster.Replaces(a, format.Cut{Device: m.ID})
-		pairedAgain := func(admission *format.Revision) bool {
-			return admission.Author == a.Author || admission.Op.Device.ID() == a.Author
-		}
-		return renewed || slices.ContainsFunc(m.PairedAgain, pairedAgain)
+		return renewed || m.PairedAgain != nil
 	}
 	carriesOn := func(m *membership.Member) bool { return m.Paired() && roster.Folder(m)[signer.ID] }
 	return Removal{

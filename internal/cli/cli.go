@@ -43,6 +43,8 @@ type app struct {
 	passphrase []byte
 	// announced is set once this command has dealt with new findings.
 	announced bool
+	// askedOfRemovals is set by the command whose own job that is.
+	askedOfRemovals bool
 	// alarmsShown is set by commands whose own output has the alarms.
 	alarmsShown bool
 	// editing is set while an editor has the terminal, and with it Control-C.
@@ -69,6 +71,10 @@ func Main(ctx context.Context, version string) int {
 	cmd, err := (<-root).ExecuteContextC(ctx)
 	if err != nil && a.flags == nil { // the command line was refused before anything ran
 		err = usagef("%w", err)
+	}
+	if err == nil && a.mayAskOfRemovals() {
+		err = a.finish() // The command's own output comes first.
+		a.askOfRemovals()
 	}
 	err = cmp.Or(err, a.finish())
 	return a.report(cmd, err)

@@ -15,7 +15,7 @@ import (
 )
 
 func (a *app) devicesCmd() *cobra.Command {
-	cmd := a.command("devices", "List, remove or approve devices", 0, 0, func([]string) error {
+	cmd := a.command("devices", "List, remove or approve devices, and confirm removals", 0, 0, func([]string) error {
 		status, err := ask(a, daemon.Status)
 		if err != nil {
 			return err
@@ -24,7 +24,7 @@ func (a *app) devicesCmd() *cobra.Command {
 			return []string{d.Name, shortID(d.ID), when(d.AddedBy != "", "added by "+d.AddedBy), describeDevice(d), d.Version}
 		})
 	})
-	cmd.AddCommand(a.removeDeviceCmd(),
+	cmd.AddCommand(a.removeDeviceCmd(), a.confirmRemovalCmd(),
 		a.command("approve NAME", "Vouch for a device that is suspended, as when its sponsor was removed", 1, 1, func(args []string) error {
 			if _, err := call(a, daemon.ApproveDevice, args[0]); err != nil {
 				return fmt.Errorf("approve %q: %w", args[0], err)
@@ -50,7 +50,10 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 			return fmt.Errorf("remove %q: %w", args[0], err)
 		}
 		a.saved("removed %q", args[0])
-		a.say("The removal is pending until every other device has confirmed it; `keystead status` names those that have not.")
+		a.say("The removal is pending until every other device has it; `keystead status` names those that have not.")
+		if !paper {
+			a.say("Other devices erase no old or purged value until you run `keystead devices confirm` on each.")
+		}
 		a.say("The removed device keeps what it already held. If it was stolen, change those passwords.")
 		a.say("Edits that it had not synced stay behind. If you still have it, look at its `keystead status` before you wipe it: pairing its folder again brings them.")
 		a.warnOfStaying(plan, paper)

@@ -43,7 +43,11 @@ func (h *household) now() time.Time { return time.Now().Add(time.Duration(h.pass
 func newHousehold(t *testing.T) *household { return newHouseholdAt(t, 0) }
 
 func newHouseholdAt(t *testing.T, passed time.Duration) *household {
-	h := &household{T: t, ctx: labhook.With(t.Context(), &labhook.Hooks{CheapKDF: true}), home: t.TempDir()}
+	return newHouseholdWith(t, passed, &labhook.Hooks{CheapKDF: true})
+}
+
+func newHouseholdWith(t *testing.T, passed time.Duration, hooks *labhook.Hooks) *household {
+	h := &household{T: t, ctx: labhook.With(t.Context(), hooks), home: t.TempDir()}
 	h.passed.Store(int64(passed))
 	ready, done := make(chan wire.Server, 1), make(chan error, 1)
 	relay := servercmd.Options{Role: wire.Relay, Dir: t.TempDir(), Listen: "127.0.0.1:0", Ready: func(s wire.Server) { ready <- s }}

@@ -23,6 +23,7 @@ func (a *app) purgeCmd() *cobra.Command {
 			}
 		}
 		if !now {
+			a.tellOfErasing()
 			a.say("for 30 days, `keystead undo --paper` can undo this with the paper key; `keystead purge --now` ends that on one device")
 			return nil
 		}
@@ -30,9 +31,10 @@ func (a *app) purgeCmd() *cobra.Command {
 	})
 	cmd.Long = `Erase records and their history, on every device.
 
-They leave every listing at once. A device erases them from its disk once all
-devices have the purge, or after seven days. So that a thief's purge can be
-undone, it then keeps a copy for 30 days that only the paper key opens.`
+They leave every listing at once. A device erases them from its disk once every
+paired device has the purge, and you have confirmed each removal there. So that
+a thief's purge can be undone, it then keeps a copy for 30 days that only the
+paper key opens.`
 	cmd.Flags().BoolVar(&now, "now", false, "also destroy this device's sealed copy of all that has been purged")
 	yesFlag(cmd, &yes)
 	return cmd
@@ -65,7 +67,8 @@ func (a *app) makePurgesFinal(yes bool) error {
 	}
 	a.say("purges so far are final here; other devices keep a sealed copy for 30 days, unless you run `keystead purge --now` there too")
 	if stores, _ := ask(a, daemon.StoresPurged); stores { // The vault has just answered.
-		a.say("their bytes leave this device's store once every device has synced, or after seven days")
+		a.say("their bytes have yet to leave this device's store")
+		a.tellOfErasing()
 	}
 	return nil
 }

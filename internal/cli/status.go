@@ -79,6 +79,7 @@ func (a *app) printStatus(s keystead.Status) {
 	a.line("head:       %s (%s)", s.Fingerprint, shortID(s.Head))
 	a.line("local-only: %s", count(s.LocalOnly, "edit"))
 	a.printChores(s)
+	a.printErasing(s)
 	if days := a.erasedDays(); days > 0 {
 		a.line("erased:     old and purged values stay here for %s more, sealed to the paper key (`keystead undo --paper`, `keystead purge --now`)", count(days, "day"))
 	}

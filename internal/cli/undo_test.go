@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/labhook"
 )
 
 // carry syncs two devices by bundles, so that nothing depends on a network's timing.
@@ -45,10 +46,10 @@ func TestUndoSinceGoesByWhenEditsWereMade(t *testing.T) {
 	}
 }
 
-// The laptop hears only a stolen phone for over a week, and erases a record that this has purged.
+// The laptop hears only a stolen phone for over a week and, as earlier releases did, erases a record that this has purged.
 func TestUndoPaperSaysThatItTookBackWhatWasErasedTooEarly(t *testing.T) {
 	t.Parallel()
-	h := newHousehold(t)
+	h := newHouseholdWith(t, 0, &labhook.Hooks{CheapKDF: true, EarlierErasing: labhook.AfterAWeek})
 	desk, phone := h.pair(h.laptop, "desk", h.now), h.pair(h.laptop, "phone", h.now)
 	for _, v := range []*keystead.Vault{h.laptop, desk, phone} {
 		v.Disconnect()

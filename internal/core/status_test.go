@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/records"
 )
 
@@ -43,7 +44,7 @@ func TestLaterGapDoesNotHideAnErasedAttachment(t *testing.T) {
 
 // eraseOnTimeout restarts some devices with the rule of earlier releases, which leaves an absent one behind a gap.
 func (r *rig) eraseOnTimeout(all []*member) {
-	r.erasing = func(_ format.Hash, age time.Duration, used bool) bool { return used || age > 7*24*time.Hour }
+	r.erasing = labhook.AfterAWeek
 	for i, m := range all {
 		all[i] = m.copy()
 	}

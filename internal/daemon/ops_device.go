@@ -69,6 +69,7 @@ var (
 var (
 	RemoveDevice   = action("remove-device", needsKeys, (*keystead.Vault).RemoveDevice)
 	ApproveDevice  = action("approve-device", needsKeys, (*keystead.Vault).ApproveDevice)
+	ConfirmRemoval = action("confirm-removal", worksLocked, (*keystead.Vault).ConfirmRemoval)
 	SetServers     = action("set-servers", needsKeys, (*keystead.Vault).SetServers)
 	ReplaceServers = action("replace-servers", needsKeys, (*keystead.Vault).ReplaceServers)
 	Servers        = define("servers", worksLocked, func(_ context.Context, s *session, _ None) ([]byte, error) {

@@ -5,6 +5,7 @@ package labhook
 import (
 	"context"
 	"crypto/tls"
+	"time"
 
 	"keystead.example/keystead/internal/format"
 )
@@ -44,6 +45,11 @@ type Commit struct {
 	StatementBytes, StateBytes int
 }
 
+// AfterAWeek is the EarlierErasing of the releases that erased once every peer used a checkpoint, or else on a timeout.
+func AfterAWeek(_ format.Hash, age time.Duration, used bool) bool {
+	return used || age > 7*24*time.Hour
+}
+
 // Hooks are the lab's handles on one device.
 type Hooks struct {
 	// CheapKDF wraps new keys with a minimal Argon2id cost.
@@ -55,6 +61,8 @@ type Hooks struct {
 	// With 2,136 on one, an edit's median to a peer fell from 738 ms to 4.3 (journal/lab-fleet.md).
 	// It is off because a saved edit must survive a power loss.
 	NoSync bool
+	// EarlierErasing is as in replica.Config: it makes the stores that a release with a timeout has left.
+	EarlierErasing func(k format.Hash, age time.Duration, used bool) bool
 	// DiskSpace replaces the measuring of the disk, in bytes.
 	DiskSpace func() (free, total int64)
 	// PublisherTLS replaces the settings for fetching server lists, so that a test's own certificate is trusted.

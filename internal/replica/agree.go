@@ -3,11 +3,13 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"keystead.example/keystead/internal/agreement"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/legacy"
 	"keystead.example/keystead/internal/membership"
 )
 
@@ -27,7 +29,10 @@ func (r *Replica) ledger() *agreement.Ledger {
 	}
 	var entries []format.Hash
 	if data := r.optional(confirmedKey); data == nil {
-		entries = agreement.Settled(r.membershipFacts(), r.erasedUnagreed)
+		oldTips := sync.OnceValue(r.oldErasedTips)
+		entries = agreement.Settled(r.membershipFacts(), func(a *format.Revision) bool {
+			return r.erasedUnagreed(a) || a.Version < format.Version && a.Seq <= history.TopOf(oldTips(), a.Author)
+		})
 	} else if format.DecodeStored(data, &entries) != nil {
 		r.fail(kv.ErrDamaged)
 	}
@@ -43,6 +48,16 @@ func (r *Replica) erasedUnagreed(a *format.Revision) bool {
 		under := a.Version < format.Version || a.Seq <= history.TopOf(k.Parents, a.Author)
 		return (k.Erased || k.Judged) && !k.Agreed && under && r.acts[a.Hash].pos < k.pos
 	})
+}
+
+// oldErasedTips returns the tips up to which this store had erased under version 1.
+func (r *Replica) oldErasedTips() (tips []format.Ref) {
+	own := slices.DeleteFunc(sealsAmong(r.graph.Log()), func(n *history.Node) bool { return !n.Local || !r.canRead(r.chunksOfSeal(n).essential) })
+	seals, _ := r.unpack(own, r.applier())
+	for _, base := range legacy.BasesIn(seals) {
+		tips = append(tips, base.Parents...)
+	}
+	return tips
 }
 
 // confirm enters some removals in the ledger, and stores it.
@@ -83,26 +98,45 @@ func (r *Replica) ConfirmRemoval(removal format.Hash) error {
 	return r.err
 }
 
+// AwaitsConfirming reports whether a device is removed, but by no removal that is confirmed here. The owner may then
+// remove it himself.
+func (r *Replica) AwaitsConfirming(m *membership.Member) bool {
+	return m.Standing() == removed && slices.ContainsFunc(r.Unconfirmed(), func(u agreement.Removal) bool { return slices.Contains(u.Out, m) })
+}
+
 // ErasingWait says which devices and removals hold up erasing.
 func (r *Replica) ErasingWait() agreement.Wait {
 	r.review()
-	return r.erasingPlan().Wait
+	waiting := r.toErase()
+	if r.state.Purge != 0 && r.Self().Paired() {
+		// No peer can have agreed to the checkpoint that is about to be written.
+		due := agreement.Checkpoint{Stored: r.wall}
+		for _, p := range r.peers {
+			due.Silent = append(due.Silent, p.ID)
+		}
+		waiting = append(waiting, due)
+	}
+	return agreement.Decide(waiting, r.Unconfirmed()).Wait
 }
 
-func (r *Replica) erasingPlan() agreement.Plan {
-	if r.state.Joining != nil || !r.Self().Paired() {
-		return agreement.Plan{}
+// agreedNow returns the checkpoints that this device may erase to, and has not yet.
+func (r *Replica) agreedNow() []format.Hash {
+	if waiting := r.toErase(); waiting != nil {
+		return agreement.Decide(waiting, r.Unconfirmed()).Agreed
 	}
-	var waiting []agreement.Checkpoint
+	return nil
+}
+
+func (r *Replica) toErase() (waiting []agreement.Checkpoint) {
+	if r.state.Joining != nil || !r.Self().Paired() {
+		return nil
+	}
 	for _, k := range r.usable {
 		if !k.Erased {
 			waiting = append(waiting, agreement.Checkpoint{ID: k.Hash, Stored: k.stored, Silent: r.silentOn(k)})
 		}
 	}
-	if waiting == nil {
-		return agreement.Plan{}
-	}
-	return agreement.Decide(waiting, r.Unconfirmed())
+	return waiting
 }
 
 // silentOn lists the peers that have not stated that they use a checkpoint, or a later one.

@@ -3,11 +3,11 @@ package replica
 import (
 	"bytes"
 	"compress/gzip"
-	"time"
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/labhook"
 )
 
 // For the tests outside the package.
@@ -19,7 +19,7 @@ var (
 // EraseOnTimeout makes a device erase as earlier releases did: when every peer uses a checkpoint, or else after a week.
 // Their stores are still opened, and a newcomer or a restored disk is as far behind as one that they left out.
 func (r *Replica) EraseOnTimeout() {
-	r.cfg.EarlierErasing = func(_ format.Hash, age time.Duration, used bool) bool { return used || age > 7*day }
+	r.cfg.EarlierErasing = labhook.AfterAWeek
 }
 
 // Gzipped packs any bytes as an edition is packed.
