@@ -192,7 +192,7 @@ func describeDevice(d keystead.Device) string {
 	switch {
 	case d.State == keystead.Removed:
 		return phrases(self, cmp.Or(when(d.Renewed, "old keys, now replaced"), "removed by "+d.RemovedBy),
-			when(len(d.Pending) > 0, "pending: not yet confirmed by "+strings.Join(d.Pending, ", ")))
+			when(len(d.Pending) > 0, "pending: not yet known to "+strings.Join(d.Pending, ", ")))
 	case d.State == keystead.Suspended:
 		return phrases(self, "suspended until another device runs `keystead devices approve`")
 	case d.Self:
