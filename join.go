@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -270,11 +272,34 @@ func (j *joining) ask(ctx context.Context, m *pairing.Message, wrapping func() c
 		case <-expiry.C:
 			return nil, ErrExpired
 		case <-silence.C:
-			return nil, errNoSponsor
+			return nil, withUnreached(errNoSponsor, manager.Info())
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return nil, withUnreached(ctx.Err(), manager.Info())
 		}
 	}
+}
+
+// withUnreached adds to the end of a wait the servers that failed, and why. Doctor cannot say, since it needs a vault.
+func withUnreached(err error, all []paths.Info) error {
+	const most = 4
+	var failed []string
+	summary := "reached no server"
+	for _, p := range all {
+		switch {
+		case p.Path.Role == wire.Direct: // Most of a code's addresses are of other networks.
+		case p.Up:
+			summary = "could not reach some servers"
+		default:
+			failed = append(failed, fmt.Sprintf("%s %s (%v)", p.Path.Role, p.Addr, cmp.Or(p.Err, errors.New("no answer yet"))))
+		}
+	}
+	if failed = slices.Compact(failed); len(failed) > most {
+		failed = append(failed[:most], fmt.Sprint(len(failed)-most, " more"))
+	}
+	if failed == nil || errors.Is(err, context.Canceled) {
+		return err
+	}
+	return fmt.Errorf("%w; this device %s: %s", err, summary, strings.Join(failed, ", "))
 }
 
 var errNoSponsor = kindError{errors.New("no answer from the inviting device: it must still be waiting with this code, " +

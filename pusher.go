@@ -55,6 +55,7 @@ func (v *Vault) startPusher() (err error) {
 	if v.pusher.client, err = webpush.NewClient(dialer.Stream, v.options.Network.PushServers); err != nil {
 		return kindError{err, ErrInvalid}
 	}
+	v.pusher.client.MayLookUp = dialer.MayLookUp
 	v.pusher.timer = time.AfterFunc(time.Hour, func() { v.push(false) })
 	v.pusher.timer.Stop()
 	ctx, cancel := context.WithCancel(context.Background())

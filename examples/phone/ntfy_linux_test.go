@@ -115,6 +115,7 @@ func TestALaptopsEditWakesThePhoneThroughNtfy(t *testing.T) {
 		}
 		eventually(t, "the laptop shows the edit as synced", func() bool { return show().Sync == keystead.RecordSynced })
 	}
+	m.run("https://bank.example", "keystead", "set", "bank", "--field", "url")
 	m.start("keystead", "daemon")
 	eventually(t, "the daemon starts", func() bool { return strings.Contains(m.run("", "keystead", "status"), "daemon:     running") })
 	// The second does not fit a push, and is hinted at.

@@ -18,6 +18,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/daemon"
+	"keystead.example/keystead/internal/transport"
 	"keystead.example/keystead/internal/webpush"
 )
 
@@ -238,7 +239,20 @@ func (a *app) goOnline(role daemon.Role) error {
 	if !a.client.Hosting() && len(a.givenSettings()) > 0 {
 		a.warn("a running daemon or command has the vault open, so its network settings apply and these flags do not")
 	}
+	a.warnOfOtherProxy()
 	return nil
+}
+
+// warnOfOtherProxy says so if the connections are made by another process, which does not have this one's proxy.
+func (a *app) warnOfOtherProxy() {
+	variable, ours := transport.DescribeProxy()
+	if ours == "" || a.client.Hosting() {
+		return
+	}
+	if theirs, err := ask(a, daemon.Proxy); err == nil && theirs != ours {
+		a.warn("a running daemon or command makes the connections and uses %s, not %s=%s; set that where the daemon starts, and restart it",
+			cmp.Or(theirs, "no proxy"), variable, ours)
+	}
 }
 
 func (a *app) configCmd() *cobra.Command {

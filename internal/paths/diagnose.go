@@ -17,7 +17,14 @@ import (
 	"keystead.example/keystead/internal/wire"
 )
 
-const diagnoseTime = 5 * time.Second
+const (
+	diagnoseTime = 5 * time.Second
+	// largeProbe fills several packets, also in TLS's first records, which are small. It has probeTime to arrive,
+	// or on a slow path probeRoundTrips.
+	largeProbe      = wire.SmallPacket
+	probeTime       = 3 * time.Second
+	probeRoundTrips = 10
+)
 
 // Check is one line of a diagnosis.
 type Check struct {
@@ -29,8 +36,6 @@ type Check struct {
 
 // Diagnose dials each wanted server afresh, and says what stands in the way.
 func (m *Manager) Diagnose(ctx context.Context) []Check {
-	ctx, cancel := context.WithTimeout(ctx, diagnoseTime)
-	defer cancel()
 	var servers []wire.Path
 	troubles := m.troubles()
 	for _, info := range m.Info() {
@@ -67,6 +72,8 @@ func (m *Manager) troubles() map[wire.Path]trouble {
 // checkDirect fails a check only for what the owner asked for and cannot have.
 // A network that merely forbids punching leaves the relays, which suffice.
 func (m *Manager) checkDirect(ctx context.Context) (checks []Check) {
+	ctx, cancel := context.WithTimeout(ctx, diagnoseTime)
+	defer cancel()
 	if !m.direct.Enabled() {
 		return []Check{{Name: "direct links", OK: true, Detail: "turned off"}}
 	}
@@ -116,14 +123,21 @@ func (m *Manager) checkUDP(reach direct.Reach) (checks []Check) {
 func (m *Manager) checkServer(ctx context.Context, path wire.Path, said trouble) Check {
 	check := Check{Name: fmt.Sprintf("%s %s", path.Role, path.Server.Addr)}
 	_, _ = rand.Read(path.Channel[:]) // not the vault's, whose traffic this connection would be sent
-	conn, err := m.dialer.Connect(ctx, path.Server, path.Channel)
+	dialling, cancel := context.WithTimeout(ctx, diagnoseTime)
+	defer cancel()
+	conn, err := m.dialer.Connect(dialling, path.Server, path.Channel)
 	if err != nil {
 		check.Detail, check.Hint = said.explain(err).Error(), hint(err)
 		return check
 	}
-	_ = conn.Close()
+	defer conn.Close()
 	if said.hear(path.Role, conn.Welcome); said.err != nil {
 		check.Detail, check.Hint = said.err.Error(), hint(said.err)
+		return check
+	}
+	if m.losesLargePackets(ctx, path, conn) {
+		check.Detail = fmt.Sprintf("answers, but %d bytes did not get there and back", largeProbe)
+		check.Hint = "a VPN or tunnel may be dropping full packets: lower the MTU of its interface, as to 1280; or else the link or the server is overloaded"
 		return check
 	}
 	check.OK, check.Detail = true, fmt.Sprintf("answers in %v with the listed key", conn.RTT.Round(10*time.Microsecond))
@@ -134,6 +148,28 @@ func (m *Manager) checkServer(ctx context.Context, path wire.Path, said trouble)
 		check.Detail += "; it is a mailbox listed as a relay, so it forwards but cannot help with hole punching"
 	}
 	return check
+}
+
+// losesLargePackets sends a Packet from a second connection to the first. A handshake fits in small packets,
+// so it passes on a path that drops those which every edit needs. If the trial cannot be made, it reports false.
+func (m *Manager) losesLargePackets(ctx context.Context, path wire.Path, reader *transport.Conn) bool {
+	dialling, cancel := context.WithTimeout(ctx, diagnoseTime)
+	defer cancel()
+	writer, err := m.dialer.Connect(dialling, path.Server, path.Channel)
+	if err != nil {
+		return false
+	}
+	defer writer.Close()
+	trial, cancel := context.WithTimeout(ctx, max(probeTime, probeRoundTrips*writer.RTT))
+	defer cancel()
+	defer context.AfterFunc(trial, func() { _, _ = writer.Close(), reader.Close() })()
+	_, err = writer.Write(wire.Append(nil, &wire.Packet{Data: make([]byte, largeProbe)}))
+	for arrived := false; err == nil && !arrived; {
+		var message wire.Message
+		message, err = wire.Read(reader)
+		_, arrived = message.(*wire.Packet)
+	}
+	return err != nil && trial.Err() != nil && ctx.Err() == nil
 }
 
 func limitHint(limit wire.Limit) string {
@@ -173,11 +209,11 @@ func hint(err error) string {
 	case errors.Is(err, wire.ErrWrongKey):
 		return "the server list is out of date, or this network intercepts TLS; a wss:// address passes through such networks"
 	case stage == transport.StageProxy:
-		return "check HTTPS_PROXY and its password, and that the proxy allows CONNECT to this port"
+		return "check the proxy in HTTPS_PROXY or ALL_PROXY and its password, and that it allows connections to this port"
 	case dns:
 		return "the name does not resolve: check this device's DNS, and the address in the server list"
 	case stage == transport.StageTCP:
-		return "the server is down, or this network blocks the port; if the network needs a proxy, set HTTPS_PROXY"
+		return "the server is down, or this network blocks the port; if the network needs a proxy, set HTTPS_PROXY, for the daemon too"
 	case stage == transport.StageWebSocket:
 		return "check the reverse proxy's certificate, and that it passes WebSocket upgrades to a running server that is not full"
 	case stage == transport.StageTLS && hungUp(err):

@@ -18,8 +18,10 @@ import (
 
 // fakeServer is a scripted server on in-memory pipes, for tests on a fake clock.
 type fakeServer struct {
-	path wire.Path
-	tls  *tls.Config
+	channels sync.Map    // of each connection
+	narrow   atomic.Bool // the path to it drops large packets
+	path     wire.Path
+	tls      *tls.Config
 
 	down, silent         atomic.Bool
 	unreachable          atomic.Bool  // its machine answers no SYN
@@ -49,8 +51,11 @@ func (s *fakeServer) serve(ctx context.Context, conn *tls.Conn) {
 			return
 		}
 		var reply wire.Message
-		switch message.(type) {
+		switch message := message.(type) {
+		case *wire.Packet:
+			s.forward(conn, message)
 		case *wire.Hello:
+			s.channels.Store(conn, message.Channel)
 			reply = &wire.Welcome{Version: wire.Version, Quota: s.quota.Load()}
 			if refusal := s.refusal.Load(); refusal != nil {
 				reply = refusal
@@ -61,6 +66,16 @@ func (s *fakeServer) serve(ctx context.Context, conn *tls.Conn) {
 		}
 		if reply != nil && !s.silent.Load() {
 			_, _ = conn.Write(wire.Append(nil, reply))
+		}
+	}
+}
+
+// forward passes a packet on to the other connections of its channel, unless the path is narrow.
+func (s *fakeServer) forward(from *tls.Conn, packet *wire.Packet) {
+	channel, _ := s.channels.Load(from)
+	for conn, its := range s.channels.Range {
+		if conn != from && its == channel && channel != s.path.Channel && !s.narrow.Load() {
+			_, _ = conn.(*tls.Conn).Write(wire.Append(nil, packet))
 		}
 	}
 }

@@ -161,6 +161,15 @@ func TestDiagnose(t *testing.T) {
 	})
 }
 
+func TestDiagnoseTriesAFullPacket(t *testing.T) {
+	inWorld(t, 2, func(t *testing.T, w *world) {
+		w.servers[1].narrow.Store(true)
+		if checks := w.Diagnose(t.Context()); !checks[0].OK || checks[1].OK || !strings.Contains(checks[1].Hint, "MTU") {
+			t.Errorf("got %+v", checks)
+		}
+	})
+}
+
 func TestWatcherSeesSleepAndLostAddresses(t *testing.T) {
 	a, b := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
 	last := look{time.Now(), []netip.Addr{a}}

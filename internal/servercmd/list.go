@@ -94,6 +94,11 @@ func addServers(cmd *cobra.Command, path, role, lines string) error {
 		if err != nil {
 			return fmt.Errorf("line %d: %w", n+1, err)
 		}
+		// One address has one server, so another key there is that of an earlier installation.
+		for _, old := range removeServers(list, slices.DeleteFunc(keysAt(list, s.Addr), func(key wire.Key) bool { return key == s.Key })) {
+			s.Token = cmp.Or(s.Token, old.Token)
+			fmt.Fprintf(cmd.ErrOrStderr(), "%q had another key, %x, which is now removed\n", old.Addr, old.Key)
+		}
 		if i := slices.IndexFunc(*servers, func(old wire.Server) bool { return old.Key == s.Key }); i >= 0 {
 			s.Token = cmp.Or(s.Token, (*servers)[i].Token) // no server prints its token
 			*servers = slices.Delete(*servers, i, i+1)
@@ -121,8 +126,11 @@ func readNamed(path, name string) (list *serverlist.List, keys []wire.Key, err e
 	if list, err = readDraft(path); err != nil {
 		return nil, nil, err
 	}
+	if keys = keysAt(list, name); len(keys) > 1 {
+		return nil, nil, fmt.Errorf("%q is listed with %d keys, %x\nhint: give the key in place of the address", name, len(keys), keys)
+	}
 	for _, s := range slices.Concat(list.Relays, list.Mailboxes) {
-		if s.Addr == name || fmt.Sprintf("%x", s.Key) == name {
+		if fmt.Sprintf("%x", s.Key) == name {
 			keys = append(keys, s.Key)
 		}
 	}
@@ -130,6 +138,16 @@ func readNamed(path, name string) (list *serverlist.List, keys []wire.Key, err e
 		return nil, nil, fmt.Errorf("%s has no server %q", path, name)
 	}
 	return list, keys, nil
+}
+
+// keysAt returns the keys with which an address is listed, in either role.
+func keysAt(list *serverlist.List, addr string) (keys []wire.Key) {
+	for _, s := range slices.Concat(list.Relays, list.Mailboxes) {
+		if strings.EqualFold(s.Addr, addr) && !slices.Contains(keys, s.Key) {
+			keys = append(keys, s.Key)
+		}
+	}
+	return keys
 }
 
 func removeServers(list *serverlist.List, keys []wire.Key) (removed []wire.Server) {
@@ -210,6 +228,11 @@ func describe(w io.Writer, data []byte) error {
 	list, err := serverlist.Parse(data)
 	if err != nil {
 		return err
+	}
+	for _, s := range slices.Concat(list.Relays, list.Mailboxes) {
+		if keys := keysAt(list, s.Addr); len(keys) > 1 && keys[0] == s.Key {
+			fmt.Fprintf(w, "warning: %q is listed with %d keys, and only one can work; add its present line again\n", s.Addr, len(keys))
+		}
 	}
 	signed := "not signed"
 	if list.Signed() {

@@ -1,5 +1,5 @@
-// Package transport makes one connection to one server, directly, through an
-// HTTP proxy or over WebSocket, and queues messages on any byte stream.
+// Package transport makes one connection to one server, directly, through a
+// proxy or over WebSocket, and queues messages on any byte stream.
 package transport
 
 import (
@@ -21,7 +21,7 @@ import (
 type DialFunc func(ctx context.Context, network, addr string) (net.Conn, error)
 
 // Dialer connects to servers. The zero value uses the system's network and
-// HTTPS_PROXY, subject to NO_PROXY.
+// HTTPS_PROXY or ALL_PROXY, subject to NO_PROXY.
 type Dialer struct {
 	Dial  DialFunc
 	Proxy func(*http.Request) (*url.URL, error)
@@ -189,6 +189,8 @@ func hostPort(u *url.URL) string {
 		return u.Host
 	case u.Scheme == "wss" || u.Scheme == "https":
 		return net.JoinHostPort(u.Hostname(), "443")
+	case u.Scheme == socks:
+		return net.JoinHostPort(u.Hostname(), "1080")
 	}
 	return net.JoinHostPort(u.Hostname(), "80")
 }

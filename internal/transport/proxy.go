@@ -9,18 +9,23 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
 	"strings"
 
 	"golang.org/x/net/http/httpproxy"
+	netproxy "golang.org/x/net/proxy"
 )
 
-const maxProxyAnswer = 32 << 10
+const (
+	maxProxyAnswer = 32 << 10
+	socks          = "socks5"
+)
 
 // errProxyURL does not quote the URL, which may hold a password.
-var errProxyURL = errors.New("HTTPS_PROXY is not a URL like http://user:password@host:port; " +
+var errProxyURL = errors.New("it is not a URL like http://user:password@host:port; " +
 	"in the user and password, write % as %25, # as %23, / as %2F, ? as %3F, \\ as %5C and a space as %20")
 
 // proxyFor returns the proxy through which to reach a host:port, or nil if it is to be dialled directly.
@@ -29,14 +34,46 @@ func (d Dialer) proxyFor(target string) (*url.URL, error) {
 	if d.Proxy != nil {
 		return d.Proxy(&http.Request{URL: site})
 	}
-	// A proxy reaches the servers from a network that allows nothing else; set HTTPS_PROXY there. Elsewhere it
+	// A proxy reaches the servers from a network that allows nothing else, or hides the device's address from them. Elsewhere it
 	// only costs: by arithmetic an idle hour took 29 kB through one, against 16.3 measured without
 	// (journal/figures-on-a-quiet-machine.md, version 1).
-	setting := cmp.Or(os.Getenv("HTTPS_PROXY"), os.Getenv("https_proxy"))
+	name, setting := proxySetting()
 	if setting == "" || exemptFromProxy(site) {
 		return nil, nil
 	}
-	return parseProxy(setting)
+	proxy, err := parseProxy(setting)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return proxy, nil
+}
+
+// proxySetting returns the variable that names the proxy, and its value. As in curl, the one for https goes first.
+func proxySetting() (name, value string) {
+	for _, name := range []string{"HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy"} {
+		if value := os.Getenv(name); value != "" {
+			return name, value
+		}
+	}
+	return "", ""
+}
+
+// DescribeProxy returns the variable that names this process's proxy, and that proxy without its password. Both are empty if there is none.
+func DescribeProxy() (variable, proxy string) {
+	variable, setting := proxySetting()
+	if u, err := parseProxy(setting); err == nil {
+		return variable, u.Scheme + "://" + u.Host
+	} else if setting != "" {
+		return variable, "(mistyped)"
+	}
+	return "", ""
+}
+
+// MayLookUp reports whether this device may ask its own name server about a host:port. An owner who has chosen a SOCKS proxy,
+// as for Tor, does not want that server to learn whom he contacts. Nor does a mistyped setting say that he would not mind.
+func (d Dialer) MayLookUp(target string) bool {
+	proxy, err := d.proxyFor(target)
+	return err == nil && (proxy == nil || proxy.Scheme != socks)
 }
 
 // exemptFromProxy applies NO_PROXY and the exception for loopback. The library is given a stand-in
@@ -59,14 +96,30 @@ func parseProxy(setting string) (*url.URL, error) {
 	if strings.Trim(proxy.Path, "/") != "" || strings.ContainsAny(setting, "?#") {
 		return nil, errProxyURL
 	}
-	if proxy.Scheme != "http" && proxy.Scheme != "https" {
-		return nil, errors.New("HTTPS_PROXY must be an http:// or https:// URL")
+	switch proxy.Scheme {
+	case "http", "https":
+	case socks, "socks5h", "socks": // GNOME writes the last. The proxy looks names up for all three.
+		proxy.Scheme = socks
+	default:
+		return nil, errors.New("it must be an http://, https:// or socks5:// URL")
 	}
 	return proxy, nil
 }
 
-// tunnel asks the proxy at the other end of the socket to CONNECT to target.
+// dialled hands the SOCKS library a connection that is open already.
+type dialled struct{ conn net.Conn }
+
+func (d dialled) Dial(string, string) (net.Conn, error) { return d.conn, nil }
+
+// tunnel asks the proxy at the other end of the socket to connect to target.
 func (c *Conn) tunnel(ctx context.Context, proxy *url.URL, target string) error {
+	if proxy.Scheme == socks {
+		via, err := netproxy.FromURL(proxy, dialled{c.carrier})
+		if err == nil {
+			_, err = via.Dial("tcp", target) // The caller ends this by closing the socket.
+		}
+		return err
+	}
 	if proxy.Scheme == "https" {
 		secure := tls.Client(c.carrier, &tls.Config{ServerName: proxy.Hostname(), MinVersion: tls.VersionTLS12})
 		if err := secure.HandshakeContext(ctx); err != nil {

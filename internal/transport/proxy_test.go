@@ -22,6 +22,8 @@ func firstDial(server string) (dialled string, err error) {
 
 func setProxy(t *testing.T, proxy, exceptions string) {
 	t.Setenv("https_proxy", "")
+	t.Setenv("ALL_PROXY", "")
+	t.Setenv("all_proxy", "")
 	t.Setenv("no_proxy", "")
 	t.Setenv("HTTPS_PROXY", proxy)
 	t.Setenv("NO_PROXY", exceptions)
@@ -31,7 +33,7 @@ func TestMistypedProxyDialsNothing(t *testing.T) {
 	for _, proxy := range []string{
 		"http://ann:secret50%off@proxy.test:3128", `http://CORP\ann:secret@proxy.test`, "http://ann:secret x@proxy.test",
 		"http://ann:12#secret@proxy.test", "http://ann:12/secret@proxy.test", "http://ann:?secret@proxy.test",
-		"http:/proxy.test:3128", "http//proxy.test", "htp://proxy.test", "http://", "proxy.test:port", " ", "socks5://proxy.test",
+		"http:/proxy.test:3128", "http//proxy.test", "htp://proxy.test", "http://", "proxy.test:port", " ", "socks4://proxy.test",
 	} {
 		setProxy(t, proxy, "")
 		dialled, err := firstDial("server.test:443")

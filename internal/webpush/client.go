@@ -29,6 +29,10 @@ type DialFunc func(ctx context.Context, addr string) (net.Conn, error)
 
 // Client posts messages to push services.
 type Client struct {
+	// MayLookUp, if set, says whether the name in a host:port may be looked up here. If not, nothing shows that it is public,
+	// so it is refused unless it is among the private services.
+	MayLookUp func(target string) bool
+
 	dial            DialFunc
 	allowed         []string
 	public, private *http.Transport
@@ -80,6 +84,8 @@ func (c *Client) Close() {
 	c.private.CloseIdleConnections()
 }
 
+var errUnchecked = errors.New("checking that the push service is public would go round the proxy, and this device has not been told to allow it")
+
 // dialPublic returns the first connection to any address of a public host.
 func (c *Client) dialPublic(ctx context.Context, target string) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -87,6 +93,9 @@ func (c *Client) dialPublic(ctx context.Context, target string) (net.Conn, error
 	host, port, err := net.SplitHostPort(target)
 	if err != nil {
 		return nil, err
+	}
+	if _, err := netip.ParseAddr(host); err != nil && c.MayLookUp != nil && !c.MayLookUp(target) {
+		return nil, errUnchecked
 	}
 	addrs, err := c.resolve(ctx, host)
 	if err != nil {
@@ -163,7 +172,7 @@ func (c *Client) Post(ctx context.Context, to *Subscription, topic string, body 
 		return Result{Verdict: Refused, Err: fmt.Errorf("%w (it has no https)", ErrNotPublic)}
 	}
 	answer, err := transport.RoundTrip(request)
-	if errors.Is(err, ErrNotPublic) {
+	if errors.Is(err, ErrNotPublic) || errors.Is(err, errUnchecked) {
 		return Result{Verdict: Refused, Err: err}
 	} else if err != nil {
 		return Result{Verdict: Failed, Err: fmt.Errorf("the push service cannot be reached: %.200q", err.Error())}

@@ -170,3 +170,21 @@ func TestASendersOwnSettingAllowsAPrivateService(t *testing.T) {
 		}
 	}
 }
+
+func TestNoNameIsLookedUpBehindAProxyThatHidesThem(t *testing.T) {
+	for _, allowed := range [][]string{nil, {"https://example.com"}} {
+		r := newRig(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusCreated) }, allowed...)
+		r.MayLookUp = func(string) bool { return false }
+		r.lookUp = func(context.Context, string) ([]netip.Addr, error) {
+			t.Error("the name was looked up")
+			return nil, errors.New("no answer")
+		}
+		verdict, dialed := Refused, []string(nil)
+		if allowed != nil {
+			verdict, dialed = Accepted, []string{"example.com:443"}
+		}
+		if result := r.post(t, "https://example.com/up"); result.Verdict != verdict || !slices.Equal(r.dialed, dialed) {
+			t.Errorf("with %q allowed: %+v, after dialling %q", allowed, result, r.dialed)
+		}
+	}
+}
