@@ -111,6 +111,9 @@ func (v *Vault) PlanRemoval(nameOrID string, overrule bool) (plan Removal, err e
 // RemoveDevice removes another device for good, and moves the vault to a new content
 // key and new addresses. Status shows the removal as pending until every peer has it.
 // The devices that it is known to have paired stay paired: see PlanRemoval.
+//
+// Of its edits, only those apply that are stored here now. Do not sync first, which would let in what a thief has
+// left waiting. Sync afterwards, and show the owner what is Held and who is Suspended.
 func (v *Vault) RemoveDevice(nameOrID string) error {
 	return v.do(func(c *core.Core) error {
 		id, err := findRemovable(c, nameOrID)
@@ -160,7 +163,8 @@ func (v *Vault) ApproveDevice(nameOrID string) error {
 
 // Renew gives a restored or cloned device new keys under the same passphrase, and
 // leaves it unlocked. An empty name keeps the old one. The old identity is removed
-// unless keepOld, which is for a clone whose original is still in use.
+// unless keepOld, which is for a clone whose original is still in use. Otherwise call PlanRenewal
+// first: any edit of the old identity's that is not stored here will be held.
 func (v *Vault) Renew(name string, passphrase []byte, keepOld bool) error {
 	author, still, err := v.unwrap(passphrase)
 	if err != nil {

@@ -37,7 +37,11 @@ func (a *app) devicesCmd() *cobra.Command {
 
 func (a *app) removeDeviceCmd() *cobra.Command {
 	var yes, paper bool
-	cmd := a.command("remove NAME", "Remove a device for good, by name or ID", 1, 1, func(args []string) error {
+	var round roundFlags
+	cmd := a.command("remove NAME", "Remove a device for good, by name or ID, and then sync", 1, 1, func(args []string) error {
+		if err := a.prepareRound(round); err != nil {
+			return err
+		}
 		plan, err := call(a, daemon.PlanRemoval, daemon.Planning{Device: args[0], Overrule: paper})
 		if err != nil {
 			return fmt.Errorf("remove %q: %w", args[0], err)
@@ -45,12 +49,15 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 		if err := a.confirm(yes, "Remove %q for good? It would have to be paired again, and edits that are local-only there stay behind.", plan.Name); err != nil {
 			return err
 		}
+		before, err := ask(a, daemon.Status)
+		if err != nil {
+			return err
+		}
 		// The name may be another device's by now.
 		if err := a.removeDevice(plan.ID, paper); err != nil {
 			return fmt.Errorf("remove %q: %w", args[0], err)
 		}
-		a.saved("removed %q", args[0])
-		a.say("The removal is pending until every other device has it; `keystead status` names those that have not.")
+		a.sendRemoval(plan, round)
 		if !paper {
 			a.say("Other devices erase no old or purged value until you run `keystead devices confirm` on each.")
 		}
@@ -60,8 +67,9 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 		a.warnUnprotected()
 		purges, _ := ask(a, daemon.Purges) // The removal is saved even if this fails.
 		a.tellOfPurges(a.passing(logFilter{device: args[0]}, purges, time.Time{}))
-		return nil
+		return a.offerCutOff(plan, before.Devices, !yes)
 	})
+	a.registerRound(cmd, &round, "only save the removal, for a later sync or a bundle")
 	yesFlag(cmd, &yes)
 	cmd.Flags().BoolVar(&paper, "paper", false, "use the paper key, to undo the removals that the device signed after its own")
 	return cmd

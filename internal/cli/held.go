@@ -161,20 +161,29 @@ func (a *app) offerHeld(h *keystead.HandOver) error {
 		if b.Held == 0 || !isTerminal(os.Stdin) {
 			continue
 		}
-		values, err := ask(a, daemon.Held)
+		values, err := a.heldOf(b.DeviceID)
+		if err == nil && values != nil { // They may not all have arrived, or have been replaced.
+			err = a.offerValues(values, b.Device, true)
+		}
 		if err != nil {
-			return err
-		}
-		if values, _ = writtenBy(values, b.DeviceID); values == nil {
-			continue // They have not all arrived, or have been replaced.
-		}
-		writeTable(os.Stderr, showValues(values, false), shownValue.rowWithPath)
-		if a.confirm(false, "Accept these from %q? Say no if it has been in other hands.", b.Device) != nil {
-			continue
-		}
-		if err := a.acceptPurgesApart(values); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// heldOf returns the held values of the device with an ID, if it has any.
+func (a *app) heldOf(id string) ([]keystead.Value, error) {
+	values, err := ask(a, daemon.Held)
+	values, _ = writtenBy(values, id)
+	return values, err
+}
+
+// offerValues lists one device's held values, and if asks, accepts them on the owner's word.
+func (a *app) offerValues(values []keystead.Value, device string, asks bool) error {
+	writeTable(os.Stderr, showValues(values, false), shownValue.rowWithPath)
+	if !asks || a.confirm(false, "Accept these from %q? Say no if it has been in other hands.", device) != nil {
+		return nil
+	}
+	return a.acceptPurgesApart(values)
 }

@@ -174,8 +174,12 @@ func (a *app) renewCmd() *cobra.Command {
 	var (
 		name         string
 		keepOld, yes bool
+		round        roundFlags
 	)
 	cmd := a.command("renew", "Give a restored or cloned device a clean identity", 0, 0, func([]string) error {
+		if err := a.prepareRound(round); err != nil {
+			return err
+		}
 		status, err := ask(a, daemon.Status)
 		if err != nil {
 			return err
@@ -188,6 +192,11 @@ func (a *app) renewCmd() *cobra.Command {
 			}
 			if keepOld = agrees(answer); !keepOld && !strings.EqualFold(answer, "n") && !strings.EqualFold(answer, "no") {
 				return withHint(errDeclined, "pass --keep-old for a clone, or --yes after a restore")
+			}
+		}
+		if !keepOld { // A clone removes nobody, and a sync under the keys that it shares would only raise alarms.
+			if err := a.syncForRenewal(round, yes); err != nil {
+				return err
 			}
 		}
 		name = cmp.Or(name, status.Device+when(keepOld, "-2"))
@@ -203,6 +212,7 @@ func (a *app) renewCmd() *cobra.Command {
 	})
 	cmd.Flags().StringVar(&name, "name", "", "the new identity's name (default: the old name, with -2 if that stays in use)")
 	cmd.Flags().BoolVar(&keepOld, "keep-old", false, "leave the old identity paired, because another machine still uses it")
+	a.registerRound(cmd, &round, "do not sync first; what the old keys signed elsewhere is then held")
 	yesFlag(cmd, &yes)
 	return cmd
 }

@@ -1,0 +1,40 @@
+//go:build linux
+
+package cli_test
+
+import (
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+func TestTerminalOffersWhatARemovalHasCutOff(t *testing.T) {
+	t.Parallel()
+	h := newHousehold(t)
+	phone, nas := h.pair(h.laptop, "phone", h.now), h.pair(h.laptop, "nas", h.now)
+	h.ok(h.laptop.Close())
+	h.pair(phone, "watch", h.now)
+	edit, err := phone.Put(keystead.Change{Path: "bank", Set: map[string]string{"password": "missed"}})
+	h.ok(err)
+	if !poll(func() bool { return phone.Synced(edit) && hasRecord(nas, "bank") }) {
+		t.Fatal("the NAS lacks the edit")
+	}
+	const laptop = "XDG_STATE_HOME=$PWD KEYSTEAD_PASSPHRASE_FILE=passphrase KEYSTEAD_DIR=laptop exec keystead "
+	term := startTerminal(t, h.home, laptop+"devices remove phone")
+	for _, step := range [][2]string{{`Remove "phone" for good?`, "y\n"}, {`Approve "watch" now?`, "\n"}, {`Accept these from "phone"?`, "y\n"}} {
+		term.expect(step[0])
+		_, err := term.pty.WriteString(step[1])
+		h.ok(err)
+	}
+	term.exits(0)
+	term = startTerminal(t, h.home, laptop+"get bank")
+	term.expect("missed")
+	term.exits(0)
+	term = startTerminal(t, h.home, laptop+"devices")
+	term.expect("suspended")
+}
+
+func hasRecord(v *keystead.Vault, path string) bool {
+	_, err := v.Get(path)
+	return err == nil
+}
