@@ -127,26 +127,29 @@ func (r *Replica) agreedNow() []format.Hash {
 	return nil
 }
 
+// toErase returns the facts about the usable checkpoints that this device has not erased to. Beside an absent
+// device there may be hundreds.
 func (r *Replica) toErase() (waiting []agreement.Checkpoint) {
-	if r.state.Joining != nil || !r.Self().Paired() {
+	if r.state.Joining != nil || !r.Self().Paired() || !r.checkpointWaits() {
 		return nil
 	}
+	agreedBy := map[*Peer][]*checkpoint{}
+	for _, p := range r.peers {
+		agreedBy[p] = r.agreedBy(p)
+	}
 	for _, k := range r.usable {
-		if !k.Erased {
-			waiting = append(waiting, agreement.Checkpoint{ID: k.Hash, Stored: k.stored, Silent: r.silentOn(k)})
+		if k.Erased {
+			continue
 		}
+		facts := agreement.Checkpoint{ID: k.Hash, Stored: k.stored}
+		for _, p := range r.peers {
+			if !r.amongOrUnder(agreedBy[p], k) {
+				facts.Silent = append(facts.Silent, p.ID)
+			}
+		}
+		waiting = append(waiting, facts)
 	}
 	return waiting
-}
-
-// silentOn lists the peers that have not stated that they use a checkpoint, or a later one.
-func (r *Replica) silentOn(k *checkpoint) (silent []format.DeviceID) {
-	for _, p := range r.peers {
-		if !r.uses(p, k) {
-			silent = append(silent, p.ID)
-		}
-	}
-	return silent
 }
 
 // agreed reports whether this device has erased to a checkpoint by agreement. It is then never judged again: the device

@@ -21,7 +21,7 @@ var plantedInReplica = []bug{
 	{"holes given up ahead of a recovered device", "replica/holes.go", "&& r.awaitsRecoveredDevice() {", "&& false {"},
 	{"spine unreadable until it is on disk", "replica/replica.go", "\tr.committed = true\n", "\tclear(r.pending)\n"},
 	{"erased to a checkpoint that a peer has replaced", "replica/erase.go", "return slices.Contains(later.Op.After, k.Hash) })", "return false })"},
-	{"erased on the word of a peer with other acts", "replica/erase.go", "return !r.lacksActsOf(p) && r.startsFrom", "return r.startsFrom"},
+	{"erased on the word of a peer with other acts", "replica/erase.go", "if r.lacksActsOf(p) || p.Stated", "if p.Stated"},
 	{"checkpoint may leave out attachments", "replica/verdict.go", " || !namesAttachments(k, theirs.state)", ""},
 	{"parents' signatures unchecked without a gap", "replica/review.go", " || !r.parentsSigned(k, r.graph)", ""},
 	{"salvaged values merged only once", "replica/content.go", "case r.holes.digest != nil:", "case false:"},
