@@ -33,7 +33,7 @@ var (
 	// atticBeganKey holds what oldRecovery returned when the device last changed its identity.
 	atticBeganKey = []byte("attic began")
 	// atticKeys describe files that a backup does not hold, and so stay out of it.
-	atticKeys = [][]byte{atticKey, atticBeganKey, purgesKey, readKey}
+	atticKeys = [][]byte{atticKey, atticBeganKey, atticDatesKey, purgesKey, readKey}
 )
 
 // atticEntry is what the store remembers of an AtticFile.
@@ -42,6 +42,8 @@ type atticEntry struct {
 	Name        string
 	Age         int64 // the store's, when its time began
 	Attachments []format.Hash
+	// Date is that moment in Unix milliseconds, or 0 if it has yet to be noted. It is stored apart.
+	Date int64 `cbor:"-"`
 }
 
 // notYet is the Age of a floor, whose time begins when a checkpoint takes its place.
@@ -137,6 +139,7 @@ func (r *Replica) storeInAtticFrom(e *erasure, age int64) {
 
 func (r *Replica) saveAttic() {
 	r.put(kv.Meta, atticKey, format.Encode(r.attic))
+	r.dateAttic()
 	r.out.StatusChanged = true
 }
 
@@ -181,6 +184,10 @@ func (r *Replica) loadAttic() error {
 	data, err := r.cfg.Disk.Get(kv.Meta, atticKey)
 	if data != nil && format.DecodeStored(data, &r.attic) != nil {
 		return kv.ErrDamaged
+	}
+	dates := r.atticDates()
+	for i, e := range r.attic {
+		r.attic[i].Date = dates[e.Name]
 	}
 	return err
 }
@@ -251,16 +258,26 @@ func (r *Replica) AtticToRead(listed []string) []string {
 
 // AtticLasts returns how much longer the attic will hold anything that was erased, or 0 if it holds nothing.
 func (r *Replica) AtticLasts() (left time.Duration) {
+	surely, _ := r.timeBounds()
 	for _, e := range r.attic {
 		if e.Age != notYet {
-			left = max(left, AtticFor-r.ageOf(e.Age), time.Minute)
+			left = max(left, e.left(r.state.Age, surely), time.Minute)
 		}
 	}
 	return left
 }
 
 func (r *Replica) expireAttic() {
-	r.dropFromAttic(func(e atticEntry) bool { return e.Age != notYet && r.ageOf(e.Age) >= AtticFor })
+	if slices.ContainsFunc(r.attic, func(e atticEntry) bool { return e.Date == 0 && e.Age != notYet }) {
+		r.dateAttic() // An earlier release made it.
+	}
+	expired := r.atticExpiry()
+	for _, e := range r.attic {
+		if expired(e) {
+			r.forgetPurgesOf(e.Age)
+		}
+	}
+	r.dropFromAttic(expired)
 	r.waiting = r.waiting || r.AtticLasts() > 0
 }
 

@@ -155,6 +155,13 @@ func (r *Replica) erasedPurges() (notes []PurgeNote) {
 	return slices.DeleteFunc(notes, func(n PurgeNote) bool { return r.ageOf(n.Age) >= AtticFor })
 }
 
+// forgetPurgesOf drops the notes of what was erased when the store had some age.
+func (r *Replica) forgetPurgesOf(age int64) {
+	if notes := r.erasedPurges(); len(notes) > 0 {
+		r.put(kv.Meta, purgesKey, format.Encode(slices.DeleteFunc(notes, func(n PurgeNote) bool { return n.Age == age })))
+	}
+}
+
 // storedPurges returns the purges in a set, and those of some checkpoints that may stand for one which cannot be read.
 func (r *Replica) storedPurges(set history.Set, checkpoints []*checkpoint) (notes []PurgeNote) {
 	final, applies, read := r.finality(), r.applier(), r.readPurges()
