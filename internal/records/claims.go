@@ -23,40 +23,63 @@ func (s *State) rivals(r *record) (paths []string) {
 	return paths
 }
 
-// heldClaims lists, by path in its normal spelling, the fields of the held values that are for a record
-// with that path, or would move one there.
-type heldClaims map[string][]string
-
-func (s *State) heldClaims() heldClaims {
-	if s.total.held == 0 {
-		return nil
-	}
-	claims := heldClaims{}
-	for r := range s.allShown() {
-		if r.tally.held == 0 {
-			continue
-		}
-		own := names.Normal(r.path)
-		for _, w := range r.held(r.heads(nil)) {
-			if claims[own] = append(claims[own], label(w.plain().key)); w.key == keyPath {
-				target := names.Normal(w.value)
-				claims[target] = append(claims[target], FieldPath)
-			}
-		}
-	}
-	return claims
+// heldClaims finds the records that have a held value for a path, so that a read need not look at any other.
+type heldClaims struct {
+	// at has, by path in its normal spelling, the records with held values that have it or would be moved there.
+	at map[string]map[*record]struct{}
+	// of has the paths under which each record is entered.
+	of map[*record][]string
 }
 
-// on returns, in order, the fields for which a read of r may not give the latest value.
-func (c heldClaims) on(r *record) (fields []string) {
-	if c == nil {
+func (c *heldClaims) add(r *record) {
+	if r.tally.held == 0 {
+		return
+	}
+	if c.at == nil {
+		c.at, c.of = map[string]map[*record]struct{}{}, map[*record][]string{}
+	}
+	paths := []string{names.Normal(r.path)}
+	for _, w := range r.held(r.heads(nil)) {
+		if w.key == keyPath {
+			paths = append(paths, names.Normal(w.value))
+		}
+	}
+	for _, path := range paths {
+		if c.at[path] == nil {
+			c.at[path] = map[*record]struct{}{}
+		}
+		c.at[path][r] = struct{}{}
+	}
+	c.of[r] = paths
+}
+
+func (c *heldClaims) remove(r *record) {
+	for _, path := range c.of[r] {
+		if delete(c.at[path], r); len(c.at[path]) == 0 {
+			delete(c.at, path)
+		}
+	}
+	delete(c.of, r)
+}
+
+// on returns, in order, the fields for which a read of a path may not give the latest value.
+func (c *heldClaims) on(path string) (fields []string) {
+	if len(c.at) == 0 {
 		return nil
 	}
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(c[names.Normal(r.path)]))) {
-		fields = append(fields, strings.Clone(name))
+	path = names.Normal(path)
+	for r := range c.at[path] {
+		if c.of[r][0] != path {
+			fields = append(fields, FieldPath)
+			continue
+		}
+		for _, w := range r.held(r.heads(nil)) {
+			fields = append(fields, strings.Clone(label(w.plain().key)))
+		}
 	}
-	return fields
+	slices.Sort(fields)
+	return slices.Compact(fields)
 }
 
 // HeldAt reports whether a held write belongs to a record with this path, or would move one there.
-func (s *State) HeldAt(path string) bool { return len(s.heldClaims()[names.Normal(path)]) > 0 }
+func (s *State) HeldAt(path string) bool { return len(s.claims.at[names.Normal(path)]) > 0 }

@@ -38,6 +38,7 @@ func (s *State) enter(r *record) {
 func (s *State) show(r *record) {
 	r.setShown(r)
 	s.total.add(r.tally, 1)
+	s.claims.add(r)
 	s.bySite.add(r)
 	if r.visible {
 		s.reclaim(r, func(claims []*record, i int) []*record { return slices.Insert(claims, i, r) })
@@ -51,6 +52,7 @@ func (s *State) leave(r *record) {
 	}
 	r.setShown(nil)
 	s.total.add(r.tally, -1)
+	s.claims.remove(r)
 	s.bySite.remove(r)
 	if r.visible {
 		s.reclaim(r, func(claims []*record, i int) []*record { return slices.Delete(claims, i, i+1) })

@@ -51,12 +51,12 @@ func (s *State) Logins(page site.Site) (out []Record) {
 			}
 		}
 	}
-	found, held := map[*record]bool{}, s.heldClaims()
+	found := map[*record]bool{}
 	for _, host := range page.Hosts() {
 		nearer := len(out)
 		for _, r := range x.byHost[host] {
 			if !found[r] && slices.ContainsFunc(x.sites[r], func(saved site.Site) bool { return saved.Host() == host && page.Gets(saved) }) {
-				found[r], out = true, append(out, s.whole(r, held))
+				found[r], out = true, append(out, s.whole(r))
 			}
 		}
 		slices.SortFunc(out[nearer:], func(a, b Record) int { return strings.Compare(a.Path, b.Path) })

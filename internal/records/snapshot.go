@@ -161,9 +161,12 @@ func (s *State) readPiece(r *reader, base Base) ([]change, error) {
 		if !ok || blank&^c.dead != 0 || c.unknown&^blank != 0 || src >= uint64(len(sources)) || i > 0 && byID(&changes[i-1], c) >= 0 {
 			return nil, errSnapshot
 		}
-		if c.src = &sources[src]; c.also != nil && base.Lifted != nil && base.Lifted(c.also.Origin) {
-			c.also.standing = applied
-			c.addSource(c.also)
+		c.src = &sources[src]
+		for _, other := range c.also {
+			if base.Lifted != nil && base.Lifted(other.Origin) {
+				other.standing = applied
+				c.addSource(other)
+			}
 		}
 	}
 	if r.bad {

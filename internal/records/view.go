@@ -118,7 +118,7 @@ func (h heads) fields() map[string]string {
 }
 
 // summary is a record without its fields and version.
-func (s *State) summary(r named, h heads, held heldClaims) Record {
+func (s *State) summary(r named, h heads) Record {
 	out := Record{
 		ID: hexID(r.id), Path: r.path,
 		Created: r.created, Modified: r.modified, Archived: r.archived, Trashed: r.trashed,
@@ -131,7 +131,7 @@ func (s *State) summary(r named, h heads, held heldClaims) Record {
 	for _, c := range s.conflicts(r.record, h) {
 		out.Conflicts = append(out.Conflicts, c.Field)
 	}
-	out.Held, out.Rivals = held.on(r.record), s.rivals(r.record)
+	out.Held, out.Rivals = s.claims.on(r.record.path), s.rivals(r.record)
 	return out
 }
 
@@ -141,12 +141,12 @@ func (s *State) Get(path string) (Record, error) {
 	if r == nil {
 		return Record{}, notFound(path)
 	}
-	return s.whole(r, s.heldClaims()), nil
+	return s.whole(r), nil
 }
 
-func (s *State) whole(r *record, held heldClaims) Record {
+func (s *State) whole(r *record) Record {
 	h := r.heads(make(heads, 0, 16))
-	out := s.summary(named{s.name(r), r}, h, held)
+	out := s.summary(named{s.name(r), r}, h)
 	out.Fields, out.Version = h.fields(), r.version(h)
 	return out
 }
@@ -193,10 +193,9 @@ func (s *State) list(keep func(*record) bool) []Record {
 	found := s.inOrder(keep)
 	out := make([]Record, len(found))
 	var h heads
-	held := s.heldClaims()
 	for i, r := range found {
 		h = r.heads(h[:0])
-		if out[i] = s.summary(r, h, held); r.trashed {
+		if out[i] = s.summary(r, h); r.trashed {
 			out[i].Version = r.version(h)
 		}
 	}

@@ -139,7 +139,7 @@ func (r *Replica) storeInAtticFrom(e *erasure, age int64) {
 
 func (r *Replica) saveAttic() {
 	r.put(kv.Meta, atticKey, format.Encode(r.attic))
-	r.dateAttic()
+	r.saveAtticDates()
 	r.out.StatusChanged = true
 }
 
@@ -268,10 +268,9 @@ func (r *Replica) AtticLasts() (left time.Duration) {
 }
 
 func (r *Replica) expireAttic() {
-	if slices.ContainsFunc(r.attic, func(e atticEntry) bool { return e.Date == 0 && e.Age != notYet }) {
-		r.dateAttic() // An earlier release made it.
-	}
-	expired := r.atticExpiry()
+	r.dateAttic()
+	surely, _ := r.timeBounds()
+	expired := func(e atticEntry) bool { return e.expired(r.state.Age, surely) }
 	for _, e := range r.attic {
 		if expired(e) {
 			r.forgetPurgesOf(e.Age)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -29,17 +28,15 @@ type clockReading struct {
 	skew time.Duration
 }
 
-// timeBounds returns the time that has surely come, or 0 if no peer bears this device's clock out, and the latest that it may be.
+// timeBounds returns the time that has surely come, and the latest that it may be. Both are 0 unless peers bear this device's clock out.
 func timeBounds(wall int64, peers []clockReading) (surely, atMost int64) {
-	atMost, objected := wall, false
 	for _, p := range peers {
-		if time.UnixMilli(p.said).Sub(time.UnixMilli(wall)).Abs() <= witnessWindow {
-			surely = max(surely, min(p.said, wall))
+		if p.skew < -objectionSkew {
+			return 0, 0
 		}
-		atMost, objected = max(atMost, p.said), objected || p.skew < -objectionSkew
-	}
-	if objected {
-		return 0, atMost
+		if time.UnixMilli(p.said).Sub(time.UnixMilli(wall)).Abs() <= witnessWindow {
+			surely, atMost = max(surely, min(p.said, wall)), max(atMost, p.said, wall)
+		}
 	}
 	return surely, atMost
 }
@@ -61,29 +58,39 @@ func (e atticEntry) left(age, surely int64) time.Duration {
 	return AtticFor - time.Duration(min(passed, AtticFor.Milliseconds()))*time.Millisecond
 }
 
-// atticExpiry returns the test of whether an entry's time is up.
-func (r *Replica) atticExpiry() func(atticEntry) bool {
-	surely, _ := r.timeBounds()
-	return func(e atticEntry) bool { return e.Age != notYet && e.left(r.state.Age, surely) <= 0 }
+func (e atticEntry) expired(age, surely int64) bool {
+	return e.Age != notYet && e.left(age, surely) <= 0
 }
 
-func (r *Replica) atticExpires() bool { return len(r.attic) > 0 && slices.ContainsFunc(r.attic, r.atticExpiry()) }
+func (e atticEntry) undated() bool { return e.Age != notYet && e.Date == 0 }
 
-// dateAttic dates the entries whose time has begun. It takes the latest that any clock says, so that a slow one shortens nothing.
+// atticIsDue reports whether a peer's word lets an entry be dated or ended.
+func (r *Replica) atticIsDue() bool {
+	if len(r.attic) == 0 {
+		return false
+	}
+	surely, _ := r.timeBounds()
+	return surely != 0 && slices.ContainsFunc(r.attic, func(e atticEntry) bool { return e.undated() || e.expired(r.state.Age, surely) })
+}
+
+// dateAttic dates the entries whose time has begun, once the time is known. So a slow clock shortens nothing.
 func (r *Replica) dateAttic() {
-	_, now := r.timeBounds()
-	dates, before := map[string]int64{}, r.atticDates()
-	for i := range r.attic {
-		if e := &r.attic[i]; e.Age != notYet {
-			if e.Date == 0 {
-				e.Date = now - (r.state.Age - e.Age)
+	if _, now := r.timeBounds(); now != 0 && slices.ContainsFunc(r.attic, atticEntry.undated) {
+		for i, e := range r.attic {
+			if e.undated() {
+				r.attic[i].Date = max(now-(r.state.Age-e.Age), 1)
 			}
-			dates[e.Name] = e.Date
 		}
+		r.saveAttic()
 	}
-	if !maps.Equal(dates, before) {
-		r.put(kv.Meta, atticDatesKey, format.Encode(dates))
+}
+
+func (r *Replica) saveAtticDates() {
+	dates := map[string]int64{}
+	for _, e := range r.attic {
+		dates[e.Name] = e.Date
 	}
+	r.put(kv.Meta, atticDatesKey, format.Encode(dates))
 }
 
 func (r *Replica) atticDates() (dates map[string]int64) {

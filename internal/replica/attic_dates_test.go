@@ -3,6 +3,8 @@ package replica_test
 import (
 	"testing"
 	"time"
+
+	"keystead.example/keystead/internal/crypt"
 )
 
 func TestTheAtticEndsByTheCalendarOnlyIfTwoClocksSaySo(t *testing.T) {
@@ -31,7 +33,7 @@ func TestTheAtticEndsByTheCalendarOnlyIfTwoClocksSaySo(t *testing.T) {
 			v, d := newVault(t, 3)
 			own, peer, third, start := d[0], d[1], d[2], v.wall
 			set := func(c clocks) {
-				own.ahead, peer.ahead, third.ahead = c.own, c.peer, c.third
+				v.ahead = map[*crypt.Device]time.Duration{own.keys: c.own, peer.keys: c.peer, third.keys: c.third}
 				v.wall += time.Second.Milliseconds()
 			}
 			peer.put("bank")

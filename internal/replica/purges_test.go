@@ -2,10 +2,12 @@ package replica_test
 
 import (
 	"crypto/rand"
+	"slices"
 	"testing"
 	"time"
 
 	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/replica"
 )
 
 func (d *device) purge(path string) {
@@ -34,27 +36,34 @@ func TestAnotherDeviceWritesTheCheckpointOfAPurgeWhoseAuthorDoesNot(t *testing.T
 func TestAPurgeIsListedUnderItsAuthorAlsoOnceErased(t *testing.T) {
 	v, d := newVault(t, 3)
 	thief, unlocked, locked := d[0], d[1], d[2]
-	expect := func(d *device, count int, unsure bool) {
+	expect := func(d *device, count int) {
 		t.Helper()
 		notes, err := d.Purges()
-		if v.ok(err); len(notes) != count || count > 0 && (notes[0].Author != thief.ID() || notes[0].Unsure != unsure) {
+		if v.ok(err); len(notes) != count || count > 0 && (notes[0].Author != thief.ID() || notes[0].Unsure) {
 			t.Errorf("%s lists %+v", d.keys.Identity.Name, notes)
 		}
 	}
 	unlocked.put("bank")
 	meet(d...)
-	expect(unlocked, 0, false)
+	expect(unlocked, 0)
 	locked.Lock()
 	thief.purge("bank")
 	meet(d...)
-	expect(unlocked, 1, false)
+	expect(unlocked, 1)
 	thief.WriteCheckpoint()
 	thief.commit()
 	if meet(d...); unlocked.AtticLasts() == 0 || locked.AtticLasts() == 0 {
 		t.Fatal("nothing was erased")
 	}
-	expect(unlocked.reopened(), 1, false)
-	expect(locked.reopened(), 1, true)
+	expect(unlocked.reopened(), 1)
+	// It has read neither device's edits, so either may have purged.
+	notes, err := locked.reopened().Purges()
+	v.ok(err)
+	for _, author := range []*device{thief, unlocked} {
+		if len(notes) != 2 || !slices.ContainsFunc(notes, func(n replica.PurgeNote) bool { return n.Author == author.ID() && n.Unsure }) {
+			t.Errorf("the locked device lists %+v", notes)
+		}
+	}
 	v.ok(unlocked.EmptyAttic())
-	expect(unlocked, 0, false)
+	expect(unlocked, 0)
 }

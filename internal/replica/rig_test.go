@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
@@ -23,6 +24,8 @@ type vault struct {
 	paper *crypt.Device
 	// timeout has all devices erase as earlier releases did.
 	timeout bool
+	// ahead says how far some devices' clocks are from wall.
+	ahead map[*crypt.Device]time.Duration
 }
 
 type device struct {
@@ -59,7 +62,7 @@ func (v *vault) ok(err error) {
 }
 
 func (v *vault) device(keys *crypt.Device, disk *memdisk.Tables) *device {
-	cfg := replica.Config{Disk: disk, Wall: func() int64 { v.wall++; return v.wall }, Rand: rand.Reader, Observer: unobserved{}}
+	cfg := replica.Config{Disk: disk, Wall: func() int64 { v.wall++; return v.wall + v.ahead[keys].Milliseconds() }, Rand: rand.Reader, Observer: unobserved{}}
 	return &device{Replica: replica.New(cfg), vault: v, keys: keys, disk: disk}
 }
 

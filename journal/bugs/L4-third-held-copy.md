@@ -1,6 +1,6 @@
 # A value stays held if only the third revision that carries it comes to apply
 
-State: open
+State: fixed
 
 **Found by** a reading. No seed and no run of the programs has shown it.
 
@@ -21,4 +21,6 @@ What could work is for a device to accept the value by itself when it reads such
 **Holding the checkpoint back** would change no format: with no snapshot, no source is dropped. It was not built. The three revisions stay held until the owner acts, and until then no purge in the vault would be erased.
 A thief could bring that about by pairing his folder again twice. A checkpoint by 49c67af would drop the third source all the same.
 
-**Test.** `TestChangeAppliesOnceAnyOfThreeHeldRevisionsDoes`, expected to fail.
+**Fix.** Earlier releases no longer read new checkpoints, so the objection is gone. An entry has a new mark, 32, and then lists all its sources. One with up to two has the same bytes as before.
+
+**Test.** `TestAChangeAppliesOnceAnyOfItsHeldRevisionsDoes` lifts each of five, over two checkpoints. It replaces a test with three that was expected to fail.

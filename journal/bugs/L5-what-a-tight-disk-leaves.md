@@ -1,11 +1,9 @@
 # A tight disk keeps a store that the old passphrase opens, and every command fills it
 
-State: open
+State: fixed
 
 **Found by** a model tester (the last fixes), on the real programs. The first two came with 4549019, [which keeps an earlier store that cannot be backed up](L5-a-full-disk-drops-the-earlier-store.md).
 In both, a folder with a 30 MB file is paired again on an 80 MB disk. That leaves 22 MB, too little for `kept-*.backup`, so `kept-*.db` stays, for up to 30 days.
-
-**Tried.** No fix, for any of the three, for lack of time. 4549019 stays, because the loss that it ended was worse.
 
 ## The old passphrase opens the earlier store
 
@@ -13,7 +11,12 @@ In both, a folder with a 30 MB file is paired again on an 80 MB disk. That leave
 
 **Cause.** `ChangePassphrase` and erasing take no notice of an earlier store. Before 4549019 it was gone by then.
 
-**Tests.** `TestTheOldPassphraseOpensNothingOnATightDisk`, expected to fail. It checks that the copy unlocks. Reading the purged value has no test.
+**Fix** (`store/amend.go`, `LinkGuard.Disarm`). Once the folder has the vault, an earlier store that stays loses the keys that its passphrase opens. That is one small transaction and zeros over the free pages, so it needs no room for a copy.
+Its backup and its attic never needed those keys. If that fails, a change of passphrase is refused.
+
+**Not taken.** Only refusing the change: the purged value would still open with the present passphrase, and `recover` sets a new one and cannot be refused. Wrapping it anew at each change has the first of those faults too.
+
+**Tests.** `TestTheOldPassphraseOpensNothingOnATightDisk` was expected to fail. `TestAmendingAnEarlierStoreWipesWhatItReplaces` looks at the file's bytes.
 
 ## Every command fills the disk
 
@@ -21,7 +24,9 @@ In both, a folder with a 30 MB file is paired again on an 80 MB disk. That leave
 
 **Cause.** `retireEarlier` tries the backup at each start, and `KeepSealed` writes without looking at the room first.
 
-**Tests.** `TestNoBackupOfAnEarlierStoreIsWrittenWithoutRoom`, expected to fail. It checks the cause, on a disk that only reports no room. The repeats, and the other program's failures, have no test.
+**Fix.** It looks first, and leaves 8 MiB.
+
+**Test.** `TestNoBackupOfAnEarlierStoreIsWrittenWithoutRoom` was expected to fail. It checks the cause, on a disk that only reports no room.
 
 ## `log` lists the held purge of a removed folder that had renewed
 
@@ -31,4 +36,6 @@ This one needs no tight disk, and is older than 4549019.
 
 **Cause.** `inheritPurges` keeps the notes of an author that the new roster lacks, so [the earlier fix](W-log-lists-a-purge-that-is-held.md) misses the renewed keys.
 
-**Tests.** `TestARenewedFolderThatIsPairedAgainListsNoPurgeThatIsHeld`, expected to fail.
+**Fix.** A stored purge by keys that the vault lacks is not inherited. It is handed over as a copy, which is listed if it applies.
+
+**Test.** `TestARenewedFolderThatIsPairedAgainListsNoPurgeThatIsHeld` was expected to fail.

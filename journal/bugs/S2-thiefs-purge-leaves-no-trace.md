@@ -15,8 +15,9 @@ A device that erases while locked, or crosses a gap, cannot read the edits. It l
 
 **Tests.** `TestAPurgeIsListedUnderItsAuthorAlsoOnceErased`, and the transcript `undo_purge.txt`.
 
-**What is left.** On a locked device the note names the checkpoint's author. That is another device if a thief holds his own checkpoint back, and `log` without `--device` then shows it. A checkpoint
-that was written for the history's length is listed there too.
+**A thief who held his own checkpoint back** was not named on a locked device, so `log --device` missed him. The note is now made for each device that has an edit under the checkpoint.
+The purges that a checkpoint tells would name fewer, but that list is bounded, and skips a purge of a long history. `TestALockedDeviceListsAPurgeUnderAThiefWhoWroteNoCheckpoint` was expected to fail.
+The price is more `possible-purge` lines there, also for a checkpoint that was written for the history's length.
 
 **A second fix.** A folder that was paired again kept its attic, but not these notes, so `log` listed no purge there. They now go with the attic. `TestAFolderThatIsPairedAgainStillListsItsPurges` failed before.
 

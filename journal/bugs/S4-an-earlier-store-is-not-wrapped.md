@@ -1,6 +1,6 @@
 # A first keystore does not cover a half-joined folder's earlier store
 
-State: open
+State: fixed
 
 **Found by** a model tester (the clients), who once opened a `kept-*.db` with no keystore, and a reading of when that can be.
 
@@ -12,8 +12,9 @@ A copy from before the keystore could do the same.
 
 **Cause.** Only `Open` wraps a bare key, and only in the present store. Nothing writes to an earlier one.
 
-**Not taken,** by reasoning; no fix was tried. Wrapping the key means rewriting what may be the only copy of the vault, which readers open without a lock.
+**Fix.** `Open` and `Join` now wrap it, [in place](L5-what-a-tight-disk-leaves.md): one transaction, which is as safe as any other, and then zeros over the free pages. bbolt's own lock keeps it apart from readers.
+The author keys under an unlock key go at the same time. `Join` is said to end that key, and it still opened the earlier store.
 
-**To avoid it,** call `Open` with the keystore before `Join`, or remove the earlier identity.
+**What is left.** If the disk refuses that write, a warning is logged and the next start tries again, as for the present store's own key.
 
-**Test.** `TestAFirstKeystoreCoversTheEarlierStoreToo`.
+**Tests.** `TestAFirstKeystoreCoversTheEarlierStoreToo` was expected to fail. `TestAnUnlockKeyDoesNotOpenTheEarlierStore` is new.

@@ -14,7 +14,7 @@ var plantedInRecords = []bug{
 	{"stand-in keeps its hash when lifted", "records/snapshot.go", "if c.standIn && base.Lifted", "if false && base.Lifted"},
 	{"stand-in answers to one ID", "records/standin.go", "range s.waiting[*alias] {", "range s.waiting[*alias][:0] {"},
 	{"stand-in stays beside its original", "records/merge.go", "	s.unmask(c)\n", ""},
-	{"only one held source remembered", "records/merge.go", "		c.also = src\n", ""},
+	{"only one held source remembered", "records/merge.go", "c.also = slices.Insert(slices.Clone(c.also), i, src)", "_ = i"},
 	{"snapshot drops what it did without", "records/lacks.go", "if len(l) == 0 || saw == nil {", "if true {"},
 	{"salvaged and purged value not remembered", "records/pieces.go", "(c.copied || c.hearsay) {", "c.copied {"},
 	{"blows on holes forgotten", "records/hearsay.go", " || s.hasHoles", ""},
