@@ -145,7 +145,7 @@ func TestFileLimits(t *testing.T) {
 		a.save(a.Detach(a.now, a.random, "files", f.Name))
 	}
 	_, chunks := a.Snapshot()
-	equal(t, "chunks kept for history", len(chunks), len(largest().Chunks))
+	equal(t, "chunks kept for history", len(chunks), len(entry.Files)*len(largest().Chunks))
 }
 
 func TestExportKeepsBothAttachmentsOfAConflict(t *testing.T) {
