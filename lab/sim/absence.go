@@ -7,13 +7,18 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
 )
 
 // A device that stays away may have said more than it has sent. This file requires that the others do without it.
 
-// daysToErase is a week's wait for what an absent device might give, the week before erasing, and slack.
-const daysToErase = 17
+const (
+	// daysHeldUp is how long erasing is left to wait for a device or a confirmation. It outlasts the timeout of earlier releases.
+	daysHeldUp = 9
+	// daysToErase is how many turns each device may need once nothing holds it up. Holes take a week longer.
+	daysToErase = 4
+)
 
 func (w *world) words(words ...string) *line { return &line{w, words} }
 
@@ -71,7 +76,8 @@ func (w *world) circle(r *rota) (owner *device, others []*device) {
 	return owner, slices.DeleteFunc(survivors, func(d *device) bool { return d == owner || !owner.core.Roster().Get(d.id).Paired() })
 }
 
-// checkGoesOn has a taker purge a record and pair a device. With a turn each a day, that must join, and all must erase.
+// checkGoesOn has a taker purge a record and pair a device. With a turn each a day, that must join, and all
+// must erase once the owner has done what they wait for. checkErasure sees that none does so sooner.
 func (w *world) checkGoesOn(r *rota) {
 	owner, others := w.circle(r)
 	if owner == nil {
@@ -95,8 +101,16 @@ func (w *world) checkGoesOn(r *rota) {
 	if newcomer.joining {
 		fail("turns", "%s agrees with its sponsor, and is still joining", name)
 	}
+	if !w.clearTheWay(owner, r) {
+		w.stats["purges that wait for an absent device"]++
+		return
+	}
+	days := daysToErase
+	if w.everOldErasing || w.upgrades != nil || len(w.traitors) > 0 {
+		days += int(holesWait / day)
+	}
 	var waiting []*device
-	for range daysToErase {
+	for range days + 1 {
 		waiting = slices.DeleteFunc(slices.Concat(others, []*device{owner, newcomer}), func(d *device) bool { return !d.disk.whole.has(secret) })
 		if len(waiting) == 0 {
 			w.stats["purges erased in turns"]++
@@ -112,7 +126,58 @@ func (w *world) checkGoesOn(r *rota) {
 		w.stats["purges that wait for an absent key"]++
 		return
 	}
-	fail("turns", "%s has not erased %s after %d days", waiting[0].name, w.label(secret), daysToErase)
+	fail("turns", "%s has not erased %s after %d days", waiting[0].name, w.label(secret), days)
+}
+
+// clearTheWay lets erasing wait for some days, if anything holds it up. The owner then removes the devices that are gone, and confirms
+// each removal on each taker. It reports false if he goes on waiting for a device that is away.
+func (w *world) clearTheWay(owner *device, r *rota) bool {
+	var absent []format.DeviceID
+	asked := false
+	for _, d := range r.takers {
+		d.start()
+		asked = asked || len(d.questions()) > 0
+		if d == owner {
+			absent = r.absentFor(d)
+		}
+		d.stop()
+	}
+	if absent == nil && !asked {
+		return true
+	}
+	for range daysHeldUp {
+		w.pass(day)
+		r.round()
+	}
+	awaited := func(d *device) bool { return !d.destroyed && slices.Contains(absent, d.id) }
+	if !r.removesAway && slices.ContainsFunc(r.away, awaited) {
+		return false
+	}
+	owner.start()
+	for _, id := range absent {
+		if owner.core.Roster().Get(id).Paired() {
+			must(0, owner.command(func(c *core.Core) error { return c.Remove(id) }))
+			w.stats["absent devices removed"]++
+		}
+	}
+	owner.stop()
+	w.agreeInTurns(r)
+	for _, d := range r.takers {
+		d.start()
+		must(0, d.confirmThose(func(*revision) bool { return true }))
+		d.stop()
+	}
+	return true
+}
+
+// absentFor returns the devices that one counts as paired, and that take no turns.
+func (r *rota) absentFor(d *device) (absent []format.DeviceID) {
+	for _, m := range d.w.rosterOf(d.disk.acts).Members {
+		if m.Paired() && !m.Paper && !slices.ContainsFunc(r.takers, func(o *device) bool { return o.id == m.ID }) {
+			absent = append(absent, m.ID)
+		}
+	}
+	return absent
 }
 
 // needsKeyOfNoTaker is needsPaperKey, as if the devices that are away were gone.

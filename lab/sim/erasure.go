@@ -10,11 +10,10 @@ import (
 	"keystead.example/keystead/internal/kv"
 )
 
-// This file checks when a device erases history, and that the paper key can bring all of it back.
+// This file checks that the paper key can bring back all the history that a device erases.
 
 const (
-	erasesAfter = 7 * day
-	atticLasts  = 30 * day
+	atticLasts = 30 * day
 	// ageSlack allows for a device's reading its clock a little before its commit.
 	ageSlack = time.Second
 )
@@ -30,7 +29,7 @@ type moment struct {
 type atticFile struct {
 	name        string
 	data        []byte
-	age         time.Duration
+	age, at     time.Duration // of its disk, and of the world
 	edits       set
 	attachments []format.Hash
 }
@@ -48,40 +47,12 @@ func (h *holdings) clockMoved() bool {
 	return slices.ContainsFunc(h.moments, func(m moment) bool { return m.wall.Sub(h.agedAt).Abs() > day/2 })
 }
 
-// checkErasure requires that each paired peer has used a checkpoint, or else that it has been stored for seven days.
-func (w *world) checkErasure(d *device, before *holdings) {
-	for k := range w.in(d.disk.erased.minus(before.erased)) {
-		waitsFor := ""
-		for _, m := range w.rosterOf(d.disk.acts).Members {
-			used := w.used[m.ID]
-			// One that it has learnt of in this step may have come after the erasure.
-			peer := m.Paired() && !m.Paper && m.ID != d.id && w.rosterOf(before.acts).Get(m.ID).Paired()
-			if peer && w.traitors[m.ID] == 0 && !used.has(k) && !w.under(used).has(k) {
-				waitsFor = m.Name
-			}
-		}
-		first := slices.IndexFunc(d.disk.moments, func(m moment) bool { return m.checkpoints.has(k) })
-		switch waited := d.disk.age - d.disk.moments[first].age; {
-		case waitsFor == "":
-			w.stats["erasures that all peers confirmed"]++
-		case waited+ageSlack >= erasesAfter:
-			w.stats["erasures after seven days"]++
-		default:
-			fail("erasure", "%s erased to %s after %v, without %s", d.name, w.label(k), waited, waitsFor)
-		}
-		w.checkHastened(d, before, k)
-		if d.locked {
-			w.stats["erasures while locked"]++
-		}
-	}
-}
-
 // checkAttic runs before a transaction is applied. All history that it deletes must be in its attic files.
 func (w *world) checkAttic(d *device, out *core.Output) {
 	var saved []kv.Write
 	for _, file := range out.Attic {
 		erased := w.openAttic(d, file.Data)
-		kept := atticFile{name: file.Name, data: file.Data, age: d.disk.age}
+		kept := atticFile{name: file.Name, data: file.Data, age: d.disk.age, at: w.now}
 		kept.edits, kept.attachments = w.contentsOf(erased)
 		kept.attachments = slices.DeleteFunc(kept.attachments, func(h format.Hash) bool { return !d.disk.hasChunk(h) })
 		saved, d.disk.attic = append(saved, erased...), append(slices.Clip(d.disk.attic), kept)
@@ -91,7 +62,7 @@ func (w *world) checkAttic(d *device, out *core.Output) {
 			if f.name != name {
 				return false
 			}
-			if d.disk.age-f.age+ageSlack < atticLasts {
+			if max(d.disk.age-f.age, w.now-f.at)+ageSlack < atticLasts {
 				fail("attic", "%s deleted erased history after %v", d.name, d.disk.age-f.age)
 			}
 			w.expired = w.expired.union(f.edits)

@@ -25,6 +25,7 @@ type revision struct {
 	sealed, plain []byte // an edit's body
 	omits         set    // of a checkpoint: the edits under it whose contents its author did not have
 	rests         set    // of a checkpoint: the false ones that it is, or was made from
+	spares        set    // of a removal: what its signer had, and so its cut must allow
 	contradicts   bool   // of a false checkpoint: its snapshot has other values than the history
 }
 
@@ -48,6 +49,8 @@ type model struct {
 	clocksWrong    bool
 	expired        set // the edits that some attic has kept for its whole time
 	edits          set
+	checkpoints    set
+	agreedTo       set                           // what the owner's devices have erased by agreement, as applied
 	madeUp         set                           // the checkpoints that have merged edits which had been given up
 	branches       int                           // how many revisions have started one
 	used           map[format.DeviceID]set       // the checkpoints that each identity has ever used
@@ -58,6 +61,7 @@ type model struct {
 	upgrades       *upgrades
 	betrayal
 	theft
+	owner
 }
 
 type heldChunk struct {
@@ -85,12 +89,15 @@ type holdings struct {
 	floor set // what its checkpoints stand for
 	holds set // its log and its floor
 	had   set // all that it has held
-	early set // those that it stored before anyone had removed their author
 	whole set // its log
 
 	// Its stored checkpoints: all, those that it needs the spines of, has erased to, has found no fault in, and starts from.
 	checkpoints, bases, erased, accepted, used set
 	holes                                      set
+
+	selves    []format.DeviceID // the keys that its folder has had; never changed in place
+	confirmed set               // the removals that came with its welcome, or that the owner has confirmed on it
+	agreed    set               // the checkpoints that it has erased to by agreement
 
 	unsealed  *oldHoldings // nil unless it is of version 1
 	readSeals set          // those that it has ever had with their packs and snapshots
@@ -184,6 +191,9 @@ func (w *world) learn(signed *format.Revision) *revision {
 	if r.Kind == format.Edit {
 		w.edits = w.edits.with(r)
 	}
+	if r.Kind == format.Checkpoint {
+		w.checkpoints = w.checkpoints.with(r)
+	}
 	w.revisions, w.byHeader[string(r.Raw.Header)], w.byHash[r.Hash] = append(w.revisions, r), r, r
 	if r.Kind == format.Remove {
 		w.removals = append(w.removals, r)
@@ -238,6 +248,8 @@ func (w *world) commit(d *device, out *core.Output) {
 		}
 	}
 	w.noteTheft(d, w.revisions[known:])
+	w.noteVouching(d, &before, w.revisions[known:])
+	w.noteCuts(d, &before, w.revisions[known:])
 	w.noteSeals(d, &before, w.revisions[known:])
 	if w.noteUse(d, &before); moved && w.honest(d) {
 		w.checkBelief(d, &before)
@@ -272,10 +284,6 @@ func (w *world) store(d *device, write kv.Write, before *holdings) {
 		w.logf("%s stores %s", d.name, w.label(r))
 	}
 	d.disk.log[string(write.Key)], d.disk.had = r, d.disk.had.with(r)
-	named := slices.ContainsFunc(w.removals, func(o *revision) bool { return removes(o, r.Author) })
-	if !named && (w.removals == nil || !w.recoveredAndRemoved(w.allRevisions(), r.Author)) {
-		d.disk.early = d.disk.early.with(r)
-	}
 }
 
 func (w *world) storeCheckpoint(d *device, write kv.Write) {

@@ -37,7 +37,7 @@ func Script(seed uint64) string {
 	a.relays, a.mailboxes = pick(a, 0, 1, 2, 2, 3), pick(a, 1, 1, 2, 3, 4)
 	fmt.Fprintf(a, "setup relays=%d mailboxes=%d quota=%s checkpoint=%d\n", a.relays, a.mailboxes, pick(a, "0", "0", "48k"), pick(a, 0, 0, 4, 9))
 	fmt.Fprintf(a, "setup span=%d\n", []int{0, 3, 8}[seed%3])
-	fmt.Fprintf(a, "vault %s\n", strings.Join(a.devices, " "))
+	a.vault()
 	var chosen []func(*author)
 	for _, i := range a.Perm(len(themes))[:1+a.IntN(5)] {
 		chosen = append(chosen, themes[i])
@@ -68,7 +68,7 @@ func TraitorScript(seed uint64, lies []string) string {
 	a := &author{Rand: rand.New(rand.NewPCG(seed, 1)), steady: true}
 	a.devices, a.relays, a.mailboxes = []string{"A", "B", "C", "D"}[:pick(a, 2, 3, 3, 4)], pick(a, 0, 1, 2), pick(a, 1, 2)
 	fmt.Fprintf(a, "setup relays=%d mailboxes=%d checkpoint=%d\n", a.relays, a.mailboxes, pick(a, 0, 0, 4, 9))
-	fmt.Fprintf(a, "vault %s\n", strings.Join(a.devices, " "))
+	a.vault()
 	lies = []string{pick(a, lies...), pick(a, lies...)}
 	betray := func(a *author) {
 		a.try("start B")
@@ -109,7 +109,7 @@ func CopiesScript(seed uint64) string {
 	a := &author{Rand: rand.New(rand.NewPCG(seed, 2)), steady: true}
 	a.devices, a.relays, a.mailboxes = []string{"A", "B", "C", "D"}[:pick(a, 2, 2, 3, 4)], pick(a, 0, 1, 2), pick(a, 1, 2, 3)
 	fmt.Fprintf(a, "setup relays=%d mailboxes=%d quota=%s checkpoint=%d\n", a.relays, a.mailboxes, pick(a, "0", "0", "48k"), pick(a, 0, 4, 9))
-	fmt.Fprintf(a, "vault %s\n", strings.Join(a.devices, " "))
+	a.vault()
 	others := append(slices.Clone(gentle), (*author).liars, (*author).outages, (*author).restores, (*author).days, (*author).islands, (*author).weeks)
 	chosen := []func(*author){(*author).files, pick(a, others...), pick(a, others...)}
 	for range 1 + a.IntN(2) {
@@ -132,6 +132,9 @@ func CopiesScript(seed uint64) string {
 }
 
 func pick[T any](a *author, options ...T) T { return options[a.IntN(len(options))] }
+
+// vault makes the vault, whose owner confirms each of his removals at once, late or never.
+func (a *author) vault() { fmt.Fprintf(a, "vault %s\nconfirms any\n", strings.Join(a.devices, " ")) }
 
 func (a *author) try(words ...any) { a.WriteString("try " + fmt.Sprintln(words...)) }
 func (a *author) device() string   { return pick(a, a.devices...) }

@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
-	"strings"
 )
 
 // tangles are the themes that change which edits apply, or which checkpoints are usable, after the fact.
@@ -19,7 +18,7 @@ func TanglesScript(seed uint64) string {
 	a.devices, a.relays, a.mailboxes = []string{"A", "B", "C", "D"}[:pick(a, 3, 3, 4)], pick(a, 0, 1, 1), 1
 	a.paths = []string{"bank", "mail"}[:pick(a, 1, 1, 2)]
 	fmt.Fprintf(a, "setup relays=%d mailboxes=1 checkpoint=%d\n", a.relays, pick(a, 0, 0, 2, 4))
-	fmt.Fprintf(a, "vault %s\n", strings.Join(a.devices, " "))
+	a.vault()
 	for range 2 + a.IntN(3) {
 		a.scribble(a.devices...)
 		pick(a, tangles...)(a)

@@ -22,7 +22,7 @@ func ThievesScript(seed uint64) string {
 	h.dormant = slices.Clone(h.devices[2:])
 	h.Shuffle(len(h.devices), func(i, j int) { h.devices[i], h.devices[j] = h.devices[j], h.devices[i] })
 	fmt.Fprintf(h, "setup relays=%d mailboxes=1 checkpoint=%d\n", h.IntN(2), pick(h.author, 0, 0, 0, 4))
-	fmt.Fprintf(h, "vault %s\n", strings.Join(h.devices, " "))
+	h.vault()
 	h.scribble(h.devices...)
 	h.scribble(h.devices...)
 	h.try("wait 3s")

@@ -50,6 +50,7 @@ func (d *device) rejoin(l *line) error {
 		h.shown = slices.DeleteFunc(slices.Clone(l.writes), func(o *write) bool { return o.value == "" || !slices.Contains(current, o.value) })
 	}
 	n.disk, n.backup, n.locked, n.stolen, n.offline, n.lan = newDisk(), nil, false, d.stolen, d.offline, d.lan
+	n.disk.confirmed = d.disk.acts
 	c := must(core.Join(n.config(), keys, crypt.Wrapped{}, l.revisions[0].Hash.Hint(), welcome))
 	must(0, c.Inherit(old.Replica, func(writes []kv.Write) error {
 		for _, w := range writes {

@@ -49,6 +49,7 @@ func (w *world) checkRecords(d *device, c *core.Core) (mustWarn bool) {
 	w.checkVoid(d)
 	state := must(c.Records())
 	used := w.usedIn(c.Draft(), disk)
+	w.checkAgreedStands(d, used)
 	holes, omitted := w.holes(disk, used), w.omitted(disk, c.ID(), used)
 	old := w.mergeOld(disk, c.ID(), disk.holds, used)
 	provisional := w.provisional(d, c)
@@ -56,7 +57,7 @@ func (w *world) checkRecords(d *device, c *core.Core) (mustWarn bool) {
 	if holes.empty() && old.salvaged.empty() && provisional.empty() && !ahead {
 		w.checkSameRecords(d, premises{disk.holds.key(), disk.acts.key(), used.key(), omitted.union(old.edits).union(old.read).key()}, state)
 	}
-	applied := w.applied(disk.holds, disk.acts).union(old.applied).union(provisional)
+	applied := w.applied(disk.holds, disk.acts).union(old.applied).union(provisional).union(w.underAgreed(&disk.holdings))
 	w.checkLateEdits(d, state, applied, provisional)
 	known := w.falsehoodsIn(used).empty()
 	merged, omitted := w.edits.intersect(disk.holds).minus(omitted).union(old.edits), omitted.union(old.salvaged)

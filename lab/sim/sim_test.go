@@ -46,6 +46,44 @@ func TestScenarios(t *testing.T) {
 	}
 }
 
+// A scenario with the old erasing brings about holes, or the like. Told again under agreement, it must bring about none
+// that is given up. Its expectations are then only tried.
+func TestStoriesOfOldErasingLoseNothingByAgreement(t *testing.T) {
+	for _, file := range must(filepath.Glob("scenarios/*.txt")) {
+		script := string(must(os.ReadFile(file)))
+		if !strings.Contains(script, " old-erasing") {
+			continue
+		}
+		t.Run(strings.TrimSuffix(filepath.Base(file), ".txt"), func(t *testing.T) {
+			t.Parallel()
+			var retold strings.Builder
+			for line := range strings.Lines(strings.Replace(script, " old-erasing", "", 1)) {
+				if words := strings.Fields(line); len(words) > 0 && !strings.HasPrefix(line, "#") && words[0] != "setup" && words[0] != "vault" {
+					retold.WriteString("try ")
+				}
+				retold.WriteString(line)
+			}
+			if r := Run(t.Context(), retold.String(), 1, nil); r.Failure != nil {
+				t.Error(r.Failure)
+			}
+		})
+	}
+}
+
+func TestUpgradesInMidRepairLoseNothing(t *testing.T) {
+	t.Parallel()
+	givenUp := 0
+	for seed := range uint64(12) {
+		r := Run(t.Context(), withUpgradeMidway(TanglesScript(seed)), seed, nil)
+		if givenUp += r.Stats["holes given up"]; r.Failure != nil {
+			t.Errorf("%v\nreplay: keystead-lab sim --tangles --midway --seed %d", r.Failure, seed)
+		}
+	}
+	if givenUp == 0 {
+		t.Error("no seed needed a repair")
+	}
+}
+
 func TestSeedsPassAndReplay(t *testing.T) {
 	t.Parallel()
 	digests := map[[32]byte]bool{}

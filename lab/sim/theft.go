@@ -18,6 +18,7 @@ type theft struct {
 	banishment set                      // the removals by which the owner shut him out
 	banished   []format.DeviceID
 	late       set // what he has signed since
+	thiefsWork set // all that he has signed
 }
 
 // noteTheft runs after a device has committed, and signed some revisions.
@@ -27,7 +28,7 @@ func (w *world) noteTheft(d *device, signed []*revision) {
 	}
 	w.thiefs[d.id] = true
 	for _, r := range signed {
-		if !w.banishment.empty() {
+		if w.thiefsWork = w.thiefsWork.with(r); !w.banishment.empty() {
 			w.late = w.late.with(r)
 			w.stats["revisions of a banished thief: "+r.Kind.String()]++
 		}
@@ -71,22 +72,6 @@ func (d *device) overrule(l *line) error {
 		}
 		return nil
 	})
-}
-
-// checkHastened requires that a banished thief needs a week to have an edit of the owner's erased that his remover lacks.
-func (w *world) checkHastened(d *device, before *holdings, k *revision) {
-	first := slices.IndexFunc(d.disk.moments, func(m moment) bool { return !m.holds.union(m.acts).intersect(w.late).empty() })
-	if d.stolen || w.setOf(k).with(k).intersect(w.late).empty() || first < 0 || d.disk.age-d.disk.moments[first].age+ageSlack >= erasesAfter || !w.lateFor(d).empty() {
-		return
-	}
-	for removal := range w.in(w.banishment) {
-		for _, write := range w.writes {
-			r := write.revision
-			if !write.device.stolen && before.whole.has(r) && w.setOf(k).has(r) && !w.ever[removal.Author].has(r) {
-				fail("erasure", "the thief has had %s erase %s within a week", d.name, w.label(r))
-			}
-		}
-	}
 }
 
 // restsOnSpoilt reports whether a disk has a base that took as applied an edit or a checkpoint which does not apply.
@@ -192,19 +177,21 @@ func (w *world) checkVoid(d *device) {
 }
 
 // lateFor returns what the thief has signed since his banishment, if a device of the owner's has heard of that.
+// It leaves out what the owner's devices have agreed to, as they can if the remover is out or has forgotten.
 func (w *world) lateFor(d *device) set {
 	if d.stolen || !w.banishment.minus(d.disk.acts).empty() {
 		return set{}
 	}
-	return w.late
+	return w.late.minus(w.agreedTo.intersect(w.edits.union(w.checkpoints)))
 }
 
 // checkLateEdits requires that nothing of a banished thief's has effect on a device that has heard of that.
 func (w *world) checkLateEdits(d *device, state *records.State, applied, provisional set) {
-	if w.lateFor(d).empty() {
+	late := w.lateFor(d)
+	if late.empty() {
 		return
 	}
-	for r := range w.in(w.late.intersect(applied).minus(provisional)) {
+	for r := range w.in(late.intersect(applied).minus(provisional)) {
 		if r.Kind == format.Edit || r.Kind == format.Checkpoint {
 			fail("late-edit", "%s applies %s, which the thief signed after his removal", d.name, w.label(r))
 		}
@@ -213,9 +200,10 @@ func (w *world) checkLateEdits(d *device, state *records.State, applied, provisi
 	current, trash := everything(state)
 	for _, value := range slices.Concat(current, trash) {
 		write := w.values[value]
-		if value != "" && write != nil && w.late.minus(provisional).has(write.revision) && write.accepted.minus(w.late).empty() {
+		if value != "" && write != nil && late.minus(provisional).has(write.revision) && write.accepted.minus(w.late).empty() {
 			fail("late-edit", "%s shows %s=%.20s, which the thief wrote after his removal", d.name, write.path, value)
 		}
 	}
-	w.stats["late edits found to have no effect"] += w.late.intersect(w.edits).intersect(d.disk.holds).count()
+	w.stats["late edits found to have no effect"] += late.intersect(w.edits).intersect(d.disk.holds).count()
+	w.stats["late edits found agreed to"] += w.late.minus(late).intersect(w.edits).count()
 }

@@ -28,10 +28,12 @@ var errBusy = errors.New("its round is not over")
 // rota says who takes turns, and how.
 type rota struct {
 	away, locked []*device
-	byBundle     bool
-	bundles      map[*device]bundleFile // the latest of each
-	takers       []*device
-	limit        time.Duration
+	// removesAway has the owner remove the devices that are away, once erasing has waited for them.
+	removesAway bool
+	byBundle    bool
+	bundles     map[*device]bundleFile // the latest of each
+	takers      []*device
+	limit       time.Duration
 	// goOn asks for the check that erasing and joining go on (absence.go).
 	goOn bool
 	// keysWanted says that a taker has warned of edits that it cannot read, so that the owner unlocks the others.
@@ -50,6 +52,8 @@ func (l *line) rota() *rota {
 			r.locked = l.someDevices()
 		case "bundles":
 			r.byBundle = true
+		case "removing":
+			r.removesAway = true
 		case "any":
 			l.drawRota(r)
 		default:
@@ -71,6 +75,7 @@ func (w *world) drawRota(r *rota) {
 			r.locked = append(r.locked, d)
 		}
 	}
+	r.removesAway = dice.IntN(2) == 0
 }
 
 // takeTurns heals the world, and requires that the devices come to agree with no two of them running at once.

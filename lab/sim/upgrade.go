@@ -67,7 +67,7 @@ func UpgradeScript(seed uint64) string {
 		a.devices = append(a.devices, d.Name)
 	}
 	fmt.Fprintf(a, "setup quota=%s checkpoint=%d\n", pick(a, "0", "0", "48k"), pick(a, 0, 0, 4, 9))
-	fmt.Fprintf(a, "vault %s %d\nstart %s\n", versionOne, world, a.device())
+	fmt.Fprintf(a, "vault %s %d\nconfirms any\nstart %s\n", versionOne, world, a.device())
 	upgrades := func(a *author) { a.try("start", a.device()) }
 	// Those that are off, upgraded or not, get no say in this.
 	erases := func(a *author) {
@@ -167,6 +167,7 @@ func (w *world) placeOld(old *oldWorld) {
 		d.disk.acts = setOf(slices.DeleteFunc(slices.Clone(saved.Acts), func(i int) bool { return !w.revisions[i].Kind.IsAct() }))
 		must(0, format.Decode(saved.Mark, &d.mark))
 		d.id, d.marks, w.ever[saved.ID] = saved.ID, map[format.DeviceID]kv.Mark{saved.ID: d.mark}, setOf(saved.Ever)
+		d.disk.selves, d.disk.confirmed = []format.DeviceID{d.id}, d.disk.acts
 		for k := range w.in(d.disk.unsealed.bases) {
 			k.key = format.KeyID(d.disk.Tables[kv.Chunks][string(k.Chunks[0][:])])
 		}
