@@ -135,7 +135,7 @@ func describe(roster *membership.Roster, a *format.Revision, out []*membership.M
 	return Removal{
 		Act: a, Signer: signer, Out: out,
 		NewKeys:   !slices.ContainsFunc(out, func(m *membership.Member) bool { return !onlyKeys(m) }),
-		SignerOut: !signer.Paired() && !(roster.Counts(a) && slices.ContainsFunc(roster.Members, carriesOn)),
+		SignerOut: !signer.Paired() && (!roster.Counts(a) || !slices.ContainsFunc(roster.Members, carriesOn)),
 	}
 }
 

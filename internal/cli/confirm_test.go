@@ -10,8 +10,8 @@ import (
 
 func TestStatusUrgesTheOwnerAfterThirtyDays(t *testing.T) {
 	t.Parallel()
-	for days, urges := range map[time.Duration]bool{29: false, 31: true} {
-		h := newHouseholdAt(t, -days*24*time.Hour)
+	for days, urges := range map[int]bool{29: false, 31: true} {
+		h := newHouseholdAt(t, time.Duration(-days*24)*time.Hour)
 		phone := h.pair(h.laptop, "my phone; x", h.now)
 		h.ok(phone.Close())
 		h.set(h.laptop, "bank", "secret")

@@ -8,9 +8,9 @@ import (
 )
 
 // A peer may say that it has something, and then stay away for good while it is still paired. Whatever holds up
-// checkpoints or erasing until that has come must ask here, so that the wait ends. It is still fetched if it turns up.
+// checkpoints until that has come must ask here, so that the wait ends. It is still fetched if it turns up.
 
-// isAbsent reports whether no word of a peer has come for as long as history is kept for one.
+// isAbsent reports whether no word of a peer has come for as long as a checkpoint waits for one.
 func (r *Replica) isAbsent(p *Peer) bool { return r.Since(p.Arrived).Abs() > checkpointGrace }
 
 // knownAbsent is isAbsent for a caller that has not checked that this device is in touch. After a week off, all peers look absent.

@@ -3,7 +3,7 @@ package replica
 import "time"
 
 // A store's age is the time that it has lived through, in milliseconds. A restart, a sleep or a step of the
-// clock counts for a day at most, so that a wrong date cannot make it erase history early.
+// clock counts for a day at most, so that a wrong date cannot make it empty the attic early.
 
 func (r *Replica) growOlder() {
 	if r.state.AgedAt != 0 {

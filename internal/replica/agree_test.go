@@ -39,13 +39,6 @@ func (d *device) expectUnconfirmed(want ...string) {
 	}
 }
 
-func (d *device) confirmAll() {
-	for _, u := range d.Unconfirmed() {
-		d.vault.ok(d.ConfirmRemoval(u.Act.Hash))
-	}
-	d.commit()
-}
-
 // purgeAmong writes a purge and its checkpoint, and has some devices meet each week for a year.
 func (d *device) purgeAmong(all ...*device) {
 	d.put("junk")
@@ -153,10 +146,16 @@ func TestNoCutReachesUnderAnAgreedCheckpoint(t *testing.T) {
 	if meet(all...); nas.storesEdits() {
 		t.Fatal("the nas has not erased")
 	}
+	restored := nas.reopened() // It can sign no keep until it is refilled.
+	restored.MarkRestored()
+	forgetful.send(restored, forgetful.Enclose(new(format.Letter), forgetful.Roster().Of(format.Remove), nil))
+	if restored.Roster().Get(phone.ID()).Paired() || len(restored.Roster().Of(format.Keep)) > 0 {
+		t.Fatal("the restored nas has not heard of the removal, or has signed a keep")
+	}
 	for range 4 {
 		meet(forgetful, nas)
 	}
-	for _, d := range []*device{nas, nas.reopened(), forgetful} {
+	for _, d := range []*device{nas, nas.reopened(), restored, forgetful} {
 		if d.expect("bank"); d.Status().Held != 0 || d.Statement().Holes != nil {
 			t.Errorf("%s holds something, or has holes", d.Self().Name)
 		}
@@ -179,5 +178,27 @@ func TestWhatWasErasedOnATimeoutIsNotAgreedAndItsRemovalsAreConfirmed(t *testing
 	nas.expectUnconfirmed()
 	if drawer.tell(nas); nas.Statement().Holes == nil {
 		t.Error("a checkpoint that the drawer never saw is not judged again")
+	}
+}
+
+// On a timeout the nas would erase to the thief's checkpoint, and could then only salvage and guess.
+func TestAThiefWhoIsHeardAloneForAYearCostsNothing(t *testing.T) {
+	t.Parallel()
+	_, all := newVault(t, 3)
+	laptop, nas, thief := all[0], all[1], all[2]
+	laptop.removes(thief.ID())
+	nas.put("bank")
+	nas.Lock()
+	meet(nas, thief)
+	thief.purge("bank")
+	thief.purgeAmong(thief, nas)
+	for range 3 {
+		meet(laptop, nas)
+	}
+	nas.Unlock(nas.keys.Author)
+	for _, d := range []*device{laptop, nas} {
+		if d.expect("bank"); d.Statement().Holes != nil {
+			t.Errorf("%s has holes", d.Self().Name)
+		}
 	}
 }
