@@ -63,6 +63,14 @@ func (v *Vault) PurgeVersions(versions ...string) (Edit, error) {
 	})
 }
 
+// PurgeHistory is PurgeVersions for the records' earlier values and attachments alone. It refuses a record that is in the
+// trash, or has a conflict or a held value. Unpurge brings back the record as it was, beside the present one.
+func (v *Vault) PurgeHistory(versions ...string) (Edit, error) {
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+		return s.PurgeHistory(now, rand.Reader, versions...)
+	})
+}
+
 // EmptyTrash purges the records with these IDs, which List gives, if they are still in
 // the trash. Their paths would not do: one may belong to a new record by now. An app that asks
 // first should give each Version in place of the ID, which also spares a record that has changed since.

@@ -68,6 +68,11 @@ func (v *Vault) PurgeVersions(versions string) (string, error) {
 	return editAll(v.vault.PurgeVersions, versions)
 }
 
+// PurgeHistory is PurgeVersions for the records' earlier values and attachments alone.
+func (v *Vault) PurgeHistory(versions string) (string, error) {
+	return editAll(v.vault.PurgeHistory, versions)
+}
+
 // EmptyTrash purges the records in a JSON array of IDs, if they are still in the trash.
 // One that is given by its version is spared also if it has changed since.
 func (v *Vault) EmptyTrash(ids string) (string, error) { return editAll(v.vault.EmptyTrash, ids) }

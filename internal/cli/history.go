@@ -62,7 +62,7 @@ func (a *app) historyCmd() *cobra.Command {
 	})
 	cmd.Long = `List a record's present and earlier values, newest first.
 
-Every earlier value and attachment is kept until its record is purged.`
+Every earlier value and attachment is kept until "purge --history" or "purge".`
 	revealFlag(cmd, &reveal)
 	fieldFlag(cmd, &field, "")
 	return cmd

@@ -12,13 +12,13 @@ import (
 )
 
 func (a *app) purgeCmd() *cobra.Command {
-	var yes, now bool
+	var yes, now, history bool
 	cmd := a.pathCommand("purge [PATH...]", "Erase records and their history, on every device", 0, many, func(paths []string) error {
-		if len(paths) == 0 && !now {
+		if len(paths) == 0 && (!now || history) {
 			return usagef("give the paths to purge, or --now")
 		}
 		if len(paths) > 0 {
-			if err := a.purge(paths, yes); err != nil {
+			if err := a.purge(paths, history, yes); err != nil {
 				return err
 			}
 		}
@@ -36,14 +36,15 @@ paired device has the purge, and you have confirmed each removal there. So that
 a thief's purge can be undone, it then keeps a copy for 30 days that only the
 paper key opens.`
 	cmd.Flags().BoolVar(&now, "now", false, "also destroy this device's sealed copy of all that has been purged")
+	cmd.Flags().BoolVar(&history, "history", false, "erase only their earlier values and attachments, and keep the present ones")
 	yesFlag(cmd, &yes)
 	return cmd
 }
 
 // purge erases the records that have these paths now, and not whatever has them once the owner has answered.
-func (a *app) purge(paths []string, yes bool) error {
+func (a *app) purge(paths []string, history, yes bool) error {
 	records := count(len(paths), "record")
-	if yes {
+	if yes && !history {
 		return save(a, daemon.Purge, paths, "purge", "purged "+records)
 	}
 	var versions []string
@@ -53,6 +54,12 @@ func (a *app) purge(paths []string, yes bool) error {
 			return fmt.Errorf("purge: %w", err)
 		}
 		versions = append(versions, r.Version)
+	}
+	if history {
+		if err := a.confirm(yes, "Erase the earlier values and attachments of %s, on every device?", records); err != nil {
+			return err
+		}
+		return hintChanged(save(a, daemon.PurgeHistory, versions, "purge", "purged the history of "+records))
 	}
 	if err := a.confirmPurge(false, records); err != nil {
 		return err

@@ -60,6 +60,7 @@ var (
 		return v.MoveFolder(in.From, in.To)
 	})
 	PurgeVersions = batch("purge-versions", (*keystead.Vault).PurgeVersions)
+	PurgeHistory  = batch("purge-history", (*keystead.Vault).PurgeHistory)
 	DeleteFolder  = method("delete-folder", (*keystead.Vault).DeleteFolder)
 	Archive       = method("archive", func(v *keystead.Vault, in Archiving) (keystead.Edit, error) {
 		return v.Archive(in.Path, in.Archived)

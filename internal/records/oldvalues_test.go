@@ -1,6 +1,7 @@
 package records
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -140,4 +141,38 @@ func BenchmarkOldValues(b *testing.B) {
 			b.ReportMetric(float64(len(slices.Concat(slices.DeleteFunc(pieces, func(p []byte) bool { return sent[string(p)] })...)))/1000, "new-kB")
 		})
 	}
+}
+
+func TestPurgingAHistoryLeavesTheRecordAsItIs(t *testing.T) {
+	a, _ := pair(t)
+	store := chunkStore{}
+	for _, text := range []string{"an old scan", "the present scan"} {
+		a.save(a.Attach(a.now, a.random, "site", "scan", store.seal(a, []byte(text))))
+	}
+	a.set("site", "pin", "1234")
+	a.save(a.Put(a.now, a.random, Change{Path: "site", Set: map[string]string{"password": "second"}, Unset: []string{"pin"}}))
+	a.save(a.Archive(a.now, a.random, "site", true))
+	before := must(a.Get("site"))
+	a.save(a.PurgeHistory(a.now, a.random, before.Version, before.Version))
+	for range 2 {
+		after := must(a.Get("site"))
+		after.Version = before.Version
+		equal(t, "the record", after, before)
+		equal(t, "keeps an old value", a.keeps("first") || a.keeps("pin"), false)
+		equal(t, "chunks", a.Attachments(), must(a.File("site", "scan")).Chunks)
+		a.compact()
+	}
+	a.set("site", "password", "third")
+	a.compact()
+	equal(t, "keeps what is replaced later", a.keeps("second"), true)
+}
+
+func TestAnEditThatCrossesThePurgeOfAHistoryIsInConflict(t *testing.T) {
+	a, b := pair(t)
+	a.save(a.PurgeHistory(a.now, a.random, must(a.Get("site")).Version))
+	b.set("site", "password", "meanwhile")
+	meet(a, b)
+	a.wantCounts(1, 1, 0)
+	equal(t, "values", slices.Sorted(slices.Values(texts(a.Conflicts()[0].Values))), []string{"first", "meanwhile"})
+	equal(t, "refused beside a conflict", errors.Is(second(a.PurgeHistory(a.now, a.random, must(a.Get("site")).Version)), ErrInvalid), true)
 }

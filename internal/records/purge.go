@@ -36,6 +36,40 @@ func (s *State) PurgeVersions(now int64, random io.Reader, versions ...string) (
 	})
 }
 
+// PurgeHistory drafts erasing the old values of the records that have these Versions, and fails like PurgeVersions.
+// Each record is written anew and all that it was before is purged, so an edit that crosses this is in conflict with it.
+func (s *State) PurgeHistory(now int64, random io.Reader, versions ...string) (Draft, error) {
+	return s.draft(now, random, func(e *editor) error {
+		for _, text := range slices.Compact(slices.Sorted(slices.Values(versions))) {
+			r, err := s.unchanged(text)
+			if err != nil {
+				return err
+			}
+			if s.inConflict(r) || r.tally.held > 0 || r.trashed {
+				return fmt.Errorf("%w purge: %q is in the trash, or has a conflict or a held value; settle that first", ErrInvalid, s.name(r))
+			}
+			e.rewrite(r) // first, for a device that gets only part of the edit
+			e.purge(r)
+		}
+		e.chunks = 0 // It adds no attachment.
+		return nil
+	})
+}
+
+// rewrite writes a record's present values again, in changes that replace nothing.
+func (e *editor) rewrite(r *record) {
+	var writes []staged
+	for _, w := range r.heads(nil) {
+		if w.unset() || w.isReserve() || w.key[0] == tagTie || w.key[0] == tagDiscard || w.key == keyState || w.key == keyCreated {
+			continue
+		}
+		writes = append(writes, staged{cell: w.cell, fresh: true})
+	}
+	h := e.header(r.id, 1)
+	h.flags, h.time = changeAfterPurge, r.modified
+	e.emit(h, append(writes, staged{cell: stateCell(stateEdited), fresh: true}, staged{cell: createdCell(r.created), fresh: true}), nil)
+}
+
 // EmptyTrash drafts erasing those of some records that are in the trash. Each is given by its ID, or by its
 // Version, and is then spared also if it has changed.
 func (s *State) EmptyTrash(now int64, random io.Reader, records ...string) (Draft, error) {

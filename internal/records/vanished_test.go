@@ -1,6 +1,7 @@
 package records
 
 import (
+	"slices"
 	"testing"
 
 	"keystead.example/keystead/internal/format"
@@ -30,4 +31,35 @@ func TestAnUnreadEditPassesForThePurgeOnlyIfTheSnapshotIsItsAuthors(t *testing.T
 		equal(t, "records", len(done), 1)
 		equal(t, "the first password is a guess", done[0].Unsure, hidden)
 	}
+}
+
+func TestOldValuesThatASnapshotLeftOutComeBackOnce(t *testing.T) {
+	a, _ := pair(t)
+	a.set("site", "password", "in force")
+	a.set("site", "password", "rejected")
+	unpurge := func(snapshot []byte, later []Batch) (*State, Draft, []Unpurged) {
+		s := load(t, later, Base{Snapshot: snapshot})
+		v := s.Vanished()
+		for _, b := range slices.Concat(a.batches, later) {
+			v.AddEdit(b)
+		}
+		draft, done, err := v.Unpurge(a.now, a.random, Unpurging{Holds: storesAll})
+		equal(t, "error", err, nil)
+		return s, draft, done
+	}
+	whole, _ := a.Snapshot()
+	_, _, done := unpurge(whole, nil)
+	equal(t, "records beside a whole snapshot", len(done), 0)
+
+	pieces, _ := a.pieces(nil)
+	s, draft, done := unpurge(slices.Concat(pieces...), nil)
+	equal(t, "records", done, []Unpurged{{Path: "site", To: "site (last seen)", Unsure: true}})
+	n := len(a.batches)
+	a.State = s
+	a.save(draft, nil)
+	a.want("site", "username", "me", "password", "rejected")
+	equal(t, "history", texts(must(a.History("site (last seen)"))), []string{"site (last seen)", "in force", "first", "me", "site"})
+	a.set("site", "username", "another")
+	_, _, done = unpurge(slices.Concat(pieces...), a.batches[n:])
+	equal(t, "records the second time", len(done), 0)
 }

@@ -22,6 +22,7 @@ func (s *search) unexplained() (found []casualty) {
 	isMissing := func(r *relic) bool { return missing[r] != 0 }
 	for _, relics := range families {
 		if !slices.ContainsFunc(relics, isMissing) {
+			found = append(found, s.droppedHistory(relics)...)
 			continue
 		}
 		for end, group := range s.byEnd(relics) {
@@ -31,6 +32,27 @@ func (s *search) unexplained() (found []casualty) {
 		}
 	}
 	return found
+}
+
+// droppedHistory returns a record that was never purged and yet lacks some old values, as it stood when it had the last
+// of those. No device checks the history in a snapshot, so a thief's can leave it out, as an earlier release's did.
+func (s *search) droppedHistory(family []*relic) []casualty {
+	missing, last := selection{}, uint64(0)
+	for _, r := range family {
+		if !(Folder{State: s.present}).neverPurged(&r.change) {
+			continue
+		}
+		for w := range r.writes() {
+			if h := r.header(); s.recalled[r]&w.bit() == 0 && s.lostValue(w) && s.present.erasedIn(s.present.records[h.record]) == 0 {
+				missing[r], last = missing[r]|w.bit(), max(last, h.clock)
+			}
+		}
+	}
+	if len(missing) == 0 {
+		return nil
+	}
+	// Leaving out later edits also gives it the same mark each time, so that it comes back once.
+	return s.remains(slices.DeleteFunc(slices.Clone(family), func(r *relic) bool { return r.header().clock > last }), missing, true)
 }
 
 // byEnd splits a family's changes by the snapshot at which their record went, if it did. Twins that went
