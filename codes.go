@@ -2,10 +2,10 @@ package keystead
 
 import (
 	"context"
-	"errors"
 	"syscall"
 
 	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/wholefile"
 )
 
 // The values of Finding.Kind. A later release may add others.
@@ -135,7 +135,7 @@ func ErrorCode(err error) string {
 		return ""
 	}
 	for _, known := range errorCodes {
-		if errors.Is(err, known.err) {
+		if wholefile.Is(err, known.err) {
 			return known.code
 		}
 	}

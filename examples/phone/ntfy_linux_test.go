@@ -90,6 +90,7 @@ func TestALaptopsEditWakesThePhoneThroughNtfy(t *testing.T) {
 	eventually(t, "the servers start", func() bool { _, err := os.Stat("cluster/servers.json"); return err == nil })
 
 	m.run("", "keystead", "init", "--name", "laptop", "--servers", "cluster/servers.json")
+	m.run("https://bank.example", "keystead", "set", "bank", "--field", "url")
 	code, err := m.start("keystead", "invite", "--yes").ReadString('\n')
 	ok(t, err)
 	m.run(code+"the phone's own passphrase\n", "phone", "phone", "join", "phone", topic+"?up=1")
@@ -115,7 +116,6 @@ func TestALaptopsEditWakesThePhoneThroughNtfy(t *testing.T) {
 		}
 		eventually(t, "the laptop shows the edit as synced", func() bool { return show().Sync == keystead.RecordSynced })
 	}
-	m.run("https://bank.example", "keystead", "set", "bank", "--field", "url")
 	m.start("keystead", "daemon")
 	eventually(t, "the daemon starts", func() bool { return strings.Contains(m.run("", "keystead", "status"), "daemon:     running") })
 	// The second does not fit a push, and is hinted at.

@@ -13,6 +13,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/daemon"
 	"keystead.example/keystead/internal/importer"
+	"keystead.example/keystead/internal/wholefile"
 )
 
 // The exit codes. Scripts rely on them.
@@ -83,7 +84,7 @@ var advice = []failure{
 	{keystead.ErrInUse, exitError, "close the app that has it open, or try again when the other command has finished"},
 	{keystead.ErrReplaced, exitError, "keep the folder out of file-sync tools and shares, and give each machine its own with `keystead join`; `keystead log` shows what this one holds"},
 	{keystead.ErrMaybeSaved, exitError, "the disk may be full or failing; once it works, `keystead log` shows whether the change is there, and the command can be run again"},
-	{keystead.ErrReadOnly, exitError, "records can be read, exported and backed up here; to change or sync them, make the folder writable or move it to a disk that is"},
+	{keystead.ErrReadOnly, exitError, "records can be read, exported and backed up here; to change or sync them, make the folder writable or move it to a disk that is, and run keystead as the user who owns its files"},
 	{keystead.ErrKeystore, exitError, "use that app; if its key is lost, `keystead join` or `keystead recover` in this folder keeps all that it holds"},
 	{keystead.ErrNoLocks, exitError, "move the folder to a local disk, and name it with --dir"},
 	{keystead.ErrDamaged, exitError, "keep this folder; pair again into a new one with `keystead join --dir NEW`, or use `keystead recover --backup FILE --dir NEW`"},
@@ -117,7 +118,7 @@ func (a *app) report(cmd *cobra.Command, err error) int {
 	}
 	f := failure{code: exitError}
 	for _, known := range advice {
-		if errors.Is(err, known.error) {
+		if wholefile.Is(err, known.error) {
 			f = known
 			break
 		}

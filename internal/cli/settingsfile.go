@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 
+	"keystead.example/keystead/internal/store"
 	"keystead.example/keystead/internal/wholefile"
 )
 
@@ -75,6 +76,9 @@ func parseSettingsFile(data []byte) (map[string]string, error) {
 }
 
 func updateSettings(dir string, change func(saved map[string]string)) error {
+	if err := store.CheckOwner(dir); err != nil {
+		return err
+	}
 	return wholefile.Update(filepath.Join(dir, settingsName), func() error { return rewriteSettings(dir, change) })
 }
 

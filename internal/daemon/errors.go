@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/wholefile"
 )
 
 // Errors that callers can tell apart with errors.Is.
@@ -53,7 +54,7 @@ type remoteError struct {
 func newRemoteError(err error) *remoteError {
 	e := &remoteError{Message: err.Error()}
 	for i, known := range knownErrors {
-		if errors.Is(err, known) {
+		if wholefile.Is(err, known) {
 			e.Known = append(e.Known, i)
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"syscall"
+
+	"keystead.example/keystead/internal/wholefile"
 )
 
 var (
@@ -17,11 +19,9 @@ var (
 	errLogWrite = errors.New("the store cannot write its log")
 )
 
-func noSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
-
 // shortage reports whether the system lacks space or descriptors, which may be freed at any moment.
 func shortage(err error) bool {
-	return noSpace(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+	return wholefile.NoSpace(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 // isDamage reports whether a failure of the store lies in its files, so that an empty
@@ -48,7 +48,7 @@ func withRepair(err error, dir string) error {
 		step = "stop the other mailbox, or give this one a --dir of its own"
 	case errors.Is(err, errFormat):
 		step = "run the newer program, or delete " + dir + ", which devices refill"
-	case noSpace(err):
+	case wholefile.NoSpace(err):
 		step = "the disk is full. Free some space, or delete " + dir + ", which devices refill, then start again"
 	}
 	return fmt.Errorf("the mailbox store in %s: %w\nhint: %s", dir, err, step)

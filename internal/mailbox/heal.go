@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"keystead.example/keystead/internal/wholefile"
 )
 
 // A life of the mailbox is one open store with one secret behind its incarnations. Damage
@@ -54,7 +56,7 @@ func (s *Service) Alive() context.Context { return s.alive }
 // begin starts a life on the store that is there, or on an empty one if that is damaged.
 func (s *Service) begin() error {
 	err := s.openLife()
-	if noSpace(err) { // as under a quota, which the free space does not show
+	if wholefile.NoSpace(err) { // as under a quota, which the free space does not show
 		s.report(s.aside.tidy(true))
 	}
 	if err == nil || !isDamage(err) {

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"keystead.example/keystead/internal/wholefile"
 )
 
 // diskStore is a Store on Pebble. Concurrent calls of Apply share one fsync.
@@ -112,7 +114,7 @@ func (s *diskStore) checked(err error) error {
 // and for ever. Only a shortage is worth waiting out, and patientFS has paused for that.
 func (s *diskStore) backgroundFailed(err error, report func(error)) {
 	if shortage(err) && s.fs.patient.Load() {
-		if report(err); !noSpace(err) { // as when a table could not be opened for reading
+		if report(err); !wholefile.NoSpace(err) { // as when a table could not be opened for reading
 			time.Sleep(fullDiskRetry)
 		}
 		return

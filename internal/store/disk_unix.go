@@ -9,6 +9,10 @@ func diskSpace(dir string) Space {
 	if unix.Statfs(dir, &disk) != nil {
 		return Space{}
 	}
-	block := int64(disk.Bsize) //nolint:unconvert // Its type differs between systems.
+	return spaceOf(&disk)
+}
+
+func spaceOf(disk *unix.Statfs_t) Space {
+	block := blockSize(disk)
 	return Space{Free: int64(disk.Bavail) * block, Total: int64(disk.Blocks) * block}
 }

@@ -43,3 +43,5 @@ func SyncDir(dir string) error {
 	}
 	return errors.Join(f.Sync(), f.Close())
 }
+
+var fullErrors = []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT}

@@ -5,11 +5,17 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"unsafe"
 
 	"github.com/rogpeppe/go-internal/robustio"
 	"golang.org/x/sys/windows"
 )
+
+// fullErrors has ENOSPC for the project's own refusals. Windows never gives it.
+var fullErrors = []syscall.Errno{
+	syscall.ENOSPC, syscall.EDQUOT, windows.ERROR_DISK_FULL, windows.ERROR_HANDLE_DISK_FULL, windows.ERROR_DISK_QUOTA_EXCEEDED,
+}
 
 // makePrivate has create make a file or folder that only this user and the system can use.
 // Windows ignores mode bits, and would otherwise give it the access list of the folder above.

@@ -19,5 +19,6 @@ State: fixed
 
 **Changed tests.** The tester's case ends in SETUP, before and after this fix. It waits for a half-written file to appear in the output folder, and since [the fix for killed exports](S4-secrets-exposed.md) a file has no name until it is whole.
 That is right for a backup too, since a leftover would keep purged passwords for the paper key. The first test above stands in for the case: it stalls the client at its first bytes, and wants `get` and `lock` served, where the case would also accept an error.
+`TestASuspendedBackupHoldsUpNoOtherCommand` is the case itself, on the real command: it finds the unnamed file among the open ones, and stops the process there.
 
 **Cost.** While a backup or bundle is written, the history but for attachments is in memory once more; not measured.

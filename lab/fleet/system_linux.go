@@ -45,7 +45,7 @@ func measureMachine(dir string) resources {
 	r := unlimited
 	var disk unix.Statfs_t
 	if unix.Statfs(dir, &disk) == nil {
-		r.disk = float64(disk.Bavail) * float64(disk.Bsize)
+		r.disk = float64(disk.Bavail) * float64(disk.Frsize)
 	}
 	var limit unix.Rlimit
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) == nil {

@@ -1,0 +1,27 @@
+package store
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// CheckOwner fails with ErrReadOnly if a file that this process made in a vault's folder would belong to
+// another user than the vault does, as under sudo. That user could not read it, and would be locked out.
+func CheckOwner(dir string) error {
+	vault, err := os.Stat(filepath.Join(dir, fileName))
+	if err != nil || owner(vault) == os.Geteuid() {
+		return nil //nolint:nilerr // There is no vault, or opening it will say what is wrong.
+	}
+	// Memory sticks and some shares show one owner whoever writes, so only a trial tells.
+	trial, err := os.CreateTemp(dir, "owner-*")
+	if err != nil {
+		return nil //nolint:nilerr // No file can be made there.
+	}
+	defer os.Remove(trial.Name()) //nolint:errcheck // It is empty.
+	defer trial.Close()
+	if ours, err := trial.Stat(); err == nil && owner(ours) != owner(vault) {
+		return fmt.Errorf("%w for this user, since the vault belongs to user %d", ErrReadOnly, owner(vault))
+	}
+	return nil
+}
