@@ -76,16 +76,3 @@ func TestAFinalPurgeStaysFinalAfterRecoveryFromAnOlderBackup(t *testing.T) {
 	}
 	knownbug.Shows(t, "remainders-of-fixed-bugs", run(true))
 }
-
-func TestSyncFailsIfAPeerReachedOnlyAMailboxThatDoesNotAnswer(t *testing.T) {
-	showsInSomeWorld(t, func() error {
-		w := newWorld(t, 1, 2)
-		all := w.fleet(2)
-		laptop, phone := all[0], all[1]
-		mailboxes := w.mailboxesOf(laptop, 2)
-		w.reopen(phone)
-		w.refuse(laptop, mailboxes[0])
-		w.leaveNews(laptop)
-		return w.succeedsWhileBehind(phone, mailboxes[1])
-	})
-}

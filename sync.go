@@ -38,7 +38,8 @@ type round struct {
 // Its error then matches each of these that holds:
 //
 //   - ErrLocalOnly: an edit is still on this device alone.
-//   - ErrUnreached: no other device answered, and no mailbox that they use. A device with no peers and no servers has nobody to reach.
+//   - ErrUnreached: no other device answered, and the mailboxes do not speak for them. They do once all that answer in time
+//     have been read, and show word of each device that is not stale. A device with no peers and no servers has nobody to reach.
 //   - ErrBehind: the device knows of changes or attachments that it lacks or cannot read yet.
 //
 // A failed write ends the round with its error.
@@ -102,17 +103,32 @@ func (v *Vault) verdict(r round) error {
 	return sentence(shortfalls)
 }
 
-// unreached names the peers that fail every round for as long as the servers of an earlier list are gone. It needs the lock.
+// unreached says why the mailboxes that answered, if any, were not enough. It needs the lock.
 func (v *Vault) unreached() error {
-	stranded := mapped(v.core.Stranded(), func(p *replica.Peer) string { return strconv.Quote(p.Name) })
-	if len(stranded) == 0 {
-		return ErrUnreached
+	quoted := func(peers []*replica.Peer) string {
+		return strings.Join(mapped(peers, func(p *replica.Peer) string { return strconv.Quote(p.Name) }), ", ")
 	}
-	return fmt.Errorf("%w on the earlier list of servers that is still used by %s (if those servers are gone, sync with each such device nearby or by bundle, or remove it)",
-		ErrUnreached, strings.Join(stranded, ", "))
+	unfound := v.core.Unfound()
+	stranded := slices.DeleteFunc(slices.Clone(unfound), func(p *replica.Peer) bool { return !v.core.OnEarlierList(p) })
+	switch {
+	case len(stranded) > 0:
+		return fmt.Errorf("%w on the earlier list of servers that is still used by %s (if those servers are gone, sync with each such device nearby or by bundle, or remove it)",
+			ErrUnreached, quoted(stranded))
+	case !v.core.MailboxAnswered():
+		return ErrUnreached
+	case len(unfound) > 0:
+		return unreachedError("no other device answered, and no mailbox that did has word from " + quoted(unfound) + " (sync there, or remove a device that you no longer use)")
+	}
+	return unreachedError("no other device answered, and the time was up before every mailbox had been heard")
 }
 
-// reached reports whether a peer, or a mailbox that peers use, has answered in a round. It needs the lock.
+// unreachedError is ErrUnreached in other words.
+type unreachedError string
+
+func (e unreachedError) Error() string { return string(e) }
+func (unreachedError) Unwrap() error   { return ErrUnreached }
+
+// reached reports whether a peer has answered in a round, or the mailboxes have spoken for them. It needs the lock.
 // An open connection is not enough: a relay holds nothing, and a dead network may look open.
 func (v *Vault) reached(r round) bool {
 	return r.core.TellingAnswers() > r.answers || slices.ContainsFunc(r.core.Peers(), func(p *replica.Peer) bool { return r.core.Answered(p.ID) })

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -24,13 +23,17 @@ func (w *world) refuse(d *device, addrs ...string) {
 
 func (w *world) refuseIf(d *device, refused func(addr string) bool) {
 	w.Helper()
-	d.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+	d.options.Network.Dial = refusing(refused)
+	w.reopen(d)
+}
+
+func refusing(refused func(addr string) bool) func(ctx context.Context, network, addr string) (net.Conn, error) {
+	return func(ctx context.Context, network, addr string) (net.Conn, error) {
 		if refused(addr) {
 			return nil, errors.New("prohibited")
 		}
 		return new(net.Dialer).DialContext(ctx, network, addr)
 	}
-	w.reopen(d)
 }
 
 // leaveNews has a device deposit a new password and go away.
@@ -41,26 +44,6 @@ func (w *world) leaveNews(d *device) {
 		w.Fatalf("the writer's Sync returned %v", err)
 	}
 	w.ok(d.Close())
-}
-
-// succeedsWhileBehind returns an error if Sync succeeds without the news while these addresses are refused.
-// The news must then come once they answer, which shows that it was waiting there.
-func (w *world) succeedsWhileBehind(d *device, refused ...string) error {
-	w.Helper()
-	w.refuse(d, refused...)
-	if err := d.Sync(w.context(d)); err != nil {
-		w.Log("the round fell short:", err)
-		return nil
-	}
-	_, err := d.Get("bank")
-	if err == nil {
-		w.Log("the round brought the news")
-		return nil
-	}
-	w.refuse(d)
-	d.Connect()
-	w.eventually("the news comes from the mailboxes that were refused", func() bool { _, err := d.Get("bank"); return err == nil })
-	return fmt.Errorf("the round succeeded, and then: %w", err)
 }
 
 // afterARemoval returns two offline devices, and the mailboxes at home. Of their peers d2 is removed, and d3 closed.
@@ -108,16 +91,41 @@ func (w *world) firstAtHome(d *device) (first string, others []string) {
 }
 
 // Ranks are random, so without the rule this passes when both places have the same mailboxes.
-func TestSyncFailsIfNoMailboxAtHomeAnswers(t *testing.T) {
+func TestAnEmptyNewPlaceDoesNotSpeakForAPeerThatHasNotMoved(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, 8)
-	remover, peer, home := afterARemoval(w)
-	w.ok(remover.RemoveDevice("d3"))
-	w.leaveNews(remover)
-	w.ok(w.succeedsWhileBehind(peer, home...))
+	w := newWorld(t, 1, 16)
+	all := w.fleet(3)
+	remover, peer := all[0], all[1]
+	w.ok(all[2].Close())
+	w.reopen(remover)
+	w.set(peer, "bank", "new")
+	w.is(peer.Sync(w.context(peer)), keystead.ErrLocalOnly)
+	home := w.allMailboxesOf(peer)
+	w.ok(peer.Close())
+	w.refuse(remover, home...)
+	w.ok(remover.RemoveDevice("d2"))
+	w.is(remover.Sync(w.context(remover)), keystead.ErrUnreached)
+	w.refuse(remover, home[1:]...)
+	_ = remover.Sync(w.context(remover)) // The removal may count as local-only.
+	w.expect(remover, "bank", "new")
 }
 
-func TestSyncFailsIfAPeerHadToGoPastTheFirstMailboxAtHome(t *testing.T) {
+// allMailboxesOf returns the addresses of the six mailboxes that a device has open, in use or on standby.
+func (w *world) allMailboxesOf(d *device) (addrs []string) {
+	w.Helper()
+	w.eventually("six mailboxes are open", func() bool {
+		addrs = nil
+		for _, p := range w.status(d).Paths {
+			if p.Role == "mailbox" && p.Up {
+				addrs = append(addrs, p.Addr)
+			}
+		}
+		return len(addrs) == 6
+	})
+	return addrs
+}
+
+func TestAPeerThatCannotReachTheFirstMailboxAtHomeWritesToBothOthers(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 3)
 	remover, peer, _ := afterARemoval(w)
@@ -126,8 +134,6 @@ func TestSyncFailsIfAPeerHadToGoPastTheFirstMailboxAtHome(t *testing.T) {
 	w.ok(remover.RemoveDevice("d3"))
 	w.refuse(peer, first)
 	w.leaveNews(peer)
-	w.ok(w.succeedsWhileBehind(remover, others...))
-	// The peer has written to both of the others, so either will do.
 	w.refuse(remover, others[0])
 	w.ok(remover.Sync(w.context(remover)))
 	w.expect(remover, "bank", "new")
@@ -157,7 +163,7 @@ func TestSyncAfterARemovalDoesWithoutAnyOneMailbox(t *testing.T) {
 	}
 }
 
-func TestSyncFailsIfALongSilentPeersMailboxDoesNotAnswer(t *testing.T) {
+func TestAPeerOnAListOutOfReachFailsSyncUntilItIsStale(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(3)
@@ -171,14 +177,21 @@ func TestSyncFailsIfALongSilentPeersMailboxDoesNotAnswer(t *testing.T) {
 	}
 	w.ok(laptop.ReplaceServers(newWorld(t, 1, 1).list))
 	w.converge(laptop, desktop)
-	w.shiftClock(laptop).Store(int64(8 * 24 * time.Hour))
-	w.ok(laptop.Sync(w.context(laptop)))
+	w.ok(desktop.Sync(w.context(desktop)))
 	w.ok(desktop.Close())
+	clock := w.shiftClock(laptop)
 	w.leaveNews(tablet)
-	w.ok(w.succeedsWhileBehind(laptop, old...))
 	if err := laptop.Sync(w.context(laptop)); !errors.Is(err, keystead.ErrUnreached) || !strings.Contains(err.Error(), `by "d2" (`) {
 		t.Fatalf("Sync does not name the device that is left on the old list: %v", err)
 	}
+	clock.Store(int64(4 * 24 * time.Hour))
+	w.ok(laptop.Sync(w.context(laptop)))
+	if !slices.ContainsFunc(w.status(laptop).Warnings, func(f keystead.Finding) bool { return f.Kind == "stale" && slices.Contains(f.Devices, "d2") }) {
+		t.Fatalf("Sync has done without the tablet, and does not warn of it: %+v", w.status(laptop).Warnings)
+	}
+	w.refuse(laptop)
+	w.ok(laptop.Sync(w.context(laptop)))
+	w.expect(laptop, "bank", "new")
 }
 
 func TestADeviceInADrawerIsWaitedForOnlyOnTheListThatItStated(t *testing.T) {
@@ -208,6 +221,7 @@ func TestANewcomerDoesNotWaitForAListThatAllHaveLeft(t *testing.T) {
 	old := w.mailboxesOf(laptop, 1)
 	w.ok(laptop.ReplaceServers(newWorld(t, 1, 1).list))
 	w.converge(all...)
+	w.ok(all[1].Sync(w.context(all[1]))) // It then has a slot on the new list.
 	w.ok(all[1].Close())
 	w.reopen(laptop)
 	laptop.Connect()

@@ -1,10 +1,12 @@
 package keystead_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -50,16 +52,15 @@ func TestSyncWaitsForTheUsualMailboxes(t *testing.T) {
 	w.expect(phone, "bank", "new")
 }
 
-func TestSyncBehindAFirewallSucceedsOnlyOnceItsPeerFollows(t *testing.T) {
+func TestSyncBehindAFirewallGetsEachPasswordFromTheFurtherMailboxes(t *testing.T) {
 	for name, firewall := range map[string]func(context.Context) error{
 		"refuses": func(context.Context) error { return errors.New("prohibited") },
 		"drops":   func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, laptop, phone := hindered(t, firewall)
-			if err := phone.Sync(w.context(phone)); !errors.Is(err, keystead.ErrUnreached) {
-				t.Fatalf("with only empty mailboxes in reach, Sync returned %v", err)
-			}
+			w.ok(phone.Sync(w.context(phone)))
+			w.expect(phone, "bank", "new")
 			for _, password := range []string{"newer", "newest"} {
 				w.set(laptop, "bank", password)
 				_ = laptop.Sync(w.context(laptop)) // The edit is local-only.
@@ -84,7 +85,22 @@ func TestSyncAfterARemovalWaitsForTheMailboxesThatPeersKnow(t *testing.T) {
 	w.expect(phone, "bank", "new")
 }
 
-func TestAMailboxThatAPeerHasLeftCountsOnlyOnceItFollowsAgain(t *testing.T) {
+func TestALargeDepositFollowsAPeerThatIsBehindAFirewall(t *testing.T) {
+	w, laptop, phone := hindered(t, func(context.Context) error { return errors.New("prohibited") })
+	file := noise(100 << 10)
+	_, err := laptop.Attach("bank", "file", bytes.NewReader(file))
+	w.ok(err)
+	w.is(laptop.Sync(w.context(laptop)), keystead.ErrLocalOnly)
+	w.is(phone.Sync(w.context(phone)), keystead.ErrBehind)
+	w.expect(phone, "bank", "new")
+	w.reopen(phone)
+	_ = laptop.Sync(w.context(laptop)) // The file is local-only.
+	w.ok(phone.Sync(w.context(phone)))
+	w.expectFile(phone, "bank", file)
+}
+
+// The phone was last behind the firewall when the laptop had no reason to go further.
+func TestTheFurtherMailboxesStayCurrentWhileNobodyNeedsThem(t *testing.T) {
 	var atHome atomic.Bool
 	w, laptop, phone := hindered(t, func(context.Context) error {
 		if atHome.Load() {
@@ -92,40 +108,59 @@ func TestAMailboxThatAPeerHasLeftCountsOnlyOnceItFollowsAgain(t *testing.T) {
 		}
 		return errors.New("prohibited")
 	})
-	// These rounds fall short in various ways, since the two are never online together.
-	inTurn := func(all ...*device) {
-		for _, d := range all {
-			_ = d.Sync(w.context(d))
-			w.reopen(d)
-		}
-	}
-	inTurn(phone, laptop, phone)
-	w.expect(phone, "bank", "new")
-	atHome.Store(true)
-	inTurn(phone, laptop)
-	w.set(laptop, "bank", "newer")
-	inTurn(laptop)
-	atHome.Store(false)
-	for range 2 {
-		if err := phone.Sync(w.context(phone)); !errors.Is(err, keystead.ErrUnreached) {
-			t.Fatalf("with only the mailboxes that its peer has left, Sync returned %v", err)
-		}
-		w.reopen(phone)
-	}
-	// A request outlasts a restart, so one turn of the peer's is enough for good.
-	inTurn(laptop)
-	for range 2 {
+	for _, password := range []string{"newer", "newest"} {
+		atHome.Store(true)
 		w.ok(phone.Sync(w.context(phone)))
-		w.expect(phone, "bank", "newer")
+		w.reopen(phone)
+		w.set(laptop, "bank", password)
+		w.is(laptop.Sync(w.context(laptop)), keystead.ErrLocalOnly)
+		atHome.Store(false)
+		w.ok(phone.Sync(w.context(phone)))
+		w.expect(phone, "bank", password)
 		w.reopen(phone)
 	}
-	// The peer has nothing to deposit, and never sees that the request had ended.
-	inTurn(laptop, phone)
-	atHome.Store(true)
-	inTurn(phone)
-	atHome.Store(false)
-	inTurn(phone, laptop)
-	w.ok(phone.Sync(w.context(phone)))
+}
+
+func TestAMailboxWithoutAPeersSlotDoesNotSpeakForIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 2)
+	laptop := w.create("laptop")
+	laptop.Connect()
+	mailboxes := w.mailboxesOf(laptop, 2)
+	phone := w.blank()
+	phone.options.Network.Dial = refusing(func(addr string) bool { return addr == mailboxes[0] })
+	w.pair(laptop, phone, "phone")
+	w.refuse(laptop, mailboxes[1])
+	w.leaveNews(phone)
+	if err := laptop.Sync(w.context(laptop)); !errors.Is(err, keystead.ErrUnreached) || !strings.Contains(err.Error(), `word from "phone"`) {
+		t.Fatalf("Sync returned %v", err)
+	}
+}
+
+func TestAHungMailboxCostsASyncItsWaitAndNoMore(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3)
+	all := w.fleet(2)
+	laptop, phone := all[0], all[1]
+	hung := w.mailboxesOf(laptop, 3)[0]
+	phone.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if addr == hung {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return new(net.Dialer).DialContext(ctx, network, addr)
+	}
+	w.reopen(phone)
+	w.leaveNews(laptop)
+	// A round that is cut off before the wait is over has not read all that might answer.
+	short, cancel := context.WithTimeout(w.context(phone), time.Second)
+	defer cancel()
+	w.is(phone.Sync(short), keystead.ErrUnreached)
+	w.reopen(phone)
+	ctx := w.context(phone)
+	w.ok(phone.Sync(ctx))
+	w.ok(ctx.Err())
+	w.expect(phone, "bank", "new")
 }
 
 func TestAMailboxOfAnEarlierListDoesNotSpeakForAListOfRelays(t *testing.T) {

@@ -266,14 +266,7 @@ func (b *Mailbox) Gossip() [][]byte {
 }
 
 // LacksNewsOf reports whether a peer's slot is older than the news that has come from it by another way.
-func (b *Mailbox) LacksNewsOf(p *replica.Peer) bool { return !b.holdsStatement(p, p.News) }
-
-// HoldsLatestOf reports whether a peer's slot has the latest of its statements that this device knows.
-func (b *Mailbox) HoldsLatestOf(p *replica.Peer) bool {
-	return b.holdsStatement(p, max(p.Stated.Counter, 1))
-}
-
-func (b *Mailbox) holdsStatement(p *replica.Peer, counter uint64) bool {
+func (b *Mailbox) LacksNewsOf(p *replica.Peer) bool {
 	var deposited uint64
 	memory := b.memory()
 	for slot, owner := range memory.Owners {
@@ -281,5 +274,5 @@ func (b *Mailbox) holdsStatement(p *replica.Peer, counter uint64) bool {
 			deposited = max(deposited, memory.Receipt.Find(slot).Counter)
 		}
 	}
-	return deposited >= counter+b.offset(p.ID)
+	return deposited < p.News+b.offset(p.ID)
 }

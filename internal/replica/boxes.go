@@ -27,8 +27,7 @@ type Box struct {
 	RepliedTo []format.PublicKey `cbor:"9,keyasint,omitempty"`
 	// Unmet has the slots of strangers.
 	Unmet map[wire.SlotID]Unmet `cbor:"40,keyasint,omitempty"`
-	// Asked is zero unless this is a further mailbox to which peers are asked to follow.
-	Asked Request `cbor:"30,keyasint,omitzero"`
+	// Earlier releases also used the key 30.
 }
 
 // ForeignReceipt is a peer's receipt that shows more than ours. Our next one must cover it.

@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/exchange"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/routes"
 )
 
 // attaching is the depositing of attachments, which go to one mailbox at a time. That one may drip or withhold
@@ -23,7 +24,12 @@ type attaching struct {
 // spares reports whether a mailbox is not to get an attachment's part for now.
 func (s *Scheduler) spares(l *link, p *exchange.Part) bool {
 	had := s.attached[p.ID]
-	return slices.ContainsFunc(had, s.isUsual) && !s.spreading || slices.Contains(had, l)
+	serves := s.isUsual
+	// A peer that has had to go this far may reach none of the usual ones.
+	if l.spare && s.anyPeer(func(p *peer) bool { return int(routes.ParseReach(p.Stated.Reach).Mailboxes) > l.rank }) {
+		serves = func(o *link) bool { return o.spare && o.place == l.place }
+	}
+	return slices.ContainsFunc(had, serves) && !s.spreading || slices.Contains(had, l)
 }
 
 // forgetAttached follows a mailbox's loss of what it held.
@@ -70,7 +76,7 @@ func (s *Scheduler) takesAttachments(l *link, parts []*exchange.Part) bool {
 			s.sooner(&l.box.reviewAt, s.patience()/2) // It may have begun on them.
 			return false
 		}
-		usable := b != nil && b.Answered() && o.works() && s.writes(o) && b.pause.at <= s.now && lacks(o) > 0
+		usable := b != nil && b.Answered() && o.works() && !o.standby && s.writes(o) && b.pause.at <= s.now && lacks(o) > 0
 		if usable && (s.attachTo == nil || lacks(o) < lacks(s.attachTo)) {
 			s.attachTo = o
 		}

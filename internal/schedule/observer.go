@@ -98,7 +98,6 @@ func (o observer) Heard(known *replica.Peer, moved bool) {
 		p.restoredAt = s.now
 		s.waitsForNews(p) // Only an echo of this statement can end that.
 	}
-	s.noteRequest(p)
 	s.sooner(&s.wordAt, tuning.wordWait)
 	if known.News == known.Stated.Counter {
 		s.sooner(&s.saveAt, tuning.slotSave) // With it on disk, the next wake is answered with a nod.

@@ -57,7 +57,6 @@ type peer struct {
 	indulgedAt time.Duration
 	repeats
 	briefing
-	following
 
 	pulls  [lanes]latePull
 	offers [lanes]*exchange.Offer // from the peer itself

@@ -98,7 +98,6 @@ func New(cfg Config, config replica.Config, fill func(*replica.Replica) error) (
 	if err := fill(r); err != nil {
 		return nil, nil, err
 	}
-	r.Reach = routes.Reach{Mailboxes: r.AskedDepth()}.Byte()
 	s.x.Begin()
 	return s, r, nil
 }
@@ -148,6 +147,7 @@ func (s *Scheduler) Flush() (Output, error) {
 		s.fresh, s.greetings, s.pulls, s.announce = nil, nil, nil, false
 	}
 	s.choosePaths()
+	s.judgeRound()
 	return s.commit()
 }
 

@@ -8,7 +8,8 @@ import (
 
 // A peer behind a firewall may reach none of the servers that this device uses, and cannot say so there. Nor does
 // this device know when a peer has moved behind one. So it keeps the further ranks open too, on standby: it
-// listens and answers there, and reads the mailboxes. It uses them once a peer's statement says that it has to.
+// listens and answers there, reads the mailboxes, and leaves its statement and small deposits in them. It uses them
+// for all else once a peer's statement says that it has to.
 
 // standbyAt is when a device that has found all its peers goes on standby.
 func (s *Scheduler) standbyAt() time.Duration { return s.roundAt + tuning.roundLimit }
@@ -19,6 +20,9 @@ func (s *Scheduler) startStandby() bool {
 	crowded := s.slow() && s.strained() || s.narrow() && s.anyPeer(s.isPartner) || s.rampAt != 0 || s.trustUntil != 0
 	if s.standingBy || len(s.peers) == 0 || crowded && !s.hurry && !s.passed(s.roundAt+tuning.callSilent) {
 		return false
+	}
+	if s.hurry {
+		s.rampAt = 0 // The round has to hear every mailbox before it can end.
 	}
 	s.standingBy, s.again = true, true
 	return true

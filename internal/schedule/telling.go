@@ -2,23 +2,26 @@ package schedule
 
 import (
 	"slices"
+	"time"
 
 	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/routes"
+	"keystead.example/keystead/internal/wire"
 )
 
-// A mailbox's answer tells of peers' news only if they deposit there. They do in the usual ones of the place where
-// they are, which is an earlier one until they hear of a removal or a new list. So a round needs an answer from each
-// place where a peer may be. Any other mailbox is empty or out of date, however promptly it answers, unless peers follow.
+// When no peer answers, the mailboxes speak for them. A peer leaves its statement in every mailbox that it reaches, so
+// one that has its slot tells of its news, and an empty one tells nothing. A round is telling once it has read all the
+// mailboxes that answer in time, and has found the slot of each peer that is not overdue. One that is has a warning.
 
 // telling is what the mailboxes have shown in a round.
 type telling struct {
 	read []*link // those that have answered
-	// awaited lists the usual mailboxes of the places where none has answered.
+	// awaited lists those that get the longer wait, since none that has answered can speak for them.
 	awaited []*link
 	counted bool
 }
 
-// TellingAnswers counts the rounds in which mailboxes have answered wherever peers may deposit.
+// TellingAnswers counts the telling rounds.
 func (s *Scheduler) TellingAnswers() uint64 { return s.tellingAnswers }
 
 // noteAnswer follows a mailbox's answer.
@@ -29,51 +32,87 @@ func (s *Scheduler) noteAnswer(l *link) {
 	}
 }
 
-// reviewAnswers works out which places have yet to answer. It waits for the map, since an answer may have moved the vault.
+func (s *Scheduler) wasRead(route int) bool { return slices.Contains(s.telling.read, s.routed[route]) }
+
+// Unfound returns the peers for which neither they nor a mailbox have spoken in this round, unless they are overdue.
+func (s *Scheduler) Unfound() []*replica.Peer {
+	hasSlot := func(route int, p *replica.Peer) bool { return s.x.HasSlot(s.routed[route].Channel, p) }
+	return facts(s.peersThat(func(p *peer) bool {
+		found := s.atlas != nil && s.atlas.Found(p.Peer, routes.Shown{Answered: s.wasRead, HasSlot: hasSlot})
+		return !found && !s.answered(p) && !s.x.Overdue(p.Peer)
+	})...)
+}
+
+// MailboxAnswered reports whether one that peers may use has answered in this round.
+func (s *Scheduler) MailboxAnswered() bool {
+	return slices.ContainsFunc(s.telling.read, func(l *link) bool { return !s.OnlyVisits(l.Path) })
+}
+
+// OnEarlierList reports whether a peer has yet to hear that the owner has replaced its list of servers.
+func (s *Scheduler) OnEarlierList(p *replica.Peer) bool {
+	return s.atlas != nil && s.atlas.OnEarlierList(p)
+}
+
+// reviewAnswers works out which mailboxes are awaited. It waits for the map, since an answer may have moved the vault.
 func (s *Scheduler) reviewAnswers() {
 	if s.atlas == nil {
 		return
 	}
-	t := &s.telling
-	told := len(t.read) > 0
-	t.awaited = nil
-	for i, depot := range s.atlas.Depots() {
-		if slices.ContainsFunc(depot.Routes, s.wasRead) {
-			continue
-		}
-		for _, route := range depot.Routes {
-			t.awaited = append(t.awaited, s.routed[route])
-		}
-		if i == 0 {
-			told = told && slices.ContainsFunc(t.read, s.isFollowed)
-		} else {
-			told = told && (depot.MayFail || len(depot.Routes) == 0)
+	awaited := slices.Concat(slices.DeleteFunc(s.atlas.Depots(), func(depot []int) bool { return slices.ContainsFunc(depot, s.wasRead) })...)
+	if s.hurry && !s.anyPeer(s.answered) {
+		for _, p := range s.Unfound() {
+			awaited = append(awaited, s.atlas.MailboxesOf(p)...)
 		}
 	}
-	if told && !t.counted {
-		t.counted = true
+	s.telling.awaited = nil
+	for _, route := range awaited {
+		if !s.wasRead(route) {
+			s.telling.awaited = append(s.telling.awaited, s.routed[route])
+		}
+	}
+}
+
+// judgeRound counts the round if it has become telling. The paths must have been chosen.
+func (s *Scheduler) judgeRound() {
+	unread := func(l *link) bool {
+		waits := s.waitsFor(l) > s.now || l.box != nil && l.box.readAt != 0 && !l.failing
+		return l.Role == wire.Mailbox && waits && !slices.Contains(s.telling.read, l)
+	}
+	if s.telling.counted || !s.standingBy && len(s.peers) > 0 {
+		return
+	}
+	if s.MailboxAnswered() && !s.anyLink(unread) && len(s.Unfound()) == 0 {
+		s.telling.counted = true
 		s.tellingAnswers++
 	}
 }
 
-func (s *Scheduler) wasRead(route int) bool { return slices.Contains(s.telling.read, s.routed[route]) }
-
-// Stranded returns the peers that are still on an earlier list, none of whose usual mailboxes has answered in this round.
-func (s *Scheduler) Stranded() []*replica.Peer {
-	if s.atlas == nil {
-		return nil
+// waitsFor returns how long the round waits for a server to open, or a mailbox to answer.
+func (s *Scheduler) waitsFor(l *link) time.Duration {
+	var since time.Duration
+	switch {
+	case l.wanted && !l.open && (!l.failing || l.lateDial):
+		since = l.since
+	case l.box != nil && l.box.Outstanding():
+		since = l.box.sentAt
+	default:
+		return 0
 	}
-	return s.atlas.Stranded(s.wasRead)
-}
-
-// mustSettle reports whether the round has to see a mailbox work or fail. Until one of the usual ones has
-// answered, it can know neither its peers' news nor whether to ask them to go further.
-func (s *Scheduler) mustSettle(l *link) bool {
-	return slices.Contains(s.telling.awaited, l) && !s.allAnswered()
+	grace := max(tuning.liveFor, 2*s.patience())
+	settle := slices.Contains(s.telling.awaited, l) && !s.allAnswered()
+	switch {
+	case l.failing && settle && !s.anyPeer(s.answered):
+		return min(since, s.settledAt()) + tuning.roundLimit // It may only be late. Asking again does not lengthen that.
+	case l.failing:
+		return 0
+	case settle || !s.anyLink(func(o *link) bool { return o.open }):
+		grace = max(grace, tuning.roundLimit)
+	}
+	return since + grace
 }
 
 // askToFollow has the stand-ins show how deep this device has had to go, if peers can read that nowhere else.
-// Its slots there may have been written before it knew.
+// They need it to know where to leave large deposits. Its slots there may have been written before it knew.
 func (s *Scheduler) askToFollow() {
 	if s.anyLink(func(l *link) bool { return l.box != nil && s.isUsual(l) && l.works() }) {
 		return
