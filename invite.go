@@ -284,6 +284,7 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 		n.Brought = v.awaitHandOver(ctx, device.ID(), func(c *core.Core) bool { return c.HoldsHandOver(device.ID()) })
 	}
 	v.tellOthers(ctx, frontier)
+	v.awaitSlots(ctx)
 	return n, nil
 }
 

@@ -117,6 +117,7 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 		})
 		j.progress(state)
 	}
+	v.awaitSlots(ctx)
 	return nil
 }
 

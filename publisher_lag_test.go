@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"keystead.example/keystead"
 	"keystead.example/keystead/internal/serverlist"
 	"keystead.example/keystead/internal/wire"
 )
@@ -117,7 +118,7 @@ func TestAPeerIsLookedForOnAnEditionThatItTookWithoutSayingSo(t *testing.T) {
 	all := c.devices(2)
 	c.stop(c.replaceAll())
 	c.pass(5 * time.Hour)
-	c.sync(all[0])
+	c.is(all[0].Sync(c.context(all[0])), keystead.ErrUnreached) // Its peer has left word only on servers that are gone.
 	c.sync(all[1])
 
 	c.replaceAll()

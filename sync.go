@@ -24,6 +24,8 @@ const (
 	redialWait = 5 * time.Second
 	// It waits for lateWait on a mailbox that is connected and has not answered, if nobody else has.
 	lateWait = 18 * time.Second
+	// A pairing waits for slotWait on the mailboxes.
+	slotWait = 2 * time.Second
 )
 
 // round is how things stood when a Sync began.
@@ -153,6 +155,14 @@ func (v *Vault) awaitSomebody(ctx context.Context, r round) bool {
 	defer cancel()
 	_ = v.await(ctx, over)
 	return true
+}
+
+// awaitSlots gives a device that has just been paired, or has paired another, time to leave word in its mailboxes.
+// The process may end next, and without that word its peers' Sync would fail for as long as it stays off.
+func (v *Vault) awaitSlots(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, slotWait)
+	defer cancel()
+	_ = v.await(ctx, func(c *core.Core) bool { return !c.LacksSlot() })
 }
 
 func (v *Vault) repeatRound(ctx context.Context, r round) error {

@@ -137,6 +137,23 @@ func TestAMailboxWithoutAPeersSlotDoesNotSpeakForIt(t *testing.T) {
 	}
 }
 
+func TestANewcomerLeavesWordBeforeItsPairingEnds(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 2)
+	laptop, phone := w.create("laptop"), w.blank()
+	laptop.Connect()
+	// The mailboxes are further away than the relay.
+	mailboxes := w.mailboxesOf(laptop, 2)
+	phone.options.Network.Dial = refusing(func(addr string) bool {
+		if slices.Contains(mailboxes, addr) {
+			time.Sleep(300 * time.Millisecond)
+		}
+		return false
+	})
+	w.ok(w.pair(laptop, phone, "phone").Close())
+	w.ok(laptop.Sync(w.context(laptop)))
+}
+
 func TestAHungMailboxCostsASyncItsWaitAndNoMore(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 3)

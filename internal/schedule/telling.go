@@ -111,6 +111,13 @@ func (s *Scheduler) waitsFor(l *link) time.Duration {
 	return since + grace
 }
 
+// LacksSlot reports whether a mailbox that is in use, and not failing, has no word from this device yet.
+func (s *Scheduler) LacksSlot() bool {
+	return s.anyLink(func(l *link) bool {
+		return l.Role == wire.Mailbox && s.isUsual(l) && !l.failing && (l.box == nil || l.box.Written() == 0)
+	})
+}
+
 // askToFollow has the stand-ins show how deep this device has had to go, if peers can read that nowhere else.
 // They need it to know where to leave large deposits. Its slots there may have been written before it knew.
 func (s *Scheduler) askToFollow() {
