@@ -102,7 +102,7 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 			settle.Applied = append(settle.Applied, r.graph.Meet(m.ID, r.kept(m), r.graph.Tips(m.ID))...)
 		}
 		old := r.oldUnsettled(m, tips)
-		count, settle.Settled = count+len(old), append(settle.Settled, r.oldEnds(old)...)
+		count, settle.Settled = count+len(old), append(settle.Settled, r.oldEnds(r.oldMerged(old))...)
 	}
 	// Salvaged values stay held even if their edits have come to apply.
 	for _, k := range r.active {
