@@ -74,6 +74,8 @@ const (
 	RemedyConfirmRemoval Remedy = "confirm-removal"
 	// RemedySyncOrRemove: bring each of ErasingWait.Devices online, or RemoveDevice on one that is gone for good.
 	RemedySyncOrRemove Remedy = "sync-or-remove"
+	// RemedyUnlock: call Unlock.
+	RemedyUnlock Remedy = "unlock"
 	// RemedyReviewHeld: show Held, and offer RemoveDevice on that device.
 	RemedyReviewHeld Remedy = "review-held"
 	// RemedyRecover: show the devices; if one is not the owner's, Recover.

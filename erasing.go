@@ -154,6 +154,10 @@ func (v *Vault) erasingWait(s Status) *ErasingWait {
 		until, w.Remedy = append(until, fmt.Sprintf("you have confirmed here what became of %s", quoted(out))), RemedyConfirmRemoval
 		steps = slices.Insert(steps, 0, fmt.Sprintf("run `%s`", next))
 	}
+	if slices.Contains(wait.Devices, v.core.ID()) {
+		until, w.Remedy = append(until, "this device has been unlocked once since its upgrade"), RemedyUnlock
+		steps = slices.Insert(steps, 0, "run `keystead unlock`, or with no daemon `keystead ls`")
+	}
 	w.What = "old and purged values stay on this disk, hidden and encrypted, until " + strings.Join(until, " and ")
 	w.Next = strings.Join(steps, "; then ")
 	return w

@@ -240,3 +240,30 @@ func TestVaultsOfTheFifthReleaseSyncAndErase(t *testing.T) {
 		}
 	})
 }
+
+// The laptop took a record out of the trash while the NAS emptied that. It hears so before its first unlock.
+func TestARestoreOfTheFifthReleaseKeepsOldPasswordsFromACrossingPurge(t *testing.T) {
+	t.Parallel()
+	f := unpackFifth(t, "restore")
+	laptop, nas := f.folder("laptop"), f.open("nas")
+	f.openLocked(laptop)
+	for range 4 {
+		for _, way := range [][2]*device{{laptop, nas}, {nas, laptop}} {
+			f.later.Add(int64(5 * time.Second))
+			f.reopen(nas)
+			var bundle bytes.Buffer
+			f.ok(way[0].WriteBundle(&bundle, true))
+			f.ok(way[1].ReadBundle(&bundle))
+		}
+	}
+	if s := f.status(laptop); !laptop.HoldsEdits() || s.Erasing == nil || s.Erasing.Remedy != keystead.RemedyUnlock {
+		t.Errorf("the laptop does not wait for its unlock: %+v", s.Erasing)
+	}
+	f.meet(laptop, nas)
+	f.acceptAll(nas)
+	f.meet(laptop, nas)
+	for _, d := range []*device{laptop, nas} {
+		f.expect(d, "bank", "bank-2")
+		f.expectKept("a device", f.showed("laptop"), f.shown(d))
+	}
+}

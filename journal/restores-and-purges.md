@@ -21,3 +21,16 @@ Reserves differ from spares where those failed:
 | A restore was never synced | It names only attachments that the device has |
 
 The price of holding is one command, `held accept`. Applying would need proof of who wrote each value, and after the purge there is none.
+
+## Old values
+
+Reserves first covered only what a record shows, so a crossing purge [took its history](bugs/L8-a-crossed-restore-loses-old-passwords.md). These ways were reasoned, and only the last was built.
+
+| Way | Why not |
+|---|---|
+| A purge yields to a restore, now that releases do not sync | Stored checkpoints were merged by the present rule, and would be disputed. The purging device may also have erased the values |
+| Plain reserves for old values too | They would be held, and accepting them all would put every old password in a conflict |
+| One write that lists the values with their dates and authors | A value may fill a write by itself |
+| **One change for each value, dated by its own header, that only the history lists** | It does not say who wrote the value, so the history names the restoring device |
+
+The danger of a reserve that is never held is that nobody sees it: a purged password could stay in the snapshot of a record that is not listed. So a delete drops past reserves, and a record that has nothing else is listed.

@@ -68,6 +68,9 @@ func (s *State) values(ids []string) (map[uint64][]write, error) {
 				p.offer(w.handle(), place{w.of, w.index})
 			}
 		}
+		for _, w := range r.recalled(r.heads(nil)) {
+			p.offer(w.handle(), place{w.of, w.index})
+		}
 	}
 	places, err := p.resolve()
 	slices.SortStableFunc(places, func(a, b place) int { return newestFirst(a.of, b.of) })
@@ -75,6 +78,9 @@ func (s *State) values(ids []string) (map[uint64][]write, error) {
 	for _, at := range places {
 		for w := range at.of.writes() {
 			if id := s.shown(at.of.header().record).id; w.index == at.index && !seen[at] {
+				if w.key[0] == tagPastReserve {
+					w = w.plain() // It is an old value, and not a held one.
+				}
 				out[id], seen[at] = append(out[id], w), true
 			}
 		}

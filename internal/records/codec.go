@@ -65,6 +65,7 @@ const (
 	// These are followed by the name of a field or of an attachment; see reserve.go. They sort before all others.
 	tagFileReserve  = 'A'
 	tagFieldReserve = 'F'
+	tagPastReserve  = 'H'
 )
 
 // The first byte of a keyState value. The record's path may follow, so that an edit

@@ -35,7 +35,7 @@ type record struct {
 	twins   []*record // those that it stands for; it then has no changes of its own
 
 	visible, trashed, archived bool
-	hollow                     bool // it is visible only so that the owner sees its stranded reserves
+	hollow                     bool // it is visible only so that the owner sees its reserves, and can purge them
 
 	tally             tally
 	path              string // the path that it claims; see State.name
@@ -270,7 +270,7 @@ func (r *record) summarize(buf heads) heads {
 			r.tally.chunks += int32(len(w.chunks) / hashSize)
 		}
 	}
-	r.hollow = !r.visible && len(r.stranded(h)) > 0
+	r.hollow = !r.visible && (len(r.stranded(h)) > 0 || h.hasPastReserves())
 	r.visible = r.visible || r.hollow
 	if r.created > maxTime {
 		r.created = r.modified

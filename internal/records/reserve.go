@@ -12,7 +12,9 @@ import (
 // of its own. A reserve means nothing while its field has a write. Once a purge has left the field without one, the
 // reserve is listed as held: it no longer says who wrote the value, and that may have been a thief.
 
-func (c cell) isReserve() bool { return c.key[0] == tagFieldReserve || c.key[0] == tagFileReserve }
+func (c cell) isReserve() bool {
+	return c.key[0] == tagFieldReserve || c.key[0] == tagFileReserve || c.key[0] == tagPastReserve
+}
 
 // reserveKey returns the key of the reserves of a field or an attachment.
 func reserveKey(key string) string {
@@ -25,7 +27,7 @@ func reserveKey(key string) string {
 // plain returns the write for which a reserve stands. Any other is returned as it is.
 func (w write) plain() write {
 	switch w.key[0] {
-	case tagFieldReserve:
+	case tagFieldReserve, tagPastReserve:
 		w.key = string(tagField) + w.key[1:]
 	case tagFileReserve:
 		w.key = string(tagFile) + w.key[1:]
@@ -114,6 +116,7 @@ func (e *editor) keepReserves(r *record, h heads, writes []staged) {
 	e.emit(e.header(r.id, 0), beneath, nil)
 	e.emit(e.header(r.id, 1), shown, nil)
 	e.chunks = chunks // The vault has them already.
+	e.keepPastReserves(r, h)
 }
 
 func keysOf(writes []staged) map[string]bool {
@@ -127,6 +130,9 @@ func keysOf(writes []staged) map[string]bool {
 // settleReserves drops the reserves that an edit makes useless, since they would keep old values and attachments for
 // good. A stranded one is the last copy of its value, so a write to its field puts it in the history.
 func (e *editor) settleReserves(r *record, h heads, writes []staged, deletes bool) {
+	if deletes {
+		e.settlePastReserves(r, h)
+	}
 	reserves := h.reserves()
 	if reserves == nil {
 		return
@@ -205,6 +211,9 @@ func (e *editor) discardReserves(r *record, h heads, discarded []write) {
 		}
 	}
 	e.dropReserves(drop)
+	e.dropPastReserves(r, h, func(past write) bool {
+		return slices.ContainsFunc(discarded, func(w write) bool { return w.fieldValue() == past.fieldValue() })
+	})
 }
 
 func (e *editor) dropReserves(reserves []write) {

@@ -123,9 +123,10 @@ func TestAReserveGoesWithItsValue(t *testing.T) {
 	for range FormerDepth + 1 {
 		a.set("site", "password", "later")
 	}
+	equal(t, "reserves of the password", len(a.lookup("site").heads(nil).reserves().of("Fpassword")), 0)
+	a.remove("site")
 	a.KeepFormerDepth() // Then only a reserve could keep it.
 	equal(t, "keeps the first password", a.keeps("first"), false)
-	a.remove("site")
 	equal(t, "reserves in the trash", len(a.lookup("site").heads(nil).reserves()), 0)
 	a.restore("site")
 	a.purge("site")

@@ -274,7 +274,7 @@ func (s *State) History(path string) ([]Value, error) {
 			}
 		}
 	}
-	return out, nil
+	return append(out, r.showRecalled(h, path)...), nil
 }
 
 // clashes reports whether an older record outside the trash has r's path.

@@ -142,6 +142,9 @@ func (r *Replica) toErase() (waiting []agreement.Checkpoint) {
 			continue
 		}
 		facts := agreement.Checkpoint{ID: k.Hash, Stored: k.stored}
+		if r.state.Unreserved != nil {
+			facts.Silent = []format.DeviceID{r.id}
+		}
 		for _, p := range r.peers {
 			if !r.amongOrUnder(agreedBy[p], k) {
 				facts.Silent = append(facts.Silent, p.ID)

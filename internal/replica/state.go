@@ -82,6 +82,8 @@ type state struct {
 	FormerLeases map[format.DeviceID]uint64 `cbor:"231,keyasint,omitempty"`
 	// Undeposited is a counter from which no statement has gone into a mailbox's slot. Zero stands for the one after Lease.
 	Undeposited uint64 `cbor:"241,keyasint,omitempty"`
+	// Unreserved lasts from an upgrade until the first unlock, if an earlier release's restore may need reserves.
+	Unreserved *unreserved `cbor:"250,keyasint,omitempty"`
 	// Layout is stateLayout. Earlier layouts also used the keys 7, 12, 16, 19 to 22, 80, 85, 87 and 187.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }

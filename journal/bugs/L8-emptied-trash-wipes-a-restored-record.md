@@ -16,7 +16,7 @@ State: fixed
 **Cost.** A restored record takes twice its bytes until it is deleted or its fields are set again; attachments are named again, not stored again. A restore of a record with an attachment is synced only once a peer has that too.
 Two new kinds of key, which 49c67af keeps and ignores. Time: not measured.
 
-**What is left.** The record's old values and its date come back only with `undo --paper`. A restore that is made on 49c67af has no reserves, and [is lost as before](L8-a-restore-on-the-last-release-is-lost-to-a-purge.md).
+**What is left.** The record's old attachments and its date come back only with `undo --paper`. [Old passwords](L8-a-crossed-restore-loses-old-passwords.md) and [restores made on 49c67af](L8-a-restore-on-the-last-release-is-lost-to-a-purge.md) were fixed later.
 If a removed device had also changed a field, and the owner accepts both that value and the reserve, the two conflict, although one may have replaced the other.
 
 ## The fix that was undone

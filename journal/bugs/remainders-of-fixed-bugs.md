@@ -19,7 +19,6 @@ The worst are first. The test of 4 is in `sync_known_test.go`, with the real lib
 | 9 | [A stolen device is paired again after `devices remove --paper`](S2-a-cut-lists-only-the-oldest-acts.md) of the device that had removed it. That one had removed about 2,000 others, or had over 448 acts and was cut by 49c67af. A device on 49c67af can also go back to an old server list | Upgrade first. Read whom the command names as paired again, and remove him again | `TestOverrulingADeviceThatTheSecondReleaseCutKeepsItsEarlierRemovals`, which signs a cut as 49c67af does |
 | 10 | [`log --device` does not list a thief's purge](S2-thiefs-purge-leaves-no-trace.md), so the 30 days for undoing it pass. A locked device may list it under another name | After a theft, read `log` without `--device`, and try `undo --paper` in any case | `TestALockedDeviceListsAPurgeUnderAThiefWhoWroteNoCheckpoint` |
 | 11 | [A copy of a running vault lacks my last edits, with no alarm](L7-a-copy-without-its-tail-looks-whole.md). It has an older `vault.tail`, or has none and was made after a power cut | Use `keystead backup`, or copy a closed folder | `TestACopyOfAnOpenFolderWithAnOlderTailSaysSo` |
-| 12 | [A record that I restored while another device emptied the trash has lost its old passwords](L8-emptied-trash-wipes-a-restored-record.md). Its present values stay | `undo --paper` within 30 days | `TestARestoreThatCrossesAnEmptiedTrashKeepsOldPasswords` |
 | 13 | [The paper key still opens what I purged with `--now`](L5-final-purge-comes-back.md): after recovery from an older backup, after pairing again before any peer had the purge, or if the mark of 49c67af's `--now` is lost. The bytes can also reach the attic [in a peer's snapshot](L5-purge-now-ends-the-wrong-purges.md) or [an unreadable seal](L5-a-later-seal-takes-final-bytes-to-the-attic.md) | Change a password that must be dead | `TestAFinalPurgeStaysFinalAfterRecoveryFromAnOlderBackup` |
 | 14 | [A purged record is back after pairing again](S3-pairing-again-drops-a-purge-of-the-last-release.md), if 49c67af began that pairing and left it unfinished for 30 days. Where a delete is held for it, [accepting that leaves the value in the trash](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md) | Purge it again | `TestAcceptingAPurgeWhosePairingTheSecondReleaseBeganLeavesNoValue`, for the trash |
 | 16 | [One record shows older values after an import was cut off](W-a-peer-shows-part-of-a-large-edit.md), with an alarm, if its changes passed 384 KiB | Sync the importing device before you remove or restore it | `TestTheFirstBodiesOfALargeRecordShowNoOldPassword` |
