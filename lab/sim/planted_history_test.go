@@ -51,15 +51,20 @@ var plantedInHistory = []bug{
 	{"locked device silent on salvaged values", "replica/unshown.go", "if k.Op.Salvaged &&", "if false &&"},
 
 	// Erasing.
-	{"erased because one peer uses it", "replica/erase.go", "confirmed := !slices.ContainsFunc(r.peers, func(p *Peer) bool { return !r.uses(p, k) })",
-		"confirmed := slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.uses(p, k) })"},
-	{"erased because a peer has", "replica/erase.go", "if !confirmed && !overdue {", "if !confirmed && !overdue && !r.offered(k.Hash) {"},
-	{"erased a day early", "replica/erase.go", "r.ageOf(k.Age) > checkpointGrace", "r.ageOf(k.Age) > checkpointGrace-day"},
-	{"never erased while a peer is away", "replica/erase.go", "if !confirmed && !overdue {", "if _ = overdue; !confirmed {"},
-	{"erased without looking", "replica/erase.go", "checkpointGrace && r.informed()", "checkpointGrace"},
+	{"erased on a timeout", "replica/agree.go", "if !r.amongOrUnder(agreedBy[p], k) {", "if !r.amongOrUnder(agreedBy[p], k) && r.ageOf(k.Age) < 7*day {"},
+	{"erased because one peer uses it", "replica/agree.go", "if !r.amongOrUnder(agreedBy[p], k) {",
+		"if !slices.ContainsFunc(r.peers, func(o *Peer) bool { return r.amongOrUnder(agreedBy[o], k) }) {"},
+	{"erased because a peer has", "replica/agree.go", "if !r.amongOrUnder(agreedBy[p], k) {", "if !r.amongOrUnder(agreedBy[p], k) && !r.offered(k.Hash) {"},
+	{"confirming a removal frees nothing", "replica/agree.go", "	r.confirm(removal)\n", ""},
+	{"confirmation lost in a restart", "replica/agree.go", "	r.confirm(removal)\n", "	r.ledger().Confirm(removal)\n"},
+	{"cut reaches under an agreed checkpoint", "replica/agree.go", "return k.Agreed && k.Verdict != refuted", "return false"},
+	{"agreed checkpoint waits for its keep", "replica/keeps.go", "r.withAgreed(m.ID, tips)", "tips"},
 	{"erased what no peer has", "replica/erase.go", "len(r.peers) == 0 || !r.aloneUnder(k)", "true"},
 	{"a stop counts in full", "replica/age.go", "min(r.Since(r.state.AgedAt), day)", "r.Since(r.state.AgedAt)"},
-	{"keep for what came after the removal was made", "replica/vouch.go", " && stored <= a.Time", ""},
+
+	// Cuts.
+	{"cut without links", "replica/cutproof.go", "if len(proof.Links) > 0 {", "if false {"},
+	{"cut without the tips that peers have stated", "replica/cutproof.go", "min(len(proof.Stated), maxStated/len(op.Cuts))", "0"},
 
 	// The attic.
 	{"bodies not in the attic", "replica/attic.go", "	e.add(kv.Bodies, posKey(n.Pos), r.body(n))\n", ""},

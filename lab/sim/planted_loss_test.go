@@ -5,8 +5,6 @@ var plantedInLosses = []bug{
 	{"edit dropped although the paper key opens it", "replica/awaitkeys.go", " || r.paperKeys()[id]", ""},
 	{"locked device silent on the paper key's edits", "replica/awaitkeys.go", "lacksOneOf(r.paperKeys()) || ", ""},
 	{"holes given up ahead of their snapshot's key", "replica/holes.go", "if r.awaitsKeyOfBase() {", "if false {"},
-	{"erasing forgets when held edits came", "replica/erase.go", "r.arrivalsUnder(k, superseded)", "nil"},
-	{"erased edits kept whenever they came", "replica/arrivals.go", " && v.inTime(a.Pos, a.Stored)", ""},
 	{"hand-over waits for a transfer", "replica/upkeep.go", "	r.handOver(r.asSelf())\n", "	if !fetching {\n		r.handOver(r.asSelf())\n	}\n"},
 	{"skipped attachment acknowledged", "replica/synced.go", "if r.mayHaveSkipped(p, n) {", "if false {"},
 	{"skipped attachment of an erased edit acknowledged", "replica/synced.go", "if r.mayHaveSkippedErased(p) {", "if false {"},

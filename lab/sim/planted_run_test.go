@@ -82,14 +82,19 @@ func tables() []table {
 		{"test", "../..", "-run", "Release|Old|Upgrade"},
 		{"sim", "--seeds", "1000", "--upgrades"},
 	}
-	sweeps := []attempt{{"sim", "--seeds", "400", "--tangles"}, {"sim", "--seeds", "400", "--thieves"}, {"sim", "--seeds", "600"}}
+	sweeps := []attempt{
+		{"sim", "--seeds", "400", "--tangles", "--midway"},
+		{"sim", "--seeds", "400", "--thieves", "--midway"},
+		{"sim", "--seeds", "400", "--tangles"},
+		{"sim", "--seeds", "600"},
+	}
 	atRandom := slices.Clone(oldRulesOfRemoval)
 	for i := range atRandom {
 		atRandom[i].name += ", at random"
 	}
 	all := []table{
 		{slices.Concat(planted, plantedInHistory, plantedInLosses, plantedInTheft, oldRulesOfRemoval), simulator, sweeps},
-		{atRandom, []attempt{{"sim", "--seeds", "2000", "--thieves"}}, nil},
+		{atRandom, []attempt{{"sim", "--seeds", "1000", "--thieves"}, {"sim", "--seeds", "1000", "--thieves", "--midway"}}, nil},
 		{plantedInRecords, append([]attempt{{"test", "../../internal/records"}}, simulator...), sweeps},
 		{plantedInUpgrade, upgrades, moreUpgrades},
 		{plantedInReplica, []attempt{{"test", "../../internal/replica"}}, nil},

@@ -2,17 +2,18 @@ package sim
 
 // oldRulesOfRemoval puts back rules by which earlier releases let a removed device's edit apply. Random thieves must find each.
 var oldRulesOfRemoval = []bug{
-	{"any removal's bound lets an edit apply", "replica/keeps.go", "tips = r.graph.Meet(m.ID, tips, b.Tips)", "tips = slices.Concat(tips, b.Tips)"},
+	{"any removal's bound lets an edit apply", "replica/keeps.go", "tips = r.graph.Meet(m.ID, tips, r.allowedBy(b))", "tips = slices.Concat(tips, r.allowedBy(b))"},
 	{"a keep answers every removal", "membership/bounds.go", "case b.Removal != nil && answers(b.Removal):", "case b.Removal != nil:"},
 	{"any keep applies to a suspended device", "membership/bounds.go", "m.Voucher == nil && r.outright(k) &&", "m.Voucher == nil &&"},
 	{"having erased is a reason to use a checkpoint", "replica/carryover.go", "return k.Erased && !k.Judged", "return k.Erased"},
-	{"removing a peer hastens erasing", "replica/erase.go", " && !r.waitsForUnpairedPeer(k)", ""},
+	{"erased past an unconfirmed removal", "agreement/plan.go", " && len(unconfirmed) == 0 {", " {"},
+	{"keep by the clock", "replica/vouch.go", "if content && v.shown(n.Ref) {",
+		"if a := v.bound.Removal; content && (v.shown(n.Ref) || a != nil && n.Pos <= v.acts[a.Hash].pos && n.Stored <= a.Time) {"},
 }
 
 // plantedInTheft breaks the rules of removal in ways that those scripts have not been seen to reach.
 var plantedInTheft = []bug{
 	{"a removal that does not count does not bind", "membership/bounds.go", "|| !cutBy.allow(a) }", "|| !r.Counts(a) }"},
-	{"postdated removal left open", "replica/repeats.go", "b.Removal.Time <= r.wall }", "true }"},
 	{"owner's removal is not set aside", "replica/dismissal.go", "		r.turnAway(rev, roster, known.ID)\n", ""},
 	{"renewal of a removed device approved", "replica/members.go", "case r.roster.RenewsRemoved(m):", "case false:"},
 	{"approval pairs other devices too", "replica/members.go", "if others != nil {", "if false {"},
