@@ -18,6 +18,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/daemon"
+	"keystead.example/keystead/internal/store"
 	"keystead.example/keystead/internal/transport"
 	"keystead.example/keystead/internal/webpush"
 )
@@ -234,6 +235,9 @@ func (a *app) config() (daemon.Config, error) {
 func (a *app) goOnline(role daemon.Role) error {
 	a.role = role
 	if err := a.attach(); err != nil {
+		return err
+	}
+	if err := store.CheckOwner(a.folder); err != nil {
 		return err
 	}
 	if !a.client.Hosting() && len(a.givenSettings()) > 0 {
