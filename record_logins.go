@@ -19,3 +19,9 @@ func (v *Vault) Logins(address string) ([]Record, error) {
 	}
 	return query(v, func(s *records.State) ([]Record, error) { return mapped(s.Logins(page), v.wholeRecord), nil })
 }
+
+// NearPaths returns up to three paths for which this one may be a slip of case or of the fingers, the likeliest first.
+// Show them when a save has made a record: the one that was meant goes on giving the old password.
+func (v *Vault) NearPaths(path string) ([]string, error) {
+	return query(v, func(s *records.State) ([]string, error) { return append([]string{}, s.NearPaths(path)...), nil })
+}

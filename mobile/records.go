@@ -20,6 +20,9 @@ func (v *Vault) Search(words string) (string, error) { return asJSON(v.vault.Sea
 // Logins returns a JSON array of the records that may be filled in at an address, each as Get gives it.
 func (v *Vault) Logins(address string) (string, error) { return recordsJSON(v.vault.Logins(address)) }
 
+// NearPaths returns a JSON array of the paths for which this one may be a slip.
+func (v *Vault) NearPaths(path string) (string, error) { return asJSON(v.vault.NearPaths(path)) }
+
 // History returns a JSON array of a record's values, newest first.
 func (v *Vault) History(path string) (string, error) { return valuesJSON(v.vault.History(path)) }
 

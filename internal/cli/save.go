@@ -3,14 +3,11 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
-	"unicode"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/daemon"
-	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/totp"
 )
 
@@ -35,25 +32,10 @@ func (a *app) saveTyped(change keystead.Change) error {
 	if err := save(a, daemon.Put, []keystead.Change{change}, what, fmt.Sprintf("created %q", change.Path)); err != nil {
 		return err
 	}
-	paths, _ := call(a, daemon.Paths, false) // The record is saved even if this fails.
-	if near := twins(change.Path, paths); len(near) > 0 {
+	if near, _ := call(a, daemon.NearPaths, change.Path); len(near) > 0 { // The record is saved even if this fails.
 		a.warn("that is a new record, and %s is as it was; if you meant that one, save there and `keystead rm` this one", quotedOr(near))
 	}
 	return nil
-}
-
-// twins returns the paths that a new one may be a slip for. Those that differ from it only in their digits are a series.
-func twins(path string, paths []string) []string {
-	letters := func(path string) string {
-		return strings.Map(func(r rune) rune {
-			if unicode.IsDigit(r) {
-				return -1
-			}
-			return r
-		}, names.Normal(path))
-	}
-	own := letters(path)
-	return names.Near(path, slices.DeleteFunc(paths, func(other string) bool { return letters(other) == own }))
 }
 
 func quotedOr(paths []string) string {

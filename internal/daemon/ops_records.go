@@ -33,6 +33,7 @@ var (
 	List       = method("list", (*keystead.Vault).List)
 	Paths      = method("paths", (*keystead.Vault).Paths)
 	Search     = method("search", (*keystead.Vault).Search)
+	NearPaths  = method("near-paths", (*keystead.Vault).NearPaths)
 	Logins     = method("logins", (*keystead.Vault).Logins)
 	Delete     = method("delete", (*keystead.Vault).Delete)
 	Undelete   = method("undelete", (*keystead.Vault).Undelete)

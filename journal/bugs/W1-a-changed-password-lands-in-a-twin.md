@@ -10,4 +10,6 @@ State: fixed
 
 **Fix.** `set`, `generate` and `edit` say "created" or "changed". A new record names the near ones, other than those that differ only in digits. Refusing was not chosen: two records may have near names on purpose, and scripts make them.
 
+**Cost.** With 30,000 records and a daemon, a `set` that makes a record took 8 to 12 ms longer than one that changes it (means of 50, on an overloaded machine). Listing all paths in the command, which was tried first, took 32 ms longer.
+
 **Test.** `saving.txt`.
