@@ -261,6 +261,7 @@ func (a *app) trashCmd() *cobra.Command {
 		if err := save(a, daemon.EmptyTrash, versions, "empty the trash", "emptied the trash"); err != nil {
 			return err
 		}
+		a.tellOfErasing()
 		if left, err := ask(a, daemon.Trash); err == nil && len(left) > 0 {
 			a.warn("the trash still has %s, deleted or changed meanwhile", count(len(left), "record"))
 		}

@@ -1,6 +1,6 @@
 # After a forked upgrade, a device goes on showing one edit as local-only
 
-State: open
+State: fixed
 
 **Found by** the simulator (`--upgrades` 74), in the control of the planted bugs, once a change of timing had moved that seed. The shrunk script fails 21 seeds of 100, and 15 at c71e8c6. The real programs have not been tried.
 
@@ -12,4 +12,8 @@ In seed 6 of the shrunk script it is `mayHaveSkipped`, for another device's seal
 
 **Not built.** Believing a peer whose digest of holes equals this device's own. It would mend only the first, and widens what counts as synced, which needs a tester.
 
-**Test.** `lab/sim/known/seal-local-only-after-a-fork.txt`. The control lists seed 74 as expected to fail (`knownSeeds`), and still requires the other 199 to pass.
+**Fix.** The holes came from erasing on a timeout, and [that is gone](../erasing-by-agreement.md). The script failed 34 seeds of 200 at 22f47cc, and now none.
+
+**What is left.** With the old erasing switched on it still fails 34 of 200. So a vault that an earlier release has brought to this state shows the false count still. The code for holes is frozen.
+
+**Test.** The scenario `seal-local-only-after-a-fork`.

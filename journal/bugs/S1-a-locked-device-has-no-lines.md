@@ -25,4 +25,6 @@ That is so if it wrote both, or if one of its acts or whole revisions before the
 **Tests.** `TestAValueThatItsAuthorReplacedLongAgoStaysReplaced` and `TestAValueThatAnotherReplacedLongAgoStaysReplaced` failed before. `TestAValueThatWasNeverSeenStaysInConflictWithManyChanges` guards the other side.
 `TestAValueThatOnlyErasedEditsHadSeenStaysReplaced` was expected to fail until then.
 
+**Since then** a device [erases nothing while the tablet is in its drawer](../erasing-by-agreement.md), so the case arises only in a store that an earlier release has erased. These tests switch the old timeout on.
+
 **Cost.** One pass over an author's whole revisions and the acts, for each value that a copy might end. Not measured. Nothing has a new form.

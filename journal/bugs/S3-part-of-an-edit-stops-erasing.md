@@ -12,7 +12,7 @@ State: fixed
 
 **Not taken.** Ending the wait after a week, as [other waits for an absent peer](S3-erasing-waits-for-an-absent-peer.md) end: the part would then show. A private snapshot without the parts: a locked device cannot make one.
 
-**What is left.** The wait remains for a checkpoint that has the part: one by 49c67af, or by a device that had holes then.
+**What is left.** The wait remains for a checkpoint that has the part: one by 49c67af, or by a device that had holes then. All erasing [now waits for an absent device](../erasing-by-agreement.md), so that is no longer a fault (`TestACheckpointThatHasPartOfAnAbsentDevicesEditWaitsForThatDevice`).
 
 **Test.** `TestAPurgeIsErasedBesidePartOfAnAbsentDevicesEdit`, which failed before.
 
