@@ -79,3 +79,50 @@ func TestLinksDoNotCrowdRemovalsOutOfALetter(t *testing.T) {
 		t.Errorf("one letter has left %d peers", len(sleeper.Peers()))
 	}
 }
+
+func TestARenewalHoldsNoneOfItsFoldersEdits(t *testing.T) {
+	t.Parallel()
+	_, d := newVault(t, 3)
+	laptop, nas, tablet := d[0], d[1], d[2]
+	laptop.put("synced")
+	meet(d...)
+	laptop.put("on the nas")
+	laptop.tell(nas)
+	laptop.putMany("local-only", format.MaxCutLinks+1)
+	laptop.renew()
+	laptop.put("between")
+	laptop.renew()
+	laptop.tellRemovals(tablet)
+	tablet.expect("synced")
+	meet(d...)
+	for _, each := range d {
+		each.expect("synced", "on the nas", "local-only", "between")
+		each.expectHeld()
+	}
+}
+
+// An earlier release has erased the phone's edit after a week, and would have kept it for having come in time.
+func TestAnEditThatWasErasedOnATimeoutIsHeldPastAnExactCut(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 3)
+	phone, nas, tablet := d[0], d[1], d[2]
+	phone.put("bank")
+	phone.purgeAndWaitWith(nas)
+	v.timeout = false
+	nas = nas.reopened()
+	nas.expect("bank")
+	tablet.removes(phone.ID())
+	for range 4 {
+		meet(tablet, nas)
+		for _, each := range []*device{tablet, nas} {
+			each.Upkeep(false)
+			each.WriteCheckpoint()
+			each.commit()
+		}
+	}
+	for _, each := range []*device{tablet, nas} {
+		if each.expectNo("bank"); len(each.heldAt("bank")) == 0 || each.hasKept() {
+			t.Errorf("%s does not hold the edit", each.keys.Identity.Name)
+		}
+	}
+}

@@ -244,7 +244,7 @@ func (v *vault) checkEffect(l ledger, s store, e *edit) {
 				v.blame(NoLoss, s.member, v.end, "holds back %s, though its author's remover had seen it", v.describe(e.rev.Ref))
 			}
 		case !v.mayApply(e):
-			v.blame(Authentic, s.member, v.end, "applied %s, which no paired device had before that device was removed", v.describe(e.rev.Ref))
+			v.blame(Authentic, s.member, v.end, "applied %s, which that device's remover did not have", v.describe(e.rev.Ref))
 		case v.replaced(l, s, e, w.Field, true) && !v.reborn(l, e.Record):
 			v.blame(NoLoss, s.member, v.end, "offers the value that %s wrote to record %v, though a later edit replaced it", v.describe(e.rev.Ref), e.Record)
 		}
@@ -261,23 +261,14 @@ func (v *vault) seenByAllRemovers(e *edit) bool {
 	return v.insideCut(e.rev) && !slices.ContainsFunc(v.removals, missed) && !slices.ContainsFunc(v.members, sponsorOut)
 }
 
-// mayApply reports whether an edit may take effect: its author is paired, its remover had seen it,
-// or another device had stored it before it knew of the removal and, by its clock, before the removal's time.
+// mayApply reports whether an edit may take effect: its author is paired, or its remover had it. If the remover's
+// disk was put back it may have forgotten the edit, which a checkpoint that it had agreed to then keeps.
 func (v *vault) mayApply(e *edit) bool {
 	if e.by.out == never || e.rev == nil || v.blindBy(v.end) || v.insideCut(e.rev) {
 		return true
 	}
-	latest := e.by.out
-	for _, r := range v.removals {
-		if r.target == e.by || r.at == e.by.out {
-			_, ahead := r.by.skew(r.at)
-			latest = max(latest, r.at+ahead)
-		}
-	}
-	return slices.ContainsFunc(v.members, func(m *member) bool {
-		got := v.got(m, e.rev)
-		behind, _ := m.skew(got)
-		return m != e.by && got != never && got-behind <= latest+lag+v.Tolerance && !v.knowsRemoved(m, e.by, got-1)
+	return slices.ContainsFunc(v.removals, func(r *removal) bool {
+		return (r.target == e.by || r.at == e.by.out) && r.by.swapped(always, r.at) && v.got(r.by, e.rev) <= r.at
 	})
 }
 

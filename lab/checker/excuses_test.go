@@ -126,13 +126,17 @@ func TestExcusesOfAuthentic(t *testing.T) {
 			s.b.hear(s.a)
 			s.b.flag(diverged, s.a)
 		}},
-		{"a skew that does not explain it", "applied", func(s *story, bad bool) {
-			s.b.log(&record.Fault{Kind: record.SkewClock, By: pick(bad, -time.Hour, time.Hour)})
-			pastTheCut(s, s.c.put)
-		}},
-		{"a skew too small to explain it", "applied", func(s *story, bad bool) {
-			s.a.log(&record.Fault{Kind: record.SkewClock, By: pick(bad, 6*sec, 2*sec)})
-			pastTheCut(s, s.c.put)
+		{"stored before the removal, but not by the remover", "applied", func(s *story, bad bool) {
+			s.c.put()
+			if s.b.hear(s.c); !bad {
+				s.a.hear(s.c)
+			}
+			s.wait(5 * sec)
+			s.a.remove(s.c)
+			s.a.hear(s.b)
+			s.a.flag(diverged, s.b)
+			s.b.hear(s.a)
+			s.b.flag(diverged, s.a)
 		}},
 		{"a removed device's deletion", "no paired device had deleted", func(s *story, bad bool) { deletion(s, bad) }},
 	})
@@ -497,36 +501,30 @@ func TestExcusesOfNoLoss(t *testing.T) {
 	})
 }
 
-// overHeld has a remove c without its last edit, which b has. Then a overwrites it, and the stores keep both values.
-func overHeld(s *story, before func()) {
-	old := s.c.put()
-	s.b.hear(s.c)
-	before()
-	s.a.put()
-	s.b.hear(s.a)
-	s.b.flag(diverged, s.a)
-	s.doctor(func(f *record.Final) {
-		f.Values = append(f.Values, record.Value{Record: item, Write: old.edit.Writes[0], State: record.Conflicting})
-	})
-}
-
 func TestAHeldEditIsNotSeen(t *testing.T) {
 	const says = "a later edit replaced it"
 	fetch := func(s *story) { s.a.hear(s.b); s.a.flag(diverged, s.b) }
 	run(t, NoLoss, []twist{
 		{"unless it is inside the cut", says, func(s *story, bad bool) {
-			overHeld(s, func() {
-				if s.wait(sec); bad {
-					fetch(s)
-				}
-				s.a.remove(s.c)
-				fetch(s)
-			})
-		}},
-		{"even of a removal that was only announced", says, func(s *story, bad bool) {
 			old := s.c.put()
 			if s.b.hear(s.c); bad {
-				s.a.hear(s.c)
+				fetch(s)
+			}
+			s.a.remove(s.c)
+			fetch(s)
+			s.a.put()
+			s.b.hear(s.a)
+			s.b.flag(diverged, s.a)
+			s.doctor(func(f *record.Final) {
+				f.Values = append(f.Values, record.Value{Record: item, Write: old.edit.Writes[0], State: pick(bad, record.Held, record.Conflicting)})
+			})
+		}},
+		{"nor one whose cut's tip has yet to come", says, func(s *story, bad bool) {
+			old := s.c.put()
+			s.b.hear(s.c)
+			s.c.author("keys")
+			if s.a.hear(s.c); bad {
+				s.b.hear(s.c)
 			}
 			s.a.remove(s.c)
 			s.b.flag(membership, s.a, s.c)
@@ -537,18 +535,6 @@ func TestAHeldEditIsNotSeen(t *testing.T) {
 			s.b.flag(diverged, s.a)
 			s.doctor(func(f *record.Final) {
 				f.Values = append(f.Values, record.Value{Record: item, Write: old.edit.Writes[0], State: record.Conflicting})
-			})
-		}},
-		{"or its keep has come", says, func(s *story, bad bool) {
-			overHeld(s, func() {
-				s.wait(sec)
-				s.a.remove(s.c)
-				if fetch(s); bad {
-					s.b.hear(s.a)
-					s.b.flag(diverged, s.a)
-					s.b.author("keep")
-					s.a.hear(s.b)
-				}
 			})
 		}},
 	})

@@ -72,7 +72,7 @@ func (v *vault) lackedKey(later, edit *revision) bool {
 }
 
 // mayHaveHeld reports whether e may have been held on later's device: that may have known of a removal
-// which put e's author out, and had neither a cut nor a keep that is sure to cover e.
+// which put e's author out, and had no cut that is sure to cover e.
 func (v *vault) mayHaveHeld(later *revision, e *edit) bool {
 	if later.author == nil || later.author == e.by || !v.expelled(e.by, later.made+v.Tolerance) {
 		return false
@@ -81,28 +81,15 @@ func (v *vault) mayHaveHeld(later *revision, e *edit) bool {
 		if r.rev == nil || r.key != e.by.key && r.at != e.by.out || !v.mayFollow(later, r.rev, r.key) {
 			return false
 		}
-		cut := slices.ContainsFunc(v.removals, func(c *removal) bool {
+		return !slices.ContainsFunc(v.removals, func(c *removal) bool {
 			return c.key == e.by.key && v.follows(c.rev, e.rev) && (v.follows(later, c.rev) || c == r && v.reachesCut(later, c))
 		})
-		return !cut && !slices.ContainsFunc(v.members, func(p *member) bool { return v.surelyKept(p, r, e, later) })
 	})
 }
 
 // reachesCut reports whether later's author had all of the removed device's revisions that r's signer had.
 func (v *vault) reachesCut(later *revision, r *removal) bool {
 	return !slices.ContainsFunc(r.rev.seen, func(tip record.Ref) bool { return tip.Author == r.key && !v.covers(later.seen, tip) })
-}
-
-// surelyKept reports whether p had e before the removal r, and later follows something that p wrote once it had r too.
-func (v *vault) surelyKept(p *member, r *removal, e *edit, later *revision) bool {
-	if p == e.by || v.expelled(p, later.made) || p.swapped(always, later.made) ||
-		v.got(p, e.rev)+p.drift(r.at)+r.by.drift(r.at)+clockSlack+v.Tolerance >= r.at {
-		return false
-	}
-	return p == later.author || slices.ContainsFunc(later.seen, func(tip record.Ref) bool {
-		last := v.revisions[tip.Hash]
-		return last != nil && last.author == p && v.follows(last, r.rev)
-	})
 }
 
 // hadKeys reports whether later's author had every key that edit may be under.

@@ -38,6 +38,21 @@ func (h *history) atRisk(edit *call) bool {
 	})
 }
 
+// rightlyHeld reports whether a device ends by listing an edit as held, whose author was removed by one that had never shown it.
+func (h *history) rightlyHeld(edit *call, device string) bool {
+	f, removed := h.struck(edit.Vault, edit.Device, removeDevice)
+	shown := func(c *call) bool {
+		return c.Op == opRead && c.Device == f.Detail && c.End < f.Start && c.Key == edit.Key && c.Value == edit.Value && c.Start > edit.End
+	}
+	key := edit.Key + map[op]string{opSave: edit.Value, opDelete: "deleted"}[edit.Op]
+	lists := func(c *call) bool {
+		_, listed := c.State[key]
+		return c.Op == opHeld && c.Device == device && listed
+	}
+	calls := h.find(func(c *call) bool { return c.Vault == edit.Vault })
+	return removed && !slices.ContainsFunc(calls, shown) && slices.ContainsFunc(calls, lists)
+}
+
 func checkSaved(h *history, v *verdict) {
 	for vault := range h.Vaults {
 		finals := h.finals(vault)
@@ -45,7 +60,7 @@ func checkSaved(h *history, v *verdict) {
 			if c.Op != opSave && c.Op != opAttach && c.Op != opDelete {
 				continue
 			}
-			i := slices.IndexFunc(finals, func(f *call) bool { return f.State[c.Key] != c.Value })
+			i := slices.IndexFunc(finals, func(f *call) bool { return f.State[c.Key] != c.Value && !h.rightlyHeld(c, f.Device) })
 			if i < 0 {
 				v.Checked++
 			} else if !h.atRisk(c) {

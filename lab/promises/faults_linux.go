@@ -141,7 +141,7 @@ func (d *device) fill(length time.Duration) {
 
 func (d *device) remove(other *device) {
 	d.w.inflict(fault{Harm: removeDevice, Vault: d.vault, Target: other.name, Detail: d.name}, func() {
-		d.must(call{}, "devices", "remove", other.name, "--yes")
+		d.must(call{}, "devices", "remove", other.name, "--yes", "--no-sync") // The script says who hears of it, and when.
 	})
 }
 

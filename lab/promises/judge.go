@@ -65,7 +65,7 @@ var checks = []struct {
 	name, promise string
 	check         func(*history, *verdict)
 }{
-	{"saved", "every acknowledged save or delete is on every device at the end", checkSaved},
+	{"saved", "every acknowledged save or delete is on every device at the end, or held if its device's remover had missed it", checkSaved},
 	{"synced", "a peer's disk holds every edit that is not counted local-only", checkSynced},
 	{"genuine", "no read returns a value that was not written to that key", checkGenuine},
 	{promiseForward, "no value or head goes back to one that was replaced", checkForward},

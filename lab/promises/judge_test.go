@@ -182,6 +182,12 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			c["save"].Device, c["probe"].Device = "stolen", "stolen"
 			delete(c["b ends"].State, "once")
 		}},
+		{"saved", "a save that the remover had shown is held", func(s *story, c calls) {
+			c["save"].Device, c["probe"].Device = "stolen", "stolen"
+			c["read new"].Key, c["read new"].Value = "once", "x"
+			delete(c["b ends"].State, "once")
+			s.add("b holds", "b", call{Op: opHeld, State: map[string]string{"once" + "x": ""}})
+		}},
 		{"synced", "no peer has the record", func(_ *story, c calls) { clear(c["copy"].State) }},
 		{"synced", "no peer has the file", func(_ *story, c calls) { c["copied file"].Exit = 1 }},
 		{"synced", "a crashed folder is unreadable", func(_ *story, c calls) { c["copy"].Exit = 1 }},
