@@ -22,7 +22,6 @@ The worst are first. The test of 4 is in `sync_known_test.go`, with the real lib
 | 13 | [The paper key still opens what I purged with `--now`](L5-final-purge-comes-back.md): after recovery from an older backup, after pairing again before any peer had the purge, or if the mark of 49c67af's `--now` is lost. The bytes can also reach the attic [in a peer's snapshot](L5-purge-now-ends-the-wrong-purges.md) or [an unreadable seal](L5-a-later-seal-takes-final-bytes-to-the-attic.md) | Change a password that must be dead | `TestAFinalPurgeStaysFinalAfterRecoveryFromAnOlderBackup` |
 | 14 | [A purged record is back after pairing again](S3-pairing-again-drops-a-purge-of-the-last-release.md), if 49c67af began that pairing and left it unfinished for 30 days. Where a delete is held for it, [accepting that leaves the value in the trash](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md) | Purge it again | `TestAcceptingAPurgeWhosePairingTheSecondReleaseBeganLeavesNoValue`, for the trash |
 | 16 | [One record shows older values after an import was cut off](W-a-peer-shows-part-of-a-large-edit.md), with an alarm, if its changes passed 384 KiB | Sync the importing device before you remove or restore it | `TestTheFirstBodiesOfALargeRecordShowNoOldPassword` |
-| 17 | [A purge is not erased](S3-part-of-an-edit-stops-erasing.md) while a device with holes has put part of an absent device's large edit in its checkpoint. Reads warn | Sync or remove the absent device | `TestAPurgeIsErasedUnderACheckpointThatHasPartOfAnAbsentDevicesEdit`. The test signs that checkpoint; it makes no holes |
 | 18 | [A vault of version 1 cannot be upgraded](L1-large-upgrade-is-refused.md), with an error, if its edits pass about 3.5 GiB. A peer without room for a large seal waits for it | Export and import instead; make room on the peer | `TestAPackOfMoreChunksThanOneSealNamesIsSealed`, with as many chunks and far fewer bytes. None for the peer |
 | 19 | [A false `restored` alarm](W4-reading-a-copy-marks-the-live-folder.md) on a folder that was once restored and is then moved, at the second start after a store was put back, or after 49c67af has opened a copy | Sync with a peer | `TestAFolderThatWasOnceRestoredIsNotAlarmedAgainWhenItIsMoved`, `TestAStoreThatIsPutBackInItsPlaceRaisesOneAlarm`. None for 49c67af |
 | 20 | [`sync` exits 0 and I still have the old password](W2-sync-exits-0-beside-a-failed-mailbox.md), if the other device could reach none of the mailboxes that answer me, or is on a publisher's earlier edition whose mailboxes all fail | List only servers that every device can reach | `TestSyncFailsIfAPeerReachedOnlyAMailboxThatDoesNotAnswer` |

@@ -40,9 +40,7 @@ type table struct {
 
 // knownSeeds are the runs of a control that show an open bug, with its file in the journal and how the failure ends.
 // Any other failure of that seed counts. Each has a script in known/, which fails once the bug is gone.
-var knownSeeds = map[string]struct{ bug, failure string }{
-	"sim --seed 74 --upgrades": {"H3-a-seal-stays-local-only-after-a-fork", "converge: after 30s: B still shows 1 edits as local-only"},
-}
+var knownSeeds = map[string]struct{ bug, failure string }{}
 
 // manySeeds is how many a scenario gets once it has missed its bug with those of a race.
 const manySeeds = 300
