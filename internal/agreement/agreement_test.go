@@ -54,6 +54,18 @@ func tell(text string) *story {
 			s.add(signer, format.Admit, format.Op{Device: s.device(target), Consent: new(format.Consent)})
 		case "removes":
 			s.add(signer, format.Remove, format.Op{Cuts: []format.Cut{{Device: s.device(target).ID(), Acts: s.signedBy(target)}}})
+		case "lists": // the members, as "a+b", in a roll that has seen all
+			op := format.Op{Target: new(s.device("a").ID()), Roll: new(format.Roll)}
+			for name := range strings.SplitSeq(target, "+") {
+				op.Roll.Members = append(op.Roll.Members, s.device(name).ID())
+			}
+			for _, a := range s.acts {
+				op.Roll.Seen = append(op.Roll.Seen, a.Hash)
+				if a.Kind == format.Admit && !slices.Contains(op.Roll.Members, a.Op.Device.ID()) {
+					op.Cuts = append(op.Cuts, format.Cut{Device: a.Op.Device.ID()})
+				}
+			}
+			s.add(signer, format.Approve, op)
 		case "removes-blindly": // having seen none of the target's acts
 			s.add(signer, format.Remove, format.Op{Cuts: []format.Cut{{Device: s.device(target).ID()}}})
 		}
@@ -95,6 +107,9 @@ func TestWhichRemovalsAreUnconfirmed(t *testing.T) {
 		{"the paper key's", three + "paper removes c", "a", ""},
 		{"one that this device has repeated", three + "b removes c, a removes c", "a", ""},
 		{"one that the paper key has repeated", three + "b removes c, paper removes c", "a", ""},
+		{"one whose target a roll leaves out", three + "b removes c, paper lists a+b", "a", ""},
+		{"one whose target a roll brings back", three + "b removes c, paper lists a+c", "a", ""},
+		{"one that a roll has not seen", three + "paper lists a+b+c, b removes c", "a", "b>c"},
 		{"two of one device", three + "a pairs d, b removes d, c removes d", "a", "b>d, c>d"},
 		{"one that suspends", three + "c pairs d, b removes-blindly c", "a", "b>c+d"},
 		{"one that only suspends", three + "c pairs d, a removes c, b removes-blindly c", "a", "b>d"},
