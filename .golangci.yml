@@ -57,6 +57,7 @@ linters:
             - keystead.example/keystead/internal/records
             - keystead.example/keystead/internal/serverlist
             - keystead.example/keystead/internal/signature
+            - keystead.example/keystead/internal/site
             - keystead.example/keystead/internal/wire
           deny:
             - pkg: keystead.example/keystead
