@@ -13,6 +13,8 @@ type Folder struct {
 	Saw func(Origin) bool
 	// Doubts, if not nil, reports whether they may have been, where Saw cannot tell.
 	Doubts func(Origin) bool
+
+	met map[family]bool // remembers for withoutUnsafePast
 }
 
 // replacedBy lists the changes of s whose live writes one of the folder's has replaced there.
