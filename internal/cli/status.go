@@ -81,7 +81,7 @@ func (a *app) printStatus(s keystead.Status) {
 	a.printChores(s)
 	a.printErasing(s)
 	if days := a.erasedDays(); days > 0 {
-		a.line("erased:     old and purged values stay here for %s more, sealed to the paper key (`keystead undo --paper`, `keystead purge --now`)", count(days, "day"))
+		a.line("erased:     old and purged values stay here for %s more (days switched off count once every device has synced), sealed to the paper key (`keystead undo --paper`, `keystead purge --now`)", count(days, "day"))
 	}
 	a.line("")
 	a.printDevices(s)

@@ -35,7 +35,7 @@ func repeatPurges(t *rapid.T) string {
 	w := newWorld(t)
 	theirs := hold(pick(t, w.cuts), format.DeviceID{}, 0)
 	base := checkpoint(t, theirs)
-	bare := load(t, nil, base).Bare()
+	bare := load(t, nil, base).BareWithPast()
 	folder := Folder{State: load(t, bare), Saw: base.Saw}
 	vault := newDevice(t, 7)
 	vault.receive(hold(pick(t, w.cuts), format.DeviceID{}, 0)...)
@@ -45,6 +45,13 @@ func repeatPurges(t *rapid.T) string {
 		vault.handOver(Copying{Folder: &folder, Had: had}, b)
 	}
 	before, truth := liveWrites(vault.State), liveWrites(whole)
+	for write := range before {
+		if _, should := truth[write]; !should && (cell{key: write.key}).content() && folder.changes[write.id] != nil {
+			if w, ok := folder.changes[write.id].find(write.key); ok && w.dead() && vault.changes[write.id].hearsay {
+				return fmt.Sprintf("an old value of %q has become current", write.key)
+			}
+		}
+	}
 	purges := must(vault.RepeatPurges(vault.now, vault.random, folder))
 	if len(purges) > 0 && len(load(t, theirs).Purges()) == 0 {
 		return "a purge is repeated where none was made"

@@ -168,7 +168,7 @@ func TestHandingOverIsLikeSyncing(t *testing.T) {
 		brought := b.batches
 		if rapid.Bool().Draw(t, "from a snapshot") {
 			b.compact()
-			brought = b.Bare()
+			brought = b.BareWithPast()
 		}
 		hold := rapid.Bool().Draw(t, "held")
 		if a.handOver(Copying{Hold: hold}, brought...); hold {

@@ -53,3 +53,17 @@ func TestHandingOverDoesNotGuessWhichOfTwoValuesReplacedAThird(t *testing.T) {
 	}
 	equal(t, "it is current", currentValues(a.State)["the vault's"], true)
 }
+
+// An earlier release handed over the last value alone, and the owner has purged it since.
+func TestOldValuesAreNotHandedOverWithoutWhatReplacedThem(t *testing.T) {
+	a, b := pairOf(t)
+	for i := range 2 * maxAncestors {
+		b.set("mail", "password", fmt.Sprint("old ", i))
+	}
+	a.handOver(Copying{}, b.Bare()...)
+	a.purge("mail")
+	a.compact()
+	bare := b.BareWithPast()
+	a.handOver(Copying{Folder: &Folder{State: load(t, bare), Saw: everything}}, bare...)
+	equal(t, "keeps a purged value", a.keeps("old "), false)
+}

@@ -160,7 +160,7 @@ func TestCheckpointsDoNotChangeWhatLiftedCopiesAmountTo(t *testing.T) {
 		brought := b.batches[1:]
 		if random.IntN(2) == 0 {
 			b.compact()
-			brought = b.Bare()
+			brought = [][]Batch{b.Bare(), b.BareWithPast()}[seed%2]
 		}
 		heir.handOver(Copying{Hold: random.IntN(4) == 0}, brought...)
 		a.receive(heir.batches...)

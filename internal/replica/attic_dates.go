@@ -9,44 +9,28 @@ import (
 )
 
 // A store's age misses the time for which a device is off, so by that alone one that is seldom used would keep its attic
-// for months. The 30 days therefore also end by the calendar, if two clocks say so: this device's, which may jump, and a
-// peer's, which may be a thief's.
+// for months. The 30 days therefore also end by the calendar, if every device's clock says so: this one's may jump, and a
+// peer's may be a thief's.
 
-const (
-	// witnessWindow is how far a peer's latest word may be from this device's clock. It can lie in a mailbox for a week.
-	witnessWindow = 7 * day
-	// objectionSkew is how far behind a peer's clock must have been measured, to put this device's in doubt.
-	objectionSkew = day
-)
+// witnessWindow is how near to this device's clock some peer's latest word must be. It can lie in a mailbox for a week.
+const witnessWindow = 7 * day
 
 // atticDatesKey holds the Date of each atticEntry, by its name.
 var atticDatesKey = []byte("attic dates")
 
-// clockReading is what a peer has last said the time is, and how far ahead its clock was measured to be.
-type clockReading struct {
-	said int64
-	skew time.Duration
-}
-
-// timeBounds returns the time that has surely come, and the latest that it may be. Both are 0 unless peers bear this device's clock out.
-func timeBounds(wall int64, peers []clockReading) (surely, atMost int64) {
-	for _, p := range peers {
-		if p.skew < -objectionSkew {
-			return 0, 0
-		}
-		if time.UnixMilli(p.said).Sub(time.UnixMilli(wall)).Abs() <= witnessWindow {
-			surely, atMost = max(surely, min(p.said, wall)), max(atMost, p.said, wall)
-		}
+// timeBounds returns the time that has surely come, and the latest that it may be. Both are 0 unless a peer bears this device's clock out.
+func (r *Replica) timeBounds() (surely, atMost int64) {
+	witnessed := false
+	surely, atMost = r.wall, r.wall
+	for _, p := range r.peers {
+		said := p.Stated.Time
+		surely, atMost = min(surely, said), max(atMost, said)
+		witnessed = witnessed || time.UnixMilli(said).Sub(time.UnixMilli(r.wall)).Abs() <= witnessWindow
+	}
+	if !witnessed {
+		return 0, 0
 	}
 	return surely, atMost
-}
-
-func (r *Replica) timeBounds() (surely, atMost int64) {
-	var peers []clockReading
-	for _, p := range r.peers {
-		peers = append(peers, clockReading{p.Stated.Time, p.knownSkew()})
-	}
-	return timeBounds(r.wall, peers)
 }
 
 // left returns how much longer an entry is kept, given the store's age and the time that has surely come.
@@ -69,8 +53,8 @@ func (r *Replica) atticIsDue() bool {
 	if len(r.attic) == 0 {
 		return false
 	}
-	surely, _ := r.timeBounds()
-	return surely != 0 && slices.ContainsFunc(r.attic, func(e atticEntry) bool { return e.undated() || e.expired(r.state.Age, surely) })
+	surely, now := r.timeBounds()
+	return now != 0 && slices.ContainsFunc(r.attic, func(e atticEntry) bool { return e.undated() || e.expired(r.state.Age, surely) })
 }
 
 // dateAttic dates the entries whose time has begun, once the time is known. So a slow clock shortens nothing.

@@ -7,7 +7,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 )
 
-func TestTheAtticEndsByTheCalendarOnlyIfTwoClocksSaySo(t *testing.T) {
+func TestTheAtticEndsByTheCalendarOnlyIfEveryClockSaysSo(t *testing.T) {
 	t.Parallel()
 	const day = 24 * time.Hour
 	type clocks struct{ own, peer, third time.Duration } // from the start; a device at 0 is not heard
@@ -16,16 +16,16 @@ func TestTheAtticEndsByTheCalendarOnlyIfTwoClocksSaySo(t *testing.T) {
 		later   []clocks
 		kept    bool
 	}{
-		"used every ten days":      {later: []clocks{{10 * day, 10 * day, 0}, {20 * day, 20 * day, 0}, {31 * day, 31 * day, 0}}},
-		"used once":                {later: []clocks{{400 * day, 400 * day, 0}}},
-		"a day early":              {later: []clocks{{29 * day, 29 * day, 29 * day}}, kept: true},
-		"its clock jumps":          {later: []clocks{{90 * day, day, 0}}, kept: true},
-		"its clock jumps, alone":   {later: []clocks{{90 * day, 0, 0}}, kept: true},
-		"a thief's clock is ahead": {later: []clocks{{day, 90 * day, 0}}, kept: true},
-		"both, by other amounts":   {later: []clocks{{400 * day, 90 * day, 0}}, kept: true},
-		"both, and a third denies": {later: []clocks{{90 * day, 90 * day, day}}, kept: true},
+		"used every ten days":       {later: []clocks{{10 * day, 10 * day, 0}, {20 * day, 20 * day, 0}, {31 * day, 31 * day, 31 * day}}},
+		"used once":                 {later: []clocks{{400 * day, 400 * day, 400 * day}}},
+		"a day early":               {later: []clocks{{29 * day, 29 * day, 29 * day}}, kept: true},
+		"its clock jumps":           {later: []clocks{{90 * day, day, day}}, kept: true},
+		"its clock jumps, alone":    {later: []clocks{{90 * day, 0, 0}}, kept: true},
+		"thieves' clocks are ahead": {later: []clocks{{day, 90 * day, 90 * day}}, kept: true},
+		"both, by other amounts":    {later: []clocks{{400 * day, 90 * day, 90 * day}}, kept: true},
+		"both, and a third is away": {later: []clocks{{90 * day, 90 * day, 0}}, kept: true},
 		"it erased by a slow clock": {
-			erasing: clocks{own: -90 * day}, later: []clocks{{day, day, 0}}, kept: true,
+			erasing: clocks{own: -90 * day}, later: []clocks{{day, day, day}}, kept: true,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

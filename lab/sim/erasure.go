@@ -30,6 +30,7 @@ type atticFile struct {
 	name        string
 	data        []byte
 	age, at     time.Duration // of its disk, and of the world
+	wall        time.Time
 	edits       set
 	attachments []format.Hash
 }
@@ -52,7 +53,7 @@ func (w *world) checkAttic(d *device, out *core.Output) {
 	var saved []kv.Write
 	for _, file := range out.Attic {
 		erased := w.openAttic(d, file.Data)
-		kept := atticFile{name: file.Name, data: file.Data, age: d.disk.age, at: w.now}
+		kept := atticFile{name: file.Name, data: file.Data, age: d.disk.age, at: w.now, wall: d.wall()}
 		kept.edits, kept.attachments = w.contentsOf(erased)
 		kept.attachments = slices.DeleteFunc(kept.attachments, func(h format.Hash) bool { return !d.disk.hasChunk(h) })
 		saved, d.disk.attic = append(saved, erased...), append(slices.Clip(d.disk.attic), kept)
@@ -62,7 +63,7 @@ func (w *world) checkAttic(d *device, out *core.Output) {
 			if f.name != name {
 				return false
 			}
-			if max(d.disk.age-f.age, w.now-f.at)+ageSlack < atticLasts {
+			if max(d.disk.age-f.age, w.now-f.at)+ageSlack < atticLasts && !w.allClocksReached(d, f.wall.Add(atticLasts-ageSlack)) {
 				fail("attic", "%s deleted erased history after %v", d.name, d.disk.age-f.age)
 			}
 			w.expired = w.expired.union(f.edits)
@@ -90,6 +91,23 @@ func (w *world) checkAttic(d *device, out *core.Output) {
 		}
 		w.stats["erased entries found in the attic"]++
 	}
+}
+
+// allClocksReached reports whether a device has a peer, and its own clock and that of each peer that is no liar has shown some time.
+func (w *world) allClocksReached(d *device, then time.Time) bool {
+	peers := 0
+	for _, m := range w.rosterOf(d.disk.acts).Members {
+		if !m.Paired() || m.Paper || m.ID == d.id {
+			continue
+		}
+		reached := func(o *device) bool {
+			return o.id == m.ID && (!o.wall().Before(then) || slices.ContainsFunc(o.disk.moments, func(at moment) bool { return !at.wall.Before(then) }))
+		}
+		if peers++; w.traitors[m.ID] == 0 && !slices.ContainsFunc(w.devices, reached) {
+			return false
+		}
+	}
+	return peers > 0 && !d.wall().Before(then)
 }
 
 // isHistory reports whether a stored value is an edit, a checkpoint that the disk holds, or a piece of its snapshot.
