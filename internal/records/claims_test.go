@@ -49,3 +49,19 @@ func TestAReadDoesNotLookAtTheHeldValuesOfOtherRecords(t *testing.T) {
 	}
 	equal(t, "allocations beside 500 held records", allocations(500), allocations(1))
 }
+
+func TestAHeldRemovalDoesNotNameWhatHasBeenPurged(t *testing.T) {
+	laptop, phone := pair(t)
+	laptop.save(laptop.Attach(laptop.now, laptop.random, "site", "diagnosis", chunkStore{}.seal(laptop, []byte("123"))))
+	meet(laptop, phone)
+	seq := phone.seq
+	phone.save(phone.Detach(phone.now, phone.random, "site", "diagnosis"))
+	before := newDevice(t, 3)
+	before.receive(laptop.batches...)
+	laptop.purge("site")
+	for d, want := range map[*device]int{before: 1, laptop: 0} {
+		d.receive(phone.batches...)
+		d.hold(phone, seq)
+		equal(t, "held", len(d.Held()), want)
+	}
+}

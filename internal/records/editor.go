@@ -50,7 +50,8 @@ type editor struct {
 	s     *State
 	now   int64
 	err   error
-	ticks int // by which its later changes come after its earlier ones
+	ticks int      // by which its later changes come after its earlier ones
+	past  [][]byte // the changes that backwards is holding back
 	// Buffers that each change uses again.
 	scratch, cells, raw []byte
 	chunks              int
@@ -103,6 +104,17 @@ func (e *editor) emit(h header, writes []staged, made map[string]changeID) {
 		}
 	}
 	e.pack(h, together, made)
+}
+
+// backwards writes, newest first, the changes of a record's history that build emits. They may need several bodies, and a
+// device that gets only the first ones then lacks some values, but takes no old one for the present one.
+func (e *editor) backwards(build func()) {
+	e.past = [][]byte{}
+	build()
+	for _, raw := range slices.Backward(e.past) {
+		e.add(raw)
+	}
+	e.past = nil
 }
 
 // emitEach emits the writes to each of some records.
@@ -167,7 +179,11 @@ func (e *editor) pack(h header, writes []staged, made map[string]changeID) {
 		if _, ok := checkChange(raw); !ok {
 			panic("records: drafted a change that no device would accept")
 		}
-		e.add(raw)
+		if e.past != nil {
+			e.past = append(e.past, slices.Clone(raw))
+		} else {
+			e.add(raw)
+		}
 		if made != nil {
 			id := hashChange(&e.scratch, e.salt(), raw)
 			for _, w := range writes[:h.count] {

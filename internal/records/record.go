@@ -204,7 +204,21 @@ func (r *record) held(h heads) (out []write) {
 			}
 		}
 	}
-	return out
+	return withoutIdleRemovals(out, h)
+}
+
+// withoutIdleRemovals leaves out of some held writes each removal of a field or attachment that the record has no trace of,
+// as after a purge that crossed it. Accepting it would change nothing, and listing it would show the purged name.
+func withoutIdleRemovals(held []write, h heads) []write {
+	idle := func(w write) bool { return w.content() && w.unset() && len(h.of(w.key)) == 0 }
+	if !slices.ContainsFunc(held, idle) {
+		return held
+	}
+	valued := map[string]bool{}
+	for _, w := range held {
+		valued[w.plain().key] = valued[w.plain().key] || !w.unset()
+	}
+	return slices.DeleteFunc(held, func(w write) bool { return idle(w) && !valued[w.key] })
 }
 
 // hint returns the path that a write gives its record, if any.

@@ -234,8 +234,16 @@ func (s *State) Import(now int64, random io.Reader, entries []Entry) (d Draft, o
 	return d, outcomes, err
 }
 
-// importEntry writes each past version in turn, and then the present one.
-func (e *editor) importEntry(id uint64, in Entry, fingerprint string) error {
+func (e *editor) importEntry(id uint64, in Entry, fingerprint string) (err error) {
+	if len(in.History) == 0 {
+		return e.emitVersions(id, in, fingerprint)
+	}
+	e.backwards(func() { err = e.emitVersions(id, in, fingerprint) })
+	return err
+}
+
+// emitVersions emits each past version in turn, and then the present one.
+func (e *editor) emitVersions(id uint64, in Entry, fingerprint string) error {
 	modified := clampTime(knownTime(in.Modified, in.Created, e.now))
 	created := clampTime(knownTime(in.Created, modified))
 	var (

@@ -225,32 +225,34 @@ func (e *editor) revive(r revival, lacks func(write) bool) {
 	dead, live, step := map[string][]changeID{}, map[string][]changeID{}, 0
 	h, history := r.heads(nil), r.history()
 	var last *change
-	for _, c := range slices.Backward(history) {
-		old := c.header()
-		if last == nil || last.src.edit != c.src.edit || last.header().clock != old.clock {
-			step++
-		}
-		last = c
-		at := e.header(id, step)
-		at.flags, at.time = old.flags&changeImported, old.time
-		for _, writes := range revivable(c, h, lacks) {
-			var again []staged
-			for _, w := range writes {
-				w.flags &^= writeRedate // This edit does create the record.
-				again = append(again, staged{cell: w.cell, replaces: dead[w.key], fresh: dead[w.key] == nil})
+	e.backwards(func() {
+		for _, c := range slices.Backward(history) {
+			old := c.header()
+			if last == nil || last.src.edit != c.src.edit || last.header().clock != old.clock {
+				step++
 			}
-			made, chunks := map[string]changeID{}, e.chunks
-			e.emit(at, again, made)
-			e.chunks = chunks // Only current attachments count against the vault's limit.
-			for _, w := range writes {
-				if delete(dead, w.key); w.dead() {
-					dead[w.key] = []changeID{made[w.key]}
-				} else {
-					live[w.key] = append(live[w.key], made[w.key])
+			last = c
+			at := e.header(id, step)
+			at.flags, at.time = old.flags&changeImported, old.time
+			for _, writes := range revivable(c, h, lacks) {
+				var again []staged
+				for _, w := range writes {
+					w.flags &^= writeRedate // This edit does create the record.
+					again = append(again, staged{cell: w.cell, replaces: dead[w.key], fresh: dead[w.key] == nil})
+				}
+				made, chunks := map[string]changeID{}, e.chunks
+				e.emit(at, again, made)
+				e.chunks = chunks // Only current attachments count against the vault's limit.
+				for _, w := range writes {
+					if delete(dead, w.key); w.dead() {
+						dead[w.key] = []changeID{made[w.key]}
+					} else {
+						live[w.key] = append(live[w.key], made[w.key])
+					}
 				}
 			}
 		}
-	}
+	})
 	if last != nil && !h.has(keyState) { // A snapshot forgets the mark that dates a record once a later edit has replaced it.
 		step++
 		at := e.header(id, step)

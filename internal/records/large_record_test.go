@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"keystead.example/keystead/internal/knownbug"
 )
 
 func TestTheFirstBodiesOfALargeRecordShowNoOldPassword(t *testing.T) {
@@ -31,5 +29,27 @@ func TestTheFirstBodiesOfALargeRecordShowNoOldPassword(t *testing.T) {
 	if err := run(30 << 10); err != nil {
 		t.Fatalf("with a record that fits one body: %v", err)
 	}
-	knownbug.Shows(t, "remainders-of-fixed-bugs", run(50<<10))
+	if err := run(50 << 10); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheFirstBodiesOfALargeRecordThatComesBackShowNoOldPassword(t *testing.T) {
+	d := newDevice(t, 1)
+	for i := range 10 {
+		d.set("bank", "password", fmt.Sprint(i, strings.Repeat("-", 100<<10)))
+	}
+	d.purge("bank")
+	v, n := d.Vanished(), len(d.batches)
+	for _, b := range d.batches {
+		v.AddEdit(b)
+	}
+	draft, _, err := v.Unpurge(d.now, d.random, Unpurging{Holds: storesAll})
+	d.save(draft, err)
+	equal(t, "it takes several bodies", len(draft.Bodies) > 1, true)
+	for ; n < len(d.batches); n++ {
+		for _, e := range load(t, d.batches[:n+1]).Export() {
+			equal(t, "the password", e.Fields["password"][:1], "9")
+		}
+	}
 }
