@@ -50,7 +50,7 @@ a change carried twice, whose second copy can arrive at any time. Only those lea
 **One logical clock per vault.** A purge erases dead writes up to a clock. With a clock per record, an ID that is
 used again after a checkpoint starts below that mark, and devices still holding the purge would hide its history.
 
-**The allowance goes round by round.** Taking the newest old values first would let one script that rewrites a large
+**The allowance went round by round,** until [it was dropped](old-values.md). Taking the newest old values first would let one script that rewrites a large
 note push every old password out. Each field's newest old value is taken before any field's second.
 
 ## Wrong guesses

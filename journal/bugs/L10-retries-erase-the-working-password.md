@@ -10,6 +10,8 @@ State: fixed
 
 **Fix** (`records/oldvalues.go`). A snapshot keeps every old value until its record is purged. [The options and their cost](../old-values.md) are in the journal.
 
-**Tests.** `TestASnapshotKeepsEveryOldValue`, `TestASnapshotKeepsEveryOldAttachment` and `TestASnapshotKeepsEveryValueThatWasReplacedWhileHeld` failed before.
+**Of the same kind,** found by a reading and shown by tests. A folder that had erased its edits handed over no old values when it was paired again; it now does. A thief's snapshot could leave old values out, and `undo --paper` did not look for them; it now does.
+
+**Tests.** `TestPairingAgainHandsOverOldValuesThatSurviveOnlyInASnapshot`, `TestASnapshotKeepsEveryOldValue`, `TestASnapshotKeepsEveryOldAttachment` and `TestASnapshotKeepsEveryValueThatWasReplacedWhileHeld` failed before.
 
 **What remains.** Values that an earlier release has dropped do not come back.

@@ -27,6 +27,8 @@ The second tester showed the race with `renew` on the real programs, with a sync
 **Fix** (`heldHistory` in `records/snapshot.go`). A snapshot keeps replaced held values too, with their attachments: ten of a field, in the room that applied history leaves, so a thief crowds nothing out. They are shown only once they apply.
 It keeps none that were discarded, none of a copy that is held for good, and none of a record whose purge it has merged, since a purge does not name them.
 
+That bound [has since gone](../old-values.md).
+
 **Tests.** `TestValuesThatWereReplacedWhileHeldJoinTheHistoryWhenTheyApply`, and the scenarios `history-of-an-approved-device` and `history-of-a-renewed-device`, failed without the fix: in 20 seeds of 20, and in 1 of 20.
 `TestAPurgeErasesValuesThatWereReplacedWhileHeld` and `TestHeldValuesCrowdNothingOutOfTheHistory` guard the fix, and pass without it.
 

@@ -38,7 +38,10 @@ Handed-over copies of one edit are now marked as its revisions were.
 **Tests.** `TestTheFirstBodiesOfAnImportHaveOnlyWholeRecords`, `TestAnUnfinishedEditStaysHiddenWhileItsAuthorIsAway`, `TestAPartThatItsRestoredAuthorLeavesBehindRaisesAnAlarm`,
 `TestARenewalThatOvertakesALargeEditShowsNoPartOfIt`, `TestRecordsBesideAnUnfinishedEditFollowNewsAfterErasing`. The marks of copies have none.
 
-**What is left.** A record whose changes in one edit pass 384 KiB is still split, and the alarm says that it may show older values. Both devices must run this release.
+**A record whose changes in one edit pass 384 KiB** is still split, and showed older values. An import and `undo --paper` now write a history newest first, so a part lacks values and shows no old one.
+It also lacks the import's fingerprint, so importing again adds the whole record. `TestTheFirstBodiesOfALargeRecordShowNoOldPassword` was expected to fail.
+
+**What is left.** Both devices must run this release.
 A device that is sent a checkpoint in place of the parts, because its peer had the whole edit and erased, shows them until the rest comes.
 
 **Cost.** A purge [is not erased](S3-part-of-an-edit-stops-erasing.md) while a device has part of an edit by an absent paired one; every read warns meanwhile, and removing that device ends the wait. Up to six more bytes in the header of a part, which 49c67af ignores.
