@@ -29,7 +29,7 @@ func (a *app) importCmd() *cobra.Command {
 			return err
 		}
 		for _, warning := range file.Warnings {
-			p.say("warning: %s", warning)
+			a.warn("%s", warning)
 		}
 		p.set(count(len(file.Entries), "record"))
 		result, err := a.importEntries(file, dryRun)

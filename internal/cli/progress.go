@@ -88,12 +88,6 @@ func (p *progress) stop() {
 	eraseProgress()
 }
 
-// say prints a line that stays.
-func (p *progress) say(format string, args ...any) {
-	defer holdScreen()()
-	writeLine(os.Stderr, format, args...)
-}
-
 func (p *progress) set(detail string) {
 	screen.Lock()
 	defer screen.Unlock()
