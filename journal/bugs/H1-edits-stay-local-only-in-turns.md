@@ -1,6 +1,6 @@
 # Edits stay local-only while locked devices take turns
 
-State: open
+State: fixed
 
 **Found by** the simulator, in a script of `--turns` with many purges.
 
@@ -12,4 +12,6 @@ The error is on the cautious side.
 `--turns` 11000157 and 11001099 are this bug, with no recovery. Shrunk, a removed device purges and erases with one peer, and then all take turns locked: 9 and 10 of 10 seeds fail.
 With only that peer unlocked, 10 of 10 pass in each. So the device to unlock is the one that erased too early.
 
-**Test.** `lab/sim/known/local-only-in-locked-turns.txt`.
+**Fix.** History is now [erased only by agreement](../erasing-by-agreement.md), so no device comes to rest on a void checkpoint in this way. In a vault where an earlier release has, unlocking that device still ends it.
+
+**Test.** The scenario `local-only-in-locked-turns` fails 20 seeds of 20 at 22f47cc and under the simulator's `old-erasing`, and none now.

@@ -1,6 +1,6 @@
 # Old values leave the history after a week beside a removed device
 
-State: open
+State: fixed
 
 **Found by** the simulator, with each record's history held against a replay: 11 of 1,000 seeds of `--tangles`. It was not run on the real programs. All 11 have a week in which a device hears only a removed one.
 
@@ -28,6 +28,7 @@ This was run in `records` alone, with the marks switched off to stand for that r
 
 **Not tried.** A statement, in each snapshot, that every snapshot before it since the edit was given up kept its marks. It would have to be one that 49c67af cannot carry on, which is a change of format.
 
-**What to do.** After a removal, sync every device within a week.
+**Fix.** History is now [erased only by agreement](../erasing-by-agreement.md), so the device never gives up those edits, and their old values stay. The merge of given-up edits is unchanged:
+a vault in which an earlier release had already erased too early can still lose old values from its history in this way.
 
-**Test.** `lab/sim/known/old-value-under-a-spoilt-checkpoint.txt` failed in 20 seeds of 20, and in none without its trigger.
+**Test.** The scenario `old-value-under-a-spoilt-checkpoint` fails 20 seeds of 20 at 22f47cc and under the simulator's `old-erasing`, and none now.

@@ -1,6 +1,6 @@
 # A machine that the thief has removed with a later date can edit until some device is unlocked
 
-State: open
+State: fixed
 
 **Found by** a reading, as what is left of [a postdated removal](S1-a-postdated-removal-arrives-late.md). The simulator shows it. The real programs have not been tried.
 
@@ -11,4 +11,6 @@ until one of the others is unlocked or that date comes. They would apply just so
 
 **Not tried.** Dating the repeat by when the first removal was stored, with a cut of only what had come by then. It would hold edits that the owner has been shown, and a third device may have built on them.
 
-**Test.** `lab/sim/known/postdated-removal-waits-for-an-unlock.txt`.
+**Fix.** [A removal's cut is now what its signer had](../removal-bounds.md). Its date allows nothing, so nothing has to be signed again.
+
+**Test.** The scenario `postdated-removal-waits-for-an-unlock` fails 20 seeds of 20 at 22f47cc, and none now.

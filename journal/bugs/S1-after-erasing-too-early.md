@@ -1,14 +1,19 @@
 # S1. What a device erased too early does not always come back whole
 
-State: open
+State: fixed
 
 **Found by** the simulator, with the fix for [S1](S1-removed-device-edits-apply.md) in place: 22 of the first 10,000 `--thieves` seeds, `--tangles` 793, 3358 and 3362, and `--upgrades` 2826.
 Most need a device that has erased to a checkpoint over a removed device's later edits, as a rule after a week without hearing the remover. No late edit applied in any of them.
 
-## What is left
+## The last loss
 
-One loss, which needs a device that hears only the thief for 37 days, so that its attic has expired. An edit that only he and that device had is lost if he purged it (6075, 44718, 45047, 7106144, 13000963),
-replaced it more than ten times, or replaced it while it was held (21567). The script is `lab/sim/known/purged-by-a-thief-for-six-weeks.txt`.
+**Fix.** History is now [erased only by agreement](../erasing-by-agreement.md). A device that hears only the thief erases nothing, since the owner's other devices have not agreed and the owner does not confirm his removals.
+The argument below, that it cannot be fixed, assumed that a purge must end on a timer. That promise was given up instead. What an earlier release has already erased and let expire stays lost.
+
+**Test.** The scenario `purged-by-a-thief-for-six-weeks` fails 20 seeds of 20 at 22f47cc and under the simulator's `old-erasing`, and none now. The check `given-up` requires the same of every random script.
+
+As it was filed: one loss, which needs a device that hears only the thief for 37 days, so that its attic has expired. An edit that only he and that device had is lost if he purged it (6075, 44718, 45047, 7106144, 13000963),
+replaced it more than ten times, or replaced it while it was held (21567).
 A false checkpoint of his can do what a purge does (`--traitor statements,checkpoints` 672). The value that the lost one had replaced is then shown, once a peer has brought it.
 That seed is this loss: shrunk, it passes if the device hears of the removal after 36 daily starts, and fails after 37 or 38. In the whole seed there are 46.
 

@@ -1,6 +1,8 @@
-# Erasing still waits for a device's only peer, or for the key of a snapshot
+# Erasing waits for the key of a snapshot
 
 State: open
+
+The first of the two waits below is no longer a fault. History is now [erased only by agreement](../erasing-by-agreement.md), so it waits for any absent device until that syncs or is removed, and the seven days are no longer promised.
 
 **Found by** a reading of the waits for [absent peers](S3-erasing-waits-for-an-absent-peer.md), and the simulator (`--turns`, seed 38).
 
@@ -27,4 +29,4 @@ It was not taken: it breaks the other promise, and trades a value on disk for a 
 
 **The second wait** cannot end without the key. The snapshot may be the only copy of edits that apply, and nobody who cannot open it can take a purged value out of it, or tell that it has none.
 
-**Tests.** The known scripts `erasing-waits-for-the-only-peer` and `erasing-waits-for-a-key`.
+**Tests.** The scenario `erasing-waits-for-the-only-peer`, and the known script `erasing-waits-for-a-key`.

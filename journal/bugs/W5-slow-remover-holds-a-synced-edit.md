@@ -1,6 +1,6 @@
 # A slow clock on the remover turns a synced password into a held one
 
-State: open
+State: fixed
 
 **Found by** a reading of the documented limits, and an [outside check](../promises.md).
 
@@ -13,13 +13,16 @@ It used only statements between the removal and the first echo of something that
 That [applied a thief's edits](S1-a-measured-clock-applies-a-thiefs-edits.md) in two ways, with no alarm, which is worse than an edit that is held with a warning.
 It also let a thief stretch a removal of his own copy, so that more removals had to be repeated, and [the last release misread those](S2-the-last-release-takes-a-repeat-for-a-removal.md).
 
-**Why it is open.** No hash or echo orders the edit and the removal: the remover heard nothing in between. A clock that was slow at the removal, and one that was right then and slipped before the next meeting, sign the same bytes from the removal on.
-Requiring the same difference before and after does not help. The scenario `slow-removers-clock-jumps-at-the-removal` is the open test's twin: the remover is two hours slow at both meetings, the removal has the same date,
+**Why no clock can do it.** No hash or echo orders the edit and the removal: the remover heard nothing in between. A clock that was slow at the removal, and one that was right then and slipped before the next meeting, sign the same bytes from the removal on.
+Requiring the same difference before and after does not help. The scenario `slow-removers-clock-jumps-at-the-removal` is the test's twin: the remover is two hours slow at both meetings, the removal has the same date,
 and the witness stores the edit at the same time. But the removal was signed first, while the clock was 20 minutes less slow, and the edit is a thief's. A rule that applies the edit in one applies it in the other.
 
 **Refusing the removal** while the clock is known to be slow was not built. It would leave a thief paired until the owner has mended a clock, perhaps another device's, to save him one `held accept`.
 Dating the removal no earlier than the last statement that the remover has seen does not reach the edit, which came after that.
 
-**Test.** `lab/sim/known/slow-remover.txt`. The scenarios `remover-turns-slow-later` and `thief-hides-a-removal-and-slows-his-clock` stay, for the next try.
+**How it ended.** Not by applying the edit. [A removal's cut is now what its signer had](../removal-bounds.md), so an edit that the remover has missed is held whatever any clock says.
+That is a stated price, and more common than this bug was. `devices remove` syncs after it has signed, lists what is held, and offers to accept it.
+
+**Test.** The scenario `slow-remover` requires that the edit is held with a warning on every device, and applies once accepted. Its twin requires that the thief's does not apply.
 
 **Changed tests.** `keep` allowed for the difference of the two clocks while that fix stood. It is as strict as before again.

@@ -21,21 +21,6 @@ The proof that was late in `stale-mailbox-one-honest-path` [is fixed](H5-own-edi
 A script was too rare: `stale-mailbox-one-honest-path` showed the open mailboxes in seeds 14 and 1747 of 2,000, and over 50 variants did not make that common.
 In seed 1019, which is not traced and has no test, two devices lacked the proof after 30 s. The two default seeds no longer fail.
 
-## `undo --paper` brings back a password that the owner has purged since
-
-**Found by** the simulator, `--tangles` 13001605 (`purged`). It was not tried on the real programs.
-
-**How it shows.** A device hears only a removed one for eight days, and erases its own password, which that one has purged. A concurrent edit keeps the record alive, without the password.
-The device then hears of the removal, and the owner purges the record. When he takes the edits back from the attic, as `contested` asks, every device shows the record again with that password.
-Nothing is lost, and a second purge ends it. The script fails 10 seeds of 10, here and at df6d85b, and none in the simulator of 49c67af.
-
-**Cause.** By the trace and not by a fix: a purge names the changes that its author has, and that one was only in the attic. So it comes back as an edit that the purge never saw.
-[An earlier fix](S3-purged-value-returns-from-the-attic.md) covers the changes that a purge reaches through others. No fix was tried.
-
-**What to do.** On `contested`, run `undo --paper` before you purge.
-
-**Test.** `lab/sim/known/undo-brings-back-a-later-purge.txt`.
-
 ## Shrunk, and left open
 
 None loses a value or brings one back. None was tried on the real programs, and no fix was tried. The scripts are in `lab/sim/known`.
@@ -44,7 +29,6 @@ None loses a value or brings one back. None was tried on the real programs, and 
 |---|---|---|---|
 | `--copies` 11001125, 11000589 | A folder and its copy both run. The folder lacks the copy's edit, and has no alarm, still after ten minutes | The peer passes the edit on by one relay, which the folder reaches just afterwards. The copy's acknowledgement counts for both, since they are one device. A `sync` or the peer's next edit ends it, and so does a day's wait | `copy-misses-what-its-twin-confirms` |
 | `--traitor checkpoints` 11000589 | A locked device shows a thief's edit as local-only, still after nine days | He hid another edit with that number under a checkpoint, and the peer has given that one up. An unlock ends it. Probably `givenUpOn`, which goes by number | `locked-beside-a-forked-edit` |
-| default and `--turns` 12000432 | A locked device shows one edit as local-only, after its folder was paired again and its sponsor removed | Not traced. It passes unlocked | `locked-after-pairing-again` |
 | default 12000321 | About 700 messages in each idle hour, still after a day | A removed device pairs a folder again, which stays joining. A newcomer that the folder had just paired calls for its old keys, and it answers every call | `answers-calls-for-ever` |
 | `--upgrades` 12001188 | `held` lists the name of a purged attachment | A folder of version 1 that is paired again hands over a held removal of that file. It has the name and none of the contents | `held-removal-names-a-purged-file` |
 | `--turns` 13003038 | A device at 64 kbit/s that only takes turns goes on showing two edits as local-only, in 5 seeds of 60 | Its peers have them. In the traced seed it reads six boxes at once, no answer comes whole within 26 s, and it drops them all, at every turn. It passes without that link, or with all online | `local-only-in-turns-on-a-slow-link` |
@@ -58,13 +42,13 @@ None loses a value or brings one back. None was tried on the real programs, and 
 |---|---|
 | default 11001216; `--turns` 11000846, 11001259 | [slow paths](H5-late-on-slow-paths.md) |
 | `--turns` 11000157, 11001099 | [locked turns](H1-edits-stay-local-only-in-turns.md) |
-| `--checkpoint 2` 12001362 (`lost-edit`) | [a locked device that hears only a thief for six weeks](remainders-of-fixed-bugs.md). Its two edits are held, and none is gone. It passes unlocked, or with two weeks fewer |
+| `--checkpoint 2` 12001362 (`lost-edit`) | [a locked device that hears only a thief for six weeks](L11-weeks-beside-a-removed-device.md). Its two edits are held, and none is gone. It passes unlocked, or with two weeks fewer |
 | `--turns` 12002019 | perhaps [a branch over the quota](H1-a-branch-larger-than-the-quota-stalls.md); not traced. Twelve rounds do not bring agreement at a quota of 48 kB. It passes with the default quota, or with all online, and fails at 159262a too |
 | `--turns` 13000046, 13000533 | [slow paths](H5-late-on-slow-paths.md). Shrunk, each passes without its link of 64 kbit/s, or with 30 s more |
 | `--turns` 13000884 | probably [locked turns](H1-edits-stay-local-only-in-turns.md). Shrunk, 10 seeds of 10 fail with two devices locked, and none with either unlocked |
 | `--turns` 13001377 | perhaps [a branch over the quota](H1-a-branch-larger-than-the-quota-stalls.md); not traced. A newcomer stays behind at a quota of 48 kB. It passes with the default quota, or with all online, and fails at df6d85b too |
 | `--turns` 13003469 | perhaps [slow paths](H5-late-on-slow-paths.md); not traced. Restored disks take turns beside a link of 64 kbit/s. It passes without that link, or with all online, and fails at df6d85b too |
-| `--thieves` 13003172 (`revived`) | [a locked device that hears only a thief for six weeks](remainders-of-fixed-bugs.md). Its delete is held, so the record shows, with a warning. It passes unlocked or after 36 daily starts, and fails 5 seeds of 10 after 37 |
+| `--thieves` 13003172 (`revived`) | [a locked device that hears only a thief for six weeks](L11-weeks-beside-a-removed-device.md). Its delete is held, so the record shows, with a warning. It passes unlocked or after 36 daily starts, and fails 5 seeds of 10 after 37 |
 | default and `--turns` 13002704, 13003150, 13003476 | the cost of [the wait for approval](S4-a-removal-that-the-backup-lacks.md), which `settle` does not grant. Shrunk, each has two recoveries that have not seen each other, and passes 10 seeds of 10 once the waiting device is approved. The last two pass at df6d85b |
 | `--upgrades` 12000953 | [the wait for approval](S4-a-removal-that-the-backup-lacks.md), which held apart two devices that were recovered at once. It no longer does, probably since feec532: the scenario `two-recoveries-meet` failed 10 seeds of 10, and passes 20 |
 | default 12001724 (`silence`) | no open bug: shrunk, it fails 8 seeds of 10 at 159262a, and none of 20 at 0a40196. A removed device answered every call of one that it had removed; 56e18f5 alone ends that |
@@ -79,7 +63,6 @@ At 5e32839, 14 of about 22,000 runs failed: 10,600 of `--thieves` (none failed),
 
 | Seeds | How it shows | What is known |
 |---|---|---|
-| default 14000339 | A device has a password that a removed device had set and purged | Not traced, nor whether it is shown or held. It takes two removals that cross, weeks apart, and a recovery of a device that the removed one had paired. Shrunk, it fails 20 seeds of 20, also at df6d85b, and passes in 49c67af's simulator. The script is `purged-value-after-a-recovery` |
 | `--upgrades` 14004103 | A locked, renewed device shows one edit as local-only | Not traced, and no test. Shrunk, it fails at df6d85b too |
 | default 14001520; `--turns` 15000204 | Edits stay local-only | Not examined |
 | default 14000326, 14001634, 15000507 (also `--turns`); `--checkpoint 2` 15000238 | Still restored | Not examined. Those of this form that were examined waited for a dead peer |

@@ -14,7 +14,6 @@ The worst are first. The test of 4 is in `sync_known_test.go`, with the real lib
 | 4 | [`sync` exits 0 with an old password on a disk that was put back](W2-a-mailbox-that-a-peer-has-left-vouches.md), if it was copied and is now used behind a firewall that hides the usual mailboxes | After putting a disk back, sync while another device is online | `TestARestoredDiskDoesNotTrustAMailboxThatItsPeerHasLeft` |
 | 5 | [I put a disk back, and it shows an old password with no alarm](W2-a-restored-disk-lags-with-no-sign.md). The device that made the edit was killed within two seconds of it, and has stayed off | The same | `restored-after-a-quick-kill.txt` |
 | 6 | [A disk that I put back never catches up, and has no alarm](W2-a-restored-disk-lags-with-no-sign.md). The copy is from before a change of servers, and the old ones are gone. The manual has this as a limit | Meet a peer on a local network, or carry a bundle | `restored-with-its-old-servers-gone.txt` |
-| 7 | [Every device shows the password before my last one](S1-links-are-erased-with-the-values.md), with a warning, and mine is held. A locked device heard only a removed one for 37 days. That need not be a thief, nor have touched the record. By a reading, 1,500 later changes do what the lock does | After a removal, sync every device. On `contested`, run `undo --paper` within 30 days; later, look at `held` | `locked-beside-a-thiefs-purge.txt`, `locked-beside-a-removed-device.txt` |
 | 8 | [Two devices never meet, though both reach some servers of the list](H5-firewall-hides-shared-servers.md). One reaches none of the five relays and six mailboxes that the vault ranks first | List only servers that every device can reach | `firewall-hides-the-first-eleven.txt` |
 | 9 | [A stolen device is paired again after `devices remove --paper`](S2-a-cut-lists-only-the-oldest-acts.md) of the device that had removed it. That one had removed about 2,000 others, or had over 448 acts and was cut by 49c67af. A device on 49c67af can also go back to an old server list | Upgrade first. Read whom the command names as paired again, and remove him again | `TestOverrulingADeviceThatTheSecondReleaseCutKeepsItsEarlierRemovals`, which signs a cut as 49c67af does |
 | 10 | [`log --device` does not list a thief's purge](S2-thiefs-purge-leaves-no-trace.md), so the 30 days for undoing it pass. A locked device may list it under another name | After a theft, read `log` without `--device`, and try `undo --paper` in any case | `TestALockedDeviceListsAPurgeUnderAThiefWhoWroteNoCheckpoint` |
@@ -27,9 +26,6 @@ The worst are first. The test of 4 is in `sync_known_test.go`, with the real lib
 | 20 | [`sync` exits 0 and I still have the old password](W2-sync-exits-0-beside-a-failed-mailbox.md), if the other device could reach none of the mailboxes that answer me, or is on a publisher's earlier edition whose mailboxes all fail | List only servers that every device can reach | `TestSyncFailsIfAPeerReachedOnlyAMailboxThatDoesNotAnswer` |
 
 **The test of 4** tries up to five vaults, since ranks are random. It also requires that the edit comes once the mailboxes answer. The simulator cannot show 4: its `done` says that a round is over, and not what `sync` would return.
-
-**Row 7 with no purge** was found by the simulator (`--checkpoint 2` 12001362). The locked device erases its own edit to the removed one's checkpoint, which it cannot check, and 30 days later the edit leaves the attic.
-The value is then only on that checkpoint's word, so it is held; `held accept` brings it back. It applies if the removal comes after 36 daily starts, and not after 38. No fix was tried: a locked device cannot tell whether a snapshot has purged the edit, so keeping it would keep purged values too.
 
 **Rows 9 to 20** were found by a reading. Where a row lists several ways, its test shows the one that it names, and the others have none.
 

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -17,8 +16,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-
-	"keystead.example/keystead/internal/knownbug"
 )
 
 // plant shows that the checks can fail. It is off because a whole run takes about an hour of processor time, with some 300
@@ -37,10 +34,6 @@ type table struct {
 	bugs           []bug
 	usual, further []attempt
 }
-
-// knownSeeds are the runs of a control that show an open bug, with its file in the journal and how the failure ends.
-// Any other failure of that seed counts. Each has a script in known/, which fails once the bug is gone.
-var knownSeeds = map[string]struct{ bug, failure string }{}
 
 // manySeeds is how many a scenario gets once it has missed its bug with those of a race.
 const manySeeds = 300
@@ -270,10 +263,6 @@ func (m *mutant) simulate(args []string) (catcher attempt, failure string) {
 		catcher = attempt{"sim", "--seed", found[2], found[1]}
 		if found[1] == "" {
 			catcher = append(catcher[:3], args[2:]...)
-		}
-		if open, known := knownSeeds[strings.Join(catcher, " ")]; known && strings.HasSuffix(lines.Text(), open.failure) {
-			knownbug.Shows(m.t, open.bug, errors.New(lines.Text()))
-			continue
 		}
 		if m.control || passesAsItIs(catcher) {
 			return catcher, lines.Text()
