@@ -158,7 +158,10 @@ func (i *Invitation) end() {
 
 func isPairing(p *wire.Packet) bool { return p != nil && len(p.Data) > 0 && p.Data[0] == pairing.Tag }
 
-var errPairingPacket = errors.New("a pairing message that is forged or altered")
+var (
+	errPairingPacket    = errors.New("a pairing message that is forged or altered")
+	errOutdatedNewcomer = errors.New("the new device runs an earlier release: upgrade Keystead there, and pair it again")
+)
 
 // rejectPairing logs a packet that came by a pairing's server and did not open. It needs the lock.
 func (v *Vault) rejectPairing(e paths.Event) {
@@ -240,6 +243,9 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 		was = i.request.Verdicts.Own
 	}
 	err := v.view(func(c *core.Core) error {
+		if i.request.Outdated {
+			return errOutdatedNewcomer
+		}
 		for _, id := range was {
 			if m := c.Roster().Get(id); m.Paired() && !m.Paper && id != c.ID() {
 				n.Was = append(n.Was, DeviceName{id.String(), m.Name})

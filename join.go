@@ -254,6 +254,9 @@ func (j *joining) ask(ctx context.Context, m *pairing.Message, wrapping func() c
 	for {
 		select {
 		case m := <-replies:
+			if m.Outdated {
+				return nil, errOutdatedSponsor
+			}
 			if m.Welcome != nil {
 				return m, nil
 			}
@@ -302,6 +305,8 @@ func withUnreached(err error, all []paths.Info) error {
 	}
 	return fmt.Errorf("%w; this device %s: %s", err, summary, strings.Join(failed, ", "))
 }
+
+var errOutdatedSponsor = errors.New("the inviting device runs an earlier release: upgrade Keystead there, and invite again")
 
 var errNoSponsor = kindError{errors.New("no answer from the inviting device: it must still be waiting with this code, " +
 	"and share a server or a local network with this one"), ErrNoAnswer}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
-	"unicode/utf8"
 
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/crypt"
@@ -80,9 +79,6 @@ func (v *Vault) Subscribe(s PushSubscription) error {
 		}
 		if err := told.Validate(); err != nil {
 			return kindError{err, ErrInvalid}
-		}
-		if !utf8.ValidString(s.Endpoint) { // Peers of earlier releases could not read it.
-			return fmt.Errorf("%w push endpoint: it is not UTF-8", ErrInvalid)
 		}
 		return c.Subscribe(format.Encode(&told), removals)
 	})

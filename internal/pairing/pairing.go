@@ -107,11 +107,25 @@ type Message struct {
 	// Verdicts go with that, and DropRemovals says that the owner has agreed to lose them.
 	Verdicts     *format.Verdicts `cbor:"8,keyasint,omitempty"`
 	DropRemovals bool             `cbor:"9,keyasint,omitempty"`
+	// Outdated says that its sender runs an earlier release, with which a pairing could never be completed.
+	Outdated bool `cbor:"-"`
+}
+
+// gatedMessage is a message as it is sent. The consent's signature travels under a key that an earlier release
+// ignores, so such a sponsor answers, and cannot admit the newcomer.
+type gatedMessage struct {
+	Message
+	Protocol   uint8            `cbor:"41,keyasint,omitempty"`
+	ConsentSig format.Signature `cbor:"42,keyasint,omitzero"`
 }
 
 // Seal encrypts a message under the code.
 func (c *Code) Seal(rand io.Reader, m *Message) *wire.Packet {
-	return &wire.Packet{Data: c.secret.Derive("pairing channel").Seal(rand, []byte{Tag}, format.Encode(m), nil)}
+	sent := gatedMessage{Message: *m, Protocol: format.Protocol}
+	if m.Consent != nil {
+		sent.Consent, sent.ConsentSig = &format.Consent{Token: m.Consent.Token}, m.Consent.Sig
+	}
+	return &wire.Packet{Data: c.secret.Derive("pairing channel").Seal(rand, []byte{Tag}, format.Encode(&sent), nil)}
 }
 
 // Open returns the well-formed message in a packet, or nil.
@@ -120,10 +134,14 @@ func (c *Code) Open(message wire.Message) *Message {
 	if !ok || len(packet.Data) == 0 || packet.Data[0] != Tag {
 		return nil
 	}
-	m := new(Message)
+	var sent gatedMessage
 	data, err := c.secret.Derive("pairing channel").Open(packet.Data[1:], nil)
-	if err != nil || format.Decode(data, m) != nil {
+	if err != nil || format.Decode(data, &sent) != nil {
 		return nil
+	}
+	m := &sent.Message
+	if m.Outdated = sent.Protocol < format.Protocol; m.Consent != nil {
+		m.Consent.Sig = sent.ConsentSig
 	}
 	if m.To == nil && (m.Device == nil || m.Consent == nil || m.Device.Validate() != nil || m.Consent.Token != c.Token()) {
 		return nil

@@ -12,8 +12,7 @@ import (
 // Devices that add attachments while apart can together have more than a checkpoint's header can name. The checkpoint
 // then lists them in an index: some chunks of plain hashes, at the start of its snapshot's.
 //
-// An earlier release must not use such a checkpoint, or it would erase the attachments. So the index is announced among the
-// snapshot's keys, by an ID that no key has. That release takes the checkpoint for one that it cannot read, and keeps its history.
+// The index is announced among the snapshot's keys, by an ID that no key has.
 
 const (
 	// indexLabel and then the number of chunks make up that ID.

@@ -9,7 +9,6 @@ import (
 	"io"
 	"slices"
 	"time"
-	"unicode/utf8"
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
@@ -344,9 +343,6 @@ func (r *Replica) EditionFetched(succeeded bool, validator string) {
 		return
 	}
 	wait := r.Servers().RefreshEvery()
-	if !utf8.ValidString(validator) {
-		validator = "" // Earlier releases could not read it back, nor the editions beside it.
-	}
 	if succeeded {
 		r.editions.Validator = validator
 	} else {

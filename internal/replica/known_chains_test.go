@@ -70,16 +70,6 @@ func TestARecoveredDevicesEarlierEditsOutlastItsSponsor(t *testing.T) {
 	knownbug.Shows(t, leftByChains, wrongIf(err != nil && len(state.Held()) > 0, "its earlier edit is held"))
 }
 
-func TestAFolderThatTheLastReleasePairedAgainIsNoWitness(t *testing.T) {
-	t.Parallel()
-	_, d := newVault(t, 2)
-	laptop, phone := d[0], d[1]
-	laptop.put("bank")
-	meet(laptop, phone)
-	laptop.removes(laptop.admitsAgain()) // That release names no earlier device.
-	knownbug.Shows(t, leftByChains, wrongIf(laptop.Status().LocalOnly == 0, "the edit is synced to a folder that is gone"))
-}
-
 func TestOverrulingTwoThievesInEitherOrderBringsAnotherDeviceBack(t *testing.T) {
 	t.Parallel()
 	phone, victim, stolen := twoThieves(t, false)
@@ -90,20 +80,6 @@ func TestOverrulingTwoThievesInEitherOrderBringsAnotherDeviceBack(t *testing.T) 
 		t.Fatal("overruling the first once more does not help")
 	}
 	knownbug.Shows(t, leftByChains, wrongIf(stayedOut, "the thief's victim stays removed"))
-}
-
-// 49c67af ends its chain at the paper key.
-func TestAChainOfTheLastReleaseMayEndAtARecovery(t *testing.T) {
-	t.Parallel()
-	_, d := newVault(t, 2)
-	desktop, tablet := d[0], d[1]
-	laptop, _ := desktop.welcome("laptop")
-	meet(desktop, laptop)
-	laptop.recover()
-	nas, _ := laptop.welcome("nas")
-	meet(laptop, nas)
-	nas.send(tablet, nas.Enclose(new(format.Letter), []*format.Revision{laptop.Self().Admission, nas.Self().Admission}, nil))
-	knownbug.Shows(t, cutShort, wrongIf(tablet.peer(nas) == nil, "the NAS stays a stranger"))
 }
 
 func TestADismissalReachesBackOverALongChainToItsSigner(t *testing.T) {

@@ -4,7 +4,7 @@ import "keystead.example/keystead/internal/format"
 
 // WriteCheckpointOverParts signs a checkpoint of all that is held, hidden parts too, as the second release does.
 func (r *Replica) WriteCheckpointOverParts() error {
-	return r.writeAltered(func(op *format.Op) { op.Unfinished, op.Purges = nil, nil })
+	return r.writeAltered(func(op *format.Op) { op.Unfinished, op.Purges, op.NamesAll = nil, nil, false })
 }
 
 // WriteCheckpointBlaming signs a checkpoint that puts all its purges down to one edit.

@@ -34,6 +34,24 @@ func (r *Replica) stillNeeded(n *history.Node) []format.Hash {
 	return needed
 }
 
+// leftOutUnexplained reports whether an earlier release's checkpoint leaves out the attachment of a held edit. Only the
+// records say whether that was purged or seemed lost, so a locked device needs a checkpoint that names all.
+func (r *Replica) leftOutUnexplained() bool {
+	if slices.ContainsFunc(r.active, func(k *checkpoint) bool { return k.Author == r.id && k.Op.NamesAll }) {
+		return false // Another would leave out the same.
+	}
+	return slices.ContainsFunc(r.active, func(k *checkpoint) bool {
+		if k.Op.NamesAll {
+			return false
+		}
+		set, applied := r.setOf(k), r.appliedBy(k)
+		return slices.ContainsFunc(r.graph.Log(), func(n *history.Node) bool {
+			leftOut := func(h format.Hash) bool { return !k.names(h) }
+			return n.Kind == format.Edit && slices.ContainsFunc(n.Chunks, leftOut) && set.Has(n.Ref) && !applied.Has(n.Ref)
+		})
+	})
+}
+
 // mayHaveSkipped reports whether a peer may hold an edit only as a link, without an attachment that is still needed.
 func (r *Replica) mayHaveSkipped(p *Peer, n *history.Node) bool {
 	if !r.hasUnknownBase(p) && !r.setOf(r.basesOf(p)...).Has(n.Ref) {

@@ -58,6 +58,21 @@ func (r *Replica) unfinished() (parts []*history.Node, edits int) {
 	return parts, edits
 }
 
+// mayEndInPart counts the bases of the fourth release that stop short of what a peer has of some chain. That release
+// neither left out a part nor named it, and a link does not say that more follows.
+func (r *Replica) mayEndInPart() (count int) {
+	goesOn := func(t format.Ref) bool {
+		hasMore := func(p *Peer) bool { return history.TopOf(p.Frontier, t.Author) > t.Seq }
+		return r.graph.Top(t.Author) == t.Seq && slices.ContainsFunc(r.peers, hasMore)
+	}
+	for _, k := range r.checkpoints {
+		if k.Base && !k.Op.NamesAll && slices.ContainsFunc(k.Parents, goesOn) {
+			count++
+		}
+	}
+	return count
+}
+
 func (r *Replica) isHidden(n *history.Node) bool {
 	if !n.More {
 		return false

@@ -24,7 +24,7 @@ type Unread struct {
 func (r *Replica) Unread() Unread {
 	later := len(r.peersThat(sentLater)) // Each has written at least one thing.
 	_, unfinished := r.unfinished()
-	absent := len(r.holes.edits) + len(r.provisional) + r.unshownByPairing() + unfinished
+	absent := len(r.holes.edits) + len(r.provisional) + r.unshownByPairing() + unfinished + r.mayEndInPart()
 	keyless := 0
 	if r.awaitsKeyOfBase() {
 		keyless = len(r.holes.edits) // The snapshot that has them needs only its key.

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/wire"
 )
 
 // This file says which device must be upgraded: a peer that runs an earlier release, or this one.
@@ -41,6 +43,16 @@ func sentLater(p *Peer) bool { return p.Wrote > format.Protocol }
 // outdated reports whether a peer has written what this release cannot read. Anything may then be
 // out of date here, so the device is current with nobody, erases nothing and writes no checkpoint.
 func (r *Replica) outdated() bool { return slices.ContainsFunc(r.peers, wroteLater) }
+
+// forgetUnreadSlots has the mailboxes show again what the earlier release saw of upgraded peers, and could not read.
+func (r *Replica) forgetUnreadSlots() {
+	for _, b := range r.state.Boxes {
+		maps.DeleteFunc(b.Owners, func(_ wire.SlotID, owner format.DeviceID) bool {
+			p := r.peer(owner)
+			return p != nil && p.Wrote != 0
+		})
+	}
+}
 
 // setAsideLater takes out of a letter what this release cannot read. The rest, such as a removal, still counts.
 func (m *Mail) setAsideLater() {

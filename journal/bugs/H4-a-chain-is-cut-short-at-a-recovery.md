@@ -13,12 +13,13 @@ State: open
 | In an old vault, `join` failed at every try if the welcome's chain began with a recovery | The newcomer takes its sponsor's word for that device, as for the welcome's signers, until it has the acts. That needs nothing of the sponsor's release | `TestANewcomerJoinsWhereverItsWelcomeCutsARecoveredChain` |
 | A removed device was not told by mailbox, once its remover had had a dozen new keys | A dismissal from a sender that cannot be checked is read as a chain page is: what counts is stored, if it ends the reader's membership | `TestADismissalNeedsNoChainToItsSender`, `TestAStrangersDismissalNeedsARemovalThatCounts` |
 
+A device of 49c67af that descends from a recovery stayed a stranger to an upgraded one that had never heard of the recovered folder. [The two no longer sync](../version-gate.md) in any case,
+and `TestADeviceBehindARecoveryIsMetOnceItIsUpgraded` shows that its upgrade ends that. It replaces an expected failure.
+
 **Cost.** One more trial of such a stranger's acts; not measured. No format has changed.
 
 ## What is left
 
-- A device of 49c67af that descends from a recovery stays a stranger to an upgraded one that has never heard of the recovered folder. That ends when either meets an upgraded device that knows both, or on its upgrade. Meanwhile `sync` fails.
-  The test is `TestAChainOfTheLastReleaseMayEndAtARecovery`.
 - If the removal was signed after some twenty new keys that the removed device has not heard of, its signer cannot be checked either, and only a live link tells it. Meanwhile its `sync` fails. The test is `TestADismissalReachesBackOverALongChainToItsSigner`.
   With renewals alone that was always so. With a recovery among them it is a regression from c71e8c6, as a model tester of the fix showed on the real programs (`removal-after-a-recovery-is-never-told`).
 

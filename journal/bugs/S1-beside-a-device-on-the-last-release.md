@@ -2,7 +2,7 @@
 
 State: open
 
-**Found by** a model tester (the fixes to history and attachments), on the real programs. Each passes if every device runs this release. Only the first changes a value.
+**Found by** a model tester (the fixes to history and attachments), on the real programs. Each passes if every device runs this release. Only the first changes a value, and only the first is still open.
 
 ## Its `undo` applies a held value
 
@@ -21,7 +21,7 @@ A checkpoint of this release used to end the risk, by dropping the value. Since 
 
 **Cause.** The checkpoint [names the lost chunks as unawaited](L3-an-old-word-gives-up-a-file-that-came-since.md), and that release ignores the marks. Leaving the chunks out is the loss that the marks ended.
 
-**What ends it.** Upgrading that device, or a purge there.
+**Ended** by the [version gate](../version-gate.md): that release takes no checkpoint of this one, and says that it must be upgraded.
 
 ## Its purge of a held file leaves an edit local-only
 
@@ -32,9 +32,10 @@ Under an unlocked daemon it shows none. Later edits do not end it, nor does upgr
 
 **Considered, not built.** Trusting the checkpoint would call an edit synced whose file may be on this device alone.
 
-**What ends it.** A purge on an upgraded device, which writes a new checkpoint.
+**Fix.** An unlocked device that has such an edit under such a checkpoint writes a new one, which names every attachment.
 
 ## Tests
 
-Both are expected to fail, and imitate that release. `TestAnUndoOfTheSecondReleaseAppliesNoHeldValue` shows the first fault, and first passes with this release's `undo`.
-`TestAHeldAttachmentThatTheLastReleasePurgedIsNotNeededWhileLocked` shows the third. The second is all in that release's code, and has no test here.
+`TestAnUndoOfTheSecondReleaseAppliesNoHeldValue` imitates that release, and is expected to fail. It first passes with this release's `undo`.
+`TestAcrossTheGateOneAtATime` shows on the real programs that no edit or checkpoint reaches the earlier release. `TestAHeldAttachmentThatTheLastReleasePurgedIsNotNeededWhileLocked` covers the third. It was expected to fail,
+and now lets the device write a checkpoint that is due before it is locked.

@@ -11,8 +11,4 @@ State: fixed
 **Fix.** Once the remover is unlocked and has heard of the recovery, it repeats its removal under the new name, with an empty cut. Any unlocked device does so for a removal by the paper key.
 A repeat does not itself reach a later recovery, so recovering once more still works.
 
-**What is left.** Until the repeat reaches it, such a NAS still serves the thief, and if it is unlocked it grants him the keys that it has. That is [open](S2-the-last-release-misreads-two-kinds-of-removal.md).
-
-**Test.** `TestARemoverNamesTheRecoveryThatItHadMissed`. The tester's script, with 49c67af's real programs, passes.
-
-**Cost.** One more act and change of address. An edit that a peer had kept is held until that peer has answered the repeat too.
+**Since taken out.** That release [now gets no edits at all](S2-the-last-release-misreads-two-kinds-of-removal.md), so the repeat went, with its test and its cost of one more act and change of address.

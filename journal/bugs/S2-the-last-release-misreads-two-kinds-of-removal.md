@@ -1,6 +1,6 @@
 # A device on 49c67af misreads two kinds of removal
 
-State: open
+State: fixed
 
 **Found by** a model tester (the fixes to removals). These are what two fixes left. Both end when that device is upgraded.
 
@@ -11,7 +11,7 @@ State: open
 
 **Cause.** That release passes over field `4` of an admission and field `57` of a removal. It does in case 1 what it does in a vault of its own, and in case 2 it loses the NAS where its own would apply the late edits of a thief's copy.
 
-**Why no fix exists.** Its programs cannot be changed, so a fix must be an act that they read rightly. For them only a removal that names a device ends its standing or bounds its edits.
+**Why no fix existed while the two releases synced.** Its programs cannot be changed, so a fix must be an act that they read rightly. For them only a removal that names a device ends its standing or bounds its edits.
 
 1. The remover cannot name keys that it has not heard of, and a locked device cannot sign a removal. A link key that could would let a stolen locked device remove.
    Any unlocked device could sign the repeat, and not only the remover's folder. But the first removal may be a thief's, and case 2 would then follow with right clocks.
@@ -20,4 +20,12 @@ State: open
 
 These were reasoned, not run.
 
-**Tests.** `TestTheLastReleaseLearnsOfARemovalThatHasMissedARecovery` and `TestTheLastReleaseLetsTheVictimOfAPostdatedRemovalBack`, both expected to fail. They read the acts without those two fields, and do not run 49c67af.
+**Fix.** [The releases no longer sync](../version-gate.md). An earlier one gets no edit and no content key, so it has nothing new to give a thief, and it says that it must be upgraded.
+It then reads the same acts rightly. No removal is repeated any more.
+
+**What is left.** Until it is upgraded, such a device still gives the thief what it already has, and what is saved on it.
+
+**Tests.** `TestAnEarlierReleaseHasNothingNewToGiveAThief` runs the real programs of both releases. It replaces two expected failures, which read the acts without those two fields.
+Case 2 has no test, since nothing writes the repeat that it needs.
+
+**Cost.** A vault's devices upgrade together.

@@ -1,6 +1,6 @@
 # A checkpoint that 49c67af writes can have part of a large edit
 
-State: open
+State: fixed
 
 **Found by** a reading of the [fix for this release's checkpoints](W-a-checkpoint-brings-part-of-an-edit.md).
 
@@ -9,7 +9,14 @@ One that has the part itself hides it, and [does not erase](S3-part-of-an-edit-s
 
 **Cause.** That release neither leaves the part out nor names it.
 
-**Why the receiver cannot mend it.** It has the part only as a link, which does not say that more follows, and merged into the snapshot. To warn whenever a checkpoint's parent is an edit would be to warn after nearly every gap.
+**Why the receiver cannot hide it.** It has the part only as a link, which does not say that more follows, and merged into the snapshot. To warn whenever a checkpoint's parent is an edit would be to warn after nearly every gap.
 Devices of this release could refuse to erase to such a checkpoint, but the one that wrote it erases and passes it on all the same.
 
-**Test.** `TestACheckpointOfTheSecondReleaseBringsNoPartInSilence`, expected to fail.
+**Fix.** That release writes no checkpoint once it has heard of an upgraded device, so only those that it has already written matter. A warning after every such gap is then affordable.
+While a base of that release ends at the last revision held of some chain, and a peer says that the chain goes on, reads warn that history is absent.
+
+**What is left.** If no peer that the device has heard from has the rest, the part still shows with no warning.
+
+**Test.** `TestACheckpointOfTheFourthReleaseBringsNoPartInSilence`, which was expected to fail. Its checkpoint now also lacks the mark that the fourth release did not write, and it requires that the warning ends.
+
+**Cost.** Such a warning can be needless, until the next revision of that chain has come.

@@ -116,3 +116,69 @@ func acrossTheGate(t *testing.T, release string) {
 	recovered.must(v.paperKey, "recover", "--backup", v.path("backup"), "--name", "recovered", "--yes", "--no-servers")
 	recovered.expect(inBackup)
 }
+
+func TestNoDeviceIsPairedAcrossTheGate(t *testing.T) {
+	forEachGated(t, func(t *testing.T, release string) {
+		v, all := newVault(t, release, "laptop")
+		sponsor := all[0]
+		for _, newcomer := range []*device{v.device("new", today), v.device("old", release)} {
+			invite := sponsor.command("invite", "--yes", "--servers-only")
+			code := v.firstLine(invite)
+			_, said, err := newcomer.run(code, "join", "--name", newcomer.name, "--servers", v.path("servers/servers.json"), "--servers-only")
+			if err == nil || !strings.Contains(said, "runs an earlier release") || invite.Wait() == nil || len(sponsor.status().Devices) != 1 {
+				t.Errorf("%s: %v: %s", newcomer.name, err, said)
+			}
+			sponsor.upgrade()
+		}
+	})
+}
+
+// A removal misses a recovery of the stolen phone. The fourth release takes the new keys for paired, and passes on all that it has.
+func TestAnEarlierReleaseHasNothingNewToGiveAThief(t *testing.T) {
+	forEachGated(t, func(t *testing.T, release string) {
+		v, all := newVault(t, release, "laptop", "nas", "phone")
+		laptop, nas, phone := all[0], all[1], all[2]
+		laptop.set("bank", "old")
+		rounds(all...)
+		phone.release = gated[1] // The fourth does not say whose folder a recovery was.
+		phone.must(v.paperKey, "recover", "--keep-others", "--name", "recovered", "--yes")
+		v.ok(phone.carry(nas))
+		laptop.upgrade()
+		laptop.must("", "devices", "remove", "phone", "--yes", "--no-sync")
+		laptop.set("bank", "new")
+		v.ok(laptop.carry(nas))
+		rounds(laptop, nas, phone)
+		_ = nas.carry(phone) // The fifth release has dismissed it.
+		for _, d := range []*device{nas, phone} {
+			if got := d.passwords()["bank"]; got != "old" {
+				t.Errorf("%s shows %q", d.name, got)
+			}
+		}
+		nas.upgrade()
+		rounds(laptop, nas)
+		if nas.expect(map[string]string{"bank": "new"}); nas.peer("recovered").State != "removed" {
+			t.Error("the upgraded NAS takes the thief for paired")
+		}
+	})
+}
+
+// Daemons of both releases meet on a relay. The earlier one is upgraded with a deposit that it has seen and could not read.
+func TestDaemonsMeetAcrossTheGate(t *testing.T) {
+	forEachGated(t, func(t *testing.T, release string) {
+		v, all := newVault(t, release, "laptop", "nas")
+		laptop, nas := all[0], all[1]
+		laptop.upgrade()
+		stopNAS, stopLaptop := nas.daemon(), laptop.daemon()
+		laptop.set("bank", "new side")
+		nas.set("mail", "old side")
+		v.eventually("each hears the other", func() bool { return laptop.passwords()["mail"] != "" && nas.outdated() != nil })
+		stopLaptop()
+		laptop.sync()
+		nas.sync()
+		nas.expect(map[string]string{"mail": "old side"})
+		stopNAS()
+		nas.upgrade()
+		defer nas.daemon()()
+		v.eventually("the deposit is read", func() bool { return nas.passwords()["bank"] != "" })
+	})
+}

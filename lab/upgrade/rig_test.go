@@ -270,3 +270,23 @@ func (d *device) held() (passwords []string) {
 	slices.Sort(passwords)
 	return passwords
 }
+
+// daemon starts the device's, and returns once that answers.
+func (d *device) daemon() (stop func()) {
+	d.Helper()
+	cmd := d.command("daemon", "--servers-only")
+	d.ok(cmd.Start())
+	stop = sync.OnceFunc(func() { _, _ = cmd.Process.Signal(syscall.SIGTERM), cmd.Wait() })
+	d.Cleanup(stop)
+	d.eventually("the daemon answers", func() bool { _, _, err := d.run("", "unlock"); return err == nil })
+	return stop
+}
+
+func (v *vault) eventually(what string, holds func() bool) {
+	v.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			v.Fatalf("timed out: %s", what)
+		}
+	}
+}

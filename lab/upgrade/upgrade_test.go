@@ -195,8 +195,8 @@ func TestOldBundlesAndBackupsOpenAfterTheUpgrade(t *testing.T) {
 	})
 }
 
-// An edit that a device had in time applies, though its author's remover never saw it.
-func TestARemovalKeepsWhatWasSyncedBeforeIt(t *testing.T) {
+// An edit that its author's remover never saw is held, however early another device had it.
+func TestARemovalHoldsWhatItsSignerNeverSaw(t *testing.T) {
 	v, all := newVault(t, releases[2], "laptop", "desk", "phone")
 	laptop, desk, phone := all[0], all[1], all[2]
 	laptop.upgrade()
@@ -212,7 +212,7 @@ func TestARemovalKeepsWhatWasSyncedBeforeIt(t *testing.T) {
 	rounds(laptop, desk)
 	desk.locked = false
 	for _, d := range []*device{laptop, desk} {
-		d.expect(map[string]string{"bank": "in time"}, "too late")
+		d.expect(map[string]string{}, "in time", "too late")
 	}
 }
 

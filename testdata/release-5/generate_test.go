@@ -25,7 +25,9 @@ func (s *story) now() time.Time { return time.Now().Add(time.Duration(s.later.Lo
 
 func (s *story) wait(d time.Duration) { s.later.Add(int64(d)) }
 
-func (s *story) write(name string, data []byte) { s.ok(os.WriteFile(filepath.Join(s.dir, name), data, 0o600)) }
+func (s *story) write(name string, data []byte) {
+	s.ok(os.WriteFile(filepath.Join(s.dir, name), data, 0o600))
+}
 
 func (s *story) folder(name string) *device {
 	d := s.blank()

@@ -1,11 +1,6 @@
 package replica
 
-import (
-	"errors"
-	"testing"
-
-	"keystead.example/keystead/internal/knownbug"
-)
+import "testing"
 
 func TestAHeldAttachmentThatTheLastReleasePurgedIsNotNeededWhileLocked(t *testing.T) {
 	laptop, nas, edit := besideAHeldFile(t)
@@ -22,9 +17,8 @@ func TestAHeldAttachmentThatTheLastReleasePurgedIsNotNeededWhileLocked(t *testin
 	if nas.state(); len(nas.stillNeeded(edit)) != 0 {
 		t.Fatal("it is still needed with the records merged")
 	}
-	var wrong error
+	nas.WriteCheckpoint()
 	if nas.Lock(); len(nas.stillNeeded(edit)) != 0 {
-		wrong = errors.New("a locked device counts the purged file as needed")
+		t.Error("a locked device counts the purged file as needed")
 	}
-	knownbug.Shows(t, "S1-beside-a-device-on-the-last-release", wrong)
 }
