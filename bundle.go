@@ -21,13 +21,13 @@ func (v *Vault) WriteBundle(w io.Writer, all bool) error {
 	var history [][]byte
 	var attachments []format.Hash
 	err := v.view(func(c *core.Core) (err error) {
-		c.Restate()
 		if err := v.flush(); err != nil {
 			return err
 		}
 		writer = c.ID()
 		attachments, err = c.BeginBundle(all, func(envelope []byte) error { history = append(history, envelope); return nil })
-		return err
+		// The statement may have begun a lease. A crash that lost it would look like a disk that was put back.
+		return cmp.Or(err, v.flush())
 	})
 	if err != nil {
 		return err

@@ -1,9 +1,12 @@
 package keystead
 
 import (
+	"crypto/rand"
 	"errors"
 
 	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/pairing"
 )
 
@@ -23,6 +26,12 @@ func (v *Vault) InviteWith(text string) (*Invitation, error) {
 		v.steer()
 		return nil
 	})
+}
+
+// AdmitInVain admits a device that dies before it has said anything.
+func (v *Vault) AdmitInVain(name string) error {
+	d := crypt.NewDevice(rand.Reader, name)
+	return v.do(func(c *core.Core) error { return c.Admit(d.Identity, d.Consent(c.Vault().Hint(), format.Hash{1})) })
 }
 
 // FailNextWrite takes the store's file away until the vault reads itself anew.

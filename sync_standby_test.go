@@ -137,6 +137,19 @@ func TestAMailboxWithoutAPeersSlotDoesNotSpeakForIt(t *testing.T) {
 	}
 }
 
+func TestAPairingThatWasCutShortFailsNoSync(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	all := w.fleet(2)
+	w.ok(all[0].AdmitInVain("tablet"))
+	w.converge(all...)
+	w.reopen(all[0])
+	w.reopen(all[1])
+	for _, d := range all {
+		w.ok(d.Sync(w.context(d)))
+	}
+}
+
 func TestANewcomerLeavesWordBeforeItsPairingEnds(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 2)

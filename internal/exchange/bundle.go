@@ -10,10 +10,11 @@ import (
 )
 
 // BeginBundle seals, in envelopes for every peer, this device's statement and all that
-// some peer lacks, or with all everything. Call Restate and Flush first, so that
-// the statement is new and its counter durable. It leaves the attachments, which may be gigabytes, to BundleChunk.
+// some peer lacks, or with all everything. Flush before any of them leaves the device, so that
+// the statement's counter is durable. It leaves the attachments, which may be gigabytes, to BundleChunk.
 func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(envelope []byte) error) (later []format.Hash, err error) {
 	x.Tick()
+	x.Outdate()
 	if len(x.Peers()) == 0 {
 		return nil, errors.New("this vault has no other device to make a bundle for")
 	}

@@ -145,12 +145,21 @@ func (b *Mailbox) Room() int {
 	return b.Quota - min(len(b.dismissed())*replica.UrgentLimit+b.replyBytes(), b.Quota/2)
 }
 
-// Small returns the parts that the mailbox lacks, if they are few enough to go with a check-in. Attachments count apart.
+// Small returns the parts that the mailbox lacks, if they are few enough to go with a check-in. Pages do not wait for
+// a large snapshot, and attachments have room of their own.
 func (b *Mailbox) Small(parts []*Part) (small []*Part) {
-	for _, attachments := range []bool{false, true} {
-		lacking := slices.DeleteFunc(slices.Clone(parts), func(p *Part) bool { return p.Attachment != attachments || b.Holds(p) })
-		if fit := replica.Within(lacking, func(p *Part) int { return int(p.Size) }, InlineLimit); len(fit) == len(lacking) {
-			small = append(small, fit...)
+	room := InlineLimit
+	for class := range classes {
+		if class == attachmentClass {
+			room = InlineLimit
+		}
+		lacking := slices.DeleteFunc(slices.Clone(parts), func(p *Part) bool { return p.class() != class || b.Holds(p) })
+		size := 0
+		for _, p := range lacking {
+			size += int(p.Size)
+		}
+		if size <= room {
+			small, room = append(small, lacking...), room-size
 		}
 	}
 	return small
@@ -210,7 +219,14 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 		letter.PartKey = new([32]byte(b.partKey))
 	}
 	request.Slot = wire.NewSlot(b.key, b.path.Channel, s.Counter+b.offset(x.ID()), b.sealHead(letter, w.Acts, s.Counter))
-	x.AllowDeposits()
+	x.AllowDeposits(b.path.Channel)
+	// The others that have been read will probably be written too, and one write to the disk does for all.
+	for name, read := range x.read {
+		if read && x.MustWrite() {
+			x.AllowDeposits(name)
+		}
+	}
+	clear(x.read)
 	earlier := x.deposited[b.path.Channel]
 	x.deposited[b.path.Channel] = append(earlier[max(len(earlier)-depositsKept+1, 0):], request.Slot.Mark())
 	b.sent.slot = &request.Slot

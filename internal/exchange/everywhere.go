@@ -11,16 +11,34 @@ import (
 // deposit the others get the statement alone, from which a reader knows that it is behind.
 const everywhereLimit = 32 << 10
 
-// ForEveryMailbox returns those of the due parts that are few enough for every mailbox. It takes all that a reader
-// lacks or nothing, so that the backlog of one which stays away keeps out no other's password. Attachments come last.
+// The classes of parts, in the order in which the owner waits for them.
+const (
+	pageClass = iota
+	snapshotClass
+	attachmentClass
+	classes
+)
+
+func (p *Part) class() int {
+	switch {
+	case p.Attachment:
+		return attachmentClass
+	case p.HoldsChunks():
+		return snapshotClass
+	}
+	return pageClass
+}
+
+// ForEveryMailbox returns those of the due parts that are few enough for every mailbox. Of each class it takes all
+// that a reader lacks or nothing, so that the backlog of one which stays away keeps out no other's password.
 func ForEveryMailbox(due []*Part, readers []*replica.Peer) []*Part {
 	taken, room := map[*Part]bool{}, everywhereLimit
-	for _, attachments := range []bool{false, true} {
+	for class := range classes {
 		for _, reader := range readers {
 			var more []*Part
 			size := 0
 			for _, p := range due {
-				if !taken[p] && (attachments || !p.Attachment) && slices.Contains(p.For, reader) {
+				if !taken[p] && p.class() <= class && slices.Contains(p.For, reader) {
 					more, size = append(more, p), size+int(p.Size)
 				}
 			}

@@ -49,6 +49,8 @@ type Exchange struct {
 	encoded       encodedItem
 	// deposited holds the latest deposits that were sent to each box. One may arrive after its connection has ended.
 	deposited map[wire.Name][]wire.Mark
+	// read has the boxes that have shown all their slots since the last deposit.
+	read map[wire.Name]bool
 }
 
 // note is what is remembered of a peer until the device stops.
@@ -61,7 +63,7 @@ type note struct {
 
 // New returns a replica's exchange. Call Begin once the replica has been filled.
 func New(r *replica.Replica, rand io.Reader) *Exchange {
-	return &Exchange{Replica: r, rand: rand, notes: map[format.DeviceID]*note{}, names: map[named][]byte{}, deposited: map[wire.Name][]wire.Mark{}}
+	return &Exchange{Replica: r, rand: rand, notes: map[format.DeviceID]*note{}, names: map[named][]byte{}, deposited: map[wire.Name][]wire.Mark{}, read: map[wire.Name]bool{}}
 }
 
 // Begin takes what the replica holds to be no news.

@@ -117,7 +117,7 @@ func (b *Mailbox) Read(backlog, deposits bool) *wire.ReadBox {
 // has signed since it started does not count, for a disk that was put back signs the same counters again.
 func (b *Mailbox) accountedFor() uint64 {
 	if len(b.x.deposited[b.path.Channel]) == 0 {
-		return b.x.Resumed()
+		return b.x.Resumed(b.path.Channel)
 	}
 	return b.x.Counter()
 }
@@ -291,6 +291,7 @@ type Head struct {
 // that it was rolled back or copied.
 func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 	x, memory := b.x, b.memory()
+	x.read[b.path.Channel] = x.read[b.path.Channel] || a.Err == nil
 	for _, s := range a.Slots {
 		if b.isOwn(s) {
 			if counter := s.Counter - b.offset(x.ID()); a.Overtaken || counter > b.accountedFor() {
@@ -371,6 +372,10 @@ func (b *Mailbox) noteUnreadable(s *wire.Slot, m Head) {
 func (b *Mailbox) TakeOffer(p *replica.Peer, head Head) bool {
 	if _, listed := b.memory().Owners[head.Slot]; listed {
 		b.memory().Owners[head.Slot] = p.ID
+	}
+	if !p.Deposited && !head.Stated.Restored {
+		p.Deposited = true
+		b.x.Touch()
 	}
 	earlier := b.offers[p.ID]
 	if earlier != nil && earlier.Stated.Counter >= head.Stated.Counter {

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"maps"
-
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/wire"
 )
@@ -27,6 +25,8 @@ type Box struct {
 	RepliedTo []format.PublicKey `cbor:"9,keyasint,omitempty"`
 	// Unmet has the slots of strangers.
 	Unmet map[wire.SlotID]Unmet `cbor:"40,keyasint,omitempty"`
+	// Undeposited is a counter from which no statement has gone into this box. Zero stands for the state's.
+	Undeposited uint64 `cbor:"300,keyasint,omitempty"`
 	// Earlier releases also used the key 30.
 }
 
@@ -59,7 +59,12 @@ func (r *Replica) LastReceipt(name wire.Name) (format.Receipt, bool) {
 
 // KeepBoxes forgets the mailboxes that are not in use.
 func (r *Replica) KeepBoxes(inUse map[wire.Name]bool) {
-	maps.DeleteFunc(r.state.Boxes, func(name wire.Name, _ *Box) bool { return !inUse[name] })
+	for name, b := range r.state.Boxes {
+		if !inUse[name] {
+			r.forgetDeposits(b)
+			delete(r.state.Boxes, name)
+		}
+	}
 }
 
 // NoteLooked says that this device has just read the mailboxes in which its peers would have left news.

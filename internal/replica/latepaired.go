@@ -31,7 +31,7 @@ func (r *Replica) doubtedPairing(p *Peer) act {
 		if a != nil && a.pos > r.state.Trusted && n != nil && n.Local && a.Kind == format.Admit && a.Author != r.roster.Paper.ID && !isRenewal(a.Revision) {
 			return *a
 		}
-		if m = r.roster.Get(m.Admission.Author); m == nil {
+		if m = r.sourceOf(m); m == nil {
 			break
 		}
 	}

@@ -45,8 +45,7 @@ func (r *Replica) pass(counter uint64) {
 		counter = min(counter, r.counter+maxJump)
 	}
 	r.counter, r.state.Issued, r.restate = max(r.counter, counter)+laterLeap, nil, true
-	r.resumed = r.counter
-	r.AllowDeposits() // The other copy's are accounted for.
+	r.accountForAllDeposits()
 }
 
 // rolledBack notes that this device's key has said, or written, more than the device knows of.
@@ -92,11 +91,16 @@ func (r *Replica) mayHoldPast(p *Peer) bool {
 		if slices.Contains(r.state.Newcomers, m.ID) {
 			return false
 		}
-		if m = r.roster.Get(m.Admission.Author); m == nil {
+		if m = r.sourceOf(m); m == nil {
 			break
 		}
 	}
 	return true
+}
+
+// sourceOf returns the device from which a member got the vault: its folder's earlier keys, or else its sponsor.
+func (r *Replica) sourceOf(m *membership.Member) *membership.Member {
+	return cmp.Or(r.roster.Predecessor(m.Admission), r.roster.Get(m.Admission.Author))
 }
 
 // CatchUp ends the state of being restored, once the device has reached the fresh frontier of a peer
@@ -120,7 +124,7 @@ func (r *Replica) CatchUp() {
 func (r *Replica) KnowsOnlyRestoredSponsor() bool {
 	return r.roster.Descends(r.Self(), func(m *membership.Member) bool {
 		sponsor := r.peer(m.ID)
-		if sponsor == nil || !sponsor.Stated.Restored {
+		if sponsor == nil || !sponsor.Stated.Restored || sponsor.knownBeforeRestore() {
 			return false
 		}
 		others := r.peersThat(func(p *Peer) bool { return p != sponsor })
@@ -128,6 +132,10 @@ func (r *Replica) KnowsOnlyRestoredSponsor() bool {
 		return len(others) > 0 && !slices.MinFunc(others, byTime).hasEverEchoed()
 	})
 }
+
+// knownBeforeRestore reports whether this device knew a restored peer before that: it has seen it go back, or deposit
+// without the mark. Any other unmarked statement proves less, since a restored disk may pair a device before it notices.
+func (p *Peer) knownBeforeRestore() bool { return p.TwinAt != 0 || p.Deposited }
 
 // Outrun notes a counter that this device's own key has signed, in a deposit that it did not make.
 func (r *Replica) Outrun(counter uint64) {

@@ -80,7 +80,7 @@ type state struct {
 	FormerKeys []format.PublicKey `cbor:"197,keyasint,omitempty"`
 	// FormerLeases are the counters up to which the folder holds all that its identities had before it was paired again.
 	FormerLeases map[format.DeviceID]uint64 `cbor:"231,keyasint,omitempty"`
-	// Undeposited is a counter from which no statement has gone into a mailbox's slot. Zero stands for the one after Lease.
+	// Undeposited is a counter from which no statement has gone into a mailbox that has no such bound of its own. Zero stands for the one after Lease.
 	Undeposited uint64 `cbor:"241,keyasint,omitempty"`
 	// Unreserved lasts from an upgrade until the first unlock, if an earlier release's restore may need reserves.
 	Unreserved *unreserved `cbor:"250,keyasint,omitempty"`
@@ -142,6 +142,8 @@ type peerState struct {
 	// Unopened is the counter of a deposit of its that was not for this device's keys, and UnopenedAt when that was met.
 	Unopened   uint64 `cbor:"80,keyasint,omitempty"`
 	UnopenedAt int64  `cbor:"81,keyasint,omitempty"`
+	// Deposited says that it has left a statement for this folder in a mailbox, and so had read one without finding itself restored.
+	Deposited bool `cbor:"300,keyasint,omitempty"`
 	// Short stands in for Statement on disk.
 	Short []byte `cbor:"32,keyasint,omitempty"`
 }

@@ -83,18 +83,6 @@ func (r *Replica) LastStatement() *format.SignedStatement { return r.said }
 // Counter returns a number that no statement of this device's has passed.
 func (r *Replica) Counter() uint64 { return r.counter }
 
-// Resumed returns a number that no deposit from before this device started has passed, unless its disk was put back
-// or copied: a lease is durable before anything is sent under it. A leap takes it past the counters that caused it.
-// Runs that sent no deposit do not raise it, or their leases would cover one that the disk has forgotten.
-func (r *Replica) Resumed() uint64 { return r.resumed }
-
-// AllowDeposits makes the next start take any slot within the lease for its own. Call it before one is sent.
-func (r *Replica) AllowDeposits() {
-	if r.state.Undeposited != 0 {
-		r.state.Undeposited, r.mustSave = 0, true
-	}
-}
-
 // Recent lists this device's latest statements, oldest first.
 func (r *Replica) Recent() []Issued { return r.state.Issued }
 

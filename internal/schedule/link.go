@@ -89,6 +89,9 @@ func (s *Scheduler) SetOnline(online bool) {
 		s.sweepUntil = 0 // Every rank has been asked.
 	}
 	s.outage = outage{}
+	for _, p := range s.peers {
+		p.staleAt = 0
+	}
 	s.online, s.newRound, s.hurry, s.leaving, s.out.Moved = online, online, s.hurry && online, false, true
 	for _, l := range slices.Clone(s.links) {
 		s.lose(l)

@@ -39,6 +39,9 @@ type peer struct {
 	unconfirmedAt time.Duration
 	overdue       bool // one of those two has passed
 
+	// staleAt is when it is warned of, if it stays overdue. New rounds do not put that off, or a clock that keeps jumping would.
+	staleAt time.Duration
+
 	owedAck     bool // it waits for this device's statement
 	askedBack   bool // its greeting has been answered with one in this round
 	owedReceipt bool // something was deposited for it, and it has not had the receipts by a live path

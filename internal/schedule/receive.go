@@ -327,7 +327,7 @@ func (s *Scheduler) takeToken(from contact, data []byte) {
 }
 
 // Bundle seals, in envelopes for every peer, this device's statement and all that some peer lacks, or
-// with all everything. Call Restate and Flush first, so that the statement is new and its counter durable.
+// with all everything. Flush before any of them leaves the device, so that the statement's counter is durable.
 func (s *Scheduler) Bundle(all bool, emit func(envelope []byte) error) error {
 	later, err := s.BeginBundle(all, emit)
 	for i := 0; i < len(later) && err == nil; i++ {

@@ -34,12 +34,12 @@ func (s *Scheduler) noteAnswer(l *link) {
 
 func (s *Scheduler) wasRead(route int) bool { return slices.Contains(s.telling.read, s.routed[route]) }
 
-// Unfound returns the peers for which neither they nor a mailbox have spoken in this round, unless they are overdue.
+// Unfound returns the peers for which neither they nor a mailbox have spoken in this round, unless they are overdue or can have no news.
 func (s *Scheduler) Unfound() []*replica.Peer {
 	hasSlot := func(route int, p *replica.Peer) bool { return s.x.HasSlot(s.routed[route].Channel, p) }
 	return facts(s.peersThat(func(p *peer) bool {
 		found := s.atlas != nil && s.atlas.Found(p.Peer, routes.Shown{Answered: s.wasRead, HasSlot: hasSlot})
-		return !found && !s.answered(p) && !s.x.Overdue(p.Peer)
+		return !found && !s.answered(p) && !s.x.Overdue(p.Peer) && !s.x.NeverSpoke(p.Peer)
 	})...)
 }
 
