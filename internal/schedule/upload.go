@@ -56,6 +56,14 @@ func (s *Scheduler) upload() {
 		}
 		s.uploadSince, s.uploadPace = s.now, pace{}
 	}
+	// A check-in waits for a jam to end, which a long upload would never let happen. It may bring a password.
+	waits := func(o *link) bool {
+		b := o.box
+		return b != nil && b.Answered() && !b.Outstanding() && s.passed(b.reviewAt) && b.Written() < s.newsCounter
+	}
+	if s.ownNews && s.jammed() && s.anyLink(waits) {
+		return
+	}
 	if !s.within(s.servedAt, tuning.turnFor) && !s.leaving && (len(s.sent.spans) > 0 || !s.jammed()) {
 		s.sendRanges(s.uploadTo)
 	}
