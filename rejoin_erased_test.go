@@ -23,12 +23,15 @@ func TestAFolderWithManyErasedEditsOfAFieldIsPairedAgainWithNoConflict(t *testin
 	laptop.Connect()
 	w.converge(laptop, w.pair(laptop, phone, "again"))
 	held, err := laptop.Held()
-	if err != nil || len(held) != 1 {
+	if err != nil || len(held) != 13 { // the old values too, newest first
 		t.Fatalf("%+v are held (%v)", held, err)
 	}
 	_, err = laptop.Accept(held[0].ID)
 	w.ok(err)
 	w.expect(laptop, "bank", "12")
+	if held, err := laptop.Held(); err != nil || len(held) > 0 {
+		t.Fatalf("%+v are still held (%v)", held, err)
+	}
 	if conflicts, err := laptop.Conflicts(); err != nil || len(conflicts) > 0 {
 		t.Fatalf("%+v, %v", conflicts, err)
 	}

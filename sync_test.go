@@ -147,10 +147,10 @@ func TestCheckpointsBoundHistoryAndStrandNobody(t *testing.T) {
 		w.set(a, "busy", fmt.Sprint(i))
 	}
 	w.converge(a, b)
-	w.eventually("history is erased", func() bool {
-		history, err := b.History("busy")
-		return err == nil && len(history) < 200
-	})
+	w.eventually("history is erased", func() bool { return b.StoredRevisions() < 200 })
+	if history, err := b.History("busy"); err != nil || len(history) != 1100 {
+		t.Errorf("%d values are left (%v)", len(history), err)
+	}
 	c := w.pair(b, w.blank(), "late")
 	w.expect(c, "busy", "1099")
 	w.set(c, "busy", "last")

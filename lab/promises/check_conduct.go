@@ -143,18 +143,25 @@ func checkSecret(h *history, v *verdict) {
 }
 
 // checkCheckpoints looks for the one outward sign of a checkpoint in a vault
-// with no purge: a key's history is shorter than the list of its saves.
+// with no purge: `status` says that the attic has something.
 func checkCheckpoints(h *history, v *verdict) {
-	for _, c := range h.find(func(c *call) bool { return c.Op == opOther && c.Args[0] == "history" }) {
-		saves := h.find(func(w *call) bool { return w.Vault == c.Vault && w.Key == c.Key && w.writes() && w.Exit == 0 })
+	for _, c := range h.find(func(c *call) bool { return c.Op == opOther && c.Key == erasureProbe }) {
 		all := h.find(func(w *call) bool { return w.Vault == c.Vault && w.writes() && w.Exit == 0 })
-		var kept []struct{}
 		v.note("%s/%s: %d edits in all", c.Vault, c.Device, len(all))
 		if len(all) > checkpointEdits {
-			err := json.Unmarshal([]byte(c.Stdout), &kept)
-			v.require(err == nil && len(kept) < len(saves), "%v: keeps %d values of %d saves", c, len(kept), len(saves))
+			v.require(hasErased(c.Stdout), "%v: has erased nothing of %d edits", c, len(all))
 		}
 	}
+}
+
+// erasureProbe is the Key of the calls of `status` that checkCheckpoints reads.
+const erasureProbe = "(erasure)"
+
+func hasErased(status string) bool {
+	var s struct {
+		Days int `json:"erased_days"`
+	}
+	return json.Unmarshal([]byte(status), &s) == nil && s.Days > 0
 }
 
 // checkpointEdits is how many revisions the manual allows between checkpoints.

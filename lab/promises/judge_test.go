@@ -47,7 +47,7 @@ func newStory(t *testing.T) *story {
 	for range checkpointEdits {
 		s.add("filler", "a", call{Op: opUpdate, Key: "filler", Value: s.clock.String()})
 	}
-	s.add("history", "a", call{Op: opOther, Key: "filler", Args: []string{"history"}, Stdout: "[{}]"})
+	s.add("erasure", "a", call{Op: opOther, Key: erasureProbe, Args: []string{"status"}, Stdout: `{"erased_days": 30}`})
 	s.add("first status", "a", call{Op: opStatus, Stdout: says(t, status{Head: "h1"})})
 	s.add("save", "a", call{Op: opSave, Key: "once", Value: "x"})
 	s.add("attach", "a", call{Op: opAttach, Key: "once#file", Value: "digest"})
@@ -231,7 +231,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"secret", "in an error", func(_ *story, c calls) { c["save"].Stderr = "saved hush" }},
 		{"secret", "on a disk", func(s *story, _ calls) { s.Files["vault.db"] = true }},
 		{"secret", "from a locked device", func(_ *story, c calls) { c["peek"].Exit = 0 }},
-		{"checkpoints", "nothing is erased", func(_ *story, c calls) { c["history"].Key = "once" }},
+		{"checkpoints", "nothing is erased", func(_ *story, c calls) { c["erasure"].Stdout = `{"erased_days": 0}` }},
 		{"copies", "the copy stays behind", func(_ *story, c calls) {
 			c["copies status twin"].Stdout = alarm(finding{Kind: "restored"})
 		}},

@@ -274,7 +274,7 @@ func (v *vault) audit() {
 		d.proveAlarms()
 	}
 	if v.name == "busy" {
-		v.devices[0].do(call{Op: opOther, Key: hottest}, "history", hottest, "--json", "--field", "password")
+		v.devices[0].do(call{Op: opOther, Key: erasureProbe}, "status", "--json")
 	}
 }
 

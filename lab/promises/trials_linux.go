@@ -1,7 +1,6 @@
 package promises
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -65,7 +64,7 @@ func (w *world) copiesScript(edits, relays int, after string) {
 	}
 	watch([]*device{a, b}, agree)
 	if edits > checkpointEdits {
-		a.awaitErasure(edits / 2)
+		a.awaitErasure()
 	}
 	w.inflict(fault{Harm: cloneDevice, Vault: b.vault, Target: b.name, Detail: twin.name}, func() {
 		saveEach(twin)
@@ -109,16 +108,14 @@ func (w *world) copiesScript(edits, relays int, after string) {
 	a.proveAlarms()
 }
 
-// awaitErasure waits until a device keeps fewer values of the hottest key than this, and records its history for checkCheckpoints.
-func (d *device) awaitErasure(values int) {
-	args := []string{"history", hottest, "--json", "--field", "password"}
+// awaitErasure waits until a device has erased some history, and records its status for checkCheckpoints.
+func (d *device) awaitErasure() {
 	for end := d.w.now() + convergeLimit; d.w.now() < end && pause(d.w.ctx, time.Second); {
-		var kept []struct{}
-		if json.Unmarshal([]byte(d.do(call{Op: opExpect}, args...).Stdout), &kept) == nil && len(kept) < values {
+		if hasErased(d.do(call{Op: opExpect}, "status", "--json").Stdout) {
 			break
 		}
 	}
-	d.do(call{Op: opOther, Key: hottest}, args...)
+	d.do(call{Op: opOther, Key: erasureProbe}, "status", "--json")
 }
 
 // deeperCase is one way for all the mailboxes in use to fail a vault.
