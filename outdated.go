@@ -9,7 +9,7 @@ func outdatedWording(f replica.Finding, first, second string, remove func(int) s
 			"Nothing is lost, and this device erases nothing meanwhile.",
 			"upgrade Keystead on this device, or if that one is not in your hands, `" + remove(1) + "`"
 	}
-	return first + " has not been heard from since it ran an earlier release. Until it is upgraded, it gets no edits from this device, and what it holds does not count as synced.",
+	return first + " ran an earlier release when it was last heard from. Until it is upgraded, it gets no edits from this device, and what it holds does not count as synced.",
 		"Both keep their edits, and merge them once it is upgraded.",
 		"upgrade Keystead on " + first + " and sync there, or if it is gone, `" + remove(0) + "`"
 }

@@ -2,7 +2,9 @@ package keystead_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -57,6 +59,10 @@ var endings = map[string]ending{
 	"overruled": {
 		devices: []string{"laptop", "nas", "phone"}, held: []string{"bank password=evil"},
 		passwords: map[string]string{"mail": "by the victim", "phone/local": "has heard none of it"},
+	},
+	"restore": {
+		devices: []string{"laptop", "nas"}, passwords: map[string]string{"bank": ""},
+		held: []string{"bank @file/codes=14 bytes, SHA-256 " + fmt.Sprintf("%x", sha256.Sum256([]byte("recovery codes"))), "bank password=bank-2"},
 	},
 	"waiting": {devices: []string{"nas", "desk", "phone"}, passwords: map[string]string{
 		"desk/local": "after the recovery", "nas/local": "has heard none of it", "phone/local": "paired after the backup",

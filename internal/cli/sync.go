@@ -92,8 +92,14 @@ func localOnly(status keystead.Status) error {
 	if n == 0 {
 		return nil
 	}
-	return reword(keystead.ErrLocalOnly, "%s still local-only: no other device has confirmed storing %s",
+	err := reword(keystead.ErrLocalOnly, "%s still local-only: no other device has confirmed storing %s",
 		count(n, "edit"), when(n == 1, "it")+when(n > 1, "them"))
+	for _, f := range status.Warnings {
+		if f.Kind == keystead.FindingOutdated {
+			return withHint(err, "nothing is lost; "+f.Next)
+		}
+	}
+	return err
 }
 
 // saved reports a change, which is on this disk and nowhere else yet.

@@ -70,8 +70,8 @@ func acrossTheGate(t *testing.T, release string) {
 	desk.expect(oldSide)
 	desk.expectOutdated("desk")
 	laptop.expectOutdated("desk", "nas", "phone")
-	if laptop.status().LocalOnly == 0 {
-		t.Error("an earlier release's word counts as synced")
+	if _, said, err := laptop.run("", "sync", "--servers-only"); err == nil || !strings.Contains(said, "local-only") || !strings.Contains(said, "upgrade Keystead on") {
+		t.Errorf("beside earlier releases alone, sync gives %v: %s", err, said)
 	}
 	earlier := *laptop
 	earlier.release = release
