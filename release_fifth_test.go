@@ -251,6 +251,7 @@ func TestVaultsOfTheFifthReleaseSyncAndErase(t *testing.T) {
 func TestARestoreOfTheFifthReleaseKeepsOldPasswordsFromACrossingPurge(t *testing.T) {
 	t.Parallel()
 	f := unpackFifth(t, "restore")
+	f.passwords = nil // The purge excuses no loss.
 	laptop, nas := f.folder("laptop"), f.open("nas")
 	f.openLocked(laptop)
 	for range 4 {

@@ -96,7 +96,7 @@ func localOnly(status keystead.Status) error {
 		count(n, "edit"), when(n == 1, "it")+when(n > 1, "them"))
 	for _, f := range status.Warnings {
 		if f.Kind == keystead.FindingOutdated {
-			return withHint(err, "nothing is lost; "+f.Next)
+			return withHint(err, "nothing is lost; %s", f.Next)
 		}
 	}
 	return err
