@@ -12,23 +12,19 @@ import (
 type Proof struct {
 	// Stated are the tips that the other devices were last known to have. They serve one that is too far behind for the links.
 	Stated []format.Ref
-	// Links ascend, and each leads to a tip of the cut. They serve a device that has got further since it last spoke.
+	// Links ascend, and each leads to a tip of the cut. They serve any device that is not far behind.
 	Links []format.Link
 }
 
 // Prove returns the proof of one author's tips for devices with the given frontiers. It takes the links from
-// the tips downwards, until every device has the rest, or there are most, or they would pack into over room bytes.
+// the tips downwards, until there are most, or they would pack into over room bytes. It does not stop at what those
+// devices have, since a disk may have been put back since, and there may be devices that the remover has not heard of.
 func (g *Graph) Prove(tips []format.Ref, frontiers [][]format.Ref, most, room int) (proof Proof) {
-	sets := make([]Set, len(frontiers))
-	for i, f := range frontiers {
-		sets[i] = g.Under(f)
-	}
 	named := map[format.Ref]bool{}
 	var todo []format.Ref // ascending
 	name := func(refs []format.Ref) {
 		for _, r := range refs {
-			lacked := slices.ContainsFunc(sets, func(s Set) bool { return !s.Has(r) })
-			if !named[r] && lacked {
+			if !named[r] {
 				i, _ := slices.BinarySearchFunc(todo, r, format.Ref.Compare)
 				todo = slices.Insert(todo, i, r)
 			}

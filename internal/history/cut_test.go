@@ -25,8 +25,8 @@ func below(t rapid.TB, tips []format.Ref, proof history.Proof) []format.Ref {
 	return removal.Below(tips[0].Author)
 }
 
-// A reader has stated one frontier, and has since got more. With enough links it can tell exactly what the cut covers.
-// With too few it takes nothing else for covered, and loses nothing that it had stated if the remover has that too.
+// With enough links any reader can tell exactly what a cut covers. With too few it takes nothing else for covered,
+// and loses nothing that it has stated and still holds, if the remover has that too.
 func TestAProofShowsWhatACutCovers(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := grow(t)
@@ -34,6 +34,9 @@ func TestAProofShowsWhatACutCovers(t *testing.T) {
 		tips := remover.Tips(rapid.SampledFrom(remover.Authors()).Draw(t, "target"))
 		stated, most := w.someFrontier(t), rapid.SampledFrom([]int{0, 1, 3, 50}).Draw(t, "most")
 		proof := remover.Prove(tips, [][]format.Ref{stated, w.someFrontier(t)}, most, 1<<20)
+		if rapid.Bool().Draw(t, "restored") {
+			stated = nil
+		}
 		held := w.under(slices.Concat(stated, w.someFrontier(t)))
 		reader := w.graph(t, held)
 		proved, truth := reader.Under(reader.Reach(tips, below(t, tips, proof))), w.under(tips)
@@ -60,9 +63,8 @@ func TestLinksAreTakenFromTheTipDownwards(t *testing.T) {
 		room, links int
 		stated      []format.Ref
 	}{
-		"no peer":                {room: 1 << 20},
-		"every peer has the tip": {peersAt: []int{6000, 6000}, room: 1 << 20},
-		"a few behind":           {peersAt: []int{6000, 5990, 5995}, room: 1 << 20, links: 10},
+		"every peer has the tip": {peersAt: []int{6000, 6000}, room: 1 << 20, links: 1024},
+		"a few behind":           {peersAt: []int{6000, 5990, 5995}, room: 1 << 20, links: 1024},
 		"5,000 behind":           {peersAt: []int{1000, 5990, 1000}, room: 1 << 20, links: 1024, stated: chain[1000:1001]},
 		"little room":            {peersAt: []int{5000}, room: 21 * 100, links: 100, stated: chain[5000:5001]},
 		"no room":                {peersAt: []int{5000}, room: -1, stated: chain[5000:5001]},

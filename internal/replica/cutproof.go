@@ -7,21 +7,20 @@ import (
 	"keystead.example/keystead/internal/membership"
 )
 
-// proveCuts gives a removal what the remaining peers need to tell which edits its cuts cover, even if no more
+// proveCuts gives a removal what other devices need to tell which edits its cuts cover, even if no more
 // ever comes from this device. A removal must travel ahead of any backlog, so the links get only the room
 // that it, and the others that a peer lacks, leave in a letter.
 func (r *Replica) proveCuts(op *format.Op) {
-	stay := r.peersThat(func(p *Peer) bool {
-		return !slices.ContainsFunc(op.Cuts, func(c format.Cut) bool { return c.Device == p.ID })
-	})
 	var frontiers [][]format.Ref
-	for _, p := range stay {
-		frontiers = append(frontiers, p.Frontier)
+	for _, p := range r.peers {
+		if !slices.ContainsFunc(op.Cuts, func(c format.Cut) bool { return c.Device == p.ID }) {
+			frontiers = append(frontiers, p.Frontier)
+		}
 	}
 	// The margin is for the rest of the header, and for the small removals that may follow.
 	const margin = 8 << 10
 	most, room := format.MaxCutLinks, UrgentLimit-margin-len(format.Encode(op))
-	for _, a := range r.UrgentActs(stay) {
+	for _, a := range r.UrgentActs(r.peers) {
 		room -= ActSize(a)
 	}
 	for i, c := range op.Cuts {

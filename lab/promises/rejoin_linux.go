@@ -76,12 +76,14 @@ func (w *world) pairedByTheRemoved(name string, relays int) (a, c, d *device) {
 	return a, c, d
 }
 
-// suspendedScript pairs again a device that was paired by one that had been removed. It keeps its edits.
+// suspendedScript pairs again a device that was paired by one that had been removed. Its edits are held until they are accepted.
 func (w *world) suspendedScript() {
 	a, c, d := w.pairedByTheRemoved("rejoin-suspended", 1)
 	own := d.save()
 	inStep(a, c)
 	d.pairAgain(a)
+	a.lacks(promiseRejoin, own)
+	a.must(call{}, "held", "accept", "--device", d.name)
 	a.has(promiseRejoin, own)
 	w.finish(promiseRejoin, a, c, d)
 }

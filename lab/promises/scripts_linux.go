@@ -63,16 +63,22 @@ func (w *world) restoreScript(servers string) {
 	a.proveAlarms()
 }
 
-// removalScript removes a device whose last edit is synced, but not to the remover.
+// removalScript removes a device whose last edit is synced, but not to the remover. That edit is held,
+// with a warning, until the owner accepts it.
 func (w *world) removalScript(servers string) {
 	a, b, c := &device{name: "a"}, &device{name: "b"}, &device{name: "c"}
 	w.pair("dismissal", servers, []*device{a, b, c})
-	b.set(opUpdate, hottest)
+	seen := b.set(opUpdate, hottest)
 	syncEach(b, a, c, b)
 	last := b.set(opUpdate, hottest)
 	syncEach(b, c, b)
 	a.remove(b)
 	syncEach(a, c, a, b)
+	for _, d := range []*device{a, c} {
+		d.require(expectation{Promise: promiseForward, Exits: []int{0}, Shows: []string{seen.Value}, Warns: []string{"is held"}}, "get", hottest)
+	}
+	a.must(call{}, "held", "accept", "--device", b.name)
+	syncEach(a, c, a)
 	for _, d := range []*device{a, b, c} {
 		d.expect(promiseForward, []int{0}, []string{last.Value}, "get", hottest)
 	}
