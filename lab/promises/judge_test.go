@@ -129,7 +129,7 @@ func (s *story) addLiedTo(t *testing.T, check string) {
 	t.Helper()
 	devices := []string{"a", "b"}
 	for _, d := range devices {
-		s.add(check+" before "+d, d, call{Vault: check, Op: opStatus, Stdout: says(t, status{Head: "g", Paths: []path{{"mailbox", check, true}}})})
+		s.add(check+" before "+d, d, call{Vault: check, Op: opStatus, Stdout: says(t, status{Head: "g", Paths: []path{{"mailbox", check, true, false}}})})
 	}
 	s.Faults = append(s.Faults, fault{span: s.tick(), Harm: lie, Target: check, Detail: "mailbox stale"})
 	s.addTrial(t, trial{Check: check, Devices: devices, Lies: map[string]string{check: "stale"}, LiesFrom: s.clock})
@@ -273,7 +273,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"deeper", "late", func(_ *story, c calls) { c["deeper status b"].End += convergeLimit }},
 		{"deeper", "no lie was told", func(s *story, _ calls) { s.forgetFaults("deeper") }},
 		{"deeper", "an honest mailbox was in use", func(_ *story, c calls) {
-			c["deeper before a"].Stdout = says(t, status{Head: "g", Paths: []path{{"mailbox", "deeper", true}, {"mailbox", "honest", true}}})
+			c["deeper before a"].Stdout = says(t, status{Head: "g", Paths: []path{{"mailbox", "deeper", true, false}, {"mailbox", "honest", true, false}}})
 		}},
 	} {
 		covered[test.check] = true

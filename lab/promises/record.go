@@ -114,12 +114,13 @@ type status struct {
 type path struct {
 	Role, Addr string
 	Up         bool
+	Standby    bool
 }
 
-// mailboxes returns the addresses of those in use.
+// mailboxes returns the addresses of those in use, and not only on standby.
 func (s status) mailboxes() (addrs []string) {
 	for _, p := range s.Paths {
-		if p.Role == "mailbox" && p.Up {
+		if p.Role == "mailbox" && p.Up && !p.Standby {
 			addrs = append(addrs, p.Addr)
 		}
 	}
