@@ -84,7 +84,8 @@ func (v *vault) checkContents() {
 			return v.settled(s.member) == v.settled(m) && slices.Equal(s.final.Frontier, m.final.Frontier) &&
 				slices.Equal(s.final.Values, m.final.Values) && slices.Equal(s.final.Deleted, m.final.Deleted)
 		}
-		if m.final != nil && !v.neverReadable(m) && !slices.ContainsFunc(stores, same) {
+		// Whether an awaited file is late or lost depends on what this very device once had.
+		if m.final != nil && !v.neverReadable(m) && (slices.ContainsFunc(m.final.Values, isAwaited) || !slices.ContainsFunc(stores, same)) {
 			stores = append(stores, newStore(m))
 		}
 	}
@@ -101,6 +102,8 @@ func (v *vault) checkContents() {
 	}
 }
 
+func isAwaited(val record.Value) bool { return val.State == record.Awaited }
+
 // neverReadable reports whether a newcomer was put out before it had fetched its own admission, and so shows nothing.
 func (v *vault) neverReadable(m *member) bool {
 	admission := v.admitted(m)
@@ -114,7 +117,7 @@ func (v *vault) checkKept(l ledger, stores []store, e *edit) {
 	for _, s := range stores {
 		if v.settled(s.member) == kept && v.inStore(s, e) {
 			anywhere = true
-			v.checkValues(l, s, e)
+			v.checkValues(l, stores, s, e)
 			if kept {
 				v.checkEffect(l, s, e)
 			}
@@ -211,13 +214,28 @@ func (v *vault) mayNotHold(l ledger, d *edit) bool {
 }
 
 // checkValues judges that each of an edit's values can still be had from a store, or was replaced.
-func (v *vault) checkValues(l ledger, s store, e *edit) {
+func (v *vault) checkValues(l ledger, stores []store, s store, e *edit) {
 	for _, w := range e.Writes {
-		if _, listed := s.values[field{e.Record, w.Field}][w.Value]; !listed && !v.replaced(l, s, e, w.Field, false) && !v.filesDestroyed(e) {
+		state, listed := s.values[field{e.Record, w.Field}][w.Value]
+		switch {
+		case listed && state != record.Awaited, v.replaced(l, s, e, w.Field, false), v.filesDestroyed(e):
+		case listed && v.onlyLate(stores, s, e, w):
+			v.blame(Converged, s.member, v.end, "ended without the contents of the file that %s attached, which a survivor has", v.describe(e.rev.Ref))
+		default:
 			v.blame(NoLoss, s.member, v.end, "lost the value that %s wrote to record %v at %.3fs: it is not shown, replaced, in conflict or held",
 				v.describe(e.rev.Ref), e.Record, e.returned.Seconds())
 		}
 	}
+}
+
+// onlyLate reports whether a file that a store awaits could still come: the store asks for it and
+// never had it whole, and a survivor's store gave back its very bytes.
+func (v *vault) onlyLate(stores []store, s store, e *edit, w record.Write) bool {
+	readsBack := func(o store) bool {
+		state, listed := o.values[field{e.Record, w.Field}][w.Value]
+		return v.settled(o.member) && listed && state == record.Shown
+	}
+	return s.final.MissingChunks > 0 && !v.keptBy([]*member{s.member}, e.rev, true) && slices.ContainsFunc(stores, readsBack)
 }
 
 // checkEffect judges that an edit does in a survivor's store what it should, and no more.

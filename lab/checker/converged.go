@@ -59,6 +59,7 @@ func (v *vault) checkPaths() {
 			attachments = append(attachments, e.rev)
 		}
 	}
+	var cutOff time.Duration
 	for i, a := range v.members {
 		for j, b := range v.members[:i] {
 			ways := []spans{v.served}
@@ -72,6 +73,9 @@ func (v *vault) checkPaths() {
 			path := union(ways...).and(together)
 			v.together += together.within(0, v.Duration).total().Milliseconds()
 			v.connected += path.within(0, v.Duration).total().Milliseconds()
+			for _, s := range together.and(path.not()) {
+				cutOff = max(cutOff, s.to-s.from)
+			}
 			v.checkMailboxes(a, b, reach[i], reach[j])
 			v.checkMailboxes(b, a, reach[j], reach[i])
 			for _, s := range path {
@@ -81,6 +85,9 @@ func (v *vault) checkPaths() {
 				}
 			}
 		}
+	}
+	if cutOff > promise {
+		v.cutOff = append(v.cutOff, CutOff{Vault: v.members[0].vault, LongestS: cutOff.Seconds()})
 	}
 }
 

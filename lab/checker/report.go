@@ -38,6 +38,8 @@ type Report struct {
 	Judged map[string]int `json:"judged"`
 	// Gaps says what the record lacks, and so what could not be judged.
 	Gaps []string `json:"gaps"`
+	// CutOff lists the vaults to which the promise of 30 s did not apply for a time, the longest first.
+	CutOff []CutOff `json:"cut_off"`
 
 	EditToPeer        Latency `json:"edit_to_peer_ms"`
 	EditToSynced      Latency `json:"edit_to_synced_ms"`
@@ -97,6 +99,13 @@ type Violation struct {
 	Device int     `json:"device"`
 	AtS    float64 `json:"at_s"`
 	What   string  `json:"what"`
+}
+
+// CutOff is a vault in which two devices were online together, with no delivering path, for over 30 s.
+// That breaks no promise, so a run can pass although such a vault did not sync.
+type CutOff struct {
+	Vault    int     `json:"vault"`
+	LongestS float64 `json:"longest_s"`
 }
 
 // Latency is a distribution in milliseconds.

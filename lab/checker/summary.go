@@ -52,6 +52,10 @@ func (w *world) report(t *tally) *Report {
 			r.Explained = append(r.Explained, v)
 		}
 	}
+	r.CutOff = append([]CutOff{}, t.cutOff...)
+	slices.SortFunc(r.CutOff, func(a, b CutOff) int {
+		return cmp.Or(cmp.Compare(b.LongestS, a.LongestS), cmp.Compare(a.Vault, b.Vault))
+	})
 	slices.Sort(t.gaps)
 	r.Gaps = append([]string{}, slices.Compact(t.gaps)...)
 	for _, f := range w.files {

@@ -19,6 +19,7 @@ type tally struct {
 	violations []Violation
 	judged     map[string]int
 	gaps       []string
+	cutOff     []CutOff
 	forks      map[string]int
 	named      map[record.Node][]naming
 	audiences  map[batch]audience
@@ -79,6 +80,7 @@ func (t *tally) name(server record.Node, n naming) {
 func (t *tally) add(o *tally) {
 	t.violations = append(t.violations, o.violations...)
 	t.gaps = append(t.gaps, o.gaps...)
+	t.cutOff = append(t.cutOff, o.cutOff...)
 	for k, n := range o.judged {
 		t.judged[k] += n
 	}

@@ -112,7 +112,11 @@ func (r reading) record(path string, contents io.Writer) error {
 	for _, file := range item.Attachments {
 		var data bytes.Buffer
 		if err := r.ReadAttachment(path, file.Name, &data); err != nil {
-			fmt.Fprintln(contents, file.Name, "unreadable") // and absent from Values, so it counts as lost
+			fmt.Fprintln(contents, file.Name, "unreadable")
+			// After any other failure it is absent from Values, so it counts as lost.
+			if errors.Is(err, keystead.ErrIncomplete) && strings.HasPrefix(file.Name, editMark) {
+				r.note(path, file.Name, r.attached(file.Name), record.Awaited)
+			}
 			continue
 		}
 		digest := fileDigest(file.Name, data.Bytes())

@@ -141,6 +141,7 @@ const (
 	Shown       State = iota // the field's current value
 	Conflicting              // listed as a conflict, beside the shown one
 	Held                     // listed as a held edit
+	Awaited                  // an attachment that the record lists, and whose contents the store says have not all arrived
 )
 
 // Value is one value in a final store.

@@ -140,6 +140,19 @@ func (r *Report) ViolationCount() (n int) {
 	return n
 }
 
+// CutOffInBrief names the vaults that were cut off the longest.
+func (r *Report) CutOffInBrief() string {
+	const most = 10
+	var named []string
+	for _, c := range r.CutOff[:min(len(r.CutOff), most)] {
+		named = append(named, fmt.Sprintf("vault %d for %.0f s", c.Vault, c.LongestS))
+	}
+	if len(r.CutOff) > most {
+		named = append(named, "and the rest in report.json")
+	}
+	return fmt.Sprintf("%d of %d vaults had devices online together with no path for over 30 s: %s", len(r.CutOff), r.Vaults, strings.Join(named, ", "))
+}
+
 // Summarize writes the main figures and the first violations.
 func (r *Report) Summarize(w io.Writer) error {
 	fmt.Fprintf(w, "%q: %d devices, %d servers, %d edits, %d undelivered\n", r.Name, r.Devices, r.Servers, r.Edits, r.Undelivered)
@@ -175,6 +188,9 @@ func (r *Report) Summarize(w io.Writer) error {
 		if shown[v.Key]++; shown[v.Key] <= examples {
 			fmt.Fprintf(w, "%s (%d in all) at %.3f s, vault %d, device %d: %s\n", v.Key, r.Violations[v.Key], v.AtS, v.Vault, v.Device, v.What)
 		}
+	}
+	if len(r.CutOff) > 0 {
+		fmt.Fprintln(w, "cut off:", r.CutOffInBrief())
 	}
 	if r.Passed() {
 		fmt.Fprintln(w, "no violation")

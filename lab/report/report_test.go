@@ -56,3 +56,11 @@ func TestPageShowsLiarsAndKeepsTextAsText(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSummaryNamesVaultsThatWereCutOff(t *testing.T) {
+	var out strings.Builder
+	r := &Report{Report: &checker.Report{Vaults: 60, CutOff: []checker.CutOff{{Vault: 7, LongestS: 95}}}}
+	if err := r.Summarize(&out); err != nil || !strings.Contains(out.String(), "cut off: 1 of 60 vaults") || !strings.Contains(out.String(), "vault 7 for 95 s") {
+		t.Errorf("%v: %s", err, &out)
+	}
+}
