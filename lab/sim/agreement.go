@@ -152,10 +152,10 @@ func (w *world) noteVouching(d *device, before *holdings, signed []*revision) {
 }
 
 // unconfirmed returns the removals among some acts that nobody has vouched for on a disk.
-func (w *world) unconfirmed(disk *holdings, acts set) (removals set) {
+func (w *world) unconfirmed(disk *disk, acts set) (removals set) {
 	for _, r := range w.removals {
 		ours := slices.Contains(disk.selves, r.Author) || r.Author == w.paper.Identity.ID()
-		if acts.has(r) && !ours && !disk.confirmed.has(r) && !w.under(disk.erased.minus(disk.agreed)).has(r) {
+		if acts.has(r) && !ours && !disk.confirmed.has(r) {
 			removals = removals.with(r)
 		}
 	}
@@ -164,7 +164,7 @@ func (w *world) unconfirmed(disk *holdings, acts set) (removals set) {
 
 // withholder returns a device whose agreement to a checkpoint a disk lacks, under some acts, and why. That is one which is
 // paired and has never used it, or one that only unconfirmed removals have put out.
-func (w *world) withholder(d *device, disk *holdings, acts set, k *revision) (name, why string) {
+func (w *world) withholder(d *device, acts set, k *revision) (name, why string) {
 	roster := w.rosterOf(acts)
 	for _, m := range roster.Members {
 		used := w.used[m.ID]
@@ -172,7 +172,7 @@ func (w *world) withholder(d *device, disk *holdings, acts set, k *revision) (na
 			return m.Name, "has never used it"
 		}
 	}
-	for _, m := range w.rosterOf(acts.minus(w.unconfirmed(disk, acts))).Members {
+	for _, m := range w.rosterOf(acts.minus(w.unconfirmed(d.disk, acts))).Members {
 		if m.Paired() && !roster.Get(m.ID).Paired() {
 			return m.Name, "is out by a removal that is not confirmed"
 		}
@@ -182,14 +182,11 @@ func (w *world) withholder(d *device, disk *holdings, acts set, k *revision) (na
 
 // checkErasure requires the agreement of every device for each checkpoint that a step has erased to.
 func (w *world) checkErasure(d *device, before *holdings) {
-	// What it has erased to just now does not vouch for a removal.
-	answered := *before
-	answered.confirmed, answered.selves = d.disk.confirmed, d.disk.selves
 	for k := range w.in(d.disk.erased.minus(before.erased)) {
 		// An act that this step has stored may have come after the erasure.
-		name, why := w.withholder(d, &answered, d.disk.acts, k)
+		name, why := w.withholder(d, d.disk.acts, k)
 		if name != "" && !before.acts.empty() {
-			name, why = w.withholder(d, &answered, before.acts, k)
+			name, why = w.withholder(d, before.acts, k)
 		}
 		first := slices.IndexFunc(d.disk.moments, func(m moment) bool { return m.checkpoints.has(k) })
 		switch waited := d.disk.age - d.disk.moments[first].age; {
@@ -200,15 +197,20 @@ func (w *world) checkErasure(d *device, before *holdings) {
 		default:
 			fail("erasure", "%s erased to %s after %v, though %s %s", d.name, w.label(k), waited, name, why)
 		}
-		if !w.oldErasing {
-			d.disk.agreed = d.disk.agreed.with(k)
-			if !d.stolen {
-				w.agreedTo = w.agreedTo.union(w.takenAsApplied(k).with(k))
-			}
-		}
-		if d.locked {
+		if w.noteErasure(d, k); d.locked {
 			w.stats["erasures while locked"]++
 		}
+	}
+}
+
+func (w *world) noteErasure(d *device, k *revision) {
+	if w.oldErasing {
+		// The upgrade asks about no removal that the store has already erased past.
+		d.disk.confirmed = d.disk.confirmed.union(w.setOf(k))
+		return
+	}
+	if d.disk.agreed = d.disk.agreed.with(k); !d.stolen {
+		w.agreedTo = w.agreedTo.union(w.takenAsApplied(k).with(k))
 	}
 }
 
