@@ -27,7 +27,8 @@ func (r *Replica) timeBounds() (surely, atMost int64) {
 		surely, atMost = min(surely, said), max(atMost, said)
 		witnessed = witnessed || time.UnixMilli(said).Sub(time.UnixMilli(r.wall)).Abs() <= witnessWindow
 	}
-	if !witnessed {
+	// While edits are missing, the attic may have their last copy, and the owner gets the longer time to take them back.
+	if !witnessed || len(r.doingWithout()) > 0 {
 		return 0, 0
 	}
 	return surely, atMost

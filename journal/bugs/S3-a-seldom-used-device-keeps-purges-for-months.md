@@ -17,6 +17,9 @@ A file is dated by the latest of those clocks, once a peer bears the own one out
 | The time in the file's name | It is by one clock, which may have been slow |
 | One peer's word, unless another has been measured a day behind | Built first. The simulator broke it within 150 seeds: two of four clocks jumped alike, and the attic was gone before the other two were heard |
 
+**A fault of this fix.** The scenario `restored-device-keeps-a-given-up-edit` then lost an edit: a device had erased too early under the old rules, and its attic, the last copy, ended after 40 days and eight starts.
+The calendar now does not count while edits are missing or given up.
+
 **What is left.** A device with no peer, or beside one that stays silent, still counts the days on which it runs, and `status` says so. The days end early if every device's clock jumps alike.
 
 **Test.** `TestTheAtticEndsByTheCalendarOnlyIfEveryClockSaysSo`. Its first two cases failed before, and the other seven guard the fix.

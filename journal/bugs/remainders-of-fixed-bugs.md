@@ -3,7 +3,7 @@
 State: open
 
 **Found by** a model's reading of the notes on what is left in the files that say `State: fixed`. The notes were found by a search for such words as "left", "limits", "still" and "by a reading", so one in other words may be missing.
-Nothing was run on the real programs. Each link has the cause, and for 4 and 5 what was tried. Rows 1 to 3 [are fixed](W2-sync-exits-0-beside-a-failed-mailbox.md).
+Nothing was run on the real programs. Each link has the cause, and for 4 and 5 what was tried. [Row 10](S2-thiefs-purge-leaves-no-trace.md) and [row 16](W-a-peer-shows-part-of-a-large-edit.md) are fixed, and 13 and 14 are [stated limits](../../docs/security.md#limits-that-no-design-removes). Rows 1 to 3 [are fixed](W2-sync-exits-0-beside-a-failed-mailbox.md).
 
 ## Shown by a test
 
@@ -16,11 +16,9 @@ The worst are first. The test of 4 is in `sync_known_test.go`, with the real lib
 | 6 | [A disk that I put back never catches up, and has no alarm](W2-a-restored-disk-lags-with-no-sign.md). The copy is from before a change of servers, and the old ones are gone. The manual has this as a limit | Meet a peer on a local network, or carry a bundle | `restored-with-its-old-servers-gone.txt` |
 | 8 | [Two devices never meet, though both reach some servers of the list](H5-firewall-hides-shared-servers.md). One reaches none of the five relays and six mailboxes that the vault ranks first | List only servers that every device can reach | `firewall-hides-the-first-eleven.txt` |
 | 9 | [A stolen device is paired again after `devices remove --paper`](S2-a-cut-lists-only-the-oldest-acts.md) of the device that had removed it. That one had removed about 2,000 others, or had over 448 acts and was cut by 49c67af. A device on 49c67af can also go back to an old server list | Upgrade first. Read whom the command names as paired again, and remove him again | `TestOverrulingADeviceThatTheSecondReleaseCutKeepsItsEarlierRemovals`, which signs a cut as 49c67af does |
-| 10 | [`log --device` does not list a thief's purge](S2-thiefs-purge-leaves-no-trace.md), so the 30 days for undoing it pass. A locked device may list it under another name | After a theft, read `log` without `--device`, and try `undo --paper` in any case | `TestALockedDeviceListsAPurgeUnderAThiefWhoWroteNoCheckpoint` |
 | 11 | [A copy of a running vault lacks my last edits, with no alarm](L7-a-copy-without-its-tail-looks-whole.md). It has an older `vault.tail`, or has none and was made after a power cut | Use `keystead backup`, or copy a closed folder | `TestACopyOfAnOpenFolderWithAnOlderTailSaysSo` |
 | 13 | [The paper key still opens what I purged with `--now`](L5-final-purge-comes-back.md): after recovery from an older backup, after pairing again before any peer had the purge, or if the mark of 49c67af's `--now` is lost. The bytes can also reach the attic [in a peer's snapshot](L5-purge-now-ends-the-wrong-purges.md) or [an unreadable seal](L5-a-later-seal-takes-final-bytes-to-the-attic.md) | Change a password that must be dead | `TestAFinalPurgeStaysFinalAfterRecoveryFromAnOlderBackup` |
 | 14 | [A purged record is back after pairing again](S3-pairing-again-drops-a-purge-of-the-last-release.md), if 49c67af began that pairing and left it unfinished for 30 days. Where a delete is held for it, [accepting that leaves the value in the trash](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md) | Purge it again | `TestAcceptingAPurgeWhosePairingTheSecondReleaseBeganLeavesNoValue`, for the trash |
-| 16 | [One record shows older values after an import was cut off](W-a-peer-shows-part-of-a-large-edit.md), with an alarm, if its changes passed 384 KiB | Sync the importing device before you remove or restore it | `TestTheFirstBodiesOfALargeRecordShowNoOldPassword` |
 | 18 | [A vault of version 1 cannot be upgraded](L1-large-upgrade-is-refused.md), with an error, if its edits pass about 3.5 GiB. A peer without room for a large seal waits for it | Export and import instead; make room on the peer | `TestAPackOfMoreChunksThanOneSealNamesIsSealed`, with as many chunks and far fewer bytes. None for the peer |
 | 19 | [A false `restored` alarm](W4-reading-a-copy-marks-the-live-folder.md) on a folder that was once restored and is then moved, at the second start after a store was put back, or after 49c67af has opened a copy | Sync with a peer | `TestAFolderThatWasOnceRestoredIsNotAlarmedAgainWhenItIsMoved`, `TestAStoreThatIsPutBackInItsPlaceRaisesOneAlarm`. None for 49c67af |
 | 20 | [`sync` exits 0 and I still have the old password](W2-sync-exits-0-beside-a-failed-mailbox.md), if the other device could reach none of the mailboxes that answer me, or is on a publisher's earlier edition whose mailboxes all fail | List only servers that every device can reach | `TestSyncFailsIfAPeerReachedOnlyAMailboxThatDoesNotAnswer` |
