@@ -12,9 +12,9 @@ import (
 // A device cannot open what a peer has left without knowing of it, unless that is for earlier keys which it has kept.
 // The peer writes again once it has heard of this device. Until then this one may be behind.
 
-// HasUnopened reports whether a mailbox has shown such a deposit, by a peer or by a stranger that may be one.
+// HasUnopened reports whether a mailbox has shown such a deposit, by a peer or by a stranger that may be a peer with new keys.
 func (r *Replica) HasUnopened() bool {
-	return slices.ContainsFunc(r.peers, r.leftUnopened) || r.HasUnmet()
+	return slices.ContainsFunc(r.peers, r.leftUnopened)
 }
 
 // NoteUnopened notes that a mailbox has a peer's statement which this device cannot open.

@@ -29,7 +29,8 @@ Four more workloads of 20,000 devices ran once on each build, on the same kind o
 
 At 5e32839 each ran once more. `ordinary-day`, `relay-storm` and `total-outage` had no violation. `offline-week` had 4,861 `converged` and 676 `fork_flagged`.
 `stale-mailbox` had 24 `fork_flagged`, 11 `converged` and **one `no_loss`**: when the run ended, a device still lacked one chunk of an edit, of which a copy survived, and so did not show its value.
-That was not traced, and the run's files were not kept. The processors were over 90% busy for 27 s. It may be only lateness, or [the same as on slow paths](H5-late-on-slow-paths.md#chunks-that-came-late).
+That was not traced, and the run's files were not kept. The processors were over 90% busy for 27 s. An earlier trial by a model saw it again in one run of four of a smaller workload, and there the chunk was only late.
+The checker [now tells the two apart](C2-a-late-file-counts-as-lost.md).
 
 **Causes,** from a sixteenth of the workload (210 vaults) with profiles, on a busy machine.
 

@@ -1,6 +1,6 @@
 # A disk that was put back misses its own later deposit, if the counter is no higher than its own
 
-State: open
+State: fixed
 
 **Found by** the simulator, in a scenario that was written for [another bug](W-a-newcomer-from-before-the-alarm-refills.md).
 
@@ -21,8 +21,8 @@ The cost is one optional field, and at most one more fsync in a process, before 
 `restored-runs-once-without-a-mailbox` failed 40 seeds of 40 before, and none now. `crashes-after-runs-without-a-mailbox-raise-no-alarm` passes 100 seeds, and fails 40 of 40 if the clearing is not saved at once.
 On the real programs, a folder of 49c67af that went back and forth between the two builds, with kills and beside a device of 49c67af, raised no alarm (one run).
 
-**What is left.** The forgotten deposit lies only in one mailbox. The restored disk deposits in another while that one is out of reach, and is then started again: 19 seeds of 20, before and after.
+**A first run without one mailbox.** The forgotten deposit lay in one mailbox. The restored disk deposited in another while that one was out of reach, and was then started again: 19 seeds of 20 had no alarm.
+The bound is now kept for each mailbox (`internal/replica/undeposited.go`), and the one in the state stands for those that the store does not remember. A mailbox that is forgotten hands its bound to that one.
+A process's first deposit lifts the bound of every mailbox that it has read by then, so only one that answers later costs another fsync. `TestCosts` is unchanged.
 
-**Not tried.** The same bound for each mailbox. That is one more fsync for each mailbox that a process writes to, and the bound would have to outlive `KeepBoxes`.
-
-**Test.** `lab/sim/known/restored-deposits-elsewhere-first.txt`.
+**Test.** The scenario `restored-deposits-elsewhere-first` passes 40 seeds of 40, as do the two that guard against false alarms.

@@ -2,6 +2,8 @@
 
 State: fixed
 
+The rule and the tests below have since been [replaced](../six-mailboxes.md). An edit that lies only out of reach is now a stated limit.
+
 **Found by** a model tester (the fixes to paths), in `standby-mailbox-makes-sync-exit-0-behind`, `firewalled-sync-exits-0-and-never-gets-edits` and `distant-device-never-goes-on-standby`.
 The exit code was a regression from [standby](H5-firewall-hides-shared-servers.md).
 

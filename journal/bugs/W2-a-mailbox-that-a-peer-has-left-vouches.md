@@ -2,6 +2,8 @@
 
 State: fixed
 
+The rule and the tests below have since been [replaced](../six-mailboxes.md). An edit that lies only out of reach is now a stated limit.
+
 **Found by** a model tester (the fixes to `sync`): `mailbox-that-peer-has-left-makes-sync-exit-0`. 49c67af has it too.
 
 **How it showed.** A firewall at work refuses the usual mailboxes, and the laptop follows the phone to further ones. At home it stops following, and then changes a password. Back at work, the phone's `sync` exited 0 with the old one.

@@ -24,6 +24,9 @@ Standing connections to the old servers were not taken: an owner who leaves a se
 A shorter wait would only narrow the gap: the peer has the edit by relay before any mailbox can have stored a sign of it, and the kill can fall between.
 If the later lists and admissions pass 32 KiB, or no device has been online for seven days, the restored device waits for the next visit.
 
+**Later.** A device whose servers have all failed for two minutes, or in a `sync`, now reads all six mailboxes of its earlier lists, since its peers' present list may share one (`restored-with-its-old-servers-gone`, which failed 20 seeds of 20).
+My first try timed that from the round. Finding itself restored begins a new one, so the device left the mailbox before it had fetched anything, in 11 seeds of 20. If the lists share nothing, the limit stands.
+
 **Tests.** The scenarios `restored-after-two-kills`, `restored-to-an-old-list`, `restored-four-lists-back` (now in 30 s, not 13 hours) and `restored-and-forwarded`. Each failed before.
 In about one seed of four the first gets the password from a deposit, made because the acknowledgement was late. So it asks for the password or the alarm, and each of 400 seeds has one of them.
 

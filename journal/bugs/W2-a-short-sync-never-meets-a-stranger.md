@@ -23,4 +23,6 @@ Waiting for the answer only while a mailbox was still unheard missed a dial that
 
 **Test.** Both cases of `TestOneSyncMeetsAStrangerBesideSilentMailboxes` failed before. "A short one" is now expected to fail, and so also guards against a shorter wait.
 
+Two devices that renewed in the usual way now [open each other's deposits](H1-new-keys-cannot-open-a-deposit.md) and need no meeting, so the test uses `renew --keep-old`.
+
 **What to do.** Run one `sync` with the default timeout, or a daemon.

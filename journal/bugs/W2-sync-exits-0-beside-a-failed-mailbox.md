@@ -2,6 +2,8 @@
 
 State: fixed
 
+The rule and the tests below have since been [replaced](../six-mailboxes.md). An edit that lies only out of reach is now a stated limit.
+
 **Found by** a model's reading of what [two](W2-sync-misjudges-where-peers-deposit.md) [fixes](W2-a-moved-vault-vouches-for-peers-that-stayed.md) had left, as rows 1 to 3 of [the remainders](remainders-of-fixed-bugs.md). The fourth case came from a reading during the fix.
 
 **Cause.** One mailbox's answer was taken to speak for a peer that may have deposited only in others.

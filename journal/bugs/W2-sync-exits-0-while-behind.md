@@ -13,6 +13,7 @@ State: fixed
 All three tests fail on 49c67af.
 
 For the second I did not keep the old link key for reading. A recovery has no old key, so the sign is needed anyway, and a key that outlives its renewal is one more secret to guard.
+[That was reversed](H1-new-keys-cannot-open-a-deposit.md), and the test is now `TestADepositThatCannotBeOpenedIsASignOfBeingBehind`.
 My first idea, to take any slot that a receipt shows as newer than the statement held, would have made `sync` fail for good after a dead peer's deposit had expired.
 
 A model tester (the fixes to deposits) then renewed both devices, in `two-renewals-sync-exits-0-behind`. The writer of the unopened head was then unknown, and I had counted only known peers.

@@ -1,6 +1,6 @@
 # A restored sponsor still makes `sync` exit 0 when behind, or 7 when in step
 
-State: open
+State: fixed
 
 **Found by** a model tester (the last fixes): `a-newcomers-recovery-ends-the-restored-warning` and `a-restored-founder-fails-every-old-descendants-sync`. The second is a regression of 04191f2. Neither loses data.
 
@@ -11,6 +11,12 @@ State: open
 
 **Cause.** In the first, by a reading, `mayHoldPast` follows an admission's author, which is the paper key here, and not its predecessor. In the second, `KnowsOnlyRestoredSponsor` never asks whether this device was paired before the restore.
 
-**Tried.** [Two earlier fixes](W2-two-newcomers-vouch-for-each-other.md). The later one, 04191f2, stays, because a false exit 0 was worse than a false exit 7. No further fix was tried, for lack of time. An idea for the second: exempt a device that has held a statement of that sponsor's which was not marked restored.
+**Fix.** A device's source is now its folder's earlier keys if it has any, and only otherwise its sponsor. And a device that knew its sponsor before the restore is not taken to be behind.
 
-**Tests.** `TestANewcomersRecoveryDoesNotRefillItsRestoredSponsor` and `TestADevicePairedBeforeItsSponsorsRestoreIsNotBehind` are expected to fail. The first checks the laptop's `restored`, and the second the phone's `sync`. The recovered phone's exit 0 and the desktop's exit 7 have no test.
+**Which devices knew it before.** An earlier reading by a model proposed: any that has held a statement of the sponsor's without the mark. By my reading that brings back a false exit 0, since a restored disk can pair a device before it notices, and its statements have no mark until then.
+I first took only a device that has seen the sponsor's frontier go back. The test still failed; by a reading, the sponsor had fetched its lost edit from a deposit before it wrote its own.
+So an unmarked statement in a *deposit* counts too. A device deposits only in a mailbox that it has read, and that is also when it stops doubting its own pairings.
+
+**Left.** A device that has seen neither still exits 7 until its sponsor has had a turn. That errs on the safe side.
+
+**Tests.** `TestANewcomersRecoveryDoesNotRefillItsRestoredSponsor` and `TestADevicePairedBeforeItsSponsorsRestoreIsNotBehind` failed before. They now also check the recovered device's and the desktop's `sync`.
