@@ -3,17 +3,15 @@
 State: open
 
 **Found by** a model's reading of the notes on what is left in the files that say `State: fixed`. The notes were found by a search for such words as "left", "limits", "still" and "by a reading", so one in other words may be missing.
-Nothing was run on the real programs. Each link has the cause, and for 4 and 5 what was tried. [Row 10](S2-thiefs-purge-leaves-no-trace.md) and [row 16](W-a-peer-shows-part-of-a-large-edit.md) are fixed, and 13 and 14 are [stated limits](../../docs/security.md#limits-that-no-design-removes). Rows 1 to 3 [are fixed](W2-sync-exits-0-beside-a-failed-mailbox.md).
+Nothing was run on the real programs. Each link has the cause, and for 5 what was tried. [Row 10](S2-thiefs-purge-leaves-no-trace.md) and [row 16](W-a-peer-shows-part-of-a-large-edit.md) are fixed, and 13 and 14 are [stated limits](../../docs/security.md#limits-that-no-design-removes). Rows 1 to 3 [are fixed](W2-sync-exits-0-beside-a-failed-mailbox.md).
 
 ## Shown by a test
 
-The worst are first. The test of 4 is in `sync_known_test.go`, with the real library and servers. Scripts are in `lab/sim/known`; each failed in 20 seeds of 20, and in none without its trigger.
+The worst are first. Scripts are in `lab/sim/known`; each failed in 20 seeds of 20, and in none without its trigger.
 
 | | In a user's words | What to avoid, or do | Test |
 |---|---|---|---|
-| 4 | [`sync` exits 0 with an old password on a disk that was put back](W2-a-mailbox-that-a-peer-has-left-vouches.md), if it was copied and is now used behind a firewall that hides the usual mailboxes | After putting a disk back, sync while another device is online | `TestARestoredDiskDoesNotTrustAMailboxThatItsPeerHasLeft` |
 | 5 | [I put a disk back, and it shows an old password with no alarm](W2-a-restored-disk-lags-with-no-sign.md). The device that made the edit was killed within two seconds of it, and has stayed off | The same | `restored-after-a-quick-kill.txt` |
-| 6 | [A disk that I put back never catches up, and has no alarm](W2-a-restored-disk-lags-with-no-sign.md). The copy is from before a change of servers, and the old ones are gone. The manual has this as a limit | Meet a peer on a local network, or carry a bundle | `restored-with-its-old-servers-gone.txt` |
 | 8 | [Two devices never meet, though both reach some servers of the list](H5-firewall-hides-shared-servers.md). One reaches none of the five relays and six mailboxes that the vault ranks first | List only servers that every device can reach | `firewall-hides-the-first-eleven.txt` |
 | 9 | [A stolen device is paired again after `devices remove --paper`](S2-a-cut-lists-only-the-oldest-acts.md) of the device that had removed it. That one had removed about 2,000 others, or had over 448 acts and was cut by 49c67af. A device on 49c67af can also go back to an old server list | Upgrade first. Read whom the command names as paired again, and remove him again | `TestOverrulingADeviceThatTheSecondReleaseCutKeepsItsEarlierRemovals`, which signs a cut as 49c67af does |
 | 11 | [A copy of a running vault lacks my last edits, with no alarm](L7-a-copy-without-its-tail-looks-whole.md). It has an older `vault.tail`, or has none and was made after a power cut | Use `keystead backup`, or copy a closed folder | `TestACopyOfAnOpenFolderWithAnOlderTailSaysSo` |
@@ -21,9 +19,8 @@ The worst are first. The test of 4 is in `sync_known_test.go`, with the real lib
 | 14 | [A purged record is back after pairing again](S3-pairing-again-drops-a-purge-of-the-last-release.md), if 49c67af began that pairing and left it unfinished for 30 days. Where a delete is held for it, [accepting that leaves the value in the trash](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md) | Purge it again | `TestAcceptingAPurgeWhosePairingTheSecondReleaseBeganLeavesNoValue`, for the trash |
 | 18 | [A vault of version 1 cannot be upgraded](L1-large-upgrade-is-refused.md), with an error, if its edits pass about 3.5 GiB. A peer without room for a large seal waits for it | Export and import instead; make room on the peer | `TestAPackOfMoreChunksThanOneSealNamesIsSealed`, with as many chunks and far fewer bytes. None for the peer |
 | 19 | [A false `restored` alarm](W4-reading-a-copy-marks-the-live-folder.md) on a folder that was once restored and is then moved, at the second start after a store was put back, or after 49c67af has opened a copy | Sync with a peer | `TestAFolderThatWasOnceRestoredIsNotAlarmedAgainWhenItIsMoved`, `TestAStoreThatIsPutBackInItsPlaceRaisesOneAlarm`. None for 49c67af |
-| 20 | [`sync` exits 0 and I still have the old password](W2-sync-exits-0-beside-a-failed-mailbox.md), if the other device could reach none of the mailboxes that answer me, or is on a publisher's earlier edition whose mailboxes all fail | List only servers that every device can reach | `TestSyncFailsIfAPeerReachedOnlyAMailboxThatDoesNotAnswer` |
 
-**The test of 4** tries up to five vaults, since ranks are random. It also requires that the edit comes once the mailboxes answer. The simulator cannot show 4: its `done` says that a round is over, and not what `sync` would return.
+**Rows 4 and 20,** in which `sync` exits 0 without an edit that lies only out of reach, are now [a stated limit](../six-mailboxes.md), and their tests are gone. Rows 5 and 11 are stated limits too, and keep theirs. Row 6 [is fixed](W2-a-restored-disk-lags-with-no-sign.md) wherever a server is left to ask.
 
 **Rows 9 to 20** were found by a reading. Where a row lists several ways, its test shows the one that it names, and the others have none.
 
