@@ -77,7 +77,7 @@ The first version waited only while a peer's statement had the tip. One run in s
 Now any peer that has more to give is a reason to wait. The wait ends when a peer holds exactly the same and those others have been silent for ten seconds, since two such devices must show the same records.
 If no device within reach has the tip or a keep, the edits are held, as they must be: nothing tells them from a thief's branch.
 
-On the build with that rule, seed 69 passed 6 runs of 6.
+On the build with that rule, seed 69 passed 6 runs of 6. The links have since been [put into the removal](exact-cuts.md#proving-a-cut) too.
 
 ## Edits that were given up
 

@@ -1,6 +1,7 @@
 # When an unpaired device's edit applies
 
 The rule is in [the protocol](../docs/protocol.md#membership), and the bug that called for it is [S1](bugs/S1-removed-device-edits-apply.md). These are the choices behind it.
+Keeps by the clock, which some of them mention, have since given way to [exact cuts](exact-cuts.md).
 
 **Intersect, and do not join.** A thief can add removals, and get honest devices to sign keeps for those. No rule can tell his removal from the owner's, so one more removal must never allow more.
 The intersection is taken on the graph of hashes. By numbers alone it would be a pure function of the acts, but a branch from an old copy has low numbers too.
@@ -20,4 +21,4 @@ Demoting the late edits inside the snapshot would avoid the holes. I did not try
 **Stores of 49c67af.** Judging their erased checkpoints anew would hold a whole vault for one old edit. Marking new removals, and reading unmarked ones by the old rule, fails because the thief picks his own program.
 So each device signs, once, a keep for what its erased checkpoints had applied, unless the remover is known not to have gone along.
 
-**The remover's clock** is compared in one place, `vouching.inTime`, and keeps are reconsidered at every upkeep. Allowing for a slow one was [tried and undone](bugs/W5-slow-remover-holds-a-synced-edit.md).
+**The remover's clock** was compared in one place, and keeps were reconsidered at every upkeep. Allowing for a slow one was [tried and undone](bugs/W5-slow-remover-holds-a-synced-edit.md).

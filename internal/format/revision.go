@@ -81,7 +81,7 @@ type Op struct {
 	Device     *Identity `cbor:"1,keyasint,omitempty"`  // Genesis, Admit
 	Paper      *Identity `cbor:"2,keyasint,omitempty"`  // Genesis
 	Consent    *Consent  `cbor:"3,keyasint,omitempty"`  // Admit
-	Target     *DeviceID `cbor:"4,keyasint,omitempty"`  // Approve; Admit by the paper key: the paired device whose folder this was; Remove by it: the device that dated it
+	Target     *DeviceID `cbor:"4,keyasint,omitempty"`  // Approve; Admit by the paper key: the paired device whose folder this was
 	Cuts       []Cut     `cbor:"5,keyasint,omitempty"`  // Remove, Keep, and a roll
 	Generation uint64    `cbor:"6,keyasint,omitempty"`  // Servers: its serial; Keys: how many removals Fresh was made after
 	Grants     []Grant   `cbor:"7,keyasint,omitempty"`  // Keys
@@ -105,7 +105,7 @@ type Op struct {
 	Was []DeviceID `cbor:"58,keyasint,omitempty"`
 	// Takeover, in a removal by the paper key, voids that key's earlier admissions but these.
 	Takeover []Hash `cbor:"14,keyasint,omitempty"`
-	// Repeats lists removals that a Remove only gives a true date. It is void unless one of them stands.
+	// Repeats lists removals that an earlier release signed again in this one. It is void unless one of them stands.
 	Repeats []Hash `cbor:"57,keyasint,omitempty"`
 	// Exact marks a Remove whose cuts no clock extends, and the only kind of Keep that may answer one.
 	Exact bool `cbor:"80,keyasint,omitempty"`

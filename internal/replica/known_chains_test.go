@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/records"
 )
 
 const (
@@ -51,7 +52,7 @@ func TestOverrulingNewKeysVoidsWhatTheEarlierOnesSigned(t *testing.T) {
 	knownbug.Shows(t, leftByChains, wrongIf(stayedOut, "the thief's victim stays removed"))
 }
 
-func TestARecoveredDevicesEarlierEditsOutlastItsSponsor(t *testing.T) {
+func TestARecoveredDevicesEarlierEditsAreHeldWithItsSponsorsUntilAccepted(t *testing.T) {
 	t.Parallel()
 	v, d := newVault(t, 3)
 	desktop, laptop, nas := d[0], d[1], d[2]
@@ -64,10 +65,17 @@ func TestARecoveredDevicesEarlierEditsOutlastItsSponsor(t *testing.T) {
 	if meet(desktop, nas, phone); desktop.peer(phone) == nil {
 		t.Fatal("the recovered phone is not paired")
 	}
-	state, err := desktop.Records()
-	v.ok(err)
-	_, err = state.Get("bank")
-	knownbug.Shows(t, leftByChains, wrongIf(err != nil && len(state.Held()) > 0, "its earlier edit is held"))
+	desktop.expectNo("bank")
+	desktop.expectHeld("bank")
+	desktop.edit(func(s *records.State) (records.Draft, error) {
+		var ids []string
+		for _, held := range s.Held() {
+			ids = append(ids, held.ID)
+		}
+		return s.Accept(v.wall, rand.Reader, ids...)
+	})
+	meet(desktop, nas, phone)
+	phone.expect("bank")
 }
 
 func TestOverrulingTwoThievesInEitherOrderBringsAnotherDeviceBack(t *testing.T) {

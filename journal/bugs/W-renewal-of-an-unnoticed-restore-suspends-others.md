@@ -19,4 +19,7 @@ Letting a keep count by itself would let a stolen locked device admit.
 The folder takes in whatever its old keys have signed, and its cut then lists that. Refusing until a peer has been heard has the same end, and also stops the renewal of a device whose peers are gone.
 So each way of sparing the forgotten phone spares the thief's machine. Suspending both and asking the owner is the cautious side.
 
+**Since [exact cuts](../exact-cuts.md#why-devices-remove-does-not-sync-first)** the command `renew` does sync first, and names the pairings and edits that this brings, because the disk's forgotten edits would now be held too.
+What is described above remains for `--no-sync`, for a renewal that the owner goes on with when nobody answers, and for `recover --keep-others`.
+
 **Tests.** `TestRenewingADiskThatWasPutBackLeavesTheOthersPaired`, and `renewed-after-an-unnoticed-restore.txt` and `recovered-after-an-unnoticed-restore.txt` in `lab/sim/known`. They pass while the bug shows.
