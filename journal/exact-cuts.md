@@ -35,7 +35,7 @@ A cut names tips by hash. Keeps had also served a device that lacked the tip: it
 |---|---|
 | No proof | `cut-proved-without-its-tip` and `old-password-ahead-of-a-cut` fail 20 seeds of 20. In 400 default seeds, devices kept 533 edits under agreed checkpoints, and showed 23 provisionally |
 | 1,024 links upwards from the lowest tip that a peer has stated | The review's proposal, not built. One device in a drawer uses them all up, and they then end at no tip |
-| Links from the tip down, as far as every peer has stated | Built first. Both scenarios pass, and those counts fall to 133 and 8. A removal stays at 359 bytes if all are in step. **Wrong:** a disk that was put back, or a device that the remover had not heard of, gets no proof. Two scenarios failed 20 and 7 seeds of 20 |
+| Links from the tip down, as far as every peer has stated | Built first, and [kept as a patch](../lab/trials/links-to-the-stated-tips.patch). Both scenarios pass, and those counts fall to 133 and 8. A removal stays at 359 bytes if all are in step. **Wrong:** a disk that was put back, or a device that the remover had not heard of, gets no proof. Two scenarios failed 20 and 7 seeds of 20 |
 | **1,024 links from the tip down, always, and each peer's stated tip** | All four pass 20 of 20. A device that is 5,000 edits behind proves what it has by its stated tip |
 
 | Links | 10 | 200 | 1,024 |
