@@ -95,11 +95,11 @@ func (r *Replica) auditCheckpoints(roster *membership.Roster) error {
 	var proved []history.Spine
 	for _, k := range r.checkpoints {
 		proved = append(proved, k.Spine)
-		k.Spine, k.Age, k.Agreed = nil, 0, false
+		k.Spine, k.Age, k.Agreed, k.Shed = nil, 0, false, k.Shed && !k.Base
 	}
 	for i, k := range r.checkpoints {
-		if proved[i] == nil && !k.Base {
-			continue
+		if proved[i] == nil && !k.Base || k.Shed {
+			continue // The history will prove it.
 		}
 		spine, links, err := history.ReadSpine(k.Parents, r.cfg.SpineSpan, k.spineChunks(), r.readChunk)
 		unknown := func(t format.Ref) bool { return roster.Get(t.Author) == nil }

@@ -61,10 +61,14 @@ func (r *Replica) takeStock() {
 	r.await(slices.DeleteFunc(r.rottedChunks(), func(h format.Hash) bool { return !r.hasChunk(h) }))
 	applies := r.applier()
 	for _, k := range r.checkpoints {
-		switch {
-		case k.Verdict == refuted || r.hasChunks(k.essentialChunks()):
-		case k.Spine == nil:
+		if k.Spine == nil && !k.Shed && k.Verdict != refuted {
 			r.await(k.essentialChunks())
+		}
+	}
+	// The newest makes the others needless, and peers may have shed those.
+	for _, k := range slices.Backward(r.checkpoints) {
+		switch {
+		case k.Spine == nil || k.Shed || k.Verdict == refuted || r.hasChunks(k.snapshotChunks()):
 		case r.checkpointApplies(k, applies) && (!r.supersededBy(r.active, k) || r.wouldMakeUp(k)):
 			r.await(k.snapshotChunks())
 		}
@@ -259,7 +263,7 @@ func (r *Replica) unused(among iter.Seq[format.Hash]) []format.Hash {
 		}
 	}
 	for _, k := range r.checkpoints {
-		name(k.Chunks)
+		name(k.neededChunks())
 		name(k.indexed)
 	}
 	for _, n := range r.graph.Log() {

@@ -30,7 +30,7 @@ func (r *Replica) lookUnderStalled() {
 	stalled := func(k *checkpoint) bool {
 		return !slices.Contains(r.usable, k) && !r.isComing(k) && !r.supersededBy(r.active, k)
 	}
-	if !r.merged() && slices.ContainsFunc(r.checkpoints, stalled) {
+	if !r.merged() && slices.ContainsFunc(r.unshed(), stalled) {
 		_, _ = r.Records()
 	}
 }

@@ -58,7 +58,7 @@ func (r *Replica) chooseCheckpoints() {
 
 // mayUse reports whether a checkpoint is usable, unless a check or rot shows otherwise.
 func (r *Replica) mayUse(k *checkpoint, applies func(format.Ref) bool) bool {
-	if k.Spine == nil || !r.hasChunks(k.snapshotChunks()) || !r.hasKeys(k.contentKeys()) {
+	if k.Shed || k.Spine == nil || !r.hasChunks(k.snapshotChunks()) || !r.hasKeys(k.contentKeys()) {
 		return false
 	}
 	return k.Verdict != refuted && (k.exempt() || r.checkpointApplies(k, applies))
@@ -119,7 +119,7 @@ func (r *Replica) proveFromHistory(k *checkpoint) {
 		return
 	}
 	for _, h := range k.spineChunks() {
-		if !r.hasChunk(h) {
+		if !r.hasChunk(h) && !k.Shed {
 			r.storeChunk(h, made[h])
 		}
 	}

@@ -104,7 +104,7 @@ func (r *Replica) addErased(p *past, erased []kv.Write) {
 			r.addToPast(p, last.Signed, last.Stored)
 		case kv.Checkpoints:
 			var k storedCheckpoint
-			if format.DecodeStored(w.Value, &k) == nil {
+			if format.DecodeStored(w.Value, &k) == nil && !k.Shed {
 				r.addToPast(p, k.Signed, k.Stored)
 			}
 		case kv.Chunks:
@@ -126,7 +126,7 @@ func (r *Replica) addStored(p *past) {
 			p.edits = append(p.edits, &format.Revision{Header: format.Header{Author: n.Author, Seq: n.Seq, Time: n.Time}, Hash: n.Hash, Raw: r.signed(n)})
 		}
 	}
-	p.checkpoints = append(p.checkpoints, r.checkpoints...)
+	p.checkpoints = append(p.checkpoints, r.unshed()...)
 }
 
 // addToPast takes only what the history names or a member has signed, since anyone can seal a file to the paper key.

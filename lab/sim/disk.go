@@ -45,6 +45,7 @@ type storedCheckpoint struct {
 	Base    bool          `cbor:"5,keyasint"`
 	Erased  bool          `cbor:"6,keyasint"`
 	Verdict int           `cbor:"7,keyasint"`
+	Shed    bool          `cbor:"269,keyasint"`
 }
 
 const accepted = 1

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"time"
 
 	"keystead.example/keystead/internal/core"
@@ -71,6 +72,7 @@ func (w *world) checkAttic(d *device, out *core.Output) {
 		})
 		w.stats["attic files expired"]++
 	}
+	shed := sync.OnceValue(func() set { return w.shedBy(d, slices.Concat(out.Writes, saved)) })
 	for _, write := range out.Writes {
 		value := d.disk.Tables[write.Table][string(write.Key)]
 		if write.Value != nil || value == nil {
@@ -79,7 +81,7 @@ func (w *world) checkAttic(d *device, out *core.Output) {
 		if write.Table == kv.Chunks && d.disk.atticNeeds(format.Hash(write.Key)) {
 			fail("attic", "%s deleted the attachment %.3x of the history in its attic", d.name, write.Key)
 		}
-		if !w.isHistory(d.disk, write, value) {
+		if !w.isHistory(d.disk, write, value, shed) {
 			continue
 		}
 		// A checkpoint's entry may have been rewritten in this transaction.
@@ -110,8 +112,9 @@ func (w *world) allClocksReached(d *device, then time.Time) bool {
 	return peers > 0 && !d.wall().Before(then)
 }
 
-// isHistory reports whether a stored value is an edit, a checkpoint that the disk holds, or a piece of its snapshot.
-func (w *world) isHistory(disk *disk, at kv.Write, value []byte) bool {
+// isHistory reports whether a stored value is an edit, a checkpoint that the disk holds, or a piece of its snapshot
+// unless that has been shed.
+func (w *world) isHistory(disk *disk, at kv.Write, value []byte, shed func() set) bool {
 	switch at.Table {
 	case kv.Log:
 		return !disk.log[string(at.Key)].Kind.IsAct()
@@ -120,7 +123,7 @@ func (w *world) isHistory(disk *disk, at kv.Write, value []byte) bool {
 	case kv.Checkpoints:
 		return disk.holds.has(w.checkpointIn(value))
 	case kv.Chunks:
-		for k := range w.in(disk.checkpoints) {
+		for k := range w.in(disk.checkpoints.minus(shed())) {
 			if disk.holds.has(k) && slices.Contains(k.Chunks[:k.Op.Snapshot], format.Hash(at.Key)) {
 				return true
 			}
@@ -128,6 +131,29 @@ func (w *world) isHistory(disk *disk, at kv.Write, value []byte) bool {
 	default:
 	}
 	return false
+}
+
+// shedBy returns the checkpoints whose snapshots a device has shed, or sheds in some writes. None may stand in for an edit.
+func (w *world) shedBy(d *device, writes []kv.Write) (shed set) {
+	note := func(value []byte) {
+		var stored storedCheckpoint
+		k := w.byHeader[string(must(&stored, format.Decode(value, &stored)).Signed.Header)]
+		if k == nil || !stored.Shed {
+			return
+		}
+		if shed = shed.with(k); stored.Base || d.disk.bases.has(k) {
+			fail("attic", "%s has shed the snapshot of its base %s", d.name, w.label(k))
+		}
+	}
+	for _, value := range d.disk.Tables[kv.Checkpoints] {
+		note(value)
+	}
+	for _, write := range writes {
+		if write.Table == kv.Checkpoints && write.Value != nil {
+			note(write.Value)
+		}
+	}
+	return shed
 }
 
 func (d *disk) atticNeeds(chunk format.Hash) bool {

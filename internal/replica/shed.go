@@ -1,0 +1,56 @@
+package replica
+
+import "slices"
+
+// Beside an absent device nothing is erased, and each purge adds a checkpoint. Its new piece, its spine's last block and
+// its provenance each grow with the history. A superseded one is only a short cut, since its edits are all still stored.
+// So the device sheds those, and keeps the header, which is part of the history.
+
+// keptSuperseded is how many of the newest are spared, since a peer may be fetching one, or about to say that it uses it.
+const keptSuperseded = 3
+
+// shedSnapshots drops the snapshots and spines that nothing will need.
+func (r *Replica) shedSnapshots() {
+	if len(r.unshed()) <= len(r.active)+keptSuperseded || !r.canMergeFromBases() {
+		return
+	}
+	final, spared, shed := r.finality(), 0, false
+	for _, k := range slices.Backward(r.unshed()) {
+		switch {
+		case !r.onlyShortCut(k, final):
+		case spared < keptSuperseded && slices.Contains(r.usable, k):
+			spared++
+		default:
+			k.Shed, k.Provenance, shed = true, provenance{}, true
+			r.saveCheckpoint(k)
+		}
+	}
+	if shed {
+		r.unreviewed = true
+		r.review()
+		r.dropChunks()
+	}
+}
+
+func (r *Replica) unshed() []*checkpoint {
+	return r.checkpointsThat(func(k *checkpoint) bool { return !k.Shed })
+}
+
+// canMergeFromBases reports whether the bases and the stored edits are all of the history, with no repair under way.
+func (r *Replica) canMergeFromBases() bool {
+	whole := r.holes.digest == nil && r.unusableBases() == nil && len(r.rotted) == 0 && len(sealsAmong(r.incomplete)) == 0
+	return whole && r.state.Joining == nil && r.state.Unreserved == nil && r.oldLine == nil
+}
+
+// onlyShortCut reports whether a checkpoint is superseded, and has nothing that the stored edits lack or that a peer relies on.
+func (r *Replica) onlyShortCut(k *checkpoint, final *finality) bool {
+	repairs := k.Verdict == refuted || k.Op.After != nil || k.Op.Without != nil || k.MadeUp
+	stated := func(p *Peer) bool {
+		return slices.Contains(p.Stated.Uses, k.Hash.Short()) || slices.Contains(p.Stated.Bases, k.Hash.Short())
+	}
+	if k.Base || k.Spine == nil || repairs || slices.ContainsFunc(r.peers, stated) || !r.supersededBy(r.active, k) {
+		return false
+	}
+	// The snapshot at the line is what a later purge is undone from.
+	return !final.below(k) || !holdsAll(final.set, k.Parents)
+}
