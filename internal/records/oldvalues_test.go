@@ -176,3 +176,15 @@ func TestAnEditThatCrossesThePurgeOfAHistoryIsInConflict(t *testing.T) {
 	equal(t, "values", slices.Sorted(slices.Values(texts(a.Conflicts()[0].Values))), []string{"first", "meanwhile"})
 	equal(t, "refused beside a conflict", errors.Is(second(a.PurgeHistory(a.now, a.random, must(a.Get("site")).Version)), ErrInvalid), true)
 }
+
+func TestThePurgeOfAHistoryDoesNotOutrankANewerPassword(t *testing.T) {
+	a, b := pair(t)
+	for range 5 {
+		a.set("elsewhere", "password", "runs the clock up")
+		a.set("elsewhere", "password", "and on")
+	}
+	b.set("site", "password", "meanwhile")
+	a.save(a.PurgeHistory(a.now, a.random, must(a.Get("site")).Version))
+	meet(a, b)
+	equal(t, "values, the shown one first", texts(a.Conflicts()[0].Values), []string{"meanwhile", "first"})
+}

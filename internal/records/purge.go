@@ -65,8 +65,11 @@ func (e *editor) rewrite(r *record) {
 		}
 		writes = append(writes, staged{cell: w.cell, fresh: true})
 	}
-	h := e.header(r.id, 1)
-	h.flags, h.time = changeAfterPurge, r.modified
+	// It takes the lowest clock that the purge spares, so that it does not outrank an edit which crosses it.
+	h := header{record: r.id, flags: changeAfterPurge, time: r.modified}
+	for c := range r.all() {
+		h.clock = max(h.clock, min(c.header().clock+1, maxClock))
+	}
 	e.emit(h, append(writes, staged{cell: stateCell(stateEdited), fresh: true}, staged{cell: createdCell(r.created), fresh: true}), nil)
 }
 
