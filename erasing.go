@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/replica"
 )
 
@@ -85,6 +86,21 @@ func (d DeviceName) argument() string {
 	return d.ID[:shortID]
 }
 
+// describeRemovals names a device by its ID in the command, if its name is another's too, as after a renewal.
+func describeRemovals(removals []agreement.Removal) []UnconfirmedRemoval {
+	return mapped(removals, func(r agreement.Removal) UnconfirmedRemoval {
+		u := describeRemoval(r)
+		target := slices.Concat(u.Removes, u.Suspends)[0]
+		namesake := func(m *membership.Member) bool { return names.Same(m.Name, target.Name) && m.ID.String() != target.ID }
+		argument := target.argument()
+		if slices.ContainsFunc(removals, func(other agreement.Removal) bool { return slices.ContainsFunc(other.Out, namesake) }) {
+			argument = target.ID[:shortID]
+		}
+		u.Next = "keystead devices confirm " + argument
+		return u
+	})
+}
+
 func describeRemoval(r agreement.Removal) UnconfirmedRemoval {
 	u := UnconfirmedRemoval{
 		ID: r.Act.Hash.String(), Signer: nameOf(r.Signer), SignerOut: r.SignerOut, NewKeys: r.NewKeys,
@@ -110,7 +126,6 @@ func describeRemoval(r agreement.Removal) UnconfirmedRemoval {
 	if u.SignerOut {
 		u.What += fmt.Sprintf(" %q is no longer paired itself.", u.Signer.Name)
 	}
-	u.Next = "keystead devices confirm " + slices.Concat(u.Removes, u.Suspends)[0].argument()
 	return u
 }
 
@@ -123,7 +138,11 @@ func (v *Vault) erasingWait(s Status) *ErasingWait {
 	w := &ErasingWait{Since: time.UnixMilli(wait.Since).UTC(), Overdue: v.core.Since(wait.Since) >= urgeAfter, Devices: []DeviceName{}}
 	peers := slices.Clone(v.core.Peers())
 	slices.SortStableFunc(peers, func(a, b *replica.Peer) int { return cmp.Compare(a.Arrived, b.Arrived) })
+	toDo := map[DeviceName]string{}
 	for _, p := range peers {
+		if p.Stated.Outdated() || v.core.NotUpgraded(p) {
+			toDo[nameOf(p.Member)] = "upgrade and sync"
+		}
 		if slices.Contains(wait.Devices, p.ID) {
 			w.Devices = append(w.Devices, nameOf(p.Member))
 		}
@@ -139,20 +158,23 @@ func (v *Vault) erasingWait(s Status) *ErasingWait {
 			argument = first.ID[:shortID]
 		}
 		until, w.Remedy = append(until, fmt.Sprintf("%s %s synced", quoted(w.Devices), has)), RemedySyncOrRemove
-		steps = append(steps, fmt.Sprintf("sync %q, or if it is gone for good run `keystead devices remove %s`", first.Name, argument))
+		steps = append(steps, fmt.Sprintf("%s %q, or if it is gone for good run `keystead devices remove %s`", cmp.Or(toDo[first], "sync"), first.Name, argument))
 	}
 	if len(s.Unconfirmed) > 0 {
 		var out []DeviceName
 		for _, u := range s.Unconfirmed {
-			out = slices.Concat(out, u.Removes, u.Suspends)
+			for _, d := range slices.Concat(u.Removes, u.Suspends) {
+				if !slices.ContainsFunc(out, func(o DeviceName) bool { return o.Name == d.Name }) {
+					out = append(out, d)
+				}
+			}
 		}
-		out = slices.CompactFunc(out, func(a, b DeviceName) bool { return a.Name == b.Name })
-		next := "keystead devices confirm"
-		if len(s.Unconfirmed) == 1 {
-			next = s.Unconfirmed[0].Next
+		next := "`keystead devices confirm`; it says what to do if not"
+		if u := s.Unconfirmed[0]; len(s.Unconfirmed) == 1 {
+			next = fmt.Sprintf("`%s`, and if not, `keystead devices remove %s --paper`", u.Next, u.Signer.ID[:shortID])
 		}
 		until, w.Remedy = append(until, fmt.Sprintf("you have confirmed here what became of %s", quoted(out))), RemedyConfirmRemoval
-		steps = slices.Insert(steps, 0, fmt.Sprintf("run `%s`", next))
+		steps = slices.Insert(steps, 0, "if that was your doing, run "+next)
 	}
 	if slices.Contains(wait.Devices, v.core.ID()) {
 		until, w.Remedy = append(until, "this device has been unlocked once since its upgrade"), RemedyUnlock
@@ -172,7 +194,7 @@ func erasingChecks(s Status) (checks []Check) {
 		return []Check{{Name: "erasing", OK: true, Detail: w.What, Hint: w.Next}}
 	}
 	for _, u := range s.Unconfirmed {
-		checks = append(checks, Check{Name: "to confirm", OK: true, Detail: u.What + " Until you confirm that here, nothing is erased", Hint: u.Next})
+		checks = append(checks, Check{Name: "to confirm", OK: true, Detail: u.What + " Until you confirm that here, nothing is erased", Hint: "if that was your doing, " + u.Next})
 	}
 	return checks
 }

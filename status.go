@@ -161,7 +161,7 @@ func (v *Vault) Status() (s Status, err error) {
 			s.Fault = fault.Error()
 		}
 		s.NoRoom = c.WaitsForRoom()
-		s.Unconfirmed = mapped(c.Unconfirmed(), describeRemoval)
+		s.Unconfirmed = describeRemovals(c.Unconfirmed())
 		s.Erasing = v.erasingWait(s)
 		s.AwaitsUnlock = s.Locked && !s.Joining && (c.HandingOver() || c.HoldsLastCopies())
 		for _, f := range c.Findings() {

@@ -63,6 +63,8 @@ func (a *app) confirmRemovals(name string, yes bool) (met int, err error) {
 		switch {
 		case len(left) == 0:
 			return met, nil
+		case yes && ambiguous(left, name):
+			return met, withHint(fmt.Errorf("%q names several devices that are out, so --yes confirms none", name), "`keystead status` gives the command for each")
 		case i < 0:
 			return met, refused[left[0].ID]
 		}
@@ -80,11 +82,25 @@ func (a *app) confirmRemovals(name string, yes bool) (met int, err error) {
 	}
 }
 
+// ambiguous reports whether a name is that of several devices in some removals, unless those are all renewals. The
+// owner may mean a renewal, and a thief may have removed the new keys since.
+func ambiguous(removals []keystead.UnconfirmedRemoval, name string) bool {
+	ids, onlyKeys := map[string]bool{}, true
+	for _, u := range removals {
+		for _, d := range slices.Concat(u.Removes, u.Suspends) {
+			if isNamed(name)(d) {
+				ids[d.ID], onlyKeys = true, onlyKeys && u.NewKeys
+			}
+		}
+	}
+	return len(ids) > 1 && !onlyKeys
+}
+
 // vouchFor fails unless the owner stands behind a removal. A script cannot do that for one which looks like a thief's.
 func (a *app) vouchFor(u keystead.UnconfirmedRemoval, name string, yes bool) error {
 	ifStolen := fmt.Sprintf("if it was not your doing, run `keystead devices remove %s --paper`", shortID(u.Signer.ID))
 	other := func(d keystead.DeviceName) bool { return !isNamed(name)(d) }
-	if yes && (u.SignerOut || slices.ContainsFunc(u.Removes, isNamed(name)) && slices.ContainsFunc(u.Removes, other)) {
+	if yes && (u.SignerOut || slices.ContainsFunc(u.Removes, other)) {
 		return withHint(fmt.Errorf("%s --yes does not confirm that", u.What), "run the command without --yes; %s", ifStolen)
 	}
 	err := a.confirm(yes, "%s Was that your doing?", u.What)
