@@ -57,7 +57,7 @@ I did not trace the two holes.
 
 ## The price
 
-Purged values stay on disk while a device is away, and so does every checkpoint. I had expected the cost to be linear. This is one run of the replica in memory on a busy machine, with 300 small records, each purge with its own checkpoint, and one of three devices absent:
+Purged values stay on disk while a device is away, and at first so did every checkpoint. I had expected the cost to be linear. This is one run of the replica in memory on a busy machine, with 300 small records, each purge with its own checkpoint, and one of three devices absent:
 
 | Purges | Stored | Opening | An edit, at first | An edit, now |
 |---|---|---|---|---|
@@ -66,8 +66,31 @@ Purged values stay on disk while a device is away, and so does every checkpoint.
 | 300 | 14 MB | 57 ms | 5.7 ms | 1.0 ms |
 | 1,000 | 79 MB | 256 ms | 14 ms | 1.9 ms |
 
-At first each upkeep searched all checkpoints for each of them and each peer. It now asks once for each peer. The bytes grow faster than the purges, which I did not trace.
-When the absent device returned, all three erased within 8 s, and were back at 0.2 MB. Dropping a superseded snapshot before agreement would save most of that, and was not tried: it is a device's fallback if the later one is spoilt.
+At first each upkeep searched all checkpoints for each of them and each peer. It now asks once for each peer.
+
+### Shedding
+
+The bytes grew faster than the purges. The guess was a whole snapshot for each checkpoint, and was wrong: of 79 MB, 48 were the provenance stored with each, and 21 their new pieces and the last blocks of their spines.
+A device now [sheds](../docs/history.md#erasing) those. The fallback is not lost, since the edits are all still stored.
+
+One run each of the replica in memory, on a busy machine, with one of three devices absent. Each cell is before, then after. "Sent" is to the device that is present. The 10,000 edits stand for a busy year.
+
+| Records | Meanwhile | Stored, MB | Sent, MB | Opening, ms | An edit, ms |
+|---|---|---|---|---|---|
+| 300 | 100 purges | 2.6, 1.1 | 0.6, 0.5 | 44, 11 | 1.5, 0.2 |
+| 300 | 300 purges | 13.7, 3.4 | 1.8, 1.8 | 123, 27 | 1.1, 1.2 |
+| 300 | 1,000 purges | 79.1, 11.1 | 6.2, 6.1 | 351, 43 | 2.3, 0.2 |
+| 3,000 | 100 purges | 4.7, 1.8 | 0.6, 0.6 | 68, 13 | 1.5, 0.7 |
+| 3,000 | 1,000 purges | 86.0, 13.6 | 7.3, 7.1 | 383, 90 | 1.7, 1.3 |
+| 300 | 10,000 edits | 9.8, 9.2 | 11.5, 11.5 | 236, 568 | 2.3, 2.4 |
+| 3,000 | 10,000 edits | 10.6, 10.6 | 11.8, 11.8 | 204, 659 | 0.1, 0.1 |
+
+The times are noisy: the last row stores the same bytes both times, and another run opened it in 300 ms. Ordinary edits were linear already. A purge now costs about 11 kB, nearly all of it the header, which tells of 30 purges and is stored twice.
+After 1,000 purges and the return, all three had erased within 2 s, against 12.
+
+- **Putting off the checkpoint** until the device returns would save the headers too. But locked devices cannot write one, so erasing would wait for an unlock. Not tried.
+- **My first version never erased.** The returning device asked for the oldest snapshots first, which nobody had any more. It now asks for the newest.
+- **Left:** a returning device makes the spine of each checkpoint that it is sent, up to 43 kB each, and holds those until the newest snapshot has come.
 
 ## The frozen code
 
