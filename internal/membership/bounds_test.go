@@ -66,3 +66,18 @@ func TestWhichKeepsExtendACut(t *testing.T) {
 		}
 	}
 }
+
+// Its signer must have known that the device was not admitted. Earlier releases kept what a thief's new keys had written.
+func TestOnlyAnOutrightKeepAllowsASuspendedDevicesEdit(t *testing.T) {
+	for _, outright := range []bool{false, true} {
+		v := newKeepsVault()
+		late := crypt.NewDevice(rand.NewChaCha8([32]byte{1}), "late").Identity
+		removal := v.sign(v.laptop, format.Remove, format.Op{Cuts: []format.Cut{{Device: v.phone}}})
+		v.sign(v.phone, format.Admit, format.Op{Device: late, Consent: &format.Consent{Token: format.Hash{1}}})
+		edit := format.Ref{Author: late.ID(), Seq: 1, Hash: format.Hash{1}}
+		v.sign(v.nas, format.Keep, format.Op{Cuts: []format.Cut{{Device: late.ID(), Tips: []format.Ref{edit}}}, After: []format.Hash{removal.Hash}, Outright: outright})
+		if bounds := membership.Build(v.acts).Get(late.ID()).Bounds; len(bounds) != 1 || slices.Contains(bounds[0].Tips, edit) != outright {
+			t.Errorf("outright %v: %d bounds, the first %+v", outright, len(bounds), bounds[0])
+		}
+	}
+}

@@ -17,6 +17,10 @@ var plantedInReplica = []bug{
 	{"backup's signature leaves out the values", "replica/backup_signature.go", "\t\tentries.Write(w.Value)\n", ""},
 	{"backup's signature leaves out its time", "replica/backup_signature.go", "entries.Sum(nil), format.Encode(time))", "entries.Sum(nil))"},
 
+	// Keeps. Only an earlier release signs one that these rules would stop.
+	{"a keep answers every removal", "membership/bounds.go", "case b.Removal != nil && answers(b.Removal):", "case b.Removal != nil:"},
+	{"any keep applies to a suspended device", "membership/bounds.go", "m.Voucher == nil && r.outright(k) &&", "m.Voucher == nil &&"},
+
 	// Checkpoints.
 	{"holes given up ahead of a recovered device", "replica/holes.go", "&& r.awaitsRecoveredDevice() {", "&& false {"},
 	{"spine unreadable until it is on disk", "replica/replica.go", "\tr.committed = true\n", "\tclear(r.pending)\n"},

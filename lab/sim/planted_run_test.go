@@ -88,7 +88,7 @@ func tables() []table {
 		{atRandom, []attempt{{"sim", "--seeds", "1000", "--thieves"}, {"sim", "--seeds", "1000", "--thieves", "--midway"}}, nil},
 		{plantedInRecords, append([]attempt{{"test", "../../internal/records"}}, simulator...), sweeps},
 		{plantedInUpgrade, upgrades, moreUpgrades},
-		{plantedInReplica, []attempt{{"test", "../../internal/replica"}}, nil},
+		{plantedInReplica, []attempt{{"test", "../../internal/replica"}}, []attempt{{"test", "../../internal/membership"}}},
 		// In scripts a restored device first finds its own deposit, and calls for that reason.
 		{
 			[]bug{{"unknown depositor not asked", "schedule/brief.go", "if l.open && slices", "if false && slices"}},

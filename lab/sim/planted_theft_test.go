@@ -3,8 +3,6 @@ package sim
 // oldRulesOfRemoval puts back rules by which earlier releases let a removed device's edit apply. Random thieves must find each.
 var oldRulesOfRemoval = []bug{
 	{"any removal's bound lets an edit apply", "replica/keeps.go", "tips = r.graph.Meet(m.ID, tips, r.allowedBy(b))", "tips = slices.Concat(tips, r.allowedBy(b))"},
-	{"a keep answers every removal", "membership/bounds.go", "case b.Removal != nil && answers(b.Removal):", "case b.Removal != nil:"},
-	{"any keep applies to a suspended device", "membership/bounds.go", "m.Voucher == nil && r.outright(k) &&", "m.Voucher == nil &&"},
 	{"having erased is a reason to use a checkpoint", "replica/carryover.go", "return k.Erased && !k.Judged", "return k.Erased"},
 	{"erased past an unconfirmed removal", "agreement/plan.go", " && len(unconfirmed) == 0 {", " {"},
 	{"keep by the clock", "replica/vouch.go", "if content && v.shown(n.Ref) {",
