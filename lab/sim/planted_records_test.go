@@ -22,7 +22,6 @@ var plantedInRecords = []bug{
 	{"broken line leads to another record", "records/salvage.go", " && slices.Contains(l.twins, h.record)", ""},
 	{"held copy of a hole passes on no blow", "records/salvage.go", "if known.copied && !known.applied() {", "if false {"},
 	{"history of a hole outlives a purge", "records/snapshot.go", "c.forgetHistoryIfIn(theirLacks)", ""},
-	{"honest lack disputed", "replica/verdict.go", "return slices.ContainsFunc(inputs, gaveUp) &&", "return false && slices.ContainsFunc(inputs, gaveUp) &&"},
 	{"purge names only live changes", "records/purge.go", "slices.ContainsFunc(slices.Collect(c.writes()), r.remembers)", "false"},
 	{"purge misses a held twin", "records/purge.go", "p := s.changes[id]; p != nil {", "p := s.changes[id]; p != nil && false {"},
 	{"salvaged value forgets its absent ancestors", "records/salvage.go", "return s.changes[id] != nil })", "return true })"},

@@ -29,6 +29,7 @@ var plantedInReplica = []bug{
 	{"erased on an earlier release's word", "replica/erase.go", " || p.Stated.Outdated() {", " {"},
 	{"synced on an earlier release's word", "replica/vouching.go", " && !p.Stated.Outdated()", ""},
 	{"erasing forgets when edits came", "replica/erase.go", "r.arrivalsUnder(k, superseded)", "nil"},
+	{"honest lack disputed", "replica/verdict.go", "return slices.ContainsFunc(inputs, gaveUp) &&", "return false && slices.ContainsFunc(inputs, gaveUp) &&"},
 	{"checkpoint may leave out attachments", "replica/verdict.go", " || !namesAttachments(k, theirs.state)", ""},
 	{"parents' signatures unchecked without a gap", "replica/review.go", " || !r.parentsSigned(k, r.graph)", ""},
 	{"salvaged values merged only once", "replica/content.go", "case r.holes.digest != nil:", "case false:"},
