@@ -123,7 +123,7 @@ var errorCodes = []struct {
 	{ErrNoVault, "no-vault"}, {ErrInUse, "in-use"}, {ErrChanged, "changed"},
 	{ErrPassphrase, "passphrase"}, {ErrLocked, "locked"}, {ErrNotPaired, "not-paired"}, {ErrJoining, "joining"},
 	{ErrNameTaken, "name-taken"}, {ErrDeclined, "declined"}, {ErrExpired, "expired"}, {ErrNoAnswer, "no-answer"},
-	{ErrDropsRemoval, "drops-removal"}, {ErrListOrder, "list-order"}, {ErrPartial, "partial"}, {ErrClock, "clock"}, {ErrSigner, "signer"},
+	{ErrDropsRemoval, "drops-removal"}, {ErrListOrder, "list-order"}, {ErrPartial, "partial"}, {ErrSigner, "signer"},
 	{ErrIncomplete, "incomplete"}, {ErrNotFound, "not-found"}, {ErrExists, "exists"}, {ErrInvalid, "invalid"},
 	{ErrUnreached, "unreached"}, {ErrBehind, "behind"}, {ErrLocalOnly, "local-only"},
 	{context.DeadlineExceeded, "timeout"}, {context.Canceled, "canceled"},

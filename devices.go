@@ -2,22 +2,15 @@ package keystead
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/names"
-	"keystead.example/keystead/internal/replica"
-	"keystead.example/keystead/internal/store"
-	"keystead.example/keystead/internal/words"
 )
 
 // shortID is the fewest digits of a device's ID that name it.
@@ -76,6 +69,8 @@ type Removal struct {
 	Name string `json:"name"`
 	// Stays lists the other paired devices that it has paired, itself or through others. A removal leaves them paired.
 	Stays []DeviceName `json:"stays"`
+	// Roll is what the paper key would sign, and nil for a plain removal.
+	Roll *Roll `json:"roll,omitempty"`
 }
 
 // DeviceName names a device.
@@ -84,13 +79,13 @@ type DeviceName struct {
 	Name string `json:"name"`
 }
 
-// PlanRemoval finds the device that RemoveDevice would remove, or with overrule, OverruleDevice. It changes nothing.
+// PlanRemoval finds the device that RemoveDevice would remove, or with overrule, OverruleDevice with keep. It changes nothing.
 // By its ID, it also tells what stays paired after a device's removal.
-func (v *Vault) PlanRemoval(nameOrID string, overrule bool) (plan Removal, err error) {
+func (v *Vault) PlanRemoval(nameOrID string, overrule bool, keep ...string) (plan Removal, err error) {
 	err = v.view(func(c *core.Core) error {
 		id, err := findRemovable(c, nameOrID)
 		if overrule {
-			id, err = findDeviceAmong(c, nameOrID, func(*membership.Member) bool { return true })
+			id, err = findAny(c, nameOrID)
 		}
 		if err != nil {
 			return err
@@ -103,7 +98,13 @@ func (v *Vault) PlanRemoval(nameOrID string, overrule bool) (plan Removal, err e
 				plan.Stays = append(plan.Stays, DeviceName{m.ID.String(), m.Name})
 			}
 		}
-		return nil
+		if overrule {
+			plan.Roll, err = planOverruling(c, id, keep)
+		}
+		if plan.Roll != nil {
+			plan.Stays = slices.DeleteFunc(plan.Stays, func(d DeviceName) bool { return slices.Contains(plan.Roll.Removed, d) })
+		}
+		return err
 	})
 	return plan, err
 }
@@ -124,39 +125,8 @@ func (v *Vault) RemoveDevice(nameOrID string) error {
 	})
 }
 
-// OverruleDevice has the paper key remove a device, which may be removed already. Removals that the device
-// signed after it was first removed, or signs from now on, are void, as are those of the devices that it paired
-// since. It returns the names of the devices that are paired again, and works on such a device too.
-func (v *Vault) OverruleDevice(nameOrID, paperKey string) (back []string, err error) {
-	paper, err := paperDevice(paperKey)
-	if err != nil {
-		return nil, err
-	}
-	err = v.do(func(c *core.Core) error {
-		id, err := findDeviceAmong(c, nameOrID, func(*membership.Member) bool { return true })
-		if err != nil {
-			return err
-		}
-		members, err := c.Overrule(paper, id)
-		back = mapped(members, func(m *membership.Member) string { return m.Name })
-		return err
-	})
-	if errors.Is(err, replica.ErrPaperKey) {
-		err = kindError{err, ErrPassphrase}
-	}
-	return back, err
-}
-
-func paperDevice(paperKey string) (*crypt.Device, error) {
-	secret, err := words.Decode(paperKey, len(crypt.Secret{}))
-	if err != nil {
-		return nil, kindError{fmt.Errorf("paper key: %w", err), ErrPassphrase}
-	}
-	return crypt.PaperDevice(crypt.Secret(secret)), nil
-}
-
-// ApproveDevice lifts the suspension of a device whose sponsor was removed, or that was paired after the backup
-// from which the vault was recovered.
+// ApproveDevice lifts the suspension of a device whose sponsor was removed, or that was paired without
+// the knowledge of a device on which the paper key was used.
 func (v *Vault) ApproveDevice(nameOrID string) error {
 	return v.changeDevice(nameOrID, (*core.Core).Approve)
 }
@@ -192,89 +162,5 @@ func (v *Vault) Renew(name string, passphrase []byte, keepOld bool) error {
 			v.unlockAs(author)
 		}
 		return cmp.Or(flushErr, err)
-	})
-}
-
-// Recovery says how to take a vault back with its paper key.
-type Recovery struct {
-	PaperKey   string
-	Name       string
-	Passphrase []byte
-	// KeepOthers leaves the other devices paired, as after a forgotten passphrase.
-	// By default all of them are removed. One that a backup lacks is Suspended when it turns up,
-	// unless a paired device knows it: it may have been removed since.
-	KeepOthers bool
-	// TrustClock goes on although the clock is over five minutes behind the date of the backup or the folder.
-	// Of two recoveries that have not seen each other the later time wins, so by default that is an ErrClock,
-	// unless KeepOthers. Set it if the owner says that the clock is right: see journal/bugs/W5-slow-clock-voids-the-later-recovery.md.
-	TrustClock bool
-	// Signer, if set, is the ID of the device that must have signed the backup, as for BackupOrigin.CheckSigner.
-	// Set it if the owner has noted that ID: a thief can imitate all else that a backup says of its origin.
-	Signer string
-	// CheckBackup, if set, is told where a backup came from before anything is made of it. An error ends the recovery.
-	CheckBackup func(BackupOrigin) error
-}
-
-// Recover takes a vault back with its paper key, as a new device, unlocked and offline.
-// With no backup it uses the copy in o.Dir and needs no passphrase of that copy. With
-// one, o.Dir must hold no vault. A wrong paper key is an ErrPassphrase.
-func Recover(ctx context.Context, o Options, r Recovery, backup io.Reader) (*Vault, error) {
-	return start(ctx, o, backup != nil, func(v *Vault) error {
-		if backup != nil && v.folder.HasVault() {
-			return errVaultExists
-		}
-		if r.Signer != "" && backup == nil {
-			return fmt.Errorf("a signer without a backup: %w", ErrInvalid)
-		}
-		paper, err := paperDevice(r.PaperKey)
-		if err != nil {
-			return err
-		}
-		d, wrapped, err := v.newDevice(r.Name, r.Passphrase)
-		if err != nil {
-			return err
-		}
-		recoverFrom := func(c *core.Core, signed time.Time) error {
-			if err := c.CheckClock(signed); err != nil && !r.KeepOthers && !r.TrustClock {
-				return err
-			}
-			return c.Recover(paper, d, wrapped, r.KeepOthers)
-		}
-		if backup == nil {
-			v.guard.Optional = true // The paper key must work after the keystore is lost.
-			recovery := func(c *core.Core) error { return recoverFrom(c, time.Time{}) }
-			v.mu.Lock()
-			if err = v.load(); err == nil {
-				err = v.takeBackEarlier(recovery)
-			}
-			v.mu.Unlock()
-			if err == nil {
-				err = v.do(recovery)
-			}
-			if errors.Is(err, replica.ErrPaperKey) {
-				return kindError{err, ErrPassphrase}
-			}
-			return err
-		}
-		return v.install(func(disk *store.Store) (*core.Core, error) {
-			if err := readBackup(backup, paper.Author, disk.Commit); err != nil {
-				return nil, err
-			}
-			c, err := core.OpenBackup(v.config(disk))
-			if err != nil {
-				return nil, err
-			}
-			origin, err := originOf(c)
-			if err == nil && r.Signer != "" {
-				err = origin.CheckSigner(r.Signer)
-			}
-			if err == nil && r.CheckBackup != nil {
-				err = r.CheckBackup(origin)
-			}
-			if err != nil {
-				return nil, err
-			}
-			return c, recoverFrom(c, origin.Time)
-		}, nil)
 	})
 }

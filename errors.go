@@ -48,8 +48,10 @@ var (
 	// ErrDropsRemoval refuses to pair a folder again while a device that it had removed is paired.
 	ErrDropsRemoval = errors.New("pairing the folder again would drop a removal")
 
-	// ErrClock refuses a recovery on a device whose clock is behind the date of the copy. See Recovery.TrustClock.
-	ErrClock = replica.ErrClock
+	// ErrClock is never returned.
+	//
+	// Deprecated: a recovery reads no clock.
+	ErrClock = errors.New("this device's clock is behind")
 	// ErrSigner refuses a backup that the device in Recovery.Signer did not sign.
 	ErrSigner = errors.New("another device signed this backup")
 

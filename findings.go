@@ -97,6 +97,10 @@ func (v *Vault) describe(f replica.Finding) Finding {
 		names[1] = fmt.Sprint(handedOver(v.core, f.Devices[0]))
 	}
 	out.What, out.Safe, out.Next = wording(f, names[0], names[1])
+	if f.Kind == replica.Unpaired && f.Devices[0] == v.core.ID() && v.core.AwaitsApproval() {
+		out.What = "This device is suspended: the paper key has listed the members on a device that had not heard of its pairing, or of its new keys."
+		out.Next = "sync here, then run `keystead devices approve " + f.Devices[0].String()[:shortID] + "` on a paired device"
+	}
 	if f.Kind == replica.Membership && len(f.Devices) == 2 {
 		describeChange(&out, f, v.core.Roster())
 	}
@@ -145,6 +149,11 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 				"Other devices send it what they have. The rest is held, or in this device's attic for 30 days, and until then a record may show an older value.",
 				"run `keystead sync` on every device, then `keystead undo --paper` here, which takes back the erased edits; then look at `keystead held --reveal`"
 		}
+		if f.Detail == replica.CrossedRolls {
+			return "The paper key was used on " + first + " and on " + second + ", and neither knew of the other. A device is paired only if both lists have it.",
+				"No device has been wiped. The edits of those that are out are held until they are back.",
+				"sync, and then on one device run `keystead recover --keep NAME`, with a --keep for each other device that you hold"
+		}
 		if f.Detail == replica.LateKeep {
 			return first + " had erased its history before it heard that " + second + " was removed, so edits that " + second + " made after its removal may apply.",
 				"What they replaced is in each record's history, and the paper key brings back what they purged.",
@@ -152,7 +161,7 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 		}
 		return first + " tried to remove " + second + " although it was being removed itself. One of them may be in a thief's hands.",
 			"No device has been wiped, and the paper key overrules both.",
-			"run `keystead devices remove NAME --paper` for whichever of the two you do not hold; if `keystead devices` then still lists one that is not yours, run `keystead recover`"
+			"run `keystead devices remove NAME --paper` for whichever of the two you do not hold, with `--keep NAME` for each other device that you hold"
 	case replica.Disputed:
 		return first + " signed a summary of the vault that does not match this device's history. That device is in other hands or was misled by one that is.",
 			"This device has erased nothing that the paper key cannot bring back for 30 days. Once unlocked, it corrects the others where it can.",
@@ -176,6 +185,10 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 			"Its records can still be read and exported. It gets no new ones and cannot edit.",
 			"`keystead devices` says who did it; `keystead join` pairs it again, and `keystead recover` overrules a thief"
 	default:
+		if f.Detail == replica.Rolled {
+			return "The paper key has signed the list of members, on " + second + ".", "Only the paper key can do this.",
+				"`keystead devices` shows them; if it was not you, someone has the paper key: move to a new vault"
+		}
 		if f.Detail == format.Keep.String() {
 			return first + " says that it had some edits of " + second + " before that was removed, so they apply.",
 				"Only a paired device can say this, and what they replaced is in each record's history.",

@@ -46,14 +46,11 @@ func TestARecoveredDeviceMeetsAPhoneThatWasPairedAfterItsBackup(t *testing.T) {
 	c, phone, recovered := strangers(t, keystead.Recovery{KeepOthers: true})
 	c.set(recovered, "bank", "new")
 	c.turn(recovered)
-	for range 2 {
-		if !c.turn(phone) {
-			t.Fatal("the phone is not behind a deposit that it cannot open")
-		}
-	}
-	c.expectUnapproved(recovered, "phone")
-	if !c.turn(phone) {
-		t.Fatal("the phone is not behind a device that has yet to approve it")
+	for range 2 { // The paper key's list does not have it.
+		c.reopen(phone)
+		c.is(phone.Sync(c.context(phone)), keystead.ErrNotPaired)
+		c.reopen(phone)
+		c.expectUnapproved(recovered, "phone")
 	}
 	c.ok(recovered.ApproveDevice("phone"))
 	if !c.turn(recovered) {
@@ -105,6 +102,18 @@ func TestARemovedPhoneHearsOfItBeforeItMeetsARecoveredDevice(t *testing.T) {
 	}
 }
 
+func TestARecoveredDeviceDoesNotAskAboutAPhoneThatHasHeardOfItsRemoval(t *testing.T) {
+	c, phone, recovered := removedStranger(t, 1)
+	c.turn(recovered)
+	if err := phone.Sync(c.context(phone)); c.status(phone).Standing != keystead.Removed {
+		t.Fatalf("the phone has not heard: %v", err)
+	}
+	c.turn(recovered)
+	if state := stateOf(c.status(recovered), "phone"); state != "" && state != keystead.Removed {
+		t.Errorf("the phone is %q", state)
+	}
+}
+
 // With no mailbox, nothing that either device can reach has the removal.
 func TestARemovalThatDiedWithItsSignersKeepsAPhoneOut(t *testing.T) {
 	c, phone, recovered := removedStranger(t, 0)
@@ -118,9 +127,11 @@ func TestARemovalThatDiedWithItsSignersKeepsAPhoneOut(t *testing.T) {
 	desktop := c.pair(recovered, c.blank(), "desktop")
 	c.converge(recovered, desktop)
 	c.reopen(phone)
+	c.is(phone.Sync(c.context(phone)), keystead.ErrNotPaired)
 	phone.Connect()
-	c.eventually("the phone has shown it there too", func() bool { return stateOf(c.status(desktop), "phone") != "" })
-	c.expectUnapproved(desktop, "phone")
+	if stateOf(c.status(desktop), "phone") == keystead.Paired {
+		t.Error("the desktop takes the phone for a peer")
+	}
 	c.expect(phone, "bank", "old")
 
 	plan, err := recovered.PlanRemoval("phone", false)

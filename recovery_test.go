@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -26,50 +27,37 @@ func (w *world) recoverAs(backup []byte, d *device, name string) (err error) {
 	return err
 }
 
-func TestASlowClockDoesNotLetTheEarlierOfTwoRecoveriesWin(t *testing.T) {
+func TestNoClockDecidesBetweenTwoRecoveries(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 1)
 	laptop := w.create("laptop")
-	// A clock that was once fast must not make a right one seem slow.
-	fast := w.shiftClock(laptop)
-	fast.Store(int64(365 * 24 * time.Hour))
 	w.set(laptop, "bank", "good")
-	fast.Store(0)
 	var backup bytes.Buffer
 	w.ok(laptop.Backup(&backup))
 	w.ok(laptop.Close())
 
 	lost, later := w.blank(), w.blank()
 	w.ok(w.recoverAs(backup.Bytes(), lost, "lost"))
-	ahead := w.shiftClock(later)
-	ahead.Store(int64(-24 * time.Hour))
-	w.is(w.recoverAs(backup.Bytes(), later, "later"), keystead.ErrClock)
-	ahead.Store(int64(time.Second))
+	w.shiftClock(later).Store(int64(-24 * time.Hour))
 	w.ok(w.recoverAs(backup.Bytes(), later, "later"))
+	w.set(later, "mail", "between")
 	connect(lost, later)
-	w.eventually("the earlier recovery gives way", func() bool { return found(lost, "removed") != nil })
-	w.set(later, "bank", "new")
-}
+	w.eventually("both are out, with an alarm", func() bool {
+		return found(lost, "removed") != nil && found(later, "removed") != nil && found(later, "contested") != nil
+	})
+	if next := found(later, "contested").Next; !strings.Contains(next, "keystead recover") {
+		t.Errorf("the next step is %q", next)
+	}
 
-func TestAFolderIsNotTakenBackUnderASlowClock(t *testing.T) {
-	t.Parallel()
-	for _, r := range []keystead.Recovery{{TrustClock: true}, {KeepOthers: true}} {
-		w := newWorld(t, 1, 0)
-		laptop := w.create("laptop")
-		ahead := w.shiftClock(laptop)
-		w.set(laptop, "bank", "good")
-		w.ok(laptop.Close())
-		ahead.Store(int64(-time.Hour))
-		attempt := func(r keystead.Recovery) (err error) {
-			r.PaperKey, r.Name, r.Passphrase = w.paper, "new", passphrase
-			laptop.Vault, err = keystead.Recover(w.context(laptop), laptop.options, r, nil)
-			return err
-		}
-		for range 2 { // The first must leave nothing by which the second passes.
-			w.is(attempt(keystead.Recovery{}), keystead.ErrClock)
-		}
-		w.ok(attempt(r))
-		w.expect(laptop, "bank", "good")
+	w.ok(later.Close())
+	var err error
+	later.Vault, err = keystead.Recover(w.context(later), later.options, keystead.Recovery{PaperKey: w.paper, Name: "later", Passphrase: passphrase}, nil)
+	w.ok(err)
+	later.Connect()
+	w.eventually("the lost machine has heard", func() bool { return w.status(lost).Standing == keystead.Removed })
+	w.set(later, "bank", "new")
+	if w.expect(later, "mail", "between"); len(w.status(later).Alarms) > 0 {
+		t.Errorf("alarms stand: %+v", w.status(later).Alarms)
 	}
 }
 

@@ -23,6 +23,9 @@ type Status struct {
 	Standing DeviceState `json:"standing"`
 	// Restored is set from when a rollback is noticed until a peer has refilled the device.
 	Restored bool `json:"restored"`
+	// NeedsRoll says that a device waits for approval after an earlier release's recovery from a backup, and that a peer
+	// could let it in. Any use of the paper key on the members ends that.
+	NeedsRoll bool `json:"needs_roll,omitempty"`
 	// Joining is set until a new device has received the whole vault.
 	Joining bool `json:"joining"`
 	// Fault says why the device cannot write to its disk, if its last try failed or the folder is read-only.
@@ -151,7 +154,7 @@ func (v *Vault) Status() (s Status, err error) {
 		s = Status{
 			Vault: c.Vault().String(), Device: self.Name, Standing: v.deviceState(self),
 			Head: state.Head.String(), Fingerprint: words.Show(state.Head[:], fingerprintWords),
-			Locked: state.Locked, Restored: state.Restored, Joining: state.Joining,
+			Locked: state.Locked, Restored: state.Restored, Joining: state.Joining, NeedsRoll: c.NeedsRoll(),
 			LocalOnly: state.LocalOnly, Conflicts: state.Conflicts, Held: state.Held, Uncounted: state.Uncounted, MissingChunks: state.MissingChunks,
 			Unreadable: state.Unreadable, AwaitHistory: state.Absent, NewerFormat: state.Newer,
 			Alarms: []Finding{}, Warnings: []Finding{}, Devices: mapped(state.Devices, v.device), Paths: v.pathInfo(),

@@ -195,7 +195,7 @@ func (r round) lacks(status replica.Status, peers []replica.DeviceStatus) (what 
 		}
 	}
 	for _, m := range r.core.Unapproved() {
-		what = append(what, fmt.Sprintf("any changes made by %q, which was paired after the backup and may have been removed since (approve it if it is still yours, or else remove it)", m.Name))
+		what = append(what, fmt.Sprintf("any changes made by %q, which was paired unknown to the paper key and may have been removed since (approve it if it is still yours, or else remove it)", m.Name))
 	}
 	if r.core.HasUnmet() {
 		what = append(what, "any changes made by a device that it has yet to meet, which must sync again first")

@@ -1,6 +1,10 @@
 package mobile
 
-import "keystead.example/keystead"
+import (
+	"strings"
+
+	"keystead.example/keystead"
+)
 
 // JoinListener hears how a Join goes. The owner compares check with the inviting device's. missing counts
 // what is still to come. brought is JSON: what the folder handed over if it had been in the vault, or null.
@@ -61,9 +65,24 @@ func (v *Vault) PlanRemoval(nameOrID string, overrule bool) (string, error) {
 // RemoveDevice removes another device for good.
 func (v *Vault) RemoveDevice(nameOrID string) error { return coded(v.vault.RemoveDevice(nameOrID)) }
 
-// OverruleDevice has the paper key remove a device, and returns a JSON array of the devices that are paired again.
+// PlanOverruling is PlanRemoval for OverruleDeviceKeeping. Show the owner its roll.
+func (v *Vault) PlanOverruling(nameOrID, keep string) (string, error) {
+	return asJSON(v.vault.PlanRemoval(nameOrID, true, lines(keep)...))
+}
+
+// OverruleDevice is OverruleDeviceKeeping with no keep: the other paired devices stay.
 func (v *Vault) OverruleDevice(nameOrID, paperKey string) (string, error) {
-	return asJSON(v.vault.OverruleDevice(nameOrID, paperKey))
+	return v.OverruleDeviceKeeping(nameOrID, paperKey, "")
+}
+
+// OverruleDeviceKeeping has the paper key remove a device and list the members: this one, and those in keep, one to a line.
+// It returns a JSON array of the devices that are paired again.
+func (v *Vault) OverruleDeviceKeeping(nameOrID, paperKey, keep string) (string, error) {
+	return asJSON(v.vault.OverruleDevice(nameOrID, paperKey, lines(keep)...))
+}
+
+func lines(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return r == '\n' || r == '\r' })
 }
 
 // ConfirmRemoval takes the owner's word that one of the status's unconfirmed removals was his doing.

@@ -124,18 +124,16 @@ func TestUndoPaperSinceNamesAnEditThatTwoClocksDateApart(t *testing.T) {
 	}
 }
 
-func TestRecoverNeedsTrustClockForABackupFromTheFuture(t *testing.T) {
+func TestRecoverReadsNoClock(t *testing.T) {
 	t.Parallel()
 	h := newHousehold(t)
 	h.putAt(24*time.Hour, "bank", "good")
 	var backup bytes.Buffer
 	h.ok(h.laptop.Backup(&backup))
 	h.ok(os.WriteFile(filepath.Join(h.home, "backup"), backup.Bytes(), 0o600))
-	args := []string{"recover", "--backup", "backup", "--dir", "new", "--name", "new"}
-	if said, err := h.try(args...); err == nil || !strings.Contains(said, "--trust-clock") {
-		t.Fatalf("recover ends with %v, and says:\n%s", err, said)
-	}
-	h.run(append(args, "--trust-clock")...)
+	args := []string{"recover", "--backup", "backup", "--name", "new"}
+	h.run(append(args, "--dir", "new")...)
+	h.run(append(args, "--dir", "scripted", "--trust-clock")...) // as an earlier release demanded
 	if got := h.run("get", "bank", "--dir", "new"); !strings.Contains(got, "good") {
 		t.Errorf("get says:\n%s", got)
 	}

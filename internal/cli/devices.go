@@ -38,13 +38,20 @@ func (a *app) devicesCmd() *cobra.Command {
 func (a *app) removeDeviceCmd() *cobra.Command {
 	var yes, paper bool
 	var round roundFlags
+	var keep []string
 	cmd := a.command("remove NAME", "Remove a device for good, by name or ID, and then sync", 1, 1, func(args []string) error {
+		if len(keep) > 0 && !paper {
+			return usagef("--keep needs --paper")
+		}
 		if err := a.prepareRound(round); err != nil {
 			return err
 		}
-		plan, err := call(a, daemon.PlanRemoval, daemon.Planning{Device: args[0], Overrule: paper})
+		plan, err := call(a, daemon.PlanRemoval, daemon.Planning{Device: args[0], Overrule: paper, Keep: keep})
 		if err != nil {
 			return fmt.Errorf("remove %q: %w", args[0], err)
+		}
+		if paper {
+			a.sayRoll(*plan.Roll)
 		}
 		if err := a.confirm(yes, "Remove %q for good? It would have to be paired again, and edits that are local-only there stay behind.", plan.Name); err != nil {
 			return err
@@ -54,7 +61,7 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 			return err
 		}
 		// The name may be another device's by now.
-		if err := a.removeDevice(plan.ID, paper); err != nil {
+		if err := a.removeDevice(plan); err != nil {
 			return fmt.Errorf("remove %q: %w", args[0], err)
 		}
 		a.sendRemoval(plan, round)
@@ -71,7 +78,8 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 	})
 	a.registerRound(cmd, &round, "only save the removal, for a later sync or a bundle")
 	yesFlag(cmd, &yes)
-	cmd.Flags().BoolVar(&paper, "paper", false, "use the paper key, to undo the removals that the device signed after its own")
+	cmd.Flags().BoolVar(&paper, "paper", false, "have the paper key sign the list of members, which no device off that list can undo")
+	keepFlag(cmd, &keep)
 	return cmd
 }
 
@@ -87,20 +95,12 @@ func (a *app) warnOfStaying(plan keystead.Removal, paper bool) {
 	}
 }
 
-func (a *app) removeDevice(id string, withPaperKey bool) error {
-	if !withPaperKey {
-		_, err := call(a, daemon.RemoveDevice, id)
-		return err
+func (a *app) removeDevice(plan keystead.Removal) error {
+	if plan.Roll != nil {
+		return a.overrule(plan)
 	}
-	key, err := a.readPaperKey()
-	if err != nil {
-		return err
-	}
-	back, err := call(a, daemon.OverruleDevice, daemon.Overruling{Device: id, PaperKey: key})
-	for _, name := range back {
-		a.say("%q is paired again; remove it if it is not in your hands.", name)
-	}
-	return hintPaperKey(err)
+	_, err := call(a, daemon.RemoveDevice, plan.ID)
+	return err
 }
 
 // warnUnprotected names the devices that cannot read a removal. The removal is saved even if this fails.

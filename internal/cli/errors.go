@@ -95,7 +95,6 @@ var advice = []failure{
 	{daemon.ErrNoSocket, exitError, "read-only disks, memory sticks and many network shares cannot hold a socket; move the folder to a local disk, or use commands with no daemon"},
 	{daemon.ErrPairing, exitError, "confirm the check code on the inviting device, or interrupt the join; then try again"},
 	{keystead.ErrDropsRemoval, exitError, "if that device is not in your hands, run `keystead devices remove ID --paper` on the inviting device first; if it is, run `keystead join --drop-removals`"},
-	{keystead.ErrClock, exitError, "set the clock, or an earlier recovery could overrule this one; if it is right, pass --trust-clock"},
 	{keystead.ErrSigner, exitError, "a thief may have replaced the file, so try another backup; a device also gets a new ID from `renew`, `recover` and pairing again"},
 	{daemon.ErrVersion, exitError, "restart the daemon"},
 	{daemon.ErrNotOwner, exitError, "run keystead as the user who owns the folder"},

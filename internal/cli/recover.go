@@ -51,7 +51,7 @@ func (a *app) recoverCmd() *cobra.Command {
 		device          newDevice
 		backup, signer  string
 		keepOthers, yes bool
-		trustClock      bool
+		keep            []string
 	)
 	cmd := a.command("recover", "Take the vault back with the paper key", 0, 0, func([]string) error {
 		if backup == "-" {
@@ -69,13 +69,18 @@ func (a *app) recoverCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		asks := isTerminal(os.Stdin) && !keepOthers
-		if err := a.confirm(yes || !asks, "This removes every other device (--keep-others would not). Go on?"); err != nil {
+		keepOthers = keepOthers || len(keep) > 0
+		yes = yes || !isTerminal(os.Stdin)
+		if err := a.confirm(yes || keepOthers, "This removes every other device (--keep-others would not). Go on?"); err != nil {
 			return err
 		}
-		r := keystead.Recovery{Name: setup.Name, KeepOthers: keepOthers, TrustClock: trustClock, Signer: signer}
+		r := keystead.Recovery{Name: setup.Name, KeepOthers: keepOthers, Keep: keep, Signer: signer}
+		r.CheckRoll = func(roll keystead.Roll) error {
+			a.sayRoll(roll)
+			return a.confirm(yes || !keepOthers, "Sign that list with the paper key?")
+		}
 		r.CheckBackup = func(origin keystead.BackupOrigin) error {
-			return a.checkOrigin(origin, signer == "" && !yes && isTerminal(os.Stdin))
+			return a.checkOrigin(origin, signer == "" && !yes)
 		}
 		if r.PaperKey, err = a.readPaperKey(); err != nil {
 			return err
@@ -98,7 +103,7 @@ func (a *app) recoverCmd() *cobra.Command {
 		}
 		a.say("recovered the vault as %q", r.Name)
 		if keepOthers {
-			a.say("The other devices are still paired; run `keystead sync` to tell them.")
+			a.say("The devices on the list are paired; run `keystead sync` to tell them.")
 			if backup != "" {
 				a.say("The backup knows of no later removal: check `keystead devices`, and remove again what you had removed. If `keystead sync` names a device that was paired after the backup, approve it only if it is still yours.")
 			}
@@ -116,7 +121,10 @@ and a new passphrase.`
 	cmd.Flags().StringVar(&backup, "backup", "", "start from this `file` written by keystead backup")
 	cmd.Flags().StringVar(&signer, "signer", "", "refuse the backup unless the device with this `ID` signed it; keystead backup prints it")
 	cmd.Flags().BoolVar(&keepOthers, "keep-others", false, "leave the other devices paired, as after a forgotten passphrase")
-	cmd.Flags().BoolVar(&trustClock, "trust-clock", false, "go on although this clock is behind the date of the backup or the folder")
+	keepFlag(cmd, &keep)
+	// A script that had to pass it must still be able to recover.
+	cmd.Flags().Bool("trust-clock", false, "does nothing")
+	_ = cmd.Flags().MarkHidden("trust-clock")
 	yesFlag(cmd, &yes)
 	return cmd
 }

@@ -146,6 +146,9 @@ func (a *app) printChores(s keystead.Status) {
 	if s.Restored {
 		a.line("restored:   this folder is an older copy, and may lack edits until another device has refilled it")
 	}
+	if s.NeedsRoll {
+		a.line("members:    a suspended device can still get in through another; to end that, approve it if it is yours, or run `keystead devices remove NAME --paper`")
+	}
 	if s.Uncounted {
 		a.line("uncounted:  edits arrived while locked; `keystead conflicts` shows whether any conflict")
 	}

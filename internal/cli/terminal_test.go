@@ -174,6 +174,12 @@ func TestTerminalKeepsAQuestionOnTheScreenAndChecksTheSigner(t *testing.T) {
 		if _, err := term.pty.WriteString(answer + "\n"); err != nil {
 			t.Fatal(err)
 		}
+		if code == 0 {
+			term.expect("Sign that list with the paper key? [y/N]")
+			if _, err := term.pty.WriteString("y\n"); err != nil {
+				t.Fatal(err)
+			}
+		}
 		term.exits(code)
 	}
 }

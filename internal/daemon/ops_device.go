@@ -19,11 +19,15 @@ type (
 	// Rekeying replaces the passphrase.
 	Rekeying struct{ Old, New []byte }
 	// Overruling removes a device with the paper key.
-	Overruling struct{ Device, PaperKey string }
+	Overruling struct {
+		Device, PaperKey string
+		Keep             []string
+	}
 	// Planning asks what a removal would do.
 	Planning struct {
 		Device   string
 		Overrule bool
+		Keep     []string
 	}
 	// Renewing gives the device a new identity.
 	Renewing struct {
@@ -76,10 +80,10 @@ var (
 		return s.vault.Servers()
 	})
 	PlanRemoval = define("plan-removal", worksLocked, func(_ context.Context, s *session, in Planning) (keystead.Removal, error) {
-		return s.vault.PlanRemoval(in.Device, in.Overrule)
+		return s.vault.PlanRemoval(in.Device, in.Overrule, in.Keep...)
 	})
 	OverruleDevice = define("overrule-device", needsKeys, func(_ context.Context, s *session, in Overruling) ([]string, error) {
-		return s.vault.OverruleDevice(in.Device, in.PaperKey)
+		return s.vault.OverruleDevice(in.Device, in.PaperKey, in.Keep...)
 	})
 	Renew = define("renew", needsKeys, func(_ context.Context, s *session, in Renewing) (None, error) {
 		defer s.keys.trim()

@@ -133,11 +133,14 @@ func (b *Mailbox) addDismissals(request *wire.CheckIn) {
 			request.Upload = append(request.Upload, part)
 		}
 	}
+	b.memory().WordRolls = b.x.Roster().RollsDigest()
 }
 
 // lacksDismissalOf takes no reply for word of a removal. One under the same ID may be from when m was only suspended.
+// Word is left anew after a roll, or one that the owner signs on the removed device would cross that.
 func (b *Mailbox) lacksDismissalOf(m *membership.Member) bool {
-	return b.held[b.replyID(m.LinkDH)] == 0 || slices.Contains(b.memory().RepliedTo, m.LinkDH)
+	memory := b.memory()
+	return b.held[b.replyID(m.LinkDH)] == 0 || slices.Contains(memory.RepliedTo, m.LinkDH) || memory.WordRolls != b.x.Roster().RollsDigest()
 }
 
 // Room returns the quota for a plan.

@@ -8,13 +8,13 @@ import "slices"
 // MaxCutLinks bounds the links of one removal, so that it still rides along in every letter.
 const MaxCutLinks = 1024
 
-// Below returns the revisions of a device's that a removal names under the tips of its cut, ascending.
+// Below returns the revisions of a device's that a removal or a roll names under the tips of its cut, ascending.
 func (r *Revision) Below(device DeviceID) []Ref { return r.below[device] }
 
 // readBelow works out what Below returns, and reports whether the removal's stated tips and links are well formed.
 func (r *Revision) readBelow() bool {
 	op := r.Op
-	if r.Kind != Remove || op == nil || len(op.Stated)+len(op.Links) == 0 {
+	if op == nil || r.Kind != Remove && (r.Kind != Approve || op.Roll == nil) || len(op.Stated)+len(op.Links) == 0 {
 		return true
 	}
 	if len(op.Stated) > MaxTips || len(op.Links) > len(op.Cuts) {

@@ -51,7 +51,7 @@ func (r *Roster) setBounds(founders []*Member) {
 		better := slices.ContainsFunc(m.binding(), func(a *format.Revision) bool {
 			return !doubted(a) && !r.Overruling(a) && !a.Op.Ousts && a.Op.Repeats == nil
 		})
-		m.Bounds = r.rollBounds(m)
+		m.Bounds = m.rollBounds()
 		for i, a := range m.binding() {
 			if !better || !discredited(a) {
 				b := &Bound{Removal: a, Below: a.Below(m.ID), acts: map[format.Hash]bool{}}

@@ -21,9 +21,9 @@ type Call struct {
 	// Members includes the device that signs.
 	Members []format.DeviceID
 	// Ousted is the device that he has named for removal, or nil.
-	Ousted *Member
-	// Was is that of format.Roll.
-	Was []format.DeviceID
+	Ousted *format.DeviceID
+	// Own lists the earlier keys of the signer's folder, if this is a recovery. Was is that of format.Roll.
+	Own, Was []format.DeviceID
 }
 
 // Exit is a device that a new roll removes.
@@ -81,16 +81,16 @@ func (r *Roster) newDraft(call Call) *draft {
 			d.ended[m.ID] = true
 		}
 	}
-	for _, id := range call.Was {
+	for _, id := range call.Own {
 		d.ended[id] = true
 	}
 	if call.Ousted == nil {
 		return d
 	}
-	cuts := listings{}
+	cuts, folder := listings{}, r.Folder(r.byID[*call.Ousted])
 	for _, a := range r.byKind[format.Remove] {
 		for _, c := range a.Op.Cuts {
-			if d.listed[a.Author] && c.Device == call.Ousted.ID {
+			if d.listed[a.Author] && folder[c.Device] {
 				cuts.add(a, c)
 			}
 		}

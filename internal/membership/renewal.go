@@ -24,16 +24,17 @@ func (r *Roster) Renews(later, earlier format.DeviceID) bool {
 	return slices.Contains(r.lineage(r.byID[later])[1:], r.byID[earlier])
 }
 
-// FirstUnadmitted returns the earliest identity that is not admitted, of a device and those whose keys its renewals have ended.
+// Unadmitted returns a device, and then those that are not admitted and whose keys its renewals have ended.
 // One that a renewal has left in use is another machine.
-func (r *Roster) FirstUnadmitted(m *Member) *Member {
+func (r *Roster) Unadmitted(m *Member) []*Member {
+	line := []*Member{m}
 	for _, earlier := range r.lineage(m)[1:] {
 		if earlier.Voucher != nil || !earlier.RemovedBy(m.ID) {
 			break
 		}
-		m = earlier
+		m, line = earlier, append(line, earlier)
 	}
-	return m
+	return line
 }
 
 // RenewsRemoved reports whether a device that is not admitted is the renewal of one that

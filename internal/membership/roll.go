@@ -28,6 +28,8 @@ func (h *roll) saw(a *format.Revision) bool {
 
 func (h *roll) lists(id format.DeviceID) bool { return slices.Contains(h.Op.Roll.Members, id) }
 
+func (h *roll) removes(id format.DeviceID) bool { _, cut := h.cuts[id]; return cut }
+
 // IsRoll reports whether an act is a roll. Any other approval is for its target alone.
 func (r *Roster) IsRoll(a *format.Revision) bool {
 	return a.Kind == format.Approve && a.Op.Roll != nil && a.Author == r.Paper.ID
@@ -41,6 +43,14 @@ func (r *Roster) Rolls() (acts []*format.Revision) {
 	return acts
 }
 
+// RollsDigest stands for those. It is zero if there are none.
+func (r *Roster) RollsDigest() (digest format.Digest) {
+	for _, h := range r.heads {
+		digest = format.Sum("rolls", digest[:], h.Hash[:]).Short()
+	}
+	return digest
+}
+
 // Settles reports whether a stored roll has seen an act.
 func (r *Roster) Settles(a *format.Revision) bool {
 	return slices.ContainsFunc(r.rolls, func(h *roll) bool { return h.saw(a) })
@@ -49,6 +59,42 @@ func (r *Roster) Settles(a *format.Revision) bool {
 // RollsDisagree reports whether rolls with different lists have crossed.
 func (r *Roster) RollsDisagree() bool {
 	return slices.ContainsFunc(r.heads, func(h *roll) bool { return !slices.Equal(h.Op.Roll.Members, r.heads[0].Op.Roll.Members) })
+}
+
+// Exclusions counts the acts that can put a device out: the removals and the rolls.
+func (r *Roster) Exclusions() uint64 { return uint64(len(r.byKind[format.Remove]) + len(r.rolls)) }
+
+// LeftOut reports whether a roll in force has removed m.
+func (m *Member) LeftOut() bool { return m.leftOutBy != nil }
+
+// Missed returns the suspended devices that were paired from the list of a roll in force, without that roll's knowledge.
+func (r *Roster) Missed() (members []*Member) {
+	for _, h := range r.heads {
+		if !slices.ContainsFunc(r.Members, func(m *Member) bool { return m.Standing() == Suspended }) {
+			break
+		}
+		// A backup may be far behind, and the owner may remove its devices before those that they have paired turn up.
+		// Anywhere else, what a removed device has paired is most likely a thief's.
+		fromBackup := r.recoversBackup(h)
+		descends := r.vouchers(r.known(h.Op.Roll.Members), func(a *format.Revision) bool {
+			return !h.saw(a) && (fromBackup && !slices.Contains(a.Op.After, h.Hash) || r.inTime(a))
+		})
+		for _, m := range r.Members {
+			if descends[m] != nil && !h.lists(m.ID) && m.Standing() == Suspended && len(r.Reaching(m)) == 0 && !slices.Contains(members, m) {
+				members = append(members, m)
+			}
+		}
+	}
+	return members
+}
+
+// recoversBackup reports whether a roll is the first of a device that the paper key has admitted with no earlier keys.
+func (r *Roster) recoversBackup(h *roll) bool {
+	self := r.byID[*h.Op.Target]
+	if self == nil || self.Admission.Author != r.Paper.ID || self.Admission.Op.Target != nil {
+		return false
+	}
+	return !slices.ContainsFunc(r.rolls, func(o *roll) bool { return o.lists(self.ID) && h.saw(o.Revision) })
 }
 
 func (r *Roster) findRolls() {
@@ -84,7 +130,7 @@ func (r *Roster) followRolls(founders []*Member) {
 			if m.Paper {
 				continue
 			}
-			if _, cut := h.cuts[m.ID]; cut {
+			if h.removes(m.ID) {
 				m.leftOutBy = append(m.leftOutBy, h)
 			}
 			m.addRemovals(cuts[m.ID])
@@ -130,7 +176,7 @@ func (r *Roster) bindingUnder(h *roll, vouched []*Member) listings {
 
 // reachesNewKeys reports whether a cut is a verdict on the folder that a roll has recovered, by someone who had not heard of that.
 func (h *roll) reachesNewKeys(r *Roster, removal *format.Revision, c format.Cut) bool {
-	if !slices.Contains(h.Op.Roll.Was, c.Device) || removal.Author == r.Paper.ID && r.Replaces(removal, c) {
+	if !slices.Contains(h.Op.Roll.Was, c.Device) || removal.Op.Repeats != nil || removal.Author == r.Paper.ID && r.Replaces(removal, c) {
 		return false
 	}
 	self := r.byID[*h.Op.Target]
@@ -146,9 +192,11 @@ func (r *Roster) admittedUnder(h *roll, founders []*Member, cuts listings) map[*
 		return h.saw(a) && cuts.allow(a) && (a.Author != r.Paper.ID || !slices.ContainsFunc(crossing, missed))
 	})
 	listed := slices.DeleteFunc(append(r.known(h.Op.Roll.Members), founders[2:]...), func(m *Member) bool { return sound[m] == nil })
-	admitted := r.vouchers(listed, func(a *format.Revision) bool { return slices.Contains(a.Op.After, h.Hash) && cuts.allow(a) })
+	admitted := r.vouchers(listed, func(a *format.Revision) bool {
+		return slices.Contains(a.Op.After, h.Hash) && cuts.allow(a) && !h.removes(a.Author)
+	})
 	for m, a := range sound {
-		if _, removed := h.cuts[m.ID]; removed || m.Paper || slices.Contains(listed, m) {
+		if h.removes(m.ID) || m.Paper || slices.Contains(listed, m) {
 			admitted[m] = a
 		}
 	}
@@ -157,7 +205,7 @@ func (r *Roster) admittedUnder(h *roll, founders []*Member, cuts listings) map[*
 
 // spares returns those of some devices that a roll does not remove.
 func (h *roll) spares(some []*Member) []*Member {
-	return slices.DeleteFunc(slices.Clone(some), func(m *Member) bool { _, removed := h.cuts[m.ID]; return removed })
+	return slices.DeleteFunc(slices.Clone(some), func(m *Member) bool { return h.removes(m.ID) })
 }
 
 // known returns those of some devices whose admissions are stored.
@@ -228,17 +276,10 @@ func (m *Member) addSettled(removal *format.Revision, c format.Cut) {
 func (m *Member) binding() []*format.Revision { return m.Removals[:len(m.Removals)-m.settled] }
 
 // rollBounds returns a bound for each roll that removes a device.
-func (r *Roster) rollBounds(m *Member) (bounds []*Bound) {
+func (m *Member) rollBounds() (bounds []*Bound) {
 	for _, h := range m.leftOutBy {
-		b := &Bound{Removal: h.Revision, acts: map[format.Hash]bool{}}
+		b := &Bound{Removal: h.Revision, Below: h.Below(m.ID), acts: map[format.Hash]bool{}}
 		b.extend(h.cuts[m.ID])
-		// A removal that came with the roll, or from its list, proves the same cut for a device that lacks the tips.
-		for i, a := range m.Removals {
-			beyond := func(t format.Ref) bool { return !slices.Contains(b.Tips, t) }
-			if (a.Author == r.Paper.ID || h.lists(a.Author)) && h.saw(a) && b.Below == nil && !slices.ContainsFunc(m.cuts[i].Tips, beyond) {
-				b.Below = a.Below(m.ID)
-			}
-		}
 		bounds = append(bounds, b)
 	}
 	return bounds

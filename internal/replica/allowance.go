@@ -69,11 +69,13 @@ func (r *Replica) maySign(rev *format.Revision) bool {
 	return r.hasCause(rev) && used+ActSize(rev) <= allowed/2
 }
 
-// hasCause reports whether a keep answers stored removals alone, or evidence is against a listed mailbox.
+// hasCause reports whether a keep answers stored removals and rolls alone, or evidence is against a listed mailbox.
 func (r *Replica) hasCause(rev *format.Revision) bool {
 	switch rev.Kind {
 	case format.Keep:
-		unknown := func(h format.Hash) bool { return r.acts[h] == nil || r.acts[h].Kind != format.Remove }
+		unknown := func(h format.Hash) bool {
+			return r.acts[h] == nil || r.acts[h].Kind != format.Remove && !r.roster.IsRoll(r.acts[h].Revision)
+		}
 		return len(rev.Op.After) > 0 && !slices.ContainsFunc(rev.Op.After, unknown)
 	case format.Evidence:
 		return r.everListed(rev.Op.Fault.Server)

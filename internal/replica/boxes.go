@@ -23,6 +23,8 @@ type Box struct {
 	CoveredAt int64  `cbor:"8,keyasint,omitempty"`
 	// RepliedTo lists the link keys for which this device's slot holds a reply.
 	RepliedTo []format.PublicKey `cbor:"9,keyasint,omitempty"`
+	// WordRolls stands for the rolls that were in force when it last left word of removals there.
+	WordRolls format.Digest `cbor:"280,keyasint,omitzero"`
 	// Unmet has the slots of strangers.
 	Unmet map[wire.SlotID]Unmet `cbor:"40,keyasint,omitempty"`
 	// Undeposited is a counter from which no statement has gone into this box. Zero stands for the state's.

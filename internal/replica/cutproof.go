@@ -7,13 +7,13 @@ import (
 	"keystead.example/keystead/internal/membership"
 )
 
-// proveCuts gives a removal what other devices need to tell which edits its cuts cover, even if no more
-// ever comes from this device. A removal must travel ahead of any backlog, so the links get only the room
+// proveCuts gives a removal or a roll what other devices need to tell which edits some of its cuts cover, even if no more
+// ever comes from this device. It must travel ahead of any backlog, so the links get only the room
 // that it, and the others that a peer lacks, leave in a letter.
-func (r *Replica) proveCuts(op *format.Op) {
+func (r *Replica) proveCuts(op *format.Op, cuts []format.Cut) {
 	var frontiers [][]format.Ref
 	for _, p := range r.peers {
-		if !slices.ContainsFunc(op.Cuts, func(c format.Cut) bool { return c.Device == p.ID }) {
+		if !slices.ContainsFunc(cuts, func(c format.Cut) bool { return c.Device == p.ID }) {
 			frontiers = append(frontiers, p.Frontier)
 		}
 	}
@@ -23,10 +23,10 @@ func (r *Replica) proveCuts(op *format.Op) {
 	for _, a := range r.UrgentActs(r.peers) {
 		room -= ActSize(a)
 	}
-	for i, c := range op.Cuts {
-		left := len(op.Cuts) - i
+	for i, c := range cuts {
+		left := len(cuts) - i
 		proof := r.graph.Prove(c.Tips, frontiers, most/left, room/left)
-		op.Stated = append(op.Stated, proof.Stated[:min(len(proof.Stated), maxStated/len(op.Cuts))]...)
+		op.Stated = append(op.Stated, proof.Stated[:min(len(proof.Stated), maxStated/len(cuts))]...)
 		if len(proof.Links) > 0 {
 			packed := format.PackLinks(proof.Links)
 			op.Links, most, room = append(op.Links, packed), most-len(proof.Links), room-len(packed)

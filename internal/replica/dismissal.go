@@ -39,9 +39,9 @@ func (r *Replica) dismissal(key format.PublicKey, removals []*format.Revision, m
 	return r.Seal(letter, key)
 }
 
-// dismissalLetter has the last chainRoom bytes of this device's admissions, and as many removals as fit.
+// dismissalLetter has the rolls in force, the last chainRoom bytes of this device's admissions, and as many removals as fit.
 func (r *Replica) dismissalLetter(removals []*format.Revision, chainRoom int) *format.Letter {
-	var acts []*format.Revision
+	acts := Within(r.roster.Rolls(), ActSize, chainLimit)
 	room := chainRoom + UrgentLimit/2
 	add := func(m *membership.Member, limit int) {
 		chain, size := r.chainEnd(m, func(a *format.Revision) bool { return slices.Contains(acts, a) }, limit)
@@ -66,8 +66,9 @@ func (r *Replica) dismissalLetter(removals []*format.Revision, chainRoom int) *f
 // takeDismissal reads a dismissal from a peer. Its removals lack their bodies, so
 // they are stored only if they do end this device's membership.
 func (r *Replica) takeDismissal(m *Mail) {
+	r.takeRolls(m)
 	acts, roster := r.trial(m, func(rev *format.Revision) bool {
-		return (rev.Whole() || rev.Kind == format.Remove && len(rev.Raw.Body) == 0) && (rev.Author == m.Sender.ID || m.pinned(r.self.Vault))
+		return isIntact(rev) && (rev.Author == m.Sender.ID || m.pinned(r.self.Vault))
 	})
 	if !roster.Get(r.id).Paired() {
 		r.enact(acts...)
@@ -75,14 +76,14 @@ func (r *Replica) takeDismissal(m *Mail) {
 }
 
 // contest looks in a letter from a removed folder for a removal that contradicts ours, under whichever of its keys.
-// Such a removal is reported and set aside, and has no effect. roster may have admissions that only the letter has.
+// Such a removal is reported, and has no effect. roster may have admissions that only the letter has.
 func (r *Replica) contest(m *Mail, roster *membership.Roster, sender *membership.Member) {
 	if sender == nil {
 		return
 	}
 	against, folder := roster.Reaching(sender), roster.Folder(sender)
 	known := roster.Latest(sender, func(o *membership.Member) bool { return r.roster.Get(o.ID) != nil })
-	if len(against) == 0 || known == nil {
+	if len(against) == 0 || known == nil || known.LeftOut() {
 		return
 	}
 	offered := slices.Concat(m.acts, m.revisions)
@@ -93,7 +94,6 @@ func (r *Replica) contest(m *Mail, roster *membership.Roster, sender *membership
 		if len(rev.Op.Cuts) == 1 && folder[rev.Op.Cuts[0].Device] && roster.Replaces(rev, rev.Op.Cuts[0]) {
 			continue
 		}
-		r.turnAway(rev, roster, known.ID)
 		strikes := func(cut format.Cut) bool {
 			return cut.Device == r.id || r.roster.Get(cut.Device) != nil && !folder[cut.Device] && roster.SignedByFolderOf(cut.Device, against)
 		}
@@ -167,7 +167,8 @@ func (r *Replica) RemovalsAgainst(m *Mail) (removals []*format.Revision) {
 
 // DismissalOfDepositor returns what to tell the writer of a deposit that is not paired, or nil.
 func (r *Replica) DismissalOfDepositor(m *Mail) []byte {
-	if m.Sender = r.roster.ByLinkKey(m.Key, m.claimed()); m.Sender.Paired() || !r.meetsStrangers() {
+	// A device that crossed rolls have put out may be the only one that has both.
+	if m.Sender = r.roster.ByLinkKey(m.Key, m.claimed()); m.Sender.Paired() || !r.meetsStrangers() && !r.roster.RollsDisagree() {
 		return nil
 	}
 	removals := r.RemovalsAgainst(m)

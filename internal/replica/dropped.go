@@ -45,7 +45,7 @@ func (r *Replica) Dropped(v *format.Verdicts) (members []*membership.Member, bla
 	}
 	independent := func(a *format.Revision) bool {
 		signer := r.roster.Get(a.Author)
-		return a.Op.Repeats == nil && !slices.Contains(v.Own, a.Author) && !shutOut(signer) && (!signer.Paper || a.Op.Takeover != nil || a.Op.Overrules)
+		return a.Op.Repeats == nil && !slices.Contains(v.Own, a.Author) && !shutOut(signer) && (!signer.Paper || a.Op.Takeover != nil || a.Op.Overrules || a.Op.Ousts)
 	}
 	for _, m := range r.roster.Members {
 		if m.Paired() && shutOut(m) {

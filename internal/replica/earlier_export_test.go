@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	"keystead.example/keystead/internal/crypt"
@@ -25,4 +26,31 @@ func (r *Replica) KeepAsEarlier(id format.DeviceID) error {
 	op := &format.Op{Cuts: []format.Cut{{Device: id, Tips: slices.Clone(r.tipsToCut(id))}}, After: hashesOf(r.roster.Get(id).Removals)}
 	_, err := r.write(r.asSelf(), format.Header{Kind: format.Keep, Op: op}, nil)
 	return err
+}
+
+// RecoverAsEarlier recovers without a roll, and keeps the other devices.
+func (r *Replica) RecoverAsEarlier(paper, d *crypt.Device) error {
+	w, err := r.asPaper(paper)
+	if err != nil {
+		return err
+	}
+	old, admission := r.id, new(format.Op)
+	if !r.backup && r.Self().Paired() {
+		admission.Target = new(old)
+	}
+	r.unlocked = unlocked{keys: crypt.Keyring{}}
+	r.openGrantsOf(w.id, w.author)
+	if err = r.succeed(w, d, crypt.Wrapped{}, admission); err == nil && !r.backup {
+		err = r.remove(w, format.Op{}, old)
+	}
+	return errors.Join(err, r.shareKeys(true))
+}
+
+// OverruleAsEarlier has the paper key repeat the first stored removal of a device, which voids those that its cut leaves out.
+func (r *Replica) OverruleAsEarlier(paper *crypt.Device, id format.DeviceID) error {
+	w, err := r.asPaper(paper)
+	if err == nil {
+		err = r.signRemoval(w, &format.Op{Cuts: []format.Cut{r.roster.Get(id).Cut()}, Overrules: true})
+	}
+	return errors.Join(err, r.shareKeys(true))
 }

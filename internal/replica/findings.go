@@ -34,12 +34,17 @@ const (
 const (
 	// ErasedEarly says that this device had erased its history in favour of a checkpoint that no longer applies.
 	ErasedEarly = "erased"
+	// CrossedRolls says that the paper key was used on the two devices, with different lists, and neither knew of the other.
+	CrossedRolls = "rolls"
 	// LateKeep was raised by earlier releases, in which the second device's later edits then applied.
 	LateKeep = "keep"
 )
 
 // Recovered is the Detail of an Unpaired finding whose device was removed under the keys that it had before a recovery.
 const Recovered = "recovered"
+
+// Rolled is the Detail of a Membership finding in which the paper key has listed the members, on the second device.
+const Rolled = "roll"
 
 // MadeUp is the Detail of a Membership finding whose device has copied edits that were erased or given up.
 const MadeUp = "made-up-for"
@@ -185,7 +190,7 @@ func (r *Replica) Acknowledge(id string) error {
 // joined is not news to it.
 func (r *Replica) announceAct(rev *format.Revision) {
 	switch {
-	case r.state.Joining != nil:
+	case r.state.Joining != nil, r.roster.IsRoll(rev):
 	case rev.Kind == format.Admit:
 		r.announceChange(rev, rev.Op.Device.ID())
 	case rev.Kind == format.Servers:
@@ -236,10 +241,16 @@ func (r *Replica) standingChanged(before *membership.Roster) {
 		}
 	}
 	r.announceRepeats(before)
+	r.rollsChanged(before)
 	switch was, is := before.Get(r.id), r.Self(); {
 	case was == nil || was.Standing() == is.Standing():
 	case is.Paired():
-		r.resolve(Unpaired, r.id)
+		for _, f := range r.findings {
+			if f.Kind == Unpaired && !f.Resolved {
+				f.Resolved = true
+				r.saveFinding(f)
+			}
+		}
 		// One letter may bring a suspension and then the approval that ends it.
 		r.out.Findings = slices.DeleteFunc(r.out.Findings, func(f Finding) bool { return f.Kind == Unpaired })
 		r.cfg.Observer.Readmitted()

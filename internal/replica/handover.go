@@ -148,9 +148,7 @@ func (h *handing) lost(e *estate) bool {
 		}
 	}
 	// A recovery removes every device, those that it had not heard of too.
-	return slices.ContainsFunc(h.roster.Of(format.Remove), func(a *format.Revision) bool {
-		return a.Op.Takeover != nil && a.Author == h.roster.Paper.ID && !slices.Contains(e.Recoveries, a.Hash)
-	})
+	return slices.ContainsFunc(h.roster.Takeovers(), func(a *format.Revision) bool { return !slices.Contains(e.Recoveries, a.Hash) })
 }
 
 // trusts reports whether what a device signed applies when it comes from an estate.
@@ -200,7 +198,8 @@ func (h *handing) attachOriginals() {
 			continue
 		}
 		harmless := slices.Contains([]format.Kind{format.Edit, format.Seal, format.Keys, format.Evidence, format.HandOver}, rev.Kind)
-		if !harmless && slices.Contains(h.estateOf(o).Lineage, rev.Author) {
+		// A roll that only this folder had would suspend its own new keys.
+		if !harmless && slices.Contains(h.estateOf(o).Lineage, rev.Author) || h.roster.IsRoll(rev) {
 			continue
 		}
 		if h.attach(rev, false) == nil && o.isEdit() {

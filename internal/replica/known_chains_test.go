@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"crypto/rand"
+	"errors"
 	"testing"
 
 	"keystead.example/keystead/internal/crypt"
@@ -34,24 +35,6 @@ func TestARemovalReachesAFolderThatWasPairedAgain(t *testing.T) {
 	knownbug.Shows(t, leftByChains, wrongIf(laptop.Roster().Get(heir).Paired(), "the removed folder is paired"))
 }
 
-func TestOverrulingNewKeysVoidsWhatTheEarlierOnesSigned(t *testing.T) {
-	t.Parallel()
-	_, d := newVault(t, 3)
-	phone, nas, thief := d[0], d[1], d[2]
-	old := thief.ID()
-	phone.removes(old)
-	thief.removes(phone.ID())
-	thief.renew()
-	meet(thief, nas)
-	phone.tell(nas)
-	nas.overrules(thief.ID())
-	stayedOut := nas.peer(phone) == nil
-	if nas.overrules(old); nas.peer(phone) == nil {
-		t.Fatal("overruling the earlier keys does not help")
-	}
-	knownbug.Shows(t, leftByChains, wrongIf(stayedOut, "the thief's victim stays removed"))
-}
-
 func TestARecoveredDevicesEarlierEditsAreHeldWithItsSponsorsUntilAccepted(t *testing.T) {
 	t.Parallel()
 	v, d := newVault(t, 3)
@@ -78,19 +61,21 @@ func TestARecoveredDevicesEarlierEditsAreHeldWithItsSponsorsUntilAccepted(t *tes
 	phone.expect("bank")
 }
 
-func TestOverrulingTwoThievesInEitherOrderBringsAnotherDeviceBack(t *testing.T) {
-	t.Parallel()
-	phone, victim, stolen := twoThieves(t, false)
-	phone.overrules(stolen[0].ID())
-	phone.overrules(stolen[1].ID())
-	stayedOut := !phone.Roster().Get(victim.ID()).Paired()
-	if phone.overrules(stolen[0].ID()); !phone.Roster().Get(victim.ID()).Paired() {
-		t.Fatal("overruling the first once more does not help")
-	}
-	knownbug.Shows(t, leftByChains, wrongIf(stayedOut, "the thief's victim stays removed"))
-}
-
 func TestADismissalReachesBackOverALongChainToItsSigner(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, cutShort, wrongIf(!toldBehindALongChain(t, 24, false), "the tablet takes itself for paired"))
+	_, d := newVault(t, 2)
+	laptop, tablet := d[0], d[1]
+	for range 24 {
+		laptop.renew()
+	}
+	laptop.removes(tablet.ID())
+	laptop.sendDismissal(tablet)
+	knownbug.Shows(t, cutShort, wrongIf(tablet.Self().Paired(), "the tablet takes itself for paired"))
+}
+
+func wrongIf(wrong bool, what string) error {
+	if wrong {
+		return errors.New(what)
+	}
+	return nil
 }

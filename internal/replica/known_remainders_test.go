@@ -6,36 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/replica"
 )
-
-func TestOverrulingADeviceThatTheSecondReleaseCutKeepsItsEarlierRemovals(t *testing.T) {
-	t.Parallel()
-	run := func(acts int) error {
-		v, d := newVault(t, 3)
-		laptop, nas, phone := d[0], d[1], d[2]
-		laptop.relist(acts)
-		meet(d...)
-		v.ok(laptop.Remove(phone.ID()))
-		laptop.commit()
-		if meet(laptop, nas); nas.peer(phone) != nil {
-			t.Fatal("the NAS has not heard of the removal")
-		}
-		v.ok(nas.RemoveListingTheOldestActs(laptop.ID()))
-		nas.commit()
-		_, err := nas.Overrule(v.paper, laptop.ID())
-		v.ok(err)
-		if nas.commit(); nas.peer(phone) != nil {
-			return errors.New("the stolen phone is paired again")
-		}
-		return nil
-	}
-	if err := run(10); err != nil {
-		t.Fatalf("with few acts: %v", err)
-	}
-	knownbug.Shows(t, "remainders-of-fixed-bugs", run(manyActs))
-}
 
 func TestALockedDeviceListsAPurgeUnderAThiefWhoWroteNoCheckpoint(t *testing.T) {
 	t.Parallel()

@@ -11,15 +11,15 @@ import (
 	"keystead.example/keystead/internal/replica"
 )
 
-// forEachChain runs a test for each way to change keys up to three times: n is a renewal, and r a recovery.
+// forEachChain runs a test for ways to change keys up to three times: n is a renewal, r a recovery, and e an earlier release's.
 func forEachChain(t *testing.T, test func(t *testing.T, rekey func(*device))) {
 	t.Helper()
-	for _, chain := range []string{"n", "r", "nn", "nr", "rn", "rr", "nnr", "nrn", "nrr", "rnn", "rnr", "rrn", "rrr"} {
+	for _, chain := range []string{"n", "r", "nn", "nr", "rn", "rr", "nnr", "nrn", "nrr", "rnn", "rnr", "rrn", "rrr", "e", "ne", "en", "ee", "er", "nen", "eee"} {
 		t.Run(chain, func(t *testing.T) {
 			t.Parallel()
 			test(t, func(d *device) {
 				for _, step := range chain {
-					map[rune]func(){'n': d.renew, 'r': d.recover}[step]()
+					map[rune]func(){'n': d.renew, 'r': d.recover, 'e': d.recoverAsEarlier}[step]()
 				}
 				d.vault.wall += time.Minute.Milliseconds()
 			})
@@ -34,9 +34,11 @@ func (d *device) removes(id format.DeviceID) {
 	d.commit()
 }
 
-func (d *device) overrules(id format.DeviceID) {
+func (d *device) overrules(id format.DeviceID) { d.overrulesKeeping(id) }
+
+func (d *device) overrulesKeeping(id format.DeviceID, keep ...format.DeviceID) {
 	d.vault.Helper()
-	_, err := d.Overrule(d.vault.paper, id)
+	_, err := d.Overrule(d.vault.paper, id, keep...)
 	d.vault.ok(err)
 	d.commit()
 }
@@ -99,14 +101,13 @@ func TestThePaperKeyBringsBackARemoverWithNewKeys(t *testing.T) {
 		thief.put("evil")
 		thief.removes(old)
 		meet(thief, nas)
-		acts := len(nas.Roster().Acts)
-		if laptop.tell(nas); !nas.contests() || len(nas.Roster().Acts) != acts {
-			t.Errorf("alarm: %v; %d acts were stored", nas.contests(), len(nas.Roster().Acts)-acts)
+		if laptop.tell(nas); !nas.contests() || nas.peer(thief) == nil {
+			t.Errorf("alarm: %v; the removed laptop's removal is heeded: %v", nas.contests(), nas.peer(thief) == nil)
 		}
-		nas = nas.reopened()
-		nas.Unlock(nas.keys.Author)
-		if nas.overrules(thief.ID()); nas.peer(laptop) == nil {
-			t.Error("the laptop stays out")
+		// The NAS may know the laptop only by its earlier keys, so the owner uses the paper key on the laptop.
+		laptop.overrules(thief.ID())
+		if meet(laptop, nas); nas.peer(laptop) == nil || nas.peer(thief) != nil || nas.contests() {
+			t.Errorf("paired: the laptop %v, the thief %v; alarm: %v", nas.peer(laptop) != nil, nas.peer(thief) != nil, nas.contests())
 		}
 		nas.expectNo("evil")
 	})
@@ -125,33 +126,10 @@ func TestThePaperKeyOverrulesAThiefUnderHisNewKeys(t *testing.T) {
 		if phone.tell(nas); !nas.contests() {
 			t.Error("there is no alarm")
 		}
-		if nas.overrules(thief.ID()); nas.peer(phone) == nil || nas.peer(thief) != nil {
+		if nas.overrulesKeeping(thief.ID(), phone.ID()); nas.peer(phone) == nil || nas.peer(thief) != nil {
 			t.Errorf("paired: the phone %v, the thief %v", nas.peer(phone) != nil, nas.peer(thief) != nil)
 		}
 	})
-}
-
-func TestARemovedFolderHasOneShareOfWhatIsSetAside(t *testing.T) {
-	t.Parallel()
-	_, d := newVault(t, 4)
-	laptop, nas, thief, flooder := d[0], d[1], d[2], d[3]
-	nas.removes(flooder.ID())
-	meet(laptop, nas, thief)
-	for range 20 {
-		flooder.renew()
-		acts := flooder.Roster().Chain(flooder.Self())
-		for i := range uint64(8) {
-			acts = append(acts, flooder.forgeRemoval(&format.Op{Cuts: []format.Cut{{Device: nas.ID()}}, Generation: i}))
-		}
-		flooder.send(nas, flooder.Enclose(new(format.Letter), acts, nil))
-	}
-	laptop.removes(thief.ID())
-	thief.removes(laptop.ID())
-	meet(thief, nas)
-	laptop.tell(nas)
-	if nas.overrules(thief.ID()); nas.peer(laptop) == nil {
-		t.Error("the flood has crowded out the owner's removal")
-	}
 }
 
 func TestAnApprovalAppliesWhatADeviceWroteBeforeItsRenewals(t *testing.T) {

@@ -13,15 +13,21 @@ import (
 // It stores from such a page only what counts by its own roster, so the page's sender need not be trusted.
 
 // hasLooseChain reports whether a letter from an unknown sender has an admission by an unknown signer, or
-// the recovery of an unknown device.
+// the recovery of an unknown device, or one without its roll.
 func (r *Replica) hasLooseChain(m *Mail) bool {
 	if m.Sender != nil {
 		return false
 	}
 	known := signers{roster: r.roster}
+	lacksRoll := r.roster.Rolls() != nil && !slices.ContainsFunc(m.acts, r.roster.IsRoll)
 	for _, a := range m.acts[:min(len(m.acts), maxTrial)] {
 		recovers := a.Kind == format.Admit && a.Author == r.roster.Paper.ID && a.Op.Target != nil
 		if vouches(a) && known.identity(a.Author) == nil || recovers && known.identity(*a.Op.Target) == nil {
+			return true
+		}
+		// A large roll does not ride along, and the sender then rests on one that is not stored here.
+		unstored := func(h format.Hash) bool { return r.acts[h] == nil }
+		if lacksRoll && a.Kind == format.Admit && unstored(a.Hash) && (a.Author == r.roster.Paper.ID || slices.ContainsFunc(a.Op.After, unstored)) {
 			return true
 		}
 		known.learn(a)
@@ -32,7 +38,9 @@ func (r *Replica) hasLooseChain(m *Mail) bool {
 func vouches(a *format.Revision) bool { return a.Kind == format.Admit || a.Kind == format.Approve }
 
 // chainMarks names stored admissions from which a chain may go on: the end of the last page, and those of the paired devices.
+// It names the rolls in force too.
 func (r *Replica) chainMarks() (marks []format.Hash) {
+	marks = hashesOf(r.rollsInForce())
 	if r.state.ChainEnd != nil {
 		marks = append(marks, *r.state.ChainEnd)
 	}
@@ -49,12 +57,19 @@ func (r *Replica) AskForChain(key format.PublicKey) []byte {
 	return r.dismissal(key, nil, r.chainMarks())
 }
 
-// NextChainPage answers a peer's dismissal that asks for one. It returns nil if any letter has room for the whole chain.
+// NextChainPage answers a peer's dismissal that asks for one, or sends a roll that no letter has room for. It returns nil if any letter has room for the whole chain.
 func (r *Replica) NextChainPage(m *Mail) []byte {
-	if m.Letter == nil || m.Purpose != format.Dismissal || m.Want == nil || m.Sender == nil || r.peer(m.Sender.ID) == nil {
+	if m.Letter == nil || m.Purpose != format.Dismissal || m.Sender == nil || r.peer(m.Sender.ID) == nil {
 		return nil
 	}
-	return r.chainPageFor(m)
+	if m.Want != nil {
+		return r.chainPageFor(m)
+	}
+	// The peer takes this device to be out, and may lack the roll that says otherwise.
+	if rolls := r.roster.Rolls(); len(rolls) == 1 && ActSize(rolls[0]) > chainLimit && r.Self().Paired() && !r.Confirmed(r.peer(m.Sender.ID), rolls[0]) {
+		return r.Seal(r.Enclose(new(format.Letter), rolls, nil), m.Key)
+	}
+	return nil
 }
 
 func (r *Replica) chainPageFor(m *Mail) []byte {
@@ -142,10 +157,7 @@ func (r *Replica) takeStrangersDismissal(m *Mail) {
 	if m.Purpose != format.Dismissal || !r.Self().Paired() || r.state.Joining != nil || !r.hasLooseChain(m) {
 		return
 	}
-	intact := func(rev *format.Revision) bool {
-		return rev.Whole() || rev.Kind == format.Remove && len(rev.Raw.Body) == 0
-	}
-	acts, roster := r.trial(m, intact)
+	acts, roster := r.trial(m, isIntact)
 	acts = thatCount(acts, roster)
 	if len(acts) > 0 && !r.rosterOf(slices.Concat(r.roster.Acts, acts)).Get(r.id).Paired() && !r.setsAside(acts, roster) {
 		r.enact(acts...)

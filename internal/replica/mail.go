@@ -123,6 +123,9 @@ func (r *Replica) Vet(m *Mail, strangers bool) bool {
 		return false
 	}
 	if !m.Sender.Paired() && strangers {
+		r.takeRolls(m)
+	}
+	if !m.Sender.Paired() && strangers {
 		r.introduce(m)
 	}
 	switch {
@@ -243,10 +246,11 @@ func (r *Replica) introduce(m *Mail) {
 		sender = roster.ByLinkKey(m.Key, m.claimed())
 	}
 	if !sender.Paired() {
+		r.takeMembersRemovals(m, sender)
 		if m.Sender == nil {
 			r.contest(m, roster, sender)
 			r.takeStrangersDismissal(m)
-			r.notesSuspended(sender, roster)
+			r.notesUnapproved(m)
 		}
 		// The deposits of a renewed device's earlier identities repeat stored acts, and must not use up its successor's turn.
 		stored := func(rev *format.Revision) bool { return r.acts[rev.Hash] != nil }

@@ -35,7 +35,7 @@ func (r *Replica) AnswerCredentials(m *Mail) []byte {
 	}
 	_, roster := r.trial(m, func(a *format.Revision) bool { return a.Kind != format.Remove && a.Whole() })
 	sender := roster.ByLinkKey(m.Key, m.claimed())
-	if r.notesSuspended(sender, roster); !sender.Paired() || sender.Paper || !r.staysPairedBy(m) || r.setsAside(roster.Chain(sender), roster) {
+	if !sender.Paired() || sender.Paper || !r.staysPairedBy(m) || r.setsAside(roster.Chain(sender), roster) {
 		return nil
 	}
 	if m.Want != nil {

@@ -47,7 +47,13 @@ func testOverrule(t *testing.T, onVictim, byPuppet bool) {
 	if _, err := owner.Overrule(crypt.PaperDevice(crypt.NewSecret(rand.Reader)), thief.ID()); !errors.Is(err, replica.ErrPaperKey) {
 		t.Fatalf("with another paper key: %v", err)
 	}
-	back, err := owner.Overrule(v.paper, thief.ID())
+	if !onVictim {
+		unnamed := owner.reopened()
+		if unnamed.overrules(thief.ID()); unnamed.peer(victim) != nil {
+			t.Error("the victim is back, and the owner did not name it")
+		}
+	}
+	back, err := owner.Overrule(v.paper, thief.ID(), victim.ID(), bystander.ID(), tablet.ID())
 	if v.ok(err); len(back) != 1 || back[0].ID != victim.ID() {
 		t.Fatalf("paired again: %v", back)
 	}
@@ -91,7 +97,7 @@ func TestCrossedRemovalsEndAtAnAddressThatNeitherTargetKnows(t *testing.T) {
 
 // twoThieves has the laptop remove two stolen devices. The first then removes a victim, and the second the laptop.
 // The phone hears both of them before the laptop.
-func twoThieves(t *testing.T, victimIsPhone bool) (phone, victim *device, stolen []*device) {
+func twoThieves(t *testing.T, victimIsPhone bool) (phone, laptop, victim *device, stolen []*device) {
 	v, d := newVault(t, 5)
 	phone, laptop, first, second, victim := d[0], d[1], d[2], d[3], d[4]
 	if victimIsPhone {
@@ -108,16 +114,83 @@ func twoThieves(t *testing.T, victimIsPhone bool) (phone, victim *device, stolen
 	if phone.Roster().Get(victim.ID()).Paired() || phone.Roster().Get(laptop.ID()).Paired() {
 		t.Fatal("the thief was meant to win on the phone")
 	}
-	return phone, victim, []*device{first, second}
+	return phone, laptop, victim, []*device{first, second}
 }
 
-func TestOverrulingTwoThievesInEitherOrderBringsThisDeviceBack(t *testing.T) {
+func TestOneRollUndoesWhatTwoThievesHaveDone(t *testing.T) {
 	t.Parallel()
-	for first := range 2 {
-		phone, _, stolen := twoThieves(t, true)
-		phone.overrules(stolen[first].ID())
-		if phone.overrules(stolen[1-first].ID()); !phone.Self().Paired() || len(phone.Peers()) != 2 {
-			t.Errorf("beginning with thief %d, the phone is removed or has %d peers", first, len(phone.Peers()))
+	for named := range 2 {
+		for _, victimIsPhone := range []bool{true, false} {
+			phone, laptop, victim, stolen := twoThieves(t, victimIsPhone)
+			phone.overrulesKeeping(stolen[named].ID(), laptop.ID(), victim.ID())
+			if !phone.Roster().Get(victim.ID()).Paired() || phone.peer(laptop) == nil || phone.peer(stolen[0]) != nil || phone.peer(stolen[1]) != nil {
+				t.Errorf("naming thief %d, the phone has %d peers", named, len(phone.Peers()))
+			}
 		}
+	}
+}
+
+func TestTheOwnerNamesAVictimWhoseFirstRemoverTheStolenDevicePaired(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 4)
+	thief, phone, nas, tablet := d[0], d[1], d[2], d[3]
+	v.ok(phone.Remove(thief.ID()))
+	phone.commit()
+	v.ok(thief.Remove(nas.ID()))
+	thief.commit()
+	meet(thief, tablet)
+	v.ok(tablet.Remove(thief.ID()))
+	tablet.commit()
+	meet(tablet, phone)
+	if tablet.overrulesKeeping(thief.ID(), phone.ID(), nas.ID()); tablet.peer(nas) == nil {
+		t.Error("the thief's victim stays removed")
+	}
+}
+
+func TestOverrulingNewKeysUndoesWhatTheEarlierOnesSigned(t *testing.T) {
+	t.Parallel()
+	_, d := newVault(t, 3)
+	phone, nas, thief := d[0], d[1], d[2]
+	phone.removes(thief.ID())
+	thief.removes(phone.ID())
+	thief.renew()
+	meet(thief, nas)
+	nas.overrulesKeeping(thief.ID(), phone.ID())
+	if meet(nas, phone); nas.peer(phone) == nil || len(phone.Peers()) != 1 {
+		t.Error("the thief's victim stays removed")
+	}
+}
+
+func TestOverrulingADeviceThatTheSecondReleaseCutKeepsItsEarlierRemovals(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 3)
+	laptop, nas, phone := d[0], d[1], d[2]
+	laptop.relist(manyActs)
+	meet(d...)
+	laptop.removes(phone.ID())
+	if meet(laptop, nas); nas.peer(phone) != nil {
+		t.Fatal("the NAS has not heard of the removal")
+	}
+	v.ok(nas.RemoveListingTheOldestActs(laptop.ID()))
+	if nas.overrules(laptop.ID()); nas.peer(phone) != nil {
+		t.Error("the stolen phone is paired again")
+	}
+}
+
+func TestAnEarlierReleasesOverrulingStandsUntilARollAndAfterIt(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 4)
+	laptop, thief, nas, tablet := d[0], d[1], d[2], d[3]
+	laptop.removes(thief.ID())
+	thief.put("evil")
+	thief.removes(nas.ID())
+	meet(thief, tablet)
+	v.ok(laptop.OverruleAsEarlier(v.paper, thief.ID()))
+	for range 2 {
+		meet(laptop, tablet, nas)
+		if tablet.expectNo("evil"); len(tablet.Peers()) != 2 || tablet.peer(nas) == nil {
+			t.Errorf("the tablet has %d peers", len(tablet.Peers()))
+		}
+		laptop.recover()
 	}
 }

@@ -17,8 +17,3 @@ func (r *Replica) unpairedFinding() Finding {
 	}
 	return f
 }
-
-// recoveriesAfter returns the admissions by which the paper key has given new keys to a device, or to a later identity of its.
-func (r *Replica) recoveriesAfter(id format.DeviceID) []*format.Revision {
-	return r.actsBy(r.roster.Paper.ID, func(a *act) bool { return r.roster.Folder(r.roster.Predecessor(a.Revision))[id] })
-}

@@ -17,7 +17,6 @@ func (d *device) renewKeys(v *vault) {
 	d.commit()
 }
 
-// The overruling repeats the cut of the first removal. If that is a copy's renewal, it lists nothing of the laptop's.
 func TestOverrulingEarlierKeysSparesARecoveryAfterARenewal(t *testing.T) {
 	t.Parallel()
 	for _, copyRenews := range []bool{false, true} {
@@ -74,12 +73,13 @@ func TestThePaperKeyBringsBackARecoveredDeviceWhoseEarlierKeysAThiefRemoved(t *t
 	if !slices.ContainsFunc(nas.Findings(), func(f replica.Finding) bool { return f.Kind == replica.Contested }) {
 		t.Error("the crossed removals raise no alarm")
 	}
-	_, err := nas.Overrule(v.paper, thief.ID())
-	if v.ok(err); !nas.Roster().Get(laptop.ID()).Paired() {
+	nas.sendDismissal(laptop)
+	if nas.overrulesKeeping(thief.ID(), laptop.ID()); nas.peer(laptop) == nil {
 		t.Error("the laptop stays removed")
 	}
-	nas.commit()
+	meet(nas, laptop)
 	nas.expectNo("evil")
+	laptop.expectQuiet()
 }
 
 // The thief's postdated renewal removes the old keys, and an earlier release repeated that when the owner removed him.

@@ -63,7 +63,7 @@ func TestThePaperKeyBringsBackTheVictimOfAPostdatedRemoval(t *testing.T) {
 		v, d := newVault(t, 4)
 		laptop, thief, nas, tablet := d[0], d[1], d[2], d[3]
 		overrule := func(on *device) {
-			_, err := on.Overrule(v.paper, thief.ID())
+			_, err := on.Overrule(v.paper, thief.ID(), laptop.ID(), nas.ID(), tablet.ID())
 			v.ok(err)
 		}
 		v.ok(laptop.Remove(thief.ID()))
@@ -193,7 +193,7 @@ func TestThePaperKeyOnASecondRemoverBringsBackTheVictim(t *testing.T) {
 	v.ok(tablet.Remove(thief.ID()))
 	tablet.commit()
 	meet(tablet, laptop)
-	_, err := tablet.Overrule(v.paper, thief.ID())
+	_, err := tablet.Overrule(v.paper, thief.ID(), laptop.ID(), nas.ID())
 	if v.ok(err); !tablet.Roster().Get(nas.ID()).Paired() {
 		t.Error("the thief's victim stays removed")
 	}

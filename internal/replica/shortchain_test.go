@@ -87,3 +87,10 @@ func TestAStrangersDismissalNeedsARemovalThatCounts(t *testing.T) {
 		t.Error("a removed thief has removed the phone")
 	}
 }
+
+func TestADismissalNeedsNoChainToASignerThatARollLists(t *testing.T) {
+	t.Parallel()
+	if !toldBehindALongChain(t, 24, false) {
+		t.Error("the tablet takes itself for paired")
+	}
+}

@@ -68,8 +68,6 @@ type state struct {
 	Twin     twinState    `cbor:"72,keyasint,omitzero"`
 	// Rejudged is false in a store of an earlier release, until it has signed for what that applied.
 	Rejudged bool `cbor:"86,keyasint,omitempty"`
-	// TurnedAway says that the store has removals which are set aside.
-	TurnedAway bool `cbor:"81,keyasint,omitempty"`
 	// HolesAge is the store's age when it came to have holes, plus one. It is zero while there are none.
 	HolesAge int64 `cbor:"90,keyasint,omitempty"`
 	// Strangers are the link keys of the latest writers of bundles that neither knew this device nor were known to it.

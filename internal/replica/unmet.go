@@ -99,8 +99,7 @@ func (r *Replica) MayBeMet(u Unmet) bool {
 		return true
 	}
 	// A recovery that removed the others has left out every device that is still at the first address.
-	takesOver := func(a *format.Revision) bool { return a.Author == r.roster.Paper.ID && a.Op.Takeover != nil }
-	leftOut := u.Place == placeName(r.secret) && slices.ContainsFunc(r.roster.Of(format.Remove), takesOver)
+	leftOut := u.Place == placeName(r.secret) && len(r.roster.Takeovers()) > 0
 	return !leftOut && r.Since(r.state.Doubted).Abs() < wire.Retention
 }
 

@@ -27,6 +27,11 @@ func (r *Replica) urgentActs(readers []*Peer, chainRoom, room int) []*format.Rev
 			acts, chosen[a] = append(acts, r.acts[a.Hash]), true
 		}
 	}
+	rolls := Within(slices.DeleteFunc(r.roster.Rolls(), known), ActSize, chainRoom)
+	for _, a := range rolls {
+		chainRoom -= ActSize(a)
+	}
+	choose(rolls)
 	if slices.ContainsFunc(readers, func(p *Peer) bool { return p.Stranger || p.Stated.Row(r.id) == nil }) {
 		chain, _ := r.chainEnd(r.Self(), known, chainRoom)
 		choose(chain)

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -122,22 +120,4 @@ func (r *Replica) behind(then int64) time.Duration {
 		return lag
 	}
 	return 0
-}
-
-// ErrClock refuses a recovery that would be dated before the copy from which it is made.
-var ErrClock = errors.New("this device's clock is behind")
-
-// CheckClock fails if the clock is behind the date of this copy: that of a backup's signature, or if signed is zero,
-// the time when the last revision was stored. The latest of all times would not do, since the clock may once have been fast.
-func (r *Replica) CheckClock(signed time.Time) error {
-	r.Tick()
-	date := signed
-	if log := r.graph.Log(); date.IsZero() && len(log) > 0 {
-		date = time.UnixMilli(log[len(log)-1].Stored)
-	}
-	if r.behind(date.UnixMilli()) == 0 {
-		return nil
-	}
-	return fmt.Errorf("%w: it reads %s, and this copy of the vault is from %s", ErrClock,
-		time.UnixMilli(r.wall).UTC().Format(time.RFC3339), date.UTC().Format(time.RFC3339))
 }

@@ -22,15 +22,6 @@ func (r *Replica) asSelf() writer { return writer{r.id, r.link, r.author} }
 // write completes, signs and stores a new revision.
 func (r *Replica) write(w writer, h format.Header, body []byte) (*format.Revision, error) {
 	h.Author, h.Seq, h.Time = w.id, r.graph.Top(w.id)+1, r.wall
-	// Recoveries are told apart by their times, so the paper key's never go back. A plain removal's time is only
-	// shown, and need not inherit a clock that was once fast.
-	if w.id == r.roster.Paper.ID && (h.Kind != format.Remove || h.Op.Takeover != nil) {
-		for _, a := range r.roster.Acts {
-			if a.Author == w.id {
-				h.Time = max(h.Time, a.Time)
-			}
-		}
-	}
 	if h.Kind != format.Checkpoint { // A checkpoint's parents are what it stands for.
 		h.Parents = r.graph.Frontier()
 	}

@@ -251,11 +251,12 @@ func (s *Scheduler) Dismiss(id format.DeviceID) {
 
 // introduceSelf sends this device's admission to a peer that has turned out not to know it.
 func (s *Scheduler) introduceSelf(p *peer) {
-	if p.Stranger || !s.x.Self().Paired() {
+	waits := s.x.AwaitsApproval()
+	if p.Stranger || !s.x.Self().Paired() && !waits {
 		return
 	}
 	p.Stranger = true
-	if p.Stated.Row(s.x.ID()) != nil {
+	if waits || p.Stated.Row(s.x.ID()) != nil {
 		s.newRound = true
 		s.waitsForNews(p)
 	}

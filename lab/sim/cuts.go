@@ -24,7 +24,7 @@ func (w *world) noteCuts(d *device, before *holdings, written []*revision) {
 		}
 		for _, c := range removal.Op.Cuts {
 			for r := range w.in(w.closure(c.Tips).intersect(w.edits).minus(d.disk.holds)) {
-				if r.Author == c.Device && r.Version == format.Version && !removal.Op.Overrules {
+				if r.Author == c.Device && r.Version == format.Version {
 					fail("cut", "%s has %s in the cut of %s, and does not hold it", d.name, w.label(r), w.label(removal))
 				}
 			}
@@ -42,7 +42,8 @@ func (w *world) spared(disk *disk, r *revision) bool {
 		farAbove := func(o *revision) bool { return o.Author == r.Author && o.Seq >= r.Seq+provedByLinks }
 		return !had.has(r) || slices.ContainsFunc(slices.Collect(w.in(had.minus(disk.holds))), farAbove)
 	}
-	return author.Voucher != nil && !slices.ContainsFunc(author.Removals, lacked) || w.underAgreed(&disk.holdings).has(r)
+	verdicts := slices.Concat(author.Removals, slices.DeleteFunc(w.rosterOf(disk.acts).Rolls(), func(a *format.Revision) bool { return !removes(w.byHash[a.Hash], r.Author) }))
+	return author.Voucher != nil && !slices.ContainsFunc(verdicts, lacked) || w.underAgreed(&disk.holdings).has(r)
 }
 
 // checkKeeps requires a reason for each edit that a new keep makes apply: its signer has erased it by agreement,

@@ -25,6 +25,7 @@ type revision struct {
 	sealed, plain []byte // an edit's body
 	omits         set    // of a checkpoint: the edits under it whose contents its author did not have
 	rests         set    // of a checkpoint: the false ones that it is, or was made from
+	knew          set    // of a change of membership: the acts that its signer had, and of a roll those that its rolls knew
 	spares        set    // of a removal: what its signer had, and so its cut must allow
 	contradicts   bool   // of a false checkpoint: its snapshot has other values than the history
 }
@@ -50,6 +51,7 @@ type model struct {
 	expired        set // the edits that some attic has kept for its whole time
 	edits          set
 	checkpoints    set
+	rolls          set
 	agreedTo       set                           // what the owner's devices have erased by agreement, as applied
 	madeUp         set                           // the checkpoints that have merged edits which had been given up
 	branches       int                           // how many revisions have started one
@@ -119,8 +121,12 @@ func removes(r *revision, id format.DeviceID) bool {
 
 // removedIn reports whether some acts include a removal of a device.
 func (w *world) removedIn(acts set, id format.DeviceID) bool {
+	if !w.rolls.intersect(acts).empty() && acts.has(w.revisions[0]) { // checkRolls holds the product to those.
+		m := w.rosterOf(acts).Get(id)
+		return m != nil && m.Removals != nil
+	}
 	stands := func(r *revision) bool {
-		return acts.has(r) && removes(r, id) && (w.banished == nil && r.Op.Repeats == nil || !acts.has(w.revisions[0]) || !w.rosterOf(acts).Void(r.Revision))
+		return acts.has(r) && removes(r, id) && (r.Op.Repeats == nil || !acts.has(w.revisions[0]) || !w.rosterOf(acts).Void(r.Revision))
 	}
 	return slices.ContainsFunc(w.removals, stands) && id != w.paper.Identity.ID() || w.recoveredAndRemoved(acts, id)
 }
@@ -191,6 +197,9 @@ func (w *world) learn(signed *format.Revision) *revision {
 	if r.Kind == format.Edit {
 		w.edits = w.edits.with(r)
 	}
+	if r.index > 0 && w.isRoll(r) {
+		w.rolls = w.rolls.with(r)
+	}
 	if r.Kind == format.Checkpoint {
 		w.checkpoints = w.checkpoints.with(r)
 	}
@@ -249,6 +258,7 @@ func (w *world) commit(d *device, out *core.Output) {
 	}
 	w.noteTheft(d, w.revisions[known:])
 	w.noteVouching(d, &before, w.revisions[known:])
+	w.noteRolls(d, &before, w.revisions[known:])
 	w.noteCuts(d, &before, w.revisions[known:])
 	w.noteSeals(d, &before, w.revisions[known:])
 	if w.noteUse(d, &before); moved && w.honest(d) {
@@ -270,8 +280,7 @@ func (w *world) commit(d *device, out *core.Output) {
 func (w *world) store(d *device, write kv.Write, before *holdings) {
 	var e storedEntry
 	r := w.identify(d, must(&e, format.Decode(write.Value, &e)))
-	// The paper key vouches for the removal that it sides with.
-	if !e.Local && !before.acts.has(r) && (!d.overruling || r.Kind != format.Remove) {
+	if !e.Local && !before.acts.has(r) {
 		w.checkVouched(d, r, before)
 	}
 	if write.Table == kv.Acts {

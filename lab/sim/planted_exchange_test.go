@@ -28,7 +28,7 @@ var rules = []struct{ scenario, file, old, new string }{
 	{"crowded-mailbox-gets-no-stand-in", "schedule/dial.go", "c.Slow || s.crowdUntil > s.now", "c.Slow"},
 	{"crowded-mailbox-gets-no-stand-in", "schedule/dial.go", "crowdFor = 25 * time.Second", "crowdFor = time.Minute"},
 	{"split-at-a-new-address", "schedule/deposit.go", "		s.showNewSlots()\n", ""},
-	{"removed-after-a-reply-in-turns", "exchange/deposit.go", " || slices.Contains(b.memory().RepliedTo, m.LinkDH)\n", "\n"},
+	{"removed-after-a-reply-in-turns", "exchange/deposit.go", " || slices.Contains(memory.RepliedTo, m.LinkDH)", ""},
 	{"unanswered-reads", "exchange/mailbox.go", "	b.releaseAwaited()\n", ""},
 	{"receipt-survives-crash", "schedule/deposit.go", "		write.Receipts = s.receipts()\n", ""},
 }

@@ -64,7 +64,7 @@ var plantedInHistory = []bug{
 
 	// Cuts.
 	{"cut without links", "replica/cutproof.go", "if len(proof.Links) > 0 {", "if false {"},
-	{"cut without the tips that peers have stated", "replica/cutproof.go", "min(len(proof.Stated), maxStated/len(op.Cuts))", "0"},
+	{"cut without the tips that peers have stated", "replica/cutproof.go", "min(len(proof.Stated), maxStated/len(cuts))", "0"},
 
 	// The attic.
 	{"bodies not in the attic", "replica/attic.go", "	e.add(kv.Bodies, posKey(n.Pos), r.body(n))\n", ""},

@@ -3,12 +3,13 @@ package sim
 // plantedInReplica breaks rules that no script can reach, so that the tests of internal/replica must catch each.
 var plantedInReplica = []bug{
 	{"checkpoints that lack the same make up for each other", "replica/holes.go", " && !overlap(k.Op.Lacks, other.Op.Lacks)", ""},
-	{"control of the replica's tests", "replica/overrule.go", "package replica\n", "package replica\n"},
+	{"control of the replica's tests", "replica/roll.go", "package replica\n", "package replica\n"},
 
-	// Removal by the paper key.
-	{"paper key overrules nothing", "replica/overrule.go", "Overrules: true}", "Overrules: false}"},
-	{"overruling takes in the thief's later acts", "replica/overrule.go", "if !found {", "if found = false; !found {"},
-	{"any paper key overrules", "replica/overrule.go", "case w.id != r.roster.Paper.ID:", "case false:"},
+	// The paper key's roll.
+	{"paper key brings nobody back", "replica/roll.go", "case slices.Contains(named, m.ID), len", "case m.Paired() && slices.Contains(named, m.ID), len"},
+	{"a roll keeps the thief's later cuts", "membership/draft.go", "return d.late[removal] && m != nil", "return false && m != nil"},
+	{"any paper key signs a roll", "replica/roll.go", "if paper.Identity.ID() != r.roster.Paper.ID {", "if false {"},
+	{"any device signs a roll", "membership/roll.go", " && a.Author == r.Paper.ID\n}\n\n// Rolls", "\n}\n\n// Rolls"},
 
 	{"removal ahead of its admission implies no row", "replica/retired.go", "return len(all) > len(ofMembers) &&", "return false &&"},
 	{"crossed removals keep a known address", "replica/upkeep.go", "\t\tr.moveOn()\n", ""},

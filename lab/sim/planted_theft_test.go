@@ -12,7 +12,13 @@ var oldRulesOfRemoval = []bug{
 // plantedInTheft breaks the rules of removal in ways that those scripts have not been seen to reach.
 var plantedInTheft = []bug{
 	{"a removal that does not count does not bind", "membership/bounds.go", "|| !cutBy.allow(a) }", "|| !r.Counts(a) }"},
-	{"owner's removal is not set aside", "replica/dismissal.go", "		r.turnAway(rev, roster, known.ID)\n", ""},
+	{"a roll sets aside the removals of its list", "membership/roll.go", "signer.Paper || trusted[signer] != nil ||", "signer.Paper ||"},
+	{"a roll heeds the removals of those left out", "membership/roll.go", "signer.Paper || trusted[signer] != nil ||", "signer != nil ||"},
+	{"a roll lets in what it has missed", "membership/roll.go", "return slices.Contains(a.Op.After, h.Hash) && cuts.allow(a)", "return cuts.allow(a)"},
+	{"one of two crossed rolls wins", "membership/roll.go", "if r.Settles(h.Revision) {", "if r.Settles(h.Revision) || r.heads != nil {"},
+	{"a roll is taken only from a peer", "replica/mail.go", "		r.takeRolls(m)\n", ""},
+	{"a roll's cuts need their tips", "replica/roll.go", "	r.proveCuts(op, r.latestCuts(op.Cuts))\n", ""},
+	{"a roll comes with a folder that is paired again", "replica/handover.go", " || h.roster.IsRoll(rev) {", " {"},
 	{"renewal of a removed device approved", "replica/members.go", "case r.roster.RenewsRemoved(m):", "case false:"},
 	{"approval pairs other devices too", "replica/members.go", "if others != nil {", "if false {"},
 	{"genuine values not copied", "replica/upkeep.go", "	r.copyGenuine()\n", ""},

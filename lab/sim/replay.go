@@ -46,7 +46,7 @@ func (w *world) checkRecords(d *device, c *core.Core) (mustWarn bool) {
 	if c.Joining() || !w.rosterOf(disk.acts).Get(c.ID()).Paired() {
 		return false
 	}
-	w.checkVoid(d)
+	w.checkRolls(d, c)
 	state := must(c.Records())
 	used := w.usedIn(c.Draft(), disk)
 	w.checkAgreedStands(d, used)

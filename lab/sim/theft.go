@@ -57,23 +57,6 @@ func (d *device) banish(l *line) error {
 	return err
 }
 
-// overrule has the paper key remove those devices again.
-func (d *device) overrule(l *line) error {
-	d.overruling = true
-	defer func() { d.overruling = false }()
-	return d.command(func(c *core.Core) error {
-		for _, id := range l.banished {
-			if c.Roster().Get(id) == nil {
-				continue
-			}
-			if _, err := c.Overrule(l.paper, id); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
 // restsOnSpoilt reports whether a disk has a base that took as applied an edit or a checkpoint which does not apply.
 func (w *world) restsOnSpoilt(d *device) bool {
 	applied := w.applied(d.disk.holds, d.disk.acts)
@@ -129,49 +112,6 @@ func (w *world) checkAheadOfAttics() {
 		if inAttic := w.omitted(d.disk, d.id, d.disk.used).intersect(erased); !inAttic.empty() && !d.core.Joining() {
 			w.stats["contents checked ahead of an attic"]++
 			w.checkContentsBut(d, inAttic)
-		}
-	}
-}
-
-// withOverrulings adds the paper key's removals that a disk has stored since, which may have paired a device again.
-func (w *world) withOverrulings(acts set, disk *disk) set {
-	for r := range w.in(disk.acts.minus(acts)) {
-		if r.Kind == format.Remove && r.Op.Overrules && r.Author == w.paper.Identity.ID() {
-			acts = acts.with(r)
-		}
-	}
-	return acts
-}
-
-// checkVoid holds the product's word on which removals are void against who really signed them, and when.
-func (w *world) checkVoid(d *device) {
-	roster, overruled := w.rosterOf(d.disk.acts), map[format.DeviceID]bool{}
-	for _, r := range w.removals {
-		if d.disk.acts.has(r) && r.Op.Overrules && r.Author == w.paper.Identity.ID() {
-			cut := r.Op.Cuts[0]
-			repeats := func(first *revision) bool {
-				return slices.ContainsFunc(first.Op.Cuts, func(c format.Cut) bool { return c.Device == cut.Device && slices.Equal(c.Tips, cut.Tips) })
-			}
-			overruled[cut.Device] = overruled[cut.Device] || slices.ContainsFunc(slices.Collect(w.in(w.banishment)), repeats)
-		}
-	}
-	// One that repeats the banishment reaches its target, and the devices that one has paired since it was banished.
-	var reached func(format.DeviceID) bool
-	reached = func(id format.DeviceID) bool {
-		m := roster.Get(id)
-		return overruled[id] || m != nil && w.late.has(w.byHash[m.Admission.Hash]) && reached(m.Admission.Author)
-	}
-	for _, r := range w.removals {
-		if !d.disk.acts.has(r) || r.Op.Repeats != nil {
-			continue
-		}
-		switch void := roster.Void(r.Revision); {
-		case void && (len(overruled) == 0 || !w.thiefs[r.Author]):
-			fail("void", "%s takes %s for void, which is no overruled thief's", d.name, w.label(r))
-		case !void && w.lateFor(d).has(r) && reached(r.Author):
-			fail("void", "%s lets %s stand, which the thief signed after the removal that the paper key has repeated", d.name, w.label(r))
-		case void:
-			w.stats["removals found void"]++
 		}
 	}
 }

@@ -1,11 +1,9 @@
 package keystead_test
 
 import (
-	"errors"
 	"testing"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 )
 
 // waitingBesideASleeper returns a recovered device on which a removed tablet waits, and a phone that has slept since the backup.
@@ -48,11 +46,10 @@ func TestASleeperDoesNotLetInADeviceThatWaits(t *testing.T) {
 	c.turns(phone, recovered)
 	c.set(recovered, "bank", "new")
 	c.turns(recovered, phone, tablet)
-	var wrong error
 	if r, _ := tablet.Get("bank"); r.Fields["password"] == "new" {
-		wrong = errors.New("the removed tablet has the new password")
+		t.Error("the removed tablet has the new password")
 	}
-	knownbug.Shows(t, "S4-a-peer-lets-in-a-device-that-waits", wrong)
+	c.expect(phone, "bank", "new")
 }
 
 func TestRemovingADeviceThatWaitsKeepsItFromASleeper(t *testing.T) {
