@@ -83,7 +83,7 @@ type Op struct {
 	Consent    *Consent  `cbor:"3,keyasint,omitempty"`  // Admit
 	Target     *DeviceID `cbor:"4,keyasint,omitempty"`  // Approve; Admit by the paper key: the paired device whose folder this was
 	Cuts       []Cut     `cbor:"5,keyasint,omitempty"`  // Remove, Keep, and a roll
-	Generation uint64    `cbor:"6,keyasint,omitempty"`  // Servers: its serial; Keys: how many removals and rolls Fresh was made after
+	Generation uint64    `cbor:"6,keyasint,omitempty"`  // Servers: its serial; Keys: how many removals Fresh was made after
 	Grants     []Grant   `cbor:"7,keyasint,omitempty"`  // Keys
 	Fault      *Fault    `cbor:"8,keyasint,omitempty"`  // Evidence
 	Snapshot   int       `cbor:"9,keyasint,omitempty"`  // Checkpoint: how many of Chunks are the snapshot

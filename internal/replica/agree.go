@@ -163,19 +163,15 @@ func (k *checkpoint) agreed() bool { return k.Agreed && k.Verdict != refuted }
 // same, but a restored device cannot sign that until it has been refilled.
 func (r *Replica) withAgreed(id format.DeviceID, tips []format.Ref) []format.Ref {
 	for _, k := range r.checkpointsThat((*checkpoint).agreed) {
-		if under := k.standsFor(id); r.contentBetween(id, tips, under) {
+		under := k.applied(id)
+		if k.Author == id {
+			under = append(slices.Clip(under), k.Ref())
+		}
+		if r.contentBetween(id, tips, under) {
 			tips = slices.Concat(tips, under)
 		}
 	}
 	return tips
-}
-
-// standsFor returns the tips of a device's that must apply for a checkpoint to.
-func (k *checkpoint) standsFor(id format.DeviceID) []format.Ref {
-	if k.Author == id {
-		return append(slices.Clip(k.applied(id)), k.Ref())
-	}
-	return k.applied(id)
 }
 
 // oldAgreed returns what those checkpoints have of an unpaired member's edits of version 1, and its bounds do not.

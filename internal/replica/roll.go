@@ -256,3 +256,11 @@ func (r *Replica) rollsChanged(before *membership.Roster) {
 		r.Report(Finding{Kind: Contested, Devices: []format.DeviceID{*rolls[0].Op.Target, *rolls[len(rolls)-1].Op.Target}, Detail: CrossedRolls})
 	}
 }
+
+// standsFor returns the tips of a device's that must apply for a checkpoint to.
+func (k *checkpoint) standsFor(id format.DeviceID) []format.Ref {
+	if k.Author == id {
+		return append(slices.Clip(k.applied(id)), k.Ref())
+	}
+	return k.applied(id)
+}

@@ -9,6 +9,7 @@ import (
 
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/replica"
 )
 
@@ -226,7 +227,9 @@ func TestTheRollOfAVaultWithManyPastDevicesArrives(t *testing.T) {
 		}
 	}
 	laptop.overrules(thief.ID())
-	if meet(laptop, nas); !slices.Equal(nas.Roster().Rolls()[0].Raw.Header, laptop.Roster().Rolls()[0].Raw.Header) {
+	inHead := slices.ContainsFunc(laptop.HeadActs(nil, false), laptop.Roster().IsRoll)
+	if meet(laptop, nas); nas.Roster().RollsDigest() != laptop.Roster().RollsDigest() {
 		t.Error("the NAS lacks the last roll")
 	}
+	knownbug.Shows(t, "H4-a-large-roll-does-not-bring-its-signer-back-by-mailbox", wrongIf(!inHead, "a slot's head lacks the roll"))
 }

@@ -21,7 +21,7 @@ and `TestADeviceBehindARecoveryIsMetOnceItIsUpgraded` shows that its upgrade end
 ## What is left
 
 - If the removal was signed after some twenty new keys that the removed device has not heard of, its signer cannot be checked either, and only a live link tells it. Meanwhile its `sync` fails. The test is `TestADismissalReachesBackOverALongChainToItsSigner`.
-  With renewals alone that was always so. With a recovery among them it is a regression from c71e8c6, as a model tester of the fix showed on the real programs (`removal-after-a-recovery-is-never-told`).
+  With renewals alone that was always so. With a recovery among them it was a regression from c71e8c6, which [the roll](../the-roll.md) has ended: `TestADismissalNeedsNoChainToASignerThatARollLists`.
 
 **Narrowed.** A dismissal kept half of its 32 KiB for other signers' chains, even where its one removal was the sender's own. That room now goes to the sender's chain, and the tester's case passes.
 Beside one recovery, 18 renewals now fit where 9 did. `TestADismissalGivesAllItsRoomToTheRemoversChain` failed before. Word of a removal can be 16 KiB larger, within what a deposit leaves free for it.

@@ -1,6 +1,6 @@
 # The paper key leaves a thief's victim out, if the stolen device had paired its first remover
 
-State: open
+State: fixed
 
 **Found by** a reading of the [fix for a second remover](S2-the-paper-key-on-a-second-remover.md). 49c67af has it too.
 
@@ -16,3 +16,5 @@ Trusting the phone lets a stolen device back in; not trusting it costs the owner
 **Not chosen.** Trusting such a cut if it lists every removal from before its signer was paired. In the story above the phone is paired first.
 
 **Test.** `TestThePaperKeyTrustsAFirstRemoverThatTheStolenDevicePaired`, expected to fail.
+
+**Fixed since,** by [the roll](../the-roll.md). All above is about the releases before it. The argument was right about the devices and wrong about the owner, who is at the keyboard and names those that he holds. `TestTheOwnerNamesAVictimWhoseFirstRemoverTheStolenDevicePaired` replaces the expected failure.

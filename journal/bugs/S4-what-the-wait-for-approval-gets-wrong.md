@@ -1,6 +1,6 @@
 # An honest device is not listed, or waits without need
 
-State: open
+State: fixed
 
 **Found by** a model tester (the fixes to the wait for approval): `two-renewals-forget-who-has-answered`, and the rest of [the device that turns up late](S4-a-device-that-turns-up-late.md). A model tester (the last fixes) found the third, a regression of 19aef1c: `a-thief-removed-before-the-backup-fails-every-sync`. All need a vault that was recovered with `--backup --keep-others`, and none lets a device in unless the owner approves it.
 
@@ -15,3 +15,5 @@ State: open
 **Not tried.** Carrying that over to a peer's new keys. It would widen whose word is taken, to save one command. For the third: not listing a device whose sponsor's removal is older than the recovery.
 
 **Tests.** `TestADeviceThatTurnsUpAfterAMonthWaits`, `TestASponsorThatAnsweredUnderItsEarlierKeysNeedsNoApproval` and `TestWhatADeviceRemovedBeforeTheBackupPairsIsNotListed` are expected to fail. The third checks the listing; the exit 7 that follows has no test.
+
+**Fixed since,** by [the roll](../the-roll.md). All above is about the releases before it. An admission names the roll that its signer had, so nobody has to guess whose word to take. The three tests are now `TestADeviceThatTurnsUpAMonthAfterItsSponsorsRemovalWaits`, `TestADeviceThatARollHasMissedIsSuspendedOnEveryDevice` and `TestWhatARemovedDevicePairsIsNotListed`. A thief with a device on the list, who is removed after a recovery from a backup, can have machines listed until `devices remove --paper` leaves that device out.

@@ -1,6 +1,6 @@
 # A slow clock lets the earlier of two recoveries win
 
-State: open
+State: fixed
 
 It is fixed where the clock is behind the copy that is recovered. What is left cannot be fixed without losing more.
 
@@ -36,3 +36,5 @@ Only the first row is right whenever the clocks are. The last row was reasoned, 
 `lab/sim/known/slow-recovery.txt` is gone. The simulator calls the core, below the refusal, so it showed only what `--trust-clock` does.
 
 **Cost.** A new error, `ErrClock`. A script or an app that recovers a copy with a date in the future must pass `--trust-clock` or `TrustClock`.
+
+**Fixed since,** by [the roll](../the-roll.md). All above is about the releases before it. It takes the table's last row: both fall, with an alarm, until the owner recovers once more. No clock is read, so the refusal is gone and `--trust-clock` does nothing. `TestNoClockDecidesBetweenTwoRecoveries` and the scenario `slightly-slow-recovery` replace the tests above.

@@ -31,9 +31,7 @@ None loses a value or brings one back. None was tried on the real programs, and 
 | `--traitor checkpoints` 11000589 | A locked device shows a thief's edit as local-only, still after nine days | He hid another edit with that number under a checkpoint, and the peer has given that one up. An unlock ends it. Probably `givenUpOn`, which goes by number | `locked-beside-a-forked-edit` |
 | default 12000321 | About 700 messages in each idle hour, still after a day | A removed device pairs a folder again, which stays joining. A newcomer that the folder had just paired calls for its old keys, and it answers every call | `answers-calls-for-ever` |
 | `--turns` 13003038 | A device at 64 kbit/s that only takes turns goes on showing two edits as local-only, in 5 seeds of 60 | Its peers have them. In the traced seed it reads six boxes at once, no answer comes whole within 26 s, and it drops them all, at every turn. It passes without that link, or with all online | `local-only-in-turns-on-a-slow-link` |
-| `--turns` 13003241 | A device is recovered before it hears of its removal, and by bundles alone it never learns of that | No bundle tells a removed device so, and the check allows for that after `renew`. It misses a recovery, whose admission is the paper key's. It passes with mailboxes | `no-bundle-tells-a-recovered-device` |
 | `--tangles` 13001392 | `lost-edit`, by the model's fault | A folder discards a held record and is paired again, so that is held as a purge. The owner accepts all that is listed, the purge too, and the model does not note that. The value stays if he accepts only its author's edits | `model-misses-an-accepted-purge` |
-| none; a reading of a changed test | A device that was recovered from a backup asks the owner to approve or remove a phone that has already heard of its own removal | The phone's admission is set aside, and its removal does not follow. At 159262a the recovered device learnt of that removal. The phone is not let in, and `sync` says that it may have been removed. Not traced | `TestARecoveredDeviceLearnsOfARemovalThatThePhoneHasHeardOf`, in the library |
 
 ## Seeds that belong elsewhere
 
