@@ -11,7 +11,8 @@ const shortestToken = 20
 
 // secretParameter matches a parameter whose name suggests a secret, as in the addresses of cameras and databases.
 var secretParameter = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`(?i)([?&;#/][\w.-]*(?:pass|pw|secret|token|key|auth|sig)[\w.-]*=)[^&]+`)
+	const name = `[\w.%\[\]-]*`
+	return regexp.MustCompile(`(?i)((?:^|[?&;#/\s])(?:p|pin|code|` + name + `(?:pass|pw|secret|token|key|auth|sig)` + name + `) *=)[^&]+`)
 })
 
 // Mask returns an address with mask in place of each secret that it holds. It errs towards hiding, and need not be given a valid
@@ -38,6 +39,11 @@ func maskUser(address, mask string) string {
 		return address[:start] + mask + address[at:]
 	case i >= 0 && user[i] == ':':
 		return address[:start+i+1] + mask + address[at:]
+	case i >= 0:
+		// This may be a path with an "@", but a user's name can have these characters too, and a query can hold another address.
+		if colon := strings.IndexByte(strings.ReplaceAll(user, "://", "///"), ':'); colon >= 0 {
+			return address[:start+colon+1] + mask + address[at:]
+		}
 	}
 	return address
 }
