@@ -27,6 +27,8 @@ func TestLookalikesAreRefused(t *testing.T) {
 		"pairs of a product":    "home,SSID,ours,Passphrase,p\nwork,SSID,theirs,Passphrase,q\n",
 		"a row of common words": "town,router,username,password,https://a.example\ntown,shop,ann,p,https://b.example\n",
 		"such a row lower down": "town,shop,ann,p,\ntown,router,username,password,\ntown,wiki,bo,q,\n",
+		"pairs of one length":   "shop,Username,ann,Password,p\ndoor,Floor,2,Password,q\nVisa,Number,4111,CVC,123\n",
+		"pairs above two cards": "shop,Username,ann,Password,p\nVisa,Number,4111,CVC,123\nAmex,Number,3782,CVC,4567\n",
 		"one row of pairs":      "shop,Username,ann,Password,p\n",
 	} {
 		if got, err := Read([]byte(file), Options{}); !errors.Is(err, ErrUnknownFormat) {
@@ -46,6 +48,7 @@ func TestUnknownCSVMayHaveATitleOrCommonValues(t *testing.T) {
 	for name, file := range map[string]string{
 		"a title":            "My passwords,,\n,,\ntitle,password,pin\nshop,p,7\n",
 		"a title and a date": "Export,2025-01-02\ntitle,login,password\nshop,ann,p\n",
+		"names in pairs":     "title,Username,Hint,Password,Answer\nshop,ann,pet,p,Rex\nwiki,bo,car,q,\n",
 		"a folder's row":     "title,password,type\nshop,,folder\nshop,p,login\n",
 		"common values":      "title,user,password\nshop,ann,p\nrouter,user,password\n",
 	} {

@@ -92,7 +92,7 @@ func (t *table) mayBeRecord(l layout) bool {
 		// A product's own column in the first place is no record's title.
 		return !slices.Contains(strings.Split(l.needs, ","), t.keys[0]) && t.isPairs(l)
 	}
-	if t.isPairs(l) || slices.ContainsFunc(t.header, func(cell string) bool { return strings.Contains(cell, "://") }) {
+	if t.isPairs(l) && !t.hasPasswordsBelow() || slices.ContainsFunc(t.header, func(cell string) bool { return strings.Contains(cell, "://") }) {
 		return true
 	}
 	rows := 0
@@ -111,13 +111,31 @@ func (t *table) mayBeRecord(l layout) bool {
 	return rows == 0
 }
 
+func isColumnName(key string) bool {
+	return commonNames[key] != "" || slices.Contains(otherColumns, key)
+}
+
+// hasPasswordsBelow tells a header from a record of the same shape. Below the word "password" a table
+// has several values, in rows of the header's width, where Enpass has labels, in rows of any width.
+func (t *table) hasPasswordsBelow() bool {
+	values := map[string]bool{}
+	for row := range t.rows() {
+		value := row.peek("password")
+		if len(row.cells) != len(t.header) || isColumnName(fold(value)) {
+			return false
+		}
+		if value != "" && len(values) < 2 {
+			values[value] = true
+		}
+	}
+	return len(values) == 2
+}
+
 // isPairs reports whether the row has the shape that Enpass gives its records: a title, which can
 // be any word, and then pairs of label and value, so that only every second cell is a column's name.
 func (t *table) isPairs(l layout) bool {
 	needs := strings.Split(l.needs, ",")
-	isName := func(key string) bool {
-		return commonNames[key] != "" || slices.Contains(otherColumns, key) || slices.Contains(needs, key)
-	}
+	isName := func(key string) bool { return isColumnName(key) || slices.Contains(needs, key) }
 	labels := 0
 	for i := 1; i+1 < len(t.keys); i += 2 {
 		label, value := t.keys[i], t.keys[i+1]

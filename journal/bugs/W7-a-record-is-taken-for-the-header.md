@@ -15,4 +15,5 @@ A first try refused Dashlane's `payments.csv`, whose names happen to stand in ev
 
 **Tests.** `TestLookalikesAreRefused`, `TestUnknownCSVMayHaveATitleOrCommonValues`.
 
-**Cost.** A real header such as `id,username,x,password,y`, with two unusual names in just those places, is refused until its columns are moved.
+**Cost.** A real header such as `Site,Username,Hint,Password,Answer` has the shape of pairs too, and the first fix refused it, though the last release read it. It now passes if all rows have its width,
+and the column `Password` has several values of which none is a column's name. Otherwise it is still refused until its columns are moved.
