@@ -32,8 +32,8 @@ Two things keep the traffic from growing with the square of the edits:
 - **A record's history is cut into runs of a piece's size, oldest first.** Later edits leave those alone. In the last row that is the busy record's half of the snapshot. The other records have yet to fill a run, and are sent again.
 - **Checkpoints come after a quarter as many revisions as the vault has changes,** if that is over 1,000. By arithmetic that is at most about 330 bytes an edit in the last row, against 593 before. A purge still writes one at once.
 
-Old attachments are the real cost: each version stays on every device, and only the disk bounds them. They do not count towards the limit on attachments, since refusing to save a file for the sake of its old versions seemed worse.
-A checkpoint can name 524,288 chunks, and past that none is written.
+Old attachments are the real cost: each version stays on every device, until it is purged. They do not count towards the limit on present attachments, since refusing to save a file for the sake of its old versions seemed worse.
+But a checkpoint can name only 524,288 chunks, so they have [a wide limit of their own](bugs/S3-old-attachments-end-all-erasing.md).
 
 ## Being rid of them
 

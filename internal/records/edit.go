@@ -241,6 +241,9 @@ func (s *State) Attach(now int64, random io.Reader, path, name string, f File) (
 		if !validFile(c) {
 			return nil, fmt.Errorf("%w attachment %q: its chunks do not match its size", ErrInvalid, name)
 		}
+		if err := s.canKeep(len(f.Chunks)); err != nil {
+			return nil, err
+		}
 		return []cell{c}, s.CanAttach(path, name)
 	})
 }

@@ -1,0 +1,15 @@
+# Enough old attachments ended all erasing, without a word
+
+State: fixed
+
+**Found by** the model that made snapshots keep every old value, by arithmetic. It was not run on the real programs.
+
+**How it shows.** A script replaces a small attachment once a minute. After a year the history names more than the 524,288 chunks that a checkpoint can list. None is written from then on, so no purge is erased, and nothing says why.
+
+**Cause.** The limit on saving counted only present attachments.
+
+**Fix** (`internal/records/keptchunks.go`). `attach` refuses a file that would take present and earlier attachments past 262,144 chunks, and says to purge a history. Restoring, accepting and importing are not refused, so the owner can still get at an old file.
+
+**What remains.** Devices that are apart each count for themselves, so three that each save over 175,000 chunks before they meet can still pass what a checkpoint lists. A snapshot of over 4 GiB of old values does not fit one either. In both cases `purge --history` is the cure, and nothing says so.
+
+**Test.** `TestEarlierAttachmentsCannotOutgrowACheckpoint`.
