@@ -130,6 +130,13 @@ func (d *device) purge(l *line) error {
 	noted := &write{path: l.word()}
 	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
 		noted.replaces = l.seen(slices.Concat(shown(state, noted.path, ""), trashed(state, noted.path), held(state, noted.path, "")))
+		// A held value at this path may have been written over one that is shown as another record's.
+		for _, r := range state.List(false) {
+			if r.Path != noted.path {
+				elsewhere := shown(state, r.Path, "")
+				noted.replaces = slices.DeleteFunc(noted.replaces, func(old *write) bool { return slices.Contains(elsewhere, old.value) })
+			}
+		}
 		noted.buries = d.behindPlanted(state, noted)
 		noted.replaces = append(noted.replaces, noted.buries...)
 		return state.Purge(now, d.random, noted.path)
