@@ -50,7 +50,7 @@ func TestALongCallKeepsTheKeysForItselfAlone(t *testing.T) {
 	cfg := newVault(t)
 	h := newHost(t, cfg)
 	check(t, h.keys.share(t.Context(), []byte("horse"), time.Hour), nil)
-	done, _ := h.keys.use(false)
+	done, _ := h.keys.use(false, false)
 	lapse(h)
 	check(t, get(t, newClient(t, cfg, Brief, "")), keystead.ErrLocked)
 	_, err := h.vault.Get("mail")
@@ -62,7 +62,7 @@ func TestALongCallKeepsTheKeysForItselfAlone(t *testing.T) {
 func TestLockWaitsForARunningCallButNotForEver(t *testing.T) {
 	h := newHost(t, newVault(t))
 	check(t, h.keys.share(t.Context(), []byte("horse"), time.Hour), nil)
-	done, _ := h.keys.use(false)
+	done, _ := h.keys.use(false, false)
 	defer done()
 	began := time.Now()
 	h.keys.unshare()

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -53,10 +54,19 @@ type Client struct {
 	conn     net.Conn
 	hostRole Role
 	own      *host // nil if another process is the host
+	guest    bool
 }
 
 // NewClient returns a client that will attach at its first call.
 func NewClient(cfg Config) *Client { return &Client{cfg: cfg} }
+
+// NewGuest returns a client for a program that runs unattended, such as a browser's host. It never opens the vault
+// and has no passphrase, so its calls fail with ErrNoDaemon unless a daemon runs, and with ErrLocked unless that is unlocked.
+func NewGuest(cfg Config) *Client {
+	cfg.Role = Brief // to which no host yields
+	cfg.Passphrase = func() ([]byte, error) { return nil, keystead.ErrLocked }
+	return &Client{cfg: cfg, guest: true}
+}
 
 // Attached reports whether the client has a host.
 func (c *Client) Attached() bool { return c.conn != nil }
@@ -85,6 +95,9 @@ func (c *Client) Attach(ctx context.Context) error {
 	if c.conn != nil {
 		return nil
 	}
+	if c.guest {
+		return c.attachToDaemon(ctx)
+	}
 	return queue(ctx, c.cfg, func(conn net.Conn, w welcome) error {
 		if conn != nil && w.Verdict == admitted {
 			c.conn, c.hostRole = conn, w.Role
@@ -104,15 +117,23 @@ func (c *Client) Attach(ctx context.Context) error {
 	})
 }
 
+func (c *Client) attachToDaemon(ctx context.Context) error {
+	conn, w, err := knock(ctx, c.cfg)
+	if conn == nil {
+		return cmp.Or(err, ErrNoDaemon)
+	}
+	if w.Verdict != admitted || w.Role != resident {
+		_ = conn.Close()
+		return ErrNoDaemon
+	}
+	c.conn, c.hostRole = conn, w.Role
+	return nil
+}
+
 // Runs reports whether a daemon serves the vault. It never opens the vault.
 func Runs(ctx context.Context, cfg Config) bool {
-	cfg.Role = Brief // to which no host yields
-	conn, w, _ := knock(ctx, cfg)
-	if conn == nil {
-		return false
-	}
-	_ = conn.Close()
-	return w.Verdict == admitted && w.Role == resident
+	c := NewGuest(cfg)
+	return errors.Join(c.Attach(ctx), c.Release()) == nil
 }
 
 // AwaitDaemon attaches to a daemon, allowing for one that is only just starting.

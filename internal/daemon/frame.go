@@ -67,6 +67,7 @@ const (
 type request struct {
 	Op    string
 	Input cbor.RawMessage
+	Peek  bool // the call does not put off auto-lock
 }
 
 // Strings travel as bytes, since a value need not be UTF-8, and nil slices as

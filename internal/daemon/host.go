@@ -40,13 +40,14 @@ const (
 
 // host has the vault open and runs calls on it.
 type host struct {
-	vault    *keystead.Vault
-	keys     *keyring
-	role     Role
-	release  string
-	dir      string
-	log      *slog.Logger
-	autoLock time.Duration
+	vault     *keystead.Vault
+	keys      *keyring
+	approvals approvals
+	role      Role
+	release   string
+	dir       string
+	log       *slog.Logger
+	autoLock  time.Duration
 
 	closing context.Context // ends when the host takes no more calls
 	stop    context.CancelFunc

@@ -24,6 +24,7 @@ type keyring struct {
 	vault    *keystead.Vault
 	log      *slog.Logger
 	resident bool
+	turned   bell // rings when the vault is opened or closed to all
 
 	// change is held from unlocking the vault until the reason is recorded, and
 	// while locking it. Hashing a passphrase is slow, so mu is not.
@@ -87,6 +88,9 @@ func (k *keyring) share(ctx context.Context, passphrase []byte, idleLimit time.D
 		k.arm()
 	})
 	if err == nil {
+		// The first lookup merges the records and indexes their sites. Here it is lost beside the passphrase's hash.
+		_, _ = k.vault.Logins("localhost")
+		k.turned.ring()
 		k.log.Info("unlocked")
 		k.trim()
 	}
@@ -98,6 +102,7 @@ func (k *keyring) share(ctx context.Context, passphrase []byte, idleLimit time.D
 func (k *keyring) unshare() {
 	k.settle(func() {
 		k.shared, k.lapsed = false, true
+		k.turned.ring()
 		k.arm()
 	})
 	for end := time.Now().Add(lockGrace); k.inUse() && time.Now().Before(end); {
@@ -135,6 +140,7 @@ func (k *keyring) autoLock() {
 	k.settle(func() {
 		if k.shared && !k.openToAll() {
 			k.shared, k.lapsed = false, true
+			k.turned.ring()
 			k.log.Info("locked after going unused", "for", k.idleLimit)
 		}
 		k.arm()
@@ -159,19 +165,21 @@ func (k *keyring) locked() bool {
 }
 
 // use reports whether a session may use the keys. If so, done ends the use, and may be called again.
-// Only its start and its end put off auto-lock: a call may wait for a person who has left.
-func (k *keyring) use(leased bool) (done func(), ok bool) {
+// Only its start and its end put off auto-lock: a call may wait for a person who has left. Those of a peek do not.
+func (k *keyring) use(leased, peek bool) (done func(), ok bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if !k.openToAll() {
 		return func() {}, leased
 	}
 	k.running++
-	k.lastUse = time.Now()
+	if !peek {
+		k.lastUse = time.Now()
+	}
 	return sync.OnceFunc(func() {
 		k.mu.Lock()
 		k.running--
-		if k.openToAll() {
+		if !peek && k.openToAll() {
 			k.lastUse = time.Now()
 		}
 		closed := !k.shared

@@ -39,9 +39,19 @@ func define[In, Out any](name string, a access, run func(context.Context, *sessi
 
 // Stream runs the operation on c's vault. s serves one that reads, writes or asks while it runs.
 func (o Op[In, Out]) Stream(ctx context.Context, c *Client, in In, s Streams) (Out, error) {
+	return o.call(ctx, c, in, s, false)
+}
+
+// Peek runs the operation without putting off auto-lock. It is for what a program asks by itself, as a
+// browser does on every page with a form, which says nothing of whether the owner is still there.
+func (o Op[In, Out]) Peek(ctx context.Context, c *Client, in In) (Out, error) {
+	return o.call(ctx, c, in, Streams{}, true)
+}
+
+func (o Op[In, Out]) call(ctx context.Context, c *Client, in In, s Streams, peek bool) (Out, error) {
 	var out Out
 	req, err := o.request(in)
-	if err == nil {
+	if req.Peek = peek; err == nil {
 		err = c.call(ctx, req, s, &out)
 	}
 	return out, err
@@ -49,5 +59,5 @@ func (o Op[In, Out]) Stream(ctx context.Context, c *Client, in In, s Streams) (O
 
 func (o Op[In, Out]) request(in In) (request, error) {
 	input, err := encMode.Marshal(in)
-	return request{o.name, input}, err
+	return request{Op: o.name, Input: input}, err
 }

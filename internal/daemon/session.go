@@ -91,7 +91,7 @@ func (s *session) run(ctx context.Context, req request) (any, error) {
 		return nil, fmt.Errorf("%w: it has no %q", ErrVersion, req.Op)
 	}
 	if op.access == needsKeys {
-		done, ok := s.keys.use(s.leased)
+		done, ok := s.keys.use(s.leased, req.Peek)
 		if !ok {
 			return nil, errUnproven
 		}
