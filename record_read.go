@@ -154,11 +154,16 @@ func (v *Vault) History(path string) ([]Value, error) {
 
 // Conflicts lists the fields that have concurrent values, by path.
 func (v *Vault) Conflicts() ([]Conflict, error) {
-	return query(v, func(s *records.State) ([]Conflict, error) {
-		return mapped(s.Conflicts(), func(c records.Conflict) Conflict {
-			return Conflict{Path: c.Path, Field: c.Field, Values: mapped(c.Values, v.publicValue), Version: c.Version}
-		}), nil
-	})
+	return query(v, func(s *records.State) ([]Conflict, error) { return mapped(s.Conflicts(), v.publicConflict), nil })
+}
+
+// ConflictsAt is Conflicts for the record with this path, if there is one, and does not go through the others.
+func (v *Vault) ConflictsAt(path string) ([]Conflict, error) {
+	return query(v, func(s *records.State) ([]Conflict, error) { return mapped(s.ConflictsAt(path), v.publicConflict), nil })
+}
+
+func (v *Vault) publicConflict(c records.Conflict) Conflict {
+	return Conflict{Path: c.Path, Field: c.Field, Values: mapped(c.Values, v.publicValue), Version: c.Version}
 }
 
 // Held lists the values that are stored but take effect only if they are chosen, such

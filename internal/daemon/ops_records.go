@@ -60,6 +60,7 @@ var (
 	MoveFolder = method("move-folder", func(v *keystead.Vault, in Renaming) (keystead.Edit, error) {
 		return v.MoveFolder(in.From, in.To)
 	})
+	ConflictsAt   = method("conflicts-at", (*keystead.Vault).ConflictsAt)
 	PurgeVersions = batch("purge-versions", (*keystead.Vault).PurgeVersions)
 	PurgeHistory  = batch("purge-history", (*keystead.Vault).PurgeHistory)
 	DeleteFolder  = method("delete-folder", (*keystead.Vault).DeleteFolder)

@@ -316,17 +316,30 @@ func (s *State) conflicts(r *record, h heads) (out []Conflict) {
 // Conflicts lists what the owner has to choose between, in order of path.
 func (s *State) Conflicts() (out []Conflict) {
 	for r := range s.allShown() {
-		if s.inConflict(r) {
-			h := r.heads(nil)
-			version := r.version(h)
-			for _, c := range s.conflicts(r, h) {
-				c.Version = version
-				out = append(out, c)
-			}
-		}
+		out = append(out, s.versionedConflicts(r)...)
 	}
 	slices.SortStableFunc(out, func(a, b Conflict) int { return strings.Compare(a.Path, b.Path) })
 	return out
+}
+
+// ConflictsAt is Conflicts for the record with this path, if there is one.
+func (s *State) ConflictsAt(path string) []Conflict {
+	if r := s.lookup(path); r != nil {
+		return s.versionedConflicts(r)
+	}
+	return nil
+}
+
+func (s *State) versionedConflicts(r *record) []Conflict {
+	if !s.inConflict(r) {
+		return nil
+	}
+	h := r.heads(nil)
+	all, version := s.conflicts(r, h), r.version(h)
+	for i := range all {
+		all[i].Version = version
+	}
+	return all
 }
 
 // Held lists the writes that take effect only if the owner chooses them, in order of

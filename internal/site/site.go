@@ -112,6 +112,18 @@ func (s Site) onWeb() bool { return defaultPorts[s.scheme] != 0 }
 // Host returns the site's host, in the spelling of Hosts.
 func (s Site) Host() string { return s.host }
 
+// String returns the site as an address with no path or password, which Parse reads back.
+func (s Site) String() string {
+	address := s.host
+	if s.user != "" {
+		address = s.user + "@" + address
+	}
+	if s.port != 0 {
+		address += ":" + strconv.Itoa(int(s.port))
+	}
+	return s.scheme + "://" + address
+}
+
 // Hosts lists the hosts whose logins this site may get, its own first: those of which it is a subdomain, short of
 // any public suffix, under which strangers have names. An IP address, or an app's name, has only itself.
 func (s Site) Hosts() []string {

@@ -101,6 +101,9 @@ func FuzzGets(f *testing.F) {
 		if again, err := Parse(page.host); err != nil || again.host != page.host || !page.Gets(page) {
 			t.Fatalf("%q is read as %q, and that as %q, %v", pageText, page.host, again.host, err)
 		}
+		if again, err := Parse(page.String()); err != nil || again != page {
+			t.Fatalf("%q is written as %q, which is read as %+v, %v", pageText, page, again, err)
+		}
 		// Where net/url reads a plain host too, it is the same.
 		if u, err := url.Parse(strings.TrimSpace(pageText)); err == nil && u.Scheme != "" && u.Host != "" && !strings.ContainsFunc(u.Host, func(r rune) bool { return r > '~' || r == '[' }) {
 			if want := strings.TrimSuffix(strings.ToLower(u.Hostname()), "."); want != page.host && !strings.Contains(want, "xn--") {
