@@ -127,6 +127,7 @@ func (a *app) doctorCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		checks = append(checks, a.browserChecks()...)
 		failed := 0
 		for _, c := range checks {
 			if !c.OK {
