@@ -29,6 +29,11 @@ func (v *Vault) History(path string) (string, error) { return valuesJSON(v.vault
 // Conflicts returns a JSON array of the fields that have concurrent values.
 func (v *Vault) Conflicts() (string, error) { return conflictsJSON(v.vault.Conflicts()) }
 
+// ConflictsAt is Conflicts for the record with this path.
+func (v *Vault) ConflictsAt(path string) (string, error) {
+	return conflictsJSON(v.vault.ConflictsAt(path))
+}
+
 // Held returns a JSON array of the values that take effect only if they are accepted.
 func (v *Vault) Held() (string, error) { return valuesJSON(v.vault.Held()) }
 
