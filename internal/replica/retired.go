@@ -28,14 +28,15 @@ func (r *Replica) retired() map[format.DeviceID]bool {
 	if len(superseded) == 0 {
 		return nil
 	}
-	retired := map[format.DeviceID]bool{}
-	for _, m := range r.roster.Members {
-		if m.Standing() != removed || m.ID == r.id {
+	// A reader goes by the first cut of each device, whichever binds.
+	retired, judged := map[format.DeviceID]bool{}, map[format.DeviceID]bool{r.id: true}
+	for _, c := range r.cutsOfMembers() {
+		if judged[c.Device] || r.roster.Get(c.Device).Standing() != removed {
 			continue
 		}
-		removal, tips := m.Removals[0], r.graph.Tips(m.ID)
-		if superseded[removal.Hash] && len(tips) > 0 && slices.Equal(tips, m.Cut().Tips) && r.graph.Holds(removal.Ref()) {
-			retired[m.ID] = true
+		judged[c.Device] = true
+		if superseded[c.removal.Hash] && slices.Equal(r.graph.Tips(c.Device), c.Tips) && r.graph.Holds(c.removal.Ref()) {
+			retired[c.Device] = true
 		}
 	}
 	return retired
