@@ -163,11 +163,7 @@ func (k *checkpoint) agreed() bool { return k.Agreed && k.Verdict != refuted }
 // same, but a restored device cannot sign that until it has been refilled.
 func (r *Replica) withAgreed(id format.DeviceID, tips []format.Ref) []format.Ref {
 	for _, k := range r.checkpointsThat((*checkpoint).agreed) {
-		under := k.applied(id)
-		if k.Author == id {
-			under = append(slices.Clip(under), k.Ref())
-		}
-		if r.contentBetween(id, tips, under) {
+		if under := k.standsFor(id); r.contentBetween(id, tips, under) {
 			tips = slices.Concat(tips, under)
 		}
 	}
