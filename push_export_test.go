@@ -18,3 +18,8 @@ func (v *Vault) PushEverything(peer string) (envelope []byte, err error) {
 	})
 	return envelope, err
 }
+
+// PusherMayLookUp reports whether a push would ask this device's name server about its service.
+func (v *Vault) PusherMayLookUp(target string) bool {
+	return v.pusher.client.MayLookUp == nil || v.pusher.client.MayLookUp(target)
+}

@@ -49,7 +49,11 @@ func TestAnAppLearnsWhoSignedABackupAndCanRefuseIt(t *testing.T) {
 	if _, err := Open(o); ErrorCode(err) != "no-vault" {
 		t.Fatalf("after the refusal: %v", err)
 	}
-	asked.refusal = nil
+	asked.refusal, o.Signer = nil, strings.Repeat("0", 24)
+	if _, err := recoverIt(); ErrorCode(err) != "signer" {
+		t.Fatalf("with another signer's ID: %v", err)
+	}
+	o.Signer = asked.shown.DeviceID
 	v, err := recoverIt()
 	if err != nil {
 		t.Fatal(err)

@@ -49,3 +49,13 @@ func TestDescribeDevice(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeThatIsHeardLateShowsItsSignersDateToo(t *testing.T) {
+	heard := time.Date(2026, 3, 2, 12, 0, 0, 0, time.UTC)
+	for ago, want := range map[time.Duration]bool{time.Second: false, time.Hour: true, -time.Hour: true} {
+		row := membershipRow(keystead.Finding{Last: heard, Dated: heard.Add(-ago)})
+		if row[0] != stamp(heard) || strings.Contains(row[1], stamp(heard.Add(-ago))) != want {
+			t.Errorf("signed %v earlier: %q", ago, row)
+		}
+	}
+}

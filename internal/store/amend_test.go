@@ -2,21 +2,31 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"os"
+	"strings"
 	"testing"
 	"time"
+
+	bolt "go.etcd.io/bbolt"
 
 	"keystead.example/keystead/internal/kv"
 )
 
 func TestAmendingAnEarlierStoreWipesWhatItReplaces(t *testing.T) {
+	t.Run("at once", func(t *testing.T) { amendAndLook(t, false) })
+	t.Run("after a kill", func(t *testing.T) { amendAndLook(t, true) })
+}
+
+func amendAndLook(t *testing.T, killed bool) {
 	s, now := fresh(t), time.Now()
 	key := func(value string) []kv.Write {
 		return []kv.Write{{Table: kv.Meta, Key: []byte("key"), Value: []byte(value)}}
 	}
 	want := model{}
-	// Each fold leaves another copy of the secret in a free page.
-	for _, writes := range [][]kv.Write{key("the old secret"), put("one"), key("the old secret"), put("two")} {
+	// The secret takes more pages than the commits that follow would write over by chance.
+	secret := strings.Repeat("the old secret", 10_000)
+	for _, writes := range [][]kv.Write{key(secret), put("one"), key(secret), put("two")} {
 		ok(t, s.Commit(writes))
 		ok(t, s.Tidy())
 		want = want.with(writes)
@@ -31,6 +41,13 @@ func TestAmendingAnEarlierStoreWipesWhatItReplaces(t *testing.T) {
 	defer next.Close()
 	ok(t, next.Install())
 
+	if killed { // between the commit and the wiping, so the next call has nothing to write
+		earlier, err := s.folder.openEarlier(name)
+		ok(t, err)
+		ok(t, earlier.db.update(func(tx *bolt.Tx) error { return tx.Bucket(versionKey).Put(scrubKey, []byte{1}) }))
+		ok(t, errors.Join(earlier.fold(key("nothing")), earlier.Close()))
+		plan = func(kv.Disk) ([]kv.Write, error) { return nil, nil }
+	}
 	ok(t, s.folder.AmendEarlier(name, plan))
 	data, err := os.ReadFile(s.folder.path(name))
 	if ok(t, err); bytes.Contains(data, []byte("the old secret")) {
