@@ -39,7 +39,7 @@ func (r *reader) roboFormRow(it *item, row *row) {
 // a formula, or which has one itself. Not every release does, so each such value gets a warning and keeps both forms.
 func (row *row) undoApostrophes(it *item) {
 	for i, cell := range row.cells {
-		if len(cell) > 1 && cell[0] == '\'' && strings.Contains("@'=+-", cell[1:2]) {
+		if len(cell) > 1 && cell[0] == '\'' && strings.ContainsAny(cell[1:2], "@'=+-") {
 			name := strings.ToLower(row.name(i))
 			row.cells[i] = cell[1:]
 			it.doubt("%q began with the apostrophe that RoboForm adds, which is dropped; what the file had is in %q", name, it.custom(name+" as exported", cell))
