@@ -109,8 +109,17 @@ func TestARollConfirmsARemovalOnlyIfItLeavesTheTargetOut(t *testing.T) {
 
 func TestARollUndoesAThiefsCutOfADeviceThatWasRetiredLongAgo(t *testing.T) {
 	t.Parallel()
+	t.Run("as the first roll", func(t *testing.T) { testRetiredLongAgo(t, false) })
+	t.Run("after another", func(t *testing.T) { testRetiredLongAgo(t, true) })
+}
+
+func testRetiredLongAgo(t *testing.T, hasRoll bool) {
 	_, d := newVault(t, 4)
 	nas, laptop, thief, retired := d[0], d[1], d[2], d[3]
+	if hasRoll {
+		nas.recover()
+		meet(d...)
+	}
 	retired.put("old")
 	laptop.put("earlier keys")
 	first := laptop.ID()
