@@ -76,6 +76,11 @@ func (w *world) pushScript(relays int) {
 	service, laptop := w.newPushService(), &device{name: "laptop"}
 	laptop.extra = []string{"KEYSTEAD_NETWORK=servers-only,push-server=" + service.url}
 	w.pair(fmt.Sprintf("push-%d-relays", relays), list, []*device{laptop})
+	const missed = "once/missed"
+	sites := map[string]string{hottest: "bank.example", missed: "mail.example"} // The phone finds a login by its site.
+	for path, site := range sites {
+		laptop.must(call{Stdin: "https://" + site}, "set", path, "--field", "url")
+	}
 	phone := w.spare(laptop.vault, "phone")
 	phone.program, phone.disk = "phone", w.newFile("phone")
 	runDaemons(laptop)
@@ -86,7 +91,7 @@ func (w *world) pushScript(relays int) {
 		want := expectation{Promise: promisePush, Exits: exits, Shows: shows}
 		phone.pipe(call{Op: opExpect, Want: &want}, append([]byte{}, body...), io.Discard, phone.disk, "wake")
 	}
-	fills := func(edit *call) { phone.require(showing(promisePush, edit.Value), phone.disk, "fill", edit.Key) }
+	fills := func(edit *call) { phone.require(showing(promisePush, edit.Value), phone.disk, "fill", sites[edit.Key]) }
 	update := func() *call { return laptop.set(opUpdate, hottest) }
 	delivered := func(edit *call, body []byte) {
 		laptop.expect(promisePush, []int{exitLocalOnly}, nil, "status", "--check") // the service's word does not count
@@ -109,7 +114,7 @@ func (w *world) pushScript(relays int) {
 	wake(firstBody, []int{0}, "changed: false")
 	fills(second)
 
-	lost, _ := service.after(laptop.save)
+	lost, _ := service.after(func() *call { return laptop.set(opSave, missed) })
 	delivered(service.after(func() *call {
 		long := marker + strings.Repeat(fileDigest([]byte(lost.Value)), 3*pushSize/64) // so the push is only a hint
 		return laptop.do(call{Op: opUpdate, Key: hottest, Value: long, Stdin: long}, "set", hottest)
