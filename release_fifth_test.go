@@ -23,8 +23,6 @@ type ending struct {
 	devices   []string
 	passwords map[string]string // where they differ from firstPasswords; empty if the record is purged
 	held      []string
-	// lost lists the old values that the fifth release had erased into a checkpoint which turns out to be void.
-	lost []string
 }
 
 var firstPasswords = map[string]string{"bank": "bank-2", "mail": "mail-1", "shop": "shop-1", "junk": "junk-1"}
@@ -34,7 +32,6 @@ func afterHoles(more ...string) ending {
 		devices:   append([]string{"laptop", "nas"}, more...),
 		passwords: map[string]string{"junk": "", "mail": "mail-3", "laptop/local": "never left", "nas/own": "beside the thief"},
 		held:      []string{"bank password=evil", "shop @state=deleted"},
-		lost:      []string{"mail password=mail-2"},
 	}
 	if more != nil {
 		e.passwords["phone/own"] = "on a spoilt base"
@@ -139,7 +136,7 @@ func (f *fifth) meet(all ...*device) {
 // expectKept fails if a value that was shown, in a history or held is now none of those. Only a purge excuses that.
 func (f *fifth) expectKept(who string, before, now shown) {
 	f.Helper()
-	kept := slices.Concat(now.Values, now.Past, now.Held, f.lost)
+	kept := slices.Concat(now.Values, now.Past, now.Held)
 	for _, line := range slices.Concat(before.Values, before.Past, before.Held) {
 		path, _, _ := strings.Cut(line, " ")
 		if password, ends := f.passwords[path]; (!ends || password != "") && !slices.Contains(kept, line) {

@@ -46,6 +46,7 @@ The digest by which a snapshot is checked never had the history in it, and the a
 
 For the same reason a thief's snapshot can leave history out. Comparing it too would refute honest checkpoints of earlier releases, and would not help: a locked device agrees to a checkpoint without opening it.
 So `undo --paper` looks for old values that a record lacks although it was never purged. That also returns what an earlier release dropped in the last 30 days.
+A device that still stores such values [regains them by itself](regaining-old-values.md).
 
 ## Pairing again
 

@@ -45,7 +45,7 @@ func (t *thief) impose(victim *member, more ...format.Link) {
 		signatures[l.Hash] = t.keys.Author.Sign(l.Hash)
 		t.rig.ok(g.Add(&history.Node{Link: l}))
 	}
-	h := format.Header{Kind: format.Checkpoint, Parents: g.Frontier(), Op: &format.Op{Snapshot: 1, Keys: []format.KeyID{key.ID()}}}
+	h := format.Header{Kind: format.Checkpoint, Parents: g.Frontier(), Op: &format.Op{Snapshot: 1, KeepsAll: true, Keys: []format.KeyID{key.ID()}}}
 	h.Op.Spine = len(g.Spine(h.Parents, history.Span, func(_ history.Block, data []byte) { chunks = append(chunks, data) }))
 	for _, chunk := range chunks {
 		h.Chunks = append(h.Chunks, sha256.Sum256(chunk))

@@ -181,7 +181,7 @@ func TestInventedCheckpointDoesNotWipeADevice(t *testing.T) {
 	d[0].put("mine")
 	meet(d...)
 	thief, junk := steal(d[1]), []byte("not a snapshot")
-	h := format.Header{Kind: format.Checkpoint, Parents: d[0].Graph().Frontier(), Chunks: []format.Hash{d[1].PutChunk(junk)}, Op: &format.Op{Snapshot: 1}}
+	h := format.Header{Kind: format.Checkpoint, Parents: d[0].Graph().Frontier(), Chunks: []format.Hash{d[1].PutChunk(junk)}, Op: &format.Op{Snapshot: 1, KeepsAll: true}}
 	k := thief.sign(h, nil)
 	s := format.Statement{Device: d[1].ID(), Counter: 1 << 20, Bases: []format.Digest{thief.tips[0].Hash.Short()}}
 	statement := format.NewStatement(d[1].Vault(), s, d[1].keys.Link.Sign)

@@ -162,6 +162,10 @@ type Op struct {
 	Unawaited []byte `cbor:"78,keyasint,omitempty"`
 	// NamesAll says that a Checkpoint names the attachments of all its values. Earlier releases left out held ones that seemed lost.
 	NamesAll bool `cbor:"79,keyasint,omitempty"`
+	// KeepsAll says that a Checkpoint has every old value, but for the edits under Capped. Its author had those only
+	// from a snapshot of an earlier release, which kept ten of a field.
+	KeepsAll bool  `cbor:"100,keyasint,omitempty"`
+	Capped   []Ref `cbor:"101,keyasint,omitempty"`
 }
 
 // Cut is what the signer had seen of one device.

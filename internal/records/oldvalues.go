@@ -11,6 +11,9 @@ const FormerDepth = 10
 // KeepFormerDepth makes the snapshots of s like those. Vaults still store such snapshots, and tests of reading them need new ones.
 func (s *State) KeepFormerDepth() { s.shallow = true }
 
+// KeepsAll reports whether the snapshots of s have every old value that s has.
+func (s *State) KeepsAll() bool { return !s.shallow }
+
 // Changes returns how many changes s has, current or not. The size of a snapshot follows that.
 func (s *State) Changes() int { return len(s.changes) }
 

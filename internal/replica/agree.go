@@ -141,8 +141,12 @@ func (r *Replica) toErase() (waiting []agreement.Checkpoint) {
 		if k.Erased {
 			continue
 		}
+		lacksOld := r.mayLackOldValues(k)
+		if lacksOld && !slices.Contains(r.active, k) {
+			continue // It goes with the one that supersedes it.
+		}
 		facts := agreement.Checkpoint{ID: k.Hash, Stored: k.stored}
-		if r.state.Unreserved != nil {
+		if r.state.Unreserved != nil || lacksOld {
 			facts.Silent = []format.DeviceID{r.id}
 		}
 		for _, p := range r.peers {

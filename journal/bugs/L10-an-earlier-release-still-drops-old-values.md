@@ -1,6 +1,6 @@
 # A device that is not upgraded yet still drops old values for all
 
-State: open
+State: fixed
 
 **Found by** a model's test of upgrades in mid-use, on the real programs.
 
@@ -8,8 +8,6 @@ State: open
 
 **Cause.** That release's snapshot keeps ten old values of a field, and no device checks the history in a snapshot. It can only take values that were saved before the upgrade, since that release gets no later edit.
 
-**What helps.** Upgrade all devices together. `undo --paper` offers such a record as `PATH (last seen)`, until 30 days after erasing.
+**Fix.** A device that still has such values [adds them to its records, and writes a checkpoint with them](../regaining-old-values.md). One that is locked, and may have some, does not erase.
 
-**Not tried.** A device could refuse a snapshot that lacks old values which it has, and replace it. That sends honest use through the frozen repair code, since the author may have erased to it, and a locked device could not tell.
-
-**Test.** `TestAnEarlierReleasesCheckpointTakesNoOldValueFromAnUpgradedDevice`, expected to fail.
+**Test.** The four of `internal/replica/oldvalues_test.go`: with the edits at hand, locked, beside a peer that has erased, and across a gap.

@@ -28,7 +28,14 @@ This was run in `records` alone, with the marks switched off to stand for that r
 
 **Not tried.** A statement, in each snapshot, that every snapshot before it since the edit was given up kept its marks. It would have to be one that 49c67af cannot carry on, which is a change of format.
 
-**Fix.** History is now [erased only by agreement](../erasing-by-agreement.md), so the device never gives up those edits, and their old values stay. The merge of given-up edits is unchanged:
-a vault in which an earlier release had already erased too early can still lose old values from its history in this way.
+**Fix.** History is now [erased only by agreement](../erasing-by-agreement.md), so the device never gives up those edits, and their old values stay.
+
+That left the vaults in which an earlier release had already erased too early: 22f47cc's stored folders with holes listed `mail-2`, and lost it once the removal came.
+The merge of given-up edits is still unchanged. The device now [regains the old values](../regaining-old-values.md) from the spoilt snapshot, once the holes are given up. Until then `history` lacks them, while reads warn.
+Unlike the three attempts, that asks no snapshot for a complete list of purges. It requires the record's creation to be alive, and merges the spoilt snapshot with every stored edit, so with the purges among them.
+
+**What remains.** A value is not regained if the device that erased it was locked and never merged that snapshot, and its author is gone; or if an earlier release has since erased the spoilt snapshot too.
+`undo --paper` is then the way to it, while the attic has it.
 
 **Test.** The scenario `old-value-under-a-spoilt-checkpoint` fails 20 seeds of 20 at 22f47cc and under the simulator's `old-erasing`, and none now.
+`TestVaultsOfTheFifthReleaseSyncAndErase` excused `mail-2`, and no longer does. `TestRegainingFillsInAnEditThatWasGivenUp` has the case of the crossing purge.

@@ -277,7 +277,7 @@ func (t *traitor) checkpoint(falsify func(*traitor, *format.Header, []byte) []by
 	}
 	vault, key := t.core.Vault(), t.contentKey()
 	truth, attachments := state.Snapshot()
-	h := format.Header{Kind: format.Checkpoint, Author: t.id, Time: t.statement.Time, Op: &format.Op{Snapshot: 1, Keys: []format.KeyID{key.ID()}}}
+	h := format.Header{Kind: format.Checkpoint, Author: t.id, Time: t.statement.Time, Op: &format.Op{Snapshot: 1, KeepsAll: true, Keys: []format.KeyID{key.ID()}}}
 	t.cover(&h, t.linksUnder())
 	snapshot := falsify(t, &h, truth)
 	chunks := append([][]byte{crypt.Keyring{key.ID(): key}.Seal(t.random, key.ID(), format.Sum("piece", vault[:]), snapshot)}, t.spine...)
