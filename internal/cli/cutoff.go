@@ -78,6 +78,12 @@ func (a *app) offerCutOff(plan keystead.Removal, before []keystead.Device, asks 
 	if err != nil || status.Standing != keystead.Paired {
 		return err
 	}
+	var ahead []string
+	for _, d := range status.Devices {
+		if d.State == keystead.Paired && d.Ahead > 0 {
+			ahead = append(ahead, d.Name)
+		}
+	}
 	cutOff := slices.DeleteFunc(status.Devices, func(d keystead.Device) bool {
 		wasOut := slices.ContainsFunc(before, func(was keystead.Device) bool { return was.ID == d.ID && was.State != keystead.Paired })
 		return d.State == keystead.Paired || wasOut && d.ID != plan.ID
@@ -110,6 +116,9 @@ func (a *app) offerCutOff(plan keystead.Removal, before []keystead.Device, asks 
 		if err := a.offerValues(values, d.Name, asks); err != nil {
 			return err
 		}
+	}
+	for _, name := range ahead {
+		a.warn("%q has changes that have not reached this device, so more may be held or suspended. Let it sync, sync here, and look at `keystead held` and `keystead devices`", name)
 	}
 	return nil
 }

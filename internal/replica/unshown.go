@@ -24,7 +24,7 @@ type Unread struct {
 func (r *Replica) Unread() Unread {
 	later := len(r.peersThat(sentLater)) // Each has written at least one thing.
 	_, unfinished := r.unfinished()
-	absent := len(r.holes.edits) + len(r.provisional) + r.unshownByPairing() + unfinished + r.mayEndInPart()
+	absent := len(r.holes.edits) + len(r.provisional) + r.unshownByPairing() + unfinished + r.mayEndInPart() + r.missedByCuts()
 	keyless := 0
 	if r.awaitsKeyOfBase() {
 		keyless = len(r.holes.edits) // The snapshot that has them needs only its key.
@@ -147,6 +147,7 @@ func (r *Replica) signSettle() {
 		return
 	}
 	if _, _, held := state.Counts(); held == 0 {
+		r.countRecords() // The act drops the records, and the device may be locked before they are merged again.
 		_, err := r.write(r.asSelf(), format.Header{Kind: format.Settle, Op: settle}, nil)
 		r.fail(err)
 	}
