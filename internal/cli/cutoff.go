@@ -41,23 +41,22 @@ func (a *app) prepareRound(f roundFlags) error {
 	return a.goOnline(daemon.Syncing)
 }
 
-// sendRemoval syncs after a removal has been saved, and says who has yet to hear of it. The removal stands even if this fails.
-func (a *app) sendRemoval(plan keystead.Removal, f roundFlags) {
-	if f.skip {
-		a.saved("removed %q", plan.Name)
-	} else {
-		a.say("removed %q", plan.Name)
-		p := startProgress("syncing")
-		_, err := call(a, daemon.Sync, time.Now().Add(f.timeout))
-		if p.stop(); err != nil && (!fellShort(err) || errors.Is(err, keystead.ErrUnreached)) {
-			a.warn("the removal is saved, but may not have left this device (%v); run `keystead sync` when you can", err)
-		}
+// sendRemoval syncs after a removal has been saved. The removal stands even if this fails.
+func (a *app) sendRemoval(f roundFlags) {
+	p := startProgress("syncing")
+	_, err := call(a, daemon.Sync, time.Now().Add(f.timeout))
+	if p.stop(); err != nil && (!fellShort(err) || errors.Is(err, keystead.ErrUnreached)) {
+		a.warn("the removal is saved, but may not have left this device (%v); run `keystead sync` when you can", err)
 	}
+}
+
+// sayPending says who has yet to hear of some removals.
+func (a *app) sayPending(plans []keystead.Removal) {
 	status, _ := ask(a, daemon.Status)
 	for _, d := range status.Devices {
-		if d.ID == plan.ID && len(d.Pending) > 0 {
+		if removes(plans, d.ID) && len(d.Pending) > 0 {
 			a.say("The removal is pending until %s %s it. Any edit of %q that only reaches this device later is held: `keystead held` lists those.",
-				quotedNames(d.Pending), when(len(d.Pending) == 1, "has")+when(len(d.Pending) > 1, "have"), plan.Name)
+				quotedNames(d.Pending), when(len(d.Pending) == 1, "has")+when(len(d.Pending) > 1, "have"), d.Name)
 		}
 	}
 }
@@ -72,7 +71,7 @@ func quotedNames(names []string) string {
 
 // offerCutOff lists the devices that a removal has left suspended, and the edits that it has left held. If asks,
 // it offers to take each back in. before lists the devices as they were just before the removal.
-func (a *app) offerCutOff(plan keystead.Removal, before []keystead.Device, asks bool) error {
+func (a *app) offerCutOff(plans []keystead.Removal, before []keystead.Device, asks bool) error {
 	asks = asks && isTerminal(os.Stdin)
 	status, err := ask(a, daemon.Status)
 	if err != nil || status.Standing != keystead.Paired {
@@ -86,7 +85,7 @@ func (a *app) offerCutOff(plan keystead.Removal, before []keystead.Device, asks 
 	}
 	cutOff := slices.DeleteFunc(status.Devices, func(d keystead.Device) bool {
 		wasOut := slices.ContainsFunc(before, func(was keystead.Device) bool { return was.ID == d.ID && was.State != keystead.Paired })
-		return d.State == keystead.Paired || wasOut && d.ID != plan.ID
+		return d.State == keystead.Paired || wasOut && !removes(plans, d.ID)
 	})
 	// An approval makes that device's edits apply, so it comes first.
 	for _, d := range cutOff {

@@ -34,6 +34,31 @@ func TestTerminalOffersWhatARemovalHasCutOff(t *testing.T) {
 	term.expect("suspended")
 }
 
+func TestTerminalAsksBeforeSyncingBesideADeviceThatTheRemovedOneHadPaired(t *testing.T) {
+	t.Parallel()
+	h := newHousehold(t)
+	phone := h.pair(h.laptop, "phone", h.now)
+	watch := h.pair(phone, "watch", h.now)
+	edit, err := watch.Put(keystead.Change{Path: "first", Set: map[string]string{"password": "known"}})
+	h.ok(err)
+	if !poll(func() bool { return watch.Synced(edit) && hasRecord(h.laptop, "first") }) {
+		t.Fatal("the laptop has not heard of the watch")
+	}
+	h.ok(h.laptop.Close())
+	_, err = watch.Put(keystead.Change{Path: "bank", Set: map[string]string{"password": "the owner's"}})
+	h.ok(err)
+	const laptop = "XDG_STATE_HOME=$PWD KEYSTEAD_PASSPHRASE_FILE=passphrase KEYSTEAD_DIR=laptop exec keystead "
+	term := startTerminal(t, h.home, laptop+"devices remove phone")
+	for _, question := range []string{`Remove "phone" for good?`, "Sync now?"} {
+		term.expect(question)
+		_, err := term.pty.WriteString("y\n")
+		h.ok(err)
+	}
+	term.exits(0)
+	term = startTerminal(t, h.home, laptop+"get bank")
+	term.expect("the owner's")
+}
+
 func hasRecord(v *keystead.Vault, path string) bool {
 	_, err := v.Get(path)
 	return err == nil

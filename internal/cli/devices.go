@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -33,88 +30,6 @@ func (a *app) devicesCmd() *cobra.Command {
 			return nil
 		}))
 	return cmd
-}
-
-func (a *app) removeDeviceCmd() *cobra.Command {
-	var yes, paper bool
-	var round roundFlags
-	var keep []string
-	cmd := a.command("remove NAME", "Remove a device for good, by name or ID, and then sync", 1, 1, func(args []string) error {
-		if len(keep) > 0 && !paper {
-			return usagef("--keep needs --paper")
-		}
-		if err := a.prepareRound(round); err != nil {
-			return err
-		}
-		plan, err := call(a, daemon.PlanRemoval, daemon.Planning{Device: args[0], Overrule: paper, Keep: keep})
-		if err != nil {
-			return fmt.Errorf("remove %q: %w", args[0], err)
-		}
-		if paper {
-			a.sayRoll(*plan.Roll)
-		}
-		if err := a.confirm(yes, "Remove %q for good? It would have to be paired again, and edits that are local-only there stay behind.", plan.Name); err != nil {
-			return err
-		}
-		before, err := ask(a, daemon.Status)
-		if err != nil {
-			return err
-		}
-		// The name may be another device's by now.
-		if err := a.removeDevice(plan); err != nil {
-			return fmt.Errorf("remove %q: %w", args[0], err)
-		}
-		a.sendRemoval(plan, round)
-		if !paper {
-			a.say("Other devices erase no old or purged value until you run `keystead devices confirm` on each.")
-		}
-		a.say("The removed device keeps what it already held. If it was stolen, change those passwords.")
-		a.say("Edits that it had not synced stay behind. If you still have it, look at its `keystead status` before you wipe it: pairing its folder again brings them.")
-		a.warnOfStaying(plan, paper)
-		a.warnUnprotected()
-		purges, _ := ask(a, daemon.Purges) // The removal is saved even if this fails.
-		a.tellOfPurges(a.passing(logFilter{device: args[0]}, purges, time.Time{}))
-		return a.offerCutOff(plan, before.Devices, !yes)
-	})
-	a.registerRound(cmd, &round, "only save the removal, for a later sync or a bundle")
-	yesFlag(cmd, &yes)
-	cmd.Flags().BoolVar(&paper, "paper", false, "have the paper key sign the list of members, which no device off that list can undo")
-	keepFlag(cmd, &keep)
-	return cmd
-}
-
-// warnOfStaying names the devices that a removed one had paired. It asks anew, since one may have come meanwhile.
-// After the paper key, a plain removal would confirm the removals that such a device has signed.
-func (a *app) warnOfStaying(plan keystead.Removal, paper bool) {
-	if now, err := call(a, daemon.PlanRemoval, daemon.Planning{Device: plan.ID}); err == nil {
-		plan = now
-	}
-	for _, d := range plan.Stays {
-		a.warn("%q was paired through %q, and stays paired; if it is not yours, run `keystead devices remove %s%s` before you change passwords",
-			d.Name, plan.Name, shortID(d.ID), when(paper, " --paper"))
-	}
-}
-
-func (a *app) removeDevice(plan keystead.Removal) error {
-	if plan.Roll != nil {
-		return a.overrule(plan)
-	}
-	_, err := call(a, daemon.RemoveDevice, plan.ID)
-	return err
-}
-
-// warnUnprotected names the devices that cannot read a removal. The removal is saved even if this fails.
-func (a *app) warnUnprotected() {
-	status, _ := ask(a, daemon.Status)
-	var names []string
-	for _, d := range status.Devices {
-		if d.NotUpgraded {
-			names = append(names, strconv.Quote(d.Name))
-		}
-	}
-	if names != nil {
-		a.say("Unprotected until upgraded: %s. The removed device can still read and change what they hold.", strings.Join(names, ", "))
-	}
 }
 
 // passphraseFailure words a change that failed, and may have taken effect all the same.
