@@ -22,10 +22,14 @@ type Shown struct {
 // Found reports whether a mailbox has shown a peer's slot, at a place where that peer may be. A peer that
 // has left home may have gone on to where this device cannot follow, and still writes at home then. But its slot
 // there may also be from before it left, so that counts only beside an answer from the current place.
+// And one that may be at a place which the map leaves out keeps only its first slot at home up to date, if it can reach that.
 func (m *Map) Found(peer *replica.Peer, shown Shown) bool {
 	hasSlot := func(route int) bool { return shown.Answered(route) && shown.HasSlot(route, peer) }
 	return slices.ContainsFunc(m.places, func(p *place) bool {
 		counts := p.isAt(peer) || p.lasting && slices.ContainsFunc(m.places[0].mailboxes, shown.Answered)
+		if p.lasting && p.isAt(peer) && m.mayBeBetween(peer) && len(p.mailboxes) > 0 {
+			counts = shown.Answered(p.mailboxes[0])
+		}
 		return counts && slices.ContainsFunc(p.mailboxes, hasSlot)
 	})
 }
