@@ -37,7 +37,7 @@ var plantedInReplica = []bug{
 
 	// Checkpoints of the last release, which left out held attachments that seemed lost.
 	{"discarded attachment stays local-only", "replica/skipped.go", "return !stays && !k.names(h)", "return !stays && false"},
-	{"no checkpoint revives an attachment", "replica/summarize.go", " || r.mustReviveAttachment()", ""},
+	{"no checkpoint revives an attachment", "replica/summarize.go", " || r.mustReviveAttachment() ||\n\t\tr.leftOutUnexplained()", ""},
 	{"held attachment that turns up stays lost", "replica/skipped.go", "if !stillHolds && ", "if (stillHolds || true) && "},
 	{"revived attachment not fetched", "replica/chunks.go", "	r.await(r.revived)\n", ""},
 }
