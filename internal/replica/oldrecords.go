@@ -117,7 +117,9 @@ func (r *Replica) differsOnlyInDoubt(k *checkpoint, inputs int, ours replaying, 
 	hasEarlier := slices.ContainsFunc(r.checkpoints, func(earlier *checkpoint) bool { return set.Has(earlier.Ref()) })
 	overSeal := len(r.sealsIn(set)) > 0 && (hasEarlier || ours.old.Suspect)
 	// Its author may have merged a seal that is erased here, in place of the checkpoint that it was erased to.
-	byAnotherWay := inputs > 1 || ours.state.HoldsForGood(r.isOld)
+	// Or it may have joined a checkpoint that is no input here, as one that lacks some edits is not.
+	joined := r.latest(slices.DeleteFunc(slices.Clone(r.usable), func(earlier *checkpoint) bool { return !r.supersedes(k, earlier) }))
+	byAnotherWay := inputs > 1 || len(joined) > 1 || ours.state.HoldsForGood(r.isOld)
 	return (overSeal || byAnotherWay) && records.AgreeBeyondDoubt(ours.state, theirs, r.isOld)
 }
 
