@@ -17,6 +17,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"keystead.example/keystead/internal/cli"
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/totp"
 )
@@ -36,6 +37,10 @@ func loginPage(w http.ResponseWriter, r *http.Request) {
 		time.Sleep(time.Second)
 		fmt.Fprint(w, `<!doctype html><title>Welcome</title><p>Welcome`)
 	default:
+		if r.URL.Path == "/empty" {
+			fmt.Fprint(w, `<!doctype html><title>Empty</title><style>input { width: 300px; height: 30px }</style><p>Empty`)
+			return
+		}
 		fmt.Fprint(w, `<!doctype html><title>Log in</title><style>body { margin: 100px } input { width: 300px; height: 30px }</style>
 			<form method=post action=/welcome><p><button id=send type=submit>Log in</button>
 			<p><input id=user name=username><p><input id=pass name=password type=password>`)
@@ -197,6 +202,30 @@ func TestTheRealExtensionInFirefox(t *testing.T) {
 	f.clickUntil("connect-button", approve)
 	f.open("http://bank.test/last")
 	f.fills(password)
+
+	manifest, err := os.ReadFile(filepath.Join(extension, "manifest.json"))
+	if must(t, err); strings.Contains(string(manifest), `"1.8.4"`) {
+		knownbug.Shows(t, "browser-old-extension-fills-across-frames", f.withholdsFromFramer("http://bank.test/"))
+	}
+}
+
+// withholdsFromFramer fails if a stranger's page that shows a site in a frame has its own form filled.
+// That form comes after the frame's lookup, for which each try allows more time.
+func (f *firefox) withholdsFromFramer(site string) error {
+	f.Helper()
+	for wait := time.Second; wait < 10*time.Second; wait *= 2 {
+		f.open("http://stranger.test/empty")
+		must(f.T, f.is(fmt.Sprintf("void (document.body.innerHTML = '<iframe width=700 height=400 src=%s></iframe>')", site), "undefined"))
+		time.Sleep(wait)
+		must(f.T, f.is(`void document.body.insertAdjacentHTML("afterbegin", "<form><input name=username><input id=pass type=password></form>")`, "undefined"))
+		time.Sleep(wait)
+		until(f.T, func() error { return f.click("kpxc-username-icon") })
+		time.Sleep(wait)
+		if err := f.is("pass.value", ""); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // forgets waits until neither the list under a field nor the icon gives a login.
