@@ -16,6 +16,8 @@ import (
 type vault struct {
 	ctx    context.Context
 	client *daemon.Client
+	// status is from before any record is read. If it came later, a device that has just been refilled would vouch for what it held before.
+	status keystead.Status
 }
 
 // actions are what an approved browser may ask for. Only a save puts off auto-lock.
@@ -41,11 +43,6 @@ type given struct {
 
 // offers returns the ways to fill in a page. The library decides which records those are.
 func (v vault) offers(address string) ([]offer, error) {
-	// The status comes first. If it came last, a device that has just been refilled would vouch for what it held before.
-	status, err := daemon.Status.Peek(v.ctx, v.client, daemon.None{})
-	if err != nil {
-		return nil, err
-	}
 	records, err := daemon.Logins.Peek(v.ctx, v.client, address)
 	if err != nil {
 		return nil, err
@@ -58,7 +55,7 @@ func (v vault) offers(address string) ([]offer, error) {
 				return nil, err
 			}
 		}
-		offers = append(offers, offersOf(r, conflicts, deviceDoubt(status))...)
+		offers = append(offers, offersOf(r, conflicts, deviceDoubt(v.status))...)
 	}
 	return offers, nil
 }

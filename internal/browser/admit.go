@@ -16,31 +16,31 @@ const ApprovalKind = "browser"
 // maxPending bounds the clicks on Connect that wait for one answer.
 const maxPending = 16
 
-// admit fails unless the browser is approved now. A lookup brings its keys. Other requests bring none, and rest
+// admit fails unless the browser is approved for the vault now. A lookup brings its keys. Other requests bring none, and rest
 // on the key that was last given in the session.
-func (h *host) admit(c call) error {
+func (h *host) admit(c call, vault string) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if c.Action != "get-logins" {
-		return h.stillApproved(c.session)
+		return h.stillApproved(c.session, vault)
 	}
 	var keys [][]byte
 	for _, k := range c.Keys {
 		keys = append(keys, k.Key)
 	}
-	_, err := h.prove(c.session, keys...)
+	_, err := h.prove(c.session, vault, keys...)
 	return err
 }
 
 // prove returns the name of the browser that has one of the keys, and keeps that key for the session. It needs mu.
-func (h *host) prove(s *session, keys ...[]byte) (name string, err error) {
-	name, s.key, err = h.approved.find(keys...)
+func (h *host) prove(s *session, vault string, keys ...[]byte) (name string, err error) {
+	name, s.key, err = h.approved.find(vault, keys...)
 	return name, err
 }
 
 // stillApproved reads the list again, so that a browser is out as soon as it is revoked. It needs mu.
-func (h *host) stillApproved(s *session) error {
-	_, _, err := h.approved.find(s.key)
+func (h *host) stillApproved(s *session, vault string) error {
+	_, _, err := h.approved.find(vault, s.key)
 	return err
 }
 
@@ -50,7 +50,7 @@ func (h *host) testApproval(c call) (fields, error) {
 	if h.state.closed != nil {
 		return nil, h.state.closed
 	}
-	name, err := h.prove(c.session, c.Key)
+	name, err := h.prove(c.session, h.state.vault, c.Key)
 	return fields{"id": name, "hash": h.state.vault}, err
 }
 
@@ -85,7 +85,7 @@ func (h *host) awaitOwner(ctx context.Context, s *session, vault string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if key := s.pending[len(s.pending)-1].IDKey; err == nil { // Each click makes a key, and the extension keeps the last.
-		if err = h.approved.add(name, key); err == nil {
+		if err = h.approved.add(vault, name, key); err == nil {
 			s.key = key // Not every version of the extension goes on to test it.
 		}
 	}

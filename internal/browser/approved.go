@@ -22,6 +22,8 @@ type Approved struct{ Dir string }
 
 // Approval is one browser of the list.
 type Approval struct {
+	// Vault is the ID of the vault that it may use. The file can outlast that vault in its folder.
+	Vault string    `json:"vault"`
 	Name  string    `json:"name"`
 	Since time.Time `json:"since"`
 	// KeyHash is the SHA-256 of the browser's key, so that a copy of the folder cannot pass for the browser.
@@ -30,8 +32,13 @@ type Approval struct {
 
 func (a Approved) file() string { return filepath.Join(a.Dir, "browsers.json") }
 
-// List returns the approved browsers, the oldest first.
-func (a Approved) List() ([]Approval, error) {
+// List returns the browsers that are approved for a vault, the oldest first.
+func (a Approved) List(vault string) ([]Approval, error) {
+	all, err := a.read()
+	return slices.DeleteFunc(all, func(b Approval) bool { return b.Vault != vault }), err
+}
+
+func (a Approved) read() ([]Approval, error) {
 	data, err := os.ReadFile(a.file())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -56,16 +63,16 @@ func (a Approved) Revoke(name string) error {
 	})
 }
 
-func (a Approved) add(name string, key []byte) error {
+func (a Approved) add(vault, name string, key []byte) error {
 	hash := sha256.Sum256(key)
 	return a.update(func(all []Approval) ([]Approval, error) {
-		return append(all, Approval{name, time.Now().UTC().Truncate(time.Second), hash[:]}), nil
+		return append(all, Approval{vault, name, time.Now().UTC().Truncate(time.Second), hash[:]}), nil
 	})
 }
 
 // find returns the first of the keys that is approved, with its browser's name.
-func (a Approved) find(keys ...[]byte) (name string, key []byte, err error) {
-	all, err := a.List()
+func (a Approved) find(vault string, keys ...[]byte) (name string, key []byte, err error) {
+	all, err := a.List(vault)
 	if err != nil {
 		return "", nil, err
 	}
@@ -83,7 +90,7 @@ func (a Approved) update(change func([]Approval) ([]Approval, error)) error {
 		return err
 	}
 	return wholefile.Update(a.file(), func() error {
-		all, err := a.List()
+		all, err := a.read()
 		if err == nil {
 			all, err = change(all)
 		}

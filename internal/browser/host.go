@@ -151,12 +151,16 @@ func (h *host) run(ctx context.Context, c call) (fields, error) {
 	if !ok {
 		return nil, errAction
 	}
-	if err := h.admit(c); err != nil {
-		return nil, err
-	}
 	client := daemon.NewGuest(h.daemon) // A connection costs little, and one that is kept may be to a daemon that has gone.
 	defer client.Release()              //nolint:errcheck // only closing a vault can fail
-	return action(vault{ctx, client}, c)
+	status, err := daemon.Status.Peek(ctx, client, daemon.None{})
+	if err == nil {
+		err = h.admit(c, status.Vault)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return action(vault{ctx, client, status}, c)
 }
 
 // deliver answers a call that began after that many locks. It keeps back what was read just before another.

@@ -82,6 +82,18 @@ func TestAnApprovalLastsUntilItIsRevoked(t *testing.T) {
 	}
 }
 
+func TestAnApprovalIsForOneVault(t *testing.T) {
+	t.Parallel()
+	first, second := newRig(t), newRig(t)
+	second.put("bank", bankLogin)
+	key := first.approved().key
+	first.ok(os.Rename(Approved{first.cfg.Options.Dir}.file(), Approved{second.cfg.Options.Dir}.file()))
+	x := second.connect()
+	x.key = key
+	x.untilOpen()
+	x.wantAllRefused("", 8)
+}
+
 func TestTwoClicksOnConnectNeedOneApproval(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

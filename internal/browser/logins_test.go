@@ -314,3 +314,43 @@ func BenchmarkLookup(b *testing.B) {
 	run("later", spread, 1, func(int) {})
 	run("a conflict", func(int) int { return 0 }, 3, func(int) {})
 }
+
+func TestAnUpdateOfARecordThatIsNotThePagesBecomesANewLogin(t *testing.T) {
+	t.Parallel()
+	const other = "https://other.example"
+	for name, c := range map[string]struct {
+		meanwhile func(*rig)
+		page      string
+	}{
+		"purged":       {func(r *rig) { do(r, daemon.Purge, []string{"bank"}) }, bank},
+		"archived":     {func(r *rig) { do(r, daemon.Archive, daemon.Archiving{Path: "bank", Archived: true}) }, bank},
+		"moved":        {func(r *rig) { r.put("bank", set{"url": "moved.example"}) }, bank},
+		"another site": {func(*rig) {}, other},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.put("bank", bankLogin)
+			x := r.approved()
+			uuid := x.logins(bank)[0].UUID
+			c.meanwhile(r)
+			x.want(x.save(uuid, c.page, "ada", "new"), 0)
+			entries := x.logins(c.page)
+			if x.wantList(entries, "ada:new"); !strings.HasPrefix(entries[0].Name, "web/") {
+				t.Errorf("it was saved in %q", entries[0].Name)
+			}
+		})
+	}
+}
+
+func TestAnUpdateSavesItsPasswordAlsoIfThePageWasGivenIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.put("bank", bankLogin)
+	x := r.approved()
+	uuid := x.logins(bank)[0].UUID
+	r.put("bank", set{"password": "later"})
+	x.want(x.save(uuid, bank, "ann", "hunter2"), 0)
+	entries := x.logins(bank)
+	slices.SortFunc(entries, func(a, b entry) int { return strings.Compare(a.Password, b.Password) })
+	x.wantList(entries, ":", "ann:hunter2", "ann:later")
+}

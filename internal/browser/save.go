@@ -44,7 +44,7 @@ func (v vault) setLogin(c call) (fields, error) {
 	}
 	draft := v.creation
 	if c.UUID != "" {
-		draft = update
+		draft = v.update
 	}
 	changes, err := draft(c)
 	if err == nil {
@@ -55,12 +55,26 @@ func (v vault) setLogin(c call) (fields, error) {
 
 // update changes what differs from the version that the page was given. A value that has been saved since then, here or
 // on another device, becomes a conflict. The page's address is not stored: the record's may be wider, or a better one.
-func update(c call) ([]keystead.Change, error) {
+//
+// If the record is not one for the form's site, the login is saved as a new one. The record may have been deleted or
+// moved since, and after a redirect the extension offers to update the next page's.
+func (v vault) update(c call) ([]keystead.Change, error) {
 	g, ok := c.session.given[c.UUID]
 	if !ok {
 		return nil, errNotGiven
 	}
+	records, err := daemon.Logins.Peek(v.ctx, v.client, c.URL)
+	if err != nil {
+		return nil, err
+	}
+	i := slices.IndexFunc(records, func(r keystead.Record) bool { return r.ID == g.id })
+	if i < 0 {
+		return v.creation(c)
+	}
 	set := map[string]string{}
+	if c.Password != records[i].Fields["password"] { // The owner is told that it was saved, even if the page was given it.
+		set["password"] = c.Password
+	}
 	for field, value := range map[string]string{"username": c.Login, "password": c.Password} {
 		if value != "" && digest(value) != g.settled[field] {
 			set[field] = value

@@ -136,7 +136,7 @@ func (h *host) adopt(s state) (closed bool) {
 func (h *host) recallIfRevoked() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.exposed && h.stillApproved(h.session) != nil {
+	if h.exposed && h.state.closed == nil && h.stillApproved(h.session, h.state.vault) != nil {
 		h.exposed = false
 		h.notify("database-locked")
 	}

@@ -54,6 +54,14 @@ func (a *app) waitingBrowsers(names ...string) ([]daemon.Approval, error) {
 	}), err
 }
 
+func (a *app) approvedBrowsers() ([]browser.Approval, error) {
+	status, err := ask(a, daemon.Status)
+	if err != nil {
+		return nil, err
+	}
+	return browser.Approved{Dir: a.folder}.List(status.Vault)
+}
+
 func (a *app) approveBrowser(names []string) error {
 	waiting, err := a.waitingBrowsers(names...)
 	switch {
@@ -70,7 +78,7 @@ func (a *app) approveBrowser(names []string) error {
 		return err
 	}
 	for end := time.Now().Add(approvalPatience); time.Now().Before(end) && a.ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-		approved, err := browser.Approved{Dir: a.folder}.List()
+		approved, err := a.approvedBrowsers()
 		if err != nil {
 			return err
 		}
@@ -92,7 +100,7 @@ func (a *app) listBrowsers([]string) error {
 	if err != nil {
 		return err
 	}
-	approved, err := browser.Approved{Dir: a.folder}.List()
+	approved, err := a.approvedBrowsers()
 	if err != nil {
 		return err
 	}
