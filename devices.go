@@ -52,16 +52,6 @@ func findDeviceAmong(c *core.Core, nameOrID string, byName func(*membership.Memb
 	return format.DeviceID{}, fmt.Errorf("%q names several devices; use an ID: %s", nameOrID, strings.Join(ids, ", "))
 }
 
-func (v *Vault) changeDevice(nameOrID string, change func(*core.Core, format.DeviceID) error) error {
-	return v.do(func(c *core.Core) error {
-		id, err := findDevice(c, nameOrID)
-		if err != nil {
-			return err
-		}
-		return change(c, id)
-	})
-}
-
 // Removal says what removing a device would do.
 type Removal struct {
 	// ID names that device, whichever has its name later.
@@ -128,7 +118,17 @@ func (v *Vault) RemoveDevice(nameOrID string) error {
 // ApproveDevice lifts the suspension of a device whose sponsor was removed, or that was paired without
 // the knowledge of a device on which the paper key was used.
 func (v *Vault) ApproveDevice(nameOrID string) error {
-	return v.changeDevice(nameOrID, (*core.Core).Approve)
+	return v.do(func(c *core.Core) error {
+		// New keys that wait have the name of their earlier ones, which are paired until the approval.
+		id, err := findDeviceAmong(c, nameOrID, func(m *membership.Member) bool { return m.Standing() == membership.Suspended })
+		if errors.Is(err, ErrNotFound) {
+			id, err = findDevice(c, nameOrID)
+		}
+		if err != nil {
+			return err
+		}
+		return c.Approve(id)
+	})
 }
 
 // Renew gives a restored or cloned device new keys under the same passphrase, and

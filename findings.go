@@ -96,6 +96,9 @@ func (v *Vault) describe(f replica.Finding) Finding {
 	if f.Detail == format.HandOver.String() || f.Detail == replica.MadeUp {
 		names[1] = fmt.Sprint(handedOver(v.core, f.Devices[0]))
 	}
+	if f.Detail == replica.CrossedRolls && f.Devices[1] == v.core.Roster().Paper.ID {
+		names[1] = "a device with an earlier release"
+	}
 	out.What, out.Safe, out.Next = wording(f, names[0], names[1])
 	if f.Kind == replica.Unpaired && f.Devices[0] == v.core.ID() && v.core.AwaitsApproval() {
 		out.What = "This device is suspended: the paper key has listed the members on a device that had not heard of its pairing, or of its new keys."

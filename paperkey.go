@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/store"
 	"keystead.example/keystead/internal/words"
@@ -69,13 +70,17 @@ func hasNewKeys(roster *membership.Roster, m *membership.Member) bool {
 	return slices.ContainsFunc(roster.Rolls(), func(a *format.Revision) bool { return slices.Contains(a.Op.Roll.Was, m.ID) })
 }
 
-// findAny is findDevice for devices of any standing. A name passes over a folder's earlier keys, if it has later ones.
+// findAny is findDevice for devices of any standing. A name never stands for keys that have been replaced: to keep those
+// would let in a stolen copy of them, and to remove them would leave the device itself in.
 func findAny(c *core.Core, nameOrID string) (format.DeviceID, error) {
 	id, err := findDeviceAmong(c, nameOrID, func(m *membership.Member) bool { return !hasNewKeys(c.Roster(), m) })
-	if errors.Is(err, ErrNotFound) {
-		return findDeviceAmong(c, nameOrID, func(*membership.Member) bool { return true })
+	if !errors.Is(err, ErrNotFound) {
+		return id, err
 	}
-	return id, err
+	if !slices.ContainsFunc(c.Listed(), func(m *membership.Member) bool { return !m.Paper && names.Same(m.Name, nameOrID) }) {
+		return id, err
+	}
+	return id, fmt.Errorf("%q has new keys, under another name: give that name, which `keystead devices` shows, or the ID of the old keys", nameOrID)
 }
 
 func findAll(c *core.Core, namesOrIDs []string) (ids []format.DeviceID, err error) {

@@ -88,7 +88,7 @@ var advice = []failure{
 	{keystead.ErrKeystore, exitError, "use that app; if its key is lost, `keystead join` or `keystead recover` in this folder keeps all that it holds"},
 	{keystead.ErrNoLocks, exitError, "move the folder to a local disk, and name it with --dir"},
 	{keystead.ErrDamaged, exitError, "keep this folder; pair again into a new one with `keystead join --dir NEW`, or use `keystead recover --backup FILE --dir NEW`"},
-	{keystead.ErrNotPaired, exitError, "its records are still readable; run `keystead invite` on a paired device and `keystead join` here"},
+	{keystead.ErrNotPaired, exitError, "its records are still readable; follow the alarm in `keystead status`, or run `keystead invite` on a paired device and `keystead join` here"},
 	{keystead.ErrJoining, exitError, "run `keystead sync` while another device is online"},
 	{syscall.ENOSPC, exitError, "free some space and run it again; what was saved earlier is intact"},
 	{daemon.ErrNoDaemon, exitError, "start one with `keystead daemon`"},

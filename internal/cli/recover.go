@@ -98,6 +98,9 @@ func (a *app) recoverCmd() *cobra.Command {
 			})
 			return vault, err
 		})
+		if errors.Is(err, keystead.ErrNameTaken) {
+			err = withHint(err, "give this device another with --name, or leave the other off the list with a --keep for each device that stays")
+		}
 		if err != nil {
 			return fmt.Errorf("recover: %w", hintPaperKey(err))
 		}

@@ -53,7 +53,7 @@ func (r *Roster) setBounds(founders []*Member) {
 		})
 		m.Bounds = m.rollBounds()
 		for i, a := range m.binding() {
-			if !better || !discredited(a) {
+			if (!better || !discredited(a)) && !r.rollSpeaksFor(a, m, m.cuts[i]) {
 				b := &Bound{Removal: a, Below: a.Below(m.ID), acts: map[format.Hash]bool{}}
 				b.extend(m.cuts[i])
 				m.Bounds = append(m.Bounds, b)

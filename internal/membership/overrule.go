@@ -10,9 +10,9 @@ import (
 // devices is the thief's. The paper key can. Its removal may void those that the target signed too late,
 // and those of the devices that the target paired too late.
 
-// Overruling reports whether an act is such a removal.
+// Overruling reports whether an act is such a removal. One that comes with a roll is so only to earlier releases.
 func (r *Roster) Overruling(a *format.Revision) bool {
-	return a.Kind == format.Remove && a.Op.Overrules && a.Author == r.Paper.ID
+	return a.Kind == format.Remove && a.Op.Overrules && !a.Op.Ousts && a.Author == r.Paper.ID
 }
 
 // Void reports whether the paper key has overruled a removal, or all that it repeats. It then removes nobody.

@@ -56,9 +56,11 @@ func (r *Roster) Settles(a *format.Revision) bool {
 	return slices.ContainsFunc(r.rolls, func(h *roll) bool { return h.saw(a) })
 }
 
-// RollsDisagree reports whether rolls with different lists have crossed.
+// RollsDisagree reports whether rolls with different lists have crossed, or a roll and an earlier release's takeover.
 func (r *Roster) RollsDisagree() bool {
-	return slices.ContainsFunc(r.heads, func(h *roll) bool { return !slices.Equal(h.Op.Roll.Members, r.heads[0].Op.Roll.Members) })
+	return slices.ContainsFunc(r.heads, func(h *roll) bool {
+		return len(r.takeovers) > 0 || !slices.Equal(h.Op.Roll.Members, r.heads[0].Op.Roll.Members)
+	})
 }
 
 // Exclusions counts the acts that can put a device out: the removals and the rolls.
@@ -283,6 +285,17 @@ func (m *Member) rollBounds() (bounds []*Bound) {
 		bounds = append(bounds, b)
 	}
 	return bounds
+}
+
+// rollSpeaksFor reports whether a removal came with a roll, and a roll in force that has seen it cuts m no later. Such a removal binds
+// beside a crossed roll, but has no proof of its cut: as a bound it would hold all of m's edits wherever the cut's tip never comes.
+func (r *Roster) rollSpeaksFor(removal *format.Revision, m *Member, c format.Cut) bool {
+	beyond := func(tip format.Ref) bool {
+		return !slices.ContainsFunc(c.Tips, func(t format.Ref) bool { return t.Seq >= tip.Seq })
+	}
+	return removal.Author == r.Paper.ID && removal.Op.Exact && slices.ContainsFunc(m.leftOutBy, func(h *roll) bool {
+		return h.saw(removal) && !slices.ContainsFunc(h.cuts[m.ID].Tips, beyond)
+	})
 }
 
 func (r *Roster) isTakeover(a *format.Revision) bool {

@@ -81,10 +81,14 @@ func hashesOfAll(acts []*format.Revision) (hashes []format.Hash) {
 
 // remove signs the removal of some devices, in as many acts like op as it takes.
 func (r *Replica) remove(w writer, op format.Op, ids ...format.DeviceID) error {
+	return r.removeWithCuts(w, op, r.cutOf, ids)
+}
+
+func (r *Replica) removeWithCuts(w writer, op format.Op, cutOf func(format.DeviceID) format.Cut, ids []format.DeviceID) error {
 	for len(ids) > 0 {
 		next, listed := op, 0
 		for ; len(ids) > 0 && len(next.Cuts) < format.MaxCuts && listed < format.MaxMembers; ids = ids[1:] {
-			cut := r.cutOf(ids[0])
+			cut := cutOf(ids[0])
 			next.Cuts, listed = append(next.Cuts, cut), listed+len(cut.Acts)
 		}
 		if err := r.signRemoval(w, &next); err != nil {

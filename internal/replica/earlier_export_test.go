@@ -54,3 +54,27 @@ func (r *Replica) OverruleAsEarlier(paper *crypt.Device, id format.DeviceID) err
 	}
 	return errors.Join(err, r.shareKeys(true))
 }
+
+// TakeOverAsEarlier recovers without a roll, and removes all other devices.
+func (r *Replica) TakeOverAsEarlier(paper, d *crypt.Device) error {
+	w, err := r.asPaper(paper)
+	if err != nil {
+		return err
+	}
+	others := slices.DeleteFunc(idsOf(r.Listed()), func(id format.DeviceID) bool { return id == w.id })
+	if err = r.succeed(w, d, crypt.Wrapped{}, new(format.Op)); err != nil {
+		return err
+	}
+	return r.remove(w, format.Op{Takeover: []format.Hash{r.Self().Admission.Hash}}, others...)
+}
+
+// Enact stores some acts, whoever has brought them.
+func (r *Replica) Enact(acts ...*format.Revision) { r.enact(acts...) }
+
+// StoreAsEarlier stores some acts as a release that reads no roll does: they raise no alarm and end none.
+func (r *Replica) StoreAsEarlier(acts ...*format.Revision) {
+	for _, a := range acts {
+		r.storeAct(a)
+	}
+	r.state.Layout = oldestLayout
+}

@@ -245,14 +245,7 @@ func (r *Replica) standingChanged(before *membership.Roster) {
 	switch was, is := before.Get(r.id), r.Self(); {
 	case was == nil || was.Standing() == is.Standing():
 	case is.Paired():
-		for _, f := range r.findings {
-			if f.Kind == Unpaired && !f.Resolved {
-				f.Resolved = true
-				r.saveFinding(f)
-			}
-		}
-		// One letter may bring a suspension and then the approval that ends it.
-		r.out.Findings = slices.DeleteFunc(r.out.Findings, func(f Finding) bool { return f.Kind == Unpaired })
+		r.endUnpaired()
 		r.cfg.Observer.Readmitted()
 	default:
 		r.Report(r.unpairedFinding())

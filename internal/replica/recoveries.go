@@ -17,3 +17,15 @@ func (r *Replica) unpairedFinding() Finding {
 	}
 	return f
 }
+
+// endUnpaired ends that alarm.
+func (r *Replica) endUnpaired() {
+	for _, f := range r.findings {
+		if f.Kind == Unpaired && !f.Resolved {
+			f.Resolved = true
+			r.saveFinding(f)
+		}
+	}
+	// One letter may bring a suspension and then the approval that ends it.
+	r.out.Findings = slices.DeleteFunc(r.out.Findings, func(f Finding) bool { return f.Kind == Unpaired })
+}

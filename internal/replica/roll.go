@@ -110,11 +110,23 @@ func (r *Replica) callRoll(w writer, plan RollPlan, call membership.Call) error 
 	for _, m := range slices.Concat(plan.Stay, plan.Leave) {
 		r.takeIn(m.ID)
 	}
-	if err := r.remove(w, format.Op{Ousts: true}, idsOf(plan.Leave)...); err != nil {
+	call.Members = append(idsOf(plan.Stay), r.id)
+	// An earlier release reads no roll, and hears a device that it takes to be removed only if an overruling undoes that.
+	cut := func(id format.DeviceID) format.Cut { return r.cutSparing(id, call.Members) }
+	if err := r.removeWithCuts(w, format.Op{Ousts: true, Overrules: call.Ousted != nil}, cut, idsOf(plan.Leave)); err != nil {
 		return err
 	}
-	call.Members = append(idsOf(plan.Stay), r.id)
 	return r.signRoll(w, call)
+}
+
+// cutSparing is cutOf, without the device's removals of some others.
+func (r *Replica) cutSparing(id format.DeviceID, spared []format.DeviceID) format.Cut {
+	cut := r.cutOf(id)
+	cut.Acts = slices.DeleteFunc(cut.Acts, func(h format.Hash) bool {
+		a := r.acts[h]
+		return a.Kind == format.Remove && slices.ContainsFunc(a.Op.Cuts, func(c format.Cut) bool { return slices.Contains(spared, c.Device) })
+	})
+	return cut
 }
 
 func idsOf(members []*membership.Member) (ids []format.DeviceID) {
@@ -232,10 +244,10 @@ func (r *Replica) announceRoll(roll *format.Revision, before *membership.Roster)
 	}
 }
 
-// rollsChanged raises the alarm if rolls with different lists have crossed, and ends those that a new roll has decided.
+// rollsChanged announces the new rolls, and judges the alarms anew.
 func (r *Replica) rollsChanged(before *membership.Roster) {
 	rolls := r.roster.Rolls()
-	if slices.Equal(rolls, before.Rolls()) || r.state.Joining != nil {
+	if slices.Equal(rolls, before.Rolls()) && r.roster.RollsDisagree() == before.RollsDisagree() || r.state.Joining != nil {
 		return
 	}
 	for _, roll := range rolls {
@@ -243,6 +255,12 @@ func (r *Replica) rollsChanged(before *membership.Roster) {
 			r.announceRoll(roll, before)
 		}
 	}
+	r.judgeContests()
+}
+
+// judgeContests ends the alarms that the rolls have decided, and raises one if rolls have crossed.
+// That names the paper key for the device of an earlier release's takeover, which may be unknown here.
+func (r *Replica) judgeContests() {
 	judged := func(id format.DeviceID) bool { m := r.roster.Get(id); return m.Paired() || m != nil && m.LeftOut() }
 	for _, f := range r.findings {
 		decided := f.Detail == CrossedRolls || f.Detail == "" && slices.ContainsFunc(f.Devices, judged)
@@ -251,9 +269,27 @@ func (r *Replica) rollsChanged(before *membership.Roster) {
 			r.saveFinding(f)
 		}
 	}
-	if r.roster.RollsDisagree() {
-		slices.SortFunc(rolls, func(a, b *format.Revision) int { return cmp.Compare(r.acts[a.Hash].pos, r.acts[b.Hash].pos) })
-		r.Report(Finding{Kind: Contested, Devices: []format.DeviceID{*rolls[0].Op.Target, *rolls[len(rolls)-1].Op.Target}, Detail: CrossedRolls})
+	if !r.roster.RollsDisagree() {
+		return
+	}
+	rolls, other := r.roster.Rolls(), r.roster.Paper.ID
+	slices.SortFunc(rolls, func(a, b *format.Revision) int { return cmp.Compare(r.acts[a.Hash].pos, r.acts[b.Hash].pos) })
+	if len(rolls) > 1 {
+		other = *rolls[len(rolls)-1].Op.Target
+	}
+	r.Report(Finding{Kind: Contested, Devices: []format.DeviceID{*rolls[0].Op.Target, other}, Detail: CrossedRolls})
+}
+
+// heedStoredRolls follows an upgrade. An earlier release stores rolls and judges without them, so its alarms may be wrong now.
+func (r *Replica) heedStoredRolls() {
+	if r.roster.Rolls() == nil || r.state.Joining != nil {
+		return
+	}
+	r.judgeContests()
+	if r.Self().Paired() {
+		r.endUnpaired()
+	} else if !slices.ContainsFunc(r.findings, func(f *Finding) bool { return f.Kind == Unpaired && !f.Resolved }) {
+		r.Report(r.unpairedFinding())
 	}
 }
 
