@@ -161,8 +161,9 @@ func (r *Replica) exitTips(m *membership.Member) []format.Ref {
 			tips = append(tips, t)
 		}
 	}
+	// A device that is out has judged its bases without the removals that came since.
 	for _, k := range r.usableBases() {
-		if under := k.standsFor(m.ID); r.contentBetween(m.ID, tips, under) {
+		if under := k.standsFor(m.ID); r.Self().Paired() && r.contentBetween(m.ID, tips, under) {
 			tips = slices.Concat(tips, under)
 		}
 	}
