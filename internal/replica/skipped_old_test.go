@@ -39,6 +39,9 @@ func TestAHeldAttachmentThatTheLastReleaseLeftOutIsBroughtBack(t *testing.T) {
 	if len(nas.stillNeeded(edit)) != 1 {
 		t.Error("the only copy of a held attachment does not count")
 	}
+	if !nas.mustReviveAttachment() {
+		t.Error("the attachment calls for no checkpoint")
+	}
 	nas.WriteCheckpoint()
 	laptop.catchUp(nas)
 	if laptop.catchUp(nas); !laptop.hasChunk(edit.Chunks[0]) {
