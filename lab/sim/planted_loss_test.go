@@ -19,7 +19,6 @@ var plantedInLosses = []bug{
 	{"recovery ends the attic alarm", "replica/identity.go", " && !isErasedEarly(f)", ""},
 	{"value that a late edit replaced stays dead", "replica/genuine.go", "if !k.Provenance.OtherHistory {", "if false {"},
 	{"seal not taken back", "replica/takeback.go", "if lacked[seal.Ref()] &&", "if false &&"},
-	{"void removal implies no row", "replica/retired.go", "len(withVoid) > len(all) &&", "false &&"},
 	{"given-up edits not numbered", "replica/summarize.go", "op.Lacks = runsOf(state.Lacks())", "op.Lacks = nil"},
 	{"edit written under a key that is ahead of its history", "replica/keys.go", " && r.graph.Holds(a.Ref()) {", " {"},
 	{"edits held ahead of their cut's tip", "replica/acts.go", "	r.beginProvisional(before)\n", ""},

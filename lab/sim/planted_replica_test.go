@@ -11,6 +11,7 @@ var plantedInReplica = []bug{
 	{"any paper key signs a roll", "replica/roll.go", "if paper.Identity.ID() != r.roster.Paper.ID {", "if false {"},
 	{"any device signs a roll", "membership/roll.go", " && a.Author == r.Paper.ID\n}\n\n// Rolls", "\n}\n\n// Rolls"},
 
+	{"void removal implies no row", "replica/retired.go", "len(withVoid) > len(all) &&", "false &&"},
 	{"removal ahead of its admission implies no row", "replica/retired.go", "return len(all) > len(ofMembers) &&", "return false &&"},
 	{"crossed removals keep a known address", "replica/upkeep.go", "\t\tr.moveOn()\n", ""},
 	{"locked signer's acts unbounded", "replica/allowance.go", "used+ActSize(rev) > allowed {", "used > allowed && false {"},
