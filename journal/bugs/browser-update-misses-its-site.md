@@ -6,7 +6,7 @@ State: fixed
 
 **How it shows.** A page is given a login. The record is then purged, archived or given another address, and the owner clicks Update.
 The password went to that record: after a purge to one with no address or name, and after a change of address to the other site, as a sure value.
-So did an update that named a form on another site. By its source, the extension sends one when a site with no login redirects to one that has one; that was not run.
+Plain use is enough for one case: log in at a site with no saved login, whose form leads to a site that has one. The extension offers Update, and the second site got the first one's password (versions 1.8.4 and 1.10.5.1, in Firefox).
 An update whose password was the one that the page had been given saved no password, although the record had another by then.
 
 **Cause.** `update` compared only with what the page was given, and never looked at the record as it stood.
