@@ -78,11 +78,7 @@ var purgings = map[string]func(w *world, laptop, phone *device) []*device{
 
 // filesWithDoomed names those of a device's files from which any key of the vault yields the password.
 func (w *world) filesWithDoomed(d *device, all []*device) []string {
-	var vaults []*keystead.Vault
-	for _, d := range all {
-		vaults = append(vaults, d.Vault)
-	}
-	examiner, err := keystead.NewExaminer(w.paper, vaults...)
+	examiner, err := NewExaminer(w.paper, all...)
 	w.ok(err)
 	for {
 		// A running device renames and deletes files.

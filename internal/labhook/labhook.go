@@ -5,9 +5,12 @@ package labhook
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"time"
 
+	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/kv"
 )
 
 // Ref names a revision.
@@ -76,6 +79,25 @@ type Hooks struct {
 	// Crash is set by the library. It drops the device's memory, sockets and
 	// files without writing anything more.
 	Crash func()
+	// Inside is set by the library too.
+	Inside Inside
+}
+
+// Inside lets the tests in test/ do to a vault what only a thief or a failing disk would.
+type Inside struct {
+	// View runs f under the vault's lock, with its *core.Core. Do then writes and sends what f has changed.
+	View, Do func(f func(core any) error) error
+	// InviteWith answers to a code that another device has shown, as an onlooker could. It returns a *keystead.Invitation.
+	InviteWith func(code string) (invitation any, err error)
+	// FailNextWrite takes the store's file away until the vault reads itself anew.
+	FailNextWrite func()
+	// FailAndRecoverSoon has one write fail and the next succeed, with nothing in between, before any
+	// more comes from the network. It must be called under the lock. Offline it does nothing, and returns false.
+	FailAndRecoverSoon func() bool
+	// MayLookUp is the rule by which pushes may ask this device's name server about a service.
+	MayLookUp func(target string) bool
+	// ReadBackup gives each batch of a backup to read, as it is stored.
+	ReadBackup func(r io.Reader, paper *crypt.Author, read func([]kv.Write) error) error
 }
 
 type key struct{}

@@ -1,4 +1,4 @@
-package keystead
+package keystead_test
 
 import (
 	"bytes"
@@ -14,23 +14,26 @@ import (
 	"keystead.example/keystead/internal/crypt"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/words"
 )
 
 // Examiner has every key of a vault, and searches the bytes of its files. It asks the store nothing, so it also
 // finds what lies in free pages, in void records of the tail, and in files that nothing lists.
 type Examiner struct {
-	paper *crypt.Author
-	vault format.Hash
-	keys  crypt.Keyring
+	paper  *crypt.Author
+	vault  format.Hash
+	keys   crypt.Keyring
+	inside labhook.Inside
 }
 
 // NewExaminer takes the keys of some unlocked devices.
-func NewExaminer(paperKey string, devices ...*Vault) (*Examiner, error) {
-	paper, err := paperDevice(paperKey)
+func NewExaminer(paperKey string, devices ...*device) (*Examiner, error) {
+	secret, err := words.Decode(paperKey, len(crypt.Secret{}))
 	if err != nil {
 		return nil, err
 	}
-	e := &Examiner{paper: paper.Author, keys: crypt.Keyring{}}
+	e := &Examiner{paper: crypt.PaperDevice(crypt.Secret(secret)).Author, inside: devices[0].hooks.Inside, keys: crypt.Keyring{}}
 	for _, v := range devices {
 		err := v.view(func(c *core.Core) error {
 			e.vault = c.Vault()
@@ -76,7 +79,7 @@ func (e *Examiner) FilesWith(dir, text string) (names []string, err error) {
 func (e *Examiner) unwrap(name string, data []byte) (layers [][]byte, err error) {
 	switch {
 	case strings.HasSuffix(name, ".backup"):
-		err = readBackup(bytes.NewReader(data), e.paper, func(batch []kv.Write) error {
+		err = e.inside.ReadBackup(bytes.NewReader(data), e.paper, func(batch []kv.Write) error {
 			layers = append(layers, format.Encode(batch))
 			return nil
 		})
