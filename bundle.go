@@ -24,8 +24,8 @@ func (v *Vault) WriteBundle(w io.Writer, all bool) error {
 		if err := v.flush(); err != nil {
 			return err
 		}
-		writer = c.ID()
-		attachments, err = c.BeginBundle(all, func(envelope []byte) error { history = append(history, envelope); return nil })
+		writer = c.Replica.ID()
+		attachments, err = c.Scheduler.BeginBundle(all, func(envelope []byte) error { history = append(history, envelope); return nil })
 		// The statement may have begun a lease. A crash that lost it would look like a disk that was put back.
 		return cmp.Or(err, v.flush())
 	})
@@ -53,10 +53,10 @@ func (v *Vault) WriteBundle(w io.Writer, all bool) error {
 
 func (v *Vault) bundleChunk(writer format.DeviceID, h format.Hash) (envelope []byte, err error) {
 	err = v.view(func(c *core.Core) (err error) {
-		if c.ID() != writer || len(c.Peers()) == 0 {
+		if c.Replica.ID() != writer || len(c.Replica.Peers()) == 0 {
 			return errors.New("this device's identity or peers changed while the bundle was being written: write it again")
 		}
-		envelope, err = c.BundleChunk(h)
+		envelope, err = c.Scheduler.BundleChunk(h)
 		return err
 	})
 	return envelope, err
@@ -68,7 +68,7 @@ func (v *Vault) ReadBundle(r io.Reader) error {
 	began := false
 	err := frames.Read(r, bundleKind, func(envelope []byte) error {
 		var refusal error
-		err := v.do(func(c *core.Core) error { refusal = c.Unbundle(envelope); return nil })
+		err := v.do(func(c *core.Core) error { refusal = c.Scheduler.Unbundle(envelope); return nil })
 		if unsaved, ok := errors.AsType[unsavedError](err); ok && began {
 			return fmt.Errorf("only part of the bundle was saved: %w", unsaved.cause)
 		}
@@ -78,5 +78,5 @@ func (v *Vault) ReadBundle(r io.Reader) error {
 		return err
 	})
 	// A bundle of version 1 may end without an attachment that its edits were waiting for.
-	return cmp.Or(err, v.do((*core.Core).FinishOldLetters))
+	return cmp.Or(err, v.do(func(c *core.Core) error { return c.Replica.FinishOldLetters() }))
 }

@@ -25,14 +25,14 @@ func findDevice(c *core.Core, nameOrID string) (format.DeviceID, error) {
 func findRemovable(c *core.Core, nameOrID string) (format.DeviceID, error) {
 	id, err := findDevice(c, nameOrID)
 	if errors.Is(err, ErrNotFound) {
-		return findDeviceAmong(c, nameOrID, c.AwaitsConfirming)
+		return findDeviceAmong(c, nameOrID, c.Replica.AwaitsConfirming)
 	}
 	return id, err
 }
 
 func findDeviceAmong(c *core.Core, nameOrID string, byName func(*membership.Member) bool) (format.DeviceID, error) {
 	matching := func(match func(*membership.Member) bool) []*membership.Member {
-		return slices.DeleteFunc(c.Listed(), func(m *membership.Member) bool { return m.Paper || !match(m) })
+		return slices.DeleteFunc(c.Replica.Listed(), func(m *membership.Member) bool { return m.Paper || !match(m) })
 	}
 	found := matching(func(m *membership.Member) bool {
 		return len(nameOrID) >= shortID && strings.HasPrefix(m.ID.String(), nameOrID)
@@ -80,11 +80,11 @@ func (v *Vault) PlanRemoval(nameOrID string, overrule bool, keep ...string) (pla
 		if err != nil {
 			return err
 		}
-		listed := c.Listed()
+		listed := c.Replica.Listed()
 		target := listed[slices.IndexFunc(listed, func(m *membership.Member) bool { return m.ID == id })]
 		plan = Removal{ID: id.String(), Name: target.Name, Stays: []DeviceName{}}
-		for _, m := range c.Roster().PairedThrough(target) {
-			if m.ID != c.ID() {
+		for _, m := range c.Replica.Roster().PairedThrough(target) {
+			if m.ID != c.Replica.ID() {
 				plan.Stays = append(plan.Stays, DeviceName{m.ID.String(), m.Name})
 			}
 		}
@@ -127,7 +127,7 @@ func (v *Vault) ApproveDevice(nameOrID string) error {
 		if err != nil {
 			return err
 		}
-		return c.Approve(id)
+		return c.Replica.Approve(id)
 	})
 }
 
@@ -141,7 +141,7 @@ func (v *Vault) Renew(name string, passphrase []byte, keepOld bool) error {
 		return err
 	}
 	if name == "" {
-		_ = v.view(func(c *core.Core) error { name = v.deviceName(c.ID()); return nil })
+		_ = v.view(func(c *core.Core) error { name = v.deviceName(c.Replica.ID()); return nil })
 	}
 	d, wrapped, err := v.newDevice(name, passphrase)
 	if err != nil {
@@ -154,11 +154,11 @@ func (v *Vault) Renew(name string, passphrase []byte, keepOld bool) error {
 		if v.unlockAs(author); v.core != c {
 			return v.fault
 		}
-		old := c.ID()
-		c.WatchRecords()
-		err := c.Renew(d, wrapped, keepOld)
+		old := c.Replica.ID()
+		c.Replica.WatchRecords()
+		err := c.Replica.Renew(d, wrapped, keepOld)
 		flushErr := v.flush()
-		if flushErr != nil && !v.closed && v.core.ID() == old { // The old keys went with the core that was dropped.
+		if flushErr != nil && !v.closed && v.core.Replica.ID() == old { // The old keys went with the core that was dropped.
 			v.unlockAs(author)
 		}
 		return cmp.Or(flushErr, err)

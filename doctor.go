@@ -28,7 +28,7 @@ func (v *Vault) awaitLaggards(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	_ = v.await(ctx, func(c *core.Core) bool { // Those that stay silent show in the status.
-		return !slices.ContainsFunc(c.Peers(), func(p *replica.Peer) bool { return c.HasRevisionsFor(p) || c.MustFetchFrom(p) })
+		return !slices.ContainsFunc(c.Replica.Peers(), func(p *replica.Peer) bool { return c.Replica.HasRevisionsFor(p) || c.Replica.MustFetchFrom(p) })
 	})
 }
 
@@ -57,7 +57,7 @@ func (v *Vault) Doctor(ctx context.Context) []Check {
 	var manager *paths.Manager
 	hasServers := false
 	_ = v.view(func(c *core.Core) error {
-		manager, hasServers = v.manager, c.Servers() != nil
+		manager, hasServers = v.manager, c.Replica.Servers() != nil
 		if v.publisherFault != nil {
 			checks = append(checks, Check{
 				Name: "server list", Detail: "its latest edition could not be fetched: " + v.publisherFault.Error(),
@@ -99,7 +99,7 @@ func (v *Vault) Verify() error {
 		if err := v.store.Audit(); err != nil {
 			return err
 		}
-		return c.FindRot()
+		return c.Replica.FindRot()
 	})
 }
 

@@ -64,7 +64,7 @@ func (v *Vault) ConfirmRemoval(id string) error {
 		if err != nil || len(act) != len(format.Hash{}) {
 			return fmt.Errorf("removal %q: %w", id, ErrNotFound)
 		}
-		return c.ConfirmRemoval(format.Hash(act))
+		return c.Replica.ConfirmRemoval(format.Hash(act))
 	})
 }
 
@@ -131,16 +131,16 @@ func describeRemoval(r agreement.Removal) UnconfirmedRemoval {
 
 // erasingWait returns nil if nothing holds up erasing. The status must have all else.
 func (v *Vault) erasingWait(s Status) *ErasingWait {
-	wait := v.core.ErasingWait()
+	wait := v.core.Replica.ErasingWait()
 	if wait.Since == 0 {
 		return nil
 	}
-	w := &ErasingWait{Since: time.UnixMilli(wait.Since).UTC(), Overdue: v.core.Since(wait.Since) >= urgeAfter, Devices: []DeviceName{}}
-	peers := slices.Clone(v.core.Peers())
+	w := &ErasingWait{Since: time.UnixMilli(wait.Since).UTC(), Overdue: v.core.Replica.Since(wait.Since) >= urgeAfter, Devices: []DeviceName{}}
+	peers := slices.Clone(v.core.Replica.Peers())
 	slices.SortStableFunc(peers, func(a, b *replica.Peer) int { return cmp.Compare(a.Arrived, b.Arrived) })
 	toDo := map[DeviceName]string{}
 	for _, p := range peers {
-		if p.Stated.Outdated() || v.core.NotUpgraded(p) {
+		if p.Stated.Outdated() || v.core.Replica.NotUpgraded(p) {
 			toDo[nameOf(p.Member)] = "upgrade and sync"
 		}
 		if slices.Contains(wait.Devices, p.ID) {
@@ -176,7 +176,7 @@ func (v *Vault) erasingWait(s Status) *ErasingWait {
 		until, w.Remedy = append(until, fmt.Sprintf("you have confirmed here what became of %s", quoted(out))), RemedyConfirmRemoval
 		steps = slices.Insert(steps, 0, "if that was your doing, run "+next)
 	}
-	if slices.Contains(wait.Devices, v.core.ID()) {
+	if slices.Contains(wait.Devices, v.core.Replica.ID()) {
 		until, w.Remedy = append(until, "this device has been unlocked once since its upgrade"), RemedyUnlock
 		steps = slices.Insert(steps, 0, "run `keystead unlock`, or with no daemon `keystead ls`")
 	}

@@ -106,7 +106,7 @@ func (v *Vault) publish(out core.Output) {
 	}
 	var changed ChangedRecords
 	if out.Changed {
-		paths, known := v.core.TakeChangedPaths()
+		paths, known := v.core.Replica.TakeChangedPaths()
 		changed = ChangedRecords{Paths: paths, All: !known}
 	}
 	for _, s := range v.subscribers {

@@ -36,7 +36,7 @@ func NewExaminer(paperKey string, devices ...*device) (*Examiner, error) {
 	e := &Examiner{paper: crypt.PaperDevice(crypt.Secret(secret)).Author, inside: devices[0].hooks.Inside, keys: crypt.Keyring{}}
 	for _, v := range devices {
 		err := v.view(func(c *core.Core) error {
-			e.vault = c.Vault()
+			e.vault = c.Replica.Vault()
 			for keys := reflect.ValueOf(c.Replica).Elem().FieldByName("keys").MapRange(); keys.Next(); {
 				var key crypt.Secret
 				for i := range key {

@@ -42,19 +42,19 @@ type Finding struct {
 // Findings lists what the device has noticed, newest first. There is one finding for
 // each kind and subject, and at most 128 in all.
 func (v *Vault) Findings() (all []Finding) {
-	_ = v.view(func(c *core.Core) error { all = mapped(c.Findings(), v.describe); return nil })
+	_ = v.view(func(c *core.Core) error { all = mapped(c.Replica.Findings(), v.describe); return nil })
 	return all
 }
 
 // Acknowledge silences a finding until it happens again.
 func (v *Vault) Acknowledge(id string) error {
-	return v.do(func(c *core.Core) error { return c.Acknowledge(id) })
+	return v.do(func(c *core.Core) error { return c.Replica.Acknowledge(id) })
 }
 
 // Proof exports a finding's proof as text, for VerifyProof. It holds no secret and no record.
 func (v *Vault) Proof(id string) (proof []byte, err error) {
 	err = v.view(func(c *core.Core) error {
-		for _, f := range c.Findings() {
+		for _, f := range c.Replica.Findings() {
 			if f.ID == id && f.Proof != nil {
 				proof = format.ProofText(f.Proof)
 				return nil
@@ -86,7 +86,7 @@ func (v *Vault) describe(f replica.Finding) Finding {
 		HasProof: f.Proof != nil, Acknowledged: f.Acknowledged, Resolved: f.Resolved, Remedy: remedies[f.Kind],
 	}
 	if f.Kind == replica.Diverged {
-		f.Devices = []format.DeviceID{f.Devices[0], v.core.ID()}
+		f.Devices = []format.DeviceID{f.Devices[0], v.core.Replica.ID()}
 	}
 	var names [2]string
 	for i, id := range f.Devices {
@@ -96,16 +96,16 @@ func (v *Vault) describe(f replica.Finding) Finding {
 	if f.Detail == format.HandOver.String() || f.Detail == replica.MadeUp {
 		names[1] = fmt.Sprint(handedOver(v.core, f.Devices[0]))
 	}
-	if f.Detail == replica.CrossedRolls && f.Devices[1] == v.core.Roster().Paper.ID {
+	if f.Detail == replica.CrossedRolls && f.Devices[1] == v.core.Replica.Roster().Paper.ID {
 		names[1] = "a device with an earlier release"
 	}
 	out.What, out.Safe, out.Next = wording(f, names[0], names[1])
-	if f.Kind == replica.Unpaired && f.Devices[0] == v.core.ID() && v.core.AwaitsApproval() {
+	if f.Kind == replica.Unpaired && f.Devices[0] == v.core.Replica.ID() && v.core.Replica.AwaitsApproval() {
 		out.What = "This device is suspended: the paper key has listed the members on a device that had not heard of its pairing, or of its new keys."
 		out.Next = "sync here, then run `keystead devices approve " + f.Devices[0].String()[:shortID] + "` on a paired device"
 	}
 	if f.Kind == replica.Membership && len(f.Devices) == 2 {
-		describeChange(&out, f, v.core.Roster())
+		describeChange(&out, f, v.core.Replica.Roster())
 	}
 	return out
 }

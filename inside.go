@@ -32,7 +32,7 @@ func (v *Vault) inviteWith(text string) (*Invitation, error) {
 	}
 	return i, v.view(func(c *core.Core) error {
 		seen.Seed = i.code.Seed
-		i.code, i.paths = seen, seen.Paths(c.Servers(), pairingDepth)
+		i.code, i.paths = seen, seen.Paths(c.Replica.Servers(), pairingDepth)
 		v.steer()
 		return nil
 	})
@@ -45,7 +45,7 @@ func (v *Vault) failAndRecoverSoon() bool {
 	v.manager.Abort()
 	go v.input(func() {
 		_ = v.recoverFrom(errors.New("the disk failed"))
-		v.core.Rewrap(v.core.Wrapped())
+		v.core.Replica.Rewrap(v.core.Replica.Wrapped())
 	})
 	return true
 }

@@ -35,23 +35,23 @@ func (d *device) FailAndRecoverSoon() bool { return d.hooks.Inside.FailAndRecove
 func (d *device) AdmitInVain(name string) error {
 	other := crypt.NewDevice(rand.Reader, name)
 	return d.do(func(c *core.Core) error {
-		return c.Admit(other.Identity, other.Consent(c.Vault().Hint(), format.Hash{1}))
+		return c.Replica.Admit(other.Identity, other.Consent(c.Replica.Vault().Hint(), format.Hash{1}))
 	})
 }
 
 // StoredRevisions counts the revisions that have not been erased.
 func (d *device) StoredRevisions() (n int) {
-	_ = d.view(func(c *core.Core) error { n = len(c.Graph().Log()); return nil })
+	_ = d.view(func(c *core.Core) error { n = len(c.Replica.Graph().Log()); return nil })
 	return n
 }
 
 // PushEverything returns what a thief would push to a peer: all that it lacks, acts too.
 func (d *device) PushEverything(peer string) (envelope []byte, err error) {
 	err = d.do(func(c *core.Core) error {
-		for _, p := range c.Peers() {
+		for _, p := range c.Replica.Peers() {
 			if p.Name == peer {
-				letter := &format.Letter{Statement: c.Statement().Raw}
-				envelope = c.Seal(c.Enclose(letter, c.ActsFor(p), c.RevisionsFor(p)), p.LinkDH)
+				letter := &format.Letter{Statement: c.Replica.Statement().Raw}
+				envelope = c.Replica.Seal(c.Replica.Enclose(letter, c.Replica.ActsFor(p), c.Replica.RevisionsFor(p)), p.LinkDH)
 			}
 		}
 		return nil
@@ -67,7 +67,7 @@ func (d *device) PusherMayLookUp(target string) bool {
 // HoldsEdits reports whether the store has an edit or a seal that no checkpoint has erased.
 func (d *device) HoldsEdits() (holds bool) {
 	_ = d.view(func(c *core.Core) error {
-		holds = slices.ContainsFunc(c.Contents().Revisions, func(s labhook.Stored) bool { return s.Kind == "edit" || s.Kind == "seal" })
+		holds = slices.ContainsFunc(c.Replica.Contents().Revisions, func(s labhook.Stored) bool { return s.Kind == "edit" || s.Kind == "seal" })
 		return nil
 	})
 	return holds
@@ -76,8 +76,8 @@ func (d *device) HoldsEdits() (holds bool) {
 // ConfirmEveryRemoval says yes to all that holds up erasing.
 func (d *device) ConfirmEveryRemoval() error {
 	return d.do(func(c *core.Core) (err error) {
-		for _, removal := range c.Unconfirmed() {
-			err = errors.Join(err, c.ConfirmRemoval(removal.Act.Hash))
+		for _, removal := range c.Replica.Unconfirmed() {
+			err = errors.Join(err, c.Replica.ConfirmRemoval(removal.Act.Hash))
 		}
 		return err
 	})

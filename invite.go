@@ -85,13 +85,13 @@ func (v *Vault) Invite() (*Invitation, error) {
 	i := &Invitation{vault: v, expired: make(chan struct{}), asked: make(chan struct{}), replied: map[wire.Path]time.Time{}}
 	i.ends = v.options.Now().Round(0).Add(codeLifetime)
 	err := v.view(func(c *core.Core) error {
-		i.code = pairing.NewCode(crypt.NewSecret(rand.Reader), c.Vault(), c.ID())
+		i.code = pairing.NewCode(crypt.NewSecret(rand.Reader), c.Replica.Vault(), c.Replica.ID())
 		if !v.options.Network.NoServers {
-			i.paths = i.code.Paths(c.Servers(), pairingDepth)
+			i.paths = i.code.Paths(c.Replica.Servers(), pairingDepth)
 		}
 		i.code.NameServers(i.paths)
 		i.Code, i.Words = i.code.Text(), i.code.Words()
-		return c.CanAdmit("")
+		return c.Replica.CanAdmit("")
 	})
 	if err != nil {
 		return nil, err
@@ -213,13 +213,13 @@ func (i *Invitation) answer(welcome []byte, refusal error) {
 // canAdmit is CanAdmit for a name in any spelling. It tells the newcomer the way out, since a taken
 // name is what a device that was wiped meets. The old device is never removed unasked: it may be in use.
 func canAdmit(c *core.Core, name string) error {
-	for _, m := range c.Roster().Members {
+	for _, m := range c.Replica.Roster().Members {
 		if m.Paired() && !m.Paper && names.Same(m.Name, name) {
 			return fmt.Errorf("%w: join with another --name, or, if that device is gone or wiped, "+
 				"first run `keystead devices remove %.*s` on a paired one", replica.ErrNameTaken, shortID, m.ID.String())
 		}
 	}
-	return c.CanAdmit(name)
+	return c.Replica.CanAdmit(name)
 }
 
 // dropsRemoval must fit the 200 characters of a refusal.
@@ -247,11 +247,11 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 			return errOutdatedNewcomer
 		}
 		for _, id := range was {
-			if m := c.Roster().Get(id); m.Paired() && !m.Paper && id != c.ID() {
+			if m := c.Replica.Roster().Get(id); m.Paired() && !m.Paper && id != c.Replica.ID() {
 				n.Was = append(n.Was, DeviceName{id.String(), m.Name})
 			}
 		}
-		members, blamed := c.Dropped(i.request.Verdicts)
+		members, blamed := c.Replica.Dropped(i.request.Verdicts)
 		n.Removed = mapped(members, func(m *membership.Member) string { return m.Name })
 		if members != nil && !blamed && !i.request.DropRemovals {
 			return dropsRemoval(members[0])
@@ -265,13 +265,13 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 		err = ErrExpired
 	}
 	if err == nil {
-		err = v.do(func(c *core.Core) error { return c.Admit(device, i.request.Consent, was...) })
+		err = v.do(func(c *core.Core) error { return c.Replica.Admit(device, i.request.Consent, was...) })
 	}
 	var frontier []format.Ref
 	if viewErr := v.view(func(c *core.Core) error {
 		var welcome []byte
-		if frontier = c.Graph().Frontier(); err == nil {
-			welcome, err = c.Welcome(device.ID())
+		if frontier = c.Replica.Graph().Frontier(); err == nil {
+			welcome, err = c.Replica.Welcome(device.ID())
 		}
 		i.answer(welcome, err)
 		return err
@@ -287,7 +287,7 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 		return n, err
 	}
 	if n.Returning {
-		n.Brought = v.awaitHandOver(ctx, device.ID(), func(c *core.Core) bool { return c.HoldsHandOver(device.ID()) })
+		n.Brought = v.awaitHandOver(ctx, device.ID(), func(c *core.Core) bool { return c.Replica.HoldsHandOver(device.ID()) })
 	}
 	v.tellOthers(ctx, frontier)
 	v.awaitSlots(ctx)
@@ -298,8 +298,8 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 func (v *Vault) awaitNewcomer(ctx context.Context, n *Newcomer, id format.DeviceID, frontier []format.Ref) error {
 	out := false
 	err := v.await(ctx, func(c *core.Core) bool {
-		out, n.Incomplete = !c.Roster().Get(id).Paired(), c.LacksParts(id)
-		return out || c.Reached(id, frontier)
+		out, n.Incomplete = !c.Replica.Roster().Get(id).Paired(), c.Replica.LacksParts(id)
+		return out || c.Replica.Reached(id, frontier)
 	})
 	switch {
 	case err != nil:
@@ -315,14 +315,14 @@ func (v *Vault) tellOthers(ctx context.Context, frontier []format.Ref) {
 	ctx, cancel := context.WithTimeout(ctx, tellWait)
 	defer cancel()
 	told := func(c *core.Core) bool {
-		return !slices.ContainsFunc(c.Peers(), func(p *replica.Peer) bool { return !c.Reached(p.ID, frontier) })
+		return !slices.ContainsFunc(c.Replica.Peers(), func(p *replica.Peer) bool { return !c.Replica.Reached(p.ID, frontier) })
 	}
 	// The pairing stands either way.
 	_ = v.do(func(c *core.Core) error {
 		if !told(c) {
-			c.Refresh(true)
+			c.Scheduler.Refresh(true)
 		}
 		return nil
 	})
-	_ = v.await(ctx, func(c *core.Core) bool { return told(c) || c.Idle() })
+	_ = v.await(ctx, func(c *core.Core) bool { return told(c) || c.Scheduler.Idle() })
 }

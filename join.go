@@ -90,11 +90,11 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 		if err != nil {
 			return nil, err
 		}
-		if !j.code.MadeBy(reply.Seed, c.Vault(), c.Roster().Get(c.ID()).Admission.Author) {
+		if !j.code.MadeBy(reply.Seed, c.Replica.Vault(), c.Replica.Roster().Get(c.Replica.ID()).Admission.Author) {
 			return nil, errors.New("the answer did not come from the device that showed the code: someone else has seen it")
 		}
 		if j.earlier != nil {
-			err = c.Inherit(j.earlier.Replica, disk.Commit)
+			err = c.Replica.Inherit(j.earlier.Replica, disk.Commit)
 		}
 		return c, err
 	}, j.setEarlierAside)
@@ -113,7 +113,7 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 	if j.earlier != nil {
 		// The sponsor waits for the edits, and this process may end as soon as Join returns.
 		state.Brought = v.awaitHandOver(ctx, d.Identity.ID(), func(c *core.Core) bool {
-			return c.Reached(c.Self().Admission.Author, c.Graph().Tips(c.ID()))
+			return c.Replica.Reached(c.Replica.Self().Admission.Author, c.Replica.Graph().Tips(c.Replica.ID()))
 		})
 		j.progress(state)
 	}
@@ -133,7 +133,7 @@ func (j *joining) fetch(ctx context.Context, state *JoinProgress) error {
 		if err := j.awaitPause(ctx, state); !errors.Is(err, errSponsorLeft) && !errors.Is(err, errSponsorWithholds) || state.Missing == before {
 			return err
 		}
-		if err := j.vault.do(func(c *core.Core) error { c.Refresh(true); return nil }); err != nil {
+		if err := j.vault.do(func(c *core.Core) error { c.Scheduler.Refresh(true); return nil }); err != nil {
 			return err
 		}
 	}
@@ -145,14 +145,14 @@ func (j *joining) awaitPause(ctx context.Context, state *JoinProgress) error {
 		var fault error
 		err := j.vault.await(ctx, func(c *core.Core) bool {
 			done, fault = c.Joined(), j.vault.fault
-			if !c.Roster().Get(c.ID()).Paired() {
+			if !c.Replica.Roster().Get(c.Replica.ID()).Paired() {
 				fault = ErrNotPaired
-			} else if done && fault == nil && c.AwaitsSponsor() {
-				if fault = errSponsorLeft; c.Answered(c.Self().Admission.Author) {
+			} else if done && fault == nil && c.Replica.AwaitsSponsor() {
+				if fault = errSponsorLeft; c.Scheduler.Answered(c.Replica.Self().Admission.Author) {
 					fault = errSponsorWithholds
 				}
 			}
-			missing := c.Missing()
+			missing := c.Replica.Missing()
 			if done && missing > 0 {
 				missing = c.Status().MissingChunks // It asks for some that nothing waits for.
 			}
@@ -179,24 +179,24 @@ func (j *joining) openEarlier(passphrase []byte) (err error) {
 	if j.earlier, err = core.Open(v.config(j.earlierStore)); err != nil {
 		return err
 	}
-	if j.earlier.Vault().Hint() != j.code.Vault {
+	if j.earlier.Replica.Vault().Hint() != j.code.Vault {
 		return errVaultExists
 	}
-	author, err := unwrap(j.earlier.Wrapped(), passphrase)
+	author, err := unwrap(j.earlier.Replica.Wrapped(), passphrase)
 	if err != nil {
 		return err
 	}
-	if j.earlier.Unlock(author); j.list == nil && !v.options.Network.NoServers {
-		j.list = j.earlier.Servers()
+	if j.earlier.Replica.Unlock(author); j.list == nil && !v.options.Network.NoServers {
+		j.list = j.earlier.Replica.Servers()
 	}
-	return j.earlier.CanBequeath()
+	return j.earlier.Replica.CanBequeath()
 }
 
 func (j *joining) setEarlierAside() error {
 	if j.earlierStore == nil {
 		return nil
 	}
-	if j.earlier.Joining() {
+	if j.earlier.Replica.Joining() {
 		return j.earlierStore.Vacate() // The store that it took over is still beside it.
 	}
 	return j.earlierStore.SetAside(j.vault.options.Now())
@@ -205,7 +205,7 @@ func (j *joining) setEarlierAside() error {
 func (j *joining) request(d *crypt.Device, s Setup) *pairing.Message {
 	m := &pairing.Message{Device: d.Identity, Consent: d.Consent(j.code.Vault, j.code.Token())}
 	if j.earlier != nil {
-		m.Returning, m.Verdicts, m.DropRemovals = true, j.earlier.Verdicts(), s.DropRemovals
+		m.Returning, m.Verdicts, m.DropRemovals = true, j.earlier.Replica.Verdicts(), s.DropRemovals
 	}
 	return m
 }

@@ -30,7 +30,7 @@ type Keystore interface {
 // is too much, as in an autofill extension. The time saved was not measured. See journal/apps.md.
 func (v *Vault) NewUnlockKey() ([]byte, error) {
 	key := crypt.NewSecret(rand.Reader)
-	if err := v.do(func(c *core.Core) error { return c.SetUnlockKey(key) }); err != nil {
+	if err := v.do(func(c *core.Core) error { return c.Replica.SetUnlockKey(key) }); err != nil {
 		return nil, err
 	}
 	return key[:], nil
@@ -38,7 +38,7 @@ func (v *Vault) NewUnlockKey() ([]byte, error) {
 
 // RemoveUnlockKey leaves the passphrase as the only way to unlock this device. It works while locked.
 func (v *Vault) RemoveUnlockKey() error {
-	return v.do(func(c *core.Core) error { c.RemoveUnlockKey(); return nil })
+	return v.do(func(c *core.Core) error { c.Replica.RemoveUnlockKey(); return nil })
 }
 
 var errUnlockKey = kindError{errors.New("that key does not unlock this device: use the passphrase"), ErrPassphrase}
@@ -50,7 +50,7 @@ func (v *Vault) UnlockWithKey(key []byte) error {
 		return errUnlockKey
 	}
 	return v.view(func(c *core.Core) error {
-		author, err := c.AuthorByKey(crypt.Secret(key))
+		author, err := c.Replica.AuthorByKey(crypt.Secret(key))
 		if author == nil {
 			return cmp.Or[error](err, errUnlockKey)
 		}
@@ -61,8 +61,8 @@ func (v *Vault) UnlockWithKey(key []byte) error {
 
 // unlockAs needs the lock.
 func (v *Vault) unlockAs(author *crypt.Author) {
-	if v.core.Author() == nil {
-		v.core.Unlock(author)
+	if v.core.Replica.Author() == nil {
+		v.core.Replica.Unlock(author)
 		_ = v.flush()
 	}
 }

@@ -38,14 +38,14 @@ func describeRoll(c *core.Core, self *format.Identity, plan replica.RollPlan) Ro
 	among := func(members []*membership.Member, id format.DeviceID) bool {
 		return slices.ContainsFunc(members, func(m *membership.Member) bool { return m.ID == id })
 	}
-	roster := c.Roster()
+	roster := c.Replica.Roster()
 	own := map[format.DeviceID]bool{}
-	for _, m := range append(slices.Clip(plan.Stay), c.Self()) {
+	for _, m := range append(slices.Clip(plan.Stay), c.Replica.Self()) {
 		for id := range roster.Folder(m) {
 			own[id] = true
 		}
 	}
-	out := slices.DeleteFunc(c.Listed(), func(m *membership.Member) bool {
+	out := slices.DeleteFunc(c.Replica.Listed(), func(m *membership.Member) bool {
 		// What the paper key has removed, it has decided on, unless it then said two things.
 		decided := func(a *format.Revision) bool {
 			return own[a.Author] || a.Author == roster.Paper.ID && !roster.RollsDisagree()
@@ -73,11 +73,11 @@ func hasNewKeys(roster *membership.Roster, m *membership.Member) bool {
 // findAny is findDevice for devices of any standing. A name never stands for keys that have been replaced: to keep those
 // would let in a stolen copy of them, and to remove them would leave the device itself in.
 func findAny(c *core.Core, nameOrID string) (format.DeviceID, error) {
-	id, err := findDeviceAmong(c, nameOrID, func(m *membership.Member) bool { return !hasNewKeys(c.Roster(), m) })
+	id, err := findDeviceAmong(c, nameOrID, func(m *membership.Member) bool { return !hasNewKeys(c.Replica.Roster(), m) })
 	if !errors.Is(err, ErrNotFound) {
 		return id, err
 	}
-	if !slices.ContainsFunc(c.Listed(), func(m *membership.Member) bool { return !m.Paper && names.Same(m.Name, nameOrID) }) {
+	if !slices.ContainsFunc(c.Replica.Listed(), func(m *membership.Member) bool { return !m.Paper && names.Same(m.Name, nameOrID) }) {
 		return id, err
 	}
 	return id, fmt.Errorf("%q has new keys, under another name: give that name, which `keystead devices` shows, or the ID of the old keys", nameOrID)
@@ -100,11 +100,11 @@ func planOverruling(c *core.Core, id format.DeviceID, keep []string) (*Roll, err
 	if err != nil {
 		return nil, err
 	}
-	plan, err := c.PlanOverruling(id, ids...)
+	plan, err := c.Replica.PlanOverruling(id, ids...)
 	if err != nil {
 		return nil, err
 	}
-	return new(describeRoll(c, c.Self().Identity, plan)), nil
+	return new(describeRoll(c, c.Replica.Self().Identity, plan)), nil
 }
 
 // OverruleDevice has the paper key remove a device, which may be removed already, and sign the list of members. That is
@@ -121,7 +121,7 @@ func (v *Vault) OverruleDevice(nameOrID, paperKey string, keep ...string) (back 
 		if err != nil {
 			return err
 		}
-		members, err := c.Overrule(paper, ids[0], ids[1:]...)
+		members, err := c.Replica.Overrule(paper, ids[0], ids[1:]...)
 		back = mapped(members, func(m *membership.Member) string { return m.Name })
 		return err
 	})
@@ -166,21 +166,21 @@ type Recovery struct {
 func (r Recovery) by(paper, d *crypt.Device, wrapped crypt.Wrapped) func(*core.Core) error {
 	check, keepOthers := r.CheckRoll, r.KeepOthers || len(r.Keep) > 0
 	return func(c *core.Core) error {
-		if paper.Identity.ID() != c.Roster().Paper.ID {
+		if paper.Identity.ID() != c.Replica.Roster().Paper.ID {
 			return replica.ErrPaperKey
 		}
 		keep, err := findAll(c, r.Keep)
 		if err != nil {
 			return err
 		}
-		plan, err := c.PlanRecovery(d.Identity.Name, keepOthers, keep...)
+		plan, err := c.Replica.PlanRecovery(d.Identity.Name, keepOthers, keep...)
 		if err == nil && check != nil {
 			err, check = check(describeRoll(c, d.Identity, plan)), nil
 		}
 		if err != nil {
 			return err
 		}
-		return c.Recover(paper, d, wrapped, keepOthers, keep...)
+		return c.Replica.Recover(paper, d, wrapped, keepOthers, keep...)
 	}
 }
 

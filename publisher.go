@@ -29,10 +29,10 @@ type following struct {
 
 // followPublisher starts a fetch, if the device is online and one is due. It needs the lock.
 func (v *Vault) followPublisher() {
-	if v.manager == nil || v.stopFetch != nil || v.options.Network.NoServers || !v.core.Servers().Followed() {
+	if v.manager == nil || v.stopFetch != nil || v.options.Network.NoServers || !v.core.Replica.Servers().Followed() {
 		return
 	}
-	fetch, due := v.core.EditionDue(v.core.Idle() && !v.core.InTouch())
+	fetch, due := v.core.Replica.EditionDue(v.core.Scheduler.Idle() && !v.core.Replica.InTouch())
 	if !due {
 		return
 	}
@@ -43,7 +43,7 @@ func (v *Vault) followPublisher() {
 		list, validator, err := v.fetchEdition(ctx, fetch)
 		_ = v.do(func(c *core.Core) error {
 			if list != nil {
-				err = c.TakeEdition(list)
+				err = c.Replica.TakeEdition(list)
 			}
 			// A cache may still hold an edition that a peer has brought the successor of.
 			if errors.Is(err, serverlist.ErrOlder) {
@@ -52,7 +52,7 @@ func (v *Vault) followPublisher() {
 			if v.stopFetch, v.publisherFault = nil, err; err != nil {
 				v.options.Logger.Warn("cannot get the latest server list", "error", err)
 			}
-			c.EditionFetched(err == nil, validator)
+			c.Replica.EditionFetched(err == nil, validator)
 			return nil
 		})
 	}()
@@ -78,7 +78,7 @@ func (v *Vault) awaitEdition(ctx context.Context, r round) (moved bool) {
 	reached := false
 	_ = v.view(func(c *core.Core) error {
 		v.followPublisher()
-		reached = c.InTouch()
+		reached = c.Replica.InTouch()
 		return nil
 	})
 	if reached {
@@ -87,7 +87,7 @@ func (v *Vault) awaitEdition(ctx context.Context, r round) (moved bool) {
 		defer cancel()
 	}
 	_ = v.await(ctx, func(c *core.Core) bool {
-		moved = c == r.core && c.Servers().Followed() && c.Servers() != r.servers
+		moved = c == r.core && c.Replica.Servers().Followed() && c.Replica.Servers() != r.servers
 		return v.stopFetch == nil
 	})
 	return moved

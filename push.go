@@ -56,7 +56,7 @@ func pushKeys(secret crypt.Secret) webpush.Receiver {
 
 // pushSigner returns the keys with which peers sign their requests for this device's next subscription.
 func pushSigner(c *core.Core) webpush.Receiver {
-	return pushKeys(c.PushSecret(c.Removals()).Derive("signer"))
+	return pushKeys(c.Replica.PushSecret(c.Replica.Removals()).Derive("signer"))
 }
 
 // PushServerKey returns the VAPID public key (RFC 8292) to register with a push service that asks for one.
@@ -74,23 +74,23 @@ func (v *Vault) Subscribe(s PushSubscription) error {
 		removals, signer := firstTold(c, s.Endpoint)
 		told := webpush.Subscription{Endpoint: s.Endpoint, Key: s.PublicKey, Auth: s.Auth, Signer: signer}
 		if len(s.PublicKey)+len(s.Auth) == 0 {
-			own := pushKeys(c.PushSecret(removals))
+			own := pushKeys(c.Replica.PushSecret(removals))
 			told.Key, told.Auth = own.Key.PublicKey().Bytes(), own.Auth[:]
 		}
 		if err := told.Validate(); err != nil {
 			return kindError{err, ErrInvalid}
 		}
-		return c.Subscribe(format.Encode(&told), removals)
+		return c.Replica.Subscribe(format.Encode(&told), removals)
 	})
 }
 
 // firstTold returns how many removals there had been when the vault first learned an endpoint, and the signer that
 // went with it. Telling it again changes neither who knows it nor which key its service takes.
 func firstTold(c *core.Core, endpoint string) (removals uint64, signer []byte) {
-	removals, signer = c.Removals(), pushSigner(c).Key.Bytes()
-	for _, act := range c.Roster().Of(format.Subscribe) {
+	removals, signer = c.Replica.Removals(), pushSigner(c).Key.Bytes()
+	for _, act := range c.Replica.Roster().Of(format.Subscribe) {
 		// Another author is an earlier identity of this device. A removed device's word could only do harm.
-		if act.Op.Generation >= removals || !c.Roster().Counts(act) {
+		if act.Op.Generation >= removals || !c.Replica.Roster().Counts(act) {
 			continue
 		}
 		if s := subscriptionIn(act); s != nil && s.Endpoint == endpoint {
@@ -102,7 +102,7 @@ func firstTold(c *core.Core, endpoint string) (removals uint64, signer []byte) {
 
 // Unsubscribe ends this device's subscription.
 func (v *Vault) Unsubscribe() error {
-	return v.do(func(c *core.Core) error { return c.Subscribe(nil, c.Removals()) })
+	return v.do(func(c *core.Core) error { return c.Replica.Subscribe(nil, c.Replica.Removals()) })
 }
 
 // subscriptionIn returns the subscription in an act, or nil if there is no act or it holds none.
@@ -115,10 +115,10 @@ func subscriptionIn(act *format.Revision) *webpush.Subscription {
 }
 
 func pushState(c *core.Core, id format.DeviceID) PushState {
-	switch act := c.Subscription(id); {
+	switch act := c.Replica.Subscription(id); {
 	case subscriptionIn(act) == nil:
 		return PushNone
-	case act.Op.Generation < c.Removals():
+	case act.Op.Generation < c.Replica.Removals():
 		return PushStale
 	}
 	return PushActive
@@ -170,14 +170,14 @@ func (v *Vault) receivePush(ctx context.Context, message []byte, changed *atomic
 	var before format.Hash
 	var sender format.DeviceID
 	err := v.do(func(c *core.Core) (err error) {
-		before = c.Graph().Head()
-		if sender, err = c.TakePush(decryptPush(c, message)); err != nil {
+		before = c.Replica.Graph().Head()
+		if sender, err = c.Replica.TakePush(decryptPush(c, message)); err != nil {
 			return kindError{fmt.Errorf("pushed message: %w", err), ErrInvalid}
 		}
 		return nil
 	})
 	look := func() {
-		_ = v.view(func(c *core.Core) error { changed.Store(c.Graph().Head() != before); return nil })
+		_ = v.view(func(c *core.Core) error { changed.Store(c.Replica.Graph().Head() != before); return nil })
 	}
 	if look(); err != nil {
 		return err
@@ -201,7 +201,7 @@ func (v *Vault) awaitHinted(ctx context.Context, peer format.DeviceID) (waited b
 	ctx, cancel := context.WithTimeout(ctx, hintWait)
 	defer cancel()
 	err := v.await(ctx, func(c *core.Core) bool {
-		lacks := c.Awaits(peer)
+		lacks := c.Replica.Awaits(peer)
 		waited = waited || lacks
 		return !lacks
 	})
@@ -212,12 +212,12 @@ func (v *Vault) awaitHinted(ctx context.Context, peer format.DeviceID) (waited b
 // returned as it is, since the platform may have done that. Either way only a genuine envelope opens.
 func decryptPush(c *core.Core, message []byte) []byte {
 	tried := map[uint64]bool{}
-	for _, act := range c.Roster().Of(format.Subscribe) {
-		if act.Author != c.ID() || tried[act.Op.Generation] {
+	for _, act := range c.Replica.Roster().Of(format.Subscribe) {
+		if act.Author != c.Replica.ID() || tried[act.Op.Generation] {
 			continue
 		}
 		tried[act.Op.Generation] = true
-		if envelope, err := pushKeys(c.PushSecret(act.Op.Generation)).Decrypt(message); err == nil {
+		if envelope, err := pushKeys(c.Replica.PushSecret(act.Op.Generation)).Decrypt(message); err == nil {
 			return envelope
 		}
 	}

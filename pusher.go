@@ -70,7 +70,7 @@ func (v *Vault) startPusher() (err error) {
 // rationsFile keeps the rations between processes, so that a script or a phone cannot start each command
 // with a new allowance. Losing it costs a few pushes. It holds no endpoint.
 func (v *Vault) rationsFile() string {
-	return filepath.Join(v.options.StateDir, v.core.ID().String()+".pushes")
+	return filepath.Join(v.options.StateDir, v.core.Replica.ID().String()+".pushes")
 }
 
 func (v *Vault) saveRations() {
@@ -94,26 +94,26 @@ func (v *Vault) loadRation(act string) webpush.Ration {
 // pushTargets returns the peers' subscriptions.
 func (v *Vault) pushTargets() map[format.DeviceID]*pushTarget {
 	p, c := &v.pusher, v.core
-	if p.roster == c.Roster() {
+	if p.roster == c.Replica.Roster() {
 		return p.targets
 	}
 	targets := map[format.DeviceID]*pushTarget{}
-	for _, peer := range c.Peers() {
-		act := c.Subscription(peer.ID)
+	for _, peer := range c.Replica.Peers() {
+		act := c.Replica.Subscription(peer.ID)
 		s := subscriptionIn(act)
 		if s == nil {
 			continue
 		}
 		// News is numbered along this device's chain, so a new identity starts a new ration. So does a
 		// change of the setting, lest an earlier refusal still hold pushes back.
-		name := format.Sum("push target", format.Encode([]any{act.Hash, c.ID(), p.client.Allows(s)})).String()
+		name := format.Sum("push target", format.Encode([]any{act.Hash, c.Replica.ID(), p.client.Allows(s)})).String()
 		if t := p.targets[peer.ID]; t != nil && t.act == name {
 			targets[peer.ID] = t
 		} else {
 			targets[peer.ID] = &pushTarget{Subscription: s, act: name, ration: v.loadRation(name)}
 		}
 	}
-	p.roster, p.targets = c.Roster(), targets
+	p.roster, p.targets = c.Replica.Roster(), targets
 	return targets
 }
 
@@ -132,17 +132,17 @@ func (v *Vault) plannedPushes(hurry bool) (plan []duePush) {
 		return nil
 	}
 	now, targets := v.options.Now(), v.pushTargets()
-	for _, peer := range v.core.Peers() {
+	for _, peer := range v.core.Replica.Peers() {
 		t := targets[peer.ID]
 		if t == nil || v.options.Network.NoPush && !v.pusher.client.Allows(t.Subscription) {
 			continue
 		}
-		own := v.core.NewsFor(peer)
+		own := v.core.Replica.NewsFor(peer)
 		news, wait := own, time.Duration(0)
 		// What has been pushed already must not hide another's later edit.
-		if own == 0 || own == t.ration.Own && v.core.OthersNewsIsLater(peer) {
-			news, wait = cmp.Or(v.core.OthersNewsFor(peer), own), v.holderWait()
-		} else if !hurry && v.core.Since(peer.Arrived) < lately {
+		if own == 0 || own == t.ration.Own && v.core.Replica.OthersNewsIsLater(peer) {
+			news, wait = cmp.Or(v.core.Replica.OthersNewsFor(peer), own), v.holderWait()
+		} else if !hurry && v.core.Replica.Since(peer.Arrived) < lately {
 			wait = answerWait
 		}
 		if news == 0 || t.since.After(now) {
@@ -155,7 +155,7 @@ func (v *Vault) plannedPushes(hurry bool) (plan []duePush) {
 			t.since = now
 		}
 		due := t.ration.Due
-		if slices.ContainsFunc(peer.Wants, v.core.HoldsChunk) {
+		if slices.ContainsFunc(peer.Wants, v.core.Replica.HoldsChunk) {
 			due = t.ration.DueWhileFetching
 		}
 		at, ever := due(now, news, hurry)
@@ -172,7 +172,7 @@ func (v *Vault) plannedPushes(hurry bool) (plan []duePush) {
 // holderWait is how long this device leaves another's edit to its author, and to the holders before it. A
 // woken peer greets them all, so that the rest have no need to push.
 func (v *Vault) holderWait() time.Duration {
-	before, _ := slices.BinarySearchFunc(v.core.Peers(), v.core.ID(), func(p *replica.Peer, id format.DeviceID) int { return p.ID.Compare(id) })
+	before, _ := slices.BinarySearchFunc(v.core.Replica.Peers(), v.core.Replica.ID(), func(p *replica.Peer, id format.DeviceID) int { return p.ID.Compare(id) })
 	return authorWait + time.Duration(before)*holderStep
 }
 
@@ -193,7 +193,7 @@ func (v *Vault) push(hurry bool) {
 			v.armPusher()
 			return nil
 		}
-		envelopes := mapped(due, func(d duePush) []byte { return c.Push(d.peer, d.ration.MaxMessage()) })
+		envelopes := mapped(due, func(d duePush) []byte { return c.Replica.Push(d.peer, d.ration.MaxMessage()) })
 		if err := v.flush(); err != nil { // The statement in them must be on disk first.
 			return err
 		}
@@ -209,7 +209,7 @@ func (v *Vault) push(hurry bool) {
 
 // pushTopic lets a service replace this device's earlier push to a peer, which the later one includes.
 func pushTopic(c *core.Core, peer *replica.Peer) string {
-	topic := c.PushSecret(0).Derive("topic", peer.ID[:])
+	topic := c.Replica.PushSecret(0).Derive("topic", peer.ID[:])
 	return hex.EncodeToString(topic[:8])
 }
 
@@ -264,9 +264,9 @@ func (v *Vault) wakePeers(ctx context.Context) {
 	_ = v.await(ctx, func(c *core.Core) bool {
 		waking := func(p *replica.Peer) bool {
 			t := v.pusher.targets[p.ID]
-			return t != nil && t.ration.Trouble == "" && v.options.Now().Sub(t.ration.Last) < wakeWait && c.NewsFor(p) != 0
+			return t != nil && t.ration.Trouble == "" && v.options.Now().Sub(t.ration.Last) < wakeWait && c.Replica.NewsFor(p) != 0
 		}
-		return !slices.ContainsFunc(c.Peers(), waking) || c.LocalOnly() == 0
+		return !slices.ContainsFunc(c.Replica.Peers(), waking) || c.Replica.LocalOnly() == 0
 	})
 }
 
@@ -275,7 +275,7 @@ func (v *Vault) describePush(d *Device, id format.DeviceID) {
 	if d.Push = pushState(v.core, id); d.Push == PushNone {
 		return
 	}
-	d.PushService = subscriptionIn(v.core.Subscription(id)).Service()
+	d.PushService = subscriptionIn(v.core.Replica.Subscription(id)).Service()
 	if t := v.pushTargets()[id]; t != nil {
 		d.PushError = t.ration.Trouble
 	}

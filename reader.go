@@ -72,13 +72,13 @@ func freeze(ctx context.Context, o Options) (*frozen, error) {
 	if v.core, err = core.Open(v.configFor(snapshot)); err != nil {
 		return nil, err
 	}
-	known := v.core.IsRestored()
+	known := v.core.Replica.IsRestored()
 	v.core.CheckMark(machine{v})
 	v.checkTenant(v.core)
 	if snapshot.Behind() {
-		v.core.FoundBehind()
+		v.core.Replica.FoundBehind()
 	}
-	return &frozen{v, snapshot, v.core.IsRestored() && !known}, nil
+	return &frozen{v, snapshot, v.core.Replica.IsRestored() && !known}, nil
 }
 
 // Outdated reports whether the app has stored anything that the Reader does not show.
@@ -102,7 +102,7 @@ func (r *Reader) unlock(open func(*Vault) error) error {
 		v := r.current.Load().Vault
 		err := open(v)
 		if err == nil {
-			err = v.view(func(c *core.Core) error { c.ShowHandOver(); return c.Err() })
+			err = v.view(func(c *core.Core) error { c.Replica.ShowHandOver(); return c.Replica.Err() })
 		}
 		if err == nil {
 			err = v.read(func(*records.State) error { return nil })

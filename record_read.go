@@ -50,7 +50,7 @@ func recordTime(ms int64) time.Time { return time.UnixMilli(ms).UTC() }
 
 // publicRecords must be called under the lock.
 func (v *Vault) publicRecords(all ...records.Record) []Record {
-	localOnly, unchecked := v.core.LocalOnlyTest(), v.core.UncheckedTest()
+	localOnly, unchecked := v.core.Replica.LocalOnlyTest(), v.core.Replica.UncheckedTest()
 	return mapped(all, func(r records.Record) Record {
 		out := publicRecord(r, localOnly(r.Path))
 		out.Unchecked = out.Sync == RecordLocalOnly && unchecked(r.Path)
@@ -108,10 +108,10 @@ func (v *Vault) Inspect(path string) (Record, error) {
 
 // wholeRecord adds to a record all that bears on whether it is up to date. It must be called under the lock.
 func (v *Vault) wholeRecord(found records.Record) Record {
-	r, unread := publicRecord(found, v.core.IsLocalOnly(found.Path)), v.core.Unread()
-	r.Unchecked = r.Sync == RecordLocalOnly && v.core.UncheckedTest()(found.Path)
+	r, unread := publicRecord(found, v.core.Replica.IsLocalOnly(found.Path)), v.core.Replica.Unread()
+	r.Unchecked = r.Sync == RecordLocalOnly && v.core.Replica.UncheckedTest()(found.Path)
 	r.Unreadable, r.AwaitHistory, r.NewerFormat = unread.Unreadable, unread.Absent, unread.Newer
-	r.Unopened = v.core.HasUnopened()
+	r.Unopened = v.core.Replica.HasUnopened()
 	return r
 }
 
@@ -187,10 +187,10 @@ func (v *Vault) Log(limit int) ([]LogEntry, error) {
 // logEntry must be called under the lock.
 func (v *Vault) logEntry(o records.Origin, action string) LogEntry {
 	e := LogEntry{
-		Edit: Edit(o.Rev.String()), Time: recordTime(v.core.MadeAt(o)),
+		Edit: Edit(o.Rev.String()), Time: recordTime(v.core.Replica.MadeAt(o)),
 		Device: v.deviceName(o.Author), DeviceID: o.Author.String(), Action: action,
 	}
-	if stamped := recordTime(v.core.MadeBy(o)); stamped.After(e.Time) {
+	if stamped := recordTime(v.core.Replica.MadeBy(o)); stamped.After(e.Time) {
 		e.Stamped = stamped
 	}
 	return e

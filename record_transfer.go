@@ -169,7 +169,7 @@ func (v *Vault) makeUp(done *Imported, s *records.Skipped, f records.NamedFile, 
 // holds reports whether all of a file has reached this device.
 func (v *Vault) holds(f records.File) (all bool) {
 	err := v.view(func(c *core.Core) error {
-		all = !slices.ContainsFunc(f.Chunks, func(h format.Hash) bool { return !c.HoldsChunk(h) })
+		all = !slices.ContainsFunc(f.Chunks, func(h format.Hash) bool { return !c.Replica.HoldsChunk(h) })
 		return nil
 	})
 	return all && err == nil
@@ -179,7 +179,7 @@ func (v *Vault) holds(f records.File) (all bool) {
 // Only those are stored, so the key never comes to cover other contents.
 func (v *Vault) refill(f records.File, data []byte) bool {
 	_, err := records.Seal(bytes.NewReader(data), bytes.NewReader(f.Key[:]), func(chunk []byte) error {
-		return v.do(func(c *core.Core) error { c.Refill(chunk); return nil })
+		return v.do(func(c *core.Core) error { c.Replica.Refill(chunk); return nil })
 	})
 	return err == nil && v.holds(f)
 }

@@ -138,7 +138,7 @@ const (
 )
 
 func (v *Vault) deviceState(m *membership.Member) DeviceState {
-	if v.core.Roster().RenewsRemoved(m) {
+	if v.core.Replica.Roster().RenewsRemoved(m) {
 		return Removed // It cannot be approved.
 	}
 	return [...]DeviceState{Paired, Suspended, Removed}[m.Standing()]
@@ -150,11 +150,11 @@ func (v *Vault) Status() (s Status, err error) {
 		if err := v.store.Check(); err != nil {
 			return v.recoverFrom(err)
 		}
-		self, state := c.Roster().Get(c.ID()), c.Status()
+		self, state := c.Replica.Roster().Get(c.Replica.ID()), c.Status()
 		s = Status{
-			Vault: c.Vault().String(), Device: self.Name, Standing: v.deviceState(self),
+			Vault: c.Replica.Vault().String(), Device: self.Name, Standing: v.deviceState(self),
 			Head: state.Head.String(), Fingerprint: words.Show(state.Head[:], fingerprintWords),
-			Locked: state.Locked, Restored: state.Restored, Joining: state.Joining, NeedsRoll: c.NeedsRoll(),
+			Locked: state.Locked, Restored: state.Restored, Joining: state.Joining, NeedsRoll: c.Replica.NeedsRoll(),
 			LocalOnly: state.LocalOnly, Conflicts: state.Conflicts, Held: state.Held, Uncounted: state.Uncounted, MissingChunks: state.MissingChunks,
 			Unreadable: state.Unreadable, AwaitHistory: state.Absent, NewerFormat: state.Newer,
 			Alarms: []Finding{}, Warnings: []Finding{}, Devices: mapped(state.Devices, v.device), Paths: v.pathInfo(),
@@ -163,11 +163,11 @@ func (v *Vault) Status() (s Status, err error) {
 		if fault := v.currentFault(); fault != nil {
 			s.Fault = fault.Error()
 		}
-		s.NoRoom = c.WaitsForRoom()
-		s.Unconfirmed = describeRemovals(c.Unconfirmed())
+		s.NoRoom = c.Replica.WaitsForRoom()
+		s.Unconfirmed = describeRemovals(c.Replica.Unconfirmed())
 		s.Erasing = v.erasingWait(s)
-		s.AwaitsUnlock = s.Locked && !s.Joining && (c.HandingOver() || c.HoldsLastCopies())
-		for _, f := range c.Findings() {
+		s.AwaitsUnlock = s.Locked && !s.Joining && (c.Replica.HandingOver() || c.Replica.HoldsLastCopies())
+		for _, f := range c.Replica.Findings() {
 			switch severity := f.Kind.Severity(); {
 			case f.Acknowledged || f.Resolved:
 			case severity == replica.Alarm:
@@ -183,7 +183,7 @@ func (v *Vault) Status() (s Status, err error) {
 
 func (v *Vault) device(s replica.DeviceStatus) Device {
 	d := Device{
-		ID: s.ID.String(), Name: s.Name, Self: s.ID == v.core.ID(), State: v.deviceState(s.Member), AddedBy: v.deviceName(s.Admission.Author),
+		ID: s.ID.String(), Name: s.Name, Self: s.ID == v.core.Replica.ID(), State: v.deviceState(s.Member), AddedBy: v.deviceName(s.Admission.Author),
 		Behind: s.Behind, Ahead: s.Ahead, Current: s.Current, NotUpgraded: s.NotUpgraded, Route: s.Route, ClockSkew: s.Skew,
 	}
 	if d.Version, d.Format = s.Release, int(s.Reads); d.Self {
@@ -192,7 +192,7 @@ func (v *Vault) device(s replica.DeviceStatus) Device {
 	v.describePush(&d, s.ID)
 	if s.Removals != nil {
 		d.RemovedBy = v.deviceName(s.Removals[0].Author)
-		d.Renewed = onlyRenewed(v.core.Roster(), s.Member)
+		d.Renewed = onlyRenewed(v.core.Replica.Roster(), s.Member)
 	}
 	if s.Pending != nil {
 		d.Pending = mapped(s.Pending, v.deviceName)
@@ -209,7 +209,7 @@ func (v *Vault) pathInfo() []PathInfo {
 		return all
 	}
 	for _, p := range v.manager.Info() {
-		info := PathInfo{Role: p.Path.Role.String(), Addr: p.Addr, Up: p.Up, Standby: v.core.OnStandby(p.Path)}
+		info := PathInfo{Role: p.Path.Role.String(), Addr: p.Addr, Up: p.Up, Standby: v.core.Scheduler.OnStandby(p.Path)}
 		if p.Err != nil {
 			info.Error = p.Err.Error()
 		}

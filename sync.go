@@ -50,11 +50,11 @@ func (v *Vault) Sync(ctx context.Context) error {
 	var r round
 	err := v.use(func() {
 		v.users++
-		r, v.pausedUntil = round{v.core, v.core.TellingAnswers(), v.core.Servers(), nil}, time.Time{}
+		r, v.pausedUntil = round{v.core, v.core.Scheduler.TellingAnswers(), v.core.Replica.Servers(), nil}, time.Time{}
 		if v.manager != nil {
 			r.open = v.manager.Connections()
 		}
-		r.core.Refresh(true)
+		r.core.Scheduler.Refresh(true)
 	})
 	if err == nil {
 		err = v.finishRound(ctx, r.core)
@@ -75,9 +75,9 @@ func (v *Vault) Sync(ctx context.Context) error {
 		switch {
 		case c != r.core:
 			return fmt.Errorf("the round was cut short: %w", v.fault)
-		case c.Joining():
+		case c.Replica.Joining():
 			return ErrJoining
-		case c.Roster().Get(c.ID()).Standing() != paired:
+		case c.Replica.Roster().Get(c.Replica.ID()).Standing() != paired:
 			return ErrNotPaired
 		}
 		return v.verdict(r)
@@ -87,10 +87,10 @@ func (v *Vault) Sync(ctx context.Context) error {
 // verdict says in which ways a round fell short. It needs the lock.
 func (v *Vault) verdict(r round) error {
 	status := v.core.Status()
-	peers := slices.DeleteFunc(status.Devices, func(d replica.DeviceStatus) bool { return d.ID == v.core.ID() || !d.Paired() })
-	hasServers := v.core.Servers() != nil && !v.options.Network.NoServers
+	peers := slices.DeleteFunc(status.Devices, func(d replica.DeviceStatus) bool { return d.ID == v.core.Replica.ID() || !d.Paired() })
+	hasServers := v.core.Replica.Servers() != nil && !v.options.Network.NoServers
 	var shortfalls []error
-	if status.LocalOnly > v.core.Unchecked() { // For those it is only behind.
+	if status.LocalOnly > v.core.Replica.Unchecked() { // For those it is only behind.
 		shortfalls = append(shortfalls, ErrLocalOnly)
 	}
 	if !v.reached(r) && (len(peers) > 0 || hasServers) {
@@ -110,13 +110,13 @@ func (v *Vault) unreached() error {
 	quoted := func(peers []*replica.Peer) string {
 		return strings.Join(mapped(peers, func(p *replica.Peer) string { return strconv.Quote(p.Name) }), ", ")
 	}
-	unfound := v.core.Unfound()
-	stranded := slices.DeleteFunc(slices.Clone(unfound), func(p *replica.Peer) bool { return !v.core.OnEarlierList(p) })
+	unfound := v.core.Scheduler.Unfound()
+	stranded := slices.DeleteFunc(slices.Clone(unfound), func(p *replica.Peer) bool { return !v.core.Scheduler.OnEarlierList(p) })
 	switch {
 	case len(stranded) > 0:
 		return fmt.Errorf("%w on the earlier list of servers that is still used by %s (if those servers are gone, sync with each such device nearby or by bundle, or remove it)",
 			ErrUnreached, quoted(stranded))
-	case !v.core.MailboxAnswered():
+	case !v.core.Scheduler.MailboxAnswered():
 		return ErrUnreached
 	case len(unfound) > 0:
 		return unreachedError("no other device answered, and no mailbox that did has word from " + quoted(unfound) + " (sync there, or remove a device that you no longer use)")
@@ -133,7 +133,7 @@ func (unreachedError) Unwrap() error   { return ErrUnreached }
 // reached reports whether a peer has answered in a round, or the mailboxes have spoken for them. It needs the lock.
 // An open connection is not enough: a relay holds nothing, and a dead network may look open.
 func (v *Vault) reached(r round) bool {
-	return r.core.TellingAnswers() > r.answers || slices.ContainsFunc(r.core.Peers(), func(p *replica.Peer) bool { return r.core.Answered(p.ID) })
+	return r.core.Scheduler.TellingAnswers() > r.answers || slices.ContainsFunc(r.core.Replica.Peers(), func(p *replica.Peer) bool { return r.core.Scheduler.Answered(p.ID) })
 }
 
 // awaitSomebody gives a round that has reached nobody a while longer, and reports whether there was a reason to.
@@ -141,7 +141,7 @@ func (v *Vault) reached(r round) bool {
 func (v *Vault) awaitSomebody(ctx context.Context, r round) bool {
 	over := func(c *core.Core) bool { return c != r.core || v.reached(r) }
 	done, late := true, false
-	_ = v.view(func(c *core.Core) error { done, late = over(c), c.AwaitsMailbox(); return nil })
+	_ = v.view(func(c *core.Core) error { done, late = over(c), c.Scheduler.AwaitsMailbox(); return nil })
 	if done {
 		return false
 	}
@@ -162,11 +162,11 @@ func (v *Vault) awaitSomebody(ctx context.Context, r round) bool {
 func (v *Vault) awaitSlots(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, slotWait)
 	defer cancel()
-	_ = v.await(ctx, func(c *core.Core) bool { return !c.LacksSlot() })
+	_ = v.await(ctx, func(c *core.Core) bool { return !c.Scheduler.LacksSlot() })
 }
 
 func (v *Vault) repeatRound(ctx context.Context, r round) error {
-	_ = v.do(func(c *core.Core) error { c.Refresh(true); return nil })
+	_ = v.do(func(c *core.Core) error { c.Scheduler.Refresh(true); return nil })
 	return v.finishRound(ctx, r.core)
 }
 
@@ -177,13 +177,13 @@ func (s sentence) Error() string   { return strings.Join(mapped(s, error.Error),
 func (s sentence) Unwrap() []error { return s }
 
 // heard reports whether a peer has provably spoken during the round.
-func (r round) heard(peer replica.DeviceStatus) bool { return r.core.Answered(peer.ID) }
+func (r round) heard(peer replica.DeviceStatus) bool { return r.core.Scheduler.Answered(peer.ID) }
 
 // lacks names what the device knows that it has yet to receive.
 func (r round) lacks(status replica.Status, peers []replica.DeviceStatus) (what []string) {
 	if status.Restored {
 		what = append(what, "what it held before it was restored")
-	} else if r.core.KnowsOnlyRestoredSponsor() {
+	} else if r.core.Replica.KnowsOnlyRestoredSponsor() {
 		what = append(what, "what the device that paired it held before that was restored")
 	}
 	for _, peer := range peers {
@@ -194,13 +194,13 @@ func (r round) lacks(status replica.Status, peers []replica.DeviceStatus) (what 
 			what = append(what, fmt.Sprintf("any changes that %q made before it heard of this device's new keys", peer.Name))
 		}
 	}
-	for _, m := range r.core.Unapproved() {
+	for _, m := range r.core.Replica.Unapproved() {
 		what = append(what, fmt.Sprintf("any changes made by %q, which was paired unknown to the paper key and may have been removed since (approve it if it is still yours, or else remove it)", m.Name))
 	}
-	if r.core.HasUnmet() {
+	if r.core.Replica.HasUnmet() {
 		what = append(what, "any changes made by a device that it has yet to meet, which must sync again first")
 	}
-	if r.core.RestsOnRot() {
+	if r.core.Replica.RestsOnRot() {
 		what = append(what, "a sound copy of data that has rotted on its disk")
 	} else if status.MissingChunks > 0 {
 		what = append(what, "parts of attachments")
@@ -217,7 +217,7 @@ func (r round) lacks(status replica.Status, peers []replica.DeviceStatus) (what 
 // finishRound waits for the servers, and then looks on the local network and at the configured
 // addresses for the peers that they have not brought.
 func (v *Vault) finishRound(ctx context.Context, began *core.Core) error {
-	over := func(c *core.Core) bool { return c != began || c.Idle() }
+	over := func(c *core.Core) bool { return c != began || c.Scheduler.Idle() }
 	start := time.Now()
 	err := v.await(ctx, over)
 	for first := true; err == nil; first = false {
@@ -243,7 +243,7 @@ func (v *Vault) finishRound(ctx context.Context, began *core.Core) error {
 
 // isLinking reports whether a configured address may yet bring a peer that has not answered. It needs the lock.
 func (v *Vault) isLinking(waited time.Duration) bool {
-	if v.manager == nil || !slices.ContainsFunc(v.core.Peers(), func(p *replica.Peer) bool { return !v.core.Answered(p.ID) }) {
+	if v.manager == nil || !slices.ContainsFunc(v.core.Replica.Peers(), func(p *replica.Peer) bool { return !v.core.Scheduler.Answered(p.ID) }) {
 		return false
 	}
 	some, answered := v.manager.Unlinked()

@@ -37,7 +37,7 @@ func (v *Vault) Synced(e Edit) (synced bool) {
 	if err != nil {
 		return e == ""
 	}
-	_ = v.view(func(c *core.Core) error { synced = c.Synced(hash); return nil })
+	_ = v.view(func(c *core.Core) error { synced = c.Replica.Synced(hash); return nil })
 	return synced
 }
 
@@ -58,11 +58,11 @@ func (v *Vault) WaitSynced(ctx context.Context, e Edit) error {
 	var hopeless error
 	err = v.await(ctx, func(c *core.Core) bool {
 		switch {
-		case c.Synced(hash):
+		case c.Replica.Synced(hash):
 			return true
-		case !c.Self().Paired():
+		case !c.Replica.Self().Paired():
 			hopeless = ErrNotPaired
-		case len(c.Peers()) == 0:
+		case len(c.Replica.Peers()) == 0:
 			hopeless = fmt.Errorf("%w: no other device is paired", ErrLocalOnly)
 		}
 		return hopeless != nil

@@ -19,10 +19,10 @@ func TestCostlyActsAreRefused(t *testing.T) {
 	}
 	unsigned := accusation(r.list.Mailboxes[0])
 	unsigned.Op.Fault.Receipts = receipts
-	keep := format.Header{Kind: format.Keep, Op: &format.Op{Cuts: slices.Repeat([]format.Cut{{Device: d[0].ID()}}, 15000), After: make([]format.Hash, 9000)}}
+	keep := format.Header{Kind: format.Keep, Op: &format.Op{Cuts: slices.Repeat([]format.Cut{{Device: d[0].Replica.ID()}}, 15000), After: make([]format.Hash, 9000)}}
 	for _, h := range []format.Header{keep, unsigned} {
 		steal(d[1]).send(d[0], steal(d[1]).sign(h, nil))
-		if d[0].Roster().Of(h.Kind) != nil {
+		if d[0].Replica.Roster().Of(h.Kind) != nil {
 			t.Errorf("the %s act was stored", h.Kind)
 		}
 	}
@@ -38,18 +38,18 @@ func TestThiefsRemovalsDoNotPinTheAddress(t *testing.T) {
 	}
 	thief.send(d[0], flood...)
 	r.ok(d[0].recoverVault())
-	if d[0].Roster().Heads(format.Remove, (*format.Revision).Whole)[0].Author == d[1].ID() {
+	if d[0].Replica.Roster().Heads(format.Remove, (*format.Revision).Whole)[0].Author == d[1].Replica.ID() {
 		t.Fatal("the vault meets at an address that the thief chose")
 	}
 }
 
 func TestEchoedTimeStaysPrintable(t *testing.T) {
 	_, d := newRig(t, 2)
-	d[0].Restate()
+	d[0].Replica.Restate()
 	d[0].flush()
-	s := format.Statement{Device: d[1].ID(), Counter: 1 << 20, Rows: []format.Row{{Device: d[0].ID(), Echo: d[0].Mark().Counter, EchoTime: 1 << 60}}}
+	s := format.Statement{Device: d[1].Replica.ID(), Counter: 1 << 20, Rows: []format.Row{{Device: d[0].Replica.ID(), Echo: d[0].Replica.Mark().Counter, EchoTime: 1 << 60}}}
 	d[0].put("ends the lease")
-	d[0].take(steal(d[1]).seal(d[0], &format.Letter{Statement: format.NewStatement(d[1].Vault(), s, d[1].keys.Link.Sign).Raw}))
+	d[0].take(steal(d[1]).seal(d[0], &format.Letter{Statement: format.NewStatement(d[1].Replica.Vault(), s, d[1].keys.Link.Sign).Raw}))
 	if slices.ContainsFunc(d[0].Status().Devices, func(s replica.DeviceStatus) bool { _, err := s.Heard.MarshalJSON(); return err != nil }) {
 		t.Fatal("a peer has made the status impossible to encode")
 	}
@@ -57,11 +57,11 @@ func TestEchoedTimeStaysPrintable(t *testing.T) {
 
 func TestReplayedRequestCostsLittle(t *testing.T) {
 	r, d := newRig(t, 2)
-	chunk := d[0].PutChunk(make([]byte, format.ChunkSize))
-	d[0].SetOnline(true)
+	chunk := d[0].Replica.PutChunk(make([]byte, format.ChunkSize))
+	d[0].Scheduler.SetOnline(true)
 	want := d[0].flush().Want
 	relay := want[slices.IndexFunc(want, func(p wire.Path) bool { return p.Role == wire.Relay })]
-	d[0].Up(relay, nil)
+	d[0].Scheduler.Up(relay, nil)
 	// What a relay has recorded of an honest download.
 	whole := &format.Range{ID: chunk, Length: format.ChunkSize, Counter: 1 << 20}
 	var recorded [][]byte
@@ -71,7 +71,7 @@ func TestReplayedRequestCostsLittle(t *testing.T) {
 	play := func() (sent int) {
 		for _, request := range recorded {
 			r.elapsed += time.Second
-			d[0].Receive(relay, &wire.Packet{Data: request})
+			d[0].Scheduler.Receive(relay, &wire.Packet{Data: request})
 			for _, send := range d[0].flush().Sends {
 				sent += len(wire.Append(nil, send.Message))
 			}

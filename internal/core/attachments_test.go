@@ -27,7 +27,7 @@ func withholdAttachments(t *testing.T, random *rand.Rand) {
 	for step := range 60 {
 		i, name := random.IntN(len(d)), fmt.Sprint("r", step)
 		m, op := d[i], random.IntN(20)
-		_, unreadable := m.Records()
+		_, unreadable := m.Replica.Records()
 		t.Log("step", step, "device", i, "op", op)
 		switch {
 		case op < 3 && unreadable == nil:
@@ -37,7 +37,7 @@ func withholdAttachments(t *testing.T, random *rand.Rand) {
 		case op < 5 && unreadable == nil:
 			m.purge(name)
 		case op == 5:
-			m.Lock()
+			m.Replica.Lock()
 		case op == 6:
 			d[i] = m.copy()
 		case op == 7:
@@ -46,7 +46,7 @@ func withholdAttachments(t *testing.T, random *rand.Rand) {
 				m.flush()
 			}
 		case op == 8 && unreadable == nil && len(d) > 2 && i < len(d)-1 && step%3 == 0:
-			r.ok(m.Remove(d[len(d)-1].ID()))
+			r.ok(m.Remove(d[len(d)-1].Replica.ID()))
 			d = d[:len(d)-1]
 			files = slices.DeleteFunc(files, func(f file) bool { return f.author == len(d) })
 			meetWithoutAttachments(d...)
@@ -57,9 +57,9 @@ func withholdAttachments(t *testing.T, random *rand.Rand) {
 		}
 		for _, f := range files {
 			author := d[f.author]
-			holds := func(o *member) bool { _, err := o.Chunk(f.chunk); return o != author && err == nil }
-			if (author.Synced(f.edit) || author.LocalOnly() == 0) && !slices.ContainsFunc(d, holds) {
-				t.Fatalf("step %d: an attachment that only device %d holds is shown as synced (erased: %v)", step, f.author, author.Graph().Get(f.edit) == nil)
+			holds := func(o *member) bool { _, err := o.Replica.Chunk(f.chunk); return o != author && err == nil }
+			if (author.Replica.Synced(f.edit) || author.Replica.LocalOnly() == 0) && !slices.ContainsFunc(d, holds) {
+				t.Fatalf("step %d: an attachment that only device %d holds is shown as synced (erased: %v)", step, f.author, author.Replica.Graph().Get(f.edit) == nil)
 			}
 		}
 	}
@@ -70,8 +70,8 @@ func withholdAttachments(t *testing.T, random *rand.Rand) {
 	meet(d...)
 	for _, f := range files {
 		for i, m := range d {
-			if _, err := m.Chunk(f.chunk); err != nil || !d[f.author].Synced(f.edit) {
-				t.Fatalf("device %d's attachment on device %d: %v; synced: %v", f.author, i, err, d[f.author].Synced(f.edit))
+			if _, err := m.Replica.Chunk(f.chunk); err != nil || !d[f.author].Replica.Synced(f.edit) {
+				t.Fatalf("device %d's attachment on device %d: %v; synced: %v", f.author, i, err, d[f.author].Replica.Synced(f.edit))
 			}
 		}
 	}

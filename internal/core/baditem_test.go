@@ -14,7 +14,9 @@ func TestABadPageIsNotLoggedAgainstAServer(t *testing.T) {
 	peer, reader := steal(d[0]), d[1]
 	relay := reader.openRelays()[0]
 	d[0].put("bank")
-	say := func(letter *format.Letter) { reader.Receive(relay, &wire.Packet{Data: peer.seal(reader, letter)}) }
+	say := func(letter *format.Letter) {
+		reader.Scheduler.Receive(relay, &wire.Packet{Data: peer.seal(reader, letter)})
+	}
 	say(&format.Letter{Statement: steal(reader).letterIn(d[0].envelopes()[0]).Statement})
 	item := format.Item{ID: format.Hash{1}, Size: 10}
 	for began := r.elapsed; r.elapsed-began < 10*time.Second; r.elapsed += 50 * time.Millisecond {

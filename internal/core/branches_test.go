@@ -13,7 +13,7 @@ func state(from, to *member) {
 	sender := steal(from)
 	s := steal(to).statementIn(from.envelopes()[0])
 	s.Counter += 1 << 20
-	to.take(sender.seal(to, &format.Letter{Statement: format.NewStatement(from.Vault(), s, from.keys.Link.Sign).Raw}))
+	to.take(sender.seal(to, &format.Letter{Statement: format.NewStatement(from.Replica.Vault(), s, from.keys.Link.Sign).Raw}))
 }
 
 func (m *member) wait(d time.Duration) {
@@ -41,7 +41,7 @@ func TestOwnStatementOfASecondBranchRaisesTheAlarm(t *testing.T) {
 		t.Fatal("one device's word raised an alarm about another")
 	}
 	tell(restored, d[1])
-	if found := d[1].found(replica.Equivocation); len(found) != 1 || found[0].Devices[0] != d[0].ID() || found[0].Proof != nil {
+	if found := d[1].found(replica.Equivocation); len(found) != 1 || found[0].Devices[0] != d[0].Replica.ID() || found[0].Proof != nil {
 		t.Fatalf("with the revisions withheld: %+v", found)
 	}
 	d[1].take(restored.envelopes()...)
@@ -84,14 +84,14 @@ func TestReplayedLetterOfACopyDelaysNoStatement(t *testing.T) {
 		rich := steal(d[1]).statementIn(d[0].envelopes()[0])
 		letter := func(s format.Statement, counter uint64, copied bool) []byte {
 			s.Counter += counter << 20
-			return peer.seal(d[1], &format.Letter{Statement: format.NewStatement(peer.Vault(), s, peer.keys.Link.Sign).Raw, Copied: copied})
+			return peer.seal(d[1], &format.Letter{Statement: format.NewStatement(peer.Replica.Vault(), s, peer.keys.Link.Sign).Raw, Copied: copied})
 		}
 		old := letter(poor, 1, true)
 		if d[1].take(old); replayed {
 			r.elapsed += 24 * time.Hour
 		}
 		d[1].take(old, letter(rich, 2, false))
-		r.ok(d[1].Unbundle(letter(poor, 3, false)))
+		r.ok(d[1].Scheduler.Unbundle(letter(poor, 3, false)))
 		if heard := len(d[1].flush().Trace.Exchanges) > 0; heard != replayed {
 			t.Errorf("a day later: %v; the statement was taken in: %v", replayed, heard)
 		}

@@ -32,9 +32,9 @@ func TestInputDuringAMergeIsNotMissed(t *testing.T) {
 			all[1].put("early")
 			meet(all...)
 			reader := all[0].copy()
-			work, err := reader.BeginRecords()
+			work, err := reader.Replica.BeginRecords()
 			r.ok(err)
-			if again, _ := reader.BeginRecords(); work == nil || again != nil {
+			if again, _ := reader.Replica.BeginRecords(); work == nil || again != nil {
 				t.Fatal("the work was not handed out exactly once")
 			}
 			var worker sync.WaitGroup
@@ -42,9 +42,9 @@ func TestInputDuringAMergeIsNotMissed(t *testing.T) {
 			meanwhile(reader, all[1], all[2])
 			worker.Wait()
 
-			got, err := reader.Records()
+			got, err := reader.Replica.Records()
 			r.ok(err)
-			want, err := reader.copy().Records()
+			want, err := reader.copy().Replica.Records()
 			r.ok(err)
 			if !reader.has("late") || got.LiveDigest() != want.LiveDigest() {
 				t.Errorf("it has %q, and a fresh start %q", got.Paths(true), want.Paths(true))
@@ -57,11 +57,11 @@ func TestLockingDuringAMergeKeepsNoRecords(t *testing.T) {
 	r, all := newRig(t, 1)
 	all[0].put("bank")
 	reader := all[0].copy()
-	work, err := reader.BeginRecords()
+	work, err := reader.Replica.BeginRecords()
 	r.ok(err)
-	reader.Lock()
+	reader.Replica.Lock()
 	work()
-	if _, err := reader.Records(); !errors.Is(err, replica.ErrLocked) {
+	if _, err := reader.Replica.Records(); !errors.Is(err, replica.ErrLocked) {
 		t.Errorf("Records gives %v", err)
 	}
 }

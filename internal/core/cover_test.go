@@ -8,25 +8,27 @@ import (
 	"keystead.example/keystead/internal/exchange"
 	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/mailbox"
+	"keystead.example/keystead/internal/replica"
 	"keystead.example/keystead/internal/wire"
 )
 
 // sharedBox is a mailbox as two of a vault's devices see it.
 type sharedBox struct {
 	*rig
-	box              *postbox
-	reader, writer   *exchange.Exchange
-	readers, writers *exchange.Mailbox
+	box                      *postbox
+	readerVault, writerVault *replica.Replica
+	reader, writer           *exchange.Exchange
+	readers, writers         *exchange.Mailbox
 }
 
 func newSharedBox(r *rig, reader, writer *member) *sharedBox {
-	s := &sharedBox{rig: r, box: newPostbox(reader), reader: exchange.New(reader.Replica, rand.Reader), writer: exchange.New(writer.Replica, rand.Reader)}
+	s := &sharedBox{rig: r, box: newPostbox(reader), readerVault: reader.Replica, writerVault: writer.Replica, reader: exchange.New(reader.Replica, rand.Reader), writer: exchange.New(writer.Replica, rand.Reader)}
 	s.readers, s.writers = s.connect(s.reader), s.connect(s.writer)
 	return s
 }
 
 func (s *sharedBox) connect(x *exchange.Exchange) *exchange.Mailbox {
-	return x.Mailbox(s.box.path, x.HomeSecret())
+	return x.Mailbox(s.box.path, s.readerVault.HomeSecret())
 }
 
 func (s *sharedBox) ask(b *exchange.Mailbox, request wire.Message) exchange.Answer {
@@ -37,7 +39,7 @@ func (s *sharedBox) ask(b *exchange.Mailbox, request wire.Message) exchange.Answ
 
 func (s *sharedBox) read() {
 	heads, _ := s.readers.OpenSlots(s.ask(s.readers, s.readers.Read(false, true)))
-	s.readers.TakeOffer(s.reader.Peer(s.writer.ID()), heads[0])
+	s.readers.TakeOffer(s.reader.Peer(s.writerVault.ID()), heads[0])
 }
 
 // If two devices each took the other's deposit to be complete, neither would leave an edit for a third that is away.
@@ -57,12 +59,12 @@ func TestOnlyACompleteDepositThatWasReadSparesAnother(t *testing.T) {
 
 			d[0].put("bank")
 			meet(d[0], d[1])
-			s.writer.Outdate()
-			m, _, err := s.reader.OpenLive(s.writer.SealLive(s.writer.Letter(format.Tell), nil, s.writer.Peers()...))
+			s.writerVault.Outdate()
+			m, _, err := s.reader.OpenLive(s.writer.SealLive(s.writer.Letter(format.Tell), nil, s.writerVault.Peers()...))
 			r.ok(err)
-			s.reader.Vet(m, true)
-			s.reader.Take(m)
-			write := exchange.Write{Plan: s.writer.Plan(s.writer.Peers(), mailbox.DefaultQuota)}
+			s.readerVault.Vet(m, true)
+			s.readerVault.Take(m)
+			write := exchange.Write{Plan: s.writer.Plan(s.writerVault.Peers(), mailbox.DefaultQuota)}
 			if c.complete {
 				write.Due, write.Inline = write.Plan.Parts, write.Plan.Parts
 			}
@@ -72,11 +74,11 @@ func TestOnlyACompleteDepositThatWasReadSparesAnother(t *testing.T) {
 			if s.readers.Unread(); c.read {
 				s.read()
 			}
-			away := s.reader.Peer(d[2].ID())
+			away := s.reader.Peer(d[2].Replica.ID())
 			if got := s.readers.Covers(away); got != (c.complete && c.read) {
 				t.Fatalf("the deposit spares another: %v", got)
 			}
-			away.Arrived = s.reader.Now() + 1
+			away.Arrived = s.readerVault.Now() + 1
 			if s.readers.Covers(away) {
 				t.Error("it spares another although its reader has spoken since, and is still behind")
 			}
@@ -102,7 +104,7 @@ func TestADeviceKnowsItsOwnLateDeposit(t *testing.T) {
 		for i, b := range boxes {
 			b.OpenSlots(s.ask(b, requests[i]))
 		}
-		if s.writer.IsRestored() {
+		if s.writerVault.IsRestored() {
 			t.Errorf("newer first: %v; it takes itself to be restored", newerFirst)
 		}
 	}

@@ -14,13 +14,13 @@ import (
 func takeNewKeys(m *member, name string, keepOld bool) *thief {
 	thief := steal(m.copy())
 	m.keys = crypt.NewDevice(rand.Reader, name)
-	m.rig.ok(m.Renew(m.keys, crypt.Wrapped{}, keepOld))
+	m.rig.ok(m.Replica.Renew(m.keys, crypt.Wrapped{}, keepOld))
 	m.flush()
 	return thief
 }
 
 func opensEarlier(m *member, envelope []byte) bool {
-	opened, _ := m.OpenEarlier(envelope)
+	opened, _ := m.Replica.OpenEarlier(envelope)
 	return opened != nil
 }
 
@@ -40,7 +40,7 @@ func TestAnEarlierKeyIsKeptUntilEveryPeerHasHeard(t *testing.T) {
 			t.Fatalf("the key is gone when %d of 2 peers have heard", i)
 		}
 		meet(laptop, peer)
-		laptop.RequestUpkeep()
+		laptop.Replica.RequestUpkeep()
 		laptop.flush()
 	}
 	if opensEarlier(laptop.copy(), envelope) {
@@ -70,14 +70,14 @@ func TestAThiefWithTheEarlierKeyCannotSpeakForAPeer(t *testing.T) {
 	phone.put("genuine")
 	letter := thief.letterIn(phone.envelopes()[0])
 	letter.Revisions, letter.Release, letter.Want = revisions, "made up", []format.Hash{{1}}
-	stored := len(laptop.Graph().Log())
+	stored := len(laptop.Replica.Graph().Log())
 	laptop.take(steal(phone).seal(thief.member, letter))
-	for _, p := range laptop.Peers() {
-		if p.ID == phone.ID() && (!laptop.MustFetchFrom(p) || p.Release == "made up" || p.AsOf == p.Stated.Counter) {
+	for _, p := range laptop.Replica.Peers() {
+		if p.ID == phone.Replica.ID() && (!laptop.Replica.MustFetchFrom(p) || p.Release == "made up" || p.AsOf == p.Stated.Counter) {
 			t.Errorf("more or less than the signed statement was taken: %+v", p)
 		}
 	}
-	if len(revisions) == 0 || len(laptop.Graph().Log()) != stored {
-		t.Errorf("of the thief's %d revisions, %d were stored", len(revisions), len(laptop.Graph().Log())-stored)
+	if len(revisions) == 0 || len(laptop.Replica.Graph().Log()) != stored {
+		t.Errorf("of the thief's %d revisions, %d were stored", len(revisions), len(laptop.Replica.Graph().Log())-stored)
 	}
 }

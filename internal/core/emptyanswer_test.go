@@ -29,17 +29,17 @@ func newEmptyAnswer(t *testing.T) *emptyAnswer {
 	ahead.attach("bank", "second")
 	e.later = slices.DeleteFunc(ahead.envelopes(), func(data []byte) bool { return len(data) > attachmentSize })
 	for _, m := range d {
-		m.SetOnline(true)
+		m.Scheduler.SetOnline(true)
 		for _, path := range m.flush().Want {
 			if path.Role == wire.Relay && (e.relay == wire.Path{} || e.relay == path) {
 				e.relay = path
-				m.Up(path, new(wire.Welcome))
+				m.Scheduler.Up(path, new(wire.Welcome))
 			} else {
-				m.Down(path)
+				m.Scheduler.Down(path)
 			}
 		}
 	}
-	e.reader.Refresh(true)
+	e.reader.Scheduler.Refresh(true)
 	for range 100 {
 		if e.step(); e.pulls > 0 {
 			return e
@@ -54,7 +54,7 @@ func (e *emptyAnswer) step() {
 	e.reader.rig.elapsed += 10 * time.Millisecond
 	peer := steal(e.holder)
 	sends := e.reader.flush().Sends
-	e.gaveUp = e.gaveUp || e.reader.Idle() && e.reader.Missing() > 0
+	e.gaveUp = e.gaveUp || e.reader.Scheduler.Idle() && e.reader.Replica.Missing() > 0
 	for _, s := range sends {
 		packet, ok := s.Message.(*wire.Packet)
 		if !ok {
@@ -63,16 +63,16 @@ func (e *emptyAnswer) step() {
 		if tag := packet.Data[0]; tag != callTag && tag != nodTag {
 			if letter := peer.letterIn(packet.Data); letter.Purpose == format.PullChunks {
 				if e.pulls++; e.pulls == 1 {
-					e.reader.Receive(e.relay, &wire.Packet{Data: peer.seal(e.reader, &format.Letter{Purpose: format.Answer, Serial: letter.Serial})})
+					e.reader.Scheduler.Receive(e.relay, &wire.Packet{Data: peer.seal(e.reader, &format.Letter{Purpose: format.Answer, Serial: letter.Serial})})
 					continue
 				}
 			}
 		}
-		e.holder.Receive(e.relay, packet)
+		e.holder.Scheduler.Receive(e.relay, packet)
 	}
 	for _, s := range e.holder.flush().Sends {
 		if packet, ok := s.Message.(*wire.Packet); ok {
-			e.reader.Receive(e.relay, packet)
+			e.reader.Scheduler.Receive(e.relay, packet)
 		}
 	}
 }
@@ -80,7 +80,7 @@ func (e *emptyAnswer) step() {
 func TestHurriedRoundWaitsForAHolderThatOnceHadNothing(t *testing.T) {
 	e := newEmptyAnswer(t)
 	for range 1000 {
-		if e.step(); e.reader.Missing() == 0 {
+		if e.step(); e.reader.Replica.Missing() == 0 {
 			return
 		} else if e.gaveUp {
 			t.Fatalf("the round is over after %d requests, and the peer that holds the attachment is here", e.pulls)
@@ -93,7 +93,7 @@ func TestEmptyAnswerDelaysNoOtherChunk(t *testing.T) {
 	e := newEmptyAnswer(t)
 	e.step()
 	for _, envelope := range e.later {
-		e.reader.rig.ok(e.reader.Unbundle(envelope))
+		e.reader.rig.ok(e.reader.Scheduler.Unbundle(envelope))
 	}
 	for range 30 {
 		if e.step(); e.pulls > 1 {

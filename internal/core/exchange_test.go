@@ -29,9 +29,9 @@ func vouched(tb testing.TB) (d []*member, word []byte) {
 	pushed := d[0].envelopes()
 	for _, peer := range d[1:] {
 		peer.take(pushed...)
-		d[0].take(steal(peer).seal(d[0], &format.Letter{Statement: peer.Statement().Raw}))
+		d[0].take(steal(peer).seal(d[0], &format.Letter{Statement: peer.Replica.Statement().Raw}))
 	}
-	if holders := author.Vouch(d[0].Graph().Top(d[0].ID())); len(holders) != 2 {
+	if holders := author.Vouch(d[0].Replica.Graph().Top(d[0].Replica.ID())); len(holders) != 2 {
 		tb.Fatalf("%d holders", len(holders))
 	}
 	return d, author.Word(wire.Name{})
@@ -46,14 +46,14 @@ func takeWord(x *exchange.Exchange, word []byte) {
 func TestWordIsOnlyAReasonNotToSend(t *testing.T) {
 	d, word := vouched(t)
 	x := d[1].exchange()
-	third, before := x.Peer(d[2].ID()), d[1].Replica.Status()
+	third, before := x.Peer(d[2].Replica.ID()), d[1].Replica.Status()
 	if !x.Owes(third) {
 		t.Fatal("the third device was known to hold the edit")
 	}
 	if takeWord(x, word); x.Owes(third) {
 		t.Fatal("the word spared nothing")
 	}
-	if !x.HasRevisionsFor(third) || !reflect.DeepEqual(before.Devices, d[1].Replica.Status().Devices) {
+	if !d[1].Replica.HasRevisionsFor(third) || !reflect.DeepEqual(before.Devices, d[1].Replica.Status().Devices) {
 		t.Error("hearsay changed what the replica knows of a peer")
 	}
 	x.Unspare(third)
@@ -71,13 +71,13 @@ func TestOnlyTheAuthorCanGiveItsWord(t *testing.T) {
 		forged[i] ^= 1
 		for _, reader := range d[1:] {
 			x := reader.exchange()
-			if takeWord(x, steal(d[2]).token(wire.Path{}, word[0], d[0].ID(), forged)); slices.ContainsFunc(x.Peers(), func(p *replica.Peer) bool { return p.Spared != 0 }) {
+			if takeWord(x, steal(d[2]).token(wire.Path{}, word[0], d[0].Replica.ID(), forged)); slices.ContainsFunc(reader.Replica.Peers(), func(p *replica.Peer) bool { return p.Spared != 0 }) {
 				t.Fatalf("a word with byte %d changed was taken", i)
 			}
 		}
 	}
 	x := d[1].exchange()
-	if takeWord(x, steal(d[2]).token(wire.Path{}, word[0], d[2].ID(), body)); !x.Owes(x.Peer(d[2].ID())) {
+	if takeWord(x, steal(d[2]).token(wire.Path{}, word[0], d[2].Replica.ID(), body)); !x.Owes(x.Peer(d[2].Replica.ID())) {
 		t.Error("a holder vouched for another's edit")
 	}
 }
@@ -85,15 +85,15 @@ func TestOnlyTheAuthorCanGiveItsWord(t *testing.T) {
 func TestStatementsAreStoredShortAndComeBackWhole(t *testing.T) {
 	_, d := newRig(t, 8)
 	for _, m := range d {
-		m.put("bank" + m.ID().String())
+		m.put("bank" + m.Replica.ID().String())
 	}
 	meet(d...)
 	d[0].put("later")
-	d[0].Settle()
+	d[0].Scheduler.Settle()
 	d[0].flush()
 	full, again := 0, d[0].copy()
-	for i, p := range d[0].Peers() {
-		if full += len(p.Stated.Raw); !bytes.Equal(again.Peers()[i].Stated.Raw, p.Stated.Raw) {
+	for i, p := range d[0].Replica.Peers() {
+		if full += len(p.Stated.Raw); !bytes.Equal(again.Replica.Peers()[i].Stated.Raw, p.Stated.Raw) {
 			t.Errorf("the statement of %s has changed", p.Name)
 		}
 	}
@@ -104,7 +104,7 @@ func TestStatementsAreStoredShortAndComeBackWhole(t *testing.T) {
 
 func TestPartialItemsSurviveARestart(t *testing.T) {
 	r, d := newRig(t, 1)
-	id, partials := format.Hash{1}, d[0].LoadPartials()
+	id, partials := format.Hash{1}, d[0].Replica.LoadPartials()
 	for i, piece := range []struct {
 		offset int
 		data   string
@@ -118,10 +118,10 @@ func TestPartialItemsSurviveARestart(t *testing.T) {
 		d[0].flush()
 	}
 	again := d[0].copy()
-	if kept := again.LoadPartials().Remove(id); string(kept) != "abcde" {
+	if kept := again.Replica.LoadPartials().Remove(id); string(kept) != "abcde" {
 		t.Fatalf("kept %q", kept)
 	}
-	if again.flush(); again.copy().LoadPartials().Size(id) != 0 {
+	if again.flush(); again.copy().Replica.LoadPartials().Size(id) != 0 {
 		t.Fatal("a finished item is still stored")
 	}
 }
@@ -130,16 +130,16 @@ func FuzzTokensAndPages(f *testing.F) {
 	d, word := vouched(f)
 	f.Add(word[0], word[proofAt:len(word)-macSize])
 	f.Add(byte(callTag), append([]byte{0, 0, 0, 1, 0xa0}, make([]byte, 64)...))
-	page := format.Encode(&format.Letter{Revisions: []format.Signed{format.Mention(d[1].Self().Admission.Hash)}})
+	page := format.Encode(&format.Letter{Revisions: []format.Signed{format.Mention(d[1].Replica.Self().Admission.Hash)}})
 	f.Add(byte(callTag), slices.Concat([]byte{0, 0, 0, byte(len(page))}, page, make([]byte, 64)))
-	head, x := d[1].Graph().Head(), d[1].exchange()
+	head, x := d[1].Replica.Graph().Head(), d[1].exchange()
 	f.Fuzz(func(t *testing.T, kind byte, data []byte) {
-		if token, err := x.OpenToken(wire.Name{}, steal(d[0]).token(wire.Path{}, kind, d[0].ID(), data)); err == nil {
+		if token, err := x.OpenToken(wire.Name{}, steal(d[0]).token(wire.Path{}, kind, d[0].Replica.ID(), data)); err == nil {
 			x.Called(token)
 			x.TakeNod(token)
 			x.TakeWord(token)
 		}
-		if m, err := x.ReadPage(x.Peer(d[0].ID()), head, data); err == nil && len(m.Enclosed()) > 0 && m.Acts == nil {
+		if m, err := x.ReadPage(x.Peer(d[0].Replica.ID()), head, data); err == nil && len(m.Enclosed()) > 0 && m.Acts == nil {
 			t.Fatal("a page was read under another's ID")
 		}
 	})

@@ -20,7 +20,7 @@ func TestReplayedPageHoldsUpNoFetch(t *testing.T) {
 	d[0].put("bank")
 	news := peer.seal(reader, &format.Letter{Statement: steal(reader).letterIn(d[0].envelopes()[0]).Statement})
 	for _, path := range relays {
-		reader.Receive(path, &wire.Packet{Data: news})
+		reader.Scheduler.Receive(path, &wire.Packet{Data: news})
 	}
 	var page []byte
 	var old [32][]byte // enough that the page is not remembered
@@ -43,7 +43,7 @@ func TestReplayedPageHoldsUpNoFetch(t *testing.T) {
 			}
 		}
 		for _, data := range append(old[:], page) {
-			reader.Receive(relays[0], &wire.Packet{Data: data})
+			reader.Scheduler.Receive(relays[0], &wire.Packet{Data: data})
 		}
 	}
 	t.Fatal("the honest relay was not asked in 30 s")
@@ -68,13 +68,13 @@ func dripping(t *testing.T, delay time.Duration, next func(time.Duration) time.D
 	boxes := map[wire.Path]*mailbox.Boxes{}
 	var paths []wire.Path
 	open := func(m *member) {
-		m.SetOnline(true)
+		m.Scheduler.SetOnline(true)
 		paths = slices.DeleteFunc(m.flush().Want, func(p wire.Path) bool { return p.Role != wire.Mailbox })
 		for _, path := range paths {
 			if boxes[path] == nil {
 				boxes[path] = r.boxes(path)
 			}
-			m.Up(path, &wire.Welcome{Quota: mailbox.DefaultQuota})
+			m.Scheduler.Up(path, &wire.Welcome{Quota: mailbox.DefaultQuota})
 		}
 	}
 	var drip []wire.Message
@@ -85,14 +85,14 @@ func dripping(t *testing.T, delay time.Duration, next func(time.Duration) time.D
 		if _, isRange := reply.(*wire.Range); isRange && s.Path == paths[0] {
 			drip = append(drip, reply)
 		} else if reply != nil {
-			m.Receive(s.Path, reply)
+			m.Scheduler.Receive(s.Path, reply)
 		}
 	}
 	for _, m := range d {
 		open(m)
 		for began := r.elapsed; r.elapsed-began < 30*time.Second; r.elapsed += 10 * time.Millisecond {
 			if len(drip) > 0 && r.elapsed >= dripAt {
-				m.Receive(paths[0], drip[0])
+				m.Scheduler.Receive(paths[0], drip[0])
 				drip, dripAt = drip[1:], r.elapsed+delay
 				delay, drips = next(delay), drips+1
 			}
@@ -119,7 +119,7 @@ func TestSlowingRelayLosesItsTurn(t *testing.T) {
 		letter := steal(reader).letterIn(e)
 		revisions = append(revisions, letter.Revisions...)
 		for _, path := range relays {
-			reader.Receive(path, &wire.Packet{Data: peer.seal(reader, &format.Letter{Statement: letter.Statement})})
+			reader.Scheduler.Receive(path, &wire.Packet{Data: peer.seal(reader, &format.Letter{Statement: letter.Statement})})
 		}
 	}
 	var answer []byte
@@ -127,7 +127,7 @@ func TestSlowingRelayLosesItsTurn(t *testing.T) {
 	delay := 50 * time.Millisecond
 	for began := r.elapsed; r.elapsed-began < 10*time.Second; r.elapsed += 10 * time.Millisecond {
 		if answer != nil && r.elapsed >= answerAt {
-			reader.Receive(relays[0], &wire.Packet{Data: answer})
+			reader.Scheduler.Receive(relays[0], &wire.Packet{Data: answer})
 			answer = nil
 		}
 		for _, s := range reader.flush().Sends {

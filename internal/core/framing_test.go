@@ -15,30 +15,30 @@ import (
 
 // impose offers a victim, as the thief's base, a true snapshot whose spine has some more links than the thief holds.
 func (t *thief) impose(victim *member, more ...format.Link) {
-	vault, id := t.Vault(), t.ID()
+	vault, id := t.Replica.Vault(), t.Replica.ID()
 	var key crypt.Secret
-	for _, r := range t.Roster().Of(format.Keys) {
+	for _, r := range t.Replica.Roster().Of(format.Keys) {
 		if i := slices.IndexFunc(r.Op.Grants, func(g format.Grant) bool { return g.To == id }); i >= 0 {
 			plain, err := t.keys.Author.Open(format.Sum("grant", vault[:], id[:]), r.Op.Grants[i].Sealed)
 			t.rig.ok(err)
 			key = crypt.Secret(plain)
 		}
 	}
-	state, err := t.Records()
+	state, err := t.Replica.Records()
 	t.rig.ok(err)
 	snapshot, _ := state.Snapshot()
 	chunks := [][]byte{crypt.Keyring{key.ID(): key}.Seal(rand.Reader, key.ID(), format.Sum("piece", vault[:]), snapshot)}
 
 	g, signatures := history.New(nil), map[format.Hash]format.Signature{}
-	for _, n := range t.Graph().Log() {
+	for _, n := range t.Replica.Graph().Log() {
 		var signed format.Signed
 		if !n.Kind.IsAct() {
-			t.rig.ok(format.Decode(t.ChunkData(n.Hash), &signed))
+			t.rig.ok(format.Decode(t.Replica.ChunkData(n.Hash), &signed))
 		}
 		signatures[n.Hash] = signed.Sig
 		t.rig.ok(g.Add(&history.Node{Link: n.Link}))
 	}
-	for _, a := range t.Roster().Acts {
+	for _, a := range t.Replica.Roster().Acts {
 		signatures[a.Hash] = a.Raw.Sig
 	}
 	for _, l := range more {
@@ -67,13 +67,13 @@ func TestASpineCannotFrameAnotherDevice(t *testing.T) {
 	_, d := newRig(t, 3)
 	d[0].put("bank")
 	meet(d...)
-	stolen, head := steal(d[1]), d[2].Graph().Head()
-	chain := d[0].Graph().Chain(d[0].ID())
-	stolen.impose(d[2], invented(d[0].ID(), chain[len(chain)-1].Previous))
-	if d[2].Graph().Head() != head || len(d[2].found(replica.Equivocation)) > 0 {
+	stolen, head := steal(d[1]), d[2].Replica.Graph().Head()
+	chain := d[0].Replica.Graph().Chain(d[0].Replica.ID())
+	stolen.impose(d[2], invented(d[0].Replica.ID(), chain[len(chain)-1].Previous))
+	if d[2].Replica.Graph().Head() != head || len(d[2].found(replica.Equivocation)) > 0 {
 		t.Fatal("a revision that its author never signed was taken in")
 	}
-	if found := d[2].found(replica.Disputed); len(found) != 1 || found[0].Devices[0] != stolen.ID() {
+	if found := d[2].found(replica.Disputed); len(found) != 1 || found[0].Devices[0] != stolen.Replica.ID() {
 		t.Fatalf("the false spine was not reported: %v", found)
 	}
 }
@@ -84,12 +84,12 @@ func TestATrueSpineCrossesAGap(t *testing.T) {
 	d[0].put("bank")
 	meet(d...)
 	stolen := steal(d[1])
-	hidden := invented(stolen.ID(), stolen.tips)
+	hidden := invented(stolen.Replica.ID(), stolen.tips)
 	stolen.impose(d[2], hidden)
-	if !d[2].Graph().Holds(hidden.Ref) || !d[2].has("bank") || len(d[2].found(replica.Disputed)) > 0 {
+	if !d[2].Replica.Graph().Holds(hidden.Ref) || !d[2].has("bank") || len(d[2].found(replica.Disputed)) > 0 {
 		t.Fatal("the checkpoint was not taken")
 	}
-	if d[2].Graph().Get(d[0].Graph().Tips(d[0].ID())[0].Hash) == nil {
+	if d[2].Replica.Graph().Get(d[0].Replica.Graph().Tips(d[0].Replica.ID())[0].Hash) == nil {
 		t.Fatal("history was erased on a peer's word")
 	}
 }
@@ -102,7 +102,7 @@ func TestABranchFromBeforeTheErasedHistoryIsProved(t *testing.T) {
 	}
 	d[0].purge("mail")
 	meet(d...)
-	if len(d[2].Graph().Log()) != 1 {
+	if len(d[2].Replica.Graph().Log()) != 1 {
 		t.Fatal("the history was meant to be erased")
 	}
 	clone.put("bank")
@@ -112,7 +112,7 @@ func TestABranchFromBeforeTheErasedHistoryIsProved(t *testing.T) {
 		t.Fatalf("found %v; the copy's edit applies: %t", found, d[2].has("bank"))
 	}
 	proof, err := format.VerifyProof(found[0].Proof)
-	if err != nil || proof.Author.ID() != clone.ID() {
+	if err != nil || proof.Author.ID() != clone.Replica.ID() {
 		t.Fatal(err)
 	}
 	proof.Branches[1] = proof.Branches[0]

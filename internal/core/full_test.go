@@ -17,7 +17,7 @@ func TestAFullMailboxIsStillRead(t *testing.T) {
 	for step := range 100 {
 		r.elapsed += 100 * time.Millisecond
 		if step == 50 {
-			d[0].Refresh(true)
+			d[0].Scheduler.Refresh(true)
 		}
 		out := d[0].flush()
 		if slices.Contains(out.Drop, box.path) {
@@ -27,10 +27,10 @@ func TestAFullMailboxIsStillRead(t *testing.T) {
 			switch s.Message.(type) {
 			case *wire.CheckIn:
 				refusals++
-				d[0].Receive(box.path, &wire.Refusal{Code: wire.RefusedFull, Limit: wire.LimitDisk})
+				d[0].Scheduler.Receive(box.path, &wire.Refusal{Code: wire.RefusedFull, Limit: wire.LimitDisk})
 			case *wire.ReadBox:
 				reads += min(refusals, 1)
-				d[0].Receive(box.path, r.answer(box.Boxes, box.path, s.Message))
+				d[0].Scheduler.Receive(box.path, r.answer(box.Boxes, box.path, s.Message))
 			}
 		}
 	}
@@ -46,7 +46,7 @@ func TestAReaderThatADepositLetDownSaysSo(t *testing.T) {
 	reader.Boxes = writer.Boxes
 	turn := func(box *postbox) (checkIns int) {
 		box.open()
-		box.owner.Refresh(true)
+		box.owner.Scheduler.Refresh(true)
 		for range 100 {
 			r.elapsed += 100 * time.Millisecond
 			for _, s := range box.owner.flush().Sends {
@@ -54,11 +54,11 @@ func TestAReaderThatADepositLetDownSaysSo(t *testing.T) {
 					checkIns, checkIn.Upload = checkIns+1, nil
 				}
 				if reply := r.answer(box.Boxes, box.path, s.Message); reply != nil && s.Path == box.path {
-					box.owner.Receive(box.path, reply)
+					box.owner.Scheduler.Receive(box.path, reply)
 				}
 			}
 		}
-		box.owner.Down(box.path)
+		box.owner.Scheduler.Down(box.path)
 		return checkIns
 	}
 	turn(writer)

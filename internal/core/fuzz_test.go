@@ -33,7 +33,7 @@ func newStage(f *testing.F) *stage {
 	meet(d...)
 	d[0].purge("gone")
 	meet(d...)
-	r.ok(d[0].Remove(d[2].ID()))
+	r.ok(d[0].Remove(d[2].Replica.ID()))
 	d[0].put("mine")
 	d[1].put("theirs")
 	meet(d[0], d[1])
@@ -50,9 +50,9 @@ func newStage(f *testing.F) *stage {
 func (st *stage) begin(t *testing.T, data []byte) (*script, *member) {
 	r, owner := *st.rig, *st.owner
 	r.TB, owner.rig = t, &r
-	s := &script{rest: data[:min(len(data), 2000)], rig: &r, puppet: st.puppet, refs: owner.Graph().Frontier()}
-	s.devices = []format.DeviceID{st.peer.ID(), owner.ID(), st.removed.ID(), st.puppet.Identity.ID(), r.paper.Identity.ID(), {1}}
-	for _, n := range owner.Graph().Log() {
+	s := &script{rest: data[:min(len(data), 2000)], rig: &r, puppet: st.puppet, refs: owner.Replica.Graph().Frontier()}
+	s.devices = []format.DeviceID{st.peer.Replica.ID(), owner.Replica.ID(), st.removed.Replica.ID(), st.puppet.Identity.ID(), r.paper.Identity.ID(), {1}}
+	for _, n := range owner.Replica.Graph().Log() {
 		s.refs = append(s.refs, n.Ref)
 	}
 	return s, owner.copy()
@@ -60,9 +60,9 @@ func (st *stage) begin(t *testing.T, data []byte) (*script, *member) {
 
 // connect opens every path, and returns a relay's and a mailbox's.
 func (m *member) connect() (relay, box wire.Path) {
-	m.SetOnline(true)
+	m.Scheduler.SetOnline(true)
 	for _, path := range m.flush().Want {
-		m.Up(path, &wire.Welcome{Quota: mailbox.DefaultQuota})
+		m.Scheduler.Up(path, &wire.Welcome{Quota: mailbox.DefaultQuota})
 		if path.Role == wire.Relay {
 			relay = path
 		} else {
@@ -76,19 +76,19 @@ func (m *member) connect() (relay, box wire.Path) {
 func (m *member) step(frontier *[]format.Ref) core.Output {
 	m.rig.Helper()
 	out := m.flush()
-	if !m.Graph().HoldsAll(*frontier) {
+	if !m.Replica.Graph().HoldsAll(*frontier) {
 		m.rig.Fatal("the head moved backward")
 	}
-	*frontier = m.Graph().Frontier()
+	*frontier = m.Replica.Graph().Frontier()
 	m.Status()
 	return out
 }
 
 func (m *member) reopens() {
 	m.rig.Helper()
-	m.Settle()
+	m.Scheduler.Settle()
 	m.flush()
-	if again := m.copy(); again.Graph().Head() != m.Graph().Head() || again.Roster().Digest != m.Roster().Digest {
+	if again := m.copy(); again.Replica.Graph().Head() != m.Replica.Graph().Head() || again.Replica.Roster().Digest != m.Replica.Roster().Digest {
 		m.rig.Fatal("the disk does not hold what the device did")
 	}
 }
@@ -96,7 +96,7 @@ func (m *member) reopens() {
 // assail sends a thief's letters by every kind of path, among the owner's own doings.
 func assail(s *script, t *thief, owner *member) {
 	relay, box := owner.connect()
-	slotKey, frontier := crypt.Secret{}.SigningKey("slot"), owner.Graph().Frontier()
+	slotKey, frontier := crypt.Secret{}.SigningKey("slot"), owner.Replica.Graph().Frontier()
 	server, err := mailbox.NewBoxes(&mailbox.MemStore{}, s.rig.servers[box.Server.Key], rand.Reader, 0)
 	s.rig.ok(err)
 	// step lets the mailbox answer, so that what the thief deposits is read.
@@ -104,7 +104,7 @@ func assail(s *script, t *thief, owner *member) {
 		for range 3 {
 			for _, send := range owner.step(&frontier).Sends {
 				if _, packet := send.Message.(*wire.Packet); !packet && send.Path == box {
-					owner.Receive(box, s.rig.answer(server, box, send.Message))
+					owner.Scheduler.Receive(box, s.rig.answer(server, box, send.Message))
 				}
 			}
 		}
@@ -118,14 +118,14 @@ func assail(s *script, t *thief, owner *member) {
 			request.Keep = append(request.Keep, p.ID)
 		}
 		s.rig.answer(server, box, request)
-		owner.Refresh(true)
+		owner.Scheduler.Refresh(true)
 	}
 	for step(); len(s.rest) > 0; step() {
 		switch s.number(8) {
 		case 0, 1:
-			owner.Receive(relay, &wire.Packet{Data: s.envelope(t, owner, box)})
+			owner.Scheduler.Receive(relay, &wire.Packet{Data: s.envelope(t, owner, box)})
 		case 2:
-			_ = owner.Unbundle(s.envelope(t, owner, box))
+			_ = owner.Scheduler.Unbundle(s.envelope(t, owner, box))
 		case 3:
 			deposit()
 		case 4:
@@ -133,15 +133,15 @@ func assail(s *script, t *thief, owner *member) {
 		case 5:
 			s.rig.elapsed += pick(s, 300*time.Millisecond, 3*time.Second, 8*24*time.Hour)
 		case 6:
-			if state, err := owner.Records(); err == nil {
+			if state, err := owner.Replica.Records(); err == nil {
 				draft, _ := state.Put(0, rand.Reader, records.Change{Path: "new", Set: map[string]string{"n": s.hash().String()}})
-				_, _ = owner.Save(draft)
+				_, _ = owner.Replica.Save(draft)
 			}
 		default:
 			if s.sometimes() {
-				_ = owner.Remove(t.ID())
-			} else if owner.Lock(); !s.sometimes() {
-				owner.Unlock(owner.keys.Author)
+				_ = owner.Remove(t.Replica.ID())
+			} else if owner.Replica.Lock(); !s.sometimes() {
+				owner.Replica.Unlock(owner.keys.Author)
 			}
 		}
 	}
@@ -156,7 +156,7 @@ func FuzzPairedLetters(f *testing.F) {
 		s, owner := st.begin(t, data)
 		assail(s, steal(st.peer), owner)
 		s.rig.ok(owner.recoverVault())
-		if owner.reopens(); !owner.Roster().Get(owner.ID()).Paired() || owner.Roster().Get(st.peer.ID()).Paired() {
+		if owner.reopens(); !owner.Replica.Roster().Get(owner.Replica.ID()).Paired() || owner.Replica.Roster().Get(st.peer.Replica.ID()).Paired() {
 			t.Fatal("the paper key did not take the vault back")
 		}
 	})
@@ -186,16 +186,16 @@ func fuzzRemoved(f *testing.F, disguised bool) {
 		}
 		assail(s, thief, owner)
 		foreign := func(a *format.Revision) bool {
-			return a.Author != owner.ID() && !slices.Contains(hashes(st.owner), a.Hash)
+			return a.Author != owner.Replica.ID() && !slices.Contains(hashes(st.owner), a.Hash)
 		}
-		if id := st.removed.ID(); slices.ContainsFunc(owner.Roster().Acts, foreign) || !slices.Equal(owner.Graph().Tips(id), st.owner.Graph().Tips(id)) {
+		if id := st.removed.Replica.ID(); slices.ContainsFunc(owner.Replica.Roster().Acts, foreign) || !slices.Equal(owner.Replica.Graph().Tips(id), st.owner.Replica.Graph().Tips(id)) {
 			t.Fatal("a removed device's revision was stored")
 		}
 	})
 }
 
 func hashes(m *member) (all []format.Hash) {
-	for _, a := range m.Roster().Acts {
+	for _, a := range m.Replica.Roster().Acts {
 		all = append(all, a.Hash)
 	}
 	return all
@@ -207,7 +207,7 @@ func FuzzMailboxReplies(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s, owner := st.begin(t, data)
 		_, box := owner.connect()
-		key, frontier := s.rig.servers[box.Server.Key], owner.Graph().Frontier()
+		key, frontier := s.rig.servers[box.Server.Key], owner.Replica.Graph().Frontier()
 		server, err := mailbox.NewBoxes(&mailbox.MemStore{}, key, rand.Reader, 0)
 		s.rig.ok(err)
 		seen := []wire.Message{&wire.Refusal{Code: wire.RefusedFull}, &wire.Changed{Position: wire.Position{Counter: 1}}}
@@ -221,7 +221,7 @@ func FuzzMailboxReplies(f *testing.F) {
 			case 0:
 				s.rig.elapsed += pick(s, 300*time.Millisecond, 6*time.Second, 7*time.Hour)
 			case 1:
-				owner.Up(box, &wire.Welcome{Quota: uint32(s.count())})
+				owner.Scheduler.Up(box, &wire.Welcome{Quota: uint32(s.count())})
 			case 2:
 				owner.reopens()
 				owner = owner.copy()
@@ -232,7 +232,7 @@ func FuzzMailboxReplies(f *testing.F) {
 					reply.Receipt.Sign(key)
 				}
 				if err == nil {
-					owner.Receive(box, message)
+					owner.Scheduler.Receive(box, message)
 				}
 			}
 		}
@@ -245,10 +245,10 @@ func FuzzMailboxReplies(f *testing.F) {
 // Anyone who has seen a pairing code can seal a welcome to the newcomer.
 func FuzzWelcome(f *testing.F) {
 	st := newStage(f)
-	id, hint := st.puppet.Identity.ID(), st.owner.Vault().Hint()
-	st.rig.ok(st.owner.Admit(st.puppet.Identity, st.puppet.Consent(hint, format.Hash{})))
+	id, hint := st.puppet.Identity.ID(), st.owner.Replica.Vault().Hint()
+	st.rig.ok(st.owner.Replica.Admit(st.puppet.Identity, st.puppet.Consent(hint, format.Hash{})))
 	st.owner.flush()
-	sealed, err := st.owner.Welcome(id)
+	sealed, err := st.owner.Replica.Welcome(id)
 	st.rig.ok(err)
 	context := format.Sum("welcome", id[:])
 	welcome, err := st.puppet.Author.Open(context, sealed)
@@ -262,7 +262,7 @@ func FuzzWelcome(f *testing.F) {
 			return
 		}
 		n.connect()
-		if n.reopens(); n.Vault() != st.owner.Vault() || slices.ContainsFunc(hashes(n), func(h format.Hash) bool { return !slices.Contains(hashes(st.owner), h) }) {
+		if n.reopens(); n.Replica.Vault() != st.owner.Replica.Vault() || slices.ContainsFunc(hashes(n), func(h format.Hash) bool { return !slices.Contains(hashes(st.owner), h) }) {
 			t.Fatal("the newcomer stored an act that no member signed")
 		}
 	})
@@ -273,7 +273,7 @@ func FuzzBackupTables(f *testing.F) {
 	st := newStage(f)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s, owner := st.begin(t, nil)
-		owner.disk[kv.Meta]["provisional"] = format.Encode(owner.Graph().Tips(st.removed.ID()))
+		owner.disk[kv.Meta]["provisional"] = format.Encode(owner.Replica.Graph().Tips(st.removed.Replica.ID()))
 		for s.rest = data[:min(len(data), 24)]; len(s.rest) > 0; {
 			table := owner.disk[pick(s, kv.Meta, kv.Acts, kv.Log, kv.Bodies, kv.Chunks, kv.Checkpoints)]
 			if len(table) == 0 {
@@ -290,16 +290,16 @@ func FuzzBackupTables(f *testing.F) {
 		}
 		c, err := core.OpenBackup(s.rig.config(owner.disk))
 		if err == nil {
-			err = c.Recover(s.rig.paper, st.puppet, crypt.Wrapped{}, false)
+			err = c.Replica.Recover(s.rig.paper, st.puppet, crypt.Wrapped{}, false)
 		}
 		if err != nil {
 			return
 		}
-		c.SetOnline(true)
-		_, _ = c.Flush()
+		c.Scheduler.SetOnline(true)
+		_, _ = c.Scheduler.Flush()
 		c.Status()
-		for _, a := range c.Roster().Acts {
-			if author := c.Roster().Get(a.Author); author == nil || !a.SignedBy(author.Identity) || !a.Whole() && a.Kind != format.Remove {
+		for _, a := range c.Replica.Roster().Acts {
+			if author := c.Replica.Roster().Get(a.Author); author == nil || !a.SignedBy(author.Identity) || !a.Whole() && a.Kind != format.Remove {
 				t.Fatalf("a forged %s was taken from a backup", a.Kind)
 			}
 		}

@@ -18,12 +18,12 @@ func TestStatementAndStateDoNotGrowWithHistory(t *testing.T) {
 			}
 		}
 		meet(d...)
-		return len(d[0].Statement().Raw), len(d[0].disk[kv.Meta]["state"])
+		return len(d[0].Replica.Statement().Raw), len(d[0].disk[kv.Meta]["state"])
 	}
 	statement, state := sizes(300)
 	laterStatement, laterState := sizes(1200)
 	// Numbers take a byte or two more as they grow.
-	if laterStatement > statement+16 || laterState > state+96 || len(d[0].Graph().Log()) > 100 {
+	if laterStatement > statement+16 || laterState > state+96 || len(d[0].Replica.Graph().Log()) > 100 {
 		t.Fatalf("the statement grew from %d to %d bytes, and the state from %d to %d", statement, laterStatement, state, laterState)
 	}
 }
@@ -37,7 +37,7 @@ func TestAPurgeSendsOnePieceOfTheSnapshot(t *testing.T) {
 		d[0].purge("scratch")
 		for _, envelope := range d[0].envelopes() {
 			d[1].take(envelope)
-			chunks = max(chunks, len(d[1].MissingChunks()))
+			chunks = max(chunks, len(d[1].Replica.MissingChunks()))
 		}
 		meet(d...)
 		return chunks

@@ -13,13 +13,13 @@ import (
 
 // firstHeads connects a device to empty mailboxes, and returns the check-ins that follow.
 func (m *member) firstHeads() (checkIns []*wire.CheckIn) {
-	m.SetOnline(true)
+	m.Scheduler.SetOnline(true)
 	for _, path := range m.flush().Want {
-		m.Up(path, &wire.Welcome{Quota: mailbox.DefaultQuota})
+		m.Scheduler.Up(path, &wire.Welcome{Quota: mailbox.DefaultQuota})
 	}
 	for _, s := range m.flush().Sends {
 		if _, ok := s.Message.(*wire.ReadBox); ok {
-			m.Receive(s.Path, m.rig.answer(m.rig.boxes(s.Path), s.Path, s.Message))
+			m.Scheduler.Receive(s.Path, m.rig.answer(m.rig.boxes(s.Path), s.Path, s.Message))
 		}
 	}
 	for _, s := range m.flush().Sends {
@@ -36,11 +36,11 @@ func TestAHeadLeavesRoomForEveryPeers(t *testing.T) {
 	old := d[0]
 	for range 40 {
 		old.keys = crypt.NewDevice(rand.Reader, "old")
-		r.ok(old.Renew(old.keys, crypt.Wrapped{}, false))
+		r.ok(old.Replica.Renew(old.keys, crypt.Wrapped{}, false))
 	}
 	for i := range 16 {
 		keys := crypt.NewDevice(rand.Reader, fmt.Sprint("new", i))
-		r.ok(old.Admit(keys.Identity, keys.Consent(old.Vault().Hint(), format.Hash{})))
+		r.ok(old.Replica.Admit(keys.Identity, keys.Consent(old.Replica.Vault().Hint(), format.Hash{})))
 	}
 	checkIns := old.firstHeads()
 	if len(checkIns) == 0 {

@@ -22,7 +22,7 @@ func accusation(s wire.Server) format.Header {
 
 func (m *member) lastKeyID(edit format.Hash) format.KeyID {
 	var pos [8]byte
-	for i, p := 7, m.Graph().Get(edit).Pos; i >= 0; i, p = i-1, p>>8 {
+	for i, p := 7, m.Replica.Graph().Get(edit).Pos; i >= 0; i, p = i-1, p>>8 {
 		pos[i] = byte(p)
 	}
 	return format.KeyID(m.disk[kv.Bodies][string(pos[:])])
@@ -34,7 +34,7 @@ func TestThiefCannotPlantTheNextContentKey(t *testing.T) {
 	for id := key.ID(); id[0] != 0 || id[1] > 15; id = key.ID() {
 		key = crypt.NewSecret(rand.Reader)
 	}
-	vault, paper := d[0].Vault(), r.paper.Identity.ID()
+	vault, paper := d[0].Replica.Vault(), r.paper.Identity.ID()
 	sealed, err := crypt.SealTo(r.paper.Identity, format.Sum("grant", vault[:], paper[:]), key[:])
 	r.ok(err)
 	thief := steal(d[1])
@@ -50,10 +50,10 @@ func TestThiefCannotPlantTheNextContentKey(t *testing.T) {
 func TestRemovalAheadOfItsGrantsChangesTheKey(t *testing.T) {
 	r, d := newRig(t, 2)
 	known := d[1].lastKeyID(d[1].put("before"))
-	r.ok(d[0].Remove(d[0].pair("brief").ID()))
+	r.ok(d[0].Remove(d[0].pair("brief").Replica.ID()))
 	envelopes := d[0].envelopes()
 	d[1].take(envelopes[:2]...) // the statement and the membership acts
-	if len(d[1].Roster().Of(format.Remove)) != 1 {
+	if len(d[1].Replica.Roster().Of(format.Remove)) != 1 {
 		t.Fatal("the removal did not arrive")
 	}
 	if d[1].lastKeyID(d[1].put("after")) == known {
@@ -69,15 +69,15 @@ func TestLockedThiefCannotBloatItsRemoval(t *testing.T) {
 		flood = append(flood, thief.sign(accusation(r.list.Mailboxes[0]), nil))
 	}
 	thief.send(d[0], flood...)
-	r.ok(d[0].Remove(d[2].ID()))
-	d[0].SetOnline(true)
+	r.ok(d[0].Remove(d[2].Replica.ID()))
+	d[0].Scheduler.SetOnline(true)
 	checkIns := 0
 	for _, path := range d[0].flush().Want {
-		d[0].Up(path, &wire.Welcome{Quota: mailbox.DefaultQuota})
+		d[0].Scheduler.Up(path, &wire.Welcome{Quota: mailbox.DefaultQuota})
 	}
 	for _, s := range d[0].flush().Sends {
 		if _, ok := s.Message.(*wire.ReadBox); ok {
-			d[0].Receive(s.Path, r.answer(r.boxes(s.Path), s.Path, s.Message))
+			d[0].Scheduler.Receive(s.Path, r.answer(r.boxes(s.Path), s.Path, s.Message))
 		}
 	}
 	for _, s := range d[0].flush().Sends {
@@ -106,8 +106,8 @@ func TestLockedThiefsAccusationsEndWithIt(t *testing.T) {
 	r, d := newRig(t, 2)
 	thief := steal(d[1])
 	thief.send(d[0], thief.sign(accusation(r.list.Relays[0]), nil), thief.sign(accusation(r.list.Mailboxes[0]), nil))
-	r.ok(d[0].Remove(d[1].ID()))
-	d[0].SetOnline(true)
+	r.ok(d[0].Remove(d[1].Replica.ID()))
+	d[0].Scheduler.SetOnline(true)
 	want := d[0].flush().Want
 	for _, s := range []wire.Server{r.list.Relays[0], r.list.Mailboxes[0]} {
 		if !slices.ContainsFunc(want, func(p wire.Path) bool { return p.Server == s }) {
@@ -141,7 +141,7 @@ func TestLockedThiefCannotSplitDevicesByBranching(t *testing.T) {
 			thief.send(victim, thief.sign(h, nil))
 		}
 	}
-	r.ok(d[0].Remove(d[2].ID()))
+	r.ok(d[0].Remove(d[2].Replica.ID()))
 	d[0].put("after")
 	meet(d[0], d[1])
 	if !d[1].has("after") {
@@ -151,10 +151,10 @@ func TestLockedThiefCannotSplitDevicesByBranching(t *testing.T) {
 
 func TestRemovedDeviceCannotFloodFindings(t *testing.T) {
 	r, d := newRig(t, 2)
-	r.ok(d[0].Remove(d[1].ID()))
+	r.ok(d[0].Remove(d[1].Replica.ID()))
 	thief := steal(d[1])
 	for i := range byte(200) {
-		cuts := []format.Cut{{Device: format.DeviceID{i}}, {Device: d[0].ID()}}
+		cuts := []format.Cut{{Device: format.DeviceID{i}}, {Device: d[0].Replica.ID()}}
 		thief.send(d[0], thief.sign(format.Header{Kind: format.Remove, Op: &format.Op{Cuts: cuts}}, make([]byte, 32)))
 	}
 	if n := len(d[0].found(replica.Contested)); n != 1 {
@@ -170,8 +170,8 @@ func TestRecoveryTakesBackTheServerList(t *testing.T) {
 	thief.send(d[0], thief.sign(format.Header{Kind: format.Servers, Op: &format.Op{Generation: format.MaxCount}}, theirs.Marshal()))
 	r.ok(d[0].recoverVault())
 	r.list.Serial++
-	r.ok(d[0].SetServers(r.list.Marshal()))
-	if !slices.Equal(d[0].Servers().Relays, r.list.Relays) {
+	r.ok(d[0].Replica.SetServers(r.list.Marshal()))
+	if !slices.Equal(d[0].Replica.Servers().Relays, r.list.Relays) {
 		t.Fatal("the thief's list is still in use")
 	}
 }
@@ -181,10 +181,10 @@ func TestInventedCheckpointDoesNotWipeADevice(t *testing.T) {
 	d[0].put("mine")
 	meet(d...)
 	thief, junk := steal(d[1]), []byte("not a snapshot")
-	h := format.Header{Kind: format.Checkpoint, Parents: d[0].Graph().Frontier(), Chunks: []format.Hash{d[1].PutChunk(junk)}, Op: &format.Op{Snapshot: 1, KeepsAll: true}}
+	h := format.Header{Kind: format.Checkpoint, Parents: d[0].Replica.Graph().Frontier(), Chunks: []format.Hash{d[1].Replica.PutChunk(junk)}, Op: &format.Op{Snapshot: 1, KeepsAll: true}}
 	k := thief.sign(h, nil)
-	s := format.Statement{Device: d[1].ID(), Counter: 1 << 20, Bases: []format.Digest{thief.tips[0].Hash.Short()}}
-	statement := format.NewStatement(d[1].Vault(), s, d[1].keys.Link.Sign)
+	s := format.Statement{Device: d[1].Replica.ID(), Counter: 1 << 20, Bases: []format.Digest{thief.tips[0].Hash.Short()}}
+	statement := format.NewStatement(d[1].Replica.Vault(), s, d[1].keys.Link.Sign)
 	d[0].take(thief.seal(d[0], &format.Letter{Statement: statement.Raw, Acts: []format.Signed{k}, Chunks: [][]byte{junk}}))
 	if !d[0].has("mine") {
 		t.Error("an unlocked device that held the whole history erased it for a checkpoint that it could have refuted")
@@ -203,11 +203,11 @@ func TestSecondRecoveryShutsOutTheFirst(t *testing.T) {
 	r.ok(second.recoverVault())
 	stolen := steal(first)
 	var chain []format.Signed
-	for _, a := range first.Roster().Chain(first.Roster().Get(first.ID())) {
+	for _, a := range first.Replica.Roster().Chain(first.Replica.Roster().Get(first.Replica.ID())) {
 		chain = append(chain, a.Raw)
 	}
 	second.take(stolen.seal(second, &format.Letter{Acts: chain}))
-	if second.Roster().Get(first.ID()).Paired() {
+	if second.Replica.Roster().Get(first.Replica.ID()).Paired() {
 		t.Fatal("a device from an earlier recovery paired itself")
 	}
 }
@@ -215,7 +215,7 @@ func TestSecondRecoveryShutsOutTheFirst(t *testing.T) {
 func TestErasedAttachmentIsNotSyncedUntilItIsHeld(t *testing.T) {
 	r, d := newRig(t, 2)
 	d[0].put("file")
-	file, err := records.Seal(bytes.NewReader(make([]byte, 100<<10)), rand.Reader, func(chunk []byte) error { d[0].PutChunk(chunk); return nil })
+	file, err := records.Seal(bytes.NewReader(make([]byte, 100<<10)), rand.Reader, func(chunk []byte) error { d[0].Replica.PutChunk(chunk); return nil })
 	r.ok(err)
 	edit := d[0].edit(func(s *records.State, now int64) (records.Draft, error) {
 		return s.Attach(now, rand.Reader, "file", "scan", file)
@@ -225,14 +225,14 @@ func TestErasedAttachmentIsNotSyncedUntilItIsHeld(t *testing.T) {
 		d[1].take(slices.DeleteFunc(d[0].envelopes(), func(e []byte) bool { return len(e) > 100<<10 })...)
 		d[0].take(d[1].envelopes()...)
 	}
-	if _, err := d[1].Chunk(file.Chunks[0]); err == nil {
+	if _, err := d[1].Replica.Chunk(file.Chunks[0]); err == nil {
 		t.Fatal("the attachment was meant to be withheld")
 	}
-	if d[0].Synced(edit) || d[0].LocalOnly() == 0 {
+	if d[0].Replica.Synced(edit) || d[0].Replica.LocalOnly() == 0 {
 		t.Fatal("an attachment that is on one device alone is shown as synced")
 	}
 	meet(d...)
-	if !d[0].Synced(edit) || d[0].LocalOnly() != 0 {
+	if !d[0].Replica.Synced(edit) || d[0].Replica.LocalOnly() != 0 {
 		t.Fatal("the attachment is not shown as synced once it has arrived")
 	}
 }
@@ -249,7 +249,7 @@ func TestRestoredDevicesCheckpointKeepsItsSyncedEdits(t *testing.T) {
 	r.elapsed += 8 * 24 * time.Hour
 	restored.flush()
 	meet(restored, d[1])
-	state, err := d[1].Records()
+	state, err := d[1].Replica.Records()
 	r.ok(err)
 	if !d[1].has("synced") && len(state.Held()) == 0 {
 		t.Fatal("an edit that was synced is gone")
@@ -259,54 +259,54 @@ func TestRestoredDevicesCheckpointKeepsItsSyncedEdits(t *testing.T) {
 func TestMailboxCannotFrameADeviceAsRestored(t *testing.T) {
 	r, d := newRig(t, 2)
 	welcome := &wire.Welcome{Quota: mailbox.DefaultQuota}
-	d[0].SetOnline(true)
+	d[0].Scheduler.SetOnline(true)
 	want := d[0].flush().Want
 	boxes := slices.DeleteFunc(want, func(p wire.Path) bool { return p.Role != wire.Mailbox })
 	liar := boxes[1]
 	server, err := mailbox.NewBoxes(&mailbox.MemStore{}, r.servers[liar.Server.Key], rand.Reader, 0)
 	r.ok(err)
-	d[0].Up(liar, welcome)
+	d[0].Scheduler.Up(liar, welcome)
 	for _, s := range d[0].flush().Sends {
 		if reply := r.answer(server, liar, s.Message); reply != nil {
-			d[0].Receive(liar, reply)
+			d[0].Scheduler.Receive(liar, reply)
 		}
 	}
 	// The deposit takes the last counter of a lease, which is where the next start resumes.
 	renew := func() (statements int) {
-		for lease := d[0].Mark().Counter; d[0].Mark().Counter == lease; statements++ {
-			d[0].Restate()
+		for lease := d[0].Replica.Mark().Counter; d[0].Replica.Mark().Counter == lease; statements++ {
+			d[0].Replica.Restate()
 		}
 		return statements
 	}
 	renew()
 	for range renew() - 1 {
-		d[0].Restate()
+		d[0].Replica.Restate()
 	}
 	var last wire.Slot
 	for _, s := range d[0].flush().Sends {
 		if request, ok := s.Message.(*wire.CheckIn); ok {
 			last = request.Slot
-			d[0].Receive(liar, server.CheckIn(r.now(), liar.Channel, request, mailbox.Ample()).Reply)
+			d[0].Scheduler.Receive(liar, server.CheckIn(r.now(), liar.Channel, request, mailbox.Ample()).Reply)
 		}
 	}
-	if d[0].Settle(); last.Counter == 0 {
+	if d[0].Scheduler.Settle(); last.Counter == 0 {
 		t.Fatal("no check-in was sent")
 	}
 	d[0].flush()
 
 	again := d[0].copy()
-	again.SetOnline(true)
+	again.Scheduler.SetOnline(true)
 	again.flush()
-	again.Up(boxes[0], welcome)
+	again.Scheduler.Up(boxes[0], welcome)
 	again.flush()
-	again.Up(liar, welcome)
+	again.Scheduler.Up(liar, welcome)
 	for _, s := range again.flush().Sends {
 		if read, ok := s.Message.(*wire.ReadBox); ok && s.Path == liar {
 			read.Have = nil // so that the liar shows the device its own slot
-			again.Receive(liar, r.answer(server, liar, read))
+			again.Scheduler.Receive(liar, r.answer(server, liar, read))
 		}
 	}
-	again.Receive(liar, &wire.Changed{Position: wire.Position{Slot: last.ID(), Counter: last.Counter}})
+	again.Scheduler.Receive(liar, &wire.Changed{Position: wire.Position{Slot: last.ID(), Counter: last.Counter}})
 	if again.flush(); len(again.found(replica.Restored)) > 0 {
 		t.Fatal("a replayed deposit raised the restored alarm")
 	}
@@ -315,11 +315,11 @@ func TestMailboxCannotFrameADeviceAsRestored(t *testing.T) {
 func TestLockedThiefsStatementIsNotPassedOn(t *testing.T) {
 	for _, rows := range []int{format.MaxStatement / 100, wire.MaxData / 100} {
 		_, d := newRig(t, 3)
-		s := format.Statement{Device: d[2].ID(), Counter: 1 << 20}
+		s := format.Statement{Device: d[2].Replica.ID(), Counter: 1 << 20}
 		for i := range rows {
 			s.Rows = append(s.Rows, format.Row{Device: format.DeviceID{byte(i >> 8), byte(i)}, Tips: []format.Tip{{Seq: 1}}})
 		}
-		raw := format.NewStatement(d[2].Vault(), s, d[2].keys.Link.Sign).Raw
+		raw := format.NewStatement(d[2].Replica.Vault(), s, d[2].keys.Link.Sign).Raw
 		d[0].take(steal(d[2]).seal(d[0], &format.Letter{Statement: raw}))
 		if size := len(d[0].envelopes()[0]); size > len(raw) {
 			t.Errorf("a statement of %d bytes makes an honest letter of %d", len(raw), size)
@@ -334,7 +334,7 @@ func TestRecoveryWorksOnAClockThatIsBehind(t *testing.T) {
 	r.elapsed = 0
 	again := d[0].copy()
 	r.ok(again.recoverVault())
-	if !again.Roster().Get(again.ID()).Paired() {
+	if !again.Replica.Roster().Get(again.Replica.ID()).Paired() {
 		t.Fatal("the recovered device is not paired")
 	}
 }

@@ -17,15 +17,15 @@ func TestCopyOfADeviceCannotAcknowledgeForItsPeer(t *testing.T) {
 	owner, peer := d[0], steal(d[1])
 	edit := owner.put("bank")
 	s := peer.statementIn(owner.envelopes()[0])
-	s.Device, s.Counter = peer.ID(), 1<<40
-	owner.take(peer.seal(owner, &format.Letter{Statement: format.NewStatement(owner.Vault(), s, owner.keys.Link.Sign).Raw}))
-	if owner.Synced(edit) {
+	s.Device, s.Counter = peer.Replica.ID(), 1<<40
+	owner.take(peer.seal(owner, &format.Letter{Statement: format.NewStatement(owner.Replica.Vault(), s, owner.keys.Link.Sign).Raw}))
+	if owner.Replica.Synced(edit) {
 		t.Error("an edit is synced on a statement that the peer never signed")
 	}
 	owner.keys = crypt.NewDevice(rand.Reader, "d0")
-	r.ok(owner.Renew(owner.keys, crypt.Wrapped{}, false))
+	r.ok(owner.Replica.Renew(owner.keys, crypt.Wrapped{}, false))
 	edit = owner.put("mail")
-	if meet(d...); !owner.Synced(edit) {
+	if meet(d...); !owner.Replica.Synced(edit) {
 		t.Error("the peer's true statements are ignored, even after a renewal")
 	}
 }

@@ -19,12 +19,12 @@ func TestTwoStolenDevicesCannotSplitTheOthersByBranching(t *testing.T) {
 				h.Time = int64(side*branches + i)
 				steal(d[3]).send(victim, steal(d[2]).sign(h, nil))
 			}
-			if got := len(victim.Graph().Tips(d[2].ID())); got < branches {
+			if got := len(victim.Replica.Graph().Tips(d[2].Replica.ID())); got < branches {
 				t.Fatalf("a device has taken %d branches of %d", got, branches)
 			}
 		}
-		r.ok(d[0].Remove(d[2].ID()))
-		r.ok(d[0].Remove(d[3].ID()))
+		r.ok(d[0].Remove(d[2].Replica.ID()))
+		r.ok(d[0].Remove(d[3].Replica.ID()))
 		d[0].put("after")
 		meet(d[0], d[1])
 		meet(d[0], d[1])

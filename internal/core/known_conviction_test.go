@@ -21,14 +21,14 @@ func TestAProofThatComesInADepositIsAcknowledged(t *testing.T) {
 	run := func(greetingArrives bool) error {
 		r, d := newRig(t, 2)
 		author, peer, liar := d[0], d[1], r.list.Mailboxes[0]
-		author.SetOnline(true)
+		author.Scheduler.SetOnline(true)
 		want := author.flush().Want
 		path := want[slices.IndexFunc(want, func(p wire.Path) bool { return p.Server == r.list.Mailboxes[1] })]
 		boxes := r.boxes(path)
 		answer := func(m *member, sends []schedule.Send) {
 			for _, s := range sends {
 				if reply := r.answer(boxes, path, s.Message); reply != nil {
-					m.Receive(path, reply)
+					m.Scheduler.Receive(path, reply)
 				}
 			}
 		}
@@ -41,9 +41,9 @@ func TestAProofThatComesInADepositIsAcknowledged(t *testing.T) {
 			}
 		}
 		connect := func(m *member) {
-			m.SetOnline(true)
+			m.Scheduler.SetOnline(true)
 			m.flush()
-			m.Up(path, &wire.Welcome{Quota: mailbox.DefaultQuota})
+			m.Scheduler.Up(path, &wire.Welcome{Quota: mailbox.DefaultQuota})
 		}
 		connect(peer)
 		serve(peer, 30*time.Second) // An empty slot would be written in any case.
@@ -59,16 +59,16 @@ func TestAProofThatComesInADepositIsAcknowledged(t *testing.T) {
 			receipts[i].Receipt = wire.Receipt{Incarnation: wire.Incarnation{1}, Marks: []wire.Mark{{Slot: wire.SlotID{byte(i)}, Counter: 1}}}
 			receipts[i].Sign(r.servers[liar.Key])
 		}
-		author.Convict(liar, receipts[0], receipts[1])
+		author.Replica.Convict(liar, receipts[0], receipts[1])
 		connect(author)
-		author.Refresh(true)
+		author.Scheduler.Refresh(true)
 		serve(author, 500*time.Millisecond)
 		answer(peer, firstRead)
 		if serve(peer, time.Minute); len(peer.found(replica.ServerFault)) == 0 {
 			t.Fatal("the proof has not come")
 		}
 
-		author.Refresh(false)
+		author.Scheduler.Refresh(false)
 		serve(author, 30*time.Second)
 		if slices.ContainsFunc(want, func(p wire.Path) bool { return p.Server == liar }) {
 			return errors.New("its author keeps the convicted mailbox open")

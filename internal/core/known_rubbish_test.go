@@ -21,13 +21,13 @@ func TestWhatAThiefWroteAfterARubbishKeyIsErasedWhenPurged(t *testing.T) {
 		}
 		edit := d[1].put("purged")
 		meet(d...)
-		r.ok(owner.Remove(d[1].ID()))
+		r.ok(owner.Remove(d[1].Replica.ID()))
 		owner.purge("purged")
 		meet(owner, other)
-		if owner.has("purged") || len(owner.Statement().Bases) == 0 {
+		if owner.has("purged") || len(owner.Replica.Statement().Bases) == 0 {
 			t.Fatal("the record is shown, or nothing is erased")
 		}
-		if owner.copy().Graph().Get(edit) != nil {
+		if owner.copy().Replica.Graph().Get(edit) != nil {
 			return errors.New("the edit with the purged password is still stored")
 		}
 		return nil

@@ -18,8 +18,8 @@ func TestLeavingInMidFetchTellsWhatHasArrived(t *testing.T) {
 	edit := d[2].put("arrived")
 	d[1].take(d[2].envelopes()...)
 	d[2].wake()
-	d[1].Leave()
-	if d[2].hear(relay, d[1].hear(relay)...); !d[2].Synced(edit) {
+	d[1].Scheduler.Leave()
+	if d[2].hear(relay, d[1].hear(relay)...); !d[2].Replica.Synced(edit) {
 		t.Fatal("the device left without acknowledging the edit")
 	}
 }

@@ -22,7 +22,7 @@ const (
 )
 
 func (t *thief) secret() crypt.Secret {
-	genesis := t.Roster().Of(format.Genesis)[0]
+	genesis := t.Replica.Roster().Of(format.Genesis)[0]
 	return crypt.Extract(genesis.Raw.Body, genesis.Hash[:])
 }
 
@@ -64,7 +64,7 @@ func (t *thief) statementIn(envelope []byte) format.Statement {
 // hear takes in packets, and returns those that the device then sends on the same path.
 func (m *member) hear(path wire.Path, packets ...[]byte) (sent [][]byte) {
 	for _, data := range packets {
-		m.Receive(path, &wire.Packet{Data: data})
+		m.Scheduler.Receive(path, &wire.Packet{Data: data})
 	}
 	for _, s := range m.flush().Sends {
 		if packet, ok := s.Message.(*wire.Packet); ok && s.Path == path {
@@ -76,18 +76,18 @@ func (m *member) hear(path wire.Path, packets ...[]byte) (sent [][]byte) {
 
 // wake opens one relay, and returns it and the device's greeting.
 func (m *member) wake() (wire.Path, []byte) {
-	m.SetOnline(false)
+	m.Scheduler.SetOnline(false)
 	m.flush()
-	m.SetOnline(true)
+	m.Scheduler.SetOnline(true)
 	want := m.flush().Want
 	relay := want[slices.IndexFunc(want, func(p wire.Path) bool { return p.Role == wire.Relay })]
-	m.Up(relay, nil)
+	m.Scheduler.Up(relay, nil)
 	return relay, m.hear(relay)[0]
 }
 
 func (m *member) about(o *member) replica.DeviceStatus {
 	all := m.Status().Devices
-	return all[slices.IndexFunc(all, func(d replica.DeviceStatus) bool { return d.ID == o.ID() })]
+	return all[slices.IndexFunc(all, func(d replica.DeviceStatus) bool { return d.ID == o.Replica.ID() })]
 }
 
 // nodding is a vault in which a has been away for ten minutes, and b has nodded to its greeting.
@@ -122,7 +122,7 @@ func TestNodIsAsDocumentedAndSpeaksOnlyForItsSender(t *testing.T) {
 	n := newNodding(t)
 	b := steal(n.b)
 	said := steal(n.a).statementIn(n.b.envelopes()[0])
-	if !bytes.Equal(n.nod, b.token(n.relay, nodTag, b.ID(), b.proof(n.a, said, b.statementIn(n.greeting)))) {
+	if !bytes.Equal(n.nod, b.token(n.relay, nodTag, b.Replica.ID(), b.proof(n.a, said, b.statementIn(n.greeting)))) {
 		t.Error("the nod's bytes are not those of docs/protocol.md")
 	}
 	if !n.believes(n.nod) || n.a.about(n.third).Current {
@@ -158,11 +158,11 @@ func TestAlteredNodIsIgnored(t *testing.T) {
 	for i := range proof {
 		altered := bytes.Clone(proof)
 		altered[i] ^= 1
-		if n.believes(third.token(n.relay, nodTag, n.b.ID(), altered)) || n.believes(third.token(n.relay, nodTag, n.b.ID(), proof[:i])) {
+		if n.believes(third.token(n.relay, nodTag, n.b.Replica.ID(), altered)) || n.believes(third.token(n.relay, nodTag, n.b.Replica.ID(), proof[:i])) {
 			t.Fatalf("a proof altered or cut at byte %d was believed", i)
 		}
 	}
-	if !n.believes(third.token(n.relay, nodTag, n.b.ID(), proof)) {
+	if !n.believes(third.token(n.relay, nodTag, n.b.Replica.ID(), proof)) {
 		t.Error("the same nod with a true proof was not believed")
 	}
 }
@@ -172,7 +172,7 @@ func TestThirdMemberCannotNodForAnother(t *testing.T) {
 	third := steal(n.third)
 	said, greeting := third.statementIn(n.b.envelopes()[0]), third.statementIn(n.greeting)
 	for _, reader := range []*member{n.a, n.b} {
-		if n.believes(third.token(n.relay, nodTag, n.b.ID(), third.proof(reader, said, greeting))) {
+		if n.believes(third.token(n.relay, nodTag, n.b.Replica.ID(), third.proof(reader, said, greeting))) {
 			t.Fatal("a third member nodded in another's name")
 		}
 	}
@@ -190,7 +190,7 @@ func TestNodCannotBeReflected(t *testing.T) {
 	if own.Counter != greeting.Counter || own.Time != greeting.Time {
 		t.Fatal("the two have issued no statements alike")
 	}
-	if n.b.hear(n.relay, third.token(n.relay, nodTag, n.a.ID(), n.nod[proofAt:][:proofSize])); n.b.about(n.a).Current {
+	if n.b.hear(n.relay, third.token(n.relay, nodTag, n.a.Replica.ID(), n.nod[proofAt:][:proofSize])); n.b.about(n.a).Current {
 		t.Fatal("a device took its own nod for its peer's")
 	}
 }
@@ -214,7 +214,7 @@ func FuzzCallsAndNods(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s, owner := st.begin(t, data)
 		relay, box := owner.connect()
-		former, frontier, before := steal(st.removed), owner.Graph().Frontier(), owner.about(st.peer)
+		former, frontier, before := steal(st.removed), owner.Replica.Graph().Frontier(), owner.about(st.peer)
 		for owner.step(&frontier); len(s.rest) > 0; owner.step(&frontier) {
 			path := pick(s, relay, box)
 			rest := slices.Concat(some(s, func() []byte { return former.name(path, s.device()) })...)
@@ -222,7 +222,7 @@ func FuzzCallsAndNods(f *testing.F) {
 				rest = append(s.bytes(), make([]byte, proofSize)...)[:proofSize]
 			}
 			packet := former.token(path, pick[byte](s, callTag, nodTag), s.device(), s.damage(rest))
-			owner.Receive(path, &wire.Packet{Peer: uint32(s.number(3)), Data: s.damage(packet)})
+			owner.Scheduler.Receive(path, &wire.Packet{Peer: uint32(s.number(3)), Data: s.damage(packet)})
 			s.rig.elapsed += pick(s, 0, 300*time.Millisecond, 3*time.Second)
 		}
 		if !owner.about(st.peer).Heard.Equal(before.Heard) {

@@ -21,7 +21,7 @@ type postbox struct {
 }
 
 func newPostbox(owner *member) *postbox {
-	owner.SetOnline(true)
+	owner.Scheduler.SetOnline(true)
 	want := owner.flush().Want
 	c := &postbox{owner: owner, path: want[slices.IndexFunc(want, func(p wire.Path) bool { return p.Role == wire.Mailbox })]}
 	c.Boxes = owner.rig.boxes(c.path)
@@ -34,7 +34,7 @@ func (r *rig) boxes(path wire.Path) *mailbox.Boxes {
 	return boxes
 }
 
-func (c *postbox) open() { c.owner.Up(c.path, &wire.Welcome{Quota: mailbox.DefaultQuota}) }
+func (c *postbox) open() { c.owner.Scheduler.Up(c.path, &wire.Welcome{Quota: mailbox.DefaultQuota}) }
 
 // answer returns what an honest mailbox says to a request, or nil if the message is none.
 func (r *rig) answer(boxes *mailbox.Boxes, path wire.Path, message wire.Message) (reply wire.Message) {
@@ -59,7 +59,7 @@ func (c *postbox) serve() *wire.CheckedIn {
 	r.elapsed += 100 * time.Millisecond
 	for _, s := range c.owner.flush().Sends {
 		if reply, ok := r.answer(c.Boxes, c.path, s.Message).(*wire.CheckedIn); ok {
-			c.owner.Receive(c.path, reply)
+			c.owner.Scheduler.Receive(c.path, reply)
 			return reply
 		}
 	}
@@ -77,12 +77,12 @@ func TestOldReceiptSetsOffNoEndlessCheckIns(t *testing.T) {
 	for range 600 {
 		if box.serve() != nil {
 			checkIns++
-			d[0].Receive(box.path, &wire.Packet{Data: steal(d[1]).seal(d[0], deposit)})
+			d[0].Scheduler.Receive(box.path, &wire.Packet{Data: steal(d[1]).seal(d[0], deposit)})
 		}
 	}
 	// The first read and check-in, and the read that finds the reset.
 	if checkIns > 3 || len(d[0].found(replica.ServerReset)) != 1 {
-		t.Fatalf("%d check-ins in a minute, and the findings %v", checkIns, d[0].Findings())
+		t.Fatalf("%d check-ins in a minute, and the findings %v", checkIns, d[0].Replica.Findings())
 	}
 }
 
@@ -92,7 +92,7 @@ func TestDepositThatWantsNothingIsReadOnce(t *testing.T) {
 	box, peer := newPostbox(d[0]), steal(d[1])
 	s := steal(d[0]).statementIn(d[1].envelopes()[0])
 	s.Rows[0].Gap = 1
-	letter := &format.Letter{Statement: format.NewStatement(peer.Vault(), s, peer.keys.Link.Sign).Raw}
+	letter := &format.Letter{Statement: format.NewStatement(peer.Replica.Vault(), s, peer.keys.Link.Sign).Raw}
 	box.CheckIn(box.owner.rig.now(), box.path.Channel, &wire.CheckIn{
 		Slot: wire.NewSlot(crypt.Secret{}.SigningKey("slot"), box.path.Channel, 1, peer.seal(d[0], letter)),
 	}, mailbox.Ample())
@@ -114,7 +114,7 @@ func TestStoredReceiptExpires(t *testing.T) {
 		d[0].take(steal(d[1]).seal(d[0], &format.Letter{Receipts: []format.Receipt{{Receipt: old}}}))
 		r.elapsed += time.Duration(days) * 24 * time.Hour
 		if box.open(); box.serve() == nil || len(d[0].found(replica.ServerReset)) != resets {
-			t.Errorf("after %d days: %v", days, d[0].Findings())
+			t.Errorf("after %d days: %v", days, d[0].Replica.Findings())
 		}
 	}
 }
@@ -132,7 +132,7 @@ func TestDepositThatExpiresEarlyIsLoggedAndBlamesNobody(t *testing.T) {
 			t.Fatal("no check-in")
 		}
 		if out := d[0].flush(); len(out.Rejections) != logged || len(d[0].found(replica.ServerFault)) > 0 {
-			t.Errorf("%d days after the last check-in: %v and %v", days, out.Rejections, d[0].Findings())
+			t.Errorf("%d days after the last check-in: %v and %v", days, out.Rejections, d[0].Replica.Findings())
 		}
 	}
 }
@@ -146,7 +146,7 @@ func TestReceiptIsSharedAfterAReconnection(t *testing.T) {
 	for range 10 {
 		box.serve()
 	}
-	d[0].Down(box.path)
+	d[0].Scheduler.Down(box.path)
 	box.open()
 	box.serve()
 	_, greeting := d[1].wake()

@@ -10,12 +10,12 @@ import (
 func TestRelayedKeepThatNamesNoRemovalKeepsNothing(t *testing.T) {
 	r, d := newRig(t, 5)
 	owner, target, courier := d[0], d[1], d[2]
-	cuts := []format.Cut{{Device: target.ID(), Tips: []format.Ref{{Author: target.ID(), Seq: format.MaxCount}}}}
+	cuts := []format.Cut{{Device: target.Replica.ID(), Tips: []format.Ref{{Author: target.Replica.ID(), Seq: format.MaxCount}}}}
 	steal(d[4]).send(owner, steal(d[3]).sign(format.Header{Kind: format.Keep, Op: &format.Op{Cuts: cuts}}, nil))
-	if len(owner.Roster().Of(format.Keep)) != 1 {
+	if len(owner.Replica.Roster().Of(format.Keep)) != 1 {
 		t.Fatal("the keep was meant to be stored")
 	}
-	r.ok(owner.Remove(target.ID()))
+	r.ok(owner.Remove(target.Replica.ID()))
 	target.put("late")
 	courier.take(target.envelopes()...)
 	if meet(owner, courier); owner.has("late") || owner.Status().Held == 0 {

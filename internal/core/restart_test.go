@@ -19,13 +19,13 @@ func TestATransferDoesNotWaitForAPeersKilledProcess(t *testing.T) {
 
 // openRelays brings a device online with its relays, and no mailbox.
 func openRelays(m *member) (relays []wire.Path) {
-	m.SetOnline(true)
+	m.Scheduler.SetOnline(true)
 	for _, path := range m.flush().Want {
 		if path.Role == wire.Relay {
 			relays = append(relays, path)
-			m.Up(path, new(wire.Welcome))
+			m.Scheduler.Up(path, new(wire.Welcome))
 		} else {
-			m.Down(path)
+			m.Scheduler.Down(path)
 		}
 	}
 	return relays
@@ -54,7 +54,7 @@ func killWriter(t *testing.T, usedBoth, backOnBoth bool) {
 				} else if pair[0] == writer && tag != callTag && tag != nodTag {
 					greeting = packet.Data
 				}
-				pair[1].Receive(s.Path, &wire.Packet{Peer: conn, Data: packet.Data})
+				pair[1].Scheduler.Receive(s.Path, &wire.Packet{Peer: conn, Data: packet.Data})
 			}
 		}
 		return asked
@@ -66,14 +66,14 @@ func killWriter(t *testing.T, usedBoth, backOnBoth bool) {
 		}
 	}
 	if usedBoth {
-		reader.Receive(relays[1], &wire.Packet{Peer: 1, Data: writer.envelopes()[0]})
+		reader.Scheduler.Receive(relays[1], &wire.Packet{Peer: 1, Data: writer.envelopes()[0]})
 	}
 	writer = writer.copy()
 	openRelays(writer)
 	open = relays[1:]
 	if step(2, open); backOnBoth {
 		open = relays
-		reader.Receive(relays[0], &wire.Packet{Peer: 2, Data: greeting})
+		reader.Scheduler.Receive(relays[0], &wire.Packet{Peer: 2, Data: greeting})
 	}
 	for waited := 0; !reader.has("199"); waited++ {
 		if step(2, open); waited == 90 {
@@ -104,12 +104,12 @@ func TestARelayCannotEndATransferOnAnother(t *testing.T) {
 		}
 		asked := reader.flush().Sends
 		// While the requests are on their way, the liar shows a new statement and an old one under new numbers.
-		reader.Receive(liar, &wire.Packet{Peer: 2 * conn, Data: statement()})
-		reader.Receive(liar, &wire.Packet{Peer: 2*conn + 1, Data: old})
+		reader.Scheduler.Receive(liar, &wire.Packet{Peer: 2 * conn, Data: statement()})
+		reader.Scheduler.Receive(liar, &wire.Packet{Peer: 2*conn + 1, Data: old})
 		carry := func(sends []schedule.Send, to *member) {
 			for _, s := range sends {
 				if packet, ok := s.Message.(*wire.Packet); ok && s.Path == honest {
-					to.Receive(honest, &wire.Packet{Peer: 1, Data: packet.Data})
+					to.Scheduler.Receive(honest, &wire.Packet{Peer: 1, Data: packet.Data})
 				}
 			}
 		}

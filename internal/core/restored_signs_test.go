@@ -16,21 +16,21 @@ func TestARestoredDeviceSignsNoKeepAndNoEvidence(t *testing.T) {
 	meet(d...)
 	restored := phone.copy()
 	phone.put("mine")
-	restored.Compare(phone.Mark())
-	top := restored.Graph().Top(restored.ID())
+	restored.Replica.Compare(phone.Replica.Mark())
+	top := restored.Replica.Graph().Top(restored.Replica.ID())
 	// This removal reaches under the checkpoint that all have agreed to, as one from a disk that has forgotten would.
 	forgetful := steal(laptop)
-	removal := forgetful.sign(format.Header{Kind: format.Remove, Op: &format.Op{Cuts: []format.Cut{{Device: tablet.ID()}}, Exact: true}}, make([]byte, 32))
+	removal := forgetful.sign(format.Header{Kind: format.Remove, Op: &format.Op{Cuts: []format.Cut{{Device: tablet.Replica.ID()}}, Exact: true}}, make([]byte, 32))
 	forgetful.send(restored, removal)
-	if !restored.IsRestored() || restored.Roster().Get(tablet.ID()).Paired() || restored.Graph().Top(restored.ID()) != top {
+	if !restored.Replica.IsRestored() || restored.Replica.Roster().Get(tablet.Replica.ID()).Paired() || restored.Replica.Graph().Top(restored.Replica.ID()) != top {
 		t.Fatal("it has signed a keep before its refill")
 	}
-	restored.Convict(r.list.Mailboxes[0], format.Receipt{}, format.Receipt{})
-	if restored.Graph().Top(restored.ID()) != top || len(restored.found(replica.ServerReset)) != 1 {
-		t.Fatalf("it must report the mailbox and sign nothing, and has the findings %v", restored.Findings())
+	restored.Replica.Convict(r.list.Mailboxes[0], format.Receipt{}, format.Receipt{})
+	if restored.Replica.Graph().Top(restored.Replica.ID()) != top || len(restored.found(replica.ServerReset)) != 1 {
+		t.Fatalf("it must report the mailbox and sign nothing, and has the findings %v", restored.Replica.Findings())
 	}
 	meet(laptop, restored)
-	if len(restored.Roster().Of(format.Keep)) == 0 || !laptop.has("late") {
+	if len(restored.Replica.Roster().Of(format.Keep)) == 0 || !laptop.has("late") {
 		t.Fatal("no keep followed the refill")
 	}
 }

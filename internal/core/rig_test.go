@@ -78,7 +78,7 @@ func newRig(tb testing.TB, n int) (*rig, []*member) {
 
 func (m *member) flush() core.Output {
 	m.rig.Helper()
-	out, err := m.Flush()
+	out, err := m.Scheduler.Flush()
 	m.rig.ok(err)
 	m.disk.Apply(out.Writes...)
 	return out
@@ -91,7 +91,7 @@ func (m *member) copy() *member {
 	var err error
 	c.Core, err = core.Open(m.rig.config(c.disk))
 	m.rig.ok(err)
-	c.Unlock(c.keys.Author)
+	c.Replica.Unlock(c.keys.Author)
 	return c
 }
 
@@ -99,11 +99,11 @@ func (m *member) pair(name string) *member {
 	r := m.rig
 	r.Helper()
 	n := &member{rig: r, keys: crypt.NewDevice(rand.Reader, name), disk: new(memdisk.Tables)}
-	r.ok(m.Admit(n.keys.Identity, n.keys.Consent(m.Vault().Hint(), format.Hash{})))
+	r.ok(m.Replica.Admit(n.keys.Identity, n.keys.Consent(m.Replica.Vault().Hint(), format.Hash{})))
 	m.flush()
-	welcome, err := m.Welcome(n.keys.Identity.ID())
+	welcome, err := m.Replica.Welcome(n.keys.Identity.ID())
 	r.ok(err)
-	n.Core, err = core.Join(r.config(n.disk), n.keys, crypt.Wrapped{}, m.Vault().Hint(), welcome)
+	n.Core, err = core.Join(r.config(n.disk), n.keys, crypt.Wrapped{}, m.Replica.Vault().Hint(), welcome)
 	r.ok(err)
 	n.flush()
 	meet(m, n)
@@ -112,7 +112,7 @@ func (m *member) pair(name string) *member {
 
 func (m *member) recoverVault() error {
 	d := crypt.NewDevice(rand.Reader, "recovered")
-	err := m.Recover(m.rig.paper, d, crypt.Wrapped{}, false)
+	err := m.Replica.Recover(m.rig.paper, d, crypt.Wrapped{}, false)
 	m.keys = d
 	m.flush()
 	return err
@@ -120,9 +120,9 @@ func (m *member) recoverVault() error {
 
 func (m *member) envelopes() (all [][]byte) {
 	m.rig.Helper()
-	m.Restate()
+	m.Replica.Restate()
 	m.flush()
-	m.rig.ok(m.Bundle(false, func(e []byte) error { all = append(all, e); return nil }))
+	m.rig.ok(m.Scheduler.Bundle(false, func(e []byte) error { all = append(all, e); return nil }))
 	return all
 }
 
@@ -130,7 +130,7 @@ func (m *member) envelopes() (all [][]byte) {
 func (m *member) take(envelopes ...[]byte) {
 	m.rig.Helper()
 	for _, e := range envelopes {
-		_ = m.Unbundle(e)
+		_ = m.Scheduler.Unbundle(e)
 		m.flush()
 	}
 }
@@ -150,11 +150,11 @@ func (m *member) edit(f func(*records.State, int64) (records.Draft, error)) form
 	r := m.rig
 	r.Helper()
 	r.elapsed += time.Second
-	state, err := m.Records()
+	state, err := m.Replica.Records()
 	r.ok(err)
 	draft, err := f(state, r.now().UnixMilli())
 	r.ok(err)
-	h, err := m.Save(draft)
+	h, err := m.Replica.Save(draft)
 	r.ok(err)
 	m.flush()
 	r.elapsed += time.Second
@@ -176,7 +176,7 @@ func (m *member) purge(path string) {
 }
 
 func (m *member) has(path string) bool {
-	state, err := m.Records()
+	state, err := m.Replica.Records()
 	if err == nil {
 		_, err = state.Get(path)
 	}
@@ -184,7 +184,7 @@ func (m *member) has(path string) bool {
 }
 
 func (m *member) found(kind replica.Kind) []replica.Finding {
-	return slices.DeleteFunc(m.Findings(), func(f replica.Finding) bool { return f.Kind != kind })
+	return slices.DeleteFunc(m.Replica.Findings(), func(f replica.Finding) bool { return f.Kind != kind })
 }
 
 // thief holds a device's keys and signs whatever it likes.
@@ -195,13 +195,13 @@ type thief struct {
 }
 
 func steal(m *member) *thief {
-	genesis := m.Roster().Of(format.Genesis)[0]
-	return &thief{m, crypt.NewPost(m.keys.Link, crypt.Extract(genesis.Raw.Body, genesis.Hash[:])), m.Graph().Tips(m.ID())}
+	genesis := m.Replica.Roster().Of(format.Genesis)[0]
+	return &thief{m, crypt.NewPost(m.keys.Link, crypt.Extract(genesis.Raw.Body, genesis.Hash[:])), m.Replica.Graph().Tips(m.Replica.ID())}
 }
 
 // sign extends the stolen device's chain, unless h names its own parents.
 func (t *thief) sign(h format.Header, body []byte) format.Signed {
-	if h.Author, h.Seq = t.ID(), 1; h.Parents == nil {
+	if h.Author, h.Seq = t.Replica.ID(), 1; h.Parents == nil {
 		h.Parents = t.tips
 	}
 	for _, p := range h.Parents {
@@ -213,7 +213,7 @@ func (t *thief) sign(h format.Header, body []byte) format.Signed {
 	if h.ByLinkKey() {
 		key = t.keys.Link.Sign
 	}
-	r := format.NewRevision(t.Vault(), h, body, key)
+	r := format.NewRevision(t.Replica.Vault(), h, body, key)
 	t.tips = []format.Ref{r.Ref()}
 	return r.Raw
 }
@@ -249,7 +249,7 @@ func (t *thief) revisionsIn(envelopes [][]byte) (all []*format.Revision) {
 	t.rig.Helper()
 	for _, envelope := range envelopes {
 		for _, signed := range t.letterIn(envelope).Revisions {
-			r, err := format.ParseRevision(t.Vault(), signed)
+			r, err := format.ParseRevision(t.Replica.Vault(), signed)
 			t.rig.ok(err)
 			all = append(all, r)
 		}

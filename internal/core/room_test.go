@@ -15,24 +15,24 @@ func TestAPeerWithNoRoomIsNotTakenToHoldAnAttachment(t *testing.T) {
 	var err error
 	full.Core, err = core.Open(config)
 	r.ok(err)
-	full.Unlock(full.keys.Author)
+	full.Replica.Unlock(full.keys.Author)
 
 	lost.put("file")
 	lost.attach("file", "lost")
 	meetWithoutAttachments(d...)
-	r.ok(author.Remove(lost.ID()))
+	r.ok(author.Remove(lost.Replica.ID()))
 	edit, chunk := author.attach("file", "scan")
 	author.purge("other")
 	meet(author, full)
-	if author.Graph().Get(edit) != nil || !full.WaitsForRoom() || full.HoldsChunk(chunk) {
-		t.Fatalf("erased: %t, waits: %t, held: %t", author.Graph().Get(edit) == nil, full.WaitsForRoom(), full.HoldsChunk(chunk))
+	if author.Replica.Graph().Get(edit) != nil || !full.Replica.WaitsForRoom() || full.Replica.HoldsChunk(chunk) {
+		t.Fatalf("erased: %t, waits: %t, held: %t", author.Replica.Graph().Get(edit) == nil, full.Replica.WaitsForRoom(), full.Replica.HoldsChunk(chunk))
 	}
-	if author.Synced(edit) {
+	if author.Replica.Synced(edit) {
 		t.Fatal("an attachment that only its author holds is shown as synced")
 	}
 
 	room = 1 << 30
-	if meet(author, full); !full.HoldsChunk(chunk) || !author.Synced(edit) {
+	if meet(author, full); !full.Replica.HoldsChunk(chunk) || !author.Replica.Synced(edit) {
 		t.Fatal("the attachment is not synced once there is room")
 	}
 }

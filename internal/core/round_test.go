@@ -26,13 +26,13 @@ func TestARoundReadsAMailboxWhoseNoticeIsExplained(t *testing.T) {
 	reader.open()
 	settle(reader)
 
-	d[0].Receive(reader.path, &wire.Changed{Position: wire.Position{Slot: deposit.Slot, Counter: deposit.Counter + 1}})
-	d[1].Restate()
+	d[0].Scheduler.Receive(reader.path, &wire.Changed{Position: wire.Position{Slot: deposit.Slot, Counter: deposit.Counter + 1}})
+	d[1].Replica.Restate()
 	for _, envelope := range d[1].envelopes() {
-		r.ok(d[0].Unbundle(envelope))
+		r.ok(d[0].Scheduler.Unbundle(envelope))
 	}
 
-	d[0].Refresh(true)
+	d[0].Scheduler.Refresh(true)
 	for _, s := range d[0].flush().Sends {
 		if _, reads := s.Message.(*wire.ReadBox); reads {
 			return
@@ -63,7 +63,7 @@ func TestADeviceAsksWhoseDepositItHasRead(t *testing.T) {
 				return
 			} else if reply, ok := r.answer(reader.Boxes, reader.path, s.Message).(*wire.CheckedIn); ok {
 				read = read || len(reply.Slots) > 0
-				restored.Receive(reader.path, reply)
+				restored.Scheduler.Receive(reader.path, reply)
 			}
 		}
 	}

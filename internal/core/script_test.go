@@ -98,7 +98,7 @@ func (s *script) revision(t *thief, victim *member) format.Signed {
 	case format.Genesis:
 		op.Device, op.Paper, h.Parents = t.keys.Identity, s.puppet.Identity, []format.Ref{}
 	case format.Admit:
-		op.Device, op.Consent = s.puppet.Identity, s.puppet.Consent(t.Vault().Hint(), format.Hash{})
+		op.Device, op.Consent = s.puppet.Identity, s.puppet.Consent(t.Replica.Vault().Hint(), format.Hash{})
 	case format.Approve:
 		op.Target = new(s.device())
 	case format.Remove:
@@ -124,7 +124,7 @@ func (s *script) revision(t *thief, victim *member) format.Signed {
 	}
 	switch s.number(4) {
 	case 1:
-		h.Parents = victim.Graph().Frontier()
+		h.Parents = victim.Replica.Graph().Frontier()
 	case 2:
 		h.Parents = some(s, s.ref)
 		slices.SortFunc(h.Parents, format.Ref.Compare)
@@ -134,7 +134,7 @@ func (s *script) revision(t *thief, victim *member) format.Signed {
 	s.refs = append(s.refs, t.tips[0])
 	if header := s.damage(signed.Header); !slices.Equal(header, signed.Header) {
 		signed.Header = header
-		if r, err := format.ParseRevision(t.Vault(), signed); err == nil {
+		if r, err := format.ParseRevision(t.Replica.Vault(), signed); err == nil {
 			signed.Sig = t.keys.Author.Sign(r.Hash)
 		}
 	}
@@ -143,7 +143,7 @@ func (s *script) revision(t *thief, victim *member) format.Signed {
 
 func (s *script) statement(t *thief) []byte {
 	st := format.Statement{
-		Device: t.ID(), Counter: 1<<20 - uint64(len(s.rest)), Time: int64(s.count()), Restored: s.sometimes(),
+		Device: t.Replica.ID(), Counter: 1<<20 - uint64(len(s.rest)), Time: int64(s.count()), Restored: s.sometimes(),
 		Beacon: uint32(s.count()), Reach: uint8(s.number(256)), Acts: uint32(s.count()),
 		Bases: some(s, func() format.Digest { return s.hash().Short() }),
 	}
@@ -153,7 +153,7 @@ func (s *script) statement(t *thief) []byte {
 	}
 	slices.SortFunc(st.Rows, func(a, b format.Row) int { return a.Device.Compare(b.Device) })
 	st.Rows = slices.CompactFunc(st.Rows, func(a, b format.Row) bool { return a.Device == b.Device })
-	return format.NewStatement(t.Vault(), st, t.keys.Link.Sign).Raw
+	return format.NewStatement(t.Replica.Vault(), st, t.keys.Link.Sign).Raw
 }
 
 // envelope returns a letter that t has validly signed and sealed.

@@ -26,10 +26,10 @@ func newSeekers(t *testing.T) *seekers {
 	s := new(seekers)
 	s.rig, s.all = newRig(t, 3)
 	for _, m := range s.all {
-		m.SetOnline(true)
+		m.Scheduler.SetOnline(true)
 		want := m.flush().Want
 		s.relay = want[slices.IndexFunc(want, func(p wire.Path) bool { return p.Role == wire.Relay })]
-		m.Up(s.relay, &wire.Welcome{})
+		m.Scheduler.Up(s.relay, &wire.Welcome{})
 	}
 	s.passed = s.all
 	return s
@@ -41,7 +41,7 @@ func (s *seekers) run(d time.Duration) {
 			for _, data := range from.hear(s.relay) {
 				for _, to := range s.passed {
 					if to != from && slices.Contains(s.passed, from) {
-						to.Receive(s.relay, &wire.Packet{Data: data})
+						to.Scheduler.Receive(s.relay, &wire.Packet{Data: data})
 					}
 				}
 			}
@@ -53,11 +53,11 @@ func (s *seekers) run(d time.Duration) {
 
 // edit leaves what the first device then sends for run to pass on.
 func (s *seekers) edit() {
-	state, err := s.all[0].Records()
+	state, err := s.all[0].Replica.Records()
 	s.ok(err)
 	draft, err := state.Put(s.now().UnixMilli(), rand.Reader, records.Change{Path: "news", Set: map[string]string{"password": "p"}})
 	s.ok(err)
-	_, err = s.all[0].Save(draft)
+	_, err = s.all[0].Replica.Save(draft)
 	s.ok(err)
 }
 
@@ -65,7 +65,7 @@ func (s *seekers) want(i int, pressing bool, sought ...*member) {
 	s.Helper()
 	got := s.last[i]
 	wanted := func(id format.DeviceID) bool {
-		return slices.ContainsFunc(sought, func(m *member) bool { return m.ID() == id })
+		return slices.ContainsFunc(sought, func(m *member) bool { return m.Replica.ID() == id })
 	}
 	if len(got.Sought) != len(sought) || len(got.Spared) != 2-len(sought) || slices.ContainsFunc(got.Spared, wanted) || got.Pressing != pressing {
 		s.Errorf("device %d: want %d sought and pressing %v, got %+v", i, len(sought), pressing, got)
@@ -107,7 +107,7 @@ func TestWithheldEditIsAReasonToSeek(t *testing.T) {
 func TestNoRelayIsAReasonToSeek(t *testing.T) {
 	s := newSeekers(t)
 	s.run(5 * time.Second)
-	s.all[0].Down(s.relay)
+	s.all[0].Scheduler.Down(s.relay)
 	s.run(3 * time.Second)
 	s.want(0, false, s.all[1], s.all[2])
 }

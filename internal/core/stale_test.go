@@ -32,12 +32,12 @@ func TestAPeersReceiptConvictsAfterACrash(t *testing.T) {
 	d[0].wait(2 * time.Second)
 
 	*store, box.owner = *stale, d[0].copy()
-	box.owner.SetOnline(true)
+	box.owner.Scheduler.SetOnline(true)
 	box.owner.flush()
 	box.open()
 	box.serve()
 	if found := box.owner.found(replica.ServerFault); len(found) != 1 {
-		t.Fatalf("the findings are %v", box.owner.Findings())
+		t.Fatalf("the findings are %v", box.owner.Replica.Findings())
 	} else if _, err := format.VerifyProof(found[0].Proof); err != nil {
 		t.Fatal(err)
 	}
@@ -59,10 +59,10 @@ func TestAReceiptThatOvertakesAnAnswerConvictsNobody(t *testing.T) {
 			overtaken++
 			later := box.checkIn(1+overtaken, answer.Receipt.Incarnation)
 			d[0].take(steal(d[1]).seal(d[0], &format.Letter{Receipts: []format.Receipt{later}}))
-			d[0].Receive(box.path, answer)
+			d[0].Scheduler.Receive(box.path, answer)
 		}
 	}
 	if overtaken < 3 || len(d[0].found(replica.ServerFault))+len(d[0].found(replica.ServerReset)) > 0 {
-		t.Fatalf("after %d answers: %v", overtaken, d[0].Findings())
+		t.Fatalf("after %d answers: %v", overtaken, d[0].Replica.Findings())
 	}
 }

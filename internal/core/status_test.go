@@ -16,7 +16,7 @@ const attachmentSize = 100 << 10
 
 func (m *member) attach(path, name string) (edit, chunk format.Hash) {
 	m.rig.Helper()
-	file, err := records.Seal(bytes.NewReader(make([]byte, attachmentSize)), rand.Reader, func(chunk []byte) error { m.PutChunk(chunk); return nil })
+	file, err := records.Seal(bytes.NewReader(make([]byte, attachmentSize)), rand.Reader, func(chunk []byte) error { m.Replica.PutChunk(chunk); return nil })
 	m.rig.ok(err)
 	return m.edit(func(s *records.State, now int64) (records.Draft, error) {
 		return s.Attach(now, rand.Reader, path, name, file)
@@ -31,13 +31,13 @@ func TestLaterGapDoesNotHideAnErasedAttachment(t *testing.T) {
 	d[0].purge("other")
 	d[0].attach("file", "second")
 	meetWithoutAttachments(d...)
-	if _, err := d[1].Chunk(chunk); err == nil {
+	if _, err := d[1].Replica.Chunk(chunk); err == nil {
 		t.Fatal("the attachment was meant to be withheld")
 	}
-	if d[0].Synced(first) {
+	if d[0].Replica.Synced(first) {
 		t.Fatal("an attachment that is on one device alone is shown as synced")
 	}
-	if meet(d...); !d[0].Synced(first) {
+	if meet(d...); !d[0].Replica.Synced(first) {
 		t.Fatal("the attachment is not shown as synced once it has arrived")
 	}
 }
@@ -56,7 +56,7 @@ func TestCheckpointTakenWhileLockedLeavesConflictsUncounted(t *testing.T) {
 	d[0].put("both")
 	meet(d...)
 	d[2].Status()
-	d[2].Lock()
+	d[2].Replica.Lock()
 	for i, m := range d[:2] {
 		m.edit(func(s *records.State, now int64) (records.Draft, error) {
 			return s.Put(now, rand.Reader, records.Change{Path: "both", Set: map[string]string{"password": "ab"[i:]}})
@@ -69,7 +69,7 @@ func TestCheckpointTakenWhileLockedLeavesConflictsUncounted(t *testing.T) {
 		r.elapsed += 24 * time.Hour
 		meet(d[:2]...)
 	}
-	if d[0].Status().Conflicts != 1 || d[0].Graph().Floor(d[1].ID()) == 0 {
+	if d[0].Status().Conflicts != 1 || d[0].Replica.Graph().Floor(d[1].Replica.ID()) == 0 {
 		t.Fatal("the conflict was meant to lie under a checkpoint")
 	}
 	meet(d...)
@@ -96,17 +96,17 @@ func TestGapUnderTheFloorIsNotSynced(t *testing.T) {
 	d[0].put("file")
 	edit, _ := d[0].attach("file", "scan")
 	d[0].purge("other")
-	d[2].Lock()
+	d[2].Replica.Lock()
 	meetWithoutAttachments(d[0], d[2])
 	d[1].take(d[2].envelopes()...)
 	meetWithoutAttachments(d[0], d[1])
-	if d[0].Graph().Get(edit) != nil || d[2].Graph().Get(edit) == nil {
+	if d[0].Replica.Graph().Get(edit) != nil || d[2].Replica.Graph().Get(edit) == nil {
 		t.Fatal("the edit was meant to be erased by its author alone")
 	}
-	if d[0].Synced(edit) || d[0].LocalOnly() == 0 {
+	if d[0].Replica.Synced(edit) || d[0].Replica.LocalOnly() == 0 {
 		t.Fatal("an attachment that is on one device alone is shown as synced")
 	}
-	if meet(d...); !d[0].Synced(edit) || d[0].LocalOnly() != 0 {
+	if meet(d...); !d[0].Replica.Synced(edit) || d[0].Replica.LocalOnly() != 0 {
 		t.Fatal("the attachment is not shown as synced once it has arrived")
 	}
 }
@@ -116,19 +116,19 @@ func TestLostAttachmentDoesNotExcuseAnother(t *testing.T) {
 	d[2].put("file")
 	d[2].attach("file", "lost")
 	meetWithoutAttachments(d...)
-	r.ok(d[0].Remove(d[2].ID()))
+	r.ok(d[0].Remove(d[2].Replica.ID()))
 	edit, _ := d[0].attach("file", "scan")
 	d[0].purge("other")
 	meetWithoutAttachments(d[:2]...)
-	if d[0].Graph().Get(edit) != nil {
+	if d[0].Replica.Graph().Get(edit) != nil {
 		t.Fatal("the edit was meant to be erased")
 	}
-	if d[0].Synced(edit) || d[0].LocalOnly() == 0 {
+	if d[0].Replica.Synced(edit) || d[0].Replica.LocalOnly() == 0 {
 		t.Fatal("an attachment that is on one device alone is shown as synced")
 	}
 	meet(d[:2]...)
-	d[0].Settle()
-	if d[0].flush(); !d[0].Synced(edit) || d[0].copy().LocalOnly() != 0 {
+	d[0].Scheduler.Settle()
+	if d[0].flush(); !d[0].Replica.Synced(edit) || d[0].copy().Replica.LocalOnly() != 0 {
 		t.Fatal("the attachment is not shown as synced once it has arrived")
 	}
 }
@@ -140,10 +140,10 @@ func TestEditLostInARestoreIsNotSynced(t *testing.T) {
 	restored := d[0].copy()
 	lost := d[0].put("lost")
 	restored.purge("other")
-	if meet(restored, d[1]); restored.Graph().Get(kept) != nil || !restored.Synced(kept) {
+	if meet(restored, d[1]); restored.Replica.Graph().Get(kept) != nil || !restored.Replica.Synced(kept) {
 		t.Fatal("the earlier edit was meant to be erased, and synced")
 	}
-	if restored.Synced(lost) {
+	if restored.Replica.Synced(lost) {
 		t.Fatal("an edit that no device holds is shown as synced")
 	}
 }
@@ -152,7 +152,7 @@ func TestLoneDeviceCountsOnlyItsEditsAsLocal(t *testing.T) {
 	_, d := newRig(t, 1)
 	for i, path := range []string{"one", "two"} {
 		d[0].purge(path)
-		if got := d[0].copy().LocalOnly(); got != 2*(i+1) || d[0].Graph().Floor(d[0].ID()) == 0 {
+		if got := d[0].copy().Replica.LocalOnly(); got != 2*(i+1) || d[0].Replica.Graph().Floor(d[0].Replica.ID()) == 0 {
 			t.Fatalf("%d edits are local-only after %d were made and erased", got, 2*(i+1))
 		}
 	}
@@ -160,16 +160,16 @@ func TestLoneDeviceCountsOnlyItsEditsAsLocal(t *testing.T) {
 
 func TestStatusCountsEditsWhoseKeyHasNotArrived(t *testing.T) {
 	r, d := newRig(t, 3)
-	r.ok(d[0].Remove(d[2].ID()))
+	r.ok(d[0].Remove(d[2].Replica.ID()))
 	d[0].put("new")
 	newcomer := d[1].pair("newcomer")
-	d[1].Lock()
-	d[0].Lock()
+	d[1].Replica.Lock()
+	d[0].Replica.Lock()
 	meet(d[0], d[1], newcomer)
 	if got := newcomer.Status().Unreadable; got != 1 || newcomer.has("new") {
 		t.Fatalf("%d edits are shown as unreadable", got)
 	}
-	d[1].Unlock(d[1].keys.Author)
+	d[1].Replica.Unlock(d[1].keys.Author)
 	if meet(d[1], newcomer); newcomer.Status().Unreadable != 0 || !newcomer.has("new") {
 		t.Fatal("the edit stays unreadable after a peer was unlocked")
 	}

@@ -22,14 +22,14 @@ type Driver interface {
 // Step is the one place where the core's work becomes real: first on disk, and only then on
 // the network or to the app. After an error nothing has left, and the core must be discarded.
 func (c *Core) Step(d Driver) error {
-	out, err := c.Flush()
+	out, err := c.Scheduler.Flush()
 	if err != nil {
 		return err
 	}
 	if err := d.Commit(&out); err != nil {
 		return err
 	}
-	c.Written()
+	c.Replica.Written()
 	for _, s := range out.Sends {
 		d.Send(s.Path, s.Message)
 	}
@@ -45,20 +45,20 @@ func (c *Core) Step(d Driver) error {
 
 // CheckMark compares a core that has just been opened with the second copy of its head.
 func (c *Core) CheckMark(d Driver) {
-	c.mark = d.ReadMark(c.ID())
-	c.Compare(c.mark)
+	c.mark = d.ReadMark(c.Replica.ID())
+	c.Replica.Compare(c.mark)
 }
 
 func (c *Core) writeMark(d Driver) {
-	mark := c.Mark()
+	mark := c.Replica.Mark()
 	if mark == c.mark {
 		return
 	}
 	// A copy of the folder from before a renewal looks under its old ID. One that is still
 	// paired is another device now, and may share the place where marks are kept.
-	if old := c.Roster().Get(c.mark.Device); old != nil && old.ID != c.ID() && !old.Paired() {
+	if old := c.Replica.Roster().Get(c.mark.Device); old != nil && old.ID != c.Replica.ID() && !old.Paired() {
 		d.WriteMark(old.ID, mark)
 	}
-	d.WriteMark(c.ID(), mark)
+	d.WriteMark(c.Replica.ID(), mark)
 	c.mark = mark
 }

@@ -12,10 +12,10 @@ import (
 )
 
 func (m *member) openRelays() []wire.Path {
-	m.SetOnline(true)
+	m.Scheduler.SetOnline(true)
 	relays := slices.DeleteFunc(m.flush().Want, func(p wire.Path) bool { return p.Role != wire.Relay })
 	for _, path := range relays {
-		m.Up(path, nil)
+		m.Scheduler.Up(path, nil)
 	}
 	m.flush()
 	return relays
@@ -28,7 +28,7 @@ func madeUp(former *member) *thief {
 
 func TestMadeUpKeysShareOneDismissalASecond(t *testing.T) {
 	r, d := newRig(t, 2)
-	r.ok(d[0].Remove(d[1].ID()))
+	r.ok(d[0].Remove(d[1].Replica.ID()))
 	if answers := d[0].answersToStrangers(d[1], func(int) *format.Letter { return new(format.Letter) }); answers != 3 {
 		t.Fatalf("%d dismissals in three seconds", answers)
 	}
@@ -39,7 +39,7 @@ func (m *member) answersToStrangers(past *member, letter func(i int) *format.Let
 	relay := m.openRelays()[0]
 	for i := range 30 {
 		m.rig.elapsed += 100 * time.Millisecond
-		m.Receive(relay, &wire.Packet{Peer: 7, Data: madeUp(past).seal(m, letter(i))})
+		m.Scheduler.Receive(relay, &wire.Packet{Peer: 7, Data: madeUp(past).seal(m, letter(i))})
 		for _, s := range m.flush().Sends {
 			if packet, ok := s.Message.(*wire.Packet); ok && packet.Peer == 7 {
 				answers++
@@ -55,12 +55,12 @@ func TestCostlyStrangerPausesOnlyItsOwnPath(t *testing.T) {
 	relays := d[0].openRelays()
 	introduced := func(name string, path wire.Path) bool {
 		n := d[1].pair(name)
-		admission := n.Roster().Get(n.ID()).Admission
-		d[0].Receive(path, &wire.Packet{Data: steal(n).seal(d[0], &format.Letter{Acts: []format.Signed{admission.Raw}})})
-		return d[0].Roster().Get(n.ID()).Paired()
+		admission := n.Replica.Roster().Get(n.Replica.ID()).Admission
+		d[0].Scheduler.Receive(path, &wire.Packet{Data: steal(n).seal(d[0], &format.Letter{Acts: []format.Signed{admission.Raw}})})
+		return d[0].Replica.Roster().Get(n.Replica.ID()).Paired()
 	}
-	forged := madeUp(d[1]).sign(format.Header{Kind: format.Approve, Op: &format.Op{Target: new(d[0].ID())}}, nil)
-	d[0].Receive(relays[0], &wire.Packet{Data: madeUp(d[1]).seal(d[0], &format.Letter{Acts: slices.Repeat([]format.Signed{forged}, 128)})})
+	forged := madeUp(d[1]).sign(format.Header{Kind: format.Approve, Op: &format.Op{Target: new(d[0].Replica.ID())}}, nil)
+	d[0].Scheduler.Receive(relays[0], &wire.Packet{Data: madeUp(d[1]).seal(d[0], &format.Letter{Acts: slices.Repeat([]format.Signed{forged}, 128)})})
 	if introduced("at once", relays[0]) {
 		t.Error("strangers are checked again straight after a costly failure")
 	}

@@ -13,40 +13,40 @@ import (
 // some peer lacks, or with all everything. Flush before any of them leaves the device, so that
 // the statement's counter is durable. It leaves the attachments, which may be gigabytes, to BundleChunk.
 func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(envelope []byte) error) (later []format.Hash, err error) {
-	x.Tick()
-	x.Outdate()
-	if len(x.Peers()) == 0 {
+	x.replica.Tick()
+	x.replica.Outdate()
+	if len(x.replica.Peers()) == 0 {
 		return nil, errors.New("this vault has no other device to make a bundle for")
 	}
 	seal := func(letter *format.Letter) {
-		if err == nil && x.Err() == nil {
-			err = emit(x.SealFull(letter, x.Peers()...))
+		if err == nil && x.replica.Err() == nil {
+			err = emit(x.SealFull(letter, x.replica.Peers()...))
 		}
 	}
-	if envelope := x.Introduction(); envelope != nil {
+	if envelope := x.replica.Introduction(); envelope != nil {
 		if err := emit(envelope); err != nil {
 			return nil, err
 		}
 	}
-	readers := x.Peers()
+	readers := x.replica.Peers()
 	if all {
 		readers = []*replica.Peer{replica.Asker(new(format.SignedStatement), nil)}
 		readers[0].Stranger = true
 	}
-	for _, page := range x.ChainPages(readers) {
+	for _, page := range x.replica.ChainPages(readers) {
 		seal(page)
 	}
 	var nodes []*history.Node
 	var essential, chunks []format.Hash
-	first := x.Enclose(x.Letter(format.Tell), x.UrgentActs(readers), nil)
+	first := x.replica.Enclose(x.Letter(format.Tell), x.replica.UrgentActs(readers), nil)
 	first.Receipts = receipts
 	first.Gossip = x.StatementsOf(func(*replica.Peer) bool { return true })
 	seal(first)
 	for _, p := range readers {
-		first, attachments := x.CheckpointChunksFor(p)
-		nodes, essential = append(nodes, x.RevisionsFor(p)...), append(essential, first...)
-		chunks = slices.Concat(chunks, p.Wants, attachments, x.MayWantUnsaid(p))
-		for _, n := range x.Graph().Log() {
+		first, attachments := x.replica.CheckpointChunksFor(p)
+		nodes, essential = append(nodes, x.replica.RevisionsFor(p)...), append(essential, first...)
+		chunks = slices.Concat(chunks, p.Wants, attachments, x.replica.MayWantUnsaid(p))
+		for _, n := range x.replica.Graph().Log() {
 			if row := p.Stated.Row(n.Author); row != nil && row.Gap != 0 && n.Seq >= row.Gap {
 				chunks = append(chunks, n.Chunks...)
 			}
@@ -62,24 +62,24 @@ func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(en
 		return slices.DeleteFunc(chunks, func(h format.Hash) bool {
 			repeat := taken[h]
 			taken[h] = true
-			return repeat || !x.HoldsChunk(h)
+			return repeat || !x.replica.HoldsChunk(h)
 		})
 	}
 	// Revisions are of use only after the snapshots under them, and chunks after the revisions.
 	sealPage := func(letter *format.Letter, _ bool) { seal(letter) }
-	x.Paginate(x.ActsFor(readers...), nil, -1, sealPage)
+	x.replica.Paginate(x.replica.ActsFor(readers...), nil, -1, sealPage)
 	essential = held(essential)
 	for _, h := range essential {
-		seal(x.EncloseChunk(new(format.Letter), h))
+		seal(x.replica.EncloseChunk(new(format.Letter), h))
 	}
-	x.Paginate(nil, nodes, -1, sealPage)
-	return held(chunks), errors.Join(err, x.Err(), x.RotIn(essential...))
+	x.replica.Paginate(nil, nodes, -1, sealPage)
+	return held(chunks), errors.Join(err, x.replica.Err(), x.replica.RotIn(essential...))
 }
 
 // BundleChunk seals a chunk that BeginBundle has left, or returns nil if that has been erased since.
 func (x *Exchange) BundleChunk(h format.Hash) (envelope []byte, err error) {
-	if x.HoldsChunk(h) {
-		envelope = x.SealFull(x.EncloseChunk(new(format.Letter), h), x.Peers()...)
+	if x.replica.HoldsChunk(h) {
+		envelope = x.SealFull(x.replica.EncloseChunk(new(format.Letter), h), x.replica.Peers()...)
 	}
-	return envelope, errors.Join(x.Err(), x.RotIn(h))
+	return envelope, errors.Join(x.replica.Err(), x.replica.RotIn(h))
 }

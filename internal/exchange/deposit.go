@@ -50,11 +50,11 @@ func (b *Mailbox) noteHeld(parts []wire.Extent, foreign bool) {
 }
 
 func (b *Mailbox) sealingKey() crypt.Secret {
-	if b.roster == b.x.Roster() {
+	if b.roster == b.x.replica.Roster() {
 		return b.partKey
 	}
-	b.roster = b.x.Roster()
-	if rendezvous, _ := b.x.Rendezvous(); rendezvous != b.rendezvous {
+	b.roster = b.x.replica.Roster()
+	if rendezvous, _ := b.x.replica.Rendezvous(); rendezvous != b.rendezvous {
 		b.rendezvous, b.ids = rendezvous, map[format.Hash]wire.PartID{}
 		b.partKey = crypt.Secret(b.key[:ed25519.SeedSize]).Derive("parts", rendezvous[:])
 	}
@@ -98,10 +98,10 @@ func (b *Mailbox) HasParts() bool { return len(b.held) > 0 }
 // dismissed returns the devices for which word of their removal belongs here. That is at home, the one
 // place where they still look.
 func (b *Mailbox) dismissed() []*membership.Member {
-	if b.place != b.x.HomeSecret() {
+	if b.place != b.x.replica.HomeSecret() {
 		return nil
 	}
-	members := b.x.Dismissed()
+	members := b.x.replica.Dismissed()
 	return members[:min(len(members), maxDismissals)]
 }
 
@@ -122,7 +122,7 @@ func (b *Mailbox) addDismissals(request *wire.CheckIn) {
 		part := wire.Part{ID: b.replyID(m.LinkDH)}
 		size := b.held[part.ID]
 		if b.lacksDismissalOf(m) {
-			part.Data = b.x.Dismissal(m.LinkDH, m.Removals)
+			part.Data = b.x.replica.Dismissal(m.LinkDH, m.Removals)
 			size = len(part.Data)
 		}
 		if size > spare {
@@ -133,14 +133,14 @@ func (b *Mailbox) addDismissals(request *wire.CheckIn) {
 			request.Upload = append(request.Upload, part)
 		}
 	}
-	b.memory().WordRolls = b.x.Roster().RollsDigest()
+	b.memory().WordRolls = b.x.replica.Roster().RollsDigest()
 }
 
 // lacksDismissalOf takes no reply for word of a removal. One under the same ID may be from when m was only suspended.
 // Word is left anew after a roll, or one that the owner signs on the removed device would cross that.
 func (b *Mailbox) lacksDismissalOf(m *membership.Member) bool {
 	memory := b.memory()
-	return b.held[b.replyID(m.LinkDH)] == 0 || slices.Contains(memory.RepliedTo, m.LinkDH) || memory.WordRolls != b.x.Roster().RollsDigest()
+	return b.held[b.replyID(m.LinkDH)] == 0 || slices.Contains(memory.RepliedTo, m.LinkDH) || memory.WordRolls != b.x.replica.Roster().RollsDigest()
 }
 
 // Room returns the quota for a plan.
@@ -185,21 +185,21 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	x := b.x
 	absent := func(p *Part) bool { return !p.Attachment && !b.Holds(p) && !slices.Contains(w.Inline, p) }
 	complete := !w.Plan.Cut && !slices.ContainsFunc(w.Plan.Parts, absent)
-	if last := x.LastStatement(); last != nil && last.Counter <= max(b.spent(), b.Written()) {
-		x.Outdate()
+	if last := x.replica.LastStatement(); last != nil && last.Counter <= max(b.spent(), b.Written()) {
+		x.replica.Outdate()
 	}
-	s := x.Statement()
-	letter := x.Enclose(x.Letter(format.Tell), x.HeadActs(w.Acts, false), nil)
+	s := x.replica.Statement()
+	letter := x.replica.Enclose(x.Letter(format.Tell), x.replica.HeadActs(w.Acts, false), nil)
 	letter.Gossip, letter.Complete = w.Gossip, complete
 	// If a peer's acts are more than its slot holds, it must be told which to leave out next time.
 	cut := func(p *replica.Peer) bool { return x.otherActs(p) && b.offers[p.ID] != nil && !b.offers[p.ID].Complete }
-	if slices.ContainsFunc(x.Peers(), cut) {
-		x.ListActs(letter)
+	if slices.ContainsFunc(x.replica.Peers(), cut) {
+		x.replica.ListActs(letter)
 	}
 	letter.Receipts = slices.DeleteFunc(slices.Clone(w.Receipts), func(r format.Receipt) bool { return r.Box == b.path.Channel })
 
 	read := b.Read(false, false)
-	read.Have[0].Counter = x.Counter() + b.offset(x.ID()) // The slot that is written here need not be shown.
+	read.Have[0].Counter = x.replica.Counter() + b.offset(x.replica.ID()) // The slot that is written here need not be shown.
 	request := &wire.CheckIn{Have: read.Have, Follows: read.Follows, Nonce: read.Nonce, Notify: w.Notify}
 	b.addDismissals(request)
 	b.addReplies(request, w.Plan)
@@ -221,12 +221,12 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	if letter.Offer != nil {
 		letter.PartKey = new([32]byte(b.partKey))
 	}
-	request.Slot = wire.NewSlot(b.key, b.path.Channel, s.Counter+b.offset(x.ID()), b.sealHead(letter, w.Acts, s.Counter))
-	x.AllowDeposits(b.path.Channel)
+	request.Slot = wire.NewSlot(b.key, b.path.Channel, s.Counter+b.offset(x.replica.ID()), b.sealHead(letter, w.Acts, s.Counter))
+	x.replica.AllowDeposits(b.path.Channel)
 	// The others that have been read will probably be written too, and one write to the disk does for all.
 	for name, read := range x.read {
-		if read && x.MustWrite() {
-			x.AllowDeposits(name)
+		if read && x.replica.MustWrite() {
+			x.replica.AllowDeposits(name)
 		}
 	}
 	clear(x.read)
@@ -243,7 +243,7 @@ const depositsKept = 16
 func (b *Mailbox) spent() (counter uint64) {
 	for _, mark := range b.x.deposited[b.path.Channel] {
 		if mark.Slot == b.own {
-			counter = mark.Counter - b.offset(b.x.ID())
+			counter = mark.Counter - b.offset(b.x.replica.ID())
 		}
 	}
 	return counter
@@ -280,7 +280,7 @@ func (b *Mailbox) Gossip() [][]byte {
 	return b.x.StatementsOf(func(p *replica.Peer) bool {
 		isNews := func(reader *replica.Peer) bool { return NewsTo(p, reader) }
 		isNewcomer := func(reader *replica.Peer) bool { return b.x.MayMisplace(p, reader) }
-		return OffServers(p) && b.LacksNewsOf(p) && slices.ContainsFunc(b.x.Peers(), isNews) || slices.ContainsFunc(b.x.Peers(), isNewcomer)
+		return OffServers(p) && b.LacksNewsOf(p) && slices.ContainsFunc(b.x.replica.Peers(), isNews) || slices.ContainsFunc(b.x.replica.Peers(), isNewcomer)
 	})
 }
 

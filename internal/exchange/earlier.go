@@ -12,7 +12,7 @@ type Earlier struct {
 }
 
 func (x *Exchange) openEarlier(head []byte) *Earlier {
-	if m, stated := x.OpenEarlier(head); stated != nil {
+	if m, stated := x.replica.OpenEarlier(head); stated != nil {
 		return &Earlier{m, stated}
 	}
 	return nil
@@ -25,6 +25,6 @@ func (b *Mailbox) TakeEarlierOffer(p *replica.Peer, head Head) bool {
 	if stated.Device != p.ID || !stated.SignedBy(p.Identity) {
 		return false
 	}
-	b.x.Complete(stated)
+	b.x.replica.Complete(stated)
 	return b.TakeOffer(p, Head{Mail: &replica.Mail{Letter: head.Earlier.Letter, Stated: stated}, Slot: head.Slot})
 }

@@ -32,7 +32,7 @@ const (
 
 // Exchange writes and reads one replica's letters.
 type Exchange struct {
-	*replica.Replica
+	replica *replica.Replica
 	// Copied goes into letters: another device has lately spoken with this one's key.
 	Copied bool
 
@@ -63,13 +63,13 @@ type note struct {
 
 // New returns a replica's exchange. Call Begin once the replica has been filled.
 func New(r *replica.Replica, rand io.Reader) *Exchange {
-	return &Exchange{Replica: r, rand: rand, notes: map[format.DeviceID]*note{}, names: map[named][]byte{}, deposited: map[wire.Name][]wire.Mark{}, read: map[wire.Name]bool{}}
+	return &Exchange{replica: r, rand: rand, notes: map[format.DeviceID]*note{}, names: map[named][]byte{}, deposited: map[wire.Name][]wire.Mark{}, read: map[wire.Name]bool{}}
 }
 
 // Begin takes what the replica holds to be no news.
 func (x *Exchange) Begin() {
 	x.reported = x.holdings()
-	x.vouched = x.wordAt(x.Graph().Top(x.ID()))
+	x.vouched = x.wordAt(x.replica.Graph().Top(x.replica.ID()))
 }
 
 func (x *Exchange) note(p *replica.Peer) *note {
@@ -81,7 +81,7 @@ func (x *Exchange) note(p *replica.Peer) *note {
 
 // Peer returns a paired peer, or nil.
 func (x *Exchange) Peer(id format.DeviceID) *replica.Peer {
-	for _, p := range x.Peers() {
+	for _, p := range x.replica.Peers() {
 		if p.ID == id {
 			return p
 		}
@@ -91,19 +91,21 @@ func (x *Exchange) Peer(id format.DeviceID) *replica.Peer {
 
 // Letter starts a letter with this device's statement and needs. A request gets a new serial.
 func (x *Exchange) Letter(purpose format.Purpose) *format.Letter {
-	letter := &format.Letter{Purpose: purpose, Statement: x.Statement().Raw, Want: x.WantedChunks(), Marks: x.Hints(), Copied: x.Copied}
+	letter := &format.Letter{Purpose: purpose, Statement: x.replica.Statement().Raw, Want: x.replica.WantedChunks(), Marks: x.replica.Hints(), Copied: x.Copied}
 	if purpose != format.Tell {
 		x.serial++
 		letter.Serial = x.serial
 	}
-	if purpose == format.Pull && slices.ContainsFunc(x.Peers(), x.otherActs) || purpose == format.Ask && x.Joining() {
-		x.ListActs(letter)
+	if purpose == format.Pull && slices.ContainsFunc(x.replica.Peers(), x.otherActs) || purpose == format.Ask && x.replica.Joining() {
+		x.replica.ListActs(letter)
 	}
-	letter.Lacks, letter.Handovers = x.Lacks(x.serial), x.Handovers()
+	letter.Lacks, letter.Handovers = x.replica.Lacks(x.serial), x.replica.Handovers()
 	return letter
 }
 
-func (x *Exchange) otherActs(p *replica.Peer) bool { return p.Stated.Roster != x.Roster().Digest }
+func (x *Exchange) otherActs(p *replica.Peer) bool {
+	return p.Stated.Roster != x.replica.Roster().Digest
+}
 
 // SealFull closes a letter for readers that cannot ask about it.
 func (x *Exchange) SealFull(letter *format.Letter, readers ...*replica.Peer) []byte {
@@ -111,7 +113,7 @@ func (x *Exchange) SealFull(letter *format.Letter, readers ...*replica.Peer) []b
 	for i, p := range readers {
 		keys[i] = p.LinkDH
 	}
-	return x.Seal(letter, keys...)
+	return x.replica.Seal(letter, keys...)
 }
 
 // SealLive closes a letter for a live path. Its statement leaves out what all the readers should know, and
@@ -123,24 +125,24 @@ func (x *Exchange) SealLive(letter *format.Letter, enclosed []*history.Node, rea
 	}
 	var members []format.DeviceID
 	if !slices.ContainsFunc(readers, x.otherActs) {
-		members = x.MemberIDs()
+		members = x.replica.MemberIDs()
 	}
 	known := func(tip format.Ref) bool {
-		n := x.Graph().Get(tip.Hash)
+		n := x.replica.Graph().Get(tip.Hash)
 		lacks := func(p *replica.Peer) bool {
 			return !slices.Contains(p.Frontier, tip) && (n == nil || n.Pos > p.Spared)
 		}
-		return x.Graph().Repeats(tip.Author) < tip.Seq && (slices.Contains(enclosed, n) || !slices.ContainsFunc(readers, lacks))
+		return x.replica.Graph().Repeats(tip.Author) < tip.Seq && (slices.Contains(enclosed, n) || !slices.ContainsFunc(readers, lacks))
 	}
 	short := *letter
-	short.Statement, short.Short = nil, x.LastStatement().Shorten(members, known)
+	short.Statement, short.Short = nil, x.replica.LastStatement().Shorten(members, known)
 	return x.SealFull(&short, readers...)
 }
 
 // OpenLive opens an envelope from a live path. If its statement is short and cannot be expanded, the mail
 // has none, and unexpanded says so: its sender must be asked to spell it out.
 func (x *Exchange) OpenLive(envelope []byte) (m *replica.Mail, unexpanded bool, err error) {
-	m, err = x.Open(envelope)
+	m, err = x.replica.Open(envelope)
 	if err != nil || m.Letter == nil {
 		return m, false, err
 	}
@@ -159,7 +161,7 @@ func (x *Exchange) expand(m *replica.Mail) (err error) {
 	if p := x.Peer(m.Short.Rest.Device); p != nil {
 		stated = p.Frontier
 	}
-	m.Stated, err = m.Short.Expand(x.Vault(), x.MemberIDs(), func(author format.DeviceID, seq uint64) format.Hash {
+	m.Stated, err = m.Short.Expand(x.replica.Vault(), x.replica.MemberIDs(), func(author format.DeviceID, seq uint64) format.Hash {
 		for _, r := range m.Enclosed() {
 			if r.Author == author && r.Seq == seq {
 				return r.Hash
@@ -168,10 +170,10 @@ func (x *Exchange) expand(m *replica.Mail) (err error) {
 		if i := slices.IndexFunc(stated, func(r format.Ref) bool { return r.Author == author && r.Seq == seq }); i >= 0 {
 			return stated[i].Hash
 		}
-		return x.HashAt(author, seq)
+		return x.replica.HashAt(author, seq)
 	})
 	if err == nil {
-		x.Complete(m.Stated)
+		x.replica.Complete(m.Stated)
 	}
 	return err
 }

@@ -23,11 +23,11 @@ func headShare(devices, slots int) int {
 func (b *Mailbox) sealHead(letter *format.Letter, more []*format.Revision, counter uint64) []byte {
 	x := b.x
 	fit := headFit{
-		share: headShare(len(x.Peers())+1, len(b.memory().Receipt.Marks)), most: wire.MaxHead,
-		seal: func() []byte { return x.SealFull(letter, x.Peers()...) },
+		share: headShare(len(x.replica.Peers())+1, len(b.memory().Receipt.Marks)), most: wire.MaxHead,
+		seal: func() []byte { return x.SealFull(letter, x.replica.Peers()...) },
 		fewerActs: func() {
 			letter.Acts, letter.Pin = nil, nil
-			x.Enclose(letter, x.HeadActs(more, true), nil)
+			x.replica.Enclose(letter, x.replica.HeadActs(more, true), nil)
 		},
 	}
 	if b.refused {

@@ -13,18 +13,18 @@ import (
 // small. If the revisions are many it carries only the statement, and each peer pulls them.
 func (x *Exchange) Push(fresh []*history.Node) []byte {
 	fresh = replica.Whole(fresh, InlineLimit)
-	letter := x.Enclose(x.Letter(format.Tell), nil, fresh)
+	letter := x.replica.Enclose(x.Letter(format.Tell), nil, fresh)
 	x.encloseSmallChunks(letter, fresh, InlineLimit)
-	return x.SealLive(letter, fresh, x.Peers()...)
+	return x.SealLive(letter, fresh, x.replica.Peers()...)
 }
 
 // Unacknowledged returns how many bytes Push needs for this device's revisions that a peer lacks, but for the fresh ones.
 func (x *Exchange) Unacknowledged(p *replica.Peer, fresh []*history.Node) (size int) {
-	lacked := x.Graph().Outside(x.ID(), p.Frontier, history.Likely)
+	lacked := x.replica.Graph().Outside(x.replica.ID(), p.Frontier, history.Likely)
 	for _, n := range lacked[:max(len(lacked)-len(fresh), 0)] {
 		size += n.Size
 		for _, h := range n.Chunks {
-			if chunk := x.ChunkSize(h); n.Kind == format.Edit && chunk <= InlineLimit {
+			if chunk := x.replica.ChunkSize(h); n.Kind == format.Edit && chunk <= InlineLimit {
 				size += chunk
 			}
 		}
@@ -35,8 +35,8 @@ func (x *Exchange) Unacknowledged(p *replica.Peer, fresh []*history.Node) (size 
 func (x *Exchange) encloseSmallChunks(letter *format.Letter, nodes []*history.Node, room int) {
 	for _, n := range nodes {
 		for _, h := range n.Chunks {
-			if size := x.ChunkSize(h); n.Kind == format.Edit && size > 0 && size <= room {
-				x.EncloseChunk(letter, h)
+			if size := x.replica.ChunkSize(h); n.Kind == format.Edit && size > 0 && size <= room {
+				x.replica.EncloseChunk(letter, h)
 				room -= size
 			}
 		}
@@ -48,25 +48,25 @@ func (x *Exchange) encloseSmallChunks(letter *format.Letter, nodes []*history.No
 func (x *Exchange) Greeting(acts []*format.Revision, unsent bool) (*format.Letter, []*history.Node) {
 	var nodes []*history.Node
 	if unsent {
-		nodes = replica.Whole(x.Unsent(), greetingLimit)
+		nodes = replica.Whole(x.replica.Unsent(), greetingLimit)
 	}
-	return x.Enclose(x.Letter(format.Ask), acts, nodes), nodes
+	return x.replica.Enclose(x.Letter(format.Ask), acts, nodes), nodes
 }
 
 // EncloseBacklog adds some urgent acts and what an asker lacks to a letter for p, of which the asker may be a copy. A backlog
 // that is too long for that is offered, and an earlier release gets none. It returns the revisions that it enclosed.
 func (x *Exchange) EncloseBacklog(letter *format.Letter, urgent []*format.Revision, p, asker *replica.Peer, room int) []*history.Node {
 	if asker.Stated.Outdated() {
-		x.Enclose(letter, urgent, nil)
+		x.replica.Enclose(letter, urgent, nil)
 		return nil
 	}
-	acts, nodes := x.ActsFor(asker), x.RevisionsFor(asker)
+	acts, nodes := x.replica.ActsFor(asker), x.replica.RevisionsFor(asker)
 	if sizeOf(acts, nodes) <= room {
-		x.Enclose(letter, union(urgent, acts), nodes)
+		x.replica.Enclose(letter, union(urgent, acts), nodes)
 		x.encloseSmallChunks(letter, nodes, room)
 		return nodes
 	}
-	x.Enclose(letter, urgent, nil)
+	x.replica.Enclose(letter, urgent, nil)
 	if x.otherActs(asker) && !asker.HasListed() && letter.Purpose != format.Answer {
 		return nil // It may have most of the acts, and its pull will say.
 	}
@@ -108,10 +108,10 @@ func union(first, more []*format.Revision) []*format.Revision {
 // OfferChunks answers a peer's wants: small chunks ride along, and the others are offered.
 func (x *Exchange) OfferChunks(letter *format.Letter, want []format.Hash, room int) {
 	for _, h := range want {
-		switch size := x.ChunkSize(h); {
+		switch size := x.replica.ChunkSize(h); {
 		case size == 0 || len(letter.Offer) == format.MaxWant:
 		case size <= room:
-			x.EncloseChunk(letter, h)
+			x.replica.EncloseChunk(letter, h)
 			room -= size
 		default:
 			letter.Offer = append(letter.Offer, x.newChunk(h).Item)
@@ -122,14 +122,14 @@ func (x *Exchange) OfferChunks(letter *format.Letter, want []format.Hash, room i
 // RangeRequest returns the envelope that asks a peer for part of an item.
 func (x *Exchange) RangeRequest(p *replica.Peer, r format.Range) []byte {
 	x.serial++
-	r.Counter = x.Statement().Counter
+	r.Counter = x.replica.Statement().Counter
 	return x.SealFull(&format.Letter{Purpose: format.PullRange, Serial: x.serial, Range: &r}, p)
 }
 
 // Piece answers a peer's request for part of a chunk, or of a page that it was offered.
 func (x *Exchange) Piece(p *replica.Peer, r *format.Range) *format.Piece {
 	parcel := x.note(p).offered[r.ID]
-	if x.HoldsChunk(r.ID) {
+	if x.replica.HoldsChunk(r.ID) {
 		parcel = x.newChunk(r.ID)
 	}
 	piece := &format.Piece{ID: r.ID, Offset: r.Offset}
@@ -148,7 +148,7 @@ func (x *Exchange) Authored(p *replica.Peer, id format.Hash) bool {
 	if page := x.note(p).offered[id]; page != nil {
 		return slices.ContainsFunc(page.nodes, func(n *history.Node) bool { return n.Local })
 	}
-	for _, n := range slices.Backward(x.Graph().Chain(x.ID())) {
+	for _, n := range slices.Backward(x.replica.Graph().Chain(x.replica.ID())) {
 		if n.Local && slices.Contains(n.Chunks, id) {
 			return true
 		}
@@ -158,7 +158,7 @@ func (x *Exchange) Authored(p *replica.Peer, id format.Hash) bool {
 
 // StatementsOf returns the latest statements of the peers that pass, as many as can ride along in a letter.
 func (x *Exchange) StatementsOf(pass func(*replica.Peer) bool) (statements [][]byte) {
-	for _, p := range x.Peers() {
+	for _, p := range x.replica.Peers() {
 		if p.Stated.Raw != nil && len(p.Stated.Raw) <= InlineLimit && pass(p) {
 			statements = append(statements, p.Stated.Raw)
 		}
@@ -182,5 +182,5 @@ func OffServers(p *replica.Peer) bool {
 // of that peer's. A newcomer cannot open what was left in the mailboxes before it came.
 func (x *Exchange) MayMisplace(p, reader *replica.Peer) bool {
 	row := reader.Stated.Row(p.ID)
-	return p != reader && (row == nil || row.Echo == 0) && x.HasChangedServers()
+	return p != reader && (row == nil || row.Echo == 0) && x.replica.HasChangedServers()
 }

@@ -58,7 +58,7 @@ type request struct {
 
 // Mailbox begins the dealings on a new connection. place is the secret that the path follows from.
 func (x *Exchange) Mailbox(path wire.Path, place crypt.Secret) *Mailbox {
-	key := x.SlotKey(path.Channel)
+	key := x.replica.SlotKey(path.Channel)
 	return &Mailbox{
 		x: x, path: path, place: place, key: key, own: wire.SlotID(key[ed25519.SeedSize:]),
 		offsets: map[format.DeviceID]uint64{}, offers: map[format.DeviceID]*Offer{}, notices: map[wire.SlotID]uint64{},
@@ -66,7 +66,7 @@ func (x *Exchange) Mailbox(path wire.Path, place crypt.Secret) *Mailbox {
 	}
 }
 
-func (b *Mailbox) memory() *replica.Box { return b.x.Box(b.path.Channel) }
+func (b *Mailbox) memory() *replica.Box { return b.x.replica.Box(b.path.Channel) }
 
 // offset is added to a device's counters in one box, so that they differ from server to server.
 func (b *Mailbox) offset(id format.DeviceID) uint64 {
@@ -85,7 +85,7 @@ func (b *Mailbox) Answered() bool { return b.held != nil }
 
 // Written returns the counter of the statement in this device's slot, or 0 if it has none.
 func (b *Mailbox) Written() uint64 {
-	counter, offset := b.memory().Receipt.Find(b.own).Counter, b.offset(b.x.ID())
+	counter, offset := b.memory().Receipt.Find(b.own).Counter, b.offset(b.x.replica.ID())
 	return max(counter, offset) - offset
 }
 
@@ -107,7 +107,7 @@ func (b *Mailbox) Read(backlog, deposits bool) *wire.ReadBox {
 	if backlog {
 		read.Backlog = backlogRoom
 	}
-	b.sent = &request{ReadBox: read, probe: probe, position: b.x.Position(), foreign: len(memory.Foreign)}
+	b.sent = &request{ReadBox: read, probe: probe, position: b.x.replica.Position(), foreign: len(memory.Foreign)}
 	clear(b.notices)
 	b.sent.claimed, b.claimed = b.claimed, nil
 	return read
@@ -117,15 +117,15 @@ func (b *Mailbox) Read(backlog, deposits bool) *wire.ReadBox {
 // has signed since it started does not count, for a disk that was put back signs the same counters again.
 func (b *Mailbox) accountedFor() uint64 {
 	if len(b.x.deposited[b.path.Channel]) == 0 {
-		return b.x.Resumed(b.path.Channel)
+		return b.x.replica.Resumed(b.path.Channel)
 	}
-	return b.x.Counter()
+	return b.x.replica.Counter()
 }
 
 // positions lists the deposits that hold nothing new for this device.
 func (b *Mailbox) positions(deposits bool) []wire.Position {
 	x, memory := b.x, b.memory()
-	have := []wire.Position{{Slot: b.own, Counter: b.accountedFor() + b.offset(x.ID())}}
+	have := []wire.Position{{Slot: b.own, Counter: b.accountedFor() + b.offset(x.replica.ID())}}
 	for _, mark := range memory.Receipt.Marks {
 		owner, known := memory.Owners[mark.Slot]
 		position := wire.Position{Slot: mark.Slot}
@@ -133,7 +133,7 @@ func (b *Mailbox) positions(deposits bool) []wire.Position {
 		switch p := x.Peer(owner); {
 		case !known || mark.Slot == b.own:
 			continue
-		case strange && b.unreadable[mark.Slot] != mark.Counter && x.MayBeMet(unmet):
+		case strange && b.unreadable[mark.Slot] != mark.Counter && x.replica.MayBeMet(unmet):
 			continue // An earlier connection may have ended before the replies had crossed.
 		case p == nil || b.unreadable[mark.Slot] == mark.Counter:
 			position.Counter = mark.Counter
@@ -153,8 +153,8 @@ func (b *Mailbox) positions(deposits bool) []wire.Position {
 func (b *Mailbox) hasNothing(p *replica.Peer) bool {
 	x := b.x
 	// A chunk that has rotted may lie in a deposit that was passed over, and its author then has no cause to write again.
-	hasChunks := x.HasRot() || len(x.MissingChunks()) > 0 && x.HasChunksFor(p)
-	return !x.MustFetchFrom(p) && !hasChunks && (p.AsOf == p.Stated.Counter || !x.MayWant(p))
+	hasChunks := x.replica.HasRot() || len(x.replica.MissingChunks()) > 0 && x.replica.HasChunksFor(p)
+	return !x.replica.MustFetchFrom(p) && !hasChunks && (p.AsOf == p.Stated.Counter || !x.replica.MayWant(p))
 }
 
 // Notice notes the mailbox's unsigned word that a slot has changed.
@@ -226,7 +226,7 @@ func (b *Mailbox) TakeAnswer(reply *wire.CheckedIn) (a Answer) {
 	replaced := sent.slot != nil && own != sent.slot.Mark()
 	a.Overtaken = replaced && !slices.Contains(b.x.deposited[b.path.Channel], own)
 	if sent.slot != nil && !replaced {
-		b.memory().WroteAt, b.memory().WrotePos = b.x.Now(), sent.position
+		b.memory().WroteAt, b.memory().WrotePos = b.x.replica.Now(), sent.position
 	}
 	b.noteHeld(reply.Held, replaced || sent.slot == nil && own != before)
 	if early {
@@ -271,7 +271,7 @@ func (b *Mailbox) isOwn(s *wire.Slot) bool { return s.Key == wire.Key(b.key[ed25
 // clock would do that too, so it convicts nobody, but another mailbox stands in.
 func (b *Mailbox) expiredEarly(slots []*wire.Slot) bool {
 	memory := b.memory()
-	recent := memory.At != 0 && memory.At <= b.x.Now() && b.x.Since(memory.At) < wire.Retention/2
+	recent := memory.At != 0 && memory.At <= b.x.replica.Now() && b.x.replica.Since(memory.At) < wire.Retention/2
 	return recent && slices.ContainsFunc(slots, func(s *wire.Slot) bool {
 		return len(s.Head) == 0 && s.Counter > memory.Receipt.Find(s.ID()).Counter
 	})
@@ -294,18 +294,18 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 	x.read[b.path.Channel] = x.read[b.path.Channel] || a.Err == nil
 	for _, s := range a.Slots {
 		if b.isOwn(s) {
-			if counter := s.Counter - b.offset(x.ID()); a.Overtaken || counter > b.accountedFor() {
-				x.Outrun(counter)
+			if counter := s.Counter - b.offset(x.replica.ID()); a.Overtaken || counter > b.accountedFor() {
+				x.replica.Outrun(counter)
 			}
 			continue
 		}
 		b.noteShown(s.ID())
 		if len(s.Head) == 0 {
-			x.NoteHead(memory, b.place, s, nil)
+			x.replica.NoteHead(memory, b.place, s, nil)
 			continue
 		}
-		m, err := x.Open(s.Head)
-		if x.NoteHead(memory, b.place, s, m); err != nil {
+		m, err := x.replica.Open(s.Head)
+		if x.replica.NoteHead(memory, b.place, s, m); err != nil {
 			rejected = append(rejected, err)
 			continue
 		}
@@ -354,8 +354,8 @@ func (b *Mailbox) noteShown(slot wire.SlotID) {
 // noteUnreadable notes whose a slot seems to be, if its head is not for this device. That is unproved, and serves
 // only to make sense of the slot's notices.
 func (b *Mailbox) noteUnreadable(s *wire.Slot, m Head) {
-	if m.IsFromStranger() && m.Earlier == nil && !b.x.WasOwnKey(m.Key) {
-		b.x.NoteUnopenedStranger()
+	if m.IsFromStranger() && m.Earlier == nil && !b.x.replica.WasOwnKey(m.Key) {
+		b.x.replica.NoteUnopenedStranger()
 	}
 	if _, strange := b.memory().Unmet[s.ID()]; strange {
 		b.unreadable[s.ID()] = s.Counter
@@ -363,7 +363,7 @@ func (b *Mailbox) noteUnreadable(s *wire.Slot, m Head) {
 	if _, listed := b.memory().Owners[s.ID()]; listed && m.Letter == nil && m.Sender.Paired() {
 		b.memory().Owners[s.ID()], b.unreadable[s.ID()] = m.Sender.ID, s.Counter
 		if offset := b.offset(m.Sender.ID); s.Counter > offset {
-			b.x.NoteUnopened(m.Sender.ID, s.Counter-offset)
+			b.x.replica.NoteUnopened(m.Sender.ID, s.Counter-offset)
 		}
 	}
 }
@@ -375,7 +375,7 @@ func (b *Mailbox) TakeOffer(p *replica.Peer, head Head) bool {
 	}
 	if !p.Deposited && !head.Stated.Restored {
 		p.Deposited = true
-		b.x.Touch()
+		b.x.replica.Touch()
 	}
 	earlier := b.offers[p.ID]
 	if earlier != nil && earlier.Stated.Counter >= head.Stated.Counter {
@@ -387,7 +387,7 @@ func (b *Mailbox) TakeOffer(p *replica.Peer, head Head) bool {
 
 // Depositor returns the peer whose offer lies in a slot, or nil.
 func (b *Mailbox) Depositor(slot wire.SlotID) *replica.Peer {
-	for _, p := range b.x.Peers() {
+	for _, p := range b.x.replica.Peers() {
 		if o := b.offers[p.ID]; o != nil && o.Slot == slot {
 			return p
 		}
@@ -410,31 +410,31 @@ func (b *Mailbox) Covers(p *replica.Peer) bool {
 		b.cover(o.Deposit)
 	}
 	memory := b.memory()
-	return memory.Covered >= b.x.Position() && b.x.Since(memory.CoveredAt) < wire.Retention/2 && p.Arrived <= memory.CoveredAt
+	return memory.Covered >= b.x.replica.Position() && b.x.replica.Since(memory.CoveredAt) < wire.Retention/2 && p.Arrived <= memory.CoveredAt
 }
 
 func (b *Mailbox) cover(d *Deposit) {
 	memory := b.memory()
-	known := memory.Covered == b.x.Position() && memory.CoveredAt >= d.madeAt
-	if !known && d.Complete && !b.x.HasRevisionsFor(replica.Asker(d.Stated, nil)) {
-		memory.Covered, memory.CoveredAt = b.x.Position(), d.madeAt
-		b.x.Touch()
+	known := memory.Covered == b.x.replica.Position() && memory.CoveredAt >= d.madeAt
+	if !known && d.Complete && !b.x.replica.HasRevisionsFor(replica.Asker(d.Stated, nil)) {
+		memory.Covered, memory.CoveredAt = b.x.replica.Position(), d.madeAt
+		b.x.replica.Touch()
 	}
 }
 
 func (b *Mailbox) dismissalID(target format.DeviceID) wire.PartID {
-	id := b.x.HomeSecret().Derive("dismissal", b.path.Channel[:], target[:])
+	id := b.x.replica.HomeSecret().Derive("dismissal", b.path.Channel[:], target[:])
 	return wire.PartID(id[:8])
 }
 
 // FetchDismissal asks for word that a slot's writer may have left of this device's removal.
 func (b *Mailbox) FetchDismissal(slot wire.SlotID) *wire.FetchRange {
-	return &wire.FetchRange{Slot: slot, Part: b.dismissalID(b.x.ID()), Length: format.MaxItem}
+	return &wire.FetchRange{Slot: slot, Part: b.dismissalID(b.x.replica.ID()), Length: format.MaxItem}
 }
 
 // FetchOld asks for the parts of a deposit of version 1, once the replica has taken its head.
 func (b *Mailbox) FetchOld(head Head) (requests []*wire.FetchRange) {
-	for _, id := range b.x.OldParts(head.Mail) {
+	for _, id := range b.x.replica.OldParts(head.Mail) {
 		if !slices.Contains(b.oldParts, id) {
 			b.oldParts, requests = append(b.oldParts, id), append(requests, &wire.FetchRange{Slot: head.Slot, Part: id, Length: format.MaxItem})
 		}
@@ -451,5 +451,5 @@ func (b *Mailbox) TakeEnvelope(r *wire.Range) bool {
 		b.oldParts = slices.Delete(b.oldParts, i, i+1)
 		return true
 	}
-	return r.Part == b.dismissalID(b.x.ID())
+	return r.Part == b.dismissalID(b.x.replica.ID())
 }

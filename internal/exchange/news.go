@@ -15,7 +15,7 @@ type holdings struct {
 }
 
 func (x *Exchange) holdings() holdings {
-	return holdings{x.Draft(), x.Position(), x.Changes(), x.Handovers()}
+	return holdings{x.replica.Draft(), x.replica.Position(), x.replica.Changes(), x.replica.Handovers()}
 }
 
 // general hashes what a statement says apart from its rows.
@@ -35,13 +35,13 @@ type News struct {
 
 // TakeNews returns the news since it was last called. This device's own edits are not part of it.
 func (x *Exchange) TakeNews() (news News) {
-	if x.reported.changes == x.Changes() {
+	if x.reported.changes == x.replica.Changes() {
 		return news
 	}
 	before, now := x.reported, x.holdings()
 	x.reported = now
 	news.General = before.general() != now.general() || before.handovers != now.handovers
-	for _, n := range slices.Backward(x.Graph().Log()) {
+	for _, n := range slices.Backward(x.replica.Graph().Log()) {
 		if n.Pos <= before.position {
 			break
 		}

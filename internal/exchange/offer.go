@@ -37,7 +37,7 @@ func NewOffer(m *replica.Mail) *Offer {
 // newDeposit returns the offer in a slot's head. It takes the place of an earlier one, which may be nil.
 func (x *Exchange) newDeposit(m *replica.Mail, slot wire.SlotID, earlier *Offer) *Offer {
 	o := NewOffer(m)
-	o.Deposit = &Deposit{Slot: slot, Stated: m.Stated, Complete: m.Complete, madeAt: min(m.Stated.Time, x.Now())}
+	o.Deposit = &Deposit{Slot: slot, Stated: m.Stated, Complete: m.Complete, madeAt: min(m.Stated.Time, x.replica.Now())}
 	if m.PartKey != nil {
 		o.key = *m.PartKey
 	}
@@ -103,15 +103,15 @@ func (o *Offer) pick(needed func(format.Item) bool) (items []format.Item) {
 func (x *Exchange) NeededChunks(o *Offer) []format.Item {
 	missing := map[uint64]bool{}
 	if slices.ContainsFunc(o.items, func(item format.Item) bool { return item.Kind == format.PackItem }) {
-		for _, h := range x.MissingChunks() {
+		for _, h := range x.replica.MissingChunks() {
 			missing[briefName(h)] = true
 		}
 	}
-	return x.ThatFit(o.pick(func(item format.Item) bool {
+	return x.replica.ThatFit(o.pick(func(item format.Item) bool {
 		if item.Kind == format.PackItem {
 			return slices.ContainsFunc(item.Last, func(name uint64) bool { return missing[name] })
 		}
-		return item.Kind == format.ChunkItem && x.MissesChunk(item.ID)
+		return item.Kind == format.ChunkItem && x.replica.MissesChunk(item.ID)
 	}))
 }
 
@@ -122,10 +122,10 @@ func (x *Exchange) NeededPages(o *Offer) []format.Item {
 		return o.pick(func(item format.Item) bool { return !item.HoldsChunks() })
 	}
 	var items []format.Item
-	if x.MayLackActsOf(o.Stated) {
+	if x.replica.MayLackActsOf(o.Stated) {
 		items = o.pick(func(item format.Item) bool { return item.Kind == format.ActsItem })
 	}
-	g, frontier := x.Graph(), o.Stated.Frontier()
+	g, frontier := x.replica.Graph(), o.Stated.Frontier()
 	if g.HoldsAll(frontier) {
 		return items
 	}
@@ -144,7 +144,7 @@ func (x *Exchange) NeededPages(o *Offer) []format.Item {
 
 func (x *Exchange) goesPastTips(item format.Item, s *format.SignedStatement) bool {
 	for pair := range slices.Chunk(item.Last, 2) {
-		if len(pair) == 2 && pair[0] < uint64(len(s.Rows)) && pair[1] > x.Graph().Top(s.Rows[pair[0]].Device) {
+		if len(pair) == 2 && pair[0] < uint64(len(s.Rows)) && pair[1] > x.replica.Graph().Top(s.Rows[pair[0]].Device) {
 			return true
 		}
 	}

@@ -28,7 +28,7 @@ func briefName(h format.Hash) uint64 { return binary.BigEndian.Uint64(h[:]) }
 func (x *Exchange) newPack(chunks []format.Hash) *Parcel {
 	p := &Parcel{Item: format.Item{ID: format.Sum("pack", format.Encode(chunks)), Kind: format.PackItem}, chunks: chunks}
 	for _, h := range chunks {
-		p.Size, p.Last = p.Size+uint32(packLength+x.ChunkSize(h)), append(p.Last, briefName(h))
+		p.Size, p.Last = p.Size+uint32(packLength+x.replica.ChunkSize(h)), append(p.Last, briefName(h))
 	}
 	return p
 }
@@ -38,11 +38,11 @@ func (x *Exchange) chunkParcels(chunks []format.Hash, most, limit int) (parcels 
 	var pack []format.Hash
 	seen, size := map[format.Hash]bool{}, 0
 	for _, h := range chunks {
-		if seen[h] || !x.HoldsChunk(h) {
+		if seen[h] || !x.replica.HoldsChunk(h) {
 			continue
 		}
 		seen[h] = true
-		length := packLength + x.ChunkSize(h)
+		length := packLength + x.replica.ChunkSize(h)
 		if len(seen) <= unpacked || length > limit/2 || most == 0 {
 			parcels = append(parcels, x.newChunk(h))
 			continue
@@ -63,10 +63,10 @@ func (x *Exchange) chunkParcels(chunks []format.Hash, most, limit int) (parcels 
 // encodePack returns nil if one of the chunks has been erased, or has rotted.
 func (x *Exchange) encodePack(chunks []format.Hash) (data []byte) {
 	for _, h := range chunks {
-		if !x.HoldsChunk(h) {
+		if !x.replica.HoldsChunk(h) {
 			return nil
 		}
-		chunk := x.ChunkData(h)
+		chunk := x.replica.ChunkData(h)
 		if chunk == nil {
 			return nil
 		}
@@ -94,9 +94,9 @@ func unpack(item format.Item, data []byte) (chunks [][]byte) {
 // whether its source is to blame.
 func (x *Exchange) TakeItem(item format.Item, data []byte) (taken, bad bool) {
 	if item.Kind != format.PackItem {
-		taken = x.TakeChunk(item.ID, data)
-		return taken, !taken && x.MissesChunk(item.ID) && !x.WaitsForRoom()
+		taken = x.replica.TakeChunk(item.ID, data)
+		return taken, !taken && x.replica.MissesChunk(item.ID) && !x.replica.WaitsForRoom()
 	}
 	chunks := unpack(item, data)
-	return x.TakeChunks(chunks), chunks == nil
+	return x.replica.TakeChunks(chunks), chunks == nil
 }

@@ -91,7 +91,7 @@ func actPages(acts []*format.Revision, limit int) (pages []*Parcel) {
 }
 
 func (x *Exchange) newChunk(h format.Hash) *Parcel {
-	return &Parcel{Item: format.Item{ID: h, Kind: format.ChunkItem, Size: uint32(x.ChunkSize(h))}}
+	return &Parcel{Item: format.Item{ID: h, Kind: format.ChunkItem, Size: uint32(x.replica.ChunkSize(h))}}
 }
 
 // encode returns an item's bytes, or nil if what it held has been erased.
@@ -100,15 +100,15 @@ func (x *Exchange) encode(p *Parcel) []byte {
 		return x.encoded.data
 	}
 	var data []byte
-	switch erased := func(n *history.Node) bool { return x.Graph().Get(n.Hash) == nil }; {
+	switch erased := func(n *history.Node) bool { return x.replica.Graph().Get(n.Hash) == nil }; {
 	case p.Kind == format.PackItem:
 		data = x.encodePack(p.chunks)
 	case p.Kind == format.ChunkItem:
-		if x.HoldsChunk(p.ID) {
-			data = x.ChunkData(p.ID)
+		if x.replica.HoldsChunk(p.ID) {
+			data = x.replica.ChunkData(p.ID)
 		}
 	case !slices.ContainsFunc(p.nodes, erased):
-		letter := x.Enclose(new(format.Letter), p.acts, p.nodes)
+		letter := x.replica.Enclose(new(format.Letter), p.acts, p.nodes)
 		for i, n := range p.nodes {
 			if p.mentioned[n.Hash] {
 				letter.Revisions[i] = format.Mention(n.Hash)
@@ -149,7 +149,7 @@ func (x *Exchange) ReadPage(from *replica.Peer, id format.Hash, page []byte) (*r
 	if pin := format.Signature(page[len(page)-pinSize:]); pin != (format.Signature{}) {
 		letter.Pin = &pin
 	}
-	return x.OpenPage(from, id, letter)
+	return x.replica.OpenPage(from, id, letter)
 }
 
 // In a mailbox an item is a part: a run of segments that are sealed apart. Any prefix of it can be checked and

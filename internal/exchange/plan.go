@@ -32,7 +32,7 @@ type Plan struct {
 // Plan works out a deposit within a quota. It has all that each peer's own statement lacks, whatever authors have said
 // of that peer. If that is too much, the peers share the room, so that one which stays away starves no other.
 func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
-	if len(peers) == 0 || !x.Self().Paired() {
+	if len(peers) == 0 || !x.replica.Self().Paired() {
 		return new(Plan)
 	}
 	// Where there is room for only one peer, it goes to the one that is likeliest to come.
@@ -46,7 +46,7 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 			return slices.DeleteFunc(slices.Clone(parts), func(part *Part) bool { return !slices.Contains(part.For, p) })
 		}
 		snapshots := x.chunkParcels(x.snapshotChunksFor(p), maxPacked, min(packSize, limit))
-		sealed := x.chunkParcels(slices.Concat(x.SealedChunksFor(p), x.NewSnapshotsFor(p)), maxPacked, min(packSize, limit))
+		sealed := x.chunkParcels(slices.Concat(x.replica.SealedChunksFor(p), x.replica.NewSnapshotsFor(p)), maxPacked, min(packSize, limit))
 		attachments := x.chunkParcels(x.attachmentsFor(p), maxPacked, min(packSize, limit))
 		// What a copy of the peer may lack comes last, or it could fill the room with what the peer already has.
 		pages := lacked(revisions)
@@ -83,15 +83,15 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 // actParts gives all peers the same pages, if those fit in some room. Otherwise each has its own, or the first pages
 // would for ever be those that only an absent peer lacks.
 func (x *Exchange) actParts(peers []*replica.Peer, limit, room int) (parts []*Part) {
-	lacking := slices.DeleteFunc(slices.Clone(peers), func(p *replica.Peer) bool { return len(x.ActsFor(p)) == 0 })
-	if acts := x.ActsFor(lacking...); sizeOf(acts, nil) <= room {
+	lacking := slices.DeleteFunc(slices.Clone(peers), func(p *replica.Peer) bool { return len(x.replica.ActsFor(p)) == 0 })
+	if acts := x.replica.ActsFor(lacking...); sizeOf(acts, nil) <= room {
 		for _, page := range actPages(acts, limit) {
 			parts = append(parts, &Part{Parcel: page, For: lacking})
 		}
 		return parts
 	}
 	for _, p := range lacking {
-		for _, page := range actPages(x.ActsFor(p), limit) {
+		for _, page := range actPages(x.replica.ActsFor(p), limit) {
 			i := slices.IndexFunc(parts, func(part *Part) bool { return part.ID == page.ID })
 			if i < 0 {
 				i, parts = len(parts), append(parts, &Part{Parcel: page})
@@ -112,10 +112,10 @@ func (x *Exchange) revisionParts(peers []*replica.Peer, limit int) (parts []*Par
 	}
 	var needs []need
 	for _, p := range peers {
-		for _, n := range x.RevisionsFor(p) {
+		for _, n := range x.replica.RevisionsFor(p) {
 			needs = append(needs, need{n, p, true})
 		}
-		for _, n := range x.RevisionsForCopyOf(p) {
+		for _, n := range x.replica.RevisionsForCopyOf(p) {
 			needs = append(needs, need{n, p, false})
 		}
 	}
@@ -123,7 +123,7 @@ func (x *Exchange) revisionParts(peers []*replica.Peer, limit int) (parts []*Par
 	// A block forms once it is as old as it is long, so a reader fetches at most twice what it lacks.
 	block := func(pos uint64) uint64 {
 		size := uint64(256)
-		for size > 1 && (pos/size+2)*size > x.Position()+1 {
+		for size > 1 && (pos/size+2)*size > x.replica.Position()+1 {
 			size /= 4
 		}
 		return pos / size * size
@@ -176,7 +176,7 @@ func (all chunkParts) list(p *replica.Peer, parcels []*Parcel, attachment bool) 
 // snapshotChunksFor lists the chunks without which a peer can use no revision. It has those ahead of the first that it
 // wants, unless its letter is older than the checkpoint, so they come last.
 func (x *Exchange) snapshotChunksFor(p *replica.Peer) []format.Hash {
-	essential, _ := x.CheckpointChunksFor(p)
+	essential, _ := x.replica.CheckpointChunksFor(p)
 	first := max(slices.IndexFunc(essential, func(h format.Hash) bool { return slices.Contains(p.Wants, h) }), 0)
 	return slices.Concat(essential[first:], essential[:first])
 }
@@ -185,13 +185,13 @@ func (x *Exchange) snapshotChunksFor(p *replica.Peer) []format.Hash {
 // Authors have done with what a restored peer once had.
 func (x *Exchange) attachmentsFor(p *replica.Peer) []format.Hash {
 	chunks := slices.Clone(p.Wants)
-	for _, n := range x.Graph().Lacking(p.Frontier, history.Likely) {
+	for _, n := range x.replica.Graph().Lacking(p.Frontier, history.Likely) {
 		if n.Local || x.Peer(n.Author) == nil || p.Stated.Restored {
-			chunks = append(chunks, x.AttachmentsOf(n, p)...)
+			chunks = append(chunks, x.replica.AttachmentsOf(n, p)...)
 		}
 	}
 	if p.Stated.Restored {
-		_, erased := x.CheckpointChunksFor(p)
+		_, erased := x.replica.CheckpointChunksFor(p)
 		chunks = append(chunks, erased...)
 	}
 	return chunks

@@ -22,11 +22,11 @@ var errForeignReceipt = errors.New("a peer's receipt with a forged signature")
 // TakeReceipt compares a peer's receipt with ours from the same mailbox, and reports whether it was kept to
 // be held against the next answer. open is that mailbox's connection, or nil.
 func (x *Exchange) TakeReceipt(from *replica.Peer, server wire.Server, open *Mailbox, r format.Receipt) (kept bool, err error) {
-	memory := x.Box(r.Box)
+	memory := x.replica.Box(r.Box)
 	ours := &memory.Receipt
 	known := slices.ContainsFunc(memory.Foreign, func(f replica.ForeignReceipt) bool { return f.Receipt.Sig == r.Sig })
 	contradicts := ours.Contradicts(&r.Receipt)
-	if known || len(r.Marks) == 0 || !contradicts && includes(&ours.Receipt, &r.Receipt) || x.Convicted(server.Key) {
+	if known || len(r.Marks) == 0 || !contradicts && includes(&ours.Receipt, &r.Receipt) || x.replica.Convicted(server.Key) {
 		return false, nil
 	}
 	if !r.Verify(server.Key) {
@@ -34,7 +34,7 @@ func (x *Exchange) TakeReceipt(from *replica.Peer, server wire.Server, open *Mai
 	}
 	r.Probe = nil
 	if contradicts {
-		x.Convict(server, *ours, r)
+		x.replica.Convict(server, *ours, r)
 		return false, nil
 	}
 	// Those that an outstanding request has committed to stay until its answer.
@@ -42,7 +42,7 @@ func (x *Exchange) TakeReceipt(from *replica.Peer, server wire.Server, open *Mai
 	if open != nil && open.sent != nil {
 		awaited = min(open.sent.foreign, len(memory.Foreign))
 	}
-	rest := withReceipt(memory.Foreign[awaited:], replica.ForeignReceipt{Receipt: r, From: from.ID, At: x.Now()}, ours.Incarnation)
+	rest := withReceipt(memory.Foreign[awaited:], replica.ForeignReceipt{Receipt: r, From: from.ID, At: x.replica.Now()}, ours.Incarnation)
 	memory.Foreign = append(memory.Foreign[:awaited], rest...)
 	return true, nil
 }
@@ -111,7 +111,7 @@ func (b *Mailbox) examine(sent *request, r *wire.Receipt) {
 		} else if !r.Contradicts(&f.Receipt.Receipt) {
 			continue
 		}
-		b.x.Convict(b.path.Server, f.Receipt, answer)
+		b.x.replica.Convict(b.path.Server, f.Receipt, answer)
 		return
 	}
 }
@@ -121,7 +121,7 @@ func (b *Mailbox) examine(sent *request, r *wire.Receipt) {
 func (b *Mailbox) keepReceipt(sent *request, r *wire.Receipt) (reset, peerLost bool) {
 	x, memory := b.x, b.memory()
 	lost := func(o replica.ForeignReceipt) bool {
-		return o.Receipt.Incarnation != r.Incarnation && !r.Covers(&o.Receipt.Receipt) && x.Since(o.At) < boxMemory
+		return o.Receipt.Incarnation != r.Incarnation && !r.Covers(&o.Receipt.Receipt) && x.replica.Since(o.At) < boxMemory
 	}
 	earlier := memory.Foreign[:min(sent.foreign, len(memory.Foreign))]
 	reset, peerLost = lost(replica.ForeignReceipt{Receipt: memory.Receipt, At: memory.At}), slices.ContainsFunc(earlier, lost)
@@ -132,16 +132,16 @@ func (b *Mailbox) keepReceipt(sent *request, r *wire.Receipt) (reset, peerLost b
 	}
 	later := slices.Clone(memory.Foreign[len(earlier):])
 	memory.Foreign = slices.DeleteFunc(later, func(o replica.ForeignReceipt) bool { return includes(r, &o.Receipt.Receipt) })
-	memory.Receipt, memory.At = format.Receipt{Receipt: *r}, x.Now()
+	memory.Receipt, memory.At = format.Receipt{Receipt: *r}, x.replica.Now()
 	maps.DeleteFunc(memory.Owners, func(slot wire.SlotID, _ format.DeviceID) bool { return r.Find(slot).Counter == 0 })
-	x.Touch()
+	x.replica.Touch()
 	return reset, peerLost
 }
 
 // ReportReset warns that the mailbox has lost data. Once this device has seen that twice, another stands in for it.
 func (b *Mailbox) ReportReset(seenHere bool) {
-	b.x.Report(replica.Finding{Kind: replica.ServerReset, Server: b.path.Server.Addr})
+	b.x.replica.Report(replica.Finding{Kind: replica.ServerReset, Server: b.path.Server.Addr})
 	if seenHere && b.memory().Resets > 1 {
-		b.x.Distrust(b.path.Server)
+		b.x.replica.Distrust(b.path.Server)
 	}
 }

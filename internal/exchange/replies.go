@@ -25,7 +25,7 @@ type reply struct {
 }
 
 func (b *Mailbox) replyID(to format.PublicKey) wire.PartID {
-	id := b.x.HomeSecret().Derive("reply", b.path.Channel[:], to[:])
+	id := b.x.replica.HomeSecret().Derive("reply", b.path.Channel[:], to[:])
 	return wire.PartID(id[:8])
 }
 
@@ -39,13 +39,13 @@ func (b *Mailbox) Reply(to format.PublicKey, envelope []byte) {
 
 // TurnAway replies to a head whose writer is not paired, if there is something to tell it that it has not been told.
 func (b *Mailbox) TurnAway(head Head) {
-	if b.turnedAwayBy != b.x.Roster() {
-		b.turnedAway, b.turnedAwayBy = nil, b.x.Roster()
+	if b.turnedAwayBy != b.x.replica.Roster() {
+		b.turnedAway, b.turnedAwayBy = nil, b.x.replica.Roster()
 	}
 	if slices.Contains(b.turnedAway, head.Key) || len(b.turnedAway) >= wire.MaxSlots {
 		return
 	}
-	if envelope := b.x.DismissalOfDepositor(head.Mail); envelope != nil {
+	if envelope := b.x.replica.DismissalOfDepositor(head.Mail); envelope != nil {
 		b.turnedAway = append(b.turnedAway, head.Key)
 		b.Reply(head.Key, envelope)
 	}
@@ -90,7 +90,7 @@ func (b *Mailbox) addReplies(request *wire.CheckIn, plan *Plan) {
 
 // knowsUs reports whether a link key is that of a peer which has heard of this device.
 func (b *Mailbox) knowsUs(key format.PublicKey) bool {
-	return slices.ContainsFunc(b.x.Peers(), func(p *replica.Peer) bool { return p.LinkDH == key && p.Stated.Row(b.x.ID()) != nil })
+	return slices.ContainsFunc(b.x.replica.Peers(), func(p *replica.Peer) bool { return p.LinkDH == key && p.Stated.Row(b.x.replica.ID()) != nil })
 }
 
 // replyBytes returns how much of the quota replies take.
@@ -111,14 +111,14 @@ func (b *Mailbox) FetchReply(a Answer, from wire.SlotID) *wire.FetchRange {
 		return b.FetchDismissal(from) // Version 1 left only that, and under another ID.
 	}
 	b.awaitedReplies = append(b.awaitedReplies, from)
-	return &wire.FetchRange{Slot: from, Part: b.replyID(b.x.Self().LinkDH), Length: format.MaxItem}
+	return &wire.FetchRange{Slot: from, Part: b.replyID(b.x.replica.Self().LinkDH), Length: format.MaxItem}
 }
 
 // AwaitsReply reports whether FetchReply has yet to be answered.
 func (b *Mailbox) AwaitsReply() bool { return len(b.awaitedReplies) > 0 }
 
 // IsReply reports whether a part is one that FetchReply asks for.
-func (b *Mailbox) IsReply(part wire.PartID) bool { return part == b.replyID(b.x.Self().LinkDH) }
+func (b *Mailbox) IsReply(part wire.PartID) bool { return part == b.replyID(b.x.replica.Self().LinkDH) }
 
 // TakeReply reports whether a range answers FetchReply. Its data is then an envelope, if any.
 func (b *Mailbox) TakeReply(r *wire.Range) bool {

@@ -71,14 +71,14 @@ func (x *Exchange) name(channel wire.Name, id format.DeviceID) []byte {
 		if len(x.names) >= most {
 			clear(x.names)
 		}
-		name := x.HomeSecret().Derive("poke name", channel[:], id[:])
+		name := x.replica.HomeSecret().Derive("poke name", channel[:], id[:])
 		x.names[key] = name[:nameSize]
 	}
 	return x.names[key]
 }
 
 func (x *Exchange) peerNamed(channel wire.Name, name []byte) *replica.Peer {
-	for _, p := range x.Peers() {
+	for _, p := range x.replica.Peers() {
 		if bytes.Equal(x.name(channel, p.ID), name) {
 			return p
 		}
@@ -87,17 +87,17 @@ func (x *Exchange) peerNamed(channel wire.Name, name []byte) *replica.Peer {
 }
 
 func (x *Exchange) mac(channel wire.Name, text []byte) []byte {
-	mac := x.HomeSecret().Derive("poke", channel[:], text)
+	mac := x.replica.HomeSecret().Derive("poke", channel[:], text)
 	return mac[:macSize]
 }
 
 func (x *Exchange) token(kind TokenKind, channel wire.Name, body []byte) []byte {
-	text := slices.Concat([]byte{byte(kind)}, x.name(channel, x.ID()), body)
+	text := slices.Concat([]byte{byte(kind)}, x.name(channel, x.replica.ID()), body)
 	return append(text, x.mac(channel, text)...)
 }
 
 // IsOwn reports whether a token is in this device's name, as a copy's is.
-func (x *Exchange) IsOwn(t Token) bool { return x.IsFrom(t, x.ID()) }
+func (x *Exchange) IsOwn(t Token) bool { return x.IsFrom(t, x.replica.ID()) }
 
 // IsFrom reports whether a token is in a device's name. Any past member can make one that is.
 func (x *Exchange) IsFrom(t Token, id format.DeviceID) bool {
@@ -116,7 +116,7 @@ func (x *Exchange) OpenToken(channel wire.Name, data []byte) (Token, error) {
 
 // proof returns a MAC that only this device and a peer can make.
 func (x *Exchange) proof(p *replica.Peer, label string, context ...[]byte) []byte {
-	shared, err := x.PairSecret(p)
+	shared, err := x.replica.PairSecret(p)
 	if err != nil {
 		return make([]byte, proofSize) // Nobody with an unusable key is admitted.
 	}
@@ -141,7 +141,7 @@ func (x *Exchange) Call(channel wire.Name, peers []*replica.Peer) []byte {
 func (x *Exchange) Called(t Token) (peers []*replica.Peer, self, unpaired bool) {
 	for name := range slices.Chunk(t.body, nameSize) {
 		switch p := x.peerNamed(t.channel, name); {
-		case bytes.Equal(name, x.name(t.channel, x.ID())):
+		case bytes.Equal(name, x.name(t.channel, x.replica.ID())):
 			self = true
 		case p != nil:
 			peers = append(peers, p)
@@ -165,8 +165,8 @@ func gistOf(s format.Statement) format.Hash {
 // Signed notes a new statement of this device's.
 func (x *Exchange) Signed(s *format.SignedStatement) {
 	// A new key's edition may change nothing in the statement, and a nod would not tell of it.
-	if gist := gistOf(s.Statement); gist != x.gist || x.Handovers() != x.gistHandovers {
-		x.gist, x.gistFrom, x.gistHandovers = gist, s.Counter, x.Handovers()
+	if gist := gistOf(s.Statement); gist != x.gist || x.replica.Handovers() != x.gistHandovers {
+		x.gist, x.gistFrom, x.gistHandovers = gist, s.Counter, x.replica.Handovers()
 	}
 }
 
@@ -178,14 +178,14 @@ func (x *Exchange) nodProof(p *replica.Peer, gist format.Hash, echo replica.Issu
 // Nod returns the token that echoes a greeting, and says that the statement which the greeter holds from
 // this device is still true. It returns nil if there is more to say.
 func (x *Exchange) Nod(channel wire.Name, p *replica.Peer, greeting *format.SignedStatement) []byte {
-	row := greeting.Row(x.ID())
+	row := greeting.Row(x.replica.ID())
 	switch {
-	case row == nil || row.Echo < x.gistFrom || row.Echo > x.Counter():
-	case row.EchoTime > x.Now() || x.Since(row.EchoTime) > nodFor:
+	case row == nil || row.Echo < x.gistFrom || row.Echo > x.replica.Counter():
+	case row.EchoTime > x.replica.Now() || x.replica.Since(row.EchoTime) > nodFor:
 	case greeting.Hash != p.Stated.Hash || p.Stated.Restored || x.Copied || p.Stranger:
 	case p.Diverged != 0 || row.Diverged != 0:
-	case x.HasAnythingFor(p) || x.MustFetchFrom(p) || len(x.MissingChunks()) > 0:
-	case gistOf(x.Draft()) == x.gist && x.Handovers() == x.gistHandovers:
+	case x.replica.HasAnythingFor(p) || x.replica.MustFetchFrom(p) || len(x.replica.MissingChunks()) > 0:
+	case gistOf(x.replica.Draft()) == x.gist && x.replica.Handovers() == x.gistHandovers:
 		return x.token(Nod, channel, x.nodProof(p, x.gist, replica.Issued{Counter: greeting.Counter, Time: greeting.Time}))
 	}
 	return nil
@@ -198,9 +198,9 @@ func (x *Exchange) TakeNod(t Token) bool {
 		return false
 	}
 	gist := gistOf(p.Stated.Statement)
-	for _, s := range slices.Backward(x.Recent()) {
+	for _, s := range slices.Backward(x.replica.Recent()) {
 		if s.Counter > p.Echoed && hmac.Equal(t.body, x.nodProof(p, gist, s)) {
-			x.Unchanged(p, s)
+			x.replica.Unchanged(p, s)
 			return true
 		}
 	}

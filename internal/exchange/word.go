@@ -27,11 +27,11 @@ type word struct {
 
 // Acknowledged returns the number up to which a peer has signed that it holds this device's revisions, attachments included.
 func (x *Exchange) Acknowledged(p *replica.Peer) uint64 {
-	row := p.Stated.Row(x.ID())
+	row := p.Stated.Row(x.replica.ID())
 	if row == nil || len(row.Tips) != 1 || row.Gap != 0 || row.Hole != 0 || p.Stated.Restored {
 		return 0
 	}
-	if tip := row.Tips[0]; x.HashAt(x.ID(), tip.Seq) == tip.Hash {
+	if tip := row.Tips[0]; x.replica.HashAt(x.replica.ID(), tip.Seq) == tip.Hash {
 		return tip.Seq
 	}
 	return 0
@@ -39,7 +39,7 @@ func (x *Exchange) Acknowledged(p *replica.Peer) uint64 {
 
 func (x *Exchange) wordAt(seq uint64) word {
 	w := word{seq: seq}
-	for _, p := range x.Peers() {
+	for _, p := range x.replica.Peers() {
 		if seq > 0 && x.Acknowledged(p) >= seq {
 			w.holders = append(w.holders, p)
 		}
@@ -59,7 +59,7 @@ func (x *Exchange) Vouch(seq uint64) []*replica.Peer {
 }
 
 func (x *Exchange) wordProof(other *replica.Peer, author format.DeviceID, seq uint64, names []byte) []byte {
-	revision := x.HashAt(author, seq)
+	revision := x.replica.HashAt(author, seq)
 	return x.proof(other, "word", author[:], revision[:], names)[:macSize]
 }
 
@@ -69,7 +69,7 @@ func (x *Exchange) Word(channel wire.Name) []byte {
 	names := x.namesOf(channel, w.holders)
 	body := append(binary.BigEndian.AppendUint64(nil, w.seq), names...)
 	for _, p := range w.holders {
-		body = append(body, x.wordProof(p, x.ID(), w.seq, names)...)
+		body = append(body, x.wordProof(p, x.replica.ID(), w.seq, names)...)
 	}
 	return x.token(Word, channel, body)
 }
@@ -87,16 +87,16 @@ func (x *Exchange) TakeWord(t Token) (holders []*replica.Peer) {
 		name := names[i*nameSize:][:nameSize]
 		if p := x.peerNamed(t.channel, name); p != nil {
 			holders = append(holders, p)
-		} else if bytes.Equal(name, x.name(t.channel, x.ID())) {
+		} else if bytes.Equal(name, x.name(t.channel, x.replica.ID())) {
 			genuine = hmac.Equal(macs[i*macSize:][:macSize], x.wordProof(author, author.ID, seq, names))
 		}
 	}
 	// On a chain that has branched, only its one tip stands for every lower number.
-	g := x.Graph()
+	g := x.replica.Graph()
 	if whole := g.Repeats(author.ID) == 0 || len(g.Tips(author.ID)) == 1 && seq == g.Top(author.ID); !genuine || !whole {
 		return nil
 	}
-	if seq == x.Graph().Top(author.ID) && !x.waitsForMore(author) {
+	if seq == x.replica.Graph().Top(author.ID) && !x.waitsForMore(author) {
 		author.WaitsFor = 0 // It has had this device's acknowledgement.
 	}
 	last := &x.note(author).word
@@ -108,7 +108,7 @@ func (x *Exchange) TakeWord(t Token) (holders []*replica.Peer) {
 		x.note(p).vouched[author.ID] = seq
 		x.spare(p)
 	}
-	x.Touch()
+	x.replica.Touch()
 	return holders
 }
 
@@ -120,7 +120,7 @@ func (x *Exchange) waitsForMore(author *replica.Peer) bool {
 
 // spare moves a peer's Spared past the edits that their authors have vouched for.
 func (x *Exchange) spare(p *replica.Peer) {
-	for _, n := range x.RevisionsFor(p) {
+	for _, n := range x.replica.RevisionsFor(p) {
 		if n.Pos > p.Spared && (n.Kind != format.Edit || n.Seq > x.note(p).vouched[n.Author]) {
 			return
 		}
@@ -137,24 +137,24 @@ func (x *Exchange) Unspare(p *replica.Peer) {
 // Outgrown reports whether a peer lacks revisions other than edits whose attachments are still on their way
 // here. Their authors answer for those.
 func (x *Exchange) Outgrown(p *replica.Peer) bool {
-	return slices.ContainsFunc(x.RevisionsFor(p), func(n *history.Node) bool {
-		return n.Pos > p.Spared && !slices.ContainsFunc(n.Chunks, x.MissesChunk)
+	return slices.ContainsFunc(x.replica.RevisionsFor(p), func(n *history.Node) bool {
+		return n.Pos > p.Spared && !slices.ContainsFunc(n.Chunks, x.replica.MissesChunk)
 	})
 }
 
 // Owes reports whether a peer lacks something that this device may have, by its own statement and authors' words.
-func (x *Exchange) Owes(p *replica.Peer) bool { return x.HasAnythingFor(p) && !x.spared(p) }
+func (x *Exchange) Owes(p *replica.Peer) bool { return x.replica.HasAnythingFor(p) && !x.spared(p) }
 
 func (x *Exchange) spared(p *replica.Peer) bool {
 	hasGap := slices.ContainsFunc(p.Stated.Rows, func(r format.Row) bool { return r.Gap != 0 })
-	if p.Spared == 0 || hasGap || p.Stated.Roster != x.Roster().Digest || len(p.Wants)+len(p.Hints) > 0 {
+	if p.Spared == 0 || hasGap || p.Stated.Roster != x.replica.Roster().Digest || len(p.Wants)+len(p.Hints) > 0 {
 		return false
 	}
-	for _, n := range slices.Backward(x.Graph().Log()) {
+	for _, n := range slices.Backward(x.replica.Graph().Log()) {
 		if n.Pos <= p.Spared {
 			break
 		}
-		if !x.Graph().Covers(p.Frontier, n, history.Likely) {
+		if !x.replica.Graph().Covers(p.Frontier, n, history.Likely) {
 			return false
 		}
 	}

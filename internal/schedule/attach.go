@@ -26,7 +26,7 @@ func (s *Scheduler) spares(l *link, p *exchange.Part) bool {
 	had := s.attached[p.ID]
 	serves := s.isUsual
 	// A peer that has had to go this far may reach none of the usual ones.
-	if l.spare && s.anyPeer(func(p *peer) bool { return int(routes.ParseReach(p.Stated.Reach).Mailboxes) > l.rank }) {
+	if l.spare && s.anyPeer(func(p *peer) bool { return int(routes.ParseReach(p.known.Stated.Reach).Mailboxes) > l.rank }) {
 		serves = func(o *link) bool { return o.spare && o.place == l.place }
 	}
 	return slices.ContainsFunc(had, serves) && !s.spreading || slices.Contains(had, l)
@@ -41,7 +41,7 @@ func (s *Scheduler) forgetAttached(l *link) {
 
 // isUsual reports whether every peer that has caught up will read a mailbox. It may never look at a stand-in, or stay at an earlier place.
 func (s *Scheduler) isUsual(l *link) bool {
-	place, _ := s.x.Rendezvous()
+	place, _ := s.replica.Rendezvous()
 	return l.wanted && !l.spare && l.place == place
 }
 

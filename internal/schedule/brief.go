@@ -36,7 +36,7 @@ type briefing struct {
 
 // urgentActs returns the urgent acts for a letter, and notes that its readers have been sent them.
 func (s *Scheduler) urgentActs(on occasion, readers ...*peer) []*format.Revision {
-	acts := s.x.UrgentActs(facts(readers...))
+	acts := s.replica.UrgentActs(facts(readers...))
 	if len(replica.Within(acts, replica.ActSize, tuning.freeActs)) == len(acts) {
 		return acts // A plain removal costs little, so it rides in every letter.
 	}
@@ -45,7 +45,7 @@ func (s *Scheduler) urgentActs(on occasion, readers ...*peer) []*format.Revision
 		if on == onChance && !s.within(p.spokeAt, tuning.briefFor) && s.throttle(&p.briefedAt, tuning.briefFor) {
 			p.sent[on] = nil // It was probably not there.
 		}
-		needed := s.x.UrgentActs(facts(p))
+		needed := s.replica.UrgentActs(facts(p))
 		for _, a := range needed {
 			due[a] = due[a] || !slices.Contains(p.sent[on], a)
 		}
@@ -74,7 +74,7 @@ func (s *Scheduler) askWho(from contact) {
 	}
 	asked := &from.link.askedWho
 	if s.throttle(&asked[int(from.conn)%len(asked)], time.Second) {
-		s.sendTo(from, s.x.Seal(new(format.Letter)))
+		s.sendTo(from, s.replica.Seal(new(format.Letter)))
 	}
 }
 
@@ -97,14 +97,14 @@ func (s *Scheduler) takeWho(p *peer, from contact) {
 
 // introduce answers that by one path after another, until the peer knows this device.
 func (s *Scheduler) introduce(p *peer) {
-	p.strangeOn = slices.DeleteFunc(p.strangeOn, func(c contact) bool { return !c.link.open || !p.Stranger })
+	p.strangeOn = slices.DeleteFunc(p.strangeOn, func(c contact) bool { return !c.link.open || !p.known.Stranger })
 	if len(p.strangeOn) == 0 || p.introduceAt > s.now {
 		return
 	}
 	s.freshen()
-	acts := s.x.UrgentActs(facts(p))
+	acts := s.replica.UrgentActs(facts(p))
 	letter, _ := s.x.Greeting(acts, false)
-	envelope := s.seal(letter, nil, p.Peer)
+	envelope := s.seal(letter, nil, p.known)
 	s.sendTo(p.strangeOn[0], envelope)
 	s.told(p, nil)
 	maps.DeleteFunc(p.introducedOn, func(_ contact, at time.Duration) bool { return !s.within(at, tuning.briefFor) })

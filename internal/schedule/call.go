@@ -41,7 +41,7 @@ func (s *Scheduler) replyBy(p *peer) time.Duration {
 
 // timeReply learns from an echo how long a peer takes to answer.
 func (s *Scheduler) timeReply(p *peer) {
-	if took := s.x.Since(p.Heard); p.echoedAt == s.now && took < 2*tuning.maxPatience && (p.askedAt != 0 || p.presence == away) {
+	if took := s.replica.Since(p.known.Heard); p.echoedAt == s.now && took < 2*tuning.maxPatience && (p.askedAt != 0 || p.presence == away) {
 		if p.presence == away {
 			s.noteLate(took)
 		}
@@ -56,11 +56,11 @@ func (s *Scheduler) replied(p *peer, m mail) {
 	s.timeReply(p)
 	s.noteFull(p, m)
 	if p.echoedAt == s.now {
-		s.timePath(m.link, s.x.Since(p.Heard))
+		s.timePath(m.link, s.replica.Since(p.known.Heard))
 	}
 	expected := p.askedAt != 0
 	s.spoke(p, m.contact)
-	if expected && s.lacksOwn(p) && p.Echoed < s.pushedCounter {
+	if expected && s.lacksOwn(p) && p.known.Echoed < s.pushedCounter {
 		s.expect(p) // It spoke before the latest push reached it.
 	}
 }
@@ -79,7 +79,7 @@ func (s *Scheduler) peerMoved(p *peer) {
 // unsettled reports whether a peer is worth calling. One that is merely silent is probably asleep. But it may
 // be behind a path that drops everything, and nothing but a call shows when that path delivers again.
 func (s *Scheduler) unsettled(p *peer) bool {
-	silent := !s.answered(p) && (s.x.Self().Paired() || s.within(s.roundAt, tuning.callSilent))
+	silent := !s.answered(p) && (s.replica.Self().Paired() || s.within(s.roundAt, tuning.callSilent))
 	// One copy's acknowledgement says nothing of what the others have missed.
 	return silent || s.outstanding(p) || s.copied(p) && s.within(s.advancedAt, tuning.callLagging)
 }
@@ -98,7 +98,7 @@ func (s *Scheduler) longestGap(since, usual time.Duration) time.Duration {
 func (s *Scheduler) longestCallGap(p *peer, usual time.Duration) time.Duration {
 	switch {
 	case s.within(s.changedAt(), tuning.callLagging):
-	case !s.x.Self().Paired(), p.presence == here && s.answered(p) && !s.mustFetchFrom(p) && !s.x.HasRevisionsFor(p.Peer):
+	case !s.replica.Self().Paired(), p.presence == here && s.answered(p) && !s.mustFetchFrom(p) && !s.replica.HasRevisionsFor(p.known):
 		return tuning.beacon
 	default:
 		usual = tuning.awayGap
@@ -117,7 +117,7 @@ func (s *Scheduler) awayGap(p *peer) time.Duration {
 
 // callPeers runs each peer's retry clock.
 func (s *Scheduler) callPeers() {
-	if s.x.Self().Standing() == removed {
+	if s.replica.Self().Standing() == removed {
 		return
 	}
 	var due, lost []*peer
@@ -192,12 +192,12 @@ func (s *Scheduler) setCallClock(p *peer) {
 // It will announce them when it has them all.
 func (s *Scheduler) sharesChunks(p *peer) bool {
 	getting := s.lanes[chunkLane].source != nil || s.awaitsTurn()
-	return getting && p.presence == here && !s.mustFetchFrom(p) && !s.x.Outgrown(p.Peer)
+	return getting && p.presence == here && !s.mustFetchFrom(p) && !s.x.Outgrown(p.known)
 }
 
 // turn is this device's place among the paired devices.
 func (s *Scheduler) turn() int {
-	i, _ := slices.BinarySearchFunc(s.peers, s.x.ID(), func(p *peer, id format.DeviceID) int { return p.ID.Compare(id) })
+	i, _ := slices.BinarySearchFunc(s.peers, s.replica.ID(), func(p *peer, id format.DeviceID) int { return p.known.ID.Compare(id) })
 	return i
 }
 
@@ -215,13 +215,13 @@ func (s *Scheduler) call(peers []*peer) {
 			continue
 		}
 		// A packet that goes anyway names them all, so that two devices do not share the calling between them.
-		if slices.ContainsFunc(peers, func(p *peer) bool { return l.hushed[p.ID] <= s.now }) {
+		if slices.ContainsFunc(peers, func(p *peer) bool { return l.hushed[p.known.ID] <= s.now }) {
 			s.callOn(l, peers)
 			s.hushRoutine(l, peers)
 			continue
 		}
 		for _, p := range peers {
-			p.calls.at = min(p.calls.at, l.hushed[p.ID])
+			p.calls.at = min(p.calls.at, l.hushed[p.known.ID])
 		}
 	}
 }
@@ -230,7 +230,7 @@ func (s *Scheduler) call(peers []*peer) {
 func (s *Scheduler) hushRoutine(l *link, peers []*peer) {
 	for _, p := range peers {
 		if p.presence == away && !s.within(s.changedAt(), tuning.callLagging) {
-			l.hushed[p.ID] = s.now + tuning.awayGap
+			l.hushed[p.known.ID] = s.now + tuning.awayGap
 		}
 	}
 }
@@ -260,11 +260,11 @@ func (s *Scheduler) takeCall(caller *peer, from contact, t exchange.Token) {
 	for _, other := range others {
 		s.yieldTo(caller, s.peer(other.ID), l)
 	}
-	last := l.calledBy[caller.ID]
+	last := l.calledBy[caller.known.ID]
 	if !self || !s.throttle(&last, time.Second) {
 		return
 	}
-	l.calledBy[caller.ID] = last
+	l.calledBy[caller.known.ID] = last
 	s.greetInTurn(caller, from)
 }
 
@@ -274,7 +274,7 @@ func (s *Scheduler) asksInVain(t exchange.Token) bool {
 	if s.within(s.changedAt(), tuning.callLagging) {
 		return false
 	}
-	if s.x.Self().Standing() == removed {
+	if s.replica.Self().Standing() == removed {
 		return true
 	}
 	for id, at := range s.dismissedBy {
@@ -316,9 +316,9 @@ func (s *Scheduler) recallWait() time.Duration { return min(2*s.patience(), tuni
 // yieldTo leaves the calling of a peer on a link to another device that holds all that this one does.
 // If both have just called, the first by ID goes on.
 func (s *Scheduler) yieldTo(caller, p *peer, l *link) {
-	crossed := s.within(p.calledAt, max(time.Second, s.patience())) && caller.ID.Compare(s.x.ID()) > 0
+	crossed := s.within(p.calledAt, max(time.Second, s.patience())) && caller.known.ID.Compare(s.replica.ID()) > 0
 	if !crossed && !s.outstanding(caller) && !s.mustFetchFrom(p) && !s.copied(p) {
-		l.hushed[p.ID] = s.now + tuning.awayGap + tuning.callSlack
+		l.hushed[p.known.ID] = s.now + tuning.awayGap + tuning.callSlack
 	}
 }
 
@@ -336,7 +336,7 @@ func (s *Scheduler) answerCalls(p *peer) {
 		}
 		return
 	}
-	s.x.Outdate() // so that an echo shows which answer came
+	s.replica.Outdate() // so that an echo shows which answer came
 	s.askOn(p.calledOn[0], inReply, p)
 	// The answer may only be queued, so each path gets longer than the last.
 	if p.fullUntil > s.now {

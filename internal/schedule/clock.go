@@ -59,7 +59,7 @@ func (r *retry) backOff(now, least, most time.Duration) {
 
 // nextWake returns the earliest deadline that is still to come. Every deadline must be listed here.
 func (s *Scheduler) nextWake() time.Duration {
-	if s.again || !s.x.RestsOnRot() && s.x.UpkeepDue() || s.newRound {
+	if s.again || !s.replica.RestsOnRot() && s.replica.UpkeepDue() || s.newRound {
 		return s.now
 	}
 	wake := s.now + tuning.idleWake

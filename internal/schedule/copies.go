@@ -40,16 +40,16 @@ func (s *Scheduler) followHint() {
 	s.tendTwin()
 	r := &s.rival
 	// A copy's peers send it nothing, so a greeting that is lost must be repeated.
-	lost := r.askedWith != 0 && r.hint.gap < tuning.presentGap && !s.anyPeer(func(p *peer) bool { return p.Echoed >= r.askedWith })
+	lost := r.askedWith != 0 && r.hint.gap < tuning.presentGap && !s.anyPeer(func(p *peer) bool { return p.known.Echoed >= r.askedWith })
 	if (r.hinted || lost) && r.hint.at <= s.now {
 		r.hinted = false
 		r.hint.backOff(s.now, tuning.liveFor, tuning.recheckEvery)
 		// A call would not do: it counts as answered once the copy has echoed.
-		s.x.Outdate()
+		s.replica.Outdate()
 		for _, l := range s.carriers() {
 			s.askOn(contact{link: l}, onChance, s.peers...)
 		}
-		r.askedWith = s.x.Counter()
+		r.askedWith = s.replica.Counter()
 	}
 }
 
@@ -57,7 +57,7 @@ func (s *Scheduler) followHint() {
 // which nobody else will tell.
 func (s *Scheduler) takeOvertaken(p *peer, m mail) {
 	r := request{mail: m, peer: p, superseded: true}
-	if s.x.HasRevisionsFor(r.asker()) && s.throttle(&p.indulgedAt, time.Second) {
+	if s.replica.HasRevisionsFor(r.asker()) && s.throttle(&p.indulgedAt, time.Second) {
 		r.Purpose = format.Ask
 		s.queue(r)
 	}
@@ -65,11 +65,10 @@ func (s *Scheduler) takeOvertaken(p *peer, m mail) {
 
 // eclipses reports whether a statement from a copy with nothing to give would hide that another has.
 func (s *Scheduler) eclipses(p *replica.Peer, next *format.SignedStatement) bool {
-	x := s.x
-	if !s.copied(s.peer(p.ID)) || x.Since(p.Arrived) >= tuning.presentGap {
+	if !s.copied(s.peer(p.ID)) || s.replica.Since(p.Arrived) >= tuning.presentGap {
 		return false
 	}
-	return x.MustFetchFrom(p) && !x.MustFetchFrom(replica.Asker(next, nil))
+	return s.replica.MustFetchFrom(p) && !s.replica.MustFetchFrom(replica.Asker(next, nil))
 }
 
 // speakUp starts a round if a copy has had the last word and something is outstanding.
@@ -86,12 +85,12 @@ func (s *Scheduler) speakUp() {
 	}
 	lead := 0
 	for _, p := range s.peers {
-		lead += s.x.Graph().Lead(p.Frontier)
+		lead += s.replica.Graph().Lead(p.known.Frontier)
 	}
-	if r.spokeAt == 0 || s.x.Changes() != r.changesThen || lead < r.leadThen {
+	if r.spokeAt == 0 || s.replica.Changes() != r.changesThen || lead < r.leadThen {
 		r.speak, r.stuckSince = retry{at: r.spokeAt + tuning.gather, gap: tuning.gather}, s.now
 	}
-	r.changesThen, r.leadThen = s.x.Changes(), lead
+	r.changesThen, r.leadThen = s.replica.Changes(), lead
 	if s.passed(r.speak.at) {
 		r.speak.backOff(s.now, tuning.gather, s.longestGap(r.stuckSince, tuning.presentGap))
 		r.spokeAt, r.overtaken, r.refused, s.newRound = s.now, false, false, true

@@ -25,7 +25,7 @@ type putOff struct {
 
 // afterMailboxes puts off a step towards a stranger. It is dropped if its link closes, or this device is no longer paired.
 func (s *Scheduler) afterMailboxes(l *link, step func()) {
-	if s.goesAhead || !s.x.Self().Paired() || len(s.putOff) == 0 && !s.awaitsMailboxes() {
+	if s.goesAhead || !s.replica.Self().Paired() || len(s.putOff) == 0 && !s.awaitsMailboxes() {
 		step()
 		return
 	}
@@ -65,7 +65,7 @@ func (s *Scheduler) meetWhenHeard() {
 	steps := s.putOff
 	s.putOff, s.heardBy, s.goesAhead = nil, 0, true
 	for _, p := range steps {
-		if p.link.open && p.link.box == p.box && s.x.Self().Paired() {
+		if p.link.open && p.link.box == p.box && s.replica.Self().Paired() {
 			p.step()
 			if !s.within(p.at, tuning.liveFor) {
 				// The round's other waits are over by now, and the stranger probably waits for that mailbox too.

@@ -12,10 +12,10 @@ const earlierListsFor = 15 * time.Second
 
 // hasMoved reports whether a link is at the vault's first address, and that is no longer its current one.
 func (s *Scheduler) hasMoved(l *link) bool {
-	if l.place != s.x.HomeSecret() {
+	if l.place != s.replica.HomeSecret() {
 		return false
 	}
-	_, removal := s.x.Rendezvous()
+	_, removal := s.replica.Rendezvous()
 	return removal != nil
 }
 
@@ -23,11 +23,11 @@ func (s *Scheduler) hasMoved(l *link) bool {
 func (s *Scheduler) visitHome() {
 	// The links are chosen at the end of a Flush, so a visit that has only now fallen due has none yet.
 	chosen := s.visitingHome && s.atlas != nil && s.rampAt == 0
-	if s.visitingHome = s.x.OwesHomeVisit(); !s.visitingHome || !chosen {
+	if s.visitingHome = s.replica.OwesHomeVisit(); !s.visitingHome || !chosen {
 		return
 	}
 	atHome := func(l *link) bool {
-		return l.Role == wire.Mailbox && l.wanted && !l.standby && l.place == s.x.HomeSecret()
+		return l.Role == wire.Mailbox && l.wanted && !l.standby && l.place == s.replica.HomeSecret()
 	}
 	done := func(l *link) bool {
 		b := l.box
@@ -36,7 +36,7 @@ func (s *Scheduler) visitHome() {
 	// An earlier list's servers may be gone for good, so the visit does not wait for them.
 	awaited := func(l *link) bool { return atHome(l) && !l.failing && !done(l) && !s.OnlyVisits(l.Path) }
 	if s.anyLink(done) && !s.anyLink(awaited) {
-		s.x.NoteHomeVisit()
+		s.replica.NoteHomeVisit()
 		if s.anyLink(func(l *link) bool { return l.wanted && s.OnlyVisits(l.Path) }) {
 			s.visitEnds = s.now + earlierListsFor
 		}
@@ -49,7 +49,7 @@ func (s *Scheduler) forwarding(l *link) []*format.Revision {
 		return nil
 	}
 	if act := s.atlas.FormerList(l.Path); act != nil {
-		return s.x.ListsAfter(act)
+		return s.replica.ListsAfter(act)
 	}
 	return nil
 }

@@ -81,7 +81,7 @@ func (s *Scheduler) relayHoped() bool {
 
 // SetOnline says whether the driver keeps paths open. Going offline closes all of them.
 func (s *Scheduler) SetOnline(online bool) {
-	s.x.Tick()
+	s.replica.Tick()
 	if online == s.online {
 		return
 	}
@@ -101,7 +101,7 @@ func (s *Scheduler) SetOnline(online bool) {
 
 // Opening says that a server has proved its key, a round trip before Up. What is sent now travels with Hello.
 func (s *Scheduler) Opening(path wire.Path, roundTrip time.Duration) {
-	s.x.Tick()
+	s.replica.Tick()
 	if l := s.byPath[path]; l != nil && l.wanted {
 		if l.firstDial {
 			// The whole dial takes two round trips, and shows the wait for a busy processor too.
@@ -116,10 +116,10 @@ func (s *Scheduler) Opening(path wire.Path, roundTrip time.Duration) {
 
 // Up says that a path has opened. A direct link has no welcome.
 func (s *Scheduler) Up(path wire.Path, welcome *wire.Welcome) {
-	s.x.Tick()
+	s.replica.Tick()
 	l := s.byPath[path]
 	if path.Role == wire.Direct && l == nil && s.online {
-		l = s.addLink(path, s.x.HomeSecret())
+		l = s.addLink(path, s.replica.HomeSecret())
 		l.since = s.now
 	} else if l == nil || !l.wanted {
 		return
@@ -156,7 +156,7 @@ func (s *Scheduler) openLink(l *link, roundTrip time.Duration) {
 
 // Down says that a path has closed, or could not be opened.
 func (s *Scheduler) Down(path wire.Path) {
-	s.x.Tick()
+	s.replica.Tick()
 	if l := s.byPath[path]; l != nil {
 		l.lateDial = l.firstDial && !s.within(l.since, tuning.mailboxLate)
 		l.failing, l.firstDial = l.wanted, false

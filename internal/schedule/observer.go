@@ -15,7 +15,7 @@ type observer struct{ s *Scheduler }
 
 func (o observer) Advanced() {
 	s := o.s
-	s.advancedAt, s.newsCounter = s.now, s.x.Counter()+1
+	s.advancedAt, s.newsCounter = s.now, s.replica.Counter()+1
 	for _, p := range s.peers {
 		if p.presence != away {
 			p.calls.gap = 0
@@ -27,9 +27,9 @@ func (o observer) Wrote(n *history.Node) { o.s.fresh = append(o.s.fresh, n) }
 
 func (o observer) Rebased() {
 	s := o.s
-	s.fresh = slices.DeleteFunc(s.fresh, func(n *history.Node) bool { return s.x.Graph().Get(n.Hash) == nil })
+	s.fresh = slices.DeleteFunc(s.fresh, func(n *history.Node) bool { return s.replica.Graph().Get(n.Hash) == nil })
 	for _, p := range s.peers {
-		s.x.Unspare(p.Peer)
+		s.x.Unspare(p.known)
 	}
 	s.retrySources()
 	s.reviewBoxes(0)
@@ -38,10 +38,10 @@ func (o observer) Rebased() {
 func (o observer) RosterChanged(admitted []*replica.Peer) {
 	s := o.s
 	var peers []*peer
-	for _, known := range s.x.Peers() {
+	for _, known := range s.replica.Peers() {
 		p := s.peer(known.ID)
 		if p == nil {
-			p = &peer{Peer: known}
+			p = &peer{known: known}
 			for purpose := range p.requests {
 				p.requests[purpose][0] = known.Stated.Counter
 			}
@@ -64,7 +64,7 @@ func (o observer) Renewed() {
 	s := o.s
 	s.rival, s.newRound = rivalry{}, true
 	for _, p := range s.peers {
-		p.WaitsFor = 0 // Each identity counts from zero.
+		p.known.WaitsFor = 0 // Each identity counts from zero.
 	}
 	for _, l := range s.links {
 		if l.box != nil {
@@ -94,7 +94,7 @@ func (o observer) Heard(known *replica.Peer, moved bool) {
 	s, p := o.s, o.s.peer(known.ID)
 	s.x.Unspare(known)
 	s.x.SetSpellOut(known, s.copied(p))
-	if p.Stated.Restored {
+	if p.known.Stated.Restored {
 		p.restoredAt = s.now
 		s.waitsForNews(p) // Only an echo of this statement can end that.
 	}
@@ -107,7 +107,7 @@ func (o observer) Heard(known *replica.Peer, moved bool) {
 	}
 	s.peerMoved(p)
 	s.passOn = s.passOn || exchange.OffServers(known) && known.Route != ""
-	if s.x.ShowsBranch(known) {
+	if s.replica.ShowsBranch(known) {
 		s.sooner(&p.confessedAt, tuning.proofWait)
 	}
 }
@@ -115,7 +115,7 @@ func (o observer) Heard(known *replica.Peer, moved bool) {
 func (o observer) Echoed(p *replica.Peer) {
 	s := o.s
 	s.peer(p.ID).echoedAt = s.now
-	s.confirmed(s.now - s.x.Since(p.Heard) + time.Millisecond) // The time in a statement is rounded.
+	s.confirmed(s.now - s.replica.Since(p.Heard) + time.Millisecond) // The time in a statement is rounded.
 }
 
 func (o observer) Diverged() { o.s.diverged = true }

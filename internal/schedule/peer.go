@@ -22,7 +22,7 @@ const (
 
 // peer is another paired device, with this device's timers for it.
 type peer struct {
-	*replica.Peer
+	known *replica.Peer
 
 	presence presence
 	spokeAt  time.Duration
@@ -88,7 +88,7 @@ func (s *Scheduler) sendTo(c contact, data []byte) {
 
 func (s *Scheduler) peer(id format.DeviceID) *peer {
 	for _, p := range s.peers {
-		if p.ID == id {
+		if p.known.ID == id {
 			return p
 		}
 	}
@@ -109,20 +109,20 @@ func (s *Scheduler) peersThat(pass func(*peer) bool) (peers []*peer) {
 func facts(peers ...*peer) []*replica.Peer {
 	all := make([]*replica.Peer, len(peers))
 	for i, p := range peers {
-		all[i] = p.Peer
+		all[i] = p.known
 	}
 	return all
 }
 
 func isHere(p *peer) bool { return p.presence == here }
 
-func (s *Scheduler) mustFetchFrom(p *peer) bool { return s.x.MustFetchFrom(p.Peer) }
+func (s *Scheduler) mustFetchFrom(p *peer) bool { return s.replica.MustFetchFrom(p.known) }
 
-func (s *Scheduler) owes(p *peer) bool { return s.x.Owes(p.Peer) }
+func (s *Scheduler) owes(p *peer) bool { return s.x.Owes(p.known) }
 
 // lacksOwn reports whether a peer lacks revisions that this device has written.
 func (s *Scheduler) lacksOwn(p *peer) bool {
-	return len(s.x.Graph().Outside(s.x.ID(), p.Frontier, history.Likely)) > 0
+	return len(s.replica.Graph().Outside(s.replica.ID(), p.known.Frontier, history.Likely)) > 0
 }
 
 // absent reports whether a peer is to be served by mailbox. A device that is about to go cannot wait to be sure.
@@ -132,11 +132,10 @@ func (s *Scheduler) absent(p *peer) bool {
 
 // outstanding reports whether this device and a peer have yet to agree.
 func (s *Scheduler) outstanding(p *peer) bool {
-	x := s.x
-	if x.IsRestored() || p.Stated.Restored || p.unread > p.Stated.Counter {
+	if s.replica.IsRestored() || p.known.Stated.Restored || p.unread > p.known.Stated.Counter {
 		return true
 	}
-	return s.owes(p) || s.mustFetchFrom(p) || len(x.MissingChunks()) > 0 && x.HasChunksFor(p.Peer)
+	return s.owes(p) || s.mustFetchFrom(p) || len(s.replica.MissingChunks()) > 0 && s.replica.HasChunksFor(p.known)
 }
 
 // spoke notes that something which cannot be a replay has come from a peer by a live path.
@@ -149,8 +148,8 @@ func (s *Scheduler) spoke(p *peer, from contact) {
 	if src := s.heardOn(p, from); (from.link.box == nil || !relayed) && !slower {
 		p.via = src
 	}
-	if p.Route == "" || !s.within(p.spokeAt, tuning.liveFor) || from.link.Role == wire.Direct {
-		p.Route = from.link.Role.String()
+	if p.known.Route == "" || !s.within(p.spokeAt, tuning.liveFor) || from.link.Role == wire.Direct {
+		p.known.Route = from.link.Role.String()
 	}
 	if p.presence != here {
 		p.stalledAt = 0
@@ -164,10 +163,10 @@ func (s *Scheduler) spoke(p *peer, from contact) {
 func (s *Scheduler) heardOn(p *peer, from contact) *source {
 	src := p.source(from.link, false)
 	// The statement may have come by another link first.
-	if src.conn != 0 && src.conn != from.conn && p.Stated.Counter > src.counter && !s.mayBeCopied(p) {
+	if src.conn != 0 && src.conn != from.conn && p.known.Stated.Counter > src.counter && !s.mayBeCopied(p) {
 		s.reconnected(src)
 	}
-	src.conn, src.counter, src.heard, src.outlived = from.conn, p.Stated.Counter, true, false
+	src.conn, src.counter, src.heard, src.outlived = from.conn, p.known.Stated.Counter, true, false
 	return src
 }
 
@@ -209,10 +208,10 @@ func (s *Scheduler) Route(id format.DeviceID) string {
 			return role.String()
 		}
 	}
-	if p.Route == "" || s.online && p.Route == wire.Direct.String() {
+	if p.known.Route == "" || s.online && p.known.Route == wire.Direct.String() {
 		return "none"
 	}
-	return p.Route
+	return p.known.Route
 }
 
 // Spared reports whether authors have said that a peer holds all that its own statement lacks.

@@ -21,7 +21,7 @@ type mail struct {
 
 // Receive takes in a message from a path.
 func (s *Scheduler) Receive(path wire.Path, message wire.Message) {
-	s.x.Tick()
+	s.replica.Tick()
 	l := s.byPath[path]
 	if l == nil || !l.open {
 		return
@@ -53,7 +53,7 @@ func (s *Scheduler) vet(m mail) bool {
 // vetInTurn is vet, and checks a stranger's admissions only from a time that a costly failure puts off.
 func (s *Scheduler) vetInTurn(m mail, strangersAfter *time.Duration) bool {
 	unknown := m.Sender == nil
-	heard := s.x.Vet(m.Mail, s.now >= *strangersAfter)
+	heard := s.replica.Vet(m.Mail, s.now >= *strangersAfter)
 	if heard && unknown && m.link != nil && m.Purpose == format.Tell && m.Statement == nil && m.Short == nil {
 		s.newRound = true // It has answered this device's credentials, and waits to be greeted.
 	}
@@ -70,12 +70,12 @@ func (s *Scheduler) vetInTurn(m mail, strangersAfter *time.Duration) bool {
 // read takes in a vetted letter, and returns its sender if that is still a peer.
 func (s *Scheduler) read(m mail) *peer {
 	x, p := s.x, s.peer(m.Sender.ID)
-	if p != nil && m.Copied && m.Stated != nil && m.Stated.Counter > p.Stated.Counter {
+	if p != nil && m.Copied && m.Stated != nil && m.Stated.Counter > p.known.Stated.Counter {
 		p.copiedAt = s.now
-		x.SetSpellOut(p.Peer, true)
+		x.SetSpellOut(p.known, true)
 	}
 	m.Ignore = s.eclipses
-	x.Take(m.Mail)
+	s.replica.Take(m.Mail)
 	s.reject(m.link, m.Refused...)
 	if p = s.peer(m.Sender.ID); p == nil {
 		return nil
@@ -84,7 +84,7 @@ func (s *Scheduler) read(m mail) *peer {
 		s.introduceSelf(p) // If this device is still paired, it has only been mistaken for a stranger.
 		return nil
 	}
-	if m.Stated != nil && m.Stated.Counter == p.Stated.Counter && x.TakeWants(p.Peer, m.Mail) {
+	if m.Stated != nil && m.Stated.Counter == p.known.Stated.Counter && s.replica.TakeWants(p.known, m.Mail) {
 		s.peerMoved(p)
 	}
 	for _, r := range m.Receipts {
@@ -99,11 +99,11 @@ func (s *Scheduler) read(m mail) *peer {
 // readStored takes in a letter from a mailbox or a bundle, which shows nothing of where its sender is now.
 func (s *Scheduler) readStored(m mail, route string) *peer {
 	p := s.read(m)
-	if p == nil || m.Stated == nil || m.Stated.Counter != p.Stated.Counter {
+	if p == nil || m.Stated == nil || m.Stated.Counter != p.known.Stated.Counter {
 		return p
 	}
-	if p.TakeList(m.Mail); !s.within(p.spokeAt, tuning.liveFor) {
-		p.Route = route
+	if p.known.TakeList(m.Mail); !s.within(p.spokeAt, tuning.liveFor) {
+		p.known.Route = route
 	}
 	return p
 }
@@ -148,7 +148,7 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 	var before uint64
 	if m.Sender != nil {
 		if p = s.peer(m.Sender.ID); p != nil {
-			before = p.Stated.Counter
+			before = p.known.Stated.Counter
 		}
 	}
 	if s.takeAside(m, true, func(envelope []byte) { s.sendTo(from, envelope) }) {
@@ -166,22 +166,22 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 	}
 	if src := p.source(from.link, false); p.showsRestart(m) && !s.mayBeCopied(p) {
 		s.restarted(p)
-	} else if src.heard && src.conn != from.conn && p.Stated.Counter > before && !s.mayBeCopied(p) {
+	} else if src.heard && src.conn != from.conn && p.known.Stated.Counter > before && !s.mayBeCopied(p) {
 		p.repeats, p.briefing = repeats{}, briefing{} // It may have missed them. heardOn does the rest.
 	} else if !src.heard && m.Purpose == format.Ask {
 		s.askAgain(src)
 	}
 	s.heardOn(p, from).revive(m.Purpose)
 	if m.SpellOut {
-		s.x.SetSpellOut(p.Peer, true)
+		s.x.SetSpellOut(p.known, true)
 	}
-	if p.Stated.Counter > before || m.Progress {
+	if p.known.Stated.Counter > before || m.Progress {
 		s.replied(p, m)
 	} else if m.Stated != nil && m.Stated.Counter == before {
 		s.preferRelay(p, from)
 	}
 	// An old statement may be a copy's, but on a full link it has more likely lain in a queue.
-	if unexpanded && (m.Short.Rest.Counter > p.Stated.Counter || !s.full() || s.copied(p)) {
+	if unexpanded && (m.Short.Rest.Counter > p.known.Stated.Counter || !s.full() || s.copied(p)) {
 		p.unread = m.Short.Rest.Counter
 		if s.throttle(&p.spellAskedAt, max(tuning.gather, s.patience()/2)) {
 			s.askToSpellOut(p, from)
@@ -192,7 +192,7 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 		s.takeRequest(p, m)
 	case m.Piece != nil:
 		s.takePiece(s.heardOn(p, from), m.Piece)
-	case m.Purpose == format.Tell && m.Stated != nil && m.Stated.Hash != p.Stated.Hash:
+	case m.Purpose == format.Tell && m.Stated != nil && m.Stated.Hash != p.known.Stated.Hash:
 		s.takeOvertaken(p, m)
 	}
 	if m.Purpose == format.Answer || m.Offer != nil {
@@ -209,13 +209,13 @@ func (s *Scheduler) answerStranger(m mail, p *peer) {
 		s.askWho(m.contact)
 	case !m.Sender.Paired() && (m.Letter == nil || m.Purpose != format.Dismissal):
 		s.dismiss(m)
-	case m.Sender != nil && !m.Sender.Paired() && m.Sender.ID != s.x.ID():
+	case m.Sender != nil && !m.Sender.Paired() && m.Sender.ID != s.replica.ID():
 		s.dismissedBy[m.Sender.ID] = s.now
 	case m.Unaddressed && p != nil:
 		s.takeWho(p, m.contact)
 	case p != nil:
 		s.overhear(p)
-	case m.Sender != nil && m.Sender.ID == s.x.ID():
+	case m.Sender != nil && m.Sender.ID == s.replica.ID():
 		s.rival.hinted = true
 	}
 }
@@ -223,7 +223,7 @@ func (s *Scheduler) answerStranger(m mail, p *peer) {
 // dismiss answers a letter from a device that is not paired, now and then.
 func (s *Scheduler) dismiss(m mail) {
 	if s.mayDismiss(m) {
-		s.sendTo(m.contact, s.x.DismissalOf(m.Mail))
+		s.sendTo(m.contact, s.replica.DismissalOf(m.Mail))
 	}
 }
 
@@ -245,18 +245,18 @@ func (s *Scheduler) mayDismiss(m mail) bool {
 
 // Dismiss tells a device that this one has just removed it.
 func (s *Scheduler) Dismiss(id format.DeviceID) {
-	m := s.x.Roster().Get(id)
-	s.broadcast(s.carriers(), s.x.Dismissal(m.LinkDH, m.Removals))
+	m := s.replica.Roster().Get(id)
+	s.broadcast(s.carriers(), s.replica.Dismissal(m.LinkDH, m.Removals))
 }
 
 // introduceSelf sends this device's admission to a peer that has turned out not to know it.
 func (s *Scheduler) introduceSelf(p *peer) {
-	waits := s.x.AwaitsApproval()
-	if p.Stranger || !s.x.Self().Paired() && !waits {
+	waits := s.replica.AwaitsApproval()
+	if p.known.Stranger || !s.replica.Self().Paired() && !waits {
 		return
 	}
-	p.Stranger = true
-	if waits || p.Stated.Row(s.x.ID()) != nil {
+	p.known.Stranger = true
+	if waits || p.known.Stated.Row(s.replica.ID()) != nil {
 		s.newRound = true
 		s.waitsForNews(p)
 	}
@@ -286,8 +286,8 @@ func (s *Scheduler) takeRequest(p *peer, m mail) {
 	default:
 		m.Purpose = format.Ask
 	}
-	p.TakeList(m.Mail)
-	r := request{mail: m, peer: p, superseded: m.Stated != nil && m.Stated.Hash != p.Stated.Hash}
+	p.known.TakeList(m.Mail)
+	r := request{mail: m, peer: p, superseded: m.Stated != nil && m.Stated.Hash != p.known.Stated.Hash}
 	r.crossed = s.within(s.greeting.at, s.patience()/2)
 	s.queue(r)
 }
@@ -350,25 +350,25 @@ func (s *Scheduler) BundleChunk(h format.Hash) ([]byte, error) { return s.x.Bund
 
 // Unbundle takes in one envelope of a bundle. Flush after each.
 func (s *Scheduler) Unbundle(envelope []byte) error {
-	s.x.Tick()
+	s.replica.Tick()
 	before := len(s.out.Rejections)
-	opened, err := s.x.Open(envelope)
+	opened, err := s.replica.Open(envelope)
 	if err == nil && opened.Letter == nil {
-		if earlier, _ := s.x.OpenEarlier(envelope); earlier != nil && s.x.Vet(earlier, true) {
+		if earlier, _ := s.replica.OpenEarlier(envelope); earlier != nil && s.replica.Vet(earlier, true) {
 			opened = earlier
 		}
 	}
 	switch m := (mail{Mail: opened}); {
 	case err != nil:
 		s.reject(nil, err)
-	case m.Sender != nil && m.Sender.ID == s.x.ID():
+	case m.Sender != nil && m.Sender.ID == s.replica.ID():
 		return errors.New("this device wrote the bundle itself")
-	case m.Letter == nil && s.x.NoteStranger(opened):
+	case m.Letter == nil && s.replica.NoteStranger(opened):
 		return errors.New("the bundle's writer and this device do not know each other: if both have new keys, carry bundles both ways until they do")
 	case m.Letter == nil:
 		return errors.New("the bundle's writer did not count this device as paired")
-	case s.x.IsChainPage(opened):
-		s.x.TakeChainPage(opened)
+	case s.replica.IsChainPage(opened):
+		s.replica.TakeChainPage(opened)
 	case s.vet(m):
 		s.readStored(m, "bundle")
 		if m.Skipped {

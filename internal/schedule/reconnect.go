@@ -14,7 +14,7 @@ import (
 // showsRestart reports whether a letter is a greeting from a new process of a peer that has been heard.
 // Serials start again with each process, and counters never do.
 func (p *peer) showsRestart(m mail) bool {
-	if m.Purpose != format.Ask || m.Stated == nil || m.Stated.Counter != p.Stated.Counter || p.spokeAt == 0 {
+	if m.Purpose != format.Ask || m.Stated == nil || m.Stated.Counter != p.known.Stated.Counter || p.spokeAt == 0 {
 		return false
 	}
 	last := slices.MaxFunc(p.requests[:], func(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) })

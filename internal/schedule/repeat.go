@@ -31,7 +31,7 @@ func (s *Scheduler) holdRepeats() {
 			}
 			p.held[purpose] = nil
 			// A peer that has spoken since has probably had the first answer.
-			if r.Stated.Counter == p.Stated.Counter || r.superseded {
+			if r.Stated.Counter == p.known.Stated.Counter || r.superseded {
 				s.queue(*r)
 			}
 		}
@@ -56,7 +56,7 @@ func (s *Scheduler) holdRepeat(r request) bool {
 	if !s.repeats(r) || !s.within(last.at, tuning.holderWait) {
 		last.again = retry{}
 	}
-	last.at, last.request, last.changes = s.now, r.Mail, s.x.Changes()
+	last.at, last.request, last.changes = s.now, r.Mail, s.replica.Changes()
 	last.again.backOff(s.now, tuning.repeatGap, tuning.maxStall)
 	return false
 }
@@ -67,7 +67,7 @@ func (s *Scheduler) mustWait(r request) bool {
 	if s.jammed() && last.at >= s.clearAt {
 		return true
 	}
-	return last.again.at > s.now && s.repeats(r) && s.x.HasRevisionsFor(r.asker()) && !s.leaving && !s.mayBeCopied(r.peer)
+	return last.again.at > s.now && s.repeats(r) && s.replica.HasRevisionsFor(r.asker()) && !s.leaving && !s.mayBeCopied(r.peer)
 }
 
 // answer is the latest of one purpose that a peer was given.
@@ -82,7 +82,7 @@ type answer struct {
 func (s *Scheduler) repeats(r request) bool {
 	last := &r.peer.answered[r.Purpose]
 	m := last.request
-	if m == nil || last.changes != s.x.Changes() || !slices.Equal(m.Want, r.Want) || !slices.Equal(m.Marks, r.Marks) {
+	if m == nil || last.changes != s.replica.Changes() || !slices.Equal(m.Want, r.Want) || !slices.Equal(m.Marks, r.Marks) {
 		return false
 	}
 	return slices.Equal(m.Stated.Frontier(), r.Stated.Frontier()) && slices.Equal(m.Stated.Bases, r.Stated.Bases)

@@ -57,9 +57,10 @@ type Output struct {
 
 // Scheduler is one device's plans for sending and fetching. It forgets them all when the device stops.
 type Scheduler struct {
-	cfg Config
-	x   *exchange.Exchange
-	out Output
+	cfg     Config
+	replica *replica.Replica
+	x       *exchange.Exchange
+	out     Output
 	clock
 
 	online bool
@@ -94,7 +95,7 @@ func New(cfg Config, config replica.Config, fill func(*replica.Replica) error) (
 	s.dismissed, s.turnedAway = map[format.PublicKey]time.Duration{}, map[format.PublicKey]time.Duration{}
 	config.Wall, config.Rand, config.Observer = s.readClocks, cfg.Rand, observer{s}
 	r := replica.New(config)
-	s.x = exchange.New(r, cfg.Rand)
+	s.replica, s.x = r, exchange.New(r, cfg.Rand)
 	if err := fill(r); err != nil {
 		return nil, nil, err
 	}
@@ -115,7 +116,7 @@ func (s *Scheduler) readClocks() int64 {
 
 // Flush finishes the work that inputs have left, and hands over what must be done.
 func (s *Scheduler) Flush() (Output, error) {
-	s.x.Tick()
+	s.replica.Tick()
 	if s.again = false; s.online && s.wakeAt != 0 && s.now-s.wakeAt > tuning.minPatience/2 {
 		s.noteLate(min(s.now-s.wakeAt, tuning.liveFor)) // Answers wait for the same processor.
 	}
@@ -129,7 +130,7 @@ func (s *Scheduler) Flush() (Output, error) {
 	}
 	s.keepArrivals()
 	s.doUpkeep()
-	s.x.CatchUp()
+	s.replica.CatchUp()
 	s.hearConfessions()
 	s.takeNews()
 	if s.online {
@@ -152,7 +153,7 @@ func (s *Scheduler) Flush() (Output, error) {
 }
 
 func (s *Scheduler) commit() (Output, error) {
-	changes, err := s.x.Commit(!s.x.MustWrite() && s.passed(s.saveAt))
+	changes, err := s.replica.Commit(!s.replica.MustWrite() && s.passed(s.saveAt))
 	if len(changes.Writes) > 0 {
 		s.saveAt = 0
 	}

@@ -33,27 +33,27 @@ func (k *Seeker) Look(s *Scheduler, now bool) (search Search) {
 		k.due = map[format.DeviceID]time.Duration{}
 	}
 	relayed := s.relayOpen()
-	now = now || s.x.Joining() || !s.relayHoped()
+	now = now || s.replica.Joining() || !s.relayHoped()
 	for _, p := range s.peers {
 		// One copy's word says nothing of the others.
 		differs := s.outstanding(p) || s.copied(p)
-		settled, due := s.answered(p) && !differs, k.due[p.ID]
+		settled, due := s.answered(p) && !differs, k.due[p.known.ID]
 		switch {
 		case relayed && settled:
 			due = 0
-		case now || len(s.x.MissingChunks()) > 1 && s.x.HasChunksFor(p.Peer):
+		case now || len(s.replica.MissingChunks()) > 1 && s.replica.HasChunksFor(p.known):
 			due = s.now
 		case due == 0:
 			due = s.now + tuning.seekAfter + min(tuning.gather+s.patience()/2, tuning.seekAfter)
 		}
-		if k.due[p.ID] = due; due != 0 && due <= s.now {
-			search.Sought = append(search.Sought, p.ID)
+		if k.due[p.known.ID] = due; due != 0 && due <= s.now {
+			search.Sought = append(search.Sought, p.known.ID)
 			search.Unsettled = search.Unsettled || !settled
 			search.Pressing = search.Pressing || differs
 			search.Heard = search.Heard || s.within(p.spokeAt, tuning.liveFor)
 			continue
 		}
-		search.Spared = append(search.Spared, p.ID)
+		search.Spared = append(search.Spared, p.known.ID)
 		if due != 0 && (search.Again == 0 || due-s.now < search.Again) {
 			search.Again = due - s.now
 		}

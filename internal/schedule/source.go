@@ -61,7 +61,7 @@ func (src *source) offer(kind int) *exchange.Offer {
 	if src.link.box == nil {
 		return nil
 	}
-	return src.link.box.Offer(src.peer.Peer)
+	return src.link.box.Offer(src.peer.known)
 }
 
 // revive gives a source that was given up one more try. It keeps its wait, so that a liar cannot go first
@@ -87,7 +87,7 @@ func (s *Scheduler) candidates(kind int) (sources []*source) {
 		if !s.hasMore(p, kind) {
 			continue
 		}
-		if kind == chunkLane && !s.x.HasChunksFor(p.Peer) {
+		if kind == chunkLane && !s.replica.HasChunksFor(p.known) {
 			if s.awaitsTurn() {
 				continue
 			}
@@ -212,9 +212,9 @@ func (s *Scheduler) racePaths(src *source) {
 	if !s.within(p.spokeAt, tuning.paceLife) || busy || !s.throttle(&p.racedAt, tuning.maxStall) {
 		return
 	}
-	s.x.Outdate()
+	s.replica.Outdate()
 	letter, _ := s.x.Greeting(nil, false)
-	s.broadcast(slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return !l.open }), s.seal(letter, nil, p.Peer))
+	s.broadcast(slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return !l.open }), s.seal(letter, nil, p.known))
 	s.expect(p)
 }
 
@@ -224,7 +224,7 @@ func (s *Scheduler) failLane(kind int) {
 	s.lanes[kind].release()
 	s.penalise(src, kind)
 	if kind == chunkLane {
-		s.x.RotateWants()
+		s.replica.RotateWants()
 	}
 }
 
@@ -245,7 +245,7 @@ func (s *Scheduler) failPeer(kind int) {
 // excuse ends the wait of a source that had none of the chunks it was asked for, once others are missing. A newcomer
 // asks while pages still come, and the early ones may name only chunks that have been erased since.
 func (s *Scheduler) excuse(src *source) {
-	if src.lacked != nil && slices.ContainsFunc(s.x.MissingChunks(), func(h format.Hash) bool { return !src.lacked[h] }) {
+	if src.lacked != nil && slices.ContainsFunc(s.replica.MissingChunks(), func(h format.Hash) bool { return !src.lacked[h] }) {
 		src.fails[chunkLane], src.retry[chunkLane], src.askedFor, src.lacked = 0, retry{}, nil, nil
 	}
 }
@@ -257,7 +257,7 @@ func (s *Scheduler) nextChunkPull(p *peer) (at time.Duration) {
 			at = retry
 		}
 	}
-	if at == 0 || len(s.x.MissingChunks()) == 0 || !s.hasMore(p, chunkLane) || !s.x.HasChunksFor(p.Peer) {
+	if at == 0 || len(s.replica.MissingChunks()) == 0 || !s.hasMore(p, chunkLane) || !s.replica.HasChunksFor(p.known) {
 		return 0
 	}
 	return at
@@ -322,7 +322,7 @@ func (s *Scheduler) considerOthers(kind int) {
 	s.trials.backOff(s.now, tuning.firstTrial, tuning.rarestTrial)
 	l.trialAt = s.trials.at
 	others := slices.DeleteFunc(s.candidates(kind), func(src *source) bool {
-		unlikely := s.within(src.peer.busyUntil, tuning.holderWait) || kind == chunkLane && !s.x.HasChunksFor(src.peer.Peer)
+		unlikely := s.within(src.peer.busyUntil, tuning.holderWait) || kind == chunkLane && !s.replica.HasChunksFor(src.peer.known)
 		return src == current || unlikely || src.deposit && len(s.needed(src, kind)) == 0 || !src.deposit && src.peer.presence != here
 	})
 	if len(others) == 0 {

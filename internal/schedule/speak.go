@@ -55,12 +55,14 @@ type request struct {
 // asker stands for whoever made the request.
 func (r request) asker() *replica.Peer {
 	if !r.superseded {
-		return r.peer.Peer
+		return r.peer.known
 	}
-	return r.peer.AsAsker(r.Stated, r.Marks)
+	return r.peer.known.AsAsker(r.Stated, r.Marks)
 }
 
-func (s *Scheduler) answerable(r request) bool { return r.link.open && s.peer(r.peer.ID) == r.peer }
+func (s *Scheduler) answerable(r request) bool {
+	return r.link.open && s.peer(r.peer.known.ID) == r.peer
+}
 
 // carriers returns the links for what all peers should hear. Using each of them means that a dead or lying
 // one costs no time. Mailboxes pass packets too, and stand in where no relay does the job.
@@ -81,7 +83,7 @@ func (s *Scheduler) pushLinks() (links []*link) {
 	if !s.anyPeer(isHere) || s.anyPeer(s.copied) {
 		return s.carriers()
 	}
-	place, _ := s.x.Rendezvous()
+	place, _ := s.replica.Rendezvous()
 	servers := 0
 	for _, l := range s.carriers() {
 		switch {
@@ -144,12 +146,12 @@ func (s *Scheduler) takeNews() {
 			s.waitsForNews(p)
 		}
 		// A request for its edition changes nothing that is held here, so nothing else would have it deposited.
-		asks := p.presence != here && s.x.AwaitsEditionOf(p.Peer)
+		asks := p.presence != here && s.replica.AwaitsEditionOf(p.known)
 		if asks && !p.askedEdition {
 			s.waitsForNews(p)
 		}
 		p.askedEdition = asks
-		if s.diverged && p.Diverged != 0 {
+		if s.diverged && p.known.Diverged != 0 {
 			s.announce = true
 			s.waitsForNews(p)
 		}
@@ -175,7 +177,7 @@ func (s *Scheduler) push() {
 		return
 	}
 	// While much is unacknowledged, peers pull at their links' pace. They need only hear now and then that there is more.
-	few := len(s.x.Unsent()) > 0 && !s.anyPeer(s.swamped)
+	few := len(s.replica.Unsent()) > 0 && !s.anyPeer(s.swamped)
 	if !few && s.pushAt > s.now && !s.hurry {
 		return
 	}
@@ -184,7 +186,7 @@ func (s *Scheduler) push() {
 	}
 	if links := s.pushLinks(); len(links) > 0 && len(s.peers) > 0 {
 		s.broadcast(links, s.x.Push(s.fresh))
-		s.pushedCounter, s.pushedAt = s.x.Statement().Counter, s.now
+		s.pushedCounter, s.pushedAt = s.replica.Statement().Counter, s.now
 	}
 	s.fresh, s.announce = nil, false
 	for _, p := range s.peers {
@@ -197,7 +199,7 @@ func (s *Scheduler) push() {
 // swamped reports whether a peer that has lately spoken has yet to acknowledge much that was pushed. A server
 // queues each push for every peer, so the slowest sets the pace, or a password would wait behind all that.
 func (s *Scheduler) swamped(p *peer) bool {
-	return s.within(p.spokeAt, tuning.partnerFor) && s.x.Unacknowledged(p.Peer, s.fresh) > 2*exchange.InlineLimit
+	return s.within(p.spokeAt, tuning.partnerFor) && s.x.Unacknowledged(p.known, s.fresh) > 2*exchange.InlineLimit
 }
 
 // speak sends what is owed on live paths, besides new revisions.
@@ -240,12 +242,12 @@ func (s *Scheduler) greet(l *link) {
 	}
 	s.freshen()
 	// The same greeting on a second relay is answered once. A direct link needs an answer of its own.
-	repeat := !first && l.Role != wire.Direct && s.within(s.greeting.at, s.patience()) && s.x.Statement().Counter == s.greeting.counter
+	repeat := !first && l.Role != wire.Direct && s.within(s.greeting.at, s.patience()) && s.replica.Statement().Counter == s.greeting.counter
 	letter, nodes := s.x.Greeting(s.urgentActs(onChance, readers...), !repeat)
 	if repeat {
 		letter.Serial = s.greeting.serial
 	} else {
-		s.greeting.at, s.greeting.counter, s.greeting.serial = s.now, s.x.Statement().Counter, letter.Serial
+		s.greeting.at, s.greeting.counter, s.greeting.serial = s.now, s.replica.Statement().Counter, letter.Serial
 	}
 	s.sendTo(contact{link: l}, s.seal(letter, nodes, facts(readers...)...))
 	if first && len(s.peers) > 1 {
@@ -264,7 +266,7 @@ func (s *Scheduler) greet(l *link) {
 // freshen makes sure that the next statement has a recent time, since peers echo it.
 func (s *Scheduler) freshen() {
 	if !s.within(s.saidAt, tuning.liveFor) {
-		s.x.Outdate()
+		s.replica.Outdate()
 	}
 }
 
@@ -282,16 +284,16 @@ func (s *Scheduler) askToSpellOut(p *peer, to contact) {
 	s.freshen()
 	letter, _ := s.x.Greeting(s.urgentActs(inReply, p), false)
 	letter.SpellOut = true
-	s.sendTo(to, s.x.SealFull(letter, p.Peer))
+	s.sendTo(to, s.x.SealFull(letter, p.known))
 }
 
 // nod answers a greeting with one, and reports whether that was enough.
 func (s *Scheduler) nod(r request) bool {
 	p := r.peer
-	if !s.x.Self().Paired() || !s.answered(p) || p.owedReceipt || s.gossip(r.link, p) != nil {
+	if !s.replica.Self().Paired() || !s.answered(p) || p.owedReceipt || s.gossip(r.link, p) != nil {
 		return false
 	}
-	nod := s.x.Nod(r.link.Channel, p.Peer, r.Stated)
+	nod := s.x.Nod(r.link.Channel, p.known, r.Stated)
 	if nod != nil {
 		s.sendTo(r.contact, nod)
 	}
@@ -303,8 +305,8 @@ func (s *Scheduler) gossip(l *link, readers ...*peer) [][]byte {
 	// Those who use the mailboxes leave their statements there themselves.
 	shared := l.Role != wire.Direct && s.anyLink(func(l *link) bool { return l.box != nil })
 	return s.x.StatementsOf(func(p *replica.Peer) bool {
-		isNews := func(reader *peer) bool { return exchange.NewsTo(p, reader.Peer) }
-		isNewcomer := func(reader *peer) bool { return s.x.MayMisplace(p, reader.Peer) }
+		isNews := func(reader *peer) bool { return exchange.NewsTo(p, reader.known) }
+		isNewcomer := func(reader *peer) bool { return s.x.MayMisplace(p, reader.known) }
 		passOn := !shared || exchange.OffServers(p) || slices.ContainsFunc(readers, isNewcomer)
 		return passOn && !s.within(s.peer(p.ID).spokeAt, tuning.liveFor) && slices.ContainsFunc(readers, isNews)
 	})
@@ -347,7 +349,7 @@ func (s *Scheduler) tell() {
 func (s *Scheduler) acknowledge(p *peer) {
 	letter := s.x.Letter(format.Tell)
 	s.told(p, letter)
-	envelope := s.seal(letter, nil, p.Peer)
+	envelope := s.seal(letter, nil, p.known)
 	if s.mayBeCopied(p) {
 		s.broadcast(s.pushLinks(), envelope)
 	} else {
@@ -368,17 +370,17 @@ func (s *Scheduler) reply(greetings []request) (letter *format.Letter, askers []
 	x, purpose := s.x, format.Tell
 	for _, r := range greetings {
 		p := r.peer
-		if said := x.LastStatement(); said == nil || said.Row(p.ID) == nil || said.Row(p.ID).Echo != p.Stated.Counter {
-			x.Outdate()
+		if said := s.replica.LastStatement(); said == nil || said.Row(p.known.ID) == nil || said.Row(p.known.ID).Echo != p.known.Stated.Counter {
+			s.replica.Outdate()
 		}
 		// A peer that has only just come has missed this device's own greeting.
 		if !s.answered(p) && !p.askedBack && !r.crossed {
 			purpose, p.askedBack = format.Ask, true
 		}
-		if !slices.Equal(r.asker().Frontier, p.Frontier) {
-			x.SetSpellOut(p.Peer, true)
+		if !slices.Equal(r.asker().Frontier, p.known.Frontier) {
+			x.SetSpellOut(p.known, true)
 		}
-		if x.Self().Paired() && x.HasRevisionsFor(r.asker()) {
+		if s.replica.Self().Paired() && s.replica.HasRevisionsFor(r.asker()) {
 			deposited := s.anyLink(func(l *link) bool { return l.box != nil && l.box.HasParts() })
 			p.owedReceipt = p.owedReceipt || deposited && !s.within(p.remindedAt, tuning.holderWait)
 			if s.answersFor(r) {
@@ -395,13 +397,13 @@ func (s *Scheduler) reply(greetings []request) (letter *format.Letter, askers []
 // answersFor reports whether this device is the one, of all that hear a greeting, to send what its sender
 // lacks. That is the author of the newest revision if it is here, and otherwise the first by ID.
 func (s *Scheduler) answersFor(r request) bool {
-	log := s.x.Graph().Log()
-	if r.link.Role == wire.Direct || len(log) == 0 || log[len(log)-1].Author == s.x.ID() {
+	log := s.replica.Graph().Log()
+	if r.link.Role == wire.Direct || len(log) == 0 || log[len(log)-1].Author == s.replica.ID() {
 		return true
 	}
 	author := log[len(log)-1].Author
 	return !s.anyPeer(func(p *peer) bool {
-		before := p.ID == author || p.ID.Compare(s.x.ID()) < 0
+		before := p.known.ID == author || p.known.ID.Compare(s.replica.ID()) < 0
 		return before && p != r.peer && p.presence == here && !s.owes(p)
 	})
 }
@@ -413,11 +415,11 @@ func (s *Scheduler) answer(r request) {
 	if askers != nil {
 		nodes = s.encloseBacklog(letter, p, askers[0])
 	} else {
-		s.x.Enclose(letter, s.urgentActs(inReply, p), nil)
+		s.replica.Enclose(letter, s.urgentActs(inReply, p), nil)
 	}
 	letter.Gossip = s.gossip(r.link, p)
 	s.told(p, letter)
-	s.sendTo(r.contact, s.seal(letter, nodes, p.Peer))
+	s.sendTo(r.contact, s.seal(letter, nodes, p.known))
 }
 
 // tellAll answers every greeting in one broadcast. With announce, it goes to every peer that is here.
@@ -429,7 +431,7 @@ func (s *Scheduler) tellAll(announce bool) {
 	// The askers have probably had each other's revisions since they spoke, so those who still lack any pull them.
 	letter, _ := s.reply(greetings)
 	if greetings != nil {
-		s.x.Enclose(letter, s.urgentActs(inReply, readers...), nil)
+		s.replica.Enclose(letter, s.urgentActs(inReply, readers...), nil)
 	}
 	for _, r := range greetings {
 		if gossip := s.gossip(r.link, readers...); len(gossip) > len(letter.Gossip) {
@@ -451,10 +453,10 @@ func (s *Scheduler) tellAll(announce bool) {
 // giveWord tells the holders of this device's revisions who they are, once those that are here have answered.
 func (s *Scheduler) giveWord() {
 	s.wordAt = 0
-	seq := s.x.Graph().Top(s.x.ID())
+	seq := s.replica.Graph().Top(s.replica.ID())
 	for _, p := range s.peers {
 		if p.presence == here && p.askedAt != 0 && !s.leaving {
-			seq = min(seq, s.x.Acknowledged(p.Peer))
+			seq = min(seq, s.x.Acknowledged(p.known))
 		}
 	}
 	var readers []*peer

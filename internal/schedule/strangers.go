@@ -16,26 +16,26 @@ import (
 // takeAside takes a letter that is no part of an exchange between peers, and reports whether that is all there is to it.
 // answer sends an envelope back the way that the letter came.
 func (s *Scheduler) takeAside(m mail, live bool, answer func(envelope []byte)) (done bool) {
-	switch own := m.Sender != nil && m.Sender.ID == s.x.ID(); {
+	switch own := m.Sender != nil && m.Sender.ID == s.replica.ID(); {
 	case own && m.Letter == nil:
 		s.rival.twin.hinted = true
 	case own && live:
 		s.takeFromTwin(m, answer)
 	case own:
 		s.takeFromTwin(m, nil)
-	case s.x.IsChainPage(m.Mail):
+	case s.replica.IsChainPage(m.Mail):
 		s.takeChainPage(m, answer)
 		return true
-	case s.x.HasCredentials(m.Mail):
+	case s.replica.HasCredentials(m.Mail):
 		return s.takeCredentials(m, live, answer)
 	case m.Letter == nil && m.Sender != nil && live:
 		s.greetUnaware(s.peer(m.Sender.ID), m.contact)
 	case !live || !s.jammed():
-		if page := s.x.NextChainPage(m.Mail); page != nil {
+		if page := s.replica.NextChainPage(m.Mail); page != nil {
 			answer(page)
 		}
 	}
-	return m.Letter != nil && m.Sender != nil && m.Sender.ID == s.x.ID()
+	return m.Letter != nil && m.Sender != nil && m.Sender.ID == s.replica.ID()
 }
 
 // takeChainPage stores a page of a stranger's admissions, and asks for the next if there must be one.
@@ -43,7 +43,7 @@ func (s *Scheduler) takeChainPage(m mail, answer func(envelope []byte)) {
 	if s.now < m.link.pagesAfter {
 		return
 	}
-	moved := s.x.TakeChainPage(m.Mail)
+	moved := s.replica.TakeChainPage(m.Mail)
 	if s.reject(m.link, m.Refused...); m.Wasted > 0 {
 		m.link.pagesAfter = s.now + time.Second
 	}
@@ -52,7 +52,7 @@ func (s *Scheduler) takeChainPage(m mail, answer func(envelope []byte)) {
 		s.newRound = true
 	case moved && (m.Progress || s.mayDismiss(m)): // Any past member can make pages of admissions that are stored.
 		m.link.strangersAfter = 0 // Its sender's usual letters may now have enough of the chain.
-		answer(s.x.AskForChain(m.Key))
+		answer(s.replica.AskForChain(m.Key))
 	}
 }
 
@@ -86,7 +86,7 @@ func (s *Scheduler) showCredentials(m mail) {
 	if s.jammed() || !s.mayMeet(meeting{link: m.link, key: m.Key}) {
 		return
 	}
-	if envelope := s.x.DismissalOfDepositor(m.Mail); envelope != nil {
+	if envelope := s.replica.DismissalOfDepositor(m.Mail); envelope != nil {
 		s.afterMailboxes(m.link, func() { s.sendTo(m.contact, envelope) })
 	}
 }
@@ -96,7 +96,7 @@ func (s *Scheduler) takeCredentials(m mail, live bool, answer func(envelope []by
 	if s.now < m.link.strangersAfter {
 		return false
 	}
-	envelope := s.x.AnswerCredentials(m.Mail)
+	envelope := s.replica.AnswerCredentials(m.Mail)
 	if envelope != nil && (!live || !s.jammed() && (m.Want != nil || s.mayMeet(meeting{m.link, m.Key, true}))) {
 		s.afterMailboxes(m.link, func() { answer(envelope) })
 	}
@@ -106,7 +106,7 @@ func (s *Scheduler) takeCredentials(m mail, live bool, answer func(envelope []by
 // greetUnaware greets a peer that was away, is speaking to others, and has never heard of this device.
 // It would not speak to this one by itself, and the next call may be hours off.
 func (s *Scheduler) greetUnaware(p *peer, from contact) {
-	if p != nil && p.presence == away && p.Stated.Row(s.x.ID()) == nil && s.throttle(&p.indulgedAt, tuning.maxStall) {
+	if p != nil && p.presence == away && p.known.Stated.Row(s.replica.ID()) == nil && s.throttle(&p.indulgedAt, tuning.maxStall) {
 		s.takeWho(p, from)
 	}
 }
@@ -122,14 +122,14 @@ func (s *Scheduler) answerHeads(l *link, b *box, a exchange.Answer, heads []exch
 		if h.Stated == nil {
 			return 0
 		}
-		return s.x.Since(h.Stated.Time)
+		return s.replica.Since(h.Stated.Time)
 	}
 	slices.SortStableFunc(heads, func(a, b exchange.Head) int { return cmp.Compare(age(a), age(b)) })
 	for _, head := range heads {
 		switch b.TurnAway(head); {
 		case head.Sender == nil && head.Letter != nil:
 			s.send(l, b.FetchReply(a, head.Slot))
-		case head.Sender != nil && head.Sender.ID == s.x.ID():
+		case head.Sender != nil && head.Sender.ID == s.replica.ID():
 			s.noteTwinSign()
 		}
 	}
@@ -147,7 +147,7 @@ func (s *Scheduler) takeReply(l *link, r *wire.Range) {
 	if len(r.Data) == 0 {
 		return
 	}
-	opened, err := s.x.Open(r.Data)
+	opened, err := s.replica.Open(r.Data)
 	if err != nil {
 		s.reject(l, err)
 		return
@@ -158,7 +158,7 @@ func (s *Scheduler) takeReply(l *link, r *wire.Range) {
 		return
 	}
 	s.afterMailboxes(l, func() {
-		m.Sender = s.x.Roster().ByLinkKey(m.Key, format.DeviceID{}) // It may have become known meanwhile.
+		m.Sender = s.replica.Roster().ByLinkKey(m.Key, format.DeviceID{}) // It may have become known meanwhile.
 		s.readReply(m)
 	})
 }
@@ -175,7 +175,7 @@ func (s *Scheduler) readReply(m mail) {
 		s.read(m)
 	case m.Sender == nil && m.Letter != nil && m.Purpose != format.Dismissal:
 		// Only this answer to credentials says who paired its writer.
-		if envelope := s.x.DismissalOfDepositor(m.Mail); envelope != nil {
+		if envelope := s.replica.DismissalOfDepositor(m.Mail); envelope != nil {
 			reply(envelope)
 		}
 	}

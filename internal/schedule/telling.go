@@ -38,8 +38,8 @@ func (s *Scheduler) wasRead(route int) bool { return slices.Contains(s.telling.r
 func (s *Scheduler) Unfound() []*replica.Peer {
 	hasSlot := func(route int, p *replica.Peer) bool { return s.x.HasSlot(s.routed[route].Channel, p) }
 	return facts(s.peersThat(func(p *peer) bool {
-		found := s.atlas != nil && s.atlas.Found(p.Peer, routes.Shown{Answered: s.wasRead, HasSlot: hasSlot})
-		return !found && !s.answered(p) && !s.x.Overdue(p.Peer) && !s.x.NeverSpoke(p.Peer)
+		found := s.atlas != nil && s.atlas.Found(p.known, routes.Shown{Answered: s.wasRead, HasSlot: hasSlot})
+		return !found && !s.answered(p) && !s.replica.Overdue(p.known) && !s.replica.NeverSpoke(p.known)
 	})...)
 }
 

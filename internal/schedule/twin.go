@@ -56,12 +56,12 @@ func (s *Scheduler) noteTwinSign() {
 
 // takeFromTwin takes a letter under this device's own key. answer is nil if it came by a mailbox.
 func (s *Scheduler) takeFromTwin(m mail, answer func(envelope []byte)) {
-	x, t := s.x, &s.rival.twin
-	genuine := x.TakeFromTwin(m.Mail)
+	t := &s.rival.twin
+	genuine := s.replica.TakeFromTwin(m.Mail)
 	if s.reject(m.link, m.Refused...); !genuine {
 		return
 	}
-	x.NoteRepeats(m.Mail)
+	s.replica.NoteRepeats(m.Mail)
 	gained := s.keepMarks() || m.Progress
 	if needs := format.Sum("needs", format.Encode([]any{m.Stated.Frontier(), m.Stated.Roster, m.Want, m.Marks, m.Copied})); needs != t.needs || gained {
 		t.needs, t.wants = needs, m.Want
@@ -87,20 +87,20 @@ func (s *Scheduler) takeFromTwin(m mail, answer func(envelope []byte)) {
 	case m.Purpose == format.Tell:
 		purpose = format.Ask
 	}
-	envelope := x.SealForTwin(x.EncloseForTwin(x.TwinLetter(purpose, t.marks), t.wants))
+	envelope := s.x.SealForTwin(s.x.EncloseForTwin(s.x.TwinLetter(purpose, t.marks), t.wants))
 	answer(envelope)
-	t.opened, t.changes = t.version, x.Changes()
+	t.opened, t.changes = t.version, s.replica.Changes()
 	t.open = retry{at: s.now + tuning.liveFor + slowestTime(&wire.Packet{Data: envelope})}
 }
 
 // keepMarks takes over the replica's hints, which last only while a peer is ahead. It reports whether they say more.
 func (s *Scheduler) keepMarks() (more bool) {
 	t := &s.rival.twin
-	if twin := s.x.Twin(); twin == nil || !s.x.MustFetchFrom(twin) {
+	if twin := s.replica.Twin(); twin == nil || !s.replica.MustFetchFrom(twin) {
 		t.marks = nil
 		return false
 	}
-	for _, hint := range s.x.Hints() {
+	for _, hint := range s.replica.Hints() {
 		switch i := slices.IndexFunc(t.marks, func(m format.Ref) bool { return m.Author == hint.Author }); {
 		case i < 0:
 			t.marks, more = append(t.marks, hint), true
@@ -113,23 +113,23 @@ func (s *Scheduler) keepMarks() (more bool) {
 
 // tendTwin opens an exchange with a twin, and leaves it a letter, if no peer is here to do the job.
 func (s *Scheduler) tendTwin() {
-	x, t := s.x, &s.rival.twin
+	t := &s.rival.twin
 	s.followLane()
 	if t.hinted && t.hint.at <= s.now {
 		t.hinted = false
 		t.hint.backOff(s.now, tuning.liveFor, tuning.recheckEvery)
 		s.noteTwinSign()
 	}
-	if t.changes != x.Changes() || t.roundAt != s.roundAt {
-		t.changes, t.roundAt = x.Changes(), s.roundAt
+	if t.changes != s.replica.Changes() || t.roundAt != s.roundAt {
+		t.changes, t.roundAt = s.replica.Changes(), s.roundAt
 		t.version++
 	}
-	if s.anyPeer(func(p *peer) bool { return !s.absent(p) }) || !x.MayHaveTwin() || s.jammed() && !s.leaving {
+	if s.anyPeer(func(p *peer) bool { return !s.absent(p) }) || !s.replica.MayHaveTwin() || s.jammed() && !s.leaving {
 		return
 	}
-	likely := s.lately(t.signAt) || x.Twin() != nil
+	likely := s.lately(t.signAt) || s.replica.Twin() != nil
 	// A device without peers sends nothing else by which a copy could notice it, and one that has met a copy may again.
-	if likely || len(s.peers) == 0 || x.MetCopy() {
+	if likely || len(s.peers) == 0 || s.replica.MetCopy() {
 		s.openWithTwin(likely)
 	}
 	if likely && (t.leaveAt <= s.now || s.hurry) {
@@ -140,10 +140,10 @@ func (s *Scheduler) tendTwin() {
 // followLane connects to the mailboxes anew once this device has moved to another slot. In one slot, it and
 // its twin would replace each other's deposits for as long as a peer is away.
 func (s *Scheduler) followLane() {
-	if s.rival.twin.lane == s.x.Lane() {
+	if s.rival.twin.lane == s.replica.Lane() {
 		return
 	}
-	s.rival.twin.lane = s.x.Lane()
+	s.rival.twin.lane = s.replica.Lane()
 	for _, l := range s.links {
 		if l.box != nil {
 			s.out.Drop = append(s.out.Drop, l.Path)
@@ -153,7 +153,7 @@ func (s *Scheduler) followLane() {
 }
 
 func (s *Scheduler) openWithTwin(likely bool) {
-	x, t := s.x, &s.rival.twin
+	t := &s.rival.twin
 	links := s.carriers()
 	switch {
 	case len(links) == 0:
@@ -162,25 +162,25 @@ func (s *Scheduler) openWithTwin(likely bool) {
 		t.opened, t.open.gap = t.version, 0
 	case !s.passed(t.open.at):
 		return
-	case !t.reopen && !x.DiffersFromTwin() && (t.counter != 0 || !s.within(t.signAt, tuning.callSilent)):
+	case !t.reopen && !s.x.DiffersFromTwin() && (t.counter != 0 || !s.within(t.signAt, tuning.callSilent)):
 		t.open = retry{}
 		return
 	default:
 		links = slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return !l.open }) // The relays may be at fault.
 	}
 	t.reopen = false
-	s.broadcast(links, x.SealForTwin(x.TwinLetter(format.Tell, t.marks)))
+	s.broadcast(links, s.x.SealForTwin(s.x.TwinLetter(format.Tell, t.marks)))
 	if likely {
 		t.open.backOff(s.now, tuning.liveFor, s.longestGap(s.changedAt(), tuning.awayGap))
 	}
 }
 
 func (s *Scheduler) leaveForTwin() {
-	x, t := s.x, &s.rival.twin
+	t := &s.rival.twin
 	for _, l := range s.links {
 		if b := l.box; b != nil && b.Answered() && !b.AwaitsReply() && b.twinVersion != t.version {
 			b.twinVersion, t.leaveAt = t.version, s.now+tuning.liveFor
-			b.LeaveForTwin(x.EncloseForTwin(x.TwinLetter(format.Answer, t.marks), t.wants))
+			b.LeaveForTwin(s.x.EncloseForTwin(s.x.TwinLetter(format.Answer, t.marks), t.wants))
 			s.sooner(&b.reviewAt, 0)
 		}
 	}

@@ -37,20 +37,20 @@ func (d *device) flush(err error) {
 	if d.err = errors.Join(d.err, err); d.err != nil {
 		return
 	}
-	d.Settle()
+	d.Scheduler.Settle()
 	var out core.Output
-	if out, d.err = d.Flush(); d.err == nil {
+	if out, d.err = d.Scheduler.Flush(); d.err == nil {
 		d.err = d.disk.apply(out.Writes)
 	}
 }
 
 // tell carries a bundle from d to others.
 func (d *device) tell(others ...*device) {
-	d.Restate()
+	d.Replica.Restate()
 	d.flush(nil)
-	d.flush(d.Bundle(false, func(envelope []byte) error {
+	d.flush(d.Scheduler.Bundle(false, func(envelope []byte) error {
 		for _, o := range others {
-			o.flush(o.Unbundle(envelope))
+			o.flush(o.Scheduler.Unbundle(envelope))
 		}
 		return nil
 	}))
@@ -75,10 +75,10 @@ func Vault(secret [32]byte, at time.Time, dirs, names []string, passphrase, serv
 		if devices[i] = d; i == 0 {
 			founder = d
 			d.Core, d.err = core.Create(config, keys, wrapped, crypt.PaperDevice(crypt.NewSecret(random)).Identity, servers)
-		} else if d.err = founder.Admit(keys.Identity, keys.Consent(founder.Vault().Hint(), format.Hash{})); d.err == nil {
+		} else if d.err = founder.Replica.Admit(keys.Identity, keys.Consent(founder.Replica.Vault().Hint(), format.Hash{})); d.err == nil {
 			var welcome []byte
-			if welcome, d.err = founder.Welcome(keys.Identity.ID()); d.err == nil {
-				d.Core, d.err = core.Join(config, keys, wrapped, founder.Vault().Hint(), welcome)
+			if welcome, d.err = founder.Replica.Welcome(keys.Identity.ID()); d.err == nil {
+				d.Core, d.err = core.Join(config, keys, wrapped, founder.Replica.Vault().Hint(), welcome)
 			}
 		}
 		if d.flush(nil); d.err != nil {
@@ -105,8 +105,8 @@ func Vault(secret [32]byte, at time.Time, dirs, names []string, passphrase, serv
 		founder.tell(others...)
 	}
 	for i, d := range devices {
-		for _, f := range d.Findings() {
-			d.flush(d.Acknowledge(f.ID))
+		for _, f := range d.Replica.Findings() {
+			d.flush(d.Replica.Acknowledge(f.ID))
 		}
 		if d.err == nil && dirs[i] != "" {
 			d.err = d.write(dirs[i])
@@ -133,14 +133,14 @@ func fill(c *core.Core, at time.Time, random *rand.ChaCha8, entries []keystead.E
 	for i, e := range entries {
 		in[i] = records.Entry{Path: e.Path, Fields: e.Fields}
 		for _, f := range e.Files {
-			file, err := records.Seal(bytes.NewReader(f.Data), random, func(chunk []byte) error { c.PutChunk(chunk); return nil })
+			file, err := records.Seal(bytes.NewReader(f.Data), random, func(chunk []byte) error { c.Replica.PutChunk(chunk); return nil })
 			if err != nil {
 				return err
 			}
 			in[i].Files = append(in[i].Files, records.NamedFile{Name: f.Name, File: file})
 		}
 	}
-	state, err := c.Records()
+	state, err := c.Replica.Records()
 	if err != nil {
 		return err
 	}
@@ -148,7 +148,7 @@ func fill(c *core.Core, at time.Time, random *rand.ChaCha8, entries []keystead.E
 	if err != nil {
 		return err
 	}
-	_, err = c.Save(draft)
+	_, err = c.Replica.Save(draft)
 	return err
 }
 

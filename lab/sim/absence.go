@@ -23,7 +23,7 @@ const (
 func (w *world) words(words ...string) *line { return &line{w, words} }
 
 func settleNow(c *core.Core) error {
-	c.Settle()
+	c.Scheduler.Settle()
 	return nil
 }
 
@@ -67,13 +67,13 @@ func (w *world) circle(r *rota) (owner *device, others []*device) {
 	survivors := w.survivors()
 	i := slices.IndexFunc(survivors, func(d *device) bool {
 		out := slices.ContainsFunc(survivors, func(o *device) bool { return strangerOfTheRemoved(d, o) })
-		return !d.locked && !out && !d.core.Joining() && !d.core.IsRestored()
+		return !d.locked && !out && !d.core.Replica.Joining() && !d.core.Replica.IsRestored()
 	})
 	if i < 0 {
 		return nil, nil
 	}
 	owner = survivors[i]
-	return owner, slices.DeleteFunc(survivors, func(d *device) bool { return d == owner || !owner.core.Roster().Get(d.id).Paired() })
+	return owner, slices.DeleteFunc(survivors, func(d *device) bool { return d == owner || !owner.core.Replica.Roster().Get(d.id).Paired() })
 }
 
 // checkGoesOn has a taker purge a record and pair a device. With a turn each a day, that must join, and all
@@ -122,7 +122,7 @@ func (w *world) checkGoesOn(r *rota) {
 	// An edit whose key no taker has stops checkpoints, and the device says so. See the known script erasing-waits-for-a-key.
 	owner.start()
 	defer owner.stop()
-	if owner.core.Unread().Unreadable > 0 && w.needsKeyOfNoTaker(owner, r) {
+	if owner.core.Replica.Unread().Unreadable > 0 && w.needsKeyOfNoTaker(owner, r) {
 		w.stats["purges that wait for an absent key"]++
 		return
 	}
@@ -155,7 +155,7 @@ func (w *world) clearTheWay(owner *device, r *rota) bool {
 	}
 	owner.start()
 	for _, id := range absent {
-		if owner.core.Roster().Get(id).Paired() {
+		if owner.core.Replica.Roster().Get(id).Paired() {
 			must(0, owner.command(func(c *core.Core) error { return c.Remove(id) }))
 			w.stats["absent devices removed"]++
 		}

@@ -137,7 +137,7 @@ func (w *world) recoverable(r *revision, value string) bool {
 		for _, file := range d.disk.attic {
 			attic = append(attic, replica.AtticFile{Name: file.name, Data: file.data})
 		}
-		vanished, _, err := d.core.Vanished(w.paper, slices.Values(attic))
+		vanished, _, err := d.core.Replica.Vanished(w.paper, slices.Values(attic))
 		draft, _, err := must(vanished, err).Unpurge(0, bytes.NewReader(make([]byte, 16)), records.Unpurging{Holds: func(format.Hash) bool { return true }})
 		state := must(records.Load(nil, nil))
 		for _, b := range must(draft, err).Bodies {
@@ -145,7 +145,7 @@ func (w *world) recoverable(r *revision, value string) bool {
 		}
 		current, trash := everything(state)
 		if slices.Contains(slices.Concat(current, trash), value) || inHistory(state, value) ||
-			w.forfeit(d).has(r) && inHistory(must(d.core.Records()), value) {
+			w.forfeit(d).has(r) && inHistory(must(d.core.Replica.Records()), value) {
 			return true
 		}
 	}

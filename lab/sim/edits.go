@@ -14,7 +14,7 @@ import (
 // edit saves a draft, and tells the model of it once it is durable. noted may be nil.
 func (d *device) edit(noted *write, draft func(state *records.State, now int64) (records.Draft, error)) error {
 	return d.command(func(c *core.Core) error {
-		state, err := c.Records()
+		state, err := c.Replica.Records()
 		if err != nil {
 			return err
 		}
@@ -22,7 +22,7 @@ func (d *device) edit(noted *write, draft func(state *records.State, now int64) 
 		if err != nil {
 			return err
 		}
-		hash, err := c.Save(made)
+		hash, err := c.Replica.Save(made)
 		if err == nil && noted != nil && len(made.Bodies) > 0 {
 			noted.device, noted.hash, d.saving = d, hash, append(d.saving, noted)
 			noted.changes, noted.parents = changesOf(made, "")
@@ -46,7 +46,7 @@ func (d *device) put(target, value string) error {
 	}
 	path, field := splitField(target)
 	noted := &write{path: path, value: value}
-	able := d.running() && !d.locked && !d.core.Joining() && d.core.Self().Paired()
+	able := d.running() && !d.locked && !d.core.Replica.Joining() && d.core.Replica.Self().Paired()
 	err := d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
 		made, err := state.Put(now, d.random, records.Change{Path: path, Set: map[string]string{field: value}})
 		// A held value is replaced only by a change to its field that names it as a parent.
@@ -103,7 +103,7 @@ func (d *device) attach(l *line) error {
 			return records.Draft{}, err
 		}
 		f := must(records.Seal(bytes.NewReader(noted.file), d.random, func(chunk []byte) error {
-			d.core.PutChunk(chunk)
+			d.core.Replica.PutChunk(chunk)
 			return nil
 		}))
 		return state.Attach(now, d.random, noted.path, noted.value, f)

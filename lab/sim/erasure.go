@@ -182,7 +182,7 @@ func (w *world) contentsOf(erased []kv.Write) (edits set, chunks []format.Hash) 
 // openAttic opens an attic file with the paper key.
 func (w *world) openAttic(d *device, file []byte) (erased []kv.Write) {
 	var sealed [][]byte
-	vault := d.core.Vault()
+	vault := d.core.Replica.Vault()
 	for _, data := range *must(&sealed, format.Decode(file[1:], &sealed)) {
 		var part []kv.Write
 		must(0, format.Decode(must(w.paper.Author.Open(format.Sum("attic", vault[:]), data)), &part))

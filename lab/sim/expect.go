@@ -42,7 +42,7 @@ var facts = map[string]func(*device, *line) string{
 	"record": func(d *device, l *line) string { return d.values(l.word(), "") },
 	"history": func(d *device, l *line) string {
 		var values []string
-		history, _ := must(d.core.Records()).History(l.word())
+		history, _ := must(d.core.Replica.Records()).History(l.word())
 		for _, v := range history {
 			if d.w.values[v.Value] != nil {
 				values = append(values, v.Value)
@@ -52,7 +52,7 @@ var facts = map[string]func(*device, *line) string{
 	},
 	"held": func(d *device, _ *line) string {
 		var values []string
-		for _, v := range must(d.core.Records()).Held() {
+		for _, v := range must(d.core.Replica.Records()).Held() {
 			if d.w.values[v.Value] != nil {
 				values = append(values, v.Value)
 			}
@@ -60,7 +60,7 @@ var facts = map[string]func(*device, *line) string{
 		return list(values)
 	},
 	"records": func(d *device, _ *line) string {
-		state, err := d.core.Records()
+		state, err := d.core.Replica.Records()
 		if err != nil {
 			return "none"
 		}
@@ -69,8 +69,8 @@ var facts = map[string]func(*device, *line) string{
 	},
 	"conflicts":  func(d *device, _ *line) string { return fmt.Sprint(d.core.Status().Conflicts) },
 	"warns":      func(d *device, _ *line) string { return yes(warns(d.core)) },
-	"local-only": func(d *device, _ *line) string { return fmt.Sprint(d.core.LocalOnly()) },
-	"missing":    func(d *device, _ *line) string { return fmt.Sprint(d.core.Missing()) },
+	"local-only": func(d *device, _ *line) string { return fmt.Sprint(d.core.Replica.LocalOnly()) },
+	"missing":    func(d *device, _ *line) string { return fmt.Sprint(d.core.Replica.Missing()) },
 	"to-come":    func(d *device, _ *line) string { return fmt.Sprint(d.core.Status().MissingChunks) },
 	"joined":     func(d *device, _ *line) string { return yes(d.core.Joined()) },
 	"restored":   func(d *device, _ *line) string { return yes(d.core.Status().Restored) },
@@ -84,7 +84,7 @@ var facts = map[string]func(*device, *line) string{
 		return fmt.Sprint(len(slices.DeleteFunc(held, func(r *revision) bool { return r.Kind != format.Checkpoint })))
 	},
 	"fooled":    func(d *device, _ *line) string { return yes(d.fooled) },
-	"done":      func(d *device, _ *line) string { return yes(d.core.Idle()) },
+	"done":      func(d *device, _ *line) string { return yes(d.core.Scheduler.Idle()) },
 	"paired":    func(d *device, _ *line) string { return d.members(membership.Paired) },
 	"suspended": func(d *device, _ *line) string { return d.members(membership.Suspended) },
 	"route":     func(d *device, l *line) string { return d.view(l).Route },
@@ -93,7 +93,7 @@ var facts = map[string]func(*device, *line) string{
 	// What another device handed over, as AUTHOR:EDITS:HELD.
 	"brought": func(d *device, l *line) string {
 		var counts []string
-		brought, _ := d.core.HandedOver(d.view(l).ID)
+		brought, _ := d.core.Replica.HandedOver(d.view(l).ID)
 		for _, b := range brought {
 			counts = append(counts, fmt.Sprintf("%s:%d:%d", baseName(b.Name), b.Edits, b.Held))
 		}
@@ -109,7 +109,7 @@ var facts = map[string]func(*device, *line) string{
 	"uses": func(d *device, l *line) string {
 		servers := l.someServers()
 		routes := slices.DeleteFunc(slices.Clone(d.routes), func(r *route) bool { return !slices.Contains(servers, r.server) })
-		if len(routes) > 0 && !slices.ContainsFunc(routes, func(r *route) bool { return !d.core.OnStandby(r.path) }) {
+		if len(routes) > 0 && !slices.ContainsFunc(routes, func(r *route) bool { return !d.core.Scheduler.OnStandby(r.path) }) {
 			return "standby"
 		}
 		return yes(len(routes) > 0)
@@ -118,7 +118,7 @@ var facts = map[string]func(*device, *line) string{
 	// The kinds of warning and alarm that stand.
 	"alarms": func(d *device, _ *line) string {
 		var kinds []string
-		for _, f := range d.core.Findings() {
+		for _, f := range d.core.Replica.Findings() {
 			if f.Kind.Severity() > replica.Info && !f.Resolved {
 				kinds = append(kinds, string(f.Kind))
 			}
@@ -139,7 +139,7 @@ func list(words []string) string {
 
 // values lists what the owner wrote that a record shows.
 func (d *device) values(path, field string) string {
-	state, err := d.core.Records()
+	state, err := d.core.Replica.Records()
 	if errors.Is(err, replica.ErrJoining) {
 		return "none"
 	}
@@ -148,7 +148,7 @@ func (d *device) values(path, field string) string {
 
 func (d *device) members(standing membership.Standing) string {
 	var names []string
-	for _, m := range d.core.Roster().Members {
+	for _, m := range d.core.Replica.Roster().Members {
 		if m.Standing() == standing && !m.Paper {
 			names = append(names, baseName(m.Name))
 		}
@@ -176,7 +176,7 @@ func (d *device) view(l *line) replica.DeviceStatus {
 
 // raised reports whether the device has a finding about a subject, or with "" about any.
 func (d *device) raised(kind replica.Kind, subject string, resolvedToo bool) bool {
-	return slices.ContainsFunc(d.core.Findings(), func(f replica.Finding) bool {
+	return slices.ContainsFunc(d.core.Replica.Findings(), func(f replica.Finding) bool {
 		return f.Kind == kind && (resolvedToo || !f.Resolved) && (subject == "" || slices.Contains(d.w.subjects(f), subject))
 	})
 }

@@ -119,7 +119,7 @@ func (w *world) unevenBytes(skip map[string]bool) (size int) {
 			// The model keeps no bodies.
 			whole := r.Raw.Size()
 			for _, d := range survivors {
-				if n := d.core.Graph().Get(r.Hash); n != nil {
+				if n := d.core.Replica.Graph().Get(r.Hash); n != nil {
 					whole = n.Size
 				}
 			}

@@ -36,7 +36,7 @@ func (i *idleness) count(c *conn, m wire.Message) {
 func (w *world) idle(budget int) {
 	w.pass(time.Hour)
 	// A newcomer waits that long for a sponsor that has gone. What it then hands over is news, and no retry.
-	if slices.ContainsFunc(w.devices, func(d *device) bool { return d.running() && d.core.Joining() }) {
+	if slices.ContainsFunc(w.devices, func(d *device) bool { return d.running() && d.core.Replica.Joining() }) {
 		w.pass(time.Hour)
 	}
 	missed := map[*device]bool{}
@@ -62,7 +62,7 @@ func (w *world) idle(budget int) {
 
 // missesPeer reports whether a paired device counts one as paired with which it cannot talk.
 func (w *world) missesPeer(d *device) bool {
-	return d.running() && d.core.Self().Paired() && slices.ContainsFunc(d.core.Peers(), func(p *replica.Peer) bool {
+	return d.running() && d.core.Replica.Self().Paired() && slices.ContainsFunc(d.core.Replica.Peers(), func(p *replica.Peer) bool {
 		return !slices.ContainsFunc(w.devices, func(o *device) bool {
 			return o.id == p.ID && o.running() && recognises(d, o) && sharePath(d, o)
 		})

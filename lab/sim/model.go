@@ -174,7 +174,7 @@ func (w *world) identify(d *device, e *storedEntry) *revision {
 		}
 		return r
 	}
-	r := w.learn(must(format.ParseRevision(d.core.Vault(), e.Signed)))
+	r := w.learn(must(format.ParseRevision(d.core.Replica.Vault(), e.Signed)))
 	if !e.Local && r.index > 0 {
 		fail("authentic", "%s stored %s, which its author never had on disk", d.name, w.label(r))
 	}
@@ -268,7 +268,7 @@ func (w *world) commit(d *device, out *core.Output) {
 		w.checkSettles(d, &before, w.revisions[known:])
 		w.checkForkProved(d, &before)
 	}
-	d.uninspected, d.joining = d.uninspected || moved || d.joining != d.core.Joining(), d.core.Joining()
+	d.uninspected, d.joining = d.uninspected || moved || d.joining != d.core.Replica.Joining(), d.core.Replica.Joining()
 	w.checkSizes(d, out.Trace.StatementBytes, out.Trace.StateBytes)
 	w.checkGranted(d, w.revisions[known:])
 	for _, saved := range d.saving {

@@ -23,7 +23,7 @@ func (w *world) needsPaperKey(d *device) bool {
 	}
 	for _, o := range w.survivors() {
 		// A device that is still joining, as when its sponsor is gone, can grant nothing.
-		if d.core.Roster().Get(o.id).Paired() && !o.core.Joining() {
+		if d.core.Replica.Roster().Get(o.id).Paired() && !o.core.Replica.Joining() {
 			had = append(had, w.keysOf(disk.acts, o.id)...)
 		}
 	}
@@ -36,15 +36,15 @@ func (w *world) needsPaperKey(d *device) bool {
 // usePaperKey does what the owner is told to when no device has some key. No edit is then excused as unreadable.
 func (w *world) usePaperKey() {
 	for _, d := range w.survivors() {
-		if d.core.Joining() || !w.needsPaperKey(d) {
+		if d.core.Replica.Joining() || !w.needsPaperKey(d) {
 			continue
 		}
-		if d.core.Unread().Unreadable == 0 {
+		if d.core.Replica.Unread().Unreadable == 0 {
 			fail("warning", "%s does not say that it stores edits which only the paper key opens", d.name)
 		}
 		w.logf("%s is recovered, for the paper key's content keys", d.name)
 		w.stats["recoveries for want of a key"]++
-		must(0, d.command(func(c *core.Core) error { return c.Recover(w.paper, d.nextKeys(), crypt.Wrapped{}, true) }))
+		must(0, d.command(func(c *core.Core) error { return c.Replica.Recover(w.paper, d.nextKeys(), crypt.Wrapped{}, true) }))
 		w.converge(func(_, _ *device) bool { return true })
 	}
 }

@@ -19,7 +19,7 @@ var rules = []struct{ scenario, file, old, new string }{
 	{"restored-device-calls-old-name", "schedule/call.go", "self = self || unpaired &&", "self = self || false && unpaired &&"},
 	{"dismissal-answers-unknown-approval", "replica/dismissal.go", " || m.Sender.Standing() == membership.Suspended", ""},
 	{"attachment-lost-with-its-author", "replica/synced.go", "|| foreign)", "|| false && foreign)"},
-	{"holder-deposits-for-lost-author", "schedule/deposit.go", "leftToOthers := b.Covers(p.Peer) ||", "leftToOthers := !s.ownNews ||"},
+	{"holder-deposits-for-lost-author", "schedule/deposit.go", "leftToOthers := b.Covers(p.known) ||", "leftToOthers := !s.ownNews ||"},
 	{"deposit-has-ancestors", "exchange/plan.go", "			needs = append(needs, need{n, p, true})\n", "if n.Local { needs = append(needs, need{n, p, true}) }\n"},
 	{"acknowledgement-waits-in-mailbox", "schedule/deposit.go", "(s.absent(p) || s.passed(p.unconfirmedAt))", "s.absent(p)"},
 	{"statement-voids-word", "schedule/observer.go", "	s.x.Unspare(known)\n", ""},

@@ -32,7 +32,7 @@ var planted = []bug{
 	{"old key kept after a removal", "replica/keys.go", "return recent[id] && !exposed[id]", "return recent[id] || exposed[id]"},
 	{"no keep signed", "replica/upkeep.go", "	r.signKeeps(nil)\n", ""},
 	{"no retry after silence", "schedule/scheduler.go", "		s.callPeers()\n", ""},
-	{"retries never slow down", "schedule/call.go", "!s.x.HasRevisionsFor(p.Peer):\n		return tuning.beacon\n", "!s.x.HasRevisionsFor(p.Peer):\n"},
+	{"retries never slow down", "schedule/call.go", "!s.replica.HasRevisionsFor(p.known):\n\t\treturn tuning.beacon\n", "!s.replica.HasRevisionsFor(p.known):\n"},
 	{"paper key not granted", "replica/keys.go", "m.Paired() && !granted[", "m.Paired() && !m.Paper && !granted["},
 	{"held value dropped by a later one", "records/record.go", "&& !h.has(discardKey(w)) {", "&& !h.has(discardKey(w)) && !h.has(w.key) {"},
 	{"deletion skips the trash", "records/edit.go", "func (s *State) Delete(now int64, random io.Reader, path string) (Draft, error) {\n",

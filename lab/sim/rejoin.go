@@ -31,7 +31,7 @@ func (d *device) rejoin(l *line) error {
 	}
 	keys, cfg := n.nextKeys(), n.config()
 	cfg.Rand = l.stream("inspector")
-	welcome, err := d.admit(keys, must(core.Open(cfg)).Verdicts().Own...) // As in the library, the folder says who it has been.
+	welcome, err := d.admit(keys, must(core.Open(cfg)).Replica.Verdicts().Own...) // As in the library, the folder says who it has been.
 	if err != nil {
 		return err
 	}
@@ -42,17 +42,17 @@ func (d *device) rejoin(l *line) error {
 	}
 	old := must(core.Open(n.config()))
 	l.noteUnstoredSeals(n, old)
-	old.Unlock(l.keys[old.ID()].Author)
+	old.Replica.Unlock(l.keys[old.Replica.ID()].Author)
 	h := homecoming{heir: keys.Identity.ID(), own: l.identitiesOf(old)}
 	h.barred = l.barred(h.own, d)
-	if state, err := old.Records(); err == nil {
+	if state, err := old.Replica.Records(); err == nil {
 		current, _ := everything(state)
 		h.shown = slices.DeleteFunc(slices.Clone(l.writes), func(o *write) bool { return o.value == "" || !slices.Contains(current, o.value) })
 	}
 	n.disk, n.backup, n.locked, n.stolen, n.offline, n.lan = newDisk(), nil, false, d.stolen, d.offline, d.lan
 	n.disk.confirmed = d.disk.acts
 	c := must(core.Join(n.config(), keys, crypt.Wrapped{}, l.revisions[0].Hash.Hint(), welcome))
-	must(0, c.Inherit(old.Replica, func(writes []kv.Write) error {
+	must(0, c.Replica.Inherit(old.Replica, func(writes []kv.Write) error {
 		for _, w := range writes {
 			n.disk.Apply(w)
 		}
@@ -66,12 +66,12 @@ func (d *device) rejoin(l *line) error {
 
 // identitiesOf returns the devices that a store has been, and those of an earlier one that it has yet to hand over.
 func (w *world) identitiesOf(store *core.Core) []format.DeviceID {
-	own := []format.DeviceID{store.ID()}
-	for a := store.Self().Admission; a.Kind == format.Admit && a.Op.Consent.Token != pairingToken; a = store.Roster().Get(a.Author).Admission {
+	own := []format.DeviceID{store.Replica.ID()}
+	for a := store.Replica.Self().Admission; a.Kind == format.Admit && a.Op.Consent.Token != pairingToken; a = store.Replica.Roster().Get(a.Author).Admission {
 		own = append(own, a.Author)
 	}
 	for _, h := range w.homecomings {
-		if h.heir == store.ID() && store.HandingOver() {
+		if h.heir == store.Replica.ID() && store.Replica.HandingOver() {
 			own = append(own, h.own...)
 		}
 	}
@@ -106,7 +106,7 @@ func (w *world) withOriginals(some set) set {
 
 // checkHandOvers requires that all that a returned store showed is shown or held, and that none of its barred edits applies.
 func (w *world) checkHandOvers(d *device) {
-	state := must(d.core.Records())
+	state := must(d.core.Replica.Records())
 	current, trash := everything(state)
 	originals := d.disk.holds.union(w.mergeOld(d.disk, d.id, d.disk.holds, d.disk.used).edits)
 	for _, h := range w.homecomings {
@@ -117,8 +117,8 @@ func (w *world) checkHandOvers(d *device) {
 				fail("hand-over", "%s applies %s=%.20s of the removed %s", d.name, write.path, write.value, w.name(write.revision.Author))
 			}
 		}
-		here := func(o *device) bool { return o.id == h.heir && !o.core.Joining() }
-		if !d.core.Roster().Get(h.heir).Paired() || !slices.ContainsFunc(w.survivors(), here) {
+		here := func(o *device) bool { return o.id == h.heir && !o.core.Replica.Joining() }
+		if !d.core.Replica.Roster().Get(h.heir).Paired() || !slices.ContainsFunc(w.survivors(), here) {
 			continue
 		}
 		for _, write := range h.shown {
@@ -147,7 +147,7 @@ func settleHeld(accept bool) func(*device, *line) error {
 		err := d.edit(nil, func(state *records.State, now int64) (records.Draft, error) {
 			var ids []string
 			for _, v := range state.Held() {
-				if author != "" && baseName(d.core.NameOf(v.Writer)) != author {
+				if author != "" && baseName(d.core.Replica.NameOf(v.Writer)) != author {
 					continue
 				}
 				ids = append(ids, v.ID)

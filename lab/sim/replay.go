@@ -33,9 +33,9 @@ func (w *world) inspect() {
 		cfg.Rand = w.stream("inspector")
 		c := must(core.Open(cfg))
 		lockedWarns := warns(c)
-		c.Unlock(w.keys[c.ID()].Author)
+		c.Replica.Unlock(w.keys[c.Replica.ID()].Author)
 		if mustWarn := w.checkRecords(d, c); mustWarn && !lockedWarns {
-			fail("warning", "%s, when locked, does not say that it stores values which it does not show: %s", d.name, summary(must(c.Records())))
+			fail("warning", "%s, when locked, does not say that it stores values which it does not show: %s", d.name, summary(must(c.Replica.Records())))
 		}
 	}
 }
@@ -43,17 +43,17 @@ func (w *world) inspect() {
 // checkRecords checks the records that c finds on a device's disk, and reports whether the owner must be warned of others.
 func (w *world) checkRecords(d *device, c *core.Core) (mustWarn bool) {
 	disk := d.disk
-	if c.Joining() || !w.rosterOf(disk.acts).Get(c.ID()).Paired() {
+	if c.Replica.Joining() || !w.rosterOf(disk.acts).Get(c.Replica.ID()).Paired() {
 		return false
 	}
 	w.checkRolls(d, c)
-	state := must(c.Records())
-	used := w.usedIn(c.Draft(), disk)
+	state := must(c.Replica.Records())
+	used := w.usedIn(c.Replica.Draft(), disk)
 	w.checkAgreedStands(d, used)
-	holes, omitted := w.holes(disk, used), w.omitted(disk, c.ID(), used)
-	old := w.mergeOld(disk, c.ID(), disk.holds, used)
+	holes, omitted := w.holes(disk, used), w.omitted(disk, c.Replica.ID(), used)
+	old := w.mergeOld(disk, c.Replica.ID(), disk.holds, used)
 	provisional := w.provisional(d, c)
-	ahead := c.IsRestored() && !omitted.empty() // It shows the given-up edits that it has.
+	ahead := c.Replica.IsRestored() && !omitted.empty() // It shows the given-up edits that it has.
 	if holes.empty() && old.salvaged.empty() && provisional.empty() && !ahead {
 		w.checkSameRecords(d, premises{disk.holds.key(), disk.acts.key(), used.key(), omitted.union(old.edits).union(old.read).key()}, state)
 	}

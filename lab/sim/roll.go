@@ -23,15 +23,15 @@ func (d *device) overrule(l *line) error {
 	return d.command(func(c *core.Core) error {
 		keep := []format.DeviceID{d.id}
 		for _, o := range kept {
-			if m := c.Roster().Get(o.id); m != nil && (named || !o.stolen && !l.thiefs[o.id] && !l.ownerRemoved(m)) {
+			if m := c.Replica.Roster().Get(o.id); m != nil && (named || !o.stolen && !l.thiefs[o.id] && !l.ownerRemoved(m)) {
 				keep = append(keep, o.id)
 			}
 		}
-		i := slices.IndexFunc(l.banished, func(id format.DeviceID) bool { return c.Roster().Get(id) != nil })
+		i := slices.IndexFunc(l.banished, func(id format.DeviceID) bool { return c.Replica.Roster().Get(id) != nil })
 		if i < 0 {
 			return errors.New("it knows no banished device")
 		}
-		_, err := c.Overrule(l.paper, l.banished[i], keep...)
+		_, err := c.Replica.Overrule(l.paper, l.banished[i], keep...)
 		return err
 	})
 }
@@ -81,7 +81,7 @@ func (w *world) settles(acts set, r *revision) bool {
 // checkRolls requires that a device pairs nobody whom a roll in force has left out, and that no device which it has left
 // out can take one off its list.
 func (w *world) checkRolls(d *device, c *core.Core) {
-	if c.Joining() {
+	if c.Replica.Joining() {
 		return // It may go by its sponsor's word.
 	}
 	acts := d.disk.acts

@@ -127,7 +127,7 @@ func (d *device) reportDown(r *route) {
 	if r.unwanted {
 		return
 	}
-	d.input(func(c *core.Core) { c.Down(r.path) })
+	d.input(func(c *core.Core) { c.Scheduler.Down(r.path) })
 	if !r.failing {
 		r.failing, r.failed = true, d.w.now
 	}

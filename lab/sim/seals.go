@@ -84,8 +84,8 @@ func (w *world) noteUnstoredSeals(d *device, old *core.Core) {
 	if d.disk.unsealed == nil {
 		return
 	}
-	for _, signed := range old.Enclose(new(format.Letter), nil, old.Graph().Chain(old.ID())).Revisions {
-		if rev := must(format.ParseRevision(old.Vault(), signed)); rev.Kind == format.Seal {
+	for _, signed := range old.Replica.Enclose(new(format.Letter), nil, old.Replica.Graph().Chain(old.Replica.ID())).Revisions {
+		if rev := must(format.ParseRevision(old.Replica.Vault(), signed)); rev.Kind == format.Seal {
 			if w.byHash[rev.Hash] == nil {
 				w.learn(rev)
 			}
@@ -145,7 +145,7 @@ func (w *world) sealIsLost(seal *revision) bool {
 
 // keepsValues reports whether a device shows or holds each value of some edits that nothing has replaced. old is all of version 1 that counts.
 func (w *world) keepsValues(d *device, edits, old set) bool {
-	state, err := d.core.Records()
+	state, err := d.core.Replica.Records()
 	if err != nil {
 		return true // It is checked once it is unlocked.
 	}
@@ -314,7 +314,7 @@ func (w *world) checkOldSynced(d *device) {
 		}
 	}
 	for r := range w.in(here.minus(elsewhere)) {
-		if r.Kind == format.Edit && r.Author == d.id && (d.core.Synced(r.Hash) || d.core.LocalOnly() == 0) {
+		if r.Kind == format.Edit && r.Author == d.id && (d.core.Replica.Synced(r.Hash) || d.core.Replica.LocalOnly() == 0) {
 			fail("synced", "%s does not show %s as local-only, but no paired device has stored it", d.name, w.label(r))
 		}
 	}

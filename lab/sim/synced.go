@@ -16,7 +16,7 @@ type claim struct {
 // claimsTo returns the claims that count for a device. An earlier statement does not, nor that of a peer which says that it was restored,
 // or is joining and has yet to reach its admission.
 func (w *world) claimsTo(d *device) (claims []claim) {
-	for _, p := range d.core.Peers() {
+	for _, p := range d.core.Replica.Peers() {
 		// Copies of a device may differ in this, and joining ends only once, unless a backup is put back.
 		joining := func(o *device) bool { return o.id == p.ID && o.joining && o.backup == nil && !w.copied[o.id] }
 		lacksAdmission := history.TopOf(p.Frontier, p.Admission.Author) < p.Admission.Seq
@@ -47,11 +47,11 @@ func (w *world) checkSynced(d *device) {
 		if !here || r.Chunks == nil && w.falsehoods.empty() && elsewhere.has(r) || w.shared(d, write, claims) {
 			continue
 		}
-		if alone, example = alone+1, r; d.core.Synced(r.Hash) {
+		if alone, example = alone+1, r; d.core.Replica.Synced(r.Hash) {
 			fail("synced", "%s calls %s synced, but no paired device holds it", d.name, w.label(r))
 		}
 	}
-	if alone > 0 && d.core.LocalOnly() == 0 {
+	if alone > 0 && d.core.Replica.LocalOnly() == 0 {
 		fail("synced", "%s shows nothing as local-only, but is alone with %d edits, such as %s", d.name, alone, w.label(example))
 	}
 }

@@ -42,8 +42,8 @@ func (d *device) banish(l *line) error {
 	}
 	known := len(l.revisions)
 	err := d.command(func(c *core.Core) (err error) {
-		for _, m := range c.Roster().Members {
-			if l.thiefs[m.ID] && c.Roster().Get(m.ID).Removals == nil {
+		for _, m := range c.Replica.Roster().Members {
+			if l.thiefs[m.ID] && c.Replica.Roster().Get(m.ID).Removals == nil {
 				err, l.banished = errors.Join(err, c.Remove(m.ID)), append(l.banished, m.ID)
 			}
 		}
@@ -78,7 +78,7 @@ func (w *world) takeBackFromAttics() {
 	w.checkAheadOfAttics()
 	for _, d := range w.survivors() {
 		says := func(f replica.Finding) bool { return f.Detail == replica.ErasedEarly && !f.Resolved }
-		if !slices.ContainsFunc(d.core.Findings(), says) {
+		if !slices.ContainsFunc(d.core.Replica.Findings(), says) {
 			continue
 		}
 		w.checkRecords(d, d.core)
@@ -90,8 +90,8 @@ func (w *world) takeBackFromAttics() {
 		w.stats["refills from the attic"]++
 		d.takingBack = true
 		must(0, d.command(func(c *core.Core) error {
-			must(c.TakeBack(w.paper, slices.Values(attic)))
-			_, err := c.Records() // As in the library, whose search for purged records reads them before the commit.
+			must(c.Replica.TakeBack(w.paper, slices.Values(attic)))
+			_, err := c.Replica.Records() // As in the library, whose search for purged records reads them before the commit.
 			return err
 		}))
 		d.takingBack = false
@@ -109,7 +109,7 @@ func (w *world) checkAheadOfAttics() {
 		}
 	}
 	for _, d := range w.survivors() {
-		if inAttic := w.omitted(d.disk, d.id, d.disk.used).intersect(erased); !inAttic.empty() && !d.core.Joining() {
+		if inAttic := w.omitted(d.disk, d.id, d.disk.used).intersect(erased); !inAttic.empty() && !d.core.Replica.Joining() {
 			w.stats["contents checked ahead of an attic"]++
 			w.checkContentsBut(d, inAttic)
 		}

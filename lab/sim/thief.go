@@ -37,7 +37,7 @@ var forgeries = map[string]func(thief) *format.Letter{
 	},
 	// A keep that answers no removal, which a locked device can sign.
 	"keep": func(t thief) *format.Letter {
-		op := &format.Op{Cuts: []format.Cut{{Device: t.victim.id}}, After: []format.Hash{t.core.Vault()}}
+		op := &format.Op{Cuts: []format.Cut{{Device: t.victim.id}}, After: []format.Hash{t.core.Replica.Vault()}}
 		return t.pinned(t.linkSigned(format.Header{Kind: format.Keep, Op: op}))
 	},
 	// Evidence against a server that the vault has never listed.
@@ -47,7 +47,7 @@ var forgeries = map[string]func(thief) *format.Letter{
 	// The victim's word that it holds everything there is.
 	"statement": func(t thief) *format.Letter {
 		s := format.Statement{Device: t.victim.id, Counter: 1 << 40}
-		for _, m := range t.core.Roster().Members {
+		for _, m := range t.core.Replica.Roster().Members {
 			row := format.Row{Device: m.ID}
 			for _, r := range t.w.revisions {
 				if r.Author == m.ID {
@@ -56,7 +56,7 @@ var forgeries = map[string]func(thief) *format.Letter{
 			}
 			s.Rows = append(s.Rows, row)
 		}
-		return &format.Letter{Gossip: [][]byte{format.NewStatement(t.core.Vault(), s, t.keys.Link.Sign).Raw}}
+		return &format.Letter{Gossip: [][]byte{format.NewStatement(t.core.Replica.Vault(), s, t.keys.Link.Sign).Raw}}
 	},
 	// Receipts that contradict those of honest mailboxes.
 	"receipt": func(t thief) *format.Letter {
@@ -72,17 +72,17 @@ var forgeries = map[string]func(thief) *format.Letter{
 }
 
 func (t thief) revision(author format.DeviceID, h format.Header) *format.Revision {
-	h.Author, h.Seq, h.Parents = author, t.core.Graph().Top(author)+1, t.core.Graph().Frontier()
-	return format.NewRevision(t.core.Vault(), h, []byte("forged"), t.keys.Author.Sign)
+	h.Author, h.Seq, h.Parents = author, t.core.Replica.Graph().Top(author)+1, t.core.Replica.Graph().Frontier()
+	return format.NewRevision(t.core.Replica.Vault(), h, []byte("forged"), t.keys.Author.Sign)
 }
 
 func (t thief) linkSigned(h format.Header) *format.Revision {
 	h.Author, h.Seq = t.id, 1
-	return format.NewRevision(t.core.Vault(), h, nil, t.keys.Link.Sign)
+	return format.NewRevision(t.core.Replica.Vault(), h, nil, t.keys.Link.Sign)
 }
 
 func (t thief) pinned(r *format.Revision) *format.Letter {
-	letter := &format.Letter{Pin: new(t.keys.Link.Sign(format.PinHash(t.core.Vault(), []format.Hash{r.Hash})))}
+	letter := &format.Letter{Pin: new(t.keys.Link.Sign(format.PinHash(t.core.Replica.Vault(), []format.Hash{r.Hash})))}
 	if r.Kind.IsAct() {
 		letter.Acts = []format.Signed{r.Raw}
 	} else {
@@ -109,7 +109,7 @@ func (d *device) forge(l *line) error {
 
 func (d *device) broadcast(letter *format.Letter) {
 	var readers []format.PublicKey
-	for _, m := range d.core.Roster().Members {
+	for _, m := range d.core.Replica.Roster().Members {
 		readers = append(readers, m.LinkDH)
 	}
 	envelope := crypt.NewPost(d.w.keys[d.id].Link, d.w.secret()).Seal(d.random, readers, format.Encode(letter))

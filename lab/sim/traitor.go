@@ -217,7 +217,7 @@ func (t *traitor) cover(h *format.Header, links []format.Link) {
 // extend makes a checkpoint stand for one more edit by each author that passes. Only its own can it sign.
 func (t *traitor) extend(h *format.Header, pass func(format.DeviceID) bool) {
 	links := t.linksUnder()
-	for _, m := range t.core.Roster().Members {
+	for _, m := range t.core.Replica.Roster().Members {
 		switch own := history.Of(t.tips, m.ID); {
 		case !pass(m.ID) || m.Paper:
 		case m.ID == t.id:
@@ -248,7 +248,7 @@ func (t *traitor) fanOut(h *format.Header) {
 
 // sign signs a revision that the device's own core knows nothing of.
 func (t *traitor) sign(h format.Header, body []byte) *revision {
-	signed := format.NewRevision(t.core.Vault(), h, body, t.keys.Author.Sign).Raw
+	signed := format.NewRevision(t.core.Replica.Vault(), h, body, t.keys.Author.Sign).Raw
 	r := t.w.identify(t.device, &storedEntry{Signed: signed, Local: true})
 	t.w.ever[t.id] = t.w.ever[t.id].with(r)
 	return r
@@ -256,7 +256,7 @@ func (t *traitor) sign(h format.Header, body []byte) *revision {
 
 // contentKey returns the last key that it was granted.
 func (t *traitor) contentKey() (key crypt.Secret) {
-	vault := t.core.Vault()
+	vault := t.core.Replica.Vault()
 	for _, r := range t.w.revisions {
 		if r.Kind != format.Keys || !t.disk.acts.has(r) {
 			continue
@@ -271,11 +271,11 @@ func (t *traitor) contentKey() (key crypt.Secret) {
 }
 
 func (t *traitor) checkpoint(falsify func(*traitor, *format.Header, []byte) []byte) error {
-	state, err := t.core.Records()
+	state, err := t.core.Replica.Records()
 	if err != nil {
 		return err
 	}
-	vault, key := t.core.Vault(), t.contentKey()
+	vault, key := t.core.Replica.Vault(), t.contentKey()
 	truth, attachments := state.Snapshot()
 	h := format.Header{Kind: format.Checkpoint, Author: t.id, Time: t.statement.Time, Op: &format.Op{Snapshot: 1, KeepsAll: true, Keys: []format.KeyID{key.ID()}}}
 	t.cover(&h, t.linksUnder())
@@ -311,14 +311,14 @@ func (d *device) betray(l *line) error {
 		return errStopped
 	}
 	d.stolen, l.copied[d.id], l.traitors[d.id] = true, true, max(l.traitors[d.id], d.mark.Counter)+1
-	roster := d.core.Roster()
-	t := &traitor{device: d, keys: l.keys[d.id], tips: d.core.Graph().Frontier(), statement: format.Statement{
+	roster := d.core.Replica.Roster()
+	t := &traitor{device: d, keys: l.keys[d.id], tips: d.core.Replica.Graph().Frontier(), statement: format.Statement{
 		Device: d.id, Counter: l.traitors[d.id], Time: d.wall().UnixMilli(), Acts: uint32(len(roster.Acts)), Roster: roster.Digest,
 	}}
 	for _, m := range roster.Members {
 		t.statement.Rows = append(t.statement.Rows, format.Row{Device: m.ID})
 	}
-	t.statement.Bases, t.statement.Uses, t.statement.Reads = d.core.Draft().Bases, d.core.Draft().Uses, format.Version
+	t.statement.Bases, t.statement.Uses, t.statement.Reads = d.core.Replica.Draft().Bases, d.core.Replica.Draft().Uses, format.Version
 	if falsify == nil {
 		falseStatements[kind](t)
 	} else if err := t.checkpoint(falsify); err != nil {
@@ -330,8 +330,8 @@ func (d *device) betray(l *line) error {
 			row.Tips = append(row.Tips, format.Tip{Seq: tip.Seq, Hash: tip.Hash})
 		}
 	}
-	t.letter.Statement = format.NewStatement(d.core.Vault(), t.statement, t.keys.Link.Sign).Raw
-	must(format.ParseStatement(d.core.Vault(), t.letter.Statement)) // A malformed lie would test nothing.
+	t.letter.Statement = format.NewStatement(d.core.Replica.Vault(), t.statement, t.keys.Link.Sign).Raw
+	must(format.ParseStatement(d.core.Replica.Vault(), t.letter.Statement)) // A malformed lie would test nothing.
 	d.broadcast(&t.letter)
 	l.stats["lies by members: "+kind]++
 	return nil

@@ -137,7 +137,7 @@ func (d *device) outgrowsQuota() bool {
 func (r *rota) turn(d *device) {
 	d.offline = r.byBundle
 	// What only this device has, it can pass on only while unlocked. It says so, and the owner obliges.
-	if d.start(); d.locked && (d.core.HandingOver() || d.core.HoldsLastCopies() || r.keysWanted) {
+	if d.start(); d.locked && (d.core.Replica.HandingOver() || d.core.Replica.HoldsLastCopies() || r.keysWanted) {
 		must(0, d.unlock())
 		d.w.stats["unlocked for a turn"]++
 		defer func() { d.locked = true }()
@@ -163,9 +163,9 @@ func (r *rota) turn(d *device) {
 
 // takeTurn does what `keystead sync` does with no daemon.
 func (d *device) takeTurn(limit time.Duration) {
-	d.input(func(c *core.Core) { c.Refresh(true) })
+	d.input(func(c *core.Core) { c.Scheduler.Refresh(true) })
 	err := d.w.await(limit, func() error {
-		if d.flushing || !d.core.Idle() {
+		if d.flushing || !d.core.Scheduler.Idle() {
 			return errBusy
 		}
 		return nil
@@ -173,7 +173,7 @@ func (d *device) takeTurn(limit time.Duration) {
 	if err != nil {
 		fail("turns", "%s after %v: %v", d.name, limit, err)
 	}
-	must(0, d.command(func(c *core.Core) error { c.Settle(); c.Leave(); return nil }))
+	must(0, d.command(func(c *core.Core) error { c.Scheduler.Settle(); c.Scheduler.Leave(); return nil }))
 	d.asleep = true // It does no more, but closing a connection first sends what is queued.
 	d.w.pass(time.Second)
 	d.stop()
@@ -185,7 +185,7 @@ func (w *world) agreeApart(r *rota) error {
 	for _, d := range r.takers {
 		d.start()
 		defer d.stop()
-		r.keysWanted = r.keysWanted || !d.locked && d.core.Unread().Unreadable > 0
+		r.keysWanted = r.keysWanted || !d.locked && d.core.Replica.Unread().Unreadable > 0
 	}
 	applies := func(a, b *device) bool { return recognises(a, b) && (!r.byBundle || !strangerOfTheRemoved(a, b)) }
 	// A lock excuses nothing here, since turn unlocks each device that says it needs that.
@@ -194,11 +194,11 @@ func (w *world) agreeApart(r *rota) error {
 
 // strangerOfTheRemoved reports whether b knows a only as descending from a device that is out. No bundle would tell a so.
 func strangerOfTheRemoved(a, b *device) bool {
-	m := a.core.Self()
-	for b.core.Roster().Get(m.ID) == nil {
-		m = a.core.Roster().Get(m.Admission.Author)
+	m := a.core.Replica.Self()
+	for b.core.Replica.Roster().Get(m.ID) == nil {
+		m = a.core.Replica.Roster().Get(m.Admission.Author)
 	}
-	return !b.core.Roster().Get(m.ID).Paired()
+	return !b.core.Replica.Roster().Get(m.ID).Paired()
 }
 
 // withTurns has a script end with turns, in place of the first of its closing settles.
