@@ -78,7 +78,7 @@ func (a *app) printStatus(s keystead.Status) {
 	a.line("daemon:     %s", running)
 	a.line("head:       %s (%s)", s.Fingerprint, shortID(s.Head))
 	a.line("local-only: %s", count(s.LocalOnly, "edit"))
-	a.printChores(s)
+	a.printWaiting(s)
 	a.printErasing(s)
 	if days := a.erasedDays(); days > 0 {
 		a.line("erased:     old and purged values stay here for %s more (days switched off count once every device has synced), sealed to the paper key (`keystead undo --paper`, `keystead purge --now`)", count(days, "day"))
@@ -132,8 +132,8 @@ func membershipRow(f keystead.Finding) []string {
 	return []string{stamp(f.Last), "heard: " + f.What + when(late, " Its signer dated it "+stamp(f.Dated)+".")}
 }
 
-// printChores lists what is waiting for the owner or for a peer.
-func (a *app) printChores(s keystead.Status) {
+// printWaiting lists what is waiting for the owner or for a peer.
+func (a *app) printWaiting(s keystead.Status) {
 	if s.Fault != "" {
 		a.line("fault:      %s", s.Fault)
 	}

@@ -43,7 +43,7 @@ func (a *app) syncCmd() *cobra.Command {
 			err = a.printStatusJSON(status)
 		} else {
 			a.printDevices(status)
-			a.printChores(status)
+			a.printWaiting(status)
 		}
 		return errors.Join(err, shortfall(verdict, status))
 	})
@@ -181,7 +181,7 @@ func (a *app) bundleCmd() *cobra.Command {
 			return err
 		}
 		a.line("head: %s", status.Fingerprint)
-		a.printChores(status)
+		a.printWaiting(status)
 		return nil
 	})
 	return a.parent("bundle", "Sync by carrying a file, with no network", write, read)

@@ -60,7 +60,7 @@ func (e *emptyAnswer) step() {
 		if !ok {
 			continue
 		}
-		if tag := packet.Data[0]; tag != callTag && tag != nodTag {
+		if tag := packet.Data[0]; tag != callTag && tag != upToDateTag {
 			if letter := peer.letterIn(packet.Data); letter.Purpose == format.PullChunks {
 				if e.pulls++; e.pulls == 1 {
 					e.reader.Scheduler.Receive(e.relay, &wire.Packet{Data: peer.seal(e.reader, &format.Letter{Purpose: format.Answer, Serial: letter.Serial})})

@@ -136,7 +136,7 @@ func FuzzTokensAndPages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, kind byte, data []byte) {
 		if token, err := x.OpenToken(wire.Name{}, steal(d[0]).token(wire.Path{}, kind, d[0].Replica.ID(), data)); err == nil {
 			x.Called(token)
-			x.TakeNod(token)
+			x.TakeUpToDate(token)
 			x.TakeWord(token)
 		}
 		if m, err := x.ReadPage(x.Peer(d[0].Replica.ID()), head, data); err == nil && len(m.Enclosed()) > 0 && m.Acts == nil {

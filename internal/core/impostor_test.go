@@ -31,8 +31,8 @@ func TestCopyOfADeviceCannotAcknowledgeForItsPeer(t *testing.T) {
 }
 
 // Two copies of one disk start with the same counter. The echo of the other's statement gives that away.
-func TestNoNodHidesAClone(t *testing.T) {
-	n := newNodding(t)
+func TestNoUpToDateHidesAClone(t *testing.T) {
+	n := newReplying(t)
 	first, second := n.a.copy(), n.a.copy()
 	_, greeting := first.wake()
 	n.b.hear(n.relay, greeting)

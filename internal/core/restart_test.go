@@ -49,9 +49,9 @@ func killWriter(t *testing.T, usedBoth, backOnBoth bool) {
 				if !ok || !slices.Contains(open, s.Path) || pair[0] == reader && packet.Peer != 0 && packet.Peer != conn {
 					continue
 				}
-				if tag := packet.Data[0]; pair[0] == reader && tag != callTag && tag != nodTag && steal(writer).letterIn(packet.Data).Range != nil {
+				if tag := packet.Data[0]; pair[0] == reader && tag != callTag && tag != upToDateTag && steal(writer).letterIn(packet.Data).Range != nil {
 					asked = true
-				} else if pair[0] == writer && tag != callTag && tag != nodTag {
+				} else if pair[0] == writer && tag != callTag && tag != upToDateTag {
 					greeting = packet.Data
 				}
 				pair[1].Scheduler.Receive(s.Path, &wire.Packet{Peer: conn, Data: packet.Data})

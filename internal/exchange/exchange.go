@@ -40,13 +40,13 @@ type Exchange struct {
 	serial uint64
 	notes  map[format.DeviceID]*note
 	names  map[named][]byte
-	// gist is that of the latest statement, and of each one from gistFrom on.
-	gist          format.Hash
-	gistFrom      uint64
-	gistHandovers uint8
-	vouched       word // the last that this device gave
-	reported      holdings
-	encoded       encodedItem
+	// digest is that of the latest statement, and of each one from digestFrom on.
+	digest          format.Hash
+	digestFrom      uint64
+	digestHandovers uint8
+	vouched         word // the last that this device gave
+	reported        holdings
+	encoded         encodedItem
 	// deposited holds the latest deposits that were sent to each box. One may arrive after its connection has ended.
 	deposited map[wire.Name][]wire.Mark
 	// read has the boxes that have shown all their slots since the last deposit.

@@ -21,7 +21,7 @@ func (x *Exchange) holdings() holdings {
 // general hashes what a statement says apart from its rows.
 func (h holdings) general() format.Hash {
 	h.Rows, h.Reach = nil, 0
-	return gistOf(h.Statement)
+	return digestOf(h.Statement)
 }
 
 // News says who waits to hear of a change to what this device holds.

@@ -25,8 +25,8 @@ const (
 	proofSize = 16
 	// maxToken fits a word about every peer.
 	maxToken = 1 + nameSize + 8 + format.MaxPaired*2*(nameSize+macSize) + macSize
-	// nodFor bounds the age of the statement that a nod renews, since its echo is how its author hears of the greeter.
-	nodFor = time.Hour
+	// upToDateFor bounds the age of the statement that an up-to-date reply renews, since its echo is how its author hears of the greeter.
+	upToDateFor = time.Hour
 )
 
 // TokenKind is a token's first byte. No envelope starts with one.
@@ -36,8 +36,8 @@ type TokenKind byte
 const (
 	// Call asks the peers that it names to greet its sender.
 	Call TokenKind = 0xB1
-	// Nod answers a greeting when there is nothing new.
-	Nod TokenKind = 0xB2
+	// UpToDate answers a greeting when there is nothing new.
+	UpToDate TokenKind = 0xB2
 	// Word is an author's word on who holds its revisions.
 	Word TokenKind = 0xB3
 )
@@ -152,8 +152,8 @@ func (x *Exchange) Called(t Token) (peers []*replica.Peer, self, unpaired bool) 
 	return peers, self, unpaired
 }
 
-// gistOf hashes what a statement says, apart from when and to whom.
-func gistOf(s format.Statement) format.Hash {
+// digestOf hashes what a statement says, apart from when and to whom.
+func digestOf(s format.Statement) format.Hash {
 	s.Counter, s.Time, s.Stamp, s.Rows = 0, 0, 0, slices.Clone(s.Rows)
 	for i, r := range s.Rows {
 		r.Echo, r.EchoTime, r.EchoStamp, r.Diverged = 0, 0, 0, 0
@@ -164,42 +164,42 @@ func gistOf(s format.Statement) format.Hash {
 
 // Signed notes a new statement of this device's.
 func (x *Exchange) Signed(s *format.SignedStatement) {
-	// A new key's edition may change nothing in the statement, and a nod would not tell of it.
-	if gist := gistOf(s.Statement); gist != x.gist || x.replica.Handovers() != x.gistHandovers {
-		x.gist, x.gistFrom, x.gistHandovers = gist, s.Counter, x.replica.Handovers()
+	// A new key's edition may change nothing in the statement, and an up-to-date reply would not tell of it.
+	if digest := digestOf(s.Statement); digest != x.digest || x.replica.Handovers() != x.digestHandovers {
+		x.digest, x.digestFrom, x.digestHandovers = digest, s.Counter, x.replica.Handovers()
 	}
 }
 
-func (x *Exchange) nodProof(p *replica.Peer, gist format.Hash, echo replica.Issued) []byte {
+func (x *Exchange) upToDateProof(p *replica.Peer, digest format.Hash, echo replica.Issued) []byte {
 	counter := binary.BigEndian.AppendUint64(nil, echo.Counter)
-	return x.proof(p, "nod", gist[:], binary.BigEndian.AppendUint64(counter, uint64(echo.Time)))
+	return x.proof(p, "nod", digest[:], binary.BigEndian.AppendUint64(counter, uint64(echo.Time)))
 }
 
-// Nod returns the token that echoes a greeting, and says that the statement which the greeter holds from
+// UpToDate returns the token that echoes a greeting, and says that the statement which the greeter holds from
 // this device is still true. It returns nil if there is more to say.
-func (x *Exchange) Nod(channel wire.Name, p *replica.Peer, greeting *format.SignedStatement) []byte {
+func (x *Exchange) UpToDate(channel wire.Name, p *replica.Peer, greeting *format.SignedStatement) []byte {
 	row := greeting.Row(x.replica.ID())
 	switch {
-	case row == nil || row.Echo < x.gistFrom || row.Echo > x.replica.Counter():
-	case row.EchoTime > x.replica.Now() || x.replica.Since(row.EchoTime) > nodFor:
+	case row == nil || row.Echo < x.digestFrom || row.Echo > x.replica.Counter():
+	case row.EchoTime > x.replica.Now() || x.replica.Since(row.EchoTime) > upToDateFor:
 	case greeting.Hash != p.Stated.Hash || p.Stated.Restored || x.Copied || p.Stranger:
 	case p.Diverged != 0 || row.Diverged != 0:
 	case x.replica.HasAnythingFor(p) || x.replica.MustFetchFrom(p) || len(x.replica.MissingChunks()) > 0:
-	case gistOf(x.replica.Draft()) == x.gist && x.replica.Handovers() == x.gistHandovers:
-		return x.token(Nod, channel, x.nodProof(p, x.gist, replica.Issued{Counter: greeting.Counter, Time: greeting.Time}))
+	case digestOf(x.replica.Draft()) == x.digest && x.replica.Handovers() == x.digestHandovers:
+		return x.token(UpToDate, channel, x.upToDateProof(p, x.digest, replica.Issued{Counter: greeting.Counter, Time: greeting.Time}))
 	}
 	return nil
 }
 
-// TakeNod reports whether a nod answers a statement that its sender had not echoed, and if so takes it in.
-func (x *Exchange) TakeNod(t Token) bool {
+// TakeUpToDate reports whether an up-to-date reply answers a statement that its sender had not echoed, and if so takes it in.
+func (x *Exchange) TakeUpToDate(t Token) bool {
 	p := t.From
 	if p == nil || p.Stated.Raw == nil {
 		return false
 	}
-	gist := gistOf(p.Stated.Statement)
+	digest := digestOf(p.Stated.Statement)
 	for _, s := range slices.Backward(x.replica.Recent()) {
-		if s.Counter > p.Echoed && hmac.Equal(t.body, x.nodProof(p, gist, s)) {
+		if s.Counter > p.Echoed && hmac.Equal(t.body, x.upToDateProof(p, digest, s)) {
 			x.replica.Unchanged(p, s)
 			return true
 		}

@@ -16,7 +16,7 @@ import (
 //
 //	the revision's number (8 bytes) | each holder's name | a MAC for each holder
 //
-// That is hearsay, so it is taken only about the speaker's own edits, and only as a reason not to send
+// That is unproven, so it is taken only about the speaker's own edits, and only as a reason not to send
 // them again. It never counts towards synced, current or erasing. A liar can delay only its own edit.
 
 // word says that some peers hold an author's revisions up to a number.

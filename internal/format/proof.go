@@ -120,7 +120,7 @@ func (r *Revision) Disowns(earlier Ref) bool {
 		return false
 	}
 	t := r.Op.Trails.Of(r.Author)
-	return t != nil && earlier.Seq >= t.From && earlier.Seq > r.Op.Hearsay && !t.Has(earlier.Step())
+	return t != nil && earlier.Seq >= t.From && earlier.Seq > r.Op.Unproven && !t.Has(earlier.Step())
 }
 
 const proofType = "KEYSTEAD PROOF"

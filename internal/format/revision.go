@@ -119,8 +119,8 @@ type Op struct {
 	Ousts bool  `cbor:"91,keyasint,omitempty"`
 	// Carries is the edit that an Edit of version 1 writes again.
 	Carries *Ref `cbor:"15,keyasint,omitempty"`
-	// Hearsay is the number up to which the author of a Checkpoint of version 1 has its own trail from another's word.
-	Hearsay uint64 `cbor:"16,keyasint,omitempty"`
+	// Unproven is the number up to which the author of a Checkpoint of version 1 has its own trail from another's word.
+	Unproven uint64 `cbor:"16,keyasint,omitempty"`
 	// Spine is how many of a Checkpoint's chunks, after the snapshot's, are its spine. The rest are attachments.
 	Spine int `cbor:"17,keyasint,omitempty"`
 	// Signatures are those of a Checkpoint's parents, in their order.

@@ -25,7 +25,7 @@ const (
 	Acts
 	Chunks
 	Findings
-	Leftovers
+	CarriedEdits
 	Checkpoints
 	NumTables
 )

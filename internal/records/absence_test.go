@@ -47,7 +47,7 @@ func repeatPurges(t *rapid.T) string {
 	before, truth := liveWrites(vault.State), liveWrites(whole)
 	for write := range before {
 		if _, should := truth[write]; !should && (cell{key: write.key}).content() && folder.changes[write.id] != nil {
-			if w, ok := folder.changes[write.id].find(write.key); ok && w.dead() && vault.changes[write.id].hearsay {
+			if w, ok := folder.changes[write.id].find(write.key); ok && w.dead() && vault.changes[write.id].unproven {
 				return fmt.Sprintf("an old value of %q has become current", write.key)
 			}
 		}

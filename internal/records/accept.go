@@ -180,14 +180,14 @@ func distinctIDs(ids []changeID) []changeID {
 }
 
 // accept writes a held value again, as a change of its own whose last parent is the held one. Once dead,
-// a held write passes the blow on to what it had replaced.
+// a held write passes the tombstone on to what it had replaced.
 func (a *accepting) accept(w write, replaces []changeID) changeID {
 	rivals := a.heads.of(w.key)
 	if len(rivals) > 0 {
 		// Undo should bring back the value that is shown now.
 		slices.SortStableFunc(replaces, func(x, y changeID) int { return falseFirst(x != rivals[0].of.id, y != rivals[0].of.id) })
 	}
-	// The held write will pass on its blow, so a value that it may never have replaced is written again, as a conflict.
+	// The held write will pass on its tombstone, so a value that it may never have replaced is written again, as a conflict.
 	for _, rival := range rivals {
 		if w.content() && w.of.guesses(rival.of.id) && !rival.same(w.cell) && a.s.hasChunks(rival) {
 			a.step++

@@ -302,7 +302,7 @@ func (b body) change(scratch *[]byte, item []byte) change {
 		return change{id: hashChange(scratch, b.salt, item), copied: b.kind != bodyOriginal, raw: item}
 	}
 	blank, _ := checkChange(item[idSize:])
-	return change{id: changeID(item), copied: true, hearsay: true, dead: blank, unknown: blank, raw: item[idSize:]}
+	return change{id: changeID(item), copied: true, unproven: true, dead: blank, unknown: blank, raw: item[idSize:]}
 }
 
 // parseBody accepts a body whole or not at all.

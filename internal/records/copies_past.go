@@ -51,8 +51,8 @@ func (f *Folder) withoutUnsafePast(s *State, c *change) []byte {
 // hasHeardOf reports whether s knows of a change, or has known, otherwise than as its author wrote it.
 func (s *State) hasHeardOf(c *change) bool {
 	if known := s.changes[c.id]; known != nil {
-		return known.hearsay
+		return known.unproven
 	}
 	_, gone := s.gone[c.id]
-	return gone || s.aliases[c.id] != nil || s.blows[c.id] != nil || s.waiting[c.id] != nil
+	return gone || s.aliases[c.id] != nil || s.tombstones[c.id] != nil || s.waiting[c.id] != nil
 }

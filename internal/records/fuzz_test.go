@@ -77,8 +77,8 @@ func FuzzBody(f *testing.F) {
 	})
 }
 
-func (s *State) carried(leftover Batch) (out []Batch) {
-	for _, b := range s.copies(Copying{}, leftover).Bodies {
+func (s *State) carried(remnant Batch) (out []Batch) {
+	for _, b := range s.copies(Copying{}, remnant).Bodies {
 		out = append(out, Batch{Body: b.Data})
 	}
 	return out
@@ -93,8 +93,8 @@ func FuzzSnapshot(f *testing.F) {
 	b.set("mail", "password", "first")
 	b.set("mail", "password", "second")
 	a.handOver(Copying{}, b.Bare()...)
-	withBlows, _ := a.Snapshot()
-	f.Add(withBlows)
+	withTombstones, _ := a.Snapshot()
+	f.Add(withTombstones)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s, err := Load([]Base{{Snapshot: data}}, nil)
 		if err != nil {

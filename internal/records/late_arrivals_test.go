@@ -49,7 +49,7 @@ func TestHistoryOfAHoleDoesNotOutliveAPurgeThatLeftNoMark(t *testing.T) {
 	f.receive(a.batches...)
 	f.giveUp(givenUp)
 	unmarked := f.state()
-	maps.DeleteFunc(unmarked.blows, func(id changeID, _ []blow) bool { return isPurgeMark(id) })
+	maps.DeleteFunc(unmarked.tombstones, func(id changeID, _ []tombstone) bool { return isPurgeMark(id) })
 	for _, r := range unmarked.records {
 		r.erased = 0
 	}
@@ -69,7 +69,7 @@ func TestAnUpgradedVaultRemembersAPurgeOfWhatItHasNotRead(t *testing.T) {
 	equal(t, "records", len(load(t, []Batch{sealed}, Base{Snapshot: snapshot}).Paths(true)), 0)
 }
 
-func TestHearsayHidesNoValueOfASuspectSnapshot(t *testing.T) {
+func TestUnprovenHidesNoValueOfASuspectSnapshot(t *testing.T) {
 	a, b := pairOf(t)
 	b.set("mail", "password", "first")
 	made := b.batches[len(b.batches)-1]

@@ -1,5 +1,5 @@
 // Frozen: this file repairs what an earlier release erased on a timeout, or what a newcomer or a restored disk took
-// from a checkpoint that was later spoilt. Build nothing on it. See journal/erasing-by-agreement.md.
+// from a checkpoint that was later invalidated. Build nothing on it. See journal/erasing-by-agreement.md.
 
 package records
 
@@ -45,7 +45,7 @@ func (s *State) ancestorsAliveIn(other *State, id changeID) []changeID {
 	})
 }
 
-// endedBy lists the changes of s that one from a spoilt snapshot has replaced. Without the lines, as on a device that
+// endedBy lists the changes of s that one from an invalidated snapshot has replaced. Without the lines, as on a device that
 // erased while locked, that is deduced as in a hand-over. But a thief may have purged a concurrent value from that
 // snapshot, so it is not enough that the snapshot has seen the value: the change's own author must have.
 func (how Copying) endedBy(s *State, c *change) []changeID {

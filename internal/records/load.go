@@ -113,7 +113,7 @@ func (s *State) fill(entries []*change, batches []Batch, doubt *doubt) {
 }
 
 // addInOrder merges entries and batches, and appends to stale the records to refresh. The first
-// copy of a change stays, so hearsay comes last, in a set order.
+// copy of a change stays, so unproven ones come last, in a set order.
 func (s *State) addInOrder(entries []*change, batches []Batch, decoded [][]change, stale []*record) []*record {
 	type late struct {
 		*change     // an entry, or the first of a batch
@@ -122,14 +122,14 @@ func (s *State) addInOrder(entries []*change, batches []Batch, decoded [][]chang
 	var last []late
 	s.heardOf = map[changeID]bool{}
 	for _, c := range entries {
-		if c.hearsay {
+		if c.unproven {
 			last, s.heardOf[c.id] = append(last, late{c, -1}), true
 		} else {
 			stale = touch(stale, s.add(c))
 		}
 	}
 	for i, b := range batches {
-		if len(decoded[i]) > 0 && decoded[i][0].hearsay {
+		if len(decoded[i]) > 0 && decoded[i][0].unproven {
 			last = append(last, late{&decoded[i][0], i})
 		} else {
 			stale = s.addBatch(b, decoded[i], stale)

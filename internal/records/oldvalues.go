@@ -48,7 +48,7 @@ func (s *State) oldValues() map[*change]uint64 {
 // to apply. After a purge there are none: it does not name them, and their clocks may be above any that it knew.
 func (s *State) heldHistory(r *record) (out []*change) {
 	for c := range r.all() {
-		if c.src.standing == held && c.dead != 0 && !c.hearsay {
+		if c.src.standing == held && c.dead != 0 && !c.unproven {
 			out = append(out, c)
 		}
 	}

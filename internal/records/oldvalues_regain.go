@@ -65,7 +65,7 @@ func (s *State) sharedCreations(other *State) map[uint64]uint64 {
 func (s *State) regain(c *change, theirs *record, next successors) *record {
 	h, known := c.header(), s.changes[c.id]
 	r := s.records[h.record]
-	if r == nil || h.clock <= s.erasedIn(r) || s.blows.purges(c) || slices.ContainsFunc(next[c.id], (*change).isPurge) {
+	if r == nil || h.clock <= s.erasedIn(r) || s.tombstones.purges(c) || slices.ContainsFunc(next[c.id], (*change).isPurge) {
 		return nil
 	}
 	gaveUp := s.lacks[c.src.ref()]
@@ -99,18 +99,18 @@ func (s *State) regain(c *change, theirs *record, next successors) *record {
 	if known == nil {
 		_, wasGone := s.gone[c.id]
 		delete(s.gone, c.id)
-		// Only hearsay keeps its old values under a blow, or in an edit that was given up.
-		old.copied, old.hearsay = c.copied || wasGone, c.hearsay || gaveUp || s.blows[c.id] != nil
+		// Only unproven keeps its old values under a tombstone, or in an edit that was given up.
+		old.copied, old.unproven = c.copied || wasGone, c.unproven || gaveUp || s.tombstones[c.id] != nil
 		for id := range h.parentIDs() {
 			next[id] = append(next[id], old)
 		}
 		return s.add(old)
 	}
 	if !known.applied() { // It was salvaged, and has been replaced.
-		known.src, known.also, known.unknown, known.hearsay = c.src, nil, 0, true
+		known.src, known.also, known.unknown, known.unproven = c.src, nil, 0, true
 		old.raw = withMoreParents(old.raw, slices.Collect(known.header().parentIDs()))
 	}
-	known.raw, known.unknown, known.hearsay = old.raw, known.unknown&^missing, known.hearsay || s.lacks[known.src.ref()]
+	known.raw, known.unknown, known.unproven = old.raw, known.unknown&^missing, known.unproven || s.lacks[known.src.ref()]
 	return r
 }
 

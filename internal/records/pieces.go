@@ -38,7 +38,7 @@ func (s *State) pieces(kept map[*change]uint64) (pieces [][]byte, chunks []forma
 	gone := slices.Collect(maps.Keys(s.gone))
 	changes := s.sorted(func(c *change) bool {
 		keep := !c.spent || kept[c] != 0 || c.unknown != 0
-		if !keep && (c.copied || c.hearsay) {
+		if !keep && (c.copied || c.unproven) {
 			gone = append(gone, c.id)
 		}
 		return keep

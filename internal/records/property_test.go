@@ -218,18 +218,18 @@ func TestCopiesBringBackWhatACheckpointMissed(t *testing.T) {
 		w.all = hold(w.all, format.DeviceID{}, 0)
 		cut := hold(pick(t, w.cuts), format.DeviceID{}, 0)
 		base := checkpoint(t, cut)
-		leftovers := above(w.all, base)
+		remnants := above(w.all, base)
 		a, b := newDevice(t, 7), newDevice(t, 8)
 		for _, d := range []*device{a, b} {
 			d.State = load(t, nil, base)
-			d.save(d.copies(Copying{}, leftovers...), nil)
+			d.save(d.copies(Copying{}, remnants...), nil)
 			equal(t, "records", present(t, d.State).Records, present(t, load(t, w.all)).Records)
 		}
 		// The second copy arrives after the first has been replaced and compacted away.
 		a.save(a.Purge(a.now, a.random, paths(a.List(true))...))
 		later := checkpoint(t, a.batches, base)
 		equal(t, "revived", paths(load(t, b.batches, later).List(true)), []string(nil))
-		equal(t, "bodies reissued again", len(load(t, nil, later).copies(Copying{}, leftovers...).Bodies), 0)
+		equal(t, "bodies reissued again", len(load(t, nil, later).copies(Copying{}, remnants...).Bodies), 0)
 	})
 }
 

@@ -1,5 +1,5 @@
 // Frozen: this file repairs what an earlier release erased on a timeout, or what a newcomer or a restored disk took
-// from a checkpoint that was later spoilt. Build nothing on it. See journal/erasing-by-agreement.md.
+// from a checkpoint that was later invalidated. Build nothing on it. See journal/erasing-by-agreement.md.
 
 package records
 
@@ -10,7 +10,7 @@ import (
 
 // A purge erases a record's history up to a clock, and is then forgotten. An edit that was given up can come later,
 // with old values of that record. So while a snapshot lacks edits, it keeps that clock for each purged record. The
-// mark goes among the blows, under an ID that no change has, and earlier releases carry it on like those.
+// mark goes among the tombstones, under an ID that no change has, and earlier releases carry it on like those.
 
 // markPrefix is how many zeros begin a mark's ID. A hash of the record's follows.
 const markPrefix = idSize - 8
@@ -24,25 +24,25 @@ func isPurgeMark(id changeID) bool { return [markPrefix]byte(id[:]) == [markPref
 
 // purgedUpTo returns the clock up to which the bases say that a record's history has been erased.
 func (s *State) purgedUpTo(record uint64) uint64 {
-	if len(s.blows) == 0 {
+	if len(s.tombstones) == 0 {
 		return 0
 	}
-	return uint64(slices.Max(append(slices.Clip(s.blows[purgeMark(record)]), 0)))
+	return uint64(slices.Max(append(slices.Clip(s.tombstones[purgeMark(record)]), 0)))
 }
 
-// withPurgeMarks adds to some blows the marks that a snapshot of s must keep.
-func (s *State) withPurgeMarks(kept blows) blows {
+// withPurgeMarks adds to some tombstones the marks that a snapshot of s must keep.
+func (s *State) withPurgeMarks(kept tombstones) tombstones {
 	if len(s.lacks) == 0 {
 		return kept
 	}
-	for id, clocks := range s.blows {
+	for id, clocks := range s.tombstones {
 		if isPurgeMark(id) {
-			kept[id] = []blow{slices.Max(clocks)}
+			kept[id] = []tombstone{slices.Max(clocks)}
 		}
 	}
 	for id, r := range s.records {
 		if r.erased != 0 {
-			kept[purgeMark(id)] = []blow{blow(r.erased)}
+			kept[purgeMark(id)] = []tombstone{tombstone(r.erased)}
 		}
 	}
 	return kept

@@ -73,12 +73,12 @@ func (r *record) remembers(w write) bool {
 type heads []write
 
 func (r *record) heads(buf heads) heads {
-	eclipses := false
+	shadows := false
 	for _, c := range r.live {
 		if c.applied() {
 			buf = c.appendLive(buf)
 		}
-		eclipses = eclipses || c.presumed
+		shadows = shadows || c.presumed
 	}
 	if len(r.live) > 1 {
 		slices.SortFunc(buf, func(a, b write) int {
@@ -88,8 +88,8 @@ func (r *record) heads(buf heads) heads {
 			return shownFirst(a, b)
 		})
 	}
-	if eclipses {
-		r.eclipse(buf)
+	if shadows {
+		r.shadow(buf)
 	}
 	return buf
 }

@@ -1,5 +1,5 @@
 // Frozen: this file repairs what an earlier release erased on a timeout, or what a newcomer or a restored disk took
-// from a checkpoint that was later spoilt. Build nothing on it. See journal/erasing-by-agreement.md.
+// from a checkpoint that was later invalidated. Build nothing on it. See journal/erasing-by-agreement.md.
 
 package records
 
@@ -10,7 +10,7 @@ import (
 
 // Salvage adds, as held for good, the live writes of other that s does not know and whose origin passes.
 // other is a snapshot that cannot be trusted, so nothing in it kills a write of s. But whoever has replaced
-// or purged a salvaged write did so in place of what it had replaced, and that blow is passed on.
+// or purged a salvaged write did so in place of what it had replaced, and that tombstone is passed on.
 // saw reports whether other was made with knowledge of a revision.
 func (s *State) Salvage(other *State, saw, pass func(Origin) bool) {
 	s.reviveLinks(other, pass)
@@ -29,7 +29,7 @@ func (s *State) Salvage(other *State, saw, pass func(Origin) bool) {
 		src.standing = quarantined
 		replaced, guessed := s.replacedIn(other, c, saw)
 		raw := withMoreParents(c.without(c.dead), slices.Concat(replaced, s.absentAncestors(other, c), guessed))
-		salvaged, passesState := &change{id: c.id, hearsay: true, dead: c.dead, unknown: c.dead, raw: raw, src: &src}, s.passesState(c)
+		salvaged, passesState := &change{id: c.id, unproven: true, dead: c.dead, unknown: c.dead, raw: raw, src: &src}, s.passesState(c)
 		if r := s.add(salvaged); r != nil {
 			if passesState {
 				s.endStates(salvaged, other)
@@ -40,7 +40,7 @@ func (s *State) Salvage(other *State, saw, pass func(Origin) bool) {
 }
 
 // reviveLinks makes alive in other the old values that s lacks and has replaced, so that they are salvaged too. They
-// die again at once, and pass the blow on. Otherwise that would depend on which snapshot a device happens to have.
+// die again at once, and pass the tombstone on. Otherwise that would depend on which snapshot a device happens to have.
 func (s *State) reviveLinks(other *State, pass func(Origin) bool) {
 	for _, c := range other.changes {
 		if c.dead != 0 && s.changes[c.id] == nil && pass(c.src.Origin) {
@@ -58,11 +58,11 @@ func (s *State) passesState(c *change) bool {
 		w, ok := child.find(keyState)
 		return ok && (child.applied() || w.dead())
 	}
-	replaced := s.purged(c) || slices.Contains(s.blows[c.id], blowAt(c, keyState)) || slices.ContainsFunc(s.waiting[c.id], writesState)
+	replaced := s.purged(c) || slices.Contains(s.tombstones[c.id], tombstoneAt(c, keyState)) || slices.ContainsFunc(s.waiting[c.id], writesState)
 	return !has && c.blanks() != 0 && replaced
 }
 
-// endStates passes that blow on to those of its parents' states that other has replaced, and that are no news either.
+// endStates passes that tombstone on to those of its parents' states that other has replaced, and that are no news either.
 func (s *State) endStates(c *change, other *State) {
 	for p := range s.parentsOf(c) {
 		w, ok := p.find(keyState)
@@ -112,7 +112,7 @@ func (s *State) replacedIn(other *State, by *change, saw func(Origin) bool) (ids
 func (c *change) guesses(id changeID) bool {
 	parents := slices.Collect(c.header().parentIDs())
 	i := slices.Index(parents, id)
-	return c.hearsay && c.alias == nil && i >= 0 && slices.Contains(parents[i+1:], id)
+	return c.unproven && c.alias == nil && i >= 0 && slices.Contains(parents[i+1:], id)
 }
 
 // absentAncestors lists the changes that s lacks, and from which one of other's descends. Any of them may yet come,

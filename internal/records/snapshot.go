@@ -226,7 +226,7 @@ func (s *State) Crossed() bool { return s.crossed }
 // its record, which could not erase them.
 func (c *change) forgetHistoryIfIn(all []lacks) {
 	ref := format.Ref{Author: c.src.Author, Seq: c.src.Seq, Hash: c.src.Rev}
-	if !c.hearsay && slices.ContainsFunc(all, func(l lacks) bool { return l[ref] }) {
+	if !c.unproven && slices.ContainsFunc(all, func(l lacks) bool { return l[ref] }) {
 		c.raw = c.without(c.dead)
 	}
 }

@@ -111,7 +111,7 @@ func (r *Replica) delivered(m *Mail, rev *format.Revision) error {
 		return errUnpinned
 	}
 	if rev.Author == m.Sender.ID {
-		if err := r.modest(rev); err != nil {
+		if err := r.checkLimits(rev); err != nil {
 			return err
 		}
 	}

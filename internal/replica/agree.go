@@ -94,7 +94,7 @@ func (r *Replica) ConfirmRemoval(removal format.Hash) error {
 		return fmt.Errorf("removal: %w", ErrNotFound)
 	}
 	r.confirm(removal)
-	r.chores, r.out.StatusChanged = true, true
+	r.upkeepDue, r.out.StatusChanged = true, true
 	return r.err
 }
 

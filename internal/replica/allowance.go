@@ -27,8 +27,8 @@ var (
 	errPadded    = errors.New("an act that is larger than its kind needs")
 )
 
-// modest checks an act that has come from its own signer.
-func (r *Replica) modest(rev *format.Revision) error {
+// checkLimits checks an act that has come from its own signer.
+func (r *Replica) checkLimits(rev *format.Revision) error {
 	switch {
 	case !rev.Kind.IsAct() || r.acts[rev.Hash] != nil:
 	case rev.Kind == format.Admit || rev.Kind == format.Approve:

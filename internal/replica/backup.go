@@ -11,7 +11,7 @@ import (
 	"keystead.example/keystead/internal/membership"
 )
 
-var backupTables = []kv.Table{kv.Meta, kv.Log, kv.Bodies, kv.Acts, kv.Chunks, kv.Leftovers, kv.Checkpoints}
+var backupTables = []kv.Table{kv.Meta, kv.Log, kv.Bodies, kv.Acts, kv.Chunks, kv.CarriedEdits, kv.Checkpoints}
 
 // Scanner is the part of kv.Disk that Dump needs.
 type Scanner interface {

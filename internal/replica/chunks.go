@@ -14,8 +14,8 @@ import (
 	"keystead.example/keystead/internal/kv"
 )
 
-// stock tracks the chunks of attachments and snapshots.
-type stock struct {
+// chunkSet tracks the chunks of attachments and snapshots.
+type chunkSet struct {
 	chunks          map[format.Hash]int  // sizes; zero for one that is missing
 	staged          map[format.Hash]bool // stored for an edit that is not saved yet
 	rotted          map[format.Hash]rot  // stored, and damaged (rot.go)
@@ -184,7 +184,7 @@ func (r *Replica) takeChunks(m *Mail) {
 	}
 	if stored {
 		r.incomplete = slices.DeleteFunc(r.incomplete, func(n *history.Node) bool { return r.hasChunks(n.Chunks) })
-		m.Progress, r.chores, r.out.Changed = true, true, true
+		m.Progress, r.upkeepDue, r.out.Changed = true, true, true
 		r.advanced()
 	}
 }
@@ -271,7 +271,7 @@ func (r *Replica) unused(among iter.Seq[format.Hash]) []format.Hash {
 			name(n.Chunks)
 		}
 	}
-	for _, o := range r.leftovers {
+	for _, o := range r.carriedEdits {
 		name(o.Chunks)
 	}
 	var unused []format.Hash

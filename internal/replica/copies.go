@@ -159,7 +159,7 @@ func (r *Replica) judgeSigns() {
 		r.metRevision()
 	case !strange && signs.Counter <= r.renewedUpTo() && r.Raised(Restored, r.id):
 		r.withdraw(Restored, r.id)
-		r.state.Restored, r.leapt, r.restate, r.chores, r.mustSave = 0, false, true, true, true
+		r.state.Restored, r.leapt, r.restate, r.upkeepDue, r.mustSave = 0, false, true, true, true
 		r.restoredChanged()
 	}
 }

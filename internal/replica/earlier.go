@@ -12,8 +12,8 @@ import (
 
 // Predecessors lists, oldest first, the devices whose stores this one has taken over and has yet to hand over.
 func (r *Replica) Predecessors() (ids []format.DeviceID) {
-	for _, o := range r.leftovers {
-		if o.Estate != nil && !o.Waiting && !slices.Contains(ids, *o.Store) {
+	for _, o := range r.carriedEdits {
+		if o.PreviousStore != nil && !o.Waiting && !slices.Contains(ids, *o.Store) {
 			ids = append(ids, *o.Store)
 		}
 	}
@@ -27,10 +27,10 @@ func (r *Replica) MaySucceed(old *Replica) bool {
 		return false
 	}
 	left, lineage := map[format.Ref]bool{}, old.lineage()
-	for _, o := range old.leftovers {
+	for _, o := range old.carriedEdits {
 		left[o.Ref] = true
 	}
-	return !slices.ContainsFunc(r.leftovers, func(o leftover) bool { return o.isEdit() && !left[o.Ref] && !lineage.Knows(o.Ref) })
+	return !slices.ContainsFunc(r.carriedEdits, func(o carriedEdit) bool { return o.isEdit() && !left[o.Ref] && !lineage.Knows(o.Ref) })
 }
 
 // RecordsOf merges the records of a predecessor's store with the keys that were taken from it, so that whatever
@@ -61,7 +61,7 @@ func (r *Replica) unshownByPairing() int {
 	return r.toHandOver()
 }
 
-// giveUpJoining ends a pairing that is incomplete, if the leftovers are all that remains of an earlier store. A
+// giveUpJoining ends a pairing that is incomplete, if the carried edits are all that remains of an earlier store. A
 // recovery then hands them over to what has arrived. It reports whether it could.
 func (r *Replica) giveUpJoining() bool {
 	if r.Predecessors() == nil || r.intro != nil {

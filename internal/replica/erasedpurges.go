@@ -10,12 +10,12 @@ import (
 	"keystead.example/keystead/internal/records"
 )
 
-// A purge that an earlier store had erased is in none of its leftovers. It shows only in that the store's snapshots
+// A purge that an earlier store had erased is in none of its carried edits. It shows only in that the store's snapshots
 // had seen a record, and lacked it. That is an inference which no author has signed, so such a purge is always held.
 // Only hashes prove what was seen, since a restored device uses a number twice. What numbers suggest is held as a delete.
 
-// noteSummarized notes in an estate what the snapshots have merged. lacks is what they say that they have given up.
-func (r *Replica) noteSummarized(e *estate, lacks []format.Ref) {
+// noteSummarized notes in a previous store what the snapshots have merged. lacks is what they say that they have given up.
+func (r *Replica) noteSummarized(e *previousStore, lacks []format.Ref) {
 	bases := r.usableBases()
 	e.Summarized = parentsOf(bases)
 	for _, k := range bases {
@@ -31,35 +31,35 @@ func (r *Replica) noteSummarized(e *estate, lacks []format.Ref) {
 	}
 }
 
-// asksForReach reports whether a leftover is an estate that does not say how far its snapshots went.
-func (o *leftover) asksForReach() bool {
-	e := o.Estate
+// asksForReach reports whether a carried edit is a previous store that does not say how far its snapshots went.
+func (o *carriedEdit) asksForReach() bool {
+	e := o.PreviousStore
 	return e != nil && !o.Waiting && !e.Unread && e.Summarizers != nil && e.Summarized == nil && e.Reached == nil
 }
 
 // AsksForPredecessors reports whether NoteReachOf has something to learn, as when the second release began the pairing.
 func (r *Replica) AsksForPredecessors() bool {
-	return slices.ContainsFunc(r.leftovers, func(o leftover) bool { return o.asksForReach() })
+	return slices.ContainsFunc(r.carriedEdits, func(o carriedEdit) bool { return o.asksForReach() })
 }
 
-// NoteReachOf notes what a predecessor's snapshots stood for. That proves no purge, since the leftovers may not have all their values.
+// NoteReachOf notes what a predecessor's snapshots stood for. That proves no purge, since the carried edits may not have all their values.
 func (r *Replica) NoteReachOf(old *Replica) {
-	for _, o := range r.leftovers {
+	for _, o := range r.carriedEdits {
 		if o.asksForReach() && *o.Store == old.id {
-			var found estate
+			var found previousStore
 			old.review()
 			old.noteSummarized(&found, nil)
-			o.Estate.Reached, o.Estate.Summaries = found.Summarized, found.Summaries
-			r.put(kv.Leftovers, o.key(), format.Encode(&o))
+			o.PreviousStore.Reached, o.PreviousStore.Summaries = found.Summarized, found.Summaries
+			r.put(kv.CarriedEdits, o.key(), format.Encode(&o))
 		}
 	}
 }
 
-func (e *estate) spineChunks() []format.Hash {
+func (e *previousStore) spineChunks() []format.Hash {
 	return slices.Concat(e.Spines...).Chunks()
 }
 
-func (e *estate) oldSummaries() (summaries []*legacy.Summary) {
+func (e *previousStore) oldSummaries() (summaries []*legacy.Summary) {
 	for _, data := range e.Summaries {
 		if s, err := legacy.ParseSummary(data); err == nil {
 			summaries = append(summaries, s)
@@ -69,9 +69,9 @@ func (e *estate) oldSummaries() (summaries []*legacy.Summary) {
 }
 
 // handOverPurges saves the purges that the earlier stores had erased. It follows the copies, which have those that they had not.
-func (h *handing) handOverPurges() error {
-	for _, o := range h.leftovers {
-		if o.Estate == nil || o.Waiting || h.folderOf(*o.Store) == nil {
+func (h *rejoining) handOverPurges() error {
+	for _, o := range h.carriedEdits {
+		if o.PreviousStore == nil || o.Waiting || h.folderOf(*o.Store) == nil {
 			continue
 		}
 		state, err := h.Records()
@@ -92,20 +92,20 @@ func (h *handing) handOverPurges() error {
 }
 
 // repeatPurges drafts as held edits the purges that a folder shows, and counts them as a device's.
-func (h *handing) repeatPurges(state *records.State, folder *records.Folder, whose format.DeviceID) (copies []copied, err error) {
+func (h *rejoining) repeatPurges(state *records.State, folder *records.Folder, whose format.DeviceID) (copies []copied, err error) {
 	purges, err := state.RepeatPurges(h.wall, h.cfg.Rand, *folder)
 	for _, purge := range purges {
 		for _, body := range purge.Bodies {
 			draft, _ := state.Copy(body.Data, records.Copying{Hold: true})
 			copies = append(copies, copied{draft: draft})
 		}
-		h.count(&leftover{Ref: format.Ref{Author: whose}, Store: &whose}, true)
+		h.count(&carriedEdit{Ref: format.Ref{Author: whose}, Store: &whose}, true)
 	}
 	return copies, err
 }
 
 // folderOf returns all that an earlier store's snapshots had, held values too, or nil if that is not known.
-func (h *handing) folderOf(store format.DeviceID) *records.Folder {
+func (h *rejoining) folderOf(store format.DeviceID) *records.Folder {
 	folder, known := h.folders[store]
 	if !known {
 		if h.folders == nil {
@@ -117,17 +117,17 @@ func (h *handing) folderOf(store format.DeviceID) *records.Folder {
 	return folder
 }
 
-func (h *handing) readFolder(store format.DeviceID) *records.Folder {
-	e := h.estates[store]
+func (h *rejoining) readFolder(store format.DeviceID) *records.Folder {
+	e := h.previousStores[store]
 	if e == nil || e.Unread || e.Summarized == nil && e.Summarizers == nil {
 		return nil
 	}
 	var batches []records.Batch
-	for _, o := range h.leftovers {
+	for _, o := range h.carriedEdits {
 		if o.Source != fromSnapshot && o.Source != besideEdit || *o.Store != store {
 			continue
 		}
-		data, err := h.openLeftover(&o, h.keys)
+		data, err := h.openCarriedEdit(&o, h.keys)
 		if err != nil {
 			return nil
 		}
@@ -144,8 +144,8 @@ func (h *handing) readFolder(store format.DeviceID) *records.Folder {
 	return &records.Folder{State: state, Saw: saw, Doubts: doubts}
 }
 
-// summarizedIn returns the tests of whether an estate's snapshots have merged a revision, and whether they may have.
-func (h *handing) summarizedIn(e *estate) (saw, doubts func(records.Origin) bool) {
+// summarizedIn returns the tests of whether a previous store's snapshots have merged a revision, and whether they may have.
+func (h *rejoining) summarizedIn(e *previousStore) (saw, doubts func(records.Origin) bool) {
 	// The vault may lack the snapshots' tips, or have another branch.
 	links := h.graph
 	hasSpines := e.Spines != nil && !slices.ContainsFunc(e.spineChunks(), func(c format.Hash) bool { return h.chunkIfSound(c) == nil })
@@ -171,9 +171,9 @@ func (h *handing) summarizedIn(e *estate) (saw, doubts func(records.Origin) bool
 	}
 }
 
-// mayHaveErased is for a store whose estate does not say what its snapshots had seen. It had each author's revisions
+// mayHaveErased is for a store whose previous store does not say what its snapshots had seen. It had each author's revisions
 // up to the latest that is known of it, and those that it did not leave whole can only have been in a snapshot.
-func (h *handing) mayHaveErased(store format.DeviceID) func(records.Origin) bool {
+func (h *rejoining) mayHaveErased(store format.DeviceID) func(records.Origin) bool {
 	// The two versions of the format number their revisions apart.
 	type chain struct {
 		author format.DeviceID
@@ -188,15 +188,15 @@ func (h *handing) mayHaveErased(store format.DeviceID) func(records.Origin) bool
 	hadWithParents := func(rev *format.Revision) {
 		had(rev.Version == legacy.Version, append(slices.Clip(rev.Parents), rev.Ref())...)
 	}
-	e := h.estates[store]
+	e := h.previousStores[store]
 	had(false, e.Reached...)
 	for _, id := range e.Lineage {
 		if m := h.roster.Get(id); m != nil {
 			hadWithParents(m.Admission)
 		}
 	}
-	for _, o := range h.leftovers {
-		if o.Store == nil || *o.Store != store || o.Estate != nil {
+	for _, o := range h.carriedEdits {
+		if o.Store == nil || *o.Store != store || o.PreviousStore != nil {
 			continue
 		}
 		whole[o.Ref.Hash] = whole[o.Ref.Hash] || o.Source != fromSnapshot

@@ -16,9 +16,9 @@ const (
 )
 
 // purgesInferred counts the held purges and deletes for an earlier store whose snapshots were empty.
-func (f *folder) purgesInferred(e *estate) int {
+func (f *folder) purgesInferred(e *previousStore) int {
 	store := format.DeviceID{1}
-	h := handing{Replica: f.Replica, estates: map[format.DeviceID]*estate{store: e}, brought: map[format.DeviceID]*format.Brought{}}
+	h := rejoining{Replica: f.Replica, previousStores: map[format.DeviceID]*previousStore{store: e}, brought: map[format.DeviceID]*format.Brought{}}
 	copies, err := h.repeatPurges(f.state(), h.folderOf(store), store)
 	f.ok(err)
 	f.ok(f.shareKeys(true))
@@ -66,7 +66,7 @@ func TestAnErasedPurgeOfAnEditTooOldToBeNamedIsHeldAsADelete(t *testing.T) {
 	phone.ok(phone.sealFor(laptop, edit))
 	inferred := func(tip uint64) int {
 		k := &format.Revision{Header: format.Header{Parents: []format.Ref{{Author: laptop.id, Seq: tip}}, Op: new(format.Op)}}
-		e := &estate{Summarized: phone.graph.Frontier(), Summaries: [][]byte{legacy.Summarize(k).Marshal()}}
+		e := &previousStore{Summarized: phone.graph.Frontier(), Summaries: [][]byte{legacy.Summarize(k).Marshal()}}
 		return laptop.purgesInferred(e)
 	}
 	if got := inferred(edit.Seq - 1); got != 0 {
@@ -88,7 +88,7 @@ func TestASnapshotThatGaveUpEditsShowsOnlyTheOtherPurges(t *testing.T) {
 		h.Op.Without, h.Op.Lacks = []format.Ref{givenUp.Ref}, runsOf([]format.Ref{givenUp.Ref})
 	}).Hash)
 	laptop.eraseTo(k)
-	e := new(estate)
+	e := new(previousStore)
 	laptop.noteSummarized(e, nil)
 	laptop.purgesInferred(e)
 	laptop.expectHeld("mail " + records.FieldPurge)
@@ -96,7 +96,7 @@ func TestASnapshotThatGaveUpEditsShowsOnlyTheOtherPurges(t *testing.T) {
 
 func TestAnErasedPurgeIsHandedOverFromWhatTheSecondReleaseWrote(t *testing.T) {
 	for name, c := range map[string]struct {
-		inHeader, inSnapshot, noted bool // where the given-up edit is listed, and whether the estate says what was seen
+		inHeader, inSnapshot, noted bool // where the given-up edit is listed, and whether the previous store says what was seen
 		held                        []string
 	}{
 		"this release":                  {true, true, true, []string{heldPurge}},
@@ -125,8 +125,8 @@ func TestAnErasedPurgeIsHandedOverFromWhatTheSecondReleaseWrote(t *testing.T) {
 			phone.restart()
 			phone.unlock()
 			again := laptop.pairLocked("again", phone)
-			for _, o := range again.leftovers {
-				if e := o.Estate; e != nil && !c.noted {
+			for _, o := range again.carriedEdits {
+				if e := o.PreviousStore; e != nil && !c.noted {
 					e.Summarized, e.Lacks, e.Spines = nil, nil, nil
 				}
 			}
@@ -153,9 +153,9 @@ func TestAFolderWithHolesHandsOverItsErasedPurges(t *testing.T) {
 	phone.purge("bank")
 	phone.eraseTo(phone.checkpoint(phone.signCheckpoint(unaltered).Hash))
 	thief.set("mail", "stolen")
-	spoilt := thief.signCheckpoint(unaltered)
+	invalidated := thief.signCheckpoint(unaltered)
 	phone.catchUp(thief)
-	phone.eraseTo(phone.checkpoint(spoilt.Hash))
+	phone.eraseTo(phone.checkpoint(invalidated.Hash))
 	phone.take(laptop)
 	if phone.review(); len(phone.holes.edits) == 0 {
 		t.Fatal("the phone has no holes")

@@ -138,7 +138,7 @@ func (r *Replica) EmptyAttic(files ...string) error {
 		if r.old.merged != nil {
 			line.Old = r.old.merged.MarshalSummary()
 		}
-		r.state.Purge, r.chores = r.state.Pos, true // Only a checkpoint lets this history be erased.
+		r.state.Purge, r.upkeepDue = r.state.Pos, true // Only a checkpoint lets this history be erased.
 	} else if len(r.active) == 1 {
 		line.Old = bytes.Join(slices.Collect(contentsOf(r.active[0].summaryChunks(), r.readChunk)), nil)
 	}

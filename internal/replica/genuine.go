@@ -1,5 +1,5 @@
 // Frozen: this file repairs what an earlier release erased on a timeout, or what a newcomer or a restored disk took
-// from a checkpoint that was later spoilt. Build nothing on it. See journal/erasing-by-agreement.md.
+// from a checkpoint that was later invalidated. Build nothing on it. See journal/erasing-by-agreement.md.
 
 package replica
 
@@ -108,8 +108,8 @@ func (r *Replica) vouchersOf(k *checkpoint) (vouchers []format.Ref) {
 	return r.graph.Ends(vouchers)
 }
 
-// spoiltBases returns the unusable checkpoints that may have genuine values.
-func (r *Replica) spoiltBases() []*checkpoint {
+// invalidatedBases returns the unusable checkpoints that may have genuine values.
+func (r *Replica) invalidatedBases() []*checkpoint {
 	return slices.DeleteFunc(r.unusableBases(), func(k *checkpoint) bool {
 		return k.Verdict == refuted || !r.hasChunks(k.snapshotChunks()) || !k.Provenance.Merged && !allApply(r.vouchersOf(k), r.applier())
 	})
@@ -126,11 +126,11 @@ func (r *Replica) copyGenuine() {
 		return
 	}
 	if state, err := r.Records(); err == nil {
-		r.copyFinds(state, r.genuineValues(state, r.latest(r.spoiltBases()), r.readSpoilt))
+		r.copyFinds(state, r.genuineValues(state, r.latest(r.invalidatedBases()), r.readInvalidated))
 	}
 }
 
-func (r *Replica) readSpoilt(k *checkpoint) (*records.State, error) {
+func (r *Replica) readInvalidated(k *checkpoint) (*records.State, error) {
 	theirs, _, err := r.replay([]*checkpoint{k}, nil, r.applier())
 	return theirs, err
 }
@@ -141,11 +141,11 @@ func (r *Replica) copyFinds(state *records.State, batches []find) int {
 	for _, b := range batches {
 		state.NotePurged(b.Body, purged)
 	}
-	h := handing{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
+	h := rejoining{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
 	// All are drafted before any is saved, since saving one may call for merging the records anew.
 	var copies []copied
 	for _, b := range batches {
-		o := leftover{Ref: refOf(b.Origin)}
+		o := carriedEdit{Ref: refOf(b.Origin)}
 		if b.Original.Seq != 0 {
 			o.Original = &b.Original
 		}
@@ -180,7 +180,7 @@ func (r *Replica) hadSeen(erased, earlier format.Ref) bool {
 	return r.graph.Under(tips).Has(earlier)
 }
 
-func (h *handing) saveAndAnnounce(copies []copied) {
+func (h *rejoining) saveAndAnnounce(copies []copied) {
 	for _, c := range copies {
 		if _, err := h.save(c.draft, c.op); err != nil {
 			h.fail(err)
@@ -194,12 +194,12 @@ func (h *handing) saveAndAnnounce(copies []copied) {
 
 // genuineValues returns what some snapshots have of the edits that apply, and that some records lack. The device
 // that erased them does not wait for peers to give them up: one that is away would leave its whole vault held.
-func (r *Replica) genuineValues(state *records.State, spoilt []*checkpoint, read func(*checkpoint) (*records.State, error)) (all []find) {
+func (r *Replica) genuineValues(state *records.State, invalidated []*checkpoint, read func(*checkpoint) (*records.State, error)) (all []find) {
 	applies, lacked := r.applier(), map[format.Ref]bool{}
 	for _, ref := range state.Lacks() {
 		lacked[ref] = r.graph.Get(ref.Hash) == nil && applies(ref)
 	}
-	for _, k := range spoilt {
+	for _, k := range invalidated {
 		applied := r.appliedBy(k)
 		unfit := func(b records.Batch) bool {
 			_, open := r.holes.edits[b.Rev]

@@ -20,12 +20,12 @@ func (r *Replica) hasRevision(ref format.Ref) bool {
 
 // HandingOver reports whether this device has yet to hand over what its folder's earlier store held.
 func (r *Replica) HandingOver() bool {
-	return slices.ContainsFunc(r.leftovers, func(o leftover) bool { return !o.Waiting })
+	return slices.ContainsFunc(r.carriedEdits, func(o carriedEdit) bool { return !o.Waiting })
 }
 
 // toHandOver counts the edits that may be in no other store, and are not in this one's history yet.
 func (r *Replica) toHandOver() (count int) {
-	for _, o := range r.leftovers {
+	for _, o := range r.carriedEdits {
 		if !o.Waiting && o.isEdit() {
 			count++
 		}
@@ -51,21 +51,21 @@ func (r *Replica) HoldsHandOver(id format.DeviceID) bool {
 	return !slices.ContainsFunc(r.roster.Of(format.HandOver), func(a *format.Revision) bool { return a.Author == id && !r.graph.Holds(a.Ref()) })
 }
 
-// handOver gives the vault what the leftovers have and it lacks. All of it is one transaction with
-// dropping them, so a crash leaves either the leftovers or their copies. w opens the estates' keys.
+// handOver gives the vault what the carried edits have and it lacks. All of it is one transaction with
+// dropping them, so a crash leaves either the carried edits or their copies. w opens the previous stores' keys.
 func (r *Replica) handOver(w writer) {
 	r.showJoined()
-	readable := func(o leftover) bool { return !o.Waiting || o.isEdit() && r.keys.Fits(o.Body) }
-	if r.writable() != nil || r.state.Restored != 0 || !slices.ContainsFunc(r.leftovers, readable) {
+	readable := func(o carriedEdit) bool { return !o.Waiting || o.isEdit() && r.keys.Fits(o.Body) }
+	if r.writable() != nil || r.state.Restored != 0 || !slices.ContainsFunc(r.carriedEdits, readable) {
 		return
 	}
 	if _, err := r.Records(); err != nil {
 		return
 	}
-	h := handing{Replica: r, keys: r.inheritedKeys(w), estates: map[format.DeviceID]*estate{}, brought: map[format.DeviceID]*format.Brought{}}
-	for _, o := range r.leftovers {
-		if o.Estate != nil {
-			h.estates[*o.Store] = o.Estate
+	h := rejoining{Replica: r, keys: r.inheritedKeys(w), previousStores: map[format.DeviceID]*previousStore{}, brought: map[format.DeviceID]*format.Brought{}}
+	for _, o := range r.carriedEdits {
+		if o.PreviousStore != nil {
+			h.previousStores[*o.Store] = o.PreviousStore
 		}
 	}
 	h.lackedOld = h.lackedOldEdits()
@@ -81,20 +81,20 @@ func (r *Replica) handOver(w writer) {
 	r.fail(err) // Half a hand-over must not be written.
 }
 
-// handing is the work of one handOver.
-type handing struct {
+// rejoining is the work of one handOver.
+type rejoining struct {
 	*Replica
-	keys    crypt.Keyring // this device's and the estates'
-	estates map[format.DeviceID]*estate
-	brought map[format.DeviceID]*format.Brought
+	keys           crypt.Keyring // this device's and the previous stores'
+	previousStores map[format.DeviceID]*previousStore
+	brought        map[format.DeviceID]*format.Brought
 	// lackedOld are the edits that only a seal can bring as they are, and that the vault lacked before any was attached.
 	lackedOld map[format.Hash]bool
 	folders   map[format.DeviceID]*records.Folder // the answers of folderOf
 }
 
-func (h *handing) lackedOldEdits() map[format.Hash]bool {
+func (h *rejoining) lackedOldEdits() map[format.Hash]bool {
 	lacked := map[format.Hash]bool{}
-	for _, o := range h.leftovers {
+	for _, o := range h.carriedEdits {
 		if h.beganOld() && o.Source == fromEdit && !h.hasRevision(o.Ref) {
 			lacked[o.Ref.Hash] = true
 		}
@@ -102,20 +102,20 @@ func (h *handing) lackedOldEdits() map[format.Hash]bool {
 	return lacked
 }
 
-func (h *handing) estateOf(o *leftover) *estate {
-	if o.Store != nil && h.estates[*o.Store] != nil {
-		return h.estates[*o.Store]
+func (h *rejoining) previousStoreOf(o *carriedEdit) *previousStore {
+	if o.Store != nil && h.previousStores[*o.Store] != nil {
+		return h.previousStores[*o.Store]
 	}
-	return &estate{Lineage: []format.DeviceID{h.id}}
+	return &previousStore{Lineage: []format.DeviceID{h.id}}
 }
 
 // removedByAnother reports whether a device was removed other than by a store's renewing itself.
-func (e *estate) removedByAnother(m *membership.Member) bool {
+func (e *previousStore) removedByAnother(m *membership.Member) bool {
 	return m != nil && slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return !slices.Contains(e.Lineage, a.Author) })
 }
 
 // lost reports whether another device or the paper key removed a store or its sponsor, so that a thief may have had it.
-func (h *handing) lost(e *estate) bool {
+func (h *rejoining) lost(e *previousStore) bool {
 	if e.Unproved || slices.ContainsFunc(e.RemovedBy, func(id format.DeviceID) bool { return h.roster.Get(id).Paired() }) {
 		return true
 	}
@@ -151,17 +151,17 @@ func (h *handing) lost(e *estate) bool {
 	return slices.ContainsFunc(h.roster.Takeovers(), func(a *format.Revision) bool { return !slices.Contains(e.Recoveries, a.Hash) })
 }
 
-// trusts reports whether what a device signed applies when it comes from an estate.
-func (h *handing) trusts(e *estate, author format.DeviceID) bool {
+// trusts reports whether what a device signed applies when it comes from a previous store.
+func (h *rejoining) trusts(e *previousStore, author format.DeviceID) bool {
 	if slices.Contains(e.Lineage, author) {
 		return !h.lost(e) && !e.removedByAnother(h.roster.Get(author))
 	}
 	return h.roster.Get(author).Paired()
 }
 
-// applies reports whether a leftover's copy takes effect, or else is held.
-func (h *handing) applies(o *leftover) bool {
-	e := h.estateOf(o)
+// applies reports whether a carried edit's copy takes effect, or else is held.
+func (h *rejoining) applies(o *carriedEdit) bool {
+	e := h.previousStoreOf(o)
 	stillPaired := slices.ContainsFunc(e.Lineage, func(id format.DeviceID) bool { return h.roster.Get(id).Paired() })
 	switch {
 	case o.Held || o.Doubtful:
@@ -183,23 +183,23 @@ func (h *handing) applies(o *leftover) bool {
 // attachOriginals stores, as they are, the revisions of paired devices whose parents the vault has. A
 // removal that is still on its way then judges them like any other. The store's own decisions on
 // members and servers stay out, and so does all that descends from them.
-func (h *handing) attachOriginals() {
+func (h *rejoining) attachOriginals() {
 	defer h.enact()
-	for i := range h.leftovers {
-		o := &h.leftovers[i]
-		if o.Signed == nil || h.graph.Holds(o.Ref) || !h.roster.Get(o.Ref.Author).Paired() || !h.trusts(h.estateOf(o), o.Ref.Author) {
+	for i := range h.carriedEdits {
+		o := &h.carriedEdits[i]
+		if o.Signed == nil || h.graph.Holds(o.Ref) || !h.roster.Get(o.Ref.Author).Paired() || !h.trusts(h.previousStoreOf(o), o.Ref.Author) {
 			continue
 		}
 		rev, err := format.ParseRevision(h.self.Vault, format.Signed{Header: o.Signed.Header, Sig: o.Signed.Sig, Body: o.Body})
 		if err != nil || rev.Version < format.Version || !h.graph.HoldsAll(rev.Parents) || h.authentic(h.roster, rev) != nil {
 			continue
 		}
-		if rev.Kind == format.Seal && slices.ContainsFunc(h.estateOf(o).OldActs, func(a format.Hash) bool { return h.acts[a] == nil }) {
+		if rev.Kind == format.Seal && slices.ContainsFunc(h.previousStoreOf(o).OldActs, func(a format.Hash) bool { return h.acts[a] == nil }) {
 			continue
 		}
 		harmless := slices.Contains([]format.Kind{format.Edit, format.Seal, format.Keys, format.Evidence, format.HandOver}, rev.Kind)
 		// A roll that only this folder had would suspend its own new keys.
-		if !harmless && slices.Contains(h.estateOf(o).Lineage, rev.Author) || h.roster.IsRoll(rev) {
+		if !harmless && slices.Contains(h.previousStoreOf(o).Lineage, rev.Author) || h.roster.IsRoll(rev) {
 			continue
 		}
 		if h.attach(rev, false) == nil && o.isEdit() {
@@ -208,8 +208,8 @@ func (h *handing) attachOriginals() {
 	}
 }
 
-// takeKeys keeps those of the estates' keys that the vault's acts name. Copies need no others.
-func (h *handing) takeKeys() {
+// takeKeys keeps those of the previous stores' keys that the vault's acts name. Copies need no others.
+func (h *rejoining) takeKeys() {
 	for _, a := range h.roster.Of(format.Keys) {
 		for _, g := range a.Op.Grants {
 			for _, id := range g.IDs {
@@ -222,19 +222,19 @@ func (h *handing) takeKeys() {
 	}
 }
 
-// copyAll writes the copies, says what came, and drops the leftovers. One whose key neither the
+// copyAll writes the copies, says what came, and drops the carried edits. One whose key neither the
 // store nor the vault has goes on waiting for it.
-func (h *handing) copyAll() error {
-	announce := slices.ContainsFunc(h.leftovers, func(o leftover) bool { return o.Estate != nil && !o.Waiting })
+func (h *rejoining) copyAll() error {
+	announce := slices.ContainsFunc(h.carriedEdits, func(o carriedEdit) bool { return o.PreviousStore != nil && !o.Waiting })
 	state, err := h.Records()
 	if err != nil {
 		return err
 	}
 	// All are drafted before any is saved, since saving one may call for merging the records anew.
 	var copies []copied
-	waiting := map[*leftover]bool{}
-	for i := range h.leftovers {
-		o := &h.leftovers[i]
+	waiting := map[*carriedEdit]bool{}
+	for i := range h.carriedEdits {
+		o := &h.carriedEdits[i]
 		if !o.isEdit() {
 			continue
 		}
@@ -244,7 +244,7 @@ func (h *handing) copyAll() error {
 			}
 			continue
 		}
-		data, err := h.openLeftover(o, h.keys)
+		data, err := h.openCarriedEdit(o, h.keys)
 		if waiting[o] = errors.Is(err, crypt.ErrNoKey); err == nil {
 			if copies = append(copies, h.copy(state, o, data)); len(copies) > 1 {
 				h.linkCopies(copies[len(copies)-2], copies[len(copies)-1], o)
@@ -262,23 +262,23 @@ func (h *handing) copyAll() error {
 	if err := h.nameAttachments(); err != nil {
 		return err
 	}
-	h.dropLeftovers(waiting)
+	h.dropCarriedEdits(waiting)
 	if !announce && len(h.brought) == 0 {
 		return nil
 	}
 	return h.announce()
 }
 
-// nameAttachments saves the leftovers' chunks that the records have and the history may not go on naming. A checkpoint
+// nameAttachments saves the carried edits' chunks that the records have and the history may not go on naming. A checkpoint
 // leaves out a held attachment that no device could fetch, and its edit needs no copy. Such a checkpoint may be
 // on its way, and this device locked by then, so only an edit of its own is sure to keep a held one.
-func (h *handing) nameAttachments() error {
+func (h *rejoining) nameAttachments() error {
 	state, err := h.Records()
 	if err != nil {
 		return err
 	}
 	brought := map[format.Hash]bool{}
-	for _, o := range h.leftovers {
+	for _, o := range h.carriedEdits {
 		for _, chunk := range o.Chunks {
 			brought[chunk] = h.hasChunk(chunk)
 		}
@@ -297,8 +297,8 @@ func (h *handing) nameAttachments() error {
 }
 
 // announce signs the act that counts the copies.
-func (h *handing) announce() error {
-	op := &format.Op{Salvaged: h.estates == nil && h.brought != nil}
+func (h *rejoining) announce() error {
+	op := &format.Op{Salvaged: h.previousStores == nil && h.brought != nil}
 	for _, id := range slices.SortedFunc(maps.Keys(h.brought), format.DeviceID.Compare) {
 		op.Brought = append(op.Brought, *h.brought[id])
 	}
@@ -307,8 +307,8 @@ func (h *handing) announce() error {
 	return err
 }
 
-// needsNoCopy reports whether the vault has a leftover, and would gain nothing by a copy.
-func (h *handing) needsNoCopy(o *leftover) bool {
+// needsNoCopy reports whether the vault has a carried edit, and would gain nothing by a copy.
+func (h *rejoining) needsNoCopy(o *carriedEdit) bool {
 	if o.Source == fromVersion1 {
 		return h.hasOld(o.Ref) || o.Inherited && h.hasRevision(o.Ref) && (o.Delivered || h.graph.Get(o.Ref.Hash) != nil)
 	}
@@ -322,7 +322,7 @@ type copied struct {
 	op    *format.Op
 }
 
-func (h *handing) copy(state *records.State, o *leftover, data []byte) (c copied) {
+func (h *rejoining) copy(state *records.State, o *carriedEdit, data []byte) (c copied) {
 	how := records.Copying{Hold: !h.applies(o) || o.Source != fromVersion1 && h.doubtsOld(o.original())}
 	if o.Source != fromVersion1 { // of which the vault may only seem to have the original
 		c.op = &format.Op{Original: new(o.original())}
@@ -338,11 +338,11 @@ func (h *handing) copy(state *records.State, o *leftover, data []byte) (c copied
 	return c
 }
 
-func (h *handing) count(o *leftover, held bool) {
+func (h *rejoining) count(o *carriedEdit, held bool) {
 	author := o.original().Author
 	b := h.brought[author]
 	if b == nil {
-		b = &format.Brought{Author: author, Name: cmp.Or(h.NameOf(author), h.estateOf(o).Names[author], "unknown")}
+		b = &format.Brought{Author: author, Name: cmp.Or(h.NameOf(author), h.previousStoreOf(o).Names[author], "unknown")}
 		h.brought[author] = b
 	}
 	if b.Edits++; held {
@@ -363,27 +363,27 @@ func (r *Replica) NameOf(id format.DeviceID) string {
 	return ""
 }
 
-// dropLeftovers erases all but the waiting leftovers and their estates, which lose their keys.
-func (h *handing) dropLeftovers(waiting map[*leftover]bool) {
-	needed := map[*estate]bool{}
+// dropCarriedEdits erases all but the waiting carried edits and their previous stores, which lose their keys.
+func (h *rejoining) dropCarriedEdits(waiting map[*carriedEdit]bool) {
+	needed := map[*previousStore]bool{}
 	for o, waits := range waiting {
 		if waits {
-			needed[h.estateOf(o)] = true
+			needed[h.previousStoreOf(o)] = true
 		}
 	}
-	var kept []leftover
-	for i, o := range h.leftovers {
-		if !waiting[&h.leftovers[i]] && !needed[o.Estate] {
-			h.put(kv.Leftovers, o.key(), nil)
+	var kept []carriedEdit
+	for i, o := range h.carriedEdits {
+		if !waiting[&h.carriedEdits[i]] && !needed[o.PreviousStore] {
+			h.put(kv.CarriedEdits, o.key(), nil)
 			continue
 		}
-		if o.Estate != nil {
-			o.Estate.Keys = nil
+		if o.PreviousStore != nil {
+			o.PreviousStore.Keys = nil
 		}
 		o.Waiting = true
 		kept = append(kept, o)
-		h.put(kv.Leftovers, o.key(), format.Encode(&o))
+		h.put(kv.CarriedEdits, o.key(), format.Encode(&o))
 	}
-	h.leftovers, h.out.StatusChanged, h.out.Scrub = kept, true, true
+	h.carriedEdits, h.out.StatusChanged, h.out.Scrub = kept, true, true
 	h.dropChunks()
 }

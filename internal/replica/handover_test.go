@@ -181,14 +181,14 @@ func TestReturnedStoreBringsAKeyThatTheVaultLacks(t *testing.T) {
 	tablet.expect([]string{"new"})
 }
 
-func TestLeftoversOfVersion1AreHandedOver(t *testing.T) {
+func TestCarriedEditsOfVersion1AreHandedOver(t *testing.T) {
 	for _, pairedAgain := range []bool{false, true} {
 		laptop := firstFolder(t)
 		gone := laptop.pair("gone", nil)
 		laptop.ok(laptop.Remove(gone.id))
 		phone := laptop.pair("phone", nil)
 		derived := phone.author.Seed.Derive("inherited edits")
-		for value, o := range map[string]leftover{
+		for value, o := range map[string]carriedEdit{
 			"a-branch":    {Ref: format.Ref{Author: phone.id}},
 			"b-doubtful":  {Ref: format.Ref{Author: phone.id}, Doubtful: true},
 			"c-inherited": {Ref: format.Ref{Author: format.DeviceID{7}}, Inherited: true},
@@ -200,7 +200,7 @@ func TestLeftoversOfVersion1AreHandedOver(t *testing.T) {
 				keys, context = crypt.Keyring{derived.ID(): derived}, o.Ref.Hash
 			}
 			o.Body = keys.Seal(phone.cfg.Rand, sortedKeyIDs(keys)[0], context, phone.draft(value, value).Bodies[0].Data)
-			phone.put(kv.Leftovers, o.Ref.Hash[:], format.Encode(&o))
+			phone.put(kv.CarriedEdits, o.Ref.Hash[:], format.Encode(&o))
 		}
 		if phone.restart(); pairedAgain {
 			phone.Unlock(phone.keys.Author)
@@ -208,8 +208,8 @@ func TestLeftoversOfVersion1AreHandedOver(t *testing.T) {
 		}
 		phone.unlock()
 		phone.expect([]string{"a-branch", "c-inherited"}, "b-doubtful", "d-removed")
-		if phone.restart(); len(phone.leftovers) > 0 {
-			t.Errorf("%d leftovers are left", len(phone.leftovers))
+		if phone.restart(); len(phone.carriedEdits) > 0 {
+			t.Errorf("%d leftovers are left", len(phone.carriedEdits))
 		}
 	}
 }

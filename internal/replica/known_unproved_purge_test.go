@@ -16,8 +16,8 @@ func TestAcceptingAPurgeWhosePairingTheSecondReleaseBeganLeavesNoValue(t *testin
 		phone.purge("bank")
 		phone.eraseTo(phone.checkpoint(phone.signCheckpoint(unaltered).Hash))
 		again := laptop.pairLocked("again", phone)
-		for _, o := range again.leftovers {
-			if e := o.Estate; e != nil && secondRelease {
+		for _, o := range again.carriedEdits {
+			if e := o.PreviousStore; e != nil && secondRelease {
 				e.Summarized, e.Lacks, e.Spines = nil, nil, nil // That release does not write these.
 			}
 		}

@@ -1,5 +1,5 @@
 // Frozen: this file repairs what an earlier release erased on a timeout, or what a newcomer or a restored disk took
-// from a checkpoint that was later spoilt. Build nothing on it. See journal/erasing-by-agreement.md.
+// from a checkpoint that was later invalidated. Build nothing on it. See journal/erasing-by-agreement.md.
 
 package replica
 
@@ -47,14 +47,14 @@ func (r *Replica) copyLostSeals() {
 		if err != nil {
 			return
 		}
-		h := handing{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
+		h := rejoining{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
 		theirs, _, err := r.replay([]*checkpoint{base}, nil, r.applier())
 		if err != nil {
 			theirs = nil
 		}
 		copies := h.lostPurges(state, base, theirs)
 		for _, b := range r.unmergedOld(theirs) {
-			o := leftover{Ref: refOf(b.Origin)}
+			o := carriedEdit{Ref: refOf(b.Origin)}
 			if b.Original.Seq != 0 {
 				o.Original = &b.Original
 			}
@@ -81,7 +81,7 @@ func (r *Replica) unmergedOld(theirs *records.State) []records.Batch {
 
 // lostPurges drafts a held delete of each record of version 1 that a snapshot has seen and lacks. It is no purge, since
 // the snapshot may be a thief's, who can leave out what he likes.
-func (h *handing) lostPurges(state *records.State, k *checkpoint, theirs *records.State) []copied {
+func (h *rejoining) lostPurges(state *records.State, k *checkpoint, theirs *records.State) []copied {
 	if theirs == nil {
 		return nil
 	}

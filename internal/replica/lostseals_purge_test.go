@@ -31,9 +31,9 @@ func TestAPurgeInALostSealIsCarriedOver(t *testing.T) {
 		laptop.ok(laptop.Remove(phone.id))
 		phone.unlock()
 		nas.wait(time.Hour)
-		spoilt := phone.signCheckpoint(unaltered)
+		invalidated := phone.signCheckpoint(unaltered)
 		nas.catchUp(phone)
-		nas.eraseTo(nas.checkpoint(spoilt.Hash))
+		nas.eraseTo(nas.checkpoint(invalidated.Hash))
 
 		laptop.take(phone)
 		laptop.signCheckpoint(unaltered)

@@ -175,7 +175,7 @@ func (r *Replica) Take(m *Mail) *Peer {
 	r.takeChunks(m)
 	r.review()
 	r.endIntroduction()
-	r.chores = r.chores || r.state.Joining != nil
+	r.upkeepDue = r.upkeepDue || r.state.Joining != nil
 	r.noteVersions()
 	return r.peer(p.ID)
 }

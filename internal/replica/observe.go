@@ -44,7 +44,7 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 		r.unsate(p)
 	}
 	r.out.StatusChanged = true
-	r.chores = r.chores || moved && r.checkpointWaits()
+	r.upkeepDue = r.upkeepDue || moved && r.checkpointWaits()
 	// A checkpoint that no peer offers any more may never come whole.
 	r.unreviewed = r.unreviewed || moved && slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return k.Spine == nil })
 	r.unreviewed = r.unreviewed || moved && r.holes.digest != nil // The peer may use one that is lacking here.

@@ -88,11 +88,11 @@ func (r *Replica) pastChunks(p *past) func(format.Hash) []byte {
 	}
 }
 
-// sealedLeftovers returns what the seals outside the bases have: their edits, and the signers of their snapshots.
-func (r *Replica) sealedLeftovers() (edits []leftover, summarizers []format.DeviceID) {
+// sealedCarriedEdits returns what the seals outside the bases have: their edits, and the signers of their snapshots.
+func (r *Replica) sealedCarriedEdits() (edits []carriedEdit, summarizers []format.DeviceID) {
 	seals, _ := r.unpack(r.sealsOutside(r.usableBases()), r.applier())
 	for _, rev := range legacy.EditsIn(seals) {
-		o := leftover{Ref: rev.Ref(), Time: rev.Time, Body: rev.Raw.Body, Chunks: rev.Chunks, Store: &r.id, Source: fromEdit}
+		o := carriedEdit{Ref: rev.Ref(), Time: rev.Time, Body: rev.Raw.Body, Chunks: rev.Chunks, Store: &r.id, Source: fromEdit}
 		if rev.Whole() && r.authentic(r.roster, rev) == nil {
 			o.Signed = &format.Signed{Header: rev.Raw.Header, Sig: rev.Raw.Sig}
 		}

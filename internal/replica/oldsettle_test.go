@@ -6,7 +6,7 @@ import (
 	"keystead.example/keystead/internal/format"
 )
 
-// The phone learns of the laptop's old edit from a checkpoint that its removal has spoilt, and gets the value only later.
+// The phone learns of the laptop's old edit from a checkpoint that its removal has invalidated, and gets the value only later.
 func TestASettleLeavesOutOldEditsThatAreKnownOnlyByName(t *testing.T) {
 	laptop, phone := oldVault(t)
 	desk := laptop.pair("desk", nil)

@@ -63,7 +63,7 @@ func (r *Replica) storesEditUnder(tips []format.Ref) bool {
 	})
 }
 
-// basesWithHistory returns the bases whose old values can be believed: those in use, and spoilt ones that matched this
+// basesWithHistory returns the bases whose old values can be believed: those in use, and invalidated ones that matched this
 // device's own merge.
 func (r *Replica) basesWithHistory() []*checkpoint {
 	return r.checkpointsThat(func(k *checkpoint) bool {

@@ -20,7 +20,7 @@ const PurgePatience = 10 * time.Minute
 // adoptPurges makes a checkpoint due here for a purge whose author has written none. The records must be merged.
 func (r *Replica) adoptPurges() {
 	if r.state.Purge == 0 && slices.ContainsFunc(r.records.Purges(), r.isOrphan) {
-		r.state.Purge, r.chores = r.state.Pos, true
+		r.state.Purge, r.upkeepDue = r.state.Pos, true
 		r.cfg.Observer.CheckpointDue()
 	}
 }

@@ -74,7 +74,7 @@ func (r *Replica) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, pla
 	r.sealBackup()
 	// It hands over as an unlock would have. After the removals, the folder's earlier store would pass for a thief's.
 	// An earlier roll does not have the new keys, so they then need one of their own for that.
-	if r.leftovers != nil && !r.Self().Paired() {
+	if r.carriedEdits != nil && !r.Self().Paired() {
 		if err := r.signRoll(w, membership.Call{Members: append(paired[:min(len(paired), format.MaxPaired-1)], r.id)}); err != nil {
 			return err
 		}

@@ -26,7 +26,7 @@ func (r *Replica) review() {
 	}
 	r.chooseCheckpoints()
 	if !slices.Equal(active, r.active) || !slices.Equal(holes, r.holes.digest) {
-		r.records, r.out.Changed, r.state.Uncounted, r.chores = nil, true, true, true
+		r.records, r.out.Changed, r.state.Uncounted, r.upkeepDue = nil, true, true, true
 		r.advanced()
 	}
 }

@@ -112,7 +112,7 @@ func (r *Replica) CatchUp() {
 	sources := r.withoutLatePaired(r.peersThat(r.mayHoldPast))
 	refilled := func(p *Peer) bool { return r.refills(p) && !r.MustFetchFrom(p) }
 	if len(sources) == 0 || slices.ContainsFunc(sources, refilled) {
-		r.state.Restored, r.chores, r.mustSave = 0, true, true
+		r.state.Restored, r.upkeepDue, r.mustSave = 0, true, true
 		r.restoredChanged()
 		r.advanced()
 		r.handOver(r.asSelf())

@@ -76,7 +76,7 @@ func (r *Replica) checkChunks(chunks []format.Hash) error {
 	if len(r.rotted) > known {
 		r.put(kv.Meta, rottedKey, format.Encode(r.rottedChunks()))
 		r.takeStock()
-		r.chores, r.out.Changed = true, true
+		r.upkeepDue, r.out.Changed = true, true
 		r.advanced()
 	}
 	if err == nil && len(r.rotted) > 0 {
@@ -190,7 +190,7 @@ func (r *Replica) repaired(h format.Hash, data []byte) {
 	}
 	essential := r.rotted[h] == inRecords
 	if delete(r.rotted, h); essential {
-		r.unreviewed, r.chores = true, true
+		r.unreviewed, r.upkeepDue = true, true
 		r.rereadFrontiers()
 	}
 }

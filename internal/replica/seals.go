@@ -126,7 +126,7 @@ func (r *Replica) inSeal(h format.Hash) bool {
 
 // sealsChanged follows the arrival of a seal, or of one of its chunks.
 func (r *Replica) sealsChanged() {
-	r.records, r.out.Changed, r.state.Uncounted, r.chores = nil, true, true, true
+	r.records, r.out.Changed, r.state.Uncounted, r.upkeepDue = nil, true, true, true
 	r.old.urgent = nil
 	r.retryChecks()
 }

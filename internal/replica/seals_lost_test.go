@@ -46,9 +46,9 @@ func TestALockedDeviceKeepsTheOnlySnapshotOfASeal(t *testing.T) {
 	laptop.ok(laptop.Remove(phone.id))
 	phone.unlock()
 	nas.wait(time.Hour)
-	spoilt := phone.signCheckpoint(unaltered)
+	invalidated := phone.signCheckpoint(unaltered)
 	nas.catchUp(phone)
-	nas.eraseTo(nas.checkpoint(spoilt.Hash))
+	nas.eraseTo(nas.checkpoint(invalidated.Hash))
 	nas.Lock()
 
 	laptop.take(phone)
@@ -56,7 +56,7 @@ func TestALockedDeviceKeepsTheOnlySnapshotOfASeal(t *testing.T) {
 	nas.catchUp(laptop)
 	laptop.take(nas)
 	laptop.greet(nas)
-	if nas.Upkeep(false); nas.checkpoint(spoilt.Hash) == nil || !nas.HoldsLastCopies() {
+	if nas.Upkeep(false); nas.checkpoint(invalidated.Hash) == nil || !nas.HoldsLastCopies() {
 		t.Fatal("the snapshot is erased, or nothing asks for an unlock")
 	}
 	nas.unlock()

@@ -127,15 +127,15 @@ func TestNoEditionIsTakenThatARestartWouldUndo(t *testing.T) {
 }
 
 func TestWhateverIsStoredIsReadAgain(t *testing.T) {
-	f, e := firstFolder(t), &estate{Names: map[format.DeviceID]string{}}
+	f, e := firstFolder(t), &previousStore{Names: map[format.DeviceID]string{}}
 	for i := range 10 * format.MaxMembers {
 		id := format.Sum("device", format.Encode(i))
 		e.Names[format.DeviceID(id[:])] = "phone"
 	}
-	o := leftover{Place: 1, Estate: e, Source: fromStore, Chunks: make([]format.Hash, 2*format.MaxChunksPerCheckpoint+1)}
-	f.put(kv.Leftovers, o.key(), format.Encode(&o))
+	o := carriedEdit{Place: 1, PreviousStore: e, Source: fromStore, Chunks: make([]format.Hash, 2*format.MaxChunksPerCheckpoint+1)}
+	f.put(kv.CarriedEdits, o.key(), format.Encode(&o))
 	f.Report(Finding{Kind: ServerFault, Server: "caf\xe9"})
-	if f.restart(); len(f.leftovers) != 1 || len(f.leftovers[0].Estate.Names) != len(e.Names) || len(f.Findings()) != 1 {
+	if f.restart(); len(f.carriedEdits) != 1 || len(f.carriedEdits[0].PreviousStore.Names) != len(e.Names) || len(f.Findings()) != 1 {
 		t.Error("something is gone")
 	}
 }

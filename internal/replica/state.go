@@ -129,8 +129,8 @@ type peerState struct {
 	// Twin is what two of its statements had in common, of which the later lacked something. A clone may have no more.
 	Twin   []format.Ref `cbor:"13,keyasint,omitempty"`
 	TwinAt int64        `cbor:"14,keyasint,omitempty"`
-	// Sated is the counter of its last letter that asked for no chunk held here.
-	Sated uint64 `cbor:"15,keyasint,omitempty"`
+	// Supplied is the counter of its last letter that asked for no chunk held here.
+	Supplied uint64 `cbor:"15,keyasint,omitempty"`
 	peerVersions
 	// Spared is the position up to which authors have said that it holds their edits. That is only a
 	// reason not to send them again.

@@ -15,7 +15,7 @@ func (r *Replica) advanced() {
 	r.counter = max(r.counter, r.state.Lease)
 	r.changes++
 	r.restate, r.out.StatusChanged = true, true
-	r.chores = r.chores || r.checkpointWaits()
+	r.upkeepDue = r.upkeepDue || r.checkpointWaits()
 	r.cfg.Observer.Advanced()
 }
 

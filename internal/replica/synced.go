@@ -46,7 +46,7 @@ func (r *Replica) highestHole(p *Peer, row *format.Row) uint64 {
 }
 
 // One rule says whether a peer has the attachments of the edits that it holds. Ahead of the gaps in its statement it
-// has them. Behind a gap, which may never close, it has those that are held here if it is sated (wants.go).
+// has them. Behind a gap, which may never close, it has those that are held here if it is supplied (wants.go).
 
 // mayLackChunks reports whether a peer that holds an edit may lack its attachments.
 func (r *Replica) mayLackChunks(p *Peer, row *format.Row, n *history.Node) bool {
@@ -59,7 +59,7 @@ func (r *Replica) mayLackChunks(p *Peer, row *format.Row, n *history.Node) bool 
 	// An edit whose attachment is not here either is no safer on this device than on the peer. If it is this device's own,
 	// the owner is told of the loss until he ends the wait.
 	foreign := !n.Local && n.Author != r.id || n.Original != nil
-	hasAsMuch := p.sated() && (!r.awaitsAnyOf(n.Chunks) || foreign)
+	hasAsMuch := p.supplied() && (!r.awaitsAnyOf(n.Chunks) || foreign)
 	return !hasAsMuch && r.behindGap(p, row, n)
 }
 
@@ -121,7 +121,7 @@ func (r *Replica) hasErasedChunks(p *Peer, author format.DeviceID) bool {
 	}
 	row := p.Stated.Row(author)
 	behindGap := p.lacksBaseChunks() || row != nil && row.Gap != 0 && row.Gap <= r.graph.Floor(author)
-	return !behindGap || p.sated()
+	return !behindGap || p.supplied()
 }
 
 // LocalOnly counts the edits, whoever wrote them, that no paired peer is known to hold.

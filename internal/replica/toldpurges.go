@@ -1,5 +1,5 @@
 // Frozen: this file repairs what an earlier release erased on a timeout, or what a newcomer or a restored disk took
-// from a checkpoint that was later spoilt. Build nothing on it. See journal/erasing-by-agreement.md.
+// from a checkpoint that was later invalidated. Build nothing on it. See journal/erasing-by-agreement.md.
 
 package replica
 
@@ -11,7 +11,7 @@ import (
 )
 
 // A device that is locked, or that crosses a gap, never reads the purges under a checkpoint. So the checkpoint tells
-// whose they were. If it is spoilt, those that apply are repeated on its word, as its values are copied.
+// whose they were. If it is invalidated, those that apply are repeated on its word, as its values are copied.
 
 // toldPurgeBytes bounds what a header tells, at about 30 records. It is sent whole with each purge.
 const toldPurgeBytes = 4 << 10
@@ -51,21 +51,21 @@ func (r *Replica) purgesToTell(state *records.State) []byte {
 	return format.Encode(told)
 }
 
-// repeatToldPurges writes again those purges of the spoilt checkpoints that apply, and that the records lack.
+// repeatToldPurges writes again those purges of the invalidated checkpoints that apply, and that the records lack.
 func (r *Replica) repeatToldPurges() {
 	if r.unusableBases() == nil || !r.canCopy() || len(r.provisional) > 0 {
 		return
 	}
-	for _, k := range r.latest(r.spoiltBases()) {
+	for _, k := range r.latest(r.invalidatedBases()) {
 		state, err := r.Records()
 		if err != nil {
 			return
 		}
-		h := handing{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
+		h := rejoining{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
 		var copies []copied
 		for _, f := range r.toldPurgesLacked(k, state) {
 			if draft, held := state.Copy(f.Body, records.Copying{Links: true}); len(draft.Bodies) > 0 {
-				h.count(&leftover{Ref: refOf(f.Origin)}, held)
+				h.count(&carriedEdit{Ref: refOf(f.Origin)}, held)
 				copies = append(copies, copied{draft, &format.Op{Original: new(refOf(f.Origin)), Follows: f.follows}})
 			}
 		}

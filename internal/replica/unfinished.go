@@ -136,7 +136,7 @@ func (r *Replica) noteSequel(n *history.Node, rev *format.Revision) {
 }
 
 // linkCopies marks the copies of two revisions as one edit, if the originals were and neither copy is empty.
-func (r *Replica) linkCopies(before, c copied, of *leftover) {
+func (r *Replica) linkCopies(before, c copied, of *carriedEdit) {
 	if of.Signed == nil || before.op == nil || c.op == nil || len(before.draft.Bodies) == 0 || len(c.draft.Bodies) == 0 {
 		return
 	}

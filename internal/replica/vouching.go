@@ -38,7 +38,7 @@ func (r *Replica) showJoined() {
 	if r.lacksOwnAdmission() && r.graph.Top(r.id) == 0 && !r.HandingOver() && !r.IsRestored() && r.writable() == nil {
 		err := r.shareKeys(false) // Upkeep puts grants off during a transfer, and the device may be locked before that ends.
 		if err == nil {
-			err = (&handing{Replica: r}).announce()
+			err = (&rejoining{Replica: r}).announce()
 		}
 		r.fail(err)
 	}

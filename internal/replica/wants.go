@@ -116,23 +116,23 @@ func (r *Replica) TakeWants(p *Peer, m *Mail) (changed bool) {
 	}
 	// A copy of the peer may have made another statement under the same counter.
 	if bytes.Equal(m.Stated.Raw, p.Stated.Raw) && p.lacks.whole && !slices.ContainsFunc(wants, r.HoldsChunk) && (!p.lacks.noRoom || r.heldOf(p.lacks) == nil) {
-		p.Sated = m.Stated.Counter
+		p.Supplied = m.Stated.Counter
 	} else {
 		r.unsate(p)
 	}
 	return changed
 }
 
-// sated reports whether a peer has listed all the chunks that it lacks, none of them is held here, and nothing
+// supplied reports whether a peer has listed all the chunks that it lacks, none of them is held here, and nothing
 // has been heard or stored since that may change this.
-func (p *Peer) sated() bool { return p.Sated != 0 && p.Sated >= p.News }
+func (p *Peer) supplied() bool { return p.Supplied != 0 && p.Supplied >= p.News }
 
 // unsate takes back a peer's word that it lacks nothing held here. A restart must not bring it back.
 func (r *Replica) unsate(p *Peer) {
-	if p.sated() && p.hasGap() {
+	if p.supplied() && p.hasGap() {
 		r.mustSave, r.out.StatusChanged = true, true
 	}
-	p.Sated = 0
+	p.Supplied = 0
 }
 
 func sameGaps(a, b *format.SignedStatement) bool {
@@ -175,7 +175,7 @@ func (r *Replica) MayWantUnsaid(p *Peer) (chunks []format.Hash) {
 		return row.Gap == baseGap || row.Gap != 0 && row.Gap <= r.graph.Floor(row.Device)
 	}
 	// A lost attachment leaves such a gap for good.
-	if slices.ContainsFunc(p.Stated.Rows, erased) && !p.sated() {
+	if slices.ContainsFunc(p.Stated.Rows, erased) && !p.supplied() {
 		for _, k := range r.checkpoints {
 			chunks = append(chunks, k.attachments()...)
 		}

@@ -51,25 +51,25 @@ func TestLostChunksHideNoOthers(t *testing.T) {
 			asked := false
 			for turn := range uint64(20) {
 				p := hear(t, holder, asker, turn)
-				if asked = asked || slices.Contains(p.Wants, good[0]); p.Sated != 0 {
+				if asked = asked || slices.Contains(p.Wants, good[0]); p.Supplied != 0 {
 					t.Fatalf("beside %d lost chunks, a peer that lacks one held here counts as sated", count)
 				}
 			}
 			if !asked {
 				t.Errorf("beside %d lost chunks, with room for %d bytes, the good one is never asked for", count, room)
 			}
-			if p := hear(t, holder, stocked(t, room, good, lost), 0); p.Sated == 0 || holder.MayHaveChunks(p) {
+			if p := hear(t, holder, stocked(t, room, good, lost), 0); p.Supplied == 0 || holder.MayHaveChunks(p) {
 				t.Errorf("a peer that lacks the same %d chunks is not known to", count)
 			}
 		}
 	}
 }
 
-func TestAPeerWithNoRoomAsksForNoAttachmentAndIsNotSated(t *testing.T) {
+func TestAPeerWithNoRoomAsksForNoAttachmentAndIsNotSupplied(t *testing.T) {
 	chunks := numbered(0, 100)
 	holder := stocked(t, 1<<40, chunks, nil)
-	if p := hear(t, holder, stocked(t, 0, nil, chunks), 0); p.Sated != 0 || slices.ContainsFunc(p.Wants, holder.hasChunk) {
-		t.Fatalf("sated at %d, with %d wants", p.Sated, len(p.Wants))
+	if p := hear(t, holder, stocked(t, 0, nil, chunks), 0); p.Supplied != 0 || slices.ContainsFunc(p.Wants, holder.hasChunk) {
+		t.Fatalf("sated at %d, with %d wants", p.Supplied, len(p.Wants))
 	}
 }
 

@@ -86,7 +86,7 @@ func (r *Replica) save(draft records.Draft, op *format.Op) (last format.Hash, er
 	}
 	if r.merged() {
 		_, _, held := r.records.Counts()
-		r.chores = r.chores || held > 0 // This may settle the last of them.
+		r.upkeepDue = r.upkeepDue || held > 0 // This may settle the last of them.
 	}
 	for i, b := range draft.Bodies {
 		h := format.Header{Kind: format.Edit, Chunks: b.Chunks, Op: op}

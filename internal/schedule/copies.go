@@ -63,8 +63,8 @@ func (s *Scheduler) takeOvertaken(p *peer, m mail) {
 	}
 }
 
-// eclipses reports whether a statement from a copy with nothing to give would hide that another has.
-func (s *Scheduler) eclipses(p *replica.Peer, next *format.SignedStatement) bool {
+// shadows reports whether a statement from a copy with nothing to give would hide that another has.
+func (s *Scheduler) shadows(p *replica.Peer, next *format.SignedStatement) bool {
 	if !s.copied(s.peer(p.ID)) || s.replica.Since(p.Arrived) >= tuning.presentGap {
 		return false
 	}

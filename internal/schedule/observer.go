@@ -100,7 +100,7 @@ func (o observer) Heard(known *replica.Peer, moved bool) {
 	}
 	s.sooner(&s.wordAt, tuning.wordWait)
 	if known.News == known.Stated.Counter {
-		s.sooner(&s.saveAt, tuning.slotSave) // With it on disk, the next wake is answered with a nod.
+		s.sooner(&s.saveAt, tuning.slotSave) // With it on disk, the next wake is answered with an up-to-date reply.
 	}
 	if !moved {
 		return

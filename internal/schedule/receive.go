@@ -74,7 +74,7 @@ func (s *Scheduler) read(m mail) *peer {
 		p.copiedAt = s.now
 		x.SetSpellOut(p.known, true)
 	}
-	m.Ignore = s.eclipses
+	m.Ignore = s.shadows
 	s.replica.Take(m.Mail)
 	s.reject(m.link, m.Refused...)
 	if p = s.peer(m.Sender.ID); p == nil {
@@ -313,8 +313,8 @@ func (s *Scheduler) takeToken(from contact, data []byte) {
 	switch t.Kind {
 	case exchange.Call:
 		s.takeCall(p, from, t)
-	case exchange.Nod:
-		if s.x.TakeNod(t) {
+	case exchange.UpToDate:
+		if s.x.TakeUpToDate(t) {
 			s.timeReply(p)
 			s.spoke(p, from)
 			s.out.StatusChanged = true

@@ -210,7 +210,7 @@ func (s *Scheduler) speak() {
 			s.greet(l)
 		}
 	}
-	s.greetings = slices.DeleteFunc(s.greetings, func(r request) bool { return !s.answerable(r) || s.nod(r) })
+	s.greetings = slices.DeleteFunc(s.greetings, func(r request) bool { return !s.answerable(r) || s.upToDate(r) })
 	s.tell()
 	if s.passed(s.wordAt) || s.wordAt != 0 && s.leaving {
 		s.giveWord()
@@ -287,17 +287,17 @@ func (s *Scheduler) askToSpellOut(p *peer, to contact) {
 	s.sendTo(to, s.x.SealFull(letter, p.known))
 }
 
-// nod answers a greeting with one, and reports whether that was enough.
-func (s *Scheduler) nod(r request) bool {
+// upToDate answers a greeting with one, and reports whether that was enough.
+func (s *Scheduler) upToDate(r request) bool {
 	p := r.peer
 	if !s.replica.Self().Paired() || !s.answered(p) || p.owedReceipt || s.gossip(r.link, p) != nil {
 		return false
 	}
-	nod := s.x.Nod(r.link.Channel, p.known, r.Stated)
-	if nod != nil {
-		s.sendTo(r.contact, nod)
+	upToDate := s.x.UpToDate(r.link.Channel, p.known, r.Stated)
+	if upToDate != nil {
+		s.sendTo(r.contact, upToDate)
 	}
-	return nod != nil
+	return upToDate != nil
 }
 
 // gossip returns the statements of peers that are not here, and hold news for a reader.

@@ -60,10 +60,10 @@ func TestShortMemoryDropsBulkAndCarriesPasswords(t *testing.T) {
 func TestShortMemoryShedsWhoeverHoldsMost(t *testing.T) {
 	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
 		r := start(Config{Limits: Limits{Memory: 1300 << 10, HandshakeTimeout: 2 * time.Second}})
-		modest, hog := r.join(1), r.join(2)
+		checkLimits, hog := r.join(1), r.join(2)
 		_, _ = hog.Write(wire.Append(nil, bulk)[:wire.MaxData]) // It may be closed before it has finished.
 		hog.expectClosed()
-		modest.quiet()
+		checkLimits.quiet()
 		if n := count(r.metrics.closed.memory.counter); n != 1 {
 			t.Errorf("%d closed for memory", n)
 		}

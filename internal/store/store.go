@@ -106,7 +106,7 @@ func layOut(tx *bolt.Tx) error {
 // lacks reports whether a table is one that the file's earlier version did not have.
 func (s *Store) lacks(t kv.Table) bool { return s.old && isNewTable(t) }
 
-func isNewTable(t kv.Table) bool { return t > kv.Leftovers }
+func isNewTable(t kv.Table) bool { return t > kv.CarriedEdits }
 
 func checkVersion(stored []byte) error {
 	switch {

@@ -34,7 +34,7 @@ func ReplacePlainText(name string, fill func(*os.File) error) error {
 }
 
 func write(name string, place func(temporary, name string) error, fill func(*os.File) error, removeFirst bool) (err error) {
-	removeLeftovers(filepath.Dir(name))
+	removeRemnants(filepath.Dir(name))
 	temporary := filepath.Join(filepath.Dir(name), temporaryPrefix+rand.Text())
 	f := createUnnamed(name, temporary)
 	unnamed := f != nil
@@ -85,8 +85,8 @@ func RenameIfFree(from, to string) error {
 	return Rename(from, to)
 }
 
-// removeLeftovers does what it can. An empty file may be one that its writer has yet to lock.
-func removeLeftovers(dir string) {
+// removeRemnants does what it can. An empty file may be one that its writer has yet to lock.
+func removeRemnants(dir string) {
 	files, _ := os.ReadDir(dir)
 	for _, file := range files {
 		if !file.Type().IsRegular() || !temporaryName.MatchString(file.Name()) {

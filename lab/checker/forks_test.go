@@ -33,7 +33,7 @@ func joinBranches(s *story, silent *toy) {
 }
 
 func TestWhenEquivocationIsOwed(t *testing.T) {
-	hearsay := func(s *story) {
+	unproven := func(s *story) {
 		branchOff(s, 1)
 		s.c.hear(s.b)
 		s.c.glimpse(s.a)
@@ -44,12 +44,12 @@ func TestWhenEquivocationIsOwed(t *testing.T) {
 	}
 	run(t, ForkFlagged, []twist{
 		{"hearsay is a fork at once", `device 2 did not flag "diverged"`, func(s *story, bad bool) {
-			hearsay(s)
+			unproven(s)
 			s.c.flag(pick(bad, diverged, stale), s.a)
 			joinBranches(s, nil)
 		}},
 		{"hearsay is an alarm once both are held", `device 2 did not flag "equivocation" after its exchange`, func(s *story, bad bool) {
-			hearsay(s)
+			unproven(s)
 			s.c.flag(diverged, s.a)
 			joinBranches(s, pick(bad, nil, s.c))
 		}},

@@ -135,8 +135,8 @@ func (w *world) unevenBytes(skip map[string]bool) (size int) {
 			}
 			seen[key] = true
 		}
-		for _, leftover := range d.disk.Tables[kv.Leftovers] {
-			size += len(leftover)
+		for _, carriedEdit := range d.disk.Tables[kv.CarriedEdits] {
+			size += len(carriedEdit)
 		}
 	}
 	return size

@@ -1,13 +1,13 @@
 package sim
 
-// plantedInRecords breaks the rules for hearsay and purges that docs/records.md gives. The tests of
+// plantedInRecords breaks the rules for unproven changes and purges that docs/records.md gives. The tests of
 // internal/records or a scenario must catch each.
 var plantedInRecords = []bug{
 	{"given-up edit brings back purged history", "records/twins.go", "erased: s.purgedUpTo(id), ", ""},
 	{"hearsay's gaps count as deaths", "records/merge.go", "dead, forgotten := c.dead&^c.unknown, uint64(0)", "dead, forgotten := c.dead, uint64(0)"},
-	{"hearsay merged first", "records/load.go", "		if c.hearsay {\n", "		if false {\n"},
+	{"hearsay merged first", "records/load.go", "		if c.unproven {\n", "		if false {\n"},
 	{"spent hearsay forgotten", "records/pieces.go", " || c.unknown != 0", ""},
-	{"blows forgotten", "records/hearsay.go", "if len(kept) == 0 {", "if len(kept) >= 0 {"},
+	{"blows forgotten", "records/unproven.go", "if len(kept) == 0 {", "if len(kept) >= 0 {"},
 	{"late original keeps purged history", "records/merge.go", "forgotten = struck", "_ = struck"},
 	{"purge passes over what hearsay lacks", "records/merge.go", "(^p.dead | p.unknown)", "^p.dead"},
 	{"purged history kept from another snapshot", "records/merge.go", "forgotten = c.blanks() &^ c.unknown", "_ = forgotten"},
@@ -16,8 +16,8 @@ var plantedInRecords = []bug{
 	{"stand-in stays beside its original", "records/merge.go", "	s.unmask(c)\n", ""},
 	{"only one held source remembered", "records/merge.go", "c.also = slices.Insert(slices.Clone(c.also), i, src)", "_ = i"},
 	{"snapshot drops what it did without", "records/lacks.go", "if len(l) == 0 || saw == nil {", "if true {"},
-	{"salvaged and purged value not remembered", "records/pieces.go", "(c.copied || c.hearsay) {", "c.copied {"},
-	{"blows on holes forgotten", "records/hearsay.go", " || s.hasHoles", ""},
+	{"salvaged and purged value not remembered", "records/pieces.go", "(c.copied || c.unproven) {", "c.copied {"},
+	{"blows on holes forgotten", "records/unproven.go", " || s.hasHoles", ""},
 	{"accepted purge leaves accepted values as history", "records/accept.go", "through = max(through, a.s.changes[id].header().clock)", "_ = id"},
 	{"broken line leads to another record", "records/salvage.go", " && slices.Contains(l.twins, h.record)", ""},
 	{"held copy of a hole passes on no blow", "records/salvage.go", "if known.copied && !known.applied() {", "if false {"},

@@ -34,8 +34,8 @@ type oldMerge struct {
 	suspects set
 	// intact are the edits that some seal has outside those.
 	intact set
-	// hearsay are the other edits that lie only under snapshots which no paired device had signed or erased to.
-	hearsay set
+	// unproven are the other edits that lie only under snapshots which no paired device had signed or erased to.
+	unproven set
 }
 
 func newUpgrades() *upgrades {
@@ -225,12 +225,12 @@ func (w *world) mergeOld(disk *disk, id format.DeviceID, revisions, used set) (m
 	return m
 }
 
-// weighSuspects fills in intact and hearsay. vouched has the seals that apply.
+// weighSuspects fills in intact and unproven. vouched has the seals that apply.
 func (w *world) weighSuspects(m *oldMerge, vouched, used set) {
 	var believed set
 	for k := range w.in(used) {
 		earlier := w.upgrades.merges[k]
-		believed, vouched = believed.union(earlier.edits.minus(earlier.hearsay)), vouched.minus(earlier.read)
+		believed, vouched = believed.union(earlier.edits.minus(earlier.unproven)), vouched.minus(earlier.read)
 	}
 	for seal := range w.in(m.read) {
 		has := w.upgrades.seals[seal]
@@ -239,7 +239,7 @@ func (w *world) weighSuspects(m *oldMerge, vouched, used set) {
 			believed = believed.union(has.holds)
 		}
 	}
-	m.hearsay = m.edits.minus(m.intact).minus(believed)
+	m.unproven = m.edits.minus(m.intact).minus(believed)
 }
 
 // oldApplied returns the revisions of version 1 that a checkpoint of version 2 took as applied.
@@ -252,11 +252,11 @@ func (w *world) oldApplied(k *revision) set {
 }
 
 // checkDoubted is checkReplay where a suspect snapshot may have caused more to be held. No value may be lost, and
-// none may be shown that the replay does not show, with or without the edits that are hearsay or omitted.
+// none may be shown that the replay does not show, with or without the edits that are unproven or omitted.
 func (w *world) checkDoubted(d *device, state *records.State, merged, applied, omitted set, old oldMerge) {
 	replayed := w.replay(merged, applied)
 	kept, showable := w.ownersValues(replayed), w.ownersValues(replayed)
-	for _, edits := range []set{merged.minus(old.hearsay), merged.union(omitted)} {
+	for _, edits := range []set{merged.minus(old.unproven), merged.union(omitted)} {
 		showable = showable.union(w.ownersValues(w.replay(edits, applied)))
 	}
 	kept = kept.intersect(w.ownersValues(w.replay(merged.union(omitted), applied)))

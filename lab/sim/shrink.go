@@ -23,7 +23,7 @@ func Shrink(ctx context.Context, script string, seed uint64, limit time.Duration
 	if best.Failure.Check == stopped {
 		return script, fmt.Errorf("the script is not shrunk: %w", context.Cause(ctx))
 	}
-	// Dropping a line can let a storm blow for a simulated year, so no attempt gets much more work than the first.
+	// Dropping a line can let a storm tombstone for a simulated year, so no attempt gets much more work than the first.
 	budget := min(2*best.events+spareEvents, maxEvents)
 	lines := slices.Collect(strings.Lines(script))[:best.Failure.Line]
 	var err error

@@ -57,14 +57,14 @@ func (d *device) banish(l *line) error {
 	return err
 }
 
-// restsOnSpoilt reports whether a disk has a base that took as applied an edit or a checkpoint which does not apply.
-func (w *world) restsOnSpoilt(d *device) bool {
+// restsOnInvalidated reports whether a disk has a base that took as applied an edit or a checkpoint which does not apply.
+func (w *world) restsOnInvalidated(d *device) bool {
 	applied := w.applied(d.disk.holds, d.disk.acts)
-	return slices.ContainsFunc(slices.Collect(w.in(d.disk.bases)), func(k *revision) bool { return w.spoilt(k, applied, d.disk.acts) })
+	return slices.ContainsFunc(slices.Collect(w.in(d.disk.bases)), func(k *revision) bool { return w.invalidated(k, applied, d.disk.acts) })
 }
 
-// spoilt reports whether a checkpoint, or an edit or checkpoint that it took as applied, does not apply.
-func (w *world) spoilt(k *revision, applied, acts set) bool {
+// invalidated reports whether a checkpoint, or an edit or checkpoint that it took as applied, does not apply.
+func (w *world) invalidated(k *revision, applied, acts set) bool {
 	for r := range w.in(w.takenAsApplied(k).with(k).minus(applied)) {
 		if r.Kind.HasValues() || r.Kind == format.Checkpoint {
 			return true

@@ -1,5 +1,5 @@
 // Frozen: this file repairs what an earlier release erased on a timeout, or what a newcomer or a restored disk took
-// from a checkpoint that was later spoilt. Build nothing on it. See journal/erasing-by-agreement.md.
+// from a checkpoint that was later invalidated. Build nothing on it. See journal/erasing-by-agreement.md.
 
 package replica
 
@@ -16,8 +16,8 @@ import (
 // that had not heard of it, and the purge shows only in that the snapshot has seen the record and lacks it. A late edit or
 // a false snapshot would look the same. So it is held, and as a delete, which destroys nothing if the owner accepts it.
 
-// holdSpoiltPurges writes such deletes, once no peer can be expected to send the edits themselves.
-func (r *Replica) holdSpoiltPurges() {
+// holdInvalidatedPurges writes such deletes, once no peer can be expected to send the edits themselves.
+func (r *Replica) holdInvalidatedPurges() {
 	bases := r.latest(slices.DeleteFunc(r.unusableBases(), func(k *checkpoint) bool {
 		return k.Verdict == refuted || !r.canRead(k.snapshotChunks()) || !r.hasKeys(k.contentKeys())
 	}))
@@ -36,7 +36,7 @@ func (r *Replica) holdSpoiltPurges() {
 		if err != nil {
 			continue
 		}
-		h := handing{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
+		h := rejoining{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
 		set, summary := r.setOf(k), r.summaryOf(k)
 		h.saveAndAnnounce(h.deletesFor(state, k, theirs, func(o records.Origin) bool {
 			return r.isOld(o) && summary.MayCover(o) || set.Has(refOf(o)) && !theirs.DoesWithout(refOf(o))
@@ -60,7 +60,7 @@ func (p *provenance) isFull() bool { return len(format.Encode(p.Purges)) > pastP
 
 // deletesFor drafts a held delete of each record that an unusable snapshot has seen, by its own account, and lacks.
 // It is listed under the snapshot's author, or the device whose late purge that tells of, since it may be a thief's.
-func (h *handing) deletesFor(state *records.State, k *checkpoint, theirs *records.State, seen func(records.Origin) bool) []copied {
+func (h *rejoining) deletesFor(state *records.State, k *checkpoint, theirs *records.State, seen func(records.Origin) bool) []copied {
 	folder := &records.Folder{State: theirs, Saw: func(records.Origin) bool { return false }, Doubts: seen}
 	copies, err := h.repeatPurges(state, folder, k.Author)
 	h.fail(err)

@@ -76,7 +76,7 @@ func TestAPurgeThatMayHaveBeenGivenUpIsHeldAsADelete(t *testing.T) {
 	}
 }
 
-func TestAPurgeThatItsSpoiltCheckpointTellsOfIsRepeated(t *testing.T) {
+func TestAPurgeThatItsInvalidatedCheckpointTellsOfIsRepeated(t *testing.T) {
 	t.Parallel()
 	tablet, nas := removeFromADrawer(t, func(laptop, _ *device) {
 		laptop.purge("leaked")

@@ -14,11 +14,11 @@ import (
 	"keystead.example/keystead/internal/wire"
 )
 
-// The bytes of calls and nods, as docs/protocol.md gives them.
+// The bytes of calls and up-to-date replies, as docs/protocol.md gives them.
 const (
-	callTag, nodTag    = 0xB1, 0xB2
-	nameSize, macSize  = 4, 8
-	proofAt, proofSize = 1 + nameSize, 16
+	callTag, upToDateTag = 0xB1, 0xB2
+	nameSize, macSize    = 4, 8
+	proofAt, proofSize   = 1 + nameSize, 16
 )
 
 func (t *thief) secret() crypt.Secret {
@@ -31,23 +31,23 @@ func (t *thief) name(path wire.Path, id format.DeviceID) []byte {
 	return name[:nameSize]
 }
 
-// token returns a call, a nod or a word in any device's name, as anyone who was ever a member can.
+// token returns a call, an up-to-date reply or a word in any device's name, as anyone who was ever a member can.
 func (t *thief) token(path wire.Path, tag byte, from format.DeviceID, rest []byte) []byte {
 	text := slices.Concat([]byte{tag}, t.name(path, from), rest)
 	mac := t.secret().Derive("poke", path.Channel[:], text)
 	return append(text, mac[:macSize]...)
 }
 
-// proof returns the proof with which the thief would nod to reader, had it made the statement said.
+// proof returns the proof with which the thief would reply to reader, had it made the statement said.
 func (t *thief) proof(reader *member, said, echoed format.Statement) []byte {
 	said.Counter, said.Time, said.Stamp, said.Rows = 0, 0, 0, slices.Clone(said.Rows)
 	for i := range said.Rows {
 		said.Rows[i].Echo, said.Rows[i].EchoTime, said.Rows[i].EchoStamp, said.Rows[i].Diverged = 0, 0, 0, 0
 	}
-	gist := format.Sum("gist", format.Encode(&said))
+	digest := format.Sum("gist", format.Encode(&said))
 	shared, err := t.post.Shared(reader.keys.Identity.LinkDH)
 	t.rig.ok(err)
-	proof := shared.Derive("nod", gist[:], binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, echoed.Counter), uint64(echoed.Time)))
+	proof := shared.Derive("nod", digest[:], binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, echoed.Counter), uint64(echoed.Time)))
 	return proof[:proofSize]
 }
 
@@ -90,67 +90,67 @@ func (m *member) about(o *member) replica.DeviceStatus {
 	return all[slices.IndexFunc(all, func(d replica.DeviceStatus) bool { return d.ID == o.Replica.ID() })]
 }
 
-// nodding is a vault in which a has been away for ten minutes, and b has nodded to its greeting.
-type nodding struct {
+// replying is a vault in which a has been away for ten minutes, and b has nodded to its greeting.
+type replying struct {
 	*rig
-	a, b, third   *member
-	relay         wire.Path
-	greeting, nod []byte
+	a, b, third        *member
+	relay              wire.Path
+	greeting, upToDate []byte
 }
 
-func newNodding(t *testing.T) *nodding {
+func newReplying(t *testing.T) *replying {
 	r, d := newRig(t, 3)
-	n := &nodding{rig: r, a: d[0], b: d[1], third: d[2]}
+	n := &replying{rig: r, a: d[0], b: d[1], third: d[2]}
 	n.b.wake()
 	meet(d...)
 	r.elapsed += 10 * time.Minute
 	n.b.flush()
 	n.relay, n.greeting = n.a.wake()
 	answers := n.b.hear(n.relay, n.greeting)
-	if n.nod = answers[0]; n.nod[0] != nodTag || n.a.about(n.b).Current {
+	if n.upToDate = answers[0]; n.upToDate[0] != upToDateTag || n.a.about(n.b).Current {
 		t.Fatal("the greeting got no nod, or needed none")
 	}
 	return n
 }
 
-func (n *nodding) believes(nod []byte) bool {
-	n.a.hear(n.relay, nod)
+func (n *replying) believes(upToDate []byte) bool {
+	n.a.hear(n.relay, upToDate)
 	return n.a.about(n.b).Current
 }
 
-func TestNodIsAsDocumentedAndSpeaksOnlyForItsSender(t *testing.T) {
-	n := newNodding(t)
+func TestUpToDateIsAsDocumentedAndSpeaksOnlyForItsSender(t *testing.T) {
+	n := newReplying(t)
 	b := steal(n.b)
 	said := steal(n.a).statementIn(n.b.envelopes()[0])
-	if !bytes.Equal(n.nod, b.token(n.relay, nodTag, b.Replica.ID(), b.proof(n.a, said, b.statementIn(n.greeting)))) {
+	if !bytes.Equal(n.upToDate, b.token(n.relay, upToDateTag, b.Replica.ID(), b.proof(n.a, said, b.statementIn(n.greeting)))) {
 		t.Error("the nod's bytes are not those of docs/protocol.md")
 	}
-	if !n.believes(n.nod) || n.a.about(n.third).Current {
+	if !n.believes(n.upToDate) || n.a.about(n.third).Current {
 		t.Error("a nod must make a device current with its sender alone")
 	}
 }
 
-func TestOldNodKeepsItsAge(t *testing.T) {
+func TestOldUpToDateKeepsItsAge(t *testing.T) {
 	for name, seen := range map[string]bool{"replayed": true, "delayed": false} {
-		n := newNodding(t)
+		n := newReplying(t)
 		greeted := n.now()
 		if seen {
-			n.believes(n.nod)
+			n.believes(n.upToDate)
 		}
 		n.elapsed += 6 * time.Minute
-		if n.a.wake(); n.believes(n.nod) || !n.a.about(n.b).Heard.Equal(greeted) {
+		if n.a.wake(); n.believes(n.upToDate) || !n.a.about(n.b).Heard.Equal(greeted) {
 			t.Errorf("a %s nod counts as heard at %v, not %v", name, n.a.about(n.b).Heard, greeted)
 		}
 	}
 }
 
-func TestAlteredNodIsIgnored(t *testing.T) {
-	n := newNodding(t)
-	third, proof := steal(n.third), n.nod[proofAt:][:proofSize]
-	for i := range n.nod {
-		altered := bytes.Clone(n.nod)
+func TestAlteredUpToDateIsIgnored(t *testing.T) {
+	n := newReplying(t)
+	third, proof := steal(n.third), n.upToDate[proofAt:][:proofSize]
+	for i := range n.upToDate {
+		altered := bytes.Clone(n.upToDate)
 		altered[i] ^= 1
-		if n.believes(altered) || n.believes(n.nod[:i]) {
+		if n.believes(altered) || n.believes(n.upToDate[:i]) {
 			t.Fatalf("a nod altered or cut at byte %d was believed", i)
 		}
 	}
@@ -158,30 +158,30 @@ func TestAlteredNodIsIgnored(t *testing.T) {
 	for i := range proof {
 		altered := bytes.Clone(proof)
 		altered[i] ^= 1
-		if n.believes(third.token(n.relay, nodTag, n.b.Replica.ID(), altered)) || n.believes(third.token(n.relay, nodTag, n.b.Replica.ID(), proof[:i])) {
+		if n.believes(third.token(n.relay, upToDateTag, n.b.Replica.ID(), altered)) || n.believes(third.token(n.relay, upToDateTag, n.b.Replica.ID(), proof[:i])) {
 			t.Fatalf("a proof altered or cut at byte %d was believed", i)
 		}
 	}
-	if !n.believes(third.token(n.relay, nodTag, n.b.Replica.ID(), proof)) {
+	if !n.believes(third.token(n.relay, upToDateTag, n.b.Replica.ID(), proof)) {
 		t.Error("the same nod with a true proof was not believed")
 	}
 }
 
-func TestThirdMemberCannotNodForAnother(t *testing.T) {
-	n := newNodding(t)
+func TestThirdMemberCannotUpToDateForAnother(t *testing.T) {
+	n := newReplying(t)
 	third := steal(n.third)
 	said, greeting := third.statementIn(n.b.envelopes()[0]), third.statementIn(n.greeting)
 	for _, reader := range []*member{n.a, n.b} {
-		if n.believes(third.token(n.relay, nodTag, n.b.Replica.ID(), third.proof(reader, said, greeting))) {
+		if n.believes(third.token(n.relay, upToDateTag, n.b.Replica.ID(), third.proof(reader, said, greeting))) {
 			t.Fatal("a third member nodded in another's name")
 		}
 	}
 }
 
 // Both ends derive a proof from one secret, and their counters and times can be the same.
-// Only the gist, which names its device, then tells whose nod it is.
-func TestNodCannotBeReflected(t *testing.T) {
-	n := newNodding(t)
+// Only the digest, which names its device, then tells whose up-to-date reply it is.
+func TestUpToDateCannotBeReflected(t *testing.T) {
+	n := newReplying(t)
 	third := steal(n.third)
 	greeting, own := third.statementIn(n.greeting), format.Statement{}
 	for own.Counter < greeting.Counter {
@@ -190,26 +190,26 @@ func TestNodCannotBeReflected(t *testing.T) {
 	if own.Counter != greeting.Counter || own.Time != greeting.Time {
 		t.Fatal("the two have issued no statements alike")
 	}
-	if n.b.hear(n.relay, third.token(n.relay, nodTag, n.a.Replica.ID(), n.nod[proofAt:][:proofSize])); n.b.about(n.a).Current {
+	if n.b.hear(n.relay, third.token(n.relay, upToDateTag, n.a.Replica.ID(), n.upToDate[proofAt:][:proofSize])); n.b.about(n.a).Current {
 		t.Fatal("a device took its own nod for its peer's")
 	}
 }
 
-func TestNoNodHidesAnEdit(t *testing.T) {
-	n := newNodding(t)
+func TestNoUpToDateHidesAnEdit(t *testing.T) {
+	n := newReplying(t)
 	n.b.put("news")
 	_, greeting := n.a.wake()
 	answers := n.b.hear(n.relay, greeting)
-	if slices.ContainsFunc(answers, func(data []byte) bool { return data[0] == nodTag }) {
+	if slices.ContainsFunc(answers, func(data []byte) bool { return data[0] == upToDateTag }) {
 		t.Error("a device with news nodded")
 	}
-	if n.a.hear(n.relay, answers...); n.believes(n.nod) && !n.a.has("news") {
+	if n.a.hear(n.relay, answers...); n.believes(n.upToDate) && !n.a.has("news") {
 		t.Error("a nod from before an edit made a device current without it")
 	}
 }
 
 // A removed device knows the secret of tokens. It can have its peers greet it, but speak for none of them.
-func FuzzCallsAndNods(f *testing.F) {
+func FuzzCallsAndUpToDates(f *testing.F) {
 	st := newStage(f)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s, owner := st.begin(t, data)
@@ -221,7 +221,7 @@ func FuzzCallsAndNods(f *testing.F) {
 			if s.sometimes() {
 				rest = append(s.bytes(), make([]byte, proofSize)...)[:proofSize]
 			}
-			packet := former.token(path, pick[byte](s, callTag, nodTag), s.device(), s.damage(rest))
+			packet := former.token(path, pick[byte](s, callTag, upToDateTag), s.device(), s.damage(rest))
 			owner.Scheduler.Receive(path, &wire.Packet{Peer: uint32(s.number(3)), Data: s.damage(packet)})
 			s.rig.elapsed += pick(s, 0, 300*time.Millisecond, 3*time.Second)
 		}

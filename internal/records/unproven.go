@@ -1,5 +1,5 @@
 // Frozen: this file repairs what an earlier release erased on a timeout, or what a newcomer or a restored disk took
-// from a checkpoint that was later spoilt. Build nothing on it. See journal/erasing-by-agreement.md.
+// from a checkpoint that was later invalidated. Build nothing on it. See journal/erasing-by-agreement.md.
 
 package records
 
@@ -11,28 +11,28 @@ import (
 	"slices"
 )
 
-// A bare or salvaged change is hearsay: it comes from a snapshot that this vault does not use. It lacks the writes that
+// A bare or salvaged change is unproven: it comes from a snapshot that this vault does not use. It lacks the writes that
 // were dead there, and comes without the ancestors that were. Those may still arrive as they were written, long after
-// a checkpoint has forgotten what replaced them. So a snapshot keeps those blows, and the written form of a change
-// takes the place of hearsay. The records are then the same in whatever order all this comes.
+// a checkpoint has forgotten what replaced them. So a snapshot keeps those tombstones, and the written form of a change
+// takes the place of an unproven one. The records are then the same in whatever order all this comes.
 
-// blows holds, for each change that has yet to arrive whole, the keys that have been replaced in it.
-type blows map[changeID][]blow
+// tombstones holds, for each change that has yet to arrive whole, the keys that have been replaced in it.
+type tombstones map[changeID][]tombstone
 
-// blow stands for a key in a family. It is a hash, so that a purged record leaves no names.
-type blow uint64
+// tombstone stands for a key in a family. It is a hash, so that a purged record leaves no names.
+type tombstone uint64
 
-const blowSize = idSize + 8
+const tombstoneSize = idSize + 8
 
-// awaitedPiece begins the piece of a snapshot that lists blows and lacks, in place of a version.
+// awaitedPiece begins the piece of a snapshot that lists tombstones and lacks, in place of a version.
 const awaitedPiece = 0
 
-func blowAt(c *change, key string) blow {
-	return blow(derive("keystead blow 1", append(binary.BigEndian.AppendUint32(nil, uint32(familyOf(c.header().record))), key...)))
+func tombstoneAt(c *change, key string) tombstone {
+	return tombstone(derive("keystead blow 1", append(binary.BigEndian.AppendUint32(nil, uint32(familyOf(c.header().record))), key...)))
 }
 
 // on returns the writes of a change that have been replaced.
-func (b blows) on(c *change) (dead uint64) {
+func (b tombstones) on(c *change) (dead uint64) {
 	struck := b[c.id]
 	if struck == nil {
 		return 0
@@ -41,41 +41,41 @@ func (b blows) on(c *change) (dead uint64) {
 		return c.header().all()
 	}
 	for w := range c.writes() {
-		if slices.Contains(struck, blowAt(c, w.key)) {
+		if slices.Contains(struck, tombstoneAt(c, w.key)) {
 			dead |= w.bit()
 		}
 	}
 	return dead
 }
 
-func (b blows) purges(c *change) bool {
-	return b[c.id] != nil && slices.Contains(b[c.id], blowAt(c, keyPurge))
+func (b tombstones) purges(c *change) bool {
+	return b[c.id] != nil && slices.Contains(b[c.id], tombstoneAt(c, keyPurge))
 }
 
-// blowsToKeep returns the blows that a snapshot of s must remember.
-func (s *State) blowsToKeep() blows {
-	kept := blows{}
+// tombstonesToKeep returns the tombstones that a snapshot of s must remember.
+func (s *State) tombstonesToKeep() tombstones {
+	kept := tombstones{}
 	await := func(id changeID) {
 		_, gone := s.gone[id]
 		if c := s.changes[id]; !gone && (c == nil || c.unknown != 0 || s.unnamed[c.src.Origin]) {
-			kept[id] = slices.Clip(s.blows[id])
+			kept[id] = slices.Clip(s.tombstones[id])
 		}
 	}
-	for id := range s.blows {
+	for id := range s.tombstones {
 		if !isPurgeMark(id) {
 			await(id)
 		}
 	}
 	for id, c := range s.changes {
-		if c.hearsay {
+		if c.unproven {
 			await(id)
 		}
 		if c.standIn {
 			await(*c.alias)
 		}
 		// What a purge names may be in a seal of version 1 that has not been read. Any parent may be in a hole.
-		// A held change may come to pass on a blow long after its parent was given up.
-		if c.hearsay || s.hasHoles || s.upgraded && c.isPurge() || len(s.lacks) > 0 && !c.applied() {
+		// A held change may come to pass on a tombstone long after its parent was given up.
+		if c.unproven || s.hasHoles || s.upgraded && c.isPurge() || len(s.lacks) > 0 && !c.applied() {
 			for parent := range c.header().parentIDs() {
 				await(parent)
 			}
@@ -94,7 +94,7 @@ func (s *State) blowsToKeep() blows {
 	for _, c := range s.changes {
 		strike := func(id changeID) {
 			if struck, awaited := kept[id]; awaited {
-				kept[id] = c.appendBlows(struck)
+				kept[id] = c.appendTombstones(struck)
 			}
 		}
 		for id := range c.header().parentIDs() {
@@ -113,23 +113,23 @@ func (s *State) blowsToKeep() blows {
 func (s *State) strikeAbsentParents(c *change) {
 	for id := range c.header().parentIDs() {
 		if s.changes[id] == nil {
-			s.blows[id] = c.appendBlows(s.blows[id])
+			s.tombstones[id] = c.appendTombstones(s.tombstones[id])
 		}
 	}
 }
 
-func (c *change) appendBlows(struck []blow) []blow {
+func (c *change) appendTombstones(struck []tombstone) []tombstone {
 	for w := range c.writes() {
 		if c.applied() || w.dead() {
-			struck = append(struck, blowAt(c, w.key))
+			struck = append(struck, tombstoneAt(c, w.key))
 		}
 	}
 	return struck
 }
 
-// appendAwaited adds to a snapshot's pieces its blows and its lacks, if there are any.
+// appendAwaited adds to a snapshot's pieces its tombstones and its lacks, if there are any.
 func (s *State) appendAwaited(pieces [][]byte) [][]byte {
-	b := s.withPurgeMarks(s.blowsToKeep())
+	b := s.withPurgeMarks(s.tombstonesToKeep())
 	var items []byte
 	byBytes := func(x, y changeID) int { return bytes.Compare(x[:], y[:]) }
 	for _, id := range slices.SortedFunc(maps.Keys(b), byBytes) {
@@ -140,16 +140,16 @@ func (s *State) appendAwaited(pieces [][]byte) [][]byte {
 	if items == nil && len(s.lacks) == 0 {
 		return pieces
 	}
-	return append(pieces, s.lacks.append(appendList([]byte{awaitedPiece}, items, blowSize)))
+	return append(pieces, s.lacks.append(appendList([]byte{awaitedPiece}, items, tombstoneSize)))
 }
 
 func (s *State) readAwaited(r *reader) error {
-	if s.blows == nil {
-		s.blows = blows{}
+	if s.tombstones == nil {
+		s.tombstones = tombstones{}
 	}
-	for item := range slices.Chunk(r.list(blowSize), blowSize) {
+	for item := range slices.Chunk(r.list(tombstoneSize), tombstoneSize) {
 		id := changeID(item)
-		s.blows[id] = append(s.blows[id], blow(binary.BigEndian.Uint64(item[idSize:])))
+		s.tombstones[id] = append(s.tombstones[id], tombstone(binary.BigEndian.Uint64(item[idSize:])))
 	}
 	if s.lacks == nil {
 		s.lacks = lacks{}
@@ -169,7 +169,7 @@ func (c *change) blanks() uint64 {
 // The bits of an entry's marks, in a snapshot.
 const (
 	markCopied = 1 << iota
-	markHearsay
+	markUnproven
 	markAlias
 	markStandIn
 	markAlso
@@ -177,9 +177,9 @@ const (
 )
 
 func (c *change) appendMarks(b []byte) []byte {
-	b = append(b, markCopied*boolByte(c.copied)|markHearsay*boolByte(c.hearsay)|
+	b = append(b, markCopied*boolByte(c.copied)|markUnproven*boolByte(c.unproven)|
 		markAlias*boolByte(c.alias != nil)|markStandIn*boolByte(c.standIn)|markAlso*boolByte(len(c.also) > 0)|markMore*boolByte(len(c.also) > 1))
-	if c.hearsay {
+	if c.unproven {
 		b = binary.AppendUvarint(b, c.unknown)
 	}
 	if c.alias != nil {
@@ -197,8 +197,8 @@ func (c *change) appendMarks(b []byte) []byte {
 // marks reads what appendMarks wrote into c.
 func (r *reader) marks(c *change) {
 	marks := r.byte()
-	c.copied, c.hearsay, c.standIn = marks&markCopied != 0, marks&markHearsay != 0, marks&markStandIn != 0
-	if c.hearsay {
+	c.copied, c.unproven, c.standIn = marks&markCopied != 0, marks&markUnproven != 0, marks&markStandIn != 0
+	if c.unproven {
 		c.unknown = r.uvarint()
 	}
 	if marks&markAlias != 0 {
@@ -217,7 +217,7 @@ func (r *reader) marks(c *change) {
 		}
 		c.also = append(c.also, src)
 	}
-	if marks >= markMore<<1 || c.standIn && (c.alias == nil || !c.hearsay) {
+	if marks >= markMore<<1 || c.standIn && (c.alias == nil || !c.unproven) {
 		r.fail()
 	}
 }

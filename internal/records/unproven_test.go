@@ -137,7 +137,7 @@ func TestCheckpointsDoNotChangeWhatCopiesAmountTo(t *testing.T) {
 	}
 }
 
-func TestPurgeLeavesNoHearsayBehind(t *testing.T) {
+func TestPurgeLeavesNoUnprovenBehind(t *testing.T) {
 	a, b := newDevice(t, 1), newDevice(t, 2)
 	b.set("mail", "password", "first")
 	b.set("mail", "password", "second")

@@ -3,18 +3,18 @@ package records
 import "slices"
 
 // Version 1 can leave a write held only because nothing proves it. If it is genuine, the value that it names as its
-// parent is an old one. So that value is eclipsed: the field reads as unset until the owner has decided. Accepting
+// parent is an old one. So that value is shadowed: the field reads as unset until the owner has decided. Accepting
 // the write replaces the value, and discarding it brings the value back.
 
-// eclipse hides the eclipsed values among a record's heads. They stay heads, so that a new edit replaces them,
+// shadow hides the shadowed values among a record's heads. They stay heads, so that a new edit replaces them,
 // but read as the value that is shown in their place, or as unset.
-func (r *record) eclipse(h heads) {
+func (r *record) shadow(h heads) {
 	for of := range h.byKey() {
 		key := of[0].key
 		if key[0] != tagField && key[0] != tagFile {
 			continue
 		}
-		hidden := r.eclipsed(h, key)
+		hidden := r.shadowed(h, key)
 		slices.SortStableFunc(of, func(a, b write) int { return falseFirst(hidden[a.of], hidden[b.of]) })
 		shown := of[0].cell
 		if hidden[of[0].of] {
@@ -28,8 +28,8 @@ func (r *record) eclipse(h heads) {
 	}
 }
 
-// eclipsed returns the live changes whose writes to a key would be dead if the presumed ones applied.
-func (r *record) eclipsed(h heads, key string) map[*change]bool {
+// shadowed returns the live changes whose writes to a key would be dead if the presumed ones applied.
+func (r *record) shadowed(h heads, key string) map[*change]bool {
 	replacing := func(c *change) (write, bool) {
 		w, ok := c.find(key)
 		if !ok {

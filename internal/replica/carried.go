@@ -7,9 +7,9 @@ import (
 	"keystead.example/keystead/internal/format"
 )
 
-// leftover is an entry of the Leftovers table: something from this folder's earlier store that the
-// vault may lack. It is a revision, the values that a snapshot kept of one, or an estate.
-type leftover struct {
+// carriedEdit is an entry of the Carried edits table: something from this folder's earlier store that the
+// vault may lack. It is a revision, the values that a snapshot kept of one, or a previous store.
+type carriedEdit struct {
 	Ref  format.Ref `cbor:"1,keyasint"`
 	Time int64      `cbor:"2,keyasint"`
 	// Body is sealed as its author would, unless it is an act's.
@@ -28,9 +28,9 @@ type leftover struct {
 
 	// Place is its key in the table, parents first. Version 1 used the hash.
 	Place uint64 `cbor:"10,keyasint,omitempty"`
-	// Store is the device whose estate it is part of.
-	Store  *format.DeviceID `cbor:"11,keyasint,omitempty"`
-	Estate *estate          `cbor:"12,keyasint,omitempty"`
+	// Store is the device whose previous store it is part of.
+	Store         *format.DeviceID `cbor:"11,keyasint,omitempty"`
+	PreviousStore *previousStore   `cbor:"12,keyasint,omitempty"`
 	// Source says where the store had it.
 	Source source `cbor:"13,keyasint,omitempty"`
 	// Signed is the revision without its body, if its signature holds.
@@ -41,39 +41,39 @@ type leftover struct {
 	Waiting bool `cbor:"16,keyasint,omitempty"`
 }
 
-// source is the kind of a leftover.
+// source is the kind of a carried edit.
 type source uint8
 
 const (
 	fromVersion1 source = iota
 	fromEdit
-	fromAct // or a seal, whose edits are leftovers of their own
+	fromAct // or a seal, whose edits are carried edits of their own
 	fromSnapshot
-	fromStore  // an estate
+	fromStore  // a previous store
 	besideEdit // what a snapshot kept of an edit that is stored too, or in a seal; it only shows what the snapshot had
 )
 
-func (o *leftover) key() []byte {
+func (o *carriedEdit) key() []byte {
 	if o.Place == 0 {
 		return o.Ref.Hash[:]
 	}
 	return posKey(o.Place)
 }
 
-func (o *leftover) isEdit() bool {
+func (o *carriedEdit) isEdit() bool {
 	return !slices.Contains([]source{fromAct, fromStore, besideEdit}, o.Source)
 }
 
-// original returns the revision that first had a leftover's changes.
-func (o *leftover) original() format.Ref {
+// original returns the revision that first had a carried edit's changes.
+func (o *carriedEdit) original() format.Ref {
 	if o.Original != nil {
 		return *o.Original
 	}
 	return o.Ref
 }
 
-// openLeftover decrypts an edit.
-func (r *Replica) openLeftover(o *leftover, keys crypt.Keyring) ([]byte, error) {
+// openCarriedEdit decrypts an edit.
+func (r *Replica) openCarriedEdit(o *carriedEdit, keys crypt.Keyring) ([]byte, error) {
 	if o.Inherited && !o.Resealed {
 		key := r.author.Seed.Derive("inherited edits")
 		return crypt.Keyring{key.ID(): key}.Open(o.Ref.Hash, o.Body)

@@ -20,7 +20,7 @@ func TestAKillLeavesNothingOfAnUnfinishedFile(t *testing.T) {
 	}
 }
 
-func TestLeftoversGoAndFilesInUseStay(t *testing.T) {
+func TestRemnantsGoAndFilesInUseStay(t *testing.T) {
 	dir := t.TempDir()
 	left, owners := filepath.Join(dir, ".keystead-"+strings.Repeat("A", 26)), filepath.Join(dir, ".keystead-notes")
 	busy, err := createPrivate(filepath.Join(dir, ".keystead-"+strings.Repeat("B", 26)))
