@@ -31,34 +31,65 @@ linters:
     depguard:
       rules:
         product:
-          files: ["!$test", "!**/lab/**", "!**/cmd/keystead-lab/**"]
+          files: ["!$test", "!**/lab/**", "!**/test/**", "!**/cmd/keystead-lab/**"]
           deny:
             - pkg: keystead.example/keystead/lab
               desc: lying servers and the simulator must not ship in the product
             - pkg: math/rand$
               desc: use crypto/rand, or math/rand/v2 for jitter
         # Imports point down only. docs/architecture.md shows the layers.
+        proto-folder:
+          files: ["!$test", "**/internal/proto/**"]
+          deny:
+            - pkg: keystead.example/keystead/internal/vault
+            - pkg: keystead.example/keystead/internal/sync
+            - pkg: keystead.example/keystead/internal/host
+            - pkg: keystead.example/keystead/internal/server
+            - pkg: keystead.example/keystead/internal/app
+        vault-folder:
+          files: ["!$test", "**/internal/vault/**"]
+          deny:
+            - pkg: keystead.example/keystead/internal/sync
+            - pkg: keystead.example/keystead/internal/host
+            - pkg: keystead.example/keystead/internal/server
+            - pkg: keystead.example/keystead/internal/app
+        sync-folder:
+          files: ["!$test", "**/internal/sync/**"]
+          deny:
+            - pkg: keystead.example/keystead/internal/host
+            - pkg: keystead.example/keystead/internal/server
+            - pkg: keystead.example/keystead/internal/app
+        host-folder:
+          files: ["!$test", "**/internal/host/**"]
+          deny:
+            - pkg: keystead.example/keystead/internal/server
+            - pkg: keystead.example/keystead/internal/app
+        server-folder:
+          files: ["!$test", "**/internal/server/**"]
+          deny:
+            - pkg: keystead.example/keystead/internal/app
         safety:
           files:
             - "!$test"
-            - "**/internal/{replica,agreement,legacy,history,membership,records,format,crypt,kv}/*.go"
+            - "**/internal/vault/{replica,agreement,legacy,history,membership,records,kv}/*.go"
+            - "**/internal/proto/{format,crypt}/*.go"
           list-mode: lax
           allow:
-            - keystead.example/keystead/internal/agreement
-            - keystead.example/keystead/internal/crypt
-            - keystead.example/keystead/internal/format
-            - keystead.example/keystead/internal/history
-            - keystead.example/keystead/internal/kv
+            - keystead.example/keystead/internal/vault/agreement
+            - keystead.example/keystead/internal/proto/crypt
+            - keystead.example/keystead/internal/proto/format
+            - keystead.example/keystead/internal/vault/history
+            - keystead.example/keystead/internal/vault/kv
             - keystead.example/keystead/internal/labhook
-            - keystead.example/keystead/internal/legacy
-            - keystead.example/keystead/internal/membership
+            - keystead.example/keystead/internal/vault/legacy
+            - keystead.example/keystead/internal/vault/membership
             - keystead.example/keystead/internal/names
             - keystead.example/keystead/internal/parallel
-            - keystead.example/keystead/internal/records
-            - keystead.example/keystead/internal/serverlist
-            - keystead.example/keystead/internal/signature
-            - keystead.example/keystead/internal/site
-            - keystead.example/keystead/internal/wire
+            - keystead.example/keystead/internal/vault/records
+            - keystead.example/keystead/internal/proto/serverlist
+            - keystead.example/keystead/internal/proto/signature
+            - keystead.example/keystead/internal/vault/site
+            - keystead.example/keystead/internal/proto/wire
           deny:
             - pkg: keystead.example/keystead
               desc: the promises must not rest on scheduling, a disk or a network
@@ -67,18 +98,18 @@ linters:
             - pkg: os
               desc: the promises must not rest on a disk
         exchange:
-          files: ["!$test", "**/internal/{exchange,routes}/*.go"]
+          files: ["!$test", "**/internal/sync/{exchange,routes}/*.go"]
           deny:
-            - pkg: keystead.example/keystead/internal/schedule
+            - pkg: keystead.example/keystead/internal/sync/schedule
               desc: what is sent, and where, must not depend on timers
-            - pkg: keystead.example/keystead/internal/core
+            - pkg: keystead.example/keystead/internal/sync/core
               desc: imports point down only
         machine:
-          files: ["!$test", "**/internal/{store,paths,transport,direct}/*.go"]
+          files: ["!$test", "**/internal/host/**"]
           deny:
-            - pkg: keystead.example/keystead/internal/core
+            - pkg: keystead.example/keystead/internal/sync/core
               desc: disks and connections know nothing of the sync logic
-            - pkg: keystead.example/keystead/internal/replica
+            - pkg: keystead.example/keystead/internal/vault/replica
               desc: disks and connections know nothing of the sync logic
     forbidigo:
       analyze-types: true
@@ -120,7 +151,7 @@ linters:
       - linters: [errcheck]
         source: '^\s*defer .*\.Close\(\)'
       - linters: [forbidigo]
-        path-except: ^internal/(replica|agreement|legacy|history|membership|records|format|kv)/
+        path-except: ^internal/(vault|proto/format)/
       - linters: [forbidigo]
         path: _test\.go$
       # Test fixtures use loose file modes and weak parameters on purpose.

@@ -6,10 +6,10 @@ import (
 	"encoding/binary"
 	"testing"
 
-	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/frames"
-	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/frames"
+	"keystead.example/keystead/internal/vault/kv"
 )
 
 // FuzzBackup reads arbitrary files, and arbitrary batches that are validly sealed.

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/frames"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/frames"
+	"keystead.example/keystead/internal/sync/core"
 )
 
 const bundleKind = "bundle"

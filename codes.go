@@ -4,8 +4,8 @@ import (
 	"context"
 	"syscall"
 
-	"keystead.example/keystead/internal/replica"
-	"keystead.example/keystead/internal/wholefile"
+	"keystead.example/keystead/internal/host/wholefile"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 // The values of Finding.Kind. A later release may add others.

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/names"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/membership"
 )
 
 // shortID is the fewest digits of a device's ID that name it.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/paths"
-	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/host/paths"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 // Check is one line of a diagnosis.

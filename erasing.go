@@ -10,12 +10,12 @@ import (
 	"strings"
 	"time"
 
-	"keystead.example/keystead/internal/agreement"
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/membership"
 	"keystead.example/keystead/internal/names"
-	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/agreement"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 // A device erases old and purged values only once every paired device has agreed, and the owner has confirmed each

@@ -3,10 +3,10 @@ package keystead
 import (
 	"errors"
 
-	"keystead.example/keystead/internal/kv"
-	"keystead.example/keystead/internal/records"
-	"keystead.example/keystead/internal/replica"
-	"keystead.example/keystead/internal/store"
+	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 // Errors that callers can tell apart with errors.Is.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 // EventKind says what an Event is about.

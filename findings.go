@@ -5,9 +5,9 @@ import (
 	"strconv"
 	"time"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 // Finding is something that the device noticed about the history, a peer or a server.

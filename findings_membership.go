@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/membership"
-	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 // describeChange dates a pairing or removal, and words those of a renewal as what they are. The history has a renewal

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
 )
 
 // handOverWait is how long each side of a pairing waits for the other's part in a hand-over. Past

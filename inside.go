@@ -3,9 +3,9 @@ package keystead
 import (
 	"errors"
 
-	"keystead.example/keystead/internal/core"
 	"keystead.example/keystead/internal/labhook"
-	"keystead.example/keystead/internal/pairing"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/sync/pairing"
 )
 
 // inside gives the project's tests their handles on a vault. No app can reach them, since labhook is internal.

@@ -8,15 +8,15 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/host/paths"
 	"keystead.example/keystead/internal/names"
-	"keystead.example/keystead/internal/pairing"
-	"keystead.example/keystead/internal/paths"
-	"keystead.example/keystead/internal/replica"
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/sync/pairing"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 const (

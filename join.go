@@ -11,13 +11,13 @@ import (
 	"sync"
 	"time"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/pairing"
-	"keystead.example/keystead/internal/paths"
-	"keystead.example/keystead/internal/serverlist"
-	"keystead.example/keystead/internal/store"
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/host/paths"
+	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/sync/pairing"
 )
 
 // sponsorSilence is how long a newcomer waits without any word from its sponsor.

@@ -5,8 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/crypt"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/sync/core"
 )
 
 // Keystore wraps the link key, with which a device syncs while it is locked, under a key that the

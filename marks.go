@@ -4,8 +4,8 @@ import (
 	"errors"
 	"path/filepath"
 
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/kv"
 )
 
 // The second copy of the head is kept twice. Each folder has its own, which no other folder writes, so nothing that is done

@@ -1,6 +1,6 @@
 package keystead
 
-import "keystead.example/keystead/internal/replica"
+import "keystead.example/keystead/internal/vault/replica"
 
 // outdatedWording is wording for a device that must be upgraded: a peer, or this one.
 func outdatedWording(f replica.Finding, first, second string, remove func(int) string) (what, safe, next string) {

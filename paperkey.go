@@ -7,14 +7,14 @@ import (
 	"io"
 	"slices"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/names"
-	"keystead.example/keystead/internal/replica"
-	"keystead.example/keystead/internal/store"
-	"keystead.example/keystead/internal/words"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/words"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 // Roll is the list of members that the paper key is about to sign. Show it to the owner first: only he knows which

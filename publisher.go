@@ -5,11 +5,11 @@ import (
 	"errors"
 	"time"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/publisher"
-	"keystead.example/keystead/internal/replica"
-	"keystead.example/keystead/internal/serverlist"
-	"keystead.example/keystead/internal/transport"
+	"keystead.example/keystead/internal/host/publisher"
+	"keystead.example/keystead/internal/host/transport"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 const (

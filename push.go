@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/webpush"
+	"keystead.example/keystead/internal/host/webpush"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
 )
 
 // This file is the side of a device that is woken by pushes. pusher.go is the side that sends them.

@@ -10,12 +10,12 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/membership"
-	"keystead.example/keystead/internal/replica"
-	"keystead.example/keystead/internal/transport"
-	"keystead.example/keystead/internal/webpush"
+	"keystead.example/keystead/internal/host/transport"
+	"keystead.example/keystead/internal/host/webpush"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/records"
-	"keystead.example/keystead/internal/replica"
-	"keystead.example/keystead/internal/store"
+	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 // Reader reads a vault as it stood at one moment, no earlier than the call of OpenReader. It is for a second

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/vault/records"
 )
 
 // Exported is all that a device can export.

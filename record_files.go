@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/records"
 )
 
 // chunkBatchSize is how many bytes of chunks share one write to disk.

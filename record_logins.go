@@ -1,8 +1,8 @@
 package keystead
 
 import (
-	"keystead.example/keystead/internal/records"
-	"keystead.example/keystead/internal/site"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/site"
 )
 
 // Logins returns, each as Get would, the records that may be filled in at an address, those for the nearest host first.

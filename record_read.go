@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/vault/records"
 )
 
 // kindError is an error that is also one of this package's sentinels.

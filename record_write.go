@@ -3,7 +3,7 @@ package keystead
 import (
 	"crypto/rand"
 
-	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/vault/records"
 )
 
 // draft saves what f drafts.

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"time"
 
-	"keystead.example/keystead/internal/core"
+	"keystead.example/keystead/internal/sync/core"
 )
 
 const (

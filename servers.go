@@ -1,6 +1,6 @@
 package keystead
 
-import "keystead.example/keystead/internal/core"
+import "keystead.example/keystead/internal/sync/core"
 
 // ReplaceServers is SetServers for a list that SetServers refuses with ErrListOrder. It is how the
 // owner leaves a publisher, or a list that a thief has set. Every device announces the change.

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/membership"
-	"keystead.example/keystead/internal/replica"
-	"keystead.example/keystead/internal/words"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/words"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 // Status is what a device knows about itself and its peers.

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/paths"
-	"keystead.example/keystead/internal/replica"
-	"keystead.example/keystead/internal/serverlist"
+	"keystead.example/keystead/internal/host/paths"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
 )
 
 // SyncState says whether a record would survive the loss of this device.

@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead"
 )
 
-// scripts/mobile-check runs the rest from Java, and examples/phone through a real push server.
+// packaging/checks/mobile-check runs the rest from Java, and examples/phone through a real push server.
 
 func TestEveryMethodOfTheLibraryIsHere(t *testing.T) {
 	renamed := map[string]string{

@@ -37,7 +37,7 @@ func runCommand() *cobra.Command {
 	var s fleet.Share
 	cmd := &cobra.Command{
 		Use: "run FILE --out DIR", Short: "Run a workload on this machine and judge it", Args: cobra.ExactArgs(1),
-		Example: "  keystead-lab run workloads/small.json --out results",
+		Example: "  keystead-lab run lab/workloads/small.json --out results",
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if s.Workload, err = workload.Load(args[0]); err != nil {
 				return err

@@ -5,7 +5,7 @@ package main
 import (
 	"os"
 
-	"keystead.example/keystead/internal/servercmd"
+	"keystead.example/keystead/internal/server/servercmd"
 )
 
 // version is set by the linker in a release.

@@ -6,7 +6,7 @@ import (
 	"context"
 	"os"
 
-	"keystead.example/keystead/internal/cli"
+	"keystead.example/keystead/internal/app/cli"
 )
 
 // version is set by the release build.

@@ -8,9 +8,9 @@ import (
 	"io"
 	"time"
 
-	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/kv"
 )
 
 // Ref names a revision.

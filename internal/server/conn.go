@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 // link moves a connection's bytes. It passes what it reads to conn.receive,

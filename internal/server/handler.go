@@ -1,6 +1,6 @@
 package server
 
-import "keystead.example/keystead/internal/wire"
+import "keystead.example/keystead/internal/proto/wire"
 
 // Handler turns a relay into a mailbox.
 type Handler interface {

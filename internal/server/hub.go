@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 // hub holds the channels that have a connection.

@@ -15,7 +15,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 func TestRecordCursorStopsAtEveryBoundary(t *testing.T) {

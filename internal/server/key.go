@@ -12,7 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"keystead.example/keystead/internal/wholefile"
+	"keystead.example/keystead/internal/host/wholefile"
 )
 
 // The files of a server's identity. The public half is only a check on the key, in which

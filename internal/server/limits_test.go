@@ -13,7 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 var bulk = &wire.Packet{Data: make([]byte, wire.MaxData)}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 // fromServer is the lane of the server's own messages, which are never dropped.

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 func TestQueueKeepsOrderBoundsAndCount(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"time"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 // batch gathers the effects of some reads, so that each connection is written to

@@ -1,6 +1,6 @@
 package server
 
-import "keystead.example/keystead/internal/wire"
+import "keystead.example/keystead/internal/proto/wire"
 
 // mustWait reports whether an earlier request is still under way. If so, the
 // link is resumed when that ends.

@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 func TestPacketsStayInTheirChannel(t *testing.T) {

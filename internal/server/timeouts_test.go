@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 var halfFrame = wire.Append(nil, packet(0, "cut short"))[:5]

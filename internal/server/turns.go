@@ -3,7 +3,7 @@ package server
 import (
 	"sync"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 // turns bounds the requests of one kind that are in the Handler: in all, and for

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/labhook"
-	"keystead.example/keystead/internal/transport"
 	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/slowlink"
 	"keystead.example/keystead/lab/workload"

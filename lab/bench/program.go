@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/store"
+	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/proto/format"
 )
 
 // program returns the keystead command for the folder of device i, with no passphrase.

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"keystead.example/keystead/internal/serverlist"
+	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/host"
 	"keystead.example/keystead/lab/workload"

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/serverlist"
+	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/host"
 	"keystead.example/keystead/lab/workload"

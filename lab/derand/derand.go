@@ -17,8 +17,8 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
 )
 
 const (

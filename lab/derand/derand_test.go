@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
 )
 
 func seeded(seed byte) *rand.ChaCha8 { return rand.NewChaCha8([32]byte{seed}) }

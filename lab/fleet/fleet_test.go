@@ -53,7 +53,7 @@ func requirePass(t *testing.T, r *report.Report, err error) {
 
 func TestSmallWorkload(t *testing.T) {
 	wholeRun(t)
-	w, err := workload.Load("../../workloads/small.json")
+	w, err := workload.Load("../workloads/small.json")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,8 +6,8 @@ import (
 	"net"
 	"strconv"
 
-	"keystead.example/keystead/internal/serverlist"
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/lab/record"
 	"keystead.example/keystead/lab/workload"
 )

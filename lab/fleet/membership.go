@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/lab/record"
 	"keystead.example/keystead/lab/workload"
 )

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/format"
 	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/lab/record"
 )
 

@@ -20,7 +20,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"keystead.example/keystead/internal/wholefile"
+	"keystead.example/keystead/internal/host/wholefile"
 	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/host"
 	"keystead.example/keystead/lab/record"

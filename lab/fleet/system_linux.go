@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"keystead.example/keystead/internal/transport"
+	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/lab/record"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"keystead.example/keystead/internal/serverlist"
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 // Server is a keystead-server process on loopback. Its readings need Linux's /proc.

@@ -13,9 +13,9 @@ import (
 	"runtime/pprof"
 	"time"
 
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
-	"keystead.example/keystead/internal/servercmd"
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/server/servercmd"
 	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/liar"
 	"keystead.example/keystead/lab/workload"

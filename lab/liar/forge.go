@@ -7,7 +7,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 func (l *Liar) junk(n int) []byte {

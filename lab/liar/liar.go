@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 // Behaviour is a way to misbehave, named as in workload files.

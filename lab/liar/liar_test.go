@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/mailbox"
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/mailbox"
 )
 
 var (

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
-	"keystead.example/keystead/internal/wire"
 )
 
 const tickEvery = 50 * time.Millisecond

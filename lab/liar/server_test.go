@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/servercmd"
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/servercmd"
 )
 
 func serve(t *testing.T, role wire.Role, s *Server) wire.Server {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 // view is a box as it was when a lie began.

@@ -9,7 +9,7 @@ import (
 	"net"
 	"time"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 const patience = 30 * time.Second

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 const slotsPerBox = 5

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/mailbox"
-	"keystead.example/keystead/internal/servercmd"
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/mailbox"
+	"keystead.example/keystead/internal/server/servercmd"
 )
 
 func TestMain(m *testing.M) {

@@ -8,9 +8,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"keystead.example/keystead/internal/mailbox"
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/server/mailbox"
 	"keystead.example/keystead/lab/gauge"
 )
 

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/vault/kv"
 )
 
 // Tables is a kv.Disk. Its zero value is empty.

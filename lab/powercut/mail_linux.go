@@ -11,7 +11,7 @@ import (
 	"slices"
 	"sync"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 // mail is what the mailbox has signed receipts for.

@@ -19,9 +19,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
-	"keystead.example/keystead/internal/serverlist"
-	"keystead.example/keystead/internal/wire"
 )
 
 // cutsPerDisk keeps a vault small enough to be read whole after every reboot.

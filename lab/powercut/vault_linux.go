@@ -16,7 +16,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/labhook"
-	"keystead.example/keystead/internal/serverlist"
+	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/lab/seed"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 type options struct {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"keystead.example/keystead/internal/servercmd"
+	"keystead.example/keystead/internal/server/servercmd"
 )
 
 func TestMain(m *testing.M) {

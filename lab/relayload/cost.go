@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/lab/gauge"
 )
 

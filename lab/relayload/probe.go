@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keystead.example/keystead/internal/serverlist"
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 // startProbe runs probe in another process. In this one it would time its own

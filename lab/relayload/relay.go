@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"keystead.example/keystead/internal/transport"
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/host/transport"
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/lab/gauge"
 )
 

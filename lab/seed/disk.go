@@ -6,7 +6,7 @@ import (
 	"errors"
 	"os"
 
-	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/lab/memdisk"
 )
 

@@ -15,12 +15,12 @@ import (
 	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/kv"
-	"keystead.example/keystead/internal/records"
-	"keystead.example/keystead/internal/store"
+	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/lab/derand"
 )
 

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
 )
 
 // History is erased only by agreement. This file plays the owner, who confirms removals, and checks that rule and what

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/records"
-	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 // What docs/security.md concedes to a member that lies. Every other check stands.

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/kv"
-	"keystead.example/keystead/internal/signature"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/signature"
+	"keystead.example/keystead/internal/vault/kv"
 )
 
 // figures are what one situation cost. Bytes are those of IP, as package sim estimates them.

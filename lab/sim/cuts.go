@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/proto/format"
 )
 
 // A removal's cut is what its signer had, and only an agreed checkpoint or a recovery extends it. This file checks both

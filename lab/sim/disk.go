@@ -7,9 +7,9 @@ import (
 	"maps"
 	"slices"
 
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/kv"
-	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/lab/memdisk"
 )
 

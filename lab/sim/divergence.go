@@ -3,11 +3,11 @@ package sim
 import (
 	"slices"
 
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/history"
 	"keystead.example/keystead/internal/labhook"
-	"keystead.example/keystead/internal/membership"
-	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 // This file checks the fourth promise: a statement that diverges from the device's history is flagged at once.

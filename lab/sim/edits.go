@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/records"
 )
 
 // edit saves a draft, and tells the model of it once it is durable. noted may be nil.

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/kv"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/kv"
 )
 
 // This file checks that the paper key can bring back all the history that a device erases.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/membership"
-	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 // expect checks one fact on each of some devices.

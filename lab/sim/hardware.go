@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/kv"
-	"keystead.example/keystead/internal/paths"
+	"keystead.example/keystead/internal/host/paths"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/kv"
 )
 
 // hardware is a device's link and processor. They outlast its program.

@@ -4,8 +4,8 @@ import (
 	"hash/maphash"
 	"time"
 
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 // A device with holes waits a week for a silent peer. The checks go by what the network has carried, and not

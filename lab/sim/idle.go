@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/exchange"
-	"keystead.example/keystead/internal/replica"
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/exchange"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 const (

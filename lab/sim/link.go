@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/transport"
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/host/transport"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 // Sizes of TCP and TLS over IPv4.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 // onLink returns two connections of a device with this link, to servers that are next to it.

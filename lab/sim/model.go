@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/history"
-	"keystead.example/keystead/internal/kv"
-	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/membership"
 )
 
 // revision is one that some device really signed.

@@ -3,9 +3,9 @@ package sim
 import (
 	"slices"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
 )
 
 // needsPaperKey reports whether a device stores an edit or a snapshot that its records

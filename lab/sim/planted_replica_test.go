@@ -1,44 +1,44 @@
 package sim
 
-// plantedInReplica breaks rules that no script can reach, so that the tests of internal/replica must catch each.
+// plantedInReplica breaks rules that no script can reach, so that the tests of internal/vault/replica must catch each.
 var plantedInReplica = []bug{
-	{"checkpoints that lack the same make up for each other", "replica/holes.go", " && !overlap(k.Op.Lacks, other.Op.Lacks)", ""},
-	{"control of the replica's tests", "replica/roll.go", "package replica\n", "package replica\n"},
+	{"checkpoints that lack the same make up for each other", "vault/replica/holes.go", " && !overlap(k.Op.Lacks, other.Op.Lacks)", ""},
+	{"control of the replica's tests", "vault/replica/roll.go", "package replica\n", "package replica\n"},
 
 	// The paper key's roll.
-	{"paper key brings nobody back", "replica/roll.go", "case slices.Contains(named, m.ID), len", "case m.Paired() && slices.Contains(named, m.ID), len"},
-	{"a roll keeps the thief's later cuts", "membership/draft.go", "return d.late[removal] && m != nil", "return false && m != nil"},
-	{"any paper key signs a roll", "replica/roll.go", "if paper.Identity.ID() != r.roster.Paper.ID {", "if false {"},
-	{"any device signs a roll", "membership/roll.go", " && a.Author == r.Paper.ID\n}\n\n// Rolls", "\n}\n\n// Rolls"},
+	{"paper key brings nobody back", "vault/replica/roll.go", "case slices.Contains(named, m.ID), len", "case m.Paired() && slices.Contains(named, m.ID), len"},
+	{"a roll keeps the thief's later cuts", "vault/membership/draft.go", "return d.late[removal] && m != nil", "return false && m != nil"},
+	{"any paper key signs a roll", "vault/replica/roll.go", "if paper.Identity.ID() != r.roster.Paper.ID {", "if false {"},
+	{"any device signs a roll", "vault/membership/roll.go", " && a.Author == r.Paper.ID\n}\n\n// Rolls", "\n}\n\n// Rolls"},
 
-	{"void removal implies no row", "replica/retired.go", "len(withVoid) > len(all) &&", "false &&"},
-	{"removal ahead of its admission implies no row", "replica/retired.go", "return len(all) > len(ofMembers) &&", "return false &&"},
-	{"crossed removals keep a known address", "replica/upkeep.go", "\t\tr.moveOn()\n", ""},
-	{"locked signer's acts unbounded", "replica/allowance.go", "used+ActSize(rev) > allowed {", "used > allowed && false {"},
-	{"backup's signature unchecked", "replica/backup_signature.go", "if !r.Self().LinkSign.Signed(sum, signature.Sig) {", "if sum == (format.Hash{}) {"},
-	{"backup's signature leaves out the values", "replica/backup_signature.go", "\t\tentries.Write(w.Value)\n", ""},
-	{"backup's signature leaves out its time", "replica/backup_signature.go", "entries.Sum(nil), format.Encode(time))", "entries.Sum(nil))"},
+	{"void removal implies no row", "vault/replica/retired.go", "len(withVoid) > len(all) &&", "false &&"},
+	{"removal ahead of its admission implies no row", "vault/replica/retired.go", "return len(all) > len(ofMembers) &&", "return false &&"},
+	{"crossed removals keep a known address", "vault/replica/upkeep.go", "\t\tr.moveOn()\n", ""},
+	{"locked signer's acts unbounded", "vault/replica/allowance.go", "used+ActSize(rev) > allowed {", "used > allowed && false {"},
+	{"backup's signature unchecked", "vault/replica/backup_signature.go", "if !r.Self().LinkSign.Signed(sum, signature.Sig) {", "if sum == (format.Hash{}) {"},
+	{"backup's signature leaves out the values", "vault/replica/backup_signature.go", "\t\tentries.Write(w.Value)\n", ""},
+	{"backup's signature leaves out its time", "vault/replica/backup_signature.go", "entries.Sum(nil), format.Encode(time))", "entries.Sum(nil))"},
 
 	// Keeps. Only an earlier release signs one that these rules would stop.
-	{"a keep answers every removal", "membership/bounds.go", "case b.Removal != nil && answers(b.Removal):", "case b.Removal != nil:"},
-	{"any keep applies to a suspended device", "membership/bounds.go", "m.Voucher == nil && r.outright(k) &&", "m.Voucher == nil &&"},
+	{"a keep answers every removal", "vault/membership/bounds.go", "case b.Removal != nil && answers(b.Removal):", "case b.Removal != nil:"},
+	{"any keep applies to a suspended device", "vault/membership/bounds.go", "m.Voucher == nil && r.outright(k) &&", "m.Voucher == nil &&"},
 
 	// Checkpoints.
-	{"holes given up ahead of a recovered device", "replica/holes.go", "&& r.awaitsRecoveredDevice() {", "&& false {"},
-	{"spine unreadable until it is on disk", "replica/replica.go", "\tr.committed = true\n", "\tclear(r.pending)\n"},
-	{"erased to a checkpoint that a peer has replaced", "replica/erase.go", "return slices.Contains(later.Op.After, k.Hash) })", "return false })"},
-	{"erased on the word of a peer with other acts", "replica/erase.go", "if r.lacksActsOf(p) || p.Stated", "if p.Stated"},
-	{"erased on an earlier release's word", "replica/erase.go", " || p.Stated.Outdated() {", " {"},
-	{"synced on an earlier release's word", "replica/vouching.go", " && !p.Stated.Outdated()", ""},
-	{"erasing forgets when edits came", "replica/erase.go", "r.arrivalsUnder(k, superseded)", "nil"},
-	{"honest lack disputed", "replica/verdict.go", "return slices.ContainsFunc(inputs, gaveUp) &&", "return false && slices.ContainsFunc(inputs, gaveUp) &&"},
-	{"checkpoint may leave out attachments", "replica/verdict.go", " || !namesAttachments(k, theirs.state)", ""},
-	{"parents' signatures unchecked without a gap", "replica/review.go", " || !r.parentsSigned(k, r.graph)", ""},
-	{"salvaged values merged only once", "replica/content.go", "case r.holes.digest != nil:", "case false:"},
+	{"holes given up ahead of a recovered device", "vault/replica/holes.go", "&& r.awaitsRecoveredDevice() {", "&& false {"},
+	{"spine unreadable until it is on disk", "vault/replica/replica.go", "\tr.committed = true\n", "\tclear(r.pending)\n"},
+	{"erased to a checkpoint that a peer has replaced", "vault/replica/erase.go", "return slices.Contains(later.Op.After, k.Hash) })", "return false })"},
+	{"erased on the word of a peer with other acts", "vault/replica/erase.go", "if r.lacksActsOf(p) || p.Stated", "if p.Stated"},
+	{"erased on an earlier release's word", "vault/replica/erase.go", " || p.Stated.Outdated() {", " {"},
+	{"synced on an earlier release's word", "vault/replica/vouching.go", " && !p.Stated.Outdated()", ""},
+	{"erasing forgets when edits came", "vault/replica/erase.go", "r.arrivalsUnder(k, superseded)", "nil"},
+	{"honest lack disputed", "vault/replica/verdict.go", "return slices.ContainsFunc(inputs, gaveUp) &&", "return false && slices.ContainsFunc(inputs, gaveUp) &&"},
+	{"checkpoint may leave out attachments", "vault/replica/verdict.go", " || !namesAttachments(k, theirs.state)", ""},
+	{"parents' signatures unchecked without a gap", "vault/replica/review.go", " || !r.parentsSigned(k, r.graph)", ""},
+	{"salvaged values merged only once", "vault/replica/content.go", "case r.holes.digest != nil:", "case false:"},
 
 	// Checkpoints of the last release, which left out held attachments that seemed lost.
-	{"discarded attachment stays local-only", "replica/skipped.go", "return !stays && !k.names(h)", "return !stays && false"},
-	{"no checkpoint revives an attachment", "replica/summarize.go", " || r.mustReviveAttachment() ||\n\t\tr.leftOutUnexplained()", ""},
-	{"held attachment that turns up stays lost", "replica/skipped.go", "if !stillHolds && ", "if (stillHolds || true) && "},
-	{"revived attachment not fetched", "replica/chunks.go", "	r.await(r.revived)\n", ""},
+	{"discarded attachment stays local-only", "vault/replica/skipped.go", "return !stays && !k.names(h)", "return !stays && false"},
+	{"no checkpoint revives an attachment", "vault/replica/summarize.go", " || r.mustReviveAttachment() ||\n\t\tr.leftOutUnexplained()", ""},
+	{"held attachment that turns up stays lost", "vault/replica/skipped.go", "if !stillHolds && ", "if (stillHolds || true) && "},
+	{"revived attachment not fetched", "vault/replica/chunks.go", "	r.await(r.revived)\n", ""},
 }

@@ -62,15 +62,15 @@ func tables() []table {
 	}
 	// The simulator has no forged snapshots of version 1, short trails or withheld seals.
 	upgrades := []attempt{
-		{"test", "../../internal/replica"},
-		{"test", "../../internal/legacy"},
+		{"test", "../../internal/vault/replica"},
+		{"test", "../../internal/vault/legacy"},
 		append(attempt{"sim", "--seeds", "3"}, only(func(file string) bool { return strings.Contains(file, "/upgrade-") })...),
 		{"sim", "--seeds", "200", "--upgrades"},
 	}
 	// The library's tests run in real time, so a busy machine could fail a control by them.
 	moreUpgrades := []attempt{
-		{"test", "../../internal/records"},
-		{"test", "../..", "-run", "Release|Old|Upgrade"},
+		{"test", "../../internal/vault/records"},
+		{"test", "../../test", "-run", "Release|Old|Upgrade"},
 		{"sim", "--seeds", "1000", "--upgrades"},
 	}
 	sweeps := []attempt{
@@ -86,13 +86,13 @@ func tables() []table {
 	all := []table{
 		{slices.Concat(planted, plantedInHistory, plantedInLosses, plantedInTheft, oldRulesOfRemoval), simulator, sweeps},
 		{atRandom, []attempt{{"sim", "--seeds", "1000", "--thieves"}, {"sim", "--seeds", "1000", "--thieves", "--midway"}}, nil},
-		{plantedInRecords, append([]attempt{{"test", "../../internal/records"}}, simulator...), sweeps},
+		{plantedInRecords, append([]attempt{{"test", "../../internal/vault/records"}}, simulator...), sweeps},
 		{plantedInUpgrade, upgrades, moreUpgrades},
-		{plantedInReplica, []attempt{{"test", "../../internal/replica"}}, []attempt{{"test", "../../internal/membership"}}},
+		{plantedInReplica, []attempt{{"test", "../../internal/vault/replica"}}, []attempt{{"test", "../../internal/vault/membership"}}},
 		// In scripts a restored device first finds its own deposit, and calls for that reason.
 		{
-			[]bug{{"unknown depositor not asked", "schedule/brief.go", "if l.open && slices", "if false && slices"}},
-			[]attempt{{"test", "../../internal/core", "-run", "^TestADeviceAsksWhoseDepositItHasRead$"}},
+			[]bug{{"unknown depositor not asked", "sync/schedule/brief.go", "if l.open && slices", "if false && slices"}},
+			[]attempt{{"test", "../../internal/sync/core", "-run", "^TestADeviceAsksWhoseDepositItHasRead$"}},
 			nil,
 		},
 	}
@@ -123,7 +123,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	var mu sync.Mutex
 	before, after := readCatchers(), map[string]attempt{}
 	t.Cleanup(func() { writeCatchers(t, after) })
-	cache := warmCache(t, "../../internal/replica", "../../internal/records", "../../internal/legacy", "../..")
+	cache := warmCache(t, "../../internal/vault/replica", "../../internal/vault/records", "../../internal/vault/legacy", "../../test")
 	for _, table := range tables() {
 		for _, b := range table.bugs {
 			after[b.name] = before[b.name]

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"strings"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/kv"
-	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/records"
 )
 
 // homecoming is one re-pairing: what the store showed, and what its sponsor knew.

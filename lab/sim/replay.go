@@ -4,10 +4,10 @@ import (
 	"slices"
 	"strings"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/records"
 )
 
 // This file holds a device's records against a merge of the whole history, which knows nothing of checkpoints.

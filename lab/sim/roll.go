@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/membership"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/membership"
 )
 
 // This file plays the owner who names the members for the paper key, and checks his rolls. The checks go by what was really

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/paths"
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/host/paths"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/core"
 )
 
 // After parkAfter of failed dials, no more are simulated until one would succeed.

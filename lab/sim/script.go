@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 // Result is how a run went.

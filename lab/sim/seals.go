@@ -4,10 +4,10 @@ import (
 	"maps"
 	"slices"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/kv"
-	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/records"
 )
 
 // This file follows version 1 through an upgrade. The model never opens a seal. It takes one to stand

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/mailbox"
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/mailbox"
 	"keystead.example/keystead/lab/liar"
 )
 

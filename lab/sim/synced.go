@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/history"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
 )
 
 // claim is what a paired peer's latest statement says that it holds, as far as it really has had that on a disk.

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"slices"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/records"
-	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 // The model knows what no device does: who is in the thief's hands, and when the owner shut him out. The checks

@@ -3,9 +3,9 @@ package sim
 import (
 	"errors"
 
-	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 // thief writes letters by hand with a member's keys. None of them may have any effect.

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"strings"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/exchange"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/replica"
-	"keystead.example/keystead/internal/wire"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/sync/exchange"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 func (c *conn) String() string {

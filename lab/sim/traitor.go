@@ -8,11 +8,11 @@ import (
 	"maps"
 	"slices"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/format"
-	"keystead.example/keystead/internal/history"
-	"keystead.example/keystead/internal/records"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/records"
 )
 
 // traitor signs, in a member's own name, what is not so. Unlike a forgery, a lie may be

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/kv"
-	"keystead.example/keystead/internal/replica"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 // settle has all devices online together, which phones seldom are. Here they only take turns, through the mailboxes

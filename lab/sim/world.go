@@ -15,8 +15,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"keystead.example/keystead/internal/crypt"
-	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
 )
 
 const day = 24 * time.Hour

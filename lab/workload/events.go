@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/proto/format"
 )
 
 // planEvents resolves each event to the nodes it hits, in order of time, since

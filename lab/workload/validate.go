@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/lab/liar"
 )
 

@@ -54,7 +54,7 @@ func TestBadFilesAreRefused(t *testing.T) {
 }
 
 func TestShippedWorkloadsPlan(t *testing.T) {
-	paths, _ := filepath.Glob("../../workloads/*.json")
+	paths, _ := filepath.Glob("../../lab/workloads/*.json")
 	if len(paths) == 0 {
 		t.Fatal("no workloads")
 	}

@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/core"
-	"keystead.example/keystead/internal/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/proto/format"
 )
 
 type (

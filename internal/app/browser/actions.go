@@ -1,0 +1,117 @@
+package browser
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/passgen"
+	"keystead.example/keystead/internal/vault/site"
+)
+
+// vault is the daemon for the length of one request.
+type vault struct {
+	ctx    context.Context
+	client *daemon.Client
+	// status is from before any record is read. If it came later, a device that has just been refilled would vouch for what it held before.
+	status keystead.Status
+}
+
+// actions are what an approved browser may ask for. Only a save puts off auto-lock.
+var actions = map[string]func(vault, call) (fields, error){
+	"get-logins":          vault.getLogins,
+	"get-totp":            vault.getCode,
+	"set-login":           vault.setLogin,
+	"get-database-groups": vault.getFolders,
+	"create-new-group":    vault.newFolder,
+	"generate-password":   vault.generate,
+	"lock-database":       vault.lock,
+}
+
+// given is what the host remembers of an offer that it has sent. It outlasts a lock, since a
+// banner that offers an update does, and so it has no value in the clear.
+type given struct {
+	address           string
+	id, path, version string
+	sure              bool
+	// settled has a digest of each field that an update can change, unless that field has a conflict.
+	settled map[string][sha256.Size]byte
+}
+
+// offers returns the ways to fill in a page. The library decides which records those are.
+func (v vault) offers(address string) ([]offer, error) {
+	records, err := daemon.Logins.Peek(v.ctx, v.client, address)
+	if err != nil {
+		return nil, err
+	}
+	var offers []offer
+	for _, r := range records {
+		var conflicts []keystead.Conflict
+		if len(r.Conflicts) > 0 {
+			if conflicts, err = daemon.ConflictsAt.Peek(v.ctx, v.client, r.Path); err != nil {
+				return nil, err
+			}
+		}
+		offers = append(offers, offersOf(r, conflicts, deviceDoubt(v.status))...)
+	}
+	return offers, nil
+}
+
+func (v vault) getLogins(c call) (fields, error) {
+	page, err := site.Parse(c.URL)
+	if err != nil {
+		return nil, errNoLogins
+	}
+	address := page.String()
+	offers, err := v.offers(address)
+	if err != nil {
+		return nil, err
+	}
+	entries := entriesOf(offers, time.Now())
+	if len(entries) == 0 {
+		return nil, errNoLogins
+	}
+	for _, o := range offers {
+		r := o.record
+		g := given{address, r.ID, r.Path, r.Version, o.doubt == "", map[string][sha256.Size]byte{}}
+		for field, value := range map[string]string{"username": o.login(), "password": o.fields["password"]} {
+			if !slices.Contains(r.Conflicts, field) {
+				g.settled[field] = digest(value)
+			}
+		}
+		c.session.given[o.uuid] = g
+	}
+	return fields{"entries": entries, "count": len(entries)}, nil
+}
+
+// getCode looks the page up again, since its record may have changed or left the site. A code that has become doubtful
+// is refused: the owner has seen no warning.
+func (v vault) getCode(c call) (fields, error) {
+	g, ok := c.session.given[c.UUID]
+	if !ok {
+		return nil, errNotGiven
+	}
+	offers, err := v.offers(g.address)
+	if err != nil {
+		return nil, err
+	}
+	for _, o := range offers {
+		if o.record.ID == g.id && (o.doubt == "" || o.uuid == c.UUID && !g.sure) {
+			return fields{"totp": o.code(time.Now())}, nil
+		}
+	}
+	return nil, errNotGiven
+}
+
+func (vault) generate(call) (fields, error) {
+	password, err := passgen.Password(passgen.Options{Length: passgen.DefaultLength})
+	return fields{"password": password}, err
+}
+
+func (v vault) lock(call) (fields, error) {
+	_, err := daemon.Lock.Peek(v.ctx, v.client, daemon.None{})
+	return fields{}, err
+}

@@ -1,0 +1,247 @@
+package browser_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"keystead.example/keystead/internal/app/cli"
+	"keystead.example/keystead/internal/app/totp"
+	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/labhook"
+)
+
+func TestMain(m *testing.M) {
+	testscript.Main(m, map[string]func(){"keystead": func() {
+		os.Exit(cli.Main(labhook.With(context.Background(), &labhook.Hooks{CheapKDF: true}), "test"))
+	}})
+}
+
+// loginPage is every site. Its form goes nowhere for a moment, in which the extension notes what was typed.
+func loginPage(w http.ResponseWriter, r *http.Request) {
+	switch r.Method {
+	case http.MethodConnect:
+		http.Error(w, "no way out", http.StatusForbidden)
+	case http.MethodPost:
+		time.Sleep(time.Second)
+		fmt.Fprint(w, `<!doctype html><title>Welcome</title><p>Welcome`)
+	default:
+		if r.URL.Path == "/empty" {
+			fmt.Fprint(w, `<!doctype html><title>Empty</title><style>input { width: 300px; height: 30px }</style><p>Empty`)
+			return
+		}
+		fmt.Fprint(w, `<!doctype html><title>Log in</title><style>body { margin: 100px } input { width: 300px; height: 30px }</style>
+			<form method=post action=/welcome><p><button id=send type=submit>Log in</button>
+			<p><input id=user name=username><p><input id=pass name=password type=password>`)
+		if r.URL.Path == "/code" {
+			fmt.Fprint(w, `<p><input id=code name=otp autocomplete=one-time-code maxlength=6>`)
+		}
+	}
+}
+
+// owner runs the command.
+type owner struct {
+	*testing.T
+	env []string
+}
+
+func (o owner) command(args ...string) *exec.Cmd {
+	cmd := exec.Command("keystead", args...)
+	cmd.Env = o.env
+	return cmd
+}
+
+func (o owner) try(input string, args ...string) (string, error) {
+	var stderr strings.Builder
+	cmd := o.command(args...)
+	cmd.Stdin, cmd.Stderr = strings.NewReader(input), &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		err = fmt.Errorf("keystead %v: %w: %s", args, err, &stderr)
+	}
+	return string(out), err
+}
+
+func (o owner) run(args ...string) string {
+	o.Helper()
+	out, err := o.try("", args...)
+	must(o.T, err)
+	return out
+}
+
+func (o owner) set(path, field, value string) {
+	o.Helper()
+	_, err := o.try(value, "set", path, "--field", field)
+	must(o.T, err)
+}
+
+func (f *firefox) fills(want string) {
+	f.Helper()
+	f.clickUntil("kpxc-username-icon", func() error { return f.is("pass.value", want) })
+}
+
+func (f *firefox) logIn(user, password string) {
+	f.Helper()
+	must(f.T, f.is(fmt.Sprintf("(user.value = %q, pass.value = %q)", user, password), password))
+	must(f.T, f.click("send"))
+	until(f.T, func() error { return f.is("document.title", "Welcome") })
+}
+
+// TestTheRealExtensionInFirefox follows an owner through the commands and the unchanged extension. It needs firefox-esr,
+// and the extension's folder in KEYSTEAD_BROWSER_EXTENSION.
+func TestTheRealExtensionInFirefox(t *testing.T) {
+	extension := os.Getenv("KEYSTEAD_BROWSER_EXTENSION")
+	if extension == "" {
+		t.Skip("KEYSTEAD_BROWSER_EXTENSION is not set")
+	}
+	home := t.TempDir()
+	passphrase := filepath.Join(home, "passphrase")
+	must(t, os.WriteFile(passphrase, []byte("correct horse"), 0o600))
+	browserEnv := []string{"PATH=" + os.Getenv("PATH"), "HOME=" + home}
+	o := owner{t, append([]string{"KEYSTEAD_DIR=" + filepath.Join(home, "ada's vault"), "KEYSTEAD_PASSPHRASE_FILE=" + passphrase, "KEYSTEAD_NETWORK=servers-only"}, browserEnv...)}
+	const totpKey, password = "JBSWY3DPEHPK3PXP", `pä"ss <🔑>`
+	o.run("init", "--name", "laptop")
+	for field, value := range map[string]string{"url": "http://bank.test", "username": "ada", "password": password, "totp": totpKey} {
+		o.set("bank", field, value)
+	}
+	background(t, o.command("daemon"))
+	until(t, func() error { _, err := o.try("", "unlock"); return err })
+	o.run("browser", "install", "firefox")
+
+	sites := httptest.NewServer(http.HandlerFunc(loginPage))
+	t.Cleanup(sites.Close)
+	f := startFirefox(t, browserEnv, t.TempDir(), sites.Listener.Addr().(*net.TCPAddr), extension)
+
+	t.Log("connect")
+	popup := "moz-extension://" + extensionOrigin + "/popups/popup.html"
+	f.open(popup)
+	// The extension gives its host 500 ms to start. On a busy machine it needs its Reload button, as it would for a person.
+	until(t, func() error {
+		if err := f.is(`browser.runtime.sendMessage({action: "get_status"}).then(s => s.keePassXCAvailable && !s.databaseClosed)`, "true"); err != nil {
+			return errors.Join(err, f.is(`browser.runtime.sendMessage({action: "reconnect"}).then(Boolean)`, "true"))
+		}
+		return nil
+	})
+	must(t, f.is(`browser.storage.local.get("settings").then(s => browser.storage.local.set({settings: {...s.settings, usePasswordGeneratorIcons: true}}))`, "undefined"))
+	f.open(popup)
+	approve := func() error { _, err := o.try("", "browser", "approve"); return err }
+	f.clickUntil("connect-button", approve)
+
+	t.Log("fill")
+	f.open("http://www.bank.test/code")
+	f.fills(password)
+	must(t, f.is("user.value", "ada"))
+	key, err := totp.Parse(totpKey)
+	must(t, err)
+	codes := []string{}
+	f.clickUntil("kpxc-totp-icon", func() error {
+		code, _ := key.Code(time.Now())
+		codes = append(codes, code)
+		return f.is("code.value", codes...)
+	})
+
+	t.Log("generate, on a site that only looks alike")
+	f.open("http://mybank.test/")
+	f.clickUntil("kpxc-pwgen-icon", func() error { return f.is("pass.value.length >= 16", "true") })
+
+	t.Log("save")
+	f.logIn("bob", "first")
+	f.clickUntil("kpxc-banner-btn-new", func() error { return f.shows("kpxc-notification-success") })
+	const saved = "web/mybank.test/bob"
+	if got := o.run("get", saved); got != "first" {
+		t.Fatalf("saved %q", got)
+	}
+	f.open("http://mybank.test/again")
+	f.fills("first") // on one click, so the bank's login is not offered too
+
+	t.Log("update beside an edit that the page did not see")
+	f.logIn("bob", "from the browser")
+	o.set(saved, "password", "from elsewhere")
+	f.clickUntil("kpxc-banner-btn-update", func() error { return f.shows("kpxc-notification-success") })
+	if got := o.run("conflicts", "--reveal"); !strings.Contains(got, "from the browser") || !strings.Contains(got, "from elsewhere") {
+		t.Fatalf("the conflicts are %q", got)
+	}
+	f.open("http://mybank.test/later")
+	f.clickUntil("kpxc-username-icon", func() error { return f.shows("Keystead is unsure") })
+	must(t, f.is("pass.value", ""))
+	f.clickUntil("[conflict: laptop", func() error { return f.is("pass.value", "from the browser", "from elsewhere") })
+
+	t.Log("lock, with the login in a tab that is behind")
+	behind := f.open("http://bank.test/")
+	f.fills(password)
+	must(t, f.is(`(user.value = pass.value = "")`, ""))
+	f.open("http://other.test/")
+	o.run("lock")
+	until(t, func() error { return f.shows("lock-moz") })
+	f.show(behind)
+	f.forgets("bank (ada)")
+
+	t.Log("unlock")
+	o.run("unlock")
+	f.fills(password)
+
+	t.Log("revoke")
+	must(t, f.is(`(user.value = pass.value = "")`, ""))
+	f.clickUntil("user", func() error { return f.shows("bank (ada)") })
+	o.run("browser", "revoke", strings.Fields(o.run("browser", "list"))[0])
+	f.forgets("bank (ada)")
+
+	t.Log("connect again")
+	f.open(popup)
+	f.clickUntil("connect-button", approve)
+	f.open("http://bank.test/last")
+	f.fills(password)
+
+	manifest, err := os.ReadFile(filepath.Join(extension, "manifest.json"))
+	if must(t, err); strings.Contains(string(manifest), `"1.8.4"`) {
+		knownbug.Shows(t, "browser-old-extension-fills-across-frames", f.withholdsFromFramer("http://bank.test/"))
+	}
+}
+
+// withholdsFromFramer fails if a stranger's page that shows a site in a frame has its own form filled.
+// That form comes after the frame's lookup, for which each try allows more time.
+func (f *firefox) withholdsFromFramer(site string) error {
+	f.Helper()
+	for wait := time.Second; wait < 10*time.Second; wait *= 2 {
+		f.open("http://stranger.test/empty")
+		must(f.T, f.is(fmt.Sprintf("void (document.body.innerHTML = '<iframe width=700 height=400 src=%s></iframe>')", site), "undefined"))
+		time.Sleep(wait)
+		must(f.T, f.is(`void document.body.insertAdjacentHTML("afterbegin", "<form><input name=username><input id=pass type=password></form>")`, "undefined"))
+		time.Sleep(wait)
+		until(f.T, func() error { return f.click("kpxc-username-icon") })
+		time.Sleep(wait)
+		if err := f.is("pass.value", ""); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// forgets waits until neither the list under a field nor the icon gives a login.
+func (f *firefox) forgets(login string) {
+	f.Helper()
+	until(f.T, func() error {
+		if err := f.click("user"); err != nil {
+			return err
+		}
+		time.Sleep(500 * time.Millisecond)
+		if f.shows(login) == nil {
+			return fmt.Errorf("the tab still offers %q", login)
+		}
+		return nil
+	})
+	must(f.T, f.click("kpxc-username-icon"))
+	time.Sleep(500 * time.Millisecond)
+	must(f.T, f.is("pass.value", ""))
+}

@@ -1,0 +1,356 @@
+package browser
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/totp"
+)
+
+// wantList checks each entry's login and password. The notice, which has neither, is ":".
+func (x *extension) wantList(entries []entry, want ...string) {
+	x.Helper()
+	var got []string
+	for _, e := range entries {
+		got = append(got, e.Login+":"+e.Password)
+	}
+	if !slices.Equal(got, want) {
+		x.Fatalf("got %q, want %q", got, want)
+	}
+}
+
+// wantDoubted checks that no click fills in the bank's login before the owner has seen why it may be wrong.
+func (x *extension) wantDoubted(why string) {
+	x.Helper()
+	entries := x.logins(bank)
+	x.wantList(entries, ":", "ada:hunter2")
+	if !strings.HasPrefix(entries[1].Name, "["+why+"]") || entries[0].SkipAutoSubmit != "true" {
+		x.Errorf("got %+v, want a warning of %q", entries, why)
+	}
+}
+
+func putOn(r *rig, v *keystead.Vault, path string, fields set) {
+	r.Helper()
+	_, err := v.Put(keystead.Change{Path: path, Set: fields})
+	r.ok(err)
+}
+
+// newPair returns a browser on a laptop, and a phone. Both have the bank's login.
+func newPair(t *testing.T) (*extension, *keystead.Vault) {
+	t.Parallel()
+	r := newDevice(t)
+	phone := r.pair("phone")
+	r.start()
+	r.put("bank", bankLogin)
+	r.carry(phone)
+	return r.approved(), phone
+}
+
+func TestALoginGoesOnlyToItsSite(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.put("bank", set{"url": "bank.example", "url2": "bücher.example", "email": "ada", "password": "pä\"ss 🔑", "notes": "notes.example", "KPH: pin": "7"})
+	r.put("bookmark", set{"url": "bank.example"})
+	r.put("old", bankLogin)
+	do(r, daemon.Archive, daemon.Archiving{Path: "old", Archived: true})
+	x := r.approved()
+	for _, url := range []string{bank, "https://www.bank.example:443/a%", "https://xn--bcher-kva.example"} {
+		entries := x.logins(url)
+		if x.wantList(entries, "ada:pä\"ss 🔑"); len(entries[0].StringFields) != 1 || entries[0].StringFields[0]["KPH: pin"] != "7" {
+			t.Errorf("the further fields are %v", entries[0].StringFields)
+		}
+	}
+	for _, url := range []string{
+		"http://bank.example", "https://bank.example:8443", "https://mybank.example", "https://bank.example.other.example",
+		"https://bank.example@other.example", "https://notes.example", "file:///bank.example", "about:blank", "",
+	} {
+		x.want(x.lookUp(url), 15)
+	}
+}
+
+func TestCodesAreFreshAndOnlyForLoginsThatWereGiven(t *testing.T) {
+	x, phone := newPair(t)
+	e := x.logins(bank)[0]
+	wantCode := func(secret string) {
+		t.Helper()
+		key, err := totp.Parse(secret)
+		x.ok(err)
+		before, _ := key.Code(time.Now())
+		got := x.want(x.ask("get-totp", fields{"uuid": e.UUID}), 0).TOTP
+		if after, _ := key.Code(time.Now()); got != before && got != after || len(e.TOTP) != 6 {
+			t.Errorf("got the codes %q and %q, want %q", e.TOTP, got, after)
+		}
+	}
+	wantCode(totpKey)
+
+	other := x.approved()
+	other.want(other.ask("get-totp", fields{"uuid": e.UUID}), 6)
+	other.want(other.save(e.UUID, bank, "ada", "new"), 6)
+
+	x.put("bank", set{"totp": "MFRGGZDFMZTWQ2LK"})
+	wantCode("MFRGGZDFMZTWQ2LK")
+	x.put("bank", set{"url": "moved.example"})
+	x.want(x.ask("get-totp", fields{"uuid": e.UUID}), 6)
+	x.put("bank", set{"url": "bank.example"})
+
+	// A conflict has come since the page was given the login. After a new lookup the owner chooses.
+	putOn(x.rig, phone, "bank", set{"totp": "GEZDGNBVGY3TQOJQ"})
+	x.carry(phone)
+	x.want(x.ask("get-totp", fields{"uuid": e.UUID}), 6)
+	for _, e = range x.logins(bank)[1:] {
+		if strings.Contains(e.Name, "phone") {
+			wantCode("GEZDGNBVGY3TQOJQ")
+		} else {
+			wantCode("MFRGGZDFMZTWQ2LK")
+		}
+	}
+}
+
+func TestANewLoginReplacesNoRecord(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.put("work/mail", set{"password": "x"})
+	x := r.approved()
+	const url = "https://user:pw@Bank.example:8443/reset?token=1"
+	for _, password := range []string{"first", "second", "second"} {
+		if m := x.want(x.save("", url, "ada/\n", password), 0); m.Error != "success" {
+			t.Errorf("the extension would not confirm %+v", m)
+		}
+	}
+	x.want(x.save("", url, "ada", ""), 6)
+	x.wantList(x.logins("https://bank.example:8443"), "ada/\n:first", "ada/\n:second")
+	if got := do(r, daemon.Get, "web/bank.example/ada__").Fields["url"]; got != "https://bank.example:8443" {
+		t.Errorf("the address is stored as %q", got)
+	}
+
+	top := x.want(x.ask("get-database-groups", fields{}), 0).Groups.Groups[0]
+	made := x.want(x.ask("create-new-group", fields{"groupName": "a/b"}), 0)
+	for _, group := range []string{top.UUID, top.Children[1].UUID, made.UUID} {
+		x.want(x.ask("set-login", fields{"url": "https://c.example", "password": "x", "groupUuid": group}), 0)
+	}
+	want := []string{"a/b/c.example", "c.example", "web/bank.example/ada__", "web/bank.example/ada__ (2)", "work/c.example", "work/mail"}
+	if got := do(r, daemon.Paths, true); !slices.Equal(got, want) {
+		t.Errorf("the vault has %q", got)
+	}
+}
+
+func TestAnUpdateChangesOnlyWhatWasTyped(t *testing.T) {
+	x, phone := newPair(t)
+	uuid := x.logins(bank)[0].UUID
+	putOn(x.rig, phone, "bank", set{"username": "lovelace"})
+	_, err := phone.Move("bank", "money/bank")
+	x.ok(err)
+	x.carry(phone)
+	x.want(x.save(uuid, "https://www.bank.example/settings", "ada", "new"), 0)
+	want := set{"url": "bank.example", "username": "lovelace", "password": "new", "totp": totpKey}
+	if got := do(x.rig, daemon.Get, "money/bank"); !maps.Equal(got.Fields, want) || len(got.Conflicts) > 0 {
+		t.Errorf("the record is %+v", got)
+	}
+}
+
+func TestAnUpdateNeverOverwritesAnEditThatItsPageDidNotSee(t *testing.T) {
+	x, phone := newPair(t)
+	uuid := x.logins(bank)[0].UUID
+	putOn(x.rig, phone, "bank", set{"password": "from the phone"})
+	x.carry(phone)
+	x.wantList(x.logins(bank), "ada:from the phone") // in another tab, or the page after the form
+	x.want(x.save(uuid, bank, "ada", "from the browser"), 0)
+	entries := x.logins(bank)
+	x.wantList(entries, ":", "ada:from the browser", "ada:from the phone")
+
+	// Now the owner has seen both, and an update settles it.
+	x.want(x.save(entries[0].UUID, bank, "ada", "from the phone"), 6)
+	x.want(x.save(entries[2].UUID, bank, "ada", "from the phone"), 0)
+	x.wantList(x.logins(bank), "ada:from the phone")
+}
+
+func TestEachSideOfAConflictIsAnEntry(t *testing.T) {
+	x, phone := newPair(t)
+	x.put("bank", set{"notes": "here"})
+	putOn(x.rig, phone, "bank", set{"notes": "there"})
+	x.carry(phone)
+	x.wantList(x.logins(bank), "ada:hunter2")
+
+	x.put("bank", set{"url2": "here.example"})
+	putOn(x.rig, phone, "bank", set{"url2": "there.example"})
+	x.carry(phone)
+	x.wantDoubted("conflict")
+
+	x.put("bank", set{"username": "ann"})
+	putOn(x.rig, phone, "bank", set{"username": "bob", "password": "of bob"})
+	x.put("bank", set{"password": "of ann"})
+	x.carry(phone)
+	entries := x.logins(bank)
+	slices.SortFunc(entries[1:], func(a, b entry) int { return strings.Compare(a.Login, b.Login) })
+	x.wantList(entries, ":", "ann:of ann", "bob:of bob")
+	if !strings.HasPrefix(entries[2].Name, "[conflict: phone ") || entries[1].UUID == entries[2].UUID {
+		t.Errorf("the owner cannot tell %+v apart", entries)
+	}
+}
+
+func TestALoginWithAHeldEditIsNotFilledAsSure(t *testing.T) {
+	x, phone := newPair(t)
+	x.stop()
+	tablet := x.pair("tablet")
+	x.start()
+	putOn(x.rig, phone, "bank", set{"password": "too late"})
+	x.carry(phone)
+	x.ok(tablet.RemoveDevice("phone"))
+	x.carry(tablet)
+	x = x.approved()
+	x.wantDoubted("held edit")
+}
+
+func TestARestoredDeviceFillsNothingAsSure(t *testing.T) {
+	x, _ := newPair(t)
+	dir, earlier := x.cfg.Options.Dir, t.TempDir()
+	x.stop()
+	x.ok(os.CopyFS(earlier, os.DirFS(dir)))
+	x.start()
+	x.put("bank", set{"password": "lost with the disk"})
+	x.stop()
+	x.ok(os.RemoveAll(dir))
+	x.ok(os.CopyFS(dir, os.DirFS(earlier)))
+	x.start()
+	x = x.approved()
+	x.wantDoubted("device restored")
+}
+
+func TestEveryDoubtPutsANoticeFirst(t *testing.T) {
+	type record = keystead.Record
+	type status = keystead.Status
+	peer := func(state keystead.DeviceState) []keystead.Device { return []keystead.Device{{State: state, Ahead: 1}} }
+	for _, c := range []struct {
+		record record
+		status status
+		want   string
+	}{
+		{record{}, status{}, ""},
+		{record{Conflicts: []string{"notes", "@file/a"}}, status{Devices: peer(keystead.Removed)}, ""},
+		{record{Conflicts: []string{"password"}}, status{}, "conflict"}, // whose values had changed again when they were asked for
+		{record{Conflicts: []string{keystead.FieldState}}, status{}, "conflict"},
+		{record{Held: []string{"password"}}, status{}, "held edit"},
+		{record{Rivals: []string{"bank (2)"}}, status{}, "may be outdated"},
+		{record{Unreadable: 1}, status{}, "may be outdated"},
+		{record{NewerFormat: 1}, status{}, "may be outdated"},
+		{record{Unopened: true}, status{}, "may be outdated"},
+		{record{}, status{Restored: true}, "device restored"},
+		{record{}, status{Joining: true}, "device still joining"},
+		{record{}, status{Standing: keystead.Removed}, "device removed"},
+		{record{}, status{Devices: peer(keystead.Paired)}, "device is behind"},
+	} {
+		if c.record.Fields = bankLogin; c.status.Standing == "" {
+			c.status.Standing = keystead.Paired
+		}
+		entries := entriesOf(offersOf(c.record, nil, deviceDoubt(c.status)), time.Now())
+		sure := len(entries) == 1 && entries[0].Name == ""
+		warned := len(entries) == 2 && entries[0].Password == "" && entries[1].Name == "["+c.want+"] "
+		if sure != (c.want == "") || warned == sure {
+			t.Errorf("want %q, got %+v", c.want, entries)
+		}
+	}
+}
+
+func TestWhatCannotBeSentIsLeftOutWithANotice(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.put("binary", set{"url": "binary.example", "password": "\xff"})
+	for i := range 4 {
+		r.put(fmt.Sprint(i), set{"url": "bank.example", "password": strings.Repeat("x", 250_000)})
+	}
+	x := r.approved()
+	x.wantList(x.logins("https://binary.example"), ":")
+	if entries := x.logins(bank); len(entries) != 4 || entries[0].UUID != noticeUUID {
+		t.Errorf("got %d entries", len(entries))
+	}
+}
+
+// BenchmarkLookup times the extension's request to its reply, through the host and the daemon, with 30,000 records.
+func BenchmarkLookup(b *testing.B) {
+	r := newDevice(b)
+	phone := r.pair("phone")
+	r.start()
+	entries := make([]keystead.Entry, 30_000)
+	for i := range entries {
+		entries[i] = keystead.Entry{Path: fmt.Sprint("web/", i), Fields: set{
+			"username": "ann", "password": fmt.Sprint(i), "url": fmt.Sprintf("https://site-%d.example/login", i),
+		}}
+	}
+	do(r, daemon.Import, daemon.Importing{Entries: entries})
+	r.carry(phone)
+	r.put("web/0", set{"password": "here"})
+	putOn(r, phone, "web/0", set{"password": "there"})
+	r.carry(phone)
+	extension := r.approved()
+	run := func(name string, site func(i int) int, want int, before func(i int)) {
+		b.Run(name, func(b *testing.B) {
+			var slowest time.Duration
+			for i := 0; b.Loop(); i++ {
+				b.StopTimer()
+				before(i)
+				b.StartTimer()
+				start := time.Now()
+				if got := extension.lookUp(fmt.Sprintf("https://www.site-%d.example/", site(i))); len(got.Entries) != want {
+					b.Fatalf("got %+v", got)
+				}
+				slowest = max(slowest, time.Since(start))
+			}
+			b.ReportMetric(slowest.Seconds()*1000, "slowest-ms")
+		})
+	}
+	spread := func(i int) int { return 1 + i*7919%(len(entries)-1) }
+	run("after an unlock", spread, 1, func(int) {
+		do(r, daemon.Lock, daemon.None{})
+		r.unlock(0)
+	})
+	run("after an edit", spread, 1, func(i int) { r.put("web/1", set{"password": fmt.Sprint("edit ", i)}) })
+	run("later", spread, 1, func(int) {})
+	run("a conflict", func(int) int { return 0 }, 3, func(int) {})
+}
+
+func TestAnUpdateOfARecordThatIsNotThePagesBecomesANewLogin(t *testing.T) {
+	t.Parallel()
+	const other = "https://other.example"
+	for name, c := range map[string]struct {
+		meanwhile func(*rig)
+		page      string
+	}{
+		"purged":       {func(r *rig) { do(r, daemon.Purge, []string{"bank"}) }, bank},
+		"archived":     {func(r *rig) { do(r, daemon.Archive, daemon.Archiving{Path: "bank", Archived: true}) }, bank},
+		"moved":        {func(r *rig) { r.put("bank", set{"url": "moved.example"}) }, bank},
+		"another site": {func(*rig) {}, other},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.put("bank", bankLogin)
+			x := r.approved()
+			uuid := x.logins(bank)[0].UUID
+			c.meanwhile(r)
+			x.want(x.save(uuid, c.page, "ada", "new"), 0)
+			entries := x.logins(c.page)
+			if x.wantList(entries, "ada:new"); !strings.HasPrefix(entries[0].Name, "web/") {
+				t.Errorf("it was saved in %q", entries[0].Name)
+			}
+		})
+	}
+}
+
+func TestAnUpdateSavesItsPasswordAlsoIfThePageWasGivenIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.put("bank", bankLogin)
+	x := r.approved()
+	uuid := x.logins(bank)[0].UUID
+	r.put("bank", set{"password": "later"})
+	x.want(x.save(uuid, bank, "ann", "hunter2"), 0)
+	entries := x.logins(bank)
+	slices.SortFunc(entries, func(a, b entry) int { return strings.Compare(a.Password, b.Password) })
+	x.wantList(entries, ":", "ann:hunter2", "ann:later")
+}

@@ -1,0 +1,179 @@
+package browser
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/totp"
+	"keystead.example/keystead/internal/vault/site"
+)
+
+const (
+	// maxEntryBytes is the JSON that still fits in a message once it is sealed and in base64.
+	maxEntryBytes = maxMessage*3/4 - 4096
+	// extraField begins the names of the fields that the extension fills into a page's further inputs.
+	extraField = "KPH: "
+)
+
+// An offer is one way to fill in a record. A record with a conflict has several.
+type offer struct {
+	record keystead.Record
+	fields map[string]string // the record's, with one side of each conflict
+	side   string            // whose values those are, if there is a conflict
+	uuid   string
+	doubt  string // why it may be wrong, or ""
+}
+
+// entry is an offer as the extension takes it.
+type entry struct {
+	UUID           string              `json:"uuid"`
+	Name           string              `json:"name"`
+	Login          string              `json:"login"`
+	Password       string              `json:"password"`
+	TOTP           string              `json:"totp,omitempty"`
+	StringFields   []map[string]string `json:"stringFields"`
+	SkipAutoSubmit string              `json:"skipAutoSubmit,omitempty"`
+}
+
+// isFilled reports whether a field's value, or a code made from it, can reach a page.
+func isFilled(field string) bool {
+	return slices.Contains([]string{"username", "email", "password", "totp"}, field) || strings.HasPrefix(field, extraField)
+}
+
+// deviceDoubt says why any record on this device may be out of date, or returns "".
+func deviceDoubt(s keystead.Status) string {
+	switch {
+	case s.Restored:
+		return "device restored"
+	case s.Joining:
+		return "device still joining"
+	case s.Standing != keystead.Paired:
+		return "device " + string(s.Standing)
+	case slices.ContainsFunc(s.Devices, func(d keystead.Device) bool { return d.State == keystead.Paired && d.Ahead > 0 }):
+		return "device is behind"
+	}
+	return ""
+}
+
+// recordDoubt says why a record may not be the one to fill in, or returns "".
+func recordDoubt(r keystead.Record) string {
+	bears := func(field string) bool {
+		return isFilled(field) || site.IsField(field) || slices.Contains([]string{keystead.FieldState, keystead.FieldArchived, keystead.FieldPath}, field)
+	}
+	switch {
+	case slices.ContainsFunc(r.Conflicts, bears):
+		return "conflict"
+	case len(r.Held) > 0:
+		return "held edit"
+	case r.MayBeOutdated():
+		return "may be outdated"
+	}
+	return ""
+}
+
+// offersOf returns the ways to fill in a record: one, or one for each edit that has a value in its conflicts.
+// If those are of a later version, the record has its shown values, and is still marked as a conflict.
+func offersOf(r keystead.Record, conflicts []keystead.Conflict, ofDevice string) []offer {
+	conflicts = slices.DeleteFunc(slices.Clone(conflicts), func(c keystead.Conflict) bool { return c.Version != r.Version || !isFilled(c.Field) })
+	var offers []offer
+	add := func(fields map[string]string, side string) {
+		if slices.ContainsFunc(offers, func(o offer) bool { return maps.Equal(o.fields, fields) }) {
+			return
+		}
+		// The UUID names the version, so an update says which one its page was given, whatever has been looked up since.
+		uuid := sha256.Sum256(fmt.Append(nil, r.Version, " ", len(offers)))
+		offers = append(offers, offer{r, fields, side, hex.EncodeToString(uuid[:16]), cmp.Or(recordDoubt(r), ofDevice)})
+	}
+	for _, c := range conflicts {
+		for _, v := range c.Values {
+			fields := sideOf(v, r, conflicts)
+			fields[c.Field] = v.Value
+			add(fields, v.Device+" "+v.Time.Local().Format("2 Jan 15:04"))
+		}
+	}
+	if offers == nil {
+		add(r.Fields, "")
+	}
+	return offers
+}
+
+// sideOf returns a record's fields as the writer of a value had them, so that a name stays with its own password.
+func sideOf(v keystead.Value, r keystead.Record, conflicts []keystead.Conflict) map[string]string {
+	fields := map[string]string{}
+	maps.Copy(fields, r.Fields)
+	for _, c := range conflicts {
+		i := slices.IndexFunc(c.Values, func(o keystead.Value) bool { return o.Edit == v.Edit })
+		if i < 0 {
+			i = max(0, slices.IndexFunc(c.Values, func(o keystead.Value) bool { return o.DeviceID == v.DeviceID }))
+		}
+		fields[c.Field] = c.Values[i].Value
+	}
+	return fields
+}
+
+func (o offer) login() string { return cmp.Or(o.fields["username"], o.fields["email"]) }
+
+// code returns the one-time code, or "" if the record has no key that gives one.
+func (o offer) code(now time.Time) string {
+	key, err := totp.Parse(o.fields["totp"])
+	if err != nil {
+		return ""
+	}
+	code, _ := key.Code(now)
+	return code
+}
+
+// entry fails for a value that is not text, which JSON would change.
+func (o offer) entry(now time.Time) (e entry, ok bool) {
+	e = entry{UUID: o.uuid, Name: o.record.Path, Login: o.login(), Password: o.fields["password"], TOTP: o.code(now), StringFields: []map[string]string{}}
+	if o.doubt != "" { // first, since the extension cuts a long name short
+		e.Name, e.SkipAutoSubmit = "["+strings.TrimSuffix(o.doubt+": "+o.side, ": ")+"] "+e.Name, "true"
+	}
+	for _, name := range slices.Sorted(maps.Keys(o.fields)) {
+		if isFilled(name) && !utf8.ValidString(o.fields[name]) {
+			return entry{}, false
+		}
+		if strings.HasPrefix(name, extraField) {
+			e.StringFields = append(e.StringFields, map[string]string{name: o.fields[name]})
+		}
+	}
+	return e, true
+}
+
+// entriesOf lists the offers that have something to fill in. The extension fills a lone entry, and in some settings
+// the first, without showing its name. So if anything is amiss, the list begins with a notice that fills in nothing.
+func entriesOf(offers []offer, now time.Time) []entry {
+	var entries []entry
+	notice, room := "", maxEntryBytes
+	for _, o := range offers {
+		e, ok := o.entry(now)
+		if ok && o.doubt == "" && e.Login+e.Password+e.TOTP == "" && len(e.StringFields) == 0 {
+			continue
+		}
+		encoded, _ := json.Marshal(e) // Strings cannot fail.
+		if !ok || len(encoded) >= room {
+			notice = "[!] Left out: a login too long, or not text"
+			continue
+		}
+		if o.doubt != "" {
+			notice = cmp.Or(notice, "[!] Keystead is unsure: see `keystead status`")
+		}
+		entries, room = append(entries, e), room-len(encoded)-1
+	}
+	if notice == "" {
+		return entries
+	}
+	return slices.Insert(entries, 0, entry{UUID: noticeUUID, Name: notice, StringFields: []map[string]string{}, SkipAutoSubmit: "true"})
+}
+
+// noticeUUID is no record's, so the notice cannot be updated.
+const noticeUUID = "00000000000000000000000000000000"

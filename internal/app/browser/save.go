@@ -1,0 +1,164 @@
+package browser
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/vault/site"
+)
+
+const (
+	// defaultFolder takes new logins, unless the extension's settings name another.
+	defaultFolder = "web"
+	// topUUID is the group above all folders. A folder's UUID is its path in hex, so the host keeps no table of them.
+	topUUID = "top"
+	// maxFolders is more than anybody would choose from, and fits in a message however long their names.
+	maxFolders = 80
+	// maxPathPart keeps a path short enough to save, whatever name a page gives.
+	maxPathPart = 100
+)
+
+var errNoPassword = errors.New("the password is empty, so nothing was saved")
+
+// digestKey keeps a digest from being looked up in a table of passwords.
+var digestKey = []byte(rand.Text())
+
+func digest(value string) [sha256.Size]byte {
+	mac := hmac.New(sha256.New, digestKey)
+	mac.Write([]byte(value))
+	return [sha256.Size]byte(mac.Sum(nil))
+}
+
+func (v vault) setLogin(c call) (fields, error) {
+	if c.Password == "" {
+		return nil, errNoPassword
+	}
+	draft := v.creation
+	if c.UUID != "" {
+		draft = v.update
+	}
+	changes, err := draft(c)
+	if err == nil {
+		_, err = daemon.Put.Stream(v.ctx, v.client, changes, daemon.Streams{})
+	}
+	return fields{"error": "success"}, err // the only word by which the extension knows that it was saved
+}
+
+// update changes what differs from the version that the page was given. A value that has been saved since then, here or
+// on another device, becomes a conflict. The page's address is not stored: the record's may be wider, or a better one.
+//
+// If the record is not one for the form's site, the login is saved as a new one. The record may have been deleted or
+// moved since, and after a redirect the extension offers to update the next page's.
+func (v vault) update(c call) ([]keystead.Change, error) {
+	g, ok := c.session.given[c.UUID]
+	if !ok {
+		return nil, errNotGiven
+	}
+	records, err := daemon.Logins.Peek(v.ctx, v.client, c.URL)
+	if err != nil {
+		return nil, err
+	}
+	i := slices.IndexFunc(records, func(r keystead.Record) bool { return r.ID == g.id })
+	if i < 0 {
+		return v.creation(c)
+	}
+	set := map[string]string{}
+	if c.Password != records[i].Fields["password"] { // The owner is told that it was saved, even if the page was given it.
+		set["password"] = c.Password
+	}
+	for field, value := range map[string]string{"username": c.Login, "password": c.Password} {
+		if value != "" && digest(value) != g.settled[field] {
+			set[field] = value
+		}
+	}
+	if len(set) == 0 {
+		return nil, nil
+	}
+	return []keystead.Change{{Path: g.path, Base: g.version, Set: set}}, nil
+}
+
+// creation makes a record at FOLDER/HOST/USER, with a number if that is taken. It stores the site alone, since
+// the rest of an address may hold a token.
+func (v vault) creation(c call) ([]keystead.Change, error) {
+	page, err := site.Parse(c.URL)
+	if err != nil {
+		return nil, err
+	}
+	set := map[string]string{"url": page.String(), "password": c.Password}
+	if c.Login != "" {
+		set["username"] = c.Login
+	}
+	parts := []string{folderOf(c.GroupUUID), page.Host(), pathPart(c.Login)}
+	first := strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "/")
+	for n, path := 2, first; ; n, path = n+1, fmt.Sprintf("%s (%d)", first, n) {
+		r, err := daemon.Get.Peek(v.ctx, v.client, path)
+		if errors.Is(err, keystead.ErrNotFound) {
+			return []keystead.Change{{Path: path, Base: keystead.NoRecord, Set: set}}, nil
+		}
+		if err != nil || !r.Archived && r.Fields["url"] == set["url"] && r.Fields["username"] == c.Login && r.Fields["password"] == c.Password {
+			return nil, err // Without an error, it is saved already.
+		}
+	}
+}
+
+// pathPart makes a user's name, which is a page's to choose, fit for one part of a path.
+func pathPart(name string) string {
+	return strings.TrimSpace(strings.Map(func(r rune) rune {
+		if r == '/' || !unicode.IsPrint(r) {
+			return '_'
+		}
+		return r
+	}, fmt.Sprintf("%.*s", maxPathPart, name)))
+}
+
+// group is a folder as the extension takes it.
+type group struct {
+	Name     string  `json:"name"`
+	UUID     string  `json:"uuid"`
+	Children []group `json:"children"`
+}
+
+func groupOf(folder string) group {
+	return group{folder, hex.EncodeToString([]byte(folder)), []group{}}
+}
+
+func folderOf(uuid string) string {
+	if uuid == topUUID {
+		return ""
+	}
+	if folder, err := hex.DecodeString(uuid); err == nil && len(folder) > 0 {
+		return string(folder)
+	}
+	return defaultFolder
+}
+
+// getFolders lists the folders at the top. The extension asks before it saves a new login.
+func (v vault) getFolders(call) (fields, error) {
+	paths, err := daemon.Paths.Peek(v.ctx, v.client, false)
+	top := group{"Keystead", topUUID, []group{groupOf(defaultFolder)}}
+	listed := map[string]bool{"": true, defaultFolder: true}
+	for _, path := range paths {
+		if folder, _, ok := strings.Cut(path, "/"); ok && !listed[folder] && len(top.Children) < maxFolders {
+			listed[folder], top.Children = true, append(top.Children, groupOf(folder))
+		}
+	}
+	return fields{"groups": fields{"groups": []group{top}}}, err
+}
+
+// newFolder only names a folder, which comes to exist with its first record.
+func (vault) newFolder(c call) (fields, error) {
+	g := groupOf(strings.Trim(c.GroupName, "/"))
+	if g.Name == "" || len(g.Name) > maxPathPart {
+		return nil, errors.New("the name of the extension's default group is empty or too long")
+	}
+	return fields{"name": g.Name, "uuid": g.UUID}, nil
+}

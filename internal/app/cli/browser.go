@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/browser"
+	"keystead.example/keystead/internal/app/daemon"
+)
+
+// approvalPatience is how long a browser's host may take to note that it was approved.
+const approvalPatience = 10 * time.Second
+
+func (a *app) browserCmd() *cobra.Command {
+	return a.parent("browser", "Fill in logins with the KeePassXC-Browser extension",
+		a.browserInstallCmd(), a.browserUninstallCmd(),
+		a.command("approve [NAME]", "Let in the browser that is waiting", 0, 1, a.approveBrowser),
+		a.command("list", "List the approved browsers, and those that are waiting", 0, 0, a.listBrowsers),
+		a.command("revoke NAME", "Shut a browser out, or refuse one that is waiting", 1, 1, a.revokeBrowser),
+		a.command("host", "Serve the extension on stdin and stdout; the browser runs this", 0, many, a.hostBrowser))
+}
+
+// hostBrowser is given the browser's arguments, of which Chromium's first is the extension's origin.
+func (a *app) hostBrowser(args []string) error {
+	if isTerminal(os.Stdin) {
+		return usagef("the browser runs this command; to set that up, run `keystead browser install`")
+	}
+	if err := wipeFreedMemory(); err != nil {
+		a.warn("passwords may stay in memory after locking: %v", err)
+	}
+	cfg, err := a.config()
+	if err != nil {
+		return err
+	}
+	family := "firefox"
+	if len(args) > 0 && strings.HasPrefix(args[0], "chrome-extension://") {
+		family = "chromium"
+	}
+	return browser.Serve(a.ctx, cfg, family, os.Stdin, os.Stdout)
+}
+
+// waitingBrowsers returns the requests of the browsers with these names, or of all.
+func (a *app) waitingBrowsers(names ...string) ([]daemon.Approval, error) {
+	all, err := ask(a, daemon.Approvals)
+	return slices.DeleteFunc(all, func(w daemon.Approval) bool {
+		return w.Kind != browser.ApprovalKind || len(names) > 0 && !slices.Contains(names, w.Name)
+	}), err
+}
+
+func (a *app) approvedBrowsers() ([]browser.Approval, error) {
+	status, err := ask(a, daemon.Status)
+	if err != nil {
+		return nil, err
+	}
+	return browser.Approved{Dir: a.folder}.List(status.Vault)
+}
+
+func (a *app) approveBrowser(names []string) error {
+	waiting, err := a.waitingBrowsers(names...)
+	switch {
+	case err != nil:
+		return err
+	case len(waiting) == 0:
+		return withHint(reword(keystead.ErrNotFound, "no browser%s is waiting", when(len(names) > 0, " of that name")),
+			"while the daemon is unlocked, click Connect in the extension's popup")
+	case len(waiting) > 1:
+		return withHint(fmt.Errorf("%d browsers are waiting", len(waiting)), "`keystead browser list` shows when each asked; approve yours by its name")
+	}
+	w := waiting[0]
+	if _, err := call(a, daemon.Decide, daemon.Decision{ID: w.ID, Allow: true}); err != nil {
+		return err
+	}
+	for end := time.Now().Add(approvalPatience); time.Now().Before(end) && a.ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		approved, err := a.approvedBrowsers()
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(approved, func(b browser.Approval) bool { return b.Name == w.Name }) {
+			a.say("approved %s, which asked at %s", w.Name, stamp(w.Since))
+			return nil
+		}
+	}
+	return withHint(errors.New("the browser has not taken up its approval"), "it may have closed, or the disk be full; click Connect again")
+}
+
+func (a *app) listBrowsers([]string) error {
+	type row struct {
+		Name  string    `json:"name"`
+		State string    `json:"state"`
+		Since time.Time `json:"since"`
+	}
+	waiting, err := a.waitingBrowsers()
+	if err != nil {
+		return err
+	}
+	approved, err := a.approvedBrowsers()
+	if err != nil {
+		return err
+	}
+	var rows []row
+	for _, b := range approved {
+		rows = append(rows, row{b.Name, "approved", b.Since})
+	}
+	for _, w := range waiting {
+		rows = append(rows, row{w.Name, "waiting", w.Since.UTC()})
+	}
+	return list(a, rows, "no browser is approved or waiting", func(r row) []string { return []string{r.Name, r.State, stamp(r.Since)} })
+}
+
+// revokeBrowser needs no daemon for a browser that is approved, so that nothing stands in the way of shutting one out.
+func (a *app) revokeBrowser(args []string) error {
+	dir, err := a.dir()
+	if err != nil {
+		return err
+	}
+	err = browser.Approved{Dir: dir}.Revoke(args[0])
+	if errors.Is(err, keystead.ErrNotFound) {
+		waiting, _ := a.waitingBrowsers(args[0])
+		if len(waiting) == 0 {
+			return withHint(err, "`keystead browser list` shows their names")
+		}
+		_, err = call(a, daemon.Decide, daemon.Decision{ID: waiting[0].ID})
+	}
+	if err == nil {
+		a.say("%s gets no logins until it is approved anew", args[0])
+	}
+	return err
+}

@@ -1,0 +1,214 @@
+// Package cli is the keystead command: arguments, prompts and wording. What the
+// commands do to a vault is in package daemon.
+//
+// Standard output carries data alone. Everything meant for a person, prompts
+// included, goes to standard error.
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+)
+
+// app is one run of one command.
+type app struct {
+	ctx     context.Context // ends at an interrupt
+	version string
+	stdin   *bufio.Reader
+	// out is printed once the vault has been let go of, so that a pager holds nobody up.
+	out bytes.Buffer
+
+	dirFlag  string
+	json     bool
+	settings settings
+	flags    *pflag.FlagSet // of the command that is running
+
+	client     *daemon.Client // nil until the first call
+	folder     string         // the client's
+	role       daemon.Role
+	passphrase []byte
+	// announced is set once this command has dealt with new findings.
+	announced bool
+	// askedOfRemovals is set by the command whose own job that is.
+	askedOfRemovals bool
+	// alarmsShown is set by commands whose own output has the alarms.
+	alarmsShown bool
+	// editing is set while an editor has the terminal, and with it Control-C.
+	editing atomic.Bool
+	signals chan os.Signal
+	marked  chan struct{} // gets a value when markerSignal has come through signals
+}
+
+// Main runs the command in os.Args and returns its exit code.
+func Main(ctx context.Context, version string) int {
+	headStart(os.Args[1:])
+	a := &app{version: version}
+	a.stdin = bufio.NewReader(&input{a: a, file: os.Stdin})
+	root := make(chan *cobra.Command, 1)
+	go func() { root <- a.root() }() // while signals are set up, which waits for other threads
+
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	a.ctx = ctx
+	a.stopOnSignal(stop)
+	if err := daemon.ProtectMemory(); err != nil {
+		a.warn("cannot turn off core dumps: %v", err)
+	}
+	cmd, err := (<-root).ExecuteContextC(ctx)
+	if err != nil && a.flags == nil { // the command line was refused before anything ran
+		err = usagef("%w", err)
+	}
+	if err == nil && a.mayAskOfRemovals() {
+		err = a.finish() // The command's own output comes first.
+		a.askOfRemovals()
+	}
+	err = cmp.Or(err, a.finish())
+	return a.report(cmd, err)
+}
+
+func (a *app) root() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "keystead",
+		Short:         "Keep a password vault identical on all your devices, trusting no server",
+		Version:       a.versionText(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.PersistentFlags().StringVar(&a.dirFlag, "dir", "", "this device's `folder` (default: $KEYSTEAD_DIR, or the platform's data folder)")
+	root.PersistentFlags().BoolVar(&a.json, "json", false, "print listings as JSON")
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, cmd := range commands {
+			cmd.GroupID = title
+			root.AddCommand(cmd)
+		}
+	}
+	cobra.EnableCommandSorting = false
+	group("Devices", a.initCmd(), a.inviteCmd(), a.joinCmd(), a.devicesCmd(), a.passphraseCmd())
+	group("Records", a.setCmd(), a.getCmd(), a.showCmd(), a.lsCmd(), a.searchCmd(), a.editCmd(), a.generateCmd(),
+		a.totpCmd(), a.mvCmd(), a.rmCmd(), a.archiveCmd(), a.attachCmd(), a.attachmentCmd())
+	group("Earlier values", a.historyCmd(), a.restoreCmd(), a.conflictsCmd(), a.resolveCmd(), a.heldCmd(),
+		a.logCmd(), a.undoCmd(), a.trashCmd(), a.purgeCmd())
+	group("Syncing", a.syncCmd(), a.statusCmd(), a.forksCmd(), a.doctorCmd(), a.bundleCmd(), a.serversCmd(),
+		a.configCmd(), a.daemonCmd(), a.unlockCmd(), a.lockCmd())
+	group("Recovery", a.backupCmd(), a.recoverCmd(), a.renewCmd())
+	group("Other programs", a.importCmd(), a.exportCmd(), a.runCmd(), a.gitCredentialCmd(), a.browserCmd())
+	root.AddCommand(a.versionCmd(), a.clearClipboardCmd())
+	return root
+}
+
+// command describes a command that takes from least to most arguments.
+func (a *app) command(use, short string, least, most int, run func(args []string) error) *cobra.Command {
+	return &cobra.Command{
+		Use:   use,
+		Short: short,
+		Args: func(cmd *cobra.Command, args []string) error {
+			switch {
+			case len(args) > most && cmd.HasSubCommands():
+				return fmt.Errorf("unknown command %q for %q", args[0], cmd.CommandPath())
+			case len(args) < least || len(args) > most:
+				// The arguments are not repeated: one may be a password.
+				return fmt.Errorf("wrong number of arguments; usage: %s", cmd.UseLine())
+			}
+			return nil
+		},
+		RunE: func(cmd *cobra.Command, args []string) error {
+			a.flags = cmd.Flags()
+			return run(args)
+		},
+	}
+}
+
+// many is the most arguments of a command that takes any number.
+const many = 1 << 30
+
+// parent describes a command that only holds others.
+func (a *app) parent(use, short string, children ...*cobra.Command) *cobra.Command {
+	cmd := a.command(use, short, 0, 0, func([]string) error { return usagef("%s needs a subcommand", use) })
+	cmd.AddCommand(children...)
+	return cmd
+}
+
+// call runs one operation on the vault.
+func call[In, Out any](a *app, op daemon.Op[In, Out], in In) (Out, error) {
+	return stream(a, op, in, daemon.Streams{})
+}
+
+// ask is call for an operation with no input.
+func ask[Out any](a *app, op daemon.Op[daemon.None, Out]) (Out, error) {
+	return call(a, op, daemon.None{})
+}
+
+func stream[In, Out any](a *app, op daemon.Op[In, Out], in In, s daemon.Streams) (Out, error) {
+	if err := a.attach(); err != nil {
+		var none Out
+		return none, err
+	}
+	out, err := op.Stream(a.ctx, a.client, in, s)
+	if errors.Is(err, keystead.ErrPassphrase) {
+		a.passphrase = nil // so that another try asks again
+	}
+	return out, err
+}
+
+// attach reaches the vault, through a daemon or by opening it.
+func (a *app) attach() error {
+	if a.client == nil {
+		cfg, err := a.config()
+		if err != nil {
+			return err
+		}
+		a.client, a.folder = daemon.NewClient(cfg), cfg.Options.Dir
+	}
+	err := a.client.Attach(a.ctx)
+	if errors.Is(err, keystead.ErrNoVault) {
+		return reword(err, "no vault in %s", a.folder)
+	}
+	return err
+}
+
+// finish shows new findings, lets go of the vault and prints the output so far.
+// A command calls it early if it is about to wait for something else.
+func (a *app) finish() error {
+	var err error
+	if a.client != nil && a.client.Attached() {
+		if !a.announced && a.ctx.Err() == nil {
+			a.announced = true
+			a.announce()
+		}
+		err = a.client.Release()
+	}
+	_, printErr := a.out.WriteTo(os.Stdout)
+	return errors.Join(err, printErr)
+}
+
+func (a *app) versionText() string {
+	if info, ok := debug.ReadBuildInfo(); ok && a.version == "" {
+		a.version = info.Main.Version
+	}
+	return cmp.Or(a.version, "(devel)")
+}
+
+func (a *app) versionCmd() *cobra.Command {
+	return a.command("version", "Print the version", 0, 0, func([]string) error {
+		if a.json {
+			return a.printJSON(map[string]string{"version": a.versionText(), "go": runtime.Version(), "os": runtime.GOOS, "arch": runtime.GOARCH})
+		}
+		a.line("keystead %s (%s, %s/%s)", a.versionText(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		return nil
+	})
+}

@@ -1,0 +1,165 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+)
+
+// Of a removed device's edits, only those apply that its remover had. `devices remove` signs before it syncs, since
+// a round would let in whatever a thief has left waiting, and then offers what it had missed. `renew` removes this
+// device's own keys, whose edits are the owner's, so it syncs first.
+
+// roundFlags are the flags of a command that does a round beside its main work.
+type roundFlags struct {
+	skip    bool
+	timeout time.Duration
+}
+
+func (a *app) registerRound(cmd *cobra.Command, f *roundFlags, skipping string) {
+	cmd.Flags().BoolVar(&f.skip, "no-sync", false, skipping)
+	cmd.Flags().DurationVar(&f.timeout, "timeout", 30*time.Second, "give up on syncing after this long")
+	a.settings.register(cmd, networkSettings...)
+}
+
+// prepareRound reaches the vault in such a way that a round can follow. It opens no connection.
+func (a *app) prepareRound(f roundFlags) error {
+	switch {
+	case f.timeout <= 0:
+		return usagef("--timeout must be more than zero")
+	case f.skip:
+		return nil
+	}
+	return a.goOnline(daemon.Syncing)
+}
+
+// sendRemoval syncs after a removal has been saved. The removal stands even if this fails.
+func (a *app) sendRemoval(f roundFlags) {
+	p := startProgress("syncing")
+	_, err := call(a, daemon.Sync, time.Now().Add(f.timeout))
+	if p.stop(); err != nil && (!fellShort(err) || errors.Is(err, keystead.ErrUnreached)) {
+		a.warn("the removal is saved, but may not have left this device (%v); run `keystead sync` when you can", err)
+	}
+}
+
+// sayPending says who has yet to hear of some removals.
+func (a *app) sayPending(plans []keystead.Removal) {
+	status, _ := ask(a, daemon.Status)
+	for _, d := range status.Devices {
+		if removes(plans, d.ID) && len(d.Pending) > 0 {
+			a.say("The removal is pending until %s %s it. Any edit of %q that only reaches this device later is held: `keystead held` lists those.",
+				quotedNames(d.Pending), when(len(d.Pending) == 1, "has")+when(len(d.Pending) > 1, "have"), d.Name)
+		}
+	}
+}
+
+func quotedNames(names []string) string {
+	var quoted []string
+	for _, name := range names {
+		quoted = append(quoted, strconv.Quote(name))
+	}
+	return phrases(quoted...)
+}
+
+// offerCutOff lists the devices that a removal has left suspended, and the edits that it has left held. If asks,
+// it offers to take each back in. before lists the devices as they were just before the removal.
+func (a *app) offerCutOff(plans []keystead.Removal, before []keystead.Device, asks bool) error {
+	asks = asks && isTerminal(os.Stdin)
+	status, err := ask(a, daemon.Status)
+	if err != nil || status.Standing != keystead.Paired {
+		return err
+	}
+	var ahead []string
+	for _, d := range status.Devices {
+		if d.State == keystead.Paired && d.Ahead > 0 {
+			ahead = append(ahead, d.Name)
+		}
+	}
+	cutOff := slices.DeleteFunc(status.Devices, func(d keystead.Device) bool {
+		wasOut := slices.ContainsFunc(before, func(was keystead.Device) bool { return was.ID == d.ID && was.State != keystead.Paired })
+		return d.State == keystead.Paired || wasOut && !removes(plans, d.ID)
+	})
+	// An approval makes that device's edits apply, so it comes first.
+	for _, d := range cutOff {
+		if d.State != keystead.Suspended {
+			continue
+		}
+		a.say("%q is suspended: %q had paired it unknown to this device. If it is yours, run `keystead devices approve %s`.", d.Name, d.AddedBy, shortID(d.ID))
+		if !asks || a.confirm(false, "Approve %q now? Say no unless you paired it yourself.", d.Name) != nil {
+			continue
+		}
+		if _, err := call(a, daemon.ApproveDevice, d.ID); err != nil {
+			a.warn("approve %q: %v", d.Name, err)
+		} else {
+			a.saved("approved %q", d.Name)
+		}
+	}
+	for _, d := range cutOff {
+		values, err := a.heldOf(d.ID)
+		if err != nil {
+			return err
+		}
+		if values == nil {
+			continue
+		}
+		a.say("%s by %q, which this device had not received before the removal. If they are yours, run `keystead held accept --device %s`.",
+			count(len(values), "held value"), d.Name, shortID(d.ID))
+		if err := a.offerValues(values, d.Name, asks); err != nil {
+			return err
+		}
+	}
+	for _, name := range ahead {
+		a.warn("%q has changes that have not reached this device, so more may be held or suspended. Let it sync, sync here, and look at `keystead held` and `keystead devices`", name)
+	}
+	return nil
+}
+
+// renewalEdits is how many edits a renewal names, before it leaves the rest to `log`.
+const renewalEdits = 20
+
+// syncForRenewal fetches what this device's keys have signed and this disk lacks, and names that. If it cannot, it asks whether to go on.
+func (a *app) syncForRenewal(f roundFlags, yes bool) error {
+	shortfall := "it has not synced"
+	if !f.skip {
+		if _, err := ask(a, daemon.Held); err != nil { // so that no prompt for the passphrase uses up the time
+			return err
+		}
+		p := startProgress("syncing")
+		plan, err := call(a, daemon.PlanRenewal, time.Now().Add(f.timeout))
+		if p.stop(); err != nil {
+			return fmt.Errorf("renew: %w", err)
+		}
+		a.sayRenewalBrought(plan)
+		shortfall = plan.Shortfall
+	}
+	if shortfall == "" {
+		return nil
+	}
+	a.warn("this device may lack some of its own past: %s", shortfall)
+	a.say("If its folder was restored or copied, edits made since then under its old keys will be held until `keystead held accept`, " +
+		"and devices paired since will be suspended until `keystead devices approve`. The edits that it has here stay in force.")
+	return a.confirm(yes, "Renew all the same?")
+}
+
+func (a *app) sayRenewalBrought(plan keystead.RenewalPlan) {
+	for _, d := range plan.Paired {
+		a.say("The sync brought the pairing of %q by %q. If it is not yours, run `keystead devices remove %s`.", d.Name, d.AddedBy, shortID(d.ID))
+	}
+	if len(plan.Edits) == 0 {
+		return
+	}
+	a.say("The sync brought %s that this folder lacked. They stay in force; if one is not yours, run `keystead undo EDIT`, or `keystead undo --paper` for a purge.",
+		count(len(plan.Edits), "change"))
+	writeTable(os.Stderr, newest(plan.Edits, renewalEdits), logRow)
+	if more := len(plan.Edits) - renewalEdits; more > 0 {
+		a.say("and %d more, which `keystead log` lists", more)
+	}
+}

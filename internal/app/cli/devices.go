@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+)
+
+func (a *app) devicesCmd() *cobra.Command {
+	cmd := a.command("devices", "List, remove or approve devices, and confirm removals", 0, 0, func([]string) error {
+		status, err := ask(a, daemon.Status)
+		if err != nil {
+			return err
+		}
+		return list(a, status.Devices, "", func(d keystead.Device) []string {
+			return []string{d.Name, shortID(d.ID), when(d.AddedBy != "", "added by "+d.AddedBy), describeDevice(d), d.Version}
+		})
+	})
+	cmd.AddCommand(a.removeDeviceCmd(), a.confirmRemovalCmd(),
+		a.command("approve NAME", "Vouch for a device that is suspended, as when its sponsor was removed", 1, 1, func(args []string) error {
+			if _, err := call(a, daemon.ApproveDevice, args[0]); err != nil {
+				return fmt.Errorf("approve %q: %w", args[0], err)
+			}
+			a.saved("approved %q", args[0])
+			return nil
+		}))
+	return cmd
+}
+
+// passphraseFailure words a change that failed, and may have taken effect all the same.
+func passphraseFailure(cause error) error {
+	err := fmt.Errorf("change the passphrase: %w", cause)
+	if errors.Is(err, keystead.ErrMaybeSaved) || errors.Is(err, daemon.ErrInterrupted) {
+		return withHint(err, "keep both passphrases: either may be the one that works, also after a restart, until a change succeeds")
+	}
+	return err
+}
+
+func (a *app) passphraseCmd() *cobra.Command {
+	change := a.command("change", "Change this device's passphrase; the new one comes from a prompt or stdin", 0, 0, func([]string) error {
+		if err := a.attach(); err != nil {
+			return err
+		}
+		old, err := a.currentPassphrase()
+		if err != nil {
+			return err
+		}
+		next, err := a.chooseSecret("New passphrase")
+		if err != nil {
+			return err
+		}
+		if _, err := call(a, daemon.ChangePassphrase, daemon.Rekeying{Old: old, New: next}); err != nil {
+			return passphraseFailure(err)
+		}
+		a.say("changed, on this device only; earlier copies of its folder still open with the old passphrase")
+		return nil
+	})
+	return a.parent("passphrase", "Change this device's passphrase", change)
+}
+
+func (a *app) serversCmd() *cobra.Command {
+	show := func([]string) error {
+		servers, err := ask(a, daemon.Servers)
+		switch {
+		case err != nil:
+			return err
+		case len(servers) == 0 && a.json:
+			return a.printJSON(struct{}{})
+		case len(servers) == 0:
+			a.say("no server list: this vault syncs on the local network only")
+		}
+		for row := range bytes.Lines(servers) {
+			a.line("%s", bytes.ReplaceAll(bytes.TrimRight(row, "\r\n"), []byte("\t"), []byte("  ")))
+		}
+		return nil
+	}
+	cmd := a.command("servers", "Show or replace the vault's server list", 0, 0, show)
+	cmd.AddCommand(a.command("show", "Print the server list, in the form that `join --servers` reads", 0, 0, show), a.setServersCmd())
+	return cmd
+}
+
+func (a *app) setServersCmd() *cobra.Command {
+	var yes bool
+	cmd := a.command("set FILE", "Adopt a server list on all devices", 1, 1, func(args []string) error {
+		servers, err := a.readServers(args[0])
+		if err != nil {
+			return err
+		}
+		_, err = call(a, daemon.SetServers, servers)
+		if errors.Is(err, keystead.ErrListOrder) && a.confirm(yes, "%s: %v. Adopt it all the same?", args[0], err) == nil {
+			_, err = call(a, daemon.ReplaceServers, servers)
+		}
+		if err != nil {
+			return fmt.Errorf("adopt %s: %w", args[0], err)
+		}
+		a.saved("adopted the server list")
+		return nil
+	})
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "adopt it even if it is older than the vault's, or has another publisher")
+	return cmd
+}

@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+)
+
+func isOpen(f keystead.Finding) bool      { return !f.Acknowledged && !f.Resolved }
+func isOpenAlarm(f keystead.Finding) bool { return f.Severity == "alarm" && isOpen(f) }
+
+// isAnnouncement tells a plain change of membership from a finding that something is amiss.
+func isAnnouncement(f keystead.Finding) bool { return f.Kind == "membership" }
+
+// announce shows each membership change once, and each alarm until it is
+// acknowledged. The command has done its work, so a failure here is not its failure.
+func (a *app) announce() {
+	findings, err := ask(a, daemon.Findings)
+	if err != nil {
+		return
+	}
+	for _, f := range slices.Backward(findings) {
+		switch {
+		case isOpenAlarm(f):
+			if !a.alarmsShown {
+				writeFinding(os.Stderr, f)
+			}
+		case isAnnouncement(f) && !f.Acknowledged:
+			a.say("notice: %s", f.What)
+			_, _ = call(a, daemon.Acknowledge, f.ID) // or it is shown again
+		}
+	}
+}
+
+func writeFinding(w io.Writer, f keystead.Finding) {
+	writeLine(w, "%s (%s): %s", f.Severity, f.Kind, f.What)
+	if f.Safe != "" {
+		writeLine(w, "  safe: %s", f.Safe)
+	}
+	if f.Next != "" && isOpen(f) {
+		writeLine(w, "  next: %s", f.Next)
+	}
+	writeLine(w, "  id %s", phrases(f.ID, "seen "+stamp(f.Last), when(f.Count > 1, count(f.Count, "time")),
+		when(f.HasProof, "with proof"), when(f.Resolved, "resolved"), when(f.Acknowledged, "acknowledged"),
+		when(isOpenAlarm(f), "shown until `keystead forks ack "+f.ID+"`")))
+}
+
+func (a *app) forksCmd() *cobra.Command {
+	var all bool
+	cmd := a.command("forks", "List diverged histories and caught lies; exit 5 on an alarm", 0, 0, func([]string) error {
+		findings, err := ask(a, daemon.Findings)
+		if err != nil {
+			return err
+		}
+		a.alarmsShown = true
+		if !all {
+			findings = slices.DeleteFunc(findings, isAnnouncement)
+		}
+		if a.json || len(findings) == 0 {
+			err = list(a, findings, "no forks have been seen", nil)
+		} else {
+			for _, f := range findings {
+				writeFinding(&a.out, f)
+			}
+		}
+		if err == nil && slices.ContainsFunc(findings, isOpenAlarm) {
+			err = exitStatus(exitAlarm)
+		}
+		return err
+	})
+	cmd.Flags().BoolVar(&all, "all", false, "include changes of membership")
+	cmd.AddCommand(a.exportProofCmd(), a.verifyProofCmd(), a.ackCmd())
+	return cmd
+}
+
+func (a *app) exportProofCmd() *cobra.Command {
+	var out output
+	cmd := a.command("export [ID]", "Write a finding's proof (default: the newest), which holds no secret", 0, 1, func(args []string) error {
+		if err := out.choose(nil); err != nil {
+			return err
+		}
+		if len(args) == 0 {
+			findings, err := ask(a, daemon.Findings)
+			if err != nil {
+				return err
+			}
+			i := slices.IndexFunc(findings, func(f keystead.Finding) bool { return f.HasProof })
+			if i < 0 {
+				return reword(keystead.ErrNotFound, "no finding has a proof")
+			}
+			args = []string{findings[i].ID}
+		}
+		proof, err := call(a, daemon.Proof, args[0])
+		if err != nil {
+			return withHint(fmt.Errorf("export a proof: %w", err), "`keystead forks` marks the findings that have one")
+		}
+		a.alarmsShown = true
+		return out.write("writing", func(w io.Writer) error {
+			_, err := w.Write(proof)
+			return err
+		})
+	})
+	out.register(cmd)
+	return cmd
+}
+
+func (a *app) verifyProofCmd() *cobra.Command {
+	return a.command("verify FILE", "Check a proof, with no vault and no secret", 1, 1, func(args []string) error {
+		proof, err := a.readFile(args[0], maxInput)
+		if err != nil {
+			return err
+		}
+		verdict, err := keystead.VerifyProof(proof)
+		if err != nil {
+			return fmt.Errorf("%s proves nothing: %w", args[0], err)
+		}
+		if a.json {
+			return a.printJSON(map[string]string{"proves": verdict})
+		}
+		a.line("%s", verdict)
+		return nil
+	})
+}
+
+func (a *app) ackCmd() *cobra.Command {
+	var all bool
+	cmd := a.command("ack [ID...]", "Stop showing findings that you have dealt with", 0, many, func(ids []string) error {
+		if all == (len(ids) > 0) {
+			return usagef("give either IDs or --all")
+		}
+		if all {
+			findings, err := ask(a, daemon.Findings)
+			if err != nil {
+				return err
+			}
+			for _, f := range findings {
+				if isOpen(f) && !isAnnouncement(f) {
+					ids = append(ids, f.ID)
+				}
+			}
+		}
+		for _, id := range ids {
+			if _, err := call(a, daemon.Acknowledge, id); err != nil {
+				return fmt.Errorf("acknowledge %s: %w", id, err)
+			}
+		}
+		a.say("acknowledged %s", count(len(ids), "finding"))
+		return nil
+	})
+	cmd.Flags().BoolVar(&all, "all", false, "every open finding")
+	return cmd
+}

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/passgen"
+	"keystead.example/keystead/internal/app/totp"
+)
+
+func (a *app) generateCmd() *cobra.Command {
+	var (
+		options passgen.Options
+		words   int
+		field   string
+		clip    clipboard
+	)
+	cmd := a.pathCommand("generate [PATH]", "Make a random password; with a path, save it first", 0, 1, func(args []string) error {
+		password, err := passgen.Password(options)
+		if a.flags.Changed("words") {
+			password, err = passgen.Passphrase(words, "-")
+		}
+		if err != nil {
+			return usagef("%w", err)
+		}
+		if clip.wanted { // or the old password would be replaced by one that nobody has seen
+			if _, err := findClipboardTool(); err != nil {
+				return err
+			}
+		}
+		if len(args) > 0 {
+			if err := a.saveTyped(keystead.Change{Path: args[0], Set: map[string]string{field: password}}); err != nil {
+				return err
+			}
+		}
+		return a.deliver(clip, password)
+	})
+	flags := cmd.Flags()
+	flags.IntVarP(&options.Length, "length", "l", passgen.DefaultLength, "this many characters")
+	flags.IntVarP(&words, "words", "w", 0, "this many words instead of characters")
+	flags.BoolVar(&options.NoSymbols, "no-symbols", false, "no punctuation")
+	flags.BoolVar(&options.NoDigits, "no-digits", false, "no digits")
+	flags.BoolVar(&options.NoUpper, "no-upper", false, "no capital letters")
+	flags.BoolVar(&options.NoLower, "no-lower", false, "no small letters")
+	flags.BoolVar(&options.NoLookalikes, "no-lookalikes", false, "none of 0, O, 1, l and I")
+	flags.StringVar(&options.Exclude, "exclude", "", "none of these `characters`")
+	for _, ofCharacters := range []string{"length", "no-symbols", "no-digits", "no-upper", "no-lower", "no-lookalikes", "exclude"} {
+		cmd.MarkFlagsMutuallyExclusive(ofCharacters, "words")
+	}
+	fieldFlag(cmd, &field, defaultField)
+	clip.register(cmd)
+	return cmd
+}
+
+func (a *app) totpCmd() *cobra.Command {
+	var field string
+	var clip clipboard
+	cmd := a.pathCommand("totp PATH", "Print a record's current one-time code", 1, 1, func(args []string) error {
+		secret, err := a.field(args[0], field)
+		if err != nil {
+			return err
+		}
+		key, err := totp.Parse(secret)
+		if err != nil {
+			return withHint(fmt.Errorf("field %q of %q: %w", field, args[0], err), "set it to the site's otpauth:// link or Base32 secret")
+		}
+		code, left := key.Code(time.Now())
+		if a.json && !clip.wanted {
+			return a.printJSON(map[string]any{"code": code, "seconds_left": int(left.Seconds())})
+		}
+		if isTerminal(os.Stderr) {
+			a.say("valid for %s", span(left))
+		}
+		return a.deliver(clip, code)
+	})
+	fieldFlag(cmd, &field, "totp")
+	clip.register(cmd)
+	return cmd
+}

@@ -1,0 +1,189 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/names"
+)
+
+func (a *app) heldCmd() *cobra.Command {
+	var reveal bool
+	cmd := a.command("held", "List values that wait for your word: of removed devices, or of a restore that crossed a purge", 0, 0, func([]string) error {
+		values, err := ask(a, daemon.Held)
+		if err != nil {
+			return err
+		}
+		if len(values) > 0 && !a.json {
+			a.say("These have no effect unless you run `keystead held accept ID`; `keystead held discard ID` drops them.")
+			a.say("With --device NAME in place of IDs, either takes all of one device's.")
+		}
+		return list(a, showValues(values, reveal), "no held edits", shownValue.rowWithPath)
+	})
+	revealFlag(cmd, &reveal)
+	cmd.AddCommand(a.acceptHeldCmd(), a.settleHeldCmd("discard", "Drop held edits", func(values []keystead.Value) error {
+		return save(a, daemon.Discard, valueIDs(values), "discard", "discarded "+count(len(values), "held value"))
+	}))
+	return cmd
+}
+
+func (a *app) acceptHeldCmd() *cobra.Command {
+	var yes bool
+	cmd := a.settleHeldCmd("accept", "Apply held edits, signed by this device", func(values []keystead.Value) error {
+		if a.flags.Changed("device") && !yes {
+			return a.acceptPurgesApart(values)
+		}
+		purges, _ := splitPurges(values)
+		if err := a.confirmPurge(yes || purges == nil, quotedPaths(purges)); err != nil {
+			return err
+		}
+		return a.accept(values)
+	})
+	yesFlag(cmd, &yes)
+	return cmd
+}
+
+func (a *app) accept(values []keystead.Value) error {
+	return save(a, daemon.Accept, valueIDs(values), "accept", "accepted "+count(len(values), "held value"))
+}
+
+// acceptPurgesApart accepts values, but the purges among them only if the owner agrees to those as well.
+func (a *app) acceptPurgesApart(values []keystead.Value) error {
+	purges, others := splitPurges(values)
+	if purges != nil && a.confirmPurge(false, quotedPaths(purges)) != nil {
+		a.say("left %s held, of %s; `keystead held accept ID --yes` carries one out", count(len(purges), "purge"), quotedPaths(purges))
+		values = others
+	}
+	return a.accept(values)
+}
+
+func splitPurges(values []keystead.Value) (purges, others []keystead.Value) {
+	for _, v := range values {
+		if v.Field == keystead.FieldPurge {
+			purges = append(purges, v)
+		} else {
+			others = append(others, v)
+		}
+	}
+	return purges, others
+}
+
+func quotedPaths(values []keystead.Value) string {
+	var paths []string
+	for _, v := range values {
+		paths = append(paths, strconv.Quote(v.Path))
+	}
+	return phrases(slices.Compact(paths)...)
+}
+
+func valueIDs(values []keystead.Value) (ids []string) {
+	for _, v := range values {
+		ids = append(ids, v.ID)
+	}
+	return ids
+}
+
+// settleHeldCmd describes a command that acts on held values: some by ID, one device's, or all.
+func (a *app) settleHeldCmd(verb, short string, settle func([]keystead.Value) error) *cobra.Command {
+	var all bool
+	var device string
+	cmd := a.command(verb+" [ID...]", short, 0, many, func(ids []string) error {
+		if given := []bool{all, device != "", len(ids) > 0}; len(slices.DeleteFunc(given, func(b bool) bool { return !b })) != 1 {
+			return usagef("give either IDs, --device or --all")
+		}
+		values, err := ask(a, daemon.Held)
+		switch {
+		case err != nil:
+			return err
+		case device != "":
+			values, err = writtenBy(values, device)
+		case !all:
+			values, err = withIDs(values, ids)
+		}
+		if err != nil {
+			return withHint(fmt.Errorf("held %w", err), "`keystead held` lists the IDs")
+		}
+		return settle(values)
+	})
+	cmd.Flags().BoolVar(&all, "all", false, "every held edit")
+	cmd.Flags().StringVar(&device, "device", "", "every held edit of the device with this `name` or ID")
+	return cmd
+}
+
+// writtenBy returns one device's values. A removed device's name is free, so two may have had it.
+func writtenBy(values []keystead.Value, device string) ([]keystead.Value, error) {
+	matching := func(match func(keystead.Value) bool) []keystead.Value {
+		return slices.DeleteFunc(slices.Clone(values), func(v keystead.Value) bool { return !match(v) })
+	}
+	found := matching(func(v keystead.Value) bool {
+		return len(device) >= minIDPrefix && strings.HasPrefix(v.DeviceID, device)
+	})
+	if len(found) == 0 {
+		found = matching(func(v keystead.Value) bool { return names.Same(v.Device, device) })
+	}
+	var ids []string
+	for _, v := range found {
+		if !slices.Contains(ids, v.DeviceID) {
+			ids = append(ids, v.DeviceID)
+		}
+	}
+	switch len(ids) {
+	case 0:
+		return nil, fmt.Errorf("edits of %q: %w", device, keystead.ErrNotFound)
+	case 1:
+		return found, nil
+	}
+	return nil, fmt.Errorf("edits come from several devices named %q; use an ID: %s", device, phrases(ids...))
+}
+
+// sayBrought says what a folder that was paired again had, and the vault lacked.
+func (a *app) sayBrought(who string, h *keystead.HandOver) {
+	if h == nil {
+		return
+	}
+	a.say("%s brought %s", who, h)
+	if slices.ContainsFunc(h.Authors, func(b keystead.Brought) bool { return b.Held > 0 }) {
+		a.say("Held edits may be a thief's, since their device was removed. `keystead held` lists them, " +
+			"and `keystead held accept --device NAME` applies one device's.")
+	}
+}
+
+// offerHeld asks, at a terminal, whether to accept each device's edits that a newcomer has brought.
+func (a *app) offerHeld(h *keystead.HandOver) error {
+	for _, b := range h.Authors {
+		if b.Held == 0 || !isTerminal(os.Stdin) {
+			continue
+		}
+		values, err := a.heldOf(b.DeviceID)
+		if err == nil && values != nil { // They may not all have arrived, or have been replaced.
+			err = a.offerValues(values, b.Device, true)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// heldOf returns the held values of the device with an ID, if it has any.
+func (a *app) heldOf(id string) ([]keystead.Value, error) {
+	values, err := ask(a, daemon.Held)
+	values, _ = writtenBy(values, id)
+	return values, err
+}
+
+// offerValues lists one device's held values, and if asks, accepts them on the owner's word.
+func (a *app) offerValues(values []keystead.Value, device string, asks bool) error {
+	writeTable(os.Stderr, showValues(values, false), shownValue.rowWithPath)
+	if !asks || a.confirm(false, "Accept these from %q? Say no if it has been in other hands.", device) != nil {
+		return nil
+	}
+	return a.acceptPurgesApart(values)
+}

@@ -1,0 +1,202 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/names"
+)
+
+// shownValue is a keystead.Value as listed: its text is absent unless revealed.
+type shownValue struct {
+	keystead.Value
+	Text *string `json:"value,omitempty"`
+	// masked stands in a table for a text that is absent.
+	masked string
+}
+
+func showValues(values []keystead.Value, reveal bool) []shownValue {
+	shown := make([]shownValue, len(values))
+	for i, v := range values {
+		if shown[i].Value, shown[i].masked = v, masked(v.Field, v.Value); reveal || !isSecret(v.Field, v.Value) {
+			shown[i].Text = &v.Value
+		}
+	}
+	return shown
+}
+
+func (v shownValue) row() []string {
+	text := v.masked
+	if v.Unset {
+		text = "(removed)"
+	} else if v.Text != nil {
+		text = *v.Text
+	}
+	return []string{shortID(v.ID), stamp(v.Time), v.Device, v.Field, text, when(v.Current, "(current)")}
+}
+
+func (v shownValue) rowWithPath() []string { return slices.Insert(v.row(), 3, v.Path) }
+
+func revealFlag(cmd *cobra.Command, reveal *bool) {
+	cmd.Flags().BoolVar(reveal, "reveal", false, "show secrets too")
+}
+
+func (a *app) historyCmd() *cobra.Command {
+	var reveal bool
+	var field string
+	cmd := a.pathCommand("history PATH", "List a record's present and earlier values, newest first", 1, 1, func(args []string) error {
+		values, err := call(a, daemon.History, args[0])
+		if err != nil {
+			return err
+		}
+		values = slices.DeleteFunc(values, func(v keystead.Value) bool { return field != "" && !names.Same(v.Field, field) })
+		return list(a, showValues(values, reveal), "no values", shownValue.row)
+	})
+	cmd.Long = `List a record's present and earlier values, newest first.
+
+Every earlier value and attachment is kept until "purge --history" or "purge".`
+	revealFlag(cmd, &reveal)
+	fieldFlag(cmd, &field, "")
+	return cmd
+}
+
+func (a *app) restoreCmd() *cobra.Command {
+	return a.pathCommand("restore PATH [ID...]", "Bring back a deleted record, or its earlier values", 1, many, func(args []string) error {
+		path, ids := args[0], args[1:]
+		what := fmt.Sprintf("restore %q", path)
+		if len(ids) == 0 {
+			return save(a, daemon.Undelete, path, what, fmt.Sprintf("brought %q back from the trash", path))
+		}
+		values, err := call(a, daemon.History, path)
+		if err != nil {
+			return err
+		}
+		if _, err := withIDs(values, ids); err != nil {
+			return withHint(fmt.Errorf("%s: %w", what, err), "`keystead history` lists the IDs")
+		}
+		return save(a, daemon.Choose, ids, what, fmt.Sprintf("restored %s of %q", count(len(ids), "value"), path))
+	})
+}
+
+func (a *app) conflictsCmd() *cobra.Command {
+	var reveal bool
+	cmd := a.command("conflicts", "List fields that two devices set without seeing each other", 0, 0, func([]string) error {
+		conflicts, err := ask(a, daemon.Conflicts)
+		if err != nil {
+			return err
+		}
+		type shownConflict struct {
+			keystead.Conflict
+			Values []shownValue `json:"values"`
+		}
+		var shown []shownConflict
+		var rows []shownValue
+		for _, c := range conflicts {
+			values := showValues(c.Values, reveal)
+			shown, rows = append(shown, shownConflict{c, values}), append(rows, values...)
+		}
+		if a.json {
+			return a.printJSON(orEmpty(shown))
+		}
+		if len(rows) > 0 {
+			a.say("`keystead resolve ID` keeps that value on every device; the others stay in the history.")
+		}
+		return list(a, rows, "no conflicts", shownValue.rowWithPath)
+	})
+	revealFlag(cmd, &reveal)
+	return cmd
+}
+
+func (a *app) resolveCmd() *cobra.Command {
+	var field, keep string
+	var reveal bool
+	cmd := a.pathCommand("resolve PATH|ID...", "Settle conflicts, by a value's ID or a record's path", 1, many, func(args []string) error {
+		conflicts, err := ask(a, daemon.Conflicts)
+		if err != nil {
+			return err
+		}
+		var choices []keystead.Choice
+		for _, arg := range args {
+			before := len(choices)
+			for _, c := range conflicts {
+				switch {
+				case names.Same(c.Path, arg) && names.Same(cmp.Or(field, c.Field), c.Field):
+					id, err := a.pickValue(c, keep, reveal)
+					if err != nil {
+						return err
+					}
+					choices = append(choices, keystead.Choice{ID: id, Base: c.Version})
+				case slices.ContainsFunc(c.Values, func(v keystead.Value) bool { return hasID(v, arg) }):
+					choices = append(choices, keystead.Choice{ID: arg, Base: c.Version})
+				}
+			}
+			if len(choices) == before {
+				return withHint(reword(keystead.ErrNotFound, "%q names no conflict", arg), "`keystead conflicts` lists them")
+			}
+		}
+		return hintChanged(save(a, daemon.Resolve, choices, "resolve", "resolved "+count(len(choices), "conflict")))
+	})
+	fieldFlag(cmd, &field, "")
+	revealFlag(cmd, &reveal)
+	cmd.Flags().StringVar(&keep, "keep", "", "keep the value that is \"current\", or from this `device` (default: ask)")
+	return cmd
+}
+
+// minIDPrefix keeps a short path or device name from being taken for an ID.
+const minIDPrefix = 6
+
+func hasID(v keystead.Value, prefix string) bool {
+	return len(prefix) >= minIDPrefix && strings.HasPrefix(v.ID, prefix)
+}
+
+// pickValue returns the ID of the value that keep names, or that the owner picks.
+func (a *app) pickValue(c keystead.Conflict, keep string, reveal bool) (string, error) {
+	if keep == "" && !isTerminal(os.Stdin) {
+		return "", withHint(usagef("say which %s of %q to keep", c.Field, c.Path),
+			"pass --keep DEVICE or --keep current, or give an ID from `keystead conflicts`")
+	}
+	if keep == "" {
+		n := 0
+		writeTable(os.Stderr, showValues(c.Values, reveal), func(v shownValue) []string {
+			n++
+			return append([]string{strconv.Itoa(n) + ")"}, v.row()[1:]...)
+		})
+		answer, err := a.readAnswer(fmt.Sprintf("Keep which %s of %q? [1-%d]", c.Field, c.Path, n))
+		if i, _ := strconv.Atoi(answer); i >= 1 && i <= n {
+			return c.Values[i-1].ID, nil
+		}
+		return "", cmp.Or(err, errDeclined)
+	}
+	matches := slices.DeleteFunc(slices.Clone(c.Values), func(v keystead.Value) bool {
+		return !names.Same(v.Device, keep) && !hasID(v, keep) && (keep != "current" || !v.Current)
+	})
+	if len(matches) != 1 {
+		return "", withHint(fmt.Errorf("--keep fits %s of %q", count(len(matches), "value"), c.Path),
+			"give an ID from `keystead conflicts`")
+	}
+	return matches[0].ID, nil
+}
+
+// withIDs returns the value that each ID, or start of one, names.
+func withIDs(values []keystead.Value, ids []string) (found []keystead.Value, err error) {
+	for _, id := range ids {
+		fits := func(v keystead.Value) bool { return id != "" && strings.HasPrefix(v.ID, id) }
+		i := slices.IndexFunc(values, fits)
+		if i < 0 {
+			return nil, fmt.Errorf("value %q: %w", id, keystead.ErrNotFound)
+		}
+		if slices.ContainsFunc(values[i+1:], fits) {
+			return nil, fmt.Errorf("value %q: %w ID, since more than one starts with it", id, keystead.ErrInvalid)
+		}
+		found = append(found, values[i])
+	}
+	return found, nil
+}

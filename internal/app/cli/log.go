@@ -1,0 +1,273 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/names"
+)
+
+// logFilter picks changes by who made them and when.
+type logFilter struct{ device, since string }
+
+func (f *logFilter) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.device, "device", "", "only changes made by this `device`, by name or ID")
+	cmd.Flags().StringVar(&f.since, "since", "", "only changes since this `time`: 90m, 7d, 2030-01-31 or \"2030-01-31 18:00:00\"")
+}
+
+func (f logFilter) empty() bool { return f == logFilter{} }
+
+// names reports whether --device is this device's name or ID.
+func (f logFilter) names(name, id string) bool {
+	return names.Same(f.device, name) || len(f.device) >= shortIDLength && strings.HasPrefix(id, f.device)
+}
+
+func parseSince(text string) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	if d, err := time.ParseDuration(text); err == nil {
+		return time.Now().Add(-d), nil
+	}
+	if days, err := strconv.ParseUint(strings.TrimSuffix(text, "d"), 10, 16); err == nil && strings.HasSuffix(text, "d") {
+		return time.Now().AddDate(0, 0, -int(days)), nil
+	}
+	for _, layout := range []string{time.DateOnly, time.DateTime, time.RFC3339} {
+		if t, err := time.ParseInLocation(layout, text, time.Local); err == nil {
+			return t, nil
+		}
+	}
+	return time.Time{}, usagef("--since %q is neither a duration nor a date", text)
+}
+
+// devicesOf returns the IDs of the devices that --device names, or none if it is not given.
+func (a *app) devicesOf(f logFilter) (ids []string, err error) {
+	if f.device == "" {
+		return nil, nil
+	}
+	status, err := ask(a, daemon.Status)
+	if err != nil {
+		return nil, err
+	}
+	for _, d := range status.Devices {
+		if f.names(d.Name, d.ID) {
+			ids = append(ids, d.ID)
+		}
+	}
+	if ids == nil {
+		return nil, withHint(fmt.Errorf("device %q: %w", f.device, keystead.ErrNotFound), "`keystead devices` lists them")
+	}
+	return ids, nil
+}
+
+// warnOfClocks names the devices whose edits may fall on the wrong side of --since. Their times are corrected by
+// how far their clocks are off now, which need not be how far they were then.
+func (a *app) warnOfClocks(f logFilter) error {
+	if f.since == "" {
+		return nil
+	}
+	status, err := ask(a, daemon.Status)
+	for _, d := range status.Devices {
+		if d.ClockSkew != 0 && (f.device == "" || f.names(d.Name, d.ID)) {
+			a.warn("the clock of %q is off by %s, so the times of its edits are estimates", d.Name, span(d.ClockSkew.Abs()))
+		}
+	}
+	return err
+}
+
+// changes returns the newest entries of the log that pass the filter; all of them if limit is 0.
+func (a *app) changes(f logFilter, limit int) ([]keystead.LogEntry, error) {
+	if f.empty() {
+		return call(a, daemon.Log, limit)
+	}
+	since, err := parseSince(f.since)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := a.devicesOf(f); err != nil {
+		return nil, err
+	}
+	entries, err := call(a, daemon.Log, 0)
+	return newest(a.passing(f, entries, since), limit), err
+}
+
+// passing returns the entries that pass a filter, and warns of those that would by their own times.
+func (a *app) passing(f logFilter, entries []keystead.LogEntry, since time.Time) (passed []keystead.LogEntry) {
+	var inDoubt []keystead.LogEntry
+	passed = entries[:0]
+	for _, e := range entries {
+		switch {
+		case f.device != "" && !f.names(e.Device, e.DeviceID):
+		case !e.Time.Before(since):
+			passed = append(passed, e)
+		case !e.Stamped.Before(since):
+			inDoubt = append(inDoubt, e)
+		}
+	}
+	a.warnOfDoubt(inDoubt)
+	return passed
+}
+
+// warnOfDoubt names, once each, the edits that one clock puts before --since and another after.
+func (a *app) warnOfDoubt(entries []keystead.LogEntry) {
+	named := map[keystead.Edit]bool{}
+	for _, e := range entries {
+		if !named[e.Edit] {
+			named[e.Edit] = true
+			a.warn("edit %s by %q%s counts as from before --since, but a clock was wrong: it was made at %s, or as late as %s",
+				shortID(e.Edit), e.Device, when(e.Path != "", fmt.Sprintf(", to %q,", e.Path)), stamp(e.Time), stamp(e.Stamped))
+		}
+	}
+}
+
+func newest(entries []keystead.LogEntry, limit int) []keystead.LogEntry {
+	if limit > 0 && limit < len(entries) {
+		return entries[:limit]
+	}
+	return entries
+}
+
+// withPurges adds to the log, by their times, the purges that pass the filter. It warns of them too, since a thief
+// could push one past the limit.
+func (a *app) withPurges(entries []keystead.LogEntry, f logFilter, limit int) ([]keystead.LogEntry, error) {
+	since, err := parseSince(f.since)
+	if err != nil {
+		return nil, err
+	}
+	purges, err := ask(a, daemon.Purges)
+	purges = a.passing(f, purges, since)
+	if f.device != "" {
+		a.tellOfPurges(purges)
+	}
+	at := 0
+	for _, p := range purges {
+		for at < len(entries) && entries[at].Time.After(p.Time) {
+			at++
+		}
+		entries, at = slices.Insert(entries, at, p), at+1
+	}
+	return newest(entries, limit), err
+}
+
+// tellOfPurges says what to do about one device's purges, if there are any.
+func (a *app) tellOfPurges(purges []keystead.LogEntry) {
+	if len(purges) == 0 {
+		return
+	}
+	sure := slices.ContainsFunc(purges, func(e keystead.LogEntry) bool { return e.Action == keystead.ActionPurge })
+	a.say("%q %s purged records; `keystead undo --paper` lists them, and brings them back within 30 days.", purges[0].Device, cmp.Or(when(sure, "has"), "may have"))
+}
+
+func logRow(e keystead.LogEntry) []string {
+	return []string{shortID(e.Edit), stamp(e.Time), e.Device, e.Action, e.Path, phrases(e.Fields...)}
+}
+
+func (a *app) logCmd() *cobra.Command {
+	var filter logFilter
+	var limit uint
+	cmd := a.command("log", "List changes to the whole vault, newest first", 0, 0, func([]string) error {
+		entries, err := a.changes(filter, int(limit))
+		if err != nil {
+			return err
+		}
+		if entries, err = a.withPurges(entries, filter, int(limit)); err != nil {
+			return err
+		}
+		return list(a, entries, "no changes", logRow)
+	})
+	filter.register(cmd)
+	cmd.Flags().UintVarP(&limit, "limit", "n", 50, "at most this many; 0 lists all")
+	return cmd
+}
+
+func (a *app) undoCmd() *cobra.Command {
+	var filter logFilter
+	var yes, paper bool
+	cmd := a.command("undo [EDIT...]", "Revert changes from the log, by ID or by device and time", 0, many, func(args []string) error {
+		if err := a.warnOfClocks(filter); err != nil {
+			return err
+		}
+		if paper {
+			return a.unpurge(args, filter, yes)
+		}
+		if filter.empty() == (len(args) == 0) {
+			return usagef("give either IDs from `keystead log`, or --device or --since")
+		}
+		var edits []keystead.Edit
+		for _, arg := range args {
+			edits = append(edits, keystead.Edit(arg))
+		}
+		if !filter.empty() {
+			entries, err := a.changes(filter, 0)
+			if err != nil {
+				return err
+			}
+			if len(entries) == 0 {
+				return reword(keystead.ErrNotFound, "no change matches")
+			}
+			writeTable(os.Stderr, entries, logRow)
+			if err := a.confirm(yes, "Undo %s?", count(len(entries), "change")); err != nil {
+				return err
+			}
+			for _, e := range entries {
+				edits = append(edits, e.Edit)
+			}
+			slices.Sort(edits)
+			edits = slices.Compact(edits)
+		}
+		return save(a, daemon.Undo, edits, "undo", "undid "+count(len(edits), "edit"))
+	})
+	cmd.Long = `Revert changes from the log, by ID or by device and time.
+
+With --paper, bring back records that were purged in the last 30 days, or those of
+them whose paths are given. The paper key is read from a prompt or stdin. With
+--since, they come back as they were before that time.`
+	cmd.Flags().BoolVar(&paper, "paper", false, "bring back purged records with the paper key")
+	filter.register(cmd)
+	yesFlag(cmd, &yes)
+	return cmd
+}
+
+func (a *app) trashCmd() *cobra.Command {
+	cmd := a.command("trash", "List or empty the trash", 0, 0, func([]string) error {
+		records, err := ask(a, daemon.Trash)
+		if err != nil {
+			return err
+		}
+		return a.listRecords(records, false, "the trash is empty")
+	})
+	var yes bool
+	empty := a.command("empty", "Purge every record in the trash", 0, 0, func([]string) error {
+		records, err := ask(a, daemon.Trash)
+		if err != nil {
+			return err
+		}
+		var versions []string
+		for _, r := range records {
+			versions = append(versions, r.Version)
+		}
+		if err := a.confirmPurge(yes || len(records) == 0, count(len(records), "record")); err != nil {
+			return err
+		}
+		if err := save(a, daemon.EmptyTrash, versions, "empty the trash", "emptied the trash"); err != nil {
+			return err
+		}
+		a.tellOfErasing()
+		if left, err := ask(a, daemon.Trash); err == nil && len(left) > 0 {
+			a.warn("the trash still has %s, deleted or changed meanwhile", count(len(left), "record"))
+		}
+		return nil
+	})
+	yesFlag(empty, &yes)
+	cmd.AddCommand(empty)
+	return cmd
+}

@@ -1,0 +1,262 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+
+	qrcode "github.com/skip2/go-qrcode"
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/sync/pairing"
+)
+
+// newDevice is the command line of a command that sets a device up.
+type newDevice struct{ name, servers string }
+
+func (d *newDevice) register(a *app, cmd *cobra.Command, withServers bool) {
+	hostname, _ := os.Hostname() // without one, the library asks for a name
+	cmd.Flags().StringVar(&d.name, "name", hostname, "what your other devices call this one")
+	if withServers {
+		// No server is built in: keystead.Setup.Servers says why, and when to give a list.
+		// Nearest entry: journal/server-lists.md.
+		cmd.Flags().StringVar(&d.servers, "servers", "", "server list `file` (default: the local network only)")
+	}
+	a.settings.register(cmd, networkSettings...)
+}
+
+// prepare reads what can be read without asking anything.
+func (d *newDevice) prepare(a *app) (daemon.Config, keystead.Setup, error) {
+	setup := keystead.Setup{Name: d.name}
+	cfg, err := a.config()
+	if err == nil && d.servers != "" {
+		setup.Servers, err = a.readServers(d.servers)
+	}
+	return cfg, setup, err
+}
+
+func (a *app) readServers(name string) ([]byte, error) {
+	data, err := a.readFile(name, maxInput)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := serverlist.Parse(data); err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return data, nil
+}
+
+func (a *app) initCmd() *cobra.Command {
+	var device newDevice
+	cmd := a.command("init", "Make a vault and print its paper key", 0, 0, func([]string) error {
+		cfg, setup, err := device.prepare(a)
+		if err != nil {
+			return err
+		}
+		switch err := a.attach(); {
+		case err == nil:
+			return withHint(fmt.Errorf("there is already a vault in %s", cfg.Options.Dir), "--dir picks another folder")
+		case !errors.Is(err, keystead.ErrNoVault):
+			return err
+		}
+		if setup.Passphrase, err = a.firstPassphrase(); err != nil {
+			return err
+		}
+		shown := false
+		setup.ShowPaperKey = func(key string) error {
+			a.say("This is the new vault's paper key, shown only this once:")
+			shown = true
+			return printDurably(key)
+		}
+		vault, _, err := keystead.Create(a.ctx, cfg.Options, setup)
+		if err != nil {
+			return fmt.Errorf("make a vault: %w%s", err, when(shown, "; that paper key is void"))
+		}
+		a.say("Write it down and keep it away from your devices: whoever has it can take over the vault.")
+		a.say("To recover you also need the data: any surviving device's folder, or a file from `keystead backup`.")
+		a.say("Made a vault in %s.", cfg.Options.Dir)
+		a.say("Next, pair a second device with `keystead invite`; until then every edit is local-only.")
+		if setup.Servers == nil {
+			a.say("With no server list, devices sync on the local network; `keystead servers set FILE` adds one.")
+		}
+		return cmp.Or(vault.Close(), a.keepSettings(cfg.Options.Dir))
+	})
+	device.register(a, cmd, true)
+	return cmd
+}
+
+// printDurably prints a line at once. If stdout is a file, the line outlasts a power cut.
+func printDurably(line string) error {
+	if _, err := fmt.Println(line); err != nil {
+		return err
+	}
+	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
+		return os.Stdout.Sync()
+	}
+	return nil
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+func (a *app) inviteCmd() *cobra.Command {
+	var yes bool
+	cmd := a.command("invite", "Print a one-time code and wait for a new device to use it", 0, 0, func([]string) error {
+		if err := a.goOnline(daemon.Inviting); err != nil {
+			return err
+		}
+		var refusal error
+		newcomer, err := stream(a, daemon.Invite, daemon.None{}, daemon.Streams{
+			Out: writerFunc(func(code []byte) (int, error) { return len(code), a.showCode(string(code)) }),
+			Confirm: func(n keystead.Newcomer) bool {
+				a.say("%q asks to join, with check code %s", n.Name, n.Check)
+				if n.Returning {
+					a.say("Its folder has been in this vault before, and brings any edits that the vault lacks.")
+				}
+				for _, d := range n.Was {
+					a.say("Its folder was %q, which stays paired. Unless another machine still uses that, run `keystead devices remove %s` afterwards.", d.Name, shortID(d.ID))
+				}
+				for _, name := range n.Removed {
+					a.say("Its folder had removed %q. That is dropped: %[1]q stays paired, and can read what the folder brings.", name)
+				}
+				refusal = a.confirm(yes, "Does that device show the same check code?")
+				return refusal == nil
+			},
+		})
+		if err != nil {
+			return fmt.Errorf("invite: %w", cmp.Or(refusal, err))
+		}
+		if newcomer.Incomplete {
+			a.say("paired %q, which still lacks part of the vault: keep this device until `keystead sync` exits 0 there", newcomer.Name)
+		} else {
+			a.say("paired %q, which now holds the whole vault", newcomer.Name)
+		}
+		if a.sayBrought("it", newcomer.Brought); yes || newcomer.Brought == nil {
+			return nil
+		}
+		return a.offerHeld(newcomer.Brought)
+	})
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "admit whichever device has the code, without comparing check codes")
+	a.settings.register(cmd, networkSettings...)
+	return cmd
+}
+
+func (a *app) showCode(text string) error {
+	code, err := pairing.ParseCode(text)
+	if err != nil {
+		return err
+	}
+	if _, err := fmt.Println(text); err != nil {
+		return err
+	}
+	if isTerminal(os.Stdout) {
+		if err := writeQR(os.Stdout, text); err != nil {
+			return err
+		}
+		a.say("%s", text) // again, since the picture fills a small window
+	}
+	if code.NamesServers() {
+		a.say("On the new device, scan this code, or run `keystead join` and paste it.")
+		a.say("On the same network it is enough to type the words before the @.")
+	} else {
+		a.say("On the new device, on the same network, run `keystead join` and enter this code.")
+	}
+	a.say("It works once, for ten minutes. Waiting...")
+	return nil
+}
+
+// writeQR draws in white on black whatever the terminal's colours are.
+func writeQR(w io.Writer, text string) error {
+	qr, err := qrcode.New(text, qrcode.Low)
+	if err != nil {
+		return err
+	}
+	for row := range strings.Lines(qr.ToSmallString(false)) {
+		fmt.Fprintf(w, "\x1b[97;40m%s\x1b[0m\n", strings.TrimSuffix(row, "\n"))
+	}
+	return nil
+}
+
+func (a *app) joinCmd() *cobra.Command {
+	var device newDevice
+	var dropRemovals bool
+	cmd := a.command("join", "Pair this device, with a code from `keystead invite`", 0, 0, func([]string) error {
+		cfg, setup, err := device.prepare(a)
+		if err != nil {
+			return err
+		}
+		setup.DropRemovals = dropRemovals
+		var code string
+		if isTerminal(os.Stdin) {
+			code, err = a.readAnswer("Code from `keystead invite`:")
+		} else {
+			code, err = a.readLine()
+		}
+		if err != nil {
+			return err
+		}
+		if code = strings.TrimSpace(code); code == "" {
+			return withHint(errors.New("no code was given"), "run `keystead invite` on a paired device, and enter its code here")
+		}
+		parsed, err := pairing.ParseCode(code) // before a passphrase is chosen, or a daemon locked, in vain
+		if err != nil {
+			return err
+		}
+		if setup.Passphrase, err = a.firstPassphrase(); err != nil {
+			return err
+		}
+		if setup.Servers == nil && !parsed.NamesServers() {
+			a.say("With no --servers and none in the code, the inviting device must be reachable directly, as on the local network.")
+		}
+		p := startProgress("joining")
+		defer p.stop()
+		var showCheck sync.Once
+		var last keystead.JoinProgress
+		err = a.replaceDevice(cfg, func(waiting func()) (*keystead.Vault, error) {
+			return keystead.Join(a.ctx, cfg.Options, setup, code, func(step keystead.JoinProgress) {
+				waiting()
+				last = step
+				if step.Check != "" {
+					showCheck.Do(func() { a.say("check code %s: the inviting device must show the same", step.Check) })
+					p.set(cmp.Or(when(step.Missing > 0, count(step.Missing, "piece")+" to come"), "waiting for the inviting device"))
+				}
+			})
+		})
+		p.stop()
+		if errors.Is(err, keystead.ErrJoining) { // the device exists, and its next sync must keep to its settings
+			err = errors.Join(err, a.keepSettings(cfg.Options.Dir))
+		}
+		if err != nil {
+			return fmt.Errorf("join: %w", err)
+		}
+		if last.Missing > 0 {
+			a.say("paired as %q, but this device still lacks %s of the vault: keep the others until `keystead sync` exits 0 here", setup.Name, count(last.Missing, "piece"))
+		} else {
+			a.say("paired as %q; this device holds the whole vault", setup.Name)
+		}
+		a.sayBrought("this folder", last.Brought)
+		return a.keepSettings(cfg.Options.Dir)
+	})
+	device.register(a, cmd, true)
+	cmd.Flags().BoolVar(&dropRemovals, "drop-removals", false, "pair this folder again even if devices that it had removed stay paired")
+	return cmd
+}
+
+// replaceDevice runs work that gives the folder a new identity, with no daemon in the way.
+func (a *app) replaceDevice(cfg daemon.Config, work func(waiting func()) (*keystead.Vault, error)) error {
+	return daemon.Alone(a.ctx, cfg, func(waiting func()) error {
+		vault, err := work(waiting)
+		if err != nil {
+			return err
+		}
+		return vault.Close()
+	})
+}

@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+)
+
+func (a *app) purgeCmd() *cobra.Command {
+	var yes, now, history bool
+	cmd := a.pathCommand("purge [PATH...]", "Erase records and their history, on every device", 0, many, func(paths []string) error {
+		if len(paths) == 0 && (!now || history) {
+			return usagef("give the paths to purge, or --now")
+		}
+		if len(paths) > 0 {
+			if err := a.purge(paths, history, yes); err != nil {
+				return err
+			}
+		}
+		if !now {
+			a.tellOfErasing()
+			a.say("for 30 days, `keystead undo --paper` can undo this with the paper key; `keystead purge --now` ends that on one device")
+			return nil
+		}
+		return a.makePurgesFinal(yes)
+	})
+	cmd.Long = `Erase records and their history, on every device.
+
+They leave every listing at once. A device erases them from its disk once every
+paired device has the purge, and you have confirmed each removal there. So that
+a thief's purge can be undone, it then keeps a copy for 30 days that only the
+paper key opens.`
+	cmd.Flags().BoolVar(&now, "now", false, "also destroy this device's sealed copy of all that has been purged")
+	cmd.Flags().BoolVar(&history, "history", false, "erase only their earlier values and attachments, and keep the present ones")
+	yesFlag(cmd, &yes)
+	return cmd
+}
+
+// purge erases the records that have these paths now, and not whatever has them once the owner has answered.
+func (a *app) purge(paths []string, history, yes bool) error {
+	records := count(len(paths), "record")
+	if yes && !history {
+		return save(a, daemon.Purge, paths, "purge", "purged "+records)
+	}
+	var versions []string
+	for _, path := range paths {
+		r, err := call(a, daemon.Inspect, path)
+		if err != nil {
+			return fmt.Errorf("purge: %w", err)
+		}
+		versions = append(versions, r.Version)
+	}
+	if history {
+		if err := a.confirm(yes, "Erase the earlier values and attachments of %s, on every device?", records); err != nil {
+			return err
+		}
+		return hintChanged(save(a, daemon.PurgeHistory, versions, "purge", "purged the history of "+records))
+	}
+	if err := a.confirmPurge(false, records); err != nil {
+		return err
+	}
+	return hintChanged(save(a, daemon.PurgeVersions, versions, "purge", "purged "+records))
+}
+
+// makePurgesFinal is `purge --now`.
+func (a *app) makePurgesFinal(yes bool) error {
+	if err := a.forgetPurged(yes); err != nil {
+		return fmt.Errorf("purge: %w", err)
+	}
+	a.say("purges so far are final here; other devices keep a sealed copy for 30 days, unless you run `keystead purge --now` there too")
+	if stores, _ := ask(a, daemon.StoresPurged); stores { // The vault has just answered.
+		a.say("their bytes have yet to leave this device's store")
+		a.tellOfErasing()
+	}
+	return nil
+}
+
+func (a *app) forgetPurged(yes bool) error {
+	if yes {
+		_, err := ask(a, daemon.ForgetPurged)
+		return err
+	}
+	edits, err := ask(a, daemon.EditCount)
+	if err != nil {
+		return err
+	}
+	if err := a.confirm(false, "Make every purge so far final on this device? Not even the paper key can undo one here then."); err != nil {
+		return err
+	}
+	if _, err = call(a, daemon.ForgetPurgedAt, edits); errors.Is(err, keystead.ErrChanged) {
+		return withHint(err, "nothing was made final; see what `keystead undo --paper` lists, and run the command again")
+	}
+	return err
+}
+
+func (a *app) confirmPurge(yes bool, what string) error {
+	return a.confirm(yes, "Erase %s, history too, on every device? Only the paper key can undo this, for 30 days.", what)
+}
+
+// unpurge is `undo --paper`.
+func (a *app) unpurge(paths []string, filter logFilter, yes bool) (err error) {
+	u := keystead.Unpurging{Paths: paths, DryRun: true}
+	if filter.device != "" && filter.since == "" {
+		return usagef("with --paper, --device needs --since")
+	}
+	if u.Since, err = parseSince(filter.since); err != nil {
+		return err
+	}
+	if u.Devices, err = a.devicesOf(filter); err != nil {
+		return err
+	}
+	if u.PaperKey, err = a.readPaperKey(); err != nil {
+		return err
+	}
+	found, err := call(a, daemon.Unpurge, u)
+	if err != nil {
+		return fmt.Errorf("undo: %w", hintPaperKey(err))
+	}
+	if found.TakenBack > 0 {
+		a.saved("took back the edits that this device had erased too early (%d)", found.TakenBack)
+		if len(found.Paths) == 0 {
+			return nil
+		}
+	}
+	if len(found.Paths) == 0 {
+		return withHint(reword(keystead.ErrNotFound, "this device has no purged record to bring back"), "another of your devices may have it")
+	}
+	writeTable(os.Stderr, found.Paths, func(path string) []string { return []string{path} })
+	for _, name := range found.Damaged {
+		a.warn("%s is damaged or missing, so records may be missing here or lack values; another of your devices may have them whole", name)
+	}
+	a.warnOfDoubt(found.InDoubt)
+	for _, path := range found.Unsure {
+		a.warn("this device may lack the last edits of a record, so it comes back as %q; `keystead undo --paper` on another of your devices may have a newer password", path)
+	}
+	if err := a.confirm(yes, "Bring back %s?", count(len(found.Paths), "record")); err != nil {
+		return err
+	}
+	for _, path := range found.Incomplete {
+		a.warn("an attachment of %q never reached this device, and stays lost", path)
+	}
+	u.Paths, u.DryRun = found.Paths, false
+	done, err := call(a, daemon.Unpurge, u)
+	return a.reportEdit(done.Edit, err, "undo", "brought back "+count(len(done.Paths), "record"))
+}

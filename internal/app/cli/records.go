@@ -1,0 +1,350 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/names"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/site"
+)
+
+const (
+	defaultField = "password"
+	hiddenValue  = "********"
+)
+
+// usualFields come first, in this order, wherever a record is laid out.
+var usualFields = []string{"username", "password", "url", "totp", "notes"}
+
+func fieldNames(fields map[string]string) []string {
+	rank := func(name string) uint { return uint(slices.Index(usualFields, name)) } // others wrap round to last
+	return slices.SortedFunc(maps.Keys(fields), func(x, y string) int {
+		return cmp.Or(cmp.Compare(rank(x), rank(y)), cmp.Compare(x, y))
+	})
+}
+
+// masked returns a value as it is shown without --reveal. An address may hold a password, also in a title.
+func masked(field, value string) string {
+	switch {
+	case records.IsSecret(field):
+		return hiddenValue
+	case site.IsField(field) || strings.Contains(value, "://"):
+		return site.Mask(value, hiddenValue)
+	}
+	return value
+}
+
+// isSecret reports whether any of a value is hidden. JSON then leaves all of it out, so that no program takes a mask for the value.
+func isSecret(field, value string) bool {
+	return records.IsSecret(field) || masked(field, value) != value
+}
+
+// pathCommand describes a command whose first argument is a record's path.
+func (a *app) pathCommand(use, short string, least, most int, run func(args []string) error) *cobra.Command {
+	cmd := a.command(use, short, least, most, func(args []string) error {
+		err := run(args)
+		if len(args) > 0 {
+			err = a.explainMiss(err, args[0])
+		}
+		return err
+	})
+	cmd.ValidArgsFunction = a.completePath
+	return cmd
+}
+
+// explainMiss gives a hint to an error that may be due to a mistyped path.
+func (a *app) explainMiss(err error, path string) error {
+	if _, hinted := errors.AsType[failure](err); hinted || !errors.Is(err, keystead.ErrNotFound) {
+		return err
+	}
+	const general = "`keystead search TEXT` finds records, and `keystead ls --all` includes the trash"
+	return withHint(err, "%s", cmp.Or(a.suggestion(path), general))
+}
+
+// suggestion asks whether a near name was meant, if there is one and the typed path does not exist.
+func (a *app) suggestion(typed string) string {
+	if _, err := call(a, daemon.Inspect, typed); !errors.Is(err, keystead.ErrNotFound) {
+		return ""
+	}
+	paths, _ := a.tree() // on failure there is nothing to suggest
+	near := names.Near(typed, paths)
+	return when(len(near) > 0, "did you mean "+quotedOr(near)+"?")
+}
+
+// completePath offers paths if a daemon is unlocked. It never asks for a passphrase.
+func (a *app) completePath(cmd *cobra.Command, args []string, typed string) ([]string, cobra.ShellCompDirective) {
+	if len(args) > 0 {
+		return nil, cobra.ShellCompDirectiveDefault
+	}
+	a.flags, a.announced = cmd.Flags(), true
+	var paths []string
+	if status, err := ask(a, daemon.Status); err == nil && !status.Locked {
+		paths, _ = call(a, daemon.Paths, false) // on failure there is nothing to offer
+		paths = slices.DeleteFunc(paths, func(path string) bool {
+			return !strings.HasPrefix(names.Normal(path), names.Normal(typed)) || safe(path) != path
+		})
+	}
+	return paths, cobra.ShellCompDirectiveNoFileComp
+}
+
+func fieldFlag(cmd *cobra.Command, field *string, fallback string) {
+	cmd.Flags().StringVarP(field, "field", "f", fallback, "the field's `name`")
+	_ = cmd.RegisterFlagCompletionFunc("field", cobra.FixedCompletions(usualFields, cobra.ShellCompDirectiveNoFileComp))
+}
+
+// save runs an operation that edits the vault, and reports it. What says what
+// is being done, as in `set "a"`, and done what has been.
+func save[In any](a *app, op daemon.Op[In, keystead.Edit], in In, what, done string) error {
+	edit, err := call(a, op, in)
+	return a.reportEdit(edit, err, what, done)
+}
+
+func (a *app) reportEdit(edit keystead.Edit, err error, what, done string) error {
+	switch {
+	case err != nil:
+		return fmt.Errorf("%s: %w", what, err)
+	case edit == "":
+		a.say("nothing changed")
+	default:
+		a.saved("%s", done)
+	}
+	return nil
+}
+
+// hintChanged explains a refusal to act on a record that is no longer as the owner saw it.
+func hintChanged(err error) error {
+	if errors.Is(err, keystead.ErrChanged) {
+		return withHint(err, "nothing was changed; look at it with `keystead history`, and run the command again")
+	}
+	return err
+}
+
+func (a *app) put(change keystead.Change) error {
+	return save(a, daemon.Put, []keystead.Change{change}, fmt.Sprintf("save %q", change.Path), fmt.Sprintf("saved %q", change.Path))
+}
+
+func (a *app) setCmd() *cobra.Command {
+	var field string
+	var allowEmpty bool
+	cmd := a.pathCommand("set PATH", "Save a value, read from a prompt or stdin", 1, 1, func(args []string) error {
+		value, err := a.readValue(fmt.Sprintf("New %s for %s", field, args[0]))
+		if err != nil {
+			return err
+		}
+		if len(value) == 0 && !allowEmpty {
+			if err := a.refuseToBlank(args[0], field); err != nil {
+				return err
+			}
+			a.warn("the value is empty")
+		}
+		return a.saveTyped(keystead.Change{Path: args[0], Set: map[string]string{field: string(value)}})
+	})
+	fieldFlag(cmd, &field, defaultField)
+	cmd.Flags().BoolVar(&allowEmpty, "allow-empty", false, "let an empty value replace one that is not")
+	return cmd
+}
+
+// refuseToBlank fails if the field has a value. Empty input is more often a failed command before the pipe than a wish.
+func (a *app) refuseToBlank(path, field string) error {
+	record, err := call(a, daemon.Get, path)
+	if name, ok := record.FieldName(field); ok && record.Fields[name] != "" {
+		return withHint(fmt.Errorf("the value is empty, so the %s of %q was left as it is", field, path),
+			"pass --allow-empty to blank it, or remove it with `keystead rm PATH --field NAME`")
+	}
+	if errors.Is(err, keystead.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// field returns one value of a record.
+func (a *app) field(path, field string) (string, error) {
+	record, err := call(a, daemon.Get, path)
+	if err != nil {
+		return "", err
+	}
+	a.warnOfNewer(record)
+	name, ok := record.FieldName(field)
+	if !ok {
+		return "", withHint(fmt.Errorf("field %q of %q: %w", field, path, keystead.ErrNotFound),
+			"its fields are: %s", cmp.Or(phrases(fieldNames(record.Fields)...), "none"))
+	}
+	a.warnOfConflicts(record, name)
+	return record.Fields[name], nil
+}
+
+func (a *app) getCmd() *cobra.Command {
+	var field string
+	var clip clipboard
+	cmd := a.pathCommand("get PATH", "Print a value, byte for byte", 1, 1, func(args []string) error {
+		value, err := a.field(args[0], field)
+		if err != nil {
+			return err
+		}
+		return a.deliver(clip, value)
+	})
+	fieldFlag(cmd, &field, defaultField)
+	clip.register(cmd)
+	return cmd
+}
+
+func (a *app) showCmd() *cobra.Command {
+	var reveal bool
+	cmd := a.pathCommand("show PATH", "Show a record, with its secrets hidden", 1, 1, func(args []string) error {
+		record, err := call(a, daemon.Inspect, args[0])
+		if err != nil {
+			return err
+		}
+		a.warnOfNewer(record)
+		if !a.json {
+			a.printRecord(record, reveal)
+			return nil
+		}
+		hidden := []string{}
+		for _, name := range fieldNames(record.Fields) {
+			if !reveal && isSecret(name, record.Fields[name]) {
+				hidden = append(hidden, name)
+				delete(record.Fields, name)
+			}
+		}
+		return a.printJSON(struct {
+			keystead.Record
+			Fields      map[string]string     `json:"fields"`
+			Hidden      []string              `json:"hidden"`
+			Attachments []keystead.Attachment `json:"attachments"`
+			Conflicts   []string              `json:"conflicts"`
+		}{record, mapOrEmpty(record.Fields), hidden, orEmpty(record.Attachments), orEmpty(record.Conflicts)})
+	})
+	revealFlag(cmd, &reveal)
+	return cmd
+}
+
+func mapOrEmpty(m map[string]string) map[string]string {
+	if m == nil {
+		return map[string]string{}
+	}
+	return m
+}
+
+func (a *app) printRecord(r keystead.Record, reveal bool) {
+	a.line("%s", r.Path)
+	var rows [][]string
+	for _, name := range fieldNames(r.Fields) {
+		value := r.Fields[name]
+		if !reveal {
+			value = masked(name, value)
+		}
+		label := name + when(slices.Contains(r.Conflicts, name), " (conflict)") + ":"
+		for line := range strings.SplitSeq(value, "\n") {
+			rows = append(rows, []string{"  " + label, line})
+			label = ""
+		}
+	}
+	for _, file := range r.Attachments {
+		rows = append(rows, []string{"  attachment:", fmt.Sprintf("%s (%d bytes)", file.Name, file.Size)})
+	}
+	writeTable(&a.out, rows, func(row []string) []string { return row })
+	a.line("%s", phrases("created "+stamp(r.Created), "modified "+stamp(r.Modified), recordMarks(r)))
+}
+
+func recordMarks(r keystead.Record) string {
+	return phrases(when(r.Trashed, "in the trash"), when(r.Archived, "archived"), when(len(r.Conflicts) > 0, "conflict"),
+		when(len(r.Held) > 0, "held edit"), when(r.Sync == keystead.RecordLocalOnly, cmp.Or(when(r.Unchecked, "unchecked"), "local-only")))
+}
+
+// listRecords prints bare paths unless long is set, so that scripts can read them.
+func (a *app) listRecords(records []keystead.Record, long bool, none string) error {
+	return list(a, records, none, func(r keystead.Record) []string {
+		if long {
+			return []string{r.Path, r.Modified.Local().Format(time.DateOnly), recordMarks(r)}
+		}
+		return []string{r.Path}
+	})
+}
+
+// inFolder reports whether path is folder itself or lies under it.
+func inFolder(path, folder string) bool {
+	_, inside := names.InFolder(path+"/", folder)
+	return inside
+}
+
+func (a *app) lsCmd() *cobra.Command {
+	var all, long bool
+	cmd := a.pathCommand("ls [FOLDER]", "List records", 0, 1, func(args []string) error {
+		const none = "no records"
+		outside := func(path string) bool { return len(args) > 0 && !inFolder(path, args[0]) }
+		if !long && !a.json {
+			paths, err := call(a, daemon.Paths, all)
+			if err != nil {
+				return err
+			}
+			return list(a, slices.DeleteFunc(paths, outside), none, func(path string) []string { return []string{path} })
+		}
+		records, err := call(a, daemon.List, all)
+		if err != nil {
+			return err
+		}
+		return a.listRecords(slices.DeleteFunc(records, func(r keystead.Record) bool { return outside(r.Path) }), long, none)
+	})
+	cmd.Aliases = []string{"list"}
+	cmd.Flags().BoolVarP(&all, "all", "a", false, "include the trash and the archive")
+	cmd.Flags().BoolVarP(&long, "long", "l", false, "add the date, and mark conflicts, trash and archive")
+	return cmd
+}
+
+func (a *app) searchCmd() *cobra.Command {
+	var address string
+	cmd := a.command("search TEXT... | --site URL", "Find records, by their words or by the site that they are for", 0, many, func(args []string) error {
+		if a.flags.Changed("site") == (len(args) > 0) {
+			return usagef("give either words or --site")
+		} else if len(args) == 0 {
+			return a.listLogins(address)
+		}
+		query := strings.Join(args, " ")
+		records, err := call(a, daemon.Search, query)
+		if err != nil {
+			return err
+		}
+		none := "no record matches"
+		if len(records) == 0 && !a.json {
+			none = strings.TrimSuffix(none+"; "+a.suggestion(query), "; ")
+		}
+		return a.listRecords(records, false, none)
+	})
+	cmd.Flags().StringVar(&address, "site", "", "list the logins that may be filled in at this `URL`, the nearest first")
+	return cmd
+}
+
+func (a *app) listLogins(address string) error {
+	if _, err := site.Parse(address); err != nil {
+		return usagef("--site: %w", err)
+	}
+	logins, err := call(a, daemon.Logins, address)
+	if err != nil {
+		return err
+	}
+	for i := range logins {
+		logins[i].Fields = nil
+	}
+	return a.listRecords(logins, false, "no login is for that site")
+}
+
+func (a *app) archiveCmd() *cobra.Command {
+	var undo bool
+	cmd := a.pathCommand("archive PATH", "Keep a record out of listings", 1, 1, func(args []string) error {
+		return save(a, daemon.Archive, daemon.Archiving{Path: args[0], Archived: !undo},
+			fmt.Sprintf("archive %q", args[0]), fmt.Sprintf("%sarchived %q", when(undo, "un"), args[0]))
+	})
+	cmd.Flags().BoolVar(&undo, "undo", false, "bring it back from the archive")
+	return cmd
+}

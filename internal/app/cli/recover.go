@@ -1,0 +1,229 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+)
+
+// signerDigits is how much of a device's ID the owner notes: too much for a thief to find keys that share it.
+const signerDigits = 24
+
+func (a *app) backupCmd() *cobra.Command {
+	var out output
+	cmd := a.command("backup [FILE]", "Write the whole vault to a file that only the paper key opens", 0, 1, func(args []string) error {
+		if err := out.choose(args); err != nil {
+			return err
+		}
+		status, err := ask(a, daemon.Status)
+		if err != nil {
+			return err
+		}
+		if lacksEdits := status.Restored || status.AwaitHistory > 0; lacksEdits || status.MissingChunks > 0 {
+			a.warn("this device lacks some %s, and so will the backup; sync, then back up again", cmp.Or(when(lacksEdits, "edits"), "attachments"))
+		}
+		if err := downloadSealed(a, out, daemon.Backup, daemon.None{}); err != nil {
+			return fmt.Errorf("back up: %w", err)
+		}
+		a.say("backed up; with the paper key, `keystead recover --backup FILE` restores the vault from it")
+		for _, d := range status.Devices {
+			if d.Self && !status.Joining { // Until a new pairing is complete, the folder's earlier keys sign.
+				a.say("Write this beside the paper key, unless it is there already, so that `recover` can refuse a thief's backup: --signer %.*s", signerDigits, d.ID)
+			}
+		}
+		return nil
+	})
+	out.register(cmd)
+	return cmd
+}
+
+func (a *app) recoverCmd() *cobra.Command {
+	var (
+		device          newDevice
+		backup, signer  string
+		keepOthers, yes bool
+		keep            []string
+	)
+	cmd := a.command("recover", "Take the vault back with the paper key", 0, 0, func([]string) error {
+		if backup == "-" {
+			return usagef("--backup needs a file, since stdin carries the paper key")
+		}
+		if a.flags.Changed("signer") {
+			if backup == "" {
+				return usagef("--signer needs --backup")
+			}
+			if err := (keystead.BackupOrigin{}).CheckSigner(signer); errors.Is(err, keystead.ErrInvalid) {
+				return usagef("--signer: %w", err)
+			}
+		}
+		cfg, setup, err := device.prepare(a)
+		if err != nil {
+			return err
+		}
+		keepOthers = keepOthers || len(keep) > 0
+		yes = yes || !isTerminal(os.Stdin)
+		if err := a.confirm(yes || keepOthers, "This removes every other device (--keep-others would not). Go on?"); err != nil {
+			return err
+		}
+		r := keystead.Recovery{Name: setup.Name, KeepOthers: keepOthers, Keep: keep, Signer: signer}
+		r.CheckRoll = func(roll keystead.Roll) error {
+			a.sayRoll(roll)
+			return a.confirm(yes || !keepOthers, "Sign that list with the paper key?")
+		}
+		r.CheckBackup = func(origin keystead.BackupOrigin) error {
+			return a.checkOrigin(origin, signer == "" && !yes)
+		}
+		if r.PaperKey, err = a.readPaperKey(); err != nil {
+			return err
+		}
+		if r.Passphrase, err = a.firstPassphrase(); err != nil {
+			return err
+		}
+		err = a.replaceDevice(cfg, func(func()) (vault *keystead.Vault, err error) {
+			if backup == "" {
+				return keystead.Recover(a.ctx, cfg.Options, r, nil)
+			}
+			err = a.streamFile(backup, "reading "+backup, func(file io.Reader) error {
+				vault, err = keystead.Recover(a.ctx, cfg.Options, r, file)
+				return err
+			})
+			return vault, err
+		})
+		if errors.Is(err, keystead.ErrNameTaken) {
+			err = withHint(err, "give this device another with --name, or leave the other off the list with a --keep for each device that stays")
+		}
+		if err != nil {
+			return fmt.Errorf("recover: %w", hintPaperKey(err))
+		}
+		a.say("recovered the vault as %q", r.Name)
+		if keepOthers {
+			a.say("The devices on the list are paired; run `keystead sync` to tell them.")
+			if backup != "" {
+				a.say("The backup knows of no later removal: check `keystead devices`, and remove again what you had removed. If `keystead sync` names a device that was paired after the backup, approve it only if it is still yours.")
+			}
+		} else {
+			a.say("Every other device is removed. Run `keystead sync`, then pair those you still have with `keystead invite`.")
+		}
+		return a.keepSettings(cfg.Options.Dir)
+	})
+	cmd.Long = `Take the vault back with the paper key, read from a prompt or stdin.
+
+It works on this folder's copy, even if its passphrase is lost or the device was
+removed; or, with --backup, on an empty folder. The device gets a new identity
+and a new passphrase.`
+	device.register(a, cmd, false)
+	cmd.Flags().StringVar(&backup, "backup", "", "start from this `file` written by keystead backup")
+	cmd.Flags().StringVar(&signer, "signer", "", "refuse the backup unless the device with this `ID` signed it; keystead backup prints it")
+	cmd.Flags().BoolVar(&keepOthers, "keep-others", false, "leave the other devices paired, as after a forgotten passphrase")
+	keepFlag(cmd, &keep)
+	// A script that had to pass it must still be able to recover.
+	cmd.Flags().Bool("trust-clock", false, "does nothing")
+	_ = cmd.Flags().MarkHidden("trust-clock")
+	yesFlag(cmd, &yes)
+	return cmd
+}
+
+func hintPaperKey(err error) error {
+	if errors.Is(err, keystead.ErrPassphrase) {
+		return withHint(err, "the paper key is the words that `keystead init` printed for this vault")
+	}
+	return err
+}
+
+// checkOrigin says where a backup came from and, if it asks, has the owner vouch for it.
+// The signer's ID is then not shown, so that it comes from his note and not from the screen.
+func (a *app) checkOrigin(o keystead.BackupOrigin, asks bool) error {
+	const question = "Is that the backup that you expect?"
+	if !o.Signed {
+		a.warn("this backup is not signed: it is from an earlier release, or a device that you removed has replaced it")
+		return a.confirm(!asks, question)
+	}
+	id := when(!asks, o.DeviceID[:signerDigits])
+	a.say("This backup was signed by %q (%s) on %s.", o.Device, phrases(id, fmt.Sprintf("added by %q", o.AddedBy)), o.Time.Local().Format("2006-01-02 15:04"))
+	a.say("That device descends, by pairings and new keys, from these, the earliest first: %q. Stop if one was stolen before it paired the next.", o.Line)
+	if len(o.Removed) == 0 {
+		a.say("This backup shows no device as removed. Stop if you had removed a stolen one before that date.")
+	} else {
+		a.say("Devices that this backup shows as removed: %q. Stop if you did not remove one, or a stolen one is missing.", o.Removed)
+	}
+	if !asks {
+		return nil
+	}
+	a.say("A thief can imitate all of that, but not the signer's ID, which you may have written beside the paper key.")
+	answer, err := a.readAnswer("Type that ID. If you have none: " + question + " [y/N]")
+	switch {
+	case err != nil || agrees(answer):
+		return err
+	case len(answer) <= len("no"):
+		return withHint(errDeclined, "type the signer's ID, or y to go on without it")
+	}
+	return o.CheckSigner(answer)
+}
+
+// readPaperKey takes the words from a prompt, or from stdin on any number of lines.
+func (a *app) readPaperKey() (string, error) {
+	var words []byte
+	var err error
+	if isTerminal(os.Stdin) {
+		words, err = a.readSecret("Paper key")
+	} else {
+		words, err = a.readFile("-", maxInput)
+	}
+	return string(bytes.Join(bytes.Fields(words), []byte(" "))), err
+}
+
+func (a *app) renewCmd() *cobra.Command {
+	var (
+		name         string
+		keepOld, yes bool
+		round        roundFlags
+	)
+	cmd := a.command("renew", "Give a restored or cloned device a clean identity", 0, 0, func([]string) error {
+		if err := a.prepareRound(round); err != nil {
+			return err
+		}
+		status, err := ask(a, daemon.Status)
+		if err != nil {
+			return err
+		}
+		if !yes && !a.flags.Changed("keep-old") {
+			a.say("This device gets new keys and keeps every record. Its old identity, %q, is removed unless another machine still uses it.", status.Device)
+			answer, err := a.readAnswer("Was this folder copied from a machine that is still in use? [y/n]")
+			if err != nil {
+				return err
+			}
+			if keepOld = agrees(answer); !keepOld && !strings.EqualFold(answer, "n") && !strings.EqualFold(answer, "no") {
+				return withHint(errDeclined, "pass --keep-old for a clone, or --yes after a restore")
+			}
+		}
+		if !keepOld { // A clone removes nobody, and a sync under the keys that it shares would only raise alarms.
+			if err := a.syncForRenewal(round, yes); err != nil {
+				return err
+			}
+		}
+		name = cmp.Or(name, status.Device+when(keepOld, "-2"))
+		passphrase, err := a.currentPassphrase()
+		if err != nil {
+			return err
+		}
+		if _, err := call(a, daemon.Renew, daemon.Renewing{Name: name, Passphrase: passphrase, KeepOld: keepOld}); err != nil {
+			return fmt.Errorf("renew: %w", err)
+		}
+		a.saved("this device is now %q, with new keys", name)
+		return nil
+	})
+	cmd.Flags().StringVar(&name, "name", "", "the new identity's name (default: the old name, with -2 if that stays in use)")
+	cmd.Flags().BoolVar(&keepOld, "keep-old", false, "leave the old identity paired, because another machine still uses it")
+	a.registerRound(cmd, &round, "do not sync first; what the old keys signed elsewhere is then held")
+	yesFlag(cmd, &yes)
+	return cmd
+}

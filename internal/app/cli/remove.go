@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+)
+
+// A round lets in whatever a thief has left waiting through any device that is still paired. So `devices remove` signs
+// the removals of all the devices that it is given first, and does no round while one that they had paired is in doubt.
+
+func (a *app) removeDeviceCmd() *cobra.Command {
+	var yes, paper bool
+	var round roundFlags
+	var keep []string
+	cmd := a.command("remove NAME...", "Remove devices for good, by name or ID, and then sync", 1, many, func(args []string) error {
+		switch {
+		case len(keep) > 0 && !paper:
+			return usagef("--keep needs --paper")
+		case len(args) > 1 && paper:
+			return usagef("--paper takes one name; it also removes every device that --keep leaves out")
+		}
+		if err := a.prepareRound(round); err != nil {
+			return err
+		}
+		plans, err := a.planRemovals(args, daemon.Planning{Overrule: paper, Keep: keep})
+		if err != nil {
+			return err
+		}
+		if err := a.askToRemove(plans, yes); err != nil {
+			return err
+		}
+		before, err := ask(a, daemon.Status)
+		if err != nil {
+			return err
+		}
+		for _, plan := range plans {
+			if err := a.removeDevice(plan); err != nil {
+				return fmt.Errorf("remove %q: %w", plan.Name, err)
+			}
+			if round.skip {
+				a.saved("removed %q", plan.Name)
+			} else {
+				a.say("removed %q", plan.Name)
+			}
+		}
+		a.followRemovals(plans, round, !yes)
+		if !paper {
+			a.say("Other devices erase no old or purged value until you run `keystead devices confirm` on each.")
+		}
+		a.say("The removed device keeps what it already held. If it was stolen, change those passwords.")
+		a.say("Edits that it had not synced stay behind. If you still have it, look at its `keystead status` before you wipe it: pairing its folder again brings them.")
+		a.warnUnprotected()
+		purges, _ := ask(a, daemon.Purges) // The removal is saved even if this fails.
+		for _, name := range slices.Compact(args) {
+			a.tellOfPurges(a.passing(logFilter{device: name}, slices.Clone(purges), time.Time{}))
+		}
+		return a.offerCutOff(plans, before.Devices, !yes)
+	})
+	a.registerRound(cmd, &round, "only save the removal, for a later sync or a bundle")
+	yesFlag(cmd, &yes)
+	cmd.Flags().BoolVar(&paper, "paper", false, "have the paper key sign the list of members, which no device off that list can undo")
+	keepFlag(cmd, &keep)
+	return cmd
+}
+
+// planRemovals finds every device before any is removed. The plans go by ID, since a name may be another device's by then.
+func (a *app) planRemovals(names []string, how daemon.Planning) (plans []keystead.Removal, err error) {
+	for _, how.Device = range names {
+		plan, err := call(a, daemon.PlanRemoval, how)
+		if err != nil {
+			return nil, fmt.Errorf("remove %q: %w", how.Device, err)
+		}
+		if !removes(plans, plan.ID) {
+			plans = append(plans, plan)
+		}
+	}
+	return plans, nil
+}
+
+func removes(plans []keystead.Removal, id string) bool {
+	return slices.ContainsFunc(plans, func(plan keystead.Removal) bool { return plan.ID == id })
+}
+
+func (a *app) askToRemove(plans []keystead.Removal, yes bool) error {
+	var names []string
+	for _, plan := range plans {
+		names = append(names, plan.Name)
+	}
+	if roll := plans[0].Roll; roll != nil {
+		a.sayRoll(*roll)
+	} else if !yes {
+		a.say("If any other device is in the wrong hands, say no, and name them all in one command.")
+	}
+	return a.confirm(yes, "Remove %s for good? %s would have to be paired again, and edits that are local-only there stay behind.",
+		quotedNames(names), when(len(plans) == 1, "It")+when(len(plans) > 1, "Each"))
+}
+
+func (a *app) removeDevice(plan keystead.Removal) error {
+	if plan.Roll != nil {
+		return a.overrule(plan)
+	}
+	_, err := call(a, daemon.RemoveDevice, plan.ID)
+	return err
+}
+
+// followRemovals names the devices that the removed ones had paired, and syncs unless one of those may be a thief's.
+// The owner has just named those on the paper key's list, and a daemon syncs in any case.
+func (a *app) followRemovals(plans []keystead.Removal, round roundFlags, asks bool) {
+	named := map[string]bool{}
+	a.warnOfStaying(plans, named)
+	inDoubt := len(named) > 0 && plans[0].Roll == nil && !a.client.ViaDaemon()
+	switch {
+	case round.skip:
+	case inDoubt && (!asks || !isTerminal(os.Stdin) || a.confirm(false, "Sync now? Say no unless all of those are yours.") != nil):
+		a.warn("this device has not synced, since that would let in whatever those have left waiting. Remove any that is not yours; " +
+			"then run `keystead sync`, and look at `keystead held`")
+	default:
+		a.sendRemoval(round)
+		a.warnOfStaying(plans, named)
+	}
+	a.sayPending(plans)
+}
+
+// warnOfStaying names the devices that the removed ones had paired, but for those that it has named before. It asks anew,
+// since one may have come meanwhile. After the paper key, a plain removal would confirm the removals that such a device has signed.
+func (a *app) warnOfStaying(plans []keystead.Removal, named map[string]bool) {
+	for _, plan := range plans {
+		paper := plan.Roll != nil
+		if now, err := call(a, daemon.PlanRemoval, daemon.Planning{Device: plan.ID}); err == nil {
+			plan = now
+		}
+		for _, d := range plan.Stays {
+			if named[d.ID] || removes(plans, d.ID) {
+				continue
+			}
+			named[d.ID] = true
+			a.warn("%q was paired through %q, and stays paired; if it is not yours, run `keystead devices remove %s%s` before you change passwords",
+				d.Name, plan.Name, shortID(d.ID), when(paper, " --paper"))
+		}
+	}
+}
+
+// warnUnprotected names the devices that cannot read a removal. The removal is saved even if this fails.
+func (a *app) warnUnprotected() {
+	status, _ := ask(a, daemon.Status)
+	var names []string
+	for _, d := range status.Devices {
+		if d.NotUpgraded {
+			names = append(names, strconv.Quote(d.Name))
+		}
+	}
+	if names != nil {
+		a.say("Unprotected until upgraded: %s. The removed device can still read and change what they hold.", strings.Join(names, ", "))
+	}
+}

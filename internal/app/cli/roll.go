@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+)
+
+func keepFlag(cmd *cobra.Command, keep *[]string) {
+	cmd.Flags().StringArrayVar(keep, "keep", nil, "put this `device` on the paper key's list, even if it is out; repeat it for each, since all others are removed")
+}
+
+// sayRoll shows what the paper key is about to sign. A thief chooses his devices' names, so each has its ID.
+func (a *app) sayRoll(roll keystead.Roll) {
+	named := func(devices []keystead.DeviceName, first ...string) string {
+		for _, d := range devices {
+			first = append(first, fmt.Sprintf("%q (%s)", d.Name, shortID(d.ID)))
+		}
+		return strings.Join(first, ", ")
+	}
+	a.say("The paper key will list these as the only members: %s.", named(roll.Members, fmt.Sprintf("%q (this device)", roll.Self.Name)))
+	if len(roll.Returning) > 0 {
+		a.say("Out now, and paired again by that: %s.", named(roll.Returning))
+	}
+	if len(roll.Removed) > 0 {
+		a.say("Removed by that: %s.", named(roll.Removed))
+	}
+	if len(roll.Out) > 0 {
+		a.say("Still out: %s. If you hold one of those, give --keep for it and for each other member.", named(roll.Out))
+	}
+}
+
+// overrule has the paper key sign the list that was shown, whatever has happened since.
+func (a *app) overrule(plan keystead.Removal) error {
+	key, err := a.readPaperKey()
+	if err != nil {
+		return err
+	}
+	keep := []string{plan.Roll.Self.ID}
+	for _, d := range plan.Roll.Members {
+		keep = append(keep, d.ID)
+	}
+	back, err := call(a, daemon.OverruleDevice, daemon.Overruling{Device: plan.ID, PaperKey: key, Keep: keep})
+	for _, name := range back {
+		a.say("%q is paired again.", name)
+	}
+	return hintPaperKey(err)
+}

@@ -1,0 +1,219 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/bits"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+)
+
+func (a *app) statusCmd() *cobra.Command {
+	var check bool
+	cmd := a.command("status", "Show how this device and the others stand; exit 5 on an alarm", 0, 0, func([]string) error {
+		status, err := a.status()
+		if err != nil {
+			return err
+		}
+		a.alarmsShown = true
+		if a.json {
+			err = a.printStatusJSON(status)
+		} else {
+			a.printStatus(status)
+			err = a.printMembership()
+		}
+		switch {
+		case err != nil:
+			return err
+		case len(status.Alarms) > 0:
+			return exitStatus(exitAlarm)
+		case check:
+			_, err := ask(a, daemon.Verify)
+			return cmp.Or(err, localOnly(status), unshown(status))
+		}
+		return nil
+	})
+	cmd.Flags().BoolVar(&check, "check", false, "also read the whole store; exit 1 if it is damaged, 4 if an edit is local-only, or 7 if one is held or cannot be read, or while joining")
+	return cmd
+}
+
+// status has the conflicts counted first, if that needs no prompt.
+func (a *app) status() (keystead.Status, error) {
+	status, err := ask(a, daemon.Status)
+	if err != nil || !status.Uncounted || os.Getenv(envPassphraseFile) == "" {
+		return status, err
+	}
+	_, _ = ask(a, daemon.Conflicts) // If it fails, the status still says that they are uncounted.
+	return ask(a, daemon.Status)
+}
+
+func (a *app) printStatusJSON(s keystead.Status) error {
+	return a.printJSON(struct {
+		keystead.Status
+		Daemon     bool `json:"daemon"`
+		ErasedDays int  `json:"erased_days"`
+	}{s, a.client.ViaDaemon(), a.erasedDays()})
+}
+
+// erasedDays returns for how many more days the paper key can bring back something erased.
+func (a *app) erasedDays() int {
+	left, _ := ask(a, daemon.ErasedFor) // The status has just been read the same way.
+	return int(math.Ceil(left.Hours() / 24))
+}
+
+func (a *app) printStatus(s keystead.Status) {
+	running := "not running"
+	if a.client.ViaDaemon() {
+		running = "running, " + when(!s.Locked, "un") + "locked"
+	}
+	a.line("device:     %s (%s)", s.Device, s.Standing)
+	a.line("daemon:     %s", running)
+	a.line("head:       %s (%s)", s.Fingerprint, shortID(s.Head))
+	a.line("local-only: %s", count(s.LocalOnly, "edit"))
+	a.printWaiting(s)
+	a.printErasing(s)
+	if days := a.erasedDays(); days > 0 {
+		a.line("erased:     old and purged values stay here for %s more (days switched off count once every device has synced), sealed to the paper key (`keystead undo --paper`, `keystead purge --now`)", count(days, "day"))
+	}
+	a.line("")
+	a.printDevices(s)
+	if len(s.Paths) > 0 {
+		a.line("")
+		writeTable(&a.out, byAddress(s.Paths), func(p keystead.PathInfo) []string {
+			return []string{p.Role, p.Addr, phrases(cmp.Or(when(p.Up && p.Standby, "standby"), when(p.Up, "up"), "down"), p.Error)}
+		})
+	}
+	for _, f := range slices.Concat(s.Alarms, s.Warnings) {
+		a.line("")
+		writeFinding(&a.out, f)
+	}
+}
+
+// byAddress sums up the connections to each server, which are listed together.
+func byAddress(paths []keystead.PathInfo) (all []keystead.PathInfo) {
+	for _, p := range paths {
+		if n := len(all); n > 0 && all[n-1].Role == p.Role && all[n-1].Addr == p.Addr {
+			other := all[n-1]
+			p.Up, p.Standby, p.Error = p.Up || other.Up, p.Standby && other.Standby, cmp.Or(other.Error, p.Error)
+			all = all[:n-1]
+		}
+		all = append(all, p)
+	}
+	return all
+}
+
+// recentMembership is how long status repeats a change of membership, whose one
+// announcement may have gone into a script's log.
+const recentMembership = 7 * 24 * time.Hour
+
+func (a *app) printMembership() error {
+	findings, err := ask(a, daemon.Findings)
+	findings = slices.DeleteFunc(findings, func(f keystead.Finding) bool {
+		return !isAnnouncement(f) || time.Since(f.Last) > recentMembership
+	})
+	if len(findings) > 0 {
+		a.line("")
+	}
+	writeTable(&a.out, findings, membershipRow)
+	return err
+}
+
+// membershipRow begins with the time by this device's own clock, since a thief can give his act any date.
+func membershipRow(f keystead.Finding) []string {
+	late := !f.Dated.IsZero() && f.Last.Sub(f.Dated).Abs() >= 10*time.Second
+	return []string{stamp(f.Last), "heard: " + f.What + when(late, " Its signer dated it "+stamp(f.Dated)+".")}
+}
+
+// printWaiting lists what is waiting for the owner or for a peer.
+func (a *app) printWaiting(s keystead.Status) {
+	if s.Fault != "" {
+		a.line("fault:      %s", s.Fault)
+	}
+	if s.Joining {
+		a.line("joining:    this device does not hold the whole vault yet; sync while another device is online")
+	}
+	if s.AwaitsUnlock {
+		a.line("unlock:     this device may have edits that no other has, and can pass them on only while it is unlocked")
+	}
+	if s.Restored {
+		a.line("restored:   this folder is an older copy, and may lack edits until another device has refilled it")
+	}
+	if s.NeedsRoll {
+		a.line("members:    a suspended device can still get in through another; to end that, approve it if it is yours, or run `keystead devices remove NAME --paper`")
+	}
+	if s.Uncounted {
+		a.line("uncounted:  edits arrived while locked; `keystead conflicts` shows whether any conflict")
+	}
+	if s.Conflicts > 0 {
+		a.line("conflicts:  %s (see `keystead conflicts`)", count(s.Conflicts, "record"))
+	}
+	if s.Held > 0 {
+		a.line("held:       %s (see `keystead held`)", count(s.Held, "edit"))
+	}
+	if s.AwaitHistory > 0 && !s.Joining {
+		a.line("incomplete: %s cannot be read %s", count(s.AwaitHistory, "edit"), untilHistory)
+	}
+	if keyless := s.Unreadable - s.AwaitHistory; keyless > 0 && !s.Joining {
+		a.line("unreadable: %s, until another device is unlocked and passes on the key", count(keyless, "edit"))
+		a.line("            (if no device has that key any more, `keystead recover --keep-others` gets it from the paper key)")
+	}
+	if s.NewerFormat > 0 {
+		a.line("too new:    %s, until Keystead is upgraded on this device", count(s.NewerFormat, "edit"))
+	}
+	if s.MissingChunks > 0 {
+		a.line("to come:    %s of attachments", count(s.MissingChunks, "piece"))
+	}
+	if s.NoRoom {
+		a.line("no room:    attachments wait until there is more free disk space%s; passwords go on syncing",
+			when(bits.UintSize == 32, " (a 32-bit program holds at most 896 MiB)"))
+	}
+}
+
+// printDevices lists the other devices, less those whose removal is complete.
+func (a *app) printDevices(s keystead.Status) {
+	peers := slices.DeleteFunc(slices.Clone(s.Devices), func(d keystead.Device) bool {
+		return d.Self || d.State == keystead.Removed && len(d.Pending) == 0
+	})
+	if len(peers) == 0 {
+		a.line("no other device is paired (see `keystead invite`)")
+	}
+	writeTable(&a.out, peers, func(d keystead.Device) []string { return []string{d.Name, describeDevice(d)} })
+}
+
+// describeDevice says how a device stands with this one. It claims agreement
+// only as of the moment that the device provably spoke.
+func describeDevice(d keystead.Device) string {
+	self := when(d.Self, "this device")
+	switch {
+	case d.State == keystead.Removed:
+		return phrases(self, cmp.Or(when(d.Renewed, "old keys, now replaced"), "removed by "+d.RemovedBy),
+			when(len(d.Pending) > 0, "pending: not yet known to "+strings.Join(d.Pending, ", ")))
+	case d.State == keystead.Suspended:
+		return phrases(self, "suspended until another device runs `keystead devices approve`")
+	case d.Self:
+		return self
+	}
+	heard := "never heard from"
+	if d.LastHeard != nil {
+		heard = "last heard"
+		if d.Current && d.Behind == 0 && d.Ahead == 0 {
+			heard = "in step as of"
+		}
+		heard += fmt.Sprintf(" %s (%s ago)", stamp(*d.LastHeard), span(time.Since(*d.LastHeard)))
+	}
+	return phrases(heard,
+		when(d.Behind > 0, "lacks "+count(d.Behind, "change")),
+		when(d.Ahead > 0, "has "+count(d.Ahead, "change")+" not yet here"),
+		"route: "+d.Route,
+		when(d.PushError != "", "cannot be woken through "+d.PushService+": "+d.PushError),
+		when(d.ClockSkew > 0, "its clock is "+span(d.ClockSkew)+" ahead"),
+		when(d.ClockSkew < 0, "its clock is "+span(d.ClockSkew)+" behind"))
+}

@@ -1,0 +1,188 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/proto/words"
+)
+
+func (a *app) syncCmd() *cobra.Command {
+	var timeout time.Duration
+	cmd := a.command("sync", "Do one round by every path; exit 0 when this device is in step", 0, 0, func([]string) error {
+		if timeout <= 0 {
+			return usagef("--timeout must be more than zero")
+		}
+		if err := a.goOnline(daemon.Syncing); err != nil {
+			return err
+		}
+		go words.List() // for the head's fingerprint
+		p := startProgress("syncing")
+		deadline := time.Now().Add(timeout)
+		_, verdict := call(a, daemon.Sync, deadline)
+		p.stop()
+		if time.Now().After(deadline) {
+			a.warn("the round was not over after %v", timeout)
+		}
+		if verdict != nil && !fellShort(verdict) {
+			return fmt.Errorf("sync: %w", verdict)
+		}
+		status, err := a.status()
+		if err != nil {
+			return err
+		}
+		a.warnIfUnreached(status.Paths)
+		if a.json {
+			err = a.printStatusJSON(status)
+		} else {
+			a.printDevices(status)
+			a.printWaiting(status)
+		}
+		return errors.Join(err, shortfall(verdict, status))
+	})
+	cmd.Flags().DurationVar(&timeout, "timeout", 30*time.Second, "give up after this long")
+	a.settings.register(cmd, networkSettings...)
+	return cmd
+}
+
+// fellShort reports whether a round's error is only that it left the device out of step.
+func fellShort(verdict error) bool {
+	return errors.Is(verdict, keystead.ErrLocalOnly) || errors.Is(verdict, keystead.ErrUnreached) || errors.Is(verdict, keystead.ErrBehind)
+}
+
+// shortfall returns a round's verdict as of a status taken just after it.
+func shortfall(verdict error, status keystead.Status) error {
+	if errors.Is(verdict, keystead.ErrUnreached) || errors.Is(verdict, keystead.ErrBehind) {
+		return verdict
+	}
+	if status.LocalOnly == 0 && status.Unreadable > 0 { // which the round could not tell if it ran locked
+		return fmt.Errorf("%w: %s", keystead.ErrBehind, unreadEdits(status.Unreadable, status.AwaitHistory, 0))
+	}
+	return localOnly(status)
+}
+
+// warnIfUnreached keeps a round that reached no server from passing for one with no news.
+func (a *app) warnIfUnreached(paths []keystead.PathInfo) {
+	servers, direct := 0, false
+	for _, p := range paths {
+		switch {
+		case p.Role == "direct":
+			direct = direct || p.Up
+		case p.Up:
+			return
+		default:
+			servers++
+		}
+	}
+	if servers > 0 {
+		a.warn("no server was reached (%d tried), so edits made on %s may be missing here; `keystead doctor` says why",
+			servers, cmp.Or(when(direct, "devices with no direct link"), "other devices"))
+	}
+}
+
+func localOnly(status keystead.Status) error {
+	n := status.LocalOnly
+	if n == 0 {
+		return nil
+	}
+	err := reword(keystead.ErrLocalOnly, "%s still local-only: no other device has confirmed storing %s",
+		count(n, "edit"), when(n == 1, "it")+when(n > 1, "them"))
+	for _, f := range status.Warnings {
+		if f.Kind == keystead.FindingOutdated {
+			return withHint(err, "nothing is lost; %s", f.Next)
+		}
+	}
+	return err
+}
+
+// saved reports a change, which is on this disk and nowhere else yet.
+func (a *app) saved(format string, args ...any) {
+	next := "run `keystead sync`"
+	if a.client.ViaDaemon() {
+		next = "the daemon is sending it"
+	}
+	a.say("%s; local-only until another device has it (%s)", fmt.Sprintf(format, args...), next)
+}
+
+func (a *app) doctorCmd() *cobra.Command {
+	var timeout time.Duration
+	cmd := a.command("doctor", "Say why this device is not syncing", 0, 0, func([]string) error {
+		if err := a.goOnline(daemon.Syncing); err != nil {
+			return err
+		}
+		p := startProgress("checking")
+		checks, err := call(a, daemon.Doctor, time.Now().Add(timeout))
+		p.stop()
+		if err != nil {
+			return err
+		}
+		status, err := ask(a, daemon.Status)
+		if err != nil {
+			return err
+		}
+		checks = append(checks, a.browserChecks()...)
+		failed := 0
+		for _, c := range checks {
+			if !c.OK {
+				failed++
+			}
+		}
+		err = list(a, checks, "", func(c keystead.Check) []string {
+			return []string{when(c.OK, "ok") + when(!c.OK, "FAILED"), c.Name, c.Detail + when(c.Hint != "", "; hint: "+c.Hint)}
+		})
+		switch {
+		case err != nil:
+			return err
+		case len(status.Alarms) > 0:
+			return exitStatus(exitAlarm)
+		case failed > 0:
+			return exitStatus(exitError)
+		}
+		return nil
+	})
+	cmd.Flags().DurationVar(&timeout, "timeout", 15*time.Second, "give up after this long")
+	a.settings.register(cmd, networkSettings...)
+	return cmd
+}
+
+func (a *app) bundleCmd() *cobra.Command {
+	var out output
+	var all bool
+	write := a.command("write [FILE]", "Write what the other devices lack to an encrypted file", 0, 1, func(args []string) error {
+		if err := out.choose(args); err != nil {
+			return err
+		}
+		if err := downloadSealed(a, out, daemon.WriteBundle, all); err != nil {
+			return fmt.Errorf("write a bundle: %w", err)
+		}
+		a.say("written; run `keystead bundle read FILE` on another device, and bring a bundle back to confirm it")
+		return nil
+	})
+	write.Flags().BoolVar(&all, "all", false, "include what the other devices are known to have")
+	out.register(write)
+
+	read := a.command("read FILE", "Verify and take in another device's bundle", 1, 1, func(args []string) error {
+		err := a.streamFile(args[0], "reading "+args[0], func(r io.Reader) error {
+			_, err := stream(a, daemon.ReadBundle, daemon.None{}, daemon.Streams{In: r})
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("read a bundle: %w", err)
+		}
+		status, err := a.status()
+		if err != nil {
+			return err
+		}
+		a.line("head: %s", status.Fingerprint)
+		a.printWaiting(status)
+		return nil
+	})
+	return a.parent("bundle", "Sync by carrying a file, with no network", write, read)
+}

@@ -1,0 +1,98 @@
+package paths
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"time"
+
+	"keystead.example/keystead/internal/host/transport"
+)
+
+// dial returns a session if Opening was due, even with an error.
+func (r *route) dial(ctx context.Context) (*session, error) {
+	m := r.m
+	attempt, cancel := context.WithTimeout(ctx, LongestDial)
+	defer cancel()
+	m.mu.Lock()
+	r.dialled, r.abandon = time.Now(), cancel
+	m.mu.Unlock()
+
+	conn, err := r.open(attempt)
+	if err != nil {
+		return nil, err
+	}
+	s := newSession(conn, &m.carried)
+	err = r.join(attempt, s)
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r.opening = nil
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		s.fail(err)
+		return s, err
+	}
+	r.endsOutage = m.roleFailed(r.path.Role) && !m.roleUp(r.path.Role)
+	m.log.Debug("path up", "role", r.path.Role.String(), "addr", r.path.Server.Addr)
+	r.session, r.err = s, nil
+	return s, nil
+}
+
+// open makes the connection and checks the server's key. If that is late it reports the
+// path down, so that another stands in for it, and goes on waiting.
+func (r *route) open(ctx context.Context) (conn *transport.Conn, err error) {
+	// The handshake needs a large stack, which the route's long-lived goroutine would keep.
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		conn, err = transport.Dialer{Dial: r.connect}.Open(ctx, r.path.Server)
+	}()
+	// A moment more lets a connection that times out at LateDial say so itself.
+	late := time.NewTimer(LateDial + firstBackoff)
+	defer late.Stop()
+	select {
+	case <-done:
+	case <-late.C:
+		r.m.mu.Lock()
+		r.err = &transport.Error{Stage: transport.StageTLS, Err: errLate}
+		r.m.mu.Unlock()
+		r.m.handle(Event{Path: r.path, Down: true})
+		<-done
+	}
+	if err == nil {
+		conn.RTT = min(conn.RTT, LateDial) // The rest was a queue, and must not lengthen every later wait.
+	}
+	return conn, err
+}
+
+// connect reaches the server's machine, or its proxy, in the time that the device's budget allows.
+func (r *route) connect(ctx context.Context, network, addr string) (net.Conn, error) {
+	m, began := r.m, time.Now()
+	m.mu.Lock()
+	deadline := began.Add(m.budget.ConnectWithin(began, &r.retry))
+	m.mu.Unlock()
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	conn, err := m.dialer.Dial(ctx, network, addr)
+	if now := time.Now(); now.Before(deadline) && ctx.Err() == nil {
+		m.mu.Lock()
+		m.budget.Answered(deadline, now.Sub(began))
+		m.mu.Unlock()
+	}
+	return conn, err
+}
+
+// join sends Hello with the device's first messages, and waits for Welcome.
+func (r *route) join(ctx context.Context, s *session) error {
+	m := r.m
+	s.outbox.Gather(func() {
+		s.send(transport.Hello(r.path.Server, r.path.Channel))
+		m.mu.Lock()
+		r.opening = s
+		m.mu.Unlock()
+		if m.config.Opening != nil && m.ctx.Err() == nil {
+			m.config.Opening(r.path, s.conn.RTT)
+		}
+	})
+	return s.conn.AwaitWelcome(ctx, s)
+}

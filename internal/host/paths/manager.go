@@ -1,0 +1,249 @@
+// Package paths keeps a device's pipes open: connections to relays and
+// mailboxes, and direct links. It knows nothing of what they carry.
+package paths
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keystead.example/keystead/internal/host/direct"
+	"keystead.example/keystead/internal/host/transport"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+// flushTime is how long Close waits for queued messages to leave.
+const flushTime = 500 * time.Millisecond
+
+var (
+	errDropped  = errors.New("dropped for making no progress or sending bad data")
+	errLate     = errors.New("no answer yet")
+	errUnwanted = errors.New("no longer wanted")
+)
+
+// Config says how a Manager may use the network. Only Handle is required.
+type Config struct {
+	Dial         func(ctx context.Context, network, addr string) (net.Conn, error)
+	ListenPacket func(network, addr string) (net.PacketConn, error)
+	Logger       *slog.Logger
+
+	Self        direct.Tag
+	Listen      string   // UDP address for direct links
+	Peers       []string // fixed UDP addresses of other devices
+	NoDiscovery bool
+	NoPunching  bool
+
+	// Handle is called in order for each path and concurrently across paths. It
+	// may block, which stops that path's reads, and it owns the message. It may
+	// call any method of the Manager but Close.
+	Handle func(Event)
+	// Opening, if set, is called as Handle is, once a server has proved its key and
+	// a round trip before Up. Send works from then on, and what is sent during the
+	// call leaves with Hello. Up or Down follows.
+	Opening func(path wire.Path, roundTrip time.Duration)
+}
+
+// Event is one of three things. Up carries the *wire.Welcome, or nil on a
+// direct link. Down follows every Up, also when the path is no longer wanted,
+// and every failed dial. It also comes for a dial that is late, which may yet succeed.
+// Otherwise Message has been received.
+type Event struct {
+	Path     wire.Path
+	Up, Down bool
+	Message  wire.Message
+}
+
+// Info is the state of one path.
+type Info struct {
+	Path wire.Path
+	Addr string
+	Up   bool
+	Err  error // why it is down, or what it refuses while up; nil before its first dial has ended
+}
+
+// Manager keeps one device's paths. Only Close and Diagnose ever wait.
+type Manager struct {
+	config  Config
+	log     *slog.Logger
+	dialer  transport.Dialer
+	direct  *direct.Endpoint
+	ctx     context.Context // ends when the Manager stops
+	stop    context.CancelFunc
+	wg      sync.WaitGroup
+	carried atomic.Int64 // bytes of all sessions, which share the device's link
+
+	mu        sync.Mutex
+	closed    bool
+	wanted    map[wire.Path]*route
+	leaving   map[wire.Path]*route // unwanted, but with events still to deliver
+	heartbeat *time.Timer
+	beatAt    int64 // carried, at the last heartbeat
+	budget    Budget
+}
+
+// New returns a Manager that contacts nothing until Want or Meet.
+func New(config Config) *Manager {
+	if config.Dial == nil {
+		config.Dial = transport.NetDialer().DialContext
+	}
+	m := &Manager{
+		config:  config,
+		log:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		dialer:  transport.Dialer{Dial: config.Dial},
+		wanted:  map[wire.Path]*route{},
+		leaving: map[wire.Path]*route{},
+	}
+	m.ctx, m.stop = context.WithCancel(context.Background())
+	m.direct = direct.New(direct.Config{
+		ListenPacket: config.ListenPacket, Logger: m.log, Self: config.Self, Listen: config.Listen, Peers: config.Peers,
+		NoDiscovery: config.NoDiscovery, NoPunching: config.NoPunching,
+		Handle: func(e direct.Event) {
+			m.handle(Event{wire.Path{Role: wire.Direct, Link: e.Link}, e.Up, e.Down, e.Message})
+		},
+	})
+	m.mu.Lock()
+	m.heartbeat = time.AfterFunc(heartbeat, m.beat)
+	m.mu.Unlock()
+	watcher.add(m)
+	return m
+}
+
+// Want sets the server paths to keep connected.
+func (m *Manager) Want(paths []wire.Path) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.closed {
+		return
+	}
+	for path, r := range m.wanted {
+		if !slices.Contains(paths, path) {
+			delete(m.wanted, path)
+			m.leaving[path] = r
+			r.leave()
+		}
+	}
+	for _, path := range paths {
+		if m.wanted[path] == nil && path.Role != wire.Direct {
+			m.wanted[path] = m.startRoute(path)
+		}
+	}
+}
+
+// Meet sets the secrets by which devices recognise each other for direct links.
+// Only the first is used for hole punching.
+func (m *Manager) Meet(secrets ...[32]byte) { m.direct.Meet(secrets...) }
+
+// Searches reports whether Need has any effect.
+func (m *Manager) Searches() bool { return m.direct.Searches() }
+
+// Unlinked reports whether one of Config.Peers has no link, and whether a device has answered at such an address.
+func (m *Manager) Unlinked() (some, answered bool) { return m.direct.Unlinked() }
+
+// Need says with which devices to make direct links; until then, with all. With again,
+// it looks for them afresh.
+func (m *Manager) Need(need direct.Need, again bool) { m.direct.SetNeed(need, again) }
+
+// Send queues a copy of message, or drops it if the path is down. Packets are
+// best effort, and small ones overtake large ones. Each request is sent unless
+// Down follows, in order, except that all else overtakes an Upload.
+func (m *Manager) Send(path wire.Path, message wire.Message) {
+	if path.Role == wire.Direct {
+		if packet, ok := message.(*wire.Packet); ok {
+			m.direct.Send(path.Link, packet)
+		}
+	} else if s := m.session(path); s != nil {
+		s.send(message)
+	}
+}
+
+// Drop closes a path, which is then dialled again after a back-off.
+func (m *Manager) Drop(path wire.Path) {
+	if path.Role == wire.Direct {
+		m.direct.Drop(path.Link)
+	} else if s := m.session(path); s != nil {
+		s.fail(errDropped)
+	}
+}
+
+func (m *Manager) session(path wire.Path) *session {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if r := m.wanted[path]; r != nil {
+		return cmp.Or(r.session, r.opening)
+	}
+	return nil
+}
+
+// NetworkChanged tests every connection and retries every failed dial at once.
+func (m *Manager) NetworkChanged() { m.networkChanged(nil) }
+
+// Info lists the wanted paths and the direct links, by role and address.
+func (m *Manager) Info() []Info {
+	var all []Info
+	m.mu.Lock()
+	for path, r := range m.wanted {
+		all = append(all, Info{path, path.Server.Addr, r.session != nil, r.trouble.explain(r.err)})
+	}
+	m.mu.Unlock()
+	for _, d := range m.direct.Info() {
+		all = append(all, Info{wire.Path{Role: wire.Direct, Link: d.Link}, d.Addr, d.Link != 0, d.Err})
+	}
+	slices.SortFunc(all, func(a, b Info) int {
+		return cmp.Or(cmp.Compare(a.Path.Role, b.Path.Role), cmp.Compare(a.Addr, b.Addr))
+	})
+	return all
+}
+
+// Close gives queued messages a moment to leave and closes every path. When it
+// returns, Handle is not running and will not run again.
+func (m *Manager) Close() {
+	ctx, cancel := context.WithTimeout(m.ctx, flushTime)
+	defer cancel()
+	sessions := m.shut()
+	m.direct.Flush(ctx)
+	for _, s := range sessions {
+		s.outbox.Flush(ctx)
+	}
+	m.Abort()
+	m.direct.Wait()
+	m.wg.Wait()
+}
+
+// Abort closes every path at once, as a crash would. It does not wait for calls
+// to Handle that are under way; a later Close does.
+func (m *Manager) Abort() {
+	m.stop()
+	m.direct.Abort()
+	for _, s := range m.shut() {
+		s.fail(net.ErrClosed)
+	}
+}
+
+// shut stops new work and returns the open sessions.
+func (m *Manager) shut() (open []*session) {
+	watcher.remove(m)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.closed = true
+	m.heartbeat.Stop()
+	for _, routes := range []map[wire.Path]*route{m.wanted, m.leaving} {
+		for _, r := range routes {
+			if r.session != nil {
+				open = append(open, r.session)
+			}
+		}
+	}
+	return open
+}
+
+func (m *Manager) handle(e Event) {
+	if m.ctx.Err() == nil {
+		m.config.Handle(e)
+	}
+}

@@ -1,0 +1,85 @@
+package paths
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"keystead.example/keystead/internal/host/transport"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+var errNotMailbox = errors.New("this server is a relay, but the server list has it as a mailbox")
+
+// bulkRefused says that a mailbox took a deposit without some of its parts.
+type bulkRefused struct{ limit wire.Limit }
+
+func (e *bulkRefused) Error() string {
+	return "the mailbox refuses attachments and backlogs: " + e.limit.String()
+}
+
+// trouble is what a server has said about why it does not serve. It outlasts the
+// connection, which the device itself often ends, and so explains what came after.
+type trouble struct {
+	err error
+	at  time.Time
+}
+
+func (t *trouble) set(err error) { t.err, t.at = err, time.Now() }
+
+// hear takes note of a message from the server.
+func (t *trouble) hear(role wire.Role, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Welcome:
+		if wrongRole(role, m) {
+			t.set(errNotMailbox)
+		} else if role != wire.Mailbox || !t.awaitsDeposit() {
+			t.set(nil)
+		}
+	case *wire.Refusal:
+		if !errors.Is(t.err, errNotMailbox) {
+			t.set(&transport.RefusedError{Refusal: *m})
+		}
+	case *wire.Uploaded:
+		t.deposited(m.Limit, true)
+	case *wire.CheckedIn:
+		if !m.ReadOnly {
+			t.deposited(m.Limit, len(m.Missing) == 0)
+		}
+	}
+}
+
+// deposited takes note of the answer to a write. Whole says that no part is left waiting for room.
+func (t *trouble) deposited(limit wire.Limit, whole bool) {
+	_, bulk := errors.AsType[*bulkRefused](t.err)
+	if limit != 0 {
+		t.set(&bulkRefused{limit})
+	} else if !bulk || whole {
+		t.set(nil)
+	}
+}
+
+// awaitsDeposit reports whether only a deposit can show that the trouble is over.
+func (t *trouble) awaitsDeposit() bool {
+	if refused, ok := errors.AsType[*transport.RefusedError](t.err); ok {
+		return refused.Code == wire.RefusedFull || refused.Code == wire.RefusedStorage
+	}
+	_, bulk := errors.AsType[*bulkRefused](t.err)
+	return bulk
+}
+
+// explain returns what is wrong with a path, given why it is down, or nil if it is up.
+func (t *trouble) explain(down error) error {
+	_, dialling := errors.AsType[*transport.Error](down)
+	switch {
+	case t.err == nil:
+		return down
+	case dialling:
+		return fmt.Errorf("%w (it last said, at %s: %s)", down, t.at.Format(time.DateTime), t.err.Error())
+	}
+	return t.err
+}
+
+func wrongRole(listed wire.Role, welcome *wire.Welcome) bool {
+	return listed == wire.Mailbox && welcome.Quota == 0
+}

@@ -1,0 +1,58 @@
+// Package publisher fetches editions of a server list. The publisher is trusted for nothing here:
+// an edition proves itself by its signature, and the caller checks that it follows.
+package publisher
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"keystead.example/keystead/internal/proto/serverlist"
+)
+
+// maxValidator bounds what a publisher can have a device store and send back.
+const maxValidator = 128
+
+// Fetch asks for the edition at url. It returns no list if the publisher says that the one with the
+// validator is still current. The validator that it returns is for the next call.
+func Fetch(ctx context.Context, via http.RoundTripper, url, validator string) (*serverlist.List, string, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, "", err
+	}
+	request.Header.Set("User-Agent", "keystead")
+	if validator != "" {
+		request.Header.Set("If-None-Match", validator)
+	}
+	client := http.Client{Transport: via, CheckRedirect: staySecure}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, "", err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusNotModified {
+		return nil, validator, nil
+	}
+	if response.StatusCode != http.StatusOK {
+		return nil, "", fmt.Errorf("the publisher answered with status %d", response.StatusCode)
+	}
+	data, err := io.ReadAll(io.LimitReader(response.Body, serverlist.MaxSize+1))
+	if err != nil {
+		return nil, "", err
+	}
+	if validator = response.Header.Get("ETag"); len(validator) > maxValidator {
+		validator = ""
+	}
+	list, err := serverlist.Parse(data)
+	return list, validator, err
+}
+
+func staySecure(next *http.Request, earlier []*http.Request) error {
+	const maxRedirects = 3
+	if next.URL.Scheme != "https" || len(earlier) > maxRedirects {
+		return errors.New("the publisher redirects too often, or away from https")
+	}
+	return nil
+}

@@ -1,0 +1,50 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/kv"
+)
+
+// Marks is the folder of second copies of the head, one file for each device. They
+// are not synced to disk: a copy that lags raises no false alarm.
+type Marks string
+
+func (m Marks) path(device format.DeviceID) string {
+	return filepath.Join(string(m), device.String()+".head")
+}
+
+// Read returns a device's mark, or a zero one.
+func (m Marks) Read(device format.DeviceID) (mark kv.Mark) {
+	data, _ := os.ReadFile(m.path(device))
+	end := len(data) - checksumSize
+	if end < 0 || checksum(nil, data[:end]) != binary.BigEndian.Uint32(data[end:]) {
+		return mark
+	}
+	if _, err := binary.Decode(data[:end], binary.BigEndian, &mark); err != nil || mark.Version != kv.MarkVersion {
+		return kv.Mark{}
+	}
+	return mark
+}
+
+// Write replaces a device's mark.
+func (m Marks) Write(device format.DeviceID, mark kv.Mark) error {
+	data, err := binary.Append(nil, binary.BigEndian, &mark)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(m.path(device), os.O_WRONLY|os.O_CREATE, 0o600)
+	if errors.Is(err, fs.ErrNotExist) && os.MkdirAll(string(m), 0o700) == nil {
+		file, err = os.OpenFile(m.path(device), os.O_WRONLY|os.O_CREATE, 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(binary.BigEndian.AppendUint32(data, checksum(nil, data)))
+	return errors.Join(err, file.Close())
+}

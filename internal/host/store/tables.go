@@ -1,0 +1,302 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	bolt "go.etcd.io/bbolt"
+
+	"keystead.example/keystead/internal/vault/kv"
+)
+
+// bbolt rewrites a value's neighbours whenever it adds one. So a value of this size
+// gets a bucket to itself, where it lies under apartKey.
+const apartSize = 16 << 10
+
+var apartKey = []byte{'v'}
+
+var errClosed = errors.New("the vault's file is closed")
+
+func (s *Store) view(f func(*bolt.Tx) error) error {
+	if s.db == nil {
+		return errClosed
+	}
+	return s.db.view(f)
+}
+
+func checksum(key, value []byte) uint32 {
+	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, value)
+}
+
+func checkStored(key, stored []byte) error {
+	end := len(stored) - checksumSize
+	if end < 0 || checksum(key, stored[:end]) != binary.BigEndian.Uint32(stored[end:]) {
+		return fmt.Errorf("%w: a checksum does not match", kv.ErrDamaged)
+	}
+	return nil
+}
+
+// checked returns a copy of a stored value, if it is intact.
+func checked(key, stored []byte) ([]byte, error) {
+	if err := checkStored(key, stored); err != nil {
+		return nil, err
+	}
+	return bytes.Clone(stored[:len(stored)-checksumSize]), nil
+}
+
+// lookUp returns what is stored under a key, or nil.
+func lookUp(b *bolt.Bucket, key []byte) []byte {
+	if stored := b.Get(key); stored != nil {
+		return stored
+	}
+	if own := b.Bucket(key); own != nil {
+		return own.Get(apartKey)
+	}
+	return nil
+}
+
+// Get implements kv.Disk.
+func (s *Store) Get(t kv.Table, key []byte) (value []byte, err error) {
+	if value, ok := s.tail.values[cell{t, string(key)}]; ok || s.lacks(t) {
+		return bytes.Clone(value), nil
+	}
+	err = s.view(func(tx *bolt.Tx) error {
+		if stored := lookUp(tx.Bucket(bucketName(t)), key); stored != nil {
+			value, err = checked(key, stored)
+		}
+		return err
+	})
+	return value, err
+}
+
+// recent lists the tail's writes to a table, in the order of their keys.
+func (s *Store) recent(t kv.Table) (writes []kv.Write) {
+	for c, value := range s.tail.values {
+		if c.table == t {
+			writes = append(writes, kv.Write{Table: t, Key: []byte(c.key), Value: value})
+		}
+	}
+	slices.SortFunc(writes, func(a, b kv.Write) int { return bytes.Compare(a.Key, b.Key) })
+	return writes
+}
+
+// each merges a table's bucket with the tail.
+func (s *Store) each(t kv.Table, visit func(key, stored []byte) error) error {
+	if s.lacks(t) {
+		return nil
+	}
+	return s.view(func(tx *bolt.Tx) error {
+		b, recent := tx.Bucket(bucketName(t)), s.recent(t)
+		cursor := b.Cursor()
+		var last []byte
+		for key, stored := cursor.First(); key != nil || len(recent) > 0; {
+			var err error
+			if len(recent) > 0 && (key == nil || bytes.Compare(recent[0].Key, key) <= 0) {
+				if w := recent[0]; w.Value != nil {
+					err = visit(w.Key, withChecksum(w.Key, w.Value))
+				}
+				recent = recent[1:]
+			} else {
+				// A damaged page could otherwise lead round in a circle.
+				if last != nil && bytes.Compare(last, key) >= 0 {
+					return fmt.Errorf("%w: its keys are out of order", kv.ErrDamaged)
+				}
+				if stored == nil {
+					stored = lookUp(b, key)
+				}
+				if _, replaced := s.tail.values[cell{t, string(key)}]; !replaced {
+					err = visit(key, stored)
+				}
+				last = key
+				key, stored = cursor.Next()
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Scan implements kv.Disk.
+func (s *Store) Scan(t kv.Table, visit func(key, value []byte) error) error {
+	return s.each(t, func(key, stored []byte) error {
+		value, err := checked(key, stored)
+		if err != nil {
+			return err
+		}
+		return visit(bytes.Clone(key), value)
+	})
+}
+
+// Sizes implements kv.Disk.
+func (s *Store) Sizes(t kv.Table, visit func(key []byte, size int)) error {
+	return s.each(t, func(key, stored []byte) error {
+		visit(key, len(stored)-checksumSize)
+		return nil
+	})
+}
+
+// Commit makes all the writes or none, and returns once they are durable where the next Open
+// will look. It keeps their values. After an error none is made, unless it is ErrMaybeSaved.
+func (s *Store) Commit(writes []kv.Write) error {
+	if err := s.beforeWriting(); err != nil {
+		return err
+	}
+	for _, f := range s.folder.frozen {
+		f.rescue(writes)
+	}
+	durable, visible := false, false
+	if s.usesTail() && !s.old {
+		durable, visible = s.tail.append(s.folder, writes)
+	}
+	if !durable {
+		if err := s.fold(writes); err != nil && visible {
+			return maybeSaved(err)
+		} else if err != nil {
+			return err
+		}
+	}
+	s.tail.sign(s.db.file)
+	return maybeSaved(s.Check())
+}
+
+func (s *Store) usesTail() bool { return s.db != nil && !s.db.NoSync && s.name == fileName }
+
+// Last says that Settle will follow the next Commit, which then does its folding too.
+func (s *Store) Last() { s.tail.last = true }
+
+// Erasing says that Scrub will follow the next Commit. If a crash comes between, Open does it.
+func (s *Store) Erasing() { s.unscrubbed, s.tail.last = true, true }
+
+// Prepare says that commits are coming, so that the file system's part of the first can be done meanwhile.
+func (s *Store) Prepare() {
+	if s.usesTail() && s.writable() == nil {
+		s.tail.prepare(s.folder)
+	}
+}
+
+// Crowded reports whether a call of Tidy would spare a later Commit some waiting.
+func (s *Store) Crowded() bool { return s.tail.doubt || s.tail.end >= tailCrowded }
+
+// Tidy makes room in the tail. Nothing is lost if it fails.
+func (s *Store) Tidy() error {
+	if err := s.Check(); err != nil {
+		return err
+	}
+	return s.fold(nil)
+}
+
+// fold commits the tail, and then the writes, to bbolt.
+func (s *Store) fold(writes []kv.Write) error {
+	if err := s.writable(); err != nil {
+		return err
+	}
+	// A process killed in Scrub leaves a name that a power cut would give back to the old file.
+	if s.usesTail() && !s.folder.named.Load() {
+		if err := s.folder.flushNames(); err != nil {
+			return err
+		}
+	}
+	if err := s.secureMetas(); err != nil {
+		return err
+	}
+	var all []kv.Write
+	for t := range kv.NumTables {
+		all = append(all, s.recent(t)...)
+	}
+	var generation []byte
+	if s.name == fileName {
+		generation = generationAfter(s.tail.generation)
+	}
+	upgrades := s.old && len(writes) > 0
+	err := s.db.update(func(tx *bolt.Tx) error {
+		if upgrades {
+			if err := layOut(tx); err != nil {
+				return err
+			}
+		}
+		sum := s.db.opened
+		if s.db.stamp.tallied {
+			sum = s.db.stamp.tally
+		}
+		for _, w := range append(all, writes...) {
+			if err := apply(tx.Bucket(bucketName(w.Table)), w, &sum); err != nil {
+				return err
+			}
+		}
+		return s.note(tx.Bucket(versionKey), generation, sum)
+	})
+	if err != nil {
+		s.tail.doubt = true // The new generation may have reached the disk.
+		return err
+	}
+	s.old = s.old && !upgrades
+	s.tail.restart(generation)
+	return nil
+}
+
+// note ends a fold. A store that is not the vault has no use for a new generation.
+func (s *Store) note(notes *bolt.Bucket, generation []byte, sum tally) (err error) {
+	if generation != nil {
+		err = notes.Put(generationKey, withChecksum(generationKey, generation))
+	}
+	if err == nil && generation != nil && s.unscrubbed {
+		err = notes.Put(scrubKey, []byte{1})
+	}
+	if err != nil {
+		return err
+	}
+	return notes.Put(tallyKey, sum.record(notes.Get(generationKey)))
+}
+
+// secureMetas makes the latest transaction durable, if that is in doubt. Until it is, a power cut
+// can bring back the one before, whose pages bbolt already takes to be free.
+func (s *Store) secureMetas() error {
+	if !s.tail.doubt || s.db.NoSync {
+		return nil
+	}
+	err := s.db.rewriteMetas()
+	if err == nil {
+		err = s.folder.flush(s.db.file)
+	}
+	if err != nil {
+		_ = s.db.rewriteMetas() // for the next process to flush
+	}
+	return err
+}
+
+func withChecksum(key, value []byte) []byte {
+	stored := append(make([]byte, 0, len(value)+checksumSize), value...)
+	return binary.BigEndian.AppendUint32(stored, checksum(key, value))
+}
+
+func apply(b *bolt.Bucket, w kv.Write, sum *tally) (err error) {
+	if old := lookUp(b, w.Key); old != nil {
+		*sum -= tallyOf(w.Table, w.Key, int64(len(old)), old)
+	}
+	if w.Table == kv.Log || w.Table == kv.Bodies {
+		b.FillPercent = 1 // These are only appended to.
+	}
+	if b.Bucket(w.Key) != nil {
+		err = b.DeleteBucket(w.Key)
+	} else if w.Value == nil || len(w.Value) >= apartSize {
+		err = b.Delete(w.Key)
+	}
+	if err != nil || w.Value == nil {
+		return err
+	}
+	stored := withChecksum(w.Key, w.Value)
+	if *sum += tallyOf(w.Table, w.Key, int64(len(stored)), stored); len(w.Value) < apartSize {
+		return b.Put(w.Key, stored)
+	}
+	own, err := b.CreateBucket(w.Key)
+	if err != nil {
+		return err
+	}
+	return own.Put(apartKey, stored)
+}

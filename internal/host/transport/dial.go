@@ -1,0 +1,232 @@
+// Package transport makes one connection to one server, directly, through a
+// proxy or over WebSocket, and queues messages on any byte stream.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+// DialFunc opens a TCP connection.
+type DialFunc func(ctx context.Context, network, addr string) (net.Conn, error)
+
+// Dialer connects to servers. The zero value uses the system's network and
+// HTTPS_PROXY or ALL_PROXY, subject to NO_PROXY.
+type Dialer struct {
+	Dial  DialFunc
+	Proxy func(*http.Request) (*url.URL, error)
+}
+
+// Stage is a step of making a connection.
+type Stage string
+
+// The stages, in order.
+const (
+	StageProxy     Stage = "proxy"
+	StageTCP       Stage = "tcp"
+	StageWebSocket Stage = "websocket"
+	StageTLS       Stage = "tls"
+	StageHello     Stage = "hello"
+)
+
+// Error says at which stage a dial failed.
+type Error struct {
+	Stage Stage
+	Err   error
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%s: %v", e.Stage, e.Err) }
+func (e *Error) Unwrap() error { return e.Err }
+
+// RefusedError is a server's refusal of Hello, or of a request.
+type RefusedError struct{ wire.Refusal }
+
+func (e *RefusedError) Error() string {
+	switch e.Code {
+	case wire.RefusedBusy:
+		return "the server is busy"
+	case wire.RefusedVersion:
+		return fmt.Sprintf("the server is too old for protocol version %d: upgrade keystead-server there", wire.Version)
+	case wire.RefusedOutdated:
+		return fmt.Sprintf("the server no longer speaks protocol version %d: upgrade Keystead on this device", wire.Version)
+	case wire.RefusedToken:
+		return "the server did not accept the access token"
+	case wire.RefusedFull:
+		return "the mailbox refuses deposits: " + e.Limit.String()
+	case wire.RefusedDraining:
+		return "the server is shutting down"
+	case wire.RefusedStorage:
+		return "the mailbox's store has failed or lost data"
+	default:
+		return fmt.Sprintf("the server refused with code %d", e.Code)
+	}
+}
+
+// Conn is a connection to a server that has proved its key.
+type Conn struct {
+	*tls.Conn
+	Welcome *wire.Welcome // nil until AwaitWelcome has succeeded
+	RTT     time.Duration // of the TLS handshake
+	Proxied bool
+	cork    *cork
+	socket  net.Conn
+	carrier net.Conn // the socket, or the WebSocket on it
+}
+
+// LocalAddr returns the socket's address.
+func (c *Conn) LocalAddr() net.Addr { return c.socket.LocalAddr() }
+
+// Close closes the socket and never blocks. Frames delimit themselves, so the
+// farewells of TLS and WebSocket would add nothing.
+func (c *Conn) Close() error {
+	err := c.socket.Close()
+	if ws, ok := c.carrier.(*webSocket); ok {
+		go ws.release()
+	}
+	return err
+}
+
+// Connect dials a server, checks its key and joins a channel. Its errors are
+// of type *Error.
+func (d Dialer) Connect(ctx context.Context, server wire.Server, channel wire.Name) (*Conn, error) {
+	c, err := d.Open(ctx, server)
+	if err != nil {
+		return nil, err
+	}
+	// A failure shows in the read that follows, and a refusal there says more.
+	_, _ = c.Write(wire.Append(nil, Hello(server, channel)))
+	if err := c.AwaitWelcome(ctx, c); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Hello returns the first message of a connection.
+func Hello(server wire.Server, channel wire.Name) *wire.Hello {
+	return &wire.Hello{Version: wire.Version, Channel: channel, Token: server.Token}
+}
+
+// Open dials a server and checks its key. The caller then writes Hello, and
+// whatever else is ready, which leaves with the end of the handshake. Its errors
+// are of type *Error.
+func (d Dialer) Open(ctx context.Context, server wire.Server) (*Conn, error) {
+	target, wsURL, err := endpoint(server.Addr)
+	if err != nil {
+		return nil, &Error{StageTCP, err}
+	}
+	proxy, err := d.proxyFor(target)
+	if err != nil {
+		return nil, &Error{StageProxy, err}
+	}
+	c, stage, first := &Conn{Proxied: proxy != nil}, StageTCP, target
+	if c.Proxied {
+		stage, first = StageProxy, hostPort(proxy)
+	}
+	if c.socket, err = d.dial(ctx, first); err != nil {
+		return nil, &Error{stage, err}
+	}
+	limitUnsent(c.socket)
+	interrupt := context.AfterFunc(ctx, func() { _ = c.socket.Close() })
+
+	c.carrier = c.socket
+	if c.Proxied {
+		err = c.tunnel(ctx, proxy, target)
+	}
+	if err == nil && wsURL != nil {
+		stage, err = StageWebSocket, c.upgrade(ctx, wsURL)
+	}
+	if err == nil {
+		stage, err = StageTLS, c.handshake(ctx, server.Key)
+	}
+	if !interrupt() {
+		err = fmt.Errorf("no answer: %w", ctx.Err())
+	}
+	if err != nil {
+		_ = c.Close()
+		return nil, &Error{stage, err}
+	}
+	return c, nil
+}
+
+func (d Dialer) dial(ctx context.Context, addr string) (net.Conn, error) {
+	if d.Dial != nil {
+		return d.Dial(ctx, "tcp", addr)
+	}
+	return NetDialer().DialContext(ctx, "tcp", addr)
+}
+
+// NetDialer returns the system's dialer as it suits a connection to a server.
+func NetDialer() *net.Dialer {
+	// Kernel keepalives on five connections would exceed the idle budget.
+	return &net.Dialer{KeepAlive: -1, Control: delayAcks}
+}
+
+// endpoint returns the host:port in a server's address, and its URL if it has one.
+func endpoint(addr string) (string, *url.URL, error) {
+	if !strings.Contains(addr, "://") {
+		return addr, nil, nil
+	}
+	u, err := url.Parse(addr)
+	if err != nil {
+		return "", nil, err
+	}
+	return hostPort(u), u, nil
+}
+
+func hostPort(u *url.URL) string {
+	switch {
+	case u.Port() != "":
+		return u.Host
+	case u.Scheme == "wss" || u.Scheme == "https":
+		return net.JoinHostPort(u.Hostname(), "443")
+	case u.Scheme == socks:
+		return net.JoinHostPort(u.Hostname(), "1080")
+	}
+	return net.JoinHostPort(u.Hostname(), "80")
+}
+
+func (c *Conn) handshake(ctx context.Context, key wire.Key) error {
+	c.cork = &cork{Conn: c.carrier, handshaking: true}
+	c.Conn = tls.Client(c.cork, wire.ClientTLS(key))
+	start := time.Now()
+	err := c.HandshakeContext(context.WithoutCancel(ctx))
+	c.RTT, c.cork.handshaking = time.Since(start), false
+	if err != nil {
+		_ = c.cork.release() // the alert, which tells the operator of a wrongly listed key
+	}
+	return err
+}
+
+// AwaitWelcome reads the answer to Hello through r, which is c or wraps it.
+// On failure it closes c, and returns an *Error.
+func (c *Conn) AwaitWelcome(ctx context.Context, r io.Reader) error {
+	interrupt := context.AfterFunc(ctx, func() { _ = c.socket.Close() })
+	answer, err := wire.Read(r)
+	switch answer := answer.(type) {
+	case *wire.Welcome:
+		c.Welcome = answer
+	case *wire.Refusal:
+		err = &RefusedError{*answer}
+	case nil:
+	default:
+		err = errors.New("the server did not answer Hello")
+	}
+	if !interrupt() {
+		err = fmt.Errorf("no answer: %w", ctx.Err())
+	}
+	if err != nil {
+		_ = c.Close()
+		return &Error{StageHello, err}
+	}
+	return nil
+}

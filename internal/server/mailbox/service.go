@@ -1,0 +1,293 @@
+package mailbox
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"hash/maphash"
+	"io"
+	"log/slog"
+	"math"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server"
+)
+
+// Defaults of Config.
+const (
+	DefaultMaxDisk        = 20 << 30
+	DefaultCache          = 128 << 20
+	DefaultBoxesPerSource = 5000
+)
+
+// StoreDir is the store's folder within Config.Dir.
+const StoreDir = "boxes"
+
+// Config describes a mailbox. Only Dir and Key are required.
+type Config struct {
+	Dir string // it must exist; the store goes in its subdirectory StoreDir
+	Key ed25519.PrivateKey
+
+	Quota   int   // bytes of parts in one slot
+	MaxDisk int64 // bytes in the store; parts and new boxes stop at 90% of it
+	Cache   int64 // bytes of memory for the store, taken only as it is used
+
+	// What one address may add in a day. Bytes are net growth, and default to a
+	// sixteenth of MaxDisk, so that one address needs weeks to fill it.
+	BoxesPerSource int
+	BytesPerSource int64
+
+	// Emptied is called when a damaged store has been replaced by an empty one.
+	// Connected devices must be told, or they would not refill it for hours.
+	Emptied func()
+
+	// CloseWithin replaces closeWithin. Tests that are not about stopping set it, to outlast a busy disk.
+	CloseWithin time.Duration
+
+	Now     func() time.Time // the wall clock
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+
+	fs vfs.FS
+}
+
+// Service is a mailbox on disk. It implements server.Handler.
+type Service struct {
+	config  Config // with its defaults filled in
+	dir     string // of the store
+	disk    *patientFS
+	lock    io.Closer // keeps a second mailbox out, also between two lives
+	aside   aside
+	locks   boxLocks
+	sources allowances
+	usage   atomic.Pointer[usage]
+	started time.Time
+
+	// The present life.
+	open       sync.RWMutex // read-held while a request uses the store
+	store      *diskStore   // nil once the last life has ended
+	boxes      *Boxes
+	stopUpkeep context.CancelFunc
+	upkeep     sync.WaitGroup
+
+	healing atomic.Bool
+	alive   context.Context // ends, with a cause, when the mailbox fails
+	fail    context.CancelCauseFunc
+	closing chan struct{}
+	close   func() error
+
+	metrics          *metrics
+	failures, resets atomic.Int64
+	log              *slog.Logger
+	failureLog       rate.Sometimes
+	refusalLogs      [wire.LimitBox + 1]rate.Sometimes
+}
+
+// Open opens or creates a mailbox, and begins a new incarnation of every box.
+// It sets a damaged store aside. Its errors say how to put them right.
+func Open(c Config) (*Service, error) {
+	if c.Quota < 0 || c.Quota > math.MaxInt32 || c.MaxDisk < 0 || c.Cache < 0 || c.BoxesPerSource < 0 || c.BytesPerSource < 0 {
+		return nil, errors.New("mailbox limits must not be negative, and the quota must be under 2 GiB")
+	}
+	s := newService(c)
+	var err error
+	if s.metrics, err = newMetrics(s, c.Metrics); err != nil {
+		return nil, err
+	}
+	if s.lock, err = s.disk.Lock(s.dir + ".lock"); err != nil {
+		return nil, withRepair(err, s.dir)
+	}
+	s.aside.measure()
+	if err := s.begin(); err != nil {
+		return nil, errors.Join(withRepair(err, s.dir), s.lock.Close())
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- s.supervise() }()
+	s.close = sync.OnceValue(func() error {
+		close(s.closing)
+		return <-ended
+	})
+	return s, nil
+}
+
+func newService(c Config) *Service {
+	c.Quota, c.MaxDisk, c.Cache = cmp.Or(c.Quota, DefaultQuota), cmp.Or(c.MaxDisk, DefaultMaxDisk), cmp.Or(c.Cache, DefaultCache)
+	if c.Now == nil {
+		c.Now = time.Now
+	}
+	disk, dir := &patientFS{FS: cmp.Or(c.fs, vfs.Default)}, filepath.Join(c.Dir, StoreDir)
+	s := &Service{
+		config:  c,
+		dir:     dir,
+		disk:    disk,
+		aside:   aside{fs: disk.FS, dir: dir + ".damaged"},
+		locks:   boxLocks{held: map[wire.Name]*boxLock{}},
+		started: time.Now(),
+		sources: allowances{
+			boxes:    float64(cmp.Or(c.BoxesPerSource, DefaultBoxesPerSource)),
+			bytes:    float64(cmp.Or(c.BytesPerSource, c.MaxDisk/16)),
+			seed:     maphash.MakeSeed(),
+			accounts: map[uint16]account{},
+		},
+		closing:    make(chan struct{}),
+		log:        cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
+		failureLog: rate.Sometimes{First: 10, Interval: time.Minute},
+	}
+	for i := range s.refusalLogs {
+		s.refusalLogs[i].Interval = time.Minute
+	}
+	s.usage.Store(new(usage))
+	s.alive, s.fail = context.WithCancelCause(context.Background())
+	return s
+}
+
+// Close waits a few seconds for requests in progress, and closes the store.
+func (s *Service) Close() error { return s.close() }
+
+// Quota implements server.Handler.
+func (s *Service) Quota() uint32 { return uint32(s.config.Quota) }
+
+// Serve implements server.Handler.
+func (s *Service) Serve(c server.Client, request wire.Message) wire.Message {
+	growStack(0)
+	s.open.RLock()
+	defer s.open.RUnlock()
+	switch {
+	case s.store == nil:
+		return refusal(wire.RefusedDraining)
+	case s.store.broken.Err() != nil:
+		return refusal(wire.RefusedStorage)
+	}
+	switch m := request.(type) {
+	case *wire.CheckIn:
+		began := time.Since(s.started)
+		r := s.write(c, func(room Room) Result { return s.boxes.CheckIn(s.config.Now(), c.Channel(), m, room) })
+		s.metrics.checkedIn(&r, time.Since(s.started)-began)
+		return r.Reply
+	case *wire.Upload:
+		r := s.write(c, func(room Room) Result { return s.boxes.Upload(s.config.Now(), c.Channel(), m, room) })
+		if r.Wrote {
+			s.metrics.uploadedBytes.Add(float64(len(m.Data)))
+		}
+		return r.Reply
+	case *wire.ReadBox:
+		s.metrics.reads.Inc()
+		return s.locked(c, func() (wire.Message, error) { return s.boxes.Read(s.config.Now(), c.Channel(), m) })
+	case *wire.FetchRange:
+		return s.fetch(c, m)
+	}
+	return refusal(wire.RefusedMalformed)
+}
+
+// growStack gives a new goroutine the stack that a request needs in one step,
+// while there is little to copy. Growing it by degrees took 6% of a check-in.
+//
+//go:noinline
+func growStack(i int) byte {
+	var frame [10 << 10]byte
+	return frame[i]
+}
+
+// write makes a change to c's box, within the room that c has.
+func (s *Service) write(c server.Client, change func(Room) Result) (r Result) {
+	box, source := c.Channel(), c.Source()
+	// The lock is held until the write is durable, so no reply for this box, not
+	// even one that writes nothing, can show what a crash might still undo.
+	s.locks.with(box, func() {
+		room := s.room()
+		if !source.Exempt() {
+			room = s.sources.limit(time.Since(s.started), source, room)
+		}
+		if r = change(room); r.Notice != nil {
+			c.Notify(r.Notice)
+		}
+		s.mend(box, r.Err, c)
+	})
+	if r.Wrote && !source.Exempt() {
+		s.sources.charge(time.Since(s.started), source, &r)
+	}
+	c.Spend(r.Index)
+	s.logRefusal(source, r.Limit)
+	return r
+}
+
+// locked answers while no write to c's box is under way.
+func (s *Service) locked(c server.Client, answer func() (wire.Message, error)) (reply wire.Message) {
+	s.locks.with(c.Channel(), func() {
+		var err error
+		if reply, err = answer(); err != nil {
+			reply = refusal(wire.RefusedStorage)
+		}
+		s.mend(c.Channel(), err, c)
+	})
+	return reply
+}
+
+// fetch answers without waiting for a write, if it can. It signs nothing, so it may.
+func (s *Service) fetch(c server.Client, m *wire.FetchRange) wire.Message {
+	answer := func() (wire.Message, error) { return s.boxes.FetchRange(s.config.Now(), c.Channel(), m) }
+	reply, err := answer()
+	if err != nil { // Without the lock, a part that has just been changed looks like damage.
+		reply = s.locked(c, answer)
+	}
+	if r, ok := reply.(*wire.Range); ok {
+		s.metrics.fetchedBytes.Add(float64(len(r.Data)))
+	}
+	return reply
+}
+
+// mend reports the failure of a call for a box, if there is one, and discards the box if it
+// is damaged. The caller holds the box's lock. The box's devices other than c, which may be
+// nil, are told to come back and refill it.
+func (s *Service) mend(box wire.Name, err error, c server.Client) {
+	s.report(err)
+	if !errors.Is(err, errDamagedBox) || !s.room().Write {
+		return
+	}
+	s.report(s.boxes.Discard(box))
+	if c != nil {
+		c.Notify(refusal(wire.RefusedStorage))
+	}
+}
+
+// room is what the disk allows now.
+func (s *Service) room() Room {
+	if s.disk.waiting.Load() > 0 {
+		return Room{}
+	}
+	u, since := *s.usage.Load(), s.disk.pacer.deposited.Load()
+	u.used += since
+	u.free -= since
+	return u.room(s.config.MaxDisk)
+}
+
+// report counts and logs a storage failure, if there is one.
+func (s *Service) report(err error) {
+	if err != nil {
+		s.failures.Add(1)
+		s.failureLog.Do(func() { s.log.Error("mailbox storage failed", "error", err) })
+	}
+}
+
+// logRefusal logs each limit once a minute, with the flag that would raise it.
+func (s *Service) logRefusal(source server.Source, limit wire.Limit) {
+	if limit == 0 {
+		return
+	}
+	s.refusalLogs[limit].Do(func() {
+		flag := map[wire.Limit]string{
+			wire.LimitDisk: "--max-disk", wire.LimitAddressBytes: "--address-disk",
+			wire.LimitAddressBoxes: "--address-boxes", wire.LimitQuota: "--quota",
+		}[limit]
+		s.log.Warn("refused a deposit", "cause", limit.String(), "flag", cmp.Or(flag, "none"), "client", source.String())
+	})
+}

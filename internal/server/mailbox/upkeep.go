@@ -1,0 +1,116 @@
+package mailbox
+
+import (
+	"context"
+	"time"
+
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+const (
+	measureEvery = time.Second
+	// The sweep visits sweepStep boxes a second and rests between passes. It
+	// also rests after a start and after the wall clock has jumped, so that a
+	// clock that is wrong for a few minutes deletes nothing.
+	sweepStep = 256
+	sweepRest = 30 * time.Minute
+)
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+func (s *Service) measure() error {
+	u, err := s.store.usage()
+	if err == nil {
+		s.usage.Store(&u)
+	}
+	return err
+}
+
+func (s *Service) watchDisk(ctx context.Context) {
+	wasTight := false
+	for {
+		u, tight := s.usage.Load(), s.tight()
+		sizes := []any{"used", u.used, "limit", s.config.MaxDisk, "free", u.free}
+		switch {
+		case tight && !wasTight:
+			s.log.Warn("the mailbox is full or nearly so, and refuses bulk data", sizes...)
+		case wasTight && !tight:
+			s.log.Info("the mailbox has room again", sizes...)
+		}
+		if wasTight = tight; !sleep(ctx, measureEvery) {
+			return
+		}
+		s.tidyAside()
+		s.report(s.measure())
+	}
+}
+
+// tidyAside lets a damaged store stay only while it and the live one together leave room.
+func (s *Service) tidyAside() {
+	size := s.aside.size.Load()
+	if size == 0 {
+		return
+	}
+	disk, err := s.disk.GetDiskUsage(s.config.Dir)
+	both := usage{used: s.usage.Load().used + size, free: int64(disk.AvailBytes), size: int64(disk.TotalBytes)}
+	s.report(s.aside.tidy(err != nil || both.room(s.config.MaxDisk).Parts < wire.MaxData))
+}
+
+func (s *Service) tight() bool { return s.room().Parts < wire.MaxData }
+
+// reclaim compacts the store whenever it is nearly full and a twentieth of it is garbage.
+func (s *Service) reclaim(ctx context.Context) {
+	for sleep(ctx, measureEvery) {
+		if !s.tight() || s.store.garbage.Load() <= s.usage.Load().used/20 {
+			continue
+		}
+		s.store.garbage.Store(0)
+		if err := s.store.reclaim(ctx); ctx.Err() == nil {
+			s.report(err)
+		}
+	}
+}
+
+func (s *Service) sweep(ctx context.Context) {
+	var after *wire.Name
+	for pause := sweepRest; ; {
+		// Round(0) drops the monotonic reading, which would hide a jump.
+		expected := s.config.Now().Round(0).Add(pause)
+		if !sleep(ctx, pause) {
+			return
+		}
+		now := s.config.Now().Round(0)
+		if pause = sweepRest; now.Sub(expected).Abs() > time.Hour {
+			continue
+		}
+		if after = s.sweepAfter(now, after); after != nil {
+			pause = time.Second
+		}
+	}
+}
+
+// sweepAfter expires the next few boxes, and returns where to go on, or nil at the end.
+func (s *Service) sweepAfter(now time.Time, after *wire.Name) *wire.Name {
+	names, err := s.boxes.List(after, sweepStep)
+	s.report(err)
+	for _, box := range names {
+		s.locks.with(box, func() {
+			wrote, err := s.boxes.Expire(now, box)
+			s.mend(box, err, nil)
+			if wrote {
+				s.metrics.swept.Inc()
+			}
+		})
+	}
+	if len(names) < sweepStep {
+		return nil
+	}
+	return &names[len(names)-1]
+}

@@ -1,0 +1,77 @@
+package mailbox
+
+import (
+	"bytes"
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+// smallDisk makes no file once those in /boxes add up to its size.
+type smallDisk struct {
+	*vfs.MemFS
+	size atomic.Int64
+}
+
+func (d *smallDisk) used() (n int64) {
+	names, _ := d.List("/boxes")
+	for _, name := range names {
+		if info, err := d.Stat("/boxes/" + name); err == nil && isTable(name) {
+			n += info.Size()
+		}
+	}
+	return n
+}
+
+func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: uint64(max(0, d.size.Load()-d.used())), TotalBytes: uint64(d.size.Load())}, nil
+}
+
+func (d *smallDisk) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	if d.used() >= d.size.Load() {
+		return nil, syscall.ENOSPC
+	}
+	return d.MemFS.Create(name, c)
+}
+
+// The store is scaled down, to tables of 64 KiB.
+func TestReclaimingNeedsLittleFreeSpace(t *testing.T) {
+	const boxes, size = 2048, 16 << 10
+	disk := &smallDisk{MemFS: vfs.NewMem()}
+	disk.size.Store(1 << 30)
+	s := newDiskStore(&patientFS{FS: disk}, "/boxes")
+	s.fs.pacer.off.Store(true)
+	o := s.options(1<<20, func(err error) { t.Error(err) })
+	o.LBaseMaxBytes, o.DisableAutomaticCompactions = 512<<10, true
+	for level := range o.TargetFileSizes {
+		o.TargetFileSizes[level] = 64 << 10
+	}
+	var err error
+	s.db, err = pebble.Open(s.dir, o)
+	must(t, err)
+	defer func() { must(t, s.db.Close()) }()
+	key := func(i int) []byte { return partKey(wire.Name{byte(i >> 8), byte(i)}, wire.SlotID{}, wire.PartID{}) }
+	var deposits, deletions []Write
+	for i := range boxes {
+		if deposits = append(deposits, Write{Key: key(i), Value: noise(i, size)}); i%8 == 0 {
+			deletions = append(deletions, Write{Key: key(i), Frees: size})
+		}
+	}
+	must(t, errors.Join(s.Apply(deposits), s.reclaim(t.Context()), s.Apply(deletions)))
+	s.db.TestOnlyWaitForCleaning()
+
+	disk.size.Store(boxes * size * 5 / 4)
+	must(t, s.reclaim(t.Context()))
+	eventually(t, "the space is back", func() bool { return disk.used() < boxes*size*9/10 })
+	for i, w := range deposits {
+		if got, err := s.Get(w.Key); err != nil || bytes.Equal(got, w.Value) == (i%8 == 0) {
+			t.Fatalf("part %d has %d bytes: %v", i, len(got), err)
+		}
+	}
+}

@@ -1,0 +1,258 @@
+package servercmd
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead/internal/host/wholefile"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server"
+)
+
+func listCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "Make, sign and check a server list", Args: cobra.NoArgs, RunE: showHelp}
+	sign := &cobra.Command{
+		Use: "sign FILE --key KEYFILE", Short: "Sign a list as a new edition", Args: cobra.ExactArgs(1), RunE: inTurn(listSign),
+	}
+	sign.Flags().String("key", "", "the publisher's key `file`, from list keygen")
+	sign.Flags().String("url", "", "the https `address` at which editions are published, so that vaults follow them")
+	sign.Flags().Duration("refresh", 0, "how often a vault looks there (default 12h)")
+	cobra.CheckErr(sign.MarkFlagRequired("key"))
+	cmd.AddCommand(publisherCommands()...)
+	cmd.AddCommand(
+		&cobra.Command{
+			Use: "add FILE relay|mailbox", Short: "Add or update servers, given their lines on standard input",
+			Args: cobra.ExactArgs(2), RunE: listAdd,
+		},
+		&cobra.Command{
+			Use: "remove FILE ADDRESS|KEY", Short: "Remove a server", Args: cobra.ExactArgs(2), RunE: inTurn(listRemove),
+		},
+		&cobra.Command{
+			Use: "keygen KEYFILE", Short: "Make a publisher's key, and print its public half", Args: cobra.ExactArgs(1), RunE: listKeygen,
+		},
+		sign,
+		&cobra.Command{
+			Use: "check FILE", Short: "Check a list's form and signature", Args: cobra.ExactArgs(1),
+			RunE: func(cmd *cobra.Command, args []string) error {
+				data, err := readList(args[0])
+				if err != nil {
+					return err
+				}
+				return describe(cmd.OutOrStdout(), data)
+			},
+		},
+	)
+	return cmd
+}
+
+// inTurn makes a command that changes the list in its first argument wait for any other that does.
+func inTurn(run func(*cobra.Command, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		return wholefile.Update(args[0], func() error { return run(cmd, args) })
+	}
+}
+
+func listAdd(cmd *cobra.Command, args []string) error {
+	path, role := args[0], args[1]
+	if role != "relay" && role != "mailbox" {
+		return fmt.Errorf("%q is neither relay nor mailbox", role)
+	}
+	input, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), serverlist.MaxSize+1))
+	if err != nil {
+		return err
+	} else if len(input) > serverlist.MaxSize {
+		return fmt.Errorf("a list can have at most %d bytes", serverlist.MaxSize)
+	}
+	return wholefile.Update(path, func() error { return addServers(cmd, path, role, string(input)) })
+}
+
+func addServers(cmd *cobra.Command, path, role, lines string) error {
+	list, err := readDraft(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		list = new(serverlist.List)
+	} else if err != nil {
+		return err
+	}
+	servers := map[string]*[]wire.Server{"relay": &list.Relays, "mailbox": &list.Mailboxes}[role]
+	added := false
+	for n, line := range strings.Split(lines, "\n") {
+		if strings.TrimSpace(line) == "" {
+			continue
+		}
+		s, err := serverlist.ParseEntry(line)
+		if err != nil {
+			return fmt.Errorf("line %d: %w", n+1, err)
+		}
+		// One address has one server, so another key there is that of an earlier installation.
+		for _, old := range removeServers(list, slices.DeleteFunc(keysAt(list, s.Addr), func(key wire.Key) bool { return key == s.Key })) {
+			s.Token = cmp.Or(s.Token, old.Token)
+			fmt.Fprintf(cmd.ErrOrStderr(), "%q had another key, %x, which is now removed\n", old.Addr, old.Key)
+		}
+		if i := slices.IndexFunc(*servers, func(old wire.Server) bool { return old.Key == s.Key }); i >= 0 {
+			s.Token = cmp.Or(s.Token, (*servers)[i].Token) // no server prints its token
+			*servers = slices.Delete(*servers, i, i+1)
+		}
+		*servers, added = append(*servers, s), true
+		list.Retiring = slices.DeleteFunc(list.Retiring, func(key wire.Key) bool { return key == s.Key })
+	}
+	if !added {
+		return errors.New("no server on standard input\nhint: give the line that the server printed when it started")
+	}
+	return writeList(cmd, path, list)
+}
+
+func listRemove(cmd *cobra.Command, args []string) error {
+	list, keys, err := readNamed(args[0], args[1])
+	if err != nil {
+		return err
+	}
+	removeServers(list, keys)
+	return writeList(cmd, args[0], list)
+}
+
+// readNamed reads a draft, and finds in it the servers with an address or key.
+func readNamed(path, name string) (list *serverlist.List, keys []wire.Key, err error) {
+	if list, err = readDraft(path); err != nil {
+		return nil, nil, err
+	}
+	if keys = keysAt(list, name); len(keys) > 1 {
+		return nil, nil, fmt.Errorf("%q is listed with %d keys, %x\nhint: give the key in place of the address", name, len(keys), keys)
+	}
+	for _, s := range slices.Concat(list.Relays, list.Mailboxes) {
+		if fmt.Sprintf("%x", s.Key) == name {
+			keys = append(keys, s.Key)
+		}
+	}
+	if keys == nil {
+		return nil, nil, fmt.Errorf("%s has no server %q", path, name)
+	}
+	return list, keys, nil
+}
+
+// keysAt returns the keys with which an address is listed, in either role.
+func keysAt(list *serverlist.List, addr string) (keys []wire.Key) {
+	for _, s := range slices.Concat(list.Relays, list.Mailboxes) {
+		if strings.EqualFold(s.Addr, addr) && !slices.Contains(keys, s.Key) {
+			keys = append(keys, s.Key)
+		}
+	}
+	return keys
+}
+
+func removeServers(list *serverlist.List, keys []wire.Key) (removed []wire.Server) {
+	named := func(s wire.Server) bool {
+		if slices.Contains(keys, s.Key) {
+			removed = append(removed, s)
+		}
+		return slices.Contains(keys, s.Key)
+	}
+	list.Relays, list.Mailboxes = slices.DeleteFunc(list.Relays, named), slices.DeleteFunc(list.Mailboxes, named)
+	list.Retiring = slices.DeleteFunc(list.Retiring, func(key wire.Key) bool { return slices.Contains(keys, key) })
+	return removed
+}
+
+func listKeygen(cmd *cobra.Command, args []string) error {
+	if err := server.CreateKey(args[0]); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s exists already", args[0])
+	} else if err != nil {
+		return err
+	}
+	key, err := server.ReadKey(args[0])
+	if err == nil {
+		fmt.Fprintf(cmd.OutOrStdout(), "%x\n", []byte(key[ed25519.SeedSize:]))
+	}
+	return err
+}
+
+func listSign(cmd *cobra.Command, args []string) error {
+	key, err := server.ReadKey(cmd.Flag("key").Value.String())
+	if err != nil {
+		return err
+	}
+	list, err := readDraft(args[0])
+	if err != nil {
+		return err
+	}
+	list.URL = cmp.Or(cmd.Flag("url").Value.String(), list.URL)
+	if refresh, _ := cmd.Flags().GetDuration("refresh"); refresh != 0 {
+		list.Refresh = refresh
+	}
+	if list.Sign(key, time.Now()); !list.SuccessionHolds() {
+		return fmt.Errorf("%s has been passed on to another key: sign it with that one", args[0])
+	}
+	return writeList(cmd, args[0], list)
+}
+
+// readList reads just enough of an oversized file for the parser to refuse it.
+func readList(path string) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(io.LimitReader(f, serverlist.MaxSize+1))
+}
+
+func readDraft(path string) (*serverlist.List, error) {
+	data, err := readList(path)
+	if err != nil {
+		return nil, err
+	}
+	return serverlist.ParseDraft(data)
+}
+
+// writeList writes only what a device would accept.
+func writeList(cmd *cobra.Command, path string, list *serverlist.List) error {
+	data := list.Marshal()
+	if _, err := serverlist.Parse(data); err != nil {
+		return err
+	}
+	if err := replaceFile(path, data); err != nil {
+		return err
+	}
+	return describe(cmd.OutOrStdout(), data)
+}
+
+func describe(w io.Writer, data []byte) error {
+	list, err := serverlist.Parse(data)
+	if err != nil {
+		return err
+	}
+	for _, s := range slices.Concat(list.Relays, list.Mailboxes) {
+		if keys := keysAt(list, s.Addr); len(keys) > 1 && keys[0] == s.Key {
+			fmt.Fprintf(w, "warning: %q is listed with %d keys, and only one can work; add its present line again\n", s.Addr, len(keys))
+		}
+	}
+	signed := "not signed"
+	if list.Signed() {
+		signed = fmt.Sprintf("edition %d, signed by %x", list.Serial, list.Publisher)
+	}
+	if list.Retiring != nil {
+		signed = fmt.Sprintf("%d of them retiring, %s", len(list.Retiring), signed)
+	}
+	_, err = fmt.Fprintf(w, "relays: %d, mailboxes: %d, %s\n", len(list.Relays), len(list.Mailboxes), signed)
+	return err
+}
+
+// replaceFile writes path whole or not at all, and keeps its mode. A new file is
+// its owner's alone, since a list can hold tokens.
+func replaceFile(path string, data []byte) error {
+	return wholefile.Write(path, os.Rename, func(f *os.File) error {
+		_, err := f.Write(data)
+		if old, statErr := os.Stat(path); statErr == nil {
+			err = errors.Join(err, f.Chmod(old.Mode()))
+		}
+		return err
+	})
+}

@@ -1,0 +1,108 @@
+package servercmd
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+func serving(t *testing.T, role wire.Role) wire.Server {
+	ready, done := make(chan wire.Server, 1), make(chan error, 1)
+	options := Options{Role: role, Dir: t.TempDir(), Listen: "127.0.0.1:0", Ready: func(s wire.Server) { ready <- s }}
+	go func() { done <- Run(t.Context(), options) }()
+	select {
+	case s := <-ready:
+		t.Cleanup(func() {
+			if err := <-done; err != nil {
+				t.Error(err)
+			}
+		})
+		return s
+	case err := <-done:
+		t.Fatal(err)
+		return wire.Server{}
+	}
+}
+
+// onList runs a list command on a file that holds l, and returns its output and what the file holds afterwards.
+func onList(t *testing.T, l *serverlist.List, verb string, args ...string) (string, *serverlist.List, error) {
+	path := filepath.Join(t.TempDir(), "servers.json")
+	must(0, os.WriteFile(path, l.Marshal(), 0o600))
+	out, err := exec.CommandContext(t.Context(), "keystead-server", append([]string{"list", verb, path}, args...)...).CombinedOutput()
+	return string(out), must(serverlist.Parse(must(os.ReadFile(path)))), err
+}
+
+func TestProbeFindsWrongRolesAndKeys(t *testing.T) {
+	relay, mailbox := serving(t, wire.Relay), serving(t, wire.Mailbox)
+	list := &serverlist.List{Relays: []wire.Server{relay}, Mailboxes: []wire.Server{mailbox}}
+	if out, _, err := onList(t, list, "probe"); err != nil {
+		t.Fatal(out)
+	}
+	miscast, impostor := serving(t, wire.Relay), wire.Server{Addr: relay.Addr, Key: wire.Key{1}}
+	list.Relays, list.Mailboxes = append(list.Relays, impostor), append(list.Mailboxes, miscast)
+	if out, after, err := onList(t, list, "probe"); err == nil || !strings.Contains(out, "wrong role") || after.Retiring != nil {
+		t.Fatal(out)
+	}
+	if out, after, err := onList(t, list, "probe", "--retire"); err != nil || !slices.Equal(after.Retiring, []wire.Key{impostor.Key, miscast.Key}) {
+		t.Fatal(out)
+	}
+}
+
+func TestOnlyAProofRemovesAMailbox(t *testing.T) {
+	public, key, _ := ed25519.GenerateKey(nil)
+	liar, honest := wire.Server{Addr: "liar.example:1", Key: wire.Key(public)}, wire.Server{Addr: "honest.example:1", Key: wire.Key{1}}
+	list := &serverlist.List{Mailboxes: []wire.Server{liar, honest}}
+	proof := func(against wire.Key) string {
+		// The address is the accuser's word, and must not count.
+		fault := format.Fault{Server: against, Addr: honest.Addr}
+		for slot := range byte(2) {
+			receipt := wire.Receipt{Incarnation: wire.Incarnation{1}, Marks: []wire.Mark{{Slot: wire.SlotID{slot}, Counter: 1}}}
+			receipt.Sign(key)
+			fault.Receipts = append(fault.Receipts, format.Receipt{Receipt: receipt})
+		}
+		path := filepath.Join(t.TempDir(), "proof")
+		must(0, os.WriteFile(path, format.ProofText((&format.Proof{Fault: &fault}).Marshal()), 0o600))
+		return path
+	}
+	if out, after, err := onList(t, list, "convict", proof(honest.Key)); err == nil || len(after.Mailboxes) != 2 {
+		t.Fatal(out)
+	}
+	if out, after, err := onList(t, list, "convict", proof(liar.Key)); err != nil || !slices.Equal(after.Mailboxes, []wire.Server{honest}) {
+		t.Fatal(out)
+	}
+}
+
+func TestProbeCountsOnlyServersInService(t *testing.T) {
+	inService, retiring := serving(t, wire.Relay), serving(t, wire.Relay)
+	inService.Key = wire.Key{1} // so it fails
+	list := &serverlist.List{Relays: []wire.Server{inService, retiring}, Retiring: []wire.Key{retiring.Key}}
+	if out, after, err := onList(t, list, "probe", "--retire"); err == nil || len(after.Retiring) != 1 {
+		t.Fatal(out)
+	}
+}
+
+func TestServersThatAreAddedAtOnceAreAllKept(t *testing.T) {
+	const servers = 16
+	path := filepath.Join(t.TempDir(), "servers.json")
+	var all errgroup.Group
+	for n := range byte(servers) {
+		cmd := exec.CommandContext(t.Context(), "keystead-server", "list", "add", path, "relay")
+		cmd.Stdin = strings.NewReader(fmt.Sprintf(`{"addr": "relay%d.example:1", "key": "%x"}`, n, wire.Key{n + 1}))
+		all.Go(cmd.Run)
+	}
+	must(0, all.Wait())
+	if kept := len(must(serverlist.Parse(must(os.ReadFile(path)))).Relays); kept != servers {
+		t.Errorf("%d of %d servers are kept", kept, servers)
+	}
+}

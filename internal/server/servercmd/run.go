@@ -1,0 +1,226 @@
+// Package servercmd is the keystead-server program, as a package so that the
+// lab can run the same servers with a skewed clock, or make them lie.
+package servercmd
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/errgroup"
+
+	"keystead.example/keystead/internal/host/direct/reflector"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server"
+	"keystead.example/keystead/internal/server/mailbox"
+)
+
+// MetricsFile, in a server's folder, holds the address of its metrics port.
+const MetricsFile = "metrics.addr"
+
+const defaultDrain = 5 * time.Second
+
+// Options describes one relay or mailbox. Role, Dir and Listen are required.
+type Options struct {
+	Role      wire.Role
+	Dir       string
+	Listen    string
+	Advertise string // the address for the server list, if not Listen
+	Operator  string
+
+	WSListen       string
+	TrustedProxies []netip.Prefix
+	MetricsListen  string // empty for none
+	Tokens         []string
+	Limits         server.Limits
+	Mailbox        mailbox.Config // only its limits are read
+	Drain          time.Duration
+
+	Logger *slog.Logger
+	Ready  func(wire.Server) // called once every port is open
+
+	// For tests and the lab.
+	Key         ed25519.PrivateKey   // instead of the one in Dir
+	Serving     func(*server.Server) // called before Ready
+	Now         func() time.Time
+	WrapHandler func(server.Handler, ed25519.PrivateKey) server.Handler
+	Intercept   func(server.Client) server.Interceptor
+
+	waiting int // how many connections may wait to become WebSockets
+}
+
+// Run serves until ctx ends, and then drains.
+func Run(ctx context.Context, o Options) (err error) {
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.Limits.Conns, o.waiting = o.connLimits(openFileLimit())
+	key := o.Key
+	if key == nil {
+		key, err = server.LoadKey(o.Dir, mailbox.StoreDir)
+	} else {
+		err = os.MkdirAll(o.Dir, 0o700)
+	}
+	if err != nil {
+		return err
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	config := server.Config{Key: key, Tokens: o.Tokens, Limits: o.Limits, Logger: o.Logger, Metrics: registry, Intercept: o.Intercept}
+	var serving atomic.Pointer[server.Server]
+	health := func() error { return nil }
+	if o.Role == wire.Mailbox {
+		c := o.Mailbox
+		c.Emptied = func() {
+			if srv := serving.Load(); srv != nil {
+				srv.Recall()
+			}
+		}
+		c.Dir, c.Key, c.Now, c.Logger, c.Metrics = o.Dir, key, o.Now, o.Logger, registry
+		boxes, openErr := mailbox.Open(c)
+		if openErr != nil {
+			return openErr
+		}
+		defer func() { err = errors.Join(err, boxes.Close()) }()
+		config.Handler, health = boxes, boxes.Health
+		var stop context.CancelFunc
+		ctx, stop = context.WithCancel(ctx)
+		defer stop()
+		defer context.AfterFunc(boxes.Alive(), stop)() // Close says why
+	}
+	if o.WrapHandler != nil {
+		config.Handler = o.WrapHandler(config.Handler, key)
+	}
+	srv, err := server.New(config)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = srv.Shutdown(ctx) }() // for a failure to start; the mailbox waits for its own requests
+	serving.Store(srv)
+	if o.Serving != nil {
+		o.Serving(srv)
+	}
+	return o.serve(ctx, srv, wire.Key(key[ed25519.SeedSize:]), registry, health)
+}
+
+func (o *Options) serve(ctx context.Context, srv *server.Server, key wire.Key, registry prometheus.Gatherer, health func() error) error {
+	ln, err := server.Listen(ctx, o.Listen)
+	if err != nil {
+		return err
+	}
+	defer ln.Close()
+	entry, err := o.entry(ln.Addr(), key)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	started := []any{"role", o.Role.String(), "listen", ln.Addr().String(), "max_connections", o.Limits.Conns}
+	if o.WSListen != "" {
+		ws, err := o.startHTTP(ctx, o.WSListen, o.Limits.Conns, srv.WebSocket(o.TrustedProxies), limitWaiting(o.waiting))
+		if err != nil {
+			return err
+		}
+		defer ws.Close()
+		if len(o.TrustedProxies) == 0 {
+			o.Logger.Warn("without --trusted-proxy, limits cannot tell a proxy's clients apart")
+		}
+		started = append(started, "websocket", ws.Addr)
+	}
+	if o.MetricsListen != "" {
+		const maxScrapers = 16
+		status, err := o.startHTTP(ctx, o.MetricsListen, maxScrapers, statusHandler(ctx, registry, health), nil)
+		if err != nil {
+			return err
+		}
+		defer status.Close()
+		started = append(started, "metrics", status.Addr)
+		// Not fatal, since a server must start on a full disk.
+		if err := os.WriteFile(filepath.Join(o.Dir, MetricsFile), []byte(status.Addr+"\n"), 0o600); err != nil {
+			o.Logger.Warn("cannot record the metrics address", "error", err)
+		}
+	}
+	if o.Role == wire.Relay {
+		if udp, err := net.ListenPacket("udp", ln.Addr().String()); err != nil {
+			o.Logger.Warn("cannot tell devices their public UDP address", "error", err)
+		} else {
+			defer udp.Close()
+			go reflector.Serve(udp.(*net.UDPConn))
+		}
+	}
+	group.Go(func() error { return srv.Serve(ln) })
+	o.Logger.Info("listening", started...)
+	if o.Ready != nil {
+		o.Ready(entry)
+	}
+
+	<-ctx.Done()
+	o.Logger.Info("draining")
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), cmp.Or(o.Drain, defaultDrain))
+	defer cancel()
+	return errors.Join(srv.Shutdown(drain), group.Wait())
+}
+
+// entry returns the server's line for the list, which holds no token since
+// standard output often ends up in a log.
+func (o *Options) entry(listening net.Addr, key wire.Key) (wire.Server, error) {
+	addr := cmp.Or(o.Advertise, listening.String())
+	if tcp, ok := listening.(*net.TCPAddr); ok && o.Advertise == "" && tcp.IP.IsUnspecified() {
+		host, err := os.Hostname()
+		if err != nil {
+			return wire.Server{}, err
+		}
+		addr = net.JoinHostPort(host, fmt.Sprint(tcp.Port))
+		o.Logger.Warn("guessing the address that devices should dial; set it with --advertise", "address", addr)
+	}
+	return serverlist.ParseEntry(serverlist.Entry(wire.Server{Addr: addr, Key: key, Operator: o.Operator}))
+}
+
+func (o *Options) startHTTP(ctx context.Context, addr string, maxConns int, handler http.Handler, hook func(net.Conn, http.ConnState)) (*http.Server, error) {
+	ln, err := server.Listen(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	const timeout = 10 * time.Second
+	srv := &http.Server{
+		Addr: ln.Addr().String(), Handler: handler, ConnState: hook,
+		ReadTimeout: timeout, WriteTimeout: timeout, MaxHeaderBytes: 16 << 10,
+		ErrorLog: slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug),
+	}
+	go func() {
+		if err := srv.Serve(netutil.LimitListener(ln, maxConns)); !errors.Is(err, http.ErrServerClosed) {
+			o.Logger.Error("stopped serving HTTP", "listen", srv.Addr, "error", err)
+		}
+	}()
+	return srv, nil
+}
+
+// statusHandler serves metrics, and a health check that fails while health does and once serving ends.
+func statusHandler(serving context.Context, registry prometheus.Gatherer, health func() error) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		err := health()
+		if err == nil && serving.Err() != nil {
+			err = errors.New("draining")
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	})
+	return mux
+}

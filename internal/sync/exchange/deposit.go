@@ -1,0 +1,297 @@
+package exchange
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/replica"
+)
+
+// maxDismissals bounds the removed devices for which a slot holds word.
+const maxDismissals = wire.MaxParts / 8
+
+// shelf is what a mailbox has of this device's.
+type shelf struct {
+	held map[wire.PartID]int // sizes; nil until the mailbox has said
+	// listed holds the parts that the slot's head offers. A part is listed before any of it is uploaded.
+	listed  map[wire.PartID]bool
+	brought []wire.PartID // by the last check-in
+	refused bool          // it has been too full for one
+	// partKey changes with each removal, since every reader of the head learns it.
+	partKey, rendezvous crypt.Secret
+	ids                 map[format.Hash]wire.PartID
+	roster              *membership.Roster // from which the key was last worked out
+
+	replies        []reply // for the next check-in
+	awaitedReplies []wire.SlotID
+	// crowdedOut lists the removed devices for whose word the last check-in had no room. They call for no other.
+	crowdedOut []format.DeviceID
+	// turnedAway lists the keys that have had a dismissal as a reply, as of the roster turnedAwayBy.
+	turnedAway   []format.PublicKey
+	turnedAwayBy *membership.Roster
+}
+
+// noteHeld takes the mailbox's list of parts. With foreign, the head is not the one last sent on this connection.
+func (b *Mailbox) noteHeld(parts []wire.Extent, foreign bool) {
+	foreign = foreign || b.held == nil
+	b.held = make(map[wire.PartID]int, len(parts))
+	if foreign {
+		b.listed = map[wire.PartID]bool{}
+	}
+	for _, p := range parts {
+		b.held[p.Part] = int(p.Size)
+		b.listed[p.Part] = b.listed[p.Part] || foreign
+	}
+}
+
+func (b *Mailbox) sealingKey() crypt.Secret {
+	if b.roster == b.x.replica.Roster() {
+		return b.partKey
+	}
+	b.roster = b.x.replica.Roster()
+	if rendezvous, _ := b.x.replica.Rendezvous(); rendezvous != b.rendezvous {
+		b.rendezvous, b.ids = rendezvous, map[format.Hash]wire.PartID{}
+		b.partKey = crypt.Secret(b.key[:ed25519.SeedSize]).Derive("parts", rendezvous[:])
+	}
+	return b.partKey
+}
+
+func (b *Mailbox) partID(p *Part) wire.PartID {
+	key := b.sealingKey()
+	if _, known := b.ids[p.ID]; !known {
+		if len(b.ids) > 2*wire.MaxParts {
+			clear(b.ids)
+		}
+		b.ids[p.ID] = partID(key, p.ID)
+	}
+	return b.ids[p.ID]
+}
+
+// Held returns how many bytes of a part's item the mailbox has, from which an upload can go on.
+func (b *Mailbox) Held(p *Part) int {
+	sealed := b.held[b.partID(p)]
+	if size := plainSize(sealed, p.Item); sealedSize(size) == sealed && size <= int(p.Size) {
+		return size
+	}
+	return 0
+}
+
+// Holds reports whether the mailbox has all of a part.
+func (b *Mailbox) Holds(p *Part) bool { return b.Held(p) == int(p.Size) }
+
+// Lists reports whether the slot's head offers a part.
+func (b *Mailbox) Lists(p *Part) bool { return b.listed[b.partID(p)] }
+
+// Dropped reports whether the mailbox lacks a part that came with the last check-in.
+func (b *Mailbox) Dropped() bool {
+	return slices.ContainsFunc(b.brought, func(id wire.PartID) bool { return b.held[id] == 0 })
+}
+
+// HasParts reports whether this device has left anything here beside its statement.
+func (b *Mailbox) HasParts() bool { return len(b.held) > 0 }
+
+// dismissed returns the devices for which word of their removal belongs here. That is at home, the one
+// place where they still look.
+func (b *Mailbox) dismissed() []*membership.Member {
+	if b.place != b.x.replica.HomeSecret() {
+		return nil
+	}
+	members := b.x.replica.Dismissed()
+	return members[:min(len(members), maxDismissals)]
+}
+
+// LacksDismissal reports whether word of a removal has yet to be left here.
+func (b *Mailbox) LacksDismissal() bool {
+	return slices.ContainsFunc(b.dismissed(), func(m *membership.Member) bool {
+		return b.lacksDismissalOf(m) && !slices.Contains(b.crowdedOut, m.ID)
+	})
+}
+
+// addDismissals puts word of removals in a check-in, as far as the quota goes. The latest come first.
+func (b *Mailbox) addDismissals(request *wire.CheckIn) {
+	members, spare := b.dismissed(), b.Quota
+	removedAt := func(m *membership.Member) int64 { return m.Removals[0].Time }
+	slices.SortStableFunc(members, func(m, o *membership.Member) int { return cmp.Compare(removedAt(o), removedAt(m)) })
+	b.crowdedOut = nil
+	for _, m := range members {
+		part := wire.Part{ID: b.replyID(m.LinkDH)}
+		size := b.held[part.ID]
+		if b.lacksDismissalOf(m) {
+			part.Data = b.x.replica.Dismissal(m.LinkDH, m.Removals)
+			size = len(part.Data)
+		}
+		if size > spare {
+			b.crowdedOut = append(b.crowdedOut, m.ID)
+			continue
+		}
+		if spare, request.Keep = spare-size, append(request.Keep, part.ID); part.Data != nil {
+			request.Upload = append(request.Upload, part)
+		}
+	}
+	b.memory().WordRolls = b.x.replica.Roster().RollsDigest()
+}
+
+// lacksDismissalOf takes no reply for word of a removal. One under the same ID may be from when m was only suspended.
+// Word is left anew after a roll, or one that the owner signs on the removed device would cross that.
+func (b *Mailbox) lacksDismissalOf(m *membership.Member) bool {
+	memory := b.memory()
+	return b.held[b.replyID(m.LinkDH)] == 0 || slices.Contains(memory.RepliedTo, m.LinkDH) || memory.WordRolls != b.x.replica.Roster().RollsDigest()
+}
+
+// Room returns the quota for a plan.
+func (b *Mailbox) Room() int {
+	return b.Quota - min(len(b.dismissed())*replica.UrgentLimit+b.replyBytes(), b.Quota/2)
+}
+
+// Small returns the parts that the mailbox lacks, if they are few enough to go with a check-in. Pages do not wait for
+// a large snapshot, and attachments have room of their own.
+func (b *Mailbox) Small(parts []*Part) (small []*Part) {
+	room := InlineLimit
+	for class := range classes {
+		if class == attachmentClass {
+			room = InlineLimit
+		}
+		lacking := slices.DeleteFunc(slices.Clone(parts), func(p *Part) bool { return p.class() != class || b.Holds(p) })
+		size := 0
+		for _, p := range lacking {
+			size += int(p.Size)
+		}
+		if size <= room {
+			small, room = append(small, lacking...), room-size
+		}
+	}
+	return small
+}
+
+// Write is what a check-in says beside the statement.
+type Write struct {
+	Plan *Plan
+	// Due are the parts of the plan to offer here, besides those that the mailbox has. Of them, Inline go with the check-in.
+	Due, Inline []*Part
+	// Acts go in the head, beside the urgent ones.
+	Acts     []*format.Revision
+	Receipts []format.Receipt
+	Gossip   [][]byte
+	Notify   bool
+}
+
+// CheckIn returns the request that writes this device's slot, and reads the others.
+func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
+	x := b.x
+	absent := func(p *Part) bool { return !p.Attachment && !b.Holds(p) && !slices.Contains(w.Inline, p) }
+	complete := !w.Plan.Cut && !slices.ContainsFunc(w.Plan.Parts, absent)
+	if last := x.replica.LastStatement(); last != nil && last.Counter <= max(b.spent(), b.Written()) {
+		x.replica.Outdate()
+	}
+	s := x.replica.Statement()
+	letter := x.replica.Enclose(x.Letter(format.Tell), x.replica.HeadActs(w.Acts, false), nil)
+	letter.Gossip, letter.Complete = w.Gossip, complete
+	// If a peer's acts are more than its slot holds, it must be told which to leave out next time.
+	cut := func(p *replica.Peer) bool { return x.otherActs(p) && b.offers[p.ID] != nil && !b.offers[p.ID].Complete }
+	if slices.ContainsFunc(x.replica.Peers(), cut) {
+		x.replica.ListActs(letter)
+	}
+	letter.Receipts = slices.DeleteFunc(slices.Clone(w.Receipts), func(r format.Receipt) bool { return r.Box == b.path.Channel })
+
+	read := b.Read(false, false)
+	read.Have[0].Counter = x.replica.Counter() + b.offset(x.replica.ID()) // The slot that is written here need not be shown.
+	request := &wire.CheckIn{Have: read.Have, Follows: read.Follows, Nonce: read.Nonce, Notify: w.Notify}
+	b.addDismissals(request)
+	b.addReplies(request, w.Plan)
+	b.listed = map[wire.PartID]bool{}
+	for _, p := range w.Plan.Parts {
+		if b.Held(p) == 0 && !slices.Contains(w.Due, p) {
+			continue
+		}
+		id := b.partID(p)
+		request.Keep, letter.Offer, b.listed[id] = append(request.Keep, id), append(letter.Offer, p.entry(s)), true
+		if slices.Contains(w.Inline, p) {
+			request.Upload = append(request.Upload, wire.Part{ID: id, Data: x.sealSegments(b.partKey, p.ID, 0, x.encode(p.Parcel))})
+		}
+	}
+	b.brought = nil
+	for _, p := range request.Upload {
+		b.brought = append(b.brought, p.ID)
+	}
+	if letter.Offer != nil {
+		letter.PartKey = new([32]byte(b.partKey))
+	}
+	request.Slot = wire.NewSlot(b.key, b.path.Channel, s.Counter+b.offset(x.replica.ID()), b.sealHead(letter, w.Acts, s.Counter))
+	x.replica.AllowDeposits(b.path.Channel)
+	// The others that have been read will probably be written too, and one write to the disk does for all.
+	for name, read := range x.read {
+		if read && x.replica.MustWrite() {
+			x.replica.AllowDeposits(name)
+		}
+	}
+	clear(x.read)
+	earlier := x.deposited[b.path.Channel]
+	x.deposited[b.path.Channel] = append(earlier[max(len(earlier)-depositsKept+1, 0):], request.Slot.Mark())
+	b.sent.slot = &request.Slot
+	return request
+}
+
+// depositsKept is far more than a device can have on their way to one box.
+const depositsKept = 16
+
+// spent returns the counter of the last statement that was sent to this slot, by any connection.
+func (b *Mailbox) spent() (counter uint64) {
+	for _, mark := range b.x.deposited[b.path.Channel] {
+		if mark.Slot == b.own {
+			counter = mark.Counter - b.offset(b.x.replica.ID())
+		}
+	}
+	return counter
+}
+
+// TakeFull ends the check-in that a full mailbox has refused, and reports whether there was one.
+func (b *Mailbox) TakeFull() bool {
+	if b.sent == nil || b.sent.slot == nil {
+		return false
+	}
+	b.sent, b.listed, b.refused = nil, map[wire.PartID]bool{}, true
+	return true
+}
+
+// Upload returns the request that appends a range of a listed part, or nil if what it held has been erased.
+func (b *Mailbox) Upload(p *Part, offset, end int) *wire.Upload {
+	data := b.x.encode(p.Parcel)
+	if len(data) < end {
+		return nil
+	}
+	sealed := b.x.sealSegments(b.sealingKey(), p.ID, offset, data[offset:end])
+	return wire.NewUpload(b.key, b.path.Channel, b.partID(p), sealedSize(offset), sealed)
+}
+
+// TakeUploaded notes how much of a part the mailbox has.
+func (b *Mailbox) TakeUploaded(u *wire.Uploaded) {
+	if b.listed[u.Part] {
+		b.held[u.Part] = int(u.Size)
+	}
+}
+
+// Gossip returns the statements with news that their authors cannot have left here themselves, or not for a newcomer.
+func (b *Mailbox) Gossip() [][]byte {
+	return b.x.StatementsOf(func(p *replica.Peer) bool {
+		isNews := func(reader *replica.Peer) bool { return NewsTo(p, reader) }
+		isNewcomer := func(reader *replica.Peer) bool { return b.x.MayMisplace(p, reader) }
+		return OffServers(p) && b.LacksNewsOf(p) && slices.ContainsFunc(b.x.replica.Peers(), isNews) || slices.ContainsFunc(b.x.replica.Peers(), isNewcomer)
+	})
+}
+
+// LacksNewsOf reports whether a peer's slot is older than the news that has come from it by another way.
+func (b *Mailbox) LacksNewsOf(p *replica.Peer) bool {
+	var deposited uint64
+	memory := b.memory()
+	for slot, owner := range memory.Owners {
+		if owner == p.ID {
+			deposited = max(deposited, memory.Receipt.Find(slot).Counter)
+		}
+	}
+	return deposited < p.News+b.offset(p.ID)
+}

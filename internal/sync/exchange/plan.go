@@ -1,0 +1,215 @@
+package exchange
+
+import (
+	"cmp"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/replica"
+)
+
+// Part is one item of a deposit. Its ID follows from what it holds, so a plan needs no memory: a mailbox
+// says which parts it has.
+type Part struct {
+	*Parcel
+	// For lists the peers that lack it.
+	For []*replica.Peer
+	// Attachment says that no password waits for it, so that one mailbox is enough at first.
+	Attachment bool
+	// stated lists those of For whose latest statement lacks it. The others may have a copy that does.
+	stated []*replica.Peer
+}
+
+// Plan lists the parts that this device's slot should hold, in the order to send them.
+type Plan struct {
+	Parts []*Part
+	// Cut says that some revisions or acts did not fit.
+	Cut bool
+}
+
+// Plan works out a deposit within a quota. It has all that each peer's own statement lacks, whatever authors have said
+// of that peer. If that is too much, the peers share the room, so that one which stays away starves no other.
+func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
+	if len(peers) == 0 || !x.replica.Self().Paired() {
+		return new(Plan)
+	}
+	// Where there is room for only one peer, it goes to the one that is likeliest to come.
+	peers = slices.Clone(peers)
+	slices.SortStableFunc(peers, func(a, b *replica.Peer) int { return cmp.Compare(b.Arrived, a.Arrived) })
+	limit := min(format.PageSize, quota/4)
+	acts, revisions, chunks := x.actParts(peers, limit, quota/2), x.revisionParts(peers, limit), chunkParts{}
+	var claims []*claim
+	for _, p := range peers {
+		lacked := func(parts []*Part) []*Part {
+			return slices.DeleteFunc(slices.Clone(parts), func(part *Part) bool { return !slices.Contains(part.For, p) })
+		}
+		snapshots := x.chunkParcels(x.snapshotChunksFor(p), maxPacked, min(packSize, limit))
+		sealed := x.chunkParcels(slices.Concat(x.replica.SealedChunksFor(p), x.replica.NewSnapshotsFor(p)), maxPacked, min(packSize, limit))
+		attachments := x.chunkParcels(x.attachmentsFor(p), maxPacked, min(packSize, limit))
+		// What a copy of the peer may lack comes last, or it could fill the room with what the peer already has.
+		pages := lacked(revisions)
+		forCopy := slices.DeleteFunc(slices.Clone(pages), func(part *Part) bool { return slices.Contains(part.stated, p) })
+		pages = slices.DeleteFunc(pages, func(part *Part) bool { return !slices.Contains(part.stated, p) })
+		// Each is of use only after those before it.
+		first, pieces := lacked(acts), chunks.list(p, snapshots, false)
+		if len(pieces) > 0 && slices.Contains(p.Wants, pieces[0].ID) && crowdsOut(first, pieces[0], quota) {
+			// A checkpoint is sent until the peer uses it, which it cannot without the piece that it has asked for.
+			first, pieces = nil, slices.Insert(pieces, 1, first...)
+		}
+		queue := slices.Concat(first, pieces, pages, chunks.list(p, sealed, false), chunks.list(p, attachments, true), forCopy)
+		// A peer may have the acts already, and be unable to show it. So only the part after them is sure to help.
+		claims = append(claims, &claim{queue: queue, least: min(len(first)+1, len(queue))})
+	}
+	plan, taken := new(Plan), share(claims, quota, wire.MaxParts-maxDismissals-maxReplies)
+	for _, page := range slices.Concat(acts, revisions) {
+		if slices.Contains(taken, page) {
+			plan.Parts = append(plan.Parts, page)
+		} else {
+			plan.Cut = true
+		}
+	}
+	for _, attachments := range []bool{false, true} {
+		for _, p := range taken {
+			if p.HoldsChunks() && p.Attachment == attachments {
+				plan.Parts = append(plan.Parts, p)
+			}
+		}
+	}
+	return plan
+}
+
+// actParts gives all peers the same pages, if those fit in some room. Otherwise each has its own, or the first pages
+// would for ever be those that only an absent peer lacks.
+func (x *Exchange) actParts(peers []*replica.Peer, limit, room int) (parts []*Part) {
+	lacking := slices.DeleteFunc(slices.Clone(peers), func(p *replica.Peer) bool { return len(x.replica.ActsFor(p)) == 0 })
+	if acts := x.replica.ActsFor(lacking...); sizeOf(acts, nil) <= room {
+		for _, page := range actPages(acts, limit) {
+			parts = append(parts, &Part{Parcel: page, For: lacking})
+		}
+		return parts
+	}
+	for _, p := range lacking {
+		for _, page := range actPages(x.replica.ActsFor(p), limit) {
+			i := slices.IndexFunc(parts, func(part *Part) bool { return part.ID == page.ID })
+			if i < 0 {
+				i, parts = len(parts), append(parts, &Part{Parcel: page})
+			}
+			parts[i].add(p)
+		}
+	}
+	return parts
+}
+
+// revisionParts groups what peers lack into blocks aligned on the log: large ones for the past and single
+// revisions for the newest, so that one more edit changes few parts.
+func (x *Exchange) revisionParts(peers []*replica.Peer, limit int) (parts []*Part) {
+	type need struct {
+		node   *history.Node
+		peer   *replica.Peer
+		stated bool
+	}
+	var needs []need
+	for _, p := range peers {
+		for _, n := range x.replica.RevisionsFor(p) {
+			needs = append(needs, need{n, p, true})
+		}
+		for _, n := range x.replica.RevisionsForCopyOf(p) {
+			needs = append(needs, need{n, p, false})
+		}
+	}
+	slices.SortStableFunc(needs, func(a, b need) int { return history.ByPos(a.node, b.node) })
+	// A block forms once it is as old as it is long, so a reader fetches at most twice what it lacks.
+	block := func(pos uint64) uint64 {
+		size := uint64(256)
+		for size > 1 && (pos/size+2)*size > x.replica.Position()+1 {
+			size /= 4
+		}
+		return pos / size * size
+	}
+	var part *Part
+	size := 0
+	for i, n := range needs {
+		if i == 0 || needs[i-1].node != n.node {
+			// A large revision is a page of its own on every path, so that a transfer can go on by another.
+			alone := n.node.Size > livePage || part != nil && part.nodes[0].Size > livePage
+			if part == nil || alone || block(part.nodes[0].Pos) != block(n.node.Pos) || size+n.node.Size > limit {
+				part, size = &Part{Parcel: new(Parcel)}, 0
+				parts = append(parts, part)
+			}
+			part.nodes, size = append(part.nodes, n.node), size+n.node.Size
+		}
+		if part.add(n.peer); n.stated && !slices.Contains(part.stated, n.peer) {
+			part.stated = append(part.stated, n.peer)
+		}
+	}
+	for _, p := range parts {
+		p.Parcel = newPage(nil, p.nodes)
+	}
+	return parts
+}
+
+func (p *Part) add(peer *replica.Peer) {
+	if !slices.Contains(p.For, peer) {
+		p.For = append(p.For, peer)
+	}
+}
+
+// chunkParts holds the part of each chunk that some peer lacks.
+type chunkParts map[format.Hash]*Part
+
+// list returns the parts of some chunks and packs, as far as a slot could take them.
+func (all chunkParts) list(p *replica.Peer, parcels []*Parcel, attachment bool) (parts []*Part) {
+	for _, parcel := range parcels[:min(len(parcels), wire.MaxParts)] {
+		h := parcel.ID
+		if all[h] == nil {
+			all[h] = &Part{Parcel: parcel, Attachment: true}
+		}
+		all[h].Attachment = all[h].Attachment && attachment
+		all[h].add(p)
+		parts = append(parts, all[h])
+	}
+	return parts
+}
+
+// snapshotChunksFor lists the chunks without which a peer can use no revision. It has those ahead of the first that it
+// wants, unless its letter is older than the checkpoint, so they come last.
+func (x *Exchange) snapshotChunksFor(p *replica.Peer) []format.Hash {
+	essential, _ := x.replica.CheckpointChunksFor(p)
+	first := max(slices.IndexFunc(essential, func(h format.Hash) bool { return slices.Contains(p.Wants, h) }), 0)
+	return slices.Concat(essential[first:], essential[:first])
+}
+
+// attachmentsFor lists the chunks that a peer has asked for, and those that it will and that no other peer would deposit.
+// Authors have done with what a restored peer once had.
+func (x *Exchange) attachmentsFor(p *replica.Peer) []format.Hash {
+	chunks := slices.Clone(p.Wants)
+	for _, n := range x.replica.Graph().Lacking(p.Frontier, history.Likely) {
+		if n.Local || x.Peer(n.Author) == nil || p.Stated.Restored {
+			chunks = append(chunks, x.replica.AttachmentsOf(n, p)...)
+		}
+	}
+	if p.Stated.Restored {
+		_, erased := x.replica.CheckpointChunksFor(p)
+		chunks = append(chunks, erased...)
+	}
+	return chunks
+}
+
+// entry returns a part's line in the offer that goes with a statement.
+func (p *Part) entry(s *format.SignedStatement) format.Item {
+	item := p.Item
+	for i, row := range s.Rows {
+		var last uint64
+		for _, n := range p.nodes {
+			if n.Author == row.Device {
+				last = max(last, n.Seq)
+			}
+		}
+		if last > 0 {
+			item.Last = append(item.Last, uint64(i), last)
+		}
+	}
+	return item
+}

@@ -1,0 +1,147 @@
+package exchange
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/replica"
+)
+
+// Devices pass their receipts on, and hold a mailbox's next answer against all that they have for its box.
+// Each request's nonce commits to those, so an answer that lacks something in them is a proof.
+
+// boxMemory is how long a mailbox is held to its last receipt. It may forget an unused box after 400 days.
+const boxMemory = 300 * 24 * time.Hour
+
+var errForeignReceipt = errors.New("a peer's receipt with a forged signature")
+
+// TakeReceipt compares a peer's receipt with ours from the same mailbox, and reports whether it was kept to
+// be held against the next answer. open is that mailbox's connection, or nil.
+func (x *Exchange) TakeReceipt(from *replica.Peer, server wire.Server, open *Mailbox, r format.Receipt) (kept bool, err error) {
+	memory := x.replica.Box(r.Box)
+	ours := &memory.Receipt
+	known := slices.ContainsFunc(memory.Foreign, func(f replica.ForeignReceipt) bool { return f.Receipt.Sig == r.Sig })
+	contradicts := ours.Contradicts(&r.Receipt)
+	if known || len(r.Marks) == 0 || !contradicts && includes(&ours.Receipt, &r.Receipt) || x.replica.Convicted(server.Key) {
+		return false, nil
+	}
+	if !r.Verify(server.Key) {
+		return false, errForeignReceipt
+	}
+	r.Probe = nil
+	if contradicts {
+		x.replica.Convict(server, *ours, r)
+		return false, nil
+	}
+	// Those that an outstanding request has committed to stay until its answer.
+	awaited := 0
+	if open != nil && open.sent != nil {
+		awaited = min(open.sent.foreign, len(memory.Foreign))
+	}
+	rest := withReceipt(memory.Foreign[awaited:], replica.ForeignReceipt{Receipt: r, From: from.ID, At: x.replica.Now()}, ours.Incarnation)
+	memory.Foreign = append(memory.Foreign[:awaited], rest...)
+	return true, nil
+}
+
+// withReceipt adds a receipt to a list, in place of those that it includes. A peer has at most two there: one of
+// our incarnation, and one of another.
+func withReceipt(list []replica.ForeignReceipt, f replica.ForeignReceipt, ours wire.Incarnation) []replica.ForeignReceipt {
+	list = slices.DeleteFunc(list, func(o replica.ForeignReceipt) bool { return includes(&f.Receipt.Receipt, &o.Receipt.Receipt) })
+	sameKind := func(o replica.ForeignReceipt) bool {
+		return o.From == f.From && (o.Receipt.Incarnation == ours) == (f.Receipt.Incarnation == ours)
+	}
+	if slices.ContainsFunc(list, sameKind) {
+		return list
+	}
+	return append(list, f)
+}
+
+// releaseAwaited drops the receipts that stayed only because an earlier request had committed to them.
+// Otherwise a mailbox that never answers would make the list grow with each request.
+func (b *Mailbox) releaseAwaited() {
+	memory := b.memory()
+	var kept []replica.ForeignReceipt
+	for _, f := range memory.Foreign {
+		kept = withReceipt(kept, f, memory.Receipt.Incarnation)
+	}
+	memory.Foreign = kept
+}
+
+// includes reports whether one receipt shows all that another of the same incarnation does.
+func includes(r, other *wire.Receipt) bool {
+	return r.Incarnation == other.Incarnation && r.Covers(other)
+}
+
+// Doubted reports whether a peer's receipt shows more than the mailbox has shown here: in the same
+// incarnation, or in another.
+func (b *Mailbox) Doubted() (same, other bool) {
+	memory := b.memory()
+	for _, f := range memory.Foreign {
+		if f.Receipt.Incarnation == memory.Receipt.Incarnation {
+			same = true
+		} else {
+			other = true
+		}
+	}
+	return same, other
+}
+
+// follows picks the incarnation to present: a peer's, if it differs from ours.
+func (b *Mailbox) follows() wire.Incarnation {
+	memory := b.memory()
+	for _, f := range memory.Foreign {
+		if f.Receipt.Incarnation != memory.Receipt.Incarnation {
+			return f.Receipt.Incarnation
+		}
+	}
+	return memory.Receipt.Incarnation
+}
+
+// examine holds a new receipt against all earlier ones, and convicts the mailbox if it can.
+func (b *Mailbox) examine(sent *request, r *wire.Receipt) {
+	memory := b.memory()
+	for _, f := range append([]replica.ForeignReceipt{{Receipt: memory.Receipt}}, memory.Foreign...) {
+		answer := format.Receipt{Receipt: *r}
+		if sent.probe.ShowsStale(&f.Receipt.Receipt, r) {
+			answer.Probe = sent.probe
+		} else if !r.Contradicts(&f.Receipt.Receipt) {
+			continue
+		}
+		b.x.replica.Convict(b.path.Server, f.Receipt, answer)
+		return
+	}
+}
+
+// keepReceipt stores a sound answer's receipt. It reports whether a new incarnation has lost what this device,
+// or else a peer, had seen.
+func (b *Mailbox) keepReceipt(sent *request, r *wire.Receipt) (reset, peerLost bool) {
+	x, memory := b.x, b.memory()
+	lost := func(o replica.ForeignReceipt) bool {
+		return o.Receipt.Incarnation != r.Incarnation && !r.Covers(&o.Receipt.Receipt) && x.replica.Since(o.At) < boxMemory
+	}
+	earlier := memory.Foreign[:min(sent.foreign, len(memory.Foreign))]
+	reset, peerLost = lost(replica.ForeignReceipt{Receipt: memory.Receipt, At: memory.At}), slices.ContainsFunc(earlier, lost)
+	if reset {
+		memory.Resets++
+		memory.Covered, memory.WroteAt = 0, 0
+		clear(b.offers)
+	}
+	later := slices.Clone(memory.Foreign[len(earlier):])
+	memory.Foreign = slices.DeleteFunc(later, func(o replica.ForeignReceipt) bool { return includes(r, &o.Receipt.Receipt) })
+	memory.Receipt, memory.At = format.Receipt{Receipt: *r}, x.replica.Now()
+	maps.DeleteFunc(memory.Owners, func(slot wire.SlotID, _ format.DeviceID) bool { return r.Find(slot).Counter == 0 })
+	x.replica.Touch()
+	return reset, peerLost
+}
+
+// ReportReset warns that the mailbox has lost data. Once this device has seen that twice, another stands in for it.
+func (b *Mailbox) ReportReset(seenHere bool) {
+	b.x.replica.Report(replica.Finding{Kind: replica.ServerReset, Server: b.path.Server.Addr})
+	if seenHere && b.memory().Resets > 1 {
+		b.x.replica.Distrust(b.path.Server)
+	}
+}

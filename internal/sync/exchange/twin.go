@@ -1,0 +1,53 @@
+package exchange
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/replica"
+)
+
+// twinRoom bounds what one letter brings a twin. It fits the largest revision, and a reply in a mailbox.
+const twinRoom = format.MaxRevision + 16<<10
+
+// TwinLetter returns a letter under this device's own key, with marks for chains whose tips have misled the twin.
+func (x *Exchange) TwinLetter(purpose format.Purpose, marks []format.Ref) *format.Letter {
+	x.replica.Outdate() // so that the twin can tell it from a replay
+	letter := x.Letter(purpose)
+	letter.Marks, letter.Copied = slices.Concat(marks, x.replica.OwnMarks()), x.replica.MetCopy()
+	return letter
+}
+
+// EncloseForTwin adds to such a letter the next of what the twin lacks: acts, then the chunks that it wants, then revisions.
+func (x *Exchange) EncloseForTwin(letter *format.Letter, wants []format.Hash) *format.Letter {
+	twin := x.replica.Twin()
+	if twin == nil {
+		return letter
+	}
+	acts := replica.Within(x.replica.ActsFor(twin), replica.ActSize, twinRoom)
+	room := twinRoom - sizeOf(acts, nil)
+	wants = slices.DeleteFunc(slices.Clone(wants), func(h format.Hash) bool { return !x.replica.HoldsChunk(h) })
+	for _, h := range replica.Within(replica.Page(wants, x.replica.ChunkSize, format.MaxChunk), x.replica.ChunkSize, room) {
+		x.replica.EncloseChunk(letter, h)
+		room -= x.replica.ChunkSize(h)
+	}
+	nodes := replica.Within(replica.Page(x.replica.RevisionsFor(twin), replica.NodeSize, livePage), replica.NodeSize, room)
+	x.encloseSmallChunks(letter, nodes, InlineLimit)
+	return x.replica.Enclose(letter, acts, nodes)
+}
+
+// SealForTwin closes a letter that only a copy of this device can open.
+func (x *Exchange) SealForTwin(letter *format.Letter) []byte {
+	return x.replica.Seal(letter, x.replica.Self().LinkDH)
+}
+
+// DiffersFromTwin reports whether a twin has spoken, and either of the two lacks what the other has.
+func (x *Exchange) DiffersFromTwin() bool {
+	twin := x.replica.Twin()
+	return twin != nil && (x.replica.MustFetchFrom(twin) || x.replica.HasRevisionsFor(twin) || len(x.replica.MissingChunks()) > 0 && x.replica.HasChunksFor(twin))
+}
+
+// LeaveForTwin has the next check-in leave a letter for a twin.
+func (b *Mailbox) LeaveForTwin(letter *format.Letter) {
+	b.Reply(b.x.replica.Self().LinkDH, b.x.SealForTwin(letter))
+}

@@ -1,0 +1,158 @@
+// Package routes decides where a device is: which servers it keeps open, and under which names.
+// It has no timer. Whatever depends on time comes in as Conditions.
+package routes
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/replica"
+)
+
+// How many servers a vault uses, and how far down its ranking it goes to find them.
+const (
+	relayCount, relayDepth     = 2, 5
+	mailboxCount, mailboxDepth = 3, 6
+)
+
+// Route is a server path, and the secret of the place that it belongs to.
+type Route struct {
+	wire.Path
+	Secret crypt.Secret
+}
+
+// place is where devices meet: the servers that one secret ranks first in one list,
+// under names made from that secret.
+//
+// Each removal moves the vault to a new place, unknown to the removed device. The
+// first place, home, stays in use too: it is the one place that every member knows,
+// however long it slept and whatever backup it was restored from.
+type place struct {
+	relays, mailboxes []int // indexes into Map.Routes, by rank
+	// convicted holds the convicted mailboxes near the top, and few says that hardly any others remain.
+	convicted []int
+	few       bool
+	// mayBeHere reports whether a peer may not have moved on yet. It is nil for the current place.
+	mayBeHere func(*replica.Peer) bool
+	// stated reports whether a peer has last said that it is on its list. It is nil unless the owner has set another, or if it is retired.
+	stated func(*replica.Peer) bool
+	// lasting says that one relay and one mailbox stay in use when no peer does.
+	lasting bool
+	// visited says that its mailboxes are read and written with those at home. A device that is
+	// restored to the time of an earlier list knows no other place.
+	visited bool
+	// retired says that a later edition of its list is known.
+	retired bool
+	// act is the one that set its list, if the owner has since set another.
+	act *format.Revision
+}
+
+// usual returns the mailboxes that devices use there while none fails.
+func (p *place) usual() []int { return p.mailboxes[:min(len(p.mailboxes), mailboxCount)] }
+
+// Map is every way to a vault's other devices that follows from its acts.
+type Map struct {
+	Routes []Route
+	// Meet holds the secrets by which devices recognise each other for direct links.
+	Meet [][32]byte
+
+	replica  *replica.Replica
+	places   []*place // the current one first
+	outdated func() bool
+}
+
+// Outdated reports whether a peer has turned out to be on a list that the map leaves out.
+func (m *Map) Outdated() bool { return m.outdated != nil && m.outdated() }
+
+// New works out a replica's map. It holds until the replica's roster changes, or it is Outdated.
+func New(r *replica.Replica, noServers bool) *Map {
+	secret, removal := r.Rendezvous()
+	m := &Map{replica: r, Meet: slices.Compact([][32]byte{secret.Derive("direct"), r.HomeSecret().Derive("direct")})}
+	if noServers {
+		return m
+	}
+	list := r.Servers()
+	if list == nil {
+		return m
+	}
+	unmoved := func(p *replica.Peer) bool { return removal != nil && !r.Confirmed(p, removal) }
+	m.addPlace(secret, list)
+	if removal != nil {
+		home := m.addPlace(r.HomeSecret(), list)
+		home.mayBeHere, home.lasting = unmoved, true
+	}
+	var lists []replica.EarlierList
+	lists, m.outdated = r.EarlierLists()
+	for i, earlier := range lists {
+		retired := earlier.Replaced == nil || i+1 < len(lists) && lists[i+1].Replaced == earlier.Replaced
+		home := m.addPlace(r.HomeSecret(), earlier.List)
+		home.mayBeHere, home.visited, home.act, home.retired = earlier.MayUse, earlier.Visited, earlier.Replaced, retired
+		home.stated = earlier.Stated
+		if removal == nil {
+			continue
+		}
+		moved := m.addPlace(secret, earlier.List)
+		moved.mayBeHere, moved.stated, moved.retired = earlier.MayUse, earlier.Stated, retired
+		if earlier.Replaced == nil {
+			home.mayBeHere = func(p *replica.Peer) bool { return earlier.MayUse(p) && unmoved(p) }
+		}
+	}
+	return m
+}
+
+// FormerList returns the oldest act whose list has a mailbox that the list in force does not, or nil.
+func (m *Map) FormerList(path wire.Path) (act *format.Revision) {
+	for _, p := range m.places {
+		if !m.hasMailbox(p, path) {
+			continue
+		}
+		if p.act == nil {
+			return nil
+		}
+		act = p.act
+	}
+	return act
+}
+
+func (m *Map) hasMailbox(p *place, path wire.Path) bool {
+	return slices.ContainsFunc(p.mailboxes, func(route int) bool { return m.Routes[route].Path == path })
+}
+
+func (m *Map) addPlace(secret crypt.Secret, list *serverlist.List) *place {
+	list = list.InService()
+	rank := func(role wire.Role, servers []wire.Server, depth int) (ranked []int) {
+		for _, path := range Paths(secret, role, servers, depth) {
+			route := Route{path, secret}
+			if !slices.Contains(m.Routes, route) {
+				m.Routes = append(m.Routes, route)
+			}
+			ranked = append(ranked, slices.Index(m.Routes, route))
+		}
+		return ranked
+	}
+	convicted := func(s wire.Server) bool { return m.replica.Convicted(s.Key) }
+	honest := slices.DeleteFunc(slices.Clone(list.Mailboxes), convicted)
+	p := &place{relays: rank(wire.Relay, list.Relays, relayDepth), few: len(honest) < mailboxCount}
+	if len(honest) < len(list.Mailboxes) {
+		all := rank(wire.Mailbox, list.Mailboxes, mailboxDepth)
+		p.convicted = slices.DeleteFunc(all, func(i int) bool { return !convicted(m.Routes[i].Server) })
+	}
+	if len(honest) == 0 {
+		honest = list.Mailboxes // A convicted server is still better than none: it can delay, but not deceive.
+	}
+	p.mailboxes = rank(wire.Mailbox, honest, mailboxDepth)
+	m.places = append(m.places, p)
+	return p
+}
+
+// Paths returns the first servers that a secret ranks, with the channel to use on each.
+func Paths(secret crypt.Secret, role wire.Role, servers []wire.Server, depth int) (paths []wire.Path) {
+	for _, s := range serverlist.Rank(secret.Derive("rank"), servers, depth) {
+		channel := wire.Name(secret.Derive("channel", s.Key[:], []byte{byte(role)}))
+		paths = append(paths, wire.Path{Role: role, Server: s, Channel: channel})
+	}
+	return paths
+}

@@ -1,0 +1,247 @@
+package schedule
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/routes"
+)
+
+// dialling is what decides, with the map, which servers are open.
+type dialling struct {
+	routed     []*link // for each of the map's routes
+	meet       [][32]byte
+	sweepUntil time.Duration
+	visitEnds  time.Duration // when the mailboxes of earlier lists are left again
+	outage
+}
+
+// crowdFor leaves a stand-in time to keep the promise of 30 seconds, if the server that works is a liar.
+const crowdFor = 25 * time.Second
+
+// outage is what a device knows of outages since it last went online. When one ends every device returns
+// at once, so each opens as few paths as it can, one at a time.
+type outage struct {
+	rampAt          time.Duration              // when it last opened a path since a total one, until all are open
+	trustUntil      time.Duration              // how long the usual servers then have
+	crowdUntil      time.Duration              // until then a server that fails is taken to be crowded, and gets no stand-in while another works
+	retrusted       [wire.Direct]time.Duration // when one last ended, by role
+	search          routes.Reach               // the roles whose every rank is tried, since that trust was in vain
+	searchEnds      time.Duration
+	relaysLost      time.Duration // since when no relay has worked
+	cutOff          time.Duration // since when every server has been failing
+	standingBy      bool          // the ranks that it does not use are open too
+	standbyCalledAt time.Duration
+}
+
+func (s *Scheduler) pathDeadlines() []time.Duration {
+	return []time.Duration{s.visitEnds, s.sweepUntil, s.searchEnds, s.crowdUntil, s.trustUntil, after(s.trustUntil, tuning.roundLimit), after(s.lateAt, tuning.lateFor), after(s.rampAt, s.rampStep()), s.fourthMailboxAt(), s.standbyAt(), after(s.cutOff, tuning.callSilent)}
+}
+
+// fourthMailboxAt is when a vault without relays adds a mailbox. Vaults are spread evenly.
+func (s *Scheduler) fourthMailboxAt() time.Duration {
+	return after(s.relaysLost, tuning.spareWait+tuning.stagger*time.Duration(s.replica.Vault()[0])/256)
+}
+
+// noteReturn follows a server's welcome. If no connection could be made to servers of its role, or to any,
+// the cause was probably at this end, or common to them all, so the usual ones are trusted again.
+// Otherwise the device would open twice as many as it needs.
+func (s *Scheduler) noteReturn(l *link) {
+	first := l.failing && !s.anyLink(func(o *link) bool { return o.welcomed && o.Role == l.Role })
+	if !first || !s.throttle(&s.retrusted[l.Role], 2*tuning.sweepFor) {
+		return
+	}
+	total := !s.anyLink(func(o *link) bool { return o.welcomed && o.Role != wire.Direct })
+	for _, o := range s.links {
+		if total || o.Role == l.Role {
+			o.failing, o.released, o.since = false, o.released && !total, s.now
+		}
+	}
+	if total {
+		s.rampAt, s.crowdUntil = s.now, s.now+crowdFor
+	}
+	s.trustUntil, s.standingBy = s.now+tuning.roundLimit, false
+}
+
+// endTrust bounds the calm after an outage. If by then a peer has not answered, and one of
+// the usual servers has not done its job, all of that role are tried at once.
+func (s *Scheduler) endTrust() {
+	extra := time.Duration(0)
+	if s.slow() && s.strained() {
+		extra = tuning.callSilent
+	} else if s.slow() || s.crowdUntil > s.now && s.roleWorks(wire.Relay) && s.roleWorks(wire.Mailbox) {
+		extra = tuning.roundLimit
+	}
+	if !s.passed(after(s.trustUntil, extra)) {
+		return
+	}
+	s.trustUntil = 0
+	if s.allAnswered() {
+		return
+	}
+	depth := func(role wire.Role) uint8 {
+		if s.anyLink(func(l *link) bool { return l.Role == role && l.unproved() }) {
+			return math.MaxUint8
+		}
+		return 0
+	}
+	if search := (routes.Reach{Relays: depth(wire.Relay), Mailboxes: depth(wire.Mailbox)}); search != (routes.Reach{}) {
+		s.rampAt, s.search, s.searchEnds = 0, search, s.now+tuning.sweepFor
+	}
+}
+
+func (s *Scheduler) roleWorks(role wire.Role) bool {
+	return s.anyLink(func(l *link) bool { return l.Role == role && l.works() })
+}
+
+// unproved reports whether this is a usual server that has yet to do its job.
+func (l *link) unproved() bool {
+	return (l.wanted || l.failing) && !l.spare && (!l.works() || l.box != nil && !l.box.Answered())
+}
+
+// canWait reports whether all is slow, and this vault agrees. Its further dials can then make way for other vaults' first.
+func (s *Scheduler) canWait() bool { return s.slow() && s.allAnswered() && !s.anyPeer(s.outstanding) }
+
+// rampStep is the longest between two dials after an outage.
+func (s *Scheduler) rampStep() time.Duration {
+	if s.canWait() {
+		return tuning.slowRampStep
+	}
+	return tuning.rampStep
+}
+
+// ramp opens the wanted paths one at a time after an outage, best first, and each when the others have done their work.
+func (s *Scheduler) ramp(want []*link) []*link {
+	if s.rampAt == 0 {
+		return want
+	}
+	working := func(l *link) bool {
+		return l.released && !l.failing && (!l.welcomed || l.box != nil && !l.box.Answered())
+	}
+	waits := func(l *link) bool { return !l.released && !l.open }
+	slices.SortStableFunc(want, func(a, b *link) int { return a.rank - b.rank })
+	if i := slices.IndexFunc(want, waits); i < 0 {
+		s.rampAt = 0
+	} else if s.passed(s.rampAt+s.rampStep()) || !s.canWait() && !s.fetching() && !slices.ContainsFunc(want, working) {
+		want[i].released, s.rampAt = true, s.now
+	}
+	return slices.DeleteFunc(want, waits)
+}
+
+// drawMap follows a change of members or servers.
+func (s *Scheduler) drawMap() {
+	s.atlas, s.routed = routes.New(s.replica, s.cfg.NoServers), nil
+	if !slices.Equal(s.atlas.Meet, s.meet) {
+		s.meet, s.out.Moved = s.atlas.Meet, true
+	}
+	inUse := map[wire.Name]bool{}
+	for _, route := range s.atlas.Routes {
+		l := s.byPath[route.Path]
+		if l == nil {
+			l = s.addLink(route.Path, route.Secret)
+		}
+		s.routed, inUse[l.Channel] = append(s.routed, l), true
+	}
+	if !s.cfg.NoServers {
+		s.replica.KeepBoxes(inUse)
+	}
+	for _, l := range slices.Clone(s.links) {
+		if l.Role != wire.Direct && !slices.Contains(s.routed, l) {
+			s.out.Moved = true
+			s.lose(l)
+			s.forget(l)
+		}
+	}
+}
+
+func (s *Scheduler) conditions() routes.Conditions {
+	c := routes.Conditions{Health: make([]routes.Health, len(s.routed)), Sweep: s.sweepUntil != 0, Slow: s.patience() > tuning.liveFor || s.slow() && s.strained()}
+	for i, l := range s.routed {
+		c.Health[i] = routes.Health{Open: l.welcomed, Failing: l.failing || l.Role == wire.Mailbox && s.replica.Unreliable(l.Server)}
+	}
+	c.Slow = c.Slow || s.crowdUntil > s.now
+	c.Follow = s.search
+	for _, p := range s.peers {
+		c.Follow = c.Follow.Max(routes.ParseReach(p.known.Stated.Reach))
+	}
+	c.Standby, c.Listen = s.standingBy, s.standingBy && s.hurry && !s.leaving && !s.allAnswered()
+	if s.atlas.CutOff(c.Health) {
+		s.cutOff = cmp.Or(s.cutOff, s.now)
+		c.Search = s.hurry || s.passed(s.cutOff+tuning.callSilent)
+	} else {
+		s.cutOff = 0
+	}
+	if s.atlas.RelaysLost(c.Health) {
+		s.relaysLost = cmp.Or(s.relaysLost, s.now)
+		c.NoRelays = s.hurry || s.passed(s.fourthMailboxAt())
+	} else {
+		s.relaysLost = 0
+	}
+	return c
+}
+
+func (s *Scheduler) wantedLinks() (want []*link) {
+	if s.atlas == nil || s.atlas.Outdated() {
+		s.drawMap()
+		s.reviewAnswers()
+	}
+	if s.passed(s.sweepUntil) {
+		s.sweepUntil = 0
+	}
+	if s.passed(s.searchEnds) {
+		s.search, s.searchEnds = routes.Reach{}, 0
+	}
+	s.endTrust()
+	choices, reach := s.atlas.Choose(s.conditions())
+	want = make([]*link, 0, len(choices))
+	for _, choice := range choices {
+		l := s.routed[choice.Route]
+		if choice.Visit && s.OnlyVisits(l.Path) && !s.replica.OwesHomeVisit() && s.now >= s.visitEnds {
+			continue
+		}
+		// Two places may share a route, and it is on standby only if neither uses it.
+		if choice.Standby && slices.ContainsFunc(choices, func(c routes.Choice) bool { return c.Route == choice.Route && !c.Standby }) {
+			continue
+		}
+		l.rank, l.spare = choice.Rank, choice.Spare
+		s.setStandby(l, choice.Standby)
+		want = append(want, l)
+	}
+	if said := s.replica.LastStatement(); reach.Byte() != s.replica.Reach && said != nil && reach.Byte() != said.Reach {
+		s.replica.Outdate()
+		// Peers that followed can come back.
+		s.announce = s.announce || reach.Byte() == 0
+		s.again = s.again || s.announce
+	}
+	if reach.Mailboxes > routes.ParseReach(s.replica.Reach).Mailboxes {
+		s.askToFollow()
+	}
+	s.replica.Reach = reach.Byte()
+	return s.ramp(want)
+}
+
+// choosePaths decides which server paths to keep open.
+func (s *Scheduler) choosePaths() {
+	var want []*link
+	if s.online {
+		want = s.focusPaths(s.wantedLinks())
+	}
+	for _, l := range s.links {
+		if wanted := slices.Contains(want, l); wanted != l.wanted {
+			l.wanted, l.since, l.failing, l.firstDial, s.out.Moved = wanted, s.now, false, true, true
+			s.lose(l)
+		}
+	}
+	if !s.out.Moved || !s.online {
+		return
+	}
+	s.out.Meet = s.meet
+	for _, l := range s.links {
+		if l.wanted {
+			s.out.Want = append(s.out.Want, l.Path)
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package schedule
+
+import (
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+// earlierListsFor is how long the mailboxes of earlier lists have, once the others at home have been read.
+const earlierListsFor = 15 * time.Second
+
+// hasMoved reports whether a link is at the vault's first address, and that is no longer its current one.
+func (s *Scheduler) hasMoved(l *link) bool {
+	if l.place != s.replica.HomeSecret() {
+		return false
+	}
+	_, removal := s.replica.Rendezvous()
+	return removal != nil
+}
+
+// visitHome ends a visit to the mailboxes at home, once each has done its job or failed.
+func (s *Scheduler) visitHome() {
+	// The links are chosen at the end of a Flush, so a visit that has only now fallen due has none yet.
+	chosen := s.visitingHome && s.atlas != nil && s.rampAt == 0
+	if s.visitingHome = s.replica.OwesHomeVisit(); !s.visitingHome || !chosen {
+		return
+	}
+	atHome := func(l *link) bool {
+		return l.Role == wire.Mailbox && l.wanted && !l.standby && l.place == s.replica.HomeSecret()
+	}
+	done := func(l *link) bool {
+		b := l.box
+		return atHome(l) && b != nil && b.Answered() && (!b.LacksDismissal() || b.pause.at > s.now)
+	}
+	// An earlier list's servers may be gone for good, so the visit does not wait for them.
+	awaited := func(l *link) bool { return atHome(l) && !l.failing && !done(l) && !s.OnlyVisits(l.Path) }
+	if s.anyLink(done) && !s.anyLink(awaited) {
+		s.replica.NoteHomeVisit()
+		if s.anyLink(func(l *link) bool { return l.wanted && s.OnlyVisits(l.Path) }) {
+			s.visitEnds = s.now + earlierListsFor
+		}
+	}
+}
+
+// forwarding returns the acts to leave in a mailbox of a list that the owner has replaced, or nil.
+func (s *Scheduler) forwarding(l *link) []*format.Revision {
+	if s.atlas == nil || len(s.peers) == 0 {
+		return nil
+	}
+	if act := s.atlas.FormerList(l.Path); act != nil {
+		return s.replica.ListsAfter(act)
+	}
+	return nil
+}
+
+// OnlyVisits reports whether a mailbox is on a list that the vault has left, so that its answer says nothing of peers' news.
+func (s *Scheduler) OnlyVisits(path wire.Path) bool {
+	return s.atlas != nil && s.atlas.OnlyVisited(path)
+}

@@ -1,0 +1,431 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/exchange"
+	"keystead.example/keystead/internal/vault/replica"
+)
+
+// box is an open mailbox. It has one read or check-in outstanding at a time.
+type box struct {
+	*exchange.Mailbox
+
+	// When to read it, to consider writing it, and to hold peers' receipts against it.
+	readAt, reviewAt, recheckAt time.Duration
+	noticed                     bool   // readAt is only for a notice, which other news may explain
+	wantsDeposits               bool   // the next read asks for every head
+	readChanges                 uint64 // what this device held at the last such read
+	share                       bool   // the next check-in passes on receipts
+	fruitless                   bool   // the last read for a notice showed nothing
+
+	sentAt, lateAt, deadAt time.Duration
+	backlogBy              time.Duration // until when others wait for the small parts that it was asked for
+	heavy                  bool          // the outstanding request carries parts
+
+	strangersAfter time.Duration // when the heads that were put off are checked
+
+	pending     []*exchange.Part // listed, and yet to be uploaded
+	unannounced bool             // parts have been finished since the last check-in
+	twinVersion uint64           // of the letter left here for a twin
+	forwarded   format.Digest    // the acts that this device held when it last left the later lists here
+	full        bool             // it refused the last check-in
+	pause       retry            // after it has refused or lost parts
+}
+
+func (s *Scheduler) boxWorking(b *box) bool {
+	if b.AwaitsReply() && s.within(b.sentAt, tuning.liveFor+2*s.patience()) {
+		return true // Its head will not be shown again.
+	}
+	if b.HasPutOff() {
+		return true
+	}
+	if b.Outstanding() {
+		return b.heavy
+	}
+	return b.readAt != 0 || b.recheckAt != 0 || b.reviewAt != 0 && b.reviewAt <= s.now+tuning.headStart
+}
+
+// reviewBoxes has every mailbox considered for a write within a while.
+func (s *Scheduler) reviewBoxes(within time.Duration) {
+	for _, l := range s.links {
+		if l.box != nil {
+			s.sooner(&l.box.reviewAt, within)
+		}
+	}
+}
+
+// tendMailboxes sends the reads and check-ins that are due.
+func (s *Scheduler) tendMailboxes() {
+	if s.passed(s.depositAt) {
+		s.depositAt = 0
+		s.reviewBoxes(0)
+	}
+	if s.passed(s.traceAt) {
+		s.planTrace()
+	}
+	s.shareReceipts()
+	s.visitHome()
+	s.spreadAttachments()
+	s.plans = nil
+	for _, l := range s.links {
+		b := l.box
+		if b == nil {
+			continue
+		}
+		if b.Outstanding() && !s.leaving {
+			s.awaitAnswer(l)
+			continue
+		}
+		s.recheck(l)
+		if b.noticed && s.passed(b.readAt) && !b.Unread() {
+			b.readAt, b.noticed = 0, false
+		}
+		switch {
+		case s.passed(b.readAt) && !s.leaving:
+			if s.mailboxesWaitUntil() <= s.now {
+				s.readBox(l)
+			}
+		case s.passed(b.reviewAt) && !s.jammed() && s.mailboxesWaitUntil() <= s.now:
+			b.reviewAt = 0
+			s.review(l)
+		}
+	}
+	s.plans = nil
+}
+
+func (s *Scheduler) awaitAnswer(l *link) {
+	b := l.box
+	if s.timedOut(after(b.lateAt, s.patience())) {
+		l.failing, l.rtt, b.lateAt = true, max(l.rtt, s.now-b.sentAt), 0
+	}
+	if s.timedOut(after(b.deadAt, 2*s.patience())) {
+		l.patience = min(2*max(l.patience, tuning.mailboxDead), tuning.mailboxDeadest)
+		s.drop(l)
+	}
+}
+
+// request sends a read or a check-in that carries so many bytes of parts.
+func (s *Scheduler) request(l *link, message wire.Message, size int) {
+	b := l.box
+	extra := time.Duration(size) * time.Second / time.Duration(tuning.dripRate)
+	b.sentAt, b.heavy = s.now, size > 0
+	b.lateAt, b.deadAt = s.now+tuning.mailboxLate+extra, s.now+max(l.patience, tuning.mailboxDead)+extra
+	s.chargeMailboxes(message)
+	s.send(l, message)
+}
+
+// readBox reads a mailbox. One at a time is asked for small parts, since they all have the same.
+func (s *Scheduler) readBox(l *link) {
+	b := l.box
+	backlog := !s.awaitsBacklog() && !b.wantsDeposits
+	if backlog {
+		b.backlogBy = s.now + s.patience()*2/5 // little over a round trip: it may be slow, and another not
+	}
+	if b.wantsDeposits || !b.Answered() {
+		b.readChanges = s.replica.Changes()
+	}
+	b.fruitless = b.noticed
+	s.request(l, b.Read(backlog, b.wantsDeposits), 0)
+	b.readAt, b.noticed, b.wantsDeposits = 0, false, false
+}
+
+func (s *Scheduler) awaitsBacklog() bool {
+	return s.anyLink(func(l *link) bool { return l.box != nil && l.box.backlogBy > s.now })
+}
+
+func (s *Scheduler) takeFromMailbox(l *link, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Changed:
+		s.takeNotice(l, m.Position)
+	case *wire.CheckedIn:
+		s.takeCheckedIn(l, m)
+	case *wire.Range:
+		s.takeRange(l, m)
+	case *wire.Uploaded:
+		s.replica.NoteAnswer(l.Server, m)
+		s.takeUploaded(l, m)
+	case *wire.Refusal:
+		s.replica.NoteAnswer(l.Server, m)
+		s.takeMailboxRefusal(l, m)
+	default:
+		s.reject(l, exchange.ErrUnasked)
+	}
+}
+
+// takeMailboxRefusal goes on reading a mailbox that is only full. It counts as failing all the same, so that another stands in.
+func (s *Scheduler) takeMailboxRefusal(l *link, r *wire.Refusal) {
+	b := l.box
+	if r.Code != wire.RefusedFull || !b.TakeFull() {
+		s.drop(l)
+		return
+	}
+	b.lateAt, b.deadAt, b.full, l.failing = 0, 0, true, true
+	s.pauseBox(l)
+}
+
+// takeNotice plans a read. While a peer is here the same news is probably on its way by relay.
+func (s *Scheduler) takeNotice(l *link, at wire.Position) {
+	b := l.box
+	b.Notice(at)
+	if b.readAt != 0 || !b.Unread() {
+		return
+	}
+	var wait time.Duration
+	if b.fruitless {
+		wait = tuning.liveFor // A liar can send any number of notices.
+	} else if s.relayOpen() && s.anyPeer(isHere) {
+		wait = s.patience() / 2
+	}
+	b.noticed = true
+	s.sooner(&b.readAt, wait)
+}
+
+func (s *Scheduler) takeCheckedIn(l *link, reply *wire.CheckedIn) {
+	b, asked := l.box, l.box.Outstanding()
+	a := b.TakeAnswer(reply)
+	if a.Err != nil {
+		s.reject(l, a.Err)
+	}
+	if !asked {
+		return
+	}
+	s.reject(l, a.FalseNotices...)
+	s.answeredByMailbox(b.sentAt)
+	s.chargeMailboxes(reply)
+	b.lateAt, b.deadAt, b.backlogBy = 0, 0, 0
+	b.fruitless = b.fruitless && len(a.Slots) == 0
+	s.takeSlots(l, a)
+	if a.Reset {
+		s.forgetAttached(l)
+	}
+	// A peer's old receipt can be read again and again, and must not be reported each time.
+	if a.Reset || a.PeerLost && s.throttle(&l.lossSeenAt, tuning.recheckEvery) {
+		// Every device that the vault ever had may write at home, so a full box there has to drop idle slots.
+		if len(reply.Receipt.Marks) < wire.MaxSlots || !s.hasMoved(l) {
+			b.ReportReset(a.Reset)
+		}
+		// If it only pretends to have restarted, a peer will get the proof from this receipt.
+		s.shareLive = true
+		s.sooner(&s.shareAt, 0)
+	}
+	s.rival.refused = s.rival.refused || a.Overtaken && s.rival.overtaken
+	if l.box != b {
+		return
+	}
+	if a.Err != nil && !a.Doubtful {
+		s.drop(l)
+		return
+	}
+	s.takeBacklog(l, reply.Backlog)
+	if l.box != b {
+		return
+	}
+	s.noteAnswer(l)
+	b.full = b.full && reply.ReadOnly
+	l.failing, l.patience, s.glanced = a.Doubtful || b.full, 0, true
+	if !b.heavy {
+		l.rtt = max(s.now-b.sentAt, l.rtt/2, 1)
+	}
+	if !reply.ReadOnly {
+		// A mailbox that takes the statement may still be refusing parts.
+		if reply.Limit != 0 || len(b.pending) == 0 && b.pause.gap == 0 {
+			s.replica.NoteAnswer(l.Server, reply)
+		}
+		s.sooner(&s.saveAt, tuning.slotSave)
+		s.checkedIn(l, reply.Limit != 0 || a.Overtaken)
+	}
+	if b.Unread() {
+		b.noticed = b.noticed || b.readAt == 0 // A read that a round owes is not a notice's.
+		s.sooner(&b.readAt, 0)
+	}
+	s.sooner(&b.reviewAt, 0)
+}
+
+// takeSlots reads the heads of an answer as one batch.
+func (s *Scheduler) takeSlots(l *link, a exchange.Answer) {
+	b := l.box
+	heads, rejected := b.OpenSlots(a)
+	s.reject(l, rejected...)
+	var batch []*replica.Mail
+	for _, head := range heads {
+		if head.Letter != nil {
+			batch = append(batch, head.Mail)
+			continue
+		}
+		// Its writer has not heard of this device, or has removed it and may have left word.
+		if head.Sender != nil && s.peer(head.Sender.ID) != nil {
+			s.introduceSelf(s.peer(head.Sender.ID))
+		}
+		s.send(l, b.FetchReply(a, head.Slot))
+	}
+	defer s.askWhose(l, slices.Clone(batch))
+	s.readHeads(l, b, heads, &l.strangersAfter)
+	s.readEarlier(l, b, heads)
+	s.answerHeads(l, b, a, heads)
+}
+
+// readEarlier takes in the heads that are for this device's earlier keys. They come last, and one by
+// one, since a thief with those keys could make any number of peers seem to carry a removal.
+func (s *Scheduler) readEarlier(l *link, b *box, heads []exchange.Head) {
+	for _, head := range heads {
+		if head.Earlier == nil {
+			continue
+		}
+		m := mail{head.Earlier.Mail, contact{link: l}}
+		if s.vet(m) {
+			if p := s.read(m); p != nil && l.box == b && b.TakeEarlierOffer(p.known, head) {
+				p.source(l, true).revive(format.Tell)
+			}
+		} else if m.Sender == nil && !s.replica.WasOwnKey(m.Key) {
+			s.replica.NoteUnopenedStranger()
+		}
+	}
+}
+
+// readHeads takes in the heads that are for this device. A stranger's that comes before strangersAfter is put off.
+func (s *Scheduler) readHeads(l *link, b *box, heads []exchange.Head, strangersAfter *time.Duration) {
+	var batch []*replica.Mail
+	for _, head := range heads {
+		if head.Letter != nil {
+			batch = append(batch, head.Mail)
+		}
+	}
+	headOf := func(m *replica.Mail) exchange.Head {
+		return heads[slices.IndexFunc(heads, func(h exchange.Head) bool { return h.Mail == m })]
+	}
+	turnedAway := func(m *replica.Mail) bool {
+		head, tooSoon := headOf(m), s.now < *strangersAfter
+		heard := (!tooSoon || !head.Waited) && s.vetInTurn(mail{m, contact{link: l}}, strangersAfter)
+		if tooSoon && (head.Waited || !m.Sender.Paired() && len(m.Acts) > 0) {
+			b.PutOff(head)
+			b.strangersAfter = max(b.strangersAfter, *strangersAfter)
+		}
+		return !heard
+	}
+	for _, group := range s.replica.RemovalsFirst(batch) {
+		for _, m := range slices.DeleteFunc(group, turnedAway) {
+			p, head := s.readStored(mail{m, contact{link: l}}, wire.Mailbox.String()), headOf(m)
+			if p != nil && m.Stated != nil && l.box == b && b.TakeOffer(p.known, head) {
+				p.source(l, true).revive(format.Tell)
+			}
+			for _, request := range b.FetchOld(head) {
+				s.send(l, request)
+			}
+		}
+	}
+}
+
+// readPutOff returns to the heads that were put off, for a mailbox shows a slot only once. They have a wait of their
+// own, so that the link's stays free for replies.
+func (s *Scheduler) readPutOff() {
+	for _, l := range slices.Clone(s.links) {
+		if b := l.box; b != nil && b.HasPutOff() && s.now >= b.strangersAfter {
+			s.readHeads(l, b, b.TakePutOff(), &b.strangersAfter)
+			s.sooner(&b.reviewAt, 0)
+		}
+	}
+}
+
+// takeBacklog takes the parts that came with an answer. Replies are asked for slot by slot, so it leaves those out.
+func (s *Scheduler) takeBacklog(l *link, backlog []wire.Backlog) {
+	for _, slot := range backlog {
+		if l.box != nil {
+			l.box.SortBacklog(slot)
+		}
+		for _, part := range slot.Parts {
+			if l.box != nil && !l.box.IsReply(part.ID) {
+				s.takeRange(l, &wire.Range{Slot: slot.Slot, Part: part.ID, Data: part.Data})
+			}
+		}
+	}
+}
+
+func (s *Scheduler) takeRange(l *link, r *wire.Range) {
+	if l.box.TakeReply(r) {
+		s.takeReply(l, r)
+		return
+	}
+	if b, wasOld := l.box, l.box.AwaitsOld(); b.TakeEnvelope(r) {
+		if s.takeWholePart(l, r.Data); wasOld && !b.AwaitsOld() {
+			if err := s.replica.FinishOldDeposit(); err != nil {
+				s.reject(l, err)
+			}
+		}
+		return
+	}
+	depositor := l.box.Depositor(r.Slot)
+	if depositor == nil {
+		return
+	}
+	src := s.peer(depositor.ID).source(l, true)
+	switch piece, err := l.box.Offer(depositor).OpenRange(r.Part, r.Offset, r.Data); {
+	case err != nil:
+		s.reject(l, err)
+		s.failSource(src)
+	case piece != nil:
+		s.takePiece(src, piece)
+	}
+}
+
+func (s *Scheduler) takeWholePart(l *link, envelope []byte) {
+	if len(envelope) == 0 {
+		return
+	}
+	if opened, err := s.replica.Open(envelope); err != nil {
+		s.reject(l, err)
+	} else if m := (mail{opened, contact{link: l}}); s.vet(m) {
+		s.read(m)
+	}
+}
+
+// receipts returns this device's latest receipt from each mailbox in use.
+func (s *Scheduler) receipts() (receipts []format.Receipt) {
+	for _, l := range s.links {
+		if r, ok := s.replica.LastReceipt(l.Channel); l.wanted && !l.standby && ok && len(r.Marks) > 0 {
+			receipts = append(receipts, r)
+		}
+	}
+	return receipts
+}
+
+func (s *Scheduler) takeReceipt(p *peer, via *link, r format.Receipt) {
+	i := slices.IndexFunc(s.links, func(l *link) bool { return l.Role == wire.Mailbox && l.Channel == r.Box })
+	if i < 0 {
+		return
+	}
+	l := s.links[i]
+	var open *exchange.Mailbox
+	if l.box != nil {
+		open = l.box.Mailbox
+	}
+	kept, err := s.x.TakeReceipt(p.known, l.Server, open, r)
+	if err != nil {
+		s.reject(via, err)
+	}
+	if kept {
+		s.sooner(&s.saveAt, tuning.ackSave)
+	}
+	if kept && l.box != nil {
+		s.sooner(&l.box.recheckAt, tuning.recheckWait)
+	}
+}
+
+// recheck reads a mailbox if a peer's receipt shows more than it has shown here. The answer either covers
+// that receipt, or proves the mailbox stale.
+func (s *Scheduler) recheck(l *link) {
+	b := l.box
+	if b.recheckAt == 0 || !s.hurry && !s.passed(b.recheckAt) {
+		return
+	}
+	b.recheckAt = 0
+	// One from an earlier incarnation is never covered, and can come again and again.
+	same, other := b.Doubted()
+	if same || other && (l.recheckedChanges != s.replica.Changes() || !s.within(l.recheckedAt, tuning.recheckEvery)) {
+		l.recheckedAt, l.recheckedChanges = s.now, s.replica.Changes()
+		b.readAt, b.noticed = s.now, false
+	}
+}

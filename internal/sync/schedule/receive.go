@@ -1,0 +1,382 @@
+package schedule
+
+import (
+	"crypto/sha256"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/exchange"
+	"keystead.example/keystead/internal/vault/replica"
+)
+
+// mail is a letter and the way by which it came. The link is nil for a bundle.
+type mail struct {
+	*replica.Mail
+	contact
+}
+
+// Receive takes in a message from a path.
+func (s *Scheduler) Receive(path wire.Path, message wire.Message) {
+	s.replica.Tick()
+	l := s.byPath[path]
+	if l == nil || !l.open {
+		return
+	}
+	l.heardAt = s.now
+	s.noteReceived(message)
+	packet, isPacket := message.(*wire.Packet)
+	_, isRefusal := message.(*wire.Refusal)
+	switch {
+	case isPacket && exchange.IsToken(packet.Data):
+		s.takeToken(contact{l, packet.Peer}, packet.Data)
+	case isPacket:
+		s.takeEnvelope(contact{l, packet.Peer}, packet.Data)
+	case l.box != nil:
+		s.takeFromMailbox(l, message)
+	case !isRefusal: // A relay that refuses hangs up.
+		s.reject(l, exchange.ErrUnasked)
+	}
+}
+
+// vet decides whether to listen to the sender of a letter.
+func (s *Scheduler) vet(m mail) bool {
+	if m.link == nil {
+		return s.vetInTurn(m, new(time.Duration))
+	}
+	return s.vetInTurn(m, &m.link.strangersAfter)
+}
+
+// vetInTurn is vet, and checks a stranger's admissions only from a time that a costly failure puts off.
+func (s *Scheduler) vetInTurn(m mail, strangersAfter *time.Duration) bool {
+	unknown := m.Sender == nil
+	heard := s.replica.Vet(m.Mail, s.now >= *strangersAfter)
+	if heard && unknown && m.link != nil && m.Purpose == format.Tell && m.Statement == nil && m.Short == nil {
+		s.newRound = true // It has answered this device's credentials, and waits to be greeted.
+	}
+	// Anyone who was ever a member can make up keys, so after a costly failure a path must wait.
+	const cheapTrial, waitPerAct = 8, 10 * time.Millisecond
+	if m.Wasted > cheapTrial {
+		*strangersAfter = s.now + time.Duration(m.Wasted)*waitPerAct
+	}
+	s.reject(m.link, m.Refused...)
+	m.Refused = nil
+	return heard
+}
+
+// read takes in a vetted letter, and returns its sender if that is still a peer.
+func (s *Scheduler) read(m mail) *peer {
+	x, p := s.x, s.peer(m.Sender.ID)
+	if p != nil && m.Copied && m.Stated != nil && m.Stated.Counter > p.known.Stated.Counter {
+		p.copiedAt = s.now
+		x.SetSpellOut(p.known, true)
+	}
+	m.Ignore = s.shadows
+	s.replica.Take(m.Mail)
+	s.reject(m.link, m.Refused...)
+	if p = s.peer(m.Sender.ID); p == nil {
+		return nil
+	}
+	if m.Purpose == format.Dismissal {
+		s.introduceSelf(p) // If this device is still paired, it has only been mistaken for a stranger.
+		return nil
+	}
+	if m.Stated != nil && m.Stated.Counter == p.known.Stated.Counter && s.replica.TakeWants(p.known, m.Mail) {
+		s.peerMoved(p)
+	}
+	for _, r := range m.Receipts {
+		s.takeReceipt(p, m.link, r)
+	}
+	if m.Progress {
+		s.progressed(p)
+	}
+	return p
+}
+
+// readStored takes in a letter from a mailbox or a bundle, which shows nothing of where its sender is now.
+func (s *Scheduler) readStored(m mail, route string) *peer {
+	p := s.read(m)
+	if p == nil || m.Stated == nil || m.Stated.Counter != p.known.Stated.Counter {
+		return p
+	}
+	if p.known.TakeList(m.Mail); !s.within(p.spokeAt, tuning.liveFor) {
+		p.known.Route = route
+	}
+	return p
+}
+
+// sighting is an envelope that has been opened. Most come by two paths, and the second copy is not opened again.
+type sighting struct {
+	sum       [sha256.Size]byte
+	sender    format.DeviceID // zero unless it is known, and wrote to this device
+	revisions bool
+}
+
+func (s *Scheduler) sight(sum [sha256.Size]byte, m mail) {
+	seen := sighting{sum: sum}
+	if m.Letter != nil && m.Sender != nil {
+		seen.sender, seen.revisions = m.Sender.ID, len(m.Revisions) > 0
+	}
+	s.seen[s.seenNext], s.seenNext = seen, (s.seenNext+1)%len(s.seen)
+}
+
+// takeCopy follows an envelope that has come before, which only shows that its path works.
+func (s *Scheduler) takeCopy(from contact, first sighting) {
+	if p := s.peer(first.sender); p != nil {
+		s.heardOn(p, from)
+		p.owedAck = s.preferRelay(p, from) && first.revisions || p.owedAck
+	}
+}
+
+// takeEnvelope takes in what another device has sent through a channel or a direct link.
+func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
+	sum := sha256.Sum256(envelope)
+	if i := slices.IndexFunc(s.seen[:], func(o sighting) bool { return o.sum == sum }); i >= 0 {
+		s.takeCopy(from, s.seen[i])
+		return
+	}
+	opened, unexpanded, err := s.x.OpenLive(envelope)
+	if err != nil {
+		s.reject(from.link, err)
+		return
+	}
+	m := mail{opened, from}
+	var p *peer
+	var before uint64
+	if m.Sender != nil {
+		if p = s.peer(m.Sender.ID); p != nil {
+			before = p.known.Stated.Counter
+		}
+	}
+	if s.takeAside(m, true, func(envelope []byte) { s.sendTo(from, envelope) }) {
+		s.sight(sum, m)
+		return
+	}
+	heard := s.vet(m)
+	s.sight(sum, m)
+	if !heard {
+		s.answerStranger(m, p)
+		return
+	}
+	if p = s.read(m); p == nil {
+		return
+	}
+	if src := p.source(from.link, false); p.showsRestart(m) && !s.mayBeCopied(p) {
+		s.restarted(p)
+	} else if src.heard && src.conn != from.conn && p.known.Stated.Counter > before && !s.mayBeCopied(p) {
+		p.repeats, p.briefing = repeats{}, briefing{} // It may have missed them. heardOn does the rest.
+	} else if !src.heard && m.Purpose == format.Ask {
+		s.askAgain(src)
+	}
+	s.heardOn(p, from).revive(m.Purpose)
+	if m.SpellOut {
+		s.x.SetSpellOut(p.known, true)
+	}
+	if p.known.Stated.Counter > before || m.Progress {
+		s.replied(p, m)
+	} else if m.Stated != nil && m.Stated.Counter == before {
+		s.preferRelay(p, from)
+	}
+	// An old statement may be a copy's, but on a full link it has more likely lain in a queue.
+	if unexpanded && (m.Short.Rest.Counter > p.known.Stated.Counter || !s.full() || s.copied(p)) {
+		p.unread = m.Short.Rest.Counter
+		if s.throttle(&p.spellAskedAt, max(tuning.gather, s.patience()/2)) {
+			s.askToSpellOut(p, from)
+		}
+	}
+	switch {
+	case m.Purpose >= format.Ask && m.Purpose <= format.PullRange:
+		s.takeRequest(p, m)
+	case m.Piece != nil:
+		s.takePiece(s.heardOn(p, from), m.Piece)
+	case m.Purpose == format.Tell && m.Stated != nil && m.Stated.Hash != p.known.Stated.Hash:
+		s.takeOvertaken(p, m)
+	}
+	if m.Purpose == format.Answer || m.Offer != nil {
+		s.takeOffer(p, m)
+	}
+}
+
+// answerStranger handles a letter that was not listened to. p is its sender, if that is a peer.
+func (s *Scheduler) answerStranger(m mail, p *peer) {
+	switch {
+	case m.IsFromStranger() && m.Unaddressed:
+		s.showCredentials(m)
+	case m.IsFromStranger(), m.Sender == nil && m.Acts == nil && m.Purpose != format.Dismissal:
+		s.askWho(m.contact)
+	case !m.Sender.Paired() && (m.Letter == nil || m.Purpose != format.Dismissal):
+		s.dismiss(m)
+	case m.Sender != nil && !m.Sender.Paired() && m.Sender.ID != s.replica.ID():
+		s.dismissedBy[m.Sender.ID] = s.now
+	case m.Unaddressed && p != nil:
+		s.takeWho(p, m.contact)
+	case p != nil:
+		s.overhear(p)
+	case m.Sender != nil && m.Sender.ID == s.replica.ID():
+		s.rival.hinted = true
+	}
+}
+
+// dismiss answers a letter from a device that is not paired, now and then.
+func (s *Scheduler) dismiss(m mail) {
+	if s.mayDismiss(m) {
+		s.sendTo(m.contact, s.replica.DismissalOf(m.Mail))
+	}
+}
+
+// mayDismiss reports whether the sender of a letter is due another dismissal, and counts that as sent.
+func (s *Scheduler) mayDismiss(m mail) bool {
+	// Strangers can make up keys, so they share one allowance. It is for several at once, or of two that
+	// always speak together the second would never be told.
+	told, gap, most := s.dismissed, 5*time.Second, format.MaxMembers
+	if m.Sender == nil {
+		told, gap, most = s.turnedAway, 3*time.Second, 3
+	}
+	maps.DeleteFunc(told, func(_ format.PublicKey, at time.Duration) bool { return !s.within(at, gap) })
+	due := told[m.Key] == 0 && len(told) < most
+	if due {
+		told[m.Key] = s.now
+	}
+	return due
+}
+
+// Dismiss tells a device that this one has just removed it.
+func (s *Scheduler) Dismiss(id format.DeviceID) {
+	m := s.replica.Roster().Get(id)
+	s.broadcast(s.carriers(), s.replica.Dismissal(m.LinkDH, m.Removals))
+}
+
+// introduceSelf sends this device's admission to a peer that has turned out not to know it.
+func (s *Scheduler) introduceSelf(p *peer) {
+	waits := s.replica.AwaitsApproval()
+	if p.known.Stranger || !s.replica.Self().Paired() && !waits {
+		return
+	}
+	p.known.Stranger = true
+	if waits || p.known.Stated.Row(s.replica.ID()) != nil {
+		s.newRound = true
+		s.waitsForNews(p)
+	}
+}
+
+// takeRequest queues an answer. An old request may be a replay, or come from a
+// device that was rolled back and must be told so; it is answered sparingly.
+func (s *Scheduler) takeRequest(p *peer, m mail) {
+	var at [2]uint64
+	switch {
+	case m.Purpose == format.PullRange && m.Range != nil:
+		at = [2]uint64{m.Range.Counter, m.Serial}
+	case m.Purpose != format.PullRange && m.Stated != nil:
+		at = [2]uint64{m.Stated.Counter, m.Serial}
+	default:
+		return
+	}
+	// On a slow path a request is often overtaken by its sender's next statement.
+	switch last := &p.requests[m.Purpose]; {
+	case slices.Compare(at[:], last[:]) > 0:
+		*last = at
+		s.spoke(p, m.contact)
+	case at == *last && !s.copied(p) && s.within(p.spokeAt, tuning.liveFor):
+		return // One greeting has come by two relays.
+	case m.Stated == nil || !s.throttle(&p.indulgedAt, time.Second):
+		return
+	default:
+		m.Purpose = format.Ask
+	}
+	p.known.TakeList(m.Mail)
+	r := request{mail: m, peer: p, superseded: m.Stated != nil && m.Stated.Hash != p.known.Stated.Hash}
+	r.crossed = s.within(s.greeting.at, s.patience()/2)
+	s.queue(r)
+}
+
+func (s *Scheduler) queue(r request) {
+	if r.Purpose == format.Ask {
+		s.greetings = append(slices.DeleteFunc(s.greetings, func(o request) bool { return o.peer == r.peer && o.contact == r.contact }), r)
+	} else {
+		s.pulls = append(s.pulls, r)
+	}
+}
+
+func (s *Scheduler) takeToken(from contact, data []byte) {
+	t, err := s.x.OpenToken(from.link.Channel, data)
+	if err != nil {
+		s.reject(from.link, err)
+		return
+	}
+	var p *peer
+	if t.From != nil {
+		p = s.peer(t.From.ID)
+	}
+	switch t.Kind {
+	case exchange.Call:
+		s.takeCall(p, from, t)
+	case exchange.UpToDate:
+		if s.x.TakeUpToDate(t) {
+			s.timeReply(p)
+			s.spoke(p, from)
+			s.out.StatusChanged = true
+		}
+	case exchange.Word:
+		for _, holder := range s.x.TakeWord(t) {
+			s.peerMoved(s.peer(holder.ID))
+			s.out.StatusChanged = true
+		}
+	}
+}
+
+// Bundle seals, in envelopes for every peer, this device's statement and all that some peer lacks, or
+// with all everything. Flush before any of them leaves the device, so that the statement's counter is durable.
+func (s *Scheduler) Bundle(all bool, emit func(envelope []byte) error) error {
+	later, err := s.BeginBundle(all, emit)
+	for i := 0; i < len(later) && err == nil; i++ {
+		var envelope []byte
+		if envelope, err = s.BundleChunk(later[i]); err == nil {
+			err = emit(envelope)
+		}
+	}
+	return err
+}
+
+// BeginBundle is Bundle, but for the chunks that it returns. Input may be taken between those.
+func (s *Scheduler) BeginBundle(all bool, emit func(envelope []byte) error) (later []format.Hash, err error) {
+	return s.x.BeginBundle(all, s.receipts(), emit)
+}
+
+// BundleChunk seals one of those chunks, or returns nil if it has been erased since.
+func (s *Scheduler) BundleChunk(h format.Hash) ([]byte, error) { return s.x.BundleChunk(h) }
+
+// Unbundle takes in one envelope of a bundle. Flush after each.
+func (s *Scheduler) Unbundle(envelope []byte) error {
+	s.replica.Tick()
+	before := len(s.out.Rejections)
+	opened, err := s.replica.Open(envelope)
+	if err == nil && opened.Letter == nil {
+		if earlier, _ := s.replica.OpenEarlier(envelope); earlier != nil && s.replica.Vet(earlier, true) {
+			opened = earlier
+		}
+	}
+	switch m := (mail{Mail: opened}); {
+	case err != nil:
+		s.reject(nil, err)
+	case m.Sender != nil && m.Sender.ID == s.replica.ID():
+		return errors.New("this device wrote the bundle itself")
+	case m.Letter == nil && s.replica.NoteStranger(opened):
+		return errors.New("the bundle's writer and this device do not know each other: if both have new keys, carry bundles both ways until they do")
+	case m.Letter == nil:
+		return errors.New("the bundle's writer did not count this device as paired")
+	case s.replica.IsChainPage(opened):
+		s.replica.TakeChainPage(opened)
+	case s.vet(m):
+		s.readStored(m, "bundle")
+		if m.Skipped {
+			s.reject(nil, errors.New("the bundle builds on revisions that this device lacks: write it again with everything"))
+		}
+	}
+	if len(s.out.Rejections) > before {
+		return s.out.Rejections[before].Err
+	}
+	return nil
+}

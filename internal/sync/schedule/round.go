@@ -1,0 +1,247 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/replica"
+)
+
+// A round begins on connecting, waking or a beacon, and asks every path afresh.
+type round struct {
+	newRound, roundOver bool
+	// hurry says that the device will not stay for what is put off, and leaving that its paths are about to close.
+	hurry, leaving bool
+	roundAt        time.Duration
+	roundCounter   uint64 // the first of this round's statements
+	glanced        bool   // a mailbox has answered since the replica was last told that they all had
+	telling        telling
+	tellingAnswers uint64
+	reopenedAt     time.Duration
+	advancedAt     time.Duration // when what this device holds last changed
+}
+
+// Leave makes the next Flush send what was being put off, because the paths are about to close.
+func (s *Scheduler) Leave() {
+	s.hurry, s.leaving = true, true
+	s.keepAt = min(s.keepAt, s.now)
+	s.reviewBoxes(0)
+}
+
+// Refresh starts a new round. With hurry, nothing is put off until the round is over.
+func (s *Scheduler) Refresh(hurry bool) { s.newRound, s.hurry = true, s.hurry || hurry }
+
+func (s *Scheduler) startRound() {
+	s.replica.Outdate()
+	s.replica.RequestUpkeep()
+	s.newRound, s.roundOver, s.roundAt, s.roundCounter = false, false, s.now, s.replica.Counter()+1
+	s.greeting, s.attached, s.telling = greeting{}, nil, telling{}
+	s.sooner(&s.traceAt, tuning.roundLimit) // The last run may have been killed before it left one.
+	for _, p := range s.peers {
+		p.calls, p.askedAt, p.askedBack = retry{}, 0, false
+		if p.presence == away {
+			p.presence = unsure
+		}
+	}
+	for _, l := range s.links {
+		if l.open {
+			s.visit(l)
+		}
+	}
+}
+
+// visit asks an open path for news.
+func (s *Scheduler) visit(l *link) {
+	l.greet = true
+	if l.box != nil {
+		l.box.noticed = false // or the read would be dropped with a notice that is explained
+		s.sooner(&l.box.readAt, 0)
+	}
+}
+
+// changedAt is when what this device holds last changed, or the round began if that is later.
+func (s *Scheduler) changedAt() time.Duration { return max(s.advancedAt, s.roundAt) }
+
+// answered reports whether a peer has echoed a statement of this round.
+func (s *Scheduler) answered(p *peer) bool { return p.known.Echoed >= s.roundCounter }
+
+func (s *Scheduler) allAnswered() bool {
+	return !s.anyPeer(func(p *peer) bool { return !s.answered(p) })
+}
+
+// Answered reports whether a peer has provably spoken since the latest round began.
+func (s *Scheduler) Answered(id format.DeviceID) bool {
+	p := s.peer(id)
+	return p != nil && s.answered(p)
+}
+
+// Idle reports whether, as of the last Flush, the round is over and nothing more is expected from any path.
+func (s *Scheduler) Idle() bool { return s.roundOver && !s.newRound && !s.busy() }
+
+func (s *Scheduler) busy() bool {
+	working := func(l *link) bool { return l.box != nil && !l.failing && s.boxWorking(l.box) }
+	return s.fetching() || s.uploadTo != nil || s.announce || len(s.greetings)+len(s.fresh)+len(s.putOff) > 0 || s.shareAt != 0 || s.anyLink(working) || s.waitsUntil() > s.now
+}
+
+// waitsUntil returns how long an answer that is expected may still take.
+func (s *Scheduler) waitsUntil() (until time.Duration) {
+	until = s.answerBy
+	anyOpen := s.anyLink(func(l *link) bool { return l.open })
+	for _, l := range s.links {
+		until = max(until, s.waitsFor(l))
+		if l.box != nil && l.box.AwaitsOld() {
+			until = max(until, l.box.sentAt+tuning.mailboxDeadest)
+		}
+		until = max(until, s.firstAnswerBy(l))
+	}
+	for _, p := range s.peers {
+		until = max(until, p.busyUntil)
+		if s.mustFetchFrom(p) {
+			until = max(until, s.pullAt)
+		}
+		if p.presence == here && s.owes(p) {
+			until = max(until, p.spokeAt+max(tuning.liveFor, s.patience()))
+			if s.lacksOwn(p) {
+				until = max(until, p.stalledAt) // By then it has them, or they are deposited.
+			}
+		}
+		if s.hurry && s.answered(p) && s.lacksOwn(p) && s.replica.LocalOnly() > 0 {
+			until = max(until, p.spokeAt+tuning.maxStall) // One late answer does not show that it has gone.
+		}
+		if s.hurry && s.answered(p) && s.mustFetchFrom(p) {
+			until = max(until, min(p.spokeAt+tuning.maxStall, s.roundAt+tuning.roundLimit)) // for the next pull
+		}
+		if s.hurry && s.answered(p) && s.within(p.spokeAt, tuning.maxStall) {
+			until = max(until, s.nextChunkPull(p))
+		}
+		if p.presence != away && !s.answered(p) {
+			until = max(until, s.replyBy(p))
+		}
+	}
+	if !s.allAnswered() {
+		until = max(until, after(s.standbyCalledAt, s.patience()))
+	}
+	switch {
+	case s.allAnswered():
+	case !anyOpen:
+		until = max(until, s.roundAt+tuning.liveFor) // for discovery on the local network
+	case s.hurry && s.needsAnswer():
+		until = max(until, max(s.roundAt, s.greeting.at)+max(3*s.patience(), tuning.liveFor)) // for a peer that is busy
+	case s.replica.LocalOnly() > 0:
+		until = max(until, max(s.roundAt, s.greeting.at)+3*s.patience()) // for a peer that only a call will reach
+	}
+	return until
+}
+
+// firstAnswerBy returns how long a new direct link may take to bring a peer that has not answered. Its
+// other end knows the vault's secret, so a peer is probably there, even one that was given up before.
+func (s *Scheduler) firstAnswerBy(l *link) time.Duration {
+	if l.Role != wire.Direct || s.allAnswered() || s.anyPeer(func(p *peer) bool { return s.answered(p) && p.heardBy(l) }) {
+		return 0
+	}
+	return l.since + tuning.maxStall
+}
+
+// needsAnswer reports whether the round will fall short unless a peer answers, and one may well be there.
+func (s *Scheduler) needsAnswer() bool {
+	read := s.anyLink(func(l *link) bool { return l.box != nil && l.box.Answered() })
+	if !s.anyPeer(s.answered) && (!read || s.replica.IsRestored()) {
+		return true
+	}
+	lastLive := func(p *peer) bool {
+		return p.known.Route == wire.Relay.String() && s.replica.Since(p.known.Arrived) < tuning.beacon
+	}
+	return s.anyPeer(func(p *peer) bool {
+		return !s.answered(p) && (s.mustFetchFrom(p) || lastLive(p) && s.replica.LocalOnly() > 0)
+	})
+}
+
+// settledAt is when the usual servers were last changed, or the round began.
+func (s *Scheduler) settledAt() time.Duration {
+	at := s.roundAt
+	for _, l := range s.links {
+		if l.wanted && !l.spare {
+			at = max(at, l.since)
+		}
+	}
+	return at
+}
+
+func (s *Scheduler) roundDeadlines() []time.Duration {
+	deadlines := []time.Duration{s.roundAt + tuning.beacon, s.rival.twin.deadline(s.now), s.heardBy}
+	if !s.roundOver || s.hurry {
+		deadlines = append(deadlines, s.waitsUntil(), s.roundAt+tuning.roundLimit)
+	}
+	for _, l := range s.links {
+		deadlines = append(deadlines, s.firstAnswerBy(l))
+	}
+	for _, p := range s.peers {
+		deadlines = append(deadlines, p.staleAt)
+	}
+	if !s.allAnswered() {
+		deadlines = append(deadlines, s.roundAt+tuning.staleWait, s.roundAt+tuning.callSilent, s.settledAt()+tuning.roundLimit)
+	}
+	return deadlines
+}
+
+// looking reports whether one of the usual mailboxes may yet bring news. A stand-in that answers first proves little,
+// since peers had no reason to leave anything there.
+func (s *Scheduler) looking() bool {
+	usual := func(l *link) bool { return l.Role == wire.Mailbox && l.wanted && !l.spare }
+	answered := func(l *link) bool { return usual(l) && l.box != nil && l.box.Answered() }
+	awaited := func(l *link) bool { return usual(l) && !l.failing && !answered(l) }
+	return s.within(s.roundAt, tuning.sweepFor) && (s.rampAt != 0 || s.anyLink(awaited) || !s.anyLink(answered))
+}
+
+// reviewRound ends the round, and starts the next one at the beacon.
+func (s *Scheduler) reviewRound() {
+	if s.passed(s.roundAt + tuning.beacon) {
+		s.newRound = true
+	}
+	if s.glanced && !s.looking() {
+		s.glanced = false
+		s.replica.NoteLooked()
+	}
+	s.reviewAnswers()
+	hurried := s.hurry
+	if !s.roundOver || s.hurry {
+		busy := s.busy() || !s.allAnswered() && s.startStandby()
+		s.hurry = s.hurry && busy
+		s.roundOver = s.roundOver || !busy || s.passed(s.roundAt+tuning.roundLimit)
+	}
+	if s.passed(s.standbyAt()) {
+		s.startStandby()
+	}
+	if s.replica.Self().Paired() {
+		s.mindSilence(hurried)
+	}
+}
+
+// mindSilence warns of overdue peers, and looks on every rank for those that have long been silent.
+func (s *Scheduler) mindSilence(hurried bool) {
+	// Peers that woke at the same moment need time to answer, and when every server is
+	// slow, asking more of them would only add to the load.
+	quick := !s.slow() && s.rampAt == 0
+	calm := s.roundOver && (hurried || s.passed(s.roundAt+tuning.callSilent) || quick && s.passed(s.settledAt()+tuning.roundLimit))
+	for _, p := range s.peers {
+		overdue := s.replica.Overdue(p.known)
+		if !overdue {
+			p.staleAt = 0
+		} else if p.staleAt == 0 {
+			p.staleAt = max(s.roundAt+tuning.staleWait, s.now)
+		}
+		if overdue && (calm || s.passed(p.staleAt)) && !s.replica.Raised(replica.Stale, p.known.ID) {
+			s.replica.Report(replica.Finding{Kind: replica.Stale, Devices: []format.DeviceID{p.known.ID}})
+			s.replica.SetSwept(0)
+		}
+		sweptLately := time.Duration(s.wall-s.replica.Swept()).Abs() <= tuning.beacon/time.Millisecond
+		silent := overdue || s.replica.Since(max(p.known.Heard, p.known.Known)) > tuning.beacon
+		if calm && silent && !sweptLately && slices.ContainsFunc(s.links, func(l *link) bool { return l.open && l.Role != wire.Direct }) {
+			s.sweepUntil = s.now + tuning.sweepFor
+			s.replica.SetSwept(s.wall)
+			s.replica.Touch()
+		}
+	}
+}

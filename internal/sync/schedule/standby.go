@@ -1,0 +1,54 @@
+package schedule
+
+import (
+	"time"
+
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+// A peer behind a firewall may reach none of the servers that this device uses, and cannot say so there. Nor does
+// this device know when a peer has moved behind one. So it keeps the further ranks open too, on standby: it
+// listens and answers there, reads the mailboxes, and leaves its statement and small deposits in them. It uses them
+// for all else once a peer's statement says that it has to.
+
+// standbyAt is when a device that has found all its peers goes on standby.
+func (s *Scheduler) standbyAt() time.Duration { return s.roundAt + tuning.roundLimit }
+
+// startStandby opens the further ranks, unless that would add to a crowd and the device will stay. It reports whether it has done so just now.
+func (s *Scheduler) startStandby() bool {
+	// Answers that are slow and yet never late show only distance, and a narrow link has room while it is idle.
+	crowded := s.slow() && s.strained() || s.narrow() && s.anyPeer(s.isPartner) || s.rampAt != 0 || s.trustUntil != 0
+	if s.standingBy || len(s.peers) == 0 || crowded && !s.hurry && !s.passed(s.roundAt+tuning.callSilent) {
+		return false
+	}
+	if s.hurry {
+		s.rampAt = 0 // The round has to hear every mailbox before it can end.
+	}
+	s.standingBy, s.again = true, true
+	return true
+}
+
+// setStandby says whether a link is only on standby. One that comes into use is treated as if it had just opened.
+func (s *Scheduler) setStandby(l *link, standby bool) {
+	if l.standby && !standby && l.open {
+		s.visit(l)
+		s.again = true
+	}
+	s.out.StatusChanged = s.out.StatusChanged || l.standby != standby
+	l.standby = standby
+}
+
+// callStandby stands in for the greeting on a link that is on standby.
+func (s *Scheduler) callStandby(l *link) {
+	silent := s.peersThat(func(p *peer) bool { return !s.answered(p) })
+	s.callOn(l, silent)
+	if len(silent) > 0 {
+		s.standbyCalledAt = s.now
+	}
+}
+
+// OnStandby reports whether a server is open only in case a peer can reach no other.
+func (s *Scheduler) OnStandby(path wire.Path) bool {
+	l := s.byPath[path]
+	return l != nil && l.standby
+}

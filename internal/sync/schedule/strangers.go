@@ -1,0 +1,182 @@
+package schedule
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/exchange"
+)
+
+// This file handles what passes between devices that are not peers to each other yet, or never will be.
+
+// takeAside takes a letter that is no part of an exchange between peers, and reports whether that is all there is to it.
+// answer sends an envelope back the way that the letter came.
+func (s *Scheduler) takeAside(m mail, live bool, answer func(envelope []byte)) (done bool) {
+	switch own := m.Sender != nil && m.Sender.ID == s.replica.ID(); {
+	case own && m.Letter == nil:
+		s.rival.twin.hinted = true
+	case own && live:
+		s.takeFromTwin(m, answer)
+	case own:
+		s.takeFromTwin(m, nil)
+	case s.replica.IsChainPage(m.Mail):
+		s.takeChainPage(m, answer)
+		return true
+	case s.replica.HasCredentials(m.Mail):
+		return s.takeCredentials(m, live, answer)
+	case m.Letter == nil && m.Sender != nil && live:
+		s.greetUnaware(s.peer(m.Sender.ID), m.contact)
+	case !live || !s.jammed():
+		if page := s.replica.NextChainPage(m.Mail); page != nil {
+			answer(page)
+		}
+	}
+	return m.Letter != nil && m.Sender != nil && m.Sender.ID == s.replica.ID()
+}
+
+// takeChainPage stores a page of a stranger's admissions, and asks for the next if there must be one.
+func (s *Scheduler) takeChainPage(m mail, answer func(envelope []byte)) {
+	if s.now < m.link.pagesAfter {
+		return
+	}
+	moved := s.replica.TakeChainPage(m.Mail)
+	if s.reject(m.link, m.Refused...); m.Wasted > 0 {
+		m.link.pagesAfter = s.now + time.Second
+	}
+	switch {
+	case m.Sender.Paired():
+		s.newRound = true
+	case moved && (m.Progress || s.mayDismiss(m)): // Any past member can make pages of admissions that are stored.
+		m.link.strangersAfter = 0 // Its sender's usual letters may now have enough of the chain.
+		answer(s.replica.AskForChain(m.Key))
+	}
+}
+
+// meeting is a step towards a stranger by a live path.
+type meeting struct {
+	link   *link
+	key    format.PublicKey
+	answer bool
+}
+
+// mayMeet reports whether such a step is due, and counts it as taken. Strangers can make up keys, and a
+// relay can replay them, so each path has an allowance of its own.
+func (s *Scheduler) mayMeet(step meeting) bool {
+	const most = 4
+	maps.DeleteFunc(s.meetings, func(_ meeting, at time.Duration) bool { return !s.within(at, tuning.maxStall) })
+	taken := 0
+	for other := range s.meetings {
+		if other.link == step.link {
+			taken++
+		}
+	}
+	due := s.meetings[step] == 0 && taken < most
+	if due {
+		s.meetings[step] = s.now
+	}
+	return due
+}
+
+// showCredentials answers a stranger that asks who this device is.
+func (s *Scheduler) showCredentials(m mail) {
+	if s.jammed() || !s.mayMeet(meeting{link: m.link, key: m.Key}) {
+		return
+	}
+	if envelope := s.replica.DismissalOfDepositor(m.Mail); envelope != nil {
+		s.afterMailboxes(m.link, func() { s.sendTo(m.contact, envelope) })
+	}
+}
+
+// takeCredentials answers a stranger that shows that it is paired, and reports whether that is all there is to its letter.
+func (s *Scheduler) takeCredentials(m mail, live bool, answer func(envelope []byte)) (done bool) {
+	if s.now < m.link.strangersAfter {
+		return false
+	}
+	envelope := s.replica.AnswerCredentials(m.Mail)
+	if envelope != nil && (!live || !s.jammed() && (m.Want != nil || s.mayMeet(meeting{m.link, m.Key, true}))) {
+		s.afterMailboxes(m.link, func() { answer(envelope) })
+	}
+	return envelope != nil
+}
+
+// greetUnaware greets a peer that was away, is speaking to others, and has never heard of this device.
+// It would not speak to this one by itself, and the next call may be hours off.
+func (s *Scheduler) greetUnaware(p *peer, from contact) {
+	if p != nil && p.presence == away && p.known.Stated.Row(s.replica.ID()) == nil && s.throttle(&p.indulgedAt, tuning.maxStall) {
+		s.takeWho(p, from)
+	}
+}
+
+// answerHeads follows a read. It replies to the writers that are not paired, and asks for the replies of a
+// stranger whose admission is out of reach, and of a twin in this device's own slot.
+func (s *Scheduler) answerHeads(l *link, b *box, a exchange.Answer, heads []exchange.Head) {
+	if l.box != b {
+		return
+	}
+	// Only a few get a reply, and the earlier identities of a renewed device will never read theirs.
+	age := func(h exchange.Head) time.Duration {
+		if h.Stated == nil {
+			return 0
+		}
+		return s.replica.Since(h.Stated.Time)
+	}
+	slices.SortStableFunc(heads, func(a, b exchange.Head) int { return cmp.Compare(age(a), age(b)) })
+	for _, head := range heads {
+		switch b.TurnAway(head); {
+		case head.Sender == nil && head.Letter != nil:
+			s.send(l, b.FetchReply(a, head.Slot))
+		case head.Sender != nil && head.Sender.ID == s.replica.ID():
+			s.noteTwinSign()
+		}
+	}
+	if slot, shown := b.OwnSlot(a); shown {
+		s.noteTwinSign()
+		s.send(l, b.FetchReply(a, slot))
+	}
+	if a.Overtaken {
+		b.twinVersion = 0
+	}
+}
+
+// takeReply takes what a slot's writer has left for this device.
+func (s *Scheduler) takeReply(l *link, r *wire.Range) {
+	if len(r.Data) == 0 {
+		return
+	}
+	opened, err := s.replica.Open(r.Data)
+	if err != nil {
+		s.reject(l, err)
+		return
+	}
+	m := mail{opened, contact{link: l}}
+	if m.Sender != nil || m.Letter == nil || m.Purpose == format.Dismissal {
+		s.readReply(m)
+		return
+	}
+	s.afterMailboxes(l, func() {
+		m.Sender = s.replica.Roster().ByLinkKey(m.Key, format.DeviceID{}) // It may have become known meanwhile.
+		s.readReply(m)
+	})
+}
+
+func (s *Scheduler) readReply(m mail) {
+	b := m.link.box
+	reply := func(envelope []byte) {
+		b.Reply(m.Key, envelope)
+		s.sooner(&b.reviewAt, 0)
+	}
+	switch {
+	case s.takeAside(m, false, reply):
+	case s.vet(m):
+		s.read(m)
+	case m.Sender == nil && m.Letter != nil && m.Purpose != format.Dismissal:
+		// Only this answer to credentials says who paired its writer.
+		if envelope := s.replica.DismissalOfDepositor(m.Mail); envelope != nil {
+			reply(envelope)
+		}
+	}
+}

@@ -1,0 +1,187 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+// A running copy of this device, its twin, usually gets its edits from a peer. When no peer is here, the two
+// exchange by themselves. One opens with a Tell. Each Ask and Answer then brings what the other lacks, and
+// whoever has gained from a letter asks again. In a mailbox each leaves its latest such letter.
+
+// twinning is what a device has to settle with a twin.
+type twinning struct {
+	signAt time.Duration // when there was last a sign of one
+	hinted bool          // something has come under this device's key, which may be a replay
+	hint   retry
+	lane   uint8 // of the open mailboxes' slots
+
+	// version rises whenever the twin should hear anew, and opened is the last for which an exchange was opened.
+	version, opened uint64
+	changes         uint64
+	roundAt         time.Duration
+	open            retry
+	reopen          bool          // once the exchange has ended, since a third copy may have missed out
+	leaveAt         time.Duration // before which no new letter goes to the mailboxes
+
+	// From its last letter: its counter, the chunks that it wants, and a digest of all that it needs.
+	counter    uint64
+	wants      []format.Hash
+	needs      format.Hash
+	marks      []format.Ref // for the next letter, where this device's tips have misled it
+	indulgedAt time.Duration
+}
+
+// deadline returns the earliest that is still to come, or none.
+func (t *twinning) deadline(now time.Duration) (first time.Duration) {
+	for _, at := range []time.Duration{t.hint.at, t.open.at, t.leaveAt} {
+		if at > now && (first == 0 || at < first) {
+			first = at
+		}
+	}
+	return first
+}
+
+// noteTwinSign acts only on the first of a run of signs, since a twin takes what this device then sends as one.
+func (s *Scheduler) noteTwinSign() {
+	t := &s.rival.twin
+	if !s.lately(t.signAt) {
+		t.version++
+	}
+	t.signAt = s.now
+}
+
+// takeFromTwin takes a letter under this device's own key. answer is nil if it came by a mailbox.
+func (s *Scheduler) takeFromTwin(m mail, answer func(envelope []byte)) {
+	t := &s.rival.twin
+	genuine := s.replica.TakeFromTwin(m.Mail)
+	if s.reject(m.link, m.Refused...); !genuine {
+		return
+	}
+	s.replica.NoteRepeats(m.Mail)
+	gained := s.keepMarks() || m.Progress
+	if needs := format.Sum("needs", format.Encode([]any{m.Stated.Frontier(), m.Stated.Roster, m.Want, m.Marks, m.Copied})); needs != t.needs || gained {
+		t.needs, t.wants = needs, m.Want
+		t.version++
+	}
+	if answer == nil {
+		return
+	}
+	fresh := m.Stated.Counter > t.counter
+	t.counter = max(t.counter, m.Stated.Counter)
+	purpose := format.Answer
+	t.reopen = t.reopen || m.Progress
+	switch {
+	case gained:
+		purpose = format.Ask
+	case m.Purpose == format.Answer:
+		t.opened = t.version
+		return
+	case !fresh && !s.throttle(&t.indulgedAt, time.Second):
+		t.reopen = true
+		s.sooner(&t.open.at, tuning.liveFor)
+		return
+	case m.Purpose == format.Tell:
+		purpose = format.Ask
+	}
+	envelope := s.x.SealForTwin(s.x.EncloseForTwin(s.x.TwinLetter(purpose, t.marks), t.wants))
+	answer(envelope)
+	t.opened, t.changes = t.version, s.replica.Changes()
+	t.open = retry{at: s.now + tuning.liveFor + slowestTime(&wire.Packet{Data: envelope})}
+}
+
+// keepMarks takes over the replica's hints, which last only while a peer is ahead. It reports whether they say more.
+func (s *Scheduler) keepMarks() (more bool) {
+	t := &s.rival.twin
+	if twin := s.replica.Twin(); twin == nil || !s.replica.MustFetchFrom(twin) {
+		t.marks = nil
+		return false
+	}
+	for _, hint := range s.replica.Hints() {
+		switch i := slices.IndexFunc(t.marks, func(m format.Ref) bool { return m.Author == hint.Author }); {
+		case i < 0:
+			t.marks, more = append(t.marks, hint), true
+		case t.marks[i].Seq < hint.Seq:
+			t.marks[i], more = hint, true
+		}
+	}
+	return more
+}
+
+// tendTwin opens an exchange with a twin, and leaves it a letter, if no peer is here to do the job.
+func (s *Scheduler) tendTwin() {
+	t := &s.rival.twin
+	s.followLane()
+	if t.hinted && t.hint.at <= s.now {
+		t.hinted = false
+		t.hint.backOff(s.now, tuning.liveFor, tuning.recheckEvery)
+		s.noteTwinSign()
+	}
+	if t.changes != s.replica.Changes() || t.roundAt != s.roundAt {
+		t.changes, t.roundAt = s.replica.Changes(), s.roundAt
+		t.version++
+	}
+	if s.anyPeer(func(p *peer) bool { return !s.absent(p) }) || !s.replica.MayHaveTwin() || s.jammed() && !s.leaving {
+		return
+	}
+	likely := s.lately(t.signAt) || s.replica.Twin() != nil
+	// A device without peers sends nothing else by which a copy could notice it, and one that has met a copy may again.
+	if likely || len(s.peers) == 0 || s.replica.MetCopy() {
+		s.openWithTwin(likely)
+	}
+	if likely && (t.leaveAt <= s.now || s.hurry) {
+		s.leaveForTwin()
+	}
+}
+
+// followLane connects to the mailboxes anew once this device has moved to another slot. In one slot, it and
+// its twin would replace each other's deposits for as long as a peer is away.
+func (s *Scheduler) followLane() {
+	if s.rival.twin.lane == s.replica.Lane() {
+		return
+	}
+	s.rival.twin.lane = s.replica.Lane()
+	for _, l := range s.links {
+		if l.box != nil {
+			s.out.Drop = append(s.out.Drop, l.Path)
+			s.lose(l)
+		}
+	}
+}
+
+func (s *Scheduler) openWithTwin(likely bool) {
+	t := &s.rival.twin
+	links := s.carriers()
+	switch {
+	case len(links) == 0:
+		return
+	case t.opened != t.version:
+		t.opened, t.open.gap = t.version, 0
+	case !s.passed(t.open.at):
+		return
+	case !t.reopen && !s.x.DiffersFromTwin() && (t.counter != 0 || !s.within(t.signAt, tuning.callSilent)):
+		t.open = retry{}
+		return
+	default:
+		links = slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return !l.open }) // The relays may be at fault.
+	}
+	t.reopen = false
+	s.broadcast(links, s.x.SealForTwin(s.x.TwinLetter(format.Tell, t.marks)))
+	if likely {
+		t.open.backOff(s.now, tuning.liveFor, s.longestGap(s.changedAt(), tuning.awayGap))
+	}
+}
+
+func (s *Scheduler) leaveForTwin() {
+	t := &s.rival.twin
+	for _, l := range s.links {
+		if b := l.box; b != nil && b.Answered() && !b.AwaitsReply() && b.twinVersion != t.version {
+			b.twinVersion, t.leaveAt = t.version, s.now+tuning.liveFor
+			b.LeaveForTwin(s.x.EncloseForTwin(s.x.TwinLetter(format.Answer, t.marks), t.wants))
+			s.sooner(&b.reviewAt, 0)
+		}
+	}
+}

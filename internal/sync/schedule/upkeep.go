@@ -1,0 +1,84 @@
+package schedule
+
+import (
+	"time"
+
+	"keystead.example/keystead/internal/vault/replica"
+
+	"keystead.example/keystead/internal/vault/membership"
+)
+
+const removed = membership.Removed
+
+// upkeep is the timers of the replica's own work.
+type upkeep struct {
+	saveAt                 time.Duration // when changes to state that nothing waits for are written
+	upkeepAt, checkpointAt time.Duration
+	roomAt                 time.Duration // when to look again at a disk that has no room for attachments
+}
+
+func (s *Scheduler) doUpkeep() {
+	if s.replica.RestsOnRot() {
+		s.upkeepAt, s.checkpointAt = 0, 0 // The repair makes it due again.
+		return
+	}
+	if s.passed(s.upkeepAt) {
+		s.replica.RequestUpkeep()
+	}
+	if s.replica.UpkeepDue() {
+		s.upkeepAt = 0
+		fetching := s.promising(pageLane)
+		if waiting := s.replica.Upkeep(fetching); s.replica.Author() != nil && fetching {
+			s.upkeepAt = s.now + tuning.liveFor
+		} else if waiting {
+			s.upkeepAt = s.now + time.Hour
+		}
+	}
+	// Each upkeep starts the hour above afresh, whereas the sponsor's counts from its last word.
+	if left := s.replica.SponsorWaitLeft(); left > 0 {
+		s.sooner(&s.upkeepAt, left+time.Second)
+	}
+	if s.replica.AwaitsPurgeCheckpoint() {
+		s.sooner(&s.upkeepAt, replica.PurgePatience+time.Second)
+	}
+	if s.passed(s.checkpointAt) {
+		s.checkpointAt = 0
+		s.replica.WriteCheckpoint()
+	}
+}
+
+// hearConfessions raises the alarm without waiting longer for the revisions that would prove it,
+// since a server can withhold those.
+func (s *Scheduler) hearConfessions() {
+	for _, p := range s.peers {
+		// The statement may have come before the first branch did, or before a restart.
+		if s.replica.UnreportedBranch(p.known) {
+			s.sooner(&p.confessedAt, tuning.proofWait)
+		}
+		if s.passed(p.confessedAt) {
+			p.confessedAt = 0
+			s.replica.ReportBranch(p.known)
+		}
+	}
+}
+
+// watchRot asks every peer for the chunks that have been found rotted, if need be by mailbox.
+func (s *Scheduler) watchRot() {
+	if s.replica.TakeRotNews() {
+		s.newRound = true
+		s.newsForAll()
+	}
+}
+
+// watchRoom asks for attachments again once there is room for them.
+func (s *Scheduler) watchRoom() {
+	lacked, lacks := s.roomAt != 0, s.replica.WaitsForRoom()
+	if s.roomAt = 0; lacks {
+		s.roomAt = s.now + tuning.roomCheck
+	}
+	s.out.StatusChanged = s.out.StatusChanged || lacks != lacked
+	if lacked && !lacks {
+		s.newRound = true
+		s.newsForAll()
+	}
+}

@@ -1,0 +1,144 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/exchange"
+)
+
+// uploading is the one bulk transfer to a mailbox. A backlog goes to one mailbox after another, so that the
+// first has it all as soon as the link allows.
+type uploading struct {
+	uploadTo    *link
+	uploadSince time.Duration
+	sent        flight
+	uploadPace  pace
+}
+
+func (s *Scheduler) endUpload() { s.uploadTo, s.sent = nil, flight{} }
+
+// reviewUploads follows a change that may make an upload needless.
+func (s *Scheduler) reviewUploads() {
+	if s.anyLink(func(l *link) bool { return l.box != nil && len(l.box.pending) > 0 }) {
+		s.reviewBoxes(0)
+	}
+}
+
+func (s *Scheduler) uploadDeadline() time.Duration {
+	if len(s.sent.spans) == 0 {
+		return 0
+	}
+	return s.sent.movedAt + max(tuning.maxStall, 2*s.patience(), 3*s.uploadPace.gap)
+}
+
+// upload keeps the window full. Peers that are here come first, since they can pass on what they get.
+func (s *Scheduler) upload() {
+	if l := s.uploadTo; l != nil {
+		drips := s.uploadPace.rate < tuning.dripRate && !s.within(s.uploadSince, tuning.holderWait)
+		othersWait := s.anyLink(func(o *link) bool { return o != l && o.box != nil && o.works() && !o.standby && o.box.pause.gap == 0 })
+		if s.passed(s.uploadDeadline()) || drips && othersWait {
+			s.pauseBox(l)
+		}
+	}
+	if l := s.uploadTo; l != nil && len(s.sent.spans) == 0 {
+		l.box.pending = slices.DeleteFunc(l.box.pending, l.box.Holds)
+		// Attachments make way for revisions that another mailbox lacks.
+		if best := s.nextUpload(); len(l.box.pending) == 0 || best != nil && l.box.onlyAttachments() && !best.box.onlyAttachments() {
+			s.endUpload()
+			s.sooner(&l.box.reviewAt, 0)
+		}
+	}
+	if s.uploadTo == nil {
+		if s.uploadTo = s.nextUpload(); s.uploadTo == nil {
+			return
+		}
+		s.uploadSince, s.uploadPace = s.now, pace{}
+	}
+	// A check-in waits for a jam to end, which a long upload would never let happen. It may bring a password.
+	waits := func(o *link) bool {
+		b := o.box
+		return b != nil && b.Answered() && !b.Outstanding() && s.passed(b.reviewAt) && b.Written() < s.newsCounter
+	}
+	if s.ownNews && s.jammed() && s.anyLink(waits) {
+		return
+	}
+	if !s.within(s.servedAt, tuning.turnFor) && !s.leaving && (len(s.sent.spans) > 0 || !s.jammed()) {
+		s.sendRanges(s.uploadTo)
+	}
+}
+
+func (b *box) onlyAttachments() bool {
+	return !slices.ContainsFunc(b.pending, func(p *exchange.Part) bool { return !p.Attachment && !b.Holds(p) })
+}
+
+// nextUpload returns the mailbox that is nearest to having what it should. One that has failed goes last.
+func (s *Scheduler) nextUpload() (best *link) {
+	var least []int
+	for _, l := range s.links {
+		b := l.box
+		if b == nil || len(b.pending) == 0 || b.pause.at > s.now {
+			continue
+		}
+		rank := []int{0, int(b.pause.gap / time.Second), 0}
+		if b.onlyAttachments() {
+			rank[0] = 1
+		}
+		for _, p := range b.pending {
+			if !p.Attachment {
+				rank[2] += int(p.Size) - b.Held(p)
+			}
+		}
+		if best == nil || slices.Compare(rank, least) < 0 {
+			best, least = l, rank
+		}
+	}
+	unread := func(l *link) bool { return l.box != nil && !l.box.Answered() && s.within(l.box.sentAt, s.patience()) }
+	if best != nil && s.anyLink(unread) {
+		s.sooner(&best.box.reviewAt, s.patience()/2) // That one may have most of it from an earlier wake.
+		return nil
+	}
+	return best
+}
+
+func (s *Scheduler) sendRanges(l *link) {
+	b := l.box
+	for _, part := range b.pending {
+		if part.Attachment && s.anyLink(func(o *link) bool { return o != l && o.box != nil && !o.box.onlyAttachments() }) {
+			return
+		}
+		for {
+			next, room := s.sent.next(&s.uploadPace, part.Item, b.Held(part), s.now)
+			if next.end <= next.offset {
+				break
+			} else if !room {
+				return
+			}
+			request := b.Upload(part, next.offset, next.end)
+			if request == nil {
+				s.pauseBox(l) // History has been erased, so the plan is out of date.
+				return
+			}
+			s.sent.add(next)
+			s.send(l, request)
+		}
+	}
+}
+
+func (s *Scheduler) takeUploaded(l *link, reply *wire.Uploaded) {
+	b := l.box
+	b.TakeUploaded(reply)
+	if s.uploadTo != l || len(s.sent.spans) == 0 {
+		return
+	}
+	oldest := s.sent.spans[0]
+	i := slices.IndexFunc(b.pending, func(p *exchange.Part) bool { return p.ID == oldest.id })
+	if reply.Limit != 0 || i >= 0 && b.Held(b.pending[i]) < oldest.end {
+		s.pauseBox(l)
+		return
+	}
+	s.confirmed(oldest.at)
+	s.sent.answered(&s.uploadPace, s.now)
+	b.unannounced = true
+}

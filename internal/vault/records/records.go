@@ -1,0 +1,126 @@
+// Package records merges a vault's edits, field by field, into the records that
+// its owner sees. It does no I/O and has no clock or randomness of its own. A State
+// depends only on the set of batches it was given, never on their order.
+// docs/records.md specifies the rules and the bytes.
+//
+// Only Apply and Complete change a State, and Logins its index; all other methods may run at the same time.
+package records
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"keystead.example/keystead/internal/proto/format"
+)
+
+// Limits on what a record holds, in bytes.
+const (
+	// MaxPath bounds a record's path.
+	MaxPath = 1024
+	// MaxName bounds the name of a field or of an attachment.
+	MaxName = 1024
+	// MaxValue bounds a field's value, so that any one write fits a body.
+	MaxValue = 256 << 10
+	// MaxFile bounds an attachment.
+	MaxFile = 100 << 20
+)
+
+// MaxChunks bounds the chunks of a vault's attachments. The rest of what a checkpoint
+// can name is left for history, the snapshot itself and concurrent additions.
+const MaxChunks = format.MaxChunksPerCheckpoint * 3 / 4
+
+// Errors that callers can tell apart with errors.Is.
+var (
+	ErrNotFound = errors.New("not found")
+	ErrExists   = errors.New("already exists")
+	ErrInvalid  = errors.New("invalid")
+	ErrChanged  = errors.New("has changed since it was shown")
+)
+
+// Origin says which revision carried a write.
+type Origin struct {
+	Author format.DeviceID
+	Seq    uint64
+	Rev    format.Hash
+	Time   int64 // Unix milliseconds, for people only
+}
+
+// Batch is the plaintext of one edit revision. A State keeps slices of Body.
+type Batch struct {
+	Origin
+	Held bool
+	// Repeat says that a base has seen its changes, so those that are unknown were forgotten and stay so.
+	Repeat bool
+	// Doubted says that a base may have seen and forgotten its changes, so they are held for good.
+	Doubted bool
+	// Original is the revision of which it is a copy, or zero.
+	Original format.Ref
+	Body     []byte
+
+	seen bool // a base was made with knowledge of Original
+}
+
+// Version is the latest format of bodies that this release reads.
+const Version = version
+
+// Base is a checkpoint to start from. A State keeps slices of Snapshot.
+type Base struct {
+	// Author is who wrote it. Only Vanished asks.
+	Author format.DeviceID
+	// Saw, if not nil, reports whether Snapshot was made with knowledge of a revision.
+	Saw func(Origin) bool
+	// Doubts, if not nil, reports whether it may have been, where Saw cannot tell.
+	Doubts func(Origin) bool
+	// Old must be set with Doubts. It reports whether a revision is of format version 1.
+	Old func(Origin) bool
+	// MayHavePurged, if not nil, reports whether a revision's changes, where Snapshot lacks them, may have been purged.
+	MayHavePurged func(Origin) bool
+	// Suspect, if not nil, says that Snapshot may have applied what does not apply.
+	Suspect *Suspicion
+	// Lifted, if not nil, says which held revisions have come to apply since.
+	Lifted   func(Origin) bool
+	Snapshot []byte
+}
+
+// Body is the plaintext for one new revision and the chunks that it refers to.
+type Body struct {
+	Data   []byte
+	Chunks []format.Hash
+}
+
+// Draft is one edit. Its bodies must be saved together, in order, or not at all.
+// A Draft with no bodies means that there is nothing to change.
+type Draft struct {
+	Bodies []Body
+	// Purges says that older bodies now hold values that should be erased.
+	Purges bool
+}
+
+// unprintable reports the characters that could break a line or drive a terminal.
+func unprintable(r rune) bool { return unicode.IsControl(r) || r == '\u2028' || r == '\u2029' }
+
+func validName(s string, limit int) bool {
+	if s == "" || len(s) > limit {
+		return false
+	}
+	for i := range len(s) {
+		if s[i] < ' ' || s[i] > '~' {
+			return utf8.ValidString(s) && !strings.ContainsFunc(s, unprintable)
+		}
+	}
+	return true
+}
+
+func checkName(what, s string, limit int) error {
+	if validName(s, limit) {
+		return nil
+	}
+	return fmt.Errorf("%w %s %.60q: it must be 1 to %d bytes of UTF-8 with no control characters", ErrInvalid, what, s, limit)
+}
+
+func exists(path string) error { return fmt.Errorf("record %q %w", path, ErrExists) }
+
+func notFound(path string) error { return fmt.Errorf("record %q %w", path, ErrNotFound) }

@@ -1,0 +1,65 @@
+package records
+
+import (
+	"slices"
+	"strings"
+
+	"keystead.example/keystead/internal/vault/site"
+)
+
+// siteIndex finds the records in use by the hosts of their addresses. The first lookup builds it, so that only a
+// program that fills in logins pays for it, and it then follows each change.
+type siteIndex struct {
+	byHost map[string][]*record
+	sites  map[*record][]site.Site // nil until it is built
+}
+
+func (x *siteIndex) add(r *record) {
+	if x.sites == nil || !r.visible || r.trashed || r.archived {
+		return
+	}
+	for of := range r.heads(make(heads, 0, 16)).byKey() {
+		w := of[0]
+		if w.key[0] != tagField || w.unset() || !site.IsField(w.key[1:]) {
+			continue
+		}
+		if saved, err := site.Parse(strings.Clone(w.value)); err == nil {
+			x.sites[r], x.byHost[saved.Host()] = append(x.sites[r], saved), append(x.byHost[saved.Host()], r)
+		}
+	}
+}
+
+func (x *siteIndex) remove(r *record) {
+	for _, saved := range x.sites[r] {
+		host := saved.Host()
+		if x.byHost[host] = slices.DeleteFunc(x.byHost[host], func(other *record) bool { return other == r }); len(x.byHost[host]) == 0 {
+			delete(x.byHost, host)
+		}
+	}
+	delete(x.sites, r)
+}
+
+// Logins returns, as Get would, the records outside the trash and the archive that have an address whose logins
+// a page gets. Those for the nearest host come first, and equals are in order of path.
+func (s *State) Logins(page site.Site) (out []Record) {
+	x := &s.bySite
+	if x.sites == nil {
+		x.byHost, x.sites = make(map[string][]*record, len(s.paths)), make(map[*record][]site.Site, len(s.paths))
+		for _, claims := range s.paths {
+			for _, r := range claims {
+				x.add(r)
+			}
+		}
+	}
+	found := map[*record]bool{}
+	for _, host := range page.Hosts() {
+		nearer := len(out)
+		for _, r := range x.byHost[host] {
+			if !found[r] && slices.ContainsFunc(x.sites[r], func(saved site.Site) bool { return saved.Host() == host && page.Gets(saved) }) {
+				found[r], out = true, append(out, s.whole(r))
+			}
+		}
+		slices.SortFunc(out[nearer:], func(a, b Record) int { return strings.Compare(a.Path, b.Path) })
+	}
+	return out
+}

@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"testing"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/legacy"
+)
+
+// To a device that has been off for a week, every peer looks absent.
+func TestADeviceThatWakesLooksBeforeItGivesUpOnARemover(t *testing.T) {
+	laptop, phone := oldVault(t)
+	desk := laptop.pair("desk", nil)
+	phone.take(laptop)
+	phone.Replica.state.Joining = nil
+	phone.set("bank", "under the removal")
+	phone.ok(phone.Remove(desk.id))
+	removal := phone.roster.Of(format.Remove)[0]
+	phone.ok(phone.tell(laptop, &format.Letter{Acts: []format.Signed{removal.Raw}}))
+	suspect := &legacy.Merged{Suspect: true}
+	if laptop.wait(checkpointGrace - day); !laptop.suspicionMayLift(suspect) {
+		t.Fatal("the laptop does not wait for the history under the removal")
+	}
+	if laptop.wait(2 * day); !laptop.suspicionMayLift(suspect) {
+		t.Error("the laptop gives up without having read its mailboxes")
+	}
+	if laptop.Replica.state.Looked = laptop.wall; laptop.suspicionMayLift(suspect) {
+		t.Error("the laptop waits for an absent remover")
+	}
+}

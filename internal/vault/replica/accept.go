@@ -1,0 +1,235 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/membership"
+)
+
+// Why data is rejected.
+var (
+	errUnknownAuthor = errors.New("a revision by an unknown device")
+	errSignature     = errors.New("a revision with a forged signature")
+	errBody          = errors.New("a revision with an altered body")
+	errUnpinned      = errors.New("a revision that no paired device has signed for")
+	errForeign       = errors.New("the first revision of another vault")
+	errConsent       = errors.New("an admission that the newcomer did not sign")
+	errFarAhead      = errors.New("a revision that is impossibly far ahead")
+	errNoProof       = errors.New("evidence whose receipts prove nothing")
+	errOldVersion    = errors.New("a revision of version 1 where none can be")
+	errCrowd         = fmt.Errorf("more than %d devices", format.MaxMembers)
+)
+
+// authentic checks a revision against the keys in roster. It is the only gate
+// between the network and the store, apart from the question of who vouches.
+func (r *Replica) authentic(roster *membership.Roster, rev *format.Revision) error {
+	return r.authenticAmong(signers{roster: roster}, rev)
+}
+
+func (r *Replica) authenticAmong(known signers, rev *format.Revision) error {
+	author := known.identity(rev.Author)
+	switch {
+	case author == nil:
+		return errUnknownAuthor
+	case !rev.SignedBy(author):
+		return errSignature
+	case rev.Version < known.roster.Paper.Admission.Version:
+		return errOldVersion
+	case rev.Kind == format.Genesis && rev.Hash != r.self.Vault:
+		return errForeign
+	case rev.Kind == format.Evidence && len(rev.Op.Fault.Receipts) > 0 && !rev.Op.Fault.Proved():
+		return errNoProof
+	case rev.Kind == format.Admit:
+		return r.welcomes(known, rev.Author, rev.Op)
+	}
+	return nil
+}
+
+// welcomes checks the newcomer of an admission.
+func (r *Replica) welcomes(known signers, sponsor format.DeviceID, op *format.Op) error {
+	d, consent := op.Device, op.Consent
+	if known.count() >= format.MaxMembers && sponsor != known.roster.Paper.ID {
+		return errCrowd
+	}
+	if !d.Author.Signed(format.ConsentHash(r.self.Vault.Hint(), d.ID(), consent.Token), consent.Sig) {
+		return errConsent
+	}
+	return crypt.CheckKeys(d, r.link)
+}
+
+// audit checks acts that come all at once from outside, in the order they were stored.
+// Their signers are admitted among them, or vouched for.
+func (r *Replica) audit(acts []*format.Revision, vouched ...*format.Identity) error {
+	if len(acts) == 0 || acts[0].Kind != format.Genesis || acts[0].Hash != r.self.Vault || !acts[0].Whole() {
+		return errForeign
+	}
+	known := signers{roster: membership.Build(acts[:1], vouched...)}
+	for _, rev := range acts {
+		if !rev.Kind.IsAct() {
+			return format.ErrMalformed
+		}
+		if err := r.authenticAmong(known, rev); err != nil {
+			return err
+		}
+		known.learn(rev)
+	}
+	return nil
+}
+
+// admissible checks a revision that a paired sender has delivered.
+func (r *Replica) admissible(m *Mail, rev *format.Revision) error {
+	// Only acts of version 1 still stand by themselves.
+	if rev.Version < format.Version && (!rev.Kind.IsAct() || !slices.Contains(m.acts, rev)) {
+		return errOldVersion
+	}
+	err := r.delivered(m, rev)
+	if err == nil && rev.Kind == format.Seal && !r.graph.Holds(rev.Ref()) {
+		if err = r.checkSeal(rev.Author); err == nil && rev.Author == m.Sender.ID {
+			err = r.checkSealSize(rev)
+		}
+	}
+	return err
+}
+
+// delivered is the part of admissible that holds for every version.
+func (r *Replica) delivered(m *Mail, rev *format.Revision) error {
+	if err := r.authenticAmong(r.signers, rev); err != nil {
+		return err
+	}
+	// A removal that reached its sender in a dismissal is passed on as it came.
+	if !rev.Whole() && (rev.Kind != format.Remove || len(rev.Raw.Body) > 0 || !slices.Contains(m.acts, rev)) {
+		return errBody
+	}
+	surelyPaired := r.roster.Get(rev.Author).Paired() && !r.rosterStale
+	if rev.Author != m.Sender.ID && !surelyPaired && !m.pinned(r.self.Vault) {
+		return errUnpinned
+	}
+	if rev.Author == m.Sender.ID {
+		if err := r.checkLimits(rev); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(rev.Parents, func(t format.Ref) bool { return t.Seq > r.graph.Top(t.Author)+maxJump }) {
+		return errFarAhead
+	}
+	// Each peer may have been shown other branches, and all of them must fit.
+	tips, share := r.graph.Tips(rev.Author), format.MaxTips/(2*max(len(r.peers)+1, 4))
+	if rev.Author == m.Sender.ID && len(tips) >= share && !slices.ContainsFunc(tips, func(t format.Ref) bool { return slices.Contains(rev.Parents, t) }) {
+		return history.ErrTooManyBranches
+	}
+	return nil
+}
+
+// takeActs stores the acts of a letter from a paired sender.
+func (r *Replica) takeActs(m *Mail) {
+	defer r.enact()
+	for _, rev := range m.acts {
+		offered := rev.Kind == format.Checkpoint && r.checkpoint(rev.Hash) == nil && r.offered(rev.Hash) && !r.graph.Holds(rev.Ref())
+		if !offered && (!rev.Kind.IsAct() || r.holdsAct(rev.Hash) || r.acts[rev.Hash] != nil && !rev.Whole()) {
+			continue
+		}
+		if err := r.admissible(m, rev); err != nil {
+			m.refuse(err)
+			continue
+		}
+		m.Progress = true
+		if offered {
+			r.storeCheckpoint(rev)
+		} else {
+			r.enactLater(rev)
+		}
+	}
+}
+
+// takeRevisions stores the revisions of a letter from a paired sender. One whose
+// parents have not arrived is left for a later letter.
+func (r *Replica) takeRevisions(m *Mail) {
+	defer r.enact()
+	r.review() // A checkpoint that came with them may hold their parents.
+	authors := map[*format.Revision]*format.Identity{}
+	for _, rev := range m.revisions {
+		if author := r.roster.Get(rev.Author); author != nil && !r.graph.Holds(rev.Ref()) {
+			authors[rev] = author.Identity
+		}
+	}
+	format.CheckAhead(m.revisions, func(rev *format.Revision) *format.Identity { return authors[rev] })
+	for _, rev := range m.revisions {
+		held := r.graph.Holds(rev.Ref())
+		if held && !r.isHole(rev) {
+			m.repeats = append(slices.DeleteFunc(m.repeats, func(o format.Ref) bool { return o.Author == rev.Author }), rev.Ref())
+			continue
+		}
+		if !held && !r.graph.HoldsAll(rev.Parents) {
+			m.Skipped, m.marked = true, r.markBranches(rev.Parents) || m.marked
+			continue
+		}
+		err := r.admissible(m, rev)
+		if err == nil {
+			err = r.attach(rev, false)
+		}
+		if err != nil {
+			m.refuse(err)
+			m.Skipped = true
+			continue
+		}
+		m.Progress = true
+	}
+}
+
+// attach adds a checked revision, whose parents are held or which is a hole, to the history.
+func (r *Replica) attach(rev *format.Revision, local bool) error {
+	if rev.Version < format.Version {
+		return nil // Its genesis is all of version 1 that comes here, and stays outside the graph.
+	}
+	e := entry{Signed: format.Signed{Header: rev.Raw.Header, Sig: rev.Raw.Sig}, Size: rev.Raw.Size(), Stored: r.wall, Local: local}
+	n := newNode(rev, r.state.Pos+1, &e)
+	hole, top := r.graph.Holds(n.Ref), r.graph.Top(n.Author)
+	if err := r.addNode(n); err != nil {
+		return err
+	}
+	if r.changes++; hole {
+		r.refilled(n)
+	}
+	r.put(kv.Log, posKey(r.nextPos()), format.Encode(&e))
+	if !rev.Kind.IsAct() {
+		r.put(kv.Bodies, posKey(n.Pos), nonNil(rev.Raw.Body))
+	}
+	r.out.Trace.Revisions = append(r.out.Trace.Revisions, traceNode(n))
+	if hole || !r.roster.Get(rev.Author).Paired() {
+		// Whatever its kind, it may be the tip by which a cut covers earlier edits.
+		r.records, r.out.Changed, r.state.Uncounted, r.unreviewed = nil, true, true, true
+	}
+	// It may be the last parent that a checkpoint was waiting for.
+	r.unreviewed = r.unreviewed || slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return k.Spine == nil })
+	switch {
+	case rev.Kind.IsAct() && !r.holdsAct(rev.Hash):
+		if r.enactSoon(rev); local {
+			r.enact()
+		}
+	case rev.Kind == format.Checkpoint && r.checkpoint(rev.Hash) == nil:
+		if k := r.storeCheckpoint(rev); local {
+			k.Verdict = accepted
+		}
+	case rev.Kind == format.Seal:
+		r.sealsChanged()
+	case rev.Kind == format.Edit:
+		r.noteBody(n)
+		r.merge(n, rev.Raw.Body)
+	}
+	r.noteSequel(n, rev)
+	r.expect(n)
+	if !hole && n.Seq <= top {
+		r.equivocated(n.Author)
+	}
+	if local {
+		r.cfg.Observer.Wrote(n)
+	}
+	r.advanced()
+	return nil
+}

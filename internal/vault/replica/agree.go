@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/agreement"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/legacy"
+	"keystead.example/keystead/internal/vault/membership"
+)
+
+// Package agreement decides what may be erased. This file gives it the facts and stores its ledger, and sees to it that
+// no later cut reaches under a checkpoint that was agreed.
+
+var confirmedKey = []byte("confirmed removals")
+
+func (r *Replica) membershipFacts() agreement.Facts {
+	return agreement.Facts{Roster: r.roster, Self: r.id, Arrival: func(a *format.Revision) uint64 { return r.acts[a.Hash].pos }}
+}
+
+// ledger reads the confirmed removals when they are first needed.
+func (r *Replica) ledger() *agreement.Ledger {
+	if r.confirmed != nil {
+		return r.confirmed
+	}
+	var entries []format.Hash
+	if data := r.optional(confirmedKey); data == nil {
+		oldTips := sync.OnceValue(r.oldErasedTips)
+		entries = agreement.Settled(r.membershipFacts(), func(a *format.Revision) bool {
+			return r.erasedUnagreed(a) || a.Version < format.Version && a.Seq <= history.TopOf(oldTips(), a.Author)
+		})
+	} else if format.DecodeStored(data, &entries) != nil {
+		r.fail(kv.ErrDamaged)
+	}
+	r.confirmed = new(agreement.Ledger)
+	r.confirmed.Confirm(entries...)
+	return r.confirmed
+}
+
+// erasedUnagreed reports whether an earlier release has erased to a checkpoint that stands for an act.
+func (r *Replica) erasedUnagreed(a *format.Revision) bool {
+	return slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
+		// A thief can sign again under an old number, but cannot make that arrive earlier.
+		under := a.Version < format.Version || a.Seq <= history.TopOf(k.Parents, a.Author)
+		return (k.Erased || k.Judged) && !k.Agreed && under && r.acts[a.Hash].pos < k.pos
+	})
+}
+
+// oldErasedTips returns the tips up to which this store had erased under version 1.
+func (r *Replica) oldErasedTips() (tips []format.Ref) {
+	own := slices.DeleteFunc(sealsAmong(r.graph.Log()), func(n *history.Node) bool { return !n.Local || !r.canRead(r.chunksOfSeal(n).essential) })
+	seals, _ := r.unpack(own, r.applier())
+	for _, base := range legacy.BasesIn(seals) {
+		tips = append(tips, base.Parents...)
+	}
+	return tips
+}
+
+// confirm enters some removals in the ledger, and stores it.
+func (r *Replica) confirm(removals ...format.Hash) {
+	r.ledger().Confirm(removals...)
+	r.put(kv.Meta, confirmedKey, format.Encode(append([]format.Hash{}, r.ledger().Entries()...)))
+}
+
+// confirmIntroduced follows a short welcome, which names the devices that were paired and leaves out the removals.
+func (r *Replica) confirmIntroduced(heeded []*membership.Member) {
+	wasIn := func(m *membership.Member) bool {
+		return slices.ContainsFunc(heeded, func(h *membership.Member) bool { return h.ID == m.ID })
+	}
+	var removals []format.Hash
+	for _, u := range r.ledger().Unconfirmed(r.membershipFacts()) {
+		if !slices.ContainsFunc(u.Out, wasIn) {
+			removals = append(removals, u.Act.Hash)
+		}
+	}
+	r.confirm(removals...)
+}
+
+// Unconfirmed returns the removals that the owner has to confirm here before this device erases anything.
+func (r *Replica) Unconfirmed() []agreement.Removal {
+	if r.state.Joining != nil || !r.Self().Paired() {
+		return nil
+	}
+	return r.ledger().Unconfirmed(r.membershipFacts())
+}
+
+// ConfirmRemoval notes that the owner vouches for a removal. That is never sent, and needs no key.
+func (r *Replica) ConfirmRemoval(removal format.Hash) error {
+	if a := r.acts[removal]; a == nil || a.Kind != format.Remove {
+		return fmt.Errorf("removal: %w", ErrNotFound)
+	}
+	r.confirm(removal)
+	r.upkeepDue, r.out.StatusChanged = true, true
+	return r.err
+}
+
+// AwaitsConfirming reports whether a device is removed, but by no removal that is confirmed here. The owner may then
+// remove it himself.
+func (r *Replica) AwaitsConfirming(m *membership.Member) bool {
+	return m.Standing() == removed && slices.ContainsFunc(r.Unconfirmed(), func(u agreement.Removal) bool { return slices.Contains(u.Out, m) })
+}
+
+// ErasingWait says which devices and removals hold up erasing.
+func (r *Replica) ErasingWait() agreement.Wait {
+	r.review()
+	waiting := r.toErase()
+	if r.state.Purge != 0 && r.Self().Paired() {
+		// No peer can have agreed to the checkpoint that is about to be written.
+		due := agreement.Checkpoint{Stored: r.wall}
+		for _, p := range r.peers {
+			due.Silent = append(due.Silent, p.ID)
+		}
+		waiting = append(waiting, due)
+	}
+	return agreement.Decide(waiting, r.Unconfirmed()).Wait
+}
+
+// agreedNow returns the checkpoints that this device may erase to, and has not yet.
+func (r *Replica) agreedNow() []format.Hash {
+	if waiting := r.toErase(); waiting != nil {
+		return agreement.Decide(waiting, r.Unconfirmed()).Agreed
+	}
+	return nil
+}
+
+// toErase returns the facts about the usable checkpoints that this device has not erased to. Beside an absent
+// device there may be hundreds.
+func (r *Replica) toErase() (waiting []agreement.Checkpoint) {
+	if r.state.Joining != nil || !r.Self().Paired() || !r.checkpointWaits() {
+		return nil
+	}
+	agreedBy := map[*Peer][]*checkpoint{}
+	for _, p := range r.peers {
+		agreedBy[p] = r.agreedBy(p)
+	}
+	for _, k := range r.usable {
+		if k.Erased {
+			continue
+		}
+		lacksOld := r.mayLackOldValues(k)
+		if lacksOld && !slices.Contains(r.active, k) {
+			continue // It goes with the one that supersedes it.
+		}
+		facts := agreement.Checkpoint{ID: k.Hash, Stored: k.stored}
+		if r.state.Unreserved != nil || lacksOld {
+			facts.Silent = []format.DeviceID{r.id}
+		}
+		for _, p := range r.peers {
+			if !r.amongOrUnder(agreedBy[p], k) {
+				facts.Silent = append(facts.Silent, p.ID)
+			}
+		}
+		waiting = append(waiting, facts)
+	}
+	return waiting
+}
+
+// agreed reports whether this device has erased to a checkpoint by agreement. It is then never judged again: the device
+// goes on using it, and answers a removal that would cut it with a keep.
+func (k *checkpoint) agreed() bool { return k.Agreed && k.Verdict != refuted }
+
+// withAgreed adds to some tips of an unpaired device's what the agreed checkpoints have of it. The keep will say the
+// same, but a restored device cannot sign that until it has been refilled.
+func (r *Replica) withAgreed(id format.DeviceID, tips []format.Ref) []format.Ref {
+	for _, k := range r.checkpointsThat((*checkpoint).agreed) {
+		if under := k.standsFor(id); r.contentBetween(id, tips, under) {
+			tips = slices.Concat(tips, under)
+		}
+	}
+	return tips
+}
+
+// oldAgreed returns what those checkpoints have of an unpaired member's edits of version 1, and its bounds do not.
+func (r *Replica) oldAgreed(m *membership.Member) (tips []format.Ref) {
+	for _, k := range r.checkpointsThat((*checkpoint).agreed) {
+		if s := r.lineage().summaries[k.Hash]; s != nil {
+			tips = append(tips, slices.DeleteFunc(history.Of(s.Applied(m.ID), m.ID), r.oldAllowed(m.Bounds))...)
+		}
+	}
+	return tips
+}

@@ -1,0 +1,57 @@
+package replica_test
+
+import (
+	"crypto/rand"
+	"testing"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+// junkKeep returns a keep of 29 kB.
+func (d *device) junkKeep(of format.DeviceID, after ...format.Hash) *format.Letter {
+	cut := format.Cut{Device: of}
+	for range format.MaxTips {
+		cut.Tips = append(cut.Tips, format.Ref{Author: of, Seq: 1, Hash: format.Hash(crypt.NewSecret(rand.Reader))})
+	}
+	keep := d.forge(format.Header{Kind: format.Keep, Op: &format.Op{Cuts: []format.Cut{cut}, After: after}})
+	return &format.Letter{Acts: []format.Signed{keep.Raw}}
+}
+
+func TestLockedThiefsJunkIsBoundedAndKeepsNobodyApart(t *testing.T) {
+	v, d := newVault(t, 4)
+	v.ok(d[0].Remove(d[3].ID()))
+	meet(d[:3]...)
+	before, removal := actBytes(d[0]), d[0].Roster().Of(format.Remove)[0].Hash
+	for range 100 {
+		for _, victim := range d[:2] {
+			d[2].send(victim, d[2].junkKeep(d[3].ID(), removal))
+		}
+	}
+	if junk := actBytes(d[0]) - before; junk == 0 || junk > 520<<10 {
+		t.Errorf("%d bytes of junk were stored", junk)
+	}
+	d[0].put("bank")
+	meet(d[:2]...)
+	if d[1].expect("bank"); d[0].Roster().Digest != d[1].Roster().Digest {
+		t.Error("two honest devices that were shown different junk do not agree")
+	}
+}
+
+func TestActsWithoutACauseAreRefused(t *testing.T) {
+	_, d := newVault(t, 2)
+	act := func(kind format.Kind, op *format.Op) *format.Letter {
+		return &format.Letter{Acts: []format.Signed{d[1].forge(format.Header{Kind: kind, Op: op}).Raw}}
+	}
+	for name, letter := range map[string]*format.Letter{
+		"a keep for nothing":      d[1].junkKeep(d[0].ID()),
+		"a keep for another act":  d[1].junkKeep(d[0].ID(), d[0].Vault()),
+		"an unlisted server":      act(format.Evidence, &format.Op{Fault: &format.Fault{Server: wire.Key{2}}}),
+		"an approval with filler": act(format.Approve, &format.Op{Target: new(d[0].ID()), After: make([]format.Hash, 200)}),
+	} {
+		if before := actBytes(d[0]); d[1].send(d[0], letter) == nil || actBytes(d[0]) != before {
+			t.Errorf("%s was stored", name)
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/proto/crypt"
+)
+
+func TestTheAtticEndsByTheCalendarOnlyIfEveryClockSaysSo(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	type clocks struct{ own, peer, third time.Duration } // from the start; a device at 0 is not heard
+	for name, test := range map[string]struct {
+		erasing clocks
+		later   []clocks
+		kept    bool
+	}{
+		"used every ten days":       {later: []clocks{{10 * day, 10 * day, 0}, {20 * day, 20 * day, 0}, {31 * day, 31 * day, 31 * day}}},
+		"used once":                 {later: []clocks{{400 * day, 400 * day, 400 * day}}},
+		"a day early":               {later: []clocks{{29 * day, 29 * day, 29 * day}}, kept: true},
+		"its clock jumps":           {later: []clocks{{90 * day, day, day}}, kept: true},
+		"its clock jumps, alone":    {later: []clocks{{90 * day, 0, 0}}, kept: true},
+		"thieves' clocks are ahead": {later: []clocks{{day, 90 * day, 90 * day}}, kept: true},
+		"both, by other amounts":    {later: []clocks{{400 * day, 90 * day, 90 * day}}, kept: true},
+		"both, and a third is away": {later: []clocks{{90 * day, 90 * day, 0}}, kept: true},
+		"it erased by a slow clock": {
+			erasing: clocks{own: -90 * day}, later: []clocks{{day, day, day}}, kept: true,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			v, d := newVault(t, 3)
+			own, peer, third, start := d[0], d[1], d[2], v.wall
+			set := func(c clocks) {
+				v.ahead = map[*crypt.Device]time.Duration{own.keys: c.own, peer.keys: c.peer, third.keys: c.third}
+				v.wall += time.Second.Milliseconds()
+			}
+			peer.put("bank")
+			meet(d...)
+			set(test.erasing)
+			peer.purge("bank")
+			peer.WriteCheckpoint()
+			peer.commit()
+			if meet(d...); own.AtticLasts() == 0 || v.wall-start > time.Hour.Milliseconds() {
+				t.Fatal("nothing was erased")
+			}
+			for _, c := range test.later {
+				set(c)
+				if own = own.reopened(); c.third != 0 {
+					meet(own, third)
+				}
+				if c.peer != 0 {
+					meet(own, peer)
+				}
+				own.commit()
+			}
+			notes, err := own.reopened().Purges()
+			if v.ok(err); (own.AtticLasts() > 0) != test.kept || (len(notes) > 0) != test.kept {
+				t.Errorf("the attic lasts %v, and %d purges are listed", own.AtticLasts(), len(notes))
+			}
+		})
+	}
+}

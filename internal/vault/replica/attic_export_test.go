@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"bytes"
+	"time"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/kv"
+)
+
+// DumpSigned dumps this device's own disk.
+func (r *Replica) DumpSigned(visit func(kv.Write) error) error { return r.DumpOf(r.cfg.Disk)(visit) }
+
+// DumpSignedWithAtticNotes is DumpSigned as the second release had it.
+func (r *Replica) DumpSignedWithAtticNotes(visit func(kv.Write) error) error {
+	return r.dumpWithout(r.cfg.Disk, nil)(visit)
+}
+
+// Plaintexts returns all the records' bytes that this device's keys and the paper key open, on its disk and in its attic.
+func (r *Replica) Plaintexts(paper *crypt.Device, attic []AtticFile) (all []byte) {
+	contexts := []format.Hash{r.snapshotContext(), r.floorContext()}
+	for _, m := range r.roster.Members {
+		contexts = append(contexts, r.contentContext("body", m.ID))
+	}
+	open := func(_, value []byte) error {
+		for _, context := range contexts {
+			plain, _ := r.keys.Open(context, value)
+			all = append(all, plain...)
+		}
+		return nil
+	}
+	for t := range kv.NumTables {
+		r.fail(r.cfg.Disk.Scan(t, open))
+	}
+	for _, file := range attic {
+		erased, err := openAttic(r.self.Vault, paper.Author, file.Data)
+		r.fail(err)
+		for _, w := range erased {
+			if k, ok := bytes.CutPrefix(w.Key, []byte(trimmedKey)); ok {
+				contexts = append(contexts, r.trimmedContext(format.Hash(k)))
+			}
+			_ = open(w.Key, w.Value)
+		}
+	}
+	return all
+}
+
+// NoteAtticFile gives the store a note of a file, as one from a backup of the second release.
+func (r *Replica) NoteAtticFile(made time.Time) string {
+	name := made.UTC().Format(atticTime) + "-0123456789abcdef"
+	r.attic = append(r.attic, atticEntry{Name: name, Age: r.state.Age})
+	return name
+}
+
+// ForgetWhenAtticBegan leaves the store as a recovery by the second release did.
+func (r *Replica) ForgetWhenAtticBegan() { r.put(kv.Meta, atticBeganKey, nil) }

@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/kv"
+)
+
+// inheritAttic takes over the attic of this folder's earlier store, and adds to it the history that
+// store had yet to erase, which the vault may have erased meanwhile. It returns the attachments to copy.
+func (r *Replica) inheritAttic(old *Replica) (attachments []format.Hash) {
+	for _, e := range old.attic {
+		if e.Age != notYet {
+			e.Age += r.state.Age - old.state.Age
+		}
+		r.attic = append(r.attic, e)
+	}
+	r.keepOldRecovery(old.oldRecovery())
+	r.releaseFloor()
+	r.saveAttic()
+	r.storeInAttic(old.unerased())
+	r.inheritLine(old)
+	r.inheritPurges(old)
+	for _, e := range r.attic {
+		attachments = append(attachments, e.Attachments...)
+	}
+	return attachments
+}
+
+// unerased returns all that would go to the attic if the whole store were erased.
+func (r *Replica) unerased() *erasure {
+	all, final := new(erasure), r.finality()
+	for _, n := range r.graph.Log() {
+		if !n.Kind.IsAct() && !final.has(n.Ref) {
+			r.addRevision(all, n)
+		}
+	}
+	pieces := r.eraseSeals(all, r.sealsIn(r.graph.Under(r.graph.Frontier())))
+	for _, k := range r.checkpointsThat(final.spares) {
+		pieces = append(pieces, r.addSpared(all, k, final)...)
+	}
+	r.addPieces(all, r.storedOf(pieces))
+	all.attachments = r.storedOf(all.attachments)
+	return all
+}
+
+// storedOf returns those of some chunks that are stored, sound or not, each once.
+func (r *Replica) storedOf(chunks []format.Hash) []format.Hash {
+	slices.SortFunc(chunks, format.Hash.Compare)
+	return slices.DeleteFunc(slices.Compact(chunks), func(h format.Hash) bool { return !r.hasChunk(h) && r.rotted[h] == sound })
+}
+
+// UnnotedAttic returns those of the folder's attic files that are still to be kept, and of which the store has no note.
+func (r *Replica) UnnotedAttic(listed []string) []string {
+	return slices.DeleteFunc(slices.Clone(listed), func(name string) bool {
+		return !r.KeepsInAttic(name) || slices.ContainsFunc(r.attic, func(e atticEntry) bool { return e.Name == name })
+	})
+}
+
+// AdoptAttic takes from an earlier store its notes of some UnnotedAttic files, and their attachments, which the second
+// release left there when it paired the folder again. Those go straight to commit, since they may not fit in memory.
+// A file is noted only once they are all in, so that a failure is tried again. Its time still runs from that in its name.
+func (r *Replica) AdoptAttic(old *Replica, listed []string, commit func([]kv.Write) error) error {
+	unnoted := r.UnnotedAttic(listed)
+	for _, e := range old.attic {
+		made, err := atticFileTime(e.Name)
+		if err != nil || !slices.Contains(unnoted, e.Name) {
+			continue
+		}
+		e.Age = r.state.Age - r.Since(made.UnixMilli()).Milliseconds()
+		if err := r.adoptChunks(old, e.Attachments, commit); err != nil {
+			return err
+		}
+		r.attic = append(r.attic, e)
+		r.saveAttic()
+	}
+	return nil
+}
+
+var errNoRoomToAdopt = errors.New("the disk has no room")
+
+// adoptChunks is inheritChunks for a store that is in use, and must stay so if the disk is full.
+func (r *Replica) adoptChunks(old *Replica, chunks []format.Hash, commit func([]kv.Write) error) error {
+	const batchChunks = 32
+	var total int64
+	for _, h := range old.storedOf(slices.Clone(chunks)) {
+		if _, known := r.chunks[h]; !known {
+			total += int64(old.chunks[h])
+		}
+	}
+	if r.cfg.AtticRoom != nil && total > r.cfg.AtticRoom() {
+		return errNoRoomToAdopt // A part would only fill the disk.
+	}
+	for some := range slices.Chunk(chunks, batchChunks) {
+		var batch []kv.Write
+		size := 0
+		for _, h := range some {
+			if _, known := r.chunks[h]; known || r.rotted[h] != sound || !old.hasChunk(h) {
+				continue
+			}
+			if data, err := old.soundChunk(h); err == nil {
+				batch, size = append(batch, kv.Write{Table: kv.Chunks, Key: h[:], Value: data}), size+len(data)
+			}
+		}
+		if batch == nil {
+			continue
+		}
+		if r.cfg.AtticRoom != nil && int64(size) > r.cfg.AtticRoom() {
+			return errNoRoomToAdopt
+		}
+		if err := commit(batch); err != nil {
+			return err
+		}
+		for _, w := range batch {
+			r.chunks[format.Hash(w.Key)] = len(w.Value)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+)
+
+// An edit or a snapshot can arrive without its content key, which was granted only to the devices that its author
+// knew. Until the key comes, this device warns and writes no checkpoint over it, since that would erase what it cannot read.
+// If all of those devices are gone the paper key still has it, and a recovery passes it on.
+
+// unreadToLeaveOut returns the edits outside the checkpoints whose key may never come: it may be a removed thief's
+// rubbish, or has been awaited for a week from devices that stay away or locked. So checkpoints go on without them, and they stay stored.
+func (r *Replica) unreadToLeaveOut() (unread []*history.Node) {
+	if r.unreadable == 0 {
+		return nil
+	}
+	for _, n := range r.outside(r.active) {
+		expected := r.roster.Get(n.Author).Standing() != removed && r.Since(n.Stored) <= checkpointGrace
+		if n.Kind != format.Edit || expected || r.followsAny(n, unread) {
+			continue
+		}
+		if body := r.body(n); !r.keys.Fits(body) && r.mayComeToRead(n, body) {
+			unread = append(unread, n)
+		}
+	}
+	return unread
+}
+
+// hasReadLeftOut reports whether such edits no longer wait, so that a purge of their values can now be erased.
+func (r *Replica) hasReadLeftOut() bool {
+	return r.merged() && r.unreadable == 0 && slices.ContainsFunc(r.active, func(k *checkpoint) bool { return k.LeftUnread })
+}
+
+// mayComeToRead reports whether an edit whose key is missing must be waited for. That no stored act names the key
+// proves nothing, since that act may be on its way. Only a recovery that came after the edit shows it to be rubbish.
+func (r *Replica) mayComeToRead(n *history.Node, body []byte) bool {
+	return n.Pos > r.recoveredAt() || r.roster.Get(n.Author).Paired() || r.expectsKey(body)
+}
+
+// aheadOfTheirKeys counts the authors whose latest edit is under a key that no stored act gives them or this device.
+// An author that has caught up with that act descends from it, so earlier bodies need not be read.
+func (r *Replica) aheadOfTheirKeys() (count int) {
+	for _, author := range r.graph.Authors() {
+		for _, n := range slices.Backward(r.graph.Chain(author)) {
+			if n.Kind != format.Edit {
+				continue
+			}
+			if body := r.body(n); len(body) >= len(format.KeyID{}) && n.Pos > r.recoveredAt() {
+				id := format.KeyID(body)
+				if !r.keysGiven(r.id)[id] && !r.keysGiven(author)[id] && !r.awaitsKey(id) && !r.setOf(r.active...).Has(n.Ref) {
+					count++
+				}
+			}
+			break
+		}
+	}
+	return count
+}
+
+// expectsKey reports whether the key of some encrypted content has yet to arrive, and still can.
+func (r *Replica) expectsKey(content []byte) bool {
+	return len(content) >= len(format.KeyID{}) && r.awaitsKey(format.KeyID(content))
+}
+
+func (r *Replica) awaitsKey(id format.KeyID) bool {
+	if r.keysGiven(r.id)[id] {
+		return false
+	}
+	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.keysGiven(p.ID)[id] }) || r.paperKeys()[id]
+}
+
+// lacksExpectedKey reports whether this device awaits any content key. It spares reading bodies.
+func (r *Replica) lacksExpectedKey() bool {
+	own := r.keysGiven(r.id)
+	lacksOneOf := func(keys map[format.KeyID]bool) bool {
+		for id := range keys {
+			if !own[id] {
+				return true
+			}
+		}
+		return false
+	}
+	return lacksOneOf(r.paperKeys()) || slices.ContainsFunc(r.peers, func(p *Peer) bool { return lacksOneOf(r.keysGiven(p.ID)) })
+}
+
+// paperKeys returns the content keys that were granted to the paper key, but for the grants that this device's own
+// recovery has opened: a key that those did not yield is a thief's rubbish. The caller must not change the result.
+func (r *Replica) paperKeys() map[format.KeyID]bool {
+	if r.onPaper != nil {
+		return r.onPaper
+	}
+	recovered := r.recoveredAt()
+	r.onPaper = map[format.KeyID]bool{}
+	for _, a := range r.roster.Of(format.Keys) {
+		for _, g := range a.Op.Grants {
+			if g.To != r.roster.Paper.ID || r.acts[a.Hash].pos < recovered {
+				continue
+			}
+			for _, id := range g.IDs {
+				r.onPaper[id] = true
+			}
+		}
+	}
+	return r.onPaper
+}
+
+// recoveredAt returns the position of this device's admission by the paper key, or 0.
+func (r *Replica) recoveredAt() uint64 {
+	if a := r.acts[r.Self().Admission.Hash]; a != nil && a.Author == r.roster.Paper.ID {
+		return a.pos
+	}
+	return 0
+}
+
+// awaitsKeyOfBase reports whether a snapshot that may have all that is left of some holes will become readable.
+func (r *Replica) awaitsKeyOfBase() bool {
+	return slices.ContainsFunc(r.unusableBases(), func(k *checkpoint) bool {
+		return k.Verdict != refuted && !r.supersededBy(r.active, k) && slices.ContainsFunc(k.Op.Keys, r.awaitsKey)
+	})
+}

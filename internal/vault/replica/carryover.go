@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+)
+
+// Earlier releases let more edits apply, and erased history on the strength of that. To judge such a checkpoint
+// anew would leave every record in it held. So it is used until the device has signed a keep for what it applied.
+
+// exempt reports whether an earlier release erased a checkpoint's set, and this one has yet to sign for that.
+func (k *checkpoint) exempt() bool { return k.Erased && !k.Judged }
+
+// carriesOver reports whether this device vouches for what an exempt checkpoint took as applied. It does not if
+// the checkpoint knew nothing of the removal, and the remover has not gone along with it: that one has the history.
+// Nor does it against an exact cut, since not every device need have agreed to that checkpoint.
+func (v vouching) carriesOver(k *checkpoint) bool {
+	return k.exempt() && k.Verdict != refuted && !slices.ContainsFunc(v.removals(), func(a *format.Revision) bool {
+		remover := v.peer(a.Author)
+		return a.Op.Exact || remover != nil && a.Version == format.Version && !v.setOf(k).Has(a.Ref()) && !v.startsFrom(remover, k)
+	})
+}
+
+// joinedTips returns what an earlier release applied because another removal that counts allowed it. That release
+// joined the cuts, so a device that had an edit in time signed no keep for it, and may be gone by now.
+func (v vouching) joinedTips() (tips []format.Ref) {
+	if v.state.Rejudged || v.bound.Removal == nil || v.bound.Removal.Op.Exact {
+		return nil
+	}
+	for _, b := range v.target.Bounds {
+		if v.target.Voucher != nil && v.roster.Counts(b.Removal) && v.contentBetween(v.target.ID, v.bound.Tips, b.Tips) {
+			tips = append(tips, slices.DeleteFunc(slices.Clone(b.Tips), func(t format.Ref) bool { return !v.graph.Holds(t) })...)
+		}
+	}
+	return tips
+}
+
+func (r *Replica) endExemptions() {
+	if !r.state.Rejudged {
+		r.state.Rejudged, r.state.Uncounted, r.mustSave = true, true, true // More may be held than was counted.
+	}
+	for _, k := range r.checkpointsThat((*checkpoint).exempt) {
+		k.Judged, r.unreviewed = true, true
+		r.saveCheckpoint(k)
+	}
+}

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+)
+
+// Devices that add attachments while apart can together have more than a checkpoint's header can name. The checkpoint
+// then lists them in an index: some chunks of plain hashes, at the start of its snapshot's.
+//
+// The index is announced among the snapshot's keys, by an ID that no key has.
+
+const (
+	// indexLabel and then the number of chunks make up that ID.
+	indexLabel = "chunk index 1:"
+	// maxIndexChunks has room for more than each of the most devices may add.
+	maxIndexChunks = 64
+)
+
+// indexSize returns the number of chunks that an ID announces, or 0 if it may be a key's.
+func indexSize(id format.KeyID) int {
+	count, ok := bytes.CutPrefix(id[:], []byte(indexLabel))
+	if !ok || binary.BigEndian.Uint16(count) > maxIndexChunks {
+		return 0
+	}
+	return int(binary.BigEndian.Uint16(count))
+}
+
+func (k *checkpoint) indexChunks() []format.Hash {
+	for _, id := range k.Op.Keys {
+		if size := indexSize(id); size > 0 {
+			return k.Chunks[:min(size, k.Op.Snapshot-k.Op.Summary)]
+		}
+	}
+	return nil
+}
+
+// contentKeys returns the keys that open the snapshot.
+func (k *checkpoint) contentKeys() []format.KeyID {
+	return slices.DeleteFunc(slices.Clone(k.Op.Keys), func(id format.KeyID) bool { return indexSize(id) > 0 })
+}
+
+// readIndex must precede any use of a checkpoint, and follow the arrival of its chunks.
+func (r *Replica) readIndex(k *checkpoint) {
+	index := k.indexChunks()
+	if k.indexed != nil || !r.canRead(index) {
+		return
+	}
+	for _, h := range index {
+		for data := r.readChunk(h); len(data) >= len(h); data = data[len(h):] {
+			k.indexed = append(k.indexed, format.Hash(data))
+		}
+	}
+	slices.SortFunc(k.indexed, format.Hash.Compare)
+}
+
+// lacksIndex reports whether rot hides which attachments a checkpoint names.
+func (r *Replica) lacksIndex() bool {
+	unread := func(k *checkpoint) bool { return k.indexed == nil && r.anyRotted(k.indexChunks()) }
+	return slices.ContainsFunc(r.checkpoints, unread)
+}
+
+func fitsCheckpoint(h *format.Header) bool {
+	return len(h.Chunks) <= format.MaxChunksPerCheckpoint && len(format.Encode(h)) <= format.MaxRevision-PartOverhead
+}
+
+// makeFit moves a draft's attachments to an index if it is too large, adds that to made, and reports whether it fits.
+func makeFit(h *format.Header, made map[format.Hash][]byte) bool {
+	if fitsCheckpoint(h) {
+		return true
+	}
+	essential := h.Op.Snapshot + h.Op.Spine
+	var index []format.Hash
+	for some := range slices.Chunk(h.Chunks[essential:], format.ChunkSize/len(format.Hash{})) {
+		var data []byte
+		for _, attachment := range some {
+			data = append(data, attachment[:]...)
+		}
+		id := sha256.Sum256(data)
+		index, made[id] = append(index, id), data
+	}
+	h.Chunks, h.Op.Snapshot = slices.Concat(index, h.Chunks[:essential]), h.Op.Snapshot+len(index)
+	h.Op.Keys = append(h.Op.Keys, format.KeyID(binary.BigEndian.AppendUint16([]byte(indexLabel), uint16(len(index)))))
+	return len(index) <= maxIndexChunks && fitsCheckpoint(h)
+}

@@ -1,0 +1,211 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+)
+
+// A copy of a device leaves its identity by a renewal: its last revision under the old key, which
+// admits the new one. That needs the passphrase, and is announced like any pairing. It accounts for
+// the branch that it ends and for the counters that it names, so neither is cause for an alarm.
+
+// copySigns is what a device has met of another copy of itself.
+type copySigns struct {
+	// Counter is the highest that the standing alarm rests on.
+	Counter uint64 `cbor:"1,keyasint,omitempty"`
+	// Tips end the revisions under this device's key that came from outside.
+	Tips []format.Ref `cbor:"2,keyasint,omitempty"`
+	// Leap is the counter that it last leapt to, and Lane picks its mailbox slots.
+	Leap uint64 `cbor:"3,keyasint,omitempty"`
+	Lane uint8  `cbor:"4,keyasint,omitempty"`
+}
+
+// copyWatch is what a running replica needs to notice its copies' revisions.
+type copyWatch struct {
+	watched format.DeviceID
+	ownTips []format.Ref
+	// renewals lists the renewals that are stored ahead of the branches that they end.
+	renewals []*format.Revision
+}
+
+func isRenewal(a *format.Revision) bool { return a.Kind == format.Admit && a.Op.Renewal != 0 }
+
+func (r *Replica) renewalsBy(author format.DeviceID) (renewals []*format.Revision) {
+	for _, a := range r.roster.Acts {
+		if a.Author == author && isRenewal(a) {
+			renewals = append(renewals, a)
+		}
+	}
+	return renewals
+}
+
+// renewedUpTo returns the highest counter that a renewed copy of this device can have used.
+func (r *Replica) renewedUpTo() (counter uint64) {
+	for _, a := range r.renewalsBy(r.id) {
+		counter = max(counter, a.Op.Renewal)
+	}
+	return counter
+}
+
+// startWatching begins afresh when the replica has started, or has taken a new identity.
+func (r *Replica) startWatching() {
+	if r.watched == r.id {
+		return
+	}
+	if r.watched != (format.DeviceID{}) {
+		r.state.Copy = copySigns{}
+	}
+	r.copyWatch = copyWatch{watched: r.id, ownTips: slices.Clone(r.graph.Tips(r.id))}
+	for _, a := range r.roster.Acts {
+		if isRenewal(a) && !r.graph.Holds(a.Ref()) {
+			r.renewals = append(r.renewals, a)
+		}
+	}
+}
+
+// suspect records the counter behind a `restored` alarm that is about to be raised.
+func (r *Replica) suspect(counter uint64) {
+	if f := r.about(Restored, r.id); f == nil || f.Acknowledged || f.Resolved {
+		r.state.Copy.Counter = 0
+	}
+	r.state.Copy.Counter = max(r.state.Copy.Counter, counter)
+}
+
+// watchOwnChain raises `restored` for a revision under this device's key that it did not write.
+// Its signature was checked on the way in, so no peer can make one up.
+func (r *Replica) watchOwnChain() {
+	tips, signs := r.graph.Tips(r.id), &r.state.Copy
+	if r.watched != r.id || slices.Equal(tips, r.ownTips) {
+		return
+	}
+	known := r.ownTips
+	r.ownTips = slices.Clone(tips)
+	for _, t := range tips {
+		if n := r.graph.Get(t.Hash); slices.Contains(known, t) || n != nil && n.Local {
+			continue
+		}
+		superseded := func(old format.Ref) bool { return r.graph.Under([]format.Ref{t}).Has(old) }
+		signs.Tips = append(slices.DeleteFunc(signs.Tips, superseded), t)
+		if !r.leftByCopy(t) {
+			r.metRevision()
+		}
+	}
+}
+
+func (r *Replica) metRevision() {
+	r.suspect(0)
+	if r.state.Restored == 0 && !r.leapt {
+		r.rolledBack(0)
+	} else if !r.Raised(Restored, r.id) {
+		r.Report(Finding{Kind: Restored, Devices: []format.DeviceID{r.id}})
+	}
+}
+
+// leftByCopy reports whether a revision leads to a renewal, or may lead to one whose branch is still arriving.
+func (r *Replica) leftByCopy(t format.Ref) bool {
+	return slices.ContainsFunc(r.renewalsBy(t.Author), func(a *format.Revision) bool {
+		if !r.graph.Holds(a.Ref()) {
+			return t.Seq < a.Seq
+		}
+		return r.graph.Under([]format.Ref{a.Ref()}).Has(t)
+	})
+}
+
+// noteRenewal takes in a renewal that has just been stored.
+func (r *Replica) noteRenewal(a *format.Revision) {
+	r.renewals = append(r.renewals, a)
+	if n := r.graph.Get(a.Hash); a.Author != r.id || n != nil && n.Local {
+		return
+	}
+	// Above the copy's counters, any later sign is one that this renewal cannot explain.
+	r.pass(a.Op.Renewal)
+	r.state.Lease, r.mustSave = max(r.state.Lease, r.counter), true
+	r.judgeSigns()
+}
+
+// closeBranches ends the alarms that renewals account for, once their branches have arrived.
+// It raises those that had to wait for them.
+func (r *Replica) closeBranches() {
+	var unexplained []format.DeviceID
+	r.renewals = slices.DeleteFunc(r.renewals, func(a *format.Revision) bool {
+		if r.roster.Get(a.Author).Standing() == removed {
+			return true // Its removal has ended them.
+		}
+		if !r.graph.Holds(a.Ref()) {
+			return false
+		}
+		if !r.forkedBesideRenewals(a.Author) {
+			r.withdraw(Equivocation, a.Author)
+		} else {
+			unexplained = append(unexplained, a.Author)
+		}
+		if a.Author == r.id {
+			r.judgeSigns()
+		}
+		return true
+	})
+	for _, author := range unexplained {
+		r.equivocated(author)
+	}
+}
+
+// judgeSigns ends `restored` if renewals account for all that raised it, and raises it for what they leave out.
+func (r *Replica) judgeSigns() {
+	signs := &r.state.Copy
+	switch strange := slices.ContainsFunc(signs.Tips, func(t format.Ref) bool { return !r.leftByCopy(t) }); {
+	case strange && !r.Raised(Restored, r.id):
+		r.metRevision()
+	case !strange && signs.Counter <= r.renewedUpTo() && r.Raised(Restored, r.id):
+		r.withdraw(Restored, r.id)
+		r.state.Restored, r.leapt, r.restate, r.upkeepDue, r.mustSave = 0, false, true, true, true
+		r.restoredChanged()
+	}
+}
+
+// withdraw resolves a finding. One that was raised since the last Commit is not announced at all.
+func (r *Replica) withdraw(kind Kind, device format.DeviceID) {
+	r.resolve(kind, device)
+	r.out.Findings = slices.DeleteFunc(r.out.Findings, func(f Finding) bool { return f.Kind == kind && f.Devices[0] == device })
+}
+
+// openTips leaves out the tips that are renewals.
+func (r *Replica) openTips(tips []format.Ref) []format.Ref {
+	return slices.DeleteFunc(slices.Clone(tips), func(t format.Ref) bool {
+		a := r.acts[t.Hash]
+		return a != nil && isRenewal(a.Revision)
+	})
+}
+
+// forkedBesideRenewals reports whether an author has a second branch that leads to no renewal, even if it has merged since.
+func (r *Replica) forkedBesideRenewals(author format.DeviceID) bool {
+	tips, used := r.graph.Tips(author), map[uint64]bool{}
+	if len(r.openTips(tips)) > 1 {
+		return true
+	}
+	var renewed []format.Ref
+	for _, a := range r.renewalsBy(author) {
+		renewed = append(renewed, a.Ref())
+	}
+	for l := range r.graph.Between(author, renewed, tips) {
+		if used[l.Seq] {
+			return true
+		}
+		used[l.Seq] = true
+	}
+	return false
+}
+
+// forkExplained reports whether all branches of an author's chain but one end in renewals. claimed
+// lists the tips that the author says it has. While such a branch is arriving, nothing can be told yet.
+func (r *Replica) forkExplained(author format.DeviceID, claimed []format.Ref) bool {
+	renewals := r.renewalsBy(author)
+	if len(renewals) == 0 {
+		return false
+	}
+	open, claimed := r.openTips(r.graph.Tips(author)), r.openTips(claimed)
+	arriving := func(a *format.Revision) bool { return !r.graph.Holds(a.Ref()) }
+	beside := func(t format.Ref) bool { return !r.graph.Holds(t) && t.Seq <= history.TopOf(open, author) }
+	return slices.ContainsFunc(renewals, arriving) || !r.forkedBesideRenewals(author) && len(claimed) <= 1 && !slices.ContainsFunc(claimed, beside)
+}

@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/membership"
+)
+
+// proveCuts gives a removal or a roll what other devices need to tell which edits some of its cuts cover, even if no more
+// ever comes from this device. It must travel ahead of any backlog, so the links get only the room
+// that it, and the others that a peer lacks, leave in a letter.
+func (r *Replica) proveCuts(op *format.Op, cuts []format.Cut) {
+	var frontiers [][]format.Ref
+	for _, p := range r.peers {
+		if !slices.ContainsFunc(cuts, func(c format.Cut) bool { return c.Device == p.ID }) {
+			frontiers = append(frontiers, p.Frontier)
+		}
+	}
+	// The margin is for the rest of the header, and for the small removals that may follow.
+	const margin = 8 << 10
+	most, room := format.MaxCutLinks, UrgentLimit-margin-len(format.Encode(op))
+	for _, a := range r.UrgentActs(r.peers) {
+		room -= ActSize(a)
+	}
+	for i, c := range cuts {
+		left := len(cuts) - i
+		proof := r.graph.Prove(c.Tips, frontiers, most/left, room/left)
+		op.Stated = append(op.Stated, proof.Stated[:min(len(proof.Stated), maxStated/len(cuts))]...)
+		if len(proof.Links) > 0 {
+			packed := format.PackLinks(proof.Links)
+			op.Links, most, room = append(op.Links, packed), most-len(proof.Links), room-len(packed)
+		}
+	}
+}
+
+// maxStated has room for two branches on each peer, or for several devices that are removed at once.
+const maxStated = 2 * format.MaxPaired
+
+// allowedBy returns the tips up to which one bound allows its device's edits, as far as this device can prove that.
+func (r *Replica) allowedBy(b *membership.Bound) []format.Ref { return r.graph.Reach(b.Tips, b.Below) }

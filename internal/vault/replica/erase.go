@@ -1,0 +1,179 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/kv"
+)
+
+// Erasing is the one step that a later removal cannot undo. So a device erases only to a checkpoint that is
+// agreed (agree.go), never because time has passed or because a peer has.
+
+// eraseHistory erases to the newest checkpoints that are agreed and ripe.
+func (r *Replica) eraseHistory() {
+	agreed := r.agreedNow()
+	allowed := func(k *checkpoint) bool { return slices.Contains(agreed, k.Hash) }
+	if r.cfg.EarlierErasing != nil {
+		allowed = r.earlierAllows
+	}
+	for _, k := range slices.Backward(slices.Clone(r.usable)) {
+		if !k.Erased && allowed(k) && r.checkpoint(k.Hash) != nil && r.ripe(k) && r.atticHasRoomFor(k) {
+			if k.Agreed = r.cfg.EarlierErasing == nil; k.Agreed {
+				r.confirm() // What the ledger began with may rest on a checkpoint that is about to go.
+			}
+			r.eraseTo(k)
+		}
+	}
+}
+
+func (r *Replica) earlierAllows(k *checkpoint) bool {
+	used := !slices.ContainsFunc(r.peers, func(p *Peer) bool { return !r.uses(p, k) })
+	allows := r.cfg.EarlierErasing(k.Hash, r.ageOf(k.Age), used)
+	r.waiting = r.waiting || !allows
+	return allows
+}
+
+// ripe reports whether this device could erase to a checkpoint without losing anything that only it has.
+func (r *Replica) ripe(k *checkpoint) bool {
+	if r.state.Joining != nil || r.outdated() || !r.Self().Paired() || len(r.provisional) > 0 {
+		return false
+	}
+	// A locked device cannot check a snapshot, but can see that another has found it false.
+	if slices.ContainsFunc(r.usable, func(later *checkpoint) bool { return slices.Contains(later.Op.After, k.Hash) }) {
+		return false
+	}
+	if !k.Base && !r.hasRoomForBase() && !r.supersedesABase(k) {
+		return false
+	}
+	if r.owesGivenUp || r.mayBeLastToHave(k) {
+		return false
+	}
+	// It would become the last copy of its edits, and so take final values to the attic. Wait for one that merges it.
+	if r.finality().straddles(k) || r.waitsToTrim(k) {
+		return false
+	}
+	// Only the edits themselves let the records be shown without an unfinished one.
+	if parts, _ := r.unfinished(); r.coversAny(parts, k) {
+		return false
+	}
+	// If this device were removed now, its checkpoint would be void, and only the edits themselves could be held.
+	return len(r.peers) == 0 || !r.aloneUnder(k) && !r.aloneWithOthersUnder(k) && !r.aloneWithSealUnder(k) && !r.aloneWithMadeUp()
+}
+
+func (r *Replica) supersedesABase(k *checkpoint) bool {
+	return slices.ContainsFunc(r.bases(), func(base *checkpoint) bool { return r.supersedes(k, base) })
+}
+
+// uses is startsFrom, for a peer whose word counts.
+func (r *Replica) uses(p *Peer, k *checkpoint) bool { return r.amongOrUnder(r.agreedBy(p), k) }
+
+// agreedBy is usedBy, unless the peer runs an earlier release, or knows of an act which could change that here.
+func (r *Replica) agreedBy(p *Peer) []*checkpoint {
+	if r.lacksActsOf(p) || p.Stated.Outdated() {
+		return nil
+	}
+	return r.usedBy(p)
+}
+
+// startsFrom reports whether a peer's records start from a checkpoint, or from a usable one that supersedes it.
+func (r *Replica) startsFrom(p *Peer, k *checkpoint) bool { return r.amongOrUnder(r.usedBy(p), k) }
+
+// usedBy returns the usable checkpoints that a peer's records start from.
+func (r *Replica) usedBy(p *Peer) (used []*checkpoint) {
+	for _, k := range r.usable {
+		if slices.Contains(p.Stated.Uses, k.Hash.Short()) {
+			used = append(used, k)
+		}
+	}
+	return used
+}
+
+func (r *Replica) amongOrUnder(some []*checkpoint, k *checkpoint) bool {
+	return slices.Contains(some, k) || r.supersededBy(some, k)
+}
+
+// informed reports whether this device is in touch, or has no peer, and lacks no act that it can still expect.
+func (r *Replica) informed() bool {
+	return (len(r.peers) == 0 || r.InTouch()) && !slices.ContainsFunc(r.peers, r.expectsActsOf)
+}
+
+// InTouch reports whether this device has just read its mailboxes or heard from a peer.
+func (r *Replica) InTouch() bool {
+	if r.recent(r.state.Looked) {
+		return true
+	}
+	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return p.Statement != nil && r.recent(p.Arrived) })
+}
+
+func (r *Replica) recent(wall int64) bool { return wall <= r.wall && r.Since(wall) < 10*time.Minute }
+
+// aloneUnder reports whether a checkpoint includes an edit of this device's that no peer holds. Its attachments
+// do not matter here, since the checkpoint keeps those.
+func (r *Replica) aloneUnder(k *checkpoint) bool {
+	return r.editBetween(r.id, r.vouchingTips(r.id, func(*Peer) bool { return true }), k.Parents)
+}
+
+// eraseTo moves to the attic what a checkpoint stands for, and the checkpoints that it supersedes.
+func (r *Replica) eraseTo(k *checkpoint) {
+	r.reportCutEdits()
+	set, superseded := r.setOf(k), r.checkpointsThat(func(earlier *checkpoint) bool { return r.supersedes(k, earlier) })
+	k.Arrivals, k.Judged = r.arrivalsUnder(k, superseded), true
+	r.notePurges(k, superseded)
+	var kept []*history.Node
+	sealed := r.sealsIn(set)
+	var erased erasure
+	final := r.finality()
+	for _, n := range r.graph.Log() {
+		switch {
+		case !set.Has(n.Ref):
+			kept = append(kept, n)
+		case n.Kind.IsAct():
+			r.put(kv.Log, posKey(n.Pos), nil) // The act itself stays.
+		default:
+			if !final.has(n.Ref) {
+				r.addRevision(&erased, n)
+			}
+			r.put(kv.Log, posKey(n.Pos), nil)
+			r.put(kv.Bodies, posKey(n.Pos), nil)
+		}
+	}
+	pieces := r.eraseSeals(&erased, sealed)
+	for _, earlier := range superseded {
+		if final.spares(earlier) {
+			pieces = append(pieces, r.addSpared(&erased, earlier, final)...)
+		}
+		r.dropCheckpoint(earlier)
+	}
+	if final.below(k) {
+		r.releaseFloor()
+		r.settleLine()
+	}
+	k.Base, k.Erased = true, true
+	r.saveCheckpoint(k)
+	r.rebuildGraph(kept)
+	r.addPieces(&erased, r.unnamed(slices.Values(pieces)))
+	erased.attachments = r.storedOutside(k, erased.attachments)
+	r.storeInAttic(&erased)
+	r.dropChunks()
+	r.out.Scrub, r.unreviewed = true, true
+	r.advanced()
+	r.review()
+}
+
+// addPieces adds chunks of snapshots and seals to an erasure. One that has rotted is left out, since peers erase it too.
+func (r *Replica) addPieces(e *erasure, pieces []format.Hash) {
+	for _, h := range pieces {
+		if data := r.chunkIfSound(h); data != nil {
+			e.add(kv.Chunks, h[:], data)
+		}
+	}
+}
+
+// storedOutside returns those of some attachments that are stored and that a checkpoint does not name. Its
+// own go to the attic with it in turn. Whatever else names one may leave without passing through there.
+func (r *Replica) storedOutside(k *checkpoint, attachments []format.Hash) []format.Hash {
+	return slices.DeleteFunc(r.storedOf(attachments), k.names)
+}

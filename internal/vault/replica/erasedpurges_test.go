@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/legacy"
+	"keystead.example/keystead/internal/vault/records"
+)
+
+const (
+	heldPurge  = "bank " + records.FieldPurge
+	heldDelete = "bank " + records.FieldState
+)
+
+// purgesInferred counts the held purges and deletes for an earlier store whose snapshots were empty.
+func (f *folder) purgesInferred(e *previousStore) int {
+	store := format.DeviceID{1}
+	h := rejoining{Replica: f.Replica, previousStores: map[format.DeviceID]*previousStore{store: e}, brought: map[format.DeviceID]*format.Brought{}}
+	copies, err := h.repeatPurges(f.state(), h.folderOf(store), store)
+	f.ok(err)
+	f.ok(f.shareKeys(true))
+	for _, c := range copies {
+		_, err := f.Save(c.draft)
+		f.ok(err)
+	}
+	return len(copies)
+}
+
+// expectHeld checks the path and field of each held value.
+func (f *folder) expectHeld(want ...string) {
+	f.t.Helper()
+	var got []string
+	for _, v := range f.state().Held() {
+		got = append(got, v.Path+" "+v.Field)
+	}
+	if !slices.Equal(got, want) {
+		f.t.Errorf("holds %q, want %q", got, want)
+	}
+}
+
+func (f *folder) expectActive(want ...string) {
+	f.t.Helper()
+	if got := f.state().Paths(false); !slices.Equal(got, want) {
+		f.t.Errorf("has %q outside the trash, want %q", got, want)
+	}
+}
+
+func (f *folder) acceptAll() {
+	var ids []string
+	for _, v := range f.state().Held() {
+		ids = append(ids, v.ID)
+	}
+	draft, err := f.state().Accept(f.wall, f.cfg.Rand, ids...)
+	f.ok(err)
+	_, err = f.Save(draft)
+	f.ok(err)
+}
+
+func TestAnErasedPurgeOfAnEditTooOldToBeNamedIsHeldAsADelete(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.ok(laptop.shareKeys(true))
+	edit := laptop.oldEdit("bank", "old", laptop.author.Sign)
+	phone.ok(phone.sealFor(laptop, edit))
+	inferred := func(tip uint64) int {
+		k := &format.Revision{Header: format.Header{Parents: []format.Ref{{Author: laptop.id, Seq: tip}}, Op: new(format.Op)}}
+		e := &previousStore{Summarized: phone.graph.Frontier(), Summaries: [][]byte{legacy.Summarize(k).Marshal()}}
+		return laptop.purgesInferred(e)
+	}
+	if got := inferred(edit.Seq - 1); got != 0 {
+		t.Errorf("a snapshot from before the edit gives %d purges", got)
+	}
+	inferred(edit.Seq + 300)
+	inferred(edit.Seq + 300)
+	laptop.expectHeld(heldDelete)
+	laptop.acceptAll()
+	laptop.expectActive()
+	laptop.expect([]string{"old"})
+}
+
+func TestASnapshotThatGaveUpEditsShowsOnlyTheOtherPurges(t *testing.T) {
+	laptop := firstFolder(t)
+	givenUp := laptop.set("bank", "given up")
+	laptop.set("mail", "purged")
+	k := laptop.checkpoint(laptop.signCheckpoint(func(h *format.Header) {
+		h.Op.Without, h.Op.Lacks = []format.Ref{givenUp.Ref}, runsOf([]format.Ref{givenUp.Ref})
+	}).Hash)
+	laptop.eraseTo(k)
+	e := new(previousStore)
+	laptop.noteSummarized(e, nil)
+	laptop.purgesInferred(e)
+	laptop.expectHeld("mail " + records.FieldPurge)
+}
+
+func TestAnErasedPurgeIsHandedOverFromWhatTheSecondReleaseWrote(t *testing.T) {
+	for name, c := range map[string]struct {
+		inHeader, inSnapshot, noted bool // where the given-up edit is listed, and whether the previous store says what was seen
+		held                        []string
+	}{
+		"this release":                  {true, true, true, []string{heldPurge}},
+		"it numbered no given-up edits": {false, true, true, []string{heldPurge}},
+		"it listed them nowhere":        {false, false, true, []string{heldDelete, "mail " + records.FieldState}},
+		"it began the pairing":          {true, true, false, []string{heldDelete, "mail " + records.FieldState}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			laptop := firstFolder(t)
+			givenUp := laptop.set("mail", "given up")
+			laptop.set("bank", "old")
+			laptop.set("shop", "kept")
+			phone := laptop.pair("phone", nil)
+			laptop.ok(laptop.Remove(phone.id))
+			laptop.set("wallet", "never seen")
+			phone.purge("bank")
+			phone.purge("mail") // This leaves the snapshot as if it had never had the edit.
+			if c.inSnapshot {
+				phone.state().DoWithout([]format.Ref{givenUp.Ref})
+			}
+			phone.eraseTo(phone.checkpoint(phone.signCheckpoint(func(h *format.Header) {
+				if h.Op.Without, h.Op.Lacks = []format.Ref{givenUp.Ref}, nil; c.inHeader {
+					h.Op.Lacks = runsOf([]format.Ref{givenUp.Ref})
+				}
+			}).Hash))
+			phone.restart()
+			phone.unlock()
+			again := laptop.pairLocked("again", phone)
+			for _, o := range again.carriedEdits {
+				if e := o.PreviousStore; e != nil && !c.noted {
+					e.Summarized, e.Lacks, e.Spines = nil, nil, nil
+				}
+			}
+			again.unlock()
+			again.expectHeld(c.held...)
+			again.acceptAll()
+			if c.held[0] == heldPurge {
+				again.expect([]string{"given up", "kept", "never seen"})
+			} else {
+				again.expect([]string{"old", "given up", "kept", "never seen"})
+				again.expectActive("shop", "wallet")
+			}
+		})
+	}
+}
+
+func TestAFolderWithHolesHandsOverItsErasedPurges(t *testing.T) {
+	laptop := firstFolder(t)
+	laptop.set("bank", "old")
+	phone, thief := laptop.pair("phone", nil), laptop.pair("thief", nil)
+	phone.take(laptop)
+	laptop.ok(laptop.Remove(thief.id))
+	phone.wait(time.Hour)
+	phone.purge("bank")
+	phone.eraseTo(phone.checkpoint(phone.signCheckpoint(unaltered).Hash))
+	thief.set("mail", "stolen")
+	invalidated := thief.signCheckpoint(unaltered)
+	phone.catchUp(thief)
+	phone.eraseTo(phone.checkpoint(invalidated.Hash))
+	phone.take(laptop)
+	if phone.review(); len(phone.holes.edits) == 0 {
+		t.Fatal("the phone has no holes")
+	}
+	laptop.ok(laptop.Remove(phone.id))
+	again := laptop.pair("again", phone)
+	again.expectHeld(heldPurge, "mail password", "mail "+records.FieldPath)
+}
+
+// takeOnlyCheckpointOf has another device sign a checkpoint, and takes that without the edits that it stands for.
+func (f *folder) takeOnlyCheckpointOf(from *folder) *checkpoint {
+	k := f.storeCheckpoint(from.signCheckpoint(unaltered))
+	for _, h := range k.essentialChunks() {
+		f.storeChunk(h, from.readChunk(h))
+	}
+	f.crossGap(k)
+	return k
+}
+
+func TestAPurgeThatCameAcrossAGapIsHandedOverBeforeItIsErased(t *testing.T) {
+	laptop := firstFolder(t)
+	laptop.set("bank", "old")
+	laptop.set("mail", "kept")
+	phone, desk := laptop.pair("phone", nil), laptop.pair("desk", nil)
+	phone.take(laptop)
+	desk.purge("bank")
+	stored := phone.takeOnlyCheckpointOf(desk)
+	if phone.expect([]string{"kept"}); stored.Erased {
+		t.Fatal("the phone has erased")
+	}
+	laptop.ok(laptop.Remove(phone.id))
+	again := laptop.pair("again", phone)
+	again.expectHeld(heldPurge)
+	again.acceptAll()
+	again.expect([]string{"kept"})
+}

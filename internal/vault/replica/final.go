@@ -1,0 +1,203 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/legacy"
+	"keystead.example/keystead/internal/vault/records"
+)
+
+// Making purges final draws a line under some history that has them all. That history is not read for Vanished, and is
+// erased without going to the attic. But it also has the records that are alive, and a later purge of one can be
+// undone. So the line is always drawn where a snapshot has those: the active checkpoint's, or else a floor, which
+// is a snapshot that only this device's attic has.
+
+var (
+	finalKey = []byte("final purges")
+	// oldFinalKey holds a position in the log, which is how the second release drew the line.
+	oldFinalKey = []byte("final")
+	// floorKey stands before each piece of a floor, in its AtticFile.
+	floorKey = []byte("floor")
+)
+
+// finalLine is the value of finalKey.
+type finalLine struct {
+	Tips []format.Ref `cbor:"1,keyasint,omitempty"`
+	// Unread lists the edits under Tips that could not be read, and so are not in the floor.
+	Unread []format.Hash `cbor:"2,keyasint,omitempty"`
+	// Old is the summary of what the records had seen of version 1. Those edits may come again in another seal.
+	Old []byte `cbor:"3,keyasint,omitempty"`
+	// Ended names the attic's files of the time. They are deleted only once the line is durable, so a kill can leave them.
+	Ended []string `cbor:"4,keyasint,omitempty"`
+}
+
+// finality answers what lies under the line. It is valid until the graph is rebuilt.
+type finality struct {
+	finalLine
+	r   *Replica
+	set history.Set
+	old *legacy.Summary
+}
+
+func (r *Replica) line() (line finalLine) {
+	if data := r.optional(finalKey); data != nil && format.DecodeStored(data, &line) != nil {
+		r.fail(kv.ErrDamaged)
+	}
+	return line
+}
+
+func (r *Replica) saveLine(line finalLine) {
+	r.put(kv.Meta, finalKey, format.Encode(&line))
+	r.put(kv.Meta, oldFinalKey, nil)
+	r.oldLine = nil
+}
+
+func (r *Replica) finality() *finality {
+	f := &finality{finalLine: r.line(), r: r, old: new(legacy.Summary)}
+	f.Tips = r.heldPart(f.Tips)
+	if r.oldLine != nil {
+		f.Tips = r.checkpointAt(r.oldLine)
+	}
+	if old, err := legacy.ParseSummary(f.Old); err == nil {
+		f.old = old
+	}
+	f.set = r.graph.Under(f.Tips)
+	return f
+}
+
+// optional reads a key of the Meta table that may be absent.
+func (r *Replica) optional(key []byte) []byte {
+	value, ok := r.pending[cell{kv.Meta, string(key)}]
+	if !ok {
+		var err error
+		value, err = r.cfg.Disk.Get(kv.Meta, key)
+		r.fail(err)
+	}
+	return value
+}
+
+// has reports whether a revision, of either version, lies under the line.
+func (f *finality) has(ref format.Ref) bool {
+	old := records.Origin{Author: ref.Author, Seq: ref.Seq, Rev: ref.Hash}
+	return f.set.Has(ref) && !slices.Contains(f.Unread, ref.Hash) || f.old.Names(old)
+}
+
+// hasSeal reports whether a seal lies under the line, or has nothing but what does. Each device that is upgraded
+// seals all the history that it has.
+func (f *finality) hasSeal(n *history.Node) bool {
+	if f.has(n.Ref) || f.Old == nil {
+		return f.has(n.Ref)
+	}
+	seals, _ := f.r.unpack([]*history.Node{n}, f.r.applier())
+	isNew := func(rev *format.Revision) bool { return !f.old.Knows(rev.Ref()) }
+	return seals != nil && !slices.ContainsFunc(slices.Concat(legacy.EditsIn(seals), legacy.BasesIn(seals)), isNew)
+}
+
+// below reports whether the line lies below a checkpoint, whose snapshot then has nothing that is final.
+func (f *finality) below(k *checkpoint) bool {
+	return holdsAll(f.r.graph.Under(f.r.heldPart(k.Parents)), f.Tips)
+}
+
+// spares reports whether a checkpoint must go to the attic. One that has not seen all the final purges does so only
+// if it is the last copy of something above the line.
+func (f *finality) spares(k *checkpoint) bool {
+	return f.below(k) || k.Base && f.straddles(k)
+}
+
+// straddles reports whether a checkpoint has something from above the line, but not all that is under it.
+func (f *finality) straddles(k *checkpoint) bool { return !f.below(k) && !holdsAll(f.set, k.Parents) }
+
+func holdsAll(set history.Set, refs []format.Ref) bool {
+	return !slices.ContainsFunc(refs, func(ref format.Ref) bool { return !set.Has(ref) })
+}
+
+// EmptyAttic makes all purges so far final on this device, also those whose history it has yet to erase.
+// A locked device can do so only if it has no edit outside its checkpoint. The caller names the attic's files, and
+// deletes them after the commit.
+func (r *Replica) EmptyAttic(files ...string) error {
+	r.WriteCheckpoint() // The one for a purge that was just made spares a floor.
+	r.review()
+	purges, unread, err := r.readAll(r.outside(r.active))
+	if err != nil {
+		return err
+	}
+	line := finalLine{Tips: parentsOf(r.active)}
+	var floor *erasure
+	if purges || len(r.active) > 1 || r.unusableBases() != nil {
+		state, err := r.Records()
+		if err != nil {
+			return err
+		}
+		line, floor = finalLine{Tips: r.graph.Frontier(), Unread: unread}, r.floorOf(state)
+		if r.old.merged != nil {
+			line.Old = r.old.merged.MarshalSummary()
+		}
+		r.state.Purge, r.upkeepDue = r.state.Pos, true // Only a checkpoint lets this history be erased.
+	} else if len(r.active) == 1 {
+		line.Old = bytes.Join(slices.Collect(contentsOf(r.active[0].summaryChunks(), r.readChunk)), nil)
+	}
+	line.Ended = files
+	r.saveLine(line)
+	r.put(kv.Meta, purgesKey, nil)
+	r.dropFromAttic(func(atticEntry) bool { return true })
+	if floor != nil {
+		r.storeInAtticFrom(floor, notYet)
+	}
+	return r.err
+}
+
+// readAll reports whether some revisions may have a purge, and lists those that it cannot read.
+func (r *Replica) readAll(nodes []*history.Node) (purges bool, unread []format.Hash, err error) {
+	for _, n := range nodes {
+		switch {
+		case !n.Kind.HasValues():
+		case r.author == nil:
+			return false, nil, ErrLocked
+		case n.Kind == format.Seal:
+			purges = true
+		default:
+			b, err := r.openEdit(n, r.body(n), false)
+			if errors.Is(err, crypt.ErrNoKey) || records.IsNewer(b.Body) {
+				unread = append(unread, n.Hash)
+			}
+			purges = purges || records.HasPurge(b.Body)
+		}
+	}
+	return purges, unread, r.err
+}
+
+// floorOf seals a snapshot under a content key, since anyone can seal a file to the paper key.
+func (r *Replica) floorOf(state *records.State) *erasure {
+	pieces, attachments := state.Pieces()
+	floor := &erasure{attachments: slices.DeleteFunc(attachments, func(h format.Hash) bool { return !r.hasChunk(h) })}
+	if keys := sortedKeyIDs(r.keys); len(keys) > 0 {
+		for _, piece := range pieces {
+			floor.add(kv.Meta, floorKey, r.keys.Seal(r.cfg.Rand, keys[0], r.floorContext(), piece))
+		}
+	}
+	return floor
+}
+
+func (r *Replica) floorContext() format.Hash { return format.Sum("floor", r.self.Vault[:]) }
+
+// EditCount counts the edits and seals that this device holds, whole or as links.
+func (r *Replica) EditCount() (count int) {
+	for _, author := range r.graph.Authors() {
+		count += r.graph.EditsOutside(author, nil)
+	}
+	return count
+}
+
+// StoresFinalHistory reports whether history that EmptyAttic has made final is still in the store, for want of
+// a checkpoint that every peer uses.
+func (r *Replica) StoresFinalHistory() bool {
+	final := r.finality()
+	return slices.ContainsFunc(r.graph.Log(), func(n *history.Node) bool { return n.Kind.HasValues() && final.has(n.Ref) }) ||
+		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return !final.below(k) })
+}

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+)
+
+// The history under the line outlasts a store: it is in a backup, and a peer sends it again to a folder that is
+// paired anew. So the line goes along, and gets a new floor. That is also how the second release's line is taken over.
+
+// heldPart returns tips for as much of a set as this device holds. The vault may never have all that an earlier
+// store in this folder had, and a line above what it has would keep every checkpoint from being erased to.
+func (r *Replica) heldPart(tips []format.Ref) (held []format.Ref) {
+	for _, t := range tips {
+		if r.graph.Holds(t) {
+			held = append(held, t)
+		} else if t.Seq > r.graph.Top(t.Author) {
+			held = append(held, r.graph.Tips(t.Author)...)
+		}
+	}
+	return held
+}
+
+// settleLine keeps the line from rising above the checkpoint that has just taken the floor's place.
+func (r *Replica) settleLine() {
+	if line := r.line(); !r.graph.HoldsAll(line.Tips) {
+		line.Tips = r.heldPart(line.Tips)
+		r.saveLine(line)
+	}
+}
+
+// inheritLine takes over the line of this folder's earlier store, which must be unlocked.
+func (r *Replica) inheritLine(old *Replica) {
+	line := old.finality().finalLine
+	if line.Tips == nil && line.Ended == nil {
+		return
+	}
+	// Without a floor, it would hide the living records from a later undo.
+	if state, err := old.Records(); err == nil {
+		r.saveLine(line)
+		r.storeInAtticFrom(old.floorOf(state), notYet)
+	}
+}
+
+// upgradeLine redraws the second release's line, once that can be done.
+func (r *Replica) upgradeLine() {
+	if r.author != nil && r.oldLine != nil {
+		r.redrawLine()
+	}
+}
+
+// redrawLine gives a floor to a line that has come without one.
+func (r *Replica) redrawLine() {
+	r.review()
+	line := r.finality().finalLine
+	upTo := r.oldLine
+	if upTo == nil && line.Tips == nil {
+		return
+	}
+	line.Tips = slices.Clone(line.Tips)
+	for _, n := range r.graph.Log() {
+		if n.Kind.HasValues() && storedBy(n.Pos, upTo) {
+			line.Tips = append(line.Tips, n.Ref)
+		}
+	}
+	slices.SortFunc(line.Tips, format.Ref.Compare)
+	line.Tips = r.graph.Ends(slices.Compact(line.Tips))
+	if r.saveLine(line); !r.StoresFinalHistory() {
+		return
+	}
+	// The records as they were at the line, since some may have been purged after it.
+	final := r.finality()
+	inputs := r.latest(slices.DeleteFunc(slices.Clone(r.usable), func(k *checkpoint) bool { return !k.Base && !holdsAll(final.set, k.Parents) }))
+	edits := slices.DeleteFunc(r.outside(inputs), func(n *history.Node) bool { return !final.set.Has(n.Ref) })
+	merged, err := r.replayAs(inputs, edits, r.judgeNow())
+	_, unread, locked := r.readAll(edits)
+	if err != nil || locked != nil || merged.unreadable > len(unread) {
+		r.saveLine(finalLine{Ended: line.Ended}) // To keep too much is better than to lose a living record.
+		return
+	}
+	line.Unread = slices.Concat(line.Unread, unread)
+	r.saveLine(line)
+	r.storeInAtticFrom(r.floorOf(merged.state), notYet)
+}
+
+func storedBy(pos uint64, upTo []byte) bool { return bytes.Compare(posKey(pos), upTo) <= 0 }
+
+// checkpointAt returns the highest line that needs no floor and has no edit from after a position in the log. It
+// stands for the second release's line while the device is locked. That release wrote a purge's checkpoint after the line.
+func (r *Replica) checkpointAt(upTo []byte) (tips []format.Ref) {
+	for _, k := range r.usable {
+		set := r.setOf(k)
+		differs := func(n *history.Node) bool { return n.Kind.HasValues() && set.Has(n.Ref) != storedBy(n.Pos, upTo) }
+		switch {
+		case storedBy(k.pos, upTo):
+			tips = k.Parents
+		case k.Base: // It has edits that the log lacks, and so have all after it.
+			return tips
+		case !slices.ContainsFunc(r.graph.Log(), differs):
+			tips = k.Parents
+		}
+	}
+	return tips
+}

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/legacy"
+	"keystead.example/keystead/internal/vault/records"
+)
+
+// oldSequel signs a draft as the edit of version 1 that follows another.
+func (f *folder) oldSequel(before *format.Revision, draft records.Draft) *format.Revision {
+	body := f.Replica.keys.Seal(f.cfg.Rand, *f.writeKey, f.contentContext("body", f.id), draft.Bodies[0].Data)
+	h := format.Header{Kind: format.Edit, Author: f.id, Seq: before.Seq + 1, Parents: []format.Ref{before.Ref()}}
+	return f.signOld(h, body, f.author.Sign)
+}
+
+// oldCheckpoint signs a checkpoint of version 1 for a chain of edits, and returns it with the one chunk of its snapshot.
+func (f *folder) oldCheckpoint(edits []*format.Revision) (*format.Revision, []byte) {
+	var batches []records.Batch
+	trail := format.Trail{Author: f.id, From: edits[0].Seq}
+	for _, rev := range edits {
+		body, _ := f.openOld(f.Replica.keys.Opener(), rev, nil)
+		batches = append(batches, records.Batch{Origin: records.Origin{Author: f.id, Seq: rev.Seq, Rev: rev.Hash}, Body: body})
+		trail.Steps = append(trail.Steps, format.Step{Seq: rev.Seq, Digest: rev.Hash.Short(), Prev: rev.Parents[0].Hash.Short()})
+	}
+	state, err := records.Load(nil, batches)
+	f.ok(err)
+	pieces, _ := state.Pieces()
+	chunk := f.Replica.keys.Seal(f.cfg.Rand, *f.writeKey, f.contentContext("snapshot", f.id), slices.Concat(pieces...))
+	last := edits[len(edits)-1]
+	return f.signOld(format.Header{
+		Kind: format.Checkpoint, Author: f.id, Seq: last.Seq + 1, Parents: []format.Ref{last.Ref()},
+		Chunks: []format.Hash{f.PutChunk(chunk)}, Op: &format.Op{Snapshot: 1, Trails: format.Trails{trail}},
+	}, nil, f.author.Sign), chunk
+}
+
+func TestALaterSealTakesNothingFinalToTheAttic(t *testing.T) {
+	paper := crypt.PaperDevice(crypt.Secret{1})
+	for _, has := range []string{"nothing new", "a new edit", "a new snapshot"} {
+		t.Run(has, func(t *testing.T) {
+			laptop, phone := oldVault(t)
+			laptop.ok(laptop.shareKeys(true))
+			edits := []*format.Revision{laptop.oldEdit("secret", "must be gone", laptop.author.Sign)}
+			laptop.old.loose = legacy.Seal{Revisions: edits}
+			laptop.sealLoose()
+			laptop.expect([]string{"must be gone"})
+			sequel := laptop.oldSequel(edits[0], laptop.draft("mail", "new"))
+			laptop.purge("secret")
+			laptop.ok(laptop.EmptyAttic())
+			final := [][]byte{edits[0].Raw.Body}
+			switch has {
+			case "nothing new":
+				phone.ok(phone.sealFor(laptop, edits...))
+			case "a new edit":
+				phone.ok(phone.sealFor(laptop, edits[0], sequel))
+			default:
+				k, chunk := laptop.oldCheckpoint(append(edits, sequel))
+				final = append(final, chunk)
+				for range 2 { // Devices that are upgraded late seal the same snapshot.
+					laptop.old.loose = legacy.Seal{Bases: []*format.Revision{k}}
+					laptop.sealLoose()
+				}
+			}
+			var undoable []string
+			if has != "nothing new" {
+				laptop.expect([]string{"new"})
+				laptop.purge("mail")
+				undoable = []string{"mail"}
+			}
+			k := laptop.checkpoint(laptop.signCheckpoint(unaltered).Hash)
+			if laptop.Lock(); laptop.waitsToTrim(k) != (has == "a new snapshot") {
+				t.Errorf("locked, it waits to erase: %v", laptop.waitsToTrim(k))
+			}
+			if has == "a new snapshot" {
+				laptop.Unlock(laptop.keys.Author)
+			}
+			if laptop.eraseTo(k); laptop.StoresFinalHistory() {
+				t.Fatal("the laptop has not erased")
+			}
+			attic := slices.Clone(laptop.out.Attic)
+			laptop.restart()
+			laptop.unlock()
+			for _, file := range attic {
+				erased, err := openAttic(laptop.Vault(), paper.Author, file.Data)
+				laptop.ok(err)
+				for _, w := range erased {
+					if slices.ContainsFunc(final, func(sealed []byte) bool { return bytes.Contains(w.Value, sealed) }) {
+						t.Error("the attic has what was purged for good")
+					}
+				}
+			}
+			if bytes.Contains(laptop.Plaintexts(paper, attic), []byte("must be gone")) {
+				t.Error("the paper key opens the purged password")
+			}
+			vanished, _, err := laptop.Vanished(paper, slices.Values(attic))
+			laptop.ok(err)
+			draft, _, err := vanished.Unpurge(laptop.wall, laptop.cfg.Rand, records.Unpurging{})
+			laptop.ok(err)
+			_, err = laptop.Save(draft)
+			laptop.ok(err)
+			laptop.expectActive(undoable...)
+		})
+	}
+}
+
+func TestPairingAgainTakesNothingFinalToTheAtticInAPeersSnapshot(t *testing.T) {
+	laptop := firstFolder(t)
+	laptop.set("secret", "must be gone")
+	phone := laptop.pair("phone", nil)
+	phone.purge("secret")
+	phone.ok(phone.EmptyAttic())
+	laptop.set("mail", "only in the snapshot")
+	phone.takeOnlyCheckpointOf(laptop)
+	phone.expect([]string{"only in the snapshot"})
+	again := laptop.pairLocked("again", nil)
+	again.Unlock(again.keys.Author)
+	again.inheritAttic(phone.Replica)
+	attic := slices.Clone(again.out.Attic)
+	// Only the attic is searched, since the vault still has the record.
+	again.Replica.keys, again.cfg.Disk = phone.Replica.keys, newFolder(t, "empty").cfg.Disk
+	opened := again.Plaintexts(crypt.PaperDevice(crypt.Secret{1}), attic)
+	if bytes.Contains(opened, []byte("must be gone")) || !bytes.Contains(opened, []byte("only in the snapshot")) {
+		t.Error("the attic has the purged password, or lacks the other")
+	}
+}

@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/records"
+)
+
+// A peer's snapshot can be this device's only copy of some edits, and also have values that were purged for good here.
+// It then goes to the attic trimmed: without the changes from under the line, which Vanished would pass over anyway.
+
+// trimmedKey, and then a checkpoint's hash, stands before each piece of its trimmed snapshot in an AtticFile.
+const trimmedKey = "trimmed "
+
+func (r *Replica) trimmedContext(k format.Hash) format.Hash {
+	return format.Sum("trimmed", r.self.Vault[:], k[:])
+}
+
+// mustTrim reports whether a checkpoint goes to the attic, and may not go there whole.
+func (f *finality) mustTrim(k *checkpoint) bool { return f.spares(k) && !f.below(k) }
+
+// waitsToTrim reports whether erasing to a checkpoint must wait for the keys. The store says meanwhile that it has final history.
+func (r *Replica) waitsToTrim(k *checkpoint) bool {
+	final := r.finality()
+	mustTrim := func(earlier *checkpoint) bool { return r.supersedes(k, earlier) && final.mustTrim(earlier) }
+	return r.author == nil && (slices.ContainsFunc(r.checkpoints, mustTrim) || final.mustTrimSealIn(r.setOf(k)))
+}
+
+// addSpared adds a superseded checkpoint to an erasure, and returns the chunks of its snapshot that the caller must add.
+func (r *Replica) addSpared(e *erasure, k *checkpoint, final *finality) []format.Hash {
+	whole := r.addCheckpoint(e, k)
+	if !final.mustTrim(k) || !r.hasChunks(whole) || !r.hasKeys(k.contentKeys()) {
+		return whole
+	}
+	if r.anyRotted(k.pieces()) {
+		return k.summaryChunks() // It cannot be trimmed, and its sound pieces may hold what is final.
+	}
+	snapshot, err := r.openSnapshot(k)
+	if err != nil {
+		return whole
+	}
+	pieces, err := records.Trim(snapshot, func(o records.Origin) bool { return final.has(refOf(o)) })
+	if err != nil {
+		return whole // It may be a later release's, and the last copy.
+	}
+	r.addTrimmedPieces(e, k.Hash, pieces)
+	return k.summaryChunks()
+}
+
+func (r *Replica) addTrimmedPieces(e *erasure, k format.Hash, pieces [][]byte) {
+	key := sortedKeyIDs(r.keys)[0]
+	for _, piece := range pieces {
+		e.add(kv.Meta, append([]byte(trimmedKey), k[:]...), r.keys.Seal(r.cfg.Rand, key, r.trimmedContext(k), piece))
+	}
+}
+
+// addTrimmed takes an entry of an AtticFile into a past, if it is such a piece.
+func (r *Replica) addTrimmed(p *past, w kv.Write) {
+	if len(w.Key) != len(trimmedKey)+len(format.Hash{}) {
+		return
+	}
+	k := format.Hash(w.Key[len(trimmedKey):])
+	if piece, err := r.keys.Open(r.trimmedContext(k), w.Value); err == nil {
+		if p.trimmed == nil {
+			p.trimmed = map[format.Hash][][]byte{}
+		}
+		p.trimmed[k] = append(p.trimmed[k], piece)
+	}
+}

@@ -1,0 +1,133 @@
+package replica_test
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/lab/memdisk"
+)
+
+// A page's bytes may come from any peer that had the item, or from a mailbox that knows a deposit's key.
+func TestAForgedPageDoesNotMakeItsOffererALaterVersion(t *testing.T) {
+	_, d := newVault(t, 2)
+	page := &format.Letter{Revisions: []format.Signed{{Header: []byte{format.Protocol + 1}}}}
+	if m, err := d[0].OpenPage(d[0].peer(d[1]), format.Hash{1}, page); err == nil && d[0].Vet(m, false) {
+		d[0].Take(m)
+	}
+	d[0].expectQuiet()
+}
+
+// following returns two devices whose vault follows a publisher.
+func following(t *testing.T) []*device {
+	t.Helper()
+	v, d := newVault(t, 2)
+	_, key, err := ed25519.GenerateKey(rand.Reader)
+	v.ok(err)
+	list := &serverlist.List{URL: "https://publisher.invalid/list", Mailboxes: []wire.Server{{Addr: "mailbox.invalid:1", Key: wire.Key{1}}}}
+	list.Sign(key, time.UnixMilli(v.wall))
+	v.ok(d[0].SetServers(list.Marshal()))
+	d[0].commit()
+	meet(d...)
+	return d
+}
+
+// A backup may be a removed device's work.
+func TestStoredEditionsWithoutAnEditionAreIgnored(t *testing.T) {
+	d := following(t)[0]
+	acts := d.Roster().Of(format.Servers)
+	stored := map[int]any{1: acts[len(acts)-1].Hash, 2: []int{}}
+	d.disk.Apply(kv.Write{Table: kv.Meta, Key: []byte("editions"), Value: format.Encode(stored)})
+	if list := d.reopened().Servers(); !list.Followed() {
+		t.Fatalf("the list in use is %v", list)
+	}
+}
+
+func TestALetterHasOneEditionUnpackedAtMost(t *testing.T) {
+	d := following(t)
+	claim := d[1].Statement().Statement
+	claim.Counter, claim.Edition = claim.Counter+1, claim.Edition+1
+	letter := &format.Letter{
+		Statement: format.NewStatement(d[1].Vault(), claim, d[1].keys.Link.Sign).Raw,
+		Chunks:    slices.Repeat([][]byte{replica.Gzipped(make([]byte, serverlist.MaxSize))}, 200),
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	d[1].send(d[0], letter)
+	runtime.ReadMemStats(&after)
+	if used := after.TotalAlloc - before.TotalAlloc; used < serverlist.MaxSize || used > 20*serverlist.MaxSize {
+		t.Fatalf("the letter took %d bytes", used)
+	}
+}
+
+// mirror is a keystore that wraps nothing, so that a fuzzer chooses what it gives back.
+type mirror struct{}
+
+func (mirror) Wrap(secret []byte) ([]byte, error)    { return secret, nil }
+func (mirror) Unwrap(wrapped []byte) ([]byte, error) { return wrapped, nil }
+
+func FuzzGuardedIdentity(f *testing.F) {
+	key := crypt.Secret{1} // fixed, since the fuzzer's processes share their inputs
+	guarded, err := (&replica.LinkGuard{Keystore: mirror{}}).Writes([]kv.Write{{Table: kv.Meta, Key: replica.IdentityKey, Value: replica.IdentityWith(key)}})
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(guarded[0].Value)
+	f.Fuzz(func(t *testing.T, value []byte) {
+		disk := new(memdisk.Tables)
+		disk.Apply(kv.Write{Table: kv.Meta, Key: replica.IdentityKey, Value: value})
+		shown, err := (&replica.LinkGuard{Keystore: mirror{}}).Disk(disk).Get(kv.Meta, replica.IdentityKey)
+		if link := replica.LinkIn(shown); err == nil && link != replica.LinkIn(value) && link != key {
+			t.Fatal("an altered link key was unwrapped")
+		}
+	})
+}
+
+// Anyone can seal a file to the paper key, so the plaintext is fuzzed too.
+func FuzzAttic(f *testing.F) {
+	v, d := newVault(f, 1)
+	d[0].put("bank")
+	edit := d[0].forge(format.Header{Kind: format.Edit})
+	f.Add(format.Encode([]kv.Write{
+		{Table: kv.Checkpoints, Value: format.Encode(map[int]any{1: edit.Raw})}, {Table: kv.Bodies, Value: []byte("body")}, {Table: kv.Chunks}, {Table: kv.Meta},
+	}))
+	vault := d[0].Vault()
+	f.Fuzz(func(t *testing.T, data []byte) {
+		sealed, err := crypt.SealTo(v.paper.Identity, format.Sum("attic", vault[:]), data)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, file := range [][]byte{data, append([]byte{format.Version}, format.Encode([][]byte{sealed})...)} {
+			vanished, _, err := d[0].Vanished(v.paper, slices.Values([]replica.AtticFile{{Data: file}}))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, found, err := vanished.Unpurge(0, rand.Reader, records.Unpurging{}); err != nil || len(found) > 0 {
+				t.Fatalf("a file that the history does not name brings back %v: %v", found, err)
+			}
+		}
+	})
+}
+
+func FuzzPackedEdition(f *testing.F) {
+	f.Add(replica.Gzipped((&serverlist.List{Serial: 1, Relays: []wire.Server{{Addr: "relay.invalid:1", Key: wire.Key{1}}}}).Marshal()))
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		list, err := replica.UnpackList(packed)
+		if err != nil {
+			return
+		}
+		if again, err := replica.UnpackList(replica.Gzipped(list.Marshal())); err != nil || again.Serial != list.Serial {
+			t.Fatalf("an edition that was taken cannot be passed on: %v", err)
+		}
+	})
+}

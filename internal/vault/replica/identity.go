@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"errors"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/kv"
+)
+
+// adoptIdentity stores new keys and starts a new run of statements under them.
+func (r *Replica) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
+	r.state.Lease, r.state.Issued, r.state.Restored, r.state.Swept = 0, nil, 0, r.wall
+	r.state.Undeposited = 0
+	for _, p := range r.state.Peers {
+		*p = peerState{Statement: p.Statement, Arrived: p.Arrived, Known: r.wall, peerVersions: p.peerVersions, EchoedEarlier: p.hasEverEchoed(), Deposited: p.Deposited}
+	}
+	clear(r.state.Boxes)
+	r.leapt, r.said = false, nil
+	r.become(identity{Vault: r.self.Vault, Device: d.Identity.ID(), Link: d.Link.Seed, Wrapped: wrapped})
+	r.put(kv.Meta, identityKey, format.Encode(&r.self))
+	r.RemoveUnlockKey()
+	r.Unlock(d.Author)
+	r.cfg.Observer.Renewed()
+}
+
+// begin gives an empty core its genesis.
+func (r *Replica) begin(genesis *format.Revision) {
+	r.self.Vault, r.secret, r.state.Layout = genesis.Hash, addressSecret(genesis), stateLayout
+	r.state.Rejudged = true
+	r.storeAct(genesis)
+	r.buildRoster()
+	r.fail(r.attach(genesis, false))
+}
+
+// Create starts a vault whose members are d and the paper key. It is unlocked.
+func (r *Replica) Create(d *crypt.Device, wrapped crypt.Wrapped, paper *format.Identity, servers []byte) error {
+	secret := crypt.NewSecret(r.cfg.Rand)
+	header := format.Header{Kind: format.Genesis, Author: d.Identity.ID(), Seq: 1, Time: r.wall, Op: &format.Op{Device: d.Identity, Paper: paper}}
+	r.begin(format.NewRevision(format.Hash{}, header, secret[:], d.Author.Sign))
+	r.adoptIdentity(d, wrapped)
+	if servers != nil {
+		if err := r.SetServers(servers); err != nil {
+			return err
+		}
+	}
+	return r.shareKeys(true)
+}
+
+// become makes the core speak as the given identity.
+func (r *Replica) become(self identity) {
+	r.self, r.id, r.link = self, self.Device, crypt.NewLink(self.Link)
+	r.post = crypt.NewPost(r.link, r.secret)
+	r.counter = r.state.Lease
+	r.resumeDeposits()
+	r.rosterChanged()
+}
+
+// Prepare derives the keys that letters to peers will need, so that the first need not.
+func (r *Replica) Prepare() {
+	for _, p := range r.peers {
+		_, _ = r.post.Shared(p.LinkDH)
+	}
+}
+
+var errNotRefilledYet = errors.New("this device has not been refilled since it was restored: sync with another device first")
+
+// lacksOwnPast reports whether removing this device now would leave out what it has forgotten, and so suspend
+// those that it has paired since.
+func (r *Replica) lacksOwnPast() bool { return r.state.Restored != 0 && len(r.peers) > 0 }
+
+// Renew replaces this device's keys, after a restore or a clone. Unless keepOld, the
+// old identity is removed.
+func (r *Replica) Renew(d *crypt.Device, wrapped crypt.Wrapped, keepOld bool) error {
+	if err := r.writable(); err != nil {
+		return err
+	}
+	if !keepOld && r.lacksOwnPast() {
+		return errNotRefilledYet
+	}
+	if keepOld || d.Identity.Name != r.Self().Name {
+		if err := r.CanAdmit(d.Identity.Name); err != nil {
+			return err
+		}
+	}
+	// What waits to be handed over is sealed to the keys that are about to go.
+	if r.handOver(r.asSelf()); r.HandingOver() {
+		return errors.New("this device has not finished pairing: sync with another device first")
+	}
+	old, lacksPast, opening := r.id, r.lacksOwnPast(), r.openingKeys()
+	if err := r.succeed(r.asSelf(), d, wrapped, new(format.Op)); err != nil {
+		return err
+	}
+	if lacksPast { // New keys bring nothing back, and an echo of any of their statements is fresh.
+		r.state.Restored = 1
+	}
+	if !keepOld {
+		if err := r.remove(r.asSelf(), format.Op{}, old); err != nil {
+			return err
+		}
+	}
+	r.keepEarlierKeys(opening)
+	return r.shareKeys(true)
+}
+
+// succeed has w admit d, which this core then becomes. The content keys carry over.
+func (r *Replica) succeed(w writer, d *crypt.Device, wrapped crypt.Wrapped, op *format.Op) error {
+	op.Device, op.Consent = d.Identity, d.Consent(r.self.Vault.Hint(), format.Hash{})
+	if err := r.admit(w, op); err != nil {
+		return err
+	}
+	for _, f := range r.findings {
+		if f.Kind == Restored || f.Kind == Unpaired || f.Kind == Contested && w.id != r.id && !isErasedEarly(f) {
+			f.Resolved = true
+			r.saveFinding(f)
+		}
+	}
+	r.keepOldRecovery(r.oldRecovery())
+	keys := r.keys
+	r.adoptIdentity(d, wrapped)
+	r.keys, r.out.Scrub = keys, true
+	return nil
+}

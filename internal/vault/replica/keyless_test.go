@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"testing"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+)
+
+func TestHolesUnderASnapshotWithoutItsKeyWaitForTheKey(t *testing.T) {
+	laptop := firstFolder(t)
+	phone, desk := laptop.pair("phone", nil), laptop.pair("desk", nil)
+	tablet := desk.pair("tablet", nil)
+	laptop.ok(laptop.Remove(phone.id))
+	laptop.set("bank", "new")
+	k := laptop.checkpoint(laptop.signCheckpoint(unaltered).Hash)
+	laptop.eraseTo(k)
+	laptop.enact(desk.acts[tablet.Self().Admission.Hash].Revision)
+	letter := new(format.Letter)
+	for _, a := range laptop.ActsFor(laptop.peer(tablet.id)) {
+		letter.Acts = append(letter.Acts, a.Raw)
+	}
+	laptop.greet(tablet)
+	laptop.ok(laptop.tell(tablet, letter))
+	laptop.giveChunks(tablet)
+	tablet.review()
+	if u := tablet.Unread(); len(tablet.holes.edits) == 0 || u.Absent > 0 || u.Unreadable == 0 || tablet.chunksToCome() > 0 {
+		t.Errorf("%d holes, %d chunks to come, %+v", len(tablet.holes.edits), tablet.chunksToCome(), u)
+	}
+}
+
+// The fourth release wrote under the key of an act that its edit did not descend from.
+func TestALockedDeviceWarnsOfAnEditAheadOfItsKeysAct(t *testing.T) {
+	laptop := firstFolder(t)
+	phone := laptop.pair("phone", nil)
+	laptop.set("bank", "old")
+	phone.take(laptop)
+	phone.set("mail", "readable")
+	laptop.Lock()
+	if laptop.take(phone); laptop.Unread() != (Unread{}) {
+		t.Fatalf("with every key, it says %+v", laptop.Unread())
+	}
+	key := crypt.Secret{7}
+	phone.Replica.keys[key.ID()], phone.writeKey = key, new(key.ID())
+	phone.set("bank", "new")
+	if laptop.take(phone); laptop.Unread() != (Unread{Unreadable: 1}) {
+		t.Errorf("without the key, it says %+v", laptop.Unread())
+	}
+}

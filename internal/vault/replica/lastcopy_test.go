@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+)
+
+// The last release could write under a key whose act had not reached the edit's reader.
+func TestAnEditAheadOfItsKeyIsNotSummedUpUnread(t *testing.T) {
+	laptop := firstFolder(t)
+	phone := laptop.pair("phone", nil)
+	laptop.set("junk", "x")
+	phone.take(laptop)
+	key := crypt.Secret{7}
+	phone.Replica.keys[key.ID()], phone.writeKey = key, new(key.ID())
+	phone.set("bank", "new")
+	laptop.take(phone)
+	laptop.ok(laptop.Remove(phone.id))
+	laptop.purge("junk")
+	laptop.WriteCheckpoint()
+	laptop.Upkeep(false)
+	if len(laptop.bases()) == 0 {
+		t.Fatal("it has erased nothing, so what follows proves nothing")
+	}
+	edit := phone.graph.Tips(phone.id)[0]
+	if unread := laptop.Status().Unreadable; unread != 1 || laptop.setOf(laptop.checkpoints...).Has(edit) || laptop.graph.Get(edit.Hash) == nil {
+		t.Fatalf("it warns of %d edits, or has summed up or erased the one that it cannot read", unread)
+	}
+	laptop.Replica.keys[key.ID()], laptop.records = key, nil
+	state, err := laptop.Records()
+	laptop.ok(err)
+	if _, err := state.Get("bank"); err != nil {
+		t.Fatalf("with the key, the edit gives %v", err)
+	}
+	if laptop.WriteCheckpoint(); !laptop.setOf(laptop.active...).Has(edit) {
+		t.Error("no checkpoint follows the key, so a purge of that edit's values would never be erased")
+	}
+}
+
+func TestRunsNumberExactlyTheirRevisions(t *testing.T) {
+	a, b := format.DeviceID{1}, format.DeviceID{2}
+	refs := []format.Ref{{Author: a, Seq: 3}, {Author: a, Seq: 4}, {Author: a, Seq: 4, Hash: format.Hash{1}}, {Author: a, Seq: 6}, {Author: b, Seq: 1}}
+	want := []format.Run{{Author: a, First: 3, Last: 4}, {Author: a, First: 6, Last: 6}, {Author: b, First: 1, Last: 1}}
+	if got := runsOf(refs); !slices.Equal(got, want) {
+		t.Errorf("got %v", got)
+	}
+	refs = nil
+	for i := range uint64(maxRuns + 1) {
+		refs = append(refs, format.Ref{Author: a, Seq: 2 * (i + 1)})
+	}
+	if got := runsOf(refs); got != nil {
+		t.Errorf("%d runs stand for %d scattered revisions", len(got), len(refs))
+	}
+}
+
+// The last release did not number the edits that a checkpoint lacks, so a locked device must take it that they are its own.
+func TestALockedDeviceKeepsWhatAnOlderCheckpointMayLack(t *testing.T) {
+	for _, numbered := range []bool{false, true} {
+		laptop := firstFolder(t)
+		nas := laptop.pair("nas", nil)
+		laptop.take(nas)
+		edit := laptop.set("bank", "good")
+		nas.take(laptop)
+		nas.Lock()
+		nas.EraseOnTimeout()
+		laptop.signWithout(laptop.state(), format.Ref{Author: laptop.id, Seq: 99}, numbered)
+		nas.catchUp(laptop)
+		for range 9 {
+			nas.wait(24 * time.Hour)
+			nas.Replica.state.Looked = nas.wall
+			nas.Upkeep(false)
+		}
+		if kept := nas.graph.Get(edit.Hash) != nil; kept == numbered || nas.HoldsLastCopies() == numbered {
+			t.Fatalf("numbered: %v; the edit is kept: %v", numbered, kept)
+		}
+		if nas.unlock(); nas.graph.Get(edit.Hash) != nil || nas.HoldsLastCopies() {
+			t.Errorf("numbered: %v; it does not erase after an unlock", numbered)
+		}
+	}
+}

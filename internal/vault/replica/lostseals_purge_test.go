@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/legacy"
+	"keystead.example/keystead/internal/vault/records"
+)
+
+func TestAPurgeInALostSealIsCarriedOver(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		laptop, phone := oldVault(t)
+		nas := laptop.pair("nas", nil)
+		edit := laptop.oldEdit("bank", "old", laptop.author.Sign)
+		other := laptop.oldSequel(edit, laptop.draft("mail", "kept"))
+		laptop.old.loose = legacy.Seal{Revisions: []*format.Revision{edit, other}}
+		laptop.sealLoose()
+		phone.catchUp(laptop)
+		nas.catchUp(laptop)
+		purge, err := laptop.state().Purge(laptop.wall, laptop.cfg.Rand, "bank")
+		laptop.ok(err)
+		chunks := phone.withholdSeal(laptop, laptop.oldSequel(other, purge))
+		nas.take(phone)
+		phone.ok(phone.tell(nas, &format.Letter{Chunks: chunks}))
+		nas.expect([]string{"kept"})
+		if !lost {
+			phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
+		}
+		laptop.ok(laptop.Remove(phone.id))
+		phone.unlock()
+		nas.wait(time.Hour)
+		invalidated := phone.signCheckpoint(unaltered)
+		nas.catchUp(phone)
+		nas.eraseTo(nas.checkpoint(invalidated.Hash))
+
+		laptop.take(phone)
+		laptop.signCheckpoint(unaltered)
+		nas.catchUp(laptop)
+		laptop.take(nas)
+		laptop.greet(nas)
+		nas.Upkeep(false)
+		if !lost {
+			nas.expect([]string{"kept"})
+			nas.expectHeld()
+			continue
+		}
+		nas.expectHeld("bank " + records.FieldState)
+		nas.acceptAll()
+		nas.expectActive("mail")
+		nas.expect([]string{"old", "kept"})
+	}
+}

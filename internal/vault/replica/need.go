@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+)
+
+// This file works out what this device lacks, and who may have it.
+
+// MayHaveChunks reports whether some missing chunk is not one that the peer asks for itself.
+func (r *Replica) MayHaveChunks(p *Peer) bool {
+	return slices.ContainsFunc(r.MissingChunks(), func(h format.Hash) bool { return !p.lacks.has(h) })
+}
+
+// HasChunksFor reports whether a peer's statement shows that it holds a chunk missing here.
+func (r *Replica) HasChunksFor(p *Peer) bool {
+	offered := func(h format.Hash) bool { return r.missesChunk(h) && !p.lacks.has(h) }
+	holds := func(n *history.Node) bool {
+		row := p.Stated.Row(n.Author)
+		if row == nil || history.TopOf(p.Frontier, n.Author) < n.Seq {
+			return false
+		}
+		// Behind a gap, only a whole list of what it lacks shows what it has.
+		return row.Gap == 0 || row.Gap > n.Seq || p.lacks.whole && p.AsOf == p.Stated.Counter && slices.ContainsFunc(n.Chunks, offered)
+	}
+	return slices.ContainsFunc(r.incomplete, holds) ||
+		slices.ContainsFunc(r.holes.wanted, offered) || r.AwaitsEditionOf(p) ||
+		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
+			listed := slices.Contains(p.Stated.Bases, k.Hash.Short()) || slices.Contains(p.Stated.Uses, k.Hash.Short())
+			return (k.Author == p.ID || listed) && (slices.ContainsFunc(k.Chunks, offered) || slices.ContainsFunc(k.indexed, offered))
+		})
+}
+
+func (r *Replica) missesChunk(h format.Hash) bool {
+	size, listed := r.chunks[h]
+	return listed && size == 0
+}
+
+// NoteRepeats handles a page that held nothing new. That happens when a chain has
+// branched, so that the sender cannot tell from our tips what we hold. It reports
+// whether the next request will say more.
+func (r *Replica) NoteRepeats(m *Mail) (marked bool) {
+	if m.Progress {
+		return false
+	}
+	marked = m.marked
+	for _, ref := range m.repeats {
+		i := slices.IndexFunc(r.hints, func(o format.Ref) bool { return o.Author == ref.Author })
+		switch {
+		case r.graph.Get(ref.Hash) == nil || slices.Contains(r.graph.Tips(ref.Author), ref):
+		case i < 0:
+			r.hints, marked = append(r.hints, ref), true
+		case r.hints[i].Seq < ref.Seq:
+			r.hints[i], marked = ref, true
+		}
+	}
+	return marked
+}
+
+// markBranches marks the chains in which a missing parent lies below this device's tip. Its
+// sender has taken that tip to lead to it, and two such devices would wait for each other.
+func (r *Replica) markBranches(parents []format.Ref) (marked bool) {
+	for _, p := range parents {
+		known := func(m format.Ref) bool { return m.Author == p.Author }
+		if !r.graph.Holds(p) && p.Seq <= r.graph.Top(p.Author) && !slices.ContainsFunc(r.hints, known) {
+			r.hints, marked = append(r.hints, format.Ref{Author: p.Author}), true
+		}
+	}
+	return marked
+}
+
+// Hints names, for each chain whose tips mislead a sender, a revision that is held here or none.
+func (r *Replica) Hints() []format.Ref { return r.hints }
+
+// DropHints forgets the hints, once no peer has more revisions.
+func (r *Replica) DropHints() { r.hints = nil }
+
+// MissingChunks lists the chunks that this device lacks and has room for, in the order to ask for them.
+func (r *Replica) MissingChunks() []format.Hash { return r.missingThatFit() }
+
+// RotateWants asks for other chunks first, so that those which nobody has do not hide the rest.
+func (r *Replica) RotateWants() {
+	if len(r.missing) > format.MaxWant {
+		r.missing = slices.Concat(r.missing[format.MaxWant:], r.missing[:format.MaxWant])
+	}
+}
+
+// MayLackActsOf reports whether whoever made a statement may have acts or checkpoints that are not stored here.
+func (r *Replica) MayLackActsOf(s *format.SignedStatement) bool {
+	return s.Roster != r.roster.Digest || !r.graph.HoldsAll(s.Frontier()) && slices.ContainsFunc(s.Bases, func(h format.Digest) bool {
+		return !slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return k.Hash.Short() == h })
+	})
+}

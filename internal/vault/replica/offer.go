@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/history"
+)
+
+// This file works out what a peer lacks. It says nothing of when, or by which path, that is sent.
+
+// Unsent returns this device's revisions that no peer holds, if they are few.
+func (r *Replica) Unsent() []*history.Node {
+	if len(r.peers) == 0 {
+		return nil
+	}
+	if r.state.Restored != 0 {
+		// Peers' tips are ahead of ours, but on the branch that was lost.
+		return Whole(slices.DeleteFunc(slices.Clone(r.graph.Chain(r.id)), func(n *history.Node) bool { return !n.Local || n.Pos <= r.state.Acked }), InlineLimit)
+	}
+	return Whole(r.graph.Outside(r.id, r.PeerTips(), history.Likely), InlineLimit)
+}
+
+func (r *Replica) PeerTips() (tips []format.Ref) {
+	for _, p := range r.peers {
+		tips = append(tips, p.Frontier...)
+	}
+	return tips
+}
+
+// actsFor returns the acts and checkpoints that a peer may lack and cannot, or
+// should not, wait to receive in the order of history.
+func (r *Replica) actsFor(p *Peer) []*act {
+	var acts []*act
+	if p.Stated.Roster != r.roster.Digest {
+		// It may need keys and keeps to check a base that the rest of the history rests on.
+		all := len(r.basesFor(p)) > 0
+		for _, a := range r.acts {
+			if p.Lists(a.Hash) {
+				continue
+			}
+			n := r.graph.Get(a.Hash)
+			if n == nil || (all || a.Kind.IsMembership()) && !r.graph.Covers(p.Frontier, n, history.Proved) {
+				acts = append(acts, a)
+			}
+		}
+	}
+	for _, k := range r.basesFor(p) {
+		acts = append(acts, k.act)
+	}
+	return inSendingOrder(acts)
+}
+
+// inSendingOrder sorts acts so that each follows the admission of its author, and drops repeats.
+func inSendingOrder(acts []*act) []*act {
+	slices.SortFunc(acts, byArrival)
+	return slices.Compact(acts)
+}
+
+// basesFor returns the checkpoints that a peer needs in place of history that is not stored here.
+func (r *Replica) basesFor(p *Peer) []*checkpoint {
+	return r.checkpointsThat(func(k *checkpoint) bool {
+		return k.Base && !slices.Contains(p.Stated.Bases, k.Hash.Short()) && !r.graph.Under(p.Frontier).Has(k.Ref())
+	})
+}
+
+func revisionsOf(acts []*act) []*format.Revision {
+	revisions := make([]*format.Revision, len(acts))
+	for i, a := range acts {
+		revisions[i] = a.Revision
+	}
+	return revisions
+}
+
+// RevisionsFor returns the revisions that a peer lacks, parents first. Where it has marked a
+// chain as branched, a tip that is unknown here vouches for nothing.
+func (r *Replica) RevisionsFor(p *Peer) []*history.Node {
+	misleads := func(t format.Ref) bool {
+		return !r.graph.Holds(t) && slices.ContainsFunc(p.Hints, func(m format.Ref) bool { return m.Author == t.Author })
+	}
+	return r.graph.Lacking(slices.DeleteFunc(slices.Concat(p.Frontier, p.Hints), misleads), history.Likely)
+}
+
+// RevisionsForCopyOf returns what a peer's clone may lack. The two share a slot and a counter, so
+// the latest statement speaks for only one of them.
+func (r *Replica) RevisionsForCopyOf(p *Peer) []*history.Node {
+	if p.TwinAt == 0 || r.Since(p.TwinAt) > wire.Retention {
+		return nil
+	}
+	return r.graph.Lacking(slices.Concat(p.Twin, format.TipsOf(p.Stated.Implied)), history.Likely)
+}
+
+// ActsFor returns the acts and checkpoints that some peers may lack and cannot, or should not, wait to
+// receive in the order of history. Each follows the admission of its author.
+func (r *Replica) ActsFor(peers ...*Peer) []*format.Revision {
+	var all []*act
+	for _, p := range peers {
+		all = append(all, r.actsFor(p)...)
+	}
+	return revisionsOf(inSendingOrder(all))
+}
+
+// CheckpointChunksFor returns the chunks of the checkpoints that ActsFor gives a peer: first those without
+// which the rest of the history is of no use to it, and then the attachments.
+func (r *Replica) CheckpointChunksFor(p *Peer) (essential, attachments []format.Hash) {
+	for _, k := range r.basesFor(p) {
+		essential, attachments = append(essential, k.essentialChunks()...), append(attachments, k.attachments()...)
+	}
+	return essential, attachments
+}
+
+// MayWant reports whether a peer's letter may ask for more than its statement shows.
+func (r *Replica) MayWant(p *Peer) bool {
+	if p.hasGap() || p.Stated.Holes != nil || p.Stated.Roster != r.roster.Digest || !slices.Equal(p.Stated.Uses, digestsOf(r.active)) {
+		return true
+	}
+	hasAttachments := func(k *checkpoint) bool { return k.Base && len(k.attachments()) > 0 }
+	return r.Since(p.Known) < checkpointGrace && slices.ContainsFunc(r.checkpoints, hasAttachments)
+}

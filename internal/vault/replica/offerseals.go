@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+)
+
+// A seal has its edits in its chunks, so it brings a peer nothing without them. This file lists those that a peer may lack.
+
+// SealedChunksFor returns the packs and snapshots that a peer has asked for, and then those of the seals that it lacks.
+func (r *Replica) SealedChunksFor(p *Peer) []format.Hash {
+	if !r.beganOld() {
+		return nil
+	}
+	var chunks []format.Hash
+	essential, held := map[format.Hash]bool{}, r.sealedAt(p)
+	for _, n := range sealsAmong(r.graph.Log()) {
+		for _, h := range r.chunksOfSeal(n).essential {
+			essential[h] = true
+		}
+	}
+	for _, n := range sealsAmong(r.graph.Lacking(p.Frontier, history.Likely)) {
+		chunks = append(chunks, r.chunksOfSeal(n).essential...)
+	}
+	wanted := slices.DeleteFunc(slices.Clone(p.Wants), func(h format.Hash) bool { return !essential[h] })
+	return append(wanted, slices.DeleteFunc(chunks, func(h format.Hash) bool { return held[h] })...)
+}
+
+// AttachmentsOf returns the attachments of an edit or a seal that a peer lacks.
+func (r *Replica) AttachmentsOf(n *history.Node, p *Peer) []format.Hash {
+	switch n.Kind {
+	case format.Edit:
+		return n.Chunks
+	case format.Seal:
+		held := r.sealedAt(p)
+		return slices.DeleteFunc(slices.Clone(r.chunksOfSeal(n).attachments), func(h format.Hash) bool { return held[h] })
+	}
+	return nil
+}
+
+// sealedAt returns the chunks of the seals that a peer holds whole. The seals of one vault share most of theirs.
+func (r *Replica) sealedAt(p *Peer) map[format.Hash]bool {
+	held := map[format.Hash]bool{}
+	if p.Stated.Bases != nil {
+		return held // It may have erased them.
+	}
+	for _, n := range sealsAmong(r.graph.Log()) {
+		if r.graph.Covers(p.Frontier, n, history.Likely) && statesWhole(p, n) {
+			for _, h := range n.Chunks {
+				held[h] = true
+			}
+		}
+	}
+	return held
+}
+
+// statesWhole reports whether a peer's statement shows no chunk missing in an author's chain, up to a revision.
+func statesWhole(p *Peer, n *history.Node) bool {
+	row := p.Stated.Row(n.Author)
+	return row != nil && (row.Gap == 0 || row.Gap > n.Seq)
+}

@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/legacy"
+	"keystead.example/keystead/internal/vault/records"
+)
+
+// This file takes what version 1 wrote out of a store: into the attic, back from it, or to a successor.
+
+func (r *Replica) oldErasable() bool {
+	return r.records != nil && r.old.merged != nil && r.old.merged.Erasable || r.missedSeals(r.active...) != nil
+}
+
+// oldErasureDue reports whether a checkpoint is needed to erase what version 1 had purged. A device
+// that may be about to hear of one waits, so that they do not all write it.
+func (r *Replica) oldErasureDue() bool {
+	return r.oldErasable() && r.informed() && !slices.ContainsFunc(r.peers, r.expectsRevisionsOf)
+}
+
+// aloneWithSealUnder reports whether a checkpoint includes a seal that it has missed, or one of this device's
+// that no peer has fetched yet. Unlike an edit, a seal has its values in its chunks, and those go when it is erased.
+func (r *Replica) aloneWithSealUnder(k *checkpoint) bool {
+	return r.missedSeals(k) != nil || slices.ContainsFunc(sealsAmong(r.graph.Chain(r.id)), func(n *history.Node) bool {
+		return r.setOf(k).Has(n.Ref) && r.hasChunks(n.Chunks) && !r.acknowledger(r.id)(n)
+	})
+}
+
+type storedSeal struct {
+	node *history.Node
+	sealChunks
+}
+
+// sealsIn returns the stored seals in a set that are not final.
+func (r *Replica) sealsIn(set history.Set) (all []storedSeal) {
+	final := r.finality()
+	for _, n := range sealsAmong(r.graph.Log()) {
+		if set.Has(n.Ref) && !final.hasSeal(n) {
+			all = append(all, storedSeal{n, r.chunksOfSeal(n)})
+		}
+	}
+	return all
+}
+
+// eraseSeals adds the attachments of some seals to an erasure, and returns the chunks that must move to the attic.
+func (r *Replica) eraseSeals(e *erasure, seals []storedSeal) (moved []format.Hash) {
+	final := r.finality()
+	for _, seal := range seals {
+		e.attachments = append(e.attachments, seal.attachments...)
+		if above := final.above(seal.node); above == nil || !r.addAbove(e, above) {
+			moved = append(moved, seal.essential...)
+		}
+	}
+	return moved
+}
+
+// pastOfSeals adds the edits of the seals to a past. It returns the test of whether an edit of either
+// version applies, and the snapshots of the seals, oldest first.
+func (r *Replica) pastOfSeals(p *past) (applies func(format.Ref) bool, snapshots []records.Base) {
+	chunk := r.pastChunks(p)
+	var packs [][]format.Hash
+	for _, rev := range p.seals {
+		packs = append(packs, rev.Chunks[:rev.Op.Packed])
+	}
+	for _, n := range sealsAmong(r.graph.Log()) {
+		packs = append(packs, r.chunksOfSeal(n).pack)
+	}
+	var seals []*legacy.Seal
+	for _, pack := range packs {
+		if seal, err := r.sealReader().Unpack(contentsOf(pack, chunk), false); err == nil {
+			seals = append(seals, seal)
+		}
+	}
+	p.edits = append(p.edits, legacy.EditsIn(seals)...)
+	newApplies, oldApplies := r.applier(), r.oldShown()
+	return func(ref format.Ref) bool { return oldApplies(ref) || r.graph.Holds(ref) && newApplies(ref) }, r.oldSnapshots(p, seals)
+}
+
+func (r *Replica) pastChunks(p *past) func(format.Hash) []byte {
+	return func(h format.Hash) []byte {
+		if r.hasChunk(h) {
+			return r.readChunk(h)
+		}
+		return p.pieces[h]
+	}
+}
+
+// sealedCarriedEdits returns what the seals outside the bases have: their edits, and the signers of their snapshots.
+func (r *Replica) sealedCarriedEdits() (edits []carriedEdit, summarizers []format.DeviceID) {
+	seals, _ := r.unpack(r.sealsOutside(r.usableBases()), r.applier())
+	for _, rev := range legacy.EditsIn(seals) {
+		o := carriedEdit{Ref: rev.Ref(), Time: rev.Time, Body: rev.Raw.Body, Chunks: rev.Chunks, Store: &r.id, Source: fromEdit}
+		if rev.Whole() && r.authentic(r.roster, rev) == nil {
+			o.Signed = &format.Signed{Header: rev.Raw.Header, Sig: rev.Raw.Sig}
+		}
+		edits = append(edits, o)
+	}
+	for _, k := range legacy.BasesIn(seals) {
+		summarizers = append(summarizers, k.Author)
+	}
+	return edits, summarizers
+}
+
+func (r *Replica) sealsOutside(checkpoints []*checkpoint) []*history.Node {
+	return sealsAmong(r.outside(checkpoints))
+}

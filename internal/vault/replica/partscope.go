@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+)
+
+// A snapshot that has part of a large edit cannot be shown without it. So a checkpoint leaves out the parts that are
+// hidden, which stay stored and merge like any concurrent edit. One that has a part all the same says so.
+
+// scopeWithoutParts is scopeWithout for the hidden parts too. It returns nil if there are none, or they cannot be left out.
+func (r *Replica) scopeWithoutParts(seals, unread []*history.Node, found recovered) *scope {
+	parts, _ := r.unfinished()
+	// A checkpoint must follow all of its own author's revisions.
+	parts = slices.DeleteFunc(parts, func(n *history.Node) bool { return n.Author == r.id })
+	if len(parts) == 0 {
+		return nil
+	}
+	return r.scopeWithout(seals, slices.Concat(unread, parts), found)
+}
+
+// partsUnder lists the cuts that a checkpoint with some parents must tell of: those that the owner has not acknowledged.
+func (r *Replica) partsUnder(parents []format.Ref) (parts []format.Ref) {
+	r.reportCutEdits()
+	set := r.graph.Under(parents)
+	// An alarm can outlast its cause if the rest came in a snapshot, and must then not spread.
+	for _, n := range r.graph.Log() {
+		if n.More && set.Has(n.Ref) && !slices.Contains(parents, n.Ref) && r.hasAlarm(n.Ref) {
+			parts = append(parts, n.Ref)
+		}
+	}
+	for _, t := range parents {
+		if n := r.graph.Get(t.Hash); r.hasAlarm(t) || n != nil && r.isHidden(n) {
+			parts = append(parts, t)
+		}
+	}
+	return parts[:min(len(parts), format.MaxMembers)]
+}
+
+func (r *Replica) hasAlarm(part format.Ref) bool {
+	return slices.ContainsFunc(r.findings, func(f *Finding) bool {
+		return f.Kind == CutEdit && !f.Acknowledged && !f.Resolved && f.Devices[0] == part.Author && f.Detail == part.Hash.String()
+	})
+}
+
+// reportPartsInSnapshots raises the alarm for the parts that this device has only through a checkpoint.
+func (r *Replica) reportPartsInSnapshots() {
+	for _, k := range r.active {
+		for _, part := range k.Op.Unfinished {
+			onlyLink := r.graph.Get(part.Hash) == nil && r.setOf(k).Has(part)
+			if onlyLink && r.applier()(part) && !r.restApplies(part.Author, part.Hash.String()) {
+				r.reportCut(part)
+			}
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package replica
+
+import "keystead.example/keystead/internal/proto/format"
+
+// WriteCheckpointOverParts signs a checkpoint of all that is held, hidden parts too, as the second release does.
+func (r *Replica) WriteCheckpointOverParts() error {
+	return r.writeAltered(func(op *format.Op) { op.Unfinished, op.Purges, op.NamesAll = nil, nil, false })
+}
+
+// WriteCheckpointBlaming signs a checkpoint that puts all its purges down to one edit.
+func (r *Replica) WriteCheckpointBlaming(edit format.Ref) error {
+	return r.writeAltered(func(op *format.Op) {
+		told := (&checkpoint{act: &act{Revision: &format.Revision{Header: format.Header{Op: op}}}}).toldPurges()
+		for i := range told {
+			told[i].Ref = edit
+		}
+		op.Purges = format.Encode(told)
+	})
+}
+
+func (r *Replica) writeAltered(alter func(*format.Op)) error {
+	state, err := r.Records()
+	if err != nil {
+		return err
+	}
+	h, chunks := r.draftCheckpoint(&scope{frontier: r.graph.Frontier(), replaying: replaying{state: state}})
+	for id, data := range chunks {
+		r.storeChunk(id, data)
+	}
+	alter(h.Op)
+	r.state.Purge = 0
+	_, err = r.write(r.asSelf(), h, nil)
+	return err
+}

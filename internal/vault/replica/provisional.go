@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/membership"
+)
+
+// A removal travels ahead of any backlog, so it can arrive before the tip at which it cuts. Its links mostly prove
+// which earlier edits the cut covers. Where they do not reach, holding those edits would bring back old passwords for as
+// long as the backlog takes. So those that the device was already showing stay, as provisional, while a peer has
+// more to give, which may be the tip or a keep. Meanwhile the device warns, and neither writes a checkpoint nor erases.
+
+// sourceSilence is how long a peer that has more may be silent, before agreeing with another peer matters more.
+const sourceSilence = 10 * time.Second
+
+var provisionalKey = []byte("provisional")
+
+func (r *Replica) setProvisional(tips []format.Ref) {
+	r.provisional = tips
+	r.put(kv.Meta, provisionalKey, format.Encode(tips))
+}
+
+func (r *Replica) loadProvisional() error {
+	data, err := r.cfg.Disk.Get(kv.Meta, provisionalKey)
+	if data == nil {
+		return err
+	}
+	unknown := func(t format.Ref) bool { return r.roster.Get(t.Author) == nil }
+	if format.DecodeStored(data, &r.provisional) != nil || slices.ContainsFunc(r.provisional, unknown) {
+		return kv.ErrDamaged
+	}
+	return nil
+}
+
+// beginProvisional notes the tips of the devices that have been removed since an earlier roster.
+func (r *Replica) beginProvisional(before *membership.Roster) {
+	for _, m := range r.roster.Members {
+		if m.Removals == nil || m.ID == r.id || !before.Get(m.ID).Paired() || r.state.Joining != nil {
+			continue
+		}
+		if slices.ContainsFunc(r.graph.Tips(m.ID), r.awaitsCut) {
+			r.setProvisional(append(r.provisional, r.graph.Tips(m.ID)...))
+		}
+	}
+}
+
+// awaitsCut reports whether a revision is not kept, and each bound that leaves it out has a tip
+// which may yet turn out to follow all that is held of its author.
+func (r *Replica) awaitsCut(ref format.Ref) (awaits bool) {
+	for _, b := range r.roster.Get(ref.Author).Bounds {
+		if r.graph.Under(r.allowedBy(b)).Has(ref) {
+			continue
+		}
+		// Where the removal names another revision with its number, it is on a branch that the cut leaves out.
+		beside := slices.ContainsFunc(b.Below, func(t format.Ref) bool { return t.Seq == ref.Seq })
+		if awaits = !beside && history.TopOf(b.Tips, ref.Author) > r.graph.Top(ref.Author); !awaits {
+			break
+		}
+	}
+	return awaits
+}
+
+// isDecided reports whether a provisional tip need wait no longer: it is kept, or the cut's tip has come or will not.
+func (r *Replica) isDecided(provisional format.Ref) bool {
+	if !r.awaitsCut(provisional) {
+		return true
+	}
+	sources := r.peersThat(r.MustFetchFrom)
+	silent := !slices.ContainsFunc(sources, func(p *Peer) bool { return r.Since(p.Arrived).Abs() < sourceSilence })
+	// Two devices that hold the same must show the same.
+	level := func(p *Peer) bool { return !r.MustFetchFrom(p) && !r.HasRevisionsFor(p) }
+	return len(sources) == 0 || silent && slices.ContainsFunc(r.peers, level)
+}
+
+func (r *Replica) provisionalEnds() bool { return slices.ContainsFunc(r.provisional, r.isDecided) }
+
+func (r *Replica) endProvisional() {
+	if !r.provisionalEnds() {
+		return
+	}
+	r.setProvisional(slices.DeleteFunc(r.provisional, r.isDecided))
+	r.records, r.out.Changed, r.state.Uncounted, r.unreviewed = nil, true, true, true
+	r.advanced()
+}
+
+// Provisional returns the tips up to which removed devices' edits are shown, although no cut or keep covers them yet.
+func (r *Replica) Provisional() []format.Ref { return r.provisional }
+
+// appliesUpTo returns the tips up to which an unpaired device's edits apply here.
+func (r *Replica) appliesUpTo(m *membership.Member) []format.Ref {
+	return slices.Concat(r.kept(m), history.Of(r.provisional, m.ID))
+}

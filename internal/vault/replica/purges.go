@@ -1,0 +1,213 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/records"
+)
+
+// This file follows the purges that a device has heard of: that each gets its checkpoint, and who made it.
+
+// PurgePatience is how long a purge's author has to write the checkpoint that lets it be erased.
+const PurgePatience = 10 * time.Minute
+
+// adoptPurges makes a checkpoint due here for a purge whose author has written none. The records must be merged.
+func (r *Replica) adoptPurges() {
+	if r.state.Purge == 0 && slices.ContainsFunc(r.records.Purges(), r.isOrphan) {
+		r.state.Purge, r.upkeepDue = r.state.Pos, true
+		r.cfg.Observer.CheckpointDue()
+	}
+}
+
+// lookUnderStalled merges the records if a checkpoint has stopped coming, since only they tell whether it was for a purge.
+func (r *Replica) lookUnderStalled() {
+	stalled := func(k *checkpoint) bool {
+		return !slices.Contains(r.usable, k) && !r.isComing(k) && !r.supersededBy(r.active, k)
+	}
+	if !r.merged() && slices.ContainsFunc(r.unshed(), stalled) {
+		_, _ = r.Records()
+	}
+}
+
+// isComing reports whether the rest of a checkpoint is still expected.
+func (r *Replica) isComing(k *checkpoint) bool {
+	return r.Since(k.stored).Abs() <= PurgePatience || r.speaks(r.peer(k.Author))
+}
+
+func (r *Replica) speaks(p *Peer) bool { return p != nil && r.Since(p.Arrived).Abs() <= PurgePatience }
+
+// AwaitsPurgeCheckpoint reports whether this device will write a checkpoint unless another does within PurgePatience.
+func (r *Replica) AwaitsPurgeCheckpoint() bool {
+	return r.merged() && (len(r.active) > 1 && r.records.Crossed() || slices.ContainsFunc(r.records.Purges(), r.lacksCheckpoint))
+}
+
+// lacksCheckpoint reports whether another device's purge is under none that is usable, and could be.
+func (r *Replica) lacksCheckpoint(purge records.Origin) bool {
+	n := r.graph.Get(purge.Rev)
+	return n != nil && !n.Local && !r.isHidden(n) && !slices.ContainsFunc(r.usable, func(k *checkpoint) bool { return k.mayCover(n) })
+}
+
+func (k *checkpoint) mayCover(n *history.Node) bool {
+	return history.TopOf(k.Parents, n.Author) >= n.Seq
+}
+
+// isOrphan reports whether a purge's checkpoint is no longer expected. A device that has one to give is waited
+// for only while it speaks: it may have left for good with part of that unsent.
+func (r *Replica) isOrphan(purge records.Origin) bool {
+	if !r.lacksCheckpoint(purge) {
+		return false
+	}
+	n := r.graph.Get(purge.Rev)
+	coming := func(k *checkpoint) bool { return k.mayCover(n) && r.isComing(k) }
+	author := r.peer(n.Author)
+	if slices.ContainsFunc(r.checkpoints, coming) || r.speaks(author) && r.MustFetchFrom(author) {
+		return false
+	}
+	return r.Since(n.Stored).Abs() > PurgePatience || author != nil && author.hasGap()
+}
+
+// mustJoin reports whether a purge may have crossed another checkpoint, whose snapshot then keeps the purged record
+// on every disk until one supersedes both. One of their authors sees to that, and others only if it fails to.
+func (r *Replica) mustJoin() bool {
+	if len(r.active) < 2 || r.merged() && !r.records.Crossed() {
+		return false
+	}
+	first := slices.MinFunc(r.active, func(a, b *checkpoint) int { return a.Hash.Compare(b.Hash) })
+	return first.Author == r.id || r.Since(r.active[len(r.active)-1].stored) > PurgePatience
+}
+
+// purgesKey holds a PurgeNote for each purge in the attic.
+var purgesKey = []byte("purges")
+
+// readKey lists this device's own stored checkpoints and the stored purges under them. It has read all that those stand
+// for, and may be locked by the time that it erases them.
+var readKey = []byte("purges read")
+
+func (r *Replica) readPurges() (read []format.Hash) {
+	if data := r.optional(readKey); data != nil && format.DecodeStored(data, &read) != nil {
+		r.fail(kv.ErrDamaged)
+	}
+	return read
+}
+
+// noteRead follows the writing of a checkpoint.
+func (r *Replica) noteRead(k *checkpoint) {
+	read := slices.DeleteFunc(r.readPurges(), func(h format.Hash) bool { return r.checkpoint(h) == nil })
+	for _, n := range r.storedPurges(r.setOf(k), nil) {
+		read = append(read, n.Rev)
+	}
+	r.put(kv.Meta, readKey, format.Encode(append(read, k.Hash)))
+}
+
+// PurgeNote says who purged something, and when. It names no record.
+type PurgeNote struct {
+	_      struct{} `cbor:",toarray"`
+	Author format.DeviceID
+	Rev    format.Hash
+	Time   int64
+	// Unsure says that a checkpoint stands for edits that this device has not read, and that Author wrote it or one of those.
+	Unsure bool
+	Age    int64 // the store's, when it was erased
+}
+
+// Purges lists the purges in the store and the attic that are not final, newest first.
+func (r *Replica) Purges() ([]PurgeNote, error) {
+	if r.author == nil {
+		return nil, ErrLocked
+	}
+	r.review()
+	all := append(r.erasedPurges(), r.storedPurges(r.graph.Under(r.graph.Frontier()), r.usable)...)
+	slices.SortFunc(all, func(a, b PurgeNote) int { return cmp.Or(cmp.Compare(b.Time, a.Time), a.Rev.Compare(b.Rev)) })
+	// One that came with the folder may be in this store's history too.
+	return slices.CompactFunc(all, func(a, b PurgeNote) bool { return a.Rev == b.Rev }), r.err
+}
+
+// inheritPurges takes over the notes of the folder's earlier store, whose attic and history are in this one's attic.
+func (r *Replica) inheritPurges(old *Replica) {
+	notes, err := old.Purges()
+	// A folder that had not heard of its removal took its own later purges for done.
+	// This store has no history yet, so only their numbers can be compared. A purge by keys that the vault
+	// has never heard of is handed over as a copy, and that is listed if it applies.
+	notes = slices.DeleteFunc(notes, func(note PurgeNote) bool {
+		n, author := old.graph.Get(note.Rev), r.roster.Get(note.Author)
+		past := func(b *membership.Bound) bool { return n.Seq > history.TopOf(b.Tips, n.Author) }
+		return n != nil && (author == nil || n.Local && !author.Paired() && slices.ContainsFunc(author.Bounds, past))
+	})
+	if r.fail(err); len(notes) == 0 {
+		return
+	}
+	for i := range notes {
+		notes[i].Age += r.state.Age - old.state.Age
+	}
+	r.put(kv.Meta, purgesKey, format.Encode(notes))
+}
+
+func (r *Replica) erasedPurges() (notes []PurgeNote) {
+	if data := r.optional(purgesKey); data != nil && format.DecodeStored(data, &notes) != nil {
+		r.fail(kv.ErrDamaged)
+	}
+	return slices.DeleteFunc(notes, func(n PurgeNote) bool { return r.ageOf(n.Age) >= AtticFor })
+}
+
+// forgetPurgesOf drops the notes of what was erased when the store had some age.
+func (r *Replica) forgetPurgesOf(age int64) {
+	if notes := r.erasedPurges(); len(notes) > 0 {
+		r.put(kv.Meta, purgesKey, format.Encode(slices.DeleteFunc(notes, func(n PurgeNote) bool { return n.Age == age })))
+	}
+}
+
+// storedPurges returns the purges in a set, and those of some checkpoints that may stand for one which cannot be read.
+func (r *Replica) storedPurges(set history.Set, checkpoints []*checkpoint) (notes []PurgeNote) {
+	final, applies, read := r.finality(), r.applier(), r.readPurges()
+	isPurge := func(n *history.Node) bool {
+		if r.author == nil {
+			return slices.Contains(read, n.Hash)
+		}
+		b, err := r.openEdit(n, r.body(n), false)
+		return err == nil && records.HasPurge(b.Body) && !records.IsHeldCopy(b.Body) && allApply(r.followed(n), applies)
+	}
+	for _, n := range r.graph.Log() {
+		if n.Kind == format.Edit && set.Has(n.Ref) && !final.has(n.Ref) && applies(n.Ref) && isPurge(n) {
+			notes = append(notes, PurgeNote{Author: n.Author, Rev: n.Hash, Time: n.Time, Age: r.state.Age})
+		}
+	}
+	for _, k := range checkpoints {
+		// A newcomer's first checkpoint has taken nothing from it.
+		crossed := k.Base && r.hadValuesBefore(k)
+		if !k.Erased && (r.author == nil && !slices.Contains(read, k.Hash) || crossed) && !holdsAll(final.set, k.Parents) {
+			notes = append(notes, PurgeNote{Author: k.Author, Rev: k.Hash, Time: k.Time, Unsure: true, Age: r.state.Age})
+			for _, t := range r.otherEditorsUnder(k) {
+				notes = append(notes, PurgeNote{Author: t.Author, Rev: t.Hash, Time: k.Time, Unsure: true, Age: r.state.Age})
+			}
+		}
+	}
+	return notes
+}
+
+// otherEditorsUnder returns a tip of each other device that has an edit which a checkpoint is the first to stand for.
+// Any of them may have purged, and have left the checkpoint to its author.
+func (r *Replica) otherEditorsUnder(k *checkpoint) []format.Ref {
+	before := parentsOf(r.checkpointsThat(func(earlier *checkpoint) bool { return earlier.Spine != nil && r.supersedes(k, earlier) }))
+	tips := slices.DeleteFunc(slices.Clone(k.Parents), func(t format.Ref) bool {
+		return t.Author == k.Author || t.Author == r.id || !r.editBetween(t.Author, before, k.Parents)
+	})
+	return slices.CompactFunc(tips, func(a, b format.Ref) bool { return a.Author == b.Author })
+}
+
+func (r *Replica) hadValuesBefore(k *checkpoint) bool {
+	return slices.ContainsFunc(r.checkpoints, func(earlier *checkpoint) bool { return earlier.pos < k.pos }) ||
+		slices.ContainsFunc(r.graph.Log(), func(n *history.Node) bool { return n.Pos < k.pos && n.Kind.HasValues() })
+}
+
+// notePurges remembers the purges that are about to be erased to a checkpoint.
+func (r *Replica) notePurges(k *checkpoint, superseded []*checkpoint) {
+	if notes := r.storedPurges(r.setOf(k), append(slices.Clip(superseded), k)); notes != nil {
+		r.put(kv.Meta, purgesKey, format.Encode(append(r.erasedPurges(), notes...)))
+	}
+}

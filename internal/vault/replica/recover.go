@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/membership"
+)
+
+// PlanRecovery says what Recover would do to the other devices, if the new one had some name.
+func (r *Replica) PlanRecovery(name string, keepOthers bool, keep ...format.DeviceID) (plan RollPlan, err error) {
+	signer := r.Self()
+	if r.backup {
+		signer = nil // The device that wrote a backup may still be in use.
+	}
+	if keepOthers {
+		return r.planRoll(keep, signer, nil, name)
+	}
+	for _, m := range r.roster.Members {
+		if !m.Paper && m != signer && m.Standing() != removed {
+			plan.Leave = append(plan.Leave, m)
+		}
+	}
+	return plan, nil
+}
+
+// Recover has the paper key admit d, which this core becomes, remove the device that it was, if it was one, and list
+// the members. That is d alone, unless keepOthers. Then it is also those in keep, or if that is empty, those that are paired here.
+func (r *Replica) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOthers bool, keep ...format.DeviceID) error {
+	w, err := r.asPaper(paper)
+	if err != nil {
+		return err
+	}
+	if keepOthers && !r.backup && r.lacksOwnPast() {
+		return errNotRefilledYet
+	}
+	plan, err := r.PlanRecovery(d.Identity.Name, keepOthers, keep...)
+	if err != nil {
+		return err
+	}
+	if r.state.Joining != nil && !r.giveUpJoining() {
+		return ErrJoining
+	}
+	opening := r.openingKeys()
+	err = r.takeOver(w, d, wrapped, plan, keepOthers)
+	r.keepEarlierKeys(opening)
+	if err == nil && r.backup {
+		r.redrawLine()
+	}
+	r.fail(err) // Half a recovery must not be written.
+	return err
+}
+
+func (r *Replica) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, plan RollPlan, keepOthers bool) error {
+	shown := r.nowShown()
+	if r.Unread().Unreadable > 0 {
+		// If not even the paper key opens it, only a checkpoint tells other devices to stop waiting.
+		r.state.Purge = r.state.Pos
+	}
+	r.unlocked = unlocked{keys: crypt.Keyring{}}
+	r.openGrantsOf(w.id, w.author)
+	old, admission, call := r.id, new(format.Op), membership.Call{}
+	if !r.backup {
+		call.Own = r.ownIdentities()
+	}
+	if keepOthers && !r.backup && r.Self().Paired() {
+		admission.Target, call.Was = new(old), call.Own
+	}
+	paired := idsOf(slices.DeleteFunc(slices.Clone(r.roster.Members), func(m *membership.Member) bool { return !m.Paired() || m.Paper }))
+	if err := r.succeed(w, d, wrapped, admission); err != nil {
+		return err
+	}
+	r.sealBackup()
+	// It hands over as an unlock would have. After the removals, the folder's earlier store would pass for a thief's.
+	// An earlier roll does not have the new keys, so they then need one of their own for that.
+	if r.carriedEdits != nil && !r.Self().Paired() {
+		if err := r.signRoll(w, membership.Call{Members: append(paired[:min(len(paired), format.MaxPaired-1)], r.id)}); err != nil {
+			return err
+		}
+	}
+	r.handOver(w)
+	if !r.backup {
+		if err := r.remove(w, format.Op{}, old); err != nil {
+			return err
+		}
+	}
+	if err := r.callRoll(w, plan, call); err != nil {
+		return err
+	}
+	r.signKeeps(shown)
+	return r.shareKeys(true)
+}
+
+// nowShown returns the test of whether this copy shows an edit or a checkpoint now. That is what the owner
+// is taking back, whatever a thief has cut.
+func (r *Replica) nowShown() func(format.Ref) bool {
+	r.review()
+	shown, applies := map[format.Ref]bool{}, r.applier()
+	for _, n := range r.graph.Log() {
+		shown[n.Ref] = n.Kind.HasValues() && applies(n.Ref)
+	}
+	for _, k := range r.checkpoints {
+		shown[k.Ref()] = k.Spine != nil && k.Verdict != refuted && r.checkpointApplies(k, applies)
+	}
+	oldShown := r.oldShown()
+	return func(ref format.Ref) bool { return shown[ref] || oldShown(ref) }
+}

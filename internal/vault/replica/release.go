@@ -1,0 +1,13 @@
+package replica
+
+import "keystead.example/keystead/internal/proto/format"
+
+// noteRelease keeps the name of the program that a peer runs, from a letter with its latest statement.
+// It is only the peer's word, for the owner to read.
+func (r *Replica) noteRelease(p *Peer, m *Mail) {
+	latest := m.Stated != nil && m.Stated.Counter == p.Stated.Counter
+	if latest && m.Release != p.Release && format.CheckName(m.Release) == nil {
+		p.Release, r.out.StatusChanged = m.Release, true
+		r.cfg.Observer.Unsaved(true)
+	}
+}

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+// What a device has seen of a mailbox without proof stays on that device, in its findings. In the
+// history it would move every device, and a thief can write there with a locked one.
+
+// unreliableFor is how long a mailbox that keeps losing data has a stand-in. By then all that it lost would have expired.
+const unreliableFor = wire.Retention
+
+// resetAgain is the Detail of a ServerReset that is not the mailbox's first. The text is stored, and so cannot change.
+const resetAgain = "left"
+
+// Distrust notes that a mailbox has lost data once more.
+func (r *Replica) Distrust(mailbox wire.Server) {
+	r.Report(Finding{Kind: ServerReset, Server: mailbox.Addr, Detail: resetAgain})
+}
+
+// Unreliable reports whether another mailbox should stand in for this one. It stays in use too,
+// since peers that have not seen it lose data may be nowhere else.
+func (r *Replica) Unreliable(mailbox wire.Server) bool {
+	return slices.ContainsFunc(r.findings, func(f *Finding) bool {
+		return f.Kind == ServerReset && f.Detail == resetAgain && f.Server == mailbox.Addr && r.Since(f.Last) < unreliableFor
+	})
+}
+
+// NoteAnswer is given every message from a mailbox. It raises a finding when the mailbox meets
+// a limit, and resolves it when the mailbox holds all that this device has for it.
+func (r *Replica) NoteAnswer(mailbox wire.Server, message wire.Message) {
+	var limit wire.Limit
+	holdsAll := false
+	switch m := message.(type) {
+	case *wire.Refusal:
+		limit = m.Limit
+	case *wire.Uploaded:
+		limit = m.Limit
+	case *wire.CheckedIn:
+		limit, holdsAll = m.Limit, len(m.Missing) == 0
+	}
+	i := slices.IndexFunc(r.findings, func(f *Finding) bool {
+		return f.Kind == ServerRefusal && f.Server == mailbox.Addr && !f.Resolved
+	})
+	switch {
+	case limit != 0 && i < 0:
+		r.Report(Finding{Kind: ServerRefusal, Server: mailbox.Addr, Detail: limit.String()})
+	case limit == 0 && holdsAll && i >= 0:
+		r.findings[i].Resolved = true
+		r.saveFinding(r.findings[i])
+	}
+}

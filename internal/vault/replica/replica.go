@@ -1,0 +1,247 @@
+// Package replica is one device's copy of one vault. It decides what is accepted, stored, signed and
+// shown as synced, so Keystead's promises of safety rest on this package and those below it. It has no
+// timer and knows no path: it is given letters and commands, and reports what changed.
+//
+// Changes gather in memory until Commit. The caller must make those writes durable before it sends
+// anything that the replica has signed, or tells the app.
+//
+// A Replica is not safe for concurrent use. After a failed write, or an error from Commit, discard it.
+package replica
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/agreement"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/records"
+)
+
+// Errors that callers can tell apart.
+var (
+	ErrLocked    = errors.New("the vault is locked")
+	ErrNotPaired = errors.New("this device is no longer paired")
+	ErrJoining   = errors.New("this device has not received the whole vault yet")
+	ErrNotFound  = records.ErrNotFound
+)
+
+// Config is everything that a Replica takes from outside.
+type Config struct {
+	Disk kv.Disk
+	// Room says how many more bytes of attachments the disk should take. If it is nil, there is no limit.
+	Room func() int64
+	// AtticRoom is the same for a new file in the attic.
+	AtticRoom func() int64
+	// Wall is the time of day in Unix milliseconds, which may be wrong or jump.
+	Wall     func() int64
+	Rand     io.Reader
+	Observer Observer
+	// Seal replaces crypt.SealTo.
+	Seal crypt.SealFunc
+	// Beacon, unless zero, promises peers a statement that often.
+	Beacon time.Duration
+	// CheckpointEvery replaces the least number of edits between checkpoints.
+	CheckpointEvery int
+	// EarlierErasing, if it is set, decides in place of agreement whether to erase to a checkpoint of some age, which is then
+	// not agreed. Only tests set it, to reach the states that a release with a timeout has left in stores.
+	EarlierErasing func(k format.Hash, age time.Duration, used bool) bool
+	// SpineSpan replaces history.Span. All devices of a vault must have the same.
+	SpineSpan uint64
+}
+
+// Transaction is what has changed since the last Commit.
+type Transaction struct {
+	// Attic must be durable before Writes are. The attic's files in Expired are deleted after them.
+	Attic   []AtticFile
+	Writes  []kv.Write
+	Expired []string
+	// Scrub says that Writes replace data that should not linger in free space.
+	Scrub bool
+
+	// Changed says that records may differ, and StatusChanged that the status may.
+	Changed, StatusChanged bool
+	Findings               []Finding
+	// Faults lists stored data that has turned out to be unusable. It holds no secret.
+	Faults []error
+	Trace  labhook.Commit
+}
+
+// Replica is one device's copy of one vault.
+type Replica struct {
+	// Reach goes into statements: how far down the ranks of servers the device has had to go.
+	Reach uint8
+	// Release goes into letters: the name and version of the program.
+	Release string
+
+	cfg  Config
+	out  Transaction
+	err  error // the first failed read
+	wall int64 // read once for each input
+
+	self    identity
+	backup  bool // self is the device that wrote a backup, not this one
+	id      format.DeviceID
+	link    *crypt.Link
+	post    *crypt.Post
+	secret  crypt.Secret
+	state   state
+	pending map[cell][]byte
+	// committed says that pending has been handed over. Reads still need it until it is on disk.
+	committed bool
+	mustSave  bool // state has changed in a way that must be durable before anything is sent
+
+	counter uint64 // no statement has had a higher one
+	resumed uint64 // see Resumed
+	said    *format.SignedStatement
+	restate bool // said is out of date
+	leapt   bool // its counter has had to leap since the device started
+	copyWatch
+
+	graph        *history.Graph
+	changes      uint64 // counts changes to what is held
+	acts         map[format.Hash]*act
+	unenacted    []*format.Revision
+	provisional  []format.Ref // see provisional.go
+	carriedEdits []carriedEdit
+	roster       *membership.Roster
+	signers      signers                                   // the roster's, and those that unenacted admits
+	given        map[format.DeviceID]map[format.KeyID]bool // answers of keysGiven
+	onPaper      map[format.KeyID]bool                     // the answer of paperKeys
+	rosterStale  bool                                      // unenacted changes the membership
+	intro        *introduction                             // nil unless the device is joining from a short welcome
+	peers        []*Peer
+	hints        []format.Ref
+	findings     []*Finding
+	upkeepDue    bool   // Upkeep is due
+	waiting      bool   // a checkpoint waits for its time
+	room         *int64 // what this transaction has left for attachments; nil until measured
+	wasInformed  bool   // at the last Upkeep
+
+	checkpoints    []*checkpoint // in order of arrival
+	usable, active []*checkpoint // the records start from the active ones
+	holes          holes
+	owesGivenUp    bool              // it has edits that the active checkpoints lack, as of the last search
+	owesOldValues  bool              // it has old values that they lack, likewise
+	unreviewed     bool              // something has changed on which those depend
+	confirmed      *agreement.Ledger // nil until ledger has read it
+	editions       *editions
+	editionsOf     *membership.Roster // the roster that they were last checked against
+	attic          []atticEntry
+	oldLine        []byte // the value of oldFinalKey
+	savedAge       int64
+
+	old oldHistory
+	chunkSet
+	unlocked
+}
+
+// unlocked is what only the passphrase releases.
+type unlocked struct {
+	author      *crypt.Author
+	keys        crypt.Keyring
+	writeKey    *format.KeyID
+	sealedUnder map[format.Hash][]format.KeyID // the keys that were found in each act's Earlier
+	records     *records.State                 // nil until needed
+	shown       shownRecords                   // see unfinished.go
+	saving      []byte                         // the plaintext of the edit being saved
+	unreadable  int                            // edits of paired devices whose key has not arrived
+}
+
+// New returns an empty replica. Call Load, LoadBackup, Create or Join before anything else.
+func New(cfg Config) *Replica {
+	if cfg.Seal == nil {
+		cfg.Seal = crypt.SealTo
+	}
+	if cfg.CheckpointEvery == 0 {
+		cfg.CheckpointEvery = checkpointEvery
+	}
+	if cfg.SpineSpan == 0 {
+		cfg.SpineSpan = history.Span
+	}
+	r := &Replica{cfg: cfg, pending: map[cell][]byte{}, acts: map[format.Hash]*act{}, graph: history.New(nil)}
+	r.state.makeMaps()
+	r.chunks, r.staged = map[format.Hash]int{}, map[format.Hash]bool{}
+	r.restate, r.upkeepDue = true, true
+	r.Tick()
+	return r
+}
+
+// Tick reads the time of day. The owner's commands do so by themselves.
+func (r *Replica) Tick() {
+	r.wall = r.cfg.Wall()
+	r.growOlder()
+}
+
+// Since returns how long ago a time of day was, and is never negative.
+func (r *Replica) Since(wall int64) time.Duration {
+	const century = 100 * 365 * 24 * 3600 * 1000
+	return time.Duration(min(max(r.wall-wall, 0), century)) * time.Millisecond
+}
+
+// MustWrite reports whether Commit has something to write, whatever it is told.
+func (r *Replica) MustWrite() bool { return r.mustSave || len(r.out.Writes) > 0 || r.spares.damaged }
+
+// Commit hands over what has changed. With all, that includes what the Observer was told is Unsaved.
+func (r *Replica) Commit(all bool) (Transaction, error) {
+	r.Written()
+	if r.review(); r.out.StatusChanged {
+		r.reportCutEdits()
+	}
+	r.graph.Release()
+	if r.MustWrite() {
+		r.saveSpares()
+	}
+	if all || r.MustWrite() {
+		r.saveState()
+	}
+	out := r.out
+	r.out, r.room = Transaction{}, nil
+	r.committed = true
+	return out, r.err
+}
+
+// Written says that the last Commit's writes are on disk. Any later change implies it.
+func (r *Replica) Written() {
+	if r.committed {
+		r.committed = false
+		clear(r.pending)
+	}
+}
+
+func (r *Replica) reject(err error) { r.out.Faults = append(r.out.Faults, err) }
+
+// Err returns the first failure to read the disk. After one, the replica must be discarded.
+func (r *Replica) Err() error { return r.err }
+
+// Vault returns the vault's ID.
+func (r *Replica) Vault() format.Hash { return r.self.Vault }
+
+// ID returns this device's ID.
+func (r *Replica) ID() format.DeviceID { return r.id }
+
+// Self returns this device as a member.
+func (r *Replica) Self() *membership.Member { return r.roster.Get(r.id) }
+
+// Roster returns the current membership. It is never changed in place.
+func (r *Replica) Roster() *membership.Roster { return r.roster }
+
+// Graph returns the stored history, for reading.
+func (r *Replica) Graph() *history.Graph { return r.graph }
+
+// Changes returns a number that rises whenever what the device holds changes.
+func (r *Replica) Changes() uint64 { return r.changes }
+
+// Position returns the last position used in the log.
+func (r *Replica) Position() uint64 { return r.state.Pos }
+
+// HomeSecret returns the secret that every member, past or present, knows.
+func (r *Replica) HomeSecret() crypt.Secret { return r.secret }
+
+// PairSecret returns the secret that only this device and a peer share.
+func (r *Replica) PairSecret(p *Peer) (crypt.Secret, error) { return r.post.Shared(p.LinkDH) }

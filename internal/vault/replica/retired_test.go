@@ -1,0 +1,38 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+
+	"keystead.example/keystead/internal/proto/format"
+)
+
+// Which acts arrive first is a matter of timing in a script. Here the removals come alone.
+func TestRemovalsAheadOfTheirAdmissionsFillInAStatement(t *testing.T) {
+	v, all := newVault(t, 2)
+	laptop, sleeper := all[0], all[1]
+	var retired []format.DeviceID
+	for _, name := range []string{"first", "second"} {
+		guest, _ := laptop.welcome(name)
+		meet(laptop, guest)
+		guest.put(name)
+		meet(laptop, guest)
+		v.ok(laptop.Remove(guest.ID()))
+		laptop.commit()
+		retired = append(retired, guest.ID())
+	}
+	laptop.Restate()
+	stated := *laptop.Statement()
+	if stated.Statement.Row(retired[0]) != nil || sleeper.Complete(&stated) {
+		t.Fatal("the statement leaves nothing out")
+	}
+
+	removals := slices.DeleteFunc(laptop.ActsFor(laptop.peer(sleeper)), func(a *format.Revision) bool { return a.Kind != format.Remove })
+	laptop.Paginate(removals, nil, -1, func(letter *format.Letter, _ bool) { laptop.send(sleeper, letter) })
+	if sleeper.Roster().Get(retired[0]) != nil {
+		t.Fatal("the admission has come too")
+	}
+	if !sleeper.Complete(&stated) || stated.Row(retired[0]) == nil {
+		t.Error("the removals do not fill in the first guest's row")
+	}
+}

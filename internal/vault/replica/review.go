@@ -1,0 +1,207 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/membership"
+)
+
+// Records are a function of what a device holds, never of what it has erased. This file works out which
+// checkpoints they start from, so that devices which hold the same agree, whoever has erased what.
+
+// review brings up to date all that follows from the stored checkpoints, if anything that it depends on has changed.
+func (r *Replica) review() {
+	if !r.unreviewed {
+		return
+	}
+	active, holes := r.active, r.holes.digest
+	for r.unreviewed {
+		r.unreviewed = false
+		r.remakeSpines()
+		for _, k := range slices.Clone(r.checkpoints) {
+			r.connect(k)
+		}
+	}
+	r.chooseCheckpoints()
+	if !slices.Equal(active, r.active) || !slices.Equal(holes, r.holes.digest) {
+		r.records, r.out.Changed, r.state.Uncounted, r.upkeepDue = nil, true, true, true
+		r.advanced()
+	}
+}
+
+// chooseCheckpoints works out which checkpoints are usable, what none of them covers, and what to fetch.
+func (r *Replica) chooseCheckpoints() {
+	r.usable = nil
+	r.graph.TakeNeeded()
+	applies := r.applier()
+	for _, k := range r.checkpoints {
+		r.readIndex(k)
+		if !r.mayUse(k, applies) || r.doesWithout(k) {
+			continue
+		}
+		if r.author != nil && k.Verdict == unchecked && !k.tried && !r.recordsHaveRot() && !r.spineHasRot() {
+			r.spareNeeded()
+			r.check(k)
+			r.graph.TakeNeeded() // No start repeats that.
+		}
+		if k.Verdict != refuted {
+			r.usable = append(r.usable, k)
+		}
+	}
+	r.active = r.latest(r.usable)
+	r.findHoles()
+	r.takeStock()
+	r.spareNeeded()
+}
+
+// mayUse reports whether a checkpoint is usable, unless a check or rot shows otherwise.
+func (r *Replica) mayUse(k *checkpoint, applies func(format.Ref) bool) bool {
+	if k.Shed || k.Spine == nil || !r.hasChunks(k.snapshotChunks()) || !r.hasKeys(k.contentKeys()) {
+		return false
+	}
+	return k.Verdict != refuted && (k.exempt() || r.checkpointApplies(k, applies))
+}
+
+// checkpointApplies reports whether a checkpoint would apply if it were an edit, and all that it took as applied does.
+func (r *Replica) checkpointApplies(k *checkpoint, applies func(format.Ref) bool) bool {
+	if !applies(k.Ref()) || !r.oldStillApplies(k) {
+		return false
+	}
+	return !slices.ContainsFunc(r.lastRoster().Members, func(m *membership.Member) bool {
+		return !m.Paired() && m.ID != r.id && r.contentBetween(m.ID, r.appliesUpTo(m), k.applied(m.ID))
+	})
+}
+
+// editBetween reports whether upper contains an edit of an author's that lower does not.
+func (r *Replica) editBetween(author format.DeviceID, lower, upper []format.Ref) bool {
+	return r.anyBetween(author, lower, upper, format.Kind.HasValues)
+}
+
+// contentBetween is editBetween for checkpoints too, since a false one changes records as an edit does.
+func (r *Replica) contentBetween(author format.DeviceID, lower, upper []format.Ref) bool {
+	return r.anyBetween(author, lower, upper, func(k format.Kind) bool { return k.HasValues() || k == format.Checkpoint })
+}
+
+func (r *Replica) anyBetween(author format.DeviceID, lower, upper []format.Ref, pass func(format.Kind) bool) bool {
+	for l := range r.graph.Between(author, lower, upper) {
+		if pass(l.Imprint.Kind()) {
+			return true
+		}
+	}
+	return false
+}
+
+// connect proves a checkpoint's spine and attaches it to the history, once that is possible.
+func (r *Replica) connect(k *checkpoint) {
+	switch {
+	case k.Spine != nil, r.spineHasRot():
+	case k.Verdict != refuted && r.graph.HoldsAll(k.Parents):
+		r.proveFromHistory(k)
+	case !r.graph.Holds(k.Ref()) && !r.offered(k.Hash):
+		r.dropCheckpoint(k)
+		r.dropChunks()
+	case k.Verdict != refuted && r.hasChunks(k.essentialChunks()) && r.hasRoomForBase():
+		r.crossGap(k)
+	}
+}
+
+// proveFromHistory makes the spine of a checkpoint whose set is held, so its chunks need not be fetched.
+func (r *Replica) proveFromHistory(k *checkpoint) {
+	if !r.graph.Holds(k.Ref()) && r.attach(k.Revision, false) != nil {
+		return
+	}
+	made := map[format.Hash][]byte{}
+	spine := r.graph.Spine(k.Parents, r.cfg.SpineSpan, func(b history.Block, data []byte) { made[b.Chunk] = data })
+	if !slices.Equal(spine.Chunks(), k.spineChunks()) || len(r.graph.Ends(k.Parents)) < len(k.Parents) || !r.parentsSigned(k, r.graph) {
+		r.refute(k, true)
+		return
+	}
+	for _, h := range k.spineChunks() {
+		if !r.hasChunk(h) && !k.Shed {
+			r.storeChunk(h, made[h])
+		}
+	}
+	k.Spine = spine
+	r.saveCheckpoint(k)
+}
+
+// crossGap takes in a checkpoint whose set this device lacks some of, because a peer has erased that. The set
+// is proved, but the snapshot is its author's word. Nothing that is stored here is erased for it yet.
+func (r *Replica) crossGap(k *checkpoint) {
+	if slices.ContainsFunc(k.Parents, func(t format.Ref) bool { return r.roster.Get(t.Author) == nil }) {
+		return // An admission has yet to arrive.
+	}
+	spine, links, err := history.ReadSpine(k.Parents, r.cfg.SpineSpan, k.spineChunks(), r.readChunk)
+	if err != nil || !r.parentsSigned(k, links) {
+		r.refute(k, true)
+		return
+	}
+	if !r.tipsFit(k, links) {
+		return
+	}
+	repeats := map[format.DeviceID]uint64{}
+	for _, author := range r.graph.Authors() {
+		repeats[author] = r.graph.Repeats(author)
+	}
+	k.Spine, k.Base, r.unreviewed = spine, true, true
+	r.saveCheckpoint(k)
+	r.rebuildGraph(r.graph.Log())
+	for _, author := range r.graph.Authors() {
+		if r.graph.Repeats(author) > repeats[author] {
+			r.equivocated(author)
+		}
+	}
+	if !r.graph.Holds(k.Ref()) {
+		if err := r.attach(k.Revision, false); err != nil {
+			r.reject(err)
+		}
+	}
+	r.advanced()
+}
+
+// tipsFit reports whether a statement would still have room for each author's tips with a checkpoint's parents among them.
+// links must hold the parents.
+func (r *Replica) tipsFit(k *checkpoint, links *history.Graph) bool {
+	return !slices.ContainsFunc(links.Authors(), func(author format.DeviceID) bool {
+		theirs := history.Of(k.Parents, author)
+		passed := func(t format.Ref) bool { return links.Holds(t) && !slices.Contains(theirs, t) }
+		ours := slices.DeleteFunc(slices.Clone(r.graph.Tips(author)), passed)
+		return len(ours)+len(slices.DeleteFunc(theirs, r.graph.Holds)) > format.MaxTips
+	})
+}
+
+// parentsSigned reports whether a checkpoint carries its parents' own signatures. links must hold the parents.
+func (r *Replica) parentsSigned(k *checkpoint, links *history.Graph) bool {
+	for i, t := range k.Parents {
+		if known, ok := r.signatureOf(t); ok && known == k.Op.Signatures[i] {
+			continue
+		}
+		link, _ := links.Link(t)
+		if !r.roster.Get(t.Author).KeyFor(link.Imprint.Kind()).Signed(t.Hash, k.Op.Signatures[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+// signatureOf finds the checked signature of a revision. There is one for every tip.
+func (r *Replica) signatureOf(ref format.Ref) (format.Signature, bool) {
+	if n := r.graph.Get(ref.Hash); n != nil {
+		return r.header(n).Sig, true
+	}
+	for _, k := range r.checkpoints {
+		if i, ok := slices.BinarySearchFunc(k.Parents, ref, format.Ref.Compare); ok && k.Spine != nil {
+			return k.Op.Signatures[i], true
+		}
+	}
+	return format.Signature{}, false
+}
+
+// AwaitsSnapshotOf reports whether a peer's revisions are of no use until a snapshot has arrived.
+func (r *Replica) AwaitsSnapshotOf(p *Peer) bool {
+	return slices.ContainsFunc(r.basesOf(p), func(k *checkpoint) bool {
+		return k.Spine == nil && k.Verdict != refuted && !r.hasChunks(k.essentialChunks())
+	})
+}

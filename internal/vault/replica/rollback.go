@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"math"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/membership"
+)
+
+// Peers and mailboxes heed only the highest counter under a device's key. A device that meets
+// a higher one than its own was restored or copied, and leaps past it. If the other copy is
+// still running, the two go on overtaking each other. Neither has lost anything then, so each
+// leaps in silence, and speaks again only while it has something to settle.
+
+const (
+	// firstLeap clears the counters of lost statements that no one has shown yet.
+	firstLeap = 1000 * counterLease
+	// laterLeap is short, or a busy pair of copies would leave a third more than maxJump behind.
+	laterLeap = 4 * counterLease
+	// slotLanes is how many slots of one mailbox the copies of a device can spread over.
+	slotLanes = 4
+)
+
+// metCounter notes a counter that this device's key is proved to have signed, in a statement that it did not make.
+func (r *Replica) metCounter(counter uint64) {
+	if counter <= r.renewedUpTo() {
+		r.pass(counter)
+		r.cfg.Observer.RolledBack(false)
+		return
+	}
+	r.suspect(counter)
+	r.rolledBack(counter)
+}
+
+// pass makes the next statement's counter higher than another copy's.
+func (r *Replica) pass(counter uint64) {
+	// Whoever has a copy of the key can sign any number, and must not use them all up.
+	if counter >= format.MaxCount/2 {
+		counter = min(counter, r.counter+maxJump)
+	}
+	r.counter, r.state.Issued, r.restate = max(r.counter, counter)+laterLeap, nil, true
+	r.accountForAllDeposits()
+}
+
+// rolledBack notes that this device's key has said, or written, more than the device knows of.
+func (r *Replica) rolledBack(counter uint64) {
+	if f := r.about(Restored, r.id); !r.leapt && r.state.Restored == 0 || f == nil || f.Acknowledged || f.Resolved {
+		r.Report(Finding{Kind: Restored, Devices: []format.DeviceID{r.id}})
+	}
+	r.pass(counter)
+	if !r.leapt || r.state.Restored != 0 {
+		for _, p := range r.peers {
+			p.refills = r.leapt && r.refills(p)
+		}
+		if r.state.Restored == 0 {
+			r.state.Newcomers = nil
+		}
+		r.counter += firstLeap - laterLeap
+		r.resumed = r.counter
+		r.state.Lease, r.state.Restored, r.mustSave, r.out.StatusChanged = r.counter, r.counter+1, true, true
+		r.restoredChanged()
+	}
+	r.state.Copy.Leap = r.counter
+	r.cfg.Observer.RolledBack(r.leapt)
+	r.leapt = true
+}
+
+// refills reports whether a peer has heard from this device since it was rolled back.
+func (r *Replica) refills(p *Peer) bool { return p.refills || p.Echoed >= r.state.Restored }
+
+// noteNewcomer notes a device that this one has just paired, unless its folder was that of a peer which may hold the past.
+func (r *Replica) noteNewcomer(id format.DeviceID) {
+	returns := func(p *Peer) bool {
+		return slices.Contains(r.roster.Get(id).Admission.Op.Was, p.ID) && r.mayHoldPast(p)
+	}
+	if r.IsRestored() && !slices.ContainsFunc(r.peers, returns) {
+		r.state.Newcomers, r.mustSave = append(r.state.Newcomers, id), true
+	}
+}
+
+// mayHoldPast reports whether a peer had another source than this restored device: it is no newcomer, and descends from none.
+func (r *Replica) mayHoldPast(p *Peer) bool {
+	m := p.Member
+	for range r.roster.Members { // The founder admits itself.
+		if slices.Contains(r.state.Newcomers, m.ID) {
+			return false
+		}
+		if m = r.sourceOf(m); m == nil {
+			break
+		}
+	}
+	return true
+}
+
+// sourceOf returns the device from which a member got the vault: its folder's earlier keys, or else its sponsor.
+func (r *Replica) sourceOf(m *membership.Member) *membership.Member {
+	return cmp.Or(r.roster.Predecessor(m.Admission), r.roster.Get(m.Admission.Author))
+}
+
+// CatchUp ends the state of being restored, once the device has reached the fresh frontier of a peer
+// that may hold its past, or has no such peer.
+func (r *Replica) CatchUp() {
+	if !r.IsRestored() {
+		return
+	}
+	sources := r.withoutLatePaired(r.peersThat(r.mayHoldPast))
+	refilled := func(p *Peer) bool { return r.refills(p) && !r.MustFetchFrom(p) }
+	if len(sources) == 0 || slices.ContainsFunc(sources, refilled) {
+		r.state.Restored, r.upkeepDue, r.mustSave = 0, true, true
+		r.restoredChanged()
+		r.advanced()
+		r.handOver(r.asSelf())
+	}
+}
+
+// KnowsOnlyRestoredSponsor reports whether all that this device holds may have come from a sponsor, or one of that one's,
+// which is not refilled yet. Of the other devices, only the earliest cannot have been paired since the restore.
+func (r *Replica) KnowsOnlyRestoredSponsor() bool {
+	return r.roster.Descends(r.Self(), func(m *membership.Member) bool {
+		sponsor := r.peer(m.ID)
+		if sponsor == nil || !sponsor.Stated.Restored || sponsor.knownBeforeRestore() {
+			return false
+		}
+		others := r.peersThat(func(p *Peer) bool { return p != sponsor })
+		byTime := func(p, q *Peer) int { return cmp.Compare(p.Admission.Time, q.Admission.Time) }
+		return len(others) > 0 && !slices.MinFunc(others, byTime).hasEverEchoed()
+	})
+}
+
+// knownBeforeRestore reports whether this device knew a restored peer before that: it has seen it go back, or deposit
+// without the mark. Any other unmarked statement proves less, since a restored disk may pair a device before it notices.
+func (p *Peer) knownBeforeRestore() bool { return p.TwinAt != 0 || p.Deposited }
+
+// Outrun notes a counter that this device's own key has signed, in a deposit that it did not make.
+func (r *Replica) Outrun(counter uint64) {
+	if signs := &r.state.Copy; signs.Leap != 0 && counter >= signs.Leap && counter > r.renewedUpTo() {
+		// The other copy is running. In one slot, whichever wrote last would hide the other's edits.
+		dice := crypt.NewSecret(r.cfg.Rand)
+		signs.Lane, r.mustSave = (signs.Lane+1+dice[0]%(slotLanes-1))%slotLanes, true
+	}
+	r.metCounter(counter)
+}
+
+// SlotKey returns the key that signs this device's deposits in one box. Outrun may change it.
+func (r *Replica) SlotKey(box wire.Name) ed25519.PrivateKey {
+	if lane := r.state.Copy.Lane; lane != 0 {
+		return r.link.Seed.SigningKey("slot", box[:], []byte{lane})
+	}
+	return r.link.Seed.SigningKey("slot", box[:])
+}
+
+// IsRestored reports whether the device was rolled back, and no peer has refilled it yet.
+func (r *Replica) IsRestored() bool { return r.state.Restored != 0 }
+
+// Mark returns the mark of the state as of the last Flush.
+func (r *Replica) Mark() kv.Mark {
+	return kv.Mark{Version: kv.MarkVersion, Device: r.id, Counter: r.state.Lease, Pos: r.state.Pos, Head: r.state.Head}
+}
+
+// Compare checks the store against a mark taken earlier, which it must not be behind.
+func (r *Replica) Compare(m kv.Mark) {
+	own := r.Mark()
+	if r.old.mark != nil {
+		own = *r.old.mark
+	}
+	switch {
+	case m == kv.Mark{}:
+	case m.Device != r.id:
+		r.swappedBack(0) // It has been succeeded, and each identity counts from zero.
+	case m.Counter > own.Counter || m.Pos > own.Pos || m.Pos == own.Pos && m.Head != own.Head:
+		r.swappedBack(m.Counter)
+	}
+}
+
+// CompareTenant checks the store against the device that last used its folder. A store made in
+// that one's place, by renewing, recovering or pairing again, knows of it; an older one does not.
+func (r *Replica) CompareTenant(last format.DeviceID) {
+	if r.roster.Get(last) == nil && r.state.Joining == nil {
+		r.swappedBack(0)
+	}
+}
+
+// FoundBehind says that the store itself shows that it is older than something which this device has written.
+func (r *Replica) FoundBehind() { r.swappedBack(0) }
+
+// swappedBack raises an alarm that no other copy's renewal can explain.
+func (r *Replica) swappedBack(counter uint64) {
+	r.trustPairings() // This is noticed before the device can sign anything.
+	r.suspect(math.MaxUint64)
+	r.rolledBack(counter)
+}

@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+)
+
+// A peer that has long been off has tips inside a spine, which only its block can tell from another branch's. While
+// that has rotted, the peer counts as not having stated them: it acknowledges nothing by them, and is accused of nothing.
+
+// liesInRot reports whether only a rotted block could say if a tip is held.
+func (r *Replica) liesInRot(t format.Ref) bool {
+	inside := func(b history.Block) bool {
+		return r.rotted[b.Chunk] != sound && b.Author == t.Author && b.First <= t.Seq && t.Seq < b.Last
+	}
+	return len(r.rotted) > 0 && slices.ContainsFunc(r.bases(), func(k *checkpoint) bool { return slices.ContainsFunc(k.Spine, inside) })
+}
+
+// legibleTips returns a statement's frontier without such tips.
+func (r *Replica) legibleTips(s *format.SignedStatement) []format.Ref {
+	return slices.DeleteFunc(s.Frontier(), r.liesInRot)
+}
+
+// rereadFrontiers follows a change to what has rotted.
+func (r *Replica) rereadFrontiers() {
+	for _, p := range r.peers {
+		p.Frontier, p.standing = r.legibleTips(p.Stated), standing{}
+	}
+}

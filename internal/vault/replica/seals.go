@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"errors"
+	"iter"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/legacy"
+	"keystead.example/keystead/internal/vault/membership"
+)
+
+// This file writes, fetches and unpacks seals.
+
+// oldHistory is what a replica remembers of version 1. In a vault that version 2 made, it stays empty.
+type oldHistory struct {
+	// loose is what has been read of version 1, and is not in a seal yet.
+	loose legacy.Seal
+	// mark is the store's before its upgrade, if that has just been made.
+	mark *kv.Mark
+	// merged is what went into the records.
+	merged *legacy.Merged
+
+	reader   *legacy.Reader
+	seals    map[format.Hash]sealChunks
+	members  map[format.DeviceID]bool // those that version 1 admitted, as of roster
+	roster   *membership.Roster
+	traced   *traced
+	urgent   map[format.Hash]bool    // the answers of urgentInSeal
+	readMore map[[2]format.Hash]bool // the answers of readSealsMissedBy
+}
+
+// sealChunks are a seal's chunks. The records wait for the essential ones: the pack and the snapshots.
+type sealChunks struct{ pack, essential, attachments []format.Hash }
+
+// beganOld reports whether version 1 made the vault.
+func (r *Replica) beganOld() bool { return r.acts[r.self.Vault].Version == legacy.Version }
+
+// admittedOld reports whether version 1 admitted a device. No other can have written anything of that version.
+func (r *Replica) admittedOld(id format.DeviceID) bool {
+	if r.old.roster != r.roster {
+		r.old.roster, r.old.members = r.roster, map[format.DeviceID]bool{}
+		for _, a := range r.roster.Acts {
+			if a.Version == legacy.Version && (a.Kind == format.Genesis || a.Kind == format.Admit) {
+				r.old.members[a.Op.Device.ID()], r.old.members[r.roster.Paper.ID] = true, true
+			}
+		}
+	}
+	return r.old.members[id]
+}
+
+var errSeal = errors.New("a seal where no more can be")
+
+// checkSeal says why a device may not sign one more seal.
+func (r *Replica) checkSeal(signer format.DeviceID) error {
+	count := 0
+	for l := range r.graph.Between(signer, nil, r.graph.Tips(signer)) {
+		if l.Imprint.Kind() == format.Seal {
+			count++
+		}
+	}
+	if !r.beganOld() || count >= format.MaxSeals {
+		return errSeal
+	}
+	return nil
+}
+
+// sealLoose signs what is loose, if anything is, and returns the last seal.
+func (r *Replica) sealLoose() (last *format.Ref) {
+	loose := r.old.loose
+	r.old.loose = legacy.Seal{}
+	var chunks []format.Hash
+	for _, data := range loose.Pack() {
+		chunks = append(chunks, r.PutChunk(data))
+	}
+	op := &format.Op{Packed: len(chunks), Snapshot: len(loose.Snapshots())}
+	chunks = slices.Concat(chunks, loose.Snapshots(), loose.Attachments())
+	// Attachments that do not fit go into seals of their own.
+	for some := range slices.Chunk(chunks, format.MaxChunksPerCheckpoint) {
+		rev, err := r.write(r.asSelf(), format.Header{Kind: format.Seal, Chunks: some, Op: op}, nil)
+		if r.fail(err); err != nil {
+			return nil
+		}
+		last, op = new(rev.Ref()), new(format.Op)
+	}
+	for _, h := range chunks {
+		delete(r.staged, h)
+	}
+	return last
+}
+
+func sealsAmong(nodes []*history.Node) (seals []*history.Node) {
+	for _, n := range nodes {
+		if n.Kind == format.Seal {
+			seals = append(seals, n)
+		}
+	}
+	return seals
+}
+
+func (r *Replica) chunksOfSeal(n *history.Node) sealChunks {
+	chunks, ok := r.old.seals[n.Hash]
+	if ok {
+		return chunks
+	}
+	rev, err := format.ParseRevision(r.self.Vault, r.header(n))
+	if r.fail(err); err != nil {
+		return chunks
+	}
+	if r.old.seals == nil {
+		r.old.seals = map[format.Hash]sealChunks{}
+	}
+	essential := rev.Op.Packed + rev.Op.Snapshot
+	r.old.seals[n.Hash] = sealChunks{n.Chunks[:rev.Op.Packed], n.Chunks[:essential], n.Chunks[essential:]}
+	return r.old.seals[n.Hash]
+}
+
+// inSeal reports whether a missing chunk is one that the records wait for.
+func (r *Replica) inSeal(h format.Hash) bool {
+	return slices.ContainsFunc(r.incomplete, func(n *history.Node) bool {
+		return n.Kind == format.Seal && slices.Contains(r.chunksOfSeal(n).essential, h)
+	})
+}
+
+// sealsChanged follows the arrival of a seal, or of one of its chunks.
+func (r *Replica) sealsChanged() {
+	r.records, r.out.Changed, r.state.Uncounted, r.upkeepDue = nil, true, true, true
+	r.old.urgent = nil
+	r.retryChecks()
+}
+
+// awaitsSeal reports whether a seal's revisions have yet to arrive, and some peer may have them.
+func (r *Replica) awaitsSeal(n *history.Node) bool {
+	mayHave := func(p *Peer) bool { return p.ID == n.Author || statesWhole(p, n) }
+	return !r.hasChunks(r.chunksOfSeal(n).essential) && slices.ContainsFunc(r.peers, mayHave)
+}
+
+// sealsToCome returns the seals that the records lack for want of their chunks.
+func (r *Replica) sealsToCome() []*history.Node {
+	return slices.DeleteFunc(sealsAmong(r.incomplete), func(n *history.Node) bool {
+		return !r.awaitsSeal(n) || r.setOf(r.active...).Has(n.Ref)
+	})
+}
+
+// awaitedSeals counts those that a newcomer waits for: its sources may hold a missing chunk. Of any other, reads warn.
+func (r *Replica) awaitedSeals() (count int) {
+	for _, n := range r.sealsToCome() {
+		mayGive := func(p *Peer) bool {
+			offered := func(h format.Hash) bool { return r.missesChunk(h) && !p.lacks.has(h) }
+			holds := history.TopOf(slices.Concat(r.state.Joining, p.Frontier), n.Author) >= n.Seq
+			return holds && r.Since(p.Arrived) < sponsorWait && slices.ContainsFunc(r.chunksOfSeal(n).essential, offered)
+		}
+		if slices.ContainsFunc(r.sources(), mayGive) {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *Replica) sealReader() *legacy.Reader {
+	if r.old.reader == nil {
+		r.old.reader = &legacy.Reader{Vault: r.self.Vault, Identity: func(id format.DeviceID) *format.Identity {
+			if !r.admittedOld(id) {
+				return nil
+			}
+			return r.roster.Get(id).Identity
+		}}
+	}
+	return r.old.reader
+}
+
+// unpack returns the contents of those seals that are whole and genuine, and counts those that may yet be.
+func (r *Replica) unpack(nodes []*history.Node, applies func(format.Ref) bool) (seals []*legacy.Seal, awaited int) {
+	for _, n := range nodes {
+		chunks := r.chunksOfSeal(n)
+		if !r.hasChunks(chunks.essential) {
+			if r.awaitsSeal(n) {
+				awaited++
+			}
+			continue
+		}
+		seal, err := r.sealReader().Unpack(contentsOf(chunks.pack, r.readChunk), n.Local && !r.backup)
+		otherActs := func(p *Peer) bool { return p.Statement != nil && p.Stated.Roster != r.roster.Digest }
+		switch {
+		case errors.Is(err, legacy.ErrUnknownAuthor) && slices.ContainsFunc(r.peers, otherActs):
+			awaited++
+		case err == nil && slices.Equal(seal.Snapshots(), chunks.essential[len(chunks.pack):]):
+			seal.Signer, seal.Vouched = n.Ref, applies(n.Ref)
+			seals = append(seals, seal)
+		}
+	}
+	return seals, awaited
+}
+
+func contentsOf(chunks []format.Hash, read func(format.Hash) []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, h := range chunks {
+			if !yield(read(h)) {
+				return
+			}
+		}
+	}
+}
+
+// isFirstSeal reports whether a revision is the one with which a device was upgraded, or may be if it has not
+// arrived. A folder that is put back as it was before its upgrade signs that again, with no edit.
+func (r *Replica) isFirstSeal(ref format.Ref) bool {
+	if ref.Seq != 1 || !r.admittedOld(ref.Author) {
+		return false
+	}
+	link, held := r.graph.Link(ref)
+	return !held || link.Imprint.Kind() == format.Seal
+}
+
+// onlySealedTwice reports whether first seals account for every number that an author has used again.
+func (r *Replica) onlySealedTwice(author format.DeviceID) bool {
+	if !r.admittedOld(author) {
+		return false
+	}
+	var seals uint64
+	for l := range r.graph.Between(author, nil, r.graph.Tips(author)) {
+		if r.isFirstSeal(l.Ref) {
+			seals++
+		}
+	}
+	return seals > 1 && r.graph.Repeats(author) == seals-1
+}

@@ -1,0 +1,410 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/legacy"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/records"
+)
+
+// signOld signs a revision of version 1.
+func (f *folder) signOld(h format.Header, body []byte, sign func(format.Hash) format.Signature) *format.Revision {
+	h.Body = sha256.Sum256(body)
+	rev, err := format.ParseRevision(f.Vault(), format.Signed{Header: append([]byte{legacy.Version}, format.Encode(&h)...), Body: body})
+	f.ok(err)
+	rev.Raw.Sig = sign(rev.Hash)
+	return rev
+}
+
+// oldVault returns the founder of a vault whose genesis is of version 1, and a second device.
+func oldVault(t *testing.T) (laptop, phone *folder) {
+	laptop = newFolder(t, "laptop")
+	op := &format.Op{Device: laptop.keys.Identity, Paper: crypt.PaperDevice(crypt.Secret{1}).Identity}
+	genesis := format.Header{Kind: format.Genesis, Author: laptop.keys.Identity.ID(), Seq: 1, Op: op}
+	laptop.begin(laptop.signOld(genesis, make([]byte, 32), laptop.keys.Author.Sign))
+	laptop.adoptIdentity(laptop.keys, crypt.Wrapped{})
+	laptop.ok(laptop.shareKeys(true))
+	return laptop, laptop.pair("phone", nil)
+}
+
+// sealFor has a device seal some revisions, and delivers that to another.
+func (f *folder) sealFor(to *folder, revisions ...*format.Revision) error {
+	f.old.loose = legacy.Seal{Revisions: revisions}
+	chunks := f.old.loose.Pack()
+	seal := f.graph.Get(f.sealLoose().Hash)
+	return f.tell(to, &format.Letter{Revisions: []format.Signed{f.signed(seal)}, Chunks: chunks})
+}
+
+func (f *folder) oldEdit(path, value string, sign func(format.Hash) format.Signature) *format.Revision {
+	body := f.Replica.keys.Seal(f.cfg.Rand, *f.writeKey, f.contentContext("body", f.id), f.draft(path, value).Bodies[0].Data)
+	genesis := f.acts[f.Vault()].Ref()
+	return f.signOld(format.Header{Kind: format.Edit, Author: f.id, Seq: 2, Parents: []format.Ref{genesis}}, body, sign)
+}
+
+func TestALockedDeviceCanSealOnlyWhatItsAuthorSigned(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.ok(laptop.shareKeys(true))
+	genuine, forged := laptop.oldEdit("bank", "genuine", laptop.author.Sign), laptop.oldEdit("mail", "forged", phone.link.Sign)
+	phone.Lock()
+	phone.ok(phone.sealFor(laptop, forged))
+	laptop.expect(nil)
+	phone.ok(phone.sealFor(laptop, genuine))
+	laptop.expect([]string{"genuine"})
+}
+
+func TestSealsAreBoundedForEachSigner(t *testing.T) {
+	laptop, phone := oldVault(t)
+	genesis := phone.acts[phone.Vault()].Revision
+	for range format.MaxSeals {
+		phone.ok(phone.sealFor(laptop, genesis))
+	}
+	if err := phone.sealFor(laptop, genesis); !errors.Is(err, errSeal) {
+		t.Errorf("one more seal gives %v", err)
+	}
+}
+
+func TestRecordsWarnAndCheckpointsWaitWhileASealIsOnItsWay(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.ok(laptop.shareKeys(true))
+	phone.old.loose = legacy.Seal{Revisions: []*format.Revision{laptop.oldEdit("bank", "old", laptop.author.Sign)}}
+	chunks := phone.old.loose.Pack()
+	phone.sealLoose()
+	laptop.take(phone)
+	laptop.Replica.state.Purge = 1
+	if laptop.WriteCheckpoint(); laptop.Unread().Unreadable != 1 || len(laptop.checkpoints) > 0 {
+		t.Error("the laptop goes on as if it had the seal's edits")
+	}
+	phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
+	if laptop.WriteCheckpoint(); laptop.Unread().Unreadable != 0 || len(laptop.checkpoints) != 1 {
+		t.Error("the laptop still waits")
+	}
+	laptop.expect([]string{"old"})
+}
+
+// withholdSeal has a locked device sign a seal, and gives another all but its chunks.
+func (f *folder) withholdSeal(to *folder, edit *format.Revision) (chunks [][]byte) {
+	f.Lock()
+	f.old.loose = legacy.Seal{Revisions: []*format.Revision{edit}}
+	chunks = f.old.loose.Pack()
+	f.sealLoose()
+	to.take(f)
+	return chunks
+}
+
+func (f *folder) purge(path string) {
+	draft, err := f.state().Purge(f.wall, f.cfg.Rand, path)
+	f.ok(err)
+	_, err = f.Save(draft)
+	f.ok(err)
+}
+
+func TestAWithheldSealDoesNotStopCheckpoints(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.set("mail", "purged")
+	chunks := phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
+	laptop.purge("mail")
+	laptop.wait(sealPatience)
+	laptop.WriteCheckpoint()
+	if laptop.WriteCheckpoint(); len(laptop.active) != 1 || len(laptop.checkpoints) != 1 {
+		t.Fatalf("%d checkpoints, want one", len(laptop.checkpoints))
+	}
+	laptop.eraseTo(laptop.active[0])
+	laptop.restart()
+	laptop.unlock()
+	phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
+	laptop.expect([]string{"old"})
+}
+
+func TestNoCheckpointForgetsAPurgeOfWhatAnUnreadSealHas(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.ok(laptop.shareKeys(true))
+	phone.take(laptop)
+	chunks := phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
+	desk := laptop.pair("desk", nil)
+	desk.take(laptop)
+	laptop.ok(laptop.tell(desk, &format.Letter{Chunks: chunks}))
+	desk.Replica.state.Joining = nil
+	desk.purge("bank")
+	laptop.take(desk)
+	laptop.Replica.state.Purge = 1
+	laptop.wait(sealPatience)
+	if laptop.WriteCheckpoint(); len(laptop.checkpoints) > 0 {
+		t.Error("a checkpoint leaves out the seal that the purge is built on")
+	}
+	phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
+	laptop.expect(nil)
+}
+
+func TestASealsJunkDoesNotTakeTheLastOfADisk(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.cfg.Room = func() int64 { return 0 }
+	var junk []format.Hash
+	for i := range format.MaxChunksPerCheckpoint {
+		junk = append(junk, format.Sum("junk", format.Encode(i)))
+	}
+	sign := func() error {
+		seal, err := phone.write(phone.asSelf(), format.Header{Kind: format.Seal, Chunks: junk, Op: &format.Op{Packed: len(junk)}}, nil)
+		phone.ok(err)
+		return phone.tell(laptop, &format.Letter{Revisions: []format.Signed{seal.Raw}})
+	}
+	phone.ok(errors.Join(sign(), sign()))
+	if n := len(laptop.missingThatFit()); n != urgentSealChunks {
+		t.Errorf("a full disk asks for %d chunks", n)
+	}
+	if err := sign(); !errors.Is(err, errSeal) {
+		t.Errorf("more chunks than any store has give %v", err)
+	}
+}
+
+func TestAFalseCheckpointOverASealAndACheckpointIsDisputed(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.set("mail", "true")
+	laptop.Replica.state.Purge = 1
+	laptop.WriteCheckpoint()
+	phone.take(laptop)
+	laptop.giveChunks(phone)
+	phone.ok(phone.sealFor(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign)))
+
+	state := phone.state()
+	draft, err := state.Purge(phone.wall, phone.cfg.Rand, "bank")
+	phone.ok(err)
+	state.Apply(records.Batch{Body: draft.Bodies[0].Data})
+	phone.Replica.state.Purge = 1
+	phone.WriteCheckpoint()
+	laptop.take(phone)
+	phone.giveChunks(laptop)
+	laptop.expect([]string{"old", "true"})
+	if !slices.ContainsFunc(laptop.Findings(), func(f Finding) bool { return f.Kind == Disputed }) {
+		t.Error("nothing is disputed")
+	}
+}
+
+// Nothing proves a summary, so a thief can say that its checkpoint has read a seal which others lack.
+func TestAMadeUpSealHidesNoLaterEdit(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.set("mail", "new")
+	phone.catchUp(laptop)
+	madeUp := &legacy.Seal{Revisions: []*format.Revision{laptop.oldEdit("bank", "old", phone.author.Sign)}}
+	old := legacy.Merge(legacy.Sources{Seals: []*legacy.Seal{madeUp}, Open: func(*format.Revision) []byte { return nil }})
+	empty, _, err := old.Begin(nil, nil)
+	phone.ok(err)
+	empty.Complete()
+	h, chunks := phone.draftCheckpoint(&scope{frontier: phone.graph.Frontier(), replaying: replaying{state: empty, old: old}})
+	for id, data := range chunks {
+		phone.storeChunk(id, data)
+	}
+	_, err = phone.write(phone.asSelf(), h, nil)
+	phone.ok(err)
+	laptop.catchUp(phone)
+	if laptop.expect([]string{"new"}); !laptop.raised(Disputed) {
+		t.Error("nothing is disputed")
+	}
+}
+
+func (f *folder) giveChunks(to *folder) {
+	to.review()
+	letter := new(format.Letter)
+	for _, h := range to.MissingChunks() {
+		if f.hasChunk(h) {
+			letter.Chunks = append(letter.Chunks, f.readChunk(h))
+		}
+	}
+	f.ok(f.tell(to, letter))
+}
+
+func (f *folder) wait(d time.Duration) {
+	later := f.wall + d.Milliseconds()
+	f.cfg.Wall = func() int64 { return later }
+	f.Tick()
+}
+
+func (f *folder) raised(kind Kind) bool {
+	return slices.ContainsFunc(f.Findings(), func(found Finding) bool { return found.Kind == kind })
+}
+
+func TestASealThatACheckpointCouldNotReadIsStillMerged(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.set("mail", "new")
+	desk := laptop.pair("desk", nil)
+	chunks := phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
+	desk.take(phone)
+	phone.ok(phone.tell(desk, &format.Letter{Chunks: chunks}))
+	laptop.ok(laptop.Remove(phone.id))
+	laptop.Replica.state.Purge = 1
+	laptop.WriteCheckpoint()
+	desk.catchUp(laptop)
+	laptop.greet(desk)
+	desk.Upkeep(false)
+	desk.expect([]string{"old", "new"})
+
+	desk.WriteCheckpoint()
+	laptop.catchUp(desk)
+	laptop.expect([]string{"old", "new"})
+	if len(desk.checkpoints) != 2 || laptop.raised(Disputed) || desk.raised(Disputed) {
+		t.Errorf("there are %d checkpoints, or one is disputed", len(desk.checkpoints))
+	}
+}
+
+func TestACheckpointThatMissesASealDoesNotReplaceOneThatReadIt(t *testing.T) {
+	laptop, phone := oldVault(t)
+	desk := laptop.pair("desk", nil)
+	chunks := phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
+	desk.take(laptop)
+	phone.ok(phone.tell(desk, &format.Letter{Chunks: chunks}))
+	desk.eraseTo(desk.checkpoint(desk.signCheckpoint(unaltered).Hash))
+	read, err := format.ParseRevision(desk.Vault(), desk.active[0].Raw)
+	laptop.ok(errors.Join(err, laptop.attach(read, false)))
+	laptop.signCheckpoint(unaltered)
+	desk.catchUp(laptop)
+	desk.expect([]string{"old"})
+	desk.WriteCheckpoint()
+	if desk.expect([]string{"old"}); len(desk.active) != 1 || desk.raised(Disputed) {
+		t.Errorf("%d checkpoints are in use, or one is disputed", len(desk.active))
+	}
+}
+
+func TestACheckpointThatCanRepairNothingIsNotWrittenAgainAndAgain(t *testing.T) {
+	laptop, phone := oldVault(t)
+	desk := laptop.pair("desk", nil)
+	phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
+	laptop.ok(laptop.Remove(desk.id))
+	desk.take(phone)
+	desk.signCheckpoint(unaltered)
+	laptop.take(desk)
+	laptop.wait(sealPatience)
+	for range 3 {
+		laptop.WriteCheckpoint()
+	}
+	if len(laptop.checkpoints) > 2 {
+		t.Errorf("there are %d checkpoints", len(laptop.checkpoints))
+	}
+}
+
+func TestACheckpointThatMissesASealRemembersWhatWasPurgedOfIt(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.ok(laptop.shareKeys(true))
+	phone.take(laptop)
+	phone.old.loose = legacy.Seal{Revisions: []*format.Revision{laptop.oldEdit("bank", "old", laptop.author.Sign)}}
+	chunks := phone.old.loose.Pack()
+	phone.sealLoose()
+	phone.purge("bank")
+	laptop.take(phone)
+	laptop.signCheckpoint(unaltered)
+	phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
+	laptop.expect(nil)
+	if snapshot, _ := laptop.state().Snapshot(); bytes.Contains(snapshot, []byte("old")) {
+		t.Error("the next snapshot would keep the purged value")
+	}
+}
+
+func TestASealThatPeersHoldOnlyAsALinkIsNotSynced(t *testing.T) {
+	laptop, phone := oldVault(t)
+	phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
+	phone.Replica.state.OwnSeal, phone.Replica.state.OldEdits = &phone.graph.Tips(phone.id)[0], 1
+	missing := laptop.signCheckpoint(unaltered)
+	laptop.eraseTo(laptop.checkpoint(missing.Hash))
+	phone.catchUp(laptop)
+	if laptop.greet(phone); phone.LocalOnly() != 1 {
+		t.Error("the seal's edit counts as synced")
+	}
+	phone.unlock()
+	phone.WriteCheckpoint()
+	laptop.catchUp(phone)
+	laptop.expect([]string{"old"})
+	if laptop.greet(phone); phone.LocalOnly() != 0 {
+		t.Error("the seal's edit is still local-only")
+	}
+}
+
+func TestOnlyASecondFirstSealIsNoFork(t *testing.T) {
+	for kind, isFork := range map[format.Kind]bool{format.Seal: false, format.Edit: true} {
+		laptop, _ := oldVault(t)
+		tablet := crypt.NewDevice(laptop.cfg.Rand, "tablet")
+		genesis := []format.Ref{laptop.acts[laptop.Vault()].Ref()}
+		consent := tablet.Consent(laptop.Vault().Hint(), format.Hash{1})
+		admit := format.Header{Kind: format.Admit, Author: laptop.id, Seq: 2, Parents: genesis, Op: &format.Op{Device: tablet.Identity, Consent: consent}}
+		laptop.enact(laptop.signOld(admit, nil, laptop.author.Sign))
+		for i, kind := range []format.Kind{format.Seal, kind} {
+			h, body := format.Header{Kind: kind, Author: tablet.Identity.ID(), Seq: 1, Time: int64(i), Op: new(format.Op)}, []byte(nil)
+			if kind == format.Edit {
+				body = make([]byte, 300)
+			}
+			laptop.ok(laptop.attach(format.NewRevision(laptop.Vault(), h, body, tablet.Link.Sign), false))
+		}
+		if laptop.raised(Equivocation) != isFork {
+			t.Errorf("a first %s beside a first seal: an alarm is due: %t", kind, isFork)
+		}
+	}
+}
+
+// The records may be merged without the seal that shows the way from the later tip to the earlier.
+func TestAKeptTipStaysBesideOneThatLeadsToIt(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.ok(laptop.shareKeys(true))
+	earlier := laptop.oldEdit("bank", "old", laptop.author.Sign)
+	next := format.Header{Kind: format.Edit, Author: laptop.id, Seq: 3, Parents: []format.Ref{earlier.Ref()}}
+	later := laptop.signOld(next, earlier.Raw.Body, laptop.author.Sign)
+	phone.ok(phone.sealFor(laptop, earlier, later))
+	kept := []format.Ref{earlier.Ref(), later.Ref()}
+	if got := laptop.oldKept(&membership.Member{Bounds: []*membership.Bound{{Tips: kept}}}); !slices.Equal(got, kept) {
+		t.Errorf("the cut has %v", got)
+	}
+}
+
+func TestDoubtIsNotDisputedWhereTwoCheckpointsJoin(t *testing.T) {
+	laptop, _ := oldVault(t)
+	k := laptop.checkpoint(laptop.signCheckpoint(unaltered).Hash)
+	body := laptop.draft("bank", "old").Bodies[0].Data
+	applied, err := records.Load(nil, []records.Batch{{Body: body}})
+	laptop.ok(err)
+	doubted, err := records.Load(nil, []records.Batch{{Body: body, Doubted: true}})
+	laptop.ok(err)
+	differs := func(inputs int, ours, theirs *records.State) bool {
+		return !laptop.differsOnlyInDoubt(k, inputs, replaying{state: ours, old: laptop.old.merged}, theirs)
+	}
+	if differs(2, applied, doubted) || differs(1, doubted, applied) {
+		t.Error("an honest merge is disputed")
+	}
+	if !differs(1, applied, doubted) {
+		t.Error("a checkpoint can put in doubt what its only predecessor applied")
+	}
+}
+
+// A settle answers a removed device's edits by their tips. A later seal can still add held values under those.
+func TestALockedDeviceWarnsOfASealWithSettledEdits(t *testing.T) {
+	laptop, phone := oldVault(t)
+	desk := laptop.pair("desk", nil)
+	late := laptop.oldEdit("bank", "late", laptop.author.Sign)
+	phone.take(laptop)
+	phone.ok(phone.Remove(laptop.id))
+	_, err := phone.write(phone.asSelf(), format.Header{Kind: format.Settle, Op: &format.Op{Settled: []format.Ref{late.Ref()}}}, nil)
+	phone.ok(err)
+	desk.take(phone)
+	phone.Lock()
+	desk.ok(desk.sealFor(phone, late))
+	if phone.held() == 0 {
+		t.Error("the phone does not warn")
+	}
+}
+
+func TestALostAttachmentOfASealCallsForACheckpoint(t *testing.T) {
+	laptop, phone := oldVault(t)
+	laptop.ok(laptop.shareKeys(true))
+	// The edit names a chunk that no record has any more, and that no device holds.
+	edit := laptop.oldEdit("bank", "old", laptop.author.Sign)
+	edit.Chunks = []format.Hash{{1}}
+	laptop.old.loose = legacy.Seal{Revisions: []*format.Revision{laptop.signOld(edit.Header, edit.Raw.Body, laptop.author.Sign)}}
+	laptop.sealLoose()
+	laptop.ok(laptop.Remove(phone.id))
+	if laptop.WriteCheckpoint(); len(laptop.checkpoints) != 1 || laptop.chunksToCome() > 0 {
+		t.Errorf("there are %d checkpoints, and %d chunks to come", len(laptop.checkpoints), laptop.chunksToCome())
+	}
+}

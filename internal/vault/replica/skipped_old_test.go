@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"testing"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+)
+
+// besideAHeldFile returns a laptop that has a removed phone's edit, and a NAS that has its attachment too.
+func besideAHeldFile(t *testing.T) (laptop, nas *folder, edit *history.Node) {
+	laptop = firstFolder(t)
+	nas, phone := laptop.pair("nas", nil), laptop.pair("phone", nil)
+	phone.attachFile("bank")
+	tip := phone.graph.Tips(phone.id)[0]
+	laptop.ok(laptop.Remove(phone.id))
+	laptop.take(phone)
+	nas.take(laptop)
+	edit = nas.graph.Get(tip.Hash)
+	nas.storeChunk(edit.Chunks[0], phone.readChunk(edit.Chunks[0]))
+	nas.takeStock()
+	return laptop, nas, edit
+}
+
+// asTheLastRelease leaves a checkpoint's attachments out, which that did with held ones that seemed lost.
+func asTheLastRelease(h *format.Header) {
+	h.Chunks, h.Op.NamesAll, h.Op.Unawaited = h.Chunks[:h.Op.Snapshot+h.Op.Spine], false, nil
+}
+
+func TestAHeldAttachmentThatTheLastReleaseLeftOutIsBroughtBack(t *testing.T) {
+	laptop, nas, edit := besideAHeldFile(t)
+	laptop.eraseTo(laptop.checkpoint(laptop.signCheckpoint(asTheLastRelease).Hash))
+	if laptop.takeStock(); laptop.Missing() != 0 {
+		t.Fatal("the laptop was meant to have stopped asking")
+	}
+	nas.catchUp(laptop)
+	nas.state()
+	nas.countRecords()
+	if len(nas.stillNeeded(edit)) != 1 {
+		t.Error("the only copy of a held attachment does not count")
+	}
+	if !nas.mustReviveAttachment() {
+		t.Error("the attachment calls for no checkpoint")
+	}
+	nas.WriteCheckpoint()
+	laptop.catchUp(nas)
+	if laptop.catchUp(nas); !laptop.hasChunk(edit.Chunks[0]) {
+		t.Error("the laptop has not fetched the attachment")
+	}
+}
+
+func TestADiscardedAttachmentIsNotNeeded(t *testing.T) {
+	for _, lastRelease := range []bool{false, true} {
+		laptop, nas, edit := besideAHeldFile(t)
+		var ids []string
+		for _, v := range laptop.state().Held() {
+			ids = append(ids, v.ID)
+		}
+		draft, err := laptop.state().Discard(laptop.wall, laptop.cfg.Rand, ids...)
+		laptop.ok(err)
+		_, err = laptop.Save(draft)
+		laptop.ok(err)
+		laptop.signCheckpoint(func(h *format.Header) { h.Op.NamesAll = !lastRelease })
+		nas.catchUp(laptop)
+		// After a checkpoint of the last release's, only the records can tell.
+		if nas.state(); !lastRelease {
+			nas.Lock()
+		}
+		if len(nas.stillNeeded(edit)) != 0 {
+			t.Errorf("it is still needed, with a checkpoint of the last release's: %t", lastRelease)
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"encoding/binary"
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+)
+
+// advanced notes that what this device holds has changed. That ends the lease, so
+// that a store rolled back past the change meets counters which it never had.
+func (r *Replica) advanced() {
+	r.watchOwnChain()
+	r.closeBranches()
+	r.counter = max(r.counter, r.state.Lease)
+	r.changes++
+	r.restate, r.out.StatusChanged = true, true
+	r.upkeepDue = r.upkeepDue || r.checkpointWaits()
+	r.cfg.Observer.Advanced()
+}
+
+// Statement returns this device's current statement, signing a new one if the last
+// is out of date. Counters are leased from the disk in blocks, so that a statement
+// which only answers or echoes costs no write.
+func (r *Replica) Statement() *format.SignedStatement {
+	r.review()
+	if !r.restate && r.said != nil {
+		return r.said
+	}
+	if r.counter++; r.counter > r.state.Lease {
+		r.state.Lease, r.mustSave = r.counter+counterLease-1, true
+	}
+	s := r.Draft()
+	s.Stamp = r.stamp(s.Counter, s.Time)
+	r.said, r.restate = format.NewStatement(r.self.Vault, s, r.link.Sign), false
+	r.state.Issued = append(r.state.Issued[max(len(r.state.Issued)-issuedKept+1, 0):], Issued{Counter: s.Counter, Time: s.Time})
+	r.cfg.Observer.Signed(r.said)
+	r.out.Trace.StatementBytes = len(r.said.Raw)
+	return r.said
+}
+
+// Draft returns what a statement would say now, apart from its stamp.
+func (r *Replica) Draft() format.Statement {
+	s := format.Statement{
+		Device: r.id, Counter: r.counter, Time: r.wall,
+		Restored: r.state.Restored != 0, Reach: r.Reach,
+		Acts: uint32(len(r.acts)), Roster: r.roster.Digest,
+		Bases: digestsOf(r.basesByNeed()), Uses: digestsOf(r.active), Holes: r.holes.digest, Reads: format.Protocol,
+		Edition: r.editionSerial(),
+	}
+	s.Beacon = uint32(r.cfg.Beacon / time.Minute)
+	for _, m := range r.roster.Members {
+		row := format.Row{Device: m.ID, Gap: r.gap(m.ID), Hole: r.holes.highest[m.ID]}
+		for _, t := range r.graph.Tips(m.ID) {
+			row.Tips = append(row.Tips, format.Tip{Seq: t.Seq, Hash: t.Hash})
+		}
+		if p := r.peer(m.ID); p != nil {
+			row.Echo, row.EchoTime, row.EchoStamp = p.Stated.Counter, p.Stated.Time, p.Stated.Stamp
+			row.Diverged = p.Diverged
+		} else if row.Tips == nil && (!m.Paper || row.Gap == 0) {
+			// The paper key writes no edits, so its row is always free to carry baseGap.
+			continue
+		}
+		s.Rows = append(s.Rows, row)
+	}
+	r.leaveOutRetired(&s)
+	return s
+}
+
+// stamp authenticates a statement's counter and time to this device alone. A peer echoes all three, so
+// an echo of a statement that the device has forgotten still proves that its own key made it.
+func (r *Replica) stamp(counter uint64, signed int64) uint32 {
+	mac := r.link.Seed.Derive("stamp", format.Encode([]any{counter, signed}))
+	return binary.BigEndian.Uint32(mac[:])
+}
+
+// Outdate makes the next statement a new one, with a fresh counter, time and echoes.
+func (r *Replica) Outdate() { r.restate = true }
+
+// LastStatement returns the latest statement signed since the device started, or nil.
+func (r *Replica) LastStatement() *format.SignedStatement { return r.said }
+
+// Counter returns a number that no statement of this device's has passed.
+func (r *Replica) Counter() uint64 { return r.counter }
+
+// Recent lists this device's latest statements, oldest first.
+func (r *Replica) Recent() []Issued { return r.state.Issued }
+
+// Restate signs a new statement, which the next Flush makes durable.
+func (r *Replica) Restate() {
+	r.Tick()
+	r.restate = true
+	r.Statement()
+}

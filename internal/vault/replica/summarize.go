@@ -1,0 +1,274 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/records"
+)
+
+// This file writes checkpoints.
+
+// attachmentPatience is how long one that no purge calls for waits for an attachment.
+const attachmentPatience = day
+
+// checkpointDue reports whether this device should write a checkpoint, if it is unlocked.
+func (r *Replica) checkpointDue() bool {
+	return r.state.Purge != 0 || r.mustJoin() || r.needsRepair() || r.mayMakeUp() || r.owesGivenUp || r.owesOldValues || r.oldErasureDue() || r.mustReviveAttachment() ||
+		r.leftOutUnexplained() || r.hasReadLeftOut() || (r.longEnough() || r.misjudgesWait()) && r.myTurn() || r.editedLast() && r.misjudgesWait()
+}
+
+// needsRepair reports whether a checkpoint will never be usable, and none supersedes it. It
+// may have been written for a purge, and peers that use it show other records.
+func (r *Replica) needsRepair() bool {
+	unshed := r.unshed()
+	if len(r.usable) == len(unshed) {
+		return false
+	}
+	applies := r.applier()
+	return slices.ContainsFunc(unshed, func(k *checkpoint) bool {
+		if slices.Contains(r.usable, k) || !r.graph.Holds(k.Ref()) || !r.graph.HoldsAll(k.Parents) || r.supersededBy(r.active, k) {
+			return false
+		}
+		if k.Author == r.id && r.doesWithout(k) {
+			return true
+		}
+		return k.Base || k.Verdict == refuted || !r.checkpointApplies(k, applies) || !r.roster.Get(k.Author).Paired()
+	})
+}
+
+// sinceCheckpoint returns how many revisions have come since the last usable checkpoint, and how many call for another.
+func (r *Replica) sinceCheckpoint() (count, enough int) {
+	var last history.Node
+	for _, k := range r.active {
+		if n := r.graph.Get(k.Hash); n != nil {
+			last.Pos = max(last.Pos, n.Pos)
+		}
+	}
+	i, _ := slices.BinarySearchFunc(r.graph.Log(), &last, history.ByPos)
+	enough = r.cfg.CheckpointEvery
+	if r.records != nil && enough == checkpointEvery {
+		live, _, _ := r.records.Counts()
+		// A checkpoint costs what its snapshot holds, so a vault with a long history has them further apart.
+		enough = max(enough, live, r.records.Changes()/4)
+	}
+	return len(r.graph.Log()) - i, enough
+}
+
+func (r *Replica) longEnough() bool {
+	count, enough := r.sinceCheckpoint()
+	return count > enough
+}
+
+// myTurn makes one device write a checkpoint that is due by size, and not each that passes the threshold
+// while they are apart. It is the one that wrote last, once it has heard from the others and lacks nothing.
+func (r *Replica) myTurn() bool {
+	const overdue = 4 // A device that never hears from anyone must still bound its history.
+	if count, enough := r.sinceCheckpoint(); count > overdue*enough {
+		return r.graph.Log()[len(r.graph.Log())-1].Local
+	}
+	own := r.graph.Chain(r.id)
+	if len(own) == 0 || !r.informed() || !r.heardSinceDue() {
+		return false
+	}
+	mine := own[len(own)-1]
+	return !slices.ContainsFunc(r.peers, func(p *Peer) bool {
+		theirs := r.graph.Chain(p.ID)
+		if r.MustFetchFrom(p) || len(theirs) == 0 || r.isAbsent(p) {
+			return r.expectsRevisionsOf(p)
+		}
+		// Clocks order only revisions that were written apart.
+		last := theirs[len(theirs)-1]
+		wroteAfterSeeing := last.Pos > mine.Pos && slices.Contains(last.Parents, mine.Ref)
+		return wroteAfterSeeing || last.Pos > mine.Pos && cmp.Or(cmp.Compare(last.Time, mine.Time), last.Hash.Compare(mine.Hash)) > 0
+	})
+}
+
+// heardSinceDue reports whether this device has read its mailboxes or heard from a peer since the history grew long
+// enough. Word from before that says nothing of others that have gone offline too, and written as much.
+func (r *Replica) heardSinceDue() bool {
+	count, enough := r.sinceCheckpoint()
+	if count <= enough || len(r.peers) == 0 {
+		return true
+	}
+	log := r.graph.Log()
+	due := min(log[len(log)-count+enough].Stored, r.wall) // The clock may have been set back.
+	return r.state.Looked >= due || slices.ContainsFunc(r.peers, func(p *Peer) bool { return p.Arrived >= due })
+}
+
+// WriteCheckpoint signs a snapshot of the records at the present frontier, if one is due and can be made.
+func (r *Replica) WriteCheckpoint() {
+	r.review()
+	if r.writable() != nil || r.outdated() || !r.checkpointDue() || r.state.Restored != 0 || r.HandingOver() {
+		return
+	}
+	overdue := r.overdueSeals()
+	if slices.ContainsFunc(r.incomplete, func(n *history.Node) bool { return r.waitsForChunksOf(n) && !slices.Contains(overdue, n) }) {
+		return
+	}
+	if r.holes.digest != nil && !r.holesAreForGood() {
+		return
+	}
+	if len(r.provisional) > 0 {
+		return
+	}
+	if err := r.shareKeys(true); err != nil {
+		r.fail(err)
+		return
+	}
+	state, err := r.Records()
+	// How long is long enough depends on the number of records, which is known only now.
+	found := r.findGivenUp()
+	if r.owesGivenUp = found.any(); err != nil || !r.checkpointDue() {
+		return
+	}
+	unread := r.unreadToLeaveOut()
+	s := r.scopeWithoutParts(overdue, unread, found)
+	switch {
+	case s != nil:
+	case len(overdue) > 0 || unread != nil:
+		s = r.scopeWithout(overdue, unread, found)
+	case found.any():
+		s = r.scopeWith(found)
+	default:
+		s = &scope{frontier: r.graph.Frontier(), replaying: replaying{state: state, unreadable: r.unreadable, old: r.old.merged}}
+	}
+	if s == nil || s.unreadable > 0 || s.state.Newer() || r.suspicionMayLift(s.old) {
+		return
+	}
+	if r.mayRegain() {
+		r.regainOldValues(s.state)
+	}
+	h, chunks := r.draftCheckpoint(s)
+	if !makeFit(&h, chunks) {
+		return
+	}
+	for _, id := range h.Chunks[:h.Op.Snapshot] {
+		if r.chunks[id] == 0 { // An index or a summary may be the same as one that has rotted.
+			r.storeChunk(id, chunks[id])
+		}
+	}
+	r.state.Purge, r.owesGivenUp, r.owesOldValues = 0, false, false
+	hasOldValues := r.holes.digest == nil
+	made := r.madeFrom(slices.Concat(r.active, found.snapshots), s.state)
+	rev, err := r.write(r.asSelf(), h, nil)
+	if r.fail(err); err == nil {
+		k := r.checkpoint(rev.Hash)
+		k.Provenance, k.MadeUp, k.LeftUnread, k.HasOldValues = made, s.makesUp, unread != nil, hasOldValues
+		r.noteRead(k)
+		r.saveCheckpoint(k)
+	}
+	r.review()
+}
+
+// waitsForChunksOf reports whether a checkpoint is put off for an attachment that is on its way, so that whoever erases
+// history on the strength of it can get every one from its author. That must end, since the sender may stay away. The
+// checkpoint then names what is missing, and devices go on asking for it. A seal's chunks have its values.
+func (r *Replica) waitsForChunksOf(n *history.Node) bool {
+	patience := attachmentPatience
+	if r.state.Purge != 0 {
+		patience = PurgePatience
+	}
+	return r.awaited(n) && (n.Kind == format.Seal || r.Since(n.Stored) < patience)
+}
+
+// scope is what a new checkpoint is to stand for, and the records that this amounts to.
+type scope struct {
+	frontier []format.Ref
+	replaying
+	makesUp bool // the records have edits that had been given up
+}
+
+// draftCheckpoint returns a checkpoint's header, and the chunks of its snapshot that are new.
+func (r *Replica) draftCheckpoint(s *scope) (format.Header, map[format.Hash][]byte) {
+	op, frontier, state := new(format.Op), s.frontier, s.state
+	h := format.Header{Kind: format.Checkpoint, Parents: frontier, Op: op}
+	if slices.ContainsFunc(sealsAmong(r.incomplete), func(n *history.Node) bool { return !r.hasChunks(r.chunksOfSeal(n).essential) }) {
+		state.MissSeal()
+	}
+	pieces, attachments := state.Pieces()
+	sealed, made := r.sealedPieces(), map[format.Hash][]byte{}
+	for _, piece := range pieces {
+		for part := range slices.Chunk(piece, format.ChunkSize) {
+			chunk, ok := sealed[sha256.Sum256(part)]
+			if !ok {
+				data := r.keys.Seal(r.cfg.Rand, *r.writeKey, r.snapshotContext(), part)
+				chunk = sealedPiece{sha256.Sum256(data), *r.writeKey}
+				made[chunk.id] = data
+			}
+			h.Chunks, op.Keys = append(h.Chunks, chunk.id), append(op.Keys, chunk.key)
+		}
+	}
+	addSummary(&h, made, s.old)
+	slices.SortFunc(op.Keys, func(a, b format.KeyID) int { return bytes.Compare(a[:], b[:]) })
+	spine := r.graph.Spine(frontier, r.cfg.SpineSpan, func(history.Block, []byte) {})
+	op.Snapshot, op.Spine, op.Keys = len(h.Chunks), len(spine), slices.Compact(op.Keys)
+	h.Chunks = slices.Concat(h.Chunks, spine.Chunks(), attachments)
+	op.NamesAll, op.Unawaited = true, bitsOf(attachments, r.toLeaveUnawaited(state))
+	if op.KeepsAll = state.KeepsAll(); op.KeepsAll {
+		op.Capped = r.cappedNow()
+	}
+	for _, t := range frontier {
+		sig, _ := r.signatureOf(t)
+		op.Signatures = append(op.Signatures, sig)
+	}
+	op.Applied, op.Without, op.Unfinished = r.appliedTips(frontier), r.doingWithout(), r.partsUnder(frontier)
+	op.Purges = r.purgesToTell(state)
+	if s.makesUp && state.Lacks() == nil {
+		op.Without = nil
+	}
+	if op.Without != nil {
+		op.Lacks = runsOf(state.Lacks())
+	}
+	if _, _, held := state.Counts(); held > 0 {
+		op.Salvaged = r.holes.digest != nil || slices.ContainsFunc(r.active, func(k *checkpoint) bool { return k.Op.Salvaged })
+		op.Salvaged = op.Salvaged || s.old != nil && state.HoldsForGood(r.isOld)
+		// A settle may cover edits that its signer had given up.
+		lackedMore := func(k *checkpoint) bool { return !containsAll(op.Without, k.Op.Without) }
+		op.Salvaged = op.Salvaged || s.makesUp || r.mayMakeUp() || slices.ContainsFunc(r.checkpoints, lackedMore)
+		// Nothing else shows a locked device a held copy either, if the snapshot arrives ahead of its hand-over.
+		op.Salvaged = op.Salvaged || state.HoldsForGood(func(o records.Origin) bool { return !r.isOld(o) })
+	}
+	for _, k := range r.checkpoints {
+		if k.Verdict == refuted && r.graph.Holds(k.Ref()) && !r.supersededBy(r.active, k) {
+			op.After = append(op.After, k.Hash)
+		}
+	}
+	return h, made
+}
+
+type sealedPiece struct {
+	id  format.Hash
+	key format.KeyID
+}
+
+// sealedPieces lists the chunks of the snapshots in use, by the hash of their plaintext. Peers have them already.
+func (r *Replica) sealedPieces() map[format.Hash]sealedPiece {
+	sealed := map[format.Hash]sealedPiece{}
+	for _, k := range r.active {
+		for _, id := range k.snapshotChunks() {
+			data := r.readChunk(id)
+			if plain, err := r.keys.Open(r.snapshotContext(), data); err == nil {
+				sealed[sha256.Sum256(plain)] = sealedPiece{id, format.KeyID(data)}
+			}
+		}
+	}
+	return sealed
+}
+
+// appliedTips lists, for each author of whom some edits or checkpoints do not apply, an empty reference and the tips of those that apply.
+func (r *Replica) appliedTips(frontier []format.Ref) (tips []format.Ref) {
+	for _, m := range r.roster.Members {
+		if m.Paired() || !r.contentBetween(m.ID, r.kept(m), frontier) {
+			continue
+		}
+		kept := slices.DeleteFunc(slices.Clone(r.kept(m)), func(t format.Ref) bool { return !r.graph.Holds(t) })
+		slices.SortFunc(kept, format.Ref.Compare)
+		tips = append(append(tips, format.Ref{Author: m.ID}), r.graph.Ends(slices.Compact(kept))...)
+	}
+	return tips
+}

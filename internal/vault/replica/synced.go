@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+)
+
+// acknowledger returns the test of whether a paired peer has signed that it holds a stored
+// revision of one author's, attachments included.
+func (r *Replica) acknowledger(author format.DeviceID) func(*history.Node) bool {
+	type ack struct {
+		peer  *Peer
+		row   *format.Row
+		cover history.Cover
+		hole  uint64
+	}
+	var acks []ack
+	for _, p := range r.peers {
+		if row := p.Stated.Row(author); row != nil && r.vouches(p) {
+			acks = append(acks, ack{p, row, r.graph.Cover(author, p.Frontier, history.Proved), r.highestHole(p, row)})
+		}
+	}
+	return func(n *history.Node) bool {
+		return slices.ContainsFunc(acks, func(a ack) bool {
+			return a.cover.Has(n) && n.Seq > a.hole && !r.givenUpOn(a.peer, n.Ref) && (len(n.Chunks) == 0 || !r.mayLackChunks(a.peer, a.row, n))
+		})
+	}
+}
+
+// highestHole returns the highest number in a row of a peer's that it may hold only as a link. Besides the holes
+// that it knows of, it will have some if it rests on a checkpoint that is void or false, and has yet to hear so.
+func (r *Replica) highestHole(p *Peer, row *format.Row) uint64 {
+	highest := row.Hole
+	for _, k := range r.basesOf(p) {
+		// A locked peer goes on using a false checkpoint beside its replacement, but that leaves it no holes.
+		if slices.Contains(r.usable, k) || !slices.Contains(p.Stated.Uses, k.Hash.Short()) || r.startsFrom(p, k) {
+			continue
+		}
+		if k.Verdict == refuted || !r.checkpointApplies(k, r.applier()) {
+			highest = max(highest, history.TopOf(k.Parents, row.Device))
+		}
+	}
+	return highest
+}
+
+// One rule says whether a peer has the attachments of the edits that it holds. Ahead of the gaps in its statement it
+// has them. Behind a gap, which may never close, it has those that are held here if it is supplied (wants.go).
+
+// mayLackChunks reports whether a peer that holds an edit may lack its attachments.
+func (r *Replica) mayLackChunks(p *Peer, row *format.Row, n *history.Node) bool {
+	if n.Kind == format.Edit && len(r.stillNeeded(n)) == 0 {
+		return false
+	}
+	if r.mayHaveSkipped(p, n) {
+		return true
+	}
+	// An edit whose attachment is not here either is no safer on this device than on the peer. If it is this device's own,
+	// the owner is told of the loss until he ends the wait.
+	foreign := !n.Local && n.Author != r.id || n.Original != nil
+	hasAsMuch := p.supplied() && (!r.awaitsAnyOf(n.Chunks) || foreign)
+	return !hasAsMuch && r.behindGap(p, row, n)
+}
+
+// behindGap reports whether a peer's statement leaves it open that it lacks a chunk of an edit.
+func (r *Replica) behindGap(p *Peer, row *format.Row, n *history.Node) bool {
+	if row.Gap != 0 && n.Seq >= row.Gap {
+		return true
+	}
+	if !p.lacksBaseChunks() {
+		return false
+	}
+	// They may be those of any edit under its bases.
+	bases := r.basesOf(p)
+	unproved := len(bases) < len(p.Stated.Bases) || slices.ContainsFunc(bases, func(k *checkpoint) bool { return k.Spine == nil })
+	return unproved || r.setOf(bases...).Has(n.Ref)
+}
+
+// vouchingTips returns the tips of the peers whose word counts for an author's erased edits.
+func (r *Replica) vouchingTips(author format.DeviceID, pass func(*Peer) bool) (tips []format.Ref) {
+	for _, p := range r.peers {
+		if row := p.Stated.Row(author); row != nil && r.highestHole(p, row) == 0 && r.vouches(p) && pass(p) {
+			tips = append(tips, history.Of(p.Frontier, author)...)
+		}
+	}
+	return tips
+}
+
+// erasedAlone counts an author's edits that are not stored whole, and that no paired peer is known to hold.
+func (r *Replica) erasedAlone(author format.DeviceID) int {
+	if r.graph.Floor(author) == 0 {
+		return 0
+	}
+	outside := func(tips []format.Ref) int {
+		count := r.graph.EditsOutside(author, tips)
+		for _, n := range r.graph.Outside(author, tips, history.Proved) {
+			if n.Kind == format.Edit {
+				count--
+			}
+		}
+		return count
+	}
+	if count := outside(r.vouchingTips(author, func(*Peer) bool { return true })); count > 0 {
+		return count
+	}
+	// Which of them had attachments is no longer known.
+	return min(outside(r.tipsWithChunks(author)), 1)
+}
+
+// tipsWithChunks is vouchingTips for the peers that also have the attachments.
+func (r *Replica) tipsWithChunks(author format.DeviceID) []format.Ref {
+	return r.vouchingTips(author, func(p *Peer) bool { return r.hasErasedChunks(p, author) })
+}
+
+// hasErasedChunks reports whether a peer is known to lack no attachment that this device holds
+// for an author's edit which it has erased.
+func (r *Replica) hasErasedChunks(p *Peer, author format.DeviceID) bool {
+	if r.mayHaveSkippedErased(p) {
+		return false
+	}
+	row := p.Stated.Row(author)
+	behindGap := p.lacksBaseChunks() || row != nil && row.Gap != 0 && row.Gap <= r.graph.Floor(author)
+	return !behindGap || p.supplied()
+}
+
+// LocalOnly counts the edits, whoever wrote them, that no paired peer is known to hold.
+func (r *Replica) LocalOnly() int {
+	count := r.toHandOver() + r.oldLocalOnly()
+	if r.HoldsLastCopies() || r.aloneWithMadeUp() {
+		count++
+	}
+	for _, author := range r.graph.Authors() {
+		count += r.localOnlyBy(author)
+	}
+	return count
+}
+
+func (r *Replica) localOnlyBy(author format.DeviceID) int {
+	count, acknowledged := r.erasedAlone(author), r.acknowledger(author)
+	for _, n := range r.graph.Chain(author) {
+		if n.Kind == format.Edit && !acknowledged(n) {
+			count++
+		}
+	}
+	return count
+}
+
+// awaitsTipOf reports whether a peer's own chain has gone on beyond what is stored here. Its word cannot be checked until
+// the rest has come, since a copy of it may have gone another way. It has probably lost nothing, and this device is behind.
+func (r *Replica) awaitsTipOf(author format.DeviceID) bool {
+	p := r.peer(author)
+	return p != nil && r.vouches(p) && p.Twin == nil && history.TopOf(p.Frontier, author) > r.graph.Top(author)
+}
+
+// Unchecked is how many of LocalOnly are by peers whose word cannot be checked yet.
+func (r *Replica) Unchecked() (count int) {
+	for _, p := range r.peers {
+		if r.awaitsTipOf(p.ID) {
+			count += r.localOnlyBy(p.ID)
+		}
+	}
+	return count
+}
+
+// Synced reports whether a paired peer has signed that it holds an edit,
+// with the revisions saved together with it.
+func (r *Replica) Synced(edit format.Hash) bool {
+	n := r.graph.Get(edit)
+	if n == nil {
+		return r.erasedAndSynced(edit) || r.oldSynced(edit)
+	}
+	chain, acknowledged := r.graph.Chain(n.Author), r.acknowledger(n.Author)
+	i, _ := slices.BinarySearchFunc(chain, n, func(a, b *history.Node) int { return a.Compare(b.Ref) })
+	for ; i >= 0 && chain[i].Kind == format.Edit && chain[i].Time == n.Time; i-- {
+		if !acknowledged(chain[i]) {
+			return false
+		}
+	}
+	return n.Kind == format.Edit
+}
+
+// erasedAndSynced looks for an edit among the links that peers vouch for.
+func (r *Replica) erasedAndSynced(edit format.Hash) bool {
+	if r.spineHasRot() {
+		return false // Each read of a record asks, and must not fail the step.
+	}
+	for _, author := range r.graph.Authors() {
+		if r.graph.Floor(author) == 0 {
+			continue
+		}
+		if l, ok := r.graph.Find(author, edit); ok {
+			return l.Imprint.Kind() == format.Edit && r.graph.Under(r.tipsWithChunks(author)).Has(l.Ref)
+		}
+	}
+	return false
+}

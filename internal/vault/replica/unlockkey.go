@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/vault/kv"
+)
+
+// keyedAuthorKey is where Meta holds the author seed under the unlock key. Backups leave it out.
+var keyedAuthorKey = []byte("keyed author")
+
+// SetUnlockKey stores the author keys under a second secret, beside the passphrase.
+func (r *Replica) SetUnlockKey(key crypt.Secret) error {
+	if r.author == nil {
+		return ErrLocked
+	}
+	r.put(kv.Meta, keyedAuthorKey, key.Derive("unlock key").Seal(r.cfg.Rand, nil, r.author.Seed[:], r.id[:]))
+	r.out.Scrub = true
+	return nil
+}
+
+// RemoveUnlockKey erases what SetUnlockKey stored.
+func (r *Replica) RemoveUnlockKey() {
+	if r.keyedAuthor() != nil {
+		r.put(kv.Meta, keyedAuthorKey, nil)
+		r.out.Scrub = true
+	}
+}
+
+func (r *Replica) keyedAuthor() []byte {
+	sealed, err := r.cfg.Disk.Get(kv.Meta, keyedAuthorKey)
+	r.fail(err)
+	return sealed
+}
+
+// AuthorByKey returns the author keys that SetUnlockKey stored, or nil if the key does not open them.
+func (r *Replica) AuthorByKey(key crypt.Secret) (*crypt.Author, error) {
+	seed, err := key.Derive("unlock key").Open(r.keyedAuthor(), r.id[:])
+	if err != nil || len(seed) != len(crypt.Secret{}) {
+		return nil, r.err
+	}
+	return crypt.NewAuthor(crypt.Secret(seed)), nil
+}

@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/records"
+)
+
+// A locked thief can sign a seal and withhold its chunks, or make them junk. This file bounds what that costs.
+
+const (
+	// sealPatience is how long checkpoints wait for a seal. After that they leave it out of their
+	// sets, so that it stays stored, and merges like any late seal once it can be read.
+	sealPatience = 24 * time.Hour
+	// urgentSealChunks is how many chunks of one signer's seals may go where attachments have no room.
+	urgentSealChunks = 256
+	// maxSealedChunks bounds the essential chunks that one signer's stored seals name. An honest one has fewer than half as many.
+	maxSealedChunks = 2 * format.MaxChunksPerCheckpoint
+	// maxUnseenAttachments bounds the other chunks of its stored seals that are missing here. Unerased history can name
+	// any number, so there is no bound on the rest: a further seal waits until enough of these have come.
+	maxUnseenAttachments = 8 * format.MaxChunksPerCheckpoint
+)
+
+// urgentInSeal reports whether the records wait for a chunk, and its seal's signer is within urgentSealChunks.
+func (r *Replica) urgentInSeal(h format.Hash) bool {
+	if r.old.urgent == nil {
+		r.old.urgent = map[format.Hash]bool{}
+		used := map[format.DeviceID]int{}
+		for _, n := range sealsAmong(r.graph.Log()) {
+			for _, chunk := range r.chunksOfSeal(n).essential {
+				if used[n.Author]++; used[n.Author] <= urgentSealChunks {
+					r.old.urgent[chunk] = true
+				}
+			}
+		}
+	}
+	return r.old.urgent[h]
+}
+
+// checkSealSize says why a seal that comes from its own signer names too much.
+func (r *Replica) checkSealSize(seal *format.Revision) error {
+	named, unseen := seal.Op.Packed+seal.Op.Snapshot, 0
+	for _, n := range sealsAmong(r.graph.Chain(seal.Author)) {
+		chunks := r.chunksOfSeal(n)
+		named += len(chunks.essential)
+		for _, h := range chunks.attachments {
+			if !r.hasChunk(h) {
+				unseen++
+			}
+		}
+	}
+	if named > maxSealedChunks || unseen >= maxUnseenAttachments {
+		return errSeal
+	}
+	return nil
+}
+
+// overdueSeals returns the seals outside the checkpoints that have kept a new one waiting for too long.
+func (r *Replica) overdueSeals() []*history.Node {
+	return slices.DeleteFunc(r.sealsOutside(r.active), func(n *history.Node) bool {
+		if r.Since(n.Stored) < sealPatience {
+			return true
+		}
+		_, awaited := r.unpack([]*history.Node{n}, r.applier())
+		return awaited == 0 && (r.hasChunks(n.Chunks) || !r.awaited(n))
+	})
+}
+
+// scopeWithout returns what a checkpoint stands for that leaves out some seals and unread edits, and all that their signers
+// wrote after them. It returns nil if that would be of no use, or would forget what was done to the seals' values.
+func (r *Replica) scopeWithout(seals, unread []*history.Node, found recovered) *scope {
+	s := &scope{frontier: parentsOf(r.active), makesUp: found.any()}
+	var nodes []*history.Node
+	for _, n := range r.outside(r.active) {
+		switch {
+		case r.followsAny(n, unread):
+		case !r.followsAny(n, seals):
+			nodes, s.frontier = append(nodes, n), append(s.frontier, n.Ref)
+		case n.Kind == format.Edit || n.Kind == format.Checkpoint:
+			return nil // Its signer was unlocked, and is waited for like the author of an attachment.
+		}
+	}
+	slices.SortFunc(s.frontier, format.Ref.Compare)
+	s.frontier = r.graph.Ends(slices.Compact(s.frontier))
+	var err error
+	if s.replaying, err = r.beginReplay(slices.Concat(r.active, found.snapshots), append(nodes, found.edits...), r.judgeNow()); err != nil || r.holes.digest != nil {
+		return nil
+	}
+	s.state.Complete()
+	covered := r.setOf(r.active...)
+	isNewEdit := func(o records.Origin) bool { return r.graph.Holds(refOf(o)) && !covered.Has(refOf(o)) }
+	if unread != nil {
+		s.state.MissSeal() // The snapshot must remember what has replaced or purged the values that it leaves out.
+	}
+	// What is left out may be all that calls for a checkpoint, and would call for the next one too.
+	useful := r.state.Purge != 0 || s.makesUp || r.needsRepair() && r.repairs(s.frontier) || r.longEnough() ||
+		s.old != nil && s.old.Erasable || unread != nil && r.mustJoin()
+	if !useful || s.state.BuildsOnUnknown(isNewEdit) && unread == nil {
+		return nil
+	}
+	return s
+}
+
+// followsAny reports whether a revision is one of some, or comes after one in its author's chain.
+func (r *Replica) followsAny(n *history.Node, some []*history.Node) bool {
+	return slices.ContainsFunc(some, func(earlier *history.Node) bool {
+		return earlier.Author == n.Author && r.graph.Under([]format.Ref{n.Ref}).Has(earlier.Ref)
+	})
+}
+
+// repairs reports whether a checkpoint with some parents would supersede one that is not usable, and that none does yet.
+func (r *Replica) repairs(parents []format.Ref) bool {
+	set := r.graph.Under(parents)
+	return slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
+		outside := slices.ContainsFunc(k.Parents, func(t format.Ref) bool { return !set.Has(t) })
+		return set.Has(k.Ref()) && !outside && !slices.Contains(r.usable, k) && !r.supersededBy(r.active, k)
+	})
+}
+
+// missedSeals returns the seals that can be read here, and that some checkpoints have in their sets but have not
+// merged. A checkpoint does not wait for a seal that no peer is known to have, and one may have it all the same.
+func (r *Replica) missedSeals(checkpoints ...*checkpoint) (missed []*history.Node) {
+	if len(checkpoints) == 0 || !r.beganOld() {
+		return nil
+	}
+	for _, n := range sealsAmong(r.graph.Log()) {
+		if r.setOf(checkpoints...).Has(n.Ref) && r.addsTo(n, checkpoints) {
+			missed = append(missed, n)
+		}
+	}
+	return missed
+}
+
+// readSealsMissedBy reports whether an earlier checkpoint has merged a seal that a later one has missed, as when
+// the later one's author had neither the seal nor that snapshot yet. The seal itself may be erased everywhere.
+func (r *Replica) readSealsMissedBy(earlier, k *checkpoint) bool {
+	ours, theirs := earlier.summaryChunks(), k.summaryChunks()
+	if slices.Equal(ours, theirs) || !r.hasChunks(ours) || !r.hasChunks(theirs) || slices.Contains(k.Op.After, earlier.Hash) {
+		return false
+	}
+	if !r.setOf(k).Has(earlier.Ref()) {
+		return false
+	}
+	pair := [2]format.Hash{earlier.Hash, k.Hash}
+	more, known := r.old.readMore[pair]
+	if !known {
+		if r.old.readMore == nil {
+			r.old.readMore = map[[2]format.Hash]bool{}
+		}
+		more = r.summaryOf(earlier).KnowsMoreThan(r.summaryOf(k))
+		r.old.readMore[pair] = more
+	}
+	return more
+}
+
+// lacksOnlySummedPack reports whether a revision is a seal under a checkpoint, and has all its attachments. Its
+// signer may have erased the other chunks, which then never come.
+func (r *Replica) lacksOnlySummedPack(n *history.Node) bool {
+	return n.Kind == format.Seal && r.setOf(r.active...).Has(n.Ref) && r.hasChunks(r.chunksOfSeal(n).attachments)
+}
+
+// mayBeMissedByPeers reports whether a checkpoint has missed a seal, and no peer uses one that has merged it.
+// Peers that have erased to the first say that they hold the seal, and that they lack none of its chunks.
+func (r *Replica) mayBeMissedByPeers(seal *history.Node) (missed bool) {
+	for _, k := range r.usable {
+		switch {
+		case !r.setOf(k).Has(seal.Ref):
+		case r.addsTo(seal, []*checkpoint{k}):
+			missed = true
+		case slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.uses(p, k) }):
+			return false
+		}
+	}
+	return missed
+}
+
+// addsTo reports whether a seal can be read, and has a revision that the summaries of some checkpoints do not name.
+func (r *Replica) addsTo(seal *history.Node, checkpoints []*checkpoint) bool {
+	t := r.lineage()
+	return slices.ContainsFunc(t.brought[seal.Hash], func(ref format.Ref) bool {
+		return !slices.ContainsFunc(checkpoints, func(k *checkpoint) bool { return t.summaries[k.Hash].Knows(ref) })
+	})
+}
+
+// sealsAsReadBy changes the inputs for checking a checkpoint, so that they have the seals which its author has merged.
+func (r *Replica) sealsAsReadBy(k *checkpoint, inputs []*checkpoint, nodes []*history.Node) []*history.Node {
+	missed := r.missedSeals(k)
+	return slices.DeleteFunc(append(nodes, r.missedSeals(inputs...)...), func(n *history.Node) bool { return slices.Contains(missed, n) })
+}
+
+// readMoreSeals reports whether a checkpoint's author has merged a seal that this device could not. That is
+// only its author's word.
+func (r *Replica) readMoreSeals(k *checkpoint, ours replaying) bool {
+	return ours.old != nil && r.summaryOf(k).KnowsMoreThan(ours.old.Summary)
+}

@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/records"
+)
+
+// A device may store a newer value than it shows: one that is held, or that it cannot read. The
+// owner must hear of it even from a locked device, which has only headers and acts to go by.
+
+// Unread counts the stored edits that this device cannot read, so that any record may be out of date.
+type Unread struct {
+	// Unreadable counts those whose key or contents have not arrived, and Newer those in a later format.
+	Unreadable, Newer int
+	// Absent is how many of Unreadable wait for more history, and not for a key.
+	Absent int
+}
+
+// Unread is exact once Records has been called, and otherwise goes by headers.
+func (r *Replica) Unread() Unread {
+	later := len(r.peersThat(sentLater)) // Each has written at least one thing.
+	_, unfinished := r.unfinished()
+	absent := len(r.holes.edits) + len(r.provisional) + r.unshownByPairing() + unfinished + r.mayEndInPart() + r.missedByCuts()
+	keyless := 0
+	if r.awaitsKeyOfBase() {
+		keyless = len(r.holes.edits) // The snapshot that has them needs only its key.
+	}
+	if r.gaveUpOnSponsor() {
+		absent++
+	}
+	if r.merged() {
+		return Unread{Unreadable: r.unreadable + absent, Newer: r.records.NewerCount() + later, Absent: absent - keyless + min(len(r.sealsToCome()), r.unreadable)}
+	}
+	absent += len(r.sealsToCome())
+	u := Unread{Unreadable: absent + r.aheadOfTheirKeys(), Absent: absent - keyless}
+	applies, lacksKey := r.applier(), r.lacksExpectedKey()
+	for _, n := range r.graph.Log() {
+		switch {
+		case n.Kind != format.Edit:
+		case n.BodyVersion > records.Version && applies(n.Ref):
+			u.Newer++
+		case lacksKey && r.expectsKey(r.body(n)):
+			u.Unreadable++
+		}
+	}
+	u.Newer = max(u.Newer, r.state.Newer) + later
+	return u
+}
+
+// held counts the held values, or while they cannot be counted, the edits that may have some.
+func (r *Replica) held() int {
+	if !r.state.Uncounted {
+		return r.state.Held
+	}
+	count, _ := r.unsettled()
+	return max(count, r.state.Held)
+}
+
+// unsettled counts the edits that do not apply and that no Settle act answers, and returns the act that would.
+func (r *Replica) unsettled() (count int, settle *format.Op) {
+	var tips []format.Ref
+	answered, roster := map[format.Hash]bool{}, r.lastRoster()
+	for _, a := range r.roster.Of(format.Settle) {
+		// It can arrive ahead of the edits that settled the values.
+		if r.roster.Counts(a) && r.graph.Holds(a.Ref()) {
+			tips = append(tips, r.stillSettled(a, roster)...)
+			for _, h := range a.Op.After {
+				answered[h] = true
+			}
+		}
+	}
+	settle = new(format.Op)
+	for _, a := range r.roster.Of(format.HandOver) {
+		held := 0
+		for _, b := range a.Op.Brought {
+			held += int(b.Held)
+		}
+		// The act can arrive ahead of the copies that it counts, and must not be answered without them.
+		arrived := r.graph.Holds(a.Ref())
+		if held == 0 || answered[a.Hash] || !arrived && !r.roster.Get(a.Author).Paired() {
+			continue
+		}
+		if count += held; arrived && len(settle.After) < format.MaxMembers {
+			settle.After = append(settle.After, a.Hash)
+		}
+	}
+	for _, m := range roster.Members {
+		// Copies can also arrive ahead of the act, which always follows them.
+		if chain := r.graph.Chain(m.ID); len(chain) > 0 && chain[len(chain)-1].Original != nil {
+			count = max(count, 1)
+		}
+		if m.Paired() || m.ID == r.id {
+			continue
+		}
+		late := r.graph.EditsOutside(m.ID, slices.Concat(r.kept(m), history.Of(tips, m.ID)))
+		if count += late; late > 0 {
+			settle.Settled = append(settle.Settled, r.graph.Tips(m.ID)...)
+			settle.Applied = append(settle.Applied, r.graph.Meet(m.ID, r.kept(m), r.graph.Tips(m.ID))...)
+		}
+		old := r.oldUnsettled(m, tips)
+		count, settle.Settled = count+len(old), append(settle.Settled, r.oldEnds(r.oldMerged(old))...)
+	}
+	// Salvaged values stay held even if their edits have come to apply.
+	for _, k := range r.active {
+		if k.Op.Salvaged && !answered[k.Hash] && len(settle.After) < format.MaxMembers {
+			count, settle.After = max(count, 1), append(settle.After, k.Hash)
+		}
+	}
+	if r.mayMakeUp() || r.owesGivenUp || r.showsGivenUpEdits() {
+		count = max(count, 1) // No settle has seen what makes up for a hole.
+	}
+	if merge, doubtful := r.doubtfulMerge(); doubtful && !answered[merge] && len(settle.After) < format.MaxMembers {
+		count, settle.After = max(count, 1), append(settle.After, merge)
+	}
+	settle.Settled = settle.Settled[:min(len(settle.Settled), format.MaxMembers)]
+	settle.Applied = settle.Applied[:min(len(settle.Applied), format.MaxMembers)]
+	return count, settle
+}
+
+// stillSettled returns the tips of a settle, but for the authors of edits that applied when it was signed and are held now.
+// A tip leads to those too, and the owner has not been asked about them.
+func (r *Replica) stillSettled(settle *format.Revision, roster *membership.Roster) []format.Ref {
+	lapsed := map[format.DeviceID]bool{}
+	for _, t := range settle.Op.Applied {
+		if m := roster.Get(t.Author); m != nil && !m.Paired() && !lapsed[m.ID] {
+			lapsed[m.ID] = r.editBetween(m.ID, r.kept(m), []format.Ref{t})
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(settle.Op.Settled), func(t format.Ref) bool { return lapsed[t.Author] })
+}
+
+// signSettle tells locked devices that nothing is held any more, if they would think otherwise.
+func (r *Replica) signSettle() {
+	_, settle := r.unsettled()
+	if settle.After == nil && settle.Settled == nil || r.writable() != nil {
+		return
+	}
+	if r.mayMakeUp() || r.owesGivenUp {
+		return // Peers go on holding the salvaged values until they have the checkpoint that is due.
+	}
+	state, err := r.Records()
+	if err != nil || r.Unread() != (Unread{}) {
+		return
+	}
+	if _, _, held := state.Counts(); held == 0 {
+		r.countRecords() // The act drops the records, and the device may be locked before they are merged again.
+		_, err := r.write(r.asSelf(), format.Header{Kind: format.Settle, Op: settle}, nil)
+		r.fail(err)
+	}
+}

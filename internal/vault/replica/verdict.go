@@ -1,0 +1,179 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/records"
+)
+
+// An unlocked device that holds all that a checkpoint stands for merges it again. Honest devices cannot
+// differ, so on a mismatch it raises the alarm, goes on without that checkpoint, and writes one that supersedes it.
+
+// verdict is what this device has found a checkpoint to be.
+type verdict uint8
+
+const (
+	unchecked verdict = iota
+	accepted          // it matches the history, or there is nothing left to compare it with
+	refuted
+)
+
+var errCheckpoint = errors.New("a checkpoint that does not match the history")
+
+func (r *Replica) refute(k *checkpoint, accuse bool) {
+	k.Verdict, r.upkeepDue = refuted, true
+	r.saveCheckpoint(k)
+	r.reject(errCheckpoint)
+	if accuse {
+		r.Report(Finding{Kind: Disputed, Devices: []format.DeviceID{k.Author}})
+	}
+}
+
+// retryChecks follows a change to the keys at hand, or to which edits apply.
+func (r *Replica) retryChecks() {
+	for _, k := range r.checkpoints {
+		k.tried, r.unreviewed = false, true
+	}
+}
+
+// check gives a verdict on a checkpoint, unless a key is missing. r.usable must have those that came before it.
+func (r *Replica) check(k *checkpoint) {
+	by := judge{applies: r.appliedBy(k).Has, oldCuts: r.summaryOf(k).Cuts}
+	theirs, err := r.replayAs([]*checkpoint{k}, nil, by)
+	if r.err != nil {
+		return
+	}
+	if err != nil || !namesAttachments(k, theirs.state) {
+		r.refute(k, true)
+		return
+	}
+	k.Provenance.Stray = r.hasStrayValues(k, theirs.state)
+	inputs, edits, whole := r.inputsOf(k)
+	if whole {
+		ours, err := r.replayAs(inputs, r.sealsAsReadBy(k, inputs, edits), by)
+		if k.tried = err != nil || ours.unreadable > 0 || ours.state.Newer(); k.tried {
+			return
+		}
+		r.noteProvenance(k, theirs.state, inputs, ours.state)
+		honest := func() bool {
+			return r.mayRestOnFalsehood(k) || lackedMore(inputs, ours.state, theirs.state) || r.agreesWithoutLacks(k, inputs, edits, by, theirs.state)
+		}
+		switch {
+		case ours.state.AppliedDigest() == theirs.state.AppliedDigest() || r.differsOnlyInDoubt(k, len(inputs), ours, theirs.state):
+		case r.readMoreSeals(k, ours) && records.AgreeBeyondOld(ours.state, theirs.state, r.isOld):
+		case !containsAll(theirs.state.Lacks(), ours.state.Lacks()):
+			// Its author had edits that were given up here, so there is nothing whole to compare it with.
+		case k.Op.After == nil:
+			r.refute(k, !honest())
+			return
+		case !honest():
+			// Either it or what it replaces is false. Replacing a replacement could go on for ever.
+			r.Report(Finding{Kind: Disputed, Devices: []format.DeviceID{k.Author}})
+		}
+	} else if inputs = r.latest(r.usable); inputs != nil {
+		// Part of its set may be erased under a checkpoint that was written at the same time.
+		set := r.setOf(k)
+		edits = slices.DeleteFunc(r.outside(inputs), func(n *history.Node) bool { return !set.Has(n.Ref) })
+		if ours, _, err := r.replay(inputs, edits, r.applier()); err == nil {
+			r.noteProvenance(k, theirs.state, inputs, ours)
+		}
+	}
+	k.Verdict = accepted
+	r.saveCheckpoint(k)
+}
+
+// lackedMore reports whether a checkpoint's author still had to do without edits that had been given up, which a
+// concurrent checkpoint has brought here.
+func lackedMore(inputs []*checkpoint, ours, theirs *records.State) bool {
+	gaveUp := func(k *checkpoint) bool { return k.Op.Without != nil }
+	return slices.ContainsFunc(inputs, gaveUp) && !containsAll(ours.Lacks(), theirs.Lacks())
+}
+
+// agreesWithoutLacks reports whether a checkpoint is the merge of all but the edits that it says it lacks, where those
+// crossed a removal. A device from a backup can have such an edit, which all others have given up.
+func (r *Replica) agreesWithoutLacks(k *checkpoint, inputs []*checkpoint, edits []*history.Node, by judge, theirs *records.State) bool {
+	lacks := theirs.Lacks()
+	rest := slices.DeleteFunc(slices.Clone(edits), func(n *history.Node) bool {
+		_, lacked := slices.BinarySearchFunc(lacks, n.Ref, format.Ref.Compare)
+		return lacked && r.crossedRemoval(n.Ref)
+	})
+	if len(rest) == len(edits) {
+		return false
+	}
+	ours, err := r.replayAs(inputs, r.sealsAsReadBy(k, inputs, rest), by)
+	return err == nil && ours.state.AppliedDigest() == theirs.AppliedDigest()
+}
+
+// crossedRemoval reports whether an edit's author is suspended, or was removed by a device that had not seen the edit.
+func (r *Replica) crossedRemoval(edit format.Ref) bool {
+	m := r.roster.Get(edit.Author)
+	for i := range m.Removals {
+		if !r.graph.Cover(m.ID, m.CutOf(i).Tips, history.Proved).HasRef(edit) {
+			return true
+		}
+	}
+	return m.Voucher == nil
+}
+
+// namesAttachments reports whether a checkpoint keeps alive every chunk that its snapshot needs.
+// A held value's may have been lost with its author.
+func namesAttachments(k *checkpoint, snapshot *records.State) bool {
+	return !slices.ContainsFunc(snapshot.AppliedAttachments(), func(h format.Hash) bool {
+		_, named := slices.BinarySearchFunc(k.attachments(), h, format.Hash.Compare)
+		return !named
+	})
+}
+
+// appliedBy returns the revisions that a checkpoint took as applied.
+func (r *Replica) appliedBy(k *checkpoint) history.Set {
+	unlisted := slices.DeleteFunc(slices.Clone(k.Parents), func(t format.Ref) bool {
+		return slices.ContainsFunc(k.Op.Applied, func(listed format.Ref) bool { return listed.Author == t.Author })
+	})
+	return r.graph.Under(append(unlisted, k.Op.Applied...))
+}
+
+// inputsOf returns the checkpoints and edits from which this device can merge a checkpoint's set, and whether they are all of it.
+func (r *Replica) inputsOf(k *checkpoint) (inputs []*checkpoint, edits []*history.Node, whole bool) {
+	inputs = r.latest(slices.DeleteFunc(slices.Clone(r.usable), func(earlier *checkpoint) bool {
+		appliedMore := func(t format.Ref) bool {
+			return r.editBetween(t.Author, k.applied(t.Author), earlier.applied(t.Author))
+		}
+		hadLess := !containsAll(k.Op.Without, earlier.Op.Without)
+		if r.summaryOf(earlier).AppliesMoreThan(r.summaryOf(k)) {
+			return true
+		}
+		return hadLess || slices.Contains(k.Op.After, earlier.Hash) || !r.supersedes(k, earlier) || slices.ContainsFunc(earlier.Parents, appliedMore)
+	}))
+	covered := parentsOf(inputs)
+	for _, author := range r.graph.Authors() {
+		for l := range r.graph.Between(author, covered, k.Parents) {
+			if !l.Imprint.Kind().HasValues() {
+				continue
+			}
+			n := r.graph.Get(l.Hash)
+			if n == nil {
+				return nil, nil, false
+			}
+			edits = append(edits, n)
+		}
+	}
+	return inputs, edits, true
+}
+
+// mayRestOnFalsehood reports whether a checkpoint's author may honestly have built on one that is false,
+// or have had to go on without some edits. Then a mismatch is no news, and not that author's fault.
+func (r *Replica) mayRestOnFalsehood(k *checkpoint) bool {
+	set, applies := r.setOf(k), r.applier()
+	return slices.ContainsFunc(r.checkpoints, func(earlier *checkpoint) bool {
+		if !set.Has(earlier.Ref()) || slices.Contains(k.Op.After, earlier.Hash) {
+			return false
+		}
+		if slices.Contains(k.Op.Without, earlier.Ref()) && !r.appliedBy(k).Has(earlier.Ref()) {
+			return true // It may have come to apply only since.
+		}
+		return earlier.Verdict == refuted || earlier.Spine != nil && !r.checkpointApplies(earlier, applies)
+	})
+}

@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/membership"
+)
+
+// A removal's cut is what its signer had. A keep adds to it only what must not be judged again: what an agreed
+// checkpoint stands for, and what a recovery was showing. When an edit was stored never matters, since no clock can
+// tell the owner's last edit from a thief's first. Each keep answers one removal, and says nothing of any other:
+// its signer may not have heard of the owner's yet.
+
+// vouching is the question of what this device can add to one bound of an unpaired device's.
+type vouching struct {
+	*Replica
+	target *membership.Member
+	bound  *membership.Bound
+	shown  func(format.Ref) bool
+}
+
+// signKeeps vouches for unpaired devices' edits that are under an agreed checkpoint, or in shown.
+func (r *Replica) signKeeps(shown func(format.Ref) bool) {
+	if !r.Self().Paired() || r.state.Joining != nil {
+		return
+	}
+	if shown == nil {
+		shown = func(format.Ref) bool { return false }
+	}
+	type answer struct {
+		removal  format.Hash
+		outright bool
+	}
+	var answers []answer
+	cuts := map[answer][]format.Cut{}
+	for _, m := range r.roster.Members {
+		for _, b := range m.Bounds {
+			v := vouching{r, m, b, shown}
+			cut := format.Cut{Device: m.ID, Tips: v.tips()}
+			if len(cut.Tips) == 0 || v.removals() == nil {
+				continue
+			}
+			a := answer{v.removals()[0].Hash, b.Removal == nil}
+			if cuts[a] == nil {
+				answers = append(answers, a)
+			}
+			cuts[a] = append(cuts[a], cut)
+		}
+	}
+	for _, a := range answers {
+		for some := range slices.Chunk(cuts[a], format.MaxCuts) {
+			// If it is not allowed, the edits stay held, and the owner can accept them.
+			r.writeIfAllowed(format.Keep, &format.Op{Cuts: some, After: []format.Hash{a.removal}, Outright: a.outright, Exact: true})
+		}
+	}
+	r.endExemptions()
+}
+
+// removals returns those that the bound comes from.
+func (v vouching) removals() []*format.Revision {
+	if v.bound.Removal != nil {
+		return []*format.Revision{v.bound.Removal}
+	}
+	return v.roster.Against(v.target)
+}
+
+// tips returns the target's edits and checkpoints that this device vouches for, and the bound has yet to cover.
+func (v vouching) tips() (tips []format.Ref) {
+	id, allowed := v.target.ID, v.allowedBy(v.bound)
+	for _, n := range v.graph.Outside(id, allowed, history.Proved) {
+		content := n.Kind.HasValues() || n.Kind == format.Checkpoint
+		if content && v.shown(n.Ref) {
+			tips = append(tips, n.Ref)
+		}
+	}
+	tips = append(tips, v.joinedTips()...)
+	for _, k := range v.bases() {
+		if !v.shown(k.Ref()) && !v.carriesOver(k) && !k.agreed() {
+			continue
+		}
+		vouched := k.applied(id)
+		if v.contentBetween(id, slices.Concat(allowed, tips), vouched) {
+			tips = append(tips, vouched...)
+		}
+		if k.Author == id && !v.graph.Under(slices.Concat(allowed, tips)).Has(k.Ref()) && v.graph.Holds(k.Ref()) {
+			tips = append(tips, k.Ref())
+		}
+	}
+	slices.SortFunc(tips, format.Ref.Compare)
+	tips = append(v.graph.Ends(slices.Compact(tips)), v.oldTips()...)
+	return tips[:min(len(tips), format.MaxTips)]
+}

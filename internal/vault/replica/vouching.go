@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+)
+
+// Only a peer's latest statement shows what it holds. That it wrote an edit shows nothing: its disk may have
+// been put back, or the edit may come from a backup or a copy of its folder that it never saw.
+
+// vouches reports whether a peer's statement counts at all. One that is still joining can be neither read nor recovered.
+func (r *Replica) vouches(p *Peer) bool {
+	admission := p.Admission.Ref()
+	joining := p.Admission.Version == format.Version &&
+		history.TopOf(p.Frontier, admission.Author) < admission.Seq && history.TopOf(p.Frontier, p.ID) == 0
+	return !p.Stated.Restored && !p.Stated.Outdated() && !joining && !r.mayBeGone(p)
+}
+
+// mayBeGone reports whether a peer's folder has been paired again since its latest statement. The disk that it spoke
+// of is then the newcomer's. If only a copy was paired again, the peer will hear of that, and say so.
+func (r *Replica) mayBeGone(p *Peer) bool {
+	return slices.ContainsFunc(p.PairedAgain, func(a *format.Revision) bool { return !r.Confirmed(p, a) && !p.Lists(a.Hash) })
+}
+
+// lacksOwnAdmission reports whether this device has ended joining without the history that led to its admission.
+func (r *Replica) lacksOwnAdmission() bool {
+	admission := r.Self().Admission
+	if r.spineHasRot() && admission.Seq <= r.graph.Floor(admission.Author) {
+		return false // Each read asks, and only the spine could tell it from another branch's revision.
+	}
+	return r.state.Joining == nil && admission.Version == format.Version && !r.graph.Holds(admission.Ref())
+}
+
+// showJoined has such a device sign an empty hand-over, since its statements show no other sign that they count.
+func (r *Replica) showJoined() {
+	if r.lacksOwnAdmission() && r.graph.Top(r.id) == 0 && !r.HandingOver() && !r.IsRestored() && r.writable() == nil {
+		err := r.shareKeys(false) // Upkeep puts grants off during a transfer, and the device may be locked before that ends.
+		if err == nil {
+			err = (&rejoining{Replica: r}).announce()
+		}
+		r.fail(err)
+	}
+}
+
+// gaveUpOnSponsor reports whether this device lacks edits that its sponsor had, which is silent and still paired.
+// A sponsor that has answered with less has been restored, and what it had is gone.
+func (r *Replica) gaveUpOnSponsor() bool {
+	p := r.peer(r.Self().Admission.Author)
+	return p != nil && r.lacksOwnAdmission() && (p.Echoed == 0 || r.Since(p.Arrived) >= sponsorWait && !r.isLevelWith(p))
+}
+
+// Reached reports whether a peer has said that it holds a frontier, and wants no
+// chunk that this device could give it.
+func (r *Replica) Reached(id format.DeviceID, frontier []format.Ref) bool {
+	p := r.peer(id)
+	unreached := func(t format.Ref) bool { return !r.graph.Cover(t.Author, p.Frontier, history.Likely).HasRef(t) }
+	return p != nil && !p.Stated.Restored && !slices.ContainsFunc(frontier, unreached) && !slices.ContainsFunc(p.Wants, r.HoldsChunk)
+}
+
+// LacksParts reports whether a peer's statement has a gap or a hole, so that it holds less than its tips say.
+func (r *Replica) LacksParts(id format.DeviceID) bool {
+	p := r.peer(id)
+	return p == nil || p.hasGap() || len(p.Stated.Holes) > 0
+}
+
+// AwaitsSponsor reports whether a newcomer lacks chunks that it has room for, and that its sponsor is known to hold,
+// or has given up waiting for that device's history.
+func (r *Replica) AwaitsSponsor() bool {
+	p := r.peer(r.Self().Admission.Author)
+	if p == nil || r.gaveUpOnSponsor() {
+		return p != nil
+	}
+	return r.chunksToCome() > 0 && !r.WaitsForRoom() && r.HasChunksFor(p) && (!p.hasGap() || p.lacks.whole)
+}
+
+// aloneWithOthersUnder reports whether a checkpoint includes a stored edit that no peer holds, and that this
+// folder wrote under an earlier identity or has handed over.
+func (r *Replica) aloneWithOthersUnder(k *checkpoint) bool {
+	var tips []format.Ref
+	for _, p := range r.peersThat(r.vouches) {
+		tips = append(tips, p.Frontier...)
+	}
+	brought, _ := r.HandedOver(r.id)
+	ours := func(n *history.Node) bool {
+		return n.Local || slices.ContainsFunc(brought, func(b format.Brought) bool { return b.Author == n.Author })
+	}
+	set, vouched := r.setOf(k), r.graph.Under(tips)
+	return slices.ContainsFunc(r.graph.Log(), func(n *history.Node) bool {
+		return n.Author != r.id && n.Kind.HasValues() && ours(n) && set.Has(n.Ref) && !vouched.Has(n.Ref)
+	})
+}

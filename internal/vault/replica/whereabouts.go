@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/serverlist"
+)
+
+// A peer that lags is on the list and edition that it last stated, or has since taken a later one from someone
+// else. The first stays in use however many came after it. Of the others only the latest do, since a thief or
+// a publisher can make any number.
+const recentLists = 3
+
+// Older lists take turns to be visited, so many at a time.
+const olderPerVisit = 8
+
+// EarlierList is a list, or an edition of one, that the vault has moved on from.
+type EarlierList struct {
+	*serverlist.List
+	// Replaced is the act that set it, if the owner has since set another. Otherwise it is an edition of the list in force.
+	Replaced *format.Revision
+	// Visited says that it is worth a look now and then, for a device that was restored to its time.
+	Visited bool
+	// MayUse reports whether a peer may still be on it.
+	MayUse func(*Peer) bool
+	// Stated reports whether Replaced is the act that a peer has last confirmed. Only a replaced list's last edition has it.
+	Stated func(*Peer) bool
+}
+
+// EarlierLists returns the lists on which a peer may be. They hold until the roster
+// changes, or until outdated reports that a peer has stated one that was left out.
+func (r *Replica) EarlierLists() (earlier []EarlierList, outdated func() bool) {
+	acts := r.serverActs()
+	inForce, _ := r.pinnedLists(1)
+	if inForce == nil {
+		return nil, func() bool { return false }
+	}
+	add := func(e *editions, count int, replaced *format.Revision, mayFollow func(*Peer) bool) {
+		for i, edition := range e.Kept[:count] {
+			mayUse := func(p *Peer) bool { return mayFollow(p) && r.mayBeOn(p, e, i) }
+			earlier = append(earlier, EarlierList{List: edition.list, Replaced: replaced, MayUse: mayUse})
+		}
+	}
+	current := r.currentEditions()
+	add(current, len(current.Kept)-1, nil, func(*Peer) bool { return true })
+	stated, leftOut := r.statedLists(), map[*format.Revision]bool{}
+	acts = acts[slices.Index(acts, inForce[0])+1:]
+	turn := r.visitTurn(len(acts))
+	for i, act := range acts {
+		visited := i < recentLists || (i-recentLists)/olderPerVisit == turn
+		if !visited && !slices.ContainsFunc(r.peers, func(p *Peer) bool { return stated(p) == act }) {
+			leftOut[act] = true
+			continue
+		}
+		if pinned, err := serverlist.ParseWritten(act.Raw.Body); err == nil {
+			e := r.editionsFor(act.Hash, pinned, current.Former)
+			add(e, len(e.Kept), act, func(p *Peer) bool {
+				return !r.Confirmed(p, inForce[0]) && (stated(p) == act || !r.Confirmed(p, act) && i < recentLists)
+			})
+			last := &earlier[len(earlier)-1]
+			last.Visited, last.Stated = visited, func(p *Peer) bool { return stated(p) == act }
+		}
+	}
+	return earlier, func() bool {
+		return len(leftOut) > 0 && (r.visitTurn(len(acts)) != turn || slices.ContainsFunc(r.peers, func(p *Peer) bool { return leftOut[stated(p)] }))
+	}
+}
+
+// HasChangedServers reports whether there is an earlier list on which a peer could be.
+func (r *Replica) HasChangedServers() bool { return len(r.roster.Of(format.Servers)) > 1 }
+
+// visitTurn returns which of the older lists are now visited, of so many earlier ones.
+func (r *Replica) visitTurn(earlier int) int {
+	turns := max(earlier-recentLists+olderPerVisit-1, olderPerVisit) / olderPerVisit
+	return int(max(r.wall, 0) / homeVisitEvery.Milliseconds() % int64(turns))
+}
+
+// ListsAfter returns what leads a device that was restored to the time of one list to the present one: the later
+// lists, and who has signed them. A head has little room, so if they are too large it returns nil.
+func (r *Replica) ListsAfter(list *format.Revision) (acts []*format.Revision) {
+	known := func(a *format.Revision) bool {
+		return byArrival(r.acts[a.Hash], r.acts[list.Hash]) <= 0 || slices.Contains(acts, a)
+	}
+	acts = r.roster.ChainSince(r.Self(), known)
+	for _, a := range r.serverActs() {
+		if !known(a) {
+			acts = append(append(acts, r.roster.ChainSince(r.roster.Get(a.Author), known)...), a)
+		}
+	}
+	if len(Within(acts, ActSize, UrgentLimit)) < len(acts) {
+		return nil
+	}
+	return acts
+}
+
+// HeadActs returns the urgent acts for every peer, and some more if a head has room for both.
+// With few, it has only the latest of the urgent ones.
+func (r *Replica) HeadActs(more []*format.Revision, few bool) []*format.Revision {
+	chainRoom, room := chainLimit, UrgentLimit
+	if few {
+		chainRoom, room = fewActs, fewActs
+	}
+	urgent := r.urgentActs(r.peers, chainRoom, room)
+	if more == nil || r.intro != nil {
+		return urgent
+	}
+	all := slices.Concat(urgent, slices.DeleteFunc(slices.Clone(more), func(a *format.Revision) bool { return slices.Contains(urgent, a) }))
+	if len(Within(all, ActSize, UrgentLimit)) < len(all) {
+		return urgent
+	}
+	stored := make([]*act, len(all))
+	for i, a := range all {
+		stored[i] = r.acts[a.Hash]
+	}
+	return revisionsOf(inSendingOrder(stored))
+}
+
+// statedList returns the act that is in force for a peer, as far as is known, or nil.
+func (r *Replica) statedList(p *Peer) *format.Revision {
+	heads := r.roster.Heads(format.Servers, func(a *format.Revision) bool { return r.roster.Counts(a) && r.Confirmed(p, a) })
+	if len(heads) == 0 { // It has said nothing yet, and was given a list with its welcome.
+		admitted := r.acts[p.Admission.Hash]
+		heads = r.roster.Heads(format.Servers, func(a *format.Revision) bool {
+			return r.roster.Counts(a) && admitted != nil && byArrival(r.acts[a.Hash], admitted) < 0
+		})
+	}
+	if len(heads) == 0 {
+		return nil
+	}
+	return heads[0]
+}
+
+// statedLists is statedList with a memory, since paths are chosen at every step.
+func (r *Replica) statedLists() func(*Peer) *format.Revision {
+	type answer struct {
+		stated  *format.SignedStatement
+		changes uint64
+		act     *format.Revision
+	}
+	answers := map[*Peer]answer{}
+	return func(p *Peer) *format.Revision {
+		if a := answers[p]; a.stated != p.Stated || a.changes != r.changes {
+			answers[p] = answer{p.Stated, r.changes, r.statedList(p)}
+		}
+		return answers[p].act
+	}
+}
+
+// mayBeOn reports whether a peer that follows some editions may be on one of them.
+func (r *Replica) mayBeOn(p *Peer, e *editions, i int) bool {
+	expired := func(i int) bool { return i < len(e.Kept)-1 && r.ageOf(e.Kept[i].Left) > earlierFor }
+	stated := e.statedBy(p)
+	for expired(stated) {
+		stated++
+	}
+	return i == stated || i > stated && e.recent(i)
+}
+
+// statedBy returns the index of the edition that a peer last stated. Serials give no order, as a new key may start
+// lower. So one that is not kept counts as the oldest, which the two are the likeliest to have had in common.
+func (e *editions) statedBy(p *Peer) int {
+	i := max(e.index(p), 0)
+	if i == len(e.Kept)-1 && handoversOf(e.Kept[i].list) != p.Handovers {
+		return 0 // It may be on an earlier key's, which this device skipped.
+	}
+	return i
+}
+
+// index finds the edition that a peer has stated. Two keys may have used one serial, and a peer that
+// does not say which is taken to lag. That costs only connections.
+func (e *editions) index(p *Peer) int {
+	return slices.IndexFunc(e.Kept, func(k edition) bool {
+		return k.list.Serial == p.Stated.Edition && handoversOf(k.list) >= p.Handovers
+	})
+}
+
+func (e *editions) recent(i int) bool { return i >= len(e.Kept)-1-recentLists }

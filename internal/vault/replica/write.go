@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/records"
+)
+
+// writer is who signs a new revision: this device, or during a recovery the paper key.
+type writer struct {
+	id     format.DeviceID
+	link   *crypt.Link
+	author *crypt.Author
+}
+
+func (r *Replica) asSelf() writer { return writer{r.id, r.link, r.author} }
+
+// write completes, signs and stores a new revision.
+func (r *Replica) write(w writer, h format.Header, body []byte) (*format.Revision, error) {
+	h.Author, h.Seq, h.Time = w.id, r.graph.Top(w.id)+1, r.wall
+	if h.Kind != format.Checkpoint { // A checkpoint's parents are what it stands for.
+		h.Parents = r.graph.Frontier()
+	}
+	if tips := r.graph.Tips(w.id); len(tips) == 1 && h.Kind != format.Checkpoint {
+		if last := r.graph.Get(tips[0].Hash); last != nil && last.Local {
+			h.Parents = slices.DeleteFunc(h.Parents, func(t format.Ref) bool {
+				n := r.graph.Get(t.Hash)
+				return n == nil || n.Pos < last.Pos
+			})
+		}
+	}
+	if h.Kind != format.Checkpoint {
+		h.Parents = r.withoutRetired(h.Parents)
+	}
+	sign := w.link.Sign
+	if !h.ByLinkKey() {
+		sign = w.author.Sign
+	}
+	rev := format.NewRevision(r.self.Vault, h, body, sign)
+	// What no peer would accept must not enter this device's chain.
+	if _, err := format.ParseRevision(r.self.Vault, rev.Raw); err != nil {
+		return nil, err
+	}
+	if !r.maySign(rev) {
+		return nil, errAllowance
+	}
+	return rev, r.attach(rev, true)
+}
+
+// writable says why this device cannot sign with its author key now.
+func (r *Replica) writable() error {
+	r.Tick()
+	switch {
+	case r.author == nil:
+		return ErrLocked
+	case !r.Self().Paired():
+		return ErrNotPaired
+	case r.state.Joining != nil:
+		return ErrJoining
+	}
+	return r.err
+}
+
+// Save stores a draft as revisions of this device, and returns the hash of the last.
+func (r *Replica) Save(draft records.Draft) (format.Hash, error) {
+	for _, b := range draft.Bodies {
+		if slices.ContainsFunc(b.Chunks, func(h format.Hash) bool { _, listed := r.chunks[h]; return !listed }) {
+			return format.Hash{}, errors.New("the attachment's contents are no longer on this device")
+		}
+	}
+	return r.save(draft, nil)
+}
+
+func (r *Replica) save(draft records.Draft, op *format.Op) (last format.Hash, err error) {
+	if err := r.writable(); err != nil || len(draft.Bodies) == 0 {
+		return last, err
+	}
+	if r.writeKey == nil {
+		if err := r.shareKeys(true); err != nil {
+			return last, err
+		}
+	}
+	if r.merged() {
+		_, _, held := r.records.Counts()
+		r.upkeepDue = r.upkeepDue || held > 0 // This may settle the last of them.
+	}
+	for i, b := range draft.Bodies {
+		h := format.Header{Kind: format.Edit, Chunks: b.Chunks, Op: op}
+		if len(draft.Bodies) > 1 {
+			h.Op = new(*cmp.Or(op, &format.Op{}))
+			h.Op.More, h.Op.Continues = h.Op.More || i < len(draft.Bodies)-1, h.Op.Continues || i > 0
+		}
+		body := r.keys.Seal(r.cfg.Rand, *r.writeKey, r.contentContext("body", r.id), b.Data)
+		r.saving = b.Data
+		rev, err := r.write(r.asSelf(), h, body)
+		if r.saving = nil; err != nil {
+			// Part of the draft may be in memory, so this core must not be flushed.
+			r.fail(err)
+			return last, err
+		}
+		for _, h := range b.Chunks {
+			delete(r.staged, h)
+		}
+		last = rev.Hash
+	}
+	if draft.Purges {
+		r.state.Purge = r.state.Pos
+	}
+	if r.checkpointDue() {
+		r.cfg.Observer.CheckpointDue()
+	}
+	return last, r.err
+}

@@ -1,0 +1,52 @@
+package keystead_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+func TestAnOldFolderThatIsPairedAgainDoesNotWaitForItsOwnDeposit(t *testing.T) {
+	r := servedRelease(t)
+	r.run(wire.Mailbox)
+	nas := r.upgrade("nas")
+	nas.Connect()
+	laptop := r.pair(nas, r.folder("laptop"), "laptop again")
+	r.converge(nas, laptop)
+	// The other devices of the release are still on version 1, and it may rightly wait for those.
+	if err := laptop.Sync(r.context(laptop)); err != nil && (!errors.Is(err, keystead.ErrBehind) || strings.Contains(err.Error(), `"laptop"`)) {
+		t.Fatal(err)
+	}
+}
+
+func TestACopyThatIsPairedAgainIsBehindItsOriginalsLaterDeposit(t *testing.T) {
+	t.Parallel()
+	c := newCommunity(t, 1, 1)
+	all := c.devices(2)
+	laptop, phone := all[0], all[1]
+	c.takeTurns(phone, laptop)
+	c.ok(phone.Close())
+	clone := c.blank()
+	c.ok(os.CopyFS(clone.options.Dir, os.DirFS(phone.options.Dir)))
+	c.ok(os.CopyFS(clone.options.StateDir, os.DirFS(phone.options.StateDir)))
+	c.converge(laptop, c.pair(laptop, clone, "clone"))
+	c.reopen(laptop)
+	c.reopen(clone)
+
+	// With the deposits gone, the phone does not hear of the clone.
+	mailbox := c.running[c.edition.Mailboxes[0].Key]
+	mailbox.stop()
+	c.ok(os.RemoveAll(filepath.Join(mailbox.options.Dir, "boxes")))
+	c.run(mailbox)
+	c.reopen(phone)
+	c.set(phone, "bank", "new")
+	c.sync(phone)
+	if err := clone.Sync(c.context(clone)); !errors.Is(err, keystead.ErrBehind) {
+		t.Fatalf("beside a deposit that it cannot open, Sync returned %v", err)
+	}
+}
