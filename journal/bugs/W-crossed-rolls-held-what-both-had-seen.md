@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** Such a removal is no bound if a roll in force has seen it and cuts the device no later. Leaving it out whenever a roll had seen it was tried first, and the oracle caught that: a later roll may allow more. Links in both acts were not tried, since a recovery's three acts would not fit in one letter.
 
+An earlier release's `recover --keep-others` did the same with no second roll: its device, which a roll had removed, brought the removal of its own earlier keys. That one is no longer taken from a suspended device.
+
 **Left** (reasoned, not run). If the later roll has brought the device back, or cuts it later, the removal still binds unproved. A removal by an earlier release has no links either.
 
-**Test.** `TestACrossedRollHoldsNothingThatBothSignersHad`, and the scenario `crossed-recoveries-prove-their-cuts`.
+**Test.** `TestACrossedRollHoldsNothingThatBothSignersHad`, `TestAnEarlierRecoveryOfADeviceThatIsOutDoesNotHoldItsEdits`, and the scenario `crossed-recoveries-prove-their-cuts`.

@@ -95,3 +95,18 @@ func TestAnUpgradeHeedsTheRollsThatTheEarlierReleaseStored(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierRecoveryOfADeviceThatIsOutDoesNotHoldItsEdits(t *testing.T) {
+	t.Parallel()
+	v, d := newVault(t, 2)
+	laptop, phone := d[0], d[1]
+	phone.put("synced")
+	meet(d...)
+	phone.put("unheard")
+	phone.recoverAsEarlier()
+	laptop.keys = crypt.NewDevice(rand.Reader, "new")
+	v.ok(laptop.Recover(v.paper, laptop.keys, crypt.Wrapped{}, false))
+	laptop.commit()
+	phone.showsChain(laptop)
+	laptop.expect("synced")
+}

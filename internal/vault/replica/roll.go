@@ -230,9 +230,18 @@ func (r *Replica) takeMembersRemovals(m *Mail, sender *membership.Member) {
 		return
 	}
 	acts, _ := r.trial(m, func(a *format.Revision) bool {
-		return a.Kind == format.Remove && isIntact(a) && r.roster.Get(a.Author).Paired()
+		return a.Kind == format.Remove && isIntact(a) && r.roster.Get(a.Author).Paired() && !r.endsRemovedKeys(a)
 	})
 	r.enact(acts...)
+}
+
+// endsRemovedKeys reports whether a recovery's removal only ends keys that a roll has removed. That is no verdict on their edits,
+// but would hold them all: it has no links, and only the suspended folder has its cut's tip.
+func (r *Replica) endsRemovedKeys(a *format.Revision) bool {
+	return a.Author == r.roster.Paper.ID && !slices.ContainsFunc(a.Op.Cuts, func(c format.Cut) bool {
+		m := r.roster.Get(c.Device)
+		return m == nil || !m.LeftOut() || !r.roster.Replaces(a, c)
+	})
 }
 
 // announceRoll tells the owner of a new roll, and of the devices that it has brought back.
