@@ -68,7 +68,8 @@ var plantedInHistory = []bug{
 
 	// The attic.
 	{"bodies not in the attic", "vault/replica/attic.go", "	e.add(kv.Bodies, posKey(n.Pos), r.body(n))\n", ""},
-	{"snapshots not in the attic", "vault/replica/erase.go", "r.unnamed(slices.Values(pieces)))", "r.unnamed(slices.Values(pieces))[:0])"},
+	{"snapshots not in the attic", "vault/replica/erase.go", "r.dueForAttic(k, pieces))", "r.dueForAttic(k, pieces)[:0])"},
+	{"piece of a shed snapshot not in the attic", "vault/replica/erase.go", "if erasing[h] && !k.Base", "if false && !k.Base"},
 	{"attic's attachments deleted", "vault/replica/chunks.go", "inAttic[h] = true", "inAttic[h] = false"},
 	{"attic emptied early", "vault/replica/attic.go", "const AtticFor = 30 * day", "const AtticFor = 28 * day"},
 	{"attic never emptied", "vault/replica/upkeep.go", "	r.expireAttic()\n", ""},

@@ -154,13 +154,35 @@ func (r *Replica) eraseTo(k *checkpoint) {
 	k.Base, k.Erased = true, true
 	r.saveCheckpoint(k)
 	r.rebuildGraph(kept)
-	r.addPieces(&erased, r.unnamed(slices.Values(pieces)))
+	r.addPieces(&erased, r.dueForAttic(k, pieces))
 	erased.attachments = r.storedOutside(k, erased.attachments)
 	r.storeInAttic(&erased)
 	r.dropChunks()
 	r.out.Scrub, r.unreviewed = true, true
 	r.advanced()
 	r.review()
+}
+
+// dueForAttic returns those of some pieces that will not pass through the attic later, as the base's own will.
+// Another checkpoint that has one may be shed instead.
+func (r *Replica) dueForAttic(base *checkpoint, pieces []format.Hash) []format.Hash {
+	erasing := map[format.Hash]bool{}
+	for _, h := range pieces {
+		erasing[h] = true
+	}
+	for _, h := range base.snapshotChunks() {
+		delete(erasing, h)
+	}
+	due := r.unnamed(slices.Values(pieces))
+	for _, k := range r.unshed() {
+		for _, h := range k.pieces() {
+			if erasing[h] && !k.Base && r.hasChunk(h) {
+				due = append(due, h)
+			}
+		}
+	}
+	slices.SortFunc(due, format.Hash.Compare)
+	return slices.Compact(due)
 }
 
 // addPieces adds chunks of snapshots and seals to an erasure. One that has rotted is left out, since peers erase it too.
