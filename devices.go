@@ -61,6 +61,8 @@ type Removal struct {
 	Stays []DeviceName `json:"stays"`
 	// Roll is what the paper key would sign, and nil for a plain removal.
 	Roll *Roll `json:"roll,omitempty"`
+	// Refusal says why RemoveDevice would refuse the device, which is this one or is removed already.
+	Refusal string `json:"refusal,omitempty"`
 }
 
 // DeviceName names a device.
@@ -90,6 +92,8 @@ func (v *Vault) PlanRemoval(nameOrID string, overrule bool, keep ...string) (pla
 		}
 		if overrule {
 			plan.Roll, err = planOverruling(c, id, keep)
+		} else if refusal := c.Replica.Removable(target); refusal != nil {
+			plan.Refusal = refusal.Error()
 		}
 		if plan.Roll != nil {
 			plan.Stays = slices.DeleteFunc(plan.Stays, func(d DeviceName) bool { return slices.Contains(plan.Roll.Removed, d) })

@@ -72,12 +72,15 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 	return cmd
 }
 
-// planRemovals finds every device before any is removed. The plans go by ID, since a name may be another device's by then.
+// planRemovals checks every device before any is removed. The plans go by ID, since a name may be another device's by then.
 func (a *app) planRemovals(names []string, how daemon.Planning) (plans []keystead.Removal, err error) {
 	for _, how.Device = range names {
 		plan, err := call(a, daemon.PlanRemoval, how)
 		if err != nil {
 			return nil, fmt.Errorf("remove %q: %w", how.Device, err)
+		}
+		if plan.Refusal != "" {
+			return nil, fmt.Errorf("remove %q: %s", how.Device, plan.Refusal)
 		}
 		if !removes(plans, plan.ID) {
 			plans = append(plans, plan)

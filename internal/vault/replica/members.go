@@ -134,18 +134,26 @@ func (r *Replica) Remove(id format.DeviceID) error {
 		return err
 	}
 	r.takeIn(id)
-	switch m := r.roster.Get(id); {
-	case m == nil || m.Paper:
-		return fmt.Errorf("device: %w", ErrNotFound)
-	case id == r.id:
-		return errRemovesItself
-	case m.Standing() == removed && !r.AwaitsConfirming(m):
-		return errors.New("that device has been removed already")
+	if err := r.Removable(r.roster.Get(id)); err != nil {
+		return err
 	}
 	if err := r.remove(r.asSelf(), format.Op{}, id); err != nil {
 		return err
 	}
 	return r.shareKeys(true)
+}
+
+// Removable says why Remove would refuse a device.
+func (r *Replica) Removable(m *membership.Member) error {
+	switch {
+	case m == nil || m.Paper:
+		return fmt.Errorf("device: %w", ErrNotFound)
+	case m.ID == r.id:
+		return errRemovesItself
+	case m.Standing() == removed && !r.AwaitsConfirming(m):
+		return errors.New("that device has been removed already")
+	}
+	return nil
 }
 
 // signRemoval completes a removal with its mark, the proof of its cuts, and a new address, which supersedes all that are stored.
