@@ -5,12 +5,14 @@ their figures are of the commits that they name. For the product as it is, read 
 
 [bugs/](bugs/README.md) has a file for each bug, and an index of which are open.
 
-**Replaced** marks a design that is gone. **†** marks a decision that stands, but whose details or figures are from before format version 2.
+**Replaced** marks a design that is gone, and **‡** one of which a part is: the top of its file says which. **†** marks a decision that stands, but whose details or figures are from before format version 2.
 
 | Topic | File | Is about |
 |---|---|---|
-| History | [exact-history](exact-history.md) | erasing old revisions and still knowing which they were |
-| | [late-history](late-history.md) | keeping records the same whether an edit comes before a checkpoint or after |
+| History | [erasing-by-agreement](erasing-by-agreement.md) | why nothing is erased until every device has agreed, and what that costs |
+| | [old-values](old-values.md), [regaining-old-values](regaining-old-values.md) | keeping every earlier value, also those that a checkpoint left out |
+| | [exact-history](exact-history.md) ‡ | erasing old revisions and still knowing which they were |
+| | [late-history](late-history.md) ‡ | keeping records the same whether an edit comes before a checkpoint or after |
 | | [fork-consistency](fork-consistency.md) † | what comes from SUNDR and Depot, and why mailboxes sign |
 | | [last-losses](last-losses.md) | edits erased unread, skipped attachments, and a removal ahead of its cut |
 | | [record-merge](record-merge.md) † | merging edits into records |
@@ -18,21 +20,25 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [checkpoints](checkpoints.md), [branches-under-checkpoints](branches-under-checkpoints.md) | **replaced** by exact-history: erasing by number, then by trails |
 | | [record-commands](record-commands.md), [bringing-records-back](bringing-records-back.md) | acting only on what the owner saw, and undoing a purge |
 | | [restores-and-purges](restores-and-purges.md) | keeping a restored record from a purge that had not heard of it |
-| | [given-up-edits](given-up-edits.md) | bringing back edits that a checkpoint did without |
+| | [given-up-edits](given-up-edits.md) ‡ | bringing back edits that a checkpoint did without |
 | Devices | [acts-and-places](acts-and-places.md) † | membership apart from history, and a vault's addresses |
-| | [removal-bounds](removal-bounds.md) | when a removed device's edit applies |
+| | [exact-cuts](exact-cuts.md) | a removal keeps what its signer had, by no clock |
+| | [the-roll](the-roll.md) | the paper key signs the list of members |
+| | [removal-bounds](removal-bounds.md) ‡ | when a removed device's edit applies |
 | | [hand-over](hand-over.md) | what a folder brings when it is paired again |
 | | [copies-and-locked-thieves](copies-and-locked-thieves.md), [running-copies](running-copies.md) | restored, copied and stolen devices |
 | | [beyond-peers](beyond-peers.md) | suspended devices, long sleepers, and copies with no peer |
+| | [version-gate](version-gate.md) | why releases do not sync with each other |
 | | [thousands-of-devices](thousands-of-devices.md) | keeping messages small as devices come and go |
 | Exchanges | [exchange](exchange.md) | who tells whom, and when a mailbox is written |
+| | [six-mailboxes](six-mailboxes.md) | when `sync` may succeed on the word of mailboxes |
 | | [transfers](transfers.md) | backlogs and attachments on slow links |
-| | [taking-turns](taking-turns.md) | what devices that are never online together still wait for |
+| | [taking-turns](taking-turns.md) ‡ | what devices that are never online together still wait for |
 | | [first-sync](first-sync.md) | a newcomer, and any transfer, on a fast and distant link |
 | | [floors](floors.md) | the costs that miss their targets, how low they could go, and what was tried |
 | | [jams](jams.md) | where a slow link's bytes went, and why an act now crosses it once |
 | | [envelopes](envelopes.md) | one message format with no handshake |
-| | [relay-copies](relay-copies.md) †, [mailbox-watching](mailbox-watching.md) † | why a device uses two relays and three mailboxes at once |
+| | [relay-copies](relay-copies.md) †, [mailbox-watching](mailbox-watching.md) † ‡ | why a device uses two relays and three mailboxes at once |
 | | [bulk-sources](bulk-sources.md) | fetching an attachment from one source or three |
 | | [redials](redials.md) | how often a device dials servers that are down or crowded |
 | | [storms](storms.md) † | every device returning at once |
@@ -52,8 +58,10 @@ their figures are of the commits that they name. For the product as it is, read 
 | Programs | [replica](replica.md) | splitting what is accepted from when it is sent |
 | | [public-api](public-api.md) †, [apps](apps.md) | the library's calls, and what a phone app needs |
 | | [daemon](daemon.md) | sharing one vault between commands |
+| | [browser](browser.md), [site-matching](site-matching.md) | filling in a browser, and which site gets a login |
 | | [import-export](import-export.md) | other password managers' files |
 | Testing | [simulator](simulator.md) †, [simulated-links](simulated-links.md), [simulated-turns](simulated-turns.md), [long-runs](long-runs.md) | the simulator, and what it found |
+| | [simulating-agreement](simulating-agreement.md) | holding erasing and cuts to their rules |
 | | [lab-fleet](lab-fleet.md), [checker](checker.md), [fleet-runs](fleet-runs.md) | running real devices by the thousand, and judging them |
 | | [promises](promises.md) | checking the manual's promises from outside |
 | | [changed-tests](changed-tests.md) | the second check of each test that was changed |

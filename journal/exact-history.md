@@ -1,5 +1,7 @@
 # Exact history
 
+**Partly replaced.** Erasing after seven days has given way to [erasing by agreement](erasing-by-agreement.md). Imprints, checkpoints and the attic stand.
+
 **Decision.** A revision's hash is computed from a 21-byte imprint and its author's previous hashes, and devices keep the imprints
 for ever. What a checkpoint covers is therefore recomputed, not believed. A device uses a checkpoint at once, erases to it much
 later, and moves what it erases to an attic. [docs/history.md](../docs/history.md) has the rules. This replaces the trails, orphans and

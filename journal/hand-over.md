@@ -35,7 +35,7 @@ The first two were rejected by reasoning and never built.
   after a purge. A stated ID lets a member claim another change's ID, and then the records depend on the order of arrival. So stated IDs are merged
   last and in a set order, and those in a revision that does not apply are replaced by a hash.
 - **A snapshot forgets the steps between two values.** The vault's old value then showed as a conflict with the new one. A copy from a snapshot
-  therefore names its known ancestors as parents. Past the ten old values that a snapshot keeps of a field, the conflict remains, and the newer value is shown.
+  therefore names its known ancestors as parents. Past the ten old values that a snapshot kept of a field, the conflict remained, and the newer value was shown. That bound [has gone](old-values.md).
 - **The old store's merged records are not enough.** A thief's edit there hides the synced value that it replaced. Bodies are handed over one by one,
   and snapshots are read without them.
 - **The sponsor may be behind.** Another device may have purged the original and forgotten it. A copy names its original, in its header and in

@@ -1,5 +1,7 @@
 # Watching three mailboxes, or watching one and polling the rest
 
+**Partly replaced.** Small deposits now go to [all six mailboxes](six-mailboxes.md), and a device with a silent peer reads them all.
+
 Mailbox connections are the first thing to run out: 750,000 on each of 40 mailboxes if all 10 million devices are online.
 Watching one mailbox would cut that to about a third. Commit `d6fa0f2` does so. It visits the other two for 2 s after an
 edit, and every 20 s, which is about as rarely as the promise of 30 s allows when the watched one lies. `39a978c` removes it.

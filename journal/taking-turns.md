@@ -1,5 +1,7 @@
 # What devices that only take turns still wait for
 
+**Partly replaced.** The week after a removal has given way to [the owner's confirmation](erasing-by-agreement.md), and a device with new keys now [opens what was left for its old ones](bugs/H1-new-keys-cannot-open-a-deposit.md).
+
 A model tester's load has real devices take 60 turns of one `sync` each, among renewals, removals, restores and outages. Its strict form wants every deposited value after one turn, and every purge erased within six rounds.
 **It is clean in 3 of 20 seeds** (2, 15 and 17, at c71e8c6). Earlier runs gave 4 and 2, since a seed does not fix the devices' IDs. No value was lost, and no `sync` exited 0 while it lacked one.
 

@@ -9,47 +9,29 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 ## Open
 
 - [Six faults that the manual had filed as limits](C3-faults-that-were-filed-as-limits.md)
+- [A lying mailbox stays unconvicted for hours if an honest one brings the edit at once](H-a-quick-answer-spares-a-lying-mailbox.md)
 - [A restored device whose new edits pass the quota never agrees by mailbox](H1-a-branch-larger-than-the-quota-stalls.md)
-- [Edits stay local-only while locked devices take turns](H1-edits-stay-local-only-in-turns.md)
-- [After a forked upgrade, a device goes on showing one edit as local-only](H3-a-seal-stays-local-only-after-a-fork.md)
 - [A chain that was cut short of a recovery's past proved nothing](H4-a-chain-is-cut-short-at-a-recovery.md)
+- [In a vault that has had some 400 devices, a removed one cannot come back by mailbox alone](H4-a-large-roll-does-not-bring-its-signer-back-by-mailbox.md)
 - [After two removals that cross, devices repeat a dismissal every 26 seconds](H4-crossed-removers-repeat-a-dismissal.md)
 - [A newcomer never learns that it is suspended, if the removed device is far back in its chain](H4-newcomer-cannot-check-a-distant-dismissal.md)
 - [On very slow paths, agreement is sometimes late](H5-late-on-slow-paths.md)
 - [When thousands of devices return at once, some miss the deadlines](H8-crowds-miss-the-deadlines.md)
-- [A guess that a checkpoint has kept can move a concurrent password into the history](L4-a-kept-guess-ends-a-concurrent-value.md)
-- [A value stays held if only the third revision that carries it comes to apply](L4-third-held-copy.md)
-- [A tight disk keeps a store that the old passphrase opens, and every command fills it](L5-what-a-tight-disk-leaves.md)
-- [Old values leave the history after a week beside a removed device](L6-old-values-under-a-spoilt-checkpoint.md)
-- [A restore that is made on 49c67af is lost to a purge that crosses it](L8-a-restore-on-the-last-release-is-lost-to-a-purge.md)
-- [A fast clock on the remover applies a thief's edits](S1-a-fast-remover-applies-a-thiefs-edits.md)
-- [A replaced value returns from a drawer, after a locked device has erased](S1-a-locked-device-has-no-lines.md)
-- [A machine that the thief has removed with a later date can edit until some device is unlocked](S1-a-postdated-removal-waits-for-an-unlock.md)
-- [S1. What a device erased too early does not always come back whole](S1-after-erasing-too-early.md)
+- [A device gives up edits, if it was handed an agreed checkpoint and no device that agreed is left](L12-a-checkpoint-outlives-all-who-agreed.md)
 - [Beside a device on 49c67af: its `undo` applies a thief's password, and two waits do not end](S1-beside-a-device-on-the-last-release.md)
-- [The paper key leaves a thief's victim out, if the stolen device had paired its first remover](S2-a-first-remover-that-the-stolen-device-paired.md)
-- [A thief can imitate a backup that descends from the device he stole](S2-a-thief-imitates-the-backup-of-his-own-line.md)
-- [A device on 49c67af misreads two kinds of removal](S2-the-last-release-misreads-two-kinds-of-removal.md)
-- [Five things that chains of keys and overrulings leave](S2-what-chains-of-keys-and-overrulings-leave.md)
+- [What chains of keys and overrulings leave](S2-what-chains-of-keys-and-overrulings-leave.md)
 - [What a thief wrote after an unreadable edit stays on disk, though it is purged](S3-edits-after-a-rubbish-key-stay-on-disk.md)
-- [Erasing still waits for a device's only peer, or for the key of a snapshot](S3-erasing-waits-for-a-peer-or-a-key.md)
-- [A peer that has slept lets in a removed device that waits for approval](S4-a-peer-lets-in-a-device-that-waits.md)
-- [A first keystore does not cover a half-joined folder's earlier store](S4-an-earlier-store-is-not-wrapped.md)
-- [An honest device is not listed, or waits without need](S4-what-the-wait-for-approval-gets-wrong.md)
-- [A checkpoint that 49c67af writes can have part of a large edit](W-a-checkpoint-of-the-last-release-has-part-of-an-edit.md)
+- [Erasing waits for the key of a snapshot](S3-erasing-waits-for-a-peer-or-a-key.md)
 - [Renewing a disk that was put back suspends a device that no third one has heard of](W-a-renewed-disk-suspends-its-only-peer.md)
 - [A restored device waits for the old keys of a folder that was paired again](W-a-restored-device-waits-for-keys-that-are-gone.md)
-- [A disk that was put back misses its own later deposit, if the counter is no higher than its own](W-a-restored-disk-takes-a-later-deposit-for-its-own.md)
 - [After a thief's `renew`, a new device's `sync` exits 7 for a week](W-a-thiefs-new-keys-fail-a-newcomers-sync.md)
 - [Renewing a disk that was put back, before it has synced, suspends the devices paired since](W-renewal-of-an-unnoticed-restore-suspends-others.md)
 - [Beside a hung mailbox, `sync` ended before it met a stranger](W2-a-short-sync-never-meets-a-stranger.md)
 - [Two paired strangers never meet if each has a very long chain](W2-two-very-long-chains-never-meet.md)
-- [A restored sponsor still makes `sync` exit 0 when behind, or 7 when in step](W2-what-a-restored-sponsor-leaves.md)
 - [An honest server can be blamed](W4-honest-server-is-blamed.md)
-- [A slow clock lets the earlier of two recoveries win](W5-slow-clock-voids-the-later-recovery.md)
-- [A slow clock on the remover turns a synced password into a held one](W5-slow-remover-holds-a-synced-edit.md)
 - [`undo --since` passes over an edit that this device made while its own clock was slow](W5-undo-since-misses-an-edit-under-a-slow-clock.md)
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
+- [Debian 12's extension fills one site's login into another site's form](browser-old-extension-fills-across-frames.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
 - [What fixed bugs have left](remainders-of-fixed-bugs.md)
 
@@ -60,22 +42,27 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [C1. `sync` gave up on mailboxes whose disk was busy](C1-sync-gives-up-on-a-busy-disk.md)
 - [C1. Tests that a stall of the disk failed](C1-tests-under-a-stall.md)
 - [C1. Three tests failed once each on a busy machine](C1-three-tests-fail-in-a-stall.md)
+- [The lab counted a late file as lost, and passed runs in which vaults were cut off](C2-a-late-file-counts-as-lost.md)
 - [A stolen device stores its puppet's removal on a removed device's word](C2-a-stolen-device-stores-its-puppets-removal.md)
 - [Excuses in the checks hide faults](C2-excuses-hide-faults.md)
 - [Some planted bugs were no longer caught](C2-planted-bugs-go-uncaught.md)
 - [The simulator failed right behaviour in two kinds of tangle](C2-the-model-misjudges-two-tangles.md)
 - [The simulator failed right behaviour after a purge, a recovery and a pairing](C2-the-simulator-misjudges-a-purge-a-stranger-and-a-pairing.md)
 - [C3. The manual contradicts itself](C3-the-manual-contradicts-itself.md)
+- [Every read scanned the vault once anything was held](H-a-read-scans-the-vault-beside-held-edits.md)
 - [The wait for an attachment that was lost before the upgrade never ended](H-lost-attachment-of-a-seal.md)
 - [Word of removals that outgrew the quota was written for ever](H-word-of-removals-outgrows-the-quota.md)
 - [H1. A part that was larger than its peer's share never fitted beside an absent peer](H1-a-large-part-never-fits-beside-an-absent-peer.md)
 - [H1. An absent device takes all the room in each deposit](H1-absent-device-starves-the-others.md)
 - [An attachment or a snapshot did not arrive while devices only took turns](H1-attachments-stall-in-turns.md)
+- [Edits stay local-only while locked devices take turns](H1-edits-stay-local-only-in-turns.md)
+- [After `renew`, a device showed an old password with no warning](H1-new-keys-cannot-open-a-deposit.md)
 - [A restored device that only took turns was refilled late, or not for a week](H1-restored-device-is-not-refilled-in-turns.md)
 - [H1. Small attachments take many syncs](H1-small-attachments-take-many-syncs.md)
 - [H2. A mailbox that refused or lost a deposit does not get it again](H2-a-deposit-is-believed-unserved.md)
 - [A locked device calls a removed device's purged attachment local-only](H3-a-locked-device-calls-a-purged-attachment-local-only.md)
 - [A lost attachment that was removed is still "to come" while a device is away, or devices take turns](H3-a-removed-attachment-waits-for-an-absent-device.md)
+- [After a forked upgrade, a device goes on showing one edit as local-only](H3-a-seal-stays-local-only-after-a-fork.md)
 - [Edits stayed local-only beside a locked peer that used a false checkpoint](H3-local-only-beside-a-locked-peer-and-a-lie.md)
 - [H3. The wait before erasing keeps a lost attachment's edit local-only](H3-lost-attachment-stays-local-only-again.md)
 - [H3. The list of wanted chunks stops at 64](H3-wanted-chunks-stop-at-64.md)
@@ -88,6 +75,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [H4. A restored device waits for ever between turns](H4-restored-device-is-never-released.md)
 - [H4. A newcomer waits more than an hour for a sponsor that has gone](H4-sponsors-hour-is-put-off.md)
 - [H4. Waits with no end](H4-waits-with-no-end.md)
+- [A password waited behind the upload of a large snapshot](H5-a-password-waits-for-a-snapshot.md)
 - [A device that was behind rewrote its slot without end after its clock went back](H5-a-slow-clock-rewrites-a-slot-without-end.md)
 - [After a kill, `sync` could exit 4 beside a peer that was online](H5-a-transfer-waits-for-a-killed-process.md)
 - [After a tangled history, an edit is still shown as local-only when all devices agree](H5-an-edit-stays-local-only.md)
@@ -98,9 +86,13 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [On a slow link a password waits behind many small attachments](H5-password-waits-behind-small-attachments.md)
 - [A direct link to a restarted peer stays "up" while a relay is](H5-restarted-peer-is-not-found.md)
 - [One slow handshake slows every later failover on that connection](H5-slow-handshake-slows-later-failover.md)
+- [A full disk was not recognised on Windows, nor a full quota anywhere but in the mailbox](H6-a-full-disk-is-not-recognised.md)
 - [A rewrite of the store that lacked room filled the disk at every open](H6-a-rewrite-without-room-fills-the-disk.md)
 - [With no room for an attic file, every `sync` failed](H6-attic-without-room-fails-every-sync.md)
+- [Checkpoints piled up beside an absent device](H6-checkpoints-pile-up-beside-an-absent-device.md)
+- [Free space was overstated on some file systems](H6-free-space-is-overstated.md)
 - [`lock` failed a command that had a passphrase to give](H6-lock-fails-a-running-command.md)
+- [Root's `sync` locked the vault's owner out](H6-roots-sync-locks-the-owner-out.md)
 - [A slow pipe to `attach` met auto-lock](H6-slow-pipe-meets-auto-lock.md)
 - [A suspended `backup` freezes every other command](H6-suspended-backup-freezes-the-daemon.md)
 - [A suspended autofill process can close the app's vault](H6-suspended-reader-closes-the-app.md)
@@ -116,6 +108,9 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A server list or an edition was stored, and then passed over in silence](L1-server-list-is-dropped.md)
 - [A split export lost part of a very long history](L1-split-export-loses-history.md)
 - [Other things that could be written and not read](L1-stored-and-sent.md)
+- [A device that is not upgraded yet still drops old values for all](L10-an-earlier-release-still-drops-old-values.md)
+- [Eleven rejected passwords and an unrelated purge erased the one in force](L10-retries-erase-the-working-password.md)
+- [Weeks beside a removed device lost an edit, called one synced, and brought back old values](L11-weeks-beside-a-removed-device.md)
 - [L2. A checkpoint drops an edit that it never read](L2-key-ahead-of-its-history.md)
 - [L2. A locked device erases the last copy of a given-up edit](L2-timer-erases-a-last-copy.md)
 - [A folder that was paired again vouched for itself](L3-a-folder-paired-again-vouches-for-itself.md)
@@ -127,9 +122,11 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [An edit was called synced because its author was a peer](L3-author-taken-to-hold-its-edit.md)
 - [L3. A joining peer confirms an edit](L3-joining-peer-confirms-an-edit.md)
 - [The owner was told too soon that the old device could go](L3-old-device-can-go-too-soon.md)
+- [A guess that a checkpoint has kept can move a concurrent password into the history](L4-a-kept-guess-ends-a-concurrent-value.md)
 - [Accepting held edits replaced the wrong values, at a quadratic cost](L4-accept-replaces-too-much.md)
 - [`held discard` erased the owner's own password](L4-discard-destroys-a-twin.md)
 - [Accepting a salvaged value can move one that it never replaced into the history](L4-salvaged-value-with-a-broken-line.md)
+- [A value stays held if only the third revision that carries it comes to apply](L4-third-held-copy.md)
 - [A full disk deletes the earlier store, with nothing in its place](L5-a-full-disk-drops-the-earlier-store.md)
 - [A later seal of version 1 took a value that was purged with `--now` to the attic](L5-a-later-seal-takes-final-bytes-to-the-attic.md)
 - [Two crossed purges, one of them final, gave back half a record](L5-crossed-purge-gives-half-a-record.md)
@@ -146,9 +143,11 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`undo --paper` missed records, mixed them, or gave back a thief's values](L5-undo-gives-back-the-wrong-record.md)
 - [`undo --paper` passed an old password off as the purged record](L5-undo-passes-off-an-old-password.md)
 - [`undo --paper --since` dated a record 1970](L5-undo-since-dates-record-1970.md)
+- [A tight disk keeps a store that the old passphrase opens, and every command fills it](L5-what-a-tight-disk-leaves.md)
 - [Edits of version 1 vanished when only a spoilt checkpoint had read their seal](L6-a-seal-survives-only-in-a-spoilt-checkpoint.md)
 - [The purge of a parted twin takes a synced password out of the history](L6-a-twins-purge-forgets-a-held-value.md)
 - [A held attachment was given up while its folder was handing it over](L6-held-attachment-is-given-up-during-a-hand-over.md)
+- [Old values leave the history after a week beside a removed device](L6-old-values-under-a-spoilt-checkpoint.md)
 - [Pairing a folder again deleted the only copy of a held attachment](L6-pairing-again-drops-a-held-attachment.md)
 - [Pairing a folder again put its only copy out of reach](L6-pairing-again-hides-the-only-copy.md)
 - [A replaced attachment, and its removal, vanish from the history on every device](L6-values-replaced-while-held-leave-the-history.md)
@@ -162,6 +161,8 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A failed flush of a meta page, and then a power cut, damaged the store](L7-failed-flush-then-power-cut.md)
 - [One rotted bit in a spine kept the vault from opening](L7-rot-in-a-block-that-a-start-reads.md)
 - [A slow copy of an open folder lacked records, and said nothing](L7-slow-copy.md)
+- [A restore that crossed an emptied trash lost the record's old passwords](L8-a-crossed-restore-loses-old-passwords.md)
+- [A restore that is made on 49c67af is lost to a purge that crosses it](L8-a-restore-on-the-last-release-is-lost-to-a-purge.md)
 - [`resolve` and `purge` acted on values that arrived while they asked](L8-command-acts-on-what-it-never-showed.md)
 - [`trash empty` erases a record that another device has restored](L8-emptied-trash-wipes-a-restored-record.md)
 - [A restore applied a thief's held password](L8-restore-applies-a-held-password.md)
@@ -172,13 +173,18 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Control-C saved half of a pipe, and an empty pipe emptied an attachment](L9-interrupt-saves-half.md)
 - [`mobile` altered values on their way through JSON](L9-mobile-alters-values.md)
 - [A passphrase that was confirmed did not work, and a mistyped one was never asked for again](L9-passphrase-locks-the-owner-out.md)
+- [`set < id_ed25519` dropped the last byte, and OpenSSH refused the key](L9-set-breaks-an-ssh-key.md)
 - [A failed `init` left a vault whose paper key nobody had seen](L9-vault-without-paper-key.md)
+- [A fast clock on the remover applies a thief's edits](S1-a-fast-remover-applies-a-thiefs-edits.md)
+- [A replaced value returns from a drawer, after a locked device has erased](S1-a-locked-device-has-no-lines.md)
 - [Allowing for a remover's slow clock applied a thief's edits](S1-a-measured-clock-applies-a-thiefs-edits.md)
 - [A thief kept his own machine's edits in time by removing it with a later date](S1-a-postdated-removal-arrives-late.md)
+- [A machine that the thief has removed with a later date can edit until some device is unlocked](S1-a-postdated-removal-waits-for-an-unlock.md)
 - [Renewing a disk that was put back applied a thief's edit](S1-a-renewed-disk-sets-aside-its-own-removal.md)
 - [A restored device with no peer does not show an edit that it has taken back](S1-a-restored-device-hides-a-given-up-edit.md)
 - [A thief who removed other devices could still have history erased at once](S1-a-thief-removes-an-edits-author.md)
 - [A thief's purge was listed as a delete by the owner's own device](S1-a-thiefs-purge-is-held-as-the-owners-delete.md)
+- [S1. What a device erased too early does not always come back whole](S1-after-erasing-too-early.md)
 - [An approval left a renewed device's earlier edits held](S1-an-approval-leaves-edits-of-earlier-keys-held.md)
 - [While a hole is open, two devices with one head show different records](S1-holes-are-salvaged-from-different-snapshots.md)
 - [A copy from a spoilt snapshot ended too few older values, or too many](S1-links-are-erased-with-the-values.md)
@@ -186,22 +192,28 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Salvaging moves a concurrent password into the history, where it should be a conflict](S1-salvaging-ends-a-concurrent-value.md)
 - [`undo --paper` took back what was erased too early, and said that it had found nothing](S1-taking-back-reports-failure.md)
 - [S1. Three histories with holes failed after the fixes](S1-tangles-after-the-new-rule.md)
+- [The owner was led to confirm a thief's removal](S1-the-owner-is-led-to-confirm-a-thief.md)
 - [A removal with the paper key ignored the remover's measured lead](S1-the-paper-key-has-no-clock.md)
 - [One use of the paper key with a fast clock let later thieves' edits apply](S1-the-paper-key-inherits-a-fast-clock.md)
 - [A removal that reached a recovered device silenced that device's own](S2-a-carried-removal-silences-the-owner.md)
 - [A thief's copy of the old keys undid the owner's recovery](S2-a-copy-undoes-the-owners-recovery.md)
 - [Removing or renewing a device undoes its latest acts, once it has signed over 448](S2-a-cut-lists-only-the-oldest-acts.md)
 - [A device that had changed its keys was judged by part of its chain](S2-a-device-is-judged-by-part-of-its-chain.md)
+- [The paper key leaves a thief's victim out, if the stolen device had paired its first remover](S2-a-first-remover-that-the-stolen-device-paired.md)
 - [A wrong clock lets a stolen device's recovery outlive its removal](S2-a-recovery-outlives-a-removal-by-its-clock.md)
 - [A thief could remove a device unannounced, by marking the removal as a repeat](S2-a-removal-passes-for-a-repeat.md)
+- [A removal's own sync lets in what a thief has left through another device](S2-a-removals-sync-lets-in-another-stolen-device.md)
 - [A device that the thief's machine has removed lets an overruled removal stand](S2-a-removed-remover-lets-an-overruled-removal-stand.md)
 - [A renewed disk approved a thief's machine by itself](S2-a-renewal-approves-a-thiefs-machine.md)
 - [A thief's renewal ended the alarm about his recovered device](S2-a-renewal-ends-the-outlived-alarm.md)
 - [A removed device was not told if its remover had taken new keys](S2-a-renewed-remover-leaves-no-word.md)
+- [A thief can imitate a backup that descends from the device he stole](S2-a-thief-imitates-the-backup-of-his-own-line.md)
 - [A removed device's backup can pass for the owner's](S2-a-thiefs-backup-passes-for-the-owners.md)
 - [Following the advice leaves a thief's own machine paired](S2-advice-leaves-the-thiefs-device-paired.md)
+- [An earlier release did not hear the paper key's removal from a removed device](S2-an-earlier-release-missed-the-paper-keys-removal.md)
 - [A recovery outlived a removal with no alarm](S2-an-outlived-removal-raises-no-alarm.md)
 - [Pairing a folder again was refused over a device that it had never removed](S2-join-accuses-a-replacement.md)
+- [`--keep` with a device's former name paired its replaced keys again](S2-keep-paired-replaced-keys-again.md)
 - [One edit with a fast clock kept a stolen machine paired after a later recovery](S2-one-fast-edit-keeps-a-stolen-recovery-paired.md)
 - [The paper key's removal of earlier keys removed the device that ran it](S2-overruling-old-keys-removes-the-own-device.md)
 - [A device listed its own purge as a `possible-purge`](S2-own-purge-listed-as-possible.md)
@@ -210,6 +222,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Pairing a folder again drops its removal of a thief, and hands him the new passwords](S2-rejoin-gives-the-thief-new-passwords.md)
 - [S2. A removal that has missed a recovery leaves the device paired](S2-removal-misses-a-recovery.md)
 - [A NAS on 49c67af confirmed a removal, and went on serving the thief](S2-the-last-release-feeds-a-recovered-thief.md)
+- [A device on 49c67af misreads two kinds of removal](S2-the-last-release-misreads-two-kinds-of-removal.md)
 - [A device on 49c67af kept out a victim whom the paper key had brought back](S2-the-last-release-takes-a-repeat-for-a-removal.md)
 - [The paper key left a thief's victim out, on a device that had removed him second](S2-the-paper-key-on-a-second-remover.md)
 - [A thief's purge left no trace](S2-thiefs-purge-leaves-no-trace.md)
@@ -217,11 +230,14 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A purge of version 1 was dropped when only a spoilt checkpoint had read its seal](S3-a-purge-in-a-lost-seal-is-dropped.md)
 - [A purged record returned after a removal from a device that was far behind](S3-a-removal-from-a-drawer-brings-back-a-purged-record.md)
 - [A thief's rubbish key stops all erasing, even after his removal](S3-a-rubbish-key-stops-erasing.md)
+- [A device that is seldom used kept purged passwords for months](S3-a-seldom-used-device-keeps-purges-for-months.md)
 - [An absent device's half-sent attachment stopped all erasing](S3-an-unsent-attachment-stops-erasing.md)
 - [S3. Two purges that cross are never erased](S3-crossed-purges-are-never-erased.md)
 - [Erasing waited without limit for what an absent peer had not sent](S3-erasing-waits-for-an-absent-peer.md)
+- [`held` listed the name of a purged attachment](S3-held-names-a-purged-file.md)
 - [S3. Holes and a dead peer stop all erasing](S3-holes-and-a-dead-peer.md)
 - [Past 16,384 chunks of attachments, no purge is ever erased](S3-merged-attachments-end-all-erasing.md)
+- [Enough old attachments ended all erasing, without a word](S3-old-attachments-end-all-erasing.md)
 - [Pairing again dropped an erased purge, if 49c67af began it or gave up edits](S3-pairing-again-drops-a-purge-of-the-last-release.md)
 - [A purged record returned when its folder was paired again and could not prove the purge](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md)
 - [A purge that a folder had erased was dropped when it was paired again](S3-pairing-again-drops-an-erased-purge.md)
@@ -234,31 +250,44 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A bundle gave a removed device the vault's current address](S4-a-bundle-gives-a-stranger-the-address.md)
 - [A device that turns up after its sponsor's removal is never listed](S4-a-device-that-turns-up-late.md)
 - [A device that waits for approval is not found](S4-a-device-that-waits-is-not-found.md)
+- [A peer that has slept lets in a removed device that waits for approval](S4-a-peer-lets-in-a-device-that-waits.md)
 - [A removed phone meets a device that was recovered from an earlier backup](S4-a-removal-that-the-backup-lacks.md)
 - [A removed phone meets a stranger while a slow mailbox is still sending word of its removal](S4-a-slow-mailbox-is-not-waited-for.md)
+- [A proxy in `all_proxy` was bypassed without a word](S4-all-proxy-is-bypassed.md)
+- [A first keystore does not cover a half-joined folder's earlier store](S4-an-earlier-store-is-not-wrapped.md)
 - [Removing the lost sponsor lets in a device that should wait for approval](S4-removing-a-sponsor-ends-the-wait.md)
 - [Secrets stayed open, on the screen or on the disk](S4-secrets-exposed.md)
+- [`show` printed a password that was inside an address](S4-show-prints-a-password-in-an-address.md)
 - [A second recovery from one backup lets in a device that the first had removed](S4-what-a-second-recovery-takes-at-its-word.md)
+- [An honest device is not listed, or waits without need](S4-what-the-wait-for-approval-gets-wrong.md)
 - [Word of a removal was dropped, and the removed phone met a recovered device](S4-word-of-a-removal-is-dropped.md)
 - [One address could fill a mailbox, or use up a device's knocks](S5-one-address-denies-service.md)
 - [Part of a large edit that came inside a checkpoint showed with no warning](W-a-checkpoint-brings-part-of-an-edit.md)
+- [A checkpoint that 49c67af writes can have part of a large edit](W-a-checkpoint-of-the-last-release-has-part-of-an-edit.md)
 - [A device that was behind called every record local-only](W-a-device-that-is-behind-calls-all-local-only.md)
 - [Part of a large edit showed with no alarm after its author's chain forked](W-a-forked-author-shows-part-of-an-edit.md)
 - [A device that was paired before a restore was noticed passed for the refill](W-a-newcomer-from-before-the-alarm-refills.md)
 - [A peer showed part of a very large edit](W-a-peer-shows-part-of-a-large-edit.md)
 - [A newcomer that hears of its sponsor's removal also says that it erased too early](W-a-removed-newcomer-says-that-it-erased-too-early.md)
+- [A disk that was put back misses its own later deposit, if the counter is no higher than its own](W-a-restored-disk-takes-a-later-deposit-for-its-own.md)
 - [A device that a thief had removed was not told by mailbox](W-a-thiefs-victim-is-not-told.md)
+- [Alarms were wrong where a roll met an earlier release](W-alarms-beside-a-roll-and-an-earlier-release.md)
 - [A device raised `removed` for a suspension that the same letter ended](W-an-alarm-for-a-suspension-that-had-ended.md)
 - [A disk that was put back from before the upgrade stayed restored](W-an-old-disk-doubts-all-its-pairings.md)
+- [A device that had just been upgraded passed over a deposit](W-an-upgraded-device-passes-over-a-deposit.md)
 - [`Changed` did not name a record that had moved aside](W-changed-omits-a-renamed-record.md)
+- [Two uses of the paper key that crossed held edits that both had seen](W-crossed-rolls-held-what-both-had-seen.md)
 - [`log` listed a held purge as done](W-log-lists-a-purge-that-is-held.md)
 - [A restored device took a newcomer for its refill](W-newcomer-refills-a-restored-sponsor.md)
 - [A recovery held the edits that its folder had yet to hand over](W-recovery-before-the-hand-over.md)
 - [`recover --keep-others` on a restored folder suspended the devices paired since](W-recovery-of-a-restored-folder-suspends-others.md)
 - [The alarm `cut-edit` was missing beside a held rest, and stayed after a whole edit](W-the-alarm-for-a-cut-edit-went-by-what-was-stored.md)
 - [A missing passphrase file exited 1, and `export` did not name a loss](W-two-broken-promises-of-commands.md)
+- [A slip in a path made a second record, in the words of a change](W1-a-changed-password-lands-in-a-twin.md)
+- [The manual's recipe for autofill offered a login to a look-alike site](W1-autofill-matches-a-lookalike-site.md)
 - [A lost copy of an attachment hid the good one](W1-equal-attachment-hides-a-good-one.md)
 - [A hand-over of more than ten erased edits of one field left a false conflict](W1-false-conflict-after-a-hand-over.md)
+- [Purging a history outranked a newer password](W1-purging-a-history-outranks-a-newer-password.md)
 - [`get` printed an old password with no warning when two records claimed its path](W1-two-records-claim-one-path.md)
 - [A device that was paired again waited for its own earlier keys](W2-a-device-waits-for-its-earlier-keys.md)
 - [`sync` exited 0 with an old password, on the word of a mailbox that no peer uses](W2-a-further-mailbox-vouches-for-nothing.md)
@@ -272,14 +301,17 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A folder of version 1 that was paired again waited for its own deposit](W2-an-upgraded-folder-waits-for-itself.md)
 - [A peer that lagged was looked for on servers that it did not use](W2-lagging-peer-is-looked-for-elsewhere.md)
 - [Large heads filled a mailbox's box for good](W2-large-heads-fill-the-box.md)
+- [No `stale` warning on a new device, or under a clock that keeps jumping](W2-no-stale-warning.md)
 - [W2. A deposit of version 1 is dropped if an attachment did not fit](W2-old-deposit-with-a-large-attachment.md)
 - [Two paired devices that did not know each other never met](W2-strangers-never-meet.md)
 - [`sync` could end between a direct link's start and its first answer](W2-sync-ends-before-a-links-first-answer.md)
 - [`sync` exited 0 with an old password that only a failed mailbox had replaced](W2-sync-exits-0-beside-a-failed-mailbox.md)
 - [W2. `sync` exits 0 on a device that is behind](W2-sync-exits-0-while-behind.md)
 - [`sync` exited 0 with an old password after a second removal, or on a list of relays](W2-sync-misjudges-where-peers-deposit.md)
+- [After a second removal, `sync` exits 0 without a password in a mailbox that answered](W2-sync-misses-a-deposit-after-a-second-removal.md)
 - [A new key's edition does not reach a peer if it has the old key's serial](W2-two-keys-sign-one-serial.md)
 - [Two newcomers of a restored sponsor vouched for each other](W2-two-newcomers-vouch-for-each-other.md)
+- [A restored sponsor still makes `sync` exit 0 when behind, or 7 when in step](W2-what-a-restored-sponsor-leaves.md)
 - [A password that had outlived a purge was erased by the next `set`](W3-survivor-of-a-purge-has-no-history.md)
 - [`undo` merged two records, trashed a live one, or left a deleted one at its path](W3-undo-does-not-check-its-result.md)
 - [Undo dropped a held reserve, and an edit to a record of reserves took another's path](W3-undo-drops-a-held-reserve.md)
@@ -289,8 +321,10 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Two undos in a row left a path to the record's rival](W3-undo-step-by-step-gives-a-path-to-a-rival.md)
 - [`undo` of one device's restore took back another's too](W3-undo-trashes-a-record-restored-twice.md)
 - [`undo` of a delete and a restore put the record in the trash](W3-undo-trashes-a-record-that-beat-a-delete.md)
+- [A crash after `bundle write` raised a false `restored`](W4-a-bundle-outruns-its-lease.md)
 - [A device announced its own recovery as contested](W4-a-device-announces-its-own-recovery.md)
 - [A removed copy of a stolen device says that it erased too early](W4-a-removed-copy-says-that-it-erased-too-early.md)
+- [The advised `renew` was announced as `"laptop" removed "laptop"`](W4-a-renewal-reads-like-a-theft.md)
 - [A device recovered from a removed device's backup raises `disputed` without cause](W4-false-disputed-after-a-rescue.md)
 - [W4. A device takes its own deposit for a copy's](W4-own-deposit-raises-restored.md)
 - [Reading an old copy of a folder made the live one raise `restored`, and then hid a rollback](W4-reading-a-copy-marks-the-live-folder.md)
@@ -299,26 +333,45 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A mailbox that shows online devices different boxes is not found out](W4-split-of-online-devices-is-unproved.md)
 - [Two recoveries raise an alarm about the paper key that nothing ends](W4-two-recoveries-accuse-the-paper-key.md)
 - [A step back of a device's own clock was taken for its peers' error](W5-a-slip-of-the-own-clock-spoils-skews.md)
+- [A slow clock lets the earlier of two recoveries win](W5-slow-clock-voids-the-later-recovery.md)
+- [A slow clock on the remover turns a synced password into a held one](W5-slow-remover-holds-a-synced-edit.md)
+- [`status` dated a pairing at this device's next sync, and did not say so](W5-status-dates-a-pairing-when-it-was-heard.md)
 - [`undo --since` went by the author's clock, even if that was known to be wrong](W5-undo-since-trusts-a-wrong-clock.md)
+- [An honest join of two checkpoints raises `disputed` in a vault from version 1](W6-a-join-with-a-lacking-checkpoint-is-disputed.md)
 - [A locked device did not warn of held values of version 1](W6-a-locked-device-does-not-warn-of-old-held-values.md)
 - [After two removals in a vault from version 1, a recovered device disagrees with the replay](W6-a-recovered-device-disagrees-with-the-replay.md)
 - [The simulator failed a folder of version 1 that was paired again without ever being started](W6-a-seal-is-first-stored-by-the-heir.md)
+- [A locked device does not warn of old edits that a settle covered before they came](W6-a-settle-covers-old-edits-that-never-came.md)
 - [A locked device does not warn of an edit that came to be held after a settle](W6-a-settle-hides-an-edit-that-is-held-later.md)
+- [A synced edit that a cut has missed is neither held nor warned of](W6-an-edit-that-a-cut-missed-is-not-warned-of.md)
 - [The edits of a paired folder of format 1 were held when it was paired again](W6-old-folder-paired-again-is-held.md)
 - [After an upgrade, a removal could hold old passwords that its cut covers](W6-removal-holds-old-passwords.md)
 - [The simulator's model was wrong about two kinds of upgraded history](W6-the-model-misjudges-upgrades.md)
 - [W6. Warnings blamed a key for missing history, and `status --check` passed while joining](W6-warnings-blame-a-key-for-missing-history.md)
+- [A record was taken for a CSV file's header, and its password became the name of a field](W7-a-record-is-taken-for-the-header.md)
 - [An export that lacked edits passed for whole](W7-export-passes-for-whole.md)
+- [A second import hid a changed password, and an export hid conflicts and earlier attachments](W7-import-and-export-kept-quiet.md)
 - [Import and export changed values without a word](W7-import-changes-values.md)
 - [An import replaced a date of 1970-01-01](W7-import-replaces-the-first-moment-of-1970.md)
 - [Import skipped entries of which the vault lacked a part](W7-import-skips-what-the-vault-lacks.md)
 - [Two imports mixed unrelated records, and an imported accent made two fields](W7-imports-mix-and-double.md)
 - [A removed one-time-code key came back through KDBX](W7-removed-totp-key-returns-through-kdbx.md)
+- [NordPass's folders took logins' paths, and RoboForm and Keeper were refused with wrong advice](W7-three-products-were-misread-or-refused.md)
 - [Commands that lost a change, ignored a flag or stopped halfway](W8-commands-that-did-something-else.md)
+- [`doctor` advised setting a proxy that was set](W8-doctor-asks-for-a-proxy-that-is-set.md)
+- [`doctor` passed a path that drops full packets](W8-doctor-passes-a-path-that-drops-full-packets.md)
 - [A failed `backup` left an empty file under the backup's name](W8-failed-backup-leaves-empty-file.md)
 - [The git helper overwrote or trashed the owner's login](W8-git-helper-guesses-whose-record-it-is.md)
 - [The git helper gave out and trashed the wrong login](W8-git-helper-matching.md)
 - [The git helper wrote a token over the owner's record in `git/`](W8-git-store-overwrites-owners-record.md)
+- [`join` blamed the inviting device when it had reached no server](W8-join-hides-that-no-server-was-reached.md)
 - [A KDBX export kept an old one-time-code key for KeePass 2](W8-kdbx-export-keeps-an-old-otp-key.md)
+- [`list add` kept a reinstalled server's old key](W8-list-add-keeps-a-reinstalled-servers-old-key.md)
+- [No file could be written where links are forbidden, and a killed export could leave plain text](W8-no-file-is-written-without-hard-links.md)
+- [A progress line overwrote the question of `recover`](W8-progress-erases-a-question.md)
 - [A refused newcomer was told that nobody had answered](W8-refusal-never-reaches-the-newcomer.md)
+- [`set` took a one-time-code key that gives no codes](W8-set-takes-a-broken-totp-key.md)
+- [After a removal, `status` had two equal lines for each server](W8-status-lists-each-server-twice.md)
+- [A browser that was approved for one vault could read the next in that folder](browser-approval-outlives-its-vault.md)
+- [A browser's update was confirmed, and its password was then not offered, or offered to another site](browser-update-misses-its-site.md)
 - [A mailbox hung at its first write, ran out of files, or emptied a later store; a fetch leaked its socket](servers-start-and-descriptors.md)

@@ -2,7 +2,7 @@
 
 State: open
 
-**Found by** a model tester (the fixes to history and attachments), on the real programs. Each passes if every device runs this release. Only the first changes a value, and only the first is still open.
+**Found by** a model tester (the fixes to history and attachments), on the real programs. Each passes if every device runs this release. Only the first changes a value, and only the first is still open. It is a [stated limit](../../docs/security.md#limits-that-no-design-removes), since the fault is in the earlier program.
 
 ## Its `undo` applies a held value
 

@@ -2,7 +2,7 @@
 
 State: open
 
-**Found by** a reading of the fixes that each row links to. Each has a test in `internal/replica/known_chains_test.go` that is expected to fail. The real programs have not been tried.
+**Found by** a reading of the fixes to chains of keys. Of five faults one is left, and is a [stated limit](../../docs/security.md#limits-that-no-design-removes). Its test, in `internal/vault/replica/known_chains_test.go`, is expected to fail. The real programs have not been tried.
 
 | How it shows | The owner's way out | Why it is left |
 |---|---|---|

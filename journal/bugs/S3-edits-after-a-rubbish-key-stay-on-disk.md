@@ -14,7 +14,7 @@ Reads warn meanwhile, and say to run that.
 **Considered, not built.** Cover the unreadable edit and list it as given up, which the format can say. A device that takes that checkpoint would neither fetch the edit nor warn of it, and 49c67af would erase it.
 If it was a lost device's real password, `recover --keep-others` there would miss it: the [loss](../last-losses.md) that the rule ended. What stays now is only what the stolen device wrote after the theft.
 
-**Looked at again, and now a stated limit.** The unreadable edit has to stay, and nobody here can tell what it holds. So no design can promise that a value which the thief knew is off the disk before the paper key has opened that edit.
+**Looked at again: half is a stated limit.** The unreadable edit has to stay, and nobody here can tell what it holds. So no design can promise that a value which the thief knew is off the disk before the paper key has opened that edit.
 What a design could do is erase his later, readable edits: the checkpoint would carry the unreadable one as chunks, and every merge would try to open it again. That touches checking, backups, the attic and the hand-over, and was not built.
 It would hide from a second thief only what the first had chosen to write readably.
 

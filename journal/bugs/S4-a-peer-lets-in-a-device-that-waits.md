@@ -19,6 +19,6 @@ Refusing the phone until the owner decides: a peer is also what brings a removal
 
 **What to do meanwhile.** Remove such a device as soon as it is listed. The removal then reaches the phone ahead of any later edit. If a device was stolen since the backup, recover without `--keep-others`.
 
-**Tests.** `TestASleeperDoesNotLetInADeviceThatWaits` is expected to fail. `TestRemovingADeviceThatWaitsKeepsItFromASleeper` guards the way out.
+**Tests.** `TestASleeperDoesNotLetInADeviceThatWaits` was expected to fail. `TestRemovingADeviceThatWaitsKeepsItFromASleeper` guards the way out.
 
 **Fixed since,** by [the roll](../the-roll.md). All above is about the releases before it. Every device now suspends the admissions that a recovery had not seen. `TestASleeperDoesNotLetInADeviceThatWaits` is a plain test. A vault that an earlier release recovered stays exposed until it has a roll, and `status` asks for one while a device waits (`TestARollEndsTheWaitOfAnEarlierRecovery`).

@@ -33,7 +33,12 @@ None loses a value or brings one back. None was tried on the real programs, and 
 | `--turns` 13003038 | A device at 64 kbit/s that only takes turns goes on showing two edits as local-only, in 5 seeds of 60 | Its peers have them. In the traced seed it reads six boxes at once, no answer comes whole within 26 s, and it drops them all, at every turn. It passes without that link, or with all online | `local-only-in-turns-on-a-slow-link` |
 | `--tangles` 13001392 | `lost-edit`, by the model's fault | A folder discards a held record and is paired again, so that is held as a purge. The owner accepts all that is listed, the purge too, and the model does not note that. The value stays if he accepts only its author's edits | `model-misses-an-accepted-purge` |
 
+**Fixed since.** `undo --paper` or a recovery [brought back a purged value](L11-weeks-beside-a-removed-device.md), and `held` [named a purged file](S3-held-names-a-purged-file.md). A removed phone was listed as waiting, which [the roll](../the-roll.md) ended.
+With the roll `no-bundle-tells-a-recovered-device` also stopped failing, and is now a scenario; why was not traced.
+
 ## Seeds that belong elsewhere
+
+These seeds, and those of the last section, are from before [erasing by agreement](../erasing-by-agreement.md) and the roll, and were not run again. The bugs of locked turns, of six weeks beside a thief and of the wait for approval have since been fixed.
 
 | Seeds | Belong to |
 |---|---|
