@@ -23,3 +23,6 @@ So each way of sparing the forgotten phone spares the thief's machine. Suspendin
 What is described above remains for `--no-sync`, for a renewal that the owner goes on with when nobody answers, and for `recover --keep-others`.
 
 **Tests.** `TestRenewingADiskThatWasPutBackLeavesTheOthersPaired`, and `renewed-after-an-unnoticed-restore.txt` and `recovered-after-an-unnoticed-restore.txt` in `lab/sim/known`. They pass while the bug shows.
+
+**`recover --keep-others` does not sync first,** and does not warn. On such a disk the folder's own synced edits since the copy are then held, with a warning, until `held accept`. A model tester's load on the real programs showed that three times,
+with 4, 16 and 1,222 edits. Where a peer can be reached this is no limit: the command could sync and ask as `renew` does. That is not built, and no test checks those edits.
