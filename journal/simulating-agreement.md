@@ -22,12 +22,12 @@ The switch is not all of the old release. Its removals are exact, and it waits t
 ## What failed, and wrong guesses
 
 - **Equal counts do not mean an equal test.** After the conversion, four planted bugs passed only because the upgrade came too soon, or restarted a device. Their scenarios now do without it.
-- **Other planted bugs were hidden by the new rules.** Two needed a keep by the clock, one a removed device's checkpoint that such a keep made apply, and one a snapshot that drops old values. I found no script for them, in up to 1,000 seeds
+- **Other planted bugs were hidden by the new rules.** Two needed a keep by the clock, one a removed device's checkpoint that such a keep made apply, one a snapshot that drops old values, and one an overruling. I found no script for them, in up to 1,000 seeds
   and a few dozen variants, so unit tests catch them now. That is weaker. Nor did any test in `replica` notice an earlier release's statement being counted, or erasing forgetting when edits came.
 - **A cut's links stopped at what each peer had stated.** `lost-edit`, now going by the remover's disk, failed default seed 7204156: a device that the remover did not know held every edit of the target's. A restored disk did too. The links are now always taken.
 - **The claim is not quite true.** `given-up` requires that none of the owner's devices gives up an edit, unless a member lies or an earlier release has erased. Default seed 500229 [breaks it](bugs/L12-a-checkpoint-outlives-all-who-agreed.md). The check has no excuse for that.
-- **Four failures were the model's.** It forgot that a removal under a checkpoint of the old erasing stays confirmed once that is refilled. It took an accepted late edit to replace nothing. It expected a purge to end a value of another record's.
-  And it saw no cause for `stale` in an admission that a thief's clock had dated.
+- **Five failures were the model's.** It forgot that a removal under a checkpoint of the old erasing stays confirmed once that is refilled. It took an accepted late edit to replace nothing. It expected a purge to end a value of another record's.
+  It saw no cause for `stale` in an admission that a thief's clock had dated. And it judged an act before the roll that vouched for it, in the same transaction.
 
 ## Sweeps
 
@@ -35,8 +35,15 @@ Fresh seeds, on a machine that was shared with other work. Each row counts the f
 
 | Scripts | First seed | Seeds | Failed | Erasures by agreement | Holes | Given up | The failures |
 |---|---|---|---|---|---|---|---|
-| **With the roll** | | | | | | | |
-| default | 22000001 | 1,000 | 1 | 9,364 | 57 | 0 | 22000002: two crossed uses of the paper key held a purge, since its plain removals had no links |
+| **The last sweep** | | | | | | | |
+| default | 23000001 | 2,000 | 0 | 18,947 | 223 | 0 | |
+| `--thieves` | 23000001 | 2,000 | 1 | 7,389 | 9 | 0 | the model's |
+| `--tangles` | 23000001 | 2,000 | 2 | 21,050 | 66 | 0 | [a piece skipped the attic](bugs/L13-a-shared-piece-skips-the-attic.md); fixed |
+| `--upgrades` | 23000001 | 2,000 | 0 | 9,813 | 12 | 0 | |
+| `--turns` | 23000001 | 600 | 2 | 7,524 | 214 | 0 | [stalls at a small quota](bugs/H10-turns-stall-at-a-small-quota.md); open |
+| **With the roll as it first landed** | | | | | | | |
+| `--turns` | 22000001 | 400 | 1 | 4,883 | 82 | 0 | 22000002, as below |
+| default | 22000001 | 1,000 | 1 | 9,364 | 57 | 0 | 22000002: two crossed uses of the paper key held a purge, since its plain removals had no links; fixed |
 | `--thieves` | 22000001 | 1,000 | 0 | 3,425 | 1 | 0 | |
 | `--tangles` | 22000001 | 1,000 | 1 | 10,141 | 20 | 0 | the model's |
 | `--upgrades` | 22000001 | 1,000 | 0 | 5,108 | 6 | 0 | |

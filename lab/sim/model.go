@@ -224,6 +224,7 @@ func (w *world) commit(d *device, out *core.Output) {
 	w.checkAttic(d, out)
 	disk, before, moved, known := d.disk, d.disk.holdings, out.Scrub, len(w.revisions)
 	w.stats["device commits"] += min(len(out.Writes), 1)
+	var received []*revision
 	for _, write := range out.Writes {
 		disk.Apply(write)
 		w.digest.Write(slices.Concat([]byte{byte(write.Table)}, write.Key))
@@ -238,7 +239,7 @@ func (w *world) commit(d *device, out *core.Output) {
 			moved = true
 		case write.Value == nil:
 		case write.Table == kv.Log || write.Table == kv.Acts:
-			w.store(d, write, &before)
+			received = append(received, w.store(d, write, &before)...)
 			moved = true
 		case write.Table == kv.Bodies:
 			w.checkBody(d, disk.log[key], write.Value, &before)
@@ -246,6 +247,9 @@ func (w *world) commit(d *device, out *core.Output) {
 			w.everChunks[heldChunk{d.id, sha256.Sum256(write.Value)}] = true
 			d.uninspected = true
 		}
+	}
+	for _, r := range received { // A roll that vouches for one may come later in the transaction.
+		w.checkVouched(d, r, &before)
 	}
 	if moved {
 		w.recount(d)
@@ -277,22 +281,24 @@ func (w *world) commit(d *device, out *core.Output) {
 	d.saving = nil
 }
 
-func (w *world) store(d *device, write kv.Write, before *holdings) {
+// store notes an entry of the log or of the acts, and returns its revision if some device must have vouched for that.
+func (w *world) store(d *device, write kv.Write, before *holdings) (received []*revision) {
 	var e storedEntry
 	r := w.identify(d, must(&e, format.Decode(write.Value, &e)))
 	if !e.Local && !before.acts.has(r) {
-		w.checkVouched(d, r, before)
+		received = []*revision{r}
 	}
 	if write.Table == kv.Acts {
 		if d.disk.acts = d.disk.acts.with(r); r.Kind != format.Remove || len(e.Signed.Body) > 0 {
 			w.checkBody(d, r, e.Signed.Body, before)
 		}
-		return
+		return received
 	}
 	if w.trace != nil {
 		w.logf("%s stores %s", d.name, w.label(r))
 	}
 	d.disk.log[string(write.Key)], d.disk.had = r, d.disk.had.with(r)
+	return received
 }
 
 func (w *world) storeCheckpoint(d *device, write kv.Write) {
