@@ -71,7 +71,7 @@ linters:
         safety:
           files:
             - "!$test"
-            - "**/internal/vault/{replica,agreement,legacy,history,membership,records,kv}/*.go"
+            - "**/internal/vault/{replica,agreement,legacy,history,membership,records,txn,kv}/*.go"
             - "**/internal/proto/{format,crypt}/*.go"
           list-mode: lax
           allow:
@@ -89,6 +89,7 @@ linters:
             - keystead.example/keystead/internal/proto/serverlist
             - keystead.example/keystead/internal/proto/signature
             - keystead.example/keystead/internal/vault/site
+            - keystead.example/keystead/internal/vault/txn
             - keystead.example/keystead/internal/proto/wire
           deny:
             - pkg: keystead.example/keystead

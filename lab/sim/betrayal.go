@@ -6,7 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // What docs/security.md concedes to a member that lies. Every other check stands.
@@ -133,9 +133,9 @@ func (w *world) disputable(d *device, author format.DeviceID) bool {
 // only on a survivor whose own records rest on a false checkpoint over the value's revision.
 func (w *world) recoverable(r *revision, value string) bool {
 	for _, d := range w.survivors() {
-		var attic []replica.AtticFile
+		var attic []txn.AtticFile
 		for _, file := range d.disk.attic {
-			attic = append(attic, replica.AtticFile{Name: file.name, Data: file.data})
+			attic = append(attic, txn.AtticFile{Name: file.name, Data: file.data})
 		}
 		vanished, _, err := d.core.Replica.Vanished(w.paper, slices.Values(attic))
 		draft, _, err := must(vanished, err).Unpurge(0, bytes.NewReader(make([]byte, 16)), records.Unpurging{Holds: func(format.Hash) bool { return true }})

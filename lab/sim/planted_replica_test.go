@@ -25,7 +25,7 @@ var plantedInReplica = []bug{
 
 	// Checkpoints.
 	{"holes given up ahead of a recovered device", "vault/replica/holes.go", "&& r.awaitsRecoveredDevice() {", "&& false {"},
-	{"spine unreadable until it is on disk", "vault/replica/replica.go", "\tr.committed = true\n", "\tclear(r.pending)\n"},
+	{"spine unreadable until it is on disk", "vault/txn/txn.go", "\ttx.batch, tx.committed = Batch{}, true\n", "\ttx.batch = Batch{}\n\tclear(tx.pending)\n"},
 	{"erased to a checkpoint that a peer has replaced", "vault/replica/erase.go", "return slices.Contains(later.Op.After, k.Hash) })", "return false })"},
 	{"erased on the word of a peer with other acts", "vault/replica/erase.go", "if r.lacksActsOf(p) || p.Stated", "if p.Stated"},
 	{"erased on an earlier release's word", "vault/replica/erase.go", " || p.Stated.Outdated() {", " {"},

@@ -15,7 +15,7 @@ var planted = []bug{
 	{"forgery not logged", "sync/schedule/receive.go", "		s.reject(from.link, err)\n		return\n	}\n	m :=", "		return\n	}\n	m :="},
 	{"acknowledged before fsync", "sync/core/step.go", "	if err := d.Commit(&out); err != nil {",
 		"	for _, s := range out.Sends {\n		d.Send(s.Path, s.Message)\n	}\n	if err := d.Commit(&out); err != nil {"},
-	{"counter lease not saved", "vault/replica/statement.go", "r.state.Lease, r.mustSave = r.counter+counterLease-1, true", "_ = counterLease"},
+	{"counter lease not saved", "vault/replica/statement.go", "r.state.Lease = r.counter + counterLease - 1\n\t\tr.tx.Mark(txn.State)", "_ = counterLease"},
 	{"numbers compared without hashes", "vault/history/cover.go", "case s == nil && trust == Likely && t.Seq > c.top():", "case s == nil && t.Seq >= c.top():"},
 	{"attachments left out of synced", "vault/replica/synced.go", "(len(n.Chunks) == 0 || !r.may", "(true || !r.may"},
 	{"divergence not flagged", "vault/replica/observe.go", "&& r.graph.Lead(r.atMost(p)) > 0; p.apart {", "&& r.graph.Lead(r.atMost(p)) > 1; p.apart {"},

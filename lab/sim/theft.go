@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // The model knows what no device does: who is in the thief's hands, and when the owner shut him out. The checks
@@ -82,9 +83,9 @@ func (w *world) takeBackFromAttics() {
 			continue
 		}
 		w.checkRecords(d, d.core)
-		var attic []replica.AtticFile
+		var attic []txn.AtticFile
 		for _, file := range d.disk.attic {
-			attic = append(attic, replica.AtticFile{Name: file.name, Data: file.data})
+			attic = append(attic, txn.AtticFile{Name: file.name, Data: file.data})
 		}
 		w.logf("%s is refilled from its attic", d.name)
 		w.stats["refills from the attic"]++

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Why data is rejected.
@@ -106,7 +107,7 @@ func (r *Replica) delivered(m *Mail, rev *format.Revision) error {
 	if !rev.Whole() && (rev.Kind != format.Remove || len(rev.Raw.Body) > 0 || !slices.Contains(m.acts, rev)) {
 		return errBody
 	}
-	surelyPaired := r.roster.Get(rev.Author).Paired() && !r.rosterStale
+	surelyPaired := r.roster.Get(rev.Author).Paired() && !r.tx.Has(txn.Roster)
 	if rev.Author != m.Sender.ID && !surelyPaired && !m.pinned(r.self.Vault) {
 		return errUnpinned
 	}
@@ -196,17 +197,20 @@ func (r *Replica) attach(rev *format.Revision, local bool) error {
 	if r.changes++; hole {
 		r.refilled(n)
 	}
-	r.put(kv.Log, posKey(r.nextPos()), format.Encode(&e))
+	r.tx.Put(kv.Log, posKey(r.nextPos()), format.Encode(&e))
 	if !rev.Kind.IsAct() {
-		r.put(kv.Bodies, posKey(n.Pos), nonNil(rev.Raw.Body))
+		r.tx.Put(kv.Bodies, posKey(n.Pos), nonNil(rev.Raw.Body))
 	}
-	r.out.Trace.Revisions = append(r.out.Trace.Revisions, traceNode(n))
+	r.tx.Trace().Revisions = append(r.tx.Trace().Revisions, traceNode(n))
 	if hole || !r.roster.Get(rev.Author).Paired() {
 		// Whatever its kind, it may be the tip by which a cut covers earlier edits.
-		r.records, r.out.Changed, r.state.Uncounted, r.unreviewed = nil, true, true, true
+		r.records, r.state.Uncounted = nil, true
+		r.tx.Mark(txn.Records | txn.Checkpoints)
 	}
 	// It may be the last parent that a checkpoint was waiting for.
-	r.unreviewed = r.unreviewed || slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return k.Spine == nil })
+	if !r.tx.Has(txn.Checkpoints) && slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return k.Spine == nil }) {
+		r.tx.Mark(txn.Checkpoints)
+	}
 	switch {
 	case rev.Kind.IsAct() && !r.holdsAct(rev.Hash):
 		if r.enactSoon(rev); local {

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // act is a stored revision of a kind that stands without its ancestors.
@@ -33,20 +34,21 @@ func (r *Replica) storeAct(rev *format.Revision) {
 	}
 	a.Revision = rev
 	r.acts[rev.Hash] = a
-	r.upkeepDue = true
-	r.put(kv.Acts, posKey(a.pos), format.Encode(&entry{Signed: rev.Raw, Stored: a.stored}))
+	r.tx.Mark(txn.Upkeep)
+	r.tx.Put(kv.Acts, posKey(a.pos), format.Encode(&entry{Signed: rev.Raw, Stored: a.stored}))
 }
 
 // enactLater stores a checked act, which takes effect with others at the next enact.
 func (r *Replica) enactLater(rev *format.Revision) {
 	r.storeAct(rev)
 	r.signers.learn(rev)
-	r.unenacted, r.rosterStale = append(r.unenacted, rev), r.rosterStale || rev.Kind.IsMembership()
+	r.unenacted = append(r.unenacted, rev)
+	r.tx.MarkIf(rev.Kind.IsMembership(), txn.Roster)
 }
 
 // enactSoon is enactLater, but a change of membership takes effect at once: it decides which edits apply.
 func (r *Replica) enactSoon(rev *format.Revision) {
-	if r.enactLater(rev); r.rosterStale {
+	if r.enactLater(rev); r.tx.Has(txn.Roster) {
 		r.enact()
 	}
 }
@@ -93,7 +95,8 @@ func (r *Replica) buildRoster() {
 		acts = append(acts, a.Revision)
 	}
 	r.roster = r.rosterOf(acts)
-	r.signers, r.rosterStale = signers{roster: r.roster}, false
+	r.signers = signers{roster: r.roster}
+	r.tx.Clear(txn.Roster)
 }
 
 func (r *Replica) rosterOf(acts []*format.Revision) *membership.Roster {
@@ -104,7 +107,7 @@ func (r *Replica) rosterOf(acts []*format.Revision) *membership.Roster {
 func (r *Replica) rosterChanged() {
 	r.records, r.writeKey, r.given, r.onPaper = nil, nil, nil, nil
 	r.retryChecks()
-	r.out.Changed, r.upkeepDue = true, true
+	r.tx.Mark(txn.Records | txn.Upkeep)
 	r.openGrants()
 	r.listPeers()
 	r.startWatching()

@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"keystead.example/keystead/internal/vault/txn"
+)
 
 // A store's age is the time that it has lived through, in milliseconds. A restart, a sleep or a step of the
 // clock counts for a day at most, so that a wrong date cannot make it empty the attic early.
@@ -21,6 +25,6 @@ func (r *Replica) ageOf(then int64) time.Duration {
 // keepAge saves the age often enough that a crash does not set it back.
 func (r *Replica) keepAge() {
 	if r.ageOf(r.savedAge) > day/2 {
-		r.mustSave = true
+		r.tx.Mark(txn.State)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Package agreement decides what may be erased. This file gives it the facts and stores its ledger, and sees to it that
@@ -28,13 +29,13 @@ func (r *Replica) ledger() *agreement.Ledger {
 		return r.confirmed
 	}
 	var entries []format.Hash
-	if data := r.optional(confirmedKey); data == nil {
+	if data := r.tx.Optional(confirmedKey); data == nil {
 		oldTips := sync.OnceValue(r.oldErasedTips)
 		entries = agreement.Settled(r.membershipFacts(), func(a *format.Revision) bool {
 			return r.erasedUnagreed(a) || a.Version < format.Version && a.Seq <= history.TopOf(oldTips(), a.Author)
 		})
 	} else if format.DecodeStored(data, &entries) != nil {
-		r.fail(kv.ErrDamaged)
+		r.tx.Fail(kv.ErrDamaged)
 	}
 	r.confirmed = new(agreement.Ledger)
 	r.confirmed.Confirm(entries...)
@@ -63,7 +64,7 @@ func (r *Replica) oldErasedTips() (tips []format.Ref) {
 // confirm enters some removals in the ledger, and stores it.
 func (r *Replica) confirm(removals ...format.Hash) {
 	r.ledger().Confirm(removals...)
-	r.put(kv.Meta, confirmedKey, format.Encode(append([]format.Hash{}, r.ledger().Entries()...)))
+	r.tx.Put(kv.Meta, confirmedKey, format.Encode(append([]format.Hash{}, r.ledger().Entries()...)))
 }
 
 // confirmIntroduced follows a short welcome, which names the devices that were paired and leaves out the removals.
@@ -94,8 +95,8 @@ func (r *Replica) ConfirmRemoval(removal format.Hash) error {
 		return fmt.Errorf("removal: %w", ErrNotFound)
 	}
 	r.confirm(removal)
-	r.upkeepDue, r.out.StatusChanged = true, true
-	return r.err
+	r.tx.Mark(txn.Upkeep | txn.Status)
+	return r.tx.Err()
 }
 
 // AwaitsConfirming reports whether a device is removed, but by no removal that is confirmed here. The owner may then

@@ -106,7 +106,7 @@ func (r *Replica) everListed(mailbox wire.Key) bool {
 func (r *Replica) writeIfAllowed(kind format.Kind, op *format.Op) bool {
 	_, err := r.write(r.asSelf(), format.Header{Kind: kind, Op: op}, nil)
 	if !errors.Is(err, errAllowance) {
-		r.fail(err)
+		r.tx.Fail(err)
 	}
 	return err == nil
 }

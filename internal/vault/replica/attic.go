@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Whatever is erased first goes to the attic: files that only the paper key opens, kept for AtticFor. So a
@@ -19,12 +20,6 @@ import (
 
 // AtticFor is how long erased history can be brought back with the paper key.
 const AtticFor = 30 * day
-
-// AtticFile is one erasure, sealed. It must be durable before the writes that it came with.
-type AtticFile struct {
-	Name string // its time, a hyphen, and part of its hash
-	Data []byte
-}
 
 const atticTime = "20060102T150405Z"
 
@@ -36,7 +31,7 @@ var (
 	atticKeys = [][]byte{atticKey, atticBeganKey, atticDatesKey, purgesKey, readKey}
 )
 
-// atticEntry is what the store remembers of an AtticFile.
+// atticEntry is what the store remembers of a txn.AtticFile.
 type atticEntry struct {
 	_           struct{} `cbor:",toarray"`
 	Name        string
@@ -66,7 +61,7 @@ func (e *erasure) add(t kv.Table, key, value []byte) {
 }
 
 func (r *Replica) addRevision(e *erasure, n *history.Node) {
-	e.add(kv.Log, posKey(n.Pos), r.get(kv.Log, posKey(n.Pos)))
+	e.add(kv.Log, posKey(n.Pos), r.tx.Get(kv.Log, posKey(n.Pos)))
 	e.add(kv.Bodies, posKey(n.Pos), r.body(n))
 	if n.Kind == format.Edit {
 		e.attachments = append(e.attachments, n.Chunks...)
@@ -75,7 +70,7 @@ func (r *Replica) addRevision(e *erasure, n *history.Node) {
 
 // addCheckpoint returns the chunks of the snapshot, which the caller must add.
 func (r *Replica) addCheckpoint(e *erasure, k *checkpoint) []format.Hash {
-	e.add(kv.Checkpoints, posKey(k.pos), r.get(kv.Checkpoints, posKey(k.pos)))
+	e.add(kv.Checkpoints, posKey(k.pos), r.tx.Get(kv.Checkpoints, posKey(k.pos)))
 	e.attachments = append(e.attachments, k.attachments()...)
 	return k.snapshotChunks()
 }
@@ -108,7 +103,7 @@ func (r *Replica) atticHasRoomFor(k *checkpoint) bool {
 		}
 	}
 	room := r.cfg.AtticRoom()
-	for _, file := range r.out.Attic {
+	for _, file := range r.tx.Peek().Attic {
 		room -= int64(len(file.Data))
 	}
 	fits := size == 0 || int64(size) <= room
@@ -127,20 +122,20 @@ func (r *Replica) storeInAtticFrom(e *erasure, age int64) {
 	var sealed [][]byte
 	for _, part := range e.parts {
 		data, err := r.cfg.Seal(r.roster.Paper.Identity, atticContext(r.self.Vault), format.Encode(part))
-		r.fail(err)
+		r.tx.Fail(err)
 		sealed = append(sealed, data)
 	}
-	file := AtticFile{Data: append([]byte{format.Version}, format.Encode(sealed)...)}
+	file := txn.AtticFile{Data: append([]byte{format.Version}, format.Encode(sealed)...)}
 	file.Name = fmt.Sprintf("%s-%.16s", time.UnixMilli(r.wall).UTC().Format(atticTime), format.Sum("attic file", file.Data))
-	r.out.Attic = append(r.out.Attic, file)
+	r.tx.AddToAttic(file)
 	r.attic = append(r.attic, atticEntry{Name: file.Name, Age: age, Attachments: e.attachments})
 	r.saveAttic()
 }
 
 func (r *Replica) saveAttic() {
-	r.put(kv.Meta, atticKey, format.Encode(r.attic))
+	r.tx.Put(kv.Meta, atticKey, format.Encode(r.attic))
 	r.saveAtticDates()
-	r.out.StatusChanged = true
+	r.tx.Mark(txn.Status)
 }
 
 // releaseFloor starts the time of any floor.
@@ -153,7 +148,7 @@ func (r *Replica) releaseFloor() {
 	}
 }
 
-// openAttic returns what an AtticFile holds. With an error, that is the parts that are sound.
+// openAttic returns what a txn.AtticFile holds. With an error, that is the parts that are sound.
 func openAttic(vault format.Hash, paper *crypt.Author, data []byte) (erased []kv.Write, err error) {
 	if len(data) == 0 || data[0] != format.Version {
 		return nil, format.ErrMalformed
@@ -174,14 +169,14 @@ func openAttic(vault format.Hash, paper *crypt.Author, data []byte) (erased []kv
 }
 
 func (r *Replica) loadAttic() error {
-	r.oldLine = r.optional(oldFinalKey)
+	r.oldLine = r.tx.Optional(oldFinalKey)
 	if r.backup {
 		for _, key := range atticKeys {
-			r.put(kv.Meta, key, nil) // Backups of the second release have them.
+			r.tx.Put(kv.Meta, key, nil) // Backups of the second release have them.
 		}
 		return nil
 	}
-	data, err := r.cfg.Disk.Get(kv.Meta, atticKey)
+	data, err := r.tx.Stored().Get(kv.Meta, atticKey)
 	if data != nil && format.DecodeStored(data, &r.attic) != nil {
 		return kv.ErrDamaged
 	}
@@ -192,7 +187,7 @@ func (r *Replica) loadAttic() error {
 	return err
 }
 
-// KeepsInAttic reports whether an AtticFile is still to be kept. One that the store has no
+// KeepsInAttic reports whether a txn.AtticFile is still to be kept. One that the store has no
 // note of, as after a crash or a restore, goes by the time in its name.
 func (r *Replica) KeepsInAttic(name string) bool {
 	if slices.Contains(r.line().Ended, name) {
@@ -211,9 +206,9 @@ func atticFileTime(name string) (time.Time, error) {
 // oldRecovery returns the time in Unix milliseconds of a recovery that the second release made in this folder, or 0.
 // That release kept a backup's notes when it recovered, and those name files that the folder never had.
 func (r *Replica) oldRecovery() (at int64) {
-	if data := r.optional(atticBeganKey); data != nil {
+	if data := r.tx.Optional(atticBeganKey); data != nil {
 		if format.DecodeStored(data, &at) != nil {
-			r.fail(kv.ErrDamaged)
+			r.tx.Fail(kv.ErrDamaged)
 		}
 		return at
 	}
@@ -224,7 +219,7 @@ func (r *Replica) oldRecovery() (at int64) {
 }
 
 // keepOldRecovery is called before the device changes its identity, after which its admission no longer tells.
-func (r *Replica) keepOldRecovery(at int64) { r.put(kv.Meta, atticBeganKey, format.Encode(at)) }
+func (r *Replica) keepOldRecovery(at int64) { r.tx.Put(kv.Meta, atticBeganKey, format.Encode(at)) }
 
 // atticBegan returns the time of oldRecovery, unless the folder has attic files from before it.
 func (r *Replica) atticBegan(listed []string) (began time.Time) {
@@ -286,8 +281,8 @@ func (r *Replica) dropFromAttic(drop func(atticEntry) bool) {
 	}
 	for _, e := range r.attic {
 		if drop(e) {
-			r.out.Expired = append(r.out.Expired, e.Name)
-			r.out.Scrub = r.out.Scrub || e.Attachments != nil
+			r.tx.Expire(e.Name)
+			r.tx.MarkIf(e.Attachments != nil, txn.Scrub)
 		}
 	}
 	r.attic = slices.DeleteFunc(r.attic, drop)

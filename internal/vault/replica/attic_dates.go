@@ -75,12 +75,12 @@ func (r *Replica) saveAtticDates() {
 	for _, e := range r.attic {
 		dates[e.Name] = e.Date
 	}
-	r.put(kv.Meta, atticDatesKey, format.Encode(dates))
+	r.tx.Put(kv.Meta, atticDatesKey, format.Encode(dates))
 }
 
 func (r *Replica) atticDates() (dates map[string]int64) {
-	if data := r.optional(atticDatesKey); data != nil && format.DecodeStored(data, &dates) != nil {
-		r.fail(kv.ErrDamaged)
+	if data := r.tx.Optional(atticDatesKey); data != nil && format.DecodeStored(data, &dates) != nil {
+		r.tx.Fail(kv.ErrDamaged)
 	}
 	return dates
 }

@@ -7,18 +7,19 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // DumpSigned dumps this device's own disk.
-func (r *Replica) DumpSigned(visit func(kv.Write) error) error { return r.DumpOf(r.cfg.Disk)(visit) }
+func (r *Replica) DumpSigned(visit func(kv.Write) error) error { return r.DumpOf(r.tx.Stored())(visit) }
 
 // DumpSignedWithAtticNotes is DumpSigned as the second release had it.
 func (r *Replica) DumpSignedWithAtticNotes(visit func(kv.Write) error) error {
-	return r.dumpWithout(r.cfg.Disk, nil)(visit)
+	return r.dumpWithout(r.tx.Stored(), nil)(visit)
 }
 
 // Plaintexts returns all the records' bytes that this device's keys and the paper key open, on its disk and in its attic.
-func (r *Replica) Plaintexts(paper *crypt.Device, attic []AtticFile) (all []byte) {
+func (r *Replica) Plaintexts(paper *crypt.Device, attic []txn.AtticFile) (all []byte) {
 	contexts := []format.Hash{r.snapshotContext(), r.floorContext()}
 	for _, m := range r.roster.Members {
 		contexts = append(contexts, r.contentContext("body", m.ID))
@@ -31,11 +32,11 @@ func (r *Replica) Plaintexts(paper *crypt.Device, attic []AtticFile) (all []byte
 		return nil
 	}
 	for t := range kv.NumTables {
-		r.fail(r.cfg.Disk.Scan(t, open))
+		r.tx.Fail(r.tx.Stored().Scan(t, open))
 	}
 	for _, file := range attic {
 		erased, err := openAttic(r.self.Vault, paper.Author, file.Data)
-		r.fail(err)
+		r.tx.Fail(err)
 		for _, w := range erased {
 			if k, ok := bytes.CutPrefix(w.Key, []byte(trimmedKey)); ok {
 				contexts = append(contexts, r.trimmedContext(format.Hash(k)))
@@ -54,4 +55,4 @@ func (r *Replica) NoteAtticFile(made time.Time) string {
 }
 
 // ForgetWhenAtticBegan leaves the store as a recovery by the second release did.
-func (r *Replica) ForgetWhenAtticBegan() { r.put(kv.Meta, atticBeganKey, nil) }
+func (r *Replica) ForgetWhenAtticBegan() { r.tx.Put(kv.Meta, atticBeganKey, nil) }

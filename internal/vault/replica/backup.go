@@ -62,7 +62,7 @@ func (r *Replica) auditDisk() error {
 			if rev.Kind.IsAct() {
 				return nil // load finds it among the acts
 			}
-			rev.Raw.Body = r.get(kv.Bodies, posKey(pos))
+			rev.Raw.Body = r.tx.Get(kv.Bodies, posKey(pos))
 			if !rev.Whole() || pos > r.state.Pos || rev.Version < format.Version {
 				return errBody
 			}
@@ -85,7 +85,7 @@ func (r *Replica) auditDisk() error {
 			return err
 		}
 	}
-	r.put(kv.Meta, confirmedKey, nil) // It could list removals that are yet to come.
+	r.tx.Put(kv.Meta, confirmedKey, nil) // It could list removals that are yet to come.
 	return r.auditCheckpoints(roster)
 }
 

@@ -64,7 +64,7 @@ func (r *Replica) dumpWithout(d Scanner, omit [][]byte) SignedDump {
 // BackupSigner returns who signed the backup that was just loaded, and when. It returns nil
 // for one that has no signature, as those of an earlier release do not.
 func (r *Replica) BackupSigner() (signer *membership.Member, time int64, err error) {
-	data, err := r.cfg.Disk.Get(kv.Meta, signatureKey)
+	data, err := r.tx.Stored().Get(kv.Meta, signatureKey)
 	if data == nil || err != nil {
 		return nil, 0, err
 	}
@@ -72,13 +72,13 @@ func (r *Replica) BackupSigner() (signer *membership.Member, time int64, err err
 	if format.Decode(data, &signature) != nil {
 		return nil, 0, errBackupSignature
 	}
-	sum, err := hashDump(r.cfg.Disk, r.self.Vault, signature.Time, nil, func(kv.Write) error { return nil })
+	sum, err := hashDump(r.tx.Stored(), r.self.Vault, signature.Time, nil, func(kv.Write) error { return nil })
 	if err != nil {
 		return nil, 0, err
 	}
 	if !r.Self().LinkSign.Signed(sum, signature.Sig) {
 		return nil, 0, errBackupSignature
 	}
-	r.put(kv.Meta, signatureKey, nil)
+	r.tx.Put(kv.Meta, signatureKey, nil)
 	return r.Self(), min(max(signature.Time, 0), lastPrintable), nil
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Two devices that have each taken new keys since they last met seal their bundles to keys that are gone. Each can
@@ -19,7 +20,8 @@ func (r *Replica) NoteStranger(m *Mail) bool {
 	}
 	others := slices.DeleteFunc(r.state.Strangers, func(key format.PublicKey) bool { return key == m.Key })
 	others = append(others, m.Key)
-	r.state.Strangers, r.mustSave = others[max(len(others)-maxStrangers, 0):], true
+	r.state.Strangers = others[max(len(others)-maxStrangers, 0):]
+	r.tx.Mark(txn.State)
 	return true
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Earlier releases let more edits apply, and erased history on the strength of that. To judge such a checkpoint
@@ -38,10 +39,12 @@ func (v vouching) joinedTips() (tips []format.Ref) {
 
 func (r *Replica) endExemptions() {
 	if !r.state.Rejudged {
-		r.state.Rejudged, r.state.Uncounted, r.mustSave = true, true, true // More may be held than was counted.
+		r.state.Rejudged, r.state.Uncounted = true, true // More may be held than was counted.
+		r.tx.Mark(txn.State)
 	}
 	for _, k := range r.checkpointsThat((*checkpoint).exempt) {
-		k.Judged, r.unreviewed = true, true
+		k.Judged = true
+		r.tx.Mark(txn.Checkpoints)
 		r.saveCheckpoint(k)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // A checkpoint stands for a set of revisions: its parents, and all that their authors wrote before them.
@@ -211,21 +212,21 @@ func (r *Replica) storeCheckpoint(rev *format.Revision) *checkpoint {
 	k.Age = r.state.Age
 	r.checkpoints = append(r.checkpoints, k)
 	r.saveCheckpoint(k)
-	r.unreviewed, r.upkeepDue = true, true
+	r.tx.Mark(txn.Checkpoints | txn.Upkeep)
 	return k
 }
 
 func (r *Replica) saveCheckpoint(k *checkpoint) {
-	r.put(kv.Checkpoints, posKey(k.pos), format.Encode(&storedCheckpoint{k.Raw, k.stored, k.checkpointState}))
+	r.tx.Put(kv.Checkpoints, posKey(k.pos), format.Encode(&storedCheckpoint{k.Raw, k.stored, k.checkpointState}))
 }
 
 func (r *Replica) dropCheckpoint(k *checkpoint) {
 	r.checkpoints = slices.DeleteFunc(r.checkpoints, func(other *checkpoint) bool { return other == k })
-	r.put(kv.Checkpoints, posKey(k.pos), nil)
+	r.tx.Put(kv.Checkpoints, posKey(k.pos), nil)
 }
 
 func (r *Replica) loadCheckpoints() error {
-	return r.cfg.Disk.Scan(kv.Checkpoints, func(key, value []byte) error {
+	return r.tx.Stored().Scan(kv.Checkpoints, func(key, value []byte) error {
 		var stored storedCheckpoint
 		if len(key) != 8 || format.DecodeStored(value, &stored) != nil {
 			return kv.ErrDamaged
@@ -240,7 +241,7 @@ func (r *Replica) loadCheckpoints() error {
 	})
 }
 
-func (r *Replica) readChunk(h format.Hash) []byte { return r.get(kv.Chunks, h[:]) }
+func (r *Replica) readChunk(h format.Hash) []byte { return r.tx.Get(kv.Chunks, h[:]) }
 
 // emptyGraph returns a graph of the bases' spines.
 func (r *Replica) emptyGraph() *history.Graph {
@@ -255,7 +256,7 @@ func (r *Replica) emptyGraph() *history.Graph {
 func (r *Replica) rebuildGraph(nodes []*history.Node) {
 	r.graph = r.emptyGraph()
 	for _, n := range nodes {
-		r.fail(r.graph.Add(n))
+		r.tx.Fail(r.graph.Add(n))
 	}
 	r.spareNeeded()
 	r.changes++

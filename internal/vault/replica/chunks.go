@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // chunkSet tracks the chunks of attachments and snapshots.
@@ -157,8 +158,8 @@ func (r *Replica) storeChunk(h format.Hash, data []byte) {
 	r.chunks[h] = len(data)
 	r.repaired(h, data)
 	r.noteWanted(h)
-	r.put(kv.Chunks, h[:], data)
-	r.out.Trace.Chunks = append(r.out.Trace.Chunks, h)
+	r.tx.Put(kv.Chunks, h[:], data)
+	r.tx.Trace().Chunks = append(r.tx.Trace().Chunks, h)
 }
 
 // takeChunks stores those chunks of a letter that a stored revision names.
@@ -178,13 +179,16 @@ func (r *Replica) takeChunks(m *Mail) {
 			if r.storeChunk(h, data); r.inSeal(h) {
 				r.sealsChanged()
 			}
-			r.unreviewed = r.unreviewed || r.inSnapshot(h)
+			if !r.tx.Has(txn.Checkpoints) && r.inSnapshot(h) {
+				r.tx.Mark(txn.Checkpoints)
+			}
 			stored = true
 		}
 	}
 	if stored {
 		r.incomplete = slices.DeleteFunc(r.incomplete, func(n *history.Node) bool { return r.hasChunks(n.Chunks) })
-		m.Progress, r.upkeepDue, r.out.Changed = true, true, true
+		m.Progress = true
+		r.tx.Mark(txn.Upkeep | txn.Records)
 		r.advanced()
 	}
 }
@@ -205,7 +209,7 @@ func (r *Replica) Chunk(h format.Hash) ([]byte, error) {
 		return nil, fmt.Errorf("%w: part of the attachment has not reached this device yet", ErrNotFound)
 	}
 	data := r.chunkIfSound(h)
-	return data, cmp.Or(r.err, r.RotIn(h))
+	return data, cmp.Or(r.tx.Err(), r.RotIn(h))
 }
 
 // Abandon erases chunks that were stored for an edit which was then not saved.
@@ -236,7 +240,7 @@ func (r *Replica) dropUnnamed(among iter.Seq[format.Hash]) {
 		}
 		delete(r.chunks, h)
 		delete(r.rotted, h)
-		r.put(kv.Chunks, h[:], nil)
+		r.tx.Put(kv.Chunks, h[:], nil)
 	}
 }
 

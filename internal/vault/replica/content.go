@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 var errUnreadable = errors.New("an edit that does not decrypt")
@@ -61,7 +62,7 @@ func (r *Replica) beginRecords() (work func(), err error) {
 	if r.showGivenUp(); r.mayRegain() {
 		r.regainOldValues(r.records)
 	}
-	return nil, r.err
+	return nil, r.tx.Err()
 }
 
 // outside returns the stored revisions that some checkpoints have not merged.
@@ -110,8 +111,8 @@ func (r *Replica) beginReplay(checkpoints []*checkpoint, nodes []*history.Node, 
 	for i, n := range edits {
 		bodies[i] = &content{key: posKey(n.Pos), context: r.contentContext("body", n.Author), size: n.Size}
 	}
-	if r.unseal(kv.Bodies, bodies); r.err != nil {
-		return replaying{}, r.err
+	if r.unseal(kv.Bodies, bodies); r.tx.Err() != nil {
+		return replaying{}, r.tx.Err()
 	}
 	batches := make([]records.Batch, 0, len(edits))
 	for i, n := range edits {
@@ -127,8 +128,8 @@ func (r *Replica) beginReplay(checkpoints []*checkpoint, nodes []*history.Node, 
 	begin := records.Begin
 	if r.beganOld() {
 		old, unreadable := r.mergeOld(checkpoints, bases, nodes, by)
-		if r.err != nil {
-			return replaying{}, r.err
+		if r.tx.Err() != nil {
+			return replaying{}, r.tx.Err()
 		}
 		out.old, out.unreadable, begin = old, out.unreadable+unreadable, old.Begin
 	}
@@ -157,14 +158,14 @@ func (r *Replica) unseal(t kv.Table, all []*content) {
 		opener := r.keys.Opener()
 		for _, x := range share {
 			var plain []byte
-			x.data, x.readErr = r.own(t, x.key)
+			x.data, x.readErr = r.tx.Copy(t, x.key)
 			if plain, x.err = opener.OpenInPlace(x.context, x.data); x.err == nil {
 				x.data = plain
 			}
 		}
 	})
 	for _, x := range all {
-		r.fail(x.readErr)
+		r.tx.Fail(x.readErr)
 	}
 }
 
@@ -189,7 +190,7 @@ func refOf(o records.Origin) format.Ref { return format.Ref{Author: o.Author, Se
 
 // merge brings the records up to date with a new edit, if they are in memory.
 func (r *Replica) merge(n *history.Node, body []byte) {
-	r.out.Changed = true
+	r.tx.Mark(txn.Records)
 	r.state.Uncounted = r.state.Uncounted || !r.merged()
 	switch {
 	case r.records == nil:
@@ -208,7 +209,7 @@ func (r *Replica) merge(n *history.Node, body []byte) {
 		} else if errors.Is(err, crypt.ErrNoKey) {
 			r.unreadable++
 		} else {
-			r.reject(errUnreadable)
+			r.tx.Reject(errUnreadable)
 		}
 	}
 }
@@ -220,8 +221,8 @@ func (r *Replica) openSnapshot(k *checkpoint) ([]byte, error) {
 	for _, h := range k.pieces() {
 		chunks = append(chunks, &content{key: h[:], context: r.snapshotContext(), size: r.chunks[h]})
 	}
-	if r.unseal(kv.Chunks, chunks); r.err != nil {
-		return nil, r.err
+	if r.unseal(kv.Chunks, chunks); r.tx.Err() != nil {
+		return nil, r.tx.Err()
 	}
 	var pieces [][]byte
 	for _, chunk := range chunks {

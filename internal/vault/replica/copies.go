@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // A copy of a device leaves its identity by a renewal: its last revision under the old key, which
@@ -121,7 +122,8 @@ func (r *Replica) noteRenewal(a *format.Revision) {
 	}
 	// Above the copy's counters, any later sign is one that this renewal cannot explain.
 	r.pass(a.Op.Renewal)
-	r.state.Lease, r.mustSave = max(r.state.Lease, r.counter), true
+	r.state.Lease = max(r.state.Lease, r.counter)
+	r.tx.Mark(txn.State)
 	r.judgeSigns()
 }
 
@@ -159,7 +161,8 @@ func (r *Replica) judgeSigns() {
 		r.metRevision()
 	case !strange && signs.Counter <= r.renewedUpTo() && r.Raised(Restored, r.id):
 		r.withdraw(Restored, r.id)
-		r.state.Restored, r.leapt, r.restate, r.upkeepDue, r.mustSave = 0, false, true, true, true
+		r.state.Restored, r.leapt = 0, false
+		r.tx.Mark(txn.Statement | txn.Upkeep | txn.State)
 		r.restoredChanged()
 	}
 }
@@ -167,7 +170,7 @@ func (r *Replica) judgeSigns() {
 // withdraw resolves a finding. One that was raised since the last Commit is not announced at all.
 func (r *Replica) withdraw(kind Kind, device format.DeviceID) {
 	r.resolve(kind, device)
-	r.out.Findings = slices.DeleteFunc(r.out.Findings, func(f Finding) bool { return f.Kind == kind && f.Devices[0] == device })
+	r.raised = slices.DeleteFunc(r.raised, func(f Finding) bool { return f.Kind == kind && f.Devices[0] == device })
 }
 
 // openTips leaves out the tips that are renewals.

@@ -1,59 +1,18 @@
 package replica
 
 import (
-	"bytes"
 	"encoding/binary"
-	"fmt"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
-type cell struct {
-	table kv.Table
-	key   string
-}
-
 func posKey(pos uint64) []byte { return binary.BigEndian.AppendUint64(nil, pos) }
 
 func (r *Replica) nextPos() uint64 {
 	r.state.Pos++
 	return r.state.Pos
-}
-
-func (r *Replica) put(t kv.Table, key, value []byte) {
-	r.Written()
-	r.out.Writes = append(r.out.Writes, kv.Write{Table: t, Key: key, Value: value})
-	r.pending[cell{t, string(key)}] = value
-}
-
-// get reads a key that must exist. A failure is kept for Flush to report.
-func (r *Replica) get(t kv.Table, key []byte) []byte {
-	if value, ok := r.pending[cell{t, string(key)}]; ok {
-		return value
-	}
-	value, err := r.own(t, key)
-	r.fail(err)
-	return value
-}
-
-// own is get for a caller that writes to the value. It changes nothing, so calls may overlap.
-func (r *Replica) own(t kv.Table, key []byte) ([]byte, error) {
-	if value, ok := r.pending[cell{t, string(key)}]; ok {
-		return bytes.Clone(value), nil
-	}
-	value, err := r.cfg.Disk.Get(t, key)
-	if err == nil && value == nil {
-		err = fmt.Errorf("%w: an entry is missing", kv.ErrDamaged)
-	}
-	return value, err
-}
-
-func (r *Replica) fail(err error) {
-	if r.err == nil {
-		r.err = err
-	}
 }
 
 // entry is a revision in the Log table, where its body is apart, or in the Acts table.
@@ -68,13 +27,13 @@ type entry struct {
 // header reads a stored revision without its body.
 func (r *Replica) header(n *history.Node) format.Signed {
 	var e entry
-	if data := r.get(kv.Log, posKey(n.Pos)); data != nil && format.DecodeStored(data, &e) != nil {
-		r.fail(kv.ErrDamaged)
+	if data := r.tx.Get(kv.Log, posKey(n.Pos)); data != nil && format.DecodeStored(data, &e) != nil {
+		r.tx.Fail(kv.ErrDamaged)
 	}
 	return e.Signed
 }
 
-func (r *Replica) body(n *history.Node) []byte { return r.get(kv.Bodies, posKey(n.Pos)) }
+func (r *Replica) body(n *history.Node) []byte { return r.tx.Get(kv.Bodies, posKey(n.Pos)) }
 
 // signed reads a whole stored revision.
 func (r *Replica) signed(n *history.Node) format.Signed {

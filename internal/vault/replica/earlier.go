@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // A folder that is paired again cannot be read until it has the vault, and its sponsor may never send that.
@@ -67,6 +68,7 @@ func (r *Replica) giveUpJoining() bool {
 	if r.Predecessors() == nil || r.intro != nil {
 		return false
 	}
-	r.state.Joining, r.mustSave = nil, true
+	r.state.Joining = nil
+	r.tx.Mark(txn.State)
 	return true
 }

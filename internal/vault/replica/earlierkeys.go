@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Until a peer has heard that this device has new keys, it seals its deposits and bundles to the earlier ones, and
@@ -24,7 +25,7 @@ func (r *Replica) earlierKeysSeal() crypt.Secret { return r.link.Seed.Derive("ea
 
 // earlierKeys returns those that are stored, oldest first. A store that was made from a backup can open none.
 func (r *Replica) earlierKeys() (keys []crypt.OpeningKey) {
-	sealed := r.optional(earlierKeysKey)
+	sealed := r.tx.Optional(earlierKeysKey)
 	if sealed == nil {
 		return nil
 	}
@@ -50,9 +51,9 @@ func (r *Replica) keepEarlierKeys(keys []crypt.OpeningKey) {
 	if data != nil {
 		sealed = r.earlierKeysSeal().Seal(r.cfg.Rand, nil, data, nil)
 	}
-	if sealed != nil || r.optional(earlierKeysKey) != nil {
-		r.put(kv.Meta, earlierKeysKey, sealed)
-		r.out.Scrub = true
+	if sealed != nil || r.tx.Optional(earlierKeysKey) != nil {
+		r.tx.Put(kv.Meta, earlierKeysKey, sealed)
+		r.tx.Mark(txn.Scrub)
 	}
 }
 

@@ -109,8 +109,8 @@ func (r *Replica) loadEditions(act format.Hash, pinned *serverlist.List) *editio
 func (r *Replica) knownEditions() []*editions {
 	last := r.editions
 	if last == nil || last.Kept == nil {
-		data, err := r.cfg.Disk.Get(kv.Meta, editionsKey)
-		if r.fail(err); data == nil {
+		data, err := r.tx.Stored().Get(kv.Meta, editionsKey)
+		if r.tx.Fail(err); data == nil {
 			return nil
 		}
 		last = new(editions)
@@ -140,7 +140,7 @@ func (r *Replica) editionsFor(act format.Hash, pinned *serverlist.List, known []
 }
 
 func (r *Replica) rejectEditions(err error) {
-	r.reject(fmt.Errorf("the stored edition of the server list, so the device is back on the one that was set: %w", err))
+	r.tx.Reject(fmt.Errorf("the stored edition of the server list, so the device is back on the one that was set: %w", err))
 }
 
 func unpackEditions(stored []edition, pinned *serverlist.List) (kept []edition, err error) {
@@ -156,7 +156,7 @@ func unpackEditions(stored []edition, pinned *serverlist.List) (kept []edition, 
 	return kept, nil
 }
 
-func (r *Replica) saveEditions() { r.put(kv.Meta, editionsKey, format.Encode(r.editions)) }
+func (r *Replica) saveEditions() { r.tx.Put(kv.Meta, editionsKey, format.Encode(r.editions)) }
 
 // Servers returns the server list in use, or nil. The caller must not change it.
 func (r *Replica) Servers() *serverlist.List {

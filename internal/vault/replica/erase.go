@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Erasing is the one step that a later removal cannot undo. So a device erases only to a checkpoint that is
@@ -131,13 +132,13 @@ func (r *Replica) eraseTo(k *checkpoint) {
 		case !set.Has(n.Ref):
 			kept = append(kept, n)
 		case n.Kind.IsAct():
-			r.put(kv.Log, posKey(n.Pos), nil) // The act itself stays.
+			r.tx.Put(kv.Log, posKey(n.Pos), nil) // The act itself stays.
 		default:
 			if !final.has(n.Ref) {
 				r.addRevision(&erased, n)
 			}
-			r.put(kv.Log, posKey(n.Pos), nil)
-			r.put(kv.Bodies, posKey(n.Pos), nil)
+			r.tx.Put(kv.Log, posKey(n.Pos), nil)
+			r.tx.Put(kv.Bodies, posKey(n.Pos), nil)
 		}
 	}
 	pieces := r.eraseSeals(&erased, sealed)
@@ -158,7 +159,7 @@ func (r *Replica) eraseTo(k *checkpoint) {
 	erased.attachments = r.storedOutside(k, erased.attachments)
 	r.storeInAttic(&erased)
 	r.dropChunks()
-	r.out.Scrub, r.unreviewed = true, true
+	r.tx.Mark(txn.Scrub | txn.Checkpoints)
 	r.advanced()
 	r.review()
 }

@@ -50,7 +50,7 @@ func (r *Replica) NoteReachOf(old *Replica) {
 			old.review()
 			old.noteSummarized(&found, nil)
 			o.PreviousStore.Reached, o.PreviousStore.Summaries = found.Summarized, found.Summaries
-			r.put(kv.CarriedEdits, o.key(), format.Encode(&o))
+			r.tx.Put(kv.CarriedEdits, o.key(), format.Encode(&o))
 		}
 	}
 }

@@ -42,7 +42,7 @@ func LinkIn(stored []byte) crypt.Secret {
 }
 
 // ForgetLedger leaves the store with no list of confirmed removals, as earlier releases did.
-func (r *Replica) ForgetLedger() { r.put(kv.Meta, confirmedKey, nil) }
+func (r *Replica) ForgetLedger() { r.tx.Put(kv.Meta, confirmedKey, nil) }
 
 // MarkRestored stands for a device that has noticed a rollback.
 func (r *Replica) MarkRestored() { r.rolledBack(r.counter + 1) }

@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Making purges final draws a line under some history that has them all. That history is not read for Vanished, and is
@@ -46,15 +47,15 @@ type finality struct {
 }
 
 func (r *Replica) line() (line finalLine) {
-	if data := r.optional(finalKey); data != nil && format.DecodeStored(data, &line) != nil {
-		r.fail(kv.ErrDamaged)
+	if data := r.tx.Optional(finalKey); data != nil && format.DecodeStored(data, &line) != nil {
+		r.tx.Fail(kv.ErrDamaged)
 	}
 	return line
 }
 
 func (r *Replica) saveLine(line finalLine) {
-	r.put(kv.Meta, finalKey, format.Encode(&line))
-	r.put(kv.Meta, oldFinalKey, nil)
+	r.tx.Put(kv.Meta, finalKey, format.Encode(&line))
+	r.tx.Put(kv.Meta, oldFinalKey, nil)
 	r.oldLine = nil
 }
 
@@ -69,17 +70,6 @@ func (r *Replica) finality() *finality {
 	}
 	f.set = r.graph.Under(f.Tips)
 	return f
-}
-
-// optional reads a key of the Meta table that may be absent.
-func (r *Replica) optional(key []byte) []byte {
-	value, ok := r.pending[cell{kv.Meta, string(key)}]
-	if !ok {
-		var err error
-		value, err = r.cfg.Disk.Get(kv.Meta, key)
-		r.fail(err)
-	}
-	return value
 }
 
 // has reports whether a revision, of either version, lies under the line.
@@ -138,18 +128,19 @@ func (r *Replica) EmptyAttic(files ...string) error {
 		if r.old.merged != nil {
 			line.Old = r.old.merged.MarshalSummary()
 		}
-		r.state.Purge, r.upkeepDue = r.state.Pos, true // Only a checkpoint lets this history be erased.
+		r.state.Purge = r.state.Pos // Only a checkpoint lets this history be erased.
+		r.tx.Mark(txn.Upkeep)
 	} else if len(r.active) == 1 {
 		line.Old = bytes.Join(slices.Collect(contentsOf(r.active[0].summaryChunks(), r.readChunk)), nil)
 	}
 	line.Ended = files
 	r.saveLine(line)
-	r.put(kv.Meta, purgesKey, nil)
+	r.tx.Put(kv.Meta, purgesKey, nil)
 	r.dropFromAttic(func(atticEntry) bool { return true })
 	if floor != nil {
 		r.storeInAtticFrom(floor, notYet)
 	}
-	return r.err
+	return r.tx.Err()
 }
 
 // readAll reports whether some revisions may have a purge, and lists those that it cannot read.
@@ -169,7 +160,7 @@ func (r *Replica) readAll(nodes []*history.Node) (purges bool, unread []format.H
 			purges = purges || records.HasPurge(b.Body)
 		}
 	}
-	return purges, unread, r.err
+	return purges, unread, r.tx.Err()
 }
 
 // floorOf seals a snapshot under a content key, since anyone can seal a file to the paper key.

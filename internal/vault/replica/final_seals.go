@@ -14,7 +14,7 @@ import (
 // Each device that is upgraded seals all the history that it has. So a later seal can have values that were purged for
 // good here, beside the only copy of other edits. It goes to the attic in pieces: those edits, and its snapshots trimmed.
 
-// oldBaseKey stands before the header of a checkpoint of version 1 whose trimmed snapshot is in an AtticFile.
+// oldBaseKey stands before the header of a checkpoint of version 1 whose trimmed snapshot is in a txn.AtticFile.
 const oldBaseKey = "old base"
 
 // sealAbove is what a seal has from above the line.
@@ -70,7 +70,7 @@ func (r *Replica) addAbove(e *erasure, s *sealAbove) bool {
 	return true
 }
 
-// addOldBase takes an entry of an AtticFile into a past, if it is such a header.
+// addOldBase takes an entry of a txn.AtticFile into a past, if it is such a header.
 func (r *Replica) addOldBase(p *past, w kv.Write) {
 	var signed format.Signed
 	if string(w.Key) != oldBaseKey || format.DecodeStored(w.Value, &signed) != nil {

@@ -81,7 +81,7 @@ func TestALaterSealTakesNothingFinalToTheAttic(t *testing.T) {
 			if laptop.eraseTo(k); laptop.StoresFinalHistory() {
 				t.Fatal("the laptop has not erased")
 			}
-			attic := slices.Clone(laptop.out.Attic)
+			attic := slices.Clone(laptop.tx.Peek().Attic)
 			laptop.restart()
 			laptop.unlock()
 			for _, file := range attic {
@@ -119,9 +119,9 @@ func TestPairingAgainTakesNothingFinalToTheAtticInAPeersSnapshot(t *testing.T) {
 	again := laptop.pairLocked("again", nil)
 	again.Unlock(again.keys.Author)
 	again.inheritAttic(phone.Replica)
-	attic := slices.Clone(again.out.Attic)
+	attic := slices.Clone(again.tx.Peek().Attic)
 	// Only the attic is searched, since the vault still has the record.
-	again.Replica.keys, again.cfg.Disk = phone.Replica.keys, newFolder(t, "empty").cfg.Disk
+	again.Replica.keys, again.tx = phone.Replica.keys, newFolder(t, "empty").tx
 	opened := again.Plaintexts(crypt.PaperDevice(crypt.Secret{1}), attic)
 	if bytes.Contains(opened, []byte("must be gone")) || !bytes.Contains(opened, []byte("only in the snapshot")) {
 		t.Error("the attic has the purged password, or lacks the other")

@@ -11,7 +11,7 @@ import (
 // A peer's snapshot can be this device's only copy of some edits, and also have values that were purged for good here.
 // It then goes to the attic trimmed: without the changes from under the line, which Vanished would pass over anyway.
 
-// trimmedKey, and then a checkpoint's hash, stands before each piece of its trimmed snapshot in an AtticFile.
+// trimmedKey, and then a checkpoint's hash, stands before each piece of its trimmed snapshot in a txn.AtticFile.
 const trimmedKey = "trimmed "
 
 func (r *Replica) trimmedContext(k format.Hash) format.Hash {
@@ -56,7 +56,7 @@ func (r *Replica) addTrimmedPieces(e *erasure, k format.Hash, pieces [][]byte) {
 	}
 }
 
-// addTrimmed takes an entry of an AtticFile into a past, if it is such a piece.
+// addTrimmed takes an entry of a txn.AtticFile into a past, if it is such a piece.
 func (r *Replica) addTrimmed(p *past, w kv.Write) {
 	if len(w.Key) != len(trimmedKey)+len(format.Hash{}) {
 		return

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Kind is the kind of a finding.
@@ -119,8 +120,8 @@ func (r *Replica) Raised(kind Kind, device format.DeviceID) bool {
 }
 
 func (r *Replica) saveFinding(f *Finding) {
-	r.put(kv.Findings, []byte(f.ID), format.Encode(f))
-	r.out.StatusChanged = true
+	r.tx.Put(kv.Findings, []byte(f.ID), format.Encode(f))
+	r.tx.Mark(txn.Status)
 }
 
 func (r *Replica) Report(found Finding) {
@@ -139,7 +140,7 @@ func (r *Replica) Report(found Finding) {
 	if f.Last, f.Acknowledged, f.Resolved = r.wall, false, false; !repeat {
 		r.saveFinding(f)
 	}
-	r.out.Findings = append(r.out.Findings, *f)
+	r.raised = append(r.raised, *f)
 }
 
 // makeRoom forgets the least important finding when there are too many.
@@ -155,7 +156,7 @@ func (r *Replica) makeRoom() {
 	}
 	least := slices.MinFunc(r.findings, func(a, b *Finding) int { return cmp.Or(weight(a)-weight(b), cmp.Compare(a.Last, b.Last)) })
 	r.findings = slices.DeleteFunc(r.findings, func(f *Finding) bool { return f == least })
-	r.put(kv.Findings, []byte(least.ID), nil)
+	r.tx.Put(kv.Findings, []byte(least.ID), nil)
 }
 
 func (r *Replica) resolve(kind Kind, device format.DeviceID) {

@@ -183,12 +183,12 @@ func (r *Replica) hadSeen(erased, earlier format.Ref) bool {
 func (h *rejoining) saveAndAnnounce(copies []copied) {
 	for _, c := range copies {
 		if _, err := h.save(c.draft, c.op); err != nil {
-			h.fail(err)
+			h.tx.Fail(err)
 			return
 		}
 	}
 	if copies != nil {
-		h.fail(h.announce())
+		h.tx.Fail(h.announce())
 	}
 }
 
@@ -272,7 +272,7 @@ func (r *Replica) followed(n *history.Node) []format.Ref {
 		return nil
 	}
 	rev, err := format.ParseRevision(r.self.Vault, r.header(n))
-	if r.fail(err); err != nil {
+	if r.tx.Fail(err); err != nil {
 		return nil
 	}
 	return rev.Op.Follows

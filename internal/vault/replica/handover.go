@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // hasRevision reports whether the vault has a revision, stored or erased.
@@ -78,7 +79,7 @@ func (r *Replica) handOver(w writer) {
 	if err == nil {
 		err = h.copyAll()
 	}
-	r.fail(err) // Half a hand-over must not be written.
+	r.tx.Fail(err) // Half a hand-over must not be written.
 }
 
 // rejoining is the work of one handOver.
@@ -374,7 +375,7 @@ func (h *rejoining) dropCarriedEdits(waiting map[*carriedEdit]bool) {
 	var kept []carriedEdit
 	for i, o := range h.carriedEdits {
 		if !waiting[&h.carriedEdits[i]] && !needed[o.PreviousStore] {
-			h.put(kv.CarriedEdits, o.key(), nil)
+			h.tx.Put(kv.CarriedEdits, o.key(), nil)
 			continue
 		}
 		if o.PreviousStore != nil {
@@ -382,8 +383,9 @@ func (h *rejoining) dropCarriedEdits(waiting map[*carriedEdit]bool) {
 		}
 		o.Waiting = true
 		kept = append(kept, o)
-		h.put(kv.CarriedEdits, o.key(), format.Encode(&o))
+		h.tx.Put(kv.CarriedEdits, o.key(), format.Encode(&o))
 	}
-	h.carriedEdits, h.out.StatusChanged, h.out.Scrub = kept, true, true
+	h.carriedEdits = kept
+	h.tx.Mark(txn.Status | txn.Scrub)
 	h.dropChunks()
 }

@@ -200,7 +200,7 @@ func TestCarriedEditsOfVersion1AreHandedOver(t *testing.T) {
 				keys, context = crypt.Keyring{derived.ID(): derived}, o.Ref.Hash
 			}
 			o.Body = keys.Seal(phone.cfg.Rand, sortedKeyIDs(keys)[0], context, phone.draft(value, value).Bodies[0].Data)
-			phone.put(kv.CarriedEdits, o.Ref.Hash[:], format.Encode(&o))
+			phone.tx.Put(kv.CarriedEdits, o.Ref.Hash[:], format.Encode(&o))
 		}
 		if phone.restart(); pairedAgain {
 			phone.Unlock(phone.keys.Author)

@@ -9,6 +9,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // A device that crossed a gap holds some revisions only as links. If that checkpoint stops being usable, as when
@@ -145,7 +146,8 @@ func (r *Replica) awaitedInVain(p *Peer) bool {
 func (r *Replica) timeHoles() {
 	has := r.holes.digest != nil && r.Self().Paired()
 	if has != (r.state.HolesAge != 0) {
-		if r.state.HolesAge, r.mustSave = 0, true; has {
+		r.tx.Mark(txn.State)
+		if r.state.HolesAge = 0; has {
 			r.state.HolesAge = r.state.Age + 1
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/txn"
 	"keystead.example/keystead/lab/memdisk"
 )
 
@@ -108,7 +109,7 @@ func FuzzAttic(f *testing.F) {
 			t.Fatal(err)
 		}
 		for _, file := range [][]byte{data, append([]byte{format.Version}, format.Encode([][]byte{sealed})...)} {
-			vanished, _, err := d[0].Vanished(v.paper, slices.Values([]replica.AtticFile{{Data: file}}))
+			vanished, _, err := d[0].Vanished(v.paper, slices.Values([]txn.AtticFile{{Data: file}}))
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // adoptIdentity stores new keys and starts a new run of statements under them.
@@ -18,7 +19,7 @@ func (r *Replica) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
 	clear(r.state.Boxes)
 	r.leapt, r.said = false, nil
 	r.become(identity{Vault: r.self.Vault, Device: d.Identity.ID(), Link: d.Link.Seed, Wrapped: wrapped})
-	r.put(kv.Meta, identityKey, format.Encode(&r.self))
+	r.tx.Put(kv.Meta, identityKey, format.Encode(&r.self))
 	r.RemoveUnlockKey()
 	r.Unlock(d.Author)
 	r.cfg.Observer.Renewed()
@@ -30,7 +31,7 @@ func (r *Replica) begin(genesis *format.Revision) {
 	r.state.Rejudged = true
 	r.storeAct(genesis)
 	r.buildRoster()
-	r.fail(r.attach(genesis, false))
+	r.tx.Fail(r.attach(genesis, false))
 }
 
 // Create starts a vault whose members are d and the paper key. It is unlocked.
@@ -118,6 +119,7 @@ func (r *Replica) succeed(w writer, d *crypt.Device, wrapped crypt.Wrapped, op *
 	r.keepOldRecovery(r.oldRecovery())
 	keys := r.keys
 	r.adoptIdentity(d, wrapped)
-	r.keys, r.out.Scrub = keys, true
+	r.keys = keys
+	r.tx.Mark(txn.Scrub)
 	return nil
 }

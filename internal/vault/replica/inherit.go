@@ -54,7 +54,7 @@ func (r *Replica) CanBequeath() error {
 	if state, err := r.Records(); err == nil && state.Newer() {
 		return errors.New("this folder holds edits that were written by a later release: upgrade Keystead here first")
 	}
-	return r.err
+	return r.tx.Err()
 }
 
 // Inherit sets aside all that old, this folder's earlier store, holds: once this device has the whole
@@ -122,13 +122,13 @@ func (r *Replica) Inherit(old *Replica, commit func([]kv.Write) error) error {
 	for i, o := range append(all, carriedEdit{Store: &old.id, PreviousStore: e, Chunks: e.spineChunks(), Source: fromStore}) {
 		o.Place = uint64(i) + 1
 		r.carriedEdits = append(r.carriedEdits, o)
-		r.put(kv.CarriedEdits, o.key(), format.Encode(&o))
+		r.tx.Put(kv.CarriedEdits, o.key(), format.Encode(&o))
 	}
 	chunks := r.inheritAttic(old)
 	for _, o := range r.carriedEdits {
 		chunks = append(chunks, o.Chunks...)
 	}
-	return errors.Join(r.inheritChunks(old, chunks, commit), old.err)
+	return errors.Join(r.inheritChunks(old, chunks, commit), old.tx.Err())
 }
 
 func (r *Replica) carriedEditOf(n *history.Node) carriedEdit {
@@ -256,7 +256,8 @@ func (r *Replica) inheritChunks(old *Replica, chunks []format.Hash, commit func(
 		} else if err != nil {
 			return err
 		}
-		r.chunks[h], r.out.Trace.Chunks = len(data), append(r.out.Trace.Chunks, h)
+		r.chunks[h] = len(data)
+		r.tx.Trace().Chunks = append(r.tx.Trace().Chunks, h)
 		if batch = append(batch, kv.Write{Table: kv.Chunks, Key: h[:], Value: data}); len(batch) == batchChunks {
 			if err := commit(batch); err != nil {
 				return err

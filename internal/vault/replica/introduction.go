@@ -70,16 +70,16 @@ func (r *Replica) vouchForRecoveries() {
 func (r *Replica) setIntroduction(intro *introduction) {
 	switch {
 	case intro != nil:
-		r.put(kv.Meta, introductionKey, format.Encode(intro))
+		r.tx.Put(kv.Meta, introductionKey, format.Encode(intro))
 	case r.intro != nil:
-		r.put(kv.Meta, introductionKey, nil)
+		r.tx.Put(kv.Meta, introductionKey, nil)
 	}
 	r.intro, r.state.Introduced = intro, intro != nil
 }
 
 func (r *Replica) loadIntroduction() {
-	if r.state.Introduced && r.intro == nil && format.DecodeStored(r.get(kv.Meta, introductionKey), &r.intro) != nil {
-		r.fail(kv.ErrDamaged)
+	if r.state.Introduced && r.intro == nil && format.DecodeStored(r.tx.Get(kv.Meta, introductionKey), &r.intro) != nil {
+		r.tx.Fail(kv.ErrDamaged)
 	}
 }
 
@@ -118,7 +118,7 @@ func (r *Replica) endIntroduction() {
 	var last uint64
 	for _, a := range order {
 		if a.pos < last {
-			r.put(kv.Acts, posKey(a.pos), nil)
+			r.tx.Put(kv.Acts, posKey(a.pos), nil)
 			a.pos = r.nextPos()
 			r.storeAct(a.Revision)
 		}

@@ -63,7 +63,7 @@ func (p *provenance) isFull() bool { return len(format.Encode(p.Purges)) > pastP
 func (h *rejoining) deletesFor(state *records.State, k *checkpoint, theirs *records.State, seen func(records.Origin) bool) []copied {
 	folder := &records.Folder{State: theirs, Saw: func(records.Origin) bool { return false }, Doubts: seen}
 	copies, err := h.repeatPurges(state, folder, k.Author)
-	h.fail(err)
+	h.tx.Fail(err)
 	applies, suspects := h.applier(), map[uint64]format.DeviceID{}
 	for _, p := range k.toldPurges() {
 		// Only a device whose edit is late can be blamed, or a thief could put his purge down to the owner.

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Wrapped returns this device's author keys under its passphrase.
@@ -15,8 +16,9 @@ func (r *Replica) Wrapped() crypt.Wrapped { return r.self.Wrapped }
 
 // Rewrap stores the author keys under another passphrase.
 func (r *Replica) Rewrap(wrapped crypt.Wrapped) {
-	r.self.Wrapped, r.out.Scrub = wrapped, true
-	r.put(kv.Meta, identityKey, format.Encode(&r.self))
+	r.self.Wrapped = wrapped
+	r.tx.Mark(txn.Scrub)
+	r.tx.Put(kv.Meta, identityKey, format.Encode(&r.self))
 }
 
 // Unlock hands the core this device's author keys.
@@ -24,13 +26,14 @@ func (r *Replica) Unlock(author *crypt.Author) {
 	r.unlocked = unlocked{author: author, keys: crypt.Keyring{}}
 	r.openGrants()
 	r.retryChecks()
-	r.upkeepDue, r.out.StatusChanged = true, true
+	r.tx.Mark(txn.Upkeep | txn.Status)
 }
 
 // Lock forgets the author keys and all that they opened.
 func (r *Replica) Lock() {
 	r.countRecords()
-	r.unlocked, r.out.StatusChanged = unlocked{}, true
+	r.unlocked = unlocked{}
+	r.tx.Mark(txn.Status)
 	r.retryChecks()
 }
 

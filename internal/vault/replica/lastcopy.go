@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Only an unlocked device can merge an edit that a checkpoint has given up (makeup.go). Until it has, it may hold the last
@@ -99,7 +100,8 @@ func (r *Replica) givenUpOn(p *Peer, edit format.Ref) bool {
 func (r *Replica) markSearched() {
 	for _, k := range r.usable {
 		if r.awaitsSearch(k) {
-			k.Searched, r.out.StatusChanged = true, true
+			k.Searched = true
+			r.tx.Mark(txn.Status)
 			r.saveCheckpoint(k)
 		}
 	}
@@ -109,7 +111,8 @@ func (r *Replica) markSearched() {
 func (r *Replica) forgetSearches() {
 	for _, k := range r.usable {
 		if k.Op.Without != nil && (k.Searched || k.Erased) {
-			k.Searched, k.Erased, r.out.StatusChanged = false, false, true
+			k.Searched, k.Erased = false, false
+			r.tx.Mark(txn.Status)
 			r.saveCheckpoint(k)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // A seal can be erased in favour of a checkpoint that then stops being usable, while the other devices have only its
@@ -64,7 +65,8 @@ func (r *Replica) copyLostSeals() {
 			}
 		}
 		h.saveAndAnnounce(copies)
-		base.SealsCopied, r.out.StatusChanged = true, true
+		base.SealsCopied = true
+		r.tx.Mark(txn.Status)
 		r.saveCheckpoint(base)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 var (
@@ -175,7 +176,7 @@ func (r *Replica) Take(m *Mail) *Peer {
 	r.takeChunks(m)
 	r.review()
 	r.endIntroduction()
-	r.upkeepDue = r.upkeepDue || r.state.Joining != nil
+	r.tx.MarkIf(r.state.Joining != nil, txn.Upkeep)
 	r.noteVersions()
 	return r.peer(p.ID)
 }
@@ -202,7 +203,7 @@ func (r *Replica) Seal(letter *format.Letter, readers ...format.PublicKey) []byt
 	envelope := r.post.Seal(r.cfg.Rand, readers, data)
 	// Each list is bounded where it is made. If one is not, the sender's log must say so, and not only the readers'.
 	if err != nil || len(envelope) > wire.MaxData {
-		r.reject(errOwnLetter)
+		r.tx.Reject(errOwnLetter)
 	}
 	return envelope
 }

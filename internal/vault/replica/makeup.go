@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Holes are given up when no paired device has their edits. A device may have one after all: from a backup, after a
@@ -108,7 +109,8 @@ func (r *Replica) showGivenUp() {
 // restoredChanged follows the start or the end of being restored.
 func (r *Replica) restoredChanged() {
 	if r.stillWithout() != nil {
-		r.records, r.out.Changed, r.state.Uncounted = nil, true, true
+		r.records, r.state.Uncounted = nil, true
+		r.tx.Mark(txn.Records)
 	}
 }
 

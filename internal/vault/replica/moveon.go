@@ -22,6 +22,6 @@ func (r *Replica) moveOn() {
 	crossed := func(a *format.Revision) bool { return !followed[a.Hash] && len(a.Op.Cuts) > 0 && a.Whole() }
 	// A thief can sign more heads than one act can follow. Trying again and again would not help.
 	if slices.ContainsFunc(r.roster.Of(format.Remove), crossed) && len(heads) <= format.MaxMembers {
-		r.fail(r.signRemoval(r.asSelf(), new(format.Op)))
+		r.tx.Fail(r.signRemoval(r.asSelf(), new(format.Op)))
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 var errStatement = errors.New("a statement with a forged signature")
@@ -43,11 +44,15 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 	if otherGaps {
 		r.unsate(p)
 	}
-	r.out.StatusChanged = true
-	r.upkeepDue = r.upkeepDue || moved && r.checkpointWaits()
+	r.tx.Mark(txn.Status)
+	if !r.tx.Has(txn.Upkeep) && moved && r.checkpointWaits() {
+		r.tx.Mark(txn.Upkeep)
+	}
 	// A checkpoint that no peer offers any more may never come whole.
-	r.unreviewed = r.unreviewed || moved && slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return k.Spine == nil })
-	r.unreviewed = r.unreviewed || moved && r.holes.digest != nil // The peer may use one that is lacking here.
+	if !r.tx.Has(txn.Checkpoints) && moved && slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return k.Spine == nil }) {
+		r.tx.Mark(txn.Checkpoints)
+	}
+	r.tx.MarkIf(moved && r.holes.digest != nil, txn.Checkpoints) // The peer may use one that is lacking here.
 	r.cfg.Observer.Unsaved(moved)
 	r.cfg.Observer.Heard(p, moved)
 	if row := s.Row(r.id); row != nil {
@@ -66,7 +71,7 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 func (r *Replica) diverged(p *Peer, known bool) {
 	p.Diverged, p.DivergedAt, p.deferred = p.Stated.Counter, r.counter+1, nil
 	// Two devices that cannot merge yet must not answer each other's word of it for ever.
-	if r.restate = true; !known {
+	if r.tx.Mark(txn.Statement); !known {
 		r.cfg.Observer.Diverged()
 	}
 	r.Report(Finding{Kind: Diverged, Devices: []format.DeviceID{p.ID}})
@@ -145,6 +150,7 @@ const lastPrintable = 253402214400000
 func (r *Replica) Unchanged(p *Peer, heard Issued) {
 	r.echoed(p, heard.Counter, heard.Time)
 	r.traceExchange(p, p.Stated.Counter, p.Frontier)
-	p.Arrived, r.out.StatusChanged = r.wall, true
+	p.Arrived = r.wall
+	r.tx.Mark(txn.Status)
 	r.Touch()
 }

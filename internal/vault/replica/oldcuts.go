@@ -169,7 +169,7 @@ func (v vouching) oldTips() (tips []format.Ref) {
 		return nil
 	}
 	if v.startsFromRot(v.active) {
-		v.fail(errRotted) // A cut is for good, so it must not be made from part of the lineage.
+		v.tx.Fail(errRotted) // A cut is for good, so it must not be made from part of the lineage.
 	}
 	t, id := v.lineage(), v.target.ID
 	take := func(refs []format.Ref, all bool) {

@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Earlier releases took a record out of the trash without all of its reserves, so a purge that crosses such an edit would
@@ -52,7 +53,8 @@ func (r *Replica) reserveOldRestores() error {
 		seen, own := u.Seen[o.Author]
 		return own && o.Seq > seen
 	})
-	if r.state.Unreserved, r.mustSave = nil, true; len(ids) == 0 {
+	r.tx.Mark(txn.State)
+	if r.state.Unreserved = nil; len(ids) == 0 {
 		return nil
 	}
 	checkpoints := r.latest(slices.DeleteFunc(slices.Clone(r.usable), func(k *checkpoint) bool { return k.pos > u.Pos && !k.Base }))

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // The phone learns of the laptop's old edit from a checkpoint that its removal has invalidated, and gets the value only later.
@@ -21,7 +22,7 @@ func TestASettleLeavesOutOldEditsThatAreKnownOnlyByName(t *testing.T) {
 		for _, h := range k.essentialChunks() {
 			phone.storeChunk(h, desk.readChunk(h))
 		}
-		phone.unreviewed = true
+		phone.tx.Mark(txn.Checkpoints)
 		phone.review()
 	}
 	checkpoint()

@@ -17,14 +17,14 @@ import (
 func (r *Replica) Load() error { return r.loadAs(false) }
 
 func (r *Replica) loadAs(foreign bool) error {
-	data, err := r.cfg.Disk.Get(kv.Meta, identityKey)
+	data, err := r.tx.Stored().Get(kv.Meta, identityKey)
 	if err != nil {
 		return err
 	}
 	if data == nil {
 		return kv.ErrNoVault
 	}
-	if format.DecodeStored(data, &r.self) != nil || format.DecodeStored(r.get(kv.Meta, stateKey), &r.state) != nil {
+	if format.DecodeStored(data, &r.self) != nil || format.DecodeStored(r.tx.Get(kv.Meta, stateKey), &r.state) != nil {
 		return kv.ErrDamaged
 	}
 	switch {
@@ -109,7 +109,7 @@ func (r *Replica) scan(t kv.Table, visit func(pos uint64, e *entry, rev *format.
 		batch = batch[:0]
 		return nil
 	}
-	err := r.cfg.Disk.Scan(t, func(key, value []byte) error {
+	err := r.tx.Stored().Scan(t, func(key, value []byte) error {
 		if batch = append(batch, &scanned{key: key, value: value}); len(batch) < batchSize {
 			return nil
 		}
@@ -135,7 +135,7 @@ func (r *Replica) load() error {
 		return fmt.Errorf("%w: its first revision is missing", kv.ErrDamaged)
 	}
 	bodies, err := r.hashBodies()
-	if err = errors.Join(err, r.cfg.Disk.Sizes(kv.Chunks, r.loadChunk)); err != nil {
+	if err = errors.Join(err, r.tx.Stored().Sizes(kv.Chunks, r.loadChunk)); err != nil {
 		return err
 	}
 	r.graph = r.emptyGraph()
@@ -150,10 +150,10 @@ func (r *Replica) load() error {
 			}
 			return nil
 		}),
-		scanInto(r.cfg.Disk, kv.Findings, &r.findings),
-		scanInto(r.cfg.Disk, kv.CarriedEdits, &r.carriedEdits),
+		scanInto(r.tx.Stored(), kv.Findings, &r.findings),
+		scanInto(r.tx.Stored(), kv.CarriedEdits, &r.carriedEdits),
 		r.loadAttic(),
-		r.err,
+		r.tx.Err(),
 	)
 	if err != nil {
 		return err
@@ -170,7 +170,7 @@ func (r *Replica) load() error {
 // hashBodies returns the hash of each stored body, by its key.
 func (r *Replica) hashBodies() (map[string]format.Hash, error) {
 	hashes := map[string]format.Hash{}
-	return hashes, r.cfg.Disk.Scan(kv.Bodies, func(key, body []byte) error {
+	return hashes, r.tx.Stored().Scan(kv.Bodies, func(key, body []byte) error {
 		hashes[string(key)] = sha256.Sum256(body)
 		return nil
 	})

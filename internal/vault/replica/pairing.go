@@ -122,7 +122,7 @@ func (r *Replica) Join(d *crypt.Device, wrapped crypt.Wrapped, hint format.Vault
 	if list, err := unpackList(w.Edition); err == nil {
 		_ = r.TakeEdition(list) // It may be the pinned one itself.
 	}
-	return r.err
+	return r.tx.Err()
 }
 
 // sponsorWait is how long a sponsor must be silent before another peer can end a newcomer's joining.

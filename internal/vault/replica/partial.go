@@ -35,7 +35,7 @@ type Partials struct {
 // LoadPartials reads the items that were part-way when the device stopped. Call it once.
 func (r *Replica) LoadPartials() *Partials {
 	all := &Partials{r: r}
-	r.fail(r.cfg.Disk.Scan(kv.Meta, func(key, value []byte) error {
+	r.tx.Fail(r.tx.Stored().Scan(kv.Meta, func(key, value []byte) error {
 		name, ok := bytes.CutPrefix(key, []byte(partialPrefix))
 		if !ok || len(name) != len(format.Hash{})+4 {
 			return nil
@@ -95,7 +95,7 @@ func (all *Partials) Remove(id format.Hash) []byte {
 	p := all.list[i]
 	all.list = slices.Delete(all.list, i, i+1)
 	for _, key := range p.keys {
-		all.r.put(kv.Meta, key, nil)
+		all.r.tx.Put(kv.Meta, key, nil)
 	}
 	return p.data
 }
@@ -114,7 +114,7 @@ func (all *Partials) Save() {
 			continue
 		}
 		key := binary.BigEndian.AppendUint32(append([]byte(partialPrefix), p.id[:]...), uint32(p.saved))
-		all.r.put(kv.Meta, key, bytes.Clone(p.data[p.saved:]))
+		all.r.tx.Put(kv.Meta, key, bytes.Clone(p.data[p.saved:]))
 		p.keys, p.saved = append(p.keys, key), len(p.data)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // A removal travels ahead of any backlog, so it can arrive before the tip at which it cuts. Its links mostly prove
@@ -22,11 +23,11 @@ var provisionalKey = []byte("provisional")
 
 func (r *Replica) setProvisional(tips []format.Ref) {
 	r.provisional = tips
-	r.put(kv.Meta, provisionalKey, format.Encode(tips))
+	r.tx.Put(kv.Meta, provisionalKey, format.Encode(tips))
 }
 
 func (r *Replica) loadProvisional() error {
-	data, err := r.cfg.Disk.Get(kv.Meta, provisionalKey)
+	data, err := r.tx.Stored().Get(kv.Meta, provisionalKey)
 	if data == nil {
 		return err
 	}
@@ -84,7 +85,8 @@ func (r *Replica) endProvisional() {
 		return
 	}
 	r.setProvisional(slices.DeleteFunc(r.provisional, r.isDecided))
-	r.records, r.out.Changed, r.state.Uncounted, r.unreviewed = nil, true, true, true
+	r.records, r.state.Uncounted = nil, true
+	r.tx.Mark(txn.Records | txn.Checkpoints)
 	r.advanced()
 }
 

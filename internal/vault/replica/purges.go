@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // This file follows the purges that a device has heard of: that each gets its checkpoint, and who made it.
@@ -20,7 +21,8 @@ const PurgePatience = 10 * time.Minute
 // adoptPurges makes a checkpoint due here for a purge whose author has written none. The records must be merged.
 func (r *Replica) adoptPurges() {
 	if r.state.Purge == 0 && slices.ContainsFunc(r.records.Purges(), r.isOrphan) {
-		r.state.Purge, r.upkeepDue = r.state.Pos, true
+		r.state.Purge = r.state.Pos
+		r.tx.Mark(txn.Upkeep)
 		r.cfg.Observer.CheckpointDue()
 	}
 }
@@ -90,8 +92,8 @@ var purgesKey = []byte("purges")
 var readKey = []byte("purges read")
 
 func (r *Replica) readPurges() (read []format.Hash) {
-	if data := r.optional(readKey); data != nil && format.DecodeStored(data, &read) != nil {
-		r.fail(kv.ErrDamaged)
+	if data := r.tx.Optional(readKey); data != nil && format.DecodeStored(data, &read) != nil {
+		r.tx.Fail(kv.ErrDamaged)
 	}
 	return read
 }
@@ -102,7 +104,7 @@ func (r *Replica) noteRead(k *checkpoint) {
 	for _, n := range r.storedPurges(r.setOf(k), nil) {
 		read = append(read, n.Rev)
 	}
-	r.put(kv.Meta, readKey, format.Encode(append(read, k.Hash)))
+	r.tx.Put(kv.Meta, readKey, format.Encode(append(read, k.Hash)))
 }
 
 // PurgeNote says who purged something, and when. It names no record.
@@ -125,7 +127,7 @@ func (r *Replica) Purges() ([]PurgeNote, error) {
 	all := append(r.erasedPurges(), r.storedPurges(r.graph.Under(r.graph.Frontier()), r.usable)...)
 	slices.SortFunc(all, func(a, b PurgeNote) int { return cmp.Or(cmp.Compare(b.Time, a.Time), a.Rev.Compare(b.Rev)) })
 	// One that came with the folder may be in this store's history too.
-	return slices.CompactFunc(all, func(a, b PurgeNote) bool { return a.Rev == b.Rev }), r.err
+	return slices.CompactFunc(all, func(a, b PurgeNote) bool { return a.Rev == b.Rev }), r.tx.Err()
 }
 
 // inheritPurges takes over the notes of the folder's earlier store, whose attic and history are in this one's attic.
@@ -139,18 +141,18 @@ func (r *Replica) inheritPurges(old *Replica) {
 		past := func(b *membership.Bound) bool { return n.Seq > history.TopOf(b.Tips, n.Author) }
 		return n != nil && (author == nil || n.Local && !author.Paired() && slices.ContainsFunc(author.Bounds, past))
 	})
-	if r.fail(err); len(notes) == 0 {
+	if r.tx.Fail(err); len(notes) == 0 {
 		return
 	}
 	for i := range notes {
 		notes[i].Age += r.state.Age - old.state.Age
 	}
-	r.put(kv.Meta, purgesKey, format.Encode(notes))
+	r.tx.Put(kv.Meta, purgesKey, format.Encode(notes))
 }
 
 func (r *Replica) erasedPurges() (notes []PurgeNote) {
-	if data := r.optional(purgesKey); data != nil && format.DecodeStored(data, &notes) != nil {
-		r.fail(kv.ErrDamaged)
+	if data := r.tx.Optional(purgesKey); data != nil && format.DecodeStored(data, &notes) != nil {
+		r.tx.Fail(kv.ErrDamaged)
 	}
 	return slices.DeleteFunc(notes, func(n PurgeNote) bool { return r.ageOf(n.Age) >= AtticFor })
 }
@@ -158,7 +160,7 @@ func (r *Replica) erasedPurges() (notes []PurgeNote) {
 // forgetPurgesOf drops the notes of what was erased when the store had some age.
 func (r *Replica) forgetPurgesOf(age int64) {
 	if notes := r.erasedPurges(); len(notes) > 0 {
-		r.put(kv.Meta, purgesKey, format.Encode(slices.DeleteFunc(notes, func(n PurgeNote) bool { return n.Age == age })))
+		r.tx.Put(kv.Meta, purgesKey, format.Encode(slices.DeleteFunc(notes, func(n PurgeNote) bool { return n.Age == age })))
 	}
 }
 
@@ -208,6 +210,6 @@ func (r *Replica) hadValuesBefore(k *checkpoint) bool {
 // notePurges remembers the purges that are about to be erased to a checkpoint.
 func (r *Replica) notePurges(k *checkpoint, superseded []*checkpoint) {
 	if notes := r.storedPurges(r.setOf(k), append(slices.Clip(superseded), k)); notes != nil {
-		r.put(kv.Meta, purgesKey, format.Encode(append(r.erasedPurges(), notes...)))
+		r.tx.Put(kv.Meta, purgesKey, format.Encode(append(r.erasedPurges(), notes...)))
 	}
 }

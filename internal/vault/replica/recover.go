@@ -48,7 +48,7 @@ func (r *Replica) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOth
 	if err == nil && r.backup {
 		r.redrawLine()
 	}
-	r.fail(err) // Half a recovery must not be written.
+	r.tx.Fail(err) // Half a recovery must not be written.
 	return err
 }
 

@@ -27,5 +27,5 @@ func (r *Replica) endUnpaired() {
 		}
 	}
 	// One letter may bring a suspension and then the approval that ends it.
-	r.out.Findings = slices.DeleteFunc(r.out.Findings, func(f Finding) bool { return f.Kind == Unpaired })
+	r.raised = slices.DeleteFunc(r.raised, func(f Finding) bool { return f.Kind == Unpaired })
 }

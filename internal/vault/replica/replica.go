@@ -13,7 +13,6 @@ import (
 	"io"
 	"time"
 
-	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/agreement"
@@ -21,6 +20,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Errors that callers can tell apart.
@@ -57,19 +57,8 @@ type Config struct {
 
 // Transaction is what has changed since the last Commit.
 type Transaction struct {
-	// Attic must be durable before Writes are. The attic's files in Expired are deleted after them.
-	Attic   []AtticFile
-	Writes  []kv.Write
-	Expired []string
-	// Scrub says that Writes replace data that should not linger in free space.
-	Scrub bool
-
-	// Changed says that records may differ, and StatusChanged that the status may.
-	Changed, StatusChanged bool
-	Findings               []Finding
-	// Faults lists stored data that has turned out to be unusable. It holds no secret.
-	Faults []error
-	Trace  labhook.Commit
+	txn.Batch
+	Findings []Finding // those that are new
 }
 
 // Replica is one device's copy of one vault.
@@ -80,26 +69,20 @@ type Replica struct {
 	Release string
 
 	cfg  Config
-	out  Transaction
-	err  error // the first failed read
+	tx   *txn.Tx
 	wall int64 // read once for each input
 
-	self    identity
-	backup  bool // self is the device that wrote a backup, not this one
-	id      format.DeviceID
-	link    *crypt.Link
-	post    *crypt.Post
-	secret  crypt.Secret
-	state   state
-	pending map[cell][]byte
-	// committed says that pending has been handed over. Reads still need it until it is on disk.
-	committed bool
-	mustSave  bool // state has changed in a way that must be durable before anything is sent
+	self   identity
+	backup bool // self is the device that wrote a backup, not this one
+	id     format.DeviceID
+	link   *crypt.Link
+	post   *crypt.Post
+	secret crypt.Secret
+	state  state
 
 	counter uint64 // no statement has had a higher one
 	resumed uint64 // see Resumed
 	said    *format.SignedStatement
-	restate bool // said is out of date
 	leapt   bool // its counter has had to leap since the device started
 	copyWatch
 
@@ -113,22 +96,20 @@ type Replica struct {
 	signers      signers                                   // the roster's, and those that unenacted admits
 	given        map[format.DeviceID]map[format.KeyID]bool // answers of keysGiven
 	onPaper      map[format.KeyID]bool                     // the answer of paperKeys
-	rosterStale  bool                                      // unenacted changes the membership
 	intro        *introduction                             // nil unless the device is joining from a short welcome
 	peers        []*Peer
 	hints        []format.Ref
 	findings     []*Finding
-	upkeepDue    bool   // Upkeep is due
-	waiting      bool   // a checkpoint waits for its time
-	room         *int64 // what this transaction has left for attachments; nil until measured
-	wasInformed  bool   // at the last Upkeep
+	raised       []Finding // since the last Commit
+	waiting      bool      // a checkpoint waits for its time
+	room         *int64    // what this transaction has left for attachments; nil until measured
+	wasInformed  bool      // at the last Upkeep
 
 	checkpoints    []*checkpoint // in order of arrival
 	usable, active []*checkpoint // the records start from the active ones
 	holes          holes
 	owesGivenUp    bool              // it has edits that the active checkpoints lack, as of the last search
 	owesOldValues  bool              // it has old values that they lack, likewise
-	unreviewed     bool              // something has changed on which those depend
 	confirmed      *agreement.Ledger // nil until ledger has read it
 	editions       *editions
 	editionsOf     *membership.Roster // the roster that they were last checked against
@@ -164,10 +145,10 @@ func New(cfg Config) *Replica {
 	if cfg.SpineSpan == 0 {
 		cfg.SpineSpan = history.Span
 	}
-	r := &Replica{cfg: cfg, pending: map[cell][]byte{}, acts: map[format.Hash]*act{}, graph: history.New(nil)}
+	r := &Replica{cfg: cfg, tx: txn.New(cfg.Disk), acts: map[format.Hash]*act{}, graph: history.New(nil)}
 	r.state.makeMaps()
 	r.chunks, r.staged = map[format.Hash]int{}, map[format.Hash]bool{}
-	r.restate, r.upkeepDue = true, true
+	r.tx.Mark(txn.Statement | txn.Upkeep)
 	r.Tick()
 	return r
 }
@@ -185,12 +166,12 @@ func (r *Replica) Since(wall int64) time.Duration {
 }
 
 // MustWrite reports whether Commit has something to write, whatever it is told.
-func (r *Replica) MustWrite() bool { return r.mustSave || len(r.out.Writes) > 0 || r.spares.damaged }
+func (r *Replica) MustWrite() bool { return r.tx.MustWrite() || r.spares.damaged }
 
 // Commit hands over what has changed. With all, that includes what the Observer was told is Unsaved.
 func (r *Replica) Commit(all bool) (Transaction, error) {
-	r.Written()
-	if r.review(); r.out.StatusChanged {
+	r.tx.Written()
+	if r.review(); r.tx.Has(txn.Status) {
 		r.reportCutEdits()
 	}
 	r.graph.Release()
@@ -200,24 +181,17 @@ func (r *Replica) Commit(all bool) (Transaction, error) {
 	if all || r.MustWrite() {
 		r.saveState()
 	}
-	out := r.out
-	r.out, r.room = Transaction{}, nil
-	r.committed = true
-	return out, r.err
+	batch, err := r.tx.Commit()
+	out := Transaction{Batch: batch, Findings: r.raised}
+	r.raised, r.room = nil, nil
+	return out, err
 }
 
 // Written says that the last Commit's writes are on disk. Any later change implies it.
-func (r *Replica) Written() {
-	if r.committed {
-		r.committed = false
-		clear(r.pending)
-	}
-}
-
-func (r *Replica) reject(err error) { r.out.Faults = append(r.out.Faults, err) }
+func (r *Replica) Written() { r.tx.Written() }
 
 // Err returns the first failure to read the disk. After one, the replica must be discarded.
-func (r *Replica) Err() error { return r.err }
+func (r *Replica) Err() error { return r.tx.Err() }
 
 // Vault returns the vault's ID.
 func (r *Replica) Vault() format.Hash { return r.self.Vault }

@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Records are a function of what a device holds, never of what it has erased. This file works out which
@@ -13,12 +14,12 @@ import (
 
 // review brings up to date all that follows from the stored checkpoints, if anything that it depends on has changed.
 func (r *Replica) review() {
-	if !r.unreviewed {
+	if !r.tx.Has(txn.Checkpoints) {
 		return
 	}
 	active, holes := r.active, r.holes.digest
-	for r.unreviewed {
-		r.unreviewed = false
+	for r.tx.Has(txn.Checkpoints) {
+		r.tx.Clear(txn.Checkpoints)
 		r.remakeSpines()
 		for _, k := range slices.Clone(r.checkpoints) {
 			r.connect(k)
@@ -26,7 +27,8 @@ func (r *Replica) review() {
 	}
 	r.chooseCheckpoints()
 	if !slices.Equal(active, r.active) || !slices.Equal(holes, r.holes.digest) {
-		r.records, r.out.Changed, r.state.Uncounted, r.upkeepDue = nil, true, true, true
+		r.records, r.state.Uncounted = nil, true
+		r.tx.Mark(txn.Records | txn.Upkeep)
 		r.advanced()
 	}
 }
@@ -145,7 +147,8 @@ func (r *Replica) crossGap(k *checkpoint) {
 	for _, author := range r.graph.Authors() {
 		repeats[author] = r.graph.Repeats(author)
 	}
-	k.Spine, k.Base, r.unreviewed = spine, true, true
+	k.Spine, k.Base = spine, true
+	r.tx.Mark(txn.Checkpoints)
 	r.saveCheckpoint(k)
 	r.rebuildGraph(r.graph.Log())
 	for _, author := range r.graph.Authors() {
@@ -155,7 +158,7 @@ func (r *Replica) crossGap(k *checkpoint) {
 	}
 	if !r.graph.Holds(k.Ref()) {
 		if err := r.attach(k.Revision, false); err != nil {
-			r.reject(err)
+			r.tx.Reject(err)
 		}
 	}
 	r.advanced()

@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/txn"
 	"keystead.example/keystead/lab/memdisk"
 )
 
@@ -35,7 +36,7 @@ type device struct {
 	disk  *memdisk.Tables
 	// stateBytes is the size of the anti-rollback state, as last written.
 	stateBytes int
-	attic      []replica.AtticFile
+	attic      []txn.AtticFile
 }
 
 type unobserved struct{}
@@ -94,7 +95,7 @@ func (d *device) commit() {
 	out, err := d.Commit(true)
 	d.vault.ok(err)
 	d.disk.Apply(out.Writes...)
-	d.attic = slices.DeleteFunc(append(d.attic, out.Attic...), func(f replica.AtticFile) bool { return slices.Contains(out.Expired, f.Name) })
+	d.attic = slices.DeleteFunc(append(d.attic, out.Attic...), func(f txn.AtticFile) bool { return slices.Contains(out.Expired, f.Name) })
 	d.stateBytes = out.Trace.StateBytes
 }
 

@@ -98,7 +98,7 @@ func (r *Replica) Overrule(paper *crypt.Device, id format.DeviceID, keep ...form
 	if err = r.callRoll(w, plan, membership.Call{Ousted: &id}); err == nil && r.Self().Paired() {
 		err = r.shareKeys(true)
 	}
-	r.fail(err) // Half a roll must not be written.
+	r.tx.Fail(err) // Half a roll must not be written.
 	return slices.DeleteFunc(slices.Clone(r.roster.Members), func(m *membership.Member) bool {
 		return !m.Paired() || before.Get(m.ID).Paired()
 	}), err

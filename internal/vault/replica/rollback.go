@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Peers and mailboxes heed only the highest counter under a device's key. A device that meets
@@ -44,7 +45,8 @@ func (r *Replica) pass(counter uint64) {
 	if counter >= format.MaxCount/2 {
 		counter = min(counter, r.counter+maxJump)
 	}
-	r.counter, r.state.Issued, r.restate = max(r.counter, counter)+laterLeap, nil, true
+	r.counter, r.state.Issued = max(r.counter, counter)+laterLeap, nil
+	r.tx.Mark(txn.Statement)
 	r.accountForAllDeposits()
 }
 
@@ -63,7 +65,8 @@ func (r *Replica) rolledBack(counter uint64) {
 		}
 		r.counter += firstLeap - laterLeap
 		r.resumed = r.counter
-		r.state.Lease, r.state.Restored, r.mustSave, r.out.StatusChanged = r.counter, r.counter+1, true, true
+		r.state.Lease, r.state.Restored = r.counter, r.counter+1
+		r.tx.Mark(txn.State | txn.Status)
 		r.restoredChanged()
 	}
 	r.state.Copy.Leap = r.counter
@@ -80,7 +83,8 @@ func (r *Replica) noteNewcomer(id format.DeviceID) {
 		return slices.Contains(r.roster.Get(id).Admission.Op.Was, p.ID) && r.mayHoldPast(p)
 	}
 	if r.IsRestored() && !slices.ContainsFunc(r.peers, returns) {
-		r.state.Newcomers, r.mustSave = append(r.state.Newcomers, id), true
+		r.state.Newcomers = append(r.state.Newcomers, id)
+		r.tx.Mark(txn.State)
 	}
 }
 
@@ -112,7 +116,8 @@ func (r *Replica) CatchUp() {
 	sources := r.withoutLatePaired(r.peersThat(r.mayHoldPast))
 	refilled := func(p *Peer) bool { return r.refills(p) && !r.MustFetchFrom(p) }
 	if len(sources) == 0 || slices.ContainsFunc(sources, refilled) {
-		r.state.Restored, r.upkeepDue, r.mustSave = 0, true, true
+		r.state.Restored = 0
+		r.tx.Mark(txn.Upkeep | txn.State)
 		r.restoredChanged()
 		r.advanced()
 		r.handOver(r.asSelf())
@@ -142,7 +147,8 @@ func (r *Replica) Outrun(counter uint64) {
 	if signs := &r.state.Copy; signs.Leap != 0 && counter >= signs.Leap && counter > r.renewedUpTo() {
 		// The other copy is running. In one slot, whichever wrote last would hide the other's edits.
 		dice := crypt.NewSecret(r.cfg.Rand)
-		signs.Lane, r.mustSave = (signs.Lane+1+dice[0]%(slotLanes-1))%slotLanes, true
+		signs.Lane = (signs.Lane + 1 + dice[0]%(slotLanes-1)) % slotLanes
+		r.tx.Mark(txn.State)
 	}
 	r.metCounter(counter)
 }

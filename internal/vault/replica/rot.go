@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // A chunk that has rotted is asked for again. Its bytes stay until a sound copy replaces them, since they may be the last
@@ -37,7 +38,7 @@ var errRotted = fmt.Errorf("%w: a chunk has rotted, and a sync fetches it again 
 
 // soundChunk reads a stored chunk, and checks it against its name.
 func (r *Replica) soundChunk(h format.Hash) ([]byte, error) {
-	data, err := r.own(kv.Chunks, h[:])
+	data, err := r.tx.Copy(kv.Chunks, h[:])
 	if errors.Is(err, kv.ErrDamaged) || err == nil && sha256.Sum256(data) != h {
 		data, err = nil, errRotted
 	}
@@ -53,7 +54,7 @@ func (r *Replica) chunkIfSound(h format.Hash) []byte {
 	if errors.Is(err, errRotted) {
 		_ = r.checkChunks([]format.Hash{h})
 	} else {
-		r.fail(err)
+		r.tx.Fail(err)
 	}
 	return data
 }
@@ -74,9 +75,9 @@ func (r *Replica) checkChunks(chunks []format.Hash) error {
 	known := len(r.rotted)
 	err := r.noteRotted(chunks)
 	if len(r.rotted) > known {
-		r.put(kv.Meta, rottedKey, format.Encode(r.rottedChunks()))
+		r.tx.Put(kv.Meta, rottedKey, format.Encode(r.rottedChunks()))
 		r.takeStock()
-		r.upkeepDue, r.out.Changed = true, true
+		r.tx.Mark(txn.Upkeep | txn.Records)
 		r.advanced()
 	}
 	if err == nil && len(r.rotted) > 0 {
@@ -99,7 +100,8 @@ func (r *Replica) noteRotted(among []format.Hash) error {
 		delete(r.chunks, h)
 		r.rotNews = true
 		if r.rotted[h] = inAttachment; r.isEssential(h) {
-			r.rotted[h], r.unreviewed = inRecords, true
+			r.rotted[h] = inRecords
+			r.tx.Mark(txn.Checkpoints)
 			r.rereadFrontiers()
 		}
 	}
@@ -190,7 +192,7 @@ func (r *Replica) repaired(h format.Hash, data []byte) {
 	}
 	essential := r.rotted[h] == inRecords
 	if delete(r.rotted, h); essential {
-		r.unreviewed, r.upkeepDue = true, true
+		r.tx.Mark(txn.Checkpoints | txn.Upkeep)
 		r.rereadFrontiers()
 	}
 }
@@ -257,7 +259,7 @@ func (r *Replica) readAtStart() (chunks []format.Hash) {
 
 func (r *Replica) loadRotted() error {
 	var listed []format.Hash
-	if data := r.optional(rottedKey); data != nil && format.DecodeStored(data, &listed) != nil {
+	if data := r.tx.Optional(rottedKey); data != nil && format.DecodeStored(data, &listed) != nil {
 		return kv.ErrDamaged
 	}
 	listed = append(listed, r.readAtStart()...)

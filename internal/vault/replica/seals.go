@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // This file writes, fetches and unpacks seals.
@@ -80,7 +81,7 @@ func (r *Replica) sealLoose() (last *format.Ref) {
 	// Attachments that do not fit go into seals of their own.
 	for some := range slices.Chunk(chunks, format.MaxChunksPerCheckpoint) {
 		rev, err := r.write(r.asSelf(), format.Header{Kind: format.Seal, Chunks: some, Op: op}, nil)
-		if r.fail(err); err != nil {
+		if r.tx.Fail(err); err != nil {
 			return nil
 		}
 		last, op = new(rev.Ref()), new(format.Op)
@@ -106,7 +107,7 @@ func (r *Replica) chunksOfSeal(n *history.Node) sealChunks {
 		return chunks
 	}
 	rev, err := format.ParseRevision(r.self.Vault, r.header(n))
-	if r.fail(err); err != nil {
+	if r.tx.Fail(err); err != nil {
 		return chunks
 	}
 	if r.old.seals == nil {
@@ -126,7 +127,8 @@ func (r *Replica) inSeal(h format.Hash) bool {
 
 // sealsChanged follows the arrival of a seal, or of one of its chunks.
 func (r *Replica) sealsChanged() {
-	r.records, r.out.Changed, r.state.Uncounted, r.upkeepDue = nil, true, true, true
+	r.records, r.state.Uncounted = nil, true
+	r.tx.Mark(txn.Records | txn.Upkeep)
 	r.old.urgent = nil
 	r.retryChecks()
 }

@@ -1,6 +1,10 @@
 package replica
 
-import "slices"
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/vault/txn"
+)
 
 // Beside an absent device nothing is erased, and each purge adds a checkpoint. Its new piece, its spine's last block and
 // its provenance each grow with the history. A superseded one is only a short cut, since its edits are all still stored.
@@ -26,7 +30,7 @@ func (r *Replica) shedSnapshots() {
 		}
 	}
 	if shed {
-		r.unreviewed = true
+		r.tx.Mark(txn.Checkpoints)
 		r.review()
 		r.dropChunks()
 	}

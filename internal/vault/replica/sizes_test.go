@@ -133,7 +133,7 @@ func TestWhateverIsStoredIsReadAgain(t *testing.T) {
 		e.Names[format.DeviceID(id[:])] = "phone"
 	}
 	o := carriedEdit{Place: 1, PreviousStore: e, Source: fromStore, Chunks: make([]format.Hash, 2*format.MaxChunksPerCheckpoint+1)}
-	f.put(kv.CarriedEdits, o.key(), format.Encode(&o))
+	f.tx.Put(kv.CarriedEdits, o.key(), format.Encode(&o))
 	f.Report(Finding{Kind: ServerFault, Server: "caf\xe9"})
 	if f.restart(); len(f.carriedEdits) != 1 || len(f.carriedEdits[0].PreviousStore.Names) != len(e.Names) || len(f.Findings()) != 1 {
 		t.Error("something is gone")
@@ -146,11 +146,11 @@ func TestALetterPastItsReadersLimitsIsLogged(t *testing.T) {
 		{Statement: make([]byte, format.MaxStatement+1)}, {Chunks: [][]byte{make([]byte, wire.MaxData)}},
 	} {
 		f := firstFolder(t)
-		if f.Seal(&format.Letter{Want: make([]format.Hash, format.MaxWant)}, f.Self().LinkDH); f.out.Faults != nil {
-			t.Fatalf("a letter at its limit gives %v", f.out.Faults)
+		if f.Seal(&format.Letter{Want: make([]format.Hash, format.MaxWant)}, f.Self().LinkDH); f.tx.Peek().Faults != nil {
+			t.Fatalf("a letter at its limit gives %v", f.tx.Peek().Faults)
 		}
-		if f.Seal(letter, f.Self().LinkDH); !errors.Is(errors.Join(f.out.Faults...), errOwnLetter) {
-			t.Errorf("got %v", f.out.Faults)
+		if f.Seal(letter, f.Self().LinkDH); !errors.Is(errors.Join(f.tx.Peek().Faults...), errOwnLetter) {
+			t.Errorf("got %v", f.tx.Peek().Faults)
 		}
 	}
 }

@@ -64,7 +64,7 @@ func (r *Replica) withSpare(h format.Hash, data []byte, err error) ([]byte, erro
 	if !r.spares.stored[h] {
 		return data, err
 	}
-	spare, spareErr := r.own(kv.Chunks, spareKey(h))
+	spare, spareErr := r.tx.Copy(kv.Chunks, spareKey(h))
 	switch sound := spareErr == nil && sha256.Sum256(spare) == h; {
 	case sound && err != nil:
 		r.spares.owe(h, spare)
@@ -78,7 +78,7 @@ func (r *Replica) withSpare(h format.Hash, data []byte, err error) ([]byte, erro
 // readBlock is readChunk for the history.
 func (r *Replica) readBlock(h format.Hash) []byte {
 	data, err := r.soundChunk(h)
-	r.fail(err)
+	r.tx.Fail(err)
 	return data
 }
 
@@ -106,9 +106,9 @@ func (r *Replica) saveSpares() {
 	for _, h := range slices.SortedFunc(maps.Keys(r.spares.unsaved), format.Hash.Compare) {
 		if data := r.spares.unsaved[h]; r.chunks[h] > 0 {
 			if r.spares.stored[h] {
-				r.put(kv.Chunks, h[:], data)
+				r.tx.Put(kv.Chunks, h[:], data)
 			}
-			r.put(kv.Chunks, spareKey(h), data)
+			r.tx.Put(kv.Chunks, spareKey(h), data)
 			r.spares.note(h)
 		}
 	}
@@ -119,7 +119,7 @@ func (r *Replica) saveSpares() {
 func (r *Replica) dropSpares() {
 	for _, h := range slices.SortedFunc(maps.Keys(r.spares.stored), format.Hash.Compare) {
 		if !r.hasChunk(h) {
-			r.put(kv.Chunks, spareKey(h), nil)
+			r.tx.Put(kv.Chunks, spareKey(h), nil)
 			delete(r.spares.stored, h)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 var (
@@ -150,12 +151,13 @@ func (r *Replica) saveState() {
 	r.countRecords()
 	if head := r.graph.Head(); head != r.state.Head {
 		r.state.Head = head
-		r.out.Trace.Frontier = traceRefs(r.graph.Frontier())
+		r.tx.Trace().Frontier = traceRefs(r.graph.Frontier())
 	}
 	data := format.Encode(r.storedState())
-	r.put(kv.Meta, stateKey, data)
-	r.out.Trace.StateBytes = len(data)
-	r.mustSave, r.savedAge = false, r.state.Age
+	r.tx.Put(kv.Meta, stateKey, data)
+	r.tx.Trace().StateBytes = len(data)
+	r.savedAge = r.state.Age
+	r.tx.Clear(txn.State)
 }
 
 // Touch notes a change to state that a crash may lose without harm.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // advanced notes that what this device holds has changed. That ends the lease, so
@@ -14,8 +15,10 @@ func (r *Replica) advanced() {
 	r.closeBranches()
 	r.counter = max(r.counter, r.state.Lease)
 	r.changes++
-	r.restate, r.out.StatusChanged = true, true
-	r.upkeepDue = r.upkeepDue || r.checkpointWaits()
+	r.tx.Mark(txn.Statement | txn.Status)
+	if !r.tx.Has(txn.Upkeep) && r.checkpointWaits() {
+		r.tx.Mark(txn.Upkeep)
+	}
 	r.cfg.Observer.Advanced()
 }
 
@@ -24,18 +27,20 @@ func (r *Replica) advanced() {
 // which only answers or echoes costs no write.
 func (r *Replica) Statement() *format.SignedStatement {
 	r.review()
-	if !r.restate && r.said != nil {
+	if !r.tx.Has(txn.Statement) && r.said != nil {
 		return r.said
 	}
 	if r.counter++; r.counter > r.state.Lease {
-		r.state.Lease, r.mustSave = r.counter+counterLease-1, true
+		r.state.Lease = r.counter + counterLease - 1
+		r.tx.Mark(txn.State)
 	}
 	s := r.Draft()
 	s.Stamp = r.stamp(s.Counter, s.Time)
-	r.said, r.restate = format.NewStatement(r.self.Vault, s, r.link.Sign), false
+	r.said = format.NewStatement(r.self.Vault, s, r.link.Sign)
+	r.tx.Clear(txn.Statement)
 	r.state.Issued = append(r.state.Issued[max(len(r.state.Issued)-issuedKept+1, 0):], Issued{Counter: s.Counter, Time: s.Time})
 	r.cfg.Observer.Signed(r.said)
-	r.out.Trace.StatementBytes = len(r.said.Raw)
+	r.tx.Trace().StatementBytes = len(r.said.Raw)
 	return r.said
 }
 
@@ -75,7 +80,7 @@ func (r *Replica) stamp(counter uint64, signed int64) uint32 {
 }
 
 // Outdate makes the next statement a new one, with a fresh counter, time and echoes.
-func (r *Replica) Outdate() { r.restate = true }
+func (r *Replica) Outdate() { r.tx.Mark(txn.Statement) }
 
 // LastStatement returns the latest statement signed since the device started, or nil.
 func (r *Replica) LastStatement() *format.SignedStatement { return r.said }
@@ -89,6 +94,6 @@ func (r *Replica) Recent() []Issued { return r.state.Issued }
 // Restate signs a new statement, which the next Flush makes durable.
 func (r *Replica) Restate() {
 	r.Tick()
-	r.restate = true
+	r.tx.Mark(txn.Statement)
 	r.Statement()
 }

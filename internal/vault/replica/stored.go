@@ -95,7 +95,7 @@ func (r *Replica) expandStored(p *peerState) {
 		full, err = short.Expand(r.self.Vault, r.MemberIDs(), r.HashAt)
 	}
 	if err != nil {
-		r.reject(fmt.Errorf("a stored statement: %w", err)) // The peer counts as not heard from.
+		r.tx.Reject(fmt.Errorf("a stored statement: %w", err)) // The peer counts as not heard from.
 		return
 	}
 	p.Statement = full.Raw

@@ -117,7 +117,7 @@ func (r *Replica) WriteCheckpoint() {
 		return
 	}
 	if err := r.shareKeys(true); err != nil {
-		r.fail(err)
+		r.tx.Fail(err)
 		return
 	}
 	state, err := r.Records()
@@ -156,7 +156,7 @@ func (r *Replica) WriteCheckpoint() {
 	hasOldValues := r.holes.digest == nil
 	made := r.madeFrom(slices.Concat(r.active, found.snapshots), s.state)
 	rev, err := r.write(r.asSelf(), h, nil)
-	if r.fail(err); err == nil {
+	if r.tx.Fail(err); err == nil {
 		k := r.checkpoint(rev.Hash)
 		k.Provenance, k.MadeUp, k.LeftUnread, k.HasOldValues = made, s.makesUp, unread != nil, hasOldValues
 		r.noteRead(k)

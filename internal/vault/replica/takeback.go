@@ -13,12 +13,13 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // TakeBack stores again from the attic the edits that the records have to do without, because this device
 // erased them in favour of a checkpoint that turned out to be invalidated. No snapshot has what a thief purged or replaced.
 // Their hashes are in the history, so the attic needs no trust. It returns how many edits are back.
-func (r *Replica) TakeBack(paper *crypt.Device, attic iter.Seq[AtticFile]) (taken int, err error) {
+func (r *Replica) TakeBack(paper *crypt.Device, attic iter.Seq[txn.AtticFile]) (taken int, err error) {
 	if paper.Identity.ID() != r.roster.Paper.ID {
 		return 0, ErrPaperKey
 	}
@@ -39,13 +40,13 @@ func (r *Replica) TakeBack(paper *crypt.Device, attic iter.Seq[AtticFile]) (take
 	}
 	for _, rev := range p.edits {
 		if lacked[rev.Ref()] {
-			r.fail(r.attach(rev, false))
+			r.tx.Fail(r.attach(rev, false))
 			lacked[rev.Ref()], taken = false, taken+1
 		}
 	}
 	for _, seal := range p.seals {
 		if lacked[seal.Ref()] && r.takeBackChunks(p, seal.Chunks[:seal.Op.Packed+seal.Op.Snapshot]) {
-			r.fail(r.attach(seal, false))
+			r.tx.Fail(r.attach(seal, false))
 			lacked[seal.Ref()], taken = false, taken+1
 		}
 	}
@@ -63,7 +64,7 @@ func (r *Replica) TakeBack(paper *crypt.Device, attic iter.Seq[AtticFile]) (take
 		for _, ref := range needed {
 			lacked[ref], taken = false, taken+1
 		}
-		r.fail(r.attach(k.Revision, false))
+		r.tx.Fail(r.attach(k.Revision, false))
 	}
 	r.review()
 	taken += r.copyFromInvalidated(p, judged)
@@ -72,7 +73,7 @@ func (r *Replica) TakeBack(paper *crypt.Device, attic iter.Seq[AtticFile]) (take
 	if taken > 0 && r.holes.digest == nil {
 		r.resolveErased()
 	}
-	return taken, r.err
+	return taken, r.tx.Err()
 }
 
 // noteJudged notes what this device had made of the checkpoints among some erased data.

@@ -39,7 +39,7 @@ func (r *Replica) Contents() labhook.Commit {
 }
 
 func (r *Replica) traceExchange(p *Peer, counter uint64, frontier []format.Ref) {
-	r.out.Trace.Exchanges = append(r.out.Trace.Exchanges, labhook.Exchange{
+	r.tx.Trace().Exchanges = append(r.tx.Trace().Exchanges, labhook.Exchange{
 		Peer: p.ID, Counter: counter, Theirs: traceRefs(frontier), Ours: traceRefs(r.graph.Frontier()),
 	})
 }

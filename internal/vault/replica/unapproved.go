@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // A roll suspends the devices that were paired without its knowledge. The sponsor of one may be gone, as after a recovery
@@ -91,8 +92,8 @@ func (r *Replica) setAside(id format.DeviceID, chain []*format.Revision) {
 		}
 		chains = append(chains, signed)
 	}
-	r.put(kv.Meta, unapprovedKey, format.Encode(chains))
-	r.out.StatusChanged = true
+	r.tx.Put(kv.Meta, unapprovedKey, format.Encode(chains))
+	r.tx.Mark(txn.Status)
 }
 
 // unapproved returns those that still wait. Their acts are checked anew, since a backup may have brought them.
@@ -101,7 +102,7 @@ func (r *Replica) unapproved() (waiting []candidate) {
 	if r.roster.Rolls() == nil && r.backupRecovery() == nil {
 		return nil
 	}
-	if data := r.optional(unapprovedKey); data == nil || format.Decode(data, &chains) != nil {
+	if data := r.tx.Optional(unapprovedKey); data == nil || format.Decode(data, &chains) != nil {
 		return nil
 	}
 	for _, signed := range chains[:min(len(chains), format.MaxPaired)] {

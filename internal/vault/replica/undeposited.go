@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // A slot under this device's key that it did not write shows that its disk was put back or copied. But such a disk leases
@@ -38,7 +39,8 @@ func (r *Replica) Resumed(name wire.Name) uint64 {
 // Call it before a deposit is sent there.
 func (r *Replica) AllowDeposits(name wire.Name) {
 	if b := r.Box(name); b.Undeposited != withinLease {
-		b.Undeposited, r.mustSave = withinLease, true
+		b.Undeposited = withinLease
+		r.tx.Mark(txn.State)
 	}
 }
 
@@ -46,9 +48,11 @@ func (r *Replica) AllowDeposits(name wire.Name) {
 func (r *Replica) accountForAllDeposits() {
 	r.resumed = r.counter
 	for _, b := range r.state.Boxes {
-		b.Undeposited, r.mustSave = 0, r.mustSave || b.Undeposited != 0
+		r.tx.MarkIf(b.Undeposited != 0, txn.State)
+		b.Undeposited = 0
 	}
-	r.state.Undeposited, r.mustSave = 0, r.mustSave || r.state.Undeposited != 0
+	r.tx.MarkIf(r.state.Undeposited != 0, txn.State)
+	r.state.Undeposited = 0
 }
 
 // forgetDeposits hands a mailbox's bound to the one for all that are not remembered, in case it is used again.

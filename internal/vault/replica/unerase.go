@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // past is the history in the store and the attic together, but for what is final.
@@ -27,7 +28,7 @@ type past struct {
 
 // Vanished gathers the history in the store and in some files of the attic, from which purged records can be brought
 // back. It also names the files that are damaged, of which it takes what is sound. The replica must be unlocked.
-func (r *Replica) Vanished(paper *crypt.Device, attic iter.Seq[AtticFile]) (v *records.Vanished, damaged []string, err error) {
+func (r *Replica) Vanished(paper *crypt.Device, attic iter.Seq[txn.AtticFile]) (v *records.Vanished, damaged []string, err error) {
 	if paper.Identity.ID() != r.roster.Paper.ID {
 		return nil, nil, ErrPaperKey
 	}
@@ -46,7 +47,7 @@ func (r *Replica) Vanished(paper *crypt.Device, attic iter.Seq[AtticFile]) (v *r
 	v = present.Vanished()
 	v.Partial = damaged != nil || r.holes.digest != nil
 	r.fill(v, p)
-	return v, damaged, r.err
+	return v, damaged, r.tx.Err()
 }
 
 func (r *Replica) fill(v *records.Vanished, p *past) {

@@ -183,7 +183,7 @@ func (r *Replica) Shown() (*records.State, error) {
 		r.shown = shownRecords{state: whole.state, from: merged, pos: r.state.Pos, parts: len(parts)}
 	}
 	r.shown.served = true
-	return r.shown.state, r.err
+	return r.shown.state, r.tx.Err()
 }
 
 // takeServed reports whether records were shown without an unfinished edit since the last call that found none left.

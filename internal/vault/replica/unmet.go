@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Until a stranger has been met, its deposit may hold changes that this device lacks. That sign is unproved. At the
@@ -44,7 +45,7 @@ func (r *Replica) NoteHead(box *Box, place crypt.Secret, slot *wire.Slot, m *Mai
 		}
 	}
 	if box.Unmet[slot.ID()] != before {
-		r.out.StatusChanged = true
+		r.tx.Mark(txn.Status)
 		r.cfg.Observer.Unsaved(true)
 	}
 }
@@ -69,7 +70,8 @@ func (r *Replica) WasOwnKey(key format.PublicKey) bool {
 func (r *Replica) NoteFormerKeys(keys []format.PublicKey) {
 	for _, key := range keys {
 		if !r.WasOwnKey(key) {
-			r.state.FormerKeys, r.mustSave = append(r.state.FormerKeys, key), true
+			r.state.FormerKeys = append(r.state.FormerKeys, key)
+			r.tx.Mark(txn.State)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // A device cannot open what a peer has left without knowing of it, unless that is for earlier keys which it has kept.
@@ -20,7 +21,8 @@ func (r *Replica) HasUnopened() bool {
 // NoteUnopened notes that a mailbox has a peer's statement which this device cannot open.
 func (r *Replica) NoteUnopened(id format.DeviceID, counter uint64) {
 	if p := r.peer(id); p != nil && counter > max(p.Unopened, p.Stated.Counter) {
-		p.Unopened, p.UnopenedAt, r.out.StatusChanged = counter, r.wall, true
+		p.Unopened, p.UnopenedAt = counter, r.wall
+		r.tx.Mark(txn.Status)
 		r.cfg.Observer.Unsaved(true)
 	}
 }

@@ -149,6 +149,6 @@ func (r *Replica) signSettle() {
 	if _, _, held := state.Counts(); held == 0 {
 		r.countRecords() // The act drops the records, and the device may be locked before they are merged again.
 		_, err := r.write(r.asSelf(), format.Header{Kind: format.Settle, Op: settle}, nil)
-		r.fail(err)
+		r.tx.Fail(err)
 	}
 }

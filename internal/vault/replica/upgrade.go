@@ -24,7 +24,7 @@ type oldStore struct {
 // takeOldHistory reads and deletes all that version 2 does not keep in its tables. The rest then loads as usual.
 func (r *Replica) takeOldHistory() (*oldStore, error) {
 	old, acts := new(oldStore), map[format.Hash]bool{}
-	if format.Decode(r.get(kv.Meta, stateKey), &old.State) != nil {
+	if format.Decode(r.tx.Get(kv.Meta, stateKey), &old.State) != nil {
 		return nil, kv.ErrDamaged
 	}
 	err := errors.Join(
@@ -32,7 +32,7 @@ func (r *Replica) takeOldHistory() (*oldStore, error) {
 			if acts[rev.Hash] = true; rev.Kind != format.Checkpoint {
 				return nil
 			}
-			r.put(kv.Acts, posKey(pos), nil)
+			r.tx.Put(kv.Acts, posKey(pos), nil)
 			if slices.Contains(old.State.Bases, rev.Hash) {
 				old.Seal.Bases = append(old.Seal.Bases, rev)
 			}
@@ -43,14 +43,14 @@ func (r *Replica) takeOldHistory() (*oldStore, error) {
 				return fmt.Errorf("%w: a revision is missing", kv.ErrDamaged)
 			}
 			if rev.Kind == format.Edit {
-				rev.Raw.Body = r.get(kv.Bodies, posKey(pos))
+				rev.Raw.Body = r.tx.Get(kv.Bodies, posKey(pos))
 			}
 			old.Revisions = append(old.Revisions, rev)
-			r.put(kv.Log, posKey(pos), nil)
-			r.put(kv.Bodies, posKey(pos), nil)
+			r.tx.Put(kv.Log, posKey(pos), nil)
+			r.tx.Put(kv.Bodies, posKey(pos), nil)
 			return nil
 		}),
-		r.err,
+		r.tx.Err(),
 	)
 	if err != nil {
 		return nil, err
@@ -61,21 +61,6 @@ func (r *Replica) takeOldHistory() (*oldStore, error) {
 	r.old.mark = new(r.Mark())
 	r.state.Layout, r.state.Head = stateLayout, r.graph.Head()
 	return old, nil
-}
-
-// withoutDeleted is a disk as it will be once the pending deletions are made.
-type withoutDeleted struct {
-	kv.Disk
-	pending map[cell][]byte
-}
-
-func (d withoutDeleted) Scan(t kv.Table, visit func(key, value []byte) error) error {
-	return d.Disk.Scan(t, func(key, value []byte) error {
-		if next, ok := d.pending[cell{t, string(key)}]; ok && next == nil {
-			return nil
-		}
-		return visit(key, value)
-	})
 }
 
 // loadOld loads a store of version 1, and upgrades it.
@@ -89,10 +74,9 @@ func (r *Replica) loadOld(foreign bool) error {
 		statements[id] = legacy.ParseStatement(p.Statement)
 		*p = peerState{Arrived: p.Arrived, Known: p.Known, Echoed: p.Echoed, Heard: p.Heard}
 	}
-	disk := r.cfg.Disk
-	r.cfg.Disk = withoutDeleted{disk, r.pending}
+	restore := r.tx.HideDeleted()
 	err = r.loadTables(foreign)
-	if r.cfg.Disk = disk; err != nil {
+	if restore(); err != nil {
 		return err
 	}
 	r.old.loose = old.Seal
@@ -109,7 +93,7 @@ func (r *Replica) loadOld(foreign bool) error {
 	r.state.Uncounted = uncounted
 	r.dropChunks()
 	r.noteVersions()
-	return r.err
+	return r.tx.Err()
 }
 
 // noteAcknowledgements keeps what the peers' last statements of version 1 said that they hold.
@@ -136,7 +120,7 @@ func (r *Replica) noteAcknowledgements(old *oldStore, statements map[format.Devi
 				digests = append(digests, d[:]...)
 			}
 		}
-		r.put(kv.Meta, acknowledgedKey(p.ID), digests)
+		r.tx.Put(kv.Meta, acknowledgedKey(p.ID), digests)
 		for _, a := range r.acts {
 			if s.Roster != r.roster.Digest && !s.Reaches(a.Ref()) {
 				p.OldActs = min(p.OldActs, a.pos-1)
@@ -206,24 +190,13 @@ func (r *Replica) oldSynced(edit format.Hash) bool {
 	}
 	digest := edit.Short()
 	for _, p := range r.peers {
-		for listed := range slices.Chunk(r.optionalMeta(acknowledgedKey(p.ID)), len(digest)) {
+		for listed := range slices.Chunk(r.tx.Optional(acknowledgedKey(p.ID)), len(digest)) {
 			if bytes.Equal(listed, digest[:]) && !p.Stated.Restored {
 				return true
 			}
 		}
 	}
 	return r.oldLocalOnly() == 0 && r.state.Restored == 0 && r.toHandOver() == 0 && r.lineage().Names(edit)
-}
-
-// optionalMeta returns a value of the Meta table, or nil.
-func (r *Replica) optionalMeta(key []byte) []byte {
-	data, pending := r.pending[cell{kv.Meta, string(key)}]
-	if !pending {
-		var err error
-		data, err = r.cfg.Disk.Get(kv.Meta, key)
-		r.fail(err)
-	}
-	return data
 }
 
 // sealBackup has the device that recovers from a backup of version 1 sign its seal.

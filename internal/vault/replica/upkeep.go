@@ -1,10 +1,14 @@
 package replica
 
-import "slices"
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/vault/txn"
+)
 
 // UpkeepDue reports whether something has changed that may call for Upkeep.
 func (r *Replica) UpkeepDue() bool {
-	return r.upkeepDue || r.atticIsDue() || r.readyForUpkeep() != r.wasInformed || r.outlook() != r.lastOutlook || r.provisionalEnds()
+	return r.tx.Has(txn.Upkeep) || r.atticIsDue() || r.readyForUpkeep() != r.wasInformed || r.outlook() != r.lastOutlook || r.provisionalEnds()
 }
 
 // readyForUpkeep reports whether the device has heard enough to erase history or write a checkpoint, if either is waiting.
@@ -16,7 +20,7 @@ func (r *Replica) readyForUpkeep() bool {
 }
 
 // RequestUpkeep makes Upkeep due, as the passing of time does.
-func (r *Replica) RequestUpkeep() { r.upkeepDue = true }
+func (r *Replica) RequestUpkeep() { r.tx.Mark(txn.Upkeep) }
 
 // Upkeep does what changes have made due: it erases history, and signs keeps and grants. While
 // revisions are being fetched it grants nothing, since those may hold the same grants. It reports
@@ -25,7 +29,8 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	r.waiting = false
 	r.review()
 	if r.state.Joining != nil && r.arrived() && r.awaitedSeals() == 0 {
-		r.state.Joining, r.out.Changed, r.mustSave = nil, true, true
+		r.state.Joining = nil
+		r.tx.Mark(txn.Records | txn.State)
 	}
 	r.noteVersions()
 	r.resolve(Equivocation, r.roster.Paper.ID) // Earlier releases raised it.
@@ -42,7 +47,7 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	r.searchGivenUp()
 	r.searchOldValues()
 	r.upgradeLine()
-	r.fail(r.reserveOldRestores())
+	r.tx.Fail(r.reserveOldRestores())
 	r.eraseHistory()
 	r.shedSnapshots()
 	r.expireAttic()
@@ -56,7 +61,7 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	r.handOver(r.asSelf())
 	if r.writable() == nil && !fetching && !r.IsRestored() {
 		r.moveOn()
-		r.fail(r.shareKeys(false))
+		r.tx.Fail(r.shareKeys(false))
 		r.signSettle()
 		r.lookUnderStalled()
 		r.countRecords()
@@ -64,6 +69,7 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 			r.cfg.Observer.CheckpointDue()
 		}
 	}
-	r.upkeepDue, r.wasInformed, r.lastOutlook = false, r.readyForUpkeep(), r.outlook()
+	r.wasInformed, r.lastOutlook = r.readyForUpkeep(), r.outlook()
+	r.tx.Clear(txn.Upkeep)
 	return r.waiting
 }

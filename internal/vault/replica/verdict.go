@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // An unlocked device that holds all that a checkpoint stands for merges it again. Honest devices cannot
@@ -24,9 +25,10 @@ const (
 var errCheckpoint = errors.New("a checkpoint that does not match the history")
 
 func (r *Replica) refute(k *checkpoint, accuse bool) {
-	k.Verdict, r.upkeepDue = refuted, true
+	k.Verdict = refuted
+	r.tx.Mark(txn.Upkeep)
 	r.saveCheckpoint(k)
-	r.reject(errCheckpoint)
+	r.tx.Reject(errCheckpoint)
 	if accuse {
 		r.Report(Finding{Kind: Disputed, Devices: []format.DeviceID{k.Author}})
 	}
@@ -35,7 +37,8 @@ func (r *Replica) refute(k *checkpoint, accuse bool) {
 // retryChecks follows a change to the keys at hand, or to which edits apply.
 func (r *Replica) retryChecks() {
 	for _, k := range r.checkpoints {
-		k.tried, r.unreviewed = false, true
+		k.tried = false
+		r.tx.Mark(txn.Checkpoints)
 	}
 }
 
@@ -43,7 +46,7 @@ func (r *Replica) retryChecks() {
 func (r *Replica) check(k *checkpoint) {
 	by := judge{applies: r.appliedBy(k).Has, oldCuts: r.summaryOf(k).Cuts}
 	theirs, err := r.replayAs([]*checkpoint{k}, nil, by)
-	if r.err != nil {
+	if r.tx.Err() != nil {
 		return
 	}
 	if err != nil || !namesAttachments(k, theirs.state) {

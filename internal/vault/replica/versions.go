@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // This file says which device must be upgraded: a peer that runs an earlier release, or this one.
@@ -69,7 +70,8 @@ func (m *Mail) setAsideLater() {
 // noteLater notes the version that a peer's letter had. Its envelope proves that it is the peer's.
 func (r *Replica) noteLater(p *Peer, version uint8) {
 	if version > p.Wrote {
-		p.Wrote, r.mustSave, r.out.Changed = version, true, true
+		p.Wrote = version
+		r.tx.Mark(txn.State | txn.Records)
 		r.noteVersions()
 	}
 }

@@ -40,7 +40,7 @@ func (r *Replica) showJoined() {
 		if err == nil {
 			err = (&rejoining{Replica: r}).announce()
 		}
-		r.fail(err)
+		r.tx.Fail(err)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // A letter asks for a few chunks by hash. Those may all be lost, so if it needs more it also names them briefly. Whatever
@@ -130,7 +131,7 @@ func (p *Peer) supplied() bool { return p.Supplied != 0 && p.Supplied >= p.News 
 // unsate takes back a peer's word that it lacks nothing held here. A restart must not bring it back.
 func (r *Replica) unsate(p *Peer) {
 	if p.supplied() && p.hasGap() {
-		r.mustSave, r.out.StatusChanged = true, true
+		r.tx.Mark(txn.State | txn.Status)
 	}
 	p.Supplied = 0
 }

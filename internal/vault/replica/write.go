@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // writer is who signs a new revision: this device, or during a recovery the paper key.
@@ -62,7 +63,7 @@ func (r *Replica) writable() error {
 	case r.state.Joining != nil:
 		return ErrJoining
 	}
-	return r.err
+	return r.tx.Err()
 }
 
 // Save stores a draft as revisions of this device, and returns the hash of the last.
@@ -86,7 +87,7 @@ func (r *Replica) save(draft records.Draft, op *format.Op) (last format.Hash, er
 	}
 	if r.merged() {
 		_, _, held := r.records.Counts()
-		r.upkeepDue = r.upkeepDue || held > 0 // This may settle the last of them.
+		r.tx.MarkIf(held > 0, txn.Upkeep) // This may settle the last of them.
 	}
 	for i, b := range draft.Bodies {
 		h := format.Header{Kind: format.Edit, Chunks: b.Chunks, Op: op}
@@ -99,7 +100,7 @@ func (r *Replica) save(draft records.Draft, op *format.Op) (last format.Hash, er
 		rev, err := r.write(r.asSelf(), h, body)
 		if r.saving = nil; err != nil {
 			// Part of the draft may be in memory, so this core must not be flushed.
-			r.fail(err)
+			r.tx.Fail(err)
 			return last, err
 		}
 		for _, h := range b.Chunks {
@@ -113,5 +114,5 @@ func (r *Replica) save(draft records.Draft, op *format.Op) (last format.Hash, er
 	if r.checkpointDue() {
 		r.cfg.Observer.CheckpointDue()
 	}
-	return last, r.err
+	return last, r.tx.Err()
 }
