@@ -1,6 +1,6 @@
 # A guess that a checkpoint has kept can move a concurrent password into the history
 
-State: fixed
+State: open
 
 **Found by** a reading, as what is left of [accepting a salvaged value](L4-salvaged-value-with-a-broken-line.md) and of [salvaging](S1-salvaging-ends-a-concurrent-value.md). No seed and no run of the programs has shown it.
 
@@ -18,8 +18,8 @@ The same happens if 49c67af salvages or accepts the value, or if the other is an
 In the other the two were concurrent, and the late edit is a save, which must end one. The checkpoint's author holds the same in both, and writes before the late edit exists.
 With the parent the second goes wrong, and without it the first. So keeping the guess only where no other value is live does not help: the guessed parent is that value. This is an argument, and no further code was tried.
 
-**Fix.** The guess is made only when holes are given up, and those came from erasing to a thief's checkpoint on a timeout. [That is gone](../erasing-by-agreement.md).
+**Made rare.** The guess is made only when holes are given up, and those came from erasing to a thief's checkpoint on a timeout. [That is gone](../erasing-by-agreement.md).
 
-**What is left.** The merge is unchanged, and frozen. It is still reached by a vault that was upgraded with holes, and by a device to which a thief's own program has handed a false base. The password is then in the record's history.
+**What is left.** The merge is unchanged, and frozen. It is still reached by a vault that was upgraded with holes, and by a device to which a thief's own program has handed a false base. [A checkpoint that outlives all who agreed to it](L12-a-checkpoint-outlives-all-who-agreed.md) leaves holes too. The password is then in the record's history.
 
-**Tests.** `TestAThiefWhoIsHeardAloneForAYearCostsNothing`, which fails on the old timeout. The test that showed the bug now requires that the password is not lost: `TestEditAfterAKeptGuessLosesNoValueThatItNeverSaw`.
+**Tests.** `TestAThiefWhoIsHeardAloneForAYearCostsNothing`, which fails on the old timeout. `TestEditAfterAKeptGuessSparesAValueThatItNeverSaw` requires that the password is not lost, and is expected to fail where it requires that it is current.

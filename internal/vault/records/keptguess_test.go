@@ -1,12 +1,15 @@
 package records
 
 import (
+	"errors"
 	"slices"
 	"testing"
+
+	"keystead.example/keystead/internal/knownbug"
 )
 
 // Salvaging has to guess a parent here. A wrong guess makes a concurrent password an old one, but must not erase it.
-func TestEditAfterAKeptGuessLosesNoValueThatItNeverSaw(t *testing.T) {
+func TestEditAfterAKeptGuessSparesAValueThatItNeverSaw(t *testing.T) {
 	a, thief := pairOf(t)
 	b, c := newDevice(t, 3), newDevice(t, 4)
 	meet(a, b)
@@ -28,4 +31,9 @@ func TestEditAfterAKeptGuessLosesNoValueThatItNeverSaw(t *testing.T) {
 	if !slices.ContainsFunc(must(a.History("bank")), func(v Value) bool { return v.Value == "concurrent" }) {
 		t.Error("the concurrent password is lost")
 	}
+	var wrong error
+	if !liveValues(a.State)[[3]string{"bank", "password", "concurrent"}] {
+		wrong = errors.New("the concurrent password is not current")
+	}
+	knownbug.Shows(t, "L4-a-kept-guess-ends-a-concurrent-value", wrong)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -60,6 +61,13 @@ func TestAValueThatOnlyErasedEditsHadSeenStaysReplaced(t *testing.T) {
 	if err := tablet.conflictError(); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAValueThatOnlyErasedEditsHadSeenStaysReplacedUnderAnEarlierReleasesSnapshot(t *testing.T) {
+	t.Parallel()
+	tablet, _ := removeFromADrawerAfter(t, func(_, tablet *device) { tablet.put("bank") }, func(laptop, _ *device) { laptop.put("between") },
+		func(laptop, _ *device) { laptop.changeOften("bank") })
+	knownbug.Shows(t, "L11-what-an-earlier-release-erased-too-early", tablet.conflictError())
 }
 
 func TestAValueThatWasNeverSeenStaysInConflictWithManyChanges(t *testing.T) {
