@@ -129,6 +129,12 @@ func TestARemovalThatDiedWithItsSignersKeepsAPhoneOut(t *testing.T) {
 	c.reopen(phone)
 	c.is(phone.Sync(c.context(phone)), keystead.ErrNotPaired)
 	phone.Connect()
+	// The phone is online for a whole edit's journey, so the desktop has had time to answer it.
+	c.eventually("the phone is online", func() bool {
+		return slices.ContainsFunc(c.status(phone).Paths, func(p keystead.PathInfo) bool { return p.Up })
+	})
+	c.set(desktop, "bank", "newer")
+	c.converge(recovered, desktop)
 	if stateOf(c.status(desktop), "phone") == keystead.Paired {
 		t.Error("the desktop takes the phone for a peer")
 	}

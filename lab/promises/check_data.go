@@ -38,19 +38,31 @@ func (h *history) atRisk(edit *call) bool {
 	})
 }
 
-// rightlyHeld reports whether a device ends by listing an edit as held, whose author was removed by one that had never shown it.
+// rightlyHeld reports whether a device ends by listing an edit as held, whose author was removed by one that had never
+// shown it, nor a head that the author had shown since the edit.
 func (h *history) rightlyHeld(edit *call, device string) bool {
 	f, removed := h.struck(edit.Vault, edit.Device, removeDevice)
+	if !removed {
+		return false
+	}
+	calls := h.find(func(c *call) bool { return c.Vault == edit.Vault && c.Start > edit.End })
+	heads := map[string]bool{}
+	for _, c := range calls {
+		if s, ok := c.status(); ok && c.Device == edit.Device && c.Life == edit.Life {
+			heads[s.Head] = true
+		}
+	}
 	shown := func(c *call) bool {
-		return c.Op == opRead && c.Device == f.Detail && c.End < f.Start && c.Key == edit.Key && c.Value == edit.Value && c.Start > edit.End
+		s, ok := c.status()
+		read := c.Op == opRead && c.Key == edit.Key && c.Value == edit.Value
+		return c.Device == f.Detail && c.End < f.Start && (read || ok && heads[s.Head])
 	}
 	key := edit.Key + map[op]string{opSave: edit.Value, opDelete: "deleted"}[edit.Op]
 	lists := func(c *call) bool {
 		_, listed := c.State[key]
 		return c.Op == opHeld && c.Device == device && listed
 	}
-	calls := h.find(func(c *call) bool { return c.Vault == edit.Vault })
-	return removed && !slices.ContainsFunc(calls, shown) && slices.ContainsFunc(calls, lists)
+	return !slices.ContainsFunc(calls, shown) && slices.ContainsFunc(calls, lists)
 }
 
 func checkSaved(h *history, v *verdict) {

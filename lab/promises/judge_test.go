@@ -167,6 +167,21 @@ func TestScriptAloneNeedsCasesForItsOwnCheck(t *testing.T) {
 	}
 }
 
+// holdStolenSave makes the first save a synced one of the removed device's, which b ends by holding.
+func (s *story) holdStolenSave() {
+	s.named["save"].Device, s.named["probe"].Device = "stolen", "stolen"
+	delete(s.named["b ends"].State, "once")
+	s.add("b holds", "b", call{Op: opHeld, State: map[string]string{"once" + "x": ""}})
+}
+
+func TestASaveThatItsRemoverMissedMayBeHeld(t *testing.T) {
+	s := newStory(t)
+	s.holdStolenSave()
+	if got := outcomeOf(&s.history, "saved"); got != outcomeOf(&newStory(t).history, "saved") {
+		t.Errorf("the verdict is %s", got)
+	}
+}
+
 func TestDoctoredRecordsFail(t *testing.T) {
 	type calls = map[string]*call
 	alarm := func(f finding) string { return says(t, status{Head: "h3", Alarms: []finding{f}}) }
@@ -183,10 +198,12 @@ func TestDoctoredRecordsFail(t *testing.T) {
 			delete(c["b ends"].State, "once")
 		}},
 		{"saved", "a save that the remover had shown is held", func(s *story, c calls) {
-			c["save"].Device, c["probe"].Device = "stolen", "stolen"
+			s.holdStolenSave()
 			c["read new"].Key, c["read new"].Value = "once", "x"
-			delete(c["b ends"].State, "once")
-			s.add("b holds", "b", call{Op: opHeld, State: map[string]string{"once" + "x": ""}})
+		}},
+		{"saved", "a save is held, although its author and the remover had one head", func(s *story, c calls) {
+			s.holdStolenSave()
+			c["read new"].Op, c["read new"].Stdout = opStatus, c["probe"].Stdout
 		}},
 		{"synced", "no peer has the record", func(_ *story, c calls) { clear(c["copy"].State) }},
 		{"synced", "no peer has the file", func(_ *story, c calls) { c["copied file"].Exit = 1 }},

@@ -88,6 +88,7 @@ func (d *device) confirmThose(pass func(*revision) bool) error {
 			return nil
 		}
 		r, was := d.questions()[i], d.disk.confirmed
+		d.w.checkQuestion(d, r)
 		d.w.logf("%s is told that %s is meant", d.name, d.w.label(r))
 		d.disk.confirmed = was.with(r)
 		err := d.command(func(c *core.Core) error { return c.Replica.ConfirmRemoval(r.Hash) })
@@ -110,6 +111,14 @@ func (d *device) questions() (removals []*revision) {
 		removals = append(removals, d.w.byHash[u.Act.Hash])
 	}
 	return removals
+}
+
+// checkQuestion requires that a device asks about no removal that it or the paper key has signed. The owner here
+// would say yes, and a needless wait would go unnoticed.
+func (w *world) checkQuestion(d *device, r *revision) {
+	if r.Author == d.id || r.Author == w.paper.Identity.ID() {
+		fail("erasure", "%s asks about %s, which needs no confirming there", d.name, w.label(r))
+	}
 }
 
 // remindOwner runs after each step. It has the owner answer each question in his own time, or at the device's next step after that.

@@ -22,14 +22,43 @@ func (w *world) noteCuts(d *device, before *holdings, written []*revision) {
 			// The paper key vouches for no more than the owner is shown.
 			removal.spares = w.applied(before.holds, before.acts)
 		}
-		for _, c := range removal.Op.Cuts {
-			for r := range w.in(w.closure(c.Tips).intersect(w.edits).minus(d.disk.holds)) {
-				if r.Author == c.Device && r.Version == format.Version {
-					fail("cut", "%s has %s in the cut of %s, and does not hold it", d.name, w.label(r), w.label(removal))
-				}
+	}
+	for _, act := range written {
+		if (act.Kind == format.Remove || w.isRoll(act)) && w.honest(d) {
+			w.checkCuts(d, act)
+		}
+	}
+}
+
+// checkCuts requires that a removal or a roll allows only edits that its signer holds. Other devices take its word for
+// the revisions that it names below a cut, and so does applied.
+func (w *world) checkCuts(d *device, act *revision) {
+	for _, c := range act.Op.Cuts {
+		cut := w.closure(c.Tips)
+		for r := range w.in(cut.intersect(w.edits).minus(d.disk.holds).minus(w.repeated(d, act))) {
+			if r.Author == c.Device && r.Version == format.Version {
+				fail("cut", "%s has %s in the cut of %s, and does not hold it", d.name, w.label(r), w.label(act))
+			}
+		}
+		for r := range w.in(w.closure(act.Below(c.Device)).minus(cut)) {
+			fail("cut", "%s names %s below the cut of %s, which leaves it out", d.name, w.label(r), w.label(act))
+		}
+	}
+}
+
+// repeated returns what the earlier cuts on a roll's disk allow. The roll may name their tips before those have come.
+func (w *world) repeated(d *device, act *revision) (allowed set) {
+	if !w.isRoll(act) {
+		return allowed
+	}
+	for a := range w.in(d.disk.acts) {
+		if a.index < act.index && (a.Kind == format.Remove || w.isRoll(a)) {
+			for _, c := range a.Op.Cuts {
+				allowed = allowed.union(w.closure(c.Tips))
 			}
 		}
 	}
+	return allowed
 }
 
 // spared reports whether an edit must apply on a disk although its author is out: each remover had it,

@@ -96,6 +96,7 @@ func (w *world) checkRolls(d *device, c *core.Core) {
 		}
 		w.stats["rolls checked"]++
 	}
+	w.checkRemovalsSince(d, heads)
 	if len(heads) != 1 {
 		return
 	}
@@ -112,6 +113,39 @@ func (w *world) checkRolls(d *device, c *core.Core) {
 			fail("roll", "%s takes %s to be out, which is on the list of %s", d.name, w.name(id), w.label(roll))
 		}
 	}
+}
+
+// checkRemovalsSince requires that a removal stands if no roll knew of it, and its signer is on the list of each one in force,
+// or was admitted from that since. Beside a roll, removedIn goes by the product's word.
+func (w *world) checkRemovalsSince(d *device, heads []*revision) {
+	acts := d.disk.acts
+	for _, r := range w.removals {
+		unlisted := func(roll *revision) bool {
+			return !slices.Contains(w.admittedFrom(roll.Op.Roll.Members, acts, func(a *revision) bool { return a.knew.has(roll) }), r.Author)
+		}
+		if heads == nil || !acts.has(r) || w.settles(acts, r) || slices.ContainsFunc(heads, unlisted) {
+			continue
+		}
+		for _, c := range r.Op.Cuts {
+			if m := w.rosterOf(acts).Get(c.Device); m != nil && !m.Paper && m.Removals == nil {
+				fail("roll", "%s sets aside %s, which no roll knew of", d.name, w.label(r))
+			}
+			w.stats["removals checked beside a roll"]++
+		}
+	}
+}
+
+// crossed reports whether some acts have two rolls of which neither knew the other.
+func (w *world) crossed(acts set) bool {
+	rolls := w.rolls.intersect(acts)
+	for a := range w.in(rolls) {
+		for b := range w.in(rolls.minus(a.knew)) {
+			if a != b && !b.knew.has(a) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // lacksAdmissions reports whether a roll has come ahead of an admission or approval that its signer knew.

@@ -53,6 +53,9 @@ func acrossTheGate(t *testing.T, release string) {
 
 	// One device, with the earlier servers. Each side edits, attaches and purges, and so writes a checkpoint.
 	laptop.upgrade()
+	if laptop.status().LocalOnly == 0 {
+		t.Error("after the upgrade, an edit that never left is not local-only")
+	}
 	laptop.expectOutdated("desk", "nas", "phone")
 	expect(laptop)
 	set(laptop, "mail", "new side")

@@ -101,8 +101,13 @@ func TestThePaperKeyBringsBackARemoverWithNewKeys(t *testing.T) {
 		thief.put("evil")
 		thief.removes(old)
 		meet(thief, nas)
+		acts := len(nas.Roster().Acts)
 		if laptop.tell(nas); !nas.contests() || nas.peer(thief) == nil {
 			t.Errorf("alarm: %v; the removed laptop's removal is heeded: %v", nas.contests(), nas.peer(thief) == nil)
+		}
+		// A roll is stored whoever brings it, with what it rests on.
+		if stored := len(nas.Roster().Acts) - acts; stored > 0 && laptop.Roster().Rolls() == nil {
+			t.Errorf("%d acts of a removed device were stored", stored)
 		}
 		// The NAS may know the laptop only by its earlier keys, so the owner uses the paper key on the laptop.
 		laptop.overrules(thief.ID())

@@ -17,6 +17,9 @@ func TestAHeldAttachmentThatTheLastReleasePurgedIsNotNeededWhileLocked(t *testin
 	if nas.state(); len(nas.stillNeeded(edit)) != 0 {
 		t.Fatal("it is still needed with the records merged")
 	}
+	if !nas.checkpointDue() {
+		t.Fatal("the device would not replace that checkpoint by itself")
+	}
 	nas.WriteCheckpoint()
 	if nas.Lock(); len(nas.stillNeeded(edit)) != 0 {
 		t.Error("a locked device counts the purged file as needed")
